@@ -6,6 +6,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"sync"
 	"time"
@@ -126,9 +127,10 @@ func parseCertificate(certPEM []byte) (*x509.Certificate, error) {
 type KeyPair struct {
 	certFile, keyFile config.Path
 
-	mu   sync.Mutex
-	cert *tls.Certificate
-	read time.Time
+	mu     sync.Mutex
+	cert   *tls.Certificate
+	read   time.Time
+	warned time.Time
 }
 
 const rereadEvery = 5 * time.Second
@@ -151,6 +153,9 @@ func (k *KeyPair) Current() *tls.Certificate {
 		k.read = time.Now()
 		if cert, err := tls.LoadX509KeyPair(string(k.certFile), string(k.keyFile)); err == nil {
 			k.cert = &cert
+		} else if time.Since(k.warned) > time.Hour {
+			k.warned = k.read
+			slog.Warn("cannot read the certificate again, so the old one stays in use", "file", k.certFile, "error", err)
 		}
 	}
 	return k.cert
