@@ -3,6 +3,7 @@ package blindlot
 import (
 	"context"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -75,6 +76,9 @@ func New(cfg *Config, opts Options) (*Client, error) {
 	c := &Client{config: cfg, root: cfg.root, opts: opts, fetching: make(chan struct{}, 1), closing: make(chan struct{})}
 	c.relays.start()
 	c.issuers.start()
+	if i := slices.Index(cfg.root.Relays, opts.Probe.NearRelay); i >= 0 {
+		c.relays.startAt(i, len(cfg.root.Relays))
+	}
 	return c, nil
 }
 

@@ -27,6 +27,9 @@ func (r *rotation) start() {
 	r.step = 2*rand.Int64N(2) - 1          // likewise
 }
 
+// startAt moves the start to the ith of n servers.
+func (r *rotation) startAt(i, n int) { r.at.Add(int64(i) - r.at.Load()%int64(n)) }
+
 func (r *rotation) current(urls []string) server { return pick(urls, r.at.Load()) }
 
 func pick(urls []string, at int64) server { return server{urls[at%int64(len(urls))], at} }

@@ -7,9 +7,11 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"os/signal"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 
@@ -25,6 +27,8 @@ const usage = `Usage:
         Play a workload on this machine. Exits 0 only if every promise and pass row holds.
 
 On several machines:
+  blindlot-drill speed
+        Print how fast this host is at playing phones, for --load HOST=SPEED.
   blindlot-drill plan FILE --scale NAME --dir D --load HOSTS (--topology T | --relay HOSTS ...)
         Provision D. Then copy D and this binary to every host.
   blindlot-drill play --dir D --host NAME --out FOLDER
@@ -42,7 +46,7 @@ var errFailed = errors.New("the run failed")
 
 func main() {
 	drill.Main()
-	commands := map[string]func(context.Context, *flags) error{"run": run, "plan": plan, "play": play, "merge": merge}
+	commands := map[string]func(context.Context, *flags) error{"run": run, "plan": plan, "play": play, "merge": merge, "speed": speed}
 	if len(os.Args) < 2 || commands[os.Args[1]] == nil {
 		if len(os.Args) == 2 && strings.HasSuffix(os.Args[1], "help") || len(os.Args) == 2 && os.Args[1] == "-h" {
 			fmt.Print(usage)
@@ -168,7 +172,8 @@ func plan(_ context.Context, f *flags) error {
 	var s drill.Spread
 	dir := f.String("dir", "", "the new `folder` to provision")
 	file := f.String("topology", "", "a topology `file`, in place of the roles' lists of hosts")
-	load := f.String("load", "", "the `hosts` that play phones, separated by commas or spaces")
+	load := f.String("load", "", "the `hosts` that play phones, separated by commas or spaces; as HOST=SPEED, each gets load in proportion")
+	f.BoolVar(&s.NearRelays, "near-relays", false, "phones start at a relay on their own host, if it runs one")
 	lists := map[mtls.Role]*string{}
 	for _, role := range topology.Roles {
 		lists[role] = f.String(string(role), "", "the `hosts` of the "+string(role)+" machines; list one twice to give it two")
@@ -182,7 +187,10 @@ func plan(_ context.Context, f *flags) error {
 		return err
 	}
 	split := func(list string) []string { return strings.Fields(strings.ReplaceAll(list, ",", " ")) }
-	if s.Load = split(*load); *file != "" {
+	if s.Load, s.Speeds, err = parseSpeeds(split(*load)); err != nil {
+		return usageError{err}
+	}
+	if *file != "" {
 		s.Topology, err = topology.Load(*file)
 	} else {
 		hosts := map[mtls.Role][]string{}
@@ -202,6 +210,37 @@ func plan(_ context.Context, f *flags) error {
 		fmt.Printf("%s: %d shares, %d nodes, %s\n", h.Name, len(h.Shares), len(h.Seats), h.Machines)
 	}
 	return nil
+}
+
+// parseSpeeds reads hosts that are all HOST, or all HOST=SPEED.
+func parseSpeeds(list []string) (hosts []string, speeds []float64, err error) {
+	for _, item := range list {
+		host, text, given := strings.Cut(item, "=")
+		if hosts = append(hosts, host); given {
+			speed, err := strconv.ParseFloat(text, 32)
+			if err != nil || !(speed > 0) || math.IsInf(speed, 0) {
+				return nil, nil, fmt.Errorf("--load: the speed in %q is not a positive number", item)
+			}
+			speeds = append(speeds, speed)
+		}
+	}
+	if speeds != nil && len(speeds) != len(hosts) {
+		return nil, nil, errors.New("--load: give a speed for every host, or for none")
+	}
+	return hosts, speeds, nil
+}
+
+func speed(_ context.Context, f *flags) error {
+	if extra, err := f.parse(); err != nil {
+		return err
+	} else if len(extra) > 0 {
+		return usageError{fmt.Errorf("unexpected argument %q", extra[0])}
+	}
+	rate, err := drill.Speed()
+	if err == nil {
+		fmt.Printf("%.0f\n", rate)
+	}
+	return err
 }
 
 func play(ctx context.Context, f *flags) error {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
@@ -8,8 +9,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"runtime"
+	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"larchmere.example/blindlot/internal/drill/record"
@@ -105,23 +110,32 @@ func TestRun(t *testing.T) {
 	}
 }
 
-func TestSeveralHosts(t *testing.T) {
-	c := build(t)
-	hosts := []string{"127.0.0.11", "127.0.0.12", "127.0.0.13", "127.0.0.14", "127.0.0.15"}
+var hosts = []string{"127.0.0.11", "127.0.0.12", "127.0.0.13", "127.0.0.14", "127.0.0.15"}
+
+// plan spreads a workload over the hosts, of which the first two play phones.
+func (c command) plan(workload string) {
 	l, err := net.Listen("tcp", hosts[0]+":0")
 	if err != nil {
-		t.Skipf("this needs several loopback addresses: %v", err)
+		c.Skipf("this needs several loopback addresses: %v", err)
 	}
 	l.Close()
 	servers := strings.Join(hosts[2:], ",")
 	args := []string{
-		"plan", phones, "--scale", "small", "--dir", c.path("plan"), "--load", strings.Join(hosts[:2], ","),
+		"plan", workload, "--scale", "small", "--dir", c.path("plan"), "--load", hosts[0] + "=3," + hosts[1] + "=1", "--near-relays",
 		"--data", c.dir, "--scratch", c.dir, "--port", fmt.Sprint(2000 + 100*rand.IntN(70)),
 	}
-	for _, role := range []string{"witness", "log", "ledger", "issuer", "gateway", "relay", "platform"} {
+	for _, role := range []string{"witness", "log", "ledger", "issuer", "gateway", "platform"} {
 		args = append(args, "--"+role, servers)
 	}
+	c.exits(1, append(args, "--relay", servers, "--dir", c.path("none near"))...)
+	c.exits(2, append(args, "--relay", servers, "--load", hosts[0]+"=0")...)
+	args = append(args, "--relay", strings.Join(hosts[:3], ","))
 	c.exits(0, args...)
+}
+
+func TestSeveralHosts(t *testing.T) {
+	c := build(t)
+	c.plan(phones)
 	var playing sync.WaitGroup
 	for _, host := range hosts {
 		playing.Go(func() { c.exits(0, "play", "--dir", c.path("plan"), "--host", host, "--out", c.path("out/"+host)) })
@@ -133,5 +147,58 @@ func TestSeveralHosts(t *testing.T) {
 	os.RemoveAll(c.path("out/" + hosts[1]))
 	if out := c.exits(1, "merge", c.path("out"), "--report", c.path("r.json")); !strings.Contains(out, "missing: host-"+hosts[1]+", share-1") {
 		t.Errorf("the lost host is not named:\n%s", out)
+	}
+}
+
+// A process of phones that is killed fails the run, but what it had recorded is judged.
+func TestPhonesDieWhileKeysAreFrozen(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("this finds a process in /proc")
+	}
+	c := build(t)
+	text, _ := os.ReadFile(phones)
+	freeze := `{"at_s": 10, "do": "freeze_keys", "duty": "entry", "pick": "busiest", "for_s": 1}, {"at_s": 10, `
+	if err := os.WriteFile(c.path("w.json"), []byte(strings.Replace(string(text), `{"at_s": 10, `, freeze, 1)), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	c.plan(c.path("w.json"))
+	var playing sync.WaitGroup
+	for _, host := range hosts[1:] {
+		playing.Go(func() { c.exits(0, "play", "--dir", c.path("plan"), "--host", host, "--out", c.path("out/"+host)) })
+	}
+	first := exec.CommandContext(t.Context(), c.binary, "play", "--dir", c.path("plan"), "--host", hosts[0], "--out", c.path("out/first"))
+	progress, _ := first.StderrPipe()
+	if err := first.Start(); err != nil {
+		t.Fatal(err)
+	}
+	for lines := bufio.NewScanner(progress); lines.Scan(); {
+		if strings.Contains(lines.Text(), " s: publish") {
+			killShare(first.Process.Pid)
+		}
+	}
+	if playing.Wait(); first.Wait() != nil {
+		t.Error("the host did not outlive its phones")
+	}
+	out := c.exits(1, "merge", c.path("out"), "--report", c.path("r.json"))
+	for _, want := range []string{"share-0 died on " + hosts[0], "no violation in", "a relay on their own host"} {
+		if !strings.Contains(out, want) || strings.Contains(out, "missing") || strings.Contains(out, "freeze_keys") {
+			t.Errorf("the report lacks %q, or has another trouble:\n%s", want, out)
+		}
+	}
+	if data, _ := os.ReadFile(c.path("r.json")); !regexp.MustCompile(`"target": "relay-\d"`).Match(data) {
+		t.Errorf("no relay was frozen:\n%s", data)
+	}
+}
+
+func killShare(host int) {
+	lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", host))
+	for _, list := range lists {
+		children, _ := os.ReadFile(list)
+		for child := range strings.FieldsSeq(string(children)) {
+			if argv, _ := os.ReadFile("/proc/" + child + "/cmdline"); strings.Contains(string(argv), "drill-share") {
+				pid, _ := strconv.Atoi(child)
+				syscall.Kill(pid, syscall.SIGKILL)
+			}
+		}
 	}
 }

@@ -1,7 +1,6 @@
 package drill
 
 import (
-	"bufio"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,12 +8,11 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"slices"
 	"strconv"
 	"sync"
+	"syscall"
 	"time"
 
-	"larchmere.example/blindlot/internal/drill/engine"
 	"larchmere.example/blindlot/internal/drill/record"
 	"larchmere.example/blindlot/internal/drill/timing"
 )
@@ -24,10 +22,9 @@ import (
 //	GET /clock         the time
 //	GET /fact/NAME     a fact, as soon as it holds
 //	GET /notes/SHARE   what this host's nodes opened of a share's questions, once the run is over
-//	PUT /left/SHARE    says that a share needs the deployment no longer
 type board struct {
 	host  *Host
-	notes string
+	notes *notebook
 
 	mu    sync.Mutex
 	facts map[string]*fact
@@ -46,14 +43,17 @@ const (
 	factReady    = "ready"
 	factStart    = "start"
 	factFinished = "finished"
+	factLeft     = "left" // its shares need the deployment no longer
 )
 
 func factAcknowledged(event int) string { return fmt.Sprint("acknowledged-", event) }
 
-func factLeft(share int) string { return fmt.Sprint("left-", share) }
+func factLoads(event int) string { return fmt.Sprint("loads-", event) }
+
+func factTargets(event int) string { return fmt.Sprint("targets-", event) }
 
 func newBoard(host *Host, notes string) *board {
-	return &board{host: host, notes: notes, facts: map[string]*fact{}}
+	return &board{host: host, notes: &notebook{dir: notes}, facts: map[string]*fact{}}
 }
 
 func (b *board) fact(name string) *fact {
@@ -110,53 +110,24 @@ func (b *board) serve(l net.Listener) (stop func()) {
 			panic(http.ErrAbortHandler) // so that some notes are never taken for all
 		}
 	})
-	mux.HandleFunc("PUT /left/{share}", func(_ http.ResponseWriter, r *http.Request) {
-		if share, err := strconv.Atoi(r.PathValue("share")); err == nil {
-			b.post(factLeft(share), true)
-		}
-	})
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: time.Minute}
 	go server.Serve(l) //nolint:errcheck // it ends by being closed
 	return func() { _ = server.Close() }
 }
 
 func (b *board) writeNotes(w io.Writer, share int) error {
-	files, err := engine.Notes(b.notes)
+	notes, err := b.notes.of(share, b.host, b.start)
 	if err != nil {
 		return err
 	}
-	out := bufio.NewWriterSize(w, 64<<10) // keeps the first error for Flush
-	_, _ = out.WriteString(record.Header)
-	write := func(r record.Record) { _, _ = out.Write(record.Append(out.AvailableBuffer(), r)) }
-	// Hosts that are one computer's addresses share a folder of notes.
-	rebase := func(id record.ID, seat uint32, at *time.Duration) bool {
-		*at -= time.Duration(b.start.UnixNano())
-		return id.Share() == share && (b.host.Machines == nil || slices.Contains(b.host.Seats, seat))
-	}
-	for _, file := range files {
-		for r, err := range file.Records() {
-			switch r := r.(type) {
-			case *record.Opened:
-				if rebase(r.Question, r.Seat, &r.At) {
-					write(r)
-				}
-			case *record.Released:
-				if rebase(r.Question, r.Seat, &r.At) {
-					write(r)
-				}
-			}
-			// A node that is running, or was killed, may be in the middle of a note.
-			if err != nil && !errors.Is(err, io.ErrUnexpectedEOF) && !errors.Is(err, io.EOF) {
-				write(&record.Trouble{What: err.Error()})
-			}
-		}
-	}
+	found := []byte(record.Header)
 	for _, r := range b.found {
 		if share == 0 {
-			write(r)
+			found = record.Append(found, r)
 		}
 	}
-	return out.Flush()
+	_, err = (&net.Buffers{found, notes}).WriteTo(w)
+	return err
 }
 
 // A peer is the address of a host's board.
@@ -197,6 +168,20 @@ func (p peer) await(ctx context.Context, name string, value any) error {
 	for {
 		err := p.call(ctx, http.MethodGet, "/fact/"+name, into(value))
 		if err == nil || timing.Sleep(ctx, time.Now().Add(200*time.Millisecond)) != nil {
+			return err
+		}
+	}
+}
+
+// awaitLeaving returns once the host's shares need the deployment no longer, or the host has ended.
+func (p peer) awaitLeaving(ctx context.Context) error {
+	const silences = 4 // a failure may be a dial's whole time-out
+	for failures := 1; ; failures++ {
+		err := p.call(ctx, http.MethodGet, "/fact/"+factLeft, discard)
+		if err == nil || errors.Is(err, syscall.ECONNREFUSED) {
+			return nil
+		}
+		if failures == silences || timing.Sleep(ctx, time.Now().Add(200*time.Millisecond)) != nil {
 			return err
 		}
 	}

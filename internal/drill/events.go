@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -155,12 +156,42 @@ func (c *conductor) lasts(s *step, undo func() error) {
 func (c *conductor) fault(ctx context.Context, s *step) error {
 	f := faultOf(s.Event)
 	f.Disk = s.disk
+	var err error
+	if len(c.layout.Hosts) > 1 {
+		if f.Targets, err = c.agreeOnTargets(ctx, s.index, f); err != nil {
+			return err
+		}
+	}
 	applied, err := c.rig.Apply(ctx, f)
 	if err == nil {
 		s.target = strings.Join(applied.Targets, " ")
 		c.lasts(s, applied.Undo)
 	}
 	return err
+}
+
+// agreeOnTargets has each host show how busy its own candidates are, and the first pick among them all.
+func (c *conductor) agreeOnTargets(ctx context.Context, event int, f rig.Fault) (targets []string, err error) {
+	c.board.post(factLoads(event), c.rig.Loads(ctx, f))
+	if c.index > 0 {
+		return targets, peer(c.layout.Hosts[0].Addr).await(ctx, factTargets(event), &targets)
+	}
+	asking, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	loads := make([]map[string]float64, len(c.layout.Hosts))
+	var hosts sync.WaitGroup
+	for i, h := range c.layout.Hosts {
+		// A host that is silent counts as idle.
+		hosts.Go(func() { _ = peer(h.Addr).await(asking, factLoads(event), &loads[i]) })
+	}
+	hosts.Wait()
+	all := map[string]float64{}
+	for _, some := range loads {
+		maps.Copy(all, some)
+	}
+	targets, err = c.rig.Choose(ctx, f, all)
+	c.board.post(factTargets(event), targets)
+	return targets, err
 }
 
 // seats draws a share of the seats for an event. Every host draws the same.

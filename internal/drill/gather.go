@@ -63,6 +63,7 @@ func (s *share) gatherNotes(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, stragglers)
 	defer cancel()
 	var hosts errgroup.Group
+	var unjudged atomic.Int64
 	hosts.SetLimit(8)
 	for i := range s.layout.Hosts {
 		h := s.layout.Hosts[(i+s.Index)%len(s.layout.Hosts)] // shares do not all start at one host
@@ -72,7 +73,11 @@ func (s *share) gatherNotes(ctx context.Context) {
 					if err != nil {
 						return err
 					}
-					s.history.Add(r)
+					if note, ok := r.(*record.Opened); ok && s.Salvage && !s.ended[note.Question] {
+						unjudged.Add(1)
+					} else {
+						s.history.Add(r)
+					}
 				}
 				return nil
 			})
@@ -82,7 +87,29 @@ func (s *share) gatherNotes(ctx context.Context) {
 			return nil
 		})
 	}
-	_ = hosts.Wait()
+	if _ = hosts.Wait(); unjudged.Load() > 0 {
+		s.history.Add(&record.Trouble{What: fmt.Sprintf("%s died with %d attempts open at nodes, which were not judged", sharePart(s.Index), unjudged.Load())})
+	}
+}
+
+// salvage copies what a share that died had recorded of its phones, and waits for the run to end.
+func (s *share) salvage(ctx context.Context) error {
+	s.ended = map[record.ID]bool{}
+	for r, err := range s.layout.history(sharePart(s.Index)).Records() {
+		if errors.Is(err, io.ErrUnexpectedEOF) {
+			break // it died in the middle of a write
+		} else if err != nil {
+			return err
+		}
+		switch r := r.(type) {
+		case *record.Opened, *record.Released, *record.Entry, *record.LogHead, *record.Acknowledged, *record.Leak:
+			continue // these are gathered again
+		case *record.Question:
+			s.ended[r.ID] = true
+		}
+		s.history.Add(r)
+	}
+	return s.Clock.sleep(ctx, s.plan.DurationS)
 }
 
 // readLog adds the whole log to the history, as any monitor would read it from a relay.

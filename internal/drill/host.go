@@ -145,9 +145,12 @@ func (h *host) play(ctx context.Context) (err error) {
 		return err
 	}
 	sum.Promises = record.Findings{} // what a host knows of the promises, it gives to share 0
+	sum.NearRelays = len(h.self().NearRelays) > 0
 	for _, share := range h.self().Shares {
 		theirs, err := report.Load(h.layout.summary(share))
-		if err == nil {
+		if errors.Is(err, os.ErrNotExist) {
+			continue // the report names it as missing
+		} else if err == nil {
 			err = sum.Merge(theirs)
 		}
 		if err != nil {
@@ -187,7 +190,7 @@ func (h *host) agreeOnStart(ctx context.Context) error {
 func (h *host) playTimeline(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	progress := &progress{host: h}
-	tasks.Go(func() error { return h.runShares(ctx, progress) })
+	tasks.Go(func() error { defer h.board.post(factLeft, true); return h.runShares(ctx, progress) })
 	tasks.Go(func() error { progress.show(ctx); return nil })
 	tasks.Go(func() error {
 		var own sync.WaitGroup
@@ -202,11 +205,17 @@ func (h *host) playTimeline(ctx context.Context) error {
 		// The servers stay up until every share has read the log.
 		last, cancel := context.WithTimeout(ctx, h.plan.Clients.DeadlineSlackS.Duration()+stragglers)
 		defer cancel()
-		for share := range h.layout.shares() {
-			if !h.board.await(last, factLeft(share)) {
-				h.history.Add(&record.Trouble{What: sharePart(share) + " never finished"})
+		var others sync.WaitGroup
+		for _, other := range h.layout.Hosts {
+			if len(other.Shares) > 0 {
+				others.Go(func() {
+					if err := peer(other.Addr).awaitLeaving(last); err != nil {
+						h.history.Add(&record.Trouble{What: fmt.Sprintf("the phones of %s never finished", other.Name)})
+					}
+				})
 			}
 		}
+		others.Wait()
 		return ctx.Err()
 	})
 	return tasks.Wait()
@@ -235,31 +244,41 @@ func (h *host) runShares(ctx context.Context, progress *progress) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, group.Close()) }()
-	shares, ctx := errgroup.WithContext(ctx)
+	var shares sync.WaitGroup
 	for _, index := range h.self().Shares {
-		shares.Go(func() error {
-			order, _ := json.Marshal(shareOrder{ // plain data always encodes
-				Layout: layout, Index: index, Clock: h.clock, Folder: h.rig.Dir(), Profile: h.Profile,
-			})
-			cmd := exec.CommandContext(ctx, h.binary, shareCommand)
-			cmd.Stdin, cmd.Stderr = bytes.NewReader(order), os.Stderr
-			// A phone's goroutine that waits will need its whole stack again in a moment.
-			cmd.Env = append(os.Environ(), "GODEBUG=gcshrinkstackoff=1,"+os.Getenv("GODEBUG"))
-			lines, err := cmd.StdoutPipe()
-			if err != nil {
-				return err
+		shares.Go(func() {
+			order := shareOrder{Layout: layout, Index: index, Clock: h.clock, Folder: h.rig.Dir(), Profile: h.Profile}
+			// A share that dies fails the run, but what it had recorded is still judged.
+			for range 2 {
+				err := h.runShare(ctx, group, order, progress)
+				if err == nil || ctx.Err() != nil {
+					return
+				}
+				h.say("%s died: %v", sharePart(index), err)
+				h.history.Add(&record.Trouble{What: fmt.Sprintf("%s died on %s: %v", sharePart(index), h.self().Name, err)})
+				order.Salvage = true
 			}
-			if err := group.Start(cmd); err != nil {
-				return err
-			}
-			progress.follow(lines)
-			if err := cmd.Wait(); err != nil {
-				return fmt.Errorf("%s: %w", sharePart(index), err)
-			}
-			return nil
 		})
 	}
-	return shares.Wait()
+	shares.Wait()
+	return ctx.Err()
+}
+
+func (h *host) runShare(ctx context.Context, group *supervisor.Group, order shareOrder, progress *progress) error {
+	input, _ := json.Marshal(order) // plain data always encodes
+	cmd := exec.CommandContext(ctx, h.binary, shareCommand)
+	cmd.Stdin, cmd.Stderr = bytes.NewReader(input), os.Stderr
+	// A phone's goroutine that waits will need its whole stack again in a moment.
+	cmd.Env = append(os.Environ(), "GODEBUG=gcshrinkstackoff=1,"+os.Getenv("GODEBUG"))
+	lines, err := cmd.StdoutPipe()
+	if err != nil {
+		return err
+	}
+	if err := group.Start(cmd); err != nil {
+		return err
+	}
+	progress.follow(lines)
+	return cmd.Wait()
 }
 
 // machines lists those that run on this host.

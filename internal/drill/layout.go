@@ -37,6 +37,8 @@ type Layout struct {
 	// Scratch is a folder, the same on every host, for histories and the nodes' notes.
 	Scratch string `json:"scratch"`
 	Hosts   []Host `json:"hosts"`
+	// Bounds, if shares are unequal, cut the load from 0 to 1 into each share's stretch.
+	Bounds []float64 `json:"bounds,omitempty"`
 }
 
 // A Host is one computer's part in a run.
@@ -50,6 +52,8 @@ type Host struct {
 	// Seats are those whose nodes run on it, if there are other hosts.
 	Seats  []uint32 `json:"seats,omitempty"`
 	Shares []int    `json:"shares,omitempty"`
+	// NearRelays are the URLs of those of its own relays at which its phones start.
+	NearRelays []string `json:"near_relays,omitempty"`
 }
 
 // layoutFile is the Layout's name in a provisioned folder.
@@ -84,6 +88,24 @@ func (l *Layout) shares() (n int) {
 		n += len(h.Shares)
 	}
 	return n
+}
+
+func (l *Layout) share(index int) workload.Share {
+	s := workload.Share{Index: index, Count: l.shares()}
+	if l.Bounds != nil {
+		s.From, s.To = l.Bounds[index], l.Bounds[index+1]
+	}
+	return s
+}
+
+// nearRelay is the relay at which a share's phones start, if they have one.
+func (l *Layout) nearRelay(share int) string {
+	for _, h := range l.Hosts {
+		if i := slices.Index(h.Shares, share); i >= 0 && len(h.NearRelays) > 0 {
+			return h.NearRelays[i%len(h.NearRelays)]
+		}
+	}
+	return ""
 }
 
 // parts names everything that leaves a summary.

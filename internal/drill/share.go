@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -35,6 +34,8 @@ type shareOrder struct {
 	Clock   clock
 	Folder  string // the deployment's
 	Profile string // takes profiles, if set
+	// Salvage says that the share has died. This process only judges what it had recorded.
+	Salvage bool
 }
 
 // A share plays its part of the load, completes its history and judges it.
@@ -46,6 +47,7 @@ type share struct {
 	config  *blindlot.Config
 	root    *trustroot.Root
 	history *record.Writer
+	ended   map[record.ID]bool // in a salvage, the questions that the history has
 }
 
 func playShare(ctx context.Context, order shareOrder) (err error) {
@@ -54,8 +56,6 @@ func playShare(ctx context.Context, order shareOrder) (err error) {
 	if s.layout, s.plan, err = loadLayout(order.Layout); err != nil {
 		return err
 	}
-	leave := sync.OnceFunc(s.leave)
-	defer leave()
 	if s.config, err = blindlot.LoadConfig(s.folder.Device()); err != nil {
 		return err
 	}
@@ -63,22 +63,25 @@ func playShare(ctx context.Context, order shareOrder) (err error) {
 		return err
 	}
 	part := sharePart(s.Index)
-	if s.history, err = record.Create(s.layout.history(part)); err != nil {
+	history, play := s.layout.history(part), s.playLoad
+	if s.Salvage {
+		history, play = s.layout.history(part+"-salvaged"), s.salvage
+	}
+	if s.history, err = record.Create(history); err != nil {
 		return err
 	}
-	if err = s.playLoad(ctx); err == nil {
+	if err = play(ctx); err == nil {
 		s.gatherNotes(ctx)
 		s.readLog(ctx)
 	}
-	leave()
 	if err := errors.Join(err, s.history.Close()); err != nil {
 		return err
 	}
-	sum, err := report.Summarize(s.plan, s.layout.history(part), part, s.layout.parts())
+	sum, err := report.Summarize(s.plan, history, part, s.layout.parts())
 	if err != nil {
 		return err
 	}
-	verdict, err := check.Run(s.layout.history(part))
+	verdict, err := check.Run(history)
 	if err != nil {
 		return err
 	}
@@ -91,11 +94,12 @@ func (s *share) playLoad(ctx context.Context) error {
 	defer cancel()
 	go collectEarly(ctx)
 	opts := load.Options{
-		Plan: s.plan, Share: workload.Share{Index: s.Index, Count: s.layout.shares()}, Start: s.Clock.Start,
+		Plan: s.plan, Share: s.layout.share(s.Index), Start: s.Clock.Start,
 		History: s.history, Config: s.config, Relays: s.root.Relays, Expired: s.expiredTokens(), Ahead: s.watchClocks(ctx),
+		NearRelay: s.layout.nearRelay(s.Index),
 	}
 	s.history.Add(&record.Run{
-		Start: s.Clock.Agreed, Share: opts.Share,
+		Start: s.Clock.Agreed, Share: record.Share{Index: s.Index, Count: opts.Share.Count},
 		Nodes: s.plan.Scale.Nodes, Floor: s.root.MinLiveSeats, Compromised: seatNumbers(s.plan.Compromised()),
 	})
 	if err := s.recordReleases(); err != nil {
@@ -192,20 +196,6 @@ func (s *share) profile(ctx context.Context) error {
 	name := filepath.Join(s.Profile, sharePart(s.Index))
 	return errors.Join(pprof.WriteHeapProfile(&heap), os.MkdirAll(s.Profile, 0o755),
 		os.WriteFile(name+".cpu.pprof", cpu.Bytes(), 0o644), os.WriteFile(name+".heap.pprof", heap.Bytes(), 0o644))
-}
-
-// leave tells every host that this share needs the deployment no longer.
-func (s *share) leave() {
-	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
-	defer cancel()
-	var hosts sync.WaitGroup
-	for _, h := range s.layout.Hosts {
-		hosts.Go(func() {
-			// A host that is not told says so itself, in the end.
-			_ = peer(h.Addr).call(ctx, http.MethodPut, fmt.Sprint("/left/", s.Index), discard)
-		})
-	}
-	hosts.Wait()
 }
 
 // local reports whether this share runs on h.

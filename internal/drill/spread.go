@@ -26,6 +26,10 @@ type Spread struct {
 	// Load lists the hosts that play phones. The first also keeps the time and is the operator,
 	// so no fault should hit it.
 	Load []string
+	// Speeds, if set, has a positive number for each of those hosts, which gets load in proportion.
+	Speeds []float64
+	// NearRelays makes the phones of a host that also runs relays start at those.
+	NearRelays bool
 	// Shares is the number of processes that play phones, on all those hosts together.
 	// Zero gives as many as the load needs, and at least one a host.
 	Shares int
@@ -102,12 +106,21 @@ func Plan(plan *workload.Plan, dir string, s Spread) (*Layout, error) {
 		h := host(s.Load[share%len(s.Load)])
 		h.Shares = append(h.Shares, share)
 	}
+	if s.Speeds != nil {
+		l.Bounds = bounds(s.Speeds, len(shares))
+	}
 	for i, m := range t.Machines {
 		h := host(m.Host)
 		h.Machines, h.Seats = append(h.Machines, m.Name), append(h.Seats, m.Seats...)
+		if s.NearRelays && m.Role == mtls.Relay && len(h.Shares) > 0 {
+			h.NearRelays = append(h.NearRelays, m.URL())
+		}
 		if m.DataDir == "" {
 			t.Machines[i].DataDir = filepath.Join(s.Data, run, "data", m.Name)
 		}
+	}
+	if s.NearRelays && !slices.ContainsFunc(l.Hosts, func(h Host) bool { return h.NearRelays != nil }) {
+		return nil, errors.New("no relay is near: list hosts that play phones among the relays' too")
 	}
 	t.DailyQuota, t.Controller.FirstKeysAge = max(t.DailyQuota, cluster.DevelopmentQuota), config.Duration(firstKeysAge)
 
@@ -119,6 +132,19 @@ func Plan(plan *workload.Plan, dir string, s Spread) (*Layout, error) {
 		return nil, err
 	}
 	return l, errors.Join(config.Save(folder.Topology(), t), l.save(folder.Path(layoutFile)))
+}
+
+// bounds cuts the load into shares that go round the hosts, so that each host's follows its speed.
+func bounds(speeds []float64, shares int) []float64 {
+	cuts := make([]float64, shares+1)
+	for i := range shares {
+		host := i % len(speeds)
+		cuts[i+1] = cuts[i] + speeds[host]/float64(workload.Share{Index: host, Count: len(speeds)}.Of(shares))
+	}
+	for i := range cuts {
+		cuts[i] /= cuts[shares]
+	}
+	return cuts
 }
 
 // Play runs one host's part of the run that Plan provisioned in dir, and leaves its summary,

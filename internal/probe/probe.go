@@ -21,6 +21,8 @@ type Hooks struct {
 	Surplus func(ctx context.Context, tokens []Token)
 	// Batch, if not zero, is the number of tokens to ask the issuer for at a time.
 	Batch int
+	// NearRelay, if it is among the trust root's relays, is where the client starts, in place of a random one.
+	NearRelay string
 
 	// View reports each checkpoint that the client accepts. It runs under the storage's lock.
 	View func(ctx context.Context, v View)

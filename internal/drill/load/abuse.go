@@ -53,7 +53,7 @@ func (g *Generator) newBad(r *rand.Rand, at time.Duration, purpose record.Purpos
 // extra calls do for each of a stream of extra requests, at the given share of the question rate.
 func (g *Generator) extra(purpose string, share float64, do func(r *rand.Rand, at time.Duration)) {
 	r := g.Plan.Rand(purpose, g.Share.Index)
-	times := g.Plan.Times(g.Plan.Rand(purpose+" times", g.Share.Index), share/float64(g.Share.Count), g.Plan.DurationS)
+	times := g.Plan.Times(g.Plan.Rand(purpose+" times", g.Share.Index), share*g.Share.Part(), g.Plan.DurationS)
 	g.each(times, badLead+setUp, func(at time.Duration) { do(r, at) })
 }
 

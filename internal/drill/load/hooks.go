@@ -16,6 +16,7 @@ import (
 // newHooks returns the hooks through which every phone's client is watched, and lent tokens.
 func (g *Generator) newHooks() probe.Hooks {
 	return probe.Hooks{
+		NearRelay: g.NearRelay,
 		Lend: func(ctx context.Context, epochs []uint32) (probe.Token, bool) {
 			a := sessionOf(ctx).asking
 			switch {

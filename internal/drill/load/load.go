@@ -34,6 +34,8 @@ type Options struct {
 
 	Config *blindlot.Config
 	Relays []string // the URLs in Config
+	// NearRelay, if set, is the one of them that phones try first.
+	NearRelay string
 	// Account returns a JWT for the named account.
 	Account func(name string) (string, error)
 	// Expired returns a token that an issuer signed with a key that is not in the manifest.
@@ -50,6 +52,7 @@ type Generator struct {
 	// ctx ends the schedule. Phones' calls do not descend from it, or all would share its lock.
 	ctx     context.Context
 	relays  []string     // hosts
+	usual   []string     // those of them at which phones start
 	pools   []*line.Pool // by link
 	hooks   probe.Hooks
 	devices devices
@@ -77,11 +80,13 @@ func New(opts Options) (*Generator, error) {
 		if err != nil {
 			return nil, err
 		}
-		g.relays = append(g.relays, u.Host)
+		if g.relays = append(g.relays, u.Host); opts.NearRelay == "" || opts.NearRelay == relay {
+			g.usual = append(g.usual, u.Host)
+		}
 	}
 	for _, link := range g.Plan.Clients.Links {
 		// A quarter of a second's questions can arrive at once and all find a kept connection.
-		spare := 4 + int(g.rate()*link.Share/4)/len(g.relays)
+		spare := 4 + int(g.rate()*link.Share/4)/len(g.usual)
 		g.pools = append(g.pools, line.NewPool(g.Config.NewTransport(), link, spare))
 	}
 	g.hooks = g.newHooks()
@@ -90,7 +95,7 @@ func New(opts Options) (*Generator, error) {
 }
 
 // rate is the share's peak rate of questions.
-func (g *Generator) rate() float64 { return g.Plan.PeakRate() / float64(g.Share.Count) }
+func (g *Generator) rate() float64 { return g.Plan.PeakRate() * g.Share.Part() }
 
 func (g *Generator) now() time.Duration { return time.Since(g.Start) }
 
@@ -119,7 +124,7 @@ func (g *Generator) Run(ctx context.Context) error {
 	}
 	go g.tokens.refill(ctx)
 	for _, pool := range g.pools {
-		go pool.Fill(ctx, g.relays)
+		go pool.Fill(ctx, g.usual)
 	}
 
 	g.pending.Go(func() { g.play(g.Plan.Questions(g.Share)) })

@@ -25,7 +25,7 @@ type Record interface {
 type Run struct {
 	Start time.Time // the end of warm-up
 	// Share has a Count of zero in a history that carries no load.
-	Share       workload.Share
+	Share       Share
 	Nodes       int
 	Floor       int      // of live seats, in the phones' trust root
 	Compromised []uint32 // the seats that the adversary holds
@@ -33,6 +33,9 @@ type Run struct {
 
 // An ID names a question within a run. Zero names none.
 type ID uint64
+
+// A Share is one of Count parts of the load.
+type Share struct{ Index, Count int }
 
 const shareBits = 12
 

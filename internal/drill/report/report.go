@@ -128,6 +128,9 @@ func (s *Summary) Report() (*Report, error) {
 	if r.GeneratorLateP99Ms > punctual {
 		r.Notes = append(r.Notes, fmt.Sprintf("The generator was %v ms late at p99, so the latency rows measure the generator too.", r.GeneratorLateP99Ms))
 	}
+	if s.NearRelays {
+		r.Notes = append(r.Notes, "Phones started at a relay on their own host, so the waits hold no network between the two.")
+	}
 	r.Passed = len(r.Troubles) == 0 && len(r.Violations) == 0 &&
 		!slices.ContainsFunc(r.Rows, func(row Row) bool { return !row.OK && !row.BeyondBrief })
 	return r, nil

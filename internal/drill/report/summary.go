@@ -31,6 +31,8 @@ type Summary struct {
 	Start    time.Time
 	// Parts names the histories that are in the summary, and Expected all those of the run.
 	Parts, Expected []string
+	// NearRelays says that some phones started at a relay on their own host.
+	NearRelays bool
 
 	// Promises is nil unless a checker has judged every history.
 	Promises record.Findings
@@ -108,7 +110,7 @@ func (s *Summary) Merge(o *Summary) error {
 	case slices.ContainsFunc(o.Parts, func(p string) bool { return slices.Contains(s.Parts, p) }):
 		return fmt.Errorf("%q would be counted twice", o.Parts)
 	}
-	s.Parts = append(s.Parts, o.Parts...)
+	s.Parts, s.NearRelays = append(s.Parts, o.Parts...), s.NearRelays || o.NearRelays
 	if s.Promises == nil || o.Promises == nil {
 		s.Promises = nil
 	} else {

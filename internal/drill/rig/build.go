@@ -2,9 +2,11 @@ package rig
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,7 +16,9 @@ import (
 	"larchmere.example/blindlot/internal/config"
 	"larchmere.example/blindlot/internal/drill/rig/disk"
 	"larchmere.example/blindlot/internal/drill/rig/network"
+	"larchmere.example/blindlot/internal/drill/rig/valve"
 	"larchmere.example/blindlot/internal/durable"
+	"larchmere.example/blindlot/internal/mtls"
 	"larchmere.example/blindlot/internal/provision"
 	"larchmere.example/blindlot/internal/supervisor"
 	"larchmere.example/blindlot/internal/topology"
@@ -35,7 +39,15 @@ func (r *Rig) build() (err error) {
 		return err
 	}
 	for _, m := range r.topology.Machines {
-		if r.opts.Resume || r.opts.Machines != nil && !slices.Contains(r.opts.Machines, m.Name) {
+		if r.opts.Machines != nil && !slices.Contains(r.opts.Machines, m.Name) {
+			continue
+		}
+		if r.network == nil && r.opts.anyFault(m.Role, Fault.canUseValve) {
+			if err := r.fitValve(m); err != nil {
+				return err
+			}
+		}
+		if r.opts.Resume {
 			continue
 		}
 		if r.opts.anyFault(m.Role, Fault.needsVolume) {
@@ -122,6 +134,32 @@ func (r *Rig) startDelayLine() error {
 		_ = line.Wait() // killed
 		return err
 	}, nil)
+}
+
+// fitValve makes this host's copy of m's config name a valve's ports in place of the log's replicas.
+func (r *Rig) fitValve(m topology.Machine) error {
+	v, logs := new(valve.Valve), r.topology.Endpoints(mtls.Log)
+	r.valves[m.Name] = v
+	for i := range logs {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			return err
+		}
+		_ = r.cleanup.onUndo(l.Close, nil)
+		go v.Serve(l, logs[i].Addr)
+		logs[i].Addr = l.Addr().String()
+	}
+	var cfg map[string]any
+	data, err := os.ReadFile(r.folder.Config(m.Name))
+	if err := errors.Join(err, json.Unmarshal(data, &cfg)); err != nil {
+		return err
+	}
+	mirror, ok := cfg["mirror"].(map[string]any)
+	if !ok {
+		return fmt.Errorf("%s does not follow the log", m.Name)
+	}
+	mirror["logs"] = logs
+	return config.Save(r.folder.Config(m.Name), cfg)
 }
 
 // mountVolume puts a file system of its own under a machine's data folder.

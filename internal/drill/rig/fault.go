@@ -29,6 +29,8 @@ type Fault struct {
 	OneWay bool          // partition
 	By     time.Duration // clock_step
 	Disk   *Snapshot     // old_disk_restart and cluster_restart: from Rig.Snapshot
+	// Targets, if not nil, stands in for Pick. Rigs that each run some of the machines take it from one rig's Choose.
+	Targets []string
 }
 
 // role is that of the processes which f hits.
@@ -60,7 +62,12 @@ func (f Fault) needsNetwork() bool {
 }
 
 // NeedsOneHost reports whether f needs the rig's own network or disks.
-func (f Fault) NeedsOneHost() bool { return f.needsNetwork() || f.needsVolume() }
+func (f Fault) NeedsOneHost() bool { return (f.needsNetwork() || f.needsVolume()) && !f.canUseValve() }
+
+// canUseValve reports whether f freezes a server that only follows the log, and is never called by it for keys.
+func (f Fault) canUseValve() bool {
+	return f.Do == workload.FreezeKeys && f.role() != mtls.Log && f.role() != mtls.Witness
+}
 
 // An Applied fault is in force until it is undone.
 type Applied struct {
@@ -97,7 +104,7 @@ func (r *Rig) Apply(ctx context.Context, f Fault) (*Applied, error) {
 }
 
 func (r *Rig) apply(ctx context.Context, f Fault, a *Applied) error {
-	if f.needsNetwork() && r.network == nil {
+	if f.needsNetwork() && r.network == nil && (r.opts.Machines == nil || f.NeedsOneHost()) {
 		return errors.New("it needs the rig's own network: list it in Options.Faults, and run all machines here")
 	}
 	if f.Do == workload.Partition {
@@ -122,7 +129,12 @@ func (r *Rig) apply(ctx context.Context, f Fault, a *Applied) error {
 			return a.onUndo(func() error { return step(0) }, step(f.By))
 		})
 	case workload.FreezeKeys:
-		return each(targets, func(t target) error { return a.onUndo(r.network.Drop(r.flowsWithLog(t)...)) })
+		return each(targets, func(t target) error {
+			if r.network == nil {
+				return a.onUndo(r.valves[t.name].Shut(), nil)
+			}
+			return a.onUndo(r.network.Drop(r.flowsWithLog(t)...))
+		})
 	case workload.FullDisk:
 		return each(targets, func(t target) error { return a.onUndo(r.volumes[t.name].Fill()) })
 	case workload.Pause:
@@ -239,7 +251,8 @@ func (r *Rig) restartAll(f Fault, picked []target, a *Applied) error {
 func (r *Rig) partition(f Fault, a *Applied) error {
 	zone := 1 + r.random().IntN(r.opts.Zones)
 	if f.Zone == "of_token_leader" {
-		zone = zoneNumber(r.busiest(r.servers(mtls.Ledger)).machine)
+		ledgers := r.servers(mtls.Ledger)
+		zone = zoneNumber(busiest(ledgers, loadsOf(ledgers)).machine)
 	}
 	a.Targets = []string{topology.ZoneName(zone)}
 	for _, m := range r.topology.Machines {

@@ -57,20 +57,57 @@ func (r *Rig) nodes(ctx context.Context) (list []target) {
 	return list
 }
 
-// pick chooses among the processes that no other fault holds.
-func (r *Rig) pick(ctx context.Context, f Fault) ([]target, error) {
-	var list []target
+// candidates lists the processes with f's duty that no other fault holds.
+func (r *Rig) candidates(ctx context.Context, f Fault) (list []target) {
 	switch role := f.role(); role {
 	case "":
-		return nil, nil
 	case mtls.Node:
 		list = r.nodes(ctx)
 	default:
 		list = r.servers(role)
 	}
 	r.mu.Lock()
-	list = slices.DeleteFunc(list, func(t target) bool { return r.held[t.name] || r.held[t.machine.Name] })
-	r.mu.Unlock()
+	defer r.mu.Unlock()
+	return slices.DeleteFunc(list, func(t target) bool { return r.held[t.name] || r.held[t.machine.Name] })
+}
+
+// Loads says how busy each process is that runs here and that f might hit.
+func (r *Rig) Loads(ctx context.Context, f Fault) map[string]float64 {
+	return loadsOf(r.candidates(ctx, f))
+}
+
+func loadsOf(list []target) map[string]float64 {
+	loads := map[string]float64{}
+	for _, t := range list {
+		if t.pid != 0 {
+			loads[t.name] = cpuShare(t.pid)
+		}
+	}
+	return loads
+}
+
+// Choose names the processes that f should hit, given every rig's Loads. The list is never nil.
+func (r *Rig) Choose(ctx context.Context, f Fault, loads map[string]float64) ([]string, error) {
+	targets, err := r.choose(ctx, f, r.candidates(ctx, f), loads)
+	names := []string{}
+	for _, t := range targets {
+		names = append(names, t.name)
+	}
+	return names, err
+}
+
+func (r *Rig) pick(ctx context.Context, f Fault) ([]target, error) {
+	list := r.candidates(ctx, f)
+	if f.Targets != nil {
+		return slices.DeleteFunc(list, func(t target) bool { return !slices.Contains(f.Targets, t.name) }), nil
+	}
+	return r.choose(ctx, f, list, loadsOf(list))
+}
+
+func (r *Rig) choose(ctx context.Context, f Fault, list []target, loads map[string]float64) ([]target, error) {
+	if f.role() == "" {
+		return nil, nil
+	}
 	if len(list) == 0 {
 		return nil, fmt.Errorf("every machine with the duty %q is held by another fault", f.Duty)
 	}
@@ -85,19 +122,14 @@ func (r *Rig) pick(ctx context.Context, f Fault) ([]target, error) {
 			return list[i : i+1], nil
 		}
 	}
-	// Rigs that each run some of the machines agree on a draw, but see only their own load.
-	if f.Pick == "random" || r.opts.Machines != nil {
+	if f.Pick == "random" {
 		return []target{list[r.random().IntN(len(list))]}, nil
 	}
-	return []target{r.busiest(list)}, nil
+	return []target{busiest(list, loads)}, nil
 }
 
-func (r *Rig) busiest(list []target) target {
-	share := map[int]float64{}
-	for _, t := range list {
-		share[t.pid] = cpuShare(t.pid)
-	}
-	return slices.MaxFunc(list, func(a, b target) int { return cmp.Compare(share[a.pid], share[b.pid]) })
+func busiest(list []target, loads map[string]float64) target {
+	return slices.MaxFunc(list, func(a, b target) int { return cmp.Compare(loads[a.name], loads[b.name]) })
 }
 
 // claim holds the targets until a is undone, and returns those that run here.

@@ -19,6 +19,7 @@ import (
 	"larchmere.example/blindlot/internal/cluster"
 	"larchmere.example/blindlot/internal/controller/api"
 	"larchmere.example/blindlot/internal/drill/rig/network"
+	"larchmere.example/blindlot/internal/drill/rig/valve"
 	"larchmere.example/blindlot/internal/drill/workload"
 	"larchmere.example/blindlot/internal/mtls"
 	"larchmere.example/blindlot/internal/provision"
@@ -76,6 +77,7 @@ type Rig struct {
 	cluster  *cluster.Cluster
 	network  *network.Network // nil on loopback or the real network
 	volumes  map[string]*volume
+	valves   map[string]*valve.Valve
 	meter    meter
 	draws    atomic.Uint64
 	cleanup  Applied // what Stop undoes
@@ -91,7 +93,7 @@ type Rig struct {
 func Start(ctx context.Context, opts Options) (_ *Rig, err error) {
 	opts.Zones = cmp.Or(opts.Zones, 3)
 	r := &Rig{
-		opts: opts, volumes: map[string]*volume{}, meter: meter{last: map[reading]time.Duration{}},
+		opts: opts, volumes: map[string]*volume{}, valves: map[string]*valve.Valve{}, meter: meter{last: map[reading]time.Duration{}},
 		held: map[string]bool{}, hit: map[string]bool{}, tampered: map[string]*tampering{}, deaths: map[string]error{},
 	}
 	defer func() {

@@ -28,8 +28,28 @@ func (w *Workload) At(scale string) (*Plan, error) {
 	return &Plan{Workload: w, ScaleName: scale, Scale: s}, nil
 }
 
-// Share is one of Count equal parts of the load. Each has devices of its own.
-type Share struct{ Index, Count int }
+// Share is one of Count parts of the load. Each has as many devices of its own.
+type Share struct {
+	Index, Count int
+	// From and To bound its stretch of the load, which runs from 0 to 1. If To is 0, shares are equal.
+	From, To float64
+}
+
+// Part is the share's fraction of the load.
+func (s Share) Part() float64 {
+	if s.To == 0 {
+		return 1 / float64(s.Count)
+	}
+	return s.To - s.From
+}
+
+// carries returns how many of n requests the share makes.
+func (s Share) carries(n int) int {
+	if s.To == 0 {
+		return s.Of(n)
+	}
+	return int(math.Round(s.To*float64(n)) - math.Round(s.From*float64(n)))
+}
 
 // Of returns how many of n things fall to the share.
 func (s Share) Of(n int) int { return (n + s.Count - 1 - s.Index) / s.Count }
@@ -159,7 +179,7 @@ func poisson(r *rand.Rand, w Window, rate float64) iter.Seq[Seconds] {
 func (p *Plan) Questions(s Share) iter.Seq[Question] {
 	return func(yield func(Question) bool) {
 		r := p.Rand("questions", s.Index)
-		for at := range p.Times(p.Rand("arrivals", s.Index), 1/float64(s.Count), p.DurationS+p.LongestLead()) {
+		for at := range p.Times(p.Rand("arrivals", s.Index), s.Part(), p.DurationS+p.LongestLead()) {
 			if !yield(p.Draw(r, at, p.drawDevice(r, s))) {
 				return
 			}
@@ -265,7 +285,7 @@ func (p *Plan) Refetches(r *rand.Rand, e Event, s Share) iter.Seq[time.Duration]
 	}
 	return func(yield func(time.Duration) bool) {
 		u := 0.0
-		for left := s.Of(p.Scale.RefetchDevices); left > 0; left-- {
+		for left := s.carries(p.Scale.RefetchDevices); left > 0; left-- {
 			u += (1 - u) * (1 - math.Pow(r.Float64(), 1/float64(left))) // the least of the uniform draws left
 			if !yield((e.AtS + Seconds(spread.At(u))).Duration()) {
 				return

@@ -139,7 +139,7 @@ func TestSharesAddUpToTheWorkload(t *testing.T) {
 	var all, early, frequent, prepared, newcomers, during float64
 	for i := range shares {
 		last := time.Duration(math.MinInt64)
-		for q := range p.Questions(Share{i, shares}) {
+		for q := range p.Questions(Share{Index: i, Count: shares}) {
 			if q.At < last || int(q.Device)%shares != i || int(q.Device) >= p.Scale.Devices {
 				t.Fatalf("share %d has %+v after %v", i, q, last)
 			}
@@ -169,7 +169,7 @@ func TestBurstsAreFleetWide(t *testing.T) {
 	p.Scale.BaseRateRPS, p.Arrivals.Profile, p.Arrivals.Burst.CV = 40_000, Curve{{0, 1}}, 0.3
 	var perSecond [2][12]float64
 	for i := range perSecond {
-		for q := range p.Questions(Share{i, 2}) {
+		for q := range p.Questions(Share{Index: i, Count: 2}) {
 			if (Window{0, 12}).Contains(q.At) {
 				perSecond[i][q.At/time.Second]++
 			}
@@ -185,7 +185,7 @@ func TestBurstsAreFleetWide(t *testing.T) {
 
 func TestTheSeedDecides(t *testing.T) {
 	p := samplePlan(t)
-	draw := func() []Question { return slices.Collect(p.Questions(Share{0, 1})) }
+	draw := func() []Question { return slices.Collect(p.Questions(Share{Index: 0, Count: 1})) }
 	first := draw()
 	if !reflect.DeepEqual(first, draw()) {
 		t.Error("one seed gave two runs")
@@ -197,7 +197,7 @@ func TestTheSeedDecides(t *testing.T) {
 
 func TestRefetchesCrowdTheFront(t *testing.T) {
 	p := samplePlan(t)
-	times := slices.Collect(p.Refetches(p.Rand("test", 0), p.Events[1], Share{0, 1}))
+	times := slices.Collect(p.Refetches(p.Rand("test", 0), p.Events[1], Share{Index: 0, Count: 1}))
 	front, _ := slices.BinarySearch(times, 3*time.Second)
 	if len(times) != 2000 || !slices.IsSorted(times) || times[0] < 2*time.Second || times[1999] > 8*time.Second {
 		t.Errorf("%d refetches from %v to %v", len(times), times[0], times[len(times)-1])
