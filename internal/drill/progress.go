@@ -20,6 +20,7 @@ const tallyEvery workload.Seconds = 5
 // A tally is a share's questions that ended since its last.
 type tally struct {
 	Answered, Failed, Open int
+	Shed                   int
 	P50, P99               time.Duration
 }
 
@@ -27,7 +28,7 @@ type tally struct {
 func sendTallies(ctx context.Context, c clock, g *load.Generator, to io.Writer) {
 	for t := firstTally(g.Plan); c.sleep(ctx, t) == nil; t += tallyEvery {
 		p := g.Progress()
-		line := tally{Answered: len(p.Waits), Failed: p.Failed, Open: p.Open}
+		line := tally{Answered: len(p.Waits), Failed: p.Failed, Open: p.Open, Shed: p.Shed}
 		if slices.Sort(p.Waits); len(p.Waits) > 0 {
 			line.P50, line.P99 = p.Waits[len(p.Waits)/2], p.Waits[len(p.Waits)*99/100]
 		}
@@ -52,7 +53,7 @@ func (p *progress) follow(lines io.Reader) {
 	for in := json.NewDecoder(lines); in.Decode(&t) == nil; {
 		p.mu.Lock()
 		s := p.sum
-		p.sum = tally{s.Answered + t.Answered, s.Failed + t.Failed, s.Open + t.Open, max(s.P50, t.P50), max(s.P99, t.P99)}
+		p.sum = tally{s.Answered + t.Answered, s.Failed + t.Failed, s.Open + t.Open, s.Shed + t.Shed, max(s.P50, t.P50), max(s.P99, t.P99)}
 		p.mu.Unlock()
 	}
 }
@@ -72,7 +73,11 @@ func (p *progress) show(ctx context.Context) {
 		if t <= 0 {
 			when = fmt.Sprintf("%*s", len(when), "warm-up")
 		}
-		h.say("%s %7.0f answers/s %6d open %5d failed   added wait p50 %.1f ms, p99 %.1f ms",
-			when, float64(s.Answered)/float64(tallyEvery), s.Open, s.Failed, s.P50.Seconds()*1000, s.P99.Seconds()*1000)
+		shed := ""
+		if s.Shed > 0 {
+			shed = fmt.Sprintf("; the generator shed %d", s.Shed)
+		}
+		h.say("%s %7.0f answers/s %6d open %5d failed   added wait p50 %.1f ms, p99 %.1f ms%s",
+			when, float64(s.Answered)/float64(tallyEvery), s.Open, s.Failed, s.P50.Seconds()*1000, s.P99.Seconds()*1000, shed)
 	}
 }

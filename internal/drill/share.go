@@ -92,9 +92,9 @@ func playShare(ctx context.Context, order shareOrder) (err error) {
 func (s *share) playLoad(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go collectEarly(ctx)
 	opts := load.Options{
 		Plan: s.plan, Share: s.layout.share(s.Index), Start: s.Clock.Start,
+		OnHost:  len(s.layout.Hosts[slices.IndexFunc(s.layout.Hosts, s.local)].Shares),
 		History: s.history, Config: s.config, Relays: s.root.Relays, Expired: s.expiredTokens(), Ahead: s.watchClocks(ctx),
 		NearRelay: s.layout.nearRelay(s.Index),
 	}

@@ -55,6 +55,10 @@ func (g *Generator) scheduleRefetch(r *rand.Rand, at time.Duration) {
 	q := g.Plan.Draw(r, at, uint64(device))
 	q.State = workload.Warm
 	g.after(at-setUp, func() {
+		if g.overwhelmed(at) {
+			g.History.Add(&record.Refetch{At: at, Failed: true})
+			return
+		}
 		s := &session{phone: g.pickUp(q), pool: g.pools[q.Link], fresh: q.NewConnection}
 		defer s.phone.putDown()
 		defer s.end()

@@ -2,7 +2,8 @@
 // sent and got back.
 //
 // Each phone is the real client with state of its own, made when it first asks. Arrivals are open
-// loop: a question is asked at its scheduled time, whatever became of the ones before.
+// loop: a question is asked at its scheduled time, whatever became of the ones before. Only a
+// generator that is itself out of CPU or memory sheds arrivals, and it records each as an error.
 package load
 
 import (
@@ -31,6 +32,8 @@ type Options struct {
 	Share   workload.Share
 	Start   time.Time // the end of warm-up
 	History *record.Writer
+	// OnHost is the number of shares that divide this computer's memory.
+	OnHost int
 
 	Config *blindlot.Config
 	Relays []string // the URLs in Config
@@ -57,24 +60,33 @@ type Generator struct {
 	hooks   probe.Hooks
 	devices devices
 	tokens  tokenPool
+	memory  uint64      // the most that this process may use
+	full    atomic.Bool // it is nearly used up
 	lastID  atomic.Uint64
 	pending sync.WaitGroup // everything that is scheduled or running
 
 	mu       sync.Mutex
 	open     map[*asking]int // with the times that each was seen overdue
 	progress Progress
+	hasShed  bool
+	lastLate time.Duration     // when a question last ended well past its deadline
 	accepted [][]acceptedToken // for each replay_accepted event
 }
 
 // Progress counts a share's ordinary questions since it was last asked for.
 type Progress struct {
 	Failed, Open int
+	Shed         int             // of those that failed
 	Waits        []time.Duration // of those answered
 }
 
 // New returns a generator, which does nothing until Run.
 func New(opts Options) (*Generator, error) {
 	g := &Generator{Options: opts, open: map[*asking]int{}, accepted: make([][]acceptedToken, len(opts.Plan.Events))}
+	var err error
+	if g.memory, err = memoryFor(opts.OnHost); err != nil {
+		return nil, fmt.Errorf("finding how much memory there is: %w", err)
+	}
 	for _, relay := range opts.Relays {
 		u, err := url.Parse(relay)
 		if err != nil {
@@ -116,6 +128,7 @@ func (g *Generator) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	g.ctx = ctx
+	go g.collect(ctx)
 	for _, pool := range g.pools {
 		defer pool.Close()
 	}
@@ -154,7 +167,23 @@ func (g *Generator) play(questions iter.Seq[workload.Question]) {
 // setUp is how long before its arrival a question's device and bytes are made.
 const setUp = 15 * time.Millisecond
 
-func (g *Generator) schedule(a *asking) { g.after(a.plan.At-max(a.plan.PrepareLead, setUp), a.run) }
+func (g *Generator) schedule(a *asking) {
+	q := &a.plan
+	start, end := q.At-max(q.PrepareLead, setUp), g.Plan.DurationS.Duration()
+	ordinary := a.record.Purpose == record.Ordinary
+	if ordinary && q.At-q.PrepareLead >= end {
+		return
+	}
+	due := min(max(start, g.now()), q.At) // a Prepare may lie before the generator's own start
+	g.after(start, func() {
+		switch {
+		case !g.overwhelmed(due):
+			a.run()
+		case !ordinary || q.At < end:
+			a.shed()
+		}
+	})
+}
 
 // after calls do, in a goroutine of its own, at about the given time.
 func (g *Generator) after(t time.Duration, do func()) {
@@ -183,6 +212,7 @@ func (g *Generator) each(times iter.Seq[time.Duration], before time.Duration, do
 
 // A question has hung if it is still open on hungAfter looks past its deadline, a second apart.
 // A look counts only if a goroutine gets its turn promptly, or it is the generator that is at fault.
+// Nor does it count while a generator that had to shed is still working off overdue questions.
 const (
 	hungAfter = 5
 	promptly  = 10 * time.Millisecond
@@ -206,8 +236,9 @@ func (g *Generator) drain() error {
 		}
 		var hung []*asking
 		g.mu.Lock()
+		backlog := g.hasShed && now-g.lastLate < hungAfter*time.Second
 		for a, looks := range g.open {
-			if now > a.deadline {
+			if now > a.deadline && !backlog {
 				if g.open[a] = looks + 1; looks >= hungAfter {
 					hung = append(hung, a)
 				}

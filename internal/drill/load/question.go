@@ -72,9 +72,6 @@ func (a *asking) run() {
 	g, q := a.g, &a.plan
 	end := g.Plan.DurationS.Duration()
 	if a.record.Purpose == record.Ordinary {
-		if q.At-q.PrepareLead >= end {
-			return
-		}
 		g.tokens.earn()
 	}
 	if a.phone == nil {
@@ -86,6 +83,10 @@ func (a *asking) run() {
 	if q.Prepared {
 		a.phone.client.PrepareContext(ctx)
 		if time.Sleep(min(q.At, end) - setUp - g.now()); q.At >= end && a.record.Purpose == record.Ordinary {
+			return
+		}
+		if g.overwhelmed(q.At) {
+			a.shed()
 			return
 		}
 	}
@@ -235,6 +236,9 @@ func (a *asking) finish(result record.Result, err error) {
 
 	g.mu.Lock()
 	delete(g.open, a)
+	if result != record.Hung && now > a.deadline+time.Second {
+		g.lastLate = now
+	}
 	if r.Purpose == record.Ordinary && r.Habit == workload.Patient {
 		if result == record.Answered {
 			g.progress.Waits = append(g.progress.Waits, r.AddedFirst)

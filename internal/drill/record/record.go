@@ -119,6 +119,9 @@ func (r Result) String() string {
 	return [...]string{"answered", "failed", "vanished", "opaque", "wrong", "truncated", "hung"}[r]
 }
 
+// Shed is the Error of a question that the generator had no CPU or memory to ask.
+const Shed = "shed by the generator"
+
 // Question is one thing that a user asked, or one bad request.
 type Question struct {
 	ID      ID

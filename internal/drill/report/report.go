@@ -131,6 +131,9 @@ func (s *Summary) Report() (*Report, error) {
 	if s.NearRelays {
 		r.Notes = append(r.Notes, "Phones started at a relay on their own host, so the waits hold no network between the two.")
 	}
+	if shed := s.Errors[record.Shed]; shed > 0 {
+		r.Notes = append(r.Notes, fmt.Sprintf("The generator ran out of CPU or memory, and never asked %d questions. Each counts as an error.", shed))
+	}
 	r.Passed = len(r.Troubles) == 0 && len(r.Violations) == 0 &&
 		!slices.ContainsFunc(r.Rows, func(row Row) bool { return !row.OK && !row.BeyondBrief })
 	return r, nil

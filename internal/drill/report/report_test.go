@@ -205,3 +205,18 @@ func TestTextStaysTextInThePage(t *testing.T) {
 		t.Errorf("%v: %s", err, page)
 	}
 }
+
+func TestShedQuestionsAreErrorsOfTheGenerators(t *testing.T) {
+	plan := planWith(t, "", `{"metric": "error_share", "window_s": [0, 12], "max": 0.01},
+		{"metric": "added_first_p99_ms", "window_s": [0, 12], "max": 1000}`)
+	r := judge(t, plan, all(
+		questions(95, record.Question{At: sec}),
+		questions(5, record.Question{At: sec, Result: record.Failed, Error: record.Shed, Attempts: []record.Attempt{}}),
+	)...)
+	if r.Passed || r.Rows[0].Value != 0.05 || r.Rows[1].Value != infinite || r.Errors[record.Shed] != 5 {
+		t.Errorf("passed %v, with rows %+v and errors %v", r.Passed, r.Rows, r.Errors)
+	}
+	if notes := strings.Join(r.Notes, " "); !strings.Contains(notes, "never asked 5 questions") {
+		t.Errorf("the notes are %q", notes)
+	}
+}

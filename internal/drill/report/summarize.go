@@ -276,7 +276,7 @@ func (z *summarizer) measure(metric workload.Metric, c *cell, q *record.Question
 			c.Hits += one(revoked && a.At >= since)
 		}
 	case workload.TargetAttemptExposure, workload.TargetQuestionExposure:
-		if q.Targeted {
+		if q.Targeted && q.Error != record.Shed { // one that was never asked must not raise the bound
 			z.expose(metric, c, q)
 		}
 	}

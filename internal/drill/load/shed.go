@@ -1,0 +1,35 @@
+package load
+
+import (
+	"time"
+
+	"larchmere.example/blindlot/internal/drill/record"
+	"larchmere.example/blindlot/internal/drill/workload"
+)
+
+// farBehind is the lateness at which a generator starts nothing more. Slow servers make no
+// generator late, however many questions they leave open: only its own want of CPU does.
+const farBehind = 2 * time.Second
+
+// overwhelmed reports whether work that was due at the given time must be shed. A generator that
+// took on all of it would be killed for memory, and its whole history would go unchecked.
+func (g *Generator) overwhelmed(due time.Duration) bool {
+	return g.full.Load() || g.now()-due > farBehind
+}
+
+// shed records a question that is never asked. It counts as an error, whatever its phone's habit.
+func (a *asking) shed() {
+	g, r := a.g, &a.record
+	a.state.Lock()
+	defer a.state.Unlock()
+	a.finished = true
+	r.Habit, r.Result, r.Error = workload.Patient, record.Failed, record.Shed
+	r.At, r.Late, r.End = a.plan.At, max(g.now()-a.plan.At, 0), a.plan.At+g.Plan.Clients.DeadlineSlackS.Duration()
+	g.History.Add(r)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.hasShed = true; r.Purpose == record.Ordinary {
+		g.progress.Failed++
+		g.progress.Shed++
+	}
+}
