@@ -73,7 +73,7 @@ const (
 func rigOptions(plan *workload.Plan) rig.Options {
 	opts := rig.Options{
 		Nodes: plan.Scale.Nodes, Zones: plan.Network.Zones, ZoneRTT: plan.Network.ZoneRTTMs.Duration(),
-		Rate: plan.PeakRate(), FirstKeysAge: firstKeysAge, Seed: uint64(plan.Seed),
+		Rate: plan.PeakRate(), FirstKeysAge: firstKeysAge, Seed: uint64(plan.Seed), Cores: plan.Scale.FabricCores,
 	}
 	for _, e := range plan.Events {
 		if e.IsFault() {
@@ -274,7 +274,7 @@ func (h *host) runShare(ctx context.Context, group *supervisor.Group, order shar
 	if err != nil {
 		return err
 	}
-	if err := group.Start(cmd); err != nil {
+	if err := h.rig.Aside(func() error { return group.Start(cmd) }); err != nil {
 		return err
 	}
 	progress.follow(lines)

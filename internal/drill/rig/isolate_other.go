@@ -8,3 +8,5 @@ import "errors"
 func Isolate(Options) error { return errors.New("the drill needs Linux") }
 
 func isolated() bool { return false }
+
+func onCores(_ int, _ bool, start func() error) error { return start() }

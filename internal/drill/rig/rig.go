@@ -37,6 +37,7 @@ type Options struct {
 	DailyQuota   uint32        // tokens for one account; 0 is plenty
 	FirstKeysAge time.Duration // how old the first gateway and token keys are
 	Seed         uint64        // drives random picks
+	Cores        int           // if not 0, servers and nodes are confined to this many
 
 	NodeBinary string // the first release, which Start publishes; empty if another host does
 	NodeConfig []byte // its measured configuration
@@ -148,11 +149,18 @@ func (r *Rig) command(self string, m topology.Machine) supervisor.Spec {
 	if r.opts.Blindlot != "" && clock == steadyClock && m.Role != mtls.Platform {
 		spec.Argv = []string{r.opts.Blindlot}
 	}
-	if r.network != nil {
-		spec.Within = func(start func() error) error { return r.network.Within(netip.MustParseAddr(m.Host), start) }
+	spec.Within = func(start func() error) error {
+		confined := func() error { return onCores(r.opts.Cores, true, start) }
+		if r.network == nil {
+			return confined()
+		}
+		return r.network.Within(netip.MustParseAddr(m.Host), confined)
 	}
 	return spec
 }
+
+// Aside runs start, so that the process that it starts keeps off the cores that are the fabric's own.
+func (r *Rig) Aside(start func() error) error { return onCores(r.opts.Cores, false, start) }
 
 // noteExit records a death that no fault explains. The server is restarted, as systemd would.
 func (r *Rig) noteExit(exit supervisor.Exit) {

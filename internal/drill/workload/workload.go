@@ -63,6 +63,7 @@ type Scale struct {
 	Nodes               int             `json:"nodes"`
 	BaseRateRPS         float64         `json:"base_rate_rps"`
 	InferenceCPUMs      Millis          `json:"inference_cpu_ms"`
+	FabricCores         int             `json:"fabric_cores,omitempty"`
 	RefetchDevices      int             `json:"refetch_devices,omitempty"`
 	TargetedDevices     int             `json:"targeted_devices,omitempty"`
 	TargetedRateRPSEach float64         `json:"targeted_rate_rps_each,omitempty"`
