@@ -38,7 +38,7 @@ func lead[Request, Reply any](c *controller, call func(*leader, *http.Request, R
 	return func(w http.ResponseWriter, r *http.Request) {
 		l := c.leader.Load()
 		if l == nil {
-			problem.Write(w, problem.NotLeader)
+			api.Refer(w, c.cfg.Peers)
 			return
 		}
 		var request Request

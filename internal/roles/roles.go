@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"syscall"
 	"time"
@@ -66,6 +67,7 @@ func Define[C Config](name mtls.Role, summary string, create func(C) error, run 
 		return withConfig(configFile, func(c C) error {
 			env := serve.NewEnv(c.Common().Name)
 			env.Now = now
+			slog.SetDefault(env.Log) // libraries log JSON too
 			if name == mtls.Relay || name == mtls.Gateway {
 				go serve.Economize(ctx)
 			}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -23,12 +24,13 @@ import (
 type Client struct {
 	logs   []serve.Endpoint
 	http   *http.Client
-	leader atomic.Int64 // index of the replica to try first
+	known  replicas     // logs, and any that they have referred to
+	leader atomic.Int64 // index in known of the replica to try first
 }
 
 // NewClient returns a client for the log's replicas.
 func NewClient(logs []serve.Endpoint, id *mtls.Identity) *Client {
-	return &Client{logs: logs, http: id.HTTPClient(mtls.Log)}
+	return &Client{logs: logs, known: replicas{list: slices.Clone(logs)}, http: id.HTTPClient(mtls.Log)}
 }
 
 // Close drops idle connections.
@@ -138,15 +140,16 @@ func call[Reply any](ctx context.Context, c *Client, name string, request any, p
 	for tries := 1; ; tries++ {
 		first := c.leader.Load()
 		try, cancel := context.WithTimeout(ctx, patience)
-		err := c.do(try, c.logs[first], http.MethodPost, name, bytes.NewReader(body), func(r io.Reader) error {
+		err := c.do(try, c.known.all()[first], http.MethodPost, name, bytes.NewReader(body), func(r io.Reader) error {
 			return json.NewDecoder(io.LimitReader(r, maxReply)).Decode(&reply)
 		})
 		cancel()
 		if final(err) {
 			return reply, err
 		}
-		c.leader.CompareAndSwap(first, (first+1)%int64(len(c.logs)))
-		if tries%len(c.logs) == 0 && sleep.For(ctx, 100*time.Millisecond) != nil || ctx.Err() != nil {
+		n := len(c.known.all())
+		c.leader.CompareAndSwap(first, (first+1)%int64(n))
+		if tries%n == 0 && sleep.For(ctx, 100*time.Millisecond) != nil || ctx.Err() != nil {
 			return reply, fmt.Errorf("no log replica took the call (last: %w): %w", err, ctx.Err())
 		}
 	}
@@ -169,6 +172,7 @@ func (c *Client) do(ctx context.Context, at serve.Endpoint, method, name string,
 	}
 	defer resp.Body.Close()
 	if resp.StatusCode != http.StatusOK {
+		c.known.learn(resp.Header)
 		return problem.Read(resp)
 	}
 	return read(resp.Body)
