@@ -25,14 +25,14 @@ type attempt struct {
 	question *question
 	ctx      context.Context
 	cancel   context.CancelCauseFunc
-	relay    server
+	relay    atomic.Pointer[server]
 	seal     probe.Seal
 	receipt  *Receipt
 	size     int
 	silences int // the question's, before this attempt
 
 	upload  *loan
-	reply   io.Closer
+	way     *delivery
 	head    *bhttp.Response // the node's
 	content *stream.Reader
 	unspent bool
@@ -59,7 +59,8 @@ func (q *question) send(snap *snapshot) (*attempt, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &attempt{question: q, relay: c.relays.current(snap.Root().Relays), size: len(q.body), silences: q.silences}
+	a, relay := &attempt{question: q, size: len(q.body), silences: q.silences}, c.relays.current(snap.Root().Relays)
+	a.relay.Store(&relay)
 	size := len(q.head.AppendHead(nil, len(q.body))) + len(q.body) + 1 // the last byte says that there are no trailers
 	body, err := a.sealed(stream.Chain{
 		q.head.Encoder(len(q.body)), inner, exchange.AskRequest(tok).Encoder(envelope.RequestSize(size)), outer,
@@ -70,7 +71,7 @@ func (q *question) send(snap *snapshot) (*attempt, error) {
 	a.receipt = newReceipt(to, snap.memory, now)
 	a.seal = probe.Seal{
 		Attempt: q.plan.attempts + 1, Seat: q.pick.Seat, Measurement: to.Measurement(), KeyID: to.KeyID(),
-		Checkpoint: snap.tree(), LiveSeats: int(q.pick.Live), Relay: a.relay.url,
+		Checkpoint: snap.tree(), LiveSeats: int(q.pick.Live), Relay: relay.url,
 		Token: probe.Token(*q.token), TokenDigest: tok.Digest(), At: now,
 	}
 	if hook := c.opts.Probe.Seal; hook != nil {
@@ -84,7 +85,8 @@ func (q *question) send(snap *snapshot) (*attempt, error) {
 	a.heard.touch()
 	a.timer = time.AfterFunc(time.Hour, a.watch)
 	a.timer.Reset(quiet) // only now that watch can see the timer
-	err = a.exchange(body, outer.Response(), inner.Response())
+	a.way = a.deliver(snap.Root().Relays, body, outer)
+	err = a.open(inner.Response())
 	if !a.unspent {
 		q.token = nil
 		q.plan.spent++
@@ -96,44 +98,24 @@ func (q *question) send(snap *snapshot) (*attempt, error) {
 	return a, nil
 }
 
-// exchange posts the sealed question, and opens the reply as far as the node's head.
-func (a *attempt) exchange(body io.Reader, outer *ohttp.ResponseOpener, inner *envelope.ResponseOpener) error {
-	q := a.question
-	//nolint:bodyclose // end closes it
-	resp, err := q.client.do(a.ctx, a.relay.url+exchange.OHTTPPath, http.Header{
-		"Content-Type": {ohttp.Chunked.RequestType()}, "Incremental": {"?1"},
-	}, body)
-	if err != nil {
-		a.unspent = neverSent(err)
-		return a.broke(blameLink, err)
-	}
-	a.reply = resp.Body
-	if err := checkReply(resp, ohttp.Chunked); err != nil {
-		a.unspent = resp.Header.Get(exchange.TokenField) == exchange.Unspent
-		return a.refused(err)
-	}
-	q.reached = true
-
-	gateway := bhttp.NewResponseDecoder()
-	sealed := stream.NewReader(listener{resp.Body, &a.heard}, stream.Chain{outer, gateway})
-	if err := sealed.Until(gateway.HasHead); err != nil {
-		return a.broke(blamePath, err)
-	}
-	if head := &gateway.Response; head.Status != http.StatusOK {
-		a.unspent = exchange.IsUnspent(head)
-		content, err := io.ReadAll(io.LimitReader(sealed, exchange.ReplySize))
-		switch {
-		case err != nil:
-			return a.broke(blamePath, err)
-		case exchange.IsBundle(head):
-			return q.rekeyed(content)
-		default:
-			return a.refused(refused(problem.Parse(head.Status, content)))
-		}
+// open judges the delivery, and opens its reply as far as the node's head.
+func (a *attempt) open(inner *envelope.ResponseOpener) error {
+	q, d := a.question, a.way
+	a.unspent = d.unspent
+	q.reached = q.reached || d.reply.body != nil && (d.refusal == nil || d.vouched)
+	switch {
+	case d.reply.body == nil:
+		return a.broke(blameLink, d.broke)
+	case d.broke != nil:
+		return a.broke(blamePath, d.broke)
+	case d.refusal != nil:
+		return a.refused(d.refusal)
+	case d.sealed == nil:
+		return q.rekeyed(d.bundle)
 	}
 
 	node := bhttp.NewResponseDecoder()
-	a.content = stream.NewReader(sealed, stream.Chain{inner, node})
+	a.content = stream.NewReader(d.sealed, stream.Chain{inner, node})
 	if err := a.content.Until(node.HasHead); err != nil {
 		return a.broke(blameSeat, err)
 	}
@@ -173,7 +155,7 @@ func (q *question) rekeyed(bundle []byte) error {
 // refused moves on from the relay, unless the fault is plainly not of its path.
 func (a *attempt) refused(f *fault) error {
 	if f.blame != blameBusy && !errors.Is(f, problem.TokenSpent) {
-		a.question.client.relays.leave(a.relay)
+		a.question.client.relays.leave(*a.relay.Load())
 	}
 	return f
 }
@@ -200,7 +182,7 @@ func (a *attempt) broke(b blame, err error) error {
 		// The phone's own loss of signal looks the same, and is no reason to redraw.
 		b = blameLink
 	}
-	a.question.client.relays.leave(a.relay)
+	a.question.client.relays.leave(*a.relay.Load())
 	if b == blameLink && !a.started.Load() {
 		return blamed(b, Offline, err)
 	}
@@ -250,9 +232,7 @@ func (a *attempt) end(err error) {
 	a.once.Do(func() {
 		a.timer.Stop()
 		a.cancel(context.Canceled)
-		if a.reply != nil {
-			_ = a.reply.Close()
-		}
+		a.way.close()
 		if a.upload != nil {
 			a.upload.recall()
 		}
@@ -264,7 +244,7 @@ func (a *attempt) end(err error) {
 
 // A listener reads a reply, and notes how long each read waits. An app that is slow to read causes no silence.
 type listener struct {
-	body  io.Reader
+	body  io.ReadCloser
 	heard *activity
 }
 
@@ -273,7 +253,7 @@ type linkError struct{ error }
 
 func (e linkError) Unwrap() error { return e.error }
 
-func (l listener) Read(p []byte) (int, error) {
+func (l *listener) Read(p []byte) (int, error) {
 	l.heard.touch()
 	n, err := l.body.Read(p)
 	if err != nil && err != io.EOF {

@@ -14,6 +14,7 @@ type rotation struct {
 	step int64
 	// usual is how long a small request has been taking, in nanoseconds, or 0 before the first.
 	usual atomic.Int64
+	path  path
 }
 
 // A server is one place in a rotation.
@@ -55,8 +56,10 @@ type race[T any] struct {
 	among *rotation
 	urls  []string
 	// slow is the least wait before the next server is asked too.
-	slow  time.Duration
-	fetch func(ctx context.Context, url string) (T, error)
+	slow time.Duration
+	// trip, unless 0, is the usual time to a receipt. A first server that is slack beyond a few of them is doubted.
+	trip, slack time.Duration
+	fetch       func(ctx context.Context, url string) (T, error)
 	// reconnect is called once if every server stays silent. They are then asked again.
 	reconnect func()
 	// judge is called with each result, one at a time.
@@ -94,6 +97,7 @@ func (r race[T]) run(ctx context.Context) {
 		timer                    = time.NewTimer(slow)
 		results                  = make(chan result, 2*len(r.urls))
 		limit, start             = len(r.urls), time.Now()
+		silent                   = make(chan struct{}, 1)
 		asked, answered, usables int
 	)
 	defer timer.Stop()
@@ -104,7 +108,16 @@ func (r race[T]) run(ctx context.Context) {
 		s, began := pick(r.urls, first+int64(asked)*r.among.step), time.Now()
 		asked++
 		timer.Reset(slow)
+		early := asked == 1 && limit > 1 && r.trip > 0
 		go func() {
+			ctx := ctx
+			if path := &r.among.path; !path.justHeard(s.url) {
+				watch := newLookout(path)
+				if ctx = watch.context(ctx); early {
+					watch.doubt(r.trip, r.slack, 0, func() { silent <- struct{}{} })
+					defer watch.stop()
+				}
+			}
 			value, err := r.fetch(ctx, s.url)
 			results <- result{s, value, err, time.Since(began)}
 		}()
@@ -112,6 +125,10 @@ func (r race[T]) run(ctx context.Context) {
 	}
 	for askNext(); answered < asked; {
 		select {
+		case <-silent:
+			if asked == 1 {
+				askNext()
+			}
 		case <-timer.C:
 			slow *= 2 // if the link is what is slow, more requests only make it worse
 			switch {
@@ -127,7 +144,9 @@ func (r race[T]) run(ctx context.Context) {
 				askNext()
 			}
 		case got := <-results:
-			answered++
+			if answered++; got.err == nil {
+				r.among.path.heard(got.server.url)
+			}
 			v := r.judge(got.server, got.value, got.err)
 			if v == usable {
 				usables++

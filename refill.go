@@ -100,7 +100,7 @@ func (c *Client) fetchTokens(ctx context.Context, snap *snapshot, needed bool) e
 	if hooks.Batch > 0 {
 		count = hooks.Batch
 	}
-	tokens, err := c.issue(ctx, snap, count)
+	tokens, err := c.issue(ctx, snap, count, needed)
 	if err != nil {
 		return err
 	}
@@ -123,7 +123,7 @@ func (c *Client) fetchTokens(ctx context.Context, snap *snapshot, needed bool) e
 }
 
 // issue gets at least one and at most count tokens, under the manifest's one key.
-func (c *Client) issue(ctx context.Context, snap *snapshot, count int) ([]device.Token, error) {
+func (c *Client) issue(ctx context.Context, snap *snapshot, count int, urgent bool) ([]device.Token, error) {
 	account, err := c.account(ctx)
 	if err != nil {
 		return nil, err
@@ -139,8 +139,13 @@ func (c *Client) issue(ctx context.Context, snap *snapshot, count int) ([]device
 	var (
 		tokens  []device.Token
 		failure error
+		trip    time.Duration
 	)
+	if urgent {
+		trip = max(c.roundTrip(ctx), c.issuers.path.roundTrip())
+	}
 	race[[]byte]{
+		trip: trip, slack: issuerSlack,
 		among: &c.issuers, urls: snap.Root().Issuers, slow: c.relays.slowAfter(slowIssuer), reconnect: c.NetworkChanged,
 		fetch: func(ctx context.Context, url string) ([]byte, error) {
 			header := http.Header{"Content-Type": {token.BatchRequestType}, "Authorization": {"Bearer " + account}}

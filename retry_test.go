@@ -47,7 +47,11 @@ func TestFaultsOfThePathCostNoRedraw(t *testing.T) {
 		attempts int
 	}{
 		"relay killed": {atRelay(func(*http.Request) (*http.Response, error) { return nil, errors.New("reset") }), 0, 2},
-		"relay paused": {atRelay(hang), 2001 * time.Millisecond, 2},
+		"relay paused": {atRelay(hang), 6 * time.Millisecond, 1},
+		"relay paused after its receipt": {atRelay(func(req *http.Request) (*http.Response, error) {
+			fabrictest.Receipt(req)
+			return hang(req)
+		}), 2001 * time.Millisecond, 2},
 		"relay without a gateway": {atRelay(func(*http.Request) (*http.Response, error) {
 			return fabrictest.Problem(problem.Unavailable), nil
 		}), 0, 2},
@@ -83,6 +87,7 @@ func TestFaultsOfThePathCostNoRedraw(t *testing.T) {
 			simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
 				p.answer("before")
 				p.prepare()
+				time.Sleep(time.Second)
 				tc.strike(p, f)
 				within(t, tc.limit, func() {
 					if a := p.answer("during"); a.Attempts != tc.attempts {

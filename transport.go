@@ -86,6 +86,8 @@ func send(ctx context.Context, via http.RoundTripper, url string, header http.He
 	method := http.MethodPost
 	if body == nil {
 		method = http.MethodGet
+	} else {
+		askReceipt(ctx, header)
 	}
 	req, err := http.NewRequestWithContext(ctx, method, url, body)
 	if err != nil {

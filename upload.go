@@ -1,7 +1,6 @@
 package blindlot
 
 import (
-	"bytes"
 	"context"
 	"io"
 	"sync"
@@ -14,14 +13,14 @@ import (
 const wholeBelow = 128 << 10
 
 // sealed returns the question as it passes through the layers.
-func (a *attempt) sealed(layers stream.Chain) (io.Reader, error) {
+func (a *attempt) sealed(layers stream.Chain) (*spool, error) {
 	body := a.question.body
 	if len(body) >= wholeBelow {
 		a.upload = &loan{rest: body}
-		return stream.NewReader(a.upload, layers), nil
+		return &spool{source: stream.NewReader(a.upload, layers)}, nil
 	}
 	sealed, err := layers.Append(make([]byte, 0, envelope.RequestSize(len(body)+128)+1024), body, true)
-	return bytes.NewReader(sealed), err
+	return &spool{whole: sealed}, err
 }
 
 // A loan lends the caller's bytes to a transport, which may go on reading after its request has failed.

@@ -75,7 +75,7 @@ func (a *attempt) check() error {
 		limit += 2 * a.uploadTime()
 	}
 	silence := a.heard.silence()
-	if !c.answers(a.ctx, a.relay, min(wait, maxCheckWait)) {
+	if !c.answers(a.ctx, *a.relay.Load(), min(wait, maxCheckWait)) {
 		return errSilentRelay
 	}
 	if silence >= 2*quiet {

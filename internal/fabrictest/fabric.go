@@ -12,6 +12,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httptrace"
 	"strconv"
 	"sync"
 	"time"
@@ -113,12 +114,25 @@ func (f *Fabric) RoundTrip(req *http.Request) (*http.Response, error) {
 	if req.Body != nil {
 		defer req.Body.Close()
 	}
+	if trace := httptrace.ContextClientTrace(req.Context()); trace != nil && trace.WroteHeaders != nil {
+		trace.WroteHeaders()
+	}
 	if f.Intercept != nil {
 		if resp, err := f.Intercept(req); resp != nil || err != nil {
 			return resp, err
 		}
 	}
+	if req.Context().Err() == nil {
+		Receipt(req)
+	}
 	return f.Serve(req)
+}
+
+// Receipt tells the sender of a request that it has arrived, as a reply's first byte does.
+func Receipt(req *http.Request) {
+	if trace := httptrace.ContextClientTrace(req.Context()); trace != nil && trace.GotFirstResponseByte != nil {
+		trace.GotFirstResponseByte()
+	}
 }
 
 // Serve answers a request without Intercept.

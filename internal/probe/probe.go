@@ -24,6 +24,10 @@ type Hooks struct {
 	// NearRelay, if it is among the trust root's relays, is where the client starts, in place of a random one.
 	NearRelay string
 
+	// RoundTrip is asked while the client has measured none. It gives what a client that had been kept
+	// since its device's last question would remember, or 0.
+	RoundTrip func(ctx context.Context) time.Duration
+
 	// View reports each checkpoint that the client accepts. It runs under the storage's lock.
 	View func(ctx context.Context, v View)
 	// Draw reports each seat that a question comes to hold, before anything is sent there for it.

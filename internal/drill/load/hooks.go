@@ -37,9 +37,10 @@ func (g *Generator) newHooks() probe.Hooks {
 		View: func(ctx context.Context, v probe.View) {
 			g.noteCheckpoint(sessionOf(ctx).phone, record.Checkpoint(v.Checkpoint))
 		},
-		Draw:    during((*asking).noteDraw),
-		Seal:    during((*asking).noteSeal),
-		Outcome: during((*asking).noteOutcome),
+		RoundTrip: g.recallTrip,
+		Draw:      during((*asking).noteDraw),
+		Seal:      during((*asking).noteSeal),
+		Outcome:   during((*asking).noteOutcome),
 	}
 }
 

@@ -57,6 +57,7 @@ type Generator struct {
 	relays  []string     // hosts
 	usual   []string     // those of them at which phones start
 	pools   []*line.Pool // by link
+	trips   []trips      // by link
 	hooks   probe.Hooks
 	devices devices
 	tokens  tokenPool
@@ -101,6 +102,7 @@ func New(opts Options) (*Generator, error) {
 		spare := 4 + int(g.rate()*link.Share/4)/len(g.usual)
 		g.pools = append(g.pools, line.NewPool(g.Config.NewTransport(), link, spare))
 	}
+	g.trips = make([]trips, len(g.pools))
 	g.hooks = g.newHooks()
 	g.tokens.init(g)
 	return g, nil

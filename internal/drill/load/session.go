@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"larchmere.example/blindlot/internal/drill/load/line"
 )
@@ -69,11 +70,15 @@ func (s *session) send(req *http.Request, before func(*line.Line)) (*http.Respon
 	if before != nil {
 		before(l)
 	}
+	sent := time.Now()
 	resp, err := l.RoundTrip(req)
 	if err != nil {
 		_ = l.Close()
 		s.release(l)
 		return nil, err
+	}
+	if s.asking != nil && req.Method == http.MethodGet {
+		s.asking.noteView(time.Since(sent))
 	}
 	resp.Body = &replyBody{ReadCloser: resp.Body, session: s, line: l}
 	return resp, nil

@@ -1,0 +1,169 @@
+package blindlot
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"sync/atomic"
+
+	"larchmere.example/blindlot/internal/bhttp"
+	"larchmere.example/blindlot/internal/exchange"
+	"larchmere.example/blindlot/internal/ohttp"
+	"larchmere.example/blindlot/internal/problem"
+	"larchmere.example/blindlot/internal/stream"
+)
+
+// A delivery is the way of an attempt's bytes through one relay, as far as the gateway's verdict.
+//
+// If its relay gives no receipt, an attempt makes a second delivery of the very same bytes through another.
+// That costs no token and shows the question to no other seat. The ledger accepts one of the two at most,
+// and only one's reply is read on.
+type delivery struct {
+	relay  server
+	cancel context.CancelFunc
+	reply  listener // its body is nil until a relay has answered
+
+	// A delivery ends with one of these.
+	sealed  *stream.Reader // the node's answer, since the token was accepted
+	bundle  []byte         // the seat's new one
+	refusal *fault
+	broke   error // a failure to send, or with a reply to read it
+
+	unspent bool
+	vouched bool // the gateway sealed the verdict
+}
+
+func (d *delivery) post(ctx context.Context, c *Client, body io.Reader, outer *ohttp.ResponseOpener) {
+	resp, err := c.do(ctx, d.relay.url+exchange.OHTTPPath, http.Header{
+		"Content-Type": {ohttp.Chunked.RequestType()}, "Incremental": {"?1"},
+	}, body)
+	if err != nil {
+		d.broke, d.unspent = err, neverSent(err)
+		return
+	}
+	d.reply.body = resp.Body
+	defer func() {
+		if d.sealed == nil {
+			_ = resp.Body.Close() // which also stops the upload
+		}
+	}()
+	if d.refusal = checkReply(resp, ohttp.Chunked); d.refusal != nil {
+		d.unspent = resp.Header.Get(exchange.TokenField) == exchange.Unspent
+		return
+	}
+	gateway := bhttp.NewResponseDecoder()
+	sealed := stream.NewReader(&d.reply, stream.Chain{outer, gateway})
+	if d.broke = sealed.Until(gateway.HasHead); d.broke != nil {
+		return
+	}
+	head := &gateway.Response
+	if d.vouched = true; head.Status == http.StatusOK {
+		d.sealed = sealed
+		return
+	}
+	d.unspent = exchange.IsUnspent(head)
+	content, err := io.ReadAll(io.LimitReader(sealed, exchange.ReplySize))
+	switch {
+	case err != nil:
+		d.broke = err
+	case exchange.IsBundle(head):
+		d.bundle = content
+	default:
+		d.refusal = refused(problem.Parse(head.Status, content))
+	}
+}
+
+// beaten reports whether the token may have gone to the attempt's other delivery.
+func (d *delivery) beaten() bool { return d.refusal != nil && errors.Is(d.refusal, problem.TokenSpent) }
+
+func (d *delivery) close() {
+	if d.cancel != nil {
+		d.cancel()
+	}
+	if d.sealed != nil {
+		_ = d.reply.body.Close()
+	}
+}
+
+// deliver posts the sealed question, and returns the delivery that decides the attempt.
+func (a *attempt) deliver(relays []string, body *spool, outer *ohttp.RequestSealer) *delivery {
+	q, c := a.question, a.question.client
+	first := &delivery{relay: *a.relay.Load(), reply: listener{heard: &a.heard}}
+	own, trip := body.reader(), c.roundTrip(a.ctx)
+	if trip == 0 || len(relays) < 2 || q.plan.attemptsLeft() <= 0 || c.relays.path.justHeard(first.relay.url) {
+		body.forget()
+		first.post(a.ctx, c, own, outer.Response())
+		return first
+	}
+
+	var (
+		watch   = newLookout(&c.relays.path)
+		second  *spare // is set before the watch stops, or never
+		givenUp atomic.Bool
+	)
+	ctx, cancel := context.WithCancel(a.ctx)
+	first.cancel = cancel
+	watch.alive = func() {
+		if second == nil {
+			body.forget()
+		} else if left, _ := second.watch.progress(); !left {
+			second.cancel()
+		}
+	}
+	watch.doubt(trip, relaySlack, a.size, func() {
+		second = a.sendSpare(pick(relays, first.relay.at+c.relays.step), body.reader(), outer.Response(), func(d *delivery) {
+			if _, alive := watch.progress(); d.sealed != nil || d.vouched && !d.beaten() && !alive {
+				givenUp.Store(true)
+				cancel()
+			}
+		})
+	})
+	first.post(watch.context(ctx), c, own, outer.Response())
+	if watch.stop(); second == nil {
+		return first
+	}
+	return a.choose(first, second, &givenUp)
+}
+
+// A spare is an attempt's second delivery.
+type spare struct {
+	delivery
+	watch *lookout
+	done  chan struct{}
+}
+
+func (a *attempt) sendSpare(relay server, body io.Reader, outer *ohttp.ResponseOpener, ended func(*delivery)) *spare {
+	c := a.question.client
+	s := &spare{watch: newLookout(&c.relays.path), done: make(chan struct{})}
+	ctx, cancel := context.WithCancel(a.ctx)
+	s.relay, s.cancel, s.reply.heard = relay, cancel, new(activity)
+	go func() {
+		defer close(s.done)
+		s.post(s.watch.context(ctx), c, body, outer)
+		ended(&s.delivery)
+	}()
+	return s
+}
+
+// choose takes one of two deliveries, once the first has ended or been given up, and closes the other.
+func (a *attempt) choose(first *delivery, second *spare, givenUp *atomic.Bool) *delivery {
+	if first.sealed != nil && !givenUp.Load() {
+		second.cancel()
+	} else {
+		a.relay.Store(&second.relay) // for the watchdog
+		a.heard.touch()
+	}
+	<-second.done
+	chosen, other := first, &second.delivery
+	left, _ := second.watch.progress()
+	if givenUp.Load() || first.beaten() && left {
+		chosen, other = other, first
+		chosen.reply.heard = &a.heard
+		a.question.client.relays.leave(first.relay)
+	}
+	other.close()
+	chosen.unspent = first.unspent && (second.unspent || !left)
+	a.relay.Store(&chosen.relay)
+	return chosen
+}
