@@ -14,6 +14,7 @@ import (
 	"larchmere.example/blindlot/internal/config"
 	"larchmere.example/blindlot/internal/controller/api"
 	"larchmere.example/blindlot/internal/durable"
+	"larchmere.example/blindlot/internal/economy"
 )
 
 const directoryVersion = 1
@@ -67,7 +68,7 @@ func (d *directory) fetch(ctx context.Context) {
 	}
 	data, err := json.Marshal(d.stored)
 	if err == nil {
-		err = durable.WriteFile(d.path, data, 0o600)
+		err = economy.Blocking(func() error { return durable.WriteFile(d.path, data, 0o600) })
 	}
 	if err != nil {
 		d.log.Warn("the directory was not stored", "error", err)

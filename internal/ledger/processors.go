@@ -2,8 +2,9 @@ package ledger
 
 import (
 	"context"
-	"runtime"
 	"time"
+
+	"larchmere.example/blindlot/internal/economy"
 )
 
 // calmAfter is how long after its last bulk copy a replica goes back to one processor.
@@ -14,8 +15,7 @@ const calmAfter = 500 * time.Millisecond
 // handing work between threads. A bulk copy to or from a peer would hold that
 // loop up, so it gets the other processors back.
 func (s *server) scaleProcessors(ctx context.Context) error {
-	all := runtime.GOMAXPROCS(0)
-	defer runtime.GOMAXPROCS(all)
+	defer economy.Use(economy.Processors())
 	for {
 		select {
 		case <-s.bulk:
@@ -24,10 +24,10 @@ func (s *server) scaleProcessors(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		}
-		runtime.GOMAXPROCS(1)
+		economy.Use(1)
 		select {
 		case <-s.bulk:
-			runtime.GOMAXPROCS(all)
+			economy.Use(economy.Processors())
 		case <-ctx.Done():
 			return nil
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/durable"
+	"larchmere.example/blindlot/internal/economy"
 	"larchmere.example/blindlot/internal/tiles"
 	"larchmere.example/blindlot/internal/view"
 )
@@ -55,7 +56,7 @@ func (m *Mirror) keepSaved(ctx context.Context) {
 		s := m.state.Load()
 		changed, retry := s.changed, (<-chan time.Time)(nil)
 		if s != saved && s.whole != nil {
-			if err := m.save(s); err != nil {
+			if err := economy.Blocking(func() error { return m.save(s) }); err != nil {
 				m.env.Log.Warn("cannot store the view", "error", err)
 				changed, retry = nil, time.After(saveRetry)
 			} else {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/url"
 	"slices"
 	"time"
@@ -24,15 +25,18 @@ const (
 	refreshGap  = 50 * time.Millisecond
 )
 
-func (m *Mirror) follow(ctx context.Context, replica tiles.Client) {
+// follow listens to one of replicas at a time, for as long as that one has a leader.
+func (m *Mirror) follow(ctx context.Context, replicas []tiles.Client) {
 	var etag string
 	var warned time.Time
-	for ctx.Err() == nil {
-		var err error
-		if etag, _, err = m.poll(ctx, replica, etag); err == nil {
+	for i := rand.N(len(replicas)); ctx.Err() == nil; {
+		replica := replicas[i%len(replicas)]
+		next, live, err := m.poll(ctx, replica, etag)
+		if etag = next; live || (err == nil && len(replicas) == 1) {
 			continue
 		}
-		if time.Since(warned) > time.Minute && ctx.Err() == nil {
+		i++
+		if err != nil && time.Since(warned) > time.Minute && ctx.Err() == nil {
 			m.env.Log.Warn("cannot follow a log replica", "replica", replica.Prefix, "error", err)
 			warned = time.Now()
 		}

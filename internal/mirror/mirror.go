@@ -8,6 +8,7 @@ package mirror
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -127,10 +128,17 @@ func New(cfg Config, id *mtls.Identity, dataDir config.Path, env serve.Env) (*Mi
 
 // Run follows the log until ctx ends. It listens to every replica at once, so
 // one that is dead or paused delays nothing.
-func (m *Mirror) Run(ctx context.Context) error {
+func (m *Mirror) Run(ctx context.Context) error { return m.run(ctx, 1) }
+
+// RunSparingly is Run for a role that has thousands of servers, and can wait three
+// seconds for news. It listens to one replica, and moves on when that one fails.
+func (m *Mirror) RunSparingly(ctx context.Context) error { return m.run(ctx, len(m.replicas)) }
+
+// run listens to one replica from each group of that size.
+func (m *Mirror) run(ctx context.Context, group int) error {
 	var wg sync.WaitGroup
-	for _, replica := range m.replicas {
-		wg.Go(func() { m.follow(ctx, replica) })
+	for replicas := range slices.Chunk(m.replicas, group) {
+		wg.Go(func() { m.follow(ctx, replicas) })
 	}
 	m.keepSaved(ctx)
 	wg.Wait()

@@ -7,6 +7,7 @@
 package mtls
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -17,6 +18,7 @@ import (
 	"strings"
 	"time"
 
+	"larchmere.example/blindlot/internal/link/sock"
 	"larchmere.example/blindlot/internal/problem"
 )
 
@@ -120,13 +122,18 @@ func (id *Identity) ClientConfig(want Peer) *tls.Config {
 // drops a connection within three seconds of its going silent.
 func (id *Identity) Transport(want Peer) *http.Transport {
 	return &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
+		DialContext:         dial,
 		TLSClientConfig:     id.ClientConfig(want),
 		TLSHandshakeTimeout: 3 * time.Second,
 		ForceAttemptHTTP2:   true,
 		DisableCompression:  true,
-		HTTP2:               &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 2 * time.Second},
+		// The first is longer than a long poll of the log, which then needs no ping.
+		HTTP2: &http.HTTP2Config{SendPingTimeout: 1200 * time.Millisecond, PingTimeout: 1800 * time.Millisecond},
 	}
+}
+
+func dial(ctx context.Context, network, addr string) (net.Conn, error) {
+	return sock.Quiet((&net.Dialer{Timeout: 2 * time.Second}).DialContext(ctx, network, addr))
 }
 
 // HTTPClient returns a client, with its own connections, for servers of one

@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"runtime"
 	"runtime/debug"
 	"syscall"
 
 	"larchmere.example/blindlot/internal/attest"
+	"larchmere.example/blindlot/internal/economy"
 	"larchmere.example/blindlot/internal/launch"
 )
 
@@ -33,10 +33,12 @@ func run(newEngine func(Config, launch.Boot) (Engine, error)) error {
 	if err := forbidDumps(); err != nil {
 		return fmt.Errorf("turning off core dumps: %w", err)
 	}
-	// A node's live heap is tiny, and would otherwise be collected every hundred questions.
-	ballast := make([]byte, 6<<20) // never touched, so never resident
-	defer runtime.KeepAlive(ballast)
-	host, err := launch.Attach(os.Stdin, os.Stdout)
+	// A blocking read would keep its processor for up to 20 ms after each of the
+	// platform's polls, and the node may have no other.
+	if err := syscall.SetNonblock(syscall.Stdin, true); err != nil {
+		return err
+	}
+	host, err := launch.Attach(os.NewFile(uintptr(syscall.Stdin), "stdin"), os.Stdout)
 	if err != nil {
 		return err
 	}
@@ -50,7 +52,10 @@ func run(newEngine func(Config, launch.Boot) (Engine, error)) error {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM, os.Interrupt)
 	defer stop()
+	// A node's live heap is tiny, and would otherwise be collected every hundred questions.
+	economy.Gather(ctx, 6<<20)
 	n := New(config, attest.Seat(host.Boot.Seat), engine)
+	n.pacer.governor = economy.NewGovernor()
 	ended := make(chan error, 2)
 	go func() { ended <- host.Serve(context.Background(), n.Health) }()
 	go func() { ended <- n.Serve(ctx, host.Boot.Listen, host.Identity, host) }()

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"larchmere.example/blindlot/internal/economy"
 	"larchmere.example/blindlot/internal/link"
 )
 
@@ -13,6 +14,8 @@ import (
 // answer's second chunk leaves within one pace of its first.
 type pacer struct {
 	pace time.Duration
+	// governor, if set, looks at the load on ticks, so that an idle node need not wake for it.
+	governor *economy.Governor
 
 	mu      sync.Mutex
 	joining []*answer
@@ -35,8 +38,9 @@ func (p *pacer) run() {
 	var answers []*answer
 	var b link.Batch
 	for running := true; running; {
-		<-ticker.C
+		due := <-ticker.C
 		p.mu.Lock()
+		joined := len(p.joining)
 		answers = append(answers, p.joining...)
 		clear(p.joining)
 		p.joining = p.joining[:0]
@@ -44,6 +48,9 @@ func (p *pacer) run() {
 
 		answers = slices.DeleteFunc(answers, func(a *answer) bool { return !a.tick(&b, p.pace) })
 		b.Flush()
+		if p.governor != nil {
+			p.governor.Look(due, joined)
+		}
 
 		p.mu.Lock()
 		running = len(answers)+len(p.joining) > 0

@@ -14,21 +14,17 @@ func (p *platform) report(ctx context.Context) {
 	const leastGap = 50 * time.Millisecond
 	for ctx.Err() == nil {
 		p.beat(ctx)
-		time.Sleep(leastGap)
+		reported := time.Now()
 		select {
 		case <-ctx.Done():
 		case <-p.changed:
-		case <-time.After(heartbeatEvery - leastGap):
+			time.Sleep(leastGap - time.Since(reported))
+		case <-time.After(untilRound()):
 		}
 	}
 }
 
-func (p *platform) reportSoon() {
-	select {
-	case p.changed <- struct{}{}:
-	default:
-	}
-}
+func (p *platform) reportSoon() { nudge(p.changed) }
 
 func (p *platform) beat(ctx context.Context) {
 	beat := api.Heartbeat{Zone: p.cfg.Zone}
@@ -58,6 +54,7 @@ func (p *platform) beat(ctx context.Context) {
 			keep[m] = true // for a quick way back
 		}
 		p.releases.keepOnly(keep)
+		nudge(p.news)
 		p.saveOrders(orders)
 	}
 }

@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// A node is polled more often while it starts.
-	pollEvery, startingPollEvery = 500 * time.Millisecond, 50 * time.Millisecond
+	// A node is polled in each round, and more often while it starts.
+	startingPollEvery = 50 * time.Millisecond
 	// A node that leaves a poll unanswered for silentPolls is not ready, and for
 	// hungPolls is killed. These count polls and not time, so that a platform
 	// that was itself frozen does not blame its nodes.
@@ -184,8 +184,7 @@ func (n *node) poll() time.Duration {
 	case missed >= silentPolls:
 		n.update(func(h *api.SeatHealth) { h.Ready = false })
 	}
-	// All seats poll together, so that the platform wakes once for them.
-	return pollEvery - (time.Duration(time.Now().UnixNano())+pollEvery/10)%pollEvery + pollEvery/10
+	return untilRound()
 }
 
 // stop lets the node finish its answers, and waits until it has exited.

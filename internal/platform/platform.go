@@ -15,8 +15,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +26,7 @@ import (
 	"larchmere.example/blindlot/internal/attest"
 	"larchmere.example/blindlot/internal/controller/api"
 	"larchmere.example/blindlot/internal/durable"
+	"larchmere.example/blindlot/internal/economy"
 	"larchmere.example/blindlot/internal/mirror"
 	"larchmere.example/blindlot/internal/mtls"
 	"larchmere.example/blindlot/internal/serve"
@@ -39,7 +40,7 @@ type Image struct {
 }
 
 // A Host chooses what a seat runs, or nil for nothing, given what the controller
-// ordered. It is asked again ten times a second. A machine's owner can always
+// ordered. It is asked again twice a second. A machine's owner can always
 // make this choice, so nothing depends on its honesty: quotes say what ran.
 type Host func(seat attest.Seat, ordered *Image) *Image
 
@@ -55,12 +56,10 @@ type platform struct {
 
 	orders  atomic.Pointer[map[attest.Seat]attest.Measurement]
 	changed chan struct{} // a node's health changed, so report it now
+	news    chan struct{} // the orders changed or a release came, so steer now
 }
 
-const (
-	steerEvery     = 100 * time.Millisecond
-	heartbeatEvery = 500 * time.Millisecond
-)
+const heartbeatEvery = 500 * time.Millisecond
 
 // Run serves the seats until ctx ends, and then lets their nodes finish.
 func Run(ctx context.Context, cfg Config, env serve.Env) error {
@@ -78,16 +77,16 @@ func RunHosted(ctx context.Context, cfg Config, env serve.Env, host Host) error 
 	}
 	p := &platform{
 		cfg: cfg, env: env, controller: api.NewClient(cfg.Mirror.Logs, id), loader: newLoader(),
-		nodeCPUs: cfg.NodeCPUs, changed: make(chan struct{}, 1),
+		nodeCPUs: cfg.NodeCPUs, changed: make(chan struct{}, 1), news: make(chan struct{}, 1),
 	}
 	defer p.controller.Close()
 	if p.nodeCPUs == 0 {
-		p.nodeCPUs = max(1, runtime.GOMAXPROCS(0)/len(cfg.Seats))
+		p.nodeCPUs = max(1, economy.Processors()/len(cfg.Seats))
 	}
 	if p.mirror, err = mirror.New(cfg.Mirror, id, cfg.DataDir, env); err != nil {
 		return err
 	}
-	p.releases = newReleases(string(cfg.DataDir), p.controller, env.Log)
+	p.releases = newReleases(string(cfg.DataDir), p.controller, env.Log, p.news)
 	for i, sc := range cfg.Seats {
 		s, err := p.newSeat(sc)
 		if err != nil {
@@ -106,7 +105,7 @@ func RunHosted(ctx context.Context, cfg Config, env serve.Env, host Host) error 
 	reporting.Go(func() { p.report(after) })
 
 	g, ctx := errgroup.WithContext(ctx)
-	g.Go(func() error { return p.mirror.Run(ctx) })
+	g.Go(func() error { return p.mirror.RunSparingly(ctx) })
 	g.Go(func() error { p.steer(ctx, host); return nil })
 	for _, s := range p.seats {
 		g.Go(func() error { s.run(ctx); return nil })
@@ -123,8 +122,6 @@ func RunHosted(ctx context.Context, cfg Config, env serve.Env, host Host) error 
 // that it was ordered to run is still being fetched.
 func (p *platform) steer(ctx context.Context, host Host) {
 	ordered := make([]*Image, len(p.seats))
-	tick := time.NewTicker(steerEvery)
-	defer tick.Stop()
 	for {
 		orders := *p.orders.Load()
 		for i, s := range p.seats {
@@ -138,8 +135,27 @@ func (p *platform) steer(ctx context.Context, host Host) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-tick.C:
+		case <-p.news:
+		case <-time.After(untilRound()):
 		}
+	}
+}
+
+// untilRound returns the time until the next round of a platform's routine work. All of it
+// is done together, so that the platform wakes once.
+func untilRound() time.Duration {
+	const least = heartbeatEvery / 10
+	return heartbeatEvery - (time.Since(firstRound)+least)%heartbeatEvery + least
+}
+
+// firstRound differs between platforms, which spreads their heartbeats.
+var firstRound = time.Now().Add(-rand.N(heartbeatEvery))
+
+// nudge sends on c unless it is full.
+func nudge(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
 	}
 }
 

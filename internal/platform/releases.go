@@ -20,13 +20,14 @@ type releases struct {
 	dir        string
 	controller *api.Client
 	log        *slog.Logger
+	news       chan<- struct{} // nudged when a fetch ends
 
 	mu     sync.Mutex
 	images map[attest.Measurement]*Image // nil while one is being fetched
 }
 
-func newReleases(dataDir string, controller *api.Client, log *slog.Logger) *releases {
-	return &releases{dir: filepath.Join(dataDir, "releases"), controller: controller, log: log, images: map[attest.Measurement]*Image{}}
+func newReleases(dataDir string, controller *api.Client, log *slog.Logger, news chan<- struct{}) *releases {
+	return &releases{dir: filepath.Join(dataDir, "releases"), controller: controller, log: log, news: news, images: map[attest.Measurement]*Image{}}
 }
 
 // image returns a release, or nil while it is being fetched.
@@ -57,6 +58,7 @@ func (r *releases) obtain(ctx context.Context, m attest.Measurement) {
 	if r.images[m] = image; image == nil {
 		delete(r.images, m)
 	}
+	nudge(r.news)
 }
 
 func (r *releases) paths(m attest.Measurement) (entry, binary string) {

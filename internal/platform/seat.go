@@ -61,10 +61,7 @@ func (s *seat) want(image *Image) {
 	defer s.mu.Unlock()
 	if s.wanted != image {
 		s.wanted = image
-		select {
-		case s.wake <- struct{}{}:
-		default:
-		}
+		nudge(s.wake)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"larchmere.example/blindlot/internal/config"
 	"larchmere.example/blindlot/internal/controller"
 	"larchmere.example/blindlot/internal/durable"
+	"larchmere.example/blindlot/internal/economy"
 	"larchmere.example/blindlot/internal/gateway"
 	"larchmere.example/blindlot/internal/issuer"
 	"larchmere.example/blindlot/internal/ledger"
@@ -68,9 +69,7 @@ func Define[C Config](name mtls.Role, summary string, create func(C) error, run 
 			env := serve.NewEnv(c.Common().Name)
 			env.Now = now
 			slog.SetDefault(env.Log) // libraries log JSON too
-			if name == mtls.Relay || name == mtls.Gateway {
-				go serve.Economize(ctx)
-			}
+			economize(ctx, name)
 			if err := env.ObserveCertificate(c.Common().TLS); err != nil {
 				return fmt.Errorf("%s: %w", configFile, err)
 			}
@@ -81,6 +80,20 @@ func Define[C Config](name mtls.Role, summary string, create func(C) error, run 
 		r.Create = func(configFile string) error { return withConfig(configFile, create) }
 	}
 	return r
+}
+
+// economize fits the runtime to a role until ctx ends. A ledger replica sees to that itself.
+func economize(ctx context.Context, role mtls.Role) {
+	switch role {
+	case mtls.Relay, mtls.Gateway:
+		economy.Gather(ctx, 32<<20)
+		go economy.Run(ctx, 100*time.Millisecond)
+	case mtls.Issuer: // a batch takes milliseconds, which no other should wait behind
+		economy.Gather(ctx, 32<<20)
+	case mtls.Log, mtls.Platform: // no question waits for these, and each look wakes them
+		go economy.Run(ctx, time.Second)
+	default:
+	}
 }
 
 // withConfig loads a config and holds the lock on its data folder, which two servers must never share.

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"larchmere.example/blindlot/internal/link/sock"
 )
 
 // DrainTime is how long a stopping server lets open requests run.
@@ -27,8 +29,12 @@ func HTTP(ctx context.Context, addr string, tlsConfig *tls.Config, h http.Handle
 	if err != nil {
 		return err
 	}
-	return on(ctx, l, tlsConfig, maxStreams(tlsConfig), h)
+	return on(ctx, quiet{l}, tlsConfig, maxStreams(tlsConfig), h)
 }
+
+type quiet struct{ net.Listener }
+
+func (l quiet) Accept() (net.Conn, error) { return sock.Quiet(l.Listener.Accept()) }
 
 // maxStreams bounds the requests on one HTTP/2 connection. Each holds memory, so
 // only a caller with a certificate may open many.

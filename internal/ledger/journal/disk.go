@@ -62,7 +62,13 @@ func (d Dir) Allocate(segment uint64, size int) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err = f.Write(make([]byte, size)); err == nil {
+	// Linux caches a large write in large pieces, and each later sync would then walk
+	// all the blocks of one.
+	page := make([]byte, os.Getpagesize())
+	for left := size; left > 0 && err == nil; left -= len(page) {
+		_, err = f.Write(page[:min(left, len(page))])
+	}
+	if err == nil {
 		err = errors.Join(f.Sync(), durable.SyncDir(string(d)))
 	}
 	if err != nil {

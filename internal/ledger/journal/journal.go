@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"sync"
 
+	"larchmere.example/blindlot/internal/economy"
 	"larchmere.example/blindlot/internal/ledger/core"
 )
 
@@ -185,7 +186,11 @@ func (j *Journal) Tidy() error {
 	if ready {
 		return nil
 	}
-	spare, err := j.config.Disk.Allocate(next, j.config.SegmentSize)
+	var spare File
+	err := economy.Blocking(func() (err error) {
+		spare, err = j.config.Disk.Allocate(next, j.config.SegmentSize)
+		return err
+	})
 	if err != nil {
 		return err
 	}

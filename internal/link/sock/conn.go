@@ -64,6 +64,19 @@ func New(c *net.TCPConn) (*Conn, error) {
 	return s, nil
 }
 
+// Quiet takes the result of a TCP dial or accept, and gives it as a Conn. Unlike
+// those of package net, a Conn's reads and writes wake no other thread.
+func Quiet(c net.Conn, err error) (net.Conn, error) {
+	if err != nil {
+		return nil, err
+	}
+	s, err := New(c.(*net.TCPConn))
+	if err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
 // Under returns the Conn beneath a TLS connection from Dial or Serve.
 func Under(c *tls.Conn) *Conn { return c.NetConn().(*Conn) }
 

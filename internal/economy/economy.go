@@ -1,0 +1,135 @@
+// Package economy fits the Go runtime to servers that do little for each packet.
+//
+// Whenever a processor is idle, the runtime wakes a second thread to look for work
+// or to watch the network, and that costs more than forwarding a chunk. On one
+// processor it is a plain event loop. So a server keeps only the processors that
+// its load needs, and gets them all back when it falls behind.
+//
+// These settings are the whole process's, so they suit one that runs a single role.
+package economy
+
+import (
+	"context"
+	"math"
+	"runtime"
+	"syscall"
+	"time"
+)
+
+const (
+	// A processor is added once those in use are this busy. It is given up after
+	// calmTime without need of it.
+	busyShare = 0.5
+	calmTime  = 3 * time.Second
+	// tooLate is the delay of a look that shows work to be waiting, as it does
+	// on a machine that has no CPU time to give.
+	tooLate = 10 * time.Millisecond
+)
+
+// Gather lets about that many bytes of garbage gather before a collection, however
+// little is live, until ctx ends.
+func Gather(ctx context.Context, garbage int) {
+	ballast := make([]byte, garbage) // never touched, so never resident
+	context.AfterFunc(ctx, func() { runtime.KeepAlive(ballast) })
+}
+
+// Run is for a process whose jobs are all short. It fits the processors to the load
+// at each interval, until ctx ends.
+func Run(ctx context.Context, interval time.Duration) {
+	g := NewGovernor()
+	defer Use(g.all)
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for {
+		select {
+		case due := <-ticker.C:
+			g.look(due, false)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// A Governor sets the number of processors. It is for one goroutine at a time.
+type Governor struct {
+	all  int
+	at   time.Time     // of the last look
+	used time.Duration // the process's CPU time then
+	// excess is the recent CPU time that short jobs would not explain.
+	excess time.Duration
+	// needs holds the latest need of each size that no later one has reached, largest first.
+	needs []need
+}
+
+type need struct {
+	processors int
+	at         time.Time
+}
+
+// NewGovernor returns a Governor for a process that runs on all its processors.
+func NewGovernor() *Governor {
+	now := time.Now()
+	return &Governor{all: processors, at: now, used: cpuTime(), needs: []need{{processors, now}}}
+}
+
+const (
+	// shortJob is the CPU time of a job that others can afford to wait behind.
+	shortJob = 2 * time.Millisecond
+	// maxExcess lets a collection, or one odd job, pass without calling the jobs long.
+	maxExcess = 10 * time.Millisecond
+)
+
+// Look is for a process whose jobs may be long, and which then needs every
+// processor however few jobs there are. It fits the processors to the load since
+// the last look, in which jobs began. This look was due at the given time.
+func (g *Governor) Look(due time.Time, jobs int) {
+	if g.all > 1 {
+		g.look(due, g.jobsAreLong(cpuTime()-g.used, jobs))
+	}
+}
+
+func (g *Governor) jobsAreLong(used time.Duration, jobs int) bool {
+	g.excess = min(max(g.excess+used-time.Duration(jobs)*shortJob, 0), maxExcess)
+	return g.excess == maxExcess
+}
+
+func (g *Governor) look(due time.Time, long bool) {
+	now, used := time.Now(), cpuTime()
+	busy := float64(used-g.used) / float64(max(now.Sub(g.at), 1))
+	g.at, g.used = now, used
+	Use(g.next(now, load{g.needs[0].processors, busy, now.Sub(due) > tooLate, long}))
+}
+
+// A load is what one look saw.
+type load struct {
+	have       int     // processors in use
+	busy       float64 // how many of them were busy, on average
+	late, long bool
+}
+
+// next returns how many processors to run on.
+func (g *Governor) next(now time.Time, l load) int {
+	n := max(1, int(math.Ceil(l.busy/busyShare)))
+	switch {
+	case l.long:
+		n = g.all
+	case l.busy > 0.9*float64(l.have):
+		n = max(n, 4*l.have) // nothing shows how much more is waiting
+	case l.late:
+		n = max(n, 2*l.have)
+	}
+	n = min(n, g.all)
+	for last := len(g.needs) - 1; last >= 0 && g.needs[last].processors <= n; last-- {
+		g.needs = g.needs[:last]
+	}
+	for g.needs = append(g.needs, need{n, now}); now.Sub(g.needs[0].at) >= calmTime; {
+		g.needs = g.needs[1:]
+	}
+	return g.needs[0].processors
+}
+
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only on a bad argument
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}

@@ -1,0 +1,78 @@
+package economy
+
+import (
+	"errors"
+	"io"
+	"runtime"
+	"testing"
+	"time"
+)
+
+func TestProcessorsFollowTheLoad(t *testing.T) {
+	const interval = 100 * time.Millisecond
+	const calmLooks = int(calmTime / interval)
+	now := time.Unix(0, 0)
+	g := Governor{all: 8, needs: []need{{8, now}}}
+	have := g.all
+	for _, step := range []struct {
+		what  string
+		looks int
+		load  load
+		want  int
+	}{
+		{"starting", calmLooks - 1, load{busy: 0.1}, 8},
+		{"quiet", 1, load{busy: 0.1}, 1},
+		{"busier", 1, load{busy: 0.7}, 2},
+		{"busier still", 1, load{busy: 1.2}, 3},
+		{"a lull", calmLooks - 1, load{busy: 0.1}, 3},
+		{"saturated", 1, load{busy: 3}, 8},
+		{"steady", calmLooks, load{busy: 1.4}, 3},
+		{"starved of CPU", 1, load{busy: 0.2, late: true}, 6},
+		{"quiet again", calmLooks, load{}, 1},
+		{"few jobs, but long ones", 1, load{busy: 0.1, long: true}, 8},
+	} {
+		for range step.looks {
+			now, step.load.have = now.Add(interval), have
+			have = g.next(now, step.load)
+		}
+		if have != step.want {
+			t.Errorf("%s: %d processors, want %d", step.what, have, step.want)
+		}
+	}
+}
+
+func TestLongJobsAreToldFromShortOnes(t *testing.T) {
+	var g Governor
+	for _, step := range []struct {
+		what string
+		used time.Duration
+		jobs int
+		want bool
+	}{
+		{"many short jobs", 90 * time.Millisecond, 300, false},
+		{"one, and a collection", 8 * time.Millisecond, 1, false},
+		{"a few more", 2 * time.Millisecond, 5, false},
+		{"two of 4 ms", 8 * time.Millisecond, 2, false},
+		{"three more", 12 * time.Millisecond, 3, true},
+		{"short ones again", time.Millisecond, 2, false},
+		{"one of 20 ms", 20 * time.Millisecond, 1, true},
+	} {
+		if got := g.jobsAreLong(step.used, step.jobs); got != step.want {
+			t.Errorf("%s: long is %v", step.what, got)
+		}
+	}
+}
+
+func TestADiskGetsAProcessorOfItsOwn(t *testing.T) {
+	defer Use(Processors())
+	Use(1)
+	err := Blocking(func() error {
+		if Use(1); runtime.GOMAXPROCS(0) != 2 {
+			t.Errorf("%d processors while blocking", runtime.GOMAXPROCS(0))
+		}
+		return io.ErrShortWrite
+	})
+	if !errors.Is(err, io.ErrShortWrite) || runtime.GOMAXPROCS(0) != 1 {
+		t.Errorf("afterwards: %v, and %d processors", err, runtime.GOMAXPROCS(0))
+	}
+}
