@@ -40,6 +40,7 @@ func (g *Generator) collect(ctx context.Context) {
 	// At its own limit the runtime collects without pause, so that is only the last defence.
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(int64(g.memory / 2 * 3)))
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	useHugePages(min(3*leastGarbage, g.memory))
 	samples := []metrics.Sample{
 		{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/allocs:bytes"},
 		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"},
