@@ -10,6 +10,7 @@ import (
 
 	"larchmere.example/blindlot/internal/device"
 	"larchmere.example/blindlot/internal/draw"
+	"larchmere.example/blindlot/internal/http1"
 	"larchmere.example/blindlot/internal/probe"
 	"larchmere.example/blindlot/internal/trustroot"
 )
@@ -21,7 +22,7 @@ type Options struct {
 	// AccountToken returns the user's JWT, which only issuers see. It is called for each batch of tokens,
 	// so it can return a fresh one. The default is the Config's account_token.
 	AccountToken func(ctx context.Context) (string, error)
-	// Transport carries requests to relays and issuers. The default is [Config.NewTransport].
+	// Transport carries requests to relays and issuers. To change the default, start from [Config.NewTransport].
 	Transport http.RoundTripper
 	// Now is the wall clock. The default is [time.Now].
 	Now func() time.Time
@@ -45,8 +46,8 @@ type Client struct {
 	inFlight        atomic.Int32             // questions
 
 	mu         sync.Mutex
-	root       *trustroot.Root // the newest known
-	transport  *http.Transport // the default one, once made
+	root       *trustroot.Root  // the newest known
+	transport  *http1.Transport // the default one, once made
 	preparing  *preparation
 	prepared   *preparation // the last that drew, until a question takes it
 	refilling  *refill

@@ -2,10 +2,11 @@ package blindlot
 
 import (
 	"context"
-	"net"
 	"net/http"
 	"net/url"
 	"time"
+
+	"larchmere.example/blindlot/internal/http1"
 )
 
 // tokenLife is how long a device may be away before its tokens have probably expired.
@@ -17,15 +18,51 @@ type earlyConn struct {
 	began  time.Time
 	drop   context.CancelFunc
 	done   chan struct{}
-	conn   *http.ClientConn // nil if it failed
+	conn   connection // nil if it failed
+}
+
+// A connection is one that no transport shares out.
+type connection interface {
+	http.RoundTripper
+	Ready() bool
+	Close() error
+}
+
+type clientConn struct{ *http.ClientConn }
+
+func (c clientConn) Ready() bool { return c.Err() == nil }
+
+// connector returns the way to make a connection with a transport, or nil if it has none.
+func connector(transport http.RoundTripper) func(context.Context, *url.URL) connection {
+	switch t := transport.(type) {
+	case *http1.Transport:
+		return func(ctx context.Context, u *url.URL) connection {
+			c, err := t.Connect(ctx, http1.Addr(u))
+			if err != nil {
+				return nil
+			}
+			_ = c.Flush() // after a failure it is not Ready
+			return c
+		}
+	case *http.Transport:
+		return func(ctx context.Context, u *url.URL) connection {
+			c, err := t.NewClientConn(ctx, u.Scheme, http1.Addr(u))
+			if err != nil {
+				return nil
+			}
+			return clientConn{c}
+		}
+	default:
+		return nil
+	}
 }
 
 // connectEarly starts a connection to an issuer, if the transport is one that can make it.
 func (c *Client) connectEarly(ctx context.Context) {
-	transport, ok := c.roundTripper().(*http.Transport)
+	connect := connector(c.roundTripper())
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !ok || c.early != nil || c.refilling != nil {
+	if connect == nil || c.early != nil || c.refilling != nil {
 		return
 	}
 	e := &earlyConn{issuer: c.issuers.current(c.root.Issuers).url, began: time.Now(), done: make(chan struct{})}
@@ -33,11 +70,7 @@ func (c *Client) connectEarly(ctx context.Context) {
 	c.early = e
 	go func() {
 		u, _ := url.Parse(e.issuer) // the trust root was validated
-		port := u.Port()
-		if port == "" {
-			port = "443"
-		}
-		e.conn, _ = transport.NewClientConn(ctx, u.Scheme, net.JoinHostPort(u.Hostname(), port))
+		e.conn = connect(ctx, u)
 		close(e.done)
 		if <-ctx.Done(); e.conn != nil {
 			_ = e.conn.Close()
@@ -73,7 +106,7 @@ func (e *earlyConn) ready(ctx context.Context, by time.Time) bool {
 	_ = await(ctx, e.done) // it may have been done long before the deadline, which has passed too
 	select {
 	case <-e.done:
-		return e.conn != nil && e.conn.Err() == nil
+		return e.conn != nil && e.conn.Ready()
 	default:
 		return false
 	}

@@ -10,32 +10,47 @@ import (
 	"net/http"
 	"time"
 
+	"larchmere.example/blindlot/internal/http1"
 	"larchmere.example/blindlot/internal/ohttp"
 	"larchmere.example/blindlot/internal/problem"
 	"larchmere.example/blindlot/internal/trustroot"
 )
 
-// NewTransport returns what a client uses by default, for an app that must change how it dials.
-// It follows no proxy setting, and sends nothing that tells one device from another.
-func (c *Config) NewTransport() *http.Transport { return newTransport(c.root) }
+// Limits on the connections that are kept between requests.
+const (
+	maxIdle  = 32
+	idleTime = 30 * time.Second
+)
 
-// TLS only wraps Oblivious HTTP here, and the inner layer is the one that must last for decades, so the
-// handshake is the cheapest. Sessions are not resumed: that would let a relay link visits across networks.
-func newTransport(root *trustroot.Root) *http.Transport {
+var dialer = net.Dialer{Timeout: raceLimit, KeepAlive: -1}
+
+// NewTransport returns a transport with the default one's settings, for an app that must change how it dials.
+// It follows no proxy setting, and sends nothing that tells one device from another. It costs more CPU than the default.
+func (c *Config) NewTransport() *http.Transport {
 	protocols := new(http.Protocols)
 	protocols.SetHTTP1(true)
 	return &http.Transport{
-		DialContext: (&net.Dialer{Timeout: raceLimit, KeepAlive: -1}).DialContext,
-		TLSClientConfig: &tls.Config{
-			MinVersion: tls.VersionTLS13, CurvePreferences: []tls.CurveID{tls.CurveP256},
-			RootCAs: root.CertPool(), DynamicRecordSizingDisabled: true,
-		},
+		DialContext:         dialer.DialContext,
+		TLSClientConfig:     tlsConfig(c.root),
 		TLSHandshakeTimeout: raceLimit,
 		Protocols:           protocols,
 		DisableCompression:  true,
 		WriteBufferSize:     16 << 10, // one TLS record
-		MaxIdleConnsPerHost: 16,
-		IdleConnTimeout:     30 * time.Second,
+		MaxIdleConnsPerHost: maxIdle / 2,
+		IdleConnTimeout:     idleTime,
+	}
+}
+
+func newTransport(root *trustroot.Root) *http1.Transport {
+	return &http1.Transport{Dial: dialer.DialContext, TLS: tlsConfig(root), ConnectTime: 2 * raceLimit, IdleTime: idleTime, MaxIdle: maxIdle}
+}
+
+// TLS only wraps Oblivious HTTP here, and the inner layer is the one that must last for decades, so the
+// handshake is the cheapest. Sessions are not resumed: that would let a relay link visits across networks.
+func tlsConfig(root *trustroot.Root) *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, CurvePreferences: []tls.CurveID{tls.CurveP256},
+		RootCAs: root.CertPool(), DynamicRecordSizingDisabled: true,
 	}
 }
 
@@ -49,7 +64,7 @@ func (c *Client) NetworkChanged() {
 		c.early = nil
 	}
 	if c.transport != nil {
-		c.transport.CloseIdleConnections()
+		c.transport.Retire()
 		c.transport = nil
 	}
 }

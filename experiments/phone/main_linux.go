@@ -30,6 +30,7 @@ import (
 
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/device"
+	"larchmere.example/blindlot/internal/http1"
 )
 
 var (
@@ -162,14 +163,16 @@ func newPhone(k kind, cfg *blindlot.Config) (*blindlot.Client, error) {
 			return nil, err
 		}
 	}
-	transport := cfg.NewTransport()
+	opts := blindlot.Options{Storage: storage}
 	if *roundTrip > 0 {
-		transport.DialContext = func(ctx context.Context, network, addr string) (net.Conn, error) {
+		transport := &http1.Transport{TLS: cfg.NewTransport().TLSClientConfig, ConnectTime: 20 * time.Second, IdleTime: 30 * time.Second, MaxIdle: 32}
+		opts.Transport = transport
+		transport.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
 			_, port, _ := net.SplitHostPort(addr)
 			return new(net.Dialer).DialContext(ctx, network, net.JoinHostPort(far, port))
 		}
 	}
-	phone, err := blindlot.New(cfg, blindlot.Options{Storage: storage, Transport: transport})
+	phone, err := blindlot.New(cfg, opts)
 	if err == nil && k.kept {
 		err = phone.Refresh(context.Background())
 	}

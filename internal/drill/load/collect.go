@@ -50,6 +50,8 @@ func (g *Generator) collect(ctx context.Context) {
 		started, ended uint64 // the bytes allocated by then, and by the start of the last that has ended
 		last           = time.Now()
 	)
+	metrics.Read(samples)
+	started = samples[1].Value.Uint64()
 	for timing.Sleep(ctx, time.Now().Add(50*time.Millisecond)) == nil {
 		metrics.Read(samples)
 		cycles, allocated := samples[0].Value.Uint64(), samples[1].Value.Uint64()

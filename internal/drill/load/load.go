@@ -100,7 +100,7 @@ func New(opts Options) (*Generator, error) {
 	for _, link := range g.Plan.Clients.Links {
 		// A quarter of a second's questions can arrive at once and all find a kept connection.
 		spare := 4 + int(g.rate()*link.Share/4)/len(g.usual)
-		g.pools = append(g.pools, line.NewPool(g.Config.NewTransport(), link, spare))
+		g.pools = append(g.pools, line.NewPool(g.Config.NewTransport().TLSClientConfig, link, spare))
 	}
 	g.trips = make([]trips, len(g.pools))
 	g.hooks = g.newHooks()

@@ -3,9 +3,11 @@ package line
 import (
 	"net"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"larchmere.example/blindlot/internal/drill/workload"
+	"larchmere.example/blindlot/internal/link/sock"
 )
 
 // silentFor is how long a silent phone's socket stays open. A server that has not given up on it
@@ -16,6 +18,7 @@ const silentFor = time.Minute
 type conn struct {
 	net.Conn // the socket, or a pipe that reaches it at the link's speed
 	socket   *net.TCPConn
+	shaped   bool
 	cut      atomic.Bool
 	trap     atomic.Pointer[trap]
 }
@@ -26,15 +29,29 @@ type trap struct {
 	sprung func()
 }
 
-func newConn(socket *net.TCPConn, link workload.Link) *conn {
+func newConn(socket *net.TCPConn, link workload.Link) (*conn, error) {
 	// Real phones each have their own ports. Closing with a reset keeps this machine's from
 	// all lying in TIME_WAIT.
 	_ = socket.SetLinger(0)
-	c := &conn{Conn: socket, socket: socket}
-	if !link.Ideal() {
+	c := &conn{socket: socket, shaped: !link.Ideal()}
+	if c.shaped {
 		c.Conn = c.shape(link)
+		return c, nil
 	}
-	return c
+	var err error
+	c.Conn, err = sock.New(socket)
+	return c, err
+}
+
+// SyscallConn lets an idle line see that its server has closed it.
+func (c *conn) SyscallConn() (syscall.RawConn, error) { return c.socket.SyscallConn() }
+
+// SetReadDeadline must not undo the deadline of a line that was cut.
+func (c *conn) SetReadDeadline(t time.Time) error {
+	if c.cut.Load() {
+		return net.ErrClosed
+	}
+	return c.Conn.SetReadDeadline(t)
 }
 
 func (c *conn) Write(p []byte) (int, error) {
@@ -56,7 +73,7 @@ func (c *conn) Write(p []byte) (int, error) {
 }
 
 func (c *conn) Close() error {
-	if c.Conn != net.Conn(c.socket) {
+	if c.shaped {
 		_ = c.Conn.Close()
 	}
 	if c.cut.Load() {

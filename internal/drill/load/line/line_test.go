@@ -20,7 +20,7 @@ func echo(t *testing.T, link workload.Link) (pool *Pool, host string, broken <-c
 			failures <- err
 		}
 	}))
-	pool = NewPool(server.Client().Transport.(*http.Transport).Clone(), link, 1)
+	pool = NewPool(server.Client().Transport.(*http.Transport).TLSClientConfig, link, 1)
 	t.Cleanup(func() { pool.Close(); server.CloseClientConnections(); server.Close() })
 	return pool, server.Listener.Addr().String(), failures
 }
@@ -65,7 +65,7 @@ func TestLinesAreKeptButNeverShared(t *testing.T) {
 	a, b := take(t, pool, host), take(t, pool, host)
 	a.Return()
 	b.Donate()
-	if a == b || take(t, pool, host) != a || b.Err() == nil {
+	if a == b || take(t, pool, host) != a || b.Ready() {
 		t.Error("the pool should have kept the first line, and had no room for the second")
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"crypto/tls"
 	"math/rand/v2"
 	"net"
-	"net/http"
+	"net/url"
 	"sync"
 	"time"
 
@@ -15,11 +15,12 @@ import (
 
 	"larchmere.example/blindlot/internal/drill/timing"
 	"larchmere.example/blindlot/internal/drill/workload"
+	"larchmere.example/blindlot/internal/http1"
 )
 
 // A Line is one connection from a phone to a relay or an issuer.
 type Line struct {
-	*http.ClientConn
+	*http1.Conn
 	Host string
 	conn *conn
 	pool *Pool
@@ -27,52 +28,37 @@ type Line struct {
 
 // A Pool makes the lines of one link, and holds those that are idle.
 type Pool struct {
-	link      workload.Link
-	transport *http.Transport
-	spare     int
+	link  workload.Link
+	tls   *tls.Config
+	spare int
 
 	mu     sync.Mutex
 	idle   map[string][]*Line // by host, longest idle first
 	closed bool
 }
 
-type dialledKey struct{}
-
-// NewPool returns a pool whose lines have the settings of transport, which it takes over.
-// It wants spare idle lines to each host.
-func NewPool(transport *http.Transport, link workload.Link, spare int) *Pool {
-	p := &Pool{link: link, transport: transport, spare: spare, idle: map[string][]*Line{}}
-	transport.Proxy, transport.DialContext = nil, p.dial
-	if transport.TLSClientConfig == nil {
-		transport.TLSClientConfig = new(tls.Config)
-	}
-	// One phone must not resume another's session.
-	transport.TLSClientConfig.ClientSessionCache = nil
+// NewPool returns a pool whose lines have the given TLS settings. It wants spare idle lines to each host.
+func NewPool(config *tls.Config, link workload.Link, spare int) *Pool {
+	p := &Pool{link: link, tls: config.Clone(), spare: spare, idle: map[string][]*Line{}}
+	p.tls.ClientSessionCache = nil // one phone must not resume another's session
 	return p
 }
 
-func (p *Pool) dial(ctx context.Context, network, addr string) (net.Conn, error) {
+// Dial makes a new line, for a request that follows at once.
+func (p *Pool) Dial(ctx context.Context, host string) (*Line, error) {
 	if err := timing.SleepExactly(ctx, time.Now().Add(p.link.RTTMs.Duration())); err != nil { // TCP's handshake
 		return nil, err
 	}
-	raw, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, network, addr)
+	addr := http1.Addr(&url.URL{Host: host})
+	socket, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", addr)
 	if err != nil {
 		return nil, err
 	}
-	c := newConn(raw.(*net.TCPConn), p.link)
-	ctx.Value(dialledKey{}).(*Line).conn = c
-	return c, nil
-}
-
-// Dial makes a new line.
-func (p *Pool) Dial(ctx context.Context, host string) (*Line, error) {
 	l := &Line{Host: host, pool: p}
-	addr := host
-	if _, _, err := net.SplitHostPort(host); err != nil {
-		addr += ":443"
+	if l.conn, err = newConn(socket.(*net.TCPConn), p.link); err != nil {
+		return nil, err
 	}
-	var err error
-	if l.ClientConn, err = p.transport.NewClientConn(context.WithValue(ctx, dialledKey{}, l), "https", addr); err != nil {
+	if l.Conn, err = http1.Connect(ctx, l.conn, addr, p.tls); err != nil {
 		return nil, err
 	}
 	return l, nil
@@ -99,7 +85,7 @@ func (p *Pool) next(host string) (l *Line) {
 }
 
 // Ready reports whether the line is open, and free for a request.
-func (l *Line) Ready() bool { return l.Err() == nil && l.Available() > 0 && !l.conn.cut.Load() }
+func (l *Line) Ready() bool { return !l.conn.cut.Load() && l.Conn.Ready() }
 
 // Return gives a line back to its pool.
 func (l *Line) Return() { l.pool.put(l, false) }
@@ -108,7 +94,7 @@ func (l *Line) Return() { l.pool.put(l, false) }
 func (l *Line) Donate() { l.pool.put(l, true) }
 
 func (p *Pool) put(l *Line, onlyIfShort bool) {
-	ready := l.Ready()
+	ready := l.Idle() && !l.conn.cut.Load() && l.Flush() == nil
 	p.mu.Lock()
 	keep := ready && !p.closed && (!onlyIfShort || len(p.idle[l.Host]) < p.spare)
 	if keep {
@@ -127,6 +113,8 @@ func (p *Pool) Fill(ctx context.Context, hosts []string) {
 	for range p.spare {
 		for _, i := range rand.Perm(len(hosts)) {
 			dialers.Go(func() error {
+				ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+				defer cancel()
 				if l, err := p.Dial(ctx, hosts[i]); err == nil { // else questions will find out, and say so
 					l.Donate()
 				}
