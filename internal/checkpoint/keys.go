@@ -112,6 +112,26 @@ func (k WitnessKey) Verify(text []byte, c Cosignature) bool {
 	return c.KeyID == k.id && sign.VerifyKnown(k.public, cosignedMessage(text, c.Time), c.Signature)
 }
 
+// Good returns those of the offered cosignatures over a note's text that one of the witnesses made, in order.
+func Good(witnesses []WitnessKey, text []byte, offered []Cosignature) []Cosignature {
+	claims, of := make([]sign.Claim, 0, 8), make([]int, 0, 8)
+	for i, c := range offered {
+		for _, k := range witnesses {
+			if k.id == c.KeyID {
+				claims, of = append(claims, sign.Claim{Key: k.public, Message: cosignedMessage(text, c.Time), Signature: c.Signature}), append(of, i)
+			}
+		}
+	}
+	sign.Judge(claims)
+	good, last := make([]Cosignature, 0, len(offered)), -1
+	for j, i := range of {
+		if claims[j].Good && i != last {
+			good, last = append(good, offered[i]), i
+		}
+	}
+	return good
+}
+
 // Line returns c as a note's signature line.
 func (k WitnessKey) Line(c Cosignature) []byte {
 	return k.line(append(binary.BigEndian.AppendUint64(nil, uint64(c.Time)), c.Signature[:]...))

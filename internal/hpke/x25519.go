@@ -1,10 +1,12 @@
 package hpke
 
 import (
-	"crypto/ecdh"
 	"crypto/rand"
 	"crypto/subtle"
 	"errors"
+
+	"filippo.io/edwards25519"
+	"github.com/cloudflare/circl/dh/x25519"
 
 	"larchmere.example/blindlot/internal/ifma"
 )
@@ -20,57 +22,50 @@ var errLowOrder = errors.New("hpke: an X25519 point of low order")
 // An X25519Key is a private key of DHKEM(X25519, HKDF-SHA256). It is safe for
 // concurrent use.
 type X25519Key struct {
-	scalar   [32]byte
-	public   Point
-	portable *ecdh.PrivateKey // nil where IFMA does the work
+	scalar [32]byte
+	public Point
 }
 
 // NewX25519Key returns the key with the given scalar.
 func NewX25519Key(scalar [32]byte) (X25519Key, error) {
-	if useIFMA {
-		return X25519Key{scalar: scalar, public: ifma.X25519(&scalar, &Point{9})}, nil
-	}
-	key, err := ecdh.X25519().NewPrivateKey(scalar[:])
+	s, err := new(edwards25519.Scalar).SetBytesWithClamping(scalar[:])
 	if err != nil {
 		return X25519Key{}, err
 	}
-	return X25519Key{public: Point(key.PublicKey().Bytes()), portable: key}, nil
+	// The Edwards form has a table for the base point, which takes a third of a ladder's time.
+	return X25519Key{scalar, Point(new(edwards25519.Point).ScalarBaseMult(s).BytesMontgomery())}, nil
 }
 
 // Public returns the public key.
 func (k *X25519Key) Public() Point { return k.public }
 
 func (k *X25519Key) agree(peer Point) (shared [32]byte, err error) {
-	if k.portable == nil {
-		if shared = ifma.X25519(&k.scalar, &peer); subtle.ConstantTimeCompare(shared[:], make([]byte, len(shared))) == 1 {
-			return shared, errLowOrder
-		}
-		return shared, nil
-	}
-	public, err := ecdh.X25519().NewPublicKey(peer[:])
-	if err != nil {
-		return shared, err
-	}
-	secret, err := k.portable.ECDH(public)
-	if err != nil {
+	if useIFMA {
+		shared = ifma.X25519(&k.scalar, &peer)
+	} else if !x25519.Shared((*x25519.Key)(&shared), (*x25519.Key)(&k.scalar), (*x25519.Key)(&peer)) {
 		return shared, errLowOrder
 	}
-	return [32]byte(secret), nil
+	return shared, refuseZero(&shared)
 }
 
-func generateX25519() (X25519Key, error) {
-	var scalar [32]byte
-	rand.Read(scalar[:])
-	return NewX25519Key(scalar)
+func refuseZero(shared *[32]byte) error {
+	if subtle.ConstantTimeCompare(shared[:], make([]byte, len(shared))) == 1 {
+		return errLowOrder
+	}
+	return nil
 }
 
 // agreeOnce agrees on a secret with a new key, and returns that key's public half.
 func agreeOnce(peer Point) (enc Point, shared [32]byte, err error) {
-	key, err := generateX25519()
-	if err != nil {
-		return enc, shared, err
+	var scalar [32]byte
+	if rand.Read(scalar[:]); useIFMA {
+		enc, shared = ifma.X25519Twice(&scalar, &peer)
+		return enc, shared, refuseZero(&shared)
 	}
-	shared, err = key.agree(peer)
+	key, err := NewX25519Key(scalar)
+	if err == nil {
+		shared, err = key.agree(peer)
+	}
 	return key.public, shared, err
 }
 

@@ -14,6 +14,24 @@ const (
 // X25519 is the function of RFC 7748. The lanes share the work of this one call, so it
 // waits for no batch. The caller must refuse a result of zero.
 func X25519(scalar, point *[32]byte) [32]byte {
+	x, z := multiply(scalar, point)
+	return [32]byte(x.Multiply(&x, z.Invert(&z)).Bytes())
+}
+
+// X25519Twice is X25519 of the base point and of another, with one inversion for the two.
+// The caller must refuse a shared secret of zero.
+func X25519Twice(scalar, point *[32]byte) (public, shared [32]byte) {
+	x1, z1 := multiply(scalar, &[32]byte{9})
+	x2, z2 := multiply(scalar, point)
+	var inverse field.Element
+	inverse.Invert(inverse.Multiply(&z1, &z2))
+	x1.Multiply(x1.Multiply(&x1, &z2), &inverse)
+	x2.Multiply(x2.Multiply(&x2, &z1), &inverse)
+	return [32]byte(x1.Bytes()), [32]byte(x2.Bytes())
+}
+
+// multiply returns the result of X25519 as a fraction.
+func multiply(scalar, point *[32]byte) (x, z field.Element) {
 	k := *scalar
 	k[0] &^= 7
 	k[31] = k[31]&0x7f | 0x40
@@ -29,23 +47,29 @@ func X25519(scalar, point *[32]byte) [32]byte {
 	u, one := element(point), new(field.Element).One()
 	var state [5]vector
 	for lane, e := range [...]*field.Element{one, new(field.Element), u, one, new(field.Element).Square(u), u} {
-		var b [40]byte
-		copy(b[:], e.Bytes())
-		for i := range state {
-			state[i][lane] = binary.LittleEndian.Uint64(b[i*fieldLimbBits/8:]) >> (i * fieldLimbBits % 8) & fieldLimbMask
+		for i, limb := range limbsOf(e) {
+			state[i][lane] = limb
 		}
 	}
 	ladder(&state, &swaps)
 
 	// The scalar is even, so the last step leaves the result in the first two lanes.
-	x, z := fromLane(&state, 0), fromLane(&state, 1)
-	return [32]byte(x.Multiply(&x, z.Invert(&z)).Bytes())
+	return fromLane(&state, 0), fromLane(&state, 1)
 }
 
 // element ignores the top bit of b, and takes numbers from p up.
 func element(b *[32]byte) *field.Element {
 	e, _ := new(field.Element).SetBytes(b[:]) // fails only on a wrong length
 	return e
+}
+
+func limbsOf(e *field.Element) (limbs [5]uint64) {
+	var b [40]byte
+	copy(b[:], e.Bytes())
+	for i := range limbs {
+		limbs[i] = binary.LittleEndian.Uint64(b[i*fieldLimbBits/8:]) >> (i * fieldLimbBits % 8) & fieldLimbMask
+	}
+	return limbs
 }
 
 // fromLane takes limbs below 2^52.

@@ -1,25 +1,22 @@
 package sign
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"crypto/sha512"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"filippo.io/edwards25519"
+	"filippo.io/edwards25519/field"
 )
 
 const (
 	// A table costs about as much to build as this many plain verifications, so a
 	// process that asks one question builds none.
-	usesBeforeTable = 8
+	usesBeforeTable = 12
 	// maxKnownKeys bounds the tables' memory. A trust root has about ten keys.
 	maxKnownKeys = 32
-
-	keyWindow  = 6
-	baseWindow = 8
-	maxRows    = 64 // at a window of 4
 )
 
 var (
@@ -34,14 +31,49 @@ type knownKey struct {
 	negated atomic.Pointer[table]
 }
 
+// A Claim says that a key signed a message.
+type Claim struct {
+	Key       [ed25519.PublicKeySize]byte
+	Message   []byte
+	Signature Signature
+	// Good is Judge's verdict.
+	Good bool
+}
+
 // VerifyKnown accepts exactly what ed25519.Verify accepts. It is for the few keys
 // that a process uses over and over, and gets faster once it has a table for
 // each. Never pass it a key that a stranger chose.
 func VerifyKnown(key [ed25519.PublicKeySize]byte, message []byte, sig Signature) bool {
-	if negated := tableFor(key); negated != nil {
-		return verifyWith(negated, key, message, sig)
+	claim := []Claim{{Key: key, Message: message, Signature: sig}}
+	Judge(claim)
+	return claim[0].Good
+}
+
+// Judge gives each claim the verdict of VerifyKnown. It is not batch verification: each
+// signature has its own equation, and they only share a field inversion.
+func Judge(claims []Claim) { judge(claims, baseTable, tableFor) }
+
+func judge(claims []Claim, base func() *table, negated func([ed25519.PublicKeySize]byte) *table) {
+	const atOnce = 8
+	for some := range slices.Chunk(claims, atOnce) {
+		var scratch [atOnce]field.Element
+		points, of := make([]projective, 0, atOnce), make([]int, 0, atOnce)
+		for i := range some {
+			c := &some[i]
+			c.Good = false
+			if t := negated(c.Key); t == nil {
+				c.Good = ed25519.Verify(c.Key[:], c.Message, c.Signature[:])
+			} else if r, ok := c.commitment(base(), t); ok {
+				points, of = append(points, r), append(of, i)
+			}
+		}
+		if len(points) > 0 {
+			makeAffine(points, scratch[:])
+		}
+		for j, i := range of {
+			some[i].Good = points[j].encode() == [32]byte(some[i].Signature[:32])
+		}
 	}
-	return ed25519.Verify(key[:], message, sig[:])
 }
 
 func tableFor(key [ed25519.PublicKeySize]byte) *table {
@@ -70,70 +102,17 @@ func negatedTable(key [ed25519.PublicKeySize]byte, window int) *table {
 	return newTable(p.Negate(p), window)
 }
 
-// verifyWith checks that R is the encoding of [S]B - [k]A, as RFC 8032 section
-// 5.1.7 allows and the standard library does. Nothing here is secret.
-func verifyWith(negated *table, key [ed25519.PublicKeySize]byte, message []byte, sig Signature) bool {
-	s, err := new(edwards25519.Scalar).SetCanonicalBytes(sig[32:])
+// commitment returns [S]B - [k]A, whose encoding must be the signature's R. That is the check that
+// RFC 8032 section 5.1.7 allows and the standard library makes. Nothing here is secret.
+func (c *Claim) commitment(base, negated *table) (r projective, ok bool) {
+	s, err := new(edwards25519.Scalar).SetCanonicalBytes(c.Signature[32:])
 	if err != nil {
-		return false
+		return r, false
 	}
 	h := sha512.New()
-	h.Write(sig[:32])
-	h.Write(key[:])
-	h.Write(message)
+	h.Write(c.Signature[:32])
+	h.Write(c.Key[:])
+	h.Write(c.Message)
 	k, _ := new(edwards25519.Scalar).SetUniformBytes(h.Sum(make([]byte, 0, sha512.Size))) // the length is right
-	r := edwards25519.NewIdentityPoint()
-	baseTable().add(r, s)
-	negated.add(r, k)
-	return bytes.Equal(r.Bytes(), sig[:32])
-}
-
-// A table turns multiplication of one point into one addition for each window
-// of the scalar's bits, with no doubling.
-type table struct {
-	window int
-	// rows[i][j] is the point times (j+1) << (window*i).
-	rows [][]edwards25519.Point
-}
-
-func newTable(p *edwards25519.Point, window int) *table {
-	// A scalar has 253 bits, and signed digits may carry into one more.
-	t := &table{window, make([][]edwards25519.Point, (254+window-1)/window)}
-	step := new(edwards25519.Point).Set(p)
-	for i := range t.rows {
-		row := make([]edwards25519.Point, 1<<(window-1))
-		row[0].Set(step)
-		for j := 1; j < len(row); j++ {
-			row[j].Add(&row[j-1], step)
-		}
-		t.rows[i] = row
-		step.Double(&row[len(row)-1])
-	}
-	return t
-}
-
-// add adds s times the table's point to sum, in variable time.
-func (t *table) add(sum *edwards25519.Point, s *edwards25519.Scalar) {
-	var raw [33]byte
-	copy(raw[:], s.Bytes())
-	// The terms are copied out first, so that their cache misses overlap.
-	var terms [maxRows]edwards25519.Point
-	var digits [maxRows]int
-	size, carry := 1<<t.window, 0
-	for i, row := range t.rows {
-		bit := i * t.window
-		digit := (int(raw[bit/8])|int(raw[bit/8+1])<<8)>>(bit%8)&(size-1) + carry
-		if carry = 0; digit > size/2 {
-			digit, carry = digit-size, 1
-		}
-		digits[i] = digit
-		terms[i].Set(&row[max(digit, -digit, 1)-1])
-	}
-	for i, digit := range digits[:len(t.rows)] {
-		if digit > 0 {
-			sum.Add(sum, &terms[i])
-		} else if digit < 0 {
-			sum.Subtract(sum, &terms[i])
-		}
-	}
+	return combine(base, s, negated, k), true
 }

@@ -11,6 +11,9 @@ import (
 	"testing"
 
 	"filippo.io/edwards25519"
+	"filippo.io/edwards25519/field"
+
+	"larchmere.example/blindlot/internal/ifma"
 )
 
 func randomScalar() *edwards25519.Scalar {
@@ -31,7 +34,24 @@ func smallOrder() []*edwards25519.Point {
 	return points
 }
 
-func TestTablesMultiplyAsTheLibraryDoes(t *testing.T) {
+// eachArithmetic runs a test with tables for each kind of arithmetic that this processor has.
+func eachArithmetic(t *testing.T, test func(*testing.T)) {
+	defer func() { useIFMA = ifma.Supported() }()
+	for _, useIFMA = range slices.Compact([]bool{false, ifma.Supported()}) {
+		t.Run(fmt.Sprint("IFMA=", useIFMA), test)
+	}
+}
+
+func newBase() *table { return newTable(edwards25519.NewGeneratorPoint(), baseWindow) }
+
+func judgeWith(base, negated *table, claims []Claim) []Claim {
+	judge(claims, func() *table { return base }, func([32]byte) *table { return negated })
+	return claims
+}
+
+func TestTablesMultiplyAsTheLibraryDoes(t *testing.T) { eachArithmetic(t, testTables) }
+
+func testTables(t *testing.T) {
 	p := new(edwards25519.Point).ScalarBaseMult(randomScalar())
 	p.Add(p, smallOrder()[1])
 	one, _ := new(edwards25519.Scalar).SetCanonicalBytes(append([]byte{1}, make([]byte, 31)...))
@@ -41,11 +61,13 @@ func TestTablesMultiplyAsTheLibraryDoes(t *testing.T) {
 		scalars = append(scalars, s, randomScalar())
 	}
 	for _, window := range []int{keyWindow, baseWindow} {
-		table := newTable(p, window)
-		for _, s := range scalars {
-			sum := edwards25519.NewIdentityPoint()
-			if table.add(sum, s); sum.Equal(new(edwards25519.Point).ScalarMult(s, p)) != 1 {
-				t.Fatalf("window %d, scalar %x", window, s.Bytes())
+		table, base := newTable(p, window), newBase()
+		for i, s := range scalars {
+			other := scalars[i/2]
+			sum := []projective{combine(table, s, base, other)}
+			makeAffine(sum, make([]field.Element, 1))
+			if want := new(edwards25519.Point).VarTimeDoubleScalarBaseMult(s, p, other); sum[0].encode() != [32]byte(want.Bytes()) {
+				t.Fatalf("window %d, scalars %x and %x", window, s.Bytes(), other.Bytes())
 			}
 		}
 	}
@@ -53,13 +75,16 @@ func TestTablesMultiplyAsTheLibraryDoes(t *testing.T) {
 
 // Verifiers are known to differ on keys and nonces with a part of small order,
 // and on an S that is not reduced.
-func TestOddSignaturesGetTheStandardVerdict(t *testing.T) {
+func TestOddSignaturesGetTheStandardVerdict(t *testing.T) { eachArithmetic(t, testOddSignatures) }
+
+func testOddSignatures(t *testing.T) {
+	base := newBase()
 	order, _ := hex.DecodeString("edd3f55c1a631258d69cf7a2def9de1400000000000000000000000000000010")
 	verdicts := map[bool]int{}
 	for _, a := range []*edwards25519.Scalar{randomScalar(), edwards25519.NewScalar()} {
 		for _, keyPart := range smallOrder() {
 			key := [32]byte(new(edwards25519.Point).Add(new(edwards25519.Point).ScalarBaseMult(a), keyPart).Bytes())
-			negated := negatedTable(key, keyWindow)
+			var claims []Claim
 			for _, noncePart := range smallOrder() {
 				r, message := randomScalar(), []byte(rand.Text())
 				nonce := new(edwards25519.Point).Add(new(edwards25519.Point).ScalarBaseMult(r), noncePart).Bytes()
@@ -71,11 +96,16 @@ func TestOddSignaturesGetTheStandardVerdict(t *testing.T) {
 					carry += int(sig[32+i]) + int(order[i])
 					unreduced[32+i], carry = byte(carry), carry>>8
 				}
-				for _, sig := range []Signature{sig, unreduced} {
-					want := ed25519.Verify(key[:], message, sig[:])
-					if verdicts[want]++; verifyWith(negated, key, message, sig) != want {
-						t.Fatalf("key %x, signature %x: want %v", key, sig, want)
-					}
+				otherSign := sig
+				otherSign[31] ^= 0x80
+				for _, sig := range []Signature{sig, unreduced, otherSign} {
+					claims = append(claims, Claim{key, message, sig, true})
+				}
+			}
+			for _, c := range judgeWith(base, negatedTable(key, keyWindow), claims) {
+				want := ed25519.Verify(key[:], c.Message, c.Signature[:])
+				if verdicts[want]++; c.Good != want {
+					t.Fatalf("key %x, signature %x: want %v", key, c.Signature, want)
 				}
 			}
 		}
@@ -94,15 +124,25 @@ func FuzzVerifyKnown(f *testing.F) {
 	if tableFor(key) == nil {
 		f.Fatal("no table was built")
 	}
+	useIFMA = false
+	base, negated := newBase(), negatedTable(key, keyWindow)
+	useIFMA = ifma.Supported()
 	f.Add([]byte("message"), []byte{})
 	f.Add([]byte{}, []byte{0, 1})
 	f.Fuzz(func(t *testing.T, message, damage []byte) {
-		sig := Signature(ed25519.Sign(private, message))
+		good := Signature(ed25519.Sign(private, message))
+		sig := good
 		for i, d := range damage {
 			sig[i%len(sig)] ^= d
 		}
-		if want := ed25519.Verify(key[:], message, sig[:]); VerifyKnown(key, message, sig) != want {
+		want := ed25519.Verify(key[:], message, sig[:])
+		pair := []Claim{{Key: key, Message: message, Signature: sig}, {Key: key, Message: message, Signature: good}}
+		portable := judgeWith(base, negated, slices.Clone(pair))
+		if Judge(pair); VerifyKnown(key, message, sig) != want || pair[0].Good != want || portable[0].Good != want {
 			t.Fatalf("want %v", want)
+		}
+		if !pair[1].Good || !portable[1].Good {
+			t.Fatal("the good signature beside it was refused")
 		}
 	})
 }
@@ -129,12 +169,17 @@ func BenchmarkVerify(b *testing.B) {
 		})
 	}
 	run("standard", func(k int, message []byte, sig Signature) bool { return ed25519.Verify(keys[k][:], message, sig[:]) })
-	for window := 4; window <= 8; window++ {
-		var tables [len(keys)]*table
-		for k := range keys {
-			tables[k] = negatedTable(keys[k], window)
+	defer func() { useIFMA = ifma.Supported() }()
+	for _, useIFMA = range slices.Compact([]bool{false, ifma.Supported()}) {
+		for window := 4; window <= 8; window++ {
+			base, tables := newBase(), [len(keys)]*table{}
+			for k := range keys {
+				tables[k] = negatedTable(keys[k], window)
+			}
+			run(fmt.Sprint("IFMA=", useIFMA, "/window=", window), func(k int, message []byte, sig Signature) bool {
+				return judgeWith(base, tables[k], []Claim{{Key: keys[k], Message: message, Signature: sig}})[0].Good
+			})
 		}
-		run(fmt.Sprint("window=", window), func(k int, message []byte, sig Signature) bool { return verifyWith(tables[k], keys[k], message, sig) })
 	}
 	b.Run("build", func(b *testing.B) {
 		for b.Loop() {

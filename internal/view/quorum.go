@@ -23,19 +23,22 @@ func goodCosignatures(root *trustroot.Root, c checkpoint.Cosigned, enough int, w
 	text := c.Text(root.Log.Origin)
 	offered := slices.Clone(c.Cosignatures)
 	slices.SortStableFunc(offered, func(a, b checkpoint.Cosignature) int { return cmp.Compare(b.Time, a.Time) })
-	good := offered[:0]
-	for _, s := range offered {
-		if len(good) == enough {
-			break
+	var good []checkpoint.Cosignature
+	for len(offered) > 0 && len(good) < enough {
+		// The next few by different witnesses are checked together: as many as would do if all are good.
+		next := offered[:0]
+		for ; len(offered) > 0 && len(good)+len(next) < enough && !hasBy(next, offered[0].KeyID); offered = offered[1:] {
+			if s := offered[0]; wanted(s.Time) && !hasBy(good, s.KeyID) {
+				next = append(next, s)
+			}
 		}
-		if !wanted(s.Time) || slices.ContainsFunc(good, func(g checkpoint.Cosignature) bool { return g.KeyID == s.KeyID }) {
-			continue
-		}
-		if slices.ContainsFunc(root.Witnesses, func(w checkpoint.WitnessKey) bool { return w.Verify(text, s) }) {
-			good = append(good, s)
-		}
+		good = append(good, checkpoint.Good(root.Witnesses, text, next)...)
 	}
 	return good
+}
+
+func hasBy(list []checkpoint.Cosignature, keyID uint32) bool {
+	return slices.ContainsFunc(list, func(c checkpoint.Cosignature) bool { return c.KeyID == keyID })
 }
 
 // A span holds the times of a quorum's cosignatures.

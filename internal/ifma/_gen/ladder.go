@@ -16,6 +16,8 @@ type field struct {
 	bias           Mem // 2^10·p: limb 0, then every other limb
 }
 
+func newField(bias Mem) field { return field{broadcast(1<<51 - 1), broadcast(19), bias} }
+
 func constants(name string, values ...uint64) Mem {
 	m := GLOBL(name, RODATA|NOPTR)
 	for i, v := range values {
@@ -97,9 +99,8 @@ func permute(x element, index VecVirtual) element {
 //	round 2      SS·TT, E·(SS + a24·E), P·P, M·M', P·P', M'·M'
 //
 // Addition is symmetric in its two points, so a swap changes only which one is doubled.
-func ladder() {
+func ladder(bias Mem) {
 	var (
-		bias   = constants("bias", (1<<51-19)<<10, (1<<51-1)<<10)
 		left1  = constants("left1", 0, 1, 3, 2, 5, 4, 0, 1)
 		right1 = constants("right1", 0, 1, 0, 1, 0, 1, 0, 1)
 		moved  = constants("moved", 2, 2, 0, 0, 0, 0, 2, 2) // what a swap adds to those two
@@ -109,7 +110,7 @@ func ladder() {
 	)
 	function("ladder", "func(state *[5][8]uint64, swaps *[255]int8)")
 	state, swaps := pointer("state"), pointer("swaps")
-	f := field{broadcast(1<<51 - 1), broadcast(19), bias}
+	f := newField(bias)
 	all, odd, upper, upperOdd := laneMask(0xff), laneMask(0xaa), laneMask(0xfc), laneMask(0xa8)
 	x := element(loadAll(state, 5))
 	repeat("step", 255, func() {
@@ -130,9 +131,7 @@ func ladder() {
 		INCQ(swaps.Base)
 	})
 	f.carry(x)
-	for i := range x {
-		VMOVDQU64(x[i], at(state, i))
-	}
+	store(x, state)
 	finish()
 }
 

@@ -1,0 +1,39 @@
+package ifma
+
+import "filippo.io/edwards25519/field"
+
+// A Term is an affine point of edwards25519 as y+x, y-x and 2dxy, in two cache lines.
+type Term = [16]uint64
+
+// NewTerm returns the Term with those three values.
+func NewTerm(yPlusX, yMinusX, xy2d *field.Element) (t Term) {
+	*(*[5]uint64)(t[0:]), *(*[5]uint64)(t[5:]), *(*[5]uint64)(t[10:]) = limbsOf(yPlusX), limbsOf(yMinusX), limbsOf(xy2d)
+	return t
+}
+
+var identity = Term{0: 1, 5: 1}
+
+// Sum returns, in projective coordinates, the sum of the first list less that of the second.
+// Each lane adds an eighth of the terms. Its time depends on the lists, so they must be public.
+// It appends to plus.
+func Sum(plus, minus []*Term) (x, y, z field.Element) {
+	const lanes = len(vector{})
+	var (
+		sum     [4][5]vector
+		scratch [8][5]vector
+	)
+	sum[1][0] = vector{1, 1, 1, 1, 1, 1, 1, 1}
+	sum[2][0] = sum[1][0]
+	terms := append(plus, minus...) //nolint:gocritic // the caller has left room
+	for len(terms)%lanes != 0 {
+		terms = append(terms, &identity)
+	}
+	for i := 0; i < len(terms); i += lanes {
+		prefetchTerms((*[lanes]*Term)(terms[i:]))
+	}
+	for i := 0; i < len(terms); i += lanes {
+		addTerms(&sum, (*[lanes]*Term)(terms[i:]), 0xff<<max(len(plus)-i, 0), &scratch)
+	}
+	addLanes(&sum, &scratch)
+	return fromLane(&sum[0], 0), fromLane(&sum[1], 0), fromLane(&sum[2], 0)
+}
