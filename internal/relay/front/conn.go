@@ -25,12 +25,13 @@ var errVersion = problem.New(problem.Malformed, "an encapsulated request needs H
 // A conn is one HTTP/1.1 connection. Its goroutine only reads. While an answer
 // streams it waits for the next request, and so notices a phone that goes.
 type conn struct {
-	server *Server
-	tls    *tls.Conn
-	sock   *sock.Conn
-	source source
-	in     *bufio.Reader
-	batch  link.Batch
+	server  *Server
+	tls     *tls.Conn
+	sock    *sock.Conn
+	source  source
+	in      *bufio.Reader
+	batch   link.Batch
+	request knownRequest
 
 	reading   atomic.Bool
 	idleSince atomic.Int64          // by the server's clock, which counts events

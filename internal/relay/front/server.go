@@ -31,6 +31,7 @@ type Server struct {
 	// longest are closed. The default leaves a tenth of the process's descriptors.
 	MaxConns int
 
+	heads    knownHeads
 	draining atomic.Bool
 	evicting atomic.Bool
 	clock    atomic.Int64
