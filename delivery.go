@@ -90,8 +90,8 @@ func (d *delivery) close() {
 func (a *attempt) deliver(relays []string, body *spool, outer *ohttp.RequestSealer) *delivery {
 	q, c := a.question, a.question.client
 	first := &delivery{relay: *a.relay.Load(), reply: listener{heard: &a.heard}}
-	own, trip := body.reader(), c.roundTrip(a.ctx)
-	if trip == 0 || len(relays) < 2 || q.plan.attemptsLeft() <= 0 || c.relays.path.justHeard(first.relay.url) {
+	own, allow := body.reader(), c.allow(a.ctx, relaySlack)
+	if allow.trip == 0 || len(relays) < 2 || q.plan.attemptsLeft() <= 0 || c.relays.path.justHeard(first.relay.url) {
 		body.forget()
 		first.post(a.ctx, c, own, outer.Response())
 		return first
@@ -111,7 +111,7 @@ func (a *attempt) deliver(relays []string, body *spool, outer *ohttp.RequestSeal
 			second.cancel()
 		}
 	}
-	watch.doubt(trip, relaySlack, a.size, func() {
+	watch.doubt(allow, a.size, func() {
 		second = a.sendSpare(pick(relays, first.relay.at+c.relays.step), body.reader(), outer.Response(), func(d *delivery) {
 			if _, alive := watch.progress(); d.sealed != nil || d.vouched && !d.beaten() && !alive {
 				givenUp.Store(true)

@@ -57,9 +57,9 @@ type race[T any] struct {
 	urls  []string
 	// slow is the least wait before the next server is asked too.
 	slow time.Duration
-	// trip, unless 0, is the usual time to a receipt. A first server that is slack beyond a few of them is doubted.
-	trip, slack time.Duration
-	fetch       func(ctx context.Context, url string) (T, error)
+	// allow is how long the first server may take over its receipt, before the next is asked early.
+	allow allowance
+	fetch func(ctx context.Context, url string) (T, error)
 	// reconnect is called once if every server stays silent. They are then asked again.
 	reconnect func()
 	// judge is called with each result, one at a time.
@@ -108,13 +108,13 @@ func (r race[T]) run(ctx context.Context) {
 		s, began := pick(r.urls, first+int64(asked)*r.among.step), time.Now()
 		asked++
 		timer.Reset(slow)
-		early := asked == 1 && limit > 1 && r.trip > 0
+		early := asked == 1 && limit > 1 && r.allow.slack > 0
 		go func() {
 			ctx := ctx
 			if path := &r.among.path; !path.justHeard(s.url) {
 				watch := newLookout(path)
 				if ctx = watch.context(ctx); early {
-					watch.doubt(r.trip, r.slack, 0, func() { silent <- struct{}{} })
+					watch.doubt(r.allow, 0, func() { silent <- struct{}{} })
 					defer watch.stop()
 				}
 			}

@@ -84,13 +84,27 @@ func newLookout(measured *path) *lookout {
 }
 
 // doubt has silent called, at most once, if the receipt for a request of that size is overdue. silent must not block.
-func (l *lookout) doubt(trip, slack time.Duration, size int, silent func()) {
+// With no trip measured, the time that TCP takes to connect stands in: the kernel of a paused server still answers.
+func (l *lookout) doubt(a allowance, size int, silent func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.silent = silent
-	l.patience = slack + receiptTrips*trip + trip*time.Duration(min(size, recordSize))/bytesPerTrip
-	wait := 2*slack + handshakeTrips*trip
-	l.due, l.timer = time.Now().Add(wait), time.AfterFunc(wait, l.look)
+	l.silent, l.timer = silent, time.AfterFunc(time.Hour, l.look)
+	expect := func(trip time.Duration) {
+		l.patience = a.slack + receiptTrips*trip + trip*time.Duration(min(size, recordSize))/bytesPerTrip
+		l.waitFor(2*a.slack + handshakeTrips*trip)
+	}
+	if a.trip > 0 {
+		expect(a.trip)
+		return
+	}
+	began := time.Now()
+	l.trace.ConnectDone = func(_, _ string, err error) {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if err == nil && l.silent != nil && l.patience == 0 {
+			expect(time.Since(began))
+		}
+	}
 }
 
 type lookoutKey struct{}
@@ -110,7 +124,7 @@ func askReceipt(ctx context.Context, header http.Header) {
 func (l *lookout) left() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.wrote = time.Now(); l.silent != nil {
+	if l.wrote = time.Now(); l.silent != nil && l.patience > 0 {
 		l.waitFor(l.patience)
 	}
 }
@@ -164,13 +178,19 @@ func (l *lookout) progress() (left, receipted bool) {
 	return !l.wrote.IsZero(), l.receipted
 }
 
-// roundTrip returns the usual time to a relay's receipt, or 0 if no server may be doubted early.
-func (c *Client) roundTrip(ctx context.Context) time.Duration {
+// An allowance is the time that a server gets for its receipt. With the zero allowance none is doubted.
+type allowance struct {
+	trip  time.Duration // the usual one, or 0 if none has been measured
+	slack time.Duration
+}
+
+// allow returns the allowance for a relay, or with its slack for an issuer.
+func (c *Client) allow(ctx context.Context, slack time.Duration) allowance {
 	p := &c.relays.path
 	if recall := c.opts.Probe.RoundTrip; recall != nil && p.roundTrip() == 0 {
 		if trip := recall(ctx); trip > 0 {
 			p.measure(trip)
 		}
 	}
-	return p.roundTrip()
+	return allowance{p.roundTrip(), slack}
 }

@@ -139,13 +139,13 @@ func (c *Client) issue(ctx context.Context, snap *snapshot, count int, urgent bo
 	var (
 		tokens  []device.Token
 		failure error
-		trip    time.Duration
+		allow   allowance
 	)
 	if urgent {
-		trip = max(c.roundTrip(ctx), c.issuers.path.roundTrip())
+		allow = c.allow(ctx, issuerSlack+receiptTrips*c.issuers.path.roundTrip())
 	}
 	race[[]byte]{
-		trip: trip, slack: issuerSlack,
+		allow: allow,
 		among: &c.issuers, urls: snap.Root().Issuers, slow: c.relays.slowAfter(slowIssuer), reconnect: c.NetworkChanged,
 		fetch: func(ctx context.Context, url string) ([]byte, error) {
 			header := http.Header{"Content-Type": {token.BatchRequestType}, "Authorization": {"Bearer " + account}}

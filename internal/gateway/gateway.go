@@ -165,6 +165,8 @@ func (g *gateway) fitness() hop.Fitness {
 	switch {
 	case g.health() != nil:
 		return hop.Unfit
+	case g.ledger.Stalled():
+		return hop.Stalled
 	case g.keys.mirror.Age() > behindAfter:
 		return hop.Behind
 	}

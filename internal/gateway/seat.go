@@ -2,7 +2,9 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,9 +41,10 @@ type seat struct {
 	tried  atomic.Bool
 	wanted chan struct{} // hastens the next dial
 
-	mu      sync.Mutex
-	attempt chan struct{} // closed when the next attempt to connect has a result
-	dialled time.Time     // when that attempt began, if it has
+	mu       sync.Mutex
+	attempt  chan struct{} // closed when the next attempt to connect has a result
+	dialled  time.Time     // when that attempt began, if it has
+	hopeless bool          // the next attempt is not worth waiting for
 }
 
 // A node is a connection and the latest state that came over it.
@@ -51,14 +54,14 @@ type node struct {
 	link        *link.Link
 }
 
-// A question to a node that has gone silent fails after about 0.7 s, and later
+// A question to a node that has gone silent fails after about half a second, and later
 // ones at once, with their tokens unspent. A wrong guess costs phones a redraw,
 // and there are too many links to probe often, so this is slower than a relay's
 // watch on its gateways.
 var nodePatience = link.Patience{
 	Tick:  50 * time.Millisecond,
-	Asked: 250 * time.Millisecond, Open: 400 * time.Millisecond, Idle: 10 * time.Second,
-	Suspect: 400 * time.Millisecond, Abandon: 400 * time.Millisecond, Dead: 2 * time.Second,
+	Asked: 200 * time.Millisecond, Open: 400 * time.Millisecond, Idle: 10 * time.Second,
+	Suspect: 250 * time.Millisecond, Abandon: 250 * time.Millisecond, Unanswered: 500 * time.Millisecond, Dead: 2 * time.Second,
 }
 
 // serving returns the seat's node if it takes questions.
@@ -90,9 +93,14 @@ func (s *seat) await() {
 	if !s.dialled.IsZero() {
 		wait -= time.Since(s.dialled) // a dial to a machine that has gone hangs
 	}
+	if s.hopeless {
+		wait = 0
+	}
 	s.mu.Unlock()
-	if s.node.Load() == nil && wait > 0 {
-		s.hasten()
+	if s.node.Load() != nil {
+		return
+	}
+	if s.hasten(); wait > 0 {
 		select {
 		case <-attempt:
 		case <-time.After(wait):
@@ -108,12 +116,21 @@ func (s *seat) attempted() {
 	s.attempt, s.dialled = make(chan struct{}), time.Time{}
 }
 
+func (s *seat) setHopeless(hopeless bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.hopeless = hopeless
+}
+
 func (s *seat) keepConnected(ctx context.Context, all *seats) {
 	for ctx.Err() == nil {
-		s.connect(ctx, all)
+		silent := s.connect(ctx, all)
+		// A machine that has only just refused will again, and one that was silent will hang the dial.
+		s.setHopeless(true)
 		s.node.Store(nil)
 		s.attempted()
 		time.Sleep(redialWanted)
+		s.setHopeless(silent)
 		wait := redialOut
 		if s.listed.Load() {
 			wait = redialListed
@@ -126,8 +143,8 @@ func (s *seat) keepConnected(ctx context.Context, all *seats) {
 	}
 }
 
-// connect follows the node's state until the connection ends.
-func (s *seat) connect(ctx context.Context, all *seats) {
+// connect follows the node's state until the connection ends, and reports whether silence ended it.
+func (s *seat) connect(ctx context.Context, all *seats) (silent bool) {
 	var l *link.Link
 	follow := func(_ *link.Batch, p []byte) {
 		state, err := hop.ParseNodeState(p)
@@ -146,10 +163,10 @@ func (s *seat) connect(ctx context.Context, all *seats) {
 	l, err := link.Dial(dialing, s.addr, all.id.ClientConfig(peer), link.Options{Notice: follow, Watcher: all.watcher})
 	cancel()
 	if done(); err != nil {
-		return
+		return errors.Is(dialing.Err(), context.DeadlineExceeded)
 	}
 	defer context.AfterFunc(ctx, l.Close)()
-	_ = l.Run() // the seat is simply dialled again
+	return errors.Is(l.Run(), net.ErrClosed) // the watcher closed it
 }
 
 // turnToDial waits for room among the dials under way. One that hangs, as dials

@@ -12,4 +12,7 @@ const (
 	Behind
 	// Fit is one that is in order.
 	Fit
+	// Stalled is one whose spends are overdue: it may be cut off from the ledger,
+	// or the ledger's disks may be slow for every gateway.
+	Stalled
 )

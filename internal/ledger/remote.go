@@ -24,6 +24,7 @@ type remote struct {
 	log      *slog.Logger
 
 	voting  atomic.Bool
+	late    atomic.Bool // it has owed an answer for a probeInterval or more
 	changed func()
 
 	mu   sync.Mutex
@@ -97,6 +98,7 @@ func (r *remote) watch(ctx context.Context, l *link.Link) error {
 		if answered && !busy {
 			l.Notify(nil, core.AppendSpends(nil, r.shard, nil))
 		}
+		r.late.Store(!answered)
 		if late++; late > int(voteTimeout/probeInterval) {
 			return errors.New("no answer in time")
 		}
@@ -132,6 +134,9 @@ func (r *remote) receive(b *link.Batch, p []byte, ballot *core.Ballot) error {
 	decided := r.waiting[:n]
 	r.waiting, r.ballots, r.votes = r.waiting[n:], r.ballots+1, r.votes+n
 	r.mu.Unlock()
+	if r.late.Load() {
+		r.late.Store(false)
+	}
 	r.setVoting(ballot.Voting, nil)
 	for i, a := range decided {
 		a.vote(b, r.index, ballot.Verdicts[i], ballot.Runs)
@@ -147,4 +152,21 @@ func (r *remote) setVoting(voting bool, cause error) {
 	r.voting.Store(voting)
 	r.changed()
 	r.log.Info("ledger replica changed", "replica", r.endpoint.Name, "voting", voting, "error", cause)
+}
+
+// Stalled reports whether no shard has two replicas that vote and are prompt. It
+// is so well before Reachable turns false, and also while the disks are only slow.
+func (c *Client) Stalled() bool {
+	for _, s := range c.shards {
+		prompt := 0
+		for _, r := range s.remotes {
+			if r.voting.Load() && !r.late.Load() {
+				prompt++
+			}
+		}
+		if prompt >= 2 {
+			return false
+		}
+	}
+	return true
 }

@@ -197,6 +197,49 @@ func TestASilentPeerIsAvoidedAndThenTrustedAgain(t *testing.T) {
 	}
 }
 
+// freezing answers a stream that says "answer", only reads any other, and hears nothing after one that says "freeze".
+type freezing struct {
+	echo
+	frozen chan struct{}
+	resume chan struct{}
+}
+
+func (f freezing) Data(_ *link.Batch, p []byte, _ bool) {
+	switch string(p) {
+	case "answer":
+		f.Send(nil, p, false)
+	case "freeze":
+		f.frozen <- struct{}{}
+		<-f.resume
+	}
+}
+
+func TestASilentPeerLosesOnlyTheStreamsThatItHasNotAnswered(t *testing.T) {
+	const tick = time.Millisecond
+	watcher := link.Watch(t.Context(), link.Patience{
+		Tick: tick, Open: tick, Idle: time.Hour, Suspect: tick, Abandon: time.Second, Unanswered: time.Second, Dead: time.Hour,
+	})
+	frozen, resume := make(chan struct{}), make(chan struct{})
+	defer close(resume)
+	l := connect(t, link.Options{Watcher: watcher}, accepting(func(s link.Stream) link.Receiver { return freezing{echo{s}, frozen, resume} }))
+	read, answered := newCollector(), newCollector()
+	l.Open(read).Send(nil, []byte("read"), true)
+	l.Open(answered).Send(nil, []byte("answer"), true)
+	for answered.size.Load() == 0 {
+		time.Sleep(tick)
+	}
+	l.Open(newCollector()).Send(nil, []byte("freeze"), true)
+	<-frozen
+	if err := <-read.done; !errors.Is(err, link.ErrLost) {
+		t.Errorf("the stream that was read ended with %v", err)
+	}
+	select {
+	case err := <-answered.done:
+		t.Errorf("the stream that was answered ended with %v", err)
+	case <-time.After(20 * tick):
+	}
+}
+
 func TestAPeerThatStaysSilentIsDropped(t *testing.T) {
 	const tick = time.Millisecond
 	watcher := link.Watch(t.Context(), link.Patience{Tick: tick, Suspect: tick, Abandon: time.Hour, Dead: 50 * tick})

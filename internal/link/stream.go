@@ -54,6 +54,7 @@ type stream struct {
 	unannounced bool
 	ended       bool
 	congested   bool
+	answered    bool // something has come
 	gotLast     bool
 	ahead       int // sent and not yet credited
 	owed        int // received and not yet credited
@@ -154,7 +155,7 @@ func (l *Link) deliver(b *Batch, id uint32, p []byte, last bool) {
 		s.receiver.Closed(b, errOverrun)
 		return
 	}
-	if s.gotLast = last; last && s.opener {
+	if s.answered, s.gotLast = true, last; last && s.opener {
 		s.end()
 	}
 	due := s.owed >= Window/4

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"larchmere.example/blindlot/internal/problem"
 )
 
 // Patience says when a quiet peer is probed, and what follows if it does not
@@ -20,16 +22,38 @@ type Patience struct {
 
 	// A probe that is unanswered for Suspect makes the link suspect, which costs
 	// nothing if wrong. After Abandon, streams that the peer has probably not
-	// seen end with ErrUnread. After Dead, the link fails.
-	Suspect, Abandon, Dead time.Duration
+	// seen end with ErrUnread. After Unanswered, unless that is 0, those whose
+	// response has not begun end with ErrLost. After Dead, the link fails.
+	//
+	// The first three are for a quiet fleet. While peers have lately been slow and
+	// then answered after all, they stretch together, until Abandon is a third of Dead.
+	Suspect, Abandon, Unanswered, Dead time.Duration
+}
+
+const (
+	// margin is how many times the slowest recent answer a peer gets before Abandon.
+	margin = 4
+	// A slow answer is forgotten at the rate of 1/e in this time.
+	memory = 10 * time.Second
+)
+
+// stretched returns p for peers that have lately taken as long as slowest to answer.
+func (p Patience) stretched(slowest time.Duration) Patience {
+	if factor := float64(min(margin*slowest, p.Dead/3)) / float64(p.Abandon); factor > 1 {
+		for _, d := range []*time.Duration{&p.Suspect, &p.Abandon, &p.Unanswered} {
+			*d = time.Duration(factor * float64(*d))
+		}
+	}
+	return p
 }
 
 // A Watcher probes any number of links from one timer.
 type Watcher struct {
 	patience Patience
 
-	mu    sync.Mutex
-	links map[*Link]*silence
+	mu      sync.Mutex
+	links   map[*Link]*silence
+	slowest time.Duration // of the recent answers to probes
 }
 
 type silence struct {
@@ -75,9 +99,11 @@ func (w *Watcher) tick() {
 	defer b.Flush()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	p := w.patience
+	p := w.patience.stretched(w.slowest)
+	w.slowest -= time.Duration(float64(w.slowest) * float64(p.Tick) / float64(memory))
 	for l, s := range w.links {
 		if reads := l.reads.Load(); reads != s.reads {
+			w.slowest = max(w.slowest, s.unanswered)
 			*s = silence{idle: s.idle, reads: reads}
 			l.suspect.Store(false)
 			continue
@@ -92,7 +118,7 @@ func (w *Watcher) tick() {
 			l.suspect.Store(true)
 		}
 		if s.unanswered >= p.Abandon {
-			l.abandonUnread(&b)
+			l.abandon(&b, p.Unanswered > 0 && s.unanswered >= p.Unanswered)
 		}
 		if s.unanswered >= p.Dead {
 			l.sock.Abort()
@@ -118,17 +144,24 @@ func (l *Link) probe(b *Batch, p *Patience, s *silence) (sent bool) {
 	return true
 }
 
-func (l *Link) abandonUnread(b *Batch) {
-	var unread []*stream
+// abandon ends the streams that the peer has probably not read, and perhaps those
+// that it has not begun to answer. Either kind can still be asked again elsewhere.
+func (l *Link) abandon(b *Batch, unanswered bool) {
+	causes := map[*stream]*problem.Error{}
 	l.mu.Lock()
 	for _, s := range l.streams {
-		if s.unread() {
-			s.reset(ErrUnread)
-			unread = append(unread, s)
+		switch {
+		case s.unread():
+			causes[s] = ErrUnread
+		case unanswered && s.opener && !s.answered:
+			causes[s] = ErrLost
+		default:
+			continue
 		}
+		s.reset(causes[s])
 	}
 	l.release(b)
-	for _, s := range unread {
-		s.receiver.Closed(b, ErrUnread)
+	for s, cause := range causes {
+		s.receiver.Closed(b, cause)
 	}
 }

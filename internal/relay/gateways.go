@@ -33,12 +33,13 @@ const (
 )
 
 // A silent gateway is avoided after some 40 ms, and the requests that it has not
-// read go elsewhere. Its open answers are cut only after a silence that a busy
-// machine does not explain.
+// read soon go elsewhere. Those that it has read have spent their tokens, so they
+// wait longer. Its open answers are cut only after a silence that a busy machine
+// does not explain.
 var patience = link.Patience{
 	Tick:  10 * time.Millisecond,
 	Asked: 10 * time.Millisecond, Open: 200 * time.Millisecond, Idle: 2 * time.Second,
-	Suspect: 20 * time.Millisecond, Abandon: 300 * time.Millisecond, Dead: 1500 * time.Millisecond,
+	Suspect: 20 * time.Millisecond, Abandon: 50 * time.Millisecond, Unanswered: 250 * time.Millisecond, Dead: 1500 * time.Millisecond,
 }
 
 type gateway struct {

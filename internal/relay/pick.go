@@ -33,17 +33,24 @@ type standing int
 const (
 	unusable standing = iota
 	suspect
+	stalled
 	behind
 	good
 )
 
-func (l *lane) standing() standing {
-	switch {
-	case l == nil || hop.Fitness(l.fitness.Load()) == hop.Unfit:
+// standing is that of g's lane l. The first text lane is the busiest, and so the first to find g silent.
+func (g *gateway) standing(l *lane) standing {
+	if l == nil {
 		return unusable
-	case l.Suspect():
+	}
+	switch fitness, busiest := hop.Fitness(l.fitness.Load()), g.lanes[1].Load(); {
+	case fitness == hop.Unfit:
+		return unusable
+	case l.Suspect() || busiest != nil && busiest.Suspect():
 		return suspect
-	case hop.Fitness(l.fitness.Load()) == hop.Behind:
+	case fitness == hop.Stalled:
+		return stalled
+	case fitness == hop.Behind:
 		return behind
 	}
 	return good
@@ -60,9 +67,11 @@ func (gs *gateways) pick(index, maxBacklog int, avoid *gateway) (choice, *proble
 	var room [2][64]choice
 	all, local := room[0][:0], room[1][:0]
 	best, refusal := suspect, errNoGateway
+	abroad := false // a gateway in another zone can be heard
 	for _, g := range gs.all {
 		l := g.lanes[index].Load()
-		standing := l.standing()
+		standing := g.standing(l)
+		abroad = abroad || !g.local && standing > suspect
 		switch {
 		case standing < best || g == avoid:
 			continue
@@ -79,6 +88,9 @@ func (gs *gateways) pick(index, maxBacklog int, avoid *gateway) (choice, *proble
 	switch {
 	case len(all) == 0:
 		return choice{}, refusal
+	case best == stalled && !abroad && gs.local < len(gs.all):
+		// This zone is cut off. The phone does better at another relay, and with its token.
+		return choice{}, errNoGateway
 	case len(local) > 0 && 2*len(local) >= gs.local:
 		all = local
 	}

@@ -1,6 +1,10 @@
 package relay
 
-import "testing"
+import (
+	"testing"
+
+	"larchmere.example/blindlot/internal/hop"
+)
 
 func TestRelaysLoadGatewaysEvenlyAndEachUsesFew(t *testing.T) {
 	const draws = 20_000
@@ -23,4 +27,25 @@ func TestRelaysLoadGatewaysEvenlyAndEachUsesFew(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestOnlyARelayThatIsCutOffRefusesForAStalledGateway(t *testing.T) {
+	near, far := refusingGateway(t), refusingGateway(t)
+	near.local = true
+	gs := &gateways{all: []*gateway{near, far}, local: 1, place: Place{Of: 1}}
+	want := func(when string, g *gateway) {
+		t.Helper()
+		if c, refusal := gs.pick(1, maxTextBacklog, nil); c.gateway != g || (refusal == nil) != (g != nil) {
+			t.Errorf("%s: picked the wrong gateway, or refused with %v", when, refusal)
+		}
+	}
+	want("all is well", near)
+	near.lanes[1].Load().fitness.Store(uint32(hop.Stalled))
+	want("the near one is stalled", far)
+	far.lanes[1].Load().fitness.Store(uint32(hop.Stalled))
+	want("the ledger is slow for all", near)
+	far.lanes[1].Store(nil)
+	want("the zone is cut off", nil)
+	gs.all = gs.all[:1]
+	want("there is only one zone", near)
 }
