@@ -122,7 +122,15 @@ func (c *Cluster) TryQuestion(ctx context.Context) error {
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
-	if _, err := client.Ask(ctx, []byte("ready?")); err != nil && !errors.Is(err, blindlot.Rejected) {
+	// A model may take minutes over its whole answer, so the start of one will do.
+	answer, err := client.Stream(ctx, []byte("ready?"))
+	if err == nil {
+		defer answer.Close()
+		if _, err = answer.Read(make([]byte, 1)); errors.Is(err, io.EOF) {
+			return nil
+		}
+	}
+	if err != nil && !errors.Is(err, blindlot.Rejected) {
 		return fmt.Errorf("a question fails: %w", err)
 	}
 	return nil

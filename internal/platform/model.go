@@ -1,19 +1,14 @@
 package platform
 
 import (
-	"crypto/sha256"
-	"encoding/base64"
-	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
-
-	"golang.org/x/mod/sumdb/dirhash"
 
 	"larchmere.example/blindlot/internal/config"
 	"larchmere.example/blindlot/internal/launch"
@@ -25,6 +20,8 @@ type modelServer struct {
 	cmd    *exec.Cmd
 	socket string
 	exited chan struct{}
+	// measured holds the real path of each file whose digest was checked.
+	measured map[string]bool
 }
 
 // startModel checks the server and its files against the digests in the node's
@@ -36,8 +33,9 @@ func (s *seat) startModel(nodeConfig []byte) (*modelServer, error) {
 		return &modelServer{}, nil //nolint:nilerr // what else a configuration may be is the node's affair
 	}
 	model := parsed.Model
+	measured := map[string]bool{}
 	for _, f := range append([]launch.File{model.Server}, model.Files...) {
-		digest, err := Digest(f.Path)
+		digest, err := digestNoting(f.Path, measured)
 		if err != nil {
 			return nil, err
 		}
@@ -49,7 +47,7 @@ func (s *seat) startModel(nodeConfig []byte) (*modelServer, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &modelServer{socket: filepath.Join(dir, "model.sock"), exited: make(chan struct{})}
+	m := &modelServer{socket: filepath.Join(dir, "model.sock"), exited: make(chan struct{}), measured: measured}
 	// Model servers print prompts when they fail, so their output goes nowhere.
 	m.cmd = &exec.Cmd{
 		Path: model.Server.Path, Args: []string{model.Server.Path}, Dir: dir,
@@ -68,31 +66,31 @@ func (s *seat) startModel(nodeConfig []byte) (*modelServer, error) {
 	return m, nil
 }
 
+// systemLibraries belong to the machine, as its kernel and the platform do.
+var systemLibraries = []string{"/lib/", "/lib64/", "/usr/lib/", "/usr/lib64/"}
+
+// checkCode fails if the server has loaded a library that the release does not list.
+func (m *modelServer) checkCode() error {
+	if m.cmd == nil {
+		return nil
+	}
+	loaded, err := loadedCode(m.cmd.Process.Pid)
+	if err != nil {
+		return err
+	}
+	unlisted := slices.DeleteFunc(loaded, func(path string) bool {
+		return m.measured[path] || slices.ContainsFunc(systemLibraries, func(dir string) bool { return strings.HasPrefix(path, dir) })
+	})
+	if len(unlisted) > 0 {
+		return fmt.Errorf(`its model server runs code that "files" does not list: %s`, strings.Join(unlisted, ", "))
+	}
+	return nil
+}
+
 func (m *modelServer) stop() {
 	if m.cmd != nil {
 		_ = m.cmd.Process.Kill() // it may have exited already
 		<-m.exited
 		_ = os.RemoveAll(m.cmd.Dir)
 	}
-}
-
-// Digest returns the SHA-256 of a file in hex. That of a folder is the SHA-256
-// of a line "DIGEST  NAME" for each file below it, sorted by name.
-func Digest(path string) (string, error) {
-	f, err := os.Open(path)
-	if err != nil {
-		return "", err
-	}
-	defer f.Close()
-	if info, err := f.Stat(); err == nil && info.IsDir() {
-		h1, err := dirhash.HashDir(path, "", dirhash.Hash1)
-		if err != nil {
-			return "", err
-		}
-		sum, err := base64.StdEncoding.DecodeString(strings.TrimPrefix(h1, "h1:"))
-		return hex.EncodeToString(sum), err
-	}
-	hash := sha256.New()
-	_, err = io.Copy(hash, f)
-	return hex.EncodeToString(hash.Sum(nil)), err
 }

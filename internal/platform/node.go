@@ -36,6 +36,9 @@ type node struct {
 	guest  *launch.Guest
 	boot   launch.Boot
 	exited chan struct{}
+	model  *modelServer
+	// unmeasured tells why the node got no quote.
+	unmeasured chan error
 	// unanswered counts the polling rounds since the node last spoke.
 	unanswered atomic.Int32
 	started    atomic.Bool // it has been ready
@@ -71,11 +74,11 @@ func (s *seat) runNode(ctx context.Context, image *Image) error {
 	defer model.stop()
 	boot.ModelSocket = model.socket
 
-	n := &node{seat: s, boot: boot, exited: make(chan struct{})}
+	n := &node{seat: s, boot: boot, exited: make(chan struct{}), model: model, unmeasured: make(chan error, 1)}
 	if err := n.start(ctx, program, measurement); err != nil {
 		return err
 	}
-	err = n.watch(ctx, image, model)
+	err = n.watch(ctx, image)
 	n.stop()
 	return err
 }
@@ -101,6 +104,14 @@ func (n *node) start(ctx context.Context, program *program, measurement attest.M
 		// Waiting for the pipe to close first saves a thread for each node.
 		if err == nil {
 			_ = guest.Serve(func(key []byte) ([]byte, error) {
+				// A node asks for its first quote once its model server is ready, and so has loaded its libraries.
+				if err := n.model.checkCode(); err != nil {
+					select {
+					case n.unmeasured <- err:
+					default:
+					}
+					return nil, err
+				}
 				ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 				defer cancel()
 				return n.quote(ctx, measurement, key)
@@ -140,7 +151,7 @@ func (n *node) heard(health launch.Health) {
 	})
 }
 
-func (n *node) watch(ctx context.Context, image *Image, model *modelServer) error {
+func (n *node) watch(ctx context.Context, image *Image) error {
 	poll, renew := time.NewTimer(startingPollEvery), time.NewTicker(renewEvery)
 	defer poll.Stop()
 	defer renew.Stop()
@@ -154,7 +165,9 @@ func (n *node) watch(ctx context.Context, image *Image, model *modelServer) erro
 			}
 		case <-n.exited:
 			return errors.New(n.cmd.ProcessState.String())
-		case <-model.exited:
+		case err := <-n.unmeasured:
+			return err
+		case <-n.model.exited:
 			return errors.New("its model server exited")
 		case <-renew.C:
 			if material, err := n.nodeTLS(); err == nil && !bytes.Equal(material.Cert, n.boot.TLS.Cert) {

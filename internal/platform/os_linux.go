@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -34,3 +36,17 @@ func (f frozen) discard() { f.file.Close() }
 
 // childAttributes make a child die with the platform, even a frozen one.
 func childAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL} }
+
+// loadedCode returns the files that a process has mapped to run.
+func loadedCode(pid int) ([]string, error) {
+	maps, err := os.ReadFile(fmt.Sprintf("/proc/%d/maps", pid))
+	var files []string
+	for line := range strings.Lines(string(maps)) {
+		// The fields are addresses, permissions, offset, device, inode and path.
+		if before, path, ok := strings.Cut(line, " /"); ok && strings.Contains(strings.Fields(before)[1], "x") {
+			files = append(files, "/"+strings.TrimSuffix(path, "\n"))
+		}
+	}
+	slices.Sort(files)
+	return slices.Compact(files), err
+}

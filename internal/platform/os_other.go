@@ -33,3 +33,6 @@ func (f frozen) discard() { _ = os.RemoveAll(f.dir) }
 
 // childAttributes are none: a node exits when its standard input closes.
 func childAttributes() *syscall.SysProcAttr { return nil }
+
+// loadedCode finds nothing, since only Linux lists what a process has mapped.
+func loadedCode(int) ([]string, error) { return nil, nil }

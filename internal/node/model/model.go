@@ -9,10 +9,12 @@ package model
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"time"
 
 	"larchmere.example/blindlot/internal/node"
@@ -52,8 +54,23 @@ func Connect(ctx context.Context, socket string, slots int) (*Engine, error) {
 	}
 }
 
+// uncached returns a copy of a request that shares no prompt cache with any other. These servers share one by
+// default, and report how much of a prompt they found there, so a phone could read another's question a token at a time.
+// llama.cpp heeds the first field and vLLM the second. Each ignores the other.
+//
+// It is a copy because the transport may still be sending after Answer returns, when the question's memory is reused.
+func uncached(body []byte) []byte {
+	fields, isObject := bytes.CutPrefix(bytes.TrimLeft(body, jsonSpace), []byte("{"))
+	if !isObject || bytes.HasPrefix(bytes.TrimLeft(fields, jsonSpace), []byte("}")) {
+		return bytes.Clone(body) // it holds no prompt
+	}
+	return slices.Concat([]byte(`{"cache_prompt":false,"cache_salt":"`+rand.Text()+`",`), fields)
+}
+
+const jsonSpace = " \t\r\n"
+
 func (e *Engine) send(ctx context.Context, method, path string, body []byte) (*http.Response, error) {
-	req, err := http.NewRequestWithContext(ctx, method, "http://localhost"+path, bytes.NewReader(body))
+	req, err := http.NewRequestWithContext(ctx, method, "http://localhost"+path, bytes.NewReader(uncached(body)))
 	if err != nil {
 		return nil, err
 	}
@@ -71,11 +88,10 @@ func (e *Engine) Answer(ctx context.Context, q *node.Question, a node.Answer) er
 	default:
 		return problem.New(problem.NotFound, "this node serves /v1/ask, /v1/chat/completions, /v1/completions, /v1/embeddings and /v1/models")
 	}
-	if err := checkMedia(q.Body); err != nil {
+	if err := checkRequest(q.Body); err != nil {
 		return err
 	}
-	// The transport may still be sending after Answer returns, when q is reused.
-	resp, err := e.send(ctx, q.Method, q.Path, bytes.Clone(q.Body))
+	resp, err := e.send(ctx, q.Method, q.Path, q.Body)
 	if err != nil {
 		return failure(ctx)
 	}

@@ -5,16 +5,22 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"slices"
 	"strings"
 
 	"larchmere.example/blindlot/internal/problem"
 )
 
-// checkMedia refuses a request that names media by any URL but a data URL. The
+// probing fields would let a phone learn what the server has kept of other phones' questions.
+var probing = []string{"cache_prompt", "cache_salt", "id_slot", "verbose"}
+
+// checkRequest refuses a request with a probing field.
+//
+// It also refuses one that names media by any URL but a data URL. The
 // model server would fetch it, which shows part of a question to the network and
 // lets a phone reach the node's neighbours and files. It reads the document token
 // by token, so that a repeated key hides nothing.
-func checkMedia(body []byte) error {
+func checkRequest(body []byte) error {
 	type level struct {
 		object, wantKey bool
 		key             string
@@ -37,6 +43,9 @@ func checkMedia(body []byte) error {
 			continue
 		case at.wantKey:
 			at.key, at.wantKey = strings.ToLower(text), false
+			if len(levels) == 2 && slices.Contains(probing, at.key) {
+				return problem.New(problem.Malformed, "the field %q is not allowed", at.key)
+			}
 			continue
 		case isText && (at.key == "url" || strings.HasSuffix(at.key, "_url")) && !strings.HasPrefix(text, "data:"):
 			return problem.New(problem.Malformed, "media must be inline, as a data: URL")

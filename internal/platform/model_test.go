@@ -1,0 +1,55 @@
+package platform
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"testing"
+)
+
+func TestDigestOfAFolderWithLinks(t *testing.T) {
+	dir := t.TempDir()
+	do := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	do(os.Mkdir(filepath.Join(dir, "lib"), 0o700))
+	do(os.WriteFile(filepath.Join(dir, "lib", "a.so.1"), []byte("code"), 0o600))
+	do(os.Symlink("a.so.1", filepath.Join(dir, "lib", "a.so")))
+	do(os.Symlink("lib", filepath.Join(dir, "lib64")))
+	code := sha256.Sum256([]byte("code"))
+	lines := fmt.Appendf(nil, "%x  lib/a.so\n%x  lib/a.so.1\n%x  lib64/\n", code, code, sha256.Sum256([]byte("lib")))
+	if got, err := Digest(dir); err != nil || got != fmt.Sprintf("%x", sha256.Sum256(lines)) {
+		t.Errorf("got %s, %v", got, err)
+	}
+	do(os.Symlink(t.TempDir(), filepath.Join(dir, "plugins")))
+	if _, err := Digest(dir); err == nil || !strings.Contains(err.Error(), "plugins links to a folder outside") {
+		t.Errorf("a link to another folder gave %v", err)
+	}
+}
+
+func TestCodeOutsideTheMeasurementIsFound(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux lists what a process has mapped")
+	}
+	self, err := os.Executable()
+	if err != nil {
+		t.Fatal(err)
+	}
+	m := &modelServer{cmd: &exec.Cmd{Process: &os.Process{Pid: os.Getpid()}}, measured: map[string]bool{}}
+	if err := m.checkCode(); err == nil || !strings.Contains(err.Error(), filepath.Base(self)) {
+		t.Errorf("an unlisted program gave %v", err)
+	}
+	if _, err := digestNoting(self, m.measured); err != nil {
+		t.Fatal(err)
+	}
+	if err := m.checkCode(); err != nil {
+		t.Error(err)
+	}
+}
