@@ -54,8 +54,9 @@ type Link struct {
 	sock *sock.Conn
 	opts Options
 
-	reads   atomic.Uint64 // how many times the peer has been heard
-	suspect atomic.Bool
+	reads    atomic.Uint64 // how many times the peer has been heard
+	suspect  atomic.Bool
+	silentAt atomic.Uint64 // reads+1 when its unread streams were last abandoned
 
 	mu      sync.Mutex
 	streams map[uint32]*stream // nil once the link has failed
@@ -148,6 +149,9 @@ func (l *Link) Abort() { l.sock.Abort() }
 // Suspect reports whether the link has failed, or its peer is late with the
 // answer to a probe.
 func (l *Link) Suspect() bool { return l.suspect.Load() }
+
+// Silent reports whether the peer is so late that a new stream would be abandoned at once.
+func (l *Link) Silent() bool { return l.silentAt.Load() > l.reads.Load() }
 
 // Backlog returns how many bytes wait for the peer, beyond what the kernel holds.
 func (l *Link) Backlog() int { return l.sock.Backlog() }

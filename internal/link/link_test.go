@@ -185,11 +185,11 @@ func TestASilentPeerIsAvoidedAndThenTrustedAgain(t *testing.T) {
 	})
 	c := newCollector()
 	l.Open(c).Send(nil, []byte("hello"), true)
-	if err := <-c.done; !errors.Is(err, link.ErrUnread) || !l.Suspect() {
+	if err := <-c.done; !errors.Is(err, link.ErrUnread) || !l.Suspect() || !l.Silent() {
 		t.Fatalf("got %v, suspect %v", err, l.Suspect())
 	}
 	close(resume)
-	for l.Suspect() {
+	for l.Suspect() || l.Silent() {
 		time.Sleep(tick)
 	}
 	if c.size.Load() != 0 {

@@ -118,6 +118,7 @@ func (w *Watcher) tick() {
 			l.suspect.Store(true)
 		}
 		if s.unanswered >= p.Abandon {
+			l.silentAt.Store(s.reads + 1)
 			l.abandon(&b, p.Unanswered > 0 && s.unanswered >= p.Unanswered)
 		}
 		if s.unanswered >= p.Dead {

@@ -44,7 +44,7 @@ func (g *gateway) standing(l *lane) standing {
 		return unusable
 	}
 	switch fitness, busiest := hop.Fitness(l.fitness.Load()), g.lanes[1].Load(); {
-	case fitness == hop.Unfit:
+	case fitness == hop.Unfit || l.Silent() || busiest != nil && busiest.Silent():
 		return unusable
 	case l.Suspect() || busiest != nil && busiest.Suspect():
 		return suspect
