@@ -36,11 +36,7 @@ func (d *Dir) sweep() error {
 	if err := d.Lock(); err != nil {
 		return err
 	}
-	left, err := fs.Glob(os.DirFS(d.path), "."+StateRecord+".tmp*")
-	for _, name := range left {
-		err = errors.Join(err, os.Remove(filepath.Join(d.path, name)))
-	}
-	return errors.Join(err, d.Unlock())
+	return errors.Join(durable.Sweep(d.path, StateRecord, installedRecord, EvidenceRecord), d.Unlock())
 }
 
 // Lock implements Storage.

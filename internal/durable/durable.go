@@ -19,7 +19,7 @@ func WriteFile(path string, data []byte, perm fs.FileMode) error {
 // WriteFrom is WriteFile for a stream. If r fails, the old file stays.
 func WriteFrom(path string, r io.Reader, perm fs.FileMode) error {
 	dir := filepath.Dir(path)
-	f, err := os.CreateTemp(dir, "."+filepath.Base(path)+".tmp*")
+	f, err := os.CreateTemp(dir, tempPattern(filepath.Base(path)))
 	if err != nil {
 		return err
 	}
@@ -31,6 +31,31 @@ func WriteFrom(path string, r io.Reader, perm fs.FileMode) error {
 		return errors.Join(err, os.Remove(f.Name()))
 	}
 	return SyncDir(dir)
+}
+
+func tempPattern(name string) string { return "." + name + ".tmp*" }
+
+// Sweep removes from dir what a crash left of writes to the named files. A name may be a pattern.
+// The caller must hold a lock that keeps other writers out.
+func Sweep(dir string, names ...string) (err error) {
+	for _, name := range names {
+		left, globErr := fs.Glob(os.DirFS(dir), tempPattern(name))
+		err = errors.Join(err, globErr)
+		for _, temp := range left {
+			err = errors.Join(err, os.Remove(filepath.Join(dir, temp)))
+		}
+	}
+	return err
+}
+
+// SweepTree is Sweep for every file below dir. It passes over what it cannot read or remove, such as lost+found.
+func SweepTree(dir string) {
+	_ = fs.WalkDir(os.DirFS(dir), ".", func(name string, d fs.DirEntry, err error) error {
+		if err == nil && d.IsDir() {
+			_ = Sweep(filepath.Join(dir, name), "*")
+		}
+		return nil
+	})
 }
 
 // SyncDir makes the creations, renames and removals in dir durable.

@@ -25,3 +25,34 @@ func TestFailedWriteKeepsTheOldFile(t *testing.T) {
 		t.Errorf("the file holds %q, among %v", data, files)
 	}
 }
+
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
+
+func TestSweepRemovesOnlyWhatACrashLeft(t *testing.T) {
+	root := t.TempDir()
+	dir := filepath.Join(root, "tile[0]")
+	if err := errors.Join(MkdirAll(dir), WriteFile(filepath.Join(dir, "a"), nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range []string{"a", "b"} {
+		func() {
+			defer func() { _ = recover() }()
+			_ = WriteFrom(filepath.Join(dir, name), readerFunc(func([]byte) (int, error) { panic("crash") }), 0o600)
+		}()
+	}
+	want := func(n int) {
+		t.Helper()
+		if files, err := os.ReadDir(dir); err != nil || len(files) != n || files[n-1].Name() != "a" {
+			t.Fatalf("got %v, %v; want %d files", files, err, n)
+		}
+	}
+	want(3)
+	if err := Sweep(dir, "a"); err != nil {
+		t.Fatal(err)
+	}
+	want(2)
+	SweepTree(root)
+	want(1)
+}

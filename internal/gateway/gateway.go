@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"larchmere.example/blindlot/internal/backend"
 	"larchmere.example/blindlot/internal/config"
 	"larchmere.example/blindlot/internal/controller/api"
 	"larchmere.example/blindlot/internal/exchange"
@@ -68,22 +69,15 @@ type gateway struct {
 
 // Run serves until ctx ends, and then finishes the open requests.
 func Run(ctx context.Context, cfg Config, env serve.Env) error {
-	id, err := mtls.Load(cfg.TLS)
-	if err != nil {
-		return err
-	}
 	seed, err := config.Secret(cfg.KeySeed)
 	if err != nil {
 		return err
 	}
-	log, err := mirror.New(cfg.Mirror, id, cfg.DataDir, env)
+	b, err := backend.Open(cfg.Config, cfg.Mirror, cfg.Ledger, env)
 	if err != nil {
 		return err
 	}
-	spender, err := ledger.NewClient(cfg.Ledger, id, env)
-	if err != nil {
-		return err
-	}
+	id, log, spender := b.ID, b.Log, b.Ledger
 	defer spender.Close()
 	control := api.NewClient(cfg.Mirror.Logs, id)
 	defer control.Close()

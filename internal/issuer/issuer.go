@@ -14,12 +14,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"larchmere.example/blindlot/internal/backend"
 	"larchmere.example/blindlot/internal/config"
 	"larchmere.example/blindlot/internal/issuer/account"
 	"larchmere.example/blindlot/internal/ledger"
 	"larchmere.example/blindlot/internal/manifest"
 	"larchmere.example/blindlot/internal/mirror"
-	"larchmere.example/blindlot/internal/mtls"
 	"larchmere.example/blindlot/internal/serve"
 )
 
@@ -59,10 +59,6 @@ func Run(ctx context.Context, c Config, env serve.Env) error {
 	if err != nil {
 		return err
 	}
-	id, err := mtls.Load(c.TLS)
-	if err != nil {
-		return err
-	}
 	public, err := c.Public.ServerConfig()
 	if err != nil {
 		return err
@@ -72,14 +68,11 @@ func Run(ctx context.Context, c Config, env serve.Env) error {
 	if err != nil {
 		return err
 	}
-	log, err := mirror.New(c.Mirror, id, c.DataDir, env)
+	b, err := backend.Open(c.Config, c.Mirror, c.Ledger, env)
 	if err != nil {
 		return err
 	}
-	spends, err := ledger.NewClient(c.Ledger, id, env)
-	if err != nil {
-		return err
-	}
+	id, log, spends := b.ID, b.Log, b.Ledger
 	defer spends.Close()
 
 	s := newServer(env, mirrored{log}, accounts, seed, newQuota(spends, cmp.Or(c.DailyQuota, DefaultDailyQuota)))

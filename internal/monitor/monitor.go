@@ -93,7 +93,7 @@ func Open(shipped *trustroot.Root, dir string, opts Options) (*Monitor, error) {
 	if locked, err := m.lock.TryLock(); !locked {
 		return nil, errors.Join(fmt.Errorf("%s is in use by another monitor", dir), err)
 	}
-	if err := m.load(); err != nil {
+	if err := errors.Join(durable.Sweep(dir, stateFile), m.load()); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", filepath.Join(dir, stateFile), err), m.lock.Close())
 	}
 	m.publish()

@@ -107,6 +107,7 @@ func withConfig[C Config](configFile string, use func(C) error) error {
 		return err
 	}
 	defer lock.Close()
+	durable.SweepTree(string(c.Common().DataDir))
 	return use(c)
 }
 
