@@ -18,6 +18,8 @@ const (
 	// leastGarbage is how much a share allocates between collections, unless its live heap is
 	// larger or its memory is short.
 	leastGarbage = 512 << 20
+	// questionBytes is a generous guess at what one question allocates.
+	questionBytes = 256 << 10
 	// recheckFull is how often a share that is full looks whether it still is.
 	recheckFull = time.Second
 )
@@ -40,7 +42,8 @@ func (g *Generator) collect(ctx context.Context) {
 	// At its own limit the runtime collects without pause, so that is only the last defence.
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(int64(g.memory / 2 * 3)))
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
-	useHugePages(min(3*leastGarbage, g.memory))
+	questions := g.rate() * (g.Plan.WarmupS + g.Plan.DurationS).Duration().Seconds()
+	useHugePages(ctx, min(3*leastGarbage, g.memory), min(uint64(questions*questionBytes), leastGarbage*3/2))
 	samples := []metrics.Sample{
 		{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/allocs:bytes"},
 		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"},

@@ -2,4 +2,6 @@
 
 package load
 
-func useHugePages(uint64) {}
+import "context"
+
+func useHugePages(context.Context, uint64, uint64) {}
