@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -72,4 +73,15 @@ func (g *Generator) collect(ctx context.Context) {
 			go runtime.GC()
 		}
 	}
+}
+
+// growStack gives a new goroutine, while its stack is still cheap to copy, all that a question will need.
+//
+//go:noinline
+func growStack(use bool) (b byte) {
+	if use { // never, so that the room is not cleared
+		var room [20 << 10]byte
+		b = room[os.Getpid()%len(room)]
+	}
+	return b
 }

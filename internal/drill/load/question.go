@@ -82,7 +82,7 @@ func (a *asking) run() {
 	ctx := a.context()
 	if q.Prepared {
 		a.phone.client.PrepareContext(ctx)
-		if time.Sleep(min(q.At, end) - setUp - g.now()); q.At >= end && a.record.Purpose == record.Ordinary {
+		if time.Sleep(onGrid(min(q.At, end)-setUp) - g.now()); q.At >= end && a.record.Purpose == record.Ordinary {
 			return
 		}
 		if g.overwhelmed(q.At) {
@@ -112,6 +112,9 @@ func (a *asking) run() {
 
 func (a *asking) begin() {
 	g := a.g
+	a.mu.Lock()
+	a.asked = true
+	a.mu.Unlock()
 	a.state.Lock()
 	a.record.Device, a.record.At, a.record.Late = a.phone.id, a.plan.At, g.now()-a.plan.At
 	a.state.Unlock()

@@ -17,7 +17,7 @@ import (
 // It travels in the context of the client's calls, which is how the transport and the hooks find it.
 //
 // A session that needs a new connection makes its own and holds it to the end. Any other borrows
-// a kept one for each request.
+// a kept one, and gives it back while its user types.
 type session struct {
 	phone  *phone
 	pool   *line.Pool
@@ -28,6 +28,7 @@ type session struct {
 
 	mu         sync.Mutex
 	busy, held []*line.Line
+	asked      bool // the user has stopped typing
 	over, gone bool
 }
 
@@ -86,11 +87,15 @@ func (s *session) send(req *http.Request, before func(*line.Line)) (*http.Respon
 
 func (s *session) take(ctx context.Context, host string) (l *line.Line, err error) {
 	s.mu.Lock()
-	if i := slices.IndexFunc(s.held, func(l *line.Line) bool { return l.Host == host && l.Ready() }); i >= 0 {
+	if i := slices.IndexFunc(s.held, func(l *line.Line) bool { return l.Host == host && l.Idle() }); i >= 0 {
 		l = s.held[i]
 		s.held = slices.Delete(s.held, i, i+1)
 	}
 	s.mu.Unlock()
+	if l != nil && !l.Ready() {
+		_ = l.Close()
+		l = nil
+	}
 	switch {
 	case l != nil:
 	case s.fresh:
@@ -114,16 +119,20 @@ func (s *session) take(ctx context.Context, host string) (l *line.Line, err erro
 func (s *session) release(l *line.Line) {
 	s.mu.Lock()
 	s.busy = slices.DeleteFunc(s.busy, func(b *line.Line) bool { return b == l })
-	hold := s.fresh && !s.over
+	hold := !s.over && (s.fresh || s.asked)
 	if hold {
 		s.held = append(s.held, l)
 	}
 	s.mu.Unlock()
-	switch {
-	case hold:
-	case s.fresh:
+	if !hold {
+		s.giveUp(l)
+	}
+}
+
+func (s *session) giveUp(l *line.Line) {
+	if s.fresh {
 		l.Donate()
-	default:
+	} else {
 		l.Return()
 	}
 }
@@ -145,7 +154,7 @@ func (s *session) end() {
 	s.held, s.over = nil, true
 	s.mu.Unlock()
 	for _, l := range held {
-		l.Donate()
+		s.giveUp(l)
 	}
 }
 
