@@ -182,14 +182,14 @@ func chatBody(req *http.Request) ([]byte, error) {
 	if req.ContentLength > MaxQuestion {
 		return nil, errTooLarge
 	}
-	read := bytes.NewBuffer(make([]byte, 0, max(req.ContentLength, 0)+bytes.MinRead))
-	if _, err := read.ReadFrom(io.LimitReader(req.Body, MaxQuestion+1)); err != nil {
+	read, err := readAll(io.LimitReader(req.Body, MaxQuestion+1), req.ContentLength)
+	if err != nil {
 		return nil, errorf(Rejected, "reading the request: %w", err)
 	}
-	if read.Len() > MaxQuestion {
+	if len(read) > MaxQuestion {
 		return nil, errTooLarge
 	}
-	body, err := scrub.Chat(read.Bytes())
+	body, err := scrub.Chat(read)
 	if err != nil {
 		return nil, &Error{Rejected, err}
 	}

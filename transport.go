@@ -1,6 +1,7 @@
 package blindlot
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -128,7 +129,7 @@ func readBody(resp *http.Response, limit int) ([]byte, error) {
 	if resp.StatusCode != http.StatusOK && resp.StatusCode != http.StatusPartialContent {
 		return nil, unexpected(resp)
 	}
-	body, err := io.ReadAll(io.LimitReader(resp.Body, int64(limit)+1))
+	body, err := readAll(io.LimitReader(resp.Body, int64(limit)+1), min(resp.ContentLength, int64(limit)))
 	if err != nil {
 		return nil, offline(err)
 	}
@@ -136,6 +137,13 @@ func readBody(resp *http.Response, limit int) ([]byte, error) {
 		return nil, blamed(blamePath, Unavailable, fmt.Errorf("a reply is over %d bytes", limit))
 	}
 	return body, nil
+}
+
+// readAll is io.ReadAll for about as many bytes as expected, which may be negative.
+func readAll(r io.Reader, expected int64) ([]byte, error) {
+	b := bytes.NewBuffer(make([]byte, 0, max(expected, 0)+bytes.MinRead))
+	_, err := b.ReadFrom(r)
+	return b.Bytes(), err
 }
 
 // checkReply returns the fault in a relay's reply, unless it is an encapsulated response.

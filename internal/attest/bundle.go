@@ -39,6 +39,7 @@ type Bundle struct {
 	Certificate Certificate
 	Quote       Quote
 
+	encoded   []byte
 	signed    []byte
 	signature sign.Signature
 }
@@ -76,8 +77,8 @@ func ParseBundle(data []byte) (*Bundle, error) {
 	if err != nil {
 		return nil, err
 	}
-	s = bytes.Clone(s)
-	b := new(Bundle)
+	b := &Bundle{encoded: bytes.Clone(data)}
+	s = b.encoded[len(data)-len(s):]
 	ok := b.Certificate.read(&s)
 	quote, q := s, &b.Quote
 	var extensions []byte
@@ -90,6 +91,9 @@ func ParseBundle(data []byte) (*Bundle, error) {
 	}
 	return b, nil
 }
+
+// Bytes returns the bundle as it was parsed. Callers must not change it.
+func (b *Bundle) Bytes() []byte { return b.encoded }
 
 // QuoteSigned reports whether the key in the certificate signed the quote as
 // it was parsed.

@@ -59,8 +59,8 @@ func Gather(buf *[]byte, src []byte, n int) (rest []byte, full bool) {
 // Most streams are a trickle of small chunks, so a Reader's buffer starts small
 // and grows only when reads fill it.
 const (
-	minRead = 4 << 10
-	maxRead = 64 << 10
+	minRead = 2 << 10
+	maxRead = 32 << 10
 )
 
 // A Reader reads a Codec's output. It returns io.EOF only after the Codec has
@@ -69,6 +69,7 @@ type Reader struct {
 	src     io.Reader
 	codec   Codec
 	in, out []byte
+	filled  int // of in, by the last read
 	off     int
 	err     error
 }
@@ -82,17 +83,24 @@ func (r *Reader) fill() {
 	if r.off == len(r.out) {
 		r.out, r.off = r.out[:0], 0
 	}
-	if r.in == nil {
-		r.in = make([]byte, minRead)
-	}
-	n, readErr := r.src.Read(r.in)
-	r.out, r.err = r.codec.Append(r.out, r.in[:n], readErr == io.EOF)
+	in, readErr := r.input()
+	r.out, r.err = r.codec.Append(r.out, in, readErr == io.EOF)
 	if r.err == nil {
 		r.err = readErr
 	}
-	if n == len(r.in) && n < maxRead {
-		r.in = make([]byte, 4*n)
+}
+
+// input reads from the source. Another Reader's output is taken where it lies.
+func (r *Reader) input() ([]byte, error) {
+	if under, ok := r.src.(*Reader); ok {
+		return under.next(maxRead)
 	}
+	if r.filled == len(r.in) && r.filled < maxRead {
+		r.in = make([]byte, max(4*r.filled, minRead))
+	}
+	var err error
+	r.filled, err = r.src.Read(r.in)
+	return r.in[:r.filled], err
 }
 
 // Until reads ahead until ready reports true, as when a decoder has seen a
@@ -121,12 +129,18 @@ func (r *Reader) Peek(n int) ([]byte, error) {
 // Read implements io.Reader. It returns the last bytes together with io.EOF when
 // they arrived together, so that a stack of layers ends in one step.
 func (r *Reader) Read(p []byte) (int, error) {
-	for r.off == len(r.out) && r.err == nil && len(p) > 0 {
+	out, err := r.next(len(p))
+	return copy(p, out), err
+}
+
+// next is Read without the copy. The result holds until r is next used.
+func (r *Reader) next(most int) ([]byte, error) {
+	for r.off == len(r.out) && r.err == nil && most > 0 {
 		r.fill()
 	}
-	n := copy(p, r.out[r.off:])
-	if r.off += n; r.off == len(r.out) && (n == 0 || errors.Is(r.err, io.EOF)) {
-		return n, r.err
+	out := r.out[r.off:min(r.off+most, len(r.out))]
+	if r.off += len(out); r.off == len(r.out) && (len(out) == 0 || errors.Is(r.err, io.EOF)) {
+		return out, r.err
 	}
-	return n, nil
+	return out, nil
 }

@@ -49,7 +49,7 @@ func (v *Verified) Admit(seat attest.Seat, bundle []byte, now time.Time) (*Recip
 	if c := quote.Checkpoint; c.Size == v.checkpoint.Size && c.Root != v.checkpoint.Root {
 		return nil, fork(v.root.Note(v.checkpoint), v.root.Note(c), v.checkpoint.Tree, c.Tree)
 	}
-	return (&Recipient{v, bytes.Clone(bundle), quote, attest.KeyIDOf(quote.HPKEKey), anchor}).checked(now)
+	return (&Recipient{v, b.Bytes(), quote, attest.KeyIDOf(quote.HPKEKey), anchor}).checked(now)
 }
 
 // Renew carries r over to v, without verifying the same signatures again.
