@@ -3,12 +3,14 @@ package mirror
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"time"
 
 	"larchmere.example/blindlot/internal/durable"
 	"larchmere.example/blindlot/internal/economy"
+	"larchmere.example/blindlot/internal/sleep"
 	"larchmere.example/blindlot/internal/tiles"
 	"larchmere.example/blindlot/internal/view"
 )
@@ -17,7 +19,12 @@ import (
 // lets a server restart while the log is down: it is verified when read, and a
 // mirror carries on without it.
 
-const saveRetry = 10 * time.Second
+const (
+	saveRetry = 10 * time.Second
+	// saveSpread is the longest that a view with nothing new but its cosignatures waits to be stored.
+	// Every server gets one at the same instant, and a shard's replicas must not all be syncing it then.
+	saveSpread = 3 * time.Second
+)
 
 func (m *Mirror) viewPath() string   { return filepath.Join(m.dataDir, "mirror-view") }
 func (m *Mirror) leavesPath() string { return filepath.Join(m.dataDir, "mirror-leaves") }
@@ -54,6 +61,10 @@ func (m *Mirror) keepSaved(ctx context.Context) {
 	var saved *state
 	for stopping := false; ; {
 		s := m.state.Load()
+		if saved != nil && s != saved && s.hashes.Size() == m.savedLeaves {
+			_ = sleep.For(ctx, rand.N(saveSpread)) // a server that is stopping stores it at once
+			s = m.state.Load()
+		}
 		changed, retry := s.changed, (<-chan time.Time)(nil)
 		if s != saved && s.whole != nil {
 			if err := economy.Blocking(func() error { return m.save(s) }); err != nil {

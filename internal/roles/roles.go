@@ -21,6 +21,7 @@ import (
 	"larchmere.example/blindlot/internal/platform"
 	"larchmere.example/blindlot/internal/relay"
 	"larchmere.example/blindlot/internal/serve"
+	"larchmere.example/blindlot/internal/sign"
 	"larchmere.example/blindlot/internal/witness"
 )
 
@@ -82,15 +83,20 @@ func Define[C Config](name mtls.Role, summary string, create func(C) error, run 
 	return r
 }
 
-// economize fits the runtime to a role until ctx ends. A ledger replica sees to that itself.
+// economize fits the runtime to a role until ctx ends. A ledger replica sets its processors itself.
 func economize(ctx context.Context, role mtls.Role) {
 	switch role {
 	case mtls.Relay, mtls.Gateway:
 		economy.Gather(ctx, 32<<20)
 		go economy.Run(ctx, 100*time.Millisecond)
-	case mtls.Issuer: // a batch takes milliseconds, which no other should wait behind
+		sign.BuildNoTables()
+	case mtls.Ledger, mtls.Issuer: // an issuer's batch takes milliseconds, which no other should wait behind
 		economy.Gather(ctx, 32<<20)
-	case mtls.Log, mtls.Platform: // no question waits for these, and each look wakes them
+		sign.BuildNoTables()
+	case mtls.Platform:
+		sign.BuildNoTables()
+		fallthrough
+	case mtls.Log: // no question waits for these two, and each look wakes them
 		go economy.Run(ctx, time.Second)
 	default:
 	}

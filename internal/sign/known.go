@@ -25,6 +25,9 @@ var (
 	baseTable  = sync.OnceValue(func() *table { return newTable(edwards25519.NewGeneratorPoint(), baseWindow) })
 )
 
+// BuildNoTables is for a process that seldom verifies, and that must not stop for the milliseconds that tables take.
+func BuildNoTables() { knownCount.Store(maxKnownKeys) }
+
 type knownKey struct {
 	uses atomic.Int64
 	// negated holds multiples of minus the key.
