@@ -39,11 +39,14 @@ type Client struct {
 	opts   Options
 
 	relays, issuers rotation
-	latest          atomic.Pointer[snapshot] // the newest verified view; never goes back
-	size            atomic.Uint64            // of the largest checkpoint accepted, which may have been below the floor
-	fetches         atomic.Uint64            // counts the fetches of a view that have begun
-	fetching        chan struct{}            // holds a value while a view is being fetched
-	inFlight        atomic.Int32             // questions
+	latest          atomic.Pointer[snapshot]  // the newest verified view; never goes back
+	size            atomic.Uint64             // of the largest checkpoint accepted, which may have been below the floor
+	fetches         atomic.Uint64             // counts the fetches of a view that have begun
+	fetching        chan struct{}             // holds a value while a view is being fetched
+	inFlight        atomic.Int32              // questions
+	strain          atomic.Pointer[time.Time] // when a relay last said that it is overloaded
+	turnedAway      turnedAway
+	retries         pacer
 
 	mu         sync.Mutex
 	root       *trustroot.Root  // the newest known
@@ -77,6 +80,7 @@ func New(cfg *Config, opts Options) (*Client, error) {
 	c := &Client{config: cfg, root: cfg.root, opts: opts, fetching: make(chan struct{}, 1), closing: make(chan struct{})}
 	c.relays.start()
 	c.issuers.start()
+	c.retries.start()
 	if i := slices.Index(cfg.root.Relays, opts.Probe.NearRelay); i >= 0 {
 		c.relays.startAt(i, len(cfg.root.Relays))
 	}

@@ -2,6 +2,7 @@ package blindlot
 
 import (
 	"errors"
+	"time"
 
 	"larchmere.example/blindlot/internal/problem"
 )
@@ -13,6 +14,7 @@ const (
 	hopeless    blame = iota // nothing that another try could mend
 	blameLink                // no relay answered: perhaps the phone's own signal
 	blamePath                // the relay, its gateway or the ledger
+	blameLoad                // the relay, its gateway or the issuer is overloaded
 	blameLog                 // no relay had a view that could be trusted
 	blameIssuer              // no issuer gave tokens
 	blameToken               // the token was refused
@@ -27,12 +29,14 @@ const (
 type fault struct {
 	blame blame
 	err   *Error // what the app is told if no later try succeeds
+	// retryAfter is how long the server asked the device to stay away. It counts only with blameLoad.
+	retryAfter time.Duration
 }
 
 func (f *fault) Error() string { return f.err.Error() }
 func (f *fault) Unwrap() error { return f.err }
 
-func blamed(b blame, code Code, err error) *fault { return &fault{b, &Error{code, err}} }
+func blamed(b blame, code Code, err error) *fault { return &fault{blame: b, err: &Error{code, err}} }
 
 // faultOf returns the fault in err. An error that blames nobody is hopeless.
 func faultOf(err error) *fault {
@@ -40,7 +44,7 @@ func faultOf(err error) *fault {
 		return f
 	}
 	if e, ok := errors.AsType[*Error](err); ok {
-		return &fault{hopeless, e}
+		return &fault{blame: hopeless, err: e}
 	}
 	return blamed(hopeless, Unavailable, err)
 }
@@ -50,10 +54,12 @@ func worse(a, b error) error {
 	rank := func(err error) int {
 		switch f := faultOf(err); {
 		case f.err.Code == SplitView:
-			return 4
+			return 5
 		case f.blame == hopeless || f.blame == blameLog:
-			return 3
+			return 4
 		case f.err.Code.Refusal():
+			return 3
+		case f.blame == blameLoad:
 			return 2
 		case f.blame != blameLink:
 			return 1
@@ -80,7 +86,7 @@ func refused(p *problem.Error) *fault {
 	case problem.Busy:
 		return blamed(blameBusy, Busy, p)
 	case problem.Overloaded:
-		return blamed(blamePath, Busy, p)
+		return blamed(blameLoad, Busy, p)
 	case problem.TokenSpent, problem.TokenInvalid, problem.TokenExpired:
 		return blamed(blameToken, Unavailable, p)
 	case problem.TooLarge:

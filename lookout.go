@@ -186,6 +186,9 @@ type allowance struct {
 
 // allow returns the allowance for a relay, or with its slack for an issuer.
 func (c *Client) allow(ctx context.Context, slack time.Duration) allowance {
+	if c.strained() {
+		return allowance{}
+	}
 	p := &c.relays.path
 	if recall := c.opts.Probe.RoundTrip; recall != nil && p.roundTrip() == 0 {
 		if trip := recall(ctx); trip > 0 {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/device"
+	"larchmere.example/blindlot/internal/manifest"
 	"larchmere.example/blindlot/internal/sleep"
 )
 
@@ -37,9 +38,22 @@ func (q *question) orderToken(snap *snapshot) (*refill, error) {
 	if q.token != nil {
 		return nil, nil
 	}
-	c := q.client
-	var t *device.Token
-	err := c.update(func(st *device.State) error {
+	t, err := q.tokenAtHand(snap)
+	if err != nil {
+		return nil, err
+	}
+	if q.token, q.tokenLeft = t, false; t != nil {
+		return nil, nil
+	}
+	if err := q.dawdle(); err != nil {
+		return nil, err
+	}
+	return q.client.startRefill(q.ctx, 0), nil
+}
+
+// tokenAtHand takes a token that needs no issuer, if there is one.
+func (q *question) tokenAtHand(snap *snapshot) (t *device.Token, err error) {
+	err = q.client.update(func(st *device.State) error {
 		if err := snap.current(st); err != nil {
 			return err
 		}
@@ -50,15 +64,28 @@ func (q *question) orderToken(snap *snapshot) (*refill, error) {
 		return nil, err
 	}
 	if t == nil {
-		t = c.borrow(q.ctx, snap)
+		t = q.client.borrow(q.ctx, snap)
 	}
-	if q.token, q.tokenLeft = t, false; t != nil {
-		return nil, nil
+	return t, nil
+}
+
+// maxSwaps is how many unspent tokens one call may give up.
+const maxSwaps = 3
+
+// swapToken gives up a token whose shard of the ledger is down, for one that may lie on another.
+// It sends nobody to the issuer for that.
+func (q *question) swapToken() {
+	snap := q.client.latest.Load()
+	if q.token == nil || q.swaps == maxSwaps {
+		return
 	}
-	if err := q.dawdle(); err != nil {
-		return nil, err
+	if epoch, _ := snap.Manifest().LedgerEpoch(manifest.Tokens, q.token.Epoch); len(epoch.Shards) < 2 {
+		return
 	}
-	return c.startRefill(q.ctx, 0), nil
+	if t, _ := q.tokenAtHand(snap); t != nil { // on an error it keeps the one that it has
+		q.token, q.tokenLeft = t, false
+		q.swaps++
+	}
 }
 
 // dawdle pauses a question that a gateway has already had, on its way to the issuer or back.

@@ -51,7 +51,7 @@ func (c *Client) prepare(ctx context.Context, p *preparation) error {
 	if err != nil || !st.Draws.CanPrepare(c.now()) {
 		return err
 	}
-	snap, err := c.view(ctx, 0)
+	snap, err := c.view(ctx, c.admission())
 	if err != nil {
 		return err
 	}

@@ -38,6 +38,7 @@ type question struct {
 	token         *device.Token // out of the wallet, and unspent as far as is known
 	tokenLeft     bool          // it has left the device, so no other question may have it
 	tokenRefusals int
+	swaps         int
 
 	reached  bool     // a relay has answered
 	failedAt uint64   // the next try needs a view from a later fetch than this
@@ -71,6 +72,9 @@ func (c *Client) begin(ctx context.Context, head *bhttp.Request, body []byte) (*
 	if err := q.claim(); err != nil {
 		return nil, q.end(err)
 	}
+	if q.draws == 0 {
+		q.failedAt = c.admission()
+	}
 	return q, nil
 }
 
@@ -82,6 +86,7 @@ func (q *question) run(accept func(*attempt) error) (*attempt, error) {
 		a, err := q.try()
 		if err == nil {
 			if err = accept(a); err == nil {
+				q.client.retries.answered()
 				return a, nil
 			}
 			a.end(err)
@@ -93,13 +98,23 @@ func (q *question) run(accept func(*attempt) error) (*attempt, error) {
 		if f.blame == blameBudget && last != nil {
 			f.err = last.err // why it wanted to move says more
 		}
-		last = f
+		last, q.reached, q.plan.seated = f, q.reached || f.blame == blameLoad, q.draws > 0
 		wait, ok := q.plan.next(f, q.plan.attempts > before, time.Now())
-		if !ok || sleep.For(q.ctx, wait) != nil {
+		if !ok || q.pause(wait) != nil {
 			return nil, q.end(f.err)
 		}
 		q.learn(f)
 	}
+}
+
+// pause waits before a retry: as long as the question's own plan says, and then for its turn among the device's.
+func (q *question) pause(wait time.Duration) error {
+	if err := sleep.For(q.ctx, wait); err != nil || !q.plan.paced() {
+		return err
+	}
+	ctx, cancel := context.WithDeadline(q.ctx, q.plan.lastChance())
+	defer cancel()
+	return q.client.retries.await(ctx)
 }
 
 // lastError is why a question whose time ran out had no answer: the try that was cut off says little.
@@ -171,7 +186,15 @@ func (q *question) learn(f *fault) {
 		}
 	case blameSeat:
 		q.recipient, q.failedAt = nil, q.client.fetches.Load()
+	case blameLoad:
+		// A question that has a seat was admitted already, and need not be again.
+		if q.draws == 0 {
+			q.failedAt = q.client.fetches.Load()
+		}
 	default:
+		if errors.Is(f, problem.LedgerUnavailable) {
+			q.swapToken()
+		}
 		q.failedAt = q.client.fetches.Load()
 	}
 }
@@ -199,7 +222,8 @@ func (q *question) end(cause error) error {
 		e = q.explain(faultOf(cause).err)
 		q.result = e
 	}
-	if q.draws == 0 && q.token == nil {
+	// A claim of overload must not hide an alarm that is raised.
+	if q.draws == 0 && q.token == nil && (e == nil || e.Code != Busy) {
 		return q.result
 	}
 	var alarm, low bool

@@ -33,7 +33,7 @@ const (
 const (
 	// raceLimit ends a race that no server finishes. It allows for a handshake on a poor link.
 	raceLimit = 10 * time.Second
-	// enough usable results end a race: by then, all servers probably have the same trouble.
+	// enough usable results, or refusals, end a race: by then, all servers probably have the same trouble.
 	enough = 3
 )
 
@@ -107,11 +107,12 @@ func (h *heat[T]) follow() {
 		slow, limit       = h.slow, len(h.urls)
 		timer             = time.NewTimer(slow - time.Since(h.start))
 		answered, usables int
+		refusals          int
 		asked             = 1
 	)
 	defer timer.Stop()
 	askNext := func() bool {
-		if asked == limit {
+		if asked == limit || refusals >= enough {
 			return false
 		}
 		timer.Reset(slow)
@@ -133,6 +134,8 @@ func (h *heat[T]) follow() {
 				return
 			case time.Since(h.start) < quiet:
 				timer.Reset(quiet - time.Since(h.start))
+			case refusals >= enough:
+				return
 			case limit == len(h.urls):
 				// The connections may have died with the phone's last network.
 				h.reconnect()
@@ -151,9 +154,28 @@ func (h *heat[T]) follow() {
 				h.among.observe(got.took)
 				return
 			}
+			if got.err != nil {
+				refusals = h.refused(got.server, faultOf(got.err), refusals)
+			}
 			if h.ctx.Err() == nil {
 				askNext()
 			}
 		}
 	}
+}
+
+// refused returns the count of refusals after one more failure. Asking every server would multiply
+// the load just when they all have the same trouble, and an overloaded one is enough by itself.
+func (r race[T]) refused(s server, f *fault, count int) int {
+	switch f.blame {
+	case blameLoad:
+		count += enough
+	case blamePath:
+		count++
+	default:
+	}
+	if count >= enough {
+		r.among.at.Store(s.at + r.among.step)
+	}
+	return count
 }

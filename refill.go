@@ -187,11 +187,11 @@ func (c *Client) issue(ctx context.Context, snap *snapshot, count int, urgent bo
 }
 
 func issuerFault(err error) *fault {
-	if f, ok := errors.AsType[*fault](err); ok {
-		err = f.err.Err
-	}
-	err = fmt.Errorf("issuer: %w", err)
+	f := faultOf(err)
+	err = fmt.Errorf("issuer: %w", f.err.Err)
 	switch {
+	case f.blame == blameLoad:
+		return &fault{blameLoad, &Error{Busy, err}, f.retryAfter}
 	case errors.Is(err, problem.Unauthorized), errors.Is(err, problem.Forbidden):
 		return blamed(hopeless, Unauthorized, err)
 	case errors.Is(err, problem.QuotaExceeded):

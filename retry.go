@@ -28,12 +28,17 @@ type plan struct {
 	deadline    time.Time
 	appDeadline bool // the deadline is the caller's
 	maxAttempts int  // or 0
+	seated      bool // the question has a seat
 
-	attempts       int // sealed and sent
-	spent          int // attempts that used up a token
-	wasted         int // attempts that came to nothing, other than for a stale key or token
-	failures       int // since the last move
-	strikes        int // against the present seat
+	attempts       int   // sealed and sent
+	spent          int   // attempts that used up a token
+	wasted         int   // attempts that came to nothing, other than for a stale key or token
+	wastedOn       blame // the last of them
+	persists       bool  // and the one before it
+	failures       int   // since the last move
+	strikes        int   // against the present seat
+	retries        int
+	overloads      int // times that it was turned away
 	moves          int
 	engineFailures int
 	refusals       int
@@ -49,9 +54,12 @@ func (p *plan) next(f *fault, sent bool, now time.Time) (wait time.Duration, ok 
 	if f.blame == hopeless || left < tooLate || p.attemptsLeft() <= 0 || p.outOfPatience(f, now) {
 		return 0, false
 	}
+	if p.retries++; f.blame == blameLoad {
+		return p.afterOverload(f.retryAfter, sent, left)
+	}
 	p.failures++
 	if sent && f.blame != blameKey && f.blame != blameToken {
-		p.wasted++
+		p.waste(f.blame)
 	}
 	moving := false
 	switch f.blame {
@@ -85,19 +93,60 @@ func (p *plan) next(f *fault, sent bool, now time.Time) (wait time.Duration, ok 
 	case p.failures > 2 || f.blame == blameBudget:
 		wait = backoff(p.failures - 2)
 	}
-	// Few attempts must outlast an outage, so the last ones are spread over the time that is left.
-	if (sent && !moving || f.blame == blameBudget) && p.wasted >= 2 {
-		switch p.attemptsLeft() {
-		case 2:
-			wait = max(wait, left/12)
-		case 1:
-			wait = max(wait, left/3)
-		}
+	if sent && !moving || f.blame == blameBudget {
+		wait = max(wait, p.spread(left))
 	}
 	if !p.appDeadline && !p.since.IsZero() {
 		wait = min(wait, shortPatience-now.Sub(p.since))
 	}
 	return min(wait, left/2), true
+}
+
+func (p *plan) waste(b blame) {
+	p.wasted++
+	p.wastedOn, p.persists = b, b == p.wastedOn
+}
+
+// spread is the least wait before the next attempt. Few attempts must outlast an outage,
+// so the last ones are spread over the time that is left.
+func (p *plan) spread(left time.Duration) time.Duration {
+	switch attempts := p.attemptsLeft(); {
+	case p.wasted < 2 || attempts > 2 || attempts == 2 && !p.persists:
+		return 0
+	case attempts == 2:
+		return left / 12
+	default:
+		return left / 3
+	}
+}
+
+// afterOverload is next for a server that is overloaded, and asked for the given wait.
+func (p *plan) afterOverload(asked time.Duration, sent bool, left time.Duration) (wait time.Duration, ok bool) {
+	if sent {
+		p.waste(blameLoad)
+		wait = p.spread(left)
+	}
+	switch p.overloads++; {
+	case p.overloads == 1:
+		return wait, true // one server's word does not delay a question: the next may have room
+	case p.seated:
+		// The servers may know its seat, so what they ask for must not end it or hold it back.
+		asked = 0
+	case asked > left:
+		return 0, false
+	}
+	return min(max(wait, backoff(p.overloads-1), jitter(asked)), jitter(left*3/5)), true
+}
+
+// paced reports whether the next try must wait its turn among the device's retries.
+func (p *plan) paced() bool { return p.retries > 2 }
+
+// lastChance is when it is too late to start another try.
+func (p *plan) lastChance() time.Time {
+	if end := p.since.Add(shortPatience); !p.appDeadline && !p.since.IsZero() && end.Before(p.deadline) {
+		return end
+	}
+	return p.deadline
 }
 
 func (p *plan) attemptsLeft() int {
@@ -124,8 +173,8 @@ func (p *plan) moved() {
 	p.failures, p.strikes, p.move = 0, 0, false
 }
 
-// backoff doubles with n, from 1, and is spread so that devices that failed together do not return together.
-func backoff(n int) time.Duration {
-	d := min(firstBackoff<<min(max(n-1, 0), 8), maxBackoff)
-	return d*3/4 + rand.N(d/2) // keeps no secret
-}
+// backoff doubles with n, from 1.
+func backoff(n int) time.Duration { return jitter(min(firstBackoff<<min(max(n-1, 0), 8), maxBackoff)) }
+
+// jitter returns from half to one and a half times d, so that devices that failed together do not return together.
+func jitter(d time.Duration) time.Duration { return d/2 + rand.N(d+1) } // keeps no secret

@@ -159,7 +159,7 @@ func (q *question) move(snap *snapshot) error {
 		return nil
 	default:
 		q.stuck = true
-		return &fault{blameBudget, errorf(Unavailable, "seat %d is out of service, and this device has no redraw left", q.pick.Seat)}
+		return &fault{blame: blameBudget, err: errorf(Unavailable, "seat %d is out of service, and this device has no redraw left", q.pick.Seat)}
 	}
 }
 

@@ -88,7 +88,7 @@ func (s *snapshot) tokenKey() (uint32, *token.PublicKey, error) {
 
 func unusableKey(name string, key []byte, err error) error {
 	if len(key) == 0 {
-		return &fault{blamePath, errorf(Unavailable, "the manifest has no %s key yet", name)}
+		return &fault{blame: blamePath, err: errorf(Unavailable, "the manifest has no %s key yet", name)}
 	}
 	return errorf(UpdateApp, "the manifest's %s key: %w", name, err)
 }

@@ -95,7 +95,11 @@ func (c *Client) roundTripper() http.RoundTripper {
 
 // do makes a POST, or a GET if there is no body. It follows no redirect.
 func (c *Client) do(ctx context.Context, url string, header http.Header, body io.Reader) (*http.Response, error) {
-	return send(ctx, c.roundTripper(), url, header, body)
+	resp, err := send(ctx, c.roundTripper(), url, header, body)
+	if err == nil {
+		c.noteLoad(resp)
+	}
+	return resp, err
 }
 
 func send(ctx context.Context, via http.RoundTripper, url string, header http.Header, body io.Reader) (*http.Response, error) {
@@ -111,7 +115,11 @@ func send(ctx context.Context, via http.RoundTripper, url string, header http.He
 	}
 	header["User-Agent"] = []string{""}
 	req.Header = header
-	return via.RoundTrip(req)
+	resp, err := via.RoundTrip(req)
+	if refusal := refusedHandshake(err); refusal != nil {
+		return refusal, nil
+	}
+	return resp, err
 }
 
 // neverSent reports whether a request failed for want of a connection.
@@ -162,6 +170,7 @@ func unexpected(resp *http.Response) *fault {
 	if f.blame == blameSeat || f.blame == blameBusy {
 		f.blame = blamePath // outside the encapsulation, nobody knows the seat
 	}
+	f.retryAfter = retryAfter(resp)
 	return f
 }
 

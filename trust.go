@@ -54,7 +54,12 @@ func (c *Client) view(ctx context.Context, after uint64) (*snapshot, error) {
 	if s := usable(); s != nil {
 		return s, nil
 	}
-	return c.fetchView(ctx)
+	if f := c.turnedAway.holds(); f != nil {
+		return nil, f
+	}
+	snap, err := c.fetchView(ctx)
+	c.turnedAway.note(err)
+	return snap, err
 }
 
 // An offer is a relay's view, not yet verified.

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"larchmere.example/blindlot/internal/admit"
 	"larchmere.example/blindlot/internal/backend"
 	"larchmere.example/blindlot/internal/config"
 	"larchmere.example/blindlot/internal/issuer/account"
@@ -85,7 +86,11 @@ func Run(ctx context.Context, c Config, env serve.Env) error {
 		return nil
 	})
 
+	gate := admit.New(env, s.workers.delay)
+	gate.Guard(public)
+
 	g, ctx := errgroup.WithContext(ctx)
+	g.Go(func() error { return gate.Run(ctx) })
 	g.Go(func() error { return serve.HTTP(ctx, c.Public.Listen, public, s.publicHandler()) })
 	g.Go(func() error { return serve.HTTP(ctx, c.Listen, id.ServerConfig(), s.internalHandler()) })
 	g.Go(func() error { return log.Run(ctx) })

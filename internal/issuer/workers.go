@@ -24,6 +24,7 @@ const (
 type workers struct {
 	cores   chan struct{}
 	backlog atomic.Int64 // signatures admitted and not yet released
+	waiting atomic.Int64 // those of them that wait for a core
 	cost    atomic.Int64 // a moving average of nanoseconds a signature
 }
 
@@ -45,17 +46,21 @@ func (w *workers) admit(n int) error {
 	return nil
 }
 
+// delay is how long a signature would wait for a core.
+func (w *workers) delay() time.Duration {
+	return time.Duration(w.waiting.Load() * w.cost.Load() / int64(cap(w.cores)))
+}
+
 func (w *workers) release(n int) { w.backlog.Add(-int64(n)) }
 
 func (w *workers) sign(ctx context.Context, key *signer.Key, blinded []token.Block) ([]token.Block, error) {
 	signatures := make([]token.Block, 0, len(blinded))
 	for len(blinded) > 0 {
-		select {
-		case w.cores <- struct{}{}:
-		case <-ctx.Done():
+		n := min(turn, len(blinded))
+		if !w.awaitCore(ctx, n) {
 			return nil, errOverloaded
 		}
-		n, start := min(turn, len(blinded)), time.Now()
+		start := time.Now()
 		part, err := key.Sign(blinded[:n])
 		// The cap keeps one pause of the whole process from reading as a slow core.
 		cost := w.cost.Load()
@@ -67,4 +72,15 @@ func (w *workers) sign(ctx context.Context, key *signer.Key, blinded []token.Blo
 		signatures, blinded = append(signatures, part...), blinded[n:]
 	}
 	return signatures, nil
+}
+
+func (w *workers) awaitCore(ctx context.Context, n int) bool {
+	w.waiting.Add(int64(n))
+	defer w.waiting.Add(-int64(n))
+	select {
+	case w.cores <- struct{}{}:
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }

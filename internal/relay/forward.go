@@ -2,7 +2,9 @@ package relay
 
 import (
 	"sync"
+	"time"
 
+	"larchmere.example/blindlot/internal/admit"
 	"larchmere.example/blindlot/internal/hop"
 	"larchmere.example/blindlot/internal/link"
 	"larchmere.example/blindlot/internal/outer"
@@ -24,9 +26,10 @@ const (
 // even when the guess is wrong: the ledger accepts the token once, and only one
 // gateway's answer is passed on.
 type forward struct {
-	relay *relay
-	phone link.Stream
-	bulk  bool
+	relay  *relay
+	phone  link.Stream
+	bulk   bool
+	bundle bool // it is too small to be a question
 
 	mu       sync.Mutex
 	kept     []byte // the mode, then the request so far; nil once it cannot be sent again
@@ -43,10 +46,11 @@ type attempt struct {
 	*forward
 	gateway *gateway
 	stream  link.Stream
+	sent    time.Time // if it is a bundle request, and whole
 }
 
 func (r *relay) accept(phone link.Stream, mode outer.Mode, size int64) link.Receiver {
-	f := &forward{relay: r, phone: phone, bulk: size > maxKept || size < 0}
+	f := &forward{relay: r, phone: phone, bulk: size > maxKept || size < 0, bundle: 0 <= size && size < maxBundleRequest}
 	if f.bulk {
 		size = 0
 	}
@@ -63,7 +67,9 @@ func (f *forward) Data(b *link.Batch, p []byte, last bool) {
 	if f.complete = last; f.kept != nil {
 		f.kept = append(f.kept, p...)
 	}
-	if f.current == nil {
+	if f.current == nil && f.bundle && !f.relay.gate.Continue() {
+		f.fail(b, admit.ErrOverloaded)
+	} else if f.current == nil {
 		f.try(b, nil)
 	} else if f.current.stream.Send(b, p, last) {
 		f.phone.Hold()
@@ -90,7 +96,9 @@ func (f *forward) try(b *link.Batch, cause *problem.Error) {
 		return
 	}
 	f.current = a
-	f.tries++
+	if f.tries++; f.bundle && f.complete {
+		a.sent = time.Now()
+	}
 	a.stream.Send(b, f.kept, f.complete) // too little to congest it
 }
 
@@ -135,7 +143,9 @@ func (a *attempt) Data(b *link.Batch, p []byte, last bool) {
 	}
 	if last {
 		a.end()
-		a.relay.forwarded.Inc()
+		if a.relay.forwarded.Inc(); !a.sent.IsZero() {
+			a.relay.queueing.observe(a.gateway, time.Since(a.sent))
+		}
 	}
 }
 

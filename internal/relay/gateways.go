@@ -45,7 +45,9 @@ var patience = link.Patience{
 type gateway struct {
 	serve.Endpoint
 	local bool
-	lanes [1 + textLanes]atomic.Pointer[lane] // the first is for bulk; nil while down
+	// shortest is the least time that a bundle request has taken. A queueing guards it.
+	shortest time.Duration
+	lanes    [1 + textLanes]atomic.Pointer[lane] // the first is for bulk; nil while down
 }
 
 type lane struct {

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"larchmere.example/blindlot/internal/admit"
 	"larchmere.example/blindlot/internal/hop/outcome"
 	"larchmere.example/blindlot/internal/mirror"
 	"larchmere.example/blindlot/internal/mtls"
@@ -47,6 +48,8 @@ func (c Config) Validate() error {
 
 type relay struct {
 	gateways *gateways
+	gate     *admit.Gate
+	queueing queueing
 
 	outcomes                     outcome.Counts
 	forwarded, abandoned, resent prometheus.Counter
@@ -68,10 +71,12 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	}
 	r := &relay{gateways: newGateways(cfg), outcomes: outcome.Register(env.Metrics, "relay")}
 	r.forwarded, r.abandoned, r.resent = r.outcomes.Of("forwarded"), r.outcomes.Of("abandoned"), r.outcomes.Of("resent")
+	r.gate = admit.New(env, r.queueing.look)
+	r.gate.Guard(public)
 	mux := http.NewServeMux()
 	mux.Handle("GET /v1/view", log.Handler())
 	mux.Handle("GET /log/", log.Handler())
-	server := &front.Server{OHTTP: r.accept, Other: mux}
+	server := &front.Server{OHTTP: r.accept, Other: mux, Admit: r.gate.Admit}
 	env.Gauge("blindlot_relay_connections", "Open HTTP/1.1 connections from phones.", func() float64 { return float64(server.Connections()) })
 	env.Ready("gateways", func() error {
 		if ctx.Err() != nil {
@@ -84,6 +89,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	background, stop := context.WithCancel(context.WithoutCancel(ctx))
 	group, serving := errgroup.WithContext(ctx)
 	group.Go(func() error { return log.Run(background) })
+	group.Go(func() error { return r.gate.Run(background) })
 	group.Go(func() error {
 		r.gateways.connect(background, id)
 		return nil

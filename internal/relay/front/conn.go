@@ -32,6 +32,7 @@ type conn struct {
 	in      *bufio.Reader
 	batch   link.Batch
 	request knownRequest
+	used    bool // it has carried a request
 
 	reading   atomic.Bool
 	idleSince atomic.Int64          // by the server's clock, which counts events
@@ -72,6 +73,7 @@ func (c *conn) serve() {
 	for c.awaitRequest() {
 		c.reading.Store(true)
 		more := c.handle()
+		c.used = true
 		c.reading.Store(false)
 		// A reply that ended while its request was being read has left the closing to us.
 		if r := c.reply.Load(); !more || (r.closing && r.ended.Load()) {
@@ -180,7 +182,9 @@ func (c *conn) serveOther(r *reply, req *http.Request) (returned bool) {
 		}
 	}()
 	w := newResponseWriter(r)
-	c.server.Other.ServeHTTP(w, req)
+	if admit := c.server.Admit; admit == nil || admit(w, !c.used) {
+		c.server.Other.ServeHTTP(w, req)
+	}
 	w.finish()
 	return true
 }

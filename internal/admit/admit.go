@@ -1,0 +1,190 @@
+// Package admit keeps a server that phones connect to doing useful work when it is offered more than it can carry.
+//
+// A Gate watches how long work waits. While a queue stands, it admits new work only at the rate that keeps
+// the wait short, and refuses the rest before it has cost anything: a connection before its handshake.
+// Work that has begun is refused only if that is not enough. At other times a Gate costs an atomic add.
+package admit
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"os"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"larchmere.example/blindlot/internal/outer"
+	"larchmere.example/blindlot/internal/problem"
+	"larchmere.example/blindlot/internal/serve"
+)
+
+const (
+	// The delays at which new work, and work that has begun, are held. Both are below the wait
+	// after which a phone asks a second server.
+	newTarget   = 50 * time.Millisecond
+	begunTarget = 200 * time.Millisecond
+
+	maxWait = outer.MaxRetryAfter
+)
+
+// ErrOverloaded is the cause of a Gate's refusals.
+var ErrOverloaded = problem.New(problem.Overloaded, "the server has more work than it can do")
+
+// A Gate decides what one server takes on. It is safe for concurrent use.
+type Gate struct {
+	fresh, begun lane
+	beyond       func() time.Duration
+	delay        atomic.Int64
+
+	connections, requests prometheus.Counter // refused
+}
+
+// A lane is a valve with a clock and a lock.
+type lane struct {
+	engaged atomic.Bool
+	offered atomic.Int64
+
+	mu    sync.Mutex
+	valve valve
+	last  time.Time
+}
+
+// New returns a Gate, which admits everything until Run is called. It measures the wait for this
+// process's own CPU. beyond returns the wait in any queue that lies further on.
+func New(env serve.Env, beyond func() time.Duration) *Gate {
+	refused := prometheus.NewCounterVec(prometheus.CounterOpts{
+		Name: "blindlot_overload_refusals_total", Help: "Connections and requests that were turned away for overload.",
+	}, []string{"what"})
+	env.Metrics.MustRegister(refused)
+	g := &Gate{beyond: beyond, connections: refused.WithLabelValues("connection"), requests: refused.WithLabelValues("request")}
+	g.fresh.valve.target, g.begun.valve.target = newTarget, begunTarget
+	env.Gauge("blindlot_queue_delay_seconds", "How long work is waiting, by the latest measure.", func() float64 {
+		return time.Duration(g.delay.Load()).Seconds()
+	})
+	return g
+}
+
+// Run measures until ctx ends.
+//
+// A timer's lateness would miss the queue, which is of sockets that the runtime has not yet polled.
+// A byte sent through a pipe waits its turn among them.
+func (g *Gate) Run(ctx context.Context) error {
+	r, w, err := os.Pipe()
+	if err != nil {
+		return err
+	}
+	defer w.Close()
+	arrived := make(chan time.Time, 1)
+	go func() {
+		defer r.Close()
+		for b := []byte{0}; ; arrived <- time.Now() {
+			if _, err := r.Read(b); err != nil {
+				return
+			}
+		}
+	}()
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	var (
+		sent time.Time // zero unless a byte is on its way
+		own  time.Duration
+	)
+	for {
+		var due time.Time
+		select {
+		case due = <-ticker.C:
+		case <-ctx.Done():
+			return nil
+		}
+		select {
+		case at := <-arrived:
+			own, sent = at.Sub(sent), time.Time{}
+		default:
+		}
+		if !sent.IsZero() {
+			own = max(own, time.Since(sent))
+		} else if _, err := w.Write([]byte{0}); err != nil {
+			return err
+		} else {
+			sent = due
+		}
+		delay := max(own, g.beyond())
+		g.delay.Store(int64(delay))
+		g.fresh.step(delay)
+		g.begun.step(delay)
+	}
+}
+
+func (l *lane) step(delay time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.valve.step(delay, int(l.offered.Swap(0)))
+	l.engaged.Store(l.valve.engaged)
+}
+
+// take reports whether one more may pass, and if not, for how many seconds it should stay away.
+func (l *lane) take() (wait int, ok bool) {
+	if !l.engaged.Load() {
+		l.offered.Add(1)
+		return 0, true
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := time.Now()
+	ok = !l.valve.engaged || l.valve.take(now.Sub(l.last))
+	l.last = now
+	return int(l.valve.wait), ok
+}
+
+// Guard makes a listener's config take each connection as new work. A refused one gets an alert
+// in answer to its ClientHello.
+func (g *Gate) Guard(config *tls.Config) {
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		wait, ok := g.fresh.take()
+		if ok {
+			return nil, nil
+		}
+		g.connections.Inc()
+		return nil, Refuse(hello.Conn, wait)
+	}
+}
+
+// Refuse answers a ClientHello with the alert that asks a phone to stay away for some seconds.
+// It closes conn, so that crypto/tls sends no alert of its own, and returns ErrOverloaded.
+func Refuse(conn net.Conn, wait int) error {
+	const alertRecord, fatal = 21, 2
+	_, _ = conn.Write([]byte{alertRecord, 3, 3, 0, 2, fatal, byte(outer.OverloadAlert + wait)}) // the phone may have gone
+	_ = conn.Close()
+	return ErrOverloaded
+}
+
+// Admit takes a request as new work, and reports whether to serve it. If not, it has answered it.
+// The first request on a connection was admitted with the connection.
+func (g *Gate) Admit(w http.ResponseWriter, first bool) bool {
+	if !first {
+		if wait, ok := g.fresh.take(); !ok {
+			g.requests.Inc()
+			w.Header().Set("Retry-After", strconv.Itoa(wait))
+			problem.Write(w, problem.Overloaded)
+			return false
+		}
+	}
+	if g.fresh.engaged.Load() {
+		w.Header().Set(outer.LoadField, outer.LoadHigh)
+	}
+	return true
+}
+
+// Continue reports whether to take the next step of work that has begun.
+func (g *Gate) Continue() bool {
+	_, ok := g.begun.take()
+	if !ok {
+		g.requests.Inc()
+	}
+	return ok
+}

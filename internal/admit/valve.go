@@ -1,0 +1,92 @@
+package admit
+
+import "time"
+
+const (
+	// tick is how often a valve is told the delay.
+	tick = 50 * time.Millisecond
+	// A valve engages after standing ticks in a row with twice its target delay. They are counted and
+	// not timed, so a pause of the process, however long, is one or two.
+	standing = 8
+	// A queue that is already shrinking, as after a burst or a stall, is given this many.
+	draining = 20
+	// It lets go after calm ticks in a row without a refusal.
+	calm = 40
+
+	// leastRate, a second, always passes: a delay that so little work does not cure has another cause,
+	// such as a busy neighbour, and refusing more would only fail questions.
+	leastRate = 30
+	// gain is the most that the rate changes in a tick, as a share.
+	gain = 0.04
+	// bearable is the refusals, for each that passes, at which the wait for refused phones stays as it is.
+	bearable = 0.2
+	// maxGrowth is the most seconds that the wait for refused phones grows by in a second.
+	maxGrowth = 4
+)
+
+// A valve limits one kind of work to the rate that holds a queue's delay at a target.
+// It passes everything until the queue stands. It has no clock and no lock.
+type valve struct {
+	target time.Duration
+
+	engaged bool
+	run     int           // of ticks toward engaging, or toward letting go
+	offered int           // during that run toward engaging
+	peak    time.Duration // likewise
+
+	rate   float64 // a second, at which the delay has been on target
+	flow   float64 // that rate, corrected for the latest delay
+	credit float64
+	wait   float64 // seconds that refused phones should stay away
+
+	refused int // in this tick
+}
+
+// take reports whether one more may pass. elapsed is the time since the last call.
+func (v *valve) take(elapsed time.Duration) bool {
+	v.credit = min(v.credit+v.flow*elapsed.Seconds(), max(v.flow*2*tick.Seconds(), 10))
+	if v.credit < 1 {
+		v.refused++
+		return false
+	}
+	v.credit--
+	return true
+}
+
+// step ends a tick. While the valve is not engaged, offered is how much passed it.
+func (v *valve) step(delay time.Duration, offered int) {
+	x := float64(delay) / float64(v.target)
+	switch {
+	case v.engaged:
+		v.adjust(x)
+	case x < 2:
+		v.run, v.offered, v.peak = 0, 0, 0
+	default:
+		v.run, v.offered, v.peak = v.run+1, v.offered+offered, max(v.peak, delay)
+		if v.run >= standing && delay >= v.peak*9/10 || v.run == draining {
+			*v = valve{target: v.target, engaged: true, rate: float64(v.offered) / float64(v.run) / tick.Seconds()}
+		}
+	}
+	// The rate follows slowly, so the delay itself must check a queue that grows, and fill one that empties.
+	v.flow = max(v.rate*1.5/(1+x*x/2), leastRate)
+}
+
+// adjust takes the delay as a multiple of the target.
+func (v *valve) adjust(x float64) {
+	if x > 1 || v.refused > 0 {
+		v.rate = max(v.rate*(1+gain*max(1-x, -1)), leastRate)
+	}
+	// A refusal is cheap but not free, so phones are kept away for about as long as all that were
+	// refused would take to serve.
+	if share := float64(v.refused) / (max(v.rate, leastRate) * tick.Seconds()); share > bearable {
+		v.wait = min(v.wait+min(share, maxGrowth)*tick.Seconds(), maxWait)
+	} else {
+		v.wait *= 1 - (1-share/bearable)*tick.Seconds()/2
+	}
+	if v.run++; v.refused > 0 || x >= 2 {
+		v.run = 0
+	}
+	if v.refused = 0; v.run == calm {
+		*v = valve{target: v.target}
+	}
+}

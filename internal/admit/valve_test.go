@@ -1,0 +1,95 @@
+package admit
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+// A model is a server with one queue, behind a valve that learns of its delay a tick late.
+type model struct {
+	valve
+	capacity float64 // a second
+	queue    time.Duration
+	seen     time.Duration
+	rand     *rand.Rand
+}
+
+func newModel(capacity float64) *model {
+	return &model{valve: valve{target: newTarget}, capacity: capacity, rand: rand.New(rand.NewPCG(1, 2))}
+}
+
+type outcome struct {
+	refused int
+	busy    float64 // share of the time
+	longest time.Duration
+}
+
+// offer plays Poisson arrivals at a multiple of the capacity.
+func (m *model) offer(load float64, length time.Duration) (o outcome) {
+	service := time.Duration(float64(time.Second) / m.capacity)
+	for range length / tick {
+		passed := 0
+		for left := tick; ; {
+			gap := min(time.Duration(m.rand.ExpFloat64()*float64(service)/load), left)
+			o.busy += min(gap, m.queue).Seconds() / length.Seconds()
+			m.queue, left = max(m.queue-gap, 0), left-gap
+			if left == 0 {
+				m.credit += m.flow * gap.Seconds()
+				break
+			}
+			if m.engaged && !m.take(gap) {
+				o.refused++
+				continue
+			}
+			passed++
+			m.queue += service
+		}
+		m.step(m.seen, passed)
+		m.seen, o.longest = m.queue, max(o.longest, m.queue)
+	}
+	return o
+}
+
+func TestOverloadKeepsTheServerBusyAndItsQueueShort(t *testing.T) {
+	for _, capacity := range []float64{200, 5000} {
+		for _, load := range []float64{1.2, 2, 4, 20} {
+			m := newModel(capacity)
+			m.offer(0.5, time.Second)
+			m.offer(load, 15*time.Second)
+			if o := m.offer(load, 20*time.Second); o.busy < 0.95 || o.longest > 4*newTarget {
+				t.Errorf("%v times %v a second: %+v", load, capacity, o)
+			}
+			if load >= 2 && m.wait < 25 {
+				t.Errorf("%v times %v a second: phones are told to wait %.1f s", load, capacity, m.wait)
+			}
+			m.offer(0.7, time.Second)
+			if o := m.offer(0.7, 5*time.Second); o.refused > int(capacity/50) {
+				t.Errorf("after %v times %v a second: %+v", load, capacity, o)
+			}
+			if m.offer(0.5, 5*time.Second); m.engaged {
+				t.Errorf("after %v times %v a second: the valve is still engaged", load, capacity)
+			}
+		}
+	}
+}
+
+func TestBurstsAndStallsAreNotOverload(t *testing.T) {
+	m := newModel(1000)
+	for range 100 {
+		refused := m.offer(0.6, time.Second).refused + m.offer(3, 100*time.Millisecond).refused + m.offer(0.6, time.Second).refused
+		m.queue += 150 * time.Millisecond
+		if refused += m.offer(0.6, time.Second).refused; refused > 0 {
+			t.Fatalf("%d were refused", refused)
+		}
+	}
+}
+
+func TestADelayThatIsNotOfItsMakingLeavesALightLoadAlone(t *testing.T) {
+	v := valve{target: newTarget}
+	for range time.Minute / tick {
+		if v.step(time.Second, 1); v.engaged && !v.take(tick) {
+			t.Fatal("20 a second were too many")
+		}
+	}
+}

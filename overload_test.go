@@ -1,0 +1,234 @@
+package blindlot_test
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"larchmere.example/blindlot"
+	"larchmere.example/blindlot/internal/admit"
+	"larchmere.example/blindlot/internal/draw"
+	"larchmere.example/blindlot/internal/fabrictest"
+	"larchmere.example/blindlot/internal/manifest"
+	"larchmere.example/blindlot/internal/outer"
+	"larchmere.example/blindlot/internal/probe"
+	"larchmere.example/blindlot/internal/problem"
+)
+
+func overloaded(seconds int) *http.Response {
+	resp := fabrictest.Problem(problem.Overloaded)
+	resp.Header.Set("Retry-After", strconv.Itoa(seconds))
+	resp.Header.Set(outer.TokenField, outer.Unspent)
+	return resp
+}
+
+// refuse makes the servers turn away the requests that chosen picks.
+func refuse(f *fabrictest.Fabric, seconds int, chosen func(*http.Request) bool) {
+	f.Intercept = func(req *http.Request) (*http.Response, error) {
+		if chosen(req) {
+			return overloaded(seconds), nil
+		}
+		return nil, nil
+	}
+}
+
+func anyRequest(*http.Request) bool { return true }
+
+func TestLastingOverloadFailsAtOnceAndRaisesNoAlarm(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		refuse(f, outer.MaxRetryAfter, anyRequest)
+		for i := range 3 * draw.AlarmRun {
+			within(t, 0, func() { p.fail(fmt.Sprint("question ", i), blindlot.Busy) })
+			if n := len(p.paths()); n > 2 {
+				t.Fatalf("question %d made %d requests", i, n)
+			}
+			time.Sleep(10 * time.Second)
+		}
+		if len(p.draws) > 0 || p.state().Draws.Alarm.Raised() {
+			t.Fatalf("%d draws, and the alarm is %+v", len(p.draws), p.state().Draws.Alarm)
+		}
+		f.Intercept = nil
+		within(t, 0, func() { p.answer("after") })
+	})
+}
+
+func TestBriefOverloadIsWaitedOut(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		end := time.Now().Add(5 * time.Second)
+		refuse(f, 4, func(*http.Request) bool { return time.Now().Before(end) })
+		var asking sync.WaitGroup
+		for i := range 20 {
+			asking.Go(func() {
+				if a, err := p.ask(fmt.Sprint("question ", i)); err != nil || a.Attempts != 1 {
+					t.Errorf("question %d: %+v, %v", i, a, err)
+				}
+			})
+		}
+		time.Sleep(time.Until(end) - 1)
+		if n := len(p.paths()); n > 5 {
+			t.Errorf("20 questions made %d requests of overloaded relays", n)
+		}
+		asking.Wait()
+	})
+}
+
+func TestOneRelayCannotKeepAPhoneAway(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		p.answer("first")
+		liar := p.relay()
+		refuse(f, 1<<30, func(req *http.Request) bool { return req.URL.Host == liar })
+		time.Sleep(time.Minute)
+		within(t, 0, func() { p.answer("second") })
+	})
+}
+
+func TestEachDrawIsAdmittedWhileRelaysAreStrained(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		f.Intercept = func(req *http.Request) (*http.Response, error) {
+			resp, err := f.Serve(req)
+			if err == nil && req.Method == http.MethodGet {
+				resp.Header.Set(outer.LoadField, outer.LoadHigh)
+			}
+			return resp, err
+		}
+		p.answer("first")
+		refuse(f, outer.MaxRetryAfter, anyRequest)
+		p.prepare()
+		p.fail("second", blindlot.Busy)
+		if len(p.draws) != 1 || p.state().Draws.Held != nil {
+			t.Fatal("the phone drew from the manifest that it had")
+		}
+	})
+}
+
+// Servers that have seen the seat get nothing by blaming their load.
+func TestOverloadAfterTheDrawIsAFailureLikeAnyOther(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		p.answer("first")
+		refuse(f, outer.MaxRetryAfter, func(req *http.Request) bool { return req.Method == http.MethodPost })
+		began := time.Now()
+		p.fail("again and again", blindlot.Busy)
+		if took := time.Since(began); took < 25*time.Second {
+			t.Errorf("the servers ended a question after %v", took)
+		}
+		p.fail("again and again", blindlot.Busy)
+		if n := p.count(probe.Free, probe.Paid); n != 2 {
+			t.Errorf("two questions made %d draws", n)
+		}
+		for i := 2; i < draw.AlarmRun; i++ {
+			p.fail(fmt.Sprint("question ", i), blindlot.Busy)
+		}
+		p.fail("the last straw", blindlot.SteeringSuspected)
+
+		refuse(f, outer.MaxRetryAfter, anyRequest)
+		time.Sleep(time.Minute)
+		p.fail("refused before its draw", blindlot.SteeringSuspected)
+	})
+}
+
+func TestAnOutageIsNotAskedOfEveryRelay(t *testing.T) {
+	simulate(t, func(t *testing.T, _ *phone, f *fabrictest.Fabric) {
+		for i := range 60 {
+			f.Root.Relays = append(f.Root.Relays, fmt.Sprintf("https://more%d.invalid", i))
+		}
+		p := newPhone(t, f, blindlot.MemoryStorage())
+		p.answer("first")
+		p.paths()
+		end := time.Now().Add(5 * time.Second)
+		f.Intercept = func(req *http.Request) (*http.Response, error) {
+			if req.Method == http.MethodPost && time.Now().Before(end) {
+				return fabrictest.Problem(problem.Unavailable), nil
+			}
+			return nil, nil
+		}
+		p.answer("second")
+		if n := len(p.paths()); n > 45 {
+			t.Errorf("one question made %d requests", n)
+		}
+	})
+}
+
+func TestADevicePacesTheRetriesOfAllItsQuestions(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		const questions = 300
+		p.answer("first")
+		p.emptyBudget()
+		var bundles atomic.Int64
+		end := time.Now().Add(20 * time.Second)
+		f.Gateway = func(fabrictest.Request) error {
+			if time.Now().Before(end) {
+				bundles.Add(1)
+				return problem.SeatUnavailable
+			}
+			return nil
+		}
+		var asking sync.WaitGroup
+		for i := range questions {
+			asking.Go(func() {
+				if _, err := p.ask(fmt.Sprint("question ", i)); err != nil {
+					t.Errorf("question %d: %v", i, err)
+				}
+			})
+		}
+		within(t, 27*time.Second, asking.Wait)
+		if n := bundles.Load(); n > 3*questions {
+			t.Errorf("%d questions made %d requests that failed", questions, n)
+		}
+	})
+}
+
+func TestAShardThatIsDownGetsAnotherToken(t *testing.T) {
+	for shards, wantTokens := range map[int]int{1: 1, 2: 2} {
+		t.Run(fmt.Sprint(shards, " shards"), func(t *testing.T) {
+			simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+				f.Log.Update(func(m *manifest.Manifest) { m.Ledger[0].Shards = []uint16{0, 1}[:shards] })
+				f.Gateway = func(r fabrictest.Request) error {
+					if r.Sealed && len(p.seals) == 1 {
+						return problem.LedgerUnavailable
+					}
+					return nil
+				}
+				p.answer("question")
+				tokens := map[[32]byte]bool{p.seals[0].TokenDigest: true, p.seals[1].TokenDigest: true}
+				if len(tokens) != wantTokens {
+					t.Errorf("two attempts had %d tokens, want %d", len(tokens), wantTokens)
+				}
+			})
+		})
+	}
+}
+
+func TestARefusedHandshakeSaysOverloaded(t *testing.T) {
+	t.Parallel()
+	f := fabrictest.New(20)
+	server := f.Listen()
+	defer server.Close()
+	refusing, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer refusing.Close()
+	config := &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		return nil, admit.Refuse(hello.Conn, outer.MaxRetryAfter)
+	}}
+	go func() {
+		for conn, err := refusing.Accept(); err == nil; conn, err = refusing.Accept() {
+			_ = tls.Server(conn, config).Handshake()
+		}
+	}()
+	f.Root.Relays = []string{"https://" + refusing.Addr().String()}
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	_, err = newClient(t, f, blindlot.Options{Storage: blindlot.MemoryStorage()}).Ask(ctx, []byte("question"))
+	if !errors.Is(err, blindlot.Busy) || ctx.Err() != nil {
+		t.Fatalf("got %v, want busy before the deadline", err)
+	}
+}
