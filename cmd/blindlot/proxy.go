@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"time"
 
+	"larchmere.example/blindlot/internal/economy"
 	"larchmere.example/blindlot/internal/proxy"
 )
 
@@ -39,6 +40,7 @@ func runProxy(ctx context.Context, args []string) error {
 	if err != nil {
 		return err
 	}
+	economy.Gather(ctx, proxy.Garbage)
 	fmt.Printf("ready http://%s/v1\n", listener.Addr())
 
 	server := &http.Server{Handler: proxy.Handler(client), ReadHeaderTimeout: 10 * time.Second}

@@ -22,6 +22,10 @@ import (
 // Model is the one name that /v1/models lists. The release decides which model really answers.
 const Model = "blindlot"
 
+// Garbage is how many bytes the proxy's process should let gather. Little is live in it, so by default
+// every few photos would start a collection.
+const Garbage = 32 << 20
+
 // CheckAddress refuses a listening address that other machines could reach.
 func CheckAddress(addr string) error {
 	if _, _, err := net.SplitHostPort(addr); err != nil {

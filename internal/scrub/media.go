@@ -2,70 +2,176 @@ package scrub
 
 import (
 	"bytes"
+	"crypto/rand"
 	"encoding/binary"
-	"encoding/hex"
+	"slices"
+	"strconv"
 )
 
-// A photo is most of its request, and the JSON package is slow over it. So long runs of base64, which read the same
-// in JSON as outside it, are set aside and put back afterwards. Each leaves a marker and its number in its place.
+// A photo is most of its request, and the JSON package is slow over it. So the plain part of each long string value,
+// which the package would only copy, is set aside and put back afterwards. It leaves a marker in its place.
 const (
-	mediaStart = ";base64,"
-	marker     = mediaStart + "SetAside"
-	numberSize = 8
-	minMedia   = 1 << 10
+	minMedia = 1 << 10
+	// keptStart is how much of a string stays for the checks, which look for "data:".
+	keptStart = 8
 )
 
-var notBase64 = func() (table [256]byte) {
-	for c := range table {
-		table[c] = 1
-	}
-	for _, c := range "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/=" {
-		table[c] = 0
-	}
-	return table
-}()
+// A span is a part of the body.
+type span struct{ at, size int }
 
-func base64Run(b []byte) (n int) {
-	for t := &notBase64; len(b)-n >= 8; n += 8 {
-		if p := b[n : n+8]; t[p[0]]|t[p[1]]|t[p[2]]|t[p[3]]|t[p[4]]|t[p[5]]|t[p[6]]|t[p[7]] != 0 {
+// aside holds what has been taken out of a body.
+type aside struct {
+	body   []byte
+	media  []span
+	marker string // random, so that no request holds it; it stands on both sides of an index into media
+}
+
+// setAside returns the body without its media. It rewrites the media in place, in their canonical form.
+func setAside(body []byte, least int) (rest []byte, a aside) {
+	a.body, a.marker = body, rand.Text()
+	copied := 0
+	for at := 0; ; {
+		start, end, ok := nextString(body, at)
+		if !ok {
+			break
+		}
+		at = end + 1
+		if end-start < keptStart+least || isKey(body[at:]) || bytes.IndexByte(body[start:start+keptStart], '\\') >= 0 {
+			continue
+		}
+		start += keptStart
+		read, written := unescapeSlashes(body[start : start+printable(body[start:end])])
+		if read == 0 {
+			continue
+		}
+		rest = append(append(rest, body[copied:start]...), a.marker+strconv.Itoa(len(a.media))+a.marker...)
+		a.media, copied = append(a.media, span{start, written}), start+read
+	}
+	if a.media == nil {
+		return body, a
+	}
+	return append(rest, body[copied:]...), a
+}
+
+// nextString finds the content of the first JSON string that opens at or after from.
+func nextString(body []byte, from int) (start, end int, ok bool) {
+	n := bytes.IndexByte(body[from:], '"')
+	if n < 0 {
+		return 0, 0, false
+	}
+	start = from + n + 1
+	for end = start; ; end++ {
+		if n = bytes.IndexByte(body[end:], '"'); n < 0 {
+			return 0, 0, false
+		}
+		end += n
+		backslashes := 0
+		for body[end-1-backslashes] == '\\' {
+			backslashes++
+		}
+		if backslashes%2 == 0 {
+			return start, end, true
+		}
+	}
+}
+
+func isKey(after []byte) bool { return bytes.HasPrefix(bytes.TrimLeft(after, " \t\r\n"), []byte(":")) }
+
+// printable returns how many bytes at the start of b are from 0x20 to 0x7f.
+func printable(b []byte) int {
+	const spaces, tops = 0x2020202020202020, 0x8080808080808080
+	rest := b
+	for ; len(rest) >= 32; rest = rest[32:] {
+		w, x := binary.LittleEndian.Uint64(rest), binary.LittleEndian.Uint64(rest[8:])
+		y, z := binary.LittleEndian.Uint64(rest[16:]), binary.LittleEndian.Uint64(rest[24:])
+		if (w|x|y|z|(w-spaces)|(x-spaces)|(y-spaces)|(z-spaces))&tops != 0 {
 			break
 		}
 	}
-	return n
+	for len(rest) > 0 && rest[0] >= 0x20 && rest[0] <= 0x7f {
+		rest = rest[1:]
+	}
+	return len(b) - len(rest)
 }
 
-func setAside(body []byte) (rest []byte, media [][]byte) {
-	for {
-		before, after, found := bytes.Cut(body, []byte(mediaStart))
-		if rest = append(rest, before...); !found {
-			return rest, media
+// unescapeSlashes turns each \/ in b into /, as far as the first escape that only the JSON package can judge.
+// Apple's and Android's encoders escape every slash, of which base64 has many.
+func unescapeSlashes(b []byte) (read, written int) {
+	keep := func(n int) {
+		if written != read {
+			copy(b[written:], b[read:read+n])
 		}
-		n := base64Run(after)
-		if body = after; n < minMedia {
-			rest = append(rest, mediaStart...)
+		read, written = read+n, written+n
+	}
+	for {
+		n := bytes.IndexByte(b[read:], '\\')
+		if n < 0 {
+			keep(len(b) - read)
+			return read, written
+		}
+		if keep(n); read+1 == len(b) {
+			return read, written
+		}
+		switch b[read+1] {
+		case '/':
+			read++
+			keep(1)
+		case 'n', 'r', 't', '"', '\\':
+			keep(2)
+		default:
+			return read, written
+		}
+	}
+}
+
+// putBack returns rest with its media, less any that were dropped with their fields.
+// If they are still in order it builds that in the body, so that the first need not even move.
+func (a aside) putBack(rest []byte) []byte {
+	if a.media == nil {
+		return rest
+	}
+	type move struct {
+		span
+		to int
+	}
+	var moves []move
+	var texts [][]byte
+	size := 0
+	for i, piece := range bytes.Split(rest, []byte(a.marker)) {
+		if i%2 == 0 {
+			texts, size = append(texts, piece), size+len(piece)
 			continue
 		}
-		rest = hex.AppendEncode(append(rest, marker...), binary.BigEndian.AppendUint32(nil, uint32(len(media))))
-		media, body = append(media, after[:n]), after[n:]
+		index, _ := strconv.Atoi(string(piece)) // setAside wrote it
+		moves = append(moves, move{a.media[index], size})
+		size += a.media[index].size
 	}
-}
+	if moves == nil {
+		return rest
+	}
 
-// putBack fails unless each marker appears once: one may have been dropped with its field,
-// or the request's own text may look like one.
-func putBack(rest []byte, media [][]byte, size int) (body []byte, ok bool) {
-	body = make([]byte, 0, size)
-	for range media {
-		before, after, found := bytes.Cut(rest, []byte(marker))
-		number, err := hex.DecodeString(string(after[:min(numberSize, len(after))]))
-		if !found || err != nil || 2*len(number) != numberSize {
-			return nil, false
-		}
-		i := binary.BigEndian.Uint32(number)
-		if int64(i) >= int64(len(media)) || media[i] == nil {
-			return nil, false
-		}
-		body = append(append(append(body, before...), mediaStart...), media[i]...)
-		media[i], rest = nil, after[numberSize:]
+	out, shift := a.body, moves[0].at-moves[0].to
+	if shift < 0 || shift+size > cap(out) {
+		shift = 0
 	}
-	return append(body, rest...), !bytes.Contains(rest, []byte(marker))
+	if size > cap(out) || !slices.IsSortedFunc(moves, func(m, n move) int { return m.at - n.at }) {
+		out, shift = make([]byte, size), 0
+	}
+	out = out[shift : shift+size]
+	// In these two orders, no medium lands on one that has yet to move.
+	for _, m := range moves {
+		if shift+m.to <= m.at {
+			copy(out[m.to:], a.body[m.at:m.at+m.size])
+		}
+	}
+	for _, m := range slices.Backward(moves) {
+		if shift+m.to > m.at {
+			copy(out[m.to:], a.body[m.at:m.at+m.size])
+		}
+	}
+	copy(out, texts[0])
+	for i, m := range moves {
+		copy(out[m.to+m.size:], texts[i+1])
+	}
+	return out
 }

@@ -27,17 +27,17 @@ var shaping = strings.Fields(`messages model stream stream_options audio frequen
 	top_k min_p typical_p repetition_penalty repeat_penalty min_tokens ignore_eos stop_token_ids
 	chat_template_kwargs structured_outputs grammar json_schema`)
 
-// Chat returns the scrubbed body of a chat completion request.
-// Its errors name a field, and never quote a value.
-func Chat(body []byte) ([]byte, error) {
-	if rest, media := setAside(body); media != nil {
-		if rest, err := canonical(rest); err == nil {
-			if whole, ok := putBack(rest, media, len(body)); ok {
-				return whole, nil
-			}
-		}
+// Chat returns the scrubbed body of a chat completion request. It may overwrite body, up to its capacity, and return
+// a part of it. Its errors name a field, and never quote a value.
+func Chat(body []byte) ([]byte, error) { return chat(body, minMedia) }
+
+func chat(body []byte, leastMedia int) ([]byte, error) {
+	rest, aside := setAside(body, leastMedia)
+	rest, err := canonical(rest)
+	if err != nil {
+		return nil, err
 	}
-	return canonical(body)
+	return aside.putBack(rest), nil
 }
 
 func canonical(body []byte) ([]byte, error) {
