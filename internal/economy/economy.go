@@ -21,8 +21,8 @@ const (
 	// calmTime without need of it.
 	busyShare = 0.5
 	calmTime  = 3 * time.Second
-	// tooLate is the delay of a look that shows work to be waiting, as it does
-	// on a machine that has no CPU time to give.
+	// tooLate is the delay of two looks in a row that shows work to be waiting, as it
+	// does on a machine that has no CPU time to give.
 	tooLate = 10 * time.Millisecond
 )
 
@@ -52,9 +52,10 @@ func Run(ctx context.Context, interval time.Duration) {
 
 // A Governor sets the number of processors. It is for one goroutine at a time.
 type Governor struct {
-	all  int
-	at   time.Time     // of the last look
-	used time.Duration // the process's CPU time then
+	all     int
+	at      time.Time     // of the last look
+	used    time.Duration // the process's CPU time then
+	wasLate bool
 	// excess is the recent CPU time that short jobs would not explain.
 	excess time.Duration
 	// needs holds the latest need of each size that no later one has reached, largest first.
@@ -115,10 +116,10 @@ func (g *Governor) next(now time.Time, l load) int {
 		n = g.all
 	case l.busy > 0.9*float64(l.have):
 		n = max(n, 4*l.have) // nothing shows how much more is waiting
-	case l.late:
+	case l.late && g.wasLate:
 		n = max(n, 2*l.have)
 	}
-	n = min(n, g.all)
+	n, g.wasLate = min(n, g.all), l.late
 	for last := len(g.needs) - 1; last >= 0 && g.needs[last].processors <= n; last-- {
 		g.needs = g.needs[:last]
 	}

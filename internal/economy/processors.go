@@ -3,6 +3,7 @@ package economy
 import (
 	"runtime"
 	"sync"
+	"sync/atomic"
 )
 
 var processors = runtime.GOMAXPROCS(0)
@@ -14,6 +15,17 @@ var current struct {
 	sync.Mutex
 	wanted   int // zero until Use is called
 	blocking int
+}
+
+// single is whether the process runs on one processor.
+var single atomic.Bool
+
+// GiveWay lets the goroutines that are ready run first, if the process has one
+// processor. With more, that would wake a thread.
+func GiveWay() {
+	if single.Load() {
+		runtime.Gosched()
+	}
 }
 
 // Use runs the process on n processors.
@@ -31,6 +43,8 @@ func change(f func()) {
 	current.Lock()
 	defer current.Unlock()
 	if f(); current.wanted > 0 {
-		runtime.GOMAXPROCS(max(current.wanted, 1+min(current.blocking, 1)))
+		n := max(current.wanted, 1+min(current.blocking, 1))
+		runtime.GOMAXPROCS(n)
+		single.Store(n == 1)
 	}
 }

@@ -2,6 +2,8 @@ package link
 
 import (
 	"time"
+
+	"larchmere.example/blindlot/internal/economy"
 )
 
 // A Batch puts off writes until Flush, and then makes one for each link. It is
@@ -32,6 +34,15 @@ func (b *Batch) Flush() {
 		b.links[i] = nil
 	}
 	b.links = b.links[:0]
+}
+
+// EndTurn is Flush for a reader that has used up what came. Other connections whose
+// packets came at the same time are served first, and share the writes.
+func (b *Batch) EndTurn() {
+	if len(b.links) > 0 {
+		economy.GiveWay()
+		b.Flush()
+	}
 }
 
 // put queues a frame. The caller holds l.mu.

@@ -108,7 +108,7 @@ func (l *Link) Run() error {
 		defer w.remove(l)
 	}
 	var b Batch
-	l.sock.BeforeRead = b.Flush
+	l.sock.BeforeRead = b.EndTurn
 	err := l.sock.SetReadDeadline(time.Time{})
 	if err == nil {
 		err = l.receive(&b)

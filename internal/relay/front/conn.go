@@ -44,7 +44,7 @@ func newConn(s *Server, tlsConn *tls.Conn) *conn {
 	c.rest()
 	c.source.Reader = tlsConn
 	c.in = bufio.NewReaderSize(&c.source, 1<<10) // a body is read past it
-	c.sock.BeforeRead = c.batch.Flush
+	c.sock.BeforeRead = c.batch.EndTurn
 	c.sock.Detach(func() {
 		if r := c.reply.Load(); r != nil {
 			r.drained()

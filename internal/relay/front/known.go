@@ -95,7 +95,7 @@ func (b *sizedBody) Read(p []byte) (n int, err error) {
 	switch b.left -= int64(n); {
 	case b.left == 0:
 		err = io.EOF
-	case err == io.EOF: //nolint:errorlint // a Reader gives it bare
+	case err == io.EOF:
 		err = io.ErrUnexpectedEOF
 	}
 	return n, err
