@@ -61,7 +61,7 @@ func (q *question) send(snap *snapshot) (*attempt, error) {
 	}
 	a, relay := &attempt{question: q, size: len(q.body), silences: q.silences}, c.relays.current(snap.Root().Relays)
 	a.relay.Store(&relay)
-	size := len(q.head.AppendHead(nil, len(q.body))) + len(q.body) + 1 // the last byte says that there are no trailers
+	size := len(q.head.AppendHead(make([]byte, 0, 128), len(q.body))) + len(q.body) + 1 // the last byte says that there are no trailers
 	body, err := a.sealed(stream.Chain{
 		q.head.Encoder(len(q.body)), inner, exchange.AskRequest(tok).Encoder(envelope.RequestSize(size)), outer,
 	})

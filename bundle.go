@@ -75,7 +75,7 @@ func (c *Client) askBundle(ctx context.Context, relay string, snap *snapshot, se
 	if err != nil {
 		return nil, err
 	}
-	request, err := outer.Append(nil, exchange.BundleRequest(attest.Seat(seat)), true)
+	request, err := outer.Append(make([]byte, 0, 128), exchange.BundleRequest(attest.Seat(seat)), true)
 	if err != nil {
 		return nil, err
 	}

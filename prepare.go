@@ -7,6 +7,7 @@ import (
 	"larchmere.example/blindlot/internal/attest"
 	"larchmere.example/blindlot/internal/device"
 	"larchmere.example/blindlot/internal/draw"
+	"larchmere.example/blindlot/internal/stack"
 	"larchmere.example/blindlot/internal/view"
 )
 
@@ -36,6 +37,7 @@ func (c *Client) PrepareContext(ctx context.Context) {
 	ctx, p.cancel = context.WithTimeout(context.WithoutCancel(ctx), draw.HoldFor)
 	c.preparing = p
 	c.background.Go(func() {
+		stack.Grow()
 		// A failure needs no report: the question will meet it again, or will not need to.
 		_ = c.prepare(ctx, p)
 		p.cancel()

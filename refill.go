@@ -13,6 +13,7 @@ import (
 	"larchmere.example/blindlot/internal/device"
 	"larchmere.example/blindlot/internal/probe"
 	"larchmere.example/blindlot/internal/problem"
+	"larchmere.example/blindlot/internal/stack"
 	"larchmere.example/blindlot/internal/token"
 )
 
@@ -65,6 +66,7 @@ func (c *Client) startRefill(ctx context.Context, delay time.Duration) *refill {
 	r := &refill{hurry: sync.OnceFunc(func() { close(hurry) }), done: make(chan struct{})}
 	c.refilling = r
 	work := func() {
+		stack.Grow()
 		ctx := context.WithoutCancel(ctx)
 		timer := time.NewTimer(delay)
 		defer timer.Stop()

@@ -88,7 +88,7 @@ type Encoder struct {
 
 // Encoder returns an Encoder for content of the given length, or Indeterminate.
 func (r *Request) Encoder(length int) *Encoder {
-	return &Encoder{r.AppendHead(nil, length), length != Indeterminate, length}
+	return &Encoder{r.AppendHead(make([]byte, 0, 64), length), length != Indeterminate, length}
 }
 
 // Encoder returns an Encoder for content of the given length, or Indeterminate.

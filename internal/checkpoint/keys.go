@@ -114,7 +114,7 @@ func (k WitnessKey) Verify(text []byte, c Cosignature) bool {
 
 // Good returns those of the offered cosignatures over a note's text that one of the witnesses made, in order.
 func Good(witnesses []WitnessKey, text []byte, offered []Cosignature) []Cosignature {
-	claims, of := make([]sign.Claim, 0, 8), make([]int, 0, 8)
+	claims, of := make([]sign.Claim, 0, len(offered)), make([]int, 0, 8)
 	for i, c := range offered {
 		for _, k := range witnesses {
 			if k.id == c.KeyID {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"time"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -24,12 +25,15 @@ var (
 )
 
 // Marshal returns the state record.
-func (s *State) Marshal() []byte {
+func (s *State) Marshal() []byte { return s.appendTo(nil) }
+
+// appendTo writes the state record into an empty buffer, or a new one if that is too small.
+func (s *State) appendTo(buf []byte) []byte {
 	size := 160 + len(s.Trust.Fleet) + len(s.Trust.Memory) + 34*len(s.Draws.Questions)
 	for _, t := range s.Wallet.Tokens {
 		size += 8 + len(t.Bytes)
 	}
-	b := cryptobyte.NewBuilder(make([]byte, 0, size))
+	b := cryptobyte.NewBuilder(slices.Grow(buf, size))
 	b.AddUint8(version)
 	b.AddBytes(s.Key[:])
 

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"sync"
 
 	"larchmere.example/blindlot/internal/draw"
 )
@@ -62,8 +63,8 @@ func Update(s Storage, change func(*State) error) (err error) {
 	if err := change(st); err != nil {
 		return err
 	}
-	data := st.Marshal()
-	if bytes.Equal(data, old) {
+	data := changed(st, old)
+	if data == nil {
 		return nil
 	}
 	if err := s.Save(StateRecord, data); err != nil {
@@ -75,6 +76,18 @@ func Update(s Storage, change func(*State) error) (err error) {
 		}
 	}
 	return nil
+}
+
+var scratch = sync.Pool{New: func() any { return new([]byte) }}
+
+// changed returns the record of st, or nil if that is old. About half of all updates change nothing.
+func changed(st *State, old []byte) []byte {
+	buf := scratch.Get().(*[]byte)
+	defer scratch.Put(buf)
+	if *buf = st.appendTo((*buf)[:0]); bytes.Equal(*buf, old) {
+		return nil
+	}
+	return bytes.Clone(*buf)
 }
 
 func start(s Storage, damaged bool) (*State, error) {

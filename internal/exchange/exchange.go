@@ -50,7 +50,7 @@ func post(path string, header ...bhttp.Field) *bhttp.Request {
 
 // BundleRequest returns the whole request for a seat's bundle.
 func BundleRequest(seat attest.Seat) []byte {
-	return post(BundlePath).Append(nil, binary.BigEndian.AppendUint32(nil, uint32(seat)))
+	return post(BundlePath).Append(make([]byte, 0, 64), binary.BigEndian.AppendUint32(nil, uint32(seat)))
 }
 
 // ParseSeat decodes the content of a bundle request.

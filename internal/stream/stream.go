@@ -59,8 +59,8 @@ func Gather(buf *[]byte, src []byte, n int) (rest []byte, full bool) {
 // Most streams are a trickle of small chunks, so a Reader's buffer starts small
 // and grows only when reads fill it.
 const (
-	minRead = 2 << 10
-	maxRead = 32 << 10
+	minRead = 3 << 10
+	maxRead = 48 << 10
 )
 
 // A Reader reads a Codec's output. It returns io.EOF only after the Codec has

@@ -2,7 +2,6 @@ package load
 
 import (
 	"context"
-	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -14,8 +13,9 @@ import (
 )
 
 const (
-	// shareCores keeps a collection from taking every idle core, which servers may need next.
-	shareCores = 8
+	// A share runs on its part of the host's cores, within these bounds. More would spend their time
+	// waking one another, and a collection would take every idle one, which servers may need next.
+	leastCores, mostCores = 3, 8
 	// leastGarbage is how much a share allocates between collections, unless its live heap is
 	// larger or its memory is short.
 	leastGarbage = 512 << 20
@@ -39,7 +39,8 @@ func memoryFor(shares int) (uint64, error) {
 // meanwhile help it, which holds questions up for tens of milliseconds. One that starts far below
 // the runtime's goal needs the least help, and a fixed allowance of garbage makes them rare.
 func (g *Generator) collect(ctx context.Context) {
-	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), shareCores))
+	cores := runtime.GOMAXPROCS(0)
+	runtime.GOMAXPROCS(min(max(cores/max(g.OnHost, 1), leastCores), mostCores, cores))
 	// At its own limit the runtime collects without pause, so that is only the last defence.
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(int64(g.memory / 2 * 3)))
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
@@ -73,15 +74,4 @@ func (g *Generator) collect(ctx context.Context) {
 			go runtime.GC()
 		}
 	}
-}
-
-// growStack gives a new goroutine, while its stack is still cheap to copy, all that a question will need.
-//
-//go:noinline
-func growStack(use bool) (b byte) {
-	if use { // never, so that the room is not cleared
-		var room [20 << 10]byte
-		b = room[os.Getpid()%len(room)]
-	}
-	return b
 }

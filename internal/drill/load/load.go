@@ -23,6 +23,7 @@ import (
 	"larchmere.example/blindlot/internal/drill/timing"
 	"larchmere.example/blindlot/internal/drill/workload"
 	"larchmere.example/blindlot/internal/probe"
+	"larchmere.example/blindlot/internal/stack"
 	"larchmere.example/blindlot/internal/token"
 )
 
@@ -32,7 +33,7 @@ type Options struct {
 	Share   workload.Share
 	Start   time.Time // the end of warm-up
 	History *record.Writer
-	// OnHost is the number of shares that divide this computer's memory.
+	// OnHost is the number of shares that divide this computer's cores and memory.
 	OnHost int
 
 	Config *blindlot.Config
@@ -187,7 +188,7 @@ func (g *Generator) schedule(a *asking) {
 	g.after(start, func() {
 		switch {
 		case !g.overwhelmed(due):
-			growStack(false)
+			stack.Grow()
 			a.run()
 		case !ordinary || q.At < end:
 			a.shed()

@@ -10,6 +10,7 @@ import (
 	"larchmere.example/blindlot/internal/drill/timing"
 	"larchmere.example/blindlot/internal/drill/workload"
 	"larchmere.example/blindlot/internal/probe"
+	"larchmere.example/blindlot/internal/stack"
 )
 
 // refillBatch is how many tokens a background refill asks for: half of what the client asks for at most.
@@ -116,6 +117,7 @@ func (p *tokenPool) refill(ctx context.Context) {
 			refiller := idle[i]
 			idle[i], idle = idle[len(idle)-1], idle[:len(idle)-1]
 			go func() {
+				stack.Grow()
 				p.fetch(ctx, refiller)
 				p.mu.Lock()
 				defer p.mu.Unlock()
