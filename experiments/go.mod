@@ -3,6 +3,8 @@ module larchmere.example/blindlot/experiments
 go 1.26.0
 
 require (
+	filippo.io/bigmod v0.1.1-0.20260103110540-f8a47775ebe5
+	filippo.io/edwards25519 v1.2.0
 	github.com/cloudflare/circl v1.6.5
 	github.com/gtank/ristretto255 v0.1.2
 	go.etcd.io/raft/v3 v3.7.0
@@ -13,8 +15,6 @@ require (
 )
 
 require (
-	filippo.io/bigmod v0.1.1-0.20260103110540-f8a47775ebe5 // indirect
-	filippo.io/edwards25519 v1.2.0 // indirect
 	github.com/HdrHistogram/hdrhistogram-go v1.4.0 // indirect
 	github.com/beorn7/perks v1.0.1 // indirect
 	github.com/bwesterb/go-ristretto v1.2.4 // indirect

@@ -15,7 +15,7 @@ import (
 type Block = [256]byte
 
 // A Modulus is prepared once, and is safe for concurrent use. Operands may be any
-// Block, and results are reduced.
+// Block, and results are reduced. The time shows whether an operand was reduced, so a secret one must be.
 type Modulus struct {
 	n        Block
 	portable *bigmod.Modulus
@@ -45,7 +45,10 @@ func (m *Modulus) Block() Block { return m.n }
 func (m *Modulus) Above(x *Block) bool { return bytes.Compare(m.n[:], x[:]) > 0 }
 
 func (m *Modulus) set(z *bigmod.Nat, x *Block) *bigmod.Nat {
-	_, _ = z.SetOverflowingBytes(x[:], m.portable) // no Block has more bits than the modulus
+	if _, err := z.SetBytes(x[:], m.portable); err != nil {
+		// This counts x's leading zeros in variable time, so it is only for what SetBytes refuses.
+		_, _ = z.SetOverflowingBytes(x[:], m.portable) // no Block has more bits than the modulus
+	}
 	return z
 }
 
