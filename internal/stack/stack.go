@@ -10,7 +10,7 @@ func Grow() { reserve(false) }
 //go:noinline
 func reserve(use bool) (b byte) {
 	if use { // never, so that the room is not cleared
-		var room [20 << 10]byte
+		var room [10 << 10]byte
 		b = room[os.Getpid()%len(room)]
 	}
 	return b

@@ -23,7 +23,6 @@ import (
 	"larchmere.example/blindlot/internal/drill/timing"
 	"larchmere.example/blindlot/internal/drill/workload"
 	"larchmere.example/blindlot/internal/probe"
-	"larchmere.example/blindlot/internal/stack"
 	"larchmere.example/blindlot/internal/token"
 )
 
@@ -154,7 +153,7 @@ func (g *Generator) Run(ctx context.Context) error {
 func (g *Generator) play(questions iter.Seq[workload.Question]) {
 	lookAhead := g.Plan.LongestLead().Duration() + 2*setUp
 	for q := range questions {
-		if timing.Sleep(g.ctx, g.at(onGrid(q.At-lookAhead))) != nil {
+		if timing.Sleep(g.ctx, g.at(onGrid(q.At-lookAhead, drawEvery))) != nil {
 			return
 		}
 		// Warm-up starts from rest: it does not make up for what should have happened before.
@@ -170,16 +169,15 @@ func (g *Generator) play(questions iter.Seq[workload.Question]) {
 // setUp is how long before its arrival a question's device and bytes are made.
 const setUp = 15 * time.Millisecond
 
-// onGrid returns a time at or just before t. Work that no server sees waits for such times, so that
-// several questions share one waking of the process.
-func onGrid(t time.Duration) time.Duration {
-	const step = 4 * time.Millisecond
-	return t - (t%step+step)%step
-}
+// Work that no server sees is done at these intervals, so that several questions share one waking of the process.
+const drawEvery, setUpEvery = 40 * time.Millisecond, 4 * time.Millisecond
+
+// onGrid returns the last multiple of step that is not after t.
+func onGrid(t, step time.Duration) time.Duration { return t - (t%step+step)%step }
 
 func (g *Generator) schedule(a *asking) {
 	q := &a.plan
-	start, end := min(q.At-q.PrepareLead, onGrid(q.At-setUp)), g.Plan.DurationS.Duration()
+	start, end := min(q.At-q.PrepareLead, onGrid(q.At-setUp, setUpEvery)), g.Plan.DurationS.Duration()
 	ordinary := a.record.Purpose == record.Ordinary
 	if ordinary && q.At-q.PrepareLead >= end {
 		return
@@ -188,7 +186,6 @@ func (g *Generator) schedule(a *asking) {
 	g.after(start, func() {
 		switch {
 		case !g.overwhelmed(due):
-			stack.Grow()
 			a.run()
 		case !ordinary || q.At < end:
 			a.shed()

@@ -15,6 +15,7 @@ import (
 	"larchmere.example/blindlot/internal/drill/timing"
 	"larchmere.example/blindlot/internal/drill/workload"
 	"larchmere.example/blindlot/internal/probe"
+	"larchmere.example/blindlot/internal/stack"
 )
 
 // An asking is one question, ordinary or bad, from its Prepare to its record.
@@ -82,7 +83,7 @@ func (a *asking) run() {
 	ctx := a.context()
 	if q.Prepared {
 		a.phone.client.PrepareContext(ctx)
-		if time.Sleep(onGrid(min(q.At, end)-setUp) - g.now()); q.At >= end && a.record.Purpose == record.Ordinary {
+		if time.Sleep(onGrid(min(q.At, end)-setUp, setUpEvery) - g.now()); q.At >= end && a.record.Purpose == record.Ordinary {
 			return
 		}
 		if g.overwhelmed(q.At) {
@@ -91,6 +92,7 @@ func (a *asking) run() {
 		}
 	}
 
+	stack.Grow()
 	body := a.spec.Body(q.RequestBytes, q.Seed)
 	digest := sha256.Sum256(body)
 	_, service := a.spec.Times(g.Plan.Nodes.Slowest(), g.Plan.Scale.InferenceCPUMs.Duration())
