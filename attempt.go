@@ -38,7 +38,7 @@ type attempt struct {
 	unspent bool
 
 	began   time.Time
-	timer   *time.Timer
+	timer   atomic.Pointer[time.Timer]
 	heard   activity
 	started atomic.Bool // the node has been heard from
 	once    sync.Once
@@ -83,8 +83,7 @@ func (q *question) send(snap *snapshot) (*attempt, error) {
 	a.ctx, a.cancel = context.WithCancelCause(q.ctx)
 	a.began = time.Now()
 	a.heard.touch()
-	a.timer = time.AfterFunc(time.Hour, a.watch)
-	a.timer.Reset(quiet) // only now that watch can see the timer
+	a.watchAfter(quiet)
 	a.way = a.deliver(snap.Root().Relays, body, outer)
 	err = a.open(inner.Response())
 	if !a.unspent {
@@ -230,7 +229,7 @@ func (a *attempt) failure() error {
 // end frees the attempt and reports its outcome, once.
 func (a *attempt) end(err error) {
 	a.once.Do(func() {
-		a.timer.Stop()
+		a.timer.Load().Stop()
 		a.cancel(context.Canceled)
 		a.way.close()
 		if a.upload != nil {

@@ -88,7 +88,7 @@ func newLookout(measured *path) *lookout {
 func (l *lookout) doubt(a allowance, size int, silent func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.silent, l.timer = silent, time.AfterFunc(time.Hour, l.look)
+	l.silent = silent
 	expect := func(trip time.Duration) {
 		l.patience = a.slack + receiptTrips*trip + trip*time.Duration(min(size, recordSize))/bytesPerTrip
 		l.waitFor(2*a.slack + handshakeTrips*trip)
@@ -130,8 +130,14 @@ func (l *lookout) left() {
 }
 
 func (l *lookout) waitFor(d time.Duration) {
-	l.due = time.Now().Add(d)
-	l.timer.Reset(d)
+	l.stopTimer() // to Reset one that is pending makes the runtime look at every other timer
+	l.due, l.timer = time.Now().Add(d), time.AfterFunc(d, l.look)
+}
+
+func (l *lookout) stopTimer() {
+	if l.timer != nil {
+		l.timer.Stop()
+	}
 }
 
 func (l *lookout) receipt() {
@@ -167,7 +173,7 @@ func (l *lookout) stop() {
 	defer l.mu.Unlock()
 	if l.silent != nil {
 		l.silent = nil
-		l.timer.Stop()
+		l.stopTimer()
 	}
 }
 

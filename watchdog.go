@@ -42,6 +42,8 @@ func (a *activity) silence() time.Duration {
 	return 0
 }
 
+func (a *attempt) watchAfter(d time.Duration) { a.timer.Store(time.AfterFunc(d, a.watch)) }
+
 // watch runs on the attempt's timer. It cancels the attempt, or sets the timer again.
 func (a *attempt) watch() {
 	heard, silence := a.heard.since.Load(), a.heard.silence()
@@ -50,12 +52,12 @@ func (a *attempt) watch() {
 	case !a.started.Load() && time.Since(a.began) > maxFirstOutput+a.uploadTime()*4:
 		a.cancel(errSilentSeat)
 	case silence < quiet:
-		a.timer.Reset(quiet - silence)
+		a.watchAfter(quiet - silence)
 	default:
 		if err := a.check(); err != nil && a.heard.since.Load() == heard {
 			a.cancel(err)
 		} else {
-			a.timer.Reset(max(quiet, silence/4))
+			a.watchAfter(max(quiet, silence/4))
 		}
 	}
 }

@@ -1,6 +1,10 @@
 package ifma
 
-import "filippo.io/edwards25519/field"
+import (
+	"sync"
+
+	"filippo.io/edwards25519/field"
+)
 
 // A Term is an affine point of edwards25519 as y+x, y-x and 2dxy, in two cache lines.
 type Term = [16]uint64
@@ -13,15 +17,23 @@ func NewTerm(yPlusX, yMinusX, xy2d *field.Element) (t Term) {
 
 var identity = Term{0: 1, 5: 1}
 
+// A sumSpace lives on the heap, which aligns it to cache lines, and keeps its caller's stack small.
+type sumSpace struct {
+	sum     [4][5]vector
+	scratch [8][5]vector
+}
+
+var sumSpaces = sync.Pool{New: func() any { return new(sumSpace) }}
+
 // Sum returns, in projective coordinates, the sum of the first list less that of the second.
 // Each lane adds an eighth of the terms. Its time depends on the lists, so they must be public.
 // It appends to plus.
 func Sum(plus, minus []*Term) (x, y, z field.Element) {
 	const lanes = len(vector{})
-	var (
-		sum     [4][5]vector
-		scratch [8][5]vector
-	)
+	w := sumSpaces.Get().(*sumSpace)
+	defer sumSpaces.Put(w)
+	sum, scratch := &w.sum, &w.scratch
+	clear(sum[:])
 	sum[1][0] = vector{1, 1, 1, 1, 1, 1, 1, 1}
 	sum[2][0] = sum[1][0]
 	terms := append(plus, minus...) //nolint:gocritic // the caller has left room
@@ -32,8 +44,8 @@ func Sum(plus, minus []*Term) (x, y, z field.Element) {
 		prefetchTerms((*[lanes]*Term)(terms[i:]))
 	}
 	for i := 0; i < len(terms); i += lanes {
-		addTerms(&sum, (*[lanes]*Term)(terms[i:]), 0xff<<max(len(plus)-i, 0), &scratch)
+		addTerms(sum, (*[lanes]*Term)(terms[i:]), 0xff<<max(len(plus)-i, 0), scratch)
 	}
-	addLanes(&sum, &scratch)
+	addLanes(sum, scratch)
 	return fromLane(&sum[0], 0), fromLane(&sum[1], 0), fromLane(&sum[2], 0)
 }

@@ -10,7 +10,7 @@ import (
 const (
 	keyWindow  = 6
 	baseWindow = 8
-	maxTerms   = 2 * 64 // of two tables, at a window of 4
+	maxTerms   = 80 // of two tables, and up to a multiple of the lanes
 )
 
 // useIFMA is a variable so that tests can run both implementations.
@@ -112,11 +112,15 @@ func choose[T any](plus, minus []*T, t *table, entries []T, s *edwards25519.Scal
 
 // combine returns a times the first table's point, plus b times the second's, in variable time.
 func combine(first *table, a *edwards25519.Scalar, second *table, b *edwards25519.Scalar) (p projective) {
-	if first.lanes != nil {
-		plus, minus := choose(make([]*ifma.Term, 0, maxTerms), make([]*ifma.Term, 0, maxTerms), first, first.lanes, a)
-		p.x, p.y, p.z = ifma.Sum(choose(plus, minus, second, second.lanes, b))
-		return p
+	if first.lanes == nil {
+		return combinePortably(first, a, second, b)
 	}
+	plus, minus := choose(make([]*ifma.Term, 0, maxTerms), make([]*ifma.Term, 0, maxTerms), first, first.lanes, a)
+	p.x, p.y, p.z = ifma.Sum(choose(plus, minus, second, second.lanes, b))
+	return p
+}
+
+func combinePortably(first *table, a *edwards25519.Scalar, second *table, b *edwards25519.Scalar) (p projective) {
 	plus, minus := choose(make([]*term, 0, maxTerms), make([]*term, 0, maxTerms), first, first.portable, a)
 	plus, minus = choose(plus, minus, second, second.portable, b)
 	var t field.Element
