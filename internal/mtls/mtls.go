@@ -127,6 +127,7 @@ func (id *Identity) Transport(want Peer) *http.Transport {
 		TLSHandshakeTimeout: 3 * time.Second,
 		ForceAttemptHTTP2:   true,
 		DisableCompression:  true,
+		IdleConnTimeout:     30 * time.Second, // until then it is pinged
 		// The first is longer than a long poll of the log, which then needs no ping.
 		HTTP2: &http.HTTP2Config{SendPingTimeout: 1200 * time.Millisecond, PingTimeout: 1800 * time.Millisecond},
 	}
