@@ -18,6 +18,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"larchmere.example/blindlot/internal/link/sock"
 	"larchmere.example/blindlot/internal/outer"
 	"larchmere.example/blindlot/internal/problem"
 	"larchmere.example/blindlot/internal/serve"
@@ -79,11 +80,12 @@ func (g *Gate) Run(ctx context.Context) error {
 		return err
 	}
 	defer w.Close()
+	in, out := sock.NewPipe(r), sock.NewPipe(w)
 	arrived := make(chan time.Time, 1)
 	go func() {
 		defer r.Close()
 		for b := []byte{0}; ; arrived <- time.Now() {
-			if _, err := r.Read(b); err != nil {
+			if _, err := in.Read(b); err != nil {
 				return
 			}
 		}
@@ -108,7 +110,7 @@ func (g *Gate) Run(ctx context.Context) error {
 		}
 		if !sent.IsZero() {
 			own = max(own, time.Since(sent))
-		} else if _, err := w.Write([]byte{0}); err != nil {
+		} else if _, err := out.Write([]byte{0}); err != nil {
 			return err
 		} else {
 			sent = due

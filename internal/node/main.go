@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -11,6 +12,7 @@ import (
 	"larchmere.example/blindlot/internal/attest"
 	"larchmere.example/blindlot/internal/economy"
 	"larchmere.example/blindlot/internal/launch"
+	"larchmere.example/blindlot/internal/link/sock"
 )
 
 // Main is the whole life of a node process, which a platform has launched. It
@@ -35,10 +37,11 @@ func run(newEngine func(Config, launch.Boot) (Engine, error)) error {
 	}
 	// A blocking read would keep its processor for up to 20 ms after each of the
 	// platform's polls, and the node may have no other.
-	if err := syscall.SetNonblock(syscall.Stdin, true); err != nil {
+	if err := errors.Join(syscall.SetNonblock(syscall.Stdin, true), syscall.SetNonblock(syscall.Stdout, true)); err != nil {
 		return err
 	}
-	host, err := launch.Attach(os.NewFile(uintptr(syscall.Stdin), "stdin"), os.Stdout)
+	in, out := os.NewFile(uintptr(syscall.Stdin), "stdin"), os.NewFile(uintptr(syscall.Stdout), "stdout")
+	host, err := launch.Attach(sock.NewPipe(in), sock.NewPipe(out))
 	if err != nil {
 		return err
 	}

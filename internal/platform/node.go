@@ -14,6 +14,7 @@ import (
 	"larchmere.example/blindlot/internal/attest"
 	"larchmere.example/blindlot/internal/controller/api"
 	"larchmere.example/blindlot/internal/launch"
+	"larchmere.example/blindlot/internal/link/sock"
 	"larchmere.example/blindlot/internal/serve"
 )
 
@@ -86,18 +87,26 @@ func (s *seat) runNode(ctx context.Context, image *Image) error {
 func (n *node) start(ctx context.Context, program *program, measurement attest.Measurement) error {
 	n.cmd = nodeCommand(program.path(), n.nodeCPUs)
 	n.cmd.Stderr = os.Stderr
-	toNode, inErr := n.cmd.StdinPipe()
-	fromNode, outErr := n.cmd.StdoutPipe()
-	if err := errors.Join(inErr, outErr); err != nil {
-		return err
+	stdin, toNode, inErr := os.Pipe()
+	fromNode, stdout, outErr := os.Pipe()
+	closeAll := func(files ...*os.File) {
+		for _, f := range files {
+			f.Close()
+		}
 	}
-	if err := n.cmd.Start(); err != nil {
+	n.cmd.Stdin, n.cmd.Stdout = stdin, stdout
+	err := errors.Join(inErr, outErr)
+	if err == nil {
+		err = n.cmd.Start()
+	}
+	if closeAll(stdin, stdout); err != nil {
+		closeAll(toNode, fromNode)
 		return err
 	}
 	n.setPID(n.cmd.Process.Pid)
 	// A binary that never reads its input must not hold the seat.
 	deaf := time.AfterFunc(stopPatience, n.kill)
-	guest, err := launch.Start(fromNode, toNode, n.boot)
+	guest, err := launch.Start(sock.NewPipe(fromNode), sock.NewPipe(toNode), n.boot)
 	deaf.Stop()
 	n.guest = guest
 	go func() {
@@ -119,6 +128,7 @@ func (n *node) start(ctx context.Context, program *program, measurement attest.M
 		}
 		n.kill()
 		_ = n.cmd.Wait() // watch reports the exit status
+		closeAll(toNode, fromNode)
 		n.setPID(0)
 		n.update(func(h *api.SeatHealth) { h.Ready = false })
 		close(n.exited)

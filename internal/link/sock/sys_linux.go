@@ -17,6 +17,9 @@ func write(fd uintptr, p []byte) (int, error) {
 	return transfer(unix.SYS_SENDTO, fd, p, unix.MSG_NOSIGNAL)
 }
 
+func readPipe(fd uintptr, p []byte) (int, error)  { return transfer(unix.SYS_READ, fd, p, 0) }
+func writePipe(fd uintptr, p []byte) (int, error) { return transfer(unix.SYS_WRITE, fd, p, 0) }
+
 func transfer(trap, fd uintptr, p []byte, flags uintptr) (int, error) {
 	for {
 		n, _, errno := syscall.RawSyscall6(trap, fd, uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), flags, 0, 0)

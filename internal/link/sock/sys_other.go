@@ -11,6 +11,8 @@ import (
 func read(fd uintptr, p []byte) (int, error)  { return transfer(syscall.Read, fd, p) }
 func write(fd uintptr, p []byte) (int, error) { return transfer(syscall.Write, fd, p) }
 
+var readPipe, writePipe = read, write
+
 func transfer(op func(int, []byte) (int, error), fd uintptr, p []byte) (int, error) {
 	for {
 		if n, err := op(int(fd), p); !errors.Is(err, syscall.EINTR) {
