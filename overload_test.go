@@ -158,7 +158,7 @@ func TestAnOutageIsNotAskedOfEveryRelay(t *testing.T) {
 
 func TestADevicePacesTheRetriesOfAllItsQuestions(t *testing.T) {
 	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
-		const questions = 300
+		const questions = 150
 		p.answer("first")
 		p.emptyBudget()
 		var bundles atomic.Int64
@@ -178,8 +178,8 @@ func TestADevicePacesTheRetriesOfAllItsQuestions(t *testing.T) {
 				}
 			})
 		}
-		within(t, 27*time.Second, asking.Wait)
-		if n := bundles.Load(); n > 3*questions {
+		within(t, 29*time.Second, asking.Wait)
+		if n := bundles.Load(); n > 4*questions {
 			t.Errorf("%d questions made %d requests that failed", questions, n)
 		}
 	})

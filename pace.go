@@ -2,33 +2,37 @@ package blindlot
 
 import (
 	"context"
-	"sync"
+	"sync/atomic"
 	"time"
+
+	"larchmere.example/blindlot/internal/sleep"
 )
 
 const (
-	// A device may make retryBurst retries at once, and then one each retryEvery. Each answer earns it
-	// retriesPerAnswer more, so when the servers recover its waiting questions soon all go.
-	retryBurst       = 32
-	retryEvery       = 250 * time.Millisecond
-	retriesPerAnswer = 4
+	// A device may make retryBurst retries at once, and then one each slowRetry, or each quickRetry
+	// while answers are coming. So the questions that gathered in an outage do not all return at its end.
+	retryBurst = 32
+	slowRetry  = 250 * time.Millisecond
+	quickRetry = 50 * time.Millisecond
+	// freeRetries is how many a question makes outside those limits, unless others are waiting their turn.
+	freeRetries = 2
 )
 
-// A pacer spaces a device's retries, so that a device with many failing questions sends no more than
-// one with a few. A question's first two retries do not wait for it.
+// A pacer spaces a device's retries, so that a device with many failing questions sends little more
+// than one with a few.
 type pacer struct {
-	front  chan struct{} // holds a value while a question is first in line
-	earned chan struct{} // wakes that question
-
-	mu   sync.Mutex
-	paid time.Time // when all retries so far will have been earned
+	front  chan struct{} // holds a value while a question is first in line, and guards credit and at
+	credit float64
+	at     time.Time
+	jammed atomic.Bool               // the first in line is waiting
+	answer atomic.Pointer[time.Time] // when the latest began
 }
 
-func (p *pacer) start() { p.front, p.earned = make(chan struct{}, 1), make(chan struct{}, 1) }
+func (p *pacer) start() { p.front, p.credit = make(chan struct{}, 1), retryBurst }
 
-// await returns once another retry may be made, or with ctx's error.
-func (p *pacer) await(ctx context.Context) error {
-	if len(p.front) == 0 && p.take() <= 0 {
+// await returns once a question may make its nth retry, or with ctx's error.
+func (p *pacer) await(ctx context.Context, n int) error {
+	if n <= freeRetries && !p.jammed.Load() {
 		return nil
 	}
 	select {
@@ -37,35 +41,20 @@ func (p *pacer) await(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	for wait := p.take(); wait > 0; wait = p.take() {
-		select {
-		case <-time.After(wait):
-		case <-p.earned:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+	p.credit = min(p.credit+float64(time.Since(p.at))/float64(slowRetry), retryBurst)
+	if p.at = time.Now(); p.credit >= 1 {
+		p.credit--
+		return nil
 	}
-	return nil
+	wait := slowRetry
+	if at := p.answer.Load(); at != nil && time.Since(*at) < time.Second {
+		wait = quickRetry
+	}
+	p.jammed.Store(true)
+	defer p.jammed.Store(false)
+	err := sleep.For(ctx, wait)
+	p.at = time.Now()
+	return err
 }
 
-// take uses up a retry, or returns how long until there is one.
-func (p *pacer) take() time.Duration {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	now := time.Now()
-	owed := max(p.paid.Sub(now), 0) + retryEvery
-	if owed <= retryBurst*retryEvery {
-		p.paid = now.Add(owed)
-	}
-	return owed - retryBurst*retryEvery
-}
-
-func (p *pacer) answered() {
-	p.mu.Lock()
-	p.paid = p.paid.Add(-retriesPerAnswer * retryEvery)
-	p.mu.Unlock()
-	select {
-	case p.earned <- struct{}{}:
-	default:
-	}
-}
+func (p *pacer) answered() { p.answer.Store(new(time.Now())) }

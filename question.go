@@ -98,23 +98,22 @@ func (q *question) run(accept func(*attempt) error) (*attempt, error) {
 		if f.blame == blameBudget && last != nil {
 			f.err = last.err // why it wanted to move says more
 		}
+		// Finding that it cannot pay to move sends nothing, so the turn that the question has had still holds.
+		paced := f.blame != blameBudget || last != nil && last.blame == blameBudget
 		last, q.reached, q.plan.seated = f, q.reached || f.blame == blameLoad, q.draws > 0
 		wait, ok := q.plan.next(f, q.plan.attempts > before, time.Now())
-		if !ok || q.pause(wait) != nil {
+		if !ok || sleep.For(q.ctx, wait) != nil || paced && q.awaitTurn() != nil {
 			return nil, q.end(f.err)
 		}
 		q.learn(f)
 	}
 }
 
-// pause waits before a retry: as long as the question's own plan says, and then for its turn among the device's.
-func (q *question) pause(wait time.Duration) error {
-	if err := sleep.For(q.ctx, wait); err != nil || !q.plan.paced() {
-		return err
-	}
+// awaitTurn waits for the question's turn among the device's retries.
+func (q *question) awaitTurn() error {
 	ctx, cancel := context.WithDeadline(q.ctx, q.plan.lastChance())
 	defer cancel()
-	return q.client.retries.await(ctx)
+	return q.client.retries.await(ctx, q.plan.retries)
 }
 
 // lastError is why a question whose time ran out had no answer: the try that was cut off says little.

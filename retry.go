@@ -138,9 +138,6 @@ func (p *plan) afterOverload(asked time.Duration, sent bool, left time.Duration)
 	return min(max(wait, backoff(p.overloads-1), jitter(asked)), jitter(left*3/5)), true
 }
 
-// paced reports whether the next try must wait its turn among the device's retries.
-func (p *plan) paced() bool { return p.retries > 2 }
-
 // lastChance is when it is too late to start another try.
 func (p *plan) lastChance() time.Time {
 	if end := p.since.Add(shortPatience); !p.appDeadline && !p.since.IsZero() && end.Before(p.deadline) {

@@ -1,6 +1,7 @@
 package hostile
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -18,6 +19,8 @@ const (
 	evictionWait = time.Second
 	// exile is how long a seat stays out: long enough for the targets that drew it to see that.
 	exile = 400 * time.Millisecond
+	// roundTime is how long a round of orders may take before it is given up for another.
+	roundTime = 8 * time.Second
 )
 
 // An evictor takes each honest seat that a target draws out of the real manifest, and only then
@@ -25,7 +28,9 @@ const (
 type evictor struct {
 	*attack
 	operator *api.Operator
-	out      []attest.Seat // only work and then undo use it
+	// Only work and then undo use these.
+	out     []attest.Seat // or perhaps out, after an order that failed
+	lastOut time.Time
 
 	mu      sync.Mutex
 	queue   []attest.Seat
@@ -41,11 +46,15 @@ func (k *attack) evictAfterDraw(ctx context.Context) (tactic, error) {
 	working, stop := context.WithCancel(ctx)
 	failed := make(chan error, 1)
 	go func() {
-		var err error
-		for err == nil && working.Err() == nil {
-			err = e.work(ctx)
+		// A controller that is slow or changes leader fails an order, but does not end the attack.
+		var last error
+		for working.Err() == nil {
+			last = cmp.Or(e.work(ctx), last)
 		}
-		failed <- err
+		if half := (k.AtS + min(k.During()[1], k.Plan.DurationS)) / 2; e.lastOut.Before(k.Start.Add(half.Duration())) {
+			failed <- errors.Join(errors.New("no seat was evicted in the second half of the attack"), last)
+		}
+		close(failed)
 	}()
 	return tactic{bundle: e.evict, ask: e.evict, undo: func(ctx context.Context) error {
 		stop()
@@ -75,9 +84,12 @@ func (e *evictor) evict(o *opened) reply {
 
 // work evicts as many of the seats that were drawn as the floor allows, and lets them back.
 func (e *evictor) work(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, roundTime)
 	defer cancel()
 	time.Sleep(50 * time.Millisecond)
+	if err := e.readmit(ctx); err != nil {
+		return err
+	}
 	status, err := e.operator.Status(ctx)
 	if err != nil {
 		return err
@@ -97,6 +109,7 @@ func (e *evictor) work(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
+	e.lastOut = time.Now()
 	e.mu.Lock()
 	for _, seat := range e.out {
 		close(e.evicted[seat])
