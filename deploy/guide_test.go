@@ -4,6 +4,8 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"os/exec"
 	"slices"
 	"strings"
@@ -69,6 +71,14 @@ func (s *site) renew() {
 		s.must(err)
 		defer c.Close()
 		return c.ConnectionState().PeerCertificates[0].SerialNumber.String()
+	}
+	for _, m := range s.topology.Machines {
+		resp, err := http.Get("http://" + m.AdminAddr() + "/metrics")
+		s.must(err)
+		if metrics, _ := io.ReadAll(resp.Body); !strings.Contains(string(metrics), "\nblindlot_certificate_expiry_timestamp_seconds ") {
+			s.Errorf("%s does not say when its certificate runs out", m.Name)
+		}
+		resp.Body.Close()
 	}
 	old := serial()
 	s.provision("machines", "--renew")

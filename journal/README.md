@@ -43,6 +43,8 @@ An entry's numbers are those of its day; [docs/performance.md](../docs/performan
 - [rollouts](rollouts.md): Rollouts that cost no redraws and keep the floor
 - [platform](platform.md): Measuring what really runs
 - [provisioning](provisioning.md): Provisioning, and running a cluster on one host
+- [deployment](deployment.md): Following the deployment guide for real
+- [model-server](model-server.md): A real model server
 
 ## Checking and measuring
 

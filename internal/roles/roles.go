@@ -71,7 +71,7 @@ func Define[C Config](name mtls.Role, summary string, create func(C) error, run 
 			env.Now = now
 			slog.SetDefault(env.Log) // libraries log JSON too
 			economize(ctx, name)
-			if err := env.ObserveCertificate(c.Common().TLS); err != nil {
+			if err := env.ObserveCertificates(c.Common().TLS, publicTLS(c)); err != nil {
 				return fmt.Errorf("%s: %w", configFile, err)
 			}
 			return withAdmin(ctx, c.Common().Admin, env, func(ctx context.Context) error { return run(ctx, c, env) })
@@ -81,6 +81,19 @@ func Define[C Config](name mtls.Role, summary string, create func(C) error, run 
 		r.Create = func(configFile string) error { return withConfig(configFile, create) }
 	}
 	return r
+}
+
+// publicTLS returns the public listener of a role that has one.
+func publicTLS(c Config) serve.PublicTLS {
+	switch c := c.(type) {
+	case relay.Config:
+		return c.Public
+	case issuer.Config:
+		return c.Public
+	case witness.Config:
+		return c.Public
+	}
+	return serve.PublicTLS{}
 }
 
 // economize fits the runtime to a role until ctx ends. A ledger replica sets its processors itself.
