@@ -6,6 +6,8 @@ import (
 	"net/http/httptrace"
 	"sync"
 	"time"
+
+	"larchmere.example/blindlot/internal/probe"
 )
 
 // A paused or powerless server closes no connection, so only its silence gives it away. The first request
@@ -32,7 +34,6 @@ const (
 type path struct {
 	mu sync.Mutex
 	// trip is the time from a request's leaving to its receipt, or 0 if the Transport has never reported one.
-	// It rises at once and falls slowly, so a doubt that proved wrong makes the next one later.
 	trip     time.Duration
 	answered string // the server that last did
 	at       time.Time
@@ -41,7 +42,7 @@ type path struct {
 func (p *path) measure(trip time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.trip = max(trip, (3*p.trip+trip)/4, 1)
+	p.trip = probe.Remember(p.trip, trip)
 }
 
 func (p *path) roundTrip() time.Duration {

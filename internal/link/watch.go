@@ -24,25 +24,28 @@ type Patience struct {
 	// nothing if wrong. After Abandon, streams that the peer has probably not
 	// seen end with ErrUnread. After Unanswered, unless that is 0, those whose
 	// response has not begun end with ErrLost. After Dead, the link fails.
-	//
-	// The first three are for a quiet fleet. While peers have lately been slow and
-	// then answered after all, they stretch together, until Abandon is a third of Dead.
 	Suspect, Abandon, Unanswered, Dead time.Duration
+
+	// The first three of those are for a quiet fleet. They grow by up to this factor
+	// while peers, or the watcher's own ticks, have lately been slow. They start so.
+	Stretch float64
 }
 
 const (
-	// margin is how many times the slowest recent answer a peer gets before Abandon.
-	margin = 4
-	// A slow answer is forgotten at the rate of 1/e in this time.
+	// margin is how many times the slowest recent delay a peer gets before Abandon.
+	margin = 6
+	// A delay is forgotten at the rate of 1/e in this time.
 	memory = 10 * time.Second
 )
 
-// stretched returns p for peers that have lately taken as long as slowest to answer.
-func (p Patience) stretched(slowest time.Duration) Patience {
-	if factor := float64(min(margin*slowest, p.Dead/3)) / float64(p.Abandon); factor > 1 {
-		for _, d := range []*time.Duration{&p.Suspect, &p.Abandon, &p.Unanswered} {
-			*d = time.Duration(factor * float64(*d))
-		}
+// stretchBy returns the factor that a delay calls for.
+func (p Patience) stretchBy(delay time.Duration) float64 {
+	return min(float64(margin*delay)/float64(max(p.Abandon, 1)), p.Stretch)
+}
+
+func (p Patience) stretched(factor float64) Patience {
+	for _, d := range []*time.Duration{&p.Suspect, &p.Abandon, &p.Unanswered} {
+		*d = time.Duration(max(factor, 1) * float64(*d))
 	}
 	return p
 }
@@ -53,7 +56,7 @@ type Watcher struct {
 
 	mu      sync.Mutex
 	links   map[*Link]*silence
-	slowest time.Duration // of the recent answers to probes
+	stretch float64
 }
 
 type silence struct {
@@ -66,14 +69,14 @@ type silence struct {
 
 // Watch returns a Watcher that works until ctx ends.
 func Watch(ctx context.Context, p Patience) *Watcher {
-	w := &Watcher{patience: p, links: map[*Link]*silence{}}
+	w := &Watcher{patience: p, stretch: p.Stretch, links: map[*Link]*silence{}}
 	go func() {
 		ticker := time.NewTicker(p.Tick)
 		defer ticker.Stop()
 		for {
 			select {
-			case <-ticker.C:
-				w.tick()
+			case due := <-ticker.C:
+				w.tick(time.Since(due))
 			case <-ctx.Done():
 				return
 			}
@@ -94,16 +97,16 @@ func (w *Watcher) remove(l *Link) {
 	delete(w.links, l)
 }
 
-func (w *Watcher) tick() {
+func (w *Watcher) tick(late time.Duration) {
 	var b Batch
 	defer b.Flush()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	p := w.patience.stretched(w.slowest)
-	w.slowest -= time.Duration(float64(w.slowest) * float64(p.Tick) / float64(memory))
+	w.stretch = max(w.stretch*(1-float64(w.patience.Tick)/float64(memory)), w.patience.stretchBy(late))
+	p := w.patience.stretched(w.stretch)
 	for l, s := range w.links {
 		if reads := l.reads.Load(); reads != s.reads {
-			w.slowest = max(w.slowest, s.unanswered)
+			w.stretch = max(w.stretch, w.patience.stretchBy(s.unanswered))
 			*s = silence{idle: s.idle, reads: reads}
 			l.suspect.Store(false)
 			continue

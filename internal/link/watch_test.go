@@ -1,17 +1,39 @@
 package link
 
 import (
+	"context"
 	"testing"
 	"time"
 )
 
-func TestPatienceStretchesForPeersThatHaveBeenSlow(t *testing.T) {
+func TestPatienceFollowsTheRecentDelays(t *testing.T) {
 	const ms = time.Millisecond
-	quiet := Patience{Suspect: 20 * ms, Abandon: 50 * ms, Unanswered: 250 * ms, Dead: 1500 * ms}
-	for slowest, factor := range map[time.Duration]time.Duration{0: 1, 10 * ms: 1, 25 * ms: 2, 100 * ms: 8, time.Second: 10} {
-		want := Patience{Suspect: factor * 20 * ms, Abandon: factor * 50 * ms, Unanswered: factor * 250 * ms, Dead: quiet.Dead}
-		if got := quiet.stretched(slowest); got != want {
-			t.Errorf("after an answer that took %v: got %+v, want %+v", slowest, got, want)
+	stopped, stop := context.WithCancel(t.Context())
+	stop() // the test makes the ticks
+	w := Watch(stopped, Patience{Tick: time.Second, Suspect: 20 * ms, Abandon: 60 * ms, Dead: time.Hour, Stretch: 8})
+	want := func(when string, abandon time.Duration) {
+		t.Helper()
+		if p := w.patience.stretched(w.stretch); p.Abandon != abandon || p.Suspect != abandon/3 || p.Dead != time.Hour {
+			t.Errorf("%s: got %+v, want to abandon after %v", when, p, abandon)
 		}
 	}
+	calm := func() {
+		for range 30 {
+			w.tick(0)
+		}
+	}
+	want("at the start", 480*ms)
+	calm()
+	want("on a quiet fleet", 60*ms)
+	w.tick(30 * ms)
+	want("after a late tick", 180*ms)
+	w.tick(time.Minute)
+	want("after a pause", 480*ms)
+	calm()
+
+	l := &Link{}
+	w.links[l] = &silence{probed: true, unanswered: 40 * ms}
+	l.reads.Add(1)
+	w.tick(0)
+	want("after a slow answer", 240*ms)
 }

@@ -39,6 +39,12 @@ type Hooks struct {
 	Outcome func(ctx context.Context, o Outcome)
 }
 
+// Remember returns the round trip that a client remembers, once it has measured another.
+// That rises at once and falls slowly, so a doubt that proved wrong makes the next one later.
+func Remember(usual, measured time.Duration) time.Duration {
+	return max(measured, (3*usual+measured)/4, 1)
+}
+
 // A Token is a Privacy Pass token in its wire form, and the epoch of the key that signed it.
 type Token struct {
 	Epoch uint32

@@ -39,7 +39,8 @@ const (
 var patience = link.Patience{
 	Tick:  10 * time.Millisecond,
 	Asked: 10 * time.Millisecond, Open: 200 * time.Millisecond, Idle: 2 * time.Second,
-	Suspect: 20 * time.Millisecond, Abandon: 50 * time.Millisecond, Unanswered: 250 * time.Millisecond, Dead: 1500 * time.Millisecond,
+	Suspect: 20 * time.Millisecond, Abandon: 100 * time.Millisecond, Unanswered: 300 * time.Millisecond, Dead: 1500 * time.Millisecond,
+	Stretch: 8,
 }
 
 type gateway struct {

@@ -6,14 +6,16 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/drill/workload"
+	"larchmere.example/blindlot/internal/probe"
 )
 
 // A warm phone's client would remember how long its relay takes to reply, but is made only when it is needed.
-// It is told the mean that its link's phones met during warm-up, so it learns nothing of a fault or a later load.
+// It is told the mean of what a client would have remembered at each moment of warm-up, so it learns nothing
+// of a fault or of a later load.
 type trips struct {
-	mu    sync.Mutex
-	sum   time.Duration
-	count int
+	mu          sync.Mutex
+	latest, sum time.Duration
+	count       int
 }
 
 // noteView takes the time from sending a request for a view to its reply's head.
@@ -21,7 +23,8 @@ func (a *asking) noteView(took time.Duration) {
 	if t := &a.g.trips[a.plan.Link]; a.g.now() < 0 {
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		t.sum, t.count = t.sum+took, t.count+1
+		t.latest = probe.Remember(t.latest, took)
+		t.sum, t.count = t.sum+t.latest, t.count+1
 	}
 }
 
