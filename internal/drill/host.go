@@ -70,6 +70,11 @@ const (
 	stragglers = 5 * time.Minute
 )
 
+// warmHeaps is what the shares of a heavy load need on top of getReady, to touch their memory.
+func warmHeaps(plan *workload.Plan) time.Duration {
+	return min(time.Duration(plan.PeakRate())*time.Millisecond, 6*time.Second)
+}
+
 func rigOptions(plan *workload.Plan) rig.Options {
 	opts := rig.Options{
 		Nodes: plan.Scale.Nodes, Zones: plan.Network.Zones, ZoneRTT: plan.Network.ZoneRTTMs.Duration(),
@@ -172,7 +177,7 @@ func (h *host) agreeOnStart(ctx context.Context) error {
 				return fmt.Errorf("waiting for %s: %w", other.Name, err)
 			}
 		}
-		h.board.post(factStart, time.Now().Add(getReady+h.plan.WarmupS.Duration()))
+		h.board.post(factStart, time.Now().Add(getReady+warmHeaps(h.plan)+h.plan.WarmupS.Duration()))
 	}
 	if err := first.await(ctx, factStart, &h.clock.Agreed); err != nil {
 		return fmt.Errorf("waiting for the start: %w", err)

@@ -84,7 +84,7 @@ func (r *Reader) fill() {
 		r.out, r.off = r.out[:0], 0
 	}
 	in, readErr := r.input()
-	r.out, r.err = r.codec.Append(r.out, in, readErr == io.EOF)
+	r.out, r.err = r.codec.Append(r.out, in, readErr == io.EOF) //nolint:errorlint // only a bare io.EOF is a clean end
 	if r.err == nil {
 		r.err = readErr
 	}

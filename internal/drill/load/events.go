@@ -55,7 +55,7 @@ func (g *Generator) scheduleRefetch(r *rand.Rand, at time.Duration) {
 	q := g.Plan.Draw(r, at, uint64(device))
 	q.State = workload.Warm
 	g.after(at-setUp, func() {
-		if g.overwhelmed(at) {
+		if !g.admit(at - setUp) {
 			g.History.Add(&record.Refetch{At: at, Failed: true})
 			return
 		}

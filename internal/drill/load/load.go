@@ -61,8 +61,9 @@ type Generator struct {
 	hooks   probe.Hooks
 	devices devices
 	tokens  tokenPool
-	memory  uint64      // the most that this process may use
-	full    atomic.Bool // it is nearly used up
+	memory  uint64        // the most that this process may use
+	full    atomic.Bool   // it is nearly used up
+	turn    chan struct{} // holds a value while late work waits to start
 	lastID  atomic.Uint64
 	pending sync.WaitGroup // everything that is scheduled or running
 
@@ -83,7 +84,7 @@ type Progress struct {
 
 // New returns a generator, which does nothing until Run.
 func New(opts Options) (*Generator, error) {
-	g := &Generator{Options: opts, open: map[*asking]int{}, accepted: make([][]acceptedToken, len(opts.Plan.Events))}
+	g := &Generator{Options: opts, turn: make(chan struct{}, 1), open: map[*asking]int{}, accepted: make([][]acceptedToken, len(opts.Plan.Events))}
 	var err error
 	if g.memory, err = memoryFor(opts.OnHost); err != nil {
 		return nil, fmt.Errorf("finding how much memory there is: %w", err)
@@ -185,7 +186,7 @@ func (g *Generator) schedule(a *asking) {
 	due := min(max(start, g.now()), q.At) // a Prepare may lie before the generator's own start
 	g.after(start, func() {
 		switch {
-		case !g.overwhelmed(due):
+		case g.admit(due):
 			a.run()
 		case !ordinary || q.At < end:
 			a.shed()

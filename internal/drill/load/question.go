@@ -86,7 +86,7 @@ func (a *asking) run() {
 		if time.Sleep(onGrid(min(q.At, end)-setUp, setUpEvery) - g.now()); q.At >= end && a.record.Purpose == record.Ordinary {
 			return
 		}
-		if g.overwhelmed(q.At) {
+		if !g.admit(q.At - setUp) {
 			a.shed()
 			return
 		}

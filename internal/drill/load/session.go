@@ -94,6 +94,7 @@ func (s *session) take(ctx context.Context, host string) (l *line.Line, err erro
 	s.mu.Unlock()
 	if l != nil && !l.Ready() {
 		_ = l.Close()
+		s.giveUp(l)
 		l = nil
 	}
 	switch {

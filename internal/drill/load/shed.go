@@ -1,6 +1,7 @@
 package load
 
 import (
+	"runtime"
 	"time"
 
 	"larchmere.example/blindlot/internal/drill/record"
@@ -10,6 +11,25 @@ import (
 // farBehind is the lateness at which a generator starts nothing more. Slow servers make no
 // generator late, however many questions they leave open: only its own want of CPU does.
 const farBehind = 2 * time.Second
+
+// behind is the lateness at which new work gives way to the questions that are open.
+const behind = 5 * time.Millisecond
+
+// admit reports whether work that was due at the given time may start, and waits for its turn.
+//
+// The scheduler shares a busy process evenly, so every new question would slow all the open ones,
+// until they hedge, redial and cost several times as much. Late work therefore starts one piece at
+// a time, each behind everything else that can run. The wait counts as lateness.
+func (g *Generator) admit(due time.Duration) bool {
+	if g.now()-due > behind || len(g.turn) > 0 {
+		g.turn <- struct{}{}
+		if !g.overwhelmed(due) {
+			runtime.Gosched()
+		}
+		<-g.turn
+	}
+	return !g.overwhelmed(due)
+}
 
 // overwhelmed reports whether work that was due at the given time must be shed. A generator that
 // took on all of it would be killed for memory, and its whole history would go unchecked.

@@ -2,6 +2,8 @@ package line
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -93,5 +95,25 @@ func TestVanishing(t *testing.T) {
 				t.Error("the server saw no reset")
 			}
 		}
+	}
+}
+
+func TestAShortPoolGrowsSlowlyButReplacesBrokenLinesAtOnce(t *testing.T) {
+	pool, host, _ := echo(t, workload.Link{})
+	first := take(t, pool, host)
+	pool.growth = 0 // as if that many handshakes were under way
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+	defer cancel()
+	if _, err := pool.Take(ctx, host); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("a line was made: %v", err)
+	}
+	go first.Return()
+	if take(t, pool, host) != first {
+		t.Fatal("the line that came free was not handed on")
+	}
+	first.Close()
+	go first.Return()
+	if l := take(t, pool, host); l == first || !l.Ready() {
+		t.Error("the broken line was not replaced")
 	}
 }

@@ -28,18 +28,21 @@ type Line struct {
 
 // A Pool makes the lines of one link, and holds those that are idle.
 type Pool struct {
-	link  workload.Link
-	tls   *tls.Config
-	spare int
+	link   workload.Link
+	tls    *tls.Config
+	spare  int
+	growth int // how many lines to one host may be made at once for want of an idle one
 
 	mu     sync.Mutex
-	idle   map[string][]*Line // by host, longest idle first
+	stocks map[string]*stock // by host
 	closed bool
 }
 
 // NewPool returns a pool whose lines have the given TLS settings. It wants spare idle lines to each host.
 func NewPool(config *tls.Config, link workload.Link, spare int) *Pool {
-	p := &Pool{link: link, tls: config.Clone(), spare: spare, idle: map[string][]*Line{}}
+	p := &Pool{link: link, tls: config.Clone(), spare: spare, stocks: map[string]*stock{}}
+	// The spare lines are a quarter of a second's worth, and a new one takes two round trips.
+	p.growth = 4 + int(float64(spare)*8*link.RTTMs.Duration().Seconds())
 	p.tls.ClientSessionCache = nil // one phone must not resume another's session
 	return p
 }
@@ -64,24 +67,93 @@ func (p *Pool) Dial(ctx context.Context, host string) (*Line, error) {
 	return l, nil
 }
 
-// Take returns an idle line, or else a new one.
+// Take returns a kept line.
+//
+// Each phone would have its own, so a shortage here is the drill's doing, and must not become a
+// storm of handshakes. The pool then grows by a few lines at a time, and other callers wait for
+// whichever is free first. But each kept line that has broken is replaced at once, as a phone's is.
 func (p *Pool) Take(ctx context.Context, host string) (*Line, error) {
-	for l := p.next(host); l != nil; l = p.next(host) {
-		if l.Ready() {
-			return l, nil
+	for {
+		p.mu.Lock()
+		s := p.stock(host)
+		if len(s.idle) > 0 {
+			l := s.idle[0]
+			s.idle[0], s.idle = nil, s.idle[1:]
+			p.mu.Unlock()
+			if l.Ready() {
+				return l, nil
+			}
+			p.drop(l, true)
+			continue
 		}
-		_ = l.Close()
+		if s.broken > 0 || p.closed {
+			s.broken--
+			p.mu.Unlock()
+			return p.Dial(ctx, host)
+		}
+		if s.growing < p.growth {
+			s.growing++
+			p.mu.Unlock()
+			l, err := p.Dial(ctx, host)
+			p.mu.Lock()
+			s.growing--
+			s.wakeOne()
+			p.mu.Unlock()
+			return l, err
+		}
+		woken := make(chan struct{})
+		s.waiting = append(s.waiting, waiter{ctx, woken})
+		p.mu.Unlock()
+		select {
+		case <-woken:
+		case <-ctx.Done():
+			p.mu.Lock()
+			s.wakeOne() // in case this one was woken too
+			p.mu.Unlock()
+			return nil, &net.OpError{Op: "dial", Net: "tcp", Err: ctx.Err()}
+		}
 	}
-	return p.Dial(ctx, host)
 }
 
-func (p *Pool) next(host string) (l *Line) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if idle := p.idle[host]; len(idle) > 0 {
-		l, idle[0], p.idle[host] = idle[0], nil, idle[1:]
+// A stock is a pool's lines to one host.
+type stock struct {
+	idle    []*Line // longest idle first
+	broken  int     // kept lines that have ended, and not been replaced
+	growing int     // lines being made for want of an idle one
+	waiting []waiter
+}
+
+type waiter struct {
+	ctx   context.Context
+	woken chan struct{}
+}
+
+func (p *Pool) stock(host string) *stock {
+	if p.stocks[host] == nil {
+		p.stocks[host] = new(stock)
 	}
-	return l
+	return p.stocks[host]
+}
+
+func (s *stock) wakeOne() {
+	for len(s.waiting) > 0 {
+		w := s.waiting[0]
+		if s.waiting[0], s.waiting = (waiter{}), s.waiting[1:]; w.ctx.Err() == nil {
+			close(w.woken)
+			return
+		}
+	}
+}
+
+// drop closes a line. If it was a kept one, its phone may make another.
+func (p *Pool) drop(l *Line, kept bool) {
+	if _ = l.Close(); kept {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		s := p.stock(l.Host)
+		s.broken++
+		s.wakeOne()
+	}
 }
 
 // Ready reports whether the line is open, and free for a request.
@@ -96,13 +168,15 @@ func (l *Line) Donate() { l.pool.put(l, true) }
 func (p *Pool) put(l *Line, onlyIfShort bool) {
 	ready := l.Idle() && !l.conn.cut.Load() && l.Flush() == nil
 	p.mu.Lock()
-	keep := ready && !p.closed && (!onlyIfShort || len(p.idle[l.Host]) < p.spare)
+	s := p.stock(l.Host)
+	keep := ready && !p.closed && (!onlyIfShort || len(s.idle) < p.spare)
 	if keep {
-		p.idle[l.Host] = append(p.idle[l.Host], l)
+		s.idle = append(s.idle, l)
+		s.wakeOne()
 	}
 	p.mu.Unlock()
 	if !keep {
-		_ = l.Close()
+		p.drop(l, !onlyIfShort)
 	}
 }
 
@@ -129,8 +203,8 @@ func (p *Pool) Fill(ctx context.Context, hosts []string) {
 func (p *Pool) Silence(chosen func() bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, lines := range p.idle {
-		for _, l := range lines {
+	for _, s := range p.stocks {
+		for _, l := range s.idle {
 			if chosen() {
 				l.Cut(true)
 			}
@@ -141,12 +215,12 @@ func (p *Pool) Silence(chosen func() bool) {
 // Close closes the idle lines, and any that are returned later.
 func (p *Pool) Close() {
 	p.mu.Lock()
-	idle := p.idle
-	p.idle, p.closed = nil, true
-	p.mu.Unlock()
-	for _, lines := range idle {
-		for _, l := range lines {
+	defer p.mu.Unlock()
+	p.closed = true
+	for _, s := range p.stocks {
+		for _, l := range s.idle {
 			_ = l.Close()
 		}
+		s.idle = nil
 	}
 }
