@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"larchmere.example/blindlot/internal/drill/load"
 	"larchmere.example/blindlot/internal/drill/record"
 	"larchmere.example/blindlot/internal/drill/report"
 	"larchmere.example/blindlot/internal/drill/rig"
@@ -177,7 +178,7 @@ func (h *host) agreeOnStart(ctx context.Context) error {
 				return fmt.Errorf("waiting for %s: %w", other.Name, err)
 			}
 		}
-		h.board.post(factStart, time.Now().Add(getReady+warmHeaps(h.plan)+h.plan.WarmupS.Duration()))
+		h.board.post(factStart, time.Now().Add(getReady+warmHeaps(h.plan)+load.LeadIn(h.plan)+h.plan.WarmupS.Duration()))
 	}
 	if err := first.await(ctx, factStart, &h.clock.Agreed); err != nil {
 		return fmt.Errorf("waiting for the start: %w", err)

@@ -150,6 +150,17 @@ func (g *Generator) Run(ctx context.Context) error {
 	return g.drain()
 }
 
+// LeadIn is how long before warm-up phones may call Prepare. Without it, the first questions of a
+// warm-up do their own preparing while later ones do theirs, which nearly doubles the handshakes.
+// A light load does not notice that, and is spared the wait.
+func LeadIn(plan *workload.Plan) time.Duration {
+	const light = 1000
+	if plan.PeakRate() < light {
+		return 0
+	}
+	return plan.LongestLead().Duration()
+}
+
 // play schedules ordinary questions.
 func (g *Generator) play(questions iter.Seq[workload.Question]) {
 	lookAhead := g.Plan.LongestLead().Duration() + 2*setUp
@@ -160,7 +171,7 @@ func (g *Generator) play(questions iter.Seq[workload.Question]) {
 		// Warm-up starts from rest: it does not make up for what should have happened before.
 		if now := g.now(); q.At < 0 && q.At < now {
 			continue
-		} else if q.At < 0 && q.At-q.PrepareLead < max(now, -g.Plan.WarmupS.Duration()) {
+		} else if q.At < 0 && q.At-q.PrepareLead < max(now, -g.Plan.WarmupS.Duration()-LeadIn(g.Plan)) {
 			q.Prepared, q.PrepareLead = false, 0
 		}
 		g.schedule(g.newAsking(q, record.Ordinary))
