@@ -21,7 +21,7 @@ The manual had only said to give no argument that shares a cache.
 |---|---|
 | Tell operators to pass `--no-cache-prompt` | It is a default that a request can override, and a hostile phone does not run our scrubber |
 | Remove the count from replies | The time to the first token tells the same |
-| **The node turns the cache off in each request, and refuses requests that name those fields** | Chosen. The same pair of questions now gives 0. A conversation pays for its whole prompt at every turn |
+| **The node turns the cache off in each request, and refuses requests that name those fields** | Chosen. Through a node, such a pair now gives 0. A conversation pays for its whole prompt at every turn |
 
 The field for vLLM, `cache_salt`, has not been run against vLLM.
 

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"strconv"
+	"strings"
 )
 
 // A photo is most of its request, and the JSON package is slow over it. So the plain part of each long string value,
@@ -97,31 +98,21 @@ func printable(b []byte) int {
 // unescapeSlashes turns each \/ in b into /, as far as the first escape that only the JSON package can judge.
 // Apple's and Android's encoders escape every slash, of which base64 has many.
 func unescapeSlashes(b []byte) (read, written int) {
-	keep := func(n int) {
-		if written != read {
-			copy(b[written:], b[read:read+n])
-		}
-		read, written = read+n, written+n
-	}
-	for {
-		n := bytes.IndexByte(b[read:], '\\')
+	end := len(b)
+	for at := 0; at < end; at += 2 {
+		n := bytes.IndexByte(b[at:], '\\')
 		if n < 0 {
-			keep(len(b) - read)
-			return read, written
+			break
 		}
-		if keep(n); read+1 == len(b) {
-			return read, written
-		}
-		switch b[read+1] {
-		case '/':
-			read++
-			keep(1)
-		case 'n', 'r', 't', '"', '\\':
-			keep(2)
-		default:
-			return read, written
+		switch at += n; {
+		case at+1 < len(b) && b[at+1] == '/':
+			written += copy(b[written:], b[read:at])
+			read = at + 1
+		case at+1 == len(b) || !strings.ContainsRune(`nrt"\`, rune(b[at+1])):
+			end = at
 		}
 	}
+	return end, written + copy(b[written:], b[read:end])
 }
 
 // putBack returns rest with its media, less any that were dropped with their fields.
