@@ -1,7 +1,9 @@
 package blindlot
 
 import (
+	"crypto/x509"
 	"os"
+	"sync"
 
 	"larchmere.example/blindlot/internal/config"
 	"larchmere.example/blindlot/internal/trustroot"
@@ -10,8 +12,9 @@ import (
 // A Config is the trust root that an app ships, and in development an account token.
 // It never changes, so many clients may share one.
 type Config struct {
-	root    *trustroot.Root
-	account string
+	root     *trustroot.Root
+	account  string
+	tlsRoots func() *x509.CertPool // root's, parsed once
 }
 
 // LoadConfig reads a device.json.
@@ -36,5 +39,5 @@ func parseConfig(name string, data []byte) (*Config, error) {
 	if err := config.Decode(name, data, &file); err != nil {
 		return nil, &Error{InvalidConfig, err}
 	}
-	return &Config{&file.Root, file.AccountToken}, nil
+	return &Config{&file.Root, file.AccountToken, sync.OnceValue(file.Root.CertPool)}, nil
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -32,7 +33,7 @@ func (c *Config) NewTransport() *http.Transport {
 	protocols.SetHTTP1(true)
 	return &http.Transport{
 		DialContext:         dialer.DialContext,
-		TLSClientConfig:     tlsConfig(c.root),
+		TLSClientConfig:     tlsConfig(c.tlsRoots()),
 		TLSHandshakeTimeout: raceLimit,
 		Protocols:           protocols,
 		DisableCompression:  true,
@@ -42,16 +43,21 @@ func (c *Config) NewTransport() *http.Transport {
 	}
 }
 
-func newTransport(root *trustroot.Root) *http1.Transport {
-	return &http1.Transport{Dial: dialer.DialContext, TLS: tlsConfig(root), ConnectTime: 2 * raceLimit, IdleTime: idleTime, MaxIdle: maxIdle}
+// newTransport returns the default transport under a trust root, which is c's or a successor.
+func (c *Config) newTransport(root *trustroot.Root) *http1.Transport {
+	authorities := c.tlsRoots
+	if root.TLSRoots != c.root.TLSRoots {
+		authorities = root.CertPool
+	}
+	return &http1.Transport{Dial: dialer.DialContext, TLS: tlsConfig(authorities()), ConnectTime: 2 * raceLimit, IdleTime: idleTime, MaxIdle: maxIdle}
 }
 
 // TLS only wraps Oblivious HTTP here, and the inner layer is the one that must last for decades, so the
 // handshake is the cheapest. Sessions are not resumed: that would let a relay link visits across networks.
-func tlsConfig(root *trustroot.Root) *tls.Config {
+func tlsConfig(authorities *x509.CertPool) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, CurvePreferences: []tls.CurveID{tls.CurveP256},
-		RootCAs: root.CertPool(), DynamicRecordSizingDisabled: true,
+		RootCAs: authorities, DynamicRecordSizingDisabled: true,
 	}
 }
 
@@ -88,7 +94,7 @@ func (c *Client) roundTripper() http.RoundTripper {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.transport == nil {
-		c.transport = newTransport(c.root)
+		c.transport = c.config.newTransport(c.root)
 	}
 	return c.transport
 }
