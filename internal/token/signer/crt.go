@@ -8,6 +8,7 @@ import (
 
 	"larchmere.example/blindlot/internal/ifma"
 	"larchmere.example/blindlot/internal/token"
+	"larchmere.example/blindlot/internal/token/signer/mont"
 )
 
 // A share is one prime's part of the private operation. A signature is the sum of each
@@ -17,6 +18,7 @@ type share struct {
 	exponent []byte
 	unit     token.Block // 1 modulo this prime, and 0 modulo the others
 	fast     *ifma.Power // nil without IFMA
+	plain    *mont.Power // nil, like fast, for the larger primes of a two-prime key
 }
 
 // newShare runs once for a key, and is the only step that is not constant-time.
@@ -35,6 +37,9 @@ func newShare(n, p *big.Int) (s share, err error) {
 	if ifma.Supported() && p.BitLen() <= ifma.MaxPowerBits {
 		s.fast = ifma.NewPower(s.prime, s.exponent)
 	}
+	if p.BitLen() <= mont.MaxBits {
+		s.plain = mont.NewPower(p, s.exponent)
+	}
 	return s, nil
 }
 
@@ -45,6 +50,10 @@ func (s *share) powers(in []token.Block, n *bigmod.Modulus) (out [ifma.Lanes]tok
 		return out
 	}
 	for i := range in {
+		if s.plain != nil {
+			out[i] = s.plain.Exp(&in[i])
+			continue
+		}
 		x, _ := bigmod.NewNat().SetOverflowingBytes(in[i][:], n) // no Block has more bits than n
 		power := bigmod.NewNat().Exp(bigmod.NewNat().Mod(x, s.prime), s.exponent, s.prime)
 		copy(out[i][token.ModulusSize-s.prime.Size():], power.Bytes(s.prime))

@@ -34,11 +34,11 @@ var private = func() (k struct {
 }()
 
 func implementations() map[string]*Key {
-	portable := must(New(private.Primes))
+	portable, library := must(New(private.Primes)), must(New(private.Primes))
 	for i := range portable.shares {
-		portable.shares[i].fast = nil
+		portable.shares[i].fast, library.shares[i].fast, library.shares[i].plain = nil, nil, nil
 	}
-	return map[string]*Key{"fastest": must(New(private.Primes)), "portable": portable}
+	return map[string]*Key{"fastest": must(New(private.Primes)), "portable": portable, "bigmod": library}
 }
 
 func block(x *big.Int) token.Block { return token.Block(x.FillBytes(make([]byte, token.ModulusSize))) }
