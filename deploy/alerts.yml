@@ -81,6 +81,11 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations: {summary: "Over 1% of requests fail at the gateways."}
+      - alert: Overloaded
+        expr: "rate(blindlot_overload_refusals_total[1m]) > 1"
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "A relay or issuer has been turning phones away for two minutes."}
       - alert: IssuerFailing
         expr: "sum(rate(blindlot_issuer_requests_total{outcome!~\"ok|quota-exceeded\"}[5m])) > 0.05 * sum(rate(blindlot_issuer_requests_total[5m]))"
         for: 5m

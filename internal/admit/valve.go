@@ -16,8 +16,9 @@ const (
 	// leastRate, a second, always passes: a delay that so little work does not cure has another cause,
 	// such as a busy neighbour, and refusing more would only fail questions.
 	leastRate = 30
-	// gain is the most that the rate changes in a tick, as a share.
-	gain = 0.04
+	// gain is the most that the rate changes in a tick, as a share. While work is refused though
+	// nothing waits, it grows by haste with each tick, up to maxGain.
+	gain, haste, maxGain = 0.04, 0.02, 0.25
 	// bearable is the refusals, for each that passes, at which the wait for refused phones stays as it is.
 	bearable = 0.2
 	// maxGrowth is the most seconds that the wait for refused phones grows by in a second.
@@ -40,6 +41,7 @@ type valve struct {
 	wait   float64 // seconds that refused phones should stay away
 
 	refused int // in this tick
+	slack   int // ticks in a row with refusals and next to no delay
 }
 
 // take reports whether one more may pass. elapsed is the time since the last call.
@@ -73,8 +75,11 @@ func (v *valve) step(delay time.Duration, offered int) {
 
 // adjust takes the delay as a multiple of the target.
 func (v *valve) adjust(x float64) {
+	if v.slack++; x > 0.2 || v.refused == 0 {
+		v.slack = 0
+	}
 	if x > 1 || v.refused > 0 {
-		v.rate = max(v.rate*(1+gain*max(1-x, -1)), leastRate)
+		v.rate = max(v.rate*(1+min(gain+haste*float64(v.slack), maxGain)*max(1-x, -1)), leastRate)
 	}
 	// A refusal is cheap but not free, so phones are kept away for about as long as all that were
 	// refused would take to serve.

@@ -93,3 +93,14 @@ func TestADelayThatIsNotOfItsMakingLeavesALightLoadAlone(t *testing.T) {
 		}
 	}
 }
+
+func TestTheRateReturnsSoonAfterALongStall(t *testing.T) {
+	m := newModel(5000)
+	for range 10 * time.Second / tick {
+		m.step(time.Second, 200)
+	}
+	m.offer(0.8, 2*time.Second)
+	if o := m.offer(0.8, time.Second); o.refused > 0 {
+		t.Errorf("2 s later: %+v", o)
+	}
+}
