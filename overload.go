@@ -1,17 +1,11 @@
 package blindlot
 
 import (
-	"crypto/tls"
 	"errors"
-	"io"
-	"net"
 	"net/http"
-	"strconv"
-	"strings"
 	"time"
 
-	"larchmere.example/blindlot/internal/outer"
-	"larchmere.example/blindlot/internal/problem"
+	"larchmere.example/blindlot/internal/admit/refusal"
 )
 
 // An overloaded relay turns a question away at its first request, for the manifest. No seat has been drawn
@@ -23,7 +17,7 @@ const strainLasts = 5 * time.Second
 
 // noteLoad hears what a relay's reply says of its load.
 func (c *Client) noteLoad(resp *http.Response) {
-	if resp.Header.Get(outer.LoadField) == outer.LoadHigh || resp.StatusCode == http.StatusServiceUnavailable && resp.Header.Get("Retry-After") != "" {
+	if _, refused := refusal.Wait(resp); refused || resp.Header.Get(refusal.LoadField) == refusal.LoadHigh {
 		c.strain.Store(new(time.Now()))
 	}
 }
@@ -71,31 +65,3 @@ func (t *turnedAway) note(err error) {
 		t.last, t.until = f, time.Now().Add(min(f.retryAfter/2, jitter(longestHold)))
 	}
 }
-
-// retryAfter is the wait that an overloaded server asked for, within bounds.
-func retryAfter(resp *http.Response) time.Duration {
-	seconds, _ := strconv.Atoi(resp.Header.Get("Retry-After")) // none asks for no wait
-	return time.Duration(min(max(seconds, 0), outer.MaxRetryAfter)) * time.Second
-}
-
-// refusedHandshake returns the reply that a connection's failure stands for, if an overloaded server
-// refused it, and otherwise nil.
-func refusedHandshake(err error) *http.Response {
-	op, ok := errors.AsType[*net.OpError](err)
-	if !ok || op.Op != "remote error" {
-		return nil
-	}
-	// Package tls exports no type for an alert that it received.
-	alert := op.Err.Error()
-	for wait := range outer.MaxRetryAfter + 1 {
-		if alert == tls.AlertError(outer.OverloadAlert+wait).Error() {
-			resp := &http.Response{StatusCode: http.StatusServiceUnavailable, Header: http.Header{}, Body: io.NopCloser(strings.NewReader(overloadedBody))}
-			resp.Header.Set("Retry-After", strconv.Itoa(wait))
-			resp.Header.Set(outer.TokenField, outer.Unspent)
-			return resp
-		}
-	}
-	return nil
-}
-
-var overloadedBody = string(problem.From(problem.Overloaded).Body())

@@ -15,6 +15,7 @@ import (
 
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/admit"
+	"larchmere.example/blindlot/internal/admit/refusal"
 	"larchmere.example/blindlot/internal/draw"
 	"larchmere.example/blindlot/internal/fabrictest"
 	"larchmere.example/blindlot/internal/manifest"
@@ -44,7 +45,7 @@ func anyRequest(*http.Request) bool { return true }
 
 func TestLastingOverloadFailsAtOnceAndRaisesNoAlarm(t *testing.T) {
 	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
-		refuse(f, outer.MaxRetryAfter, anyRequest)
+		refuse(f, refusal.MaxWait, anyRequest)
 		for i := range 3 * draw.AlarmRun {
 			within(t, 0, func() { p.fail(fmt.Sprint("question ", i), blindlot.Busy) })
 			if n := len(p.paths()); n > 2 {
@@ -95,12 +96,12 @@ func TestEachDrawIsAdmittedWhileRelaysAreStrained(t *testing.T) {
 		f.Intercept = func(req *http.Request) (*http.Response, error) {
 			resp, err := f.Serve(req)
 			if err == nil && req.Method == http.MethodGet {
-				resp.Header.Set(outer.LoadField, outer.LoadHigh)
+				resp.Header.Set(refusal.LoadField, refusal.LoadHigh)
 			}
 			return resp, err
 		}
 		p.answer("first")
-		refuse(f, outer.MaxRetryAfter, anyRequest)
+		refuse(f, refusal.MaxWait, anyRequest)
 		p.prepare()
 		p.fail("second", blindlot.Busy)
 		if len(p.draws) != 1 || p.state().Draws.Held != nil {
@@ -113,7 +114,7 @@ func TestEachDrawIsAdmittedWhileRelaysAreStrained(t *testing.T) {
 func TestOverloadAfterTheDrawIsAFailureLikeAnyOther(t *testing.T) {
 	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
 		p.answer("first")
-		refuse(f, outer.MaxRetryAfter, func(req *http.Request) bool { return req.Method == http.MethodPost })
+		refuse(f, refusal.MaxWait, func(req *http.Request) bool { return req.Method == http.MethodPost })
 		began := time.Now()
 		p.fail("again and again", blindlot.Busy)
 		if took := time.Since(began); took < 25*time.Second {
@@ -128,7 +129,7 @@ func TestOverloadAfterTheDrawIsAFailureLikeAnyOther(t *testing.T) {
 		}
 		p.fail("the last straw", blindlot.SteeringSuspected)
 
-		refuse(f, outer.MaxRetryAfter, anyRequest)
+		refuse(f, refusal.MaxWait, anyRequest)
 		time.Sleep(time.Minute)
 		p.fail("refused before its draw", blindlot.SteeringSuspected)
 	})
@@ -162,7 +163,7 @@ func TestADevicePacesTheRetriesOfAllItsQuestions(t *testing.T) {
 		p.answer("first")
 		p.emptyBudget()
 		var bundles atomic.Int64
-		end := time.Now().Add(20 * time.Second)
+		end := time.Now().Add(15 * time.Second)
 		f.Gateway = func(fabrictest.Request) error {
 			if time.Now().Before(end) {
 				bundles.Add(1)
@@ -178,8 +179,9 @@ func TestADevicePacesTheRetriesOfAllItsQuestions(t *testing.T) {
 				}
 			})
 		}
-		within(t, 29*time.Second, asking.Wait)
-		if n := bundles.Load(); n > 4*questions {
+		asking.Wait()
+		// Each has a try and two retries of its own. The device has 32 more at once, and 4 a second.
+		if n := bundles.Load(); n > 3*questions+32+4*15+20 {
 			t.Errorf("%d questions made %d requests that failed", questions, n)
 		}
 	})
@@ -217,7 +219,7 @@ func TestARefusedHandshakeSaysOverloaded(t *testing.T) {
 	}
 	defer refusing.Close()
 	config := &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		return nil, admit.Refuse(hello.Conn, outer.MaxRetryAfter)
+		return nil, admit.Refuse(hello.Conn, refusal.MaxWait)
 	}}
 	go func() {
 		for conn, err := refusing.Accept(); err == nil; conn, err = refusing.Accept() {

@@ -3,6 +3,8 @@ package blindlot
 import (
 	"math/rand/v2"
 	"time"
+
+	"larchmere.example/blindlot/internal/admit/refusal"
 )
 
 const (
@@ -132,7 +134,7 @@ func (p *plan) afterOverload(asked time.Duration, sent bool, left time.Duration)
 	case p.seated:
 		// The servers may know its seat, so what they ask for must not end it or hold it back.
 		asked = 0
-	case asked > left:
+	case asked > left || asked == refusal.MaxWait*time.Second && left < 2*asked:
 		return 0, false
 	}
 	return min(max(wait, backoff(p.overloads-1), jitter(asked)), jitter(left*3/5)), true

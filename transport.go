@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"time"
 
+	"larchmere.example/blindlot/internal/admit/refusal"
 	"larchmere.example/blindlot/internal/http1"
 	"larchmere.example/blindlot/internal/ohttp"
 	"larchmere.example/blindlot/internal/problem"
@@ -121,11 +122,7 @@ func send(ctx context.Context, via http.RoundTripper, url string, header http.He
 	}
 	header["User-Agent"] = []string{""}
 	req.Header = header
-	resp, err := via.RoundTrip(req)
-	if refusal := refusedHandshake(err); refusal != nil {
-		return refusal, nil
-	}
-	return resp, err
+	return refusal.RoundTrip(via, req)
 }
 
 // neverSent reports whether a request failed for want of a connection.
@@ -176,7 +173,7 @@ func unexpected(resp *http.Response) *fault {
 	if f.blame == blameSeat || f.blame == blameBusy {
 		f.blame = blamePath // outside the encapsulation, nobody knows the seat
 	}
-	f.retryAfter = retryAfter(resp)
+	f.retryAfter, _ = refusal.Wait(resp)
 	return f
 }
 

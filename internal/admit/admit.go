@@ -11,15 +11,14 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"larchmere.example/blindlot/internal/admit/refusal"
 	"larchmere.example/blindlot/internal/link/sock"
-	"larchmere.example/blindlot/internal/outer"
 	"larchmere.example/blindlot/internal/problem"
 	"larchmere.example/blindlot/internal/serve"
 )
@@ -29,8 +28,6 @@ const (
 	// after which a phone asks a second server.
 	newTarget   = 50 * time.Millisecond
 	begunTarget = 200 * time.Millisecond
-
-	maxWait = outer.MaxRetryAfter
 )
 
 // ErrOverloaded is the cause of a Gate's refusals.
@@ -140,7 +137,7 @@ func (l *lane) take() (wait int, ok bool) {
 	now := time.Now()
 	ok = !l.valve.engaged || l.valve.take(now.Sub(l.last))
 	l.last = now
-	return int(l.valve.wait), ok
+	return min(int(l.valve.wait), refusal.MaxWait), ok
 }
 
 // Guard makes a listener's config take each connection as new work. A refused one gets an alert
@@ -159,8 +156,7 @@ func (g *Gate) Guard(config *tls.Config) {
 // Refuse answers a ClientHello with the alert that asks a phone to stay away for some seconds.
 // It closes conn, so that crypto/tls sends no alert of its own, and returns ErrOverloaded.
 func Refuse(conn net.Conn, wait int) error {
-	const alertRecord, fatal = 21, 2
-	_, _ = conn.Write([]byte{alertRecord, 3, 3, 0, 2, fatal, byte(outer.OverloadAlert + wait)}) // the phone may have gone
+	_, _ = conn.Write(refusal.Alert(wait)) // the phone may have gone
 	_ = conn.Close()
 	return ErrOverloaded
 }
@@ -171,13 +167,12 @@ func (g *Gate) Admit(w http.ResponseWriter, first bool) bool {
 	if !first {
 		if wait, ok := g.fresh.take(); !ok {
 			g.requests.Inc()
-			w.Header().Set("Retry-After", strconv.Itoa(wait))
-			problem.Write(w, problem.Overloaded)
+			refusal.Write(w, wait)
 			return false
 		}
 	}
 	if g.fresh.engaged.Load() {
-		w.Header().Set(outer.LoadField, outer.LoadHigh)
+		w.Header().Set(refusal.LoadField, refusal.LoadHigh)
 	}
 	return true
 }

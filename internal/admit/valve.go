@@ -23,6 +23,8 @@ const (
 	bearable = 0.2
 	// maxGrowth is the most seconds that the wait for refused phones grows by in a second.
 	maxGrowth = 4
+	// maxWait is above what phones can be told, so that a lull of a tick or two does not show.
+	maxWait = 40
 )
 
 // A valve limits one kind of work to the rate that holds a queue's delay at a target.

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"larchmere.example/blindlot/internal/admit/refusal"
 	"larchmere.example/blindlot/internal/checkpoint"
 	"larchmere.example/blindlot/internal/drill/record"
 	"larchmere.example/blindlot/internal/drill/timing"
@@ -116,7 +117,7 @@ func (s *share) salvage(ctx context.Context) error {
 func (s *share) readLog(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	client := &http.Client{Transport: s.config.NewTransport(), Timeout: 10 * time.Second}
+	client := &http.Client{Transport: refusal.Patient{Transport: s.config.NewTransport()}, Timeout: 10 * time.Second}
 	defer client.CloseIdleConnections()
 	for {
 		head, entries, err := s.fetchLog(ctx, client)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot"
+	"larchmere.example/blindlot/internal/admit/refusal"
 	"larchmere.example/blindlot/internal/config"
 	"larchmere.example/blindlot/internal/drill/check"
 	"larchmere.example/blindlot/internal/drill/hostile"
@@ -139,7 +140,7 @@ func (s *share) playLoad(ctx context.Context) error {
 
 // arm returns the adversary of this share's targeted devices.
 func (s *share) arm() (*hostile.Adversary, error) {
-	client := &http.Client{Transport: s.config.NewTransport(), Timeout: 10 * time.Second}
+	client := &http.Client{Transport: refusal.Patient{Transport: s.config.NewTransport()}, Timeout: 10 * time.Second}
 	return hostile.New(hostile.Options{
 		Plan: s.plan, ShareIndex: s.Index, Start: s.Clock.Start, History: s.history, Folder: s.folder, Root: s.root, HTTP: client,
 		ReadLog: func(ctx context.Context) ([][]byte, error) {

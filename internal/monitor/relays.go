@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"larchmere.example/blindlot/internal/admit/refusal"
 	"larchmere.example/blindlot/internal/checkpoint"
 	"larchmere.example/blindlot/internal/tiles"
 	"larchmere.example/blindlot/internal/trustroot"
@@ -31,10 +32,10 @@ type offer struct {
 
 func newClient(root *trustroot.Root) *http.Client {
 	return &http.Client{
-		Transport: &http.Transport{
+		Transport: refusal.Patient{Transport: &http.Transport{
 			TLSClientConfig:     &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: root.CertPool()},
 			MaxIdleConnsPerHost: tiles.Parallel, IdleConnTimeout: time.Minute,
-		},
+		}},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 }

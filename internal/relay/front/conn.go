@@ -18,7 +18,10 @@ import (
 	"larchmere.example/blindlot/internal/problem"
 )
 
-const idleTime = 2 * time.Minute
+const (
+	idleTime = 2 * time.Minute
+	viewPath = "/v1/view"
+)
 
 var errVersion = problem.New(problem.Malformed, "an encapsulated request needs HTTP/1.1 or HTTP/2")
 
@@ -182,7 +185,7 @@ func (c *conn) serveOther(r *reply, req *http.Request) (returned bool) {
 		}
 	}()
 	w := newResponseWriter(r)
-	if admit := c.server.Admit; admit == nil || admit(w, !c.used) {
+	if admit := c.server.Admit; admit == nil || req.URL.Path != viewPath || admit(w, !c.used) {
 		c.server.Other.ServeHTTP(w, req)
 	}
 	w.finish()

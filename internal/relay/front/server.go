@@ -27,7 +27,7 @@ type Server struct {
 	// OHTTP takes encapsulated requests, and Other all the rest, which have no body.
 	OHTTP hop.Acceptor
 	Other http.Handler
-	// Admit, if set, is asked before Other serves an HTTP/1.1 request, and answers one that it refuses.
+	// Admit, if set, is asked before Other serves a view over HTTP/1.1, and answers one that it refuses.
 	// first says that the request is its connection's first.
 	Admit func(w http.ResponseWriter, first bool) bool
 	// MaxConns is the number of connections at which those that have been idle
