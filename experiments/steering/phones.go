@@ -37,7 +37,7 @@ type phones struct {
 // ask plays the plan's ordinary and targeted questions, and records them.
 func ask(plan *workload.Plan, p policy, f *fleet, out *record.Writer) {
 	ps := &phones{policy: p, fleet: f, client: newClient(), start: time.Now().Add(plan.WarmupS.Duration()), devices: map[uint64]*draw.State{}}
-	run := &record.Run{Start: ps.start, Share: workload.Share{Count: 1}, Nodes: plan.Scale.Nodes}
+	run := &record.Run{Start: ps.start, Share: record.Share{Count: 1}, Nodes: plan.Scale.Nodes}
 	for _, seat := range plan.Compromised() {
 		run.Compromised = append(run.Compromised, uint32(seat))
 	}
