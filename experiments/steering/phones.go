@@ -42,8 +42,9 @@ func ask(plan *workload.Plan, p policy, f *fleet, out *record.Writer) {
 		run.Compromised = append(run.Compromised, uint32(seat))
 	}
 	out.Add(run)
+	whole := workload.Share{Count: 1}
 	var all sync.WaitGroup
-	for _, questions := range []iter.Seq[workload.Question]{plan.Questions(run.Share), plan.TargetedQuestions(workload.Share{Count: 1})} {
+	for _, questions := range []iter.Seq[workload.Question]{plan.Questions(whole), plan.TargetedQuestions(whole)} {
 		all.Go(func() {
 			for q := range questions {
 				time.Sleep(time.Until(ps.start.Add(q.At)))
