@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"larchmere.example/blindlot"
-	"larchmere.example/blindlot/internal/admit"
 	"larchmere.example/blindlot/internal/admit/refusal"
 	"larchmere.example/blindlot/internal/draw"
 	"larchmere.example/blindlot/internal/fabrictest"
@@ -219,7 +218,8 @@ func TestARefusedHandshakeSaysOverloaded(t *testing.T) {
 	}
 	defer refusing.Close()
 	config := &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		return nil, admit.Refuse(hello.Conn, refusal.MaxWait)
+		hello.Conn.Write(refusal.Alert(refusal.MaxWait))
+		return nil, errors.Join(problem.Overloaded, hello.Conn.Close())
 	}}
 	go func() {
 		for conn, err := refusing.Accept(); err == nil; conn, err = refusing.Accept() {

@@ -8,7 +8,6 @@ package admit
 import (
 	"context"
 	"crypto/tls"
-	"net"
 	"net/http"
 	"os"
 	"sync"
@@ -134,11 +133,19 @@ func (l *lane) take() (wait int, ok bool) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	now := time.Now()
-	ok = !l.valve.engaged || l.valve.take(now.Sub(l.last))
-	l.last = now
-	return min(int(l.valve.wait), refusal.MaxWait), ok
+	l.room()
+	return l.wait(), !l.valve.engaged || l.valve.take()
 }
+
+// room brings the valve's credit up to date, and reports whether it is enough for one more.
+func (l *lane) room() bool {
+	now := time.Now()
+	l.valve.earn(now.Sub(l.last))
+	l.last = now
+	return !l.valve.engaged || l.valve.credit >= 1
+}
+
+func (l *lane) wait() int { return min(int(l.valve.wait), refusal.MaxWait) }
 
 // Guard makes a listener's config take each connection as new work. A refused one gets an alert
 // in answer to its ClientHello.
@@ -149,16 +156,11 @@ func (g *Gate) Guard(config *tls.Config) {
 			return nil, nil
 		}
 		g.connections.Inc()
-		return nil, Refuse(hello.Conn, wait)
+		// The phone may have gone. Closing stops crypto/tls from sending an alert of its own.
+		_, _ = hello.Conn.Write(refusal.Alert(wait))
+		_ = hello.Conn.Close()
+		return nil, ErrOverloaded
 	}
-}
-
-// Refuse answers a ClientHello with the alert that asks a phone to stay away for some seconds.
-// It closes conn, so that crypto/tls sends no alert of its own, and returns ErrOverloaded.
-func Refuse(conn net.Conn, wait int) error {
-	_, _ = conn.Write(refusal.Alert(wait)) // the phone may have gone
-	_ = conn.Close()
-	return ErrOverloaded
 }
 
 // Admit takes a request as new work, and reports whether to serve it. If not, it has answered it.

@@ -46,9 +46,13 @@ type valve struct {
 	slack   int // ticks in a row with refusals and next to no delay
 }
 
-// take reports whether one more may pass. elapsed is the time since the last call.
-func (v *valve) take(elapsed time.Duration) bool {
+// earn adds the credit for some time that has passed.
+func (v *valve) earn(elapsed time.Duration) {
 	v.credit = min(v.credit+v.flow*elapsed.Seconds(), max(v.flow*2*tick.Seconds(), 10))
+}
+
+// take reports whether one more may pass.
+func (v *valve) take() bool {
 	if v.credit < 1 {
 		v.refused++
 		return false

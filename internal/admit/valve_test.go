@@ -34,11 +34,10 @@ func (m *model) offer(load float64, length time.Duration) (o outcome) {
 			gap := min(time.Duration(m.rand.ExpFloat64()*float64(service)/load), left)
 			o.busy += min(gap, m.queue).Seconds() / length.Seconds()
 			m.queue, left = max(m.queue-gap, 0), left-gap
-			if left == 0 {
-				m.credit += m.flow * gap.Seconds()
+			if m.earn(gap); left == 0 {
 				break
 			}
-			if m.engaged && !m.take(gap) {
+			if m.engaged && !m.take() {
 				o.refused++
 				continue
 			}
@@ -88,7 +87,8 @@ func TestBurstsAndStallsAreNotOverload(t *testing.T) {
 func TestADelayThatIsNotOfItsMakingLeavesALightLoadAlone(t *testing.T) {
 	v := valve{target: newTarget}
 	for range time.Minute / tick {
-		if v.step(time.Second, 1); v.engaged && !v.take(tick) {
+		v.step(time.Second, 1)
+		if v.earn(tick); v.engaged && !v.take() {
 			t.Fatal("20 a second were too many")
 		}
 	}

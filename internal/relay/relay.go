@@ -72,11 +72,10 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	r := &relay{gateways: newGateways(cfg), outcomes: outcome.Register(env.Metrics, "relay")}
 	r.forwarded, r.abandoned, r.resent = r.outcomes.Of("forwarded"), r.outcomes.Of("abandoned"), r.outcomes.Of("resent")
 	r.gate = admit.New(env, r.queueing.look)
-	r.gate.Guard(public)
 	mux := http.NewServeMux()
 	mux.Handle("GET /v1/view", log.Handler())
 	mux.Handle("GET /log/", log.Handler())
-	server := &front.Server{OHTTP: r.accept, Other: mux, Admit: r.gate.Admit}
+	server := &front.Server{OHTTP: r.accept, Other: mux, Gate: r.gate}
 	env.Gauge("blindlot_relay_connections", "Open HTTP/1.1 connections from phones.", func() float64 { return float64(server.Connections()) })
 	env.Ready("gateways", func() error {
 		if ctx.Err() != nil {

@@ -3,6 +3,7 @@ package serve
 import (
 	"context"
 	"crypto/tls"
+	"net"
 	"net/http"
 
 	"larchmere.example/blindlot/internal/link"
@@ -13,7 +14,11 @@ import (
 // HTTP requests finish. accept runs on a goroutine of its own for each connection
 // that asks for a link, and owns it.
 func Links(ctx context.Context, addr string, config *tls.Config, h http.Handler, accept func(*tls.Conn)) error {
-	return Split(ctx, addr, link.ServerConfig(config, "h2", "http/1.1"), h, func(conn *tls.Conn) bool {
+	l, err := sock.Listen(ctx, addr)
+	if err != nil {
+		return err
+	}
+	return Split(ctx, l, link.ServerConfig(config, "h2", "http/1.1"), h, func(conn *tls.Conn) bool {
 		isLink := conn.ConnectionState().NegotiatedProtocol == link.Protocol
 		if isLink {
 			accept(conn)
@@ -22,13 +27,9 @@ func Links(ctx context.Context, addr string, config *tls.Config, h http.Handler,
 	})
 }
 
-// Split offers each TLS connection at addr to take, on a goroutine of its own, and
+// Split offers each TLS connection on l to take, on a goroutine of its own, and
 // serves h on those that it declines. When ctx ends it lets h's requests finish.
-func Split(ctx context.Context, addr string, config *tls.Config, h http.Handler, take func(*tls.Conn) bool) error {
-	l, err := sock.Listen(ctx, addr)
-	if err != nil {
-		return err
-	}
+func Split(ctx context.Context, l net.Listener, config *tls.Config, h http.Handler, take func(*tls.Conn) bool) error {
 	defer l.Close()
 	web := sock.NewHandoff(l.Addr())
 	go sock.Serve(ctx, l, config, func(conn *tls.Conn) {

@@ -185,7 +185,7 @@ func (c *conn) serveOther(r *reply, req *http.Request) (returned bool) {
 		}
 	}()
 	w := newResponseWriter(r)
-	if admit := c.server.Admit; admit == nil || req.URL.Path != viewPath || admit(w, !c.used) {
+	if gate := c.server.Gate; gate == nil || req.URL.Path != viewPath || gate.Admit(w, !c.used) {
 		c.server.Other.ServeHTTP(w, req)
 	}
 	w.finish()

@@ -17,7 +17,9 @@ import (
 	"syscall"
 	"time"
 
+	"larchmere.example/blindlot/internal/admit"
 	"larchmere.example/blindlot/internal/hop"
+	"larchmere.example/blindlot/internal/link/sock"
 	"larchmere.example/blindlot/internal/outer"
 	"larchmere.example/blindlot/internal/serve"
 )
@@ -27,9 +29,8 @@ type Server struct {
 	// OHTTP takes encapsulated requests, and Other all the rest, which have no body.
 	OHTTP hop.Acceptor
 	Other http.Handler
-	// Admit, if set, is asked before Other serves a view over HTTP/1.1, and answers one that it refuses.
-	// first says that the request is its connection's first.
-	Admit func(w http.ResponseWriter, first bool) bool
+	// Gate, if set, admits connections, and views over HTTP/1.1.
+	Gate *admit.Gate
 	// MaxConns is the number of connections at which those that have been idle
 	// longest are closed. The default leaves a tenth of the process's descriptors.
 	MaxConns int
@@ -51,7 +52,15 @@ func (s *Server) Serve(ctx context.Context, addr string, config *tls.Config) err
 		}
 		s.MaxConns = int(min(limit.Cur, 1<<20) / 10 * 9)
 	}
+	l, err := sock.Listen(ctx, addr)
+	if err != nil {
+		return err
+	}
 	config = config.Clone()
+	if s.Gate != nil {
+		l = s.Gate.Door(l)
+		s.Gate.Guard(config)
+	}
 	config.NextProtos = []string{"http/1.1", "h2"}
 	config.DynamicRecordSizingDisabled = true
 	// A resumed handshake saves next to nothing over a new one with P-256, and
@@ -67,7 +76,7 @@ func (s *Server) Serve(ctx context.Context, addr string, config *tls.Config) err
 		defer close(drained)
 		s.drain()
 	})
-	err := serve.Split(ctx, addr, config, mux, func(c *tls.Conn) bool {
+	err = serve.Split(ctx, l, config, mux, func(c *tls.Conn) bool {
 		if c.ConnectionState().NegotiatedProtocol == "h2" {
 			return false
 		}

@@ -1,0 +1,71 @@
+package admit
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"larchmere.example/blindlot/internal/admit/refusal"
+	"larchmere.example/blindlot/internal/link/sock"
+	"larchmere.example/blindlot/internal/serve"
+)
+
+func TestAGateRefusesConnectionsWhileAQueueStands(t *testing.T) {
+	var delay atomic.Int64
+	g := New(serve.NewEnv("test"), func() time.Duration { return time.Duration(delay.Load()) })
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	go g.Run(ctx)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { g.Admit(w, true) }))
+	l, err := sock.Listen(ctx, "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server.Listener.Close()
+	server.Listener, server.TLS, server.Config.ErrorLog = g.Door(l), new(tls.Config), log.New(io.Discard, "", 0)
+	g.Guard(server.TLS)
+	server.StartTLS()
+	defer server.Close()
+
+	// Each call is a crowd of phones on new connections. None may meet anything but an answer or a refusal.
+	crowd := func() (refused, warned int64) {
+		var phones sync.WaitGroup
+		for range 50 {
+			phones.Go(func() {
+				req, _ := http.NewRequestWithContext(ctx, http.MethodGet, server.URL, nil)
+				req.Close = true
+				resp, err := refusal.RoundTrip(server.Client().Transport, req)
+				if err != nil {
+					t.Error(err)
+					return
+				}
+				defer resp.Body.Close()
+				if _, is := refusal.Wait(resp); is {
+					atomic.AddInt64(&refused, 1)
+				} else if resp.Header.Get(refusal.LoadField) == refusal.LoadHigh {
+					atomic.AddInt64(&warned, 1)
+				}
+			})
+		}
+		phones.Wait()
+		return refused, warned
+	}
+	delay.Store(int64(time.Second))
+	for refused, warned := crowd(); (refused == 0 || warned == 0) && !t.Failed(); {
+		refused, warned = crowd()
+	}
+	delay.Store(0)
+	for g.fresh.engaged.Load() && ctx.Err() == nil {
+		time.Sleep(tick)
+	}
+	if refused, warned := crowd(); refused+warned > 0 {
+		t.Errorf("with the queue gone, %d were refused and %d warned", refused, warned)
+	}
+}
