@@ -165,6 +165,7 @@ func TestFaultsOfTheSeatCostOneRedraw(t *testing.T) {
 			f.Engine = func(ctx context.Context, q *fabrictest.Question, write fabrictest.Writer) error {
 				if q.Seat == seat {
 					<-ctx.Done()
+					return ctx.Err()
 				}
 				return fabrictest.Echo(ctx, q, write)
 			}
