@@ -110,7 +110,7 @@ func (l *lookout) doubt(a allowance, size int, silent func()) {
 
 type lookoutKey struct{}
 
-// context returns the context for the request.
+// context returns the context for the request. It must follow doubt, whose hook on the dial it copies.
 func (l *lookout) context(ctx context.Context) context.Context {
 	return httptrace.WithClientTrace(context.WithValue(ctx, lookoutKey{}, l), &l.trace)
 }

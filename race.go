@@ -91,10 +91,11 @@ func (h *heat[T]) ask(place int) {
 	ctx, s, began := h.ctx, pick(h.urls, h.first+int64(place)*h.among.step), time.Now()
 	if path := &h.among.path; !path.justHeard(s.url) {
 		watch := newLookout(path)
-		if ctx = watch.context(ctx); place == 0 && len(h.urls) > 1 && h.allow.slack > 0 {
+		if place == 0 && len(h.urls) > 1 && h.allow.slack > 0 {
 			watch.doubt(h.allow, 0, func() { h.silent <- struct{}{}; go h.takeOver() })
 			defer watch.stop()
 		}
+		ctx = watch.context(ctx)
 	}
 	value, err := h.fetch(ctx, s.url)
 	h.results <- &result[T]{s, value, err, time.Since(began)}
