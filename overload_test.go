@@ -207,6 +207,20 @@ func TestAShardThatIsDownGetsAnotherToken(t *testing.T) {
 	}
 }
 
+// A refusal that no attempt met is not about the token. Heeding it would let a gateway drain a wallet unnoticed.
+func TestATokenThatWasNeverSentIsNotGivenUp(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		f.Log.Update(func(m *manifest.Manifest) { m.Ledger[0].Shards = []uint16{0, 1} })
+		p.answer("first")
+		before := len(p.state().Wallet.Tokens)
+		f.Gateway = func(fabrictest.Request) error { return problem.LedgerUnavailable }
+		p.fail("second", blindlot.Unavailable)
+		if after := len(p.state().Wallet.Tokens); len(p.seals) != 1 || after != before {
+			t.Errorf("after %d more attempts, %d of %d tokens are left", len(p.seals)-1, after, before)
+		}
+	})
+}
+
 func TestARefusedHandshakeSaysOverloaded(t *testing.T) {
 	t.Parallel()
 	f := fabrictest.New(20)

@@ -73,10 +73,10 @@ func (q *question) tokenAtHand(snap *snapshot) (t *device.Token, err error) {
 const maxSwaps = 3
 
 // swapToken gives up a token whose shard of the ledger is down, for one that may lie on another.
-// It sends nobody to the issuer for that.
+// It sends nobody to the issuer for that, and keeps a token that no ledger can have seen.
 func (q *question) swapToken() {
 	snap := q.client.latest.Load()
-	if q.token == nil || q.swaps == maxSwaps {
+	if q.token == nil || !q.tokenLeft || q.swaps == maxSwaps {
 		return
 	}
 	if epoch, _ := snap.Manifest().LedgerEpoch(manifest.Tokens, q.token.Epoch); len(epoch.Shards) < 2 {
