@@ -171,6 +171,14 @@ func (c *Conn) read(req *http.Request) (*http.Response, error) {
 	}
 }
 
+// drained reports whether nothing has come after the response, here or inside TLS. It makes no system call.
+func (c *Conn) drained() bool {
+	c.socket.dry = true
+	_, err := c.in.Peek(1)
+	c.socket.dry = false
+	return errors.Is(err, errDry)
+}
+
 // unanswered is a failure before the first byte of a response.
 type unanswered struct{ err error }
 
@@ -252,7 +260,7 @@ func (x *exchange) end(whole bool) {
 		return
 	}
 	c := x.conn
-	if x.unwatch() && whole && !x.last && c.in.Buffered() == 0 {
+	if x.unwatch() && whole && !x.last && c.drained() {
 		if done, err := x.wrote(writeGrace); done && err == nil && c.state.CompareAndSwap(busy, idle) {
 			if c.freed != nil {
 				c.freed()

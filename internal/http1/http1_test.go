@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"log"
 	"net"
@@ -216,6 +217,28 @@ func TestBadResponses(t *testing.T) {
 		f := serve(t, raw(reply))
 		if got, err := f.do(t.Context(), http.MethodGet, nil); got != "ok" || len(f.idle) > 0 {
 			t.Errorf("%s: got %q, %v, with %d idle", name, got, err, len(f.idle))
+		}
+	}
+}
+
+// A long body is read past the connection's own buffer, so what follows it waits inside TLS.
+func TestBytesAfterALongResponseAreNoAnswerToTheNextRequest(t *testing.T) {
+	body := strings.Repeat("x", 8000)
+	f := serve(t, func(w http.ResponseWriter, _ *http.Request) {
+		conn, in, _ := http.NewResponseController(w).Hijack()
+		defer conn.Close()
+		conn.Write(fmt.Appendf(nil, "HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%sHTTP/1.1 200 OK\r\nContent-Length: 5\r\n\r\nstray", len(body), body))
+		io.Copy(io.Discard, in)
+	})
+	f.server.TLS.DynamicRecordSizingDisabled = true // so that it is all one record
+	for range 2 {
+		resp, err := f.start(t.Context(), http.MethodGet, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		got := bytes.NewBuffer(make([]byte, 0, 2*len(body)))
+		if _, err := got.ReadFrom(resp.Body); err != nil || got.String() != body {
+			t.Fatalf("got %.20q, %v", got, err)
 		}
 	}
 }

@@ -1,6 +1,12 @@
 package http1
 
-import "net"
+import (
+	"net"
+	"os"
+)
+
+// errDry is a time-out, the only failure to read that a TLS connection survives.
+var errDry = os.ErrDeadlineExceeded
 
 // A corked socket holds back what a handshake writes until it next reads. So the handshake's last
 // flight shares a packet with the first request, and the server wakes once for the two.
@@ -8,9 +14,13 @@ type corked struct {
 	net.Conn
 	holding bool // only during the handshake
 	held    []byte
+	dry     bool // reads fail with errDry
 }
 
 func (c *corked) Read(p []byte) (int, error) {
+	if c.dry {
+		return 0, errDry
+	}
 	if c.holding {
 		if err := c.flush(); err != nil {
 			return 0, err
