@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 )
 
 // WriteFile replaces the file at path. After a crash the file is whole, old or
@@ -35,6 +36,9 @@ func WriteFrom(path string, r io.Reader, perm fs.FileMode) error {
 
 func tempPattern(name string) string { return "." + name + ".tmp*" }
 
+// tempEnd tells what os.CreateTemp makes of that pattern from somebody's own file, such as .config.tmpl.
+var tempEnd = regexp.MustCompile(`\.tmp[0-9]+$`)
+
 // Sweep removes from dir what a crash left of writes to the named files. A name may be a pattern.
 // The caller must hold a lock that keeps other writers out.
 func Sweep(dir string, names ...string) (err error) {
@@ -42,7 +46,9 @@ func Sweep(dir string, names ...string) (err error) {
 		left, globErr := fs.Glob(os.DirFS(dir), tempPattern(name))
 		err = errors.Join(err, globErr)
 		for _, temp := range left {
-			err = errors.Join(err, os.Remove(filepath.Join(dir, temp)))
+			if tempEnd.MatchString(temp) {
+				err = errors.Join(err, os.Remove(filepath.Join(dir, temp)))
+			}
 		}
 	}
 	return err

@@ -56,3 +56,17 @@ func TestSweepRemovesOnlyWhatACrashLeft(t *testing.T) {
 	SweepTree(root)
 	want(1)
 }
+
+func TestSweepLeavesFilesThatOnlyLookTemporary(t *testing.T) {
+	dir := t.TempDir()
+	names := []string{".config.tmpl", ".notes.tmp", ".state.tmp1.bak"}
+	for _, name := range names {
+		if err := os.WriteFile(filepath.Join(dir, name), nil, 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	SweepTree(dir)
+	if files, err := os.ReadDir(dir); err != nil || len(files) != len(names) {
+		t.Errorf("%v are left of %v: %v", files, names, err)
+	}
+}
