@@ -131,9 +131,6 @@ func (s *Summary) Report() (*Report, error) {
 	if s.NearRelays {
 		r.Notes = append(r.Notes, "Phones started at a relay on their own host, so the waits hold no network between the two.")
 	}
-	if shed := s.Errors[record.Shed]; shed > 0 {
-		r.Notes = append(r.Notes, fmt.Sprintf("The generator ran out of CPU or memory, and never asked %d questions. Each counts as an error.", shed))
-	}
 	r.Passed = len(r.Troubles) == 0 && len(r.Violations) == 0 &&
 		!slices.ContainsFunc(r.Rows, func(row Row) bool { return !row.OK && !row.BeyondBrief })
 	return r, nil
@@ -203,6 +200,16 @@ func (r *Report) addTroubles() {
 	replays := slices.ContainsFunc(s.Workload.Events, func(e workload.Event) bool { return e.Do == workload.ReplayAccepted })
 	if replays && !slices.ContainsFunc(slices.Collect(maps.Keys(s.Bad)), func(fate string) bool { return strings.HasPrefix(fate, record.ReplayedToken.String()) }) {
 		r.Troubles = append(r.Troubles, "replay_accepted found no token to replay")
+	}
+	// The servers were spared that load, and a row may allow errors or not cover its time.
+	shed := s.Errors[record.Shed]
+	for fate, n := range s.Bad {
+		if strings.HasSuffix(fate, record.Shed) {
+			shed += n
+		}
+	}
+	if shed > 0 {
+		r.Troubles = append(r.Troubles, fmt.Sprintf("the generator ran out of CPU or memory, and never asked %d questions", shed))
 	}
 	if r.Answered == 0 {
 		r.Troubles = append(r.Troubles, "no question was answered")

@@ -206,6 +206,17 @@ func TestTextStaysTextInThePage(t *testing.T) {
 	}
 }
 
+// No row need cover a question that was shed, and none counts a replay that was never sent.
+func TestARunThatShedAnythingFails(t *testing.T) {
+	plan := planWith(t, "", `{"metric": "error_share", "window_s": [0, 5], "max": 0}`)
+	for _, shed := range []record.Question{{At: 7 * sec}, {At: sec, Purpose: record.ReplayedToken}} {
+		shed.Result, shed.Error, shed.Attempts = record.Failed, record.Shed, []record.Attempt{}
+		if r := judge(t, plan, all(questions(95, record.Question{At: sec}), questions(1, shed))...); r.Passed {
+			t.Errorf("a run passed that never made a request of the kind %q", shed.Purpose)
+		}
+	}
+}
+
 func TestShedQuestionsAreErrorsOfTheGenerators(t *testing.T) {
 	plan := planWith(t, "", `{"metric": "error_share", "window_s": [0, 12], "max": 0.01},
 		{"metric": "added_first_p99_ms", "window_s": [0, 12], "max": 1000}`)
@@ -216,7 +227,7 @@ func TestShedQuestionsAreErrorsOfTheGenerators(t *testing.T) {
 	if r.Passed || r.Rows[0].Value != 0.05 || r.Rows[1].Value != infinite || r.Errors[record.Shed] != 5 {
 		t.Errorf("passed %v, with rows %+v and errors %v", r.Passed, r.Rows, r.Errors)
 	}
-	if notes := strings.Join(r.Notes, " "); !strings.Contains(notes, "never asked 5 questions") {
-		t.Errorf("the notes are %q", notes)
+	if troubles := strings.Join(r.Troubles, " "); !strings.Contains(troubles, "never asked 5 questions") {
+		t.Errorf("the troubles are %q", troubles)
 	}
 }
