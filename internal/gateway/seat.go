@@ -67,7 +67,7 @@ var nodePatience = link.Patience{
 
 // serving returns the seat's node if it takes questions.
 func (s *seat) serving() *node {
-	if n := s.node.Load(); n != nil && n.Serving && !n.link.Suspect() {
+	if n := s.node.Load(); n != nil && n.Serving && !n.link.Silent() {
 		return n
 	}
 	return nil

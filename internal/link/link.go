@@ -14,6 +14,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -115,6 +116,7 @@ func (l *Link) Run() error {
 	}
 	l.sock.Abort()
 	l.suspect.Store(true)
+	l.silentAt.Store(math.MaxUint64)
 
 	l.mu.Lock()
 	streams := l.streams
@@ -150,7 +152,8 @@ func (l *Link) Abort() { l.sock.Abort() }
 // answer to a probe.
 func (l *Link) Suspect() bool { return l.suspect.Load() }
 
-// Silent reports whether the peer is so late that a new stream would be abandoned at once.
+// Silent reports whether the link has failed, or its peer is so late that a new
+// stream would be abandoned at once.
 func (l *Link) Silent() bool { return l.silentAt.Load() > l.reads.Load() }
 
 // Backlog returns how many bytes wait for the peer, beyond what the kernel holds.

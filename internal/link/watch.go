@@ -26,7 +26,7 @@ type Patience struct {
 	// response has not begun end with ErrLost. After Dead, the link fails.
 	Suspect, Abandon, Unanswered, Dead time.Duration
 
-	// The first three of those are for a quiet fleet. They grow by up to this factor
+	// Abandon and Unanswered are for a quiet fleet. They grow by up to this factor
 	// while peers, or the watcher's own ticks, have lately been slow. They start so.
 	Stretch float64
 }
@@ -44,7 +44,7 @@ func (p Patience) stretchBy(delay time.Duration) float64 {
 }
 
 func (p Patience) stretched(factor float64) Patience {
-	for _, d := range []*time.Duration{&p.Suspect, &p.Abandon, &p.Unanswered} {
+	for _, d := range []*time.Duration{&p.Abandon, &p.Unanswered} {
 		*d = time.Duration(max(factor, 1) * float64(*d))
 	}
 	return p

@@ -13,7 +13,7 @@ func TestPatienceFollowsTheRecentDelays(t *testing.T) {
 	w := Watch(stopped, Patience{Tick: time.Second, Suspect: 20 * ms, Abandon: 60 * ms, Dead: time.Hour, Stretch: 8})
 	want := func(when string, abandon time.Duration) {
 		t.Helper()
-		if p := w.patience.stretched(w.stretch); p.Abandon != abandon || p.Suspect != abandon/3 || p.Dead != time.Hour {
+		if p := w.patience.stretched(w.stretch); p.Abandon != abandon || p.Suspect != 20*ms || p.Dead != time.Hour {
 			t.Errorf("%s: got %+v, want to abandon after %v", when, p, abandon)
 		}
 	}
