@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -21,6 +22,8 @@ const (
 	exile = 400 * time.Millisecond
 	// roundTime is how long a round of orders may take before it is given up for another.
 	roundTime = 8 * time.Second
+	// longestLapse is how long the attack may go without finishing a round, and still count as played.
+	longestLapse = 20 * time.Second
 )
 
 // An evictor takes each honest seat that a target draws out of the real manifest, and only then
@@ -46,21 +49,35 @@ func (k *attack) evictAfterDraw(ctx context.Context) (tactic, error) {
 	working, stop := context.WithCancel(ctx)
 	failed := make(chan error, 1)
 	go func() {
-		// A controller that is slow or changes leader fails an order, but does not end the attack.
-		var last error
-		for working.Err() == nil {
-			last = cmp.Or(e.work(ctx), last)
-		}
+		err := repeatRounds(working, func() error { return e.work(ctx) })
 		if half := (k.AtS + min(k.During()[1], k.Plan.DurationS)) / 2; e.lastOut.Before(k.Start.Add(half.Duration())) {
-			failed <- errors.Join(errors.New("no seat was evicted in the second half of the attack"), last)
+			err = errors.Join(errors.New("no seat was evicted in the second half of the attack"), err)
 		}
-		close(failed)
+		failed <- err
 	}()
 	return tactic{bundle: e.evict, ask: e.evict, undo: func(ctx context.Context) error {
 		stop()
 		defer operator.Close()
 		return errors.Join(<-failed, e.readmit(ctx))
 	}}, nil
+}
+
+// repeatRounds plays rounds until ctx ends. One that times out, as it does while the controller changes leader,
+// does not end the attack. It returns the first refusal, or the first failure that made too long a lapse.
+func repeatRounds(ctx context.Context, round func() error) (failure error) {
+	for finished := time.Now(); ctx.Err() == nil; {
+		err := round()
+		switch lapse := time.Since(finished); {
+		case err != nil && !errors.Is(err, context.DeadlineExceeded):
+			failure = cmp.Or(failure, err)
+		case lapse > longestLapse:
+			failure = cmp.Or(failure, errors.Join(fmt.Errorf("the controller confirmed no round of evictions for %v", lapse.Round(time.Second)), err))
+		}
+		if err == nil {
+			finished = time.Now()
+		}
+	}
+	return failure
 }
 
 func (e *evictor) evict(o *opened) reply {
