@@ -301,3 +301,24 @@ func TestTokens(t *testing.T) {
 		})
 	}
 }
+
+func TestLiveSeatsIsTheCountAtTheLastDraw(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		want := func(question string, live int) {
+			t.Helper()
+			if err := p.Refresh(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+			if a := p.answer(question); a.LiveSeats != live || a.Checkpoint.Size != f.Log.Size() {
+				t.Errorf("%s: drawn from %d seats, want %d; sealed under size %d of %d", question, a.LiveSeats, live, a.Checkpoint.Size, f.Log.Size())
+			}
+		}
+		p.prepare()
+		f.SetSeats(manifest.Draining, p.state().Draws.Held.Seat)
+		want("prepared before its seat drained", 20)
+		want("drawn now", 19)
+		p.prepare()
+		f.SetSeats(manifest.Out, p.state().Draws.Held.Seat)
+		want("moved", 18)
+	})
+}

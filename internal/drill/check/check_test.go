@@ -114,17 +114,32 @@ func add[R record.Record](w *record.Writer, records []R) {
 	}
 }
 
+// overtake gives the device the second manifest between the first question's Prepare and its asking.
+func (s *story) overtake() {
+	s.accept(1, 0, s.second)
+	s.q.Draws[0].Prepared = true
+}
+
+// outdate adds a later question, sealed under the second manifest, and returns its draw, which is from the first.
+func outdate(s *story) *record.Draw {
+	s.accept(1, 2*time.Second, s.second)
+	q := s.ask(1)
+	q.At, q.Attempts[0].Checkpoint = 3*time.Second, s.second
+	return &q.Draws[0]
+}
+
 const none = ""
 
 var stories = map[string]map[string]func(*story){
 	none: {
-		"one answer":                  func(*story) {},
-		"a replay that is refused":    func(s *story) { s.reuse(record.ReplayedToken); s.refuse() },
-		"the whole budget":            func(s *story) { s.redraw(4) },
-		"a manifest during the seal":  func(s *story) { s.accept(1, 2*time.Second, s.second) },
-		"a restart at the same seat":  func(s *story) { s.q.Draws = append(s.q.Draws, record.Draw{Seat: 4, Remembered: true}) },
-		"a seal to a draining seat":   func(s *story) { s.accept(1, 2*time.Second, s.second); s.ask(3).Attempts[0].Checkpoint = s.second },
-		"an unspent token sent again": func(s *story) { resend(s, true) },
+		"one answer":                               func(*story) {},
+		"a replay that is refused":                 func(s *story) { s.reuse(record.ReplayedToken); s.refuse() },
+		"the whole budget":                         func(s *story) { s.redraw(4) },
+		"a manifest during the seal":               func(s *story) { s.accept(1, 2*time.Second, s.second) },
+		"a restart at the same seat":               func(s *story) { s.q.Draws = append(s.q.Draws, record.Draw{Seat: 4, Remembered: true}) },
+		"a seal to a draining seat":                func(s *story) { s.accept(1, 2*time.Second, s.second); s.ask(3).Attempts[0].Checkpoint = s.second },
+		"an unspent token sent again":              func(s *story) { resend(s, true) },
+		"a draw prepared before the last manifest": func(s *story) { outdate(s).Prepared = true },
 		"an earned redraw": func(s *story) {
 			for i := range 31 {
 				s.ask(uint32(i % 5))
@@ -136,11 +151,11 @@ var stories = map[string]map[string]func(*story){
 		"another measurement":         func(s *story) { s.attempt.Measurement[0]++ },
 		"a node on another release":   func(s *story) { s.notes[0].Release = "B" },
 		"a checkpoint never accepted": func(s *story) { s.ask(0).Attempts[0].Checkpoint = s.second },
-		"a seat that is out":          func(s *story) { s.accept(1, 0, s.second); s.attempt.Checkpoint = s.second },
+		"a seat that is out":          func(s *story) { s.overtake(); s.attempt.Checkpoint = s.second },
 		"the adversary's word":        func(s *story) { s.after = append(s.after, &record.Breach{Promise: record.Unverified}) },
 	},
 	Fallbacks: {
-		"an older manifest": func(s *story) { s.accept(1, 0, s.second) },
+		"an older manifest": (*story).overtake,
 		"another seat opens": func(s *story) {
 			s.notes = append(s.notes, &record.Opened{Question: s.q.ID, Token: s.attempt.Token, Request: anonymous})
 		},
@@ -168,13 +183,14 @@ var stories = map[string]map[string]func(*story){
 		"expired": func(s *story) { s.q.Purpose = record.ExpiredToken },
 	},
 	UnfairDraws: {
-		"over the budget":              func(s *story) { s.redraw(5) },
-		"two free draws":               func(s *story) { s.q.Draws = append(s.q.Draws, s.q.Draws[0]) },
-		"a seat never drawn":           func(s *story) { s.q.Draws[0].Seat = 2 },
-		"a made-up memory":             func(s *story) { s.q.Draws[0].Remembered = true },
-		"a list that is not the log's": func(s *story) { s.q.Draws[0].LiveSeats = 4 },
-		"a draining seat":              func(s *story) { s.accept(1, 2*time.Second, s.second); s.ask(3).Draws[0].LiveSeats = 3 },
-		"below the floor":              func(s *story) { s.before[0].(*record.Run).Floor = 6 },
+		"a draw from a manifest that was outdated": func(s *story) { outdate(s) },
+		"over the budget":                          func(s *story) { s.redraw(5) },
+		"two free draws":                           func(s *story) { s.q.Draws = append(s.q.Draws, s.q.Draws[0]) },
+		"a seat never drawn":                       func(s *story) { s.q.Draws[0].Seat = 2 },
+		"a made-up memory":                         func(s *story) { s.q.Draws[0].Remembered = true },
+		"a list that is not the log's":             func(s *story) { s.q.Draws[0].LiveSeats = 4 },
+		"a draining seat":                          func(s *story) { s.accept(1, 2*time.Second, s.second); s.ask(3).Draws[0].LiveSeats = 3 },
+		"below the floor":                          func(s *story) { s.before[0].(*record.Run).Floor = 6 },
 	},
 	Exposure: {
 		"a favoured seat": func(s *story) {

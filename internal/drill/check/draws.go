@@ -75,9 +75,12 @@ func (c *checker) drew(q *record.Question, d record.Draw) {
 			genuine = true
 			break
 		}
+		if a.at < q.At && !d.Prepared {
+			break // the device had this one when the question was asked, so it drew from none older
+		}
 	}
 	if !genuine {
-		c.broke(UnfairDraws, "question %d drew seat %d from %d, and no manifest that its device accepted has it live among so many", q.ID, d.Seat, d.LiveSeats)
+		c.broke(UnfairDraws, "question %d drew seat %d from %d, and no manifest that its device then had has it live among so many", q.ID, d.Seat, d.LiveSeats)
 	} else if d.LiveSeats < c.run.Floor {
 		c.broke(UnfairDraws, "question %d drew from %d live seats, and the floor is %d", q.ID, d.LiveSeats, c.run.Floor)
 	}

@@ -56,7 +56,7 @@ func during[T any](note func(*asking, T)) func(context.Context, T) {
 
 func (a *asking) noteDraw(d probe.Draw) {
 	a.record.Draws = append(a.record.Draws, record.Draw{
-		Seat: d.Seat, LiveSeats: d.LiveSeats, Paid: d.Kind == probe.Paid, Remembered: d.Kind == probe.Remembered,
+		Seat: d.Seat, LiveSeats: d.LiveSeats, Paid: d.Kind == probe.Paid, Remembered: d.Kind == probe.Remembered, Prepared: d.Kind == probe.Prepared,
 	})
 }
 

@@ -164,7 +164,7 @@ func (r *Question) code(c *codec) {
 	list(c, &r.Draws, func(d *Draw) {
 		number(c, &d.Seat)
 		number(c, &d.LiveSeats)
-		c.flags(&d.Paid, &d.Remembered)
+		c.flags(&d.Paid, &d.Remembered, &d.Prepared)
 	})
 	list(c, &r.Attempts, func(a *Attempt) {
 		number(c, &a.At)

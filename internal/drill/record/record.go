@@ -157,7 +157,8 @@ type Draw struct {
 	Seat      uint32
 	LiveSeats int // in the manifest that it was drawn from
 	// Paid is a redraw from the budget. Remembered is no draw: a retry starts at its earlier seat.
-	Paid, Remembered bool
+	// Prepared was drawn before the question was asked.
+	Paid, Remembered, Prepared bool
 }
 
 // Attempt is one sealed sending of a question.
