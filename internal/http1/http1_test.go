@@ -26,7 +26,7 @@ type fixture struct {
 	dials  atomic.Int32
 }
 
-func serve(t *testing.T, handler http.HandlerFunc) *fixture {
+func serve(t testing.TB, handler http.HandlerFunc) *fixture {
 	f := &fixture{server: httptest.NewUnstartedServer(handler)}
 	f.server.Config.ErrorLog = log.New(io.Discard, "", 0)
 	f.server.StartTLS()
