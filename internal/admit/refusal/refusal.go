@@ -18,9 +18,10 @@ import (
 )
 
 const (
-	// LoadField is set to LoadHigh on a view from a relay that is turning phones away.
+	// LoadField is on a view from a relay that is turning phones away.
 	LoadField = "Blindlot-Load"
-	LoadHigh  = "high"
+	// LoadHigh is its value.
+	LoadHigh = "high"
 
 	// MaxWait is the longest wait, in seconds, that a server may ask for. It says that no end is in sight.
 	MaxWait = 31
