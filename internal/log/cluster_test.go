@@ -290,7 +290,9 @@ func (c *cluster) get(i int, path string) (status int, body []byte, header http.
 		return 0, nil, nil
 	}
 	defer resp.Body.Close()
-	body, _ = io.ReadAll(resp.Body)
+	if body, err = io.ReadAll(resp.Body); err != nil {
+		return 0, nil, nil
+	}
 	return resp.StatusCode, body, resp.Header
 }
 
