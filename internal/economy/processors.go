@@ -1,6 +1,7 @@
 package economy
 
 import (
+	"cmp"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -17,13 +18,15 @@ var current struct {
 	blocking int
 }
 
-// single is whether the process runs on one processor.
-var single atomic.Bool
+var inUse atomic.Int64 // zero until Use is called
+
+// InUse returns how many processors the process runs on.
+func InUse() int { return cmp.Or(int(inUse.Load()), processors) }
 
 // GiveWay lets the goroutines that are ready run first, if the process has one
 // processor. With more, that would wake a thread.
 func GiveWay() {
-	if single.Load() {
+	if InUse() == 1 {
 		runtime.Gosched()
 	}
 }
@@ -45,6 +48,6 @@ func change(f func()) {
 	if f(); current.wanted > 0 {
 		n := max(current.wanted, 1+min(current.blocking, 1))
 		runtime.GOMAXPROCS(n)
-		single.Store(n == 1)
+		inUse.Store(int64(n))
 	}
 }

@@ -138,7 +138,6 @@ func (a *attempt) Data(b *link.Batch, p []byte, last bool) {
 	if a.current != a {
 		return
 	}
-	a.relay.gateways.chunks.Add(1)
 	if a.kept = nil; a.phone.Send(b, p, last) {
 		a.stream.Hold()
 	}

@@ -15,15 +15,13 @@ import (
 )
 
 const (
-	// A gateway opens requests, and a relay writes chunks to phones, on the goroutine
-	// that reads them. So each link can use one core at each end, but fewer links batch
-	// better. A relay keeps textLanes links to each gateway for small requests, and uses
-	// one more of them for each requestRate requests or chunkRate chunks a second, which
-	// take about a quarter of a core. Another link carries large requests.
-	textLanes   = 4
-	requestRate = 2500
-	chunkRate   = 6000
-	rateWindow  = 200 * time.Millisecond
+	// A gateway opens requests on the goroutine that reads them, so each link can
+	// use one of its cores, but fewer links batch better. A relay keeps textLanes
+	// links to each gateway for small requests, and uses one more of them for each
+	// laneRate requests a second. Another link carries large requests.
+	textLanes  = 4
+	laneRate   = 2500
+	rateWindow = 200 * time.Millisecond
 	// These say how far a gateway may fall behind with reading a link,
 	// beyond what the kernel holds, before it counts as overloaded.
 	maxTextBacklog = 256 << 10
@@ -64,7 +62,6 @@ type gateways struct {
 	place Place
 
 	turn      atomic.Uint32 // counts small requests
-	chunks    atomic.Uint32 // counts the chunks of answers
 	moreLanes atomic.Uint32 // text lanes in use, beyond the first
 }
 
@@ -101,17 +98,11 @@ func (gs *gateways) connect(ctx context.Context, id *mtls.Identity) {
 	ticker := time.NewTicker(rateWindow)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
-		requests, chunks := gs.turn.Load(), gs.chunks.Load()
+		before := gs.turn.Load()
 		<-ticker.C
-		gs.moreLanes.Store(lanesFor(gs.turn.Load()-requests, gs.chunks.Load()-chunks) - 1)
+		gs.moreLanes.Store(min((gs.turn.Load()-before)*uint32(time.Second/rateWindow)/laneRate, textLanes-1))
 	}
 	lanes.Wait()
-}
-
-// lanesFor returns how many text lanes to use for the work of one rateWindow.
-func lanesFor(requests, chunks uint32) uint32 {
-	const windows = uint32(time.Second / rateWindow)
-	return min(1+max(requests*windows/requestRate, chunks*windows/chunkRate), textLanes)
 }
 
 func (g *gateway) run(ctx context.Context, slot *atomic.Pointer[lane], id *mtls.Identity, watcher *link.Watcher) {

@@ -4,14 +4,17 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -30,6 +33,8 @@ type echo struct {
 func (e *echo) Data(_ *link.Batch, p []byte, last bool) {
 	if e.body = append(e.body, p...); string(e.body) == "now" {
 		e.phone.Send(nil, e.body, true)
+	} else if last && bytes.HasPrefix(e.body, []byte("drip")) {
+		go e.drip()
 	} else if last {
 		time.AfterFunc(5*time.Millisecond, func() {
 			e.phone.Send(nil, e.body[:len(e.body)/2], false)
@@ -40,6 +45,18 @@ func (e *echo) Data(_ *link.Batch, p []byte, last bool) {
 		})
 	}
 }
+
+// drip answers in pieces of many sizes, so that some are left to the writers and some are not.
+func (e *echo) drip() {
+	for rest, i := e.body, 0; len(rest) > 0; i++ {
+		n := min(len(rest), 1+i*i%(maxLater+500))
+		e.phone.Send(nil, rest[:n], n == len(rest))
+		if rest = rest[n:]; i%7 == 0 {
+			time.Sleep(100 * time.Microsecond)
+		}
+	}
+}
+
 func (*echo) Drained(*link.Batch)                {}
 func (*echo) Closed(*link.Batch, *problem.Error) {}
 
@@ -149,6 +166,30 @@ func TestRequestsAsTheyComeOverTheWire(t *testing.T) {
 				t.Errorf("afterwards: %v", err)
 			} else if err == nil && resp.StatusCode != http.StatusOK {
 				t.Errorf("afterwards: status %d", resp.StatusCode)
+			}
+		})
+	}
+}
+
+func TestChunksKeepTheirOrder(t *testing.T) {
+	dial := start(t, 0)
+	var phones sync.WaitGroup
+	defer phones.Wait()
+	for range 40 {
+		phones.Go(func() {
+			conn, in := dial()
+			defer conn.Close()
+			for range 2 {
+				body := "drip" + strings.Repeat(rand.Text(), 8000)
+				fmt.Fprintf(conn, "%sContent-Length: %d\r\n\r\n%s", post, len(body), body)
+				resp, err := http.ReadResponse(in, nil)
+				if err != nil {
+					t.Error(err)
+					return
+				}
+				if got, err := io.ReadAll(resp.Body); err != nil || string(got) != body {
+					t.Errorf("%d bytes of %d came back, or out of order: %v", len(got), len(body), err)
+				}
 			}
 		})
 	}

@@ -32,6 +32,7 @@ type reply struct {
 	mu        sync.Mutex
 	to        link.Receiver
 	started   bool
+	later     []byte // chunks that were left to the writers
 	congested bool
 	waiting   chan struct{} // made by await
 }
@@ -48,19 +49,25 @@ func (r *reply) Send(_ *link.Batch, p []byte, last bool) (congested bool) {
 	if r.ended.Load() {
 		return false
 	}
+	if !r.putOff(p, last) {
+		r.sendNow(p, last)
+	}
+	if !last && !r.congested && r.conn.sock.Backlog() > maxBacklog {
+		r.congested, congested = true, true
+	}
+	return congested
+}
+
+func (r *reply) sendNow(p []byte, last bool) {
 	buf := link.GetBuffer(0)
 	defer buf.Free()
-	if !r.started {
+	if buf.B, r.later = append(buf.B, r.later...), r.later[:0]; !r.started {
 		buf.B = append(append(buf.B, "HTTP/1.1 200 OK\r\nContent-Type: "...), r.mode.ResponseType()...)
 		if buf.B = append(buf.B, "\r\n"...); r.mode == outer.Chunked {
 			buf.B = append(buf.B, outer.IncrementalField+": "+outer.Incremental+"\r\n"...)
 		}
 	}
 	r.emit(buf, p, last)
-	if !last && !r.congested && r.conn.sock.Backlog() > maxBacklog {
-		r.congested, congested = true, true
-	}
-	return congested
 }
 
 // emit writes p as the next part of the body. Before the first part, buf holds
@@ -112,7 +119,7 @@ func (r *reply) write(p []byte) {
 func (r *reply) end() {
 	r.conn.rest()
 	r.ended.Store(true)
-	r.to = nil
+	r.to, r.later = nil, nil
 	r.End()
 	if r.waiting != nil {
 		close(r.waiting)
@@ -129,6 +136,7 @@ func (r *reply) Reset(_ *link.Batch, cause *problem.Error) {
 	switch {
 	case r.ended.Load():
 	case r.started:
+		r.catchUp()
 		r.end()
 		r.conn.sock.Close()
 	default:

@@ -36,6 +36,7 @@ type Server struct {
 	MaxConns int
 
 	heads    knownHeads
+	writers  writers
 	draining atomic.Bool
 	evicting atomic.Bool
 	clock    atomic.Int64
@@ -85,6 +86,7 @@ func (s *Server) Serve(ctx context.Context, addr string, config *tls.Config) err
 	})
 	stop()
 	<-drained
+	s.writers.stop()
 	return err
 }
 
