@@ -17,6 +17,7 @@ An entry's numbers are those of its day; [docs/performance.md](../docs/performan
 - [verification-cost](verification-cost.md): Thirteen signatures a question
 - [phone](phone.md): What a question costs the phone
 - [device-storage](device-storage.md): Saving the device's state
+- [proxy-media](proxy-media.md): Photos through the proxy
 
 ## A question's path
 
