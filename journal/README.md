@@ -51,6 +51,7 @@ An entry's numbers are those of its day; [docs/performance.md](../docs/performan
 
 - [history-checker](history-checker.md): A checker that shares nothing with the product
 - [specification-review](specification-review.md): Reading the code against its specifications
+- [speed-review](speed-review.md): Reading the changes that were made for speed and overload
 - [end-to-end-tests](end-to-end-tests.md): Seeing that nothing was sealed
 - [baseline](baseline.md): Against the baseline
 - [peers](peers.md): Beside the peers

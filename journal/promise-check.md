@@ -67,6 +67,7 @@ and the unlinkability of requests beyond the checker's `marked_devices`.
 Two results of that round were not the product's fault, as far as we know:
 
 - The black box took `live_seats` for the count under the answer's checkpoint, and reported 17 violations. It is the count at the draw. The judge now wants it to be that of some manifest up to the checkpoint, and at least the floor.
+  That was looser than it had to be, and [exact checks](speed-review.md#changes-to-checks) have replaced it.
 - `troubled-rollout.json` first **failed**, with 37% errors in its first 52 s and no promise broken. The load average was over 200 and the generator was 7 s late.
   The same file passed on the final commit with the generator 17 ms late. We blame the machine, and have not proved it.
 
