@@ -39,5 +39,5 @@ func parseConfig(name string, data []byte) (*Config, error) {
 	if err := config.Decode(name, data, &file); err != nil {
 		return nil, &Error{InvalidConfig, err}
 	}
-	return &Config{&file.Root, file.AccountToken, sync.OnceValue(file.Root.CertPool)}, nil
+	return &Config{&file.Root, file.AccountToken, sync.OnceValue(file.CertPool)}, nil
 }

@@ -110,7 +110,8 @@ func (c *Cluster) askAdmin(ctx context.Context, m topology.Machine, path string)
 
 // TryQuestion asks one as a new phone would. A node that answers "rejected", as one that
 // fronts a model server may, has still shown that the way is open.
-func (c *Cluster) TryQuestion(ctx context.Context) error {
+// It reads at most enough bytes of the answer, since a model may take minutes over the whole.
+func (c *Cluster) TryQuestion(ctx context.Context, enough int64) error {
 	cfg, err := blindlot.LoadConfig(c.opts.Folder.Device())
 	if err != nil {
 		return err
@@ -122,11 +123,10 @@ func (c *Cluster) TryQuestion(ctx context.Context) error {
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
-	// A model may take minutes over its whole answer, so the start of one will do.
 	answer, err := client.Stream(ctx, []byte("ready?"))
 	if err == nil {
 		defer answer.Close()
-		if _, err = answer.Read(make([]byte, 1)); errors.Is(err, io.EOF) {
+		if _, err = io.CopyN(io.Discard, answer, enough); errors.Is(err, io.EOF) {
 			return nil
 		}
 	}

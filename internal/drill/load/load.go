@@ -232,7 +232,7 @@ func (g *Generator) each(times iter.Seq[time.Duration], before time.Duration, do
 
 // A question has hung if it is still open on hungAfter looks past its deadline, a second apart.
 // A look counts only if a goroutine gets its turn promptly, or it is the generator that is at fault.
-// Nor does it count while a generator that had to shed is still working off overdue questions.
+// Nor does it count while a generator that shed after warm-up, which fails the run, is working off overdue questions.
 const (
 	hungAfter = 5
 	promptly  = 10 * time.Millisecond

@@ -48,7 +48,7 @@ func (a *asking) shed() {
 	g.History.Add(r)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.hasShed = true; r.Purpose == record.Ordinary {
+	if g.hasShed = g.hasShed || r.At >= 0; r.Purpose == record.Ordinary {
 		g.progress.Failed++
 		g.progress.Shed++
 	}

@@ -3,6 +3,7 @@ package rig
 import (
 	"context"
 	"fmt"
+	"math"
 	"net"
 	"os"
 	"runtime"
@@ -136,7 +137,7 @@ func TestFaultsBite(t *testing.T) {
 	if _, err := os.Stat(marker); err == nil {
 		t.Error("an old disk holds a file that is newer than it")
 	}
-	eventually(func() error { return r.cluster.TryQuestion(t.Context()) })
+	eventually(func() error { return r.cluster.TryQuestion(t.Context(), math.MaxInt64) })
 }
 
 func TestTampererStepsTheClock(t *testing.T) {
