@@ -16,6 +16,7 @@ An entry's numbers are those of its day; [docs/performance.md](../docs/performan
 - [views](views.md): What a phone fetches, and what it remembers
 - [verification-cost](verification-cost.md): Thirteen signatures a question
 - [phone](phone.md): What a question costs the phone
+- [client-transport](client-transport.md): A transport that stays on the caller's goroutine
 - [device-storage](device-storage.md): Saving the device's state
 - [proxy-media](proxy-media.md): Photos through the proxy
 
@@ -50,6 +51,7 @@ An entry's numbers are those of its day; [docs/performance.md](../docs/performan
 ## Checking and measuring
 
 - [history-checker](history-checker.md): A checker that shares nothing with the product
+- [timing](timing.md): Testing our own arithmetic for timing
 - [specification-review](specification-review.md): Reading the code against its specifications
 - [speed-review](speed-review.md): Reading the changes that were made for speed and overload
 - [end-to-end-tests](end-to-end-tests.md): Seeing that nothing was sealed

@@ -36,7 +36,45 @@ context, and that of the history, which was held across a write to disk. Now the
 
 About 750 MB for each process, and a fifth more CPU, since smaller processes batch fewer wake-ups.
 
-## Not measured
+## Falling behind
+
+In the first full-scale run, 12 of 90 hosts fell behind and were killed for memory. We blamed the questions that piled up, and built a bound on live memory.
+With it, a process that was allowed 600 MB still grew to 2.6 GB. **`runtime.GC` returns only after it has swept, and it yields for each span.** In a process with
+thousands of runnable goroutines it did not return, so the next collection never began. Collections are now started without waiting, and the same overload stayed under 900 MB.
+
+| What bounds the generator | Why |
+|---|---|
+| A limit on open questions | Not used. An outage or an attack rightly holds tens of thousands |
+| The runtime's memory limit alone | It collected without pause, and stalled questions until the checker called 1,224 of them hung. It remains as a last defence, at 1.5 times the allowance |
+| **Live memory, and lateness of 2 s** | Each says that the generator is at fault. What it sheds is an error |
+
+Shedding kept the process alive, but not useful. A late generator made itself later in two ways. The scheduler shares a process evenly, so each new question slowed
+the open ones until they hedged. And a backlog emptied the pool of kept connections, so questions made handshakes that the workload had not asked for.
+Now late work starts one piece at a time, behind all that can run, and the pool grows by a few connections at a time.
+
+| `short.json`'s traffic at 1,700/s, phones on one core, one run each | Answers a second | CPU an answer | Errors |
+|---|---|---|---|
+| Before | 53, then 0 | 36 ms | Nearly all |
+| After | 1,713 and 1,782 | 0.58 ms | None, with a p99 wait of 0.9 s |
+
+Warm-up had a surge of its own. Its first questions had no time to prepare, while later ones were preparing, which made 1.7 times the handshakes. Heavy loads now call `Prepare` before warm-up.
+
+## Cost
+
+Most of what is not cryptography is waiting for memory: a question's code and data are cold each time that it wakes. Two processes in one run, which differed in one setting, took this much CPU (one run each):
+
+| Setting | Against | CPU |
+|---|---|---|
+| Huge pages | Small pages | 0.86 |
+| 512 MB of garbage between collections | 16 MB | 0.85 |
+| 2 processors | 6 | 0.97 on `short`, 0.90 on `peak` |
+| 1 processor | 6 | 0.82, but that run was 30 ms late |
+
+The first touch of a page was 12% of a short run on a virtual machine, so the heap is touched before warm-up. A process now takes its part of the host's cores, from 3 to 8.
+
+@GEN@
+
+## Not measured at first
 
 Lateness at 15,000 short or 5,000 chat questions a second. The machine was shared, and threads waited five to twenty times as long as they ran.
 Four runs of `rollout.json` at `one_machine` fell behind there and were stopped. The same timeline passed with 2,000 nodes at a fifth of the rate.

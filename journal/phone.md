@@ -47,6 +47,22 @@ most of the rest. These are server cores with AVX-512. No phone was measured.
 | Encapsulate in `Prepare` | A fraction of a millisecond of a 67 ms wait, on questions that are already the fastest. The seal would no longer be the place where the seat is checked |
 | A first batch of 4 tokens | It was the first version. The issuer signs 8 at once for about the price of one |
 
+## A second pass
+
+@PHONE@
+
+The gains are a [transport](client-transport.md) without goroutines of its own, cheaper [signature checks](verification-cost.md#a-second-pass) and [key agreement](sealing.md#cost),
+and fewer copies. What is left is flat. A new connection is the largest part: two ECDSA checks, a key agreement and the kernel's own work.
+
+No round trip could be cut:
+
+| Idea | Why not |
+|---|---|
+| Draw from the old manifest, and keep the draw if the new one is the same | The servers see the draw, and can then choose between two good manifests |
+| The relay sends the view with its half of the handshake | It needs the phone's tree size, which would travel in the clear. `crypto/tls` cannot send that early either |
+| QUIC | Not built. It would save one of five on a new connection, for a large dependency on phone and relay |
+| Upload the question while the bundle is fetched, and send its key after | It saves a photo's upload time and no round trip. And the seat would be checked after the question had left |
+
 ## Size, and the proxy
 
 A stripped android/arm64 program that uses all of `mobile/` is 7.3 MB, or 2.8 MB compressed. One that makes a single

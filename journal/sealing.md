@@ -42,7 +42,12 @@ hashes and circl's ML-KEM, and is fuzzed against crypto/hpke.
 
 Batching eight X25519 calls would make questions wait for each other. The lanes share one call instead, whose time is then the
 number of multiplications in a row. The usual ladder step has three. Carrying `u·x3` and `u·z3` in two spare lanes makes it two.
-Phones have no IFMA, and use the standard library's X25519.
+A sender's two multiplications share one inversion.
+
+Phones have no IFMA. They first used the standard library, which runs a ladder for the public key too. Now that comes from `edwards25519`'s table for the base point,
+and the secret from circl's ladder, which took 35 µs against 59, or 58 against 72 with no assembly (one run each, on a busy machine).
+IFMA tables for the base point and the gateway's key would save about a tenth of a simulated phone's CPU on short questions. They were not built:
+they would be more secret-dependent code of our own, and no real phone would run it.
 
 ## Mistakes
 

@@ -61,3 +61,25 @@ on phones. Encoded views are cached by the phone's tree size, in 1,024 slots wit
 | 100,000 | 10.7, 16.4, 8.4 | 16.1, 12.2, 8.5 |
 
 What is left on a hit is routing, the query and four headers. 60,000 views a second take about a tenth of one core.
+
+## A second pass
+
+With tables, signatures were still a quarter of a simulated phone's CPU.
+
+| Option | Result |
+|---|---|
+| Remember the bundles that this device has verified | Not built. A device meets the same seat again only in a fleet as small as `short.json`'s. And a check that is quicker the second time would let a node recognise a device by a bundle made for it |
+| Remember the log's signature over an unchanged checkpoint | Not built. It is one check of thirteen, and only while the process lives, since stored state vouches for nothing |
+| **Affine table entries** | Seven multiplications an addition, in place of nine. Portable |
+| **One inversion for a quorum** | Each signature keeps its own equation, so the accept set is unchanged. Portable |
+| **One signature's 75 additions across eight IFMA lanes** | Ten vector additions, and three to add the lanes up. Servers and the drill only |
+| The quote's signature on the X25519 ladder | Not built. It would save perhaps 23 µs of 47, with IFMA only, for a new argument about points of small order |
+
+`go test ./internal/sign ./internal/view -bench 'Verify|Question' -cpu 1`, in µs, old and new in turn:
+
+@SIGN@
+
+The first IFMA version arranged the entries into lanes in Go, and that took four times as long as the additions. It is now done in the kernel, after a prefetch.
+
+The addition formula is now our own code, in Go and in assembly. Both are compared with the library for every digit in every place, and fuzzed against `crypto/ed25519`.
+A table takes about twice as long to build, so a key gets one at its twelfth use. **An app that asks fewer than six questions in a process gains nothing from any of this.**
