@@ -46,7 +46,7 @@ thousands of runnable goroutines it did not return, so the next collection never
 |---|---|
 | A limit on open questions | Not used. An outage or an attack rightly holds tens of thousands |
 | The runtime's memory limit alone | It collected without pause, and stalled questions until the checker called 1,224 of them hung. It remains as a last defence, at 1.5 times the allowance |
-| **Live memory, and lateness of 2 s** | Each says that the generator is at fault. What it sheds is an error |
+| **Live memory, and lateness** | Each says that the generator is at fault. What it sheds is an error. The limit was first 2 s, which shed questions that had 28 s left. It is now a third of the deadline's slack |
 
 Shedding kept the process alive, but not useful. A late generator made itself later in two ways. The scheduler shares a process evenly, so each new question slowed
 the open ones until they hedged. And a backlog emptied the pool of kept connections, so questions made handshakes that the workload had not asked for.

@@ -10,7 +10,10 @@ import (
 
 // farBehind is the lateness at which a generator starts nothing more. Slow servers make no
 // generator late, however many questions they leave open: only its own want of CPU does.
-const farBehind = 2 * time.Second
+// Short of it, a burst is worked off late, and its questions can still meet their deadlines.
+func (g *Generator) farBehind() time.Duration {
+	return max(2*time.Second, g.Plan.Clients.DeadlineSlackS.Duration()/3)
+}
 
 // behind is the lateness at which new work gives way to the questions that are open.
 const behind = 5 * time.Millisecond
@@ -34,7 +37,7 @@ func (g *Generator) admit(due time.Duration) bool {
 // overwhelmed reports whether work that was due at the given time must be shed. A generator that
 // took on all of it would be killed for memory, and its whole history would go unchecked.
 func (g *Generator) overwhelmed(due time.Duration) bool {
-	return g.full.Load() || g.now()-due > farBehind
+	return g.full.Load() || g.now()-due > g.farBehind()
 }
 
 // shed records a question that is never asked. It counts as an error, whatever its phone's habit.
