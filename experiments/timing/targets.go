@@ -13,6 +13,7 @@ import (
 	"larchmere.example/blindlot/internal/ifma"
 	"larchmere.example/blindlot/internal/token"
 	"larchmere.example/blindlot/internal/token/signer"
+	"larchmere.example/blindlot/internal/token/signer/mont"
 )
 
 func must[T any](v T, err error) T {
@@ -96,6 +97,8 @@ func operations() []target {
 	hybrid := must(hpke.GenerateHybridKey())
 	var sealed [hpke.HybridEncSize]byte
 	must(hpke.SendHybrid(&sealed, hybrid.Public(), hpke.ExportOnly, nil))
+	factor := must(rand.Prime(rand.Reader, 683))
+	prime := must(bigmod.NewModulus(factor.Bytes()))
 	list := []target{
 		{"hpke.NewX25519Key: the key", false, func(fixed bool) func() {
 			s := secret(fixed)
@@ -130,6 +133,12 @@ func operations() []target {
 			x := block(fixed, 1)
 			return func() { modulus.Pow65537(*x) }
 		}},
+		{"mont.Power.Exp: the exponent", false, func(fixed bool) func() {
+			exponent := make([]byte, prime.Size())
+			fill(exponent, fixed)
+			power, x := mont.NewPower(factor, exponent), block(false, 0)
+			return func() { power.Exp(x) }
+		}},
 		{"signer.Sign: the message", false, func(fixed bool) func() {
 			blinded := []token.Block{*block(fixed, 1)}
 			return func() { must(key.Sign(blinded)) }
@@ -138,7 +147,6 @@ func operations() []target {
 	if !ifma.Supported() {
 		return list
 	}
-	prime := must(bigmod.NewModulus(must(rand.Prime(rand.Reader, 683)).Bytes()))
 	return append(list,
 		target{"ifma.X25519Twice: the key", false, func(fixed bool) func() {
 			s := secret(fixed)
