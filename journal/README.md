@@ -26,6 +26,7 @@ An entry's numbers are those of its day; [docs/performance.md](../docs/performan
 - [links](links.md): Links in place of HTTP/2
 - [relay-front](relay-front.md): What phones connect to
 - [wake-ups](wake-ups.md): Paying for wake-ups
+- [server-cpu](server-cpu.md): Where the servers' CPU goes
 - [overload](overload.md): Refusing overload at a node
 - [tokens](tokens.md): Making blind RSA cheap
 - [quota](quota.md): A daily quota with no counter

@@ -37,8 +37,24 @@ A phone has one question at a time, so HTTP/2 gives it little. Its loss is the p
 slow inference, so nodes send a chunk of padding each second until their first output. HTTP/2 is still served.
 
 The HTTP/1.1 server is ours, around net/http's parser. A parser of our own would save at most the 4 to 10% that profiles give to
-`http.ReadRequest`, which is not worth a second parser on a public port. Even so, `ReadRequest` leaves checks to net/http's server,
+`http.ReadRequest`, which is not worth a second parser on a public port. Remembering each distinct head's result saves as much. Even so, `ReadRequest` leaves checks to net/http's server,
 and a reading against RFC 9112 found several that we had missed.
+
+## Who writes a chunk
+
+At first the goroutine that read a link wrote all its chunks to phones, and a relay added links only by its rate of requests. A chunk costs 40 to 55 µs, so that
+goroutine was full at about 800 streamed answers a second, however many cores the relay had. We saw it when `peak` at 5,000/s was refused with a fifth of the machine idle.
+
+One relay, chat only, on 8 busy cores shared with the phones, 7 s a run. Each cell is p50 / p99 of the added wait in ms, and rows were run in turn with their neighbour:
+
+| Design | 750/s | 750/s | 480/s |
+|---|---|---|---|
+| The link's goroutine | 11.7 / 56, 41 / 186 | | |
+| The same, with a link for each 6,000 chunks a second (`106f793`) | 5.2 / 34, 3.7 / 21 | 4.2 / 50, 4.4 / 36 | 3.7 / 14.6, 5.2 / 42 |
+| Middle chunks go to a few writers: **ships** | | 4.7 / 38, 4.1 / 43 | 3.3 / 10.8, 3.3 / 9.6 |
+
+CPU was the same within the noise. More links only raise the ceiling to four cores, and first chunks still wait behind each node's burst.
+The price is a hand-off for middle chunks, whose p99 delay at 480/s was 13.8 and 10.2 ms, against 9.2 and 17.8.
 
 ## Where the time goes now
 

@@ -15,7 +15,7 @@ others, on a machine that was busy with other work, and the range holds all thre
 |---|---|---|---|
 | Blind RSA, circl | 2,946 to 5,753 | 39 to 71 | 125 to 222 |
 | Two primes, CRT on bigmod | 873 to 1,307 | | |
-| Three primes, CRT on bigmod: **ships, without IFMA** | 983 to 1,533 | | |
+| Three primes, CRT on bigmod | 983 to 1,533 | | |
 | Two primes, eight lanes of AVX-512 IFMA | 88 to 109 | | |
 | Three primes, eight lanes of IFMA: **ships** | 53 to 67 | 7.3 to 8.8 | 22 to 24 |
 | Batched VOPRF on ristretto255, one proof a batch | 65 to 99 | 56 to 91 | 186 to 241 |
@@ -24,7 +24,7 @@ Every RSA row includes a check of each signature against the public key. The two
 limbs, in the history of `internal/ifma`.
 
 On servers with IFMA, RSA now costs half of what the VOPRF does (about 65 against 140 µs, issue and spend together), and it keeps the
-private key off the gateways. Without IFMA the VOPRF would be about seven times cheaper, so **issuers should run on Ice Lake, Zen 4 or
+private key off the gateways. Without IFMA the VOPRF would be two or three times cheaper, so **issuers should run on Ice Lake, Zen 4 or
 later**. The VOPRF here is scalar code; lanes would speed it up too, but not its cost at the gateway, where there is no batch.
 
 ## What made the difference
@@ -39,6 +39,21 @@ later**. The VOPRF here is scalar code; lanes would speed it up too, but not its
 - **One inversion a batch** at the phone, of the product of all blinding factors and messages. It also proves each coprime to the
   modulus, as RFC 9474 demands.
 
+## Without IFMA
+
+On such a processor the issuer was 60% of the fabric's CPU on short questions, since bigmod has no fast path for 683 bits. `token/signer/mont` has a
+fixed size and twelve limbs of 60 bits, so a column of products needs no carry out. On the Zen 5 core, busy with other work, for one prime's exponentiation:
+
+| Kernel | µs, each run |
+|---|---|
+| Go, unrolled, with a helper for each product | 499, 548, 562: the compiler stops inlining in a large function |
+| Go, unrolled, with none | 172, 204, 224: about ten instructions a product, most of them spills |
+| Go, in loops: **ships on arm64** | 219, 288, 312 |
+| Generated amd64 assembly, four instructions a product: **ships** | 115, 118, 119 |
+
+A whole token takes 358 to 362 µs, where bigmod took 1,080 to 1,691. In drills on a Zen 3 machine the issuer went from about 1,900 µs an answer to 741.
+The kernel is fuzzed against math/big, and has no branch or address that depends on data. It has had no timing test, and has not been run on arm64.
+
 ## Wrong guesses
 
 - We expected three primes to halve the portable path too. It gained nothing: bigmod has unrolled assembly for 1,024 bits and none
@@ -52,5 +67,5 @@ later**. The VOPRF here is scalar code; lanes would speed it up too, but not its
 
 The kernels have no branch or address that depends on data, and the table look-up reads every entry. That is by construction, and
 no timing test was run. They are fuzzed against math/big, with inputs made of long runs of ones and zeros. The signer reproduces
-RFC 9578's vectors (on the portable path, as those keys have two primes), and privacypass-ts verifies the tokens of a running
+RFC 9578's vectors (on bigmod, as those keys have two primes), and privacypass-ts verifies the tokens of a running
 cluster. A wrong signature cannot leave, whatever its cause. Deriving a key uses math/big, once, and is not constant-time.

@@ -11,12 +11,12 @@ processors, and 21% of a node's in the runtime's monitor thread, which any ordin
 The cause was the drill's engine, which read clocks, set timers and wrote notes, and whose wake-ups were billed to the node. With those made raw too,
 the monitor thread's share fell from 21% to 4%. Part of the drop from the baseline's node figure is therefore the drill's own.
 
-**Fewer processors, and a floor under the heap** (`serve.Economize`). On 32 cores of an AMD EPYC (family 25), in µs an answer:
+**Fewer processors, and a floor under the heap** (now package `economy`). On 32 cores of an AMD EPYC (family 25), in µs an answer:
 
 | Load | Setting | Relay | Gateway | p50 added wait | p99 |
 |---|---|---|---|---|---|
 | Chat, 600/s, three runs in turn, quiet host | Go's defaults | 1,519 to 1,551 | 1,071 to 1,088 | 6.7 to 6.9 ms | 24 to 25 ms |
-| | Following the load, at least 2: **ships** | 1,403 to 1,462 | 999 to 1,063 | 6.9 to 7.4 ms | 25 to 28 ms |
+| | Following the load, at least 2 | 1,403 to 1,462 | 999 to 1,063 | 6.9 to 7.4 ms | 25 to 28 ms |
 | Short, 3,000/s, one run each, busy host | Go's defaults | 420 | 633 | 9.7 ms | 48 ms |
 | | Following the load, at least 1 | 331 | 581 | 8.7 ms | 34 ms |
 | | Always 2 | 323 | 522 | 7.4 ms | 18 ms |
@@ -26,7 +26,8 @@ the monitor thread's share fell from 21% to 4%. Part of the drop from the baseli
 
 On a quiet, lightly loaded machine it saves 5% and costs about 0.3 ms at the median. On a busy one it saves a fifth, and the tail looks better too, though
 those are single runs on a host whose noise also moved the load generator. We guessed that one processor would be cheapest by far. It was hardly cheaper
-than two. Platforms got dearer with it (435 to 448 against 367 to 381), so only relays and gateways use it.
+than two. Platforms got dearer with it (435 to 448 against 367 to 381), so at first only relays and gateways used it.
+That verdict on one processor came from a busy host, where every late timer brought the others back. [Measured again](server-cpu.md), one is cheaper, and ships.
 
 **Reusing a node's goroutines.** Growing each new goroutine's stack was 5 to 8% of a node's time. Reuse alone did not remove that, probably because every collection
 shrank the stacks again, so nodes have a small floor under their heap too. The two together were not measured apart.

@@ -1,8 +1,9 @@
 // Package front is the HTTP server that phones connect to.
 //
-// It serves HTTP/1.1 itself, with net/http's parser, so that an answer's chunks
-// can be written by the goroutine that received them: a request wakes its
-// connection's goroutine once, and a chunk wakes none. HTTP/2 goes to net/http.
+// It serves HTTP/1.1 itself, with net/http's parser, so that an answer needs no
+// goroutine of its own: a request wakes its connection's goroutine once, and its
+// chunks are written by the one that received them or by a few shared writers.
+// HTTP/2 goes to net/http.
 package front
 
 import (
