@@ -31,7 +31,7 @@ All are fixed. Each has a test that failed before its fix.
 | Can two deliveries change an answer, share a token between questions, or cost a redraw? | `TestUnsteadyRelaysCostOnlyTime`, with 100 seeds of 120 questions and relays that are late, silent, overloaded or cut. None did. A question that meets *two* silences blames its seat, as before, and so paid in 32 of 80 seeds when that was allowed |
 | Do the tables accept just what `crypto/ed25519` does? | Limb bounds, digits and the shared inversion by reading; fuzzing on a processor with IFMA |
 | Does the cache of heads hold anything of a sender, or change a parse? | By reading and fuzzing. It holds a view's URL, with a log size and no address |
-| Old and new together | `ask` of `4bae77e` against a new fleet, and the reverse, with both programs sharing one device's state: 24 of 24. `release digest` gives the same digests. An old relay reads a stalled gateway as fit. A fleet of mixed servers was read, not run |
+| Old and new together | `ask` of `4bae77e` against a new fleet, and the reverse, with both programs sharing one device's state: 24 of 24. `release digest` gives the same digests. All 31 servers of a fleet were then replaced one at a time, from old to new and in another fleet from new to old, with both clients asking after each: 248 right answers of 248. There was no other load or fault |
 
 Fuzzing ran on one busy core for each, for 150 or 180 s, and found nothing. The transport had no fuzz test, and now has one.
 
@@ -50,6 +50,7 @@ Fuzzing ran on one busy core for each, for 150 or 180 s, and found nothing. The 
 | Change | Verdict |
 |---|---|
 | The generator sheds | **Weaker.** A shed question was an error, but rows leave seconds uncovered and some allow errors. A shed replay was no error, and counted as made. A short attack on a starved machine shed 172 of 842 questions, and its one row held. Now any request shed after warm-up fails the run, and only such a run is lenient about hung questions |
+| The generator sheds only when late by a third of the deadline's slack | As strict. Lateness counts as wait, and before there was no shedding at all |
 | `evict_after_draw` goes on after a failed order | **Weaker.** It swallowed refusals, and one eviction in the second half was enough. It still goes on, and the old limits hold beside the new one: no refusal, and a round in each 20 s |
 | `live_seats`, in the [black box](promise-check.md) | The first judge was wrong, and the second **weaker** than it had to be: any earlier manifest would do. The script is gone. `TestLiveSeatsIsTheCountAtTheLastDraw` is exact. The drill's checker had the same slack, and now holds a draw that was not prepared to a manifest that the device had while the question ran |
 | A dead generator's history is salvaged | As strict. The death fails the run, attempts that could not be judged are counted in a trouble, and a failed salvage is a missing part |
