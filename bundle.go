@@ -50,7 +50,7 @@ func (c *Client) sealFault(err error) *fault {
 // fetchBundle gets a seat's bundle, unverified, inside Oblivious HTTP so that no relay learns the seat.
 func (c *Client) fetchBundle(ctx context.Context, snap *snapshot, seat uint32) (bundle []byte, failure error) {
 	race[[]byte]{
-		among: &c.relays, urls: snap.Root().Relays, slow: slowRelay, allow: c.allow(ctx, relaySlack), reconnect: c.NetworkChanged,
+		among: &c.relays, urls: snap.Root().Relays, slow: c.relayPatience(), allow: c.allow(ctx, relaySlack), reconnect: c.NetworkChanged,
 		fetch: func(ctx context.Context, url string) ([]byte, error) { return c.askBundle(ctx, url, snap, seat) },
 		judge: func(s server, got []byte, err error) verdict {
 			if err == nil {

@@ -193,7 +193,7 @@ type allowance struct {
 
 // allow returns the allowance for a relay, or with its slack for an issuer.
 func (c *Client) allow(ctx context.Context, slack time.Duration) allowance {
-	if c.strained() {
+	if c.strained(waryFor) {
 		return allowance{}
 	}
 	p := &c.relays.path

@@ -12,8 +12,14 @@ import (
 // by then, so the refusal tells the servers nothing, costs no attempt, and cannot be steering.
 // A refusal that comes after the draw counts toward the steering alarm like any other failure.
 
-// strainLasts is how long a relay's word that it is overloaded holds.
-const strainLasts = 5 * time.Second
+const (
+	// strainLasts is how long a relay's word that it is overloaded holds for new draws.
+	strainLasts = 5 * time.Second
+	// For waryFor after it, slowness is put down to load, and a second relay is asked only after waryWait.
+	// The request that loses such a race loses its connection too, and new ones are what an overloaded relay can least afford.
+	waryFor  = 30 * time.Second
+	waryWait = time.Second
+)
 
 // noteLoad hears what a relay's reply says of its load.
 func (c *Client) noteLoad(resp *http.Response) {
@@ -22,16 +28,24 @@ func (c *Client) noteLoad(resp *http.Response) {
 	}
 }
 
-// strained reports whether a relay has lately said that it is overloaded.
-func (c *Client) strained() bool {
+// strained reports whether a relay has said within the given time that it is overloaded.
+func (c *Client) strained(within time.Duration) bool {
 	said := c.strain.Load()
-	return said != nil && time.Since(*said) < strainLasts
+	return said != nil && time.Since(*said) < within
+}
+
+// relayPatience is the least wait for a small reply before another relay is asked too.
+func (c *Client) relayPatience() time.Duration {
+	if c.strained(waryFor) {
+		return waryWait
+	}
+	return slowRelay
 }
 
 // admission returns the fetch after which a new draw's manifest must have come. While relays
 // are overloaded each draw needs a fetch of its own, so that they can refuse it before it is made.
 func (c *Client) admission() uint64 {
-	if c.strained() {
+	if c.strained(strainLasts) {
 		return c.fetches.Load()
 	}
 	return 0

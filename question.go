@@ -99,7 +99,8 @@ func (q *question) run(accept func(*attempt) error) (*attempt, error) {
 			f.err = last.err // why it wanted to move says more
 		}
 		// Finding that it cannot pay to move sends nothing, so the turn that the question has had still holds.
-		paced := f.blame != blameBudget || last != nil && last.blame == blameBudget
+		// One that waits to be admitted must not hold up those that have seats: Client.turnedAway paces it.
+		paced := (f.blame != blameBudget || last != nil && last.blame == blameBudget) && (f.blame != blameLoad || q.draws > 0)
 		last, q.reached, q.plan.seated = f, q.reached || f.blame == blameLoad, q.draws > 0
 		wait, ok := q.plan.next(f, q.plan.attempts > before, time.Now())
 		if !ok || sleep.For(q.ctx, wait) != nil || paced && q.awaitTurn() != nil {

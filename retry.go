@@ -16,6 +16,10 @@ const (
 	// tooLate is too little time for another try.
 	tooLate = 50 * time.Millisecond
 
+	// admitBy is the time that a question needs once overloaded relays have admitted it. One that drew
+	// a seat with less to go would waste their work, and count toward the steering alarm.
+	admitBy = 3 * time.Second
+
 	firstBackoff = 200 * time.Millisecond
 	maxBackoff   = 4 * time.Second
 	// maxTokens is the most that one call uses up, unless MaxAttempts says otherwise.
@@ -134,10 +138,10 @@ func (p *plan) afterOverload(asked time.Duration, sent bool, left time.Duration)
 	case p.seated:
 		// The servers may know its seat, so what they ask for must not end it or hold it back.
 		asked = 0
-	case asked > left || asked == refusal.MaxWait*time.Second && left < 2*asked:
+	case asked+admitBy > left || asked == refusal.MaxWait*time.Second && left < 2*asked:
 		return 0, false
 	}
-	return min(max(wait, backoff(p.overloads-1), jitter(asked)), jitter(left*3/5)), true
+	return min(max(wait, backoff(p.overloads-1), jitter(asked)), jitter(left/2)), true
 }
 
 // lastChance is when it is too late to start another try.

@@ -101,7 +101,7 @@ func (c *Client) fetchView(ctx context.Context) (snap *snapshot, failure error) 
 	var stale []offer
 	path, fetch := memory.Path(c.config.root), c.fetches.Add(1)
 	race[offer]{
-		among: &c.relays, urls: root.Relays, slow: slowRelay, allow: c.allow(ctx, relaySlack), reconnect: c.NetworkChanged,
+		among: &c.relays, urls: root.Relays, slow: c.relayPatience(), allow: c.allow(ctx, relaySlack), reconnect: c.NetworkChanged,
 		fetch: func(ctx context.Context, url string) (offer, error) { return c.askView(ctx, url+path) },
 		judge: func(s server, o offer, err error) verdict {
 			o.relay, o.from, o.fetch = s, memory.Checkpoint().Size, fetch
