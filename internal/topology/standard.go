@@ -52,13 +52,19 @@ func Standard(fleet string, size Size) *Topology {
 
 	platforms, seat := min(size.Seats, or(size.Platforms, max(zones, maxPlatforms/zones*zones))), uint32(0)
 	add(mtls.Platform, platforms, func(m *Machine, i int) {
-		for range (size.Seats - i + platforms - 1) / platforms {
+		// Zones get equal seats even if they have unequal platforms: a rollout moves only
+		// as many seats at once as could be spared with the largest zone lost.
+		used := min(zones, platforms)
+		for range dealt(dealt(size.Seats, used, i%used), dealt(platforms, used, i%used), i/used) {
 			m.Seats = append(m.Seats, seat)
 			seat++
 		}
 	})
 	return t
 }
+
+// dealt returns how many of n things the ith of some takers gets, if they take one each in turn.
+func dealt(n, takers, i int) int { return (n - i + takers - 1) / takers }
 
 // Ports is the number of ports that the machines take together.
 func (t *Topology) Ports() (n int) {
@@ -90,12 +96,12 @@ func (t *Topology) Spread(hosts []string, first int) {
 		zone := zones[i%len(zones)]
 		hostsOf[zone] = append(hostsOf[zone], hosts[i%len(hosts)])
 	}
-	dealt, used := map[string]int{}, map[string]int{}
+	turns, used := map[string]int{}, map[string]int{}
 	for i := range t.Machines {
 		m := &t.Machines[i]
-		m.Host = hostsOf[m.Zone][dealt[m.Zone]%len(hostsOf[m.Zone])]
+		m.Host = hostsOf[m.Zone][turns[m.Zone]%len(hostsOf[m.Zone])]
 		m.Port = first + used[m.Host]
-		dealt[m.Zone]++
+		turns[m.Zone]++
 		used[m.Host] += m.Ports()
 	}
 }

@@ -112,3 +112,19 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestZonesGetEqualSeats(t *testing.T) {
+	for _, seats := range []int{3, 4, 20, 31, 2000} {
+		for platforms := 3; platforms <= 40; platforms++ {
+			byZone := map[string]int{}
+			for _, m := range Standard("fleet", Size{Seats: seats, Platforms: platforms}).With(mtls.Platform) {
+				if byZone[m.Zone] += len(m.Seats); len(m.Seats) == 0 {
+					t.Errorf("%d seats on %d platforms: %s has none", seats, platforms, m.Name)
+				}
+			}
+			if a, b, c := byZone[ZoneName(1)], byZone[ZoneName(2)], byZone[ZoneName(3)]; a+b+c != seats || max(a, b, c) > min(a, b, c)+1 {
+				t.Errorf("%d seats on %d platforms: %v", seats, platforms, byZone)
+			}
+		}
+	}
+}
