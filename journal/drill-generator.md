@@ -72,9 +72,26 @@ Most of what is not cryptography is waiting for memory: a question's code and da
 
 The first touch of a page was 12% of a short run on a virtual machine, so the heap is touched before warm-up. A process now takes its part of the host's cores, from 3 to 8.
 
-@GEN@
+**The aim was half, and it was missed.** The generator's CPU an answer in µs, with the client's own gains, old and new in turn. Phones and fabric shared six cores
+(four for the last two pairs of `peak`) of a busy 32-vCPU guest. Rates this low are mostly wake-ups.
 
-## Not measured at first
+| Workload | `4bae77e` | `ee4a401` | Ratio |
+|---|---|---|---|
+| `short.json`, 500/s, 6 s | 2,511, 2,329, 2,480 | 1,869, 1,671, 1,727 | 0.70 to 0.74 |
+| `peak.json`, 150/s, 8 s | 6,536, 5,745, 5,102 | 5,475, 3,963, 3,666 | 0.69 to 0.84 |
+
+At `one_machine_tuned` on all 32, one run each. Other work took up to a quarter of the machine:
+
+| Workload | Commit | Generator, fabric, µs | Result |
+|---|---|---|---|
+| `short.json`, cut to 15 s | `68cb258` | 803, 871 | Passed with no error, at a p99 wait of 837 ms |
+| `short.json`, whole | `4805b7b` | 870, 860 | Failed: 9.6% were shed, at the first limit of 2 s |
+| `peak.json`, cut to 20 s | `68cb258` | 4,616, 4,744 | Failed: 46% of questions, nearly all refused as overloaded |
+| `peak.json`, cut to 12 s | `a198bf2` | 5,194, 5,202 | Failed: 65% |
+
+On `peak.json` a fifth of the generator is new connections, a sixth reading chunks, and a tenth the scheduler.
+
+## Not measured in the first pass
 
 Lateness at 15,000 short or 5,000 chat questions a second. The machine was shared, and threads waited five to twenty times as long as they ran.
 Four runs of `rollout.json` at `one_machine` fell behind there and were stopped. The same timeline passed with 2,000 nodes at a fifth of the rate.

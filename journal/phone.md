@@ -49,7 +49,28 @@ most of the rest. These are server cores with AVX-512. No phone was measured.
 
 ## A second pass
 
-@PHONE@
+CPU in ms, `4bae77e` and `ee4a401` in turn, three runs each against the newer servers. The machine was busier than above, and the old code took about 1.4 times as long as it did there.
+
+| Device | With IFMA | Without (`GODEBUG=cpu.avx512ifma=off`) |
+|---|---|---|
+| Prepared | 0.65–0.80 → 0.63–0.67 | 0.72–0.93 → 0.57–0.69 |
+| Warm, connected | 1.49–1.85 → 1.06–1.21 | 1.33–2.30 → 1.29–1.48 |
+| Warm | 2.72–2.83 → 1.61–1.91 | 2.58–3.60 → 1.80–2.40 |
+| Stale | 4.07–4.66 → 2.85–3.48 | 5.29–7.10 → 4.80–5.28 |
+| First contact | 4.44–5.16 → 3.10–3.28 | 5.42–6.54 → 4.88–5.36 |
+
+A second series, with old and new side by side, gave 1.56–1.86 → 0.86–1.24 connected, and 2.34–2.82 → 1.61–1.79 warm.
+**So a warm question takes about two thirds of what it did, and 1 ms is still missed.** All devices in this program share one process's signature tables. An app that has just started has none.
+
+Over the lossy link, at `bc7598c`, three runs on busy cores:
+
+| Device | Round trips | Median wait, ms | p99 wait, ms | Bytes, both ways |
+|---|---|---|---|---|
+| Prepared | 1 | 72–73 | 178–605 | 7,200 |
+| Warm, connected | 3 | 195–196 | 515–601 | 11,600 |
+| Warm | 5 | 323–324 | 672–759 | 13,500 |
+| Stale | 5 | 328–331 | 837–849 | 20,700 |
+| First contact | 5 | 333–335 | 673–835 | 20,600 |
 
 The gains are a [transport](client-transport.md) without goroutines of its own, cheaper [signature checks](verification-cost.md#a-second-pass) and [key agreement](sealing.md#cost),
 and fewer copies. What is left is flat. A new connection is the largest part: two ECDSA checks, a key agreement and the kernel's own work.

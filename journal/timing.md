@@ -15,8 +15,8 @@ and outliers are clamped, not dropped. Three controls have leaks put in on purpo
 
 | Operation | \|t\| before | After |
 |---|---|---|
-| `modn.Add`, with IFMA or without | 129 to 210 | @ADD@ |
-| `modn.Mul`, without IFMA | 26 and 29 | @MUL@ |
+| `modn.Add`, with IFMA or without | 129 to 210 | 0.6 to 1.1 |
+| `modn.Mul`, without IFMA | 26 and 29 | 1.9 and 2.3 |
 
 **The leak was in the one part that we had trusted a library for.** `bigmod`'s `SetOverflowingBytes` counts its operand's leading zeros in a loop. That suits
 the hash that ECDSA gives it. We gave it the partial results of the Chinese remainder theorem, for messages that any account can choose, and a phone's blinding factors.
@@ -27,7 +27,15 @@ The difference was tens of nanoseconds, and the test of a whole signature, which
 
 10 s an operation, one run of each build, on a busy AMD EPYC (Zen 5) guest:
 
-@TABLE@
+| Greatest \|t\| | With IFMA | Without | No assembly |
+|---|---|---|---|
+| The three controls, least | 176 | 211 | 38 |
+| `hpke`: key, point, ciphertext, key schedule | 1.8 | 1.9 | 2.1 |
+| `modn` | 5.0, and 1.7 in a second run | 2.3 | 1.9 |
+| `signer.Sign`: the message | 2.0 | 1.6 | 1.0 |
+| `ifma`: the X25519 key, the exponent | 1.6 | | |
+
+`signer/mont` came later. Its exponent gave 0.8, and a whole signature on it 2.0.
 
 ## Limits
 

@@ -75,9 +75,12 @@ With tables, signatures were still a quarter of a simulated phone's CPU.
 | **One signature's 75 additions across eight IFMA lanes** | Ten vector additions, and three to add the lanes up. Servers and the drill only |
 | The quote's signature on the X25519 ladder | Not built. It would save perhaps 23 µs of 47, with IFMA only, for a new argument about points of small order |
 
-`go test ./internal/sign ./internal/view -bench 'Verify|Question' -cpu 1`, in µs, old and new in turn:
+`go test ./internal/view -bench Question/2000 -cpu 1`, in µs, old and new in turn on busy cores:
 
-@SIGN@
+| | `4bae77e` | `4805b7b` |
+|---|---|---|
+| With IFMA | 428, 455, 316 | 215, 149, 149 |
+| Without (`GODEBUG=cpu.avx512ifma=off`) | 424, 522, 427 | 247, 239, 335 |
 
 The first IFMA version arranged the entries into lanes in Go, and that took four times as long as the additions. It is now done in the kernel, after a prefetch.
 
