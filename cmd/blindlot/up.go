@@ -117,7 +117,9 @@ func awaitReady(ctx context.Context, c *cluster.Cluster, home *cluster.Home, nod
 		return wait(ctx)
 	}
 	publish := func(ctx context.Context) error { return c.PublishFirst(ctx, nodeBinary, nodeConfig) }
-	answer := func(ctx context.Context) error { return cluster.Await(ctx, func() error { return c.TryQuestion(ctx, 1) }) }
+	answer := func(ctx context.Context) error {
+		return cluster.Await(ctx, func() error { return c.TryQuestion(ctx, 1) })
+	}
 	if !home.Resumed {
 		return within(time.Minute, func(ctx context.Context) error {
 			for _, step := range []func(context.Context) error{publish, c.AwaitHealthy, answer} {
