@@ -2,8 +2,9 @@
 
 ## The problem
 
-The aim was to halve the fabric's CPU an answer without lengthening the p99 wait. It was **not halved**: leaving the issuer aside, these changes
-take off a fifth on short questions and a third on `peak`. Without AVX-512 IFMA the issuer was most of the cost, and [that part](tokens.md#without-ifma) fell to a third.
+The aim was to halve the fabric's CPU an answer without lengthening the p99 wait. It was **not quite halved** on a processor without AVX-512 IFMA:
+0.56 on `short` and 0.61 on `peak`, with shorter waits. Most of that is [the issuer](tokens.md#without-ifma), which gains little where there is IFMA.
+The other roles together lost a fifth on `short` and 30% on `peak`.
 
 Profiles with the kernel included are flat. A short answer is about five sends and six reads at the relay, four or five sends at the gateway, one at the node, and
 a sync or so among the ledger's replicas. On a virtual machine a send takes 15 to 30 µs with the wake-up that it causes, and each wake-up finds cold caches:
@@ -31,7 +32,7 @@ writes to disk go through `economy.Blocking`. The issuer keeps all its processor
 
 A quiet 32-vCPU AMD EPYC (Zen 3) virtual machine without IFMA, shared by phones and fabric. Each commit ran its own drill, alternately:
 `bin/blindlot-drill run w.json --scale one_machine`, on `short` or `peak` with no events, replays within 2 s, and the rate and times below.
-Every run is given. No question failed. The newer commits hold other work too, notably a faster X25519.
+Every run is given. No question failed. The newer commits hold other work too, notably a faster X25519, and a faster client and generator, which shorten the waits.
 
 | Workload (warm-up + scored) | Commit | Fabric µs an answer | p99 wait, ms (`peak`: warm text) |
 |---|---|---|---|
@@ -39,9 +40,13 @@ Every run is given. No question failed. The newer commits hold other work too, n
 | | `26ee82f` | 2,808, 2,695, 2,433 | 11.1, 10.5, 9.1 |
 | `peak`, 500/s (15 + 24 s) | `50f4504` | 35,690, 37,504, 37,297 | 180, 28.2, 30.4 |
 | | `26ee82f` | 6,615, 6,706, 6,819 | 12.8, 12.6, 12.5 |
-| `short`, 3,000/s (6 + 10 s) | `4bae77e` | 3,865, 3,650, 3,740 | 18.3, 16.7, 17.3 |
-| | `498fe29`, before the faster signer | 3,194, 3,309, 3,417 | 13.6, 13.9, 14.5 |
-| `peak`, 1,200/s (13 + 10 s) | `4bae77e` | 8,093, 7,986, 7,696 | 18.9, 17.8, 17.4 |
+| `short`, 3,000/s (6 + 10 s) | `4bae77e` | 3,756, 3,797, 3,610 | 18.9, 17.8, 17.3 |
+| | `d8214b1` | 2,100, 2,028, 2,100 | 14.0, 13.6, 13.0 |
+| The same, on an earlier machine | `4bae77e` | 3,865, 3,650, 3,740 | 18.3, 16.7, 17.3 |
+| | `498fe29`, before the signer and the writers | 3,194, 3,309, 3,417 | 13.6, 13.9, 14.5 |
+| `peak`, 1,200/s (13 + 10 s) | `4bae77e` | 7,940, 7,837, 7,370 | 18.2, 17.7, 16.3 |
+| | `d8214b1` | 4,744, 4,751, 4,818 | 12.6, 12.5, 12.6 |
+| The same, on an earlier machine | `4bae77e` | 8,093, 7,986, 7,696 | 18.9, 17.8, 17.4 |
 | | `498fe29` | 6,036, 6,679, 6,015 | 14.1, 17.6, 14.3 |
 
 The host was contended during the baseline's first two runs, and its first failed `peak`'s 50 ms row.
@@ -52,10 +57,10 @@ The host was contended during the baseline's first two runs, and its first faile
 | `26ee82f` | 741 | 533 | 587 | 356 | 394 | 39 | 45 |
 | `peak` 500/s, `50f4504` | 6,569 | 7,927 | 3,937 | 6,251 | 11,279 | 975 | 510 |
 | `26ee82f` | 1,014 | 1,294 | 960 | 1,616 | 1,433 | 207 | 181 |
-| `short` 3,000/s, `4bae77e` | 2,027 | 477 | 368 | 294 | 473 | 54 | 47 |
-| `498fe29` | 1,942 | 419 | 342 | 238 | 336 | 14 | 18 |
-| `peak` 1,200/s, `4bae77e` | 2,410 | 1,074 | 779 | 1,452 | 1,655 | 363 | 193 |
-| `498fe29` | 2,230 | 799 | 657 | 1,347 | 880 | 87 | 71 |
+| `short` 3,000/s, `4bae77e` | 2,020 | 481 | 376 | 296 | 476 | 55 | 46 |
+| `d8214b1` | 685 | 423 | 360 | 244 | 344 | 13 | 18 |
+| `peak` 1,200/s, `4bae77e` | 2,334 | 1,054 | 764 | 1,420 | 1,662 | 364 | 189 |
+| `d8214b1` | 887 | 807 | 664 | 1,395 | 869 | 68 | 61 |
 
 ## Measured, and not shipped
 

@@ -52,7 +52,7 @@ fixed size and twelve limbs of 60 bits, so a column of products needs no carry o
 | Generated amd64 assembly, four instructions a product: **ships** | 115, 118, 119 |
 
 A whole token takes 358 to 362 µs, where bigmod took 1,080 to 1,691. In drills on a Zen 3 machine the issuer went from about 1,900 µs an answer to 741.
-The kernel is fuzzed against math/big, and has no branch or address that depends on data. It has had no timing test, and has not been run on arm64.
+The kernel is fuzzed against math/big, and has no branch or address that depends on data. `experiments/timing` covers it. It has not been run on arm64.
 
 ## Wrong guesses
 
