@@ -15,7 +15,7 @@ import (
 const (
 	// strainLasts is how long a relay's word that it is overloaded holds for new draws.
 	strainLasts = 5 * time.Second
-	// For waryFor after it, slowness is put down to load, and a second relay is asked only after waryWait.
+	// For waryFor after it, Refill does nothing, slowness is put down to load, and a second relay is asked only after waryWait.
 	// The request that loses such a race loses its connection too, and new ones are what an overloaded relay can least afford.
 	waryFor  = 30 * time.Second
 	waryWait = time.Second

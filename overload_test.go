@@ -248,3 +248,19 @@ func TestARefusedHandshakeSaysOverloaded(t *testing.T) {
 		t.Fatalf("got %v, want busy before the deadline", err)
 	}
 }
+
+func TestARefillThatCanWaitGivesWay(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		refuse(f, refusal.MaxWait, anyRequest)
+		p.fail("question", blindlot.Busy)
+		f.Intercept = nil
+		time.Sleep(10 * time.Second)
+		if err := p.Refill(t.Context()); !errors.Is(err, blindlot.Busy) {
+			t.Fatalf("just after overload: %v", err)
+		}
+		time.Sleep(time.Minute)
+		if err := p.Refill(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	})
+}

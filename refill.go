@@ -34,11 +34,15 @@ type refill struct {
 
 // Refill fetches a batch of tokens now, if half of the last has gone. The client refills by itself, later.
 // An app that calls Refill from a background job moves that work off peak, and away from the time of any question.
+// While the service is overloaded it fails with [Busy].
 func (c *Client) Refill(ctx context.Context) error {
 	return c.pinned(ctx, func() error {
 		snap, err := c.view(ctx, 0)
 		if err != nil {
 			return err
+		}
+		if c.strained(waryFor) {
+			return errorf(Busy, "the service is overloaded, and tokens that no question needs yet can wait")
 		}
 		return c.fetchTokens(ctx, snap, false)
 	})

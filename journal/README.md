@@ -30,6 +30,7 @@ An entry's numbers are those of its day; [docs/performance.md](../docs/performan
 - [wake-ups](wake-ups.md): Paying for wake-ups
 - [server-cpu](server-cpu.md): Where the servers' CPU goes
 - [overload](overload.md): Refusing overload at a node
+- [admission](admission.md): Admitting questions under overload
 - [tokens](tokens.md): Making blind RSA cheap
 - [quota](quota.md): A daily quota with no counter
 

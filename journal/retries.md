@@ -15,7 +15,7 @@ Both are safe to send twice, so they race over the relays. A question is sealed 
 the two cases apart, and costs no attempt when it refuses the bundle too.
 
 **Spread the last attempts.** With the ledger down, views and bundles succeed and every attempt fails. With 30 s to go,
-the four leave at 0, 0, 2.5 and 11.7 s. The price is that a question that meets a long outage waits up to 9 s longer
+the four leave at 0, 0, 2.5 and 11.7 s, or the third at once if the first two failed differently. The price is that a question that meets a long outage waits up to 9 s longer
 than it had to.
 
 **Leave a stale relay, but do not need a fresh one.** A relay that is frozen or cut off admits it in `Age`. When the

@@ -64,8 +64,7 @@ Then all three lost power for 5 s, and the deployment never caught up. Power los
 
 We blamed the generator for the first run. The second showed that to be wrong: the front hosts had 0-5% idle, with 15-19% stolen, and the relay was their largest process.
 It spent 6.8 ms an answer, and 3.5 tokens were issued for each. The likely loop is that slow attempts time out, and their retries open new connections, whose handshakes slow the rest.
-The workload adds to it, since it replays every accepted token and 30% of users ask again after an error. We took no profile, and **this is not fixed**.
-The first thing to try is to have a relay refuse new connections before the handshake when it is behind.
+The workload adds to it, since it replays every accepted token and 30% of users ask again after an error. [A profile bore that out](admission.md), and relays now refuse what they cannot carry.
 
 ## What was not run
 
