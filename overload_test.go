@@ -264,3 +264,19 @@ func TestARefillThatCanWaitGivesWay(t *testing.T) {
 		}
 	})
 }
+
+// The drill's calls of Refill stand for the refills that phones make by themselves, which do not give way.
+func TestTheDrillsRefillsKeepUpTheirLoad(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		pooled := 0
+		p.opts.Probe.Surplus = func(_ context.Context, tokens []probe.Token) { pooled += len(tokens) }
+		p.restart()
+		refuse(f, refusal.MaxWait, anyRequest)
+		p.fail("question", blindlot.Busy)
+		f.Intercept = nil
+		time.Sleep(10 * time.Second)
+		if err := p.Refill(t.Context()); err != nil || pooled == 0 {
+			t.Fatalf("%d tokens came: %v", pooled, err)
+		}
+	})
+}

@@ -41,7 +41,8 @@ func (c *Client) Refill(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if c.strained(waryFor) {
+		// A drill's calls stand for refillAhead, which does not give way.
+		if c.strained(waryFor) && c.opts.Probe.Surplus == nil {
 			return errorf(Busy, "the service is overloaded, and tokens that no question needs yet can wait")
 		}
 		return c.fetchTokens(ctx, snap, false)

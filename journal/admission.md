@@ -12,7 +12,7 @@ On a ramp of `short.json`, 1,450 answers a second became 265, and the relays wen
 | In an outage each question asked every relay and every issuer, each on a connection of its own | Three refusals end a race, and one `overloaded` does |
 | Relays took all that came, so work was done for phones that had given up | Admission |
 | A device with hundreds of failing questions retried each by itself | [One pace for the device](hostile-at-scale.md) |
-| Background refills competed with questions | `Refill` gives way |
+| Background refills competed with questions | An app's `Refill` gives way. A phone's own refills do not, nor the drill's, which stand for them |
 | A token was sent again to a shard without a quorum | The phone takes another, if the ledger has several shards |
 
 ## Where to refuse

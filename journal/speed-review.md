@@ -61,6 +61,7 @@ Fuzzing ran on one busy core for each, for 150 or 180 s, and found nothing. The 
 | `relay paused` in the client's tests | Stricter: 6 ms, with the old case kept |
 | The log's tests count a cut reply as none | As strict. It is what a killed replica gives |
 | `up` waits only for an answer's first byte | Right for `up`, but **weaker** for the rig's test of each fault, which used the same call. That reads the whole answer again |
+| `Refill` gives way to overload | **Weaker** for the drill, whose calls of `Refill` stand for the refills that phones make by themselves. Those do not give way, so the servers were spared real load. The drill's calls go on again, as on `f4d008a`. No overload run was repeated here |
 | A workload of short pauses, in the last check of the promises: four pauses of a whole role collided with others, and were moved | **Weaker** as first moved, since they then overlapped no other fault and no replay covered them. Four now stand in the original stretch as well |
 | That check's upgrade script asks with devices before their copies | As strict. A copy that went first spent its original's next token. Each copy still starts with a token that was spent before the upgrade |
 
