@@ -18,7 +18,7 @@ const (
 
 	// admitBy is the time that a question needs once overloaded relays have admitted it. One that drew
 	// a seat with less to go would waste their work, and count toward the steering alarm.
-	admitBy = 2 * time.Second
+	admitBy = 3 * time.Second
 
 	firstBackoff = 200 * time.Millisecond
 	maxBackoff   = 4 * time.Second
@@ -138,11 +138,11 @@ func (p *plan) afterOverload(asked time.Duration, sent bool, left time.Duration)
 	case p.seated:
 		// The servers may know its seat, so what they ask for must not end it or hold it back.
 		return min(max(wait, backoff(p.overloads-1)), jitter(left/2)), true
-	case left < admitBy+firstBackoff || asked == refusal.MaxWait*time.Second && left < 2*asked:
+	case left < admitBy+min(asked, admitBy) || asked == refusal.MaxWait*time.Second && left < 2*asked:
 		return 0, false
 	default:
 		// Any shorter wait is a guess at an overload that may end sooner, so the question tries again in time.
-		return min(max(backoff(p.overloads-1), jitter(asked)), jitter(left/2), left-admitBy), true
+		return min(max(backoff(p.overloads-1), jitter(asked)), jitter(left/2)), true
 	}
 }
 

@@ -48,6 +48,21 @@ The `short` and `peak` runs issue only the tokens that are used. While draining 
 and 76% and 83% at about four times. **The aim of 80% is met only in some runs.** For `peak` we have no clean figure of capacity. It gave 780 a second for 15 s in one run, which would make it two thirds.
 The rest goes on refusals: each question that is turned away asks two relays, so that one relay cannot keep a phone out.
 
+## A case that still fails
+
+An independent check put the fabric on one core, at 110 questions a second, which is most of what that core carries. It then offered 13 times that for 55 s, with faults and attacks, and 12 s deadlines.
+It allows 0.1% of errors from 30 s after the surge, just after a burst of replayed tokens. Each row is one run on a busy machine, and the generator ran out of descriptors during every surge. No promise was broken.
+
+| Client | Errors | Tokens issued for an answer |
+|---|---|---|
+| As first built | 3.4% | 7.2 |
+| `Refill` gives way for 5 s | 1.8% | 2.7 |
+| The same, with a drill that owes tokens only for questions that were sent (not kept: the workload format says otherwise) | 0.89% | 1.2 |
+| **`Refill` gives way for 30 s, and only the longest `Retry-After` ends a question** | 0.15% | 1.3 |
+| The same, and questions keep asking until 2 s are left, in place of 3 to 6 | 9.2% | 1.1 |
+
+The last run also had errors before its surge, so it may show the machine as much as the client. We kept the row before it.
+
 ## Wrong guesses
 
 - **That a refusal is nearly free.** The first version fell to 400 a second at four times the load, doing little but refuse. A device now shares one refusal among its questions, and the wait grows while refusals are many.
