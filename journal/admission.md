@@ -36,8 +36,8 @@ Two cores for the fabric and six for the phones, on a shared 32-vCPU guest. The 
 
 | Run | Old | New |
 |---|---|---|
-| `workloads/surge.json`: answers a second at five times the load | Under 180 | 331 to 451 (`0450aad`), 400 to 405 (`f4d008a`) |
-| Its errors from 45 s; its p99 wait from 55 s | 20%; 20 s. **Fails** | 0; 116 ms and 208 ms |
+| `workloads/surge.json`: answers a second at five times the load | Under 180 | 331 to 451 (`0450aad`), 400 to 405 (`f4d008a`), 486 to 595 (`1d9526b`) |
+| Its errors from 45 s; its p99 wait from 55 s | 20%; 20 s. **Fails** | 0 in all three; 116, 208 and 343 ms |
 | `short.json` at 3,300 a second | About 600, and falling | 1,293 and 1,446 (means of 20 s, `f4d008a`) |
 | The same at 6,600 a second | Not run | 1,117 and 1,530 |
 | Its steering alarms | Not counted | 0 and 0 |
