@@ -7,65 +7,142 @@ network costs. So the drill was [spread over hosts](drill-hosts.md), to see what
 
 ## The machines
 
-Virtual machines joined by user-space tunnels, with packets of up to 60,000 bytes. Any two are 2 ms apart, twice what the workloads assume.
-Each host's packets pass through a single-threaded tunnel on its own cores. Processors differ by up to a factor of two between hosts.
-Every figure is from one run.
+Virtual machines on AMD EPYC with AVX-512 IFMA, joined by user-space tunnels, with packets of up to 60,000 bytes. Any two are 2 to 3 ms apart, where the workloads assume 1.
+Each host's packets pass through a single-threaded tunnel on its own cores. Hosts of one size differed in speed by a factor of 1.9, and speeds vary between runs.
+**Every figure is from one run.** Where a rate, length or fleet is not that of a workload's own scale, the run used a copy with only its scale or length changed.
 
-## First runs
+The 5 ms target cannot be met on this network at any load: a prepared question makes at least three round trips between hosts, and its median was never under 7.5 ms.
 
-`peak.json` was cut to 40 s, which leaves out its faults, and `short.json` to 20 s. Waits are for warm text questions.
+## The first attempt failed
 
-| Workload | Commit, about | Hosts | Nodes | Rate | Questions | Errors | p99 wait | p99 chunk | CPU an answer | Generator late, p99 | Verdict |
-|---|---|---|---|---|---|---|---|---|---|---|---|
-| peak | 6e3e5ca | 12 | 200 | 6,000/s | 170,361 | 0 | 295 ms | 103 ms | 2,259 µs | 135 ms | Failed. Promises unchecked |
-| peak | 91ef294 | 57 | 500 | 15,000/s | 588,167 | 0 | 77 ms | 26 ms | 1,957 µs | 7.5 ms | Failed the 50 ms row. Promises held |
-| peak | 91ef294 | 57 | 500 | 9,000/s | 352,214 | 0 | 37 ms | 11 ms | 2,353 µs | 1.1 ms | Passed. Promises held |
-| short | 91ef294 | 57 | 500 | 30,000/s | 600,491 | 0 | 22 ms | 5.5 ms | 694 µs | 0.6 ms | Passed. Promises held |
+It had 308 hosts, with a role each (`297bdf7`). Shares of the load were equal, and 12 of 90 hosts for phones fell behind, were killed for memory, and lost their histories.
+About 290,000 questions failed. The other 78 had no error in 12.6 million, at a warm p99 of 1.9 s in the first minute. A relay took 0.7 cores and its tunnel 1.1.
 
-The 57 hosts were 15 for phones (8 cores each), and 15 relays, 9 gateways, 3 ledger replicas, 3 for log and issuer, and 12 for nodes (4 cores each).
+So load now follows each host's measured speed, the generator bounds its memory, and a dead one is still judged. None died in the runs below.
 
-The first run had three hosts for phones, and measured them more than the fabric. In the run at 15,000/s no host was out of cores:
+## Where to put the relays
 
-| Host | Idle | Packets a second, in and out | The role's process | The tunnel's two processes |
-|---|---|---|---|---|
-| Phones | 27-53% | 26,000-34,000 | 2.7-3.9 cores | |
-| Relay | 33-54% | 30,000-36,000 | 0.6-1.0 | 0.9-1.4 |
-| Gateway | 51-57% | 26,000-29,000 | 0.6-0.7 | 0.9-1.0 |
-| Ledger | 48-57% | 15,000-16,000 | 0.3 | 0.8-1.0 |
+The workloads give the phone's link no delay, yet the tunnel adds 2 ms to each of up to five round trips, and carries a packet for every chunk.
+With **near relays** each host for phones runs a relay that its phones try first. They still fail over to other hosts' relays.
 
-Carrying a relay's packets cost more than relaying them. From 9,000/s to 15,000/s the p99 of a chunk, which involves no handshake, token or draw, went from 11 to 26 ms.
-We read that as queueing in the tunnels, so here the number of hosts counts for more than their cores. No run on a plain network has confirmed it.
+`peak.json` cut to 30 s, 3,000/s, 2,000 nodes, `68cb258`. Phones and relays had the same eight 4-core hosts in each run. Three gateways carried what each would at full scale.
 
-The 5 ms target cannot be met on this network at any load. A prepared question crosses three links there and back and waits for the ledger:
-four round trips, or 8 ms. Its median at 9,000/s was 8.9 ms.
+| Layout | Warm text, p99 | All, p50 | Chunk, p99 | Generator late, p99 | Packets a second on those hosts | Relay, µs an answer |
+|---|---|---|---|---|---|---|
+| Four for phones, four relays | 71 ms | 12.8 ms | 19 ms | 20 ms | 35,000-40,000 | 798 |
+| Near relays on all eight | 29 ms | 8.6 ms | 8.0 ms | 1.0 ms | 2,600-3,600 | 1,219 |
+| The same, with cubic for BBR | 26 ms | 8.7 ms | 7.1 ms | 1.2 ms | 3,400-3,600 | 1,148 |
+
+Part of the first row's wait is its late generator. A near relay is billed more, probably because there are twice as many and loopback does the receiver's work in the sender's call.
+Cubic against BBR is within what one run can tell, so we kept the hosts' BBR. **All later runs have near relays**, unless they say otherwise.
 
 ## The full scale
 
-We planned 354 hosts, to give each relay and gateway about its load in the run at 9,000/s. We got 308, and ran `peak.json` at `full` all the same (commit 297bdf7).
-[The figures](../docs/performance.md#the-full-scale) show a failure: about 55,000 answers a second, and 290,000 failed questions, all but two of them on 12 of the 90 hosts for phones.
+`peak.json` at `full`, `1d9526b`, on 125 hosts and 728 cores, which was all that could be had. 63 of 8 cores each ran phones, a relay and about 32 nodes.
+39 gateways, 8 issuers and 6 ledger replicas had 4 cores each, 3 log replicas 2, and 6 hosts for witnesses 1.
 
-- **The wrong guess was five cores for 667 questions a second.** A healthy host for phones had a third of its CPU idle. Eleven were behind from the first scored seconds,
-  before any crash, piled up open questions, and had a generator killed. The one that we looked at had filled its memory. We suspect slower processors. Shares are equal, whatever a host's speed.
-- **The other 78 had no error in 12.6 million scored questions, and no broken promise.** Their progress lines show two failures, presumably of warm-up questions. That was through the crash of a gateway, ledger replica, node, relay, log replica and issuer. So the errors point at the generator, though the fabric was slow too:
-  a median of 47 ms, against 10 ms at 9,000/s.
-- Relay hosts were 22-29% idle, with 4-7% stolen. A relay took 0.7 cores and its tunnel 1.1. That is about 1,150 µs an answer, against 919 on 15 relays at nearly the same rate each.
-  With 58 gateways in place of 9, a link has fewer chunks to put in one write, which may be why. Fewer, larger machines should be cheaper.
-- **A dead generator costs its host's verdict.** That host writes no summary, and the others wait five minutes for it. A twelfth host's summary was not collected. The drill should shed questions when it is late, and count them as errors.
+**All 126 histories were checked. None of 14,530,192 questions failed, and no promise broke, through all six crashes. The run still failed two rows on waits.**
+
+| Row | Limit | Result |
+|---|---|---|
+| p99 wait, warm text, first minute | 50 ms; stretch 5 | **140 ms: failed** |
+| p99 wait in each 30 s with a crash: gateway, ledger, node, relay, log, issuer | 1,000 ms | 160, 151, 142, **1,225: failed**, 195, 184 |
+| Errors in each minute | 1 in 10,000; stretch 1 in 100,000 | 0 |
+| Stretch: cold text; warm photo; chunk | 50; 25; 10 ms | 140; 200; 67 ms |
+| Stretch: warm text in each minute with crashes | 20 ms | 153, 281, 187 ms |
+
+The median wait was 28.5 ms. The generator was 60 ms late at p99, so these measure it too.
+
+| Role | µs an answer | Busy cores at 60,000/s | Peak memory, in all | Its hosts: median idle, packets a second |
+|---|---|---|---|---|
+| Relay | 1,103 | 66 | 24.7 GB | 37% (least 20%), 27,000 |
+| Node and platform, less inference | 495 | 30 | 61.1 GB | The same hosts |
+| Gateway | 472 | 28 | 11.5 GB | 44%, 46,000 |
+| Issuer | 127 | 7.6 | 8.1 GB | 64%, 11,000 |
+| Ledger | 43 | 2.6 | 1.0 GB | 44%, 41,000 |
+| Log and witnesses | 3.4 | 0.2 | 0.15 GB | 91%, 1,400 |
+| **Fabric** | **2,243** | **135** | | |
+| Simulated phones | 2,435 | 146 | | The relays' hosts |
+
+**The bottleneck is the hosts that phones, relays and nodes shared, and the tunnels.** The fabric's own processes were under a third of the busy cores.
+At 3,000/s, with such hosts 60% idle and the nodes elsewhere, the same row took 29 ms. At 14,000/s for 30 s, with them 40% idle, it took 52 ms (`106f793`).
+No run on a plain network has confirmed this reading.
+
+**The relay's crash shows the price of near relays.** For 20 s one host's phones had to use the tunnel. It went from 28,000 packets a second to 70,000-118,000, with up to 3,900 resends,
+and the host was 3-13% idle. Their median wait was 1.4-1.9 s, and they asked about 2% of all questions. The median host's p99 was 136 ms meanwhile.
+
+Profiles in the rollout below show no single hot spot. A gateway spent 23% in system calls, and a relay 38%, with 22% in handshakes.
+A gateway's packets hardly fall with its load, since at each tick a node writes to nearly every gateway: 30,000-41,000 a second at 1,000 questions, and 40,000-54,000 at 1,540.
+
+## Growth
+
+`short.json` with 2,000 nodes. The first three runs (`ad53fa5`) have hosts in proportion. The last is its `full` scale (`2d43be4`), on the hosts that there were.
+
+| Rate | Hosts for phones, relays and nodes; gateways; issuers; ledger | Questions | Errors | p50, p99 wait | µs an answer | Relay, gateway, node, issuer, ledger | Generator late, p99 |
+|---|---|---|---|---|---|---|---|
+| 20,000/s | 14; 6; 2; 3 | 784,351 | 0 | 12, 29 ms | 987 | 227, 230, 366, 98, 51 | 1.5 ms |
+| 40,000/s | 28; 12; 4; 6 | 1,567,950 | 0 | 12, 23 ms | 872 | 224, 206, 277, 99, 58 | 1.0 ms |
+| 60,000/s | 42; 18; 6; 9 | 2,351,705 | 0 | 13, 39 ms | 844 | 225, 207, 249, 99, 57 | 1.1 ms |
+| 120,000/s | 42; 21; 8; 9 | 4,702,011 | 0 | 25, 92 ms | 677 | 183, 169, 205, 85, 31 | 8.4 ms |
+
+All passed with no broken promise, and missed the 5 ms stretch row. Each host carried as much at three times the size, for no more CPU an answer.
+These are offered rates: no run looked for the point of saturation. One at 30,000/s on 39 hosts also passed, but we disturbed its waits with a speed test.
+
+## A rollout with five million refetches
+
+`rollout.json` with the nodes, devices and refetches of `full`, and fewer questions. It was **not run at 60,000/s**.
+
+| | 6,000/s, 53 hosts, `26ee82f` | 30,000/s, 89 hosts, `2d43be4` | Limit |
+|---|---|---|---|
+| Verdict; broken promises | **Failed**; 0 | Passed; 0 | |
+| Questions; failed | 2,411,097; 45,845 | 12,057,087; 0 | |
+| The rollout took | 335 s | 257 s | 310 s |
+| Refetch, p99; mean size | 7.3 ms; 1,925 B | 62 ms; 1,875 B | 500 ms |
+| Attempts a question; seals to the revoked release | 1.01; 0 | 1.00; 0 | 1.25; 0 |
+| Stretch: warm text p99 in the worst minute | 485 ms | 129 ms | 20 ms |
+| µs an answer, refetches included | 4,349 | 2,809 | |
+| Generator late, p99 | 8.8 ms | 15 ms | |
+
+The first run had five platforms, and so zones of 800, 800 and 400 seats. With the largest lost, that is exactly the floor, so the controller
+may take down only one seat at a time. The revocation then took out 401 seats that had not moved, and phones refused a fleet below the floor for about 15 s. The generator shed 422 questions in that time.
+We read this from the planner's rule and the hosts' traffic. Zones now get equal seats, and the second run kept to time. **The controller does not say why such a rollout is slow.**
+
+## 10,000 nodes
+
+`peak.json` with its crashes, at 2,000/s on 29 hosts: 10,000 node processes on eight of 4 cores, three gateways, and log replicas of one core. Each run asked 483,325 questions, with no error or broken promise.
+
+| Commit | Warm text p99, first minute (50 ms) | Worst 30 s with a crash (1,000 ms) | Verdict |
+|---|---|---|---|
+| `68cb258` | 43 ms | 11,166 ms: we gave it one issuer, which the workload crashes | Failed |
+| `106f793`, three issuers | 67 ms | 152 ms | Failed the first row |
+
+The busiest log host was 72% idle or more, and a replica took about 30 MB. A gateway took 0.75 GB. All seats were live within about 50 s of the start.
+The nodes' hosts, with 1,250 processes each, were the busiest.
 
 ## Real power loss, and a collapse
 
-`real-faults.json` at 400/s, with relay, gateway, issuer and 16 nodes on each of three 2-core hosts. Losing power on one ledger host failed no question.
-Then all three lost power for 5 s, and the deployment never caught up. Power loss on all log hosts and two partitions followed, in that state.
+`real-faults.json` at 400/s, with relay, gateway, issuer and 16 nodes on each of three 2-core hosts, six 1-core hosts for ledger and log, and no near relays.
+Power was cut for 5 s to one ledger host, then to all three, then to all log hosts. A two-way and a one-way partition of a zone followed, each for 15 s in the second run.
 
-| Hosts for phones | What happened | Checker |
-|---|---|---|
-| 1, of 4 cores | 10,000 to 33,000 questions open to the end. That host was out of CPU, and its generator was killed | No verdict |
-| 5, of 4 cores | The same, with the generator 2.4 ms late at p99. 39,440 of 85,670 failed, and 6% in the scored last 18 s | No violation in 13 checks |
+| Commit | Questions | Failed | After the loss of all ledgers | Broken promises |
+|---|---|---|---|---|
+| `297bdf7` | 85,670 | 39,440 | The front hosts had 0-5% idle to the end, 145 s later | 0 |
+| `04eb2c9` | 74,579 | 1 | The backlog was gone about 13 s after power returned | 0 |
 
-We blamed the generator for the first run. The second showed that to be wrong: the front hosts had 0-5% idle, with 15-19% stolen, and the relay was their largest process.
-It spent 6.8 ms an answer, and 3.5 tokens were issued for each. The likely loop is that slow attempts time out, and their retries open new connections, whose handshakes slow the rest.
-The workload adds to it, since it replays every accepted token and 30% of users ask again after an error. [A profile bore that out](admission.md), and relays now refuse what they cannot carry.
+At first we blamed the generator, and a second run with five hosts for phones showed that to be wrong. Retries opened new connections, whose handshakes slowed the rest.
+[Early refusal](admission.md) cured it. The two rows had other hosts: the first lost 15-19% of its CPU to neighbours, and the second 3-5%.
 
-## What was not run
+The second run recovered from every fault, but slowly for some: during a partition up to 2,200 questions were open, in place of 500, and the slowest took 25 s. We did not find out why.
 
-`rollout.json` at `full`, growth to 120,000/s, and 10,000 nodes. The machines could not be had for long enough.
+## Sizing
+
+For 60,000 chat questions a second, from the full run's CPU, with machines under 60% busy when one zone of three is lost. This layout has not been run.
+
+| Role | Machines |
+|---|---|
+| Relay | 21 of 8 cores and 8 GB, each allowed well over 20,000 open files |
+| Gateway | 9 of 8 cores and 8 GB |
+| Issuer | 3 of 8 cores and 8 GB, with AVX-512 IFMA |
+| Ledger | 6 of 2 cores, in two shards, and [more for the spends held](../docs/operations/ledger.md#sizing) |
+| Log and controller | 3 of 2 cores |
+| Node and platform | 0.015 of a core and 31 MB on each of 2,000 nodes |
