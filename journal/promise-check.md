@@ -2,76 +2,107 @@
 
 ## Problem
 
-The tests and the first workloads were written beside the code, and mostly strike one machine at a time. This check starts from the
-design, the README and the manual, with new workloads and a second judge that shares no code with the product or the drill.
+The tests were written beside the code. Since the [first check](#the-first-check) that code gained load shedding, copies of a question through a second
+relay, its own HTTP transport and its own signature checks. This check starts from the design, the README and the manual, aims new workloads at those
+parts, and adds judges that do not take the client's word.
 
 ## Result
 
-**No promise was broken on `7c9f9e2`**, the last commit that changed the product's behaviour. Everything ran on one busy 32-core
-machine, at small scale. Separate machines could not be had, so no fault has been tried across a real network, and the systemd unit has not been run.
+**No promise was broken on `1d9526b`**, on one machine or on sixteen. **One workload failed**, on errors after an overload.
 
-| Run on `7c9f9e2` | Size | Outcome |
+| Run on `1d9526b` | Questions | Faults | Outcome |
+|---|---|---|---|
+| 16 machines, faults from outside | 47,213 | Real power loss on single hosts, on all ledger hosts, on all log hosts, and on those and all front hosts together. Seven returns with old or wiped disks. Three pauses, a two-way and a one-way partition | Passed, with no error. 18 releases were acknowledged and kept. Of 39,662 replayed tokens, 38,977 were refused as spent, and the rest met an outage |
+| 16 machines, `hosts-stutter.json` | 36,718 | 54 pauses, 5 wrong disks, 4 attacks, a rollout. The front hosts lost 1% of packets, and repeated and reordered others | Passed. All 606 errors were the targets' |
+| `stutter.json` | 15,799 | 111 pauses | Passed, with no error |
+| `wrong-disks.json` | 16,727 | 22, with a rollout, a rotation and a revocation | Passed, with the [one error](#left) that a row allows |
+| `attacks-in-faults.json` | 17,173 | 50, and 10 attacks | Passed. 1,676 errors, and none of an untargeted phone in the 104 s that its row covers |
+| `busy-nodes.json` | 18,785 | 19, and 2 attacks | Passed. 11,067 errors in the overload and its wake, and none in the last 15 s |
+| `attacks-in-overload.json` | 67,889 | 17, and 4 attacks | Passed. It answered 370 to 580 a second while it shed. 24,424 errors, and none in the last 18 s |
+| Bundles withheld during overload | 68,635 | The attack alone | Passed. 683 of 5,210 draws met a bad seat: 1.005 times the fair share |
+| `faults-in-overload.json` | 118,173 | 10, and 3 attacks | **Failed.** 3.4% errors from 30 s after the surge, against 0.1%. Two attacks found nothing to act on |
+| The first row's timeline, on loopback | 11,399 | Kills for power loss, a pause for one partition | Passed, with no error |
+| The tap | 7,349 | 226 on processes, and 6,921 disturbed or forged replies | No violation. 539 of 9,929 attempts had a copy |
+| The black box | 4,401 runs of `ask`, 562 chats | 280 | No violation. 7 streams were cut, each with an error |
+| The same, starting on `4bae77e` | 4,044 runs of `ask`, 614 chats | 268. Each restart upgraded a server, and both releases' `ask` shared each device | No violation. 6 streams were cut |
+| Folders left by `4bae77e` | 30 devices | Every process killed | All opened whole |
+
+The sixteen were virtual machines of 1 to 4 cores, with 27 nodes at 210 questions a second. The other drills ran at `small`, on four or five cores each
+of a busy 32-core machine. The drill's checker found nothing under any of its 13 keys in any of them, the failed one included.
+
+The run with withheld bundles was added because one slice of `attacks-in-overload.json` had 20 of 81 draws on bad seats, where 11 are fair and 27 allowed.
+With 64 times as many draws there was no bias.
+
+## The judges
+
+The drill's checker takes draws and seals from the client's own reports, verifies no signature, bounds redraws only over a whole run, and reads no memory.
+It also cannot see the ledger accept the same bytes twice, since the node refuses the second, and that is just what a copy is. Three programs, which are not kept, cover these.
+
+**The tap** stands between 24 real clients, on their default transport, and the relays of `blindlot up`. It holds the gateways' seed and opens the outer layer
+with the standard library, so it sees each seat, token and verdict. It holds, drops, cuts, flips, swaps and repeats replies, says "unspent" of spent tokens, forges
+sealed refusals, and replays a quarter of all questions. The nodes front a model server that notes each run and names it in each chunk.
+
+**The black box** judges only what `ask --json`, `proxy` and `release` print, against the log's tiles, which it hashes and parses itself. Ledger, log, witnesses,
+front servers and nodes each have a loop of kills, pauses and wrong disks, while a release is rolled out and the old one revoked.
+
+**The upgrade script** compares what the last release wrote with what this one reads.
+
+| Promise | Checked by the drill, and by |
+|---|---|
+| P1. A phone seals only to logged software, or refuses | Black box: each answer's seat and measurement are in the manifest under its checkpoint, and the digest shows which release really answered |
+| Five of seven witnesses, and the log's key, must sign | Tap: 12,362 views with four good cosignatures or a bad log signature were refused, and 4,080 with five were taken |
+| Nothing is sealed under a stale manifest, or below the floor | Tap: no question left such a phone, even with a draw prepared before its clock moved 11 minutes |
+| A revoked release is unused 30 s later | Black box, and `seals_to_revoked` |
+| P2. Checkpoints are consistent, and an acknowledged release survives | Black box: each is a prefix of the final log, and none went back. 40 of 40 releases survived |
+| P3. A token is accepted once | Tap: none had two verdicts that show a yes, of 8,552. Black box: 443 copied devices each needed another token after the ledger was damaged, and none of 44 races had two winners |
+| No inference is unpaid | Tap: no question ran more often than it had tokens |
+| P4. A question has one free draw, and the budget never holds more than 4 | Tap: the seats on the wire fit the budget after every question, across restarts of the app and questions asked again. Black box: χ² of 13.7 and 8.1, with 15 degrees of freedom |
+| A copy is the same attempt, and nothing marks a device | Tap: a copy had the same seat and token, and went to one more relay at most. No token served two questions. No other header was sent |
+| P5. One right answer, or a typed error | Tap: each answer was one whole run of its own question, and each broken one the start of one. Black box: every digest was computed again |
+| Nothing holds a question | No file had the marker. Nor had the memory of any server or restarted node, where 15 of 16 nodes had it before their restart |
+| Recovery needs no operator | Every restarted server became ready, and none died unprovoked. After overload this held in two workloads of three |
+| Stored formats stay readable | Wallets and budgets were equal, old tokens were taken and spent ones refused, the log extended the old one, and receipts verified. A retired seat and a revoked release stayed so |
+
+**They can fail.** Builds with up to eleven bugs made the tap report a token accepted twice or on two questions, an unpaid run, an overspent budget, a false count of attempts,
+a cut answer, a header, plaintext, a forged view, and a seal below the floor. The black box caught its lost releases, replays, races, cut streams and plaintext,
+and five forged lines in its record. The upgrade script caught a damaged state, an altered log and an accepted token. We did not make these fire: a call that never returns,
+a copy that differs, the moved clock, the revoked release, and the checks of recovery.
+
+## Runs before the final commit
+
+None broke a promise. Each other workload passed once, as did the three judges.
+
+| Run | Commit | Failure |
 |---|---|---|
-| `overlapping-faults.json` | 17 nodes, 14,783 questions | Passed. 138 errors, all where faults piled up on one role |
-| `troubled-rollout.json` | 43 nodes, 12,720 questions | Passed, with no error. The 70 s rollout overran by 57 s, against a limit of 60 |
-| `slow-links.json` | 26 nodes, 10,667 questions | Passed. All 546 errors were the attacked targets'. Their draws met the bad seats 8.5% of the time, within the bound for 2 of 26 |
-| `real-faults.json` | 13 hosts on loopback addresses, 11,128 questions | Passed, with no error. Whole hosts were killed or paused, all of a role at once too, and rejoined |
-| The black box | 13 nodes, 174 faults, 5,503 runs of `ask`, 749 chats | No violation. 16 streams were cut, each with an error |
-| The deployment guide | 9 hosts on loopback addresses, 11 parties' folders | The canary had 564 answers of 564 |
-
-The workloads are in `workloads/`, and ran at `small`. Their power loss is an ext4 shutdown that flushes nothing, and their partitions drop packets
-between network namespaces. The killed hosts of `real-faults.json` kept their page cache.
-
-**The black box** is a script, which is not kept. It ran `up --no-restart`, and killed, paused and restarted processes by `processes.json`, with the same,
-an old, an empty or no data folder. Ledger, log, witnesses, front servers and nodes each had their own loop of faults, so that they overlapped,
-while a release was rolled out and the old one revoked. It judged only what `ask --json`, `proxy` and `release` printed, against the log's tiles,
-which it hashed and parsed from [the protocol](../docs/protocol/trust.md) after a restart of the whole cluster.
-
-**The guide** was followed with certificates renewed, the servers and one platform upgraded one at a time from `c315eae`, and a host with
-two ledger replicas, a log replica and a witness wiped and replaced.
-
-## The promises
-
-The drill's checker found no violation under any of its 13 keys in any of the four drills. This is what the other runs add.
-
-| Promise | Check |
-|---|---|
-| P1. A phone seals only to logged software | Each answer's seat and measurement are in the manifest under its checkpoint. Each release had its own number of rounds, so the digest shows which software really answered |
-| A revoked release is not used 30 s later | No such answer, and `seals_to_revoked` was 0 |
-| A phone refuses a fleet below the floor | No answer came from such a manifest. The fleet touched the floor and did not pass it, so refusal itself was not provoked |
-| P2. Checkpoints are consistent | Each is a prefix of the final log of 110 entries, and no device's went back. The monitor saw no fork |
-| An acknowledged release survives | 20 of 20. Nearly all were followed at once by a fault on the leader or on all three replicas |
-| P3. A token is accepted once | A device's folder was copied, its next token spent, the ledger damaged, and the copy used. All 294 copies needed another token. In half of the rounds one replica was paused for the spend and another for the replay. Of 28 three-way races, none had two winners |
-| P4. Draws are fair and bounded | No device passed 4 + n·33/32. Seats fit a uniform draw: χ² of 12.9 with 12 degrees of freedom |
-| P5. One right answer, or an error | Every digest was computed again. No stream ended cleanly without its last event |
-| Nothing holds a question | A marker was in no file of any server, device or monitor, plain or in hex. Memory was not searched |
-| Recovery needs no operator | Every restarted server became ready, and none died unprovoked. Two ready replicas always carried their shard |
-| `processes.json` is kept current | It named every restarted server |
-| The device's state survives a kill or power loss | 304 kills and 150 power cuts of a process that kept saving lost or tore no acknowledged save. Without the sync, 128 of 150 cuts did |
-| An archive and a clone work for a new user | `up` and `ask` from both, `verify`, `monitor`, and `release reproduce` from the clone. This ran on `c315eae` and `9d0f483` only |
-
-Not checked here: speed, overload, the ledger at 100 million tokens, successors of the trust root, model servers, the mobile binding,
-and the unlinkability of requests beyond the checker's `marked_devices`.
-
-## What the first round found
-
-| Fault | Cause and fix |
-|---|---|
-| A shard stopped for 30 s with two replicas that had said `ready` | A server was ready once all the conditions added *so far* held. A ledger replica's mirror added one, which its stored checkpoint met, before the journal was loaded. A rolling restart by the book could thus stop a shard. Now a server is starting until its role has added its last condition |
-| `processes.json` kept dead process IDs | A dead process exists until its parent waits for it. The server's own port is now asked each time |
-| The drill failed to copy a disk that had lost power | The copy waits for the machine |
-| `memory_ratio` subtracted the last free heap of a server that did not answer | Outside the baseline it now counts in full. The metric is of live memory, and says nothing of resident memory |
-| A test of isolation excused ten refusals for each phone | It excuses them only if the test's own process has stalled |
-| The manual said that a seal heeds the newest manifest accepted | Another process's counts only until the token leaves the wallet. The manual says so |
-
-Two results of that round were not the product's fault, as far as we know:
-
-- The black box took `live_seats` for the count under the answer's checkpoint, and reported 17 violations. It is the count at the draw. The judge now wants it to be that of some manifest up to the checkpoint, and at least the floor.
-  That was looser than it had to be, and [exact checks](speed-review.md#changes-to-checks) have replaced it.
-- `troubled-rollout.json` first **failed**, with 37% errors in its first 52 s and no promise broken. The load average was over 200 and the generator was 7 s late.
-  The same file passed on the final commit with the generator 17 ms late. We blame the machine, and have not proved it.
+| `faults-in-overload.json` | `b86953c` | 3.4% errors after the surge, which it took 30 s to recover from. The generator shed questions, and an attack found nothing to act on |
+| The same | `bc7598c` | 0.86% errors. It recovered in 15 s. Two attacks found nothing |
+| `stutter.json` | `434cc5a`, about | 69% failed, nearly all shed by a generator that shared its four cores with a test suite and fuzzers. The file also paused one machine twice at once, and was [corrected](speed-review.md) |
+| `wrong-disks.json` | The same | Stopped at its start, for want of cores |
+| `wrong-disks.json`, and the timeline on loopback | `b86953c` | The generator fell 2 s behind as a whole cluster restarted on its cores, and shed 324 and 92 questions. It has since been given longer to work off a burst |
+| The upgrade script | `b86953c`, about | Its own mistake: copies of devices spent their originals' next tokens. It was [corrected](speed-review.md) |
 
 ## Left
 
-While one shard has no quorum, a question whose token falls on it resends that token until it gives up, although another token might fall on a sound shard.
-That was 134 of the 138 errors above. It takes two faults in one shard.
+- **`faults-in-overload.json` failed in all three runs, and is unchanged.** At 13 times its usual load, one core mostly gave 40 to 100 answers a second, against 110 before. Its usual load may itself be
+  near that core's limit, since the median wait was 87 to 125 ms before the surge. We have not shown that to be the cause. Its generator also ran out of file descriptors.
+- **A photo waited out its deadline, probably on a dead relay.** In `wrong-disks.json` one left 0.4 s before a relay lost power, and failed 24 s later with no second attempt.
+  The client allows a second for each 32 KiB of a question, however fast the link, which would explain it.
+- Not checked: speed, the ledger at 100 million tokens, successors of the trust root, key epochs that expire by themselves, quota, a log outage longer than a manifest's life,
+  forged bundles beyond the drill's, the mobile binding, real model servers, and linking by time or size.
+- The tap, the black box and overload ran on one machine only, and no run had more than 37 nodes.
+
+## The first check
+
+It ran on `7c9f9e2`, on one machine, with `overlapping-faults.json`, `troubled-rollout.json`, `slow-links.json`, `real-faults.json` and an earlier black box, and found no broken promise.
+A device's state lost no acknowledged save in 304 kills and 150 power cuts on ext4, where 128 of 150 cuts did harm without the sync. That was not repeated.
+
+| What it found | Cause and fix |
+|---|---|
+| A shard stopped for 30 s with two replicas that had said `ready` | A server was ready once all the conditions added *so far* held, which could be before its journal was loaded. Now it is starting until its role has added its last condition |
+| `processes.json` kept dead process IDs | A dead process exists until its parent waits for it. The server's own port is now asked each time |
+| `memory_ratio` subtracted the last free heap of a server that did not answer | Outside the baseline it now counts in full |
+| A question kept resending its token to a shard with no quorum | It now tries another token |
+| `troubled-rollout.json` failed once, with 37% errors in its first 52 s | The load average was over 200 and the generator 7 s late. We blame the machine, and have not proved it |
+
+Its black box mistook `live_seats` for the count under the answer's checkpoint, and was then made to accept any earlier manifest's. This one wants a manifest
+between the device's last answer and this one, in which the seat is live.
