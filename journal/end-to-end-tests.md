@@ -25,3 +25,10 @@ The suite took 125 to 152 s on a 32-core machine at a load average of 100 to 700
 
 Its only intermittent failure was its own: Linux shows a killed process as a zombie once its first thread ends, while
 others still hold its sockets, so a restart found the port taken.
+
+## Ready too soon
+
+`TestABrokenReleaseHaltsItsRollout` failed once on a loaded machine: its first question was answered, but after two redraws with no attempt, at the log's first live manifest.
+A gateway that starts before any seat is live is ready at once, and learns the seats' addresses a moment after the manifest. `up` asked one question, which may retry, and said `ready`.
+Reading each gateway's `blindlot_gateway_seats_connected` just after `ready` showed the gap in 1 of 72 starts under contention, so that is the likely cause. `up` now waits for those gauges.
+The gap itself remains in the gateway: on a starved machine, a phone that draws a seat in its first moments of life may pay a redraw.

@@ -3,12 +3,10 @@ package cluster
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"net/http"
 	"os"
 	"reflect"
 	"slices"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -117,10 +115,8 @@ func exists(pid int) bool { return syscall.Kill(pid, 0) == nil }
 
 // askPID returns the process ID of whatever serves as m, or else last.
 func (c *Cluster) askPID(ctx context.Context, m topology.Machine, last int) (pid int, running bool) {
-	metrics, _ := c.askAdmin(ctx, m, "/metrics") // empty if nothing does
-	_, value, _ := strings.Cut(metrics, "\n"+roles.ProcessIDMetric+" ")
-	var number float64
-	if _, err := fmt.Sscan(value, &number); err != nil {
+	number, err := c.gauge(ctx, m, roles.ProcessIDMetric)
+	if err != nil {
 		return last, false
 	}
 	return int(number), true

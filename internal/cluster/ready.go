@@ -7,11 +7,13 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"strconv"
 	"strings"
 	"time"
 
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/controller/api"
+	"larchmere.example/blindlot/internal/mtls"
 	"larchmere.example/blindlot/internal/sleep"
 	"larchmere.example/blindlot/internal/topology"
 )
@@ -51,7 +53,8 @@ func (c *Cluster) PublishFirst(ctx context.Context, binaryFile string, nodeConfi
 	return nil
 }
 
-// AwaitHealthy waits until every server is ready and every seat is live that the operator has not taken out.
+// AwaitHealthy waits until every server is ready, every seat is live that the operator has not taken out,
+// and every gateway has reached those seats.
 func (c *Cluster) AwaitHealthy(ctx context.Context) error {
 	return Await(ctx, func() error {
 		if err := c.AllReady(); err != nil {
@@ -66,8 +69,39 @@ func (c *Cluster) AwaitHealthy(ctx context.Context) error {
 				return fmt.Errorf("%d of %d seats are live; seat %d: %s", status.Live, status.Seats, seat, why)
 			}
 		}
-		return err
+		if err != nil {
+			return err
+		}
+		return c.allReach(ctx, status.Live)
 	})
+}
+
+// allReach returns why some gateway that runs here reaches fewer than live seats. A gateway that
+// started before the fleet is ready without them, and a phone that came too soon would pay redraws.
+func (c *Cluster) allReach(ctx context.Context, live int) error {
+	for _, m := range c.machines() {
+		if m.Role != mtls.Gateway {
+			continue
+		}
+		reached, err := c.gauge(ctx, m, "blindlot_gateway_seats_connected")
+		if err != nil {
+			return fmt.Errorf("%s: %w", m.Name, err)
+		} else if int(reached) < live {
+			return fmt.Errorf("%s reaches %v of %d live seats", m.Name, reached, live)
+		}
+	}
+	return nil
+}
+
+// gauge reads a server's metric that has no labels.
+func (c *Cluster) gauge(ctx context.Context, m topology.Machine, name string) (float64, error) {
+	metrics, err := c.askAdmin(ctx, m, "/metrics")
+	if err != nil {
+		return 0, err
+	}
+	_, rest, _ := strings.Cut(metrics, "\n"+name+" ")
+	value, _, _ := strings.Cut(rest, "\n")
+	return strconv.ParseFloat(value, 64)
 }
 
 // AllReady returns why some server that runs here is not ready.
