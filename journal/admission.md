@@ -62,7 +62,7 @@ It allows 0.1% of errors from 30 s after the surge, just after a burst of replay
 | The same, and questions keep asking until 2 s are left, in place of 3 to 6 | 9.2% | 1.1 |
 
 The last run also had errors before its surge, so it may show the machine as much as the client. We kept the row before it.
-Every row but the first is flattered: the drill then used `Refill` to stand for phones' automatic refills, which do not give way. Its refills now go on regardless, and this workload has not been run that way here.
+Every row but the first is flattered: the drill then used `Refill` to stand for phones' automatic refills, which do not give way. Its refills now go on regardless. That way [two runs](promise-check.md) of the same servers and client had 3.4% of errors, and none.
 
 ## Wrong guesses
 

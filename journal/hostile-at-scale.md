@@ -37,3 +37,6 @@ The evictor gave up at the first order that a starved controller was slow to con
 
 At `one_machine` (`ee9f06a`, beside five small drills) all four rows then held, with no error among the others, and `evict_after_draw` ran to its end. The run still failed, because relays
 [turned away](admission.md) the attacker's own fetch for `frozen_view`. That fetch now waits its turn.
+
+On `1d9526b`, with only one other busy core, **it passed**: no error among the others in the first 120 s, none among the targets in the first 58, and every exposure row held.
+The generator was still 1.4 s late at p99, so that run says little about waits.

@@ -9,7 +9,7 @@
 | d3e2cf7 | Reserved; 24 packages' results cached | 9.4 min | None |
 | db35d7f | Reserved, but for 3.5 minutes of the interop tests; nothing cached | 10.4 min | None |
 
-Nothing needed root or the workloads' folder. No failure was a wrong answer.
+A fifth run, of `9207f70` on 20 cores with empty caches, passed whole in 8 minutes. Nothing needed root or the workloads' folder. No failure was a wrong answer.
 
 - **Live peers were taken for dead.** A relay gave up on a slow gateway and sent the request again, so a fresh token came back `token-spent`; a gateway refused
   a bundle because a pong was late. The first did not recur once patience began stretched, and the second neither.

@@ -10,6 +10,10 @@ parts, and adds judges that do not take the client's word.
 
 **No promise was broken on `1d9526b`**, on one machine or on sixteen. **One workload failed**, on errors after an overload.
 
+**Nor was one broken on `e9a03a3`**, the last commit that changed behaviour. It only makes `up` and the drill [wait longer at their start](end-to-end-tests.md#ready-too-soon), so every server and the client are as on `1d9526b`.
+The runs on one machine were repeated on it, but for the one with withheld bundles. Those on sixteen machines were not. The drills had the same verdicts, and the tap, both black boxes and the upgrade script found no violation.
+`faults-in-overload.json` failed a fourth time: it had no error after the surge, but an attack again found nothing to act on.
+
 | Run on `1d9526b` | Questions | Faults | Outcome |
 |---|---|---|---|
 | 16 machines, faults from outside | 47,213 | Real power loss on single hosts, on all ledger hosts, on all log hosts, and on those and all front hosts together. Seven returns with old or wiped disks. Three pauses, a two-way and a one-way partition | Passed, with no error. 18 releases were acknowledged and kept. Of 39,662 replayed tokens, 38,977 were refused as spent, and the rest met an outage |
@@ -83,7 +87,7 @@ None broke a promise. Each other workload passed once, as did the three judges.
 
 ## Left
 
-- **`faults-in-overload.json` failed in all three runs, and is unchanged.** At 13 times its usual load, one core mostly gave 40 to 100 answers a second, against 110 before. Its usual load may itself be
+- **`faults-in-overload.json` failed in all four runs, three of them on errors, and is unchanged.** At 13 times its usual load, one core mostly gave 40 to 100 answers a second, against 110 before. Its usual load may itself be
   near that core's limit, since the median wait was 87 to 125 ms before the surge. We have not shown that to be the cause. Its generator also ran out of file descriptors.
 - **A photo waited out its deadline, probably on a dead relay.** In `wrong-disks.json` one left 0.4 s before a relay lost power, and failed 24 s later with no second attempt.
   The client allows a second for each 32 KiB of a question, however fast the link, which would explain it.
