@@ -71,7 +71,7 @@ No run on a plain network has confirmed this reading.
 **The relay's crash shows the price of near relays.** For 20 s one host's phones had to use the tunnel. It went from 28,000 packets a second to 70,000-118,000, with up to 3,900 resends,
 and the host was 3-13% idle. Their median wait was 1.4-1.9 s, and they asked about 2% of all questions. The median host's p99 was 136 ms meanwhile.
 
-Profiles in the rollout below show no single hot spot. A gateway spent 23% in system calls, and a relay 38%, with 22% in handshakes.
+Profiles in the rollout at 30,000/s below show no single hot spot. A gateway spent 23% in system calls, and a relay 38%, with 22% in handshakes.
 A gateway's packets hardly fall with its load, since at each tick a node writes to nearly every gateway: 30,000-41,000 a second at 1,000 questions, and 40,000-54,000 at 1,540.
 
 ## Growth
@@ -90,22 +90,48 @@ These are offered rates: no run looked for the point of saturation. One at 30,00
 
 ## A rollout with five million refetches
 
-`rollout.json` with the nodes, devices and refetches of `full`, and fewer questions. It was **not run at 60,000/s**.
+`rollout.json` with the nodes, devices and refetches of `full`. The first two runs asked fewer questions. The third is the workload unchanged, and **it failed**.
 
-| | 6,000/s, 53 hosts, `26ee82f` | 30,000/s, 89 hosts, `2d43be4` | Limit |
-|---|---|---|---|
-| Verdict; broken promises | **Failed**; 0 | Passed; 0 | |
-| Questions; failed | 2,411,097; 45,845 | 12,057,087; 0 | |
-| The rollout took | 335 s | 257 s | 310 s |
-| Refetch, p99; mean size | 7.3 ms; 1,925 B | 62 ms; 1,875 B | 500 ms |
-| Attempts a question; seals to the revoked release | 1.01; 0 | 1.00; 0 | 1.25; 0 |
-| Stretch: warm text p99 in the worst minute | 485 ms | 129 ms | 20 ms |
-| µs an answer, refetches included | 4,349 | 2,809 | |
-| Generator late, p99 | 8.8 ms | 15 ms | |
+| | 6,000/s, 53 hosts, `26ee82f` | 30,000/s, 89 hosts, `2d43be4` | 60,000/s, 103 hosts, `1d9526b` | Limit |
+|---|---|---|---|---|
+| Verdict; broken promises | **Failed**; 0 | Passed; 0 | **Failed**; 0 | |
+| Questions; failed | 2,411,097; 45,845 | 12,057,087; 0 | 24,113,288; 10,010 | |
+| Errors in the worst minute | **13%** | 0 | **0.27%** | 0.01% |
+| The rollout took | **335 s** | 257 s | 257 s | 310 s |
+| Refetch, p99; mean size | 7.3 ms; 1,925 B | 62 ms; 1,875 B | **Over 1% failed**; 1,851 B | 500 ms |
+| Attempts a question; seals to the revoked release | 1.01; 0 | 1.00; 0 | 1.00; 0 | 1.25; 0 |
+| Stretch: warm text p99 in the worst minute | 485 ms | 129 ms | 1,825 ms | 20 ms |
+| µs an answer, refetches included | 4,349 | 2,809 | 2,300 | |
+| Generator late, p99 | 8.8 ms | 15 ms | 64 ms | |
 
 The first run had five platforms, and so zones of 800, 800 and 400 seats. With the largest lost, that is exactly the floor, so the controller
 may take down only one seat at a time. The revocation then took out 401 seats that had not moved, and phones refused a fleet below the floor for about 15 s. The generator shed 422 questions in that time.
 We read this from the planner's rule and the hosts' traffic. Zones now get equal seats, and the second run kept to time. **The controller does not say why such a rollout is slow.**
+
+### The failure at 60,000/s
+
+We wanted 900 cores or more, and had 730, nearly all in hosts of 8. So the layout was not that of the full `peak.json` run. All 168 histories were checked.
+
+| Hosts | Median idle | Packets a second, median (most) |
+|---|---|---|
+| 60 for phones, a relay and about 33 nodes | 37% | 25,000 (44,000) |
+| 24 for a gateway, a relay, and phones at 0.3 of the usual weight | 45% | 64,000 (82,000) |
+| 3 issuers, with 20 cores in all | 33% | 40,000 (41,000) |
+| 6 ledger replicas of 4 cores | 57% | 36,000 (37,000) |
+
+Ten small hosts ran the log and witnesses. Of 2,300 µs an answer, relays took 1,173, gateways 471, nodes and platforms 456, issuers 156 and the ledger 39.
+
+The rows count 9,688 errors: 9,613 `busy:overloaded` and 75 deadlines. The first minute had 9,558, as the refetches began, and every later minute was within the limit.
+The report does not say how many refetches failed, or why. **We did not establish the cause, and made no second run.** What we saw:
+
+- **All three issuers ran out of open files**, at the hosts' limit of 20,000. Each logged it more than once, between 30 s and 335 s. The `peak.json` run had eight issuers.
+  Choosing three by CPU alone was our mistake, though nothing ties it to the errors yet.
+- The errors fell on 9 of the 84 hosts for phones, and their relays are neighbours in the list, numbers 21 to 29. Those hosts were 17-30% idle early on, and sent and received
+  about twice the usual packets, as when phones leave their near relay. Neighbours suggest something that they share, rather than nine slow hosts.
+- Gateways' hosts were unevenly loaded, at 33,000 to 84,000 packets a second in the first minute. The busiest tunnel took 0.96 of the one core that it can use.
+- Waits were long before the rollout began. One of the nine hosts had a median of 100-240 ms then, so this layout had little to spare even for steady load.
+
+The next run should have eight issuers or a higher limit on open files, and 39 gateways on hosts of their own.
 
 ## 10,000 nodes
 
@@ -142,7 +168,7 @@ For 60,000 chat questions a second, from the full run's CPU, with machines under
 |---|---|
 | Relay | 21 of 8 cores and 8 GB, each allowed well over 20,000 open files |
 | Gateway | 9 of 8 cores and 8 GB |
-| Issuer | 3 of 8 cores and 8 GB, with AVX-512 IFMA |
+| Issuer | 3 of 8 cores and 8 GB, with AVX-512 IFMA, each allowed well over 20,000 open files |
 | Ledger | 6 of 2 cores, in two shards, and [more for the spends held](../docs/operations/ledger.md#sizing) |
 | Log and controller | 3 of 2 cores |
 | Node and platform | 0.015 of a core and 31 MB on each of 2,000 nodes |
