@@ -89,6 +89,18 @@ The plan's top equal rate was 15,000. When ours collapsed there in the first rou
 Wrong guesses: that a busy machine would inflate CPU figures. With a load average near 150, an earlier build took 1,526 and 1,953 µs at 3,000, and tuned Cloudflare 452 and 462: less than when quiet,
 perhaps because busy cores batch more and sleep less. And that the peers' defaults would be a fair stand-in: Go's defaults on 32 cores cost Cloudflare's gateway 80% more.
 
+## After the second round of tuning
+
+The same sitting was repeated on `e9a03a3`, with fewer rates: [the figures](../docs/performance.md#beside-its-peers). Both targets are still missed.
+
+| Ours, median µs an answer | Relay | Gateway | Ledger | Node | Issuer | Platform | Log | Generator |
+|---|---|---|---|---|---|---|---|---|
+| 1,000 | 420 | 555 | 860 | 407 | 211 | 63 | 87 | 1,593 |
+| 8,000 | 310 | 420 | 247 | 270 | 135 | 6 | 9 | 1,133 |
+
+At 8,000 the CPU hardly fell, and relay, gateway and ledger together rose from 880 to 977, while the p99 wait fell from 60-388 ms to 9. The first sitting was saturated at that rate, and we think that its queues made
+batches for free. At 15,000, which the machine can now just carry, one whole run took 836 µs, and 538 in those three.
+
 ## The interfaces
 
 `go test ./e2e -run '^$' -bench .` times each one, and [docs/performance.md](../docs/performance.md) has the figures. No quiet run was had. What it found:

@@ -131,6 +131,9 @@ The report does not say how many refetches failed, or why. **We did not establis
 - Gateways' hosts were unevenly loaded, at 33,000 to 84,000 packets a second in the first minute. The busiest tunnel took 0.96 of the one core that it can use.
 - Waits were long before the rollout began. One of the nine hosts had a median of 100-240 ms then, so this layout had little to spare even for steady load.
 
+One thing that neighbouring relays share is [a slice of the gateways](links.md). A relay leaves its slice for a gateway that is silent or says that it is behind, but not for one whose
+network is slow, and refuses phones instead. A few saturated tunnels would then look like this. That is from reading the code, and is untested.
+
 The next run should have eight issuers or a higher limit on open files, and 39 gateways on hosts of their own.
 
 ## 10,000 nodes
