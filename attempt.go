@@ -29,7 +29,9 @@ type attempt struct {
 	seal     probe.Seal
 	receipt  *Receipt
 	size     int
-	silences int // the question's, before this attempt
+	silences int  // the question's, before this attempt
+	last     bool // the call may make no other
+	relays   []string
 
 	upload  *loan
 	way     *delivery
@@ -39,9 +41,10 @@ type attempt struct {
 
 	began   time.Time
 	timer   atomic.Pointer[time.Timer]
-	heard   activity
+	viewed  time.Time   // when the watchdog last fetched a view
 	started atomic.Bool // the node has been heard from
 	once    sync.Once
+	vitals
 }
 
 // send seals the question to a verified seat, and returns once that seat's answer has a head.
@@ -81,10 +84,8 @@ func (q *question) send(snap *snapshot) (*attempt, error) {
 	q.plan.attempts++
 	q.tokenLeft = true
 	a.ctx, a.cancel = context.WithCancelCause(q.ctx)
-	a.began = time.Now()
-	a.heard.touch()
-	a.watchAfter(quiet)
-	a.way = a.deliver(snap.Root().Relays, body, outer)
+	a.began, a.last, a.relays = time.Now(), q.plan.attemptsLeft() <= 0, snap.Root().Relays
+	a.way = a.deliver(body, outer)
 	err = a.open(inner.Response())
 	if !a.unspent {
 		q.token = nil
@@ -162,7 +163,10 @@ func (a *attempt) refused(f *fault) error {
 // broke is the fault for a failure to send or to read.
 func (a *attempt) broke(b blame, err error) error {
 	switch cause := context.Cause(a.ctx); {
-	case errors.Is(cause, errSilentRelay):
+	case errors.Is(cause, errOnlyRelay):
+		a.question.silences++
+		b, err = blameLink, cause
+	case errors.Is(cause, errSilentRelay), errors.Is(cause, errLostConnection):
 		a.question.silences++
 		a.question.client.NetworkChanged()
 		b, err = blameLink, cause

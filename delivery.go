@@ -5,11 +5,13 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"sync/atomic"
 
 	"larchmere.example/blindlot/internal/bhttp"
 	"larchmere.example/blindlot/internal/exchange"
 	"larchmere.example/blindlot/internal/ohttp"
+	"larchmere.example/blindlot/internal/outer"
 	"larchmere.example/blindlot/internal/problem"
 	"larchmere.example/blindlot/internal/stream"
 )
@@ -34,10 +36,16 @@ type delivery struct {
 	vouched bool // the gateway sealed the verdict
 }
 
-func (d *delivery) post(ctx context.Context, c *Client, body io.Reader, outer *ohttp.ResponseOpener) {
-	resp, err := c.do(ctx, d.relay.url+exchange.OHTTPPath, http.Header{
+// questionHeader asks for the relay's pulse.
+func questionHeader() http.Header {
+	return http.Header{
 		"Content-Type": {ohttp.Chunked.RequestType()}, "Incremental": {"?1"},
-	}, body)
+		"Connection": {"keep-alive"}, outer.PulseField: {outer.Pulse},
+	}
+}
+
+func (d *delivery) post(ctx context.Context, a *attempt, body io.Reader, outer *ohttp.ResponseOpener) {
+	resp, err := a.question.client.do(ctx, d.relay.url+exchange.OHTTPPath, questionHeader(), body)
 	if err != nil {
 		d.broke, d.unspent = err, neverSent(err)
 		return
@@ -60,6 +68,7 @@ func (d *delivery) post(ctx context.Context, c *Client, body io.Reader, outer *o
 	head := &gateway.Response
 	if d.vouched = true; head.Status == http.StatusOK {
 		d.sealed = sealed
+		a.replied.Store(true)
 		return
 	}
 	d.unspent = exchange.IsUnspent(head)
@@ -87,13 +96,15 @@ func (d *delivery) close() {
 }
 
 // deliver posts the sealed question, and returns the delivery that decides the attempt.
-func (a *attempt) deliver(relays []string, body *spool, outer *ohttp.RequestSealer) *delivery {
-	q, c := a.question, a.question.client
+func (a *attempt) deliver(body *spool, outer *ohttp.RequestSealer) *delivery {
+	c := a.question.client
 	first := &delivery{relay: *a.relay.Load(), reply: listener{heard: &a.heard}}
 	own, allow := body.reader(), c.allow(a.ctx, relaySlack)
-	if allow.trip == 0 || len(relays) < 2 || q.plan.attemptsLeft() <= 0 || c.relays.path.justHeard(first.relay.url) {
+	a.heard.touch()
+	a.watchAfter(a.checkAfter())
+	if allow.trip == 0 || len(a.relays) < 2 || a.last || c.relays.path.justHeard(first.relay.url) {
 		body.forget()
-		first.post(a.ctx, c, own, outer.Response())
+		first.post(httptrace.WithClientTrace(a.ctx, &httptrace.ClientTrace{Got1xxResponse: a.interim}), a, own, outer.Response())
 		return first
 	}
 
@@ -103,7 +114,7 @@ func (a *attempt) deliver(relays []string, body *spool, outer *ohttp.RequestSeal
 		givenUp atomic.Bool
 	)
 	ctx, cancel := context.WithCancel(a.ctx)
-	first.cancel = cancel
+	first.cancel, watch.trace.Got1xxResponse = cancel, a.interim
 	watch.alive = func() {
 		if second == nil {
 			body.forget()
@@ -112,14 +123,14 @@ func (a *attempt) deliver(relays []string, body *spool, outer *ohttp.RequestSeal
 		}
 	}
 	watch.doubt(allow, a.size, func() {
-		second = a.sendSpare(pick(relays, first.relay.at+c.relays.step), body.reader(), outer.Response(), func(d *delivery) {
+		second = a.sendSpare(pick(a.relays, first.relay.at+c.relays.step), body.reader(), outer.Response(), func(d *delivery) {
 			if _, alive := watch.progress(); d.sealed != nil || d.vouched && !d.beaten() && !alive {
 				givenUp.Store(true)
 				cancel()
 			}
 		})
 	})
-	first.post(watch.context(ctx), c, own, outer.Response())
+	first.post(watch.context(ctx), a, own, outer.Response())
 	if watch.stop(); second == nil {
 		return first
 	}
@@ -137,10 +148,12 @@ func (a *attempt) sendSpare(relay server, body io.Reader, outer *ohttp.ResponseO
 	c := a.question.client
 	s := &spare{watch: newLookout(&c.relays.path), done: make(chan struct{})}
 	ctx, cancel := context.WithCancel(a.ctx)
+	s.watch.trace.Got1xxResponse = a.interim
+	a.copied.Store(true)
 	s.relay, s.cancel, s.reply.heard = relay, cancel, new(activity)
 	go func() {
 		defer close(s.done)
-		s.post(s.watch.context(ctx), c, body, outer)
+		s.post(s.watch.context(ctx), a, body, outer)
 		ended(&s.delivery)
 	}()
 	return s

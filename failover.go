@@ -7,7 +7,7 @@ import (
 )
 
 // A rotation is a device's order of preference among equal servers. It stays with one until that one fails.
-// Devices start at random and go round in either direction, so a failed server's load is split.
+// Devices start at random and go round by random steps, so a failed server's load is spread over the others.
 type rotation struct {
 	at   atomic.Int64
 	step int64
@@ -23,8 +23,14 @@ type server struct {
 }
 
 func (r *rotation) start() {
-	r.at.Store(1<<40 + rand.Int64N(1<<40)) // spreads load, and keeps no secret
-	r.step = 2*rand.Int64N(2) - 1          // likewise
+	r.at.Store(1<<40 + rand.Int64N(1<<40))                         // spreads load, and keeps no secret
+	r.step = steps[rand.IntN(len(steps))] * (2*rand.Int64N(2) - 1) // likewise
+}
+
+// steps are primes larger than any list of servers, so each visits them all before it repeats one.
+var steps = []int64{
+	10007, 10009, 10037, 10039, 10061, 10067, 10069, 10079, 10091, 10093, 10099, 10103, 10111, 10133, 10139, 10141,
+	10151, 10159, 10163, 10169, 10177, 10181, 10193, 10211, 10223, 10243, 10247, 10253, 10259, 10267, 10271, 10273,
 }
 
 // startAt moves the start to the ith of n servers.

@@ -51,7 +51,7 @@ func TestFaultsOfThePathCostNoRedraw(t *testing.T) {
 		"relay paused after its receipt": {atRelay(func(req *http.Request) (*http.Response, error) {
 			fabrictest.Receipt(req)
 			return hang(req)
-		}), 2001 * time.Millisecond, 2},
+		}), 401 * time.Millisecond, 2},
 		"relay without a gateway": {atRelay(func(*http.Request) (*http.Response, error) {
 			return fabrictest.Problem(problem.Unavailable), nil
 		}), 0, 2},

@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/http/httptrace"
+	"net/textproto"
 	"strconv"
 	"sync"
 	"time"
@@ -22,6 +23,7 @@ import (
 	"larchmere.example/blindlot/internal/exchange"
 	"larchmere.example/blindlot/internal/manifest"
 	"larchmere.example/blindlot/internal/ohttp"
+	"larchmere.example/blindlot/internal/outer"
 	"larchmere.example/blindlot/internal/problem"
 	"larchmere.example/blindlot/internal/token"
 	"larchmere.example/blindlot/internal/token/signer"
@@ -53,6 +55,8 @@ type Fabric struct {
 	Engine func(ctx context.Context, q *Question, write Writer) error
 	// NoLedger lets a token be spent again and again.
 	NoLedger bool
+	// NoPulse makes the relays stock ones, which say nothing between a receipt and the reply.
+	NoPulse bool
 
 	gatewayKey *ohttp.PrivateKey
 
@@ -132,6 +136,17 @@ func (f *Fabric) RoundTrip(req *http.Request) (*http.Response, error) {
 func Receipt(req *http.Request) {
 	if trace := httptrace.ContextClientTrace(req.Context()); trace != nil && trace.GotFirstResponseByte != nil {
 		trace.GotFirstResponseByte()
+	}
+}
+
+// Pulse gives the sender of a question a relay's sign of life.
+func Pulse(req *http.Request, uploading bool) {
+	if trace := httptrace.ContextClientTrace(req.Context()); trace != nil && trace.Got1xxResponse != nil && req.Header.Get(outer.PulseField) == outer.Pulse {
+		header := textproto.MIMEHeader{}
+		if uploading {
+			header.Set(outer.UploadField, outer.UploadOpen)
+		}
+		_ = trace.Got1xxResponse(http.StatusProcessing, header) // the client takes any number
 	}
 }
 

@@ -85,11 +85,43 @@ func (f *Fabric) gateway(req *http.Request) (*http.Response, error) {
 	r, w := io.Pipe()
 	resp.Body = r
 	stop := context.AfterFunc(req.Context(), func() { w.CloseWithError(req.Context().Err()) })
+	out := &pulser{Writer: w, begun: make(chan struct{})}
+	if !f.NoPulse {
+		go out.beat(req)
+	}
 	go func() {
 		defer stop()
-		w.CloseWithError(f.node(req.Context(), to.Seat, key.Open(to.Seat, t.Digest()), content, streamtest.NewWriter(w, outer)))
+		defer out.begin()
+		w.CloseWithError(f.node(req.Context(), to.Seat, key.Open(to.Seat, t.Digest()), content, streamtest.NewWriter(out, outer)))
 	}()
 	return resp, nil
+}
+
+// A pulser is a reply on its way through a relay, which sends pulses until it begins.
+type pulser struct {
+	io.Writer
+	once  sync.Once
+	begun chan struct{}
+}
+
+func (p *pulser) begin() { p.once.Do(func() { close(p.begun) }) }
+
+func (p *pulser) Write(b []byte) (int, error) {
+	p.begin()
+	return p.Writer.Write(b)
+}
+
+func (p *pulser) beat(req *http.Request) {
+	for {
+		select {
+		case <-p.begun:
+			return
+		case <-req.Context().Done():
+			return
+		case <-time.After(outer.PulseEvery):
+			Pulse(req, false)
+		}
+	}
 }
 
 func (f *Fabric) node(ctx context.Context, seat attest.Seat, opener *envelope.RequestOpener, sealed []byte, out *streamtest.Writer) (err error) {

@@ -3,7 +3,7 @@
 // It uses net/http to encode requests and parse responses, but not its Transport, which keeps two
 // goroutines and a write buffer for each connection, and passes each request through both. It
 // follows no redirect, uses no proxy and asks for no compression. Of package httptrace's hooks it
-// calls those about writing a request, GotFirstResponseByte and Got100Continue.
+// calls those about writing a request, GotFirstResponseByte, Got100Continue and Got1xxResponse.
 package http1
 
 import (
@@ -16,6 +16,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"net/textproto"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -167,6 +168,13 @@ func (c *Conn) read(req *http.Request) (*http.Response, error) {
 			return resp, nil
 		case resp.StatusCode == http.StatusContinue && trace != nil && trace.Got100Continue != nil:
 			trace.Got100Continue()
+		}
+		// As in net/http, a caller that watches interim responses decides how many it will take.
+		if trace != nil && trace.Got1xxResponse != nil {
+			if err := trace.Got1xxResponse(resp.StatusCode, textproto.MIMEHeader(resp.Header)); err != nil {
+				return nil, err
+			}
+			c.limit.N = maxHead
 		}
 	}
 }

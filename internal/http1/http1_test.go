@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/http/httptrace"
+	"net/textproto"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -261,5 +262,17 @@ func TestIdleConnectionsExpire(t *testing.T) {
 	}
 	if _, err := f.do(t.Context(), http.MethodGet, nil); err != nil || f.dials.Load() != 2 {
 		t.Errorf("%v, after %d connections", err, f.dials.Load())
+	}
+}
+
+func TestACallerThatWatchesInterimResponsesGetsAnyNumber(t *testing.T) {
+	const sent = maxHead / 20
+	f := serve(t, raw(strings.Repeat("HTTP/1.1 102 Processing\r\n\r\n", sent)+"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok"))
+	got := 0
+	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{
+		Got1xxResponse: func(int, textproto.MIMEHeader) error { got++; return nil },
+	})
+	if body, err := f.do(ctx, http.MethodGet, nil); body != "ok" || got != sent {
+		t.Errorf("got %q, %v, after %d interim responses", body, err, got)
 	}
 }

@@ -155,9 +155,7 @@ func (c *conn) handle() bool {
 		c.discard(req.Body)
 		return false
 	}
-	if strings.EqualFold(req.Header.Get("Expect"), "100-continue") {
-		r.write([]byte("HTTP/1.1 100 Continue\r\n\r\n"))
-	}
+	r.greet(req, strings.EqualFold(req.Header.Get("Expect"), "100-continue"))
 	r.mode = mode
 	to := c.server.OHTTP(r, mode, req.ContentLength)
 	r.setReceiver(to)

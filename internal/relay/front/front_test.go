@@ -35,7 +35,7 @@ func (e *echo) Data(_ *link.Batch, p []byte, last bool) {
 		e.phone.Send(nil, e.body, true)
 	} else if last && bytes.HasPrefix(e.body, []byte("drip")) {
 		go e.drip()
-	} else if last {
+	} else if last && string(e.body) != "never" {
 		time.AfterFunc(5*time.Millisecond, func() {
 			e.phone.Send(nil, e.body[:len(e.body)/2], false)
 			if string(e.body) == "cut" {

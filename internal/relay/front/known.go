@@ -37,7 +37,7 @@ func (k *knownHeads) keep(head []byte, req *http.Request) {
 	}
 	for name := range req.Header {
 		switch name {
-		case "Accept", "Content-Length", "Content-Type", "Expect", "Incremental":
+		case "Accept", "Connection", "Content-Length", "Content-Type", "Expect", "Incremental", "Keep-Alive":
 		default:
 			return
 		}

@@ -32,7 +32,8 @@ type reply struct {
 	mu        sync.Mutex
 	to        link.Receiver
 	started   bool
-	later     []byte // chunks that were left to the writers
+	later     []byte      // chunks that were left to the writers
+	pulse     *time.Timer // until the reply begins
 	congested bool
 	waiting   chan struct{} // made by await
 }
@@ -75,7 +76,7 @@ func (r *reply) sendNow(p []byte, last bool) {
 func (r *reply) emit(buf *link.Buffer, p []byte, last bool) {
 	out, whole := buf.B, !r.started && last
 	if !r.started {
-		if r.closing {
+		if r.stopPulse(); r.closing {
 			out = append(out, "Connection: close\r\n"...)
 		}
 		if whole {
@@ -117,6 +118,7 @@ func (r *reply) write(p []byte) {
 }
 
 func (r *reply) end() {
+	r.stopPulse()
 	r.conn.rest()
 	r.ended.Store(true)
 	r.to, r.later = nil, nil

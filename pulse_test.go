@@ -1,0 +1,148 @@
+package blindlot_test
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"larchmere.example/blindlot/internal/fabrictest"
+	"larchmere.example/blindlot/internal/outer"
+	"larchmere.example/blindlot/internal/sleep"
+)
+
+var photo = strings.Repeat("photo", 200_000)
+
+func isQuestion(req *http.Request) bool { return req.Header.Get("Incremental") != "" }
+
+// pulse plays a relay that has a question, for so many pulses.
+func pulse(req *http.Request, count int, uploading bool) {
+	fabrictest.Receipt(req)
+	for range count {
+		if sleep.For(req.Context(), outer.PulseEvery) == nil {
+			fabrictest.Pulse(req, uploading)
+		}
+	}
+}
+
+func TestARelayThatDiesHoldingAQuestionIsSoonLeft(t *testing.T) {
+	for name, tc := range map[string]struct {
+		question string
+		pulses   int
+		restarts bool // it answers other requests
+		limit    time.Duration
+	}{
+		"text":                        {"text", 0, false, 1200 * time.Millisecond},
+		"text, after pulses":          {"text", 2, false, 1700 * time.Millisecond},
+		"photo":                       {photo, 0, false, 1200 * time.Millisecond},
+		"photo, after pulses":         {photo, 2, false, 1700 * time.Millisecond},
+		"photo, at a restarted relay": {photo, 1, true, 2500 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+				dead := preparedOverLink(p, f)
+				overLink(f, func(req *http.Request) (*http.Response, error) {
+					if req.URL.Host != dead || tc.restarts && !isQuestion(req) {
+						return nil, nil
+					}
+					if isQuestion(req) {
+						time.Sleep(linkTrip)
+						pulse(req, tc.pulses, true)
+					}
+					return hang(req)
+				})
+				within(t, tc.limit, func() {
+					if a := p.answer(tc.question); a.Attempts != 2 {
+						t.Errorf("made %d attempts", a.Attempts)
+					}
+				})
+				p.wantRedraws(0)
+			})
+		})
+	}
+}
+
+func TestAnUploadThatTheRelayIsStillReadingIsNotSilence(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		preparedOverLink(p, f)
+		overLink(f, func(req *http.Request) (*http.Response, error) {
+			pulse(req, 100, true) // 40 KB in 25 s
+			return nil, nil
+		})
+		if a := p.answer(photo[:40_000]); a.Attempts != 1 || len(p.paths()) != 1 {
+			t.Errorf("made %d attempts, or checked the relay", a.Attempts)
+		}
+	})
+}
+
+func TestAPulseDoesNotSpeakForTheSeat(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		idle := preparedOverLink(p, f)
+		overLink(f, func(req *http.Request) (*http.Response, error) {
+			if req.URL.Host == idle && isQuestion(req) {
+				pulse(req, 1000, false)
+			}
+			return nil, nil
+		})
+		within(t, 4700*time.Millisecond, func() { p.answer(photo) })
+		p.wantRedraws(0)
+	})
+}
+
+// The phone's own loss of signal holds up the pulse and both checks alike.
+func TestALinkThatStallsCostsNoToken(t *testing.T) {
+	for _, stall := range []time.Duration{300, 600, 1200, 1800} {
+		t.Run((stall * time.Millisecond).String(), func(t *testing.T) {
+			simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+				preparedOverLink(p, f)
+				back := time.Now().Add(linkTrip + stall*time.Millisecond)
+				overLink(f, func(req *http.Request) (*http.Response, error) {
+					if isQuestion(req) {
+						time.Sleep(linkTrip)
+						fabrictest.Receipt(req)
+					}
+					return nil, sleep.For(req.Context(), time.Until(back))
+				})
+				if a := p.answer("during"); a.Attempts != 1 {
+					t.Errorf("made %d attempts", a.Attempts)
+				}
+			})
+		})
+	}
+}
+
+func TestARelayWithoutAPulseIsCheckedAndKept(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		f.NoPulse = true
+		preparedOverLink(p, f)
+		f.Engine = func(ctx context.Context, q *fabrictest.Question, write fabrictest.Writer) error {
+			time.Sleep(10 * time.Second)
+			return fabrictest.Echo(ctx, q, write)
+		}
+		if a, paths := p.answer("during"), p.paths(); a.Attempts != 1 || len(paths) != 2 {
+			t.Errorf("made %d attempts, and requested %v", a.Attempts, paths)
+		}
+	})
+}
+
+func TestTheLastAttemptOutwaitsAShortPause(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		p.opts.MaxAttempts = 1
+		p.restart()
+		paused := preparedOverLink(p, f)
+		var asked atomic.Bool
+		back := time.Now().Add(1500 * time.Millisecond)
+		overLink(f, func(req *http.Request) (*http.Response, error) {
+			if req.URL.Host != paused {
+				return nil, nil
+			}
+			if !asked.Swap(true) {
+				fabrictest.Receipt(req)
+			}
+			return nil, sleep.For(req.Context(), time.Until(back))
+		})
+		p.answer("during")
+	})
+}
