@@ -117,6 +117,8 @@ func (l *Link) dispatch(b *Batch, kind byte, id uint32, p []byte) error {
 		l.mu.Lock()
 		l.put(framePong, 0, nil)
 		l.release(b)
+	case framePong:
+		l.gotPong()
 	case frameNotice:
 		if l.opts.Notice != nil {
 			l.opts.Notice(b, p)

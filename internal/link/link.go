@@ -47,6 +47,8 @@ type Options struct {
 	Notice func(b *Batch, p []byte)
 	// Watcher, if set, probes the peer.
 	Watcher *Watcher
+	// Echo, if set, takes the round trips of pings, the Watcher's included.
+	Echo func(time.Duration)
 }
 
 // A Link is one connection. Nothing is received until Run is called.
@@ -66,6 +68,7 @@ type Link struct {
 	out     *Buffer // frames not yet written
 	batch   *Batch  // the last batch that was told to flush out
 	writing bool    // a goroutine is in flush, and will write out too
+	echo    echo
 	timer   *time.Timer
 	timed   bool // timer will flush out
 }

@@ -143,7 +143,7 @@ func (l *Link) probe(b *Batch, p *Patience, s *silence) (sent bool) {
 		l.mu.Unlock()
 		return false
 	}
-	l.put(framePing, 0, nil)
+	l.putPing()
 	l.release(b)
 	return true
 }

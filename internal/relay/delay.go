@@ -5,15 +5,11 @@ import (
 	"time"
 )
 
-const (
-	// maxBundleRequest is more than a bundle request's size, and less than any question's.
-	maxBundleRequest = 512
-	// drift is the share of its excess by which each trip raises a gateway's shortest, in case the route has changed.
-	drift = 1 << 16
-)
+// maxBundleRequest is more than a bundle request's size, and less than any question's.
+const maxBundleRequest = 512
 
 // A queueing measures how long requests wait on the way to the gateways and back. A gateway answers
-// a bundle request as soon as it reads it, so all that one takes beyond the shortest ever is waiting.
+// a bundle request as soon as it reads it, so all that one takes beyond the shortest trip is waiting.
 type queueing struct {
 	mu    sync.Mutex
 	least time.Duration // since the last look, if timed
@@ -22,13 +18,12 @@ type queueing struct {
 }
 
 func (q *queueing) observe(g *gateway, took time.Duration) {
+	wait, known := g.trip.beyond(took)
+	if !known {
+		return
+	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if g.shortest == 0 || took < g.shortest {
-		g.shortest = took
-	}
-	wait := took - g.shortest
-	g.shortest += wait / drift
 	if !q.timed || wait < q.least {
 		q.least, q.timed = wait, true
 	}

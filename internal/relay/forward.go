@@ -44,9 +44,9 @@ type forward struct {
 // An attempt is the link.Receiver of what one gateway sends.
 type attempt struct {
 	*forward
-	gateway *gateway
-	stream  link.Stream
-	sent    time.Time // if it is a bundle request, and whole
+	choice
+	stream link.Stream
+	sent   time.Time // if it is a bundle request, and whole
 }
 
 func (r *relay) accept(phone link.Stream, mode outer.Mode, size int64) link.Receiver {
@@ -88,7 +88,7 @@ func (f *forward) try(b *link.Batch, cause *problem.Error) {
 	}
 	a.forward = f
 	var refusal *problem.Error
-	if a.gateway, a.stream, refusal = f.relay.gateways.open(a, f.bulk, avoid); refusal != nil {
+	if a.choice, a.stream, refusal = f.relay.gateways.open(a, f.bulk, avoid); refusal != nil {
 		if cause == nil {
 			cause = refusal
 		}
@@ -100,6 +100,9 @@ func (f *forward) try(b *link.Batch, cause *problem.Error) {
 		a.sent = time.Now()
 	}
 	a.stream.Send(b, f.kept, f.complete) // too little to congest it
+	if due := &a.gateway.trip.due; !f.bulk && due.Load() && due.Swap(false) {
+		a.lane.Ping(b)
+	}
 }
 
 func (f *forward) end() { f.ended, f.current, f.kept = true, nil, nil }

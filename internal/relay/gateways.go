@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"larchmere.example/blindlot/internal/link"
 	"larchmere.example/blindlot/internal/mtls"
 	"larchmere.example/blindlot/internal/serve"
@@ -46,9 +48,8 @@ var patience = link.Patience{
 type gateway struct {
 	serve.Endpoint
 	local bool
-	// shortest is the least time that a bundle request has taken. A queueing guards it.
-	shortest time.Duration
-	lanes    [1 + textLanes]atomic.Pointer[lane] // the first is for bulk; nil while down
+	trip  trip
+	lanes [1 + textLanes]atomic.Pointer[lane] // the first is for bulk; nil while down
 }
 
 type lane struct {
@@ -60,6 +61,7 @@ type gateways struct {
 	all   []*gateway // by name, so that all relays see one order
 	local int
 	place Place
+	spill spill
 
 	turn      atomic.Uint32 // counts small requests
 	moreLanes atomic.Uint32 // text lanes in use, beyond the first
@@ -78,6 +80,18 @@ func newGateways(cfg Config) *gateways {
 	return gs
 }
 
+func (gs *gateways) register(env serve.Env) {
+	env.Gauge("blindlot_relay_spilled_ratio", "The share of requests that go outside the relay's slice of the gateways.", func() float64 {
+		return float64(gs.spill.moved.Load()) / parts
+	})
+	for _, g := range gs.all {
+		env.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "blindlot_relay_gateway_round_trip_seconds", Help: "The recent round trip to a gateway, queues included.",
+			ConstLabels: prometheus.Labels{"gateway": g.Name, "address": g.Addr},
+		}, func() float64 { return g.trip.usual().Seconds() }))
+	}
+}
+
 // connect keeps every link up until ctx ends.
 func (gs *gateways) connect(ctx context.Context, id *mtls.Identity) {
 	watcher := link.Watch(ctx, patience)
@@ -86,7 +100,7 @@ func (gs *gateways) connect(ctx context.Context, id *mtls.Identity) {
 		for i := range g.lanes {
 			lanes.Go(func() {
 				for ctx.Err() == nil {
-					g.run(ctx, &g.lanes[i], id, watcher)
+					g.run(ctx, i, id, watcher)
 					select {
 					case <-time.After(redial/2 + rand.N(redial)):
 					case <-ctx.Done():
@@ -95,6 +109,7 @@ func (gs *gateways) connect(ctx context.Context, id *mtls.Identity) {
 			})
 		}
 	}
+	lanes.Go(func() { gs.balance(ctx) })
 	ticker := time.NewTicker(rateWindow)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
@@ -105,13 +120,18 @@ func (gs *gateways) connect(ctx context.Context, id *mtls.Identity) {
 	lanes.Wait()
 }
 
-func (g *gateway) run(ctx context.Context, slot *atomic.Pointer[lane], id *mtls.Identity, watcher *link.Watcher) {
-	l := &lane{}
+func (g *gateway) run(ctx context.Context, index int, id *mtls.Identity, watcher *link.Watcher) {
+	l, slot := &lane{}, &g.lanes[index]
 	dialing, cancel := context.WithTimeout(ctx, dialTime)
 	defer cancel()
 	var err error
 	l.Link, err = link.Dial(dialing, g.Addr, id.ClientConfig(mtls.Peer{Role: mtls.Gateway, Name: g.Name}), link.Options{
 		Watcher: watcher,
+		Echo: func(took time.Duration) {
+			if index > 0 { // a ping may wait behind a photo
+				g.trip.observe(took, time.Now())
+			}
+		},
 		Notice: func(_ *link.Batch, p []byte) {
 			if len(p) > 0 {
 				l.fitness.Store(uint32(p[0]))

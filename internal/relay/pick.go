@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"larchmere.example/blindlot/internal/hop"
@@ -24,8 +25,8 @@ type Place struct {
 	Of    int `json:"of"`
 }
 
-// draw returns one of n positions, from p's slice of them.
-func (p Place) draw(n int) int { return (p.Index*n + rand.N(n)) / p.Of }
+// home returns a part's position among n, which is in p's slice of them.
+func (p Place) home(part, n int) int { return (p.Index*parts + part) * n / (p.Of * parts) }
 
 // A standing ranks gateways. Only those with the best are used.
 type standing int
@@ -61,11 +62,25 @@ type choice struct {
 	lane    *lane
 }
 
-// pick draws one of the gateways that stand best. It keeps to the relay's own zone
-// while at least half of the gateways there are among them.
+// pick returns the gateway for a part drawn at random: its home, unless it has spilled to another that is fit.
 func (gs *gateways) pick(index, maxBacklog int, avoid *gateway) (choice, *problem.Error) {
 	var room [2][64]choice
-	all, local := room[0][:0], room[1][:0]
+	fit, homes, refusal := gs.survey(room[0][:0], room[1][:0], index, maxBacklog, avoid)
+	if refusal != nil {
+		return choice{}, refusal
+	}
+	part := rand.N(parts)
+	if away := gs.spill.away[part].Load(); away != nil {
+		if i := slices.IndexFunc(fit, func(c choice) bool { return c.gateway == away }); i >= 0 {
+			return fit[i], nil
+		}
+	}
+	return homes[gs.place.home(part, len(homes))], nil
+}
+
+// survey appends to all the gateways that stand best, which are the fit ones. Those of the relay's
+// own zone are the homes while at least half of the gateways there are fit, and otherwise all are.
+func (gs *gateways) survey(all, local []choice, index, maxBacklog int, avoid *gateway) (fit, homes []choice, _ *problem.Error) {
 	best, refusal := suspect, errNoGateway
 	abroad := false // a gateway in another zone can be heard
 	for _, g := range gs.all {
@@ -87,18 +102,41 @@ func (gs *gateways) pick(index, maxBacklog int, avoid *gateway) (choice, *proble
 	}
 	switch {
 	case len(all) == 0:
-		return choice{}, refusal
+		return nil, nil, refusal
 	case best == stalled && !abroad && gs.local < len(gs.all):
 		// This zone is cut off. The phone does better at another relay, and with its token.
-		return choice{}, errNoGateway
+		return nil, nil, errNoGateway
 	case len(local) > 0 && 2*len(local) >= gs.local:
-		all = local
+		return all, local, nil
 	}
-	return all[gs.place.draw(len(all))], nil
+	return all, all, nil
+}
+
+// balance moves parts between gateways until ctx ends.
+func (gs *gateways) balance(ctx context.Context) {
+	r := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	ticker := time.NewTicker(spillTick)
+	defer ticker.Stop()
+	for ; ctx.Err() == nil; <-ticker.C {
+		for _, g := range gs.all {
+			g.trip.due.Store(true)
+		}
+		if fit, homes, refusal := gs.survey(nil, nil, 1, maxTextBacklog, nil); refusal == nil {
+			gs.spill.step(r, gs.place, gatewaysOf(fit), gatewaysOf(homes))
+		}
+	}
+}
+
+func gatewaysOf(choices []choice) []*gateway {
+	all := make([]*gateway, len(choices))
+	for i, c := range choices {
+		all[i] = c.gateway
+	}
+	return all
 }
 
 // open starts a stream to a gateway other than avoid.
-func (gs *gateways) open(r link.Receiver, bulk bool, avoid *gateway) (*gateway, link.Stream, *problem.Error) {
+func (gs *gateways) open(r link.Receiver, bulk bool, avoid *gateway) (choice, link.Stream, *problem.Error) {
 	index, maxBacklog := 0, maxBulkBacklog
 	if !bulk {
 		index, maxBacklog = 1+int(gs.turn.Add(1)%(1+gs.moreLanes.Load())), maxTextBacklog
@@ -107,15 +145,15 @@ func (gs *gateways) open(r link.Receiver, bulk bool, avoid *gateway) (*gateway, 
 	for i := range 1 + textLanes {
 		c, refusal := gs.pick((index+i)%(1+textLanes), maxBacklog, avoid)
 		if refusal == errOverloaded {
-			return nil, nil, refusal
+			return choice{}, nil, refusal
 		}
 		if refusal == nil {
 			if s := c.lane.Open(r); s != nil {
-				return c.gateway, s, nil
+				return c, s, nil
 			}
 		}
 	}
-	return nil, nil, errNoGateway
+	return choice{}, nil, errNoGateway
 }
 
 // health says why the relay cannot forward.

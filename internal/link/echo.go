@@ -1,0 +1,39 @@
+package link
+
+import "time"
+
+// An echo times one ping at a time. Pongs carry nothing, but come in the order of their pings.
+type echo struct {
+	pings, pongs uint64
+	timed        uint64 // the number of the latest ping that was timed, from 1
+	sent         time.Time
+}
+
+// Ping measures a round trip, for Options.Echo. Sent in a batch with other frames, it costs no packet.
+func (l *Link) Ping(b *Batch) {
+	l.mu.Lock()
+	l.putPing()
+	l.release(b)
+}
+
+// putPing needs l.mu.
+func (l *Link) putPing() {
+	e := &l.echo
+	if e.pings++; l.opts.Echo != nil && e.timed <= e.pongs {
+		e.timed, e.sent = e.pings, time.Now()
+	}
+	l.put(framePing, 0, nil)
+}
+
+func (l *Link) gotPong() {
+	if l.opts.Echo == nil {
+		return
+	}
+	l.mu.Lock()
+	l.echo.pongs++
+	timed, sent := l.echo.pongs == l.echo.timed, l.echo.sent
+	l.mu.Unlock()
+	if timed {
+		l.opts.Echo(time.Since(sent))
+	}
+}

@@ -1,0 +1,93 @@
+package relay
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// parts is how many equal parts a relay's requests fall into.
+	parts = 256
+	// spillTick is how often a part may move, and mobility the greatest chance that it does.
+	spillTick = 50 * time.Millisecond
+	mobility  = 0.1
+	// Away from its home, a part counts a gateway's round trip as longer by a share and a toll,
+	// because chunks that are spread over more links share fewer packets. Another zone costs more.
+	awayShare            = 0.5
+	awayToll, abroadToll = 2 * time.Millisecond, 5 * time.Millisecond
+	// A gain that is small beside inertia moves parts slowly.
+	inertia = 25 * time.Millisecond
+)
+
+// A spill moves a relay's requests off gateways that are slow, for whatever reason, and back.
+//
+// Each part has a home in the relay's slice. At each tick it looks at a gateway drawn at random, and
+// goes there with a chance that grows with what it would gain. Nobody looks for the best gateway, so
+// however many relays are moving, none gets more than a small step of new load at a time.
+// A queue outlasts its cause, so a part judges its own gateway kindly and the other harshly, or load would swing.
+type spill struct {
+	away  [parts]atomic.Pointer[gateway] // nil at home
+	moved atomic.Int32                   // parts that are away
+}
+
+// step is one tick. Parts may use the fit gateways, and place divides homes among relays.
+func (s *spill) step(r *rand.Rand, place Place, fit, homes []*gateway) {
+	var near, far []*gateway
+	for _, g := range fit {
+		if g.local {
+			near = append(near, g)
+		} else {
+			far = append(far, g)
+		}
+	}
+	var moved int32
+	for part := range s.away {
+		home, at := homes[place.home(part, len(homes))], s.away[part].Load()
+		if at == nil || !slices.Contains(fit, at) {
+			at = home
+		}
+		if chance := r.Float64(); chance < mobility {
+			to := cheapest(home, home, drawOr(r, near, home), drawOr(r, far, home))
+			stay, move := cost(at.trip.atBest(), at, home), cost(to.trip.atWorst(), to, home)
+			if chance < mobility*float64(stay-move)/float64(stay+inertia) {
+				at = to
+			}
+		}
+		if at == home {
+			at = nil
+		} else {
+			moved++
+		}
+		s.away[part].Store(at)
+	}
+	s.moved.Store(moved)
+}
+
+func drawOr(r *rand.Rand, among []*gateway, none *gateway) *gateway {
+	if len(among) == 0 {
+		return none
+	}
+	return among[r.IntN(len(among))]
+}
+
+func cheapest(home, best *gateway, others ...*gateway) *gateway {
+	for _, g := range others {
+		if cost(g.trip.atWorst(), g, home) < cost(best.trip.atWorst(), best, home) {
+			best = g
+		}
+	}
+	return best
+}
+
+// cost is what a trip to g is taken to cost a part with the given home.
+func cost(trip time.Duration, g, home *gateway) time.Duration {
+	switch {
+	case g == home:
+		return trip
+	case home.local && !g.local:
+		trip += abroadToll
+	}
+	return trip + time.Duration(awayShare*float64(trip)) + awayToll
+}

@@ -1,0 +1,192 @@
+package relay
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+// A simFleet is relays and gateways in three zones, on a simulated clock. Each gateway is a queue,
+// whose wait also grows as it nears its capacity. Relays hear of it late, and through noise.
+type simFleet struct {
+	r        *rand.Rand
+	now      time.Time
+	relays   []*simRelay
+	gateways []simGateway
+}
+
+type simGateway struct {
+	capacity float64 // requests a second
+	detour   time.Duration
+	load     float64
+	backlog  float64
+}
+
+type simRelay struct {
+	spill
+	rate       float64
+	place      Place
+	all, homes []*gateway
+	answered   []time.Time // when the ping to each gateway comes back
+	took       []time.Duration
+	links      int
+}
+
+func newSimFleet(relays, gateways int, rate func(relay int) float64, capacity func(gateway int) float64) *simFleet {
+	f := &simFleet{r: rand.New(rand.NewPCG(1, 2)), now: time.Unix(1, 0)}
+	for g := range gateways {
+		f.gateways = append(f.gateways, simGateway{capacity: capacity(g)})
+	}
+	for i := range relays {
+		r := &simRelay{rate: rate(i), place: Place{i / 3, relays / 3}, answered: make([]time.Time, gateways), took: make([]time.Duration, gateways)}
+		for g := range gateways {
+			if r.all = append(r.all, &gateway{local: g%3 == i%3}); r.all[g].local {
+				r.homes = append(r.homes, r.all[g])
+			}
+		}
+		f.relays = append(f.relays, r)
+	}
+	return f
+}
+
+func (g simGateway) wait() time.Duration {
+	near := min(g.load/g.capacity, 0.97)
+	return g.detour + time.Duration((g.backlog/g.capacity+0.0005/(1-near))*float64(time.Second))
+}
+
+// A simResult is what requests met over some time.
+type simResult struct {
+	p99, worst time.Duration
+	spilled    float64   // the mean share
+	abroad     float64   // likewise
+	links      float64   // the mean that a relay used
+	low, high  []float64 // each gateway's load
+}
+
+func (f *simFleet) run(d time.Duration) (res simResult) {
+	res.low, res.high = slices.Repeat([]float64{math.Inf(1)}, len(f.gateways)), make([]float64, len(f.gateways))
+	var waits []time.Duration
+	ticks := int(d / spillTick)
+	each := 1 / float64(ticks*len(f.relays))
+	for range ticks {
+		f.now = f.now.Add(spillTick)
+		loads := make([]float64, len(f.gateways))
+		for _, r := range f.relays {
+			used := make([]int, len(f.gateways))
+			for part := range parts {
+				g := r.away[part].Load()
+				if g == nil {
+					g = r.homes[r.place.home(part, len(r.homes))]
+				}
+				used[slices.Index(r.all, g)]++
+			}
+			for g, n := range used {
+				loads[g] += r.rate * float64(n) / parts
+				if f.ping(r, g, n > 0); n > 0 {
+					res.links += each
+				}
+				if !r.all[g].local {
+					res.abroad += each * float64(n) / parts
+				}
+			}
+			r.step(f.r, r.place, r.all, r.homes)
+			res.spilled += each * float64(r.moved.Load()) / parts
+		}
+		for i, load := range loads {
+			g := &f.gateways[i]
+			g.load, g.backlog = load, max(g.backlog+(load-g.capacity)*spillTick.Seconds(), 0)
+			res.low[i], res.high[i] = min(res.low[i], load), max(res.high[i], load)
+			waits = append(waits, slices.Repeat([]time.Duration{g.wait()}, int(load/50))...)
+		}
+	}
+	slices.Sort(waits)
+	res.p99, res.worst = waits[len(waits)*99/100], waits[len(waits)-1]
+	return res
+}
+
+func (f *simFleet) ping(r *simRelay, g int, inUse bool) {
+	if f.now.Before(r.answered[g]) {
+		return
+	}
+	if r.took[g] > 0 {
+		r.all[g].trip.observe(r.took[g], f.now)
+	}
+	if r.took[g] = 0; inUse || f.r.IntN(10) == 0 {
+		r.took[g] = time.Duration(float64(f.gateways[g].wait()) * (0.5 + f.r.ExpFloat64()/2))
+		if !r.all[g].local {
+			r.took[g] += time.Millisecond
+		}
+		r.answered[g] = f.now.Add(r.took[g])
+	}
+}
+
+func all(v float64) func(int) float64 { return func(int) float64 { return v } }
+
+func TestRelaysKeepToTheirSlicesWhileAllIsWell(t *testing.T) {
+	f := newSimFleet(42, 12, all(1000), all(5000))
+	if res := f.run(20 * time.Second); res.spilled > 0.002 {
+		t.Errorf("%.4f of requests left their slices", res.spilled)
+	}
+}
+
+func TestRelaysLeaveASlowGatewayForItsZoneAndComeBack(t *testing.T) {
+	f := newSimFleet(42, 12, all(1000), all(7000))
+	f.run(2 * time.Second)
+	f.gateways[4].detour = 80 * time.Millisecond
+	f.run(5 * time.Second)
+	if res := f.run(5 * time.Second); res.high[4] > 50 || res.abroad > 0.02 || res.spilled > 0.1 {
+		t.Errorf("while it is slow: %+v", res)
+	}
+	f.gateways[4].detour = 0
+	f.run(40 * time.Second)
+	if res := f.run(time.Second); res.spilled > 0.001 {
+		t.Errorf("afterwards: %+v", res)
+	}
+}
+
+func TestRelaysLeaveAZoneThatIsShort(t *testing.T) {
+	f := newSimFleet(42, 12, all(1000), func(g int) float64 { return []float64{2500, 6000, 6000}[g%3] })
+	f.run(5 * time.Second)
+	if res := f.run(20 * time.Second); res.p99 > 30*time.Millisecond || res.abroad > 0.2 {
+		t.Errorf("%+v", res)
+	}
+}
+
+// Relays and gateways both differ, so that by slices alone some gateways would get half as much again as they can do.
+func TestAnUnevenFleetSettles(t *testing.T) {
+	f := newSimFleet(84, 24, func(r int) float64 { return []float64{1100, 950, 750, 250}[r/21] }, func(g int) float64 { return []float64{2400, 4800}[g%2] })
+	first, res := f.run(20*time.Second), f.run(20*time.Second)
+	if first.worst > 500*time.Millisecond || res.p99 > 30*time.Millisecond {
+		t.Errorf("the worst wait was %v at first, and then the p99 %v", first.worst, res.p99)
+	}
+	for g, gateway := range f.gateways {
+		if swing := (res.high[g] - res.low[g]) / gateway.capacity; swing > 0.25 {
+			t.Errorf("gateway %d's load swings from %.0f to %.0f", g, res.low[g], res.high[g])
+		}
+	}
+	t.Logf("%v %+v", first.worst, res)
+}
+
+func TestRelaysDoNotRushAtTheOneQuickGateway(t *testing.T) {
+	f := newSimFleet(84, 24, all(1000), all(7000))
+	for g := range f.gateways[1:] {
+		f.gateways[1+g].detour = 40 * time.Millisecond
+	}
+	first, res := f.run(20*time.Second), f.run(20*time.Second)
+	if first.worst > 150*time.Millisecond || res.worst > 70*time.Millisecond || res.low[0] < 5000 {
+		t.Errorf("the worst wait was %v at first, and then %+v", first.worst, res)
+	}
+	t.Logf("%v %+v", first.worst, res)
+}
+
+func TestOnePauseMovesNextToNothing(t *testing.T) {
+	f := newSimFleet(3, 3, all(1000), all(5000))
+	f.run(time.Second)
+	r := f.relays[0]
+	r.homes[0].trip.observe(time.Second, f.now.Add(spillTick))
+	if res := f.run(time.Second); res.spilled > 0.005 {
+		t.Errorf("%.4f of requests left their slices", res.spilled)
+	}
+}

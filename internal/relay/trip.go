@@ -1,0 +1,68 @@
+package relay
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// tripMemory is about how long a change in a gateway's round trip takes to show.
+	// A second mean follows the first after trendMemory, and lead times their difference is the change to come.
+	tripMemory, trendMemory = 150 * time.Millisecond, 500 * time.Millisecond
+	lead                    = 2
+	// One sample counts for at most tripJump times the usual trip, plus tripLeeway,
+	// so that a single pause of either machine moves next to nothing.
+	tripJump, tripLeeway = 3, 10 * time.Millisecond
+	// drift is the share of its excess by which each sample raises the shortest trip, in case the route has changed.
+	drift = 1 << 12
+)
+
+// A trip is the round trip to one gateway: the network both ways, and the wait for the gateway to read.
+//
+// It is measured by pings alone, since a phone can shape a request so that the gateway is slow to answer it.
+// One rides with a request in each tick, and the watcher's probes cover gateways that are not in use.
+type trip struct {
+	due                     atomic.Bool // the next small request takes a ping along
+	mean, lagging, shortest atomic.Int64
+
+	mu   sync.Mutex
+	last time.Time
+}
+
+func (t *trip) usual() time.Duration { return time.Duration(t.mean.Load()) }
+
+// atBest is the trip now, or less if a queue is draining.
+func (t *trip) atBest() time.Duration { return min(t.usual(), t.coming()) }
+
+// atWorst is the trip lately, or more if a queue is growing.
+func (t *trip) atWorst() time.Duration { return max(time.Duration(t.lagging.Load()), t.coming()) }
+
+func (t *trip) coming() time.Duration {
+	usual := t.usual()
+	return max(usual+lead*(usual-time.Duration(t.lagging.Load())), 0)
+}
+
+// beyond returns how much of a request's time was waiting. It cannot tell before the first sample.
+func (t *trip) beyond(took time.Duration) (wait time.Duration, known bool) {
+	shortest := time.Duration(t.shortest.Load())
+	return max(took-shortest, 0), shortest > 0
+}
+
+func (t *trip) observe(took time.Duration, now time.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if shortest := t.shortest.Load(); shortest == 0 || int64(took) < shortest {
+		t.shortest.Store(int64(took))
+	} else {
+		t.shortest.Add((int64(took) - shortest) / drift)
+	}
+	since := float64(now.Sub(t.last))
+	approach(&t.mean, min(took, tripJump*t.usual()+tripLeeway), min(since/float64(tripMemory), 0.5))
+	approach(&t.lagging, t.usual(), min(since/float64(trendMemory), 0.3))
+	t.last = now
+}
+
+func approach(mean *atomic.Int64, sample time.Duration, weight float64) {
+	mean.Add(int64(weight * float64(int64(sample)-mean.Load())))
+}
