@@ -45,6 +45,7 @@ type Client struct {
 	fetching        chan struct{}             // holds a value while a view is being fetched
 	inFlight        atomic.Int32              // questions
 	strain          atomic.Pointer[time.Time] // when a relay last said that it is overloaded
+	lastBatch       atomic.Pointer[time.Time] // when tokens were last asked for
 	turnedAway      turnedAway
 	retries         pacer
 

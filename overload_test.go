@@ -90,6 +90,17 @@ func TestOneRelayCannotKeepAPhoneAway(t *testing.T) {
 	})
 }
 
+func TestOneRelayCannotFailARefresh(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		p.answer("first")
+		full := p.relay()
+		refuse(f, 4, func(req *http.Request) bool { return req.URL.Host == full })
+		if err := p.Refresh(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
 func TestEachDrawIsAdmittedWhileRelaysAreStrained(t *testing.T) {
 	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
 		f.Intercept = func(req *http.Request) (*http.Response, error) {

@@ -151,11 +151,15 @@ func (c *Client) issue(ctx context.Context, snap *snapshot, count int, urgent bo
 	if urgent {
 		allow = c.allow(ctx, issuerSlack+receiptTrips*c.issuers.path.roundTrip())
 	}
+	last := c.lastBatchForNow()
 	race[[]byte]{
 		allow: allow,
 		among: &c.issuers, urls: snap.Root().Issuers, slow: c.relays.slowAfter(slowIssuer), reconnect: c.NetworkChanged,
 		fetch: func(ctx context.Context, url string) ([]byte, error) {
 			header := http.Header{"Content-Type": {token.BatchRequestType}, "Authorization": {"Bearer " + account}}
+			if last {
+				header.Set("Connection", "close")
+			}
 			via, done := c.toIssuer(ctx, url)
 			defer done()
 			resp, err := send(ctx, via, url+token.RequestPath, header, bytes.NewReader(request.Body()))
@@ -191,6 +195,13 @@ func (c *Client) issue(ctx context.Context, snap *snapshot, count int, urgent bo
 		},
 	}.run(ctx)
 	return tokens, failure
+}
+
+// lastBatchForNow notes a request for tokens, and reports whether the default transport should close its connection
+// afterwards. Most devices need no other batch for hours, and their idle connections would fill the issuers.
+func (c *Client) lastBatchForNow() bool {
+	before := c.lastBatch.Swap(new(time.Now()))
+	return c.opts.Transport == nil && (before == nil || time.Since(*before) > idleTime)
 }
 
 func issuerFault(err error) *fault {

@@ -29,6 +29,9 @@ const (
 func (c *Client) Refresh(ctx context.Context) error {
 	return c.pinned(ctx, func() error {
 		_, err := c.view(ctx, c.fetches.Load())
+		if err != nil && faultOf(err).blame == blameLoad {
+			_, err = c.view(ctx, c.fetches.Load()) // the next relay may have room
+		}
 		return err
 	})
 }

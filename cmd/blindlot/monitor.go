@@ -91,7 +91,7 @@ func runMonitor(ctx context.Context, args []string) (err error) {
 	g.Go(func() error { return serve.Admin(ctx, *admin, env) })
 	if *listen != "" {
 		fmt.Printf("The page is at http://%s/\n", *listen)
-		g.Go(func() error { return serve.HTTP(ctx, *listen, nil, m.Handler()) })
+		g.Go(func() error { return serve.Public(ctx, *listen, nil, m.Handler()) })
 	}
 	return g.Wait()
 }

@@ -1,6 +1,7 @@
 package hop_test
 
 import (
+	"bytes"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -8,10 +9,12 @@ import (
 	"time"
 )
 
-// A valve passes TCP connections on to a server, and can make that look paused or dead.
+// A valve passes TCP connections on to a server, and can make that look slow, paused or dead.
 type valve struct {
 	addr   string
 	paused atomic.Bool
+	lag    atomic.Int64 // nanoseconds, each way
+	passed atomic.Int64 // bytes
 
 	listener net.Listener
 	mu       sync.Mutex
@@ -45,11 +48,22 @@ func newValve(t testing.TB, to string) *valve {
 
 func (v *valve) pass(from, to net.Conn) {
 	defer to.Close()
+	written := make(chan struct{}) // closed when all that was read has been passed on
+	close(written)
+	defer func() { <-written }()
 	for buf := make([]byte, 64<<10); ; {
 		n, err := from.Read(buf)
 		for v.paused.Load() {
 			time.Sleep(time.Millisecond)
 		}
+		v.passed.Add(int64(n))
+		if lag := time.Duration(v.lag.Load()); lag > 0 && err == nil {
+			p, before, done := bytes.Clone(buf[:n]), written, make(chan struct{})
+			written = done
+			time.AfterFunc(lag, func() { <-before; to.Write(p); close(done) })
+			continue
+		}
+		<-written
 		if _, writeErr := to.Write(buf[:n]); err != nil || writeErr != nil {
 			return
 		}

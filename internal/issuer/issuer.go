@@ -91,7 +91,7 @@ func Run(ctx context.Context, c Config, env serve.Env) error {
 
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return gate.Run(ctx) })
-	g.Go(func() error { return serve.HTTP(ctx, c.Public.Listen, public, s.publicHandler()) })
+	g.Go(func() error { return serve.Public(ctx, c.Public.Listen, public, s.publicHandler()) })
 	g.Go(func() error { return serve.HTTP(ctx, c.Listen, id.ServerConfig(), s.internalHandler()) })
 	g.Go(func() error { return log.Run(ctx) })
 	g.Go(func() error { accounts.Run(ctx); return nil })

@@ -81,9 +81,7 @@ func newGateways(cfg Config) *gateways {
 }
 
 func (gs *gateways) register(env serve.Env) {
-	env.Gauge("blindlot_relay_spilled_ratio", "The share of requests that go outside the relay's slice of the gateways.", func() float64 {
-		return float64(gs.spill.moved.Load()) / parts
-	})
+	env.Gauge("blindlot_relay_spilled_ratio", "The share of requests that go outside the relay's slice of the gateways.", gs.spill.share)
 	for _, g := range gs.all {
 		env.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "blindlot_relay_gateway_round_trip_seconds", Help: "The recent round trip to a gateway, queues included.",

@@ -76,7 +76,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	mux.Handle("GET /v1/view", log.Handler())
 	mux.Handle("GET /log/", log.Handler())
 	server := &front.Server{OHTTP: r.accept, Other: mux, Gate: r.gate}
-	env.Gauge("blindlot_relay_connections", "Open HTTP/1.1 connections from phones.", func() float64 { return float64(server.Connections()) })
+	env.Gauge("blindlot_relay_connections", "Open connections from phones.", func() float64 { return float64(server.Connections()) })
 	r.gateways.register(env)
 	env.Ready("gateways", func() error {
 		if ctx.Err() != nil {

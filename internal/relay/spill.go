@@ -10,9 +10,9 @@ import (
 const (
 	// parts is how many equal parts a relay's requests fall into.
 	parts = 256
-	// spillTick is how often a part may move, and mobility the greatest chance that it does.
-	spillTick = 50 * time.Millisecond
-	mobility  = 0.1
+	// In each spillTick, so many parts have their turn to move. The stride visits all, and every home evenly.
+	spillTick     = 50 * time.Millisecond
+	turns, stride = 26, 99
 	// Away from its home, a part counts a gateway's round trip as longer by a share and a toll,
 	// because chunks that are spread over more links share fewer packets. Another zone costs more.
 	awayShare            = 0.5
@@ -23,13 +23,13 @@ const (
 
 // A spill moves a relay's requests off gateways that are slow, for whatever reason, and back.
 //
-// Each part has a home in the relay's slice. At each tick it looks at a gateway drawn at random, and
+// Each part has a home in the relay's slice. At its turn it looks at a gateway drawn at random, and
 // goes there with a chance that grows with what it would gain. Nobody looks for the best gateway, so
 // however many relays are moving, none gets more than a small step of new load at a time.
 // A queue outlasts its cause, so a part judges its own gateway kindly and the other harshly, or load would swing.
 type spill struct {
-	away  [parts]atomic.Pointer[gateway] // nil at home
-	moved atomic.Int32                   // parts that are away
+	away [parts]atomic.Pointer[gateway] // nil at home
+	next int
 }
 
 // step is one tick. Parts may use the fit gateways, and place divides homes among relays.
@@ -42,27 +42,33 @@ func (s *spill) step(r *rand.Rand, place Place, fit, homes []*gateway) {
 			far = append(far, g)
 		}
 	}
-	var moved int32
-	for part := range s.away {
-		home, at := homes[place.home(part, len(homes))], s.away[part].Load()
-		if at == nil || !slices.Contains(fit, at) {
+	for range turns {
+		s.next = (s.next + stride) % parts
+		home, was := homes[place.home(s.next, len(homes))], s.away[s.next].Load()
+		at := was
+		if !slices.Contains(fit, at) {
 			at = home
 		}
-		if chance := r.Float64(); chance < mobility {
-			to := cheapest(home, home, drawOr(r, near, home), drawOr(r, far, home))
-			stay, move := cost(at.trip.atBest(), at, home), cost(to.trip.atWorst(), to, home)
-			if chance < mobility*float64(stay-move)/float64(stay+inertia) {
-				at = to
-			}
+		to := cheapest(home, home, drawOr(r, near, home), drawOr(r, far, home))
+		stay, move := cost(at.trip.atBest(), at, home), cost(to.trip.atWorst(), to, home)
+		if r.Float64()*float64(stay+inertia) < float64(stay-move) {
+			at = to
 		}
 		if at == home {
 			at = nil
-		} else {
-			moved++
 		}
-		s.away[part].Store(at)
+		s.away[s.next].Store(at)
 	}
-	s.moved.Store(moved)
+}
+
+// share returns the share of parts that are away.
+func (s *spill) share() (share float64) {
+	for part := range s.away {
+		if s.away[part].Load() != nil {
+			share += 1.0 / parts
+		}
+	}
+	return share
 }
 
 func drawOr(r *rand.Rand, among []*gateway, none *gateway) *gateway {

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -31,7 +32,26 @@ type simRelay struct {
 	all, homes []*gateway
 	answered   []time.Time // when the ping to each gateway comes back
 	took       []time.Duration
-	links      int
+	at         [parts]int // each part's gateway
+	used       []int      // parts, by gateway
+	moved      int
+}
+
+// count notes where a part is now.
+func (r *simRelay) count(part int) {
+	home, was := r.homes[r.place.home(part, len(r.homes))], r.at[part]
+	now := cmp.Or(r.away[part].Load(), home)
+	if r.all[was] == now {
+		return
+	}
+	if r.all[was] == home {
+		r.moved++
+	} else if now == home {
+		r.moved--
+	}
+	r.at[part] = slices.Index(r.all, now)
+	r.used[was]--
+	r.used[r.at[part]]++
 }
 
 func newSimFleet(relays, gateways int, rate func(relay int) float64, capacity func(gateway int) float64) *simFleet {
@@ -45,6 +65,11 @@ func newSimFleet(relays, gateways int, rate func(relay int) float64, capacity fu
 			if r.all = append(r.all, &gateway{local: g%3 == i%3}); r.all[g].local {
 				r.homes = append(r.homes, r.all[g])
 			}
+		}
+		r.used = make([]int, gateways)
+		for part := range parts {
+			r.at[part] = slices.Index(r.all, r.homes[r.place.home(part, len(r.homes))])
+			r.used[r.at[part]]++
 		}
 		f.relays = append(f.relays, r)
 	}
@@ -74,15 +99,7 @@ func (f *simFleet) run(d time.Duration) (res simResult) {
 		f.now = f.now.Add(spillTick)
 		loads := make([]float64, len(f.gateways))
 		for _, r := range f.relays {
-			used := make([]int, len(f.gateways))
-			for part := range parts {
-				g := r.away[part].Load()
-				if g == nil {
-					g = r.homes[r.place.home(part, len(r.homes))]
-				}
-				used[slices.Index(r.all, g)]++
-			}
-			for g, n := range used {
+			for g, n := range r.used {
 				loads[g] += r.rate * float64(n) / parts
 				if f.ping(r, g, n > 0); n > 0 {
 					res.links += each
@@ -91,8 +108,13 @@ func (f *simFleet) run(d time.Duration) (res simResult) {
 					res.abroad += each * float64(n) / parts
 				}
 			}
+			part := r.next
 			r.step(f.r, r.place, r.all, r.homes)
-			res.spilled += each * float64(r.moved.Load()) / parts
+			for range turns {
+				part = (part + stride) % parts
+				r.count(part)
+			}
+			res.spilled += each * float64(r.moved) / parts
 		}
 		for i, load := range loads {
 			g := &f.gateways[i]
@@ -125,6 +147,7 @@ func (f *simFleet) ping(r *simRelay, g int, inUse bool) {
 func all(v float64) func(int) float64 { return func(int) float64 { return v } }
 
 func TestRelaysKeepToTheirSlicesWhileAllIsWell(t *testing.T) {
+	t.Parallel()
 	f := newSimFleet(42, 12, all(1000), all(5000))
 	if res := f.run(20 * time.Second); res.spilled > 0.002 {
 		t.Errorf("%.4f of requests left their slices", res.spilled)
@@ -132,6 +155,7 @@ func TestRelaysKeepToTheirSlicesWhileAllIsWell(t *testing.T) {
 }
 
 func TestRelaysLeaveASlowGatewayForItsZoneAndComeBack(t *testing.T) {
+	t.Parallel()
 	f := newSimFleet(42, 12, all(1000), all(7000))
 	f.run(2 * time.Second)
 	f.gateways[4].detour = 80 * time.Millisecond
@@ -147,6 +171,7 @@ func TestRelaysLeaveASlowGatewayForItsZoneAndComeBack(t *testing.T) {
 }
 
 func TestRelaysLeaveAZoneThatIsShort(t *testing.T) {
+	t.Parallel()
 	f := newSimFleet(42, 12, all(1000), func(g int) float64 { return []float64{2500, 6000, 6000}[g%3] })
 	f.run(5 * time.Second)
 	if res := f.run(20 * time.Second); res.p99 > 30*time.Millisecond || res.abroad > 0.2 {
@@ -156,6 +181,7 @@ func TestRelaysLeaveAZoneThatIsShort(t *testing.T) {
 
 // Relays and gateways both differ, so that by slices alone some gateways would get half as much again as they can do.
 func TestAnUnevenFleetSettles(t *testing.T) {
+	t.Parallel()
 	f := newSimFleet(84, 24, func(r int) float64 { return []float64{1100, 950, 750, 250}[r/21] }, func(g int) float64 { return []float64{2400, 4800}[g%2] })
 	first, res := f.run(20*time.Second), f.run(20*time.Second)
 	if first.worst > 500*time.Millisecond || res.p99 > 30*time.Millisecond {
@@ -170,6 +196,7 @@ func TestAnUnevenFleetSettles(t *testing.T) {
 }
 
 func TestRelaysDoNotRushAtTheOneQuickGateway(t *testing.T) {
+	t.Parallel()
 	f := newSimFleet(84, 24, all(1000), all(7000))
 	for g := range f.gateways[1:] {
 		f.gateways[1+g].detour = 40 * time.Millisecond
@@ -182,6 +209,7 @@ func TestRelaysDoNotRushAtTheOneQuickGateway(t *testing.T) {
 }
 
 func TestOnePauseMovesNextToNothing(t *testing.T) {
+	t.Parallel()
 	f := newSimFleet(3, 3, all(1000), all(5000))
 	f.run(time.Second)
 	r := f.relays[0]

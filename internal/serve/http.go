@@ -22,6 +22,15 @@ const DrainTime = 30 * time.Second
 // HTTP serves h at addr until ctx ends, then lets open requests finish. With a
 // nil tlsConfig it speaks plain HTTP.
 func HTTP(ctx context.Context, addr string, tlsConfig *tls.Config, h http.Handler) error {
+	return listen(ctx, addr, tlsConfig, nil, h)
+}
+
+// Public is HTTP for a listener that anyone may connect to. A Crowd looks after its connections.
+func Public(ctx context.Context, addr string, tlsConfig *tls.Config, h http.Handler) error {
+	return listen(ctx, addr, tlsConfig, new(Crowd), h)
+}
+
+func listen(ctx context.Context, addr string, tlsConfig *tls.Config, crowd *Crowd, h http.Handler) error {
 	if addr == "" {
 		return errors.New("no address to listen on")
 	}
@@ -29,7 +38,7 @@ func HTTP(ctx context.Context, addr string, tlsConfig *tls.Config, h http.Handle
 	if err != nil {
 		return err
 	}
-	return on(ctx, quiet{l}, tlsConfig, maxStreams(tlsConfig), h)
+	return on(ctx, quiet{crowd.limit(l)}, tlsConfig, maxStreams(tlsConfig), crowd, h)
 }
 
 type quiet struct{ net.Listener }
@@ -47,7 +56,7 @@ func maxStreams(c *tls.Config) int {
 
 // on is HTTP on a listener that is open already. With a nil tlsConfig, l may
 // also give connections that have completed a TLS handshake.
-func on(ctx context.Context, l net.Listener, tlsConfig *tls.Config, streams int, h http.Handler) error {
+func on(ctx context.Context, l net.Listener, tlsConfig *tls.Config, streams int, crowd *Crowd, h http.Handler) error {
 	server := &http.Server{
 		Handler:           h,
 		TLSConfig:         tlsConfig,
@@ -57,6 +66,9 @@ func on(ctx context.Context, l net.Listener, tlsConfig *tls.Config, streams int,
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: streams, SendPingTimeout: 30 * time.Second},
 		// net/http's own messages name the caller's address.
 		ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelError),
+	}
+	if crowd != nil {
+		server.ConnState = crowd.follow
 	}
 	failed := make(chan error, 1)
 	go func() {

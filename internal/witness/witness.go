@@ -83,7 +83,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	defer client.CloseIdleConnections()
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { w.catchUp(ctx, client); return nil })
-	g.Go(func() error { return serve.HTTP(ctx, cfg.Public.Listen, tlsConfig, w.handler()) })
+	g.Go(func() error { return serve.Public(ctx, cfg.Public.Listen, tlsConfig, w.handler()) })
 	return g.Wait()
 }
 

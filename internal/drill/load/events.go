@@ -56,7 +56,7 @@ func (g *Generator) scheduleRefetch(r *rand.Rand, at time.Duration) {
 	q.State = workload.Warm
 	g.after(at-setUp, func() {
 		if !g.admit(at - setUp) {
-			g.History.Add(&record.Refetch{At: at, Failed: true})
+			g.History.Add(&record.Refetch{At: at, Error: record.Shed})
 			return
 		}
 		s := &session{phone: g.pickUp(q), pool: g.pools[q.Link], fresh: q.NewConnection}
@@ -66,7 +66,7 @@ func (g *Generator) scheduleRefetch(r *rand.Rand, at time.Duration) {
 		defer cancel()
 		_ = timing.SleepExactly(context.Background(), g.at(at)) // a failure shows as wait
 		err := s.phone.client.Refresh(ctx)
-		g.History.Add(&record.Refetch{At: at, Wait: g.now() - at, Bytes: int(s.received.Load()), Failed: err != nil})
+		g.History.Add(&record.Refetch{At: at, Wait: g.now() - at, Bytes: int(s.received.Load()), Error: cause(err)})
 	})
 }
 

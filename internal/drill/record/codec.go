@@ -221,7 +221,7 @@ func (r *Event) code(c *codec) {
 func (r *Refetch) code(c *codec) {
 	number(c, &r.At, &r.Wait)
 	number(c, &r.Bytes)
-	c.flags(&r.Failed)
+	text(c, &r.Error)
 }
 
 func (r *Issued) code(c *codec) {

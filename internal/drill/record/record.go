@@ -258,8 +258,8 @@ type Event struct {
 // Refetch is one scheduled refresh.
 type Refetch struct {
 	At, Wait time.Duration
-	Bytes    int // in the bodies of the replies
-	Failed   bool
+	Bytes    int    // in the bodies of the replies
+	Error    string // why it failed, if it did
 }
 
 // Issued is one batch of tokens that a device received.

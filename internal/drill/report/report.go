@@ -43,6 +43,9 @@ type Report struct {
 	FirstAttemptFailures int64            `json:"first_attempt_failures"`
 	RestartedStreams     int64            `json:"restarted_streams"`
 	BadRequests          map[string]int64 `json:"bad_requests"`
+	Refetches            int64            `json:"refetches"`
+	RefetchesFailed      int64            `json:"refetches_failed"`
+	RefetchErrors        map[string]int64 `json:"refetch_errors"`
 
 	Promises   map[string]int      `json:"promises"`
 	Violations map[string][]string `json:"violations,omitempty"`
@@ -115,6 +118,10 @@ func (s *Summary) Report() (*Report, error) {
 	for _, sec := range s.Seconds {
 		r.Questions += sec.Asked
 	}
+	for _, n := range s.RefetchErrors {
+		r.RefetchesFailed += n
+	}
+	r.Refetches, r.RefetchErrors = s.Counts[refetches]+r.RefetchesFailed, s.RefetchErrors
 	for class, h := range s.Waits {
 		r.AddedFirstMs[class] = h.spread()
 	}
@@ -202,7 +209,7 @@ func (r *Report) addTroubles() {
 		r.Troubles = append(r.Troubles, "replay_accepted found no token to replay")
 	}
 	// The servers were spared that load, and a row may allow errors or not cover its time.
-	shed := s.Errors[record.Shed]
+	shed := s.Errors[record.Shed] + s.RefetchErrors[record.Shed]
 	for fate, n := range s.Bad {
 		if strings.HasSuffix(fate, record.Shed) {
 			shed += n

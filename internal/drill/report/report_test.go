@@ -41,9 +41,10 @@ func judge(t *testing.T, plan *workload.Plan, records ...record.Record) *Report 
 		w, _ := record.Create(h)
 		w.Add(&record.Run{Start: time.Unix(1, 0), Compromised: []uint32{13}})
 		for n, r := range records {
-			// Only ordinary answers are dealt, since the rest refer to one another.
+			// Only refetches and ordinary answers are dealt, since the rest refer to one another.
 			q, _ := r.(*record.Question)
-			if dealt := q != nil && q.ID == 0 && !q.Targeted; dealt && n%3 == i || !dealt && i == 0 {
+			_, refetch := r.(*record.Refetch)
+			if dealt := refetch || q != nil && q.ID == 0 && !q.Targeted; dealt && n%3 == i || !dealt && i == 0 {
 				w.Add(r)
 			}
 		}
@@ -229,5 +230,21 @@ func TestShedQuestionsAreErrorsOfTheGenerators(t *testing.T) {
 	}
 	if troubles := strings.Join(r.Troubles, " "); !strings.Contains(troubles, "never asked 5 questions") {
 		t.Errorf("the troubles are %q", troubles)
+	}
+}
+
+func TestFailedRefetchesAreCountedByCause(t *testing.T) {
+	busy := &record.Refetch{At: sec, Error: "busy:overloaded"}
+	r := judge(t, planWith(t, "", `{"metric": "refetch_p99_ms", "window_s": [0, 12], "max": 500}`),
+		&record.Refetch{At: sec, Wait: ms}, busy, busy, &record.Refetch{At: sec, Error: "offline"}, busy)
+	if text := strings.Join(strings.Fields(r.Text()), " "); !strings.Contains(text, "refetches 5, of which 4 failed refetch errors busy:overloaded 3, offline 1") {
+		t.Error(r.Text())
+	}
+
+	older, path := r.summary, filepath.Join(t.TempDir(), "older.summary")
+	older.RefetchErrors = nil
+	older.Save(path)
+	if s, err := Load(path); err != nil || s.RefetchErrors["cause not recorded"] != 4 {
+		t.Errorf("a summary without causes: %v, %v", s.RefetchErrors, err)
 	}
 }

@@ -16,7 +16,7 @@ func Summarize(plan *workload.Plan, h record.History, part string, expected []st
 		Summary: &Summary{
 			Version: summaryVersion, Workload: plan.Workload, Scale: plan.ScaleName, Parts: []string{part}, Expected: expected,
 			Counts: counts[string]{}, Results: counts[string]{}, Errors: counts[string]{}, Retries: counts[string]{}, Bad: counts[string]{},
-			Waits: map[string]*histogram{}, Usage: map[string][]usage{},
+			RefetchErrors: counts[string]{}, Waits: map[string]*histogram{}, Usage: map[string][]usage{},
 			Seconds: make([]second, int(math.Ceil(float64(plan.DurationS)))),
 		},
 		plan:     plan,
@@ -113,7 +113,9 @@ func (z *summarizer) add(r record.Record) {
 
 func (z *summarizer) refetch(r *record.Refetch) {
 	wait := never
-	if !r.Failed {
+	if r.Error != "" {
+		z.RefetchErrors[r.Error]++
+	} else {
 		wait = r.Wait
 		z.Counts[refetches]++
 		z.Counts[refetchBytes] += int64(r.Bytes)

@@ -45,6 +45,8 @@ type Summary struct {
 	Errors  counts[string] // why questions failed
 	Retries counts[string] // why attempts failed
 	Bad     counts[string] // "purpose/fate"
+	// RefetchErrors says why refetches failed. Summaries from before it was added have none.
+	RefetchErrors counts[string]
 
 	Slowest, Failures examples // of questions that are not targets'
 
@@ -127,6 +129,7 @@ func (s *Summary) Merge(o *Summary) error {
 	s.Errors.merge(o.Errors)
 	s.Retries.merge(o.Retries)
 	s.Bad.merge(o.Bad)
+	s.RefetchErrors.merge(o.RefetchErrors)
 	for class, h := range o.Waits {
 		s.class(class).merge(h)
 	}
@@ -221,6 +224,16 @@ func load(path string) (*Summary, error) {
 	}
 	if s.Version != summaryVersion {
 		return nil, fmt.Errorf("the summary has version %d, and this drill reads version %d", s.Version, summaryVersion)
+	}
+	for i, row := range s.Workload.Pass {
+		if row.Metric == workload.RefetchP99 && s.RefetchErrors == nil {
+			s.RefetchErrors = counts[string]{}
+			for _, c := range s.Cells[i] {
+				if c.Waits.infinite > 0 {
+					s.RefetchErrors["cause not recorded"] += c.Waits.infinite
+				}
+			}
+		}
 	}
 	return s, nil
 }

@@ -51,6 +51,8 @@ func (r *Report) Facts() [][2]string {
 		{"questions", fmt.Sprintf("%d: %s", r.Questions, largest(r.Results))},
 		{"errors", largest(r.Errors)},
 		{"failed attempts", largest(r.AttemptErrors)},
+		{"refetches", fmt.Sprintf("%d, of which %d failed", r.Refetches, r.RefetchesFailed)},
+		{"refetch errors", largest(r.RefetchErrors)},
 		{"promises", promises},
 		{"fabric CPU, µs/answer", largest(r.FabricCPUUsPerAnswer)},
 		{"other CPU, µs/answer", largest(r.OtherCPUUsPerAnswer)},

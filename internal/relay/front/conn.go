@@ -38,7 +38,7 @@ type conn struct {
 	used    bool // it has carried a request
 
 	reading   atomic.Bool
-	idleSince atomic.Int64          // by the server's clock, which counts events
+	idleSince atomic.Int64          // by the crowd's ticks
 	reply     atomic.Pointer[reply] // to the latest request
 }
 
@@ -56,7 +56,7 @@ func newConn(s *Server, tlsConn *tls.Conn) *conn {
 	return c
 }
 
-func (c *conn) rest() { c.idleSince.Store(c.server.clock.Add(1)) }
+func (c *conn) rest() { c.idleSince.Store(c.server.crowd.Tick()) }
 
 func (c *conn) answering() bool {
 	r := c.reply.Load()
@@ -64,6 +64,12 @@ func (c *conn) answering() bool {
 }
 
 func (c *conn) idle() bool { return !c.reading.Load() && !c.answering() }
+
+// IdleSince implements serve.Guest.
+func (c *conn) IdleSince() (int64, bool) { return c.idleSince.Load(), c.idle() }
+
+// Dismiss implements serve.Guest.
+func (c *conn) Dismiss() { c.close() }
 
 func (c *conn) serve() {
 	defer func() {

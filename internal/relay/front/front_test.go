@@ -62,16 +62,19 @@ func (*echo) Closed(*link.Batch, *problem.Error) {}
 
 var big = bytes.Repeat([]byte("0123456789"), 300_000)
 
-func start(t testing.TB, maxConns int, protocols ...string) (dial func() (*tls.Conn, *bufio.Reader)) {
+func start(t testing.TB, protocols ...string) (dial func() (*tls.Conn, *bufio.Reader)) {
+	return startServer(t, new(Server), protocols...)
+}
+
+func startServer(t testing.TB, s *Server, protocols ...string) (dial func() (*tls.Conn, *bufio.Reader)) {
 	party, addr := mtlstest.New(t), mtlstest.FreeAddr(t)
 	certPEM, keyPEM, err := party.IssuePublic([]string{"127.0.0.1"}, time.Hour)
 	if err != nil {
 		t.Fatal(err)
 	}
 	cert, _ := tls.X509KeyPair(certPEM, keyPEM)
-	s := &Server{
-		MaxConns: maxConns,
-		OHTTP:    func(phone link.Stream, _ outer.Mode, _ int64) link.Receiver { return &echo{phone: phone} },
+	*s = Server{
+		OHTTP: func(phone link.Stream, _ outer.Mode, _ int64) link.Receiver { return &echo{phone: phone} },
 		Other: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			switch r.URL.Path {
 			case "/big":
@@ -108,7 +111,7 @@ func start(t testing.TB, maxConns int, protocols ...string) (dial func() (*tls.C
 const post = "POST /v1/ohttp HTTP/1.1\r\nHost: r\r\nContent-Type: message/ohttp-chunked-req\r\n"
 
 func TestRequestsAsTheyComeOverTheWire(t *testing.T) {
-	dial := start(t, 0)
+	dial := start(t)
 	type reply struct {
 		status int
 		body   string
@@ -172,7 +175,7 @@ func TestRequestsAsTheyComeOverTheWire(t *testing.T) {
 }
 
 func TestChunksKeepTheirOrder(t *testing.T) {
-	dial := start(t, 0)
+	dial := start(t)
 	var phones sync.WaitGroup
 	defer phones.Wait()
 	for range 40 {
@@ -196,7 +199,7 @@ func TestChunksKeepTheirOrder(t *testing.T) {
 }
 
 func TestAnAnswerThatIsCutDoesNotLookWhole(t *testing.T) {
-	conn, in := start(t, 0)()
+	conn, in := start(t)()
 	defer conn.Close()
 	io.WriteString(conn, post+"Content-Length: 3\r\n\r\ncut")
 	resp, err := http.ReadResponse(in, nil)
@@ -209,7 +212,8 @@ func TestAnAnswerThatIsCutDoesNotLookWhole(t *testing.T) {
 }
 
 func TestTheLongestIdleConnectionMakesRoom(t *testing.T) {
-	dial := start(t, 4)
+	s := new(Server)
+	dial := startServer(t, s)
 	answers := func(conn *tls.Conn, in *bufio.Reader) bool {
 		io.WriteString(conn, "HEAD / HTTP/1.1\r\nHost: r\r\n\r\n")
 		_, err := http.ReadResponse(in, nil)
@@ -223,6 +227,7 @@ func TestTheLongestIdleConnectionMakesRoom(t *testing.T) {
 	newer, newerIn := dial()
 	answers(newer, newerIn)
 	answers(dial())
+	s.crowd.Thin(1)
 	if _, err := oldestIn.ReadByte(); !errors.Is(err, io.EOF) {
 		t.Errorf("the oldest connection: %v", err)
 	}
@@ -234,7 +239,7 @@ func TestTheLongestIdleConnectionMakesRoom(t *testing.T) {
 }
 
 func TestHeadsSayWhatTheBodyIs(t *testing.T) {
-	dial := start(t, 0)
+	dial := start(t)
 	conn, in := dial()
 	defer conn.Close()
 	io.WriteString(conn, "HEAD /abc HTTP/1.1\r\nHost: r\r\n\r\nHEAD /big HTTP/1.1\r\nHost: r\r\n\r\n"+post+"Content-Length: 2\r\n\r\nab")
@@ -257,7 +262,7 @@ func TestHeadsSayWhatTheBodyIs(t *testing.T) {
 }
 
 func TestOneHTTP2ConnectionHoldsFewRequests(t *testing.T) {
-	conn, in := start(t, 0, "h2")()
+	conn, in := start(t, "h2")()
 	defer conn.Close()
 	var header [9]byte // of the server's first frame, which holds its settings
 	io.ReadFull(in, header[:])
@@ -278,7 +283,7 @@ func FuzzConnection(f *testing.F) {
 	f.Add(post + "Content-Length: 4\r\n\r\nabcd\r\nGET /x HTTP/1.1\r\nHost: r\r\n\r\n")
 	f.Add(post + "Expect: 100-continue\r\nTransfer-Encoding: chunked\r\n\r\n1;a=b\r\ne\r\n0\r\nA: b\r\n\r\nOPTIONS * HTTP/1.0\r\n\r\n")
 	f.Add("PUT https://r/a HTTP/1.1\r\nHost: r\r\nConnection: close\r\nContent-Length: 1\r\n\r\na")
-	dial := start(f, 0)
+	dial := start(f)
 	f.Fuzz(func(t *testing.T, sent string) {
 		conn, in := dial()
 		defer conn.Close()

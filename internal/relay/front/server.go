@@ -7,15 +7,10 @@
 package front
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"net/http"
-	"runtime"
-	"slices"
-	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"larchmere.example/blindlot/internal/admit"
@@ -32,28 +27,15 @@ type Server struct {
 	Other http.Handler
 	// Gate, if set, admits connections, and views over HTTP/1.1.
 	Gate *admit.Gate
-	// MaxConns is the number of connections at which those that have been idle
-	// longest are closed. The default leaves a tenth of the process's descriptors.
-	MaxConns int
 
 	heads    knownHeads
 	writers  writers
 	draining atomic.Bool
-	evicting atomic.Bool
-	clock    atomic.Int64
-	mu       sync.Mutex
-	conns    map[*conn]struct{}
+	crowd    serve.Crowd
 }
 
 // Serve serves until ctx ends, and then lets open requests finish.
 func (s *Server) Serve(ctx context.Context, addr string, config *tls.Config) error {
-	if s.MaxConns == 0 {
-		var limit syscall.Rlimit
-		if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
-			return err
-		}
-		s.MaxConns = int(min(limit.Cur, 1<<20) / 10 * 9)
-	}
 	l, err := sock.Listen(ctx, addr)
 	if err != nil {
 		return err
@@ -78,7 +60,7 @@ func (s *Server) Serve(ctx context.Context, addr string, config *tls.Config) err
 		defer close(drained)
 		s.drain()
 	})
-	err = serve.Split(ctx, l, config, mux, func(c *tls.Conn) bool {
+	err = serve.Split(ctx, l, config, &s.crowd, mux, func(c *tls.Conn) bool {
 		if c.ConnectionState().NegotiatedProtocol == "h2" {
 			return false
 		}
@@ -99,66 +81,28 @@ func (s *Server) drain() {
 	}
 }
 
-// Connections returns how many HTTP/1.1 connections are open.
-func (s *Server) Connections() int {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return len(s.conns)
-}
+// Connections returns how many are open.
+func (s *Server) Connections() int { return s.crowd.Len() }
 
 func (s *Server) serve(tlsConn *tls.Conn) {
 	c := newConn(s, tlsConn)
-	s.mu.Lock()
-	if s.conns == nil {
-		s.conns = map[*conn]struct{}{}
-	}
-	if s.conns[c] = struct{}{}; len(s.conns) >= s.MaxConns && !s.evicting.Swap(true) {
-		go s.evict()
-	}
-	s.mu.Unlock()
-	defer func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		delete(s.conns, c)
-	}()
+	s.crowd.Add(c)
+	defer s.crowd.Remove(c)
 	c.serve()
 }
 
-// evict makes room for new phones. Many never close their connections.
-func (s *Server) evict() {
-	defer s.evicting.Store(false)
-	type candidate struct {
-		conn  *conn
-		since int64
-	}
-	var idle []candidate
-	s.mu.Lock()
-	for c := range s.conns {
-		if c.idle() {
-			idle = append(idle, candidate{c, c.idleSince.Load()})
+// closeIdle returns how many HTTP/1.1 connections were open.
+func (s *Server) closeIdle(force bool) (open int) {
+	for _, guest := range s.crowd.Guests() {
+		c, ours := guest.(*conn)
+		if !ours {
+			continue
 		}
-	}
-	s.mu.Unlock()
-	slices.SortFunc(idle, func(a, b candidate) int { return cmp.Compare(a.since, b.since) })
-	for _, c := range idle[:min(len(idle), 1+s.MaxConns/20)] {
-		if c.conn.idle() && c.conn.idleSince.Load() == c.since {
-			c.conn.close()
-		}
-		runtime.Gosched() // requests come first
-	}
-	time.Sleep(20 * time.Millisecond) // bounds the cost when none is idle
-}
-
-// closeIdle returns how many connections were open.
-func (s *Server) closeIdle(force bool) int {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for c := range s.conns {
-		if force {
+		if open++; force {
 			c.sock.Abort()
 		} else if c.idle() {
 			c.close()
 		}
 	}
-	return len(s.conns)
+	return open
 }

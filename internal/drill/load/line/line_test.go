@@ -117,3 +117,19 @@ func TestAShortPoolGrowsSlowlyButReplacesBrokenLinesAtOnce(t *testing.T) {
 		t.Error("the broken line was not replaced")
 	}
 }
+
+// Every process of phones would otherwise keep a relay's worth of idle lines to each issuer.
+func TestFewSpareLinesAreKeptToAHostThatWasNotFilled(t *testing.T) {
+	pool, host, _ := echo(t, workload.Link{})
+	pool.spare = 32
+	for range 20 {
+		l, err := pool.Dial(t.Context(), host)
+		if err != nil {
+			t.Fatal(err)
+		}
+		l.Donate()
+	}
+	if n := len(pool.stock(host).idle); n != 6 {
+		t.Errorf("%d lines were kept", n)
+	}
+}

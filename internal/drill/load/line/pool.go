@@ -38,7 +38,8 @@ type Pool struct {
 	closed bool
 }
 
-// NewPool returns a pool whose lines have the given TLS settings. It wants spare idle lines to each host.
+// NewPool returns a pool whose lines have the given TLS settings. It wants spare idle lines to each host
+// that Fill names, and a few to any other.
 func NewPool(config *tls.Config, link workload.Link, spare int) *Pool {
 	p := &Pool{link: link, tls: config.Clone(), spare: spare, stocks: map[string]*stock{}}
 	// The spare lines are a quarter of a second's worth, and a new one takes two round trips.
@@ -120,6 +121,7 @@ type stock struct {
 	idle    []*Line // longest idle first
 	broken  int     // kept lines that have ended, and not been replaced
 	growing int     // lines being made for want of an idle one
+	spare   int     // the idle lines that are wanted
 	waiting []waiter
 }
 
@@ -130,7 +132,7 @@ type waiter struct {
 
 func (p *Pool) stock(host string) *stock {
 	if p.stocks[host] == nil {
-		p.stocks[host] = new(stock)
+		p.stocks[host] = &stock{spare: min(p.spare, 4+p.spare/16)}
 	}
 	return p.stocks[host]
 }
@@ -169,7 +171,7 @@ func (p *Pool) put(l *Line, onlyIfShort bool) {
 	ready := l.Idle() && !l.conn.cut.Load() && l.Flush() == nil
 	p.mu.Lock()
 	s := p.stock(l.Host)
-	keep := ready && !p.closed && (!onlyIfShort || len(s.idle) < p.spare)
+	keep := ready && !p.closed && (!onlyIfShort || len(s.idle) < s.spare)
 	if keep {
 		s.idle = append(s.idle, l)
 		s.wakeOne()
@@ -182,6 +184,11 @@ func (p *Pool) put(l *Line, onlyIfShort bool) {
 
 // Fill makes the spare lines to each host, a few at a time.
 func (p *Pool) Fill(ctx context.Context, hosts []string) {
+	p.mu.Lock()
+	for _, host := range hosts {
+		p.stock(host).spare = p.spare
+	}
+	p.mu.Unlock()
 	var dialers errgroup.Group
 	dialers.SetLimit(8)
 	for range p.spare {
