@@ -24,7 +24,7 @@ func nextResponse(t *testing.T, in *bufio.Reader) (*http.Response, string) {
 }
 
 func TestAPulseLastsUntilTheReplyAndOnlyIfAskedFor(t *testing.T) {
-	c, in := start(t, 0)()
+	c, in := start(t)()
 	defer c.Close()
 	io.WriteString(c, post+"Keep-Alive: pulse\r\nContent-Length: 2\r\n\r\na")
 	for range 2 {
@@ -50,7 +50,7 @@ func TestAPulseLastsUntilTheReplyAndOnlyIfAskedFor(t *testing.T) {
 }
 
 func TestAPulseSaysWhenTheUploadIsOver(t *testing.T) {
-	c, in := start(t, 0)()
+	c, in := start(t)()
 	defer c.Close()
 	io.WriteString(c, post+"Keep-Alive: pulse\r\nContent-Length: 5\r\n\r\nnever")
 	for range 20 {
