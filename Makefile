@@ -18,9 +18,9 @@ RACE = $(if $(filter 1,$(shell go env CGO_ENABLED)),-race)
 WORKLOADS ?= ../shared/workloads
 DRILLS = $(patsubst $(WORKLOADS)/%.json,drill-%,$(wildcard $(addprefix $(WORKLOADS)/,faults.json rollout.json hostile.json short.json)))
 
-# Each fuzz test is a target, such as fuzz/internal/bhttp/FuzzDecoder.
+# Each fuzz test is a target, such as fuzz/internal/bhttp/FuzzDecoder, or fuzz/./FuzzReceipt in the root package.
 FUZZTIME ?= 1m
-FUZZERS = $(shell grep -r --include='*_test.go' '^func Fuzz' internal | sed -E 's|^(.*)/[^/]*:func ([A-Za-z0-9]*).*|fuzz/\1/\2|')
+FUZZERS = $(shell grep -r --include='*_test.go' '^func Fuzz' ./*_test.go internal | sed -E 's|^(.*)/[^/]*:func ([A-Za-z0-9]*).*|fuzz/\1/\2|')
 
 .PHONY: build node demo test lint unit e2e fuzz interop cross drills dist clean
 

@@ -37,7 +37,7 @@ func parseFleet(data []byte) (*plan.Fleet, error) {
 	if s.Version != storedVersion {
 		return nil, fmt.Errorf("the controller's state has version %d, which needs a newer release", s.Version)
 	}
-	return s.Fleet, nil
+	return s.Fleet, s.Validate()
 }
 
 func loadState(term log.Term, policy Policy, root *trustroot.Root) (*state, error) {

@@ -8,6 +8,8 @@
 package plan
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -79,6 +81,20 @@ func (f *Fleet) Clone() *Fleet {
 		c.Rollout = new(*f.Rollout)
 	}
 	return c
+}
+
+// Validate reports a stored fleet that refers to what it does not hold.
+func (f *Fleet) Validate() error {
+	known := func(id ReleaseID) bool { return id >= 0 && int(id) <= len(f.Releases) }
+	if r := f.Rollout; !known(f.Current) || r != nil && (r.Target == 0 || !known(r.Target) || !known(r.From)) {
+		return errors.New("the controller's state names a release that it lacks")
+	}
+	for i, s := range f.Seats {
+		if !known(s.Release) || !known(s.Was) || s.Move > failed || s.Move != staying && f.Rollout == nil {
+			return fmt.Errorf("the controller's state of seat %d names a release or a rollout that it lacks", i)
+		}
+	}
+	return nil
 }
 
 // Find returns the release with measurement m, or zero.
