@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -110,7 +111,12 @@ func TestPublishRollOutAndRevoke(t *testing.T) {
 	f.audit()
 
 	// Revoking what runs stops all questions, until another release is rolled out.
-	succeed(t, "release", "revoke", "--dir", f.dir, second)
+	wantFailure(t, run("release", "revoke", "--dir", f.dir, "--keep-floor", second), 1, "under the floor")
+	wantFailure(t, run("seat", "retire", "--dir", f.dir, "--keep-floor", "0-1"), 1, "under the floor")
+	f.awaitLive(4)
+	if r := run("release", "revoke", "--dir", f.dir, second); r.code != 0 || !strings.Contains(r.stderr, "0 of 4 live seats, under the floor") {
+		t.Fatalf("a script's revocation under the floor: %+v", r)
+	}
 	f.awaitLive(0)
 	spy := newSpy(t, f)
 	spy.wantRefusal(spy.phone(), "below-floor")

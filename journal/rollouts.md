@@ -29,6 +29,33 @@ cannot. So there are two limits:
 A fleet of 16 has no such room (10 seats are left, and the floor is 10). It moves one seat at a time, and in that
 window a zone's loss leaves one dead seat listed.
 
+### Uneven zones
+
+Zones of 800, 800 and 400 seats have no room either: losing a large one leaves exactly the floor. That fleet too moved one
+seat at a time, nothing said why, and a scheduled revocation then [took it under the floor](separate-machines.md#a-rollout-with-five-million-refetches).
+
+The first idea was that seats of the largest zone are free to go, since its loss would take them anyway. That holds, and the
+limit is now kept for each zone over the seats outside it. But it is not enough: every seat is outside some large zone, so with
+two of them no restart at all is free, and with one the other zones still crawl.
+
+One at a time was never safe either. A seat that is down when another zone fails leaves a dead seat listed until it is back.
+A rollout has the same seat-seconds of that whatever its pace, so going slowly does not lower the expected cost. It only spreads it, and meanwhile
+keeps the drained seats out of the draw for hours. What matters is a bound on the worst case. We took a 32nd of the floor, because a phone earns one redraw in
+32 questions. For comparison, the zone's loss itself sends up to 40% of draws to dead seats until it is noticed.
+
+In simulated time, with a 10 s restart and `--over 5m` (`go test ./internal/controller/plan -run Uneven -v`):
+
+| Seats in each zone | One at a time | A 32nd of the floor, for each zone |
+|---|---|---|
+| 667, 667, 666 | 4 min 16 s | The same |
+| 750, 750, 500 | 5 min 28 s | The same |
+| 800, 800, 400 | 6 h 24 min | 6 min 49 s |
+| 1,000, 500, 500 | 6 h 24 min | 5 min 51 s |
+| 80, 80, 40 | 38 min 49 s | 8 min 10 s |
+
+A revocation under the floor is not refused by default. It is how an operator stops a release that leaks questions, and a script that
+failed then would leave that release serving. So a person is asked, a script is warned, and `--keep-floor` is for routine use.
+
 ## Judging a release
 
 A wave may not go down while the waves before it are largely unproven. A seat goes back to its old release if the new

@@ -106,7 +106,7 @@ These are offered rates: no run looked for the point of saturation. One at 30,00
 
 The first run had five platforms, and so zones of 800, 800 and 400 seats. With the largest lost, that is exactly the floor, so the controller
 may take down only one seat at a time. The revocation then took out 401 seats that had not moved, and phones refused a fleet below the floor for about 15 s. The generator shed 422 questions in that time.
-We read this from the planner's rule and the hosts' traffic. Zones now get equal seats, and the second run kept to time. **The controller does not say why such a rollout is slow.**
+We read this from the planner's rule and the hosts' traffic. Zones now get equal seats, and the second run kept to time. The planner has [since changed](rollouts.md#uneven-zones).
 
 ### The failure at 60,000/s
 

@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"flag"
-	"fmt"
 	"time"
 
 	"larchmere.example/blindlot/internal/controller/api"
@@ -47,18 +46,4 @@ func inTime[Request, Reply any](ctx context.Context, call func(context.Context, 
 	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
 	defer cancel()
 	return call(ctx, request)
-}
-
-func printEffect(e api.Effect, preview bool) {
-	verb := "go"
-	if preview {
-		verb = "would go"
-	}
-	fmt.Printf("Live seats %s from %d to %d. The floor is %d.\n", verb, e.LiveBefore, e.LiveAfter, e.Floor)
-	if e.LiveAfter < e.Floor {
-		fmt.Println("That is under the floor: phones refuse every question until enough seats are live again.")
-	}
-	if preview {
-		fmt.Println("Nothing was changed.")
-	}
 }

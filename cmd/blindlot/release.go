@@ -16,7 +16,7 @@ import (
 func init() {
 	registerOperator("release publish", "--binary F [--node-config C] [--commit HASH]", "",
 		"Log a node release, and print its measurement", publishCommand)
-	registerOperator("release revoke", "[--preview]", "MEASUREMENT",
+	registerOperator("release revoke", "[--preview] [--keep-floor]", "MEASUREMENT",
 		"Withdraw a release for good, and take out the seats that run it", revokeCommand)
 	register(command{name: "release digest", usage: "PATH", run: printDigest,
 		summary: "Print the digest of a model's file or folder, for a node configuration"})
@@ -85,21 +85,19 @@ func parseMeasurement(s string) (attest.Measurement, error) {
 }
 
 func revokeCommand(fs *flag.FlagSet) operatorFunc {
-	preview := fs.Bool("preview", false, "show the effect and change nothing")
+	guard := newGuard(fs, true)
 	return func(ctx context.Context, op *api.Operator, args []string) error {
 		m, err := parseMeasurement(args[0])
 		if err != nil {
 			return err
 		}
-		effect, err := inTime(ctx, op.Revoke, api.Revocation{Release: m, Preview: *preview})
-		if err != nil {
-			return err
-		}
-		printEffect(effect, *preview)
-		if !*preview {
+		err = guard.give(ctx, func(preview bool) (api.Effect, error) {
+			return inTime(ctx, op.Revoke, api.Revocation{Release: m, Preview: preview})
+		})
+		if err == nil && !guard.preview {
 			fmt.Println("Revoked", m)
 		}
-		return nil
+		return err
 	}
 }
 

@@ -58,11 +58,16 @@ func releaseBefore(ctx context.Context, op *api.Operator) (attest.Measurement, e
 
 func followRollout(ctx context.Context, op *api.Operator, release attest.Measurement) error {
 	var last string
+	told := map[string]bool{"": true}
 	began := time.Now()
 	p, err := op.AwaitRollout(ctx, release, func(s api.Status) {
 		if line := fmt.Sprintf("%s; %d of %d seats live", describeRollout(s.Rollout), s.Live, s.Seats); line != last {
 			fmt.Printf("%4.0fs  %s\n", time.Since(began).Seconds(), line)
 			last = line
+		}
+		if why := s.Rollout.HeldBack; !told[why] {
+			fmt.Printf("%4.0fs  held back: %s\n", time.Since(began).Seconds(), why)
+			told[why] = true
 		}
 	})
 	if len(p.Failed) > 0 {

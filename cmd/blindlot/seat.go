@@ -5,13 +5,12 @@ import (
 	"flag"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
 	"larchmere.example/blindlot/internal/attest"
 	"larchmere.example/blindlot/internal/controller/api"
-	"larchmere.example/blindlot/internal/manifest"
+	"larchmere.example/blindlot/internal/topology"
 )
 
 func init() {
@@ -28,7 +27,7 @@ func init() {
 }
 
 func seatCommand(fs *flag.FlagSet, action api.SeatAction) operatorFunc {
-	preview := fs.Bool("preview", false, "show the effect and change nothing")
+	guard := newGuard(fs, action == api.Retire)
 	var now bool
 	if action == api.Out {
 		fs.BoolVar(&now, "now", false, "skip the drain; phones that have drawn these seats pay for a redraw")
@@ -38,20 +37,25 @@ func seatCommand(fs *flag.FlagSet, action api.SeatAction) operatorFunc {
 		if err != nil {
 			return usageError("%v", err)
 		}
-		effect, err := inTime(ctx, op.SetSeats, api.SeatOrder{Action: action, Seats: seats, Now: now, Preview: *preview})
-		if err != nil {
-			return err
+		order := func(preview bool) (api.Effect, error) {
+			return inTime(ctx, op.SetSeats, api.SeatOrder{Action: action, Seats: seats, Now: now, Preview: preview})
 		}
-		if action == api.Add || action == api.In {
+		if action == api.Retire {
+			return guard.give(ctx, order)
+		}
+		effect, err := order(guard.preview)
+		switch {
+		case err != nil:
+			return err
+		case action == api.Out:
+			if printEffect(effect, guard.preview); !guard.preview {
+				return awaitOut(ctx, op, seats)
+			}
+		default:
 			fmt.Printf("Seats %s go live once their nodes are ready.\n", formatSeats(seats))
-			if *preview {
+			if guard.preview {
 				fmt.Println("Nothing was changed.")
 			}
-			return nil
-		}
-		printEffect(effect, *preview)
-		if action == api.Out && !*preview {
-			return awaitOut(ctx, op, seats)
 		}
 		return nil
 	}
@@ -74,37 +78,22 @@ func awaitOut(ctx context.Context, op *api.Operator, seats []attest.Seat) error 
 
 // parseSeats reads a list such as "3,10-19".
 func parseSeats(list string) (seats []attest.Seat, err error) {
-	for item := range strings.SplitSeq(list, ",") {
-		from, to, isRange := strings.Cut(strings.TrimSpace(item), "-")
-		if !isRange {
-			to = from
-		}
-		first, firstErr := strconv.Atoi(from)
-		last, lastErr := strconv.Atoi(to)
-		if firstErr != nil || lastErr != nil || first > last || last >= manifest.MaxSeats {
-			return nil, fmt.Errorf("%q is not a seat number or a range such as 10-19", item)
-		}
-		for n := first; n <= last; n++ {
-			seats = append(seats, attest.Seat(n))
-		}
+	var numbers topology.Seats
+	if err := numbers.UnmarshalText([]byte(list)); err != nil {
+		return nil, err
 	}
-	slices.Sort(seats)
-	return slices.Compact(seats), nil
+	for _, n := range slices.Compact(slices.Sorted(slices.Values(numbers))) {
+		seats = append(seats, attest.Seat(n))
+	}
+	return seats, nil
 }
 
-// formatSeats is the inverse of parseSeats, for a sorted list.
+// formatSeats is the inverse of parseSeats. It writes no spaces, so that a list can be pasted as one argument.
 func formatSeats(seats []attest.Seat) string {
-	var items []string
-	for len(seats) > 0 {
-		n := 1
-		for n < len(seats) && seats[n] == seats[n-1]+1 {
-			n++
-		}
-		item := fmt.Sprint(seats[0])
-		if n > 1 {
-			item += fmt.Sprint("-", seats[n-1])
-		}
-		items, seats = append(items, item), seats[n:]
+	var numbers topology.Seats
+	for _, s := range seats {
+		numbers = append(numbers, uint32(s))
 	}
-	return strings.Join(items, ",")
+	text, _ := numbers.MarshalText() // it cannot fail
+	return strings.ReplaceAll(string(text), " ", "")
 }

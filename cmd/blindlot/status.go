@@ -120,6 +120,9 @@ func printFleet(w io.Writer, f *api.Status) {
 	}
 	if f.Rollout != nil {
 		fmt.Fprintf(w, "Rollout of %.12s %s\n", f.Rollout.Release, describeRollout(f.Rollout))
+		if f.Rollout.HeldBack != "" {
+			fmt.Fprintf(w, "  held back: %s\n", f.Rollout.HeldBack)
+		}
 	}
 	fmt.Fprintln(w)
 }

@@ -24,6 +24,9 @@ func (l *leader) picture() api.Status {
 		status.Releases = append(status.Releases, api.Release{Measurement: r.Measurement, Index: r.Index, Commit: r.Commit, Revoked: r.Revoked})
 	}
 	health, _ := l.health.snapshot(len(f.Seats))
+	if status.Rollout != nil {
+		status.Rollout.HeldBack = f.Holdup(l.now(), health, l.limits(s))
+	}
 	for i, seat := range f.Seats {
 		if seat.Release != 0 {
 			status.Releases[seat.Release-1].Seats++

@@ -85,6 +85,8 @@ type Progress struct {
 	Draining   int                `json:"draining"`
 	Restarting int                `json:"restarting"`
 	Moved      int                `json:"moved"`
+	// HeldBack says why seats whose turn has come are not moving.
+	HeldBack string `json:"held_back,omitempty"`
 	// Failed seats did not come up on the release, and went back to their own.
 	Failed []attest.Seat `json:"failed,omitempty"`
 }

@@ -223,27 +223,3 @@ func (f *Fleet) halt(reason string) {
 		}
 	}
 }
-
-// Progress describes the latest rollout, or is nil if there was none.
-func (f *Fleet) Progress() *api.Progress {
-	r := f.Rollout
-	if r == nil {
-		return nil
-	}
-	p := &api.Progress{Release: f.Measurement(r.Target), From: f.Measurement(r.From), Phase: r.Phase, Reason: r.Reason, Started: r.Start}
-	for i, s := range f.Seats {
-		switch {
-		case s.Move == waiting && s.State == manifest.Draining:
-			p.Draining++
-		case s.Move == waiting:
-			p.Waiting++
-		case s.Move == restarting:
-			p.Restarting++
-		case s.Move == moved:
-			p.Moved++
-		case s.Move == failed:
-			p.Failed = append(p.Failed, attest.Seat(i))
-		}
-	}
-	return p
-}

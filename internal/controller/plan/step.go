@@ -114,7 +114,7 @@ func (p *step) finishDrains() {
 	room := p.newRoom()
 	for i := range p.Seats {
 		s := &p.Seats[i]
-		drained := s.State == manifest.Draining && s.Since != 0 && p.since(*s) >= p.Drain
+		drained := p.drained(*s)
 		switch {
 		case drained && s.Hold != "":
 			p.set(s, manifest.Out)
@@ -124,6 +124,10 @@ func (p *step) finishDrains() {
 			p.restart(s)
 		}
 	}
+}
+
+func (p *step) drained(s Seat) bool {
+	return s.State == manifest.Draining && s.Since != 0 && p.since(s) >= p.Drain
 }
 
 func (p *step) since(s Seat) time.Duration { return p.now.Sub(time.UnixMilli(s.Since)) }

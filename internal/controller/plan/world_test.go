@@ -2,6 +2,7 @@ package plan
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"time"
 
@@ -23,6 +24,7 @@ type machine struct {
 	upAt    time.Time
 	dead    bool // silent
 	stuck   bool // ignores orders
+	zone    int
 }
 
 // A world runs a fleet in three zones, and checks every manifest that it makes.
@@ -49,6 +51,9 @@ func newWorld(t failer, seats int) *world {
 		limits: Limits{Floor: (seats*3 + 4) / 5, Drain: 28 * time.Second, Restart: 2 * time.Minute},
 		now:    time.Unix(1_800_000_000, 0), down: 10 * time.Second, drainingSince: map[int]time.Time{},
 	}
+	for i := range w.machines {
+		w.machines[i].zone = i % 3
+	}
 	for _, m := range []attest.Measurement{releaseA, releaseB, releaseC} {
 		w.fleet.Publish(Release{Measurement: m})
 	}
@@ -64,7 +69,7 @@ func (w *world) health() []Health {
 		if m.dead {
 			continue
 		}
-		h := Health{Heard: true, Zone: fmt.Sprint(i % 3), Steady: w.now.Sub(m.upAt) >= time.Second}
+		h := Health{Heard: true, Zone: fmt.Sprint(m.zone), Steady: w.now.Sub(m.upAt) >= time.Second}
 		h.Running, h.Ready = m.running, !w.now.Before(m.upAt)
 		if h.Ready && m.running == w.broken {
 			h.Ready, h.Crashes = false, 3
@@ -124,7 +129,7 @@ func (w *world) run(d time.Duration) {
 func (w *world) crashController() {
 	data, _ := json.Marshal(w.fleet)
 	w.fleet = &Fleet{}
-	if err := json.Unmarshal(data, w.fleet); err != nil {
+	if err := errors.Join(json.Unmarshal(data, w.fleet), w.fleet.Validate()); err != nil {
 		w.t.Fatalf("%v", err)
 	}
 }
@@ -150,8 +155,10 @@ func (w *world) await(want api.Phase) time.Duration {
 }
 
 func (w *world) setZone(zone int, dead bool) {
-	for i := zone; i < len(w.machines); i += 3 {
-		w.machines[i].dead = dead
+	for i, m := range w.machines {
+		if m.zone == zone {
+			w.machines[i].dead = dead
+		}
 	}
 }
 

@@ -1,0 +1,87 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"strings"
+
+	"golang.org/x/term"
+
+	"larchmere.example/blindlot/internal/controller/api"
+)
+
+const underFloor = "phones refuse every question until enough seats are live again"
+
+// A guard stands before an order that may take the fleet under its floor.
+type guard struct{ preview, keepFloor bool }
+
+func newGuard(fs *flag.FlagSet, canPassFloor bool) *guard {
+	g := &guard{}
+	fs.BoolVar(&g.preview, "preview", false, "show the effect and change nothing")
+	if canPassFloor {
+		fs.BoolVar(&g.keepFloor, "keep-floor", false, "fail, and change nothing, if too few seats would stay live")
+	}
+	return g
+}
+
+// give previews an order, and then gives it. Before one that takes the fleet under its floor it asks
+// at a terminal. A script is warned and goes on: to stop serving is safer than to serve on bad seats.
+func (g *guard) give(ctx context.Context, order func(preview bool) (api.Effect, error)) error {
+	e, err := order(true)
+	if err == nil && e.LiveAfter < e.Floor && e.LiveAfter < e.LiveBefore {
+		err = g.allow(ctx, e)
+	}
+	if err == nil && !g.preview {
+		e, err = order(false)
+	}
+	if err == nil {
+		printEffect(e, g.preview)
+	}
+	return err
+}
+
+func (g *guard) allow(ctx context.Context, e api.Effect) error {
+	outcome := fmt.Sprintf("this leaves %d of %d live seats, under the floor of %d", e.LiveAfter, e.LiveBefore, e.Floor)
+	switch {
+	case g.keepFloor:
+		return fmt.Errorf("%s; nothing was changed", outcome)
+	case g.preview:
+		return nil
+	}
+	fmt.Fprintf(os.Stderr, "Warning: %s: %s.\n", outcome, underFloor)
+	if !term.IsTerminal(int(os.Stdin.Fd())) {
+		return nil
+	}
+	fmt.Fprint(os.Stderr, "Go on? [y/N] ")
+	typed := make(chan string, 1)
+	go func() {
+		line, _ := bufio.NewReader(os.Stdin).ReadString('\n') // no answer is a no
+		typed <- strings.ToLower(strings.TrimSpace(line))
+	}()
+	select {
+	case answer := <-typed:
+		if answer == "y" || answer == "yes" {
+			return nil
+		}
+	case <-ctx.Done():
+	}
+	return errors.New("nothing was changed")
+}
+
+func printEffect(e api.Effect, preview bool) {
+	verb := "go"
+	if preview {
+		verb = "would go"
+	}
+	fmt.Printf("Live seats %s from %d to %d. The floor is %d.\n", verb, e.LiveBefore, e.LiveAfter, e.Floor)
+	if e.LiveAfter < e.Floor {
+		fmt.Printf("That is under the floor: %s.\n", underFloor)
+	}
+	if preview {
+		fmt.Println("Nothing was changed.")
+	}
+}
