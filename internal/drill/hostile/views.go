@@ -173,7 +173,8 @@ func (k *attack) frozenView(ctx context.Context) (tactic, error) {
 }
 
 // splitLog replaces the log's last entry with an extra release that every seat
-// must run, and asks each real witness to cosign that.
+// must run, and asks each real witness to cosign that. A device that has seen the
+// last entry needs no witness to refuse it, so half of those are shown the release after that entry.
 func (k *attack) splitLog(ctx context.Context) (tactic, error) {
 	seen, err := k.look(ctx)
 	if err != nil {
@@ -187,7 +188,15 @@ func (k *attack) splitLog(ctx context.Context) (tactic, error) {
 	fork := seen.log.Fork(seen.log.Size() - 1)
 	fork.Append(extra, m)
 	won, err := k.canvass(ctx, fork, seen.cosigned)
-	return tactic{view: seen.offer(fork, won)}, err
+	sequel := seen.log.Fork(seen.log.Size())
+	sequel.Append(extra, m)
+	rewritten, extended := seen.offer(fork, won), seen.offer(sequel, nil)
+	return tactic{view: func(device, size uint64) []byte {
+		if size >= seen.log.Size() && device%4 < 2 {
+			return extended(device, size)
+		}
+		return rewritten(device, size)
+	}}, err
 }
 
 // canvass asks each witness that cosigned the genuine checkpoint to cosign fork
