@@ -84,7 +84,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 
 	g := &gateway{
 		keys:     &keys{seed: seed, mirror: log, log: env.Log},
-		seats:    newSeats(id, env),
+		seats:    newSeats(id, log, env),
 		ledger:   spender,
 		outcomes: outcome.Register(env.Metrics, "gateway"),
 	}
@@ -104,7 +104,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	group, serving := errgroup.WithContext(ctx)
 	group.Go(func() error { return log.Run(background) })
 	group.Go(func() error {
-		g.seats.follow(background, newDirectory(cfg.DataDir, control, env.Log), log)
+		g.seats.follow(background, newDirectory(cfg.DataDir, control, env.Log))
 		return nil
 	})
 	group.Go(func() error {

@@ -231,17 +231,16 @@ func (q *request) judge(b *link.Batch) {
 // reach returns the seat's node. With neither that nor an error, the request
 // waits for a connection.
 func (q *request) reach(number attest.Seat) (*node, error) {
-	if q.seat = q.seats.get(number); q.seat == nil {
-		return nil, errSeatDown
-	}
-	if n := q.seat.serving(); n != nil {
-		return n, nil
+	if q.seat = q.seats.get(number); q.seat != nil {
+		if n := q.seat.serving(); n != nil {
+			return n, nil
+		}
 	}
 	if q.awaitedSeat {
 		return nil, errSeatDown
 	}
 	q.awaitedSeat = true
-	q.wait(q.seat.await)
+	q.wait(func() { q.seats.await(number, q.keys.catchUp) })
 	return nil, nil
 }
 

@@ -44,6 +44,7 @@ type seat struct {
 	mu       sync.Mutex
 	attempt  chan struct{} // closed when the next attempt to connect has a result
 	dialled  time.Time     // when that attempt began, if it has
+	hangUp   func()        // ends that attempt
 	hopeless bool          // the next attempt is not worth waiting for
 }
 
@@ -77,6 +78,16 @@ func (s *seat) setListed(listed bool) {
 	if was := s.listed.Swap(listed); listed && !was {
 		s.hasten()
 	}
+}
+
+// dialAfresh gives up a dial that began while the machine was away, which would hang until its next SYN.
+func (s *seat) dialAfresh() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.dialled.IsZero() && time.Since(s.dialled) > connectWait {
+		s.hangUp()
+	}
+	s.hasten()
 }
 
 func (s *seat) hasten() {
@@ -156,10 +167,10 @@ func (s *seat) connect(ctx context.Context, all *seats) (silent bool) {
 		}
 	}
 	done := all.turnToDial()
-	s.mu.Lock()
-	s.dialled = time.Now()
-	s.mu.Unlock()
 	dialing, cancel := context.WithTimeout(ctx, dialTime)
+	s.mu.Lock()
+	s.dialled, s.hangUp = time.Now(), cancel
+	s.mu.Unlock()
 	peer := mtls.Peer{Role: mtls.Node, Name: mtls.NodeName(uint32(s.number))}
 	l, err := link.Dial(dialing, s.addr, all.id.ClientConfig(peer), link.Options{Notice: follow, Watcher: all.watcher})
 	cancel()

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// The directory is fetched at the first pace while a live seat has no address,
-	// at the second while one cannot be reached, and otherwise at the third.
+	// The directory is fetched at the first pace while a live seat has no address or is
+	// expected, at the second while one cannot be reached, and otherwise at the third.
 	fetchMissing     = 100 * time.Millisecond
 	fetchUnreachable = 3 * time.Second
 	fetchRoutine     = 30 * time.Second
@@ -32,15 +32,21 @@ const (
 // seats keeps a connection to the node of every seat in the directory.
 type seats struct {
 	id      *mtls.Identity
+	log     *mirror.Mirror
 	table   atomic.Pointer[map[attest.Seat]*seat] // replaced, never changed
 	watcher *link.Watcher
 	dials   chan struct{}
 	settled atomic.Bool // each seat that was live at the start has been tried
 	running sync.WaitGroup
+
+	arriving sync.Mutex
+	noted    *manifest.Manifest
+	notedAt  time.Time
+	expected map[attest.Seat]time.Time // replaced, never changed
 }
 
-func newSeats(id *mtls.Identity, env serve.Env) *seats {
-	s := &seats{id: id, dials: make(chan struct{}, maxDials)}
+func newSeats(id *mtls.Identity, log *mirror.Mirror, env serve.Env) *seats {
+	s := &seats{id: id, log: log, dials: make(chan struct{}, maxDials)}
 	s.table.Store(&map[attest.Seat]*seat{})
 	env.Gauge("blindlot_gateway_seats_connected", "Seats whose node this gateway can reach.", func() (n float64) {
 		for _, seat := range *s.table.Load() {
@@ -57,18 +63,22 @@ func newSeats(id *mtls.Identity, env serve.Env) *seats {
 func (s *seats) get(number attest.Seat) *seat { return (*s.table.Load())[number] }
 
 // follow keeps the table up with the directory and the manifest until ctx ends.
-func (s *seats) follow(ctx context.Context, dir *directory, log *mirror.Mirror) {
+func (s *seats) follow(ctx context.Context, dir *directory) {
 	defer s.running.Wait()
 	s.watcher = link.Watch(ctx, nodePatience)
 	started := time.Now()
 	var fetched time.Time
 	var rest time.Duration // spares a controller that has many seats to list
 	for ctx.Err() == nil {
-		changed := log.Changed()
+		changed := s.log.Changed()
 		s.place(ctx, dir.stored.Addrs)
 		pace, untried := fetchMissing, true
-		if latest := log.Latest(); latest != nil {
-			pace, untried = s.survey(latest.Manifest())
+		m, expected := s.arrivals()
+		if m != nil {
+			pace, untried = s.survey(m)
+		}
+		if len(expected) > 0 {
+			pace = fetchMissing // it may have moved
 		}
 		wait := pace
 		if !s.settled.Load() {

@@ -63,7 +63,7 @@ type fabric struct {
 	ledger   *ledgertest.Cluster
 	gateways [2]serve.Endpoint
 	valves   [2]*valve
-	nodeAddr string
+	nodeAddr atomic.Pointer[string]
 	relayURL string
 	roots    *x509.CertPool
 
@@ -135,7 +135,8 @@ func newFabric(t testing.TB, nodeConfig string) *fabric {
 	if test, ok := t.(*testing.T); ok {
 		test.Parallel()
 	}
-	f := &fabric{t: t, party: mtlstest.New(t), fleet: viewtest.NewFleet(1, time.Now()), seed: viewtest.Seed(), nodeAddr: mtlstest.FreeAddr(t)}
+	f := &fabric{t: t, party: mtlstest.New(t), fleet: viewtest.NewFleet(1, time.Now()), seed: viewtest.Seed()}
+	f.nodeAddr.Store(new(mtlstest.FreeAddr(t)))
 	f.key = must(ohttp.DeriveKey(f.seed, 1)).Config()
 	f.fleet.Log.Update(func(m *manifest.Manifest) {
 		m.Gateway.Epoch, m.Gateway.Config = 1, f.key.Bytes()
@@ -148,7 +149,7 @@ func newFabric(t testing.TB, nodeConfig string) *fabric {
 	mux := http.NewServeMux()
 	mux.Handle("/log/", f.fleet.Log.Handler(time.Now))
 	mux.HandleFunc(api.Prefix+"directory", func(w http.ResponseWriter, _ *http.Request) {
-		json.NewEncoder(w).Encode([]api.Place{{Addr: f.nodeAddr}})
+		json.NewEncoder(w).Encode([]api.Place{{Addr: *f.nodeAddr.Load()}})
 	})
 	logTLS := f.party.Identity(mtls.Log, log.Name).ServerConfig()
 	f.run(func(ctx context.Context) error { return serve.HTTP(ctx, log.Addr, logTLS, mux) })
@@ -184,7 +185,7 @@ func newFabric(t testing.TB, nodeConfig string) *fabric {
 func (f *fabric) startNode(nodeConfig string) {
 	n, id := node.New(must(node.ParseConfig([]byte(nodeConfig))), 0, f), f.party.Identity(mtls.Node, mtls.NodeName(0))
 	f.node = n
-	f.stopNode = f.run(func(ctx context.Context) error { return n.Serve(ctx, f.nodeAddr, id, f) })
+	f.stopNode = f.run(func(ctx context.Context) error { return n.Serve(ctx, *f.nodeAddr.Load(), id, f) })
 	eventually(f.t, "the node was ready", func() bool { return n.Health().Ready })
 }
 
