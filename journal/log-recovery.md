@@ -29,7 +29,7 @@ schedule.
 ## Evidence
 
 100,000 schedules of the real core and library passed: 380 million events, 6.7 million commits, 802,000 elections,
-3.5 million crashes, 953,000 old or empty disks, 259,000 replacements and 384,000 snapshots installed.
+3.5 million crashes, 953,000 old or empty disks, 259,000 replacements and 384,000 snapshots installed. They were run again at `ab1a019`, with the same counts.
 
 Each part of the rule was then taken away from outside the core (`-run EachPart -rates 2048`):
 
@@ -73,6 +73,24 @@ From the signal to a new leader, with real processes, eight times each, on a 32-
 
 A restarted leader first took 680 to 846 ms in the six runs where another replica won, since followers waited out the
 lease of a run that they knew was dead. Now accepting a leader's new run ends its lease.
+
+## Slow replicas
+
+Tests on starved cores showed eight terms and 20 s before a first leader. A candidate waited at most 650 ms for votes, and a voter writes to disk before it answers.
+So replicas that are all slow never agreed. Backing off after each failed campaign was rejected, since it also slows the failover after two real crashes in a row.
+Instead a replica's clock slows when its own ticks are kept waiting, which needs no change to the core.
+
+With a sleep added to every write of all three replicas, this is the time to elect a leader and acknowledge three entries, and the term reached. One run each:
+
+| A write takes | Fixed clock | Clock that slows |
+|---|---|---|
+| 300 ms | 9 s, term 4 | 6 s, term 2 |
+| 500 ms | 18 s, term 8 | 10 s, term 2 |
+| 700 ms | No leader in 60 s | 14 s, term 2 |
+| 1 s | No leader in 60 s | 29 s, term 4 |
+| 2 s | No leader in 60 s | No leader in 60 s |
+
+The clock slows five-fold at most. Beyond that, one slow leader's heartbeats would come too seldom for its prompt followers.
 
 ## What it does not cover
 

@@ -41,6 +41,10 @@ func start(t *testing.T, f *fabrictest.Fabric, account Account) *Client {
 func TestAskAndChat(t *testing.T) {
 	f := fabrictest.New(4)
 	c := start(t, f, accountFunc(func() (string, error) { return fabrictest.Account, nil }))
+	if evidence, err := c.Evidence(); errors.Join(err, c.Refill()) != nil || evidence != nil {
+		t.Fatalf("a new phone has evidence %q, %v, or cannot refill", evidence, err)
+	}
+	c.NetworkChanged()
 	c.Prepare()
 	answer, err := c.NewCall(0).Ask([]byte("hello"))
 	if err != nil || string(answer.Body) != "hello" {

@@ -158,7 +158,10 @@ type process struct {
 // newCluster creates a log and starts none of it.
 func newCluster(t testing.TB) *cluster {
 	c := &cluster{Handler: http.NotFoundHandler(), t: t, party: mtlstest.New(t)}
-	c.client = c.party.Identity(mtls.Operator, "operator").HTTPClient(mtls.Log)
+	// The test's own requests are not retried, so they must not take a slow replica for a dead one.
+	transport := c.party.Identity(mtls.Operator, "operator").Transport(mtls.Peer{Role: mtls.Log})
+	transport.HTTP2, transport.TLSHandshakeTimeout = nil, 0
+	c.client = &http.Client{Transport: transport, Timeout: patience}
 	cfg := Config{Origin: testOrigin, Quorum: 5}
 	cfg.SigningKeys, c.logKey = newSigningKey(t)
 	for i := range 7 {

@@ -32,15 +32,16 @@ type link struct {
 	id     consensus.ID
 	client *http.Client
 	log    *slog.Logger
+	pace   *pace
 
 	// Entries and snapshots have a lane of their own, so that heartbeats and
 	// votes never wait behind them.
 	bulk, control chan consensus.Message
 }
 
-func newLink(peer serve.Endpoint, id consensus.ID, self *mtls.Identity, env serve.Env) *link {
+func newLink(peer serve.Endpoint, id consensus.ID, self *mtls.Identity, env serve.Env, pace *pace) *link {
 	return &link{
-		Endpoint: peer, id: id, log: env.Log.With("peer", peer.Name),
+		Endpoint: peer, id: id, log: env.Log.With("peer", peer.Name), pace: pace,
 		bulk: make(chan consensus.Message, 64), control: make(chan consensus.Message, 64),
 		client: &http.Client{Transport: self.Transport(mtls.Peer{Role: mtls.Log, Name: peer.Name})},
 	}
@@ -80,9 +81,9 @@ func (l *link) run(ctx context.Context, lane chan consensus.Message) {
 	}
 }
 
-// do makes one request, and allows it two seconds and one more for each 2 MiB.
+// do makes one request, and allows it two seconds and one more for each 2 MiB, at a prompt pace.
 func (l *link) do(ctx context.Context, method, path string, body []byte, maxReply int) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, time.Duration(2+(len(body)+maxReply)>>21)*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, l.pace.stretch(time.Duration(2+(len(body)+maxReply)>>21)*time.Second))
 	defer cancel()
 	resp, err := serve.Call(ctx, l.client, method, l.URL(path), body)
 	if err != nil {

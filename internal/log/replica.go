@@ -21,8 +21,6 @@ import (
 )
 
 const (
-	tick = 50 * time.Millisecond
-
 	// The Raft file is rewritten as a snapshot once this much follows the last
 	// one, which bounds memory and the time to restart.
 	compactBytes   = 8 << 20
@@ -36,6 +34,7 @@ type replica struct {
 	id    consensus.ID
 	links []*link
 	store *merkle.Store
+	pace  pace
 
 	// Only loop touches these.
 	core       *consensus.Core
@@ -67,7 +66,7 @@ func newReplica(cfg Config, env serve.Env, id *mtls.Identity, file *wal.File, di
 	}
 	for _, p := range cfg.Peers {
 		if p.Name != cfg.Name {
-			r.links = append(r.links, newLink(p, cfg.idOf(p.Name), id, env))
+			r.links = append(r.links, newLink(p, cfg.idOf(p.Name), id, env, &r.pace))
 		}
 	}
 	r.store = &merkle.Store{Dir: string(cfg.DataDir), Copies: r.copies, Repaired: r.repaired}
@@ -117,7 +116,11 @@ func (r *replica) loop(ctx context.Context) error {
 			return nil
 		case err := <-r.failed:
 			return err
-		case <-ticker.C:
+		case due := <-ticker.C:
+			before := r.pace.period()
+			if r.pace.observe(time.Since(due)); r.pace.period() != before {
+				ticker.Reset(r.pace.period())
+			}
 			r.core.Tick()
 		case call := <-r.calls:
 			if err := call(); err != nil {
