@@ -39,12 +39,13 @@ type Client struct {
 	opts   Options
 
 	relays, issuers rotation
-	latest          atomic.Pointer[snapshot]  // the newest verified view; never goes back
-	size            atomic.Uint64             // of the largest checkpoint accepted, which may have been below the floor
-	fetches         atomic.Uint64             // counts the fetches of a view that have begun
-	fetching        chan struct{}             // holds a value while a view is being fetched
-	inFlight        atomic.Int32              // questions
-	strain          atomic.Pointer[time.Time] // when a relay last said that it is overloaded
+	latest          atomic.Pointer[snapshot] // the newest verified view; never goes back
+	size            atomic.Uint64            // of the largest checkpoint accepted, which may have been below the floor
+	fetches         atomic.Uint64            // counts the fetches of a view that have begun
+	fetching        chan struct{}            // holds a value while a view is being fetched
+	inFlight        atomic.Int32             // questions
+	relayStrain     strain
+	issuerStrain    strain
 	lastBatch       atomic.Pointer[time.Time] // when tokens were last asked for
 	turnedAway      turnedAway
 	retries         pacer

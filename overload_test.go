@@ -21,6 +21,7 @@ import (
 	"larchmere.example/blindlot/internal/outer"
 	"larchmere.example/blindlot/internal/probe"
 	"larchmere.example/blindlot/internal/problem"
+	"larchmere.example/blindlot/internal/token"
 )
 
 func overloaded(seconds int) *http.Response {
@@ -265,7 +266,7 @@ func TestARefillThatCanWaitGivesWay(t *testing.T) {
 		refuse(f, refusal.MaxWait, anyRequest)
 		p.fail("question", blindlot.Busy)
 		f.Intercept = nil
-		time.Sleep(10 * time.Second)
+		time.Sleep(4 * time.Second)
 		if err := p.Refill(t.Context()); !errors.Is(err, blindlot.Busy) {
 			t.Fatalf("just after overload: %v", err)
 		}
@@ -276,7 +277,7 @@ func TestARefillThatCanWaitGivesWay(t *testing.T) {
 	})
 }
 
-// The drill's calls of Refill stand for the refills that phones make by themselves, which do not give way.
+// The drill's calls of Refill stand for the refills of many phones, most of which will not have met an overload that is over.
 func TestTheDrillsRefillsKeepUpTheirLoad(t *testing.T) {
 	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
 		pooled := 0
@@ -289,5 +290,62 @@ func TestTheDrillsRefillsKeepUpTheirLoad(t *testing.T) {
 		if err := p.Refill(t.Context()); err != nil || pooled == 0 {
 			t.Fatalf("%d tokens came: %v", pooled, err)
 		}
+	})
+}
+
+func TestAPhonesOwnRefillWaitsOutOverload(t *testing.T) {
+	for name, warns := range map[string]func(*http.Request) bool{
+		"of relays":  func(req *http.Request) bool { return req.Method == http.MethodGet },
+		"of issuers": func(req *http.Request) bool { return req.URL.Path == token.RequestPath },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+				f.Intercept = func(req *http.Request) (*http.Response, error) {
+					resp, err := f.Serve(req)
+					if err == nil && warns(req) {
+						resp.Header.Set(refusal.LoadField, refusal.LoadHigh)
+					}
+					return resp, err
+				}
+				drain := func(to int) {
+					for p.answer(fmt.Sprint(len(p.seals))); len(p.state().Wallet.Tokens) > to; {
+						p.answer(fmt.Sprint(len(p.seals)))
+					}
+				}
+				drain(1)
+				if err := p.Refill(t.Context()); !errors.Is(err, blindlot.Busy) {
+					t.Errorf("the app's refill: %v", err)
+				}
+				time.Sleep(25 * time.Second)
+				if n := len(p.state().Wallet.Tokens); n != 1 {
+					t.Fatalf("the wallet went to %d tokens during the overload", n)
+				}
+				drain(0)
+				within(t, 0, func() { p.answer("a question that needs tokens does not wait") })
+				drain(1)
+				time.Sleep(time.Minute)
+				if n := len(p.state().Wallet.Tokens); n <= 1 {
+					t.Fatalf("the wallet has %d tokens a minute after the overload", n)
+				}
+			})
+		})
+	}
+}
+
+// A device that asks for many users must not wait longer for admission than each would on a phone of their own.
+func TestARefusalDoesNotSpeakForLaterQuestions(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		refuse(f, refusal.MaxWait, anyRequest)
+		p.fail("first", blindlot.Busy)
+		p.paths()
+		p.fail("at the same moment", blindlot.Busy)
+		time.Sleep(time.Second / 4)
+		p.fail("a little later", blindlot.Busy)
+		if n := len(p.paths()); n != 1 {
+			t.Errorf("they made %d requests, want one for the later", n)
+		}
+		f.Intercept = nil
+		time.Sleep(time.Second / 4)
+		within(t, 0, func() { p.answer("once there is room") })
 	})
 }

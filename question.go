@@ -74,6 +74,7 @@ func (c *Client) begin(ctx context.Context, head *bhttp.Request, body []byte) (*
 	}
 	if q.draws == 0 {
 		q.failedAt = c.admission()
+		c.turnedAway.asked.Store(new(time.Now()))
 	}
 	return q, nil
 }

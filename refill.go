@@ -32,18 +32,22 @@ type refill struct {
 	err   error
 }
 
+var errCanWait = errorf(Busy, "the service is overloaded, and tokens that no question needs yet can wait")
+
 // Refill fetches a batch of tokens now, if half of the last has gone. The client refills by itself, later.
 // An app that calls Refill from a background job moves that work off peak, and away from the time of any question.
 // While the service is overloaded it fails with [Busy].
 func (c *Client) Refill(ctx context.Context) error {
 	return c.pinned(ctx, func() error {
+		if c.givesWay(strainLasts) {
+			return errCanWait
+		}
 		snap, err := c.view(ctx, 0)
 		if err != nil {
 			return err
 		}
-		// A drill's calls stand for refillAhead, which does not give way.
-		if c.strained(waryFor) && c.opts.Probe.Surplus == nil {
-			return errorf(Busy, "the service is overloaded, and tokens that no question needs yet can wait")
+		if c.givesWay(strainLasts) {
+			return errCanWait
 		}
 		return c.fetchTokens(ctx, snap, false)
 	})
@@ -73,12 +77,8 @@ func (c *Client) startRefill(ctx context.Context, delay time.Duration) *refill {
 	work := func() {
 		stack.Grow()
 		ctx := context.WithoutCancel(ctx)
-		timer := time.NewTimer(delay)
-		defer timer.Stop()
-		select {
-		case <-timer.C:
-		case <-hurry:
-		case <-c.closing:
+		if delay > 0 {
+			c.putOff(delay, hurry)
 		}
 		r.err = c.fetchTokens(ctx, c.latest.Load(), true)
 		c.mu.Lock()
@@ -92,6 +92,25 @@ func (c *Client) startRefill(ctx context.Context, delay time.Duration) *refill {
 		c.background.Go(work)
 	}
 	return r
+}
+
+// putOff waits out a refill's delay, and then any overload, unless a question needs it or the client closes.
+func (c *Client) putOff(delay time.Duration, hurry <-chan struct{}) {
+	timer := time.NewTimer(delay)
+	defer timer.Stop()
+	for {
+		select {
+		case <-timer.C:
+		case <-hurry:
+			return
+		case <-c.closing:
+			return
+		}
+		if !c.givesWay(waryFor) {
+			return
+		}
+		timer.Reset(1 + rand.N(refillSpread))
+	}
 }
 
 // fetchTokens adds a batch to the wallet if it is low, or for a refill that is not yet needed, half empty.
@@ -166,6 +185,7 @@ func (c *Client) issue(ctx context.Context, snap *snapshot, count int, urgent bo
 			if err != nil {
 				return nil, err
 			}
+			c.issuerStrain.note(resp)
 			if s := resp.StatusCode; s == http.StatusUnauthorized || s == http.StatusTooManyRequests {
 				defer resp.Body.Close()
 				return nil, problem.Read(resp) // its words say what is wrong with the account

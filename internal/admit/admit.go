@@ -7,7 +7,6 @@ package admit
 
 import (
 	"context"
-	"crypto/tls"
 	"net/http"
 	"os"
 	"sync"
@@ -23,10 +22,13 @@ import (
 )
 
 const (
-	// The delays at which new work, and work that has begun, are held. Both are below the wait
-	// after which a phone asks a second server.
-	newTarget   = 50 * time.Millisecond
-	begunTarget = 200 * time.Millisecond
+	// The delays at which new work, and work that has begun, are held. A server that is behind
+	// works in batches, so a shorter queue would also lower what it can carry.
+	newTarget   = 100 * time.Millisecond
+	begunTarget = 400 * time.Millisecond
+	// Work that can wait is asked to after warnAfter ticks in a row with warnDelay.
+	warnDelay = 10 * time.Millisecond
+	warnAfter = 3
 )
 
 // ErrOverloaded is the cause of a Gate's refusals.
@@ -34,11 +36,16 @@ var ErrOverloaded = problem.New(problem.Overloaded, "the server has more work th
 
 // A Gate decides what one server takes on. It is safe for concurrent use.
 type Gate struct {
+	// FullNodes, if it is set before Run, returns the share of the nodes that have no room for a question.
+	FullNodes func() float64
+
 	fresh, begun lane
+	shortage     shortage
 	beyond       func() time.Duration
 	delay        atomic.Int64
+	queued       atomic.Int64 // ticks in a row with a delay over warnDelay
 
-	connections, requests prometheus.Counter // refused
+	connections, requests, draws prometheus.Counter // refused
 }
 
 // A lane is a valve with a clock and a lock.
@@ -59,6 +66,7 @@ func New(env serve.Env, beyond func() time.Duration) *Gate {
 	}, []string{"what"})
 	env.Metrics.MustRegister(refused)
 	g := &Gate{beyond: beyond, connections: refused.WithLabelValues("connection"), requests: refused.WithLabelValues("request")}
+	g.draws = refused.WithLabelValues("nodes")
 	g.fresh.valve.target, g.begun.valve.target = newTarget, begunTarget
 	env.Gauge("blindlot_queue_delay_seconds", "How long work is waiting, by the latest measure.", func() float64 {
 		return time.Duration(g.delay.Load()).Seconds()
@@ -113,8 +121,14 @@ func (g *Gate) Run(ctx context.Context) error {
 		}
 		delay := max(own, g.beyond())
 		g.delay.Store(int64(delay))
+		if g.queued.Add(1); delay < warnDelay {
+			g.queued.Store(0)
+		}
 		g.fresh.step(delay)
 		g.begun.step(delay)
+		if g.FullNodes != nil {
+			g.shortage.step(g.FullNodes())
+		}
 	}
 }
 
@@ -147,25 +161,14 @@ func (l *lane) room() bool {
 
 func (l *lane) wait() int { return min(int(l.valve.wait), refusal.MaxWait) }
 
-// Guard makes a listener's config take each connection as new work. A refused one gets an alert
-// in answer to its ClientHello.
-func (g *Gate) Guard(config *tls.Config) {
-	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		wait, ok := g.fresh.take()
-		if ok {
-			return nil, nil
-		}
-		g.connections.Inc()
-		// The phone may have gone. Closing stops crypto/tls from sending an alert of its own.
-		_, _ = hello.Conn.Write(refusal.Alert(wait))
-		_ = hello.Conn.Close()
-		return nil, ErrOverloaded
-	}
-}
-
 // Admit takes a request as new work, and reports whether to serve it. If not, it has answered it.
-// The first request on a connection was admitted with the connection.
+// Unless nodes are short, the first request on a connection was admitted with the connection.
 func (g *Gate) Admit(w http.ResponseWriter, first bool) bool {
+	if g.shortage.refuses() {
+		g.draws.Inc()
+		refusal.Write(w, refusal.MaxWait) // it has lasted, and a full node would have said so at once too
+		return false
+	}
 	if !first {
 		if wait, ok := g.fresh.take(); !ok {
 			g.requests.Inc()
@@ -173,10 +176,21 @@ func (g *Gate) Admit(w http.ResponseWriter, first bool) bool {
 			return false
 		}
 	}
-	if g.fresh.engaged.Load() {
+	if g.fresh.engaged.Load() || g.shortage.engaged.Load() {
 		w.Header().Set(refusal.LoadField, refusal.LoadHigh)
 	}
 	return true
+}
+
+// Warning makes h's replies say when work is queueing, well before any is refused, so that
+// callers put off what can wait and leave the room to those that cannot.
+func (g *Gate) Warning(h http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if g.queued.Load() >= warnAfter || g.fresh.engaged.Load() {
+			w.Header().Set(refusal.LoadField, refusal.LoadHigh)
+		}
+		h.ServeHTTP(w, r)
+	})
 }
 
 // Continue reports whether to take the next step of work that has begun.

@@ -1,10 +1,12 @@
 package admit
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"io"
 	"log"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync"
@@ -30,7 +32,6 @@ func TestAGateRefusesConnectionsWhileAQueueStands(t *testing.T) {
 	}
 	server.Listener.Close()
 	server.Listener, server.TLS, server.Config.ErrorLog = g.Door(l), new(tls.Config), log.New(io.Discard, "", 0)
-	g.Guard(server.TLS)
 	server.StartTLS()
 	defer server.Close()
 
@@ -67,5 +68,66 @@ func TestAGateRefusesConnectionsWhileAQueueStands(t *testing.T) {
 	}
 	if refused, warned := crowd(); refused+warned > 0 {
 		t.Errorf("with the queue gone, %d were refused and %d warned", refused, warned)
+	}
+}
+
+// The handshake of a connection that was let in comes later, so the door itself must count it.
+func TestTheDoorLetsInNoMoreThanThereIsRoomFor(t *testing.T) {
+	g := New(serve.NewEnv("test"), nil)
+	g.fresh.valve.engaged, g.fresh.valve.credit = true, 3 // with no flow, it earns no more
+	g.fresh.engaged.Store(true)
+	l, err := sock.Listen(t.Context(), "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	go func() {
+		for door := g.Door(l); ; {
+			conn, err := door.Accept()
+			if err != nil {
+				return
+			}
+			conn.Read(make([]byte, 5))
+			conn.Close()
+		}
+	}()
+	var phones sync.WaitGroup
+	var refused atomic.Int64
+	for range 20 {
+		phones.Go(func() {
+			conn, err := net.Dial("tcp", l.Addr().String())
+			if err != nil {
+				t.Error(err)
+				return
+			}
+			defer conn.Close()
+			conn.Write([]byte("hello"))
+			if reply, _ := io.ReadAll(conn); bytes.Equal(reply, refusal.Alert(0)) {
+				refused.Add(1)
+			}
+		})
+	}
+	if phones.Wait(); refused.Load() != 17 {
+		t.Errorf("with room for 3, %d of 20 were refused", refused.Load())
+	}
+}
+
+func TestAWarningComesBeforeAnyRefusal(t *testing.T) {
+	g := New(serve.NewEnv("test"), func() time.Duration { return 2 * warnDelay })
+	warned := func() bool {
+		w := httptest.NewRecorder()
+		g.Warning(http.NotFoundHandler()).ServeHTTP(w, httptest.NewRequest(http.MethodGet, "/", nil))
+		return w.Header().Get(refusal.LoadField) == refusal.LoadHigh
+	}
+	if warned() {
+		t.Fatal("an idle server warns")
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	go g.Run(ctx)
+	for ; !warned(); time.Sleep(tick) {
+		if ctx.Err() != nil {
+			t.Fatal("a short queue that stands brings no warning")
+		}
 	}
 }

@@ -1,49 +1,42 @@
 package admit
 
 import (
-	"net"
 	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"larchmere.example/blindlot/internal/admit/refusal"
 )
 
-// Door returns a listener that refuses most of what Guard would, for under half the CPU: with four
-// system calls, and no goroutine or parsing. l must defer each connection until it has sent something.
-func (g *Gate) Door(l net.Listener) net.Listener { return door{l, g} }
-
-type door struct {
-	net.Listener
-	gate *Gate
-}
-
-func (d door) Accept() (net.Conn, error) {
-	if l, ok := d.Listener.(syscall.Conn); ok && d.gate.fresh.engaged.Load() {
-		if raw, err := l.SyscallConn(); err == nil {
-			_ = raw.Control(d.turnAway) // if l is closed, Accept says so
-		}
+// clear refuses waiting connections for as long as there is no room for one. Each takes four system calls,
+// none of which blocks, and no goroutine or poller.
+func (d door) clear() {
+	l, ok := d.Listener.(syscall.Conn)
+	if !ok {
+		return
 	}
-	return d.Listener.Accept()
+	if raw, err := l.SyscallConn(); err == nil {
+		_ = raw.Control(d.refuseWaiting) // if l is closed, Accept says so
+	}
 }
 
-// turnAway refuses waiting connections for as long as there is no room for one.
-func (d door) turnAway(listener uintptr) {
-	var hello [4 << 10]byte
+func (d door) refuseWaiting(listener uintptr) {
+	var hello [helloSize]byte
 	for {
 		wait, shut := d.gate.fresh.shut()
 		if !shut {
 			return
 		}
-		fd, _, err := unix.Accept4(int(listener), unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC)
-		if err != nil {
+		fd, _, errno := unix.RawSyscall6(unix.SYS_ACCEPT4, listener, 0, 0, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0, 0)
+		if errno != 0 {
 			return
 		}
-		// Closing with the ClientHello unread would send a reset. MSG_MORE lets the alert and the close
-		// share a packet. Any of these fails only if the phone has gone.
-		_, _ = unix.Read(fd, hello[:])
-		_ = unix.Sendto(fd, refusal.Alert(wait), unix.MSG_MORE|unix.MSG_NOSIGNAL, nil)
-		_ = unix.Close(fd)
+		// MSG_MORE lets the alert and the close share a packet. Any of these fails only if the phone has gone.
+		alert := refusal.Alert(wait)
+		_, _, _ = unix.RawSyscall(unix.SYS_READ, fd, uintptr(unsafe.Pointer(&hello)), helloSize)
+		_, _, _ = unix.RawSyscall6(unix.SYS_SENDTO, fd, uintptr(unsafe.Pointer(&alert[0])), uintptr(len(alert)), unix.MSG_MORE|unix.MSG_NOSIGNAL, 0, 0)
+		_, _, _ = unix.RawSyscall(unix.SYS_CLOSE, fd, 0, 0)
 		d.gate.fresh.refuse()
 		d.gate.connections.Inc()
 	}

@@ -2,7 +2,5 @@
 
 package admit
 
-import "net"
-
-// Door returns l. Here Guard does all the refusing.
-func (g *Gate) Door(l net.Listener) net.Listener { return l }
+// clear leaves all the refusing to Accept.
+func (door) clear() {}

@@ -5,8 +5,9 @@ import "time"
 const (
 	// tick is how often a valve is told the delay.
 	tick = 50 * time.Millisecond
-	// A valve engages after standing ticks in a row with twice its target delay. They are counted and
-	// not timed, so a pause of the process, however long, is one or two.
+	// A valve engages after standing ticks in a row over its target delay. They are counted and not timed,
+	// so a pause of the process, however long, is one or two. If it then steered below the delay that
+	// engages it, one relay would refuse for all those that share its gateways.
 	standing = 8
 	// A queue that is already shrinking, as after a burst or a stall, is given this many.
 	draining = 20
@@ -21,6 +22,9 @@ const (
 	gain, haste, maxGain = 0.04, 0.02, 0.25
 	// bearable is the refusals, for each that passes, at which the wait for refused phones stays as it is.
 	bearable = 0.2
+	// Refusals are counted over this many ticks. A process that is short of CPU makes them in bursts,
+	// and none in between.
+	window = 10
 	// maxGrowth is the most seconds that the wait for refused phones grows by in a second.
 	maxGrowth = 4
 	// maxWait is above what phones can be told, so that a lull of a tick or two does not show.
@@ -42,8 +46,9 @@ type valve struct {
 	credit float64
 	wait   float64 // seconds that refused phones should stay away
 
-	refused int // in this tick
-	slack   int // ticks in a row with refusals and next to no delay
+	refused int         // in this tick
+	lately  [window]int // in each of the last
+	slack   int         // ticks in a row with refusals and next to no delay
 }
 
 // earn adds the credit for some time that has passed.
@@ -67,7 +72,7 @@ func (v *valve) step(delay time.Duration, offered int) {
 	switch {
 	case v.engaged:
 		v.adjust(x)
-	case x < 2:
+	case x < 1:
 		v.run, v.offered, v.peak = 0, 0, 0
 	default:
 		v.run, v.offered, v.peak = v.run+1, v.offered+offered, max(v.peak, delay)
@@ -89,15 +94,26 @@ func (v *valve) adjust(x float64) {
 	}
 	// A refusal is cheap but not free, so phones are kept away for about as long as all that were
 	// refused would take to serve.
-	if share := float64(v.refused) / (max(v.rate, leastRate) * tick.Seconds()); share > bearable {
+	if share := v.refusalRate() / max(v.rate, leastRate); share > bearable {
 		v.wait = min(v.wait+min(share, maxGrowth)*tick.Seconds(), maxWait)
 	} else {
 		v.wait *= 1 - (1-share/bearable)*tick.Seconds()/2
 	}
-	if v.run++; v.refused > 0 || x >= 2 {
+	if v.run++; v.refused > 0 || x >= 1 {
 		v.run = 0
 	}
 	if v.refused = 0; v.run == calm {
 		*v = valve{target: v.target}
 	}
+}
+
+// refusalRate ends a tick's count, and returns the refusals a second over the window.
+func (v *valve) refusalRate() float64 {
+	copy(v.lately[1:], v.lately[:])
+	v.lately[0] = v.refused
+	sum := 0
+	for _, n := range v.lately {
+		sum += n
+	}
+	return float64(sum) / (window * tick).Seconds()
 }

@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"larchmere.example/blindlot/internal/admit/refusal"
 )
 
 // A model is a server with one queue, behind a valve that learns of its delay a tick late.
@@ -102,5 +104,33 @@ func TestTheRateReturnsSoonAfterALongStall(t *testing.T) {
 	m.offer(0.8, 2*time.Second)
 	if o := m.offer(0.8, time.Second); o.refused > 0 {
 		t.Errorf("2 s later: %+v", o)
+	}
+}
+
+// A relay that is short of CPU gets to its listener only every few ticks.
+func TestRefusalsInBurstsStillKeepPhonesAway(t *testing.T) {
+	v := valve{target: newTarget, engaged: true, rate: 100}
+	for i := range 15 * time.Second / tick {
+		if i%4 == 0 {
+			v.refused = 200
+		}
+		if v.step(newTarget, 0); i > 10*time.Second/tick && v.wait < refusal.MaxWait {
+			t.Fatalf("with ten refused for each that passes, phones are told to wait %.1f s", v.wait)
+		}
+	}
+}
+
+// Relays that share a gateway see the same queue, and only some may have engaged.
+func TestADelayThatEngagesNoValveClosesNone(t *testing.T) {
+	for delay := 10 * time.Millisecond; delay < time.Second; delay += 10 * time.Millisecond {
+		idle, engaged := valve{target: newTarget}, valve{target: newTarget, engaged: true, rate: 1000}
+		for range 10 * time.Second / tick {
+			engaged.refused = 1
+			idle.step(delay, 50)
+			engaged.step(delay, 0)
+		}
+		if !idle.engaged && engaged.flow < 1000 {
+			t.Fatalf("at %v one relay admits everything, and another %.0f a second", delay, engaged.flow)
+		}
 	}
 }

@@ -1,6 +1,6 @@
 package hop
 
-// A Fitness is what a gateway tells each relay, in a notice of one byte, when it
+// A Fitness is what a gateway tells each relay, in the first byte of a notice, when it
 // connects and at every change.
 type Fitness byte
 
@@ -16,3 +16,20 @@ const (
 	// or the ledger's disks may be slow for every gateway.
 	Stalled
 )
+
+// A Fullness follows the Fitness in a gateway's notice. It is the share of the nodes whose queues
+// are full, in sixteenths, and 0 if that is under a quarter or the byte is missing.
+type Fullness byte
+
+const allFull = 16
+
+// FullnessOf rounds a share, so that a fleet with room causes no notices.
+func FullnessOf(share float64) Fullness {
+	if share < 0.25 {
+		return 0
+	}
+	return Fullness(share*allFull + 0.5)
+}
+
+// Share returns a number from 0 to 1.
+func (f Fullness) Share() float64 { return float64(min(f, allFull)) / allFull }

@@ -19,6 +19,7 @@ import (
 	"larchmere.example/blindlot/internal/config"
 	"larchmere.example/blindlot/internal/issuer/account"
 	"larchmere.example/blindlot/internal/ledger"
+	"larchmere.example/blindlot/internal/link/sock"
 	"larchmere.example/blindlot/internal/manifest"
 	"larchmere.example/blindlot/internal/mirror"
 	"larchmere.example/blindlot/internal/serve"
@@ -87,11 +88,14 @@ func Run(ctx context.Context, c Config, env serve.Env) error {
 	})
 
 	gate := admit.New(env, s.workers.delay)
-	gate.Guard(public)
+	l, err := sock.Listen(ctx, c.Public.Listen)
+	if err != nil {
+		return err
+	}
 
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return gate.Run(ctx) })
-	g.Go(func() error { return serve.Public(ctx, c.Public.Listen, public, s.publicHandler()) })
+	g.Go(func() error { return serve.PublicOn(ctx, gate.Door(l), public, gate.Warning(s.publicHandler())) })
 	g.Go(func() error { return serve.HTTP(ctx, c.Listen, id.ServerConfig(), s.internalHandler()) })
 	g.Go(func() error { return log.Run(ctx) })
 	g.Go(func() error { accounts.Run(ctx); return nil })

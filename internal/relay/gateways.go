@@ -54,7 +54,8 @@ type gateway struct {
 
 type lane struct {
 	*link.Link
-	fitness atomic.Uint32 // a hop.Fitness
+	fitness  atomic.Uint32 // a hop.Fitness
+	fullness atomic.Uint32 // a hop.Fullness
 }
 
 type gateways struct {
@@ -133,6 +134,9 @@ func (g *gateway) run(ctx context.Context, index int, id *mtls.Identity, watcher
 		Notice: func(_ *link.Batch, p []byte) {
 			if len(p) > 0 {
 				l.fitness.Store(uint32(p[0]))
+			}
+			if len(p) > 1 {
+				l.fullness.Store(uint32(p[1]))
 			}
 		},
 	})

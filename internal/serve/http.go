@@ -30,6 +30,12 @@ func Public(ctx context.Context, addr string, tlsConfig *tls.Config, h http.Hand
 	return listen(ctx, addr, tlsConfig, new(Crowd), h)
 }
 
+// PublicOn is Public for a listener that is open already.
+func PublicOn(ctx context.Context, l net.Listener, tlsConfig *tls.Config, h http.Handler) error {
+	crowd := new(Crowd)
+	return on(ctx, quiet{crowd.limit(l)}, tlsConfig, maxStreams(tlsConfig), crowd, h)
+}
+
 func listen(ctx context.Context, addr string, tlsConfig *tls.Config, crowd *Crowd, h http.Handler) error {
 	if addr == "" {
 		return errors.New("no address to listen on")

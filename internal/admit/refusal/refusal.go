@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// LoadField is on a view from a relay that is turning phones away.
+	// LoadField is on a view from a relay that is turning phones away, and on tokens from an issuer that has a queue.
 	LoadField = "Blindlot-Load"
 	// LoadHigh is its value.
 	LoadHigh = "high"

@@ -43,7 +43,6 @@ func (s *Server) Serve(ctx context.Context, addr string, config *tls.Config) err
 	config = config.Clone()
 	if s.Gate != nil {
 		l = s.Gate.Door(l)
-		s.Gate.Guard(config)
 	}
 	config.NextProtos = []string{"http/1.1", "h2"}
 	config.DynamicRecordSizingDisabled = true

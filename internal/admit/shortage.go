@@ -1,0 +1,44 @@
+package admit
+
+import (
+	"math"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A shortage begins once over mostFull of the nodes have been full for shortFor. One that is briefer
+	// is best waited out by questions that have their seats.
+	mostFull = 1.0 / 2
+	shortFor = 10 * time.Second
+	// While it lasts, the share of new questions that is refused goes from none with someFull of the nodes full
+	// to all with mostFull. Blind draws keep the others busy, and a question that is admitted soon finds room.
+	someFull = 1.0 / 3
+	// smoothing is the time over which the share of full nodes is averaged, to tell when it begins and ends.
+	smoothing = 2 * time.Second
+)
+
+// A shortage turns questions away before their draws while the fleet has too few nodes. A full node can refuse
+// only after the draw, and a phone cannot tell many such refusals from steering.
+type shortage struct {
+	engaged atomic.Bool
+	share   atomic.Uint64 // to refuse, as the bits of a float
+
+	mean float64
+	run  time.Duration // for which mean has been over mostFull
+}
+
+// step ends a tick, in which the given share of the nodes was full.
+func (s *shortage) step(full float64) {
+	s.mean += (full - s.mean) * tick.Seconds() / smoothing.Seconds()
+	if s.run += tick; s.mean <= mostFull {
+		s.run = 0
+	}
+	s.share.Store(math.Float64bits((full - someFull) / (mostFull - someFull)))
+	s.engaged.Store(s.run >= shortFor || s.engaged.Load() && s.mean > someFull*3/4)
+}
+
+func (s *shortage) refuses() bool {
+	return s.engaged.Load() && rand.Float64() < math.Float64frombits(s.share.Load())
+}

@@ -1,0 +1,17 @@
+package relay
+
+import "larchmere.example/blindlot/internal/hop"
+
+// full returns the share of the nodes that are full, by the word of the most hopeful gateway that is in use.
+func (gs *gateways) full() float64 {
+	least, heard := 1.0, false
+	for _, g := range gs.all {
+		if l := g.lanes[1].Load(); g.standing(l) != unusable {
+			least, heard = min(least, hop.Fullness(l.fullness.Load()).Share()), true
+		}
+	}
+	if !heard {
+		return 0
+	}
+	return least
+}
