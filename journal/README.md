@@ -25,6 +25,9 @@ An entry's numbers are those of its day; [docs/performance.md](../docs/performan
 - [sealing](sealing.md): The sealed layers
 - [links](links.md): Links in place of HTTP/2
 - [silence](silence.md): Telling a silent machine from a slow one
+- [spill](spill.md): Leaving a slow gateway
+- [arrivals](arrivals.md): A seat that has just gone live
+- [descriptors](descriptors.md): Running out of descriptors
 - [tail](tail.md): The tail with no failure
 - [relay-front](relay-front.md): What phones connect to
 - [wake-ups](wake-ups.md): Paying for wake-ups

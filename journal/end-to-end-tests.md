@@ -31,4 +31,4 @@ others still hold its sockets, so a restart found the port taken.
 `TestABrokenReleaseHaltsItsRollout` failed once on a loaded machine: its first question was answered, but after two redraws with no attempt, at the log's first live manifest.
 A gateway that starts before any seat is live is ready at once, and learns the seats' addresses a moment after the manifest. `up` asked one question, which may retry, and said `ready`.
 Reading each gateway's `blindlot_gateway_seats_connected` just after `ready` showed the gap in 1 of 72 starts under contention, so that is the likely cause. `up` now waits for those gauges.
-The gap itself remains in the gateway: on a starved machine, a phone that draws a seat in its first moments of life may pay a redraw.
+The gateway itself [now waits for such a seat](arrivals.md).
