@@ -21,6 +21,7 @@ import (
 	"larchmere.example/blindlot/internal/attest"
 	"larchmere.example/blindlot/internal/config"
 	"larchmere.example/blindlot/internal/drill/engine"
+	"larchmere.example/blindlot/internal/drill/load"
 	"larchmere.example/blindlot/internal/drill/record"
 	"larchmere.example/blindlot/internal/drill/workload"
 	"larchmere.example/blindlot/internal/node"
@@ -163,18 +164,20 @@ func (l *Layout) releases(plan *workload.Plan, binary []byte) (list []*record.Re
 	return list
 }
 
-// What one process of the generator is given at most, unless the user says otherwise. Its
-// collections of garbage are then short and rare, and each finds cores to spare.
+// What one process of the generator is given at most, unless the user says otherwise. A busy process
+// takes less CPU for each question, but its collections of garbage must stay short, and its open files few.
 const (
 	shareRate        = 1500
-	shareConnections = 2000
+	shareConnections = 7000
+	// Up to fewShares, each gets only fewConnections. Such a load leaves CPU to spare, and each
+	// process then has open files enough for all the questions that gather in a whole outage.
+	fewShares, fewConnections = 4, 2000
 )
 
 // sharesFor is the number of processes that a plan's load needs.
 func sharesFor(plan *workload.Plan) int {
-	d, rate := plan.Devices, plan.PeakRate()
-	heldSeconds := plan.MeanService().Seconds() + d.NewConnectionShare*d.PreparedShare*d.PrepareLeadS.Mean()
-	return int(math.Ceil(max(rate/shareRate, rate*heldSeconds/shareConnections, 1)))
+	held := load.Connections(plan)
+	return int(math.Ceil(max(plan.PeakRate()/shareRate, held/shareConnections, min(held/fewConnections, fewShares), 1)))
 }
 
 func seatNumbers(seats []int) (numbers []uint32) {

@@ -13,12 +13,9 @@ import (
 )
 
 const (
-	// A share runs on its part of the host's cores, within these bounds. More would spend their time
-	// waking one another, and a collection would take every idle one, which servers may need next.
-	leastCores, mostCores = 3, 8
-	// leastGarbage is how much a share allocates between collections, unless its live heap is
-	// larger or its memory is short.
-	leastGarbage = 512 << 20
+	// Between collections a share allocates leastGarbage, or garbageEach for each of its connections,
+	// unless its live heap is larger or its memory is short.
+	leastGarbage, garbageEach = 512 << 20, 256 << 10
 	// questionBytes is a generous guess at what one question allocates.
 	questionBytes = 256 << 10
 	// recheckFull is how often a share that is full looks whether it still is.
@@ -32,20 +29,22 @@ func memoryFor(shares int) (uint64, error) {
 	return min(host/2/uint64(max(shares, 1)), uint64(debug.SetMemoryLimit(-1))), err
 }
 
-// collect takes over the timing of garbage collections until ctx ends. It keeps g.full true while
-// what is live takes over two thirds of the share's memory, or garbage has filled the rest.
+// collect takes over the timing of garbage collections, and the number of processors, until ctx ends.
+// It keeps g.full true while what is live takes over two thirds of the share's memory, or garbage has
+// filled the rest.
 //
 // The runtime starts each collection as late as it dares, and makes goroutines that allocate
 // meanwhile help it, which holds questions up for tens of milliseconds. One that starts far below
 // the runtime's goal needs the least help, and a fixed allowance of garbage makes them rare.
 func (g *Generator) collect(ctx context.Context) {
-	cores := runtime.GOMAXPROCS(0)
-	runtime.GOMAXPROCS(min(max(cores/max(g.OnHost, 1), leastCores), mostCores, cores))
+	staff := &staff{all: runtime.GOMAXPROCS(0), at: time.Now(), used: timing.ProcessCPU()}
+	runtime.GOMAXPROCS(min(leastCores, staff.all))
 	// At its own limit the runtime collects without pause, so that is only the last defence.
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(int64(g.memory / 2 * 3)))
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	questions := g.rate() * (g.Plan.WarmupS + g.Plan.DurationS).Duration().Seconds()
-	useHugePages(ctx, min(3*leastGarbage, g.memory), min(uint64(questions*questionBytes), leastGarbage*3/2))
+	allowance := max(leastGarbage, uint64(Connections(g.Plan)*g.Share.Part()*garbageEach))
+	useHugePages(ctx, min(3*allowance, g.memory), min(uint64(questions*questionBytes), allowance*3/2))
 	samples := []metrics.Sample{
 		{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/allocs:bytes"},
 		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"},
@@ -66,7 +65,8 @@ func (g *Generator) collect(ctx context.Context) {
 		}
 		garbage, crowded := allocated-ended, live+stacks > g.memory/3*2
 		g.full.Store(crowded || live+stacks+garbage > g.memory)
-		due := garbage > min(max(live, leastGarbage), g.memory/4) || crowded && time.Since(last) > recheckFull
+		due := garbage > min(max(live, allowance), g.memory/4) || crowded && time.Since(last) > recheckFull
+		runtime.GOMAXPROCS(staff.look(time.Now(), timing.ProcessCPU(), due || cycles < awaited))
 		if due && cycles >= awaited {
 			awaited, started, last = cycles+1, allocated, time.Now()
 			// GC returns only after it has swept, and it yields for each span. In a process that is

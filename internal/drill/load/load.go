@@ -161,6 +161,12 @@ func LeadIn(plan *workload.Plan) time.Duration {
 	return plan.LongestLead().Duration()
 }
 
+// Connections is how many a plan's phones hold at its peak.
+func Connections(plan *workload.Plan) float64 {
+	d := plan.Devices
+	return plan.PeakRate() * (plan.MeanService().Seconds() + d.NewConnectionShare*d.PreparedShare*d.PrepareLeadS.Mean())
+}
+
 // play schedules ordinary questions.
 func (g *Generator) play(questions iter.Seq[workload.Question]) {
 	lookAhead := g.Plan.LongestLead().Duration() + 2*setUp

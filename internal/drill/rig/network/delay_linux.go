@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,10 +14,12 @@ const (
 	// maxHeld bounds the packets in one delay line. Past it they wait in the device's queue.
 	maxHeld = 8192
 
-	// A line that holds busyHeld packets looks for more every lookEvery, which then costs
-	// less than being woken for each.
-	busyHeld  = 6
-	lookEvery = 50 * time.Microsecond
+	// wakeUps is what a packet loses to the line's waking, before it is read and before it is written.
+	wakeUps = 50 * time.Microsecond
+	// A line that holds busyHeld packets naps for this long between rounds, which then costs less than
+	// being woken for each. A packet then loses half a nap before it is read, and as much before it is written.
+	busyHeld = 6
+	nap      = 100 * time.Microsecond
 )
 
 // openTUN creates a device whose packets keep their virtio header, so that the kernel
@@ -57,6 +60,7 @@ func Delay(tun *os.File, delay time.Duration) error {
 		head, tail int
 		free       [][]byte
 		start      = time.Now()
+		lost       = wakeUps
 		readable   = []unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}
 	)
 	for {
@@ -65,34 +69,48 @@ func Delay(tun *os.File, delay time.Duration) error {
 				free = append(free, make([]byte, 1<<16))
 			}
 			buf := free[len(free)-1]
-			n, err := unix.Read(fd, buf[:cap(buf)])
+			n, err := transfer(unix.SYS_READ, fd, buf[:cap(buf)])
 			if errors.Is(err, unix.EAGAIN) {
 				break
 			} else if err != nil {
 				return err
 			}
 			free = free[:len(free)-1]
-			// A packet loses about half a look before it is read, and as much before it is written.
-			held[tail%maxHeld] = packet{time.Since(start) + delay - lookEvery, buf[:n]}
+			held[tail%maxHeld] = packet{time.Since(start) + delay - lost, buf[:n]}
 			tail++
 		}
 		for now := time.Since(start); head < tail && held[head%maxHeld].due <= now; head++ {
 			data := held[head%maxHeld].data
-			if _, err := unix.Write(fd, data); err != nil {
+			if _, err := transfer(unix.SYS_WRITE, fd, data); err != nil {
 				return err
 			}
 			free = append(free, data)
 		}
 		// An interrupted wait only starts the next round early.
-		if head == tail {
-			_, _ = unix.Poll(readable, -1)
+		if lost = wakeUps; head == tail {
+			await(readable, nil)
 		} else if wait := held[head%maxHeld].due - time.Since(start); wait > 0 {
 			watched := readable
 			if tail-head >= busyHeld {
-				watched, wait = nil, min(wait, lookEvery)
+				watched, wait, lost = nil, nap, nap
 			}
 			timeout := unix.NsecToTimespec(int64(wait))
-			_, _ = unix.Ppoll(watched, &timeout, nil)
+			await(watched, &timeout)
 		}
 	}
+}
+
+// The line's system calls do not tell the scheduler. Its thread keeps its processor anyway, and the
+// runtime's monitor thread, which they would wake, took an eighth of the line's CPU time.
+
+func transfer(call uintptr, fd int, p []byte) (int, error) {
+	n, _, errno := unix.RawSyscall(call, uintptr(fd), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)))
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), nil
+}
+
+func await(watched []unix.PollFd, timeout *unix.Timespec) {
+	_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(unsafe.SliceData(watched))), uintptr(len(watched)), uintptr(unsafe.Pointer(timeout)), 0, 0, 0)
 }

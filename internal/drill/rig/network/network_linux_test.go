@@ -3,11 +3,14 @@ package network
 import (
 	"errors"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"os"
 	"os/exec"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -121,7 +124,7 @@ func roundTrips(t testing.TB, from, to netip.Addr, size, n int) []time.Duration 
 func TestZonesAreNeverCloserThanTheirDelay(t *testing.T) {
 	needLab(t)
 	for _, size := range []int{1, 1 << 20} {
-		if least := roundTrips(t, a1, b, size, 20)[0]; least < 2*(oneWay-lookEvery) {
+		if least := roundTrips(t, a1, b, size, 20)[0]; least < 2*(oneWay-wakeUps) {
 			t.Errorf("%d bytes went and came back in %v", size, least)
 		}
 	}
@@ -170,4 +173,32 @@ func BenchmarkRoundTrip(bench *testing.B) {
 			bench.ReportMetric(float64(times[len(times)*99/100].Microseconds()), "p99-µs")
 		})
 	}
+}
+
+// BenchmarkBusyRoundTrip is the same for a line that holds so many packets that it naps.
+func BenchmarkBusyRoundTrip(bench *testing.B) {
+	needLab(bench)
+	var (
+		others sync.WaitGroup
+		done   atomic.Bool
+	)
+	for range 4 * busyHeld {
+		c, err := dial(a1, b, 1)
+		if err != nil {
+			bench.Fatal(err)
+		}
+		others.Go(func() {
+			defer c.Close()
+			for buf := make([]byte, 200); !done.Load(); time.Sleep(rand.N(200 * time.Microsecond)) {
+				_, _ = c.Write(buf)
+				_, _ = io.ReadFull(c, buf)
+			}
+		})
+	}
+	times := roundTrips(bench, a1, b, 200, bench.N)
+	done.Store(true)
+	others.Wait()
+	bench.ReportMetric(float64(times[0].Microseconds()), "least-µs")
+	bench.ReportMetric(float64(times[len(times)/2].Microseconds()), "p50-µs")
+	bench.ReportMetric(float64(times[len(times)*99/100].Microseconds()), "p99-µs")
 }
