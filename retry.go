@@ -22,6 +22,10 @@ const (
 
 	firstBackoff = 200 * time.Millisecond
 	maxBackoff   = 4 * time.Second
+	// seatPoll is the longest backoff of a question that waits for its seat, while that uses no attempt.
+	seatPoll = time.Second
+	// evictionTime is about how long the manifest takes to drop seats that have died.
+	evictionTime = 3 * time.Second
 	// maxTokens is the most that one call uses up, unless MaxAttempts says otherwise.
 	maxTokens = 6
 	// logTries is how many rounds of the relays must show an untrustworthy view before the client refuses.
@@ -50,6 +54,7 @@ type plan struct {
 	refusals       int
 	move           bool      // the next try should be at another seat
 	reserve        int       // redraws that such a move must leave in the budget
+	firstStrike    time.Time // against any seat
 	since          time.Time // when the present run of failures that get short patience began
 }
 
@@ -77,7 +82,12 @@ func (p *plan) next(f *fault, sent bool, now time.Time) (wait time.Duration, ok 
 		// One gateway may be cut off from a healthy seat, so a second relay is asked first, if attempts allow.
 		p.strikes++
 		moving = p.strikes >= 2 || p.attemptsLeft() <= 2
-		p.reserve = 0
+		if p.reserve = 0; p.firstStrike.IsZero() {
+			p.firstStrike = now
+		}
+		if p.amongTheDead(now) {
+			p.reserve = 1
+		}
 	case blameEngine:
 		// One other seat is worth trying. If that fails too, the question is the cause.
 		if p.engineFailures++; p.engineFailures == 2 {
@@ -92,20 +102,27 @@ func (p *plan) next(f *fault, sent bool, now time.Time) (wait time.Duration, ok 
 	p.move = p.move || moving
 
 	switch {
-	case moving && p.failures <= 2 && (p.moves == 0 || f.blame == blameBusy):
+	case moving && p.failures <= 2 && (p.moves == 0 || f.blame == blameBusy || f.blame == blameSeat && p.amongTheDead(now)):
 	case moving && p.failures <= 2:
-		// Several dead seats in a row mean that a zone has failed. The manifest will soon say so.
 		wait = backoff(p.moves)
 	case p.failures > 2 || f.blame == blameBudget:
-		wait = backoff(p.failures - 2)
+		if wait = backoff(p.failures - 2); !sent && (f.blame == blameSeat || f.blame == blameBudget) {
+			wait = min(wait, jitter(seatPoll))
+		}
 	}
-	if sent && !moving || f.blame == blameBudget {
+	if sent && !moving || f.blame == blameBudget && !p.amongTheDead(now) {
 		wait = max(wait, p.spread(left))
 	}
 	if !p.appDeadline && !p.since.IsZero() {
 		wait = min(wait, shortPatience-now.Sub(p.since))
 	}
 	return min(wait, left/2), true
+}
+
+// amongTheDead reports whether the question has just met dead seats in a row, as when a zone has failed.
+// It then moves without a pause, but keeps the last redraw until the manifest has had time to drop them.
+func (p *plan) amongTheDead(now time.Time) bool {
+	return p.moves > 0 && now.Sub(p.firstStrike) < evictionTime
 }
 
 func (p *plan) waste(b blame) {

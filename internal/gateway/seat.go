@@ -62,7 +62,7 @@ type node struct {
 var nodePatience = link.Patience{
 	Tick:  50 * time.Millisecond,
 	Asked: 200 * time.Millisecond, Open: 400 * time.Millisecond, Idle: 10 * time.Second,
-	Suspect: 250 * time.Millisecond, Abandon: 250 * time.Millisecond, Unanswered: 600 * time.Millisecond, Dead: 2 * time.Second,
+	Suspect: 250 * time.Millisecond, Abandon: 250 * time.Millisecond, Unanswered: 400 * time.Millisecond, Dead: 2 * time.Second,
 	Stretch: 5,
 }
 

@@ -102,6 +102,9 @@ func (w *Watcher) tick(late time.Duration) {
 	defer b.Flush()
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if late >= w.patience.Dead {
+		late = 0 // so long a stop was a pause, and says nothing of load
+	}
 	w.stretch = max(w.stretch*(1-float64(w.patience.Tick)/float64(memory)), w.patience.stretchBy(late))
 	p := w.patience.stretched(w.stretch)
 	for l, s := range w.links {
@@ -146,6 +149,13 @@ func (l *Link) probe(b *Batch, p *Patience, s *silence) (sent bool) {
 	l.putPing()
 	l.release(b)
 	return true
+}
+
+// Abandon ends the streams whose response has not begun, as if the peer had gone silent.
+func (l *Link) Abandon() {
+	var b Batch
+	defer b.Flush()
+	l.abandon(&b, true)
 }
 
 // abandon ends the streams that the peer has probably not read, and perhaps those

@@ -30,6 +30,8 @@ func TestPatienceFollowsTheRecentDelays(t *testing.T) {
 	w.tick(time.Minute)
 	want("after a pause", 480*ms)
 	calm()
+	w.tick(2 * time.Hour)
+	want("after a pause longer than any link lasts", 60*ms)
 
 	l := &Link{}
 	w.links[l] = &silence{probed: true, unanswered: 40 * ms}

@@ -2,7 +2,9 @@ package relay
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -11,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"larchmere.example/blindlot/internal/hop"
 	"larchmere.example/blindlot/internal/link"
 	"larchmere.example/blindlot/internal/mtls"
 	"larchmere.example/blindlot/internal/serve"
@@ -56,6 +59,7 @@ type lane struct {
 	*link.Link
 	fitness  atomic.Uint32 // a hop.Fitness
 	fullness atomic.Uint32 // a hop.Fullness
+	watched  atomic.Bool   // for a cut-off zone
 }
 
 type gateways struct {
@@ -99,7 +103,7 @@ func (gs *gateways) connect(ctx context.Context, id *mtls.Identity) {
 		for i := range g.lanes {
 			lanes.Go(func() {
 				for ctx.Err() == nil {
-					g.run(ctx, i, id, watcher)
+					gs.run(ctx, g, i, id, watcher)
 					select {
 					case <-time.After(redial/2 + rand.N(redial)):
 					case <-ctx.Done():
@@ -119,7 +123,7 @@ func (gs *gateways) connect(ctx context.Context, id *mtls.Identity) {
 	lanes.Wait()
 }
 
-func (g *gateway) run(ctx context.Context, index int, id *mtls.Identity, watcher *link.Watcher) {
+func (gs *gateways) run(ctx context.Context, g *gateway, index int, id *mtls.Identity, watcher *link.Watcher) {
 	l, slot := &lane{}, &g.lanes[index]
 	dialing, cancel := context.WithTimeout(ctx, dialTime)
 	defer cancel()
@@ -133,7 +137,7 @@ func (g *gateway) run(ctx context.Context, index int, id *mtls.Identity, watcher
 		},
 		Notice: func(_ *link.Batch, p []byte) {
 			if len(p) > 0 {
-				l.fitness.Store(uint32(p[0]))
+				gs.noteFitness(l, hop.Fitness(p[0]))
 			}
 			if len(p) > 1 {
 				l.fullness.Store(uint32(p[1]))
@@ -145,6 +149,8 @@ func (g *gateway) run(ctx context.Context, index int, id *mtls.Identity, watcher
 	}
 	defer context.AfterFunc(ctx, l.Close)()
 	slot.Store(l)
-	defer slot.Store(nil)
-	_ = l.Run() // the gateway is simply dialled again
+	// A lane that the watcher closed keeps its place until the next is up, and so speaks for idle ones that have yet to notice.
+	if err := l.Run(); !errors.Is(err, net.ErrClosed) {
+		slot.Store(nil)
+	}
 }

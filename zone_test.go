@@ -1,0 +1,61 @@
+package blindlot_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"larchmere.example/blindlot/internal/draw"
+	"larchmere.example/blindlot/internal/fabrictest"
+	"larchmere.example/blindlot/internal/manifest"
+	"larchmere.example/blindlot/internal/probe"
+	"larchmere.example/blindlot/internal/problem"
+)
+
+func TestDeadSeatsInARowAreLeftWithoutAPause(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		f.Gateway = func(fabrictest.Request) error {
+			if p.count(probe.Paid) < 3 {
+				return problem.SeatUnavailable
+			}
+			return nil
+		}
+		within(t, 0, func() { p.answer("q") })
+		p.wantRedraws(3)
+	})
+}
+
+func TestTheLastRedrawWaitsForTheManifestToDropALostZone(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		evicted := time.Now().Add(2500 * time.Millisecond)
+		f.Gateway = func(fabrictest.Request) error {
+			if time.Now().Before(evicted) {
+				return problem.SeatUnavailable
+			}
+			return nil
+		}
+		time.AfterFunc(time.Until(evicted), func() { f.SetSeats(manifest.Out, 0, 1, 2, 3, 4, 5) })
+		time.AfterFunc(time.Until(evicted)-time.Millisecond, func() {
+			if left := p.state().Draws.Budget / draw.Unit; left != 1 {
+				t.Errorf("%d redraws were left when the manifest changed", left)
+			}
+		})
+		within(t, 10*time.Second, func() { p.answer("q") })
+	})
+}
+
+func TestAQuestionWithNoRedrawSoonFindsItsSeatBack(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		for i := range 10 {
+			p.emptyBudget()
+			back := time.Now().Add(15 * time.Second)
+			f.Gateway = func(fabrictest.Request) error {
+				if time.Now().Before(back) {
+					return problem.SeatUnavailable
+				}
+				return nil
+			}
+			within(t, 18*time.Second, func() { p.answer(fmt.Sprint(i)) })
+		}
+	})
+}
