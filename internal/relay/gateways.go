@@ -52,6 +52,7 @@ type gateway struct {
 	serve.Endpoint
 	local bool
 	trip  trip
+	fitAt time.Time                           // when rebalance last saw it among the best
 	lanes [1 + textLanes]atomic.Pointer[lane] // the first is for bulk; nil while down
 }
 

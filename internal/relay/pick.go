@@ -106,34 +106,14 @@ func (gs *gateways) survey(all, local []choice, index, maxBacklog int, avoid *ga
 	case best == stalled && !abroad && gs.local < len(gs.all):
 		// This zone is cut off. The phone does better at another relay, and with its token.
 		return nil, nil, errNoGateway
-	case len(local) > 0 && 2*len(local) >= gs.local:
+	case gs.enoughLocal(len(local)):
 		return all, local, nil
 	}
 	return all, all, nil
 }
 
-// balance moves parts between gateways until ctx ends.
-func (gs *gateways) balance(ctx context.Context) {
-	r := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
-	ticker := time.NewTicker(spillTick)
-	defer ticker.Stop()
-	for ; ctx.Err() == nil; <-ticker.C {
-		for _, g := range gs.all {
-			g.trip.due.Store(true)
-		}
-		if fit, homes, refusal := gs.survey(nil, nil, 1, maxTextBacklog, nil); refusal == nil {
-			gs.spill.step(r, gs.place, gatewaysOf(fit), gatewaysOf(homes))
-		}
-	}
-}
-
-func gatewaysOf(choices []choice) []*gateway {
-	all := make([]*gateway, len(choices))
-	for i, c := range choices {
-		all[i] = c.gateway
-	}
-	return all
-}
+// enoughLocal reports whether so many fit gateways of the relay's own zone are enough to be the homes.
+func (gs *gateways) enoughLocal(n int) bool { return n > 0 && 2*n >= gs.local }
 
 // open starts a stream to a gateway other than avoid.
 func (gs *gateways) open(r link.Receiver, bulk bool, avoid *gateway) (choice, link.Stream, *problem.Error) {

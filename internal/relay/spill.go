@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -19,6 +20,8 @@ const (
 	awayToll, abroadToll = 2 * time.Millisecond, 5 * time.Millisecond
 	// A gain that is small beside inertia moves parts slowly.
 	inertia = 25 * time.Millisecond
+	// A gateway that stalls now and then keeps its place among the homes for absence, or parts that had left it would forget why.
+	absence = 1500 * time.Millisecond
 )
 
 // A spill moves a relay's requests off gateways that are slow, for whatever reason, and back.
@@ -30,6 +33,42 @@ const (
 type spill struct {
 	away [parts]atomic.Pointer[gateway] // nil at home
 	next int
+}
+
+// balance moves parts between gateways until ctx ends.
+func (gs *gateways) balance(ctx context.Context) {
+	r := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	ticker := time.NewTicker(spillTick)
+	defer ticker.Stop()
+	for ; ctx.Err() == nil; <-ticker.C {
+		gs.rebalance(r, time.Now())
+	}
+}
+
+func (gs *gateways) rebalance(r *rand.Rand, now time.Time) {
+	fit, _, _ := gs.survey(nil, nil, 1, maxTextBacklog, nil)
+	for _, c := range fit {
+		c.gateway.fitAt = now
+	}
+	var lately, local []*gateway
+	for _, g := range gs.all {
+		g.trip.due.Store(true)
+		gone := now.Sub(g.fitAt)
+		if gone > absence {
+			continue
+		}
+		if l := g.lanes[1].Load(); gone > 0 && l != nil && l.Suspect() {
+			g.trip.observe(gone, now) // its ping will take at least about that long
+		}
+		if lately = append(lately, g); g.local {
+			local = append(local, g)
+		}
+	}
+	if gs.enoughLocal(len(local)) {
+		gs.spill.step(r, gs.place, lately, local)
+	} else if len(lately) > 0 {
+		gs.spill.step(r, gs.place, lately, lately)
+	}
 }
 
 // step is one tick. Parts may use the fit gateways, and place divides homes among relays.

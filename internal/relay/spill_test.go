@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"larchmere.example/blindlot/internal/hop"
 )
 
 // A simFleet is relays and gateways in three zones, on a simulated clock. Each gateway is a queue,
@@ -183,7 +185,7 @@ func TestRelaysLeaveAZoneThatIsShort(t *testing.T) {
 func TestAnUnevenFleetSettles(t *testing.T) {
 	t.Parallel()
 	f := newSimFleet(84, 24, func(r int) float64 { return []float64{1100, 950, 750, 250}[r/21] }, func(g int) float64 { return []float64{2400, 4800}[g%2] })
-	first, res := f.run(20*time.Second), f.run(20*time.Second)
+	first, res := f.run(30*time.Second), f.run(20*time.Second)
 	if first.worst > 500*time.Millisecond || res.p99 > 30*time.Millisecond {
 		t.Errorf("the worst wait was %v at first, and then the p99 %v", first.worst, res.p99)
 	}
@@ -216,5 +218,26 @@ func TestOnePauseMovesNextToNothing(t *testing.T) {
 	r.homes[0].trip.observe(time.Second, f.now.Add(spillTick))
 	if res := f.run(time.Second); res.spilled > 0.005 {
 		t.Errorf("%.4f of requests left their slices", res.spilled)
+	}
+}
+
+func TestPartsStayAwayFromAGatewayThatComesAndGoes(t *testing.T) {
+	near, far := refusingGateway(t), refusingGateway(t)
+	near.local = true
+	gs := &gateways{all: []*gateway{near, far}, local: 1, place: Place{Of: 1}}
+	r, now := rand.New(rand.NewPCG(1, 2)), time.Unix(1, 0)
+	run := func(d time.Duration) {
+		for range d / spillTick {
+			now = now.Add(spillTick)
+			near.trip.observe(100*time.Millisecond, now)
+			far.trip.observe(time.Millisecond, now)
+			gs.rebalance(r, now)
+		}
+	}
+	run(5 * time.Second)
+	near.lanes[1].Load().fitness.Store(uint32(hop.Stalled))
+	run(500 * time.Millisecond)
+	if share := gs.spill.share(); share < 0.95 {
+		t.Errorf("only %.2f of the parts are still away", share)
 	}
 }

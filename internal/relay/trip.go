@@ -11,6 +11,8 @@ const (
 	// A second mean follows the first after trendMemory, and lead times their difference is the change to come.
 	tripMemory, trendMemory = 150 * time.Millisecond, 500 * time.Millisecond
 	lead                    = 2
+	// A slow spell is held against a gateway for about peakMemory, since a narrow link is quick whenever it is idle.
+	peakMemory = 3 * time.Second
 	// One sample counts for at most tripJump times the usual trip, plus tripLeeway,
 	// so that a single pause of either machine moves next to nothing.
 	tripJump, tripLeeway = 3, 10 * time.Millisecond
@@ -23,8 +25,8 @@ const (
 // It is measured by pings alone, since a phone can shape a request so that the gateway is slow to answer it.
 // One rides with a request in each tick, and the watcher's probes cover gateways that are not in use.
 type trip struct {
-	due                     atomic.Bool // the next small request takes a ping along
-	mean, lagging, shortest atomic.Int64
+	due                           atomic.Bool // the next small request takes a ping along
+	mean, lagging, peak, shortest atomic.Int64
 
 	mu   sync.Mutex
 	last time.Time
@@ -36,7 +38,9 @@ func (t *trip) usual() time.Duration { return time.Duration(t.mean.Load()) }
 func (t *trip) atBest() time.Duration { return min(t.usual(), t.coming()) }
 
 // atWorst is the trip lately, or more if a queue is growing.
-func (t *trip) atWorst() time.Duration { return max(time.Duration(t.lagging.Load()), t.coming()) }
+func (t *trip) atWorst() time.Duration {
+	return max(time.Duration(t.lagging.Load()), time.Duration(t.peak.Load()), t.coming())
+}
 
 func (t *trip) coming() time.Duration {
 	usual := t.usual()
@@ -60,6 +64,8 @@ func (t *trip) observe(took time.Duration, now time.Time) {
 	since := float64(now.Sub(t.last))
 	approach(&t.mean, min(took, tripJump*t.usual()+tripLeeway), min(since/float64(tripMemory), 0.5))
 	approach(&t.lagging, t.usual(), min(since/float64(trendMemory), 0.3))
+	approach(&t.peak, t.usual(), min(since/float64(peakMemory), 0.3))
+	t.peak.Store(max(t.peak.Load(), t.lagging.Load()))
 	t.last = now
 }
 
