@@ -2,6 +2,7 @@ package node
 
 import (
 	"net/http"
+	"slices"
 
 	"larchmere.example/blindlot/internal/bhttp"
 	"larchmere.example/blindlot/internal/envelope"
@@ -11,8 +12,10 @@ import (
 	"larchmere.example/blindlot/internal/stream"
 )
 
-// trustedLength is the most memory that is set aside on a request's word.
-const trustedLength = 1 << 20
+// pieceSize is the most memory that is set aside on a request's word. A larger
+// question is kept in pieces until it is whole: to move it as it grows would
+// hold up the link's other questions, and the pongs that show that the node lives.
+const pieceSize = 1 << 20
 
 var (
 	errStaleKey = problem.New(problem.StaleKey, "the node does not have the key that the question is sealed to")
@@ -27,7 +30,9 @@ type upload struct {
 	key     *key
 	opener  *envelope.RequestOpener
 	decoder *bhttp.Decoder
-	fresh   bool // known not to be a replay
+	fresh   bool     // known not to be a replay
+	earlier [][]byte // the pieces before body
+	filled  int      // their bytes
 	body    []byte
 	charged int
 	token   [hop.DigestSize]byte
@@ -67,7 +72,7 @@ func (u *upload) add(p []byte, last bool) error {
 	if u.body, err = u.decoder.Append(u.body, buf.B, last); err != nil {
 		return err
 	}
-	if uint64(len(u.body))+u.decoder.Remaining() > envelope.MaxQuestion {
+	if uint64(u.filled+len(u.body))+u.decoder.Remaining() > envelope.MaxQuestion {
 		return hop.ErrTooLarge
 	}
 	return nil
@@ -90,21 +95,22 @@ func (u *upload) start() error {
 
 // makeRoom sees that n more bytes fit in the body, within the node's budget.
 func (u *upload) makeRoom(n int) error {
-	need := len(u.body) + n
-	if need <= cap(u.body) {
+	if len(u.body)+n <= cap(u.body) {
 		return nil
 	}
-	size := max(2*cap(u.body), need)
-	if left := u.decoder.Remaining(); left > 0 {
-		declared := len(u.body) + int(left) + trailerRoom
-		size = max(min(declared, max(size, trustedLength)), need)
+	size := 2 * cap(u.body)
+	if len(u.body)+n > pieceSize && len(u.body) > 0 {
+		u.earlier, u.filled, u.body, size = append(u.earlier, u.body), u.filled+len(u.body), nil, pieceSize
 	}
-	size = min(size, max(envelope.MaxMessage, need))
-	if !u.node.memory.grow(u.charged, size) {
+	if left := u.decoder.Remaining(); left > 0 {
+		size = len(u.body) + int(left) + trailerRoom
+	}
+	size = max(min(size, pieceSize), len(u.body)+n)
+	old, charge := u.body, u.charged-cap(u.body)+size
+	if !u.node.memory.grow(u.charged, charge) {
 		return errNoMemory
 	}
-	old := u.body
-	u.body, u.charged = append(make([]byte, 0, size), old...), size
+	u.body, u.charged = append(make([]byte, 0, size), old...), charge
 	clear(old)
 	return nil
 }
@@ -112,8 +118,13 @@ func (u *upload) makeRoom(n int) error {
 // trailerRoom covers what follows a request's content.
 const trailerRoom = 16
 
-// question returns the question of an upload that has ended.
+// question returns the question of an upload that has ended. It may take a while.
 func (u *upload) question() *Question {
+	if u.earlier != nil {
+		whole := slices.Concat(append(u.earlier, u.body)...)
+		u.wipe()
+		u.body = whole
+	}
 	head := u.decoder.Request
 	q := &Question{Method: head.Method, Path: head.Path, Body: u.body, Token: u.token}
 	if len(head.Header) > 0 {
@@ -127,7 +138,15 @@ func (u *upload) question() *Question {
 
 // discard wipes the question and gives back its memory.
 func (u *upload) discard() {
-	clear(u.body)
+	u.wipe()
 	u.node.memory.free(u.charged)
-	u.body, u.charged = nil, 0
+	u.charged = 0
+}
+
+func (u *upload) wipe() {
+	for _, piece := range u.earlier {
+		clear(piece)
+	}
+	clear(u.body)
+	u.earlier, u.filled, u.body = nil, 0, nil
 }
