@@ -47,7 +47,9 @@ schedules, because the copy that follows notices the new run. It stays, to keep 
 
 Eighteen rules are weakened by editing the source at build time, and each has been caught within 5,000 schedules. Dropping the challenge
 was caught once and then missed in 20,000, so the schedules now also repeat old announcements and delay single spends (caught at 402).
-The 100,000 above ran before that. **One weakening was not caught**, in 15,000: announcing before both peers have stored a new generation.
+100,000 of these schedules passed at `ab1a019`: 81.4 million attempts, 15.1 million accepted, 1.78 million starts, 350,000 damaged disks and 38,700 voidings,
+in 12 minutes of CPU. All eighteen weakenings were caught again, the last at seed 4,589. The simulation has a disk of its own, so the code that allocates
+real segment files is covered only by the tests on real disks and the run below. **One weakening was not caught**, in 15,000: announcing before both peers have stored a new generation.
 It needs a live replaced machine, an emptied peer and two slow polls at once. That rule rests on the argument above alone.
 
 ## Size and time
@@ -62,4 +64,14 @@ that other work kept at a load average of 120 to 700. One run each:
 | Up to 3/4 full, all processors during a bulk copy, 1 MiB a reply | 75 s | 19 s | 98 s | 12.7 |
 
 No spend failed. The p99 wait during the refill fell from 82 to 21 ms. The load differed between the rows, so not all of the gain is the change's.
-Since then a refill also sizes its tables once, from the peer's count; that has not been timed.
+A refill now also sizes its tables once, from the peer's count.
+
+The same command at `ab1a019`, with the three replicas and the spenders confined to 4 cores of an EPYC guest. One run:
+
+| | Votes after | Its CPU | Spends meanwhile; failed; replays refused | Their p99 |
+|---|---|---|---|---|
+| All three copy in full | 75.8 s | 87.8 s | | |
+| Restart | 19.9 s | 21.1 s | 461,488; 0; 4,816 | 18.6 ms |
+| Refill | 74.3 s | 66.3 s | 1,563,537; 0; 15,836 | 40.3 ms |
+
+No token was missing, no replay was accepted, and a replica took 12.7 to 12.8 bytes a token. A third of the run's CPU was the kernel's.

@@ -1,14 +1,11 @@
 package controller
 
 import (
-	"encoding/json"
-	"os"
 	"testing"
 	"time"
 
 	"pgregory.net/rapid"
 
-	"larchmere.example/blindlot/internal/controller/api"
 	"larchmere.example/blindlot/internal/manifest"
 )
 
@@ -41,21 +38,4 @@ func TestEpochsAreImmutable(t *testing.T) {
 			m.Token.Epoch += rapid.Uint32Range(0, 1).Draw(t, "rotations")
 		}
 	})
-}
-
-func TestOpensStateOfVersion1(t *testing.T) {
-	data, err := os.ReadFile("testdata/state-v1.json")
-	if err != nil {
-		t.Fatal(err)
-	}
-	fleet, err := parseFleet(data)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if p := fleet.Progress(); p.Phase != api.Running || p.Moved != 1 || p.Draining != 1 || p.Restarting != 1 || fleet.InService() != 3 {
-		t.Errorf("got %+v with %d seats in service", p, fleet.InService())
-	}
-	if again, _ := json.Marshal(stored{storedVersion, fleet}); string(again)+"\n" != string(data) {
-		t.Errorf("it is stored again as %s", again)
-	}
 }

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"encoding/json"
 	"os"
 	"testing"
 	"time"
@@ -9,6 +10,23 @@ import (
 	"larchmere.example/blindlot/internal/controller/plan"
 	"larchmere.example/blindlot/internal/manifest"
 )
+
+func TestOpensStateOfVersion1(t *testing.T) {
+	data, err := os.ReadFile("testdata/state-v1.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	fleet, err := parseFleet(data)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if p := fleet.Progress(); p.Phase != api.Running || p.Moved != 1 || p.Draining != 1 || p.Restarting != 1 || fleet.InService() != 3 {
+		t.Errorf("got %+v with %d seats in service", p, fleet.InService())
+	}
+	if again, _ := json.Marshal(stored{storedVersion, fleet}); string(again)+"\n" != string(data) {
+		t.Errorf("it is stored again as %s", again)
+	}
+}
 
 // A state that is read at all can be run: every replica reads the same one, so a panic would stop all three.
 func FuzzParseFleet(f *testing.F) {

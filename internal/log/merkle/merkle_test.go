@@ -81,8 +81,17 @@ func TestTreesAgreeWithTlog(t *testing.T) {
 
 func FuzzParseTree(f *testing.F) {
 	f.Add(Tree{}.with([]byte("a"), nil).Marshal())
+	f.Add(append([]byte{0, 0, 0, 0, 1, 0, 0, 0}, make([]byte, tlog.HashSize)...))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if tree, err := ParseTree(data); err == nil && (!bytes.Equal(tree.Marshal(), data) || tree.Root() == tlog.Hash{}) {
+		tree, err := ParseTree(data)
+		if err != nil {
+			return
+		}
+		rooted := tree.Root() != tlog.Hash{}
+		if size := tree.Size(); size > 0 && size%tiles.Width == 0 && len(data) == 8+tlog.HashSize {
+			rooted = tree.Root() == tlog.Hash(data[8:]) // it stores one hash, which may be any
+		}
+		if !bytes.Equal(tree.Marshal(), data) || !rooted {
 			t.Errorf("a tree of %d entries has two encodings, or no root", tree.Size())
 		}
 	})
