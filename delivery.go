@@ -98,10 +98,26 @@ func (d *delivery) close() {
 // deliver posts the sealed question, and returns the delivery that decides the attempt.
 func (a *attempt) deliver(body *spool, outer *ohttp.RequestSealer) *delivery {
 	c := a.question.client
-	first := &delivery{relay: *a.relay.Load(), reply: listener{heard: &a.heard}}
-	own, allow := body.reader(), c.allow(a.ctx, relaySlack)
+	allow := c.allow(a.ctx, relaySlack)
 	a.heard.touch()
 	a.watchAfter(a.checkAfter())
+	d := a.deliverTo(*a.relay.Load(), allow, body, outer)
+	// Bytes that found no connection are as good at the next relay, which then needs no new view, seal or attempt.
+	if neverSent(d.broke) && !a.copied.Load() && !a.last && len(a.relays) > 1 && a.ctx.Err() == nil && body.rewind() {
+		d.close()
+		c.relays.leave(d.relay)
+		next := c.relays.current(a.relays)
+		a.relay.Store(&next)
+		a.heard.touch()
+		return a.deliverTo(next, allow, body, outer)
+	}
+	return d
+}
+
+// deliverTo posts to one relay, and to a second if the first gives no receipt.
+func (a *attempt) deliverTo(relay server, allow allowance, body *spool, outer *ohttp.RequestSealer) *delivery {
+	c := a.question.client
+	first, own := &delivery{relay: relay, reply: listener{heard: &a.heard}}, body.reader()
 	if allow.trip == 0 || len(a.relays) < 2 || a.last || c.relays.path.justHeard(first.relay.url) {
 		body.forget()
 		first.post(httptrace.WithClientTrace(a.ctx, &httptrace.ClientTrace{Got1xxResponse: a.interim}), a, own, outer.Response())

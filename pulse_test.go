@@ -2,9 +2,11 @@ package blindlot_test
 
 import (
 	"context"
+	"net"
 	"net/http"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -145,4 +147,28 @@ func TestTheLastAttemptOutwaitsAShortPause(t *testing.T) {
 		})
 		p.answer("during")
 	})
+}
+
+func TestARelayThatRefusesTheConnectionCostsNoAttempt(t *testing.T) {
+	for name, question := range map[string]string{"text": "text", "photo": photo} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+				crashed := preparedOverLink(p, f)
+				overLink(f, func(req *http.Request) (*http.Response, error) {
+					if req.URL.Host == crashed {
+						return nil, &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}
+					}
+					return nil, nil
+				})
+				within(t, linkTrip, func() {
+					if a := p.answer(question); a.Attempts != 1 || f.Spent() != 2 {
+						t.Errorf("made %d attempts, and two answers spent %d tokens", a.Attempts, f.Spent())
+					}
+				})
+				if p.answer("the next"); p.relay() == crashed {
+					t.Error("went back to that relay")
+				}
+			})
+		})
+	}
 }

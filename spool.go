@@ -16,6 +16,7 @@ type spool struct {
 	kept      [][]byte
 	err       error
 	forgotten bool
+	begun     bool // something has been read
 }
 
 func (s *spool) reader() io.Reader {
@@ -30,6 +31,16 @@ func (s *spool) forget() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.kept, s.forgotten = nil, true
+}
+
+// rewind makes the spool as new, unless part of a large question has been read.
+func (s *spool) rewind() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.begun {
+		s.forgotten = false
+	}
+	return !s.begun
 }
 
 type spoolReader struct {
@@ -50,7 +61,7 @@ func (r *spoolReader) Read(p []byte) (n int, err error) {
 		r.rest = r.rest[n:]
 		return n, nil
 	}
-	if r.err == nil {
+	if r.begun = true; r.err == nil {
 		n, r.err = r.source.Read(p)
 	}
 	if n > 0 && !r.forgotten {
