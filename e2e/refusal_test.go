@@ -186,7 +186,7 @@ func (f *fleet) seizePlatforms() *atomic.Pointer[platform.Image] {
 					return chosen
 				}
 				return ordered
-			})
+			}, "")
 			if err != nil && ctx.Err() == nil {
 				f.t.Error(err)
 			}

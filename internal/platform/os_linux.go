@@ -1,6 +1,7 @@
 package platform
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -15,6 +16,8 @@ import (
 // frozen is a sealed memory file, which not even root can change.
 type frozen struct{ file *os.File }
 
+const seals = unix.F_SEAL_WRITE | unix.F_SEAL_GROW | unix.F_SEAL_SHRINK | unix.F_SEAL_SEAL
+
 func freeze(r io.Reader) (frozen, error) {
 	fd, err := unix.MemfdCreate(programName, unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING)
 	if err != nil {
@@ -22,12 +25,38 @@ func freeze(r io.Reader) (frozen, error) {
 	}
 	file := os.NewFile(uintptr(fd), programName)
 	if _, err = io.Copy(file, r); err == nil {
-		_, err = unix.FcntlInt(file.Fd(), unix.F_ADD_SEALS, unix.F_SEAL_WRITE|unix.F_SEAL_GROW|unix.F_SEAL_SHRINK|unix.F_SEAL_SEAL)
+		_, err = unix.FcntlInt(file.Fd(), unix.F_ADD_SEALS, seals)
 	}
 	if err != nil {
 		return frozen{}, errors.Join(err, file.Close())
 	}
 	return frozen{file}, nil
+}
+
+// Twin makes a frozen copy of a binary, which any platform on this host may run in place of its own
+// until release is called. Nodes that run one copy share the processor's caches for its code.
+func Twin(binary io.Reader) (path string, release func(), err error) {
+	f, err := freeze(binary)
+	if err != nil {
+		return "", nil, err
+	}
+	return fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), f.file.Fd()), f.discard, nil
+}
+
+// adopt opens the file at path, if it is frozen and has the given digest. Who made it does not matter.
+func adopt(path string, digest [sha256.Size]byte) (_ frozen, ok bool) {
+	file, err := os.Open(path)
+	if err != nil {
+		return frozen{}, false
+	}
+	hash := sha256.New()
+	if has, err := unix.FcntlInt(file.Fd(), unix.F_GET_SEALS, 0); err == nil && has&seals == seals {
+		if _, err := io.Copy(hash, file); err == nil && [sha256.Size]byte(hash.Sum(nil)) == digest {
+			return frozen{file}, true
+		}
+	}
+	file.Close()
+	return frozen{}, false
 }
 
 func (f frozen) path() string { return fmt.Sprintf("/proc/self/fd/%d", f.file.Fd()) }

@@ -3,6 +3,7 @@
 package platform
 
 import (
+	"crypto/sha256"
 	"errors"
 	"io"
 	"os"
@@ -26,6 +27,11 @@ func freeze(r io.Reader) (frozen, error) {
 	}
 	return f, nil
 }
+
+// Twin makes nothing, since only Linux can show that another's file will never change.
+func Twin(io.Reader) (path string, release func(), err error) { return "", func() {}, nil }
+
+func adopt(string, [sha256.Size]byte) (_ frozen, ok bool) { return frozen{}, false }
 
 func (f frozen) path() string { return filepath.Join(f.dir, programName) }
 

@@ -63,11 +63,11 @@ const heartbeatEvery = 500 * time.Millisecond
 
 // Run serves the seats until ctx ends, and then lets their nodes finish.
 func Run(ctx context.Context, cfg Config, env serve.Env) error {
-	return RunHosted(ctx, cfg, env, func(_ attest.Seat, ordered *Image) *Image { return ordered })
+	return RunHosted(ctx, cfg, env, func(_ attest.Seat, ordered *Image) *Image { return ordered }, "")
 }
 
-// RunHosted is Run under a host that may not follow orders.
-func RunHosted(ctx context.Context, cfg Config, env serve.Env, host Host) error {
+// RunHosted is Run under a host that may not follow orders, and may offer a Twin.
+func RunHosted(ctx context.Context, cfg Config, env serve.Env, host Host, twin string) error {
 	id, err := mtls.Load(cfg.TLS)
 	if err != nil {
 		return err
@@ -76,7 +76,7 @@ func RunHosted(ctx context.Context, cfg Config, env serve.Env, host Host) error 
 		return err
 	}
 	p := &platform{
-		cfg: cfg, env: env, controller: api.NewClient(cfg.Mirror.Logs, id), loader: newLoader(),
+		cfg: cfg, env: env, controller: api.NewClient(cfg.Mirror.Logs, id), loader: newLoader(twin),
 		nodeCPUs: cfg.NodeCPUs, changed: make(chan struct{}, 1), news: make(chan struct{}, 1),
 	}
 	defer p.controller.Close()

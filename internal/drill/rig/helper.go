@@ -25,6 +25,9 @@ const (
 	steadyClock, steppedClock = "steady", "stepped"
 )
 
+// twinVariable gives platforms the path of a platform.Twin of the drill, which is also the nodes' binary.
+const twinVariable = "BLINDLOT_DRILL_TWIN"
+
 // Main must be called first in main, or in TestMain. If this process was started as one of
 // the rig's own, a server or the delay line, Main plays that part and exits.
 func Main() {
@@ -53,7 +56,7 @@ func runServer(tamperFile, clock, name, configFile string) error {
 	t := &tamperer{file: tamperFile, seats: map[attest.Seat]*hostedSeat{}}
 	if role.Name == mtls.Platform {
 		role = roles.Define(role.Name, role.Summary, nil, func(ctx context.Context, c platform.Config, env serve.Env) error {
-			return platform.RunHosted(ctx, c, env, t.host)
+			return platform.RunHosted(ctx, c, env, t.host, os.Getenv(twinVariable))
 		})
 	}
 	now := time.Now
