@@ -11,7 +11,9 @@ package economy
 import (
 	"context"
 	"math"
+	"os"
 	"runtime"
+	"runtime/debug"
 	"syscall"
 	"time"
 )
@@ -24,6 +26,8 @@ const (
 	// tooLate is the delay of two looks in a row that shows work to be waiting, as it
 	// does on a machine that has no CPU time to give.
 	tooLate = 10 * time.Millisecond
+	// starvedShare then takes the place of busyShare.
+	starvedShare = 0.3
 )
 
 // Gather lets about that many bytes of garbage gather before a collection, however
@@ -31,6 +35,14 @@ const (
 func Gather(ctx context.Context, garbage int) {
 	ballast := make([]byte, garbage) // never touched, so never resident
 	context.AfterFunc(ctx, func() { runtime.KeepAlive(ballast) })
+}
+
+// CollectSeldom is for a process whose live memory is mostly connections, each with a stack to
+// scan. It lets garbage grow to twice that, unless GOGC says otherwise.
+func CollectSeldom() {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(200)
+	}
 }
 
 // Run is for a process whose jobs are all short. It fits the processors to the load
@@ -117,7 +129,8 @@ func (g *Governor) next(now time.Time, l load) int {
 	case l.busy > 0.9*float64(l.have):
 		n = max(n, 4*l.have) // nothing shows how much more is waiting
 	case l.late && g.wasLate:
-		n = max(n, 2*l.have)
+		// Threads beyond these would only queue behind one another, each with goroutines that it holds up.
+		n = max(n, int(math.Ceil(l.busy/starvedShare)))
 	}
 	n, g.wasLate = min(n, g.all), l.late
 	for last := len(g.needs) - 1; last >= 0 && g.needs[last].processors <= n; last-- {

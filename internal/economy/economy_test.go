@@ -28,7 +28,8 @@ func TestProcessorsFollowTheLoad(t *testing.T) {
 		{"saturated", 1, load{busy: 3}, 8},
 		{"steady", calmLooks, load{busy: 1.4}, 3},
 		{"a hiccup", 1, load{busy: 0.2, late: true}, 3},
-		{"starved of CPU", 1, load{busy: 0.2, late: true}, 6},
+		{"starved of CPU", 1, load{busy: 1.4, late: true}, 5},
+		{"and for long", calmLooks, load{busy: 1.4, late: true}, 5},
 		{"quiet again", calmLooks, load{}, 1},
 		{"few jobs, but long ones", 1, load{busy: 0.1, long: true}, 8},
 	} {

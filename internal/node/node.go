@@ -17,6 +17,7 @@ import (
 	"larchmere.example/blindlot/internal/launch"
 	"larchmere.example/blindlot/internal/link"
 	"larchmere.example/blindlot/internal/problem"
+	"larchmere.example/blindlot/internal/stack"
 )
 
 // A Node serves one seat.
@@ -28,7 +29,7 @@ type Node struct {
 	keyring  atomic.Pointer[keyring]
 	slots    slots
 	memory   budget
-	workers  workers
+	workers  stack.Pool
 	pacer    pacer
 	gateways link.Group
 	draining atomic.Bool

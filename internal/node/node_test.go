@@ -29,7 +29,7 @@ func must[T any](v T, err error) T {
 func newNode(t *testing.T, config string, engine engineFunc) *Node {
 	n := New(must(ParseConfig([]byte(config))), 0, engine)
 	n.keyring.Store(&keyring{keys: []*key{must(newKey())}})
-	t.Cleanup(n.workers.stop)
+	t.Cleanup(n.workers.Stop)
 	return n
 }
 

@@ -52,7 +52,7 @@ func (n *Node) Serve(ctx context.Context, addr string, id *mtls.Identity, quote 
 	unlink()
 	<-listening
 	n.gateways.Close()
-	n.workers.stop()
+	n.workers.Stop()
 	return err
 }
 
@@ -88,7 +88,7 @@ func (q *question) Data(b *link.Batch, p []byte, last bool) {
 		ctx, q.answer.cancel = context.WithCancel(context.Background())
 		q.uploading = false
 		q.upload.node.pacer.add(&q.answer)
-		q.upload.node.workers.start(job{q, ctx})
+		q.upload.node.workers.Go(func() { q.run(ctx) })
 	}
 }
 

@@ -99,7 +99,10 @@ func publicTLS(c Config) serve.PublicTLS {
 // economize fits the runtime to a role until ctx ends. A ledger replica sets its processors itself.
 func economize(ctx context.Context, role mtls.Role) {
 	switch role {
-	case mtls.Relay, mtls.Gateway:
+	case mtls.Relay:
+		economy.CollectSeldom()
+		fallthrough
+	case mtls.Gateway:
 		economy.Gather(ctx, 32<<20)
 		go economy.Run(ctx, 100*time.Millisecond)
 		sign.BuildNoTables()

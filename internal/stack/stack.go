@@ -1,4 +1,4 @@
-// Package stack sizes a goroutine's stack ahead of its work.
+// Package stack saves the cost of growing goroutines' stacks.
 package stack
 
 import "os"

@@ -4,6 +4,7 @@
 package sock
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -15,23 +16,23 @@ import (
 
 // A Conn is a TCP connection. Until Detach is called, its writes block as usual.
 type Conn struct {
+	mu       sync.Mutex
+	drained  func()  // nil until Detach
+	fd       uintptr // valid while err is nil, since only fail closes it
+	err      error
+	inFlight int          // bytes that the drain goroutine is writing
+	waiting  atomic.Int64 // inFlight, and the backlog behind it
+	corked   bool
+	closing  bool   // close once the backlog is written
+	backlog  []byte // accepted, and not yet given to the kernel
+
 	net.Conn
-	raw syscall.RawConn
+	raw              syscall.RawConn
+	reading, writing call
 
 	// BeforeRead, if set, runs on the reading goroutine each time that
 	// everything read so far has been used up.
 	BeforeRead func()
-
-	reading, writing call
-	waiting          atomic.Int64 // inFlight, and the backlog behind it
-
-	mu       sync.Mutex
-	drained  func() // nil until Detach
-	backlog  []byte // accepted, and not yet given to the kernel
-	inFlight int    // bytes that the drain goroutine is writing
-	corked   bool
-	closing  bool // close once the backlog is written
-	err      error
 }
 
 // A call holds one system call's argument and result, so that the function
@@ -56,9 +57,7 @@ func New(c *net.TCPConn) (*Conn, error) {
 		return !errors.Is(r.err, syscall.EAGAIN)
 	}
 	w.try = func(fd uintptr) bool {
-		if w.n, w.err = write(fd, w.p); errors.Is(w.err, syscall.EAGAIN) {
-			w.n, w.err = 0, nil
-		}
+		w.n, w.err = writeSome(fd, w.p)
 		return true
 	}
 	return s, nil
@@ -106,10 +105,15 @@ func (c *Conn) Read(p []byte) (int, error) {
 // Detach makes later writes return at once. What the kernel will not take joins
 // a backlog, which the caller must bound. Each time that a backlog has been
 // written out, drained runs on a goroutine of its own.
+//
+// Writes then go straight to the descriptor, so nothing but c may close it.
 func (c *Conn) Detach(drained func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.drained = drained
+	if err := c.raw.Control(func(fd uintptr) { c.fd = fd }); err != nil {
+		c.err = err
+	}
 }
 
 func (c *Conn) Write(p []byte) (int, error) {
@@ -141,10 +145,27 @@ func (c *Conn) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-func (c *Conn) tryWrite(p []byte) (int, error) {
+// writeSome writes what the kernel will take now.
+func writeSome(fd uintptr, p []byte) (int, error) {
 	if len(p) == 0 {
 		return 0, nil
 	}
+	n, err := write(fd, p)
+	if errors.Is(err, syscall.EAGAIN) {
+		return 0, nil
+	}
+	return n, err
+}
+
+// fail closes the descriptor, and makes later writes return cause. It needs c.mu.
+func (c *Conn) fail(cause error) error {
+	if c.err == nil {
+		c.err = cause
+	}
+	return c.Conn.Close()
+}
+
+func (c *Conn) tryWrite(p []byte) (int, error) {
 	w := &c.writing
 	w.p = p
 	err := c.raw.Write(w.try)
@@ -160,10 +181,9 @@ func (c *Conn) tryWrite(p []byte) (int, error) {
 
 // send gives p to the kernel, and leaves the rest to a goroutine.
 func (c *Conn) send(p []byte) {
-	n, err := c.tryWrite(p)
+	n, err := writeSome(c.fd, p)
 	if err != nil {
-		c.err = err
-		c.Conn.Close() // so that the reader finds out
+		_ = c.fail(err) // so that the reader finds out
 	} else if n < len(p) {
 		c.inFlight = len(p) - n
 		c.waiting.Store(int64(c.inFlight))
@@ -181,12 +201,12 @@ func (c *Conn) drain(p []byte) {
 			c.mu.Unlock()
 			continue
 		}
-		c.inFlight, c.err = 0, err
-		closing, drained := c.closing, c.drained
+		if c.inFlight = 0; err != nil || c.closing {
+			_ = c.fail(cmp.Or(err, net.ErrClosed))
+		}
+		open, drained := c.err == nil, c.drained
 		c.mu.Unlock()
-		if err != nil || closing {
-			c.Conn.Close()
-		} else {
+		if open {
 			drained()
 		}
 		return
@@ -220,13 +240,11 @@ func (c *Conn) Backlog() int { return int(c.waiting.Load()) }
 // Close closes the connection once its backlog is written.
 func (c *Conn) Close() error {
 	c.mu.Lock()
-	c.closing = true
-	pending := c.inFlight > 0
-	c.mu.Unlock()
-	if pending {
+	defer c.mu.Unlock()
+	if c.closing = true; c.inFlight > 0 {
 		return c.SetWriteDeadline(deadline(lingerTime))
 	}
-	return c.Conn.Close()
+	return c.fail(net.ErrClosed)
 }
 
 // Nearby says that the peer is a server close by, so that a lost packet is sent
@@ -236,4 +254,8 @@ func (c *Conn) Nearby() {
 }
 
 // Abort closes the connection now.
-func (c *Conn) Abort() { c.Conn.Close() }
+func (c *Conn) Abort() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_ = c.fail(net.ErrClosed) // it may be closed already
+}

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"larchmere.example/blindlot/internal/stack"
 )
 
 const (
@@ -65,6 +67,7 @@ func Serve(ctx context.Context, l net.Listener, config *tls.Config, handle func(
 			continue
 		}
 		go func() {
+			stack.Grow()
 			c, err := New(tcp.(*net.TCPConn))
 			if err != nil {
 				return

@@ -138,7 +138,8 @@ func (c *conn) awaitRoom() bool {
 // handle reads one request, and reports whether another may follow.
 func (c *conn) handle() bool {
 	req, refusal := c.readHead()
-	r := &reply{conn: c, closing: refusal != nil || req.Close || req.ProtoMinor == 0 || c.server.draining.Load()}
+	r := newReply(c)
+	r.closing = refusal != nil || req.Close || req.ProtoMinor == 0 || c.server.draining.Load()
 	if refusal == nil {
 		r.headOnly, r.unchunked = req.Method == http.MethodHead, req.ProtoMinor == 0
 	}

@@ -4,13 +4,15 @@ import (
 	"sync"
 
 	"larchmere.example/blindlot/internal/economy"
+	"larchmere.example/blindlot/internal/link"
+	"larchmere.example/blindlot/internal/stack"
 )
 
 const (
 	// maxLater bounds what one reply leaves for the writers.
 	maxLater = 4 << 10
 	// perWriter is the queue, about half a millisecond of work, that calls for one more writer.
-	perWriter = 12
+	perWriter = 24
 )
 
 // writers send the middle chunks of answers.
@@ -20,69 +22,65 @@ const (
 // would wait behind each burst, and a link could use only one core. The writers leave
 // one processor free, if there are two, so that the network is always being read.
 type writers struct {
+	pool stack.Pool
+
 	mu     sync.Mutex
 	queue  []*reply
 	active int
-	idle   []chan struct{}
 }
 
 func (w *writers) add(r *reply) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.queue = append(w.queue, r)
-	if w.active > 0 && (len(w.queue) <= perWriter*w.active || w.active >= economy.InUse()-1) {
-		return
-	}
-	w.active++
-	if n := len(w.idle) - 1; n >= 0 {
-		w.idle[n] <- struct{}{}
-		w.idle = w.idle[:n]
-	} else {
-		go w.work()
+	if w.active == 0 || (len(w.queue) > perWriter*w.active && w.active < economy.InUse()-1) {
+		w.active++
+		w.pool.Go(w.work)
 	}
 }
 
 func (w *writers) work() {
-	wake := make(chan struct{}, 1)
-	for more := true; more; _, more = <-wake {
-		for r := w.next(wake); r != nil; r = w.next(wake) {
-			r.writeLater()
-		}
+	for r := w.next(); r != nil; r = w.next() {
+		r.writeLater()
 	}
 }
 
-// next returns a reply to write, or nil once it has counted the caller as idle.
-func (w *writers) next(wake chan struct{}) (r *reply) {
+// next returns a reply to write, or nil once it has counted the caller out.
+func (w *writers) next() (r *reply) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if len(w.queue) == 0 {
-		w.active, w.idle = w.active-1, append(w.idle, wake)
+		w.active--
 		return nil
 	}
 	r, w.queue[0], w.queue = w.queue[0], nil, w.queue[1:]
 	return r
 }
 
-// stop ends the writers that are idle, as all are once no connection is left.
-func (w *writers) stop() {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	for _, wake := range w.idle {
-		close(wake)
-	}
-	w.idle = nil
-}
+// laters holds the buffers in which chunks wait. They are seldom many, and so stay in the processor's cache.
+var laters = sync.Pool{New: func() any { return new(link.Buffer) }}
 
 // putOff leaves a middle chunk to the writers, and reports whether it could. It needs r.mu.
 func (r *reply) putOff(p []byte, last bool) bool {
-	if !r.started || last || len(p) == 0 || len(r.later)+len(p) > maxLater {
+	if !r.started || last || len(p) == 0 || len(p) > maxLater || (r.later != nil && len(r.later.B)+len(p) > maxLater) {
 		return false
 	}
-	if len(r.later) == 0 {
-		r.conn.server.writers.add(r)
+	if r.later == nil {
+		r.later = laters.Get().(*link.Buffer)
+		r.writers.add(r)
 	}
-	r.later = appendChunk(r.later, p, false)
+	r.later.B = appendChunk(r.later.B, p, false)
 	return true
+}
+
+// takeLater moves what was put off to the end of dst. It needs r.mu.
+func (r *reply) takeLater(dst []byte) []byte {
+	if r.later != nil {
+		dst, r.later.B = append(dst, r.later.B...), r.later.B[:0]
+		laters.Put(r.later)
+		r.later = nil
+	}
+	return dst
 }
 
 func (r *reply) writeLater() {
@@ -93,8 +91,10 @@ func (r *reply) writeLater() {
 
 // catchUp writes what was put off. It needs r.mu.
 func (r *reply) catchUp() {
-	if len(r.later) > 0 {
-		r.write(r.later)
-		r.later = r.later[:0]
+	if r.later != nil {
+		buf := link.GetBuffer(0)
+		defer buf.Free()
+		buf.B = r.takeLater(buf.B)
+		r.write(buf.B)
 	}
 }

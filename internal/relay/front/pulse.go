@@ -43,7 +43,7 @@ func (r *reply) beat() {
 	switch {
 	case r.pulse == nil:
 		return
-	case r.conn.sock.Backlog() > 0: // they must not pile up for a phone that does not read
+	case r.sock.Backlog() > 0: // they must not pile up for a phone that does not read
 	case r.conn.reading.Load():
 		r.write(pulseReading)
 	default:

@@ -2,6 +2,7 @@ package front
 
 import (
 	"bytes"
+	"crypto/tls"
 	"net/http"
 	"strconv"
 	"sync"
@@ -10,6 +11,7 @@ import (
 
 	"larchmere.example/blindlot/internal/hop"
 	"larchmere.example/blindlot/internal/link"
+	"larchmere.example/blindlot/internal/link/sock"
 	"larchmere.example/blindlot/internal/outer"
 	"larchmere.example/blindlot/internal/problem"
 )
@@ -19,23 +21,35 @@ import (
 const maxBacklog = 32 << 10
 
 // A reply is the link.Stream of one request. Any goroutine may write it.
+//
+// An answer's memory has left the processor's caches by its next chunk, and each pointer that is followed
+// then costs about half a microsecond. So all that a middle chunk needs is here, and side by side.
 type reply struct {
-	hop.Gate
-	conn    *conn
-	mode    outer.Mode
-	closing bool // no request may follow
-	ended   atomic.Bool
+	mu        sync.Mutex
+	tls       *tls.Conn // these three are the conn's
+	sock      *sock.Conn
+	writers   *writers
+	later     *link.Buffer // chunks that were left to the writers, if any
+	ended     atomic.Bool
+	started   bool
+	behind    bool // the last write left a backlog
+	congested bool
 
+	// The lock guards these too.
+	to      link.Receiver
+	pulse   *time.Timer   // until the reply begins
+	waiting chan struct{} // made by await
+
+	hop.Gate
+	conn      *conn
+	mode      outer.Mode
+	closing   bool // no request may follow
 	headOnly  bool // the method is HEAD
 	unchunked bool // the version is 1.0, where only closing ends a body of unknown length
+}
 
-	mu        sync.Mutex
-	to        link.Receiver
-	started   bool
-	later     []byte      // chunks that were left to the writers
-	pulse     *time.Timer // until the reply begins
-	congested bool
-	waiting   chan struct{} // made by await
+func newReply(c *conn) *reply {
+	return &reply{conn: c, tls: c.tls, sock: c.sock, writers: &c.server.writers}
 }
 
 func (r *reply) setReceiver(to link.Receiver) {
@@ -53,7 +67,7 @@ func (r *reply) Send(_ *link.Batch, p []byte, last bool) (congested bool) {
 	if !r.putOff(p, last) {
 		r.sendNow(p, last)
 	}
-	if !last && !r.congested && r.conn.sock.Backlog() > maxBacklog {
+	if !last && r.behind && !r.congested && r.sock.Backlog() > maxBacklog {
 		r.congested, congested = true, true
 	}
 	return congested
@@ -62,7 +76,7 @@ func (r *reply) Send(_ *link.Batch, p []byte, last bool) (congested bool) {
 func (r *reply) sendNow(p []byte, last bool) {
 	buf := link.GetBuffer(0)
 	defer buf.Free()
-	if buf.B, r.later = append(buf.B, r.later...), r.later[:0]; !r.started {
+	if buf.B = r.takeLater(buf.B); !r.started {
 		buf.B = append(append(buf.B, "HTTP/1.1 200 OK\r\nContent-Type: "...), r.mode.ResponseType()...)
 		if buf.B = append(buf.B, "\r\n"...); r.mode == outer.Chunked {
 			buf.B = append(buf.B, outer.IncrementalField+": "+outer.Incremental+"\r\n"...)
@@ -111,10 +125,12 @@ func appendChunk(out, p []byte, last bool) []byte {
 	return out
 }
 
+// write needs r.mu, once another goroutine knows of r.
 func (r *reply) write(p []byte) {
-	if _, err := r.conn.tls.Write(p); err != nil {
-		r.conn.sock.Abort() // the connection's goroutine then abandons r
+	if _, err := r.tls.Write(p); err != nil {
+		r.sock.Abort() // the connection's goroutine then abandons r
 	}
+	r.behind = r.sock.Backlog() > 0
 }
 
 func (r *reply) end() {
@@ -140,7 +156,7 @@ func (r *reply) Reset(_ *link.Batch, cause *problem.Error) {
 	case r.started:
 		r.catchUp()
 		r.end()
-		r.conn.sock.Close()
+		r.sock.Close()
 	default:
 		w := newResponseWriter(r)
 		hop.Refuse(w, cause)
@@ -187,7 +203,7 @@ func (r *reply) await() {
 			return
 		case <-time.After(time.Second):
 			// Nothing reads meanwhile, so only this finds a connection that has failed.
-			if r.conn.sock.SetReadDeadline(time.Time{}) != nil {
+			if r.sock.SetReadDeadline(time.Time{}) != nil {
 				r.abandon()
 			}
 		}
@@ -199,11 +215,11 @@ type responseWriter struct {
 	reply  *reply
 	header http.Header
 	status int
-	body   []byte
+	body   *link.Buffer // until the last emit
 }
 
 func newResponseWriter(r *reply) *responseWriter {
-	return &responseWriter{reply: r, header: http.Header{}}
+	return &responseWriter{reply: r, header: http.Header{}, body: link.GetBuffer(0)}
 }
 
 func (w *responseWriter) Header() http.Header { return w.header }
@@ -218,14 +234,14 @@ func (w *responseWriter) Write(p []byte) (int, error) {
 	w.WriteHeader(http.StatusOK)
 	for rest := p; len(rest) > 0; {
 		n := min(len(rest), maxBacklog)
-		if w.body, rest = append(w.body, rest[:n]...), rest[n:]; len(w.body) < maxBacklog {
+		if w.body.B, rest = append(w.body.B, rest[:n]...), rest[n:]; len(w.body.B) < maxBacklog {
 			continue
 		}
 		w.reply.mu.Lock()
 		w.emit(false)
 		w.reply.mu.Unlock()
 		if !w.reply.conn.awaitRoom() {
-			w.reply.conn.sock.Abort()
+			w.reply.sock.Abort()
 			return 0, hop.ErrGone
 		}
 	}
@@ -253,6 +269,9 @@ func (w *responseWriter) emit(last bool) {
 			buf.B = append(time.Now().UTC().AppendFormat(append(buf.B, "Date: "...), http.TimeFormat), "\r\n"...)
 		}
 	}
-	w.reply.emit(buf, w.body, last)
-	w.body = w.body[:0]
+	w.reply.emit(buf, w.body.B, last)
+	if w.body.B = w.body.B[:0]; last {
+		w.body.Free()
+		w.body = nil
+	}
 }

@@ -68,7 +68,7 @@ func (s *Server) Serve(ctx context.Context, addr string, config *tls.Config) err
 	})
 	stop()
 	<-drained
-	s.writers.stop()
+	s.writers.pool.Stop()
 	return err
 }
 
