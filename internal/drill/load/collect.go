@@ -66,7 +66,7 @@ func (g *Generator) collect(ctx context.Context) {
 		garbage, crowded := allocated-ended, live+stacks > g.memory/3*2
 		g.full.Store(crowded || live+stacks+garbage > g.memory)
 		due := garbage > min(max(live, allowance), g.memory/4) || crowded && time.Since(last) > recheckFull
-		runtime.GOMAXPROCS(staff.look(time.Now(), timing.ProcessCPU(), due || cycles < awaited))
+		runtime.GOMAXPROCS(staff.look(time.Now(), timing.ProcessCPU(), len(g.turn) > 0, due || cycles < awaited))
 		if due && cycles >= awaited {
 			awaited, started, last = cycles+1, allocated, time.Now()
 			// GC returns only after it has swept, and it yields for each span. In a process that is

@@ -27,13 +27,18 @@ type staff struct {
 	needed    time.Time     // when all that it has were last needed
 }
 
-// look takes the CPU time used so far, and returns the number of processors to run on.
-func (s *staff) look(now time.Time, used time.Duration, collecting bool) int {
+// look takes the CPU time used so far and whether questions are starting late,
+// and returns the number of processors to run on.
+func (s *staff) look(now time.Time, used time.Duration, late, collecting bool) int {
 	passed := max(now.Sub(s.at), 1)
 	latest := float64(used-s.used) / float64(passed)
 	if s.at, s.used = now, used; collecting {
 		// Questions wait for most of a collection, so it should be short. It says nothing of the load.
 		return min(max(s.have, mostCores), s.all)
+	}
+	if late {
+		// On a full host its threads wait for cores, and their CPU time says less than they would take.
+		latest = max(latest, float64(min(s.have, mostCores)))
 	}
 	s.busy += (latest - s.busy) * min(float64(passed)/float64(loadMemory), 1)
 	need := min(max(int(math.Ceil(s.busy+math.Sqrt(s.busy))), leastCores), s.all)

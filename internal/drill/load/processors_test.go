@@ -13,7 +13,7 @@ func TestAShareKeepsTheProcessorsThatItsLoadNeeds(t *testing.T) {
 	play := func(load float64, d time.Duration, collecting bool) int {
 		for range d / step {
 			now, used = now.Add(step), used+time.Duration(min(load, float64(have))*float64(step))
-			have = s.look(now, used, collecting)
+			have = s.look(now, used, false, collecting)
 		}
 		return have
 	}
@@ -37,7 +37,20 @@ func TestAShareKeepsTheProcessorsThatItsLoadNeeds(t *testing.T) {
 			t.Errorf("%s: %d processors, want %d", c.name, got, c.want)
 		}
 	}
-	if got := (&staff{all: 2, at: now}).look(now.Add(step), 0, false); got != 2 {
+	if got := (&staff{all: 2, at: now}).look(now.Add(step), 0, false, false); got != 2 {
 		t.Errorf("%d processors on a host of 2", got)
+	}
+}
+
+func TestALateShareOnAFullHostGetsMoreProcessors(t *testing.T) {
+	const step = 50 * time.Millisecond
+	now, used := time.Unix(1000, 0), time.Duration(0)
+	s, have := &staff{all: 32, at: now}, leastCores
+	for range 3 * time.Second / step {
+		now, used = now.Add(step), used+time.Duration(have)*step/3 // each thread gets a third of a core
+		have = s.look(now, used, true, false)
+	}
+	if have < mostCores || have > 2*mostCores {
+		t.Errorf("%d processors", have)
 	}
 }
