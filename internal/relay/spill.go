@@ -17,7 +17,7 @@ const (
 	// Away from its home, a part counts a gateway's round trip as longer by a share and a toll,
 	// because chunks that are spread over more links share fewer packets. Another zone costs more.
 	awayShare            = 0.5
-	awayToll, abroadToll = 2 * time.Millisecond, 5 * time.Millisecond
+	awayToll, abroadToll = 2 * time.Millisecond, 2 * time.Millisecond
 	// A gain that is small beside inertia moves parts slowly.
 	inertia = 25 * time.Millisecond
 	// A gateway that stalls now and then keeps its place among the homes for absence, or parts that had left it would forget why.

@@ -23,6 +23,7 @@ type simFleet struct {
 type simGateway struct {
 	capacity float64 // requests a second
 	detour   time.Duration
+	loss     float64 // the share of trips that need a packet sent again
 	load     float64
 	backlog  float64
 }
@@ -139,6 +140,9 @@ func (f *simFleet) ping(r *simRelay, g int, inUse bool) {
 	}
 	if r.took[g] = 0; inUse || f.r.IntN(10) == 0 {
 		r.took[g] = time.Duration(float64(f.gateways[g].wait()) * (0.5 + f.r.ExpFloat64()/2))
+		if f.r.Float64() < f.gateways[g].loss {
+			r.took[g] += 25 * time.Millisecond
+		}
 		if !r.all[g].local {
 			r.took[g] += time.Millisecond
 		}
@@ -169,6 +173,16 @@ func TestRelaysLeaveASlowGatewayForItsZoneAndComeBack(t *testing.T) {
 	f.run(40 * time.Second)
 	if res := f.run(time.Second); res.spilled > 0.001 {
 		t.Errorf("afterwards: %+v", res)
+	}
+}
+
+func TestRelaysLeaveALinkThatLosesPackets(t *testing.T) {
+	t.Parallel()
+	f := newSimFleet(42, 12, all(1000), all(7000))
+	f.gateways[4].loss = 0.15
+	f.run(20 * time.Second)
+	if res := f.run(10 * time.Second); res.high[4] > 700 {
+		t.Errorf("%+v", res)
 	}
 }
 
