@@ -159,6 +159,7 @@ func (q *question) try() (*attempt, error) {
 }
 
 // view returns the manifest for the next try. Only a prepared question's first try does without a recent one.
+// A question that has no seat yet draws one as a new manifest is stored.
 func (q *question) view() (*snapshot, error) {
 	c := q.client
 	if p := q.early; p != nil {
@@ -171,8 +172,17 @@ func (q *question) view() (*snapshot, error) {
 			return snap, nil
 		}
 	}
-	snap, err := c.view(q.ctx, q.failedAt)
-	q.reached = q.reached || err == nil
+	var (
+		first opening
+		also  rider
+	)
+	if q.draws == 0 {
+		also = func(st *device.State, snap *snapshot) { first = q.open(st, snap) }
+	}
+	snap, err := c.viewWith(q.ctx, q.failedAt, also)
+	if q.reached = q.reached || err == nil; err == nil && first.snap == snap {
+		q.adopt(first)
+	}
 	return snap, err
 }
 

@@ -82,33 +82,52 @@ func (q *question) settle(snap *snapshot) (*snapshot, error) {
 	return snap, nil
 }
 
+// An opening is the outcome of a try at a question's free draw.
+type opening struct {
+	snap  *snapshot
+	pick  draw.Pick
+	kind  draw.Kind // None if draws are being spaced, for so long a wait
+	wait  time.Duration
+	token *device.Token
+}
+
+// open draws, and takes a token. It changes only st, which must be stored before the opening is adopted.
+func (q *question) open(st *device.State, snap *snapshot) opening {
+	o := opening{snap: snap, token: q.token}
+	o.pick, o.kind, o.wait = st.Draws.Begin(q.digest, snap, q.client.now(), snap.Time())
+	if o.token == nil {
+		o.token = takeToken(st, snap)
+	}
+	return o
+}
+
+// adopt reports whether the question now holds a seat.
+func (q *question) adopt(o opening) bool {
+	if q.token = o.token; o.kind != draw.None {
+		q.hold(o.pick, drawKinds[o.kind])
+	}
+	return o.kind != draw.None
+}
+
 // drawFirst makes the question's one free draw, waiting its turn if draws are being spaced.
 func (q *question) drawFirst(snap *snapshot) (*snapshot, error) {
 	c := q.client
 	for {
-		var (
-			pick  draw.Pick
-			kind  draw.Kind
-			wait  time.Duration
-			token = q.token
-		)
+		var first opening
 		err := c.update(func(st *device.State) error {
 			if err := snap.current(st); err != nil {
 				return err
 			}
-			pick, kind, wait = st.Draws.Begin(q.digest, snap, c.now(), snap.Time())
-			if token == nil {
-				token = takeToken(st, snap)
-			}
+			first = q.open(st, snap)
 			return nil
 		})
 		if err != nil {
 			return nil, err
 		}
-		if q.token = token; kind != draw.None {
-			q.hold(pick, drawKinds[kind])
+		if q.adopt(first) {
 			return snap, nil
 		}
+		wait := first.wait
 		// If the trouble is the account's, the user should hear that instead.
 		if err := q.awaitToken(snap, nil); err != nil {
 			return nil, err

@@ -38,6 +38,15 @@ func (c *Client) Refresh(ctx context.Context) error {
 
 // view returns a manifest that may be drawn from, and that came from a later fetch than the one numbered after.
 func (c *Client) view(ctx context.Context, after uint64) (*snapshot, error) {
+	return c.viewWith(ctx, after, nil)
+}
+
+// A rider is a change to the device's state that is stored together with a new view, which spares it a write
+// of its own. It is given the view once that is verified. It has taken effect only if that same view is returned.
+type rider func(*device.State, *snapshot)
+
+// viewWith is view, with a rider for the case that it must fetch one.
+func (c *Client) viewWith(ctx context.Context, after uint64, also rider) (*snapshot, error) {
 	usable := func() *snapshot {
 		s := c.latest.Load()
 		if s == nil || s.fetch <= after || !s.younger(viewLife, c.now()) || s.Checkpoint().Size < c.size.Load() {
@@ -60,7 +69,7 @@ func (c *Client) view(ctx context.Context, after uint64) (*snapshot, error) {
 	if f := c.turnedAway.holds(); f != nil {
 		return nil, f
 	}
-	snap, err := c.fetchView(ctx)
+	snap, err := c.fetchView(ctx, also)
 	c.turnedAway.note(err)
 	return snap, err
 }
@@ -69,15 +78,15 @@ func (c *Client) view(ctx context.Context, after uint64) (*snapshot, error) {
 type offer struct {
 	relay server
 	data  []byte
-	age   int       // seconds since the relay heard from the log, by its own account
-	date  time.Time // the relay's clock
-	from  uint64    // the size of checkpoint that it was asked to prove consistency from
+	age   int    // seconds since the relay heard from the log, by its own account
+	date  string // the relay's clock, as HTTP writes it
+	from  uint64 // the size of checkpoint that it was asked to prove consistency from
 	fetch uint64
 }
 
 // fetchView accepts the first good view from a relay that is in touch with the log.
 // Failing that it takes the least stale, so that questions flow while the log is down.
-func (c *Client) fetchView(ctx context.Context) (snap *snapshot, failure error) {
+func (c *Client) fetchView(ctx context.Context, also rider) (snap *snapshot, failure error) {
 	st, err := device.Read(c.opts.Storage)
 	if err != nil {
 		return nil, storageError(err)
@@ -94,7 +103,7 @@ func (c *Client) fetchView(ctx context.Context) (snap *snapshot, failure error) 
 
 	try := func(o offer) bool {
 		var err error
-		if snap, err = c.accept(ctx, o); err != nil {
+		if snap, err = c.accept(ctx, o, also); err != nil {
 			failure = worse(failure, err)
 			return false
 		}
@@ -139,8 +148,8 @@ func (c *Client) askView(ctx context.Context, url string) (o offer, err error) {
 		defer resp.Body.Close()
 		return o, unexpected(resp)
 	}
-	o.age, _ = strconv.Atoi(resp.Header.Get("Age"))     // none means fresh
-	o.date, _ = http.ParseTime(resp.Header.Get("Date")) // none gives no opinion of the clock
+	o.age, _ = strconv.Atoi(resp.Header.Get("Age")) // none means fresh
+	o.date = resp.Header.Get("Date")
 	o.data, err = readBody(resp, view.MaxSize)
 	return o, err
 }
@@ -157,7 +166,7 @@ func (c *Client) answers(ctx context.Context, relay server, wait time.Duration) 
 }
 
 // accept verifies a view against the stored checkpoint and stores its own, in one step.
-func (c *Client) accept(ctx context.Context, o offer) (*snapshot, error) {
+func (c *Client) accept(ctx context.Context, o offer, also rider) (*snapshot, error) {
 	var (
 		snap    *snapshot
 		refusal error
@@ -178,7 +187,11 @@ func (c *Client) accept(ctx context.Context, o offer) (*snapshot, error) {
 		} else if errors.Is(err, view.BadProof) && last.Checkpoint().Size != o.from {
 			return errOvertaken
 		}
-		if refusal = view.BlameClock(err, o.date, now); memory.Checkpoint().Size > 0 {
+		if err != nil {
+			date, _ := http.ParseTime(o.date) // none gives no opinion of the clock
+			refusal = view.BlameClock(err, date, now)
+		}
+		if memory.Checkpoint().Size > 0 {
 			st.Trust = device.Trust{Fleet: c.config.root.Fleet, Size: memory.Checkpoint().Size, Memory: memory.Marshal()}
 		}
 		if size = st.Trust.Size; v != nil {
@@ -186,6 +199,9 @@ func (c *Client) accept(ctx context.Context, o offer) (*snapshot, error) {
 			// Under the lock, so that clients which share a storage report in the order in which they stored.
 			if hook := c.opts.Probe.View; hook != nil {
 				hook(ctx, probe.View{Checkpoint: snap.tree(), LiveSeats: snap.LiveSeats(), Relay: o.relay.url, Raw: o.data})
+			}
+			if also != nil {
+				also(st, snap)
 			}
 		}
 		return nil

@@ -39,9 +39,15 @@ type Trust struct {
 // If change or the save fails, the stored state is as it was.
 //
 // A state that is damaged, or missing where there has been one, is replaced by one with an empty redraw budget.
-func Update(s Storage, change func(*State) error) (err error) {
+func Update(s Storage, change func(*State) error) error {
+	_, err := visit(s, change)
+	return err
+}
+
+// visit is Update with a change that may be nil. It returns the state as stored.
+func visit(s Storage, change func(*State) error) (st *State, err error) {
 	if err := s.Lock(); err != nil {
-		return &StorageError{err}
+		return nil, &StorageError{err}
 	}
 	defer func() {
 		if e := s.Unlock(); e != nil && err == nil {
@@ -50,32 +56,36 @@ func Update(s Storage, change func(*State) error) (err error) {
 	}()
 	old, err := s.Load(StateRecord)
 	if err != nil {
-		return &StorageError{err}
+		return nil, &StorageError{err}
 	}
-	st, err := Parse(old)
+	st, err = Parse(old)
 	fresh := errors.Is(err, errDamaged)
 	if fresh {
 		st, err = start(s, len(old) > 0)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if err := change(st); err != nil {
-		return err
+	if change != nil {
+		if err := change(st); err != nil {
+			return nil, err
+		}
+	} else if !fresh {
+		return st, nil
 	}
 	data := changed(st, old)
 	if data == nil {
-		return nil
+		return st, nil
 	}
 	if err := s.Save(StateRecord, data); err != nil {
-		return &StorageError{err}
+		return nil, &StorageError{err}
 	}
 	if fresh {
 		if err := s.Save(installedRecord, []byte{version}); err != nil {
-			return &StorageError{err}
+			return nil, &StorageError{err}
 		}
 	}
-	return nil
+	return st, nil
 }
 
 var scratch = sync.Pool{New: func() any { return new([]byte) }}
@@ -104,10 +114,7 @@ func start(s Storage, damaged bool) (*State, error) {
 }
 
 // Read returns the stored state.
-func Read(s Storage) (st *State, err error) {
-	err = Update(s, func(got *State) error { st = got; return nil })
-	return st, err
-}
+func Read(s Storage) (*State, error) { return visit(s, nil) }
 
 // Seed returns the storage of a new device that has followed the log as far as another has.
 // It has a full redraw budget and no tokens. Nothing else that a device keeps outlasts an hour.

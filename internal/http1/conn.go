@@ -50,7 +50,7 @@ type Conn struct {
 	socket corked
 	tls    *tls.Conn
 	limit  io.LimitedReader // of tls
-	in     *bufio.Reader    // of limit
+	in     bufio.Reader     // of limit
 	state  atomic.Int32
 	freed  func() // if set, is called each time that the Conn is idle again
 }
@@ -69,7 +69,7 @@ func Connect(ctx context.Context, socket net.Conn, addr string, config *tls.Conf
 	}
 	c.socket.holding = false
 	c.limit.R = c.tls
-	c.in = bufio.NewReaderSize(&c.limit, 1<<10)
+	c.in = *bufio.NewReaderSize(&c.limit, 1<<10)
 	return c, nil
 }
 
@@ -155,7 +155,7 @@ func (c *Conn) read(req *http.Request) (*http.Response, error) {
 		trace.GotFirstResponseByte()
 	}
 	for {
-		resp, err := http.ReadResponse(c.in, req)
+		resp, err := http.ReadResponse(&c.in, req)
 		switch {
 		case c.limit.N <= 0:
 			return nil, errLongHead

@@ -9,6 +9,8 @@ import (
 
 	"filippo.io/edwards25519"
 	"filippo.io/edwards25519/field"
+
+	"larchmere.example/blindlot/internal/ifma"
 )
 
 const (
@@ -56,22 +58,33 @@ func VerifyKnown(key [ed25519.PublicKeySize]byte, message []byte, sig Signature)
 // signature has its own equation, and they only share a field inversion.
 func Judge(claims []Claim) { judge(claims, baseTable, tableFor) }
 
+const atOnce = 8
+
+// A workspace is on the heap, since a phone verifies at the deepest point of its stack, which would then have to grow.
+type workspace struct {
+	points      [atOnce]projective
+	scratch     [atOnce]field.Element
+	plus, minus [maxTerms]*ifma.Term
+}
+
+var workspaces = sync.Pool{New: func() any { return new(workspace) }}
+
 func judge(claims []Claim, base func() *table, negated func([ed25519.PublicKeySize]byte) *table) {
-	const atOnce = 8
+	w := workspaces.Get().(*workspace)
+	defer workspaces.Put(w)
 	for some := range slices.Chunk(claims, atOnce) {
-		var scratch [atOnce]field.Element
-		points, of := make([]projective, 0, atOnce), make([]int, 0, atOnce)
+		points, of := w.points[:0], make([]int, 0, atOnce)
 		for i := range some {
 			c := &some[i]
 			c.Good = false
 			if t := negated(c.Key); t == nil {
 				c.Good = ed25519.Verify(c.Key[:], c.Message, c.Signature[:])
-			} else if r, ok := c.commitment(base(), t); ok {
+			} else if r, ok := c.commitment(w, base(), t); ok {
 				points, of = append(points, r), append(of, i)
 			}
 		}
 		if len(points) > 0 {
-			makeAffine(points, scratch[:])
+			makeAffine(points, w.scratch[:])
 		}
 		for j, i := range of {
 			some[i].Good = points[j].encode() == [32]byte(some[i].Signature[:32])
@@ -107,7 +120,7 @@ func negatedTable(key [ed25519.PublicKeySize]byte, window int) *table {
 
 // commitment returns [S]B - [k]A, whose encoding must be the signature's R. That is the check that
 // RFC 8032 section 5.1.7 allows and the standard library makes. Nothing here is secret.
-func (c *Claim) commitment(base, negated *table) (r projective, ok bool) {
+func (c *Claim) commitment(w *workspace, base, negated *table) (r projective, ok bool) {
 	s, err := new(edwards25519.Scalar).SetCanonicalBytes(c.Signature[32:])
 	if err != nil {
 		return r, false
@@ -117,5 +130,5 @@ func (c *Claim) commitment(base, negated *table) (r projective, ok bool) {
 	h.Write(c.Key[:])
 	h.Write(c.Message)
 	k, _ := new(edwards25519.Scalar).SetUniformBytes(h.Sum(make([]byte, 0, sha512.Size))) // the length is right
-	return combine(base, s, negated, k), true
+	return w.combine(base, s, negated, k), true
 }

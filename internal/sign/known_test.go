@@ -64,7 +64,7 @@ func testTables(t *testing.T) {
 		table, base := newTable(p, window), newBase()
 		for i, s := range scalars {
 			other := scalars[i/2]
-			sum := []projective{combine(table, s, base, other)}
+			sum := []projective{new(workspace).combine(table, s, base, other)}
 			makeAffine(sum, make([]field.Element, 1))
 			if want := new(edwards25519.Point).VarTimeDoubleScalarBaseMult(s, p, other); sum[0].encode() != [32]byte(want.Bytes()) {
 				t.Fatalf("window %d, scalars %x and %x", window, s.Bytes(), other.Bytes())

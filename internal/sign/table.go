@@ -111,11 +111,11 @@ func choose[T any](plus, minus []*T, t *table, entries []T, s *edwards25519.Scal
 }
 
 // combine returns a times the first table's point, plus b times the second's, in variable time.
-func combine(first *table, a *edwards25519.Scalar, second *table, b *edwards25519.Scalar) (p projective) {
+func (w *workspace) combine(first *table, a *edwards25519.Scalar, second *table, b *edwards25519.Scalar) (p projective) {
 	if first.lanes == nil {
 		return combinePortably(first, a, second, b)
 	}
-	plus, minus := choose(make([]*ifma.Term, 0, maxTerms), make([]*ifma.Term, 0, maxTerms), first, first.lanes, a)
+	plus, minus := choose(w.plus[:0], w.minus[:0], first, first.lanes, a)
 	p.x, p.y, p.z = ifma.Sum(choose(plus, minus, second, second.lanes, b))
 	return p
 }

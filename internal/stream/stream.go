@@ -72,11 +72,15 @@ type Reader struct {
 	filled  int // of in, by the last read
 	off     int
 	err     error
+	// A chunk finds all this out of the cache, so a small output lies beside its Reader.
+	small [256]byte
 }
 
 // NewReader returns a Reader of src passed through c.
 func NewReader(src io.Reader, c Codec) *Reader {
-	return &Reader{src: src, codec: c}
+	r := &Reader{src: src, codec: c}
+	r.out = r.small[:0]
+	return r
 }
 
 func (r *Reader) fill() {

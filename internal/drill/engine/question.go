@@ -2,11 +2,12 @@ package engine
 
 import (
 	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
 	"crypto/sha256"
 	"encoding/base32"
 	"encoding/binary"
 	"errors"
-	"math/rand/v2"
 	"time"
 
 	"larchmere.example/blindlot/internal/drill/record"
@@ -38,6 +39,9 @@ const (
 	specSize   = markerSize + 8 + 8 + 8 + 4 + 1
 )
 
+// filler makes pseudorandom bytes, several times as fast as package rand.
+var filler, _ = aes.NewCipher(make([]byte, 16)) // the key's length is right
+
 // Body returns a question of the given size, or of 45 bytes if that is more. All but its head is
 // incompressible and follows from seed.
 func (s Spec) Body(size int, seed uint64) []byte {
@@ -54,9 +58,9 @@ func (s Spec) Body(size int, seed uint64) []byte {
 		flags |= 2
 	}
 	b = append(b, flags)[:cap(b)]
-	var key [32]byte
-	binary.BigEndian.PutUint64(key[:], seed)
-	_, _ = rand.NewChaCha8(key).Read(b[specSize:])
+	var counter [aes.BlockSize]byte
+	binary.BigEndian.PutUint64(counter[:], seed)
+	cipher.NewCTR(filler, counter[:]).XORKeyStream(b[specSize:], b[specSize:])
 	return b
 }
 

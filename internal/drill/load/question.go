@@ -107,6 +107,10 @@ func (a *asking) run() {
 		defer time.AfterFunc(q.At+time.Duration(q.Point*float64(usual))-g.now(), func() { a.vanish(q.Silent) }).Stop()
 	}
 
+	if every := g.Plan.Kinds[q.Kind].FlushEveryMs.Duration(); every > 0 {
+		a.record.Chunks = make([]time.Duration, 0, 2+service/every)
+	}
+
 	_ = timing.SleepExactly(context.Background(), g.at(q.At)) // a failure shows as lateness
 	a.begin()
 	a.finish(a.ask(ctx, body, digest))
