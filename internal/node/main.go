@@ -13,6 +13,7 @@ import (
 	"larchmere.example/blindlot/internal/economy"
 	"larchmere.example/blindlot/internal/launch"
 	"larchmere.example/blindlot/internal/link/sock"
+	"larchmere.example/blindlot/internal/sleep/alarm"
 )
 
 // Main is the whole life of a node process, which a platform has launched. It
@@ -58,7 +59,7 @@ func run(newEngine func(Config, launch.Boot) (Engine, error)) error {
 	// A node's live heap is tiny, and would otherwise be collected every hundred questions.
 	economy.Gather(ctx, 6<<20)
 	n := New(config, attest.Seat(host.Boot.Seat), engine)
-	n.pacer.governor = economy.NewGovernor()
+	n.pacer.governor, n.pacer.alarm = economy.NewGovernor(), alarm.Until
 	ended := make(chan error, 2)
 	go func() { ended <- host.Serve(context.Background(), n.Health) }()
 	go func() { ended <- n.Serve(ctx, host.Boot.Listen, host.Identity, host) }()

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
@@ -16,6 +17,8 @@ type pacer struct {
 	pace time.Duration
 	// governor, if set, looks at the load on ticks, so that an idle node need not wake for it.
 	governor *economy.Governor
+	// alarm, if set, is a cheaper way to wait for a tick.
+	alarm func(context.Context, time.Time) error
 
 	mu      sync.Mutex
 	joining []*answer
@@ -31,14 +34,22 @@ func (p *pacer) add(a *answer) {
 	}
 }
 
+// await returns when the tick after last is due. Of the ticks that were missed, only the latest happens.
+func (p *pacer) await(last time.Time) (due time.Time) {
+	due = last.Add(max(time.Since(last)/p.pace, 1) * p.pace)
+	if p.alarm == nil || p.alarm(context.Background(), due) != nil {
+		time.Sleep(time.Until(due))
+	}
+	return due
+}
+
 // run ticks until no answer is left.
 func (p *pacer) run() {
-	ticker := time.NewTicker(p.pace)
-	defer ticker.Stop()
+	due := time.Now()
 	var answers []*answer
 	var b link.Batch
 	for running := true; running; {
-		due := <-ticker.C
+		due = p.await(due)
 		p.mu.Lock()
 		joined := len(p.joining)
 		answers = append(answers, p.joining...)

@@ -51,6 +51,7 @@ func (l *loader) load(image *Image) (*program, error) {
 			p.discard()
 			p.frozen = twin
 		}
+		p.compact()
 		l.programs[image] = p
 	}
 	p.users++

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -60,6 +61,26 @@ func adopt(path string, digest [sha256.Size]byte) (_ frozen, ok bool) {
 }
 
 func (f frozen) path() string { return fmt.Sprintf("/proc/self/fd/%d", f.file.Fd()) }
+
+// compact asks Linux to move the file into huge pages. A node sleeps between questions, and would
+// otherwise look up each page of its code anew. Its bytes stay the same, so a refusal does no harm.
+func (f frozen) compact() {
+	const hugePage = 2 << 20
+	info, err := f.file.Stat()
+	if err != nil {
+		return
+	}
+	size := int(info.Size()) &^ (hugePage - 1)
+	room, err := unix.Mmap(-1, 0, size+hugePage, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	if err != nil {
+		return
+	}
+	defer unix.Munmap(room) //nolint:errcheck // it fails only on a bad argument
+	aligned := room[-uintptr(unsafe.Pointer(&room[0]))%hugePage:][:size]
+	if _, err := unix.MmapPtr(int(f.file.Fd()), 0, unsafe.Pointer(unsafe.SliceData(aligned)), uintptr(size), unix.PROT_READ, unix.MAP_PRIVATE|unix.MAP_FIXED); err == nil {
+		_ = unix.Madvise(aligned, unix.MADV_COLLAPSE)
+	}
+}
 
 func (f frozen) discard() { f.file.Close() }
 

@@ -35,6 +35,8 @@ func adopt(string, [sha256.Size]byte) (_ frozen, ok bool) { return frozen{}, fal
 
 func (f frozen) path() string { return filepath.Join(f.dir, programName) }
 
+func (frozen) compact() {}
+
 func (f frozen) discard() { _ = os.RemoveAll(f.dir) }
 
 // childAttributes are none: a node exits when its standard input closes.

@@ -24,6 +24,7 @@ import (
 	"larchmere.example/blindlot/internal/drill/timing"
 	"larchmere.example/blindlot/internal/drill/workload"
 	"larchmere.example/blindlot/internal/node"
+	"larchmere.example/blindlot/internal/sleep/alarm"
 )
 
 // Config is the "engine" section of a node's measured configuration.
@@ -104,7 +105,7 @@ func (e *Engine) Answer(ctx context.Context, q *node.Question, a node.Answer) er
 		return err
 	}
 
-	if err = timing.SleepExactly(ctx, start.Add(first)); err == nil && !spec.Streamed {
+	if err = alarm.Until(ctx, start.Add(first)); err == nil && !spec.Streamed {
 		err = a.Finish(restamp(whole, time.Now()))
 	} else if err == nil {
 		err = a.Pull(func(dst []byte) ([]byte, bool) {

@@ -10,6 +10,7 @@ import (
 	"larchmere.example/blindlot/internal/drill/record"
 	"larchmere.example/blindlot/internal/drill/timing"
 	"larchmere.example/blindlot/internal/drill/workload"
+	"larchmere.example/blindlot/internal/sleep/alarm"
 )
 
 // startEvents schedules the events that happen on phones. Every share plays its part of each.
@@ -64,7 +65,7 @@ func (g *Generator) scheduleRefetch(r *rand.Rand, at time.Duration) {
 		defer s.end()
 		ctx, cancel := context.WithDeadline(s.context(), g.at(at+g.Plan.Clients.DeadlineSlackS.Duration()))
 		defer cancel()
-		_ = timing.SleepExactly(context.Background(), g.at(at)) // a failure shows as wait
+		_ = alarm.Until(context.Background(), g.at(at)) // a failure shows as wait
 		err := s.phone.client.Refresh(ctx)
 		g.History.Add(&record.Refetch{At: at, Wait: g.now() - at, Bytes: int(s.received.Load()), Error: cause(err)})
 	})

@@ -15,6 +15,7 @@ import (
 	"larchmere.example/blindlot/internal/drill/timing"
 	"larchmere.example/blindlot/internal/drill/workload"
 	"larchmere.example/blindlot/internal/probe"
+	"larchmere.example/blindlot/internal/sleep/alarm"
 	"larchmere.example/blindlot/internal/stack"
 )
 
@@ -111,7 +112,7 @@ func (a *asking) run() {
 		a.record.Chunks = make([]time.Duration, 0, 2+service/every)
 	}
 
-	_ = timing.SleepExactly(context.Background(), g.at(q.At)) // a failure shows as lateness
+	_ = alarm.Until(context.Background(), g.at(q.At)) // a failure shows as lateness
 	a.begin()
 	a.finish(a.ask(ctx, body, digest))
 }

@@ -1,5 +1,4 @@
-// Package timing gives the drill finer clocks than package time has: a sleep that is not rounded
-// up to a millisecond, and the CPU time of one thread.
+// Package timing gives the drill the clocks that package time lacks: the CPU time of one thread, and of the process.
 package timing
 
 import (

@@ -6,9 +6,11 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"larchmere.example/blindlot/internal/sleep/alarm"
 )
 
-var sleeps = map[string]func(context.Context, time.Time) error{"runtime": Sleep, "exact": SleepExactly}
+var sleeps = map[string]func(context.Context, time.Time) error{"runtime": Sleep, "exact": alarm.Until}
 
 func TestSleepsAreNeverShortUnlessCancelled(t *testing.T) {
 	for name, sleep := range sleeps {

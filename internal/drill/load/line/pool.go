@@ -13,9 +13,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"larchmere.example/blindlot/internal/drill/timing"
 	"larchmere.example/blindlot/internal/drill/workload"
 	"larchmere.example/blindlot/internal/http1"
+	"larchmere.example/blindlot/internal/sleep/alarm"
 )
 
 // A Line is one connection from a phone to a relay or an issuer.
@@ -50,7 +50,7 @@ func NewPool(config *tls.Config, link workload.Link, spare int) *Pool {
 
 // Dial makes a new line, for a request that follows at once.
 func (p *Pool) Dial(ctx context.Context, host string) (*Line, error) {
-	if err := timing.SleepExactly(ctx, time.Now().Add(p.link.RTTMs.Duration())); err != nil { // TCP's handshake
+	if err := alarm.Until(ctx, time.Now().Add(p.link.RTTMs.Duration())); err != nil { // TCP's handshake
 		return nil, err
 	}
 	addr := http1.Addr(&url.URL{Host: host})

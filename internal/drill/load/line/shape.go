@@ -9,6 +9,7 @@ import (
 
 	"larchmere.example/blindlot/internal/drill/timing"
 	"larchmere.example/blindlot/internal/drill/workload"
+	"larchmere.example/blindlot/internal/sleep/alarm"
 )
 
 // shape returns a connection whose bytes reach the socket, and come from it, at the link's speed.
@@ -60,7 +61,7 @@ func carry(to io.Writer, from io.Reader, latency time.Duration, transfer func(by
 		}
 	}()
 	for p := range packets {
-		if timing.SleepExactly(context.Background(), p.due) != nil {
+		if alarm.Until(context.Background(), p.due) != nil {
 			return
 		}
 		if _, err := to.Write(p.data); err != nil {
