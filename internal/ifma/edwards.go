@@ -49,3 +49,22 @@ func Sum(plus, minus []*Term) (x, y, z field.Element) {
 	addLanes(sum, scratch)
 	return fromLane(&sum[0], 0), fromLane(&sum[1], 0), fromLane(&sum[2], 0)
 }
+
+// An Extended point of edwards25519 is (X/Z, Y/Z), with T = XY/Z.
+type Extended struct{ X, Y, Z, T field.Element }
+
+// MultiplyAdd returns, in projective coordinates, k·p + q. k is little-endian, and below 2^253.
+func MultiplyAdd(k *[32]byte, p, q *Extended) (x, y, z field.Element) {
+	var masks [253]uint16
+	for i := range masks {
+		masks[i] = 0x0f | 0xf0*uint16(k[i/8]>>(i%8)&1)
+	}
+	var state [5]vector
+	for lane, e := range [...]*field.Element{&p.Y, &p.X, &p.Z, &p.T, &q.Y, &q.X, &q.Z, &q.T} {
+		for i, limb := range limbsOf(e) {
+			state[i][lane] = limb
+		}
+	}
+	doubleAndAdd(&state, &masks)
+	return fromLane(&state, 5), fromLane(&state, 4), fromLane(&state, 6)
+}

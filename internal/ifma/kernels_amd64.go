@@ -27,3 +27,6 @@ func addTerms(sum *[4][5][8]uint64, terms *[8]*[16]uint64, negated uint32, scrat
 
 //go:noescape
 func addLanes(sum *[4][5][8]uint64, scratch *[8][5][8]uint64)
+
+//go:noescape
+func doubleAndAdd(state *[5][8]uint64, masks *[253]uint16)

@@ -15,3 +15,4 @@ func ladder(_ *[5]vector, _ *[255]int8)                        { panic(unsupport
 func prefetchTerms(*[8]*Term)                                  { panic(unsupported) }
 func addTerms(*[4][5]vector, *[8]*Term, uint32, *[8][5]vector) { panic(unsupported) }
 func addLanes(*[4][5]vector, *[8][5]vector)                    { panic(unsupported) }
+func doubleAndAdd(*[5]vector, *[253]uint16)                    { panic(unsupported) }

@@ -22,9 +22,10 @@ const (
 )
 
 var (
-	knownKeys  sync.Map // [32]byte to *knownKey
-	knownCount atomic.Int32
-	baseTable  = sync.OnceValue(func() *table { return newTable(edwards25519.NewGeneratorPoint(), baseWindow) })
+	knownKeys   sync.Map // [32]byte to *knownKey
+	knownCount  atomic.Int32
+	tablesBuilt atomic.Bool
+	baseTable   = sync.OnceValue(func() *table { return newTable(edwards25519.NewGeneratorPoint(), baseWindow) })
 )
 
 // BuildNoTables is for a process that seldom verifies, and that must not stop for the milliseconds that tables take.
@@ -105,6 +106,7 @@ func tableFor(key [ed25519.PublicKeySize]byte) *table {
 	k := entry.(*knownKey)
 	if k.negated.Load() == nil && k.uses.Add(1) == usesBeforeTable {
 		k.negated.Store(negatedTable(key, keyWindow))
+		tablesBuilt.Store(true)
 	}
 	return k.negated.Load()
 }
@@ -121,14 +123,22 @@ func negatedTable(key [ed25519.PublicKeySize]byte, window int) *table {
 // commitment returns [S]B - [k]A, whose encoding must be the signature's R. That is the check that
 // RFC 8032 section 5.1.7 allows and the standard library makes. Nothing here is secret.
 func (c *Claim) commitment(w *workspace, base, negated *table) (r projective, ok bool) {
-	s, err := new(edwards25519.Scalar).SetCanonicalBytes(c.Signature[32:])
-	if err != nil {
+	s, k, ok := c.scalars()
+	if !ok {
 		return r, false
+	}
+	return w.combine(base, &s, negated, &k), true
+}
+
+// scalars returns the signature's S, which must be reduced, and its challenge.
+func (c *Claim) scalars() (s, k edwards25519.Scalar, ok bool) {
+	if _, err := s.SetCanonicalBytes(c.Signature[32:]); err != nil {
+		return s, k, false
 	}
 	h := sha512.New()
 	h.Write(c.Signature[:32])
 	h.Write(c.Key[:])
 	h.Write(c.Message)
-	k, _ := new(edwards25519.Scalar).SetUniformBytes(h.Sum(make([]byte, 0, sha512.Size))) // the length is right
-	return w.combine(base, s, negated, k), true
+	_, _ = k.SetUniformBytes(h.Sum(make([]byte, 0, sha512.Size))) // the length is right
+	return s, k, true
 }

@@ -104,7 +104,7 @@ func testOddSignatures(t *testing.T) {
 			}
 			for _, c := range judgeWith(base, negatedTable(key, keyWindow), claims) {
 				want := ed25519.Verify(key[:], c.Message, c.Signature[:])
-				if verdicts[want]++; c.Good != want {
+				if verdicts[want]++; c.Good != want || useIFMA && c.verifyInLanes(base) != want {
 					t.Fatalf("key %x, signature %x: want %v", key, c.Signature, want)
 				}
 			}
@@ -169,6 +169,12 @@ func BenchmarkVerify(b *testing.B) {
 		})
 	}
 	run("standard", func(k int, message []byte, sig Signature) bool { return ed25519.Verify(keys[k][:], message, sig[:]) })
+	if ifma.Supported() {
+		base := newBase()
+		run("lanes", func(k int, message []byte, sig Signature) bool {
+			return (&Claim{Key: keys[k], Message: message, Signature: sig}).verifyInLanes(base)
+		})
+	}
 	defer func() { useIFMA = ifma.Supported() }()
 	for _, useIFMA = range slices.Compact([]bool{false, ifma.Supported()}) {
 		for window := 4; window <= 8; window++ {

@@ -38,7 +38,7 @@ func (s Signer[K]) Sign(fleet string, body []byte) Signature {
 
 // Verify reports whether sig is k's signature over body for that fleet.
 func (k Key[K]) Verify(fleet string, body []byte, sig Signature) bool {
-	return ed25519.Verify(k[:], message[K](fleet, body), sig[:])
+	return (&Claim{Key: k, Message: message[K](fleet, body), Signature: sig}).verify()
 }
 
 // VerifyKnown is Verify for a key of the trust root. See the function VerifyKnown.

@@ -161,3 +161,45 @@ func addLanes(bias Mem) {
 	}
 	finish()
 }
+
+// doubleAndAdd works through a scalar from its lowest bit. The lanes are Y, X, Z and T of a point, which
+// is doubled, and then those of a sum, to which the point is added if the step's mask says so.
+//
+// Both are the same complete addition, so no point is an exception. Its products are scaled by 121666,
+// which turns the curve's constant into -121665:
+//
+//	sums      Y+X  Y-X  Z    T
+//	round 1   B    A    D    -C
+//	sums      H    E    F    G
+//	round 2   G·H  E·F  F·G  E·H
+func doubleAndAdd(bias Mem) {
+	var (
+		point  = constants("point", 0, 1, 2, 3, 0, 1, 2, 3)
+		scales = constants("scales", 121666, 121666, 2*121666, 2*121665, 121666, 121666, 2*121666, 2*121665)
+		left   = constants("left", 3, 1, 2, 1, 7, 5, 6, 5)
+		right  = constants("right", 0, 2, 3, 0, 4, 6, 7, 4)
+	)
+	function("doubleAndAdd", "func(state *[5][8]uint64, masks *[253]uint16)")
+	state, masks := pointer("state"), pointer("masks")
+	f := newField(bias)
+	all, odd, firstPairs, firstOdd := laneMask(0xff), laneMask(0xaa), laneMask(0x33), laneMask(0x22)
+	repeat("step", 253, func() {
+		x := element(loadAll(state, limbs))
+		f.sumAndDifference(x, firstPairs, firstOdd)
+		scaled := element(zeros(f.mask, limbs))
+		f.addScaled(scaled, permute(x, load(point)), load(scales))
+		h := f.multiply(x, scaled)
+
+		f.sumAndDifference(h, all, odd)
+		changed := K()
+		KMOVW(masks, changed)
+		for i, limb := range f.multiply(permute(h, load(left)), permute(h, load(right))) {
+			next := load(at(state, i))
+			VMOVDQA64(limb, changed, next)
+			VMOVDQU64(next, at(state, i))
+		}
+		ADDQ(U8(2), masks.Base)
+	})
+	store(f.carried(state), state)
+	finish()
+}

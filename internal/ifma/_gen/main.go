@@ -24,6 +24,7 @@ func main() {
 	prefetchTerms()
 	addTerms(bias)
 	addLanes(bias)
+	doubleAndAdd(bias)
 	Generate()
 }
 
