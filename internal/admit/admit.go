@@ -147,16 +147,15 @@ func (l *lane) take() (wait int, ok bool) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.room()
+	l.earn()
 	return l.wait(), !l.valve.engaged || l.valve.take()
 }
 
-// room brings the valve's credit up to date, and reports whether it is enough for one more.
-func (l *lane) room() bool {
+// earn brings the valve's credit up to date.
+func (l *lane) earn() {
 	now := time.Now()
 	l.valve.earn(now.Sub(l.last))
 	l.last = now
-	return !l.valve.engaged || l.valve.credit >= 1
 }
 
 func (l *lane) wait() int { return min(int(l.valve.wait), refusal.MaxWait) }

@@ -24,8 +24,8 @@ type door struct {
 
 func (d door) Accept() (net.Conn, error) {
 	for {
-		if d.gate.fresh.engaged.Load() {
-			d.clear()
+		if d.gate.fresh.engaged.Load() && d.clear() {
+			return d.Listener.Accept()
 		}
 		conn, err := d.Listener.Accept()
 		if err != nil {

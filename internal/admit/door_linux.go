@@ -9,28 +9,29 @@ import (
 	"larchmere.example/blindlot/internal/admit/refusal"
 )
 
-// clear refuses waiting connections for as long as there is no room for one. Each takes four system calls,
-// none of which blocks, and no goroutine or poller.
-func (d door) clear() {
+// clear refuses waiting connections until none is left or the next is admitted, and reports whether it is.
+// Each takes four system calls, none of which blocks, and no goroutine or poller.
+func (d door) clear() (admitted bool) {
 	l, ok := d.Listener.(syscall.Conn)
 	if !ok {
-		return
+		return false
 	}
 	if raw, err := l.SyscallConn(); err == nil {
-		_ = raw.Control(d.refuseWaiting) // if l is closed, Accept says so
+		_ = raw.Control(func(fd uintptr) { admitted = d.refuseWaiting(fd) }) // if l is closed, Accept says so
 	}
+	return admitted
 }
 
-func (d door) refuseWaiting(listener uintptr) {
+func (d door) refuseWaiting(listener uintptr) (admitted bool) {
 	var hello [helloSize]byte
 	for {
-		wait, shut := d.gate.fresh.shut()
-		if !shut {
-			return
+		wait, ok := d.gate.fresh.try()
+		if ok {
+			return true
 		}
 		fd, _, errno := unix.RawSyscall6(unix.SYS_ACCEPT4, listener, 0, 0, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0, 0)
 		if errno != 0 {
-			return
+			return false
 		}
 		// MSG_MORE lets the alert and the close share a packet. Any of these fails only if the phone has gone.
 		alert := refusal.Alert(wait)
@@ -42,11 +43,12 @@ func (d door) refuseWaiting(listener uintptr) {
 	}
 }
 
-// shut reports whether take would refuse, and for how long.
-func (l *lane) shut() (wait int, shut bool) {
+// try is take, but leaves a refusal for refuse to count.
+func (l *lane) try() (wait int, ok bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.wait(), !l.room()
+	l.earn()
+	return l.wait(), !l.valve.engaged || l.valve.try()
 }
 
 func (l *lane) refuse() {

@@ -3,4 +3,4 @@
 package admit
 
 // clear leaves all the refusing to Accept.
-func (door) clear() {}
+func (door) clear() bool { return false }

@@ -44,6 +44,8 @@ type valve struct {
 	rate   float64 // a second, at which the delay has been on target
 	flow   float64 // that rate, corrected for the latest delay
 	credit float64
+	stride float64 // arrivals from one that may pass to the next
+	skip   float64 // what is left of that
 	wait   float64 // seconds that refused phones should stay away
 
 	refused int         // in this tick
@@ -58,8 +60,22 @@ func (v *valve) earn(elapsed time.Duration) {
 
 // take reports whether one more may pass.
 func (v *valve) take() bool {
-	if v.credit < 1 {
+	if !v.try() {
 		v.refused++
+		return false
+	}
+	return true
+}
+
+// try is take for work that may turn out not to be there. The caller counts a refusal.
+//
+// A server that is behind meets its work in batches, and whichever kind it came to first would get
+// all the credit. So only every so many arrivals may have some.
+func (v *valve) try() bool {
+	if v.skip = max(v.skip-1, 0); v.skip >= 1 {
+		return false
+	}
+	if v.skip += v.stride; v.credit < 1 {
 		return false
 	}
 	v.credit--
@@ -92,9 +108,11 @@ func (v *valve) adjust(x float64) {
 	if x > 1 || v.refused > 0 {
 		v.rate = max(v.rate*(1+min(gain+haste*float64(v.slack), maxGain)*max(1-x, -1)), leastRate)
 	}
+	refusals := v.refusalRate()
+	v.stride = refusals / max(v.flow, leastRate) / 2
 	// A refusal is cheap but not free, so phones are kept away for about as long as all that were
 	// refused would take to serve.
-	if share := v.refusalRate() / max(v.rate, leastRate); share > bearable {
+	if share := refusals / max(v.rate, leastRate); share > bearable {
 		v.wait = min(v.wait+min(share, maxGrowth)*tick.Seconds(), maxWait)
 	} else {
 		v.wait *= 1 - (1-share/bearable)*tick.Seconds()/2

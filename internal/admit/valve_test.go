@@ -134,3 +134,25 @@ func TestADelayThatEngagesNoValveClosesNone(t *testing.T) {
 		}
 	}
 }
+
+// A relay that is behind reads its open connections before it gets to new ones, which are most phones.
+func TestWorkThatIsMetFirstGetsLittleMoreThanItsShare(t *testing.T) {
+	v := valve{target: newTarget, engaged: true, rate: 100}
+	var first, rest int
+	for range time.Minute / tick {
+		v.earn(tick)
+		for i := range 100 {
+			switch {
+			case !v.take():
+			case i < 10:
+				first++
+			default:
+				rest++
+			}
+		}
+		v.step(newTarget, 0)
+	}
+	if all := first + rest; all < 5900 || first > all/4 {
+		t.Errorf("a tenth of the work got %d of %d places, and there were 6000", first, all)
+	}
+}
