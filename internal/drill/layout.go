@@ -169,6 +169,9 @@ func (l *Layout) releases(plan *workload.Plan, binary []byte) (list []*record.Re
 const (
 	shareRate        = 1500
 	shareConnections = 7000
+	// A fabric that is short of cores can keep every question open until its deadline.
+	// This many leave room within a common limit of 20,000 files.
+	shareBacklog = 12000
 	// Up to fewShares, each gets only fewConnections. Such a load leaves CPU to spare, and each
 	// process then has open files enough for all the questions that gather in a whole outage.
 	fewShares, fewConnections = 4, 2000
@@ -177,7 +180,11 @@ const (
 // sharesFor is the number of processes that a plan's load needs.
 func sharesFor(plan *workload.Plan) int {
 	held := load.Connections(plan)
-	return int(math.Ceil(max(plan.PeakRate()/shareRate, held/shareConnections, min(held/fewConnections, fewShares), 1)))
+	backlog := 0.0
+	if plan.Scale.FabricCores > 0 {
+		backlog = plan.PeakRate() * plan.Clients.DeadlineSlackS.Duration().Seconds()
+	}
+	return int(math.Ceil(max(plan.PeakRate()/shareRate, held/shareConnections, min(held/fewConnections, fewShares), backlog/shareBacklog, 1)))
 }
 
 func seatNumbers(seats []int) (numbers []uint32) {

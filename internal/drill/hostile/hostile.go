@@ -47,6 +47,9 @@ type Adversary struct {
 
 	// smallest is the real log when its fleet was at the smallest seen so far.
 	smallest atomic.Pointer[sighting]
+	// latest is the last that was seen, and looking is set while it is being brought up to date.
+	latest  atomic.Pointer[sighting]
+	looking atomic.Bool
 }
 
 // An attack is one misbehave event.
@@ -57,6 +60,9 @@ type attack struct {
 	tactic tactic
 	// seen counts the targets' requests, and meddled those that were not passed on untouched.
 	seen, meddled atomic.Int64
+
+	mu      sync.Mutex
+	targets []uint64 // in the order in which they came
 }
 
 // A tactic is one mode's way with each kind of request. A nil one passes the
@@ -154,6 +160,9 @@ func (k *attack) prepare(ctx context.Context) (tactic, error) {
 // for as long as that lasts.
 func (a *Adversary) Intercept(device uint64, honest http.RoundTripper) http.RoundTripper {
 	if event := a.Plan.AttackOn(device); event >= 0 {
+		if a.attacks[event].ushers(device) {
+			honest = usher{a.attacks[event], honest}
+		}
 		return &middle{attack: a.attacks[event], device: device, honest: honest}
 	}
 	return honest
@@ -169,7 +178,7 @@ type middle struct {
 func (m *middle) RoundTrip(req *http.Request) (*http.Response, error) {
 	// A target may prepare its first question before its attack begins.
 	var t tactic
-	if now := workload.Seconds(time.Since(m.Start).Seconds()); now >= m.AtS && now < m.During()[1] {
+	if now := m.now(); now >= m.AtS && now < m.During()[1] {
 		<-m.ready
 		m.seen.Add(1)
 		t = m.tactic
@@ -186,6 +195,8 @@ func (m *middle) RoundTrip(req *http.Request) (*http.Response, error) {
 		return m.relay(req, t)
 	}
 }
+
+func (a *Adversary) now() workload.Seconds { return workload.Seconds(time.Since(a.Start).Seconds()) }
 
 func (a *Adversary) breach(promise record.Promise, format string, args ...any) {
 	a.History.Add(&record.Breach{Promise: promise, What: fmt.Sprintf(format, args...)})

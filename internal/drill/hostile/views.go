@@ -51,6 +51,7 @@ func (a *Adversary) look(ctx context.Context) (*sighting, error) {
 		Origin: a.log.Origin, Signers: []checkpoint.LogSigner{a.logKey}, Witnesses: []checkpoint.WitnessSigner{a.witnessKey},
 	}}
 	s.log.AppendRaw(entries[:v.Checkpoint.Size]...)
+	a.latest.Store(s)
 	if old := a.smallest.Load(); old == nil || s.live() < old.live() {
 		a.smallest.Store(s)
 	}
