@@ -36,8 +36,8 @@ var ErrOverloaded = problem.New(problem.Overloaded, "the server has more work th
 
 // A Gate decides what one server takes on. It is safe for concurrent use.
 type Gate struct {
-	// FullNodes, if it is set before Run, returns the share of the nodes that have no room for a question.
-	FullNodes func() float64
+	// Full, if it is set before Run, returns the share of the nodes, or of the ledger, that has no room for a question.
+	Full func() float64
 
 	fresh, begun lane
 	shortage     shortage
@@ -66,7 +66,7 @@ func New(env serve.Env, beyond func() time.Duration) *Gate {
 	}, []string{"what"})
 	env.Metrics.MustRegister(refused)
 	g := &Gate{beyond: beyond, connections: refused.WithLabelValues("connection"), requests: refused.WithLabelValues("request")}
-	g.draws = refused.WithLabelValues("nodes")
+	g.draws = refused.WithLabelValues("question")
 	g.fresh.valve.target, g.begun.valve.target = newTarget, begunTarget
 	env.Gauge("blindlot_queue_delay_seconds", "How long work is waiting, by the latest measure.", func() float64 {
 		return time.Duration(g.delay.Load()).Seconds()
@@ -126,8 +126,8 @@ func (g *Gate) Run(ctx context.Context) error {
 		}
 		g.fresh.step(delay)
 		g.begun.step(delay)
-		if g.FullNodes != nil {
-			g.shortage.step(g.FullNodes())
+		if g.Full != nil {
+			g.shortage.step(g.Full())
 		}
 	}
 }
@@ -158,10 +158,10 @@ func (l *lane) earn() {
 	l.last = now
 }
 
-func (l *lane) wait() int { return min(int(l.valve.wait), refusal.MaxWait) }
+func (l *lane) wait() int { return min(int(l.valve.asked), refusal.MaxWait) }
 
 // Admit takes a request as new work, and reports whether to serve it. If not, it has answered it.
-// Unless nodes are short, the first request on a connection was admitted with the connection.
+// Except in a shortage, the first request on a connection was admitted with the connection.
 func (g *Gate) Admit(w http.ResponseWriter, first bool) bool {
 	if g.shortage.refuses() {
 		g.draws.Inc()

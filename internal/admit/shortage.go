@@ -20,7 +20,8 @@ const (
 )
 
 // A shortage turns questions away before their draws while the fleet has too few nodes. A full node can refuse
-// only after the draw, and a phone cannot tell many such refusals from steering.
+// only after the draw, and a phone cannot tell many such refusals from steering. Shards of the ledger that
+// cannot keep up are no different, and count as nodes here.
 type shortage struct {
 	engaged atomic.Bool
 	share   atomic.Uint64 // to refuse, as the bits of a float

@@ -47,6 +47,7 @@ type valve struct {
 	stride float64 // arrivals from one that may pass to the next
 	skip   float64 // what is left of that
 	wait   float64 // seconds that refused phones should stay away
+	asked  float64 // what they are told
 
 	refused int         // in this tick
 	lately  [window]int // in each of the last
@@ -112,11 +113,14 @@ func (v *valve) adjust(x float64) {
 	v.stride = refusals / max(v.flow, leastRate) / 2
 	// A refusal is cheap but not free, so phones are kept away for about as long as all that were
 	// refused would take to serve.
-	if share := refusals / max(v.rate, leastRate); share > bearable {
+	share := refusals / max(v.rate, leastRate)
+	if share > bearable {
 		v.wait = min(v.wait+min(share, maxGrowth)*tick.Seconds(), maxWait)
 	} else {
 		v.wait *= 1 - (1-share/bearable)*tick.Seconds()/2
 	}
+	// That lags the load. A phone that would soon get in must not be told to give up.
+	v.asked = min(v.wait, share*maxWait)
 	if v.run++; v.refused > 0 || x >= 1 {
 		v.run = 0
 	}

@@ -114,8 +114,8 @@ func TestRefusalsInBurstsStillKeepPhonesAway(t *testing.T) {
 		if i%4 == 0 {
 			v.refused = 200
 		}
-		if v.step(newTarget, 0); i > 10*time.Second/tick && v.wait < refusal.MaxWait {
-			t.Fatalf("with ten refused for each that passes, phones are told to wait %.1f s", v.wait)
+		if v.step(newTarget, 0); i > 10*time.Second/tick && v.asked < refusal.MaxWait {
+			t.Fatalf("with ten refused for each that passes, phones are told to wait %.1f s", v.asked)
 		}
 	}
 }
@@ -154,5 +154,16 @@ func TestWorkThatIsMetFirstGetsLittleMoreThanItsShare(t *testing.T) {
 	}
 	if all := first + rest; all < 5900 || first > all/4 {
 		t.Errorf("a tenth of the work got %d of %d places, and there were 6000", first, all)
+	}
+}
+
+func TestPhonesAreNotToldToGiveUpOnceMostGetIn(t *testing.T) {
+	m := newModel(1000)
+	m.offer(10, 30*time.Second)
+	if m.asked < refusal.MaxWait {
+		t.Fatalf("at ten times the capacity, they are told to wait %.1f s", m.asked)
+	}
+	if m.offer(1.3, time.Second); m.asked >= refusal.MaxWait {
+		t.Errorf("a second after the load fell to 1.3 times, they are told to wait %.1f s", m.asked)
 	}
 }

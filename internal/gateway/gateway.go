@@ -89,7 +89,9 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 		outcomes: outcome.Register(env.Metrics, "gateway"),
 	}
 	g.answered, g.bundles, g.abandoned = g.outcomes.Of("answered"), g.outcomes.Of("bundle"), g.outcomes.Of("abandoned")
-	g.relays.State = func() []byte { return []byte{byte(g.fitness()), byte(hop.FullnessOf(g.seats.full()))} }
+	g.relays.State = func() []byte {
+		return []byte{byte(g.fitness()), byte(hop.FullnessOf(max(g.seats.full(), g.ledger.Full())))}
+	}
 	env.Gauge("blindlot_gateway_requests_open", "Requests under way.", func() float64 { return float64(g.open.Load()) })
 	env.Ready("gateway", g.health)
 

@@ -17,8 +17,8 @@ const (
 	Stalled
 )
 
-// A Fullness follows the Fitness in a gateway's notice. It is the share of the nodes whose queues
-// are full, in sixteenths, and 0 if that is under a quarter or the byte is missing.
+// A Fullness follows the Fitness in a gateway's notice. It is the share of the nodes, or of the ledger
+// if that is more, that has no room. It is in sixteenths, and 0 if that is under a quarter or the byte is missing.
 type Fullness byte
 
 const allFull = 16

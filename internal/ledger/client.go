@@ -26,8 +26,11 @@ const (
 )
 
 // ErrNotTried is in the error of a spend that was sent to no replica, and has
-// left its token unspent. Its code is problem.LedgerUnavailable.
+// left its token unspent. Its code is problem.LedgerUnavailable, or problem.Overloaded
+// if the shard is only behind.
 var ErrNotTried error = problem.New(problem.LedgerUnavailable, "the ledger cannot be reached")
+
+var errFull = fmt.Errorf("%w (%w)", problem.New(problem.Overloaded, "the ledger is behind with its spends"), ErrNotTried)
 
 // A Client spends tokens or quota. It is safe for concurrent use.
 type Client struct {
@@ -111,7 +114,7 @@ func (c *Client) Spend(ctx context.Context, epoch manifest.LedgerEpoch, signed [
 }
 
 // Start is Spend for callers that cannot block. Its messages leave with b, or at
-// once if b is nil. done is called once, within about two seconds, perhaps before
+// once if b is nil. done is called once, within a few seconds, perhaps before
 // Start returns. It must not block, and gets its goroutine's batch or nil.
 func (c *Client) Start(b *link.Batch, epoch manifest.LedgerEpoch, signed [32]byte, done func(*link.Batch, error)) {
 	key := c.keys[epoch.DigestKey]
@@ -142,8 +145,21 @@ func (s *shard) ask(b *link.Batch, a *attempt) {
 		b = new(link.Batch)
 		defer b.Flush()
 	}
-	for _, r := range s.remotes {
-		if !r.ask(b, a) {
+	var room [core.Replicas]bool
+	rationed, usable := false, 0
+	for i, r := range s.remotes {
+		if room[i] = r.hasRoom(); !room[i] {
+			rationed = true
+		} else if r.voting.Load() {
+			usable++
+		}
+	}
+	if rationed && usable < 2 {
+		a.done(b, errFull)
+		return
+	}
+	for i, r := range s.remotes {
+		if !room[i] || !r.ask(b, a) {
 			a.vote(b, r.index, core.Silent, core.Runs{})
 		}
 	}

@@ -26,6 +26,7 @@ type remote struct {
 	voting  atomic.Bool
 	late    atomic.Bool // it has owed an answer for a probeInterval or more
 	changed func()
+	backlog backlog
 
 	mu   sync.Mutex
 	link *link.Link
@@ -82,24 +83,34 @@ func (r *remote) connect(ctx context.Context) error {
 	return context.Cause(ctx)
 }
 
-// watch probes a quiet replica, and returns once the replica has owed an answer
-// for voteTimeout. That bounds both a spend's wait and the memory held for a
+// watch probes a quiet replica, and returns once the replica has said nothing for voteTimeout,
+// or owed an answer for twice that. That bounds both a spend's wait and the memory held for a
 // paused replica. It counts ticks, so that its own pause is not blamed on another.
 func (r *remote) watch(ctx context.Context, l *link.Link) error {
-	var ballots, owed, late int
+	var ballots, owed, late, silent int
+	var seen struct{ ballots, votes int }
 	for first := true; ; first = false {
 		r.mu.Lock()
 		answered := first || r.ballots > ballots && r.votes >= owed
-		busy := len(r.waiting) > 0
+		waiting := len(r.waiting)
+		if silent++; first || r.ballots > seen.ballots {
+			silent = 0
+		}
+		if !first && silent == 0 {
+			r.backlog.answered(r.votes - seen.votes)
+		}
+		seen.ballots, seen.votes = r.ballots, r.votes
 		if answered {
 			ballots, owed, late = r.ballots, r.votes+len(r.waiting), 0
 		}
 		r.mu.Unlock()
-		if answered && !busy {
+		if answered && waiting == 0 {
 			l.Notify(nil, core.AppendSpends(nil, r.shard, nil))
 		}
 		r.late.Store(!answered)
-		if late++; late > int(voteTimeout/probeInterval) {
+		r.backlog.tick(waiting, late)
+		const patience = int(voteTimeout / probeInterval)
+		if late++; silent >= patience || late > 2*patience {
 			return errors.New("no answer in time")
 		}
 		if sleep.For(ctx, probeInterval) != nil {

@@ -2,7 +2,7 @@ package relay
 
 import "larchmere.example/blindlot/internal/hop"
 
-// full returns the share of the nodes that are full, by the word of the most hopeful gateway that is in use.
+// full returns the share of the nodes, or of the ledger, that is full, by the word of the most hopeful gateway that is in use.
 func (gs *gateways) full() float64 {
 	least, heard := 1.0, false
 	for _, g := range gs.all {

@@ -72,7 +72,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	r := &relay{gateways: newGateways(cfg), outcomes: outcome.Register(env.Metrics, "relay")}
 	r.forwarded, r.abandoned, r.resent = r.outcomes.Of("forwarded"), r.outcomes.Of("abandoned"), r.outcomes.Of("resent")
 	r.gate = admit.New(env, r.queueing.look)
-	r.gate.FullNodes = r.gateways.full
+	r.gate.Full = r.gateways.full
 	mux := http.NewServeMux()
 	mux.Handle("GET /v1/view", log.Handler())
 	mux.Handle("GET /log/", log.Handler())
