@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync/atomic"
 	"time"
+
+	"larchmere.example/blindlot/internal/stack"
 )
 
 // A race asks servers in turn for something that is safe to ask for twice. It goes on to the next server
@@ -82,6 +84,7 @@ func (r race[T]) run(ctx context.Context) {
 func (h *heat[T]) takeOver() {
 	if !h.followed.Swap(true) {
 		defer close(h.over)
+		stack.Grow()
 		h.follow()
 	}
 }
@@ -117,7 +120,7 @@ func (h *heat[T]) follow() {
 			return false
 		}
 		timer.Reset(slow)
-		go h.ask(asked)
+		go func(place int) { stack.Grow(); h.ask(place) }(asked)
 		asked++
 		return true
 	}
