@@ -138,16 +138,22 @@ func (a *attempt) deliverTo(relay server, allow allowance, body *spool, outer *o
 			second.cancel()
 		}
 	}
-	watch.doubt(allow, a.size, func() {
+	sendCopy := func() {
 		second = a.sendSpare(pick(a.relays, first.relay.at+c.relays.step), body.reader(), outer.Response(), func(d *delivery) {
 			if _, alive := watch.progress(); d.sealed != nil || d.vouched && !d.beaten() && !alive {
 				givenUp.Store(true)
 				cancel()
 			}
 		})
-	})
+	}
+	watch.doubt(allow, a.size, sendCopy)
 	first.post(watch.context(ctx), a, own, outer.Response())
-	if watch.stop(); second == nil {
+	watch.stop()
+	// A connection that breaks before its receipt was probably dead already, as when its relay has restarted.
+	if _, alive := watch.progress(); second == nil && !alive && first.reply.body == nil && !neverSent(first.broke) && a.ctx.Err() == nil {
+		sendCopy()
+	}
+	if second == nil {
 		return first
 	}
 	return a.choose(first, second, &givenUp)

@@ -95,7 +95,7 @@ func TestAPulseDoesNotSpeakForTheSeat(t *testing.T) {
 
 // The phone's own loss of signal holds up the pulse and both checks alike.
 func TestALinkThatStallsCostsNoToken(t *testing.T) {
-	for _, stall := range []time.Duration{300, 600, 1200, 1800} {
+	for _, stall := range []time.Duration{300, 600, 1200, 1800, 3000} {
 		t.Run((stall * time.Millisecond).String(), func(t *testing.T) {
 			simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
 				preparedOverLink(p, f)

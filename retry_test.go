@@ -46,7 +46,11 @@ func TestFaultsOfThePathCostNoRedraw(t *testing.T) {
 		limit    time.Duration
 		attempts int
 	}{
-		"relay killed": {atRelay(func(*http.Request) (*http.Response, error) { return nil, errors.New("reset") }), 0, 2},
+		"relay killed": {atRelay(func(*http.Request) (*http.Response, error) { return nil, errors.New("reset") }), 0, 1},
+		"relay killed after its receipt": {atRelay(func(req *http.Request) (*http.Response, error) {
+			fabrictest.Receipt(req)
+			return nil, errors.New("reset")
+		}), 0, 2},
 		"relay paused": {atRelay(hang), 6 * time.Millisecond, 1},
 		"relay paused after its receipt": {atRelay(func(req *http.Request) (*http.Response, error) {
 			fabrictest.Receipt(req)

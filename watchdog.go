@@ -57,7 +57,7 @@ func (a *activity) silence() time.Duration {
 
 // vitals are an attempt's signs of life.
 type vitals struct {
-	heard   activity // by the reply's bytes, and by word that the upload goes on
+	heard   activity // by the reply's bytes, by a receipt, and by word that the upload goes on
 	pulsed  activity // at rest until the first pulse
 	replied atomic.Bool
 	copied  atomic.Bool // the question has gone to a second relay too
@@ -65,10 +65,14 @@ type vitals struct {
 
 // interim hears a relay's interim responses.
 func (v *vitals) interim(status int, header textproto.MIMEHeader) error {
-	if status == http.StatusProcessing && !v.replied.Load() {
-		if v.pulsed.touch(); header.Get(outer.UploadField) == outer.UploadOpen {
-			v.heard.touch()
-		}
+	if v.replied.Load() {
+		return nil
+	}
+	if status == http.StatusProcessing {
+		v.pulsed.touch()
+	}
+	if status == http.StatusContinue || header.Get(outer.UploadField) == outer.UploadOpen {
+		v.heard.touch()
 	}
 	return nil
 }
@@ -177,10 +181,14 @@ func (a *attempt) askAside() error {
 	if !a.replied.Load() {
 		wait += a.uploadTime()
 	}
+	hasty := a.hasty()
+	if hasty || a.copied.Load() && !a.replied.Load() {
+		wait += quiet // if a second relay is silent too, the link has turned slow, and a new attempt would be no quicker
+	}
 	ctx, cancel := context.WithCancelCause(a.ctx)
 	defer cancel(nil)
-	if a.hasty() {
-		headStart := (checkSlack + handshakeTrips*c.relays.path.roundTrip()) << a.doublings()
+	if hasty {
+		headStart := (checkSlack + receiptTrips*c.relays.path.roundTrip()) << a.doublings()
 		defer time.AfterFunc(headStart, func() {
 			began := time.Now()
 			if c.answers(ctx, pick(a.relays, relay.at+c.relays.step), maxCheckWait) && sleep.For(ctx, time.Since(began)) == nil && a.hasty() {
