@@ -20,14 +20,15 @@ import (
 
 const (
 	// A processor is added once those in use are this busy. It is given up after
-	// calmTime without need of it.
-	busyShare = 0.5
+	// calmTime without need of it. Below that share, a second one makes each request
+	// a quarter dearer and its wait no shorter.
+	busyShare = 0.75
 	calmTime  = 3 * time.Second
 	// tooLate is the delay of two looks in a row that shows work to be waiting, as it
 	// does on a machine that has no CPU time to give.
 	tooLate = 10 * time.Millisecond
 	// starvedShare then takes the place of busyShare.
-	starvedShare = 0.3
+	starvedShare = 0.4
 )
 
 // Gather lets about that many bytes of garbage gather before a collection, however
@@ -68,6 +69,7 @@ type Governor struct {
 	at      time.Time     // of the last look
 	used    time.Duration // the process's CPU time then
 	wasLate bool
+	wasFull bool
 	// excess is the recent CPU time that short jobs would not explain.
 	excess time.Duration
 	// needs holds the latest need of each size that no later one has reached, largest first.
@@ -122,17 +124,19 @@ type load struct {
 
 // next returns how many processors to run on.
 func (g *Governor) next(now time.Time, l load) int {
-	n := max(1, int(math.Ceil(l.busy/busyShare)))
+	n, full := max(1, int(math.Ceil(l.busy/busyShare))), l.busy > 0.9*float64(l.have)
 	switch {
 	case l.long:
 		n = g.all
-	case l.busy > 0.9*float64(l.have):
+	case full && g.wasFull:
 		n = max(n, 4*l.have) // nothing shows how much more is waiting
+	case full:
+		n = max(n, 2*l.have)
 	case l.late && g.wasLate:
 		// Threads beyond these would only queue behind one another, each with goroutines that it holds up.
 		n = max(n, int(math.Ceil(l.busy/starvedShare)))
 	}
-	n, g.wasLate = min(n, g.all), l.late
+	n, g.wasLate, g.wasFull = min(n, g.all), l.late, full
 	for last := len(g.needs) - 1; last >= 0 && g.needs[last].processors <= n; last-- {
 		g.needs = g.needs[:last]
 	}
