@@ -59,7 +59,7 @@ func (c *Client) fetchBundle(ctx context.Context, snap *snapshot, seat uint32) (
 				return best
 			}
 			if faultOf(err).blame == blameSeat {
-				c.relays.at.Store(s.at + c.relays.step)
+				c.relays.at.Store(c.relays.after(s))
 				failure = err
 				return best // the plan decides whether another relay is worth asking
 			}

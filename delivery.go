@@ -139,7 +139,7 @@ func (a *attempt) deliverTo(relay server, allow allowance, body *spool, outer *o
 		}
 	}
 	sendCopy := func() {
-		second = a.sendSpare(pick(a.relays, first.relay.at+c.relays.step), body.reader(), outer.Response(), func(d *delivery) {
+		second = a.sendSpare(pick(a.relays, c.relays.after(first.relay)), body.reader(), outer.Response(), func(d *delivery) {
 			if _, alive := watch.progress(); d.sealed != nil || d.vouched && !d.beaten() && !alive {
 				givenUp.Store(true)
 				cancel()

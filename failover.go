@@ -10,7 +10,7 @@ import (
 // Devices start at random and go round by random steps, so a failed server's load is spread over the others.
 type rotation struct {
 	at   atomic.Int64
-	step int64
+	step atomic.Int64
 	// usual is how long a small request has been taking, in nanoseconds, or 0 before the first.
 	usual atomic.Int64
 	path  path
@@ -23,9 +23,15 @@ type server struct {
 }
 
 func (r *rotation) start() {
-	r.at.Store(1<<40 + rand.Int64N(1<<40))                         // spreads load, and keeps no secret
-	r.step = steps[rand.IntN(len(steps))] * (2*rand.Int64N(2) - 1) // likewise
+	r.at.Store(1<<62 + rand.Int64N(1<<40)) // spreads load, and keeps no secret
+	r.shuffle()
 }
+
+// shuffle draws a new step. A gateway that refuses a question sees where it goes next, so a lasting step would mark the device.
+func (r *rotation) shuffle() { r.step.Store(steps[rand.IntN(len(steps))] * (2*rand.Int64N(2) - 1)) }
+
+// after returns the place that follows s.
+func (r *rotation) after(s server) int64 { return s.at + r.step.Load() }
 
 // steps are primes larger than any list of servers, so each visits them all before it repeats one.
 var steps = []int64{
@@ -41,7 +47,7 @@ func (r *rotation) current(urls []string) server { return pick(urls, r.at.Load()
 func pick(urls []string, at int64) server { return server{urls[at%int64(len(urls))], at} }
 
 // leave moves on from a server that failed, unless another call has done so already.
-func (r *rotation) leave(s server) { r.at.CompareAndSwap(s.at, s.at+r.step) }
+func (r *rotation) leave(s server) { r.at.CompareAndSwap(s.at, r.after(s)) }
 
 func (r *rotation) observe(took time.Duration) {
 	if usual := time.Duration(r.usual.Load()); usual > 0 {

@@ -24,7 +24,7 @@ func TestPhonesThatLeaveARelaySpreadAndVisitAll(t *testing.T) {
 				r.leave(s)
 			}
 			if len(visited) != n {
-				t.Fatalf("a step of %d visits %d of %d relays", r.step, len(visited), n)
+				t.Fatalf("a step of %d visits %d of %d relays", r.step.Load(), len(visited), n)
 			}
 		}
 		if len(next) < least {

@@ -225,7 +225,11 @@ func (q *question) end(cause error) error {
 	}
 	q.over = true
 	c := q.client
-	defer c.inFlight.Add(-1)
+	defer func() {
+		if c.inFlight.Add(-1) == 0 { // a question that is under way keeps its step, and so tries every relay
+			c.relays.shuffle()
+		}
+	}()
 	defer q.cancel()
 
 	var e *Error

@@ -45,6 +45,7 @@ type heat[T any] struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	first  int64 // in the rotation
+	step   int64
 	start  time.Time
 
 	results  chan *result[T]
@@ -66,7 +67,7 @@ type result[T any] struct {
 // another goroutine follows the race meanwhile, and frees the caller by ending its request.
 func (r race[T]) run(ctx context.Context) {
 	h := &heat[T]{
-		race: r, first: r.among.at.Load(), start: time.Now(),
+		race: r, first: r.among.at.Load(), step: r.among.step.Load(), start: time.Now(),
 		results: make(chan *result[T], 2*len(r.urls)), silent: make(chan struct{}, 1), over: make(chan struct{}),
 	}
 	h.slow = r.among.slowAfter(r.slow)
@@ -91,7 +92,7 @@ func (h *heat[T]) takeOver() {
 
 // ask asks the server that is so many places after the first.
 func (h *heat[T]) ask(place int) {
-	ctx, s, began := h.ctx, pick(h.urls, h.first+int64(place)*h.among.step), time.Now()
+	ctx, s, began := h.ctx, pick(h.urls, h.first+int64(place)*h.step), time.Now()
 	if path := &h.among.path; !path.justHeard(s.url) {
 		watch := newLookout(path)
 		if place == 0 && len(h.urls) > 1 && h.allow.slack > 0 {
@@ -179,7 +180,7 @@ func (r race[T]) refused(s server, f *fault, count int) int {
 	default:
 	}
 	if count >= enough {
-		r.among.at.Store(s.at + r.among.step)
+		r.among.at.Store(r.among.after(s))
 	}
 	return count
 }

@@ -15,9 +15,10 @@ func TestANewClientDoubtsAServerThatOnlyConnects(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer paused.Close()
-	answered := false
+	answered, among := false, new(rotation)
+	among.step.Store(1)
 	race[bool]{
-		among: &rotation{step: 1}, urls: []string{"paused", "sound"}, slow: time.Hour, allow: allowance{slack: relaySlack},
+		among: among, urls: []string{"paused", "sound"}, slow: time.Hour, allow: allowance{slack: relaySlack},
 		fetch: func(ctx context.Context, url string) (bool, error) {
 			if url == "sound" {
 				return true, nil

@@ -191,7 +191,7 @@ func (a *attempt) askAside() error {
 		headStart := (checkSlack + receiptTrips*c.relays.path.roundTrip()) << a.doublings()
 		defer time.AfterFunc(headStart, func() {
 			began := time.Now()
-			if c.answers(ctx, pick(a.relays, relay.at+c.relays.step), maxCheckWait) && sleep.For(ctx, time.Since(began)) == nil && a.hasty() {
+			if c.answers(ctx, pick(a.relays, c.relays.after(relay)), maxCheckWait) && sleep.For(ctx, time.Since(began)) == nil && a.hasty() {
 				cancel(errOnlyRelay)
 			}
 		}).Stop()
