@@ -48,11 +48,13 @@ cross:
 	GOOS=darwin GOARCH=arm64 go vet ./...
 
 unit:
-	go test $(RACE) -p 8 -timeout 30m $$(go list ./... | grep -v /e2e)
+	go test $(RACE) -p 8 -timeout 30m $$(go list ./... | grep -v -e /e2e -e /cmd/blindlot-drill)
 	cd experiments && go test ./...
 
+# The drill's own tests play load in real time and fail if they cannot keep up, so they run alone.
 e2e:
 	go test -count=1 -timeout 20m ./e2e/...
+	go test -count=1 ./cmd/blindlot-drill
 
 # Each takes one core for FUZZTIME. With -j they run side by side.
 fuzz: $(FUZZERS)

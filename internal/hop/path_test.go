@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"io"
 	"sync"
@@ -47,9 +48,14 @@ func TestQuestionsOfEverySizeComeBackWhole(t *testing.T) {
 				if p.mode == ohttp.Plain && size > 500_000 {
 					continue
 				}
-				text := random(size)
-				if got, err := p.ask(to, mint(), text); err != nil || !bytes.Equal(got, text) {
-					t.Errorf("%s, %s, %d bytes: got %d, %v", entry, p.mode.RequestType(), size, len(got), err)
+				// The answer is hashed as it comes. To gather it would stall the servers, which share this heap.
+				text, got, n := random(size), sha256.New(), int64(0)
+				answer, err := p.start(t.Context(), p.seal(to, mint(), text), nil)
+				if err == nil {
+					n, err = io.Copy(got, answer)
+				}
+				if err != nil || [sha256.Size]byte(got.Sum(nil)) != sha256.Sum256(text) {
+					t.Errorf("%s, %s, %d bytes: got %d, %v", entry, p.mode.RequestType(), size, n, err)
 				}
 			}
 		}
