@@ -91,6 +91,62 @@ At `one_machine_tuned` on all 32, one run each. Other work took up to a quarter 
 
 On `peak.json` a fifth of the generator is new connections, a sixth reading chunks, and a tenth the scheduler.
 
+## A third pass
+
+At 5,000 questions a second the generator took 2,735 µs an answer, and with the fabric it filled 32 vCPUs. The aim was 40 to 50% less. **It was missed.**
+
+A profile with the kernel, of `peak.json`'s traffic at 600/s on six cores (`ab1a019`):
+
+| Part of a process of phones | Share |
+|---|---|
+| Reading chunks: the kernel 6, TLS and HTTP 6, our layers 7 | 19% |
+| New connections, with their closing | 19% |
+| HPKE, three times | 8% |
+| Thirteen Ed25519 signatures | 8%, of which the quote's alone is 3.3 |
+| The scheduler, and growing stacks | 8% |
+| The rest: three HTTP exchanges, tokens, photos, the device's state | Each under 6% |
+
+The delay line came to another quarter at that rate, and a tenth at 4,000/s. No function took over 3%. A chunk passes about forty objects, which have all left the caches in the 150 ms since the last.
+
+The host's speed drifts by a quarter within a minute. So where we could, two processes in one run differed in one thing. Two that were the same took 2,703 and 2,704 µs.
+Each row is one such run, unless it says otherwise.
+
+| Tried | CPU, against without | Kept |
+|---|---|---|
+| One processor in place of three, at 300/s | 0.81, with four times the wait | No, but see the next row |
+| One process on 2, 3 or 6 processors, against two on 3 each. Separate runs, each divided by its fabric's CPU | 0.82, 0.85, 0.98 | **Yes** |
+| Smaller frames under the signature checks, a cheaper filler for questions, less parsing | 0.98 | Yes |
+| The quote's signature in IFMA lanes | 3.3% of the profile became 1 | Yes |
+| Later chunks read once a millisecond, by a poller of our own (`experiments/generator`) | 1.05 | No |
+| Profile-guided optimisation | 1.03, 1.04 | No |
+| The program's code in huge pages | 0.95 to 1.00, in five runs | No |
+| `SCHED_BATCH` | 0.99, with three times the p99 | No |
+
+**What costs is an idle processor, and not a small process.** While one is idle, each packet wakes a thread on a cold core. A process now keeps as many as are busy,
+plus the square root of that, and a heavy load gets processes of 7,000 connections, so that the spare ones are few. Light loads keep their small processes,
+because a whole outage would otherwise use up a process's open files.
+
+The first version went by CPU time alone. On a full machine its threads waited for cores 40% of the time, so it asked for too few and fell seconds behind. Lateness now counts as load.
+
+We expected the most from the poller: it saves each chunk a wake-up and a read that finds nothing. But a busy process already takes several chunks at each wake-up,
+and the poller's own hand-off cost more than it saved.
+
+**Collections were in the p99.** At 500/s one came each 9 s and lasted 72 to 113 ms, most of it in assists. That is a hundredth of the time, and a question is exposed twice,
+as it leaves and as its answer comes. With four times the garbage, warm text's p99 went from 33 and 34 ms to 20 (one run). The price is 1 MB for each connection, 4 GB a process at `one_machine_tuned`.
+A run of under 30 s may now see no collection at all, which flatters its CPU by about 1%.
+
+Each commit's own drill, in turn: `peak.json` without events at 500/s for 20 s, on six cores of a machine that was full of other work. The old one had two processes and the new one had one,
+since at 5,000/s they have 13 and 4. The fabric differs too.
+
+| | `ab1a019` | `e9da749` |
+|---|---|---|
+| Generator, µs an answer | 3,155, 3,190, 2,595 | 2,633, 2,812, 2,825 |
+| Fabric, µs an answer | 4,436, 4,651, 3,657 | 4,266, 4,642, 4,624 |
+| Their ratio, which takes out the host's drift | 0.71, 0.69, 0.71 | 0.62, 0.61, 0.61 |
+| p99 added wait of warm text, ms | 79, 54, 74 | 34, 52, 42 |
+
+A generator that has fallen behind costs a fifth more. In one run at 5,000/s beside other work, its clients' second requests took 8% of its time, their watchdogs 4% and collections 9%.
+
 ## Not measured in the first pass
 
 Lateness at 15,000 short or 5,000 chat questions a second. The machine was shared, and threads waited five to twenty times as long as they ran.

@@ -45,6 +45,17 @@ A wrong guess: that napping 50 µs at a time while packets are held would be che
 from ever being empty, and at 60 questions a second its three threads took 45 to 70% of a core. It now sleeps until the next
 packet unless it holds six or more, and takes about 65% of a core at 1,200 questions a second.
 
+Those naps were later a sixth of all the machine's context switches, and the runtime's monitor thread, woken by each, took an eighth of the line's time.
+A busy line now naps for 100 µs, allows a whole nap for it, and makes raw system calls. At 600 questions a second it takes 600 to 700 µs an answer, where it took 850 to 960.
+`BenchmarkBusyRoundTrip` shows that it got no shorter. Three runs in turn, in µs:
+
+| A round trip to a zone 1 ms away | Least | p50 | p99 |
+|---|---|---|---|
+| Naps of 50 µs | 1,091, 1,022, 1,081 | 1,370, 1,281, 1,312 | 1,806, 1,555, 1,768 |
+| Naps of 100 µs | 1,085, 1,007, 1,040 | 1,398, 1,327, 1,352 | 1,723, 1,595, 1,771 |
+
+At 4,000 questions a second, two thirds of the line's time is the kernel's forwarding and receiving of what it writes.
+
 ## What it does not model
 
 Loss, jitter and bandwidth between zones. The receive half of TCP for a packet between zones runs in the delay line's

@@ -84,6 +84,39 @@ No round trip could be cut:
 | QUIC | Not built. It would save one of five on a new connection, for a large dependency on phone and relay |
 | Upload the question while the bundle is fetched, and send its key after | It saves a photo's upload time and no round trip. And the seat would be checked after the question had left |
 
+## A third pass
+
+**A warm question on a new connection still misses 1 ms.** `ab1a019` and `73d3354` ran side by side on the same six cores of an overloaded machine, 1,500 devices each, four times.
+They took 1,620, 1,717, 1,752 and 1,914 µs against 1,614, 1,649, 1,742 and 1,699: about 4% less. The newer client also asks for the relay's pulse.
+In a profile with the kernel, `crypto/tls`'s handshake is 27%, sockets 19%, HPKE 9% and signatures 7%. Nearly half is thus outside our code.
+
+| Idea | Why not |
+|---|---|
+| Remember that a relay's certificate was verified | It saves about 8%. But a check that is quicker the second time lets a relay recognise a device, as it would for a bundle |
+| List the relays' own certificates in the trust root | The same saving, but each renewal would need a new trust root |
+
+**One write, not two.** An unprepared question stored its view, and then its draw, before it could ask for the bundle. The draw now rides in the view's write.
+That saves a sync, [0.5 to 0.6 ms](device-storage.md) on a virtual disk. The drill's phones keep their state in memory, so no figure of the drill shows it.
+
+Where such a question's time goes, at 200/s on six cores with no link (465 questions, one run):
+
+| Stage, µs | Median | p90 |
+|---|---|---|
+| Generator late, and the start of the call | 241 | 590 |
+| TCP and TLS | 2,003 | 2,678 |
+| The view's round trip | 402 | 793 |
+| Verifying it, drawing, and sealing the bundle's request | 367 | 546 |
+| The bundle's round trip | 719 | 1,447 |
+| Verifying it, and sealing | 534 | 735 |
+
+Little of that can overlap a round trip. The view's request already leaves with the handshake's last flight. Each verification must end before the next thing is sent.
+Only the outer layer's key agreements are free to move, and they are about 0.15 ms of a 9 ms wait, so they were left.
+
+**The view could come inside the handshake.** This answers both objections in the table above, and was not built. A relay would add a certificate to its chain, which TLS 1.3 tells clients to put up with,
+holding the view and the hashes of the last few dozen entries. A phone that is no further behind makes its own consistency proof, and never tells its tree size. That cuts five round trips to four:
+60 ms of 320 on the lossy link, and 0.4 ms in the drill. Against it, a view would be about 1 KB larger, which breaks the 6 KB of a refetch, and would come twice to a phone that is further behind, as in a rollout.
+The phone's first measure of its relay's round trip, which the view's request gives now, would need another source.
+
 ## Size, and the proxy
 
 A stripped android/arm64 program that uses all of `mobile/` is 7.3 MB, or 2.8 MB compressed. One that makes a single

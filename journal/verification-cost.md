@@ -86,3 +86,11 @@ The first IFMA version arranged the entries into lanes in Go, and that took four
 
 The addition formula is now our own code, in Go and in assembly. Both are compared with the library for every digit in every place, and fuzzed against `crypto/ed25519`.
 A table takes about twice as long to build, so a key gets one at its twelfth use. **An app that asks fewer than six questions in a process gains nothing from any of this.**
+
+## The thirteenth
+
+The quote's key is the seat's own, so it has no table, and it had come to cost nearly as much as the other twelve together. The ladder was refused above for its points of small order.
+Edwards addition has no such exceptions, and the same formula doubles. So four IFMA lanes double the key while the other four add it to the sum, one bit a step, in two rounds of multiplication.
+The equation and the encodings are the standard library's. Tests compare the two on points of small and mixed order and on unreduced keys, and a fuzzer on damaged signatures.
+
+`go test ./internal/sign -bench 'Verify/(standard|lanes)'`, on busy cores: 60, 54 and 52 µs became 28, 27 and 26. It needs IFMA and the base point's table, so servers that verify often and the drill gain, and no phone does.
