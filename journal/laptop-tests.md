@@ -31,6 +31,7 @@ To starve a test by a known amount, we ran it with the race detector and `GOMAXP
 | Two of the log's tests | [Slow replicas elected no leader](log-recovery.md#slow-replicas). The test's own client also dropped a connection after 3 s of silence, and does not retry | A slow replica's clock slows. The test's client waits |
 | "One witness is enough" went uncaught | The fork fooled only phones that had not seen the log's last entry. With the release logged after the attack began, the bug went uncaught on a quiet core too | `split_log` also offers an unwitnessed sequel, which caught it in that same case |
 | The drill's `TestRun`, with four race-built packages on one core | Its generator shed 9 questions, which rightly fails a run | `make test` runs the drill's tests alone |
+| Three broken builds went uncaught, with all of `e2e` on one shared core | The other builds were compiling during their drills, which shed about 300 questions or more | No build runs during a drill. The three were then caught on that core, without the rest of `e2e` |
 
 The log's two tests did not fail again by starving alone, even at 16, though they showed the same repeated elections. A delay added to the disk's writes is what reproduced the fault.
 
@@ -45,3 +46,4 @@ In three more runs at 14 it failed twice. Those failures came during collections
 A wrong guess was that collecting before each large question, with a larger heap goal, would keep collections out of it. Two runs of six failed all the same, and that change was dropped.
 
 The unit tests of the other packages, but for the simulations and the arithmetic, passed four at a time on one core.
+On one shared core, `e2e` did not end in 25 minutes, and one `blindlot up` of 16 nodes was not ready within its minute. Both are left.

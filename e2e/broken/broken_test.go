@@ -48,6 +48,9 @@ func (b bug) overlay(t *testing.T) string {
 	return "-overlay=" + write(t, "overlay.json", must(json.Marshal(map[string]map[string]string{"Replace": {file: changed}}))(t))
 }
 
+// machine lets builds overlap. A drill runs alone, since one that lacks CPU sheds the questions that would show a bug.
+var machine sync.RWMutex
+
 func build(t *testing.T, flags ...string) string {
 	if testing.Short() {
 		t.Skip("this starts a whole deployment")
@@ -56,14 +59,13 @@ func build(t *testing.T, flags ...string) string {
 	binary := filepath.Join(t.TempDir(), "blindlot-drill")
 	cmd := exec.CommandContext(t.Context(), "go", append(append([]string{"build", "-ldflags=-s", "-o", binary}, flags...), "./cmd/blindlot-drill")...)
 	cmd.Dir = root
+	machine.RLock()
+	defer machine.RUnlock()
 	if out, err := cmd.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
 	return binary
 }
-
-// oneDrill lets builds overlap, but not deployments.
-var oneDrill sync.Mutex
 
 // play runs the base workload with the given events, and returns the report and the exit status.
 func play(t *testing.T, binary, events string) (r report.Report, status int) {
@@ -78,9 +80,9 @@ func play(t *testing.T, binary, events string) (r report.Report, status int) {
 	w.Scales["test"] = scale
 	out := filepath.Join(t.TempDir(), "report.json")
 	cmd := exec.CommandContext(t.Context(), binary, "run", write(t, "workload.json", must(json.Marshal(w))(t)), "--scale", "test", "--report", out)
-	oneDrill.Lock()
+	machine.Lock()
 	text, err := cmd.CombinedOutput()
-	oneDrill.Unlock()
+	machine.Unlock()
 	if data, _ := os.ReadFile(out); json.Unmarshal(data, &r) != nil {
 		t.Fatalf("the drill left no report: %v\n%s", err, text)
 	}
