@@ -113,6 +113,9 @@ func (p *plan) next(f *fault, sent bool, now time.Time) (wait time.Duration, ok 
 	if sent && !moving || f.blame == blameBudget && !p.amongTheDead(now) {
 		wait = max(wait, p.spread(left))
 	}
+	if f.blame == blameSeat && p.attemptsLeft() == 1 && p.amongTheDead(now) {
+		wait = max(wait, evictionTime-now.Sub(p.firstStrike))
+	}
 	if !p.appDeadline && !p.since.IsZero() {
 		wait = min(wait, shortPatience-now.Sub(p.since))
 	}
@@ -120,7 +123,7 @@ func (p *plan) next(f *fault, sent bool, now time.Time) (wait time.Duration, ok 
 }
 
 // amongTheDead reports whether the question has just met dead seats in a row, as when a zone has failed.
-// It then moves without a pause, but keeps the last redraw until the manifest has had time to drop them.
+// It then moves without a pause, but keeps the last redraw and the last attempt until the manifest has had time to drop them.
 func (p *plan) amongTheDead(now time.Time) bool {
 	return p.moves > 0 && now.Sub(p.firstStrike) < evictionTime
 }

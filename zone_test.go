@@ -59,3 +59,17 @@ func TestAQuestionWithNoRedrawSoonFindsItsSeatBack(t *testing.T) {
 		}
 	})
 }
+
+// Gateways that have yet to notice still serve a dead seat's bundle, so each such seat costs an attempt.
+func TestTheLastAttemptWaitsForTheManifestToDropALostZone(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		evicted := time.Now().Add(2500 * time.Millisecond)
+		f.Gateway = func(r fabrictest.Request) error {
+			if r.Sealed && time.Now().Before(evicted) {
+				return problem.SeatUnavailable
+			}
+			return nil
+		}
+		within(t, 3*time.Second, func() { p.answer("q") })
+	})
+}
