@@ -145,6 +145,14 @@ since at 5,000/s they have 13 and 4. The fabric differs too.
 | Their ratio, which takes out the host's drift | 0.71, 0.69, 0.71 | 0.62, 0.61, 0.61 |
 | p99 added wait of warm text, ms | 79, 54, 74 | 34, 52, 42 |
 
+At `one_machine_tuned` itself, cut to 15 s with no events, the machine was never free of other work, and **no run passed**:
+
+| Commit | Other work, at the start | Generator, fabric, µs | Result |
+|---|---|---|---|
+| `d9142d5` | About five cores | 2,526, 2,634 | No error, but 5 s late at p99 |
+| `3b5af9f` | About ten | 2,793, 2,912 | 5% were shed |
+| `3b5af9f` | About five | 2,301, 2,569 | No error. Added wait 158 ms at the median and 811 at p99, with an eighth of the machine idle |
+
 A generator that has fallen behind costs a fifth more. In one run at 5,000/s beside other work, its clients' second requests took 8% of its time, their watchdogs 4% and collections 9%.
 
 ## Not measured in the first pass
