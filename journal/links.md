@@ -35,7 +35,7 @@ waits longer than before.
 - **Nodes push their state.** Bundles come from the gateway's memory, and a stale key, a dead seat or a full queue costs no spend and no trip.
 - **Each relay takes a slice of the gateways.** The first version chose the least busy, which spreads a relay's streams over every link
   and leaves nothing to batch. Feedback from gateways' loads would need no configuration, but streams last seconds and we feared herding. A
-  fixed slice cannot herd. Its weakness is that one hot relay makes one or two gateways hot.
+  fixed slice cannot herd. Its weakness is that one hot relay makes one or two gateways hot, so relays now [leave a slow one](spill.md).
 
 ## Not built
 

@@ -122,7 +122,7 @@ We wanted 900 cores or more, and had 730, nearly all in hosts of 8. So the layou
 Ten small hosts ran the log and witnesses. Of 2,300 µs an answer, relays took 1,173, gateways 471, nodes and platforms 456, issuers 156 and the ledger 39.
 
 The rows count 9,688 errors: 9,613 `busy:overloaded` and 75 deadlines. The first minute had 9,558, as the refetches began, and every later minute was within the limit.
-The report does not say how many refetches failed, or why. **We did not establish the cause, and made no second run.** What we saw:
+246,842 refetches failed. What we saw at the time:
 
 - **All three issuers ran out of open files**, at the hosts' limit of 20,000. Each logged it more than once, between 30 s and 335 s. The `peak.json` run had eight issuers.
   Choosing three by CPU alone was our mistake, though nothing ties it to the errors yet.
@@ -131,10 +131,7 @@ The report does not say how many refetches failed, or why. **We did not establis
 - Gateways' hosts were unevenly loaded, at 33,000 to 84,000 packets a second in the first minute. The busiest tunnel took 0.96 of the one core that it can use.
 - Waits were long before the rollout began. One of the nine hosts had a median of 100-240 ms then, so this layout had little to spare even for steady load.
 
-One thing that neighbouring relays share is [a slice of the gateways](links.md). A relay leaves its slice for a gateway that is silent or says that it is behind, but not for one whose
-network is slow, and refuses phones instead. A few saturated tunnels would then look like this. That is from reading the code, and is untested.
-
-The next run should have eight issuers or a higher limit on open files, and 39 gateways on hosts of their own.
+[A closer reading](spill.md) traced it to one gateway whose tunnel was full, and whose relays would not leave it. [The issuers' files](descriptors.md) were a separate fault.
 
 ## 10,000 nodes
 
