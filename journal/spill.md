@@ -15,7 +15,7 @@ We went back to each host's summary and counters, and worked out each relay's [s
 | A refetch gave up at its first refusal | 246,842 failed, or 4.9%, many on hosts where no question did. A question asks a second relay |
 
 The first failed question arrived at 7 s, so the refetches, from 20 s, made it worse and did not start it. The issuers' [descriptors](descriptors.md) were a separate fault.
-This entry is about the first three steps. Phones now leave a relay for any other, [the valve](admission.md) steers to the wait that engages it, and `Refresh` asks a second relay.
+This entry is about the first three steps. Phones now leave a relay for any other, admission steers to the wait that engages it, and `Refresh` asks a second relay.
 
 ## The design
 
