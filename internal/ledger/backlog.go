@@ -23,7 +23,7 @@ type backlog struct {
 	ration  atomic.Int64  // or 0 for no limit
 	crowded atomic.Uint64 // the bits of a float: the share of recent ticks in which it was used up
 
-	// These belong to the goroutine that calls tick.
+	// These are under the remote's lock.
 	work [workTicks]int
 	wary int // ticks until the ration ends
 }

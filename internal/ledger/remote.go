@@ -103,12 +103,12 @@ func (r *remote) watch(ctx context.Context, l *link.Link) error {
 		if answered {
 			ballots, owed, late = r.ballots, r.votes+len(r.waiting), 0
 		}
+		r.backlog.tick(waiting, late)
 		r.mu.Unlock()
 		if answered && waiting == 0 {
 			l.Notify(nil, core.AppendSpends(nil, r.shard, nil))
 		}
 		r.late.Store(!answered)
-		r.backlog.tick(waiting, late)
 		const patience = int(voteTimeout / probeInterval)
 		if late++; silent >= patience || late > 2*patience {
 			return errors.New("no answer in time")
