@@ -158,7 +158,7 @@ Power was cut for 5 s to one ledger host, then to all three, then to all log hos
 At first we blamed the generator, and a second run with five hosts for phones showed that to be wrong. Retries opened new connections, whose handshakes slowed the rest.
 [Early refusal](admission.md) cured it. The two rows had other hosts: the first lost 15-19% of its CPU to neighbours, and the second 3-5%.
 
-The second run recovered from every fault, but slowly for some: during a partition up to 2,200 questions were open, in place of 500, and the slowest took 25 s. We did not find out why.
+The second run recovered from every fault, but slowly for some: during a partition up to 2,200 questions were open, in place of 500, and the slowest took 25 s. We did not find out why, though [a frozen manifest](silence.md#a-zone-cut-off) gives waits as long.
 
 ## Sizing
 
