@@ -32,6 +32,7 @@ An entry's numbers are those of its day; [docs/performance.md](../docs/performan
 - [relay-front](relay-front.md): What phones connect to
 - [wake-ups](wake-ups.md): Paying for wake-ups
 - [server-cpu](server-cpu.md): Where the servers' CPU goes
+- [cold-memory](cold-memory.md): Cold memory, and a second processor
 - [overload](overload.md): Refusing overload at a node
 - [admission](admission.md): Admitting questions under overload
 - [tokens](tokens.md): Making blind RSA cheap

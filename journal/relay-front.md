@@ -42,7 +42,7 @@ and a reading against RFC 9112 found several that we had missed.
 
 ## Who writes a chunk
 
-At first the goroutine that read a link wrote all its chunks to phones, and a relay added links only by its rate of requests. A chunk costs 40 to 55 µs, so that
+At first the goroutine that read a link wrote all its chunks to phones, and a relay added links only by its rate of requests. A chunk costs 40 to 55 µs ([why](cold-memory.md)), so that
 goroutine was full at about 800 streamed answers a second, however many cores the relay had. We saw it when `peak` at 5,000/s was refused with a fifth of the machine idle.
 
 One relay, chat only, on 8 busy cores shared with the phones, 7 s a run. Each cell is p50 / p99 of the added wait in ms, and rows were run in turn with their neighbour:

@@ -17,7 +17,7 @@ small gains are given as shares of a profile, or as counts of system calls.
 
 | Change | Why | Seen |
 |---|---|---|
-| One processor while under half busy (`economy`): relay, gateway, node, platform, log | With a second one idle, the runtime wakes a thread for each packet | One pair at 1,600/s: relay 313 to 257 µs, gateway 342 to 294, node 385 to 284 |
+| One processor while under half busy (`economy`; [now three quarters](cold-memory.md)): relay, gateway, node, platform, log | With a second one idle, the runtime wakes a thread for each packet | One pair at 1,600/s: relay 313 to 257 µs, gateway 342 to 294, node 385 to 284 |
 | Readers give way before they flush | Connections that woke together share a write | Relay's sends an answer at 2,400/s: 5.03 to 4.10 |
 | Each distinct request head is parsed once | Phones are alike, so heads repeat byte for byte. There is still only net/http's parser | 10% of a relay's profile to 1.5% |
 | Ledger segments are filled a page at a time | After one 4 MB write, Linux caches the file in large pieces, and each sync walks every block of one | A sync alone: 105 and 87 µs to 77 and 65 |
