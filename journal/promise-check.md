@@ -87,7 +87,7 @@ None broke a promise. Each other workload passed once, as did the three judges.
 
 ## Left
 
-- **`faults-in-overload.json` failed in all four runs, three of them on errors, and is unchanged.** At 13 times its usual load, one core mostly gave 40 to 100 answers a second, against 110 before. Its usual load may itself be
+- **`faults-in-overload.json` failed in all four runs, three of them on errors.** [The causes were found later](admission.md#on-one-core-at-thirteen-times-the-load). At 13 times its usual load, one core mostly gave 40 to 100 answers a second, against 110 before. Its usual load may itself be
   near that core's limit, since the median wait was 87 to 125 ms before the surge. We have not shown that to be the cause. Its generator also ran out of file descriptors.
 - **A photo waited out its deadline, probably on a dead relay.** In `wrong-disks.json` one left 0.4 s before a relay lost power, and failed 24 s later with no second attempt.
   The client allows a second for each 32 KiB of a question, however fast the link, which would explain it.
