@@ -62,6 +62,7 @@ An entry's numbers are those of its day; [docs/performance.md](../docs/performan
 - [timing](timing.md): Testing our own arithmetic for timing
 - [specification-review](specification-review.md): Reading the code against its specifications
 - [speed-review](speed-review.md): Reading the changes that were made for speed and overload
+- [recovery-review](recovery-review.md): Reading the changes to failure detection, admission and the load generator
 - [end-to-end-tests](end-to-end-tests.md): Seeing that nothing was sealed
 - [fuzzing](fuzzing.md): Fuzzing the parsers
 - [laptop-tests](laptop-tests.md): The tests on four cores, without root
