@@ -20,7 +20,7 @@ func (g *Generator) newHooks() probe.Hooks {
 		Lend: func(ctx context.Context, epochs []uint32) (probe.Token, bool) {
 			a := sessionOf(ctx).asking
 			switch {
-			case a == nil || a.noTokens:
+			case a == nil || a.noTokens.Load():
 				return probe.Token{}, false
 			case a.abuse.token != nil:
 				return probe.Token{Epoch: epochs[len(epochs)-1], Bytes: a.abuse.token}, true
@@ -29,8 +29,9 @@ func (g *Generator) newHooks() probe.Hooks {
 		},
 		Surplus: func(ctx context.Context, tokens []probe.Token) {
 			issued := len(tokens)
-			if sessionOf(ctx).asking != nil {
+			if a := sessionOf(ctx).asking; a != nil {
 				issued++ // the one that the question kept
+				a.noTokens.Store(false)
 			}
 			g.tokens.add(tokens, issued)
 		},

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"larchmere.example/blindlot"
@@ -27,9 +28,10 @@ type asking struct {
 	rand *rand.Rand // for use before the question is asked, and after it has ended
 	spec engine.Spec
 
-	abuse    abuse
-	replay   replay // what will be made of it, if it is accepted
-	noTokens bool   // the phone has none that are still good, so it is lent none
+	abuse  abuse
+	replay replay // what will be made of it, if it is accepted
+	// noTokens says that the phone has none that are still good. It is lent none until it has bought a batch.
+	noTokens atomic.Bool
 
 	deadline time.Duration
 	cancel   context.CancelFunc
@@ -61,8 +63,8 @@ func (g *Generator) newAsking(q workload.Question, purpose record.Purpose) *aski
 	for _, e := range g.Plan.Events {
 		a.spec.Lure = a.spec.Lure || e.Mode == workload.AttractiveNodes && e.During().Contains(q.At)
 	}
-	a.noTokens = q.State == workload.FirstContact ||
-		q.State == workload.Stale && (q.Targeted || q.StaleAge > tokenKeyLife+time.Duration(a.rand.Int64N(int64(tokenKeyLife))))
+	a.noTokens.Store(q.State == workload.FirstContact ||
+		q.State == workload.Stale && (q.Targeted || q.StaleAge > tokenKeyLife+time.Duration(a.rand.Int64N(int64(tokenKeyLife)))))
 	if purpose == record.Ordinary && !q.Targeted && a.rand.Float64() < g.Plan.Tokens.Replayed {
 		a.replay = replay{planned: true, sameBytes: a.rand.IntN(2) == 0, after: workload.Seconds(g.Plan.Tokens.ReplayDelayS.Draw(a.rand)).Duration()}
 	}
