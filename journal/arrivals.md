@@ -28,6 +28,13 @@ A seat is expected for 5 s, and no longer once it has been reached, so a crash j
 ## The price
 
 A gateway cannot tell a phone that is ahead of its manifest from one that is behind. So a request for an unreachable seat that is out first makes it ask the log, which it does at most every 50 ms.
-That delays the refusal for an evicted seat by up to 50 ms and a round trip, or 300 ms while the log is down.
+That delays the refusal for an evicted seat by up to 50 ms and a round trip, or a second while the log is silent.
 
-Two tests in `internal/hop` bring a seat back at a new address, and with a connection that takes 300 ms. Both got `seat-unavailable` before. The hanging dial has no test, and no rollout at scale has counted redraws since.
+Two tests in `internal/hop` bring a seat back at a new address, and with a connection that takes 300 ms. Both got `seat-unavailable` before. The hanging dial has no test.
+
+The first test failed in 4 of 8 starved processes, for two reasons. The gateway gave the log only 300 ms, and now gives it the mirror's whole second.
+And the test took three refusals as proof that the gateway knew the seat to be out, though the stopped node caused those too.
+It now waits for the gateway's manifest. What it had shown by accident remains: a gateway that misses the whole of a seat's absence does not expect it, and if the node has also moved,
+refuses it for up to 3 s. To cover that, every request for a dead node would have to wait for the directory.
+
+The next rollout at full scale had 5,932 such attempts. Its 40 unannounced restarts would explain that many in 5 s, so it shows no gain either way.

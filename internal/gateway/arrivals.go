@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"maps"
 	"time"
 
@@ -57,10 +58,11 @@ func (s *seats) arrivals() (*manifest.Manifest, map[attest.Seat]time.Time) {
 	return m, expected
 }
 
-// await gives a seat that cannot be reached its chance. catchUp looks for a newer manifest.
-func (s *seats) await(number attest.Seat, catchUp func() bool) {
+// await gives a seat that cannot be reached its chance.
+func (s *seats) await(number attest.Seat) {
 	m, expected := s.arrivals()
-	if !listed(m, number) && catchUp() {
+	if !listed(m, number) {
+		_ = s.log.Refresh(context.Background()) // without an answer, the manifest at hand decides
 		_, expected = s.arrivals()
 	}
 	if _, ok := expected[number]; !ok {

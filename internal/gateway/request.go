@@ -240,7 +240,7 @@ func (q *request) reach(number attest.Seat) (*node, error) {
 		return nil, errSeatDown
 	}
 	q.awaitedSeat = true
-	q.wait(func() { q.seats.await(number, q.keys.catchUp) })
+	q.wait(func() { q.seats.await(number) })
 	return nil, nil
 }
 

@@ -15,6 +15,14 @@ import (
 func takeOut(t *testing.T, f *fabric, p *phone) {
 	p.recipient()
 	f.fleet.Log.Update(func(m *manifest.Manifest) { m.Seats[0].State = manifest.Out })
+	eventually(t, "the gateway had the manifest", func() bool {
+		for _, family := range must(f.envs[0].Metrics.Gather()) {
+			if family.GetName() == "blindlot_mirror_log_size" {
+				return uint64(family.GetMetric()[0].GetGauge().GetValue()) == f.fleet.Log.Size()
+			}
+		}
+		return false
+	})
 	f.stopNode()
 	for refusals := 0; refusals < 3; {
 		if _, err := p.send(exchange.BundleRequest(0)); errors.Is(err, problem.SeatUnavailable) {

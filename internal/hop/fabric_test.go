@@ -62,6 +62,7 @@ type fabric struct {
 	key      *ohttp.KeyConfig
 	ledger   *ledgertest.Cluster
 	gateways [2]serve.Endpoint
+	envs     [2]serve.Env // the gateways'
 	valves   [2]*valve
 	nodeAddr atomic.Pointer[string]
 	relayURL string
@@ -163,7 +164,7 @@ func newFabric(t testing.TB, nodeConfig string) *fabric {
 		cfg := gateway.Config{Config: common, KeySeed: f.file(hex.AppendEncode(nil, f.seed[:])), Mirror: follow, Ledger: f.ledger.Client}
 		f.stopGateway[i] = f.run(func(ctx context.Context) error { return gateway.Run(ctx, cfg, env) })
 		eventually(t, "a gateway was ready", func() bool { return env.Readiness() == nil })
-		f.gateways[i], f.valves[i] = e, newValve(t, e.Addr)
+		f.gateways[i], f.envs[i], f.valves[i] = e, env, newValve(t, e.Addr)
 		e.Addr = f.valves[i].addr
 		throughValves = append(throughValves, e)
 	}
