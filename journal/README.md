@@ -75,5 +75,6 @@ An entry's numbers are those of its day; [docs/performance.md](../docs/performan
 - [drill-hosts](drill-hosts.md): One drill on many machines
 - [separate-machines](separate-machines.md): Runs on separate machines
 - [promise-check](promise-check.md): Checking every promise on the final code
+- [replaced-workloads](replaced-workloads.md): Two failed workloads, and whether they were wrong
 - [hostile-at-scale](hostile-at-scale.md): The hostile workload on 2,000 nodes
 - [first-fault-runs](first-fault-runs.md): The first fault runs
