@@ -2,98 +2,133 @@
 
 ## Problem
 
-The tests were written beside the code. Since the [first check](#the-first-check) that code gained load shedding, copies of a question through a second
-relay, its own HTTP transport and its own signature checks. This check starts from the design, the README and the manual, aims new workloads at those
-parts, and adds judges that do not take the client's word.
+The tests were written beside the code. Since the [second check](#the-second-check) that code gained a relay's pulse, moves between gateways, new admission,
+a reserve of descriptors, changes to rollouts and the log's clock, one write for a view and its draw, and another signature check. This check starts from the design,
+the README and the manual. It aims new workloads at those parts, and adds a judge for promises that no check had covered. The checker, a model, wrote none of the product.
 
 ## Result
 
-**No promise was broken on `1d9526b`**, on one machine or on sixteen. **One workload failed**, on errors after an overload.
+**No promise was broken on `fe4cb46`**, the last commit that changed behaviour, on one machine or on sixteen. **Two workloads failed**:
+`dead-relays.json` on missed deadlines, and `hosts-outages.json` because its generator ran out of CPU. Each line below is one run, and none is left out.
 
-**Nor was one broken on `e9a03a3`**, the last commit that changed behaviour. It only makes `up` and the drill [wait longer at their start](end-to-end-tests.md#ready-too-soon), so every server and the client are as on `1d9526b`.
-The runs on one machine were repeated on it, but for the one with withheld bundles. Those on sixteen machines were not. The drills had the same verdicts, and the tap, both black boxes and the upgrade script found no violation.
-`faults-in-overload.json` failed a fourth time: it had no error after the surge, but an attack again found nothing to act on.
-
-| Run on `1d9526b` | Questions | Faults | Outcome |
+| Run on `fe4cb46` | Questions | Faults | Outcome |
 |---|---|---|---|
-| 16 machines, faults from outside | 47,213 | Real power loss on single hosts, on all ledger hosts, on all log hosts, and on those and all front hosts together. Seven returns with old or wiped disks. Three pauses, a two-way and a one-way partition | Passed, with no error. 18 releases were acknowledged and kept. Of 39,662 replayed tokens, 38,977 were refused as spent, and the rest met an outage |
-| 16 machines, `hosts-stutter.json` | 36,718 | 54 pauses, 5 wrong disks, 4 attacks, a rollout. The front hosts lost 1% of packets, and repeated and reordered others | Passed. All 606 errors were the targets' |
+| 16 machines, `hosts-outages.json` | 56,101 | Real power loss on single hosts, on all ledger hosts, and on all ledger, log and front hosts together. Seven returns with old or wiped disks. Four pauses, a one-way and a two-way partition | **Failed.** After the last outage the generator, on four cores, shed 42 questions and 1,057 bad requests. Both rows held. 4 other errors |
+| The same, with eight cores for the generator | 56,101 | The same | Passed, which does not clear the first run. 6 errors, all after faults began to overlap. 15 releases were acknowledged and kept. Of 46,279 replayed tokens, 45,660 were refused as spent, and the rest met an outage |
+| 16 machines, `hosts-limping.json` | 37,899 | 32, a rollout and 4 attacks. The front hosts lost 0.7% of packets, and repeated and reordered others | Passed. All 679 errors were the targets' |
+| `dead-relays.json` | 9,101 | 12 | **Failed.** 5 questions missed their deadline, where one may |
+| The same, [by a second reader](replaced-workloads.md#one-more-run) | 9,100 | 12 | Passed, with that one |
+| `relays-in-turn.json` | 20,659 | The same 12, 18 s apart | Passed, with no error |
+| `limping-gateways.json` | 16,881 | 96, and 3 attacks | Passed. 255 errors, and none of an untargeted phone in the 71 s that its rows cover |
+| `three-surges.json` | 43,861 | 6 | Passed. 1,117 errors, and none in the rows' windows, from 18 s after each surge |
+| `two-rollouts.json` | 17,106 | 31, two rollouts and a revocation | Passed, with no error |
+| `wrong-disks.json` | 16,727 | 22 | Passed. One error, as the whole ledger lost power |
+| `faults-in-overload.json` | 114,820 | 10, and 3 attacks | Passed. 89,000 errors at 13 times the usual load, and none in the last 23 s |
+| `silent-machines.json` | 7,037 | 6 | Passed, with no error |
 | `stutter.json` | 15,799 | 111 pauses | Passed, with no error |
-| `wrong-disks.json` | 16,727 | 22, with a rollout, a rotation and a revocation | Passed, with the [one error](#left) that a row allows |
-| `attacks-in-faults.json` | 17,173 | 50, and 10 attacks | Passed. 1,676 errors, and none of an untargeted phone in the 104 s that its row covers |
-| `busy-nodes.json` | 18,785 | 19, and 2 attacks | Passed. 11,067 errors in the overload and its wake, and none in the last 15 s |
-| `attacks-in-overload.json` | 67,889 | 17, and 4 attacks | Passed. It answered 370 to 580 a second while it shed. 24,424 errors, and none in the last 18 s |
-| Bundles withheld during overload | 68,635 | The attack alone | Passed. 683 of 5,210 draws met a bad seat: 1.005 times the fair share |
-| `faults-in-overload.json` | 118,173 | 10, and 3 attacks | **Failed.** 3.4% errors from 30 s after the surge, against 0.1%. Two attacks found nothing to act on |
-| The first row's timeline, on loopback | 11,399 | Kills for power loss, a pause for one partition | Passed, with no error |
-| The tap | 7,349 | 226 on processes, and 6,921 disturbed or forged replies | No violation. 539 of 9,929 attempts had a copy |
-| The black box | 4,401 runs of `ask`, 562 chats | 280 | No violation. 7 streams were cut, each with an error |
-| The same, starting on `4bae77e` | 4,044 runs of `ask`, 614 chats | 268. Each restart upgraded a server, and both releases' `ask` shared each device | No violation. 6 streams were cut |
-| Folders left by `4bae77e` | 30 devices | Every process killed | All opened whole |
+| `attacks-in-faults.json` | 17,173 | 50, and 10 attacks | Passed. 1,715 errors, and none of an untargeted phone in the 104 s that its row covers |
+| `attacks-in-overload.json` | 62,684 | 17, and 4 attacks | Passed. 1,591 errors, and none in the last 18 s |
+| `busy-nodes.json` | 19,032 | 19, and 2 attacks | Passed. 11,923 errors, and none in the last 15 s |
+| The tap | 5,562 | 221 on processes, and 5,548 disturbed or forged replies | No violation |
+| The tap, with servers and nodes of `ab1a019` | 2,702 | 97, and 2,686 | No violation |
+| The black box | 4,489 runs of `ask`, 527 chats | 261 | No violation. 6 streams were cut, each with an error |
+| The same, starting on `ab1a019` | 4,895 runs of `ask`, 635 chats | 310. Each restart upgraded a server, and both releases' `ask` shared each device | No violation. 8 streams were cut |
+| The short-lived cluster | See [below](#the-judges) | 65, and two outages | No violation |
+| Folders left by `ab1a019`; by `4bae77e` | 30 devices each | Every process killed | All opened whole |
 
-The sixteen were virtual machines of 1 to 4 cores, with 27 nodes at 210 questions a second. The other drills ran at `small`, on four or five cores each
-of a busy 32-core machine. The drill's checker found nothing under any of its 13 keys in any of them, the failed one included.
-
-The run with withheld bundles was added because one slice of `attacks-in-overload.json` had 20 of 81 draws on bad seats, where 11 are fair and 27 allowed.
-With 64 times as many draws there was no bias.
+The sixteen were virtual machines of 1 to 8 cores, with 36 nodes at 260 questions a second. The other drills ran at `small`, on four cores each of a
+busy 32-core machine. The seven workloads from `wrong-disks.json` down are older than this check, and unchanged. The drill's checker found nothing under any of its 13 keys in any run.
 
 ## The judges
 
 The drill's checker takes draws and seals from the client's own reports, verifies no signature, bounds redraws only over a whole run, and reads no memory.
-It also cannot see the ledger accept the same bytes twice, since the node refuses the second, and that is just what a copy is. Three programs, which are not kept, cover these.
+It also cannot see the ledger accept the same bytes twice, since the node refuses the second. Four programs, which are not kept, cover these.
 
 **The tap** stands between 24 real clients, on their default transport, and the relays of `blindlot up`. It holds the gateways' seed and opens the outer layer
 with the standard library, so it sees each seat, token and verdict. It holds, drops, cuts, flips, swaps and repeats replies, says "unspent" of spent tokens, forges
-sealed refusals, and replays a quarter of all questions. The nodes front a model server that notes each run and names it in each chunk.
+sealed refusals, and replays a quarter of all questions. It sends pulses that go on, stop or flood. The nodes front a model server that notes each run and names it in each chunk.
 
 **The black box** judges only what `ask --json`, `proxy` and `release` print, against the log's tiles, which it hashes and parses itself. Ledger, log, witnesses,
 front servers and nodes each have a loop of kills, pauses and wrong disks, while a release is rolled out and the old one revoked.
 
-**The upgrade script** compares what the last release wrote with what this one reads.
+**The short-lived cluster** has token keys of 20 s, gateway keys of 17 s, a quota of 200, and 700 descriptors a process. Its servers return with disks from several epochs ago.
+Its judge holds the hardware authority's key and the offline keys, and gives real clients a transport that forges and a storage that fails.
+
+**The upgrade script** compares what an earlier release wrote with what this one reads.
 
 | Promise | Checked by the drill, and by |
 |---|---|
 | P1. A phone seals only to logged software, or refuses | Black box: each answer's seat and measurement are in the manifest under its checkpoint, and the digest shows which release really answered |
-| Five of seven witnesses, and the log's key, must sign | Tap: 12,362 views with four good cosignatures or a bad log signature were refused, and 4,080 with five were taken |
+| Every check of a bundle counts | Short-lived: 555 phones were offered bundles with one of 15 things wrong, on fetching or after a stale key, and sealed to none. 163 were offered sound ones, and all sealed. Some keys and signatures had parts of small order, with `crypto/ed25519` as the judge |
+| Five of seven witnesses, and the log's key, must sign | Tap: 15,683 views with four good cosignatures or a bad log signature were refused, and 5,242 with five were taken |
 | Nothing is sealed under a stale manifest, or below the floor | Tap: no question left such a phone, even with a draw prepared before its clock moved 11 minutes |
+| Installed apps follow a successor of the trust root, and only a signed one | Short-lived: one signature published nothing. 210 views with a successor altered or left out were refused. Phones that slept through two successors obeyed the second, which cut a manifest's life to 30 s |
+| Questions flow while the log is down, until the manifest expires | Short-lived: the log, and later three witnesses, stopped for 40 s. No question asked in the first 17 s failed, and none left a phone after 31 s. 482 ended in `stale-log`, and none failed from 12 s after the restart |
 | A revoked release is unused 30 s later | Black box, and `seals_to_revoked` |
 | P2. Checkpoints are consistent, and an acknowledged release survives | Black box: each is a prefix of the final log, and none went back. 40 of 40 releases survived |
-| P3. A token is accepted once | Tap: none had two verdicts that show a yes, of 8,552. Black box: 443 copied devices each needed another token after the ledger was damaged, and none of 44 races had two winners |
+| P3. A token is accepted once | Tap: none had two verdicts that show a yes, of 9,632. Black box: 480 copied devices each needed another token after the ledger was damaged, and none of 39 races had two winners |
+| A token lasts one to two lives of its key, and no old disk reopens an epoch | Short-lived: 1,496 spent tokens and 1,496 altered ones were refused. Of as many unspent ones, none expired within 17 s or was taken after 50 s. All 374 questions were answered while keys rotated |
+| Issuers together sign no more than the quota | Short-lived: 228 accounts asked all three at once while issuers and ledger restarted. They got 168 to 200 tokens each, and a phone was then told `quota-exceeded` |
 | No inference is unpaid | Tap: no question ran more often than it had tokens |
-| P4. A question has one free draw, and the budget never holds more than 4 | Tap: the seats on the wire fit the budget after every question, across restarts of the app and questions asked again. Black box: χ² of 13.7 and 8.1, with 15 degrees of freedom |
-| A copy is the same attempt, and nothing marks a device | Tap: a copy had the same seat and token, and went to one more relay at most. No token served two questions. No other header was sent |
+| P4. A question has one free draw, and the budget never holds more than 4 | Tap: the seats on the wire fit the budget after every question, across restarts of the app and questions asked again. Black box: χ² of 26.2 and 15.1, with 15 degrees of freedom. Its three earlier runs gave 7.8, 17.6 and 13.5, so 80.2 in all with 75 |
+| A draw and a token are stored before they are used | Short-lived: 1,932 saves failed, before or after the write. In 7,375 requests every seat had been stored and every token removed, and the budget held |
+| A copy is the same attempt, and nothing marks a device | Tap: a copy had the same seat and token, and went to one more relay at most. No token served two questions. The only new headers were the pulse's two, which are constant |
 | P5. One right answer, or a typed error | Tap: each answer was one whole run of its own question, and each broken one the start of one. Black box: every digest was computed again |
-| Nothing holds a question | No file had the marker. Nor had the memory of any server or restarted node, where 15 of 16 nodes had it before their restart |
-| Recovery needs no operator | Every restarted server became ready, and none died unprovoked. After overload this held in two workloads of three |
+| Nothing holds a question | No file had the marker. Nor had the memory of any server or restarted node, where 27 of 32 nodes had it before their restart |
+| Idle connections keep nobody out | Short-lived: relays, issuers and a witness each took 2,100 connections that were left open. All stayed ready, and 103 new phones were answered meanwhile |
+| Recovery needs no operator | Every restarted server became ready, and none died unprovoked. All four workloads with an overload recovered from it |
 | Stored formats stay readable | Wallets and budgets were equal, old tokens were taken and spent ones refused, the log extended the old one, and receipts verified. A retired seat and a revoked release stayed so |
 
-**They can fail.** Builds with up to eleven bugs made the tap report a token accepted twice or on two questions, an unpaid run, an overspent budget, a false count of attempts,
-a cut answer, a header, plaintext, a forged view, and a seal below the floor. The black box caught its lost releases, replays, races, cut streams and plaintext,
-and five forged lines in its record. The upgrade script caught a damaged state, an altered log and an accepted token. We did not make these fire: a call that never returns,
-a copy that differs, the moved clock, the revoked release, and the checks of recovery.
+**They can fail.** Builds with planted bugs made the short-lived cluster's judge report a seal to another seat's certificate or to a badly signed quote, a seal under a stale manifest, a token accepted twice,
+an exceeded quota, a draw or token not stored, an overspent budget, and a successor with one signature. It missed a comparison of signatures that skipped the last byte of R:
+changing that byte also changes the challenge, and we forged no signature for it. We did not make its checks of a token's life or of descriptors fire.
+The other three judges were tried against planted bugs in the second check, and not again.
 
 ## Runs before the final commit
 
-None broke a promise. Each other workload passed once, as did the three judges.
+None broke a promise.
 
-| Run | Commit | Failure |
+| Run | Commit | Outcome |
 |---|---|---|
-| `faults-in-overload.json` | `b86953c` | 3.4% errors after the surge, which it took 30 s to recover from. The generator shed questions, and an attack found nothing to act on |
-| The same | `bc7598c` | 0.86% errors. It recovered in 15 s. Two attacks found nothing |
-| `stutter.json` | `434cc5a`, about | 69% failed, nearly all shed by a generator that shared its four cores with a test suite and fuzzers. The file also paused one machine twice at once, and was [corrected](speed-review.md) |
-| `wrong-disks.json` | The same | Stopped at its start, for want of cores |
-| `wrong-disks.json`, and the timeline on loopback | `b86953c` | The generator fell 2 s behind as a whole cluster restarted on its cores, and shed 324 and 92 questions. It has since been given longer to work off a burst |
-| The upgrade script | `b86953c`, about | Its own mistake: copies of devices spent their originals' next tokens. It was [corrected](speed-review.md) |
+| Each one-machine run above but `dead-relays.json`, once, and `hosts-limping.json` on loopback | `6ee7f24` | Passed |
+| `dead-relays.json` | `6ee7f24` | **Failed**, with 11 missed deadlines in 9,102 |
+| `uneven-rollout.json` | `6ee7f24` | **Failed**, with no error. It ordered a second rollout before the first had ended, and the drill went on waiting for the first |
+| `dead-relays.json`; `hosts-outages.json` on loopback | `e9da749` | **Failed.** Their generators shared four cores with other tests, and shed 6,869 and 1,493 requests |
+| `limping-gateways.json`; `hosts-outages.json` on loopback | `e9da749`; `6ee7f24` | Stopped in their first minute, to free the cores |
+| The short-lived cluster, three times; the tap | `e9da749` | The judges' own mistakes: a misread state record, a replay of the wrong token, and the pulse's second header taken for a mark. The third run of the first, of its token phase alone, was clean |
+| Both upgrades, and the black box starting on `ab1a019` | `e9da749` | No violation |
+
+We judged both files that failed on `6ee7f24` to be wrong, and wrote replacements. **For `dead-relays.json` that was a wrong guess.** Each lost question had met two or three faults,
+but most met the last only because they had been slow to leave an earlier one. [A second reading](replaced-workloads.md) rejected that replacement, and accepted `two-rollouts.json`.
+
+That run also showed a fault in the drill. A phone without tokens gave its batch to the pool and was lent none, so each lost attempt sent it back to the issuer. `16c4674` fixed that.
 
 ## Left
 
-- **`faults-in-overload.json` failed in all four runs, three of them on errors.** [The causes were found later](admission.md#on-one-core-at-thirteen-times-the-load). At 13 times its usual load, one core mostly gave 40 to 100 answers a second, against 110 before. Its usual load may itself be
-  near that core's limit, since the median wait was 87 to 125 ms before the surge. We have not shown that to be the cause. Its generator also ran out of file descriptors.
-- **A photo waited out its deadline, probably on a dead relay.** In `wrong-disks.json` one left 0.4 s before a relay lost power, and failed 24 s later with no second attempt.
-  The client allows a second for each 32 KiB of a question, however fast the link, which would explain it.
-- Not checked: speed, the ledger at 100 million tokens, successors of the trust root, key epochs that expire by themselves, quota, a log outage longer than a manifest's life,
-  forged bundles beyond the drill's, the mobile binding, real model servers, and linking by time or size.
-- The tap, the black box and overload ran on one machine only, and no run had more than 37 nodes.
+- **`dead-relays.json` failed in two of its three runs on adequate cores, and is unchanged.** In the last, each of the five was a warm question with a slow first output that lost two or three attempts.
+  A silent gateway costs 1.5 s once padding has begun the reply, a relay that goes silent in the middle of an answer costs 2 s, and the node's work so far is lost with the attempt.
+- On sixteen machines, one question whose seat was cut off waited 15 s for that same seat. An empty redraw budget would explain it, but its history was not kept.
+- The drill calls a rollout that another has replaced "never finished".
+- Not checked: speed, the ledger at 100 million tokens, quota across midnight, successors that change the log's key, a witness or the hardware authority,
+  the mobile binding, real model servers, and linking by time or size. Keys and manifests expired after seconds, not after their default lives.
+- The four judges and overload ran on one machine only, and no run had more than 37 nodes.
+
+## The second check
+
+It ran on `1d9526b`, on one machine and on sixteen, and again on one machine on `e9a03a3`. It brought the tap, the black box, the upgrade script, `hosts-stutter.json`
+and six of the seven older workloads above, and found no broken promise. With bundles withheld during an overload, 683 of 5,210 draws met a bad seat: 1.005 times the fair share.
+
+| What it found | Cause and fix |
+|---|---|
+| `faults-in-overload.json` failed in all four runs. Three had 0.86% to 3.4% errors after the surge, against 0.1%, and in each an attack found nothing to act on | [Admission](admission.md#on-one-core-at-thirteen-times-the-load) |
+| A photo sent 0.4 s before a relay lost power failed 24 s later, with no second attempt | [The pulse](silence.md) |
+| `stutter.json`, `wrong-disks.json` and a timeline on loopback failed on starved cores, where the generator shed questions | The generator got longer to work off a burst. `stutter.json` also paused one machine twice at once, and was [corrected](speed-review.md) |
+| The upgrade script's copies of devices spent their originals' next tokens | Its own mistake, also [corrected](speed-review.md) |
+
+Builds with up to eleven bugs made the tap report a token accepted twice or on two questions, an unpaid run, an overspent budget, a false count of attempts,
+a cut answer, a header, plaintext, a forged view, and a seal below the floor. The black box caught its lost releases, replays, races, cut streams and plaintext,
+and five forged lines in its record. The upgrade script caught a damaged state, an altered log and an accepted token. We did not make these fire: a call that never returns,
+a copy that differs, the moved clock, the revoked release, and the checks of recovery.
 
 ## The first check
 
@@ -108,5 +143,5 @@ A device's state lost no acknowledged save in 304 kills and 150 power cuts on ex
 | A question kept resending its token to a shard with no quorum | It now tries another token |
 | `troubled-rollout.json` failed once, with 37% errors in its first 52 s | The load average was over 200 and the generator 7 s late. We blame the machine, and have not proved it |
 
-Its black box mistook `live_seats` for the count under the answer's checkpoint, and was then made to accept any earlier manifest's. This one wants a manifest
+Its black box mistook `live_seats` for the count under the answer's checkpoint, and was then made to accept any earlier manifest's. The present one wants a manifest
 between the device's last answer and this one, in which the seat is live.

@@ -50,6 +50,17 @@ No workload changed. The client's tests and mock of `ab1a019` were also run agai
 | A host's nodes share one binary | Fair, since a real node shares its caches with no other. It lowers the nodes' measured CPU, so figures from before it do not compare. The platform still checks the copy's seals and digest |
 | Few spare lines to issuers; a shed refetch fails the run | As strict; stricter |
 
+## Three later commits
+
+Another reader, also a model, checked these on `fe4cb46`.
+
+| Change | Verdict |
+|---|---|
+| `fe4cb46`: `takeOut` in `internal/hop` waits until the gateway has the manifest that takes the seat out | As strict for what the tests claim. Both passed 10 times of 10. Both failed 10 of 10 when the gateway expected no seat, and also when it only did not ask the log. They still pass without `hasten`, so nothing here tests that. They no longer meet a gateway that missed the whole absence, which [stays unmended](arrivals.md#the-price) |
+| The same: the gateway gives the log a second | Sound by reading. Calls share one round, and it ends by itself. No test sets the time |
+| `16c4674`: a cold phone borrows once it has bought a batch | Right. It still waits for its own first batch, and one that does not verify is dropped before lending starts. In one run of `relays-in-turn.json` on each side, the p99 added wait at first contact went from 6.8 to 2.5 s, and that of warm phones from 3.7 to 3.3 s. It has no test of its own |
+| `4da6a39`: huge pages are asked for in pieces | Right. Every page touched lies inside one piece, and the last 64 MiB at most go without advice. No check changed. Its test passes, and fails on the old code with 960 MB touched |
+
 ## Left
 
 - The platform's code for adopting a shared binary is in the product, and only the drill uses it.
