@@ -10,12 +10,12 @@ import (
 var garbage []byte
 
 func TestAskingForHugePagesTouchesOnlyWhatIsNeeded(t *testing.T) {
-	peak := func() int64 {
+	peak := func() int {
 		var usage unix.Rusage
 		if err := unix.Getrusage(unix.RUSAGE_SELF, &usage); err != nil {
 			t.Fatal(err)
 		}
-		return int64(usage.Maxrss) << 10
+		return int(usage.Maxrss) << 10
 	}
 	for size := 16 << 20; size <= 64<<20; size *= 2 { // the heap's free end has then been used
 		garbage = make([]byte, size)
