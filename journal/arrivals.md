@@ -37,4 +37,4 @@ And the test took three refusals as proof that the gateway knew the seat to be o
 It now waits for the gateway's manifest. What it had shown by accident remains: a gateway that misses the whole of a seat's absence does not expect it, and if the node has also moved,
 refuses it for up to 3 s. To cover that, every request for a dead node would have to wait for the directory.
 
-The next rollout at full scale had 5,932 such attempts. Its 40 unannounced restarts would explain that many in 5 s, so it shows no gain either way.
+The next rollout at full scale had 5,932 such attempts. They seem to be its 40 unannounced restarts: on the 47 hosts that we looked at, 4,777 first attempts failed in those last 40 s, and under 80 in any other minute without a crashed gateway.

@@ -74,6 +74,18 @@ and at 2,400/s from 82, 20 and 38 to 37, 25 and 27.
 The saturated row is worse, and the cause is not established. The generator was hundreds of milliseconds late. It is not the rule for processors: minutes later `9743841` gave
 333, 529 and 216 ms with the old rule, and 217, 389 and 118 with the new.
 
+## Near saturation
+
+We compared `ab1a019` with the last code, `fe4cb46`, once more, with a new seed and 12 s scored (`short`: 10 s). They ran in turn. No question failed.
+
+| Workload | Fabric µs, `ab1a019` | `fe4cb46` | p99 wait in ms, `ab1a019` | `fe4cb46` |
+|---|---|---|---|---|
+| `peak`, 1,200/s | 5,193, 4,697, 4,945 | 4,355, 4,417, 4,887 | 15.4, 13.6, 15.0 | 13.6, 14.1, 23.9 |
+| `peak`, 3,400/s | 3,939, 3,745, 3,822 | 3,547, 3,615, 3,586 | 893, 718, 13,877 | 1,647, 124, 73 |
+| `short`, 7,500/s | 1,775, 1,744, 1,751 | 1,675, 1,679, 1,700 | 599, 569, 583 | 773, 1,192, 278 |
+
+The CPU gain shrinks to 4-6% as the machine fills, perhaps since queues then make batches for the old code too. The two commits' waits overlap in every row, so no gain in them is shown.
+
 ## Why a machine with idle cores is slow
 
 At 4,000/s the p99 wait was 120 to 330 ms **with a quarter of the cores idle**. A trace of context switches showed five or so busy threads of phones and relays queued on one core,

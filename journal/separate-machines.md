@@ -133,6 +133,48 @@ The rows count 9,688 errors: 9,613 `busy:overloaded` and 75 deadlines. The first
 
 [A closer reading](spill.md) traced it to one gateway whose tunnel was full, and whose relays would not leave it. [The issuers' files](descriptors.md) were a separate fault.
 
+### The second run at 60,000/s
+
+`a887dd7`, on 110 hosts and 671 cores, which was what we could afford: 63 of 8 cores for phones, relays and nodes, 30 gateways and 5 issuers of 4 cores, and 6 ledger replicas of 3.
+**The workload failed again, this time in the generator.** No promise broke, and none of the 24,036,158 questions that were asked failed.
+
+| | All 63 hosts for phones | The 47 whose generator was sound | Limit |
+|---|---|---|---|
+| Questions; failed | 24,116,389; 80,231, all shed by the generator | 18,042,834; 0 | |
+| Errors in the worst minute | **2.3%** in the first, and 0 in the others | 0 | 0.01% |
+| Refetches that failed | 5,585 shed, and 1 refused | 0 | |
+| Refetch, p99 | **5,485 ms** | 260 ms | 500 ms |
+| The rollout took | 257 s | | 310 s |
+| Stretch: warm text p99, by minute | 10,002, 371, 332, 389, 392 ms | 408, 349, 342, 383, 389 ms | 20 ms |
+| Generator late, p99 | 6,660 ms | 210 ms | |
+
+The second column is no pass: we chose those hosts afterwards, by their memory, and the others sent less than their share for up to a minute.
+
+**The generator's fault.** Free memory fell to 23 GB on 47 hosts. On 16 it fell to 12 GB, at a steady 250 MB a second on the two that we traced, until 20 and 40 s. Fourteen of those 16 shed questions, and no other host did.
+To ask for huge pages, the generator allocated its whole future heap, up to 16 GB, at once. Go clears all of an allocation if any part of it was used before, which depends on where earlier garbage lay.
+Until that ended, the generator had three processors and no collector. A test now shows it, with 961 MB touched of a gigabyte in ten runs of ten. The heap is now asked for in pieces.
+The run was not repeated.
+
+**The product's fault did not recur.** Gateways answered from 750 to 2,830 questions a second, on hosts whose speeds differed by a factor of 1.9. At the median, a relay sent 21% of its requests outside its slice.
+No tunnel averaged more than about 0.8 of its core. 95 attempts were refused as overloaded, against 8,202, and no issuer was seen with over 4,339 files. The layout was better too, so the code cannot have all the credit.
+
+An answer took 2,306 µs: relay 1,143, gateway 488, node and platform 479, issuer 150, ledger 42. Relays took 37 GB in all, against 25 GB in the `peak.json` run.
+
+### What sets the wait there
+
+Hosts in the path had little to spare: at the median, those of phones were 33% idle, gateways 36%, issuers 30% and the ledger 41%. One relay's pings to its gateways took about 15 ms, where an idle pair takes 3.
+Just before that run we had varied one thing. `rollout.json` was cut to 30 s with no events, at 3,000/s on 102 nodes and three gateways, with one run each:
+
+| Code | Hosts for phones, relays and nodes | Their idle time | Processes of phones on each | Median wait | p99 | Chunk, p99 | Generator late, p99 |
+|---|---|---|---|---|---|---|---|
+| `ab1a019` | 3 | 30% | 2 | 18.8 ms | 141 ms | 57 ms | 58 ms |
+| `98dc85a` | 3 | 30% | 2 | 19.5 ms | 184 ms | 131 ms | 31 ms |
+| `98dc85a` | 3 | 30% | 1 | 15.4 ms | 165 ms | 83 ms | 104 ms |
+| `98dc85a` | 6 | 68% | 1 | 10.8 ms | 78 ms | 35 ms | 1.4 ms |
+
+Twice the cores under the same load halved the p99, so **queues for the cores of shared hosts** are about half of it, or more. The rest is the network's 3 ms a trip, and stalls that we did not trace.
+On these busy hosts the newer code's tail was no shorter than the older's, and may be longer. [On one machine](cold-memory.md#near-saturation) the comparison is mixed too.
+
 ## 10,000 nodes
 
 `peak.json` with its crashes, at 2,000/s on 29 hosts: 10,000 node processes on eight of 4 cores, three gateways, and log replicas of one core. Each run asked 483,325 questions, with no error or broken promise.

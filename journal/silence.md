@@ -120,4 +120,4 @@ A first version, which told warm phones the plain mean of warm-up, made 3.138 re
 - Slow first outputs cost the relay up to three more writes each. HTTP/2 and stock relays send no pulse, so there they cost a check.
 - A relay that pauses for 0.4 to 2 s now costs tokens where it cost only time: `stutter.json` lost 141 attempts to relays in 15,800 questions.
 - A relay's crash still sends all its open streams to the others at once. Spreading them out would only make those users wait.
-- Most waits of 4 to 9 s are cold phones. The drill leaves them one token, so a second attempt takes the random pauses on the way to the issuer.
+- Most waits of 4 to 9 s in these runs were cold phones. The drill left them one token, so a second attempt took the random pauses on the way to the issuer. `16c4674` fixed that.

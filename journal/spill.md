@@ -89,6 +89,6 @@ On loopback, Linux acknowledged each of 20 packets sent 150 ms apart, whatever `
 
 ## What is left
 
-- No run on separate machines is in these numbers, and none has a zone with several real gateways. Loss alone was only simulated.
+- One [run at full scale](separate-machines.md#the-second-run-at-60000s) has followed. No question that was asked failed, but its layout was better too. Loss alone was only simulated.
 - A relay sees the way to a gateway, and not the gateway's way to its nodes. A slow link for photos alone shows only if it delays text too.
 - A relay whose own network is full sees every gateway as slow, and refuses. That is right, but near relays then send their phones through the same full tunnel.
