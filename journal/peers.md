@@ -91,7 +91,7 @@ perhaps because busy cores batch more and sleep less. And that the peers' defaul
 
 ## After the second round of tuning
 
-The same sitting was repeated on `e9a03a3`, with fewer rates: [the figures](../docs/performance.md#beside-its-peers). Both targets are still missed.
+The same sitting was repeated on `e9a03a3`, with fewer rates. Both targets were still missed, at 0.20 to 0.34 of OpenPCC and 2.3 times Cloudflare.
 
 | Ours, median µs an answer | Relay | Gateway | Ledger | Node | Issuer | Platform | Log | Generator |
 |---|---|---|---|---|---|---|---|---|
@@ -101,9 +101,23 @@ The same sitting was repeated on `e9a03a3`, with fewer rates: [the figures](../d
 At 8,000 the CPU hardly fell, and relay, gateway and ledger together rose from 880 to 977, while the p99 wait fell from 60-388 ms to 9. The first sitting was saturated at that rate, and we think that its queues made
 batches for free. At 15,000, which the machine can now just carry, one whole run took 836 µs, and 538 in those three.
 
+## After the third
+
+It was repeated again on `fe4cb46`: [the figures](../docs/performance.md#beside-its-peers). At 8,000 our p99 was 16 to 24 ms, where `e9a03a3` had given 9, and `short` at 15,000 had gone from 269 ms to 1,484.
+We suspected the new rule for adding processors, and ran three builds in turn at 8,000, minutes later:
+
+| Build | p99, ms | µs an answer |
+|---|---|---|
+| `ab1a019`, which behaves as `e9a03a3` | 54, 46, 18 | 1,295, 1,328, 1,404 |
+| `fe4cb46` with the old rule | 60, 55, 31 | 1,265, 1,293, 1,335 |
+| `fe4cb46` | 49, 21, 23 | 1,185, 1,252, 1,243 |
+
+The old code was now as slow, so at 8,000 the difference is the machine's from one hour to the next. We did not repeat 15,000.
+`peak` at `one_machine_tuned` went from 2.2% errors to none, and still fails on its waits.
+
 ## The interfaces
 
-`go test ./e2e -run '^$' -bench .` times each one, and [docs/performance.md](../docs/performance.md) has the figures. No quiet run was had. What it found:
+`go test ./e2e -run '^$' -bench .` times each one, and [docs/performance.md](../docs/performance.md) has the figures. What its first run, on a busy machine, found:
 
 | Gap | Outcome |
 |---|---|
