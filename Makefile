@@ -18,14 +18,15 @@ RACE = $(if $(filter 1,$(shell go env CGO_ENABLED)),-race)
 WORKLOADS ?= ../shared/workloads
 DRILLS = $(patsubst $(WORKLOADS)/%.json,drill-%,$(wildcard $(addprefix $(WORKLOADS)/,faults.json rollout.json hostile.json short.json)))
 
-# Each fuzz test is a target, such as fuzz/internal/bhttp/FuzzDecoder, or fuzz/./FuzzReceipt in the root package.
+# Each fuzz test is a target, such as fuzz/internal/wire/bhttp/FuzzDecoder, or fuzz/./FuzzReceipt in the root package.
 FUZZTIME ?= 1m
 FUZZERS = $(shell grep -r --include='*_test.go' '^func Fuzz' ./*_test.go internal | sed -E 's|^(.*)/[^/]*:func ([A-Za-z0-9]*).*|fuzz/\1/\2|')
 
 .PHONY: build node demo test lint unit e2e fuzz interop cross drills dist clean
 
 build: node
-	$(BUILD) -o $(BIN)/ ./cmd/blindlot ./cmd/blindlot-drill
+	$(BUILD) -o $(BIN)/ ./cmd/blindlot
+	cd drill && $(BUILD) -o $(abspath $(BIN))/ ./cmd/blindlot-drill
 
 node:
 	$(BUILD) -tags commit.$(COMMIT) -o $(BIN)/ ./cmd/blindlot-node
@@ -46,15 +47,17 @@ cross:
 	GOOS=android GOARCH=arm64 CGO_ENABLED=0 go vet . ./mobile
 	GOOS=ios GOARCH=arm64 CGO_ENABLED=0 go build . ./mobile
 	GOOS=darwin GOARCH=arm64 go vet ./...
+	cd drill && GOOS=darwin GOARCH=arm64 go vet ./...
 
 unit:
-	go test $(RACE) -p 8 -timeout 30m $$(go list ./... | grep -v -e /e2e -e /cmd/blindlot-drill)
+	go test $(RACE) -p 8 -timeout 30m $$(go list ./... | grep -v /e2e)
+	cd drill && go test $(RACE) -p 8 -timeout 30m $$(go list ./... | grep -v -e /broken -e /cmd/)
 	cd experiments && go test ./...
 
 # The drill's own tests play load in real time and fail if they cannot keep up, so they run alone.
 e2e:
 	go test -count=1 -timeout 20m ./e2e/...
-	go test -count=1 ./cmd/blindlot-drill
+	cd drill && go test -count=1 -p 1 -timeout 30m ./broken ./cmd/...
 
 # Each takes one core for FUZZTIME. With -j they run side by side.
 fuzz: $(FUZZERS)

@@ -9,10 +9,10 @@ import (
 	"strconv"
 	"strings"
 
-	"larchmere.example/blindlot/internal/bhttp"
-	"larchmere.example/blindlot/internal/envelope"
-	"larchmere.example/blindlot/internal/exchange"
-	"larchmere.example/blindlot/internal/scrub"
+	"larchmere.example/blindlot/internal/phone/scrub"
+	"larchmere.example/blindlot/internal/wire/bhttp"
+	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/exchange"
 )
 
 const (

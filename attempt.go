@@ -10,14 +10,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"larchmere.example/blindlot/internal/bhttp"
-	"larchmere.example/blindlot/internal/envelope"
-	"larchmere.example/blindlot/internal/exchange"
-	"larchmere.example/blindlot/internal/ohttp"
-	"larchmere.example/blindlot/internal/probe"
-	"larchmere.example/blindlot/internal/problem"
-	"larchmere.example/blindlot/internal/stream"
-	"larchmere.example/blindlot/internal/token"
+	"larchmere.example/blindlot/internal/phone/probe"
+	"larchmere.example/blindlot/internal/wire/bhttp"
+	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/ohttp"
+	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/stream"
+	"larchmere.example/blindlot/internal/wire/token"
 )
 
 // An attempt is one sealed sending of a question. It is an io.Reader of the answer's content.

@@ -7,12 +7,12 @@ import (
 	"fmt"
 	"net/http"
 
-	"larchmere.example/blindlot/internal/attest"
-	"larchmere.example/blindlot/internal/bhttp"
-	"larchmere.example/blindlot/internal/exchange"
-	"larchmere.example/blindlot/internal/ohttp"
-	"larchmere.example/blindlot/internal/problem"
-	"larchmere.example/blindlot/internal/view"
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/wire/bhttp"
+	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/ohttp"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 // admit verifies the bundle of the question's seat, fetching it if need be.

@@ -8,11 +8,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"larchmere.example/blindlot/internal/device"
-	"larchmere.example/blindlot/internal/draw"
-	"larchmere.example/blindlot/internal/http1"
-	"larchmere.example/blindlot/internal/probe"
-	"larchmere.example/blindlot/internal/trustroot"
+	"larchmere.example/blindlot/internal/phone/device"
+	"larchmere.example/blindlot/internal/phone/draw"
+	"larchmere.example/blindlot/internal/phone/http1"
+	"larchmere.example/blindlot/internal/phone/probe"
+	"larchmere.example/blindlot/internal/verify/trustroot"
 )
 
 // Options are what an app supplies. Only Storage is required.

@@ -12,11 +12,11 @@ import (
 	"time"
 
 	"larchmere.example/blindlot"
-	"larchmere.example/blindlot/internal/device"
-	"larchmere.example/blindlot/internal/fabrictest"
-	"larchmere.example/blindlot/internal/manifest"
-	"larchmere.example/blindlot/internal/problem"
-	"larchmere.example/blindlot/internal/token"
+	"larchmere.example/blindlot/internal/phone/device"
+	"larchmere.example/blindlot/internal/testkit/fabrictest"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/token"
 )
 
 // The servers in these tests break no rule of the draw. They coax the app, its user or the wallet.

@@ -5,8 +5,8 @@ import (
 	"os"
 	"sync"
 
-	"larchmere.example/blindlot/internal/config"
-	"larchmere.example/blindlot/internal/trustroot"
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/verify/trustroot"
 )
 
 // A Config is the trust root that an app ships, and in development an account token.

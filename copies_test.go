@@ -12,11 +12,11 @@ import (
 	"testing/iotest"
 	"time"
 
-	"larchmere.example/blindlot/internal/draw"
-	"larchmere.example/blindlot/internal/exchange"
-	"larchmere.example/blindlot/internal/fabrictest"
-	"larchmere.example/blindlot/internal/probe"
-	"larchmere.example/blindlot/internal/sleep"
+	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/phone/draw"
+	"larchmere.example/blindlot/internal/phone/probe"
+	"larchmere.example/blindlot/internal/testkit/fabrictest"
+	"larchmere.example/blindlot/internal/wire/exchange"
 )
 
 // Relays that are late, silent, overloaded or cut at any step make two deliveries of a question overlap in every order.

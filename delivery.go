@@ -8,12 +8,12 @@ import (
 	"net/http/httptrace"
 	"sync/atomic"
 
-	"larchmere.example/blindlot/internal/bhttp"
-	"larchmere.example/blindlot/internal/exchange"
-	"larchmere.example/blindlot/internal/ohttp"
-	"larchmere.example/blindlot/internal/outer"
-	"larchmere.example/blindlot/internal/problem"
-	"larchmere.example/blindlot/internal/stream"
+	"larchmere.example/blindlot/internal/wire/bhttp"
+	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/ohttp"
+	"larchmere.example/blindlot/internal/wire/outer"
+	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/stream"
 )
 
 // A delivery is the way of an attempt's bytes through one relay, as far as the gateway's verdict.

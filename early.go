@@ -6,7 +6,7 @@ import (
 	"net/url"
 	"time"
 
-	"larchmere.example/blindlot/internal/http1"
+	"larchmere.example/blindlot/internal/phone/http1"
 )
 
 // tokenLife is how long a device may be away before its tokens have probably expired.

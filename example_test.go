@@ -11,7 +11,7 @@ import (
 	"strings"
 
 	"larchmere.example/blindlot"
-	"larchmere.example/blindlot/internal/fabrictest"
+	"larchmere.example/blindlot/internal/testkit/fabrictest"
 )
 
 // startExampleFleet stands in for "blindlot up", with nodes that echo. It returns a device.json and a state folder.

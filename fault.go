@@ -4,7 +4,7 @@ import (
 	"errors"
 	"time"
 
-	"larchmere.example/blindlot/internal/problem"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 // A blame says what went wrong with one try, and so what the next should do differently.

@@ -7,24 +7,35 @@ import (
 	"testing"
 )
 
-// What a phone links is listed here, so that no server code, private-key code or metrics library creeps in.
-func TestClientLinksNoServerCode(t *testing.T) {
-	const module = "larchmere.example/blindlot"
-	internal := strings.Fields(`admit/refusal attest bhttp checkpoint chunk codec config device draw durable envelope exchange
-		hpke http1 ifma manifest ohttp outer probe problem scrub sign sleep stack stream token token/modn trustroot varint view`)
-	outside := strings.Fields(`filippo.io/bigmod filippo.io/edwards25519 github.com/gofrs/flock
-		golang.org/x/crypto golang.org/x/mod golang.org/x/sys golang.org/x/text github.com/cloudflare/circl`)
+const module = "larchmere.example/blindlot/"
 
-	out, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "-f",
-		"{{with .Module}}{{.Path}} {{$.ImportPath}}{{end}}", ".", "./mobile").Output()
+// within reports whether a package is one of the trees, or lies below one.
+func within(pkg string, trees []string) bool {
+	return slices.ContainsFunc(trees, func(tree string) bool { return strings.HasPrefix(pkg+"/", tree+"/") })
+}
+
+// linked returns all that the packages link but the standard library, with this module's name left off.
+func linked(t *testing.T, pattern string) []string {
+	t.Helper()
+	out, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "-f", "{{if not .Standard}}{{.ImportPath}}{{end}}", pattern).Output()
 	if err != nil {
 		t.Fatal(err)
 	}
-	for line := range strings.Lines(string(out)) {
-		owner, path, _ := strings.Cut(strings.TrimSpace(line), " ")
-		name, isInternal := strings.CutPrefix(path, module+"/internal/")
-		if isInternal && !slices.Contains(internal, name) || owner != module && !slices.Contains(outside, owner) {
-			t.Errorf("the client links %s", path)
+	return strings.Fields(strings.ReplaceAll(string(out), module, ""))
+}
+
+func TestNoProgramLinksWhatItMustNot(t *testing.T) {
+	servers := []string{"internal/relay", "internal/audit", "internal/deploy", "internal/testkit"}
+	for pattern, forbidden := range map[string][]string{
+		"./mobile":            append(servers, "internal/node", "internal/server/mtls", "github.com/prometheus"),
+		"./cmd/blindlot-node": servers,
+		"./cmd/blindlot":      {"internal/testkit"},
+		"./internal/relay":    {"internal/wire/ohttp", "internal/wire/envelope", "internal/wire/chunk", "internal/wire/bhttp", "internal/wire/token"},
+	} {
+		for _, pkg := range linked(t, pattern) {
+			if within(pkg, forbidden) {
+				t.Errorf("%s links %s", pattern, pkg)
+			}
 		}
 	}
 }

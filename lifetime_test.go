@@ -12,11 +12,11 @@ import (
 	"time"
 
 	"larchmere.example/blindlot"
-	"larchmere.example/blindlot/internal/draw"
-	"larchmere.example/blindlot/internal/fabrictest"
-	"larchmere.example/blindlot/internal/manifest"
-	"larchmere.example/blindlot/internal/probe"
-	"larchmere.example/blindlot/internal/problem"
+	"larchmere.example/blindlot/internal/phone/draw"
+	"larchmere.example/blindlot/internal/phone/probe"
+	"larchmere.example/blindlot/internal/testkit/fabrictest"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 var incidents = flag.Int("incidents", 3, "how many rollouts, and as many losses of a zone, the same devices live through")

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"larchmere.example/blindlot/internal/probe"
+	"larchmere.example/blindlot/internal/phone/probe"
 )
 
 // A paused or powerless server closes no connection, so only its silence gives it away. The first request

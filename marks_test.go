@@ -7,9 +7,9 @@ import (
 	"testing"
 
 	"larchmere.example/blindlot"
-	"larchmere.example/blindlot/internal/exchange"
-	"larchmere.example/blindlot/internal/fabrictest"
-	"larchmere.example/blindlot/internal/problem"
+	"larchmere.example/blindlot/internal/testkit/fabrictest"
+	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 // A gateway that refuses a question sees which relay brings it next. That must not tell one device from another.

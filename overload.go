@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"larchmere.example/blindlot/internal/admit/refusal"
+	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
 // An overloaded relay turns a question away at its first request, for the manifest. No seat has been drawn

@@ -14,14 +14,14 @@ import (
 	"time"
 
 	"larchmere.example/blindlot"
-	"larchmere.example/blindlot/internal/admit/refusal"
-	"larchmere.example/blindlot/internal/draw"
-	"larchmere.example/blindlot/internal/fabrictest"
-	"larchmere.example/blindlot/internal/manifest"
-	"larchmere.example/blindlot/internal/outer"
-	"larchmere.example/blindlot/internal/probe"
-	"larchmere.example/blindlot/internal/problem"
-	"larchmere.example/blindlot/internal/token"
+	"larchmere.example/blindlot/internal/phone/draw"
+	"larchmere.example/blindlot/internal/phone/probe"
+	"larchmere.example/blindlot/internal/testkit/fabrictest"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/wire/outer"
+	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/refusal"
+	"larchmere.example/blindlot/internal/wire/token"
 )
 
 func overloaded(seconds int) *http.Response {

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"larchmere.example/blindlot/internal/sleep"
+	"larchmere.example/blindlot/internal/base/sleep"
 )
 
 const (

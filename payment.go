@@ -6,9 +6,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"larchmere.example/blindlot/internal/device"
-	"larchmere.example/blindlot/internal/manifest"
-	"larchmere.example/blindlot/internal/sleep"
+	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/phone/device"
+	"larchmere.example/blindlot/internal/verify/manifest"
 )
 
 // detourSpread is the longest pause on each side of a refill that a question makes between two attempts.

@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"larchmere.example/blindlot"
-	"larchmere.example/blindlot/internal/device"
-	"larchmere.example/blindlot/internal/draw"
-	"larchmere.example/blindlot/internal/fabrictest"
-	"larchmere.example/blindlot/internal/probe"
+	"larchmere.example/blindlot/internal/phone/device"
+	"larchmere.example/blindlot/internal/phone/draw"
+	"larchmere.example/blindlot/internal/phone/probe"
+	"larchmere.example/blindlot/internal/testkit/fabrictest"
 )
 
 // A phone is a real client on an in-memory fabric, and a record of what it did.

@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"context"
 
-	"larchmere.example/blindlot/internal/attest"
-	"larchmere.example/blindlot/internal/device"
-	"larchmere.example/blindlot/internal/draw"
-	"larchmere.example/blindlot/internal/stack"
-	"larchmere.example/blindlot/internal/view"
+	"larchmere.example/blindlot/internal/phone/device"
+	"larchmere.example/blindlot/internal/phone/draw"
+	"larchmere.example/blindlot/internal/server/stack"
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/view"
 )
 
 // A preparation is the work of one call to Prepare. The draw itself is in the device's state,

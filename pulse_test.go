@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"larchmere.example/blindlot/internal/fabrictest"
-	"larchmere.example/blindlot/internal/outer"
-	"larchmere.example/blindlot/internal/sleep"
+	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/testkit/fabrictest"
+	"larchmere.example/blindlot/internal/wire/outer"
 )
 
 var photo = strings.Repeat("photo", 200_000)

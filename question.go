@@ -7,13 +7,13 @@ import (
 	"sync"
 	"time"
 
-	"larchmere.example/blindlot/internal/bhttp"
-	"larchmere.example/blindlot/internal/device"
-	"larchmere.example/blindlot/internal/draw"
-	"larchmere.example/blindlot/internal/probe"
-	"larchmere.example/blindlot/internal/problem"
-	"larchmere.example/blindlot/internal/sleep"
-	"larchmere.example/blindlot/internal/view"
+	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/phone/device"
+	"larchmere.example/blindlot/internal/phone/draw"
+	"larchmere.example/blindlot/internal/phone/probe"
+	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/wire/bhttp"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 // A question is one call, from the moment it is asked until its answer ends.

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"larchmere.example/blindlot/internal/stack"
+	"larchmere.example/blindlot/internal/server/stack"
 )
 
 // A race asks servers in turn for something that is safe to ask for twice. It goes on to the next server

@@ -3,8 +3,8 @@ package blindlot
 import (
 	"time"
 
-	"larchmere.example/blindlot/internal/attest"
-	"larchmere.example/blindlot/internal/view"
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/view"
 )
 
 const receiptVersion = 1

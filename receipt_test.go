@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot"
-	"larchmere.example/blindlot/internal/fabrictest"
+	"larchmere.example/blindlot/internal/testkit/fabrictest"
 )
 
 func TestReceipt(t *testing.T) {

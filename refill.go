@@ -10,11 +10,11 @@ import (
 	"sync"
 	"time"
 
-	"larchmere.example/blindlot/internal/device"
-	"larchmere.example/blindlot/internal/probe"
-	"larchmere.example/blindlot/internal/problem"
-	"larchmere.example/blindlot/internal/stack"
-	"larchmere.example/blindlot/internal/token"
+	"larchmere.example/blindlot/internal/phone/device"
+	"larchmere.example/blindlot/internal/phone/probe"
+	"larchmere.example/blindlot/internal/server/stack"
+	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/token"
 )
 
 const (

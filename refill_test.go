@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"larchmere.example/blindlot"
-	"larchmere.example/blindlot/internal/fabrictest"
+	"larchmere.example/blindlot/internal/testkit/fabrictest"
 )
 
 func TestOnlyADeviceThatRefillsOftenKeepsItsIssuersConnection(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"larchmere.example/blindlot/internal/admit/refusal"
+	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
 const (

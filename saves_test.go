@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"larchmere.example/blindlot"
-	"larchmere.example/blindlot/internal/device"
-	"larchmere.example/blindlot/internal/fabrictest"
+	"larchmere.example/blindlot/internal/phone/device"
+	"larchmere.example/blindlot/internal/testkit/fabrictest"
 )
 
 // A watchedStorage counts its saves, and can be made to refuse them.

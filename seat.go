@@ -6,10 +6,10 @@ import (
 	"io"
 	"time"
 
-	"larchmere.example/blindlot/internal/device"
-	"larchmere.example/blindlot/internal/draw"
-	"larchmere.example/blindlot/internal/probe"
-	"larchmere.example/blindlot/internal/sleep"
+	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/phone/device"
+	"larchmere.example/blindlot/internal/phone/draw"
+	"larchmere.example/blindlot/internal/phone/probe"
 )
 
 // This file joins a question to the rules in package draw. Each change of seat is stored

@@ -11,11 +11,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"larchmere.example/blindlot/internal/exchange"
-	"larchmere.example/blindlot/internal/fabrictest"
-	"larchmere.example/blindlot/internal/problem"
-	"larchmere.example/blindlot/internal/sleep"
-	"larchmere.example/blindlot/internal/token"
+	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/testkit/fabrictest"
+	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/token"
 )
 
 const linkTrip = 60 * time.Millisecond

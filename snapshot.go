@@ -6,13 +6,13 @@ import (
 	"math/big"
 	"time"
 
-	"larchmere.example/blindlot/internal/attest"
-	"larchmere.example/blindlot/internal/device"
-	"larchmere.example/blindlot/internal/manifest"
-	"larchmere.example/blindlot/internal/ohttp"
-	"larchmere.example/blindlot/internal/probe"
-	"larchmere.example/blindlot/internal/token"
-	"larchmere.example/blindlot/internal/view"
+	"larchmere.example/blindlot/internal/phone/device"
+	"larchmere.example/blindlot/internal/phone/probe"
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/wire/ohttp"
+	"larchmere.example/blindlot/internal/wire/token"
 )
 
 // A snapshot is a verified view that the device has stored. It never changes. It is the draw's Lot.

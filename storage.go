@@ -1,6 +1,6 @@
 package blindlot
 
-import "larchmere.example/blindlot/internal/device"
+import "larchmere.example/blindlot/internal/phone/device"
 
 // Storage holds a device's state: a few named records of some kilobytes. They hold no question or answer,
 // but they do hold unspent tokens, so keep them private and out of backups.

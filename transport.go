@@ -12,11 +12,11 @@ import (
 	"net/http"
 	"time"
 
-	"larchmere.example/blindlot/internal/admit/refusal"
-	"larchmere.example/blindlot/internal/http1"
-	"larchmere.example/blindlot/internal/ohttp"
-	"larchmere.example/blindlot/internal/problem"
-	"larchmere.example/blindlot/internal/trustroot"
+	"larchmere.example/blindlot/internal/phone/http1"
+	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/wire/ohttp"
+	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
 // Limits on the connections that are kept between requests.

@@ -10,10 +10,10 @@ import (
 	"strconv"
 	"time"
 
-	"larchmere.example/blindlot/internal/device"
-	"larchmere.example/blindlot/internal/probe"
-	"larchmere.example/blindlot/internal/problem"
-	"larchmere.example/blindlot/internal/view"
+	"larchmere.example/blindlot/internal/phone/device"
+	"larchmere.example/blindlot/internal/phone/probe"
+	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 const (

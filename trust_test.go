@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"larchmere.example/blindlot"
-	"larchmere.example/blindlot/internal/attest"
-	"larchmere.example/blindlot/internal/fabrictest"
-	"larchmere.example/blindlot/internal/manifest"
-	"larchmere.example/blindlot/internal/trustroot"
-	"larchmere.example/blindlot/internal/view"
-	"larchmere.example/blindlot/internal/view/viewtest"
+	"larchmere.example/blindlot/internal/testkit/fabrictest"
+	"larchmere.example/blindlot/internal/testkit/viewtest"
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/verify/view"
 )
 
 // showLog has every relay serve views of a log, changed at will.

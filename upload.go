@@ -5,8 +5,8 @@ import (
 	"io"
 	"sync"
 
-	"larchmere.example/blindlot/internal/envelope"
-	"larchmere.example/blindlot/internal/stream"
+	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/stream"
 )
 
 // wholeBelow is the size of question below which it is sealed in one piece, rather than as it is sent.

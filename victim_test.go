@@ -13,12 +13,12 @@ import (
 	"time"
 
 	"larchmere.example/blindlot"
-	"larchmere.example/blindlot/internal/attest"
-	"larchmere.example/blindlot/internal/device"
-	"larchmere.example/blindlot/internal/draw"
-	"larchmere.example/blindlot/internal/fabrictest"
-	"larchmere.example/blindlot/internal/probe"
-	"larchmere.example/blindlot/internal/problem"
+	"larchmere.example/blindlot/internal/phone/device"
+	"larchmere.example/blindlot/internal/phone/draw"
+	"larchmere.example/blindlot/internal/phone/probe"
+	"larchmere.example/blindlot/internal/testkit/fabrictest"
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 var victimQuestions = flag.Int("victim-questions", 600, "how many questions the victim of selective failure asks")

@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"larchmere.example/blindlot/internal/outer"
-	"larchmere.example/blindlot/internal/sleep"
+	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/wire/outer"
 )
 
 // A relay sends pulses until its reply begins. A node that has a question sends a chunk at least each second

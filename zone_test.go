@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"larchmere.example/blindlot/internal/draw"
-	"larchmere.example/blindlot/internal/fabrictest"
-	"larchmere.example/blindlot/internal/manifest"
-	"larchmere.example/blindlot/internal/probe"
-	"larchmere.example/blindlot/internal/problem"
+	"larchmere.example/blindlot/internal/phone/draw"
+	"larchmere.example/blindlot/internal/phone/probe"
+	"larchmere.example/blindlot/internal/testkit/fabrictest"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 func TestDeadSeatsInARowAreLeftWithoutAPause(t *testing.T) {

@@ -11,9 +11,9 @@ import (
 	"strings"
 	"testing"
 
-	"larchmere.example/blindlot/internal/mtls"
-	"larchmere.example/blindlot/internal/topology"
-	"larchmere.example/blindlot/internal/trustroot"
+	"larchmere.example/blindlot/internal/deploy/topology"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/verify/trustroot"
 )
 
 func TestGuide(t *testing.T) {

@@ -17,11 +17,11 @@ import (
 	"time"
 
 	"larchmere.example/blindlot"
-	"larchmere.example/blindlot/internal/cluster"
-	"larchmere.example/blindlot/internal/config"
-	"larchmere.example/blindlot/internal/provision"
-	"larchmere.example/blindlot/internal/supervisor"
-	"larchmere.example/blindlot/internal/topology"
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/deploy/cluster"
+	"larchmere.example/blindlot/internal/deploy/provision"
+	"larchmere.example/blindlot/internal/deploy/supervisor"
+	"larchmere.example/blindlot/internal/deploy/topology"
 )
 
 // A site is a deployment on loopback, in which each party and each machine has a folder of its own.

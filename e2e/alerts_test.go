@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"larchmere.example/blindlot/internal/mtls/mtlstest"
-	"larchmere.example/blindlot/internal/serve"
+	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/testkit/mtlstest"
 )
 
 func TestEveryAlertHasItsMetricsAndARunbookLine(t *testing.T) {

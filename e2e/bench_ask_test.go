@@ -14,8 +14,8 @@ import (
 	"testing"
 
 	"larchmere.example/blindlot"
-	"larchmere.example/blindlot/internal/token"
-	"larchmere.example/blindlot/internal/topology"
+	"larchmere.example/blindlot/internal/deploy/topology"
+	"larchmere.example/blindlot/internal/wire/token"
 )
 
 var questionSizes = []struct {

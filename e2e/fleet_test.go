@@ -15,13 +15,13 @@ import (
 	"testing"
 	"time"
 
-	"larchmere.example/blindlot/internal/cluster"
-	"larchmere.example/blindlot/internal/config"
-	"larchmere.example/blindlot/internal/controller/api"
-	"larchmere.example/blindlot/internal/mtls"
-	"larchmere.example/blindlot/internal/provision"
-	"larchmere.example/blindlot/internal/serve"
-	"larchmere.example/blindlot/internal/topology"
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/deploy/cluster"
+	"larchmere.example/blindlot/internal/deploy/provision"
+	"larchmere.example/blindlot/internal/deploy/topology"
+	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/serve"
 )
 
 // turns limits how many tests run a cluster, of some forty processes, at once.

@@ -13,15 +13,15 @@ import (
 	"strings"
 	"testing"
 
-	"larchmere.example/blindlot/internal/controller/api"
-	"larchmere.example/blindlot/internal/launch"
-	"larchmere.example/blindlot/internal/mtls"
+	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/wire/launch"
 )
 
 func TestANodeFrontsAMeasuredModelServer(t *testing.T) {
 	takeTurn(t)
 	server, weights := filepath.Join(t.TempDir(), "server"), filepath.Join(t.TempDir(), "weights")
-	ok(t, exec.Command("go", "build", "-o", server, "../internal/node/model/testserver").Run())
+	ok(t, exec.Command("go", "build", "-o", server, "../internal/testkit/testserver").Run())
 	ok(t, os.WriteFile(weights, []byte("Echo:"), 0o600))
 	measured := func(path string) launch.File {
 		return launch.File{Path: path, SHA256: succeed(t, "release", "digest", path)}

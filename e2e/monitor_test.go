@@ -10,8 +10,8 @@ import (
 	"golang.org/x/mod/sumdb/note"
 	"golang.org/x/mod/sumdb/tlog"
 
-	"larchmere.example/blindlot/internal/checkpoint"
-	"larchmere.example/blindlot/internal/provision"
+	"larchmere.example/blindlot/internal/deploy/provision"
+	"larchmere.example/blindlot/internal/verify/checkpoint"
 )
 
 func TestAMonitorPassesARolloutAndProvesAFork(t *testing.T) {

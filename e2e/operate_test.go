@@ -11,11 +11,11 @@ import (
 	"time"
 
 	"larchmere.example/blindlot"
-	"larchmere.example/blindlot/internal/config"
-	"larchmere.example/blindlot/internal/controller/api"
-	"larchmere.example/blindlot/internal/mtls/mtlstest"
-	"larchmere.example/blindlot/internal/serve"
-	"larchmere.example/blindlot/internal/topology"
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/deploy/topology"
+	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/testkit/mtlstest"
 )
 
 func (f *fleet) client() *blindlot.Client {

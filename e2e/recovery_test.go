@@ -9,11 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"larchmere.example/blindlot/internal/config"
-	"larchmere.example/blindlot/internal/problem"
-	"larchmere.example/blindlot/internal/token"
-	"larchmere.example/blindlot/internal/topology"
-	"larchmere.example/blindlot/internal/view"
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/deploy/topology"
+	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/token"
 )
 
 var logs = []string{"log-1", "log-2", "log-3"}

@@ -17,17 +17,17 @@ import (
 
 	"golang.org/x/mod/sumdb/note"
 
-	"larchmere.example/blindlot/internal/attest"
-	"larchmere.example/blindlot/internal/checkpoint"
-	"larchmere.example/blindlot/internal/config"
-	"larchmere.example/blindlot/internal/manifest"
-	"larchmere.example/blindlot/internal/mtls"
-	"larchmere.example/blindlot/internal/platform"
-	"larchmere.example/blindlot/internal/provision"
-	"larchmere.example/blindlot/internal/serve"
-	"larchmere.example/blindlot/internal/tiles"
-	"larchmere.example/blindlot/internal/view"
-	"larchmere.example/blindlot/internal/view/viewtest"
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/deploy/provision"
+	"larchmere.example/blindlot/internal/operator/platform"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/testkit/viewtest"
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/tiles"
+	"larchmere.example/blindlot/internal/verify/view"
 )
 
 // manifestReuse is how long a phone goes on using a manifest without asking again.

@@ -8,12 +8,12 @@ import (
 	"testing"
 	"time"
 
-	"larchmere.example/blindlot/internal/cluster"
-	"larchmere.example/blindlot/internal/config"
-	"larchmere.example/blindlot/internal/mtls"
-	"larchmere.example/blindlot/internal/provision"
-	"larchmere.example/blindlot/internal/topology"
-	"larchmere.example/blindlot/internal/trustroot"
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/deploy/cluster"
+	"larchmere.example/blindlot/internal/deploy/provision"
+	"larchmere.example/blindlot/internal/deploy/topology"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/verify/trustroot"
 )
 
 // provision runs a provisioning command on the fleet's topology file.

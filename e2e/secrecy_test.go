@@ -12,10 +12,10 @@ import (
 	"strings"
 	"testing"
 
-	"larchmere.example/blindlot/internal/attest"
-	"larchmere.example/blindlot/internal/envelope"
-	"larchmere.example/blindlot/internal/mtls"
-	"larchmere.example/blindlot/internal/problem"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 // traces returns a marker as it might be written down. A question repeats its

@@ -13,15 +13,15 @@ import (
 	"sync"
 	"testing"
 
-	"larchmere.example/blindlot/internal/attest"
-	"larchmere.example/blindlot/internal/bhttp"
-	"larchmere.example/blindlot/internal/config"
-	"larchmere.example/blindlot/internal/exchange"
-	"larchmere.example/blindlot/internal/ohttp"
-	"larchmere.example/blindlot/internal/outer"
-	"larchmere.example/blindlot/internal/provision"
-	"larchmere.example/blindlot/internal/token"
-	"larchmere.example/blindlot/internal/view"
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/deploy/provision"
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/wire/bhttp"
+	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/ohttp"
+	"larchmere.example/blindlot/internal/wire/outer"
+	"larchmere.example/blindlot/internal/wire/token"
 )
 
 // A spy is a relay in front of a real one, which also holds the gateways' key.

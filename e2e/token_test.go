@@ -9,15 +9,15 @@ import (
 	"testing"
 	"time"
 
-	"larchmere.example/blindlot/internal/attest"
-	"larchmere.example/blindlot/internal/bhttp"
-	"larchmere.example/blindlot/internal/envelope"
-	"larchmere.example/blindlot/internal/exchange"
-	"larchmere.example/blindlot/internal/issuer/account"
-	"larchmere.example/blindlot/internal/problem"
-	"larchmere.example/blindlot/internal/token"
-	"larchmere.example/blindlot/internal/token/signer"
-	"larchmere.example/blindlot/internal/view/viewtest"
+	"larchmere.example/blindlot/internal/operator/issuer/account"
+	"larchmere.example/blindlot/internal/operator/signer"
+	"larchmere.example/blindlot/internal/testkit/viewtest"
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/wire/bhttp"
+	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/token"
 )
 
 func wantProblem(t *testing.T, what string, err error, want problem.Code) {

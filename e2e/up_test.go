@@ -7,8 +7,8 @@ import (
 	"syscall"
 	"testing"
 
-	"larchmere.example/blindlot/internal/cluster"
-	"larchmere.example/blindlot/internal/mtls"
+	"larchmere.example/blindlot/internal/deploy/cluster"
+	"larchmere.example/blindlot/internal/server/mtls"
 )
 
 func survivors(rows []cluster.Process) error {

@@ -31,3 +31,7 @@ require (
 )
 
 replace larchmere.example/blindlot => ..
+
+require larchmere.example/blindlot/drill v0.0.0
+
+replace larchmere.example/blindlot/drill => ../drill

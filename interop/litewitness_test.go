@@ -17,8 +17,8 @@ import (
 	"golang.org/x/crypto/ssh"
 	"golang.org/x/crypto/ssh/agent"
 
-	"larchmere.example/blindlot/internal/config"
-	"larchmere.example/blindlot/internal/trustroot"
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/verify/trustroot"
 )
 
 // An unmodified litewitness takes over witness-1's key and address. Two more

@@ -17,8 +17,8 @@ import (
 	"strings"
 	"testing"
 
-	"larchmere.example/blindlot/internal/exchange"
-	"larchmere.example/blindlot/internal/ohttp"
+	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/ohttp"
 )
 
 func (c *cluster) machineDir(role string) string {

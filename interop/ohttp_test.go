@@ -9,13 +9,13 @@ import (
 	"testing"
 	"time"
 
-	"larchmere.example/blindlot/internal/bhttp"
-	"larchmere.example/blindlot/internal/envelope"
-	"larchmere.example/blindlot/internal/exchange"
-	"larchmere.example/blindlot/internal/problem"
-	"larchmere.example/blindlot/internal/token"
-	"larchmere.example/blindlot/internal/trustroot"
-	"larchmere.example/blindlot/internal/view"
+	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/wire/bhttp"
+	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/token"
 )
 
 func (c *cluster) httpClient(t *testing.T) *http.Client {

@@ -15,9 +15,9 @@ import (
 	"github.com/openai/openai-go/v3/option"
 
 	"larchmere.example/blindlot"
-	"larchmere.example/blindlot/internal/bhttp"
-	"larchmere.example/blindlot/internal/fabrictest"
-	"larchmere.example/blindlot/internal/proxy"
+	"larchmere.example/blindlot/internal/phone/proxy"
+	"larchmere.example/blindlot/internal/testkit/fabrictest"
+	"larchmere.example/blindlot/internal/wire/bhttp"
 )
 
 // A chat is one completion for an SDK to make. Each SDK adds a key, a user and metadata that start with "mark".

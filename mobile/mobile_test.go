@@ -13,7 +13,7 @@ import (
 	"testing"
 
 	"larchmere.example/blindlot"
-	"larchmere.example/blindlot/internal/fabrictest"
+	"larchmere.example/blindlot/internal/testkit/fabrictest"
 )
 
 type accountFunc func() (string, error)

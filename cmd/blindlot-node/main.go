@@ -5,10 +5,10 @@ import (
 	"context"
 	"errors"
 
-	"larchmere.example/blindlot/internal/launch"
 	"larchmere.example/blindlot/internal/node"
 	"larchmere.example/blindlot/internal/node/builtin"
 	"larchmere.example/blindlot/internal/node/model"
+	"larchmere.example/blindlot/internal/wire/launch"
 )
 
 func main() { node.Main(newEngine) }

@@ -6,8 +6,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"larchmere.example/blindlot/internal/canary"
-	"larchmere.example/blindlot/internal/serve"
+	"larchmere.example/blindlot/internal/audit/canary"
+	"larchmere.example/blindlot/internal/server/serve"
 )
 
 func init() {

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/term"
 
-	"larchmere.example/blindlot/internal/controller/api"
+	"larchmere.example/blindlot/internal/operator/controller/api"
 )
 
 const underFloor = "phones refuse every question until enough seats are live again"

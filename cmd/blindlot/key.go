@@ -5,7 +5,7 @@ import (
 	"flag"
 	"fmt"
 
-	"larchmere.example/blindlot/internal/controller/api"
+	"larchmere.example/blindlot/internal/operator/controller/api"
 )
 
 func init() {

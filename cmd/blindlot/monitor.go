@@ -9,12 +9,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"larchmere.example/blindlot/internal/config"
-	"larchmere.example/blindlot/internal/device"
-	"larchmere.example/blindlot/internal/monitor"
-	"larchmere.example/blindlot/internal/serve"
-	"larchmere.example/blindlot/internal/trustroot"
-	"larchmere.example/blindlot/internal/view"
+	"larchmere.example/blindlot/internal/audit/monitor"
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/phone/device"
+	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/verify/view"
 )
 
 func init() {

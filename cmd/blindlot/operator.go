@@ -5,7 +5,7 @@ import (
 	"flag"
 	"time"
 
-	"larchmere.example/blindlot/internal/controller/api"
+	"larchmere.example/blindlot/internal/operator/controller/api"
 )
 
 // orderTimeout is how long an operator's command waits for the log to answer.

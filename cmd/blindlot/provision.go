@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"os"
 
-	"larchmere.example/blindlot/internal/provision"
-	"larchmere.example/blindlot/internal/topology"
+	"larchmere.example/blindlot/internal/deploy/provision"
+	"larchmere.example/blindlot/internal/deploy/topology"
 )
 
 func init() {

@@ -7,8 +7,8 @@ import (
 	"net/http"
 	"time"
 
-	"larchmere.example/blindlot/internal/economy"
-	"larchmere.example/blindlot/internal/proxy"
+	"larchmere.example/blindlot/internal/phone/proxy"
+	"larchmere.example/blindlot/internal/server/economy"
 )
 
 func init() {

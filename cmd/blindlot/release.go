@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"os"
 
-	"larchmere.example/blindlot/internal/attest"
-	"larchmere.example/blindlot/internal/config"
-	"larchmere.example/blindlot/internal/controller/api"
+	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/node"
-	"larchmere.example/blindlot/internal/platform"
+	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/operator/platform"
+	"larchmere.example/blindlot/internal/verify/attest"
 )
 
 func init() {

@@ -9,10 +9,10 @@ import (
 	"regexp"
 	"slices"
 
-	"larchmere.example/blindlot/internal/attest"
-	"larchmere.example/blindlot/internal/monitor"
-	"larchmere.example/blindlot/internal/platform"
-	"larchmere.example/blindlot/internal/trustroot"
+	"larchmere.example/blindlot/internal/audit/monitor"
+	"larchmere.example/blindlot/internal/operator/platform"
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/trustroot"
 )
 
 func init() {

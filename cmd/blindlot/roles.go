@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"larchmere.example/blindlot/internal/roles"
+	"larchmere.example/blindlot/internal/deploy/roles"
 )
 
 func init() {

@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"time"
 
-	"larchmere.example/blindlot/internal/attest"
-	"larchmere.example/blindlot/internal/controller/api"
+	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/verify/attest"
 )
 
 func init() {

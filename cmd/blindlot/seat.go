@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
-	"larchmere.example/blindlot/internal/attest"
-	"larchmere.example/blindlot/internal/controller/api"
-	"larchmere.example/blindlot/internal/topology"
+	"larchmere.example/blindlot/internal/deploy/topology"
+	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/verify/attest"
 )
 
 func init() {

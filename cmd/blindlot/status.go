@@ -15,12 +15,12 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"larchmere.example/blindlot/internal/attest"
-	"larchmere.example/blindlot/internal/controller/api"
-	"larchmere.example/blindlot/internal/ledger"
-	"larchmere.example/blindlot/internal/log"
-	"larchmere.example/blindlot/internal/mtls"
-	"larchmere.example/blindlot/internal/serve"
+	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/operator/ledger"
+	"larchmere.example/blindlot/internal/operator/log"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/verify/attest"
 )
 
 func init() {

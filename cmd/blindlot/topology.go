@@ -8,8 +8,8 @@ import (
 	"path"
 	"strings"
 
-	"larchmere.example/blindlot/internal/config"
-	"larchmere.example/blindlot/internal/topology"
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/deploy/topology"
 )
 
 func init() {

@@ -8,12 +8,12 @@ import (
 	"os"
 	"time"
 
-	"larchmere.example/blindlot/internal/config"
-	"larchmere.example/blindlot/internal/controller/api"
-	"larchmere.example/blindlot/internal/manifest"
-	"larchmere.example/blindlot/internal/mirror"
-	"larchmere.example/blindlot/internal/monitor"
-	"larchmere.example/blindlot/internal/trustroot"
+	"larchmere.example/blindlot/internal/audit/monitor"
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/server/mirror"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/trustroot"
 )
 
 func init() {

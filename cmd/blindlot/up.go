@@ -10,11 +10,11 @@ import (
 	"path/filepath"
 	"time"
 
-	"larchmere.example/blindlot/internal/cluster"
-	"larchmere.example/blindlot/internal/config"
-	"larchmere.example/blindlot/internal/manifest"
-	"larchmere.example/blindlot/internal/supervisor"
-	"larchmere.example/blindlot/internal/topology"
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/deploy/cluster"
+	"larchmere.example/blindlot/internal/deploy/supervisor"
+	"larchmere.example/blindlot/internal/deploy/topology"
+	"larchmere.example/blindlot/internal/verify/manifest"
 )
 
 func init() {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot"
-	"larchmere.example/blindlot/internal/config"
+	"larchmere.example/blindlot/internal/base/config"
 )
 
 func init() {

@@ -18,12 +18,12 @@ import (
 	"strings"
 	"time"
 
-	"larchmere.example/blindlot/internal/config"
-	"larchmere.example/blindlot/internal/ledger"
-	"larchmere.example/blindlot/internal/ledger/ledgertest"
-	"larchmere.example/blindlot/internal/manifest"
-	"larchmere.example/blindlot/internal/mtls"
-	"larchmere.example/blindlot/internal/serve"
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/operator/ledger"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/testkit/ledgertest"
+	"larchmere.example/blindlot/internal/verify/manifest"
 )
 
 var epoch = manifest.LedgerEpoch{Kind: manifest.Tokens, Number: 1, Shards: []uint16{0}}

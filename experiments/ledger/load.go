@@ -12,10 +12,10 @@ import (
 	"sync"
 	"time"
 
-	"larchmere.example/blindlot/internal/ledger"
-	"larchmere.example/blindlot/internal/link"
-	"larchmere.example/blindlot/internal/mtls"
-	"larchmere.example/blindlot/internal/serve"
+	"larchmere.example/blindlot/internal/operator/ledger"
+	"larchmere.example/blindlot/internal/server/link"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/serve"
 )
 
 const warmUp = time.Second

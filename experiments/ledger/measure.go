@@ -13,8 +13,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"larchmere.example/blindlot/internal/ledger/core"
-	"larchmere.example/blindlot/internal/ledger/journal"
+	"larchmere.example/blindlot/internal/operator/ledger/core"
+	"larchmere.example/blindlot/internal/operator/ledger/journal"
 )
 
 const cpuMetric = "process_cpu_seconds_total"

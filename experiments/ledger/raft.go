@@ -16,12 +16,12 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"larchmere.example/blindlot/internal/ledger"
-	"larchmere.example/blindlot/internal/ledger/digestset"
-	"larchmere.example/blindlot/internal/ledger/journal"
-	"larchmere.example/blindlot/internal/link"
-	"larchmere.example/blindlot/internal/mtls"
-	"larchmere.example/blindlot/internal/serve"
+	"larchmere.example/blindlot/internal/operator/ledger"
+	"larchmere.example/blindlot/internal/operator/ledger/digestset"
+	"larchmere.example/blindlot/internal/operator/ledger/journal"
+	"larchmere.example/blindlot/internal/server/link"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/serve"
 )
 
 // The Raft shard has the product's links, set and disk discipline, one entry for

@@ -8,7 +8,7 @@ import (
 	"net/http"
 	"time"
 
-	"larchmere.example/blindlot/internal/mtls"
+	"larchmere.example/blindlot/internal/server/mtls"
 )
 
 // http2 is net/http at each hop, with a goroutine and a timer for each answer.

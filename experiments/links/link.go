@@ -8,10 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"larchmere.example/blindlot/internal/link"
-	"larchmere.example/blindlot/internal/link/sock"
-	"larchmere.example/blindlot/internal/mtls"
-	"larchmere.example/blindlot/internal/problem"
+	"larchmere.example/blindlot/internal/server/link"
+	"larchmere.example/blindlot/internal/server/link/sock"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 // askerConns is the number of connections to the forwarder.

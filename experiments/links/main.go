@@ -23,7 +23,7 @@ import (
 	"sync"
 	"time"
 
-	"larchmere.example/blindlot/internal/mtls"
+	"larchmere.example/blindlot/internal/server/mtls"
 )
 
 const (

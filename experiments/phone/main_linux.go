@@ -29,8 +29,8 @@ import (
 	"time"
 
 	"larchmere.example/blindlot"
-	"larchmere.example/blindlot/internal/device"
-	"larchmere.example/blindlot/internal/http1"
+	"larchmere.example/blindlot/internal/phone/device"
+	"larchmere.example/blindlot/internal/phone/http1"
 )
 
 var (

@@ -13,7 +13,7 @@ import (
 	"os/exec"
 	"strings"
 
-	"larchmere.example/blindlot/internal/drill/workload"
+	"larchmere.example/blindlot/drill/workload"
 )
 
 // jobVariable holds a child process's job.

@@ -16,9 +16,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"larchmere.example/blindlot/internal/drill/record"
-	"larchmere.example/blindlot/internal/drill/report"
-	"larchmere.example/blindlot/internal/drill/workload"
+	"larchmere.example/blindlot/drill/record"
+	"larchmere.example/blindlot/drill/report"
+	"larchmere.example/blindlot/drill/workload"
 )
 
 // A policy is one way to choose a node.

@@ -10,9 +10,9 @@ import (
 	"sync"
 	"time"
 
-	"larchmere.example/blindlot/internal/draw"
-	"larchmere.example/blindlot/internal/drill/record"
-	"larchmere.example/blindlot/internal/drill/workload"
+	"larchmere.example/blindlot/drill/record"
+	"larchmere.example/blindlot/drill/workload"
+	"larchmere.example/blindlot/internal/phone/draw"
 )
 
 // firstBackoff is the product's.

@@ -4,7 +4,7 @@ import (
 	"os"
 	"testing"
 
-	"larchmere.example/blindlot/internal/drill/workload"
+	"larchmere.example/blindlot/drill/workload"
 )
 
 func TestMain(m *testing.M) {

@@ -25,7 +25,7 @@ import (
 	"strings"
 	"time"
 
-	"larchmere.example/blindlot/internal/ifma"
+	"larchmere.example/blindlot/internal/operator/ifma"
 )
 
 var (

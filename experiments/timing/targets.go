@@ -9,11 +9,11 @@ import (
 	"filippo.io/bigmod"
 	"filippo.io/edwards25519/field"
 
-	"larchmere.example/blindlot/internal/hpke"
-	"larchmere.example/blindlot/internal/ifma"
-	"larchmere.example/blindlot/internal/token"
-	"larchmere.example/blindlot/internal/token/signer"
-	"larchmere.example/blindlot/internal/token/signer/mont"
+	"larchmere.example/blindlot/internal/operator/ifma"
+	"larchmere.example/blindlot/internal/operator/signer"
+	"larchmere.example/blindlot/internal/operator/signer/mont"
+	"larchmere.example/blindlot/internal/wire/hpke"
+	"larchmere.example/blindlot/internal/wire/token"
 )
 
 func must[T any](v T, err error) T {

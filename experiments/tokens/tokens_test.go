@@ -12,9 +12,9 @@ import (
 	"github.com/cloudflare/circl/dh/x25519"
 	"github.com/cloudflare/circl/oprf"
 
-	"larchmere.example/blindlot/internal/ifma"
-	"larchmere.example/blindlot/internal/token"
-	"larchmere.example/blindlot/internal/token/signer"
+	"larchmere.example/blindlot/internal/operator/ifma"
+	"larchmere.example/blindlot/internal/operator/signer"
+	"larchmere.example/blindlot/internal/wire/token"
 )
 
 func must[T any](v T, err error) T {

@@ -7,11 +7,11 @@ import (
 	"sync"
 	"time"
 
-	"larchmere.example/blindlot/internal/bhttp"
-	"larchmere.example/blindlot/internal/envelope"
-	"larchmere.example/blindlot/internal/hop"
-	"larchmere.example/blindlot/internal/link"
-	"larchmere.example/blindlot/internal/problem"
+	"larchmere.example/blindlot/internal/server/hop"
+	"larchmere.example/blindlot/internal/server/link"
+	"larchmere.example/blindlot/internal/wire/bhttp"
+	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"larchmere.example/blindlot/internal/config"
-	"larchmere.example/blindlot/internal/launch"
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/wire/launch"
 )
 
 // Config is a node's measured configuration. Every key may be left out.

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"larchmere.example/blindlot/internal/attest"
-	"larchmere.example/blindlot/internal/envelope"
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/wire/envelope"
 )
 
 const (

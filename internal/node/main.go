@@ -9,11 +9,11 @@ import (
 	"runtime/debug"
 	"syscall"
 
-	"larchmere.example/blindlot/internal/attest"
-	"larchmere.example/blindlot/internal/economy"
-	"larchmere.example/blindlot/internal/launch"
-	"larchmere.example/blindlot/internal/link/sock"
-	"larchmere.example/blindlot/internal/sleep/alarm"
+	"larchmere.example/blindlot/internal/base/sleep/alarm"
+	"larchmere.example/blindlot/internal/server/economy"
+	"larchmere.example/blindlot/internal/server/link/sock"
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/wire/launch"
 )
 
 // Main is the whole life of a node process, which a platform has launched. It

@@ -12,12 +12,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"larchmere.example/blindlot/internal/attest"
-	"larchmere.example/blindlot/internal/hop"
-	"larchmere.example/blindlot/internal/launch"
-	"larchmere.example/blindlot/internal/link"
-	"larchmere.example/blindlot/internal/problem"
-	"larchmere.example/blindlot/internal/stack"
+	"larchmere.example/blindlot/internal/server/hop"
+	"larchmere.example/blindlot/internal/server/link"
+	"larchmere.example/blindlot/internal/server/stack"
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/wire/launch"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 // A Node serves one seat.

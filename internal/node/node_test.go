@@ -8,11 +8,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"larchmere.example/blindlot/internal/bhttp"
-	"larchmere.example/blindlot/internal/envelope"
-	"larchmere.example/blindlot/internal/link"
-	"larchmere.example/blindlot/internal/problem"
-	"larchmere.example/blindlot/internal/view/viewtest"
+	"larchmere.example/blindlot/internal/server/link"
+	"larchmere.example/blindlot/internal/testkit/viewtest"
+	"larchmere.example/blindlot/internal/wire/bhttp"
+	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 type engineFunc func(context.Context, *Question, Answer) error

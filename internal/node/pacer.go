@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"larchmere.example/blindlot/internal/economy"
-	"larchmere.example/blindlot/internal/link"
+	"larchmere.example/blindlot/internal/server/economy"
+	"larchmere.example/blindlot/internal/server/link"
 )
 
 // A pacer ticks all of a node's answers together, so that a tick costs one

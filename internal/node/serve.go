@@ -6,10 +6,10 @@ import (
 	"net/http"
 	"time"
 
-	"larchmere.example/blindlot/internal/link"
-	"larchmere.example/blindlot/internal/link/sock"
-	"larchmere.example/blindlot/internal/mtls"
-	"larchmere.example/blindlot/internal/problem"
+	"larchmere.example/blindlot/internal/server/link"
+	"larchmere.example/blindlot/internal/server/link/sock"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 const drainTime = 30 * time.Second

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"larchmere.example/blindlot/internal/hop"
-	"larchmere.example/blindlot/internal/problem"
+	"larchmere.example/blindlot/internal/server/hop"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 // maxQueueWait is the expected wait beyond which a question is better off

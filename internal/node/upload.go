@@ -4,12 +4,12 @@ import (
 	"net/http"
 	"slices"
 
-	"larchmere.example/blindlot/internal/bhttp"
-	"larchmere.example/blindlot/internal/envelope"
-	"larchmere.example/blindlot/internal/hop"
-	"larchmere.example/blindlot/internal/link"
-	"larchmere.example/blindlot/internal/problem"
-	"larchmere.example/blindlot/internal/stream"
+	"larchmere.example/blindlot/internal/server/hop"
+	"larchmere.example/blindlot/internal/server/link"
+	"larchmere.example/blindlot/internal/wire/bhttp"
+	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/stream"
 )
 
 // pieceSize is the most memory that is set aside on a request's word. A larger

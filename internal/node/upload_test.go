@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"larchmere.example/blindlot/internal/bhttp"
-	"larchmere.example/blindlot/internal/envelope"
-	"larchmere.example/blindlot/internal/link"
-	"larchmere.example/blindlot/internal/view/viewtest"
+	"larchmere.example/blindlot/internal/server/link"
+	"larchmere.example/blindlot/internal/testkit/viewtest"
+	"larchmere.example/blindlot/internal/wire/bhttp"
+	"larchmere.example/blindlot/internal/wire/envelope"
 )
 
 func TestALargeUploadComesInPiecesThatAreWiped(t *testing.T) {

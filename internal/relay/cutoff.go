@@ -3,7 +3,7 @@ package relay
 import (
 	"time"
 
-	"larchmere.example/blindlot/internal/hop"
+	"larchmere.example/blindlot/internal/server/hop"
 )
 
 const cutOffPoll = 20 * time.Millisecond

@@ -6,13 +6,13 @@ import (
 	"testing"
 	"time"
 
-	"larchmere.example/blindlot/internal/hop"
-	"larchmere.example/blindlot/internal/link"
-	"larchmere.example/blindlot/internal/link/sock"
-	"larchmere.example/blindlot/internal/mtls"
-	"larchmere.example/blindlot/internal/mtls/mtlstest"
-	"larchmere.example/blindlot/internal/problem"
-	"larchmere.example/blindlot/internal/serve"
+	"larchmere.example/blindlot/internal/server/hop"
+	"larchmere.example/blindlot/internal/server/link"
+	"larchmere.example/blindlot/internal/server/link/sock"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/testkit/mtlstest"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 // An ending is a link.Receiver that takes the cause of its stream's end.

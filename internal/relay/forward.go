@@ -4,11 +4,11 @@ import (
 	"sync"
 	"time"
 
-	"larchmere.example/blindlot/internal/admit"
-	"larchmere.example/blindlot/internal/hop"
-	"larchmere.example/blindlot/internal/link"
-	"larchmere.example/blindlot/internal/outer"
-	"larchmere.example/blindlot/internal/problem"
+	"larchmere.example/blindlot/internal/server/admit"
+	"larchmere.example/blindlot/internal/server/hop"
+	"larchmere.example/blindlot/internal/server/link"
+	"larchmere.example/blindlot/internal/wire/outer"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 const (

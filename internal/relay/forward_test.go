@@ -7,14 +7,14 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"larchmere.example/blindlot/internal/hop"
-	"larchmere.example/blindlot/internal/hop/outcome"
-	"larchmere.example/blindlot/internal/link"
-	"larchmere.example/blindlot/internal/link/sock"
-	"larchmere.example/blindlot/internal/mtls"
-	"larchmere.example/blindlot/internal/mtls/mtlstest"
-	"larchmere.example/blindlot/internal/outer"
-	"larchmere.example/blindlot/internal/problem"
+	"larchmere.example/blindlot/internal/server/hop"
+	"larchmere.example/blindlot/internal/server/hop/outcome"
+	"larchmere.example/blindlot/internal/server/link"
+	"larchmere.example/blindlot/internal/server/link/sock"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/testkit/mtlstest"
+	"larchmere.example/blindlot/internal/wire/outer"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 // refusedPhone is a phone's stream that expects a refusal.

@@ -1,6 +1,6 @@
 package relay
 
-import "larchmere.example/blindlot/internal/hop"
+import "larchmere.example/blindlot/internal/server/hop"
 
 // full returns the share of the nodes, or of the ledger, that is full, by the word of the most hopeful gateway that is in use.
 func (gs *gateways) full() float64 {

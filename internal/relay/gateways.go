@@ -13,10 +13,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"larchmere.example/blindlot/internal/hop"
-	"larchmere.example/blindlot/internal/link"
-	"larchmere.example/blindlot/internal/mtls"
-	"larchmere.example/blindlot/internal/serve"
+	"larchmere.example/blindlot/internal/server/hop"
+	"larchmere.example/blindlot/internal/server/link"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/serve"
 )
 
 const (

@@ -3,7 +3,7 @@ package relay
 import (
 	"testing"
 
-	"larchmere.example/blindlot/internal/hop"
+	"larchmere.example/blindlot/internal/server/hop"
 )
 
 func TestRelaysLoadGatewaysEvenlyAndEachUsesFew(t *testing.T) {

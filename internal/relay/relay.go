@@ -14,12 +14,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"larchmere.example/blindlot/internal/admit"
-	"larchmere.example/blindlot/internal/hop/outcome"
-	"larchmere.example/blindlot/internal/mirror"
-	"larchmere.example/blindlot/internal/mtls"
 	"larchmere.example/blindlot/internal/relay/front"
-	"larchmere.example/blindlot/internal/serve"
+	"larchmere.example/blindlot/internal/server/admit"
+	"larchmere.example/blindlot/internal/server/hop/outcome"
+	"larchmere.example/blindlot/internal/server/mirror"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/serve"
 )
 
 // Config is a relay's config file.

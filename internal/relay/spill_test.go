@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"larchmere.example/blindlot/internal/hop"
+	"larchmere.example/blindlot/internal/server/hop"
 )
 
 // A simFleet is relays and gateways in three zones, on a simulated clock. Each gateway is a queue,

@@ -11,7 +11,7 @@ import (
 	"strings"
 
 	"larchmere.example/blindlot/internal/node"
-	"larchmere.example/blindlot/internal/problem"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 // An Engine hashes each question Rounds times over.

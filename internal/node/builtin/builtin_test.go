@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"larchmere.example/blindlot/internal/node"
-	"larchmere.example/blindlot/internal/problem"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 type recorder struct {

@@ -11,7 +11,7 @@ import (
 	"unicode/utf8"
 
 	"larchmere.example/blindlot/internal/node"
-	"larchmere.example/blindlot/internal/problem"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 type object = map[string]any

@@ -18,7 +18,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/node"
-	"larchmere.example/blindlot/internal/problem"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 // An Engine forwards questions to a model server.

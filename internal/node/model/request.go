@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"larchmere.example/blindlot/internal/problem"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 // probing fields would let a phone learn what the server has kept of other phones' questions.

@@ -18,10 +18,10 @@ import (
 	"testing"
 	"time"
 
-	"larchmere.example/blindlot/internal/link"
-	"larchmere.example/blindlot/internal/mtls/mtlstest"
-	"larchmere.example/blindlot/internal/outer"
-	"larchmere.example/blindlot/internal/problem"
+	"larchmere.example/blindlot/internal/server/link"
+	"larchmere.example/blindlot/internal/testkit/mtlstest"
+	"larchmere.example/blindlot/internal/wire/outer"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 // echo answers, a little later, with the request in two parts.

@@ -6,8 +6,8 @@ import (
 	"net/http"
 	"strings"
 
-	"larchmere.example/blindlot/internal/link"
-	"larchmere.example/blindlot/internal/problem"
+	"larchmere.example/blindlot/internal/server/link"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 const maxHead = 32 << 10

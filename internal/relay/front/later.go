@@ -3,9 +3,9 @@ package front
 import (
 	"sync"
 
-	"larchmere.example/blindlot/internal/economy"
-	"larchmere.example/blindlot/internal/link"
-	"larchmere.example/blindlot/internal/stack"
+	"larchmere.example/blindlot/internal/server/economy"
+	"larchmere.example/blindlot/internal/server/link"
+	"larchmere.example/blindlot/internal/server/stack"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"net/http"
 	"time"
 
-	"larchmere.example/blindlot/internal/outer"
+	"larchmere.example/blindlot/internal/wire/outer"
 )
 
 // largeBody is the size from which a request has its first pulse at once. Its phone then knows to expect

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"larchmere.example/blindlot/internal/outer"
+	"larchmere.example/blindlot/internal/wire/outer"
 )
 
 func nextResponse(t *testing.T, in *bufio.Reader) (*http.Response, string) {

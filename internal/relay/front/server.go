@@ -13,11 +13,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"larchmere.example/blindlot/internal/admit"
-	"larchmere.example/blindlot/internal/hop"
-	"larchmere.example/blindlot/internal/link/sock"
-	"larchmere.example/blindlot/internal/outer"
-	"larchmere.example/blindlot/internal/serve"
+	"larchmere.example/blindlot/internal/server/admit"
+	"larchmere.example/blindlot/internal/server/hop"
+	"larchmere.example/blindlot/internal/server/link/sock"
+	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/wire/outer"
 )
 
 // A Server serves one listener.

@@ -1,0 +1,160 @@
+// Package engine is the inference that a drill's nodes run, and the means to check its answers.
+//
+// A question says how long it takes and how long its answer is. The engine burns CPU on the whole
+// body, holds the slot for the rest of the service time, and answers with bytes that only that body
+// gives. It notes on disk what it was able to open, but never a byte of a question.
+package engine
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"larchmere.example/blindlot/drill/record"
+	"larchmere.example/blindlot/drill/timing"
+	"larchmere.example/blindlot/drill/workload"
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/base/sleep/alarm"
+	"larchmere.example/blindlot/internal/node"
+)
+
+// Config is the "engine" section of a node's measured configuration.
+type Config struct {
+	// Release is the workload's name for this configuration, and makes its measurement differ.
+	Release string `json:"release"`
+	// Notes is the folder, on the node's own machine, that takes its records.
+	Notes string `json:"notes"`
+
+	InferenceCPU config.Duration `json:"inference_cpu,omitempty"`
+	Fleet        workload.Nodes  `json:"fleet"`
+	Seats        int             `json:"seats"`
+	Compromised  []int           `json:"compromised,omitempty"`
+}
+
+// An Engine is one node's inference.
+type Engine struct {
+	release     string
+	seat        uint32
+	factor      float64
+	cpu         time.Duration
+	compromised bool
+
+	notes *os.File
+	// unbilled is CPU time spent on notes and not yet written in one.
+	unbilled atomic.Int64
+}
+
+// notesPattern names the files of nodes' records. Each process has its own.
+const notesPattern = "seat-*.history"
+
+// New starts the engine of the given seat.
+func New(cfg Config, seat uint32) (*Engine, error) {
+	if err := os.MkdirAll(cfg.Notes, 0o755); err != nil {
+		return nil, err
+	}
+	notes, err := os.CreateTemp(cfg.Notes, strings.Replace(notesPattern, "*", fmt.Sprint(seat, "-*"), 1))
+	if err != nil {
+		return nil, err
+	}
+	if _, err := notes.WriteString(record.Header); err != nil {
+		return nil, errors.Join(err, notes.Close())
+	}
+	return &Engine{
+		release:     cfg.Release,
+		seat:        seat,
+		factor:      cfg.Fleet.TimeFactor(int(seat), cfg.Seats),
+		cpu:         time.Duration(cfg.InferenceCPU),
+		compromised: slices.Contains(cfg.Compromised, int(seat)),
+		notes:       notes,
+	}, nil
+}
+
+// Notes lists the files that engines have written in a folder. Their times count from the Unix epoch.
+func Notes(dir string) ([]record.History, error) {
+	names, err := fs.Glob(os.DirFS(dir), notesPattern)
+	var files []record.History
+	for _, name := range names {
+		files = append(files, record.History(filepath.Join(dir, name)))
+	}
+	return files, err
+}
+
+// releaseSlack is how far from its service time a slot may be freed without a note of its own.
+// A stream ends on a tick of the node's pace, so most end somewhat late.
+const releaseSlack = 250 * time.Millisecond
+
+// Answer implements node.Engine.
+func (e *Engine) Answer(ctx context.Context, q *node.Question, a node.Answer) error {
+	start := time.Now()
+	spec, malformed := parseSpec(q.Body)
+	first, service := spec.Times(e.factor, e.cpu)
+	if spec.Lure && e.compromised {
+		first, service = 0, 0
+	}
+	w, whole, err := e.infer(q, spec, start, service)
+	if err = errors.Join(malformed, err); err != nil {
+		return err
+	}
+
+	if err = alarm.Until(ctx, start.Add(first)); err == nil && !spec.Streamed {
+		err = a.Finish(restamp(whole, time.Now()))
+	} else if err == nil {
+		err = a.Pull(func(dst []byte) ([]byte, bool) {
+			now, total := time.Now(), int(spec.AnswerBytes)
+			done := now.Sub(start)
+			if done >= service {
+				return w.flush(dst, total, now), true
+			}
+			due := float64(total) * float64(done-first) / float64(service-first)
+			return w.flush(dst, min(max(int(due), 1), total), now), false
+		})
+	}
+	if err != nil || time.Since(start) > service+releaseSlack {
+		released := &record.Released{Question: spec.ID, Seat: e.seat, At: time.Duration(time.Now().UnixNano())}
+		err = errors.Join(err, e.note(released))
+	}
+	return err
+}
+
+// infer burns the question's CPU time and notes that it was opened. An answer that is not
+// streamed is made here too, so that its cost counts as inference.
+func (e *Engine) infer(q *node.Question, spec Spec, start time.Time, service time.Duration) (w *writer, whole []byte, err error) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	began := timing.ThreadCPU()
+	digest := sha256.Sum256(q.Body)
+	if w = newWriter(e.seat, digest); !spec.Streamed {
+		whole = w.flush(nil, int(spec.AnswerBytes), start)
+	}
+	burnt := timing.ThreadCPU() - began
+	for ; burnt < e.cpu; burnt = timing.ThreadCPU() - began {
+		for range 32 {
+			digest = sha256.Sum256(digest[:])
+		}
+	}
+
+	var request strings.Builder
+	request.WriteString(q.Method + " " + q.Path + "\r\n")
+	_ = q.Header.Write(&request)
+	err = e.note(&record.Opened{
+		Question: spec.ID, At: time.Duration(start.UnixNano()), Seat: e.seat, Release: e.release,
+		Token: q.Token, Request: request.String(),
+		Service: service, InferenceCPU: burnt, DrillCPU: time.Duration(e.unbilled.Swap(0)),
+	})
+	e.unbilled.Add(int64(timing.ThreadCPU() - began - burnt))
+	return w, whole, err
+}
+
+// note hands a record to the kernel at once, so that it outlives a crash of the node.
+func (e *Engine) note(r record.Record) error {
+	return timing.WriteQuietly(e.notes, record.Append(make([]byte, 0, 128), r))
+}

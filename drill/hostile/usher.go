@@ -1,0 +1,86 @@
+package hostile
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/refusal"
+)
+
+// lookTime bounds one reading of the log through an overloaded relay, and lookRest follows it.
+const lookTime, lookRest = 10 * time.Second, time.Second
+
+// An usher sees a target past an overloaded relay, as a relay that is part of the attack would.
+// Half of the targets have one. The others meet refusals and the attack together, but in a
+// heavy overload too few of their questions get as far as a draw.
+type usher struct {
+	*attack
+	honest http.RoundTripper
+}
+
+// ushers picks every other target, starting with the first.
+func (k *attack) ushers(device uint64) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if !slices.Contains(k.targets, device) {
+		k.targets = append(k.targets, device)
+	}
+	return slices.Index(k.targets, device)%2 == 0
+}
+
+func (u usher) RoundTrip(req *http.Request) (*http.Response, error) {
+	isView := req.Method == http.MethodGet
+	if !u.During().Contains(u.now().Duration()) || !isView && !strings.HasSuffix(req.URL.Path, exchange.OHTTPPath) {
+		return u.honest.RoundTrip(req)
+	}
+	var body []byte
+	if !isView {
+		var err error
+		if body, err = readAndClose(req.Body); err != nil {
+			return nil, err
+		}
+		req = withBody(req, body)
+	}
+	resp, err := refusal.RoundTrip(u.honest, req)
+	if err != nil {
+		return nil, err
+	}
+	if _, refused := refusal.Wait(resp); !refused {
+		return resp, nil
+	}
+	if isView {
+		return u.viewInsteadOf(resp, req), nil
+	}
+	_ = resp.Body.Close()
+	// The adversary's own connections are open already, and it keeps asking for more.
+	req = withBody(req, body)
+	req.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil }
+	return u.HTTP.Transport.RoundTrip(req)
+}
+
+// viewInsteadOf returns the real log as the adversary last saw it, unless the target has seen more.
+func (u usher) viewInsteadOf(refused *http.Response, req *http.Request) *http.Response {
+	if !u.looking.Swap(true) {
+		go func() {
+			ctx, cancel := context.WithTimeout(context.Background(), lookTime)
+			defer cancel()
+			_, _ = u.look(ctx) // the last sighting stands
+			time.AfterFunc(lookRest, func() { u.looking.Store(false) })
+		}()
+	}
+	size, _ := strconv.ParseUint(req.URL.Query().Get("size"), 10, 64)
+	seen := u.latest.Load()
+	if seen == nil || size > seen.cosigned.Size {
+		return refused
+	}
+	_ = refused.Body.Close()
+	return respond(req, http.StatusOK, view.ContentType, seen.genuine(size).Marshal())
+}

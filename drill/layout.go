@@ -1,0 +1,195 @@
+// Package drill plays a workload against a deployment of real processes, and judges what happened.
+//
+// A run has one or more hosts. Each runs some of the deployment's machines, applies the faults
+// that fall on them, and samples their CPU. It also starts its shares of the load, each a process
+// of its own. The first host keeps the time and acts as the operator. Every process follows the
+// same Layout, and none gives another an order: they only read facts from one another, such as the
+// start time and the nodes' notes. Each leaves a summary, and the summaries add up to the report.
+//
+// Faults and misbehaving parties live below this package, never in the product's binaries.
+package drill
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"larchmere.example/blindlot/drill/engine"
+	"larchmere.example/blindlot/drill/load"
+	"larchmere.example/blindlot/drill/record"
+	"larchmere.example/blindlot/drill/workload"
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/node"
+	"larchmere.example/blindlot/internal/verify/attest"
+)
+
+// layoutVersion is the version of the stored form of a Layout.
+const layoutVersion = 1
+
+// A Layout is what every process of a run knows beforehand.
+type Layout struct {
+	Version  int                `json:"version"`
+	Workload *workload.Workload `json:"workload"`
+	Scale    string             `json:"scale"`
+	// Scratch is a folder, the same on every host, for histories and the nodes' notes.
+	Scratch string `json:"scratch"`
+	Hosts   []Host `json:"hosts"`
+	// Bounds, if shares are unequal, cut the load from 0 to 1 into each share's stretch.
+	Bounds []float64 `json:"bounds,omitempty"`
+}
+
+// A Host is one computer's part in a run.
+type Host struct {
+	Name string `json:"name"`
+	// Addr is where it serves facts to the others.
+	Addr string `json:"addr"`
+	// Machines are those of the topology that it runs. They are nil if it is the only host, and
+	// provisions the deployment itself.
+	Machines []string `json:"machines"`
+	// Seats are those whose nodes run on it, if there are other hosts.
+	Seats  []uint32 `json:"seats,omitempty"`
+	Shares []int    `json:"shares,omitempty"`
+	// NearRelays are the URLs of those of its own relays at which its phones start.
+	NearRelays []string `json:"near_relays,omitempty"`
+}
+
+// layoutFile is the Layout's name in a provisioned folder.
+const layoutFile = "drill.json"
+
+func (l *Layout) save(path string) error {
+	data, err := json.Marshal(l)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, data, 0o644)
+}
+
+func loadLayout(path string) (*Layout, *workload.Plan, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	l := new(Layout)
+	if err := json.Unmarshal(data, l); err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if l.Version != layoutVersion || l.Workload == nil {
+		return nil, nil, fmt.Errorf("%s is not a layout that this drill can read", path)
+	}
+	plan, err := l.Workload.At(l.Scale)
+	return l, plan, err
+}
+
+func (l *Layout) shares() (n int) {
+	for _, h := range l.Hosts {
+		n += len(h.Shares)
+	}
+	return n
+}
+
+func (l *Layout) share(index int) workload.Share {
+	s := workload.Share{Index: index, Count: l.shares()}
+	if l.Bounds != nil {
+		s.From, s.To = l.Bounds[index], l.Bounds[index+1]
+	}
+	return s
+}
+
+// nearRelay is the relay at which a share's phones start, if they have one.
+func (l *Layout) nearRelay(share int) string {
+	for _, h := range l.Hosts {
+		if i := slices.Index(h.Shares, share); i >= 0 && len(h.NearRelays) > 0 {
+			return h.NearRelays[i%len(h.NearRelays)]
+		}
+	}
+	return ""
+}
+
+// parts names everything that leaves a summary.
+func (l *Layout) parts() (names []string) {
+	for _, h := range l.Hosts {
+		names = append(names, hostPart(h.Name))
+		for _, share := range h.Shares {
+			names = append(names, sharePart(share))
+		}
+	}
+	return names
+}
+
+func hostPart(name string) string { return "host-" + name }
+
+func sharePart(index int) string { return fmt.Sprint("share-", index) }
+
+// SummarySuffix ends the name of each host's summary.
+const SummarySuffix = ".summary"
+
+func (l *Layout) history(part string) record.History {
+	return record.History(filepath.Join(l.Scratch, part+".history"))
+}
+
+// summary is where a share leaves its summary for its host to add to its own.
+func (l *Layout) summary(share int) string { return filepath.Join(l.Scratch, sharePart(share)+".part") }
+
+func (l *Layout) notes() string { return filepath.Join(l.Scratch, "notes") }
+
+// unloggedRelease names the configuration that no operator publishes.
+const unloggedRelease = "(unlogged)"
+
+// nodeConfig is the measured configuration of the named release.
+func (l *Layout) nodeConfig(plan *workload.Plan, release string) []byte {
+	own, _ := json.Marshal(engine.Config{ // plain data always encodes
+		Release: release, Notes: l.notes(), InferenceCPU: config.Duration(plan.Scale.InferenceCPUMs.Duration()),
+		Fleet: plan.Nodes, Seats: plan.Scale.Nodes, Compromised: plan.Compromised(),
+	})
+	data, _ := json.Marshal(node.Config{Slots: plan.Nodes.Slots, Pace: config.Duration(plan.Pace()), Engine: own})
+	return data
+}
+
+// releases measures every release that the run may launch. They all have this very binary.
+func (l *Layout) releases(plan *workload.Plan, binary []byte) (list []*record.Release) {
+	names := []string{workload.FirstRelease, unloggedRelease}
+	for _, e := range plan.Events {
+		if e.Release != "" && !slices.Contains(names, e.Release) {
+			names = append(names, e.Release)
+		}
+	}
+	digest := sha256.Sum256(binary)
+	for _, name := range names {
+		list = append(list, &record.Release{Name: name, Measurement: attest.Measure(digest, l.nodeConfig(plan, name))})
+	}
+	return list
+}
+
+// What one process of the generator is given at most, unless the user says otherwise. A busy process
+// takes less CPU for each question, but its collections of garbage must stay short, and its open files few.
+const (
+	shareRate        = 1500
+	shareConnections = 7000
+	// A fabric that is short of cores can keep every question open until its deadline.
+	// This many leave room within a common limit of 20,000 files.
+	shareBacklog = 12000
+	// Up to fewShares, each gets only fewConnections. Such a load leaves CPU to spare, and each
+	// process then has open files enough for all the questions that gather in a whole outage.
+	fewShares, fewConnections = 4, 2000
+)
+
+// sharesFor is the number of processes that a plan's load needs.
+func sharesFor(plan *workload.Plan) int {
+	held := load.Connections(plan)
+	backlog := 0.0
+	if plan.Scale.FabricCores > 0 {
+		backlog = plan.PeakRate() * plan.Clients.DeadlineSlackS.Duration().Seconds()
+	}
+	return int(math.Ceil(max(plan.PeakRate()/shareRate, held/shareConnections, min(held/fewConnections, fewShares), backlog/shareBacklog, 1)))
+}
+
+func seatNumbers(seats []int) (numbers []uint32) {
+	for _, seat := range seats {
+		numbers = append(numbers, uint32(seat))
+	}
+	return numbers
+}

@@ -1,0 +1,78 @@
+package load
+
+import (
+	"context"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"larchmere.example/blindlot/drill/timing"
+)
+
+const (
+	// Between collections a share allocates leastGarbage, or garbageEach for each of its connections,
+	// unless its live heap is larger or its memory is short. A collection holds questions up, and
+	// with that much it takes under one part in 300 of the time, and so stays out of their p99.
+	leastGarbage, garbageEach = 512 << 20, 1 << 20
+	// questionBytes is a generous guess at what one question allocates.
+	questionBytes = 256 << 10
+	// recheckFull is how often a share that is full looks whether it still is.
+	recheckFull = time.Second
+)
+
+// memoryFor returns what each of a host's shares may use. Together they get half of the host's
+// memory, which leaves the rest to servers and sockets. GOMEMLIMIT can lower it.
+func memoryFor(shares int) (uint64, error) {
+	host, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
+	return min(host/2/uint64(max(shares, 1)), uint64(debug.SetMemoryLimit(-1))), err
+}
+
+// collect takes over the timing of garbage collections, and the number of processors, until ctx ends.
+// It keeps g.full true while what is live takes over two thirds of the share's memory, or garbage has
+// filled the rest.
+//
+// The runtime starts each collection as late as it dares, and makes goroutines that allocate
+// meanwhile help it, which holds questions up for tens of milliseconds. One that starts far below
+// the runtime's goal needs the least help, and a fixed allowance of garbage makes them rare.
+func (g *Generator) collect(ctx context.Context) {
+	staff := &staff{all: runtime.GOMAXPROCS(0), at: time.Now(), used: timing.ProcessCPU()}
+	runtime.GOMAXPROCS(min(leastCores, staff.all))
+	// At its own limit the runtime collects without pause, so that is only the last defence.
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(int64(g.memory / 2 * 3)))
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	questions := g.rate() * (g.Plan.WarmupS + g.Plan.DurationS).Duration().Seconds()
+	allowance := max(leastGarbage, min(uint64(Connections(g.Plan)*g.Share.Part()*garbageEach), g.memory/4))
+	useHugePages(ctx, min(3*allowance, g.memory), min(uint64(questions*questionBytes), allowance*5/4+leastGarbage/4))
+	samples := []metrics.Sample{
+		{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/allocs:bytes"},
+		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"},
+	}
+	var (
+		awaited        uint64 // the number of the last collection that was started here
+		started, ended uint64 // the bytes allocated by then, and by the start of the last that has ended
+		last           = time.Now()
+	)
+	metrics.Read(samples)
+	started = samples[1].Value.Uint64()
+	for timing.Sleep(ctx, time.Now().Add(50*time.Millisecond)) == nil {
+		metrics.Read(samples)
+		cycles, allocated := samples[0].Value.Uint64(), samples[1].Value.Uint64()
+		live, stacks := samples[2].Value.Uint64(), samples[3].Value.Uint64()
+		if cycles >= awaited {
+			ended = started
+		}
+		garbage, crowded := allocated-ended, live+stacks > g.memory/3*2
+		g.full.Store(crowded || live+stacks+garbage > g.memory)
+		due := garbage > min(max(live, allowance), g.memory/4) || crowded && time.Since(last) > recheckFull
+		runtime.GOMAXPROCS(staff.look(time.Now(), timing.ProcessCPU(), len(g.turn) > 0, due || cycles < awaited))
+		if due && cycles >= awaited {
+			awaited, started, last = cycles+1, allocated, time.Now()
+			// GC returns only after it has swept, and it yields for each span. In a process that is
+			// behind, that takes minutes, so the next collection must not wait for it.
+			go runtime.GC()
+		}
+	}
+}

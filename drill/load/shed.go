@@ -1,0 +1,58 @@
+package load
+
+import (
+	"runtime"
+	"time"
+
+	"larchmere.example/blindlot/drill/record"
+	"larchmere.example/blindlot/drill/workload"
+)
+
+// farBehind is the lateness at which a generator starts nothing more. Slow servers make no
+// generator late, however many questions they leave open: only its own want of CPU does.
+// Short of it, a burst is worked off late, and its questions can still meet their deadlines.
+func (g *Generator) farBehind() time.Duration {
+	return max(2*time.Second, g.Plan.Clients.DeadlineSlackS.Duration()/3)
+}
+
+// behind is the lateness at which new work gives way to the questions that are open.
+const behind = 5 * time.Millisecond
+
+// admit reports whether work that was due at the given time may start, and waits for its turn.
+//
+// The scheduler shares a busy process evenly, so every new question would slow all the open ones,
+// until they hedge, redial and cost several times as much. Late work therefore starts one piece at
+// a time, each behind everything else that can run. The wait counts as lateness.
+func (g *Generator) admit(due time.Duration) bool {
+	if g.now()-due > behind || len(g.turn) > 0 {
+		g.turn <- struct{}{}
+		if !g.overwhelmed(due) {
+			runtime.Gosched()
+		}
+		<-g.turn
+	}
+	return !g.overwhelmed(due)
+}
+
+// overwhelmed reports whether work that was due at the given time must be shed. A generator that
+// took on all of it would be killed for memory, and its whole history would go unchecked.
+func (g *Generator) overwhelmed(due time.Duration) bool {
+	return g.full.Load() || g.now()-due > g.farBehind()
+}
+
+// shed records a question that is never asked. It counts as an error, whatever its phone's habit.
+func (a *asking) shed() {
+	g, r := a.g, &a.record
+	a.state.Lock()
+	defer a.state.Unlock()
+	a.finished = true
+	r.Habit, r.Result, r.Error = workload.Patient, record.Failed, record.Shed
+	r.At, r.Late, r.End = a.plan.At, max(g.now()-a.plan.At, 0), a.plan.At+g.Plan.Clients.DeadlineSlackS.Duration()
+	g.History.Add(r)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.hasShed = g.hasShed || r.At >= 0; r.Purpose == record.Ordinary {
+		g.progress.Failed++
+		g.progress.Shed++
+	}
+}

@@ -1,0 +1,97 @@
+package drill
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"larchmere.example/blindlot/drill/record"
+	"larchmere.example/blindlot/drill/report"
+	"larchmere.example/blindlot/drill/rig"
+	"larchmere.example/blindlot/drill/workload"
+)
+
+// Options adjust a run.
+type Options struct {
+	// Shares is the number of processes that make the load. Zero gives as many as it needs.
+	Shares int
+	// Keep, if set, is a new folder that takes the deployment, its logs and the histories, and is
+	// not removed afterwards.
+	Keep string
+	// Profile, if set, is a folder that takes CPU and heap profiles of each share.
+	Profile string
+	// Progress takes a line every few seconds.
+	Progress io.Writer
+}
+
+func (o Options) shares(plan *workload.Plan) ([]int, error) {
+	n := cmp.Or(o.Shares, sharesFor(plan))
+	if n < 0 || n > record.MaxShares {
+		return nil, fmt.Errorf("the load can be split into 1 to %d shares", record.MaxShares)
+	}
+	list := make([]int, n)
+	for i := range list {
+		list[i] = i
+	}
+	return list, nil
+}
+
+// Isolate must be called before Run, and before any output. If the workload needs a network or
+// disks of its own, it runs this program again in new namespaces, and exits when that does.
+func Isolate(plan *workload.Plan) error { return rig.Isolate(rigOptions(plan)) }
+
+// Run plays a workload on this machine alone.
+func Run(ctx context.Context, plan *workload.Plan, opts Options) (_ *report.Report, err error) {
+	shares, err := opts.shares(plan)
+	if err != nil {
+		return nil, err
+	}
+	dir := opts.Keep
+	if dir == "" {
+		if dir, err = os.MkdirTemp("", "blindlot-drill-"); err != nil {
+			return nil, err
+		}
+		defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
+	} else if entries, _ := os.ReadDir(dir); len(entries) > 0 {
+		return nil, fmt.Errorf("%s is not empty", dir)
+	}
+	if dir, err = filepath.Abs(dir); err != nil {
+		return nil, err
+	}
+	h := &host{
+		Options: opts, plan: plan, folder: filepath.Join(dir, "deployment"), out: dir,
+		layout: &Layout{
+			Version: layoutVersion, Workload: plan.Workload, Scale: plan.ScaleName, Scratch: dir,
+			Hosts: []Host{{Name: "local", Addr: "127.0.0.1:0", Shares: shares}},
+		},
+	}
+	if err := h.play(ctx); err != nil {
+		return nil, err
+	}
+	return Merge(dir)
+}
+
+// Merge judges a run from the summaries that are in the given files, or anywhere below the given folders.
+func Merge(paths ...string) (*report.Report, error) {
+	var files []string
+	for _, root := range paths {
+		err := filepath.WalkDir(root, func(path string, _ os.DirEntry, err error) error {
+			if filepath.Ext(path) == SummarySuffix {
+				files = append(files, path)
+			}
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	sum, err := report.Load(files...)
+	if err != nil {
+		return nil, err
+	}
+	return sum.Report()
+}

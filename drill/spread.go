@@ -1,0 +1,190 @@
+package drill
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"larchmere.example/blindlot/drill/workload"
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/deploy/cluster"
+	"larchmere.example/blindlot/internal/deploy/provision"
+	"larchmere.example/blindlot/internal/deploy/topology"
+	"larchmere.example/blindlot/internal/server/mtls"
+)
+
+// A Spread says how a run is spread over several hosts.
+type Spread struct {
+	// Topology is the deployment. Plan changes it as the drill needs.
+	Topology *topology.Topology
+	// Load lists the hosts that play phones. The first also keeps the time and is the operator,
+	// so no fault should hit it.
+	Load []string
+	// Speeds, if set, has a positive number for each of those hosts, which gets load in proportion.
+	Speeds []float64
+	// NearRelays makes the phones of a host that also runs relays start at those.
+	NearRelays bool
+	// Shares is the number of processes that play phones, on all those hosts together.
+	// Zero gives as many as the load needs, and at least one a host.
+	Shares int
+	// Port is where each host serves facts to the others.
+	Port int
+	// Data and Scratch are folders that every host has. Servers write below the first, unless the
+	// topology says otherwise. The drill's own records go below the second, which no fault should touch.
+	Data, Scratch string
+}
+
+// Place returns a standard deployment with one machine of each role for each time that a host is
+// listed under it. Machines go to the zones in turn, and every three ledger machines are a shard.
+// The log's three replicas and the seven witnesses go round the hosts that they are given.
+// Ports run on from firstPort, and none is used twice, so the hosts may be one computer's addresses.
+func Place(plan *workload.Plan, hosts map[mtls.Role][]string, firstPort int) (*topology.Topology, error) {
+	for _, role := range topology.Roles {
+		if len(hosts[role]) == 0 {
+			return nil, fmt.Errorf("no host is listed for the role %s", role)
+		}
+	}
+	if len(hosts[mtls.Ledger])%3 != 0 {
+		return nil, errors.New("the ledger's hosts must come in threes")
+	}
+	t := topology.Standard("drill", topology.Size{
+		Seats: plan.Scale.Nodes, Zones: plan.Network.Zones, Relays: len(hosts[mtls.Relay]), Gateways: len(hosts[mtls.Gateway]),
+		Issuers: len(hosts[mtls.Issuer]), Shards: len(hosts[mtls.Ledger]) / 3, Platforms: len(hosts[mtls.Platform]),
+	})
+	t.AssignPorts(firstPort)
+	placed := map[mtls.Role]int{}
+	for i := range t.Machines {
+		m := &t.Machines[i]
+		m.Host = hosts[m.Role][placed[m.Role]%len(hosts[m.Role])]
+		placed[m.Role]++
+	}
+	return t, t.Validate()
+}
+
+// Plan provisions dir, a new folder, for one run on several hosts. Each host then needs a copy
+// of it, and this same binary, to Play its part.
+func Plan(plan *workload.Plan, dir string, s Spread) (*Layout, error) {
+	t := s.Topology
+	if entries, _ := os.ReadDir(dir); len(entries) > 0 {
+		return nil, fmt.Errorf("%s is not empty", dir)
+	}
+	if t.SeatCount() != plan.Scale.Nodes {
+		return nil, fmt.Errorf("the topology has %d seats, and the scale has %d nodes", t.SeatCount(), plan.Scale.Nodes)
+	}
+	if len(s.Load) == 0 || t.Accounts != nil {
+		return nil, errors.New("a drill needs a host for its load, and a topology without an identity provider")
+	}
+	for _, e := range plan.Events {
+		if e.IsFault() && faultOf(e).NeedsOneHost() {
+			return nil, fmt.Errorf("the event %q can be played only on one host: apply it from outside the drill instead", e)
+		}
+	}
+	if s.Shares == 0 {
+		s.Shares = (sharesFor(plan) + len(s.Load) - 1) / len(s.Load) * len(s.Load)
+	}
+	shares, err := Options{Shares: s.Shares}.shares(plan)
+	if err != nil {
+		return nil, err
+	}
+
+	run := "blindlot-drill-" + rand.Text()[:8]
+	l := &Layout{Version: layoutVersion, Workload: plan.Workload, Scale: plan.ScaleName, Scratch: filepath.Join(s.Scratch, run)}
+	host := func(name string) *Host {
+		i := slices.IndexFunc(l.Hosts, func(h Host) bool { return h.Name == name })
+		if i < 0 {
+			i, l.Hosts = len(l.Hosts), append(l.Hosts, Host{Name: name, Addr: net.JoinHostPort(name, strconv.Itoa(s.Port)), Machines: []string{}})
+		}
+		return &l.Hosts[i]
+	}
+	for _, share := range shares {
+		h := host(s.Load[share%len(s.Load)])
+		h.Shares = append(h.Shares, share)
+	}
+	if s.Speeds != nil {
+		l.Bounds = bounds(s.Speeds, len(shares))
+	}
+	for i, m := range t.Machines {
+		h := host(m.Host)
+		h.Machines, h.Seats = append(h.Machines, m.Name), append(h.Seats, m.Seats...)
+		if s.NearRelays && m.Role == mtls.Relay && len(h.Shares) > 0 {
+			h.NearRelays = append(h.NearRelays, m.URL())
+		}
+		if m.DataDir == "" {
+			t.Machines[i].DataDir = filepath.Join(s.Data, run, "data", m.Name)
+		}
+	}
+	if s.NearRelays && !slices.ContainsFunc(l.Hosts, func(h Host) bool { return h.NearRelays != nil }) {
+		return nil, errors.New("no relay is near: list hosts that play phones among the relays' too")
+	}
+	t.DailyQuota, t.Controller.FirstKeysAge = max(t.DailyQuota, cluster.DevelopmentQuota), config.Duration(firstKeysAge)
+
+	folder, err := provision.NewFolder(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := provision.All(folder, t, provision.Options{}); err != nil {
+		return nil, err
+	}
+	return l, errors.Join(config.Save(folder.Topology(), t), l.save(folder.Path(layoutFile)))
+}
+
+// bounds cuts the load into shares that go round the hosts, so that each host's follows its speed.
+func bounds(speeds []float64, shares int) []float64 {
+	cuts := make([]float64, shares+1)
+	for i := range shares {
+		host := i % len(speeds)
+		cuts[i+1] = cuts[i] + speeds[host]/float64(workload.Share{Index: host, Count: len(speeds)}.Of(shares))
+	}
+	for i := range cuts {
+		cuts[i] /= cuts[shares]
+	}
+	return cuts
+}
+
+// Play runs one host's part of the run that Plan provisioned in dir, and leaves its summary,
+// and its servers' logs, in out. A host without phones that lost power can Play again, and
+// rejoins the run.
+func Play(ctx context.Context, dir, name, out string, opts Options) error {
+	l, plan, err := loadLayout(filepath.Join(dir, layoutFile))
+	if err != nil {
+		return err
+	}
+	h := &host{Options: opts, layout: l, plan: plan, out: out, index: slices.IndexFunc(l.Hosts, func(h Host) bool { return h.Name == name })}
+	if h.index < 0 {
+		return fmt.Errorf("%s has no part for the host %q", dir, name)
+	}
+	// The planned folder stays as it is, so that hosts may share one.
+	h.folder = filepath.Join(l.Scratch, hostPart(name))
+	_, err = os.Stat(h.folder)
+	if h.resume = err == nil; h.resume && len(h.self().Shares) > 0 {
+		return errors.New("this host has played its phones already: plan a new run")
+	} else if !h.resume {
+		if err := errors.Join(os.MkdirAll(h.folder, 0o700), os.CopyFS(h.folder, os.DirFS(dir))); err != nil {
+			return err
+		}
+	}
+	return errors.Join(h.play(ctx), h.keepLogs())
+}
+
+// keepLogs copies the end of each server's log beside the summary.
+func (h *host) keepLogs() error {
+	const tail = 16 << 10
+	logs := filepath.Join(h.folder, "logs")
+	entries, _ := os.ReadDir(logs) // none if no server ran here
+	for _, entry := range entries {
+		data, err := os.ReadFile(filepath.Join(logs, entry.Name()))
+		if err == nil {
+			err = os.WriteFile(filepath.Join(h.out, entry.Name()), data[max(len(data)-tail, 0):], 0o644)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,67 @@
+// Package canary asks made-up questions through the real client, all the time.
+//
+// A phone that refuses tells no server, so the fabric's own metrics cannot show
+// that phones have stopped trusting it. The canary's can.
+package canary
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"larchmere.example/blindlot"
+	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/server/serve"
+)
+
+const patience = 20 * time.Second
+
+// Run asks a question, waits for interval, and so on until ctx ends.
+func Run(ctx context.Context, client *blindlot.Client, interval time.Duration, env serve.Env) {
+	outcomes := prometheus.NewCounterVec(prometheus.CounterOpts{
+		Name: "blindlot_canary_questions_total", Help: "Questions by outcome (answered, refused or failed) and the client's error code.",
+	}, []string{"outcome", "code"})
+	waits := prometheus.NewHistogram(prometheus.HistogramOpts{
+		Name: "blindlot_canary_answer_seconds", Help: "Time to a whole answer, inference included.",
+		Buckets: prometheus.ExponentialBuckets(0.002, 2, 14),
+	})
+	env.Metrics.MustRegister(outcomes, waits)
+	var answeredAt atomic.Int64
+	var failing atomic.Bool
+	env.Gauge("blindlot_canary_answered_timestamp_seconds", "When a question was last answered, or 0.", func() float64 { return float64(answeredAt.Load()) })
+	env.Ready("last question", func() error {
+		if failing.Load() || answeredAt.Load() == 0 {
+			return errors.New("not answered")
+		}
+		return nil
+	})
+
+	for {
+		// Each question is new, since one that repeats would go to the same seat.
+		began := time.Now()
+		asking, cancel := context.WithTimeout(ctx, patience)
+		_, err := client.Ask(asking, []byte("Reply with one word. "+rand.Text()))
+		cancel()
+		if ctx.Err() != nil {
+			return
+		}
+		outcome, code := "answered", blindlot.CodeOf(err)
+		if failing.Store(err != nil); err == nil {
+			waits.Observe(time.Since(began).Seconds())
+			answeredAt.Store(env.Now().Unix())
+		} else {
+			if outcome = "failed"; code.Refusal() {
+				outcome = "refused"
+			}
+			env.Log.Warn("a question was not answered", "outcome", outcome, "error", err)
+		}
+		outcomes.WithLabelValues(outcome, string(code)).Inc()
+		if sleep.For(ctx, interval) != nil {
+			return
+		}
+	}
+}

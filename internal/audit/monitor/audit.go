@@ -1,0 +1,280 @@
+package monitor
+
+import (
+	"bytes"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"time"
+
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/verify/view"
+)
+
+const (
+	// maxEvents bounds the alerts that are kept, and the notices.
+	maxEvents = 200
+	// maxAcceptedKeys is a previous and a next one.
+	maxAcceptedKeys = 2
+	// firstRunLookback covers the last day of a log whose keys rotate daily.
+	firstRunLookback = 48 * time.Hour
+)
+
+// An audit reads the log's entries in order and judges each. It does no I/O.
+// Its exported fields are the monitor's stored state.
+type audit struct {
+	// Next is the index of the first entry not yet read.
+	Next uint64 `json:"next"`
+	// Manifest is the last one read, and Successors the trust roots that followed
+	// the configured one.
+	Manifest   []byte   `json:"manifest"`
+	Successors [][]byte `json:"successors,omitempty"`
+	// Proposed holds, by index, the trust roots logged since that manifest.
+	Proposed map[uint64][]byte `json:"proposed,omitempty"`
+	Releases []*Release        `json:"releases"`
+	Events   []Finding         `json:"events"`
+	Fleet    fleet             `json:"fleet"`
+	// Cosigned is the witnesses' time for the last checkpoint that was read to its
+	// end. Every entry from Next on was logged later.
+	Cosigned time.Time `json:"cosigned,omitzero"`
+
+	root *trustroot.Root
+	last *manifest.Manifest
+	// now is the witnesses' time for the checkpoint being read.
+	now time.Time
+	// emit is told of each event.
+	emit func(Finding)
+}
+
+// A Release is a measurement that the log has named.
+type Release struct {
+	Measurement attest.Measurement `json:"measurement"`
+	// Entry is the first that named it.
+	Entry    uint64 `json:"entry"`
+	Binary   string `json:"binary,omitempty"`
+	Commit   string `json:"commit,omitempty"`
+	Config   string `json:"config,omitempty"`
+	Approver string `json:"approver,omitempty"`
+	// Problem says why the release does not count as approved.
+	Problem string `json:"problem,omitempty"`
+	// Dropped is set once a manifest has revoked it, whatever later ones say.
+	Dropped bool `json:"dropped,omitempty"`
+}
+
+// resume restores what is derived from the stored fields.
+func (a *audit) resume(shipped *trustroot.Root) (err error) {
+	a.root, a.last = shipped, new(manifest.Manifest)
+	if a.Manifest != nil {
+		if a.last, err = manifest.Parse(a.Manifest); err != nil {
+			return err
+		}
+	}
+	// The config may have been updated past some of them.
+	newer := int(a.last.RootVersion()) - int(shipped.Version)
+	for _, entry := range a.Successors[len(a.Successors)-min(max(newer, 0), len(a.Successors)):] {
+		if a.root, err = a.root.Follow(entry); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// earliest returns a time before which the entry being read cannot have been logged.
+func (a *audit) earliest() time.Time {
+	t := slices.MaxFunc([]time.Time{a.Cosigned, a.last.Gateway.NotBefore, a.last.Token.NotBefore}, time.Time.Compare)
+	if t.After(a.now) {
+		return a.now
+	}
+	return t
+}
+
+// seen returns the time to put on what the entry being read shows.
+func (a *audit) seen() time.Time {
+	if a.Cosigned.IsZero() {
+		return a.earliest()
+	}
+	return a.now
+}
+
+func (a *audit) report(alert bool, kind Kind, format string, args ...any) {
+	f := Finding{Alert: alert, Kind: kind, Text: fmt.Sprintf(format, args...), Time: a.seen(), Entry: a.Next}
+	a.emit(f)
+	// Alerts and notices are bounded apart, so that notices cannot flush out an alert.
+	same := func(e Finding) bool { return e.Alert == alert }
+	a.Events = append(a.Events, f)
+	if len(a.Events) > maxEvents && count(a.Events, same) > maxEvents {
+		oldest := slices.IndexFunc(a.Events, same)
+		a.Events = slices.Delete(a.Events, oldest, oldest+1)
+	}
+}
+
+func count[T any](items []T, is func(T) bool) (n int) {
+	for _, item := range items {
+		if is(item) {
+			n++
+		}
+	}
+	return n
+}
+
+// read judges entry number Next.
+func (a *audit) read(entry []byte) {
+	switch e, err := manifest.ParseEntry(entry); e := e.(type) {
+	case *manifest.Release:
+		a.readRelease(e)
+	case *manifest.Successor:
+		if a.Proposed == nil {
+			a.Proposed = map[uint64][]byte{}
+		}
+		a.Proposed[a.Next] = bytes.Clone(entry)
+	case *manifest.Manifest:
+		a.checkRoots(e)
+		a.checkReleases(e)
+		a.checkKeys(e)
+		a.checkLedger(e)
+		a.checkSeats(e)
+		a.last, a.Manifest = e, entry
+	default:
+		a.report(true, KindBadEntry, "an entry cannot be read: %v", err)
+	}
+	a.Next++
+}
+
+// finish records that every entry under the checkpoint has been read.
+func (a *audit) finish() {
+	if a.Cosigned.IsZero() {
+		// On the first run, only the keys' dates say when an entry was logged. Whatever
+		// may be recent counts as new.
+		since := a.earliest()
+		for i, e := range a.Events {
+			if e.Alert && (!e.Time.Before(since) || a.now.Sub(e.Time) < firstRunLookback) {
+				a.Events[i].Time = a.now
+			}
+		}
+		a.Fleet.redate(since, a.now)
+	}
+	a.Cosigned = a.now
+}
+
+func (a *audit) release(m attest.Measurement) *Release {
+	for _, r := range slices.Backward(a.Releases) {
+		if r.Measurement == m {
+			return r
+		}
+	}
+	return nil
+}
+
+func (a *audit) readRelease(e *manifest.Release) {
+	r := &Release{Measurement: e.Measurement(), Entry: a.Next, Binary: hex.EncodeToString(e.Binary[:]), Commit: e.Commit, Config: string(e.Config), Approver: e.Approver.String()}
+	switch err := e.Verify(a.root.Fleet, a.root.Approvers); {
+	case err == nil:
+		a.report(false, KindRelease, "new release %s, from commit %.12q", short(r.Measurement), e.Commit)
+	case a.last.RootVersion() < a.root.Version:
+		a.report(false, KindRelease, "release %s was logged under a trust root older than this monitor's, so its approval is unchecked", short(r.Measurement))
+	default:
+		r.Problem = "no approver signed it"
+		a.report(true, KindUnapproved, "%v", err)
+	}
+	if old := a.release(r.Measurement); old == nil {
+		a.Releases = append(a.Releases, r)
+	} else if old.Problem != "" {
+		r.Entry = old.Entry
+		*old = *r
+	}
+}
+
+func short(m attest.Measurement) string { return m.String()[:12] }
+
+func (a *audit) checkReleases(m *manifest.Manifest) {
+	for _, listed := range m.Releases {
+		switch r := a.release(listed); {
+		case slices.Contains(a.last.Releases, listed):
+		case r != nil && r.Dropped:
+			a.report(true, KindOldRelease, "release %s is listed again, though it was revoked", short(listed))
+		case r == nil:
+			a.Releases = append(a.Releases, &Release{Measurement: listed, Entry: a.Next, Problem: "it has no release entry"})
+			a.report(true, KindUnapproved, "a manifest lists %s, which has no release entry", listed)
+		}
+	}
+	for _, was := range a.last.Releases {
+		if !slices.Contains(m.Releases, was) {
+			a.release(was).Dropped = true
+			a.report(false, KindRelease, "release %s was revoked", short(was))
+		}
+	}
+}
+
+func (a *audit) checkRoots(m *manifest.Manifest) {
+	if len(m.Roots) < len(a.last.Roots) || !slices.Equal(m.Roots[:len(a.last.Roots)], a.last.Roots) {
+		a.report(true, KindTrustRoot, "a manifest rewrites the list of trust roots")
+	}
+	for i, index := range m.Roots {
+		entry, version := a.Proposed[index], uint32(i)+2
+		delete(a.Proposed, index)
+		if i < len(a.last.Roots) || version <= a.root.Version {
+			continue
+		}
+		next, err := a.root.Follow(entry)
+		if err != nil {
+			a.report(true, KindTrustRoot, "trust root %d is invalid: %v", version, err)
+			continue
+		}
+		a.report(false, KindTrustRoot, "trust root %d is in force; it changes %s", version, trustroot.Changes(a.root, next))
+		a.root, a.Successors = next, append(a.Successors, entry)
+	}
+	if len(a.Proposed) > 0 {
+		a.report(true, KindTrustRoot, "a trust root was logged that the next manifest does not name")
+		a.Proposed = nil
+	}
+}
+
+func (a *audit) checkKeys(m *manifest.Manifest) {
+	gateway := func(k manifest.GatewayKey) manifest.TokenKey {
+		return manifest.TokenKey{Epoch: k.Epoch, Key: k.Config, NotBefore: k.NotBefore, KeepUntil: k.KeepUntil}
+	}
+	a.checkKey("gateway", gateway(a.last.Gateway), gateway(m.Gateway))
+	a.checkKey("token", a.last.Token, m.Token)
+	accepted := func(m *manifest.Manifest) int { return max(len(m.GatewayAccepted), len(m.TokenAccepted)) }
+	if n := accepted(m); n > maxAcceptedKeys && n > accepted(a.last) {
+		a.report(true, KindKey, "%d earlier or later keys are accepted at once, which splits devices into small groups", n)
+	}
+}
+
+func (a *audit) checkKey(name string, old, key manifest.TokenKey) {
+	same := old.Epoch == key.Epoch && bytes.Equal(old.Key, key.Key)
+	if same && old.NotBefore.Equal(key.NotBefore) && old.KeepUntil.Equal(key.KeepUntil) {
+		return
+	}
+	// The manifest's own dates can lie, so they are held against the witnesses' too.
+	early := max(old.KeepUntil.Sub(key.NotBefore), old.KeepUntil.Sub(a.now))
+	switch life := key.KeepUntil.Sub(key.NotBefore); {
+	case life < a.root.KeyLifetime() && a.last.RootVersion() >= a.root.Version:
+		a.report(true, KindKey, "the %s key of epoch %d is promised for only %s", name, key.Epoch, life)
+	case len(old.Key) == 0: // the first key
+	case same && old.NotBefore.Equal(key.NotBefore) && key.KeepUntil.After(old.KeepUntil): // a longer promise
+	case key.Epoch <= old.Epoch:
+		a.report(true, KindKey, "the %s key of epoch %d was replaced by one of epoch %d", name, old.Epoch, key.Epoch)
+	case early > view.ClockSlack:
+		a.report(true, KindKey, "the %s key of epoch %d was replaced %s before it was promised to be", name, old.Epoch, early.Round(time.Second))
+	case a.Cosigned.Sub(key.NotBefore) > view.ClockSlack:
+		a.report(true, KindKey, "the %s key of epoch %d is dated before it can have been logged", name, key.Epoch)
+	default:
+		a.report(false, KindKey, "the %s key rotated to epoch %d", name, key.Epoch)
+	}
+}
+
+func (a *audit) checkLedger(m *manifest.Manifest) {
+	for _, e := range m.Ledger {
+		old, open := a.last.LedgerEpoch(e.Kind, e.Number)
+		switch {
+		case open && !old.Equal(e):
+			a.report(true, KindBadEntry, "the shard map of %s epoch %d changed", e.Kind, e.Number)
+		case !open && slices.ContainsFunc(a.last.Ledger, func(o manifest.LedgerEpoch) bool { return o.Kind == e.Kind }) &&
+			!slices.ContainsFunc(a.last.Ledger, func(o manifest.LedgerEpoch) bool { return o.Kind == e.Kind && o.Number < e.Number }):
+			a.report(true, KindBadEntry, "%s epoch %d was closed and is listed again", e.Kind, e.Number)
+		}
+	}
+}

@@ -1,0 +1,141 @@
+package monitor
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/tiles"
+	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+// maxKept bounds the forks that are kept, and the checkpoints that are ahead.
+// Only the log's key can make either, and one of them is enough for an alert.
+const maxKept = 32
+
+// A Verdict says how a checkpoint stands to the monitor's copy of the log.
+type Verdict string
+
+// The verdicts.
+const (
+	Consistent Verdict = "consistent"
+	Forked     Verdict = "fork"
+	// Ahead means that the checkpoint is kept until the monitor's copy is as large.
+	Ahead Verdict = "ahead"
+)
+
+type handed struct {
+	Note string    `json:"note"`
+	Time time.Time `json:"time"`
+}
+
+// Submit judges what a client hands in: a checkpoint as a C2SP note, or the JSON
+// of a view.Conflict, which gets the worse verdict of its two.
+func (m *Monitor) Submit(data []byte) (verdict Verdict, err error) {
+	// No note holds a carriage return, unless a mail program or an editor put it there.
+	notes := []string{strings.TrimSpace(strings.ReplaceAll(string(data), "\r\n", "\n")) + "\n"}
+	if conflict := new(view.Conflict); json.Unmarshal(data, conflict) == nil {
+		notes = []string{conflict.Accepted, conflict.Offered}
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	before := len(m.state.Forks) + len(m.state.Ahead)
+	var unsigned error
+	for _, note := range notes {
+		// One of a conflict's two may be under a key that has since been retired.
+		c, parseErr := parseSigned(m.state.Audit.root, []byte(note))
+		if parseErr != nil {
+			unsigned = parseErr
+			continue
+		}
+		v, judgeErr := m.judge(c)
+		if err = errors.Join(err, judgeErr); verdict != Forked && (verdict != Ahead || v == Forked) {
+			verdict = v
+		}
+	}
+	if len(m.state.Forks)+len(m.state.Ahead) != before {
+		err = errors.Join(err, m.save())
+		m.publish()
+	}
+	if unsigned != nil && verdict != Forked && verdict != Ahead {
+		return "", problem.New(problem.Malformed, "%v", unsigned)
+	}
+	return verdict, err
+}
+
+// judge needs mu, and a checkpoint that the log signed.
+func (m *Monitor) judge(c checkpoint.Cosigned) (Verdict, error) {
+	root := m.state.Audit.root
+	switch {
+	case c.Size > m.hashes.Size():
+		known := slices.ContainsFunc(m.state.Ahead, func(h handed) bool { return h.checkpoint().Tree == c.Tree })
+		if !known && len(m.state.Ahead) < maxKept {
+			m.state.Ahead = append(m.state.Ahead, handed{string(root.Note(c)), m.opts.Now()})
+		}
+		return Ahead, nil
+	case c.Size == 0 || m.hashes.Tree(c.Size) == c.Tree:
+		return Consistent, nil
+	}
+	return Forked, m.recordFork(root.Note(c), []byte(m.state.Checkpoint), c.Tree, m.hashes)
+}
+
+// checkpoint returns the zero value if the stored note is damaged.
+func (h handed) checkpoint() checkpoint.Cosigned {
+	n, err := checkpoint.ParseNote([]byte(h.Note))
+	if err != nil {
+		return checkpoint.Cosigned{}
+	}
+	return n.Cosigned
+}
+
+// judgeAhead settles the checkpoints that the monitor's copy has reached.
+func (m *Monitor) judgeAhead() (err error) {
+	m.state.Ahead = slices.DeleteFunc(m.state.Ahead, func(h handed) bool {
+		c := h.checkpoint()
+		if c.Size > m.hashes.Size() {
+			return false
+		}
+		var forkErr error
+		if c.Size > 0 && m.hashes.Tree(c.Size) != c.Tree {
+			forkErr = m.recordFork([]byte(h.Note), []byte(m.state.Checkpoint), c.Tree, m.hashes)
+		}
+		err = errors.Join(err, forkErr)
+		return forkErr == nil
+	})
+	return err
+}
+
+// recordFork stores evidence against the smaller of two checkpoints, given the
+// larger one's hashes.
+func (m *Monitor) recordFork(smaller, larger []byte, small checkpoint.Tree, hashes tiles.Hashes) error {
+	// Both roots at that size name the fork, whichever of them was handed in.
+	ours, theirs := small.Root, hashes.Tree(small.Size).Root
+	if string(ours[:]) > string(theirs[:]) {
+		ours, theirs = theirs, ours
+	}
+	name := fmt.Sprintf("fork-%d-%x-%x.json", small.Size, ours[:4], theirs[:4])
+	if len(m.state.Forks) >= maxKept || slices.ContainsFunc(m.state.Forks, func(f Finding) bool { return f.Evidence == name }) {
+		return nil
+	}
+	e, err := prove(smaller, larger, small.Size, hashes, m.state.Audit.Successors)
+	if err == nil {
+		err = config.Save(filepath.Join(m.dir, name), e)
+	}
+	if err != nil {
+		return err
+	}
+	f := Finding{
+		Alert: true, Kind: KindFork, Time: m.opts.Now(), Entry: small.Size - 1, Evidence: name,
+		Text: fmt.Sprintf("the log signed two different histories of its first %d entries; the evidence is %s", small.Size, name),
+	}
+	m.state.Forks = append(m.state.Forks, f)
+	m.opts.Found(f)
+	return nil
+}

@@ -1,0 +1,169 @@
+// Package monitor lets anyone audit the log. A monitor rebuilds the tree from
+// C2SP tiles, reads every entry, and holds the checkpoints that phones hand it
+// against its own copy. A fork becomes Evidence that can be checked offline.
+//
+// It needs only the trust root, and sees only public data and the checkpoints
+// that it is handed. It trusts no relay: it verifies all that it reads.
+package monitor
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"larchmere.example/blindlot/internal/base/durable"
+	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/tiles"
+	"larchmere.example/blindlot/internal/verify/trustroot"
+)
+
+const (
+	stateVersion = 1
+	stateFile    = "monitor.json"
+	leavesFile   = "leaves"
+)
+
+// Options adjusts a Monitor.
+type Options struct {
+	// Now is the wall clock. The default is time.Now.
+	Now func() time.Time
+	// Found is told of each finding once, when it first appears.
+	Found func(Finding)
+	// Patience is how long a checkpoint that was handed in may stay ahead of every
+	// relay before that is an alert.
+	Patience time.Duration
+}
+
+// A Monitor audits one log. Its methods are safe for concurrent use.
+type Monitor struct {
+	shipped *trustroot.Root
+	dir     string
+	opts    Options
+	lock    *flock.Flock
+	report  atomic.Pointer[Report]
+
+	// syncing is held throughout Sync, and guards the fields up to mu.
+	syncing     sync.Mutex
+	client      *http.Client
+	clientRoots string
+	announced   map[Kind]bool
+	savedLeaves uint64
+
+	// mu is never held across the network.
+	mu      sync.Mutex
+	state   state
+	head    checkpoint.Cosigned // state.Checkpoint, parsed
+	hashes  tiles.Hashes
+	trouble []Finding // of the last Sync
+}
+
+// state is the stored form, beside the leaf hashes.
+type state struct {
+	Version int `json:"version"`
+	// Checkpoint is the newest whose tree the monitor has rebuilt, as a note.
+	Checkpoint string    `json:"checkpoint"`
+	Audit      audit     `json:"audit"`
+	Forks      []Finding `json:"forks,omitempty"`
+	// Ahead holds signed checkpoints that are larger than Checkpoint.
+	Ahead []handed `json:"ahead,omitempty"`
+}
+
+// Open returns a monitor whose state is in dir, which is made if it is missing.
+func Open(shipped *trustroot.Root, dir string, opts Options) (*Monitor, error) {
+	if opts.Now == nil {
+		opts.Now = time.Now
+	}
+	if opts.Found == nil {
+		opts.Found = func(Finding) {}
+	}
+	m := &Monitor{shipped: shipped, dir: dir, opts: opts, lock: flock.New(filepath.Join(dir, "monitor.lock")), state: state{Version: stateVersion}}
+	if err := durable.MkdirAll(dir); err != nil {
+		return nil, err
+	}
+	if locked, err := m.lock.TryLock(); !locked {
+		return nil, errors.Join(fmt.Errorf("%s is in use by another monitor", dir), err)
+	}
+	if err := errors.Join(durable.Sweep(dir, stateFile), m.load()); err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", filepath.Join(dir, stateFile), err), m.lock.Close())
+	}
+	m.publish()
+	return m, nil
+}
+
+func (m *Monitor) load() error {
+	data, err := os.ReadFile(filepath.Join(m.dir, stateFile))
+	if err == nil {
+		err = json.Unmarshal(data, &m.state)
+	}
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if m.state.Version != stateVersion {
+		return fmt.Errorf("it has version %d, and this program reads version %d", m.state.Version, stateVersion)
+	}
+	m.state.Audit.emit = m.opts.Found
+	if err := m.state.Audit.resume(m.shipped); err != nil || m.state.Checkpoint == "" {
+		return err
+	}
+	n, err := checkpoint.ParseNote([]byte(m.state.Checkpoint))
+	if err != nil {
+		return err
+	}
+	if n.Origin != m.shipped.Log.Origin {
+		return fmt.Errorf("it is for log %q; give each log a state folder of its own", n.Origin)
+	}
+	m.head = n.Cosigned
+	// Damaged hashes are fetched again, and must still match the checkpoint.
+	m.hashes, _ = tiles.LoadLeaves(filepath.Join(m.dir, leavesFile), m.head.Tree)
+	m.savedLeaves = m.hashes.Size()
+	return nil
+}
+
+// save needs mu.
+func (m *Monitor) save() error {
+	data, err := json.Marshal(m.state)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(filepath.Join(m.dir, stateFile), data, 0o600)
+}
+
+// Close releases the state folder.
+func (m *Monitor) Close() error {
+	m.syncing.Lock()
+	defer m.syncing.Unlock()
+	if m.client != nil {
+		m.client.CloseIdleConnections()
+	}
+	return m.lock.Close()
+}
+
+// Run calls Sync at that interval until ctx ends or the state cannot be stored.
+func (m *Monitor) Run(ctx context.Context, every time.Duration) error {
+	for {
+		if err := m.Sync(ctx); err != nil && ctx.Err() == nil {
+			return err
+		}
+		if sleep.For(ctx, every) != nil {
+			return nil //nolint:nilerr // being told to stop is no failure
+		}
+	}
+}
+
+// httpClient returns a client that trusts the TLS authorities of root.
+func (m *Monitor) httpClient(root *trustroot.Root) *http.Client {
+	if m.client == nil || m.clientRoots != root.TLSRoots {
+		m.client, m.clientRoots = newClient(root), root.TLSRoots
+	}
+	return m.client
+}

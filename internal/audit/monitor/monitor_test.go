@@ -1,0 +1,441 @@
+package monitor_test
+
+import (
+	"encoding/json"
+	"encoding/pem"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"larchmere.example/blindlot/internal/audit/monitor"
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/testkit/viewtest"
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/verify/view"
+)
+
+// A world is a fleet behind two relays, on a clock that the test moves.
+type world struct {
+	*viewtest.Fleet
+	t      testing.TB
+	dir    string
+	unix   atomic.Int64
+	relays [2]atomic.Pointer[http.Handler]
+}
+
+func newWorld(t testing.TB, seats int) *world {
+	w := &world{t: t, dir: t.TempDir()}
+	w.unix.Store(1800000000)
+	w.Fleet = viewtest.NewFleet(seats, w.now())
+	w.Root.Relays = nil
+	for i := range w.relays {
+		s := httptest.NewTLSServer(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) { (*w.relays[i].Load()).ServeHTTP(rw, r) }))
+		t.Cleanup(s.Close)
+		w.Root.Relays = append(w.Root.Relays, s.URL)
+		w.Root.TLSRoots = string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: s.Certificate().Raw}))
+	}
+	w.show(w.Log, w.Log)
+	return w
+}
+
+func (w *world) now() time.Time       { return time.Unix(w.unix.Load(), 0) }
+func (w *world) wait(d time.Duration) { w.unix.Add(int64(d / time.Second)) }
+
+func (w *world) serve(relay int, h http.Handler) { w.relays[relay].Store(&h) }
+
+func (w *world) show(logs ...*viewtest.Log) {
+	for i, log := range logs {
+		w.serve(i, log.Handler(w.now))
+	}
+}
+
+func (w *world) open() *monitor.Monitor {
+	w.t.Helper()
+	m, err := monitor.Open(w.Root, w.dir, monitor.Options{Now: w.now})
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	return m
+}
+
+// once runs a monitor as "blindlot monitor --once" does.
+func (w *world) once(handed ...[]byte) *monitor.Report {
+	w.t.Helper()
+	m := w.open()
+	defer m.Close()
+	if err := m.Sync(w.t.Context()); err != nil {
+		w.t.Fatal(err)
+	}
+	for _, data := range handed {
+		if _, err := m.Submit(data); err != nil {
+			w.t.Fatal(err)
+		}
+	}
+	return m.Report()
+}
+
+func (w *world) wantAlerts(r *monitor.Report, want ...monitor.Kind) {
+	w.t.Helper()
+	var got []monitor.Kind
+	for _, f := range r.Alerts {
+		got = append(got, f.Kind)
+	}
+	if got = slices.Compact(got); !slices.Equal(got, want) {
+		w.t.Fatalf("alerts %v, want %v", r.Alerts, want)
+	}
+}
+
+func (w *world) set(from, to int, state manifest.State, release uint8) {
+	w.Log.Update(func(m *manifest.Manifest) {
+		for i := from; i < to; i++ {
+			m.Seats[i] = manifest.SeatEntry{State: state, Release: release}
+		}
+	})
+}
+
+func (w *world) publish(r *manifest.Release) {
+	m := w.Log.Manifest()
+	m.Releases = append(m.Releases, r.Measurement())
+	w.Log.Append(r, m)
+}
+
+// wave moves seats from one release to another.
+func (w *world) wave(from, to int, old, next uint8) {
+	w.set(from, to, manifest.Draining, old)
+	w.set(from, to, manifest.Out, 0)
+	w.set(from, to, manifest.Live, next)
+}
+
+func (w *world) rotate(notBefore, life time.Duration, epochs uint32) {
+	w.Log.Update(func(m *manifest.Manifest) {
+		seed, from := viewtest.Seed(), w.now().Add(notBefore)
+		m.Token = manifest.TokenKey{Epoch: m.Token.Epoch + epochs, Key: seed[:], NotBefore: from, KeepUntil: from.Add(life)}
+	})
+}
+
+func TestAlerts(t *testing.T) {
+	const none = monitor.Kind("")
+	for name, c := range map[string]struct {
+		want monitor.Kind
+		do   func(w *world)
+	}{
+		"nothing":     {none, func(*world) {}},
+		"a dead node": {none, func(w *world) { w.set(3, 4, manifest.Out, 0) }},
+		"a rotation":  {none, func(w *world) { w.wait(time.Hour); w.rotate(0, time.Hour, 1) }},
+		"a successor": {none, func(w *world) { w.Succeed(w.Root, func(r *trustroot.Root) { r.MinLiveSeats++ }) }},
+		"a rollout to the floor": {none, func(w *world) {
+			w.publish(w.NewRelease("second"))
+			w.wave(0, 40, 0, 1)
+			w.wave(40, 70, 0, 1)
+			w.set(70, 100, manifest.Draining, 0)
+		}},
+		"an unapproved release": {monitor.KindUnapproved, func(w *world) {
+			w.Approver = manifest.NewApproverSigner(viewtest.Seed())
+			w.publish(w.NewRelease("second"))
+		}},
+		"a release with no entry": {monitor.KindUnapproved, func(w *world) {
+			w.Log.Update(func(m *manifest.Manifest) { m.Releases = append(m.Releases, attest.Measurement{1}) })
+		}},
+		// A question follows its seat to another release, so one seat at a time, after the draw, is enough.
+		"one seat lent to an older release": {monitor.KindOldRelease, func(w *world) {
+			w.publish(w.NewRelease("second"))
+			for i := 0; i < 100; i += 10 {
+				w.wave(i, i+10, 0, 1)
+			}
+			w.wave(7, 8, 1, 0)
+			w.wave(7, 8, 0, 1)
+		}},
+		"a revoked release listed again": {monitor.KindOldRelease, func(w *world) {
+			w.publish(w.NewRelease("second"))
+			both := w.Log.Manifest().Releases
+			w.Log.Update(func(m *manifest.Manifest) { m.Releases = both[:1] })
+			w.Log.Update(func(m *manifest.Manifest) { m.Releases = both })
+		}},
+		"a shrinking fleet": {monitor.KindShrinking, func(w *world) { w.set(0, 25, manifest.Out, 0) }},
+		"at the floor":      {monitor.KindFloor, func(w *world) { w.set(0, 40, manifest.Draining, 0) }},
+		"under the floor":   {monitor.KindFloor, func(w *world) { w.set(0, 41, manifest.Out, 0) }},
+		"one manifest just over the floor": {monitor.KindFloor, func(w *world) {
+			w.set(0, 39, manifest.Draining, 0)
+			w.set(0, 39, manifest.Live, 0)
+		}},
+		"a flapping seat": {monitor.KindFlapping, func(w *world) {
+			for range 4 {
+				w.set(5, 6, manifest.Out, 0)
+				w.set(5, 6, manifest.Live, 0)
+			}
+		}},
+		"evictions after draws": {monitor.KindFlapping, func(w *world) {
+			for i := range 20 {
+				w.set(i, i+1, manifest.Out, 0)
+				w.set(i, i+1, manifest.Live, 0)
+			}
+		}},
+		"a short-lived key":     {monitor.KindKey, func(w *world) { w.wait(time.Hour); w.rotate(0, time.Minute, 1) }},
+		"a key replaced early":  {monitor.KindKey, func(w *world) { w.rotate(0, time.Hour, 1) }},
+		"a key dated ahead":     {monitor.KindKey, func(w *world) { w.rotate(time.Hour, time.Hour, 1) }},
+		"two keys in one epoch": {monitor.KindKey, func(w *world) { w.wait(time.Hour); w.rotate(0, time.Hour, 0) }},
+		"a changed shard map":   {monitor.KindBadEntry, func(w *world) { w.Log.Update(func(m *manifest.Manifest) { m.Ledger[0].Shards = []uint16{0, 1} }) }},
+		"an unreadable entry":   {monitor.KindBadEntry, func(w *world) { m := w.Log.Manifest(); w.Log.AppendRaw([]byte("?")); w.Log.Append(m) }},
+		"an unnamed trust root": {monitor.KindTrustRoot, func(w *world) { w.Log.Append(&manifest.Successor{}, w.Log.Manifest()) }},
+	} {
+		// A monitor must come to the same view whether it watched or came late.
+		for _, watched := range []bool{true, false} {
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				w := newWorld(t, 100)
+				w.rotate(0, time.Hour, 1)
+				if watched {
+					w.wantAlerts(w.once())
+				}
+				c.do(w)
+				w.wantAlerts(w.once(), slices.DeleteFunc([]monitor.Kind{c.want}, func(k monitor.Kind) bool { return k == none })...)
+			})
+		}
+	}
+}
+
+func TestAlertsEndWithTheirCause(t *testing.T) {
+	w := newWorld(t, 100)
+	w.once()
+	w.Approver = manifest.NewApproverSigner(viewtest.Seed())
+	w.publish(w.NewRelease("second"))
+	w.set(0, 40, manifest.Out, 0)
+	w.set(0, 40, manifest.Live, 0)
+	w.once()
+	w.wait(2 * time.Hour)
+	w.wantAlerts(w.once(), monitor.KindUnapproved)
+	w.Log.Update(func(m *manifest.Manifest) { m.Releases = m.Releases[:1] })
+	w.wantAlerts(w.once())
+}
+
+func TestABackdatedKey(t *testing.T) {
+	w := newWorld(t, 10)
+	w.once()
+	w.rotate(-time.Hour, time.Hour, 1)
+	w.wantAlerts(w.once(), monitor.KindKey)
+}
+
+func TestBadRelays(t *testing.T) {
+	w := newWorld(t, 10)
+	for range 600 {
+		w.set(0, 1, manifest.Live, 0)
+	}
+	corrupt := func(path string) http.Handler {
+		return http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
+			rec := httptest.NewRecorder()
+			if w.Log.Handler(w.now).ServeHTTP(rec, r); r.URL.Path == path {
+				rec.Body.Bytes()[20] ^= 1
+			}
+			io.Copy(rw, rec.Body)
+		})
+	}
+	w.serve(0, corrupt("/log/tile/0/001"))
+	w.serve(1, corrupt("/log/tile/entries/001"))
+	w.wantAlerts(w.once(), monitor.KindUnreachable)
+	w.serve(0, w.Log.Handler(w.now))
+	r := w.once()
+	if w.wantAlerts(r); r.Checkpoint != w.Log.Checkpoint(w.now()).Tree || r.Live != 10 {
+		t.Errorf("report %+v", r)
+	}
+
+	os.Truncate(filepath.Join(w.dir, "leaves"), 100)
+	w.wantAlerts(w.once())
+
+	then := w.now()
+	w.serve(0, w.Log.Handler(func() time.Time { return then }))
+	w.serve(1, http.NotFoundHandler())
+	w.wait(6 * time.Minute)
+	w.wantAlerts(w.once(), monitor.KindStale)
+	w.show(w.Log.Fork(9), w.Log.Fork(9))
+	w.wantAlerts(w.once(), monitor.KindStale, monitor.KindUnreachable)
+}
+
+// branch returns a fork of w's log, from entry 3, that has size entries.
+func (w *world) branch(size uint64) *viewtest.Log {
+	fork := w.Log.Fork(3)
+	for fork.Size() < size {
+		fork.Update(func(m *manifest.Manifest) { m.Extensions = []byte{1} })
+	}
+	return fork
+}
+
+func (w *world) evidence(r *monitor.Report) (e monitor.Evidence) {
+	w.t.Helper()
+	if len(r.Alerts) == 0 || r.Alerts[0].Kind != monitor.KindFork {
+		w.t.Fatalf("alerts %v", r.Alerts)
+	}
+	if err := config.Load(filepath.Join(w.dir, r.Alerts[0].Evidence), &e); err != nil {
+		w.t.Fatal(err)
+	}
+	return e
+}
+
+func TestEveryForkBecomesEvidence(t *testing.T) {
+	for name, expose := range map[string]func(w *world) *monitor.Report{
+		"handed in, smaller":     func(w *world) *monitor.Report { return w.once(w.branch(5).Note(w.now())) },
+		"handed in, of one size": func(w *world) *monitor.Report { return w.once(w.branch(8).Note(w.now())) },
+		"handed in, larger": func(w *world) *monitor.Report {
+			w.wantAlerts(w.once(w.branch(10).Note(w.now())), monitor.KindWithheld)
+			w.wave(0, 1, 0, 0)
+			return w.once()
+		},
+		"a phone's conflict": func(w *world) *monitor.Report {
+			_, err := view.Verify(w.Root, w.Verified(w.now()).Memory(), w.branch(8).View(8, 1, w.now()).Marshal(), w.now())
+			data, _ := json.Marshal(err.(*view.Refusal).Conflict) //nolint:errorlint // Verify returns it bare
+			return w.once(data)
+		},
+		"one relay, with no cosignatures": func(w *world) *monitor.Report {
+			fork := w.branch(6)
+			fork.Witnesses = nil
+			w.show(fork)
+			return w.once()
+		},
+		"every relay, later": func(w *world) *monitor.Report { w.once(); w.show(w.branch(12), w.branch(12)); return w.once() },
+		"under a later key": func(w *world) *monitor.Report {
+			w.Log.Signers[0] = checkpoint.NewLogSigner(w.Log.Origin, viewtest.Seed())
+			w.Succeed(w.Root, func(r *trustroot.Root) { r.Log.Keys = []checkpoint.LogKey{w.Log.Signers[0].Key()} })
+			return w.once(w.branch(5).Note(w.now()))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 10)
+			w.wave(0, 1, 0, 0)
+			w.wave(1, 2, 0, 0)
+			e := w.evidence(expose(w))
+			if _, err := e.Check(w.Root); err != nil {
+				t.Fatal(err)
+			}
+			if _, err := e.Check(viewtest.NewFleet(1, w.now()).Root); err == nil {
+				t.Error("the evidence holds against another log")
+			}
+			w.wait(48 * time.Hour)
+			w.wave(2, 3, 0, 0)
+			w.wave(3, 4, 0, 0)
+			w.show(w.Log, w.Log)
+			w.wantAlerts(w.once(), monitor.KindFork)
+		})
+	}
+}
+
+func TestAnHonestLogCannotBeFramed(t *testing.T) {
+	w := newWorld(t, 10)
+	w.wave(0, 1, 0, 0)
+	w.wave(1, 2, 0, 0)
+	honest := w.Log.Fork(5)
+	w.wantAlerts(w.once(honest.Note(w.now())))
+
+	e := w.evidence(w.once(w.branch(5).Note(w.now())))
+	forged := w.branch(5)
+	forged.Signers[0] = checkpoint.NewLogSigner(w.Log.Origin, viewtest.Seed())
+	for name, change := range map[string]func(*monitor.Evidence){
+		"a true prefix":   func(e *monitor.Evidence) { e.Smaller = string(honest.Note(w.now())) },
+		"a false proof":   func(e *monitor.Evidence) { e.Smaller = string(honest.Note(w.now())); e.Prefix[0]++ },
+		"a forged branch": func(e *monitor.Evidence) { e.Smaller = string(forged.Note(w.now())) },
+	} {
+		bad := e
+		change(&bad)
+		if _, err := bad.Check(w.Root); err == nil {
+			t.Errorf("%s: accepted", name)
+		}
+	}
+}
+
+func TestHandingInOverHTTP(t *testing.T) {
+	w := newWorld(t, 10)
+	w.wave(0, 1, 0, 0)
+	m := w.open()
+	defer m.Close()
+	if _, err := monitor.Open(w.Root, w.dir, monitor.Options{}); err == nil {
+		t.Error("two monitors share one folder")
+	}
+	m.Sync(t.Context())
+	do := func(method, path, body string) string {
+		rec := httptest.NewRecorder()
+		m.Handler().ServeHTTP(rec, httptest.NewRequest(method, path, strings.NewReader(body)))
+		return rec.Body.String()
+	}
+	for body, want := range map[string]string{
+		string(w.Log.Note(w.now())): `"consistent"`, string(w.branch(4).Note(w.now())): `"fork"`, string(w.branch(9).Note(w.now())): `"ahead"`,
+		strings.TrimSpace(strings.ReplaceAll(string(w.Log.Note(w.now())), "\n", "\r\n")): `"consistent"`,
+		"{}": "malformed", "": "malformed", strings.Repeat("x", checkpoint.MaxNoteSize+1): "too-large",
+	} {
+		if got := do("POST", "/v1/checkpoint", body); !strings.Contains(got, want) {
+			t.Errorf("got %s, want %s", got, want)
+		}
+	}
+	if got := do("GET", "/evidence/"+m.Report().Alerts[0].Evidence, ""); !strings.Contains(got, `"smaller"`) {
+		t.Errorf("evidence: %s", got)
+	}
+	if got := do("GET", "/evidence/monitor.json", ""); !strings.Contains(got, "not-found") {
+		t.Errorf("the state was served: %s", got)
+	}
+}
+
+func FuzzEvidence(f *testing.F) {
+	fleet := viewtest.NewFleet(1, time.Now())
+	note := string(fleet.Log.Note(time.Now()))
+	seed, _ := json.Marshal(monitor.Evidence{Version: 1, Smaller: note, Larger: note, Prefix: fleet.Log.Checkpoint(time.Now()).Root})
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var e monitor.Evidence
+		if json.Unmarshal(data, &e) != nil {
+			return
+		}
+		if proven, err := e.Check(fleet.Root); err == nil {
+			t.Fatalf("a log that signed one checkpoint was framed: %s", proven)
+		}
+	})
+}
+
+// BenchmarkFirstRun reads a log of 2,000 seats, in a rollout, from the start.
+func BenchmarkFirstRun(b *testing.B) {
+	const entries = 200_000
+	w := newWorld(b, 2000)
+	w.publish(w.NewRelease("second"))
+	for wave := range 10 {
+		w.wave(wave*100, wave*100+100, 0, 1)
+	}
+	cycle, _ := w.Log.Contents()
+	for w.Log.Size() < entries {
+		w.Log.AppendRaw(cycle[4:]...)
+	}
+	for b.Loop() {
+		w.dir = b.TempDir()
+		if r := w.once(); r.Checkpoint.Size != w.Log.Size() || r.Cosigned.IsZero() {
+			b.Fatal(r.Alerts)
+		}
+	}
+	b.ReportMetric(float64(b.N)*float64(w.Log.Size())/b.Elapsed().Seconds(), "entries/s")
+	began := time.Now()
+	w.once()
+	b.ReportMetric(float64(time.Since(began).Milliseconds()), "ms/next-run")
+}
+
+// The files in testdata/v1 are never made again: every release must read them.
+func TestVersion1StateIsStillRead(t *testing.T) {
+	w := newWorld(t, 1)
+	os.CopyFS(w.dir, os.DirFS("testdata/v1"))
+	var err error
+	if w.Root, err = trustroot.Load(filepath.Join(w.dir, "trust-root.json")); err != nil {
+		t.Fatal(err)
+	}
+	m := w.open()
+	defer m.Close()
+	e := w.evidence(m.Report())
+	if _, err := e.Check(w.Root); err != nil || m.Report().Live != 10 {
+		t.Fatal(m.Report(), err)
+	}
+	if verdict, err := m.Submit([]byte(e.Larger)); verdict != monitor.Consistent {
+		t.Errorf("against the stored hashes: %s, %v", verdict, err)
+	}
+}

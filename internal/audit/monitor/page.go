@@ -1,0 +1,175 @@
+package monitor
+
+import (
+	"bytes"
+	_ "embed" // the page and its style
+	"encoding/json"
+	"fmt"
+	"html/template"
+	"io"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+var (
+	//go:embed page.html
+	pageSource string
+	//go:embed page.css
+	pageStyle []byte
+
+	pageTemplate = sync.OnceValue(func() *template.Template {
+		return template.Must(template.New("page").Funcs(template.FuncMap{"short": short, "number": number}).Parse(pageSource))
+	})
+)
+
+// Handler serves the public page, /status.json, fork evidence, and
+// POST /v1/checkpoint, where clients hand in checkpoints.
+func (m *Monitor) Handler() http.Handler {
+	var mu sync.Mutex
+	var shown *Report
+	var html []byte
+	render := func() ([]byte, error) {
+		mu.Lock()
+		defer mu.Unlock()
+		if r := m.Report(); r != shown {
+			var b bytes.Buffer
+			if err := pageTemplate().Execute(&b, page{r}); err != nil {
+				return nil, err
+			}
+			shown, html = r, b.Bytes()
+		}
+		return html, nil
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, _ *http.Request) {
+		body, err := render()
+		reply(w, "text/html; charset=utf-8", body, err)
+	})
+	mux.HandleFunc("GET /page.css", func(w http.ResponseWriter, _ *http.Request) { reply(w, "text/css", pageStyle, nil) })
+	mux.HandleFunc("GET /status.json", func(w http.ResponseWriter, _ *http.Request) {
+		body, err := json.Marshal(m.Report())
+		reply(w, "application/json", body, err)
+	})
+	mux.HandleFunc("GET /evidence/{name}", func(w http.ResponseWriter, r *http.Request) {
+		name := r.PathValue("name")
+		if !slices.ContainsFunc(m.Report().Alerts, func(f Finding) bool { return f.Evidence == name }) {
+			problem.Write(w, problem.New(problem.NotFound, "no such evidence"))
+			return
+		}
+		http.ServeFile(w, r, filepath.Join(m.dir, name))
+	})
+	mux.HandleFunc("POST /v1/checkpoint", func(w http.ResponseWriter, r *http.Request) {
+		note, err := io.ReadAll(http.MaxBytesReader(w, r.Body, checkpoint.MaxNoteSize))
+		if err != nil {
+			problem.Write(w, problem.New(problem.TooLarge, "a checkpoint has at most %d bytes", checkpoint.MaxNoteSize))
+			return
+		}
+		verdict, err := m.Submit(note)
+		reply(w, "application/json", fmt.Appendf(nil, "{\"verdict\":%q}\n", verdict), err)
+	})
+	return mux
+}
+
+func reply(w http.ResponseWriter, contentType string, body []byte, err error) {
+	if err != nil {
+		problem.Write(w, err)
+		return
+	}
+	w.Header().Set("Content-Type", contentType)
+	w.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'self'; frame-ancestors 'none'")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	_, _ = w.Write(body)
+}
+
+// page adds to a Report what the template draws.
+type page struct{ *Report }
+
+// colours is how many release colours the style sheet has.
+const colours = 5
+
+// Colour returns a release's class. It follows the release's place in the log,
+// so that it stays the same from one manifest to the next.
+func (p page) Colour(m attest.Measurement) string {
+	newer := slices.IndexFunc(p.Releases, func(r ReleaseReport) bool { return r.Measurement == m })
+	return fmt.Sprint("r", (len(p.Releases)-1-newer)%colours)
+}
+
+type cell struct{ Class, Title string }
+
+// Cells returns the map of seats.
+func (p page) Cells() []cell {
+	var classes, names []string
+	for _, release := range p.manifest.Releases {
+		classes, names = append(classes, p.Colour(release)), append(names, short(release))
+	}
+	cells := make([]cell, len(p.manifest.Seats))
+	for seat, e := range p.manifest.Seats {
+		cells[seat] = cell{"out", fmt.Sprintf("seat %d: out", seat)}
+		if e.State != manifest.Out {
+			cells[seat] = cell{e.State.String() + " " + classes[e.Release], fmt.Sprintf("seat %d: %s on %s", seat, e.State, names[e.Release])}
+		}
+	}
+	return cells
+}
+
+func (p page) Out() int { return p.Seats - p.Live - p.Draining }
+
+// Cosigners returns how many witnesses cosigned the checkpoint.
+func (p page) Cosigners() int {
+	return count(p.Witnesses, func(w Witness) bool { return !w.Cosigned.IsZero() })
+}
+
+// The chart's box is 100 by 100, with the whole fleet at the top.
+func (p page) chartY(seats int) float64 {
+	return 100 - 94*float64(seats)/float64(max(p.Seats, p.Floor, 1))
+}
+
+func (p page) FloorY() float64 { return p.chartY(p.Floor) }
+
+// Chart returns an SVG path of the live seats in each recent manifest.
+func (p page) Chart() string {
+	var b strings.Builder
+	b.WriteString("M-1 101")
+	for i, live := range p.live {
+		fmt.Fprintf(&b, "V%.1fH%.2f", p.chartY(live), 102*float64(i+1)/float64(len(p.live))-1)
+	}
+	return b.String() + "V101"
+}
+
+func (p page) Manifests() int { return len(p.live) }
+
+// Recent returns the first lines of History.
+func (p page) Recent() []Finding { return p.History[:min(len(p.History), 12)] }
+
+// Ago words the time since t.
+func (p page) Ago(t time.Time) string {
+	switch d := max(p.Time.Sub(t), 0); {
+	case t.IsZero():
+		return "at the start"
+	case d < 2*time.Minute:
+		return fmt.Sprintf("%d s ago", d/time.Second)
+	case d < 2*time.Hour:
+		return fmt.Sprintf("%d min ago", d/time.Minute)
+	case d < 48*time.Hour:
+		return fmt.Sprintf("%d h ago", d/time.Hour)
+	}
+	return t.UTC().Format("2 Jan 2006")
+}
+
+// number groups the digits of an integer in threes.
+func number(n any) string {
+	s := fmt.Sprint(n)
+	for i := len(s) - 3; i > 0; i -= 3 {
+		s = s[:i] + "," + s[i:]
+	}
+	return s
+}

@@ -1,0 +1,111 @@
+package monitor_test
+
+import (
+	"context"
+	"crypto/sha256"
+	"flag"
+	"fmt"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"larchmere.example/blindlot/internal/verify/manifest"
+)
+
+var screenshot = flag.String("screenshot", "", "write a picture of the page to this `file`")
+
+// browse returns the DOM that Chromium builds from the monitor's page.
+func (w *world) browse(args ...string) string {
+	chromium, err := exec.LookPath("chromium")
+	if err != nil {
+		w.t.Skip("chromium is not on the PATH")
+	}
+	m := w.open()
+	defer m.Close()
+	m.Sync(w.t.Context())
+	server := httptest.NewServer(m.Handler())
+	defer server.Close()
+	args = append(args, "--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
+		"--disable-component-update", "--disable-sync", "--hide-scrollbars", "--user-data-dir="+w.t.TempDir(),
+		"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--dump-dom")
+	if os.Geteuid() == 0 {
+		args = append(args, "--no-sandbox")
+	}
+	ctx, cancel := context.WithTimeout(w.t.Context(), 2*time.Minute)
+	defer cancel()
+	dom, err := exec.CommandContext(ctx, chromium, append(args, server.URL)...).Output()
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	return string(dom)
+}
+
+func wantCounts(t *testing.T, dom string, counts map[string]int) {
+	t.Helper()
+	for text, want := range counts {
+		if got := strings.Count(dom, text); got != want {
+			t.Errorf("the page has %q %d times, want %d", text, got, want)
+		}
+	}
+}
+
+func TestThePageShowsARollout(t *testing.T) {
+	w := newWorld(t, 2000)
+	w.Root.Fleet = "larchmere"
+	w.Release.Sign(w.Root.Fleet, w.Approver)
+	first := w.Log.Manifest()
+	w.Log = w.Log.Fork(0)
+	w.Log.Append(w.Release, first)
+	w.show(w.Log, w.Log)
+	commit := func(n int) *manifest.Release {
+		return w.NewRelease(fmt.Sprintf("%x", sha256.Sum256([]byte{byte(n)}))[:40])
+	}
+	w.publish(commit(1))
+	for wave := range 12 {
+		w.wave(wave*167, min(wave*167+167, 2000), 0, 1)
+	}
+	w.Log.Update(func(m *manifest.Manifest) {
+		m.Releases = m.Releases[1:]
+		for i := range m.Seats {
+			m.Seats[i].Release = 0
+		}
+	})
+	w.once()
+	w.rotate(0, 24*time.Hour, 1)
+	w.publish(commit(2))
+	for _, seat := range []int{1311, 1640, 1893} {
+		w.set(seat, seat+1, manifest.Out, 0)
+	}
+	for wave := range 5 {
+		w.wave(wave*167, wave*167+167, 0, 1)
+	}
+	w.set(835, 1002, manifest.Draining, 0)
+	w.set(835, 920, manifest.Out, 0)
+
+	var args []string
+	if *screenshot != "" {
+		args = []string{"--screenshot=" + *screenshot, "--window-size=1280,1190"}
+	}
+	wantCounts(t, w.browse(args...), map[string]int{
+		`: live on `: 1830, `: draining on `: 82, `: out"`: 88, "835 of 2,000 seats moved": 1,
+		">approved<": 2, ">revoked<": 1, `<i class="signed">`: 7, ">No alerts<": 1, `id="alerts"`: 0,
+	})
+}
+
+func TestThePageKeepsTextAsText(t *testing.T) {
+	w := newWorld(t, 10)
+	const markup = `"><script>alert(1)</script><img/src=x>`
+	w.Root.Fleet = markup
+	w.wave(1, 2, 0, 0)
+	w.publish(w.NewRelease(markup))
+	w.wave(0, 1, 0, 1)
+	w.once(w.branch(5).Note(w.now()))
+	dom := w.browse()
+	wantCounts(t, dom, map[string]int{"<script": 0, "<img": 0, `id="alerts"`: 1, `href="evidence/fork-5-`: 1, ">unapproved<": 1})
+	if !strings.Contains(dom, "<code>\"&gt;&lt;script&gt;alert(1)") {
+		t.Error("the commit is not shown")
+	}
+}

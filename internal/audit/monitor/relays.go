@@ -1,0 +1,93 @@
+package monitor
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/tiles"
+	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/wire/refusal"
+)
+
+const viewTimeout = 3 * time.Second
+
+// An offer is what one relay says the log is.
+type offer struct {
+	relay    string
+	log      tiles.Client
+	view     *view.View
+	snapshot *view.Snapshot // nil if err is not
+	err      error
+}
+
+func newClient(root *trustroot.Root) *http.Client {
+	return &http.Client{
+		Transport: refusal.Patient{Transport: &http.Transport{
+			TLSClientConfig:     &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: root.CertPool()},
+			MaxIdleConnsPerHost: tiles.Parallel, IdleConnTimeout: time.Minute,
+		}},
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+}
+
+func askRelays(ctx context.Context, client *http.Client, root *trustroot.Root) []*offer {
+	ctx, cancel := context.WithTimeout(ctx, viewTimeout)
+	defer cancel()
+	var offers []*offer
+	var wg sync.WaitGroup
+	for _, relay := range root.Relays {
+		base := tiles.Client{HTTP: client, Prefix: strings.TrimSuffix(relay, "/")}
+		o := &offer{relay: relay, log: tiles.Client{HTTP: base.HTTP, Prefix: base.Prefix + "/log/"}}
+		offers = append(offers, o)
+		wg.Go(func() {
+			var data []byte
+			if _, data, o.err = base.Get(ctx, view.Memory{}.Path(root), view.MaxSize); o.err != nil {
+				return
+			}
+			if o.view, o.err = view.Parse(data); o.err == nil {
+				o.snapshot, o.err = view.Follow(root, checkpoint.Cosigned{}, o.view)
+			}
+		})
+	}
+	wg.Wait()
+	return offers
+}
+
+// best returns the offers that verified, newest first.
+func best(offers []*offer) []*offer {
+	var good []*offer
+	for _, o := range offers {
+		if o.err == nil {
+			good = append(good, o)
+		}
+	}
+	slices.SortStableFunc(good, func(a, b *offer) int {
+		return cmp.Or(cmp.Compare(b.view.Checkpoint.Size, a.view.Checkpoint.Size), b.snapshot.Time().Compare(a.snapshot.Time()))
+	})
+	return good
+}
+
+// RootInForce asks the relays for the newest successor of a trust root.
+func RootInForce(ctx context.Context, shipped *trustroot.Root) (*trustroot.Root, error) {
+	client := newClient(shipped)
+	defer client.CloseIdleConnections()
+	offers := askRelays(ctx, client, shipped)
+	if good := best(offers); len(good) > 0 {
+		return good[0].snapshot.Root(), nil
+	}
+	var err error
+	for _, o := range offers {
+		err = errors.Join(err, fmt.Errorf("relay %s: %w", o.relay, o.err))
+	}
+	return nil, err
+}

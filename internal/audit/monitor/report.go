@@ -1,0 +1,169 @@
+package monitor
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/manifest"
+)
+
+// alertLife is how long a past event counts as an alert.
+const alertLife = time.Hour
+
+// A Report is the monitor's picture of the log. It never changes.
+type Report struct {
+	Time        time.Time       `json:"time"`
+	Fleet       string          `json:"fleet"`
+	Origin      string          `json:"origin"`
+	RootVersion uint32          `json:"root_version"`
+	Checkpoint  checkpoint.Tree `json:"checkpoint"`
+	Cosigned    time.Time       `json:"cosigned,omitzero"`
+
+	// Alerts are those in force, and History the latest other findings, newest first.
+	Alerts  []Finding `json:"alerts"`
+	History []Finding `json:"history"`
+
+	Seats    int `json:"seats"`
+	Live     int `json:"live"`
+	Draining int `json:"draining"`
+	Floor    int `json:"floor"`
+	// Releases are newest first.
+	Releases  []ReleaseReport `json:"releases"`
+	Rollout   *Rollout        `json:"rollout,omitempty"`
+	Witnesses []Witness       `json:"witnesses"`
+	Quorum    int             `json:"quorum"`
+
+	manifest *manifest.Manifest
+	live     []int
+	// conditions are the findings that describe the present, not an entry.
+	conditions []Finding
+}
+
+// A ReleaseReport is a release and its place in the fleet.
+type ReleaseReport struct {
+	Release
+	Revoked bool `json:"revoked,omitempty"`
+	// Seats counts those that are live or draining on it.
+	Seats int `json:"seats"`
+}
+
+// A Rollout is inferred from seats that come back on another release.
+type Rollout struct {
+	To attest.Measurement `json:"to"`
+	// Moved seats last ran To, out of the Total that have ever been live.
+	Moved int `json:"moved"`
+	Total int `json:"total"`
+}
+
+// A Witness is one of the trust root's, with its cosignature on the checkpoint.
+type Witness struct {
+	Name     string    `json:"name"`
+	Cosigned time.Time `json:"cosigned,omitzero"`
+}
+
+// Report returns the outcome of the last Sync or Submit.
+func (m *Monitor) Report() *Report { return m.report.Load() }
+
+// publish needs mu.
+func (m *Monitor) publish() *Report {
+	a, now := &m.state.Audit, m.opts.Now()
+	r := &Report{
+		Time: now, Fleet: a.root.Fleet, Origin: a.root.Log.Origin, RootVersion: a.root.Version,
+		Checkpoint: m.head.Tree, Cosigned: a.Cosigned, Quorum: a.root.WitnessQuorum,
+		Seats: len(a.last.Seats), Live: a.last.Count(manifest.Live), Draining: a.last.Count(manifest.Draining), Floor: a.root.MinLiveSeats,
+		Releases: a.releaseReports(), Rollout: a.rollout(now), manifest: a.last, live: slices.Clone(a.Fleet.Live),
+		Alerts: append([]Finding{}, m.state.Forks...), History: []Finding{},
+	}
+	for _, w := range a.root.Witnesses {
+		r.Witnesses = append(r.Witnesses, Witness{Name: w.Name()})
+		if i := slices.IndexFunc(m.head.Cosignatures, func(c checkpoint.Cosignature) bool { return c.KeyID == w.KeyHash() }); i >= 0 {
+			r.Witnesses[len(r.Witnesses)-1].Cosigned = time.Unix(m.head.Cosignatures[i].Time, 0)
+		}
+	}
+	r.conditions = m.conditions(now)
+	findings := slices.Concat(a.Events, r.conditions)
+	for _, f := range slices.Backward(findings) {
+		if f.Alert && now.Sub(f.Time) < alertLife {
+			r.Alerts = append(r.Alerts, f)
+		} else {
+			r.History = append(r.History, f)
+		}
+	}
+	m.report.Store(r)
+	return r
+}
+
+func (m *Monitor) conditions(now time.Time) []Finding {
+	a, found := &m.state.Audit, slices.Clone(m.trouble)
+	if !a.Cosigned.IsZero() {
+		found = append(found, a.conditions(now)...)
+		// Half, so that there is time to act before phones refuse.
+		if age := now.Sub(a.Cosigned); age > a.root.ManifestAge()/2 {
+			found = append(found, Finding{Alert: true, Kind: KindStale, Text: fmt.Sprintf(
+				"the newest checkpoint was cosigned %s ago; phones refuse after %s", age.Round(time.Second), a.root.ManifestAge())})
+		}
+	}
+	for _, h := range m.state.Ahead {
+		if now.Sub(h.Time) >= m.opts.Patience {
+			found = append(found, Finding{Alert: true, Kind: KindWithheld, Text: fmt.Sprintf(
+				"the log signed a checkpoint of %d entries, and no relay shows more than %d", h.checkpoint().Size, m.hashes.Size())})
+		}
+	}
+	for i := range found {
+		found[i].Time, found[i].Entry = now, max(m.head.Size, 1)-1
+	}
+	return found
+}
+
+// announce passes on the conditions that have begun, or become alerts.
+func (m *Monitor) announce(r *Report) {
+	alerts := map[Kind]bool{}
+	for _, f := range r.conditions {
+		if wasAlert, known := m.announced[f.Kind]; !known || f.Alert && !wasAlert {
+			m.opts.Found(f)
+		}
+		alerts[f.Kind] = alerts[f.Kind] || f.Alert
+	}
+	m.announced = alerts
+}
+
+func (a *audit) releaseReports() []ReleaseReport {
+	seats := make([]int, len(a.last.Releases))
+	for _, e := range a.last.Seats {
+		if e.State != manifest.Out {
+			seats[e.Release]++
+		}
+	}
+	reports := []ReleaseReport{}
+	for _, r := range slices.Backward(a.Releases) {
+		report := ReleaseReport{Release: *r, Revoked: true}
+		if i := slices.Index(a.last.Releases, r.Measurement); i >= 0 {
+			report.Revoked, report.Seats = false, seats[i]
+		}
+		reports = append(reports, report)
+	}
+	return reports
+}
+
+// rollout returns the latest rollout while it is unfinished or recent.
+func (a *audit) rollout(now time.Time) *Rollout {
+	target := a.release(a.Fleet.Target)
+	if target == nil {
+		return nil
+	}
+	r := &Rollout{
+		To:    target.Measurement,
+		Moved: count(a.Fleet.Ran, func(ran uint64) bool { return ran == target.Entry+1 }),
+		Total: count(a.Fleet.Ran, func(ran uint64) bool { return ran != 0 }),
+	}
+	mixed := slices.ContainsFunc(a.last.Seats, func(e manifest.SeatEntry) bool {
+		return e.State != manifest.Out && a.last.Releases[e.Release] != r.To
+	})
+	if !mixed && now.Sub(a.Fleet.Moved) >= rolloutQuiet {
+		return nil
+	}
+	return r
+}

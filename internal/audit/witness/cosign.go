@@ -1,0 +1,159 @@
+package witness
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/mod/sumdb/note"
+	"golang.org/x/mod/sumdb/tlog"
+
+	"larchmere.example/blindlot/internal/verify/checkpoint"
+)
+
+const (
+	maxProofLines  = 63
+	maxRequestSize = checkpoint.MaxNoteSize + 4<<10
+)
+
+type request struct {
+	oldSize uint64
+	proof   []tlog.Hash
+	note    *checkpoint.Note
+	signed  []byte // the note as it was sent
+}
+
+func parseRequest(body []byte) (r request, err error) {
+	header, signed, _ := bytes.Cut(body, []byte("\n\n"))
+	lines := strings.Split(string(header), "\n")
+	r.oldSize, err = strconv.ParseUint(strings.TrimPrefix(lines[0], "old "), 10, 64)
+	if err != nil || lines[0] != fmt.Sprintf("old %d", r.oldSize) {
+		return r, errors.New(`the first line must be "old SIZE"`)
+	}
+	if len(lines) > 1+maxProofLines {
+		return r, errors.New("the consistency proof is too long")
+	}
+	for _, line := range lines[1:] {
+		h, err := tlog.ParseHash(line)
+		if err != nil || h.String() != line {
+			return r, errors.New("the consistency proof holds a malformed hash")
+		}
+		r.proof = append(r.proof, h)
+	}
+	r.signed = signed
+	r.note, err = checkpoint.ParseNote(signed)
+	return r, err
+}
+
+func (w *witness) serveAddCheckpoint(rw http.ResponseWriter, r *http.Request) {
+	status, reply := http.StatusBadRequest, "the request is too large or was cut short\n"
+	if body, err := io.ReadAll(http.MaxBytesReader(rw, r.Body, maxRequestSize)); err == nil {
+		status, reply = w.addCheckpoint(body)
+	}
+	w.requests.WithLabelValues(strconv.Itoa(status)).Inc()
+	rw.Header().Set("Content-Type", "text/plain; charset=utf-8")
+	if status == http.StatusConflict {
+		rw.Header().Set("Content-Type", "text/x.tlog.size")
+	}
+	rw.WriteHeader(status)
+	_, _ = io.WriteString(rw, reply)
+}
+
+// signedHead returns n, which was parsed from signed, with only the log's signatures.
+// There must be one, and all must be good.
+func (w *witness) signedHead(n *checkpoint.Note, signed []byte) (h head, ok bool) {
+	var keys []note.Verifier
+	for _, key := range w.cfg.LogKeys {
+		keys = append(keys, key)
+	}
+	opened, err := note.Open(signed, note.VerifierList(keys...))
+	if err != nil || n.Origin != w.cfg.Origin {
+		return head{}, false
+	}
+	kept, err := note.Sign(&note.Note{Text: opened.Text, Sigs: opened.Sigs})
+	return head{n.Tree, kept}, err == nil
+}
+
+func (w *witness) addCheckpoint(body []byte) (status int, reply string) {
+	r, err := parseRequest(body)
+	if err != nil {
+		return http.StatusBadRequest, err.Error() + "\n"
+	}
+	if r.note.Origin != w.cfg.Origin {
+		return http.StatusNotFound, "unknown log\n"
+	}
+	next, ok := w.signedHead(r.note, r.signed)
+	if !ok {
+		return http.StatusForbidden, "the checkpoint has no signature by a known key of the log, or a bad one\n"
+	}
+	if r.oldSize > next.Size {
+		return http.StatusBadRequest, "the old size is larger than the checkpoint\n"
+	}
+
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if err := w.ready(); err != nil {
+		return http.StatusServiceUnavailable, err.Error() + "\n"
+	}
+	switch old := w.heads[0]; {
+	case r.oldSize != old.Size:
+		return w.wantProof()
+	case next.Size == old.Size && next.Size > 0 && next.Root != old.Root:
+		w.env.Log.Error("the log signed a fork", "accepted", string(old.note), "offered", string(next.note))
+		return http.StatusUnprocessableEntity, "another root was cosigned at this size\n"
+	case next.Size == 0 && next.Root != sha256.Sum256(nil):
+		return http.StatusUnprocessableEntity, "that is not the root of an empty tree\n"
+	case !next.Extends(old.Tree, r.proof):
+		w.env.Log.Warn("a consistency proof failed", "accepted", string(old.note), "offered", string(next.note))
+		return http.StatusUnprocessableEntity, "the consistency proof does not verify\n"
+	}
+	// After a start there may be several heads. The protocol carries one proof, so
+	// the log is asked for them one at a time, as if each were the last cosigned.
+	w.heads = w.heads[1:]
+	w.addHead(next)
+	if err := w.ready(); err != nil {
+		return http.StatusServiceUnavailable, err.Error() + "\n"
+	}
+	if len(w.heads) > 1 {
+		return w.wantProof()
+	}
+	// The commit point. If the write fails, next stays the head, which is safe
+	// whether or not it reached the disk, and the next request writes it again.
+	if w.stored == nil || !bytes.Equal(w.stored.note, next.note) {
+		if err := saveState(w.cfg, next); err != nil {
+			w.env.Log.Error("cannot store the checkpoint", "error", err)
+			return http.StatusInternalServerError, "cannot store the checkpoint\n"
+		}
+		w.stored = &next
+	}
+	line := w.signer.Key().Line(w.signer.Cosign(r.note.Text, w.env.Now()))
+	w.cosigned = slices.Concat(next.note, line)
+	return http.StatusOK, string(line)
+}
+
+// serveCosigned gives monitors what was last cosigned, without the log in between.
+func (w *witness) serveCosigned(rw http.ResponseWriter, r *http.Request) {
+	w.mu.Lock()
+	cosigned, isNew := w.cosigned, w.stored != nil && len(w.stored.note) == 0
+	w.mu.Unlock()
+	switch {
+	case isNew:
+		http.NotFound(rw, r)
+	case cosigned == nil:
+		http.Error(rw, "this witness has cosigned nothing since it started", http.StatusServiceUnavailable)
+	default:
+		rw.Header().Set("Content-Type", "text/plain; charset=utf-8")
+		rw.Header().Set("Cache-Control", "no-store")
+		_, _ = rw.Write(cosigned)
+	}
+}
+
+func (w *witness) wantProof() (status int, reply string) {
+	return http.StatusConflict, fmt.Sprintf("%d\n", w.heads[0].Size)
+}

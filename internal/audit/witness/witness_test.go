@@ -1,0 +1,322 @@
+package witness
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"larchmere.example/blindlot/internal/testkit/viewtest"
+	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/sign"
+	"larchmere.example/blindlot/internal/verify/view"
+)
+
+func TestStatusesOfTheSpecification(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.want(1, grow(c.Log, 3), 0)
+	forged, unknown := c.Log.Fork(5), c.Log.Fork(5)
+	forged.Signers[0], unknown.Origin = checkpoint.NewLogSigner(c.Log.Origin, viewtest.Seed()), "other"
+	longer := grow(c.Log.Fork(5), 2)
+	for name, tc := range map[string]struct {
+		body string
+		want int
+	}{
+		"the same again":         {addRequest(c.Log, 5), 200},
+		"wrong old size":         {addRequest(longer, 4), 409},
+		"rolled back":            {addRequest(c.Log.Fork(3), 0), 409},
+		"same size, other root":  {addRequest(grow(c.Log.Fork(4), 1), 5), 422},
+		"a longer fork":          {addRequest(grow(c.Log.Fork(4), 3), 5), 422},
+		"no proof":               {"old 5\n\n" + string(longer.Note(time.Now())), 422},
+		"old size over the size": {addRequest(c.Log, 6), 400},
+		"leading zero":           {strings.Replace(addRequest(c.Log, 5), "old 5", "old 05", 1), 400},
+		"huge":                   {addRequest(c.Log, 5) + strings.Repeat("x", maxRequestSize), 400},
+		"unknown key":            {addRequest(forged, 5), 403},
+		"unknown log":            {addRequest(unknown, 5), 404},
+	} {
+		if status, reply := c.post(0, tc.body); status != tc.want || status == 409 && reply != "5\n" {
+			t.Errorf("%s: %d %q, want %d", name, status, reply, tc.want)
+		}
+	}
+	c.want(1, longer, 0)
+	if Create(c.configs[0]) == nil {
+		t.Error("Create replaced a witness's state")
+	}
+}
+
+func TestBadCheckpointsOfTheLogsOwn(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	signer, spare := c.Log.Signers[0], checkpoint.NewLogSigner(c.Log.Origin, viewtest.Seed())
+	c.stop(0)
+	c.configs[0].LogKeys = []checkpoint.LogKey{signer.Key(), spare.Key()}
+	c.start(0)
+	c.await(0)
+	empty := func(root [32]byte) string {
+		text := checkpoint.Tree{Root: root}.Text(c.Log.Origin)
+		return "old 0\n\n" + string(text) + "\n" + string(signer.Key().Line(signer.Sign(text)))
+	}
+	for _, tc := range []struct {
+		name, body string
+		want       int
+	}{
+		{"empty, with another root", empty([32]byte{1}), 422},
+		{"empty", empty(sha256.Sum256(nil)), 200},
+		{"a bad signature beside a good one", addRequest(c.Log, 0) + string(spare.Key().Line(spare.Sign(nil))), 403},
+		{"good", addRequest(c.Log, 0), 200},
+	} {
+		if status, reply := c.post(0, tc.body); status != tc.want {
+			t.Errorf("%s: %d %q, want %d", tc.name, status, reply, tc.want)
+		}
+	}
+}
+
+func TestMonitorsCanAskWhatWasCosigned(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	get := func(origin string) (status int, body []byte) {
+		resp, err := c.client.Get(fmt.Sprintf("%s/%x/checkpoint", c.configs[0].Peers[0].URL, sha256.Sum256([]byte(origin))))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer resp.Body.Close()
+		body, _ = io.ReadAll(resp.Body)
+		return resp.StatusCode, body
+	}
+	if status, _ := get(c.Log.Origin); status != http.StatusNotFound {
+		t.Errorf("before any cosignature: status %d", status)
+	}
+	given := c.cosign(c.Log, 0)
+	if status, _ := get("other"); status != http.StatusNotFound {
+		t.Errorf("another log: status %d", status)
+	}
+	_, body := get(c.Log.Origin)
+	if n, err := checkpoint.ParseNote(body); err != nil || !n.SignedBy(c.Log.Origin, c.Root.Log.Keys) || !slices.Equal(n.Cosignatures, given) {
+		t.Errorf("%q, %v", body, err)
+	}
+}
+
+func TestRacingForksGetOneCosignature(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	for range 10 {
+		c.want(1, c.Log, 0)
+		var wg sync.WaitGroup
+		size, winners := c.Log.Size(), make(chan *viewtest.Log, 8)
+		for i := range 8 {
+			fork := grow(c.Log.Fork(size), 1+i%3)
+			wg.Go(func() {
+				if status, _ := c.post(0, addRequest(fork, size)); status == http.StatusOK {
+					winners <- fork
+				}
+			})
+		}
+		if wg.Wait(); len(winners) != 1 {
+			t.Fatalf("%d forks were cosigned", len(winners))
+		}
+		c.Log = <-winners
+	}
+}
+
+func TestABadDiskNeverLeadsToAFork(t *testing.T) {
+	for name, damage := range map[string]func(path string, old []byte){
+		"empty": func(path string, _ []byte) { os.Remove(path) },
+		"old":   func(path string, old []byte) { os.WriteFile(path, old, 0o600) },
+		"flipped": func(path string, _ []byte) {
+			data, _ := os.ReadFile(path)
+			data[110] ^= 1
+			os.WriteFile(path, data, 0o600)
+		},
+		"torn": func(path string, _ []byte) { os.Truncate(path, 91) },
+	} {
+		for scope, restarted := range map[string][]int{"alone": {0}, "with the whole cluster": everyone} {
+			t.Run(name+" "+scope, func(t *testing.T) {
+				t.Parallel()
+				c := newCluster(t)
+				c.want(7, c.Log, everyone...)
+				old, _ := os.ReadFile(statePath(c.configs[0]))
+				// The peers are left at three sizes, and only a bare quorum has the last.
+				c.want(1, grow(c.Log, 1), 5)
+				c.want(5, grow(c.Log, 2), 0, 1, 2, 3, 4)
+				c.stop(restarted...)
+				damage(statePath(c.configs[0]), old)
+				c.start(restarted...)
+				c.await(everyone...)
+				c.want(0, c.Log.Fork(2), 0)
+				c.want(7, grow(c.Log.Fork(5), 1), everyone...)
+			})
+			t.Run(name+" "+scope+", offered a fork", func(t *testing.T) {
+				t.Parallel()
+				c := newCluster(t)
+				old, _ := os.ReadFile(statePath(c.configs[0]))
+				c.want(5, grow(c.Log, 3), 0, 1, 2, 3, 4)
+				c.stop(restarted...)
+				damage(statePath(c.configs[0]), old)
+				c.start(restarted...)
+				c.await(everyone...)
+				c.want(0, grow(c.Log.Fork(3), 9), 0)
+				c.want(1, grow(c.Log, 1), 0)
+			})
+		}
+	}
+}
+
+func TestTheLogAloneCannotStartAWitness(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.want(7, c.Log, everyone...)
+	c.stop(everyone...)
+	os.Remove(statePath(c.configs[4]))
+	c.start(0, 1, 2, 3, 4) // three peers with state, and one with none
+	time.Sleep(300 * time.Millisecond)
+	if status, _ := c.post(0, addRequest(c.Log, 2)); status != http.StatusServiceUnavailable {
+		t.Fatalf("status %d", status)
+	}
+	c.start(5)
+	c.await(0)
+	c.want(1, c.Log, 0)
+}
+
+func TestConflictingPeersHaltAWitness(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.want(2, grow(c.Log.Fork(2), 1), 1, 2)
+	c.want(5, grow(c.Log, 1), 0, 3, 4, 5, 6)
+	c.stop(0, 5, 6)
+	for range 2 { // and it stays halted
+		c.start(0)
+		c.await(0)
+		c.want(0, grow(c.Log, 1), 0)
+		c.stop(0, 1, 2)
+	}
+	if evidence, _ := os.ReadFile(conflictPath(c.configs[0])); bytes.Count(evidence, []byte(`\n3\n`)) != 2 {
+		t.Errorf("evidence: %s", evidence)
+	}
+}
+
+func TestNothingIsCosignedThatIsNotStored(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	dir := string(c.configs[0].DataDir)
+	os.Rename(dir, dir+".away")
+	c.want(0, c.Log, 0)
+	c.want(0, c.Log, 0)
+	os.Rename(dir+".away", dir)
+	c.want(1, c.Log, 0)
+	if h, err := loadState(c.configs[0]); err != nil || h.Size != 2 {
+		t.Fatal(h, err)
+	}
+}
+
+func TestReportsCannotBeReplayedOrMadeUp(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	w := &witness{cfg: c.configs[0]}
+	report := func(by int, nonce string, log *viewtest.Log) []byte {
+		note := log.Note(time.Now())
+		signature := sign.NewSigner[reportKind](c.seeds[by]).Sign(c.Log.Origin, append([]byte(nonce), note...))
+		return append(signature[:], note...)
+	}
+	if h, err := w.parseReport(c.Root.Witnesses[1], "now", report(1, "now", c.Log)); err != nil || h.Size != 2 {
+		t.Fatal(h, err)
+	}
+	for name, bad := range map[string][]byte{
+		"replayed": report(1, "old", c.Log), "another peer's": report(2, "now", c.Log),
+		"made up": report(1, "now", viewtest.NewFleet(1, time.Now()).Log), "short": {1},
+	} {
+		if _, err := w.parseReport(c.Root.Witnesses[1], "now", bad); err == nil {
+			t.Errorf("%s: accepted", name)
+		}
+	}
+}
+
+// A thief has the log's key and witness 6's, shows each honest witness whatever
+// branch it likes, and has one of them restarted on an empty disk. Each branch
+// is then offered to a new phone, with every cosignature that it ever won.
+func TestAThiefCannotSplitThePhones(t *testing.T) {
+	accepted := 0
+	for seed := range uint64(12) {
+		c, random := newCluster(t), rand.New(rand.NewPCG(seed, 0))
+		stolen := checkpoint.NewWitnessSigner(c.configs[6].Name, c.seeds[6])
+		branches, won := []*viewtest.Log{c.Log}, map[checkpoint.Tree][]checkpoint.Cosignature{}
+		var shown []*viewtest.Log
+		for step := range 8 {
+			base := branches[random.IntN(len(branches))]
+			branch := grow(base.Fork(base.Size()), 1+random.IntN(2))
+			branches = append(branches, branch)
+			if step == 3 {
+				victim := random.IntN(6)
+				c.stop(victim)
+				os.Remove(statePath(c.configs[victim]))
+				c.start(victim)
+				c.await(victim)
+			}
+			for _, log := range []*viewtest.Log{branch, branches[random.IntN(len(branches))]} {
+				v := log.View(0, 1, time.Now())
+				tree := v.Checkpoint.Tree
+				won[tree] = append(won[tree], c.cosign(log, random.Perm(6)[:3+random.IntN(4)]...)...)
+				v.Checkpoint.Cosignatures = append(slices.Clone(won[tree]), stolen.Cosign(tree.Text(log.Origin), time.Now()))
+				v.Checkpoint.Cosignatures = view.Cosignatures(c.Root, v.Checkpoint)
+				if _, err := view.Verify(c.Root, view.Memory{}, v.Marshal(), time.Now()); err == nil {
+					shown = append(shown, log)
+				}
+			}
+		}
+		for _, a := range shown {
+			for _, b := range shown {
+				_, ha := a.Contents()
+				_, hb := b.Contents()
+				if size := min(a.Size(), b.Size()); ha.Tree(size) != hb.Tree(size) {
+					t.Fatalf("seed %d: phones accepted inconsistent checkpoints of %d and %d entries", seed, a.Size(), b.Size())
+				}
+			}
+		}
+		accepted += len(shown)
+		c.stop(everyone...)
+	}
+	if accepted < 12 {
+		t.Errorf("phones accepted only %d checkpoints, so little was tested", accepted)
+	}
+}
+
+func FuzzParseRequest(f *testing.F) {
+	log := grow(viewtest.NewFleet(1, time.Now()).Log, 5)
+	f.Add([]byte(addRequest(log, 3)))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		if r, err := parseRequest(body); err == nil && (len(r.proof) > maxProofLines || !bytes.Contains(body, r.note.Text)) {
+			t.Fatalf("%q read as %+v", body, r)
+		}
+	})
+}
+
+func FuzzParseReport(f *testing.F) {
+	fleet, seed := viewtest.NewFleet(1, time.Now()), viewtest.Seed()
+	w := &witness{cfg: Config{Origin: fleet.Log.Origin, LogKeys: fleet.Root.Log.Keys}}
+	peer, reporter := checkpoint.NewWitnessSigner("peer", seed).Key(), sign.NewSigner[reportKind](seed)
+	f.Add(fleet.Log.Note(time.Now()))
+	// A hostile peer signs any note, and cannot make one that the log did not.
+	f.Fuzz(func(t *testing.T, note []byte) {
+		signature := reporter.Sign(w.cfg.Origin, append([]byte("nonce"), note...))
+		if h, err := w.parseReport(peer, "nonce", append(signature[:], note...)); err == nil && len(note) > 0 && h.Size != fleet.Log.Size() {
+			t.Fatalf("%q read as %+v", note, h.Tree)
+		}
+	})
+}
+
+// The file is never made again: every release must read it.
+func TestVersion1StateIsStillRead(t *testing.T) {
+	cfg := Config{Origin: "log.test.example"}
+	cfg.DataDir = "testdata/v1"
+	if h, err := loadState(cfg); err != nil || h.Size != 2 {
+		t.Fatal(h, err)
+	}
+}

@@ -1,0 +1,89 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"time"
+
+	"larchmere.example/blindlot/internal/deploy/topology"
+)
+
+// Clusters take ports in whole blocks. The range lies below the ports that Linux and macOS
+// give to outgoing connections, so that none takes a server's port while it restarts.
+const firstPort, endPort, blockSize = 10240, 32000, 128
+
+// Ports is a claim on some blocks, which other clusters on this host respect. The claim on a
+// block is a UDP socket on its first port: it needs no shared file, and ends with its process.
+type Ports []net.PacketConn
+
+// Close gives the blocks up.
+func (p Ports) Close() (err error) {
+	for _, claim := range p {
+		err = errors.Join(err, claim.Close())
+	}
+	return err
+}
+
+var errClaimed = errors.New("another cluster has its ports")
+
+func claim(first, count int) (p Ports, err error) {
+	for block := first / blockSize * blockSize; block < first+count; block += blockSize {
+		claim, err := net.ListenPacket("udp4", fmt.Sprint("127.0.0.1:", block))
+		if err != nil {
+			return nil, errors.Join(errClaimed, p.Close())
+		}
+		p = append(p, claim)
+	}
+	return p, nil
+}
+
+func checkFree(t *topology.Topology) error {
+	for _, m := range t.Machines {
+		for port := m.Port; port < m.Port+m.Ports(); port++ {
+			l, err := net.Listen("tcp", net.JoinHostPort(m.Host, fmt.Sprint(port)))
+			if err != nil {
+				return fmt.Errorf("a port of %s is taken: %w", m.Name, err)
+			}
+			_ = l.Close()
+		}
+	}
+	return nil
+}
+
+// AssignPorts gives t's machines loopback ports that are free, and claims them.
+func AssignPorts(t *topology.Topology) (Ports, error) {
+	starts := (endPort - firstPort - t.Ports()) / blockSize
+	for _, block := range rand.Perm(max(0, starts)) {
+		first := firstPort + block*blockSize
+		t.AssignPorts(first)
+		if p, err := claim(first, t.Ports()); err == nil {
+			if checkFree(t) == nil {
+				return p, nil
+			}
+			_ = p.Close()
+		}
+	}
+	return nil, fmt.Errorf("there are no %d free ports in a row between %d and %d", t.Ports(), firstPort, endPort)
+}
+
+// reclaimPorts claims the ports that t had before.
+func reclaimPorts(t *topology.Topology) (Ports, error) {
+	first, end := 1<<16, 0
+	for _, m := range t.Machines {
+		first, end = min(first, m.Port), max(end, m.Port+m.Ports())
+	}
+	p, err := claim(first, end-first)
+	if err != nil {
+		return nil, err
+	}
+	// The servers of a run that was killed take a moment to go.
+	for deadline := time.Now().Add(2 * time.Second); ; time.Sleep(50 * time.Millisecond) {
+		if err = checkFree(t); err == nil {
+			return p, nil
+		} else if time.Now().After(deadline) {
+			return nil, errors.Join(err, p.Close())
+		}
+	}
+}

@@ -1,0 +1,171 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"larchmere.example/blindlot"
+	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/deploy/topology"
+	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/server/mtls"
+)
+
+// Await calls check until it succeeds. If ctx ends first, it returns the last failure.
+func Await(ctx context.Context, check func() error) error {
+	var last error
+	for {
+		err := check()
+		if err == nil {
+			return nil
+		}
+		if ctx.Err() == nil || last == nil {
+			last = err
+		}
+		if sleep.For(ctx, 50*time.Millisecond) != nil {
+			return last
+		}
+	}
+}
+
+// PublishFirst publishes a release if the log has none. The controller assigns it to every seat.
+func (c *Cluster) PublishFirst(ctx context.Context, binaryFile string, nodeConfig []byte) error {
+	status, err := c.operator.Status(ctx)
+	if err != nil {
+		return errors.Join(fmt.Errorf("waiting for the log: %w", err), c.AllReady())
+	} else if len(status.Releases) > 0 {
+		return nil
+	}
+	binary, err := os.ReadFile(binaryFile)
+	if err != nil {
+		return err
+	}
+	if _, _, err := c.operator.Publish(ctx, binary, nodeConfig, ""); err != nil {
+		return fmt.Errorf("publishing the first release: %w", err)
+	}
+	return nil
+}
+
+// AwaitHealthy waits until every server is ready, every seat is live that the operator has not taken out,
+// and every gateway has reached those seats.
+func (c *Cluster) AwaitHealthy(ctx context.Context) error {
+	return Await(ctx, func() error {
+		if err := c.AllReady(); err != nil {
+			return err
+		}
+		status, err := c.operator.Status(ctx)
+		if len(status.Failing) > 0 {
+			return fmt.Errorf("%d live seats are failing", len(status.Failing))
+		}
+		for seat, why := range status.NotLive {
+			if why != api.Retired && why != api.HeldOut {
+				return fmt.Errorf("%d of %d seats are live; seat %d: %s", status.Live, status.Seats, seat, why)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		return c.allReach(ctx, status.Live)
+	})
+}
+
+// allReach returns why some gateway that runs here reaches fewer than live seats. A gateway that
+// started before the fleet is ready without them, and a phone that came too soon would pay redraws.
+func (c *Cluster) allReach(ctx context.Context, live int) error {
+	for _, m := range c.machines() {
+		if m.Role != mtls.Gateway {
+			continue
+		}
+		reached, err := c.gauge(ctx, m, "blindlot_gateway_seats_connected")
+		if err != nil {
+			return fmt.Errorf("%s: %w", m.Name, err)
+		} else if int(reached) < live {
+			return fmt.Errorf("%s reaches %v of %d live seats", m.Name, reached, live)
+		}
+	}
+	return nil
+}
+
+// gauge reads a server's metric that has no labels.
+func (c *Cluster) gauge(ctx context.Context, m topology.Machine, name string) (float64, error) {
+	metrics, err := c.askAdmin(ctx, m, "/metrics")
+	if err != nil {
+		return 0, err
+	}
+	_, rest, _ := strings.Cut(metrics, "\n"+name+" ")
+	value, _, _ := strings.Cut(rest, "\n")
+	return strconv.ParseFloat(value, 64)
+}
+
+// AllReady returns why some server that runs here is not ready.
+func (c *Cluster) AllReady() error {
+	for _, m := range c.machines() {
+		if err := c.Ready(m); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Ready returns why a server is not ready.
+func (c *Cluster) Ready(m topology.Machine) error {
+	_, err := c.askAdmin(context.Background(), m, "/readyz")
+	if _, running := c.PID(m.Name); err != nil && !running {
+		return fmt.Errorf("%s is not running: %s", m.Name, LastWords(c.opts.Folder, m.Name))
+	} else if err != nil {
+		return fmt.Errorf("%s is not ready: %w", m.Name, err)
+	}
+	return nil
+}
+
+func (c *Cluster) askAdmin(ctx context.Context, m topology.Machine, path string) (string, error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+m.AdminAddr()+path, nil)
+	if err != nil {
+		return "", err
+	}
+	resp, err := c.admin.Do(req)
+	if err != nil {
+		return "", err
+	}
+	defer resp.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(resp.Body, 1<<20))
+	if err == nil && resp.StatusCode != http.StatusOK {
+		return "", errors.New(strings.TrimSpace(string(body)))
+	}
+	return string(body), err
+}
+
+// TryQuestion asks one as a new phone would. A node that answers "rejected", as one that
+// fronts a model server may, has still shown that the way is open.
+// It reads at most enough bytes of the answer, since a model may take minutes over the whole.
+func (c *Cluster) TryQuestion(ctx context.Context, enough int64) error {
+	cfg, err := blindlot.LoadConfig(c.opts.Folder.Device())
+	if err != nil {
+		return err
+	}
+	client, err := blindlot.New(cfg, blindlot.Options{Storage: blindlot.MemoryStorage()})
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	answer, err := client.Stream(ctx, []byte("ready?"))
+	if err == nil {
+		defer answer.Close()
+		if _, err = io.CopyN(io.Discard, answer, enough); errors.Is(err, io.EOF) {
+			return nil
+		}
+	}
+	if err != nil && !errors.Is(err, blindlot.Rejected) {
+		return fmt.Errorf("a question fails: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,96 @@
+package provision
+
+import (
+	"cmp"
+	"errors"
+	"path/filepath"
+
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/deploy/topology"
+	"larchmere.example/blindlot/internal/operator/issuer/account"
+)
+
+// A Folder holds one party's part of a deployment, or in development every party's:
+//
+//	secrets/PARTY/    never leaves that party
+//	public/PARTY/     copied to every other party
+//	machines/NAME/    copied to that machine: its config and its keys
+//	data/NAME/        what that machine's server writes
+//	device.json       the app team's: the trust root
+//	operator.json     the operator's: for status and release commands
+type Folder string
+
+// NewFolder makes dir absolute.
+func NewFolder(dir string) (Folder, error) {
+	if dir == "" {
+		return "", errors.New("no folder is named")
+	}
+	abs, err := filepath.Abs(dir)
+	return Folder(abs), err
+}
+
+// Path joins elements to the folder.
+func (f Folder) Path(elem ...string) string {
+	return filepath.Join(append([]string{string(f)}, elem...)...)
+}
+
+// Topology is where a development cluster keeps its topology.
+func (f Folder) Topology() string { return f.Path("topology.json") }
+
+// Device is the path of the phones' config.
+func (f Folder) Device() string { return f.Path("device.json") }
+
+// Config is the path of a machine's config.
+func (f Folder) Config(machine string) string { return f.Path(machineFile(machine, configFile)) }
+
+// Data is a machine's data folder.
+func (f Folder) Data(m topology.Machine) string {
+	dir := dataDir(m)
+	if filepath.IsAbs(dir) {
+		return dir
+	}
+	return f.Path(machineFile(m.Name, dir))
+}
+
+// Secret is the path of one of a party's secrets.
+func (f Folder) Secret(p Party, name string) config.Path {
+	return config.Path(f.Path(secretFile(p, name)))
+}
+
+// IssuerSeed is the path of the secret from which all token keys derive.
+func (f Folder) IssuerSeed() config.Path { return f.Secret(Operator, IssuerSeedFile) }
+
+// Accounts mints the JWTs of a deployment that names no identity provider.
+func (f Folder) Accounts() (*account.Minter, error) {
+	seed, err := config.Secret(f.Secret(App, AccountSeedFile))
+	return account.NewMinter(seed), err
+}
+
+// The parties' secrets. Each is 32 bytes in hex, but for the log's key, which is in note format.
+const (
+	LogKeyFile      = "log.key"       // operator
+	GatewaySeedFile = "gateway.seed"  // operator
+	IssuerSeedFile  = "issuer.seed"   // operator
+	DigestKeyFile   = "digest-0.key"  // operator
+	AuthorityFile   = "authority.key" // hardware
+	WitnessKeyFile  = "witness.key"   // each witness
+	ApproverFile    = "approver.key"  // app
+	AccountSeedFile = "accounts.seed" // app
+)
+
+const (
+	configFile    = "config.json"
+	trustRootFile = "trust-root.json"
+	jwksFile      = "accounts.jwks"
+	keysFile      = "keys.json"
+	caFile        = "ca.pem"
+)
+
+// These paths are relative to a Folder.
+
+func secretFile(p Party, name string) string  { return filepath.Join("secrets", string(p), name) }
+func publicFile(p Party, name string) string  { return filepath.Join("public", string(p), name) }
+func machineFile(machine, name string) string { return filepath.Join("machines", machine, name) }
+
+// dataDir is as m's config gives it.
+func dataDir(m topology.Machine) string { return cmp.Or(m.DataDir, "../../data/"+m.Name) }

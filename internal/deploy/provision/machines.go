@@ -1,0 +1,203 @@
+package provision
+
+import (
+	"fmt"
+	"slices"
+
+	"larchmere.example/blindlot/internal/audit/witness"
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/deploy/topology"
+	"larchmere.example/blindlot/internal/operator/controller"
+	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/operator/gateway"
+	"larchmere.example/blindlot/internal/operator/issuer"
+	"larchmere.example/blindlot/internal/operator/issuer/account"
+	"larchmere.example/blindlot/internal/operator/ledger"
+	"larchmere.example/blindlot/internal/operator/log"
+	"larchmere.example/blindlot/internal/operator/platform"
+	"larchmere.example/blindlot/internal/relay"
+	"larchmere.example/blindlot/internal/server/mirror"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/verify/attest"
+)
+
+func (j *job) machines() {
+	switch j.party {
+	case App:
+		j.trustRoot()
+		return
+	case Hardware:
+		j.seats()
+		return
+	}
+	c := j.certifier()
+	for _, m := range j.topology.Machines {
+		if partyOf(m) == j.party && j.err == nil {
+			j.writeJSON(machineFile(m.Name, configFile), c.config(m))
+			j.write(machineFile(m.Name, "role.env"), fmt.Appendf(nil, "ROLE=%s\n", m.Role)) // for the systemd unit
+		}
+	}
+	if j.party == Operator {
+		c.operator()
+	}
+}
+
+// place returns a relay's position among those of its zone.
+func (c *certifier) place(m topology.Machine) (p relay.Place) {
+	for _, e := range c.topology.Endpoints(mtls.Relay) {
+		if e.Name == m.Name {
+			p.Index = p.Of
+		}
+		if e.Zone == m.Zone {
+			p.Of++
+		}
+	}
+	return p
+}
+
+func (c *certifier) config(m topology.Machine) any {
+	base := serve.Config{Name: m.Name, Zone: m.Zone, Admin: m.AdminAddr(), DataDir: config.Path(dataDir(m))}
+	if m.Role == mtls.Witness {
+		return c.witness(m, base)
+	}
+	base.Listen, base.TLS = m.Bound().Addr(), c.fabricTLS(m)
+	follow := mirror.Config{TrustRoot: c.give(m, trustRootFile, c.public(App, trustRootFile)), Logs: c.topology.Endpoints(mtls.Log)}
+	switch m.Role {
+	case mtls.Relay:
+		base.Listen = ""
+		return relay.Config{Config: base, Public: c.publicTLS(m), Gateways: c.topology.Endpoints(mtls.Gateway), Place: c.place(m), Mirror: follow}
+	case mtls.Gateway:
+		return gateway.Config{Config: base, KeySeed: c.giveSecret(m, GatewaySeedFile), Mirror: follow, Ledger: c.ledgerClient(m)}
+	case mtls.Issuer:
+		return issuer.Config{
+			Config: base, Public: c.publicTLS(m), Seed: c.giveSecret(m, IssuerSeedFile), Accounts: c.accounts(m),
+			DailyQuota: c.topology.DailyQuota, Mirror: follow, Ledger: c.ledgerClient(m),
+		}
+	case mtls.Ledger:
+		return ledger.Config{Config: base, Shard: c.shard(m.Shard), Generation: m.Generation, DigestKeys: c.digestKeys(m), Mirror: follow}
+	case mtls.Log:
+		return controller.Config{Config: c.log(m, base), Controller: c.policy(follow.TrustRoot)}
+	default:
+		return platform.Config{Config: base, Mirror: follow, Seats: c.platformSeats(m)}
+	}
+}
+
+// give puts a file in m's folder, and returns its path as m's config gives it.
+func (j *job) give(m topology.Machine, name string, data []byte) config.Path {
+	if data == nil {
+		return ""
+	}
+	j.writeKey(machineFile(m.Name, name), data)
+	return config.Path(name)
+}
+
+func (j *job) giveSecret(m topology.Machine, name string) config.Path {
+	return j.give(m, name, j.secret(name))
+}
+
+func (c *certifier) witness(m topology.Machine, base serve.Config) witness.Config {
+	witnesses := c.topology.With(mtls.Witness)
+	cfg := witness.Config{
+		Config: base, Public: c.publicTLS(m), Key: c.giveSecret(m, WitnessKeyFile),
+		Origin: c.origin(), LogKeys: c.publicKeys(Operator).logKeys(),
+		PeerRoots: c.give(m, "witness-ca.pem", c.publicRoots(witnesses)),
+	}
+	for _, w := range witnesses {
+		cfg.Peers = append(cfg.Peers, witness.Peer{URL: w.URL(), Key: c.publicKeys(partyOf(w)).Witness})
+	}
+	return cfg
+}
+
+func (j *job) log(m topology.Machine, base serve.Config) log.Config {
+	witnesses := j.topology.With(mtls.Witness)
+	cfg := log.Config{
+		Config: base, Peers: j.topology.Endpoints(mtls.Log), Generation: uint64(m.Generation),
+		Origin: j.origin(), SigningKeys: []config.Path{j.giveSecret(m, LogKeyFile)},
+		Quorum: j.topology.Quorum(), WitnessRoots: j.give(m, "witness-ca.pem", j.publicRoots(witnesses)),
+	}
+	if j.hasPrevious(LogKeyFile) {
+		cfg.SigningKeys = append(cfg.SigningKeys, j.giveSecret(m, previous(LogKeyFile)))
+	}
+	for _, w := range witnesses {
+		cfg.Witnesses = append(cfg.Witnesses, log.Witness{URL: w.URL(), Key: j.publicKeys(partyOf(w)).Witness.String()})
+	}
+	return cfg
+}
+
+func (j *job) policy(trustRoot config.Path) controller.Policy {
+	t, chosen := j.topology, j.topology.Controller
+	if chosen.Shards == nil {
+		chosen.Shards = t.Shards()
+	}
+	var seats uint32
+	for _, m := range t.With(mtls.Platform) {
+		seats = max(seats, slices.Max(m.Seats)+1)
+	}
+	return controller.Policy{
+		TrustRoot: trustRoot, Seats: int(seats), Gateways: t.Endpoints(mtls.Gateway), Issuers: t.Endpoints(mtls.Issuer),
+		Shards: chosen.Shards, GatewayKeyLife: chosen.GatewayKeyLife, TokenKeyLife: chosen.TokenKeyLife,
+		FirstKeysAge: chosen.FirstKeysAge, Drain: chosen.Drain, Restart: chosen.Restart,
+	}
+}
+
+func (j *job) shard(id uint16) ledger.Shard {
+	shard := ledger.Shard{ID: id}
+	for i, m := range j.topology.Replicas(id) {
+		shard.Replicas[i] = m.Endpoint()
+	}
+	return shard
+}
+
+func (j *job) digestKeys(m topology.Machine) []ledger.DigestKey {
+	return []ledger.DigestKey{{ID: 0, File: j.giveSecret(m, DigestKeyFile)}}
+}
+
+func (j *job) ledgerClient(m topology.Machine) ledger.ClientConfig {
+	cfg := ledger.ClientConfig{DigestKeys: j.digestKeys(m)}
+	for _, id := range j.topology.Shards() {
+		cfg.Shards = append(cfg.Shards, j.shard(id))
+	}
+	return cfg
+}
+
+func (j *job) accounts(m topology.Machine) account.Config {
+	if a := j.topology.Accounts; a != nil {
+		return account.Config{Issuer: a.Issuer, Audience: a.Audience, JWKSURL: a.JWKSURL}
+	}
+	return account.Config{
+		Issuer: account.DevelopmentIssuer, Audience: account.DevelopmentAudience,
+		JWKSFile: j.give(m, jwksFile, j.public(App, jwksFile)),
+	}
+}
+
+func (c *certifier) platformSeats(m topology.Machine) (seats []platform.SeatConfig) {
+	if c.certified == nil {
+		c.certified = c.seatCertificates(c.public(Hardware, seatsFile))
+	}
+	for i, seat := range m.Seats {
+		cert, ok := c.certified[attest.Seat(seat)]
+		if !ok {
+			c.check(fmt.Errorf("%s does not certify seat %d: get a newer one from the party %q", c.folder.Path(publicFile(Hardware, seatsFile)), seat, Hardware))
+		}
+		pair := fmt.Sprintf("seats/%d.pem", seat)
+		c.certifyPeer(machineFile(m.Name, pair), mtls.Peer{Role: mtls.Node, Name: mtls.NodeName(seat)})
+		seats = append(seats, platform.SeatConfig{
+			Certificate: cert, RootKey: config.Path(sealedKeyFile(seat)), Listen: m.Bound().NodeAddr(i), Advertise: m.NodeAddr(i),
+			Cert: config.Path(pair), Key: config.Path(pair),
+		})
+	}
+	return seats
+}
+
+// operator writes the config of the operator's commands. Only a folder that also holds the
+// approver's key can publish.
+func (c *certifier) operator() {
+	pair := secretFile(Operator, "operator.pem")
+	c.certifyPeer(pair, mtls.Peer{Role: mtls.Operator, Name: "operator"})
+	c.writeJSON(api.OperatorFile, api.OperatorConfig{
+		Fleet: c.topology.Fleet, TLS: fabricFiles(pair, publicFile(Operator, caFile), publicFile(Relays, caFile)),
+		Logs: c.topology.Endpoints(mtls.Log), Ledgers: c.topology.Endpoints(mtls.Ledger),
+		ApproverKey: config.Path(secretFile(App, ApproverFile)),
+	})
+}

@@ -1,0 +1,84 @@
+package provision
+
+import (
+	"bytes"
+	"crypto/rand"
+	"fmt"
+	"os"
+	"slices"
+
+	"larchmere.example/blindlot/internal/deploy/topology"
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/checkpoint"
+)
+
+// rotatingKeys are the parties' secrets that the trust root names.
+var rotatingKeys = map[Party]string{Operator: LogKeyFile, Hardware: AuthorityFile}
+
+// previous names the file that holds a secret's predecessor during a rotation.
+func previous(name string) string { return "previous-" + name }
+
+func (j *job) hasPrevious(name string) bool {
+	return j.existing(secretFile(j.party, previous(name))) != nil
+}
+
+func rotatingKey(p Party) (string, error) {
+	name, ok := rotatingKeys[p]
+	if !ok {
+		return "", fmt.Errorf("only the parties %q and %q have a key to rotate", Operator, Hardware)
+	}
+	return name, nil
+}
+
+// RotateKey gives the log, or the hardware authority, a new key. Until RetireKey,
+// the log signs with both, and a proposed trust root names both authorities.
+func RotateKey(f Folder, t *topology.Topology, p Party) error {
+	name, err := rotatingKey(p)
+	if err != nil {
+		return err
+	}
+	err = run(f, t, p, Options{}, func(j *job) {
+		// The two are equal after a crash between the writes below.
+		current, kept := j.secret(name), secretFile(p, previous(name))
+		if old := j.existing(kept); old != nil && !bytes.Equal(old, current) {
+			j.check(fmt.Errorf(`%s is still there: finish that rotation with "provision retire" first`, f.Path(kept)))
+		}
+		j.writeKey(kept, current)
+		if p == Operator {
+			j.write(secretFile(p, name), j.newLogKey())
+			return
+		}
+		var seed [32]byte
+		_, _ = rand.Read(seed[:]) // it cannot fail
+		j.write(secretFile(p, name), seedText(seed))
+	})
+	if err != nil {
+		return err
+	}
+	return Keys(f, t, p)
+}
+
+// RetireKey deletes the key that RotateKey replaced.
+func RetireKey(f Folder, t *topology.Topology, p Party) error {
+	name, err := rotatingKey(p)
+	if err == nil && p == Hardware {
+		err = Machines(f, t, p, Options{}) // only the old key tells which certificates to make again
+	}
+	if err == nil {
+		err = os.Remove(string(f.Secret(p, previous(name))))
+	}
+	if err != nil {
+		return err
+	}
+	return Keys(f, t, p)
+}
+
+func (k publicKeys) logKeys() []checkpoint.LogKey { return present(k.Log, k.PreviousLog) }
+func (k publicKeys) authorities() []attest.AuthorityKey {
+	return present(k.Authority, k.PreviousAuthority)
+}
+
+func present[K comparable](keys ...K) []K {
+	var none K
+	return slices.DeleteFunc(slices.Compact(keys), func(k K) bool { return k == none })
+}

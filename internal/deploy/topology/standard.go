@@ -1,0 +1,107 @@
+package topology
+
+import (
+	"fmt"
+	"slices"
+
+	"larchmere.example/blindlot/internal/server/mtls"
+)
+
+// A Size counts the machines of a standard deployment. Zero values give the smallest in
+// which any one machine, or one zone of three, may fail.
+type Size struct {
+	Seats, Zones                                 int
+	Relays, Gateways, Issuers, Shards, Platforms int
+}
+
+// maxPlatforms keeps a large fleet on one host from doubling its processes, and still
+// leaves a lost platform with only a thirtieth of the seats.
+const maxPlatforms = 30
+
+// ZoneName names a standard deployment's zones, counted from 1.
+func ZoneName(zone int) string { return fmt.Sprint("zone-", zone) }
+
+// Standard returns a deployment with its machines and seats spread evenly over the zones.
+// Every host is loopback, and the caller assigns ports.
+func Standard(fleet string, size Size) *Topology {
+	or := func(n, fallback int) int {
+		if n > 0 {
+			return n
+		}
+		return fallback
+	}
+	zones := or(size.Zones, 3)
+	t := &Topology{Fleet: fleet}
+	add := func(role mtls.Role, count int, adjust func(m *Machine, i int)) {
+		for i := range count {
+			m := Machine{Name: fmt.Sprintf("%s-%d", role, i+1), Role: role, Zone: ZoneName(i%zones + 1), Host: "127.0.0.1"}
+			if adjust != nil {
+				adjust(&m, i)
+			}
+			t.Machines = append(t.Machines, m)
+		}
+	}
+	add(mtls.Witness, 7, func(m *Machine, _ int) { m.Zone = "" })
+	add(mtls.Log, 3, nil)
+	add(mtls.Ledger, 3*or(size.Shards, 2), func(m *Machine, i int) {
+		m.Name, m.Shard = fmt.Sprintf("ledger-%d%c", i/3, 'a'+i%3), uint16(i/3)
+	})
+	add(mtls.Issuer, or(size.Issuers, max(3, zones)), nil)
+	add(mtls.Gateway, or(size.Gateways, max(3, zones)), nil)
+	add(mtls.Relay, or(size.Relays, max(3, zones)), nil)
+
+	platforms, seat := min(size.Seats, or(size.Platforms, max(zones, maxPlatforms/zones*zones))), uint32(0)
+	add(mtls.Platform, platforms, func(m *Machine, i int) {
+		// Zones get equal seats even if they have unequal platforms: a rollout moves only
+		// as many seats at once as could be spared with the largest zone lost.
+		used := min(zones, platforms)
+		for range dealt(dealt(size.Seats, used, i%used), dealt(platforms, used, i%used), i/used) {
+			m.Seats = append(m.Seats, seat)
+			seat++
+		}
+	})
+	return t
+}
+
+// dealt returns how many of n things the ith of some takers gets, if they take one each in turn.
+func dealt(n, takers, i int) int { return (n - i + takers - 1) / takers }
+
+// Ports is the number of ports that the machines take together.
+func (t *Topology) Ports() (n int) {
+	for _, m := range t.Machines {
+		n += m.Ports()
+	}
+	return n
+}
+
+// AssignPorts gives the machines consecutive ports, from first.
+func (t *Topology) AssignPorts(first int) {
+	for i := range t.Machines {
+		t.Machines[i].Port = first
+		first += t.Machines[i].Ports()
+	}
+}
+
+// Spread deals the hosts to the zones in turn, and each zone's machines to its hosts, with
+// ports from first on each. Witnesses take all the hosts in turn.
+func (t *Topology) Spread(hosts []string, first int) {
+	var zones []string
+	for _, m := range t.Machines {
+		if m.Zone != "" && !slices.Contains(zones, m.Zone) {
+			zones = append(zones, m.Zone)
+		}
+	}
+	hostsOf := map[string][]string{"": hosts}
+	for i := range max(len(hosts), len(zones)) {
+		zone := zones[i%len(zones)]
+		hostsOf[zone] = append(hostsOf[zone], hosts[i%len(hosts)])
+	}
+	turns, used := map[string]int{}, map[string]int{}
+	for i := range t.Machines {
+		m := &t.Machines[i]
+		m.Host = hostsOf[m.Zone][turns[m.Zone]%len(hostsOf[m.Zone])]
+		m.Port = first + used[m.Host]
+		turns[m.Zone]++
+		used[m.Host] += m.Ports()
+	}
+}

@@ -1,0 +1,238 @@
+// Package topology describes a deployment: which machines there are, where each listens, and
+// which seats and shards it serves. A topology holds no secret, and every party has a copy.
+package topology
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/serve"
+)
+
+// A Topology is the content of a topology file.
+type Topology struct {
+	// Fleet names the deployment in every signature. It never changes.
+	Fleet    string    `json:"fleet"`
+	Machines []Machine `json:"machines"`
+
+	// Accounts is whoever signs the users' JWTs. Without it, a development key does.
+	Accounts *Accounts `json:"accounts,omitempty"`
+	// DailyQuota is the number of tokens that an account may get in a day.
+	DailyQuota uint32 `json:"daily_quota,omitempty"`
+
+	// WitnessQuorum is the least that bears two bad witnesses, unless it is set: 5 of 7.
+	WitnessQuorum int `json:"witness_quorum,omitempty"`
+	// MinLiveSeats is 60% of the seats, unless it is set.
+	MinLiveSeats   int             `json:"min_live_seats,omitempty"`
+	MaxManifestAge config.Duration `json:"max_manifest_age,omitempty"`
+	MinKeyLifetime config.Duration `json:"min_key_lifetime,omitempty"`
+
+	// CertificateLife is how long the machines' certificates last: 90 days, unless it is set.
+	CertificateLife config.Duration `json:"certificate_life,omitempty"`
+
+	Controller Controller `json:"controller,omitzero"`
+}
+
+// Controller holds the keys of a log replica's "controller" section that are a matter of choice.
+type Controller struct {
+	GatewayKeyLife config.Duration `json:"gateway_key_life,omitempty"`
+	TokenKeyLife   config.Duration `json:"token_key_life,omitempty"`
+	FirstKeysAge   config.Duration `json:"first_keys_age,omitempty"`
+	Drain          config.Duration `json:"drain,omitempty"`
+	Restart        config.Duration `json:"restart,omitempty"`
+	// Shards get the ledger epochs that open from now on: all of them, unless it is set.
+	// Leave a new shard out until every gateway and issuer knows it.
+	Shards []uint16 `json:"shards,omitempty"`
+}
+
+// Accounts names an identity provider.
+type Accounts struct {
+	Issuer   string `json:"issuer"`
+	Audience string `json:"audience"`
+	JWKSURL  string `json:"jwks_url"`
+}
+
+// A Machine runs one server. Several may share a host.
+type Machine struct {
+	Name string    `json:"name"`
+	Role mtls.Role `json:"role"`
+	Zone string    `json:"zone,omitempty"`
+
+	// Host is where the other machines reach it.
+	Host string `json:"host"`
+	// ListenHost is the address that it binds, if that is not Host: "0.0.0.0" for all.
+	ListenHost string `json:"listen_host,omitempty"`
+	// AdminHost is the address that it binds for health checks and metrics, which have no
+	// authentication. It is loopback unless it is set.
+	AdminHost string `json:"admin_host,omitempty"`
+	// Port is the first of its ports. The others follow: see Ports.
+	Port int `json:"port"`
+
+	// PublicURL is where a relay, an issuer or a witness is reached, if that is not Host and its
+	// public port. That port is then open on every interface.
+	PublicURL string `json:"public_url,omitempty"`
+
+	// PublicCert and PublicKey name files on the machine that hold a certificate from a
+	// public authority. Without them, the machine's own party issues one.
+	PublicCert string `json:"public_cert,omitempty"`
+	PublicKey  string `json:"public_key,omitempty"`
+
+	// Shard is the one of which a ledger machine is a replica.
+	Shard uint16 `json:"shard,omitempty"`
+	// Generation is raised when a new machine takes over a ledger or log replica's name.
+	Generation uint16 `json:"generation,omitempty"`
+
+	// Seats are those that a platform serves.
+	Seats Seats `json:"seats,omitempty"`
+
+	// DataDir is where the server writes. It is beside the machines' folders unless it is set.
+	DataDir string `json:"data_dir,omitempty"`
+}
+
+// Roles lists what a machine can be.
+var Roles = []mtls.Role{mtls.Witness, mtls.Log, mtls.Ledger, mtls.Issuer, mtls.Gateway, mtls.Relay, mtls.Platform}
+
+// A machine's ports, counted from its first.
+const (
+	fabricPort = iota
+	adminPort
+	publicPort
+	firstNodePort
+)
+
+// Ports is the number of ports that m takes: one for other servers, one for health and
+// metrics, one for the public, and then one for each seat.
+func (m Machine) Ports() int { return firstNodePort + len(m.Seats) }
+
+func (m Machine) addr(offset int) string {
+	return net.JoinHostPort(m.Host, strconv.Itoa(m.Port+offset))
+}
+
+// Bound returns m as it sees itself: its addresses are those that it listens on.
+func (m Machine) Bound() Machine {
+	m.Host = cmp.Or(m.ListenHost, m.Host)
+	return m
+}
+
+// Addr is where other servers reach m.
+func (m Machine) Addr() string { return m.addr(fabricPort) }
+
+// AdminAddr is where m serves health checks and metrics.
+func (m Machine) AdminAddr() string {
+	if m.AdminHost != "" || !net.ParseIP(m.Host).IsLoopback() {
+		m.Host = cmp.Or(m.AdminHost, "127.0.0.1")
+	}
+	return m.addr(adminPort)
+}
+
+// IsPublic reports whether m's callers come without a certificate.
+func (m Machine) IsPublic() bool {
+	return m.Role == mtls.Relay || m.Role == mtls.Issuer || m.Role == mtls.Witness
+}
+
+// PublicAddr is where a public machine listens for them.
+func (m Machine) PublicAddr() string {
+	if m.PublicURL != "" {
+		m.Host = ""
+	}
+	return m.addr(publicPort)
+}
+
+// URL is where they reach it.
+func (m Machine) URL() string { return cmp.Or(m.PublicURL, "https://"+m.PublicAddr()) }
+
+// NodeAddr is where the node of a platform's ith seat listens.
+func (m Machine) NodeAddr(i int) string { return m.addr(firstNodePort + i) }
+
+// Endpoint is m as other servers' configs name it.
+func (m Machine) Endpoint() serve.Endpoint {
+	return serve.Endpoint{Name: m.Name, Zone: m.Zone, Addr: m.Addr()}
+}
+
+// Load reads and checks a topology file.
+func Load(path string) (*Topology, error) {
+	var t Topology
+	if err := config.Load(path, &t); err != nil {
+		return nil, err
+	}
+	return &t, nil
+}
+
+// Machine returns the machine with that name.
+func (t *Topology) Machine(name string) (Machine, error) {
+	if i := slices.IndexFunc(t.Machines, func(m Machine) bool { return m.Name == name }); i >= 0 {
+		return t.Machines[i], nil
+	}
+	return Machine{}, fmt.Errorf("the topology has no machine %q", name)
+}
+
+// Replace moves a machine's name to a new host. A replica gets the next generation, so that
+// its peers refuse the old machine should it ever come back.
+func (t *Topology) Replace(name, host string) error {
+	m, err := t.Machine(name)
+	switch {
+	case err != nil:
+		return err
+	case m.Role == mtls.Platform:
+		return errors.New("a seat is its hardware, so a platform is not replaced: retire its seats and add new ones")
+	case m.Role == mtls.Ledger || m.Role == mtls.Log:
+		m.Generation++
+	}
+	m.Host = cmp.Or(host, m.Host)
+	t.Machines[slices.IndexFunc(t.Machines, func(m Machine) bool { return m.Name == name })] = m
+	return t.Validate()
+}
+
+// With returns the machines that have a role.
+func (t *Topology) With(role mtls.Role) []Machine {
+	return slices.DeleteFunc(slices.Clone(t.Machines), func(m Machine) bool { return m.Role != role })
+}
+
+// Endpoints returns the machines that have a role, as configs name them.
+func (t *Topology) Endpoints(role mtls.Role) []serve.Endpoint {
+	var list []serve.Endpoint
+	for _, m := range t.With(role) {
+		list = append(list, m.Endpoint())
+	}
+	return list
+}
+
+// Shards returns the ledger's shards, in order.
+func (t *Topology) Shards() []uint16 {
+	var ids []uint16
+	for _, m := range t.With(mtls.Ledger) {
+		ids = append(ids, m.Shard)
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+// Replicas returns a shard's machines, by name.
+func (t *Topology) Replicas(shard uint16) []Machine {
+	list := slices.DeleteFunc(t.With(mtls.Ledger), func(m Machine) bool { return m.Shard != shard })
+	slices.SortFunc(list, func(a, b Machine) int { return cmp.Compare(a.Name, b.Name) })
+	return list
+}
+
+// SeatCount is the number of seats that the platforms serve.
+func (t *Topology) SeatCount() (n int) {
+	for _, m := range t.Machines {
+		n += len(m.Seats)
+	}
+	return n
+}
+
+// Floor is the least number of live seats that a phone accepts.
+func (t *Topology) Floor() int { return cmp.Or(t.MinLiveSeats, (t.SeatCount()*6+9)/10) }
+
+// Quorum is the number of cosignatures that a checkpoint needs.
+func (t *Topology) Quorum() int {
+	n := len(t.With(mtls.Witness))
+	return cmp.Or(t.WitnessQuorum, min(n, (n+2)/2+1))
+}

@@ -1,8 +1,0 @@
-// Package sim holds only tests: a seeded, deterministic simulation of one shard.
-// It runs the real rules, encodings and journal over a simulated network and
-// simulated disks, and judges only what spenders were told.
-//
-//	go test ./internal/ledger/sim                                   # a quick share
-//	go test ./internal/ledger/sim -schedules 100000 -weakened -v    # all, and weakened rules
-//	go test ./internal/ledger/sim -seed 4711 -schedules 1 -v        # one schedule's story
-package sim

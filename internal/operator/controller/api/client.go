@@ -1,0 +1,179 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+// A Client calls the controller. Every order is safe to repeat, so a call tries
+// the log's replicas in turn until the leader answers or its context ends.
+type Client struct {
+	logs   []serve.Endpoint
+	http   *http.Client
+	known  replicas     // logs, and any that they have referred to
+	leader atomic.Int64 // index in known of the replica to try first
+}
+
+// NewClient returns a client for the log's replicas.
+func NewClient(logs []serve.Endpoint, id *mtls.Identity) *Client {
+	return &Client{logs: logs, known: replicas{list: slices.Clone(logs)}, http: id.HTTPClient(mtls.Log)}
+}
+
+// Close drops idle connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// How long one replica may take. An order waits for the witnesses.
+const (
+	heartbeatPatience = 700 * time.Millisecond
+	readPatience      = 2 * time.Second
+	orderPatience     = 10 * time.Second
+	maxReply          = 16 << 20
+)
+
+// Heartbeat reports a platform's seats and returns what they must run.
+func (c *Client) Heartbeat(ctx context.Context, h Heartbeat) (Orders, error) {
+	return call[Orders](ctx, c, "heartbeat", h, heartbeatPatience)
+}
+
+// Directory returns the place of each seat that the leader has heard from. A new
+// leader has heard from few, so merge the result into what is already known.
+func (c *Client) Directory(ctx context.Context) ([]Place, error) {
+	return call[[]Place](ctx, c, "directory", struct{}{}, readPatience)
+}
+
+// Status returns the leader's picture of the fleet.
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	return call[Status](ctx, c, "status", struct{}{}, readPatience)
+}
+
+// Rollout starts a rollout, in place of any that is under way. Follow it with
+// Status or AwaitRollout.
+func (c *Client) Rollout(ctx context.Context, r Rollout) error {
+	_, err := call[struct{}](ctx, c, "rollout", r, orderPatience)
+	return err
+}
+
+// AwaitRollout calls show with the progress of the rollout to release until it
+// ends. It fails if the rollout halts or another takes its place.
+func (c *Client) AwaitRollout(ctx context.Context, release attest.Measurement, show func(Status)) (Progress, error) {
+	for {
+		status, err := c.Status(ctx)
+		if err != nil {
+			return Progress{}, err
+		}
+		p := status.Rollout
+		if p == nil || p.Release != release {
+			return Progress{}, errors.New("another rollout took this one's place")
+		}
+		show(status)
+		switch p.Phase {
+		case Done:
+			return *p, nil
+		case Halted:
+			return *p, fmt.Errorf("the rollout halted: %s", p.Reason)
+		}
+		if err := sleep.For(ctx, 250*time.Millisecond); err != nil {
+			return *p, err
+		}
+	}
+}
+
+// Revoke withdraws a release, and takes out at once every seat that runs it.
+func (c *Client) Revoke(ctx context.Context, r Revocation) (Effect, error) {
+	return call[Effect](ctx, c, "revoke", r, orderPatience)
+}
+
+// SetSeats applies an order to seats.
+func (c *Client) SetSeats(ctx context.Context, o SeatOrder) (Effect, error) {
+	return call[Effect](ctx, c, "seats", o, orderPatience)
+}
+
+// A Rotation orders that a key give way to that of the next epoch.
+type Rotation struct {
+	Kind KeyKind `json:"kind"`
+	From uint32  `json:"from"`
+}
+
+// RotateKey rotates a key ahead of schedule. The controller refuses while the
+// key is within its least lifetime.
+func (c *Client) RotateKey(ctx context.Context, kind KeyKind) error {
+	status, err := c.Status(ctx)
+	if err != nil {
+		return err
+	}
+	r := Rotation{Kind: kind, From: status.GatewayEpoch}
+	if kind == TokenKey {
+		r.From = status.TokenEpoch
+	}
+	_, err = call[struct{}](ctx, c, "rotate", r, orderPatience)
+	return err
+}
+
+// PublishRoot logs a signed successor of the trust root, given as its log entry.
+func (c *Client) PublishRoot(ctx context.Context, entry []byte) (Logged, error) {
+	return call[Logged](ctx, c, "root", entry, orderPatience)
+}
+
+func call[Reply any](ctx context.Context, c *Client, name string, request any, patience time.Duration) (Reply, error) {
+	var reply Reply
+	body, err := json.Marshal(request)
+	if err != nil {
+		return reply, err
+	}
+	if len(c.logs) == 0 {
+		return reply, errors.New("the config names no log replica")
+	}
+	for tries := 1; ; tries++ {
+		first := c.leader.Load()
+		try, cancel := context.WithTimeout(ctx, patience)
+		err := c.do(try, c.known.all()[first], http.MethodPost, name, bytes.NewReader(body), func(r io.Reader) error {
+			return json.NewDecoder(io.LimitReader(r, maxReply)).Decode(&reply)
+		})
+		cancel()
+		if final(err) {
+			return reply, err
+		}
+		n := len(c.known.all())
+		c.leader.CompareAndSwap(first, (first+1)%int64(n))
+		if tries%n == 0 && sleep.For(ctx, 100*time.Millisecond) != nil || ctx.Err() != nil {
+			return reply, fmt.Errorf("no log replica took the call (last: %w): %w", err, ctx.Err())
+		}
+	}
+}
+
+// final reports whether trying again, here or at another replica, is pointless.
+func final(err error) bool {
+	_, refused := errors.AsType[*problem.Error](err)
+	return err == nil || refused && !errors.Is(err, problem.NotLeader) && !errors.Is(err, problem.Unavailable)
+}
+
+func (c *Client) do(ctx context.Context, at serve.Endpoint, method, name string, body io.Reader, read func(io.Reader) error) error {
+	req, err := http.NewRequestWithContext(ctx, method, at.URL(Prefix+name), body)
+	if err != nil {
+		return err
+	}
+	resp, err := c.http.Do(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		c.known.learn(resp.Header)
+		return problem.Read(resp)
+	}
+	return read(resp.Body)
+}

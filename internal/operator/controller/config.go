@@ -1,0 +1,69 @@
+package controller
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/operator/log"
+	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/verify/manifest"
+)
+
+// Config configures a log replica and the controller inside it.
+type Config struct {
+	log.Config
+	Controller Policy `json:"controller"`
+}
+
+// A Policy says how to run the fleet. Give every replica the same one.
+type Policy struct {
+	// TrustRoot is the first version of the trust root. Later ones are in the log.
+	TrustRoot config.Path `json:"trust_root"`
+	// Seats is the size of the fleet when the log is created.
+	Seats int `json:"seats"`
+	// Gateways and Issuers are asked for the public keys of coming epochs.
+	Gateways []serve.Endpoint `json:"gateways"`
+	Issuers  []serve.Endpoint `json:"issuers"`
+	// Shards and DigestKey go into each ledger epoch that is opened from now on.
+	Shards    []uint16 `json:"shards"`
+	DigestKey uint16   `json:"digest_key"`
+
+	// GatewayKeyLife and TokenKeyLife are how often each key rotates, though
+	// never within the trust root's least lifetime. The default is a day.
+	GatewayKeyLife config.Duration `json:"gateway_key_life,omitempty"`
+	TokenKeyLife   config.Duration `json:"token_key_life,omitempty"`
+	// FirstKeysAge dates the keys of a new log this far back.
+	FirstKeysAge config.Duration `json:"first_keys_age,omitempty"`
+	// Drain is how long a seat is marked draining before it is taken out. The
+	// default of 28 s outlasts any draw: 2 s for a relay's copy of the manifest,
+	// 5 s for the phone's, and 20 s from Prepare to the question.
+	Drain config.Duration `json:"drain,omitempty"`
+	// Restart is how long a node may take to finish its answers and come up on
+	// a new release. The default is 2 minutes.
+	Restart config.Duration `json:"restart,omitempty"`
+}
+
+const (
+	defaultKeyLife = 24 * time.Hour
+	defaultDrain   = 28 * time.Second
+	defaultRestart = 2 * time.Minute
+)
+
+// Validate reports the first key that is missing or makes no sense.
+func (c Config) Validate() error {
+	switch p := c.Controller; {
+	case p.TrustRoot == "":
+		return errors.New(`key "controller.trust_root" is missing`)
+	case p.Seats < 1 || p.Seats > manifest.MaxSeats:
+		return fmt.Errorf(`key "controller.seats" must be from 1 to %d`, manifest.MaxSeats)
+	case len(p.Gateways) == 0:
+		return errors.New(`key "controller.gateways" is missing`)
+	case len(p.Issuers) == 0:
+		return errors.New(`key "controller.issuers" is missing`)
+	case len(p.Shards) == 0:
+		return errors.New(`key "controller.shards" is missing`)
+	}
+	return c.Config.Validate()
+}

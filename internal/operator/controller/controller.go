@@ -1,0 +1,59 @@
+// Package controller turns heartbeats and operators' orders into manifests.
+//
+// It runs inside each replica of the log and acts only in the leader, so it
+// survives whatever the log survives. It sees the fleet's health and never a
+// question, a token or a device. Phones do not trust it: all that it decides
+// reaches them as public, cosigned log entries.
+//
+// An order is acknowledged only once its effect is on a majority's disks and,
+// if it changed the manifest, cosigned. Package plan makes the decisions.
+package controller
+
+import (
+	"context"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"larchmere.example/blindlot/internal/operator/log"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/verify/trustroot"
+)
+
+type controller struct {
+	cfg       Config
+	env       serve.Env
+	firstRoot *trustroot.Root
+	keys      *publicKeys
+	binaries  *binaries
+	leader    atomic.Pointer[leader] // nil unless this replica leads
+}
+
+// Create makes the data folder of one replica of a new log.
+func Create(cfg Config) error { return log.Create(cfg.Config) }
+
+// Run serves one replica of the log, and its controller, until ctx ends.
+func Run(ctx context.Context, cfg Config, env serve.Env) error {
+	id, err := mtls.Load(cfg.TLS)
+	if err != nil {
+		return err
+	}
+	root, err := trustroot.Load(string(cfg.Controller.TrustRoot))
+	if err != nil {
+		return err
+	}
+	c := &controller{
+		cfg: cfg, env: env, firstRoot: root,
+		keys:     newPublicKeys(cfg.Controller, id),
+		binaries: &binaries{dir: filepath.Join(string(cfg.DataDir), "binaries")},
+	}
+	c.registerMetrics()
+
+	var background sync.WaitGroup
+	defer background.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	background.Go(func() { c.binaries.copyFromPeers(ctx, cfg, id, env.Log) })
+	return log.Run(ctx, cfg.Config, env, app{c.routes(), c})
+}

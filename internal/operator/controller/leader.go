@@ -1,0 +1,168 @@
+package controller
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/operator/controller/plan"
+	"larchmere.example/blindlot/internal/operator/log"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+// stepEvery is also the least time between two manifests that no order caused.
+const stepEvery = 100 * time.Millisecond
+
+type app struct {
+	http.Handler
+	*controller
+}
+
+// A leader is the controller during one term. One goroutine changes its state.
+type leader struct {
+	*controller
+	term   log.Term
+	health *healthTable
+	state  atomic.Pointer[state] // the last one committed; never changed in place
+	orders chan order
+	done   chan struct{}
+}
+
+// An order changes a draft. It returns an error to refuse, or errPreview.
+type order struct {
+	apply func(*draft) error
+	done  chan error
+}
+
+var errPreview = errors.New("only a preview")
+
+// Lead implements log.App.
+func (c *controller) Lead(ctx context.Context, term log.Term) {
+	l := &leader{controller: c, term: term, health: newHealthTable(), orders: make(chan order), done: make(chan struct{})}
+	defer close(l.done)
+	if err := l.run(ctx); ctx.Err() == nil {
+		c.env.Log.Error("the controller starts over", "error", err)
+		_ = sleep.For(ctx, time.Second)
+	}
+}
+
+func (l *leader) run(ctx context.Context) error {
+	s, err := loadState(l.term, l.cfg.Controller, l.firstRoot)
+	if err != nil {
+		return err
+	}
+	if s.manifest == nil {
+		if s.manifest, err = l.firstManifest(ctx, s.root); err != nil {
+			return err
+		}
+	}
+	// The last leader's final entries may never have been cosigned. A manifest
+	// on top of them is, so an order that is repeated can be acknowledged.
+	if err := l.commit(ctx, l.newDraft(s), true); err != nil {
+		return err
+	}
+	l.health.restart()
+	l.leader.Store(l)
+	defer l.leader.Store(nil)
+
+	tick := time.NewTicker(stepEvery)
+	defer tick.Stop()
+	for err == nil {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case o := <-l.orders:
+			err = l.obey(ctx, o)
+		case <-tick.C:
+			err = l.step(ctx)
+		}
+	}
+	return err
+}
+
+func (l *leader) step(ctx context.Context) error {
+	d := l.newDraft(l.state.Load())
+	health, starting := l.health.snapshot(len(d.fleet.Seats))
+	d.fleet.Step(d.now, health, starting, l.limits(d.state))
+	l.followSchedule(ctx, d)
+	return l.commit(ctx, d, false)
+}
+
+func (l *leader) limits(s *state) plan.Limits {
+	p := l.cfg.Controller
+	return plan.Limits{Floor: s.root.MinLiveSeats, Drain: p.Drain.Or(defaultDrain), Restart: p.Restart.Or(defaultRestart)}
+}
+
+func (l *leader) obey(ctx context.Context, o order) error {
+	d := l.newDraft(l.state.Load())
+	if err := o.apply(d); err != nil {
+		o.done <- err
+		return nil //nolint:nilerr // a refused order does not end the term
+	}
+	if err := l.commit(ctx, d, false); err != nil {
+		o.done <- problem.New(problem.Unavailable, "the log did not confirm the order")
+		return err
+	}
+	o.done <- nil
+	return nil
+}
+
+// order runs apply on the leader's goroutine, and waits until its change is
+// acknowledged.
+func (l *leader) order(ctx context.Context, apply func(*draft) error) error {
+	o := order{apply, make(chan error, 1)}
+	select {
+	case l.orders <- o:
+	case <-l.done:
+		return problem.NotLeader
+	case <-ctx.Done():
+		return problem.Unavailable
+	}
+	if err := <-o.done; !errors.Is(err, errPreview) {
+		return err
+	}
+	return nil
+}
+
+// commit logs whatever d changed.
+func (l *leader) commit(ctx context.Context, d *draft, logManifest bool) error {
+	before := d.encoded
+	if err := d.encode(); err != nil {
+		return err
+	}
+	entries := d.entries
+	if logManifest || len(entries) > 0 || !bytes.Equal(d.encoded.manifest, before.manifest) {
+		entries = append(entries, d.encoded.manifest)
+	}
+	if len(entries) > 0 || !bytes.Equal(d.encoded.fleet, before.fleet) {
+		// The commit point. If the outcome is unknown, the next term reads it back.
+		if err := l.term.Append(ctx, entries, d.encoded.fleet); err != nil {
+			return err
+		}
+	}
+	l.state.Store(d.state)
+	return nil
+}
+
+// now is the local time, but no later than the witnesses make plausible: a
+// clock that has jumped ahead must not retire keys or close epochs for good.
+func (l *leader) now() time.Time {
+	now := l.env.Now()
+	if witnessed := l.witnessed(); !witnessed.IsZero() {
+		if latest := witnessed.Add(time.Minute); now.After(latest) {
+			return latest
+		}
+	}
+	return now
+}
+
+func (l *leader) witnessed() time.Time {
+	if t, ok := l.term.(interface{ Witnessed() time.Time }); ok {
+		return t.Witnessed()
+	}
+	return l.env.Now()
+}

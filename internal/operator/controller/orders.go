@@ -1,0 +1,123 @@
+package controller
+
+import (
+	"bytes"
+	"net/http"
+
+	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/operator/controller/plan"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+// maxReleases keeps the manifest, which lists every release that is not
+// revoked, within a phone's refetch budget.
+const maxReleases = 24
+
+func (l *leader) publish(r *http.Request, data []byte) (logged api.Logged, err error) {
+	entry, err := manifest.ParseEntry(data)
+	release, ok := entry.(*manifest.Release)
+	if err != nil || !ok {
+		return logged, problem.New(problem.Malformed, "that is not a release entry")
+	}
+	m := release.Measurement()
+	err = l.order(r.Context(), func(d *draft) error {
+		if err := release.Verify(d.root.Fleet, d.root.Approvers); err != nil {
+			return problem.New(problem.Forbidden, "%v", err)
+		}
+		switch id := d.fleet.Find(m); {
+		case d.fleet.Usable(id):
+			logged.Index = d.fleet.Releases[id-1].Index
+		case id != 0:
+			return problem.New(problem.Conflict, "release %s was revoked, which is for good", m)
+		case len(d.manifest.Releases) >= maxReleases:
+			return problem.New(problem.Conflict, "%d releases are in force; revoke one that no seat runs first", maxReleases)
+		default:
+			if d.fleet.Current == 0 {
+				l.health.restart() // the whole fleet is about to come up
+			}
+			logged.Index = d.log(data)
+			d.fleet.Publish(plan.Release{Measurement: m, Index: logged.Index, Commit: release.Commit})
+		}
+		return nil
+	})
+	return logged, err
+}
+
+func (l *leader) rollout(r *http.Request, order api.Rollout) (struct{}, error) {
+	return struct{}{}, l.order(r.Context(), func(d *draft) error {
+		health, starting := l.health.snapshot(len(d.fleet.Seats))
+		if starting {
+			return problem.New(problem.Unavailable, "the controller is still hearing from the fleet")
+		}
+		if d.fleet.Count(manifest.Live) == 0 {
+			l.health.restart()
+		}
+		return d.fleet.StartRollout(order, d.now, health, l.limits(d.state))
+	})
+}
+
+func (l *leader) revoke(r *http.Request, order api.Revocation) (api.Effect, error) {
+	return l.withEffect(r, order.Preview, func(d *draft) error { return d.fleet.Revoke(order.Release) })
+}
+
+func (l *leader) setSeats(r *http.Request, order api.SeatOrder) (api.Effect, error) {
+	return l.withEffect(r, order.Preview, func(d *draft) error {
+		return d.fleet.SetSeats(order, d.root.MinLiveSeats)
+	})
+}
+
+func (l *leader) withEffect(r *http.Request, preview bool, apply func(*draft) error) (effect api.Effect, err error) {
+	err = l.order(r.Context(), func(d *draft) error {
+		effect = api.Effect{LiveBefore: d.fleet.Count(manifest.Live), Floor: d.root.MinLiveSeats}
+		if err := apply(d); err != nil {
+			return err
+		}
+		for _, s := range d.fleet.Seats {
+			if s.State == manifest.Live && s.Hold == "" {
+				effect.LiveAfter++
+			}
+		}
+		if preview {
+			return errPreview
+		}
+		return nil
+	})
+	return effect, err
+}
+
+func (l *leader) rotateKey(r *http.Request, order api.Rotation) (struct{}, error) {
+	return struct{}{}, l.order(r.Context(), func(d *draft) error {
+		epoch, known := map[api.KeyKind]uint32{api.GatewayKey: d.manifest.Gateway.Epoch, api.TokenKey: d.manifest.Token.Epoch}[order.Kind]
+		switch {
+		case !known:
+			return problem.New(problem.Malformed, "there is no %q key", order.Kind)
+		case epoch > order.From:
+			return nil
+		}
+		return l.rotate(r.Context(), d, order.Kind)
+	})
+}
+
+func (l *leader) publishRoot(r *http.Request, entry []byte) (logged api.Logged, err error) {
+	err = l.order(r.Context(), func(d *draft) error {
+		for _, index := range d.manifest.Roots {
+			if old, err := l.term.Entry(index); err == nil && bytes.Equal(old, entry) {
+				logged.Index = index
+				return nil
+			}
+		}
+		next, err := d.root.Follow(entry)
+		if err != nil {
+			return problem.New(problem.Forbidden, "%v", err)
+		}
+		if inService := d.fleet.InService(); next.MinLiveSeats > inService {
+			return problem.New(problem.Conflict, "its floor of %d is over the %d seats in service", next.MinLiveSeats, inService)
+		}
+		logged.Index = d.log(entry)
+		d.root, d.manifest.Roots = next, append(d.manifest.Roots, logged.Index)
+		d.lengthenPromises()
+		return nil
+	})
+	return logged, err
+}

@@ -1,0 +1,80 @@
+package controller
+
+import (
+	"encoding/json"
+	"net/http"
+
+	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+const maxRequest = 4 << 20
+
+func (c *controller) routes() http.Handler {
+	mux := http.NewServeMux()
+	route := func(method, name string, h http.HandlerFunc, roles ...mtls.Role) {
+		mux.Handle(method+" "+api.Prefix+name, mtls.Allow(h, roles...))
+	}
+	route("POST", "heartbeat", lead(c, (*leader).heartbeat), mtls.Platform)
+	route("POST", "directory", lead(c, (*leader).directory), mtls.Gateway, mtls.Operator)
+	route("POST", "release", lead(c, (*leader).release), mtls.Platform, mtls.Operator)
+	route("POST", "status", lead(c, (*leader).status), mtls.Operator)
+	route("POST", "publish", lead(c, (*leader).publish), mtls.Operator)
+	route("POST", "rollout", lead(c, (*leader).rollout), mtls.Operator)
+	route("POST", "revoke", lead(c, (*leader).revoke), mtls.Operator)
+	route("POST", "seats", lead(c, (*leader).setSeats), mtls.Operator)
+	route("POST", "rotate", lead(c, (*leader).rotateKey), mtls.Operator)
+	route("POST", "root", lead(c, (*leader).publishRoot), mtls.Operator)
+	route("PUT", "binaries/{digest}", c.binaries.put, mtls.Operator)
+	route("GET", "binaries/{digest}", c.binaries.get, mtls.Platform, mtls.Log, mtls.Operator)
+	route("GET", "binaries", c.binaries.list, mtls.Log)
+	return mux
+}
+
+// lead makes a handler of a call that only the leader can answer.
+func lead[Request, Reply any](c *controller, call func(*leader, *http.Request, Request) (Reply, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		l := c.leader.Load()
+		if l == nil {
+			api.Refer(w, c.cfg.Peers)
+			return
+		}
+		var request Request
+		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequest)).Decode(&request); err != nil {
+			problem.Write(w, problem.New(problem.Malformed, "%v", err))
+			return
+		}
+		reply, err := call(l, r, request)
+		if err != nil {
+			problem.Write(w, err)
+			return
+		}
+		w.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(w).Encode(reply) // a caller that has gone asks again
+	}
+}
+
+func (l *leader) heartbeat(r *http.Request, beat api.Heartbeat) (api.Orders, error) {
+	fleet := l.state.Load().fleet
+	l.health.record(mtls.Caller(r).Name, beat, len(fleet.Seats))
+	return fleet.Orders(beat.Seats), nil
+}
+
+func (l *leader) directory(*http.Request, struct{}) ([]api.Place, error) {
+	return l.health.places(), nil
+}
+
+func (l *leader) release(_ *http.Request, m attest.Measurement) ([]byte, error) {
+	fleet := l.state.Load().fleet
+	id := fleet.Find(m)
+	if id == 0 {
+		return nil, problem.New(problem.NotFound, "release %s is not in the log", m)
+	}
+	entry, err := l.term.Entry(fleet.Releases[id-1].Index)
+	if err != nil {
+		return nil, problem.Unavailable
+	}
+	return entry, nil
+}

@@ -1,0 +1,41 @@
+package controller
+
+import (
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"larchmere.example/blindlot/internal/verify/manifest"
+)
+
+// Whatever the clock and the policy do, a listed epoch never changes, a closed
+// one never returns, and the current and next token epochs are open.
+func TestEpochsAreImmutable(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		type name struct {
+			kind   manifest.LedgerKind
+			number uint32
+		}
+		m, now := &manifest.Manifest{Token: manifest.TokenKey{Epoch: 1}}, time.Unix(1_800_000_000, 0)
+		seen, lowest := map[name]manifest.LedgerEpoch{}, map[manifest.LedgerKind]uint32{}
+		for range 30 {
+			now = now.Add(time.Duration(rapid.IntRange(-72, 72).Draw(t, "hours")) * time.Hour)
+			Policy{Shards: make([]uint16, rapid.IntRange(1, 4).Draw(t, "shards"))}.openEpochs(m, now)
+			for i, e := range m.Ledger {
+				if old, ok := seen[name{e.Kind, e.Number}]; ok && !old.Equal(e) || e.Number < lowest[e.Kind] {
+					t.Fatalf("epoch %+v changed or reopened", e)
+				}
+				if seen[name{e.Kind, e.Number}] = e; i == 0 || m.Ledger[i-1].Kind != e.Kind {
+					lowest[e.Kind] = e.Number
+				}
+			}
+			for _, number := range []uint32{m.Token.Epoch, m.Token.Epoch + 1} {
+				if _, open := m.LedgerEpoch(manifest.Tokens, number); !open {
+					t.Fatalf("token epoch %d is not open", number)
+				}
+			}
+			m.Token.Epoch += rapid.Uint32Range(0, 1).Draw(t, "rotations")
+		}
+	})
+}

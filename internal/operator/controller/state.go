@@ -1,0 +1,103 @@
+package controller
+
+import (
+	"encoding/json"
+	"fmt"
+	"reflect"
+	"slices"
+	"time"
+
+	"larchmere.example/blindlot/internal/operator/controller/plan"
+	"larchmere.example/blindlot/internal/operator/log"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/trustroot"
+)
+
+// state is all that the controller has decided. The manifest and the trust
+// root are read back from the log, and the fleet from its private state.
+type state struct {
+	fleet    *plan.Fleet
+	manifest *manifest.Manifest // nil in an empty log
+	root     *trustroot.Root
+	encoded  struct{ fleet, manifest []byte }
+}
+
+const storedVersion = 1
+
+type stored struct {
+	Version int `json:"version"`
+	*plan.Fleet
+}
+
+func parseFleet(data []byte) (*plan.Fleet, error) {
+	s := stored{Fleet: &plan.Fleet{}}
+	if err := json.Unmarshal(data, &s); err != nil {
+		return nil, err
+	}
+	if s.Version != storedVersion {
+		return nil, fmt.Errorf("the controller's state has version %d, which needs a newer release", s.Version)
+	}
+	return s.Fleet, s.Validate()
+}
+
+func loadState(term log.Term, policy Policy, root *trustroot.Root) (*state, error) {
+	s := &state{root: root}
+	if term.Size() == 0 {
+		s.fleet = &plan.Fleet{Seats: make([]plan.Seat, policy.Seats)}
+		return s, nil
+	}
+	last, err := term.Entry(term.Size() - 1)
+	if err != nil {
+		return nil, err
+	}
+	if s.manifest, err = manifest.Parse(last); err != nil {
+		return nil, err
+	}
+	for _, index := range s.manifest.Roots {
+		entry, err := term.Entry(index)
+		if err != nil {
+			return nil, err
+		}
+		if s.root, err = s.root.Follow(entry); err != nil {
+			return nil, err
+		}
+	}
+	s.fleet, err = parseFleet(term.State())
+	return s, err
+}
+
+// A draft is a state that is being changed, with the entries to log before its
+// manifest.
+type draft struct {
+	*state
+	base    *state
+	now     time.Time
+	logSize uint64
+	entries [][]byte
+}
+
+func (l *leader) newDraft(base *state) *draft {
+	s := *base
+	s.fleet, s.manifest = base.fleet.Clone(), base.manifest.Clone()
+	return &draft{state: &s, base: base, now: l.now(), logSize: l.term.Size()}
+}
+
+// log adds an entry and returns the index that it will have.
+func (d *draft) log(entry []byte) uint64 {
+	d.entries = append(d.entries, entry)
+	return d.logSize + uint64(len(d.entries)) - 1
+}
+
+// encode brings the manifest in line with the fleet, and encodes both.
+func (d *draft) encode() (err error) {
+	a, b := d.fleet, d.base.fleet
+	if d.encoded.fleet == nil || a.Current != b.Current || !slices.Equal(a.Seats, b.Seats) ||
+		!slices.Equal(a.Releases, b.Releases) || !reflect.DeepEqual(a.Rollout, b.Rollout) {
+		d.fleet.Describe(d.manifest)
+		if d.encoded.fleet, err = json.Marshal(stored{storedVersion, d.fleet}); err != nil {
+			return err
+		}
+	}
+	d.encoded.manifest, err = d.manifest.Marshal()
+	return err
+}

@@ -1,0 +1,57 @@
+package controller
+
+import (
+	"encoding/json"
+	"os"
+	"testing"
+	"time"
+
+	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/operator/controller/plan"
+	"larchmere.example/blindlot/internal/verify/manifest"
+)
+
+func TestOpensStateOfVersion1(t *testing.T) {
+	data, err := os.ReadFile("testdata/state-v1.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	fleet, err := parseFleet(data)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if p := fleet.Progress(); p.Phase != api.Running || p.Moved != 1 || p.Draining != 1 || p.Restarting != 1 || fleet.InService() != 3 {
+		t.Errorf("got %+v with %d seats in service", p, fleet.InService())
+	}
+	if again, _ := json.Marshal(stored{storedVersion, fleet}); string(again)+"\n" != string(data) {
+		t.Errorf("it is stored again as %s", again)
+	}
+}
+
+// A state that is read at all can be run: every replica reads the same one, so a panic would stop all three.
+func FuzzParseFleet(f *testing.F) {
+	data, err := os.ReadFile("testdata/state-v1.json")
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Add(data)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		fleet, err := parseFleet(data)
+		if err != nil {
+			return
+		}
+		health := make([]plan.Health, len(fleet.Seats))
+		for i, s := range fleet.Seats {
+			health[i] = plan.Health{Heard: true, SeatHealth: api.SeatHealth{Ready: true, Running: fleet.Measurement(s.Release)}}
+		}
+		for hour := range int64(3) {
+			fleet.Step(time.Unix(1_900_000_000+3600*hour, 0), health, false, plan.Limits{Floor: 1})
+			fleet.Orders([]api.SeatHealth{{Seat: 0}, {Seat: 1}})
+			fleet.Progress()
+			fleet.Describe(&manifest.Manifest{})
+			if err := fleet.Validate(); err != nil {
+				t.Fatalf("a step left a state that cannot be read back: %v", err)
+			}
+		}
+	})
+}

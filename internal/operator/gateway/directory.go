@@ -1,0 +1,76 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/base/durable"
+	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/server/economy"
+	"larchmere.example/blindlot/internal/verify/attest"
+)
+
+const directoryVersion = 1
+
+// A directory knows where seats' nodes listen. It keeps a copy on disk, so that a
+// gateway can restart while the controller is down. A wrong address misleads
+// nobody, since a node's certificate names its seat.
+type directory struct {
+	path    string
+	control *api.Client
+	log     *slog.Logger
+	stored  storedDirectory
+}
+
+type storedDirectory struct {
+	Version int                    `json:"version"`
+	Addrs   map[attest.Seat]string `json:"addrs"`
+}
+
+func newDirectory(dir config.Path, control *api.Client, log *slog.Logger) *directory {
+	d := &directory{path: filepath.Join(string(dir), "directory.json"), control: control, log: log}
+	data, err := os.ReadFile(d.path)
+	if err == nil {
+		err = json.Unmarshal(data, &d.stored)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		log.Warn("the stored directory is unreadable, and will be fetched again", "error", err)
+	}
+	if err != nil || d.stored.Version != directoryVersion || d.stored.Addrs == nil {
+		d.stored = storedDirectory{directoryVersion, map[attest.Seat]string{}}
+	}
+	return d
+}
+
+// fetch adds what the controller knows.
+func (d *directory) fetch(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	places, err := d.control.Directory(ctx)
+	if err != nil {
+		return // the mirror reports a log that is down
+	}
+	changed := false
+	for _, p := range places {
+		if p.Addr != "" && d.stored.Addrs[p.Seat] != p.Addr {
+			d.stored.Addrs[p.Seat], changed = p.Addr, true
+		}
+	}
+	if !changed {
+		return
+	}
+	data, err := json.Marshal(d.stored)
+	if err == nil {
+		err = economy.Blocking(func() error { return durable.WriteFile(d.path, data, 0o600) })
+	}
+	if err != nil {
+		d.log.Warn("the directory was not stored", "error", err)
+	}
+}

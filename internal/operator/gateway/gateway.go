@@ -1,0 +1,192 @@
+// Package gateway opens the outer layer of a phone's request, serves seats'
+// bundles, spends tokens and forwards each question to the seat that it names.
+//
+// A gateway sees neither who asks nor what: only the seat, the token and padded
+// sizes. It follows RFC 9458 and chunked Oblivious HTTP, and so takes requests
+// from any relay. No question reaches a node before the ledger has accepted its
+// token, and whatever the gateway can tell will fail is refused before the spend.
+// All that it stores is a cache.
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/operator/backend"
+	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/operator/ledger"
+	"larchmere.example/blindlot/internal/server/hop"
+	"larchmere.example/blindlot/internal/server/hop/outcome"
+	"larchmere.example/blindlot/internal/server/link"
+	"larchmere.example/blindlot/internal/server/mirror"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+// Config is a gateway's config file.
+type Config struct {
+	serve.Config
+	// KeySeed holds the secret from which every gateway derives each epoch's key.
+	KeySeed config.Path         `json:"key_seed"`
+	Mirror  mirror.Config       `json:"mirror"`
+	Ledger  ledger.ClientConfig `json:"ledger"`
+}
+
+// Validate reports a missing key.
+func (c Config) Validate() error {
+	switch {
+	case c.Listen == "":
+		return errors.New(`key "listen" is missing`)
+	case c.KeySeed == "":
+		return errors.New(`key "key_seed" is missing`)
+	}
+	return c.Config.Validate()
+}
+
+type gateway struct {
+	keys   *keys
+	seats  *seats
+	ledger *ledger.Client
+	relays link.Group
+
+	draining    atomic.Bool
+	open        atomic.Int64
+	unpaidBytes atomic.Int64
+
+	outcomes                     outcome.Counts
+	answered, bundles, abandoned prometheus.Counter
+}
+
+// Run serves until ctx ends, and then finishes the open requests.
+func Run(ctx context.Context, cfg Config, env serve.Env) error {
+	seed, err := config.Secret(cfg.KeySeed)
+	if err != nil {
+		return err
+	}
+	b, err := backend.Open(cfg.Config, cfg.Mirror, cfg.Ledger, env)
+	if err != nil {
+		return err
+	}
+	id, log, spender := b.ID, b.Log, b.Ledger
+	defer spender.Close()
+	control := api.NewClient(cfg.Mirror.Logs, id)
+	defer control.Close()
+
+	g := &gateway{
+		keys:     &keys{seed: seed, mirror: log, log: env.Log},
+		seats:    newSeats(id, log, env),
+		ledger:   spender,
+		outcomes: outcome.Register(env.Metrics, "gateway"),
+	}
+	g.answered, g.bundles, g.abandoned = g.outcomes.Of("answered"), g.outcomes.Of("bundle"), g.outcomes.Of("abandoned")
+	g.relays.State = func() []byte {
+		return []byte{byte(g.fitness()), byte(hop.FullnessOf(max(g.seats.full(), g.ledger.Full())))}
+	}
+	env.Gauge("blindlot_gateway_requests_open", "Requests under way.", func() float64 { return float64(g.open.Load()) })
+	env.Ready("gateway", g.health)
+
+	mux := http.NewServeMux()
+	mux.Handle("POST "+exchange.OHTTPPath, mtls.Allow(hop.Acceptor(g.acceptHTTP), mtls.Relay))
+	mux.Handle("GET /v1/key/{epoch}", mtls.Allow(http.HandlerFunc(g.keys.servePublic), mtls.Log))
+	mux.Handle("GET /v1/view", log.Handler())
+	mux.Handle("GET /log/", log.Handler())
+
+	// Open requests need the links and the log until the drain is over.
+	background, stop := context.WithCancel(context.WithoutCancel(ctx))
+	group, serving := errgroup.WithContext(ctx)
+	group.Go(func() error { return log.Run(background) })
+	group.Go(func() error {
+		g.seats.follow(background, newDirectory(cfg.DataDir, control, env.Log))
+		return nil
+	})
+	group.Go(func() error {
+		defer stop()
+		return g.serve(serving, cfg.Listen, id, mux)
+	})
+	return group.Wait()
+}
+
+// serve takes links from relays, and passes other connections to h.
+func (g *gateway) serve(ctx context.Context, addr string, id *mtls.Identity, h http.Handler) error {
+	linked, unlink := context.WithCancel(context.WithoutCancel(ctx))
+	defer unlink()
+	defer g.relays.Close()
+	go g.announce(linked)
+	watcher := link.Watch(linked, relayPatience)
+	defer context.AfterFunc(ctx, func() { g.draining.Store(true) })()
+	err := serve.Links(ctx, addr, id.ServerConfig(), h, func(c *tls.Conn) {
+		if mtls.PeerOf(c.ConnectionState()).Role != mtls.Relay {
+			c.Close()
+			return
+		}
+		g.relays.Run(link.New(c, link.Options{Accept: g.acceptLink, Watcher: watcher}))
+	})
+	link.Drain(serve.DrainTime, &g.open)
+	return err
+}
+
+// A relay that goes silent holds its questions' slots for about three seconds.
+var relayPatience = link.Patience{
+	Tick: 250 * time.Millisecond, Open: time.Second, Idle: 10 * time.Second,
+	Suspect: 2 * time.Second, Abandon: 2 * time.Second, Dead: 2 * time.Second,
+}
+
+const (
+	fitnessPoll = 50 * time.Millisecond
+	// behindAfter is the time out of touch with the log that makes a gateway hop.Behind.
+	behindAfter = 3 * time.Second
+)
+
+// announce tells the relays of each change in fitness.
+func (g *gateway) announce(ctx context.Context) {
+	ticker := time.NewTicker(fitnessPoll)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		g.relays.Announce()
+		<-ticker.C
+	}
+}
+
+func (g *gateway) fitness() hop.Fitness {
+	switch {
+	case g.health() != nil:
+		return hop.Unfit
+	case g.ledger.Stalled():
+		return hop.Stalled
+	case g.keys.mirror.Age() > behindAfter:
+		return hop.Behind
+	}
+	return hop.Fit
+}
+
+var (
+	errDraining = problem.New(problem.Unavailable, "the gateway is stopping")
+	errNoView   = problem.New(problem.Unavailable, "the gateway has no manifest yet")
+	errNoNodes  = problem.New(problem.Unavailable, "the gateway is still connecting to the nodes")
+	errNoLedger = problem.New(problem.LedgerUnavailable, "the gateway cannot reach the ledger")
+)
+
+// health says why relays should send their requests elsewhere.
+func (g *gateway) health() error {
+	switch {
+	case g.draining.Load():
+		return errDraining
+	case g.keys.current() == nil:
+		return errNoView
+	case !g.seats.settled.Load():
+		return errNoNodes
+	case !g.ledger.Reachable():
+		return errNoLedger
+	}
+	return nil
+}

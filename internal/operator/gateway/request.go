@@ -1,0 +1,347 @@
+package gateway
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+
+	"larchmere.example/blindlot/internal/server/hop"
+	"larchmere.example/blindlot/internal/server/link"
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/wire/bhttp"
+	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/ohttp"
+	"larchmere.example/blindlot/internal/wire/outer"
+	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/token"
+)
+
+const (
+	// A request may hold freeBytes before its token is accepted. All that
+	// requests hold beyond that shares maxUnpaid.
+	freeBytes = 64 << 10
+	maxUnpaid = 512 << 20
+)
+
+var (
+	errNoSuchPath = problem.New(problem.NotFound, "the gateway serves POST %s and POST %s", exchange.AskPath, exchange.BundlePath)
+	errExpect     = problem.New(problem.Malformed, "an encapsulated request cannot expect 100-continue")
+	errMode       = problem.New(problem.Malformed, "the stream does not start with a mode of Oblivious HTTP")
+	errNoMemory   = problem.New(problem.Overloaded, "the gateway has no room for another upload")
+)
+
+// A phase is how far a request has come.
+type phase uint8
+
+const (
+	awaitMode  phase = iota // over a link, the first byte names the mode
+	awaitKeyID              // nothing of the encapsulated request has come
+	awaitKey                // its key is unknown; pending holds sealed bytes
+	opening                 // reading until it is clear what is asked
+	waiting                 // for a manifest, a connection or the ledger
+	forwarding
+	ended
+)
+
+// A request is one encapsulated request, and the link.Receiver of what the relay
+// sends. It is driven by whichever goroutine has news for it, and never blocks.
+type request struct {
+	*gateway
+	relay link.Stream
+
+	mu       sync.Mutex
+	phase    phase
+	mode     ohttp.Mode
+	opener   *ohttp.RequestOpener
+	decoder  *bhttp.Decoder
+	pending  *link.Buffer   // room for the token's digest, then content not yet forwarded
+	earlier  []*link.Buffer // what came before pending, if much came during the spend
+	received int
+	unpaid   int  // this request's share of maxUnpaid
+	opened   bool // some of it has been authenticated, so the phone shares our keys
+	complete bool // the whole request has come
+	held     bool // the relay was told to wait
+
+	// Each of these waits is made at most once.
+	askedLog, logAnswered, awaitedSeat bool
+
+	spent  bool                  // a spend was tried
+	due    *manifest.LedgerEpoch // set until the spend has been started
+	seat   *seat
+	node   link.Stream
+	sealer *ohttp.Sealer
+	sent   bool // part of the answer has gone to the relay
+}
+
+func (g *gateway) acceptLink(relay link.Stream) link.Receiver {
+	g.open.Add(1)
+	return &request{gateway: g, relay: relay}
+}
+
+func (g *gateway) acceptHTTP(relay link.Stream, mode ohttp.Mode, _ int64) link.Receiver {
+	g.open.Add(1)
+	return &request{gateway: g, relay: relay, phase: awaitKeyID, mode: mode}
+}
+
+func (q *request) Data(b *link.Batch, p []byte, last bool) {
+	q.mu.Lock()
+	defer q.unlock(b)
+	q.complete = last
+	if q.phase == awaitMode {
+		if len(p) == 0 || p[0] > byte(ohttp.Chunked) {
+			q.refuse(b, errMode)
+			return
+		}
+		q.phase, q.mode, p = awaitKeyID, ohttp.Mode(p[0]), p[1:]
+	}
+	if q.phase == ended || (len(p) == 0 && !last) {
+		return
+	}
+	if err := q.charge(len(p)); err != nil {
+		q.refuse(b, err)
+		return
+	}
+	if q.phase == awaitKeyID {
+		q.phase, q.pending = opening, link.GetBuffer(hop.DigestSize)
+		if len(p) > 0 && q.keys.gatewayKey(p[0]) == nil {
+			q.awaitKey()
+		}
+	}
+	if q.phase == awaitKey {
+		q.pending.B = append(q.pending.B, p...)
+		return
+	}
+	q.open(b, p)
+}
+
+// charge bounds the request's size, and the memory that it takes unpaid.
+func (q *request) charge(n int) error {
+	if q.received += n; q.received > outer.MaxRequest {
+		return hop.ErrTooLarge
+	}
+	if q.phase != forwarding && q.received > freeBytes {
+		if q.unpaid += n; q.unpaidBytes.Add(int64(n)) > maxUnpaid {
+			return errNoMemory
+		}
+	}
+	return nil
+}
+
+// awaitKey looks for a newer manifest, which may list the request's key.
+func (q *request) awaitKey() {
+	q.pause(awaitKey)
+	go func() {
+		q.keys.catchUp()
+		q.mu.Lock()
+		defer q.unlock(nil)
+		if q.resume(nil, opening) {
+			sealed := q.pending
+			defer sealed.Free()
+			q.pending = link.GetBuffer(hop.DigestSize)
+			q.open(nil, sealed.B)
+		}
+	}()
+}
+
+func (q *request) pause(p phase) {
+	if q.phase = p; !q.complete {
+		q.held = true
+		q.relay.Hold()
+	}
+}
+
+// resume reports whether the request is still wanted.
+func (q *request) resume(b *link.Batch, p phase) bool {
+	if q.phase == ended {
+		return false
+	}
+	if q.phase = p; q.held {
+		q.held = false
+		q.relay.Release(b)
+	}
+	return true
+}
+
+// wait runs f, which blocks, and then judges the request again.
+func (q *request) wait(f func()) {
+	q.pause(waiting)
+	go func() {
+		f()
+		q.mu.Lock()
+		defer q.unlock(nil)
+		if q.resume(nil, opening) {
+			q.judge(nil)
+		}
+	}()
+}
+
+// open takes the outer layer off p.
+func (q *request) open(b *link.Batch, p []byte) {
+	if q.opener == nil {
+		q.opener, q.decoder = ohttp.NewRequestOpener(q.keys.gatewayKey, q.mode), bhttp.NewRequestDecoder()
+		q.pending.B = q.pending.B[:hop.DigestSize]
+	} else if q.pending == nil {
+		q.pending = link.GetBuffer(len(p))
+	} else if q.spent && len(q.pending.B) >= link.MaxFrame {
+		q.earlier, q.pending = append(q.earlier, q.pending), link.GetBuffer(len(p))
+	}
+	plain := link.GetBuffer(len(p))
+	defer plain.Free()
+	var err error
+	plain.B, err = q.opener.Append(plain.B, p, q.complete)
+	if q.opened = q.opened || len(plain.B) > 0 || (q.complete && err == nil); err == nil {
+		q.pending.B, err = q.decoder.Append(q.pending.B, plain.B, q.complete)
+	}
+	switch {
+	case err != nil:
+		q.refuse(b, err)
+	case q.phase == forwarding:
+		q.forward(b)
+	case q.phase == opening && q.decoder.HasHead():
+		q.judge(b)
+	}
+}
+
+// judge acts on the request, if enough of it has come.
+func (q *request) judge(b *link.Batch) {
+	head, content := &q.decoder.Request, q.pending.B[hop.DigestSize:]
+	var err error
+	switch {
+	case strings.EqualFold(head.Header.Get("expect"), "100-continue"):
+		err = errExpect
+	case head.Method == http.MethodPost && head.Path == exchange.BundlePath:
+		if q.complete || len(content) > 4 {
+			err = q.bundle(b, content)
+		}
+	case head.Method == http.MethodPost && head.Path == exchange.AskPath:
+		if q.complete || len(content) >= envelope.HeaderSize {
+			err = q.ask(b, content)
+		}
+	default:
+		err = errNoSuchPath
+	}
+	if err != nil {
+		q.refuse(b, err)
+	}
+}
+
+// reach returns the seat's node. With neither that nor an error, the request
+// waits for a connection.
+func (q *request) reach(number attest.Seat) (*node, error) {
+	if q.seat = q.seats.get(number); q.seat != nil {
+		if n := q.seat.serving(); n != nil {
+			return n, nil
+		}
+	}
+	if q.awaitedSeat {
+		return nil, errSeatDown
+	}
+	q.awaitedSeat = true
+	q.wait(func() { q.seats.await(number) })
+	return nil, nil
+}
+
+func (q *request) bundle(b *link.Batch, content []byte) error {
+	number, err := exchange.ParseSeat(content)
+	if err != nil {
+		return err
+	}
+	n, err := q.reach(number)
+	if n != nil {
+		q.reply(b, n.bundleReply)
+		q.bundles.Inc()
+	}
+	return err
+}
+
+// ask spends the token, unless something shows that the question would fail.
+// The cheapest checks come first.
+func (q *request) ask(b *link.Batch, content []byte) error {
+	tok, err := token.ParseAuthorization(q.decoder.Request.Header.Get("authorization"))
+	if err != nil {
+		return err
+	}
+	header, err := envelope.ParseHeader(content)
+	if err != nil {
+		return err
+	}
+	if uint64(len(content))+q.decoder.Remaining() > uint64(envelope.MaxRequestSize) {
+		return hop.ErrTooLarge
+	}
+	key, known := q.keys.tokenKey(tok.KeyID)
+	switch {
+	case known:
+	case !q.askedLog:
+		q.askedLog = true
+		q.wait(func() { q.logAnswered = q.keys.catchUp() })
+		return nil
+	case q.logAnswered:
+		return errRetiredKey
+	default:
+		return errUnsureKey
+	}
+	n, err := q.reach(header.Seat)
+	switch {
+	case n == nil:
+		return err
+	case !slices.Contains(n.Keys, header.KeyID):
+		return problem.StaleKey
+	case n.Full:
+		return hop.ErrBusy
+	}
+	if err := key.Verify(tok); err != nil {
+		return err
+	}
+	digest := tok.Digest()
+	copy(q.pending.B, digest[:])
+	q.pause(waiting)
+	q.spent, q.due = true, key.epoch
+	return nil
+}
+
+// Drained says that the relay can take more of the answer.
+func (q *request) Drained(b *link.Batch) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.node != nil {
+		q.node.Release(b)
+	}
+}
+
+// Closed says that the phone or the relay has gone.
+func (q *request) Closed(b *link.Batch, _ *problem.Error) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.phase != ended {
+		q.end(b)
+		q.abandoned.Inc()
+	}
+}
+
+// end lets go of all that the request holds, the node's slot included.
+func (q *request) end(b *link.Batch) {
+	q.phase = ended
+	if q.node != nil {
+		q.node.Reset(b, hop.ErrGone)
+	}
+	q.release()
+	q.gateway.open.Add(-1)
+}
+
+// release gives back the memory that the upload holds.
+func (q *request) release() {
+	if q.pending != nil {
+		q.pending.Free()
+		q.pending = nil
+	}
+	for _, buf := range q.earlier {
+		buf.Free()
+	}
+	if q.earlier = nil; q.unpaid > 0 {
+		q.unpaidBytes.Add(-int64(q.unpaid))
+		q.unpaid = 0
+	}
+}

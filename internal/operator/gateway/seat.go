@@ -1,0 +1,194 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"larchmere.example/blindlot/internal/server/hop"
+	"larchmere.example/blindlot/internal/server/link"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+const (
+	// A seat is dialled again after the first while phones may use it, after the
+	// second while they may not, and after the third if a request waits for it.
+	redialListed = 250 * time.Millisecond
+	redialOut    = time.Second
+	redialWanted = 20 * time.Millisecond
+	// connectWait is how long a request waits for a connection that is being made.
+	connectWait = 100 * time.Millisecond
+	dialTime    = 2 * time.Second
+)
+
+var errSeatDown = problem.New(problem.SeatUnavailable, "the gateway cannot reach the seat's node")
+
+// A seat is the gateway's connection to one node.
+type seat struct {
+	number attest.Seat
+	addr   string
+	stop   context.CancelFunc
+
+	node   atomic.Pointer[node] // nil while there is no connection
+	listed atomic.Bool
+	tried  atomic.Bool
+	wanted chan struct{} // hastens the next dial
+
+	mu       sync.Mutex
+	attempt  chan struct{} // closed when the next attempt to connect has a result
+	dialled  time.Time     // when that attempt began, if it has
+	hangUp   func()        // ends that attempt
+	hopeless bool          // the next attempt is not worth waiting for
+}
+
+// A node is a connection and the latest state that came over it.
+type node struct {
+	hop.NodeState
+	bundleReply []byte
+	link        *link.Link
+}
+
+// A question to a node that has gone silent fails after about half a second, and later
+// ones at once, with their tokens unspent. A wrong guess costs phones a redraw,
+// and there are too many links to probe often, so this is slower than a relay's
+// watch on its gateways.
+var nodePatience = link.Patience{
+	Tick:  50 * time.Millisecond,
+	Asked: 200 * time.Millisecond, Open: 400 * time.Millisecond, Idle: 10 * time.Second,
+	Suspect: 250 * time.Millisecond, Abandon: 250 * time.Millisecond, Unanswered: 400 * time.Millisecond, Dead: 2 * time.Second,
+	Stretch: 5,
+}
+
+// serving returns the seat's node if it takes questions.
+func (s *seat) serving() *node {
+	if n := s.node.Load(); n != nil && n.Serving && !n.link.Silent() {
+		return n
+	}
+	return nil
+}
+
+func (s *seat) setListed(listed bool) {
+	if was := s.listed.Swap(listed); listed && !was {
+		s.hasten()
+	}
+}
+
+// dialAfresh gives up a dial that began while the machine was away, which would hang until its next SYN.
+func (s *seat) dialAfresh() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.dialled.IsZero() && time.Since(s.dialled) > connectWait {
+		s.hangUp()
+	}
+	s.hasten()
+}
+
+func (s *seat) hasten() {
+	select {
+	case s.wanted <- struct{}{}:
+	default:
+	}
+}
+
+// await waits for one more attempt to connect. A phone may know of a node's
+// return before the gateway does.
+func (s *seat) await() {
+	s.mu.Lock()
+	attempt, wait := s.attempt, connectWait
+	if !s.dialled.IsZero() {
+		wait -= time.Since(s.dialled) // a dial to a machine that has gone hangs
+	}
+	if s.hopeless {
+		wait = 0
+	}
+	s.mu.Unlock()
+	if s.node.Load() != nil {
+		return
+	}
+	if s.hasten(); wait > 0 {
+		select {
+		case <-attempt:
+		case <-time.After(wait):
+		}
+	}
+}
+
+func (s *seat) attempted() {
+	s.tried.Store(true)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	close(s.attempt)
+	s.attempt, s.dialled = make(chan struct{}), time.Time{}
+}
+
+func (s *seat) setHopeless(hopeless bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.hopeless = hopeless
+}
+
+func (s *seat) keepConnected(ctx context.Context, all *seats) {
+	for ctx.Err() == nil {
+		silent := s.connect(ctx, all)
+		// A machine that has only just refused will again, and one that was silent will hang the dial.
+		s.setHopeless(true)
+		s.node.Store(nil)
+		s.attempted()
+		time.Sleep(redialWanted)
+		s.setHopeless(silent)
+		wait := redialOut
+		if s.listed.Load() {
+			wait = redialListed
+		}
+		select {
+		case <-time.After(wait/2 + rand.N(wait)):
+		case <-s.wanted:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// connect follows the node's state until the connection ends, and reports whether silence ended it.
+func (s *seat) connect(ctx context.Context, all *seats) (silent bool) {
+	var l *link.Link
+	follow := func(_ *link.Batch, p []byte) {
+		state, err := hop.ParseNodeState(p)
+		if err != nil {
+			l.Close()
+		} else if s.node.Swap(&node{state, exchange.BundleReply(state.Bundle), l}) == nil {
+			s.attempted()
+		}
+	}
+	done := all.turnToDial()
+	dialing, cancel := context.WithTimeout(ctx, dialTime)
+	s.mu.Lock()
+	s.dialled, s.hangUp = time.Now(), cancel
+	s.mu.Unlock()
+	peer := mtls.Peer{Role: mtls.Node, Name: mtls.NodeName(uint32(s.number))}
+	l, err := link.Dial(dialing, s.addr, all.id.ClientConfig(peer), link.Options{Notice: follow, Watcher: all.watcher})
+	cancel()
+	if done(); err != nil {
+		return errors.Is(dialing.Err(), context.DeadlineExceeded)
+	}
+	defer context.AfterFunc(ctx, l.Close)()
+	return errors.Is(l.Run(), net.ErrClosed) // the watcher closed it
+}
+
+// turnToDial waits for room among the dials under way. One that hangs, as dials
+// into a lost zone do, soon stops counting.
+func (s *seats) turnToDial() (done func()) {
+	s.dials <- struct{}{}
+	leave := sync.OnceFunc(func() { <-s.dials })
+	timer := time.AfterFunc(10*time.Millisecond, leave)
+	return func() {
+		timer.Stop()
+		leave()
+	}
+}

@@ -1,0 +1,149 @@
+package gateway
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"larchmere.example/blindlot/internal/server/link"
+	"larchmere.example/blindlot/internal/server/mirror"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/manifest"
+)
+
+const (
+	// The directory is fetched at the first pace while a live seat has no address or is
+	// expected, at the second while one cannot be reached, and otherwise at the third.
+	fetchMissing     = 100 * time.Millisecond
+	fetchUnreachable = 3 * time.Second
+	fetchRoutine     = 30 * time.Second
+
+	// maxDials keeps the handshakes of a starting gateway, or of a fleet that
+	// returns, from crowding out requests.
+	maxDials = 8
+	// settleTime is the longest that a starting gateway waits to have tried every seat.
+	settleTime = 10 * time.Second
+)
+
+// seats keeps a connection to the node of every seat in the directory.
+type seats struct {
+	id      *mtls.Identity
+	log     *mirror.Mirror
+	table   atomic.Pointer[map[attest.Seat]*seat] // replaced, never changed
+	watcher *link.Watcher
+	dials   chan struct{}
+	settled atomic.Bool // each seat that was live at the start has been tried
+	running sync.WaitGroup
+
+	arriving sync.Mutex
+	noted    *manifest.Manifest
+	notedAt  time.Time
+	expected map[attest.Seat]time.Time // replaced, never changed
+}
+
+func newSeats(id *mtls.Identity, log *mirror.Mirror, env serve.Env) *seats {
+	s := &seats{id: id, log: log, dials: make(chan struct{}, maxDials)}
+	s.table.Store(&map[attest.Seat]*seat{})
+	env.Gauge("blindlot_gateway_seats_connected", "Seats whose node this gateway can reach.", func() (n float64) {
+		for _, seat := range *s.table.Load() {
+			if seat.serving() != nil {
+				n++
+			}
+		}
+		return n
+	})
+	return s
+}
+
+// get returns nil for a seat that has no address.
+func (s *seats) get(number attest.Seat) *seat { return (*s.table.Load())[number] }
+
+// follow keeps the table up with the directory and the manifest until ctx ends.
+func (s *seats) follow(ctx context.Context, dir *directory) {
+	defer s.running.Wait()
+	s.watcher = link.Watch(ctx, nodePatience)
+	started := time.Now()
+	var fetched time.Time
+	var rest time.Duration // spares a controller that has many seats to list
+	for ctx.Err() == nil {
+		changed := s.log.Changed()
+		s.place(ctx, dir.stored.Addrs)
+		pace, untried := fetchMissing, true
+		m, expected := s.arrivals()
+		if m != nil {
+			pace, untried = s.survey(m)
+		}
+		if len(expected) > 0 {
+			pace = fetchMissing // it may have moved
+		}
+		wait := pace
+		if !s.settled.Load() {
+			s.settled.Store(!untried || time.Since(started) > settleTime)
+			wait = 20 * time.Millisecond
+		}
+		if time.Since(fetched) >= max(pace, rest) {
+			began := time.Now()
+			dir.fetch(ctx)
+			fetched, rest = time.Now(), min(20*time.Since(began), time.Second)
+			continue
+		}
+		select {
+		case <-changed:
+		case <-time.After(min(wait, time.Second)):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// place starts on each seat that is new or has moved.
+func (s *seats) place(ctx context.Context, addrs map[attest.Seat]string) {
+	old := *s.table.Load()
+	var table map[attest.Seat]*seat
+	for number, addr := range addrs {
+		if was := old[number]; was != nil {
+			if was.addr == addr {
+				continue
+			}
+			was.stop()
+		}
+		if table == nil {
+			table = maps.Clone(old)
+		}
+		seatCtx, stop := context.WithCancel(ctx)
+		seat := &seat{number: number, addr: addr, stop: stop, wanted: make(chan struct{}, 1), attempt: make(chan struct{})}
+		table[number] = seat
+		s.running.Go(func() { seat.keepConnected(seatCtx, s) })
+	}
+	if table != nil {
+		s.table.Store(&table)
+	}
+}
+
+// survey tells each seat whether phones may use it. It returns the pace at which
+// to fetch the directory, and whether a live seat has not been tried yet.
+func (s *seats) survey(m *manifest.Manifest) (pace time.Duration, untried bool) {
+	pace = fetchRoutine
+	if m.Count(manifest.Live) == 0 {
+		pace = fetchMissing // the fleet is starting
+	}
+	for number, entry := range m.Seats {
+		listed := entry.State != manifest.Out
+		seat := s.get(attest.Seat(number))
+		if seat != nil {
+			seat.setListed(listed)
+		}
+		switch {
+		case seat == nil && listed:
+			pace, untried = fetchMissing, true
+		case seat == nil:
+			pace = min(pace, time.Second) // so as to be connected by the time it is live
+		case listed && seat.serving() == nil:
+			pace, untried = min(pace, fetchUnreachable), untried || !seat.tried.Load()
+		}
+	}
+	return pace, untried
+}

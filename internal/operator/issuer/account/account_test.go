@@ -1,0 +1,169 @@
+package account
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/rsa"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/go-jose/go-jose/v4"
+	"github.com/go-jose/go-jose/v4/jwt"
+
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+var (
+	now   = time.Unix(1_800_000_000, 0)
+	quiet = slog.New(slog.DiscardHandler)
+)
+
+func fromFile(t testing.TB, jwks string, algorithms ...jose.SignatureAlgorithm) (*Verifier, error) {
+	path := filepath.Join(t.TempDir(), "jwks.json")
+	must(0, os.WriteFile(path, []byte(jwks), 0o600))
+	return NewVerifier(Config{Issuer: DevelopmentIssuer, Audience: DevelopmentAudience, JWKSFile: config.Path(path), Algorithms: algorithms}, quiet)
+}
+
+func TestVerify(t *testing.T) {
+	type claims = map[string]any
+	ec := jose.JSONWebKey{Key: must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)), KeyID: "ec"}
+	rs := jose.JSONWebKey{Key: must(rsa.GenerateKey(rand.Reader, 2048)), KeyID: "rsa", Algorithm: "RS256"}
+	secret := jose.JSONWebKey{Key: make([]byte, 32), KeyID: "secret"}
+	jwks := "\ufeff" + string(must(json.Marshal(claims{"keys": []any{claims{"kty": "new"}, ec.Public(), rs.Public(), secret}})))
+	sign := func(algorithm jose.SignatureAlgorithm, key any, changes claims) string {
+		c := claims{"iss": DevelopmentIssuer, "aud": []string{"other", DevelopmentAudience}, "sub": "ada", "exp": now.Unix() + 1}
+		maps.Copy(c, changes)
+		return must(jwt.Signed(must(jose.NewSigner(jose.SigningKey{Algorithm: algorithm, Key: key}, nil))).Claims(c).Serialize())
+	}
+	v := must(fromFile(t, jwks))
+	for _, good := range []string{sign(jose.ES256, ec, nil), sign(jose.ES256, ec.Key, nil), sign(jose.RS256, rs, nil)} {
+		if id, err := v.Verify(t.Context(), good, now); id != "ada" {
+			t.Error(err)
+		}
+	}
+	payload, bob := strings.Split(sign(jose.ES256, ec, nil), ".")[1], sign(jose.ES256, ec, claims{"sub": "bob"})
+	for name, bad := range map[string]string{
+		"expired":             sign(jose.ES256, ec, claims{"exp": now.Unix() - 61}),
+		"never expires":       sign(jose.ES256, ec, claims{"exp": nil}),
+		"not yet":             sign(jose.ES256, ec, claims{"nbf": now.Unix() + 61}),
+		"other issuer":        sign(jose.ES256, ec, claims{"iss": "x"}),
+		"other audience":      sign(jose.ES256, ec, claims{"aud": "x"}),
+		"no audience":         sign(jose.ES256, ec, claims{"aud": nil}),
+		"no subject":          sign(jose.ES256, ec, claims{"sub": ""}),
+		"HMAC":                sign(jose.HS256, secret, nil),
+		"not the key's alg":   sign(jose.PS256, rs, nil),
+		"a stranger's key":    must(NewMinter([32]byte{}).Mint("ada", now)),
+		"unsigned":            base64.RawURLEncoding.EncodeToString([]byte(`{"alg":"none"}`)) + "." + payload + ".",
+		"another's signature": strings.Split(bob, ".")[0] + "." + payload + "." + strings.Split(bob, ".")[2],
+	} {
+		if _, err := v.Verify(t.Context(), bad, now); !errors.Is(err, problem.Unauthorized) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+	if _, err := must(fromFile(t, jwks, jose.RS256)).Verify(t.Context(), sign(jose.ES256, ec, nil), now); err == nil {
+		t.Error("an algorithm outside the list was taken")
+	}
+	if _, err := fromFile(t, jwks, jose.HS256); err == nil {
+		t.Error("HMAC could be configured")
+	}
+}
+
+func TestKeysThatMayNotVerifyArePassedOver(t *testing.T) {
+	key := func(bits int, more string) string {
+		k := jose.JSONWebKey{Key: must(rsa.GenerateKey(rand.Reader, bits)).Public()}
+		return `{"keys": [{` + more + string(must(k.MarshalJSON()))[1:] + `]}`
+	}
+	for jwks, usable := range map[string]bool{
+		key(2048, `"key_ops": ["verify"],`): true, key(2048, `"key_ops": ["encrypt"],`): false, key(2048, `"use": "enc",`): false, key(1024, ""): false,
+	} {
+		if _, err := parseJWKS([]byte(jwks)); (err == nil) != usable {
+			t.Errorf("%.60s: %v", jwks, err)
+		}
+	}
+}
+
+func FuzzParseJWKS(f *testing.F) {
+	f.Add(must(NewMinter([32]byte{1}).JWKS()))
+	f.Add([]byte(`{"keys": [{"kty": "RSA", "n": "AQAB", "e": "AQAB", "key_ops": ["verify"]}, {"kty": "oct", "k": "AA"}]}`))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		keys, _ := parseJWKS(data)
+		for _, k := range keys {
+			if !k.IsPublic() || !k.Valid() {
+				t.Fatalf("%q gave the key %+v", data, k)
+			}
+		}
+	})
+}
+
+func FuzzVerify(f *testing.F) {
+	m := NewMinter([32]byte{1})
+	v := must(fromFile(f, string(must(m.JWKS()))))
+	f.Add(must(m.Mint("ada", now)))
+	f.Fuzz(func(t *testing.T, raw string) {
+		if id, err := v.Verify(t.Context(), raw, now); id != "ada" && !errors.Is(err, problem.Unauthorized) {
+			t.Fatalf("%q vouches for %q, %v", raw, id, err)
+		}
+	})
+}
+
+func TestKeysFollowTheProvider(t *testing.T) {
+	var served atomic.Pointer[Minter]
+	var fetches atomic.Int32
+	provider := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if fetches.Add(1); served.Load() == nil {
+			http.Error(w, "down", http.StatusBadGateway)
+			return
+		}
+		w.Write(must(served.Load().JWKS()))
+	}))
+	defer provider.Close()
+	v := must(NewVerifier(Config{Issuer: DevelopmentIssuer, Audience: DevelopmentAudience, JWKSURL: provider.URL}, quiet))
+	v.client.Transport = provider.Client().Transport
+	first, second := NewMinter([32]byte{1}), NewMinter([32]byte{2})
+	second.key.KeyID = "second"
+	expect := func(m *Minter, want error, wantFetches int32) {
+		t.Helper()
+		if _, err := v.Verify(t.Context(), must(m.Mint("ada", now)), now); !errors.Is(err, want) || fetches.Load() != wantFetches {
+			t.Fatalf("got %v after %d fetches, want %v after %d", err, fetches.Load(), want, wantFetches)
+		}
+	}
+	later := func(m *Minter) { served.Store(m); v.started = time.Time{} }
+	expect(first, problem.Unavailable, 1)
+	later(first)
+	expect(first, nil, 2)
+	expect(second, problem.Unauthorized, 2)
+	later(nil)
+	expect(second, problem.Unauthorized, 3)
+	expect(first, nil, 3)
+	later(second)
+	expect(second, nil, 4)
+	expect(first, problem.Unauthorized, 4)
+}
+
+func BenchmarkVerify(b *testing.B) {
+	m := NewMinter([32]byte{1})
+	v, raw := must(fromFile(b, string(must(m.JWKS())))), must(m.Mint("ada", now))
+	for b.Loop() {
+		must(v.Verify(b.Context(), raw, now))
+	}
+}

@@ -1,0 +1,198 @@
+package account
+
+import (
+	"context"
+	"crypto/rsa"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/go-jose/go-jose/v4"
+
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+const (
+	defaultRefresh = 5 * time.Minute
+	// minRefreshGap keeps tokens with made-up key IDs from flooding the provider.
+	minRefreshGap = 5 * time.Second
+	fetchTimeout  = 3 * time.Second
+	maxJWKSSize   = 1 << 20
+)
+
+// A Verifier checks JWTs. While the provider cannot be reached, it keeps the keys
+// that it last read.
+type Verifier struct {
+	config Config
+	client *http.Client
+	log    *slog.Logger
+	keys   atomic.Pointer[[]jose.JSONWebKey]
+
+	mu      sync.Mutex
+	started time.Time     // of the last refresh
+	done    chan struct{} // closed when that one ends
+}
+
+// NewVerifier returns a Verifier. A key file must be readable at once, whereas a URL
+// may come up later.
+func NewVerifier(c Config, log *slog.Logger) (*Verifier, error) {
+	if err := c.Validate(); err != nil {
+		return nil, err
+	}
+	if len(c.Algorithms) == 0 {
+		c.Algorithms = asymmetric
+	}
+	v := &Verifier{config: c, log: log, client: &http.Client{
+		Timeout: fetchTimeout,
+		CheckRedirect: func(r *http.Request, via []*http.Request) error {
+			if r.URL.Scheme != "https" || len(via) > 5 {
+				return errors.New("redirected too often, or away from https")
+			}
+			return nil
+		},
+	}}
+	if c.JWKSFile != "" {
+		if err := v.load(); err != nil {
+			return nil, err
+		}
+	}
+	return v, nil
+}
+
+// Run refreshes the keys until ctx ends.
+func (v *Verifier) Run(ctx context.Context) {
+	for ctx.Err() == nil {
+		wait := v.config.Refresh.Or(defaultRefresh)
+		if v.refresh(ctx, min(wait, minRefreshGap)); v.Ready() != nil {
+			wait = minRefreshGap
+		}
+		_ = sleep.For(ctx, wait)
+	}
+}
+
+// Ready fails until the keys have been read once.
+func (v *Verifier) Ready() error {
+	if v.keys.Load() == nil {
+		return problem.New(problem.Unavailable, "the identity provider's keys have not been read yet")
+	}
+	return nil
+}
+
+// refresh reads the keys, or waits for a read that began less than gap ago.
+func (v *Verifier) refresh(ctx context.Context, gap time.Duration) {
+	v.mu.Lock()
+	if v.done == nil || time.Since(v.started) >= gap {
+		done := make(chan struct{})
+		v.started, v.done = time.Now(), done
+		go func() {
+			defer close(done)
+			if err := v.load(); err != nil {
+				v.log.Warn("cannot read the identity provider's keys", "error", err)
+			}
+		}()
+	}
+	done := v.done
+	v.mu.Unlock()
+	select {
+	case <-done:
+	case <-ctx.Done():
+	}
+}
+
+// find returns the keys that may have signed a token with this header.
+func (v *Verifier) find(ctx context.Context, header jose.Header) ([]jose.JSONWebKey, error) {
+	if found := v.matching(header); len(found) > 0 {
+		return found, nil
+	}
+	v.refresh(ctx, minRefreshGap)
+	return v.matching(header), v.Ready()
+}
+
+func (v *Verifier) matching(header jose.Header) (found []jose.JSONWebKey) {
+	if keys := v.keys.Load(); keys != nil {
+		for _, k := range *keys {
+			if (header.KeyID == "" || k.KeyID == header.KeyID) && (k.Algorithm == "" || k.Algorithm == header.Algorithm) {
+				found = append(found, k)
+			}
+		}
+	}
+	return found
+}
+
+func (v *Verifier) load() error {
+	data, err := v.read()
+	if err != nil {
+		return err
+	}
+	keys, err := parseJWKS(data)
+	if err != nil {
+		return fmt.Errorf("%s%s: %w", v.config.JWKSFile, v.config.JWKSURL, err)
+	}
+	v.keys.Store(&keys)
+	return nil
+}
+
+func (v *Verifier) read() ([]byte, error) {
+	if v.config.JWKSFile != "" {
+		return os.ReadFile(string(v.config.JWKSFile))
+	}
+	resp, err := v.client.Get(v.config.JWKSURL)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s: HTTP status %d", v.config.JWKSURL, resp.StatusCode)
+	}
+	return io.ReadAll(io.LimitReader(resp.Body, maxJWKSSize))
+}
+
+// parseJWKS returns a set's public signing keys. As RFC 7517 asks, it passes over
+// keys that it does not understand.
+func parseJWKS(data []byte) ([]jose.JSONWebKey, error) {
+	data, err := config.Text(data)
+	if err != nil {
+		return nil, err
+	}
+	var set struct {
+		Keys []json.RawMessage `json:"keys"`
+	}
+	if err := json.Unmarshal(data, &set); err != nil {
+		return nil, fmt.Errorf("not a JWKS: %w", err)
+	}
+	var keys []jose.JSONWebKey
+	for _, raw := range set.Keys {
+		var k jose.JSONWebKey
+		if k.UnmarshalJSON(raw) == nil && k.IsPublic() && (k.Use == "" || k.Use == "sig") && mayVerify(raw) && !weak(k) {
+			keys = append(keys, k)
+		}
+	}
+	if len(keys) == 0 {
+		return nil, errors.New("the JWKS has no public signing key; an RSA key needs 2048 bits")
+	}
+	return keys, nil
+}
+
+// mayVerify reads a key's "key_ops", which go-jose ignores.
+func mayVerify(raw json.RawMessage) bool {
+	var key struct {
+		Operations []string `json:"key_ops"`
+	}
+	return json.Unmarshal(raw, &key) == nil && (key.Operations == nil || slices.Contains(key.Operations, "verify"))
+}
+
+// weak reports an RSA key that RFC 7518 forbids and go-jose would use.
+func weak(k jose.JSONWebKey) bool {
+	key, ok := k.Key.(*rsa.PublicKey)
+	return ok && key.N.BitLen() < 2048
+}

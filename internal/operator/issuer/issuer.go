@@ -1,0 +1,127 @@
+// Package issuer gives accounts their Privacy Pass tokens (RFC 9578, type 2, singly
+// or in generic batches).
+//
+// An issuer sees who asks for tokens, when and how many. It signs blindly, so it
+// cannot recognise a token that is spent. It signs only for a valid JWT and under a
+// logged key, and all issuers together sign no more than an account's daily quota.
+// It keeps no state of its own: the quota lives in the ledger.
+package issuer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"golang.org/x/sync/errgroup"
+
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/operator/backend"
+	"larchmere.example/blindlot/internal/operator/issuer/account"
+	"larchmere.example/blindlot/internal/operator/ledger"
+	"larchmere.example/blindlot/internal/server/admit"
+	"larchmere.example/blindlot/internal/server/link/sock"
+	"larchmere.example/blindlot/internal/server/mirror"
+	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/verify/manifest"
+)
+
+// DefaultDailyQuota is about fifteen times what the average device asks in a day.
+const DefaultDailyQuota = 2000
+
+// Config is an issuer's config.
+type Config struct {
+	serve.Config
+	// Public is where phones call.
+	Public serve.PublicTLS `json:"public"`
+	// Seed names the secret, shared by all issuers, that every token key is derived from.
+	Seed     config.Path    `json:"seed"`
+	Accounts account.Config `json:"accounts"`
+	// DailyQuota is the most tokens that an account gets in a UTC day.
+	DailyQuota uint32              `json:"daily_quota,omitempty"`
+	Mirror     mirror.Config       `json:"mirror"`
+	Ledger     ledger.ClientConfig `json:"ledger"`
+}
+
+// Validate checks the config.
+func (c Config) Validate() error {
+	switch {
+	case c.Listen == "":
+		return errors.New(`key "listen" is missing`)
+	case c.Public.Listen == "":
+		return errors.New(`key "public.listen" is missing`)
+	case c.Seed == "":
+		return errors.New(`key "seed" is missing`)
+	}
+	return errors.Join(c.Config.Validate(), c.Accounts.Validate(), c.Mirror.Validate(), c.Ledger.Validate())
+}
+
+// Run serves until ctx ends, and then lets open requests finish.
+func Run(ctx context.Context, c Config, env serve.Env) error {
+	seed, err := config.Secret(c.Seed)
+	if err != nil {
+		return err
+	}
+	public, err := c.Public.ServerConfig()
+	if err != nil {
+		return err
+	}
+	public.DynamicRecordSizingDisabled = true // part of a batch is of no use, so send it in few writes
+	accounts, err := account.NewVerifier(c.Accounts, env.Log)
+	if err != nil {
+		return err
+	}
+	b, err := backend.Open(c.Config, c.Mirror, c.Ledger, env)
+	if err != nil {
+		return err
+	}
+	id, log, spends := b.ID, b.Log, b.Ledger
+	defer spends.Close()
+
+	s := newServer(env, mirrored{log}, accounts, seed, newQuota(spends, cmp.Or(c.DailyQuota, DefaultDailyQuota)))
+	env.Needs("account keys", accounts.Ready)
+	env.Needs("token key", s.prepare)
+	env.Ready("ledger", func() error {
+		if !spends.Reachable() {
+			return errors.New("out of reach")
+		}
+		return nil
+	})
+
+	gate := admit.New(env, s.workers.delay)
+	l, err := sock.Listen(ctx, c.Public.Listen)
+	if err != nil {
+		return err
+	}
+
+	g, ctx := errgroup.WithContext(ctx)
+	g.Go(func() error { return gate.Run(ctx) })
+	g.Go(func() error { return serve.PublicOn(ctx, gate.Door(l), public, gate.Warning(s.publicHandler())) })
+	g.Go(func() error { return serve.HTTP(ctx, c.Listen, id.ServerConfig(), s.internalHandler()) })
+	g.Go(func() error { return log.Run(ctx) })
+	g.Go(func() error { accounts.Run(ctx); return nil })
+	g.Go(func() error {
+		for ctx.Err() == nil {
+			changed := log.Changed()
+			_ = s.prepare() // readiness reports a failure
+			select {
+			case <-changed:
+			case <-ctx.Done():
+			}
+		}
+		return nil
+	})
+	return g.Wait()
+}
+
+type mirrored struct{ *mirror.Mirror }
+
+func (m mirrored) latest() *manifest.Manifest {
+	if snapshot := m.Latest(); snapshot != nil {
+		return snapshot.Manifest()
+	}
+	return nil
+}
+
+func (m mirrored) refresh(ctx context.Context) {
+	_ = m.Refresh(ctx) // the manifest at hand serves while the log is down
+}

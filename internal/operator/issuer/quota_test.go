@@ -1,0 +1,119 @@
+package issuer
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+// memoryLedger says yes to each spend once. It loses a share of requests, and the
+// same share of replies.
+type memoryLedger struct {
+	spent sync.Map
+	calls atomic.Int64
+	loss  float64
+}
+
+func (l *memoryLedger) Spend(_ context.Context, _ manifest.LedgerEpoch, signed [32]byte) error {
+	l.calls.Add(1)
+	if rand.Float64() < l.loss {
+		return problem.LedgerUnavailable
+	}
+	if _, spent := l.spent.LoadOrStore(signed, true); spent {
+		return problem.TokenSpent
+	}
+	if rand.Float64() < l.loss {
+		return problem.LedgerUnavailable
+	}
+	return nil
+}
+
+var someDay = manifest.LedgerEpoch{Kind: manifest.Quota, Number: 20_000}
+
+// drain asks each issuer from several phones at once until it says that the quota is gone.
+func drain(t *testing.T, size func() int, issuers ...*quota) int {
+	var total atomic.Int64
+	var wg sync.WaitGroup
+	for i := range 4 * len(issuers) {
+		wg.Go(func() {
+			for {
+				n, err := issuers[i%len(issuers)].take(t.Context(), someDay, "ada", size())
+				if total.Add(int64(n)); errors.Is(err, problem.QuotaExceeded) {
+					return
+				}
+			}
+		})
+	}
+	wg.Wait()
+	return int(total.Load())
+}
+
+func TestQuotaIsExactAcrossIssuers(t *testing.T) {
+	for _, daily := range []uint32{1, 15, 16, 17, 1000, 20_001} {
+		for name, size := range map[string]func() int{"single": func() int { return 1 }, "mixed": func() int { return 1 + rand.N(256) }} {
+			l := new(memoryLedger)
+			if got := drain(t, size, newQuota(l, daily), newQuota(l, daily), newQuota(l, daily)); got != int(daily) {
+				t.Errorf("%s requests got %d tokens of %d", name, got, daily)
+			}
+			if got := drain(t, size, newQuota(l, daily)); got != 0 {
+				t.Errorf("a restarted issuer gave %d more", got)
+			}
+		}
+	}
+}
+
+func TestLostSpendsCostOnlySomeQuota(t *testing.T) {
+	l := &memoryLedger{loss: 0.1}
+	if got := drain(t, func() int { return 16 }, newQuota(l, 16_000), newQuota(l, 16_000)); got > 16_000 || got < 13_000 {
+		t.Errorf("got %d of 16000", got)
+	}
+}
+
+func TestOutageCostsNoQuota(t *testing.T) {
+	l := &memoryLedger{loss: 1}
+	q := newQuota(l, 100)
+	for range 50 {
+		if _, err := q.take(t.Context(), someDay, "ada", 16); !errors.Is(err, problem.LedgerUnavailable) {
+			t.Fatal(err)
+		}
+	}
+	if l.loss = 0; drain(t, func() int { return 16 }, q) != 100 {
+		t.Error("quota was lost")
+	}
+}
+
+func TestForgetfulIssuersFindFreeSlotsQuickly(t *testing.T) {
+	const daily, batches = 2_000_000, 2_000_000 / slotSize / 2
+	l := new(memoryLedger)
+	for range batches {
+		if n, err := newQuota(l, daily).take(t.Context(), someDay, "ada", slotSize); n != slotSize {
+			t.Fatal(n, err)
+		}
+	}
+	// Using half of the quota takes 2 ln 2 = 1.39 tries a batch.
+	if tries := float64(l.calls.Load()) / batches; tries > 1.5 {
+		t.Errorf("%.2f tries a batch", tries)
+	}
+}
+
+func TestExhaustionIsRememberedForOneAccountAndDay(t *testing.T) {
+	l := new(memoryLedger)
+	q := newQuota(l, 64)
+	drain(t, func() int { return 64 }, q)
+	if calls := l.calls.Load(); calls != 64/slotSize {
+		t.Errorf("%d spends", calls)
+	}
+	tomorrow := someDay
+	tomorrow.Number++
+	a, _ := q.take(t.Context(), tomorrow, "ada", 64)
+	b, _ := q.take(t.Context(), someDay, "bob", 64)
+	if a != 64 || b != 64 {
+		t.Errorf("tomorrow gave %d, another account %d", a, b)
+	}
+}

@@ -1,0 +1,193 @@
+package issuer
+
+import (
+	"bytes"
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/operator/issuer/account"
+	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/token"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+var testKeys = newKeyring([32]byte{1})
+
+func publicKey(epoch uint32) *token.PublicKey { return must(testKeys.key(epoch)).Public() }
+
+func manifestAt(epoch uint32) *manifest.Manifest {
+	return &manifest.Manifest{
+		Token:         manifest.TokenKey{Epoch: epoch, Key: publicKey(epoch).Bytes()},
+		TokenAccepted: []manifest.TokenKey{{Epoch: epoch - 1, Key: publicKey(epoch - 1).Bytes()}},
+		Ledger:        []manifest.LedgerEpoch{{Kind: manifest.Tokens, Number: epoch}, someDay},
+	}
+}
+
+// fixture is an issuer whose log has the manifest logged, of which it has seen seen.
+type fixture struct {
+	*server
+	ledger       memoryLedger
+	seen, logged *manifest.Manifest
+	bearer       string
+}
+
+func (f *fixture) latest() *manifest.Manifest { return f.seen }
+func (f *fixture) refresh(context.Context)    { f.seen = f.logged }
+
+func newFixture(t testing.TB, daily uint32) *fixture {
+	minter, path, env := account.NewMinter([32]byte{2}), filepath.Join(t.TempDir(), "jwks.json"), serve.NewEnv("issuer")
+	must(0, os.WriteFile(path, must(minter.JWKS()), 0o600))
+	accounts := must(account.NewVerifier(account.Config{
+		Issuer: account.DevelopmentIssuer, Audience: account.DevelopmentAudience, JWKSFile: config.Path(path),
+	}, env.Log))
+	f := &fixture{seen: manifestAt(2), logged: manifestAt(2), bearer: "Bearer " + must(minter.Mint("ada", time.Now().Add(time.Hour)))}
+	f.server = newServer(env, f, accounts, testKeys.seed, newQuota(&f.ledger, daily))
+	f.keys = testKeys
+	return f
+}
+
+func (f *fixture) post(mediaType, authorization string, body []byte) *httptest.ResponseRecorder {
+	w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, token.RequestPath, bytes.NewReader(body))
+	r.Header.Set("Content-Type", mediaType)
+	r.Header.Set("Authorization", authorization)
+	f.publicHandler().ServeHTTP(w, r)
+	return w
+}
+
+func (f *fixture) obtain(epoch uint32, n int) (status, tokens int, err error) {
+	r := must(token.NewRequest(publicKey(epoch), n))
+	w := f.post(token.BatchRequestType, f.bearer, r.Body())
+	if w.Code/100 != 2 {
+		return w.Code, 0, problem.Read(w.Result())
+	}
+	got, err := r.Finalize(w.Body.Bytes())
+	return w.Code, len(got), err
+}
+
+func TestIssuesUpToTheQuota(t *testing.T) {
+	f := newFixture(t, 41)
+	single := must(token.NewRequest(publicKey(2), 1))
+	w := f.post(token.RequestType, f.bearer, single.Body()[2:])
+	if got, err := single.Finalize(token.MarshalBatchResponse([]token.Block{token.Block(w.Body.Bytes())}, 1)); len(got) != 1 || w.Header().Get("Content-Type") != token.ResponseType {
+		t.Fatalf("single request: %v, %v", w.Header(), err)
+	}
+	for _, want := range [][2]int{{200, 24}, {206, 16}, {429, 0}} {
+		if status, n, err := f.obtain(2, 24); status != want[0] || n != want[1] {
+			t.Errorf("got %d with %d tokens, %v; want %v", status, n, err, want)
+		}
+	}
+}
+
+func TestSignsOnlyUnderLoggedKeys(t *testing.T) {
+	f := newFixture(t, 100)
+	if _, n, err := f.obtain(1, 1); n != 1 {
+		t.Errorf("previous key: %v", err)
+	}
+	if _, _, err := f.obtain(3, 1); !errors.Is(err, problem.StaleKey) {
+		t.Errorf("a key not logged yet: %v", err)
+	}
+	f.logged = manifestAt(3)
+	if _, n, err := f.obtain(3, 1); n != 1 {
+		t.Errorf("a key that the phone saw first: %v", err)
+	}
+	if _, _, err := f.obtain(1, 1); !errors.Is(err, problem.StaleKey) {
+		t.Errorf("a retired key: %v", err)
+	}
+	f.logged.Token.Key = publicKey(1).Bytes()
+	if _, _, err := f.obtain(3, 1); !errors.Is(err, problem.Unavailable) {
+		t.Errorf("the wrong seed: %v", err)
+	}
+}
+
+func TestRefusalsCostNoQuota(t *testing.T) {
+	f := newFixture(t, 100)
+	good := must(token.NewRequest(publicKey(2), 1)).Body()
+	check := func(name, mediaType, authorization string, body []byte, want problem.Code) {
+		if err := problem.Read(f.post(mediaType, authorization, body).Result()); !errors.Is(err, want) || f.ledger.calls.Load() > 0 {
+			t.Errorf("%s: %v after %d spends, want %v", name, err, f.ledger.calls.Load(), want)
+		}
+	}
+	check("no account", token.BatchRequestType, "", good, problem.Unauthorized)
+	check("bad account", token.BatchRequestType, f.bearer[:len(f.bearer)-4], good, problem.Unauthorized)
+	check("wrong type", "text/plain", f.bearer, good, problem.Malformed)
+	check("cut short", token.BatchRequestType, f.bearer, good[:200], problem.Malformed)
+	check("too many", token.BatchRequestType, f.bearer, make([]byte, 1<<20), problem.TooLarge)
+	check("above the modulus", token.BatchRequestType, f.bearer, append(good[:5:5], bytes.Repeat([]byte{0xff}, 256)...), problem.Malformed)
+	must(0, f.workers.admit(1<<30))
+	check("overload", token.BatchRequestType, f.bearer, good, problem.Overloaded)
+	f.workers.release(1 << 30)
+	if _, n, err := f.obtain(2, 1); n != 1 {
+		t.Errorf("after the overload: %v", err)
+	}
+}
+
+func TestStatusesOfTheSpecification(t *testing.T) {
+	f := newFixture(t, 100)
+	good, unlogged := must(token.NewRequest(publicKey(2), 1)).Body(), must(token.NewRequest(publicKey(3), 1)).Body()
+	for name, c := range map[string]struct {
+		mediaType string
+		body      []byte
+		want      int
+	}{
+		"another media type":   {"text/plain", good, 415},
+		"another token type":   {token.RequestType, append([]byte{0, 1}, good[4:]...), 422},
+		"wrong size":           {token.RequestType, good[2:200], 422},
+		"unknown key":          {token.RequestType, unlogged[2:], 422},
+		"a batch cut short":    {token.BatchRequestType, good[:200], 422},
+		"a batch, unknown key": {token.BatchRequestType, unlogged, 400},
+	} {
+		if w := f.post(c.mediaType, f.bearer, c.body); w.Code != c.want {
+			t.Errorf("%s: status %d, want %d", name, w.Code, c.want)
+		}
+	}
+}
+
+func TestDirectory(t *testing.T) {
+	w := httptest.NewRecorder()
+	newFixture(t, 1).publicHandler().ServeHTTP(w, httptest.NewRequest(http.MethodGet, token.DirectoryPath, nil))
+	if body := w.Body.String(); strings.Count(body, `"token-key"`) != 1 || !strings.Contains(body, base64.URLEncoding.EncodeToString(publicKey(2).Bytes())) {
+		t.Error(body)
+	}
+}
+
+func TestQuotaEpochIsTheNearestOpenOne(t *testing.T) {
+	m := &manifest.Manifest{Ledger: []manifest.LedgerEpoch{{Kind: manifest.Tokens, Number: 3}, {Kind: manifest.Quota, Number: 10}, {Kind: manifest.Quota, Number: 11}}}
+	for today, want := range map[int64]uint32{3: 10, 10: 10, 11: 11, 40: 11} {
+		if got := must(quotaEpoch(m, time.Unix(today*86400+86399, 0))); got.Number != want {
+			t.Errorf("day %d is charged to %d", today, got.Number)
+		}
+	}
+}
+
+// BenchmarkIssue times whole requests, less TLS and the ledger.
+func BenchmarkIssue(b *testing.B) {
+	for _, n := range []int{1, 8, 32, token.MaxBatch} {
+		b.Run(fmt.Sprint("batch=", n), func(b *testing.B) {
+			f, body := newFixture(b, 1<<30), must(token.NewRequest(publicKey(2), n)).Body()
+			for b.Loop() {
+				if w := f.post(token.BatchRequestType, f.bearer, body); w.Code != http.StatusOK {
+					b.Fatal(w.Body)
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*n), "µs/token")
+		})
+	}
+}

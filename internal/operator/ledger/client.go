@@ -1,0 +1,194 @@
+package ledger
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"larchmere.example/blindlot/internal/operator/ledger/core"
+	"larchmere.example/blindlot/internal/server/link"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+const (
+	// voteTimeout is how long a replica may take before it counts as down.
+	voteTimeout = time.Second
+	// quorumGrace is how long spends wait for a shard that has just lost its
+	// quorum. After that they fail at once.
+	quorumGrace = 250 * time.Millisecond
+	// probeInterval is how often a replica is asked whether it votes.
+	probeInterval = 100 * time.Millisecond
+)
+
+// ErrNotTried is in the error of a spend that was sent to no replica, and has
+// left its token unspent. Its code is problem.LedgerUnavailable, or problem.Overloaded
+// if the shard is only behind.
+var ErrNotTried error = problem.New(problem.LedgerUnavailable, "the ledger cannot be reached")
+
+var errFull = fmt.Errorf("%w (%w)", problem.New(problem.Overloaded, "the ledger is behind with its spends"), ErrNotTried)
+
+// A Client spends tokens or quota. It is safe for concurrent use.
+type Client struct {
+	shards map[uint16]*shard
+	keys   map[uint16]*digestKey
+	stop   context.CancelFunc
+	wg     sync.WaitGroup
+}
+
+// A shard is a client's view of three replicas.
+type shard struct {
+	remotes [core.Replicas]*remote
+	quorum  atomic.Bool
+
+	mu sync.Mutex
+	// regained is closed when the quorum that was lost at lostAt is back.
+	regained chan struct{}
+	lostAt   time.Time
+}
+
+// NewClient returns a client, which keeps in touch with every replica until Close.
+func NewClient(cfg ClientConfig, id *mtls.Identity, env serve.Env) (*Client, error) {
+	if err := cfg.Validate(); err != nil {
+		return nil, err
+	}
+	keys, err := loadKeys(cfg.DigestKeys)
+	if err != nil {
+		return nil, err
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	c := &Client{shards: map[uint16]*shard{}, keys: keys, stop: stop}
+	for _, listed := range cfg.Shards {
+		s := &shard{regained: make(chan struct{}), lostAt: time.Now().Add(voteTimeout - quorumGrace)}
+		c.shards[listed.ID] = s
+		for i, endpoint := range listed.Replicas {
+			s.remotes[i] = &remote{
+				shard: listed.ID, index: i, endpoint: endpoint, log: env.Log, changed: s.recount,
+				tls: id.ClientConfig(mtls.Peer{Role: mtls.Ledger, Name: endpoint.Name}),
+			}
+		}
+		for _, r := range s.remotes {
+			c.wg.Go(func() { r.run(ctx) })
+		}
+	}
+	return c, nil
+}
+
+// Close ends the client's connections.
+func (c *Client) Close() {
+	c.stop()
+	c.wg.Wait()
+}
+
+// Reachable reports whether some shard has two replicas that vote. One shard's
+// outage is the same for every gateway, and no reason to avoid this one.
+func (c *Client) Reachable() bool {
+	for _, s := range c.shards {
+		if s.quorum.Load() {
+			return true
+		}
+	}
+	return false
+}
+
+// Spend spends the token whose signed content has the given hash. It returns nil
+// at most once for a hash in an epoch, across all clients. Otherwise the error is
+// problem.TokenSpent, problem.TokenExpired for an epoch that is closed or void,
+// problem.LedgerUnavailable, or that of ctx. The token may then be lost, unless
+// the error is ErrNotTried.
+//
+// Spend does not wait for a replica that is dead or paused if the other two agree.
+func (c *Client) Spend(ctx context.Context, epoch manifest.LedgerEpoch, signed [32]byte) error {
+	result := make(chan error, 1)
+	c.Start(nil, epoch, signed, func(_ *link.Batch, err error) { result <- err })
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Start is Spend for callers that cannot block. Its messages leave with b, or at
+// once if b is nil. done is called once, within a few seconds, perhaps before
+// Start returns. It must not block, and gets its goroutine's batch or nil.
+func (c *Client) Start(b *link.Batch, epoch manifest.LedgerEpoch, signed [32]byte, done func(*link.Batch, error)) {
+	key := c.keys[epoch.DigestKey]
+	if key == nil || len(epoch.Shards) == 0 {
+		done(b, fmt.Errorf("no digest key %d in this server's config: %w", epoch.DigestKey, ErrNotTried))
+		return
+	}
+	id, spend := key.spend(epoch, signed)
+	s, a := c.shards[id], &attempt{spend: spend, done: done}
+	switch {
+	case s == nil:
+		done(b, fmt.Errorf("no ledger shard %d in this server's config: %w", id, ErrNotTried))
+	case s.quorum.Load():
+		s.ask(b, a)
+	default:
+		go func() {
+			if s.awaitQuorum() {
+				s.ask(nil, a)
+			} else {
+				done(nil, ErrNotTried)
+			}
+		}()
+	}
+}
+
+func (s *shard) ask(b *link.Batch, a *attempt) {
+	if b == nil {
+		b = new(link.Batch)
+		defer b.Flush()
+	}
+	var room [core.Replicas]bool
+	rationed, usable := false, 0
+	for i, r := range s.remotes {
+		if room[i] = r.hasRoom(); !room[i] {
+			rationed = true
+		} else if r.voting.Load() {
+			usable++
+		}
+	}
+	if rationed && usable < 2 {
+		a.done(b, errFull)
+		return
+	}
+	for i, r := range s.remotes {
+		if !room[i] || !r.ask(b, a) {
+			a.vote(b, r.index, core.Silent, core.Runs{})
+		}
+	}
+}
+
+func (s *shard) recount() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	voting := 0
+	for _, r := range s.remotes {
+		if r.voting.Load() {
+			voting++
+		}
+	}
+	switch had, has := s.quorum.Swap(voting >= 2), voting >= 2; {
+	case has && !had:
+		close(s.regained)
+	case had && !has:
+		s.regained, s.lostAt = make(chan struct{}), time.Now()
+	}
+}
+
+func (s *shard) awaitQuorum() bool {
+	s.mu.Lock()
+	regained, left := s.regained, quorumGrace-time.Since(s.lostAt)
+	s.mu.Unlock()
+	select {
+	case <-regained:
+	case <-time.After(left):
+	}
+	return s.quorum.Load()
+}

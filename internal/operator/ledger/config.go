@@ -1,0 +1,112 @@
+// Package ledger says yes to a token at most once.
+//
+// A shard is three replicas with no leader. A Client asks all three at once, each
+// says yes to a digest once and only after it is on disk, and two yeses accept
+// the spend. A replica sees keyed digests and which gateway or issuer sent them:
+// never a token, an account or a question.
+//
+// No token is accepted twice, whatever crashes, pauses or is cut off, so long as
+// a shard has one empty, old or corrupt disk at a time. When it finds two, it
+// voids its token epochs. docs/protocol/ledger.md is the specification. The rules
+// are in package core and the disk in package journal; this package is the network
+// and the clock around them.
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/operator/ledger/core"
+	"larchmere.example/blindlot/internal/server/mirror"
+	"larchmere.example/blindlot/internal/server/serve"
+)
+
+// Config is a replica's configuration.
+type Config struct {
+	serve.Config
+	// Shard lists this replica, by its name, and its two peers.
+	Shard Shard `json:"shard"`
+	// Generation is raised for each machine that replaces this replica.
+	Generation uint16        `json:"generation"`
+	DigestKeys []DigestKey   `json:"digest_keys"`
+	Mirror     mirror.Config `json:"mirror"`
+}
+
+// ClientConfig is the "ledger" section of a gateway's or an issuer's config.
+type ClientConfig struct {
+	Shards     []Shard     `json:"shards"`
+	DigestKeys []DigestKey `json:"digest_keys"`
+}
+
+// A Shard lists its replicas in the same order in every config.
+type Shard struct {
+	ID       uint16                        `json:"id"`
+	Replicas [core.Replicas]serve.Endpoint `json:"replicas"`
+}
+
+// A DigestKey is a secret that gateways, issuers and replicas share. The manifest
+// names it by its ID.
+type DigestKey struct {
+	ID   uint16      `json:"id"`
+	File config.Path `json:"file"`
+}
+
+// Validate checks the config.
+func (c Config) Validate() error { return errors.Join(c.validateReplica(), c.Mirror.Validate()) }
+
+func (c Config) validateReplica() error {
+	if err := errors.Join(c.Config.Validate(), c.Shard.validate("shard"), validateKeys(c.DigestKeys)); err != nil {
+		return err
+	}
+	if c.Shard.index(c.Name) < 0 {
+		return fmt.Errorf(`key "shard" does not list this replica, %q`, c.Name)
+	}
+	return nil
+}
+
+// Validate checks the config.
+func (c ClientConfig) Validate() error {
+	if len(c.Shards) == 0 {
+		return errors.New(`key "shards" lists no ledger shard`)
+	}
+	for i, s := range c.Shards {
+		if err := s.validate("shards"); err != nil {
+			return err
+		}
+		if slices.ContainsFunc(c.Shards[:i], func(other Shard) bool { return other.ID == s.ID }) {
+			return fmt.Errorf(`key "shards" lists shard %d twice`, s.ID)
+		}
+	}
+	return validateKeys(c.DigestKeys)
+}
+
+func (s Shard) validate(key string) error {
+	for i, r := range s.Replicas {
+		if r.Name == "" || s.index(r.Name) != i {
+			return fmt.Errorf("key %q: shard %d needs three replicas with different names", key, s.ID)
+		}
+		if _, _, err := net.SplitHostPort(r.Addr); err != nil {
+			return fmt.Errorf("key %q: replica %s: %w", key, r.Name, err)
+		}
+	}
+	return nil
+}
+
+func (s Shard) index(name string) int {
+	return slices.IndexFunc(s.Replicas[:], func(r serve.Endpoint) bool { return r.Name == name })
+}
+
+func validateKeys(keys []DigestKey) error {
+	if len(keys) == 0 {
+		return errors.New(`key "digest_keys" lists no key`)
+	}
+	for i, k := range keys {
+		if slices.ContainsFunc(keys[:i], func(other DigestKey) bool { return other.ID == k.ID }) {
+			return fmt.Errorf(`key "digest_keys" lists key %d twice`, k.ID)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,247 @@
+package core
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+// version leads every message. The journal has a version of its own.
+const version = 1
+
+// MaxSpends is the most spends in one message.
+const MaxSpends = 1024
+
+// The sizes of the largest messages.
+const (
+	MaxRequestSize = 128
+	MaxReplySize   = 8 << 20
+)
+
+var order = binary.BigEndian
+
+// AppendSpends encodes spends for a replica of shard.
+func AppendSpends(b []byte, shard uint16, spends []Spend) []byte {
+	b = order.AppendUint16(append(b, version), shard)
+	for _, s := range spends {
+		b = order.AppendUint64(order.AppendUint64(s.Epoch.append(b), s.Seal), s.Digest)
+	}
+	return b
+}
+
+// ParseSpends decodes spends into the room of buf.
+func ParseSpends(data []byte, buf []Spend) (shard uint16, spends []Spend, err error) {
+	d := message(data)
+	shard, spends = d.u16(), buf[:0]
+	for d.more() && len(spends) < MaxSpends {
+		spends = append(spends, Spend{d.epoch(), d.u64(), d.u64()})
+	}
+	return shard, spends, d.end("list of spends")
+}
+
+// Append encodes the ballot.
+func (v *Ballot) Append(b []byte) []byte {
+	b = append(b, version)
+	for _, run := range v.Runs {
+		b = order.AppendUint64(b, uint64(run))
+	}
+	b = appendBool(b, v.Voting)
+	for _, verdict := range v.Verdicts {
+		b = append(b, byte(verdict))
+	}
+	return b
+}
+
+// Parse decodes a ballot into v.
+func (v *Ballot) Parse(data []byte) error {
+	d := message(data)
+	for i := range v.Runs {
+		v.Runs[i] = RunID(d.u64())
+	}
+	v.Voting, v.Verdicts = d.bool(), v.Verdicts[:0]
+	for d.more() && len(v.Verdicts) < MaxSpends {
+		v.Verdicts = append(v.Verdicts, Verdict(d.below(uint8(Verdicts))))
+	}
+	return d.end("ballot")
+}
+
+// Append encodes the request.
+func (r *Request) Append(b []byte) []byte {
+	b = append(order.AppendUint64(append(b, version), r.ID), byte(r.Step))
+	b = order.AppendUint16(order.AppendUint64(b, uint64(r.Run)), r.Generation)
+	return r.Until.append(r.From.append(order.AppendUint64(b, r.Challenge)))
+}
+
+// Parse decodes a request into r.
+func (r *Request) Parse(data []byte) error {
+	d := message(data)
+	*r = Request{d.u64(), Step(d.below(uint8(steps))), RunID(d.u64()), d.u16(), d.u64(), d.position(), d.position()}
+	return d.end("request")
+}
+
+// Append encodes the reply.
+func (r *Reply) Append(b []byte) []byte {
+	b = order.AppendUint64(order.AppendUint64(append(b, version), r.ID), uint64(r.Run))
+	b = appendBool(append(order.AppendUint16(b, r.Generation), byte(r.Health)), r.Granted)
+	b = order.AppendUint16(order.AppendUint64(b, r.Challenge), uint16(len(r.Sizes)))
+	for _, size := range r.Sizes {
+		b = order.AppendUint32(size.Epoch.append(b), size.Held)
+	}
+	b = r.Facts.append(b)
+	b = appendBool(r.Next.append(r.Head.append(b)), r.Done)
+	return appendBatches(b, r.Batches)
+}
+
+// Parse decodes a reply into r.
+func (r *Reply) Parse(data []byte) error {
+	d := message(data)
+	*r = Reply{d.u64(), RunID(d.u64()), d.u16(), Health(d.below(uint8(healths))), d.bool(), d.u64(), d.sizes(),
+		Extract{Facts: d.facts(), Head: d.position(), Next: d.position(), Done: d.bool(), Batches: d.batches()}}
+	return d.end("reply")
+}
+
+// Append encodes the commit.
+func (c *Commit) Append(b []byte) []byte {
+	b = appendBool(order.AppendUint64(b, uint64(c.Mark)), c.State != nil)
+	if s := c.State; s != nil {
+		b = appendBool(s.append(b), s.Damaged)
+		for _, p := range s.Copied {
+			b = p.append(b)
+		}
+	}
+	return appendBatches(b, c.Batches)
+}
+
+// Parse decodes a commit into c.
+func (c *Commit) Parse(data []byte) error {
+	d := decoder{s: data}
+	*c = Commit{Mark: Mark(d.u64())}
+	if d.bool() {
+		c.State = &State{Facts: d.facts(), Damaged: d.bool()}
+		for i := range c.State.Copied {
+			c.State.Copied[i] = d.position()
+		}
+	}
+	c.Batches = d.batches()
+	return d.end("commit")
+}
+
+func appendBool(b []byte, v bool) []byte {
+	if v {
+		return append(b, 1)
+	}
+	return append(b, 0)
+}
+
+func (e Epoch) append(b []byte) []byte {
+	return order.AppendUint32(append(b, byte(e.Kind)), e.Number)
+}
+
+func (p Position) append(b []byte) []byte {
+	return order.AppendUint32(order.AppendUint64(order.AppendUint64(b, uint64(p.Run)), p.Segment), p.Offset)
+}
+
+func (f Facts) append(b []byte) []byte {
+	for _, floor := range f.Floors {
+		b = order.AppendUint32(b, floor)
+	}
+	b = order.AppendUint32(b, f.VoidBelow)
+	for i := range Replicas {
+		b = order.AppendUint64(order.AppendUint16(b, f.Generations[i]), uint64(f.Marks[i]))
+	}
+	b = order.AppendUint16(b, uint16(len(f.Open)))
+	for _, t := range f.Open {
+		b = order.AppendUint64(order.AppendUint16(t.Epoch.append(b), t.DigestKey), t.Map)
+	}
+	return b
+}
+
+func appendBatches(b []byte, batches []Batch) []byte {
+	for _, batch := range batches {
+		b = order.AppendUint32(batch.Epoch.append(b), uint32(len(batch.Digests)))
+		b = slices.Grow(b, 8*len(batch.Digests))
+		for _, digest := range batch.Digests {
+			b = order.AppendUint64(b, digest)
+		}
+	}
+	return b
+}
+
+// A decoder gives zeros after its first failure, which end reports.
+type decoder struct {
+	s                 cryptobyte.String
+	bad, otherVersion bool
+}
+
+func message(data []byte) decoder {
+	d := decoder{s: data}
+	d.otherVersion = d.u8() != version && !d.bad
+	return d
+}
+
+func (d *decoder) end(what string) error {
+	switch {
+	case d.otherVersion:
+		return problem.New(problem.UpdateApp, "ledger %s of an unknown version", what)
+	case d.bad || !d.s.Empty():
+		return problem.New(problem.Malformed, "malformed ledger %s", what)
+	}
+	return nil
+}
+
+func (d *decoder) need(ok bool)    { d.bad = d.bad || !ok }
+func (d *decoder) more() bool      { return !d.bad && !d.s.Empty() }
+func (d *decoder) u8() (v uint8)   { d.need(d.s.ReadUint8(&v)); return v }
+func (d *decoder) u16() (v uint16) { d.need(d.s.ReadUint16(&v)); return v }
+func (d *decoder) u32() (v uint32) { d.need(d.s.ReadUint32(&v)); return v }
+func (d *decoder) u64() (v uint64) { d.need(d.s.ReadUint64(&v)); return v }
+func (d *decoder) bool() bool      { return d.below(2) == 1 }
+
+func (d *decoder) below(limit uint8) uint8 {
+	v := d.u8()
+	d.need(v < limit)
+	return v % limit
+}
+
+func (d *decoder) epoch() Epoch       { return Epoch{Kind(d.below(uint8(kinds))), d.u32()} }
+func (d *decoder) position() Position { return Position{RunID(d.u64()), d.u64(), d.u32()} }
+
+func (d *decoder) sizes() (sizes []Size) {
+	for n := d.u16(); n > 0 && !d.bad; n-- {
+		sizes = append(sizes, Size{d.epoch(), d.u32()})
+	}
+	return sizes
+}
+
+func (d *decoder) facts() Facts {
+	f := Facts{Floors: Floors{d.u32(), d.u32()}, VoidBelow: d.u32()}
+	for i := range Replicas {
+		f.Generations[i], f.Marks[i] = d.u16(), Mark(d.u64())
+	}
+	for i, n := 0, int(d.u16()); i < n && !d.bad; i++ {
+		t := Terms{d.epoch(), d.u16(), d.u64()}
+		d.need(!f.Floors.Closed(t.Epoch) && (i == 0 || f.Open[i-1].Epoch.compare(t.Epoch) < 0))
+		f.Open = append(f.Open, t)
+	}
+	return f
+}
+
+// batches reads to the end.
+func (d *decoder) batches() (batches []Batch) {
+	for d.more() {
+		e, n := d.epoch(), int(d.u32())
+		var raw []byte
+		if d.need(n > 0 && n <= len(d.s)/8 && d.s.ReadBytes(&raw, 8*n)); d.bad {
+			return nil
+		}
+		digests := make([]uint64, n)
+		for i := range digests {
+			digests[i] = order.Uint64(raw[8*i:])
+		}
+		batches = append(batches, Batch{e, digests})
+	}
+	return batches
+}

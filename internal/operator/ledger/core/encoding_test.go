@@ -1,0 +1,75 @@
+package core
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+type encoded interface {
+	Append([]byte) []byte
+	Parse([]byte) error
+}
+
+type spends struct {
+	shard uint16
+	list  []Spend
+}
+
+func (s *spends) Append(b []byte) []byte { return AppendSpends(b, s.shard, s.list) }
+
+func (s *spends) Parse(data []byte) (err error) {
+	s.shard, s.list, err = ParseSpends(data, nil)
+	return err
+}
+
+var (
+	someFacts = Facts{
+		Floors: Floors{3, 20000}, VoidBelow: 2, Generations: [Replicas]uint16{0, 1, 2}, Marks: [Replicas]Mark{7, 8, 9},
+		Open: []Terms{{Epoch{Tokens, 3}, 1, 77}, {Epoch{Quota, 20000}, 0, 78}},
+	}
+	someBatches = []Batch{{Epoch{Tokens, 3}, []uint64{1, 2, 3}}, {Epoch{Quota, 20000}, []uint64{4}}}
+)
+
+// fuzz checks that whatever parses has exactly one encoding.
+func fuzz(f *testing.F, value encoded) {
+	seed := value.Append(nil)
+	if err := value.Parse(seed); err != nil {
+		f.Fatal(err)
+	}
+	f.Add(seed)
+	f.Add(seed[:len(seed)/2])
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if value.Parse(data) == nil && !bytes.Equal(value.Append(nil), data) {
+			t.Errorf("%x parses, but encodes as %x", data, value.Append(nil))
+		}
+	})
+}
+
+func FuzzSpends(f *testing.F) { fuzz(f, &spends{2, []Spend{{Epoch{Quota, 9}, 5, 6}, {}}}) }
+
+func FuzzBallot(f *testing.F) { fuzz(f, &Ballot{Runs{1, 2, 3}, true, []Verdict{Yes, NotVoting}}) }
+
+func FuzzRequest(f *testing.F) {
+	fuzz(f, &Request{1, Copy, 2, 3, 4, Position{5, 6, 7}, Position{8, 9, 10}})
+}
+
+func FuzzReply(f *testing.F) {
+	fuzz(f, &Reply{1, 2, 3, Damaged, true, 4, []Size{{Epoch{Quota, 1}, 2}}, Extract{someFacts, Position{5, 6, 7}, someBatches, Position{8, 9, 10}, true}})
+}
+
+func FuzzCommit(f *testing.F) {
+	fuzz(f, &Commit{&State{someFacts, true, [Replicas]Position{1: {1, 2, 3}}}, 4, someBatches})
+}
+
+func TestUnknownVersion(t *testing.T) {
+	for _, value := range []encoded{&spends{}, &Ballot{}, &Request{}, &Reply{}} {
+		data := value.Append(nil)
+		data[0]++
+		if err := value.Parse(data); !errors.Is(err, problem.UpdateApp) {
+			t.Errorf("%T: got %v", value, err)
+		}
+	}
+}

@@ -1,0 +1,208 @@
+package core
+
+import (
+	"io"
+	"slices"
+
+	"larchmere.example/blindlot/internal/operator/ledger/digestset"
+)
+
+// maxBacklog bounds the digests that wait for a slow disk.
+const maxBacklog = 1 << 18
+
+// Config is what a replica is provisioned with.
+type Config struct {
+	Index      int
+	Generation uint16
+	// KeyChecks holds the check value of each digest key, by ID.
+	KeyChecks map[uint16]uint64
+	// Rand gives run IDs, challenges and request IDs, and must not fail.
+	Rand io.Reader
+}
+
+// A Replica is one run of one replica. It is not safe for concurrent use.
+type Replica struct {
+	config Config
+	state  State
+	// sets holds every digest that the journal holds or will hold.
+	sets map[Epoch]*digestset.Set
+
+	// voting stays false until both peers have been copied in this run.
+	voting bool
+	runs   Runs
+	peers  [Replicas]peer
+
+	// What the next commit will hold.
+	dirty   bool
+	batches []Batch
+	backlog int
+
+	taken       Ticket
+	takenFloors Floors
+}
+
+// New returns a replica with nothing on its disk. Replay then gives it the
+// disk's commits, and Start the state that they ended in.
+func New(config Config) *Replica {
+	r := &Replica{config: config, sets: map[Epoch]*digestset.Set{}}
+	r.runs[config.Index] = RunID(r.random())
+	return r
+}
+
+// Reserve says how many digests Replay is about to bring for e.
+func (r *Replica) Reserve(e Epoch, n int) { r.set(e).Reserve(n) }
+
+// Replay adds digests that are on disk already.
+func (r *Replica) Replay(b Batch) {
+	set := r.set(b.Epoch)
+	for part := range slices.Chunk(b.Digests, warmAhead) {
+		set.Warm(part)
+		for _, d := range part {
+			set.Add(d)
+		}
+	}
+}
+
+// warmAhead is how many digests have their slots fetched together.
+const warmAhead = 64
+
+// Start ends the replay.
+func (r *Replica) Start(s State) {
+	r.state = s
+	r.state.Facts = s.clone()
+	r.raiseGeneration(r.config.Index, r.config.Generation)
+	r.drop(s.Floors)
+}
+
+// Close frees the replica's memory.
+func (r *Replica) Close() {
+	for _, set := range r.sets {
+		set.Free()
+	}
+	r.voting = false
+}
+
+// Run returns this run's ID.
+func (r *Replica) Run() RunID { return r.runs[r.config.Index] }
+
+// Voting reports whether the replica has caught up.
+func (r *Replica) Voting() bool { return r.voting }
+
+// State returns a copy of the replica's state, durable or not.
+func (r *Replica) State() State {
+	s := r.state
+	s.Facts = s.clone()
+	return s
+}
+
+// Held returns the number of digests held for e.
+func (r *Replica) Held(e Epoch) int {
+	if set := r.sets[e]; set != nil {
+		return set.Len()
+	}
+	return 0
+}
+
+// Superseded reports whether a machine of a higher generation has taken this
+// replica's place. Its peers then refuse it, and it should stop.
+func (r *Replica) Superseded() bool {
+	return r.state.Generations[r.config.Index] > r.config.Generation
+}
+
+// Follow takes in what a manifest says: the floors, and the open epochs that this
+// shard serves. An old manifest changes nothing.
+func (r *Replica) Follow(floors Floors, open []Terms) {
+	for kind, floor := range floors {
+		raise(r, &r.state.Floors[kind], floor)
+	}
+	r.state.Open = slices.DeleteFunc(r.state.Open, func(t Terms) bool { return r.state.Floors.Closed(t.Epoch) })
+	for _, t := range open {
+		if i, known := r.find(t.Epoch); !known && !r.state.Floors.Closed(t.Epoch) {
+			r.state.Open = slices.Insert(r.state.Open, i, t)
+			r.dirty = true
+		}
+	}
+}
+
+// Pending reports whether Take has something to give.
+func (r *Replica) Pending() bool { return r.dirty || r.backlog > 0 }
+
+// Take returns all changes since the last commit. The caller writes them, and
+// calls Synced before it takes again. If the write fails the replica is unusable.
+func (r *Replica) Take() (Commit, Ticket) {
+	c := Commit{Mark: r.state.Marks[r.config.Index], Batches: r.batches}
+	if r.dirty {
+		c.State = new(r.State())
+	}
+	r.dirty, r.batches, r.backlog = false, nil, 0
+	r.taken++
+	r.takenFloors = r.state.Floors
+	return c, r.taken
+}
+
+// Synced says that the commit last taken is durable. Only now may the sets of
+// the epochs that it closed be dropped.
+func (r *Replica) Synced() { r.drop(r.takenFloors) }
+
+func (r *Replica) drop(floors Floors) {
+	for e, set := range r.sets {
+		if floors.Closed(e) {
+			set.Free()
+			delete(r.sets, e)
+		}
+	}
+}
+
+// ticket names the commit that covers everything done so far.
+func (r *Replica) ticket() Ticket {
+	if r.Pending() {
+		return r.taken + 1
+	}
+	return r.taken
+}
+
+func (r *Replica) record(e Epoch, digest uint64) {
+	i := slices.IndexFunc(r.batches, func(b Batch) bool { return b.Epoch == e })
+	if i < 0 {
+		i, r.batches = len(r.batches), append(r.batches, Batch{Epoch: e})
+	}
+	r.batches[i].Digests = append(r.batches[i].Digests, digest)
+	r.backlog++
+}
+
+func (r *Replica) set(e Epoch) *digestset.Set {
+	set := r.sets[e]
+	if set == nil {
+		set = new(digestset.Set)
+		r.sets[e] = set
+	}
+	return set
+}
+
+func (r *Replica) find(e Epoch) (int, bool) {
+	return slices.BinarySearchFunc(r.state.Open, e, func(t Terms, e Epoch) int { return t.Epoch.compare(e) })
+}
+
+func (r *Replica) terms(e Epoch) (Terms, bool) {
+	if i, ok := r.find(e); ok {
+		return r.state.Open[i], true
+	}
+	return Terms{}, false
+}
+
+// raise lifts a field of the state to at least v, and reports whether it moved.
+func raise[T ~uint16 | ~uint32 | ~uint64](r *Replica, field *T, v T) bool {
+	if v <= *field {
+		return false
+	}
+	*field, r.dirty = v, true
+	return true
+}
+
+func (r *Replica) random() uint64 {
+	var b [8]byte
+	if _, err := io.ReadFull(r.config.Rand, b[:]); err != nil {
+		panic(err)
+	}
+	return order.Uint64(b[:]) | 1
+}

@@ -1,0 +1,88 @@
+package ledger
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/operator/ledger/core"
+	"larchmere.example/blindlot/internal/server/mirror"
+	"larchmere.example/blindlot/internal/verify/manifest"
+)
+
+// refreshPause is the least time between two fetches that a replica asks for.
+const refreshPause = 50 * time.Millisecond
+
+// Manifests is where a replica learns which epochs are open.
+type Manifests interface {
+	// Latest returns the newest verified manifest, or nil, and a channel that is
+	// closed when there is a newer one.
+	Latest() (*manifest.Manifest, <-chan struct{})
+	// Refresh returns nil once Latest is as new as a live log was at the call.
+	Refresh(context.Context) error
+}
+
+type mirrored struct{ *mirror.Mirror }
+
+func (m mirrored) Latest() (*manifest.Manifest, <-chan struct{}) {
+	changed := m.Changed()
+	if view := m.Mirror.Latest(); view != nil {
+		return view.Manifest(), changed
+	}
+	return nil, changed
+}
+
+// wantManifest has follow ask the log, instead of waiting to be told.
+func (s *server) wantManifest() { offer(s.behind, struct{}{}) }
+
+// follow opens and closes epochs as manifests say, and voids them when it must.
+func (s *server) follow(ctx context.Context, manifests Manifests) error {
+	for {
+		m, changed := manifests.Latest()
+		if m != nil {
+			s.store.with(func(r *core.Replica) { r.Follow(epochsOf(m, s.cfg.Shard.ID)) })
+		}
+		select {
+		case <-changed:
+		case <-s.behind:
+			s.refresh(ctx, manifests)
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (s *server) refresh(ctx context.Context, manifests Manifests) {
+	var mustVoid bool
+	s.store.with(func(r *core.Replica) { mustVoid = r.MustVoid() })
+	fetch, cancel := context.WithTimeout(ctx, voteTimeout)
+	defer cancel()
+	err := manifests.Refresh(fetch)
+	if m, _ := manifests.Latest(); m != nil {
+		s.store.with(func(r *core.Replica) {
+			r.Follow(epochsOf(m, s.cfg.Shard.ID))
+			if mustVoid && err == nil && r.MustVoid() {
+				r.Void(m.Token.Epoch)
+				s.env.Log.Error("two disks of this shard were damaged at once, so its token epochs are void; rotate the token key",
+					"void_through", m.Token.Epoch)
+			}
+		})
+	}
+	_ = sleep.For(ctx, refreshPause)
+}
+
+// epochsOf returns the floors in m, and the epochs that it maps to shard.
+func epochsOf(m *manifest.Manifest, shard uint16) (floors core.Floors, open []core.Terms) {
+	seen := map[core.Kind]bool{}
+	for _, e := range m.Ledger {
+		t := termsOf(e)
+		if kind := t.Epoch.Kind; !seen[kind] || e.Number < floors[kind] {
+			seen[kind], floors[kind] = true, e.Number
+		}
+		if slices.Contains(e.Shards, shard) {
+			open = append(open, t)
+		}
+	}
+	return floors, open
+}

@@ -1,0 +1,99 @@
+package journal
+
+import (
+	"fmt"
+	"slices"
+
+	"larchmere.example/blindlot/internal/operator/ledger/core"
+)
+
+// Complete adds what is durable to the reply to a peer. An error means that the
+// disk has gone bad: the process must stop, and its next run will find the damage.
+func (j *Journal) Complete(req core.Request, reply *core.Reply) error {
+	j.removing.RLock()
+	defer j.removing.RUnlock()
+	j.mu.Lock()
+	from, end := j.resume(req.From)
+	reply.Extract = core.Extract{Facts: j.state.Facts, Head: j.head}
+	last := j.segments[len(j.segments)-1].end.Segment
+	j.mu.Unlock()
+	if req.Step != core.Copy || !reply.Granted {
+		return nil
+	}
+
+	if req.Until.Segment == from.Segment && req.Until.Run == from.Run {
+		end = min(end, req.Until.Offset)
+	}
+	if from.Segment <= req.Until.Segment && from.Offset < end {
+		offset, left := int(from.Offset), int(end-from.Offset)
+		data, err := j.read(from.Segment, offset, min(left, max(j.config.ExtractSize, frameHead)), nil)
+		if size := frameSize(data); err == nil && size > len(data) && size <= left {
+			data, err = j.read(from.Segment, offset, size, nil)
+		}
+		if err != nil {
+			return err
+		}
+		offset, err = openBatches(data, from.Segment, offset, reply.Facts.Floors, func(b core.Batch) {
+			if i := slices.IndexFunc(reply.Batches, func(have core.Batch) bool { return have.Epoch == b.Epoch }); i >= 0 {
+				reply.Batches[i].Digests = append(reply.Batches[i].Digests, b.Digests...)
+			} else {
+				reply.Batches = append(reply.Batches, b)
+			}
+		})
+		if err != nil {
+			return err
+		}
+		from.Offset = uint32(offset)
+	}
+	reply.Next = from
+	reply.Done = from.Segment > req.Until.Segment ||
+		from.Offset >= end && (from.Segment == req.Until.Segment || from.Segment == last)
+	return nil
+}
+
+// resume returns where a peer that holds a history up to p should go on, and the
+// end of that segment. The peer's history and ours are the same as far as p's run
+// goes in both. If we have lost that run, the peer starts again.
+func (j *Journal) resume(p core.Position) (from core.Position, end uint32) {
+	i := len(j.segments) - 1
+	for i >= 0 && (j.segments[i].end.Run != p.Run || j.segments[i].end.Segment > p.Segment) {
+		i--
+	}
+	if i >= 0 {
+		s := j.segments[i].end
+		if s.Segment == p.Segment && p.Offset < s.Offset {
+			return p, s.Offset
+		}
+		if i == len(j.segments)-1 {
+			return s, s.Offset
+		}
+	}
+	s := j.segments[i+1].end
+	return core.Position{Run: s.Run, Segment: s.Segment}, s.Offset
+}
+
+// read returns bytes that are known to be there.
+func (j *Journal) read(segment uint64, offset, n int, buf []byte) ([]byte, error) {
+	data, err := j.config.Disk.Read(segment, offset, n, buf)
+	if err == nil && len(data) < n {
+		err = fmt.Errorf("segment %d of the ledger journal has been cut short", segment)
+	}
+	return data, err
+}
+
+// openBatches passes on the open epochs' digests in data, which holds durable
+// frames from offset on. Only a frame after the first may be cut off by its end.
+func openBatches(data []byte, segment uint64, offset int, floors core.Floors, each func(core.Batch)) (end int, err error) {
+	_, end, err = scan(data, segment, offset, func(c core.Commit) {
+		for _, b := range c.Batches {
+			if !floors.Closed(b.Epoch) {
+				each(b)
+			}
+		}
+	})
+	rest := data[end-offset:]
+	if cutOff := len(rest) < frameHead || frameSize(rest) > len(rest); err == nil && (end == offset || !cutOff) {
+		err = fmt.Errorf("segment %d of the ledger journal is corrupt at byte %d", segment, end)
+	}
+	return end, err
+}

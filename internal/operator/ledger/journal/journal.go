@@ -1,0 +1,211 @@
+// Package journal is a ledger replica's disk: a series of segment files that hold
+// checksummed commits. A segment is filled with zeros ahead of use, so a commit
+// is one overwrite and one data sync. Each run starts a new segment.
+package journal
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"larchmere.example/blindlot/internal/operator/ledger/core"
+	"larchmere.example/blindlot/internal/server/economy"
+)
+
+// Config says whose journal this is.
+type Config struct {
+	Disk  Disk
+	Shard uint16
+	Index int
+	// SegmentSize and ExtractSize, the most that one reply reads beyond its first
+	// frame, are in bytes.
+	SegmentSize, ExtractSize int
+}
+
+// A Journal is open for one run. One goroutine may Append and one Tidy, while
+// any number Complete.
+type Journal struct {
+	config Config
+	run    core.RunID
+
+	// These belong to Append.
+	file File
+	buf  []byte
+	err  error
+
+	// removing is held for reading while a segment is read.
+	removing sync.RWMutex
+
+	mu sync.Mutex
+	// segments has no gaps, and with state and head it says what is durable.
+	segments []segment
+	state    core.State
+	head     core.Position
+	spare    File
+	garbage  []uint64
+}
+
+type segment struct {
+	end core.Position
+	// needs holds floors from which on the segment has no digest of use.
+	needs core.Floors
+}
+
+func (s *segment) note(batches []core.Batch) {
+	for _, b := range batches {
+		s.needs[b.Epoch.Kind] = max(s.needs[b.Epoch.Kind], b.Epoch.Number+1)
+	}
+}
+
+func (s *segment) dead(floors core.Floors) bool {
+	for kind, need := range s.needs {
+		if need > floors[kind] {
+			return false
+		}
+	}
+	return true
+}
+
+// Create makes the journal of a replica of a new shard. It is the only way to an
+// empty journal that does not count as damaged.
+func Create(config Config) error {
+	numbers, err := config.Disk.List()
+	if err != nil {
+		return err
+	}
+	if len(numbers) > 0 {
+		return errors.New("a ledger journal exists already")
+	}
+	config.SegmentSize = 0
+	j := &Journal{config: config, run: 1}
+	return errors.Join(j.begin(1), j.Close())
+}
+
+// begin starts the run's first segment.
+func (j *Journal) begin(number uint64) (err error) {
+	if j.spare, err = j.config.Disk.Allocate(number, j.config.SegmentSize); err != nil {
+		return err
+	}
+	if err := j.append(number, core.Commit{Mark: j.state.Marks[j.config.Index]}); err != nil {
+		return err
+	}
+	j.head = j.segments[len(j.segments)-1].end
+	return nil
+}
+
+// Append makes c durable. After an error nobody knows what the disk holds: the
+// journal takes no more, and the process must stop.
+func (j *Journal) Append(c core.Commit) error {
+	if j.err == nil {
+		j.err = j.append(j.segments[len(j.segments)-1].end.Segment+1, c)
+	}
+	return j.err
+}
+
+// append writes c to the last segment, or begins segment next with it.
+func (j *Journal) append(next uint64, c core.Commit) error {
+	state := j.state
+	if c.State != nil {
+		state = *c.State
+	}
+	state.Marks[j.config.Index] = c.Mark
+	h := header{shard: j.config.Shard, index: uint8(j.config.Index), run: j.run}
+	var last segment
+	if n := len(j.segments); n > 0 {
+		last = j.segments[n-1]
+	}
+	dead, worthDropping := 0, false
+	for ; dead < len(j.segments) && j.segments[dead].dead(state.Floors); dead++ {
+		worthDropping = worthDropping || j.segments[dead].needs != core.Floors{}
+	}
+	j.mu.Lock()
+	spare := j.spare
+	j.mu.Unlock()
+
+	// Without a spare the segment just grows, which is slower but never waits.
+	// A header is the only place that names the first segment needed, so
+	// dropping segments takes a new one too.
+	full := int(last.end.Offset) >= j.config.SegmentSize-j.config.SegmentSize/64
+	roll := spare != nil && (j.file == nil || full || worthDropping)
+	file := j.file
+	if roll {
+		h.first, h.previous = next-uint64(len(j.segments)-dead), last.end
+		file, last, c.State = spare, segment{end: core.Position{Run: j.run, Segment: next}}, &state
+	}
+	j.buf = encodeFrame(j.buf, last.end.Segment, int(last.end.Offset), h, c)
+	if _, err := file.WriteAt(j.buf, int64(last.end.Offset)); err != nil {
+		return fmt.Errorf("writing the ledger journal: %w", err)
+	}
+	// The commit point. A crash before it leaves all, part or none of a frame
+	// that nobody was told of, and Open keeps it or drops it whole.
+	if err := file.Sync(); err != nil {
+		return fmt.Errorf("syncing the ledger journal: %w", err)
+	}
+	last.end.Offset += uint32(len(j.buf))
+	last.note(c.Batches)
+
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.state = state
+	if len(c.Batches) > 0 {
+		j.head = last.end
+	}
+	if !roll {
+		j.segments[len(j.segments)-1] = last
+		return nil
+	}
+	for _, s := range j.segments[:dead] {
+		j.garbage = append(j.garbage, s.end.Segment)
+	}
+	j.segments = append(j.segments[dead:], last)
+	old := j.file
+	j.file, j.spare = spare, nil
+	if old != nil {
+		return old.Close()
+	}
+	return nil
+}
+
+// Tidy does the slow work that commits should not wait for: it removes segments
+// that are no longer needed, and makes the next one ready.
+func (j *Journal) Tidy() error {
+	j.mu.Lock()
+	garbage, ready, next := j.garbage, j.spare != nil, j.segments[len(j.segments)-1].end.Segment+1
+	// A few at a time, so that the spare is never long in coming.
+	garbage = garbage[:min(len(garbage), 16)]
+	j.garbage = j.garbage[len(garbage):]
+	j.mu.Unlock()
+	for _, number := range garbage {
+		j.removing.Lock()
+		err := j.config.Disk.Remove(number)
+		j.removing.Unlock()
+		if err != nil {
+			return err
+		}
+	}
+	if ready {
+		return nil
+	}
+	var spare File
+	err := economy.Blocking(func() (err error) {
+		spare, err = j.config.Disk.Allocate(next, j.config.SegmentSize)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.spare = spare
+	return nil
+}
+
+// Close closes the journal's files, once nothing else uses it.
+func (j *Journal) Close() (err error) {
+	for _, f := range []File{j.file, j.spare} {
+		if f != nil {
+			err = errors.Join(err, f.Close())
+		}
+	}
+	return err
+}

@@ -1,0 +1,278 @@
+package journal
+
+import (
+	"bytes"
+	"crypto/rand"
+	"flag"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+
+	"larchmere.example/blindlot/internal/operator/ledger/core"
+)
+
+var write = flag.String("write-fixture", "", "write the sample journal to this folder")
+
+var (
+	five, six = core.Epoch{Number: 5}, core.Epoch{Number: 6}
+	day       = core.Epoch{Kind: core.Quota, Number: 20823}
+	sample    = core.State{
+		Facts: core.Facts{
+			Floors: core.Floors{5, 20823}, VoidBelow: 3,
+			Generations: [3]uint16{0, 0, 2}, Marks: [3]core.Mark{11, 0, 13},
+			Open: []core.Terms{{Epoch: five, Map: 55}, {Epoch: six, DigestKey: 1, Map: 66}, {Epoch: day, Map: 77}},
+		},
+		Copied: [3]core.Position{{Run: 21, Segment: 4, Offset: 900}, {}, {Run: 23, Segment: 9}},
+	}
+)
+
+func configOf(dir string) Config {
+	return Config{Disk: Dir(dir), Shard: 7, Index: 1, SegmentSize: 2048, ExtractSize: 512}
+}
+
+func open(t testing.TB, dir string) (*Journal, *core.Replica, string) {
+	t.Helper()
+	r := core.New(core.Config{Index: 1, Rand: rand.Reader})
+	j, why, err := Open(configOf(dir), r)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { j.Close() })
+	return j, r, why
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func commit(e core.Epoch, first, n int) core.Commit {
+	b := core.Batch{Epoch: e}
+	for i := range n {
+		b.Digests = append(b.Digests, uint64(first+i+1)*0x9e3779b97f4a7c15)
+	}
+	return core.Commit{Mark: core.Mark(first + n), Batches: []core.Batch{b}}
+}
+
+// writeSample writes 300 digests of epoch five, 10 of the day and 200 of six.
+func writeSample(t testing.TB, dir string) *Journal {
+	must(t, Create(configOf(dir)))
+	j, _, _ := open(t, dir)
+	must(t, j.Append(core.Commit{State: &sample}))
+	for i := range 30 {
+		must(t, j.Append(commit(five, 10*i, 10)))
+		must(t, j.Tidy())
+	}
+	must(t, j.Append(commit(day, 300, 10)))
+	must(t, j.Append(commit(six, 310, 200)))
+	return j
+}
+
+func copyOfFixture(t testing.TB) string {
+	dir := t.TempDir()
+	must(t, os.CopyFS(dir, os.DirFS("testdata/v1")))
+	return dir
+}
+
+func TestVersion1StaysReadable(t *testing.T) {
+	fresh := t.TempDir()
+	if *write != "" {
+		fresh = *write
+	}
+	writeSample(t, fresh)
+	want := sample
+	want.Marks[1] = 510
+	for _, dir := range []string{copyOfFixture(t), t.TempDir()} {
+		if entries, _ := os.ReadDir(dir); len(entries) == 0 {
+			must(t, os.CopyFS(dir, os.DirFS(fresh)))
+		}
+		_, r, why := open(t, dir)
+		if why != "" || !reflect.DeepEqual(r.State(), want) {
+			t.Errorf("damage %q, state %+v", why, r.State())
+		}
+		if got := [3]int{r.Held(five), r.Held(day), r.Held(six)}; got != [3]int{300, 10, 200} {
+			t.Errorf("holds %v", got)
+		}
+	}
+}
+
+// memory is a Disk that can only be read, for tests that need many.
+type memory struct {
+	Disk
+	files map[uint64][]byte
+}
+
+func (m memory) Read(segment uint64, _, _ int, _ []byte) ([]byte, error) {
+	return m.files[segment], nil
+}
+
+func fixtureFiles(t testing.TB) (numbers []uint64, files map[uint64][]byte) {
+	numbers, err := Dir("testdata/v1").List()
+	must(t, err)
+	files = map[uint64][]byte{}
+	for _, n := range numbers {
+		files[n], err = Dir("testdata/v1").Read(n, 0, -1, nil)
+		must(t, err)
+	}
+	return numbers, files
+}
+
+func check(numbers []uint64, files map[uint64][]byte) (*Journal, map[core.Epoch]int, error) {
+	j := &Journal{config: Config{Disk: memory{files: files}, Shard: 7, Index: 1}}
+	counts, err := j.check(numbers)
+	return j, counts, err
+}
+
+func TestEveryFlippedByteIsDamage(t *testing.T) {
+	numbers, files := fixtureFiles(t)
+	j, _, err := check(numbers, files)
+	must(t, err)
+	for _, s := range j.segments {
+		data := files[s.end.Segment]
+		for at := range s.end.Offset {
+			data[at] ^= 1 << (at % 8)
+			if _, _, err := check(numbers, files); reflect.TypeOf(err) != reflect.TypeFor[damage]() {
+				t.Fatalf("segment %d, byte %d: got %v", s.end.Segment, at, err)
+			}
+			data[at] ^= 1 << (at % 8)
+		}
+	}
+}
+
+// Power loss on every replica at once must not look like three damaged disks.
+func TestAnUnfinishedWriteIsDroppedWhole(t *testing.T) {
+	numbers, files := fixtureFiles(t)
+	j, _, err := check(numbers, files)
+	must(t, err)
+	end := j.segments[len(j.segments)-1].end
+	whole := files[end.Segment]
+	start := int(end.Offset) - len(encodeFrame(nil, 0, 1, header{}, commit(six, 310, 200)))
+	try := func(what string, at int, data []byte) {
+		files[end.Segment] = data
+		if _, counts, err := check(numbers, files); err != nil || counts[six] != 0 || counts[day] != 10 {
+			t.Fatalf("%s %d: got %v, %v", what, at, counts, err)
+		}
+	}
+	for at := start; at < int(end.Offset); at++ {
+		try("cut at", at, whole[:at])
+	}
+	for at := start / sector * sector; at < int(end.Offset); at += sector {
+		data := bytes.Clone(whole)
+		clear(data[max(at, start):min(at+sector, len(data))])
+		try("lost the sector at", at, data)
+	}
+}
+
+func TestDamageIsRememberedAndTrustsNoCopy(t *testing.T) {
+	dir := copyOfFixture(t)
+	must(t, os.Remove(Dir(dir).path(2)))
+	for _, want := range []string{"segment 2 is missing", ""} {
+		_, r, why := open(t, dir)
+		if s := r.State(); why != want || !s.Damaged || s.Copied != [3]core.Position{} || r.Held(six) != 0 || s.Floors != sample.Floors {
+			t.Errorf("damage %q, state %+v", why, s)
+		}
+	}
+}
+
+func TestForeignFoldersAreLeftAlone(t *testing.T) {
+	dir := copyOfFixture(t)
+	if err := Create(configOf(dir)); err == nil {
+		t.Error("created a journal over another")
+	}
+	other := configOf(dir)
+	other.Shard++
+	if _, _, err := Open(other, core.New(core.Config{Rand: rand.Reader})); err == nil || !strings.Contains(err.Error(), "shard 7") {
+		t.Errorf("another shard's folder: %v", err)
+	}
+
+	later := encodeFrame(nil, 9, 0, header{}, core.Commit{State: &sample})
+	later[frameHead+len(magic)]++
+	order.PutUint32(later[len(later)-4:], checksum(9, 0, later[:len(later)-4]))
+	must(t, os.WriteFile(Dir(dir).path(9), later, 0o600))
+	if _, _, err := Open(configOf(dir), core.New(core.Config{Rand: rand.Reader})); err == nil || !strings.Contains(err.Error(), "format") {
+		t.Errorf("a later version's folder: %v", err)
+	}
+}
+
+func TestClosedEpochsLeaveTheDisk(t *testing.T) {
+	dir := t.TempDir()
+	j := writeSample(t, dir)
+	closed := sample
+	closed.Floors[core.Tokens], closed.Open = 6, sample.Open[1:]
+	must(t, j.Tidy())
+	must(t, j.Append(core.Commit{State: &closed}))
+	must(t, j.Tidy())
+	if left, _ := filepath.Glob(filepath.Join(dir, "00000000000[12].*")); len(left) > 0 {
+		t.Errorf("still there: %v", left)
+	}
+	if _, r, why := open(t, dir); why != "" || r.Held(five) != 0 || r.Held(six) != 200 || r.Held(day) != 10 {
+		t.Errorf("damage %q; holds %d, %d and %d", why, r.Held(five), r.Held(six), r.Held(day))
+	}
+}
+
+func TestACopyIsIncrementalAndChecked(t *testing.T) {
+	dir := t.TempDir()
+	j := writeSample(t, dir)
+	copyFrom := func(from core.Position) (n int, next core.Position, err error) {
+		for reply := (core.Reply{Granted: true}); !reply.Done && err == nil; from = reply.Next {
+			err = j.Complete(core.Request{Step: core.Copy, From: from, Until: j.head}, &reply)
+			for _, b := range reply.Batches {
+				n += len(b.Digests)
+			}
+		}
+		return n, from, err
+	}
+	n, at, err := copyFrom(core.Position{})
+	if n != 510 || err != nil {
+		t.Fatalf("copied %d: %v", n, err)
+	}
+	j, _, _ = open(t, dir)
+	must(t, j.Append(commit(six, 510, 3)))
+	if n, _, err := copyFrom(at); n != 3 || err != nil {
+		t.Errorf("after a restart, copied %d: %v", n, err)
+	}
+	at.Run++
+	if n, _, err := copyFrom(at); n != 513 || err != nil {
+		t.Errorf("from another history, copied %d: %v", n, err)
+	}
+
+	data, err := os.ReadFile(Dir(dir).path(2))
+	must(t, err)
+	data[700] ^= 1
+	must(t, os.WriteFile(Dir(dir).path(2), data, 0o600))
+	if _, _, err := copyFrom(core.Position{}); err == nil {
+		t.Error("a corrupt record was served")
+	}
+}
+
+func TestAFailedWriteIsFinal(t *testing.T) {
+	j := writeSample(t, t.TempDir())
+	must(t, j.Append(commit(six, 599, 1))) // begins the spare
+	file := j.file
+	j.file, _ = os.Open(os.DevNull) // cannot be written
+	first := j.Append(commit(six, 600, 1))
+	j.file.Close()
+	j.file = file
+	if second := j.Append(commit(six, 601, 1)); first == nil || second == nil {
+		t.Errorf("got %v, then %v", first, second)
+	}
+}
+
+func FuzzSegment(f *testing.F) {
+	_, files := fixtureFiles(f)
+	f.Add(files[2], false)
+	f.Add(files[2][frameHead:frameSize(files[2])-4], true)
+	f.Fuzz(func(t *testing.T, data []byte, frame bool) {
+		if frame { // takes the fuzzer past the checksum
+			data = append(order.AppendUint32(order.AppendUint32(nil, ^uint32(len(data))), uint32(len(data))), data...)
+			data = order.AppendUint32(data, checksum(2, 0, data))
+		}
+		if j, _, err := check([]uint64{2}, map[uint64][]byte{2: data}); err == nil && int(j.segments[0].end.Offset) > len(data) {
+			t.Errorf("%d bytes end at %d", len(data), j.segments[0].end.Offset)
+		}
+	})
+}

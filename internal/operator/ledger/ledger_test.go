@@ -1,0 +1,329 @@
+package ledger_test
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/operator/ledger"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/testkit/ledgertest"
+	"larchmere.example/blindlot/internal/testkit/mtlstest"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+func epoch(number uint32, shards ...uint16) manifest.LedgerEpoch {
+	return manifest.LedgerEpoch{Kind: manifest.Tokens, Number: number, Shards: shards}
+}
+
+var (
+	first, second = epoch(1, 0), epoch(2, 0)
+	today         = manifest.LedgerEpoch{Kind: manifest.Quota, Number: 20823, Shards: []uint16{0}}
+)
+
+// listing returns a manifest that issues under the first epoch given.
+func listing(epochs ...manifest.LedgerEpoch) *manifest.Manifest {
+	return &manifest.Manifest{Token: manifest.TokenKey{Epoch: epochs[0].Number}, Ledger: append(epochs, today)}
+}
+
+type rig struct {
+	*testing.T
+	*ledgertest.Cluster
+	party    *mtlstest.Party
+	log      *ledgertest.Log
+	gateway  *ledger.Client
+	replicas [3]*ledgertest.Replica // of shard 0
+}
+
+func start(t *testing.T, shards int) *rig {
+	t.Parallel()
+	r := &rig{T: t, party: mtlstest.New(t), log: ledgertest.NewLog(listing(first, second))}
+	r.Cluster = ledgertest.Start(t, r.party, shards, r.log)
+	r.gateway, r.replicas = r.connect(mtls.Gateway, r.Client), r.Shards[0]
+	return r
+}
+
+func (r *rig) must(err error) {
+	r.Helper()
+	if err != nil {
+		r.Fatal(err)
+	}
+}
+
+func (r *rig) connect(role mtls.Role, cfg ledger.ClientConfig) *ledger.Client {
+	env := serve.NewEnv("client")
+	env.Log = slog.New(slog.DiscardHandler)
+	c, err := ledger.NewClient(cfg, r.party.Identity(role, "client"), env)
+	r.must(err)
+	r.Cleanup(c.Close)
+	return c
+}
+
+func newToken() (token [32]byte) {
+	rand.Read(token[:])
+	return token
+}
+
+func (r *rig) eventually(what string, holds func() bool) {
+	r.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			r.Fatalf("never %s", what)
+		}
+	}
+}
+
+// spend returns n tokens that were accepted. It waits for the shard if need be.
+func (r *rig) spend(e manifest.LedgerEpoch, n int) (accepted [][32]byte) {
+	r.Helper()
+	for range n {
+		var token [32]byte
+		r.eventually("accepted a new token", func() bool {
+			token = newToken()
+			err := r.gateway.Spend(r.Context(), e, token)
+			if errors.Is(err, problem.TokenSpent) {
+				r.Fatal("a new token counts as spent")
+			}
+			return err == nil
+		})
+		accepted = append(accepted, token)
+	}
+	return accepted
+}
+
+func (r *rig) refuses(c *ledger.Client, e manifest.LedgerEpoch, want error, tokens ...[32]byte) {
+	r.Helper()
+	for _, token := range tokens {
+		r.eventually("got "+want.Error(), func() bool {
+			err := c.Spend(r.Context(), e, token)
+			if err == nil {
+				r.Fatalf("accepted, want %v", want)
+			}
+			return errors.Is(err, want)
+		})
+	}
+}
+
+func (r *rig) restart(replicas ...*ledgertest.Replica) {
+	for _, replica := range replicas {
+		replica.Stop()
+	}
+	for _, replica := range replicas {
+		replica.Start()
+	}
+	for _, replica := range replicas {
+		replica.Await()
+	}
+}
+
+func (r *rig) wipe(replica *ledgertest.Replica) {
+	replica.Stop()
+	r.must(os.RemoveAll(string(replica.Config.DataDir)))
+}
+
+// snapshot returns a function that brings back the replica's disk as it is now.
+func (r *rig) snapshot(replica *ledgertest.Replica) (restore func()) {
+	saved := r.TempDir()
+	replica.Stop()
+	r.must(os.CopyFS(saved, os.DirFS(string(replica.Config.DataDir))))
+	r.restart(replica)
+	return func() {
+		r.wipe(replica)
+		r.must(os.CopyFS(string(replica.Config.DataDir), os.DirFS(saved)))
+	}
+}
+
+func TestARacedTokenIsAcceptedOnce(t *testing.T) {
+	r := start(t, 2)
+	both := epoch(3, 0, 1)
+	r.log.Publish(listing(first, both))
+	r.spend(both, 20)
+	gateways := []*ledger.Client{r.gateway, r.connect(mtls.Gateway, r.Client), r.connect(mtls.Gateway, r.Client)}
+	winners := 0
+	for range 100 {
+		token := newToken()
+		var accepted atomic.Int32
+		var wg sync.WaitGroup
+		for i := range 6 {
+			wg.Go(func() {
+				if gateways[i%3].Spend(t.Context(), both, token) == nil {
+					accepted.Add(1)
+				}
+			})
+		}
+		if wg.Wait(); accepted.Load() > 1 {
+			t.Fatalf("accepted %d times", accepted.Load())
+		}
+		winners += int(accepted.Load())
+	}
+	if winners == 0 {
+		t.Error("no race had a winner")
+	}
+}
+
+// In each case the tokens are on the disks of a and b only, a's disk goes wrong,
+// and the replays go to a and c.
+func TestABadDiskForgetsNothing(t *testing.T) {
+	for name, prepare := range map[string]func(r *rig, a *ledgertest.Replica) (harm func()){
+		"empty": func(r *rig, a *ledgertest.Replica) func() { return func() { r.wipe(a) } },
+		"old":   (*rig).snapshot,
+		"corrupt": func(r *rig, a *ledgertest.Replica) func() {
+			return func() {
+				files, _ := filepath.Glob(filepath.Join(string(a.Config.DataDir), "*2.segment"))
+				data, err := os.ReadFile(files[0])
+				r.must(err)
+				data[600] ^= 4
+				r.must(os.WriteFile(files[0], data, 0o600))
+			}
+		},
+		"replaced": func(r *rig, a *ledgertest.Replica) func() {
+			return func() { r.wipe(a); a.Config.Generation++ }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := start(t, 1)
+			a, b, c := r.replicas[0], r.replicas[1], r.replicas[2]
+			harm := prepare(r, a)
+			c.Stop()
+			tokens := r.spend(first, 30)
+			a.Stop()
+			harm()
+			r.restart(a, b, c)
+			b.Stop()
+			r.spend(first, 1)
+			r.refuses(r.gateway, first, problem.TokenSpent, tokens...)
+		})
+	}
+}
+
+func TestAStartingReplicaWaitsForBothPeers(t *testing.T) {
+	r := start(t, 1)
+	a, c := r.replicas[0], r.replicas[2]
+	c.Stop()
+	a.Stop()
+	a.Start()
+	r.eventually("named the missing peer", func() bool { return strings.Contains(a.Readiness().Error(), c.Config.Name) })
+	r.eventually("became unreachable", func() bool { return !r.gateway.Reachable() })
+	token := newToken()
+	if err := r.gateway.Spend(t.Context(), first, token); !errors.Is(err, ledger.ErrNotTried) || !errors.Is(err, problem.LedgerUnavailable) {
+		t.Fatalf("got %v", err)
+	}
+	r.restart(c)
+	r.spend(first, 1)
+	r.must(r.gateway.Spend(t.Context(), first, token))
+}
+
+func TestTwoDamagedDisksVoidTheEpoch(t *testing.T) {
+	r := start(t, 1)
+	a, b, c := r.replicas[0], r.replicas[1], r.replicas[2]
+	restore := r.snapshot(b)
+	r.restart(c) // now c has seen b further on than the snapshot
+	c.Stop()
+	tokens := r.spend(first, 5)
+	r.wipe(a)
+	restore()
+	r.restart(a, b, c)
+	r.refuses(r.gateway, first, problem.TokenExpired, append(tokens, newToken())...)
+	r.spend(second, 1)
+	r.must(r.connect(mtls.Issuer, r.Client).Spend(t.Context(), today, newToken()))
+}
+
+func TestAReplacedMachineStops(t *testing.T) {
+	r := start(t, 1)
+	a := r.replicas[0]
+	old := a.Config
+	a.Stop()
+	a.Config.Generation, a.Config.DataDir = 1, config.Path(t.TempDir())
+	r.restart(a)
+	a.Stop()
+	a.Config = old
+	a.Start()
+	if err := a.Wait(); err == nil || !strings.Contains(err.Error(), "has been replaced") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAClosedEpochNeverReopens(t *testing.T) {
+	r := start(t, 1)
+	tokens := r.spend(first, 3)
+	r.log.Publish(listing(second))
+	r.eventually("closed", func() bool { return errors.Is(r.gateway.Spend(t.Context(), first, newToken()), problem.TokenExpired) })
+	r.spend(second, 1)
+	r.wipe(r.replicas[0])
+	r.log.Publish(listing(first, second))
+	r.restart(r.replicas[:]...)
+	r.replicas[1].Stop()
+	r.spend(second, 1)
+	r.refuses(r.gateway, first, problem.TokenExpired, append(tokens, newToken())...)
+}
+
+func TestFrozenMirrorsLearnEpochsFromAPeer(t *testing.T) {
+	r := start(t, 1)
+	for _, replica := range r.replicas[:2] {
+		replica.Manifests = ledgertest.NewLog(nil)
+		r.restart(replica)
+	}
+	r.log.Publish(listing(epoch(3, 0)))
+	r.spend(epoch(3, 0), 3)
+}
+
+func TestOtherTermsAreRefused(t *testing.T) {
+	r := start(t, 1)
+	token := r.spend(first, 1)[0]
+	r.refuses(r.gateway, epoch(1, 0, 0), problem.LedgerUnavailable, token, newToken())
+	r.refuses(r.gateway, epoch(9, 0), problem.LedgerUnavailable, token)
+	r.refuses(r.gateway, epoch(1, 5), ledger.ErrNotTried, token)
+	r.refuses(r.gateway, today, problem.LedgerUnavailable, newToken())
+	r.refuses(r.connect(mtls.Issuer, r.Client), first, problem.LedgerUnavailable, newToken())
+	r.refuses(r.connect(mtls.Relay, r.Client), first, problem.LedgerUnavailable, newToken())
+
+	// A gateway with the wrong file would give the token another digest.
+	wrong := r.Client
+	wrong.DigestKeys = []ledger.DigestKey{{File: config.Path(filepath.Join(t.TempDir(), "key"))}}
+	r.must(os.WriteFile(string(wrong.DigestKeys[0].File), []byte(strings.Repeat("07", 32)), 0o600))
+	r.refuses(r.connect(mtls.Gateway, wrong), first, problem.LedgerUnavailable, token)
+}
+
+func TestOneProcessOwnsAFolder(t *testing.T) {
+	r := start(t, 1)
+	cfg := r.replicas[0].Config
+	cfg.Listen = mtlstest.FreeAddr(t)
+	if err := ledger.Serve(t.Context(), cfg, serve.NewEnv("twin"), r.log); err == nil || !strings.Contains(err.Error(), "in use") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestADiskThatTakesNoWritesStopsTheReplica(t *testing.T) {
+	r := start(t, 1)
+	a := r.replicas[0]
+	spare := filepath.Join(string(a.Config.DataDir), "000000000004.segment")
+	r.must(os.Mkdir(spare, 0o700))
+	r.replicas[1].Stop() // so that the token reaches a
+	r.spend(first, 1)
+	r.eventually("made its spare", func() bool {
+		_, err := os.Stat(strings.Replace(spare, "4.segment", "3.segment", 1))
+		return err == nil
+	})
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go func() { // dropping the token's epoch takes a new segment
+		for n := uint32(3); ctx.Err() == nil; n++ {
+			r.log.Publish(listing(epoch(n, 0)))
+			time.Sleep(20 * time.Millisecond)
+		}
+	}()
+	if err := a.Wait(); err == nil || !strings.Contains(err.Error(), "4.segment") {
+		t.Errorf("got %v", err)
+	}
+}

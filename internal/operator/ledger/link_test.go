@@ -1,0 +1,116 @@
+package ledger_test
+
+import (
+	"errors"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+
+	"larchmere.example/blindlot/internal/operator/ledger"
+	"larchmere.example/blindlot/internal/operator/ledger/core"
+	"larchmere.example/blindlot/internal/server/link"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+// A valve passes connections on to a replica. While it is locked, the replica
+// looks paused.
+type valve struct {
+	sync.RWMutex
+	addr string
+}
+
+type valved struct {
+	*valve
+	to io.Writer
+}
+
+func (v valved) Write(p []byte) (int, error) {
+	v.RLock()
+	defer v.RUnlock()
+	return v.to.Write(p)
+}
+
+func (r *rig) valve(target string) *valve {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	r.must(err)
+	r.Cleanup(func() { l.Close() })
+	v := &valve{addr: l.Addr().String()}
+	go func() {
+		for in, err := l.Accept(); err == nil; in, err = l.Accept() {
+			if out, err := net.Dial("tcp", target); err == nil {
+				go func() { io.Copy(valved{v, out}, in); out.Close() }()
+				go func() { io.Copy(valved{v, in}, out); in.Close() }()
+			}
+		}
+	}()
+	return v
+}
+
+func TestPausedReplicas(t *testing.T) {
+	r := start(t, 1)
+	cfg := ledger.ClientConfig{Shards: slices.Clone(r.Client.Shards), DigestKeys: r.Client.DigestKeys}
+	var valves [3]*valve
+	for i := range valves {
+		valves[i] = r.valve(cfg.Shards[0].Replicas[i].Addr)
+		cfg.Shards[0].Replicas[i].Addr = valves[i].addr
+	}
+	r.gateway = r.connect(mtls.Gateway, cfg)
+	tokens := r.spend(first, 20)
+
+	valves[0].Lock()
+	tokens = append(tokens, r.spend(first, 20)...)
+	valves[1].Lock()
+	if err := r.gateway.Spend(t.Context(), first, newToken()); !errors.Is(err, problem.LedgerUnavailable) {
+		t.Errorf("with two replicas paused: %v", err)
+	}
+	r.eventually("became unreachable", func() bool { return !r.gateway.Reachable() })
+	valves[0].Unlock()
+	r.spend(first, 1)
+	r.refuses(r.gateway, first, problem.TokenSpent, tokens...)
+	valves[1].Unlock()
+}
+
+// Votes carry no IDs, so each must meet its own spend however many are under way.
+func TestVotesMeetTheirSpends(t *testing.T) {
+	r := start(t, 1)
+	spent := r.spend(first, 50)
+	var b link.Batch
+	var wg sync.WaitGroup
+	for i := range 3 * core.MaxSpends {
+		e, token, want := first, newToken(), error(nil)
+		switch i % 7 {
+		case 2:
+			token, want = spent[i%len(spent)], problem.TokenSpent
+		case 5:
+			e, want = epoch(0, 0), problem.TokenExpired
+		}
+		wg.Add(1)
+		r.gateway.Start(&b, e, token, func(_ *link.Batch, err error) {
+			defer wg.Done()
+			// A starved machine may time a replica out.
+			if !errors.Is(err, want) && !errors.Is(err, problem.LedgerUnavailable) {
+				t.Errorf("spend %d: got %v, want %v", i, err, want)
+			}
+		})
+	}
+	b.Flush()
+	wg.Wait()
+}
+
+func TestABadMessageEndsOnlyItsLink(t *testing.T) {
+	r := start(t, 1)
+	for name, message := range map[string][]byte{"garbage": {1, 0, 0, 9}, "another shard": core.AppendSpends(nil, 4, nil)} {
+		config := r.party.Identity(mtls.Gateway, "bad").ClientConfig(mtls.Peer{Role: mtls.Ledger})
+		l, err := link.Dial(t.Context(), r.replicas[0].Config.Listen, config, link.Options{
+			Notice: func(*link.Batch, []byte) { t.Errorf("%s was answered", name) },
+		})
+		r.must(err)
+		l.Notify(nil, message)
+		l.Run()
+	}
+	r.replicas[1].Stop()
+	r.spend(first, 1)
+}

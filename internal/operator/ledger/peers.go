@@ -1,0 +1,128 @@
+package ledger
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"runtime"
+	"time"
+
+	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/operator/ledger/core"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+const (
+	// pollInterval paces a voting replica's copying: core.Lag polls take twice
+	// as long as a spend may.
+	pollInterval = 2 * voteTimeout / core.Lag
+	// copyPause leaves the CPU to votes when a voting replica has much to copy.
+	copyPause = 20 * time.Millisecond
+	// retryInterval paces a starting replica whose peer is not there yet.
+	retryInterval = 25 * time.Millisecond
+	peerTimeout   = 10 * time.Second
+)
+
+func (s *server) servePeer(ctx context.Context, caller mtls.Peer, body []byte) ([]byte, error) {
+	from := s.cfg.Shard.index(caller.Name)
+	if from < 0 || from == s.index {
+		return nil, problem.New(problem.Forbidden, "%s is not a peer of %s", caller.Name, s.cfg.Name)
+	}
+	var req core.Request
+	if err := req.Parse(body); err != nil {
+		return nil, err
+	}
+	var reply *core.Reply
+	var ticket core.Ticket
+	s.store.with(func(r *core.Replica) { reply, ticket = r.Serve(from, req) })
+	if err := s.store.await(ctx, ticket); err != nil {
+		return nil, err
+	}
+	if err := s.store.journal.Complete(req, reply); err != nil {
+		offer(s.failed, err)
+		return nil, errStopping
+	}
+	body = reply.Append(nil)
+	s.noteCopy(len(body))
+	return body, nil
+}
+
+// copyFrom takes the replica through its start with one peer, and then keeps it
+// close behind that peer.
+func (s *server) copyFrom(ctx context.Context, peer int) error {
+	endpoint := s.cfg.Shard.Replicas[peer]
+	client := replicaClient(s.id, endpoint)
+	defer client.CloseIdleConnections()
+	for pause, reachable := time.Duration(0), true; sleep.For(ctx, pause) == nil; {
+		progress, err := s.step(ctx, client, peer)
+		if reachable != (err == nil) && ctx.Err() == nil {
+			reachable = err == nil
+			s.env.Log.Info("peer changed", "peer", endpoint.Name, "reachable", reachable, "error", err)
+		}
+		var voting, superseded bool
+		s.store.with(func(r *core.Replica) {
+			voting, superseded = r.Voting(), r.Superseded()
+			if r.MustVoid() {
+				s.wantManifest()
+			}
+		})
+		switch {
+		case superseded:
+			return fmt.Errorf("%s has been replaced: its peers know a higher generation than %d", s.cfg.Name, s.cfg.Generation)
+		case progress == core.Rest && voting:
+			pause = pollInterval
+		case progress == core.Rest:
+			pause = retryInterval
+		case voting:
+			pause = copyPause
+		default:
+			pause = 0
+		}
+	}
+	return nil
+}
+
+// step makes one request of a peer.
+func (s *server) step(ctx context.Context, client *http.Client, peer int) (core.Progress, error) {
+	var req core.Request
+	var ok bool
+	if s.store.with(func(r *core.Replica) { req, ok = r.Ask(peer) }); !ok {
+		return core.Rest, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	body, err := post(ctx, client, s.cfg.Shard.Replicas[peer].URL(peerPath), req.Append(nil), core.MaxReplySize)
+	if err != nil {
+		return core.Rest, err
+	}
+	s.noteCopy(len(body))
+	var reply core.Reply
+	if err := reply.Parse(body); err != nil {
+		return core.Rest, err
+	}
+	for {
+		var progress core.Progress
+		s.store.with(func(r *core.Replica) {
+			was := r.Health()
+			wasVoting := r.Voting()
+			progress = r.Receive(peer, &reply)
+			if was != core.Damaged && r.Health() == core.Damaged {
+				s.env.Log.Warn("the disk is older than a peer has seen it; catching up from both peers")
+			}
+			if !wasVoting && r.Voting() {
+				s.env.Log.Info("caught up with both peers; voting")
+			}
+		})
+		switch progress {
+		case core.ReceiveAgain:
+			runtime.Gosched() // lets waiting votes have the lock
+		case core.ReceiveLater:
+			if sleep.For(ctx, time.Millisecond) != nil {
+				return core.Rest, ctx.Err()
+			}
+		default:
+			return progress, nil
+		}
+	}
+}

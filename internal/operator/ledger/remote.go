@@ -1,0 +1,183 @@
+package ledger
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/operator/ledger/core"
+	"larchmere.example/blindlot/internal/server/link"
+	"larchmere.example/blindlot/internal/server/serve"
+)
+
+// A remote is a client's link to one replica. Ballots come back in the order of
+// the spends, so neither carries an ID, and no spend needs a timer.
+type remote struct {
+	shard    uint16
+	index    int
+	endpoint serve.Endpoint
+	tls      *tls.Config
+	log      *slog.Logger
+
+	voting  atomic.Bool
+	late    atomic.Bool // it has owed an answer for a probeInterval or more
+	changed func()
+	backlog backlog
+
+	mu   sync.Mutex
+	link *link.Link
+	// waiting holds the spends that were sent on link and have no vote yet.
+	waiting []*attempt
+	// ballots counts ballots, and votes their verdicts.
+	ballots, votes int
+	message        []byte
+}
+
+// run keeps a link to the replica until ctx ends.
+func (r *remote) run(ctx context.Context) {
+	for ok := true; ok; ok = sleep.For(ctx, probeInterval) == nil {
+		err := r.connect(ctx)
+		if ctx.Err() != nil {
+			err = nil
+		}
+		r.setVoting(false, err)
+		r.mu.Lock()
+		lost := r.waiting
+		r.link, r.waiting = nil, nil
+		r.mu.Unlock()
+		for _, a := range lost {
+			a.vote(nil, r.index, core.Silent, core.Runs{})
+		}
+	}
+}
+
+func (r *remote) connect(ctx context.Context) error {
+	ctx, hangUp := context.WithCancelCause(ctx)
+	defer hangUp(nil)
+	var ballot core.Ballot
+	dialling, cancel := context.WithTimeout(ctx, voteTimeout)
+	defer cancel()
+	l, err := link.Dial(dialling, r.endpoint.Addr, r.tls, link.Options{Notice: func(b *link.Batch, p []byte) {
+		if ctx.Err() != nil {
+			return // after a bad ballot, later ones would meet the wrong spends
+		}
+		if err := r.receive(b, p, &ballot); err != nil {
+			hangUp(err)
+		}
+	}})
+	if err != nil {
+		return err
+	}
+	r.mu.Lock()
+	r.link = l
+	r.mu.Unlock()
+	go func() {
+		hangUp(r.watch(ctx, l))
+		l.Abort()
+	}()
+	hangUp(l.Run())
+	return context.Cause(ctx)
+}
+
+// watch probes a quiet replica, and returns once the replica has said nothing for voteTimeout,
+// or owed an answer for twice that. That bounds both a spend's wait and the memory held for a
+// paused replica. It counts ticks, so that its own pause is not blamed on another.
+func (r *remote) watch(ctx context.Context, l *link.Link) error {
+	var ballots, owed, late, silent int
+	var seen struct{ ballots, votes int }
+	for first := true; ; first = false {
+		r.mu.Lock()
+		answered := first || r.ballots > ballots && r.votes >= owed
+		waiting := len(r.waiting)
+		if silent++; first || r.ballots > seen.ballots {
+			silent = 0
+		}
+		if !first && silent == 0 {
+			r.backlog.answered(r.votes - seen.votes)
+		}
+		seen.ballots, seen.votes = r.ballots, r.votes
+		if answered {
+			ballots, owed, late = r.ballots, r.votes+len(r.waiting), 0
+		}
+		r.backlog.tick(waiting, late)
+		r.mu.Unlock()
+		if answered && waiting == 0 {
+			l.Notify(nil, core.AppendSpends(nil, r.shard, nil))
+		}
+		r.late.Store(!answered)
+		const patience = int(voteTimeout / probeInterval)
+		if late++; silent >= patience || late > 2*patience {
+			return errors.New("no answer in time")
+		}
+		if sleep.For(ctx, probeInterval) != nil {
+			return nil //nolint:nilerr // being told to stop is no failure
+		}
+	}
+}
+
+// ask gets the replica's vote on a, without waiting for it. b is not nil.
+func (r *remote) ask(b *link.Batch, a *attempt) (sent bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.link == nil || !r.voting.Load() {
+		return false
+	}
+	r.waiting = append(r.waiting, a)
+	r.message = core.AppendSpends(r.message[:0], r.shard, []core.Spend{a.spend})
+	r.link.Notify(b, r.message)
+	return true
+}
+
+func (r *remote) receive(b *link.Batch, p []byte, ballot *core.Ballot) error {
+	if err := ballot.Parse(p); err != nil {
+		return err
+	}
+	n := len(ballot.Verdicts)
+	r.mu.Lock()
+	if n > len(r.waiting) {
+		r.mu.Unlock()
+		return errors.New("more votes than spends")
+	}
+	decided := r.waiting[:n]
+	r.waiting, r.ballots, r.votes = r.waiting[n:], r.ballots+1, r.votes+n
+	r.mu.Unlock()
+	if r.late.Load() {
+		r.late.Store(false)
+	}
+	r.setVoting(ballot.Voting, nil)
+	for i, a := range decided {
+		a.vote(b, r.index, ballot.Verdicts[i], ballot.Runs)
+	}
+	clear(decided)
+	return nil
+}
+
+func (r *remote) setVoting(voting bool, cause error) {
+	if r.voting.Load() == voting {
+		return
+	}
+	r.voting.Store(voting)
+	r.changed()
+	r.log.Info("ledger replica changed", "replica", r.endpoint.Name, "voting", voting, "error", cause)
+}
+
+// Stalled reports whether no shard has two replicas that vote and are prompt. It
+// is so well before Reachable turns false, and also while the disks are only slow.
+func (c *Client) Stalled() bool {
+	for _, s := range c.shards {
+		prompt := 0
+		for _, r := range s.remotes {
+			if r.voting.Load() && !r.late.Load() {
+				prompt++
+			}
+		}
+		if prompt >= 2 {
+			return false
+		}
+	}
+	return true
+}

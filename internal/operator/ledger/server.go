@@ -1,0 +1,136 @@
+package ledger
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"larchmere.example/blindlot/internal/operator/ledger/core"
+	"larchmere.example/blindlot/internal/server/mirror"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/serve"
+)
+
+const (
+	peerPath = "/v1/peer"
+	// StatusPath gives an operator the replica's Status, as JSON.
+	StatusPath = "/v1/status"
+)
+
+// A server is one running replica.
+type server struct {
+	cfg     Config
+	env     serve.Env
+	id      *mtls.Identity
+	index   int
+	store   *store
+	metrics metrics
+	// behind asks for a fresh manifest.
+	behind chan struct{}
+	// bulk says that a large copy is under way.
+	bulk chan struct{}
+	// failed takes an error that a request has met and that stops the replica.
+	failed chan error
+}
+
+// Run runs a replica until ctx ends. It ends with an error, and must then be
+// started anew, if the outcome of a write is unknown or the disk has gone bad.
+// It takes the process to be its own, and sets GOMAXPROCS.
+func Run(ctx context.Context, cfg Config, env serve.Env) error {
+	if err := cfg.Validate(); err != nil {
+		return err
+	}
+	id, err := mtls.Load(cfg.TLS)
+	if err != nil {
+		return err
+	}
+	log, err := mirror.New(cfg.Mirror, id, cfg.DataDir, env)
+	if err != nil {
+		return err
+	}
+	g, ctx := errgroup.WithContext(ctx)
+	g.Go(func() error { return log.Run(ctx) })
+	g.Go(func() error { return ServeAlone(ctx, cfg, env, mirrored{log}) })
+	return g.Wait()
+}
+
+// ServeAlone is Run with another source of manifests than the log.
+func ServeAlone(ctx context.Context, cfg Config, env serve.Env, manifests Manifests) error {
+	return run(ctx, cfg, env, manifests, true)
+}
+
+// Serve is ServeAlone for a replica that shares its process.
+func Serve(ctx context.Context, cfg Config, env serve.Env, manifests Manifests) error {
+	return run(ctx, cfg, env, manifests, false)
+}
+
+func run(ctx context.Context, cfg Config, env serve.Env, manifests Manifests, alone bool) (err error) {
+	if err := cfg.validateReplica(); err != nil {
+		return err
+	}
+	s := &server{
+		cfg: cfg, env: env, index: cfg.Shard.index(cfg.Name),
+		behind: make(chan struct{}, 1), bulk: make(chan struct{}, 1), failed: make(chan error, 1),
+	}
+	if s.id, err = mtls.Load(cfg.TLS); err != nil {
+		return err
+	}
+	if want := (mtls.Peer{Role: mtls.Ledger, Name: cfg.Name}); s.id.Self() != want {
+		return fmt.Errorf("the certificate is for %s, not %s", s.id.Self().ServerName(), want.ServerName())
+	}
+	began := time.Now()
+	if s.store, err = openStore(cfg, env.Log); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.store.close()) }()
+	env.Log.Info("journal loaded", "took", time.Since(began).String())
+	s.observe()
+
+	// The disk outlives the listener, whose last requests wait for it.
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	disk, stopDisk := context.WithCancel(context.WithoutCancel(ctx))
+	var g errgroup.Group
+	start := func(job func() error) {
+		g.Go(func() error {
+			defer stop()
+			return job()
+		})
+	}
+	start(func() error { return s.store.commit(disk) })
+	start(func() error { return s.store.tidy(ctx) })
+	start(func() error { return s.follow(ctx, manifests) })
+	if alone {
+		start(func() error { return s.scaleProcessors(ctx) })
+	}
+	for peer := range core.Replicas {
+		if peer != s.index {
+			start(func() error { return s.copyFrom(ctx, peer) })
+		}
+	}
+	start(func() error {
+		defer stopDisk()
+		return serve.Links(ctx, cfg.Listen, s.id.ServerConfig(), s.handler(), func(conn *tls.Conn) { s.serveSpender(ctx, conn) })
+	})
+	start(func() error {
+		select {
+		case err := <-s.failed:
+			return err
+		case <-ctx.Done():
+			return nil
+		}
+	})
+	return g.Wait()
+}
+
+func (s *server) handler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("POST "+peerPath, mtls.Allow(exchange(core.MaxRequestSize, s.servePeer), mtls.Ledger))
+	mux.Handle("GET "+StatusPath, mtls.Allow(http.HandlerFunc(s.serveStatus), mtls.Operator))
+	return mux
+}

@@ -1,0 +1,167 @@
+package sim
+
+import (
+	"slices"
+
+	"larchmere.example/blindlot/internal/operator/ledger/core"
+)
+
+// faults each hit the replica given.
+var faults = []func(*world, int){
+	(*world).crash, (*world).powerLoss, (*world).blackout, (*world).failingDisk,
+	(*world).emptyDisk, (*world).oldDisk, (*world).corruptDisk, (*world).replace, (*world).cut, (*world).rotate,
+}
+
+type snapshot struct {
+	disk *disk
+	mark core.Mark
+}
+
+// A damage to a disk can be found if it is evident, as an empty disk is, or while
+// a witness, who saw the disk further on, keeps its own.
+type damage struct {
+	evident   bool
+	witnesses []*machine
+}
+
+func (w *world) all() []*machine {
+	return slices.DeleteFunc(slices.Concat(w.machines[:], w.replaced[:]), func(m *machine) bool { return m == nil })
+}
+
+// mayDamage reports whether the promise still holds if replica i suffers d, and if
+// so notes that it has. It holds for one damaged replica at a time, and for more
+// if each can be found.
+func (w *world) mayDamage(i int, d *damage) bool {
+	victim, others := w.machines[i], false
+	findable := func(d *damage) bool {
+		return d.evident || slices.ContainsFunc(d.witnesses, func(m *machine) bool { return m != victim })
+	}
+	allFindable := findable(d)
+	for _, m := range w.all() {
+		if m.index == i || m.damage == nil {
+			continue
+		}
+		others, allFindable = true, allFindable && findable(m.damage)
+		// Only two disks keep out a replaced machine that is still running.
+		if w.replaced[core.Replicas-i-m.index] != nil {
+			return false
+		}
+	}
+	if others && (!allFindable || !w.weather.allowTwoDamaged) {
+		return false
+	}
+	for _, m := range w.all() {
+		if m.damage != nil {
+			m.damage.witnesses = slices.DeleteFunc(m.damage.witnesses, func(m *machine) bool { return m == victim })
+		}
+	}
+	w.twoDamaged = w.twoDamaged || others
+	w.damages++
+	return true
+}
+
+func (w *world) crash(i int) {
+	m := w.machines[i]
+	if w.replaced[i] != nil && w.chance(0.5) {
+		m = w.replaced[i]
+	}
+	w.story("%d: replica %d, generation %d, crashes", w.now, i, m.generation)
+	m.kill()
+}
+
+func (w *world) powerLoss(i int) {
+	w.story("%d: replica %d loses power", w.now, i)
+	m := w.machines[i]
+	m.kill()
+	m.disk = m.disk.afterPowerLoss()
+}
+
+// blackout cuts all power, and may bring one replica back with an old disk.
+func (w *world) blackout(i int) {
+	for replica := range core.Replicas {
+		w.powerLoss(replica)
+	}
+	if w.chance(0.3) {
+		w.oldDisk(i)
+	}
+}
+
+// failingDisk stops the process inside a write, a sync or its next start.
+func (w *world) failingDisk(i int) {
+	if w.machines[i].disk.fuse = 1 + w.IntN(6); w.chance(0.3) {
+		w.crash(i)
+	}
+}
+
+func (w *world) swapDisk(i int, what string, d *damage, disk *disk) {
+	if !w.calm && w.mayDamage(i, d) {
+		w.story("%d: replica %d gets %s disk", w.now, i, what)
+		m := w.machines[i]
+		m.kill()
+		m.disk, m.damage, m.marks = disk, d, [core.Replicas]core.Mark{}
+	}
+}
+
+func (w *world) emptyDisk(i int) { w.swapDisk(i, "an empty", &damage{evident: true}, newDisk(w.Rand)) }
+
+func (w *world) corruptDisk(i int) {
+	// If the bit is in a segment that is no longer needed, nothing is lost.
+	if m := w.machines[i]; m.damage == nil {
+		if disk := m.disk.afterPowerLoss(); disk.flipBit() {
+			w.swapDisk(i, "a corrupt", &damage{evident: true}, disk)
+		}
+	}
+}
+
+func (w *world) takeSnapshots() {
+	if m := w.machines[w.IntN(core.Replicas)]; m.process != nil && m.damage == nil && m.process.synced > 0 && w.chance(0.15) {
+		m.snapshots = append(m.snapshots, snapshot{m.disk.afterPowerLoss(), m.marks[m.index]})
+	}
+}
+
+func (w *world) oldDisk(i int) {
+	if len(w.machines[i].snapshots) == 0 {
+		return
+	}
+	old, d := pick(w, w.machines[i].snapshots...), &damage{}
+	for _, m := range w.machines {
+		if m.index != i && m.damage == nil && w.replaced[m.index] == nil && m.marks[i] > old.mark {
+			d.witnesses = append(d.witnesses, m)
+		}
+	}
+	w.swapDisk(i, "an old", d, old.disk.afterPowerLoss())
+}
+
+// replace starts a new machine, and often leaves the old one running.
+func (w *world) replace(i int) {
+	d, old := &damage{evident: true}, w.machines[i]
+	// With both peers damaged, nobody would be left to keep the old machine out.
+	if w.machines[(i+1)%3].damage != nil && w.machines[(i+2)%3].damage != nil || !w.mayDamage(i, d) {
+		return
+	}
+	w.replaced[i].retire()
+	if w.replaced[i] = old; w.chance(0.2) {
+		old.retire()
+	}
+	w.story("%d: replica %d is replaced; the old machine is off: %v", w.now, i, old.retired)
+	w.machines[i] = w.newMachine(i, old.generation+1)
+	w.machines[i].damage = d
+	w.machines[i].start()
+	if w.chance(0.5) { // the only peer to know of the new machine forgets it
+		told, untold := (i+1)%core.Replicas, (i+2)%core.Replicas
+		w.cutUntil[i][untold] = w.now + w.IntN(150)
+		w.after(5+w.IntN(60), func() { w.emptyDisk(told) })
+	}
+}
+
+// cut loses all that replica i asks of one peer, for a while.
+func (w *world) cut(i int) {
+	peer := (i + 1 + w.IntN(2)) % core.Replicas
+	w.cutUntil[i][peer] = w.now + w.IntN(150)
+	w.story("%d: replica %d cannot reach %d until %d", w.now, i, peer, w.cutUntil[i][peer])
+}
+
+func (w *world) rotate(int) {
+	w.issuing++
+	w.story("%d: epoch %d", w.now, w.issuing)
+}

@@ -1,0 +1,266 @@
+package sim
+
+import (
+	"errors"
+
+	"larchmere.example/blindlot/internal/operator/ledger/core"
+	"larchmere.example/blindlot/internal/operator/ledger/journal"
+)
+
+// A machine is a disk, and the process that runs on it if there is one.
+type machine struct {
+	w          *world
+	index      int
+	generation uint16
+	disk       *disk
+	process    *process
+	retired    bool
+
+	// marks are the highest that are durable here.
+	marks     [core.Replicas]core.Mark
+	snapshots []snapshot
+	// damage is nil unless the disk has lost something and not yet made up for it.
+	damage *damage
+}
+
+// A process does what package ledger does around a replica, one step an event.
+type process struct {
+	*machine
+	replica *core.Replica
+	journal *journal.Journal
+
+	committing bool
+	synced     core.Ticket
+	held       []held
+	// turn counts each peer's requests, so that only the newest one's timer acts.
+	turn [core.Replicas]int
+}
+
+// A held message waits for its commit.
+type held struct {
+	ticket  core.Ticket
+	release func()
+}
+
+func (w *world) newMachine(index int, generation uint16) *machine {
+	return &machine{w: w, index: index, generation: generation, disk: newDisk(w.Rand)}
+}
+
+func (m *machine) journalConfig() journal.Config {
+	return journal.Config{Disk: m.disk, Index: m.index, SegmentSize: m.w.weather.segmentSize, ExtractSize: m.w.weather.extractSize}
+}
+
+func (m *machine) create() { m.w.must(journal.Create(m.journalConfig())) }
+
+func (m *machine) start() {
+	if m.process != nil || m.retired {
+		return
+	}
+	w := m.w
+	w.starts++
+	p := &process{machine: m, replica: core.New(core.Config{
+		Index: m.index, Generation: m.generation, KeyChecks: map[uint16]uint64{0: 0}, Rand: w.source,
+	})}
+	m.process = p
+	var why string
+	var err error
+	if p.journal, why, err = journal.Open(m.journalConfig(), p.replica); !p.survives(err) {
+		return
+	}
+	w.story("%d: replica %d, generation %d, starts run %x %s", w.now, m.index, m.generation, p.replica.Run()>>48, why)
+	if why != "" && m.damage == nil {
+		w.fail("false alarm: replica %d: %s", m.index, why)
+	}
+	for peer := range core.Replicas {
+		if peer != m.index {
+			p.ask(peer)
+		}
+	}
+	p.chores()
+}
+
+// kill ends the process and keeps its unsynced writes. It is restarted later.
+func (m *machine) kill() {
+	if m.process != nil {
+		m.process.replica.Close()
+		m.process = nil
+		m.w.after(1+m.w.IntN(m.w.weather.downTime), m.start)
+	}
+}
+
+func (m *machine) retire() {
+	if m != nil {
+		m.retired = true
+		m.kill()
+	}
+}
+
+// survives stops the process at a disk's failure.
+func (p *process) survives(err error) bool {
+	if err == nil {
+		return true
+	}
+	if !errors.Is(err, errDisk) {
+		p.w.must(err)
+	}
+	p.w.story("%d: replica %d stops: %v", p.w.now, p.index, err)
+	p.kill()
+	if p.w.chance(0.5) {
+		p.disk = p.disk.afterPowerLoss()
+	}
+	return false
+}
+
+// after runs f later, if the process is still alive.
+func (p *process) after(ticks int, f func()) {
+	p.w.after(ticks, func() {
+		if p.process == p {
+			f()
+		}
+	})
+}
+
+// chores tidies, follows a mirror that may lag far behind, and voids.
+func (p *process) chores() {
+	w := p.w
+	p.replica.Follow(manifest(pick(w, w.issuing, 1+w.Uint32N(w.issuing))))
+	if p.replica.MustVoid() {
+		w.story("%d: replica %d voids through epoch %d", w.now, p.index, w.issuing)
+		if w.voids++; !w.twoDamaged {
+			w.fail("false alarm: replica %d voids, though disks were damaged one at a time", p.index)
+		}
+		p.replica.Void(w.issuing)
+		if w.chance(0.7) {
+			w.issuing++
+		}
+	}
+	if p.replica.Superseded() && w.chance(0.2) {
+		p.retire()
+	} else if p.survives(p.journal.Tidy()) {
+		p.commit()
+		p.after(1+w.IntN(20), p.chores)
+	}
+}
+
+// commit takes, writes and reports a commit in three events.
+func (p *process) commit() {
+	if p.committing || !p.replica.Pending() {
+		return
+	}
+	p.committing = true
+	p.after(1, func() {
+		c, ticket := p.replica.Take()
+		voting := p.replica.Voting()
+		p.after(1+p.w.IntN(p.w.weather.diskTime), func() {
+			if !p.survives(p.journal.Append(c)) {
+				return
+			}
+			if c.State != nil {
+				p.marks = c.State.Marks
+			}
+			if p.marks[p.index] = c.Mark; voting {
+				p.damage = nil
+			}
+			p.replica.Synced()
+			p.synced, p.committing = ticket, false
+			waiting := p.held
+			p.held = nil
+			for _, h := range waiting {
+				p.hold(h.ticket, h.release)
+			}
+			p.commit()
+		})
+	})
+}
+
+func (p *process) hold(ticket core.Ticket, release func()) {
+	if ticket <= p.synced {
+		release()
+		return
+	}
+	p.held = append(p.held, held{ticket, release})
+}
+
+func (p *process) vote(request []byte, deliver func(core.Ballot)) {
+	_, spends, err := core.ParseSpends(request, nil)
+	p.w.must(err)
+	var ballot core.Ballot
+	p.hold(p.replica.Vote(spends, &ballot), func() {
+		var got core.Ballot
+		p.w.must(got.Parse(ballot.Append(nil)))
+		p.w.send(func() { deliver(got) })
+	})
+	p.commit()
+}
+
+func (p *process) askAfter(ticks, peer int) {
+	p.turn[peer]++
+	turn := p.turn[peer]
+	p.after(ticks, func() {
+		if p.turn[peer] == turn {
+			p.ask(peer)
+		}
+	})
+}
+
+func (p *process) ask(peer int) {
+	req, ok := p.replica.Ask(peer)
+	if !ok {
+		p.askAfter(2, peer)
+		return
+	}
+	p.askAfter(pick(p.w, 10, 30, 150), peer) // the time-out
+	if p.w.now < p.w.cutUntil[p.index][peer] {
+		return
+	}
+	request, asker := req.Append(nil), p.machine
+	if req.Step == core.Announce {
+		p.w.echoes = append(p.w.echoes, func() {
+			p.w.sendTo(peer, 0.5, func(server *process) { server.serve(asker.index, request, func([]byte) {}) })
+		})
+	}
+	p.w.sendTo(peer, p.w.weather.stale, func(server *process) {
+		server.serve(asker.index, request, func(data []byte) {
+			// Even a later run on the machine may get it.
+			if q := asker.process; q != nil {
+				reply := new(core.Reply)
+				q.w.must(reply.Parse(data))
+				q.receive(peer, reply, q == p && reply.ID == req.ID)
+			}
+		})
+	})
+}
+
+func (p *process) serve(from int, request []byte, deliver func([]byte)) {
+	var req core.Request
+	p.w.must(req.Parse(request))
+	reply, ticket := p.replica.Serve(from, req)
+	p.hold(ticket, func() {
+		p.w.must(p.journal.Complete(req, reply))
+		data := reply.Append(nil)
+		p.w.send(func() { deliver(data) })
+	})
+	p.commit()
+}
+
+func (p *process) receive(peer int, reply *core.Reply, awaited bool) {
+	was, health := p.replica.Voting(), p.replica.Health()
+	progress := p.replica.Receive(peer, reply)
+	if health != core.Damaged && p.replica.Health() == core.Damaged {
+		p.w.story("%d: replica %d, generation %d, is behind what %d saw: %v", p.w.now, p.index, p.generation, peer, reply.Facts.Marks)
+	}
+	if !was && p.replica.Voting() {
+		p.w.story("%d: replica %d, generation %d, votes", p.w.now, p.index, p.generation)
+	}
+	switch {
+	case progress == core.ReceiveAgain || progress == core.ReceiveLater:
+		p.after(1, func() { p.receive(peer, reply, awaited) })
+	case progress == core.AskAgain:
+		p.ask(peer)
+	case awaited && p.replica.Voting():
+		p.askAfter(p.w.weather.poll, peer)
+	case awaited:
+		p.askAfter(pick(p.w, 2, 10), peer)
+	}
+	p.commit()
+}

@@ -1,0 +1,117 @@
+package ledger
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"slices"
+
+	"larchmere.example/blindlot/internal/operator/ledger/core"
+	"larchmere.example/blindlot/internal/server/link"
+	"larchmere.example/blindlot/internal/server/mtls"
+)
+
+// maxHeld bounds the ballots that one spender has waiting for a stalled disk.
+const maxHeld = 1024
+
+// A spender is a replica's link from one gateway or issuer.
+type spender struct {
+	link *link.Link
+	kind core.Kind
+
+	// These belong to the link's reader.
+	spends []core.Spend
+	ballot core.Ballot
+
+	// These are under the store's lock.
+	held    []heldBallot
+	message []byte
+}
+
+// A heldBallot waits for its commit.
+type heldBallot struct {
+	ticket core.Ticket
+	core.Ballot
+}
+
+// serveSpender votes on what one link brings, until it fails or ctx ends.
+func (s *server) serveSpender(ctx context.Context, conn *tls.Conn) {
+	caller := mtls.PeerOf(conn.ConnectionState())
+	kind, allowed := map[mtls.Role]core.Kind{mtls.Gateway: core.Tokens, mtls.Issuer: core.Quota}[caller.Role]
+	if !allowed {
+		conn.Close()
+		return
+	}
+	p := &spender{kind: kind}
+	var refused error
+	p.link = link.New(conn, link.Options{Notice: func(b *link.Batch, data []byte) {
+		// Nothing is answered after a message that was not, or votes would meet
+		// the wrong spends.
+		if refused != nil {
+			return
+		}
+		if refused = s.vote(b, p, data); refused != nil {
+			s.env.Log.Warn("dropping a spender", "spender", caller.Name, "error", refused)
+			p.link.Abort()
+		}
+	}})
+	defer context.AfterFunc(ctx, p.link.Abort)()
+	_ = p.link.Run() // the spender dials again
+}
+
+func (s *server) vote(b *link.Batch, p *spender, data []byte) (err error) {
+	var shard uint16
+	if shard, p.spends, err = core.ParseSpends(data, p.spends); err != nil {
+		return err
+	}
+	if shard != s.cfg.Shard.ID {
+		return fmt.Errorf("it takes this replica of shard %d for one of shard %d", s.cfg.Shard.ID, shard)
+	}
+	for _, spend := range p.spends {
+		if spend.Epoch.Kind != p.kind {
+			return fmt.Errorf("its role may not spend %s", spend.Epoch.Kind)
+		}
+	}
+	s.store.with(func(r *core.Replica) {
+		if len(p.held) >= maxHeld {
+			err = errStalled
+			return
+		}
+		idle := len(p.held) == 0
+		p.hold(r.Vote(p.spends, &p.ballot))
+		if more := p.release(b, s.store.synced); more && idle {
+			s.store.owed = append(s.store.owed, p)
+		}
+	})
+	for _, v := range p.ballot.Verdicts {
+		if s.metrics.votes[v].Inc(); v == core.Unknown {
+			s.wantManifest()
+		}
+	}
+	return err
+}
+
+// hold queues p.ballot. All of one commit's votes share a ballot if they can.
+func (p *spender) hold(ticket core.Ticket) {
+	if n := len(p.held); n > 0 {
+		last := &p.held[n-1]
+		if last.ticket == ticket && last.Runs == p.ballot.Runs && last.Voting == p.ballot.Voting &&
+			len(last.Verdicts)+len(p.ballot.Verdicts) <= core.MaxSpends {
+			last.Verdicts = append(last.Verdicts, p.ballot.Verdicts...)
+			return
+		}
+	}
+	p.held = append(p.held, heldBallot{ticket, p.ballot})
+	p.held[len(p.held)-1].Verdicts = slices.Clone(p.ballot.Verdicts)
+}
+
+// release sends the ballots whose commits are durable, and reports whether any are left.
+func (p *spender) release(b *link.Batch, synced core.Ticket) (more bool) {
+	n := 0
+	for ; n < len(p.held) && p.held[n].ticket <= synced; n++ {
+		p.message = p.held[n].Append(p.message[:0])
+		p.link.Notify(b, p.message)
+	}
+	p.held = slices.Delete(p.held, 0, n)
+	return len(p.held) > 0
+}

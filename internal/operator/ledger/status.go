@@ -1,0 +1,114 @@
+package ledger
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"larchmere.example/blindlot/internal/operator/ledger/core"
+)
+
+// Status is what a replica tells an operator.
+type Status struct {
+	Name       string `json:"name"`
+	Shard      uint16 `json:"shard"`
+	Generation uint16 `json:"generation"`
+	Voting     bool   `json:"voting"`
+	// Disk is "sound", "damaged" or "undiagnosed".
+	Disk string `json:"disk"`
+	// WaitingFor names the peers that a starting replica has yet to copy.
+	WaitingFor []string      `json:"waiting_for,omitempty"`
+	Epochs     []EpochStatus `json:"epochs"`
+	// Token epochs below ClosedBelow are refused. Those below VoidBelow were
+	// closed early, because two disks were damaged.
+	ClosedBelow uint32 `json:"closed_below"`
+	VoidBelow   uint32 `json:"void_below,omitempty"`
+}
+
+// EpochStatus describes an open epoch.
+type EpochStatus struct {
+	// Kind is "tokens" or "quota".
+	Kind   string `json:"kind"`
+	Number uint32 `json:"number"`
+	Spends int    `json:"spends"`
+}
+
+// Spends returns the number of spends held, over all open epochs.
+func (s Status) Spends() (n int) {
+	for _, e := range s.Epochs {
+		n += e.Spends
+	}
+	return n
+}
+
+func (s *server) status() Status {
+	status := Status{Name: s.cfg.Name, Shard: s.cfg.Shard.ID, Generation: s.cfg.Generation}
+	s.store.with(func(r *core.Replica) {
+		state := r.State()
+		status.Voting, status.Disk = r.Voting(), r.Health().String()
+		status.ClosedBelow, status.VoidBelow = state.Floors[core.Tokens], state.VoidBelow
+		for i, peer := range s.cfg.Shard.Replicas {
+			if r.Awaits(i) {
+				status.WaitingFor = append(status.WaitingFor, peer.Name)
+			}
+		}
+		for _, t := range state.Open {
+			status.Epochs = append(status.Epochs, EpochStatus{t.Epoch.Kind.String(), t.Epoch.Number, r.Held(t.Epoch)})
+		}
+	})
+	return status
+}
+
+func (s *server) serveStatus(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(s.status()) // a lost reply is the caller's to notice
+}
+
+func (s *server) ready() error {
+	switch status := s.status(); {
+	case len(status.WaitingFor) > 0:
+		return fmt.Errorf("waiting to copy %s", strings.Join(status.WaitingFor, " and "))
+	case !status.Voting:
+		return errors.New("two disks were damaged; waiting for the log, to learn which epochs to void")
+	case len(status.Epochs) == 0 && status.ClosedBelow == 0:
+		return errors.New("waiting for a manifest")
+	}
+	return nil
+}
+
+type metrics struct {
+	votes [core.Verdicts]prometheus.Counter
+}
+
+func (s *server) observe() {
+	votes := prometheus.NewCounterVec(prometheus.CounterOpts{
+		Name: "blindlot_ledger_votes_total", Help: "Votes on spends, by verdict.",
+	}, []string{"verdict"})
+	for v := core.Yes; v < core.Verdicts; v++ {
+		s.metrics.votes[v] = votes.WithLabelValues(v.String())
+	}
+	s.store.syncTime = prometheus.NewHistogram(prometheus.HistogramOpts{
+		Name: "blindlot_ledger_commit_seconds", Help: "Time to write and sync one group commit.",
+		Buckets: prometheus.ExponentialBuckets(0.000125, 2, 14),
+	})
+	s.env.Metrics.MustRegister(votes, s.store.syncTime)
+	gauge := func(name, help string, holds func(Status) bool) {
+		s.env.Gauge(name, help, func() float64 {
+			if holds(s.status()) {
+				return 1
+			}
+			return 0
+		})
+	}
+	gauge("blindlot_ledger_voting", "1 if the replica has caught up and votes.", func(s Status) bool { return s.Voting })
+	gauge("blindlot_ledger_damaged", "1 while the replica refills an empty, old or corrupt disk.",
+		func(s Status) bool { return s.Disk == core.Damaged.String() })
+	gauge("blindlot_ledger_void", "1 from the voiding of token epochs until the log closes a later one.",
+		func(s Status) bool { return s.VoidBelow > 0 && s.VoidBelow == s.ClosedBelow })
+	s.env.Gauge("blindlot_ledger_spends_held", "Spends held, over all open epochs.", func() float64 { return float64(s.status().Spends()) })
+	s.env.Ready("ledger", s.ready)
+}

@@ -1,0 +1,146 @@
+package log
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"larchmere.example/blindlot/internal/operator/log/merkle"
+)
+
+const (
+	defaultRecosign = 10 * time.Second
+
+	// After a checkpoint is published with a bare quorum, it is published once
+	// more with the cosignatures that come within this time.
+	stragglerWait = time.Second
+
+	// A quorum's timestamps must lie this close together. Phones would refuse a
+	// quorum that includes a witness whose clock is far off.
+	clockAgreement = 30 * time.Second
+)
+
+// A request asks a witness to cosign a tree.
+type request struct {
+	tree       merkle.Tree
+	text       string // the checkpoint's body
+	checkpoint []byte // the same, signed by the log
+}
+
+// A cosignature is a witness's checked answer.
+type cosignature struct {
+	witness int
+	size    int64
+	line    []byte // as it stands in a note
+	time    time.Time
+}
+
+// A round gathers the cosignatures for one checkpoint.
+type round struct {
+	request
+	sigs      []cosignature
+	published int // how many of them are in the log's checkpoint
+}
+
+// cosign keeps the newest tree cosigned and fresh. Each witness has its own
+// goroutine, so a slow one delays only itself.
+func (l *leadership) cosign(ctx context.Context) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	answers := make(chan cosignature)
+	var desks []chan request
+	for _, w := range l.notary.witnesses {
+		desk := make(chan request, 1)
+		desks = append(desks, desk)
+		wg.Go(func() { w.serve(ctx, l.store, desk, answers) })
+	}
+
+	var r round
+	var again, stragglers <-chan time.Time
+	ask := func() {
+		for _, desk := range desks {
+			replace(desk, r.request)
+		}
+		again, stragglers = time.After(l.cfg.Recosign.Or(defaultRecosign)), nil
+	}
+	witnessed := sync.OnceFunc(func() { close(l.witnessed) })
+	publish := func() {
+		witnessed()
+		// Only a leader on its way out fails to commit, and the next one
+		// cosigns anew.
+		_ = l.commit(ctx, l.term, checkpointCommand(r.note()))
+		r.published, stragglers = len(r.sigs), nil
+	}
+	for {
+		v := l.view.Load()
+		if v.tree.Size() != r.tree.Size() {
+			r = round{request: l.notary.sign(v.tree)}
+			ask()
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-v.changed:
+		case <-again:
+			if r.published > 0 {
+				r = round{request: r.request}
+			}
+			ask()
+		case <-stragglers:
+			if len(r.sigs) > r.published {
+				publish()
+			}
+		case c := <-answers:
+			switch {
+			case !r.add(c) || !r.hasQuorum(l.cfg.Quorum):
+			case len(r.sigs) == len(desks):
+				publish()
+			case r.published == 0:
+				publish()
+				stragglers = time.After(stragglerWait)
+			}
+		}
+	}
+}
+
+// replace puts v in a channel of capacity one, dropping what waited there.
+func replace[T any](c chan T, v T) {
+	for {
+		select {
+		case c <- v:
+			return
+		case <-c:
+		}
+	}
+}
+
+// add keeps a witness's newest cosignature, if it is for this round's tree.
+func (r *round) add(c cosignature) bool {
+	if c.size != r.tree.Size() {
+		return false
+	}
+	r.sigs = append(slices.DeleteFunc(r.sigs, func(old cosignature) bool { return old.witness == c.witness }), c)
+	slices.SortFunc(r.sigs, func(a, b cosignature) int { return b.time.Compare(a.time) })
+	return true
+}
+
+// hasQuorum reports whether enough witnesses agree on the time. The log's own
+// clock has no say, since it may be the wrong one.
+func (r *round) hasQuorum(quorum int) bool {
+	for i := quorum - 1; i < len(r.sigs); i++ {
+		if r.sigs[i-quorum+1].time.Sub(r.sigs[i].time) <= clockAgreement {
+			return true
+		}
+	}
+	return false
+}
+
+// note returns the checkpoint with every cosignature, newest first.
+func (r *round) note() []byte {
+	n := slices.Clone(r.checkpoint)
+	for _, c := range r.sigs {
+		n = append(n, c.line...)
+	}
+	return n
+}

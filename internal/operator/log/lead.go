@@ -1,0 +1,127 @@
+package log
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/operator/log/merkle"
+)
+
+// A leadership is one Raft term in which this replica leads.
+type leadership struct {
+	*replica
+	notary *notary
+	term   uint64
+
+	witnessed chan struct{} // closed once a quorum has cosigned in this term
+}
+
+func (r *replica) leadWhenElected(ctx context.Context, app App, n *notary) {
+	for ctx.Err() == nil {
+		v, err := r.await(ctx, func(v *view) bool { return v.Leader == r.id })
+		if err != nil {
+			return
+		}
+		l := &leadership{replica: r, notary: n, term: v.Term, witnessed: make(chan struct{})}
+		leading, cancel := context.WithCancel(ctx)
+		var wg sync.WaitGroup
+		wg.Go(func() {
+			if l.settle(leading) {
+				wg.Go(func() { l.cosign(leading) })
+				l.host(leading, app)
+			}
+		})
+		_, _ = r.await(ctx, func(v *view) bool { return v.Leader != r.id || v.Term != l.term })
+		cancel()
+		wg.Wait()
+	}
+}
+
+// settle waits until all that was ever proposed is applied or lost for good.
+func (l *leadership) settle(ctx context.Context) bool {
+	for l.commit(ctx, l.term, nil) != nil {
+		if sleep.For(ctx, tick) != nil {
+			return false
+		}
+	}
+	return true
+}
+
+// host calls the App's Lead for as long as the leadership lasts.
+func (l *leadership) host(ctx context.Context, app App) {
+	for l.awaitCosigned(ctx) == nil {
+		t := &term{leadership: l}
+		t.ctx, t.end = context.WithCancel(ctx)
+		app.Lead(t.ctx, t)
+		t.end()
+		if sleep.For(ctx, tick) != nil || !l.settle(ctx) {
+			return
+		}
+	}
+}
+
+func (l *leadership) awaitCosigned(ctx context.Context) error {
+	size := l.tree().Size()
+	_, err := l.await(ctx, func(v *view) bool { return v.cosigned >= size })
+	return errors.Join(err, ctx.Err())
+}
+
+func (r *replica) tree() merkle.Tree { return r.view.Load().tree }
+
+// A term implements Term for one call of Lead.
+type term struct {
+	*leadership
+	ctx       context.Context
+	end       context.CancelFunc
+	appending sync.Mutex
+}
+
+func (t *term) Size() uint64  { return uint64(t.tree().Size()) }
+func (t *term) State() []byte { return t.view.Load().state }
+
+func (t *term) Witnessed() time.Time {
+	times := t.view.Load().timestamps()
+	if len(times) == 0 {
+		return time.Time{}
+	}
+	return times[len(times)/2]
+}
+
+func (t *term) Entry(index uint64) ([]byte, error) { return t.store.Entry(t.ctx, t.tree(), index) }
+
+func (t *term) Append(ctx context.Context, entries [][]byte, state []byte) error {
+	t.appending.Lock()
+	defer t.appending.Unlock()
+	command, err := t.view.Load().appendCommand(entries, state)
+	if err != nil {
+		return err
+	}
+	// An Append that fails leaves the log in doubt, so it ends the term.
+	defer context.AfterFunc(ctx, t.end)()
+	if err = ctx.Err(); err == nil {
+		err = t.append(command, len(entries) > 0)
+	}
+	if err != nil {
+		t.end()
+	}
+	return err
+}
+
+func (t *term) append(command []byte, grows bool) error {
+	// If two disks were lost together, the witnesses may know entries that
+	// this tree lacks. They then refuse it, and it never grows into a fork.
+	if grows && t.Size() > 0 {
+		select {
+		case <-t.witnessed:
+		case <-t.ctx.Done():
+			return t.ctx.Err()
+		}
+	}
+	if err := t.commit(t.ctx, t.term, command); err != nil {
+		return err
+	}
+	return t.awaitCosigned(t.ctx)
+}

@@ -1,0 +1,125 @@
+package log
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net/http"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/crypto/cryptobyte"
+
+	"larchmere.example/blindlot/internal/operator/log/consensus"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/wire/codec"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+const (
+	messagesPath = "/v1/peer/messages"
+	peerTiles    = "/v1/peer/"
+
+	batchBytes = 1 << 20  // a batch takes no further message once it is this large
+	maxBatch   = 32 << 20 // room for that and the largest snapshot or command
+)
+
+// A link carries messages to one peer, in batches, and drops what it cannot
+// deliver: the core sends again.
+type link struct {
+	serve.Endpoint
+	id     consensus.ID
+	client *http.Client
+	log    *slog.Logger
+	pace   *pace
+
+	// Entries and snapshots have a lane of their own, so that heartbeats and
+	// votes never wait behind them.
+	bulk, control chan consensus.Message
+}
+
+func newLink(peer serve.Endpoint, id consensus.ID, self *mtls.Identity, env serve.Env, pace *pace) *link {
+	return &link{
+		Endpoint: peer, id: id, log: env.Log.With("peer", peer.Name), pace: pace,
+		bulk: make(chan consensus.Message, 64), control: make(chan consensus.Message, 64),
+		client: &http.Client{Transport: self.Transport(mtls.Peer{Role: mtls.Log, Name: peer.Name})},
+	}
+}
+
+func (l *link) send(m consensus.Message) {
+	lane := l.control
+	if t := m.Raft.GetType(); t == pb.MsgApp || t == pb.MsgSnap {
+		lane = l.bulk
+	}
+	select {
+	case lane <- m:
+	default:
+	}
+}
+
+func (l *link) run(ctx context.Context, lane chan consensus.Message) {
+	defer l.client.CloseIdleConnections()
+	for reachable := true; ; {
+		var batch cryptobyte.Builder
+		select {
+		case <-ctx.Done():
+			return
+		case m := <-lane:
+			codec.AddBlob(&batch, m.Marshal())
+		}
+		for len(lane) > 0 && len(batch.BytesOrPanic()) < batchBytes {
+			codec.AddBlob(&batch, (<-lane).Marshal())
+		}
+		_, err := l.do(ctx, http.MethodPost, messagesPath, batch.BytesOrPanic(), 0)
+		if err != nil && reachable && lane == l.control && ctx.Err() == nil {
+			l.log.Warn("peer is out of reach", "error", err)
+		}
+		if reachable = err == nil; !reachable {
+			l.client.CloseIdleConnections()
+		}
+	}
+}
+
+// do makes one request, and allows it two seconds and one more for each 2 MiB, at a prompt pace.
+func (l *link) do(ctx context.Context, method, path string, body []byte, maxReply int) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, l.pace.stretch(time.Duration(2+(len(body)+maxReply)>>21)*time.Second))
+	defer cancel()
+	resp, err := serve.Call(ctx, l.client, method, l.URL(path), body)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	return io.ReadAll(io.LimitReader(resp.Body, int64(maxReply)))
+}
+
+// receive passes a peer's batch to the core.
+func (r *replica) receive(w http.ResponseWriter, req *http.Request) error {
+	body, err := io.ReadAll(http.MaxBytesReader(w, req.Body, maxBatch))
+	if err != nil {
+		return problem.New(problem.Malformed, "the batch is cut short or too large")
+	}
+	from := r.cfg.idOf(mtls.Caller(req).Name)
+	for batch := cryptobyte.String(body); !batch.Empty(); {
+		var data []byte
+		codec.ReadBlob(&batch, &data) // on failure data is empty, which does not parse
+		m, err := consensus.ParseMessage(data)
+		switch {
+		case err != nil:
+			return problem.New(problem.Malformed, "%v", err)
+		case m.From != from || m.To != r.id:
+			return problem.New(problem.Forbidden, "the two replicas' configs list different peers")
+		case m.Raft.GetType() == pb.MsgSnap:
+			replace(r.snapshots, m)
+		default:
+			if err := r.step(req.Context(), m); err != nil {
+				return problem.New(problem.Unavailable, "%v", errStopped)
+			}
+		}
+	}
+	return nil
+}
+
+func (r *replica) step(ctx context.Context, m consensus.Message) error {
+	return r.call(ctx, func() error { return r.core.Step(m) })
+}

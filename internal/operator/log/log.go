@@ -1,0 +1,110 @@
+// Package log is one of the three replicas of the public, append-only log.
+//
+// It sees nothing of users or questions. Raft orders its entries, and the
+// leader signs a checkpoint only over entries that a majority holds on disk. A
+// checkpoint is published once a quorum of witnesses has cosigned it, through
+// Raft too, so a replica that serves one has its tiles. An acknowledged entry
+// survives any crashes, and one old, empty or corrupt disk at a time.
+//
+// It follows c2sp.org/tlog-checkpoint, tlog-tiles and tlog-cosignature, and is
+// a client of c2sp.org/tlog-witness.
+package log
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"golang.org/x/sync/errgroup"
+
+	"larchmere.example/blindlot/internal/base/durable"
+	"larchmere.example/blindlot/internal/operator/log/consensus"
+	"larchmere.example/blindlot/internal/operator/log/wal"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/serve"
+)
+
+// Create makes the data folder of one replica of a new log. A replica that
+// replaces another, or that lost its disk, needs no Create.
+func Create(cfg Config) error {
+	if cfg.Generation > 0 {
+		return fmt.Errorf("%s is a replacement, and would forget logged entries if it were created: start it on an empty folder", cfg.Name)
+	}
+	return withDisk(cfg, func(file *wal.File, disk consensus.Disk) error {
+		if disk.Snapshot != nil || file.Dropped > 0 {
+			return fmt.Errorf("%s already holds a log replica", cfg.DataDir)
+		}
+		return file.Write(consensus.Genesis())
+	})
+}
+
+// Run serves one replica until ctx ends, then hands over any leadership. It
+// stops with an error at the first write that fails.
+func Run(ctx context.Context, cfg Config, env serve.Env, app App) error {
+	return withDisk(cfg, func(file *wal.File, disk consensus.Disk) error {
+		id, err := mtls.Load(cfg.TLS)
+		if err != nil {
+			return err
+		}
+		if want := (mtls.Peer{Role: mtls.Log, Name: cfg.Name}); id.Self() != want {
+			return fmt.Errorf("tls: the certificate is for %s, not %s", id.Self().ServerName(), want.ServerName())
+		}
+		notary, err := newNotary(cfg, env)
+		if err != nil {
+			return err
+		}
+		defer notary.client.CloseIdleConnections()
+		r, err := newReplica(cfg, env, id, file, disk)
+		if err != nil {
+			return err
+		}
+		r.observe(notary)
+
+		// The replica outlives ctx by as long as the handover takes.
+		g, running := errgroup.WithContext(context.WithoutCancel(ctx))
+		spawn := func(f func(context.Context)) { g.Go(func() error { f(running); return nil }) }
+		g.Go(func() error { return r.loop(running) })
+		g.Go(func() error {
+			return serve.HTTP(running, cfg.Listen, id.ServerConfig(), r.handler(running, app, notary))
+		})
+		for _, l := range r.links {
+			spawn(func(ctx context.Context) { l.run(ctx, l.bulk) })
+			spawn(func(ctx context.Context) { l.run(ctx, l.control) })
+		}
+		spawn(r.installSnapshots)
+		spawn(r.scrub)
+		spawn(func(ctx context.Context) { r.leadWhenElected(ctx, app, notary) })
+		g.Go(func() error {
+			select {
+			case <-ctx.Done():
+				r.resign(running)
+			case <-running.Done():
+			}
+			return errStopped
+		})
+		if err := g.Wait(); !errors.Is(err, errStopped) {
+			return err
+		}
+		return nil
+	})
+}
+
+var errStopped = errors.New("the replica is stopping")
+
+// withDisk calls f with the Raft state that the data folder holds.
+func withDisk(cfg Config, f func(*wal.File, consensus.Disk) error) error {
+	if err := cfg.Validate(); err != nil {
+		return err
+	}
+	dir := string(cfg.DataDir)
+	if err := durable.MkdirAll(dir); err != nil {
+		return err
+	}
+	file, disk, err := wal.Open(filepath.Join(dir, "raft"), fmt.Sprintf("replica %d of %s", cfg.idOf(cfg.Name), cfg.Origin))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return f(file, disk)
+}

@@ -1,0 +1,130 @@
+package log
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"larchmere.example/blindlot/internal/operator/log/merkle"
+	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/tiles"
+	"larchmere.example/blindlot/internal/wire/codec"
+)
+
+// A machine is the state that Raft replicates. It is immutable.
+type machine struct {
+	tree       merkle.Tree
+	state      []byte // the App's
+	checkpoint []byte // the newest cosigned note, or nil
+	cosigned   int64  // its size
+}
+
+// Commands and snapshots start with this version.
+const machineVersion = 1
+
+// Kinds of command. An empty command does nothing.
+const (
+	commandEntries    = 1 // an entry bundle
+	commandState      = 2 // the App's state, then an entry bundle
+	commandCheckpoint = 3 // a cosigned note
+)
+
+var errFormat = fmt.Errorf("malformed, or not of format version %d", machineVersion)
+
+// appendCommand returns the command that adds entries to m and sets its state.
+func (m machine) appendCommand(entries [][]byte, state []byte) ([]byte, error) {
+	if len(entries) > MaxEntries || len(state) > MaxStateSize {
+		return nil, fmt.Errorf("one append takes at most %d entries and %d bytes of state", MaxEntries, MaxStateSize)
+	}
+	command := []byte{machineVersion, commandEntries}
+	if !bytes.Equal(state, m.state) {
+		b := cryptobyte.NewBuilder([]byte{machineVersion, commandState})
+		codec.AddBlob(b, state)
+		command = b.BytesOrPanic()
+	}
+	for _, e := range entries {
+		if len(e) > MaxEntrySize {
+			return nil, fmt.Errorf("an entry of %d bytes is over the limit of %d", len(e), MaxEntrySize)
+		}
+	}
+	return append(command, tiles.Bundle(entries)...), nil
+}
+
+func checkpointCommand(note []byte) []byte {
+	return append([]byte{machineVersion, commandCheckpoint}, note...)
+}
+
+// apply returns m after a committed command.
+func (m machine) apply(store *merkle.Store, command cryptobyte.String) (machine, error) {
+	if command.Empty() {
+		return m, nil
+	}
+	var version, kind uint8
+	if !command.ReadUint8(&version) || version != machineVersion || !command.ReadUint8(&kind) {
+		return m, errFormat
+	}
+	switch {
+	case kind == commandCheckpoint:
+		return m.publish(command)
+	case kind == commandEntries, kind == commandState && codec.ReadBlob(&command, &m.state):
+		entries, err := tiles.SplitBundle(command)
+		if err == nil {
+			m.tree, err = store.Append(m.tree, entries)
+		}
+		return m, err
+	}
+	return m, errFormat
+}
+
+// publish makes a note the checkpoint, unless entries have overtaken it.
+func (m machine) publish(note []byte) (machine, error) {
+	switch c, err := checkpoint.ParseNote(note); {
+	case err != nil:
+		return m, err
+	case c.Size < uint64(m.tree.Size()):
+		return m, nil
+	case c.Tree != m.tree.Head():
+		return m, errors.New("this replica's tree is not the one that the witnesses cosigned: empty its data folder")
+	}
+	m.checkpoint, m.cosigned = note, m.tree.Size()
+	return m, nil
+}
+
+// timestamps returns those of the checkpoint's cosignatures, newest first.
+func (m machine) timestamps() (times []time.Time) {
+	if c, err := checkpoint.ParseNote(m.checkpoint); err == nil {
+		for _, s := range c.Cosignatures {
+			times = append(times, time.Unix(s.Time, 0))
+		}
+	}
+	return times
+}
+
+func (m machine) marshal() []byte {
+	b := cryptobyte.NewBuilder([]byte{machineVersion})
+	codec.AddBlob(b, m.state)
+	codec.AddBlob(b, m.checkpoint)
+	b.AddUint64(uint64(m.cosigned))
+	codec.AddBlob(b, m.tree.Marshal())
+	return b.BytesOrPanic()
+}
+
+// parseMachine is the inverse of marshal. No bytes stand for a new log.
+func parseMachine(s cryptobyte.String) (m machine, err error) {
+	if s.Empty() {
+		return m, nil
+	}
+	var version uint8
+	var cosigned uint64
+	var tree []byte
+	if !s.ReadUint8(&version) || version != machineVersion || !codec.ReadBlob(&s, &m.state) ||
+		!codec.ReadBlob(&s, &m.checkpoint) || !s.ReadUint64(&cosigned) || !codec.ReadBlob(&s, &tree) || !s.Empty() {
+		return m, errFormat
+	}
+	m.cosigned = int64(cosigned)
+	m.tree, err = merkle.ParseTree(tree)
+	return m, err
+}

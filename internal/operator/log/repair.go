@@ -1,0 +1,107 @@
+package log
+
+import (
+	"context"
+	"iter"
+	"net/http"
+	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
+	"golang.org/x/sync/errgroup"
+
+	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/operator/log/merkle"
+	"larchmere.example/blindlot/internal/verify/tiles"
+)
+
+const (
+	scrubEvery = 6 * time.Hour
+	scrubRetry = 10 * time.Second
+	scrubPause = 10 * time.Millisecond // between tiles
+	copiers    = 8                     // tiles fetched at once for a snapshot
+)
+
+// copies yields the peers' copies of a full tile, the leader's first, since it
+// is known to be up.
+func (r *replica) copies(ctx context.Context, tile tlog.Tile) iter.Seq[[]byte] {
+	links := r.links
+	if links[1].id == r.view.Load().Leader {
+		links = []*link{links[1], links[0]}
+	}
+	return func(yield func([]byte) bool) {
+		for _, l := range links {
+			data, err := l.do(ctx, http.MethodGet, peerTiles+tiles.Path(tile), nil, tiles.MaxBundleSize)
+			if err == nil && !yield(data) {
+				return
+			}
+		}
+	}
+}
+
+// installSnapshots lets the core see a snapshot only once the full tiles under
+// it are on disk, so that acknowledging it means holding every entry. A snapshot
+// covers committed entries alone, so its tiles are right whoever sent it.
+func (r *replica) installSnapshots(ctx context.Context) {
+	var have merkle.Tree
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case m := <-r.snapshots:
+			if own := r.tree(); own.Size() > have.Size() {
+				have = own
+			}
+			next, err := parseMachine(m.Raft.GetSnapshot().GetData())
+			if err == nil {
+				err = r.copyTiles(ctx, have, next.tree)
+			}
+			if err == nil {
+				have, err = next.tree, r.step(ctx, m)
+			}
+			if err != nil && ctx.Err() == nil {
+				r.env.Log.Warn("cannot install the leader's snapshot yet", "error", err)
+			}
+		}
+	}
+}
+
+func (r *replica) copyTiles(ctx context.Context, have, want merkle.Tree) error {
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(copiers)
+	for tile := range want.FullTilesSince(have) {
+		if ctx.Err() != nil {
+			break
+		}
+		g.Go(func() error { return r.store.Check(ctx, want, tile) })
+	}
+	// The loop can end early with no failure, if the replica is stopping.
+	stopped := context.Cause(ctx)
+	if err := g.Wait(); err != nil {
+		return err
+	}
+	return stopped
+}
+
+// scrub reads every full tile now and then, which repairs damage that no
+// reader has met while the other copies are still sound.
+func (r *replica) scrub(ctx context.Context) {
+	v, err := r.await(ctx, func(v *view) bool { return v.Current })
+	for ; err == nil; v, err = r.view.Load(), ctx.Err() {
+		var damaged int64
+		for tile := range v.tree.FullTilesSince(merkle.Tree{}) {
+			err := r.store.Check(ctx, v.tree, tile)
+			if sleep.For(ctx, scrubPause) != nil {
+				return
+			}
+			if err != nil {
+				r.env.Log.Error("a tile is damaged", "error", err)
+				damaged++
+			}
+		}
+		if r.damaged.Store(damaged); damaged > 0 {
+			_ = sleep.For(ctx, scrubRetry)
+		} else {
+			_ = sleep.For(ctx, scrubEvery)
+		}
+	}
+}

@@ -1,0 +1,257 @@
+package log
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"reflect"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"golang.org/x/mod/sumdb/tlog"
+
+	"larchmere.example/blindlot/internal/operator/log/consensus"
+	"larchmere.example/blindlot/internal/operator/log/merkle"
+	"larchmere.example/blindlot/internal/operator/log/wal"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/verify/tiles"
+)
+
+const (
+	// The Raft file is rewritten as a snapshot once this much follows the last
+	// one, which bounds memory and the time to restart.
+	compactBytes   = 8 << 20
+	compactEntries = 1024
+)
+
+// A replica gives the consensus core its clock, disk and network.
+type replica struct {
+	cfg   Config
+	env   serve.Env
+	id    consensus.ID
+	links []*link
+	store *merkle.Store
+	pace  pace
+
+	// Only loop touches these.
+	core       *consensus.Core
+	file       *wal.File
+	machine    machine
+	applied    uint64 // the Raft index that machine stands at
+	snapshotAt uint64
+
+	calls     chan func() error // run by loop, which stops at an error
+	failed    chan error
+	snapshots chan consensus.Message
+	view      atomic.Pointer[view]
+	repairs   atomic.Int64
+	damaged   atomic.Int64 // tiles that the last scrub could not repair
+}
+
+// A view is a replica at one moment, for goroutines other than its loop.
+type view struct {
+	machine
+	consensus.Status
+	applied uint64
+	changed chan struct{} // closed when there is a newer view
+}
+
+func newReplica(cfg Config, env serve.Env, id *mtls.Identity, file *wal.File, disk consensus.Disk) (*replica, error) {
+	r := &replica{
+		cfg: cfg, env: env, id: cfg.idOf(cfg.Name), file: file,
+		calls: make(chan func() error), failed: make(chan error, 1), snapshots: make(chan consensus.Message, 1),
+	}
+	for _, p := range cfg.Peers {
+		if p.Name != cfg.Name {
+			r.links = append(r.links, newLink(p, cfg.idOf(p.Name), id, env, &r.pace))
+		}
+	}
+	r.store = &merkle.Store{Dir: string(cfg.DataDir), Copies: r.copies, Repaired: r.repaired}
+	if file.Dropped > 0 {
+		env.Log.Warn("the Raft file ends in a torn or corrupt record; peers will supply the rest", "bytes", file.Dropped)
+		r.repairs.Add(1)
+	}
+	var err error
+	if r.machine, err = parseMachine(disk.Snapshot.GetData()); err != nil {
+		return nil, fmt.Errorf("snapshot in %s: %w", cfg.DataDir, err)
+	}
+	r.applied = disk.Snapshot.GetMetadata().GetIndex()
+	r.snapshotAt = r.applied
+	r.core, err = consensus.New(consensus.Config{
+		ID: r.id, Generation: cfg.Generation,
+		// The top-level generator is ChaCha8, seeded by the operating system.
+		Run: rand.Uint64() | 1, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Logger: &raft.DefaultLogger{Logger: slog.NewLogLogger(env.Log.Handler(), slog.LevelDebug)},
+	}, disk)
+	if err != nil {
+		return nil, err
+	}
+	r.view.Store(&view{machine: r.machine, Status: r.core.Status(), applied: r.applied, changed: make(chan struct{})})
+	return r, nil
+}
+
+func (r *replica) repaired(tile tlog.Tile, err error) {
+	r.repairs.Add(1)
+	r.env.Log.Debug("copied a tile from a peer", "tile", tiles.Path(tile))
+	if err != nil {
+		select {
+		case r.failed <- err:
+		default:
+		}
+	}
+}
+
+func (r *replica) loop(ctx context.Context) error {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for {
+		if err := r.drain(); err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case err := <-r.failed:
+			return err
+		case due := <-ticker.C:
+			before := r.pace.period()
+			if r.pace.observe(time.Since(due)); r.pace.period() != before {
+				ticker.Reset(r.pace.period())
+			}
+			r.core.Tick()
+		case call := <-r.calls:
+			if err := call(); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// drain carries out all that the core asks for, and publishes the result.
+func (r *replica) drain() error {
+	for out, ok := r.core.Next(); ok; out, ok = r.core.Next() {
+		if err := r.carryOut(out); err != nil {
+			return err
+		}
+		if r.applied > r.snapshotAt && (r.file.Grown > compactBytes || r.applied-r.snapshotAt >= compactEntries) {
+			r.core.Compact(r.machine.marshal())
+			r.snapshotAt = r.applied
+		}
+	}
+	old, status := r.view.Load(), r.core.Status()
+	if old.applied == r.applied && reflect.DeepEqual(old.Status, status) {
+		return nil
+	}
+	if old.Leader != status.Leader || old.Current != status.Current {
+		r.env.Log.Info("replica changed state", "term", status.Term, "leader", r.name(status.Leader), "current", status.Current, "size", r.machine.tree.Size())
+	}
+	r.view.Store(&view{machine: r.machine, Status: status, applied: r.applied, changed: make(chan struct{})})
+	close(old.changed)
+	return nil
+}
+
+func (r *replica) carryOut(out consensus.Output) (err error) {
+	// This is the commit point of a vote or an acknowledgement: peers hear of
+	// nothing that a crash from here on could take back.
+	if out.Write != nil {
+		if err := r.file.Write(*out.Write); err != nil {
+			return fmt.Errorf("stopping, since a write may or may not be on disk: %w", err)
+		}
+	}
+	for _, m := range out.Messages {
+		for _, l := range r.links {
+			if l.id == m.To {
+				l.send(m)
+			}
+		}
+	}
+	if out.Restore != nil {
+		if r.machine, err = parseMachine(out.Restore.GetData()); err != nil {
+			return fmt.Errorf("the leader's snapshot: %w", err)
+		}
+		r.applied = out.Restore.GetMetadata().GetIndex()
+		r.snapshotAt = r.applied
+	}
+	// Tiles are durable before a snapshot replaces the entries that filled
+	// them. After a crash in between, those entries write them again.
+	for _, e := range out.Committed {
+		if r.machine, err = r.machine.apply(r.store, e.GetData()); err != nil {
+			return fmt.Errorf("applying Raft entry %d: %w", e.GetIndex(), err)
+		}
+		r.applied = e.GetIndex()
+	}
+	return nil
+}
+
+// call runs f in the loop and waits for it. An error from f stops the replica.
+func (r *replica) call(ctx context.Context, f func() error) error {
+	done := make(chan struct{})
+	select {
+	case r.calls <- func() error { defer close(done); return f() }:
+		<-done
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// await returns the first view that is ok, or the newest if ctx ends.
+func (r *replica) await(ctx context.Context, ok func(*view) bool) (*view, error) {
+	for {
+		v := r.view.Load()
+		if ok(v) {
+			return v, nil
+		}
+		select {
+		case <-v.changed:
+		case <-ctx.Done():
+			return v, ctx.Err()
+		}
+	}
+}
+
+// commit returns nil once a command is applied, if this replica leads in term.
+func (r *replica) commit(ctx context.Context, term uint64, command []byte) error {
+	var at consensus.Position
+	var refused error
+	err := r.call(ctx, func() error {
+		// Checked in the loop, so that a caller who was cancelled can add
+		// nothing behind the back of the one who follows it.
+		if refused = ctx.Err(); refused == nil {
+			at, refused = r.core.Propose(term, command)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if refused != nil {
+		return refused
+	}
+	v, err := r.await(ctx, func(v *view) bool { return v.Term > term || v.applied >= at.Index })
+	if err == nil && v.Term != term {
+		return consensus.ErrNotLeader
+	}
+	return err
+}
+
+// resign spares the others an election timeout.
+func (r *replica) resign(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, 6*tick)
+	defer cancel()
+	var asked bool
+	if r.call(ctx, func() error { asked = r.core.Resign(); return nil }) == nil && asked {
+		_, _ = r.await(ctx, func(v *view) bool { return v.Leader != r.id && v.Leader != 0 })
+	}
+}
+
+// name returns a replica's name, or "" for the zero ID.
+func (r *replica) name(id consensus.ID) string {
+	if id == 0 {
+		return ""
+	}
+	return r.cfg.peerNames()[id-1]
+}

@@ -1,0 +1,124 @@
+package log
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"larchmere.example/blindlot/internal/operator/log/merkle"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/verify/tiles"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+const longPoll = time.Second
+
+// handler returns the replica's HTTP interface. Its requests end with ctx.
+func (r *replica) handler(ctx context.Context, app App, n *notary) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /log/checkpoint", fallible(r.serveCheckpoint))
+	mux.Handle("GET /log/tile/", fallible(r.serveTile))
+	mux.Handle("GET /log/entry/{index}", fallible(r.serveEntry))
+	mux.Handle("POST "+messagesPath, mtls.Allow(fallible(r.receive), mtls.Log))
+	mux.Handle("GET "+peerTiles+"tile/", mtls.Allow(fallible(r.serveCopy), mtls.Log))
+	mux.Handle("GET /v1/status", mtls.Allow(fallible(func(w http.ResponseWriter, _ *http.Request) error {
+		w.Header().Set("Content-Type", "application/json")
+		return json.NewEncoder(w).Encode(r.status(n))
+	}), mtls.Operator))
+	mux.Handle("/v1/control/", app)
+	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		reqCtx, cancel := context.WithCancel(req.Context())
+		defer cancel()
+		defer context.AfterFunc(ctx, cancel)()
+		mux.ServeHTTP(w, req.WithContext(reqCtx))
+	})
+}
+
+// fallible is a handler whose error becomes the response.
+type fallible func(http.ResponseWriter, *http.Request) error
+
+func (f fallible) ServeHTTP(w http.ResponseWriter, req *http.Request) {
+	if err := f(w, req); err != nil {
+		problem.Write(w, err)
+	}
+}
+
+func etag(checkpoint []byte) string {
+	sum := sha256.Sum256(checkpoint)
+	return hex.EncodeToString(sum[:12])
+}
+
+func (r *replica) serveCheckpoint(w http.ResponseWriter, req *http.Request) error {
+	v := r.view.Load()
+	if known := strings.Trim(req.URL.Query().Get("wait"), `"`); known != "" && v.Current {
+		ctx, cancel := context.WithTimeout(req.Context(), longPoll)
+		defer cancel()
+		v, _ = r.await(ctx, func(v *view) bool { return v.cosigned > 0 && etag(v.checkpoint) != known })
+	}
+	switch {
+	case !v.Current:
+		return problem.New(problem.Unavailable, "this log replica is catching up")
+	case v.cosigned == 0:
+		return problem.New(problem.Unavailable, "the log has no cosigned checkpoint yet")
+	case v.Leader == 0:
+		w.Header().Set("Blindlot-Stale", "1")
+	}
+	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
+	w.Header().Set("Cache-Control", "no-store")
+	w.Header().Set("ETag", `"`+etag(v.checkpoint)+`"`)
+	_, _ = w.Write(v.checkpoint)
+	return nil
+}
+
+func (r *replica) serveTile(w http.ResponseWriter, req *http.Request) error {
+	tile, err := tiles.ParsePath(strings.TrimPrefix(req.URL.Path, "/log/"))
+	if err != nil {
+		return problem.New(problem.NotFound, "%v", err)
+	}
+	data, err := r.store.Tile(req.Context(), r.tree(), tile)
+	if errors.Is(err, merkle.ErrNoTile) {
+		return problem.New(problem.NotFound, "%v", err)
+	} else if err != nil {
+		return problem.New(problem.Unavailable, "this replica cannot read %s", tiles.Path(tile))
+	}
+	w.Header().Set("Content-Type", "application/octet-stream")
+	w.Header().Set("Cache-Control", "public, max-age=31536000, immutable")
+	_, _ = w.Write(data)
+	return nil
+}
+
+// serveEntry saves a mirror from fetching a whole bundle for each manifest.
+func (r *replica) serveEntry(w http.ResponseWriter, req *http.Request) error {
+	tree := r.tree()
+	index, err := strconv.ParseUint(req.PathValue("index"), 10, 64)
+	if err != nil || index >= uint64(tree.Size()) {
+		return problem.New(problem.NotFound, "no such entry")
+	}
+	data, err := r.store.Entry(req.Context(), tree, index)
+	if err != nil {
+		return problem.New(problem.Unavailable, "this replica cannot read entry %d", index)
+	}
+	w.Header().Set("Content-Type", "application/octet-stream")
+	_, _ = w.Write(data)
+	return nil
+}
+
+// serveCopy gives a peer a full tile's file, which the peer checks.
+func (r *replica) serveCopy(w http.ResponseWriter, req *http.Request) error {
+	tile, err := tiles.ParsePath(strings.TrimPrefix(req.URL.Path, peerTiles))
+	var data []byte
+	if err == nil {
+		data, err = r.store.Unchecked(tile)
+	}
+	if err != nil {
+		return problem.New(problem.NotFound, "this replica has no such tile")
+	}
+	_, _ = w.Write(data)
+	return nil
+}

@@ -1,0 +1,116 @@
+// Package wal keeps a log replica's Raft state in one file of checksummed
+// records: a header, a snapshot, and the changes since.
+//
+// A torn or corrupt record ends the file. What comes before it is simply an
+// old disk, which every start allows for.
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"larchmere.example/blindlot/internal/base/durable"
+	"larchmere.example/blindlot/internal/operator/log/consensus"
+)
+
+const version = 1
+
+// A File is an open write-ahead log.
+type File struct {
+	path   string
+	header []byte
+	f      *os.File // nil until the file has a snapshot
+
+	// Grown is the number of bytes after the snapshot's record.
+	Grown int
+	// Dropped is the number of bytes that Open could not use.
+	Dropped int
+}
+
+// Open reads the file at path, which must belong to owner. A missing file is
+// an empty disk. A damaged one is copied to path.damaged and then cut short.
+func Open(path, owner string) (*File, consensus.Disk, error) {
+	w := &File{path: path, header: append([]byte{version}, owner...)}
+	data, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, consensus.Disk{}, err
+	}
+	disk, sound, err := w.replay(data)
+	if err != nil {
+		return nil, consensus.Disk{}, fmt.Errorf("%s: %w", path, err)
+	}
+	if w.Dropped = len(data) - sound; w.Dropped > 0 {
+		if err := durable.WriteFile(path+".damaged", data, 0o600); err != nil {
+			return nil, consensus.Disk{}, err
+		}
+	}
+	// What was read may have been in the page cache alone, after a failed
+	// fsync too. It is about to be reported to peers, so write it afresh.
+	if disk.Snapshot != nil {
+		err = w.replace(data[:sound])
+	}
+	return w, disk, err
+}
+
+// replay returns what data holds, and how many of its bytes are sound.
+func (w *File) replay(data []byte) (disk consensus.Disk, sound int, err error) {
+	header, rest, ok := cutRecord(data)
+	switch {
+	case !ok:
+		return disk, 0, nil
+	case len(header) == 0 || header[0] != version:
+		return disk, 0, fmt.Errorf("is not of format version %d: a newer release wrote it", version)
+	case !bytes.Equal(header, w.header):
+		return disk, 0, fmt.Errorf("belongs to %q, not to %q", header[1:], w.header[1:])
+	}
+	for first := true; ; first = false {
+		payload, after, ok := cutRecord(rest)
+		if !ok {
+			return disk, sound, nil
+		}
+		change, err := parseChange(payload, first)
+		if err == nil {
+			disk, err = disk.With(change)
+		}
+		if err != nil {
+			return disk, 0, fmt.Errorf("at byte %d: %w", len(data)-len(rest), err)
+		}
+		if !first {
+			w.Grown += len(rest) - len(after)
+		}
+		rest, sound = after, len(data)-len(after)
+	}
+}
+
+// Write makes a change durable. After an error the file's content is unknown,
+// and the process must stop.
+func (w *File) Write(change consensus.Disk) error {
+	if change.Snapshot != nil {
+		w.Grown = 0
+		return w.replace(appendRecord(appendRecord(nil, w.header), marshalChange(change)))
+	}
+	n, err := w.f.Write(appendRecord(nil, marshalChange(change)))
+	if w.Grown += n; err != nil {
+		return err
+	}
+	return w.f.Sync()
+}
+
+func (w *File) replace(data []byte) (err error) {
+	if err := errors.Join(w.Close(), durable.WriteFile(w.path, data, 0o600)); err != nil {
+		return err
+	}
+	w.f, err = os.OpenFile(w.path, os.O_WRONLY|os.O_APPEND, 0)
+	return err
+}
+
+// Close closes the file. Every Write was already durable.
+func (w *File) Close() error {
+	if w.f == nil {
+		return nil
+	}
+	return w.f.Close()
+}

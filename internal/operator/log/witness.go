@@ -1,0 +1,147 @@
+package log
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"larchmere.example/blindlot/internal/operator/log/merkle"
+	"larchmere.example/blindlot/internal/verify/checkpoint"
+)
+
+const (
+	witnessTimeout  = 5 * time.Second
+	minWitnessRetry = 20 * time.Millisecond
+	maxWitnessRetry = 500 * time.Millisecond
+	maxConflicts    = 8
+	maxWitnessReply = 64 << 10
+)
+
+// A witness is the client of one c2sp.org/tlog-witness server.
+type witness struct {
+	index  int
+	url    string
+	key    checkpoint.WitnessKey
+	client *http.Client
+	log    *slog.Logger
+
+	size int64 // of the last checkpoint that it is thought to have cosigned
+
+	mu     sync.Mutex
+	status WitnessStatus
+}
+
+// serve gets the newest request at the desk cosigned, however long it takes.
+func (w *witness) serve(ctx context.Context, store *merkle.Store, desk <-chan request, answers chan<- cosignature) {
+	var req request
+	var retry <-chan time.Time
+	for wait := minWitnessRetry; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case req = <-desk:
+		case <-retry:
+		}
+		c, err := w.cosign(ctx, store, req)
+		if ctx.Err() != nil {
+			return
+		}
+		w.record(c, err)
+		if err != nil {
+			retry, wait = time.After(wait), min(2*wait, maxWitnessRetry)
+			continue
+		}
+		retry, wait = nil, minWitnessRetry
+		select {
+		case answers <- c:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (w *witness) record(c cosignature, err error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if err != nil {
+		if w.status.Error == "" {
+			w.log.Warn("witness did not cosign", "error", err)
+		}
+		w.status.Error = err.Error()
+		return
+	}
+	if w.status.Error != "" {
+		w.log.Info("witness cosigns again")
+	}
+	w.status = WitnessStatus{Name: w.status.Name, Size: uint64(c.size), Time: c.time}
+}
+
+func (w *witness) lastStatus() WitnessStatus {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.status
+}
+
+// cosign asks once, and again whenever the witness names another size to prove
+// from. One that has just restarted may name one for each of its peers.
+func (w *witness) cosign(ctx context.Context, store *merkle.Store, req request) (cosignature, error) {
+	status, reply, err := w.post(ctx, store, req)
+	for try := 0; try < maxConflicts && err == nil && status == http.StatusConflict; try++ {
+		size, parseErr := strconv.ParseUint(strings.TrimSuffix(string(reply), "\n"), 10, 63)
+		if parseErr != nil || int64(size) == w.size {
+			break
+		}
+		if int64(size) > req.tree.Size() {
+			return cosignature{}, fmt.Errorf("it claims to have seen %d entries, and this replica has %d", size, req.tree.Size())
+		}
+		w.size = int64(size)
+		status, reply, err = w.post(ctx, store, req)
+	}
+	if err != nil {
+		return cosignature{}, err
+	}
+	if status != http.StatusOK {
+		return cosignature{}, fmt.Errorf("status %d: %.200q", status, reply)
+	}
+	signed, err := checkpoint.ParseNote(append([]byte(req.text+"\n"), reply...))
+	if err != nil {
+		return cosignature{}, fmt.Errorf("its reply: %w", err)
+	}
+	for _, c := range signed.Cosignatures {
+		if w.key.Verify([]byte(req.text), c) {
+			w.size = req.tree.Size()
+			return cosignature{witness: w.index, size: w.size, line: w.key.Line(c), time: time.Unix(c.Time, 0)}, nil
+		}
+	}
+	return cosignature{}, errors.New("its reply holds no valid cosignature by its key")
+}
+
+func (w *witness) post(ctx context.Context, store *merkle.Store, req request) (status int, reply []byte, err error) {
+	proof, err := store.ProveTree(ctx, req.tree, w.size)
+	if err != nil {
+		return 0, nil, err
+	}
+	body := fmt.Appendf(nil, "old %d\n", w.size)
+	for _, hash := range proof {
+		body = fmt.Appendln(body, hash)
+	}
+	body = append(append(body, '\n'), req.checkpoint...)
+	post, err := http.NewRequestWithContext(ctx, http.MethodPost, w.url, bytes.NewReader(body))
+	if err != nil {
+		return 0, nil, err
+	}
+	resp, err := w.client.Do(post)
+	if err != nil {
+		return 0, nil, err
+	}
+	defer resp.Body.Close()
+	reply, err = io.ReadAll(io.LimitReader(resp.Body, maxWitnessReply))
+	return resp.StatusCode, reply, err
+}

@@ -1,0 +1,56 @@
+package platform
+
+import (
+	"errors"
+	"fmt"
+
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/server/mirror"
+	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/verify/attest"
+)
+
+// Config configures a platform and the seats that it serves.
+type Config struct {
+	serve.Config
+	// Mirror names the log, whose leader is also the controller.
+	Mirror mirror.Config `json:"mirror"`
+	Seats  []SeatConfig  `json:"seats"`
+	// NodeCPUs is how many cores each node may use at once. The default is all
+	// of them if there is one seat, and otherwise an equal share, at least one.
+	NodeCPUs int `json:"node_cpus,omitempty"`
+}
+
+// A SeatConfig is what the hardware authority and the operator gave one seat.
+type SeatConfig struct {
+	// Certificate names the seat.
+	Certificate attest.Certificate `json:"certificate"`
+	// RootKey holds the seed of the sealed key. The node never gets it.
+	RootKey config.Path `json:"root_key"`
+	// Listen is where the node listens, and Advertise where gateways reach it,
+	// if that differs.
+	Listen    string `json:"listen"`
+	Advertise string `json:"advertise,omitempty"`
+	// Cert and Key are the node's, for mutual TLS. It trusts the same
+	// authorities as its platform.
+	Cert config.Path `json:"cert"`
+	Key  config.Path `json:"key"`
+}
+
+// Validate reports the first key that is missing or makes no sense.
+func (c Config) Validate() error {
+	if len(c.Seats) == 0 {
+		return errors.New(`key "seats" is missing`)
+	}
+	seen := map[attest.Seat]bool{}
+	for i, s := range c.Seats {
+		if s.Listen == "" {
+			return fmt.Errorf(`key "seats[%d].listen" is missing`, i)
+		}
+		if seen[s.Certificate.Seat] {
+			return fmt.Errorf(`key "seats[%d].certificate": seat %d stands twice`, i, s.Certificate.Seat)
+		}
+		seen[s.Certificate.Seat] = true
+	}
+	return c.Config.Validate()
+}

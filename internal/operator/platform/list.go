@@ -1,0 +1,41 @@
+package platform
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+
+	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/verify/attest"
+)
+
+const nodesPath = "/v1/seats"
+
+// A Node is a running node's process.
+type Node struct {
+	Seat  attest.Seat `json:"seat"`
+	PID   int         `json:"pid"`
+	Addr  string      `json:"addr"`
+	Argv  []string    `json:"argv"`
+	Ready bool        `json:"ready"`
+}
+
+func (p *platform) listNodes(w http.ResponseWriter, _ *http.Request) {
+	nodes := []Node{}
+	for _, s := range p.seats {
+		s.mu.Lock()
+		if s.pid != 0 {
+			nodes = append(nodes, Node{Seat: s.number, PID: s.pid, Addr: s.status.Addr, Argv: nodeArgv(), Ready: s.status.Ready})
+		}
+		s.mu.Unlock()
+	}
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(nodes) // a caller that has gone needs no error
+}
+
+// Nodes asks the platform at addr for its running nodes. The client is an
+// operator's, from HTTPClient(mtls.Platform).
+func Nodes(ctx context.Context, client *http.Client, addr string) (nodes []Node, err error) {
+	err = serve.GetJSON(ctx, client, serve.Endpoint{Addr: addr}.URL(nodesPath), &nodes)
+	return nodes, err
+}

@@ -1,0 +1,133 @@
+package platform
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"larchmere.example/blindlot/internal/base/durable"
+	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/verify/attest"
+)
+
+// releases is a cache of the releases that the platform was ordered to run. Each
+// is a folder, named by its measurement, with the binary and its log entry.
+type releases struct {
+	dir        string
+	controller *api.Client
+	log        *slog.Logger
+	news       chan<- struct{} // nudged when a fetch ends
+
+	mu     sync.Mutex
+	images map[attest.Measurement]*Image // nil while one is being fetched
+}
+
+func newReleases(dataDir string, controller *api.Client, log *slog.Logger, news chan<- struct{}) *releases {
+	return &releases{dir: filepath.Join(dataDir, "releases"), controller: controller, log: log, news: news, images: map[attest.Measurement]*Image{}}
+}
+
+// image returns a release, or nil while it is being fetched.
+func (r *releases) image(ctx context.Context, m attest.Measurement) *Image {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	image, known := r.images[m]
+	if !known {
+		r.images[m] = nil
+		go r.obtain(ctx, m)
+	}
+	return image
+}
+
+func (r *releases) obtain(ctx context.Context, m attest.Measurement) {
+	image, err := r.open(m)
+	if err != nil {
+		if err = r.fetch(ctx, m); err == nil {
+			image, err = r.open(m)
+		}
+	}
+	if err != nil && ctx.Err() == nil {
+		r.log.Warn("could not fetch a release", "release", m, "error", err)
+		time.Sleep(time.Second)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.images[m] = image; image == nil {
+		delete(r.images, m)
+	}
+	nudge(r.news)
+}
+
+func (r *releases) paths(m attest.Measurement) (entry, binary string) {
+	return filepath.Join(r.dir, m.String(), "entry"), filepath.Join(r.dir, m.String(), programName)
+}
+
+// open returns the cached copy of a release, if it is whole.
+func (r *releases) open(m attest.Measurement) (*Image, error) {
+	entryPath, binaryPath := r.paths(m)
+	entry, err := os.ReadFile(entryPath)
+	if err != nil {
+		return nil, err
+	}
+	release, err := api.ParseRelease(entry, m)
+	if err != nil {
+		return nil, err
+	}
+	binary, err := os.Open(binaryPath)
+	if err != nil {
+		return nil, err
+	}
+	defer binary.Close()
+	if _, err := io.Copy(io.Discard, api.Checked(binary, release.Binary)); err != nil {
+		return nil, err
+	}
+	return &Image{Binary: binaryPath, Config: release.Config}, nil
+}
+
+func (r *releases) fetch(ctx context.Context, m attest.Measurement) error {
+	release, err := r.controller.Release(ctx, m)
+	if err != nil {
+		return err
+	}
+	entry, err := release.Marshal()
+	if err != nil {
+		return err
+	}
+	entryPath, binaryPath := r.paths(m)
+	if err := durable.MkdirAll(filepath.Dir(entryPath)); err != nil {
+		return err
+	}
+	err = r.controller.Binary(ctx, release.Binary, func(binary io.Reader) error { return durable.WriteFrom(binaryPath, binary, 0o500) })
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(entryPath, entry, 0o600)
+}
+
+// recheck makes the next use of image check its files, and fetch them again if
+// they have changed.
+func (r *releases) recheck(image *Image) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for m, cached := range r.images {
+		if cached == image {
+			delete(r.images, m)
+		}
+	}
+}
+
+// keepOnly drops every other release.
+func (r *releases) keepOnly(keep map[attest.Measurement]bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	folders, _ := os.ReadDir(r.dir) // no folder, nothing to drop
+	for _, folder := range folders {
+		if m, err := attest.ParseMeasurement(folder.Name()); err == nil && !keep[m] {
+			delete(r.images, m)
+			_ = os.RemoveAll(filepath.Join(r.dir, folder.Name())) // tried again with the next orders
+		}
+	}
+}

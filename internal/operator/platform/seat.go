@@ -1,0 +1,138 @@
+package platform
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/verify/attest"
+)
+
+// A seat keeps one node running.
+type seat struct {
+	*platform
+	number attest.Seat
+	config SeatConfig
+	key    attest.RootSigner
+	wake   chan struct{} // wanted changed
+	// quotedRoot is the version of the trust root under the last quote.
+	quotedRoot atomic.Uint32
+
+	mu     sync.Mutex
+	wanted *Image
+	status api.SeatHealth
+	pid    int
+}
+
+const (
+	firstBackoff, longestBackoff = 100 * time.Millisecond, 10 * time.Second
+	// stableAfter is how long a node must last for its exit to count as its first.
+	stableAfter = 30 * time.Second
+)
+
+func (p *platform) newSeat(cfg SeatConfig) (*seat, error) {
+	seed, err := config.Secret(cfg.RootKey)
+	if err != nil {
+		return nil, err
+	}
+	s := &seat{platform: p, number: cfg.Certificate.Seat, config: cfg, key: attest.NewRootSigner(seed), wake: make(chan struct{}, 1)}
+	if s.key.Key() != cfg.Certificate.RootKey {
+		return nil, fmt.Errorf("%s is not the key in the seat's certificate", cfg.RootKey)
+	}
+	s.status = api.SeatHealth{Seat: s.number, Addr: cmp.Or(cfg.Advertise, cfg.Listen)}
+	_, err = s.nodeTLS()
+	return s, err
+}
+
+func (s *seat) nodeTLS() (mtls.Material, error) {
+	return mtls.Files{Cert: s.config.Cert, Key: s.config.Key, Authorities: s.cfg.TLS.Authorities}.Read()
+}
+
+// want sets what the seat should run.
+func (s *seat) want(image *Image) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.wanted != image {
+		s.wanted = image
+		nudge(s.wake)
+	}
+}
+
+func (s *seat) wants() *Image {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.wanted
+}
+
+func (s *seat) health() api.SeatHealth {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.status
+}
+
+// update changes the seat's health, and tells the controller if that matters.
+func (s *seat) update(change func(*api.SeatHealth)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	before := s.status
+	change(&s.status)
+	if s.status.Ready != before.Ready || s.status.Crashes != before.Crashes {
+		s.reportSoon()
+	}
+}
+
+func (s *seat) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		var retry <-chan time.Time
+		if image := s.wants(); image != nil {
+			began := time.Now()
+			err := s.runNode(ctx, image)
+			if err == nil {
+				continue
+			}
+			s.env.Log.Warn("a node ended", "seat", s.number, "error", err)
+			s.update(func(h *api.SeatHealth) {
+				if h.Crashes++; time.Since(began) > stableAfter {
+					h.Crashes = 1
+				}
+				retry = time.After(min(firstBackoff<<min(h.Crashes-1, 10), longestBackoff))
+			})
+		}
+		select {
+		case <-ctx.Done():
+		case <-s.wake:
+		case <-retry:
+		}
+	}
+}
+
+// quote signs a bundle for a node's key. The node chooses nothing else in it.
+func (s *seat) quote(ctx context.Context, measurement attest.Measurement, key []byte) ([]byte, error) {
+	if len(key) != attest.MaxHPKEKeySize {
+		return nil, errors.New("that is not an MLKEM768-X25519 key")
+	}
+	for {
+		changed := s.mirror.Changed()
+		if v := s.mirror.Latest(); v != nil {
+			// The quote lasts as long as its checkpoint, by the witnesses' clocks.
+			expiry := v.Time().Add(attest.MaxCheckpointAge)
+			if expiry.Sub(s.env.Now()) > attest.MaxCheckpointAge/2 || s.mirror.Age() < 5*time.Second {
+				s.quotedRoot.Store(v.Root().Version)
+				q := attest.Quote{Seat: s.number, Measurement: measurement, HPKEKey: key, Checkpoint: v.Checkpoint(), Expiry: expiry}
+				return s.key.Bundle(s.config.Certificate, q), nil
+			}
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil, errors.New("there is no recent checkpoint")
+		}
+	}
+}

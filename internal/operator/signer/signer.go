@@ -1,0 +1,103 @@
+// Package signer holds an issuer's private key, and blind-signs with it
+// (RFC 9474). It is apart from package token so that phones do not link it.
+package signer
+
+import (
+	"errors"
+	"math/big"
+	"slices"
+
+	"filippo.io/bigmod"
+
+	"larchmere.example/blindlot/internal/operator/ifma"
+	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/token"
+)
+
+// A Key is an issuer's private key. It signs in constant time, and is safe for
+// concurrent use.
+type Key struct {
+	public *token.PublicKey
+	n      *bigmod.Modulus
+	shares []share
+}
+
+// New returns the key whose modulus, of 2048 bits, is the product of primes.
+func New(primes []*big.Int) (k *Key, err error) {
+	n := big.NewInt(1)
+	for _, p := range primes {
+		n.Mul(n, p)
+	}
+	if n.BitLen() != 8*token.ModulusSize {
+		return nil, errors.New("a token key has 2048 bits")
+	}
+	k = &Key{shares: make([]share, len(primes))}
+	if k.public, err = token.NewPublicKey(token.Block(n.Bytes())); err != nil {
+		return nil, err
+	}
+	if k.n, err = bigmod.NewModulus(n.Bytes()); err != nil {
+		return nil, err
+	}
+	for i, p := range primes {
+		if k.shares[i], err = newShare(n, p); err != nil {
+			return nil, err
+		}
+	}
+	return k, nil
+}
+
+// Public returns the public key.
+func (k *Key) Public() *token.PublicKey { return k.public }
+
+// Check refuses what Sign would refuse, at no cost.
+func (k *Key) Check(blinded []token.Block) error {
+	for i := range blinded {
+		if !k.public.Modulus().Above(&blinded[i]) {
+			return problem.New(problem.Malformed, "a blinded message is not below the key's modulus")
+		}
+	}
+	return nil
+}
+
+// Sign returns the signature of each blinded message. It checks every one before
+// returning any, since a single faulty signature gives the key away. Eight
+// signatures can cost as little as one.
+func (k *Key) Sign(blinded []token.Block) ([]token.Block, error) {
+	if err := k.Check(blinded); err != nil {
+		return nil, err
+	}
+	n, signatures := k.public.Modulus(), make([]token.Block, 0, len(blinded))
+	for batch := range slices.Chunk(blinded, ifma.Lanes) {
+		var sums [ifma.Lanes]token.Block
+		for _, s := range k.shares {
+			powers := s.powers(batch, k.n)
+			for i := range batch {
+				sums[i] = n.Add(sums[i], n.Mul(powers[i], s.unit))
+			}
+		}
+		signatures = append(signatures, sums[:len(batch)]...)
+	}
+	for i := range signatures {
+		if n.Pow65537(signatures[i]) != blinded[i] {
+			return nil, errors.New("a signature failed its check: this machine's processor or memory is faulty")
+		}
+	}
+	return signatures, nil
+}
+
+// Mint returns n finished tokens without a trip to an issuer, for tests and drills.
+func (k *Key) Mint(n int) ([]token.Token, error) {
+	request, err := token.NewRequest(k.public, n)
+	if err != nil {
+		return nil, err
+	}
+	_, blinded, err := token.ParseRequest(request.Body(), true)
+	if err != nil {
+		return nil, err
+	}
+	signatures, err := k.Sign(blinded)
+	if err != nil {
+		return nil, err
+	}
+	return request.Finalize(token.MarshalBatchResponse(signatures, n))
+}

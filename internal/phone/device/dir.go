@@ -1,0 +1,82 @@
+package device
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/gofrs/flock"
+
+	"larchmere.example/blindlot/internal/base/durable"
+)
+
+// Dir is a Storage that keeps each record as a file in a folder that only its owner can read.
+type Dir struct {
+	path string
+	mu   sync.Mutex // the file lock does not exclude goroutines that share it
+	lock *flock.Flock
+}
+
+// OpenDir opens the storage in a folder, which it makes if it is missing.
+func OpenDir(path string) (*Dir, error) {
+	if err := durable.MkdirAll(path); err != nil {
+		return nil, &StorageError{err}
+	}
+	d := &Dir{path: path, lock: flock.New(filepath.Join(path, "lock"))}
+	if err := d.sweep(); err != nil {
+		return nil, &StorageError{err}
+	}
+	return d, nil
+}
+
+// sweep removes the half-written files of processes that were killed while they saved.
+func (d *Dir) sweep() error {
+	if err := d.Lock(); err != nil {
+		return err
+	}
+	return errors.Join(durable.Sweep(d.path, StateRecord, installedRecord, EvidenceRecord), d.Unlock())
+}
+
+// Lock implements Storage.
+func (d *Dir) Lock() error {
+	d.mu.Lock()
+	err := d.lock.Lock()
+	if err != nil {
+		d.mu.Unlock()
+	}
+	return err
+}
+
+// Unlock implements Storage.
+func (d *Dir) Unlock() error {
+	defer d.mu.Unlock()
+	return d.lock.Unlock()
+}
+
+// Load implements Storage.
+func (d *Dir) Load(name string) ([]byte, error) {
+	path := filepath.Join(d.path, name)
+	if name == StateRecord {
+		return loadTwin(path)
+	}
+	return readIfAny(path)
+}
+
+// Save implements Storage. The state, which every question saves, is a twin file. The rest are plain.
+func (d *Dir) Save(name string, data []byte) error {
+	path := filepath.Join(d.path, name)
+	if name == StateRecord {
+		return saveTwin(path, data)
+	}
+	return durable.WriteFile(path, data, 0o600)
+}
+
+func readIfAny(path string) ([]byte, error) {
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return data, err
+}

@@ -1,0 +1,60 @@
+package proxy
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/base64"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"larchmere.example/blindlot"
+	"larchmere.example/blindlot/internal/phone/scrub"
+	"larchmere.example/blindlot/internal/server/economy"
+)
+
+// scrubbing does what the client does to a request before it is a question, and then answers at once.
+type scrubbing struct{ canned }
+
+func (s *scrubbing) RoundTrip(r *http.Request) (*http.Response, error) {
+	body := make([]byte, r.ContentLength, r.ContentLength+bytes.MinRead)
+	io.ReadFull(r.Body, body)
+	if _, err := scrub.Chat(body); err != nil {
+		return nil, err
+	}
+	return s.canned.RoundTrip(r)
+}
+
+// BenchmarkAddedWait is all that the proxy adds to a question: a loopback request, and the scrubbing.
+func BenchmarkAddedWait(b *testing.B) {
+	economy.Gather(b.Context(), Garbage)
+	photo := func(size int) string {
+		pixels := make([]byte, size/4*3)
+		rand.Read(pixels)
+		return `[{"type":"image_url","image_url":{"url":"data:image/jpeg;base64,` + base64.StdEncoding.EncodeToString(pixels) + `"}}]`
+	}
+	for _, c := range []struct{ name, content string }{
+		{"text", `"` + strings.Repeat("q", 3000) + `"`},
+		{"photo", photo(400_000)},
+		{"photo-escaped", strings.ReplaceAll(photo(400_000), "/", `\/`)},
+		{"7MB", photo(7_000_000)},
+		{"32MiB", photo(blindlot.MaxQuestion - 200)},
+	} {
+		b.Run(c.name, func(b *testing.B) {
+			server := httptest.NewServer(Handler(&scrubbing{canned{
+				contentType: "text/event-stream", body: func() io.Reader { return strings.NewReader("data: {}\n\ndata: [DONE]\n\n") },
+			}}))
+			defer server.Close()
+			body := []byte(`{"model":"m","messages":[{"role":"user","content":` + c.content + `}]}`)
+			for b.Loop() {
+				resp, err := server.Client().Post(server.URL+"/v1/chat/completions", "application/json", bytes.NewReader(body))
+				if err != nil || resp.StatusCode != http.StatusOK {
+					b.Fatal(resp, err)
+				}
+				io.Copy(io.Discard, resp.Body)
+			}
+		})
+	}
+}

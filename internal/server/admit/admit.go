@@ -1,0 +1,202 @@
+// Package admit keeps a server that phones connect to doing useful work when it is offered more than it can carry.
+//
+// A Gate watches how long work waits. While a queue stands, it admits new work only at the rate that keeps
+// the wait short, and refuses the rest before it has cost anything: a connection before its handshake.
+// Work that has begun is refused only if that is not enough. At other times a Gate costs an atomic add.
+package admit
+
+import (
+	"context"
+	"net/http"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"larchmere.example/blindlot/internal/server/link/sock"
+	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/refusal"
+)
+
+const (
+	// The delays at which new work, and work that has begun, are held. A server that is behind
+	// works in batches, so a shorter queue would also lower what it can carry.
+	newTarget   = 100 * time.Millisecond
+	begunTarget = 400 * time.Millisecond
+	// Work that can wait is asked to after warnAfter ticks in a row with warnDelay.
+	warnDelay = 10 * time.Millisecond
+	warnAfter = 3
+)
+
+// ErrOverloaded is the cause of a Gate's refusals.
+var ErrOverloaded = problem.New(problem.Overloaded, "the server has more work than it can do")
+
+// A Gate decides what one server takes on. It is safe for concurrent use.
+type Gate struct {
+	// Full, if it is set before Run, returns the share of the nodes, or of the ledger, that has no room for a question.
+	Full func() float64
+
+	fresh, begun lane
+	shortage     shortage
+	beyond       func() time.Duration
+	delay        atomic.Int64
+	queued       atomic.Int64 // ticks in a row with a delay over warnDelay
+
+	connections, requests, draws prometheus.Counter // refused
+}
+
+// A lane is a valve with a clock and a lock.
+type lane struct {
+	engaged atomic.Bool
+	offered atomic.Int64
+
+	mu    sync.Mutex
+	valve valve
+	last  time.Time
+}
+
+// New returns a Gate, which admits everything until Run is called. It measures the wait for this
+// process's own CPU. beyond returns the wait in any queue that lies further on.
+func New(env serve.Env, beyond func() time.Duration) *Gate {
+	refused := prometheus.NewCounterVec(prometheus.CounterOpts{
+		Name: "blindlot_overload_refusals_total", Help: "Connections and requests that were turned away for overload.",
+	}, []string{"what"})
+	env.Metrics.MustRegister(refused)
+	g := &Gate{beyond: beyond, connections: refused.WithLabelValues("connection"), requests: refused.WithLabelValues("request")}
+	g.draws = refused.WithLabelValues("question")
+	g.fresh.valve.target, g.begun.valve.target = newTarget, begunTarget
+	env.Gauge("blindlot_queue_delay_seconds", "How long work is waiting, by the latest measure.", func() float64 {
+		return time.Duration(g.delay.Load()).Seconds()
+	})
+	return g
+}
+
+// Run measures until ctx ends.
+//
+// A timer's lateness would miss the queue, which is of sockets that the runtime has not yet polled.
+// A byte sent through a pipe waits its turn among them.
+func (g *Gate) Run(ctx context.Context) error {
+	r, w, err := os.Pipe()
+	if err != nil {
+		return err
+	}
+	defer w.Close()
+	in, out := sock.NewPipe(r), sock.NewPipe(w)
+	arrived := make(chan time.Time, 1)
+	go func() {
+		defer r.Close()
+		for b := []byte{0}; ; arrived <- time.Now() {
+			if _, err := in.Read(b); err != nil {
+				return
+			}
+		}
+	}()
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	var (
+		sent time.Time // zero unless a byte is on its way
+		own  time.Duration
+	)
+	for {
+		var due time.Time
+		select {
+		case due = <-ticker.C:
+		case <-ctx.Done():
+			return nil
+		}
+		select {
+		case at := <-arrived:
+			own, sent = at.Sub(sent), time.Time{}
+		default:
+		}
+		if !sent.IsZero() {
+			own = max(own, time.Since(sent))
+		} else if _, err := out.Write([]byte{0}); err != nil {
+			return err
+		} else {
+			sent = due
+		}
+		delay := max(own, g.beyond())
+		g.delay.Store(int64(delay))
+		if g.queued.Add(1); delay < warnDelay {
+			g.queued.Store(0)
+		}
+		g.fresh.step(delay)
+		g.begun.step(delay)
+		if g.Full != nil {
+			g.shortage.step(g.Full())
+		}
+	}
+}
+
+func (l *lane) step(delay time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.valve.step(delay, int(l.offered.Swap(0)))
+	l.engaged.Store(l.valve.engaged)
+}
+
+// take reports whether one more may pass, and if not, for how many seconds it should stay away.
+func (l *lane) take() (wait int, ok bool) {
+	if !l.engaged.Load() {
+		l.offered.Add(1)
+		return 0, true
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.earn()
+	return l.wait(), !l.valve.engaged || l.valve.take()
+}
+
+// earn brings the valve's credit up to date.
+func (l *lane) earn() {
+	now := time.Now()
+	l.valve.earn(now.Sub(l.last))
+	l.last = now
+}
+
+func (l *lane) wait() int { return min(int(l.valve.asked), refusal.MaxWait) }
+
+// Admit takes a request as new work, and reports whether to serve it. If not, it has answered it.
+// Except in a shortage, the first request on a connection was admitted with the connection.
+func (g *Gate) Admit(w http.ResponseWriter, first bool) bool {
+	if g.shortage.refuses() {
+		g.draws.Inc()
+		refusal.Write(w, refusal.MaxWait) // it has lasted, and a full node would have said so at once too
+		return false
+	}
+	if !first {
+		if wait, ok := g.fresh.take(); !ok {
+			g.requests.Inc()
+			refusal.Write(w, wait)
+			return false
+		}
+	}
+	if g.fresh.engaged.Load() || g.shortage.engaged.Load() {
+		w.Header().Set(refusal.LoadField, refusal.LoadHigh)
+	}
+	return true
+}
+
+// Warning makes h's replies say when work is queueing, well before any is refused, so that
+// callers put off what can wait and leave the room to those that cannot.
+func (g *Gate) Warning(h http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if g.queued.Load() >= warnAfter || g.fresh.engaged.Load() {
+			w.Header().Set(refusal.LoadField, refusal.LoadHigh)
+		}
+		h.ServeHTTP(w, r)
+	})
+}
+
+// Continue reports whether to take the next step of work that has begun.
+func (g *Gate) Continue() bool {
+	_, ok := g.begun.take()
+	if !ok {
+		g.requests.Inc()
+	}
+	return ok
+}

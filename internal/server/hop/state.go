@@ -1,0 +1,69 @@
+// Package hop holds what relays, gateways and nodes say to each other beside
+// the sealed messages that they pass on.
+package hop
+
+import (
+	"errors"
+	"slices"
+
+	"larchmere.example/blindlot/internal/verify/attest"
+)
+
+// DigestSize is the size of the accepted token's digest, which a gateway sends
+// a node in front of each envelope.
+const DigestSize = 32
+
+// NodeState is what a node tells each gateway when it connects, and at every
+// change. With it a gateway serves the bundle, and refuses a question that the
+// node would refuse, before the token is spent.
+type NodeState struct {
+	// Serving is false until the node has a quoted key, and once it is stopping.
+	Serving bool
+	// Full says that the node's queue is.
+	Full bool
+	// Keys are those that the node can open.
+	Keys   []attest.KeyID
+	Bundle []byte
+}
+
+const (
+	flagServing = 1 << iota
+	flagFull
+)
+
+// Append appends the encoding of s: flags, the number of keys, the keys, the bundle.
+func (s NodeState) Append(dst []byte) []byte {
+	var flags byte
+	if s.Serving {
+		flags |= flagServing
+	}
+	if s.Full {
+		flags |= flagFull
+	}
+	dst = append(dst, flags, byte(len(s.Keys)))
+	for _, id := range s.Keys {
+		dst = append(dst, id[:]...)
+	}
+	return append(dst, s.Bundle...)
+}
+
+var errState = errors.New("hop: malformed node state")
+
+// ParseNodeState decodes a state, ignoring flags that it does not know. The result
+// shares no memory with data.
+func ParseNodeState(data []byte) (NodeState, error) {
+	const idSize = len(attest.KeyID{})
+	if len(data) < 2 {
+		return NodeState{}, errState
+	}
+	s := NodeState{Serving: data[0]&flagServing != 0, Full: data[0]&flagFull != 0}
+	keysSize, rest := int(data[1])*idSize, data[2:]
+	if len(rest) < keysSize || len(rest)-keysSize > attest.MaxBundleSize {
+		return NodeState{}, errState
+	}
+	for id := range slices.Chunk(rest[:keysSize], idSize) {
+		s.Keys = append(s.Keys, attest.KeyID(id))
+	}
+	s.Bundle = slices.Clone(rest[keysSize:])
+	return s, nil
+}

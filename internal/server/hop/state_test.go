@@ -1,0 +1,22 @@
+package hop
+
+import (
+	"bytes"
+	"testing"
+
+	"larchmere.example/blindlot/internal/verify/attest"
+)
+
+func FuzzNodeState(f *testing.F) {
+	f.Add(NodeState{}.Append(nil))
+	f.Add(NodeState{Serving: true, Full: true, Keys: []attest.KeyID{{1}, {2}}, Bundle: []byte("bundle")}.Append(nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		s, err := ParseNodeState(data)
+		if err != nil {
+			return
+		}
+		if again := s.Append(nil); again[0] != data[0]&(flagServing|flagFull) || !bytes.Equal(again[1:], data[1:]) {
+			t.Errorf("%x became %x", data, again)
+		}
+	})
+}

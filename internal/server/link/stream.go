@@ -1,0 +1,184 @@
+package link
+
+import (
+	"encoding/binary"
+
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+// A Stream is one end of an exchange: a request flows from the side that opened
+// it, and a response flows back. It ends with the response's last byte or with
+// a reset, after which its methods do nothing. They never block or call a
+// Receiver, so they are safe under the caller's own lock.
+type Stream interface {
+	// Send copies p and sends it. It reports true when the stream turns
+	// congested. The caller should then stop its source until Drained is called,
+	// which happens once for each true. Data sent meanwhile is not lost.
+	Send(b *Batch, p []byte, last bool) (congested bool)
+	// Reset ends the stream, and gives the other end the cause.
+	Reset(b *Batch, cause *problem.Error)
+	// Hold asks the other end to stop sending, which it does within one window,
+	// until each Hold is matched by a Release. The two may come in either order.
+	Hold()
+	Release(b *Batch)
+}
+
+// A Receiver takes what arrives on a stream. Its methods must not block. A call
+// may still be under way when the stream ends, and Closed may overlap the others.
+type Receiver interface {
+	// Data takes the next bytes. p is valid, and may be overwritten, until it returns.
+	Data(b *Batch, p []byte, last bool)
+	// Drained says that the stream is no longer congested.
+	Drained(b *Batch)
+	// Closed says that the other end reset the stream, or that the link failed.
+	Closed(b *Batch, cause *problem.Error)
+}
+
+const (
+	// Window is how far a sender gets ahead before its stream is congested. Most
+	// photos fit, and so wait for no credit.
+	Window = 1 << 20
+	// maxOwed leaves a forwarder room to pass on what its own source had sent
+	// before it could be stopped.
+	maxOwed = 4 * Window
+)
+
+type stream struct {
+	link     *Link
+	id       uint32
+	receiver Receiver
+	opener   bool
+	openedAt uint64 // the link's reads+1 at Open
+
+	// Under link.mu.
+	unannounced bool
+	ended       bool
+	congested   bool
+	answered    bool // something has come
+	gotLast     bool
+	ahead       int // sent and not yet credited
+	owed        int // received and not yet credited
+	holds       int
+}
+
+func (s *stream) unread() bool { return s.opener && s.openedAt > s.link.reads.Load() }
+
+func (s *stream) end() {
+	s.ended = true
+	delete(s.link.streams, s.id)
+}
+
+func (s *stream) Send(b *Batch, p []byte, last bool) (congested bool) {
+	l := s.link
+	l.mu.Lock()
+	if s.ended {
+		l.mu.Unlock()
+		return false
+	}
+	s.ahead += len(p)
+	for more := true; more && !s.ended; {
+		kind, n := byte(frameData), min(len(p), MaxFrame)
+		if s.unannounced {
+			kind, s.unannounced = kind|flagOpen, false
+		}
+		if more = n < len(p); last && !more {
+			kind |= flagLast
+		}
+		l.put(kind, s.id, p[:n])
+		if p = p[n:]; more && len(l.out.B) >= flushSize {
+			l.flushLocked()
+		}
+	}
+	switch {
+	case s.ended:
+	case last && !s.opener:
+		s.end()
+	case s.ahead >= Window && !s.congested:
+		s.congested, congested = true, true
+	}
+	l.release(b)
+	return congested
+}
+
+func (s *stream) Reset(b *Batch, cause *problem.Error) {
+	s.link.mu.Lock()
+	s.reset(cause)
+	s.link.release(b)
+}
+
+func (s *stream) reset(cause *problem.Error) {
+	if s.ended {
+		return
+	}
+	s.end()
+	if !s.unannounced {
+		text := string(cause.Code) + " " + cause.Detail
+		s.link.put(frameReset, s.id, []byte(text[:min(len(text), MaxFrame)]))
+	}
+}
+
+func (s *stream) Hold() {
+	s.link.mu.Lock()
+	defer s.link.mu.Unlock()
+	s.holds++
+}
+
+func (s *stream) Release(b *Batch) {
+	s.link.mu.Lock()
+	s.holds--
+	s.repay(b)
+}
+
+// repay credits the sender if enough is owed, and unlocks the link.
+func (s *stream) repay(b *Batch) {
+	if s.holds > 0 || s.owed < Window/4 || s.ended || s.gotLast {
+		s.link.mu.Unlock()
+		return
+	}
+	var amount [4]byte
+	binary.BigEndian.PutUint32(amount[:], uint32(s.owed))
+	s.owed = 0
+	s.link.put(frameCredit, s.id, amount[:])
+	s.link.release(b)
+}
+
+func (l *Link) deliver(b *Batch, id uint32, p []byte, last bool) {
+	l.mu.Lock()
+	s := l.streams[id]
+	if s == nil || s.gotLast {
+		l.mu.Unlock()
+		return
+	}
+	if s.owed += len(p); s.owed > maxOwed {
+		s.reset(errOverrun)
+		l.release(b)
+		s.receiver.Closed(b, errOverrun)
+		return
+	}
+	if s.answered, s.gotLast = true, last; last && s.opener {
+		s.end()
+	}
+	due := s.owed >= Window/4
+	l.mu.Unlock()
+	s.receiver.Data(b, p, last)
+	if due {
+		l.mu.Lock()
+		s.repay(nil) // at once: a busy reader may not end its batch before the sender stalls
+	}
+}
+
+func (l *Link) credit(b *Batch, id uint32, amount int) {
+	l.mu.Lock()
+	s := l.streams[id]
+	drained := false
+	if s != nil {
+		s.ahead -= amount
+		if drained = s.congested && s.ahead < Window; drained {
+			s.congested = false
+		}
+	}
+	l.mu.Unlock()
+	if drained {
+		s.receiver.Drained(b)
+	}
+}

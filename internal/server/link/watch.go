@@ -1,0 +1,181 @@
+package link
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+// Patience says when a quiet peer is probed, and what follows if it does not
+// answer. Anything at all from the peer counts as an answer.
+type Patience struct {
+	// Tick is how often links are looked at. The other times are counted in
+	// ticks, so a process that was itself paused does not blame its peers.
+	Tick time.Duration
+
+	// A peer is probed once it has been quiet for Asked if a stream was opened
+	// since it was last heard, for Open if it has streams, and otherwise for about Idle.
+	Asked, Open, Idle time.Duration
+
+	// A probe that is unanswered for Suspect makes the link suspect, which costs
+	// nothing if wrong. After Abandon, streams that the peer has probably not
+	// seen end with ErrUnread. After Unanswered, unless that is 0, those whose
+	// response has not begun end with ErrLost. After Dead, the link fails.
+	Suspect, Abandon, Unanswered, Dead time.Duration
+
+	// Abandon and Unanswered are for a quiet fleet. They grow by up to this factor
+	// while peers, or the watcher's own ticks, have lately been slow. They start so.
+	Stretch float64
+}
+
+const (
+	// margin is how many times the slowest recent delay a peer gets before Abandon.
+	margin = 6
+	// A delay is forgotten at the rate of 1/e in this time.
+	memory = 10 * time.Second
+)
+
+// stretchBy returns the factor that a delay calls for.
+func (p Patience) stretchBy(delay time.Duration) float64 {
+	return min(float64(margin*delay)/float64(max(p.Abandon, 1)), p.Stretch)
+}
+
+func (p Patience) stretched(factor float64) Patience {
+	for _, d := range []*time.Duration{&p.Abandon, &p.Unanswered} {
+		*d = time.Duration(max(factor, 1) * float64(*d))
+	}
+	return p
+}
+
+// A Watcher probes any number of links from one timer.
+type Watcher struct {
+	patience Patience
+
+	mu      sync.Mutex
+	links   map[*Link]*silence
+	stretch float64
+}
+
+type silence struct {
+	idle       time.Duration // spread, so that links made together are not probed together
+	reads      uint64
+	quiet      time.Duration
+	probed     bool
+	unanswered time.Duration
+}
+
+// Watch returns a Watcher that works until ctx ends.
+func Watch(ctx context.Context, p Patience) *Watcher {
+	w := &Watcher{patience: p, stretch: p.Stretch, links: map[*Link]*silence{}}
+	go func() {
+		ticker := time.NewTicker(p.Tick)
+		defer ticker.Stop()
+		for {
+			select {
+			case due := <-ticker.C:
+				w.tick(time.Since(due))
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return w
+}
+
+func (w *Watcher) add(l *Link) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.links[l] = &silence{idle: w.patience.Idle/2 + rand.N(w.patience.Idle+1)}
+}
+
+func (w *Watcher) remove(l *Link) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	delete(w.links, l)
+}
+
+func (w *Watcher) tick(late time.Duration) {
+	var b Batch
+	defer b.Flush()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if late >= w.patience.Dead {
+		late = 0 // so long a stop was a pause, and says nothing of load
+	}
+	w.stretch = max(w.stretch*(1-float64(w.patience.Tick)/float64(memory)), w.patience.stretchBy(late))
+	p := w.patience.stretched(w.stretch)
+	for l, s := range w.links {
+		if reads := l.reads.Load(); reads != s.reads {
+			w.stretch = max(w.stretch, w.patience.stretchBy(s.unanswered))
+			*s = silence{idle: s.idle, reads: reads}
+			l.suspect.Store(false)
+			continue
+		}
+		if !s.probed {
+			s.quiet += p.Tick
+			s.probed = l.probe(&b, &p, s)
+			continue
+		}
+		s.unanswered += p.Tick
+		if s.unanswered >= p.Suspect {
+			l.suspect.Store(true)
+		}
+		if s.unanswered >= p.Abandon {
+			l.silentAt.Store(s.reads + 1)
+			l.abandon(&b, p.Unanswered > 0 && s.unanswered >= p.Unanswered)
+		}
+		if s.unanswered >= p.Dead {
+			l.sock.Abort()
+		}
+	}
+}
+
+// probe sends a ping if the peer has been quiet for too long.
+func (l *Link) probe(b *Batch, p *Patience, s *silence) (sent bool) {
+	l.mu.Lock()
+	limit := s.idle
+	if l.askedAt > l.reads.Load() {
+		limit = p.Asked
+	} else if len(l.streams) > 0 {
+		limit = p.Open
+	}
+	if s.quiet < limit {
+		l.mu.Unlock()
+		return false
+	}
+	l.putPing()
+	l.release(b)
+	return true
+}
+
+// Abandon ends the streams whose response has not begun, as if the peer had gone silent.
+func (l *Link) Abandon() {
+	var b Batch
+	defer b.Flush()
+	l.abandon(&b, true)
+}
+
+// abandon ends the streams that the peer has probably not read, and perhaps those
+// that it has not begun to answer. Either kind can still be asked again elsewhere.
+func (l *Link) abandon(b *Batch, unanswered bool) {
+	causes := map[*stream]*problem.Error{}
+	l.mu.Lock()
+	for _, s := range l.streams {
+		switch {
+		case s.unread():
+			causes[s] = ErrUnread
+		case unanswered && s.opener && !s.answered:
+			causes[s] = ErrLost
+		default:
+			continue
+		}
+		s.reset(causes[s])
+	}
+	l.release(b)
+	for s, cause := range causes {
+		s.receiver.Closed(b, cause)
+	}
+}

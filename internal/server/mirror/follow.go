@@ -1,0 +1,238 @@
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/url"
+	"slices"
+	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/tiles"
+	"larchmere.example/blindlot/internal/verify/view"
+)
+
+const (
+	retryDelay  = 100 * time.Millisecond
+	refreshTime = time.Second
+	refreshGap  = 50 * time.Millisecond
+)
+
+// follow listens to one of replicas at a time, for as long as that one has a leader.
+func (m *Mirror) follow(ctx context.Context, replicas []tiles.Client) {
+	var etag string
+	var warned time.Time
+	for i := rand.N(len(replicas)); ctx.Err() == nil; {
+		replica := replicas[i%len(replicas)]
+		next, live, err := m.poll(ctx, replica, etag)
+		if etag = next; live || (err == nil && len(replicas) == 1) {
+			continue
+		}
+		i++
+		if err != nil && time.Since(warned) > time.Minute && ctx.Err() == nil {
+			m.env.Log.Warn("cannot follow a log replica", "replica", replica.Prefix, "error", err)
+			warned = time.Now()
+		}
+		_ = sleep.For(ctx, retryDelay)
+	}
+}
+
+// Refresh returns nil once a replica in touch with the leader has confirmed the
+// view since the call began. It gives up after a second. Strangers may cause
+// calls: however many there are, the log is asked once in refreshGap.
+func (m *Mirror) Refresh(ctx context.Context) error {
+	round := m.refreshes.DoChan("", func() (any, error) {
+		time.Sleep(time.Until(m.nextRefresh))
+		m.nextRefresh = time.Now().Add(refreshGap)
+		m.refreshes.Forget("") // later callers need a later answer
+		return nil, m.pollAll(context.WithoutCancel(ctx))
+	})
+	select {
+	case result := <-round:
+		return result.Err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (m *Mirror) pollAll(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, refreshTime)
+	defer cancel()
+	results := make(chan error, len(m.replicas))
+	for _, replica := range m.replicas {
+		go func() {
+			_, live, err := m.poll(ctx, replica, "")
+			if err == nil && !live {
+				err = errors.New("a log replica has no leader")
+			}
+			results <- err
+		}()
+	}
+	var err error
+	for range m.replicas {
+		if err = <-results; err == nil {
+			break
+		}
+	}
+	return err
+}
+
+// poll waits for a replica's checkpoint to differ from the one with that ETag,
+// for up to a second, and adopts it.
+func (m *Mirror) poll(ctx context.Context, replica tiles.Client, etag string) (next string, live bool, err error) {
+	path, sent := "checkpoint", int64(time.Since(m.started))
+	if etag != "" {
+		path += "?wait=" + url.QueryEscape(etag)
+	}
+	header, note, err := replica.Get(ctx, path, checkpoint.MaxNoteSize)
+	if err != nil {
+		return "", false, err
+	}
+	if next = header.Get("ETag"); next == "" {
+		return "", false, errors.New("the checkpoint has no ETag")
+	}
+	if next != etag {
+		if err := m.adopt(ctx, replica, note); err != nil {
+			return "", false, err
+		}
+	}
+	// The time of sending, not of the reply: this process may have been paused
+	// with the reply waiting in its socket.
+	live = header.Get("Blindlot-Stale") == ""
+	for old := m.confirmed.Load(); live && old < sent && !m.confirmed.CompareAndSwap(old, sent); {
+		old = m.confirmed.Load()
+	}
+	return next, live, nil
+}
+
+// adopt returns nil once the mirror holds that checkpoint or a later one.
+func (m *Mirror) adopt(ctx context.Context, replica tiles.Client, note []byte) error {
+	n, err := checkpoint.ParseNote(note)
+	if err != nil {
+		return err
+	}
+	// All fetching comes before the lock, so that a slow replica holds up no other.
+	base := m.state.Load()
+	from := base.hashes.Size()
+	if n.Size < from || base.whole != nil && sameSignatures(base.snapshot.Checkpoint(), n.Cosigned) {
+		return nil
+	}
+	leaves, err := replica.Leaves(ctx, from, n.Size)
+	if err != nil {
+		return err
+	}
+	entries, err := m.fetchEntries(ctx, replica, base, n.Size)
+	if err != nil {
+		return err
+	}
+
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	old := m.state.Load()
+	if n.Size < old.hashes.Size() {
+		return nil
+	}
+	hashes := old.hashes.Append(leaves[old.hashes.Size()-from:]...)
+	if hashes.Tree(n.Size) != n.Tree {
+		return fmt.Errorf("checkpoint %d does not match the log as this server has seen it", n.Size)
+	}
+	whole, err := view.Build(n.Cosigned, m.root.Version, hashes, func(i uint64) ([]byte, error) { return entries[i], nil })
+	if err != nil {
+		return err
+	}
+	next, err := m.verify(old, whole, hashes)
+	if err != nil {
+		return err
+	}
+	if old.snapshot == nil || n.Size > old.hashes.Size() || fresher(next.snapshot, old.snapshot) {
+		m.state.Store(next)
+		close(old.changed)
+	}
+	return nil
+}
+
+// fetchEntries returns, by index, the manifest and the successors of the
+// configured root, unverified.
+func (m *Mirror) fetchEntries(ctx context.Context, replica tiles.Client, base *state, size uint64) (map[uint64][]byte, error) {
+	entries := map[uint64][]byte{}
+	if base.whole != nil {
+		entries[base.hashes.Size()-1] = base.whole.Manifest.Entry
+		roots := base.snapshot.Manifest().Roots
+		for i, p := range base.whole.Successors {
+			entries[roots[len(roots)-len(base.whole.Successors)+i]] = p.Entry
+		}
+	}
+	fetch := func(index uint64) (err error) {
+		if entries[index] == nil {
+			_, entries[index], err = replica.Get(ctx, fmt.Sprint("entry/", index), manifest.MaxEntrySize)
+		}
+		return err
+	}
+	if err := fetch(size - 1); err != nil {
+		return nil, err
+	}
+	latest, err := manifest.Parse(entries[size-1])
+	if err != nil {
+		return nil, err
+	}
+	for _, index := range latest.Roots[min(int(m.root.Version)-1, len(latest.Roots)):] {
+		if err := fetch(index); err != nil {
+			return nil, err
+		}
+	}
+	return entries, nil
+}
+
+// verify makes the state that follows old. hashes must match whole's checkpoint.
+func (m *Mirror) verify(old *state, whole *view.View, hashes tiles.Hashes) (*state, error) {
+	root, last := m.root, checkpoint.Cosigned{}
+	if old.snapshot != nil {
+		root, last = old.snapshot.Root(), old.snapshot.Checkpoint()
+	}
+	step, err := whole.Since(last.Size, root.Version, m.root.Version+uint32(len(whole.Successors)), hashes)
+	if err != nil {
+		return nil, err
+	}
+	s, err := view.Follow(root, last, step)
+	if err != nil {
+		return nil, err
+	}
+	for i, index := range s.Manifest().Roots[m.root.Version-1:] {
+		if tlog.RecordHash(whole.Successors[i].Entry) != hashes.Leaf(index) {
+			return nil, errors.New("a successor of the trust root has moved in the log")
+		}
+	}
+	whole.Checkpoint = s.Checkpoint()
+	brief := *whole
+	brief.Checkpoint = fewestSignatures(s)
+	return &state{snapshot: s, hashes: hashes, whole: whole, brief: &brief, changed: make(chan struct{})}, nil
+}
+
+// fewestSignatures keeps a bare quorum: those nearest the median time, so that
+// a witness with a wrong clock is left out.
+func fewestSignatures(s *view.Snapshot) checkpoint.Cosigned {
+	c := s.Checkpoint()
+	distance := func(c checkpoint.Cosignature) time.Duration { return time.Unix(c.Time, 0).Sub(s.Time()).Abs() }
+	c.Cosignatures = slices.SortedStableFunc(slices.Values(c.Cosignatures), func(a, b checkpoint.Cosignature) int {
+		return cmp.Compare(distance(a), distance(b))
+	})[:s.Root().WitnessQuorum]
+	return c
+}
+
+func sameSignatures(a, b checkpoint.Cosigned) bool {
+	return a.Tree == b.Tree && !slices.ContainsFunc(b.Cosignatures, func(c checkpoint.Cosignature) bool {
+		return !slices.Contains(a.Cosignatures, c)
+	})
+}
+
+// fresher reports whether a should replace b, which has the same tree.
+func fresher(a, b *view.Snapshot) bool {
+	return cmp.Or(a.Time().Compare(b.Time()), len(a.Checkpoint().Cosignatures)-len(b.Checkpoint().Cosignatures)) > 0
+}

@@ -1,0 +1,170 @@
+// Package mirror is how a server follows the log. A mirror verifies each new
+// checkpoint against the trust root, never goes back, and keeps the log's hashes,
+// so that it can answer any number of phones without asking the log anything.
+//
+// It sees only public data, and the tree size that a phone asks from.
+package mirror
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/verify/tiles"
+	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/verify/view"
+)
+
+// Config is the "mirror" section of a role's config.
+type Config struct {
+	// TrustRoot is a file with any version of the trust root. The mirror follows
+	// its successors, but can hand phones only those that come after it.
+	TrustRoot config.Path `json:"trust_root"`
+	// Logs are the log's replicas.
+	Logs []serve.Endpoint `json:"logs"`
+}
+
+// Validate reports the first key that is missing.
+func (c Config) Validate() error {
+	switch {
+	case c.TrustRoot == "":
+		return errors.New(`key "mirror.trust_root" is missing`)
+	case len(c.Logs) == 0:
+		return errors.New(`key "mirror.logs" is missing`)
+	}
+	return nil
+}
+
+// A Mirror is one server's copy of the log.
+type Mirror struct {
+	root     *trustroot.Root // as configured
+	replicas []tiles.Client
+	dataDir  string
+	env      serve.Env
+	started  time.Time
+	// savedLeaves is how many good hashes the disk holds. Only keepSaved changes it.
+	savedLeaves uint64
+
+	mu      sync.Mutex // held to replace state
+	state   atomic.Pointer[state]
+	bundles bundleCache
+	// confirmed is when, since started, the newest request was sent that a replica
+	// in touch with its leader answered with no more than state holds. It is
+	// negative until then.
+	confirmed atomic.Int64
+
+	refreshes   singleflight.Group
+	nextRefresh time.Time // only the round that refreshes holds may touch it
+}
+
+// A state never changes once it is published, but for its cache.
+// The first has only changed.
+type state struct {
+	snapshot *view.Snapshot
+	hashes   tiles.Hashes
+	// whole is the view for a new phone with the configured root, and brief the
+	// same with no more signatures than it needs.
+	whole, brief *view.View
+	changed      chan struct{}
+	// replies holds encoded views, each in the slot of its size. Most phones are
+	// within the last thousand entries, and so never evict one another.
+	replies [1024]atomic.Pointer[reply]
+}
+
+type reply struct {
+	size        uint64
+	rootVersion uint32
+	body        []byte
+}
+
+// New returns a mirror that starts from what dataDir holds. It adds metrics and
+// a readiness check to env.
+func New(cfg Config, id *mtls.Identity, dataDir config.Path, env serve.Env) (*Mirror, error) {
+	if err := cfg.Validate(); err != nil {
+		return nil, err
+	}
+	root, err := trustroot.Load(string(cfg.TrustRoot))
+	if err != nil {
+		return nil, err
+	}
+	m := &Mirror{root: root, dataDir: string(dataDir), env: env, started: time.Now()}
+	client := id.HTTPClient(mtls.Log)
+	for _, log := range cfg.Logs {
+		m.replicas = append(m.replicas, tiles.Client{HTTP: client, Prefix: log.URL("/log/")})
+	}
+	m.bundles.slots, m.bundles.widest = make(chan struct{}, maxBundleFetches), map[int64]bundle{}
+	m.confirmed.Store(-1)
+	m.state.Store(&state{changed: make(chan struct{})})
+	m.load()
+
+	env.Needs("mirror", func() error {
+		if m.Latest() == nil {
+			return errors.New("no checkpoint yet")
+		}
+		return nil
+	})
+	env.Gauge("blindlot_mirror_log_size", "Entries under the newest verified checkpoint.", func() float64 {
+		return float64(m.state.Load().hashes.Size())
+	})
+	env.Gauge("blindlot_mirror_manifest_age_seconds", "Time since the witnesses cosigned the manifest in use.", func() float64 {
+		if s := m.Latest(); s != nil {
+			return env.Now().Sub(s.Time()).Seconds()
+		}
+		return time.Since(m.started).Seconds()
+	})
+	env.Gauge("blindlot_mirror_unconfirmed_seconds", "Time since a live log replica confirmed the view.", func() float64 {
+		return m.Age().Seconds()
+	})
+	return m, nil
+}
+
+// Run follows the log until ctx ends. It listens to every replica at once, so
+// one that is dead or paused delays nothing.
+func (m *Mirror) Run(ctx context.Context) error { return m.run(ctx, 1) }
+
+// RunSparingly is Run for a role that has thousands of servers, and can wait three
+// seconds for news. It listens to one replica, and moves on when that one fails.
+func (m *Mirror) RunSparingly(ctx context.Context) error { return m.run(ctx, len(m.replicas)) }
+
+// run listens to one replica from each group of that size.
+func (m *Mirror) run(ctx context.Context, group int) error {
+	var wg sync.WaitGroup
+	for replicas := range slices.Chunk(m.replicas, group) {
+		wg.Go(func() { m.follow(ctx, replicas) })
+	}
+	m.keepSaved(ctx)
+	wg.Wait()
+	m.replicas[0].HTTP.CloseIdleConnections()
+	return nil
+}
+
+// Latest returns the newest verified view, or nil if there has been none.
+func (m *Mirror) Latest() *view.Snapshot { return m.state.Load().snapshot }
+
+// Changed returns a channel that is closed when Latest next changes, which
+// includes fresh cosignatures. Call it before Latest, so as to miss nothing.
+func (m *Mirror) Changed() <-chan struct{} { return m.state.Load().changed }
+
+// unconfirmedAge is the least age of a view that came from disk. It is enough
+// to make phones look for a better relay.
+const unconfirmedAge = 3 * time.Second
+
+// Age returns how long ago a live log last confirmed that Latest is the newest.
+func (m *Mirror) Age() time.Duration {
+	if confirmed := m.confirmed.Load(); confirmed >= 0 {
+		return time.Since(m.started) - time.Duration(confirmed)
+	}
+	age := unconfirmedAge + time.Since(m.started)
+	if s := m.Latest(); s != nil {
+		age = max(age, m.env.Now().Sub(s.Time()))
+	}
+	return age
+}

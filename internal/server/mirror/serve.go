@@ -1,0 +1,104 @@
+package mirror
+
+import (
+	"net/http"
+	"strconv"
+	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"larchmere.example/blindlot/internal/verify/tiles"
+	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+var errNoView = problem.New(problem.Unavailable, "this server has not heard from the log yet")
+
+// Handler serves /v1/view for phones, and /log/ as C2SP tiles for monitors.
+func (m *Mirror) Handler() http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /v1/view", m.serveView)
+	mux.HandleFunc("GET /log/checkpoint", m.serveCheckpoint)
+	mux.HandleFunc("GET /log/tile/{rest...}", m.serveTile)
+	return mux
+}
+
+// View returns the encoded view for a phone with that tree size and root version.
+// A phone that is ahead gets the newest there is, which it refuses as
+// view.Behind before it tries another relay. Callers must not change the bytes.
+func (m *Mirror) View(size uint64, rootVersion uint32) ([]byte, error) {
+	s := m.state.Load()
+	if s.snapshot == nil {
+		return nil, errNoView
+	}
+	slot := &s.replies[size%uint64(len(s.replies))]
+	if r := slot.Load(); r != nil && r.size == size && r.rootVersion == rootVersion {
+		return r.body, nil
+	}
+	v, err := s.brief.Since(size, rootVersion, s.snapshot.Root().Version, s.hashes)
+	if err != nil {
+		return nil, err
+	}
+	body := v.Marshal()
+	slot.Store(&reply{size, rootVersion, body})
+	return body, nil
+}
+
+func (m *Mirror) serveView(w http.ResponseWriter, r *http.Request) {
+	query := r.URL.Query()
+	size, sizeErr := strconv.ParseUint(query.Get("size"), 10, 64)
+	root, rootErr := strconv.ParseUint(query.Get("root"), 10, 32)
+	if sizeErr != nil || rootErr != nil {
+		problem.Write(w, problem.New(problem.Malformed, "want /v1/view?size=TREE_SIZE&root=TRUST_ROOT_VERSION"))
+		return
+	}
+	age := m.Age() // before the view, so that it is never younger than the truth
+	body, err := m.View(size, uint32(root))
+	if err != nil {
+		problem.Write(w, err)
+		return
+	}
+	writeCurrent(w, view.ContentType, age, body)
+}
+
+func (m *Mirror) serveCheckpoint(w http.ResponseWriter, _ *http.Request) {
+	age, s := m.Age(), m.Latest()
+	if s == nil {
+		problem.Write(w, errNoView)
+		return
+	}
+	writeCurrent(w, "text/plain; charset=utf-8", age, s.Root().Note(s.Checkpoint()))
+}
+
+func writeCurrent(w http.ResponseWriter, contentType string, age time.Duration, body []byte) {
+	w.Header().Set("Age", strconv.Itoa(int(age/time.Second)))
+	write(w, contentType, "no-store", body)
+}
+
+func write(w http.ResponseWriter, contentType, cacheControl string, body []byte) {
+	h := w.Header()
+	h.Set("Content-Type", contentType)
+	h.Set("Content-Length", strconv.Itoa(len(body)))
+	h.Set("Cache-Control", cacheControl)
+	_, _ = w.Write(body)
+}
+
+func (m *Mirror) serveTile(w http.ResponseWriter, r *http.Request) {
+	s := m.state.Load()
+	t, err := tiles.ParsePath("tile/" + r.PathValue("rest"))
+	if err != nil || !tiles.Exists(t, s.hashes.Size()) {
+		problem.Write(w, problem.New(problem.NotFound, "no such tile"))
+		return
+	}
+	var body []byte
+	if t.L == tiles.Entries {
+		body, err = m.bundle(r.Context(), t, s.hashes)
+	} else {
+		body, err = tlog.ReadTileData(t, s.hashes)
+	}
+	if err != nil {
+		problem.Write(w, err)
+		return
+	}
+	write(w, "application/octet-stream", "public, max-age=31536000, immutable", body)
+}

@@ -1,0 +1,166 @@
+// Package mtls gives servers their identities and lets each role call only
+// what it needs.
+//
+// A certificate names its holder as NAME.ROLE.blindlot.invalid. Each party has
+// its own certificate authority, and a server's config says which roles each
+// authority may vouch for, so a relay's operator cannot mint a gateway.
+package mtls
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"larchmere.example/blindlot/internal/server/link/sock"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+// A Role is a job in the fabric.
+type Role string
+
+// The roles that hold certificates.
+const (
+	Relay    Role = "relay"
+	Gateway  Role = "gateway"
+	Issuer   Role = "issuer"
+	Ledger   Role = "ledger"
+	Log      Role = "log"
+	Witness  Role = "witness"
+	Platform Role = "platform"
+	Node     Role = "node"
+	Operator Role = "operator"
+)
+
+// A Peer is one holder of a certificate.
+type Peer struct {
+	Role Role
+	Name string
+}
+
+const domain = ".blindlot.invalid"
+
+// ServerName returns the TLS server name of p, or that of any holder of its
+// role if Name is empty.
+func (p Peer) ServerName() string {
+	if p.Name == "" {
+		return string(p.Role) + domain
+	}
+	return p.Name + "." + string(p.Role) + domain
+}
+
+// NodeName returns the name in the certificate of a seat's node.
+func NodeName(seat uint32) string { return fmt.Sprintf("seat-%d", seat) }
+
+// PeerOf returns the other end of a connection that an Identity verified. It is
+// the zero Peer for any other connection.
+func PeerOf(state tls.ConnectionState) Peer {
+	if len(state.VerifiedChains) == 0 {
+		return Peer{}
+	}
+	return holder(state.VerifiedChains[0][0])
+}
+
+func holder(cert *x509.Certificate) Peer {
+	if len(cert.DNSNames) != 2 {
+		return Peer{}
+	}
+	name, role, _ := strings.Cut(strings.TrimSuffix(cert.DNSNames[0], domain), ".")
+	p := Peer{Role(role), name}
+	if !slices.Equal(cert.DNSNames, p.dnsNames()) {
+		return Peer{}
+	}
+	return p
+}
+
+func (p Peer) dnsNames() []string { return []string{p.ServerName(), Peer{Role: p.Role}.ServerName()} }
+
+// verify runs after crypto/tls has checked the chain, and adds that the
+// authority may vouch for the role.
+func (id *Identity) verify(state tls.ConnectionState) error {
+	peer := PeerOf(state)
+	for _, chain := range state.VerifiedChains {
+		if slices.Contains(id.roles[string(chain[len(chain)-1].Raw)], peer.Role) {
+			return nil
+		}
+	}
+	return errors.New("mtls: the peer's authority may not vouch for its role")
+}
+
+// ServerConfig returns a config that admits any certified peer. Use Allow or
+// PeerOf to decide what each may do.
+func (id *Identity) ServerConfig() *tls.Config {
+	return &tls.Config{
+		MinVersion:             tls.VersionTLS13,
+		GetCertificate:         func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return id.pair.Current(), nil },
+		ClientAuth:             tls.RequireAndVerifyClientCert,
+		ClientCAs:              id.pool,
+		VerifyConnection:       id.verify,
+		SessionTicketsDisabled: true,
+	}
+}
+
+// ClientConfig returns a config that connects only to want. An empty Name
+// admits any holder of the role.
+func (id *Identity) ClientConfig(want Peer) *tls.Config {
+	return &tls.Config{
+		MinVersion:           tls.VersionTLS13,
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return id.pair.Current(), nil },
+		RootCAs:              id.pool,
+		ServerName:           want.ServerName(),
+		VerifyConnection:     id.verify,
+	}
+}
+
+// Transport returns an HTTP/2 transport that connects only to want, and that
+// drops a connection within three seconds of its going silent.
+func (id *Identity) Transport(want Peer) *http.Transport {
+	return &http.Transport{
+		DialContext:         dial,
+		TLSClientConfig:     id.ClientConfig(want),
+		TLSHandshakeTimeout: 3 * time.Second,
+		ForceAttemptHTTP2:   true,
+		DisableCompression:  true,
+		IdleConnTimeout:     30 * time.Second, // until then it is pinged
+		// The first is longer than a long poll of the log, which then needs no ping.
+		HTTP2: &http.HTTP2Config{SendPingTimeout: 1200 * time.Millisecond, PingTimeout: 1800 * time.Millisecond},
+	}
+}
+
+func dial(ctx context.Context, network, addr string) (net.Conn, error) {
+	return sock.Quiet((&net.Dialer{Timeout: 2 * time.Second}).DialContext(ctx, network, addr))
+}
+
+// HTTPClient returns a client, with its own connections, for servers of one
+// role. Callers bound each request with its context.
+func (id *Identity) HTTPClient(role Role) *http.Client {
+	return &http.Client{
+		Transport:     id.Transport(Peer{Role: role}),
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+}
+
+// Caller returns who sent r.
+func Caller(r *http.Request) Peer {
+	if r.TLS == nil {
+		return Peer{}
+	}
+	return PeerOf(*r.TLS)
+}
+
+// Allow refuses callers of h that hold none of the roles.
+func Allow(h http.Handler, roles ...Role) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if role := Caller(r).Role; !slices.Contains(roles, role) {
+			problem.Write(w, problem.New(problem.Forbidden, "role %q may not call this", role))
+			return
+		}
+		h.ServeHTTP(w, r)
+	})
+}

@@ -1,0 +1,127 @@
+package serve
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"larchmere.example/blindlot/internal/server/link/sock"
+)
+
+// DrainTime is how long a stopping server lets open requests run.
+const DrainTime = 30 * time.Second
+
+// HTTP serves h at addr until ctx ends, then lets open requests finish. With a
+// nil tlsConfig it speaks plain HTTP.
+func HTTP(ctx context.Context, addr string, tlsConfig *tls.Config, h http.Handler) error {
+	return listen(ctx, addr, tlsConfig, nil, h)
+}
+
+// Public is HTTP for a listener that anyone may connect to. A Crowd looks after its connections.
+func Public(ctx context.Context, addr string, tlsConfig *tls.Config, h http.Handler) error {
+	return listen(ctx, addr, tlsConfig, new(Crowd), h)
+}
+
+// PublicOn is Public for a listener that is open already.
+func PublicOn(ctx context.Context, l net.Listener, tlsConfig *tls.Config, h http.Handler) error {
+	crowd := new(Crowd)
+	return on(ctx, quiet{crowd.limit(l)}, tlsConfig, maxStreams(tlsConfig), crowd, h)
+}
+
+func listen(ctx context.Context, addr string, tlsConfig *tls.Config, crowd *Crowd, h http.Handler) error {
+	if addr == "" {
+		return errors.New("no address to listen on")
+	}
+	l, err := net.Listen("tcp", addr)
+	if err != nil {
+		return err
+	}
+	return on(ctx, quiet{crowd.limit(l)}, tlsConfig, maxStreams(tlsConfig), crowd, h)
+}
+
+type quiet struct{ net.Listener }
+
+func (l quiet) Accept() (net.Conn, error) { return sock.Quiet(l.Listener.Accept()) }
+
+// maxStreams bounds the requests on one HTTP/2 connection. Each holds memory, so
+// only a caller with a certificate may open many.
+func maxStreams(c *tls.Config) int {
+	if c != nil && c.ClientAuth != tls.NoClientCert {
+		return 1 << 14
+	}
+	return 100
+}
+
+// on is HTTP on a listener that is open already. With a nil tlsConfig, l may
+// also give connections that have completed a TLS handshake.
+func on(ctx context.Context, l net.Listener, tlsConfig *tls.Config, streams int, crowd *Crowd, h http.Handler) error {
+	server := &http.Server{
+		Handler:           h,
+		TLSConfig:         tlsConfig,
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       2 * time.Minute,
+		MaxHeaderBytes:    32 << 10,
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: streams, SendPingTimeout: 30 * time.Second},
+		// net/http's own messages name the caller's address.
+		ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelError),
+	}
+	if crowd != nil {
+		server.ConnState = crowd.follow
+	}
+	failed := make(chan error, 1)
+	go func() {
+		if tlsConfig == nil {
+			failed <- server.Serve(l)
+		} else {
+			failed <- server.ServeTLS(l, "", "")
+		}
+	}()
+	select {
+	case err := <-failed:
+		return err
+	case <-ctx.Done():
+	}
+	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), DrainTime)
+	defer cancel()
+	if server.Shutdown(drain) != nil {
+		return server.Close()
+	}
+	return nil
+}
+
+// Admin serves /healthz, /readyz, /metrics and CPU, heap and goroutine profiles
+// until ctx ends. Profiles hold call stacks and no data. With an empty addr it
+// serves nothing.
+func Admin(ctx context.Context, addr string, env Env) error {
+	if addr == "" {
+		return nil
+	}
+	env.Gauge("blindlot_ready", "1 if /readyz succeeds.", func() float64 {
+		if env.Readiness() != nil {
+			return 0
+		}
+		return 1
+	})
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if err := env.Readiness(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ready")
+	})
+	mux.Handle("GET /metrics", promhttp.HandlerFor(env.Metrics, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	return HTTP(ctx, addr, nil, mux)
+}

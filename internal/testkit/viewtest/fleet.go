@@ -1,0 +1,157 @@
+// Package viewtest makes trust roots, logs, views and bundles in memory, good or
+// bad, for tests and for the drill's hostile parties. It panics on misuse.
+//
+// The short way to something that can be sealed to:
+//
+//	recipient := viewtest.NewFleet(4, now).Recipient(seat, hpkePublicKey, now)
+package viewtest
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+	"time"
+
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/verify/view"
+)
+
+// A Fleet holds every private key of a made-up fleet.
+type Fleet struct {
+	// Root is version 1. Set Relays, Issuers and TLSRoots before using it.
+	Root *trustroot.Root
+	// Log starts with Release and a manifest that has every seat live on it.
+	// That manifest's gateway and token keys are placeholders: see Log.Update.
+	Log     *Log
+	Release *manifest.Release
+
+	Authority attest.AuthoritySigner
+	Approver  manifest.ApproverSigner
+	// Offline holds three keys, of which two must sign a successor.
+	Offline []manifest.OfflineSigner
+
+	seed [32]byte
+}
+
+// Seed returns a fresh secret seed.
+func Seed() (seed [32]byte) {
+	rand.Read(seed[:])
+	return seed
+}
+
+// NewFleet makes a fleet with 5 of 7 witnesses and a floor of 60%. Its gateway
+// and token keys are already past their least lifetime.
+func NewFleet(seats int, now time.Time) *Fleet {
+	const origin = "log.test.example"
+	f := &Fleet{
+		Log:       &Log{Origin: origin, Signers: []checkpoint.LogSigner{checkpoint.NewLogSigner(origin, Seed())}},
+		Authority: attest.NewAuthoritySigner(Seed()),
+		Approver:  manifest.NewApproverSigner(Seed()),
+		seed:      Seed(),
+	}
+	f.Root = &trustroot.Root{
+		Fleet: "test", Version: 1, WitnessQuorum: 5, MinLiveSeats: (seats*6 + 9) / 10, RootThreshold: 2,
+		Log:                 trustroot.Log{Origin: origin, Keys: []checkpoint.LogKey{f.Log.Signers[0].Key()}},
+		HardwareAuthorities: []attest.AuthorityKey{f.Authority.Key()},
+		Approvers:           []manifest.ApproverKey{f.Approver.Key()},
+		Relays:              []string{"https://relay.invalid"},
+		Issuers:             []string{"https://issuer.invalid"},
+	}
+	for i := range 7 {
+		w := checkpoint.NewWitnessSigner(fmt.Sprintf("witness-%d.test.example", i), Seed())
+		f.Log.Witnesses, f.Root.Witnesses = append(f.Log.Witnesses, w), append(f.Root.Witnesses, w.Key())
+	}
+	for range 3 {
+		s := manifest.NewOfflineSigner(Seed())
+		f.Offline, f.Root.RootKeys = append(f.Offline, s), append(f.Root.RootKeys, s.Key())
+	}
+
+	f.Release = f.NewRelease("first")
+	from, until := now.Add(-2*time.Hour), now.Add(-time.Hour)
+	m := &manifest.Manifest{
+		Releases: []attest.Measurement{f.Release.Measurement()},
+		Seats:    make([]manifest.SeatEntry, seats),
+		Gateway:  manifest.GatewayKey{Epoch: 1, Config: make([]byte, 41), NotBefore: from, KeepUntil: until},
+		Token:    manifest.TokenKey{Epoch: 1, Key: make([]byte, 342), NotBefore: from, KeepUntil: until},
+		Ledger:   []manifest.LedgerEpoch{{Kind: manifest.Tokens, Number: 1, Shards: []uint16{0}}},
+	}
+	for i := range m.Seats {
+		m.Seats[i].State = manifest.Live
+	}
+	f.Log.Append(f.Release, m)
+	return f
+}
+
+// NewRelease returns an approved release that is not yet logged.
+func (f *Fleet) NewRelease(name string) *manifest.Release {
+	r := &manifest.Release{Binary: sha256.Sum256([]byte(name)), Config: []byte("{}"), Commit: name}
+	r.Sign(f.Root.Fleet, f.Approver)
+	return r
+}
+
+// SeatKey returns a seat's sealed root key.
+func (f *Fleet) SeatKey(seat attest.Seat) attest.RootSigner {
+	return attest.NewRootSigner(sha256.Sum256(fmt.Append(f.seed[:], seat)))
+}
+
+// Certificate returns a seat's certificate.
+func (f *Fleet) Certificate(seat attest.Seat) attest.Certificate {
+	return f.Authority.Certify(f.Root.Fleet, seat, f.SeatKey(seat).Key())
+}
+
+// Quote returns an honest, unsigned quote that lasts half an hour.
+func (f *Fleet) Quote(seat attest.Seat, hpkeKey []byte, now time.Time) attest.Quote {
+	_, release := f.Log.Manifest().Seat(seat)
+	return attest.Quote{Seat: seat, Measurement: release, HPKEKey: hpkeKey, Checkpoint: f.Log.Checkpoint(now), Expiry: now.Add(30 * time.Minute)}
+}
+
+// Sign returns the bundle that q's seat would make of it.
+func (f *Fleet) Sign(q attest.Quote) []byte {
+	return f.SeatKey(q.Seat).Bundle(f.Certificate(q.Seat), q)
+}
+
+// Bundle returns a seat's honest bundle.
+func (f *Fleet) Bundle(seat attest.Seat, hpkeKey []byte, now time.Time) []byte {
+	return f.Sign(f.Quote(seat, hpkeKey, now))
+}
+
+// Verified returns the newest view, as a new device verifies it.
+func (f *Fleet) Verified(now time.Time) *view.Verified {
+	return must(view.Verify(f.Root, view.Memory{}, f.Log.View(0, f.Root.Version, now).Marshal(), now))
+}
+
+// Snapshot returns the newest view, as a server follows it.
+func (f *Fleet) Snapshot(now time.Time) *view.Snapshot {
+	return must(view.Follow(f.Root, checkpoint.Cosigned{}, f.Log.View(0, f.Root.Version, now)))
+}
+
+// Recipient returns a seat's key, as a new device admits it.
+func (f *Fleet) Recipient(seat attest.Seat, hpkeKey []byte, now time.Time) *view.Recipient {
+	return must(f.Verified(now).Admit(seat, f.Bundle(seat, hpkeKey, now), now))
+}
+
+// Succeed logs the successor of prev that change makes, and returns it.
+// change must replace lists, not write into them.
+func (f *Fleet) Succeed(prev *trustroot.Root, change func(next *trustroot.Root)) *trustroot.Root {
+	next := *prev
+	next.Version++
+	change(&next)
+	s := must(prev.Draft(&next))
+	for _, key := range f.Offline[:prev.RootThreshold] {
+		s.Sign(prev.Fleet, key)
+	}
+	m := f.Log.Manifest()
+	m.Roots = append(m.Roots, f.Log.Size())
+	f.Log.Append(s, m)
+	return &next
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}

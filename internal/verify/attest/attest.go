@@ -1,0 +1,92 @@
+// Package attest defines what hardware says about a node: the certificate that
+// ties a root key to a seat, and the quote that ties a node's encryption key to
+// the software that was measured. It is pure. Whether to believe a bundle is
+// decided in package view.
+package attest
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+
+	"larchmere.example/blindlot/internal/verify/sign"
+)
+
+// MaxFleetName bounds a fleet's name, in bytes.
+const MaxFleetName = 64
+
+// A Seat is one physical machine's number, from 0. Numbers are never reused.
+type Seat uint32
+
+// A Measurement identifies a node binary together with its configuration.
+type Measurement [sha256.Size]byte
+
+// Measure returns the measurement of a binary, given by its SHA-256, and its configuration.
+func Measure(binarySHA256 [sha256.Size]byte, config []byte) Measurement {
+	m := append([]byte("blindlot measurement v1\n"), binarySHA256[:]...)
+	return sha256.Sum256(append(m, config...))
+}
+
+// ParseMeasurement parses the form that String returns.
+func ParseMeasurement(s string) (Measurement, error) {
+	raw, err := hex.DecodeString(s)
+	if err != nil || len(raw) != sha256.Size {
+		return Measurement{}, errors.New("a measurement is 64 hex digits")
+	}
+	return Measurement(raw), nil
+}
+
+func (m Measurement) String() string { return hex.EncodeToString(m[:]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (m Measurement) MarshalText() ([]byte, error) { return []byte(m.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (m *Measurement) UnmarshalText(text []byte) (err error) {
+	*m, err = ParseMeasurement(string(text))
+	return err
+}
+
+// A KeyID tells a node which of its keys a request is sealed to.
+type KeyID [8]byte
+
+// KeyIDOf returns the ID of a node's HPKE public key.
+func KeyIDOf(hpkePublicKey []byte) KeyID {
+	sum := sha256.Sum256(hpkePublicKey)
+	return KeyID(sum[:])
+}
+
+type (
+	authority struct{}
+	root      struct{}
+)
+
+func (authority) Purpose() string { return "blindlot certificate v1\n" }
+func (root) Purpose() string      { return "blindlot quote v1\n" }
+
+type (
+	// An AuthorityKey verifies the hardware authority's certificates.
+	AuthorityKey = sign.Key[authority]
+	// A RootKey verifies one seat's quotes.
+	RootKey = sign.Key[root]
+)
+
+// An AuthoritySigner is the hardware authority's private key.
+type AuthoritySigner struct{ signer sign.Signer[authority] }
+
+// NewAuthoritySigner derives the hardware authority's key from a secret seed.
+func NewAuthoritySigner(seed [32]byte) AuthoritySigner {
+	return AuthoritySigner{sign.NewSigner[authority](seed)}
+}
+
+// Key returns the public half of s.
+func (s AuthoritySigner) Key() AuthorityKey { return s.signer.Key() }
+
+// A RootSigner is one seat's sealed private key.
+type RootSigner struct{ signer sign.Signer[root] }
+
+// NewRootSigner derives a seat's root key from a secret seed.
+func NewRootSigner(seed [32]byte) RootSigner { return RootSigner{sign.NewSigner[root](seed)} }
+
+// Key returns the public half of s.
+func (s RootSigner) Key() RootKey { return s.signer.Key() }

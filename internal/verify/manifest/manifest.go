@@ -1,0 +1,194 @@
+package manifest
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/wire/codec"
+)
+
+// A Manifest is the whole public state of a fleet.
+type Manifest struct {
+	// Releases are logged and not revoked.
+	Releases []attest.Measurement
+	// Seats is indexed by seat number.
+	Seats []SeatEntry
+
+	// Gateway is the one key that phones seal to.
+	Gateway GatewayKey
+	// GatewayAccepted are the previous and next keys, which gateways also open.
+	GatewayAccepted []GatewayKey
+	// Token is the one key that tokens are issued under.
+	Token TokenKey
+	// TokenAccepted are earlier keys whose tokens can still be spent.
+	TokenAccepted []TokenKey
+
+	// Ledger lists the open epochs. Numbers below the lowest of a kind are closed.
+	Ledger []LedgerEpoch
+	// Roots holds the log index of each successor of the trust root, oldest
+	// first. Roots[0] is version 2.
+	Roots []uint64
+	// Extensions is room to grow. Readers of this version ignore it.
+	Extensions []byte
+}
+
+// A GatewayKey is an Oblivious HTTP key of the gateways.
+type GatewayKey struct {
+	Epoch uint32
+	// Config is an RFC 9458 key configuration whose key ID is Epoch mod 256.
+	Config []byte
+	// NotBefore is when the key became the one to use. KeepUntil is the operator's
+	// promise not to replace it sooner; the key does not expire then.
+	NotBefore, KeepUntil time.Time
+}
+
+// A TokenKey is a Privacy Pass key of the issuers.
+type TokenKey struct {
+	Epoch uint32
+	// Key is an RFC 9578 type 2 public key.
+	Key []byte
+	// NotBefore and KeepUntil are as in GatewayKey.
+	NotBefore, KeepUntil time.Time
+}
+
+// A LedgerKind says what a ledger epoch counts.
+type LedgerKind uint8
+
+// The kinds of ledger epoch.
+const (
+	Tokens LedgerKind = 1 + iota
+	Quota
+)
+
+func (k LedgerKind) String() string {
+	switch k {
+	case Tokens:
+		return "tokens"
+	case Quota:
+		return "quota"
+	}
+	return fmt.Sprintf("kind %d", uint8(k))
+}
+
+// A LedgerEpoch maps one set of spends to shards. It never changes once logged.
+type LedgerEpoch struct {
+	Kind LedgerKind
+	// Number is a token key's epoch, or for quota a UTC day since 1970.
+	Number    uint32
+	Shards    []uint16
+	DigestKey uint16
+}
+
+// Equal reports whether e and other agree in every field.
+func (e LedgerEpoch) Equal(other LedgerEpoch) bool {
+	return e.Kind == other.Kind && e.Number == other.Number && e.DigestKey == other.DigestKey &&
+		slices.Equal(e.Shards, other.Shards)
+}
+
+// LedgerEpoch finds an open epoch.
+func (m *Manifest) LedgerEpoch(kind LedgerKind, number uint32) (LedgerEpoch, bool) {
+	for _, e := range m.Ledger {
+		if e.Kind == kind && e.Number == number {
+			return e, true
+		}
+	}
+	return LedgerEpoch{}, false
+}
+
+// RootVersion returns the version of the trust root in force.
+func (m *Manifest) RootVersion() uint32 { return uint32(len(m.Roots)) + 1 }
+
+// Clone returns a copy whose lists can be changed freely. Keys' bytes and
+// shard maps, which never change, are shared.
+func (m *Manifest) Clone() *Manifest {
+	c := *m
+	c.Releases, c.Seats, c.Ledger, c.Roots = slices.Clone(m.Releases), slices.Clone(m.Seats), slices.Clone(m.Ledger), slices.Clone(m.Roots)
+	c.GatewayAccepted, c.TokenAccepted = slices.Clone(m.GatewayAccepted), slices.Clone(m.TokenAccepted)
+	return &c
+}
+
+func (m *Manifest) validate() error {
+	for i, r := range m.Releases {
+		if slices.Contains(m.Releases[:i], r) {
+			return fmt.Errorf("manifest lists release %s twice", r)
+		}
+	}
+	for i, e := range m.Ledger {
+		if slices.ContainsFunc(m.Ledger[:i], func(o LedgerEpoch) bool { return o.Kind == e.Kind && o.Number == e.Number }) {
+			return fmt.Errorf("manifest lists %s epoch %d twice", e.Kind, e.Number)
+		}
+		if len(e.Shards) == 0 {
+			return fmt.Errorf("manifest gives %s epoch %d no shard", e.Kind, e.Number)
+		}
+	}
+	for i := 1; i < len(m.Roots); i++ {
+		if m.Roots[i] <= m.Roots[i-1] {
+			return errors.New("manifest lists trust roots out of order")
+		}
+	}
+	return validateSeats(m.Seats, len(m.Releases))
+}
+
+// Marshal implements Entry.
+func (m *Manifest) Marshal() ([]byte, error) {
+	return marshal(m, kindManifest, func(b *cryptobyte.Builder) {
+		codec.AddList(b, m.Releases, func(b *cryptobyte.Builder, r attest.Measurement) { b.AddBytes(r[:]) })
+		addSeats(b, m.Seats)
+		addGatewayKey(b, m.Gateway)
+		codec.AddList(b, m.GatewayAccepted, addGatewayKey)
+		addTokenKey(b, m.Token)
+		codec.AddList(b, m.TokenAccepted, addTokenKey)
+		codec.AddList(b, m.Ledger, addLedgerEpoch)
+		codec.AddList(b, m.Roots, (*cryptobyte.Builder).AddUint64)
+		codec.AddBytes(b, m.Extensions)
+	})
+}
+
+func (m *Manifest) read(s *cryptobyte.String) bool {
+	return codec.ReadList(s, &m.Releases, func(s *cryptobyte.String, r *attest.Measurement) bool { return s.CopyBytes(r[:]) }) &&
+		readSeats(s, &m.Seats) &&
+		readGatewayKey(s, &m.Gateway) && codec.ReadList(s, &m.GatewayAccepted, readGatewayKey) &&
+		readTokenKey(s, &m.Token) && codec.ReadList(s, &m.TokenAccepted, readTokenKey) &&
+		codec.ReadList(s, &m.Ledger, readLedgerEpoch) &&
+		codec.ReadList(s, &m.Roots, (*cryptobyte.String).ReadUint64) &&
+		codec.ReadBytes(s, &m.Extensions)
+}
+
+func addTokenKey(b *cryptobyte.Builder, k TokenKey) {
+	b.AddUint32(k.Epoch)
+	codec.AddBytes(b, k.Key)
+	codec.AddTime(b, k.NotBefore)
+	codec.AddTime(b, k.KeepUntil)
+}
+
+func readTokenKey(s *cryptobyte.String, k *TokenKey) bool {
+	return s.ReadUint32(&k.Epoch) && codec.ReadBytes(s, &k.Key) && codec.ReadTime(s, &k.NotBefore) && codec.ReadTime(s, &k.KeepUntil)
+}
+
+func addGatewayKey(b *cryptobyte.Builder, k GatewayKey) {
+	addTokenKey(b, TokenKey{k.Epoch, k.Config, k.NotBefore, k.KeepUntil})
+}
+
+func readGatewayKey(s *cryptobyte.String, k *GatewayKey) bool {
+	var t TokenKey
+	ok := readTokenKey(s, &t)
+	*k = GatewayKey{t.Epoch, t.Key, t.NotBefore, t.KeepUntil}
+	return ok
+}
+
+func addLedgerEpoch(b *cryptobyte.Builder, e LedgerEpoch) {
+	b.AddUint8(uint8(e.Kind))
+	b.AddUint32(e.Number)
+	codec.AddList(b, e.Shards, (*cryptobyte.Builder).AddUint16)
+	b.AddUint16(e.DigestKey)
+}
+
+func readLedgerEpoch(s *cryptobyte.String, e *LedgerEpoch) bool {
+	return s.ReadUint8((*uint8)(&e.Kind)) && s.ReadUint32(&e.Number) &&
+		codec.ReadList(s, &e.Shards, (*cryptobyte.String).ReadUint16) && s.ReadUint16(&e.DigestKey)
+}

@@ -1,0 +1,98 @@
+package manifest
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/sign"
+	"larchmere.example/blindlot/internal/wire/codec"
+)
+
+const (
+	// MaxConfigSize bounds a release's configuration.
+	MaxConfigSize = 32 << 10
+	maxCommitSize = 255
+)
+
+type approver struct{}
+
+func (approver) Purpose() string { return "blindlot release v1\n" }
+
+type (
+	// An ApproverKey verifies the approval of releases.
+	ApproverKey = sign.Key[approver]
+	// An ApproverSigner approves releases.
+	ApproverSigner = sign.Signer[approver]
+)
+
+// NewApproverSigner derives an approver's key from a secret seed.
+func NewApproverSigner(seed [32]byte) ApproverSigner { return sign.NewSigner[approver](seed) }
+
+// A Release says what is behind a measurement, and who approved it.
+type Release struct {
+	// Binary is the SHA-256 of the node binary.
+	Binary [sha256.Size]byte
+	// Config is the node's configuration, byte for byte as it is measured.
+	Config []byte
+	// Commit names the source that builds the binary.
+	Commit    string
+	Approver  ApproverKey
+	Signature sign.Signature
+}
+
+// Measurement returns what a platform measures when it launches r.
+func (r *Release) Measurement() attest.Measurement { return attest.Measure(r.Binary, r.Config) }
+
+// Sign approves r for a fleet.
+func (r *Release) Sign(fleet string, s ApproverSigner) {
+	r.Approver, r.Signature = s.Key(), s.Sign(fleet, r.body())
+}
+
+// Verify checks that one of the approvers approved r for the fleet.
+func (r *Release) Verify(fleet string, approvers []ApproverKey) error {
+	if !slices.Contains(approvers, r.Approver) {
+		return fmt.Errorf("release %s is signed by %s, which is not an approver in the trust root", r.Measurement(), r.Approver)
+	}
+	if !r.Approver.Verify(fleet, r.body(), r.Signature) {
+		return fmt.Errorf("release %s has a bad approval signature", r.Measurement())
+	}
+	return nil
+}
+
+func (r *Release) body() []byte {
+	m := r.Measurement()
+	return append(m[:], r.Commit...)
+}
+
+func (r *Release) validate() error {
+	if len(r.Config) > MaxConfigSize {
+		return fmt.Errorf("release's configuration has %d bytes, over the limit of %d", len(r.Config), MaxConfigSize)
+	}
+	if len(r.Commit) > maxCommitSize {
+		return fmt.Errorf("release's commit has %d bytes, over the limit of %d", len(r.Commit), maxCommitSize)
+	}
+	return nil
+}
+
+// Marshal implements Entry.
+func (r *Release) Marshal() ([]byte, error) {
+	return marshal(r, kindRelease, func(b *cryptobyte.Builder) {
+		b.AddBytes(r.Binary[:])
+		codec.AddBytes(b, r.Config)
+		codec.AddBytes(b, []byte(r.Commit))
+		b.AddBytes(r.Approver[:])
+		b.AddBytes(r.Signature[:])
+	})
+}
+
+func (r *Release) read(s *cryptobyte.String) bool {
+	var commit []byte
+	ok := s.CopyBytes(r.Binary[:]) && codec.ReadBytes(s, &r.Config) && codec.ReadBytes(s, &commit) &&
+		s.CopyBytes(r.Approver[:]) && s.CopyBytes(r.Signature[:])
+	r.Commit = string(commit)
+	return ok
+}

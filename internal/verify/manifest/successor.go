@@ -1,0 +1,91 @@
+package manifest
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"larchmere.example/blindlot/internal/verify/sign"
+	"larchmere.example/blindlot/internal/wire/codec"
+)
+
+type offline struct{}
+
+func (offline) Purpose() string { return "blindlot trust root v1\n" }
+
+type (
+	// An OfflineKey is one of the app team's keys, which sign successors of the trust root.
+	OfflineKey = sign.Key[offline]
+	// An OfflineSigner is the private half of an OfflineKey.
+	OfflineSigner = sign.Signer[offline]
+)
+
+// NewOfflineSigner derives an offline key from a secret seed.
+func NewOfflineSigner(seed [32]byte) OfflineSigner { return sign.NewSigner[offline](seed) }
+
+// A Successor is the next version of the trust root. Package trustroot judges it.
+type Successor struct {
+	// Root is the new trust root as JSON, byte for byte as it was signed.
+	Root []byte
+	// Endorsements are sorted by key, one for each.
+	Endorsements []Endorsement
+}
+
+// An Endorsement is one offline key's signature over a successor.
+type Endorsement struct {
+	Key       OfflineKey
+	Signature sign.Signature
+}
+
+// Sign adds an endorsement, in place of any by the same key.
+func (c *Successor) Sign(fleet string, s OfflineSigner) {
+	e := Endorsement{s.Key(), s.Sign(fleet, c.Root)}
+	i, found := slices.BinarySearchFunc(c.Endorsements, e, compareEndorsements)
+	if found {
+		c.Endorsements[i] = e
+		return
+	}
+	c.Endorsements = slices.Insert(c.Endorsements, i, e)
+}
+
+// Endorsed returns how many of keys have signed c for the fleet.
+func (c *Successor) Endorsed(fleet string, keys []OfflineKey) int {
+	n := 0
+	for _, k := range keys {
+		i := slices.IndexFunc(c.Endorsements, func(e Endorsement) bool { return e.Key == k })
+		if i >= 0 && k.Verify(fleet, c.Root, c.Endorsements[i].Signature) {
+			n++
+		}
+	}
+	return n
+}
+
+func compareEndorsements(a, b Endorsement) int { return bytes.Compare(a.Key[:], b.Key[:]) }
+
+func (c *Successor) validate() error {
+	for i := 1; i < len(c.Endorsements); i++ {
+		if compareEndorsements(c.Endorsements[i-1], c.Endorsements[i]) >= 0 {
+			return errors.New("trust root's endorsements are repeated or out of order")
+		}
+	}
+	return nil
+}
+
+// Marshal implements Entry.
+func (c *Successor) Marshal() ([]byte, error) {
+	return marshal(c, kindSuccessor, func(b *cryptobyte.Builder) {
+		codec.AddBytes(b, c.Root)
+		codec.AddList(b, c.Endorsements, func(b *cryptobyte.Builder, e Endorsement) {
+			b.AddBytes(e.Key[:])
+			b.AddBytes(e.Signature[:])
+		})
+	})
+}
+
+func (c *Successor) read(s *cryptobyte.String) bool {
+	return codec.ReadBytes(s, &c.Root) && codec.ReadList(s, &c.Endorsements, func(s *cryptobyte.String, e *Endorsement) bool {
+		return s.CopyBytes(e.Key[:]) && s.CopyBytes(e.Signature[:])
+	})
+}

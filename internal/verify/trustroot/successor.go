@@ -1,0 +1,84 @@
+package trustroot
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+// Draft returns next as an unsigned successor of r.
+func (r *Root) Draft(next *Root) (*manifest.Successor, error) {
+	if err := errors.Join(next.Validate(), r.CheckSuccessor(next)); err != nil {
+		return nil, err
+	}
+	data, err := json.Marshal(next)
+	return &manifest.Successor{Root: data}, err
+}
+
+// Next returns the root in s, if r's offline keys signed it and it may follow r.
+// That it was logged is for the caller to check.
+func (r *Root) Next(s *manifest.Successor) (*Root, error) {
+	if n := s.Endorsed(r.Fleet, r.RootKeys); n < max(r.RootThreshold, 1) {
+		return nil, fmt.Errorf("the successor of trust root %d has %d of the %d signatures that it needs", r.Version, n, r.RootThreshold)
+	}
+	next := new(Root)
+	if err := config.Decode("the next trust root", s.Root, next); err != nil {
+		// The app team signed it, so it is meant for a later version of this program.
+		return nil, problem.New(problem.UpdateApp, "%v", err)
+	}
+	if err := r.CheckSuccessor(next); err != nil {
+		return nil, err
+	}
+	return next, nil
+}
+
+// Follow is Next for a successor as it stands in the log.
+func (r *Root) Follow(entry []byte) (*Root, error) {
+	s, err := manifest.ParseSuccessor(entry)
+	if err != nil {
+		return nil, err
+	}
+	return r.Next(s)
+}
+
+// CheckSuccessor reports why next may not follow r, signatures aside.
+func (r *Root) CheckSuccessor(next *Root) error {
+	if next.Version != r.Version+1 {
+		return fmt.Errorf(`key "version": want %d, one more than the root in force`, r.Version+1)
+	}
+	if next.Fleet != r.Fleet || next.Log.Origin != r.Log.Origin {
+		return errors.New(`keys "fleet" and "log.origin" can never change`)
+	}
+	// Phones on the two versions stay on one log only if any quorum of the old
+	// witnesses meets any quorum of the new in more than a hostile one.
+	all := len(r.Witnesses)
+	for _, w := range next.Witnesses {
+		if !slices.Contains(r.Witnesses, w) {
+			all++
+		}
+	}
+	if r.WitnessQuorum+next.WitnessQuorum-all < 2 {
+		return errors.New(`key "witnesses": an old and a new quorum could share fewer than two witnesses; change fewer in each version`)
+	}
+	return nil
+}
+
+// Changes names the keys, other than the version, in which two roots differ.
+func Changes(a, b *Root) string {
+	var changed []string
+	for field := range reflect.TypeFor[Root]().Fields() {
+		value := func(r *Root) any { return reflect.ValueOf(*r).FieldByIndex(field.Index).Interface() }
+		if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); name != "version" && !reflect.DeepEqual(value(a), value(b)) {
+			changed = append(changed, name)
+		}
+	}
+	return cmp.Or(strings.Join(changed, ", "), "nothing")
+}

@@ -1,0 +1,123 @@
+package trustroot_test
+
+import (
+	"bytes"
+	"errors"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"larchmere.example/blindlot/internal/testkit/viewtest"
+	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+func newWitness() checkpoint.WitnessKey {
+	return checkpoint.NewWitnessSigner("new", viewtest.Seed()).Key()
+}
+
+func TestUnsafeSuccessorsAreNotDrafted(t *testing.T) {
+	f := viewtest.NewFleet(5, time.Now())
+	twin := [32]byte{9}
+	for _, c := range []struct {
+		key    string
+		change func(*trustroot.Root)
+	}{
+		{"witness_quorum", func(r *trustroot.Root) { r.WitnessQuorum = 4 }},
+		{"witness_quorum", func(r *trustroot.Root) { r.WitnessQuorum = 8 }},
+		{"witnesses", func(r *trustroot.Root) { r.Witnesses[0], r.Witnesses[1] = newWitness(), newWitness() }},
+		{"witnesses", func(r *trustroot.Root) { // one key under two names
+			r.Witnesses = append(r.Witnesses[:6], checkpoint.NewWitnessSigner("a", twin).Key(), checkpoint.NewWitnessSigner("b", twin).Key())
+			r.WitnessQuorum = 6
+		}},
+		{"min_live_seats", func(r *trustroot.Root) { r.MinLiveSeats = 0 }},
+		{"relays", func(r *trustroot.Root) { r.Relays = []string{"http://relay.invalid"} }},
+		{"tls_roots", func(r *trustroot.Root) { r.TLSRoots = "no PEM" }},
+		{"root_threshold", func(r *trustroot.Root) { r.RootThreshold = 0 }},
+		{"root_keys", func(r *trustroot.Root) { r.RootKeys = []manifest.OfflineKey{r.RootKeys[0], r.RootKeys[0]} }},
+		{"version", func(r *trustroot.Root) { r.Version = 3 }},
+		{"fleet", func(r *trustroot.Root) { r.Fleet = "other" }},
+	} {
+		next := *f.Root
+		next.Version, next.Witnesses = 2, slices.Clone(next.Witnesses)
+		c.change(&next)
+		if _, err := f.Root.Draft(&next); err == nil || !strings.Contains(err.Error(), `"`+c.key+`"`) {
+			t.Errorf("%s: got %v", c.key, err)
+		}
+	}
+}
+
+func TestAProposalGathersSignaturesOnDisk(t *testing.T) {
+	f := viewtest.NewFleet(5, time.Now())
+	next := *f.Root
+	next.Version, next.Relays = 2, []string{"https://relay.invalid/a&b<c>"}
+	s, err := f.Root.Draft(&next)
+	if err != nil {
+		t.Fatal(err)
+	}
+	path, p := filepath.Join(t.TempDir(), "proposal.json"), trustroot.Proposal{Successor: s}
+	// Neither the same key again nor a stranger's brings it nearer the threshold.
+	for _, key := range []manifest.OfflineSigner{f.Offline[2], f.Offline[2], manifest.NewOfflineSigner(viewtest.Seed()), f.Offline[0]} {
+		if _, err := f.Root.Next(p.Successor); err == nil {
+			t.Fatal("accepted under the threshold")
+		}
+		p.Successor.Sign(f.Root.Fleet, key)
+		if err = p.Save(path); err == nil {
+			p, err = trustroot.LoadProposal(path)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	got, err := f.Root.Next(p.Successor)
+	if err != nil || trustroot.Changes(f.Root, got) != "relays" {
+		t.Fatalf("got %+v, %v", got, err)
+	}
+
+	p.Successor.Root = bytes.Replace(p.Successor.Root, []byte("{"), []byte(`{"later_rule":1,`), 1)
+	for _, key := range f.Offline {
+		p.Successor.Sign(f.Root.Fleet, key)
+	}
+	if _, err := f.Root.Next(p.Successor); !errors.Is(err, problem.UpdateApp) {
+		t.Errorf("a root with an unknown rule: %v", err)
+	}
+}
+
+func FuzzNext(f *testing.F) {
+	fleet, signer := viewtest.NewFleet(5, time.Now()), manifest.NewOfflineSigner([32]byte{1})
+	root := *fleet.Root
+	root.RootKeys, root.RootThreshold = []manifest.OfflineKey{signer.Key()}, 1
+	next := root
+	next.Version++
+	draft, err := root.Draft(&next)
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Add(draft.Root)
+	f.Fuzz(func(t *testing.T, text []byte) {
+		s := &manifest.Successor{Root: text}
+		s.Sign(root.Fleet, signer)
+		if got, err := root.Next(s); err == nil && (got.Validate() != nil || got.Version != next.Version || got.ManifestAge() <= 0 || got.KeyLifetime() <= 0) {
+			t.Fatalf("%q read as %+v", text, got)
+		}
+	})
+}
+
+// The files in testdata/v1 are never made again: every release must read them.
+func TestVersion1IsStillRead(t *testing.T) {
+	root, err := trustroot.Load("testdata/v1/trust-root.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	p, err := trustroot.LoadProposal("testdata/v1/proposal.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if next, err := root.Next(p.Successor); err != nil || trustroot.Changes(root, next) != "relays" {
+		t.Fatalf("got %+v, %v", next, err)
+	}
+}

@@ -1,0 +1,111 @@
+package view
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"strconv"
+	"time"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/wire/codec"
+)
+
+const memoryVersion = 1
+
+// Memory is what a phone keeps between views: its last checkpoint and manifest,
+// the successors of its trust root, and how long the keys were promised for.
+// The zero Memory is a new device's.
+//
+// Stored bytes can only make a phone stricter than a new one. They vouch for
+// nothing: all that is used from them is verified again.
+type Memory struct {
+	checkpoint     checkpoint.Cosigned
+	manifest       Proven
+	seen           time.Time
+	gateway, token promise
+	// successors are the log entries of the trust roots up to rootVersion.
+	rootVersion uint32
+	successors  [][]byte
+
+	// root is what successors make of shipped. These are never stored.
+	shipped, root *trustroot.Root
+}
+
+// Checkpoint returns the last checkpoint that the phone accepted.
+func (m Memory) Checkpoint() checkpoint.Cosigned { return m.checkpoint }
+
+// Time returns when the witnesses cosigned that checkpoint.
+func (m Memory) Time() time.Time { return m.seen }
+
+// Root returns the newest trust root that the phone knows.
+func (m Memory) Root(shipped *trustroot.Root) (root *trustroot.Root, err error) {
+	if m.shipped == shipped {
+		return m.root, nil
+	}
+	root = shipped
+	for _, entry := range lastOf(m.successors, m.rootVersion, shipped.Version) {
+		if root, err = nextRoot(root, entry); err != nil {
+			return nil, err
+		}
+	}
+	return root, nil
+}
+
+// successorsUpTo returns the successors worth keeping under that version, with
+// no room to append in place. An app update may have overtaken them all.
+func (m Memory) successorsUpTo(version uint32) [][]byte {
+	if m.rootVersion != version {
+		return nil
+	}
+	return slices.Clip(m.successors)
+}
+
+// Path returns the path and query at which a relay serves this phone's next view.
+func (m Memory) Path(shipped *trustroot.Root) string {
+	return "/v1/view?size=" + strconv.FormatUint(m.checkpoint.Size, 10) +
+		"&root=" + strconv.FormatUint(uint64(max(m.rootVersion, shipped.Version)), 10)
+}
+
+// Resume verifies the remembered view again, as of now.
+func (m Memory) Resume(shipped *trustroot.Root, now time.Time) (*Verified, error) {
+	return verify(shipped, m, &View{Checkpoint: m.checkpoint, Manifest: m.manifest}, now)
+}
+
+// Marshal encodes m for storage.
+func (m Memory) Marshal() []byte {
+	b := cryptobyte.NewBuilder(append(make([]byte, 0, 2048+len(m.manifest.Entry)), memoryVersion))
+	b.AddValue(m.checkpoint)
+	addProven(b, m.manifest)
+	codec.AddTime(b, m.seen)
+	for _, p := range []promise{m.gateway, m.token} {
+		b.AddBytes(p.key[:])
+		codec.AddTime(b, p.until)
+	}
+	b.AddUint32(m.rootVersion)
+	codec.AddList(b, m.successors, codec.AddBytes)
+	return b.BytesOrPanic()
+}
+
+// ParseMemory decodes what Marshal wrote. No bytes at all give the zero Memory.
+func ParseMemory(data []byte) (m Memory, err error) {
+	if len(data) == 0 {
+		return m, nil
+	}
+	s, err := codec.Open("stored view", data, memoryVersion, MaxSize)
+	if err != nil {
+		return m, err
+	}
+	s = bytes.Clone(s)
+	ok := m.checkpoint.Read(&s) && readProven(&s, &m.manifest) && codec.ReadTime(&s, &m.seen)
+	for _, p := range []*promise{&m.gateway, &m.token} {
+		ok = ok && s.CopyBytes(p.key[:]) && codec.ReadTime(&s, &p.until)
+	}
+	if !ok || !s.ReadUint32(&m.rootVersion) || !codec.ReadList(&s, &m.successors, codec.ReadBytes) || !s.Empty() {
+		return Memory{}, errors.New("malformed stored view")
+	}
+	return m, nil
+}

@@ -1,0 +1,113 @@
+package view
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/manifest"
+)
+
+// A Recipient is one seat's attested key under one verified view. Only Admit
+// and Renew make one that works. It never changes.
+type Recipient struct {
+	view   *Verified
+	bundle []byte
+	quote  attest.Quote
+	keyID  attest.KeyID
+	// anchor holds the times of the cosignatures in the quote.
+	anchor span
+}
+
+// Admit verifies the bundle that was fetched for seat.
+func (v *Verified) Admit(seat attest.Seat, bundle []byte, now time.Time) (*Recipient, error) {
+	if err := v.Fresh(now); err != nil {
+		return nil, err
+	}
+	b, err := attest.ParseBundle(bundle)
+	if err != nil {
+		return nil, unreadable(Malformed, err)
+	}
+	cert, quote := b.Certificate, b.Quote
+	if cert.Fleet != v.root.Fleet || !slices.ContainsFunc(v.root.HardwareAuthorities, cert.IssuedBy) {
+		return nil, refuse(Uncertified, "no trusted hardware authority certified the machine for fleet %s", v.root.Fleet)
+	}
+	if cert.Seat != seat || quote.Seat != seat {
+		return nil, refuse(WrongSeat, "the bundle is not that of the seat that was drawn")
+	}
+	if !b.QuoteSigned() {
+		return nil, refuse(BadQuote, "the quote is not signed by the seat's root key")
+	}
+	// Nobody can know a quorum's cosignatures in advance, so they date the quote.
+	anchor, r := freshQuorum(v.root, quote.Checkpoint, attest.MaxCheckpointAge, now)
+	if r != nil && r.Reason == Stale {
+		return nil, refuse(QuoteExpired, "in the quote, %s", r.Detail)
+	} else if r != nil {
+		return nil, refuse(BadQuote, "the checkpoint in the quote has no quorum of cosignatures made by now")
+	}
+	if c := quote.Checkpoint; c.Size == v.checkpoint.Size && c.Root != v.checkpoint.Root {
+		return nil, fork(v.root.Note(v.checkpoint), v.root.Note(c), v.checkpoint.Tree, c.Tree)
+	}
+	return (&Recipient{v, b.Bytes(), quote, attest.KeyIDOf(quote.HPKEKey), anchor}).checked(now)
+}
+
+// Renew carries r over to v, without verifying the same signatures again.
+func (v *Verified) Renew(r *Recipient, now time.Time) (*Recipient, error) {
+	if r.view == nil || r.view.root != v.root || r.quote.Checkpoint.Size > r.view.checkpoint.Size {
+		return v.Admit(r.quote.Seat, r.bundle, now)
+	}
+	renewed := *r
+	renewed.view = v
+	return renewed.checked(now)
+}
+
+func (r *Recipient) checked(now time.Time) (*Recipient, error) {
+	if err := r.Check(now); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+// Check refuses unless a question may be sealed to r at now: the view is fresh,
+// the seat is live or draining, it runs its release, and the quote still holds.
+func (r *Recipient) Check(now time.Time) error {
+	if r == nil {
+		return refuse(Malformed, "the recipient was never verified")
+	}
+	if err := r.view.Fresh(now); err != nil {
+		return err
+	}
+	switch state, release := r.view.manifest.Seat(r.quote.Seat); {
+	case state == manifest.Out:
+		return refuse(SeatOut, "the manifest has the seat as out")
+	case release != r.quote.Measurement:
+		return refuse(WrongRelease, "the seat runs %s, and the manifest gives it %s", r.quote.Measurement, release)
+	case !now.Before(r.quote.Expiry) || r.anchor.check(attest.MaxCheckpointAge, now) != nil:
+		return refuse(QuoteExpired, "the seat's quote has expired")
+	}
+	return nil
+}
+
+// Key returns the HPKE public key to seal to, if Check passes.
+func (r *Recipient) Key(now time.Time) ([]byte, error) {
+	if err := r.Check(now); err != nil {
+		return nil, err
+	}
+	return bytes.Clone(r.quote.HPKEKey), nil
+}
+
+// Seat returns the seat that holds the key.
+func (r *Recipient) Seat() attest.Seat { return r.quote.Seat }
+
+// Measurement returns the software that holds the key.
+func (r *Recipient) Measurement() attest.Measurement { return r.quote.Measurement }
+
+// KeyID returns the key's ID.
+func (r *Recipient) KeyID() attest.KeyID { return r.keyID }
+
+// Bundle returns the bundle that was admitted. Callers must not change it.
+func (r *Recipient) Bundle() []byte { return r.bundle }
+
+// View returns the view that r holds under.
+func (r *Recipient) View() *Verified { return r.view }

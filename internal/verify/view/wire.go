@@ -1,0 +1,133 @@
+// Package view decides what a phone may believe. It turns the bytes that an
+// untrusted relay sends into a Verified view of the log, and a seat's bundle
+// into a Recipient, the only thing that a question can be sealed to.
+//
+// It is pure: the caller supplies the time and keeps the Memory. Every failure
+// is a *Refusal, or a problem.UpdateApp for a format that is too new.
+package view
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"golang.org/x/crypto/cryptobyte"
+	"golang.org/x/mod/sumdb/tlog"
+
+	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/wire/codec"
+)
+
+const (
+	wireVersion = 1
+	// MaxSize bounds an encoded view.
+	MaxSize = 1 << 20
+	// ContentType is the media type of an encoded view.
+	ContentType = "application/blindlot-view"
+)
+
+// A View is what a relay sends. Nothing in it is verified.
+type View struct {
+	Checkpoint checkpoint.Cosigned
+	// Manifest is the last entry under Checkpoint.
+	Manifest Proven
+	// Consistency leads to Checkpoint from the tree of size From. It is empty
+	// unless From lies strictly between 0 and the checkpoint's size.
+	From        uint64
+	Consistency []tlog.Hash
+	// Successors are the last of the trust roots that the manifest lists.
+	Successors []Proven
+}
+
+// Proven is a log entry with its inclusion proof.
+type Proven struct {
+	Entry []byte
+	Proof []tlog.Hash
+}
+
+// Marshal encodes v. It panics if an entry or a list is too long for the log
+// to have held it.
+func (v *View) Marshal() []byte {
+	b := cryptobyte.NewBuilder(append(make([]byte, 0, 2048+len(v.Manifest.Entry)), wireVersion))
+	b.AddValue(v.Checkpoint)
+	addProven(b, v.Manifest)
+	b.AddUint64(v.From)
+	codec.AddProof(b, v.Consistency)
+	codec.AddList(b, v.Successors, addProven)
+	return b.BytesOrPanic()
+}
+
+// Parse decodes a view. The result shares no memory with data.
+func Parse(data []byte) (*View, error) {
+	s, err := codec.Open("view", data, wireVersion, MaxSize)
+	if err != nil {
+		return nil, err
+	}
+	s = bytes.Clone(s)
+	v := new(View)
+	if !v.Checkpoint.Read(&s) || !readProven(&s, &v.Manifest) || !s.ReadUint64(&v.From) ||
+		!codec.ReadProof(&s, &v.Consistency) || !codec.ReadList(&s, &v.Successors, readProven) || !s.Empty() {
+		return nil, errors.New("malformed view")
+	}
+	return v, nil
+}
+
+func addProven(b *cryptobyte.Builder, p Proven) {
+	codec.AddBytes(b, p.Entry)
+	codec.AddProof(b, p.Proof)
+}
+
+func readProven(s *cryptobyte.String, p *Proven) bool {
+	return codec.ReadBytes(s, &p.Entry) && codec.ReadProof(s, &p.Proof)
+}
+
+// Build makes the view of c for a phone that has seen no tree and holds the
+// given version of the trust root. Call Since for any other tree size.
+func Build(c checkpoint.Cosigned, rootVersion uint32, hashes tlog.HashReader, entry func(index uint64) ([]byte, error)) (*View, error) {
+	prove := func(index uint64) (p Proven, err error) {
+		if index >= c.Size {
+			return p, fmt.Errorf("a log of %d entries has no entry %d", c.Size, index)
+		}
+		if p.Entry, err = entry(index); err == nil {
+			p.Proof, err = tlog.ProveRecord(int64(c.Size), int64(index), hashes)
+		}
+		return p, err
+	}
+	last, err := prove(c.Size - 1)
+	if err != nil {
+		return nil, err
+	}
+	m, err := manifest.Parse(last.Entry)
+	if err != nil {
+		return nil, err
+	}
+	v := &View{Checkpoint: c, Manifest: last}
+	for _, index := range lastOf(m.Roots, m.RootVersion(), rootVersion) {
+		p, err := prove(index)
+		if err != nil {
+			return nil, err
+		}
+		v.Successors = append(v.Successors, p)
+	}
+	return v, nil
+}
+
+// Since returns v as it is sent to a phone with that tree size and root version.
+func (v *View) Since(size uint64, rootVersion, rootInForce uint32, hashes tlog.HashReader) (*View, error) {
+	out := &View{Checkpoint: v.Checkpoint, Manifest: v.Manifest, From: size, Successors: lastOf(v.Successors, rootInForce, rootVersion)}
+	var err error
+	if 0 < size && size < v.Checkpoint.Size {
+		out.Consistency, err = tlog.ProveTree(int64(v.Checkpoint.Size), int64(size), hashes)
+	}
+	return out, err
+}
+
+// lastOf returns the part of a list of successors, ending at version newest,
+// that comes after version have.
+func lastOf[T any](successors []T, newest, have uint32) []T {
+	if have >= newest {
+		return nil
+	}
+	return successors[uint32(len(successors))-min(uint32(len(successors)), newest-have):]
+}

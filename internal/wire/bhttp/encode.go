@@ -1,0 +1,114 @@
+package bhttp
+
+import (
+	"errors"
+	"strings"
+
+	"larchmere.example/blindlot/internal/wire/varint"
+)
+
+// Indeterminate is the length of content whose size is not known in advance.
+const Indeterminate = -1
+
+func appendString(dst []byte, s string) []byte {
+	return append(varint.Append(dst, len(s)), s...)
+}
+
+func appendFraming(dst []byte, flags byte, length int) []byte {
+	if length == Indeterminate {
+		flags |= flagIndeterminate
+	}
+	return append(dst, flags)
+}
+
+// appendHead appends the header section and, if known, the content's length.
+func (f Fields) appendHead(dst []byte, length int) []byte {
+	if length != Indeterminate {
+		size := 0
+		for _, field := range f {
+			size += varint.Size(len(field.Name)) + len(field.Name) + varint.Size(len(field.Value)) + len(field.Value)
+		}
+		dst = varint.Append(dst, size)
+	}
+	for _, field := range f {
+		dst = appendString(appendString(dst, strings.ToLower(field.Name)), field.Value)
+	}
+	return varint.Append(dst, max(length, 0))
+}
+
+// AppendHead appends all that precedes content of the given length.
+func (r *Request) AppendHead(dst []byte, length int) []byte {
+	dst = appendFraming(dst, 0, length)
+	for _, s := range [...]string{r.Method, r.Scheme, r.Authority, r.Path} {
+		dst = appendString(dst, s)
+	}
+	return r.Header.appendHead(dst, length)
+}
+
+// AppendHead appends all that precedes content of the given length.
+func (r *Response) AppendHead(dst []byte, length int) []byte {
+	dst = varint.Append(appendFraming(dst, flagResponse, length), r.Status)
+	return r.Header.appendHead(dst, length)
+}
+
+// Append appends a whole known-length request.
+func (r *Request) Append(dst, content []byte) []byte {
+	return append(append(r.AppendHead(dst, len(content)), content...), 0)
+}
+
+// Append appends a whole known-length response.
+func (r *Response) Append(dst, content []byte) []byte {
+	return append(append(r.AppendHead(dst, len(content)), content...), 0)
+}
+
+// AppendContent appends a piece of an indeterminate-length message's content,
+// and with end what closes the message.
+func AppendContent(dst, content []byte, end bool) []byte {
+	if len(content) > 0 {
+		dst = append(varint.Append(dst, len(content)), content...)
+	}
+	if end {
+		dst = append(dst, 0, 0)
+	}
+	return dst
+}
+
+// Pad extends a whole message with zeros to size bytes, if it is shorter.
+func Pad(message []byte, size int) []byte {
+	return append(message, make([]byte, max(size-len(message), 0))...)
+}
+
+// An Encoder is a stream.Codec from content to a message. The head leaves with
+// the first call.
+type Encoder struct {
+	head  []byte
+	known bool
+	left  int
+}
+
+// Encoder returns an Encoder for content of the given length, or Indeterminate.
+func (r *Request) Encoder(length int) *Encoder {
+	return &Encoder{r.AppendHead(make([]byte, 0, 64), length), length != Indeterminate, length}
+}
+
+// Encoder returns an Encoder for content of the given length, or Indeterminate.
+func (r *Response) Encoder(length int) *Encoder {
+	return &Encoder{r.AppendHead(nil, length), length != Indeterminate, length}
+}
+
+var errLength = errors.New("bhttp: the content does not have the length that was declared")
+
+// Append implements stream.Codec.
+func (e *Encoder) Append(dst, src []byte, end bool) ([]byte, error) {
+	dst, e.head = append(dst, e.head...), nil
+	if !e.known {
+		return AppendContent(dst, src, end), nil
+	}
+	if e.left -= len(src); e.left < 0 || (end && e.left > 0) {
+		return dst, errLength
+	}
+	if dst = append(dst, src...); end {
+		dst = append(dst, 0)
+	}
+	return dst, nil
+}

@@ -1,0 +1,110 @@
+// Package exchange names what a phone and a gateway say to each other inside
+// Oblivious HTTP, and builds those binary HTTP messages.
+package exchange
+
+import (
+	"encoding/binary"
+
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/wire/bhttp"
+	"larchmere.example/blindlot/internal/wire/outer"
+	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/token"
+)
+
+// OHTTPPath is where relays and gateways take encapsulated requests.
+const OHTTPPath = outer.Path
+
+// The targets inside an encapsulated request.
+const (
+	Authority  = "gateway.invalid"
+	BundlePath = "/v1/bundle"
+	AskPath    = "/v1/ask"
+)
+
+// BundleType is the media type of a seat's bundle. With status 200 it answers a
+// bundle request. With 409 it says that a question's key was stale.
+const BundleType = "application/blindlot-bundle"
+
+// A refusal has TokenField set to Unspent when no spend of its token was tried.
+const (
+	TokenField = outer.TokenField
+	Unspent    = outer.Unspent
+)
+
+// ReplySize is the size of every reply that is not an answer, so that a relay
+// cannot tell a bundle from a refusal, or one refusal from another.
+// It leaves room for the longest head, and no more, since every refetch pays for it.
+const ReplySize = attest.MaxBundleSize + 76
+
+const (
+	statusOK           = 200
+	statusUnauthorized = 401
+	statusConflict     = 409
+	contentType        = "content-type"
+)
+
+func post(path string, header ...bhttp.Field) *bhttp.Request {
+	return &bhttp.Request{Method: "POST", Scheme: "https", Authority: Authority, Path: path, Header: header}
+}
+
+// BundleRequest returns the whole request for a seat's bundle.
+func BundleRequest(seat attest.Seat) []byte {
+	return post(BundlePath).Append(make([]byte, 0, 64), binary.BigEndian.AppendUint32(nil, uint32(seat)))
+}
+
+// ParseSeat decodes the content of a bundle request.
+func ParseSeat(content []byte) (attest.Seat, error) {
+	if len(content) != 4 {
+		return 0, problem.New(problem.Malformed, "a bundle request holds a seat's number in 4 bytes")
+	}
+	return attest.Seat(binary.BigEndian.Uint32(content)), nil
+}
+
+// AskRequest returns the head of a question. Its content is an envelope.
+func AskRequest(t token.Token) *bhttp.Request {
+	return post(AskPath, bhttp.Field{Name: "authorization", Value: t.Authorization()})
+}
+
+// AppendAnswerHead appends the head of an answer. The node's envelope follows,
+// through bhttp.AppendContent.
+func AppendAnswerHead(dst []byte) []byte {
+	return (&bhttp.Response{Status: statusOK}).AppendHead(dst, bhttp.Indeterminate)
+}
+
+// BundleReply returns the whole reply to a bundle request.
+func BundleReply(bundle []byte) []byte { return reply(statusOK, BundleType, false, bundle) }
+
+// StaleKeyReply returns the whole reply to a question that was sealed to a key that
+// its seat no longer has.
+func StaleKeyReply(bundle []byte, unspent bool) []byte {
+	return reply(statusConflict, BundleType, unspent, bundle)
+}
+
+// Refusal returns the whole reply that carries err.
+func Refusal(err error, unspent bool) []byte {
+	e := problem.From(err)
+	message := reply(e.Code.Status(), problem.ContentType, unspent, e.Body())
+	if len(message) > ReplySize { // its size would show
+		return Refusal(e.Bare(), unspent)
+	}
+	return message
+}
+
+func reply(status int, mediaType string, unspent bool, content []byte) []byte {
+	head := bhttp.Response{Status: status, Header: bhttp.Fields{{Name: contentType, Value: mediaType}}}
+	if unspent {
+		head.Header = append(head.Header, bhttp.Field{Name: TokenField, Value: Unspent})
+	}
+	if status == statusUnauthorized {
+		head.Header = append(head.Header, bhttp.Field{Name: "www-authenticate", Value: token.Authenticate})
+	}
+	message := head.Append(make([]byte, 0, ReplySize), content)
+	return bhttp.Pad(message, (len(message)+ReplySize-1)/ReplySize*ReplySize)
+}
+
+// IsBundle reports whether a reply's content is a bundle.
+func IsBundle(head *bhttp.Response) bool { return head.Header.Get(contentType) == BundleType }
+
+// IsUnspent reports whether a reply says that no spend of the token was tried.
+func IsUnspent(head *bhttp.Response) bool { return head.Header.Get(TokenField) == Unspent }

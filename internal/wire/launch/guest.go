@@ -1,0 +1,45 @@
+package launch
+
+import (
+	"io"
+
+	"larchmere.example/blindlot/internal/server/mtls"
+)
+
+// A Guest is a node, as its platform sees it. Writes block while the node is
+// frozen and its pipe is full.
+type Guest struct{ conn *conn }
+
+// Start sends a node its Boot message.
+func Start(fromNode io.Reader, toNode io.Writer, boot Boot) (*Guest, error) {
+	g := &Guest{newConn(fromNode, toNode)}
+	return g, g.conn.send(message{Boot: &boot})
+}
+
+// Poll asks for the node's health, which arrives through Serve. With requote, it
+// also tells the node that its bundle is out of date.
+func (g *Guest) Poll(requote bool) error { return g.conn.send(message{Poll: true, Requote: requote}) }
+
+// Renew hands the node a renewed certificate.
+func (g *Guest) Renew(m mtls.Material) error { return g.conn.send(message{Renew: &m}) }
+
+// Serve handles the node's messages until it exits or breaks the protocol.
+func (g *Guest) Serve(quote func(key []byte) ([]byte, error), health func(Health)) error {
+	for {
+		m, err := g.conn.receive()
+		switch {
+		case err != nil:
+			return err
+		case m.Health != nil:
+			health(*m.Health)
+		case m.Quote != nil:
+			reply := quoted{ID: m.Quote.ID}
+			if reply.Bundle, err = quote(m.Quote.Key); err != nil {
+				reply.Error = err.Error()
+			}
+			if err := g.conn.send(message{Quoted: &reply}); err != nil {
+				return err
+			}
+		}
+	}
+}

@@ -1,0 +1,121 @@
+package launch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+
+	"larchmere.example/blindlot/internal/server/mtls"
+)
+
+// A Host is the platform, as a node sees it.
+type Host struct {
+	Boot Boot
+	// Identity is Boot.TLS, loaded. The platform keeps its certificate renewed.
+	Identity *mtls.Identity
+
+	conn    *conn
+	health  atomic.Pointer[func() Health]
+	gone    chan struct{}
+	requote chan struct{}
+
+	quoting sync.Mutex
+	lastID  uint64
+	quotes  chan quoted
+}
+
+// ErrGone means that the platform has ended. The node must exit at once.
+var ErrGone = errors.New("the platform is gone")
+
+// Attach reads the Boot message. Until Serve is called, polls are answered with
+// "not ready".
+func Attach(in io.Reader, out io.Writer) (*Host, error) {
+	h := &Host{conn: newConn(in, out), gone: make(chan struct{}), requote: make(chan struct{}, 1), quotes: make(chan quoted, 8)}
+	m, err := h.conn.receive()
+	if err != nil || m.Boot == nil {
+		return nil, errors.New("no boot message on standard input: a node is launched by its platform")
+	}
+	h.Boot = *m.Boot
+	if h.Identity, err = mtls.New(h.Boot.TLS); err != nil {
+		return nil, err
+	}
+	go h.listen()
+	return h, nil
+}
+
+func (h *Host) listen() {
+	defer close(h.gone)
+	for {
+		m, err := h.conn.receive()
+		switch {
+		case m.Poll:
+			if m.Requote && len(h.requote) == 0 {
+				h.requote <- struct{}{}
+			}
+			var health Health
+			if f := h.health.Load(); f != nil {
+				health = (*f)()
+			}
+			err = h.conn.send(message{Health: &health})
+		case m.Quoted != nil:
+			select {
+			case h.quotes <- *m.Quoted:
+			default: // only replies that nobody waits for can pile up
+			}
+		case m.Renew != nil:
+			// A renewal caught halfway fails here, and the next one succeeds.
+			_ = h.Identity.Renew(m.Renew.Cert, m.Renew.Key)
+		}
+		if err != nil {
+			return
+		}
+	}
+}
+
+// Serve answers the platform's polls with health until ctx ends, when it returns
+// nil, or the platform does.
+func (h *Host) Serve(ctx context.Context, health func() Health) error {
+	h.health.Store(&health)
+	select {
+	case <-ctx.Done():
+		return nil
+	case <-h.gone:
+		return ErrGone
+	}
+}
+
+// Requote delivers a value when the node should call Quote again ahead of time.
+func (h *Host) Requote() <-chan struct{} { return h.requote }
+
+// Quote returns the seat's bundle for an HPKE public key. It waits while the
+// platform has no recent checkpoint to quote.
+func (h *Host) Quote(ctx context.Context, key []byte) ([]byte, error) {
+	h.quoting.Lock()
+	defer h.quoting.Unlock()
+	for len(h.quotes) > 0 {
+		<-h.quotes
+	}
+	h.lastID++
+	if err := h.conn.send(message{Quote: &quoteRequest{ID: h.lastID, Key: key}}); err != nil {
+		return nil, ErrGone
+	}
+	for {
+		select {
+		case q := <-h.quotes:
+			if q.ID != h.lastID {
+				continue
+			}
+			if q.Error != "" {
+				return nil, fmt.Errorf("the platform gave no quote: %s", q.Error)
+			}
+			return q.Bundle, nil
+		case <-h.gone:
+			return nil, ErrGone
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}

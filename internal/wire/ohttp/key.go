@@ -1,0 +1,135 @@
+package ohttp
+
+import (
+	"crypto/cipher"
+	"crypto/ecdh"
+	stdhpke "crypto/hpke"
+	"encoding/binary"
+	"slices"
+
+	"golang.org/x/crypto/chacha20poly1305"
+	"golang.org/x/crypto/cryptobyte"
+
+	"larchmere.example/blindlot/internal/wire/chunk"
+	"larchmere.example/blindlot/internal/wire/hpke"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+const (
+	publicKeySize = len(hpke.Point{})
+	maxKeySize    = 32
+)
+
+// A suite is a supported AEAD.
+type suite struct {
+	id      uint16
+	keySize int // also the size of the response nonce and of the exported secret
+	newAEAD func(key []byte) (cipher.AEAD, error)
+}
+
+var suites = []*suite{
+	{hpke.AES128GCM, 16, chunk.NewGCM},
+	{hpke.ChaCha20Poly1305, 32, chacha20poly1305.New},
+}
+
+// cipher returns the suite's cipher under the keys that derive fills in.
+func (s *suite) cipher(derive func(key, nonce []byte)) (chunk.Cipher, error) {
+	var keys [maxKeySize + chunk.NonceSize]byte
+	key, nonce := keys[:s.keySize], keys[maxKeySize:]
+	derive(key, nonce)
+	aead, err := s.newAEAD(key)
+	if err != nil {
+		return nil, err
+	}
+	return chunk.NewCounter(aead, nonce), nil
+}
+
+func findSuite(kdf, aead uint16) *suite {
+	for _, s := range suites {
+		if kdf == hpke.KDFSHA256 && aead == s.id {
+			return s
+		}
+	}
+	return nil
+}
+
+// A KeyConfig is a gateway's public key configuration (RFC 9458, section 3.1).
+type KeyConfig struct {
+	encoded []byte
+	key     hpke.Point
+	suite   *suite // the first that we support
+}
+
+// ParseKeyConfig decodes one key configuration, with no length in front.
+func ParseKeyConfig(data []byte) (*KeyConfig, error) {
+	var (
+		s         = cryptobyte.String(data)
+		kem       uint16
+		key       []byte
+		symmetric cryptobyte.String
+		errFormat = problem.New(problem.Malformed, "the gateway's key configuration is malformed")
+	)
+	if !s.Skip(1) || !s.ReadUint16(&kem) {
+		return nil, errFormat
+	}
+	if kem != hpke.KEMX25519 {
+		return nil, problem.New(problem.UpdateApp, "the gateway's key is of an unknown kind, %#04x", kem)
+	}
+	if !s.ReadBytes(&key, publicKeySize) || !s.ReadUint16LengthPrefixed(&symmetric) || !s.Empty() ||
+		symmetric.Empty() || len(symmetric)%4 != 0 {
+		return nil, errFormat
+	}
+	c := &KeyConfig{encoded: slices.Clone(data), key: hpke.Point(key)}
+	for ; c.suite == nil && !symmetric.Empty(); symmetric = symmetric[4:] {
+		c.suite = findSuite(binary.BigEndian.Uint16(symmetric), binary.BigEndian.Uint16(symmetric[2:]))
+	}
+	if c.suite == nil {
+		return nil, problem.New(problem.UpdateApp, "the gateway's key lists no cipher that this version knows")
+	}
+	return c, nil
+}
+
+// ID returns the key identifier.
+func (c *KeyConfig) ID() uint8 { return c.encoded[0] }
+
+// Bytes returns the encoding, which the caller must not change.
+func (c *KeyConfig) Bytes() []byte { return c.encoded }
+
+// A PrivateKey is a gateway's key. It is safe for concurrent use.
+type PrivateKey struct {
+	config *KeyConfig
+	key    hpke.X25519Key
+}
+
+// DeriveKey returns the key of an epoch, whose ID is epoch%256. Gateways that
+// share the seed agree on every key, so no private key has to travel.
+func DeriveKey(seed [32]byte, epoch uint32) (*PrivateKey, error) {
+	material := binary.BigEndian.AppendUint32(append([]byte("blindlot gateway key v1\n"), seed[:]...), epoch)
+	key, err := stdhpke.DHKEM(ecdh.X25519()).DeriveKeyPair(material)
+	if err != nil {
+		return nil, err
+	}
+	scalar, err := key.Bytes()
+	if err != nil {
+		return nil, err
+	}
+	return newPrivateKey(uint8(epoch), [32]byte(scalar))
+}
+
+func newPrivateKey(id uint8, scalar [32]byte) (*PrivateKey, error) {
+	key, err := hpke.NewX25519Key(scalar)
+	if err != nil {
+		return nil, err
+	}
+	public := key.Public()
+	config := binary.BigEndian.AppendUint16([]byte{id}, hpke.KEMX25519)
+	config = append(config, public[:]...)
+	config = binary.BigEndian.AppendUint16(config, uint16(4*len(suites)))
+	for _, s := range suites {
+		config = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(config, hpke.KDFSHA256), s.id)
+	}
+	return &PrivateKey{&KeyConfig{config, public, suites[0]}, key}, nil
+}
+
+// Config returns the key's public configuration.
+func (k *PrivateKey) Config() *KeyConfig { return k.config }

@@ -1,0 +1,85 @@
+package token
+
+import (
+	"bytes"
+	"crypto/sha256"
+
+	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/token/modn"
+)
+
+// Exponent is the only public exponent in use.
+const Exponent = 65537
+
+// With the modulus's size and the exponent fixed, the DER of RFC 9578's
+// SubjectPublicKeyInfo is a constant on each side of the modulus.
+const (
+	spkiPrefix = "\x30\x82\x01\x52\x30\x3d" +
+		"\x06\x09\x2a\x86\x48\x86\xf7\x0d\x01\x01\x0a\x30\x30" + // RSASSA-PSS
+		"\xa0\x0d\x30\x0b" + oidSHA384 +
+		"\xa1\x1a\x30\x18\x06\x09\x2a\x86\x48\x86\xf7\x0d\x01\x01\x08\x30\x0b" + oidSHA384 + // MGF1
+		"\xa2\x03\x02\x01\x30" + // salt length
+		"\x03\x82\x01\x0f\x00\x30\x82\x01\x0a\x02\x82\x01\x01\x00"
+	spkiSuffix = "\x02\x03\x01\x00\x01"
+	oidSHA384  = "\x06\x09\x60\x86\x48\x01\x65\x03\x04\x02\x02"
+)
+
+// A KeyID is the SHA-256 of a public key's encoding.
+type KeyID [32]byte
+
+// Truncated returns the byte that names the key in a token request.
+func (id KeyID) Truncated() uint8 { return id[len(id)-1] }
+
+// A PublicKey is an issuer's key. It is safe for concurrent use.
+type PublicKey struct {
+	encoded []byte
+	id      KeyID
+	n       *modn.Modulus
+}
+
+// NewPublicKey returns the key with the modulus n and the fixed Exponent.
+func NewPublicKey(n Block) (*PublicKey, error) {
+	modulus, err := modn.New(n)
+	if err != nil {
+		return nil, problem.New(problem.Malformed, "token key: %v", err)
+	}
+	encoded := []byte(spkiPrefix + string(n[:]) + spkiSuffix)
+	return &PublicKey{encoded, sha256.Sum256(encoded), modulus}, nil
+}
+
+// ParsePublicKey decodes a SubjectPublicKeyInfo (RFC 9578, section 6.5).
+func ParsePublicKey(spki []byte) (*PublicKey, error) {
+	n, hasPrefix := bytes.CutPrefix(spki, []byte(spkiPrefix))
+	n, hasSuffix := bytes.CutSuffix(n, []byte(spkiSuffix))
+	if !hasPrefix || !hasSuffix || len(n) != ModulusSize {
+		return nil, problem.New(problem.UpdateApp, "the token key is not RSA-2048 with PSS, SHA-384 and exponent %d", Exponent)
+	}
+	return NewPublicKey(Block(n))
+}
+
+// Bytes returns the key's encoding, which the caller must not change.
+func (k *PublicKey) Bytes() []byte { return k.encoded }
+
+// ID returns the key's identifier.
+func (k *PublicKey) ID() KeyID { return k.id }
+
+// Modulus returns the key's modulus.
+func (k *PublicKey) Modulus() *modn.Modulus { return k.n }
+
+var errSignature = problem.New(problem.TokenInvalid, "the token's signature is wrong")
+
+// Verify checks that t answers Challenge and is signed by k. Its errors are
+// problem.TokenInvalid.
+func (k *PublicKey) Verify(t Token) error {
+	if t.ChallengeDigest != challengeDigest {
+		return problem.New(problem.TokenInvalid, "the token answers another challenge")
+	}
+	return k.verifySignature(&t)
+}
+
+func (k *PublicKey) verifySignature(t *Token) error {
+	if t.KeyID != k.id || !k.n.Above(&t.Authenticator) || !t.verifyPSS(k.n.Pow65537(t.Authenticator)) {
+		return errSignature
+	}
+	return nil
+}

@@ -1,0 +1,110 @@
+// Package token implements Privacy Pass tokens of type 2, blind RSA (RFC 9578),
+// their Authorization header (RFC 9577) and generic batch issuance
+// (draft-ietf-privacypass-batched-tokens). It holds no private key: see signer.
+//
+// A phone calls NewRequest, posts its Body to an issuer and calls Finalize. A
+// gateway calls ParseAuthorization and PublicKey.Verify.
+package token
+
+import (
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/binary"
+	"strings"
+
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+const (
+	// Type is the token type: blind RSA with a 2048-bit key.
+	Type = 0x0002
+	// ModulusSize is the size of a signature, and of a blinded message.
+	ModulusSize = 256
+	// Size is the size of an encoded token.
+	Size = inputSize + ModulusSize
+
+	inputSize = 2 + 32 + 32 + 32
+)
+
+// Challenge is the one TokenChallenge that every token answers. It has no
+// redemption context, so it cannot mark a device.
+const Challenge = "\x00\x02" + "\x00\x0eissuer.invalid" + "\x00" + "\x00\x0fgateway.invalid"
+
+var challengeDigest = sha256.Sum256([]byte(Challenge))
+
+// A Token pays for one question.
+type Token struct {
+	Nonce           [32]byte
+	ChallengeDigest [32]byte
+	KeyID           KeyID
+	Authenticator   [ModulusSize]byte
+}
+
+// Parse decodes a token. It does not verify it.
+func Parse(data []byte) (Token, error) {
+	if len(data) != Size || binary.BigEndian.Uint16(data) != Type {
+		return Token{}, problem.New(problem.TokenInvalid, "not a Privacy Pass token of type 2")
+	}
+	return Token{[32]byte(data[2:]), [32]byte(data[34:]), KeyID(data[66:]), [ModulusSize]byte(data[inputSize:])}, nil
+}
+
+// input returns what is signed.
+func (t Token) input() (b [inputSize]byte) {
+	binary.BigEndian.PutUint16(b[:], Type)
+	copy(b[2:], t.Nonce[:])
+	copy(b[34:], t.ChallengeDigest[:])
+	copy(b[66:], t.KeyID[:])
+	return b
+}
+
+// Marshal returns the token's encoding.
+func (t Token) Marshal() []byte {
+	input := t.input()
+	return append(append(make([]byte, 0, Size), input[:]...), t.Authenticator[:]...)
+}
+
+// Digest returns the SHA-256 of what was signed. It is the token's identity: a
+// second signature over the same input is the same token.
+func (t Token) Digest() [32]byte {
+	input := t.input()
+	return sha256.Sum256(input[:])
+}
+
+const scheme = "PrivateToken "
+
+// Authenticate is the value of the WWW-Authenticate header of a refusal. It names no
+// key, since a phone takes that from the manifest alone.
+var Authenticate = scheme + `challenge="` + base64.URLEncoding.EncodeToString([]byte(Challenge)) + `"`
+
+// Authorization returns the value of the Authorization header that spends t.
+func (t Token) Authorization() string {
+	return scheme + `token="` + base64.URLEncoding.EncodeToString(t.Marshal()) + `"`
+}
+
+// ParseAuthorization decodes the token in an Authorization header. It does not
+// verify it.
+func ParseAuthorization(header string) (Token, error) {
+	if len(header) < len(scheme) || !strings.EqualFold(header[:len(scheme)], scheme) {
+		return Token{}, problem.New(problem.TokenInvalid, "the request has no PrivateToken authorization")
+	}
+	const encodedSize = Size / 3 * 4
+	for param := range strings.SplitSeq(header[len(scheme):], ",") {
+		name, value, _ := strings.Cut(param, "=")
+		if !strings.EqualFold(strings.TrimSpace(name), "token") {
+			continue
+		}
+		value = strings.TrimSpace(value)
+		if len(value) == encodedSize+2 && value[0] == '"' && value[encodedSize+1] == '"' {
+			value = value[1 : encodedSize+1]
+		}
+		if len(value) != encodedSize {
+			break
+		}
+		var data [Size]byte
+		if n, err := base64.URLEncoding.Decode(data[:], []byte(value)); err == nil {
+			return Parse(data[:n])
+		}
+		break
+	}
+	return Token{}, problem.New(problem.TokenInvalid, "the authorization holds no token of type 2 in base64url")
+}
