@@ -9,8 +9,8 @@ import (
 
 const module = "larchmere.example/blindlot/"
 
-// within reports whether a package is one of the trees, or lies below one.
-func within(pkg string, trees []string) bool {
+// inTrees reports whether a package is one of the trees, or lies below one.
+func inTrees(pkg string, trees []string) bool {
 	return slices.ContainsFunc(trees, func(tree string) bool { return strings.HasPrefix(pkg+"/", tree+"/") })
 }
 
@@ -33,7 +33,7 @@ func TestNoProgramLinksWhatItMustNot(t *testing.T) {
 		"./internal/relay":    {"internal/wire/ohttp", "internal/wire/envelope", "internal/wire/chunk", "internal/wire/bhttp", "internal/wire/token"},
 	} {
 		for _, pkg := range linked(t, pattern) {
-			if within(pkg, forbidden) {
+			if inTrees(pkg, forbidden) {
 				t.Errorf("%s links %s", pattern, pkg)
 			}
 		}
