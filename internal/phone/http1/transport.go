@@ -132,3 +132,10 @@ func (t *Transport) Retire() {
 		_ = t.remove(0).Close()
 	}
 }
+
+// Has reports whether a connection to addr is idle.
+func (t *Transport) Has(addr string) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.ContainsFunc(t.idle, func(k *kept) bool { return k.addr == addr })
+}

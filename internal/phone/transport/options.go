@@ -1,0 +1,76 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
+
+	"larchmere.example/blindlot/internal/wire/outer"
+)
+
+// Options say how one request should travel. They never change what it means, so any other
+// [http.RoundTripper] may ignore them. The zero value is TLS over TCP, on a kept connection if there is one.
+type Options struct {
+	// Urgent says that a user is waiting and that the server may be a Blindlot relay. The request then goes over
+	// QUIC if that saves a round trip. It may arrive twice, so it must be harmless to repeat.
+	// Leave it unset when there is time to spare, since QUIC costs a relay more, and for issuers.
+	Urgent bool
+	// Fresh asks for a new connection, because the kept ones are in doubt. The idle ones to that server are closed.
+	Fresh bool
+	// Brief says that the server answers at once, as it does for a view or a bundle, and that the caller reads the
+	// answer at once. Another request may then follow this one on its TCP connection without waiting.
+	Brief bool
+	// AcceptPush lets the view that a relay pushes during a handshake answer this request for a view, a round trip
+	// sooner. That view has no consistency proof. See [Pushed].
+	AcceptPush bool
+	// Size is about how many bytes the body will have, if the request has no ContentLength.
+	Size int64
+
+	// Sent is called once the request has its place on a connection, ahead of any that is made later.
+	Sent func()
+	// Heartbeat is called for each sign of life from the server before its response: a handshake, and from a
+	// Blindlot relay an interim response every [outer.HeartbeatEvery], during the upload too. It must not block.
+	Heartbeat func()
+}
+
+type optionsKey struct{}
+
+// With returns req with options. It shares req's header, and may add to it.
+// Sent and Heartbeat also work through an [http.Transport].
+func With(req *http.Request, o Options) *http.Request {
+	trace := new(httptrace.ClientTrace)
+	trace.WroteHeaders = o.Sent
+	if o.Heartbeat != nil {
+		req.Header.Set(outer.HeartbeatField, outer.Heartbeat)
+		trace.Got1xxResponse = func(int, textproto.MIMEHeader) error {
+			o.Heartbeat()
+			return nil
+		}
+	}
+	ctx := context.WithValue(req.Context(), optionsKey{}, o)
+	return req.WithContext(httptrace.WithClientTrace(ctx, trace))
+}
+
+// pushedField marks a response that was made from a pushed view.
+const pushedField = "Blindlot-Pushed"
+
+// Pushed reports whether resp holds a pushed view, which was made without seeing the request.
+func Pushed(resp *http.Response) bool { return resp.Header.Get(pushedField) != "" }
+
+// unsent is a failure before any byte of the request left the device.
+type unsent struct{ error }
+
+func (u unsent) Unwrap() error { return u.error }
+
+// Unsent reports whether a RoundTrip's error shows that nothing of the request left the device.
+// It also knows the errors of an [http.Transport] that could not dial.
+func Unsent(err error) bool {
+	if _, ok := errors.AsType[unsent](err); ok {
+		return true
+	}
+	op, ok := errors.AsType[*net.OpError](err)
+	return ok && op.Op == "dial"
+}
