@@ -86,6 +86,19 @@ func (l *leader) withEffect(r *http.Request, preview bool, apply func(*draft) er
 	return effect, err
 }
 
+func (l *leader) restate(r *http.Request, times uint8) (struct{}, error) {
+	return struct{}{}, l.order(r.Context(), func(d *draft) error {
+		if times == 0 {
+			return problem.New(problem.Malformed, "a manifest is restated at least once")
+		}
+		for range times - 1 {
+			d.log(d.encoded.manifest)
+		}
+		d.encoded.manifest = nil // commit then finds it changed, and logs it last
+		return nil
+	})
+}
+
 func (l *leader) rotateKey(r *http.Request, order api.Rotation) (struct{}, error) {
 	return struct{}{}, l.order(r.Context(), func(d *draft) error {
 		epoch, known := map[api.KeyKind]uint32{api.GatewayKey: d.manifest.Gateway.Epoch, api.TokenKey: d.manifest.Token.Epoch}[order.Kind]

@@ -27,6 +27,7 @@ func (c *controller) routes() http.Handler {
 	route("POST", "seats", lead(c, (*leader).setSeats), mtls.Operator)
 	route("POST", "rotate", lead(c, (*leader).rotateKey), mtls.Operator)
 	route("POST", "root", lead(c, (*leader).publishRoot), mtls.Operator)
+	route("POST", "restate", lead(c, (*leader).restate), mtls.Operator)
 	route("PUT", "binaries/{digest}", c.binaries.put, mtls.Operator)
 	route("GET", "binaries/{digest}", c.binaries.get, mtls.Platform, mtls.Log, mtls.Operator)
 	route("GET", "binaries", c.binaries.list, mtls.Log)

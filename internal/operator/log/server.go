@@ -45,6 +45,7 @@ type fallible func(http.ResponseWriter, *http.Request) error
 
 func (f fallible) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 	if err := f(w, req); err != nil {
+		w.Header().Set("Cache-Control", "no-store") // a tile that is missing now may exist in a moment
 		problem.Write(w, err)
 	}
 }

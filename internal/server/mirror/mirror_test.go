@@ -174,6 +174,18 @@ func TestOneLiveReplicaIsEnough(t *testing.T) {
 	}
 }
 
+func TestAMissingTileCannotBeCached(t *testing.T) {
+	w := newWorld(t, 10)
+	m, _ := w.start()
+	w.await(m)
+	for _, path := range []string{"tile/0/000", "tile/entries/000", "tile/1/000.p/1", "tile/nonsense"} {
+		got := get(m.Handler(), "/log/"+path)
+		if got.Code != http.StatusNotFound || got.Header().Get("Cache-Control") != "no-store" {
+			t.Errorf("%s: status %d, Cache-Control %q", path, got.Code, got.Header().Get("Cache-Control"))
+		}
+	}
+}
+
 func TestAMirrorTakesNothingFalse(t *testing.T) {
 	for name, lie := range map[string]func(w *world) http.Handler{
 		"rolled back": func(w *world) http.Handler { return w.Log.Fork(3).Handler(time.Now) },

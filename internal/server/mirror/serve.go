@@ -84,6 +84,9 @@ func write(w http.ResponseWriter, contentType, cacheControl string, body []byte)
 }
 
 func (m *Mirror) serveTile(w http.ResponseWriter, r *http.Request) {
+	// A tile that is missing now may exist in a moment. A cache that kept the refusal would
+	// make an honest log seem to withhold it.
+	w.Header().Set("Cache-Control", "no-store")
 	s := m.state.Load()
 	t, err := tiles.ParsePath("tile/" + r.PathValue("rest"))
 	if err != nil || !tiles.Exists(t, s.hashes.Size()) {

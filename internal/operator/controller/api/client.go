@@ -128,6 +128,13 @@ func (c *Client) PublishRoot(ctx context.Context, entry []byte) (Logged, error) 
 	return call[Logged](ctx, c, "root", entry, orderPatience)
 }
 
+// Restate logs the present manifest again, from 1 to 255 times. That shows whether the log can
+// still be written, and lets a drill age a phone's checkpoint.
+func (c *Client) Restate(ctx context.Context, times uint8) error {
+	_, err := call[struct{}](ctx, c, "restate", times, orderPatience)
+	return err
+}
+
 func call[Reply any](ctx context.Context, c *Client, name string, request any, patience time.Duration) (Reply, error) {
 	var reply Reply
 	body, err := json.Marshal(request)

@@ -28,6 +28,8 @@ type SeatHealth struct {
 	// Running is what the platform measured when it last launched the node.
 	Running attest.Measurement `json:"running,omitzero"`
 	Ready   bool               `json:"ready,omitempty"`
+	// Load is the number of questions that the node runs or queues, for each of its slots.
+	Load float64 `json:"load,omitempty"`
 	// Crashes counts the exits in a row of this measurement's node.
 	Crashes  int    `json:"crashes,omitempty"`
 	Answered uint64 `json:"answered,omitempty"`
