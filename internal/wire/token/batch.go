@@ -2,6 +2,7 @@ package token
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/varint"
@@ -34,34 +35,63 @@ const (
 // signature.
 type Block = [ModulusSize]byte
 
-// ParseRequest decodes the body of a single or a batch request. Every entry must
-// be of type 2 and name the same key, whose truncated ID is returned.
-func ParseRequest(body []byte, batch bool) (key uint8, blinded []Block, err error) {
+// A Run is neighbouring entries of a request that name the same key.
+type Run struct {
+	// Key is the key's truncated ID.
+	Key     uint8
+	Blinded []Block
+}
+
+// ParseRuns decodes the body of a single or a batch request, whose entries must all
+// be of type 2. The entries of one key must stand together.
+func ParseRuns(body []byte, batch bool) (runs []Run, err error) {
 	if batch {
 		if body, err = unwrap(body); err != nil {
-			return 0, nil, err
+			return nil, err
 		}
 	}
 	n := len(body) / entrySize
 	if n == 0 || len(body)%entrySize != 0 || (!batch && n > 1) {
-		return 0, nil, problem.New(problem.Malformed, "not a request for tokens of type 2")
+		return nil, problem.New(problem.Malformed, "not a request for tokens of type 2")
 	}
-	key, blinded = body[2], make([]Block, n)
-	for i := range blinded {
-		entry := body[i*entrySize:]
-		if binary.BigEndian.Uint16(entry) != Type || entry[2] != key {
-			return 0, nil, problem.New(problem.Malformed, "every token requested must be of type 2, under one key")
+	var seen [256]bool
+	for entry := range slices.Chunk(body, entrySize) {
+		key := entry[2]
+		if !seen[key] {
+			seen[key] = true
+			runs = append(runs, Run{Key: key})
 		}
-		blinded[i] = Block(entry[3:])
+		last := &runs[len(runs)-1]
+		if binary.BigEndian.Uint16(entry) != Type || key != last.Key {
+			return nil, problem.New(problem.Malformed, "every token requested must be of type 2, and those of one key must stand together")
+		}
+		last.Blinded = append(last.Blinded, Block(entry[3:]))
 	}
-	return key, blinded, nil
+	return runs, nil
 }
 
-func marshalRequest(key uint8, blinded []Block) []byte {
-	size := len(blinded) * entrySize
+// ParseRequest is ParseRuns for a request that must name one key.
+func ParseRequest(body []byte, batch bool) (key uint8, blinded []Block, err error) {
+	runs, err := ParseRuns(body, batch)
+	if err != nil {
+		return 0, nil, err
+	}
+	if len(runs) > 1 {
+		return 0, nil, problem.New(problem.Malformed, "the request names more than one key")
+	}
+	return runs[0].Key, runs[0].Blinded, nil
+}
+
+func marshalRequest(runs ...Run) []byte {
+	size := 0
+	for _, run := range runs {
+		size += len(run.Blinded) * entrySize
+	}
 	body := varint.Append(make([]byte, 0, varint.MaxSize+size), size)
-	for i := range blinded {
-		body = append(append(body, 0, Type, key), blinded[i][:]...)
+	for _, run := range runs {
+		for i := range run.Blinded {
+			body = append(append(body, 0, Type, run.Key), run.Blinded[i][:]...)
+		}
 	}
 	return body
 }

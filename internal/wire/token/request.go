@@ -2,8 +2,10 @@ package token
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"math/big"
+	"slices"
 
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -15,34 +17,76 @@ import (
 // problem: Unauthorized, QuotaExceeded, StaleKey (the issuer's manifest lacks the
 // key), Overloaded or LedgerUnavailable. A Body may be sent again, to any issuer.
 type Request struct {
-	key      *PublicKey
-	body     []byte
-	tokens   []Token
-	messages []Block // what each token's signature must open to
-	inverses []Block // of the blinding factors
+	body    []byte
+	entries []entry
+}
+
+// An entry is one token of a Request.
+type entry struct {
+	key     *PublicKey
+	token   Token
+	message Block // what the token's signature must open to
+	inverse Block // of the blinding factor
+}
+
+// An Order asks for Count tokens under one key.
+type Order struct {
+	Key   *PublicKey
+	Count int
 }
 
 // NewRequest blinds n new tokens, from 1 to MaxBatch, for key.
-func NewRequest(key *PublicKey, n int) (*Request, error) {
-	if n < 1 || n > MaxBatch {
-		return nil, fmt.Errorf("a batch holds 1 to %d tokens, not %d", MaxBatch, n)
+func NewRequest(key *PublicKey, n int) (*Request, error) { return NewMixedRequest(Order{key, n}) }
+
+// NewMixedRequest blinds new tokens for several keys, up to MaxBatch in all. An issuer
+// that signs only some signs the first, so the most urgent order goes first. Each
+// token's KeyID says which order it fills.
+func NewMixedRequest(orders ...Order) (*Request, error) {
+	if len(orders) == 0 {
+		return nil, errors.New("a batch holds at least one token")
 	}
-	r := &Request{key: key, tokens: make([]Token, n), messages: make([]Block, n)}
-	factors, blinded := make([]Block, n), make([]Block, n)
-	for i := range r.tokens {
-		t := &r.tokens[i]
+	r := &Request{}
+	var runs []Run
+	for _, o := range orders {
+		if o.Count < 1 || o.Count > MaxBatch-len(r.entries) {
+			return nil, fmt.Errorf("a batch holds 1 to %d tokens, and has no room for %d", MaxBatch, o.Count)
+		}
+		id := o.Key.id.Truncated()
+		if slices.ContainsFunc(runs, func(run Run) bool { return run.Key == id }) {
+			return nil, problem.New(problem.Malformed, "two token keys of one batch have the same truncated ID")
+		}
+		blinded, err := r.blind(o.Key, o.Count)
+		if err != nil {
+			return nil, err
+		}
+		runs = append(runs, Run{id, blinded})
+	}
+	r.body = marshalRequest(runs...)
+	return r, nil
+}
+
+// blind adds n entries under key, and returns their blinded messages.
+func (r *Request) blind(key *PublicKey, n int) ([]Block, error) {
+	tokens := make([]Token, n)
+	messages, factors, blinded := make([]Block, n), make([]Block, n), make([]Block, n)
+	for i := range tokens {
+		t := &tokens[i]
 		t.ChallengeDigest, t.KeyID = challengeDigest, key.id
 		var salt [saltSize]byte
 		rand.Read(t.Nonce[:])
 		rand.Read(salt[:])
-		r.messages[i], factors[i] = t.encodePSS(salt[:]), key.random()
-		blinded[i] = key.n.Mul(r.messages[i], key.n.Pow65537(factors[i]))
+		messages[i], factors[i] = t.encodePSS(salt[:]), key.random()
+		blinded[i] = key.n.Mul(messages[i], key.n.Pow65537(factors[i]))
 	}
-	if r.inverses = key.invertAll(factors, r.messages); r.inverses == nil {
+	inverses := key.invertAll(factors, messages)
+	if inverses == nil {
 		return nil, problem.New(problem.Malformed, "the token key's modulus has a small factor")
 	}
-	r.body = marshalRequest(key.id.Truncated(), blinded)
-	return r, nil
+	r.entries = slices.Grow(r.entries, n)
+	for i, t := range tokens {
+		r.entries = append(r.entries, entry{key, t, messages[i], inverses[i]})
+	}
+	return blinded, nil
 }
 
 // random returns a uniform number below the modulus.
@@ -86,19 +130,20 @@ func (r *Request) Body() []byte { return r.body }
 // fewer than were asked for. One bad signature rejects them all, since a bad
 // token would mark its holder.
 func (r *Request) Finalize(response []byte) ([]Token, error) {
-	signatures, err := parseBatchResponse(response, len(r.tokens))
+	signatures, err := parseBatchResponse(response, len(r.entries))
 	if err != nil {
 		return nil, err
 	}
-	tokens := make([]Token, 0, len(r.tokens))
+	tokens := make([]Token, 0, len(r.entries))
 	for i, blindSignature := range signatures {
 		if blindSignature == nil {
 			continue
 		}
-		t := r.tokens[i]
-		t.Authenticator = r.key.n.Mul(*blindSignature, r.inverses[i])
+		e := &r.entries[i]
+		t := e.token
+		t.Authenticator = e.key.n.Mul(*blindSignature, e.inverse)
 		// Comparing with our own message also stops an issuer from choosing the salt.
-		if r.key.n.Pow65537(t.Authenticator) != r.messages[i] {
+		if e.key.n.Pow65537(t.Authenticator) != e.message {
 			return nil, errSignature
 		}
 		tokens = append(tokens, t)

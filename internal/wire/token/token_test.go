@@ -107,6 +107,33 @@ func TestIssuance(t *testing.T) {
 	}
 }
 
+func TestOneBatchServesSeveralKeys(t *testing.T) {
+	other := must(signer.Derive([32]byte{1}, 2))
+	listed := must(token.ParseKeyList(token.MarshalKeyList([]*token.PublicKey{testKey.Public(), other.Public()})))
+	r := must(token.NewMixedRequest(token.Order{Key: listed[0], Count: 3}, token.Order{Key: listed[1], Count: 2}))
+	runs := must(token.ParseRuns(r.Body(), true))
+	signatures := slices.Concat(must(testKey.Sign(runs[0].Blinded)), must(other.Sign(runs[1].Blinded[:1])))
+	tokens := must(r.Finalize(token.MarshalBatchResponse(signatures, 5)))
+	if len(tokens) != 4 || testKey.Public().Verify(tokens[2]) != nil || other.Public().Verify(tokens[3]) != nil {
+		t.Errorf("got %d tokens, or some under the wrong key", len(tokens))
+	}
+	if _, err := token.ParseRuns(token.MarshalRequest(runs[0], runs[1], runs[0]), true); err == nil {
+		t.Error("a request that goes back to a key was accepted")
+	}
+	if _, err := token.NewMixedRequest(token.Order{Key: listed[0], Count: token.MaxBatch}, token.Order{Key: listed[1], Count: 1}); err == nil {
+		t.Error("a batch over the limit was made")
+	}
+}
+
+func FuzzParseKeyList(f *testing.F) {
+	f.Add(token.MarshalKeyList([]*token.PublicKey{testKey.Public()}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if keys, err := token.ParseKeyList(data); err == nil && !bytes.Equal(token.MarshalKeyList(keys), data) {
+			t.Fatal("the list encodes differently")
+		}
+	})
+}
+
 // An issuer must not be able to hand one phone a token that will stand out.
 func TestOneBadSignatureSpoilsTheBatch(t *testing.T) {
 	r := must(token.NewRequest(testKey.Public(), 3))
@@ -176,11 +203,11 @@ func FuzzParseRequest(f *testing.F) {
 	f.Add(body, true)
 	f.Add(body[2:], false)
 	f.Fuzz(func(t *testing.T, data []byte, batch bool) {
-		key, blinded, err := token.ParseRequest(data, batch)
+		runs, err := token.ParseRuns(data, batch)
 		if err != nil {
 			return
 		}
-		again := token.MarshalRequest(key, blinded)
+		again := token.MarshalRequest(runs...)
 		if !batch {
 			again = again[2:]
 		}

@@ -1,0 +1,62 @@
+package manifest_test
+
+import (
+	"reflect"
+	"testing"
+	"time"
+
+	"larchmere.example/blindlot/internal/verify/manifest"
+)
+
+func fullPlan() manifest.KeyPlan {
+	plan := manifest.KeyPlan{TokenKeyLife: 24 * time.Hour, RetireToken: true}
+	for i := range uint32(manifest.MaxComingKeys) {
+		plan.Coming = append(plan.Coming, manifest.ComingKey{Epoch: 8 + i, Tag: manifest.TagOf([]byte{byte(i)})})
+	}
+	return plan
+}
+
+func TestAKeyPlanIsSmallAndReadsBack(t *testing.T) {
+	before := &manifest.Manifest{Token: manifest.TokenKey{Epoch: 7}}
+	m := before.Clone()
+	m.SetKeyPlan(fullPlan())
+	if got := m.KeyPlan(); !reflect.DeepEqual(got, fullPlan()) {
+		t.Errorf("the plan reads back as %+v", got)
+	}
+	with, _ := m.Marshal()
+	without, _ := before.Marshal()
+	if grown := len(with) - len(without); grown != 125 {
+		t.Errorf("the plan takes %d bytes", grown)
+	}
+	if before.KeyPlan().Coming != nil {
+		t.Error("setting the plan changed a clone")
+	}
+	if k, named := m.KeyPlan().Find([]byte{3}); !named || k.Epoch != 11 {
+		t.Errorf("the fourth key is found as %+v, %v", k, named)
+	}
+	if _, named := m.KeyPlan().Find([]byte("stranger")); named {
+		t.Error("a key that is not named was found")
+	}
+	m.Token.Epoch = 9
+	if first := m.KeyPlan().Coming[0]; first.Epoch != 10 {
+		t.Errorf("epoch %d is still coming in epoch 9", first.Epoch)
+	}
+}
+
+func FuzzKeyPlan(f *testing.F) {
+	var seed manifest.Manifest
+	seed.SetKeyPlan(fullPlan())
+	entry, _ := seed.Marshal()
+	f.Add(entry)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		m, err := manifest.Parse(data)
+		if err != nil {
+			return
+		}
+		plan := m.KeyPlan()
+		m.SetKeyPlan(plan)
+		if len(plan.Coming) > manifest.MaxComingKeys || !reflect.DeepEqual(m.KeyPlan(), plan) {
+			t.Fatalf("%+v reads back as %+v", plan, m.KeyPlan())
+		}
+	})
+}
