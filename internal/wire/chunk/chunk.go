@@ -68,6 +68,9 @@ func NewCounter(aead cipher.AEAD, nonce []byte) *Counter {
 	return &Counter{aead: aead, nonce: [NonceSize]byte(nonce), base: binary.BigEndian.Uint64(nonce[4:])}
 }
 
+// Seek makes n the number of the next chunk. It is for opening only.
+func (c *Counter) Seek(n uint32) { c.count = uint64(n) }
+
 func (c *Counter) next() []byte {
 	binary.BigEndian.PutUint64(c.nonce[4:], c.base^c.count)
 	c.count++
@@ -90,6 +93,16 @@ func AppendLength(dst []byte, n int, last bool) []byte {
 		return append(dst, 0)
 	}
 	return varint.Append(dst, n+TagSize)
+}
+
+// Span returns the size of the first of some whole chunks, with its prefix.
+func Span(chunks []byte) int {
+	var length varint.Scanner
+	n, rest, _ := length.Scan(chunks)
+	if n == 0 {
+		return len(chunks)
+	}
+	return len(chunks) - len(rest) + int(n)
 }
 
 // AAD returns a chunk's associated data.
@@ -195,6 +208,9 @@ func (o *Opener) Append(dst, src []byte, end bool) ([]byte, error) {
 	}
 	return o.open(dst, src)
 }
+
+// Last reports whether the message's last chunk has begun.
+func (o *Opener) Last() bool { return o.last }
 
 func (o *Opener) open(dst, sealed []byte) ([]byte, error) {
 	out, err := o.Cipher.Open(dst, sealed, AAD(o.last))

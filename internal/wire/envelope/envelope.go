@@ -1,52 +1,71 @@
-// Package envelope is the inner layer, which only the phone and the node that it
-// drew can open: HPKE with MLKEM768-X25519, bound to the seat, the node's key and
-// the token. Both directions are padded chunks that end with an authenticated
-// last one.
+// Package envelope is the format of the inner layer, which only the phone and the
+// node that it drew can open: HPKE with MLKEM768-X25519, bound to the seat, the
+// node's key and the token. Both directions are padded chunks that end with an
+// authenticated last one. docs/protocol/messages.md gives the bytes.
 //
-// Each of the four halves is a stream.Codec. A phone calls Seal and then its
-// Response; a node calls Open and then its Response. A gateway calls ParseHeader.
+// In version 1 an answer is keyed by its envelope, and ends with its connection. In
+// version 2 it is keyed by a Secret inside the envelope, and the phone can take it
+// up again from any chunk by sending a Resume.
+//
+// This package has what both ends share, and the node's end. The phone's end is
+// package seal, which no node links.
 package envelope
 
 import (
+	"crypto/hpke"
 	"encoding/binary"
 
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/wire/chunk"
-	"larchmere.example/blindlot/internal/wire/hpke"
 	"larchmere.example/blindlot/internal/wire/outer"
 	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+// A Version is the first byte of an envelope, of a Resume and of an answer.
+type Version byte
+
+// The versions.
+const (
+	V1 Version = 1
+	V2 Version = 2
 )
 
 const (
 	// MaxQuestion bounds a question's content.
 	MaxQuestion = outer.MaxQuestion
-	// MaxMessage bounds a request's plaintext: a question and its HTTP framing.
+	// MaxMessage bounds an envelope's plaintext: a question and its framing.
 	MaxMessage = MaxQuestion + 64<<10
-	// HeaderSize is how much of a request ParseHeader needs.
+	// HeaderSize is how much of an envelope ParseHeader needs.
 	HeaderSize = 1 + 4 + len(attest.KeyID{}) + 2
+	// AnswerHeadSize is the size of the version and the nonce that precede an answer's chunks.
+	AnswerHeadSize = 1 + len(Nonce{})
 
-	version           = 1
-	encSize           = hpke.HybridEncSize
-	keySize           = 32
-	secretSize        = keySize + chunk.NonceSize
-	responseNonceSize = 16
-	responseHeadSize  = 1 + responseNonceSize
+	encSize    = 1120 // an encapsulated MLKEM768-X25519 key
+	keySize    = 32
+	cipherSize = keySize + chunk.NonceSize
 )
 
-// MaxRequestSize bounds a sealed request.
+// MaxRequestSize bounds an envelope.
 var MaxRequestSize = RequestSize(MaxMessage)
 
-var errTooLarge = problem.New(problem.TooLarge, "a question may have at most %d MiB", MaxQuestion>>20)
+// ErrTooLarge refuses a question of more than MaxQuestion bytes.
+var ErrTooLarge = problem.New(problem.TooLarge, "a question may have at most %d MiB", MaxQuestion>>20)
 
-// A Header is the part of a request that a gateway can read.
-type Header struct {
-	Seat  attest.Seat
-	KeyID attest.KeyID
+// Suite returns the HPKE algorithms of every envelope.
+func Suite() (hpke.KEM, hpke.KDF, hpke.AEAD) {
+	return hpke.MLKEM768X25519(), hpke.HKDFSHA256(), hpke.ExportOnly()
 }
 
-// ParseHeader decodes the first HeaderSize bytes of a request.
+// A Header is the part of an envelope that a gateway can read.
+type Header struct {
+	Version Version
+	Seat    attest.Seat
+	KeyID   attest.KeyID
+}
+
+// ParseHeader decodes the first HeaderSize bytes of an envelope of either version.
 func ParseHeader(request []byte) (Header, error) {
-	if len(request) > 0 && request[0] != version {
+	if len(request) > 0 && request[0] != byte(V1) && request[0] != byte(V2) {
 		return Header{}, errVersion(request[0])
 	}
 	if len(request) < HeaderSize {
@@ -56,51 +75,68 @@ func ParseHeader(request []byte) (Header, error) {
 	if flags := binary.BigEndian.Uint16(request[HeaderSize-2:]); flags != 0 {
 		return Header{}, problem.New(problem.UpdateApp, "the envelope has unknown flags %#04x", flags)
 	}
-	return Header{attest.Seat(binary.BigEndian.Uint32(request[1:])), attest.KeyID(request[5:])}, nil
+	return Header{Version(request[0]), attest.Seat(binary.BigEndian.Uint32(request[1:])), attest.KeyID(request[5:])}, nil
 }
 
 func errVersion(v byte) error {
-	return problem.New(problem.UpdateApp, "the envelope has version %d, and only %d is known here", v, version)
+	return problem.New(problem.UpdateApp, "the message has version %d, which is not known here", v)
 }
 
-func (h Header) append(dst []byte) []byte {
-	dst = binary.BigEndian.AppendUint32(append(dst, version), uint32(h.Seat))
+// Append appends the encoding of h.
+func (h Header) Append(dst []byte) []byte {
+	dst = binary.BigEndian.AppendUint32(append(dst, byte(h.Version)), uint32(h.Seat))
 	return append(append(dst, h.KeyID[:]...), 0, 0)
 }
 
-const (
-	purpose  = "blindlot envelope v1\n"
-	infoSize = len(purpose) + HeaderSize + 32
-)
-
-func (h Header) info(token [32]byte) (info [infoSize]byte) {
-	copy(info[len(h.append(append(info[:0], purpose...))):], token[:])
-	return info
+// Info returns the HPKE info, which binds an envelope to its header and to the
+// token with the given digest.
+func (h Header) Info(token [32]byte) []byte {
+	info := append(make([]byte, 0, 80), "blindlot envelope v"...)
+	info = append(info, '0'+byte(h.Version), '\n')
+	return append(h.Append(info), token[:]...)
 }
 
-// A RequestID is the same for every copy of a sealed request, however it was
-// altered, and differs for all others. Only the phone and the node can compute it.
+// A RequestID is the same for every copy of an envelope, however it was altered,
+// and differs for all others. Only the phone and the node can compute it.
 type RequestID [16]byte
 
-func requestCipher(context *hpke.Context) (*chunk.Counter, RequestID, error) {
-	secret := make([]byte, secretSize+len(RequestID{}))
-	context.Export(secret, []byte("request"))
-	c, err := newCipher(secret)
-	return c, RequestID(secret[secretSize:]), err
+// A Nonce is the node's share in an answer's key, and so tells one answer from another.
+type Nonce [16]byte
+
+// An Exporter derives keys that only the phone and the node know. It is an HPKE
+// context in version 1, and for answers in version 2 it is a Secret.
+type Exporter interface {
+	Export(label string, length int) ([]byte, error)
 }
 
-// responseCipher takes a nonce of the node's so that no key is used twice, even
-// for the refusal of a replayed request.
-func responseCipher(context *hpke.Context, nonce []byte) (*chunk.Counter, error) {
-	secret := make([]byte, secretSize)
-	context.Export(secret, []byte("response"+string(nonce)))
-	return newCipher(secret)
+// RequestCipher returns the cipher of an envelope's chunks, and the envelope's ID.
+func RequestCipher(context Exporter) (*chunk.Counter, RequestID, error) {
+	keys, err := context.Export("request", cipherSize+len(RequestID{}))
+	if err != nil {
+		return nil, RequestID{}, err
+	}
+	c, err := newCipher(keys)
+	return c, RequestID(keys[cipherSize:]), err
 }
 
-func newCipher(secret []byte) (*chunk.Counter, error) {
-	aead, err := chunk.NewGCM(secret[:keySize])
+// AnswerCipher returns the cipher of an answer's chunks. The node's nonce sees to it
+// that no key is used twice, even if the question runs again.
+func AnswerCipher(shared Exporter, nonce Nonce) (*chunk.Counter, error) {
+	return exportCipher(shared, "response"+string(nonce[:]))
+}
+
+func exportCipher(from Exporter, label string) (*chunk.Counter, error) {
+	keys, err := from.Export(label, cipherSize)
 	if err != nil {
 		return nil, err
 	}
-	return chunk.NewCounter(aead, secret[keySize:secretSize]), nil
+	return newCipher(keys)
+}
+
+func newCipher(keys []byte) (*chunk.Counter, error) {
+	aead, err := chunk.NewGCM(keys[:keySize])
+	if err != nil {
+		return nil, err
+	}
+	return chunk.NewCounter(aead, keys[keySize:cipherSize]), nil
 }

@@ -51,7 +51,7 @@ func TestRoundTrip(t *testing.T) {
 			if len(sealed) != RequestSize(size) {
 				t.Errorf("%d bytes in pieces of %d sealed to %d, want %d", size, step, len(sealed), RequestSize(size))
 			}
-			if h, err := ParseHeader(sealed); err != nil || h != (Header{testSeat, testKey.ID()}) {
+			if h, err := ParseHeader(sealed); err != nil || h != (Header{V1, testSeat, testKey.ID()}) {
 				t.Errorf("header %v, %v", h, err)
 			}
 			question := streamtest.Must(t, node, sealed, step)
@@ -72,7 +72,7 @@ func TestLimit(t *testing.T) {
 		t.Errorf("sealing too much: %v", err)
 	}
 	s := newSealer()
-	endless := appendPadded(s.prefix, s.cipher, nil, MaxMessage+ChunkRoom, false)
+	endless := appendPadded(s.prefix, s.cipher, MaxMessage+ChunkRoom, false)
 	if _, err := streamtest.Feed(newOpener(), endless, 1<<20); !errors.Is(err, problem.TooLarge) {
 		t.Errorf("opening endless padding: %v", err)
 	}
@@ -113,7 +113,7 @@ func TestFlushSizes(t *testing.T) {
 func TestBinding(t *testing.T) {
 	sealed := streamtest.Must(t, newSealer(), []byte("question"), 0)
 	otherKey := must(GenerateKey())
-	readdressed := func(h Header) []byte { return append(h.append(nil), sealed[HeaderSize:]...) }
+	readdressed := func(h Header) []byte { return append(h.Append(nil), sealed[HeaderSize:]...) }
 	for name, c := range map[string]struct {
 		opener  *RequestOpener
 		message []byte
@@ -122,9 +122,9 @@ func TestBinding(t *testing.T) {
 		"another token":  {testKey.Open(testSeat, [32]byte{2}), sealed, problem.Malformed},
 		"another seat":   {testKey.Open(8, testToken), sealed, problem.StaleKey},
 		"another key":    {otherKey.Open(testSeat, testToken), sealed, problem.StaleKey},
-		"rewritten seat": {testKey.Open(8, testToken), readdressed(Header{8, testKey.ID()}), problem.Malformed},
-		"rewritten key":  {otherKey.Open(testSeat, testToken), readdressed(Header{testSeat, otherKey.ID()}), problem.Malformed},
-		"next version":   {newOpener(), slices.Concat([]byte{2}, sealed[1:]), problem.UpdateApp},
+		"rewritten seat": {testKey.Open(8, testToken), readdressed(Header{V1, 8, testKey.ID()}), problem.Malformed},
+		"rewritten key":  {otherKey.Open(testSeat, testToken), readdressed(Header{V1, testSeat, otherKey.ID()}), problem.Malformed},
+		"next version":   {newOpener(), slices.Concat([]byte{3}, sealed[1:]), problem.UpdateApp},
 	} {
 		if got, err := streamtest.Feed(c.opener, c.message, 0); len(got) > 0 || !errors.Is(err, c.want) {
 			t.Errorf("%s: got %q, %v", name, got, err)
@@ -197,9 +197,9 @@ func TestChunksAllocateNothing(t *testing.T) {
 }
 
 func FuzzParseHeader(f *testing.F) {
-	f.Add(Header{testSeat, testKey.ID()}.append(nil))
+	f.Add(Header{V1, testSeat, testKey.ID()}.Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if h, err := ParseHeader(data); err == nil && !bytes.HasPrefix(data, h.append(nil)) {
+		if h, err := ParseHeader(data); err == nil && !bytes.HasPrefix(data, h.Append(nil)) {
 			t.Fatalf("parsed as %v", h)
 		}
 	})
@@ -238,7 +238,7 @@ func FuzzResponseOpener(f *testing.F) {
 func BenchmarkExchange(b *testing.B) {
 	message, buf := make([]byte, 1060), make([]byte, 0, 8<<10)
 	b.Run("phone", func(b *testing.B) {
-		head := []byte{version, responseNonceSize: 0}
+		head := AppendAnswerHead(nil, V1, Nonce{})
 		for b.Loop() {
 			s := newSealer()
 			must(s.Append(buf, message, true))

@@ -13,9 +13,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/testkit/streamtest"
-	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/view"
-	"larchmere.example/blindlot/internal/wire/hpke"
 )
 
 // This phone is written from docs/protocol/messages.md, on the standard library alone.
@@ -42,8 +40,8 @@ func TestAgainstThePhoneOfTheDocs(t *testing.T) {
 }
 
 func fixtureOpener() *RequestOpener {
-	key := must(hpke.NewHybridKey([32]byte{1}))
-	return (&PrivateKey{key, attest.KeyIDOf(key.Public())}).Open(testSeat, testToken)
+	seed := [32]byte{1}
+	return newPrivateKey(must(stdhpke.MLKEM768X25519().NewPrivateKey(seed[:]))).Open(testSeat, testToken)
 }
 
 // fixture returns a request and its response as version 1 wrote them, and the response's opener.

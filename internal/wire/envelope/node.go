@@ -1,12 +1,13 @@
 package envelope
 
 import (
+	"crypto/hpke"
 	"crypto/rand"
+	"encoding/binary"
 	"errors"
 
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/wire/chunk"
-	"larchmere.example/blindlot/internal/wire/hpke"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/stream"
 )
@@ -14,53 +15,65 @@ import (
 // A PrivateKey is a node's key. It has no encoding: it dies with its process. It
 // is safe for concurrent use.
 type PrivateKey struct {
-	key *hpke.HybridKey
-	id  attest.KeyID
+	key    hpke.PrivateKey
+	public []byte
+	id     attest.KeyID
 }
 
 // GenerateKey returns a new key.
 func GenerateKey() (*PrivateKey, error) {
-	key, err := hpke.GenerateHybridKey()
+	kem, _, _ := Suite()
+	key, err := kem.GenerateKey()
 	if err != nil {
 		return nil, err
 	}
-	return &PrivateKey{key, attest.KeyIDOf(key.Public())}, nil
+	return newPrivateKey(key), nil
+}
+
+func newPrivateKey(key hpke.PrivateKey) *PrivateKey {
+	public := key.PublicKey().Bytes()
+	return &PrivateKey{key, public, attest.KeyIDOf(public)}
 }
 
 // Public returns the public key to be quoted, which the caller must not change.
-func (k *PrivateKey) Public() []byte { return k.key.Public() }
+func (k *PrivateKey) Public() []byte { return k.public }
 
-// ID returns the identifier by which requests name the key.
+// ID returns the identifier by which envelopes name the key.
 func (k *PrivateKey) ID() attest.KeyID { return k.id }
 
-// A RequestOpener is a stream.Codec from an envelope, header included, to a binary
-// HTTP request.
+// A RequestOpener is a stream.Codec from an envelope of either version, header
+// included, to a binary HTTP request.
 type RequestOpener struct {
-	key     *PrivateKey
-	header  Header
-	token   [32]byte
-	prefix  []byte
-	context *hpke.Context
-	id      RequestID
-	chunks  chunk.Opener
-	read    int
-	opened  int
+	key   *PrivateKey
+	seat  attest.Seat
+	token [32]byte
+
+	prefix   []byte
+	version  Version
+	context  *hpke.Recipient
+	id       RequestID
+	chunks   chunk.Opener
+	preamble *Preamble
+	read     int
+	opened   int
 }
 
-// Open returns the opener of a request that was sealed to this key at this seat,
+// Open returns the opener of an envelope that was sealed to this key at this seat,
 // and bound to the token with the given digest. Any other fails to open.
 func (k *PrivateKey) Open(seat attest.Seat, token [32]byte) *RequestOpener {
-	return &RequestOpener{key: k, header: Header{seat, k.id}, token: token}
+	return &RequestOpener{key: k, seat: seat, token: token}
 }
 
 // Append implements stream.Codec.
 func (o *RequestOpener) Append(dst, src []byte, end bool) ([]byte, error) {
-	if o.read += len(src); o.read > MaxRequestSize {
-		return dst, errTooLarge
+	o.read += len(src)
+	if o.read > MaxRequestSize {
+		return dst, ErrTooLarge
 	}
 	if o.context == nil {
 		var full bool
-		if src, full = stream.Gather(&o.prefix, src, HeaderSize+encSize); !full {
+		src, full = stream.Gather(&o.prefix, src, HeaderSize+encSize)
+		if !full {
 			return dst, chunk.Incomplete(end)
 		}
 		if err := o.start(); err != nil {
@@ -68,8 +81,9 @@ func (o *RequestOpener) Append(dst, src []byte, end bool) ([]byte, error) {
 		}
 	}
 	out, err := o.chunks.Append(dst, src, end)
-	if o.opened += len(out) - len(dst); o.opened > MaxMessage {
-		return dst, errTooLarge
+	o.opened += len(out) - len(dst)
+	if o.opened > MaxMessage {
+		return dst, ErrTooLarge
 	}
 	return out, err
 }
@@ -79,61 +93,110 @@ func (o *RequestOpener) start() error {
 	if err != nil {
 		return err
 	}
-	if header != o.header {
+	if header.Seat != o.seat || header.KeyID != o.key.id {
 		return problem.New(problem.StaleKey, "the question is sealed to another seat or key")
 	}
-	info := header.info(o.token)
-	context, err := o.key.key.Receive((*[encSize]byte)(o.prefix[HeaderSize:]), hpke.ExportOnly, info[:])
+	_, kdf, aead := Suite()
+	context, err := hpke.NewRecipient(o.prefix[HeaderSize:], o.key.key, kdf, aead, header.Info(o.token))
 	if err != nil {
 		return chunk.ErrForged
 	}
-	cipher, id, err := requestCipher(&context)
+	cipher, id, err := RequestCipher(context)
 	if err != nil {
 		return err
 	}
-	o.context, o.id, o.prefix = &context, id, nil
-	o.chunks = chunk.Opener{Cipher: cipher, Unpad: unpad}
+	o.version, o.context, o.id, o.prefix = header.Version, context, id, nil
+	o.chunks = chunk.Opener{Cipher: cipher, Unpad: o.unpad}
 	return nil
+}
+
+var errPreamble = problem.New(problem.Malformed, "the envelope's first chunk has no preamble")
+
+// unpad also takes the preamble out of a version 2 envelope's first chunk.
+func (o *RequestOpener) unpad(plaintext []byte) (int, error) {
+	n, err := Unpad(plaintext)
+	if err != nil || o.version == V1 || o.preamble != nil {
+		return n, err
+	}
+	if n < PreambleSize {
+		return 0, errPreamble
+	}
+	o.preamble = new(parsePreamble((*[PreambleSize]byte)(plaintext)))
+	n = copy(plaintext, plaintext[PreambleSize:n])
+	clear(plaintext[n:])
+	return n, nil
 }
 
 // ID returns what a node remembers in order to refuse replays. It is set by the
 // time Append first returns plaintext.
 func (o *RequestOpener) ID() RequestID { return o.id }
 
-// Response returns the sealer of this request's response. It fails until the
-// request's encapsulated key has been accepted.
+// Preamble returns nil until the first chunk has opened, and always in version 1.
+func (o *RequestOpener) Preamble() *Preamble { return o.preamble }
+
+// Response returns the sealer of the answer to a version 1 envelope. It fails until
+// the envelope's encapsulated key has been accepted.
 func (o *RequestOpener) Response() (*ResponseSealer, error) {
-	if o.context == nil {
-		return nil, errors.New("envelope: no request to respond to")
+	if o.version != V1 {
+		return nil, errors.New("envelope: no request of version 1 to respond to")
 	}
-	head := make([]byte, responseHeadSize)
-	head[0] = version
-	rand.Read(head[1:])
-	cipher, err := responseCipher(o.context, head[1:])
+	s, err := NewResponseSealer(V1, o.context)
 	if err != nil {
 		return nil, err
 	}
-	return &ResponseSealer{head: head, cipher: cipher, least: minFlushRoom}, nil
+	s.headless = false
+	return s, nil
 }
 
-// A ResponseSealer is a stream.Codec from a binary HTTP response to its envelope.
+// A ResponseSealer is a stream.Codec from a binary HTTP response to its sealed chunks.
 // Each call is one flush: all of its input leaves, padded to a bucket, and an empty
 // one yields a chunk of padding. The caller sets the pace.
 type ResponseSealer struct {
-	head   []byte
-	cipher *chunk.Counter
-	least  int // the smallest room of the next flush
-	total  int // room so far
+	version  Version
+	nonce    Nonce
+	headless bool // the head has left, or is for the caller to send
+	cipher   *chunk.Counter
+	least    int // the smallest room of the next flush
+	total    int // room so far
+}
+
+// NewResponseSealer starts an answer under a fresh nonce. Its output has no head: the
+// caller puts that in front of what it sends to each reader.
+func NewResponseSealer(v Version, shared Exporter) (*ResponseSealer, error) {
+	s := &ResponseSealer{version: v, headless: true, least: minFlushRoom}
+	rand.Read(s.nonce[:])
+	var err error
+	s.cipher, err = AnswerCipher(shared, s.nonce)
+	return s, err
+}
+
+// Nonce returns the answer's nonce.
+func (s *ResponseSealer) Nonce() Nonce { return s.nonce }
+
+// AppendAnswerHead appends what precedes the chunks of an answer.
+func AppendAnswerHead(dst []byte, v Version, nonce Nonce) []byte {
+	return append(append(dst, byte(v)), nonce[:]...)
+}
+
+// AppendFailure ends a version 2 answer that its engine could not finish. The last chunk
+// then holds the cause's code, and has the size of a chunk of padding.
+func (s *ResponseSealer) AppendFailure(dst []byte, cause problem.Code) []byte {
+	code := cause[:min(len(cause), minFlushRoom)]
+	plaintext := binary.BigEndian.AppendUint16(nil, failureFlag|uint16(len(code)))
+	plaintext = append(append(plaintext, code...), zeros[:s.least-len(code)]...)
+	return chunk.Seal(dst, s.cipher, plaintext, true)
 }
 
 // Append implements stream.Codec. It never fails.
 func (s *ResponseSealer) Append(dst, src []byte, end bool) ([]byte, error) {
-	dst, s.head = append(dst, s.head...), nil
+	if !s.headless {
+		dst, s.headless = AppendAnswerHead(dst, s.version, s.nonce), true
+	}
 	room := bucket(len(src), s.least)
 	s.least = min(room, maxStickyRoom)
 	s.total += room
 	if end && s.total > ChunkRoom {
 		room += roundUp(s.total, min(step(s.total), maxTailStep)) - s.total
 	}
-	return appendPadded(dst, s.cipher, src, room, end), nil
+	return appendPadded(dst, s.cipher, room, end, src), nil
 }

@@ -16,6 +16,8 @@ const (
 	ChunkRoom = chunk.Size
 
 	lengthSize = 2
+	// failureFlag is set in the length of a chunk that holds a problem's code.
+	failureFlag = 0x8000
 
 	minRequestRoom = 1 << 10
 	minFlushRoom   = 256
@@ -54,26 +56,51 @@ func paddedSize(room int) int {
 	return room + (full+1)*(lengthSize+chunk.TagSize) + full*fullPrefix + lastPrefix
 }
 
-// appendPadded seals content into chunks whose sizes depend on room alone.
-func appendPadded(dst []byte, c *chunk.Counter, content []byte, room int, end bool) []byte {
+// partRoom is a part's bucket. The phone's uplink pays for every byte of a photo, so
+// these come sixteen to a doubling.
+func partRoom(n int) int { return max(roundUp(n, max(step(n)/4, 1)), minRequestRoom) }
+
+// AppendRequestChunks seals an envelope's whole plaintext, which is given in pieces.
+func AppendRequestChunks(dst []byte, c *chunk.Counter, pieces ...[]byte) ([]byte, error) {
+	total := 0
+	for _, piece := range pieces {
+		total += len(piece)
+	}
+	if total > MaxMessage {
+		return dst, ErrTooLarge
+	}
+	return appendPadded(dst, c, requestRoom(total), true, slices.Clone(pieces)...), nil
+}
+
+// appendPadded seals the pieces of content into chunks whose sizes depend on room alone.
+// It uses up the slice of pieces.
+func appendPadded(dst []byte, c *chunk.Counter, room int, end bool, content ...[]byte) []byte {
 	dst = slices.Grow(dst, paddedSize(room)+4)
 	for room > 0 {
 		size := min(room, ChunkRoom)
-		n := min(len(content), size)
 		last := end && size == room
 		dst = chunk.AppendLength(dst, lengthSize+size, last)
 		start := len(dst)
-		dst = append(binary.BigEndian.AppendUint16(dst, uint16(n)), content[:n]...)
-		dst = append(dst, zeros[:size-n]...)
+		dst = append(dst, 0, 0)
+		filled := 0
+		for i, piece := range content {
+			n := min(len(piece), size-filled)
+			dst = append(dst, piece[:n]...)
+			content[i] = piece[n:]
+			filled += n
+		}
+		binary.BigEndian.PutUint16(dst[start:], uint16(filled))
+		dst = append(dst, zeros[:size-filled]...)
 		dst = c.Seal(dst[:start], dst[start:], chunk.AAD(last))
-		content, room = content[n:], room-size
+		room -= size
 	}
 	return dst
 }
 
 var errPadding = problem.New(problem.Malformed, "a sealed chunk's padding is wrong")
 
-func unpad(plaintext []byte) (int, error) {
+// Unpad checks a chunk's padding, moves its content to the start and returns the content's length.
+func Unpad(plaintext []byte) (int, error) {
 	if len(plaintext) < lengthSize {
 		return 0, errPadding
 	}
@@ -82,6 +109,17 @@ func unpad(plaintext []byte) (int, error) {
 		return 0, errPadding
 	}
 	return copy(plaintext, room[:n]), nil
+}
+
+// UnpadAnswer is Unpad for an answer of version 2. It also reports whether the content is
+// the code of a failure.
+func UnpadAnswer(plaintext []byte) (n int, failure bool, err error) {
+	if len(plaintext) > 0 && plaintext[0]&(failureFlag>>8) != 0 {
+		plaintext[0] &^= failureFlag >> 8
+		failure = true
+	}
+	n, err = Unpad(plaintext)
+	return n, failure, err
 }
 
 var zeros [ChunkRoom]byte

@@ -1,12 +1,12 @@
 package envelope
 
 import (
+	"crypto/hpke"
 	"time"
 
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/wire/chunk"
-	"larchmere.example/blindlot/internal/wire/hpke"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/stream"
 )
@@ -17,7 +17,7 @@ import (
 // each call returns does not: send it as content of a known length (RequestSize),
 // not in pieces that follow the calls.
 type RequestSealer struct {
-	context *hpke.Context
+	context Exporter
 	cipher  *chunk.Counter
 	prefix  []byte
 	batcher chunk.Batcher
@@ -37,23 +37,27 @@ func Seal(to *view.Recipient, token [32]byte, now time.Time) (*RequestSealer, er
 }
 
 func seal(seat attest.Seat, publicKey []byte, token [32]byte) (*RequestSealer, error) {
-	header := Header{seat, attest.KeyIDOf(publicKey)}
-	prefix, info := header.append(make([]byte, 0, HeaderSize+encSize))[:HeaderSize+encSize], header.info(token)
-	context, err := hpke.SendHybrid((*[encSize]byte)(prefix[HeaderSize:]), publicKey, hpke.ExportOnly, info[:])
+	header := Header{V1, seat, attest.KeyIDOf(publicKey)}
+	kem, kdf, aead := Suite()
+	key, err := kem.NewPublicKey(publicKey)
 	if err != nil {
 		return nil, problem.New(problem.Malformed, "seat %d's key is unusable: %v", seat, err)
 	}
-	cipher, _, err := requestCipher(&context)
+	enc, context, err := hpke.NewSender(key, kdf, aead, header.Info(token))
+	if err != nil {
+		return nil, problem.New(problem.Malformed, "seat %d's key is unusable: %v", seat, err)
+	}
+	cipher, _, err := RequestCipher(context)
 	if err != nil {
 		return nil, err
 	}
-	return &RequestSealer{context: &context, cipher: cipher, prefix: prefix}, nil
+	return &RequestSealer{context: context, cipher: cipher, prefix: append(header.Append(nil), enc...)}, nil
 }
 
 // Append implements stream.Codec.
 func (s *RequestSealer) Append(dst, src []byte, end bool) ([]byte, error) {
 	if s.total += len(src); s.total > MaxMessage {
-		return dst, errTooLarge
+		return dst, ErrTooLarge
 	}
 	dst, s.prefix = append(dst, s.prefix...), nil
 	s.batcher.Feed(src, end, func(content []byte, end bool) {
@@ -61,7 +65,7 @@ func (s *RequestSealer) Append(dst, src []byte, end bool) ([]byte, error) {
 		if end {
 			room = requestRoom(s.total) - s.sealed
 		}
-		dst = appendPadded(dst, s.cipher, content, room, end)
+		dst = appendPadded(dst, s.cipher, room, end, content)
 		s.sealed += room
 	})
 	return dst, nil
@@ -75,7 +79,7 @@ func (s *RequestSealer) Response() *ResponseOpener {
 
 // A ResponseOpener is a stream.Codec from a node's sealed response to binary HTTP.
 type ResponseOpener struct {
-	context *hpke.Context
+	context Exporter
 	head    []byte
 	chunks  chunk.Opener
 }
@@ -84,20 +88,20 @@ type ResponseOpener struct {
 func (o *ResponseOpener) Append(dst, src []byte, end bool) ([]byte, error) {
 	if o.chunks.Cipher == nil {
 		var full bool
-		src, full = stream.Gather(&o.head, src, responseHeadSize)
+		src, full = stream.Gather(&o.head, src, AnswerHeadSize)
 		// A node answers in the request's version. Any other byte is damage, and
 		// nothing vouches for it, so it is no ground for "update the app".
-		if len(o.head) > 0 && o.head[0] != version {
+		if len(o.head) > 0 && o.head[0] != byte(V1) {
 			return dst, chunk.ErrForged
 		}
 		if !full {
 			return dst, chunk.Incomplete(end)
 		}
-		cipher, err := responseCipher(o.context, o.head[1:])
+		cipher, err := AnswerCipher(o.context, Nonce(o.head[1:]))
 		if err != nil {
 			return dst, err
 		}
-		o.chunks = chunk.Opener{Cipher: cipher, Unpad: unpad}
+		o.chunks = chunk.Opener{Cipher: cipher, Unpad: Unpad}
 	}
 	return o.chunks.Append(dst, src, end)
 }

@@ -19,7 +19,12 @@ const OHTTPPath = outer.Path
 const (
 	Authority  = "gateway.invalid"
 	BundlePath = "/v1/bundle"
-	AskPath    = "/v1/ask"
+	// AskPath takes an envelope of version 1.
+	AskPath = "/v1/ask"
+	// MessagePath takes an envelope.Resume, which a version 2 envelope may follow.
+	MessagePath = "/v2/ask"
+	// PartPath takes a part of a question, ahead of its envelope.
+	PartPath = "/v2/part"
 )
 
 // BundleType is the media type of a seat's bundle. With status 200 it answers a
@@ -65,6 +70,21 @@ func ParseSeat(content []byte) (attest.Seat, error) {
 func AskRequest(t token.Token) *bhttp.Request {
 	return post(AskPath, bhttp.Field{Name: "authorization", Value: t.Authorization()})
 }
+
+// MessageRequest returns the head of a version 2 message. It has a token if an
+// envelope follows its resume, and otherwise t is nil.
+func MessageRequest(t *token.Token) *bhttp.Request {
+	if t == nil {
+		return post(MessagePath)
+	}
+	return post(MessagePath, bhttp.Field{Name: "authorization", Value: t.Authorization()})
+}
+
+// PartRequest returns the head of a part's upload.
+func PartRequest() *bhttp.Request { return post(PartPath) }
+
+// PartReply returns the whole reply to a part that its node has stored.
+func PartReply() []byte { return reply(statusOK, "application/octet-stream", false, nil) }
 
 // AppendAnswerHead appends the head of an answer. The node's envelope follows,
 // through bhttp.AppendContent.

@@ -1,0 +1,264 @@
+// Package held is what a node remembers of version 2 questions, and the rules by which
+// it obeys messages about them. It does no I/O, starts no goroutine and reads no clock.
+//
+// A node gives each message's resume to Table.Obey. If that finds no answer and the
+// message has a paid envelope that the node has not seen, it calls Table.Start. It then
+// sends the reader the answer's Head, and what Answer.Read gives from the resume's offset on.
+//
+// An answer's chunks are sealed once, so every reader gets the very same bytes.
+package held
+
+import (
+	"sync"
+	"time"
+
+	"larchmere.example/blindlot/internal/wire/chunk"
+	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+// The refusals of a message.
+var (
+	ErrNotHeld = problem.New(problem.NotHeld, "the node does not hold that answer")
+	ErrOld     = problem.New(problem.Replayed, "the node has obeyed this message, or a later one")
+	ErrTooFast = problem.New(problem.Overloaded, "the answer is being resumed too often")
+
+	errWrongSecret = problem.New(problem.Malformed, "the resume does not belong to the envelope")
+)
+
+const (
+	// A question may be resumed resumeBurst times at once, and then once each resumeGap.
+	resumeBurst = 10
+	resumeGap   = 200 * time.Millisecond
+	// maxKept bounds the chunks that one answer keeps after they have been read. It is
+	// more than the windows of the hops to a phone hold together.
+	maxKept = 8 << 20
+	// overhead is what an answer is charged apart from its chunks.
+	overhead = 384
+)
+
+// A Table holds a node's answers. The node keeps a value of type W, its work, beside
+// each. A Table and its answers are safe for concurrent use.
+type Table[W any] struct {
+	limit int
+
+	mu      sync.Mutex
+	answers map[envelope.Handle]*Answer[W]
+	ended   []*Answer[W] // oldest first
+	used    int
+}
+
+// NewTable returns a table that forgets ended answers early, oldest first, when it would
+// otherwise hold more than limit bytes.
+func NewTable[W any](limit int) *Table[W] {
+	return &Table[W]{limit: limit, answers: map[envelope.Handle]*Answer[W]{}}
+}
+
+// An Answer is one run of a question.
+type Answer[W any] struct {
+	table  *Table[W]
+	handle envelope.Handle
+	secret envelope.Secret
+	nonce  envelope.Nonce
+
+	// The table's lock guards the rest.
+	work      W                        // zero once the answer has ended
+	sealer    *envelope.ResponseSealer // nil once the answer has ended
+	counter   uint32                   // the highest that was obeyed
+	rested    time.Time                // when the limit on resumes has its whole burst again
+	chunks    [][]byte                 // those that are kept, from the one numbered first
+	first     uint32
+	read      uint32 // the number of chunks that some reader has been given
+	size      int    // of the chunks that are kept
+	stopped   bool
+	cancelled bool
+	endedAt   time.Time
+}
+
+// Obey returns the answer that a message is about, if the message is the newest that
+// its phone has made. The caller then attaches the reader in place of any other, or for
+// a cancel stops the work. The work is zero if the answer has ended.
+func (t *Table[W]) Obey(r envelope.Resume, now time.Time) (a *Answer[W], work W, err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.obey(r, now)
+}
+
+func (t *Table[W]) obey(r envelope.Resume, now time.Time) (_ *Answer[W], none W, _ error) {
+	t.expire(now)
+	a := t.answers[r.Handle]
+	switch {
+	case a == nil || !a.secret.Made(r):
+		return nil, none, ErrNotHeld
+	case r.Counter <= a.counter || a.cancelled:
+		return nil, none, ErrOld
+	case r.Kind == envelope.KindCancel:
+		work := a.work
+		a.counter, a.cancelled = r.Counter, true
+		a.stop(now)
+		return a, work, nil
+	case !a.serves(r):
+		return nil, none, ErrNotHeld
+	}
+	a.counter = r.Counter
+	if a.rested.Sub(now) >= resumeBurst*resumeGap {
+		return nil, none, ErrTooFast
+	}
+	if a.rested.Before(now) {
+		a.rested = now
+	}
+	a.rested = a.rested.Add(resumeGap)
+	return a, a.work, nil
+}
+
+// serves reports whether this is the answer that r names, and has the chunk that r wants.
+func (a *Answer[W]) serves(r envelope.Resume) bool {
+	named := r.Nonce == a.nonce || r.Nonce == envelope.Nonce{}
+	return named && !a.stopped && a.has(r.Offset)
+}
+
+// has reports whether a chunk is kept, or is the next to be made.
+func (a *Answer[W]) has(index uint32) bool {
+	made := a.first + uint32(len(a.chunks))
+	return index >= a.first && (index < made || (index == made && a.sealer != nil))
+}
+
+// Start begins an answer to a message whose envelope was paid for, had not been seen and
+// held the given secret. If another copy of the question has begun one meanwhile, Start is
+// Obey, and the work that it returns is not the one that it was given.
+func (t *Table[W]) Start(r envelope.Resume, secret envelope.Secret, work W, now time.Time) (_ *Answer[W], _ W, err error) {
+	var none W
+	fromStart := r.Kind == envelope.KindRead && r.Offset == 0 && r.Nonce == envelope.Nonce{}
+	if !fromStart || secret.Handle() != r.Handle || !secret.Made(r) {
+		return nil, none, errWrongSecret
+	}
+	sealer, err := envelope.NewResponseSealer(envelope.V2, &secret)
+	if err != nil {
+		return nil, none, err
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.expire(now)
+	if old := t.answers[r.Handle]; old != nil && (!old.stopped || old.cancelled || r.Counter <= old.counter) {
+		return t.obey(r, now)
+	}
+	a := &Answer[W]{table: t, handle: r.Handle, secret: secret, nonce: sealer.Nonce(), work: work, sealer: sealer, counter: r.Counter}
+	t.answers[r.Handle] = a
+	t.used += overhead
+	return a, work, nil
+}
+
+// Expire forgets the answers whose time is up, and returns how many bytes the rest take.
+func (t *Table[W]) Expire(now time.Time) (used int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.expire(now)
+	return t.used
+}
+
+func (t *Table[W]) expire(now time.Time) {
+	for len(t.ended) > 0 && (t.used > t.limit || now.Sub(t.ended[0].endedAt) >= envelope.Retention) {
+		a := t.ended[0]
+		t.ended[0] = nil
+		t.ended = t.ended[1:]
+		a.stop(now)
+		a.secret = envelope.Secret{}
+		t.used -= overhead
+		if t.answers[a.handle] == a {
+			delete(t.answers, a.handle)
+		}
+	}
+}
+
+// Head appends what precedes the chunks in every reply.
+func (a *Answer[W]) Head(dst []byte) []byte {
+	return envelope.AppendAnswerHead(dst, envelope.V2, a.nonce)
+}
+
+// Append seals the next flush of the answer, which is padding if content is empty. It does
+// nothing once the answer has ended.
+func (a *Answer[W]) Append(content []byte, last bool, now time.Time) {
+	a.table.mu.Lock()
+	defer a.table.mu.Unlock()
+	if a.sealer != nil {
+		sealed, _ := a.sealer.Append(nil, content, last) // It never fails.
+		a.keep(sealed, last, now)
+	}
+}
+
+// Fail ends the answer with a last chunk that gives the phone the cause.
+func (a *Answer[W]) Fail(cause problem.Code, now time.Time) {
+	a.table.mu.Lock()
+	defer a.table.mu.Unlock()
+	if a.sealer != nil {
+		a.keep(a.sealer.AppendFailure(nil, cause), true, now)
+	}
+}
+
+func (a *Answer[W]) keep(sealed []byte, last bool, now time.Time) {
+	t := a.table
+	a.size += len(sealed)
+	t.used += len(sealed)
+	for len(sealed) > 0 {
+		n := chunk.Span(sealed)
+		a.chunks = append(a.chunks, sealed[:n])
+		sealed = sealed[n:]
+	}
+	t.expire(now)
+	for a.first < a.read && (a.size > maxKept || t.used > t.limit) {
+		a.dropFirst()
+	}
+	if last {
+		a.end(now)
+	}
+}
+
+func (a *Answer[W]) dropFirst() {
+	a.size -= len(a.chunks[0])
+	a.table.used -= len(a.chunks[0])
+	a.chunks[0] = nil
+	a.chunks = a.chunks[1:]
+	a.first++
+}
+
+// Read appends the chunks from the one numbered from, until it has added about most bytes.
+// It returns the number of the chunk to read next, and whether the answer's last was among
+// them. The error is ErrNotHeld if the answer has stopped, or no longer keeps that chunk.
+func (a *Answer[W]) Read(dst []byte, from uint32, most int) (out []byte, next uint32, last bool, err error) {
+	a.table.mu.Lock()
+	defer a.table.mu.Unlock()
+	if a.stopped || !a.has(from) {
+		return dst, from, false, ErrNotHeld
+	}
+	rest, full := a.chunks[from-a.first:], len(dst)+most
+	for len(rest) > 0 && len(dst) < full {
+		dst = append(dst, rest[0]...)
+		rest = rest[1:]
+		from++
+	}
+	a.read = max(a.read, from)
+	return dst, from, len(rest) == 0 && a.sealer == nil, nil
+}
+
+// Stop ends an answer without its last chunk, and drops its chunks. Its secret and counter
+// stay, so that no older message can start it again.
+func (a *Answer[W]) Stop(now time.Time) {
+	a.table.mu.Lock()
+	defer a.table.mu.Unlock()
+	a.stop(now)
+}
+
+func (a *Answer[W]) stop(now time.Time) {
+	a.table.used -= a.size
+	a.stopped, a.chunks, a.size = true, nil, 0
+	a.end(now)
+}
+
+func (a *Answer[W]) end(now time.Time) {
+	if a.sealer == nil {
+		return
+	}
+	var none W
+	a.sealer, a.work, a.endedAt = nil, none, now
+	a.table.ended = append(a.table.ended, a)
+}

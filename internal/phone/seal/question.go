@@ -1,0 +1,204 @@
+// Package seal is the phone's end of the inner layer. It seals a question to a node,
+// makes the messages that ask for the answer, and opens the answer's chunks, in order,
+// from however many connections they come. It does no I/O and reads no clock.
+//
+// Question.Seal takes only a *view.Recipient, which verification alone can make, and
+// nothing else here lets a node open anything.
+//
+// A caller makes one Question for each seat that it tries, and then:
+//
+//  1. calls Seal, and sends Ask's Message, each message in a new outer layer;
+//  2. feeds a 200 reply to that message's Opener, and each Chunk to Take;
+//  3. after silence or a broken connection sends Ask's Message again, which leaves out
+//     the envelope and the token once a chunk has been taken;
+//  4. acts on a refusal only if Believes says so.
+//
+// The refusals that are special to version 2 are these:
+//
+//	token-spent   Call Seal with another token, and Ask. The question still runs once.
+//	stale-key     Call Seal with the new bundle's recipient, and Ask.
+//	replayed      The node has seen the counter, as from a copy. Ask again.
+//	not-held      The node has lost or stopped the answer. If the app has read none of it,
+//	              call Restart, and Seal with another token.
+//	part-missing  The node holds the question, but not its Part. Send that again, and Ask.
+//	not-found     The gateway or the node knows only version 1. Call Downgrade, Seal and Ask.
+package seal
+
+import (
+	"bytes"
+	"crypto/hpke"
+	"errors"
+	"time"
+
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/wire/bhttp"
+	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/token"
+)
+
+var errOtherSeat = errors.New("seal: the recipient is not the question's seat")
+
+// A Question is one question at one seat. It is for one goroutine.
+type Question struct {
+	seat    attest.Seat
+	secret  envelope.Secret
+	handle  envelope.Handle
+	version envelope.Version
+	sealed  *sealed // nil before Seal, and once a chunk has been taken
+
+	counter uint32 // of the newest message
+	offset  uint32 // the number of chunks taken
+	nonce   envelope.Nonce
+}
+
+// sealed is an envelope, and the token that it is bound to.
+type sealed struct {
+	envelope []byte
+	token    token.Token
+	context  *hpke.Sender
+}
+
+// NewQuestion draws the secret of a question to a seat.
+func NewQuestion(seat attest.Seat) *Question {
+	secret := envelope.NewSecret()
+	return &Question{seat: seat, secret: secret, handle: secret.Handle(), version: envelope.V2}
+}
+
+// A Request is what the node's engine is asked.
+type Request struct {
+	Head *bhttp.Request
+	Body []byte
+	// Part, if set, has been sent ahead or is on its way. The envelope then leaves its
+	// bytes out. It is ignored if it is for another seat, or if Body does not hold it.
+	Part *Part
+}
+
+// Seal makes the envelope that later messages carry, in place of any earlier one. It
+// checks the recipient again at the time now. It keeps none of r's memory, and
+// reports whether the envelope needs r.Part.
+func (q *Question) Seal(to *view.Recipient, t token.Token, r Request, now time.Time) (needsPart bool, err error) {
+	publicKey, err := to.Key(now)
+	if err != nil {
+		return false, err
+	}
+	if to.Seat() != q.seat {
+		return false, errOtherSeat
+	}
+	if len(r.Body) > envelope.MaxQuestion {
+		return false, envelope.ErrTooLarge
+	}
+	header := envelope.Header{Version: q.version, Seat: q.seat, KeyID: to.KeyID()}
+	enc, context, err := encapsulate(publicKey, header.Info(t.Digest()))
+	if err != nil {
+		return false, problem.New(problem.Malformed, "seat %d's key is unusable: %v", q.seat, err)
+	}
+	cipher, _, err := envelope.RequestCipher(context)
+	if err != nil {
+		return false, err
+	}
+	plaintext, needsPart := q.plaintext(r)
+	whole, err := envelope.AppendRequestChunks(append(header.Append(nil), enc...), cipher, plaintext...)
+	if err != nil {
+		return false, err
+	}
+	q.sealed = &sealed{whole, t, context}
+	return needsPart, nil
+}
+
+func encapsulate(publicKey, info []byte) (enc []byte, context *hpke.Sender, err error) {
+	kem, kdf, aead := envelope.Suite()
+	key, err := kem.NewPublicKey(publicKey)
+	if err != nil {
+		return nil, nil, err
+	}
+	return hpke.NewSender(key, kdf, aead, info)
+}
+
+// noTrailers ends a binary HTTP request of known length.
+var noTrailers = []byte{0}
+
+// plaintext returns the pieces of what the envelope holds.
+func (q *Question) plaintext(r Request) (pieces [][]byte, needsPart bool) {
+	if q.version == envelope.V1 {
+		return [][]byte{r.Head.AppendHead(nil, len(r.Body)), r.Body, noTrailers}, false
+	}
+	preamble := envelope.Preamble{Secret: q.secret}
+	before, after := r.Body, []byte(nil)
+	if r.Part != nil && r.Part.seat == q.seat {
+		before, after, needsPart = bytes.Cut(r.Body, r.Part.content)
+	}
+	if needsPart {
+		preamble.Part = r.Part.key
+		preamble.Part.At = uint32(len(before))
+	}
+	head := r.Head.AppendHead(preamble.Append(nil), len(before)+len(after))
+	return [][]byte{head, before, after, noTrailers}, needsPart
+}
+
+// Ask returns the next message. It carries the envelope and its token if Seal has been
+// called and no chunk has been taken. A patient question will not move to another seat,
+// and may join a long queue.
+//
+// After Downgrade only a message with an envelope can be made, and otherwise the result is nil.
+func (q *Question) Ask(patient bool) *Message { return q.message(envelope.KindRead, patient, q.sealed) }
+
+// Resume is Ask without the envelope and the token, as for a seat that a view has barred.
+func (q *Question) Resume() *Message { return q.message(envelope.KindRead, false, nil) }
+
+// Cancel returns the message that stops the answer. Its reply is always a refusal. After
+// Downgrade the result is nil, and closing the connection stops the answer.
+func (q *Question) Cancel() *Message { return q.message(envelope.KindCancel, false, nil) }
+
+func (q *Question) message(kind envelope.Kind, patient bool, s *sealed) *Message {
+	if q.version == envelope.V1 && s == nil {
+		return nil
+	}
+	q.counter++
+	m := &Message{Counter: q.counter, Offset: q.offset, Paying: s != nil, version: q.version}
+	if q.version == envelope.V1 {
+		m.shared = s.context
+		m.request = newRequest(exchange.AskRequest(s.token), nil, s.envelope)
+		return m
+	}
+	r := envelope.Resume{
+		Kind: kind, Seat: q.seat, Patient: patient,
+		Handle: q.handle, Counter: q.counter, Offset: q.offset, Nonce: q.nonce,
+	}
+	r.Proof = q.secret.Proof(r)
+	m.shared = &q.secret
+	if s == nil {
+		m.request = newRequest(exchange.MessageRequest(nil), r.Append(nil), nil)
+	} else {
+		m.request = newRequest(exchange.MessageRequest(&s.token), r.Append(nil), s.envelope)
+	}
+	return m
+}
+
+// Take reports whether c is the answer's next chunk, whose content the caller must then
+// use. It refuses a chunk that it has taken, and any of another answer than its first.
+func (q *Question) Take(c Chunk) bool {
+	if c.Index != q.offset || (q.offset > 0 && c.Nonce != q.nonce) {
+		return false
+	}
+	q.offset++
+	q.nonce, q.sealed = c.Nonce, nil
+	return true
+}
+
+// Offset returns the number of chunks that have been taken, those of padding included.
+func (q *Question) Offset() uint32 { return q.offset }
+
+// Believes reports whether a refusal of m says something about the present: m is the
+// newest message, and no chunk has been taken since it was made.
+func (q *Question) Believes(m *Message) bool { return m.Counter == q.counter && m.Offset == q.offset }
+
+// Restart forgets the chunks that were taken, so that the next answer is taken from its
+// start. The caller must have passed none of their content on.
+func (q *Question) Restart() { q.offset, q.nonce = 0, envelope.Nonce{} }
+
+// Downgrade makes later envelopes those of version 1, whose answers cannot be resumed.
+// It is as secret as version 2, so a server that forces it gains nothing.
+func (q *Question) Downgrade() { q.version, q.sealed = envelope.V1, nil }

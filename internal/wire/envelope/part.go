@@ -1,0 +1,103 @@
+package envelope
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/wire/chunk"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+// A part is a stretch of a question's content, such as a photo, that travels to the
+// node ahead of the envelope, under a fresh key. Nobody can open it until an envelope
+// brings that key, so it may leave before the node has been verified.
+
+const (
+	// MaxPart bounds a part's content. Nobody has paid for a part when it arrives.
+	MaxPart = 8 << 20
+	// PartHeaderSize is the size of every PartHeader.
+	PartHeaderSize = 2 + 4 + len(PartID{}) + 4
+)
+
+var (
+	errPart         = problem.New(problem.Malformed, "the message does not start with a part's header")
+	errPartTooLarge = problem.New(problem.TooLarge, "a part may have at most %d MiB", MaxPart>>20)
+	errPartPlace    = problem.New(problem.Malformed, "the part's place lies outside the question")
+)
+
+// A PartID is the SHA-256 of a part's sealed chunks.
+type PartID [sha256.Size]byte
+
+// A PartHeader precedes a part's sealed chunks.
+type PartHeader struct {
+	Seat attest.Seat
+	ID   PartID
+	// Size is that of the sealed chunks.
+	Size int
+}
+
+// Append appends the encoding of h.
+func (h PartHeader) Append(dst []byte) []byte {
+	dst = binary.BigEndian.AppendUint32(append(dst, byte(V2), byte(KindPart)), uint32(h.Seat))
+	return binary.BigEndian.AppendUint32(append(dst, h.ID[:]...), uint32(h.Size))
+}
+
+// ParsePartHeader decodes the first PartHeaderSize bytes of a message.
+func ParsePartHeader(message []byte) (PartHeader, error) {
+	if len(message) < PartHeaderSize || message[0] != byte(V2) || Kind(message[1]) != KindPart {
+		return PartHeader{}, errPart
+	}
+	size := binary.BigEndian.Uint32(message[PartHeaderSize-4:])
+	if size > uint32(paddedSize(MaxPart)) {
+		return PartHeader{}, errPartTooLarge
+	}
+	return PartHeader{attest.Seat(binary.BigEndian.Uint32(message[2:])), PartID(message[6:]), int(size)}, nil
+}
+
+// A PartKey opens a part, and says where it belongs. It travels only inside an envelope.
+type PartKey struct {
+	Key Secret
+	ID  PartID
+	// At is how much of the envelope's own content precedes the part.
+	At uint32
+}
+
+// IsZero reports whether there is no part.
+func (k PartKey) IsZero() bool { return k == PartKey{} }
+
+// SealPart returns the sealed chunks of content, and their new key.
+func SealPart(content []byte) (PartKey, []byte, error) {
+	if len(content) > MaxPart {
+		return PartKey{}, nil, errPartTooLarge
+	}
+	key := NewSecret()
+	cipher, err := exportCipher(&key, "part")
+	if err != nil {
+		return PartKey{}, nil, err
+	}
+	sealed := appendPadded(nil, cipher, partRoom(len(content)), true, content)
+	return PartKey{Key: key, ID: sha256.Sum256(sealed)}, sealed, nil
+}
+
+// Insert returns content with the part in its place. The caller has checked that the
+// sealed chunks have the key's ID.
+func (k PartKey) Insert(content, sealed []byte) ([]byte, error) {
+	if uint64(k.At) > uint64(len(content)) {
+		return nil, errPartPlace
+	}
+	cipher, err := exportCipher(&k.Key, "part")
+	if err != nil {
+		return nil, err
+	}
+	whole := append(make([]byte, 0, len(content)+len(sealed)), content[:k.At]...)
+	whole, err = (&chunk.Opener{Cipher: cipher, Unpad: Unpad}).Append(whole, sealed, true)
+	if err == nil && len(whole)+len(content)-int(k.At) > MaxQuestion {
+		err = ErrTooLarge
+	}
+	if err != nil {
+		clear(whole[:cap(whole)])
+		return nil, err
+	}
+	return append(whole, content[k.At:]...), nil
+}

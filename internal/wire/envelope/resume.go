@@ -1,0 +1,163 @@
+package envelope
+
+import (
+	"crypto/hkdf"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"time"
+
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/wire/chunk"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+// The times that a phone may count on in version 2.
+const (
+	// Heartbeat is the longest that a node leaves a reader without a chunk, once it has
+	// the whole message. The chunk holds only padding if there is nothing to say.
+	Heartbeat = 300 * time.Millisecond
+	// ReaderWait is how long an unfinished answer goes on without a reader.
+	ReaderWait = 8 * time.Second
+	// Retention is how long a node keeps an answer that has ended, if it has the memory.
+	Retention = time.Minute
+)
+
+// A Kind is the second byte of a version 2 message.
+type Kind byte
+
+// The kinds of message.
+const (
+	// KindRead asks for an answer's chunks. An envelope may follow.
+	KindRead Kind = iota
+	// KindCancel stops an answer.
+	KindCancel
+	// KindPart carries a Part of a question ahead of its envelope.
+	KindPart
+)
+
+// A Secret is drawn by the phone, once for each question and seat. It travels only
+// inside envelopes.
+type Secret [32]byte
+
+// A Handle names a question at its node. It shows nothing of the Secret.
+type Handle [16]byte
+
+// NewSecret returns a random Secret.
+func NewSecret() (s Secret) {
+	rand.Read(s[:])
+	return s
+}
+
+// Export implements Exporter.
+func (s *Secret) Export(label string, length int) ([]byte, error) {
+	return hkdf.Expand(sha256.New, s[:], label, length)
+}
+
+// tag returns the first half of an HMAC under the Secret. Its labels begin
+// differently from those of Export.
+func (s *Secret) tag(label string, message []byte) [16]byte {
+	mac := hmac.New(sha256.New, s[:])
+	mac.Write(append([]byte(label), message...))
+	return [16]byte(mac.Sum(nil))
+}
+
+// Handle returns the question's handle.
+func (s *Secret) Handle() Handle { return s.tag("handle", nil) }
+
+// Proof returns what r must carry as its Proof. It covers all of r's other fields.
+func (s *Secret) Proof(r Resume) [16]byte {
+	return s.tag("proof", r.appendFields(make([]byte, 0, ResumeSize)))
+}
+
+// Made reports whether r comes from the holder of the Secret.
+func (s *Secret) Made(r Resume) bool {
+	want := s.Proof(r)
+	return hmac.Equal(want[:], r.Proof[:])
+}
+
+// A Resume starts every message that a phone sends about a question, the first
+// included. A gateway can read it, and can neither alter nor forge it.
+type Resume struct {
+	// Kind is KindRead or KindCancel.
+	Kind Kind
+	Seat attest.Seat
+	// Patient says that the question will not move to another seat, and would rather
+	// join a long queue than hear that the node is busy.
+	Patient bool
+	Handle  Handle
+	// Counter rises with each message, from 1. A node obeys only a higher one.
+	Counter uint32
+	// Offset is the number of the first chunk that is wanted, from 0.
+	Offset uint32
+	// Nonce names the answer that is wanted. It is zero until the phone has a chunk.
+	Nonce Nonce
+	Proof [16]byte
+}
+
+// ResumeSize is the size of every Resume.
+const ResumeSize = 2 + 4 + 1 + len(Handle{}) + 4 + 4 + len(Nonce{}) + 16
+
+const flagPatient = 1
+
+var errResume = problem.New(problem.Malformed, "the message does not start with a resume")
+
+func (r Resume) appendFields(dst []byte) []byte {
+	var flags byte
+	if r.Patient {
+		flags |= flagPatient
+	}
+	dst = binary.BigEndian.AppendUint32(append(dst, byte(V2), byte(r.Kind)), uint32(r.Seat))
+	dst = append(append(dst, flags), r.Handle[:]...)
+	dst = binary.BigEndian.AppendUint32(dst, r.Counter)
+	dst = binary.BigEndian.AppendUint32(dst, r.Offset)
+	return append(dst, r.Nonce[:]...)
+}
+
+// Append appends the encoding of r.
+func (r Resume) Append(dst []byte) []byte { return append(r.appendFields(dst), r.Proof[:]...) }
+
+// ParseResume decodes the first ResumeSize bytes of a message.
+func ParseResume(message []byte) (Resume, error) {
+	switch {
+	case len(message) > 0 && message[0] != byte(V2):
+		return Resume{}, errVersion(message[0])
+	case len(message) < ResumeSize:
+		return Resume{}, chunk.ErrTruncated
+	case Kind(message[1]) > KindCancel || message[6]&^flagPatient != 0:
+		return Resume{}, errResume
+	}
+	return Resume{
+		Kind:    Kind(message[1]),
+		Seat:    attest.Seat(binary.BigEndian.Uint32(message[2:])),
+		Patient: message[6] == flagPatient,
+		Handle:  Handle(message[7:]),
+		Counter: binary.BigEndian.Uint32(message[23:]),
+		Offset:  binary.BigEndian.Uint32(message[27:]),
+		Nonce:   Nonce(message[31:]),
+		Proof:   [16]byte(message[47:]),
+	}, nil
+}
+
+// A Preamble starts the plaintext of a version 2 envelope. The binary HTTP request follows.
+type Preamble struct {
+	Secret Secret
+	// Part is zero unless some of the request's content has travelled ahead.
+	Part PartKey
+}
+
+// PreambleSize is the size of every Preamble.
+const PreambleSize = 2*len(Secret{}) + len(PartID{}) + 4
+
+// Append appends the encoding of p.
+func (p Preamble) Append(dst []byte) []byte {
+	dst = append(dst, p.Secret[:]...)
+	dst = append(dst, p.Part.Key[:]...)
+	dst = append(dst, p.Part.ID[:]...)
+	return binary.BigEndian.AppendUint32(dst, p.Part.At)
+}
+
+func parsePreamble(p *[PreambleSize]byte) Preamble {
+	return Preamble{Secret(p[:]), PartKey{Secret(p[32:]), PartID(p[64:]), binary.BigEndian.Uint32(p[96:])}}
+}
