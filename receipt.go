@@ -40,28 +40,15 @@ func (r *Receipt) Verify(cfg *Config) error {
 	if r.Version != receiptVersion {
 		return errorf(UpdateApp, "the receipt has version %d, and this program reads version %d", r.Version, receiptVersion)
 	}
-	to, err := r.recipient(cfg)
-	if err != nil {
+	measurement, tree, err := view.CheckReceipt(cfg.root, r.View, attest.Seat(r.Seat), r.Bundle, r.SealedAt)
+	switch {
+	case err != nil:
 		return &Error{refusalCode(err), err}
-	}
-	switch proven := newReceipt(to, nil, r.SealedAt); {
-	case proven.Measurement != r.Measurement:
-		return errorf(UntrustedNode, "the receipt names another measurement than its quote's, %s", proven.Measurement)
-	case proven.Checkpoint != r.Checkpoint:
+	case measurement.String() != r.Measurement:
+		return errorf(UntrustedNode, "the receipt names another measurement than its quote's, %s", measurement)
+	case Checkpoint{tree.Size, tree.Root.String()} != r.Checkpoint:
 		return errorf(UntrustedLog, "the receipt names another checkpoint than the one that it proves")
 	default:
 		return nil
 	}
-}
-
-func (r *Receipt) recipient(cfg *Config) (*view.Recipient, error) {
-	memory, err := view.ParseMemory(r.View)
-	if err != nil {
-		return nil, err
-	}
-	v, err := memory.Resume(cfg.root, r.SealedAt)
-	if err != nil {
-		return nil, err
-	}
-	return v.Admit(attest.Seat(r.Seat), r.Bundle, r.SealedAt)
 }

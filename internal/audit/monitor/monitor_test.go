@@ -264,7 +264,7 @@ func TestBadRelays(t *testing.T) {
 func (w *world) branch(size uint64) *viewtest.Log {
 	fork := w.Log.Fork(3)
 	for fork.Size() < size {
-		fork.Update(func(m *manifest.Manifest) { m.Extensions = []byte{1} })
+		fork.Update(func(m *manifest.Manifest) { m.Extensions = manifest.Extensions{255: {1}} })
 	}
 	return fork
 }

@@ -178,7 +178,7 @@ func (c *cluster) want(n int, log *viewtest.Log, members ...int) {
 // grow appends n manifests that no other call makes.
 func grow(log *viewtest.Log, n int) *viewtest.Log {
 	for range n {
-		log.Update(func(m *manifest.Manifest) { seed := viewtest.Seed(); m.Extensions = seed[:] })
+		log.Update(func(m *manifest.Manifest) { seed := viewtest.Seed(); m.Extensions = manifest.Extensions{255: seed[:]} })
 	}
 	return log
 }

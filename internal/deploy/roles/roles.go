@@ -22,7 +22,6 @@ import (
 	"larchmere.example/blindlot/internal/server/economy"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
-	"larchmere.example/blindlot/internal/verify/sign"
 )
 
 // ProcessIDMetric is the gauge by which a server tells its process ID.
@@ -105,14 +104,9 @@ func economize(ctx context.Context, role mtls.Role) {
 	case mtls.Gateway:
 		economy.Gather(ctx, 32<<20)
 		go economy.Run(ctx, 100*time.Millisecond)
-		sign.BuildNoTables()
 	case mtls.Ledger, mtls.Issuer: // an issuer's batch takes milliseconds, which no other should wait behind
 		economy.Gather(ctx, 32<<20)
-		sign.BuildNoTables()
-	case mtls.Platform:
-		sign.BuildNoTables()
-		fallthrough
-	case mtls.Log: // no question waits for these two, and each look wakes them
+	case mtls.Platform, mtls.Log: // no question waits for these two, and each look wakes them
 		go economy.Run(ctx, time.Second)
 	default:
 	}

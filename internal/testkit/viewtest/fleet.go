@@ -10,6 +10,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"time"
 
 	"larchmere.example/blindlot/internal/verify/attest"
@@ -23,14 +24,14 @@ import (
 type Fleet struct {
 	// Root is version 1. Set Relays, Issuers and TLSRoots before using it.
 	Root *trustroot.Root
-	// Log starts with Release and a manifest that has every seat live on it.
+	// Log starts with Release and a manifest that has every seat approved and live on it.
 	// That manifest's gateway and token keys are placeholders: see Log.Update.
 	Log     *Log
 	Release *manifest.Release
 
 	Authority attest.AuthoritySigner
 	Approver  manifest.ApproverSigner
-	// Offline holds three keys, of which two must sign a successor.
+	// Offline holds three keys, of which two must sign a successor or an approval.
 	Offline []manifest.OfflineSigner
 
 	seed [32]byte
@@ -81,11 +82,36 @@ func NewFleet(seats int, now time.Time) *Fleet {
 	for i := range m.Seats {
 		m.Seats[i].State = manifest.Live
 	}
+	m.Approval = f.SignApproval(manifest.Approval{
+		Serial: 1, Expiry: now.Add(manifest.ApprovalLife).Truncate(time.Second), Roster: manifest.FirstSeats(seats), Releases: m.Releases,
+	})
 	f.Log.Append(f.Release, m)
 	return f
 }
 
-// NewRelease returns an approved release that is not yet logged.
+// SignApproval returns a with the signatures that it needs, and no others.
+func (f *Fleet) SignApproval(a manifest.Approval) *manifest.Approval {
+	a.Releases, a.Signatures = slices.Clone(a.Releases), nil
+	for _, key := range f.Offline[:f.Root.RootThreshold] {
+		a.Sign(f.Root.Fleet, key)
+	}
+	return &a
+}
+
+// Approve gives m the approval that follows its own. That covers all of m's
+// seats and its newest releases, unless a change says otherwise. Call it inside Log.Update.
+func (f *Fleet) Approve(m *manifest.Manifest, changes ...func(*manifest.Approval)) {
+	next := *m.Approval
+	next.Serial++
+	next.Roster = manifest.FirstSeats(len(m.Seats))
+	next.Releases = slices.Clone(m.Releases[max(len(m.Releases)-manifest.MaxApproved, 0):])
+	for _, change := range changes {
+		change(&next)
+	}
+	m.Approval = f.SignApproval(next)
+}
+
+// NewRelease returns a signed release entry, which is not yet logged or approved.
 func (f *Fleet) NewRelease(name string) *manifest.Release {
 	r := &manifest.Release{Binary: sha256.Sum256([]byte(name)), Config: []byte("{}"), Commit: name}
 	r.Sign(f.Root.Fleet, f.Approver)

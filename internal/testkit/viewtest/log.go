@@ -68,8 +68,11 @@ func (l *Log) Manifest() *manifest.Manifest {
 
 // Update logs the manifest that change makes of the last one.
 func (l *Log) Update(change func(*manifest.Manifest)) {
-	m := l.Manifest()
+	prev, m := l.Manifest(), l.Manifest()
 	change(m)
+	if m.Withdraws(prev) {
+		m.LastWithdrawal = l.Size()
+	}
 	l.Append(m)
 }
 

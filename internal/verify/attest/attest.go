@@ -9,6 +9,7 @@ import (
 	"encoding/hex"
 	"errors"
 
+	"larchmere.example/blindlot/internal/verify/nodeid"
 	"larchmere.example/blindlot/internal/verify/sign"
 )
 
@@ -16,7 +17,7 @@ import (
 const MaxFleetName = 64
 
 // A Seat is one physical machine's number, from 0. Numbers are never reused.
-type Seat uint32
+type Seat = nodeid.Seat
 
 // A Measurement identifies a node binary together with its configuration.
 type Measurement [sha256.Size]byte
@@ -48,13 +49,10 @@ func (m *Measurement) UnmarshalText(text []byte) (err error) {
 }
 
 // A KeyID tells a node which of its keys a request is sealed to.
-type KeyID [8]byte
+type KeyID = nodeid.KeyID
 
 // KeyIDOf returns the ID of a node's HPKE public key.
-func KeyIDOf(hpkePublicKey []byte) KeyID {
-	sum := sha256.Sum256(hpkePublicKey)
-	return KeyID(sum[:])
-}
+func KeyIDOf(hpkePublicKey []byte) KeyID { return nodeid.KeyIDOf(hpkePublicKey) }
 
 type (
 	authority struct{}

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 
 	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/nodeid"
 	"larchmere.example/blindlot/internal/verify/sign"
 	"larchmere.example/blindlot/internal/wire/codec"
 )
@@ -15,7 +16,7 @@ import (
 const (
 	bundleVersion = 1
 	// MaxBundleSize bounds a bundle, so that all can be padded to one size.
-	MaxBundleSize = 2212
+	MaxBundleSize = nodeid.MaxBundleSize
 	// MaxHPKEKeySize is the size of an MLKEM768-X25519 public key.
 	MaxHPKEKeySize = 1216
 	// MaxCheckpointAge is how old the checkpoint in a quote may be. It bounds a

@@ -31,7 +31,7 @@ func (s AuthoritySigner) Certify(fleet string, seat Seat, key RootKey) Certifica
 
 // IssuedBy reports whether the authority signed c.
 func (c Certificate) IssuedBy(authority AuthorityKey) bool {
-	return authority.VerifyKnown(c.Fleet, c.body(), c.Signature)
+	return authority.Verify(c.Fleet, c.body(), c.Signature)
 }
 
 func (c Certificate) body() []byte {

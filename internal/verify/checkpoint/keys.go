@@ -92,7 +92,7 @@ func (k *LogKey) UnmarshalText(text []byte) (err error) {
 
 // Verify reports whether sig is k's signature over a note's text.
 func (k LogKey) Verify(text, sig []byte) bool {
-	return len(sig) == ed25519.SignatureSize && sign.VerifyKnown(k.public, text, sign.Signature(sig))
+	return ed25519.Verify(k.public[:], text, sig)
 }
 
 // Line returns s as a note's signature line.
@@ -109,27 +109,7 @@ func (k *WitnessKey) UnmarshalText(text []byte) (err error) {
 
 // Verify reports whether c is k's cosignature over a note's text.
 func (k WitnessKey) Verify(text []byte, c Cosignature) bool {
-	return c.KeyID == k.id && sign.VerifyKnown(k.public, cosignedMessage(text, c.Time), c.Signature)
-}
-
-// Good returns those of the offered cosignatures over a note's text that one of the witnesses made, in order.
-func Good(witnesses []WitnessKey, text []byte, offered []Cosignature) []Cosignature {
-	claims, of := make([]sign.Claim, 0, len(offered)), make([]int, 0, 8)
-	for i, c := range offered {
-		for _, k := range witnesses {
-			if k.id == c.KeyID {
-				claims, of = append(claims, sign.Claim{Key: k.public, Message: cosignedMessage(text, c.Time), Signature: c.Signature}), append(of, i)
-			}
-		}
-	}
-	sign.Judge(claims)
-	good, last := make([]Cosignature, 0, len(offered)), -1
-	for j, i := range of {
-		if claims[j].Good && i != last {
-			good, last = append(good, offered[i]), i
-		}
-	}
-	return good
+	return c.KeyID == k.id && ed25519.Verify(k.public[:], cosignedMessage(text, c.Time), c.Signature[:])
 }
 
 // Line returns c as a note's signature line.

@@ -1,6 +1,8 @@
 package manifest
 
 import (
+	"encoding/binary"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -9,41 +11,86 @@ import (
 	"larchmere.example/blindlot/internal/wire/codec"
 )
 
-// An ExtensionType names one record in a manifest's Extensions.
-//
-// Extensions is a run of records in rising order of type. Each is its type, a
-// 16-bit length and a body that is not empty. Readers skip types that they do not
-// know, and writers keep them.
+// An ExtensionType names a field that was added after version 1 was released.
+// Phones of that release skip all extensions, and later ones those that they do not know.
 type ExtensionType uint8
 
-// Extension returns the body of a record, which the caller must not change. It
-// returns nil if there is none, or if Extensions is not a run of records.
-func (m *Manifest) Extension(t ExtensionType) []byte { return m.extensions()[t] }
+// The extensions that have a field of their own in Manifest.
+const (
+	extensionApproval ExtensionType = 1 + iota
+	extensionLastWithdrawal
+)
 
-// SetExtension adds or replaces a record. An empty body removes it. Clones of m
-// are not affected. The body must be shorter than MaxEntrySize.
-func (m *Manifest) SetExtension(t ExtensionType, body []byte) {
-	records := m.extensions()
-	records[t] = body
-	b := cryptobyte.NewBuilder(nil)
-	for _, t := range slices.Sorted(maps.Keys(records)) {
-		if len(records[t]) > 0 {
-			b.AddUint8(uint8(t))
-			codec.AddBytes(b, records[t])
+// Extensions holds the extensions that have no field of their own.
+type Extensions map[ExtensionType][]byte
+
+func (m *Manifest) validateExtensions() error {
+	for _, t := range []ExtensionType{extensionApproval, extensionLastWithdrawal} {
+		if _, set := m.Extensions[t]; set {
+			return fmt.Errorf("manifest extension %d has a field of its own", t)
 		}
 	}
-	m.Extensions = b.BytesOrPanic()
+	if m.Approval == nil {
+		return nil
+	}
+	return m.Approval.Validate()
 }
 
-func (m *Manifest) extensions() map[ExtensionType][]byte {
-	records, last := map[ExtensionType][]byte{}, -1
-	for s := cryptobyte.String(m.Extensions); !s.Empty(); {
-		var t uint8
-		var body []byte
-		if !s.ReadUint8(&t) || int(t) <= last || !codec.ReadBytes(&s, &body) || len(body) == 0 {
-			return map[ExtensionType][]byte{}
-		}
-		records[ExtensionType(t)], last = body, int(t)
+// addExtensions writes each extension as its type, a length and its value, in rising order of type.
+func (m *Manifest) addExtensions(b *cryptobyte.Builder) {
+	all := Extensions{}
+	maps.Copy(all, m.Extensions)
+	if m.Approval != nil {
+		all[extensionApproval] = m.Approval.encode()
 	}
-	return records
+	if m.LastWithdrawal != 0 {
+		all[extensionLastWithdrawal] = binary.BigEndian.AppendUint64(nil, m.LastWithdrawal)
+	}
+	for _, t := range slices.Sorted(maps.Keys(all)) {
+		b.AddUint8(uint8(t))
+		codec.AddBytes(b, all[t])
+	}
+}
+
+func (m *Manifest) readExtensions(s *cryptobyte.String) bool {
+	var all cryptobyte.String
+	if !s.ReadUint16LengthPrefixed(&all) {
+		return false
+	}
+	for previous := -1; !all.Empty(); {
+		var t uint8
+		var value []byte
+		if !all.ReadUint8(&t) || int(t) <= previous || !codec.ReadBytes(&all, &value) || !m.readExtension(ExtensionType(t), value) {
+			return false
+		}
+		previous = int(t)
+	}
+	return true
+}
+
+func (m *Manifest) readExtension(t ExtensionType, value cryptobyte.String) bool {
+	switch t {
+	case extensionApproval:
+		m.Approval = new(Approval)
+		return m.Approval.decode(value)
+	case extensionLastWithdrawal:
+		return value.ReadUint64(&m.LastWithdrawal) && m.LastWithdrawal != 0 && value.Empty()
+	}
+	m.SetExtension(t, append([]byte{}, value...))
+	return true
+}
+
+// Extension returns the value of an extension that has no field of its own, or nil.
+func (m *Manifest) Extension(t ExtensionType) []byte { return m.Extensions[t] }
+
+// SetExtension sets what Extension returns. A nil value removes the extension.
+func (m *Manifest) SetExtension(t ExtensionType, value []byte) {
+	if value == nil {
+		delete(m.Extensions, t)
+		return
+	}
+	if m.Extensions == nil {
+		m.Extensions = Extensions{}
+	}
+	m.Extensions[t] = value
 }

@@ -3,6 +3,7 @@ package manifest
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -33,8 +34,16 @@ type Manifest struct {
 	// Roots holds the log index of each successor of the trust root, oldest
 	// first. Roots[0] is version 2.
 	Roots []uint64
-	// Extensions is room to grow. Readers of this version ignore it.
-	Extensions []byte
+
+	// The fields below are extensions, which phones of version 1 skip.
+
+	// Approval is the one in force, or nil before the first.
+	Approval *Approval
+	// LastWithdrawal is the log index of the newest manifest that revoked a
+	// release or retired a seat, or 0. See Withdraws.
+	LastWithdrawal uint64
+	// Extensions holds the others.
+	Extensions Extensions
 }
 
 // A GatewayKey is an Oblivious HTTP key of the gateways.
@@ -103,12 +112,13 @@ func (m *Manifest) LedgerEpoch(kind LedgerKind, number uint32) (LedgerEpoch, boo
 // RootVersion returns the version of the trust root in force.
 func (m *Manifest) RootVersion() uint32 { return uint32(len(m.Roots)) + 1 }
 
-// Clone returns a copy whose lists can be changed freely. Keys' bytes and
-// shard maps, which never change, are shared.
+// Clone returns a copy whose lists can be changed freely. Keys' bytes, shard
+// maps, the approval and extensions' values, which never change, are shared.
 func (m *Manifest) Clone() *Manifest {
 	c := *m
 	c.Releases, c.Seats, c.Ledger, c.Roots = slices.Clone(m.Releases), slices.Clone(m.Seats), slices.Clone(m.Ledger), slices.Clone(m.Roots)
 	c.GatewayAccepted, c.TokenAccepted = slices.Clone(m.GatewayAccepted), slices.Clone(m.TokenAccepted)
+	c.Extensions = maps.Clone(m.Extensions)
 	return &c
 }
 
@@ -131,13 +141,16 @@ func (m *Manifest) validate() error {
 			return errors.New("manifest lists trust roots out of order")
 		}
 	}
+	if err := m.validateExtensions(); err != nil {
+		return err
+	}
 	return validateSeats(m.Seats, len(m.Releases))
 }
 
 // Marshal implements Entry.
 func (m *Manifest) Marshal() ([]byte, error) {
 	return marshal(m, kindManifest, func(b *cryptobyte.Builder) {
-		codec.AddList(b, m.Releases, func(b *cryptobyte.Builder, r attest.Measurement) { b.AddBytes(r[:]) })
+		codec.AddList(b, m.Releases, addMeasurement)
 		addSeats(b, m.Seats)
 		addGatewayKey(b, m.Gateway)
 		codec.AddList(b, m.GatewayAccepted, addGatewayKey)
@@ -145,19 +158,23 @@ func (m *Manifest) Marshal() ([]byte, error) {
 		codec.AddList(b, m.TokenAccepted, addTokenKey)
 		codec.AddList(b, m.Ledger, addLedgerEpoch)
 		codec.AddList(b, m.Roots, (*cryptobyte.Builder).AddUint64)
-		codec.AddBytes(b, m.Extensions)
+		b.AddUint16LengthPrefixed(m.addExtensions)
 	})
 }
 
 func (m *Manifest) read(s *cryptobyte.String) bool {
-	return codec.ReadList(s, &m.Releases, func(s *cryptobyte.String, r *attest.Measurement) bool { return s.CopyBytes(r[:]) }) &&
+	return codec.ReadList(s, &m.Releases, readMeasurement) &&
 		readSeats(s, &m.Seats) &&
 		readGatewayKey(s, &m.Gateway) && codec.ReadList(s, &m.GatewayAccepted, readGatewayKey) &&
 		readTokenKey(s, &m.Token) && codec.ReadList(s, &m.TokenAccepted, readTokenKey) &&
 		codec.ReadList(s, &m.Ledger, readLedgerEpoch) &&
 		codec.ReadList(s, &m.Roots, (*cryptobyte.String).ReadUint64) &&
-		codec.ReadBytes(s, &m.Extensions)
+		m.readExtensions(s)
 }
+
+func addMeasurement(b *cryptobyte.Builder, m attest.Measurement) { b.AddBytes(m[:]) }
+
+func readMeasurement(s *cryptobyte.String, m *attest.Measurement) bool { return s.CopyBytes(m[:]) }
 
 func addTokenKey(b *cryptobyte.Builder, k TokenKey) {
 	b.AddUint32(k.Epoch)

@@ -46,7 +46,9 @@ func TestInvalidManifestsAreNotWritten(t *testing.T) {
 		"epoch twice":        func(m *manifest.Manifest) { m.Ledger = append(m.Ledger, m.Ledger[0]) },
 		"roots out of order": func(m *manifest.Manifest) { m.Roots = []uint64{4, 4} },
 		"too many seats":     func(m *manifest.Manifest) { m.Seats = make([]manifest.SeatEntry, manifest.MaxSeats+1) },
-		"too large":          func(m *manifest.Manifest) { m.Extensions = make([]byte, manifest.MaxEntrySize) },
+		"too large": func(m *manifest.Manifest) {
+			m.Extensions = manifest.Extensions{255: make([]byte, manifest.MaxEntrySize-100)}
+		},
 	} {
 		m := f.Log.Manifest()
 		change(m)

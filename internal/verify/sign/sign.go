@@ -38,13 +38,12 @@ func (s Signer[K]) Sign(fleet string, body []byte) Signature {
 
 // Verify reports whether sig is k's signature over body for that fleet.
 func (k Key[K]) Verify(fleet string, body []byte, sig Signature) bool {
-	return (&Claim{Key: k, Message: message[K](fleet, body), Signature: sig}).verify()
+	return ed25519.Verify(k[:], message[K](fleet, body), sig[:])
 }
 
-// VerifyKnown is Verify for a key of the trust root. See the function VerifyKnown.
-func (k Key[K]) VerifyKnown(fleet string, body []byte, sig Signature) bool {
-	return VerifyKnown(k, message[K](fleet, body), sig)
-}
+// Repurpose returns s's key as a key of another kind. What it signs as the one
+// never verifies as the other.
+func Repurpose[To, From Kind](s Signer[From]) Signer[To] { return Signer[To](s) }
 
 func message[K Kind](fleet string, body []byte) []byte {
 	var kind K

@@ -49,6 +49,19 @@ func (r *Root) Follow(entry []byte) (*Root, error) {
 	return r.Next(s)
 }
 
+// SuccessorVersion returns the version that a successor claims, unverified.
+func SuccessorVersion(entry []byte) (uint32, error) {
+	s, err := manifest.ParseSuccessor(entry)
+	if err != nil {
+		return 0, err
+	}
+	var root struct {
+		Version uint32 `json:"version"`
+	}
+	err = json.Unmarshal(s.Root, &root)
+	return root.Version, err
+}
+
 // CheckSuccessor reports why next may not follow r, signatures aside.
 func (r *Root) CheckSuccessor(next *Root) error {
 	if next.Version != r.Version+1 {

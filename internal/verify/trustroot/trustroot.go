@@ -37,7 +37,8 @@ type Root struct {
 
 	// HardwareAuthorities certify seats. Any one suffices.
 	HardwareAuthorities []attest.AuthorityKey `json:"hardware_authorities"`
-	// Approvers sign releases. Monitors check them; phones do not.
+	// Approvers sign release entries, and so vouch for the source behind each. It
+	// takes an approval by the RootKeys for phones to use a release.
 	Approvers []manifest.ApproverKey `json:"approvers"`
 
 	MinLiveSeats int `json:"min_live_seats"`
@@ -54,7 +55,7 @@ type Root struct {
 	// Without it the system's are used.
 	TLSRoots string `json:"tls_roots,omitempty"`
 
-	// RootThreshold of the RootKeys must sign the next version.
+	// RootThreshold of the RootKeys must sign the next version, and each approval.
 	RootKeys      []manifest.OfflineKey `json:"root_keys"`
 	RootThreshold int                   `json:"root_threshold"`
 
@@ -128,7 +129,7 @@ func (r *Root) Validate() error {
 			return fmt.Errorf("key %q: want %s", c.key, c.want)
 		}
 	}
-	return nil
+	return r.validateExtensions()
 }
 
 func distinct[T any, K comparable](items []T, key func(T) K) bool {

@@ -19,16 +19,25 @@ import (
 // seats in random states over that many releases.
 func midRollout(seats, releases int) *viewtest.Fleet {
 	f := viewtest.NewFleet(seats, start)
-	f.Root.MinLiveSeats = 1
 	f.Log.Update(func(m *manifest.Manifest) {
 		for len(m.Releases) < releases {
 			m.Releases = append(m.Releases, viewtest.Seed())
 		}
 		for i := range m.Seats[1:] {
-			if m.Seats[i+1].State = manifest.State(rand.N(3)); m.Seats[i+1].State != manifest.Out {
-				m.Seats[i+1].Release = uint8(rand.N(releases))
+			e := manifest.SeatEntry{State: manifest.Live, Release: uint8(rand.N(releases))}
+			switch rand.N(10) {
+			case 0:
+				e = manifest.SeatEntry{}
+			case 1:
+				e.State = manifest.Draining
 			}
+			m.Seats[i+1] = e
 		}
+		// The roster has as many holes as make it longest.
+		f.Approve(m, func(a *manifest.Approval) {
+			a.Roster = manifest.NewRoster(slices.DeleteFunc(a.Roster.Seats(), func(seat attest.Seat) bool { return seat%8 == 7 })...)
+		})
+		m.LastWithdrawal = 1
 		m.GatewayAccepted, m.TokenAccepted, m.Ledger = []manifest.GatewayKey{m.Gateway, m.Gateway}, []manifest.TokenKey{m.Token}, nil
 		for n := range uint32(5) {
 			m.Ledger = append(m.Ledger, manifest.LedgerEpoch{Kind: manifest.Tokens, Number: n, Shards: make([]uint16, 8)})
@@ -38,7 +47,7 @@ func midRollout(seats, releases int) *viewtest.Fleet {
 }
 
 func TestRefetchSize(t *testing.T) {
-	for _, c := range []struct{ seats, releases, limit int }{{2000, 2, 6000}, {2000, 3, 6000}, {10000, 2, 10000}, {10000, 3, 10000}} {
+	for _, c := range []struct{ seats, releases, limit int }{{2000, 2, 6500}, {2000, 3, 6500}, {10000, 2, 11000}, {10000, 3, 11000}} {
 		f := midRollout(c.seats, c.releases)
 		v := f.Log.View(1, 1, start)
 		// As a mirror sends it, with the longest proofs of a log of a million entries.

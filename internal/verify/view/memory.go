@@ -10,14 +10,17 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 
 	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/wire/codec"
 )
 
-const memoryVersion = 1
+// Version 1 has no approval serial.
+const memoryVersion = 2
 
 // Memory is what a phone keeps between views: its last checkpoint and manifest,
-// the successors of its trust root, and how long the keys were promised for.
+// the successors of its trust root, how long the keys were promised for, and
+// the newest approval's serial.
 // The zero Memory is a new device's.
 //
 // Stored bytes can only make a phone stricter than a new one. They vouch for
@@ -27,12 +30,16 @@ type Memory struct {
 	manifest       Proven
 	seen           time.Time
 	gateway, token promise
+	// serial is the highest of any approval that the phone has verified.
+	serial uint32
 	// successors are the log entries of the trust roots up to rootVersion.
 	rootVersion uint32
 	successors  [][]byte
 
-	// root is what successors make of shipped. These are never stored.
+	// root is what successors make of shipped, and approval is the manifest's if
+	// root accepts it. These are never stored.
 	shipped, root *trustroot.Root
+	approval      *manifest.Approval
 }
 
 // Checkpoint returns the last checkpoint that the phone accepted.
@@ -72,8 +79,24 @@ func (m Memory) Path(shipped *trustroot.Root) string {
 
 // Resume verifies the remembered view again, as of now.
 func (m Memory) Resume(shipped *trustroot.Root, now time.Time) (*Verified, error) {
-	return verify(shipped, m, &View{Checkpoint: m.checkpoint, Manifest: m.manifest}, now)
+	return verify(shipped, m, m.view(), now)
 }
+
+// Recall verifies the remembered view again, whatever its age. The result's
+// MayDrawAhead and GatewayPromised say what it is still good for.
+func (m Memory) Recall(shipped *trustroot.Root) (*Drawable, error) {
+	p, err := cosigned(shipped, m, m.view(), true, quorumOfAnyAge)
+	if err != nil {
+		return nil, err
+	}
+	if _, r := p.judge(m, p.Time()); r != nil {
+		r.Memory = nil
+		return nil, r
+	}
+	return p.Drawable(), nil
+}
+
+func (m Memory) view() *View { return &View{Checkpoint: m.checkpoint, Manifest: m.manifest} }
 
 // Marshal encodes m for storage.
 func (m Memory) Marshal() []byte {
@@ -87,6 +110,7 @@ func (m Memory) Marshal() []byte {
 	}
 	b.AddUint32(m.rootVersion)
 	codec.AddList(b, m.successors, codec.AddBytes)
+	b.AddUint32(m.serial)
 	return b.BytesOrPanic()
 }
 
@@ -95,7 +119,8 @@ func ParseMemory(data []byte) (m Memory, err error) {
 	if len(data) == 0 {
 		return m, nil
 	}
-	s, err := codec.Open("stored view", data, memoryVersion, MaxSize)
+	version := min(data[0], memoryVersion)
+	s, err := codec.Open("stored view", data, max(version, 1), MaxSize)
 	if err != nil {
 		return m, err
 	}
@@ -104,7 +129,9 @@ func ParseMemory(data []byte) (m Memory, err error) {
 	for _, p := range []*promise{&m.gateway, &m.token} {
 		ok = ok && s.CopyBytes(p.key[:]) && codec.ReadTime(&s, &p.until)
 	}
-	if !ok || !s.ReadUint32(&m.rootVersion) || !codec.ReadList(&s, &m.successors, codec.ReadBytes) || !s.Empty() {
+	ok = ok && s.ReadUint32(&m.rootVersion) && codec.ReadList(&s, &m.successors, codec.ReadBytes)
+	ok = ok && (version == 1 || s.ReadUint32(&m.serial))
+	if !ok || !s.Empty() {
 		return Memory{}, errors.New("malformed stored view")
 	}
 	return m, nil

@@ -24,15 +24,14 @@ func goodCosignatures(root *trustroot.Root, c checkpoint.Cosigned, enough int, w
 	offered := slices.Clone(c.Cosignatures)
 	slices.SortStableFunc(offered, func(a, b checkpoint.Cosignature) int { return cmp.Compare(b.Time, a.Time) })
 	var good []checkpoint.Cosignature
-	for len(offered) > 0 && len(good) < enough {
-		// The next few by different witnesses are checked together: as many as would do if all are good.
-		next := offered[:0]
-		for ; len(offered) > 0 && len(good)+len(next) < enough && !hasBy(next, offered[0].KeyID); offered = offered[1:] {
-			if s := offered[0]; wanted(s.Time) && !hasBy(good, s.KeyID) {
-				next = append(next, s)
-			}
+	for _, s := range offered {
+		if len(good) == enough {
+			break
 		}
-		good = append(good, checkpoint.Good(root.Witnesses, text, next)...)
+		signed := func(k checkpoint.WitnessKey) bool { return k.Verify(text, s) }
+		if wanted(s.Time) && !hasBy(good, s.KeyID) && slices.ContainsFunc(root.Witnesses, signed) {
+			good = append(good, s)
+		}
 	}
 	return good
 }

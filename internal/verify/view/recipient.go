@@ -20,8 +20,19 @@ type Recipient struct {
 	anchor span
 }
 
-// Admit verifies the bundle that was fetched for seat.
+// Admit verifies the bundle that was fetched for seat. If the quote shows that
+// the log has grown beyond v, it refuses with Behind: the seat is not at fault,
+// and the same bundle may do under a newer view.
 func (v *Verified) Admit(seat attest.Seat, bundle []byte, now time.Time) (*Recipient, error) {
+	r, err := v.authenticateBundle(seat, bundle, now)
+	if err != nil {
+		return nil, err
+	}
+	return r.checked(now)
+}
+
+// authenticateBundle checks a bundle's signatures. Its result has yet to be checked against the manifest.
+func (v *Verified) authenticateBundle(seat attest.Seat, bundle []byte, now time.Time) (*Recipient, error) {
 	if err := v.Fresh(now); err != nil {
 		return nil, err
 	}
@@ -47,14 +58,14 @@ func (v *Verified) Admit(seat attest.Seat, bundle []byte, now time.Time) (*Recip
 		return nil, refuse(BadQuote, "the checkpoint in the quote has no quorum of cosignatures made by now")
 	}
 	if c := quote.Checkpoint; c.Size == v.checkpoint.Size && c.Root != v.checkpoint.Root {
-		return nil, fork(v.root.Note(v.checkpoint), v.root.Note(c), v.checkpoint.Tree, c.Tree)
+		return nil, fork(&Conflict{Accepted: string(v.root.Note(v.checkpoint)), Offered: string(v.root.Note(c))}, v.checkpoint.Tree, c.Tree)
 	}
-	return (&Recipient{v, b.Bytes(), quote, attest.KeyIDOf(quote.HPKEKey), anchor}).checked(now)
+	return &Recipient{v, b.Bytes(), quote, attest.KeyIDOf(quote.HPKEKey), anchor}, nil
 }
 
 // Renew carries r over to v, without verifying the same signatures again.
 func (v *Verified) Renew(r *Recipient, now time.Time) (*Recipient, error) {
-	if r.view == nil || r.view.root != v.root || r.quote.Checkpoint.Size > r.view.checkpoint.Size {
+	if r.view == nil || r.view.root != v.root {
 		return v.Admit(r.quote.Seat, r.bundle, now)
 	}
 	renewed := *r
@@ -63,6 +74,9 @@ func (v *Verified) Renew(r *Recipient, now time.Time) (*Recipient, error) {
 }
 
 func (r *Recipient) checked(now time.Time) (*Recipient, error) {
+	if quoted := r.quote.Checkpoint.Size; quoted > r.view.checkpoint.Size {
+		return nil, refuse(Behind, "the view has %d entries, and the seat has seen %d", r.view.checkpoint.Size, quoted)
+	}
 	if err := r.Check(now); err != nil {
 		return nil, err
 	}
@@ -70,7 +84,8 @@ func (r *Recipient) checked(now time.Time) (*Recipient, error) {
 }
 
 // Check refuses unless a question may be sealed to r at now: the view is fresh,
-// the seat is live or draining, it runs its release, and the quote still holds.
+// the seat is live or draining, it runs its release, both are approved, and the
+// quote still holds.
 func (r *Recipient) Check(now time.Time) error {
 	if r == nil {
 		return refuse(Malformed, "the recipient was never verified")
@@ -78,9 +93,9 @@ func (r *Recipient) Check(now time.Time) error {
 	if err := r.view.Fresh(now); err != nil {
 		return err
 	}
-	switch state, release := r.view.manifest.Seat(r.quote.Seat); {
+	switch state, release := r.view.Seat(r.quote.Seat); {
 	case state == manifest.Out:
-		return refuse(SeatOut, "the manifest has the seat as out")
+		return refuse(SeatOut, "the seat is out, or the approval does not cover it")
 	case release != r.quote.Measurement:
 		return refuse(WrongRelease, "the seat runs %s, and the manifest gives it %s", r.quote.Measurement, release)
 	case !now.Before(r.quote.Expiry) || r.anchor.check(attest.MaxCheckpointAge, now) != nil:

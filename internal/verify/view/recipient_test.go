@@ -83,7 +83,10 @@ func TestEverySealIsChecked(t *testing.T) {
 func TestRenew(t *testing.T) {
 	seat := func(e manifest.SeatEntry) func(*phone) {
 		return func(p *phone) {
-			p.Log.Update(func(m *manifest.Manifest) { m.Releases, m.Seats[2] = append(m.Releases, attest.Measurement{1}), e })
+			p.Log.Update(func(m *manifest.Manifest) {
+				m.Releases, m.Seats[2] = append(m.Releases, attest.Measurement{1}), e
+				p.Approve(m)
+			})
 		}
 	}
 	for name, c := range map[string]struct {

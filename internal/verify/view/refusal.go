@@ -19,12 +19,16 @@ const (
 	NoQuorum    Reason = "no-quorum"       // too few good cosignatures by different witnesses
 	Stale       Reason = "stale"           // cosigned too long ago
 	WrongClock  Reason = "wrong-clock"     // this device's clock is evidently wrong
-	Behind      Reason = "behind"          // older than what this device has accepted; another relay may do
-	Fork        Reason = "fork"            // in conflict with what this device has accepted
+	Behind      Reason = "behind"          // older than what this device has accepted, or than a seat's quote; another relay may do
+	Fork        Reason = "fork"            // proven to conflict with what this device has accepted
+	Unproven    Reason = "unproven"        // its consistency proof fails, which any relay can cause
 	BadProof    Reason = "bad-proof"       // an entry is not where it should be in the log
 	BadRoot     Reason = "bad-trust-root"  // a successor of the trust root is withheld or invalid
 	BelowFloor  Reason = "below-floor"     // too few live seats
 	KeyLifetime Reason = "short-lived-key" // a gateway or token key is so short-lived that it could mark a device
+
+	Unapproved      Reason = "unapproved"       // the app team's approval is missing, not theirs, or replaced
+	ApprovalExpired Reason = "approval-expired" // the app team has not renewed its approval
 )
 
 // Reasons to refuse a seat.
@@ -34,7 +38,7 @@ const (
 	BadQuote     Reason = "bad-quote"     // the quote's signature or checkpoint is invalid
 	QuoteExpired Reason = "quote-expired" // the quote, or the checkpoint in it, is too old
 	WrongRelease Reason = "wrong-release" // the seat does not run the release that the manifest gives it
-	SeatOut      Reason = "seat-out"      // the manifest has the seat as out
+	SeatOut      Reason = "seat-out"      // the seat is out, outside the roster, or on a release that is not approved
 )
 
 func (r Reason) Error() string { return string(r) }
@@ -43,11 +47,11 @@ func (r Reason) Error() string { return string(r) }
 type Refusal struct {
 	Reason Reason
 	Detail string
-	// Conflict is set for Fork. The device should keep it.
+	// Conflict is set for Fork and Unproven. The device should keep it.
 	Conflict *Conflict
-	// Memory is set for BelowFloor, where the checkpoint is good but the fleet is
-	// not. The device should keep it, so that nobody can lead it back to an
-	// earlier manifest.
+	// Memory is set for BelowFloor, Unapproved and ApprovalExpired, where the
+	// checkpoint is good but the fleet is not. The device should keep it, so that
+	// nobody can lead it back to an earlier manifest.
 	Memory *Memory
 
 	cosigned time.Time // for Stale
@@ -59,6 +63,8 @@ type Refusal struct {
 type Conflict struct {
 	Accepted string `json:"accepted"`
 	Offered  string `json:"offered"`
+	// Proven is set if the two cannot both be true. Otherwise a proof between them only failed.
+	Proven bool `json:"proven,omitempty"`
 }
 
 func (r *Refusal) Error() string { return string(r.Reason) + ": " + r.Detail }

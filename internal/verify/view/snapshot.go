@@ -32,22 +32,55 @@ func (s *Snapshot) Manifest() *manifest.Manifest { return s.manifest }
 // Time returns the median of the witnesses' timestamps.
 func (s *Snapshot) Time() time.Time { return s.times.median }
 
+// CosignedWithin reports whether a quorum of witnesses cosigned s in the last maxAge.
+func (s *Snapshot) CosignedWithin(maxAge time.Duration, now time.Time) bool {
+	return s.times.check(maxAge, now) == nil
+}
+
+// WithdrawnSince reports whether a release has been revoked, or a seat retired,
+// since the log had that many entries.
+func (s *Snapshot) WithdrawnSince(size uint64) bool { return size <= s.manifest.LastWithdrawal }
+
+// Approval returns the manifest's approval, if the trust root's offline keys
+// signed it and it has not expired. Callers must not change it.
+func (s *Snapshot) Approval(now time.Time) (*manifest.Approval, error) {
+	if err := s.root.CheckApproval(s.manifest.Approval); err != nil {
+		return nil, refuse(Unapproved, "%v", err)
+	}
+	if r := s.unexpired(now); r != nil {
+		return nil, r
+	}
+	return s.manifest.Approval, nil
+}
+
+// unexpired goes by the witnesses' clocks too, in case the local one is held back.
+func (s *Snapshot) unexpired(now time.Time) *Refusal {
+	a := s.manifest.Approval
+	if a == nil || now.Before(a.Expiry) && s.Time().Before(a.Expiry) {
+		return nil
+	}
+	return refuse(ApprovalExpired, "approval %d expired at %s", a.Serial, a.Expiry.Format(time.RFC3339))
+}
+
 // Follow verifies v for a server that holds root and has accepted last. The
 // snapshot's checkpoint keeps only good cosignatures, newest first.
 func Follow(root *trustroot.Root, last checkpoint.Cosigned, v *View) (*Snapshot, error) {
-	return authenticate(root, last, v, func(s *Snapshot) *Refusal {
-		good := Cosignatures(s.root, s.checkpoint)
-		if len(good) < max(s.root.WitnessQuorum, 1) {
-			return refuse(NoQuorum, "the checkpoint has cosignatures from %d of the %d witnesses that it needs", len(good), s.root.WitnessQuorum)
-		}
-		s.checkpoint.Cosignatures, s.times = good, spanOf(good)
-		return nil
-	})
+	return authenticate(root, last, v.after(root.Version), true, quorumOfAnyAge)
+}
+
+func quorumOfAnyAge(s *Snapshot) *Refusal {
+	good := Cosignatures(s.root, s.checkpoint)
+	if len(good) < max(s.root.WitnessQuorum, 1) {
+		return refuse(NoQuorum, "the checkpoint has cosignatures from %d of the %d witnesses that it needs", len(good), s.root.WitnessQuorum)
+	}
+	s.checkpoint.Cosignatures, s.times = good, spanOf(good)
+	return nil
 }
 
 // authenticate makes the checks that phones and servers share. quorum judges
-// the cosignatures, under the root in force.
-func authenticate(root *trustroot.Root, last checkpoint.Cosigned, v *View, quorum func(*Snapshot) *Refusal) (*Snapshot, error) {
+// the cosignatures, under the root in force. Unless withProof is set, a larger
+// checkpoint is not checked against last.
+func authenticate(root *trustroot.Root, last checkpoint.Cosigned, v *View, withProof bool, quorum func(*Snapshot) *Refusal) (*Snapshot, error) {
 	// The checkpoint is judged by the newest root, since the keys of the one in
 	// hand may be long retired. Successors vouch for themselves by their
 	// signatures, and are then looked up in the log that they describe.
@@ -62,18 +95,17 @@ func authenticate(root *trustroot.Root, last checkpoint.Cosigned, v *View, quoru
 	if !c.SignedBy(s.root.Log.Origin, s.root.Log.Keys) {
 		return nil, refuse(ForeignLog, "the checkpoint is not signed by log %s", s.root.Log.Origin)
 	}
-	if c.Size > last.Size && v.From != last.Size {
-		return nil, refuse(BadProof, "the consistency proof starts from size %d, not from %d", v.From, last.Size)
-	}
 	// A fork is evidence against the log whether or not witnesses cosigned it.
-	if c.Size >= last.Size && c.Tree != last.Tree && !c.Extends(last.Tree, v.Consistency) {
-		return nil, fork(root.Note(last), s.root.Note(c), last.Tree, c.Tree)
+	if withProof || c.Size == last.Size {
+		if r := s.extends(root, last, v.From, v.Consistency); r != nil {
+			return nil, r
+		}
 	}
 	if r := quorum(s); r != nil {
 		return nil, r
 	}
-	if c.Size < last.Size {
-		return nil, refuse(Behind, "the checkpoint has %d entries, and one with %d was accepted before", c.Size, last.Size)
+	if r := s.notBehind(last); r != nil {
+		return nil, r
 	}
 	if !c.Includes(c.Size-1, tlog.RecordHash(v.Manifest.Entry), v.Manifest.Proof) {
 		return nil, refuse(BadProof, "the manifest is not the last entry of the log")
@@ -105,8 +137,39 @@ func nextRoot(root *trustroot.Root, entry []byte) (*trustroot.Root, error) {
 	return root, nil
 }
 
-func fork(acceptedNote, offeredNote []byte, accepted, offered checkpoint.Tree) *Refusal {
+// extends checks s against last, which was accepted under lastRoot. It leaves a
+// smaller checkpoint to notBehind.
+func (s *Snapshot) extends(lastRoot *trustroot.Root, last checkpoint.Cosigned, from uint64, proof []tlog.Hash) *Refusal {
+	c := s.checkpoint
+	switch {
+	case c.Size < last.Size || c.Tree == last.Tree:
+		return nil
+	case c.Size > last.Size && from != last.Size:
+		return refuse(BadProof, "the consistency proof starts from size %d, not from %d", from, last.Size)
+	case c.Extends(last.Tree, proof):
+		return nil
+	case last.Size == 0:
+		return refuse(BadProof, "the view has a consistency proof from nothing")
+	}
+	conflict := &Conflict{Accepted: string(lastRoot.Note(last)), Offered: string(s.root.Note(c))}
+	if c.Contradicts(last.Tree, proof) {
+		return fork(conflict, last.Tree, c.Tree)
+	}
+	r := refuse(Unproven, "nothing shows that the checkpoint of %d entries extends the one of %d that was accepted before", c.Size, last.Size)
+	r.Conflict = conflict
+	return r
+}
+
+func (s *Snapshot) notBehind(last checkpoint.Cosigned) *Refusal {
+	if s.checkpoint.Size < last.Size {
+		return refuse(Behind, "the checkpoint has %d entries, and one with %d was accepted before", s.checkpoint.Size, last.Size)
+	}
+	return nil
+}
+
+func fork(conflict *Conflict, accepted, offered checkpoint.Tree) *Refusal {
 	r := refuse(Fork, "the checkpoint of %d entries does not extend the one of %d that was accepted before", offered.Size, accepted.Size)
-	r.Conflict = &Conflict{string(acceptedNote), string(offeredNote)}
+	conflict.Proven = true
+	r.Conflict = conflict
 	return r
 }

@@ -1,25 +1,28 @@
 package view
 
 import (
-	"crypto/sha256"
 	"time"
 
-	"larchmere.example/blindlot/internal/verify/attest"
-	"larchmere.example/blindlot/internal/verify/manifest"
+	"golang.org/x/mod/sumdb/tlog"
+
 	"larchmere.example/blindlot/internal/verify/trustroot"
 )
 
-// Verified is a view that a phone may draw from. Only Verify and Memory.Resume
-// make one that works. It never changes, so goroutines may share it.
+// Verified is a view that a phone may draw from and seal under. Only Verify,
+// Pending.Complete and Memory.Resume make one that works. It never changes, so
+// goroutines may share it.
 type Verified struct {
-	snapshot
-	live   int
+	drawable
 	memory Memory
 }
 
-// snapshot lends Verified the methods of Snapshot without letting another
-// package put one in.
-type snapshot = Snapshot
+// A Pending view has passed every check but one: nothing shows yet that it
+// extends the phone's last checkpoint. A phone may draw from it, and must not store it.
+type Pending struct {
+	drawable
+	// memory lacks what depends on the phone's last view.
+	memory Memory
+}
 
 // Verify checks an encoded view for a phone that was shipped with root and
 // remembers last. The phone must store the result's Memory before it seals.
@@ -32,19 +35,82 @@ func Verify(shipped *trustroot.Root, last Memory, data []byte, now time.Time) (*
 }
 
 func verify(shipped *trustroot.Root, last Memory, v *View, now time.Time) (*Verified, error) {
+	p, err := cosigned(shipped, last, v, true, freshAt(now))
+	if err != nil {
+		return nil, err
+	}
+	return p.accept(last, now)
+}
+
+// VerifyCosigned is Verify for a view that comes without a consistency proof,
+// such as one that a relay sends before it knows the phone's size. A Refusal's
+// Memory is never set.
+func VerifyCosigned(shipped *trustroot.Root, last Memory, data []byte, now time.Time) (*Pending, error) {
+	v, err := Parse(data)
+	if err != nil {
+		return nil, unreadable(Malformed, err)
+	}
+	p, err := cosigned(shipped, last, v, false, freshAt(now))
+	if err != nil {
+		return nil, err
+	}
+	if _, r := p.judge(last, now); r != nil {
+		r.Memory = nil
+		return nil, r
+	}
+	return p, nil
+}
+
+// NeedsProof reports whether Complete needs a proof, for a phone that remembers last.
+func (p *Pending) NeedsProof(last Memory) bool {
+	return 0 < last.checkpoint.Size && last.checkpoint.Size < p.checkpoint.Size
+}
+
+// Complete finishes the verification of p, given a consistency proof from the
+// tree of size from. last is what the phone remembers now, which may be more
+// than it did when p was made.
+func (p *Pending) Complete(last Memory, from uint64, proof []tlog.Hash, now time.Time) (*Verified, error) {
+	if p == nil || p.root == nil {
+		return nil, refuse(Malformed, "the view was never verified")
+	}
+	root, err := last.Root(p.memory.shipped)
+	if err != nil {
+		return nil, err
+	}
+	if !p.NeedsProof(last) {
+		from, proof = last.checkpoint.Size, nil
+	}
+	if r := p.extends(root, last.checkpoint, from, proof); r != nil {
+		return nil, r
+	}
+	if r := p.notBehind(last.checkpoint); r != nil {
+		return nil, r
+	}
+	if r := p.times.check(p.root.ManifestAge(), now); r != nil {
+		return nil, r
+	}
+	return p.accept(last, now)
+}
+
+// freshAt asks for a quorum of cosignatures that are fresh at now.
+func freshAt(now time.Time) func(*Snapshot) *Refusal {
+	return func(s *Snapshot) (r *Refusal) {
+		s.times, r = freshQuorum(s.root, s.checkpoint, s.root.ManifestAge(), now)
+		return r
+	}
+}
+
+// cosigned authenticates v for a phone. Its result has yet to be judged.
+func cosigned(shipped *trustroot.Root, last Memory, v *View, withProof bool, quorum func(*Snapshot) *Refusal) (*Pending, error) {
 	root, err := last.Root(shipped)
 	if err != nil {
 		return nil, err
 	}
-	s, err := authenticate(root, last.checkpoint, v, func(s *Snapshot) (r *Refusal) {
-		s.times, r = freshQuorum(s.root, s.checkpoint, s.root.ManifestAge(), now)
-		return r
-	})
+	v = v.after(root.Version)
+	s, err := authenticate(root, last.checkpoint, v, withProof, quorum)
 	if err != nil {
 		return nil, err
 	}
-
-	m := s.manifest
 	memory := Memory{
 		checkpoint: s.checkpoint, manifest: v.Manifest, seen: s.Time(), rootVersion: s.root.Version,
 		successors: last.successorsUpTo(root.Version), shipped: shipped, root: s.root,
@@ -52,81 +118,82 @@ func verify(shipped *trustroot.Root, last Memory, v *View, now time.Time) (*Veri
 	for _, p := range v.Successors {
 		memory.successors = append(memory.successors, p.Entry)
 	}
-	memory.gateway, err = last.gateway.next("gateway", m.Gateway.Config, m.Gateway.NotBefore, m.Gateway.KeepUntil, last.seen, s)
-	if err != nil {
-		return nil, err
+	// An approval changes a few times a month, so its signatures are checked once.
+	approval := s.manifest.Approval
+	if last.root == s.root && last.approval.Equal(approval) && approval != nil || s.root.CheckApproval(approval) == nil {
+		memory.approval = approval
 	}
-	memory.token, err = last.token.next("token", m.Token.Key, m.Token.NotBefore, m.Token.KeepUntil, last.seen, s)
-	if err != nil {
-		return nil, err
-	}
-	live := m.Count(manifest.Live)
-	if live < max(s.root.MinLiveSeats, 1) {
-		r := refuse(BelowFloor, "the manifest has %d live seats, and the floor is %d", live, s.root.MinLiveSeats)
-		r.Memory = &memory
+	return &Pending{Drawable{*s, s.manifest.Drawable()}, memory}, nil
+}
+
+// accept makes a Verified of p, whose consistency with last has been shown.
+func (p *Pending) accept(last Memory, now time.Time) (*Verified, error) {
+	memory, r := p.judge(last, now)
+	if r != nil {
 		return nil, r
 	}
-	return &Verified{*s, live, memory}, nil
+	return &Verified{p.drawable, memory}, nil
 }
 
-// A promise is a key that the operator may not replace before a time.
-type promise struct {
-	key   [sha256.Size]byte
-	until time.Time
+// judge checks what the manifest says, and returns what to remember of it.
+func (p *Pending) judge(last Memory, now time.Time) (memory Memory, r *Refusal) {
+	m := p.manifest
+	memory = p.memory
+	memory.gateway, r = last.gateway.next("gateway", m.Gateway.Config, m.Gateway.NotBefore, m.Gateway.KeepUntil, last.seen, &p.snapshot)
+	if r != nil {
+		return memory, r
+	}
+	memory.token, r = last.token.next("token", m.Token.Key, m.Token.NotBefore, m.Token.KeepUntil, last.seen, &p.snapshot)
+	if r != nil {
+		return memory, r
+	}
+	memory.serial = last.serial
+	if memory.approval != nil {
+		memory.serial = max(last.serial, memory.approval.Serial)
+	}
+	r = p.judgeFleet(max(last.serial, memory.shipped.MinApprovalSerial()), now)
+	if r != nil {
+		r.Memory = &memory
+	}
+	return memory, r
 }
 
-// next returns the promise that follows p once s names key. The device last saw
-// a manifest at lastSeen. All times are the witnesses', not the device's.
-func (p promise) next(name string, key []byte, notBefore, keepUntil, lastSeen time.Time, s *Snapshot) (promise, error) {
-	least := s.root.KeyLifetime()
-	if len(key) == 0 {
-		return p, nil // a fleet still being created; there is nothing to use
+func (p *Pending) judgeFleet(leastSerial uint32, now time.Time) *Refusal {
+	approval := p.memory.approval
+	switch {
+	case p.manifest.Approval == nil && leastSerial == 0: // a fleet that has yet to log its first approval
+	case approval == nil:
+		return refuse(Unapproved, "%v", p.root.CheckApproval(p.manifest.Approval))
+	case approval.Serial < leastSerial:
+		return refuse(Unapproved, "the manifest has approval %d, which approval %d has replaced", approval.Serial, leastSerial)
 	}
-	if keepUntil.Sub(notBefore) < least {
-		return p, refuse(KeyLifetime, "the %s key is promised for %s, and the least is %s", name, keepUntil.Sub(notBefore), least)
+	if r := p.unexpired(now); r != nil {
+		return r
 	}
-	// A longer promise would let whoever held the log for a minute choose the key for good.
-	if most := s.Time().Add(least); keepUntil.After(most) {
-		keepUntil = most
+	if floor := p.manifest.Floor(p.root.MinLiveSeats); p.live < floor {
+		return refuse(BelowFloor, "the manifest has %d live seats, and the floor is %d", p.live, floor)
 	}
-	next, earliest := promise{sha256.Sum256(key), keepUntil}, p.until
-	if next.key != p.key {
-		if early := p.until.Sub(s.Time()); early > ClockSlack {
-			return p, refuse(KeyLifetime, "the %s key was replaced %s early", name, early.Round(time.Second))
-		}
-		// However far back the manifest dates it, this key came after lastSeen.
-		earliest = lastSeen.Add(least)
-	}
-	if earliest.After(next.until) {
-		next.until = earliest
-	}
-	return next, nil
+	return nil
 }
 
 // Memory returns what the phone must remember of v.
 func (v *Verified) Memory() Memory { return v.memory }
 
-// LiveSeats returns the number of seats that can be drawn.
-func (v *Verified) LiveSeats() int { return v.live }
+// Drawable returns v for code that only draws.
+func (v *Verified) Drawable() *Drawable { return &v.drawable }
 
-// LiveSeat returns live seat number n, counting from 0 to LiveSeats-1.
-func (v *Verified) LiveSeat(n int) attest.Seat {
-	for seat, e := range v.manifest.Seats {
-		if e.State == manifest.Live {
-			if n--; n == -1 {
-				return attest.Seat(seat)
-			}
-		}
-	}
-	panic("view: no such live seat")
-}
+// Drawable returns p for code that only draws.
+func (p *Pending) Drawable() *Drawable { return &p.drawable }
 
-// Fresh refuses if v is too old to use at now.
+// Fresh refuses if v is too old to use at now, or its approval has expired.
 func (v *Verified) Fresh(now time.Time) error {
 	if v == nil || v.root == nil {
 		return refuse(Malformed, "the view was never verified")
 	}
 	if r := v.times.check(v.root.ManifestAge(), now); r != nil {
+		return r
+	}
+	if r := v.unexpired(now); r != nil {
 		return r
 	}
 	return nil

@@ -138,6 +138,11 @@ func TestViews(t *testing.T) {
 		"rolled back":        {view.Behind, func(p *phone) *view.View { return p.fork(0) }},
 		"a fork of one size": {view.Fork, func(p *phone) *view.View { return p.fork(1) }},
 		"a longer fork":      {view.Fork, func(p *phone) *view.View { return p.fork(3) }},
+		"a damaged proof": {view.Unproven, func(p *phone) *view.View {
+			v := p.after(func(*manifest.Manifest) {})
+			v.Consistency[0][0] ^= 1
+			return v
+		}},
 		"no consistency proof": {view.BadProof, func(p *phone) *view.View {
 			p.Log.Update(func(*manifest.Manifest) {})
 			return p.Log.View(0, 1, p.now)
@@ -200,7 +205,7 @@ func TestViews(t *testing.T) {
 			if !errors.Is(err, c.want) || (v == nil) != (c.want != nil) {
 				t.Fatalf("got %v, want %v", err, c.want)
 			}
-			if r, ok := errors.AsType[*view.Refusal](err); ok && (r.Conflict != nil) != errors.Is(err, view.Fork) {
+			if r, ok := errors.AsType[*view.Refusal](err); ok && (r.Conflict != nil) != (errors.Is(err, view.Fork) || errors.Is(err, view.Unproven)) {
 				t.Errorf("conflict: %v", r.Conflict)
 			}
 		})
@@ -334,7 +339,7 @@ func FuzzMemory(f *testing.F) {
 		if err != nil || len(data) == 0 {
 			return
 		}
-		if !bytes.Equal(m.Marshal(), data) {
+		if data[0] != 1 && !bytes.Equal(m.Marshal(), data) {
 			t.Fatal("two encodings of one memory")
 		}
 		if v, err := m.Resume(fleet.Root, start); err == nil && v.Checkpoint().Size != fleet.Log.Size() {

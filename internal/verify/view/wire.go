@@ -16,6 +16,7 @@ import (
 
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/wire/codec"
 )
 
@@ -130,4 +131,34 @@ func lastOf[T any](successors []T, newest, have uint32) []T {
 		return nil
 	}
 	return successors[uint32(len(successors))-min(uint32(len(successors)), newest-have):]
+}
+
+// after returns v without the successors that a holder of that trust root has already.
+func (v *View) after(rootVersion uint32) *View {
+	rest := *v
+	for len(rest.Successors) > 0 {
+		version, err := trustroot.SuccessorVersion(rest.Successors[0].Entry)
+		if err != nil || version > rootVersion {
+			break
+		}
+		rest.Successors = rest.Successors[1:]
+	}
+	return &rest
+}
+
+// MarshalProof encodes a consistency proof that travels without its view.
+func MarshalProof(proof []tlog.Hash) []byte {
+	b := cryptobyte.NewBuilder([]byte{wireVersion})
+	codec.AddProof(b, proof)
+	return b.BytesOrPanic()
+}
+
+// ParseProof decodes what MarshalProof wrote.
+func ParseProof(data []byte) (proof []tlog.Hash, err error) {
+	s := cryptobyte.String(data)
+	var version uint8
+	if !s.ReadUint8(&version) || version != wireVersion || !codec.ReadProof(&s, &proof) || !s.Empty() {
+		return nil, refuse(BadProof, "the consistency proof is malformed")
+	}
+	return proof, nil
 }

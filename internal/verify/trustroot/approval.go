@@ -1,0 +1,22 @@
+package trustroot
+
+import (
+	"errors"
+	"fmt"
+
+	"larchmere.example/blindlot/internal/verify/manifest"
+)
+
+// CheckApproval reports why r does not accept a, its expiry aside. a may be nil.
+func (r *Root) CheckApproval(a *manifest.Approval) error {
+	if a == nil {
+		return errors.New("the app team has approved no seats or releases")
+	}
+	if n := a.Signers(r.Fleet, r.RootKeys); n < max(r.RootThreshold, 1) {
+		return fmt.Errorf("approval %d has %d of the %d signatures that trust root %d needs", a.Serial, n, r.RootThreshold, r.Version)
+	}
+	if least := r.MinApprovalSerial(); a.Serial < least {
+		return fmt.Errorf("approval %d is older than approval %d, which trust root %d asks for", a.Serial, least, r.Version)
+	}
+	return nil
+}

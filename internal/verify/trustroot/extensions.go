@@ -1,0 +1,70 @@
+package trustroot
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"strconv"
+)
+
+// The keys under "extensions". Phones of version 1 refuse a new key anywhere else.
+const (
+	keyDevelopment       = "development"
+	keyMinApprovalSerial = "min_approval_serial"
+	keyViews             = "views"
+)
+
+// Development reports whether r belongs to a development fleet, whose parties'
+// keys all lie in one folder. Such a fleet keeps no promise against its operator.
+func (r *Root) Development() bool {
+	marked, _ := extension[bool](r, keyDevelopment) // Validate reports a wrong type.
+	return marked
+}
+
+// MarkDevelopment makes Development true.
+func (r *Root) MarkDevelopment() { r.setExtension(keyDevelopment, "true") }
+
+// MinApprovalSerial returns the lowest serial of an approval that r accepts.
+func (r *Root) MinApprovalSerial() uint32 {
+	serial, _ := extension[uint32](r, keyMinApprovalSerial) // Validate reports a wrong type.
+	return serial
+}
+
+// SetMinApprovalSerial sets what MinApprovalSerial returns.
+func (r *Root) SetMinApprovalSerial(serial uint32) {
+	r.setExtension(keyMinApprovalSerial, strconv.FormatUint(uint64(serial), 10))
+}
+
+// Views returns the whole URLs that serve views, if r lists any apart from its relays.
+func (r *Root) Views() []string {
+	urls, _ := extension[[]string](r, keyViews) // Validate reports a wrong type.
+	return urls
+}
+
+func extension[T any](r *Root, key string) (value T, err error) {
+	raw, set := r.Extensions[key]
+	if set && json.Unmarshal(raw, &value) != nil {
+		return value, fmt.Errorf(`key "extensions.%s": want a %T`, key, value)
+	}
+	return value, nil
+}
+
+// setExtension replaces the map, which copies of r may share.
+func (r *Root) setExtension(key, value string) {
+	extensions := map[string]json.RawMessage{}
+	maps.Copy(extensions, r.Extensions)
+	extensions[key] = json.RawMessage(value)
+	r.Extensions = extensions
+}
+
+func (r *Root) validateExtensions() error {
+	if _, err := extension[bool](r, keyDevelopment); err != nil {
+		return err
+	}
+	if urls, err := extension[[]string](r, keyViews); err != nil || urls != nil && !httpsURLs(urls) {
+		return errors.New(`key "extensions.views": want one or more https URLs`)
+	}
+	_, err := extension[uint32](r, keyMinApprovalSerial)
+	return err
+}

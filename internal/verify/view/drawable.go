@@ -1,0 +1,79 @@
+package view
+
+import (
+	"time"
+
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/manifest"
+)
+
+const (
+	// A phone draws ahead of its view only from a manifest that is younger than
+	// maxAgeAhead, and that had leastLiveAhead percent of the roster live.
+	maxAgeAhead    = time.Hour
+	leastLiveAhead = 97
+)
+
+// A Drawable is a cosigned manifest with a good approval and enough live seats.
+// A phone may draw from it, and can seal nothing on its word. It never changes.
+type Drawable struct {
+	snapshot
+	live int
+}
+
+// snapshot and drawable lend their methods to the types that embed them,
+// without letting another package put a value in.
+type (
+	snapshot = Snapshot
+	drawable = Drawable
+)
+
+// LiveSeats returns the number of seats that can be drawn: those that are live,
+// in the roster, and on an approved release.
+func (d *Drawable) LiveSeats() int { return d.live }
+
+// LiveSeat returns live seat number n, counting from 0 to LiveSeats-1.
+func (d *Drawable) LiveSeat(n int) attest.Seat {
+	for seat := range d.manifest.LiveSeats() {
+		if n == 0 {
+			return seat
+		}
+		n--
+	}
+	panic("view: no such live seat")
+}
+
+// Seat returns a seat's state and release. A seat that is outside the roster,
+// or on a release that is not approved, is out.
+func (d *Drawable) Seat(seat attest.Seat) (manifest.State, attest.Measurement) {
+	return d.manifest.Usable(seat)
+}
+
+// Follows reports whether a question that was drawn for release from may stay
+// with its seat, for free, now that the seat runs release to.
+func (d *Drawable) Follows(from, to attest.Measurement) bool {
+	return from == to || d.manifest.Approval.Later(from, to)
+}
+
+// LiveShare returns the share of the roster that can be drawn, from 0 to 1.
+func (d *Drawable) LiveShare() float64 { return float64(d.live) / float64(d.rosterSize()) }
+
+func (d *Drawable) rosterSize() int {
+	if d.manifest.Approval == nil {
+		return len(d.manifest.Seats)
+	}
+	return d.manifest.Approval.Roster.Len()
+}
+
+// GatewayPromised reports whether the operator has promised that, at now, the
+// manifest's gateway key is still the one to use.
+func (d *Drawable) GatewayPromised(now time.Time) bool {
+	return now.Before(d.manifest.Gateway.KeepUntil)
+}
+
+// MayDrawAhead reports whether d is good enough to draw from while the fresh
+// view is still on its way.
+func (d *Drawable) MayDrawAhead(now time.Time) bool {
+	return d.CosignedWithin(maxAgeAhead, now) && 100*d.live >= leastLiveAhead*d.rosterSize() &&
+		d.GatewayPromised(now) && d.unexpired(now) == nil
+}

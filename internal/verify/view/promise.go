@@ -1,0 +1,40 @@
+package view
+
+import (
+	"crypto/sha256"
+	"time"
+)
+
+// A promise is a key that the operator may not replace before a time.
+type promise struct {
+	key   [sha256.Size]byte
+	until time.Time
+}
+
+// next returns the promise that follows p once s names key. The device last saw
+// a manifest at lastSeen. All times are the witnesses', not the device's.
+func (p promise) next(name string, key []byte, notBefore, keepUntil, lastSeen time.Time, s *Snapshot) (promise, *Refusal) {
+	least := s.root.KeyLifetime()
+	if len(key) == 0 {
+		return p, nil // a fleet still being created; there is nothing to use
+	}
+	if keepUntil.Sub(notBefore) < least {
+		return p, refuse(KeyLifetime, "the %s key is promised for %s, and the least is %s", name, keepUntil.Sub(notBefore), least)
+	}
+	// A longer promise would let whoever held the log for a minute choose the key for good.
+	if most := s.Time().Add(least); keepUntil.After(most) {
+		keepUntil = most
+	}
+	next, earliest := promise{sha256.Sum256(key), keepUntil}, p.until
+	if next.key != p.key {
+		if early := p.until.Sub(s.Time()); early > ClockSlack {
+			return p, refuse(KeyLifetime, "the %s key was replaced %s early", name, early.Round(time.Second))
+		}
+		// However far back the manifest dates it, this key came after lastSeen.
+		earliest = lastSeen.Add(least)
+	}
+	if earliest.After(next.until) {
+		next.until = earliest
+	}
+	return next, nil
+}

@@ -1,0 +1,54 @@
+package view
+
+import (
+	"time"
+
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/trustroot"
+)
+
+// CheckReceipt makes again the checks that a phone made when it sealed to a seat,
+// given the Memory that it had stored and the seat's bundle. It returns what
+// they prove, and nothing that can be sealed to.
+//
+// A Memory of version 1 is judged by the rules of its day, which knew no approval.
+func CheckReceipt(shipped *trustroot.Root, stored []byte, seat attest.Seat, bundle []byte, sealedAt time.Time) (attest.Measurement, checkpoint.Tree, error) {
+	memory, err := ParseMemory(stored)
+	if err != nil {
+		return attest.Measurement{}, checkpoint.Tree{}, err
+	}
+	admit := memory.admit
+	if len(stored) > 0 && stored[0] == 1 {
+		admit = memory.admitVersion1
+	}
+	r, err := admit(shipped, seat, bundle, sealedAt)
+	if err != nil {
+		return attest.Measurement{}, checkpoint.Tree{}, err
+	}
+	return r.Measurement(), r.view.checkpoint.Tree, nil
+}
+
+func (m Memory) admit(shipped *trustroot.Root, seat attest.Seat, bundle []byte, now time.Time) (*Recipient, error) {
+	v, err := m.Resume(shipped, now)
+	if err != nil {
+		return nil, err
+	}
+	return v.Admit(seat, bundle, now)
+}
+
+func (m Memory) admitVersion1(shipped *trustroot.Root, seat attest.Seat, bundle []byte, now time.Time) (*Recipient, error) {
+	p, err := cosigned(shipped, m, m.view(), true, freshAt(now))
+	if err != nil {
+		return nil, err
+	}
+	p.manifest.Approval = nil
+	if live := p.manifest.Drawable(); live < p.root.MinLiveSeats {
+		return nil, refuse(BelowFloor, "the manifest has %d live seats, and the floor is %d", live, p.root.MinLiveSeats)
+	}
+	r, err := (&Verified{drawable: p.drawable}).authenticateBundle(seat, bundle, now)
+	if err != nil {
+		return nil, err
+	}
+	return r, r.Check(now)
+}
