@@ -191,7 +191,6 @@ func TestAWithheldManifestRunsOut(t *testing.T) {
 	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
 		old := f.Log.View(f.Log.Size(), 1, time.Now())
 		p.answer("before")
-		f.SetSeats(manifest.Out, 0)
 		f.Intercept = func(req *http.Request) (*http.Response, error) {
 			if req.Method == http.MethodGet {
 				return fabrictest.ViewReply(old, 0), nil
@@ -203,6 +202,23 @@ func TestAWithheldManifestRunsOut(t *testing.T) {
 		time.Sleep(61 * time.Second)
 		p.fail("too long", blindlot.StaleLog)
 		if len(p.seals) != 2 {
+			t.Errorf("sealed %d times", len(p.seals))
+		}
+	})
+}
+
+func TestAQuoteGivesAwayAWithheldManifest(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		old := f.Log.View(0, 1, time.Now())
+		f.SetSeats(manifest.Out, 0)
+		f.Intercept = func(req *http.Request) (*http.Response, error) {
+			if req.Method == http.MethodGet {
+				return fabrictest.ViewReply(old, 0), nil
+			}
+			return nil, nil
+		}
+		p.fail("held", blindlot.StaleLog)
+		if len(p.seals) != 0 {
 			t.Errorf("sealed %d times", len(p.seals))
 		}
 	})

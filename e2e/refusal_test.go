@@ -106,6 +106,11 @@ func TestPhonesRefuseForgeries(t *testing.T) {
 	f.publish(`{"slots": 2}`)
 	f.awaitLive(2)
 	g := newForger(f)
+	// A proof from a size that is a power of two cannot show a fork, but only fail.
+	longerFork := view.Fork
+	if size := must(view.Parse(g.view)).Checkpoint.Size; size&(size-1) == 0 {
+		longerFork = view.Unproven
+	}
 
 	// A case with no reason is the same forgery with nothing wrong in it, and must be answered.
 	cases := map[string]struct {
@@ -126,7 +131,7 @@ func TestPhonesRefuseForgeries(t *testing.T) {
 			return must(other.viewAt(other.root().Relays[0]))
 		}}},
 		"a fork of the same size":  {reason: view.Fork, warm: true, lies: g.fork(0)},
-		"a longer fork":            {reason: view.Fork, warm: true, lies: g.fork(3)},
+		"a longer fork":            {reason: longerFork, warm: true, lies: g.fork(3)},
 		"a rolled-back checkpoint": {reason: view.Behind, warm: true, lies: lies{view: func(*http.Request) []byte { return early }}},
 
 		"a quote signed again": {lies: g.changeBundle(func(*attest.Bundle, *attest.RootSigner) {})},
