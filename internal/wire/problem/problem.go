@@ -43,13 +43,29 @@ const (
 	Internal          Code = "internal"
 )
 
+// How a node's engine can end a question. A phone believes these only when the node has sealed them.
+const (
+	// Rejected is the question's own fault, so another node would refuse it too.
+	Rejected Code = "rejected"
+	// Truncated means that the model reached its limit of tokens before it had finished.
+	Truncated Code = "truncated"
+	// EmptyAnswer means that the model finished without saying anything.
+	EmptyAnswer Code = "empty-answer"
+	// EngineFailed means that the engine died, stalled or broke off.
+	EngineFailed Code = "engine-failed"
+)
+
 func (c Code) Error() string { return string(c) }
 
 // Status returns the HTTP status that carries c.
 func (c Code) Status() int {
 	switch c {
-	case Malformed, UnknownGatewayKey, UpdateApp:
+	case Malformed, UnknownGatewayKey, UpdateApp, Rejected:
 		return http.StatusBadRequest
+	case Truncated, EmptyAnswer:
+		return http.StatusUnprocessableEntity
+	case EngineFailed:
+		return http.StatusBadGateway
 	case TooLarge:
 		return http.StatusRequestEntityTooLarge
 	case Unauthorized, TokenInvalid, TokenExpired, TokenSpent:

@@ -1,0 +1,170 @@
+package chat
+
+import (
+	"bytes"
+	"errors"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// The media types of an answer.
+const (
+	JSONType   = "application/json"
+	StreamType = "text/event-stream"
+)
+
+// Done is the data of a stream's last event.
+const Done = "[DONE]"
+
+// A Completion is a whole answer, or one event of a streamed one.
+type Completion struct {
+	ID      string         `json:"id"`
+	Object  string         `json:"object"`
+	Created int64          `json:"created"`
+	Model   string         `json:"model"`
+	Choices List[Choice]   `json:"choices"`
+	Usage   *Usage         `json:"usage,omitzero"`
+	Error   jsontext.Value `json:"error,omitzero"`
+}
+
+// Failed reports whether the event says that the answer has failed.
+func (c *Completion) Failed() bool { return len(c.Error) > 0 && c.Error.Kind() != 'n' }
+
+// Usage counts an answer's tokens.
+type Usage struct {
+	PromptTokens     int `json:"prompt_tokens"`
+	CompletionTokens int `json:"completion_tokens"`
+	TotalTokens      int `json:"total_tokens"`
+}
+
+// A Choice has a Message in a whole answer, and a Delta in an event.
+type Choice struct {
+	Index        int       `json:"index"`
+	Message      *Output   `json:"message,omitzero"`
+	Delta        *Output   `json:"delta,omitzero"`
+	Logprobs     *Logprobs `json:"logprobs,omitzero"`
+	FinishReason *string   `json:"finish_reason"`
+}
+
+// Output returns the choice's Message or Delta, whichever it has.
+func (c *Choice) Output() Output {
+	switch {
+	case c.Delta != nil:
+		return *c.Delta
+	case c.Message != nil:
+		return *c.Message
+	default:
+		return Output{}
+	}
+}
+
+// Logprobs hold one entry for each token.
+type Logprobs struct {
+	Content []jsontext.Value `json:"content"`
+}
+
+// Output is what the model said, or the next piece of that.
+type Output struct {
+	Role             string           `json:"role,omitzero"`
+	Content          *string          `json:"content,omitzero"`
+	Refusal          string           `json:"refusal,omitzero"`
+	ReasoningContent string           `json:"reasoning_content,omitzero"` // llama.cpp's name
+	Reasoning        string           `json:"reasoning,omitzero"`         // vLLM's name
+	ToolCalls        List[OutputCall] `json:"tool_calls,omitempty"`
+	FunctionCall     *OutputFunction  `json:"function_call,omitzero"`
+}
+
+// Text returns the content, which may be missing.
+func (o Output) Text() string {
+	if o.Content == nil {
+		return ""
+	}
+	return *o.Content
+}
+
+// An OutputCall is a tool call, or the next piece of the one at Index.
+type OutputCall struct {
+	Index    *int           `json:"index,omitzero"`
+	ID       string         `json:"id,omitzero"`
+	Type     string         `json:"type,omitzero"`
+	Function OutputFunction `json:"function"`
+}
+
+// An OutputFunction has its name in its first piece only.
+type OutputFunction struct {
+	Name      string `json:"name,omitzero"`
+	Arguments string `json:"arguments"`
+}
+
+// ParseCompletion reads a whole answer, or the data of one event.
+func ParseCompletion(data []byte) (*Completion, error) {
+	c := new(Completion)
+	if json.Unmarshal(data, c, lenient) != nil {
+		return nil, errors.New("the answer is not a chat completion")
+	}
+	return c, nil
+}
+
+// AppendEvent appends a server-sent event that holds v.
+func AppendEvent(dst []byte, v any) []byte {
+	dst = append(dst, "data: "...)
+	dst = append(dst, Encode(v, 0)...)
+	return append(dst, "\n\n"...)
+}
+
+// EventData returns the data in one line of an event stream. Model servers write each event's data in a single line.
+func EventData(line []byte) (data []byte, ok bool) {
+	data, ok = bytes.CutPrefix(line, []byte("data:"))
+	return bytes.TrimSpace(data), ok
+}
+
+// maxTranscript bounds what a Transcript holds. No chat could carry a longer answer back.
+const maxTranscript = 64 << 20
+
+// A Transcript collects the text of an answer from the bytes of a chat's response, streamed or whole.
+type Transcript struct {
+	streamed bool
+	unread   []byte // a whole answer, or the line that has not ended yet
+	text     strings.Builder
+}
+
+// NewTranscript returns a Transcript for a response of the given media type.
+func NewTranscript(contentType string) *Transcript {
+	return &Transcript{streamed: strings.HasPrefix(contentType, StreamType)}
+}
+
+// Write takes the next bytes of the response. It never fails.
+func (t *Transcript) Write(p []byte) (int, error) {
+	for line := range bytes.Lines(p) {
+		if len(t.unread)+t.text.Len() > maxTranscript {
+			break
+		}
+		t.unread = append(t.unread, line...)
+		if !t.streamed || line[len(line)-1] != '\n' {
+			continue
+		}
+		if data, ok := EventData(t.unread); ok {
+			t.text.WriteString(textOf(data))
+		}
+		t.unread = t.unread[:0]
+	}
+	return len(p), nil
+}
+
+// Text returns the text that an app could have read so far. Part of an answer that is not streamed holds none.
+func (t *Transcript) Text() string {
+	if t.streamed {
+		return t.text.String()
+	}
+	return textOf(t.unread)
+}
+
+func textOf(data []byte) string {
+	c, err := ParseCompletion(data)
+	if err != nil || len(c.Choices) == 0 {
+		return ""
+	}
+	return c.Choices[0].Output().Text()
+}

@@ -1,0 +1,263 @@
+package chat
+
+import (
+	"bytes"
+	"encoding/base64"
+	"fmt"
+	"reflect"
+	"runtime"
+	"strings"
+	"testing"
+)
+
+func scrub(body string) (string, error) {
+	r, err := Parse([]byte(body))
+	if err != nil {
+		return "", err
+	}
+	return string(r.Encode()), nil
+}
+
+// with returns a one-message chat with more fields.
+func with(fields string) string { return `{"messages":[{"content":"q","role":"user"}],` + fields + `}` }
+
+func withPart(part string) string {
+	return `{"messages":[{"content":[` + part + `],"role":"user"}]}`
+}
+
+func withSchema(schema string) string {
+	return with(`"response_format":{"json_schema":{"name":"a","schema":` + schema + `},"type":"json_schema"}`)
+}
+
+func TestOnlyWhatShapesTheAnswerIsKept(t *testing.T) {
+	const jpeg = "\xff\xd8\xff\xda\x00\x02\x01\x02\x03\xff\xd9"
+	url := func(photo string) string { return base64.StdEncoding.EncodeToString([]byte(photo)) }
+	tagged := url(jpeg[:2] + "\xff\xe1\x00\x0bExif\x00\x00GPS" + jpeg[2:])
+	for name, c := range map[string]struct{ in, want string }{
+		"top-level fields": {
+			"\ufeff" + `{"user": "ann", "seed": 12345678901234567890, "metadata": {"id": "7"}, "stop": null, "new": null, "n": 1, "top_p": 1.0,
+			"messages": [{"role": "user", "content": "<b>\u00e9 https://a.example \ud83d"}], "model": "m"}`,
+			`{"messages":[{"content":"<b>é https://a.example ` + "\ufffd" + `","role":"user"}],"model":"m","seed":12345678901234567890,"top_p":1}`,
+		},
+		"a message's and a part's fields, and a photo's metadata": {
+			`{"messages":[{"role":"user","name":"account-4711","metadata":{"device":"pixel"},"content":[{"type":"image_url","uuid":"photo-1",
+			"text":"x","image_url":{"detail":"low","url":"data:image\/png;name=ann.jpg;base64,` + tagged[:8] + `\n` + tagged[8:] + `\n"}}]}]}`,
+			withPart(`{"image_url":{"detail":"low","url":"data:image/jpeg;base64,` + url(jpeg) + `"},"type":"image_url"}`),
+		},
+		"an earlier answer's annotations": {
+			`{"messages":[{"role":"assistant","content":"a","refusal":null,"annotations":[{"url_citation":{"url":"https://a.example"}}]}]}`,
+			`{"messages":[{"content":"a","role":"assistant"}]}`,
+		},
+		"speakers stay apart": {
+			`{"messages":[{"role":"user","name":"bo","content":"a"},{"role":"user","name":"al","content":"b"},{"role":"user","name":"bo","content":"c"}]}`,
+			`{"messages":[{"content":"a","name":"user_1","role":"user"},{"content":"b","name":"user_2","role":"user"},{"content":"c","name":"user_1","role":"user"}]}`,
+		},
+		"calls keep their results": {
+			`{"messages":[{"role":"assistant","content":null,"tool_calls":[{"id":"x","function":{"name":"f","arguments":"{}"}},{"id":"y","function":{"name":"g"}}]},
+			{"role":"tool","tool_call_id":"y","content":"1"}]}`,
+			`{"messages":[{"role":"assistant","tool_calls":[{"function":{"arguments":"{}","name":"f"},"id":"call00001","type":"function"},` +
+				`{"function":{"arguments":"","name":"g"},"id":"call00002","type":"function"}]},{"content":"1","role":"tool","tool_call_id":"call00002"}]}`,
+		},
+		"the last of a repeated field": {
+			withPart(`{"type":"text","text":"a","text":"b"}`), withPart(`{"text":"b","type":"text"}`),
+		},
+	} {
+		if got, err := scrub(c.in); err != nil || got != c.want {
+			t.Errorf("%s: got %s, %v\nwant %s", name, got, err, c.want)
+		}
+	}
+}
+
+// Structured output is generated in the schema's order, so sorting it would make a model answer before it reasons.
+func TestASchemaKeepsItsOrder(t *testing.T) {
+	const schema = `{"type":"object","properties":{"symptoms":{},"reasoning":{"type":"string"},"url":{"default":"https://a.example"},"advice":{}}}`
+	for _, body := range []string{
+		withSchema(schema),
+		with(`"tool_choice":{"function":{"name":"f"},"type":"function"},"tools":[{"function":{"name":"f","parameters":` + schema + `},"type":"function"}]`),
+		with(`"structured_outputs":{"json":` + schema + `}`),
+		`{"functions":[{"name":"f","parameters":` + schema + `}],"json_schema":` + schema + `,"messages":[{"content":"q","role":"user"}]}`,
+	} {
+		if got, err := scrub(strings.ReplaceAll(body, ",", ", ")); err != nil || got != body {
+			t.Errorf("got %s, %v\nwant %s", got, err, body)
+		}
+	}
+}
+
+func TestOrdinarySchemasPass(t *testing.T) {
+	for _, schema := range []string{
+		`{"properties":{"children":{"items":{"$ref":"#"}}}}`,
+		`{"$ref":"#/$defs/n","$defs":{"n":{"anyOf":[{"type":"null"},{"properties":{"next":{"$ref":"#/$defs/n"}}}]}}}`,
+		`{"properties":{"pattern":{"type":"string"},"$ref":{"type":"string"}},"default":{"pattern":"^*"}}`,
+		`{"pattern":"^\\d{1,4}(\\.\\d+)? ?(mg|ml)$"}`,
+		`{"pattern":"^[\\u00c0-\\u017f]+$"}`,
+	} {
+		if _, err := scrub(withSchema(schema)); err != nil {
+			t.Errorf("%s: %v", schema, err)
+		}
+	}
+}
+
+func TestRefusalsNameTheFieldAndQuoteNothing(t *testing.T) {
+	doubling := `"d0":{}`
+	for i := range 40 {
+		doubling += fmt.Sprintf(`,"d%d":{"anyOf":[{"$ref":"#/$defs/d%d"},{"$ref":"#/$defs/d%[2]d"}]}`, i+1, i)
+	}
+	huge := base64.StdEncoding.EncodeToString([]byte("\xff\xd8\xff\xc0\x00\x07\x08\xff\xff\xff\xff\xff\xda\x00\x02\x01"))
+	for body, want := range map[string]string{
+		withPart(`{"type":"image_url","image_url":{"url":"https://secret.example"}}`):            "messages[0].content[0].image_url.url: it links to a remote",
+		withPart(`{"type":"image_url","image_url":"file:///secret"}`):                            "remote",
+		withPart(`{"type":"input_audio","input_audio":{"data":"https://secret.example/a.wav"}}`): "remote",
+		withPart(`{"type":"video_url","video_url":{"url":"https://secret.example"}}`):            "messages[0].content[0]: a part must be",
+		withPart(`{"type":"input_video","input_video":{"data":"secret"}}`):                       "a part must be",
+		withPart(`{"type":"image_url","image_url":"data:image/jpeg;base64,/9j/4QD/c2VjcmV0"}`):   "damaged",
+		withPart(`{"type":"image_url","image_url":"data:image/jpeg;base64,` + huge + `"}`):       "megapixels",
+		`{"messages":[{"role":"user","content":"q"},{"role":"secret"}]}`:                         "messages[1]",
+		`{"messages":"secret"}`:          "list",
+		`["secret"]`:                     "JSON object",
+		`null`:                           "list",
+		with(`"n":1`) + " secret":        "JSON object",
+		with("\"model\":\"secret\xff\""): "UTF-8",
+		with(`"User":"secret"`):          `"User"`,
+		with(`"cache_prompt":true`):      `"cache_prompt"`,
+		with(`"id_slot":0`):              `"id_slot"`,
+		with(`"n_predict":3000`):         `"n_predict"`,
+		with(`"n":4`):                    `"n" must be 1`,
+		with(`"temperature":"secret"`):   "temperature: it has the wrong type",
+		with(`"top_logprobs":100000`):    "between 0 and 20",
+		with(`"chat_template_kwargs":{"chat_template":"secret"}`):                         "chat_template_kwargs",
+		with(`"tools":[{"type":"web_search","secret":1}]`):                                "tools[0]",
+		withSchema(`{"type":"string","pattern":"^*.secret$"}`):                            "may be empty",
+		withSchema(`{"items":{"pattern":"^(secret*|)+$"}}`):                               "may be empty",
+		withSchema(`{"pattern":"^(?!secret).*$"}`):                                        "looks ahead",
+		withSchema(`{"$ref":"#/default","default":{"pattern":"^*"}}`):                     "may be empty",
+		withSchema(`{"pattern":"^*","pattern":"a"}`):                                      "repeats a name",
+		withSchema(`{"$ref":"https://secret.example"}`):                                   "same schema",
+		withSchema(`{"$ref":"#/$defs/a","$defs":{"a":{"allOf":[{"$ref":"#/$defs/a"}]}}}`): "back to itself",
+		withSchema(`{"$ref":"#/$defs/d40","$defs":{` + doubling + `}}`):                   "nested too deeply",
+		withSchema(`{"$ref":"#/$defs/d20","$defs":{` + doubling + `}}`):                   "too many alternatives",
+		withSchema(strings.Repeat(`{"items":`, 100) + `{}` + strings.Repeat(`}`, 100)):    "nested too deeply",
+	} {
+		_, err := scrub(body)
+		if err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "secret") {
+			t.Errorf("%.200s: got %v, want %q", body, err, want)
+		}
+	}
+}
+
+func TestParsingTakesASmallMultipleOfTheBytes(t *testing.T) {
+	const size = 8 << 20
+	fill := func(item string) string { return strings.Repeat(item+",", size/(len(item)+1)) + item }
+	parts := `{"role":"user","content":[` + strings.Repeat(`{"type":"text","text":""},`, 999) + `{"type":"text","text":""}]}`
+	for name, body := range map[string]string{
+		"empty messages": `{"messages":[` + fill(`{}`) + `]}`,
+		"small messages": `{"messages":[` + fill(`{"role":"user","content":""}`) + `]}`,
+		"small parts":    `{"messages":[` + fill(parts) + `]}`,
+		"a schema":       withSchema(`{"enum":[` + fill(`{}`) + `]}`),
+		"dropped values": with(`"metadata":[` + fill(`{}`) + `]`),
+		"null fields":    with(fill(`"a":null`)),
+		"a photo":        withPart(`{"type":"image_url","image_url":"data:image/jpeg;base64,/9j/2gAC` + strings.Repeat(`AA\/A`, size/5) + `"}`),
+	} {
+		data := []byte(body)
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		if r, err := Parse(data); err == nil {
+			r.Encode()
+		}
+		runtime.ReadMemStats(&after)
+		// This counts garbage too, so the memory in use at any moment is less.
+		if took := after.TotalAlloc - before.TotalAlloc; took > 12*size {
+			t.Errorf("%s: %d times its size", name, took/size)
+		}
+	}
+}
+
+func TestTextIsTextAndAPhotoIsAPhoto(t *testing.T) {
+	for _, text := range []string{"BMI is 31. Is that obese?", "BMP shows potassium 6.1", "GIF89a is what?", "RIFF 123WEBPVP8 "} {
+		r, err := FromAsk([]byte(text))
+		if err != nil || r.Messages[0].Content.Text != text {
+			t.Errorf("%q became %+v, %v", text, r, err)
+		}
+	}
+	r, err := FromAsk([]byte("\xff\xd8\xff\xfe\x00\x05GPS\xff\xda\x00\x02\x01"))
+	if err != nil || string(r.Turns()[0].User) != "data:image/jpeg;base64,/9j/2gACAQ==" {
+		t.Errorf("a photo became %+v, %v", r, err)
+	}
+	for _, other := range []string{"", "%PDF-1.7\xff", "q\x00"} {
+		if _, err := FromAsk([]byte(other)); err == nil {
+			t.Errorf("%q passed", other)
+		}
+	}
+}
+
+func TestTurns(t *testing.T) {
+	r, err := Parse([]byte(`{"messages":[{"role":"system","content":"s"},{"role":"user","content":"one"},
+		{"role":"assistant","content":"a","tool_calls":[{"function":{"name":"f"}}]},{"role":"tool","content":"t"},
+		{"role":"assistant","content":[{"type":"text","text":"b"}]},{"role":"user","content":"two"},
+		{"role":"user","content":[{"type":"text","text":"th"},{"type":"text","text":"ree"}]}]}`))
+	want := []Turn{{[]byte("one"), "ab", true}, {[]byte("two"), "", true}, {[]byte("three"), "", false}}
+	if err != nil || !reflect.DeepEqual(r.Turns(), want) {
+		t.Errorf("got %+v, %v", r.Turns(), err)
+	}
+}
+
+func TestATranscriptHoldsTheTextThatHasArrived(t *testing.T) {
+	first := ": hello\n\ndata: {\"choices\":[{\"delta\":{\"content\":\"Take \",\"reasoning_content\":\"hm\"}}]}\r\n"
+	second := "\r\ndata:{\"choices\":[{\"delta\":{\"content\":\"two\"}}]}\n"
+	stream := NewTranscript(StreamType + "; charset=utf-8")
+	for i, b := range []byte(first + second + "\ndata: [DONE]\n\n") {
+		stream.Write([]byte{b})
+		want := ""
+		if i+1 >= len(first+second) {
+			want = "Take two"
+		} else if i+1 >= len(first) {
+			want = "Take "
+		}
+		if stream.Text() != want {
+			t.Fatalf("after %d bytes: %q", i+1, stream.Text())
+		}
+	}
+	whole := NewTranscript(JSONType)
+	fmt.Fprint(whole, "{\"choices\":[{\"message\":\n{\"content\":\"Take two\"}}")
+	partial := whole.Text()
+	fmt.Fprint(whole, "]}")
+	if partial != "" || whole.Text() != "Take two" {
+		t.Errorf("got %q and then %q", partial, whole.Text())
+	}
+}
+
+func TestEmbeddings(t *testing.T) {
+	e, err := ParseEmbeddings([]byte(`{"model":"m","user":"ann","input":"a","encoding_format":"base64"}`))
+	if err != nil || string(e.Encode()) != `{"encoding_format":"base64","input":["a"],"model":"m"}` {
+		t.Errorf("got %+v, %v", e, err)
+	}
+	for body, want := range map[string]string{
+		`{"input":[[1,2]]}`: "token numbers", `{"input":[]}`: "1 to 2048", `{"input":""}`: "empty", `{"input":"a","messages":[]}`: `"messages"`,
+	} {
+		if _, err := ParseEmbeddings([]byte(body)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v, want %q", body, err, want)
+		}
+	}
+}
+
+// The node parses what the phone encoded, so that must pass and come out the same.
+func FuzzParse(f *testing.F) {
+	f.Add([]byte(withPart(`{"type":"image_url","image_url":{"url":"data:;base64,AA=="}},{"type":"input_audio","input_audio":{"data":"AA","format":"wav"}}`)))
+	f.Add([]byte(withSchema(`{"$ref":"#/a/0","a":[{"pattern":"^a+$","anyOf":[{}]}]}`)))
+	f.Add([]byte(with(`"grammar":"root ::= (\"a\" | [b])+ x{2}\nx ::= \"c\"","logit_bias":{"1":2},"stop":"a","tool_choice":"auto","seed":-1`)))
+	f.Add([]byte(`{"input":["a"],"choices":[{"delta":{"tool_calls":[{"index":0}]}}]}`))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		ParseCompletion(body)
+		if e, err := ParseEmbeddings(body); err == nil {
+			e.Encode()
+		}
+		r, err := Parse(body)
+		if err != nil {
+			return
+		}
+		r.Turns()
+		once := r.Encode()
+		if twice, err := scrub(string(once)); err != nil || !bytes.Equal(once, []byte(twice)) {
+			t.Fatalf("%s became %s, %v", once, twice, err)
+		}
+	})
+}

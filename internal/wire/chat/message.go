@@ -1,0 +1,321 @@
+package chat
+
+import (
+	"bytes"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"regexp"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"larchmere.example/blindlot/internal/wire/photo"
+)
+
+// The roles of messages.
+const (
+	System       = "system"
+	Developer    = "developer"
+	User         = "user"
+	Assistant    = "assistant"
+	ToolRole     = "tool"
+	FunctionRole = "function"
+)
+
+// The types of parts.
+const (
+	TextPart    = "text"
+	ImagePart   = "image_url"
+	AudioPart   = "input_audio"
+	RefusalPart = "refusal"
+)
+
+// Limits on one question's media. A small file can claim a picture that fills a server's memory.
+const (
+	maxMedia  = 64
+	maxPixels = 256 << 20
+)
+
+// A Message is one message of a chat. SDKs send an earlier answer back with all its fields, so unknown ones are dropped.
+type Message struct {
+	Content          *Content       `json:"content,omitzero"`
+	FunctionCall     *FunctionCall  `json:"function_call,omitzero"`
+	Name             Name           `json:"name,omitzero"`
+	ReasoningContent string         `json:"reasoning_content,omitzero"`
+	Role             string         `json:"role"`
+	ToolCallID       string         `json:"tool_call_id,omitzero"`
+	ToolCalls        List[ToolCall] `json:"tool_calls,omitempty"`
+}
+
+// Check is called for each message that is read.
+func (m *Message) Check() error {
+	switch m.Role {
+	case Assistant:
+		if m.Content == nil && m.FunctionCall == nil && len(m.ToolCalls) == 0 {
+			m.Content = &Content{} // an earlier answer that never came
+		}
+		return nil
+	case System, Developer, User, ToolRole, FunctionRole:
+		if m.Content == nil {
+			return Fault(`it has no "content"`)
+		}
+		m.FunctionCall, m.ToolCalls, m.ReasoningContent = nil, nil, ""
+		return nil
+	default:
+		return Fault(`its "role" must be system, developer, user, assistant or tool`)
+	}
+}
+
+// Content is what a message says: Parts if there are any, and otherwise Text.
+type Content struct {
+	Text  string
+	Parts List[Part]
+}
+
+// UnmarshalJSONFrom implements json.UnmarshalerFrom.
+func (c *Content) UnmarshalJSONFrom(in *jsontext.Decoder) error {
+	*c = Content{}
+	if in.PeekKind() == '"' {
+		return json.UnmarshalDecode(in, &c.Text)
+	}
+	return c.Parts.UnmarshalJSONFrom(in)
+}
+
+// MarshalJSONTo implements json.MarshalerTo.
+func (c *Content) MarshalJSONTo(out *jsontext.Encoder) error {
+	if len(c.Parts) > 0 {
+		return json.MarshalEncode(out, c.Parts)
+	}
+	return out.WriteToken(jsontext.String(c.Text))
+}
+
+// A Part is text, a photo or a recording.
+type Part struct {
+	ImageURL   *Image  `json:"image_url,omitzero"`
+	InputAudio *Audio  `json:"input_audio,omitzero"`
+	Refusal    *string `json:"refusal,omitzero"`
+	Text       *string `json:"text,omitzero"`
+	Type       string  `json:"type"`
+}
+
+// Check is called for each part that is read. It leaves only the field that the type names.
+func (p *Part) Check() error {
+	switch {
+	case p.Type == TextPart && p.Text != nil:
+		*p = Part{Type: TextPart, Text: p.Text}
+	case p.Type == RefusalPart && p.Refusal != nil:
+		*p = Part{Type: TextPart, Text: p.Refusal}
+	case p.Type == ImagePart && p.ImageURL != nil && len(p.ImageURL.URL.Data) > 0:
+		*p = Part{Type: ImagePart, ImageURL: p.ImageURL}
+	case p.Type == AudioPart && p.InputAudio != nil && len(p.InputAudio.Data) > 0:
+		if format := p.InputAudio.Format; format != "wav" && format != "mp3" {
+			return Fault(`a recording's "format" must be wav or mp3`)
+		}
+		*p = Part{Type: AudioPart, InputAudio: p.InputAudio}
+	default:
+		return Fault(`a part must be "text", "image_url" or "input_audio", with the field of that name: ` +
+			`a remote file would leak the question, and a video's or document's metadata cannot be removed`)
+	}
+	return nil
+}
+
+// An Image is a photo in a message.
+type Image struct {
+	Detail Name    `json:"detail,omitzero"`
+	URL    DataURL `json:"url"`
+}
+
+// UnmarshalJSONFrom implements json.UnmarshalerFrom. Some SDKs write the URL alone.
+func (i *Image) UnmarshalJSONFrom(in *jsontext.Decoder) error {
+	if in.PeekKind() == '"' {
+		return json.UnmarshalDecode(in, &i.URL)
+	}
+	type fields Image
+	return json.UnmarshalDecode(in, (*fields)(i))
+}
+
+// A DataURL is a photo that travels in the request. Reading one removes its metadata.
+type DataURL struct{ photo.Photo }
+
+const errRemote = Fault("it links to a remote file, and fetching that would leak the question: send the bytes in base64, a photo's as a data: URL")
+
+var imageType = regexp.MustCompile(`^image/[a-z]{3,4}$`)
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (u *DataURL) UnmarshalText(url []byte) error {
+	url, inline := bytes.CutPrefix(url, []byte("data:"))
+	head, encoded, _ := bytes.Cut(url, []byte(","))
+	if !inline || !bytes.HasSuffix(head, []byte(";base64")) {
+		return errRemote
+	}
+	var data Bytes
+	if err := data.UnmarshalText(encoded); err != nil {
+		return err
+	}
+	var err error
+	u.Photo, err = photo.Clean(data)
+	if errors.Is(err, photo.ErrNotPhoto) {
+		// No camera wrote this. It is for the node to say whether its engine can use it.
+		claimed, _, _ := bytes.Cut(head, []byte(";"))
+		u.Photo = photo.Photo{Type: "application/octet-stream", Data: data}
+		if imageType.Match(claimed) {
+			u.Type = string(claimed)
+		}
+	} else if err != nil {
+		return Fault(err.Error())
+	}
+	return nil
+}
+
+// AppendText implements encoding.TextAppender.
+func (u DataURL) AppendText(dst []byte) ([]byte, error) {
+	return Bytes(u.Data).AppendText(append(dst, "data:"+u.Type+";base64,"...))
+}
+
+// Audio is a recording in a message.
+type Audio struct {
+	Data   Bytes  `json:"data"`
+	Format string `json:"format"`
+}
+
+// Bytes are written in base64. They are read with or without padding and line breaks, which Android adds by default.
+type Bytes []byte
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (b *Bytes) UnmarshalText(text []byte) error {
+	var err error
+	*b, err = base64.RawStdEncoding.AppendDecode(nil, bytes.TrimRight(text, "=\r\n"))
+	if err == nil {
+		return nil
+	}
+	if bytes.Contains(text, []byte(":")) {
+		return errRemote
+	}
+	return Fault("it is not base64")
+}
+
+// AppendText implements encoding.TextAppender.
+func (b Bytes) AppendText(dst []byte) ([]byte, error) {
+	return base64.StdEncoding.AppendEncode(dst, b), nil
+}
+
+// A ToolCall is a call that the model asked for in an earlier answer.
+type ToolCall struct {
+	Function FunctionCall `json:"function"`
+	ID       string       `json:"id"`
+	Type     string       `json:"type"`
+}
+
+// Check is called for each call that is read.
+func (c *ToolCall) Check() error {
+	if c.Function.Name == "" {
+		return Fault(`it has no "function" with a "name"`)
+	}
+	c.Type = "function"
+	return nil
+}
+
+// A FunctionCall names a function, with its arguments as JSON text.
+type FunctionCall struct {
+	Arguments string `json:"arguments"`
+	Name      Name   `json:"name"`
+}
+
+func (r *Request) cleanMessages() error {
+	if len(r.Messages) == 0 {
+		return errors.New(`"messages" must be a list of at least one message`)
+	}
+	media, pixels := 0, uint64(0)
+	for _, m := range r.Messages {
+		for _, p := range m.parts() {
+			if p.Type != TextPart {
+				media++
+			}
+			if p.Type == ImagePart {
+				pixels += min(p.ImageURL.URL.Pixels, maxPixels+1)
+			}
+		}
+	}
+	if media > maxMedia || pixels > maxPixels {
+		return fmt.Errorf("a question may hold %d photos and recordings, and %d megapixels in all", maxMedia, maxPixels>>20)
+	}
+	r.numberNames()
+	r.numberCalls()
+	return nil
+}
+
+func (m *Message) parts() []Part {
+	if m.Content == nil {
+		return nil
+	}
+	return m.Content.Parts
+}
+
+// numberNames replaces speakers' names, which are often accounts. A role with only one speaker needs no name at all.
+func (r *Request) numberNames() {
+	speakers := map[string]map[Name]int{}
+	for _, m := range r.Messages {
+		if speakers[m.Role] == nil {
+			speakers[m.Role] = map[Name]int{}
+		}
+		if known := speakers[m.Role]; m.Name != "" && known[m.Name] == 0 {
+			known[m.Name] = len(known) + 1
+		}
+	}
+	for i := range r.Messages {
+		switch m := &r.Messages[i]; {
+		case m.Name == "", m.Role == FunctionRole: // that names a function
+		case m.Role == ToolRole, len(speakers[m.Role]) == 1:
+			m.Name = ""
+		default:
+			m.Name = Name(fmt.Sprintf("%s_%d", m.Role, speakers[m.Role][m.Name]))
+		}
+	}
+}
+
+// numberCalls replaces the IDs of tool calls, by which an earlier node could mark the chat.
+func (r *Request) numberCalls() {
+	fresh := map[string]string{}
+	number := func(id string) string {
+		if fresh[id] == "" {
+			fresh[id] = fmt.Sprintf("call%05d", len(fresh)+1) // Mistral's templates insist on nine letters or digits
+		}
+		return fresh[id]
+	}
+	for i := range r.Messages {
+		m := &r.Messages[i]
+		for j := range m.ToolCalls {
+			m.ToolCalls[j].ID = number(m.ToolCalls[j].ID)
+		}
+		if m.Role == ToolRole {
+			m.ToolCallID = number(m.ToolCallID)
+		} else {
+			m.ToolCallID = ""
+		}
+	}
+}
+
+// Size returns about how many bytes the request's messages take when they are encoded.
+func (r *Request) Size() int {
+	const framing = 64
+	size := 0
+	for _, m := range r.Messages {
+		size += framing
+		if m.Content != nil {
+			size += len(m.Content.Text)
+		}
+		for _, p := range m.parts() {
+			size += framing
+			switch p.Type {
+			case TextPart:
+				size += len(*p.Text)
+			case ImagePart:
+				size += base64.StdEncoding.EncodedLen(len(p.ImageURL.URL.Data))
+			case AudioPart:
+				size += base64.StdEncoding.EncodedLen(len(p.InputAudio.Data))
+			}
+		}
+	}
+	return size
+}

@@ -1,0 +1,153 @@
+package chat
+
+import (
+	"fmt"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// A Tool is a function that the model may ask the app to call. Tools that a server would run are not supported.
+type Tool struct {
+	Function Function `json:"function"`
+	Type     string   `json:"type"`
+}
+
+// Check is called for each tool that is read.
+func (t *Tool) Check() error {
+	if t.Type != "function" {
+		return Fault(`its "type" must be "function"`)
+	}
+	return t.Function.Check()
+}
+
+// A Function describes a tool.
+type Function struct {
+	Description string `json:"description,omitzero"`
+	Name        Name   `json:"name"`
+	Parameters  Schema `json:"parameters,omitzero"`
+	Strict      *bool  `json:"strict,omitzero"`
+}
+
+// Check is called for each function that is read.
+func (f *Function) Check() error {
+	if f.Name == "" {
+		return Fault(`the function has no "name"`)
+	}
+	return nil
+}
+
+// A ToolChoice is a mode, such as "auto", or else the one function to call.
+type ToolChoice struct {
+	Mode Name
+	namedFunction
+}
+
+// A namedFunction has Function in "tool_choice", and Name in the older "function_call".
+type namedFunction struct {
+	Function struct {
+		Name Name `json:"name"`
+	} `json:"function,omitzero"`
+	Name Name `json:"name,omitzero"`
+	Type Name `json:"type,omitzero"`
+}
+
+// UnmarshalJSONFrom implements json.UnmarshalerFrom.
+func (c *ToolChoice) UnmarshalJSONFrom(in *jsontext.Decoder) error {
+	*c = ToolChoice{}
+	var target any = &c.namedFunction
+	if in.PeekKind() == '"' {
+		target = &c.Mode
+	}
+	if err := json.UnmarshalDecode(in, target); err != nil {
+		return err
+	}
+	if c.Mode != "auto" && c.Mode != "none" && c.Mode != "required" && c.Function.Name == "" && c.Name == "" {
+		return faultAt(in, Fault("it must be auto, none or required, or name one function"))
+	}
+	return nil
+}
+
+// MarshalJSONTo implements json.MarshalerTo.
+func (c *ToolChoice) MarshalJSONTo(out *jsontext.Encoder) error {
+	if c.Mode != "" {
+		return json.MarshalEncode(out, c.Mode)
+	}
+	return json.MarshalEncode(out, c.namedFunction)
+}
+
+// A ResponseFormat asks for JSON.
+type ResponseFormat struct {
+	JSONSchema *NamedSchema `json:"json_schema,omitzero"`
+	Schema     Schema       `json:"schema,omitzero"` // llama.cpp's, beside the type json_object
+	Type       Name         `json:"type"`
+}
+
+// A NamedSchema is the shape that an answer must have.
+type NamedSchema struct {
+	Description string `json:"description,omitzero"`
+	Name        Name   `json:"name,omitzero"`
+	Schema      Schema `json:"schema,omitzero"`
+	Strict      *bool  `json:"strict,omitzero"`
+}
+
+// StructuredOutputs are vLLM's ways to constrain an answer.
+type StructuredOutputs struct {
+	Choice     List[string] `json:"choice,omitempty"`
+	Grammar    Grammar      `json:"grammar,omitzero"`
+	JSON       Schema       `json:"json,omitzero"`
+	JSONObject bool         `json:"json_object,omitzero"`
+	Regex      Pattern      `json:"regex,omitzero"`
+	// Other is empty in a parsed request.
+	Other jsontext.Value `json:",embed"`
+}
+
+// Constrained reports whether the server must compile a grammar for the request.
+func (r *Request) Constrained() bool {
+	return len(r.Tools)+len(r.Functions)+len(r.JSONSchema)+len(r.Grammar) > 0 || r.StructuredOutputs != nil ||
+		r.ResponseFormat != nil && r.ResponseFormat.Type != "text"
+}
+
+// checkConstraints checks the schemas last, once their total size is known to be small.
+func (r *Request) checkConstraints() error {
+	if len(r.Tools)+len(r.Functions) > maxTools {
+		return fmt.Errorf("a request may hold %d tools", maxTools)
+	}
+	type field struct {
+		name   string
+		schema Schema
+	}
+	fields := []field{{"json_schema", r.JSONSchema}}
+	for i, tool := range r.Tools {
+		fields = append(fields, field{fmt.Sprintf("tools[%d]", i), tool.Function.Parameters})
+	}
+	for i, function := range r.Functions {
+		fields = append(fields, field{fmt.Sprintf("functions[%d]", i), function.Parameters})
+	}
+	if format := r.ResponseFormat; format != nil {
+		if format.Type != "text" && format.Type != "json_object" && format.Type != "json_schema" {
+			return Fault(`response_format: its "type" must be text, json_object or json_schema`)
+		}
+		fields = append(fields, field{"response_format", format.Schema})
+		if format.JSONSchema != nil {
+			fields = append(fields, field{"response_format", format.JSONSchema.Schema})
+		}
+	}
+	if outputs := r.StructuredOutputs; outputs != nil {
+		if len(outputs.Other) > 0 {
+			return Fault(`structured_outputs: it may hold only "json", "json_object", "regex", "choice" and "grammar"`)
+		}
+		fields = append(fields, field{"structured_outputs", outputs.JSON})
+	}
+	size := 0
+	for _, f := range fields {
+		size += len(f.schema)
+		if size > maxSchemas {
+			return fmt.Errorf("a request's schemas may take %d KiB in all", maxSchemas>>10)
+		}
+		if err := f.schema.check(); err != nil {
+			return fmt.Errorf("%s: %w", f.name, err)
+		}
+	}
+	return nil
+}

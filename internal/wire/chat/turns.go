@@ -1,0 +1,51 @@
+package chat
+
+// A Turn is a user's message, with what the assistant said to it.
+type Turn struct {
+	// User is the same for the same words and photos, whether the app wrote a string or a list of parts.
+	User []byte
+	// Answer is the text of all the assistant's messages before the next turn.
+	Answer string
+	// Followed says that some message comes after the user's. The last turn is followed when the app returns a tool's result.
+	Followed bool
+}
+
+// Turns returns the chat's turns, oldest first.
+func (r *Request) Turns() []Turn {
+	var turns []Turn
+	for i, m := range r.Messages {
+		if m.Role != User {
+			continue
+		}
+		var answer []byte
+		for _, later := range r.Messages[i+1:] {
+			if later.Role == User {
+				break
+			}
+			if later.Role == Assistant {
+				answer = later.Content.Append(answer)
+			}
+		}
+		turns = append(turns, Turn{User: m.Content.Append(nil), Answer: string(answer), Followed: i+1 < len(r.Messages)})
+	}
+	return turns
+}
+
+// Append appends the content's text, photos' URLs and recordings, in order and with nothing between them.
+func (c *Content) Append(dst []byte) []byte {
+	if c == nil {
+		return dst
+	}
+	dst = append(dst, c.Text...)
+	for _, p := range c.Parts {
+		switch p.Type {
+		case TextPart:
+			dst = append(dst, *p.Text...)
+		case ImagePart:
+			dst, _ = p.ImageURL.URL.AppendText(dst) // it never fails
+		case AudioPart:
+			dst, _ = p.InputAudio.Data.AppendText(dst) // it never fails
+		}
+	}
+	return dst
+}

@@ -1,0 +1,143 @@
+package photo
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+)
+
+// PNG, WebP and GIF are plain lists of named pieces, so each is cleaned by copying the pieces that draw the picture.
+
+const pngSignature = "\x89PNG\r\n\x1a\n"
+
+func cleanPNG(data []byte) (Photo, error) {
+	const framing = 12 // a chunk's length, name and checksum
+	p := Photo{Type: "image/png", Data: append(make([]byte, 0, len(data)), pngSignature...)}
+	for rest := data[len(pngSignature):]; len(rest) >= framing; {
+		chunk, ok := section(rest, 0, framing+uint64(binary.BigEndian.Uint32(rest)))
+		if !ok {
+			break
+		}
+		name, body := string(chunk[4:8]), chunk[8:len(chunk)-4]
+		rest = rest[len(chunk):]
+		switch name {
+		case "IHDR":
+			if len(body) < 8 {
+				return p, errDamaged
+			}
+			p.Pixels = max(p.Pixels, uint64(binary.BigEndian.Uint32(body))*uint64(binary.BigEndian.Uint32(body[4:])))
+			p.Data = append(p.Data, chunk...)
+		case "PLTE", "IDAT", "tRNS", "gAMA", "cHRM", "sRGB", "cICP", "sBIT", "CgBI", "acTL", "fcTL", "fdAT":
+			p.Data = append(p.Data, chunk...)
+		case "eXIf":
+			if block := orientationOnly(body); block != nil {
+				p.Data = appendPNGChunk(p.Data, name, block)
+			}
+		case "IEND":
+			p.Data = appendPNGChunk(p.Data, name, nil)
+			return p, nil
+		}
+	}
+	return p, errDamaged
+}
+
+func appendPNGChunk(dst []byte, name string, body []byte) []byte {
+	dst = binary.BigEndian.AppendUint32(dst, uint32(len(body)))
+	start := len(dst)
+	dst = append(append(dst, name...), body...)
+	return binary.BigEndian.AppendUint32(dst, crc32.ChecksumIEEE(dst[start:]))
+}
+
+func cleanWebP(data []byte) (Photo, error) {
+	const (
+		head = 12
+		// The extended header's flags.
+		hasEXIF       = 0x08
+		alphaOrMotion = 0x12
+	)
+	p := Photo{Type: "image/webp", Data: append(make([]byte, 0, len(data)), data[:head]...)}
+	file, ok := section(data, 0, 8+uint64(binary.LittleEndian.Uint32(data[4:])))
+	if !ok || len(file) < head {
+		return p, errDamaged
+	}
+	flagsAt := 0
+	for rest := file[head:]; len(rest) >= 8; {
+		body, ok := section(rest, 8, uint64(binary.LittleEndian.Uint32(rest[4:])))
+		if !ok {
+			return p, errDamaged
+		}
+		name := string(rest[:4])
+		rest = rest[min(8+len(body)+len(body)%2, len(rest)):]
+		switch name {
+		case "VP8X":
+			if len(body) != 10 || flagsAt != 0 {
+				return p, errDamaged
+			}
+			flagsAt = len(p.Data) + 8
+			p.Data = appendRIFFChunk(p.Data, name, body)
+			p.Data[flagsAt] &= alphaOrMotion
+		case "VP8 ", "VP8L", "ALPH", "ANIM", "ANMF":
+			p.Data = appendRIFFChunk(p.Data, name, body)
+		case "EXIF":
+			if block := orientationOnly(body); block != nil && flagsAt != 0 {
+				p.Data = appendRIFFChunk(p.Data, name, block)
+				p.Data[flagsAt] |= hasEXIF
+			}
+		}
+	}
+	binary.LittleEndian.PutUint32(p.Data[4:], uint32(len(p.Data)-8))
+	return p, nil
+}
+
+func appendRIFFChunk(dst []byte, name string, body []byte) []byte {
+	dst = binary.LittleEndian.AppendUint32(append(dst, name...), uint32(len(body)))
+	dst = append(dst, body...)
+	if len(body)%2 == 1 {
+		dst = append(dst, 0)
+	}
+	return dst
+}
+
+func cleanGIF(data []byte) (Photo, error) {
+	const (
+		screenSize, imageSize     = 13, 10
+		extension, image, trailer = 0x21, 0x2c, 0x3b
+		graphicControl            = 0xf9
+	)
+	p := Photo{Type: "image/gif"}
+	if len(data) < screenSize || len(data) < screenSize+paletteSize(data[10]) {
+		return p, errDamaged
+	}
+	p.Pixels = uint64(binary.LittleEndian.Uint16(data[6:])) * uint64(binary.LittleEndian.Uint16(data[8:]))
+	at := screenSize + paletteSize(data[10])
+	p.Data = append(make([]byte, 0, len(data)), data[:at]...)
+	for at < len(data) {
+		start, keep := at, true
+		switch {
+		case data[at] == trailer:
+			p.Data = append(p.Data, trailer)
+			return p, nil
+		case data[at] == extension && at+1 < len(data):
+			keep = data[at+1] == graphicControl
+			at += 2
+		case data[at] == image && at+imageSize < len(data):
+			at += imageSize + paletteSize(data[at+imageSize-1]) + 1
+		default:
+			return p, errDamaged
+		}
+		for at < len(data) && data[at] != 0 {
+			at += 1 + int(data[at])
+		}
+		at++
+		if keep && at <= len(data) {
+			p.Data = append(p.Data, data[start:at]...)
+		}
+	}
+	return p, errDamaged
+}
+
+func paletteSize(flags byte) int {
+	if flags&0x80 == 0 {
+		return 0
+	}
+	return 3 << (1 + flags&7)
+}

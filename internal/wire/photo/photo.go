@@ -1,0 +1,106 @@
+// Package photo removes from a photo everything but its picture and its orientation: the place, the time,
+// the camera's serial number, thumbnails, attached video and whatever else a phone adds.
+//
+// It knows the formats that phones' cameras and screenshots use: JPEG (with Ultra HDR and motion photos), HEIF and AVIF,
+// PNG, WebP, GIF, and TIFF with DNG. Each is rebuilt from the parts that a decoder needs, so an unknown part never stays.
+// Pixels are neither decoded nor changed. Cleaning a clean photo changes nothing.
+package photo
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"unicode/utf8"
+)
+
+// A Photo is a cleaned image file.
+type Photo struct {
+	// Type is the media type, such as image/jpeg.
+	Type string
+	Data []byte
+	// Pixels is the size that a compressed picture claims, or 0 if the format hides it.
+	Pixels uint64
+}
+
+// ErrNotPhoto means that the bytes are text, or in no format that a camera writes.
+var ErrNotPhoto = errors.New("it is not a photo")
+
+var (
+	errDamaged = errors.New("it is damaged or cut short")
+	errVideo   = errors.New("a video or recording cannot be sent, since its metadata cannot be removed")
+	errJXL     = errors.New("a JPEG XL file cannot be sent, since its metadata cannot be removed: convert it to JPEG")
+)
+
+// IsText reports whether data is UTF-8 with no NUL. No photo is, while some text starts like a photo: "BMI", "GIF89a".
+func IsText(data []byte) bool { return utf8.Valid(data) && bytes.IndexByte(data, 0) < 0 }
+
+// Clean returns a photo without its metadata. It does not change data. Its errors quote nothing of the file.
+func Clean(data []byte) (Photo, error) {
+	var p Photo
+	var err error
+	switch {
+	case IsText(data):
+		return p, ErrNotPhoto
+	case has(data, 0, "\xff\xd8\xff"):
+		p, err = cleanJPEG(data)
+	case has(data, 0, pngSignature):
+		p, err = cleanPNG(data)
+	case has(data, 0, "RIFF") && has(data, 8, "WEBP"):
+		p, err = cleanWebP(data)
+	case has(data, 0, "GIF87a"), has(data, 0, "GIF89a"):
+		p, err = cleanGIF(data)
+	case has(data, 0, "II*\x00"), has(data, 0, "MM\x00*"):
+		p, err = cleanTIFF(data)
+	case has(data, 4, "ftyp"):
+		p, err = cleanHEIF(data)
+	case has(data, 0, "\x00\x00\x00\x0cJXL "):
+		return p, errJXL
+	case has(data, 0, "BM") && has(data, 6, "\x00\x00\x00\x00"):
+		p = Photo{Type: "image/bmp", Data: data} // a bitmap has no metadata
+	default:
+		return p, ErrNotPhoto
+	}
+	if errors.Is(err, errDamaged) {
+		return Photo{}, fmt.Errorf("the photo's metadata cannot be removed: %w", err)
+	}
+	return p, err
+}
+
+func has(data []byte, at int, mark string) bool {
+	return len(data) >= at+len(mark) && string(data[at:at+len(mark)]) == mark
+}
+
+// section returns size bytes of data from an offset, and whether data holds them.
+func section(data []byte, offset, size uint64) ([]byte, bool) {
+	if offset > uint64(len(data)) || size > uint64(len(data))-offset {
+		return nil, false
+	}
+	return data[offset : offset+size], true
+}
+
+const (
+	exifPrefix     = "Exif\x00\x00"
+	tagOrientation = 274
+)
+
+// orientationOnly returns an EXIF block that holds the orientation in exif and nothing else.
+// It returns nil if the picture is upright.
+func orientationOnly(exif []byte) []byte {
+	file, first, ok := openTIFF(bytes.TrimPrefix(exif, []byte(exifPrefix)))
+	if !ok {
+		return nil
+	}
+	entries, _ := file.directory(first)
+	for _, e := range entries {
+		if e.tag != tagOrientation {
+			continue
+		}
+		if turns := file.numbers(e); len(turns) == 1 && turns[0] > 1 && turns[0] <= 8 {
+			block := []byte("MM\x00*\x00\x00\x00\x08\x00\x01\x01\x12\x00\x03\x00\x00\x00\x01")
+			block = binary.BigEndian.AppendUint16(block, uint16(turns[0]))
+			return append(block, 0, 0, 0, 0, 0, 0)
+		}
+	}
+	return nil
+}
