@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"larchmere.example/blindlot/drill/control"
 	"larchmere.example/blindlot/drill/record"
 	"larchmere.example/blindlot/drill/timing"
 )
@@ -22,6 +23,7 @@ import (
 //	GET /clock         the time
 //	GET /fact/NAME     a fact, as soon as it holds
 //	GET /notes/SHARE   what this host's nodes opened of a share's questions, once the run is over
+//	GET /control       a connection to the control's forwarder
 type board struct {
 	host  *Host
 	notes *notebook
@@ -96,8 +98,9 @@ func (b *board) finish(start time.Time, found []record.Record) {
 	b.post(factFinished, true)
 }
 
-func (b *board) serve(l net.Listener) (stop func()) {
+func (b *board) serve(l net.Listener, forwarder http.Handler) (stop func()) {
 	mux := http.NewServeMux()
+	mux.Handle("GET "+control.Path, forwarder)
 	mux.HandleFunc("GET /clock", func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(time.Now()) })
 	mux.HandleFunc("GET /fact/{name}", func(w http.ResponseWriter, r *http.Request) {
 		if value, ok := b.read(r.Context(), r.PathValue("name")); ok {

@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"larchmere.example/blindlot/drill/control"
 	"larchmere.example/blindlot/drill/load"
 	"larchmere.example/blindlot/drill/record"
 	"larchmere.example/blindlot/drill/report"
@@ -40,6 +41,7 @@ type host struct {
 	binary  string
 	rig     *rig.Rig
 	board   *board
+	control *control.Forwarder
 	history *record.Writer
 	clock   clock
 }
@@ -114,8 +116,10 @@ func (h *host) play(ctx context.Context) (err error) {
 	if len(h.layout.Hosts) == 1 {
 		h.self().Addr = listener.Addr().String()
 	}
+	h.control = control.New(h.layout.addrs(), filepath.Join(h.layout.Scratch, hostPart(h.self().Name)+".control"))
+	defer h.control.Close()
 	h.board = newBoard(h.self(), h.layout.notes())
-	defer h.board.serve(listener)()
+	defer h.board.serve(listener, h.control)()
 
 	h.say("starting %s at scale %s: %d nodes, %v questions/s in %d shares",
 		h.plan.Name, h.plan.ScaleName, h.plan.Scale.Nodes, h.plan.Scale.BaseRateRPS, h.layout.shares())
@@ -151,7 +155,6 @@ func (h *host) play(ctx context.Context) (err error) {
 		return err
 	}
 	sum.Promises = record.Findings{} // what a host knows of the promises, it gives to share 0
-	sum.NearRelays = len(h.self().NearRelays) > 0
 	for _, share := range h.self().Shares {
 		theirs, err := report.Load(h.layout.summary(share))
 		if errors.Is(err, os.ErrNotExist) {
@@ -201,6 +204,8 @@ func (h *host) playTimeline(ctx context.Context) error {
 	tasks.Go(func() error {
 		var own sync.WaitGroup
 		own.Go(func() { sampleUsage(ctx, h.clock, h.plan, h.history, h.meter(ctx)) })
+		own.Go(func() { h.runControl(ctx) })
+		own.Go(func() { h.watchMachine(ctx) })
 		found := h.playEvents(ctx)
 		own.Wait()
 		if err := h.rig.Recovered(); err != nil {

@@ -28,7 +28,7 @@ import (
 )
 
 // layoutVersion is the version of the stored form of a Layout.
-const layoutVersion = 1
+const layoutVersion = 2
 
 // A Layout is what every process of a run knows beforehand.
 type Layout struct {
@@ -40,6 +40,8 @@ type Layout struct {
 	Hosts   []Host `json:"hosts"`
 	// Bounds, if shares are unequal, cut the load from 0 to 1 into each share's stretch.
 	Bounds []float64 `json:"bounds,omitempty"`
+	// Probes, if not 0, says that only so many shares, the first, run the real client.
+	Probes int `json:"probes,omitempty"`
 }
 
 // A Host is one computer's part in a run.
@@ -53,8 +55,6 @@ type Host struct {
 	// Seats are those whose nodes run on it, if there are other hosts.
 	Seats  []uint32 `json:"seats,omitempty"`
 	Shares []int    `json:"shares,omitempty"`
-	// NearRelays are the URLs of those of its own relays at which its phones start.
-	NearRelays []string `json:"near_relays,omitempty"`
 }
 
 // layoutFile is the Layout's name in a provisioned folder.
@@ -92,21 +92,19 @@ func (l *Layout) shares() (n int) {
 }
 
 func (l *Layout) share(index int) workload.Share {
-	s := workload.Share{Index: index, Count: l.shares()}
+	s := workload.Share{Index: index, Count: l.shares(), Probes: l.Probes}
 	if l.Bounds != nil {
 		s.From, s.To = l.Bounds[index], l.Bounds[index+1]
 	}
 	return s
 }
 
-// nearRelay is the relay at which a share's phones start, if they have one.
-func (l *Layout) nearRelay(share int) string {
+// addrs lists where each host serves the others.
+func (l *Layout) addrs() (addrs []string) {
 	for _, h := range l.Hosts {
-		if i := slices.Index(h.Shares, share); i >= 0 && len(h.NearRelays) > 0 {
-			return h.NearRelays[i%len(h.NearRelays)]
-		}
+		addrs = append(addrs, h.Addr)
 	}
-	return ""
+	return addrs
 }
 
 // parts names everything that leaves a summary.

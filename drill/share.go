@@ -97,7 +97,6 @@ func (s *share) playLoad(ctx context.Context) error {
 		Plan: s.plan, Share: s.layout.share(s.Index), Start: s.Clock.Start,
 		OnHost:  len(s.layout.Hosts[slices.IndexFunc(s.layout.Hosts, s.local)].Shares),
 		History: s.history, Config: s.config, Relays: s.root.Relays, Expired: s.expiredTokens(), Ahead: s.watchClocks(ctx),
-		NearRelay: s.layout.nearRelay(s.Index),
 	}
 	s.history.Add(&record.Run{
 		Start: s.Clock.Agreed, Share: record.Share{Index: s.Index, Count: opts.Share.Count},

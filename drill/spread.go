@@ -28,8 +28,6 @@ type Spread struct {
 	Load []string
 	// Speeds, if set, has a positive number for each of those hosts, which gets load in proportion.
 	Speeds []float64
-	// NearRelays makes the phones of a host that also runs relays start at those.
-	NearRelays bool
 	// Shares is the number of processes that play phones, on all those hosts together.
 	// Zero gives as many as the load needs, and at least one a host.
 	Shares int
@@ -112,15 +110,9 @@ func Plan(plan *workload.Plan, dir string, s Spread) (*Layout, error) {
 	for i, m := range t.Machines {
 		h := host(m.Host)
 		h.Machines, h.Seats = append(h.Machines, m.Name), append(h.Seats, m.Seats...)
-		if s.NearRelays && m.Role == mtls.Relay && len(h.Shares) > 0 {
-			h.NearRelays = append(h.NearRelays, m.URL())
-		}
 		if m.DataDir == "" {
 			t.Machines[i].DataDir = filepath.Join(s.Data, run, "data", m.Name)
 		}
-	}
-	if s.NearRelays && !slices.ContainsFunc(l.Hosts, func(h Host) bool { return h.NearRelays != nil }) {
-		return nil, errors.New("no relay is near: list hosts that play phones among the relays' too")
 	}
 	t.DailyQuota, t.Controller.FirstKeysAge = max(t.DailyQuota, cluster.DevelopmentQuota), config.Duration(firstKeysAge)
 

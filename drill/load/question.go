@@ -101,7 +101,7 @@ func (a *asking) run() {
 	_, service := a.spec.Times(g.Plan.Nodes.Slowest(), g.Plan.Scale.InferenceCPUMs.Duration())
 	a.deadline = q.At + service + g.Plan.Clients.Links[q.Link].Time(len(body), q.AnswerBytes) + g.Plan.Clients.DeadlineSlackS.Duration()
 	if q.Habit == workload.Stalls {
-		a.deadline += q.Stall
+		a.deadline += q.Lapse
 	}
 	ctx, a.cancel = context.WithDeadline(ctx, g.at(a.deadline))
 	defer a.cancel()
@@ -184,7 +184,7 @@ func (a *asking) read(ctx context.Context, stream io.Reader, v *engine.Verifier,
 			return record.Failed, err
 		case stall && float64(got) >= a.plan.Point*float64(a.plan.AnswerBytes):
 			stall = false
-			_ = timing.Sleep(ctx, now.Add(a.plan.Stall))
+			_ = timing.Sleep(ctx, now.Add(a.plan.Lapse))
 		}
 	}
 }

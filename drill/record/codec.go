@@ -11,7 +11,7 @@ import (
 var types = []func() Record{
 	fresh[Run], fresh[Accepted], fresh[Question], fresh[Opened], fresh[Released], fresh[Release],
 	fresh[Acknowledged], fresh[Entry], fresh[LogHead], fresh[Leak], fresh[Event], fresh[Refetch],
-	fresh[Issued], fresh[Usage], fresh[Trouble], fresh[Breach],
+	fresh[Issued], fresh[Usage], fresh[Trouble], fresh[Breach], fresh[Control], fresh[Host],
 }
 
 func fresh[T any, P interface {
@@ -155,8 +155,8 @@ func (r *Question) code(c *codec) {
 	choice(c, &r.Result, Hung)
 	number(c, &r.State)
 	number(c, &r.Habit)
-	number(c, &r.Kind, &r.Link, &r.Restarts)
-	c.flags(&r.Targeted, &r.Prepared, &r.NewConnection)
+	number(c, &r.Kind, &r.Link, &r.Turn, &r.Restarts, &r.Resumes)
+	c.flags(&r.Targeted, &r.Prepared, &r.NewConnection, &r.Light, &r.Interrupted)
 	number(c, &r.At, &r.Late, &r.End, &r.AddedFirst)
 	text(c, &r.Error)
 	number(c, &r.Seat)
@@ -164,7 +164,7 @@ func (r *Question) code(c *codec) {
 	list(c, &r.Draws, func(d *Draw) {
 		number(c, &d.Seat)
 		number(c, &d.LiveSeats)
-		c.flags(&d.Paid, &d.Remembered, &d.Prepared)
+		c.flags(&d.Paid, &d.Remembered, &d.Prepared, &d.Ahead)
 	})
 	list(c, &r.Attempts, func(a *Attempt) {
 		number(c, &a.At)
@@ -181,7 +181,7 @@ func (r *Question) code(c *codec) {
 func (r *Opened) code(c *codec) {
 	number(c, &r.Question)
 	number(c, &r.At, &r.Service, &r.InferenceCPU, &r.DrillCPU)
-	number(c, &r.Seat)
+	number(c, &r.Seat, &r.Process)
 	text(c, &r.Release, &r.Request)
 	c.digest(&r.Token)
 }
@@ -239,3 +239,15 @@ func (r *Usage) code(c *codec) {
 func (r *Breach) code(c *codec) { text(c, (*string)(&r.Promise), &r.What) }
 
 func (r *Trouble) code(c *codec) { text(c, &r.What) }
+
+func (r *Control) code(c *codec) {
+	number(c, &r.At, &r.Wait)
+	number(c, &r.Trips)
+	c.flags(&r.Failed)
+}
+
+func (r *Host) code(c *codec) {
+	text(c, &r.Name)
+	number(c, &r.Span, &r.Total, &r.Idle, &r.Stolen)
+	number(c, &r.Packets)
+}

@@ -127,13 +127,16 @@ type Question struct {
 	ID      ID
 	Device  uint64
 	Purpose Purpose
-	Of      ID // the question that a replay copies, or the first of a race
+	Of      ID  // the question that a replay copies, the first of a race, or the turn before in a chat
+	Turn    int // how many turns of its chat came before it
 
 	State      workload.State
 	Habit      workload.Habit // VanishesReading also for a phone dropped by an event
 	Kind, Link int            // indexes into the workload's lists
 
 	Targeted, Prepared, NewConnection bool
+	// Light says that a light phone asked it, whose waits are not measured.
+	Light bool
 
 	At       time.Duration // scheduled arrival
 	Late     time.Duration // how long after At the generator asked
@@ -141,6 +144,9 @@ type Question struct {
 	Result   Result
 	Error    string // the final error's cause
 	Restarts int    // streams that broke and were asked again
+	// Interrupted says that the app had read part of an answer, and then got an error.
+	Interrupted bool
+	Resumes     int // messages that asked for an answer again, with no new token
 
 	// Seat is where the last answer to begin says it came from. It and AddedFirst hold if
 	// there are Chunks.
@@ -156,9 +162,9 @@ type Question struct {
 type Draw struct {
 	Seat      uint32
 	LiveSeats int // in the manifest that it was drawn from
-	// Paid is a redraw from the budget. Remembered is no draw: a retry starts at its earlier seat.
-	// Prepared was drawn before the question was asked.
-	Paid, Remembered, Prepared bool
+	// Paid is a redraw from the budget. Remembered is no draw: a retry or a later turn starts at its earlier seat.
+	// Prepared was drawn before the question was asked, and Ahead from a stored manifest, before the view came.
+	Paid, Remembered, Prepared, Ahead bool
 }
 
 // Attempt is one sealed sending of a question.
@@ -184,6 +190,7 @@ type Opened struct {
 	At       time.Duration
 	Seat     uint32
 	Release  string // the workload's name for what the node runs
+	Process  uint32 // tells a node from the seat's earlier ones
 	Token    [32]byte
 	// Request is all that the node was told besides the body: method, path and header lines.
 	Request string
@@ -274,6 +281,21 @@ type Usage struct {
 	Role   string
 	CPU    time.Duration // so far
 	Memory int64
+}
+
+// Control is one question's hops over bare forwarders.
+type Control struct {
+	At, Wait time.Duration
+	Trips    int // between the phones' host and a relay's
+	Failed   bool
+}
+
+// Host is what a computer did in the scored time.
+type Host struct {
+	Name string
+	// Span is how long it was watched. Total, Idle and Stolen are sums over its cores.
+	Span, Total, Idle, Stolen time.Duration
+	Packets                   int64 // received and sent, on all interfaces
 }
 
 // Trouble is something wrong with the run itself, such as a server that died unprovoked or records

@@ -50,6 +50,9 @@ func (z *summarizer) keepExample(q *record.Question) {
 	for _, a := range q.Attempts {
 		story = append(story, fmt.Sprintf("at %v ms to seat %d: %s", millis(a.At-q.At), a.Seat, cmp.Or(a.Error, "answered")))
 	}
+	if q.Resumes > 0 {
+		story = append(story, fmt.Sprint(q.Resumes, " resumes"))
+	}
 	if q.Result != record.Answered {
 		story = append(story, fmt.Sprint(q.Result, ": ", q.Error))
 	}

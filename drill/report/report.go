@@ -42,6 +42,9 @@ type Report struct {
 	AttemptErrors        map[string]int64 `json:"attempt_errors"`
 	FirstAttemptFailures int64            `json:"first_attempt_failures"`
 	RestartedStreams     int64            `json:"restarted_streams"`
+	InterruptedAnswers   int64            `json:"interrupted_answers"`
+	Resumes              int64            `json:"resumes"`
+	AskedByLightPhones   int64            `json:"asked_by_light_phones"`
 	BadRequests          map[string]int64 `json:"bad_requests"`
 	Refetches            int64            `json:"refetches"`
 	RefetchesFailed      int64            `json:"refetches_failed"`
@@ -53,6 +56,8 @@ type Report struct {
 
 	AddedFirstMs map[string]Spread `json:"added_first_ms"`
 	AddedChunkMs Spread            `json:"added_chunk_ms"`
+	ControlMs    map[string]Spread `json:"control_ms"`
+	Hosts        []Host            `json:"hosts"`
 
 	FabricCPUUsPerAnswer  map[string]Value `json:"fabric_cpu_us_per_answer"`
 	OtherCPUUsPerAnswer   map[string]Value `json:"other_cpu_us_per_answer"`
@@ -85,6 +90,14 @@ func (h *histogram) spread() Spread {
 	return Spread{h.count(), h.ms(0.5), h.ms(0.9), h.ms(0.99), h.ms(0.999)}
 }
 
+// A Host is how hard one computer worked in the scored time.
+type Host struct {
+	Name          string `json:"name"`
+	BusyPercent   Value  `json:"busy_percent"`
+	StolenPercent Value  `json:"stolen_percent"` // the time for which its hypervisor ran something else
+	PacketsPerS   Value  `json:"packets_per_s"`
+}
+
 // An Event is one of the workload's events, as it happened.
 type Event struct {
 	What   string  `json:"what"`
@@ -105,6 +118,8 @@ func (s *Summary) Report() (*Report, error) {
 		Version: Version, Workload: plan.Name, Scale: s.Scale, Nodes: plan.Scale.Nodes, RateRPS: plan.Scale.BaseRateRPS, Start: s.Start,
 		Answered: answered, Results: s.Results, Errors: s.Errors, AttemptErrors: s.Retries, BadRequests: s.Bad,
 		FirstAttemptFailures: s.Counts[firstFailed], RestartedStreams: s.Counts[restarted],
+		InterruptedAnswers: s.Counts[interrupted], Resumes: s.Counts[resumes], AskedByLightPhones: s.Counts[askedLightly],
+		ControlMs:    map[string]Spread{"one_trip": s.Control[0].spread(), "two_trips": s.Control[1].spread()},
 		AddedFirstMs: map[string]Spread{}, AddedChunkMs: s.Chunks.spread(),
 		BytesPerRefetch:       ratio(s.Counts[refetchBytes], s.Counts[refetches]),
 		TokensPerAnswer:       ratio(s.Counts[tokensBurnt], answered),
@@ -129,14 +144,16 @@ func (s *Summary) Report() (*Report, error) {
 		r.Rows = append(r.Rows, s.row(plan, i))
 	}
 	r.addUsage()
+	r.addHosts()
 	r.addEvents()
 	r.addPromises()
 	r.addTroubles()
 	if r.GeneratorLateP99Ms > punctual {
 		r.Notes = append(r.Notes, fmt.Sprintf("The generator was %v ms late at p99, so the latency rows measure the generator too.", r.GeneratorLateP99Ms))
 	}
-	if s.NearRelays {
-		r.Notes = append(r.Notes, "Phones started at a relay on their own host, so the waits hold no network between the two.")
+	if r.AskedByLightPhones > 0 {
+		r.Notes = append(r.Notes, fmt.Sprintf("Light phones asked %d of the %d questions. Errors count over all, and waits over the other %d, which used the real client.",
+			r.AskedByLightPhones, r.Questions, r.Questions-r.AskedByLightPhones))
 	}
 	r.Passed = len(r.Troubles) == 0 && len(r.Violations) == 0 &&
 		!slices.ContainsFunc(r.Rows, func(row Row) bool { return !row.OK && !row.BeyondBrief })
@@ -164,6 +181,19 @@ func (r *Report) addUsage() {
 		r.PeakMemoryBytes[role] = slices.MaxFunc(samples, func(a, b usage) int { return cmp.Compare(a.Memory, b.Memory) }).Memory
 	}
 	r.FabricCPUUsPerAnswer["total"] = perAnswer(total)
+}
+
+// addHosts lists the hosts, those that lost most time to their hypervisor first.
+func (r *Report) addHosts() {
+	for _, h := range r.summary.Hosts {
+		r.Hosts = append(r.Hosts, Host{
+			Name: h.Name, BusyPercent: 100 * ratio(h.Total-h.Idle-h.Stolen, h.Total), StolenPercent: 100 * ratio(h.Stolen, h.Total),
+			PacketsPerS: ratio(h.Packets, h.Span.Seconds()),
+		})
+	}
+	slices.SortFunc(r.Hosts, func(a, b Host) int {
+		return cmp.Or(cmp.Compare(b.StolenPercent, a.StolenPercent), cmp.Compare(a.Name, b.Name))
+	})
 }
 
 func (r *Report) addEvents() {

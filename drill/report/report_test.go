@@ -240,11 +240,4 @@ func TestFailedRefetchesAreCountedByCause(t *testing.T) {
 	if text := strings.Join(strings.Fields(r.Text()), " "); !strings.Contains(text, "refetches 5, of which 4 failed refetch errors busy:overloaded 3, offline 1") {
 		t.Error(r.Text())
 	}
-
-	older, path := r.summary, filepath.Join(t.TempDir(), "older.summary")
-	older.RefetchErrors = nil
-	older.Save(path)
-	if s, err := Load(path); err != nil || s.RefetchErrors["cause not recorded"] != 4 {
-		t.Errorf("a summary without causes: %v, %v", s.RefetchErrors, err)
-	}
 }

@@ -8,12 +8,13 @@ import (
 	"larchmere.example/blindlot/drill/workload"
 )
 
-// A Row is a pass row with its result. Value is that of its worst slice.
+// A Row is a pass row with its result. Value and Control are those of its worst slice.
 type Row struct {
 	workload.Row
-	Value  Value   `json:"value"`
-	OK     bool    `json:"ok"`
-	Slices []Slice `json:"slices"`
+	Value   Value       `json:"value"`
+	OK      bool        `json:"ok"`
+	Control *ControlP99 `json:"control_p99_ms,omitempty"`
+	Slices  []Slice     `json:"slices"`
 }
 
 // UnmarshalJSON reads a row of a report, which has more fields than that of a workload.
@@ -21,10 +22,11 @@ func (r *Row) UnmarshalJSON(data []byte) error {
 	type asked workload.Row
 	return json.Unmarshal(data, &struct {
 		*asked
-		Value  *Value   `json:"value"`
-		OK     *bool    `json:"ok"`
-		Slices *[]Slice `json:"slices"`
-	}{(*asked)(&r.Row), &r.Value, &r.OK, &r.Slices})
+		Value   *Value       `json:"value"`
+		OK      *bool        `json:"ok"`
+		Control **ControlP99 `json:"control_p99_ms"`
+		Slices  *[]Slice     `json:"slices"`
+	}{(*asked)(&r.Row), &r.Value, &r.OK, &r.Control, &r.Slices})
 }
 
 // A Slice is the result of a row in one of its windows.
@@ -39,10 +41,20 @@ type Slice struct {
 	FirstAttemptFailures int64 `json:"first_attempt_failures,omitempty"`
 	RestartedStreams     int64 `json:"restarted_streams,omitempty"`
 
+	// Control is the control's p99 in the same window, beside a wait.
+	Control *ControlP99 `json:"control_p99_ms,omitempty"`
+
 	// Allowed is the greatest Count that is within an exposure row's bound, and
 	// OverFleetShare is Value divided by the compromised share of the whole fleet.
 	Allowed        *int64 `json:"allowed,omitempty"`
 	OverFleetShare *Value `json:"over_fleet_share,omitempty"`
+}
+
+// ControlP99 is the p99, in milliseconds, of a question's hops over bare forwarders on the same hosts.
+// One trip is a prepared question's path, and two trips fetch a bundle first.
+type ControlP99 struct {
+	OneTrip  Value `json:"one_trip"`
+	TwoTrips Value `json:"two_trips"`
 }
 
 // mayBeEmpty lists the metrics that hold when there was nothing to measure.
@@ -57,7 +69,7 @@ func (s *Summary) row(plan *workload.Plan, index int) Row {
 			worse = slice.Value < row.Value
 		}
 		if !row.Value.Measured() || row.OK && !slice.OK || row.OK == slice.OK && worse {
-			row.Value = slice.Value
+			row.Value, row.Control = slice.Value, slice.Control
 		}
 		row.OK, row.Slices = row.OK && slice.OK, append(row.Slices, slice)
 	}
@@ -75,7 +87,7 @@ func (s *Summary) slice(plan *workload.Plan, row workload.Row, window workload.W
 		out.Value = c.Waits.ms(0.99)
 	case workload.SlotReleaseP99:
 		out.Value = c.Waits.ms(0.99) / 1000
-	case workload.ErrorShare, workload.AttemptsPerQuestion, workload.TargetAttemptExposure, workload.TargetQuestionExposure:
+	case workload.ErrorShare, workload.InterruptedShare, workload.AttemptsPerQuestion, workload.TargetAttemptExposure, workload.TargetQuestionExposure:
 		out.Value = ratio(c.Hits, c.N)
 	case workload.GoodputOverCapacity:
 		out.Value = ratio(c.Hits, float64(min(window[1], plan.DurationS)-window[0])*plan.Capacity())
@@ -87,6 +99,9 @@ func (s *Summary) slice(plan *workload.Plan, row workload.Row, window workload.W
 		out.Value = s.overrun(window)
 	}
 
+	if c.Control[0].count() > 0 {
+		out.Control = &ControlP99{OneTrip: c.Control[0].ms(0.99), TwoTrips: c.Control[1].ms(0.99)}
+	}
 	if row.IsExposure() {
 		const redrawBudget = 4
 		var allowed int64
@@ -97,7 +112,8 @@ func (s *Summary) slice(plan *workload.Plan, row workload.Row, window workload.W
 		out.Allowed, out.OverFleetShare, out.OK = &allowed, &overFleet, c.Hits <= allowed
 		return out
 	}
-	tooHigh := row.Max != nil && out.Value > Value(*row.Max) && (row.Metric != workload.ErrorShare || c.Hits > 1)
+	forgiven := (row.Metric == workload.ErrorShare || row.Metric == workload.InterruptedShare) && c.Hits <= 1
+	tooHigh := row.Max != nil && out.Value > Value(*row.Max) && !forgiven
 	tooLow := row.Min != nil && out.Value < Value(*row.Min)
 	out.OK = !tooHigh && !tooLow
 	return out

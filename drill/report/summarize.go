@@ -104,6 +104,10 @@ func (z *summarizer) add(r record.Record) {
 		for i := max(r.Second, 0); i < len(samples); i++ {
 			samples[i] = usage{r.CPU, r.Memory}
 		}
+	case *record.Control:
+		z.control(r)
+	case *record.Host:
+		z.Hosts = append(z.Hosts, *r)
 	case *record.Event:
 		z.Events = append(z.Events, *r)
 	case *record.Trouble:
@@ -127,6 +131,22 @@ func (z *summarizer) refetch(r *record.Refetch) {
 	}
 }
 
+func (z *summarizer) control(r *record.Control) {
+	if r.Trips < 1 || r.Trips > len(z.Control) || !z.scored.Contains(r.At) {
+		return
+	}
+	wait := r.Wait
+	if r.Failed {
+		wait = never
+	}
+	z.Control[r.Trips-1].add(wait)
+	for i, row := range z.plan.Pass {
+		if c := z.cell(i, r.At); c != nil && row.Metric == workload.AddedFirstP99 {
+			c.Control[r.Trips-1].add(wait)
+		}
+	}
+}
+
 // cell returns the slice of the given row in which an arrival falls, if any.
 func (z *summarizer) cell(row int, at time.Duration) *cell {
 	r, cells := &z.plan.Pass[row], z.Cells[row]
@@ -140,9 +160,11 @@ func (z *summarizer) cell(row int, at time.Duration) *cell {
 }
 
 func (z *summarizer) eachCell(q *record.Question, do func(workload.Row, *cell)) {
-	kind, link := z.plan.Kinds[q.Kind].Name, z.plan.Clients.Links[q.Link].Name
+	traits := workload.Traits{
+		State: q.State, Kind: z.plan.Kinds[q.Kind].Name, Link: z.plan.Clients.Links[q.Link].Name, Targeted: q.Targeted, Turn: q.Turn,
+	}
 	for i, row := range z.plan.Pass {
-		if c := z.cell(i, q.At); c != nil && row.Only.Matches(q.State, kind, link, q.Targeted) {
+		if c := z.cell(i, q.At); c != nil && row.Only.Matches(traits) {
 			do(row, c)
 		}
 	}
@@ -167,7 +189,11 @@ func (z *summarizer) question(q *record.Question) {
 		z.Bad[q.Purpose.String()+"/"+fate]++
 		return
 	}
-	z.Late.add(q.Late)
+	if q.Light {
+		z.Counts[askedLightly]++
+	} else {
+		z.Late.add(q.Late)
+	}
 	z.Counts[tokensBurnt] += int64(distinct(q.Attempts, func(a record.Attempt) [32]byte { return a.Token }))
 	if q.Result == record.Vanished {
 		z.vanished[q.ID] = &vanished{Question: q}
@@ -182,6 +208,8 @@ func (z *summarizer) question(q *record.Question) {
 
 	z.Counts[firstFailed] += o.firstFailed
 	z.Counts[restarted] += o.restarted
+	z.Counts[interrupted] += one(q.Interrupted)
+	z.Counts[resumes] += int64(q.Resumes)
 	sec.Failed, sec.Retried = sec.Failed+o.failed, sec.Retried+o.firstFailed
 	if o.failed > 0 {
 		z.Errors[q.Error]++
@@ -191,14 +219,19 @@ func (z *summarizer) question(q *record.Question) {
 			z.Retries[a.Error]++
 		}
 	}
+	if !q.Targeted && (o.timed || o.failed > 0) {
+		z.keepExample(q)
+	}
+	if !o.timed {
+		return
+	}
 	for _, class := range z.classes(q) {
 		z.class(class).add(o.wait)
 	}
 	if !q.Targeted {
 		sec.Waits.add(o.wait)
-		z.keepExample(q)
 	}
-	for _, d := range q.Chunks {
+	for _, d := range o.chunks {
 		z.Chunks.add(d)
 		sec.Chunks.add(d)
 	}
@@ -206,14 +239,16 @@ func (z *summarizer) question(q *record.Question) {
 
 // An outcome is how a question counts in the metrics. Its counts are 0 or 1.
 type outcome struct {
-	scored                         bool
+	scored, timed                  bool            // it counts in errors, and in waits too
+	chunks                         []time.Duration // those that count
 	wait                           time.Duration
 	failed, firstFailed, restarted int64
 }
 
 func outcomeOf(q *record.Question) outcome {
 	o := outcome{
-		scored:      q.Habit == workload.Patient,
+		scored:      q.Habit.Scored(),
+		timed:       q.Habit.Scored() && !q.Light,
 		wait:        q.AddedFirst,
 		failed:      one(q.Result != record.Answered),
 		firstFailed: one(len(q.Attempts) == 0 || q.Attempts[0].Error != ""),
@@ -221,6 +256,9 @@ func outcomeOf(q *record.Question) outcome {
 	}
 	if o.failed > 0 {
 		o.wait = never
+	}
+	if o.timed && q.Habit == workload.Patient {
+		o.chunks = q.Chunks
 	}
 	return o
 }
@@ -251,6 +289,9 @@ func (z *summarizer) classes(q *record.Question) []string {
 		return []string{"targeted"}
 	}
 	state := [...]string{"warm", "stale", "first contact"}[q.State]
+	if q.Turn > 0 {
+		state = "later turn"
+	}
 	switch {
 	case q.Prepared:
 		state += ", prepared"
@@ -287,18 +328,22 @@ func (z *summarizer) measure(metric workload.Metric, c *cell, q *record.Question
 	}
 	switch metric {
 	case workload.AddedFirstP99:
-		c.Waits.add(o.wait)
+		if o.timed {
+			c.Waits.add(o.wait)
+		}
 	case workload.AddedChunkP99:
-		for _, d := range q.Chunks {
+		for _, d := range o.chunks {
 			c.Waits.add(d)
 		}
 	case workload.ErrorShare:
 		c.N, c.Hits = c.N+1, c.Hits+o.failed
 		c.FirstFailed, c.Restarted = c.FirstFailed+o.firstFailed, c.Restarted+o.restarted
+	case workload.InterruptedShare:
+		c.N, c.Hits = c.N+1, c.Hits+one(q.Interrupted)
 	case workload.AttemptsPerQuestion:
 		c.N, c.Hits = c.N+1, c.Hits+int64(len(q.Attempts))
 	case workload.RefusalP99:
-		if o.failed > 0 {
+		if o.timed && o.failed > 0 {
 			c.Waits.add(q.End - q.At)
 		}
 	}

@@ -21,7 +21,7 @@ import (
 )
 
 // summaryVersion is the version of the stored form of a Summary.
-const summaryVersion = 1
+const summaryVersion = 2
 
 // A Summary is what one or more histories of a run add up to. Its counts leave out warm-up.
 type Summary struct {
@@ -31,8 +31,6 @@ type Summary struct {
 	Start    time.Time
 	// Parts names the histories that are in the summary, and Expected all those of the run.
 	Parts, Expected []string
-	// NearRelays says that some phones started at a relay on their own host.
-	NearRelays bool
 
 	// Promises is nil unless a checker has judged every history.
 	Promises record.Findings
@@ -40,19 +38,20 @@ type Summary struct {
 	Events   []record.Event
 	Prefixes []record.Checkpoint // of the log as any part last saw it, in order of size
 
-	Counts  counts[string]
-	Results counts[string] // of ordinary questions
-	Errors  counts[string] // why questions failed
-	Retries counts[string] // why attempts failed
-	Bad     counts[string] // "purpose/fate"
-	// RefetchErrors says why refetches failed. Summaries from before it was added have none.
-	RefetchErrors counts[string]
+	Counts        counts[string]
+	Results       counts[string] // of ordinary questions
+	Errors        counts[string] // why questions failed
+	Retries       counts[string] // why attempts failed
+	Bad           counts[string] // "purpose/fate"
+	RefetchErrors counts[string] // why refetches failed
 
 	Slowest, Failures examples // of questions that are not targets'
 
 	Waits   map[string]*histogram // by class of question
 	Chunks  histogram
 	Late    histogram
+	Control controls
+	Hosts   []record.Host
 	Cells   [][]cell // by pass row and slice
 	Seconds []second
 	Usage   map[string][]usage // by role and second
@@ -63,6 +62,9 @@ const (
 	completed    = "completed" // answers that ended between the first and the last sample of CPU time
 	firstFailed  = "first_failed"
 	restarted    = "restarted"
+	interrupted  = "interrupted"
+	resumes      = "resumes"
+	askedLightly = "asked_by_light_phones"
 	tokensBurnt  = "tokens_burnt"
 	tokensIssued = "tokens_issued"
 	refetches    = "refetches"
@@ -90,6 +92,16 @@ type cell struct {
 	FirstFailed int64   `json:",omitempty"`
 	Restarted   int64   `json:",omitempty"`
 	Waits       histogram
+	Control     controls
+}
+
+// controls holds the control's waits with one trip to a relay, and with two.
+type controls [2]histogram
+
+func (c *controls) merge(o *controls) {
+	for i := range c {
+		c[i].merge(&o[i])
+	}
 }
 
 type second struct {
@@ -112,7 +124,7 @@ func (s *Summary) Merge(o *Summary) error {
 	case slices.ContainsFunc(o.Parts, func(p string) bool { return slices.Contains(s.Parts, p) }):
 		return fmt.Errorf("%q would be counted twice", o.Parts)
 	}
-	s.Parts, s.NearRelays = append(s.Parts, o.Parts...), s.NearRelays || o.NearRelays
+	s.Parts, s.Hosts = append(s.Parts, o.Parts...), append(s.Hosts, o.Hosts...)
 	if s.Promises == nil || o.Promises == nil {
 		s.Promises = nil
 	} else {
@@ -137,6 +149,7 @@ func (s *Summary) Merge(o *Summary) error {
 	s.Failures.add(o.Failures...)
 	s.Chunks.merge(&o.Chunks)
 	s.Late.merge(&o.Late)
+	s.Control.merge(&o.Control)
 	for i, row := range o.Cells {
 		for j := range row {
 			s.Cells[i][j].merge(&row[j])
@@ -161,6 +174,7 @@ func (c *cell) merge(o *cell) {
 	c.N, c.Hits, c.Fair, c.Targets = c.N+o.N, c.Hits+o.Hits, c.Fair+o.Fair, c.Targets+o.Targets
 	c.FirstFailed, c.Restarted = c.FirstFailed+o.FirstFailed, c.Restarted+o.Restarted
 	c.Waits.merge(&o.Waits)
+	c.Control.merge(&o.Control)
 }
 
 func (s *Summary) class(name string) *histogram {
@@ -224,16 +238,6 @@ func load(path string) (*Summary, error) {
 	}
 	if s.Version != summaryVersion {
 		return nil, fmt.Errorf("the summary has version %d, and this drill reads version %d", s.Version, summaryVersion)
-	}
-	for i, row := range s.Workload.Pass {
-		if row.Metric == workload.RefetchP99 && s.RefetchErrors == nil {
-			s.RefetchErrors = counts[string]{}
-			for _, c := range s.Cells[i] {
-				if c.Waits.infinite > 0 {
-					s.RefetchErrors["cause not recorded"] += c.Waits.infinite
-				}
-			}
-		}
 	}
 	return s, nil
 }

@@ -29,6 +29,13 @@ func (r *Report) Text() string {
 	for _, c := range r.Classes() {
 		fmt.Fprintf(w, "%s\t%d\t%v\t%v\t%v\t%v\n", c.Name, c.Samples, c.P50, c.P90, c.P99, c.P999)
 	}
+	if len(r.Hosts) > 0 {
+		const shown = 8
+		fmt.Fprint(w, "\nhost, most stolen first\tbusy, %\tstolen, %\tpackets/s\n")
+		for _, h := range r.Hosts[:min(len(r.Hosts), shown)] {
+			fmt.Fprintf(w, "%s\t%v\t%v\t%v\n", h.Name, h.BusyPercent, h.StolenPercent, h.PacketsPerS)
+		}
+	}
 	fmt.Fprintln(w)
 	for _, row := range r.Rows {
 		fmt.Fprintf(w, "%s\t%s\t%v\t%s\t%s\n", row.Mark(), row.Metric, row.Value, row.Bound(), row.Scope())
@@ -51,6 +58,7 @@ func (r *Report) Facts() [][2]string {
 		{"questions", fmt.Sprintf("%d: %s", r.Questions, largest(r.Results))},
 		{"errors", largest(r.Errors)},
 		{"failed attempts", largest(r.AttemptErrors)},
+		{"resumes", fmt.Sprintf("%d, and %d answers were interrupted", r.Resumes, r.InterruptedAnswers)},
 		{"refetches", fmt.Sprintf("%d, of which %d failed", r.Refetches, r.RefetchesFailed)},
 		{"refetch errors", largest(r.RefetchErrors)},
 		{"promises", promises},
@@ -80,13 +88,14 @@ type Class struct {
 	Spread
 }
 
-// Classes lists the waits by class of question, and then the delay of chunks.
+// Classes lists the waits by class of question, the delay of chunks, and the control's waits.
 func (r *Report) Classes() []Class {
 	var classes []Class
 	for _, name := range slices.Sorted(maps.Keys(r.AddedFirstMs)) {
 		classes = append(classes, Class{name, r.AddedFirstMs[name]})
 	}
-	return append(classes, Class{"each chunk", r.AddedChunkMs})
+	return append(classes, Class{"each chunk", r.AddedChunkMs},
+		Class{"control, one trip", r.ControlMs["one_trip"]}, Class{"control, two trips", r.ControlMs["two_trips"]})
 }
 
 // largest lists a map's entries from the greatest down, as far as a line or two allows.
@@ -136,13 +145,16 @@ func (r Row) Bound() string {
 	return strings.Join(bounds, ", ")
 }
 
-// Scope says which questions the row covers, and in which slices it failed.
+// Scope says which questions the row covers, in which slices it failed, and what the control took.
 func (r Row) Scope() string {
 	parts := []string{fmt.Sprintf("%v-%v s", r.WindowS[0], r.WindowS[1])}
 	if r.EachS > 0 {
 		parts[0] += fmt.Sprintf(" by %v", r.EachS)
 	}
 	parts = append(parts, r.Only.State, strings.Join(r.Only.Kinds, "+"), r.Only.Link)
+	if r.Only.Turn != "" {
+		parts = append(parts, r.Only.Turn+" turns")
+	}
 	if r.Only.Targeted != nil {
 		parts = append(parts, map[bool]string{true: "targets", false: "others than targets"}[*r.Only.Targeted])
 	}
@@ -151,6 +163,9 @@ func (r Row) Scope() string {
 	}
 	if failed := slices.IndexFunc(r.Slices, func(s Slice) bool { return !s.OK }); failed >= 0 && len(r.Slices) > 1 {
 		parts = append(parts, fmt.Sprintf("first fails at %v s", r.Slices[failed].WindowS[0]))
+	}
+	if r.Control != nil {
+		parts = append(parts, fmt.Sprintf("control %v and %v", r.Control.OneTrip, r.Control.TwoTrips))
 	}
 	return strings.Join(slices.DeleteFunc(parts, func(s string) bool { return s == "" }), ", ")
 }

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -33,7 +34,12 @@ type Share struct {
 	Index, Count int
 	// From and To bound its stretch of the load, which runs from 0 to 1. If To is 0, shares are equal.
 	From, To float64
+	// Probes, if not 0, says that only so many shares, the first, run the real client. The others play light phones.
+	Probes int
 }
+
+// Light reports whether the share plays light phones.
+func (s Share) Light() bool { return s.Probes > 0 && s.Index >= s.Probes }
 
 // Part is the share's fraction of the load.
 func (s Share) Part() float64 {
@@ -79,7 +85,12 @@ const (
 	VanishesUploading
 	VanishesReading
 	Stalls
+	PausesLink
+	ChangesNetwork
 )
+
+// Scored reports whether a question with this habit counts in waits and errors.
+func (h Habit) Scored() bool { return h == Patient || h == PausesLink || h == ChangesNetwork }
 
 // Question is everything that the seed decides about one question.
 type Question struct {
@@ -88,6 +99,7 @@ type Question struct {
 	Targeted bool
 	State    State
 	StaleAge time.Duration
+	Turn     int // how many turns of its chat came before it
 
 	Kind, Link    int // indexes into the workload's lists
 	NewConnection bool
@@ -98,17 +110,23 @@ type Question struct {
 	FirstOutput, Generation   time.Duration // before the node's time factor; their sum is the service time
 
 	Habit  Habit
-	Point  float64 // how far through the upload or the answer the habit strikes
-	Silent bool    // a vanishing phone goes silent instead of resetting
-	Stall  time.Duration
+	Point  float64       // how far through the upload or the answer the habit strikes
+	Silent bool          // its connections go silent instead of being reset
+	Lapse  time.Duration // how long it stalls, or its link pauses
 
-	// Seed drives whatever follows from this question: its bytes, replays and asking again.
+	// Seed drives whatever follows from this question: its bytes, replays, asking again and the next turn.
 	Seed uint64
 }
 
 // PeakRate is the highest rate of questions, bursts aside.
 func (p *Plan) PeakRate() float64 {
-	return p.Scale.BaseRateRPS*p.Arrivals.Profile.Peak() + p.TargetedRate()
+	return p.Scale.BaseRateRPS*p.Arrivals.Profile.Peak()*p.TurnsPerChat() + p.TargetedRate()
+}
+
+// TurnsPerChat is the mean number of questions that an arrival leads to, if each is answered.
+func (w *Workload) TurnsPerChat() float64 {
+	c := w.Clients
+	return 1 / (1 - c.NextTurnShare*(1-c.VanishDuringUpload-c.VanishBeforeAnswerEnds))
 }
 
 // TargetedRate is the rate at which all targets together ask.
@@ -198,11 +216,42 @@ func (p *Plan) Draw(r *rand.Rand, at time.Duration, device uint64) Question {
 	q := p.draw(r, choose(r, p.Kinds, func(k Kind) float64 { return k.Share }), cold)
 	q.At, q.Device = at, device
 	c := p.Clients
-	q.Habit = [...]Habit{VanishesUploading, VanishesReading, Stalls, Patient}[chooseShare(r, c.VanishDuringUpload, c.VanishBeforeAnswerEnds, c.StallReading, 1)]
+	habits := [...]Habit{VanishesUploading, VanishesReading, Stalls, PausesLink, ChangesNetwork, Patient}
+	q.Habit = habits[chooseShare(r, c.VanishDuringUpload, c.VanishBeforeAnswerEnds, c.StallReading, c.PauseLink, c.ChangeNetwork, 1)]
 	if q.Habit != Patient {
-		q.Point, q.Silent, q.Stall = r.Float64(), r.IntN(2) == 0, Seconds(c.StallS.Draw(r)).Duration()
+		lapse := c.StallS
+		if q.Habit == PausesLink {
+			lapse = c.PauseS
+		}
+		q.Point, q.Silent, q.Lapse = r.Float64(), r.IntN(2) == 0, Seconds(lapse.Draw(r)).Duration()
 	}
 	return q
+}
+
+// AskAgain draws whether the user whose question failed at the given time asks a new one, and returns that.
+func (p *Plan) AskAgain(r *rand.Rand, failed Question, at time.Duration) (Question, bool) {
+	if failed.Targeted || r.Float64() >= p.Clients.AskAgainShare {
+		return Question{}, false
+	}
+	return p.follow(r, failed, at, p.Clients.AskAgainAfterS), true
+}
+
+// NextTurn draws whether the user whose question was answered at the given time goes on with the chat, and returns that turn.
+func (p *Plan) NextTurn(r *rand.Rand, answered Question, at time.Duration) (Question, bool) {
+	if answered.Targeted || r.Float64() >= p.Clients.NextTurnShare {
+		return Question{}, false
+	}
+	next := p.follow(r, answered, at, p.Clients.NextTurnAfterS)
+	next.Turn = answered.Turn + 1
+	return next, true
+}
+
+// follow draws a question from the same device and link as one that has just ended.
+func (p *Plan) follow(r *rand.Rand, last Question, ended time.Duration, pause Dist) Question {
+	next := p.Draw(r, ended+Seconds(pause.Draw(r)).Duration(), last.Device)
+	next.State, next.StaleAge, next.Link = Warm, 0, last.Link
+	next.PrepareLead = min(next.PrepareLead, next.At-ended)
+	return next
 }
 
 func chooseShare(r *rand.Rand, shares ...float64) int {
@@ -263,6 +312,7 @@ func (p *Plan) Attack(at time.Duration) int {
 func (p *Plan) AttackOn(device uint64) int { return int(device-targetBase)/p.Scale.TargetedDevices - 1 }
 
 // TargetedQuestions yields the questions of one share's targets, in order. Each attack has fresh targets.
+// A target always runs the real client.
 func (p *Plan) TargetedQuestions(s Share) iter.Seq[Question] {
 	return func(yield func(Question) bool) {
 		r := p.Rand("targets", 0)
@@ -270,7 +320,7 @@ func (p *Plan) TargetedQuestions(s Share) iter.Seq[Question] {
 			q := p.draw(r, p.kindIndex(p.Adversary.TargetedKind), p.Adversary.TargetedCold)
 			q.At, q.Targeted = t.Duration(), true
 			q.Device = targetBase + uint64((p.Attack(q.At)+1)*p.Scale.TargetedDevices+r.IntN(p.Scale.TargetedDevices))
-			if int(q.Device-targetBase)%p.Scale.TargetedDevices%s.Count == s.Index && !yield(q) {
+			if int(q.Device-targetBase)%p.Scale.TargetedDevices%cmp.Or(s.Probes, s.Count) == s.Index && !yield(q) {
 				return
 			}
 		}

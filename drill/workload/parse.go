@@ -213,11 +213,18 @@ func (c *checker) clients(cl Clients) {
 	for _, l := range cl.Links {
 		c.that(l.RTTMs >= 0 && (l.UpKbitS == nil || *l.UpKbitS > 0) && (l.DownKbitS == nil || *l.DownKbitS > 0),
 			"clients.links.%s: rtt_ms must not be negative, and a rate must be positive or null", l.Name)
+		c.that(l.Loss >= 0 && l.Loss <= 0.5, "clients.links.%s: loss must lie between 0 and 0.5", l.Name)
 	}
 	c.share("clients.vanish_during_upload", cl.VanishDuringUpload)
 	c.share("clients.vanish_before_answer_ends", cl.VanishBeforeAnswerEnds)
 	c.share("clients.stall_reading", cl.StallReading)
-	c.share("clients: the shares that vanish or stall, together,", cl.VanishDuringUpload+cl.VanishBeforeAnswerEnds+cl.StallReading)
+	c.share("clients.pause_link", cl.PauseLink)
+	c.share("clients.change_network", cl.ChangeNetwork)
+	c.share("clients: the shares that vanish, stall, pause or change network, together,",
+		cl.VanishDuringUpload+cl.VanishBeforeAnswerEnds+cl.StallReading+cl.PauseLink+cl.ChangeNetwork)
+	c.amount("clients.pause_s", cl.PauseS, cl.PauseLink > 0)
+	c.that(cl.NextTurnShare >= 0 && cl.NextTurnShare < 1, "clients.next_turn_share must be at least 0 and under 1, or no chat would end")
+	c.amount("clients.next_turn_after_s", cl.NextTurnAfterS, cl.NextTurnShare > 0)
 	c.amount("clients.stall_s", cl.StallS, cl.StallReading > 0)
 	c.that(cl.MaxAttempts > 0 && cl.DeadlineSlackS > 0, "clients.max_attempts and deadline_slack_s must be positive")
 	c.share("clients.ask_again_share", cl.AskAgainShare)

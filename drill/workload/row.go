@@ -14,6 +14,7 @@ const (
 	AddedFirstP99          Metric = "added_first_p99_ms"
 	AddedChunkP99          Metric = "added_chunk_p99_ms"
 	ErrorShare             Metric = "error_share"
+	InterruptedShare       Metric = "interrupted_share"
 	AttemptsPerQuestion    Metric = "attempts_per_question"
 	RefusalP99             Metric = "refusal_p99_ms"
 	GoodputOverCapacity    Metric = "goodput_over_capacity"
@@ -36,6 +37,7 @@ var rowFields = map[Metric]string{
 	AddedFirstP99:          boundFields,
 	AddedChunkP99:          boundFields,
 	ErrorShare:             boundFields,
+	InterruptedShare:       boundFields,
 	AttemptsPerQuestion:    boundFields,
 	RefusalP99:             boundFields,
 	GoodputOverCapacity:    boundFields,
@@ -68,14 +70,24 @@ type Filter struct {
 	Kinds    []string `json:"kinds,omitempty"`
 	Link     string   `json:"link,omitempty"`
 	Targeted *bool    `json:"targeted,omitempty"`
+	Turn     string   `json:"turn,omitempty"` // "first" or "later"
+}
+
+// Traits are what a Filter selects a question by.
+type Traits struct {
+	State      State
+	Kind, Link string
+	Targeted   bool
+	Turn       int
 }
 
 // Matches reports whether f selects a question with these traits.
-func (f Filter) Matches(state State, kind, link string, targeted bool) bool {
-	return (f.State == "" || (f.State == "warm") == (state == Warm)) &&
-		(len(f.Kinds) == 0 || slices.Contains(f.Kinds, kind)) &&
-		(f.Link == "" || f.Link == link) &&
-		(f.Targeted == nil || *f.Targeted == targeted)
+func (f Filter) Matches(t Traits) bool {
+	return (f.State == "" || (f.State == "warm") == (t.State == Warm)) &&
+		(len(f.Kinds) == 0 || slices.Contains(f.Kinds, t.Kind)) &&
+		(f.Link == "" || f.Link == t.Link) &&
+		(f.Targeted == nil || *f.Targeted == t.Targeted) &&
+		(f.Turn == "" || (f.Turn == "later") == (t.Turn > 0))
 }
 
 // IsExposure reports whether the row is bounded by a fair share instead of max or min.
@@ -125,6 +137,7 @@ func (r Row) validate(w *Workload) error {
 	}
 	c.that(r.Metric != MemoryRatio || r.BaselineS.Length() > 0, "baseline_s must run forwards")
 	c.that(slices.Contains([]string{"", "warm", "cold"}, r.Only.State), `only.state must be "warm" or "cold"`)
+	c.that(slices.Contains([]string{"", "first", "later"}, r.Only.Turn), `only.turn must be "first" or "later"`)
 	for _, kind := range r.Only.Kinds {
 		c.that(w.kindIndex(kind) >= 0, "only.kinds names no kind %q", kind)
 	}

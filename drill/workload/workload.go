@@ -157,6 +157,11 @@ type Clients struct {
 	DeadlineSlackS         Seconds `json:"deadline_slack_s"`
 	AskAgainShare          float64 `json:"ask_again_share"`
 	AskAgainAfterS         Dist    `json:"ask_again_after_s"`
+	PauseLink              float64 `json:"pause_link,omitempty"`
+	PauseS                 Dist    `json:"pause_s"`
+	ChangeNetwork          float64 `json:"change_network,omitempty"`
+	NextTurnShare          float64 `json:"next_turn_share,omitempty"`
+	NextTurnAfterS         Dist    `json:"next_turn_after_s"`
 }
 
 // Link is a phone's path to the relays and issuers. A rate of null is unlimited.
@@ -166,6 +171,7 @@ type Link struct {
 	RTTMs     Millis   `json:"rtt_ms"`
 	UpKbitS   *float64 `json:"up_kbit_s"`
 	DownKbitS *float64 `json:"down_kbit_s"`
+	Loss      float64  `json:"loss,omitempty"` // the share of packets that are lost, each way
 }
 
 // Up is the time that n bytes take to leave the phone, latency aside.
@@ -178,7 +184,9 @@ func (l Link) Down(n int) time.Duration { return transferTime(n, l.DownKbitS) }
 func (l Link) Time(up, down int) time.Duration { return l.RTTMs.Duration() + l.Up(up) + l.Down(down) }
 
 // Ideal reports whether the link costs no time.
-func (l Link) Ideal() bool { return l.RTTMs == 0 && l.UpKbitS == nil && l.DownKbitS == nil }
+func (l Link) Ideal() bool {
+	return l.RTTMs == 0 && l.UpKbitS == nil && l.DownKbitS == nil && l.Loss == 0
+}
 
 func transferTime(n int, kbitS *float64) time.Duration {
 	if kbitS == nil {

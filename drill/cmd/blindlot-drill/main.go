@@ -173,7 +173,6 @@ func plan(_ context.Context, f *flags) error {
 	dir := f.String("dir", "", "the new `folder` to provision")
 	file := f.String("topology", "", "a topology `file`, in place of the roles' lists of hosts")
 	load := f.String("load", "", "the `hosts` that play phones, separated by commas or spaces; as HOST=SPEED, each gets load in proportion")
-	f.BoolVar(&s.NearRelays, "near-relays", false, "phones start at a relay on their own host, if it runs one")
 	lists := map[mtls.Role]*string{}
 	for _, role := range topology.Roles {
 		lists[role] = f.String(string(role), "", "the `hosts` of the "+string(role)+" machines; list one twice to give it two")

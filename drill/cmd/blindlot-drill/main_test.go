@@ -121,15 +121,14 @@ func (c command) plan(workload string) {
 	l.Close()
 	servers := strings.Join(hosts[2:], ",")
 	args := []string{
-		"plan", workload, "--scale", "small", "--dir", c.path("plan"), "--load", hosts[0] + "=3," + hosts[1] + "=1", "--near-relays",
+		"plan", workload, "--scale", "small", "--dir", c.path("plan"), "--load", hosts[0] + "=3," + hosts[1] + "=1",
 		"--data", c.dir, "--scratch", c.dir, "--port", fmt.Sprint(2000 + 100*rand.IntN(70)),
 	}
 	for _, role := range []string{"witness", "log", "ledger", "issuer", "gateway", "platform"} {
 		args = append(args, "--"+role, servers)
 	}
-	c.exits(1, append(args, "--relay", servers, "--dir", c.path("none near"))...)
 	c.exits(2, append(args, "--relay", servers, "--load", hosts[0]+"=0")...)
-	args = append(args, "--relay", strings.Join(hosts[:3], ","))
+	args = append(args, "--relay", servers)
 	c.exits(0, args...)
 }
 
@@ -180,7 +179,7 @@ func TestPhonesDieWhileKeysAreFrozen(t *testing.T) {
 		t.Error("the host did not outlive its phones")
 	}
 	out := c.exits(1, "merge", c.path("out"), "--report", c.path("r.json"))
-	for _, want := range []string{"share-0 died on " + hosts[0], "no violation in", "a relay on their own host"} {
+	for _, want := range []string{"share-0 died on " + hosts[0], "no violation in"} {
 		if !strings.Contains(out, want) || strings.Contains(out, "missing") || strings.Contains(out, "freeze_keys") {
 			t.Errorf("the report lacks %q, or has another trouble:\n%s", want, out)
 		}
