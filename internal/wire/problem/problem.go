@@ -30,6 +30,8 @@ const (
 	TokenSpent        Code = "token-spent"
 	Replayed          Code = "replayed"
 	QuotaExceeded     Code = "quota-exceeded"
+	NotHeld           Code = "not-held"
+	PartMissing       Code = "part-missing"
 	StaleKey          Code = "stale-key"
 	UnknownGatewayKey Code = "unknown-gateway-key"
 	SeatUnavailable   Code = "seat-unavailable"
@@ -72,9 +74,9 @@ func (c Code) Status() int {
 		return http.StatusUnauthorized
 	case Forbidden:
 		return http.StatusForbidden
-	case NotFound:
+	case NotFound, NotHeld:
 		return http.StatusNotFound
-	case Replayed, StaleKey, Conflict:
+	case Replayed, PartMissing, StaleKey, Conflict:
 		return http.StatusConflict
 	case QuotaExceeded:
 		return http.StatusTooManyRequests
