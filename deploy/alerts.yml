@@ -40,6 +40,14 @@ groups:
         expr: "blindlot_certificate_expiry_timestamp_seconds - time() < 14 * 86400"
         labels: {severity: ticket}
         annotations: {summary: "A certificate runs out within 14 days."}
+      - alert: ApprovalExpiring
+        expr: "(blindlot_controller_approval_expiry_timestamp_seconds > 0) - time() < 30 * 86400"
+        labels: {severity: ticket}
+        annotations: {summary: "The app team's approval runs out within 30 days."}
+      - alert: ApprovalAboutToExpire
+        expr: "blindlot_controller_leading == 1 and blindlot_controller_approval_expiry_timestamp_seconds - time() < 7 * 86400"
+        labels: {severity: page}
+        annotations: {summary: "The approval is missing, or runs out within 7 days. Without one, phones refuse every question."}
       - alert: FleetNearFloor
         expr: "blindlot_controller_live_seats < 1.05 * blindlot_controller_floor_seats or blindlot_controller_failing_seats > 0"
         for: 2m

@@ -30,7 +30,8 @@ func TestGuide(t *testing.T) {
 		s.start(m)
 	}
 	s.copyInto(s.path("operator", "secrets", "app", "approver.key"), s.path("app", "secrets", "app", "approver.key"))
-	s.blindlot("release", "publish", "--dir", s.path("operator"), "--binary", s.path("bin", "blindlot-node"))
+	said := strings.Fields(string(s.blindlot("release", "publish", "--dir", s.path("operator"), "--binary", s.path("bin", "blindlot-node"))))
+	s.approve("--add", said[len(said)-1], "--add-seats", "0-5")
 	for _, m := range s.topology.Machines {
 		s.awaitReady(m)
 	}
@@ -47,10 +48,31 @@ func TestGuide(t *testing.T) {
 		s.provision("machines")
 		s.start(m)
 		s.blindlot("seat", "add", "--dir", s.path("operator"), "6-7")
+		s.awaitReady(m)
+		s.approve("--add-seats", "6-7")
 		s.awaitLive(8)
 	})
 	s.whileAsking("add a shard", s.addShard)
 	s.whileAsking("replace a log replica", func() { s.replace("log-2", mtls.Log, mtls.Ledger, mtls.Issuer, mtls.Gateway, mtls.Relay) })
+}
+
+// approve has the app team draft and sign an approval, and the operator log it.
+func (s *site) approve(changes ...string) {
+	proposal := s.path("app", "approval.json")
+	// The relays may be a moment behind the log, and new seats a moment from being well.
+	patiently := func(args ...string) {
+		s.eventually(func() error {
+			if out, err := exec.Command(s.path("bin", "blindlot"), args...).CombinedOutput(); err != nil {
+				return fmt.Errorf("%w: %s", err, out)
+			}
+			return nil
+		})
+	}
+	patiently(append([]string{"approval", "draft", "--config", s.path("app", "device.json"), "--out", proposal}, changes...)...)
+	for _, key := range []string{"root-1.key", "root-3.key"} {
+		s.blindlot("approval", "sign", "--key", s.path("app", "secrets", "app", key), proposal)
+	}
+	patiently("approval", "publish", "--dir", s.path("operator"), proposal)
 }
 
 func (s *site) awaitLive(seats int) {

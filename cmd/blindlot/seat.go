@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 func init() {
@@ -48,16 +50,38 @@ func seatCommand(fs *flag.FlagSet, action api.SeatAction) operatorFunc {
 		case err != nil:
 			return err
 		case action == api.Out:
-			if printEffect(effect, guard.preview); !guard.preview {
+			printEffect(effect, guard.preview)
+			if !guard.preview {
 				return awaitOut(ctx, op, seats)
 			}
 		default:
 			fmt.Printf("Seats %s go live once their nodes are ready.\n", formatSeats(seats))
 			if guard.preview {
 				fmt.Println("Nothing was changed.")
+			} else if action == api.Add {
+				return enrol(ctx, op, seats)
 			}
 		}
 		return nil
+	}
+}
+
+// enrol puts new seats in the approval's roster, or says who can.
+func enrol(ctx context.Context, op *api.Operator, seats []attest.Seat) error {
+	const patience = 15 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
+	defer cancel()
+	for began := time.Now(); ; time.Sleep(250 * time.Millisecond) {
+		switch err := op.Amend(ctx, api.AddSeats(seats)); {
+		case errors.Is(err, api.ErrNoOfflineKeys):
+			fmt.Printf("Phones draw them once the app team has approved them: blindlot approval draft --add-seats %s\n", formatSeats(seats))
+			return nil
+		case !errors.Is(err, problem.Conflict):
+			return err
+		case time.Since(began) > patience:
+			fmt.Printf("They are not in the roster yet (%v). Start their platforms, and run this command again.\n", err)
+			return nil
+		}
 	}
 }
 

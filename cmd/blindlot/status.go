@@ -21,6 +21,7 @@ import (
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/manifest"
 )
 
 func init() {
@@ -29,7 +30,8 @@ func init() {
 
 // A clusterStatus is what each part says of itself.
 type clusterStatus struct {
-	Fleet     *api.Status                   `json:"fleet"` // nil if no controller answered
+	Fleet     *api.Status                   `json:"fleet"`    // nil if no controller answered
+	Approval  *manifest.Approval            `json:"approval"` // nil before the first
 	Log       []serverStatus[log.Status]    `json:"log"`
 	Witnesses []log.WitnessStatus           `json:"witnesses"`
 	Ledger    []serverStatus[ledger.Status] `json:"ledger"`
@@ -52,6 +54,10 @@ func statusCommand(fs *flag.FlagSet) operatorFunc {
 		} else {
 			table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 			printFleet(table, s.Fleet)
+			if s.Approval != nil {
+				printApproval(table, s.Approval)
+				fmt.Fprintln(table)
+			}
 			printServers(table, s)
 			if err := table.Flush(); err != nil {
 				return err
@@ -72,6 +78,9 @@ func gatherStatus(ctx context.Context, op *api.Operator) (s clusterStatus) {
 	s.Ledger = askAll[ledger.Status](ctx, &asking, op, mtls.Ledger, op.Config.Ledgers)
 	if fleet, err := op.Status(ctx); err == nil {
 		s.Fleet = &fleet
+	}
+	if approval, err := op.Approval(ctx); err == nil {
+		s.Approval = approval.InForce
 	}
 	asking.Wait()
 	for _, replica := range s.Log {

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"larchmere.example/blindlot/internal/server/mirror"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/verify/view"
 )
 
 func init() {
@@ -32,12 +34,21 @@ func init() {
 
 const rootConfigUsage = "a `file` with any version of the trust root, such as device.json"
 
-func rootInForce(ctx context.Context, configFile string) (*trustroot.Root, error) {
+// newestSnapshot returns the log's newest manifest. It refuses one that is too
+// old for phones, since what is drafted from that could undo later changes.
+func newestSnapshot(ctx context.Context, configFile string) (*view.Snapshot, error) {
 	shipped, err := trustroot.Load(configFile)
 	if err != nil {
 		return nil, err
 	}
-	return monitor.RootInForce(ctx, shipped)
+	s, err := monitor.Newest(ctx, shipped)
+	if err != nil {
+		return nil, err
+	}
+	if !s.CosignedWithin(s.Root().ManifestAge(), time.Now()) {
+		return nil, fmt.Errorf("the relays' newest checkpoint was cosigned at %s: check the log, and this machine's clock", s.Time().UTC().Format(time.RFC3339))
+	}
+	return s, nil
 }
 
 func showRoot(ctx context.Context, args []string) error {
@@ -46,9 +57,14 @@ func showRoot(ctx context.Context, args []string) error {
 	if err := parseOnlyFlags(fs, args, "config"); err != nil {
 		return err
 	}
-	root, err := rootInForce(ctx, *configFile)
+	s, err := newestSnapshot(ctx, *configFile)
 	if err != nil {
 		return err
+	}
+	// An app that ships this root accepts no approval older than today's.
+	root := *s.Root()
+	if a := s.Manifest().Approval; root.CheckApproval(a) == nil {
+		root.SetMinApprovalSerial(a.Serial)
 	}
 	out := json.NewEncoder(os.Stdout)
 	out.SetIndent("", "  ")
@@ -67,10 +83,11 @@ func draftRoot(ctx context.Context, args []string) error {
 	if err != nil {
 		return err
 	}
-	root, err := rootInForce(ctx, *configFile)
+	s, err := newestSnapshot(ctx, *configFile)
 	if err != nil {
 		return err
 	}
+	root := s.Root()
 	next.Version = root.Version + 1
 	successor, err := root.Draft(next)
 	if err != nil {
@@ -83,27 +100,32 @@ func draftRoot(ctx context.Context, args []string) error {
 	return nil
 }
 
-func signRoot(_ context.Context, args []string) error {
-	fs := newFlags("trust-root sign")
+// parseSigning returns the key and the file that a signing command names.
+func parseSigning(name string, args []string) (signer manifest.OfflineSigner, file string, err error) {
+	fs := newFlags(name)
 	keyFile := fs.String("key", "", "the offline key's `file`")
-	args, err := parseFlags(fs, args)
+	args, err = parseFlags(fs, args)
 	if err != nil {
-		return err
+		return signer, "", err
 	}
 	if *keyFile == "" || len(args) != 1 {
-		return usageError("give --key and one PROPOSAL")
+		return signer, "", usageError("give --key and one PROPOSAL")
 	}
 	seed, err := config.Secret(config.Path(*keyFile))
+	return manifest.NewOfflineSigner(seed), args[0], err
+}
+
+func signRoot(_ context.Context, args []string) error {
+	signer, file, err := parseSigning("trust-root sign", args)
 	if err != nil {
 		return err
 	}
-	p, err := trustroot.LoadProposal(args[0])
+	p, err := trustroot.LoadProposal(file)
 	if err != nil {
 		return err
 	}
-	signer := manifest.NewOfflineSigner(seed)
 	p.Successor.Sign(p.Root.Fleet, signer)
-	if err := p.Save(args[0]); err != nil {
+	if err := p.Save(file); err != nil {
 		return err
 	}
 	fmt.Printf("Key %s signed version %d for fleet %s. Signatures so far: %d.\n", signer.Key(), p.Root.Version, p.Root.Fleet, len(p.Successor.Endorsements))
@@ -128,6 +150,9 @@ func publishRoot(ctx context.Context, op *api.Operator, args []string) error {
 	defer cancel()
 	if err := mirror.AwaitFit(ready, op.Config.Logs, op.Identity, p.Root); err != nil {
 		return fmt.Errorf("nothing was logged, since phones would refuse the log under version %d: %w", p.Root.Version, err)
+	}
+	if err := op.AmendForRoot(ready, p.Root); err != nil && !errors.Is(err, api.ErrNoOfflineKeys) {
+		return err
 	}
 	logged, err := inTime(ctx, op.PublishRoot, entry)
 	if err != nil {

@@ -97,7 +97,7 @@ func runUp(ctx context.Context, args []string) error {
 	if err = awaitReady(ctx, c, home, *nodeBinary, measured); err == nil {
 		c.Refresh(ctx)
 		fmt.Printf("ready: %d nodes. Ask with: blindlot ask --config %s --state DIR TEXT\n", seats, filepath.Join(*dir, "device.json"))
-		<-ctx.Done()
+		c.KeepApproved(ctx, noteUp)
 	}
 	if ctx.Err() != nil {
 		err = nil

@@ -77,13 +77,13 @@ func best(offers []*offer) []*offer {
 	return good
 }
 
-// RootInForce asks the relays for the newest successor of a trust root.
-func RootInForce(ctx context.Context, shipped *trustroot.Root) (*trustroot.Root, error) {
+// Newest asks the relays for the log's newest manifest, with the trust root in force.
+func Newest(ctx context.Context, shipped *trustroot.Root) (*view.Snapshot, error) {
 	client := newClient(shipped)
 	defer client.CloseIdleConnections()
 	offers := askRelays(ctx, client, shipped)
 	if good := best(offers); len(good) > 0 {
-		return good[0].snapshot.Root(), nil
+		return good[0].snapshot, nil
 	}
 	var err error
 	for _, o := range offers {

@@ -36,12 +36,13 @@ func Await(ctx context.Context, check func() error) error {
 }
 
 // PublishFirst publishes a release if the log has none. The controller assigns it to every seat.
+// It also sees to it that the fleet has an approval.
 func (c *Cluster) PublishFirst(ctx context.Context, binaryFile string, nodeConfig []byte) error {
 	status, err := c.operator.Status(ctx)
 	if err != nil {
 		return errors.Join(fmt.Errorf("waiting for the log: %w", err), c.AllReady())
 	} else if len(status.Releases) > 0 {
-		return nil
+		return c.approve(ctx)
 	}
 	binary, err := os.ReadFile(binaryFile)
 	if err != nil {

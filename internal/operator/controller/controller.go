@@ -49,6 +49,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 		binaries: &binaries{dir: filepath.Join(string(cfg.DataDir), "binaries")},
 	}
 	c.registerMetrics()
+	c.registerApprovalMetrics()
 
 	var background sync.WaitGroup
 	defer background.Wait()

@@ -94,7 +94,7 @@ func (l *leader) step(ctx context.Context) error {
 
 func (l *leader) limits(s *state) plan.Limits {
 	p := l.cfg.Controller
-	return plan.Limits{Floor: s.root.MinLiveSeats, Drain: p.Drain.Or(defaultDrain), Restart: p.Restart.Or(defaultRestart)}
+	return plan.Limits{Floor: s.floor(), Drain: p.Drain.Or(defaultDrain), Restart: p.Restart.Or(defaultRestart)}
 }
 
 func (l *leader) obey(ctx context.Context, o order) error {

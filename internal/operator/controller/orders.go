@@ -46,6 +46,9 @@ func (l *leader) publish(r *http.Request, data []byte) (logged api.Logged, err e
 
 func (l *leader) rollout(r *http.Request, order api.Rollout) (struct{}, error) {
 	return struct{}{}, l.order(r.Context(), func(d *draft) error {
+		if err := d.checkApproved(order.Release); err != nil {
+			return err
+		}
 		health, starting := l.health.snapshot(len(d.fleet.Seats))
 		if starting {
 			return problem.New(problem.Unavailable, "the controller is still hearing from the fleet")
@@ -63,13 +66,13 @@ func (l *leader) revoke(r *http.Request, order api.Revocation) (api.Effect, erro
 
 func (l *leader) setSeats(r *http.Request, order api.SeatOrder) (api.Effect, error) {
 	return l.withEffect(r, order.Preview, func(d *draft) error {
-		return d.fleet.SetSeats(order, d.root.MinLiveSeats)
+		return d.fleet.SetSeats(order, d.floor())
 	})
 }
 
 func (l *leader) withEffect(r *http.Request, preview bool, apply func(*draft) error) (effect api.Effect, err error) {
 	err = l.order(r.Context(), func(d *draft) error {
-		effect = api.Effect{LiveBefore: d.fleet.Count(manifest.Live), Floor: d.root.MinLiveSeats}
+		effect = api.Effect{LiveBefore: d.fleet.Count(manifest.Live), Floor: d.floor()}
 		if err := apply(d); err != nil {
 			return err
 		}
@@ -126,6 +129,9 @@ func (l *leader) publishRoot(r *http.Request, entry []byte) (logged api.Logged, 
 		}
 		if inService := d.fleet.InService(); next.MinLiveSeats > inService {
 			return problem.New(problem.Conflict, "its floor of %d is over the %d seats in service", next.MinLiveSeats, inService)
+		}
+		if err := d.checkApprovalUnder(next); err != nil {
+			return err
 		}
 		logged.Index = d.log(entry)
 		d.root, d.manifest.Roots = next, append(d.manifest.Roots, logged.Index)

@@ -26,6 +26,8 @@ func (c *controller) routes() http.Handler {
 	route("POST", "revoke", lead(c, (*leader).revoke), mtls.Operator)
 	route("POST", "seats", lead(c, (*leader).setSeats), mtls.Operator)
 	route("POST", "rotate", lead(c, (*leader).rotateKey), mtls.Operator)
+	route("POST", "approval", lead(c, (*leader).approval), mtls.Operator)
+	route("POST", "approve", lead(c, (*leader).approve), mtls.Operator)
 	route("POST", "root", lead(c, (*leader).publishRoot), mtls.Operator)
 	route("POST", "restate", lead(c, (*leader).restate), mtls.Operator)
 	route("PUT", "binaries/{digest}", c.binaries.put, mtls.Operator)

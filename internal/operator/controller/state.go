@@ -98,6 +98,7 @@ func (d *draft) encode() (err error) {
 			return err
 		}
 	}
+	d.markWithdrawal()
 	d.encoded.manifest, err = d.manifest.Marshal()
 	return err
 }

@@ -16,7 +16,7 @@ func (l *leader) picture() api.Status {
 	f := s.fleet
 	status := api.Status{
 		Leader: l.cfg.Name, LogSize: l.term.Size(),
-		Seats: len(f.Seats), Live: f.Count(manifest.Live), Draining: f.Count(manifest.Draining), Floor: s.root.MinLiveSeats,
+		Seats: len(f.Seats), Live: f.Count(manifest.Live), Draining: f.Count(manifest.Draining), Floor: s.floor(),
 		NotLive: map[attest.Seat]api.Absence{}, Current: f.Measurement(f.Current), Rollout: f.Progress(),
 		GatewayEpoch: s.manifest.Gateway.Epoch, TokenEpoch: s.manifest.Token.Epoch, RootVersion: s.manifest.RootVersion(),
 	}

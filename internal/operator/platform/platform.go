@@ -119,15 +119,16 @@ func RunHosted(ctx context.Context, cfg Config, env serve.Env, host Host, twin s
 }
 
 // steer tells each seat what to run. A seat keeps what it has while the release
-// that it was ordered to run is still being fetched.
+// that it was ordered to run is still being fetched, or is not approved.
 func (p *platform) steer(ctx context.Context, host Host) {
 	ordered := make([]*Image, len(p.seats))
+	approvals := newApprovals(string(p.cfg.DataDir), p.env.Log)
 	for {
 		orders := *p.orders.Load()
 		for i, s := range p.seats {
 			if m, ok := orders[s.number]; !ok {
 				ordered[i] = nil
-			} else if image := p.releases.image(ctx, m); image != nil {
+			} else if image := p.releases.image(ctx, m); image != nil && approvals.allow(p.mirror.Latest(), m, p.env.Now()) {
 				ordered[i] = image
 			}
 			s.want(host(s.number, ordered[i]))
@@ -136,6 +137,7 @@ func (p *platform) steer(ctx context.Context, host Host) {
 		case <-ctx.Done():
 			return
 		case <-p.news:
+		case <-p.mirror.Changed():
 		case <-time.After(untilRound()):
 		}
 	}

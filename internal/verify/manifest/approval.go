@@ -94,6 +94,21 @@ func (a *Approval) Signers(fleet string, keys []OfflineKey) int {
 	return n
 }
 
+// Successor returns an unsigned copy of a with the next serial and a new expiry.
+// That of a nil approval is the first, and is empty.
+func (a *Approval) Successor(expiry time.Time) *Approval {
+	next := &Approval{Serial: 1, Expiry: expiry.UTC().Truncate(time.Second)}
+	if a != nil {
+		next.Serial, next.Roster, next.Releases = a.Serial+1, a.Roster, slices.Clone(a.Releases)
+	}
+	return next
+}
+
+// Drop takes a release out of a draft.
+func (a *Approval) Drop(release attest.Measurement) {
+	a.Releases = slices.DeleteFunc(a.Releases, func(m attest.Measurement) bool { return m == release })
+}
+
 // Lists reports whether a approves a release. A nil approval approves none.
 func (a *Approval) Lists(release attest.Measurement) bool {
 	return a != nil && slices.Contains(a.Releases, release)

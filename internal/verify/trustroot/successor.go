@@ -84,12 +84,21 @@ func (r *Root) CheckSuccessor(next *Root) error {
 	return nil
 }
 
-// Changes names the keys, other than the version, in which two roots differ.
+// Changes names the keys, other than the version, in which b differs from a.
+// It leaves out a rise in the least serial of an approval, which loosens nothing.
 func Changes(a, b *Root) string {
+	if b.MinApprovalSerial() > a.MinApprovalSerial() {
+		raised := *a
+		raised.SetMinApprovalSerial(b.MinApprovalSerial())
+		a = &raised
+	}
 	var changed []string
 	for field := range reflect.TypeFor[Root]().Fields() {
-		value := func(r *Root) any { return reflect.ValueOf(*r).FieldByIndex(field.Index).Interface() }
-		if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); name != "version" && !reflect.DeepEqual(value(a), value(b)) {
+		value := func(r *Root) string {
+			data, _ := json.Marshal(reflect.ValueOf(*r).FieldByIndex(field.Index).Interface()) // A root always encodes.
+			return string(data)
+		}
+		if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); name != "version" && value(a) != value(b) {
 			changed = append(changed, name)
 		}
 	}

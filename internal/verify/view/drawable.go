@@ -58,12 +58,7 @@ func (d *Drawable) Follows(from, to attest.Measurement) bool {
 // LiveShare returns the share of the roster that can be drawn, from 0 to 1.
 func (d *Drawable) LiveShare() float64 { return float64(d.live) / float64(d.rosterSize()) }
 
-func (d *Drawable) rosterSize() int {
-	if d.manifest.Approval == nil {
-		return len(d.manifest.Seats)
-	}
-	return d.manifest.Approval.Roster.Len()
-}
+func (d *Drawable) rosterSize() int { return d.manifest.Approval.Roster.Len() }
 
 // GatewayPromised reports whether the operator has promised that, at now, the
 // manifest's gateway key is still the one to use.

@@ -1,6 +1,7 @@
 package view_test
 
 import (
+	"errors"
 	"os"
 	"testing"
 
@@ -26,14 +27,27 @@ func TestVersion1IsStillRead(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if v, err := memory.Resume(root, start); err != nil || v.LiveSeats() != 10 {
-		t.Fatal(v, err)
-	}
-	v, err := view.Verify(root, memory, read("view"), start)
-	if err != nil || v.Root().Version != 2 || v.LiveSeats() != 8 {
-		t.Fatal(v, err)
-	}
-	if _, err := v.Admit(3, read("bundle"), start); err != nil {
+	// That fleet has no approval, so nothing more is sealed to it. What was sealed then still verifies.
+	if _, err := memory.Resume(root, start); !errors.Is(err, view.Unapproved) {
 		t.Fatal(err)
+	}
+	_, err = view.Verify(root, memory, read("view"), start)
+	refusal, _ := errors.AsType[*view.Refusal](err)
+	if !errors.Is(err, view.Unapproved) || refusal.Memory.Checkpoint().Size <= memory.Checkpoint().Size {
+		t.Fatal(err)
+	}
+	v, err := view.Parse(read("view"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s, err := view.Follow(root, memory.Checkpoint(), v)
+	if err != nil || s.Root().Version != 2 || s.Manifest().Drawable() != 8 {
+		t.Fatal(s, err)
+	}
+	// Version 1 of a stored view is version 2 less its last field, the serial.
+	stored := refusal.Memory.Marshal()
+	stored = append([]byte{1}, stored[1:len(stored)-4]...)
+	if _, tree, err := view.CheckReceipt(root, stored, 3, read("bundle"), start); err != nil || tree != s.Checkpoint().Tree {
+		t.Fatal(tree, err)
 	}
 }

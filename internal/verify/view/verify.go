@@ -161,7 +161,6 @@ func (p *Pending) judge(last Memory, now time.Time) (memory Memory, r *Refusal) 
 func (p *Pending) judgeFleet(leastSerial uint32, now time.Time) *Refusal {
 	approval := p.memory.approval
 	switch {
-	case p.manifest.Approval == nil && leastSerial == 0: // a fleet that has yet to log its first approval
 	case approval == nil:
 		return refuse(Unapproved, "%v", p.root.CheckApproval(p.manifest.Approval))
 	case approval.Serial < leastSerial:

@@ -28,7 +28,7 @@ type Digest = [sha256.Size]byte
 const transferPatience = 2 * time.Minute
 
 // Publish stores a node binary on a majority of the log's replicas, then
-// approves and logs it as a release. It returns once the entry is cosigned. An
+// signs and logs it as a release. It returns once the entry is cosigned. An
 // empty commit stands for the one that the build recorded in the binary.
 func (o *Operator) Publish(ctx context.Context, binary, nodeConfig []byte, commit string) (attest.Measurement, Logged, error) {
 	release := manifest.Release{Binary: sha256.Sum256(binary), Config: nodeConfig, Commit: cmp.Or(commit, sourceCommit(binary))}
@@ -45,6 +45,9 @@ func (o *Operator) Publish(ctx context.Context, binary, nodeConfig []byte, commi
 		return attest.Measurement{}, Logged{}, err
 	}
 	logged, err := call[Logged](ctx, o.Client, "publish", entry, orderPatience)
+	if err == nil {
+		err = o.amendIfAble(ctx, AddRelease(release.Measurement()))
+	}
 	return release.Measurement(), logged, err
 }
 

@@ -1,0 +1,172 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"time"
+
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/verify/view"
+)
+
+func init() {
+	register(command{name: "approval show", usage: "--config F", summary: "Print the seats and releases that the app team has approved", run: showApproval})
+	register(command{
+		name: "approval draft", usage: "--config F --out PROPOSAL [--add M] [--drop M] [--add-seats S] [--drop-seats S] [--days N]",
+		summary: "Draft the next approval; with no change it is a renewal", run: draftApproval,
+	})
+	register(command{
+		name: "approval sign", usage: "--key K PROPOSAL",
+		summary: "Add one offline key's signature to a drafted approval; needs no network", run: signApproval,
+	})
+	registerOperator("approval publish", "[--preview] [--keep-floor]", "PROPOSAL", "Log a signed approval, which puts it in force", publishApproval)
+}
+
+func showApproval(ctx context.Context, args []string) error {
+	fs := newFlags("approval show")
+	configFile := fs.String("config", "", rootConfigUsage)
+	if err := parseOnlyFlags(fs, args, "config"); err != nil {
+		return err
+	}
+	s, err := newestSnapshot(ctx, *configFile)
+	if err != nil {
+		return err
+	}
+	a, err := s.Approval(time.Now())
+	if err != nil {
+		return err
+	}
+	printApproval(os.Stdout, a)
+	return nil
+}
+
+func printApproval(w io.Writer, a *manifest.Approval) {
+	fmt.Fprintf(w, "Approval %d, until %s\n", a.Serial, a.Expiry.UTC().Format(time.RFC3339))
+	fmt.Fprintf(w, "  roster of %d seats, so at least %d live: %s\n", a.Roster.Len(), a.Roster.Floor(), a.Roster)
+	for _, release := range a.Releases {
+		fmt.Fprintf(w, "  release %s\n", release)
+	}
+}
+
+// An approvalEdit is what the flags of "approval draft" change.
+type approvalEdit struct {
+	add, drop           []attest.Measurement
+	addSeats, dropSeats manifest.Roster
+}
+
+func (e *approvalEdit) declare(fs *flag.FlagSet) {
+	appendTo := func(list *[]attest.Measurement) func(string) error {
+		return func(text string) error {
+			m, err := attest.ParseMeasurement(text)
+			*list = append(*list, m)
+			return err
+		}
+	}
+	fs.Func("add", "list this `measurement` last, or move it there; may be repeated", appendTo(&e.add))
+	fs.Func("drop", "take this `measurement` out; may be repeated", appendTo(&e.drop))
+	fs.TextVar(&e.addSeats, "add-seats", manifest.Roster{}, "`seats` that join the roster, such as 0-1999")
+	fs.TextVar(&e.dropSeats, "drop-seats", manifest.Roster{}, "`seats` that leave the roster")
+}
+
+func (e *approvalEdit) apply(next *manifest.Approval, logged []attest.Measurement) error {
+	for _, m := range e.drop {
+		if !next.Lists(m) {
+			return fmt.Errorf("--drop: the approval in force does not list %s", m)
+		}
+		next.Drop(m)
+	}
+	for _, m := range e.add {
+		if !slices.Contains(logged, m) {
+			return fmt.Errorf("--add: release %s is not in the log, or was revoked: the operator publishes it first", m)
+		}
+		next.Drop(m)
+		next.Releases = append(next.Releases, m)
+	}
+	if strangers := e.dropSeats.Without(next.Roster); strangers.Len() > 0 {
+		return fmt.Errorf("--drop-seats: the roster does not have %s", strangers)
+	}
+	next.Roster = next.Roster.Without(e.dropSeats).With(e.addSeats)
+	return next.Validate()
+}
+
+func draftApproval(ctx context.Context, args []string) error {
+	const day, mostDays = 24 * time.Hour, 366
+	fs := newFlags("approval draft")
+	configFile := fs.String("config", "", rootConfigUsage)
+	out := fs.String("out", "", "the `file` to write")
+	days := fs.Int("days", int(manifest.ApprovalLife/day), "the `number` of days until phones refuse it")
+	var edit approvalEdit
+	edit.declare(fs)
+	if err := parseOnlyFlags(fs, args, "config", "out"); err != nil {
+		return err
+	}
+	if *days < 1 || *days > mostDays {
+		return usageError("--days must be from 1 to %d", mostDays)
+	}
+	s, err := newestSnapshot(ctx, *configFile)
+	if err != nil {
+		return err
+	}
+	// The operator writes the manifest, so nothing is carried over that the app team did not sign.
+	prev, err := s.Approval(time.Now())
+	if errors.Is(err, view.Unapproved) && s.Manifest().Approval != nil {
+		return fmt.Errorf("the log's approval is not the app team's: %w", err)
+	} else if err != nil {
+		prev = s.Manifest().Approval
+	}
+	next := prev.Successor(time.Now().Add(time.Duration(*days) * day))
+	next.Serial = max(next.Serial, s.Root().MinApprovalSerial())
+	if err := edit.apply(next, s.Manifest().Releases); err != nil {
+		return err
+	}
+	if err := config.Save(*out, s.Root().ProposeApproval(next)); err != nil {
+		return err
+	}
+	printApproval(os.Stdout, next)
+	fmt.Printf("It needs %d of the %d offline keys.\n", s.Root().RootThreshold, len(s.Root().RootKeys))
+	return nil
+}
+
+func signApproval(_ context.Context, args []string) error {
+	signer, file, err := parseSigning("approval sign", args)
+	if err != nil {
+		return err
+	}
+	var p trustroot.ProposedApproval
+	if err := config.Load(file, &p); err != nil {
+		return err
+	}
+	p.Approval.Sign(p.Fleet, signer)
+	if err := config.Save(file, p); err != nil {
+		return err
+	}
+	printApproval(os.Stdout, p.Approval)
+	fmt.Printf("Key %s signed that for fleet %s. Signatures so far: %d.\n", signer.Key(), p.Fleet, len(p.Approval.Signatures))
+	return nil
+}
+
+func publishApproval(fs *flag.FlagSet) operatorFunc {
+	guard := newGuard(fs, true)
+	return func(ctx context.Context, op *api.Operator, args []string) error {
+		var p trustroot.ProposedApproval
+		if err := config.Load(args[0], &p); err != nil {
+			return err
+		}
+		err := guard.give(ctx, func(preview bool) (api.Effect, error) {
+			return inTime(ctx, op.Approve, api.ApprovalOrder{Approval: p.Approval, Preview: preview})
+		})
+		if err == nil && !guard.preview {
+			fmt.Printf("Approval %d is in force until %s.\n", p.Approval.Serial, p.Approval.Expiry.UTC().Format(time.RFC3339))
+		}
+		return err
+	}
+}

@@ -1,0 +1,281 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+// An ApprovalOrder puts a signed approval in force.
+type ApprovalOrder struct {
+	Approval *manifest.Approval `json:"approval"`
+	Preview  bool               `json:"preview,omitempty"`
+}
+
+// ApprovalState is the approval in force, and what it takes to sign the next.
+type ApprovalState struct {
+	// InForce is nil before the first approval.
+	InForce       *manifest.Approval    `json:"in_force"`
+	RootKeys      []manifest.OfflineKey `json:"root_keys"`
+	RootThreshold int                   `json:"root_threshold"`
+	// Now is the controller's time.
+	Now time.Time `json:"now"`
+}
+
+// Approval returns the approval in force.
+func (c *Client) Approval(ctx context.Context) (ApprovalState, error) {
+	return call[ApprovalState](ctx, c, "approval", struct{}{}, readPatience)
+}
+
+// Approve logs an approval. The controller refuses one that enlarges the roster,
+// with problem.Conflict, until enough of its seats are well.
+func (c *Client) Approve(ctx context.Context, order ApprovalOrder) (Effect, error) {
+	return call[Effect](ctx, c, "approve", order, orderPatience)
+}
+
+// The rest of this file is for a development fleet, whose folder also holds the
+// app team's offline keys. There the operator's orders sign the approval that
+// they need. Anywhere else they leave it to the app team.
+
+// An Amendment changes the draft of the next approval, given the fleet's status.
+type Amendment func(next *manifest.Approval, status Status) error
+
+// ErrNoOfflineKeys says that the operator's folder cannot sign approvals, as it should be in production.
+var ErrNoOfflineKeys = errors.New("only the app team can sign the approval")
+
+// Amend signs and logs the approval that change makes of the one in force, if
+// they differ or a renewal is due. change may be nil.
+func (o *Operator) Amend(ctx context.Context, change Amendment) error {
+	return o.amend(ctx, change, nil)
+}
+
+// AmendForRoot has the approval signed by the keys that a proposed trust root needs, too.
+func (o *Operator) AmendForRoot(ctx context.Context, next *trustroot.Root) error {
+	return o.amend(ctx, nil, next)
+}
+
+func (o *Operator) amend(ctx context.Context, change Amendment, nextRoot *trustroot.Root) error {
+	held, err := o.offlineKeys()
+	if err != nil {
+		return err
+	}
+	state, err := o.Approval(ctx)
+	if errors.Is(err, problem.NotFound) {
+		return errors.Join(ErrNoOfflineKeys, errors.New("the log's leader is too old to take approvals"))
+	}
+	for err == nil {
+		refusal := o.amendOnce(ctx, state, held, change, nextRoot)
+		if !errors.Is(refusal, problem.Conflict) {
+			return refusal
+		}
+		// Another command may have taken the serial.
+		before := state.InForce
+		state, err = o.Approval(ctx)
+		if err == nil && state.InForce.Equal(before) {
+			return refusal
+		}
+	}
+	return err
+}
+
+func (o *Operator) amendOnce(ctx context.Context, state ApprovalState, held offlineKeys, change Amendment, nextRoot *trustroot.Root) error {
+	signers := held.among(state.RootKeys, state.RootThreshold)
+	if signers == nil {
+		return ErrNoOfflineKeys
+	}
+	status, err := o.Status(ctx)
+	if err != nil {
+		return err
+	}
+	next, err := draftFrom(state.InForce, status)
+	if err == nil && change != nil {
+		err = change(next, status)
+	}
+	if err != nil {
+		return err
+	}
+	signAgain := nextRoot != nil && nextRoot.CheckApproval(state.InForce) != nil
+	if signAgain {
+		signers = append(signers, held.among(nextRoot.RootKeys, nextRoot.RootThreshold)...)
+	}
+	if next.Equal(state.InForce) && !signAgain && next.Expiry.Sub(state.Now) > renewLocallyBefore {
+		return nil
+	}
+	next = next.Successor(state.Now.Add(manifest.ApprovalLife))
+	for _, signer := range signers {
+		next.Sign(o.Config.Fleet, signer)
+	}
+	_, err = o.Approve(ctx, ApprovalOrder{Approval: next})
+	return err
+}
+
+// renewLocallyBefore is early enough that no alert ever fires.
+const renewLocallyBefore = 2 * manifest.RenewApprovalBefore
+
+// draftFrom returns a copy of the approval in force, or without one an approval of the fleet as it is.
+func draftFrom(inForce *manifest.Approval, status Status) (*manifest.Approval, error) {
+	if inForce != nil {
+		next := *inForce
+		next.Releases = slices.Clone(next.Releases)
+		return &next, nil
+	}
+	first := &manifest.Approval{Roster: manifest.FirstSeats(status.Seats).Without(retiredSeats(status))}
+	for _, r := range status.Releases {
+		if r.Revoked {
+			continue
+		}
+		// A release that no seat runs is left out if there is no room for it.
+		if err := AddRelease(r.Measurement)(first, status); err != nil && r.Seats > 0 {
+			return nil, err
+		}
+	}
+	return first, nil
+}
+
+func retiredSeats(status Status) manifest.Roster {
+	var seats []attest.Seat
+	for seat, why := range status.NotLive {
+		if why == Retired {
+			seats = append(seats, seat)
+		}
+	}
+	return manifest.NewRoster(seats...)
+}
+
+func (s Status) runs(m attest.Measurement) bool {
+	return slices.ContainsFunc(s.Releases, func(r Release) bool { return r.Measurement == m && r.Seats > 0 && !r.Revoked })
+}
+
+// AddRelease lists a release last, unless it is listed. It makes room by dropping
+// the oldest release that no seat runs, but neither end of the latest rollout.
+func AddRelease(m attest.Measurement) Amendment {
+	return func(next *manifest.Approval, status Status) error {
+		if next.Lists(m) {
+			return nil
+		}
+		if len(next.Releases) >= manifest.MaxApproved {
+			oldest := slices.IndexFunc(next.Releases, func(old attest.Measurement) bool {
+				rolled := status.Rollout != nil && (old == status.Rollout.From || old == status.Rollout.Release)
+				return !status.runs(old) && !rolled
+			})
+			if oldest < 0 {
+				return fmt.Errorf("the approval has no room for release %s, since all of its %d are in use: revoke one first", m, manifest.MaxApproved)
+			}
+			next.Releases = slices.Delete(next.Releases, oldest, oldest+1)
+		}
+		next.Releases = append(next.Releases, m)
+		return nil
+	}
+}
+
+// lastInLine lists a logged release after all that seats run, so that questions follow their seats to it.
+func lastInLine(m attest.Measurement) Amendment {
+	return func(next *manifest.Approval, status Status) error {
+		if !slices.ContainsFunc(status.Releases, func(r Release) bool { return r.Measurement == m && !r.Revoked }) {
+			return nil // the controller refuses the rollout, and says why
+		}
+		if slices.ContainsFunc(next.Releases, func(other attest.Measurement) bool { return status.runs(other) && next.Later(m, other) }) {
+			next.Drop(m)
+		}
+		return AddRelease(m)(next, status)
+	}
+}
+
+// AddSeats enlarges the roster.
+func AddSeats(seats []attest.Seat) Amendment {
+	return func(next *manifest.Approval, _ Status) error {
+		next.Roster = next.Roster.With(manifest.NewRoster(seats...))
+		return nil
+	}
+}
+
+// dropWithdrawn takes out the revoked releases and the retired seats. A roster is never empty.
+func dropWithdrawn(next *manifest.Approval, status Status) error {
+	for _, r := range status.Releases {
+		if r.Revoked {
+			next.Drop(r.Measurement)
+		}
+	}
+	if left := next.Roster.Without(retiredSeats(status)); left.Len() > 0 {
+		next.Roster = left
+	}
+	return nil
+}
+
+// amendIfAble is Amend, except that it does nothing without the offline keys.
+func (o *Operator) amendIfAble(ctx context.Context, change Amendment) error {
+	err := o.Amend(ctx, change)
+	if err == nil || errors.Is(err, ErrNoOfflineKeys) {
+		return nil
+	}
+	return fmt.Errorf("signing the approval: %w", err)
+}
+
+// Rollout is Client.Rollout, after any approval that it needs.
+func (o *Operator) Rollout(ctx context.Context, r Rollout) error {
+	if err := o.amendIfAble(ctx, lastInLine(r.Release)); err != nil {
+		return err
+	}
+	return o.Client.Rollout(ctx, r)
+}
+
+// Revoke is Client.Revoke, followed by an approval without the release.
+func (o *Operator) Revoke(ctx context.Context, r Revocation) (Effect, error) {
+	effect, err := o.Client.Revoke(ctx, r)
+	if err != nil || r.Preview {
+		return effect, err
+	}
+	return effect, o.amendIfAble(ctx, dropWithdrawn)
+}
+
+// SetSeats is Client.SetSeats, followed by an approval without any seats that it retired.
+func (o *Operator) SetSeats(ctx context.Context, order SeatOrder) (Effect, error) {
+	effect, err := o.Client.SetSeats(ctx, order)
+	if err != nil || order.Preview || order.Action != Retire {
+		return effect, err
+	}
+	return effect, o.amendIfAble(ctx, dropWithdrawn)
+}
+
+type offlineKeys []manifest.OfflineSigner
+
+// offlineKeys reads those that lie beside the approver's key.
+func (o *Operator) offlineKeys() (offlineKeys, error) {
+	if o.Config.ApproverKey == "" {
+		return nil, ErrNoOfflineKeys
+	}
+	dir := filepath.Dir(string(o.Config.ApproverKey))
+	names, _ := fs.Glob(os.DirFS(dir), "root-*.key") // It fails only for a bad pattern.
+	if len(names) == 0 {
+		return nil, ErrNoOfflineKeys
+	}
+	var held offlineKeys
+	for _, name := range names {
+		seed, err := config.Secret(config.Path(filepath.Join(dir, name)))
+		if err != nil {
+			return nil, err
+		}
+		held = append(held, manifest.NewOfflineSigner(seed))
+	}
+	return held, nil
+}
+
+// among returns threshold of the keys that are trusted, or nil if there are too few.
+func (k offlineKeys) among(trusted []manifest.OfflineKey, threshold int) offlineKeys {
+	usable := slices.DeleteFunc(slices.Clone(k), func(s manifest.OfflineSigner) bool { return !slices.Contains(trusted, s.Key()) })
+	if len(usable) < threshold {
+		return nil
+	}
+	return usable[:threshold]
+}

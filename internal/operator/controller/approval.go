@@ -1,0 +1,155 @@
+package controller
+
+import (
+	"maps"
+	"net/http"
+	"time"
+
+	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/operator/controller/plan"
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+// floor returns the fewest drawable seats that phones accept.
+func (s *state) floor() int { return s.manifest.Floor(s.root.MinLiveSeats) }
+
+func (l *leader) approval(*http.Request, struct{}) (api.ApprovalState, error) {
+	s := l.state.Load()
+	return api.ApprovalState{InForce: s.manifest.Approval, RootKeys: s.root.RootKeys, RootThreshold: s.root.RootThreshold, Now: l.now()}, nil
+}
+
+// approve puts a signed approval in force. The controller's checks spare the
+// fleet an outage. Phones rely on none of them.
+func (l *leader) approve(r *http.Request, order api.ApprovalOrder) (effect api.Effect, err error) {
+	next := order.Approval
+	if next == nil {
+		return effect, problem.New(problem.Malformed, "that is not an approval")
+	}
+	if err := next.Validate(); err != nil {
+		return effect, problem.New(problem.Malformed, "%v", err)
+	}
+	err = l.order(r.Context(), func(d *draft) error {
+		prev := d.manifest.Approval
+		if err := checkSuccession(d.root, prev, next, d.now); err != nil {
+			return err
+		}
+		effect.LiveBefore = d.manifest.Drawable()
+		d.manifest.Approval = next
+		effect.LiveAfter, effect.Floor = d.manifest.Drawable(), d.floor()
+		if prev != nil && next.Roster.Without(prev.Roster).Len() > 0 {
+			well := l.wellSeats(d)
+			maps.DeleteFunc(well, func(seat attest.Seat, _ string) bool {
+				return !next.Roster.Has(seat) || !next.Lists(d.fleet.Measurement(d.fleet.Seats[seat].Release))
+			})
+			if err := checkGrowth(next.Roster.Len(), d.floor(), well); err != nil {
+				return err
+			}
+			effect.LiveAfter = len(well)
+		}
+		if order.Preview {
+			return errPreview
+		}
+		return nil
+	})
+	return effect, err
+}
+
+// checkSuccession reports why next may not replace prev. An order may be repeated, so prev may replace itself.
+func checkSuccession(root *trustroot.Root, prev, next *manifest.Approval, now time.Time) error {
+	if err := root.CheckApproval(next); err != nil {
+		return problem.New(problem.Forbidden, "%v", err)
+	}
+	switch {
+	case prev != nil && next.Serial <= prev.Serial && !next.Equal(prev):
+		return problem.New(problem.Conflict, "approval %d is in force, so the next needs a higher serial: draft it again", prev.Serial)
+	case !now.Before(next.Expiry):
+		return problem.New(problem.Conflict, "approval %d expired at %s", next.Serial, next.Expiry.Format(time.RFC3339))
+	}
+	return nil
+}
+
+// checkGrowth refuses a larger roster until its well seats, whose zones are given,
+// meet its floor. If the roster could lose its largest zone, they must meet it then too.
+func checkGrowth(roster, floor int, well map[attest.Seat]string) error {
+	inZone, largest := map[string]int{}, 0
+	for _, zone := range well {
+		inZone[zone]++
+		largest = max(largest, inZone[zone])
+	}
+	switch left := len(well) - largest; {
+	case len(well) < floor:
+		return problem.New(problem.Conflict, "only %d of the roster's %d seats are well, and its floor is %d", len(well), roster, floor)
+	case roster-largest >= floor && left < floor:
+		return problem.New(problem.Conflict, "without the largest zone, only %d of the roster's %d seats are well, and its floor is %d", left, roster, floor)
+	}
+	return nil
+}
+
+// wellSeats returns the zone of each seat that could be drawn, were it in the roster.
+func (l *leader) wellSeats(d *draft) map[attest.Seat]string {
+	health, _ := l.health.snapshot(len(d.fleet.Seats))
+	zones := map[attest.Seat]string{}
+	for i, seat := range d.fleet.Seats {
+		if seat.Hold == "" && health[i].Steady && d.fleet.Well(seat, health[i]) {
+			zones[attest.Seat(i)] = health[i].Zone
+		}
+	}
+	return zones
+}
+
+// checkApproved refuses a release that phones would not seal to.
+func (s *state) checkApproved(release attest.Measurement) error {
+	if a := s.manifest.Approval; a != nil && !a.Lists(release) && s.fleet.Usable(s.fleet.Find(release)) {
+		return problem.New(problem.Forbidden, `approval %d does not list release %s: the app team adds it with "blindlot approval draft"`, a.Serial, release)
+	}
+	return nil
+}
+
+// checkApprovalUnder refuses a trust root under which phones would refuse the approval in force.
+func (s *state) checkApprovalUnder(next *trustroot.Root) error {
+	if s.manifest.Approval == nil {
+		return nil
+	}
+	if err := next.CheckApproval(s.manifest.Approval); err != nil {
+		return problem.New(problem.Conflict, "%v: first publish an approval that the old and the new offline keys have both signed", err)
+	}
+	return nil
+}
+
+// markWithdrawal records in the manifest that it revokes a release or retires a
+// seat, if it does. Relays then stop forwarding under older views.
+func (d *draft) markWithdrawal() {
+	if d.manifest.Withdraws(d.base.manifest) || retired(d.fleet) > retired(d.base.fleet) {
+		d.manifest.LastWithdrawal = d.logSize + uint64(len(d.entries))
+	}
+}
+
+func retired(f *plan.Fleet) int {
+	n := 0
+	for _, seat := range f.Seats {
+		if seat.Hold == api.Retire {
+			n++
+		}
+	}
+	return n
+}
+
+func (c *controller) registerApprovalMetrics() {
+	gauge := func(name, help string, value func(*manifest.Approval) float64) {
+		c.env.Gauge("blindlot_controller_approval_"+name, help, func() float64 {
+			l := c.leader.Load()
+			if l == nil || l.state.Load().manifest.Approval == nil {
+				return 0
+			}
+			return value(l.state.Load().manifest.Approval)
+		})
+	}
+	gauge("serial", "The serial of the approval in force. It is 0 without one, and on a replica that does not lead.",
+		func(a *manifest.Approval) float64 { return float64(a.Serial) })
+	gauge("expiry_timestamp_seconds", "When phones stop accepting the approval in force.",
+		func(a *manifest.Approval) float64 { return float64(a.Expiry.Unix()) })
+	gauge("seats", "Seats in the approval's roster.", func(a *manifest.Approval) float64 { return float64(a.Roster.Len()) })
+}
