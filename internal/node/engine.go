@@ -3,6 +3,8 @@ package node
 import (
 	"context"
 	"net/http"
+
+	"larchmere.example/blindlot/internal/wire/launch"
 )
 
 // An Engine runs inference. The node calls Answer once for each question whose
@@ -13,6 +15,14 @@ import (
 // error after it cuts the answer short, so that the phone sees no last chunk.
 type Engine interface {
 	Answer(ctx context.Context, q *Question, a Answer) error
+}
+
+// A Watcher is an Engine that can die by itself, and so puts test questions to itself.
+type Watcher interface {
+	// Watch must run for as long as the node answers. It returns when ctx ends, or
+	// once the engine answers nothing, and the node must then exit.
+	Watch(ctx context.Context) error
+	Health() launch.EngineHealth
 }
 
 // A Question is an opened request. It is valid only until Answer returns.

@@ -60,7 +60,10 @@ func run(newEngine func(Config, launch.Boot) (Engine, error)) error {
 	economy.Gather(ctx, 6<<20)
 	n := New(config, attest.Seat(host.Boot.Seat), engine)
 	n.pacer.governor, n.pacer.alarm = economy.NewGovernor(), alarm.Until
-	ended := make(chan error, 2)
+	ended := make(chan error, 3)
+	if w, ok := engine.(Watcher); ok {
+		go func() { ended <- w.Watch(context.Background()) }()
+	}
 	go func() { ended <- host.Serve(context.Background(), n.Health) }()
 	go func() { ended <- n.Serve(ctx, host.Boot.Listen, host.Identity, host) }()
 	return <-ended

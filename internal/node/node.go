@@ -51,12 +51,18 @@ func New(config Config, seat attest.Seat, engine Engine) *Node {
 
 // Health returns what the node tells its platform.
 func (n *Node) Health() launch.Health {
-	return launch.Health{
+	health := launch.Health{
 		Ready:    n.keyring.Load().bundle != nil && !n.draining.Load(),
 		Open:     int(n.open.Load()),
 		Answered: n.answered.Load(),
 		Failed:   n.failed.Load(),
+		Slots:    n.config.Slots,
 	}
+	health.Busy, health.Queued = n.slots.load()
+	if w, ok := n.engine.(Watcher); ok {
+		health.Engine = w.Health()
+	}
+	return health
 }
 
 // state returns what the node tells gateways.

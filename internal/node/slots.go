@@ -41,6 +41,13 @@ func (s *slots) queueLimit() int {
 	return min(s.maxQueue, max(2, int(time.Duration(s.total)*maxQueueWait/s.hold)))
 }
 
+// load returns how many slots are taken, and how many questions wait.
+func (s *slots) load() (taken, queued int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.taken, len(s.queue)
+}
+
 // unlock brings full up to date.
 func (s *slots) unlock() {
 	was, limit := s.full.Load(), s.queueLimit()

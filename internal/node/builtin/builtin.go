@@ -30,12 +30,14 @@ func (e Engine) Answer(ctx context.Context, q *node.Question, a node.Answer) err
 		return a.Finish([]byte(digest))
 	case "POST /v1/chat/completions":
 		return e.chat(ctx, q.Body, a)
+	case "POST /v1/embeddings":
+		return embed(q.Body, a)
 	case "GET /v1/models":
-		return reply(a, http.StatusOK, object{"object": "list", "data": []object{model}})
+		return reply(a, object{"object": "list", "data": []object{model}})
 	case "GET /v1/models/" + Model:
-		return reply(a, http.StatusOK, model)
+		return reply(a, model)
 	}
-	return problem.New(problem.NotFound, "the built-in engine serves /v1/ask, /v1/chat/completions and /v1/models")
+	return problem.New(problem.NotFound, "the built-in engine serves /v1/ask, /v1/chat/completions, /v1/embeddings and /v1/models")
 }
 
 // digest returns h[Rounds] in hex, where h[0] = SHA-256(question) and

@@ -12,13 +12,10 @@ import (
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
-type recorder struct {
-	bytes.Buffer
-	status int
-}
+type recorder struct{ bytes.Buffer }
 
-func (r *recorder) WriteHeader(status int, _ http.Header) { r.status = status }
-func (r *recorder) Finish(p []byte) error                 { _, err := r.Write(p); return err }
+func (r *recorder) WriteHeader(int, http.Header) {}
+func (r *recorder) Finish(p []byte) error        { _, err := r.Write(p); return err }
 func (r *recorder) Pull(next func([]byte) ([]byte, bool)) error {
 	for {
 		out, last := next(nil)
@@ -45,7 +42,7 @@ func TestEveryRouteGivesTheSameDigest(t *testing.T) {
 		Choices []struct{ Message, Delta struct{ Content string } }
 	}
 	const messages = `"messages": [{"role": "user", "content": "old"}, {"role": "assistant", "content": null},
-		{"role": "user", "content": [{"type": "text", "text": "hel"}, {"type": "image_url", "image_url": {"url": "lo"}}]}]`
+		{"role": "user", "content": [{"type": "text", "text": "hel"}, {"type": "text", "text": "lo"}]}]`
 	r, err := answer(t, "POST /v1/chat/completions", "{"+messages+"}")
 	if err != nil || json.Unmarshal(r.Bytes(), &completion) != nil || completion.Choices[0].Message.Content != hello {
 		t.Errorf("chat: %s, %v", r, err)
@@ -68,11 +65,21 @@ func TestEveryRouteGivesTheSameDigest(t *testing.T) {
 	}
 }
 
+func TestAnEmbeddingIsTheTextsDigest(t *testing.T) {
+	// SHA-256("hello") starts with 0x2c and 0xf2.
+	for format, want := range map[string]string{"float": "[0.171875,0.9453125]", "base64": `"AAAwPgAAcj8="`} {
+		r, err := answer(t, "POST /v1/embeddings", `{"input":"hello","dimensions":2,"encoding_format":"`+format+`"}`)
+		if err != nil || !strings.Contains(r.String(), `"embedding":`+want) {
+			t.Errorf("%s: %s, %v", format, r, err)
+		}
+	}
+}
+
 func TestBadRequestsAreTheCallersFault(t *testing.T) {
 	for _, body := range []string{"", "{}", `{"messages": [{"role": "user", "content": 1}]}`,
 		`{"messages": [{"role": "user", "content": [1]}]}`, `{"messages": [{"role": "user", "content": [{"text": 1}]}]}`} {
-		if r, err := answer(t, "POST /v1/chat/completions", body); err != nil || r.status != http.StatusBadRequest {
-			t.Errorf("%q: status %d, %v", body, r.status, err)
+		if _, err := answer(t, "POST /v1/chat/completions", body); !errors.Is(err, problem.Rejected) {
+			t.Errorf("%q: %v", body, err)
 		}
 	}
 	if _, err := answer(t, "GET /v1/other", ""); !errors.Is(err, problem.NotFound) {
@@ -82,9 +89,12 @@ func TestBadRequestsAreTheCallersFault(t *testing.T) {
 
 func FuzzChat(f *testing.F) {
 	f.Add(`{"stream": true, "stream_options": {"include_usage": true}, "messages": [{"role": "user", "content": "hello"}]}`)
-	f.Add(`{"model": "m", "messages": [{"role": "user", "content": [{"text": "a"}, {"image_url": {"url": "b"}}]}]}`)
+	f.Add(`{"model": "m", "messages": [{"role": "user", "content": [{"type": "image_url", "image_url": {"url": "data:;base64,AA=="}}]}]}`)
 	f.Fuzz(func(t *testing.T, body string) {
 		r, err := answer(t, "POST /v1/chat/completions", body)
+		if errors.Is(err, problem.Rejected) {
+			return
+		}
 		if err != nil || (!json.Valid(r.Bytes()) && strings.Count(r.String(), "\ndata: [DONE]\n") != 1) {
 			t.Fatalf("%q: %q, %v", body, r, err)
 		}

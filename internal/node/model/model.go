@@ -1,114 +1,203 @@
 // Package model is the engine that fronts a local OpenAI-compatible model
 // server, such as vLLM or llama.cpp, which the platform has measured and launched.
 //
-// The server is reached only through a Unix socket. It gets a question's body and
-// nothing else that a phone sent, and only at the paths that run inference: such
-// servers also have paths that show other users' prompts or load other weights.
+// The server is reached only through a Unix socket, and gets only requests that were rebuilt from package chat's
+// allow-list, within the measured limit of tokens. The engine always streams from it, and so sees whether an answer
+// makes progress and how it ends: one that is cut short or empty ends in a typed error. The server's own words about a failure
+// go nowhere, since they may quote a question. Test questions tell a question's fault from the server's.
 package model
 
 import (
-	"bytes"
 	"context"
-	"crypto/rand"
 	"errors"
-	"io"
+	"fmt"
 	"net"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"larchmere.example/blindlot/internal/node"
+	"larchmere.example/blindlot/internal/wire/chat"
+	"larchmere.example/blindlot/internal/wire/launch"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
-// An Engine forwards questions to a model server.
-type Engine struct{ transport *http.Transport }
-
-// errServer stands for every failure of the server, whose words might quote a question.
-var errServer = errors.New("the model server failed")
+// An Engine puts questions to a model server.
+type Engine struct {
+	server    server
+	names     []chat.Name // that the server lists
+	maxTokens int
+	tester    tester
+	tally     tally
+	// sent counts the questions that have gone to the server.
+	sent atomic.Uint64
+}
 
 // Connect waits until the server at socket lists its models, which may be
-// minutes after its launch.
-func Connect(ctx context.Context, socket string, slots int) (*Engine, error) {
-	e := &Engine{&http.Transport{
-		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-			return (&net.Dialer{}).DialContext(ctx, "unix", socket)
-		},
+// minutes after its launch, and then until it has answered a test question.
+func Connect(ctx context.Context, socket string, slots int, config *launch.Model) (*Engine, error) {
+	return connect(ctx, slots, config, func(ctx context.Context, _, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "unix", socket)
+	})
+}
+
+func connect(ctx context.Context, slots int, config *launch.Model, dial func(context.Context, string, string) (net.Conn, error)) (*Engine, error) {
+	e := &Engine{maxTokens: config.TokenLimit()}
+	e.server.stall = config.StallTime()
+	e.server.transport = &http.Transport{
+		DialContext:         dial,
 		DisableCompression:  true,
 		MaxIdleConnsPerHost: slots,
 		// Shorter than the servers' own limit, so that none closes a connection in use.
 		IdleConnTimeout: 2 * time.Second,
-	}}
-	for {
-		if resp, err := e.send(ctx, http.MethodGet, "/v1/models", nil); err == nil {
-			resp.Body.Close()
-			if resp.StatusCode == http.StatusOK {
-				return e, nil
-			}
-		}
-		select {
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case <-time.After(100 * time.Millisecond):
-		}
 	}
-}
-
-// uncached returns a copy of a request that shares no prompt cache with any other. These servers share one by
-// default, and report how much of a prompt they found there, so a phone could read another's question a token at a time.
-// llama.cpp heeds the first field and vLLM the second. Each ignores the other.
-//
-// It is a copy because the transport may still be sending after Answer returns, when the question's memory is reused.
-func uncached(body []byte) []byte {
-	fields, isObject := bytes.CutPrefix(bytes.TrimLeft(body, jsonSpace), []byte("{"))
-	if !isObject || bytes.HasPrefix(bytes.TrimLeft(fields, jsonSpace), []byte("}")) {
-		return bytes.Clone(body) // it holds no prompt
-	}
-	return slices.Concat([]byte(`{"cache_prompt":false,"cache_salt":"`+rand.Text()+`",`), fields)
-}
-
-const jsonSpace = " \t\r\n"
-
-func (e *Engine) send(ctx context.Context, method, path string, body []byte) (*http.Response, error) {
-	req, err := http.NewRequestWithContext(ctx, method, "http://localhost"+path, bytes.NewReader(uncached(body)))
-	if err != nil {
+	var err error
+	if e.names, err = e.server.awaitModels(ctx); err != nil {
 		return nil, err
 	}
-	req.Header.Set("Content-Type", "application/json")
-	return e.transport.RoundTrip(req)
+	if err := e.tester.start(ctx, &e.server, e.name("")); err != nil {
+		return nil, fmt.Errorf("the model server lists its models, but %w", err)
+	}
+	return e, nil
+}
+
+// name returns the server's name for the model that an app asked for. The release decides which model answers, so any name will do.
+func (e *Engine) name(asked chat.Name) chat.Name {
+	if len(e.names) == 0 || slices.Contains(e.names, asked) {
+		return asked
+	}
+	return e.names[0]
+}
+
+// Watch implements node.Watcher.
+func (e *Engine) Watch(ctx context.Context) error { return e.tester.watch(ctx) }
+
+// Health implements node.Watcher.
+func (e *Engine) Health() launch.EngineHealth {
+	health := e.tally.published()
+	health.FailedTests = e.tester.failures.Load()
+	return health
 }
 
 // Answer implements node.Engine. When the phone goes, the connection closes,
 // which is how these servers are told to stop work.
 func (e *Engine) Answer(ctx context.Context, q *node.Question, a node.Answer) error {
+	var j *job
+	var err error
 	switch q.Method + " " + q.Path {
 	case "POST /v1/ask":
-		return e.ask(ctx, q.Body, a)
-	case "POST /v1/chat/completions", "POST /v1/completions", "POST /v1/embeddings", "GET /v1/models":
+		j, err = e.askJob(q.Body, a)
+	case "POST " + chat.Path:
+		j, err = e.chatJob(q.Body, a)
+	case "POST " + chat.EmbeddingsPath:
+		j, err = e.embeddingsJob(q.Body, a)
 	default:
-		return problem.New(problem.NotFound, "this node serves /v1/ask, /v1/chat/completions, /v1/completions, /v1/embeddings and /v1/models")
+		return problem.New(problem.NotFound, "this node serves /v1/ask, %s and %s", chat.Path, chat.EmbeddingsPath)
 	}
-	if err := checkRequest(q.Body); err != nil {
+	if err != nil {
+		err = problem.New(problem.Rejected, "%v", err)
+		e.tally.add(err, &job{})
 		return err
 	}
-	resp, err := e.send(ctx, q.Method, q.Path, q.Body)
-	if err != nil {
-		return failure(ctx)
-	}
-	defer resp.Body.Close()
-	if resp.StatusCode >= http.StatusInternalServerError {
-		return errServer
-	}
-	a.WriteHeader(resp.StatusCode, http.Header{"Content-Type": {resp.Header.Get("Content-Type")}})
-	if _, err := io.Copy(a, resp.Body); err != nil {
-		return failure(ctx)
-	}
-	return nil
-}
-
-func failure(ctx context.Context) error {
+	err = e.run(ctx, j)
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	return errServer
+	e.tally.add(err, j)
+	return err
+}
+
+// A job is one question on its way through the server.
+type job struct {
+	// try puts the question to the server once, and passes on what comes. It may be called again while firstToken is zero.
+	try func(context.Context) error
+	// intricate says that the server must decode media or compile a grammar, which is where servers crash.
+	intricate bool
+	// constrained says that a grammar picks the answer's tokens, which is where servers hang.
+	constrained bool
+
+	began time.Time
+	// firstToken is how long the server took to show any work on the answer, or zero before that.
+	firstToken time.Duration
+	// cutShort says that the answer met its limit of tokens, which a chat passes on with no error.
+	cutShort bool
+}
+
+// deathNotice is how long the platform takes to end a node whose server was killed from outside.
+// A node that lives longer has a server that crashed by itself.
+const deathNotice = 250 * time.Millisecond
+
+var (
+	errFailed  = problem.New(problem.EngineFailed, "the model server failed")
+	errCannot  = problem.New(problem.Rejected, "the model cannot answer this question, though it answers others: check its photos, schemas and tools")
+	errHung    = problem.New(problem.Rejected, "the model server stopped on this question, perhaps for its schemas or tools")
+	errCrashed = problem.New(problem.Rejected, "the model server crashed on this question, which must not be sent again")
+)
+
+// run runs a job, and decides whose fault a failure is. Servers say 500 to many a bad question, and a phone would take
+// a failure to another node. So a question that fails twice, while a test between the two is answered, is rejected.
+func (e *Engine) run(ctx context.Context, j *job) error {
+	j.began = time.Now()
+	for again := false; ; again = true {
+		number := e.sent.Add(1)
+		err := j.try(ctx)
+		fault, ok := errors.AsType[serverFault](err)
+		if !ok || ctx.Err() != nil {
+			return err
+		}
+		newest := e.sent.Load() == number
+		if j.firstToken > 0 || fault == faultStalled || fault == faultUnreachable {
+			e.tester.request()
+			if fault == faultStalled && j.constrained {
+				return errHung
+			}
+			return problem.New(problem.EngineFailed, "%v", fault)
+		}
+		if fault == faultBrokeOff && e.crashed(ctx) {
+			// Of the questions that the server had not begun to answer, these are the likely causes.
+			if j.intricate || newest {
+				return errCrashed
+			}
+			return errFailed
+		}
+		if e.tester.await(ctx) != nil {
+			return errFailed
+		}
+		if again {
+			return errCannot
+		}
+	}
+}
+
+// crashed reports whether a server that dropped a connection has ended by itself.
+func (e *Engine) crashed(ctx context.Context) bool {
+	time.Sleep(deathNotice)
+	_, err := e.server.models(ctx)
+	return errors.Is(err, faultUnreachable)
+}
+
+func (j *job) progressed() {
+	if j.firstToken == 0 {
+		j.firstToken = max(time.Since(j.began), 1)
+	}
+}
+
+func (e *Engine) embeddingsJob(body []byte, a node.Answer) (*job, error) {
+	r, err := chat.ParseEmbeddings(body)
+	if err != nil {
+		return nil, err
+	}
+	r.Model = e.name(r.Model)
+	j := new(job)
+	j.try = func(ctx context.Context) error {
+		vectors, err := e.server.embed(ctx, r)
+		if err != nil {
+			return err
+		}
+		j.progressed()
+		a.WriteHeader(http.StatusOK, http.Header{"Content-Type": {chat.JSONType}})
+		return a.Finish(vectors)
+	}
+	return j, nil
 }

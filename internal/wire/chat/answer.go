@@ -2,6 +2,7 @@ package chat
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"strings"
 
@@ -27,6 +28,8 @@ type Completion struct {
 	Choices List[Choice]   `json:"choices"`
 	Usage   *Usage         `json:"usage,omitzero"`
 	Error   jsontext.Value `json:"error,omitzero"`
+	// PromptProgress is how llama.cpp shows that it is reading a long question.
+	PromptProgress jsontext.Value `json:"prompt_progress,omitzero"`
 }
 
 // Failed reports whether the event says that the answer has failed.
@@ -37,6 +40,9 @@ type Usage struct {
 	PromptTokens     int `json:"prompt_tokens"`
 	CompletionTokens int `json:"completion_tokens"`
 	TotalTokens      int `json:"total_tokens"`
+	PromptDetails    struct {
+		CachedTokens int `json:"cached_tokens"`
+	} `json:"prompt_tokens_details,omitzero"`
 }
 
 // A Choice has a Message in a whole answer, and a Delta in an event.
@@ -82,6 +88,14 @@ func (o Output) Text() string {
 		return ""
 	}
 	return *o.Content
+}
+
+// Thought returns the model's reasoning, under either name.
+func (o Output) Thought() string { return cmp.Or(o.ReasoningContent, o.Reasoning) }
+
+// Answers reports whether the output holds something for the user or the app. White space and reasoning do not count.
+func (o Output) Answers() bool {
+	return strings.TrimSpace(o.Text()) != "" || o.Refusal != "" || len(o.ToolCalls) > 0 || o.FunctionCall != nil
 }
 
 // An OutputCall is a tool call, or the next piece of the one at Index.

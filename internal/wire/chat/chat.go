@@ -178,7 +178,7 @@ func FromAsk(question []byte) (*Request, error) {
 		} else if err != nil {
 			return nil, err
 		}
-		content.Parts = List[Part]{{Type: ImagePart, ImageURL: &Image{URL: DataURL{p}}}}
+		content.Parts = List[Part]{{Type: ImagePart, ImageURL: &Image{URL: DataURL{Photo: p}}}}
 	}
 	r := &Request{Messages: List[Message]{{Role: User, Content: &content}}}
 	return r, r.Clean()

@@ -136,7 +136,10 @@ func (i *Image) UnmarshalJSONFrom(in *jsontext.Decoder) error {
 }
 
 // A DataURL is a photo that travels in the request. Reading one removes its metadata.
-type DataURL struct{ photo.Photo }
+type DataURL struct {
+	photo.Photo
+	unknown bool // the bytes are in no format that package photo knows
+}
 
 const errRemote = Fault("it links to a remote file, and fetching that would leak the question: send the bytes in base64, a photo's as a data: URL")
 
@@ -155,7 +158,8 @@ func (u *DataURL) UnmarshalText(url []byte) error {
 	}
 	var err error
 	u.Photo, err = photo.Clean(data)
-	if errors.Is(err, photo.ErrNotPhoto) {
+	u.unknown = errors.Is(err, photo.ErrNotPhoto)
+	if u.unknown {
 		// No camera wrote this. It is for the node to say whether its engine can use it.
 		claimed, _, _ := bytes.Cut(head, []byte(";"))
 		u.Photo = photo.Photo{Type: "application/octet-stream", Data: data}
@@ -318,4 +322,19 @@ func (r *Request) Size() int {
 		}
 	}
 	return size
+}
+
+// Media reports whether the request holds photos or recordings. It fails if an image is in no known format,
+// since a model server would hand such bytes to every decoder that it has.
+func (r *Request) Media() (bool, error) {
+	found := false
+	for i, m := range r.Messages {
+		for _, p := range m.parts() {
+			if p.Type == ImagePart && p.ImageURL.URL.unknown {
+				return false, fmt.Errorf("messages[%d]: an image must be JPEG, HEIF, AVIF, PNG, WebP, GIF, TIFF or BMP", i)
+			}
+			found = found || p.Type != TextPart
+		}
+	}
+	return found, nil
 }

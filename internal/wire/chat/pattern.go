@@ -7,7 +7,7 @@ import (
 
 const (
 	maxPattern = 2 << 10
-	maxNesting = 16
+	maxNesting = 32
 )
 
 // A Pattern is a regular expression that an answer must match.
@@ -26,22 +26,24 @@ func checkPattern(pattern string) error {
 	if len(pattern) > maxPattern {
 		return Fault("a pattern is too long")
 	}
+	return checkExpression(pattern)
+}
+
+func checkExpression(pattern string) error {
 	parsed, err := syntax.Parse(codePoint.ReplaceAllString(pattern, `\x{$1}`), syntax.Perl)
 	if err != nil {
 		return Fault("a pattern is not a regular expression, or looks ahead or back, which model servers cannot do")
 	}
-	if _, err := matchesEmpty(parsed, 0); err != nil {
-		return err
-	}
-	return nil
+	_, err = matchesEmpty(parsed, 0)
+	return err
 }
 
 const errEmptyRepeat = Fault("a pattern or grammar repeats something that may be empty, such as ^* or (a*)*")
 
 // matchesEmpty reports whether an expression matches the empty string. It fails if such a one is repeated.
 func matchesEmpty(re *syntax.Regexp, depth int) (bool, error) {
-	if depth > 2*maxNesting {
-		return false, Fault("a pattern is nested too deeply")
+	if depth > maxNesting {
+		return false, Fault("a pattern or grammar is nested too deeply")
 	}
 	empties := 0
 	for _, sub := range re.Sub {
@@ -64,20 +66,9 @@ func matchesEmpty(re *syntax.Regexp, depth int) (bool, error) {
 		if empties > 0 {
 			return false, errEmptyRepeat
 		}
-		return re.Op != syntax.OpPlus && re.Min == 0, nil
+		// llama.cpp reads a+? as an optional a+.
+		return re.Op != syntax.OpPlus && re.Min == 0 || re.Flags&syntax.NonGreedy != 0, nil
 	default:
 		return empties == len(re.Sub), nil
 	}
-}
-
-// A Grammar is in GBNF.
-type Grammar string
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (g *Grammar) UnmarshalText(text []byte) error {
-	if len(text) > 16<<10 {
-		return Fault("it is over 16 KiB long")
-	}
-	*g = Grammar(text)
-	return nil
 }

@@ -1,10 +1,12 @@
 package chat
 
 import (
+	"bytes"
+	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 
-	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 )
 
@@ -13,9 +15,7 @@ import (
 const (
 	maxSchemas     = 256 << 10 // bytes in one request
 	maxSchemaDepth = 64        // of JSON values, and of references followed
-	// maxAlternatives bounds the shapes that one value may take, once references and unions are expanded.
-	maxAlternatives = 1024
-	maxProperties   = 512
+	maxProperties  = 512
 )
 
 // A Schema is a JSON Schema, in the app's own order.
@@ -50,41 +50,91 @@ func (s Schema) check() error {
 	if len(s) == 0 {
 		return nil
 	}
-	c := schemaCheck{alternatives: map[string]int{}, visited: map[string]bool{}}
-	if json.Unmarshal(s, &c.root) != nil {
-		return Fault("the schema holds a number that is out of range")
-	}
-	if err := c.values(c.root, 0); err != nil {
+	c := schemaCheck{visited: map[string]bool{}, firstKeys: map[uintptr]string{}}
+	root, err := c.read(jsontext.NewDecoder(bytes.NewBuffer(s)))
+	if err != nil {
 		return err
 	}
-	return c.schema(c.root, 0)
+	c.root, _ = root.(object)
+	// llama.cpp follows a "$ref" wherever it stands, even inside an example.
+	if slices.ContainsFunc(c.refs, func(ref string) bool { return c.resolve(ref) == nil }) {
+		return Fault(`a "$ref" must point to an object in the same schema, such as #/$defs/name`)
+	}
+	if err := c.schema(c.root, 0); err != nil {
+		return err
+	}
+	_, err = c.ways(c.root, 0, map[level]int{})
+	return err
 }
 
 type schemaCheck struct {
-	root object
-	// alternatives holds the result of count for each reference, or 0 while it is being counted.
-	alternatives map[string]int
-	visited      map[string]bool
+	root      object
+	refs      []string
+	firstKeys map[uintptr]string // by identity
+	visited   map[string]bool    // references
+	steps     int
 }
 
 const errDeep = Fault("the schema is nested too deeply")
 
-// values checks depth and references everywhere, since llama.cpp follows a "$ref" even inside an example.
-func (c *schemaCheck) values(v any, depth int) error {
-	if depth > maxSchemaDepth {
-		return errDeep
-	}
-	if fields, ok := v.(object); ok {
-		if ref, ok := fields["$ref"].(string); ok && c.resolve(ref) == nil {
-			return Fault(`a "$ref" must point to an object in the same schema, such as #/$defs/name`)
-		}
-	}
-	for _, child := range children(v) {
-		if err := c.values(child, depth+1); err != nil {
-			return err
-		}
+// step bounds the work of the checks themselves.
+func (c *schemaCheck) step() error {
+	c.steps++
+	if c.steps > 1<<18 {
+		return Fault("the schema is too intricate")
 	}
 	return nil
+}
+
+// read decodes the next value, which is known to be JSON. It notes references, and the first name in each object.
+func (c *schemaCheck) read(in *jsontext.Decoder) (any, error) {
+	if in.StackDepth() > maxSchemaDepth {
+		return nil, errDeep
+	}
+	token, err := in.ReadToken()
+	if err != nil {
+		return nil, err
+	}
+	kind := token.Kind()
+	if kind == '"' {
+		return token.String(), nil
+	} else if kind != '{' && kind != '[' {
+		return literal(token.String()), nil
+	}
+	var items []any
+	for in.PeekKind() != '}' && in.PeekKind() != ']' {
+		item, err := c.read(in)
+		if err != nil {
+			return nil, err
+		}
+		items = append(items, item)
+	}
+	if _, err := in.ReadToken(); err != nil || kind == '[' {
+		return items, err
+	}
+	fields := object{}
+	for pair := range slices.Chunk(items, 2) {
+		name, _ := pair[0].(string)
+		if len(fields) == 0 {
+			c.firstKeys[identity(fields)] = name
+		}
+		fields[name] = pair[1]
+	}
+	if ref, ok := fields["$ref"].(string); ok {
+		c.refs = append(c.refs, ref)
+	}
+	return fields, nil
+}
+
+// A literal is a number, true, false or null.
+type literal string
+
+// identity tells one object from another with the same contents.
+func identity(o object) uintptr { return reflect.ValueOf(o).Pointer() }
+
+// branches reports whether a schema leaves its value to other schemas.
+func branches(s object) bool {
+	return s["$ref"] != nil || slices.ContainsFunc(unionKeywords, func(keyword string) bool { return s[keyword] != nil })
 }
 
 // children returns the items of a list or the values of an object.
@@ -133,7 +183,7 @@ func (c *schemaCheck) schema(v any, depth int) error {
 	if depth > maxSchemaDepth {
 		return errDeep
 	}
-	if _, err := c.count(s, 0); err != nil {
+	if err := c.step(); err != nil {
 		return err
 	}
 	if err := checkKeywords(s); err != nil {
@@ -177,43 +227,4 @@ func checkKeywords(s object) error {
 		return checkPattern(pattern)
 	}
 	return nil
-}
-
-// count returns how many shapes a schema allows for one value. A schema may hold itself as a property or an item,
-// as a tree does, but one that leads back to itself for the same value means nothing.
-func (c *schemaCheck) count(s object, depth int) (int, error) {
-	if depth > maxSchemaDepth {
-		return 0, errDeep
-	}
-	total := 0
-	if ref, ok := s["$ref"].(string); ok {
-		n, seen := c.alternatives[ref]
-		if seen && n == 0 {
-			return 0, Fault(`a "$ref" leads back to itself`)
-		}
-		if !seen {
-			c.alternatives[ref] = 0
-			var err error
-			n, err = c.count(c.resolve(ref), depth+1)
-			if err != nil {
-				return 0, err
-			}
-			c.alternatives[ref] = n
-		}
-		total += n
-	}
-	for _, keyword := range unionKeywords {
-		for _, member := range children(s[keyword]) {
-			fields, _ := member.(object)
-			n, err := c.count(fields, depth+1)
-			if err != nil {
-				return 0, err
-			}
-			total += n
-			if total > maxAlternatives {
-				return 0, Fault("the schema allows too many alternatives for one value")
-			}
-		}
-	}
-	return max(total, 1), nil
 }

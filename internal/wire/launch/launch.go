@@ -10,6 +10,7 @@ import (
 	"encoding/json"
 	"io"
 	"sync"
+	"time"
 
 	"larchmere.example/blindlot/internal/server/mtls"
 )
@@ -30,26 +31,6 @@ type Boot struct {
 	ModelSocket string `json:"model_socket,omitempty"`
 }
 
-// Model is the "model" section of a node's configuration: a local server that
-// speaks the OpenAI API. The configuration is measured, so its digests put the
-// server and the model files under the measurement.
-type Model struct {
-	// Server is the program that the platform runs.
-	Server File `json:"server"`
-	// Args are its arguments. {socket} stands for the Unix socket to listen on.
-	Args []string `json:"args"`
-	// Env is its whole environment, as NAME=value.
-	Env []string `json:"env,omitempty"`
-	// Files are the weights and whatever else the server reads.
-	Files []File `json:"files,omitempty"`
-}
-
-// A File is a file or folder on the platform's machine, with its digest in hex.
-type File struct {
-	Path   string `json:"path"`
-	SHA256 string `json:"sha256"`
-}
-
 // Health is a node's answer to a poll. The counts run from its start.
 type Health struct {
 	// Ready says that the node listens and has a quoted key.
@@ -60,7 +41,30 @@ type Health struct {
 	// which the engine itself failed. A phone's fault counts as neither.
 	Answered uint64 `json:"answered"`
 	Failed   uint64 `json:"failed"`
+	// Slots is how many questions the engine may work on. Busy of them are taken, and Queued questions wait for one.
+	Slots  int `json:"slots,omitzero"`
+	Busy   int `json:"busy,omitzero"`
+	Queued int `json:"queued,omitzero"`
+	// Engine is zero unless the node fronts a model.
+	Engine EngineHealth `json:"engine,omitzero"`
 }
+
+// EngineHealth counts how a model's answers have ended. The counts move for many questions
+// at once, so that none shows what became of one question.
+type EngineHealth struct {
+	Whole     uint64 `json:"whole"`
+	Truncated uint64 `json:"truncated"`
+	Empty     uint64 `json:"empty"`
+	Rejected  uint64 `json:"rejected"`
+	Failed    uint64 `json:"failed"`
+	// FirstToken counts answers by the first of FirstTokenBounds that their first token met. Its last entry counts the rest.
+	FirstToken [len(FirstTokenBounds) + 1]uint64 `json:"first_token"`
+	// FailedTests counts the node's own test questions that got no answer. It moves at once.
+	FailedTests uint64 `json:"failed_tests"`
+}
+
+// FirstTokenBounds divide the times from a question's start to the model's first token.
+var FirstTokenBounds = [...]time.Duration{250 * time.Millisecond, time.Second, 4 * time.Second, 16 * time.Second}
 
 type message struct {
 	// From the platform.

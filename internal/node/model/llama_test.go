@@ -1,0 +1,114 @@
+package model
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"image"
+	"image/jpeg"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"larchmere.example/blindlot/internal/testkit/tinymodel"
+	"larchmere.example/blindlot/internal/wire/chat"
+	"larchmere.example/blindlot/internal/wire/launch"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+// llama starts llama.cpp's server, and returns an engine in front of it.
+func llama(t *testing.T, args ...string) *Engine {
+	socket := filepath.Join(t.TempDir(), "s.sock")
+	args = append(args, "--host", socket, "--parallel", "2", "--ctx-size", "8192", "--threads", "1", "--n-predict", "64")
+	ctx, cancel := context.WithCancel(t.Context())
+	server := exec.CommandContext(ctx, tinymodel.Server(t), args...)
+	if err := server.Start(); err != nil {
+		t.Fatal(err)
+	}
+	go func() {
+		server.Wait()
+		cancel()
+	}()
+	t.Cleanup(func() { server.Process.Kill() })
+	e, err := Connect(ctx, socket, 2, &launch.Model{Args: args})
+	if err != nil {
+		t.Fatal(err)
+	}
+	go e.Watch(t.Context())
+	return e
+}
+
+func aPhoto() string {
+	var photo bytes.Buffer
+	jpeg.Encode(&photo, image.NewGray(image.Rect(0, 0, 64, 48)), nil)
+	return photo.String()
+}
+
+func withSchema(schema string) string {
+	return chatOf("q", `"response_format":{"type":"json_schema","json_schema":{"name":"a","schema":`+schema+`}}`)
+}
+
+func TestLlamaAnswersWithinTheMeasuredLimit(t *testing.T) {
+	model, projector := tinymodel.Write(t)
+	e := llama(t, "--model", model, "--mmproj", projector)
+	for _, question := range []string{"BMI is 31. Is that obese?", aPhoto()} {
+		if a, err := put(t, e, askPath, question); !errors.Is(err, problem.Truncated) || a.Len() == 0 {
+			t.Errorf("a model that never stops gave %q, %v", a, err)
+		}
+	}
+	a, err := put(t, e, chat.Path, chatOf("q", `"model":"blindlot","max_tokens":3000`))
+	whole, _ := chat.ParseCompletion(a.Bytes())
+	if err != nil || whole.Usage.CompletionTokens != 64 || finishReason(whole) != "length" || len(output(whole).Text()) < 32 {
+		t.Errorf("a chat that asks for 3,000 tokens gave %s, %v", a, err)
+	}
+
+	const ordered = `{"type":"object","required":["symptoms","reasoning","advice"],"properties":{"symptoms":{"const":1},"reasoning":{"const":2},"advice":{"const":3}}}`
+	a, err = put(t, e, chat.Path, strings.Replace(withSchema(ordered), "{", `{"stream":true,"temperature":0,`, 1))
+	text := chat.NewTranscript(chat.StreamType)
+	text.Write(a.Bytes())
+	if got := strings.Join(strings.Fields(text.Text()), ""); err != nil || !strings.Contains(got, `{"symptoms":1,"reasoning":2,"advice":3}`) {
+		t.Errorf("a schema gave %q, %v", got, err)
+	}
+}
+
+func TestNoQuestionEndsLlama(t *testing.T) {
+	model, _ := tinymodel.Write(t)
+	e := llama(t, "--model", model)
+	grammar := func(text string) string {
+		quoted, _ := json.Marshal(text)
+		return chatOf("q", `"grammar":`+string(quoted))
+	}
+	for name, q := range map[string][2]string{
+		"a photo for a model of text": {askPath, aPhoto()},
+		"more than the context":       {askPath, strings.Repeat("word ", 5000)},
+		"embeddings":                  {chat.EmbeddingsPath, `{"input":"a"}`},
+		"a typo in a pattern":         {chat.Path, withSchema(`{"type":"string","pattern":"^*.txt$"}`)},
+		"a pattern with no anchors":   {chat.Path, withSchema(`{"type":"string","pattern":"txt"}`)},
+		"a look-ahead":                {chat.Path, withSchema(`{"type":"string","pattern":"^(?!a).*$"}`)},
+		"a circular reference":        {chat.Path, withSchema(`{"$ref":"#/$defs/a","$defs":{"a":{"allOf":[{"$ref":"#/$defs/a"}]}}}`)},
+		"a deep grammar":              {chat.Path, grammar("root ::= " + strings.Repeat("(", 8000) + `"a"` + strings.Repeat(")", 8000))},
+		"four answers":                {chat.Path, chatOf("q", `"n":4`)},
+	} {
+		if _, err := put(t, e, q[0], q[1]); !errors.Is(err, problem.Rejected) || errors.Is(err, errCrashed) {
+			t.Errorf("%s: %v", name, err)
+		}
+		if _, err := put(t, e, chat.Path, grammar(`root ::= ("yes" | "no") [.!]{1,2}`)); err != nil {
+			t.Fatalf("after %s: %v", name, err)
+		}
+	}
+}
+
+func TestLlamaEmbeds(t *testing.T) {
+	model, _ := tinymodel.Write(t)
+	e := llama(t, "--model", model, "--embeddings", "--pooling", "mean")
+	a, err := put(t, e, chat.EmbeddingsPath, `{"model":"blindlot","input":["a","b"]}`)
+	var answer struct {
+		Data []struct{ Embedding []float64 }
+	}
+	if err != nil || json.Unmarshal(a.Bytes(), &answer) != nil || len(answer.Data) != 2 || fmt.Sprint(answer.Data[0]) == fmt.Sprint(answer.Data[1]) {
+		t.Errorf("got %.200s, %v", a, err)
+	}
+}

@@ -1,0 +1,201 @@
+package model
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"strings"
+
+	"larchmere.example/blindlot/internal/node"
+	"larchmere.example/blindlot/internal/wire/chat"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+var (
+	errTruncated = problem.New(problem.Truncated, "the model stopped before it had finished, at its limit of tokens or by a filter")
+	errEmpty     = problem.New(problem.EmptyAnswer, "the model finished without an answer")
+)
+
+// A reply turns a model's tokens into what the phone asked for.
+type reply interface {
+	// add takes an event that has tokens.
+	add(choice chat.Choice, e *ending) error
+	// finish is called once the server has said that the answer is over.
+	finish(e *ending) error
+}
+
+// An ending is what is known so far of an answer, apart from its tokens.
+type ending struct {
+	head     chat.Completion // with no choices
+	usage    *chat.Usage
+	reason   string
+	answered bool // some token was more than white space or reasoning
+}
+
+// cutShort reports whether something other than the model's own choice ended the answer.
+func (e *ending) cutShort() bool {
+	return e.reason != "stop" && e.reason != "tool_calls" && e.reason != "function_call"
+}
+
+// empty reports whether the model finished with nothing. A chat that was cut short says so in its finish reason instead.
+func (e *ending) empty() bool { return !e.answered && !e.cutShort() }
+
+func (e *ending) completion(object string, choices ...chat.Choice) chat.Completion {
+	c := e.head
+	c.Object, c.Choices = object, choices
+	return c
+}
+
+func (e *Engine) askJob(question []byte, a node.Answer) (*job, error) {
+	r, err := chat.FromAsk(question)
+	if err != nil {
+		return nil, err
+	}
+	return e.completionJob(r, &textReply{out: a})
+}
+
+func (e *Engine) chatJob(body []byte, a node.Answer) (*job, error) {
+	r, err := chat.Parse(body)
+	if err != nil {
+		return nil, err
+	}
+	if r.Stream {
+		return e.completionJob(r, &eventReply{out: a, withUsage: r.StreamOptions.IncludeUsage})
+	}
+	return e.completionJob(r, &wholeReply{out: a})
+}
+
+func (e *Engine) completionJob(r *chat.Request, out reply) (*job, error) {
+	media, err := r.Media()
+	if err != nil {
+		return nil, err
+	}
+	limit := e.maxTokens
+	if asked := cmp.Or(r.MaxCompletionTokens, r.MaxTokens); asked != nil && *asked > 0 {
+		limit = min(limit, *asked)
+	}
+	r.Model, r.MaxTokens, r.MaxCompletionTokens, r.MinTokens = e.name(r.Model), &limit, nil, min(r.MinTokens, limit)
+
+	j := &job{intricate: media || r.Constrained(), constrained: r.Constrained()}
+	j.try = func(ctx context.Context) error {
+		end := &ending{reason: "stop"}
+		err := e.server.complete(ctx, *r, func(event *chat.Completion) error {
+			if end.head.ID == "" {
+				end.head = chat.Completion{ID: event.ID, Created: event.Created, Model: event.Model}
+			}
+			end.usage, end.reason = cmp.Or(event.Usage, end.usage), cmp.Or(finishReason(event), end.reason)
+			if !hasTokens(event) {
+				return nil
+			}
+			j.progressed()
+			end.answered = end.answered || output(event).Answers()
+			return out.add(event.Choices[0], end)
+		})
+		if err != nil {
+			return err
+		}
+		j.cutShort = end.cutShort()
+		if end.empty() {
+			return errEmpty
+		}
+		return out.finish(end)
+	}
+	return j, nil
+}
+
+// A textReply streams the text alone, for a plain question. It has no place for a finish reason, so any but the usual one is an error.
+type textReply struct {
+	out     node.Answer
+	started bool
+	space   string // held back until a word comes, so that an empty answer has no output
+}
+
+func (r *textReply) add(choice chat.Choice, _ *ending) error {
+	text := r.space + choice.Output().Text() + choice.Output().Refusal
+	r.space = ""
+	if !r.started && strings.TrimSpace(text) == "" {
+		r.space = text
+		return nil
+	}
+	if !r.started {
+		r.started = true
+		r.out.WriteHeader(http.StatusOK, http.Header{"Content-Type": {"text/plain; charset=utf-8"}})
+	}
+	_, err := r.out.Write([]byte(text))
+	return err
+}
+
+func (r *textReply) finish(e *ending) error {
+	switch {
+	case e.reason != "stop":
+		return errTruncated
+	case !r.started:
+		return errEmpty
+	default:
+		return nil
+	}
+}
+
+// An eventReply streams a chat. Its finish reason leaves last, so that no SDK takes a failed answer for a finished one.
+type eventReply struct {
+	out       node.Answer
+	withUsage bool
+	started   bool
+	buffer    []byte
+}
+
+const chunkObject = "chat.completion.chunk"
+
+// begin returns the first event's role, and otherwise nothing.
+func (r *eventReply) begin() string {
+	if r.started {
+		return ""
+	}
+	r.started = true
+	r.out.WriteHeader(http.StatusOK, http.Header{"Content-Type": {chat.StreamType}})
+	return chat.Assistant
+}
+
+func (r *eventReply) add(choice chat.Choice, e *ending) error {
+	delta := choice.Output()
+	delta.Role = r.begin()
+	for i := range delta.ToolCalls {
+		delta.ToolCalls[i].Index = cmp.Or(delta.ToolCalls[i].Index, new(i))
+	}
+	r.buffer = chat.AppendEvent(r.buffer[:0], e.completion(chunkObject, chat.Choice{Delta: &delta, Logprobs: choice.Logprobs}))
+	_, err := r.out.Write(r.buffer)
+	return err
+}
+
+func (r *eventReply) finish(e *ending) error {
+	last := chat.AppendEvent(nil, e.completion(chunkObject, chat.Choice{Delta: &chat.Output{Role: r.begin()}, FinishReason: &e.reason}))
+	if r.withUsage && e.usage != nil {
+		counts := e.completion(chunkObject)
+		counts.Usage = e.usage
+		last = chat.AppendEvent(last, counts)
+	}
+	return r.out.Finish(append(last, "data: "+chat.Done+"\n\n"...))
+}
+
+// A wholeReply gathers a chat that the app did not ask to have streamed.
+type wholeReply struct {
+	out      node.Answer
+	gathered chat.Gathered
+}
+
+func (r *wholeReply) add(choice chat.Choice, _ *ending) error {
+	r.gathered.Add(choice)
+	if r.gathered.Size() > maxWhole {
+		return errTruncated
+	}
+	return nil
+}
+
+func (r *wholeReply) finish(e *ending) error {
+	choice := r.gathered.Choice()
+	choice.FinishReason = &e.reason
+	whole := e.completion("chat.completion", choice)
+	whole.Usage = e.usage
+	r.out.WriteHeader(http.StatusOK, http.Header{"Content-Type": {chat.JSONType}})
+	return r.out.Finish(chat.Encode(whole, r.gathered.Size()))
+}

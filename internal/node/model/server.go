@@ -1,0 +1,272 @@
+package model
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/wire/chat"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+// A serverFault is a failure that may be the server's own. It holds none of the server's words.
+type serverFault string
+
+const (
+	faultUnreachable serverFault = "the model server is not listening"
+	faultError       serverFault = "the model server reported an error"
+	faultBrokeOff    serverFault = "the model server broke off its answer"
+	faultStalled     serverFault = "the model server stopped making progress"
+)
+
+func (f serverFault) Error() string { return string(f) }
+
+const (
+	maxEvent = 1 << 20
+	// maxWhole bounds an answer that the node must hold until it is whole.
+	maxWhole = 64 << 20
+)
+
+// A server makes requests to the model server.
+type server struct {
+	transport *http.Transport
+	stall     time.Duration
+	// steps counts the progress of all answers.
+	steps atomic.Uint64
+}
+
+// A call is one request. It ends when the server has made no progress for too long.
+type call struct {
+	*server
+	ctx      context.Context
+	cancel   context.CancelCauseFunc
+	watchdog *time.Timer
+	resp     *http.Response
+}
+
+// call returns a successful response's call, which the caller must end. A nil body makes a GET.
+func (s *server) call(ctx context.Context, path string, body []byte) (*call, error) {
+	c := &call{server: s}
+	c.ctx, c.cancel = context.WithCancelCause(ctx)
+	c.watchdog = time.AfterFunc(s.stall, func() { c.cancel(faultStalled) })
+	method := http.MethodPost
+	if body == nil {
+		method = http.MethodGet
+	}
+	req, _ := http.NewRequestWithContext(c.ctx, method, "http://localhost"+path, bytes.NewReader(body)) // the URL is a constant
+	req.Header.Set("Content-Type", chat.JSONType)
+	var err error
+	c.resp, err = s.transport.RoundTrip(req) //nolint:bodyclose // end closes it
+	if err != nil {
+		err = c.broken(err)
+	} else if c.resp.StatusCode != http.StatusOK {
+		said, _ := io.ReadAll(io.LimitReader(c.resp.Body, 4<<10)) // a cut body is judged by its status
+		err = refusal(c.resp.StatusCode, said)
+	}
+	if err != nil {
+		c.end()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *call) end() {
+	c.watchdog.Stop()
+	if c.resp != nil {
+		c.resp.Body.Close()
+	}
+	c.cancel(nil)
+}
+
+// broken returns why a call's connection failed.
+func (c *call) broken(err error) error {
+	if c.ctx.Err() != nil {
+		return context.Cause(c.ctx)
+	}
+	if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "dial" {
+		return faultUnreachable
+	}
+	return faultBrokeOff
+}
+
+// refusal judges a status other than 200.
+func refusal(status int, said []byte) error {
+	switch status {
+	case http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusUnsupportedMediaType, http.StatusUnprocessableEntity:
+		if bytes.Contains(said, []byte("context")) {
+			return problem.New(problem.Rejected, "the question and its answer do not fit in the model's context")
+		}
+		return problem.New(problem.Rejected, "the model server refused the question with status %d", status)
+	case http.StatusNotImplemented:
+		return problem.New(problem.Rejected, "the model does not serve this kind of request")
+	case http.StatusTooManyRequests:
+		return problem.New(problem.Busy, "the model server is full")
+	default:
+		return faultError
+	}
+}
+
+// readAll returns the whole of a response that is not streamed.
+func (c *call) readAll() ([]byte, error) {
+	body, err := io.ReadAll(io.LimitReader(c.resp.Body, maxWhole))
+	if err != nil {
+		return nil, c.broken(err)
+	}
+	return body, nil
+}
+
+func (s *server) awaitModels(ctx context.Context) ([]chat.Name, error) {
+	for {
+		if names, err := s.models(ctx); err == nil {
+			return names, nil
+		}
+		if err := sleep.For(ctx, 100*time.Millisecond); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (s *server) models(ctx context.Context) ([]chat.Name, error) {
+	c, err := s.call(ctx, "/v1/models", nil)
+	if err != nil {
+		return nil, err
+	}
+	defer c.end()
+	var list struct {
+		Data []struct {
+			ID string `json:"id"`
+		} `json:"data"`
+	}
+	_ = json.UnmarshalRead(io.LimitReader(c.resp.Body, maxEvent), &list) // a server that names no model is asked by the app's name
+	var names []chat.Name
+	for _, model := range list.Data {
+		names = append(names, chat.Name(model.ID))
+	}
+	return names, nil
+}
+
+// embed returns the answer to an embeddings request, which holds a vector for each text.
+func (s *server) embed(ctx context.Context, r *chat.Embeddings) ([]byte, error) {
+	c, err := s.call(ctx, chat.EmbeddingsPath, r.Encode())
+	if err != nil {
+		return nil, err
+	}
+	defer c.end()
+	body, err := c.readAll()
+	if err != nil {
+		return nil, err
+	}
+	var answer struct {
+		Data []struct {
+			Embedding jsontext.Value `json:"embedding"`
+		} `json:"data"`
+	}
+	if json.Unmarshal(body, &answer) != nil || len(answer.Data) != len(r.Input) {
+		return nil, faultError
+	}
+	s.steps.Add(1)
+	return body, nil
+}
+
+// streamed is a chat as the server gets it. Servers share a prompt cache by default, and a hit shows in an answer's counts
+// and timing, so a phone could read another's question a token at a time. llama.cpp heeds CachePrompt and vLLM CacheSalt.
+type streamed struct {
+	*chat.Request
+	CachePrompt    bool   `json:"cache_prompt"`
+	CacheSalt      string `json:"cache_salt"`
+	ReturnProgress bool   `json:"return_progress"`
+}
+
+// complete streams a chat's answer to each, an event at a time. It returns nil only if the server said that the answer had ended.
+// The time that each takes does not count against the server.
+func (s *server) complete(ctx context.Context, r chat.Request, each func(*chat.Completion) error) error {
+	r.Stream, r.StreamOptions.IncludeUsage = true, true
+	c, err := s.call(ctx, chat.Path, chat.Encode(streamed{Request: &r, CacheSalt: rand.Text(), ReturnProgress: true}, r.Size()))
+	if err != nil {
+		return err
+	}
+	defer c.end()
+	if strings.HasPrefix(c.resp.Header.Get("Content-Type"), chat.JSONType) {
+		whole, err := c.readAll()
+		if err == nil {
+			_, err = c.event(whole, each)
+		}
+		return err
+	}
+	finished := false
+	lines := bufio.NewScanner(c.resp.Body)
+	lines.Buffer(nil, maxEvent)
+	for lines.Scan() {
+		if bytes.HasPrefix(lines.Bytes(), []byte("error:")) { // as older versions of llama.cpp write it
+			return faultError
+		}
+		data, ok := chat.EventData(lines.Bytes())
+		if !ok || len(data) == 0 {
+			continue
+		}
+		if string(data) == chat.Done {
+			return nil
+		}
+		last, err := c.event(data, each)
+		if err != nil {
+			return err
+		}
+		finished = finished || last
+	}
+	if finished {
+		return nil
+	}
+	return c.broken(lines.Err())
+}
+
+// event passes on one event, and reports whether it ends the answer.
+func (c *call) event(data []byte, each func(*chat.Completion) error) (last bool, err error) {
+	event, err := chat.ParseCompletion(data)
+	if err != nil || event.Failed() {
+		return false, faultError
+	}
+	if reason := finishReason(event); reason != "" {
+		if reason == "abort" || reason == "error" {
+			return false, faultError
+		}
+		last = true
+	}
+	if !last && !hasTokens(event) && len(event.PromptProgress) == 0 && event.Usage == nil {
+		return false, nil // a server can keep a dead answer's connection alive for ever
+	}
+	c.steps.Add(1)
+	c.watchdog.Stop()
+	defer c.watchdog.Reset(c.stall)
+	return last, each(event)
+}
+
+func finishReason(event *chat.Completion) string {
+	if len(event.Choices) == 0 || event.Choices[0].FinishReason == nil {
+		return ""
+	}
+	return *event.Choices[0].FinishReason
+}
+
+func output(event *chat.Completion) chat.Output {
+	if len(event.Choices) == 0 {
+		return chat.Output{}
+	}
+	return event.Choices[0].Output()
+}
+
+func hasTokens(event *chat.Completion) bool {
+	out := output(event)
+	return out.Text() != "" || out.Thought() != "" || out.Answers()
+}

@@ -1,0 +1,96 @@
+package chat
+
+import (
+	"regexp"
+	"strings"
+)
+
+// A Grammar is in GBNF. One that refers to itself is refused, since a few such lines can make a server follow more parses than
+// it has memory for. The rest are regular expressions in another spelling, and are checked as such.
+type Grammar string
+
+const (
+	maxGrammar  = 16 << 10
+	maxExpanded = 32 << 10
+)
+
+const errGrammar = Fault("the grammar is not GBNF, or is too large")
+
+// grammarToken matches white space, a comment, a string, a class, a count, a name with or without its ::=, or an operator.
+var grammarToken = regexp.MustCompile(`^(?s:\s+|#[^\r\n]*|"(?:\\.|[^"\\])*"|\[(?:\\.|[^\]\\])*\]|\{\d+(?:,\d*)?\}|[a-zA-Z0-9-]+(?:[ \t]*::=)?|[()|*+?.])`)
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (g *Grammar) UnmarshalText(text []byte) error {
+	if len(text) > maxGrammar {
+		return errGrammar
+	}
+	*g = Grammar(text)
+	rules, err := g.rules()
+	if err != nil {
+		return err
+	}
+	var all strings.Builder
+	for name := range rules {
+		if err := expand(&all, rules, name, 0); err != nil {
+			return err
+		}
+	}
+	if checkExpression(all.String()) == nil {
+		return nil
+	}
+	return Fault("the grammar is not GBNF, repeats too much, or repeats something that may be empty")
+}
+
+// rules returns the tokens of each rule.
+func (g Grammar) rules() (map[string][]string, error) {
+	rules := map[string][]string{}
+	current := ""
+	for rest := string(g); rest != ""; {
+		token := grammarToken.FindString(rest)
+		rest = rest[len(token):]
+		name, defines := strings.CutSuffix(token, "::=")
+		switch {
+		case token == "":
+			return nil, errGrammar
+		case token[0] == '#' || strings.TrimSpace(token) == "":
+		case defines:
+			current = strings.TrimSpace(name)
+			if rules[current] != nil {
+				return nil, errGrammar
+			}
+			rules[current] = []string{}
+		case current == "":
+			return nil, errGrammar
+		default:
+			rules[current] = append(rules[current], token)
+		}
+	}
+	return rules, nil
+}
+
+// expand writes a regular expression of the same shape as a rule, in which a dot stands for each string or class.
+func expand(out *strings.Builder, rules map[string][]string, name string, depth int) error {
+	if depth > maxNesting {
+		return Fault("the grammar refers to itself, or is nested too deeply: use a JSON schema for nested answers")
+	}
+	if rules[name] == nil || out.Len() > maxExpanded {
+		return errGrammar
+	}
+	out.WriteString("(")
+	for _, token := range rules[name] {
+		switch {
+		case token == `""`:
+			out.WriteString("()")
+		case token[0] == '"' || token[0] == '[':
+			out.WriteString(".")
+		case strings.ContainsAny(token[:1], "{()|*+?."):
+			out.WriteString(token)
+		default:
+			if err := expand(out, rules, token, depth+1); err != nil {
+				return err
+			}
+		}
+	}
+	out.WriteString(")")
+	return nil
+}
