@@ -109,6 +109,32 @@ func sharedTimer() func(*answer) {
 	}
 }
 
+// soon holds later chunks for a millisecond, so that they share writes.
+var soon lateBatch
+
+type lateBatch struct {
+	mu    sync.Mutex
+	batch link.Batch
+	timed bool
+}
+
+func (l *lateBatch) send(s link.Stream, p []byte, last bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	s.Send(&l.batch, p, last)
+	if !l.timed {
+		l.timed = true
+		time.AfterFunc(time.Millisecond, l.flush)
+	}
+}
+
+func (l *lateBatch) flush() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.timed = false
+	l.batch.Flush()
+}
+
 func (d linked) forwarder(id *mtls.Identity, source string) string {
 	open := opener(id, source, sources)
 	return listenLinks(id, func() func(link.Stream) link.Receiver {
@@ -116,10 +142,11 @@ func (d linked) forwarder(id *mtls.Identity, source string) string {
 			started := false
 			source := open(func(b *link.Batch, p []byte, last bool) {
 				if started && d.soon {
-					b = link.Soon
+					soon.send(asker, p, last)
+				} else {
+					asker.Send(b, p, last)
 				}
 				started = true
-				asker.Send(b, p, last)
 			})
 			return data(func(b *link.Batch, p []byte, last bool) { source.Send(b, p, last) })
 		}

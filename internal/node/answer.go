@@ -7,10 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"larchmere.example/blindlot/internal/server/hop"
+	"larchmere.example/blindlot/internal/node/held"
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/wire/bhttp"
-	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -18,12 +17,8 @@ const (
 	// bulk is the amount of output that leaves without waiting for a tick. Its
 	// timing says nothing about words.
 	bulk = 64 << 10
-	// maxSilence is how long a phone waits for a chunk of padding while there is
-	// no output yet. It can then tell slow inference from a dead path.
-	maxSilence = time.Second
-	// maxStall is how long an answer may stay congested. The relay usually gives
-	// up on the phone first.
-	maxStall = 2 * hop.StallTime
+	// maxUnread is how far an engine gets ahead of its readers before it has to wait.
+	maxUnread = 256 << 10
 )
 
 var (
@@ -31,27 +26,30 @@ var (
 	errEngine   = problem.New(problem.Internal, "the engine failed")
 )
 
-// An answer seals an engine's output and sends it. The engine's goroutine sends
-// the first chunk, and the node's pacer the rest.
+// An answer is the work on one question, from its envelope's end to its last chunk. It
+// implements Answer. The engine's goroutine seals the first output, and the node's wheel
+// the rest, whether or not there is a reader. This file has the engine's side, and
+// attach.go the readers' and the wheel's.
 type answer struct {
-	node    *Node
-	gateway link.Stream
-	cancel  context.CancelFunc // the engine's
+	node   *Node
+	cancel context.CancelFunc // the engine's
+	// resumable is false in version 1, where the answer ends with its one reader.
+	resumable bool
 
-	mu       sync.Mutex
-	changed  sync.Cond // when pending has left, or the answer has ended
-	sealer   *envelope.ResponseSealer
-	head     bhttp.Response
-	pending  []byte
-	next     func([]byte) ([]byte, bool)
-	started  bool // the head has left
+	mu      sync.Mutex
+	changed sync.Cond // when output may be sealed again, or the answer has ended
+	chunks  *held.Answer[*answer]
+	head    bhttp.Response
+	pending []byte
+	next    func([]byte) ([]byte, bool)
+
+	sealed   bool // some chunk has been made, if only of padding
+	started  bool // the head has been sealed
 	finished bool // the engine has given its last output
-	ended    bool // nothing more will leave
-	cut      bool // and the last chunk has not
+	ended    bool // nothing more will be sealed
+	cut      bool // and the answer is not whole
 
-	congested bool
-	stalled   time.Duration
-	silent    time.Duration // before the first output
+	attachment
 }
 
 func (a *answer) WriteHeader(status int, header http.Header) {
@@ -77,7 +75,7 @@ func (a *answer) write(p []byte, last bool) error {
 	}
 	first := !a.started
 	for len(p) > 0 && len(a.pending)+len(p) > bulk && !a.ended {
-		if a.congested {
+		if a.farAhead() {
 			a.changed.Wait()
 			continue
 		}
@@ -88,12 +86,21 @@ func (a *answer) write(p []byte, last bool) error {
 	if a.cut {
 		return context.Canceled
 	}
-	if a.finished = last; first && !a.congested {
+	a.finished = last
+	if first {
 		a.flush(nil, p)
 	} else {
 		a.pending = append(a.pending, p...)
 	}
 	return nil
+}
+
+func (a *answer) farAhead() bool { return a.chunks.Unread() >= maxUnread }
+
+func (a *answer) wake() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.changed.Broadcast()
 }
 
 func (a *answer) Pull(next func([]byte) ([]byte, bool)) error {
@@ -102,7 +109,8 @@ func (a *answer) Pull(next func([]byte) ([]byte, bool)) error {
 	if a.finished {
 		return errFinished
 	}
-	if a.next = next; !a.started && !a.ended {
+	a.next = next
+	if !a.started && !a.ended {
 		a.flush(nil, nil)
 	}
 	for !a.ended {
@@ -121,103 +129,120 @@ func (a *answer) conclude(err error) {
 	switch {
 	case a.finished || a.ended:
 	case err == nil:
-		if a.finished = true; !a.started {
+		a.finished = true
+		if !a.started {
 			a.flush(nil, nil)
 		}
 	case a.started:
-		a.abort(nil, errEngine)
+		a.fail(nil, problem.From(err).Code)
 	default:
-		cause := problem.From(err)
-		a.head = bhttp.Response{Status: cause.Code.Status(), Header: bhttp.Fields{{Name: "content-type", Value: problem.ContentType}}}
-		a.finished = true
-		a.flush(nil, cause.Body())
+		a.sealProblem(problem.From(err))
 	}
 }
 
-// flush sends what is pending, and then p, as one padded chunk.
+// decline ends a question that never reached the engine. If nothing has been sealed, the
+// answer is stopped, so that the phone can pay for the same question again.
+func (a *answer) decline(cause *problem.Error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	switch {
+	case a.ended:
+	case a.sealed:
+		a.sealProblem(cause)
+	default:
+		a.stop(nil, cause)
+	}
+}
+
+// sealProblem makes cause the whole answer.
+func (a *answer) sealProblem(cause *problem.Error) {
+	a.head = bhttp.Response{Status: cause.Code.Status(), Header: bhttp.Fields{{Name: "content-type", Value: problem.ContentType}}}
+	a.finished = true
+	a.flush(nil, cause.Body())
+}
+
+// flush seals what is pending, and then p, as one padded flush.
 func (a *answer) flush(b *link.Batch, p []byte) {
 	if a.next != nil && !a.pull() {
-		a.abort(b, errEngine)
+		a.fail(b, errEngine.Code)
 		return
 	}
 	if len(a.pending) > 0 {
 		a.pending = append(a.pending, p...)
 		p = a.pending
 	}
-	plain, sealed := link.GetBuffer(0), link.GetBuffer(0)
-	if !a.started {
-		a.started, plain.B = true, a.head.AppendHead(plain.B, bhttp.Indeterminate)
+	plain := link.GetBuffer(0)
+	first := !a.started
+	if first {
+		plain.B = a.head.AppendHead(plain.B, bhttp.Indeterminate)
+		a.started = true
 	}
 	plain.B = bhttp.AppendContent(plain.B, p, a.finished)
-	sealed.B, _ = a.sealer.Append(sealed.B, plain.B, a.finished) // it never fails
-	a.congested = a.gateway.Send(b, sealed.B, a.finished) || a.congested
+	a.seal(b, plain.B, a.finished)
 	clear(plain.B)
+	plain.Free()
 	clear(a.pending)
 	a.pending = a.pending[:0]
-	plain.Free()
-	sealed.Free()
 	if a.finished {
 		a.end()
+	} else if first {
+		a.drawPhase()
 	}
 }
 
-// pull reports false if the engine panicked, which must not stop the pacer.
+// pull reports false if the engine panicked, which must not stop the wheel.
 func (a *answer) pull() (ok bool) {
 	defer func() { ok = recover() == nil }()
 	a.pending, a.finished = a.next(a.pending)
 	return true
 }
 
-// tick sends the next chunk, and reports whether more will follow.
-func (a *answer) tick(b *link.Batch, pace time.Duration) bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	switch {
-	case a.ended:
-	case !a.started:
-		if a.silent += pace; a.silent+pace > maxSilence {
-			a.silent = 0
-			padding, _ := a.sealer.Append(nil, nil, false) // it never fails
-			a.congested = a.gateway.Send(b, padding, false) || a.congested
-		}
-	case !a.congested:
+// seal adds a flush to the answer's chunks, and sends it to the reader if there is one.
+func (a *answer) seal(b *link.Batch, content []byte, last bool) {
+	a.sealed = true
+	a.chunks.Append(content, last, time.Now())
+	if a.reader != nil {
+		a.reader.pump(b)
+	}
+}
+
+// fail ends an answer whose engine failed after its first output. Version 1 has no way to
+// say why, so there the answer is cut short.
+func (a *answer) fail(b *link.Batch, cause problem.Code) {
+	if !a.resumable {
+		a.stop(b, errEngine)
+		return
+	}
+	a.next, a.finished = nil, false
+	if len(a.pending) > 0 {
 		a.flush(b, nil)
-	case a.stalled < maxStall:
-		a.stalled += pace
-	default:
-		a.abort(b, hop.ErrGone)
 	}
-	return !a.ended
-}
-
-func (a *answer) drained() {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.congested, a.stalled = false, 0
-	a.changed.Broadcast()
-}
-
-// fail ends the answer without its last chunk, and stops the engine.
-func (a *answer) fail(b *link.Batch, cause *problem.Error) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if !a.ended {
-		a.abort(b, cause)
+	a.chunks.Fail(cause, time.Now())
+	if a.reader != nil {
+		a.reader.pump(b)
 	}
-}
-
-func (a *answer) abort(b *link.Batch, cause *problem.Error) {
 	a.cut = true
-	a.gateway.Reset(b, cause)
-	if a.cancel != nil {
-		a.cancel()
+	a.end()
+}
+
+// stop ends the answer without a last chunk, drops its chunks and stops the engine.
+func (a *answer) stop(b *link.Batch, cause *problem.Error) {
+	if a.ended {
+		return
 	}
+	a.chunks.Stop(time.Now())
+	if a.reader != nil {
+		a.reader.refuse(b, cause)
+	}
+	a.cut = true
+	a.cancel()
 	a.end()
 }
 
 func (a *answer) end() {
 	clear(a.pending)
-	a.ended, a.pending, a.next = true, nil, nil
+	a.ended, a.pending, a.next, a.reader = true, nil, nil, nil
+	a.node.wheel.Remove(a, a.tickAt)
 	a.changed.Broadcast()
-	a.node.open.Add(-1)
+	a.node.unfinished.Add(-1)
 }

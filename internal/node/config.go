@@ -25,6 +25,9 @@ type Config struct {
 	KeyRotation config.Duration `json:"key_rotation,omitempty"`
 	// UploadMiB bounds the memory that questions take. The default is 256.
 	UploadMiB int `json:"upload_mib,omitempty"`
+	// AnswerMiB bounds the memory that sealed answers take while phones may resume them.
+	// The default is 64.
+	AnswerMiB int `json:"answer_mib,omitempty"`
 	// Model names a model server for the platform to launch.
 	Model *launch.Model `json:"model,omitempty"`
 	// Engine is for engines other than the built-in one.
@@ -49,6 +52,7 @@ func ParseConfig(data []byte) (Config, error) {
 	or(&c.Queue, max(c.Slots/4, 16))
 	or(&c.Rounds, 10_000)
 	or(&c.UploadMiB, 256)
+	or(&c.AnswerMiB, 64)
 	c.Pace = config.Duration(c.Pace.Or(150 * time.Millisecond))
 	c.KeyRotation = config.Duration(c.KeyRotation.Or(time.Hour))
 	return c, c.Validate()
@@ -57,8 +61,8 @@ func ParseConfig(data []byte) (Config, error) {
 // Validate checks the keys that are set.
 func (c Config) Validate() error {
 	switch {
-	case c.Slots < 0 || c.Queue < 0 || c.Rounds < 0:
-		return errors.New(`keys "slots", "queue" and "rounds" cannot be negative`)
+	case c.Slots < 0 || c.Queue < 0 || c.Rounds < 0 || c.AnswerMiB < 0:
+		return errors.New(`keys "slots", "queue", "rounds" and "answer_mib" cannot be negative`)
 	case c.UploadMiB != 0 && c.UploadMiB < 64:
 		return errors.New(`key "upload_mib" must be at least 64, to hold the largest question`)
 	case c.Pace != 0 && (time.Duration(c.Pace) < time.Millisecond || time.Duration(c.Pace) > 2*time.Second):

@@ -9,7 +9,6 @@ import (
 	"runtime/debug"
 	"syscall"
 
-	"larchmere.example/blindlot/internal/base/sleep/alarm"
 	"larchmere.example/blindlot/internal/server/economy"
 	"larchmere.example/blindlot/internal/server/link/sock"
 	"larchmere.example/blindlot/internal/verify/attest"
@@ -59,7 +58,7 @@ func run(newEngine func(Config, launch.Boot) (Engine, error)) error {
 	// A node's live heap is tiny, and would otherwise be collected every hundred questions.
 	economy.Gather(ctx, 6<<20)
 	n := New(config, attest.Seat(host.Boot.Seat), engine)
-	n.pacer.governor, n.pacer.alarm = economy.NewGovernor(), alarm.Until
+	n.governor = &governor{node: n, load: economy.NewGovernor()}
 	ended := make(chan error, 3)
 	if w, ok := engine.(Watcher); ok {
 		go func() { ended <- w.Watch(context.Background()) }()

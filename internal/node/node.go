@@ -4,7 +4,8 @@
 // only in memory and rotate with overlap. It refuses a sealed question that it
 // has seen before, holds no inference slot while a question uploads, and writes
 // no request data anywhere. It takes questions only from gateways, which spend
-// the token first. Answers leave in padded chunks at a steady pace.
+// the token first. Answers leave in padded chunks at a steady pace, each reader's in a phase
+// of its own. An answer outlives its connections, by the rules of package held.
 package node
 
 import (
@@ -12,10 +13,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"larchmere.example/blindlot/internal/node/held"
 	"larchmere.example/blindlot/internal/server/hop"
 	"larchmere.example/blindlot/internal/server/link"
-	"larchmere.example/blindlot/internal/server/stack"
+	"larchmere.example/blindlot/internal/server/pace"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/launch"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -29,13 +32,15 @@ type Node struct {
 	keyring  atomic.Pointer[keyring]
 	slots    slots
 	memory   budget
-	workers  stack.Pool
-	pacer    pacer
+	answers  *held.Table[*answer]
+	parts    parts
+	wheel    pace.Wheel
+	governor *governor
 	gateways link.Group
 	draining atomic.Bool
 
-	open             atomic.Int64
-	answered, failed atomic.Uint64
+	streams, unfinished atomic.Int64
+	answered, failed    atomic.Uint64
 }
 
 // New returns a node with a Config from ParseConfig.
@@ -43,8 +48,9 @@ func New(config Config, seat attest.Seat, engine Engine) *Node {
 	n := &Node{config: config, seat: seat, engine: engine}
 	n.keyring.Store(&keyring{})
 	n.slots = slots{total: config.Slots, maxQueue: config.Queue, changed: n.gateways.Announce}
-	n.pacer.pace = time.Duration(config.Pace)
-	n.gateways.State = n.state
+	n.answers = held.NewTable[*answer](config.AnswerMiB << 20)
+	n.parts = parts{limit: config.UploadMiB << 20 / 4, byID: map[envelope.PartID]*part{}}
+	n.gateways.State = n.State
 	n.memory.limit = int64(config.UploadMiB) << 20
 	return n
 }
@@ -53,7 +59,7 @@ func New(config Config, seat attest.Seat, engine Engine) *Node {
 func (n *Node) Health() launch.Health {
 	health := launch.Health{
 		Ready:    n.keyring.Load().bundle != nil && !n.draining.Load(),
-		Open:     int(n.open.Load()),
+		Open:     int(max(n.streams.Load(), n.unfinished.Load())),
 		Answered: n.answered.Load(),
 		Failed:   n.failed.Load(),
 		Slots:    n.config.Slots,
@@ -65,14 +71,45 @@ func (n *Node) Health() launch.Health {
 	return health
 }
 
-// state returns what the node tells gateways.
-func (n *Node) state() []byte {
+// State returns what the node tells gateways, as hop.ParseNodeState reads it.
+func (n *Node) State() []byte {
 	ring := n.keyring.Load()
-	state := hop.NodeState{Serving: ring.bundle != nil && !n.draining.Load(), Full: n.slots.full.Load(), Bundle: ring.bundle}
+	state := hop.NodeState{Serving: ring.bundle != nil && !n.draining.Load(), Resumes: true, Load: hop.Load(n.slots.level.Load()), Bundle: ring.bundle}
 	for _, k := range ring.keys {
 		state.Keys = append(state.Keys, k.ID())
 	}
 	return state.Append(nil)
+}
+
+// run takes a question from its envelope's end to the engine's.
+func (n *Node) run(ctx context.Context, u *upload, refusedAt hop.Load, a *answer) {
+	defer a.cancel()
+	defer u.discard()
+	if err := n.admit(ctx, u, refusedAt, a); err != nil {
+		a.decline(problem.From(err))
+		return
+	}
+	a.conclude(n.infer(ctx, u.question(), a))
+}
+
+// admit waits for the question's part, if it has one, and then for a slot.
+func (n *Node) admit(ctx context.Context, u *upload, refusedAt hop.Load, a *answer) error {
+	part := u.part()
+	if part.IsZero() {
+		return n.slots.acquire(ctx, refusedAt)
+	}
+	sealed, err := n.parts.await(ctx, part.ID, a.setLacksPart)
+	if err != nil {
+		return err
+	}
+	if err := u.insert(sealed); err != nil {
+		return err
+	}
+	if err := n.slots.acquire(ctx, refusedAt); err != nil {
+		return err // The part stays, for the phone may ask again.
+	}
+	n.parts.forget(part.ID)
+	return nil
 }
 
 // infer runs the engine on a slot that the caller has acquired.

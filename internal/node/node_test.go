@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"larchmere.example/blindlot/internal/server/hop"
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/wire/bhttp"
@@ -26,10 +27,9 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func newNode(t *testing.T, config string, engine engineFunc) *Node {
+func newNode(config string, engine engineFunc) *Node {
 	n := New(must(ParseConfig([]byte(config))), 0, engine)
 	n.keyring.Store(&keyring{keys: []*key{must(newKey())}})
-	t.Cleanup(n.workers.Stop)
 	return n
 }
 
@@ -52,7 +52,7 @@ type gateway struct {
 
 func open(n *Node) *gateway {
 	g := &gateway{start: time.Now(), ended: make(chan error, 1)}
-	g.Receiver = n.accept(g)
+	g.Receiver = n.Accept(g)
 	return g
 }
 
@@ -75,7 +75,7 @@ func (*gateway) Release(*link.Batch)                         {}
 func silent(context.Context, *Question, Answer) error { return nil }
 
 func TestASealedQuestionIsOpenedOnce(t *testing.T) {
-	n := newNode(t, "", silent)
+	n := newNode("", silent)
 	request := sealed(n, 100)
 	if err := <-ask(n, request).ended; err != nil {
 		t.Fatal(err)
@@ -88,7 +88,7 @@ func TestASealedQuestionIsOpenedOnce(t *testing.T) {
 func TestChunksKeepThePaceWhateverTheEngineDoes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const pace = 150 * time.Millisecond
-		n := newNode(t, "", func(_ context.Context, _ *Question, a Answer) error {
+		n := newNode("", func(_ context.Context, _ *Question, a Answer) error {
 			for i, gap := range []time.Duration{20, 1, 7, 400, 3, 310} {
 				time.Sleep(gap * time.Millisecond)
 				a.Write([]byte(strings.Repeat("x", 1+9*i)))
@@ -98,7 +98,7 @@ func TestChunksKeepThePaceWhateverTheEngineDoes(t *testing.T) {
 		first := ask(n, sealed(n, 0))
 		time.Sleep(70 * time.Millisecond)
 		for _, g := range []*gateway{first, ask(n, sealed(n, 0))} {
-			if err := <-g.ended; err != nil || len(g.at) < 6 || g.at[0] != 20*time.Millisecond || g.at[1]-g.at[0] > pace {
+			if err := <-g.ended; err != nil || len(g.at) < 6 || g.at[0] != 20*time.Millisecond || g.at[1]-g.at[0] > pace+10*time.Millisecond {
 				t.Fatalf("chunks left at %v, %v", g.at, err)
 			}
 			for i := 2; i < len(g.at); i++ {
@@ -114,13 +114,13 @@ func TestChunksKeepThePaceWhateverTheEngineDoes(t *testing.T) {
 func TestAtTwiceCapacityTheExcessIsRefusedAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const service, offered = 10 * time.Millisecond, 400
-		n := newNode(t, `{"slots": 2, "queue": 4}`, func(context.Context, *Question, Answer) error {
+		n := newNode(`{"slots": 2, "queue": 4}`, func(context.Context, *Question, Answer) error {
 			time.Sleep(service)
 			return nil
 		})
 		var asked []*gateway
 		for range offered {
-			if !n.slots.full.Load() { // as gateways do
+			if hop.Load(n.slots.level.Load()) < hop.Full { // as gateways do
 				asked = append(asked, ask(n, sealed(n, 0)))
 			}
 			time.Sleep(service / 4)
@@ -153,7 +153,7 @@ func TestAtTwiceCapacityTheExcessIsRefusedAtOnce(t *testing.T) {
 }
 
 func TestLargeUploadsLeaveRoomForText(t *testing.T) {
-	n := newNode(t, `{"upload_mib": 64}`, silent)
+	n := newNode(`{"upload_mib": 64}`, silent)
 	var uploads []*gateway
 	for refused := false; !refused; {
 		g, request := open(n), sealed(n, 6<<20)
@@ -171,7 +171,7 @@ func TestLargeUploadsLeaveRoomForText(t *testing.T) {
 	for _, g := range uploads {
 		g.Closed(nil, problem.New(problem.Unavailable, "gone"))
 	}
-	for n.memory.used.Load() != 0 || n.open.Load() != 0 {
+	for n.memory.used.Load() != 0 || n.streams.Load() != 0 {
 		time.Sleep(time.Millisecond)
 	}
 }
@@ -184,19 +184,19 @@ func TestABadConfigurationNamesItsKey(t *testing.T) {
 	}
 }
 
-func TestAPhoneHearsFromASlowEngineEverySecond(t *testing.T) {
+func TestAPhoneHearsFromASlowEngineAtEveryHeartbeat(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		n := newNode(t, "", func(_ context.Context, _ *Question, a Answer) error {
+		n := newNode("", func(_ context.Context, _ *Question, a Answer) error {
 			time.Sleep(5 * time.Second)
 			return a.Finish([]byte("at last"))
 		})
 		g := ask(n, sealed(n, 0))
-		if err := <-g.ended; err != nil || len(g.at) > 7 {
+		if err := <-g.ended; err != nil || len(g.at) > 20 {
 			t.Fatalf("chunks left at %v, %v", g.at, err)
 		}
 		var before time.Duration
 		for _, at := range g.at {
-			if at-before > time.Second {
+			if at-before > envelope.Heartbeat {
 				t.Errorf("chunks left at %v", g.at)
 			}
 			before = at

@@ -3,25 +3,28 @@ package node
 import (
 	"context"
 	"crypto/tls"
-	"net/http"
 	"time"
 
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/server/link/sock"
 	"larchmere.example/blindlot/internal/server/mtls"
-	"larchmere.example/blindlot/internal/wire/problem"
 )
 
-const drainTime = 30 * time.Second
+const (
+	// drainTime is how long a stopping node goes on with its open answers.
+	drainTime = 30 * time.Second
+	// lateReaderWait is how long it then keeps a finished answer.
+	lateReaderWait = 10 * time.Second
+)
 
-// A gateway that goes silent holds its questions' slots for about seven seconds.
+// A gateway that goes silent counts as its answers' reader for about seven seconds, unless their phones resume.
 var patience = link.Patience{
 	Tick: time.Second, Open: 4 * time.Second, Idle: 30 * time.Second,
 	Suspect: 2 * time.Second, Abandon: 2 * time.Second, Dead: 2 * time.Second,
 }
 
 // Serve takes questions from gateways at addr. When ctx ends it finishes the
-// open answers, and returns.
+// open answers, lets their phones resume them, and returns.
 func (n *Node) Serve(ctx context.Context, addr string, id *mtls.Identity, quote Quoter) error {
 	listener, err := sock.Listen(ctx, addr)
 	if err != nil {
@@ -30,6 +33,7 @@ func (n *Node) Serve(ctx context.Context, addr string, id *mtls.Identity, quote 
 	linked, unlink := context.WithCancel(context.WithoutCancel(ctx))
 	defer unlink()
 	watcher := link.Watch(linked, patience)
+	go n.keepExpiring(linked)
 	listening := make(chan struct{})
 	go func() {
 		defer close(listening)
@@ -38,77 +42,50 @@ func (n *Node) Serve(ctx context.Context, addr string, id *mtls.Identity, quote 
 				c.Close()
 				return
 			}
-			n.gateways.Run(link.New(c, link.Options{Accept: n.accept, Watcher: watcher}))
+			n.gateways.Run(link.New(c, link.Options{Accept: n.Accept, Watcher: watcher}))
 		})
 	}()
-	err = keepKeys(ctx, time.Duration(n.config.KeyRotation), quote, func(ring *keyring) {
-		n.keyring.Store(ring)
-		n.gateways.Announce()
-	})
+	err = n.KeepKeys(ctx, quote)
 
 	n.draining.Store(true)
 	n.gateways.Announce()
-	link.Drain(drainTime, &n.open)
+	link.Drain(drainTime, &n.streams, &n.unfinished)
+	n.awaitLateReaders(n.gateways.Len)
 	unlink()
 	<-listening
 	n.gateways.Close()
-	n.workers.Stop()
 	return err
 }
 
-// A question is the link.Receiver of what a gateway sends. Its upload belongs to
-// the link's goroutine until it is whole, and then to the engine's.
-type question struct {
-	upload    upload
-	answer    answer
-	uploading bool
+// KeepKeys makes, rotates and quotes the node's keys until ctx ends. Serve calls it.
+func (n *Node) KeepKeys(ctx context.Context, quote Quoter) error {
+	return keepKeys(ctx, time.Duration(n.config.KeyRotation), quote, func(ring *keyring) {
+		n.keyring.Store(ring)
+		n.gateways.Announce()
+	})
 }
 
-func (n *Node) accept(gateway link.Stream) link.Receiver {
-	n.open.Add(1)
-	q := &question{uploading: true}
-	q.upload.node = n
-	a := &q.answer
-	a.node, a.gateway, a.head.Status, a.changed.L = n, gateway, http.StatusOK, &a.mu
-	return q
-}
+// expireEvery is how often an idle node looks for what it should have forgotten.
+const expireEvery = 5 * time.Second
 
-func (q *question) Data(b *link.Batch, p []byte, last bool) {
-	if !q.uploading {
-		return
-	}
-	err := q.upload.add(p, last)
-	if err == nil && last {
-		q.answer.sealer, err = q.upload.opener.Response()
-	}
-	if err != nil {
-		q.Closed(b, problem.From(err))
-	} else if last {
-		var ctx context.Context
-		ctx, q.answer.cancel = context.WithCancel(context.Background())
-		q.uploading = false
-		q.upload.node.pacer.add(&q.answer)
-		q.upload.node.workers.Go(func() { q.run(ctx) })
+func (n *Node) keepExpiring(ctx context.Context) {
+	ticker := time.NewTicker(expireEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case now := <-ticker.C:
+			n.answers.Expire(now)
+			n.parts.expire(now)
+		case <-ctx.Done():
+			return
+		}
 	}
 }
 
-func (q *question) run(ctx context.Context) {
-	defer q.answer.cancel()
-	defer q.upload.discard()
-	n := q.upload.node
-	if err := n.slots.acquire(ctx); err != nil {
-		q.answer.fail(nil, problem.From(err))
-		return
+// awaitLateReaders gives phones their time to resume the answers that ended last, since a
+// node cannot tell whether a chunk that it sent has arrived. Without a gateway none can come.
+func (n *Node) awaitLateReaders(gateways func() int) {
+	for gateways() > 0 && time.Since(n.answers.LastFinished()) < lateReaderWait {
+		time.Sleep(50 * time.Millisecond)
 	}
-	q.answer.conclude(n.infer(ctx, q.upload.question(), &q.answer))
-}
-
-func (q *question) Drained(*link.Batch) { q.answer.drained() }
-
-func (q *question) Closed(b *link.Batch, cause *problem.Error) {
-	if q.uploading {
-		q.uploading = false
-		q.upload.discard()
-	}
-	q.answer.fail(b, cause)
 }

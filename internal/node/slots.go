@@ -11,9 +11,11 @@ import (
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
-// maxQueueWait is the expected wait beyond which a question is better off
-// elsewhere, however much room the queue has.
-const maxQueueWait = time.Second
+// The expected waits from which a node is hop.Busy, and hop.Full.
+const (
+	busyWait = 40 * time.Millisecond
+	fullWait = time.Second
+)
 
 var errNoMemory = problem.New(problem.Busy, "the node has no room for another upload")
 
@@ -21,12 +23,12 @@ var errNoMemory = problem.New(problem.Busy, "the node has no room for another up
 // those that would wait long.
 type slots struct {
 	total, maxQueue int
-	// changed is called, with no lock held, after full has changed.
+	// changed is called, with no lock held, after level has changed.
 	changed func()
-	// full turns on when the queue fills and off when it is half empty. Gateways
-	// refuse questions meanwhile, before the token is spent, and the half that
-	// is left keeps the engine busy until new ones come.
-	full atomic.Bool
+	// level holds a hop.Load. It rises when the queue reaches a level's limit, and falls when
+	// the queue is half that. Gateways refuse questions meanwhile, before the token is spent,
+	// and the half that is left keeps the engine busy until new ones come.
+	level atomic.Uint32
 
 	mu    sync.Mutex
 	taken int
@@ -34,11 +36,19 @@ type slots struct {
 	hold  time.Duration // a moving average of how long a slot is held
 }
 
-func (s *slots) queueLimit() int {
+// limit returns the length of queue at which the node reaches a level of load.
+func (s *slots) limit(level hop.Load) int {
+	if level == hop.Packed {
+		return max(s.total, s.limit(hop.Full))
+	}
 	if s.hold == 0 {
 		return s.maxQueue
 	}
-	return min(s.maxQueue, max(2, int(time.Duration(s.total)*maxQueueWait/s.hold)))
+	wait := fullWait
+	if level == hop.Busy {
+		wait = busyWait
+	}
+	return min(s.maxQueue, max(2, int(time.Duration(s.total)*wait/s.hold)))
 }
 
 // load returns how many slots are taken, and how many questions wait.
@@ -48,19 +58,25 @@ func (s *slots) load() (taken, queued int) {
 	return s.taken, len(s.queue)
 }
 
-// unlock brings full up to date.
+// unlock brings level up to date.
 func (s *slots) unlock() {
-	was, limit := s.full.Load(), s.queueLimit()
-	now := len(s.queue) >= limit || (was && len(s.queue) > limit/2)
-	s.full.Store(now)
+	was, now := hop.Load(s.level.Load()), hop.Free
+	for level := hop.Busy; level <= hop.Packed; level++ {
+		limit := s.limit(level)
+		if len(s.queue) >= limit || (was >= level && len(s.queue) > limit/2) {
+			now = level
+		}
+	}
+	s.level.Store(uint32(now))
 	s.mu.Unlock()
 	if now != was {
 		s.changed()
 	}
 }
 
-// acquire waits for a slot, or fails at once with hop.ErrBusy.
-func (s *slots) acquire(ctx context.Context) error {
+// acquire waits for a slot. It fails at once with hop.ErrBusy if the node is well past the
+// load at which this question is refused.
+func (s *slots) acquire(ctx context.Context, refusedAt hop.Load) error {
 	s.mu.Lock()
 	if s.taken < s.total {
 		s.taken++
@@ -69,7 +85,7 @@ func (s *slots) acquire(ctx context.Context) error {
 	}
 	// Questions that were on their way when the queue filled have paid a token,
 	// so there is some room for them.
-	if limit := s.queueLimit(); len(s.queue) >= limit+limit/2 {
+	if limit := s.limit(refusedAt); len(s.queue) >= limit+limit/2 {
 		s.unlock()
 		return hop.ErrBusy
 	}
@@ -94,6 +110,9 @@ func (s *slots) acquire(ctx context.Context) error {
 func (s *slots) release(held time.Duration) {
 	s.mu.Lock()
 	defer s.unlock()
+	if s.hold == 0 {
+		s.hold = held
+	}
 	s.hold += (held - s.hold) / 16
 	s.pass()
 }

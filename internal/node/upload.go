@@ -9,7 +9,6 @@ import (
 	"larchmere.example/blindlot/internal/wire/bhttp"
 	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/problem"
-	"larchmere.example/blindlot/internal/wire/stream"
 )
 
 // pieceSize is the most memory that is set aside on a request's word. A larger
@@ -19,14 +18,20 @@ const pieceSize = 1 << 20
 
 var (
 	errStaleKey = problem.New(problem.StaleKey, "the node does not have the key that the question is sealed to")
-	errReplayed = problem.New(problem.Replayed, "the node has seen this sealed question before")
+	errVersions = problem.New(problem.Malformed, "the envelope and its message have different versions")
+	// In version 2, `replayed` is about the counter. A phone whose envelope has been used
+	// needs another token, and is told that.
+	errSeen = map[envelope.Version]error{
+		envelope.V1: problem.New(problem.Replayed, "the node has seen this sealed question before"),
+		envelope.V2: problem.New(problem.TokenSpent, "the node has seen this sealed question before"),
+	}
 )
 
-// An upload opens one question as it arrives from a gateway: the digest of the
-// accepted token, then the envelope. It holds memory but no slot.
+// An upload opens one paid envelope as it arrives. It holds memory but no slot.
 type upload struct {
 	node    *Node
-	prefix  []byte
+	version envelope.Version
+	token   [hop.DigestSize]byte
 	key     *key
 	opener  *envelope.RequestOpener
 	decoder *bhttp.Decoder
@@ -35,23 +40,27 @@ type upload struct {
 	filled  int      // their bytes
 	body    []byte
 	charged int
-	token   [hop.DigestSize]byte
 }
 
-// add takes the next bytes. After an error the upload must be discarded.
-func (u *upload) add(p []byte, last bool) error {
-	if u.opener == nil {
-		var whole bool
-		if p, whole = stream.Gather(&u.prefix, p, hop.DigestSize+envelope.HeaderSize); !whole {
-			if last {
-				return hop.ErrCutShort
-			}
-			return nil
-		}
-		if err := u.start(); err != nil {
-			return err
-		}
+// newUpload prepares for the envelope that begins with start, and for which the token with
+// that digest was spent.
+func (n *Node) newUpload(version envelope.Version, token [hop.DigestSize]byte, start []byte) (*upload, error) {
+	header, err := envelope.ParseHeader(start)
+	if err != nil {
+		return nil, err
 	}
+	if header.Version != version {
+		return nil, errVersions
+	}
+	key := n.keyring.Load().find(header.KeyID)
+	if key == nil {
+		return nil, errStaleKey
+	}
+	return &upload{node: n, version: version, token: token, key: key, opener: key.Open(n.seat, token), decoder: bhttp.NewRequestDecoder()}, nil
+}
+
+// add takes the envelope's next bytes. After an error the upload must be discarded.
+func (u *upload) add(p []byte, last bool) error {
 	buf := link.GetBuffer(len(p))
 	defer func() {
 		clear(buf.B)
@@ -62,8 +71,9 @@ func (u *upload) add(p []byte, last bool) error {
 		return err
 	}
 	if !u.fresh && len(buf.B) > 0 {
-		if u.fresh = u.key.firstSight(u.opener.ID()); !u.fresh {
-			return errReplayed
+		u.fresh = u.key.firstSight(u.opener.ID())
+		if !u.fresh {
+			return errSeen[u.version]
 		}
 	}
 	if err := u.makeRoom(len(buf.B)); err != nil {
@@ -76,21 +86,6 @@ func (u *upload) add(p []byte, last bool) error {
 		return hop.ErrTooLarge
 	}
 	return nil
-}
-
-func (u *upload) start() error {
-	u.token = [hop.DigestSize]byte(u.prefix)
-	head := u.prefix[hop.DigestSize:]
-	header, err := envelope.ParseHeader(head)
-	if err != nil {
-		return err
-	}
-	if u.key = u.node.keyring.Load().find(header.KeyID); u.key == nil {
-		return errStaleKey
-	}
-	u.opener, u.decoder = u.key.Open(u.node.seat, u.token), bhttp.NewRequestDecoder()
-	_, err = u.opener.Append(nil, head, false)
-	return err
 }
 
 // makeRoom sees that n more bytes fit in the body, within the node's budget.
@@ -118,13 +113,43 @@ func (u *upload) makeRoom(n int) error {
 // trailerRoom covers what follows a request's content.
 const trailerRoom = 16
 
-// question returns the question of an upload that has ended. It may take a while.
-func (u *upload) question() *Question {
+// part returns the key of what travelled ahead of an upload that has ended, or zero.
+func (u *upload) part() envelope.PartKey {
+	if preamble := u.opener.Preamble(); preamble != nil {
+		return preamble.Part
+	}
+	return envelope.PartKey{}
+}
+
+// join makes the body of an upload that has ended one piece. It may take a while.
+func (u *upload) join() {
 	if u.earlier != nil {
 		whole := slices.Concat(append(u.earlier, u.body)...)
 		u.wipe()
 		u.body = whole
 	}
+}
+
+// insert puts the sealed chunks of the question's part in their place.
+func (u *upload) insert(sealed [][]byte) error {
+	charge := u.charged
+	for _, piece := range sealed {
+		charge += len(piece)
+	}
+	if !u.node.memory.grow(u.charged, charge) {
+		return errNoMemory
+	}
+	u.charged = charge
+	u.join()
+	whole, err := u.part().Insert(u.body, sealed...)
+	u.wipe()
+	u.body = whole
+	return err
+}
+
+// question returns the question of an upload that has ended.
+func (u *upload) question() *Question {
+	u.join()
 	head := u.decoder.Request
 	q := &Question{Method: head.Method, Path: head.Path, Body: u.body, Token: u.token}
 	if len(head.Header) > 0 {

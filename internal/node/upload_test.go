@@ -14,7 +14,7 @@ import (
 )
 
 func TestALargeUploadComesInPiecesThatAreWiped(t *testing.T) {
-	n := newNode(t, "{}", silent)
+	n := newNode("{}", silent)
 	to := viewtest.NewFleet(1, time.Now()).Recipient(0, n.keyring.Load().keys[0].Public(), time.Now())
 	head := bhttp.Request{Method: "POST", Path: "/v1/ask"}
 	for _, size := range []int{pieceSize - 1, pieceSize, pieceSize + 1, 3*pieceSize + 5} {
@@ -22,8 +22,9 @@ func TestALargeUploadComesInPiecesThatAreWiped(t *testing.T) {
 		rand.Read(text)
 		for _, message := range [][]byte{head.Append(nil, text), bhttp.AppendContent(head.AppendHead(nil, bhttp.Indeterminate), text, true)} {
 			var token [32]byte
-			u := upload{node: n}
-			for p := range slices.Chunk(must(must(envelope.Seal(to, token, time.Now())).Append(token[:], message, true)), link.MaxFrame) {
+			sealed := must(must(envelope.Seal(to, token, time.Now())).Append(nil, message, true))
+			u := must(n.newUpload(envelope.V1, token, sealed))
+			for p := range slices.Chunk(sealed, link.MaxFrame) {
 				if err := u.add(p, false); err != nil || cap(u.body) > pieceSize {
 					t.Fatalf("%d bytes: a piece of %d, %v", size, cap(u.body), err)
 				}

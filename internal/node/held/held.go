@@ -12,7 +12,6 @@ import (
 	"sync"
 	"time"
 
-	"larchmere.example/blindlot/internal/wire/chunk"
 	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -33,8 +32,11 @@ const (
 	// maxKept bounds the chunks that one answer keeps after they have been read. It is
 	// more than the windows of the hops to a phone hold together.
 	maxKept = 8 << 20
-	// overhead is what an answer is charged apart from its chunks.
-	overhead = 384
+	// minKept is what an answer keeps of those however short of memory the table is.
+	minKept = 256 << 10
+	// An answer and a chunk are charged this much, apart from their bytes.
+	overhead      = 448
+	chunkOverhead = 64
 )
 
 // A Table holds a node's answers. The node keeps a value of type W, its work, beside
@@ -46,6 +48,8 @@ type Table[W any] struct {
 	answers map[envelope.Handle]*Answer[W]
 	ended   []*Answer[W] // oldest first
 	used    int
+	// finished is when an answer that can be resumed last got its last chunk.
+	finished time.Time
 }
 
 // NewTable returns a table that forgets ended answers early, oldest first, when it would
@@ -60,6 +64,9 @@ type Answer[W any] struct {
 	handle envelope.Handle
 	secret envelope.Secret
 	nonce  envelope.Nonce
+	head   []byte
+	// named is false in version 1, whose answers no message can find.
+	named bool
 
 	// The table's lock guards the rest.
 	work      W                        // zero once the answer has ended
@@ -70,6 +77,8 @@ type Answer[W any] struct {
 	first     uint32
 	read      uint32 // the number of chunks that some reader has been given
 	size      int    // of the chunks that are kept
+	unread    int    // of those that no reader has been given
+	forgotten bool   // the table no longer counts it, though a reader may still have it
 	stopped   bool
 	cancelled bool
 	endedAt   time.Time
@@ -142,10 +151,23 @@ func (t *Table[W]) Start(r envelope.Resume, secret envelope.Secret, work W, now 
 	if old := t.answers[r.Handle]; old != nil && (!old.stopped || old.cancelled || r.Counter <= old.counter) {
 		return t.obey(r, now)
 	}
-	a := &Answer[W]{table: t, handle: r.Handle, secret: secret, nonce: sealer.Nonce(), work: work, sealer: sealer, counter: r.Counter}
+	a := &Answer[W]{table: t, handle: r.Handle, secret: secret, nonce: sealer.Nonce(), head: sealer.TakeHead(), named: true}
+	a.work, a.sealer, a.counter = work, sealer, r.Counter
 	t.answers[r.Handle] = a
 	t.used += overhead
 	return a, work, nil
+}
+
+// Unnamed begins an answer of version 1. It has one reader, and keeps no chunk that was read.
+func (t *Table[W]) Unnamed(sealer *envelope.ResponseSealer) *Answer[W] {
+	return &Answer[W]{table: t, head: sealer.TakeHead(), sealer: sealer, forgotten: true}
+}
+
+// LastFinished returns when an answer that can be resumed last got its last chunk.
+func (t *Table[W]) LastFinished() time.Time {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.finished
 }
 
 // Expire forgets the answers whose time is up, and returns how many bytes the rest take.
@@ -161,104 +183,10 @@ func (t *Table[W]) expire(now time.Time) {
 		a := t.ended[0]
 		t.ended[0] = nil
 		t.ended = t.ended[1:]
-		a.stop(now)
-		a.secret = envelope.Secret{}
-		t.used -= overhead
+		t.used -= overhead + a.size
+		a.secret, a.forgotten = envelope.Secret{}, true
 		if t.answers[a.handle] == a {
 			delete(t.answers, a.handle)
 		}
 	}
-}
-
-// Head appends what precedes the chunks in every reply.
-func (a *Answer[W]) Head(dst []byte) []byte {
-	return envelope.AppendAnswerHead(dst, envelope.V2, a.nonce)
-}
-
-// Append seals the next flush of the answer, which is padding if content is empty. It does
-// nothing once the answer has ended.
-func (a *Answer[W]) Append(content []byte, last bool, now time.Time) {
-	a.table.mu.Lock()
-	defer a.table.mu.Unlock()
-	if a.sealer != nil {
-		sealed, _ := a.sealer.Append(nil, content, last) // It never fails.
-		a.keep(sealed, last, now)
-	}
-}
-
-// Fail ends the answer with a last chunk that gives the phone the cause.
-func (a *Answer[W]) Fail(cause problem.Code, now time.Time) {
-	a.table.mu.Lock()
-	defer a.table.mu.Unlock()
-	if a.sealer != nil {
-		a.keep(a.sealer.AppendFailure(nil, cause), true, now)
-	}
-}
-
-func (a *Answer[W]) keep(sealed []byte, last bool, now time.Time) {
-	t := a.table
-	a.size += len(sealed)
-	t.used += len(sealed)
-	for len(sealed) > 0 {
-		n := chunk.Span(sealed)
-		a.chunks = append(a.chunks, sealed[:n])
-		sealed = sealed[n:]
-	}
-	t.expire(now)
-	for a.first < a.read && (a.size > maxKept || t.used > t.limit) {
-		a.dropFirst()
-	}
-	if last {
-		a.end(now)
-	}
-}
-
-func (a *Answer[W]) dropFirst() {
-	a.size -= len(a.chunks[0])
-	a.table.used -= len(a.chunks[0])
-	a.chunks[0] = nil
-	a.chunks = a.chunks[1:]
-	a.first++
-}
-
-// Read appends the chunks from the one numbered from, until it has added about most bytes.
-// It returns the number of the chunk to read next, and whether the answer's last was among
-// them. The error is ErrNotHeld if the answer has stopped, or no longer keeps that chunk.
-func (a *Answer[W]) Read(dst []byte, from uint32, most int) (out []byte, next uint32, last bool, err error) {
-	a.table.mu.Lock()
-	defer a.table.mu.Unlock()
-	if a.stopped || !a.has(from) {
-		return dst, from, false, ErrNotHeld
-	}
-	rest, full := a.chunks[from-a.first:], len(dst)+most
-	for len(rest) > 0 && len(dst) < full {
-		dst = append(dst, rest[0]...)
-		rest = rest[1:]
-		from++
-	}
-	a.read = max(a.read, from)
-	return dst, from, len(rest) == 0 && a.sealer == nil, nil
-}
-
-// Stop ends an answer without its last chunk, and drops its chunks. Its secret and counter
-// stay, so that no older message can start it again.
-func (a *Answer[W]) Stop(now time.Time) {
-	a.table.mu.Lock()
-	defer a.table.mu.Unlock()
-	a.stop(now)
-}
-
-func (a *Answer[W]) stop(now time.Time) {
-	a.table.used -= a.size
-	a.stopped, a.chunks, a.size = true, nil, 0
-	a.end(now)
-}
-
-func (a *Answer[W]) end(now time.Time) {
-	if a.sealer == nil {
-		return
-	}
-	var none W
-	a.sealer, a.work, a.endedAt = nil, none, now
-	a.table.ended = append(a.table.ended, a)
 }

@@ -2,9 +2,8 @@ package gateway
 
 import (
 	"errors"
+	"time"
 
-	"larchmere.example/blindlot/internal/operator/ledger"
-	"larchmere.example/blindlot/internal/server/hop"
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/wire/bhttp"
 	"larchmere.example/blindlot/internal/wire/exchange"
@@ -14,55 +13,21 @@ import (
 // errCut is all that a relay learns of why an answer broke off.
 var errCut = problem.New(problem.Unavailable, "the answer was cut short")
 
-// unlock then starts the spend, if one is due: the ledger may answer at once.
-func (q *request) unlock(b *link.Batch) {
-	epoch := q.due
-	if epoch == nil {
-		q.mu.Unlock()
-		return
-	}
-	digest := [hop.DigestSize]byte(q.pending.B)
-	q.due = nil
-	q.mu.Unlock()
-	q.ledger.Start(b, *epoch, digest, q.paid)
-}
+// refusalTimes are the only delays, from the moment that a request names its seat, after which
+// a refusal leaves that had to wait for anything. A relay can then time neither the way to
+// the node, nor a dial or a silence that several requests have met together. After the last
+// come its multiples.
+var refusalTimes = []time.Duration{10 * time.Millisecond, 120 * time.Millisecond, 400 * time.Millisecond}
 
-// paid is the only way to the node.
-func (q *request) paid(b *link.Batch, err error) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if q.phase == ended {
-		return
-	}
-	if err != nil {
-		q.spent = !errors.Is(err, ledger.ErrNotTried)
-		q.refuse(b, err)
-		return
-	}
-	if n := q.seat.node.Load(); n != nil {
-		q.node = n.link.Open((*answer)(q))
-	}
-	if q.node == nil {
-		q.refuse(b, errSeatDown)
-		return
-	}
-	q.resume(b, forwarding)
-	q.forward(b)
-}
-
-// forward sends the node what has been opened.
-func (q *request) forward(b *link.Batch) {
-	for _, buf := range q.earlier {
-		if q.node.Send(b, buf.B, false) {
-			q.relay.Hold()
+// refusalDelay returns how much longer a refusal is held.
+func refusalDelay(elapsed time.Duration) time.Duration {
+	for _, at := range refusalTimes {
+		if elapsed <= at {
+			return at - elapsed
 		}
 	}
-	if (len(q.pending.B) > 0 || q.complete) && q.node.Send(b, q.pending.B, q.complete) {
-		q.relay.Hold()
-	}
-	if q.release(); q.complete {
-		q.decoder = nil
-	}
+	last := refusalTimes[len(refusalTimes)-1]
+	return last - elapsed%last
 }
 
 // refuse ends the request with err, sealed if the phone could open that.
@@ -75,6 +40,8 @@ func (q *request) refuse(b *link.Batch, err error) {
 	}
 	switch {
 	case q.sent:
+		q.answeredWhole = false
+		q.sendHeld(b)
 		q.relay.Reset(b, errCut)
 		q.end(b)
 	case n != nil:
@@ -95,11 +62,23 @@ func (q *request) reply(b *link.Batch, message []byte) bool {
 		return false
 	}
 	out := link.GetBuffer(0)
-	defer out.Free()
-	if out.B, err = sealer.Append(out.B, message, true); err != nil {
+	out.B, err = sealer.Append(out.B, message, true)
+	if err != nil {
 		return false
 	}
-	q.relay.Send(b, out.B, true)
+	send := func(b *link.Batch) {
+		q.relay.Send(b, out.B, true)
+		out.Free()
+	}
+	if q.timedFrom.IsZero() {
+		send(b)
+		return true
+	}
+	q.underWay.Add(1)
+	time.AfterFunc(refusalDelay(time.Since(q.timedFrom)), func() {
+		send(nil)
+		q.underWay.Add(-1)
+	})
 	return true
 }
 
@@ -110,37 +89,67 @@ func (a *answer) Data(b *link.Batch, p []byte, last bool) {
 	q := (*request)(a)
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.phase == ended {
-		return
+	switch {
+	case q.phase == ended || q.answeredWhole:
+	case q.isPart:
+		q.parts.Inc()
+		q.reply(b, exchange.PartReply())
+	default:
+		q.pass(b, p, last)
 	}
-	plain, out := link.GetBuffer(0), link.GetBuffer(0)
+}
+
+// pass seals the node's next bytes for the phone. What the user waits for leaves at once,
+// and what a tick of the node's pace made is held until the gateway's own tick.
+func (q *request) pass(b *link.Batch, p []byte, last bool) {
+	plain := link.GetBuffer(0)
 	defer plain.Free()
-	defer out.Free()
 	var err error
 	if q.sealer == nil {
 		q.sealer, err = q.opener.Response()
 		plain.B = exchange.AppendAnswerHead(plain.B)
 	}
-	if plain.B = bhttp.AppendContent(plain.B, p, last); err == nil {
-		out.B, err = q.sealer.Append(out.B, plain.B, last)
+	plain.B = bhttp.AppendContent(plain.B, p, last)
+	waiting := q.held != nil
+	if !waiting {
+		q.held = link.GetBuffer(0)
 	}
-	if err != nil {
+	if err == nil {
+		q.held.B, err = q.sealer.Append(q.held.B, plain.B, last)
+	}
+	q.answeredWhole = last
+	// Plain Oblivious HTTP leaves whole, so there is nothing to send before the end.
+	q.sent = q.sent || len(q.held.B) > 0
+	switch {
+	case err != nil:
 		q.refuse(b, err)
+	case !b.IsPaced() || len(q.held.B) == 0:
+		q.sendHeld(b)
+	case !waiting:
+		q.wheel.Add((*answer)(q), time.Now())
+	}
+}
+
+// Tick implements pace.Ticker.
+func (a *answer) Tick(b *link.Batch, _ time.Time) {
+	q := (*request)(a)
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.sendHeld(b)
+}
+
+// sendHeld gives the relay what has been sealed for it.
+func (q *request) sendHeld(b *link.Batch) {
+	held := q.held
+	if held == nil {
 		return
 	}
-	if len(out.B) == 0 {
-		return // plain Oblivious HTTP leaves whole, at the end
-	}
-	// The first chunk is what the user waits for. A later one can wait a moment
-	// for other nodes' chunks, and share their write.
-	toRelay := b
-	if q.sent {
-		toRelay = link.Soon
-	}
-	if q.sent = true; q.relay.Send(toRelay, out.B, last) {
+	q.held = nil
+	defer held.Free()
+	if len(held.B) > 0 && q.relay.Send(b, held.B, q.answeredWhole) {
 		q.node.Hold()
 	}
-	if last {
+	if q.answeredWhole {
 		q.end(b)
 		q.answered.Inc()
 	}
@@ -153,10 +162,13 @@ func (a *answer) Closed(b *link.Batch, cause *problem.Error) {
 	q := (*request)(a)
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if cause == link.ErrLost || cause == link.ErrUnread {
-		cause = errSeatDown
-	}
-	if q.phase != ended {
+	switch {
+	case q.phase == ended || q.answeredWhole:
+	case cause == link.ErrLost || cause == link.ErrUnread:
+		q.refuse(b, errSeatDown)
+	case q.withheld != nil && errors.Is(cause, problem.NotHeld):
+		q.refuse(b, q.withheld)
+	default:
 		q.refuse(b, cause)
 	}
 }

@@ -1,11 +1,14 @@
 package gateway
 
-// full returns the share of the nodes in service whose queues are full.
+import "larchmere.example/blindlot/internal/server/hop"
+
+// full returns the share of the nodes in service that refuse new questions.
 func (s *seats) full() float64 {
 	var full, serving float64
 	for _, seat := range *s.table.Load() {
 		if n := seat.serving(); n != nil && seat.listed.Load() {
-			if serving++; n.Full {
+			serving++
+			if n.Load >= hop.Busy {
 				full++
 			}
 		}

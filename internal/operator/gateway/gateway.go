@@ -5,6 +5,7 @@
 // sizes. It follows RFC 9458 and chunked Oblivious HTTP, and so takes requests
 // from any relay. No question reaches a node before the ledger has accepted its
 // token, and whatever the gateway can tell will fail is refused before the spend.
+// A resume, and a part that nobody can open yet, pass without a token at a limited rate.
 // All that it stores is a cache.
 package gateway
 
@@ -16,7 +17,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	"larchmere.example/blindlot/internal/base/config"
@@ -24,7 +24,6 @@ import (
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/operator/ledger"
 	"larchmere.example/blindlot/internal/server/hop"
-	"larchmere.example/blindlot/internal/server/hop/outcome"
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/server/mirror"
 	"larchmere.example/blindlot/internal/server/mtls"
@@ -54,17 +53,13 @@ func (c Config) Validate() error {
 }
 
 type gateway struct {
+	*router
 	keys   *keys
 	seats  *seats
 	ledger *ledger.Client
 	relays link.Group
 
-	draining    atomic.Bool
-	open        atomic.Int64
-	unpaidBytes atomic.Int64
-
-	outcomes                     outcome.Counts
-	answered, bundles, abandoned prometheus.Counter
+	draining atomic.Bool
 }
 
 // Run serves until ctx ends, and then finishes the open requests.
@@ -83,16 +78,15 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	defer control.Close()
 
 	g := &gateway{
-		keys:     &keys{seed: seed, mirror: log, log: env.Log},
-		seats:    newSeats(id, log, env),
-		ledger:   spender,
-		outcomes: outcome.Register(env.Metrics, "gateway"),
+		keys:   &keys{seed: seed, mirror: log, log: env.Log},
+		seats:  newSeats(id, log, env),
+		ledger: spender,
 	}
-	g.answered, g.bundles, g.abandoned = g.outcomes.Of("answered"), g.outcomes.Of("bundle"), g.outcomes.Of("abandoned")
+	g.router = newRouter(g.keys, g.seats, g.ledger, env.Metrics)
 	g.relays.State = func() []byte {
 		return []byte{byte(g.fitness()), byte(hop.FullnessOf(max(g.seats.full(), g.ledger.Full())))}
 	}
-	env.Gauge("blindlot_gateway_requests_open", "Requests under way.", func() float64 { return float64(g.open.Load()) })
+	env.Gauge("blindlot_gateway_requests_open", "Requests under way.", func() float64 { return float64(g.underWay.Load()) })
 	env.Ready("gateway", g.health)
 
 	mux := http.NewServeMux()
@@ -131,11 +125,11 @@ func (g *gateway) serve(ctx context.Context, addr string, id *mtls.Identity, h h
 		}
 		g.relays.Run(link.New(c, link.Options{Accept: g.acceptLink, Watcher: watcher}))
 	})
-	link.Drain(serve.DrainTime, &g.open)
+	link.Drain(serve.DrainTime, &g.underWay)
 	return err
 }
 
-// A relay that goes silent holds its questions' slots for about three seconds.
+// A relay that goes silent counts as its answers' reader for about three seconds.
 var relayPatience = link.Patience{
 	Tick: 250 * time.Millisecond, Open: time.Second, Idle: 10 * time.Second,
 	Suspect: 2 * time.Second, Abandon: 2 * time.Second, Dead: 2 * time.Second,

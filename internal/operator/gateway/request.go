@@ -1,36 +1,28 @@
 package gateway
 
 import (
-	"net/http"
-	"slices"
-	"strings"
 	"sync"
+	"time"
 
 	"larchmere.example/blindlot/internal/server/hop"
 	"larchmere.example/blindlot/internal/server/link"
-	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/bhttp"
-	"larchmere.example/blindlot/internal/wire/envelope"
-	"larchmere.example/blindlot/internal/wire/exchange"
 	"larchmere.example/blindlot/internal/wire/ohttp"
 	"larchmere.example/blindlot/internal/wire/outer"
 	"larchmere.example/blindlot/internal/wire/problem"
-	"larchmere.example/blindlot/internal/wire/token"
 )
 
 const (
 	// A request may hold freeBytes before its token is accepted. All that
 	// requests hold beyond that shares maxUnpaid.
 	freeBytes = 64 << 10
-	maxUnpaid = 512 << 20
+	maxUnpaid = 256 << 20
 )
 
 var (
-	errNoSuchPath = problem.New(problem.NotFound, "the gateway serves POST %s and POST %s", exchange.AskPath, exchange.BundlePath)
-	errExpect     = problem.New(problem.Malformed, "an encapsulated request cannot expect 100-continue")
-	errMode       = problem.New(problem.Malformed, "the stream does not start with a mode of Oblivious HTTP")
-	errNoMemory   = problem.New(problem.Overloaded, "the gateway has no room for another upload")
+	errMode     = problem.New(problem.Malformed, "the stream does not start with a mode of Oblivious HTTP")
+	errNoMemory = problem.New(problem.Overloaded, "the gateway has no room for another upload")
 )
 
 // A phase is how far a request has come.
@@ -49,7 +41,7 @@ const (
 // A request is one encapsulated request, and the link.Receiver of what the relay
 // sends. It is driven by whichever goroutine has news for it, and never blocks.
 type request struct {
-	*gateway
+	*router
 	relay link.Stream
 
 	mu       sync.Mutex
@@ -63,32 +55,44 @@ type request struct {
 	unpaid   int  // this request's share of maxUnpaid
 	opened   bool // some of it has been authenticated, so the phone shares our keys
 	complete bool // the whole request has come
-	held     bool // the relay was told to wait
+	paused   bool // the relay was told to wait
+	dropping bool // the rest of the request is not wanted
 
 	// Each of these waits is made at most once.
 	askedLog, logAnswered, awaitedSeat bool
 
-	spent  bool                  // a spend was tried
-	due    *manifest.LedgerEpoch // set until the spend has been started
-	seat   *seat
-	node   link.Stream
-	sealer *ohttp.Sealer
-	sent   bool // part of the answer has gone to the relay
+	spent     bool                  // a spend was tried
+	due       *manifest.LedgerEpoch // set until the spend has been started
+	resumes   bool                  // the request starts with a resume
+	isPart    bool
+	withheld  error     // why the node got that resume without its envelope
+	timedFrom time.Time // when the request named its seat, if a refusal is to be held
+
+	seat          *seat
+	node          link.Stream
+	nodeLink      nodeLink
+	sealer        *ohttp.Sealer
+	held          *link.Buffer // sealed for the relay, and waiting for the gateway's tick
+	sent          bool         // part of the answer has gone to the relay, or is held for it
+	answeredWhole bool         // the node has sent its last bytes
 }
 
-func (g *gateway) acceptLink(relay link.Stream) link.Receiver {
-	g.open.Add(1)
-	return &request{gateway: g, relay: relay}
+func (r *router) acceptLink(relay link.Stream) link.Receiver {
+	r.underWay.Add(1)
+	return &request{router: r, relay: relay}
 }
 
-func (g *gateway) acceptHTTP(relay link.Stream, mode ohttp.Mode, _ int64) link.Receiver {
-	g.open.Add(1)
-	return &request{gateway: g, relay: relay, phase: awaitKeyID, mode: mode}
+func (r *router) acceptHTTP(relay link.Stream, mode ohttp.Mode, _ int64) link.Receiver {
+	r.underWay.Add(1)
+	return &request{router: r, relay: relay, phase: awaitKeyID, mode: mode}
 }
 
 func (q *request) Data(b *link.Batch, p []byte, last bool) {
 	q.mu.Lock()
 	defer q.unlock(b)
+	if q.dropping {
+		return
+	}
 	q.complete = last
 	if q.phase == awaitMode {
 		if len(p) == 0 || p[0] > byte(ohttp.Chunked) {
@@ -119,11 +123,14 @@ func (q *request) Data(b *link.Batch, p []byte, last bool) {
 
 // charge bounds the request's size, and the memory that it takes unpaid.
 func (q *request) charge(n int) error {
-	if q.received += n; q.received > outer.MaxRequest {
+	q.received += n
+	if q.received > outer.MaxRequest {
 		return hop.ErrTooLarge
 	}
 	if q.phase != forwarding && q.received > freeBytes {
-		if q.unpaid += n; q.unpaidBytes.Add(int64(n)) > maxUnpaid {
+		q.unpaid += n
+		total := q.unpaidBytes.Add(int64(n))
+		if total > maxUnpaid {
 			return errNoMemory
 		}
 	}
@@ -147,8 +154,9 @@ func (q *request) awaitKey() {
 }
 
 func (q *request) pause(p phase) {
-	if q.phase = p; !q.complete {
-		q.held = true
+	q.phase = p
+	if !q.complete {
+		q.paused = true
 		q.relay.Hold()
 	}
 }
@@ -158,8 +166,9 @@ func (q *request) resume(b *link.Batch, p phase) bool {
 	if q.phase == ended {
 		return false
 	}
-	if q.phase = p; q.held {
-		q.held = false
+	q.phase = p
+	if q.paused {
+		q.paused = false
 		q.relay.Release(b)
 	}
 	return true
@@ -192,7 +201,8 @@ func (q *request) open(b *link.Batch, p []byte) {
 	defer plain.Free()
 	var err error
 	plain.B, err = q.opener.Append(plain.B, p, q.complete)
-	if q.opened = q.opened || len(plain.B) > 0 || (q.complete && err == nil); err == nil {
+	q.opened = q.opened || len(plain.B) > 0 || (q.complete && err == nil)
+	if err == nil {
 		q.pending.B, err = q.decoder.Append(q.pending.B, plain.B, q.complete)
 	}
 	switch {
@@ -203,103 +213,6 @@ func (q *request) open(b *link.Batch, p []byte) {
 	case q.phase == opening && q.decoder.HasHead():
 		q.judge(b)
 	}
-}
-
-// judge acts on the request, if enough of it has come.
-func (q *request) judge(b *link.Batch) {
-	head, content := &q.decoder.Request, q.pending.B[hop.DigestSize:]
-	var err error
-	switch {
-	case strings.EqualFold(head.Header.Get("expect"), "100-continue"):
-		err = errExpect
-	case head.Method == http.MethodPost && head.Path == exchange.BundlePath:
-		if q.complete || len(content) > 4 {
-			err = q.bundle(b, content)
-		}
-	case head.Method == http.MethodPost && head.Path == exchange.AskPath:
-		if q.complete || len(content) >= envelope.HeaderSize {
-			err = q.ask(b, content)
-		}
-	default:
-		err = errNoSuchPath
-	}
-	if err != nil {
-		q.refuse(b, err)
-	}
-}
-
-// reach returns the seat's node. With neither that nor an error, the request
-// waits for a connection.
-func (q *request) reach(number attest.Seat) (*node, error) {
-	if q.seat = q.seats.get(number); q.seat != nil {
-		if n := q.seat.serving(); n != nil {
-			return n, nil
-		}
-	}
-	if q.awaitedSeat {
-		return nil, errSeatDown
-	}
-	q.awaitedSeat = true
-	q.wait(func() { q.seats.await(number) })
-	return nil, nil
-}
-
-func (q *request) bundle(b *link.Batch, content []byte) error {
-	number, err := exchange.ParseSeat(content)
-	if err != nil {
-		return err
-	}
-	n, err := q.reach(number)
-	if n != nil {
-		q.reply(b, n.bundleReply)
-		q.bundles.Inc()
-	}
-	return err
-}
-
-// ask spends the token, unless something shows that the question would fail.
-// The cheapest checks come first.
-func (q *request) ask(b *link.Batch, content []byte) error {
-	tok, err := token.ParseAuthorization(q.decoder.Request.Header.Get("authorization"))
-	if err != nil {
-		return err
-	}
-	header, err := envelope.ParseHeader(content)
-	if err != nil {
-		return err
-	}
-	if uint64(len(content))+q.decoder.Remaining() > uint64(envelope.MaxRequestSize) {
-		return hop.ErrTooLarge
-	}
-	key, known := q.keys.tokenKey(tok.KeyID)
-	switch {
-	case known:
-	case !q.askedLog:
-		q.askedLog = true
-		q.wait(func() { q.logAnswered = q.keys.catchUp() })
-		return nil
-	case q.logAnswered:
-		return errRetiredKey
-	default:
-		return errUnsureKey
-	}
-	n, err := q.reach(header.Seat)
-	switch {
-	case n == nil:
-		return err
-	case !slices.Contains(n.Keys, header.KeyID):
-		return problem.StaleKey
-	case n.Full:
-		return hop.ErrBusy
-	}
-	if err := key.Verify(tok); err != nil {
-		return err
-	}
-	digest := tok.Digest()
-	copy(q.pending.B, digest[:])
-	q.pause(waiting)
-	q.spent, q.due = true, key.epoch
-	return nil
 }
 
 // Drained says that the relay can take more of the answer.
@@ -321,14 +234,19 @@ func (q *request) Closed(b *link.Batch, _ *problem.Error) {
 	}
 }
 
-// end lets go of all that the request holds, the node's slot included.
+// end lets go of all that the request holds. The node stops an answer of version 1 at once, and
+// waits for another reader of one of version 2.
 func (q *request) end(b *link.Batch) {
 	q.phase = ended
 	if q.node != nil {
 		q.node.Reset(b, hop.ErrGone)
 	}
+	if q.held != nil {
+		q.held.Free()
+		q.held = nil
+	}
 	q.release()
-	q.gateway.open.Add(-1)
+	q.underWay.Add(-1)
 }
 
 // release gives back the memory that the upload holds.
@@ -340,7 +258,8 @@ func (q *request) release() {
 	for _, buf := range q.earlier {
 		buf.Free()
 	}
-	if q.earlier = nil; q.unpaid > 0 {
+	q.earlier = nil
+	if q.unpaid > 0 {
 		q.unpaidBytes.Add(-int64(q.unpaid))
 		q.unpaid = 0
 	}

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"larchmere.example/blindlot/internal/server/hop"
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/server/mtls"
@@ -26,6 +28,9 @@ const (
 	// connectWait is how long a request waits for a connection that is being made.
 	connectWait = 100 * time.Millisecond
 	dialTime    = 2 * time.Second
+	// unpaidRate is how many resumes and parts a second one gateway passes to one node, and how
+	// many at once. That is ten times what the loss of a full node's relay causes.
+	unpaidRate = 2000
 )
 
 var errSeatDown = problem.New(problem.SeatUnavailable, "the gateway cannot reach the seat's node")
@@ -40,6 +45,7 @@ type seat struct {
 	listed atomic.Bool
 	tried  atomic.Bool
 	wanted chan struct{} // hastens the next dial
+	unpaid *rate.Limiter // of the requests that reach the node with no token spent
 
 	mu       sync.Mutex
 	attempt  chan struct{} // closed when the next attempt to connect has a result
@@ -52,23 +58,39 @@ type seat struct {
 type node struct {
 	hop.NodeState
 	bundleReply []byte
-	link        *link.Link
+	link        nodeLink
 }
 
-// A question to a node that has gone silent fails after about half a second, and later
-// ones at once, with their tokens unspent. A wrong guess costs phones a redraw,
-// and there are too many links to probe often, so this is slower than a relay's
-// watch on its gateways.
+// A nodeLink is a *link.Link to a node.
+type nodeLink interface {
+	Open(link.Receiver) link.Stream
+	Silent() bool
+	Backlog() int
+}
+
+// A node that has gone silent is noticed within 0.4 s of a request, and within 0.6 s under open
+// answers, or 0.2 s more while other nodes have lately been slow. Requests then fail at once, with
+// their tokens unspent. Only the gateway's own lateness stretches that further. A wrong guess
+// costs phones a redraw, and there are too many links to probe often, so this is slower than a
+// relay's watch on its gateways.
 var nodePatience = link.Patience{
 	Tick:  50 * time.Millisecond,
-	Asked: 200 * time.Millisecond, Open: 400 * time.Millisecond, Idle: 10 * time.Second,
-	Suspect: 250 * time.Millisecond, Abandon: 250 * time.Millisecond, Unanswered: 400 * time.Millisecond, Dead: 2 * time.Second,
-	Stretch: 5,
+	Asked: 150 * time.Millisecond, Open: 350 * time.Millisecond, Idle: 10 * time.Second,
+	Suspect: 200 * time.Millisecond, Abandon: 200 * time.Millisecond, Unanswered: 200 * time.Millisecond, Dead: 2 * time.Second,
+	Stretch: 8, PeerStretch: 2,
 }
 
-// serving returns the seat's node if it takes questions.
+// connected returns the seat's node if the gateway hears from it.
+func (s *seat) connected() *node {
+	if n := s.node.Load(); n != nil && !n.link.Silent() {
+		return n
+	}
+	return nil
+}
+
+// serving returns the seat's node if it takes new questions.
 func (s *seat) serving() *node {
-	if n := s.node.Load(); n != nil && n.Serving && !n.link.Silent() {
+	if n := s.connected(); n != nil && n.Serving {
 		return n
 	}
 	return nil

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/server/mirror"
 	"larchmere.example/blindlot/internal/server/mtls"
@@ -115,6 +117,7 @@ func (s *seats) place(ctx context.Context, addrs map[attest.Seat]string) {
 		}
 		seatCtx, stop := context.WithCancel(ctx)
 		seat := &seat{number: number, addr: addr, stop: stop, wanted: make(chan struct{}, 1), attempt: make(chan struct{})}
+		seat.unpaid = rate.NewLimiter(unpaidRate, unpaidRate)
 		table[number] = seat
 		s.running.Go(func() { seat.keepConnected(seatCtx, s) })
 	}

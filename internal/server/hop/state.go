@@ -19,8 +19,9 @@ const DigestSize = 32
 type NodeState struct {
 	// Serving is false until the node has a quoted key, and once it is stopping.
 	Serving bool
-	// Full says that the node's queue is.
-	Full bool
+	// Resumes says that the node takes messages of version 2.
+	Resumes bool
+	Load    Load
 	// Keys are those that the node can open.
 	Keys   []attest.KeyID
 	Bundle []byte
@@ -29,16 +30,56 @@ type NodeState struct {
 const (
 	flagServing = 1 << iota
 	flagFull
+	flagResumes
+	flagBusy
+	flagPacked
 )
+
+// A Load says how long a node's queue is. Each level refuses more kinds of question.
+type Load uint8
+
+// The levels of load.
+const (
+	Free Load = iota
+	// Busy refuses a question that can move to another seat.
+	Busy
+	// Full refuses one of version 1 too, which cannot say whether it can move.
+	Full
+	// Packed refuses even a patient one.
+	Packed
+)
+
+// loadFlags gives each level the flags of those below it, for readers that know only flagFull.
+var loadFlags = [...]byte{Free: 0, Busy: flagBusy, Full: flagBusy | flagFull, Packed: flagBusy | flagFull | flagPacked}
+
+// RefusedAt returns the least load that refuses a question of version 2.
+func RefusedAt(patient bool) Load {
+	if patient {
+		return Packed
+	}
+	return Busy
+}
+
+func loadOf(flags byte) Load {
+	switch {
+	case flags&flagPacked != 0:
+		return Packed
+	case flags&flagFull != 0:
+		return Full
+	case flags&flagBusy != 0:
+		return Busy
+	}
+	return Free
+}
 
 // Append appends the encoding of s: flags, the number of keys, the keys, the bundle.
 func (s NodeState) Append(dst []byte) []byte {
-	var flags byte
+	flags := loadFlags[s.Load]
 	if s.Serving {
 		flags |= flagServing
 	}
-	if s.Full {
-		flags |= flagFull
+	if s.Resumes {
+		flags |= flagResumes
 	}
 	dst = append(dst, flags, byte(len(s.Keys)))
 	for _, id := range s.Keys {
@@ -56,7 +97,7 @@ func ParseNodeState(data []byte) (NodeState, error) {
 	if len(data) < 2 {
 		return NodeState{}, errState
 	}
-	s := NodeState{Serving: data[0]&flagServing != 0, Full: data[0]&flagFull != 0}
+	s := NodeState{Serving: data[0]&flagServing != 0, Resumes: data[0]&flagResumes != 0, Load: loadOf(data[0])}
 	keysSize, rest := int(data[1])*idSize, data[2:]
 	if len(rest) < keysSize || len(rest)-keysSize > attest.MaxBundleSize {
 		return NodeState{}, errState

@@ -9,13 +9,13 @@ import (
 
 func FuzzNodeState(f *testing.F) {
 	f.Add(NodeState{}.Append(nil))
-	f.Add(NodeState{Serving: true, Full: true, Keys: []attest.KeyID{{1}, {2}}, Bundle: []byte("bundle")}.Append(nil))
+	f.Add(NodeState{Serving: true, Resumes: true, Load: Full, Keys: []attest.KeyID{{1}, {2}}, Bundle: []byte("bundle")}.Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		s, err := ParseNodeState(data)
 		if err != nil {
 			return
 		}
-		if again := s.Append(nil); again[0] != data[0]&(flagServing|flagFull) || !bytes.Equal(again[1:], data[1:]) {
+		if again := s.Append(nil); (again[0]^data[0])&(flagServing|flagResumes) != 0 || loadOf(again[0]) != s.Load || !bytes.Equal(again[1:], data[1:]) {
 			t.Errorf("%x became %x", data, again)
 		}
 	})

@@ -37,8 +37,8 @@ func FuzzAnswers(f *testing.F) {
 		l.streams[2].ahead, l.streams[2].congested = Window, true
 
 		first := min(int(cut), len(data))
-		if rest, err := l.dispatchAll(nil, data[:first]); err == nil {
-			l.dispatchAll(nil, data[first-len(rest):])
+		if rest, err := l.dispatchAll(new(Batch), data[:first]); err == nil {
+			l.dispatchAll(new(Batch), data[first-len(rest):])
 		}
 		open := 0
 		for _, e := range enders {

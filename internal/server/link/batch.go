@@ -1,21 +1,23 @@
 package link
 
 import (
-	"time"
-
 	"larchmere.example/blindlot/internal/server/economy"
 )
 
 // A Batch puts off writes until Flush, and then makes one for each link. It is
 // for one goroutine. Sending with a nil Batch writes at once.
-type Batch struct{ links []*Link }
+type Batch struct {
+	// Paced marks data that a tick of an answer's pace made, which a gateway holds until its
+	// own tick. A sender sets it, and a Receiver finds it as the sender set it.
+	Paced bool
 
-// Soon is a Batch for any goroutine, whose frames can wait. They leave with the
-// link's next write, or after a millisecond or two.
-var Soon = new(Batch)
+	links []*Link
+}
+
+// IsPaced is Paced for a Batch that may be nil.
+func (b *Batch) IsPaced() bool { return b != nil && b.Paced }
 
 const (
-	soonTime = time.Millisecond
 	// flushSize is the amount that gains nothing by waiting for more.
 	flushSize = 64 << 10
 	// maxBacklog is the amount that only a peer which has stopped leaves unread.
@@ -59,25 +61,11 @@ func (l *Link) release(b *Batch) {
 	case l.out == nil:
 	case b == nil || len(l.out.B) >= flushSize:
 		l.flushLocked()
-	case b == Soon:
-		if l.timer == nil {
-			l.timer = time.AfterFunc(soonTime, l.flushTimed)
-		} else if !l.timed {
-			l.timer.Reset(soonTime)
-		}
-		l.timed = true
 	case l.batch != b:
 		l.batch = b
 		b.links = append(b.links, l)
 	}
 	l.mu.Unlock()
-}
-
-func (l *Link) flushTimed() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.timed = false
-	l.flushLocked()
 }
 
 func (l *Link) flush() {
@@ -110,6 +98,9 @@ func (l *Link) flushLocked() {
 		l.mu.Lock()
 	}
 	l.writing = false
+	if len(l.waiting) > 0 && l.queued() < maxQueued {
+		go l.wakeWaiting() // The caller may hold a Receiver's lock.
+	}
 }
 
 func (l *Link) write(p []byte) {

@@ -22,9 +22,10 @@ const (
 	framePong   = 4
 	frameNotice = 5
 
-	typeMask = 0x0f
-	flagOpen = 0x10 // on a stream's first data frame
-	flagLast = 0x20 // on the last in one direction
+	typeMask  = 0x0f
+	flagOpen  = 0x10 // on a stream's first data frame
+	flagLast  = 0x20 // on the last in one direction
+	flagPaced = 0x40 // on data that was sent with a paced Batch
 )
 
 var errProtocol = errors.New("link: the peer broke the protocol")
@@ -96,7 +97,9 @@ func (l *Link) dispatch(b *Batch, kind byte, id uint32, p []byte) error {
 				return err
 			}
 		}
+		b.Paced = kind&flagPaced != 0
 		l.deliver(b, id, p, kind&flagLast != 0)
+		b.Paced = false
 	case frameCredit:
 		if len(p) != 4 {
 			return errProtocol

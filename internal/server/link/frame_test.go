@@ -27,7 +27,7 @@ func FuzzFrames(f *testing.F) {
 		delivered := 0
 		// With writing set, replies stay queued, so the link needs no connection.
 		l := &Link{streams: map[uint32]*stream{}, writing: true, opts: Options{Accept: func(Stream) Receiver { return counter{&delivered} }}}
-		rest, err := l.dispatchAll(nil, data)
+		rest, err := l.dispatchAll(new(Batch), data)
 		if delivered+len(rest) > len(data) || (err == nil && len(rest) >= headerSize+MaxFrame) {
 			t.Errorf("of %d bytes, %d were delivered and %d left", len(data), delivered, len(rest))
 		}

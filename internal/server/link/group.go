@@ -2,6 +2,7 @@ package link
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,6 +40,13 @@ func (g *Group) Run(l *Link) {
 	delete(g.links, l)
 }
 
+// Len returns the number of links.
+func (g *Group) Len() int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return len(g.links)
+}
+
 // Announce sends every peer the state, if it has changed.
 func (g *Group) Announce() {
 	g.mu.Lock()
@@ -59,10 +67,11 @@ func (g *Group) announce() {
 const drainGrace = 100 * time.Millisecond
 
 // Drain is for a server that has announced that it is stopping. It waits until
-// its count of open requests is zero, or for limit.
-func Drain(limit time.Duration, open *atomic.Int64) {
+// its counts of open work are all zero, or for limit.
+func Drain(limit time.Duration, open ...*atomic.Int64) {
 	time.Sleep(drainGrace)
-	for deadline := time.Now().Add(limit); open.Load() > 0 && time.Now().Before(deadline); {
+	busy := func(n *atomic.Int64) bool { return n.Load() > 0 }
+	for deadline := time.Now().Add(limit); slices.ContainsFunc(open, busy) && time.Now().Before(deadline); {
 		time.Sleep(10 * time.Millisecond)
 	}
 }

@@ -6,7 +6,7 @@
 // write for each connection. So a chunk crosses a server with no hand-off
 // between goroutines and no allocation.
 //
-// Memory is bounded by flow control on each stream, and a Watcher notices a
+// Memory is bounded by flow control on each stream and on the link as a whole, and a Watcher notices a
 // peer that has gone silent.
 package link
 
@@ -64,13 +64,13 @@ type Link struct {
 	mu      sync.Mutex
 	streams map[uint32]*stream // nil once the link has failed
 	lastID  uint32
-	askedAt uint64  // reads+1 when a stream was last opened
-	out     *Buffer // frames not yet written
-	batch   *Batch  // the last batch that was told to flush out
-	writing bool    // a goroutine is in flush, and will write out too
+	askedAt uint64    // reads+1 when a stream was last opened
+	out     *Buffer   // frames not yet written
+	batch   *Batch    // the last batch that was told to flush out
+	writing bool      // a goroutine is in flush, and will write out too
+	ahead   int       // the sum over the streams
+	waiting []*stream // those that are congested by the link's queue
 	echo    echo
-	timer   *time.Timer
-	timed   bool // timer will flush out
 }
 
 // Dial connects to a server that accepts links.
@@ -101,7 +101,7 @@ func ServerConfig(config *tls.Config, others ...string) *tls.Config {
 func New(conn *tls.Conn, opts Options) *Link {
 	l := &Link{conn: conn, sock: sock.Under(conn), opts: opts, streams: map[uint32]*stream{}}
 	l.sock.Nearby()
-	l.sock.Detach(func() {})
+	l.sock.Detach(l.wakeWaiting)
 	return l
 }
 

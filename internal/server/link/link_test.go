@@ -89,13 +89,13 @@ func (c *collector) send(s link.Stream, b *link.Batch, data []byte, piece int) {
 func TestStreamsArriveWholeAndApart(t *testing.T) {
 	l := connect(t, link.Options{}, accepting(newEcho))
 	var group sync.WaitGroup
-	for i, size := range []int{0, 1, 4087, 4088, 4089, link.MaxFrame, link.MaxFrame + 1, link.Window, 3<<20 + 7} {
+	for _, size := range []int{0, 1, 4087, 4088, 4089, link.MaxFrame, link.MaxFrame + 1, link.Window, 3<<20 + 7} {
 		for _, piece := range []int{999, 50_000} {
 			group.Go(func() {
 				data := make([]byte, size)
 				rand.Read(data)
 				c := newCollector()
-				c.send(l.Open(c), []*link.Batch{nil, link.Soon}[i%2], data, piece)
+				c.send(l.Open(c), nil, data, piece)
 				if err := <-c.done; err != nil || !bytes.Equal(c.got.Bytes(), data) {
 					t.Errorf("%d bytes in pieces of %d: got %d bytes, %v", size, piece, c.got.Len(), err)
 				}

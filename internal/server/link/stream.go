@@ -2,6 +2,7 @@ package link
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -38,6 +39,12 @@ const (
 	// Window is how far a sender gets ahead before its stream is congested. Most
 	// photos fit, and so wait for no credit.
 	Window = 1 << 20
+	// minWindow takes Window's place while a link's streams are together linkWindow ahead.
+	// A receiver gives credit once it owes this much, so every stream still gets some.
+	minWindow  = Window / 4
+	linkWindow = 16 << 20
+	// maxQueued is how much may wait for a link's peer before its large streams are congested.
+	maxQueued = 2 << 20
 	// maxOwed leaves a forwarder room to pass on what its own source had sent
 	// before it could be stopped.
 	maxOwed = 4 * Window
@@ -63,7 +70,19 @@ type stream struct {
 
 func (s *stream) unread() bool { return s.opener && s.openedAt > s.link.reads.Load() }
 
+// full reports whether the peer has yet to credit a whole window.
+func (s *stream) full() bool {
+	return s.ahead >= Window || (s.ahead >= minWindow && s.link.ahead >= linkWindow)
+}
+
+// advance counts bytes that were sent, or with a negative n those that were credited.
+func (s *stream) advance(n int) {
+	s.ahead += n
+	s.link.ahead += n
+}
+
 func (s *stream) end() {
+	s.advance(-s.ahead)
 	s.ended = true
 	delete(s.link.streams, s.id)
 }
@@ -75,9 +94,12 @@ func (s *stream) Send(b *Batch, p []byte, last bool) (congested bool) {
 		l.mu.Unlock()
 		return false
 	}
-	s.ahead += len(p)
+	s.advance(len(p))
 	for more := true; more && !s.ended; {
 		kind, n := byte(frameData), min(len(p), MaxFrame)
+		if b.IsPaced() {
+			kind |= flagPaced
+		}
 		if s.unannounced {
 			kind, s.unannounced = kind|flagOpen, false
 		}
@@ -93,8 +115,12 @@ func (s *stream) Send(b *Batch, p []byte, last bool) (congested bool) {
 	case s.ended:
 	case last && !s.opener:
 		s.end()
-	case s.ahead >= Window && !s.congested:
+	case s.congested:
+	case s.full():
 		s.congested, congested = true, true
+	case !last && s.ahead >= MaxFrame && l.queued() >= maxQueued:
+		s.congested, congested = true, true
+		l.waiting = append(l.waiting, s)
 	}
 	l.release(b)
 	return congested
@@ -131,7 +157,7 @@ func (s *stream) Release(b *Batch) {
 
 // repay credits the sender if enough is owed, and unlocks the link.
 func (s *stream) repay(b *Batch) {
-	if s.holds > 0 || s.owed < Window/4 || s.ended || s.gotLast {
+	if s.holds > 0 || s.owed < minWindow || s.ended || s.gotLast {
 		s.link.mu.Unlock()
 		return
 	}
@@ -158,7 +184,7 @@ func (l *Link) deliver(b *Batch, id uint32, p []byte, last bool) {
 	if s.answered, s.gotLast = true, last; last && s.opener {
 		s.end()
 	}
-	due := s.owed >= Window/4
+	due := s.owed >= minWindow
 	l.mu.Unlock()
 	s.receiver.Data(b, p, last)
 	if due {
@@ -172,13 +198,49 @@ func (l *Link) credit(b *Batch, id uint32, amount int) {
 	s := l.streams[id]
 	drained := false
 	if s != nil {
-		s.ahead -= amount
-		if drained = s.congested && s.ahead < Window; drained {
-			s.congested = false
-		}
+		s.advance(-min(amount, s.ahead))
+		drained = s.relieve()
 	}
 	l.mu.Unlock()
 	if drained {
 		s.receiver.Drained(b)
 	}
+}
+
+// relieve ends the stream's congestion if it can, and reports whether it did. A stream that
+// is still full waits for credit, and any other for the link's queue to shorten.
+func (s *stream) relieve() bool {
+	l := s.link
+	switch {
+	case s.ended || !s.congested || s.full():
+		return false
+	case l.queued() >= maxQueued:
+		l.waiting = append(l.waiting, s)
+		return false
+	}
+	s.congested = false
+	return true
+}
+
+// queued returns how many bytes have been sent and not yet given to the kernel. It needs l.mu.
+func (l *Link) queued() int {
+	n := l.sock.Backlog()
+	if l.out != nil {
+		n += len(l.out.B)
+	}
+	return n
+}
+
+// wakeWaiting lets the streams go on that wait for the link's queue, if that has shortened.
+func (l *Link) wakeWaiting() {
+	l.mu.Lock()
+	waiting := l.waiting
+	l.waiting = nil
+	waiting = slices.DeleteFunc(waiting, func(s *stream) bool { return !s.relieve() })
+	l.mu.Unlock()
+	var b Batch
+	for _, s := range waiting {
+		s.receiver.Drained(&b)
+	}
+	b.Flush()
 }

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"sync"
@@ -27,8 +28,11 @@ type Patience struct {
 	Suspect, Abandon, Unanswered, Dead time.Duration
 
 	// Abandon and Unanswered are for a quiet fleet. They grow by up to this factor
-	// while peers, or the watcher's own ticks, have lately been slow. They start so.
+	// while peers, or the watcher's own ticks, have lately been slow.
 	Stretch float64
+	// PeerStretch, unless it is 0, is the most that slow peers alone can cause, so that
+	// one of them does not delay the watch on all others. The times start stretched by it.
+	PeerStretch float64
 }
 
 const (
@@ -69,7 +73,8 @@ type silence struct {
 
 // Watch returns a Watcher that works until ctx ends.
 func Watch(ctx context.Context, p Patience) *Watcher {
-	w := &Watcher{patience: p, stretch: p.Stretch, links: map[*Link]*silence{}}
+	p.PeerStretch = cmp.Or(p.PeerStretch, p.Stretch)
+	w := &Watcher{patience: p, stretch: p.PeerStretch, links: map[*Link]*silence{}}
 	go func() {
 		ticker := time.NewTicker(p.Tick)
 		defer ticker.Stop()
@@ -109,7 +114,7 @@ func (w *Watcher) tick(late time.Duration) {
 	p := w.patience.stretched(w.stretch)
 	for l, s := range w.links {
 		if reads := l.reads.Load(); reads != s.reads {
-			w.stretch = max(w.stretch, w.patience.stretchBy(s.unanswered))
+			w.stretch = max(w.stretch, min(w.patience.stretchBy(s.unanswered), p.PeerStretch))
 			*s = silence{idle: s.idle, reads: reads}
 			l.suspect.Store(false)
 			continue

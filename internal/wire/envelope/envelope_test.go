@@ -238,7 +238,7 @@ func FuzzResponseOpener(f *testing.F) {
 func BenchmarkExchange(b *testing.B) {
 	message, buf := make([]byte, 1060), make([]byte, 0, 8<<10)
 	b.Run("phone", func(b *testing.B) {
-		head := AppendAnswerHead(nil, V1, Nonce{})
+		head := []byte{byte(V1), len(Nonce{}): 0}
 		for b.Loop() {
 			s := newSealer()
 			must(s.Append(buf, message, true))

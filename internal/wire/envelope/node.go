@@ -140,31 +140,25 @@ func (o *RequestOpener) Response() (*ResponseSealer, error) {
 	if o.version != V1 {
 		return nil, errors.New("envelope: no request of version 1 to respond to")
 	}
-	s, err := NewResponseSealer(V1, o.context)
-	if err != nil {
-		return nil, err
-	}
-	s.headless = false
-	return s, nil
+	return NewResponseSealer(V1, o.context)
 }
 
 // A ResponseSealer is a stream.Codec from a binary HTTP response to its sealed chunks.
 // Each call is one flush: all of its input leaves, padded to a bucket, and an empty
 // one yields a chunk of padding. The caller sets the pace.
 type ResponseSealer struct {
-	version  Version
-	nonce    Nonce
-	headless bool // the head has left, or is for the caller to send
-	cipher   *chunk.Counter
-	least    int // the smallest room of the next flush
-	total    int // room so far
+	nonce  Nonce
+	head   []byte // until it has left
+	cipher *chunk.Counter
+	least  int // the smallest room of the next flush
+	total  int // room so far
 }
 
-// NewResponseSealer starts an answer under a fresh nonce. Its output has no head: the
-// caller puts that in front of what it sends to each reader.
+// NewResponseSealer starts an answer under a fresh nonce.
 func NewResponseSealer(v Version, shared Exporter) (*ResponseSealer, error) {
-	s := &ResponseSealer{version: v, headless: true, least: minFlushRoom}
+	s := &ResponseSealer{least: minFlushRoom}
 	rand.Read(s.nonce[:])
+	s.head = append([]byte{byte(v)}, s.nonce[:]...)
 	var err error
 	s.cipher, err = AnswerCipher(shared, s.nonce)
 	return s, err
@@ -173,9 +167,12 @@ func NewResponseSealer(v Version, shared Exporter) (*ResponseSealer, error) {
 // Nonce returns the answer's nonce.
 func (s *ResponseSealer) Nonce() Nonce { return s.nonce }
 
-// AppendAnswerHead appends what precedes the chunks of an answer.
-func AppendAnswerHead(dst []byte, v Version, nonce Nonce) []byte {
-	return append(append(dst, byte(v)), nonce[:]...)
+// TakeHead returns what precedes the chunks, for a caller that sends it to each reader. The
+// sealer's output is then chunks alone.
+func (s *ResponseSealer) TakeHead() []byte {
+	head := s.head
+	s.head = nil
+	return head
 }
 
 // AppendFailure ends a version 2 answer that its engine could not finish. The last chunk
@@ -184,14 +181,12 @@ func (s *ResponseSealer) AppendFailure(dst []byte, cause problem.Code) []byte {
 	code := cause[:min(len(cause), minFlushRoom)]
 	plaintext := binary.BigEndian.AppendUint16(nil, failureFlag|uint16(len(code)))
 	plaintext = append(append(plaintext, code...), zeros[:s.least-len(code)]...)
-	return chunk.Seal(dst, s.cipher, plaintext, true)
+	return chunk.Seal(append(dst, s.TakeHead()...), s.cipher, plaintext, true)
 }
 
 // Append implements stream.Codec. It never fails.
 func (s *ResponseSealer) Append(dst, src []byte, end bool) ([]byte, error) {
-	if !s.headless {
-		dst, s.headless = AppendAnswerHead(dst, s.version, s.nonce), true
-	}
+	dst = append(dst, s.TakeHead()...)
 	room := bucket(len(src), s.least)
 	s.least = min(room, maxStickyRoom)
 	s.total += room

@@ -81,8 +81,8 @@ func SealPart(content []byte) (PartKey, []byte, error) {
 }
 
 // Insert returns content with the part in its place. The caller has checked that the
-// sealed chunks have the key's ID.
-func (k PartKey) Insert(content, sealed []byte) ([]byte, error) {
+// sealed chunks, which it gives in any pieces, have the key's ID.
+func (k PartKey) Insert(content []byte, sealed ...[]byte) ([]byte, error) {
 	if uint64(k.At) > uint64(len(content)) {
 		return nil, errPartPlace
 	}
@@ -90,14 +90,25 @@ func (k PartKey) Insert(content, sealed []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	whole := append(make([]byte, 0, len(content)+len(sealed)), content[:k.At]...)
-	whole, err = (&chunk.Opener{Cipher: cipher, Unpad: Unpad}).Append(whole, sealed, true)
-	if err == nil && len(whole)+len(content)-int(k.At) > MaxQuestion {
+	size := len(content)
+	for _, piece := range sealed {
+		size += len(piece)
+	}
+	whole, rest := append(make([]byte, 0, size), content[:k.At]...), content[k.At:]
+	opener := chunk.Opener{Cipher: cipher, Unpad: Unpad}
+	for i := 0; i <= len(sealed) && err == nil; i++ {
+		if i < len(sealed) {
+			whole, err = opener.Append(whole, sealed[i], false)
+		} else {
+			whole, err = opener.Append(whole, nil, true)
+		}
+	}
+	if err == nil && len(whole)+len(rest) > MaxQuestion {
 		err = ErrTooLarge
 	}
 	if err != nil {
 		clear(whole[:cap(whole)])
 		return nil, err
 	}
-	return append(whole, content[k.At:]...), nil
+	return append(whole, rest...), nil
 }

@@ -1,0 +1,171 @@
+package node
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"larchmere.example/blindlot/internal/node/held"
+	"larchmere.example/blindlot/internal/server/link"
+	"larchmere.example/blindlot/internal/server/pace"
+	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+const (
+	// maxGap is the longest between an answer's ticks. It leaves the grid and the gateway
+	// their share of a heartbeat.
+	maxGap = envelope.Heartbeat - 2*pace.Step
+	// gapSpread varies a heartbeat's first gap, which would otherwise show where the node's
+	// clock stands on the grid.
+	gapSpread = 5 * pace.Step
+)
+
+var (
+	errSuperseded = problem.New(problem.Replayed, "a later message has taken the answer")
+	errNoPart     = problem.New(problem.PartMissing, "the node holds the question, but its part has not come")
+)
+
+// An attachment is an answer's present reader and the times that go with it. The
+// answer's lock guards it.
+type attachment struct {
+	reader  *reader   // nil while there is none
+	counter uint32    // the newest reader's
+	leftAt  time.Time // when the last reader went
+	// lacksPart is set while the question's part is overdue. Readers are then told so.
+	lacksPart bool
+
+	flushAt time.Time // when the next flush of output is due, once there has been one
+	tickAt  time.Time // the instant at which the wheel will call
+}
+
+// begin gives the answer its chunks and its first reader. The caller holds the answer's lock.
+func (a *answer) begin(chunks *held.Answer[*answer], r *reader) {
+	a.chunks, a.counter, a.leftAt = chunks, r.counter, time.Now()
+	if r.follow(chunks, a, 0) {
+		a.reader = r
+	}
+	a.node.unfinished.Add(1)
+	a.drawPhase()
+}
+
+// attach makes r the answer's reader in place of any other, and sends it a chunk at once.
+func (a *answer) attach(b *link.Batch, r *reader, offset uint32) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if r.counter <= a.counter { // A later message came by another gateway meanwhile.
+		r.refuse(b, held.ErrOld)
+		return
+	}
+	a.counter = r.counter
+	a.dismiss(b, errSuperseded)
+	if a.lacksPart && !a.ended {
+		r.refuse(b, errNoPart)
+		return
+	}
+	if !r.follow(a.chunks, a, offset) {
+		return
+	}
+	sent := r.pump(b)
+	if a.ended {
+		return
+	}
+	a.reader = r
+	if !sent {
+		a.seal(b, nil, false)
+	}
+	a.changed.Broadcast()
+	a.drawPhase()
+}
+
+// dismiss ends the present reader's stream, and starts the wait for another reader.
+func (a *answer) dismiss(b *link.Batch, cause *problem.Error) {
+	if a.reader != nil {
+		a.reader.refuse(b, cause)
+	}
+	a.reader, a.leftAt = nil, time.Now()
+}
+
+// detach takes note that a reader's stream has ended. That is no cancel, if the phone can resume.
+func (a *answer) detach(b *link.Batch, r *reader) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.reader != r {
+		return
+	}
+	a.reader, a.leftAt = nil, time.Now()
+	if !a.resumable {
+		a.stop(b, held.ErrNotHeld)
+	}
+}
+
+// cancelled stops the answer at the phone's word.
+func (a *answer) cancelled(b *link.Batch) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.stop(b, held.ErrNotHeld)
+}
+
+// setLacksPart says whether the phone must send the question's part again.
+func (a *answer) setLacksPart(lacks bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.lacksPart = lacks
+	if lacks && a.reader != nil {
+		a.dismiss(nil, errNoPart)
+	}
+}
+
+// drawPhase starts the answer's ticks afresh, at a random instant of the grid. Neither the
+// seat nor the phase of an earlier reader has any bearing on it.
+func (a *answer) drawPhase() {
+	a.node.wheel.Remove(a, a.tickAt)
+	now := time.Now()
+	due := now.Add(maxGap - rand.N(gapSpread))
+	if a.started {
+		a.flushAt = now.Add(rand.N(time.Duration(a.node.config.Pace)))
+		due = earlier(due, a.flushAt)
+	}
+	a.tickAt = a.node.wheel.Add(a, due)
+}
+
+func earlier(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
+}
+
+// Tick implements pace.Ticker. It seals the next flush if that is due, and otherwise a heartbeat.
+func (a *answer) Tick(b *link.Batch, at time.Time) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.ended || !at.Equal(a.tickAt) {
+		return
+	}
+	now := time.Now()
+	if a.reader == nil && now.Sub(a.leftAt) >= envelope.ReaderWait {
+		a.stop(b, held.ErrNotHeld)
+		return
+	}
+	flushing := a.started && !now.Before(a.flushAt)
+	switch {
+	case a.farAhead():
+	case flushing:
+		a.flush(b, nil)
+	case a.reader != nil:
+		a.seal(b, nil, false)
+	}
+	if a.ended {
+		return
+	}
+	if flushing {
+		// Of the flushes that a paused process has missed, only this one happens.
+		every := time.Duration(a.node.config.Pace)
+		a.flushAt = a.flushAt.Add((now.Sub(a.flushAt)/every + 1) * every)
+	}
+	due := now.Add(maxGap - pace.Step/2)
+	if a.started {
+		due = earlier(due, a.flushAt)
+	}
+	a.tickAt = a.node.wheel.Add(a, due)
+}

@@ -1,0 +1,122 @@
+package held
+
+import (
+	"time"
+
+	"larchmere.example/blindlot/internal/wire/chunk"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+// Head appends what precedes the chunks in every reply.
+func (a *Answer[W]) Head(dst []byte) []byte { return append(dst, a.head...) }
+
+// Append seals the next flush of the answer, which is padding if content is empty. It does
+// nothing once the answer has ended.
+func (a *Answer[W]) Append(content []byte, last bool, now time.Time) {
+	a.table.mu.Lock()
+	defer a.table.mu.Unlock()
+	if a.sealer != nil {
+		sealed, _ := a.sealer.Append(nil, content, last) // It never fails.
+		a.keep(sealed, last, now)
+	}
+}
+
+// Fail ends the answer with a last chunk that gives the phone the cause.
+func (a *Answer[W]) Fail(cause problem.Code, now time.Time) {
+	a.table.mu.Lock()
+	defer a.table.mu.Unlock()
+	if a.sealer != nil {
+		a.keep(a.sealer.AppendFailure(nil, cause), true, now)
+	}
+}
+
+func (a *Answer[W]) keep(sealed []byte, last bool, now time.Time) {
+	for a.first < a.read && a.overKept() {
+		a.charge(-len(a.chunks[0]) - chunkOverhead)
+		a.chunks[0] = nil
+		a.chunks = a.chunks[1:]
+		a.first++
+	}
+	a.unread += len(sealed)
+	for len(sealed) > 0 {
+		n := chunk.Span(sealed)
+		a.chunks = append(a.chunks, sealed[:n])
+		a.charge(n + chunkOverhead)
+		sealed = sealed[n:]
+	}
+	if last {
+		a.end(now)
+	}
+	if last && a.named {
+		a.table.finished = now
+	}
+	a.table.expire(now)
+}
+
+// overKept reports whether the answer should give up a chunk that has been read. Long
+// answers do so before the table has to forget short ones.
+func (a *Answer[W]) overKept() bool {
+	read := a.size - a.unread
+	return !a.named || read > maxKept || (read > minKept && a.table.used > a.table.limit/2)
+}
+
+func (a *Answer[W]) charge(n int) {
+	a.size += n
+	if !a.forgotten {
+		a.table.used += n
+	}
+}
+
+// Unread returns the size of the chunks that no reader has been given. The table does not
+// bound that, so the caller stops appending when it is large.
+func (a *Answer[W]) Unread() int {
+	a.table.mu.Lock()
+	defer a.table.mu.Unlock()
+	return a.unread
+}
+
+// Read appends the chunks from the one numbered from, until it has added about most bytes.
+// It returns the number of the chunk to read next, and whether the answer's last was among
+// them. The error is ErrNotHeld if the answer has stopped, or no longer keeps that chunk.
+func (a *Answer[W]) Read(dst []byte, from uint32, most int) (out []byte, next uint32, last bool, err error) {
+	a.table.mu.Lock()
+	defer a.table.mu.Unlock()
+	if a.stopped || !a.has(from) {
+		return dst, from, false, ErrNotHeld
+	}
+	rest, full := a.chunks[from-a.first:], len(dst)+most
+	for len(rest) > 0 && len(dst) < full {
+		dst = append(dst, rest[0]...)
+		rest = rest[1:]
+		from++
+	}
+	for ; a.read < from; a.read++ {
+		a.unread -= len(a.chunks[a.read-a.first])
+	}
+	return dst, from, len(rest) == 0 && a.sealer == nil, nil
+}
+
+// Stop ends an answer without its last chunk, and drops its chunks. Its secret and counter
+// stay, so that no older message can start it again.
+func (a *Answer[W]) Stop(now time.Time) {
+	a.table.mu.Lock()
+	defer a.table.mu.Unlock()
+	a.stop(now)
+}
+
+func (a *Answer[W]) stop(now time.Time) {
+	a.charge(-a.size)
+	a.stopped, a.chunks, a.unread = true, nil, 0
+	a.end(now)
+}
+
+func (a *Answer[W]) end(now time.Time) {
+	if a.sealer == nil {
+		return
+	}
+	var none W
+	a.sealer, a.work, a.endedAt = nil, none, now
+	if a.named {
+		a.table.ended = append(a.table.ended, a)
+	}
+}

@@ -1,0 +1,189 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync"
+	"time"
+
+	"larchmere.example/blindlot/internal/node/held"
+	"larchmere.example/blindlot/internal/server/hop"
+	"larchmere.example/blindlot/internal/server/link"
+	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+// A message is the link.Receiver of one stream from a gateway. The stream's first frame
+// has the digest of a token that the gateway has just spent, or zeros, and then the start of
+// one of these:
+//
+//   - an envelope of version 1, which was paid for;
+//   - a resume, which an envelope follows only if it was paid for;
+//   - a part.
+type message struct {
+	reader reader
+
+	// mu guards the rest. It is taken before an answer's lock.
+	mu     sync.Mutex
+	begun  bool
+	resume *envelope.Resume // nil in version 1
+	upload *upload          // set while an envelope is arriving
+	part   *arrivingPart    // set while a part is
+}
+
+// Accept takes a stream that a gateway has opened.
+func (n *Node) Accept(gateway link.Stream) link.Receiver {
+	n.streams.Add(1)
+	return &message{reader: reader{node: n, gateway: gateway}}
+}
+
+func (m *message) Data(b *link.Batch, p []byte, last bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if err := m.take(b, p, last); err != nil {
+		m.discard()
+		m.reader.refuse(b, problem.From(err))
+	}
+}
+
+func (m *message) Drained(b *link.Batch) { m.reader.drained(b) }
+
+func (m *message) Closed(b *link.Batch, cause *problem.Error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.begun = true
+	m.discard()
+	m.reader.leave(b, cause)
+}
+
+// discard lets go of whatever was arriving.
+func (m *message) discard() {
+	if m.upload != nil {
+		m.upload.discard()
+	}
+	if m.part != nil {
+		m.part.abandon()
+	}
+	m.upload, m.part = nil, nil
+}
+
+func (m *message) take(b *link.Batch, p []byte, last bool) (err error) {
+	if !m.begun {
+		m.begun = true
+		p, err = m.begin(b, p, last)
+		if err != nil {
+			return err
+		}
+	}
+	switch {
+	case m.part != nil:
+		err = m.part.add(p, last)
+		if err == nil && last {
+			m.part = nil
+			m.reader.acknowledge(b)
+		}
+	case m.upload != nil:
+		err = m.upload.add(p, last)
+		if err == nil && last {
+			err = m.start(b)
+		}
+	}
+	return err
+}
+
+// begin acts on the start of the stream, and returns what follows that.
+func (m *message) begin(b *link.Batch, p []byte, last bool) (rest []byte, err error) {
+	n := m.reader.node
+	if len(p) < hop.DigestSize+envelope.HeaderSize {
+		return nil, hop.ErrCutShort
+	}
+	token, p := [hop.DigestSize]byte(p), p[hop.DigestSize:]
+	if envelope.Version(p[0]) != envelope.V2 {
+		m.upload, err = n.newUpload(envelope.V1, token, p)
+		return p, err
+	}
+	if envelope.Kind(p[1]) == envelope.KindPart {
+		header, err := envelope.ParsePartHeader(p)
+		if err != nil {
+			return nil, err
+		}
+		m.part = n.parts.expect(header)
+		return p[envelope.PartHeaderSize:], nil
+	}
+
+	resume, err := envelope.ParseResume(p)
+	if err != nil {
+		return nil, err
+	}
+	m.resume, m.reader.counter, p = &resume, resume.Counter, p[envelope.ResumeSize:]
+	chunks, work, err := n.answers.Obey(resume, time.Now())
+	paid := len(p) > 0 || !last
+	switch {
+	case err == nil:
+		m.obey(b, chunks, work)
+	case paid && errors.Is(err, problem.NotHeld):
+		m.upload, err = n.newUpload(envelope.V2, token, p)
+	}
+	return p, err
+}
+
+// obey does what the resume asks of an answer that the node holds.
+func (m *message) obey(b *link.Batch, chunks *held.Answer[*answer], work *answer) {
+	switch {
+	case m.resume.Kind == envelope.KindCancel:
+		if work != nil {
+			work.cancelled(b)
+		}
+		m.reader.refuse(b, held.ErrNotHeld)
+	case work != nil:
+		work.attach(b, &m.reader, m.resume.Offset)
+	case m.reader.follow(chunks, nil, m.resume.Offset):
+		m.reader.pump(b)
+	}
+}
+
+// start begins the work on a whole envelope, unless another copy of the question has.
+func (m *message) start(b *link.Batch) error {
+	n, u := m.reader.node, m.upload
+	ctx, cancel := context.WithCancel(context.Background())
+	a := &answer{node: n, cancel: cancel, resumable: m.resume != nil}
+	a.head.Status, a.changed.L = http.StatusOK, &a.mu
+
+	// A resume can find the answer as soon as the table has it, and waits here until it has begun.
+	a.mu.Lock()
+	chunks, work, err := m.register(a)
+	if err == nil && work == a {
+		a.begin(chunks, &m.reader)
+	}
+	a.mu.Unlock()
+	if err != nil || work != a {
+		cancel()
+		m.discard()
+		if err == nil {
+			m.obey(b, chunks, work)
+		}
+		return err
+	}
+
+	m.upload = nil
+	tolerance := hop.Full // A phone of version 1 cannot say that it will not move.
+	if m.resume != nil {
+		tolerance = hop.RefusedAt(m.resume.Patient)
+	}
+	n.governor.noteJob()
+	go n.run(ctx, u, tolerance, a)
+	return nil
+}
+
+func (m *message) register(a *answer) (*held.Answer[*answer], *answer, error) {
+	answers, opener := m.reader.node.answers, m.upload.opener
+	if m.resume != nil {
+		return answers.Start(*m.resume, opener.Preamble().Secret, a, time.Now())
+	}
+	sealer, err := opener.Response()
+	if err != nil {
+		return nil, nil, err
+	}
+	return answers.Unnamed(sealer), a, nil
+}

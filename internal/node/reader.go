@@ -1,0 +1,133 @@
+package node
+
+import (
+	"sync"
+	"time"
+
+	"larchmere.example/blindlot/internal/node/held"
+	"larchmere.example/blindlot/internal/server/hop"
+	"larchmere.example/blindlot/internal/server/link"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+// maxStall is how long a reader may stay congested. The relay usually gives up on the
+// phone first.
+const maxStall = 2 * hop.StallTime
+
+// A reader sends an answer's sealed chunks down one stream, as fast as that takes them.
+// Its lock is taken after its answer's.
+type reader struct {
+	node    *Node
+	gateway link.Stream
+	// counter is that of the message which opened the stream.
+	counter uint32
+
+	mu     sync.Mutex
+	chunks *held.Answer[*answer] // nil until the reader is attached
+	work   *answer               // nil if the answer had ended by then
+	next   uint32                // the number of the chunk to send next
+	begun  bool                  // the head has left
+	ended  bool
+	stall  *time.Timer // set while the stream is congested
+}
+
+// follow makes r a reader of chunks, from the one numbered offset. It reports false if
+// the stream has ended.
+func (r *reader) follow(chunks *held.Answer[*answer], work *answer, offset uint32) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.ended {
+		r.chunks, r.work, r.next = chunks, work, offset
+	}
+	return !r.ended
+}
+
+// pump sends the chunks that have not left yet, and reports whether there were any.
+func (r *reader) pump(b *link.Batch) (sent bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	buf := link.GetBuffer(0)
+	defer buf.Free()
+	for r.chunks != nil && r.stall == nil {
+		out := buf.B[:0]
+		if !r.begun {
+			out = r.chunks.Head(out)
+		}
+		out, next, last, err := r.chunks.Read(out, r.next, bulk)
+		buf.B = out
+		if err != nil {
+			r.reset(b, problem.From(err))
+		}
+		if next == r.next {
+			break
+		}
+		r.next, r.begun, sent = next, true, true
+		congested := r.gateway.Send(b, out, last)
+		if last {
+			r.end()
+		} else if congested {
+			r.stall = time.AfterFunc(maxStall, func() { r.leave(nil, hop.ErrGone) })
+		}
+	}
+	return sent
+}
+
+// drained goes on after the stream was congested.
+func (r *reader) drained(b *link.Batch) {
+	r.mu.Lock()
+	r.stopStall()
+	work := r.work
+	r.mu.Unlock()
+	r.pump(b)
+	if work != nil {
+		work.wake()
+	}
+}
+
+// leave ends the stream and tells the answer, whose lock the caller must not hold.
+func (r *reader) leave(b *link.Batch, cause *problem.Error) {
+	r.mu.Lock()
+	work := r.work
+	r.reset(b, cause)
+	r.mu.Unlock()
+	if work != nil {
+		work.detach(b, r)
+	}
+}
+
+// refuse ends the stream without telling the answer.
+func (r *reader) refuse(b *link.Batch, cause *problem.Error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.reset(b, cause)
+}
+
+// acknowledge ends the stream with an empty response.
+func (r *reader) acknowledge(b *link.Batch) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.ended {
+		r.gateway.Send(b, nil, true)
+		r.end()
+	}
+}
+
+func (r *reader) reset(b *link.Batch, cause *problem.Error) {
+	if !r.ended {
+		r.gateway.Reset(b, cause)
+		r.end()
+	}
+}
+
+func (r *reader) end() {
+	r.ended, r.chunks, r.work = true, nil, nil
+	r.stopStall()
+	r.node.streams.Add(-1)
+}
+
+func (r *reader) stopStall() {
+	if r.stall != nil {
+		r.stall.Stop()
+		r.stall = nil
+	}
+}

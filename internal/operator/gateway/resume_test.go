@@ -1,0 +1,266 @@
+package gateway
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+// Each story here is the shortest way in which a model of the protocol breaks a promise
+// when one rule is left out. The test's name is the rule.
+
+func TestATokenIsSpentOnce(t *testing.T) {
+	simulate(t, "", func(w *world) {
+		p, tok := w.phone("q"), mint()
+		p.pay(tok)
+		p.ask()
+		w.restartNode()
+		p.refused(p.ask(), problem.StaleKey)
+		p.pay(tok)
+		p.refused(p.ask(), problem.TokenSpent)
+		w.expectInferences(1)
+	})
+}
+
+func TestOnlyAPaidMessageStartsAnInference(t *testing.T) {
+	simulate(t, "", func(w *world) {
+		p := w.phone("q")
+		p.askSlowly() // and it never arrives
+		p.refused(p.ask(), problem.TokenSpent)
+		w.expectInferences(0)
+		if sent := len(w.lastPipe().sent); sent != 32+envelope.ResumeSize {
+			t.Errorf("the node got %d bytes of a message that was not paid for", sent)
+		}
+	})
+}
+
+func TestSpentMakesThePhoneTakeAnotherToken(t *testing.T) {
+	simulate(t, "", func(w *world) {
+		p := w.phone("q")
+		p.askSlowly()
+		p.refused(p.ask(), problem.TokenSpent)
+		p.pay(mint())
+		p.finish(p.ask(), "1")
+	})
+}
+
+func TestAnEnvelopeOpensOnce(t *testing.T) {
+	simulate(t, "", func(w *world) {
+		w.engine = echo
+		p := w.phone("q")
+		p.ask()
+		paid := w.lastPipe()
+		time.Sleep(envelope.Retention + time.Second)
+		p.refused(p.send(p.Resume()), problem.NotHeld)
+		paid.replay()
+		w.expectInferences(1)
+	})
+}
+
+func TestKeysDieWithTheProcess(t *testing.T) {
+	simulate(t, "", func(w *world) {
+		w.phone("q").ask()
+		paid := w.lastPipe()
+		w.restartNode()
+		paid.replay()
+		w.expectInferences(1)
+	})
+}
+
+func TestAllOfAQuestionsTokensShareOneSecret(t *testing.T) {
+	simulate(t, "", func(w *world) {
+		p := w.phone("q")
+		_, slow := p.askSlowly()
+		p.refused(p.ask(), problem.TokenSpent)
+		slow.deliver()
+		synctest.Wait()
+		p.pay(mint())
+		p.finish(p.ask(), "1")
+		w.expectInferences(1)
+	})
+}
+
+func TestTwoPaidUploadsThatOverlapRunOnce(t *testing.T) {
+	simulate(t, "", func(w *world) {
+		p := w.phone(string(make([]byte, 200_000)))
+		_, first := p.askSlowly()
+		p.pay(mint())
+		c, second := p.askSlowly()
+		// The node sees both resumes before it has either secret.
+		for _, slow := range []*pipe{first, second} {
+			slow.up.to = w.node.Accept(slow.down)
+			slow.up.to.Data(nil, (<-slow.up.frames).data, false)
+		}
+		go first.up.carry()
+		synctest.Wait()
+		go second.up.carry()
+		synctest.Wait()
+		p.finish(c, "1")
+		w.expectInferences(1)
+	})
+}
+
+func TestThePhoneKeepsToOneNonce(t *testing.T) {
+	simulate(t, "", func(w *world) {
+		p := w.phone("q")
+		late := p.ask()
+		time.Sleep(time.Second)
+		late.hangUp()
+		time.Sleep(envelope.ReaderWait + envelope.Retention + time.Second)
+		p.refused(p.ask(), problem.TokenSpent)
+		p.pay(mint())
+		second := p.ask()
+		if p.read(second) != 1 || p.read(late) != 0 {
+			t.Fatal("the phone took a chunk of another answer than its first")
+		}
+		p.finish(second, "2")
+	})
+}
+
+func TestChunksAreTakenOnlyInOrder(t *testing.T) {
+	simulate(t, "", func(w *world) {
+		p := w.phone("q")
+		first := p.ask()
+		time.Sleep(time.Second)
+		hedge := p.ask()
+		if p.Take(first.chunks[1]) || p.read(first) != len(first.chunks) || p.read(hedge) != 0 {
+			t.Fatal("the phone took a gap or a repeat")
+		}
+		p.finish(hedge, "1")
+		if w.spends != 1 || !first.over() {
+			t.Errorf("%d tokens were spent, and the first stream ended: %v", w.spends, first.over())
+		}
+	})
+}
+
+func TestOnlyAHigherCounterIsObeyed(t *testing.T) {
+	simulate(t, "", func(w *world) {
+		p := w.phone("q")
+		overtaken := p.Ask(false)
+		newest := p.ask()
+		for _, old := range []*call{p.send(overtaken), p.send(newest.message)} {
+			if err := old.refusal(); !errors.Is(err, problem.Replayed) {
+				t.Errorf("message %d got %v", old.message.Counter, err)
+			}
+		}
+		p.finish(newest, "1")
+	})
+}
+
+func TestAnOldMessageDoesNotRenewTheSlot(t *testing.T) {
+	simulate(t, "", func(w *world) {
+		p := w.phone("q")
+		c := p.ask()
+		c.hangUp()
+		for range 9 {
+			p.send(c.message)
+			time.Sleep(time.Second)
+		}
+		if w.busySlots() != 0 {
+			t.Error("replays kept the answer going")
+		}
+	})
+}
+
+func TestAResumeNamesItsAnswer(t *testing.T) {
+	simulate(t, "", func(w *world) {
+		p := w.phone("q")
+		late := p.ask()
+		w.restartNode()
+		p.pay(mint())
+		p.ask()
+		time.Sleep(time.Second)
+		p.read(late)
+		p.refused(p.ask(), problem.NotHeld)
+	})
+}
+
+func TestARefusalFromBeforeTheFirstByteIsIgnored(t *testing.T) {
+	simulate(t, "", func(w *world) {
+		p := w.phone("q")
+		first, slow := p.askSlowly()
+		hedge := p.ask()
+		slow.deliver()
+		p.read(first)
+		if err := hedge.refusal(); !errors.Is(err, problem.TokenSpent) || p.Believes(hedge.message) {
+			t.Fatalf("the hedge got %v, and the phone believes it: %v", err, p.Believes(hedge.message))
+		}
+		p.finish(first, "1")
+	})
+}
+
+func TestAStoppedAnswersChunksGo(t *testing.T) {
+	simulate(t, "", func(w *world) {
+		p := w.phone("q")
+		p.ask().hangUp()
+		time.Sleep(envelope.ReaderWait + time.Second)
+		p.refused(p.ask(), problem.TokenSpent)
+		p.pay(mint())
+		p.finish(p.ask(), "2")
+	})
+}
+
+func TestAStoppedAnswersCounterStays(t *testing.T) {
+	simulate(t, "", func(w *world) {
+		p := w.phone("q")
+		p.ask()
+		p.pay(mint())
+		_, slow := p.askSlowly()
+		p.refused(p.send(p.Cancel()), problem.NotHeld)
+		if w.busySlots() != 0 {
+			t.Fatal("a cancel left the engine running")
+		}
+		slow.deliver()
+		synctest.Wait()
+		w.expectInferences(1)
+	})
+}
+
+func TestAnswersOutliveNodeKeys(t *testing.T) {
+	simulate(t, `{"key_rotation": "1s"}`, func(w *world) {
+		p := w.phone("q")
+		p.ask()
+		time.Sleep(3 * time.Second)
+		again := p.ask() // Its envelope's key has gone.
+		if p.read(again) == 0 {
+			t.Fatal(again.refusal())
+		}
+		time.Sleep(3 * time.Second)
+		p.finish(p.ask(), "1")
+	})
+}
+
+func TestALostReaderIsNoCancel(t *testing.T) {
+	simulate(t, "", func(w *world) {
+		p := w.phone("q")
+		p.read(p.ask())
+		w.cutLinks()
+		time.Sleep(envelope.ReaderWait - 100*time.Millisecond)
+		p.finish(p.ask(), "1")
+		if w.spends != 1 || len(p.text) < 78 {
+			t.Errorf("%d tokens were spent, and the engine wrote %d bytes", w.spends, len(p.text))
+		}
+	})
+}
+
+func TestResumesAreLimitedInRateAndNeverInNumber(t *testing.T) {
+	simulate(t, "", func(w *world) {
+		p := w.phone("q")
+		for range 200 {
+			if c := p.ask(); c.over() || len(c.chunks) == 0 {
+				t.Fatalf("message %d got %v", c.message.Counter, c.refusal())
+			}
+			time.Sleep(250 * time.Millisecond)
+		}
+		for range 10 {
+			p.ask()
+		}
+		p.refused(p.ask(), problem.Overloaded)
+		time.Sleep(250 * time.Millisecond)
+		p.finish(p.ask(), "1")
+	})
+}

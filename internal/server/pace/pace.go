@@ -1,0 +1,155 @@
+// Package pace puts the middle chunks of all answers on one grid of instants, which the
+// wall clock sets.
+//
+// Each reader of an answer gets its own phase of the pace, drawn from that grid, so the
+// phase says nothing of the seat. Answers that draw the same instant share a wake-up and a
+// write on every hop. Nodes make chunks on the grid, and gateways hold them until the
+// same grid by their own clocks, a little later. A relay therefore sees only its
+// gateway's clock, however wrong a node's is and however far away the node stands.
+package pace
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"larchmere.example/blindlot/internal/server/link"
+)
+
+const (
+	// Step is the distance between the grid's instants. It bounds the time for which a
+	// gateway holds a chunk.
+	Step = 10 * time.Millisecond
+	// GatewayLag is how far the gateways' grid lies behind the nodes'. It covers a node's
+	// tick and the way from another zone.
+	GatewayLag = 4 * time.Millisecond
+)
+
+// A Ticker is something that a Wheel calls.
+type Ticker interface {
+	// Tick runs on the wheel's goroutine, at the instant that Add returned. It must not block.
+	Tick(b *link.Batch, at time.Time)
+}
+
+// A Wheel calls Tickers on the grid, and flushes what those of one instant sent together.
+// It sleeps through instants that have none. The zero Wheel is ready for use.
+type Wheel struct {
+	// Lag shifts the grid.
+	Lag time.Duration
+
+	mu    sync.Mutex
+	slots []slot // earliest first
+	spare [][]Ticker
+	timer *time.Timer // nil while no goroutine runs
+}
+
+type slot struct {
+	at      time.Time
+	tickers []Ticker
+}
+
+// Add has t called once, at the grid's first instant that is not before due, and returns
+// that instant. Waits are on the monotonic clock, so a step of the wall clock stalls nothing.
+func (w *Wheel) Add(t Ticker, due time.Time) time.Time {
+	past := time.Duration(due.UnixNano()-int64(w.Lag)) % Step
+	at := due.Add((Step - past) % Step)
+
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	i, found := w.find(at)
+	if !found {
+		w.slots = slices.Insert(w.slots, i, slot{at, w.takeSpare()})
+		w.wakeFor(i)
+	}
+	w.slots[i].tickers = append(w.slots[i].tickers, t)
+	return w.slots[i].at
+}
+
+// Remove takes back a call that Add promised for that instant, unless it is under way.
+func (w *Wheel) Remove(t Ticker, at time.Time) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	i, found := w.find(at)
+	if !found {
+		return
+	}
+	s := &w.slots[i]
+	s.tickers = slices.DeleteFunc(s.tickers, func(other Ticker) bool { return other == t })
+	if len(s.tickers) == 0 {
+		w.spare = append(w.spare, s.tickers)
+		w.slots = slices.Delete(w.slots, i, i+1)
+		w.wakeFor(i)
+	}
+}
+
+// find allows for the wall clock and the monotonic one being read a moment apart.
+func (w *Wheel) find(at time.Time) (int, bool) {
+	return slices.BinarySearchFunc(w.slots, at, func(s slot, at time.Time) int { return int(s.at.Sub(at) / (Step / 10)) })
+}
+
+func (w *Wheel) takeSpare() []Ticker {
+	last := len(w.spare) - 1
+	if last < 0 {
+		return nil
+	}
+	tickers := w.spare[last]
+	w.spare = w.spare[:last]
+	return tickers
+}
+
+// wakeFor sets the timer again if the slot that changed is the first. With no slot left,
+// the timer stays as it was, and ends the goroutine.
+func (w *Wheel) wakeFor(changed int) {
+	switch {
+	case changed > 0 || len(w.slots) == 0:
+	case w.timer == nil:
+		w.timer = time.NewTimer(time.Until(w.slots[0].at))
+		go w.run(w.timer)
+	default:
+		w.timer.Reset(time.Until(w.slots[0].at))
+	}
+}
+
+func (w *Wheel) run(timer *time.Timer) {
+	b := link.Batch{Paced: true}
+	for more := true; more; more = w.rest() {
+		<-timer.C
+		for s, ok := w.takeDue(); ok; s, ok = w.takeDue() {
+			for _, t := range s.tickers {
+				t.Tick(&b, s.at)
+			}
+			w.recycle(s.tickers)
+		}
+		b.Flush()
+	}
+}
+
+func (w *Wheel) takeDue() (slot, bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.slots) == 0 || time.Until(w.slots[0].at) > 0 {
+		return slot{}, false
+	}
+	first := w.slots[0]
+	w.slots = slices.Delete(w.slots, 0, 1)
+	return first, true
+}
+
+func (w *Wheel) recycle(tickers []Ticker) {
+	clear(tickers)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.spare = append(w.spare, tickers[:0])
+}
+
+// rest sets the timer for the next slot, and reports whether there is one.
+func (w *Wheel) rest() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.slots) == 0 {
+		w.timer = nil
+		return false
+	}
+	w.wakeFor(0)
+	return true
+}
