@@ -54,22 +54,31 @@ func (s *server) follow(ctx context.Context, manifests Manifests) error {
 }
 
 func (s *server) refresh(ctx context.Context, manifests Manifests) {
-	var mustVoid bool
-	s.store.with(func(r *core.Replica) { mustVoid = r.MustVoid() })
+	var inDoubt bool
+	s.store.with(func(r *core.Replica) { inDoubt = r.InDoubt() })
 	fetch, cancel := context.WithTimeout(ctx, voteTimeout)
 	defer cancel()
 	err := manifests.Refresh(fetch)
 	if m, _ := manifests.Latest(); m != nil {
 		s.store.with(func(r *core.Replica) {
 			r.Follow(epochsOf(m, s.cfg.Shard.ID))
-			if mustVoid && err == nil && r.MustVoid() {
-				r.Void(m.Token.Epoch)
-				s.env.Log.Error("two disks of this shard were damaged at once, so its token epochs are void; rotate the token key",
+			if inDoubt && err == nil && r.Settle(m.Token.Epoch, inUse(m, s.cfg.Shard.ID)) {
+				s.env.Log.Error("two or more disks of this shard were damaged or created anew, so its token epochs are void; rotate the token key",
 					"void_through", m.Token.Epoch)
 			}
 		})
 	}
 	_ = sleep.For(ctx, refreshPause)
+}
+
+// inUse reports whether a token of an open epoch can have been spent on a shard. None is before the first release.
+func inUse(m *manifest.Manifest, shard uint16) bool {
+	if len(m.Releases) == 0 && m.Approval == nil {
+		return false
+	}
+	return slices.ContainsFunc(m.Ledger, func(e manifest.LedgerEpoch) bool {
+		return e.Kind == manifest.Tokens && e.Number <= m.Token.Epoch && slices.Contains(e.Shards, shard)
+	})
 }
 
 // epochsOf returns the floors in m, and the epochs that it maps to shard.

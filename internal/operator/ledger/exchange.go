@@ -11,8 +11,9 @@ import (
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
-// exchange serves one binary message, of at most limit bytes, with another.
-func exchange(limit int64, answer func(context.Context, mtls.Peer, []byte) ([]byte, error)) http.Handler {
+// exchange serves one binary message, of at most limit bytes, with another. It tells the caller its keys.
+func exchange(limit int64, keys keyChecks, answer func(context.Context, mtls.Peer, []byte) ([]byte, error)) http.Handler {
+	field := keys.String()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, err := readBody(r.Body, r.ContentLength, limit)
 		if err == nil {
@@ -23,6 +24,7 @@ func exchange(limit int64, answer func(context.Context, mtls.Peer, []byte) ([]by
 			return
 		}
 		w.Header().Set("Content-Type", "application/octet-stream")
+		w.Header().Set(keysField, field)
 		w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 		_, _ = w.Write(body) // a lost reply is the caller's to notice
 	})
@@ -34,13 +36,14 @@ func replicaClient(id *mtls.Identity, e serve.Endpoint) *http.Client {
 }
 
 // post is the other end of exchange.
-func post(ctx context.Context, client *http.Client, url string, body []byte, limit int64) ([]byte, error) {
+func post(ctx context.Context, client *http.Client, url string, body []byte, limit int64) (http.Header, []byte, error) {
 	resp, err := serve.Call(ctx, client, http.MethodPost, url, body)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer resp.Body.Close()
-	return readBody(resp.Body, resp.ContentLength, limit)
+	reply, err := readBody(resp.Body, resp.ContentLength, limit)
+	return resp.Header, reply, err
 }
 
 func readBody(r io.Reader, length, limit int64) ([]byte, error) {

@@ -19,6 +19,7 @@ import (
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/testkit/ledgertest"
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
+	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -326,4 +327,70 @@ func TestADiskThatTakesNoWritesStopsTheReplica(t *testing.T) {
 	if err := a.Wait(); err == nil || !strings.Contains(err.Error(), "4.segment") {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestAChangedDigestKeyAcceptsNothingTwice(t *testing.T) {
+	r := start(t, 1)
+	a, b := r.replicas[0], r.replicas[1]
+	tokens := r.spend(first, 100)
+	file := string(r.Client.DigestKeys[0].File)
+	right, err := os.ReadFile(file)
+	r.must(err)
+	r.must(os.WriteFile(file, []byte(strings.Repeat("a5", 32)+"\n"), 0o600))
+	changed := r.connect(mtls.Gateway, r.Client)
+
+	for _, replica := range []*ledgertest.Replica{a, b} {
+		replica.Stop()
+		replica.Start()
+		if err := replica.Wait(); err == nil || !strings.Contains(err.Error(), "put its file back") {
+			t.Fatalf("with its spends, it started with %v", err)
+		}
+	}
+	r.refuses(changed, first, problem.LedgerUnavailable, tokens[:3]...)
+
+	// Nor does it help to empty the disks, as an operator might then do.
+	for _, replica := range []*ledgertest.Replica{a, b} {
+		r.wipe(replica)
+		replica.Start()
+	}
+	for _, replica := range []*ledgertest.Replica{a, b} {
+		r.eventually("named the key", func() bool { return strings.Contains(replica.Readiness().Error(), "different digest key") })
+	}
+	r.refuses(changed, first, problem.LedgerUnavailable, tokens...)
+
+	r.must(os.WriteFile(file, right, 0o600))
+	r.restart(a, b)
+	r.spend(second, 1)
+}
+
+func TestCreatingALiveShardAgainAcceptsNothingTwice(t *testing.T) {
+	r := start(t, 1)
+	released := listing(first, second)
+	released.Releases = []attest.Measurement{{1}}
+	r.log.Publish(released)
+	tokens := r.spend(first, 100)
+	for _, replica := range r.replicas {
+		r.wipe(replica)
+		r.must(ledger.Create(replica.Config))
+	}
+	r.restart(r.replicas[:]...)
+	r.refuses(r.gateway, first, problem.TokenExpired, tokens...)
+	r.spend(second, 1)
+}
+
+func TestAFlippedBitAndThenANewDiskLoseNoToken(t *testing.T) {
+	r := start(t, 1)
+	a, b, c := r.replicas[0], r.replicas[1], r.replicas[2]
+	c.Stop()
+	tokens := r.spend(first, 30)
+	f, err := os.OpenFile(filepath.Join(string(a.Config.DataDir), "000000000002.segment"), os.O_WRONLY, 0)
+	r.must(err)
+	_, err = f.WriteAt([]byte("rot"), 600)
+	r.must(errors.Join(err, f.Close()))
+	r.wipe(b)
+	r.restart(b, c)
+	r.restart(a)
+	a.Stop()
+	r.spend(first, 1)
+	r.refuses(r.gateway, first, problem.TokenSpent, tokens...)
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"runtime"
@@ -40,8 +41,7 @@ func (s *server) servePeer(ctx context.Context, caller mtls.Peer, body []byte) (
 		return nil, err
 	}
 	if err := s.store.journal.Complete(req, reply); err != nil {
-		offer(s.failed, err)
-		return nil, errStopping
+		return nil, problem.New(problem.LedgerUnavailable, "%v", err)
 	}
 	body = reply.Append(nil)
 	s.noteCopy(len(body))
@@ -56,6 +56,7 @@ func (s *server) copyFrom(ctx context.Context, peer int) error {
 	defer client.CloseIdleConnections()
 	for pause, reachable := time.Duration(0), true; sleep.For(ctx, pause) == nil; {
 		progress, err := s.step(ctx, client, peer)
+		s.otherKey[peer].Store(errors.Is(err, errOtherKey))
 		if reachable != (err == nil) && ctx.Err() == nil {
 			reachable = err == nil
 			s.env.Log.Info("peer changed", "peer", endpoint.Name, "reachable", reachable, "error", err)
@@ -63,7 +64,7 @@ func (s *server) copyFrom(ctx context.Context, peer int) error {
 		var voting, superseded bool
 		s.store.with(func(r *core.Replica) {
 			voting, superseded = r.Voting(), r.Superseded()
-			if r.MustVoid() {
+			if r.InDoubt() {
 				s.wantManifest()
 			}
 		})
@@ -92,8 +93,11 @@ func (s *server) step(ctx context.Context, client *http.Client, peer int) (core.
 	}
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	body, err := post(ctx, client, s.cfg.Shard.Replicas[peer].URL(peerPath), req.Append(nil), core.MaxReplySize)
+	header, body, err := post(ctx, client, s.cfg.Shard.Replicas[peer].URL(peerPath), req.Append(nil), core.MaxReplySize)
 	if err != nil {
+		return core.Rest, err
+	}
+	if err := s.store.keys.agree(header.Get(keysField)); err != nil {
 		return core.Rest, err
 	}
 	s.noteCopy(len(body))

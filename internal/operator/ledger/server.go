@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -34,12 +35,12 @@ type server struct {
 	behind chan struct{}
 	// bulk says that a large copy is under way.
 	bulk chan struct{}
-	// failed takes an error that a request has met and that stops the replica.
-	failed chan error
+	// otherKey says of each peer that its last reply showed another digest key.
+	otherKey [core.Replicas]atomic.Bool
 }
 
 // Run runs a replica until ctx ends. It ends with an error, and must then be
-// started anew, if the outcome of a write is unknown or the disk has gone bad.
+// started anew, if the outcome of a write is unknown.
 // It takes the process to be its own, and sets GOMAXPROCS.
 func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	if err := cfg.Validate(); err != nil {
@@ -75,7 +76,7 @@ func run(ctx context.Context, cfg Config, env serve.Env, manifests Manifests, al
 	}
 	s := &server{
 		cfg: cfg, env: env, index: cfg.Shard.index(cfg.Name),
-		behind: make(chan struct{}, 1), bulk: make(chan struct{}, 1), failed: make(chan error, 1),
+		behind: make(chan struct{}, 1), bulk: make(chan struct{}, 1),
 	}
 	if s.id, err = mtls.Load(cfg.TLS); err != nil {
 		return err
@@ -104,6 +105,8 @@ func run(ctx context.Context, cfg Config, env serve.Env, manifests Manifests, al
 	}
 	start(func() error { return s.store.commit(disk) })
 	start(func() error { return s.store.tidy(ctx) })
+	start(func() error { return s.store.scrub(ctx, env.Log) })
+	start(func() error { return s.store.freeClosed(ctx) })
 	start(func() error { return s.follow(ctx, manifests) })
 	if alone {
 		start(func() error { return s.scaleProcessors(ctx) })
@@ -117,20 +120,12 @@ func run(ctx context.Context, cfg Config, env serve.Env, manifests Manifests, al
 		defer stopDisk()
 		return serve.Links(ctx, cfg.Listen, s.id.ServerConfig(), s.handler(), func(conn *tls.Conn) { s.serveSpender(ctx, conn) })
 	})
-	start(func() error {
-		select {
-		case err := <-s.failed:
-			return err
-		case <-ctx.Done():
-			return nil
-		}
-	})
 	return g.Wait()
 }
 
 func (s *server) handler() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("POST "+peerPath, mtls.Allow(exchange(core.MaxRequestSize, s.servePeer), mtls.Ledger))
+	mux.Handle("POST "+peerPath, mtls.Allow(exchange(core.MaxRequestSize, s.store.keys, s.servePeer), mtls.Ledger))
 	mux.Handle("GET "+StatusPath, mtls.Allow(http.HandlerFunc(s.serveStatus), mtls.Operator))
 	return mux
 }

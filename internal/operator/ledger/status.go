@@ -69,11 +69,19 @@ func (s *server) serveStatus(w http.ResponseWriter, _ *http.Request) {
 }
 
 func (s *server) ready() error {
-	switch status := s.status(); {
+	status := s.status()
+	for i, peer := range s.cfg.Shard.Replicas {
+		if !status.Voting && s.otherKey[i].Load() {
+			return fmt.Errorf("%s and this replica have different digest key files", peer.Name)
+		}
+	}
+	switch {
+	case s.store.hung():
+		return errors.New("a write to the disk has hung")
 	case len(status.WaitingFor) > 0:
 		return fmt.Errorf("waiting to copy %s", strings.Join(status.WaitingFor, " and "))
 	case !status.Voting:
-		return errors.New("two disks were damaged; waiting for the log, to learn which epochs to void")
+		return errors.New("the shard is new, or two of its disks were damaged; waiting for the log, to learn whether to void epochs")
 	case len(status.Epochs) == 0 && status.ClosedBelow == 0:
 		return errors.New("waiting for a manifest")
 	}
@@ -109,6 +117,8 @@ func (s *server) observe() {
 		func(s Status) bool { return s.Disk == core.Damaged.String() })
 	gauge("blindlot_ledger_void", "1 from the voiding of token epochs until the log closes a later one.",
 		func(s Status) bool { return s.VoidBelow > 0 && s.VoidBelow == s.ClosedBelow })
+	gauge("blindlot_ledger_mending", "1 while the replica writes its journal again, because part of it has gone bad.",
+		func(Status) bool { return s.store.journal.Mending() })
 	s.env.Gauge("blindlot_ledger_spends_held", "Spends held, over all open epochs.", func() float64 { return float64(s.status().Spends()) })
 	s.env.Ready("ledger", s.ready)
 }

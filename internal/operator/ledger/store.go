@@ -16,7 +16,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"larchmere.example/blindlot/internal/base/durable"
-	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/operator/ledger/core"
 	"larchmere.example/blindlot/internal/operator/ledger/inline"
 	"larchmere.example/blindlot/internal/operator/ledger/journal"
@@ -27,9 +26,8 @@ import (
 const (
 	// commitGap is the least time between the commits of a busy replica. A commit
 	// costs as much CPU as hundreds of votes, so on a fast disk it pays to wait.
-	commitGap    = 500 * time.Microsecond
-	extractSize  = 1 << 20
-	tidyInterval = 200 * time.Millisecond
+	commitGap   = 500 * time.Microsecond
+	extractSize = 2 << 20
 )
 
 var (
@@ -41,6 +39,7 @@ var (
 type store struct {
 	journal  *journal.Journal
 	lock     *flock.Flock
+	keys     keyChecks
 	syncTime prometheus.Histogram
 	// wake tells commit that there may be something to write.
 	wake chan struct{}
@@ -48,6 +47,8 @@ type store struct {
 	mu      sync.Mutex
 	replica *core.Replica
 	synced  core.Ticket
+	// writing is when the commit under way began, or zero.
+	writing time.Time
 	// owed lists the spenders that have ballots waiting for a commit.
 	owed []*spender
 	// advanced is closed, and replaced, when synced moves or stopped is set.
@@ -99,11 +100,11 @@ func openStore(cfg Config, log *slog.Logger) (*store, error) {
 	if err != nil {
 		return nil, err
 	}
-	checks := map[uint16]uint64{}
+	checks := keyChecks{}
 	for id, k := range keys {
 		checks[id] = k.check
 	}
-	s := &store{wake: make(chan struct{}, 1), advanced: make(chan struct{})}
+	s := &store{keys: checks, wake: make(chan struct{}, 1), advanced: make(chan struct{})}
 	if s.lock, err = lockFolder(string(cfg.DataDir)); err != nil {
 		return nil, err
 	}
@@ -115,6 +116,9 @@ func openStore(cfg Config, log *slog.Logger) (*store, error) {
 	if s.journal, damage, err = journal.Open(disk, s.replica); err != nil {
 		s.replica.Close()
 		return nil, errors.Join(fmt.Errorf("%s: %w", cfg.DataDir, err), s.lock.Close())
+	}
+	if err := checks.pin(string(cfg.DataDir), s.replica); err != nil {
+		return nil, errors.Join(err, s.close())
 	}
 	if damage != "" {
 		log.Warn("the disk is damaged; refilling it from both peers", "cause", damage)
@@ -185,15 +189,18 @@ func (s *store) commit(ctx context.Context) error {
 			continue
 		}
 		c, ticket := s.replica.Take()
-		s.mu.Unlock()
 		began := time.Now()
+		s.writing = began
+		s.mu.Unlock()
 		if err := s.journal.Append(c); err != nil {
 			return err
 		}
 		s.syncTime.Observe(time.Since(began).Seconds())
 		var voted bool
 		s.advance(func() {
-			s.synced, voted = ticket, len(s.owed) > 0
+			s.synced = ticket
+			s.writing = time.Time{}
+			voted = len(s.owed) > 0
 			s.owed = slices.DeleteFunc(s.owed, func(p *spender) bool { return !p.release(&b, ticket) })
 		})
 		b.Flush()
@@ -213,11 +220,9 @@ func (s *store) advance(change func()) {
 	s.advanced = make(chan struct{})
 }
 
-func (s *store) tidy(ctx context.Context) error {
-	for sleep.For(ctx, tidyInterval) == nil {
-		if err := s.journal.Tidy(); err != nil {
-			return fmt.Errorf("tidying the ledger journal: %w", err)
-		}
-	}
-	return nil
+// hung reports whether a commit has been waiting for the disk for longer than any spend can.
+func (s *store) hung() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !s.writing.IsZero() && time.Since(s.writing) > 2*voteTimeout
 }

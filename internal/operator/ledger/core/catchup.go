@@ -1,7 +1,5 @@
 package core
 
-import "slices"
-
 // Lag is how many polls old a peer's digests are before a voting replica copies
 // them. Lag polls must outlast a spend: a digest that arrived by copy ahead of
 // its spend would turn a yes into a refusal.
@@ -172,47 +170,63 @@ func (r *Replica) merge(f Facts) {
 func (r *Replica) absorb(reply *Reply) bool {
 	room := absorbAtOnce
 	if !r.voting {
-		room *= 32
+		room = maxBacklog / 4
 	}
 	for ; len(reply.Batches) > 0; reply.Batches = reply.Batches[1:] {
 		b := &reply.Batches[0]
 		if r.state.Floors.Closed(b.Epoch) {
 			continue
 		}
-		set, n := r.set(b.Epoch), min(room, len(b.Digests))
-		for part := range slices.Chunk(b.Digests[:n], warmAhead) {
-			set.Warm(part)
-			for _, d := range part {
-				if set.Add(d) {
-					r.record(b.Epoch, d)
-				}
-			}
-		}
-		if b.Digests, room = b.Digests[n:], room-n; len(b.Digests) > 0 {
+		n := min(room, len(b.Digests))
+		r.record(b.Epoch, r.set(b.Epoch).AddAll(b.Digests[:n])...)
+		b.Digests = b.Digests[n:]
+		room -= n
+		if len(b.Digests) > 0 {
 			return true
 		}
 	}
 	return false
 }
 
-// MustVoid reports whether this replica and a peer were both found damaged. A
-// token that only those two held is gone, so the replica waits for Void.
-func (r *Replica) MustVoid() bool {
-	return !r.voting && !r.Superseded() && r.state.Damaged && r.both(func(p *peer) bool { return p.copied }) &&
-		!r.both(func(p *peer) bool { return p.health != Damaged })
+// InDoubt reports whether the replica has copied both peers, and yet the shard may have lost spends: because this
+// replica and a peer were both found damaged, or because no replica has ever voted, as after three new disks.
+// The replica then waits for Settle.
+func (r *Replica) InDoubt() bool {
+	return !r.voting && !r.Superseded() && r.both(func(p *peer) bool { return p.copied }) && (r.twoDamaged() || r.neverVoted())
 }
 
-// Void closes every token epoch up to issuing, which is the epoch that tokens
-// are issued under in a manifest fetched after MustVoid became true. No token of
-// a later epoch can have been spent. Quota epochs stay open: what is lost of them
-// lets an account have a batch again, which breaks no promise.
-func (r *Replica) Void(issuing uint32) {
-	if !r.MustVoid() {
-		return
+func (r *Replica) twoDamaged() bool {
+	return r.state.Damaged && !r.both(func(p *peer) bool { return p.health != Damaged })
+}
+
+func (r *Replica) neverVoted() bool { return r.state.Marks == [Replicas]Mark{} }
+
+// Settle ends a doubt by a manifest that was fetched after InDoubt became true, and reports whether it voided.
+// issuing is the epoch that tokens are issued under, and inUse says whether any can have been spent on this shard.
+//
+// Unless the shard is truly new, Settle voids: it closes every token epoch up to issuing. No token of a later
+// epoch can have been spent. Quota epochs stay open: what is lost of them lets an account have a batch again,
+// which breaks no promise.
+func (r *Replica) Settle(issuing uint32, inUse bool) (voided bool) {
+	if !r.InDoubt() {
+		return false
 	}
-	raise(r, &r.state.VoidBelow, issuing+1)
-	r.Follow(Floors{Tokens: r.state.VoidBelow}, nil)
+	if inUse && !r.twoDamaged() && !r.askedAgain {
+		// The peers may have begun to vote, rightly, since they were copied.
+		r.askedAgain = true
+		for i := range r.peers {
+			r.peers[i].copied = false
+			r.peers[i].next = Hello
+		}
+		return false
+	}
+	voided = r.twoDamaged() || inUse
+	if voided {
+		raise(r, &r.state.VoidBelow, issuing+1)
+		r.Follow(Floors{Tokens: r.state.VoidBelow}, nil)
+	}
 	r.startVoting()
+	return voided
 }
 
 func (r *Replica) tryVoting() {
@@ -222,7 +236,7 @@ func (r *Replica) tryVoting() {
 			p.copied, p.next = false, Hello
 		}
 	}
-	if r.both(func(p *peer) bool { return p.copied }) && !r.MustVoid() {
+	if r.both(func(p *peer) bool { return p.copied }) && !r.InDoubt() {
 		r.startVoting()
 	}
 }

@@ -2,13 +2,14 @@ package core
 
 import (
 	"io"
+	"maps"
 	"slices"
 
 	"larchmere.example/blindlot/internal/operator/ledger/digestset"
 )
 
 // maxBacklog bounds the digests that wait for a slow disk.
-const maxBacklog = 1 << 18
+const maxBacklog = 1 << 19
 
 // Config is what a replica is provisioned with.
 type Config struct {
@@ -25,12 +26,15 @@ type Replica struct {
 	config Config
 	state  State
 	// sets holds every digest that the journal holds or will hold.
-	sets map[Epoch]*digestset.Set
+	sets   map[Epoch]*digestset.Set
+	closed []*digestset.Set
 
 	// voting stays false until both peers have been copied in this run.
 	voting bool
 	runs   Runs
 	peers  [Replicas]peer
+	// askedAgain says that the peers were asked anew once a shard that seemed new was found to be in use.
+	askedAgain bool
 
 	// What the next commit will hold.
 	dirty   bool
@@ -53,18 +57,7 @@ func New(config Config) *Replica {
 func (r *Replica) Reserve(e Epoch, n int) { r.set(e).Reserve(n) }
 
 // Replay adds digests that are on disk already.
-func (r *Replica) Replay(b Batch) {
-	set := r.set(b.Epoch)
-	for part := range slices.Chunk(b.Digests, warmAhead) {
-		set.Warm(part)
-		for _, d := range part {
-			set.Add(d)
-		}
-	}
-}
-
-// warmAhead is how many digests have their slots fetched together.
-const warmAhead = 64
+func (r *Replica) Replay(b Batch) { r.set(b.Epoch).AddAll(b.Digests) }
 
 // Start ends the replay.
 func (r *Replica) Start(s State) {
@@ -77,7 +70,10 @@ func (r *Replica) Start(s State) {
 // Close frees the replica's memory.
 func (r *Replica) Close() {
 	for _, set := range r.sets {
-		set.Free()
+		set.Free(nil)
+	}
+	for _, set := range r.TakeClosed() {
+		set.Free(nil)
 	}
 	r.voting = false
 }
@@ -147,10 +143,45 @@ func (r *Replica) Synced() { r.drop(r.takenFloors) }
 func (r *Replica) drop(floors Floors) {
 	for e, set := range r.sets {
 		if floors.Closed(e) {
-			set.Free()
+			r.closed = append(r.closed, set)
 			delete(r.sets, e)
 		}
 	}
+}
+
+// TakeClosed hands over the sets of closed epochs. Freeing one takes seconds, which no vote should wait for.
+func (r *Replica) TakeClosed() []*digestset.Set {
+	closed := r.closed
+	r.closed = nil
+	return closed
+}
+
+// Touch makes a commit pending, and returns its ticket.
+func (r *Replica) Touch() Ticket {
+	r.dirty = true
+	return r.ticket()
+}
+
+// A Rewrite is how far a replica has come in giving all its digests to the journal again.
+type Rewrite struct {
+	epoch Epoch
+	part  int
+}
+
+// Rewrite puts some more digests into the next commit, unless the disk is behind, and reports whether all have gone.
+func (r *Replica) Rewrite(at *Rewrite) (done bool) {
+	for _, e := range slices.SortedFunc(maps.Keys(r.sets), Epoch.compare) {
+		if at.epoch.compare(e) < 0 {
+			*at = Rewrite{epoch: e}
+		}
+		for ; at.epoch == e && at.part < digestset.Parts; at.part++ {
+			if r.backlog >= maxBacklog/16 {
+				return false
+			}
+			r.record(e, r.sets[e].Part(at.part)...)
+		}
+	}
+	return true
 }
 
 // ticket names the commit that covers everything done so far.
@@ -161,13 +192,17 @@ func (r *Replica) ticket() Ticket {
 	return r.taken
 }
 
-func (r *Replica) record(e Epoch, digest uint64) {
+func (r *Replica) record(e Epoch, digests ...uint64) {
+	if len(digests) == 0 {
+		return
+	}
 	i := slices.IndexFunc(r.batches, func(b Batch) bool { return b.Epoch == e })
 	if i < 0 {
-		i, r.batches = len(r.batches), append(r.batches, Batch{Epoch: e})
+		i = len(r.batches)
+		r.batches = append(r.batches, Batch{Epoch: e})
 	}
-	r.batches[i].Digests = append(r.batches[i].Digests, digest)
-	r.backlog++
+	r.batches[i].Digests = append(r.batches[i].Digests, digests...)
+	r.backlog += len(digests)
 }
 
 func (r *Replica) set(e Epoch) *digestset.Set {

@@ -1,5 +1,5 @@
 // Package digestset is a set of uniformly random 64-bit values that takes about
-// 12 bytes a member and never pauses for long as it grows.
+// 12 bytes a member and never pauses for long as it grows or goes.
 //
 // The top bits of a value choose one of many open-addressing tables, each of
 // which grows by a quarter on its own. Large tables live outside the Go heap,
@@ -7,20 +7,25 @@
 package digestset
 
 import (
-	"fmt"
+	"math"
 	"math/bits"
-	"unsafe"
-
-	"golang.org/x/sys/unix"
+	"runtime"
+	"slices"
+	"sync"
 )
 
 const (
-	// A set is one table until it has spreadAt members, and 1<<tableBits after.
-	spreadAt  = 1 << 12
-	tableBits = 12
-	// Tables of mapAt slots or more are mapped, in whole pages.
-	mapAt     = 1 << 10
-	pageSlots = 1 << 9
+	// A set is one table until it has spreadAt members, and Parts tables after.
+	spreadAt = 1 << 12
+	partBits = 12
+	// Parts is the number of parts that a set's members can be listed in, and freed in.
+	Parts = 1 << partBits
+
+	growth = 1.25
+	// warmAhead is how many values have their slots fetched together.
+	warmAhead = 64
+	// shareSize is the fewest values that are worth a goroutine of their own.
+	shareSize = 1 << 13
 )
 
 // A Set is empty when zero. It is not safe for concurrent use, and holds its
@@ -42,44 +47,114 @@ func (s *Set) Len() int { return s.len }
 
 // Add adds v and reports whether it was new.
 func (s *Set) Add(v uint64) bool {
-	if v == 0 {
-		added := !s.hasZero
-		s.hasZero = true
-		if added {
-			s.len++
-		}
-		return added
-	}
 	if s.tables == nil {
 		s.tables = make([]table, 1)
 	} else if s.bits == 0 && s.len >= spreadAt {
 		s.Reserve(2 * spreadAt)
 	}
-	t := &s.tables[v>>(64-s.bits)]
-	if t.used >= len(t.slots)*3/4 {
-		t.resize(len(t.slots)+len(t.slots)/4+8, s.bits)
-	}
-	added := t.add(v, s.bits)
+	added := s.add(v)
 	if added {
 		s.len++
 	}
 	return added
 }
 
-// Warm reads the slots of values about to be added. These reads do not depend
-// on each other, so their cache misses overlap, which those of Add cannot. The
+// add touches only what belongs to v's table.
+func (s *Set) add(v uint64) bool {
+	if v == 0 {
+		added := !s.hasZero
+		s.hasZero = true
+		return added
+	}
+	i := int(v >> (64 - s.bits))
+	t := &s.tables[i]
+	if t.used >= len(t.slots)*3/4 {
+		t.move(allocate(nextSize(i, len(t.slots))), s.bits)
+	}
+	return t.add(v, s.bits)
+}
+
+// AddAll adds values, and returns those that were new, in any order. Many values are added on all processors.
+func (s *Set) AddAll(values []uint64) (added []uint64) {
+	if s.bits == 0 {
+		s.Reserve(s.len + len(values))
+	}
+	if s.bits == 0 {
+		return slices.DeleteFunc(slices.Clone(values), func(v uint64) bool { return !s.Add(v) })
+	}
+	// Each worker takes the values of its own tables, so that none needs a lock.
+	workerBits := bits.Len(uint(max(1, min(runtime.GOMAXPROCS(0), len(values)/shareSize)))) - 1
+	shares := split(values, uint(workerBits))
+	var workers sync.WaitGroup
+	for i := 1; i < len(shares); i++ {
+		workers.Go(func() { shares[i] = s.keepNew(shares[i]) })
+	}
+	shares[0] = s.keepNew(shares[0])
+	workers.Wait()
+	added = slices.Concat(shares...)
+	s.len += len(added)
+	return added
+}
+
+// split copies values into groups by their top bits.
+func split(values []uint64, topBits uint) [][]uint64 {
+	groups := make([][]uint64, 1<<topBits)
+	for i := range groups {
+		groups[i] = make([]uint64, 0, len(values)>>topBits*17/16+warmAhead)
+	}
+	for _, v := range values {
+		group := &groups[v>>(64-topBits)]
+		*group = append(*group, v)
+	}
+	return groups
+}
+
+// keepNew adds values, and filters them down to those that were new.
+func (s *Set) keepNew(values []uint64) []uint64 {
+	added := values[:0]
+	for part := range slices.Chunk(values, warmAhead) {
+		s.warm(part)
+		for _, v := range part {
+			if s.add(v) {
+				added = append(added, v)
+			}
+		}
+	}
+	return added
+}
+
+// warm reads the slots of values about to be added. These reads do not depend
+// on each other, so their cache misses overlap, which those of add cannot. The
 // result means nothing, and only keeps the reads from being optimised away.
 //
 //go:noinline
-func (s *Set) Warm(values []uint64) (sum uint64) {
-	if s.bits == 0 {
-		return 0
-	}
+func (s *Set) warm(values []uint64) (sum uint64) {
 	for _, v := range values {
 		t := &s.tables[v>>(64-s.bits)]
 		sum += t.slots[t.home(v, s.bits)]
 	}
 	return sum
+}
+
+// Part returns the members whose top bits are i, which is below Parts.
+func (s *Set) Part(i int) (members []uint64) {
+	if i == 0 && s.hasZero {
+		members = append(members, 0)
+	}
+	if s.tables == nil {
+		return members
+	}
+	// In the table's own order they would pile up in any smaller table that they were added to.
+	const stride = 64
+	slots := s.tables[i>>(partBits-s.bits)].slots
+	for first := range stride {
+		for at := first; at < len(slots); at += stride {
+			if v := slots[at]; v != 0 && int(v>>(64-partBits)) == i {
+				members = append(members, v)
+			}
+		}
+	}
+	return members
 }
 
 // Reserve makes room for n members in all.
@@ -92,35 +167,51 @@ func (s *Set) Reserve(n int) {
 		if s.tables != nil {
 			small = s.tables[0]
 		}
-		s.tables, s.bits = make([]table, 1<<tableBits), tableBits
+		s.tables = make([]table, Parts)
+		s.bits = partBits
 	}
-	for i := range s.tables {
-		// Sizes are staggered over one step of growth, so that the tables,
-		// which fill evenly, do not all grow at the same moment.
-		size := n >> tableBits * 11 / 8
-		size += size*i>>(tableBits+2) + 8 + i%8
-		if t := &s.tables[i]; size > len(t.slots) {
-			t.resize(size, s.bits)
+	sizes := make([]int, Parts)
+	for i := range sizes {
+		if size := rung(i, n/Parts*11/8+8); size > len(s.tables[i].slots) {
+			sizes[i] = size
+		}
+	}
+	for i, slots := range allocateAll(sizes) {
+		if len(slots) > 0 {
+			s.tables[i].move(slots, s.bits)
 		}
 	}
 	for _, v := range small.slots {
 		if v != 0 {
-			s.len--
-			s.Add(v)
+			s.add(v)
 		}
 	}
 	release(small.slots)
 }
 
-// Free empties the set and returns its memory.
-func (s *Set) Free() {
+// nextSize is what table i grows to.
+func nextSize(i, size int) int { return rung(i, size+size/8+8) }
+
+// rung returns the least size of at least n that table i may have. Tables fill evenly, so each has its own
+// ladder of sizes, a little above the last one's. Otherwise they would all grow at the same moment.
+func rung(i, n int) int {
+	phase := float64(i) / Parts
+	steps := math.Ceil(math.Log(float64(n))/math.Log(growth) - phase)
+	return max(n, int(math.Pow(growth, steps+phase)))
+}
+
+// Free empties the set and returns its memory. It calls pause, if that is not nil, after each large table.
+func (s *Set) Free(pause func()) {
 	for _, t := range s.tables {
 		release(t.slots)
+		if pause != nil && len(t.slots) >= mapAt {
+			pause()
+		}
 	}
 	*s = Set{}
 }
 
-// home keeps the order of values, so that a resize writes nearly in sequence.
+// home keeps the order of values, so that a move writes nearly in sequence.
 func (t *table) home(v uint64, skip uint) int {
 	i, _ := bits.Mul64(v<<skip, uint64(len(t.slots)))
 	return int(i)
@@ -142,39 +233,14 @@ func (t *table) add(v uint64, skip uint) bool {
 	}
 }
 
-func (t *table) resize(size int, skip uint) {
+// move puts the table's members into new slots.
+func (t *table) move(slots []uint64, skip uint) {
 	old := t.slots
-	*t = table{slots: allocate(size)}
+	*t = table{slots: slots}
 	for _, v := range old {
 		if v != 0 {
 			t.add(v, skip)
 		}
 	}
 	release(old)
-}
-
-func allocate(n int) []uint64 {
-	if n < mapAt {
-		return make([]uint64, n)
-	}
-	n = (n + pageSlots - 1) / pageSlots * pageSlots
-	p, err := unix.MmapPtr(-1, 0, nil, uintptr(n)*8, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
-	if err != nil {
-		panic(fmt.Sprintf("digestset: out of memory: %v", err))
-	}
-	slots := unsafe.Slice((*uint64)(p), n)
-	// A page that is read before it is written faults twice.
-	for i := 0; i < n; i += pageSlots {
-		slots[i] = 0
-	}
-	return slots
-}
-
-func release(slots []uint64) {
-	if len(slots) < mapAt {
-		return
-	}
-	if err := unix.MunmapPtr(unsafe.Pointer(&slots[0]), uintptr(len(slots))*8); err != nil {
-		panic(fmt.Sprintf("digestset: %v", err))
-	}
 }

@@ -1,8 +1,10 @@
 package digestset
 
 import (
+	"maps"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
@@ -28,7 +30,6 @@ func TestEachValueIsNewOnce(t *testing.T) {
 				t.Fatalf("reserve %d: wrong answer at value %d", reserve, i)
 			}
 		}
-		s.Warm(values)
 		for _, v := range values {
 			if s.Add(v) {
 				t.Fatalf("reserve %d: %x was lost", reserve, v)
@@ -37,7 +38,7 @@ func TestEachValueIsNewOnce(t *testing.T) {
 		if s.Len() != len(values) {
 			t.Errorf("reserve %d: Len is %d, want %d", reserve, s.Len(), len(values))
 		}
-		if s.Free(); s.Len() != 0 || !s.Add(0) {
+		if s.Free(nil); s.Len() != 0 || !s.Add(0) {
 			t.Error("Free left members")
 		}
 	}
@@ -46,21 +47,74 @@ func TestEachValueIsNewOnce(t *testing.T) {
 // Values that share their top bits all land in one table, which has to be mapped.
 func TestOneTableGrowsAlone(t *testing.T) {
 	var s Set
-	defer s.Free()
+	defer s.Free(nil)
 	s.Reserve(2 * spreadAt)
 	for _, want := range []bool{true, false} {
 		r := rand.New(rand.NewPCG(3, 4))
 		for range 100_000 {
-			if s.Add(r.Uint64()>>tableBits) != want {
+			if s.Add(r.Uint64()>>partBits) != want {
 				t.Fatalf("Add is not %v", want)
 			}
 		}
 	}
 }
 
+func random(n int) []uint64 {
+	values := make([]uint64, n)
+	for i := range values {
+		values[i] = rand.Uint64()
+	}
+	return values
+}
+
+func TestManyAtOnceAreNewOnceAndCanBeListed(t *testing.T) {
+	for _, n := range []int{0, 100, spreadAt + 1, 300_000} {
+		var s Set
+		values := append(random(n), 0)
+		first := s.AddAll(values[:n/3])
+		added := append(first, s.AddAll(append(values, values...))...)
+		var listed []uint64
+		for i := range Parts {
+			listed = append(listed, s.Part(i)...)
+		}
+		slices.Sort(values)
+		slices.Sort(added)
+		slices.Sort(listed)
+		if !slices.Equal(added, values) || !slices.Equal(listed, values) || s.Len() != len(values) {
+			t.Errorf("of %d values, %d were new and %d are listed, and Len is %d", len(values), len(added), len(listed), s.Len())
+		}
+		s.Free(nil)
+	}
+}
+
+// A set that grows from empty, as a day's epoch does, must not grow all its tables at once,
+// and must let votes through between the tables that it frees.
+func TestTablesGrowAndGoOneByOne(t *testing.T) {
+	for _, members := range []int{50_000_000, 500_000_000} {
+		bySize := map[int]int{}
+		for i := range Parts {
+			size := mapAt
+			for size*3/4 <= members/Parts {
+				size = inPages(nextSize(i, size))
+			}
+			bySize[size/pageSlots]++
+		}
+		if len(bySize) <= 2 || slices.Max(slices.Collect(maps.Values(bySize))) > Parts*2/len(bySize) {
+			t.Errorf("with %d members, tables by their number of pages: %v", members, bySize)
+		}
+	}
+	var s Set
+	s.Reserve(Parts * mapAt)
+	pauses := 0
+	s.Free(func() { pauses++ })
+	if pauses != Parts {
+		t.Errorf("it paused %d times as it was freed", pauses)
+	}
+}
+
 func BenchmarkAdd(b *testing.B) {
 	var s Set
-	defer s.Free()
+	defer s.Free(nil)
 	for b.Loop() {
 		s.Add(rand.Uint64())
 	}

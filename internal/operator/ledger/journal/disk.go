@@ -21,6 +21,8 @@ type Disk interface {
 	// Read returns n bytes from offset, or as many as there are, in the room of
 	// buf. A negative n means all.
 	Read(segment uint64, offset, n int, buf []byte) ([]byte, error)
+	// Uncache makes the next Read of a segment come from the disk itself.
+	Uncache(segment uint64) error
 	// Seal cuts a segment to size and syncs it.
 	Seal(segment uint64, size int) error
 	Remove(segment uint64) error
@@ -119,6 +121,15 @@ func (d Dir) Read(segment uint64, offset, n int, buf []byte) ([]byte, error) {
 		err = nil
 	}
 	return buf[:n], err
+}
+
+// Uncache implements Disk.
+func (d Dir) Uncache(segment uint64) error {
+	f, err := os.Open(d.path(segment))
+	if err != nil {
+		return err
+	}
+	return errors.Join(uncache(f), f.Close())
 }
 
 // Seal implements Disk.

@@ -1,21 +1,25 @@
 package journal
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	"larchmere.example/blindlot/internal/operator/ledger/core"
 )
 
-// Complete adds what is durable to the reply to a peer. An error means that the
-// disk has gone bad: the process must stop, and its next run will find the damage.
+// Complete adds what is durable to the reply to a peer. Its only error is ErrMending.
 func (j *Journal) Complete(req core.Request, reply *core.Reply) error {
 	j.removing.RLock()
 	defer j.removing.RUnlock()
 	j.mu.Lock()
 	from, end := j.resume(req.From)
 	reply.Extract = core.Extract{Facts: j.state.Facts, Head: j.head}
-	last := j.segments[len(j.segments)-1].end.Segment
+	last := j.last().Segment
+	// A repair has moved what the peer was promised, and the peer must copy on to where that is now.
+	if cmp.Or(cmp.Compare(req.Until.Segment, j.mended.Segment), cmp.Compare(req.Until.Offset, j.mended.Offset)) < 0 {
+		req.Until = j.mended
+	}
 	j.mu.Unlock()
 	if req.Step != core.Copy || !reply.Granted {
 		return nil
@@ -31,17 +35,13 @@ func (j *Journal) Complete(req core.Request, reply *core.Reply) error {
 			data, err = j.read(from.Segment, offset, size, nil)
 		}
 		if err != nil {
-			return err
+			return j.found(from.Segment, err)
 		}
 		offset, err = openBatches(data, from.Segment, offset, reply.Facts.Floors, func(b core.Batch) {
-			if i := slices.IndexFunc(reply.Batches, func(have core.Batch) bool { return have.Epoch == b.Epoch }); i >= 0 {
-				reply.Batches[i].Digests = append(reply.Batches[i].Digests, b.Digests...)
-			} else {
-				reply.Batches = append(reply.Batches, b)
-			}
+			reply.Batches = merge(reply.Batches, b)
 		})
 		if err != nil {
-			return err
+			return j.found(from.Segment, err)
 		}
 		from.Offset = uint32(offset)
 	}
@@ -49,6 +49,16 @@ func (j *Journal) Complete(req core.Request, reply *core.Reply) error {
 	reply.Done = from.Segment > req.Until.Segment ||
 		from.Offset >= end && (from.Segment == req.Until.Segment || from.Segment == last)
 	return nil
+}
+
+// merge adds b to the batch of its epoch.
+func merge(batches []core.Batch, b core.Batch) []core.Batch {
+	i := slices.IndexFunc(batches, func(have core.Batch) bool { return have.Epoch == b.Epoch })
+	if i < 0 {
+		return append(batches, b)
+	}
+	batches[i].Digests = append(batches[i].Digests, b.Digests...)
+	return batches
 }
 
 // resume returns where a peer that holds a history up to p should go on, and the
@@ -77,6 +87,19 @@ func (j *Journal) read(segment uint64, offset, n int, buf []byte) ([]byte, error
 	data, err := j.config.Disk.Read(segment, offset, n, buf)
 	if err == nil && len(data) < n {
 		err = fmt.Errorf("segment %d of the ledger journal has been cut short", segment)
+	}
+	return data, err
+}
+
+// readBatches passes on the open epochs' digests in the segment that ends at end. It reads into buf, and returns that.
+func (j *Journal) readBatches(end core.Position, buf []byte, floors core.Floors, each func(core.Batch)) ([]byte, error) {
+	data, err := j.read(end.Segment, 0, int(end.Offset), buf)
+	if err != nil {
+		return data, err
+	}
+	reached, err := openBatches(data, end.Segment, 0, floors, each)
+	if err == nil && reached != len(data) {
+		err = fmt.Errorf("segment %d of the ledger journal is corrupt at byte %d", end.Segment, reached)
 	}
 	return data, err
 }

@@ -6,6 +6,7 @@ package journal
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"sync"
 
 	"larchmere.example/blindlot/internal/operator/ledger/core"
@@ -22,7 +23,7 @@ type Config struct {
 	SegmentSize, ExtractSize int
 }
 
-// A Journal is open for one run. One goroutine may Append and one Tidy, while
+// A Journal is open for one run. One goroutine may Append, one Tidy and one Scrub, while
 // any number Complete.
 type Journal struct {
 	config Config
@@ -43,7 +44,15 @@ type Journal struct {
 	head     core.Position
 	spare    File
 	garbage  []uint64
+	mending  mending
+	// mended is where the last repair had written every digest again.
+	mended core.Position
+	// scrubbed is the segment that Scrub read last.
+	scrubbed uint64
 }
+
+// last returns the end of the newest segment. The caller holds j.mu.
+func (j *Journal) last() core.Position { return j.segments[len(j.segments)-1].end }
 
 type segment struct {
 	end core.Position
@@ -114,19 +123,25 @@ func (j *Journal) append(next uint64, c core.Commit) error {
 	if n := len(j.segments); n > 0 {
 		last = j.segments[n-1]
 	}
-	dead, worthDropping := 0, false
-	for ; dead < len(j.segments) && j.segments[dead].dead(state.Floors); dead++ {
-		worthDropping = worthDropping || j.segments[dead].needs != core.Floors{}
-	}
 	j.mu.Lock()
-	spare := j.spare
+	spare, repair := j.spare, j.mending
 	j.mu.Unlock()
+	dead, worthDropping := 0, false
+	for _, s := range j.segments {
+		rewritten := repair.stage == dropping && s.end.Segment <= repair.suspect
+		if !rewritten && !s.dead(state.Floors) {
+			break
+		}
+		dead++
+		worthDropping = worthDropping || rewritten || s.needs != core.Floors{}
+	}
+	suspect := last.end.Segment <= repair.suspect
 
 	// Without a spare the segment just grows, which is slower but never waits.
 	// A header is the only place that names the first segment needed, so
 	// dropping segments takes a new one too.
 	full := int(last.end.Offset) >= j.config.SegmentSize-j.config.SegmentSize/64
-	roll := spare != nil && (j.file == nil || full || worthDropping)
+	roll := spare != nil && (j.file == nil || full || worthDropping || suspect)
 	file := j.file
 	if roll {
 		h.first, h.previous = next-uint64(len(j.segments)-dead), last.end
@@ -177,9 +192,9 @@ func (j *Journal) Tidy() error {
 	j.mu.Unlock()
 	for _, number := range garbage {
 		j.removing.Lock()
-		err := j.config.Disk.Remove(number)
+		err := economy.Blocking(func() error { return j.config.Disk.Remove(number) })
 		j.removing.Unlock()
-		if err != nil {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}

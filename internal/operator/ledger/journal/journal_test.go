@@ -3,6 +3,7 @@ package journal
 import (
 	"bytes"
 	"crypto/rand"
+	"errors"
 	"flag"
 	"os"
 	"path/filepath"
@@ -244,8 +245,47 @@ func TestACopyIsIncrementalAndChecked(t *testing.T) {
 	must(t, err)
 	data[700] ^= 1
 	must(t, os.WriteFile(Dir(dir).path(2), data, 0o600))
-	if _, _, err := copyFrom(core.Position{}); err == nil {
+	if _, _, err := copyFrom(core.Position{}); !errors.Is(err, ErrMending) {
 		t.Error("a corrupt record was served")
+	}
+}
+
+func TestScrubbingFindsAndMendsDamageAnywhere(t *testing.T) {
+	harms := map[string]func(path string) error{
+		"removed":   os.Remove,
+		"cut short": func(path string) error { return os.Truncate(path, 100) },
+		"flipped": func(path string) error {
+			data, err := os.ReadFile(path)
+			must(t, err)
+			data[100] ^= 1
+			return os.WriteFile(path, data, 0o600)
+		},
+	}
+	for name, harm := range harms {
+		for segment := uint64(2); segment <= 5; segment++ {
+			dir := copyOfFixture(t)
+			j, r, _ := open(t, dir)
+			if segment > j.last().Segment {
+				continue
+			}
+			must(t, harm(Dir(dir).path(segment)))
+			for range j.segments {
+				j.Scrub()
+			}
+			if !j.Mending() {
+				t.Fatalf("segment %d was %s, and scrubbing found nothing", segment, name)
+			}
+			for synced := core.Ticket(0); j.Mending(); {
+				must(t, j.Tidy())
+				j.Mend(r, synced)
+				var c core.Commit
+				c, synced = r.Take()
+				must(t, j.Append(c))
+			}
+			if _, r, why := open(t, dir); why != "" || [3]int{r.Held(five), r.Held(day), r.Held(six)} != [3]int{300, 10, 200} {
+				t.Errorf("segment %d was %s and mended: damage %q, and it holds %d of epoch five", segment, name, why, r.Held(five))
+			}
+		}
 	}
 }
 

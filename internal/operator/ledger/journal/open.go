@@ -1,9 +1,13 @@
 package journal
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"larchmere.example/blindlot/internal/operator/ledger/core"
 )
@@ -46,52 +50,56 @@ func Open(config Config, r *core.Replica) (*Journal, string, error) {
 	return j, string(why), nil
 }
 
+// A reading is what one segment's file holds.
+type reading struct {
+	segment
+	header header
+	state  core.State
+	counts map[core.Epoch]int
+	// unfinished says that what follows the intact frames is no more than a crash leaves.
+	unfinished bool
+	err        error
+}
+
 // check reads the whole disk into j.segments and j.state, and counts digests.
 func (j *Journal) check(numbers []uint64) (map[core.Epoch]int, error) {
+	readings := make([]reading, len(numbers))
+	inParallel(len(numbers), func(i int, buf []byte) []byte {
+		data, err := j.config.Disk.Read(numbers[i], 0, -1, buf)
+		readings[i] = j.examine(numbers[i], data)
+		readings[i].err = cmp.Or(err, readings[i].err)
+		return data
+	})
 	counts := map[core.Epoch]int{}
-	var buf []byte
 	var later header
 	// Newest first: each header says where the segment before it must end.
-	for _, number := range slices.Backward(numbers) {
+	for _, r := range slices.Backward(readings) {
+		h, number := r.header, r.end.Segment
 		newest := len(j.segments) == 0
 		if !newest && number != later.previous.Segment {
 			break
 		}
-		data, err := j.config.Disk.Read(number, 0, -1, buf)
-		if err != nil {
-			return nil, err
+		if newest {
+			j.state = r.state
 		}
-		if buf = data; !newest {
-			data = data[:min(len(data), int(later.previous.Offset))]
-		}
-		var s segment
-		h, end, err := scan(data, number, 0, func(c core.Commit) {
-			s.note(c.Batches)
-			for _, b := range c.Batches {
-				counts[b.Epoch] += len(b.Digests)
-			}
-			if newest {
-				if c.State != nil {
-					j.state = *c.State
-				}
-				j.state.Marks[j.config.Index] = c.Mark
-			}
-		})
-		s.end = core.Position{Run: h.run, Segment: number, Offset: uint32(end)}
 		switch {
-		case err != nil:
-			return nil, err
-		case end > 0 && (h.shard != j.config.Shard || int(h.index) != j.config.Index):
+		case r.err != nil:
+			return nil, r.err
+		case r.end.Offset > 0 && (h.shard != j.config.Shard || int(h.index) != j.config.Index):
 			return nil, fmt.Errorf("the data folder is that of replica %d of shard %d, not replica %d of shard %d",
 				h.index, h.shard, j.config.Index, j.config.Shard)
-		case newest && !unfinished(data, number, end), !newest && s.end != later.previous:
-			return nil, damage(fmt.Sprintf("segment %d is corrupt at byte %d", number, end))
-		case end == 0:
+		case newest && !r.unfinished, !newest && r.end != later.previous:
+			return nil, damage(fmt.Sprintf("segment %d is corrupt at byte %d", number, r.end.Offset))
+		case r.end.Offset == 0:
 			continue // a spare
 		case !newest:
 			h.first = later.first
 		}
-		j.segments, later = append(j.segments, s), h
+		for e, n := range r.counts {
+			counts[e] += n
+		}
+		j.segments = append(j.segments, r.segment)
+		later = h
 		if number == h.first {
 			slices.Reverse(j.segments)
 			return counts, nil
@@ -103,6 +111,42 @@ func (j *Journal) check(numbers []uint64) (map[core.Epoch]int, error) {
 	return nil, damage(fmt.Sprintf("segment %d is missing", later.previous.Segment))
 }
 
+func (j *Journal) examine(number uint64, data []byte) reading {
+	r := reading{counts: map[core.Epoch]int{}}
+	var end int
+	r.header, end, r.err = scan(data, number, 0, func(c core.Commit) {
+		r.note(c.Batches)
+		for _, b := range c.Batches {
+			r.counts[b.Epoch] += len(b.Digests)
+		}
+		if c.State != nil {
+			r.state = *c.State
+		}
+		r.state.Marks[j.config.Index] = c.Mark
+	})
+	r.end = core.Position{Run: r.header.run, Segment: number, Offset: uint32(end)}
+	r.unfinished = unfinished(data, number, end)
+	return r
+}
+
+// maxReaders bounds the segments that are in memory at once.
+const maxReaders = 8
+
+// inParallel calls read with each index below n, and with the buffer that an earlier call returned.
+func inParallel(n int, read func(i int, buf []byte) []byte) {
+	var next atomic.Int64
+	var readers sync.WaitGroup
+	for range min(n, maxReaders, runtime.GOMAXPROCS(0)) {
+		readers.Go(func() {
+			var buf []byte
+			for i := int(next.Add(1)); i <= n; i = int(next.Add(1)) {
+				buf = read(i-1, buf)
+			}
+		})
+	}
+	readers.Wait()
+}
+
 // load replays a journal that passed check, and returns the next segment's number.
 func (j *Journal) load(numbers []uint64, counts map[core.Epoch]int, r *core.Replica) (uint64, error) {
 	for e, n := range counts {
@@ -110,16 +154,20 @@ func (j *Journal) load(numbers []uint64, counts map[core.Epoch]int, r *core.Repl
 			r.Reserve(e, n)
 		}
 	}
-	var buf []byte
-	for _, s := range j.segments {
-		var err error
-		buf, err = j.read(s.end.Segment, 0, int(s.end.Offset), buf)
-		if err == nil {
-			_, err = openBatches(buf, s.end.Segment, 0, j.state.Floors, r.Replay)
+	var replaying sync.Mutex
+	errs := make([]error, len(j.segments))
+	inParallel(len(j.segments), func(i int, buf []byte) []byte {
+		var batches []core.Batch
+		buf, errs[i] = j.readBatches(j.segments[i].end, buf, j.state.Floors, func(b core.Batch) { batches = merge(batches, b) })
+		replaying.Lock()
+		defer replaying.Unlock()
+		for _, b := range batches {
+			r.Replay(b)
 		}
-		if err != nil {
-			return 0, err
-		}
+		return buf
+	})
+	if err := errors.Join(errs...); err != nil {
+		return 0, err
 	}
 	first, last := j.segments[0].end, j.segments[len(j.segments)-1].end
 	for _, number := range numbers {

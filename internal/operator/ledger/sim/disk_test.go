@@ -69,6 +69,8 @@ func (d *disk) Read(segment uint64, offset, n int, buf []byte) ([]byte, error) {
 	return append(buf[:0], data...), nil
 }
 
+func (d *disk) Uncache(uint64) error { return nil }
+
 func (d *disk) Seal(segment uint64, size int) error {
 	f := d.files[segment]
 	if err := d.do(func() { f.cached = f.cached[:size] }); err != nil {

@@ -10,6 +10,7 @@ import (
 var faults = []func(*world, int){
 	(*world).crash, (*world).powerLoss, (*world).blackout, (*world).failingDisk,
 	(*world).emptyDisk, (*world).oldDisk, (*world).corruptDisk, (*world).replace, (*world).cut, (*world).rotate,
+	(*world).rot, (*world).createAgain,
 }
 
 type snapshot struct {
@@ -38,6 +39,10 @@ func (w *world) mayDamage(i int, d *damage) bool {
 	}
 	allFindable := findable(d)
 	for _, m := range w.all() {
+		// A rotten disk may yet become a damaged one, and would then be no witness.
+		if m.index != i && m.rotten && (!d.evident || len(w.all()) > core.Replicas) {
+			return false
+		}
 		if m.index == i || m.damage == nil {
 			continue
 		}
@@ -113,8 +118,44 @@ func (w *world) corruptDisk(i int) {
 	}
 }
 
+// rot flips a bit under a running replica, and often gives a peer an empty disk just then.
+func (w *world) rot(i int) {
+	m := w.machines[i]
+	// The process may end before it has mended, and the promise must hold then too.
+	sound := !slices.ContainsFunc(w.all(), func(m *machine) bool { return m.damage != nil || m.everRotten })
+	if m.process == nil || !m.process.replica.Voting() || !sound || len(w.all()) > core.Replicas || !m.disk.flipBit() {
+		return
+	}
+	w.story("%d: a bit flips under replica %d", w.now, i)
+	m.rotten, m.everRotten = true, true
+	if w.chance(0.5) {
+		w.emptyDisk((i + 1) % core.Replicas)
+	}
+}
+
+func (w *world) rotBecomesDamage(m *machine) {
+	w.twoDamaged = w.twoDamaged || slices.ContainsFunc(w.all(), func(o *machine) bool { return o != m && o.damage != nil })
+	m.damage = &damage{evident: true}
+}
+
+// createAgain loses all three disks, and has the operator declare some or all of them new.
+func (w *world) createAgain(int) {
+	if !w.released || !w.weather.allowTwoDamaged || len(w.all()) > core.Replicas || w.chance(0.7) {
+		return
+	}
+	w.story("%d: all disks are lost", w.now)
+	w.twoDamaged = true
+	for _, m := range w.machines {
+		m.kill()
+		m.disk, m.damage, m.marks, m.snapshots = newDisk(w.Rand), &damage{evident: true}, [core.Replicas]core.Mark{}, nil
+		if w.chance(0.8) {
+			m.create()
+		}
+	}
+}
+
 func (w *world) takeSnapshots() {
-	if m := w.machines[w.IntN(core.Replicas)]; m.process != nil && m.damage == nil && m.process.synced > 0 && w.chance(0.15) {
+	if m := w.machines[w.IntN(core.Replicas)]; m.process != nil && m.damage == nil && !m.rotten && m.process.synced > 0 && w.chance(0.15) {
 		m.snapshots = append(m.snapshots, snapshot{m.disk.afterPowerLoss(), m.marks[m.index]})
 	}
 }
@@ -136,7 +177,8 @@ func (w *world) oldDisk(i int) {
 func (w *world) replace(i int) {
 	d, old := &damage{evident: true}, w.machines[i]
 	// With both peers damaged, nobody would be left to keep the old machine out.
-	if w.machines[(i+1)%3].damage != nil && w.machines[(i+2)%3].damage != nil || !w.mayDamage(i, d) {
+	rotten := slices.ContainsFunc(w.all(), func(m *machine) bool { return m.rotten })
+	if rotten || w.machines[(i+1)%3].damage != nil && w.machines[(i+2)%3].damage != nil || !w.mayDamage(i, d) {
 		return
 	}
 	w.replaced[i].retire()

@@ -21,6 +21,8 @@ type machine struct {
 	snapshots []snapshot
 	// damage is nil unless the disk has lost something and not yet made up for it.
 	damage *damage
+	// rotten says that the disk has gone bad under the running process. That is no damage unless the process ends.
+	rotten, everRotten bool
 }
 
 // A process does what package ledger does around a replica, one step an event.
@@ -81,6 +83,10 @@ func (m *machine) start() {
 
 // kill ends the process and keeps its unsynced writes. It is restarted later.
 func (m *machine) kill() {
+	if m.rotten {
+		m.rotten = false
+		m.w.rotBecomesDamage(m)
+	}
 	if m.process != nil {
 		m.process.replica.Close()
 		m.process = nil
@@ -124,15 +130,25 @@ func (p *process) after(ticks int, f func()) {
 func (p *process) chores() {
 	w := p.w
 	p.replica.Follow(manifest(pick(w, w.issuing, 1+w.Uint32N(w.issuing))))
-	if p.replica.MustVoid() {
+	if p.replica.InDoubt() && p.replica.Settle(w.issuing, w.released) {
 		w.story("%d: replica %d voids through epoch %d", w.now, p.index, w.issuing)
-		if w.voids++; !w.twoDamaged {
+		w.voids++
+		if !w.twoDamaged {
 			w.fail("false alarm: replica %d voids, though disks were damaged one at a time", p.index)
 		}
-		p.replica.Void(w.issuing)
 		if w.chance(0.7) {
 			w.issuing++
 		}
+	}
+	if w.chance(0.3) {
+		p.journal.Scrub()
+	}
+	wasMending := p.journal.Mending()
+	p.journal.Mend(p.replica, p.synced)
+	if wasMending && !p.journal.Mending() {
+		w.story("%d: replica %d has mended its journal", w.now, p.index)
+		w.mends++
+		p.rotten = false
 	}
 	if p.replica.Superseded() && w.chance(0.2) {
 		p.retire()
@@ -158,8 +174,10 @@ func (p *process) commit() {
 			if c.State != nil {
 				p.marks = c.State.Marks
 			}
-			if p.marks[p.index] = c.Mark; voting {
+			p.marks[p.index] = c.Mark
+			if voting {
 				p.damage = nil
+				p.w.founded[p.index] = true
 			}
 			p.replica.Synced()
 			p.synced, p.committing = ticket, false
@@ -236,7 +254,12 @@ func (p *process) serve(from int, request []byte, deliver func([]byte)) {
 	p.w.must(req.Parse(request))
 	reply, ticket := p.replica.Serve(from, req)
 	p.hold(ticket, func() {
-		p.w.must(p.journal.Complete(req, reply))
+		if err := p.journal.Complete(req, reply); err != nil {
+			if !p.everRotten {
+				p.w.must(err)
+			}
+			return
+		}
 		data := reply.Append(nil)
 		p.w.send(func() { deliver(data) })
 	})

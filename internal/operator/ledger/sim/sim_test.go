@@ -39,7 +39,7 @@ func TestSchedules(t *testing.T) {
 				mu.Lock()
 				total = stats{
 					total.attempts + w.attempts, total.accepts + w.accepts, total.starts + w.starts,
-					total.damages + w.damages, total.voids + w.voids,
+					total.damages + w.damages, total.voids + w.voids, total.mends + w.mends,
 				}
 				mu.Unlock()
 			}
@@ -47,7 +47,7 @@ func TestSchedules(t *testing.T) {
 	}
 	wg.Wait()
 	t.Logf("%d schedules: %+v", *schedules, total)
-	if *schedules >= 100 && !t.Failed() && (total.accepts < total.attempts/20 || total.voids == 0) {
+	if *schedules >= 100 && !t.Failed() && (total.accepts < total.attempts/20 || total.voids == 0 || total.mends == 0) {
 		t.Error("the schedules do too little to show anything")
 	}
 }

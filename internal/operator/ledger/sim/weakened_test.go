@@ -21,7 +21,7 @@ const (
 // Each weakening is an edit of the real source, so the product has no switch for it.
 var weakenings = []struct{ name, file, old, new, want string }{
 	{"one peer is copied", "core/catchup.go",
-		"if r.both(func(p *peer) bool { return p.copied }) && !r.MustVoid() {", "if !r.MustVoid() {", twice},
+		"if r.both(func(p *peer) bool { return p.copied }) && !r.InDoubt() {", "if !r.InDoubt() && !r.neverVoted() {", twice},
 	{"votes pair whatever their runs", "core/vote.go", "== Yes && paired {", "== Yes && (paired || true) {", twice},
 	{"an announcement needs no challenge", "core/serve.go", "p.challenge != 0 && req.Challenge == p.challenge", "true", twice},
 	{"a copy leaves out yeses awaiting fsync", "core/serve.go", "return reply, r.ticket()", "return reply, 0", twice},
@@ -38,6 +38,9 @@ var weakenings = []struct{ name, file, old, new, want string }{
 	{"an undiagnosed peer counts as sound", "core/catchup.go", "p.health == Undiagnosed", "false", twice},
 	{"an old disk is not damage", "core/catchup.go", "r.state.Damaged = true", "", twice},
 	{"a corrupt record is not damage", "journal/open.go", "Damaged: true", "Damaged: false", twice},
+	{"a shard that was created again voids nothing", "core/catchup.go", "r.twoDamaged() || inUse", "r.twoDamaged()", twice},
+	{"a repair drops what a peer was promised", "journal/extract.go", "req.Until = j.mended", "", ""},
+	{"a repair writes nothing again", "journal/mend.go", "r.Rewrite(&m.rewrite)", "true", ""},
 	{"a torn write is damage", "journal/frame.go", `len(bytes.TrimLeft(tail[start:end], "\x00")) == 0`, "false", falseAlarm},
 }
 

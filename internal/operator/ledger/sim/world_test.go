@@ -30,8 +30,11 @@ type world struct {
 	accepted map[uint64]int
 	// twoDamaged says that two replicas' disks have been damaged at once.
 	twoDamaged bool
-	calm       bool
-	failure    error
+	// founded says of each replica that it has voted. The first release waits for all three.
+	founded  [core.Replicas]bool
+	released bool
+	calm     bool
+	failure  error
 	stats
 }
 
@@ -54,7 +57,7 @@ type weather struct {
 	segmentSize, extractSize                   int
 }
 
-type stats struct{ attempts, accepts, starts, damages, voids int }
+type stats struct{ attempts, accepts, starts, damages, voids, mends int }
 
 func pick[T any](w *world, options ...T) T { return options[w.IntN(len(options))] }
 
@@ -215,8 +218,11 @@ func (w *world) run() error {
 		w.machines[i].create()
 		w.machines[i].start()
 	}
-	for end := 150 + w.IntN(350); w.now < end && w.failure == nil; w.tick() {
-		w.traffic()
+	for end := 200 + w.IntN(350); w.now < end && w.failure == nil; w.tick() {
+		w.released = w.founded == [core.Replicas]bool{true, true, true}
+		if w.released {
+			w.traffic()
+		}
 		w.takeSnapshots()
 		if len(w.echoes) > 0 && w.chance(w.weather.echo) {
 			pick(w, w.echoes[max(0, len(w.echoes)-12):]...)()

@@ -1,0 +1,7 @@
+package digestset
+
+import "golang.org/x/sys/unix"
+
+func wantHugePages(mapping []byte) {
+	_ = unix.Madvise(mapping, unix.MADV_HUGEPAGE) // it is only advice
+}

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package digestset
+
+func wantHugePages([]byte) {}
