@@ -3,6 +3,7 @@ package link
 import (
 	"testing"
 
+	"larchmere.example/blindlot/internal/server/link/sock"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -29,7 +30,7 @@ func FuzzAnswers(f *testing.F) {
 	f.Add(appendFrame(appendFrame(nil, frameData, 1, []byte("ab")), frameData|flagLast, 1, []byte("c")), uint16(9))
 	f.Add(appendFrame(appendFrame(appendFrame(nil, frameCredit, 2, []byte{0, 0, 1, 0}), frameReset, 2, []byte("busy")), frameData, 2, nil), uint16(0))
 	f.Fuzz(func(t *testing.T, data []byte, cut uint16) {
-		l := &Link{streams: map[uint32]*stream{}, writing: true}
+		l := &Link{sock: new(sock.Conn), streams: map[uint32]*stream{}, writing: true}
 		enders := []*ender{{t: t}, {t: t}, {t: t}}
 		for _, e := range enders {
 			l.Open(e).Send(nil, []byte("question"), false)

@@ -130,6 +130,69 @@ func TestAHeldStreamStopsOnlyItsOwnSender(t *testing.T) {
 	}
 }
 
+// counter answers a stream once all of it has come.
+type counter struct{ echo }
+
+func (c counter) Data(b *link.Batch, _ []byte, last bool) {
+	if last {
+		c.Send(b, nil, true)
+	}
+}
+
+// Each stream's window is a megabyte, so together they could bury a peer that is merely slow.
+func TestManyLargeStreamsWaitForASlowPeerInBoundedMemory(t *testing.T) {
+	const streams, size = 300, 2 << 20
+	reading := make(chan struct{})
+	l := connect(t, link.Options{}, func(c *tls.Conn) {
+		<-reading
+		accepting(func(s link.Stream) link.Receiver { return counter{echo{s}} })(c)
+	})
+	var stopped, group sync.WaitGroup
+	piece := make([]byte, link.MaxFrame)
+	for range streams {
+		stopped.Add(1)
+		group.Go(func() {
+			c, stop := newCollector(), sync.OnceFunc(stopped.Done)
+			s := l.Open(c)
+			for sent := 0; sent < size; sent += len(piece) {
+				if s.Send(nil, piece, false) {
+					stop()
+					<-c.drained
+				}
+			}
+			s.Send(nil, nil, true)
+			if err := <-c.done; err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	stopped.Wait()
+	if backlog := l.Backlog(); backlog > 16<<20 {
+		t.Errorf("%d MiB wait for the peer", backlog>>20)
+	}
+	close(reading)
+	group.Wait()
+}
+
+func TestAReceiverLearnsWhichDataWasPaced(t *testing.T) {
+	paced := make(chan bool, 3)
+	l := connect(t, link.Options{}, accepting(func(s link.Stream) link.Receiver { return pacedWatcher{echo{s}, paced} }))
+	s, b := l.Open(newCollector()), link.Batch{Paced: true}
+	s.Send(nil, []byte("first"), false)
+	s.Send(&b, []byte("middle"), false)
+	s.Send(nil, []byte("bulk"), false)
+	if got := [...]bool{<-paced, <-paced, <-paced}; got != [...]bool{false, true, false} {
+		t.Errorf("got %v", got)
+	}
+}
+
+type pacedWatcher struct {
+	echo
+	paced chan bool
+}
+
+func (w pacedWatcher) Data(b *link.Batch, _ []byte, _ bool) { w.paced <- b.IsPaced() }
+
 func TestASenderThatIgnoresItsWindowIsReset(t *testing.T) {
 	l := connect(t, link.Options{}, accepting(func(s link.Stream) link.Receiver {
 		s.Hold()

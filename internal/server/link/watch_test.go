@@ -39,3 +39,17 @@ func TestPatienceFollowsTheRecentDelays(t *testing.T) {
 	w.tick(0)
 	want("after a slow answer", 240*ms)
 }
+
+func TestOneSlowPeerDelaysTheWatchOnOthersOnlySoFar(t *testing.T) {
+	const abandon = 200 * time.Millisecond
+	stopped, stop := context.WithCancel(t.Context())
+	stop() // The test makes the ticks.
+	w := Watch(stopped, Patience{Tick: time.Millisecond, Abandon: abandon, Dead: time.Hour, Stretch: 8, PeerStretch: 2})
+	paused := &Link{}
+	w.links[paused] = &silence{probed: true, unanswered: 1500 * time.Millisecond}
+	paused.reads.Add(1)
+	w.tick(0)
+	if got := w.patience.stretched(w.stretch).Abandon; got != 2*abandon {
+		t.Errorf("after a peer's pause, streams are abandoned after %v", got)
+	}
+}
