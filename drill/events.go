@@ -136,7 +136,13 @@ func (c *conductor) action(e workload.Event) func(context.Context, *step) error 
 	case e.Do == workload.Revoke:
 		return c.revoke
 	case e.Do == workload.RotateTokenKey:
-		return func(ctx context.Context, _ *step) error { return c.rig.Operator().RotateKey(ctx, api.TokenKey) }
+		return func(ctx context.Context, _ *step) error {
+			rotated, err := c.rig.Operator().RotateKey(ctx, api.TokenKey, false)
+			if err == nil && !rotated.WaitsUntil.IsZero() {
+				return fmt.Errorf("the token key is promised until %s", rotated.WaitsUntil)
+			}
+			return err
+		}
 	}
 	return nil
 }

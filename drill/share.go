@@ -20,7 +20,6 @@ import (
 	"larchmere.example/blindlot/drill/report"
 	"larchmere.example/blindlot/drill/rig"
 	"larchmere.example/blindlot/drill/workload"
-	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/deploy/provision"
 	"larchmere.example/blindlot/internal/operator/signer"
 	"larchmere.example/blindlot/internal/verify/trustroot"
@@ -161,15 +160,10 @@ func (s *share) recordReleases() error {
 	return err
 }
 
-// expiredTokens mints tokens under the key of epoch 0: the issuers' own, but from before the log began.
+// expiredTokens mints tokens under a key that the manifest does not list. A gateway keeps nothing of
+// a retired key, so to it the two are the same.
 func (s *share) expiredTokens() func() (token.Token, error) {
-	retired := sync.OnceValues(func() (*signer.Key, error) {
-		seed, err := config.Secret(s.folder.IssuerSeed())
-		if err != nil {
-			return nil, err
-		}
-		return signer.Derive(seed, 0)
-	})
+	retired := sync.OnceValues(signer.Generate)
 	if s.plan.Tokens.Expired > 0 {
 		go retired() //nolint:errcheck // slow, so begun early; the first use gets its error
 	}

@@ -13,8 +13,7 @@ import (
 	"sync"
 	"testing"
 
-	"larchmere.example/blindlot/internal/base/config"
-	"larchmere.example/blindlot/internal/deploy/provision"
+	"larchmere.example/blindlot/internal/operator/keys"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/wire/bhttp"
@@ -46,7 +45,7 @@ type lies struct {
 
 func newSpy(t *testing.T, f *fleet) *spy {
 	s := &spy{t: t, fleet: f, questions: map[[32]byte]int{}}
-	s.key = must(ohttp.DeriveKey(must(config.Secret(f.Secret(provision.Operator, provision.GatewaySeedFile))), f.status().GatewayEpoch))
+	s.key = keyInUse(f, keys.Gateway)
 	relay, silent := must(url.Parse(f.root().Relays[0])), log.New(io.Discard, "", 0)
 	s.next = &httputil.ReverseProxy{
 		Rewrite: func(r *httputil.ProxyRequest) { r.SetURL(relay) }, Transport: f.public().Transport, ErrorLog: silent,

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/operator/keys"
 	"larchmere.example/blindlot/internal/operator/signer"
 	"larchmere.example/blindlot/internal/relay"
 	"larchmere.example/blindlot/internal/server/mtls"
@@ -71,7 +72,7 @@ func (f *fleet) wire() *wire {
 	root := f.root()
 	w := &wire{relay: route{f.public(), root.Relays[0]}}
 	w.view = must(view.Verify(root, view.Memory{}, must(f.viewAt(root.Relays[0])), time.Now()))
-	w.issuer = must(signer.Derive(must(config.Secret(f.IssuerSeed())), w.view.Manifest().Token.Epoch))
+	w.issuer = keyInUse(f, keys.Token)
 	var cfg relay.Config
 	ok(f.t, config.Load(f.Config("relay-1"), &cfg))
 	asRelay := must(mtls.Load(cfg.TLS)).HTTPClient(mtls.Gateway)

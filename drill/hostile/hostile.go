@@ -95,6 +95,9 @@ func (a *Adversary) Run(ctx context.Context) {
 	var attacks sync.WaitGroup
 	defer attacks.Wait()
 	_, _ = a.look(ctx) // an attack that needs it looks again
+	if seen := a.latest.Load(); seen != nil {
+		a.gatewayKey(uint8(seen.log.Manifest().Gateway.Epoch)) // so that no target waits for it
+	}
 	for i, k := range a.attacks {
 		if k != nil {
 			attacks.Go(func() { k.run(ctx, i) })

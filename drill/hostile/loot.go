@@ -1,17 +1,22 @@
 package hostile
 
 import (
+	"context"
 	"errors"
 	"os"
 	"slices"
 	"sync"
+	"time"
 
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/deploy/provision"
 	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/operator/controller"
+	"larchmere.example/blindlot/internal/operator/gateway"
+	"larchmere.example/blindlot/internal/operator/keys"
 	"larchmere.example/blindlot/internal/operator/log"
 	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/trustroot"
@@ -20,13 +25,16 @@ import (
 
 // loot is all that the adversary holds.
 type loot struct {
-	log         log.Config
-	logKey      checkpoint.LogSigner
-	witnessKey  checkpoint.WitnessSigner
-	gatewaySeed [32]byte
-	seats       map[attest.Seat]attest.RootSigner
+	log        log.Config
+	logKey     checkpoint.LogSigner
+	witnessKey checkpoint.WitnessSigner
+	// gateway is one gateway's identity, with which it gets keys from the others.
+	gateway  *mtls.Identity
+	gateways []serve.Endpoint
+	seats    map[attest.Seat]attest.RootSigner
 
-	gatewayKeys sync.Map // by key ID
+	gatewayKeys [256]*ohttp.PrivateKey // by key ID, under fetchingKey
+	fetchingKey sync.Mutex
 	// forged holds the IDs of the node keys that the adversary made, and marked
 	// those of the token keys.
 	forged, marked sync.Map
@@ -42,7 +50,7 @@ func steal(folder provision.Folder, root *trustroot.Root, compromised []int) (*l
 		err = errors.Join(err, readErr)
 		return seed
 	}
-	l := &loot{gatewaySeed: secret(folder.Secret(provision.Operator, provision.GatewaySeedFile)), seats: map[attest.Seat]attest.RootSigner{}}
+	l := &loot{gateways: t.Endpoints(mtls.Gateway), seats: map[attest.Seat]attest.RootSigner{}}
 	l.witnessKey = checkpoint.NewWitnessSigner(root.Witnesses[0].Name(), secret(folder.Secret(provision.Party(root.Witnesses[0].Name()), provision.WitnessKeyFile)))
 	for _, m := range t.With(mtls.Platform) {
 		for _, seat := range m.Seats {
@@ -51,8 +59,15 @@ func steal(folder provision.Folder, root *trustroot.Root, compromised []int) (*l
 			}
 		}
 	}
+	var gatewayConfig gateway.Config
+	if err = errors.Join(err, config.Load(folder.Config(l.gateways[0].Name), &gatewayConfig)); err != nil {
+		return nil, err
+	}
+	if l.gateway, err = mtls.Load(gatewayConfig.TLS); err != nil {
+		return nil, err
+	}
 	var cfg controller.Config
-	if err = errors.Join(err, config.Load(folder.Config(t.With(mtls.Log)[0].Name), &cfg)); err != nil {
+	if err = config.Load(folder.Config(t.With(mtls.Log)[0].Name), &cfg); err != nil {
 		return nil, err
 	}
 	l.log = cfg.Config
@@ -69,12 +84,27 @@ func (l *loot) holds(seat attest.Seat) bool {
 	return ok
 }
 
-// gatewayKey returns the real gateways' key. No drill lasts 256 epochs.
-func (l *loot) gatewayKey(id uint8) *ohttp.PrivateKey {
-	key, ok := l.gatewayKeys.Load(id)
-	if !ok {
-		key, _ = ohttp.DeriveKey(l.gatewaySeed, uint32(id)) // without one, the request does not open
-		l.gatewayKeys.Store(id, key)
+// gatewayKey returns the real gateways' key, or nil if the log lists none with that ID. No drill lasts 256 epochs.
+func (a *Adversary) gatewayKey(id uint8) *ohttp.PrivateKey {
+	a.fetchingKey.Lock()
+	defer a.fetchingKey.Unlock()
+	if a.gatewayKeys[id] == nil {
+		a.fetchGatewayKeys()
 	}
-	return key.(*ohttp.PrivateKey)
+	return a.gatewayKeys[id]
+}
+
+// fetchGatewayKeys gets every key that the log now lists, as a gateway would.
+func (a *Adversary) fetchGatewayKeys() {
+	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+	defer cancel()
+	seen, err := a.look(ctx)
+	if err != nil {
+		return
+	}
+	for _, name := range keys.Gateway.Listed(seen.log.Manifest()) {
+		if key, err := keys.Fetch(ctx, keys.Gateway, a.gateway, a.gateways, name); err == nil {
+			a.gatewayKeys[key.Config().ID()] = key
+		}
+	}
 }

@@ -57,9 +57,6 @@ func (f Folder) Secret(p Party, name string) config.Path {
 	return config.Path(f.Path(secretFile(p, name)))
 }
 
-// IssuerSeed is the path of the secret from which all token keys derive.
-func (f Folder) IssuerSeed() config.Path { return f.Secret(Operator, IssuerSeedFile) }
-
 // Accounts mints the JWTs of a deployment that names no identity provider.
 func (f Folder) Accounts() (*account.Minter, error) {
 	seed, err := config.Secret(f.Secret(App, AccountSeedFile))

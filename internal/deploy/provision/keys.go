@@ -61,8 +61,6 @@ func (j *job) keys() {
 			keys.PreviousAuthority = attest.NewAuthoritySigner(seed(previous(AuthorityFile))).Key()
 		}
 	case Operator:
-		seed(GatewaySeedFile)
-		seed(IssuerSeedFile)
 		seed(DigestKeyFile)
 		keys.Log = j.keepLogKey(LogKeyFile)
 		if j.hasPrevious(LogKeyFile) {

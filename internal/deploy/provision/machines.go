@@ -68,10 +68,10 @@ func (c *certifier) config(m topology.Machine) any {
 		base.Listen = ""
 		return relay.Config{Config: base, Public: c.publicTLS(m), Gateways: c.topology.Endpoints(mtls.Gateway), Place: c.place(m), Mirror: follow}
 	case mtls.Gateway:
-		return gateway.Config{Config: base, KeySeed: c.giveSecret(m, GatewaySeedFile), Mirror: follow, Ledger: c.ledgerClient(m)}
+		return gateway.Config{Config: base, KeySeed: c.giveOldSeed(m, GatewaySeedFile), Mirror: follow, Ledger: c.ledgerClient(m)}
 	case mtls.Issuer:
 		return issuer.Config{
-			Config: base, Public: c.publicTLS(m), Seed: c.giveSecret(m, IssuerSeedFile), Accounts: c.accounts(m),
+			Config: base, Public: c.publicTLS(m), Seed: c.giveOldSeed(m, IssuerSeedFile), Accounts: c.accounts(m),
 			DailyQuota: c.topology.DailyQuota, Mirror: follow, Ledger: c.ledgerClient(m),
 		}
 	case mtls.Ledger:
@@ -94,6 +94,11 @@ func (j *job) give(m topology.Machine, name string, data []byte) config.Path {
 
 func (j *job) giveSecret(m topology.Machine, name string) config.Path {
 	return j.give(m, name, j.secret(name))
+}
+
+// giveOldSeed passes on a seed that the first release made, for as long as the operator keeps it.
+func (j *job) giveOldSeed(m topology.Machine, name string) config.Path {
+	return j.give(m, name, j.existing(secretFile(j.party, name)))
 }
 
 func (c *certifier) witness(m topology.Machine, base serve.Config) witness.Config {

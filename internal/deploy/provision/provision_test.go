@@ -151,8 +151,8 @@ func TestLostSecretIsNotMadeAnew(t *testing.T) {
 	must(t, All(f, top, Options{}))
 	must(t, os.Remove(string(f.Secret(App, RootKeyFile(1))))) // taken offline, as it should be
 	must(t, All(f, top, Options{}))
-	must(t, os.Remove(string(f.IssuerSeed())))
-	if err := All(f, top, Options{}); err == nil || !strings.Contains(err.Error(), IssuerSeedFile) {
+	must(t, os.Remove(string(f.Secret(Operator, DigestKeyFile))))
+	if err := All(f, top, Options{}); err == nil || !strings.Contains(err.Error(), DigestKeyFile) {
 		t.Errorf("with a seed lost: %v", err)
 	}
 }

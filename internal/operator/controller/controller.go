@@ -45,16 +45,18 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	}
 	c := &controller{
 		cfg: cfg, env: env, firstRoot: root,
-		keys:     newPublicKeys(cfg.Controller, id),
+		keys:     newPublicKeys(cfg.Controller, id, env.Log),
 		binaries: &binaries{dir: filepath.Join(string(cfg.DataDir), "binaries")},
 	}
 	c.registerMetrics()
 	c.registerApprovalMetrics()
+	c.registerKeyMetrics()
 
 	var background sync.WaitGroup
 	defer background.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	background.Go(func() { c.binaries.copyFromPeers(ctx, cfg, id, env.Log) })
+	background.Go(func() { c.keys.run(ctx) })
 	return log.Run(ctx, cfg.Config, env, app{c.routes(), c})
 }

@@ -2,88 +2,120 @@ package controller
 
 import (
 	"context"
-	"fmt"
+	"log/slog"
 	"net/http"
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/operator/keys"
 	"larchmere.example/blindlot/internal/server/mtls"
-	"larchmere.example/blindlot/internal/server/serve"
-	"larchmere.example/blindlot/internal/wire/ohttp"
-	"larchmere.example/blindlot/internal/wire/token"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
-// publicKeys fetches the keys of coming epochs from gateways and issuers, in
-// the background, so that the leader never waits for one.
+// lostAfter is how long most of a role's machines must all lack a key before the
+// controller gives it up. Machines that have just started may be about to get it.
+const lostAfter = 30 * time.Second
+
+// A keySupply is the machines of one role, as keys.Coordinator shows them.
+type keySupply interface {
+	Fresh(listed []keys.Name, count int) []keys.Public
+	Census(keys.Name) keys.Census
+}
+
+// publicKeys is what the controller knows of the gateways' and the issuers' keys.
 type publicKeys struct {
-	sources map[api.KeyKind]keySource
-
-	mu     sync.Mutex
-	keys   map[keyName][]byte
-	asking map[keyName]bool
+	gateways, issuers *keys.Coordinator
+	supplies          map[api.KeyKind]keySupply
+	// absent holds since when each listed key has been missing. Only the leader's goroutine uses it.
+	absent map[api.KeyKind]map[keys.Name]time.Time
 }
 
-type keyName struct {
-	kind  api.KeyKind
-	epoch uint32
-}
-
-type keySource struct {
-	servers []serve.Endpoint
-	client  *http.Client
-	check   func(key []byte) error
-}
-
-func newPublicKeys(p Policy, id *mtls.Identity) *publicKeys {
-	return &publicKeys{
-		sources: map[api.KeyKind]keySource{
-			api.GatewayKey: {p.Gateways, id.HTTPClient(mtls.Gateway), func(key []byte) error {
-				_, err := ohttp.ParseKeyConfig(key)
-				return err
-			}},
-			api.TokenKey: {p.Issuers, id.HTTPClient(mtls.Issuer), func(key []byte) error {
-				_, err := token.ParsePublicKey(key)
-				return err
-			}},
-		},
-		keys: map[keyName][]byte{}, asking: map[keyName]bool{},
+func newPublicKeys(p Policy, id *mtls.Identity, log *slog.Logger) *publicKeys {
+	k := &publicKeys{
+		gateways: keys.NewCoordinator(mtls.Gateway, id, log),
+		issuers:  keys.NewCoordinator(mtls.Issuer, id, log),
+		absent:   map[api.KeyKind]map[keys.Name]time.Time{},
 	}
+	k.supplies = map[api.KeyKind]keySupply{api.GatewayKey: k.gateways, api.TokenKey: k.issuers}
+	k.setMachines(p)
+	return k
 }
 
-// get returns an epoch's public key, or nil while it is being fetched.
-func (k *publicKeys) get(ctx context.Context, kind api.KeyKind, epoch uint32) []byte {
-	name := keyName{kind, epoch}
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if k.keys[name] == nil && !k.asking[name] {
-		k.asking[name] = true
-		go func() {
-			key := k.sources[kind].first(context.WithoutCancel(ctx), epoch)
-			k.mu.Lock()
-			defer k.mu.Unlock()
-			k.keys[name] = key
-			delete(k.asking, name)
-		}()
+// setMachines takes the lists of gateways and issuers from p. It may be called at any time.
+func (k *publicKeys) setMachines(p Policy) {
+	k.gateways.SetMachines(p.Gateways)
+	k.issuers.SetMachines(p.Issuers)
+}
+
+func (k *publicKeys) run(ctx context.Context) {
+	var running sync.WaitGroup
+	running.Go(func() { k.gateways.Run(ctx) })
+	running.Go(func() { k.issuers.Run(ctx) })
+	running.Wait()
+}
+
+// lost returns those of the listed keys that no machine has had for lostAfter.
+func (k *publicKeys) lost(kind api.KeyKind, listed []keys.Name) map[keys.Name]bool {
+	absent, lost := map[keys.Name]time.Time{}, map[keys.Name]bool{}
+	for _, name := range listed {
+		if !k.supplies[kind].Census(name).Absent {
+			continue
+		}
+		since, known := k.absent[kind][name]
+		if !known {
+			since = time.Now()
+		}
+		absent[name], lost[name] = since, time.Since(since) >= lostAfter
 	}
-	return k.keys[name]
+	k.absent[kind] = absent
+	return lost
 }
 
-func (s keySource) first(ctx context.Context, epoch uint32) []byte {
-	for _, server := range s.servers {
-		if key, err := s.fetch(ctx, server, epoch); err == nil {
-			return key
+func (l *leader) rotateKey(r *http.Request, order api.Rotation) (result api.Rotated, err error) {
+	if order.Kind != api.GatewayKey && order.Kind != api.TokenKey {
+		return result, problem.New(problem.Malformed, "there is no %q key", order.Kind)
+	}
+	err = l.order(r.Context(), func(d *draft) (err error) {
+		result, err = l.rotate(d, order)
+		return err
+	})
+	return result, err
+}
+
+// registerKeyMetrics adds gauges that are zero on a replica that does not lead.
+func (c *controller) registerKeyMetrics() {
+	gauge := func(name, help string, value func(*leader, succession) float64) {
+		for _, kind := range keyKinds {
+			opts := prometheus.GaugeOpts{Name: "blindlot_controller_" + name, Help: help, ConstLabels: prometheus.Labels{"key": string(kind)}}
+			c.env.Metrics.MustRegister(prometheus.NewGaugeFunc(opts, func() float64 {
+				l := c.leader.Load()
+				if l == nil {
+					return 0
+				}
+				return value(l, c.cfg.Controller.succession(l.state.Load().manifest, kind))
+			}))
 		}
 	}
-	return nil
-}
-
-func (s keySource) fetch(ctx context.Context, server serve.Endpoint, epoch uint32) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
-	defer cancel()
-	key, err := serve.Get(ctx, s.client, server.URL(fmt.Sprintf("/v1/key/%d", epoch)))
-	if err != nil {
-		return nil, err
-	}
-	return key, s.check(key)
+	gauge("key_age_seconds", "How long the key has been the one in use.",
+		func(l *leader, s succession) float64 {
+			return l.witnessed().Sub(s.inUse.NotBefore).Seconds()
+		})
+	gauge("key_overdue_seconds", "How long ago the key should have been replaced, or 0.",
+		func(l *leader, s succession) float64 {
+			return max(0, l.witnessed().Sub(s.end()).Seconds())
+		})
+	gauge("coming_keys_unnamed", "Coming epochs for which most machines have not yet stored a key.",
+		func(_ *leader, s succession) float64 { return float64(s.depth - len(s.coming)) })
+	gauge("key_machines_lacking", "Machines of the role that do not report the key in use, or a coming one, on their disks.",
+		func(_ *leader, s succession) float64 {
+			lacking := 0
+			for _, name := range append(s.coming, s.name()) {
+				census := c.keys.supplies[s.kind].Census(name)
+				lacking = max(lacking, census.Machines-census.Holders)
+			}
+			return float64(lacking)
+		})
 }

@@ -147,22 +147,3 @@ func (l *leader) commit(ctx context.Context, d *draft, logManifest bool) error {
 	l.state.Store(d.state)
 	return nil
 }
-
-// now is the local time, but no later than the witnesses make plausible: a
-// clock that has jumped ahead must not retire keys or close epochs for good.
-func (l *leader) now() time.Time {
-	now := l.env.Now()
-	if witnessed := l.witnessed(); !witnessed.IsZero() {
-		if latest := witnessed.Add(time.Minute); now.After(latest) {
-			return latest
-		}
-	}
-	return now
-}
-
-func (l *leader) witnessed() time.Time {
-	if t, ok := l.term.(interface{ Witnessed() time.Time }); ok {
-		return t.Witnessed()
-	}
-	return l.env.Now()
-}

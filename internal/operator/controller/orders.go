@@ -102,19 +102,6 @@ func (l *leader) restate(r *http.Request, times uint8) (struct{}, error) {
 	})
 }
 
-func (l *leader) rotateKey(r *http.Request, order api.Rotation) (struct{}, error) {
-	return struct{}{}, l.order(r.Context(), func(d *draft) error {
-		epoch, known := map[api.KeyKind]uint32{api.GatewayKey: d.manifest.Gateway.Epoch, api.TokenKey: d.manifest.Token.Epoch}[order.Kind]
-		switch {
-		case !known:
-			return problem.New(problem.Malformed, "there is no %q key", order.Kind)
-		case epoch > order.From:
-			return nil
-		}
-		return l.rotate(r.Context(), d, order.Kind)
-	})
-}
-
 func (l *leader) publishRoot(r *http.Request, entry []byte) (logged api.Logged, err error) {
 	err = l.order(r.Context(), func(d *draft) error {
 		for _, index := range d.manifest.Roots {

@@ -12,19 +12,55 @@ import (
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
-// firstManifest waits for a gateway and an issuer to give the first keys.
+// A phone may draw from a manifest that is up to an hour old while that manifest's gateway
+// key is still promised. So the controller keeps the promise more than promiseAhead in the
+// future, by steps of promiseStep, until the key's last hour.
+const (
+	promiseAhead = time.Hour + 2*time.Minute
+	promiseStep  = 10 * time.Minute
+)
+
+// now is the local time, held to the minute after the witnesses' median, so that one wrong
+// clock dates nothing wrongly. What ends a key or an epoch goes by witnessed alone.
+func (l *leader) now() time.Time {
+	now, witnessed := l.env.Now(), l.witnessed()
+	switch latest := witnessed.Add(time.Minute); {
+	case now.Before(witnessed):
+		return witnessed
+	case now.After(latest):
+		return latest
+	}
+	return now
+}
+
+// witnessed is the time by which phones judge promises. An empty log has only the local clock.
+func (l *leader) witnessed() time.Time {
+	if witnessed := l.term.Witnessed(); !witnessed.IsZero() {
+		return witnessed
+	}
+	return l.env.Now()
+}
+
+// firstManifest waits for most gateways and most issuers to store the first keys.
 func (l *leader) firstManifest(ctx context.Context, root *trustroot.Root) (*manifest.Manifest, error) {
+	p := l.cfg.Controller
 	for {
-		gateway, next := l.keys.get(ctx, api.GatewayKey, 1), l.keys.get(ctx, api.GatewayKey, 2)
-		if token := l.keys.get(ctx, api.TokenKey, 1); token != nil && gateway != nil && next != nil {
-			now := l.now()
-			from, until := promise(now.Add(-time.Duration(l.cfg.Controller.FirstKeysAge)), root)
-			m := &manifest.Manifest{
-				Gateway:         manifest.GatewayKey{Epoch: 1, Config: gateway, NotBefore: from, KeepUntil: until},
-				GatewayAccepted: []manifest.GatewayKey{{Epoch: 2, Config: next, NotBefore: until, KeepUntil: until}},
-				Token:           manifest.TokenKey{Epoch: 1, Key: token, NotBefore: from, KeepUntil: until},
+		m, now, complete := &manifest.Manifest{}, l.now(), true
+		for _, kind := range keyKinds {
+			s := p.succession(m, kind)
+			fresh := l.keys.supplies[kind].Fresh(nil, 1+s.depth)
+			if fresh == nil {
+				complete = false
+				continue
 			}
-			l.cfg.Controller.openEpochs(m, now)
+			from, until := promise(now.Add(-time.Duration(p.FirstKeysAge)), root)
+			s.inUse = manifest.TokenKey{Epoch: fresh[0].Epoch, Key: fresh[0].Key, NotBefore: from, KeepUntil: until}
+			s.add(fresh[1:])
+			s.renewPromise(now)
+			s.writeTo(m)
+		}
+		if complete {
+			p.openEpochs(m, now)
 			return m, nil
 		}
 		if sleep.For(ctx, 20*time.Millisecond) != nil {
@@ -51,48 +87,93 @@ func (d *draft) lengthenPromises() {
 	lengthen(d.manifest.Token.NotBefore, &d.manifest.Token.KeepUntil)
 }
 
-// followSchedule rotates the keys that are due, and opens and closes ledger
-// epochs. A rotation that cannot happen yet is tried again at the next step.
-func (l *leader) followSchedule(ctx context.Context, d *draft) {
-	p, m := l.cfg.Controller, d.manifest
-	if !d.now.Before(m.Gateway.NotBefore.Add(p.GatewayKeyLife.Or(defaultKeyLife))) {
-		_ = l.rotate(ctx, d, api.GatewayKey)
+// renewPromise moves a gateway key's promise ahead, but never past the key's end.
+func (s *succession) renewPromise(now time.Time) {
+	if s.kind != api.GatewayKey || s.inUse.KeepUntil.After(now.Add(promiseAhead)) {
+		return
 	}
-	if !d.now.Before(m.Token.NotBefore.Add(p.TokenKeyLife.Or(defaultKeyLife))) {
-		_ = l.rotate(ctx, d, api.TokenKey)
+	until := now.Add(promiseAhead + promiseStep)
+	if end := s.end(); until.After(end) {
+		until = end
 	}
-	p.openEpochs(m, d.now)
+	s.inUse.KeepUntil = until.Truncate(time.Second)
 }
 
-// rotate makes the next epoch's key the one to use. The old one is accepted
-// until the rotation after that.
-func (l *leader) rotate(ctx context.Context, d *draft, kind api.KeyKind) error {
-	m := d.manifest
-	epoch, keepUntil := m.Gateway.Epoch+2, m.Gateway.KeepUntil
-	if kind == api.TokenKey {
-		epoch, keepUntil = m.Token.Epoch+1, m.Token.KeepUntil
+// followSchedule names coming keys, rotates those that are due, and opens and closes
+// ledger epochs. What cannot happen yet is tried again at the next step.
+func (l *leader) followSchedule(_ context.Context, d *draft) {
+	for _, kind := range keyKinds {
+		s := l.cfg.Controller.succession(d.manifest, kind)
+		l.advance(d, &s, false)
+		s.writeTo(d.manifest)
 	}
-	if l.witnessed().Before(keepUntil) { // phones judge by the witnesses' time
-		return problem.New(problem.Conflict, "the %s key was promised until %s", kind, keepUntil.UTC().Format(time.RFC3339))
+	l.cfg.Controller.openEpochs(d.manifest, l.witnessed())
+}
+
+// rotate has a key replaced as soon as its promise allows. It fails with
+// problem.Unavailable, for the caller to ask again, while new keys are being stored.
+func (l *leader) rotate(d *draft, order api.Rotation) (api.Rotated, error) {
+	s := l.cfg.Controller.succession(d.manifest, order.Kind)
+	if s.inUse.Epoch > order.From {
+		return api.Rotated{}, nil
 	}
-	key := l.keys.get(ctx, kind, epoch)
-	if key == nil {
-		return problem.New(problem.Unavailable, "no server has given the next %s key yet", kind)
+	s.retiring = true
+	if !l.advance(d, &s, order.Stolen) {
+		return api.Rotated{}, problem.New(problem.Unavailable, "most of the machines have not yet stored the next %s keys", order.Kind)
 	}
-	from, until := promise(d.now, d.root)
-	if kind == api.TokenKey {
-		m.TokenAccepted = []manifest.TokenKey{m.Token}
-		m.Token = manifest.TokenKey{Epoch: epoch, Key: key, NotBefore: from, KeepUntil: until}
-		l.cfg.Controller.openEpochs(m, d.now)
-		return nil
+	s.writeTo(d.manifest)
+	l.cfg.Controller.openEpochs(d.manifest, l.witnessed())
+	if s.retiring {
+		return api.Rotated{WaitsUntil: s.end()}, nil
 	}
-	// Gateways have known this key for a whole epoch, so one that is behind the
-	// log still opens what phones seal to it.
-	next := m.GatewayAccepted[len(m.GatewayAccepted)-1]
-	next.NotBefore, next.KeepUntil = from, until
-	m.GatewayAccepted = []manifest.GatewayKey{m.Gateway, {Epoch: epoch, Config: key, NotBefore: until, KeepUntil: until}}
-	m.Gateway = next
-	return nil
+	return api.Rotated{}, nil
+}
+
+// advance brings a succession up to date, and first discards all its coming keys if told
+// to. It reports false if that must wait for the role's machines. Keys are discarded only
+// together with naming new ones, so epochs keep rising and none is ever named twice.
+func (l *leader) advance(d *draft, s *succession, discard bool) bool {
+	supply, listed := l.keys.supplies[s.kind], s.listed()
+	lost := l.keys.lost(s.kind, listed)
+	s.retiring = s.retiring || lost[s.name()]
+	s.renewPromise(d.now)
+
+	due, kept := !l.witnessed().Before(s.end()), s.coming
+	if discard {
+		kept = nil
+	}
+	// A lost key is given up only when its turn comes, since a machine that is down may
+	// yet bring it back, and phones hold tokens under it.
+	for due && len(kept) > 0 && lost[kept[0]] {
+		kept = kept[1:]
+	}
+	needed := s.depth - len(kept)
+	if due {
+		needed++
+	}
+	if needed <= 0 {
+		return true
+	}
+	fresh := supply.Fresh(listed, needed)
+	if fresh == nil {
+		return false
+	}
+	next := *s
+	next.coming = slices.Clone(kept)
+	next.add(fresh)
+	if due {
+		successor := supply.Census(next.coming[0])
+		if !successor.Safe {
+			return false
+		}
+		// The old key is accepted until the rotation after this one.
+		from, until := promise(d.now, d.root)
+		next.previous, next.coming, next.retiring = []manifest.TokenKey{s.inUse}, next.coming[1:], false
+		next.inUse = manifest.TokenKey{Epoch: successor.Public.Epoch, Key: successor.Public.Key, NotBefore: from, KeepUntil: until}
+		next.renewPromise(d.now)
+	}
+	*s = next
+	return true
 }
 
 // openEpochs keeps the previous, current and next epoch of each kind open. It
@@ -110,7 +191,11 @@ func (p Policy) openEpochs(m *manifest.Manifest, now time.Time) {
 				current = max(current, e.Number-1)
 			}
 		}
-		for number := current - 1; number <= current+1; number++ {
+		previous := current - 1
+		if kind == manifest.Tokens && len(m.TokenAccepted) > 0 {
+			previous = m.TokenAccepted[0].Epoch // those between were skipped
+		}
+		for _, number := range []uint32{previous, current, current + 1} {
 			if e, listed := m.LedgerEpoch(kind, number); listed {
 				open = append(open, e)
 			} else if number >= current {

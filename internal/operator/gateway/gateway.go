@@ -22,6 +22,7 @@ import (
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/operator/backend"
 	"larchmere.example/blindlot/internal/operator/controller/api"
+	keyring "larchmere.example/blindlot/internal/operator/keys"
 	"larchmere.example/blindlot/internal/operator/ledger"
 	"larchmere.example/blindlot/internal/server/hop"
 	"larchmere.example/blindlot/internal/server/link"
@@ -35,19 +36,16 @@ import (
 // Config is a gateway's config file.
 type Config struct {
 	serve.Config
-	// KeySeed holds the secret from which every gateway derives each epoch's key.
-	KeySeed config.Path         `json:"key_seed"`
+	// KeySeed is optional: see keyring.RingConfig.
+	KeySeed config.Path         `json:"key_seed,omitempty"`
 	Mirror  mirror.Config       `json:"mirror"`
 	Ledger  ledger.ClientConfig `json:"ledger"`
 }
 
 // Validate reports a missing key.
 func (c Config) Validate() error {
-	switch {
-	case c.Listen == "":
+	if c.Listen == "" {
 		return errors.New(`key "listen" is missing`)
-	case c.KeySeed == "":
-		return errors.New(`key "key_seed" is missing`)
 	}
 	return c.Config.Validate()
 }
@@ -64,21 +62,21 @@ type gateway struct {
 
 // Run serves until ctx ends, and then finishes the open requests.
 func Run(ctx context.Context, cfg Config, env serve.Env) error {
-	seed, err := config.Secret(cfg.KeySeed)
-	if err != nil {
-		return err
-	}
 	b, err := backend.Open(cfg.Config, cfg.Mirror, cfg.Ledger, env)
 	if err != nil {
 		return err
 	}
 	id, log, spender := b.ID, b.Log, b.Ledger
 	defer spender.Close()
+	held, err := openKeys(cfg, id, log, env)
+	if err != nil {
+		return err
+	}
 	control := api.NewClient(cfg.Mirror.Logs, id)
 	defer control.Close()
 
 	g := &gateway{
-		keys:   &keys{seed: seed, mirror: log, log: env.Log},
+		keys:   held,
 		seats:  newSeats(id, log, env),
 		ledger: spender,
 	}
@@ -91,7 +89,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 
 	mux := http.NewServeMux()
 	mux.Handle("POST "+exchange.OHTTPPath, mtls.Allow(hop.Acceptor(g.acceptHTTP), mtls.Relay))
-	mux.Handle("GET /v1/key/{epoch}", mtls.Allow(http.HandlerFunc(g.keys.servePublic), mtls.Log))
+	mux.Handle(keyring.Prefix, held.ring.Handler())
 	mux.Handle("GET /v1/view", log.Handler())
 	mux.Handle("GET /log/", log.Handler())
 
@@ -99,6 +97,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	background, stop := context.WithCancel(context.WithoutCancel(ctx))
 	group, serving := errgroup.WithContext(ctx)
 	group.Go(func() error { return log.Run(background) })
+	group.Go(func() error { held.ring.Run(background); return nil })
 	group.Go(func() error {
 		g.seats.follow(background, newDirectory(cfg.DataDir, control, env.Log))
 		return nil
@@ -177,6 +176,8 @@ func (g *gateway) health() error {
 		return errDraining
 	case g.keys.current() == nil:
 		return errNoView
+	case g.keys.lacking():
+		return errNoKey
 	case !g.seats.settled.Load():
 		return errNoNodes
 	case !g.ledger.Reachable():

@@ -1,16 +1,16 @@
 package gateway
 
 import (
-	"bytes"
 	"context"
 	"log/slog"
-	"net/http"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	keyring "larchmere.example/blindlot/internal/operator/keys"
 	"larchmere.example/blindlot/internal/server/mirror"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/ohttp"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -22,12 +22,13 @@ const refreshTime = 300 * time.Millisecond
 
 var (
 	errRetiredKey = problem.New(problem.TokenExpired, "the token's key is not in the manifest")
+	errNoKey      = problem.New(problem.Unavailable, "no other gateway has given this one the key in use")
 	errUnsureKey  = problem.New(problem.Unavailable, "the gateway does not know the token's key, and cannot reach the log")
 )
 
 // keys follows the keys that the newest manifest lists.
 type keys struct {
-	seed   [32]byte
+	ring   *keyring.Ring[*ohttp.PrivateKey]
 	mirror *mirror.Mirror
 	log    *slog.Logger
 
@@ -38,7 +39,7 @@ type keys struct {
 // A keySet is one manifest's keys, ready for use.
 type keySet struct {
 	manifest *manifest.Manifest
-	gateway  map[uint32]*ohttp.PrivateKey // by epoch
+	held     *keyring.Set[*ohttp.PrivateKey]
 	byID     [256]*ohttp.PrivateKey
 	tokens   map[token.KeyID]tokenKey
 }
@@ -48,41 +49,39 @@ type tokenKey struct {
 	epoch *manifest.LedgerEpoch
 }
 
+// openKeys reads the stored keys. The caller runs the ring and serves its handler.
+func openKeys(cfg Config, id *mtls.Identity, log *mirror.Mirror, env serve.Env) (*keys, error) {
+	ring, err := keyring.OpenRing(keyring.Gateway, keyring.RingConfig{
+		DataDir: cfg.DataDir, Seed: cfg.KeySeed, ID: id, Manifests: keyring.Mirrored(log), Log: env.Log,
+	})
+	return &keys{ring: ring, mirror: log, log: env.Log}, err
+}
+
 // current returns nil until there is a manifest.
 func (k *keys) current() *keySet {
 	latest := k.mirror.Latest()
 	if latest == nil {
 		return nil
 	}
-	if set := k.set.Load(); set != nil && set.manifest == latest.Manifest() {
+	if set := k.set.Load(); set != nil && set.manifest == latest.Manifest() && set.held == k.ring.Keys() {
 		return set
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	m, set := k.mirror.Latest().Manifest(), k.set.Load()
-	if set == nil || set.manifest != m {
-		set = k.load(m, set)
+	m, held, set := k.mirror.Latest().Manifest(), k.ring.Keys(), k.set.Load()
+	if set == nil || set.manifest != m || set.held != held {
+		set = k.load(m, held)
 		k.set.Store(set)
 	}
 	return set
 }
 
-// load takes what it can from the set before, since most manifests change no key.
-func (k *keys) load(m *manifest.Manifest, before *keySet) *keySet {
-	if before == nil {
-		before = &keySet{}
-	}
-	set := &keySet{manifest: m, gateway: map[uint32]*ohttp.PrivateKey{}, tokens: map[token.KeyID]tokenKey{}}
-	for _, listed := range append([]manifest.GatewayKey{m.Gateway}, m.GatewayAccepted...) {
-		key := before.gateway[listed.Epoch]
-		if key == nil {
-			key, _ = ohttp.DeriveKey(k.seed, listed.Epoch)
+func (k *keys) load(m *manifest.Manifest, held *keyring.Set[*ohttp.PrivateKey]) *keySet {
+	set := &keySet{manifest: m, held: held, tokens: map[token.KeyID]tokenKey{}}
+	for _, name := range keyring.Gateway.Listed(m) {
+		if key, ok := held.Get(name); ok {
+			set.byID[key.Config().ID()] = key
 		}
-		if key == nil || !bytes.Equal(key.Config().Bytes(), listed.Config) {
-			k.log.Error("the manifest lists a gateway key that does not come from key_seed", "epoch", listed.Epoch)
-			continue
-		}
-		set.gateway[listed.Epoch], set.byID[key.Config().ID()] = key, key
 	}
 	for _, listed := range append([]manifest.TokenKey{m.Token}, m.TokenAccepted...) {
 		key, err := token.ParsePublicKey(listed.Key)
@@ -95,12 +94,17 @@ func (k *keys) load(m *manifest.Manifest, before *keySet) *keySet {
 	return set
 }
 
+// lacking reports whether the gateway has yet to get the key that phones seal to.
+func (k *keys) lacking() bool { return !k.ring.Ready() }
+
 // catchUp reports whether the gateway has just seen the log's newest manifest.
 // A phone that names an unknown key may have seen a newer one than the gateway.
 func (k *keys) catchUp() bool {
 	ctx, cancel := context.WithTimeout(context.Background(), refreshTime)
 	defer cancel()
-	return k.mirror.Refresh(ctx) == nil
+	err := k.mirror.Refresh(ctx)
+	k.ring.CatchUp(ctx)
+	return err == nil
 }
 
 func (k *keys) gatewayKey(id uint8) *ohttp.PrivateKey {
@@ -115,20 +119,4 @@ func (k *keys) tokenKey(id token.KeyID) (key tokenKey, known bool) {
 		key, known = set.tokens[id]
 	}
 	return key, known
-}
-
-// servePublic gives the controller an epoch's key configuration, to log.
-func (k *keys) servePublic(w http.ResponseWriter, r *http.Request) {
-	epoch, err := strconv.ParseUint(r.PathValue("epoch"), 10, 32)
-	if err != nil {
-		problem.Write(w, problem.New(problem.Malformed, "an epoch is a number of 32 bits"))
-		return
-	}
-	key, err := ohttp.DeriveKey(k.seed, uint32(epoch))
-	if err != nil {
-		problem.Write(w, err)
-		return
-	}
-	w.Header().Set("Content-Type", "application/octet-stream")
-	_, _ = w.Write(key.Config().Bytes()) // the controller asks again
 }

@@ -4,7 +4,7 @@
 // An issuer sees who asks for tokens, when and how many. It signs blindly, so it
 // cannot recognise a token that is spent. It signs only for a valid JWT and under a
 // logged key, and all issuers together sign no more than an account's daily quota.
-// It keeps no state of its own: the quota lives in the ledger.
+// It stores only its keys: the quota lives in the ledger.
 package issuer
 
 import (
@@ -17,7 +17,9 @@ import (
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/operator/backend"
 	"larchmere.example/blindlot/internal/operator/issuer/account"
+	"larchmere.example/blindlot/internal/operator/keys"
 	"larchmere.example/blindlot/internal/operator/ledger"
+	"larchmere.example/blindlot/internal/operator/signer"
 	"larchmere.example/blindlot/internal/server/admit"
 	"larchmere.example/blindlot/internal/server/link/sock"
 	"larchmere.example/blindlot/internal/server/mirror"
@@ -33,8 +35,8 @@ type Config struct {
 	serve.Config
 	// Public is where phones call.
 	Public serve.PublicTLS `json:"public"`
-	// Seed names the secret, shared by all issuers, that every token key is derived from.
-	Seed     config.Path    `json:"seed"`
+	// Seed is optional: see keys.RingConfig.
+	Seed     config.Path    `json:"seed,omitempty"`
 	Accounts account.Config `json:"accounts"`
 	// DailyQuota is the most tokens that an account gets in a UTC day.
 	DailyQuota uint32              `json:"daily_quota,omitempty"`
@@ -49,23 +51,18 @@ func (c Config) Validate() error {
 		return errors.New(`key "listen" is missing`)
 	case c.Public.Listen == "":
 		return errors.New(`key "public.listen" is missing`)
-	case c.Seed == "":
-		return errors.New(`key "seed" is missing`)
 	}
 	return errors.Join(c.Config.Validate(), c.Accounts.Validate(), c.Mirror.Validate(), c.Ledger.Validate())
 }
 
 // Run serves until ctx ends, and then lets open requests finish.
 func Run(ctx context.Context, c Config, env serve.Env) error {
-	seed, err := config.Secret(c.Seed)
-	if err != nil {
-		return err
-	}
 	public, err := c.Public.ServerConfig()
 	if err != nil {
 		return err
 	}
 	public.DynamicRecordSizingDisabled = true // part of a batch is of no use, so send it in few writes
+	public.SessionTicketsDisabled = true      // a ticket would let an issuer follow a device across accounts and networks
 	accounts, err := account.NewVerifier(c.Accounts, env.Log)
 	if err != nil {
 		return err
@@ -77,9 +74,18 @@ func Run(ctx context.Context, c Config, env serve.Env) error {
 	id, log, spends := b.ID, b.Log, b.Ledger
 	defer spends.Close()
 
-	s := newServer(env, mirrored{log}, accounts, seed, newQuota(spends, cmp.Or(c.DailyQuota, DefaultDailyQuota)))
+	ring, err := keys.OpenRing(keys.Token, keys.RingConfig{DataDir: c.DataDir, Seed: c.Seed, ID: id, Manifests: keys.Mirrored(log), Log: env.Log})
+	if err != nil {
+		return err
+	}
+	s := newServer(env, logged{log, ring}, accounts, newQuota(spends, cmp.Or(c.DailyQuota, DefaultDailyQuota)))
 	env.Needs("account keys", accounts.Ready)
-	env.Needs("token key", s.prepare)
+	env.Needs("token key", func() error {
+		if !ring.Ready() {
+			return errors.New("no other issuer has given this one the key in use")
+		}
+		return nil
+	})
 	env.Ready("ledger", func() error {
 		if !spends.Reachable() {
 			return errors.New("out of reach")
@@ -96,32 +102,29 @@ func Run(ctx context.Context, c Config, env serve.Env) error {
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return gate.Run(ctx) })
 	g.Go(func() error { return serve.PublicOn(ctx, gate.Door(l), public, gate.Warning(s.publicHandler())) })
-	g.Go(func() error { return serve.HTTP(ctx, c.Listen, id.ServerConfig(), s.internalHandler()) })
+	g.Go(func() error { return serve.HTTP(ctx, c.Listen, id.ServerConfig(), ring.Handler()) })
 	g.Go(func() error { return log.Run(ctx) })
 	g.Go(func() error { accounts.Run(ctx); return nil })
-	g.Go(func() error {
-		for ctx.Err() == nil {
-			changed := log.Changed()
-			_ = s.prepare() // readiness reports a failure
-			select {
-			case <-changed:
-			case <-ctx.Done():
-			}
-		}
-		return nil
-	})
+	g.Go(func() error { ring.Run(ctx); return nil })
 	return g.Wait()
 }
 
-type mirrored struct{ *mirror.Mirror }
+// logged is the keySource of a running issuer.
+type logged struct {
+	log  *mirror.Mirror
+	ring *keys.Ring[*signer.Key]
+}
 
-func (m mirrored) latest() *manifest.Manifest {
-	if snapshot := m.Latest(); snapshot != nil {
+func (l logged) latest() *manifest.Manifest {
+	if snapshot := l.log.Latest(); snapshot != nil {
 		return snapshot.Manifest()
 	}
 	return nil
 }
 
-func (m mirrored) refresh(ctx context.Context) {
-	_ = m.Refresh(ctx) // the manifest at hand serves while the log is down
+func (l logged) refresh(ctx context.Context) {
+	_ = l.log.Refresh(ctx) // the manifest at hand serves while the log is down
+	l.ring.CatchUp(ctx)
 }
+
+func (l logged) private(name keys.Name) (*signer.Key, bool) { return l.ring.Keys().Get(name) }

@@ -16,8 +16,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"larchmere.example/blindlot/internal/operator/issuer/account"
+	"larchmere.example/blindlot/internal/operator/keys"
 	"larchmere.example/blindlot/internal/operator/signer"
-	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -32,27 +32,27 @@ const (
 	day            = 24 * time.Hour
 )
 
-// manifests is how an issuer follows the log.
-type manifests interface {
+// A keySource is how an issuer follows the log and the keys that it names.
+type keySource interface {
 	// latest returns nil until one is known.
 	latest() *manifest.Manifest
 	refresh(ctx context.Context)
+	private(keys.Name) (*signer.Key, bool)
 }
 
 type server struct {
-	env       serve.Env
-	manifests manifests
-	accounts  *account.Verifier
-	keys      *keyring
-	quota     *quota
-	workers   *workers
-	requests  *prometheus.CounterVec
-	issued    prometheus.Counter
+	env      serve.Env
+	accounts *account.Verifier
+	keys     keySource
+	quota    *quota
+	workers  *workers
+	requests *prometheus.CounterVec
+	issued   prometheus.Counter
 }
 
-func newServer(env serve.Env, m manifests, accounts *account.Verifier, seed [32]byte, q *quota) *server {
+func newServer(env serve.Env, source keySource, accounts *account.Verifier, q *quota) *server {
 	s := &server{
-		env: env, manifests: m, accounts: accounts, keys: newKeyring(seed), quota: q,
+		env: env, keys: source, accounts: accounts, quota: q,
 		workers: newWorkers(runtime.GOMAXPROCS(0)),
 		requests: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "blindlot_issuer_requests_total", Help: "Token requests, by outcome: ok or a problem code.",
@@ -68,36 +68,15 @@ func (s *server) publicHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST "+token.RequestPath, s.serveTokens)
 	mux.HandleFunc("GET "+token.DirectoryPath, s.serveDirectory)
+	mux.HandleFunc("GET "+token.KeyListPath, s.serveKeyList)
 	return mux
 }
 
-func (s *server) internalHandler() http.Handler {
-	mux := http.NewServeMux()
-	mux.HandleFunc("GET /v1/key/{epoch}", s.serveKey)
-	return mtls.Allow(mux, mtls.Log)
-}
-
 func (s *server) manifest() (*manifest.Manifest, error) {
-	if m := s.manifests.latest(); m != nil {
+	if m := s.keys.latest(); m != nil {
 		return m, nil
 	}
 	return nil, problem.New(problem.Unavailable, "the issuer has seen no manifest yet")
-}
-
-// prepare derives the keys that requests can name, and starts on the next epoch's, so
-// that no request waits for a search for primes.
-func (s *server) prepare() error {
-	m, err := s.manifest()
-	if err != nil {
-		return err
-	}
-	for _, k := range issuable(m) {
-		if _, err := s.keys.logged(k); err != nil {
-			return err
-		}
-	}
-	go s.keys.key(m.Token.Epoch + 1) //nolint:errcheck // the error is kept for whoever needs the key
-	return nil
 }
 
 func (s *server) serveTokens(w http.ResponseWriter, r *http.Request) {
@@ -107,7 +86,8 @@ func (s *server) serveTokens(w http.ResponseWriter, r *http.Request) {
 	outcome := "ok"
 	if err := s.issue(w, r); err != nil {
 		code := problem.From(err).Code
-		switch outcome = string(code); code {
+		outcome = string(code)
+		switch code {
 		case problem.Unauthorized:
 			w.Header().Set("WWW-Authenticate", "Bearer")
 		case problem.QuotaExceeded:
@@ -116,7 +96,8 @@ func (s *server) serveTokens(w http.ResponseWriter, r *http.Request) {
 		case problem.Internal:
 			s.env.Log.Error("cannot sign", "error", err)
 		}
-		problem.WriteAs(w, statusOf(code, requestType(r)), err)
+		// The reply carries the code alone, since no server's words may reach an app.
+		problem.WriteAs(w, statusOf(code, requestType(r)), code)
 	}
 	s.requests.WithLabelValues(outcome).Inc()
 }
@@ -164,23 +145,27 @@ func (s *server) issue(w http.ResponseWriter, r *http.Request) error {
 	} else if err != nil {
 		return problem.New(problem.Malformed, "the request was cut short")
 	}
-	keyID, blinded, err := token.ParseRequest(body, batch)
+	runs, err := token.ParseRuns(body, batch)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), requestTimeout)
 	defer cancel()
-	signatures, err := s.sign(ctx, who, keyID, blinded)
+	signatures, err := s.sign(ctx, who, runs)
 	if err != nil {
 		return err
 	}
 	s.issued.Add(float64(len(signatures)))
 
+	requested := 0
+	for _, run := range runs {
+		requested += len(run.Blinded)
+	}
 	status, replyType, reply := http.StatusOK, token.ResponseType, signatures[0][:]
 	if batch {
-		replyType, reply = token.BatchResponseType, token.MarshalBatchResponse(signatures, len(blinded))
+		replyType, reply = token.BatchResponseType, token.MarshalBatchResponse(signatures, requested)
 	}
-	if len(signatures) < len(blinded) {
+	if len(signatures) < requested {
 		status = http.StatusPartialContent
 	}
 	w.Header().Set("Content-Type", replyType)
@@ -190,46 +175,64 @@ func (s *server) issue(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-func (s *server) sign(ctx context.Context, who account.ID, keyID uint8, blinded []token.Block) ([]token.Block, error) {
-	key, epoch, err := s.resolve(ctx, keyID)
+// sign signs as many of a request's first entries as the quota covers. Today's quota pays
+// for a coming epoch's tokens too.
+func (s *server) sign(ctx context.Context, who account.ID, runs []token.Run) ([]token.Block, error) {
+	jobs, epoch, err := s.resolve(ctx, runs)
 	if err != nil {
 		return nil, err
 	}
-	if err := key.Check(blinded); err != nil {
+	wanted := 0
+	for _, j := range jobs {
+		if err := j.key.Check(j.blinded); err != nil {
+			return nil, err
+		}
+		wanted += len(j.blinded)
+	}
+	if err := s.workers.admit(wanted); err != nil {
 		return nil, err
 	}
-	if err := s.workers.admit(len(blinded)); err != nil {
-		return nil, err
-	}
-	defer s.workers.release(len(blinded))
-	granted, err := s.quota.take(ctx, epoch, who, len(blinded))
+	defer s.workers.release(wanted)
+	granted, err := s.quota.take(ctx, epoch, who, wanted)
 	if err != nil {
 		return nil, err
 	}
-	signatures, err := s.workers.sign(ctx, key, blinded[:granted])
-	if err != nil {
-		s.quota.refund(epoch, who, granted)
+	signatures := make([]token.Block, 0, granted)
+	for _, j := range jobs {
+		signed, err := s.workers.sign(ctx, j.key, j.blinded[:min(len(j.blinded), granted-len(signatures))])
+		if err != nil {
+			s.quota.refund(epoch, who, granted)
+			return nil, err
+		}
+		signatures = append(signatures, signed...)
 	}
-	return signatures, err
+	return signatures, nil
 }
 
-// resolve finds a request's key and today's quota epoch. A phone may have seen a
+// resolve finds a request's keys and today's quota epoch. A phone may have seen a
 // manifest before this issuer has, so an unknown key is worth one look at the log.
-func (s *server) resolve(ctx context.Context, keyID uint8) (key *signer.Key, epoch manifest.LedgerEpoch, err error) {
-	for refreshed := false; ; refreshed = true {
-		var m *manifest.Manifest
-		if m, err = s.manifest(); err == nil {
-			if key, err = s.keys.find(m, keyID); err == nil {
-				epoch, err = quotaEpoch(m, s.env.Now())
-			}
-		}
-		if err == nil || refreshed {
-			return key, epoch, err
-		}
-		brief, cancel := context.WithTimeout(ctx, refreshTimeout)
-		s.manifests.refresh(brief)
-		cancel()
+func (s *server) resolve(ctx context.Context, runs []token.Run) ([]job, manifest.LedgerEpoch, error) {
+	jobs, epoch, err := s.resolveNow(runs)
+	if err == nil && len(jobs) == len(runs) {
+		return jobs, epoch, nil
 	}
+	brief, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	s.keys.refresh(brief)
+	return s.resolveNow(runs)
+}
+
+func (s *server) resolveNow(runs []token.Run) ([]job, manifest.LedgerEpoch, error) {
+	m, err := s.manifest()
+	if err != nil {
+		return nil, manifest.LedgerEpoch{}, err
+	}
+	jobs, err := s.jobsFor(m, runs)
+	if err != nil {
+		return nil, manifest.LedgerEpoch{}, err
+	}
+	epoch, err := quotaEpoch(m, s.env.Now())
+	return jobs, epoch, err
 }
 
 // quotaEpoch returns the open quota epoch nearest to today, so that an issuer whose
@@ -254,7 +257,7 @@ func quotaEpoch(m *manifest.Manifest, now time.Time) (manifest.LedgerEpoch, erro
 func (s *server) serveDirectory(w http.ResponseWriter, _ *http.Request) {
 	m, err := s.manifest()
 	if err != nil {
-		problem.Write(w, err)
+		problem.Write(w, problem.Unavailable)
 		return
 	}
 	w.Header().Set("Content-Type", token.DirectoryType)
@@ -268,18 +271,15 @@ func (s *server) serveDirectory(w http.ResponseWriter, _ *http.Request) {
 	})
 }
 
-// serveKey gives the controller the public key of an epoch, to be logged.
-func (s *server) serveKey(w http.ResponseWriter, r *http.Request) {
-	epoch, err := strconv.ParseUint(r.PathValue("epoch"), 10, 32)
+// serveKeyList gives the public keys of coming epochs, which the manifest names only by their tags.
+func (s *server) serveKeyList(w http.ResponseWriter, _ *http.Request) {
+	m, err := s.manifest()
 	if err != nil {
-		problem.Write(w, problem.New(problem.Malformed, "an epoch is a 32-bit number"))
+		problem.Write(w, problem.Unavailable)
 		return
 	}
-	key, err := s.keys.key(uint32(epoch))
-	if err != nil {
-		problem.Write(w, err)
-		return
-	}
-	w.Header().Set("Content-Type", "application/octet-stream")
-	_, _ = w.Write(key.Public().Bytes()) // the controller asks again
+	list := token.MarshalKeyList(s.comingKeys(m))
+	w.Header().Set("Content-Type", token.KeyListType)
+	w.Header().Set("Content-Length", strconv.Itoa(len(list)))
+	_, _ = w.Write(list) // the phone asks again
 }

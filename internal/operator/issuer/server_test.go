@@ -6,16 +6,20 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/operator/issuer/account"
+	"larchmere.example/blindlot/internal/operator/keys"
+	"larchmere.example/blindlot/internal/operator/signer"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -29,16 +33,27 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-var testKeys = newKeyring([32]byte{1})
+var testKeys = func() (byEpoch [6]*signer.Key) {
+	for epoch := range byEpoch {
+		byEpoch[epoch] = must(signer.Derive([32]byte{1}, uint32(epoch)))
+	}
+	return byEpoch
+}()
 
-func publicKey(epoch uint32) *token.PublicKey { return must(testKeys.key(epoch)).Public() }
+func publicKey(epoch uint32) *token.PublicKey { return testKeys[epoch].Public() }
 
-func manifestAt(epoch uint32) *manifest.Manifest {
-	return &manifest.Manifest{
+func manifestAt(epoch uint32, coming ...uint32) *manifest.Manifest {
+	m := &manifest.Manifest{
 		Token:         manifest.TokenKey{Epoch: epoch, Key: publicKey(epoch).Bytes()},
 		TokenAccepted: []manifest.TokenKey{{Epoch: epoch - 1, Key: publicKey(epoch - 1).Bytes()}},
 		Ledger:        []manifest.LedgerEpoch{{Kind: manifest.Tokens, Number: epoch}, someDay},
 	}
+	var plan manifest.KeyPlan
+	for _, epoch := range coming {
+		plan.Coming = append(plan.Coming, manifest.ComingKey{Epoch: epoch, Tag: manifest.TagOf(publicKey(epoch).Bytes())})
+	}
+	m.SetKeyPlan(plan)
+	return m
 }
 
 // fixture is an issuer whose log has the manifest logged, of which it has seen seen.
@@ -52,6 +67,10 @@ type fixture struct {
 func (f *fixture) latest() *manifest.Manifest { return f.seen }
 func (f *fixture) refresh(context.Context)    { f.seen = f.logged }
 
+func (f *fixture) private(name keys.Name) (*signer.Key, bool) {
+	return testKeys[name.Epoch], name.Tag == manifest.TagOf(publicKey(name.Epoch).Bytes())
+}
+
 func newFixture(t testing.TB, daily uint32) *fixture {
 	minter, path, env := account.NewMinter([32]byte{2}), filepath.Join(t.TempDir(), "jwks.json"), serve.NewEnv("issuer")
 	must(0, os.WriteFile(path, must(minter.JWKS()), 0o600))
@@ -59,8 +78,7 @@ func newFixture(t testing.TB, daily uint32) *fixture {
 		Issuer: account.DevelopmentIssuer, Audience: account.DevelopmentAudience, JWKSFile: config.Path(path),
 	}, env.Log))
 	f := &fixture{seen: manifestAt(2), logged: manifestAt(2), bearer: "Bearer " + must(minter.Mint("ada", time.Now().Add(time.Hour)))}
-	f.server = newServer(env, f, accounts, testKeys.seed, newQuota(&f.ledger, daily))
-	f.keys = testKeys
+	f.server = newServer(env, f, accounts, newQuota(&f.ledger, daily))
 	return f
 }
 
@@ -112,8 +130,35 @@ func TestSignsOnlyUnderLoggedKeys(t *testing.T) {
 		t.Errorf("a retired key: %v", err)
 	}
 	f.logged.Token.Key = publicKey(1).Bytes()
-	if _, _, err := f.obtain(3, 1); !errors.Is(err, problem.Unavailable) {
-		t.Errorf("the wrong seed: %v", err)
+	if _, _, err := f.obtain(1, 1); !errors.Is(err, problem.Unavailable) {
+		t.Errorf("a logged key that the issuer lacks: %v", err)
+	}
+}
+
+func TestTodaysQuotaPaysForComingEpochs(t *testing.T) {
+	f := newFixture(t, 12)
+	f.logged = manifestAt(2, 3, 4)
+	f.seen = f.logged
+	w := httptest.NewRecorder()
+	f.publicHandler().ServeHTTP(w, httptest.NewRequest(http.MethodGet, token.KeyListPath, nil))
+	coming := must(token.ParseKeyList(w.Body.Bytes()))
+	if len(coming) != 2 || coming[0].ID() != publicKey(3).ID() || coming[1].ID() != publicKey(4).ID() {
+		t.Fatalf("the list has %d keys, or the wrong ones", len(coming))
+	}
+	// Epoch 5 is not named, and the second request runs out of quota in epoch 3.
+	for _, want := range []map[uint32]int{{2: 3, 3: 3, 4: 2}, {2: 3, 3: 1}} {
+		r := must(token.NewMixedRequest(
+			token.Order{Key: publicKey(2), Count: 3}, token.Order{Key: coming[0], Count: 3},
+			token.Order{Key: coming[1], Count: 2}, token.Order{Key: publicKey(5), Count: 2},
+		))
+		w := f.post(token.BatchRequestType, f.bearer, r.Body())
+		got := map[uint32]int{}
+		for _, tok := range must(r.Finalize(w.Body.Bytes())) {
+			got[uint32(slices.IndexFunc(testKeys[:], func(k *signer.Key) bool { return k.Public().Verify(tok) == nil }))]++
+		}
+		if w.Code != http.StatusPartialContent || !maps.Equal(got, want) {
+			t.Errorf("status %d with tokens by epoch %v, want %v", w.Code, got, want)
+		}
 	}
 }
 
@@ -121,7 +166,8 @@ func TestRefusalsCostNoQuota(t *testing.T) {
 	f := newFixture(t, 100)
 	good := must(token.NewRequest(publicKey(2), 1)).Body()
 	check := func(name, mediaType, authorization string, body []byte, want problem.Code) {
-		if err := problem.Read(f.post(mediaType, authorization, body).Result()); !errors.Is(err, want) || f.ledger.calls.Load() > 0 {
+		err := problem.Read(f.post(mediaType, authorization, body).Result())
+		if !errors.Is(err, want) || problem.From(err).Detail != "" || f.ledger.calls.Load() > 0 {
 			t.Errorf("%s: %v after %d spends, want %v", name, err, f.ledger.calls.Load(), want)
 		}
 	}

@@ -1,8 +1,11 @@
 package signer
 
 import (
+	"crypto/rand"
 	"crypto/sha3"
 	"encoding/binary"
+	"errors"
+	"io"
 	"math/big"
 
 	"larchmere.example/blindlot/internal/wire/token"
@@ -13,28 +16,62 @@ import (
 // one prime is no easier than factoring the modulus whole.
 var primeBits = [...]int{683, 683, 682}
 
-// Derive returns the key of an epoch. Issuers that share the seed agree on every key, so
-// no private key has to travel. It takes about a tenth of a second.
-//
-// A request names its key by one byte, so neighbouring epochs must differ there: the
-// search goes on until that byte's low bit is the epoch's.
+// primeSize is the size of each prime in a key's secret.
+const primeSize = (683 + 7) / 8
+
+// Generate returns a new random key. It takes about a twentieth of a second.
+func Generate() (*Key, error) { return search(rand.Reader) }
+
+// Derive returns the key that a seed gives for an epoch. The first release made all
+// its keys so, and tests do. The search goes on until the low bit of the key's
+// truncated ID is the epoch's.
 func Derive(seed [32]byte, epoch uint32) (*Key, error) {
 	random := sha3.NewSHAKE256()
 	_, _ = random.Write(binary.BigEndian.AppendUint32(append([]byte("blindlot token key v1\n"), seed[:]...), epoch)) // never fails
 	for {
-		var primes []*big.Int
-		for _, bits := range primeBits {
-			primes = append(primes, nextPrime(random, bits))
-		}
-		key, err := New(primes)
+		key, err := search(random)
 		if err != nil || uint32(key.public.ID().Truncated())%2 == epoch%2 {
 			return key, err
 		}
 	}
 }
 
+func search(random io.Reader) (*Key, error) {
+	var primes []*big.Int
+	for _, bits := range primeBits {
+		primes = append(primes, nextPrime(random, bits))
+	}
+	return New(primes)
+}
+
+// Secret encodes a key from Generate or Derive as its primes, for Parse.
+func (k *Key) Secret() []byte {
+	var secret []byte
+	for _, p := range k.primes {
+		secret = append(secret, p.FillBytes(make([]byte, primeSize))...)
+	}
+	return secret
+}
+
+// Parse decodes what Secret wrote. The caller must check that the public key is the
+// one that it expects, since Parse does not test the primes.
+func Parse(secret []byte) (*Key, error) {
+	if len(secret) != len(primeBits)*primeSize {
+		return nil, errors.New("not the secret of a token key")
+	}
+	var primes []*big.Int
+	for i, bits := range primeBits {
+		p := new(big.Int).SetBytes(secret[i*primeSize:][:primeSize])
+		if p.BitLen() != bits {
+			return nil, errors.New("a prime of the token key has the wrong size")
+		}
+		primes = append(primes, p)
+	}
+	return New(primes)
+}
+
 // nextPrime draws afresh until it has a prime, so the rejects say nothing about it.
-func nextPrime(random *sha3.SHAKE, bits int) *big.Int {
+func nextPrime(random io.Reader, bits int) *big.Int {
 	candidate, p := make([]byte, (bits+7)/8), new(big.Int)
 	for {
 		_, _ = random.Read(candidate) // never fails

@@ -19,6 +19,7 @@ import (
 type Key struct {
 	public *token.PublicKey
 	n      *bigmod.Modulus
+	primes []*big.Int
 	shares []share
 }
 
@@ -31,7 +32,7 @@ func New(primes []*big.Int) (k *Key, err error) {
 	if n.BitLen() != 8*token.ModulusSize {
 		return nil, errors.New("a token key has 2048 bits")
 	}
-	k = &Key{shares: make([]share, len(primes))}
+	k = &Key{primes: primes, shares: make([]share, len(primes))}
 	if k.public, err = token.NewPublicKey(token.Block(n.Bytes())); err != nil {
 		return nil, err
 	}

@@ -102,27 +102,6 @@ func (c *Client) SetSeats(ctx context.Context, o SeatOrder) (Effect, error) {
 	return call[Effect](ctx, c, "seats", o, orderPatience)
 }
 
-// A Rotation orders that a key give way to that of the next epoch.
-type Rotation struct {
-	Kind KeyKind `json:"kind"`
-	From uint32  `json:"from"`
-}
-
-// RotateKey rotates a key ahead of schedule. The controller refuses while the
-// key is within its least lifetime.
-func (c *Client) RotateKey(ctx context.Context, kind KeyKind) error {
-	status, err := c.Status(ctx)
-	if err != nil {
-		return err
-	}
-	r := Rotation{Kind: kind, From: status.GatewayEpoch}
-	if kind == TokenKey {
-		r.From = status.TokenEpoch
-	}
-	_, err = call[struct{}](ctx, c, "rotate", r, orderPatience)
-	return err
-}
-
 // PublishRoot logs a signed successor of the trust root, given as its log entry.
 func (c *Client) PublishRoot(ctx context.Context, entry []byte) (Logged, error) {
 	return call[Logged](ctx, c, "root", entry, orderPatience)

@@ -1,0 +1,113 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/operator/keys"
+	"larchmere.example/blindlot/internal/verify/manifest"
+)
+
+var keyKinds = []api.KeyKind{api.GatewayKey, api.TokenKey}
+
+// A succession is the keys of one kind in a manifest: the one before, the one in use and
+// those to come. It gives gateway keys and token keys one shape, so that one schedule
+// serves both.
+type succession struct {
+	kind api.KeyKind
+	// life is how long a key is normally in use, and depth how many are named ahead.
+	life  time.Duration
+	depth int
+
+	previous []manifest.TokenKey // none or one
+	inUse    manifest.TokenKey
+	coming   []keys.Name
+	// public holds the encodings of coming keys. A manifest has none for token keys.
+	public map[keys.Name][]byte
+	// retiring says that inUse is to go as soon as its promise has run out.
+	retiring bool
+}
+
+func nameOf(k manifest.TokenKey) keys.Name { return keys.Public{Epoch: k.Epoch, Key: k.Key}.Name() }
+
+func (s *succession) name() keys.Name { return nameOf(s.inUse) }
+
+// listed returns the names of all the keys.
+func (s *succession) listed() (names []keys.Name) {
+	for _, k := range s.previous {
+		names = append(names, nameOf(k))
+	}
+	return slices.Concat(names, []keys.Name{s.name()}, s.coming)
+}
+
+// end returns when the key in use is to be replaced.
+func (s *succession) end() time.Time {
+	if usual := s.inUse.NotBefore.Add(s.life); !s.retiring && usual.After(s.inUse.KeepUntil) {
+		return usual
+	}
+	return s.inUse.KeepUntil
+}
+
+func (s *succession) add(fresh []keys.Public) {
+	for _, key := range fresh {
+		s.coming = append(s.coming, key.Name())
+		s.public[key.Name()] = key.Key
+	}
+}
+
+// succession reads the keys of one kind from m.
+func (p Policy) succession(m *manifest.Manifest, kind api.KeyKind) succession {
+	s, plan := succession{kind: kind, public: map[keys.Name][]byte{}}, m.KeyPlan()
+	if kind == api.TokenKey {
+		s.life, s.depth, s.retiring = p.TokenKeyLife.Or(defaultKeyLife), manifest.MaxComingKeys, plan.RetireToken
+		s.previous, s.inUse = m.TokenAccepted, m.Token
+		for _, k := range plan.Coming {
+			s.coming = append(s.coming, keys.Name(k))
+		}
+		return s
+	}
+	s.life, s.depth, s.retiring = p.GatewayKeyLife.Or(defaultKeyLife), 1, plan.RetireGateway
+	s.inUse = asTokenKey(m.Gateway)
+	for _, k := range m.GatewayAccepted {
+		if k.Epoch < m.Gateway.Epoch {
+			s.previous = append(s.previous, asTokenKey(k))
+		} else {
+			s.add([]keys.Public{{Epoch: k.Epoch, Key: k.Config}})
+		}
+	}
+	return s
+}
+
+// writeTo puts the keys back in m.
+func (s *succession) writeTo(m *manifest.Manifest) {
+	plan := m.KeyPlan()
+	if s.kind == api.TokenKey {
+		m.TokenAccepted, m.Token = s.previous, s.inUse
+		plan.RetireToken, plan.TokenKeyLife, plan.Coming = s.retiring, s.life, nil
+		for _, name := range s.coming {
+			plan.Coming = append(plan.Coming, manifest.ComingKey(name))
+		}
+	} else {
+		plan.RetireGateway = s.retiring
+		m.Gateway, m.GatewayAccepted = asGatewayKey(s.inUse), nil
+		for _, k := range s.previous {
+			m.GatewayAccepted = append(m.GatewayAccepted, asGatewayKey(k))
+		}
+		// Gateways know the next key a whole epoch early, so one that is behind the
+		// log still opens what phones seal to it.
+		for _, name := range s.coming {
+			next := manifest.GatewayKey{Epoch: name.Epoch, Config: s.public[name], NotBefore: s.inUse.KeepUntil, KeepUntil: s.inUse.KeepUntil}
+			m.GatewayAccepted = append(m.GatewayAccepted, next)
+		}
+	}
+	m.SetKeyPlan(plan)
+}
+
+func asTokenKey(k manifest.GatewayKey) manifest.TokenKey {
+	return manifest.TokenKey{Epoch: k.Epoch, Key: k.Config, NotBefore: k.NotBefore, KeepUntil: k.KeepUntil}
+}
+
+func asGatewayKey(k manifest.TokenKey) manifest.GatewayKey {
+	return manifest.GatewayKey{Epoch: k.Epoch, Config: k.Key, NotBefore: k.NotBefore, KeepUntil: k.KeepUntil}
+}

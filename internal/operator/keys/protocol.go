@@ -1,0 +1,150 @@
+package keys
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"iter"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+// Prefix is where a gateway or an issuer mounts its ring's Handler.
+const Prefix = "/v1/keys/"
+
+// Each call is a POST of JSON, and is answered with JSON.
+const (
+	makePath    = Prefix + "make"    // from the log: a makeOrder, answered with []Public
+	storePath   = Prefix + "store"   // from the log: a storeOrder, answered with all []Public on disk
+	secretsPath = Prefix + "secrets" // from a peer: []Name, answered with those []secret that it has
+)
+
+const (
+	maxMessage = 1 << 20
+	// maxKeysAtOnce bounds the keys that one call can have a machine make or fetch.
+	maxKeysAtOnce = 32
+	// fetchTimeout bounds the wait for peers.
+	fetchTimeout = time.Second
+)
+
+// A makeOrder asks for a key for each of Count epochs from First on.
+type makeOrder struct {
+	First uint32 `json:"first"`
+	Count int    `json:"count"`
+	// Listed are the keys from which the new ones must differ in their last byte.
+	Listed []Name `json:"listed"`
+}
+
+// A storeOrder tells a machine who its peers are, and which new keys to fetch and store.
+type storeOrder struct {
+	Machines []serve.Endpoint `json:"machines"`
+	Fetch    []Name           `json:"fetch,omitempty"`
+	From     serve.Endpoint   `json:"from,omitzero"`
+}
+
+type secret struct {
+	Name   Name   `json:"name"`
+	Secret []byte `json:"secret"`
+}
+
+func call[Reply any](ctx context.Context, client *http.Client, to serve.Endpoint, path string, request any) (reply Reply, err error) {
+	body, err := json.Marshal(request)
+	if err != nil {
+		return reply, err
+	}
+	resp, err := serve.Call(ctx, client, http.MethodPost, to.URL(path), body)
+	if err != nil {
+		return reply, err
+	}
+	defer resp.Body.Close()
+	// Two names at one address would count as two machines.
+	if got := mtls.PeerOf(*resp.TLS).Name; got != to.Name {
+		return reply, errors.New(got + " answers at the address of " + to.Name)
+	}
+	err = json.NewDecoder(io.LimitReader(resp.Body, maxMessage)).Decode(&reply)
+	return reply, err
+}
+
+func handle[Request, Reply any](answer func(*http.Request, Request) (Reply, error)) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var request Request
+		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxMessage)).Decode(&request); err != nil {
+			problem.Write(w, problem.New(problem.Malformed, "%v", err))
+			return
+		}
+		reply, err := answer(r, request)
+		if err != nil {
+			problem.Write(w, err)
+			return
+		}
+		w.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(w).Encode(reply) // a caller that has gone asks again
+	})
+}
+
+// peers is the machines of a ring's role, as a replica of the log last listed them.
+type peers struct {
+	client   *http.Client
+	self     string
+	machines atomic.Pointer[[]serve.Endpoint]
+}
+
+// learn replaces the list, and reports whether it has changed.
+func (p *peers) learn(machines []serve.Endpoint) bool {
+	before := p.machines.Swap(&machines)
+	return before == nil || !slices.Equal(*before, machines)
+}
+
+func (p *peers) all() []serve.Endpoint {
+	if machines := p.machines.Load(); machines != nil {
+		return *machines
+	}
+	return nil
+}
+
+func (p *peers) others() []serve.Endpoint {
+	return slices.DeleteFunc(slices.Clone(p.all()), func(e serve.Endpoint) bool { return e.Name == p.self })
+}
+
+// ask asks all the machines at once, so that a dead one delays nothing, and yields each
+// reply as it comes. A failed call yields nothing of use.
+func (p *peers) ask(ctx context.Context, machines []serve.Endpoint, names []Name) iter.Seq[[]secret] {
+	return func(yield func([]secret) bool) {
+		ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+		defer cancel()
+		replies := make(chan []secret, len(machines))
+		for _, machine := range machines {
+			go func() {
+				reply, _ := call[[]secret](ctx, p.client, machine, secretsPath, names) // the caller asks again for what is still missing
+				replies <- reply
+			}()
+		}
+		for range machines {
+			if !yield(<-replies) {
+				return
+			}
+		}
+	}
+}
+
+// Fetch gets one private key from machines of its role, as one of their peers would. It is
+// for drills and tests that play a dishonest operator, so id must be a listed machine's.
+func Fetch[K any](ctx context.Context, kind Kind[K], id *mtls.Identity, machines []serve.Endpoint, name Name) (key K, err error) {
+	p := peers{client: id.HTTPClient(kind.Role)}
+	defer p.client.CloseIdleConnections()
+	for reply := range p.ask(ctx, machines, []Name{name}) {
+		for _, s := range reply {
+			if h, err := kind.hold(s.Secret, name.Epoch); err == nil && h.public.Name() == name {
+				return h.key, nil
+			}
+		}
+	}
+	return key, problem.New(problem.NotFound, "no %s gave the key %s", kind.Role, name)
+}

@@ -1,0 +1,128 @@
+package keys
+
+import (
+	"net/http"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+// Handler serves the controller and the machine's peers, under Prefix.
+func (r *Ring[K]) Handler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("POST "+makePath, mtls.Allow(handle(r.serveMake), mtls.Log))
+	mux.Handle("POST "+storePath, mtls.Allow(handle(r.serveStore), mtls.Log))
+	mux.Handle("POST "+secretsPath, mtls.Allow(handle(r.serveSecrets), r.kind.Role))
+	return mux
+}
+
+var errTooManyKeys = problem.New(problem.Malformed, "a call names at most %d keys", maxKeysAtOnce)
+
+// serveMake returns a candidate for each epoch. It reuses those that the ring has, so
+// orders that are repeated, or come from one leader after another, pile nothing up.
+func (r *Ring[K]) serveMake(req *http.Request, order makeOrder) ([]Public, error) {
+	if order.Count < 1 || order.Count+len(order.Listed) > 2*maxKeysAtOnce {
+		return nil, errTooManyKeys
+	}
+	for {
+		chosen, lacking := r.choose(order)
+		if len(lacking) == 0 {
+			return chosen, nil
+		}
+		if err := req.Context().Err(); err != nil {
+			return nil, problem.Unavailable
+		}
+		if err := r.generate(lacking); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// choose picks a held key for each epoch that has a suitable one, and lists the other epochs.
+func (r *Ring[K]) choose(order makeOrder) (chosen []Public, lacking []uint32) {
+	var taken [256]bool
+	for _, name := range order.Listed {
+		taken[name.LastByte()] = true
+	}
+	keys := r.Keys().keys
+epochs:
+	for i := range uint32(order.Count) {
+		for name, h := range keys {
+			if name.Epoch == order.First+i && !taken[name.LastByte()] {
+				taken[name.LastByte()] = true
+				chosen = append(chosen, h.public)
+				continue epochs
+			}
+		}
+		lacking = append(lacking, order.First+i)
+	}
+	return chosen, lacking
+}
+
+func (r *Ring[K]) generate(epochs []uint32) error {
+	var group errgroup.Group
+	group.SetLimit(max(1, runtime.GOMAXPROCS(0)/2)) // the other cores go on serving phones
+	for _, epoch := range epochs {
+		group.Go(func() error {
+			secret, err := r.kind.generate()
+			if err != nil {
+				return err
+			}
+			h, err := r.kind.hold(secret, epoch)
+			if err != nil {
+				return err
+			}
+			r.change(func(keys map[Name]held[K]) { keys[h.public.Name()] = h })
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// serveStore answers only once every key that it lists is on disk.
+func (r *Ring[K]) serveStore(req *http.Request, order storeOrder) ([]Public, error) {
+	if len(order.Fetch) > maxKeysAtOnce {
+		return nil, errTooManyKeys
+	}
+	if r.peers.learn(order.Machines) {
+		nudge(r.wake)
+	}
+	r.fetch(req.Context(), order.Fetch, []serve.Endpoint{order.From})
+	stored, err := r.store(req.Context())
+	if err != nil {
+		return nil, problem.New(problem.Unavailable, "cannot store keys: %v", err)
+	}
+	return stored, nil
+}
+
+// serveSecrets refuses a machine that the log no longer lists, whatever its certificate says.
+func (r *Ring[K]) serveSecrets(req *http.Request, names []Name) ([]secret, error) {
+	caller := mtls.Caller(req).Name
+	if !slices.ContainsFunc(r.peers.all(), func(e serve.Endpoint) bool { return e.Name == caller }) {
+		return nil, problem.New(problem.Forbidden, "the log does not list %s as a %s", caller, r.kind.Role)
+	}
+	if len(names) > maxKeysAtOnce {
+		return nil, errTooManyKeys
+	}
+	var secrets []secret
+	keys := r.Keys().keys
+	for _, name := range names {
+		if h, ok := keys[name]; ok {
+			secrets = append(secrets, secret{name, h.secret})
+		}
+	}
+	return secrets, nil
+}
+
+// nudge wakes the reader of a channel that has room for one signal.
+func nudge(wake chan<- struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}
