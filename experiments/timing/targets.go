@@ -9,10 +9,10 @@ import (
 	"filippo.io/bigmod"
 	"filippo.io/edwards25519/field"
 
+	"larchmere.example/blindlot/experiments/hpke"
 	"larchmere.example/blindlot/internal/operator/ifma"
 	"larchmere.example/blindlot/internal/operator/signer"
 	"larchmere.example/blindlot/internal/operator/signer/mont"
-	"larchmere.example/blindlot/internal/wire/hpke"
 	"larchmere.example/blindlot/internal/wire/token"
 )
 
@@ -148,9 +148,9 @@ func operations() []target {
 		return list
 	}
 	return append(list,
-		target{"ifma.X25519Twice: the key", false, func(fixed bool) func() {
+		target{"ifma.X25519: the key", false, func(fixed bool) func() {
 			s := secret(fixed)
-			return func() { ifma.X25519Twice(s, &peer) }
+			return func() { ifma.X25519(s, &peer) }
 		}},
 		target{"ifma.Power.Exp: the exponent", false, func(fixed bool) func() {
 			exponent := make([]byte, prime.Size())

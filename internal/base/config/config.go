@@ -4,6 +4,8 @@
 package config
 
 import (
+	"bytes"
+	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -13,9 +15,7 @@ import (
 	"reflect"
 	"strings"
 	"time"
-
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	"unicode/utf16"
 
 	"larchmere.example/blindlot/internal/base/durable"
 )
@@ -88,8 +88,23 @@ func decode(name, dir string, data []byte, v any) error {
 
 // Text returns a text file's content as UTF-8 with no byte order mark.
 func Text(data []byte) ([]byte, error) {
-	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
-	return text, err
+	var order binary.ByteOrder
+	switch {
+	case bytes.HasPrefix(data, []byte{0xff, 0xfe}):
+		order = binary.LittleEndian
+	case bytes.HasPrefix(data, []byte{0xfe, 0xff}):
+		order = binary.BigEndian
+	default:
+		return bytes.TrimPrefix(data, []byte("\ufeff")), nil
+	}
+	if len(data)%2 != 0 {
+		return nil, errors.New("the UTF-16 text ends in half a character")
+	}
+	units := make([]uint16, len(data)/2-1)
+	for i := range units {
+		units[i] = order.Uint16(data[2+2*i:])
+	}
+	return []byte(string(utf16.Decode(units))), nil
 }
 
 func resolve(v reflect.Value, dir string) {

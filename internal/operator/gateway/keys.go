@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"larchmere.example/blindlot/internal/operator/ifma"
 	keyring "larchmere.example/blindlot/internal/operator/keys"
 	"larchmere.example/blindlot/internal/server/mirror"
 	"larchmere.example/blindlot/internal/server/mtls"
@@ -79,16 +80,23 @@ func (k *keys) current() *keySet {
 func (k *keys) load(m *manifest.Manifest, held *keyring.Set[*ohttp.PrivateKey]) *keySet {
 	set := &keySet{manifest: m, held: held, tokens: map[token.KeyID]tokenKey{}}
 	for _, name := range keyring.Gateway.Listed(m) {
-		if key, ok := held.Get(name); ok {
-			set.byID[key.Config().ID()] = key
+		key, ok := held.Get(name)
+		if !ok {
+			continue
 		}
+		fast, err := key.WithExchanger(ifma.KeyExchanger)
+		if err != nil {
+			k.log.Error("a gateway key is unusable", "error", err)
+			continue
+		}
+		set.byID[key.Config().ID()] = fast
 	}
 	for _, listed := range append([]manifest.TokenKey{m.Token}, m.TokenAccepted...) {
 		key, err := token.ParsePublicKey(listed.Key)
 		if err != nil {
 			k.log.Error("the manifest lists an unusable token key", "epoch", listed.Epoch, "error", err)
 		} else if epoch, open := m.LedgerEpoch(manifest.Tokens, listed.Epoch); open {
-			set.tokens[key.ID()] = tokenKey{key, &epoch}
+			set.tokens[key.ID()] = tokenKey{ifma.TokenKey(key), &epoch}
 		}
 	}
 	return set

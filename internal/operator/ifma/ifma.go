@@ -1,8 +1,8 @@
 // Package ifma is big-number arithmetic on AVX-512 IFMA, the 52-bit vector multiplier of
-// x86 servers since Ice Lake and Zen 4. All but Sum runs in constant time: no branch
-// or address depends on a secret.
+// x86 servers since Ice Lake and Zen 4. It runs in constant time: no branch or address
+// depends on a secret. Only gateways and issuers link it.
 //
-// Call nothing here unless Supported. Each caller has a portable twin, and tests that
+// Call nothing here but KeyExchanger and TokenKey unless Supported. Each caller has a portable twin, and tests that
 // the two agree. The build tag purego leaves the assembly out.
 package ifma
 

@@ -89,6 +89,9 @@ func checkX25519(t *testing.T, scalarBytes, pointBytes []byte) {
 	if got := X25519(&scalar, &point); !bytes.Equal(got[:], fit(want, 32)) {
 		t.Fatalf("X25519(%x, %x) = %x, want %x", scalar, point, got, want)
 	}
+	if got, err := KeyExchanger(private).ECDH(public); !bytes.Equal(got, want) || (err == nil) != (want != nil) {
+		t.Fatalf("the exchange of %x and %x gives %x, %v", scalar, point, got, err)
+	}
 }
 
 func TestAgainstTheStandardLibrary(t *testing.T) {

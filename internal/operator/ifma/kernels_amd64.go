@@ -18,15 +18,3 @@ func wideMul(z *[40]uint64, x *[40]uint64, y *[40]uint64, m *[40]uint64, k0 uint
 
 //go:noescape
 func ladder(state *[5][8]uint64, swaps *[255]int8)
-
-//go:noescape
-func prefetchTerms(terms *[8]*[16]uint64)
-
-//go:noescape
-func addTerms(sum *[4][5][8]uint64, terms *[8]*[16]uint64, negated uint32, scratch *[8][5][8]uint64)
-
-//go:noescape
-func addLanes(sum *[4][5][8]uint64, scratch *[8][5][8]uint64)
-
-//go:noescape
-func doubleAndAdd(state *[5][8]uint64, masks *[253]uint16)

@@ -1,6 +1,19 @@
 package ifma
 
-import "filippo.io/bigmod"
+import (
+	"filippo.io/bigmod"
+
+	"larchmere.example/blindlot/internal/wire/token"
+	"larchmere.example/blindlot/internal/wire/token/modn"
+)
+
+// TokenKey returns the same key with a Modulus to multiply for it, or key itself without IFMA.
+func TokenKey(key *token.PublicKey) *token.PublicKey {
+	if !Supported() {
+		return key
+	}
+	return key.WithMultiplier(func(n *bigmod.Modulus) modn.Multiplier { return NewModulus(n) })
+}
 
 // A Modulus is an odd number of 2048 bits, prepared for one operation at a time with
 // the shortest wait. Operands may be any 2048-bit numbers, and results are reduced. It is

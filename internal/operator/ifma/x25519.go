@@ -1,7 +1,10 @@
 package ifma
 
 import (
+	"crypto/ecdh"
+	"crypto/subtle"
 	"encoding/binary"
+	"errors"
 
 	"filippo.io/edwards25519/field"
 )
@@ -18,16 +21,31 @@ func X25519(scalar, point *[32]byte) [32]byte {
 	return [32]byte(x.Multiply(&x, z.Invert(&z)).Bytes())
 }
 
-// X25519Twice is X25519 of the base point and of another, with one inversion for the two.
-// The caller must refuse a shared secret of zero.
-func X25519Twice(scalar, point *[32]byte) (public, shared [32]byte) {
-	x1, z1 := multiply(scalar, &[32]byte{9})
-	x2, z2 := multiply(scalar, point)
-	var inverse field.Element
-	inverse.Invert(inverse.Multiply(&z1, &z2))
-	x1.Multiply(x1.Multiply(&x1, &z2), &inverse)
-	x2.Multiply(x2.Multiply(&x2, &z1), &inverse)
-	return [32]byte(x1.Bytes()), [32]byte(x2.Bytes())
+// KeyExchanger returns an X25519 key that uses the ladder, or key itself without IFMA.
+func KeyExchanger(key *ecdh.PrivateKey) ecdh.KeyExchanger {
+	if !Supported() {
+		return key
+	}
+	return &exchanger{key, [32]byte(key.Bytes())}
+}
+
+type exchanger struct {
+	*ecdh.PrivateKey
+	scalar [32]byte
+}
+
+var errPoint = errors.New("ifma: not an X25519 point of large order")
+
+// ECDH implements ecdh.KeyExchanger.
+func (e *exchanger) ECDH(peer *ecdh.PublicKey) ([]byte, error) {
+	if peer.Curve() != ecdh.X25519() {
+		return nil, errPoint
+	}
+	shared := X25519(&e.scalar, (*[32]byte)(peer.Bytes()))
+	if subtle.ConstantTimeCompare(shared[:], make([]byte, len(shared))) == 1 {
+		return nil, errPoint
+	}
+	return shared[:], nil
 }
 
 // multiply returns the result of X25519 as a fraction.

@@ -36,6 +36,7 @@ func New(primes []*big.Int) (k *Key, err error) {
 	if k.public, err = token.NewPublicKey(token.Block(n.Bytes())); err != nil {
 		return nil, err
 	}
+	k.public = ifma.TokenKey(k.public)
 	if k.n, err = bigmod.NewModulus(n.Bytes()); err != nil {
 		return nil, err
 	}

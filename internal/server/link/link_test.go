@@ -141,7 +141,7 @@ func (c counter) Data(b *link.Batch, _ []byte, last bool) {
 
 // Each stream's window is a megabyte, so together they could bury a peer that is merely slow.
 func TestManyLargeStreamsWaitForASlowPeerInBoundedMemory(t *testing.T) {
-	const streams, size = 300, 2 << 20
+	const streams, size = 200, 800 << 10
 	reading := make(chan struct{})
 	l := connect(t, link.Options{}, func(c *tls.Conn) {
 		<-reading

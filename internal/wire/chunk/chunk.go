@@ -38,10 +38,13 @@ var (
 	final       = []byte("final")
 )
 
-// A Cipher seals or opens the messages of one sequence, in order, and appends
-// the result to dst.
-type Cipher interface {
+// A SealingCipher seals the messages of one sequence, in order, and appends the result to dst.
+type SealingCipher interface {
 	Seal(dst, plaintext, aad []byte) []byte
+}
+
+// An OpeningCipher opens them.
+type OpeningCipher interface {
 	Open(dst, ciphertext, aad []byte) ([]byte, error)
 }
 
@@ -54,7 +57,7 @@ func NewGCM(key []byte) (cipher.AEAD, error) {
 	return cipher.NewGCM(block)
 }
 
-// Counter is a Cipher whose nonce is a base nonce XOR a count from zero. It grows
+// Counter is a cipher, for either direction, whose nonce is a base nonce XOR a count from zero. It grows
 // dst itself, since an AEAD leaves no spare room and so would copy dst for each chunk.
 type Counter struct {
 	aead  cipher.AEAD
@@ -77,12 +80,12 @@ func (c *Counter) next() []byte {
 	return c.nonce[:]
 }
 
-// Seal implements Cipher.
+// Seal implements SealingCipher.
 func (c *Counter) Seal(dst, plaintext, aad []byte) []byte {
 	return c.aead.Seal(slices.Grow(dst, len(plaintext)+TagSize), c.next(), plaintext, aad)
 }
 
-// Open implements Cipher.
+// Open implements OpeningCipher.
 func (c *Counter) Open(dst, ciphertext, aad []byte) ([]byte, error) {
 	return c.aead.Open(slices.Grow(dst, len(ciphertext)), c.next(), ciphertext, aad)
 }
@@ -115,7 +118,7 @@ func AAD(last bool) []byte {
 
 // Seal appends src as chunks of at most Size bytes. Only a last chunk may be empty,
 // so an empty src appends nothing unless end is set.
-func Seal(dst []byte, c Cipher, src []byte, end bool) []byte {
+func Seal(dst []byte, c SealingCipher, src []byte, end bool) []byte {
 	for len(src) > 0 || end {
 		n := min(len(src), Size)
 		last := end && n == len(src)
@@ -155,7 +158,7 @@ func (b *Batcher) Feed(src []byte, end bool, emit func(p []byte, end bool)) {
 // An Opener is a stream.Codec from chunks to plaintext. It releases a chunk only
 // once that has been authenticated, and copies input only when a chunk is split.
 type Opener struct {
-	Cipher Cipher
+	Cipher OpeningCipher
 	// Unpad, if set, is given each chunk's plaintext, moves the content to its
 	// start and returns the content's length.
 	Unpad func(plaintext []byte) (int, error)

@@ -1,10 +1,10 @@
 package ohttp
 
 import (
+	"crypto/hpke"
 	"encoding/binary"
 
 	"larchmere.example/blindlot/internal/wire/chunk"
-	"larchmere.example/blindlot/internal/wire/hpke"
 	"larchmere.example/blindlot/internal/wire/stream"
 )
 
@@ -19,15 +19,15 @@ type RequestSealer struct {
 // NewRequestSealer starts a request to the holder of a key.
 func NewRequestSealer(config *KeyConfig, mode Mode) (*RequestSealer, error) {
 	header := append(make([]byte, 0, prefixSize), config.ID())
-	for _, id := range [...]uint16{hpke.KEMX25519, hpke.KDFSHA256, config.suite.id} {
+	for _, id := range [...]uint16{kem.ID(), kdf.ID(), config.suite.aead.ID()} {
 		header = binary.BigEndian.AppendUint16(header, id)
 	}
-	enc, context, err := hpke.SendX25519(config.key, config.suite.id, appendInfo(make([]byte, 0, maxInfoSize), mode, header))
+	enc, context, err := hpke.NewSender(config.key, kdf, config.suite.aead, appendInfo(make([]byte, 0, maxInfoSize), mode, header))
 	if err != nil {
 		return nil, err
 	}
-	s := &RequestSealer{sealer: Sealer{mode: mode, prefix: append(header, enc[:]...)}, exchange: exchange{mode: mode}}
-	if s.sealer.cipher, err = s.exchange.start(context, config.suite, enc); err != nil {
+	s := &RequestSealer{sealer: Sealer{mode: mode, prefix: append(header, enc...), cipher: sender{context}}, exchange: exchange{mode: mode}}
+	if err := s.exchange.start(context, config.suite, enc); err != nil {
 		return nil, err
 	}
 	return s, nil
@@ -49,6 +49,14 @@ func (s *RequestSealer) Response() *ResponseOpener {
 	return &ResponseOpener{exchange: s.exchange}
 }
 
+// A sender is the chunk.SealingCipher of a request.
+type sender struct{ context *hpke.Sender }
+
+func (s sender) Seal(dst, plaintext, aad []byte) []byte {
+	sealed, _ := s.context.Seal(aad, plaintext) // It fails only in a suite that cannot seal.
+	return append(dst, sealed...)
+}
+
 // A ResponseOpener is a stream.Codec from an encapsulated response to binary HTTP.
 type ResponseOpener struct {
 	exchange exchange
@@ -57,15 +65,18 @@ type ResponseOpener struct {
 }
 
 // Append implements stream.Codec.
-func (o *ResponseOpener) Append(dst, src []byte, end bool) (_ []byte, err error) {
+func (o *ResponseOpener) Append(dst, src []byte, end bool) ([]byte, error) {
 	if o.body.chunks.Cipher == nil {
 		var full bool
-		if src, full = stream.Gather(&o.nonce, src, o.exchange.suite.keySize); !full {
+		src, full = stream.Gather(&o.nonce, src, o.exchange.suite.keySize)
+		if !full {
 			return dst, chunk.Incomplete(end)
 		}
-		if o.body.chunks.Cipher, err = o.exchange.responseCipher(o.nonce); err != nil {
+		cipher, err := o.exchange.responseCipher(o.nonce)
+		if err != nil {
 			return dst, err
 		}
+		o.body.chunks.Cipher = cipher
 	}
 	return o.body.open(o.exchange.mode, dst, src, end)
 }

@@ -1,12 +1,12 @@
 package ohttp
 
 import (
+	"crypto/hpke"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
 
 	"larchmere.example/blindlot/internal/wire/chunk"
-	"larchmere.example/blindlot/internal/wire/hpke"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/stream"
 )
@@ -29,28 +29,37 @@ func NewRequestOpener(keys func(id uint8) *PrivateKey, mode Mode) *RequestOpener
 func (o *RequestOpener) Append(dst, src []byte, end bool) ([]byte, error) {
 	if o.body.chunks.Cipher == nil {
 		var full bool
-		if src, full = stream.Gather(&o.prefix, src, prefixSize); !full {
+		src, full = stream.Gather(&o.prefix, src, prefixSize)
+		if !full {
 			return dst, chunk.Incomplete(end)
 		}
-		if err := o.start(o.prefix[:headerSize], hpke.Point(o.prefix[headerSize:])); err != nil {
+		if err := o.start(o.prefix[:headerSize], o.prefix[headerSize:]); err != nil {
 			return dst, err
 		}
 	}
 	return o.body.open(o.exchange.mode, dst, src, end)
 }
 
-func (o *RequestOpener) start(header []byte, enc hpke.Point) error {
+func (o *RequestOpener) start(header, enc []byte) error {
 	key := o.keys(header[0])
 	suite := findSuite(binary.BigEndian.Uint16(header[3:]), binary.BigEndian.Uint16(header[5:]))
-	if key == nil || suite == nil || binary.BigEndian.Uint16(header[1:]) != hpke.KEMX25519 {
+	if key == nil || suite == nil || binary.BigEndian.Uint16(header[1:]) != kem.ID() {
 		return problem.New(problem.UnknownGatewayKey, "the gateway has no key %d with those algorithms", header[0])
 	}
-	context, err := key.key.Receive(enc, suite.id, appendInfo(make([]byte, 0, maxInfoSize), o.exchange.mode, header))
+	context, err := hpke.NewRecipient(enc, key.key, kdf, suite.aead, appendInfo(make([]byte, 0, maxInfoSize), o.exchange.mode, header))
 	if err != nil {
 		return chunk.ErrForged
 	}
-	o.body.chunks.Cipher, err = o.exchange.start(context, suite, enc)
-	return err
+	o.body.chunks.Cipher = recipient{context}
+	return o.exchange.start(context, suite, enc)
+}
+
+// A recipient is the chunk.OpeningCipher of a request.
+type recipient struct{ context *hpke.Recipient }
+
+func (r recipient) Open(dst, ciphertext, aad []byte) ([]byte, error) {
+	plaintext, err := r.context.Open(aad, ciphertext)
+	return append(dst, plaintext...), err
 }
 
 // Response returns the sealer of this request's response. It fails until the

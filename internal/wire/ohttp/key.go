@@ -3,7 +3,7 @@ package ohttp
 import (
 	"crypto/cipher"
 	"crypto/ecdh"
-	stdhpke "crypto/hpke"
+	"crypto/hpke"
 	"encoding/binary"
 	"slices"
 
@@ -11,42 +11,34 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 
 	"larchmere.example/blindlot/internal/wire/chunk"
-	"larchmere.example/blindlot/internal/wire/hpke"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 const (
-	publicKeySize = len(hpke.Point{})
+	publicKeySize = 32
 	maxKeySize    = 32
+)
+
+var (
+	kem = hpke.DHKEM(ecdh.X25519())
+	kdf = hpke.HKDFSHA256()
 )
 
 // A suite is a supported AEAD.
 type suite struct {
-	id      uint16
+	aead    hpke.AEAD
 	keySize int // also the size of the response nonce and of the exported secret
 	newAEAD func(key []byte) (cipher.AEAD, error)
 }
 
 var suites = []*suite{
-	{hpke.AES128GCM, 16, chunk.NewGCM},
-	{hpke.ChaCha20Poly1305, 32, chacha20poly1305.New},
+	{hpke.AES128GCM(), 16, chunk.NewGCM},
+	{hpke.ChaCha20Poly1305(), 32, chacha20poly1305.New},
 }
 
-// cipher returns the suite's cipher under the keys that derive fills in.
-func (s *suite) cipher(derive func(key, nonce []byte)) (chunk.Cipher, error) {
-	var keys [maxKeySize + chunk.NonceSize]byte
-	key, nonce := keys[:s.keySize], keys[maxKeySize:]
-	derive(key, nonce)
-	aead, err := s.newAEAD(key)
-	if err != nil {
-		return nil, err
-	}
-	return chunk.NewCounter(aead, nonce), nil
-}
-
-func findSuite(kdf, aead uint16) *suite {
+func findSuite(kdfID, aeadID uint16) *suite {
 	for _, s := range suites {
-		if kdf == hpke.KDFSHA256 && aead == s.id {
+		if kdfID == kdf.ID() && aeadID == s.aead.ID() {
 			return s
 		}
 	}
@@ -56,7 +48,7 @@ func findSuite(kdf, aead uint16) *suite {
 // A KeyConfig is a gateway's public key configuration (RFC 9458, section 3.1).
 type KeyConfig struct {
 	encoded []byte
-	key     hpke.Point
+	key     hpke.PublicKey
 	suite   *suite // the first that we support
 }
 
@@ -64,22 +56,26 @@ type KeyConfig struct {
 func ParseKeyConfig(data []byte) (*KeyConfig, error) {
 	var (
 		s         = cryptobyte.String(data)
-		kem       uint16
+		kemID     uint16
 		key       []byte
 		symmetric cryptobyte.String
 		errFormat = problem.New(problem.Malformed, "the gateway's key configuration is malformed")
 	)
-	if !s.Skip(1) || !s.ReadUint16(&kem) {
+	if !s.Skip(1) || !s.ReadUint16(&kemID) {
 		return nil, errFormat
 	}
-	if kem != hpke.KEMX25519 {
-		return nil, problem.New(problem.UpdateApp, "the gateway's key is of an unknown kind, %#04x", kem)
+	if kemID != kem.ID() {
+		return nil, problem.New(problem.UpdateApp, "the gateway's key is of an unknown kind, %#04x", kemID)
 	}
 	if !s.ReadBytes(&key, publicKeySize) || !s.ReadUint16LengthPrefixed(&symmetric) || !s.Empty() ||
 		symmetric.Empty() || len(symmetric)%4 != 0 {
 		return nil, errFormat
 	}
-	c := &KeyConfig{encoded: slices.Clone(data), key: hpke.Point(key)}
+	public, err := kem.NewPublicKey(key)
+	if err != nil {
+		return nil, errFormat
+	}
+	c := &KeyConfig{encoded: slices.Clone(data), key: public}
 	for ; c.suite == nil && !symmetric.Empty(); symmetric = symmetric[4:] {
 		c.suite = findSuite(binary.BigEndian.Uint16(symmetric), binary.BigEndian.Uint16(symmetric[2:]))
 	}
@@ -98,14 +94,15 @@ func (c *KeyConfig) Bytes() []byte { return c.encoded }
 // A PrivateKey is a gateway's key. It is safe for concurrent use.
 type PrivateKey struct {
 	config *KeyConfig
-	key    hpke.X25519Key
+	secret *ecdh.PrivateKey
+	key    hpke.PrivateKey
 }
 
 // DeriveKey returns the key of an epoch, whose ID is epoch%256. Gateways that
 // share the seed agree on every key, so no private key has to travel.
 func DeriveKey(seed [32]byte, epoch uint32) (*PrivateKey, error) {
 	material := binary.BigEndian.AppendUint32(append([]byte("blindlot gateway key v1\n"), seed[:]...), epoch)
-	key, err := stdhpke.DHKEM(ecdh.X25519()).DeriveKeyPair(material)
+	key, err := kem.DeriveKeyPair(material)
 	if err != nil {
 		return nil, err
 	}
@@ -117,18 +114,31 @@ func DeriveKey(seed [32]byte, epoch uint32) (*PrivateKey, error) {
 }
 
 func newPrivateKey(id uint8, scalar [32]byte) (*PrivateKey, error) {
-	key, err := hpke.NewX25519Key(scalar)
+	secret, err := ecdh.X25519().NewPrivateKey(scalar[:])
 	if err != nil {
 		return nil, err
 	}
-	public := key.Public()
-	config := binary.BigEndian.AppendUint16([]byte{id}, hpke.KEMX25519)
-	config = append(config, public[:]...)
+	key, err := hpke.NewDHKEMPrivateKey(secret)
+	if err != nil {
+		return nil, err
+	}
+	public := key.PublicKey()
+	config := binary.BigEndian.AppendUint16([]byte{id}, kem.ID())
+	config = append(config, public.Bytes()...)
 	config = binary.BigEndian.AppendUint16(config, uint16(4*len(suites)))
 	for _, s := range suites {
-		config = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(config, hpke.KDFSHA256), s.id)
+		config = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(config, kdf.ID()), s.aead.ID())
 	}
-	return &PrivateKey{&KeyConfig{config, public, suites[0]}, key}, nil
+	return &PrivateKey{&KeyConfig{config, public, suites[0]}, secret, key}, nil
+}
+
+// WithExchanger returns the same key, with its X25519 done by what wrap makes of it.
+func (k *PrivateKey) WithExchanger(wrap func(*ecdh.PrivateKey) ecdh.KeyExchanger) (*PrivateKey, error) {
+	key, err := hpke.NewDHKEMPrivateKey(wrap(k.secret))
+	if err != nil {
+		return nil, err
+	}
+	return &PrivateKey{k.config, k.secret, key}, nil
 }
 
 // Config returns the key's public configuration.

@@ -7,8 +7,10 @@
 package ohttp
 
 import (
+	"crypto/hkdf"
+	"crypto/sha256"
+
 	"larchmere.example/blindlot/internal/wire/chunk"
-	"larchmere.example/blindlot/internal/wire/hpke"
 	"larchmere.example/blindlot/internal/wire/outer"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -45,24 +47,44 @@ func appendInfo(dst []byte, m Mode, header []byte) []byte {
 type exchange struct {
 	mode   Mode
 	suite  *suite
-	enc    hpke.Point
-	secret [maxKeySize]byte
+	enc    []byte
+	secret []byte
 }
 
-// start fills in the exchange from a request's HPKE context, and returns the request's cipher.
-func (e *exchange) start(c hpke.Context, s *suite, enc hpke.Point) (chunk.Cipher, error) {
-	e.suite, e.enc = s, enc
-	c.Export(e.secret[:s.keySize], []byte(modes[e.mode].responseLabel))
-	return s.cipher(c.Keys)
+// An exporter is either end's HPKE context.
+type exporter interface {
+	Export(label string, length int) ([]byte, error)
 }
 
-func (e *exchange) responseCipher(responseNonce []byte) (chunk.Cipher, error) {
-	salt := append(append(make([]byte, 0, publicKeySize+maxKeySize), e.enc[:]...), responseNonce...)
-	prk := hpke.Extract(salt, e.secret[:e.suite.keySize])
-	return e.suite.cipher(func(key, nonce []byte) {
-		prk.Expand(key, []byte("key"))
-		prk.Expand(nonce, []byte("nonce"))
-	})
+// start fills in the exchange from a request's HPKE context.
+func (e *exchange) start(context exporter, s *suite, enc []byte) error {
+	secret, err := context.Export(modes[e.mode].responseLabel, s.keySize)
+	if err != nil {
+		return err
+	}
+	e.suite, e.enc, e.secret = s, enc, secret
+	return nil
+}
+
+func (e *exchange) responseCipher(responseNonce []byte) (*chunk.Counter, error) {
+	salt := append(append(make([]byte, 0, publicKeySize+maxKeySize), e.enc...), responseNonce...)
+	prk, err := hkdf.Extract(sha256.New, e.secret, salt)
+	if err != nil {
+		return nil, err
+	}
+	key, err := hkdf.Expand(sha256.New, prk, "key", e.suite.keySize)
+	if err != nil {
+		return nil, err
+	}
+	nonce, err := hkdf.Expand(sha256.New, prk, "nonce", chunk.NonceSize)
+	if err != nil {
+		return nil, err
+	}
+	aead, err := e.suite.newAEAD(key)
+	if err != nil {
+		return nil, err
+	}
+	return chunk.NewCounter(aead, nonce), nil
 }
 
 var errPlainTooLarge = problem.New(problem.TooLarge, "a message over %d bytes must use chunked OHTTP", MaxPlain)
@@ -84,7 +106,7 @@ func hold(held *[]byte, src []byte, end bool, limit int) ([]byte, error) {
 type Sealer struct {
 	mode   Mode
 	prefix []byte
-	cipher chunk.Cipher
+	cipher chunk.SealingCipher
 	held   []byte
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"larchmere.example/blindlot/internal/operator/ifma"
 	"larchmere.example/blindlot/internal/testkit/streamtest"
 	"larchmere.example/blindlot/internal/testkit/vectors"
 	"larchmere.example/blindlot/internal/wire/chunk"
@@ -78,7 +79,7 @@ func TestRoundTrip(t *testing.T) {
 					request := streamtest.Must(t, gateway, streamtest.Must(t, client, message, step), step)
 					response := streamtest.Must(t, stream.Chain{must(gateway.Response()), client.Response()}, request, step)
 					if !bytes.Equal(response, message) {
-						t.Fatalf("AEAD %d, mode %d, %d bytes in pieces of %d: changed", config.suite.id, mode, size, step)
+						t.Fatalf("AEAD %d, mode %d, %d bytes in pieces of %d: changed", config.suite.aead.ID(), mode, size, step)
 					}
 				}
 			}
@@ -198,11 +199,13 @@ func BenchmarkExchange(b *testing.B) {
 		}
 	})
 	request := streamtest.Must(b, must(NewRequestSealer(testKey.Config(), Chunked)), message, 0)
-	b.Run("gateway", func(b *testing.B) {
-		for b.Loop() {
-			o := NewRequestOpener(testKey.only, Chunked)
-			must(o.Append(buf, request, true))
-			must(must(o.Response()).Append(buf, message[:2100], true))
-		}
-	})
+	for name, key := range map[string]*PrivateKey{"gateway": testKey, "gateway-ifma": must(testKey.WithExchanger(ifma.KeyExchanger))} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				o := NewRequestOpener(key.only, Chunked)
+				must(o.Append(buf, request, true))
+				must(must(o.Response()).Append(buf, message[:2100], true))
+			}
+		})
+	}
 }

@@ -18,6 +18,12 @@ type field struct {
 
 func newField(bias Mem) field { return field{broadcast(1<<51 - 1), broadcast(19), bias} }
 
+func store(x element, m Mem) {
+	for i := range x {
+		VMOVDQU64(x[i], at(m, i))
+	}
+}
+
 func constants(name string, values ...uint64) Mem {
 	m := GLOBL(name, RODATA|NOPTR)
 	for i, v := range values {

@@ -2,7 +2,6 @@
 // product does not depend on avo. Run it with go generate.
 //
 // No kernel branches on, or forms an address from, the numbers that it is given.
-// Those that add terms are given their addresses.
 package main
 
 import (
@@ -21,10 +20,6 @@ func main() {
 	wideMul()
 	bias := constants("bias", (1<<51-19)<<10, (1<<51-1)<<10)
 	ladder(bias)
-	prefetchTerms()
-	addTerms(bias)
-	addLanes(bias)
-	doubleAndAdd(bias)
 	Generate()
 }
 

@@ -13,8 +13,6 @@ import (
 	"math/bits"
 )
 
-//go:generate go run ./_gen
-
 const (
 	// MaxBits bounds a modulus, which leaves room for unreduced values.
 	MaxBits = limbs*limbBits - 8
@@ -50,11 +48,11 @@ func (s sum) add(x, y uint64) sum {
 
 func (s sum) carry() sum { return sum{s.lo>>limbBits | s.hi<<(64-limbBits), s.hi >> limbBits} }
 
-// mulPortable sets z to a number below 2m that is x·y/R mod m, if x·y is below m·R.
+// mul sets z to a number below 2m that is x·y/R mod m, if x·y is below m·R.
 //
 // It adds up x·y and the multiple q of m that clears its low half, one column at a time.
 // A limb of z is written after the last use of that limb of x and y, so z may be either.
-func mulPortable(m *modulus, z, x, y *number) {
+func mul(m *modulus, z, x, y *number) {
 	var s sum
 	var q number
 	for k := range limbs {
@@ -117,7 +115,7 @@ func (p *Power) Exp(x *Block) Block {
 	z := choose(&table, p.digits[0])
 	for _, digit := range p.digits[1:] {
 		for range window {
-			square(&p.m, &z)
+			mul(&p.m, &z, &z, &z)
 		}
 		t := choose(&table, digit)
 		mul(&p.m, &z, &z, &t)

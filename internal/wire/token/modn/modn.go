@@ -1,5 +1,5 @@
-// Package modn is constant-time arithmetic modulo a token key's modulus, on the
-// fastest multiplier that the processor has.
+// Package modn is constant-time arithmetic modulo a token key's modulus. It uses
+// filippo.io/bigmod, unless a server supplies a faster Multiplier.
 package modn
 
 import (
@@ -7,8 +7,6 @@ import (
 	"errors"
 
 	"filippo.io/bigmod"
-
-	"larchmere.example/blindlot/internal/operator/ifma"
 )
 
 // A Block is a big-endian number of 2048 bits.
@@ -19,7 +17,13 @@ type Block = [256]byte
 type Modulus struct {
 	n        Block
 	portable *bigmod.Modulus
-	fast     *ifma.Modulus // nil without IFMA
+	fast     Multiplier // may be nil
+}
+
+// A Multiplier does a Modulus's multiplications, with the same results and in constant time.
+type Multiplier interface {
+	Mul(x, y *Block) Block
+	Pow65537(x *Block) Block
 }
 
 // New prepares n.
@@ -31,11 +35,12 @@ func New(n Block) (*Modulus, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Modulus{n: n, portable: portable}
-	if ifma.Supported() {
-		m.fast = ifma.NewModulus(portable)
-	}
-	return m, nil
+	return &Modulus{n: n, portable: portable}, nil
+}
+
+// WithMultiplier returns the same modulus, with the Multiplier that prepare makes for it.
+func (m *Modulus) WithMultiplier(prepare func(*bigmod.Modulus) Multiplier) *Modulus {
+	return &Modulus{m.n, m.portable, prepare(m.portable)}
 }
 
 // Block returns the modulus itself.

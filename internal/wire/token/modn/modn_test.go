@@ -1,10 +1,24 @@
-package modn
+package modn_test
 
 import (
 	"bytes"
 	"math/big"
 	"testing"
+
+	"filippo.io/bigmod"
+
+	"larchmere.example/blindlot/internal/operator/ifma"
+	"larchmere.example/blindlot/internal/wire/token/modn"
 )
+
+type Block = modn.Block
+
+func fastest(m *modn.Modulus) *modn.Modulus {
+	if !ifma.Supported() {
+		return m
+	}
+	return m.WithMultiplier(func(n *bigmod.Modulus) modn.Multiplier { return ifma.NewModulus(n) })
+}
 
 func FuzzAgainstBig(f *testing.F) {
 	f.Add(bytes.Repeat([]byte{0xff}, 3*256))
@@ -15,11 +29,11 @@ func FuzzAgainstBig(f *testing.F) {
 		n[0] |= 0x80
 		n[255] |= 1
 		number := func(b Block) *big.Int { return new(big.Int).SetBytes(b[:]) }
-		m, err := New(n)
+		m, err := modn.New(n)
 		if err != nil {
 			t.Fatal(err)
 		}
-		for _, m := range []*Modulus{m, {n: n, portable: m.portable}} {
+		for _, m := range []*modn.Modulus{m, fastest(m)} {
 			for got, want := range map[Block]*big.Int{
 				m.Add(x, y):   new(big.Int).Add(number(x), number(y)),
 				m.Mul(x, y):   new(big.Int).Mul(number(x), number(y)),

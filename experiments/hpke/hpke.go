@@ -1,7 +1,8 @@
 // Package hpke is the base mode of HPKE (RFC 9180) with HKDF-SHA256, for the two KEMs
 // that every question pays for: X25519, and MLKEM768-X25519 (draft-ietf-hpke-pq).
 //
-// It stands in for crypto/hpke, against which it is tested, at a third of the cost: it
+// The product uses crypto/hpke instead (journal/small-enough-to-audit.md). This is tested
+// against that, and costs about half as much: it
 // can use the fastest X25519 and ML-KEM at hand, its key schedule allocates nothing, and
 // it hands out the AEAD's key, so that callers can seal into their own buffers.
 package hpke

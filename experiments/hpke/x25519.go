@@ -59,7 +59,7 @@ func refuseZero(shared *[32]byte) error {
 func agreeOnce(peer Point) (enc Point, shared [32]byte, err error) {
 	var scalar [32]byte
 	if rand.Read(scalar[:]); useIFMA {
-		enc, shared = ifma.X25519Twice(&scalar, &peer)
+		enc, shared = ifma.X25519(&scalar, &Point{9}), ifma.X25519(&scalar, &peer)
 		return enc, shared, refuseZero(&shared)
 	}
 	key, err := NewX25519Key(scalar)
