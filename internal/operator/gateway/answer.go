@@ -40,10 +40,10 @@ func (q *request) refuse(b *link.Batch, err error) {
 	}
 	switch {
 	case q.sent:
-		q.answeredWhole = false
-		q.sendHeld(b)
-		q.relay.Reset(b, errCut)
-		q.end(b)
+		q.answeredWhole, q.broken = false, true
+		if q.held == nil {
+			q.cut(b)
+		}
 	case n != nil:
 		q.reply(b, exchange.StaleKeyReply(n.Bundle, !q.spent))
 	case !q.reply(b, exchange.Refusal(cause, !q.spent)):
@@ -90,7 +90,7 @@ func (a *answer) Data(b *link.Batch, p []byte, last bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	switch {
-	case q.phase == ended || q.answeredWhole:
+	case q.phase == ended || q.answeredWhole || q.broken:
 	case q.isPart:
 		q.parts.Inc()
 		q.reply(b, exchange.PartReply())
@@ -123,6 +123,7 @@ func (q *request) pass(b *link.Batch, p []byte, last bool) {
 	switch {
 	case err != nil:
 		q.refuse(b, err)
+		q.sendHeld(b)
 	case !b.IsPaced() || len(q.held.B) == 0:
 		q.sendHeld(b)
 	case !waiting:
@@ -152,7 +153,14 @@ func (q *request) sendHeld(b *link.Batch) {
 	if q.answeredWhole {
 		q.end(b)
 		q.answered.Inc()
+	} else if q.broken {
+		q.cut(b)
 	}
+}
+
+func (q *request) cut(b *link.Batch) {
+	q.relay.Reset(b, errCut)
+	q.end(b)
 }
 
 // Drained says that the node can take more of the question.
@@ -163,7 +171,7 @@ func (a *answer) Closed(b *link.Batch, cause *problem.Error) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	switch {
-	case q.phase == ended || q.answeredWhole:
+	case q.phase == ended || q.answeredWhole || q.broken:
 	case cause == link.ErrLost || cause == link.ErrUnread:
 		q.refuse(b, errSeatDown)
 	case q.withheld != nil && errors.Is(cause, problem.NotHeld):

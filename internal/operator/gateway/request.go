@@ -75,6 +75,7 @@ type request struct {
 	held          *link.Buffer // sealed for the relay, and waiting for the gateway's tick
 	sent          bool         // part of the answer has gone to the relay, or is held for it
 	answeredWhole bool         // the node has sent its last bytes
+	broken        bool         // the answer is cut short after what is held
 }
 
 func (r *router) acceptLink(relay link.Stream) link.Receiver {
@@ -90,7 +91,7 @@ func (r *router) acceptHTTP(relay link.Stream, mode ohttp.Mode, _ int64) link.Re
 func (q *request) Data(b *link.Batch, p []byte, last bool) {
 	q.mu.Lock()
 	defer q.unlock(b)
-	if q.dropping {
+	if q.dropping || q.broken {
 		return
 	}
 	q.complete = last
