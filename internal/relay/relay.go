@@ -10,11 +10,14 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"net/url"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	"larchmere.example/blindlot/internal/relay/front"
+	"larchmere.example/blindlot/internal/relay/tickets"
 	"larchmere.example/blindlot/internal/server/admit"
 	"larchmere.example/blindlot/internal/server/hop/outcome"
 	"larchmere.example/blindlot/internal/server/mirror"
@@ -27,6 +30,13 @@ type Config struct {
 	serve.Config
 	// Public is where phones connect.
 	Public serve.PublicTLS `json:"public"`
+	// TCPOnly leaves the public port closed for UDP, and issues no tickets. It is for a relay that UDP cannot reach.
+	// It saves CPU, and costs a phone with no connection two round trips. See journal/quic.md.
+	TCPOnly bool `json:"tcp_only,omitempty"`
+	// Peers are the other relays of the same party. They share the keys of tickets, through "listen".
+	Peers []serve.Endpoint `json:"peers,omitempty"`
+	// URL is the one by which the trust root names this relay. It is needed with Peers.
+	URL string `json:"url,omitempty"`
 	// Gateways are those to forward to. The ones in the relay's zone come first.
 	Gateways []serve.Endpoint `json:"gateways"`
 	Place    Place            `json:"place,omitzero"`
@@ -42,8 +52,36 @@ func (c Config) Validate() error {
 		return errors.New(`key "place.index" must be at least 0 and less than "place.of"`)
 	case len(c.Gateways) == 0:
 		return errors.New(`key "gateways" lists none`)
+	case len(c.Peers) > 0 && c.Listen == "":
+		return errors.New(`key "listen" is missing, and "peers" needs it`)
+	case (len(c.Peers) > 0 || c.URL != "") && c.host() == "":
+		return errors.New(`key "url" must be this relay's URL in the trust root, which "peers" needs`)
 	}
 	return c.Config.Validate()
+}
+
+func (c Config) host() string {
+	u, err := url.Parse(c.URL)
+	if err != nil {
+		return ""
+	}
+	return u.Host
+}
+
+// views is the relay's copy of the log.
+type views struct {
+	*mirror.Mirror
+	now func() time.Time
+}
+
+// maxGuardAge is the oldest that the witnesses' word may be for a relay to rule out a withdrawal. The operator could
+// otherwise hide one by cutting the relay off from the log.
+const maxGuardAge = 25 * time.Second
+
+// Stands implements front.Views.
+func (v views) Stands(size uint64) bool {
+	s := v.Latest()
+	return s != nil && s.CosignedWithin(maxGuardAge, v.now()) && !s.WithdrawnSince(size)
 }
 
 type relay struct {
@@ -76,8 +114,12 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	mux := http.NewServeMux()
 	mux.Handle("GET /v1/view", log.Handler())
 	mux.Handle("GET /log/", log.Handler())
-	server := &front.Server{OHTTP: r.accept, Other: mux, Gate: r.gate}
-	env.Gauge("blindlot_relay_connections", "Open connections from phones.", func() float64 { return float64(server.Connections()) })
+	server := &front.Server{OHTTP: r.accept, Other: mux, Views: views{log, env.Now}, Gate: r.gate, Host: cfg.host(), TCPOnly: cfg.TCPOnly}
+	server.Observe(env)
+	keys := tickets.New(env.Now)
+	keys.Configure(public)
+	public.SessionTicketsDisabled = cfg.TCPOnly
+	party := tickets.NewParty(keys, id, cfg.Peers, env)
 	r.gateways.register(env)
 	env.Ready("gateways", func() error {
 		if ctx.Err() != nil {
@@ -95,8 +137,13 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 		r.gateways.connect(background, id)
 		return nil
 	})
+	if cfg.Listen != "" {
+		group.Go(func() error { return serve.HTTP(serving, cfg.Listen, id.ServerConfig(), party.Handler()) })
+	}
 	group.Go(func() error {
 		defer stop()
+		party.Start(serving)
+		go party.Run(background)
 		r.gateways.await(serving)
 		return server.Serve(serving, cfg.Public.Listen, public)
 	})

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"time"
 
 	"larchmere.example/blindlot/internal/deploy/topology"
+	"larchmere.example/blindlot/internal/server/mtls"
 )
 
 // Clusters take ports in whole blocks. The range lies below the ports that Linux and macOS
@@ -28,9 +30,13 @@ func (p Ports) Close() (err error) {
 
 var errClaimed = errors.New("another cluster has its ports")
 
-func claim(first, count int) (p Ports, err error) {
+func claim(t *topology.Topology, first, count int) (p Ports, err error) {
 	for block := first / blockSize * blockSize; block < first+count; block += blockSize {
-		claim, err := net.ListenPacket("udp4", fmt.Sprint("127.0.0.1:", block))
+		addr := fmt.Sprint("127.0.0.1:", block)
+		if slices.ContainsFunc(t.With(mtls.Relay), func(m topology.Machine) bool { return m.PublicAddr() == addr }) {
+			continue // the relay's own UDP socket is the claim
+		}
+		claim, err := net.ListenPacket("udp4", addr)
 		if err != nil {
 			return nil, errors.Join(errClaimed, p.Close())
 		}
@@ -49,6 +55,13 @@ func checkFree(t *topology.Topology) error {
 			_ = l.Close()
 		}
 	}
+	for _, m := range t.With(mtls.Relay) {
+		udp, err := net.ListenPacket("udp", m.PublicAddr())
+		if err != nil {
+			return fmt.Errorf("the UDP port of %s is taken: %w", m.Name, err)
+		}
+		_ = udp.Close()
+	}
 	return nil
 }
 
@@ -58,7 +71,7 @@ func AssignPorts(t *topology.Topology) (Ports, error) {
 	for _, block := range rand.Perm(max(0, starts)) {
 		first := firstPort + block*blockSize
 		t.AssignPorts(first)
-		if p, err := claim(first, t.Ports()); err == nil {
+		if p, err := claim(t, first, t.Ports()); err == nil {
 			if checkFree(t) == nil {
 				return p, nil
 			}
@@ -74,7 +87,7 @@ func reclaimPorts(t *topology.Topology) (Ports, error) {
 	for _, m := range t.Machines {
 		first, end = min(first, m.Port), max(end, m.Port+m.Ports())
 	}
-	p, err := claim(first, end-first)
+	p, err := claim(t, first, end-first)
 	if err != nil {
 		return nil, err
 	}

@@ -4,7 +4,6 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
-	"net/url"
 	"slices"
 	"time"
 
@@ -38,14 +37,14 @@ func (j *job) certifier() *certifier {
 	return c
 }
 
-// certify makes sure that path holds a certificate for host, with a third of its life ahead.
-func (c *certifier) certify(path, host string, issue func() (cert, key []byte, err error)) {
+// certify makes sure that path holds a certificate for hosts, with a third of its life ahead.
+func (c *certifier) certify(path string, hosts []string, issue func() (cert, key []byte, err error)) {
 	if c.err != nil {
 		return
 	}
 	pair := c.existing(path)
 	if old, err := tls.X509KeyPair(pair, pair); err == nil && !c.opts.Renew && time.Until(old.Leaf.NotAfter) > c.life/3 &&
-		old.Leaf.VerifyHostname(host) == nil && old.Leaf.CheckSignatureFrom(c.cert) == nil {
+		names(old.Leaf, hosts) && old.Leaf.CheckSignatureFrom(c.cert) == nil {
 		return
 	}
 	cert, key, err := issue()
@@ -53,8 +52,12 @@ func (c *certifier) certify(path, host string, issue func() (cert, key []byte, e
 	c.writeKey(path, slices.Concat(cert, key))
 }
 
+func names(cert *x509.Certificate, hosts []string) bool {
+	return !slices.ContainsFunc(hosts, func(host string) bool { return cert.VerifyHostname(host) != nil })
+}
+
 func (c *certifier) certifyPeer(path string, p mtls.Peer) {
-	c.certify(path, p.ServerName(), func() ([]byte, []byte, error) { return c.authority.Issue(p, c.life) })
+	c.certify(path, []string{p.ServerName()}, func() ([]byte, []byte, error) { return c.authority.Issue(p, c.life) })
 }
 
 // fabricFiles is the "tls" section for a certificate at path, and for the two parties' authorities.
@@ -78,11 +81,8 @@ func (c *certifier) publicTLS(m topology.Machine) serve.PublicTLS {
 	if m.PublicCert != "" {
 		return serve.PublicTLS{Listen: m.Bound().PublicAddr(), Cert: config.Path(m.PublicCert), Key: config.Path(m.PublicKey)}
 	}
-	if u, err := url.Parse(m.URL()); c.check(err) {
-		c.certify(machineFile(m.Name, "public.pem"), u.Hostname(), func() ([]byte, []byte, error) {
-			return c.authority.IssuePublic([]string{u.Hostname()}, c.life)
-		})
-	}
+	hosts := c.publicHosts(m)
+	c.certify(machineFile(m.Name, "public.pem"), hosts, func() ([]byte, []byte, error) { return c.authority.IssuePublic(hosts, c.life) })
 	return serve.PublicTLS{Listen: m.Bound().PublicAddr(), Cert: "public.pem", Key: "public.pem"}
 }
 

@@ -65,8 +65,7 @@ func (c *certifier) config(m topology.Machine) any {
 	follow := mirror.Config{TrustRoot: c.give(m, trustRootFile, c.public(App, trustRootFile)), Logs: c.topology.Endpoints(mtls.Log)}
 	switch m.Role {
 	case mtls.Relay:
-		base.Listen = ""
-		return relay.Config{Config: base, Public: c.publicTLS(m), Gateways: c.topology.Endpoints(mtls.Gateway), Place: c.place(m), Mirror: follow}
+		return c.relay(m, base, follow)
 	case mtls.Gateway:
 		return gateway.Config{Config: base, KeySeed: c.giveOldSeed(m, GatewaySeedFile), Mirror: follow, Ledger: c.ledgerClient(m)}
 	case mtls.Issuer:

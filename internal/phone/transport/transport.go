@@ -1,34 +1,47 @@
 // Package transport carries a phone's HTTP requests to relays and issuers, in the fewest round trips.
+//
+// A request goes over TLS on TCP, which costs a relay least, unless it is urgent and QUIC saves it a round trip.
+// With a ticket from an earlier connection, QUIC carries it in the first flight. A TCP connection is dialled beside
+// each new QUIC one, and takes over if that stays silent, so a network that blocks UDP costs half a round trip.
+//
+// The package chooses no server, and sends a request again only when the connection that it chose proves useless.
+// It keeps tickets in memory, uses each once, and forgets them when the network changes.
 package transport
 
 import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"net/url"
 	"sync"
 	"time"
 
-	"larchmere.example/blindlot/internal/phone/http1"
+	"larchmere.example/blindlot/internal/wire/handshake"
 )
 
 // UserAgent is the same on every device and in every version, so it marks nobody.
 const UserAgent = "blindlot"
 
+// connectTime bounds a connection's handshakes.
+const connectTime = 10 * time.Second
+
 // Config is what a Transport needs. The zero value uses the system's network, clock and authorities.
 type Config struct {
 	// Roots are the authorities that may certify servers.
 	Roots *x509.CertPool
-	// Dial opens a socket. The network is "tcp" or "udp". On a "udp" one, each Read and Write is one datagram,
-	// Write must not block, and Close must end a Read. Only a "tcp" one needs deadlines.
+	// Dial opens a socket. The network is "tcp" or "udp". On a "udp" one, each Read and Write is one datagram, and
+	// Write must not block. Close must end a Read or Write. No deadlines are set.
 	Dial func(ctx context.Context, network, addr string) (net.Conn, error)
 	// Proxy is as in [http.Transport], and [http.ProxyFromEnvironment] if nil. Through a proxy, only TCP is used.
 	Proxy func(*http.Request) (*url.URL, error)
 	// Now is the wall clock, by which tickets and idle connections expire even while the device sleeps.
 	Now func() time.Time
-	// TCPOnly turns QUIC off.
+	// TCPOnly turns QUIC off. That saves a relay CPU, and costs a question with no connection two round trips.
+	// It is for measuring that trade, which journal/quic.md records.
 	TCPOnly bool
 }
 
@@ -37,102 +50,152 @@ type Config struct {
 type Transport struct {
 	config Config
 
-	mu  sync.Mutex
-	tcp *http1.Transport
+	mu      sync.Mutex
+	conns   []*Conn   // in use, idle or being opened; oldest first
+	tickets []*Ticket // oldest first
+	closed  bool
 }
+
+var dialer = net.Dialer{Timeout: connectTime, KeepAlive: -1}
 
 // New returns a Transport with no connections or tickets.
 func New(config Config) *Transport {
 	if config.Dial == nil {
-		config.Dial = (&net.Dialer{KeepAlive: -1}).DialContext
+		config.Dial = dialer.DialContext
+	}
+	if config.Proxy == nil {
+		config.Proxy = http.ProxyFromEnvironment
+	}
+	if config.Now == nil {
+		config.Now = time.Now
 	}
 	return &Transport{config: config}
 }
 
-// RoundTrip implements [http.RoundTripper]. See [With] for its options, and [Unsent] for its errors.
-func (t *Transport) RoundTrip(req *http.Request) (*http.Response, error) {
-	t.mu.Lock()
-	if t.tcp == nil {
-		config := &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: t.config.Roots}
-		t.tcp = &http1.Transport{Dial: t.config.Dial, TLS: config, ConnectTime: 10 * time.Second, IdleTime: 30 * time.Second, MaxIdle: 32}
+// NewStandard returns net/http's transport with the same TLS settings as a Transport's, for an app that must change
+// how it dials. It has no QUIC, so a question with no connection takes two round trips more.
+func NewStandard(roots *x509.CertPool) *http.Transport {
+	protocols := new(http.Protocols)
+	protocols.SetHTTP1(true)
+	return &http.Transport{
+		Proxy:               http.ProxyFromEnvironment,
+		ProxyConnectHeader:  http.Header{"User-Agent": {UserAgent}},
+		DialContext:         dialer.DialContext,
+		TLSClientConfig:     tlsConfig(roots),
+		TLSHandshakeTimeout: connectTime,
+		Protocols:           protocols,
+		DisableCompression:  true,
+		WriteBufferSize:     recordSize,
+		MaxIdleConnsPerHost: maxIdle / 2,
+		IdleConnTimeout:     tcpIdleTime,
 	}
-	tcp := t.tcp
-	t.mu.Unlock()
-	return tcp.RoundTrip(req)
 }
 
-// Connected reports whether a connection to u's server is open and could take a request now.
-func (t *Transport) Connected(u *url.URL) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.tcp != nil && t.tcp.Has(http1.Addr(u))
+// tlsConfig leaves out the post-quantum key exchange. TLS only wraps Oblivious HTTP here, and the inner layer is the
+// one that must last for decades.
+func tlsConfig(roots *x509.CertPool) *tls.Config {
+	return &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		CurvePreferences:            []tls.CurveID{tls.X25519, tls.CurveP256},
+		RootCAs:                     roots,
+		NextProtos:                  []string{handshake.Protocol},
+		DynamicRecordSizingDisabled: true,
+	}
+}
+
+// now drops the monotonic reading, which stands still while a phone sleeps.
+func (t *Transport) now() time.Time { return t.config.Now().Round(0) }
+
+// A target is a server, and the way to it.
+type target struct {
+	host  string
+	addr  string
+	proxy *url.URL // nil for none
+}
+
+func (t *Transport) targetOf(req *http.Request) (target, error) {
+	if req.URL.Scheme != "https" {
+		return target{}, fmt.Errorf("%s is not an https URL", req.URL.Redacted())
+	}
+	proxy, err := t.config.Proxy(req)
+	return target{host: req.URL.Hostname(), addr: addrOf(req.URL), proxy: proxy}, err
+}
+
+func addrOf(u *url.URL) string {
+	switch {
+	case u.Port() != "":
+		return u.Host
+	case u.Scheme == "http":
+		return net.JoinHostPort(u.Hostname(), "80")
+	}
+	return net.JoinHostPort(u.Hostname(), "443")
+}
+
+// RoundTrip implements [http.RoundTripper]. See [With] for its options, and [Unsent] for its errors.
+func (t *Transport) RoundTrip(req *http.Request) (*http.Response, error) {
+	r := newRequest(req)
+	defer r.body.settle()
+	resp, err := t.carry(r)
+	if err == nil {
+		return resp, nil
+	}
+	if cause := context.Cause(r.ctx); cause != nil {
+		err = cause
+	}
+	if !r.left.Load() {
+		err = unsent{err}
+	}
+	return nil, err
+}
+
+// carry sends r on the best connection. If that is a kept one which the server has closed, it tries a new one.
+func (t *Transport) carry(r *request) (*http.Response, error) {
+	to, err := t.targetOf(r.Request)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.ctx.Err(); err != nil {
+		return nil, err
+	}
+	for fresh := r.options.Fresh; ; fresh = true {
+		route := t.choose(to, r, fresh)
+		resp, err := t.follow(route, to, r)
+		if _, silent := errors.AsType[unanswered](err); !silent || !route.kept || !r.repeatable() {
+			return resp, err
+		}
+	}
+}
+
+func (t *Transport) follow(route route, to target, r *request) (*http.Response, error) {
+	c := route.conn
+	if c.quic != nil {
+		defer c.leave()
+		return t.overQUIC(route, to, r)
+	}
+	if !route.kept {
+		if err := t.openTCP(r.ctx, c, to); err != nil {
+			return nil, err
+		}
+		r.heartbeat()
+	}
+	return r.exchange(route.turn)
 }
 
 // Connect opens a TCP connection to u's server for a later request, unless one is idle.
 func (t *Transport) Connect(ctx context.Context, u *url.URL) error {
-	if t.Connected(u) {
+	to, err := t.targetOf(&http.Request{URL: u})
+	if err != nil {
+		return err
+	}
+	t.mu.Lock()
+	if t.idleTCP(to.addr) {
+		t.mu.Unlock()
 		return nil
 	}
-	req, err := http.NewRequestWithContext(ctx, http.MethodHead, u.String(), nil)
-	if err != nil {
+	c := t.add(to.addr, new(tcpConn), nil)
+	t.mu.Unlock()
+	if err := t.openTCP(ctx, c, to); err != nil {
 		return err
 	}
-	resp, err := t.RoundTrip(req)
-	if err != nil {
-		return err
-	}
-	return resp.Body.Close()
-}
-
-// NetworkChanged forgets all that belongs to the network that the device was on: its tickets, its idle connections,
-// and whether it passes UDP. A connection that is in use is closed when its requests end.
-func (t *Transport) NetworkChanged() {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.tcp != nil {
-		t.tcp.Retire()
-		t.tcp = nil
-	}
-}
-
-// Close is NetworkChanged for a Transport that will not be used again.
-func (t *Transport) Close() { t.NetworkChanged() }
-
-// Kept is what a Transport keeps between requests. A simulator can pass it from one device to another.
-type Kept struct {
-	// Conns are idle. One that stays idle for 30 s closes itself, wherever it is.
-	Conns []*Conn
-	// Tickets are unused, newest last. Each serves once, within 30 minutes of its issue.
-	Tickets []*Ticket
-}
-
-// A Conn is a connection to one server.
-type Conn struct {
-	addr   string
-	socket net.Conn
-}
-
-// Addr returns the server's host and port.
-func (c *Conn) Addr() string { return c.addr }
-
-// Socket returns what [Config.Dial] returned.
-func (c *Conn) Socket() net.Conn { return c.socket }
-
-// Close closes the connection at once.
-func (c *Conn) Close() { _ = c.socket.Close() }
-
-// A Ticket lets a request leave in a QUIC connection's first flight.
-type Ticket struct{}
-
-// Release takes the idle connections and the tickets away from t.
-func (t *Transport) Release() Kept {
-	t.NetworkChanged()
-	return Kept{}
-}
-
-// Adopt gives t connections and tickets that were released by a Transport with the same Roots.
-func (t *Transport) Adopt(kept Kept) {
-	for _, c := range kept.Conns {
-		c.Close()
-	}
+	return c.park()
 }

@@ -60,6 +60,11 @@ func (e *echo) drip() {
 func (*echo) Drained(*link.Batch)                {}
 func (*echo) Closed(*link.Batch, *problem.Error) {}
 
+type openGate struct{}
+
+func (openGate) Connection() (paid, ok bool)    { return false, true }
+func (openGate) Admit(bool) (wait int, ok bool) { return 0, true }
+
 var big = bytes.Repeat([]byte("0123456789"), 300_000)
 
 func start(t testing.TB, protocols ...string) (dial func() (*tls.Conn, *bufio.Reader)) {
@@ -74,6 +79,7 @@ func startServer(t testing.TB, s *Server, protocols ...string) (dial func() (*tl
 	}
 	cert, _ := tls.X509KeyPair(certPEM, keyPEM)
 	*s = Server{
+		Gate:  openGate{},
 		OHTTP: func(phone link.Stream, _ outer.Mode, _ int64) link.Receiver { return &echo{phone: phone} },
 		Other: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			switch r.URL.Path {
@@ -227,7 +233,7 @@ func TestTheLongestIdleConnectionMakesRoom(t *testing.T) {
 	newer, newerIn := dial()
 	answers(newer, newerIn)
 	answers(dial())
-	s.crowd.Thin(1)
+	s.Crowd.Thin(1)
 	if _, err := oldestIn.ReadByte(); !errors.Is(err, io.EOF) {
 		t.Errorf("the oldest connection: %v", err)
 	}

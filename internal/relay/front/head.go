@@ -42,14 +42,12 @@ func (s *source) Read(p []byte) (int, error) {
 
 // readHead adds the checks of RFC 9112 that http.ReadRequest leaves to a server.
 // Without them a balancer in front could see other requests in the same bytes.
-func (c *conn) readHead() (*http.Request, *problem.Error) {
-	if req := c.server.heads.read(c.in, &c.request); req != nil {
-		return req, nil
-	}
+func (c *reader) readHead() (*http.Request, *problem.Error) {
 	buffered, _ := c.in.Peek(c.in.Buffered()) // it cannot fail
 	kept := link.GetBuffer(0)
 	defer kept.Free()
-	kept.B, c.source.head = append(kept.B, buffered...), kept
+	kept.B = append(kept.B, buffered...)
+	c.source.head = kept
 	defer func() { c.source.head = nil }()
 
 	// Some clients end a body with a line break that its length leaves out.
@@ -72,6 +70,5 @@ func (c *conn) readHead() (*http.Request, *problem.Error) {
 	case len(req.TransferEncoding) > 0 && bytes.Contains(bytes.ToLower(head), []byte("\ncontent-length:")):
 		return nil, errFraming
 	}
-	c.server.heads.keep(head, req)
 	return req, nil
 }

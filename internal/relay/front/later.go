@@ -5,7 +5,6 @@ import (
 
 	"larchmere.example/blindlot/internal/server/economy"
 	"larchmere.example/blindlot/internal/server/link"
-	"larchmere.example/blindlot/internal/server/stack"
 )
 
 const (
@@ -22,8 +21,6 @@ const (
 // would wait behind each burst, and a link could use only one core. The writers leave
 // one processor free, if there are two, so that the network is always being read.
 type writers struct {
-	pool stack.Pool
-
 	mu     sync.Mutex
 	queue  []*reply
 	active int
@@ -35,7 +32,7 @@ func (w *writers) add(r *reply) {
 	w.queue = append(w.queue, r)
 	if w.active == 0 || (len(w.queue) > perWriter*w.active && w.active < economy.InUse()-1) {
 		w.active++
-		w.pool.Go(w.work)
+		go w.work()
 	}
 }
 
@@ -62,14 +59,14 @@ var laters = sync.Pool{New: func() any { return new(link.Buffer) }}
 
 // putOff leaves a middle chunk to the writers, and reports whether it could. It needs r.mu.
 func (r *reply) putOff(p []byte, last bool) bool {
-	if !r.started || last || len(p) == 0 || len(p) > maxLater || (r.later != nil && len(r.later.B)+len(p) > maxLater) {
+	if r.writers == nil || !r.started || last || len(p) == 0 || len(p) > maxLater || (r.later != nil && len(r.later.B)+len(p) > maxLater) {
 		return false
 	}
 	if r.later == nil {
 		r.later = laters.Get().(*link.Buffer)
 		r.writers.add(r)
 	}
-	r.later.B = appendChunk(r.later.B, p, false)
+	r.later.B = r.appendPart(r.later.B, p, false)
 	return true
 }
 

@@ -1,8 +1,6 @@
 package front
 
 import (
-	"bytes"
-	"crypto/tls"
 	"net/http"
 	"strconv"
 	"sync"
@@ -11,14 +9,18 @@ import (
 
 	"larchmere.example/blindlot/internal/server/hop"
 	"larchmere.example/blindlot/internal/server/link"
-	"larchmere.example/blindlot/internal/server/link/sock"
+	"larchmere.example/blindlot/internal/wire/joint"
 	"larchmere.example/blindlot/internal/wire/outer"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
-// maxBacklog is how much may wait for a phone, beyond what the kernel holds,
-// before its stream is congested.
-const maxBacklog = 32 << 10
+// A response with this field is passed on at once by nginx, which by default holds it back.
+const bufferingField, noBuffering = "X-Accel-Buffering", "no"
+
+var (
+	heartbeat = []byte("HTTP/1.1 102 Processing\r\n\r\n")
+	goAhead   = []byte("HTTP/1.1 100 Continue\r\n\r\n")
+)
 
 // A reply is the link.Stream of one request. Any goroutine may write it.
 //
@@ -26,36 +28,69 @@ const maxBacklog = 32 << 10
 // then costs about half a microsecond. So all that a middle chunk needs is here, and side by side.
 type reply struct {
 	mu        sync.Mutex
-	tls       *tls.Conn // these three are the conn's
-	sock      *sock.Conn
-	writers   *writers
+	channel   channel
+	writers   *writers     // nil if the channel's writes are cheap enough to need none
 	later     *link.Buffer // chunks that were left to the writers, if any
 	ended     atomic.Bool
 	started   bool
 	behind    bool // the last write left a backlog
 	congested bool
+	unchunked bool // the version is 1.0, where only closing ends a body of unknown length
 
 	// The lock guards these too.
-	to      link.Receiver
-	pulse   *time.Timer   // until the reply begins
-	waiting chan struct{} // made by await
+	to        link.Receiver
+	heartbeat *time.Timer   // until the reply begins
+	waiting   chan struct{} // made by await
 
 	hop.Gate
-	conn      *conn
-	mode      outer.Mode
-	closing   bool // no request may follow
-	headOnly  bool // the method is HEAD
-	unchunked bool // the version is 1.0, where only closing ends a body of unknown length
+	server   *Server
+	mode     outer.Mode
+	ask      *joint.Ask
+	closing  bool // no request may follow
+	headOnly bool // the method is HEAD
 }
 
-func newReply(c *conn) *reply {
-	return &reply{conn: c, tls: c.tls, sock: c.sock, writers: &c.server.writers}
-}
-
-func (r *reply) setReceiver(to link.Receiver) {
+// start gives the reply its receiver, and sends what its request wants ahead of the response.
+// Most answers begin before the first heartbeat is due, and cost only the timer.
+func (r *reply) start(to link.Receiver, wantsGoAhead, wantsHeartbeat bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.ended.Load() {
+		return
+	}
 	r.to = to
+	if wantsGoAhead {
+		r.write(goAhead)
+	}
+	if wantsHeartbeat {
+		r.heartbeat = time.AfterFunc(outer.HeartbeatEvery, r.beat)
+	}
+}
+
+func (r *reply) makeLast() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.closing = true
+}
+
+func (r *reply) beat() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.heartbeat == nil {
+		return
+	}
+	if r.channel.backlog() == 0 { // they must not pile up for a phone that does not read
+		r.write(heartbeat)
+	}
+	r.heartbeat.Reset(outer.HeartbeatEvery)
+}
+
+// stopHeartbeat needs r.mu.
+func (r *reply) stopHeartbeat() {
+	if r.heartbeat != nil {
+		r.heartbeat.Stop()
+		r.heartbeat = nil
+	}
 }
 
 func (r *reply) Send(_ *link.Batch, p []byte, last bool) (congested bool) {
@@ -67,54 +102,81 @@ func (r *reply) Send(_ *link.Batch, p []byte, last bool) (congested bool) {
 	if !r.putOff(p, last) {
 		r.sendNow(p, last)
 	}
-	if !last && r.behind && !r.congested && r.sock.Backlog() > maxBacklog {
-		r.congested, congested = true, true
+	if !last && r.behind && !r.congested && r.channel.backlog() > maxBacklog {
+		r.congested = true
+		return true
 	}
-	return congested
+	return false
 }
 
 func (r *reply) sendNow(p []byte, last bool) {
 	buf := link.GetBuffer(0)
 	defer buf.Free()
-	if buf.B = r.takeLater(buf.B); !r.started {
-		buf.B = append(append(buf.B, "HTTP/1.1 200 OK\r\nContent-Type: "...), r.mode.ResponseType()...)
-		if buf.B = append(buf.B, "\r\n"...); r.mode == outer.Chunked {
-			buf.B = append(buf.B, outer.IncrementalField+": "+outer.Incremental+"\r\n"...)
-		}
+	buf.B = r.takeLater(buf.B)
+	if r.started {
+		r.emit(buf, p, last)
+		return
+	}
+	buf.B = append(buf.B, "HTTP/1.1 200 OK\r\n"...)
+	if view, age, ok := r.server.viewFor(r.ask); ok {
+		both := link.GetBuffer(0)
+		defer both.Free()
+		both.B = append(joint.AppendView(both.B, view), p...)
+		p = both.B
+		buf.B = appendField(buf.B, "Content-Type", joint.ContentType)
+		buf.B = appendField(buf.B, joint.AgeField, age)
+	} else {
+		buf.B = appendField(buf.B, "Content-Type", r.mode.ResponseType())
+	}
+	if r.mode == outer.Chunked {
+		buf.B = appendField(buf.B, outer.IncrementalField, outer.Incremental)
+		buf.B = appendField(buf.B, bufferingField, noBuffering)
 	}
 	r.emit(buf, p, last)
+}
+
+func appendField(head []byte, name, value string) []byte {
+	head = append(head, name...)
+	head = append(head, ": "...)
+	head = append(head, value...)
+	return append(head, "\r\n"...)
 }
 
 // emit writes p as the next part of the body. Before the first part, buf holds
 // the head, less the fields that frame the body.
 func (r *reply) emit(buf *link.Buffer, p []byte, last bool) {
-	out, whole := buf.B, !r.started && last
+	whole := !r.started && last
 	if !r.started {
-		if r.stopPulse(); r.closing {
-			out = append(out, "Connection: close\r\n"...)
+		r.started = true
+		r.stopHeartbeat()
+		if r.closing {
+			buf.B = appendField(buf.B, "Connection", "close")
 		}
 		if whole {
-			out = append(strconv.AppendInt(append(out, "Content-Length: "...), int64(len(p)), 10), "\r\n"...)
+			buf.B = appendField(buf.B, "Content-Length", strconv.Itoa(len(p)))
 		} else if !r.unchunked {
-			out = append(out, "Transfer-Encoding: chunked\r\n"...)
+			buf.B = appendField(buf.B, "Transfer-Encoding", "chunked")
 		}
-		out, r.started = append(out, "\r\n"...), true
+		buf.B = append(buf.B, "\r\n"...)
 	}
 	switch {
 	case r.headOnly:
-	case whole || r.unchunked:
-		out = append(out, p...)
+	case whole:
+		buf.B = append(buf.B, p...)
 	default:
-		out = appendChunk(out, p, last)
+		buf.B = r.appendPart(buf.B, p, last)
 	}
-	buf.B = out
-	r.write(out)
+	r.write(buf.B)
 	if last {
 		r.end()
 	}
 }
 
-func appendChunk(out, p []byte, last bool) []byte {
+// appendPart frames a part of a body of unknown length.
+func (r *reply) appendPart(out, p []byte, last bool) []byte {
+	if r.unchunked {
+		return append(out, p...)
+	}
 	if len(p) > 0 {
 		out = append(strconv.AppendInt(out, int64(len(p)), 16), "\r\n"...)
 		out = append(append(out, p...), "\r\n"...)
@@ -125,26 +187,19 @@ func appendChunk(out, p []byte, last bool) []byte {
 	return out
 }
 
-// write needs r.mu, once another goroutine knows of r.
-func (r *reply) write(p []byte) {
-	if _, err := r.tls.Write(p); err != nil {
-		r.sock.Abort() // the connection's goroutine then abandons r
-	}
-	r.behind = r.sock.Backlog() > 0
-}
+// write needs r.mu.
+func (r *reply) write(p []byte) { r.behind = r.channel.send(p) }
 
 func (r *reply) end() {
-	r.stopPulse()
-	r.conn.rest()
+	r.stopHeartbeat()
 	r.ended.Store(true)
-	r.to, r.later = nil, nil
+	r.to = nil
+	r.later = nil
 	r.End()
 	if r.waiting != nil {
 		close(r.waiting)
 	}
-	if r.closing && !r.conn.reading.Load() {
-		r.conn.close()
-	}
+	r.channel.end(r)
 }
 
 // Reset refuses the request, or once the answer has begun cuts it short.
@@ -156,9 +211,12 @@ func (r *reply) Reset(_ *link.Batch, cause *problem.Error) {
 	case r.started:
 		r.catchUp()
 		r.end()
-		r.sock.Close()
+		r.channel.close()
 	default:
 		w := newResponseWriter(r)
+		if cause.Code == problem.Overloaded {
+			w.Header().Set("Retry-After", "1")
+		}
 		hop.Refuse(w, cause)
 		w.emit(true)
 	}
@@ -203,75 +261,25 @@ func (r *reply) await() {
 			return
 		case <-time.After(time.Second):
 			// Nothing reads meanwhile, so only this finds a connection that has failed.
-			if r.sock.SetReadDeadline(time.Time{}) != nil {
+			if r.channel.SetReadDeadline(time.Time{}) != nil {
 				r.abandon()
 			}
 		}
 	}
 }
 
-// A responseWriter lets an http.Handler write a reply, on the connection's goroutine.
-type responseWriter struct {
-	reply  *reply
-	header http.Header
-	status int
-	body   *link.Buffer // until the last emit
-}
-
-func newResponseWriter(r *reply) *responseWriter {
-	return &responseWriter{reply: r, header: http.Header{}, body: link.GetBuffer(0)}
-}
-
-func (w *responseWriter) Header() http.Header { return w.header }
-
-func (w *responseWriter) WriteHeader(status int) {
-	if w.status == 0 {
-		w.status = status
-	}
-}
-
-func (w *responseWriter) Write(p []byte) (int, error) {
-	w.WriteHeader(http.StatusOK)
-	for rest := p; len(rest) > 0; {
-		n := min(len(rest), maxBacklog)
-		if w.body.B, rest = append(w.body.B, rest[:n]...), rest[n:]; len(w.body.B) < maxBacklog {
-			continue
+// serve lets a handler write the reply, and reports whether it returned. As in net/http, one that panics
+// ends only its own channel.
+func (r *reply) serve(h http.Handler, req *http.Request) (returned bool) {
+	defer func() {
+		if recover() != nil {
+			r.channel.abort()
 		}
-		w.reply.mu.Lock()
-		w.emit(false)
-		w.reply.mu.Unlock()
-		if !w.reply.conn.awaitRoom() {
-			w.reply.sock.Abort()
-			return 0, hop.ErrGone
-		}
-	}
-	return len(p), nil
-}
-
-func (w *responseWriter) finish() {
-	w.reply.mu.Lock()
-	defer w.reply.mu.Unlock()
+	}()
+	w := newResponseWriter(r)
+	h.ServeHTTP(w, req)
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	w.emit(true)
-}
-
-var framing = map[string]bool{"Content-Length": true, "Transfer-Encoding": true, "Connection": true}
-
-// emit needs the reply's lock.
-func (w *responseWriter) emit(last bool) {
-	buf := link.GetBuffer(0)
-	defer buf.Free()
-	if w.WriteHeader(http.StatusOK); !w.reply.started {
-		head := bytes.NewBuffer(buf.B)
-		head.WriteString("HTTP/1.1 " + strconv.Itoa(w.status) + " " + http.StatusText(w.status) + "\r\n")
-		_ = w.header.WriteSubset(head, framing) // a bytes.Buffer takes everything
-		buf.B = head.Bytes()
-		if w.header["Date"] == nil {
-			buf.B = append(time.Now().UTC().AppendFormat(append(buf.B, "Date: "...), http.TimeFormat), "\r\n"...)
-		}
-	}
-	w.reply.emit(buf, w.body.B, last)
-	if w.body.B = w.body.B[:0]; last {
-		w.body.Free()
-		w.body = nil
-	}
+	return true
 }

@@ -1,107 +1,89 @@
-// Package front is the HTTP server that phones connect to.
+// Package front is the server that phones connect to, over TLS on TCP and over QUIC, on one port number.
 //
-// It serves HTTP/1.1 itself, with net/http's parser, so that an answer needs no
-// goroutine of its own: a request wakes its connection's goroutine once, and its
-// chunks are written by the one that received them or by a few shared writers.
-// HTTP/2 goes to net/http.
+// It serves HTTP/1.1 itself, with net/http's parser, so that an answer needs no goroutine of its own: a request wakes
+// one goroutine once, and its chunks are written by the one that received them or by a few shared writers.
+// Each QUIC stream carries one HTTP/1.1 request. HTTP/2 goes to net/http.
 package front
 
 import (
 	"context"
 	"crypto/tls"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"larchmere.example/blindlot/internal/server/admit"
+	"golang.org/x/sync/errgroup"
+
 	"larchmere.example/blindlot/internal/server/hop"
-	"larchmere.example/blindlot/internal/server/link/sock"
 	"larchmere.example/blindlot/internal/server/serve"
-	"larchmere.example/blindlot/internal/wire/outer"
+	"larchmere.example/blindlot/internal/wire/handshake"
 )
 
-// A Server serves one listener.
+// silenceTime is how long a phone may acknowledge nothing of what it is sent before its connection is dropped.
+// Its node then knows that the answer has no reader, and the phone resumes it if it returns.
+const silenceTime = 2 * time.Second
+
+// A Server serves one address.
 type Server struct {
 	// OHTTP takes encapsulated requests, and Other all the rest, which have no body.
 	OHTTP hop.Acceptor
 	Other http.Handler
-	// Gate, if set, admits connections, and views over HTTP/1.1.
-	Gate *admit.Gate
+	Views Views
+	Gate  Gate
+	// Host, if set, is the name and port by which phones know this relay and no other. A request for another is not
+	// acted on before its handshake is over, since it may have been copied from a first flight to that one.
+	Host string
+	// TCPOnly leaves the UDP port closed.
+	TCPOnly bool
+	// Crowd looks after the TCP connections.
+	Crowd serve.Crowd
 
-	heads    knownHeads
 	writers  writers
 	draining atomic.Bool
-	crowd    serve.Crowd
+	counts   struct{ full, early, silent atomic.Int64 }
+
+	mu       sync.Mutex
+	sessions map[*session]struct{}
+}
+
+// A Gate decides what the relay takes on. See package admit.
+type Gate interface {
+	Connection() (paid, ok bool)
+	Admit(paid bool) (wait int, ok bool)
 }
 
 // Serve serves until ctx ends, and then lets open requests finish.
 func (s *Server) Serve(ctx context.Context, addr string, config *tls.Config) error {
-	l, err := sock.Listen(ctx, addr)
+	config = config.Clone()
+	config.NextProtos = []string{handshake.Protocol, "h2"}
+	config.DynamicRecordSizingDisabled = true
+	tcp, err := listenTCP(ctx, addr)
 	if err != nil {
 		return err
 	}
-	config = config.Clone()
-	if s.Gate != nil {
-		l = s.Gate.Door(l)
+	defer tcp.Close()
+	group, ctx := errgroup.WithContext(ctx)
+	if !s.TCPOnly {
+		udp, err := listenUDP(addr)
+		if err != nil {
+			return err
+		}
+		defer udp.Close()
+		group.Go(func() error { return s.serveQUIC(ctx, udp, config) })
 	}
-	config.NextProtos = []string{"http/1.1", "h2"}
-	config.DynamicRecordSizingDisabled = true
-	// A resumed handshake saves next to nothing over a new one with P-256, and
-	// would tie a phone's visits together.
-	config.SessionTicketsDisabled = true
+	group.Go(func() error { return s.serveTCP(ctx, tcp, config) })
+	context.AfterFunc(ctx, func() { s.draining.Store(true) })
+	return group.Wait()
+}
 
-	mux := http.NewServeMux()
-	mux.Handle("POST "+outer.Path, s.OHTTP)
-	mux.Handle("/", s.Other)
-	ctx, stop := context.WithCancel(ctx)
-	drained := make(chan struct{})
-	context.AfterFunc(ctx, func() {
-		defer close(drained)
-		s.drain()
+// Observe adds the server's metrics to env.
+func (s *Server) Observe(env serve.Env) {
+	s.Crowd.Observe(env)
+	env.Gauge("blindlot_relay_connections", "Open connections from phones.", func() float64 {
+		return float64(s.Crowd.Len() + len(s.openSessions()))
 	})
-	err = serve.Split(ctx, l, config, &s.crowd, mux, func(c *tls.Conn) bool {
-		if c.ConnectionState().NegotiatedProtocol == "h2" {
-			return false
-		}
-		s.serve(c)
-		return true
-	})
-	stop()
-	<-drained
-	s.writers.pool.Stop()
-	return err
-}
-
-func (s *Server) drain() {
-	s.draining.Store(true)
-	deadline := time.Now().Add(serve.DrainTime)
-	for s.closeIdle(time.Now().After(deadline)) > 0 {
-		time.Sleep(10 * time.Millisecond)
-	}
-}
-
-// Connections returns how many are open.
-func (s *Server) Connections() int { return s.crowd.Len() }
-
-func (s *Server) serve(tlsConn *tls.Conn) {
-	c := newConn(s, tlsConn)
-	s.crowd.Add(c)
-	defer s.crowd.Remove(c)
-	c.serve()
-}
-
-// closeIdle returns how many HTTP/1.1 connections were open.
-func (s *Server) closeIdle(force bool) (open int) {
-	for _, guest := range s.crowd.Guests() {
-		c, ours := guest.(*conn)
-		if !ours {
-			continue
-		}
-		if open++; force {
-			c.sock.Abort()
-		} else if c.idle() {
-			c.close()
-		}
-	}
-	return open
+	env.Counter("blindlot_relay_quic_handshakes_total", "QUIC connections that had no ticket which this relay could take.", s.counts.full.Load)
+	env.Counter("blindlot_relay_quic_early_total", "QUIC connections whose first flight carried requests.", s.counts.early.Load)
+	env.Counter("blindlot_relay_quic_silent_total", "QUIC connections that were dropped for acknowledging nothing.", s.counts.silent.Load)
 }

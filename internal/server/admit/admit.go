@@ -1,7 +1,8 @@
 // Package admit keeps a server that phones connect to doing useful work when it is offered more than it can carry.
 //
 // A Gate watches how long work waits. While a queue stands, it admits new work only at the rate that keeps
-// the wait short, and refuses the rest before it has cost anything: a connection before its handshake.
+// the wait short, and refuses the rest with a 503 and a Retry-After. Only a server that is itself short of CPU
+// refuses a connection before its handshake, since those would take the CPU that the admitted work needs.
 // Work that has begun is refused only if that is not enough. At other times a Gate costs an atomic add.
 package admit
 
@@ -26,6 +27,9 @@ const (
 	// works in batches, so a shorter queue would also lower what it can carry.
 	newTarget   = 100 * time.Millisecond
 	begunTarget = 400 * time.Millisecond
+	// The process counts as short of CPU once its own delay reaches starvedDelay, and for starvedTicks afterwards.
+	starvedDelay = newTarget / 2
+	starvedTicks = 10
 	// Work that can wait is asked to after warnAfter ticks in a row with warnDelay.
 	warnDelay = 10 * time.Millisecond
 	warnAfter = 3
@@ -44,6 +48,7 @@ type Gate struct {
 	beyond       func() time.Duration
 	delay        atomic.Int64
 	queued       atomic.Int64 // ticks in a row with a delay over warnDelay
+	starved      atomic.Int64 // ticks for which the process still counts as short of CPU
 
 	connections, requests, draws prometheus.Counter // refused
 }
@@ -119,16 +124,28 @@ func (g *Gate) Run(ctx context.Context) error {
 		} else {
 			sent = due
 		}
-		delay := max(own, g.beyond())
-		g.delay.Store(int64(delay))
-		if g.queued.Add(1); delay < warnDelay {
-			g.queued.Store(0)
-		}
-		g.fresh.step(delay)
-		g.begun.step(delay)
-		if g.Full != nil {
-			g.shortage.step(g.Full())
-		}
+		g.step(own)
+	}
+}
+
+// step ends a tick, in which work waited so long for this process.
+func (g *Gate) step(own time.Duration) {
+	delay := max(own, g.beyond())
+	g.delay.Store(int64(delay))
+	if delay < warnDelay {
+		g.queued.Store(0)
+	} else {
+		g.queued.Add(1)
+	}
+	if own >= starvedDelay {
+		g.starved.Store(starvedTicks)
+	} else {
+		g.starved.Add(-1)
+	}
+	g.fresh.step(delay)
+	g.begun.step(delay)
+	if g.Full != nil {
+		g.shortage.step(g.Full())
 	}
 }
 
@@ -160,31 +177,44 @@ func (l *lane) earn() {
 
 func (l *lane) wait() int { return min(int(l.valve.asked), refusal.MaxWait) }
 
-// Admit takes a request as new work, and reports whether to serve it. If not, it has answered it.
-// Except in a shortage, the first request on a connection was admitted with the connection.
-func (g *Gate) Admit(w http.ResponseWriter, first bool) bool {
-	if g.shortage.refuses() {
-		g.draws.Inc()
-		refusal.Write(w, refusal.MaxWait) // it has lasted, and a full node would have said so at once too
-		return false
+// Connection reports whether to make a handshake with a new phone. If that counted as admitting its first piece of
+// new work, paid is true.
+func (g *Gate) Connection() (paid, ok bool) {
+	if !g.fresh.engaged.Load() || g.starved.Load() <= 0 {
+		return false, true
 	}
-	if !first {
-		if wait, ok := g.fresh.take(); !ok {
-			g.requests.Inc()
-			refusal.Write(w, wait)
-			return false
-		}
+	_, ok = g.fresh.take()
+	if !ok {
+		g.connections.Inc()
 	}
-	if g.fresh.engaged.Load() || g.shortage.engaged.Load() {
-		w.Header().Set(refusal.LoadField, refusal.LoadHigh)
-	}
-	return true
+	return ok, ok
 }
 
-// Warning makes h's replies say when work is queueing, well before any is refused, so that
-// callers put off what can wait and leave the room to those that cannot.
-func (g *Gate) Warning(h http.Handler) http.Handler {
+// Admit reports whether to take a request that is new work, and if not, for how many seconds its sender should stay away.
+// One that its connection has paid for is refused only in a shortage.
+func (g *Gate) Admit(paid bool) (wait int, ok bool) {
+	if g.shortage.refuses() {
+		g.draws.Inc()
+		return refusal.MaxWait, false // it has lasted, and a full node would have said so at once too
+	}
+	if paid {
+		return 0, true
+	}
+	wait, ok = g.fresh.take()
+	if !ok {
+		g.requests.Inc()
+	}
+	return wait, ok
+}
+
+// Handler takes each of h's requests as new work. Its replies say when work is queueing, well before any is refused,
+// so that callers put off what can wait and leave the room to those that cannot.
+func (g *Gate) Handler(h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if wait, ok := g.Admit(false); !ok {
+			refusal.Write(w, wait)
+			return
+		}
 		if g.queued.Load() >= warnAfter || g.fresh.engaged.Load() {
 			w.Header().Set(refusal.LoadField, refusal.LoadHigh)
 		}

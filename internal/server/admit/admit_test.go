@@ -1,133 +1,99 @@
 package admit
 
 import (
-	"bytes"
-	"context"
-	"crypto/tls"
-	"io"
-	"log"
-	"net"
 	"net/http"
 	"net/http/httptest"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"larchmere.example/blindlot/internal/server/link/sock"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
-func TestAGateRefusesConnectionsWhileAQueueStands(t *testing.T) {
-	var delay atomic.Int64
-	g := New(serve.NewEnv("test"), func() time.Duration { return time.Duration(delay.Load()) })
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	go g.Run(ctx)
-	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { g.Admit(w, true) }))
-	l, err := sock.Listen(ctx, "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	server.Listener.Close()
-	server.Listener, server.TLS, server.Config.ErrorLog = g.Door(l), new(tls.Config), log.New(io.Discard, "", 0)
-	server.StartTLS()
-	defer server.Close()
+// A rig is a Gate whose ticks and delays the test gives.
+type rig struct {
+	*Gate
+	further time.Duration
+}
 
-	// Each call is a crowd of phones on new connections. None may meet anything but an answer or a refusal.
-	crowd := func() (refused, warned int64) {
-		var phones sync.WaitGroup
-		for range 50 {
-			phones.Go(func() {
-				req, _ := http.NewRequestWithContext(ctx, http.MethodGet, server.URL, nil)
-				req.Close = true
-				resp, err := refusal.RoundTrip(server.Client().Transport, req)
-				if err != nil {
-					t.Error(err)
-					return
-				}
-				defer resp.Body.Close()
-				if _, is := refusal.Wait(resp); is {
-					atomic.AddInt64(&refused, 1)
-				} else if resp.Header.Get(refusal.LoadField) == refusal.LoadHigh {
-					atomic.AddInt64(&warned, 1)
-				}
-			})
+func newRig() *rig {
+	r := new(rig)
+	r.Gate = New(serve.NewEnv("test"), func() time.Duration { return r.further })
+	return r
+}
+
+func (r *rig) run(ticks int, own, further time.Duration) {
+	r.further = further
+	for range ticks {
+		r.step(own)
+	}
+}
+
+// crowd sends requests at once, and counts the standard refusals and the answers that warn.
+func (r *rig) crowd(t *testing.T) (refused, warned int) {
+	t.Helper()
+	handler := r.Handler(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	for range 200 {
+		w := httptest.NewRecorder()
+		handler.ServeHTTP(w, httptest.NewRequest(http.MethodGet, "/", nil))
+		_, isRefusal := refusal.Wait(w.Result())
+		switch {
+		case isRefusal:
+			refused++
+		case w.Code != http.StatusOK:
+			t.Fatalf("status %d is neither an answer nor a refusal", w.Code)
+		case w.Header().Get(refusal.LoadField) == refusal.LoadHigh:
+			warned++
 		}
-		phones.Wait()
-		return refused, warned
 	}
-	delay.Store(int64(time.Second))
-	for refused, warned := crowd(); (refused == 0 || warned == 0) && !t.Failed(); {
-		refused, warned = crowd()
+	return refused, warned
+}
+
+func TestAGateRefusesRequestsWhileAQueueStands(t *testing.T) {
+	r := newRig()
+	r.run(standing, 0, time.Second)
+	if refused, warned := r.crowd(t); refused == 0 || warned == 0 {
+		t.Errorf("with a queue, %d were refused and %d warned", refused, warned)
 	}
-	delay.Store(0)
-	for g.fresh.engaged.Load() && ctx.Err() == nil {
-		time.Sleep(tick)
+	for range 200 {
+		if paid, ok := r.Connection(); paid || !ok {
+			t.Fatal("a server with CPU to spare must make the handshake, so that it can say how long to wait")
+		}
 	}
-	if refused, warned := crowd(); refused+warned > 0 {
+	r.run(2*calm, 0, 0)
+	if refused, warned := r.crowd(t); refused+warned > 0 {
 		t.Errorf("with the queue gone, %d were refused and %d warned", refused, warned)
 	}
 }
 
-// The handshake of a connection that was let in comes later, so the door itself must count it.
-func TestTheDoorLetsInNoMoreThanThereIsRoomFor(t *testing.T) {
-	g := New(serve.NewEnv("test"), nil)
-	g.fresh.valve.engaged, g.fresh.valve.credit = true, 3 // with no flow, it earns no more
-	g.fresh.engaged.Store(true)
-	l, err := sock.Listen(t.Context(), "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer l.Close()
-	go func() {
-		for door := g.Door(l); ; {
-			conn, err := door.Accept()
-			if err != nil {
-				return
-			}
-			conn.Read(make([]byte, 5))
-			conn.Close()
-		}
-	}()
-	var phones sync.WaitGroup
-	var refused atomic.Int64
+func TestAServerShortOfCPUMakesNoMoreHandshakesThanThereIsRoomFor(t *testing.T) {
+	r := newRig()
+	r.run(standing, time.Second, 0)
+	r.fresh.valve.flow = 0 // so it has its least burst, and earns no more
+	admitted := 0
+	r.fresh.valve.credit = 3
 	for range 20 {
-		phones.Go(func() {
-			conn, err := net.Dial("tcp", l.Addr().String())
-			if err != nil {
-				t.Error(err)
-				return
-			}
-			defer conn.Close()
-			conn.Write([]byte("hello"))
-			if reply, _ := io.ReadAll(conn); bytes.Equal(reply, refusal.Alert(0)) {
-				refused.Add(1)
-			}
-		})
+		paid, ok := r.Connection()
+		if !ok {
+			continue
+		}
+		admitted++
+		if _, ok := r.Admit(paid); !ok {
+			t.Error("a connection was let in, and its first request refused")
+		}
 	}
-	if phones.Wait(); refused.Load() != 17 {
-		t.Errorf("with room for 3, %d of 20 were refused", refused.Load())
+	if admitted != 3 {
+		t.Errorf("with room for 3, %d of 20 were let in", admitted)
 	}
 }
 
 func TestAWarningComesBeforeAnyRefusal(t *testing.T) {
-	g := New(serve.NewEnv("test"), func() time.Duration { return 2 * warnDelay })
-	warned := func() bool {
-		w := httptest.NewRecorder()
-		g.Warning(http.NotFoundHandler()).ServeHTTP(w, httptest.NewRequest(http.MethodGet, "/", nil))
-		return w.Header().Get(refusal.LoadField) == refusal.LoadHigh
+	r := newRig()
+	if refused, warned := r.crowd(t); refused+warned > 0 {
+		t.Fatal("an idle server warns or refuses")
 	}
-	if warned() {
-		t.Fatal("an idle server warns")
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	go g.Run(ctx)
-	for ; !warned(); time.Sleep(tick) {
-		if ctx.Err() != nil {
-			t.Fatal("a short queue that stands brings no warning")
-		}
+	r.run(2*draining, 0, 2*warnDelay)
+	if refused, warned := r.crowd(t); refused > 0 || warned == 0 {
+		t.Errorf("with a short queue that stands, %d were refused and %d warned", refused, warned)
 	}
 }

@@ -68,7 +68,7 @@ func (v *valve) take() bool {
 	return true
 }
 
-// try is take for work that may turn out not to be there. The caller counts a refusal.
+// try is take, but counts no refusal.
 //
 // A server that is behind meets its work in batches, and whichever kind it came to first would get
 // all the credit. So only every so many arrivals may have some.

@@ -2,7 +2,9 @@ package serve
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
+	"io"
 	"net"
 	"net/http"
 	"runtime"
@@ -15,24 +17,65 @@ import (
 
 // A Guest is a connection from the public.
 type Guest interface {
-	// IdleSince returns the Crowd's Tick at which it last had work, and whether it has none now.
-	IdleSince() (tick int64, idle bool)
+	// Waiting reports whether the server is only waiting for it, because it is idle or is slow to send what it has
+	// begun. since is its last Progress.
+	Waiting() (since time.Duration, ok bool)
 	// Dismiss closes it without waiting.
 	Dismiss()
 }
 
+// A guest that is sending has stalled when stallTime has passed without another progressBytes.
+// The slowest mobile link carries ten times that.
+const (
+	stallTime     = time.Second
+	progressBytes = 8 << 10
+)
+
+var started = time.Now()
+
+// Progress is when a guest last did something useful.
+type Progress struct {
+	at, bytes atomic.Int64
+}
+
+// Mark notes progress now.
+func (p *Progress) Mark() { p.at.Store(int64(time.Since(started))) }
+
+// Add counts bytes that were read.
+func (p *Progress) Add(n int) {
+	total := p.bytes.Add(int64(n))
+	if total >= progressBytes {
+		p.bytes.Store(0)
+		p.Mark()
+	}
+}
+
+// Since returns the time of the last progress, counted from the start of the process.
+func (p *Progress) Since() time.Duration { return time.Duration(p.at.Load()) }
+
+// Stalled reports whether a guest that is sending has fallen behind.
+func (p *Progress) Stalled() bool { return time.Since(started)-p.Since() > stallTime }
+
 // A Crowd keeps a public listener's connections from using up the process's descriptors. Many phones
-// never close theirs. The zero value is ready for use.
+// never close theirs, and some send a request a byte at a time. The zero value is ready for use.
 type Crowd struct {
-	clock    atomic.Int64
-	thinning atomic.Bool
+	thinning           atomic.Bool
+	dismissed, refused atomic.Int64
 
 	mu     sync.Mutex
 	guests map[any]Guest
 }
 
-// Tick returns a number that is greater than any that it has returned before.
-func (c *Crowd) Tick() int64 { return c.clock.Add(1) }
+// Observe adds the crowd's metrics to env.
+func (c *Crowd) Observe(env Env) {
+	env.Counter("blindlot_connections_dismissed_total", "Idle or stalled connections that were closed to free descriptors.", c.dismissed.Load)
+	env.Counter("blindlot_connections_refused_total", "New connections that were closed for want of descriptors.", c.refused.Load)
+}
+
+// Serve serves h on connections that have completed a TLS handshake, as [Public] does.
+func (c *Crowd) Serve(ctx context.Context, l net.Listener, h http.Handler) error {
+	return on(ctx, l, nil, maxStreams(nil), c, h)
+}
 
 // Add lets g be dismissed, until Remove is called.
 func (c *Crowd) Add(g Guest) { c.add(g, g) }
@@ -71,31 +114,32 @@ func (c *Crowd) Guests() []Guest {
 	return guests
 }
 
-// Thin dismisses the n guests that have been idle longest.
+// Thin dismisses the n guests that have kept the server waiting longest.
 func (c *Crowd) Thin(n int) {
 	type candidate struct {
 		Guest
-		since int64
+		since time.Duration
 	}
-	var idle []candidate
+	var waiting []candidate
 	for _, g := range c.Guests() {
-		if since, ok := g.IdleSince(); ok {
-			idle = append(idle, candidate{g, since})
+		if since, ok := g.Waiting(); ok {
+			waiting = append(waiting, candidate{g, since})
 		}
 	}
-	slices.SortFunc(idle, func(a, b candidate) int { return cmp.Compare(a.since, b.since) })
-	for _, g := range idle[:min(len(idle), n)] {
-		if since, ok := g.IdleSince(); ok && since == g.since {
+	slices.SortFunc(waiting, func(a, b candidate) int { return cmp.Compare(a.since, b.since) })
+	for _, g := range waiting[:min(len(waiting), n)] {
+		if since, ok := g.Waiting(); ok && since == g.since {
 			g.Dismiss()
+			c.dismissed.Add(1)
 		}
 		runtime.Gosched() // requests come first
 	}
 }
 
-// limit returns a TCP listener that thins c whenever nine tenths of the process's descriptors are in use.
+// Limit returns a TCP listener that thins c whenever nine tenths of the process's descriptors are in use.
 // It leaves the last twentieth for files, other servers and health checks, by closing what it accepts.
 // A nil c limits nothing.
-func (c *Crowd) limit(l net.Listener) net.Listener {
+func (c *Crowd) Limit(l net.Listener) net.Listener {
 	if c == nil {
 		return l
 	}
@@ -121,11 +165,24 @@ func (l limited) Accept() (net.Conn, error) {
 		if inUse >= 18*l.twentieth {
 			l.thin()
 		}
-		if inUse < 19*l.twentieth {
+		if inUse < 19*l.twentieth || l.awaitRoom() {
 			return conn, nil
 		}
+		l.crowd.refused.Add(1)
 		conn.Close()
 	}
+}
+
+// awaitRoom reports whether the thinning that is under way makes room for one more connection.
+func (l limited) awaitRoom() bool {
+	before := l.crowd.dismissed.Load()
+	for range 5 {
+		time.Sleep(time.Millisecond)
+		if l.crowd.dismissed.Load() > before {
+			return true
+		}
+	}
+	return false
 }
 
 // descriptor returns a new connection's. That is the lowest that was free, so all below it are in use.
@@ -137,25 +194,28 @@ func descriptor(conn *net.TCPConn) (n int) {
 }
 
 func (l limited) thin() {
-	if c := l.crowd; !c.thinning.Swap(true) {
-		go func() {
-			defer c.thinning.Store(false)
-			began := time.Now()
-			c.Thin(l.twentieth)
-			time.Sleep(4 * time.Since(began)) // bounds the cost when none is idle
-		}()
+	c := l.crowd
+	if c.thinning.Swap(true) {
+		return
 	}
+	go func() {
+		defer c.thinning.Store(false)
+		began := time.Now()
+		c.Thin(l.twentieth)
+		time.Sleep(4 * time.Since(began)) // bounds the cost when none is waiting
+	}()
 }
 
 // A webGuest is a connection that net/http serves.
 type webGuest struct {
-	conn  net.Conn
-	since atomic.Int64 // 0 while it has a request
+	conn     net.Conn
+	active   atomic.Bool  // it has a request
+	sending  atomic.Int32 // handlers that are waiting for more of a request's body
+	progress Progress
 }
 
-func (g *webGuest) IdleSince() (int64, bool) {
-	since := g.since.Load()
-	return since, since > 0
+func (g *webGuest) Waiting() (time.Duration, bool) {
+	return g.progress.Since(), !g.active.Load() || g.sending.Load() > 0 && g.progress.Stalled()
 }
 
 func (g *webGuest) Dismiss() {
@@ -166,20 +226,51 @@ func (g *webGuest) Dismiss() {
 	conn.Close()
 }
 
-// follow is an http.Server's ConnState.
-func (c *Crowd) follow(conn net.Conn, state http.ConnState) {
-	if state == http.StateNew {
-		c.add(conn, &webGuest{conn: conn})
+type guestKey struct{}
+
+// attend makes c look after a server's connections.
+func (c *Crowd) attend(server *http.Server) {
+	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		g := &webGuest{conn: conn}
+		g.progress.Mark()
+		c.add(conn, g)
+		return context.WithValue(ctx, guestKey{}, g)
 	}
+	server.ConnState = c.follow
+	h := server.Handler
+	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Body != http.NoBody {
+			r = r.WithContext(r.Context()) // net/http still needs to see its own body
+			r.Body = &watchedBody{ReadCloser: r.Body, guest: r.Context().Value(guestKey{}).(*webGuest)}
+		}
+		h.ServeHTTP(w, r)
+	})
+}
+
+func (c *Crowd) follow(conn net.Conn, state http.ConnState) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	switch g, known := c.guests[conn].(*webGuest); {
+	g, known := c.guests[conn].(*webGuest)
+	switch {
 	case !known:
-	case state == http.StateActive:
-		g.since.Store(0)
-	case state == http.StateNew || state == http.StateIdle:
-		g.since.Store(c.Tick())
-	default:
+	case state == http.StateClosed || state == http.StateHijacked:
 		delete(c.guests, conn)
+	default:
+		g.active.Store(state == http.StateActive)
+		g.progress.Mark()
 	}
+}
+
+// A watchedBody tells a guest's progress.
+type watchedBody struct {
+	io.ReadCloser
+	guest *webGuest
+}
+
+func (b *watchedBody) Read(p []byte) (int, error) {
+	b.guest.sending.Add(1)
+	defer b.guest.sending.Add(-1)
+	n, err := b.ReadCloser.Read(p)
+	b.guest.progress.Add(n)
+	return n, err
 }

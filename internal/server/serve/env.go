@@ -81,3 +81,8 @@ func (e Env) Readiness() error {
 func (e Env) Gauge(name, help string, value func() float64) {
 	e.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, value))
 }
+
+// Counter registers a count that is read at each scrape.
+func (e Env) Counter(name, help string, value func() int64) {
+	e.Metrics.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(value()) }))
+}

@@ -30,10 +30,11 @@ func Public(ctx context.Context, addr string, tlsConfig *tls.Config, h http.Hand
 	return listen(ctx, addr, tlsConfig, new(Crowd), h)
 }
 
-// PublicOn is Public for a listener that is open already.
-func PublicOn(ctx context.Context, l net.Listener, tlsConfig *tls.Config, h http.Handler) error {
+// PublicOn is Public for a listener that is open already. It adds the Crowd's metrics to env.
+func PublicOn(ctx context.Context, env Env, l net.Listener, tlsConfig *tls.Config, h http.Handler) error {
 	crowd := new(Crowd)
-	return on(ctx, quiet{crowd.limit(l)}, tlsConfig, maxStreams(tlsConfig), crowd, h)
+	crowd.Observe(env)
+	return on(ctx, quiet{crowd.Limit(l)}, tlsConfig, maxStreams(tlsConfig), crowd, h)
 }
 
 func listen(ctx context.Context, addr string, tlsConfig *tls.Config, crowd *Crowd, h http.Handler) error {
@@ -44,7 +45,7 @@ func listen(ctx context.Context, addr string, tlsConfig *tls.Config, crowd *Crow
 	if err != nil {
 		return err
 	}
-	return on(ctx, quiet{crowd.limit(l)}, tlsConfig, maxStreams(tlsConfig), crowd, h)
+	return on(ctx, quiet{crowd.Limit(l)}, tlsConfig, maxStreams(tlsConfig), crowd, h)
 }
 
 type quiet struct{ net.Listener }
@@ -74,7 +75,7 @@ func on(ctx context.Context, l net.Listener, tlsConfig *tls.Config, streams int,
 		ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelError),
 	}
 	if crowd != nil {
-		server.ConnState = crowd.follow
+		crowd.attend(server)
 	}
 	failed := make(chan error, 1)
 	go func() {

@@ -3,7 +3,6 @@ package serve
 import (
 	"context"
 	"crypto/tls"
-	"net"
 	"net/http"
 
 	"larchmere.example/blindlot/internal/server/link"
@@ -18,25 +17,14 @@ func Links(ctx context.Context, addr string, config *tls.Config, h http.Handler,
 	if err != nil {
 		return err
 	}
-	return Split(ctx, l, link.ServerConfig(config, "h2", "http/1.1"), nil, h, func(conn *tls.Conn) bool {
-		isLink := conn.ConnectionState().NegotiatedProtocol == link.Protocol
-		if isLink {
-			accept(conn)
-		}
-		return isLink
-	})
-}
-
-// Split offers each TLS connection on l to take, on a goroutine of its own, and
-// serves h on those that it declines. When ctx ends it lets h's requests finish.
-// A public listener has a crowd, to which take adds the connections that it keeps.
-func Split(ctx context.Context, l net.Listener, config *tls.Config, crowd *Crowd, h http.Handler, take func(*tls.Conn) bool) error {
 	defer l.Close()
 	web := sock.NewHandoff(l.Addr())
-	go sock.Serve(ctx, crowd.limit(l), config, func(conn *tls.Conn) {
-		if !take(conn) {
+	go sock.Serve(ctx, l, link.ServerConfig(config, "h2", "http/1.1"), func(conn *tls.Conn) {
+		if conn.ConnectionState().NegotiatedProtocol == link.Protocol {
+			accept(conn)
+		} else {
 			web.Give(conn)
 		}
 	})
-	return on(ctx, web, nil, maxStreams(config), crowd, h)
+	return on(ctx, web, nil, maxStreams(config), nil, h)
 }

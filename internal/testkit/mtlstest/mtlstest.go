@@ -62,18 +62,22 @@ func (p *Party) Identity(role mtls.Role, name string) *mtls.Identity {
 	return id
 }
 
-// FreeAddr returns a loopback address that nothing listens on. Its port lies below
+// FreeAddr returns a loopback address that nothing listens on, by TCP or UDP. Its port lies below
 // those of outgoing connections and of development clusters, and a UDP socket on
-// it keeps other tests off it until this one ends.
+// the next port keeps other tests off it until this one ends.
 func FreeAddr(t testing.TB) string {
 	t.Helper()
 	for range 1000 {
-		addr := fmt.Sprint("127.0.0.1:", 2000+rand.IntN(8000))
-		claim, err := net.ListenPacket("udp", addr)
+		port := 2000 + 2*rand.IntN(4000)
+		addr := fmt.Sprint("127.0.0.1:", port)
+		claim, err := net.ListenPacket("udp", fmt.Sprint("127.0.0.1:", port+1))
 		if err != nil {
 			continue
 		}
 		t.Cleanup(func() { claim.Close() })
+		if udp, err := net.ListenPacket("udp", addr); err != nil || udp.Close() != nil {
+			continue
+		}
 		if l, err := net.Listen("tcp", addr); err == nil && l.Close() == nil {
 			return addr
 		}

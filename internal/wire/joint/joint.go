@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+
+	"larchmere.example/blindlot/internal/wire/outer"
 )
 
 const (
@@ -20,6 +22,9 @@ const (
 	ContentType = "application/vnd.blindlot.view-and-response"
 	// AgeField gives the view's age in seconds. It stands for Age, which a cache would take as the whole response's.
 	AgeField = "Blindlot-View-Age"
+
+	// GuardedPath takes the requests whose Ask has Guard. A relay that cannot guard does not have it, and so forwards nothing.
+	GuardedPath = "/v1/guarded"
 
 	maxView = 1 << 20
 )
@@ -32,6 +37,14 @@ type Ask struct {
 	// Guard says that the request was sealed under that checkpoint's manifest. The relay then forwards it only if it
 	// knows that no release has since been revoked and no seat retired. Otherwise it answers 412, with its view.
 	Guard bool
+}
+
+// Path returns where a relay takes a request with this Ask.
+func (a Ask) Path() string {
+	if a.Guard {
+		return GuardedPath
+	}
+	return outer.Path
 }
 
 // String returns the field's value, a dictionary of RFC 9651.

@@ -51,6 +51,16 @@ func setFields(h http.Header, wait int) {
 	h.Set(outer.TokenField, outer.Unspent)
 }
 
+// Response stands for a connection that a relay has refused, which cannot say how long to wait.
+func Response(req *http.Request) *http.Response {
+	resp := &http.Response{
+		Status: "503 Service Unavailable", StatusCode: http.StatusServiceUnavailable, Header: http.Header{},
+		Body: io.NopCloser(bytes.NewReader(body)), ContentLength: int64(len(body)), Request: req,
+	}
+	setFields(resp.Header, 1)
+	return resp
+}
+
 // RoundTrip sends a request. If its connection is refused with an Alert, it returns what Write would have sent.
 func RoundTrip(via http.RoundTripper, req *http.Request) (*http.Response, error) {
 	resp, err := via.RoundTrip(req)
@@ -70,13 +80,31 @@ func RoundTrip(via http.RoundTripper, req *http.Request) (*http.Response, error)
 	return nil, err
 }
 
-// Wait reports whether a reply is a refusal, and the wait that it asks for, within bounds.
+// Wait reports whether a reply is a refusal for overload, and the wait that it asks for, up to MaxWait seconds.
+// That is any 429, and a 503 with a Retry-After, whoever sent it.
 func Wait(resp *http.Response) (wait time.Duration, refused bool) {
-	if resp.StatusCode != http.StatusServiceUnavailable {
+	if resp.StatusCode != http.StatusServiceUnavailable && resp.StatusCode != http.StatusTooManyRequests {
 		return 0, false
 	}
-	seconds, err := strconv.Atoi(resp.Header.Get("Retry-After"))
-	return time.Duration(min(max(seconds, 0), MaxWait)) * time.Second, err == nil
+	wait, stated := retryAfter(resp.Header)
+	return min(max(wait, 0), MaxWait*time.Second), stated || resp.StatusCode == http.StatusTooManyRequests
+}
+
+// retryAfter reads a number of seconds, or a date. A date counts from the server's own clock if that is given.
+func retryAfter(h http.Header) (wait time.Duration, ok bool) {
+	value := h.Get("Retry-After")
+	seconds, err := strconv.ParseInt(value, 10, 32)
+	if err == nil || errors.Is(err, strconv.ErrRange) {
+		return time.Duration(seconds) * time.Second, true
+	}
+	then, err := http.ParseTime(value)
+	if err != nil {
+		return 0, false
+	}
+	if now, err := http.ParseTime(h.Get("Date")); err == nil {
+		return then.Sub(now), true
+	}
+	return time.Until(then), true
 }
 
 // Patient is a transport for callers that are few and must get through, such as monitors.

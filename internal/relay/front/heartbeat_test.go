@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"io"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -23,12 +24,12 @@ func nextResponse(t *testing.T, in *bufio.Reader) (*http.Response, string) {
 	return resp, string(body)
 }
 
-func TestAPulseLastsUntilTheReplyAndOnlyIfAskedFor(t *testing.T) {
+func TestAHeartbeatLastsUntilTheReplyAndOnlyIfAskedFor(t *testing.T) {
 	c, in := start(t)()
 	defer c.Close()
 	io.WriteString(c, post+"Keep-Alive: pulse\r\nContent-Length: 2\r\n\r\na")
 	for range 2 {
-		if resp, _ := nextResponse(t, in); resp.StatusCode != http.StatusProcessing || resp.Header.Get(outer.UploadField) != outer.UploadOpen {
+		if resp, _ := nextResponse(t, in); resp.StatusCode != http.StatusProcessing {
 			t.Fatalf("during the upload got %v", resp)
 		}
 	}
@@ -42,21 +43,20 @@ func TestAPulseLastsUntilTheReplyAndOnlyIfAskedFor(t *testing.T) {
 	}
 
 	io.WriteString(c, post+"Content-Length: 2\r\n\r\nc")
-	time.Sleep(2 * outer.PulseEvery)
+	time.Sleep(2 * outer.HeartbeatEvery)
 	io.WriteString(c, "d")
 	if resp, body := nextResponse(t, in); body != "cd" {
-		t.Fatalf("a request that asked for no pulse got %v", resp)
+		t.Fatalf("a request that asked for no heartbeat got %v", resp)
 	}
 }
 
-func TestAPulseSaysWhenTheUploadIsOver(t *testing.T) {
+func TestAnAnswerStreamsThroughAProxyThatSpeaksHTTP10(t *testing.T) {
 	c, in := start(t)()
 	defer c.Close()
-	io.WriteString(c, post+"Keep-Alive: pulse\r\nContent-Length: 5\r\n\r\nnever")
-	for range 20 {
-		if resp, _ := nextResponse(t, in); resp.StatusCode == http.StatusProcessing && resp.Header.Get(outer.UploadField) == "" {
-			return
-		}
+	body := "drip" + strings.Repeat("x", 5000)
+	io.WriteString(c, strings.Replace(post, "1.1", "1.0", 1)+"Keep-Alive: pulse\r\nContent-Length: 5004\r\n\r\n"+body)
+	resp, got := nextResponse(t, in)
+	if got != body || resp.Header.Get("X-Accel-Buffering") != "no" {
+		t.Errorf("got %v and %d bytes", resp, len(got))
 	}
-	t.Fatal("every pulse said that the upload goes on")
 }

@@ -1,0 +1,217 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"math"
+	"net/http"
+	"sync/atomic"
+)
+
+// maxHead bounds a response's head.
+const maxHead = 64 << 10
+
+var (
+	errLongHead   = errors.New("the response's head is too long")
+	errBodyClosed = errors.New("the response's body is closed")
+	errUpgraded   = errors.New("the server switched protocols")
+)
+
+// A channel carries one request and its response. It is a turn on a TCP connection, or a QUIC stream.
+type channel interface {
+	io.Writer
+	// endRequest says that nothing more will be written.
+	endRequest()
+	// awaitResponse returns once the response's first byte has come.
+	awaitResponse(context.Context) (*responses, error)
+	// release ends the channel, and any Write or wait. It is called once.
+	release(outcome)
+}
+
+// An outcome is how an exchange ended.
+type outcome int
+
+const (
+	broken  outcome = iota
+	whole           // both messages went through
+	closing         // the same, but the server takes no more requests on this connection
+)
+
+// responses reads HTTP/1.1 responses with net/http's parser.
+type responses struct {
+	bufio.Reader
+	limit io.LimitedReader
+}
+
+func newResponses(r io.Reader) *responses {
+	in := &responses{limit: io.LimitedReader{R: r}}
+	in.Reader = *bufio.NewReaderSize(&in.limit, 1<<10)
+	return in
+}
+
+func (in *responses) await() error {
+	in.limit.N = maxHead
+	_, err := in.Peek(1)
+	return err
+}
+
+// next returns the first response that is not an interim one. Each of those is a heartbeat.
+func (in *responses) next(r *request) (*http.Response, error) {
+	for {
+		resp, err := http.ReadResponse(&in.Reader, r.Request)
+		switch {
+		case in.limit.N <= 0:
+			return nil, errLongHead
+		case err != nil:
+			return nil, err
+		case resp.StatusCode == http.StatusSwitchingProtocols:
+			return nil, errUpgraded
+		case resp.StatusCode >= http.StatusOK:
+			in.limit.N = math.MaxInt64
+			resp.Header.Del(pushedField)
+			return resp, nil
+		case r.options.Heartbeat != nil:
+			// As in net/http, a caller that watches interim responses decides how many it will take.
+			r.heartbeat()
+			in.limit.N = maxHead
+		}
+	}
+}
+
+// unanswered is a failure before the first byte of a response.
+type unanswered struct{ err error }
+
+func (u unanswered) Error() string { return "no response: " + u.err.Error() }
+func (u unanswered) Unwrap() error { return u.err }
+
+// An exchange is one try of a request, and the body of its response.
+type exchange struct {
+	request *request
+	channel channel
+	content io.ReadCloser // nil for none
+	unwatch func() bool
+	written atomic.Bool // all of the request has been given to the channel, or is being
+	bodyErr atomic.Pointer[bodyError]
+	ended   atomic.Bool
+
+	response io.Reader
+	outcome  outcome // if the response is read to its end
+	readErr  error
+}
+
+// exchange sends r over ch, which it takes over, and returns when the response's head has come.
+func (r *request) exchange(ch channel) (*http.Response, error) {
+	x := &exchange{request: r, channel: ch}
+	if r.body != nil {
+		var err error
+		if x.content, err = r.body.open(); err != nil {
+			ch.endRequest()
+			ch.release(broken)
+			return nil, err
+		}
+	}
+	x.watch()
+	r.left.Store(true)
+	// A server may answer a request that it will not read, so a long one is written on the side.
+	if r.small() {
+		x.write()
+	} else {
+		go x.write()
+	}
+	r.noteSent()
+	return x.receive()
+}
+
+func (x *exchange) watch() {
+	x.unwatch = context.AfterFunc(x.request.ctx, func() { x.end(broken) })
+}
+
+// write sends the request. If the channel fails, a read soon fails too, unless a response is waiting.
+func (x *exchange) write() {
+	err := x.request.write(x.channel, x.content, func() { x.written.Store(true) })
+	if failure, ok := errors.AsType[bodyError](err); ok {
+		x.bodyErr.Store(&failure)
+		x.end(broken)
+	}
+	x.channel.endRequest()
+}
+
+func (x *exchange) receive() (*http.Response, error) {
+	in, err := x.channel.awaitResponse(x.request.ctx)
+	if err != nil {
+		return nil, x.fail(unanswered{err})
+	}
+	resp, err := in.next(x.request)
+	if err != nil {
+		return nil, x.fail(err)
+	}
+	x.outcome = whole
+	if resp.Close || x.request.Close {
+		x.outcome = closing
+	}
+	if resp.Body == http.NoBody {
+		x.finish()
+		return resp, nil
+	}
+	x.response = resp.Body
+	resp.Body = x
+	return resp, nil
+}
+
+// fail ends the exchange, and returns the first cause of err.
+func (x *exchange) fail(err error) error {
+	x.unwatch()
+	x.end(broken)
+	if cause := context.Cause(x.request.ctx); cause != nil {
+		return cause
+	}
+	if failure := x.bodyErr.Load(); failure != nil {
+		return failure.error
+	}
+	return err
+}
+
+func (x *exchange) finish() {
+	x.unwatch()
+	if x.written.Load() {
+		x.end(x.outcome)
+	} else {
+		x.end(broken)
+	}
+}
+
+func (x *exchange) end(outcome outcome) {
+	if x.ended.Swap(true) {
+		return
+	}
+	x.channel.release(outcome)
+	if x.content != nil {
+		_ = x.content.Close()
+	}
+}
+
+func (x *exchange) Read(p []byte) (int, error) {
+	if x.readErr == nil && x.ended.Load() {
+		x.readErr = x.fail(errBodyClosed)
+	}
+	if x.readErr != nil {
+		return 0, x.readErr
+	}
+	n, err := x.response.Read(p)
+	if err == io.EOF { //nolint:errorlint // only a bare io.EOF means that the body is whole
+		x.finish()
+	} else if err != nil {
+		err = x.fail(err)
+	}
+	x.readErr = err
+	return n, err
+}
+
+// Close gives up the rest of the body, and over TCP the connection. It may be called during a Read.
+func (x *exchange) Close() error {
+	x.unwatch()
+	x.end(broken)
+	return nil
+}

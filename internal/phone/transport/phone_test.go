@@ -1,0 +1,185 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"larchmere.example/blindlot/internal/testkit/fronttest"
+	"larchmere.example/blindlot/internal/wire/outer"
+)
+
+// A phone is a Transport on a network that the test controls. Round trips are shown by what arrives while the
+// network lets nothing else through, and never by timing.
+type phone struct {
+	*Transport
+	t *testing.T
+
+	tcpHangs   atomic.Bool // no TCP dial ends
+	udpBlocked atomic.Bool // every datagram is lost
+	deaf       atomic.Bool // every datagram from the relay is lost
+	oneFlight  atomic.Bool // every datagram that the phone sends after its first flight is lost
+	tcpDials   atomic.Int64
+	udpDials   atomic.Int64
+	slept      atomic.Int64 // added to the clock
+
+	mu   sync.Mutex
+	sent [][]byte // datagrams
+}
+
+func newPhone(t *testing.T, party *fronttest.Party) *phone {
+	p := &phone{t: t}
+	p.Transport = New(Config{Roots: party.Roots, Dial: p.dial, Now: func() time.Time { return time.Now().Add(time.Duration(p.slept.Load())) }})
+	t.Cleanup(p.Close)
+	return p
+}
+
+func (p *phone) dial(ctx context.Context, network, addr string) (net.Conn, error) {
+	if network == "tcp" {
+		p.tcpDials.Add(1)
+		if p.tcpHangs.Load() {
+			<-ctx.Done()
+		}
+		return dialer.DialContext(ctx, network, addr)
+	}
+	p.udpDials.Add(1)
+	socket, err := dialer.DialContext(ctx, network, addr)
+	return &lossy{Conn: socket, phone: p}, err
+}
+
+type lossy struct {
+	net.Conn
+	phone *phone
+	bytes atomic.Int64
+	heard atomic.Bool
+}
+
+func (l *lossy) Read(b []byte) (int, error) {
+	for {
+		n, err := l.Conn.Read(b)
+		// A real link's delay lets the whole first flight leave before anything comes back.
+		for err == nil && l.phone.oneFlight.Load() && l.bytes.Load() < l.phone.flight() {
+			time.Sleep(time.Millisecond)
+		}
+		if err != nil || !l.phone.deaf.Load() {
+			l.heard.Store(true)
+			return n, err
+		}
+	}
+}
+
+func (p *phone) flight() int64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.sent) > 1 && !bytes.Equal(p.sent[0], p.sent[1]) {
+		return flightWithTicket
+	}
+	return flightWithout
+}
+
+func (l *lossy) Write(b []byte) (int, error) {
+	p := l.phone
+	if p.udpBlocked.Load() || p.oneFlight.Load() && l.heard.Load() {
+		return len(b), nil
+	}
+	p.mu.Lock()
+	p.sent = append(p.sent, bytes.Clone(b))
+	p.mu.Unlock()
+	defer l.bytes.Add(int64(len(b)))
+	return l.Conn.Write(b)
+}
+
+func (p *phone) tickets() int {
+	p.Transport.mu.Lock()
+	defer p.Transport.mu.Unlock()
+	return len(p.Transport.tickets)
+}
+
+// hangUp waits until the phone has that many tickets, and closes its connections.
+func (p *phone) hangUp(tickets int) {
+	eventually(p.t, func() bool { return p.tickets() == tickets })
+	kept := p.Release()
+	for _, c := range kept.Conns {
+		c.Close()
+	}
+	p.Adopt(Kept{Tickets: kept.Tickets})
+}
+
+// getTicket leaves the phone with one more ticket, from TCP, and no connection.
+func (p *phone) getTicket(r *fronttest.Relay) {
+	p.t.Helper()
+	had := p.tickets()
+	if err := p.Connect(p.t.Context(), r.URL("")); err != nil {
+		p.t.Fatal(err)
+	}
+	p.hangUp(had + 1)
+}
+
+func eventually(t *testing.T, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("it never came about")
+		}
+	}
+}
+
+func get(ctx context.Context, u *url.URL, o Options) *http.Request {
+	req, _ := http.NewRequestWithContext(ctx, http.MethodGet, u.String(), nil)
+	return With(req, o)
+}
+
+func post(ctx context.Context, u *url.URL, body io.Reader, o Options) *http.Request {
+	req, _ := http.NewRequestWithContext(ctx, http.MethodPost, u.String(), body)
+	req.Header.Set("Content-Type", outer.Chunked.RequestType())
+	return With(req, o)
+}
+
+type result struct {
+	*http.Response
+	body []byte
+	err  error
+}
+
+func (p *phone) try(req *http.Request) (r result) {
+	if r.Response, r.err = p.RoundTrip(req); r.err == nil {
+		defer r.Body.Close()
+		r.body, r.err = io.ReadAll(r.Body)
+	}
+	return r
+}
+
+func (p *phone) start(req *http.Request) <-chan result {
+	done := make(chan result, 1)
+	go func() { done <- p.try(req) }()
+	return done
+}
+
+func (r result) want(t *testing.T, body []byte) {
+	t.Helper()
+	if r.err != nil {
+		t.Fatal(r.err)
+	}
+	if r.StatusCode != http.StatusOK || !bytes.Equal(r.body, body) {
+		t.Fatalf("got status %d and %d bytes, %.120q; want %d bytes", r.StatusCode, len(r.body), r.body, len(body))
+	}
+}
+
+func random(n int) []byte {
+	b := make([]byte, n)
+	rand.Read(b)
+	return b
+}
+
+// streamed hides a body's length and its GetBody.
+func streamed(b []byte) io.Reader { return struct{ io.Reader }{bytes.NewReader(b)} }
+
+var urgent = Options{Urgent: true}

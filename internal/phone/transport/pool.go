@@ -1,0 +1,303 @@
+package transport
+
+import (
+	"net"
+	"net/url"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// maxIdle is how many idle connections are kept, to all servers.
+	maxIdle = 32
+	// An idle QUIC connection is kept for less time, since it holds more of a relay's memory and a ticket can replace it.
+	tcpIdleTime  = 30 * time.Second
+	quicIdleTime = 10 * time.Second
+
+	// tcpFlight is the largest body that leaves in TCP's first window of ten packets, to which an idle connection
+	// returns. QUIC's first window has 32.
+	tcpFlight = 13 << 10
+)
+
+// A Conn is a connection to one server, over either TCP or QUIC.
+type Conn struct {
+	addr  string
+	tcp   *tcpConn
+	quic  *quicConn
+	owner atomic.Pointer[Transport] // gets its tickets; nil once the network has changed
+
+	mu        sync.Mutex
+	socket    net.Conn // nil until it is dialled
+	users     int      // requests, and whoever is opening it
+	idleSince time.Time
+	expiry    *time.Timer
+	retired   bool // it takes no more requests, and closes when it has no users
+	closed    bool
+}
+
+// Addr returns the server's host and port.
+func (c *Conn) Addr() string { return c.addr }
+
+// Socket returns what [Config.Dial] returned.
+func (c *Conn) Socket() net.Conn {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.socket
+}
+
+// setSocket gives c its socket. If c has been closed meanwhile, it closes that too and fails.
+func (c *Conn) setSocket(socket net.Conn) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed {
+		_ = socket.Close()
+		return net.ErrClosed
+	}
+	c.socket = socket
+	return nil
+}
+
+// Close closes the connection at once.
+func (c *Conn) Close() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.close()
+}
+
+// close needs c.mu. HTTP frames its own messages, so TLS need send no notice.
+func (c *Conn) close() {
+	if c.closed {
+		return
+	}
+	c.closed = true
+	c.retired = true
+	if c.expiry != nil {
+		c.expiry.Stop()
+	}
+	if c.quic != nil {
+		c.quic.stop(net.ErrClosed)
+	} else if c.socket != nil {
+		_ = c.socket.Close()
+	}
+}
+
+func (c *Conn) retire() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.retired = true
+	if c.users == 0 {
+		c.close()
+	}
+}
+
+func (c *Conn) idleTime() time.Duration {
+	if c.quic != nil {
+		return quicIdleTime
+	}
+	return tcpIdleTime
+}
+
+// join counts one more user, and leave one less.
+func (c *Conn) join() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.users++
+}
+
+func (c *Conn) leave() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.users--
+	owner := c.owner.Load()
+	switch {
+	case c.users > 0:
+	case c.retired || owner == nil:
+		c.close()
+	case c.expiry == nil:
+		c.idleSince = owner.now()
+		c.expiry = time.AfterFunc(c.idleTime(), c.closeIfIdle)
+	default:
+		c.idleSince = owner.now()
+		c.expiry.Reset(c.idleTime())
+	}
+}
+
+func (c *Conn) closeIfIdle() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.users == 0 {
+		c.close()
+	}
+}
+
+func (c *Conn) idle() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.users == 0 && !c.retired
+}
+
+// usable reports whether c takes more requests. It closes one that has been idle too long by the wall clock.
+func (c *Conn) usable(now time.Time) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.users == 0 && now.Sub(c.idleSince).Abs() > c.idleTime() {
+		c.close()
+	}
+	return !c.retired
+}
+
+// add returns a connection that has yet to be opened, with the caller as its user. It needs t.mu.
+func (t *Transport) add(addr string, tcp *tcpConn, quic *quicConn) *Conn {
+	c := &Conn{addr: addr, tcp: tcp, quic: quic, users: 1, retired: t.closed}
+	c.owner.Store(t)
+	t.conns = append(t.conns, c)
+	return c
+}
+
+// prune forgets the connections that take no more requests, and closes the oldest idle ones beyond maxIdle. It needs t.mu.
+func (t *Transport) prune() {
+	now := t.now()
+	idle := 0
+	for _, c := range slices.Backward(t.conns) {
+		if !c.idle() {
+			continue
+		}
+		idle++
+		if idle > maxIdle {
+			c.retire()
+		}
+	}
+	t.conns = slices.DeleteFunc(t.conns, func(c *Conn) bool {
+		if c.usable(now) {
+			return false
+		}
+		c.owner.Store(nil) // NetworkChanged could no longer stop its ticket
+		return true
+	})
+}
+
+// newest returns the last connection to addr that fits, or nil. It needs t.mu.
+func (t *Transport) newest(addr string, fits func(*Conn) bool) *Conn {
+	for _, c := range slices.Backward(t.conns) {
+		if c.addr == addr && fits(c) {
+			return c
+		}
+	}
+	return nil
+}
+
+func (t *Transport) idleTCP(addr string) bool {
+	t.prune()
+	return t.newest(addr, func(c *Conn) bool { return c.tcp != nil && c.idle() }) != nil
+}
+
+func isQUIC(c *Conn) bool { return c.quic != nil }
+
+// A route is the connection that a request will use. The request counts as one of its users.
+type route struct {
+	conn *Conn
+	kept bool  // it was not made for this request
+	turn *turn // over TCP, the request's place on it
+}
+
+// choose picks the connection that answers r soonest, and among those the one that costs the relay least.
+func (t *Transport) choose(to target, r *request, fresh bool) route {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, c := range t.conns {
+		if fresh && c.addr == to.addr {
+			c.retire()
+		}
+	}
+	t.prune()
+	tcp := t.newest(to.addr, (*Conn).takesTurn)
+	quic := t.newest(to.addr, isQUIC)
+	urgent := r.options.Urgent && to.proxy == nil && !t.config.TCPOnly
+	quicIsSooner := tcp == nil || r.size() > tcpFlight && (quic != nil || t.ticketFor(to.host) >= 0)
+	switch {
+	case urgent && quicIsSooner && quic != nil:
+		quic.join()
+		return route{conn: quic, kept: true}
+	case urgent && quicIsSooner:
+		return route{conn: t.startQUIC(to, r.options.AcceptPush)}
+	case tcp != nil:
+		tcp.join()
+		return route{conn: tcp, kept: true, turn: tcp.nextTurn(r.options.Brief)}
+	}
+	tcp = t.add(to.addr, new(tcpConn), nil)
+	return route{conn: tcp, turn: tcp.nextTurn(r.options.Brief)}
+}
+
+// Connected reports whether a connection to u's server could take an urgent request now.
+func (t *Transport) Connected(u *url.URL) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.prune()
+	return t.newest(addrOf(u), func(c *Conn) bool { return c.takesTurn() || isQUIC(c) && c.quic.isConfirmed() }) != nil
+}
+
+// NetworkChanged forgets all that belongs to the network that the device was on: its tickets and its idle
+// connections. A connection that is in use is closed when its requests end.
+func (t *Transport) NetworkChanged() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, c := range t.conns {
+		c.owner.Store(nil)
+		c.retire()
+	}
+	t.conns = nil
+	t.tickets = nil
+}
+
+// Close is NetworkChanged, and keeps no connection that is opened later.
+func (t *Transport) Close() {
+	t.mu.Lock()
+	t.closed = true
+	t.mu.Unlock()
+	t.NetworkChanged()
+}
+
+// Kept is what a Transport keeps between requests. A simulator can pass it from one device to another.
+type Kept struct {
+	// Conns are idle. One that stays idle closes itself, wherever it is.
+	Conns []*Conn
+	// Tickets are unused, newest last. Each serves once, within 30 minutes of its issue.
+	Tickets []*Ticket
+}
+
+// Release takes the idle connections and the tickets away from t.
+func (t *Transport) Release() Kept {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.prune()
+	kept := Kept{Tickets: t.tickets}
+	t.tickets = nil
+	t.conns = slices.DeleteFunc(t.conns, func(c *Conn) bool {
+		if !c.idle() {
+			return false
+		}
+		kept.Conns = append(kept.Conns, c)
+		return true
+	})
+	return kept
+}
+
+// Adopt gives t connections and tickets that were released by a Transport with the same Roots.
+func (t *Transport) Adopt(kept Kept) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, c := range kept.Conns {
+		c.owner.Store(t)
+	}
+	t.conns = append(t.conns, kept.Conns...)
+	t.tickets = append(t.tickets, kept.Tickets...)
+}
+
+// Open reports whether the connection still takes requests.
+func (c *Conn) Open() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !c.retired
+}

@@ -1,0 +1,203 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/quic-go/quic-go"
+)
+
+// quicSilence closes a connection on which nothing has come for so long. A caller gives up on a silent relay far sooner.
+const quicSilence = 30 * time.Second
+
+// A quicConn is the part of a Conn that speaks QUIC. Each request has a stream of its own.
+type quicConn struct {
+	sessions sessions
+	pushed   bool // the relay was invited to push its view
+	// life ends when the connection does, with the cause.
+	life context.Context
+	stop context.CancelCauseFunc
+
+	// ready is closed once conn is set and takes requests, which with a ticket is at once.
+	ready chan struct{}
+	conn  *quic.Conn
+	// heard is closed at the first datagram from the server.
+	heard chan struct{}
+	// confirmed is closed once the handshake is over.
+	confirmed chan struct{}
+}
+
+func (q *quicConn) isConfirmed() bool { return isDone(q.confirmed) }
+
+// startQUIC returns a connection that is being opened, with a ticket if there is one. It needs t.mu.
+func (t *Transport) startQUIC(to target, acceptPush bool) *Conn {
+	ticket := t.takeTicket(to.host)
+	q := &quicConn{
+		pushed: acceptPush && ticket == nil,
+		ready:  make(chan struct{}), heard: make(chan struct{}), confirmed: make(chan struct{}),
+	}
+	q.life, q.stop = context.WithCancelCause(context.Background())
+	c := t.add(to.addr, nil, q)
+	go func() {
+		q.stop(t.runQUIC(c, to, ticket))
+		c.Close()
+	}()
+	return c
+}
+
+// runQUIC opens c, and returns when it has ended.
+func (t *Transport) runQUIC(c *Conn, to target, ticket *Ticket) error {
+	q := c.quic
+	socket, err := t.config.Dial(q.life, "udp", to.addr)
+	if err == nil {
+		err = c.setSocket(socket)
+	}
+	if err != nil {
+		return err
+	}
+	defer socket.Close()
+	tlsConfig := q.sessions.tlsConfig(t, c, to.host, ticket)
+	tlsConfig.CurvePreferences = []tls.CurveID{tls.CurveP256} // the cheapest, and every Blindlot relay has it
+	config := &quic.Config{
+		Versions:                []quic.Version{quic.Version1},
+		HandshakeIdleTimeout:    connectTime / 2,
+		MaxIdleTimeout:          quicSilence,
+		MaxIncomingStreams:      -1,
+		MaxIncomingUniStreams:   -1,
+		DisablePathMTUDiscovery: true,
+	}
+	if q.pushed {
+		config.MaxIncomingUniStreams = 1
+	}
+	q.conn, err = quic.DialEarly(q.life, newDatagrams(socket, ticket != nil, q.heard), serverAddr{}, tlsConfig, config)
+	if err != nil {
+		return err
+	}
+	defer q.conn.CloseWithError(0, "") //nolint:errcheck // it never fails
+	close(q.ready)
+	for handshake := q.conn.HandshakeComplete(); ; handshake = nil {
+		select {
+		case <-handshake:
+			// If the relay refused the early data, this lets streams be opened again.
+			if _, err := q.conn.NextConnection(q.life); err != nil {
+				return err
+			}
+			close(q.confirmed)
+		case <-q.conn.Context().Done():
+			return context.Cause(q.conn.Context())
+		case <-q.life.Done():
+			return nil
+		}
+	}
+}
+
+// await returns once event has come, or with the cause if the connection or ctx ends first.
+func (q *quicConn) await(ctx context.Context, event <-chan struct{}) error {
+	select {
+	case <-event:
+		return nil
+	case <-q.life.Done():
+		return unanswered{context.Cause(q.life)}
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// request sends r over c, and again after the handshake if the relay refused it as early data.
+func (c *Conn) request(r *request) (*http.Response, error) {
+	q := c.quic
+	if err := q.await(r.ctx, q.ready); err != nil {
+		return nil, err
+	}
+	resp, err := c.requestOnce(r)
+	if !errors.Is(err, quic.Err0RTTRejected) {
+		return resp, err
+	}
+	if err := q.await(r.ctx, q.confirmed); err != nil {
+		return nil, err
+	}
+	return c.requestOnce(r)
+}
+
+func (c *Conn) requestOnce(r *request) (*http.Response, error) {
+	s, err := c.quic.conn.OpenStream()
+	if err != nil {
+		c.retire() // it has failed, or carries as many requests as it can
+		return nil, unanswered{err}
+	}
+	c.join()
+	return r.exchange(&stream{conn: c, in: s, out: s})
+}
+
+// awaitPush returns the view that the relay pushes, as the response to r.
+func (c *Conn) awaitPush(r *request) (*http.Response, error) {
+	q := c.quic
+	if err := q.await(r.ctx, q.ready); err != nil {
+		return nil, err
+	}
+	r.noteSent()
+	s, err := q.conn.AcceptUniStream(r.ctx)
+	if err != nil {
+		return nil, unanswered{err}
+	}
+	c.join()
+	x := &exchange{request: r, channel: &stream{conn: c, in: s}}
+	x.written.Store(true)
+	x.watch()
+	resp, err := x.receive()
+	if err == nil {
+		resp.Header.Set(pushedField, "?1")
+	}
+	return resp, err
+}
+
+// A stream is the channel of one request over QUIC.
+type stream struct {
+	conn *Conn
+	in   interface {
+		io.Reader
+		CancelRead(quic.StreamErrorCode)
+	}
+	out *quic.Stream // nil for a pushed response
+	// void says that the relay refused the early data. The stream's number is used again, so it must not be reset.
+	void atomic.Bool
+}
+
+func (s *stream) Write(p []byte) (int, error) { return s.out.Write(p) }
+
+func (s *stream) endRequest() { _ = s.out.Close() } // it fails only if the stream has been reset
+
+func (s *stream) awaitResponse(context.Context) (*responses, error) {
+	in := newResponses(s.in)
+	err := in.await()
+	s.void.Store(errors.Is(err, quic.Err0RTTRejected))
+	return in, err
+}
+
+func (s *stream) release(outcome outcome) {
+	switch {
+	case s.void.Load():
+	case outcome != broken:
+		go s.drain()
+	case s.out != nil:
+		s.out.CancelWrite(0)
+		fallthrough
+	default:
+		s.in.CancelRead(0)
+	}
+	if outcome == closing {
+		s.conn.retire()
+	}
+	s.conn.leave()
+}
+
+// drain reads the stream's end, which follows its response. Cancelling it instead would cost a packet each way.
+func (s *stream) drain() {
+	_, _ = s.in.Read(make([]byte, 1)) // the connection's end also ends this
+	s.in.CancelRead(0)
+}

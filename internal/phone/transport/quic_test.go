@@ -1,0 +1,388 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"testing"
+	"time"
+
+	"larchmere.example/blindlot/internal/testkit/fronttest"
+	"larchmere.example/blindlot/internal/wire/handshake"
+	"larchmere.example/blindlot/internal/wire/joint"
+	"larchmere.example/blindlot/internal/wire/outer"
+	"larchmere.example/blindlot/internal/wire/refusal"
+)
+
+// sendsEarly shows that a question of that size reaches a relay from which the phone has heard nothing.
+func (p *phone) sendsEarly(r *fronttest.Relay, size int) {
+	p.t.Helper()
+	p.tcpHangs.Store(true)
+	p.deaf.Store(true)
+	question := random(size)
+	done := p.start(post(p.t.Context(), r.URL(outer.Path), bytes.NewReader(question), urgent))
+	select {
+	case e := <-r.Exchanges:
+		p.deaf.Store(false)
+		e.Send(nil, e.Body, true)
+	case got := <-done:
+		p.t.Fatalf("the question did not leave in the first flight: %v", got.err)
+	}
+	(<-done).want(p.t, question)
+	p.tcpHangs.Store(false)
+}
+
+func TestATicketFromTCPCarriesEarlyData(t *testing.T) {
+	t.Parallel()
+	party := fronttest.NewParty(t)
+	first, second := party.Start(t), party.Start(t)
+	p := newPhone(t, party)
+	p.getTicket(first)
+	p.sendsEarly(second, 38_000)
+	p.hangUp(1)
+	p.sendsEarly(first, 3000) // with the ticket that QUIC left
+}
+
+func TestAViewAndABundleFitTheReplyToOneFlight(t *testing.T) {
+	t.Parallel()
+	party := fronttest.NewParty(t)
+	r, p := party.Start(t), newPhone(t, party)
+	p.getTicket(r)
+	p.tcpHangs.Store(true)
+	p.oneFlight.Store(true)
+	req := post(t.Context(), r.URL(outer.Path), bytes.NewReader(random(200)), urgent)
+	req.Header.Set(joint.Field, joint.Ask{Size: 9, Root: 1}.String())
+	done := p.start(req)
+	bundle := random(3000)
+	(<-r.Exchanges).Send(nil, bundle, true)
+	(<-done).want(t, append(joint.AppendView(nil, fronttest.View(9)), bundle...))
+}
+
+func TestAPushedViewFitsTheReplyToOneFlight(t *testing.T) {
+	t.Parallel()
+	party := fronttest.NewParty(t)
+	r, p := party.Start(t), newPhone(t, party)
+	p.tcpHangs.Store(true)
+	p.oneFlight.Store(true)
+	got := p.try(get(t.Context(), r.URL("/v1/view?size=9"), Options{Urgent: true, AcceptPush: true}))
+	got.want(t, fronttest.View(0))
+	if !Pushed(got.Response) {
+		t.Error("the view does not say that it was pushed")
+	}
+}
+
+func TestAViewIsPushedOnlyToAPhoneThatGainsByIt(t *testing.T) {
+	t.Parallel()
+	party := fronttest.NewParty(t)
+	r, p := party.Start(t), newPhone(t, party)
+	p.tcpHangs.Store(true)
+	for _, o := range []Options{urgent, {Urgent: true, AcceptPush: true}} { // the first leaves the second a ticket
+		got := p.try(get(t.Context(), r.URL("/v1/view?size=9"), o))
+		got.want(t, fronttest.View(9))
+		if Pushed(got.Response) {
+			t.Error("the view says that it was pushed")
+		}
+		p.hangUp(1)
+	}
+}
+
+func TestARefusedTicketCostsOnlyTime(t *testing.T) {
+	t.Parallel()
+	party := fronttest.NewParty(t)
+	restarted := *party
+	restarted.Keys = fronttest.NewParty(t).Keys
+	before, after := party.Start(t), restarted.Start(t)
+	after.Echo(t)
+	p := newPhone(t, party)
+	for _, size := range []int{100, 30_000, 400_000} {
+		question := random(size)
+		for _, body := range []io.Reader{bytes.NewReader(question), streamed(question)} {
+			p.NetworkChanged()
+			p.tcpHangs.Store(false)
+			p.getTicket(before)
+			p.tcpHangs.Store(true)
+			p.try(post(t.Context(), after.URL(outer.Path), body, urgent)).want(t, question)
+		}
+	}
+}
+
+func TestTCPTakesOverWhereUDPFails(t *testing.T) {
+	t.Parallel()
+	party := fronttest.NewParty(t)
+	for name, fail := range map[string]func(*phone, *fronttest.Relay){
+		"blocked":        func(p *phone, _ *fronttest.Relay) { p.udpBlocked.Store(true) },
+		"one way":        func(p *phone, _ *fronttest.Relay) { p.deaf.Store(true) },
+		"port is closed": func(_ *phone, r *fronttest.Relay) { r.TCPOnly = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := newPhone(t, party)
+			r := party.Start(t, func(r *fronttest.Relay) { fail(p, r) })
+			r.Echo(t)
+			p.try(get(t.Context(), r.URL("/v1/view?size=9"), Options{Urgent: true, AcceptPush: true})).want(t, fronttest.View(9))
+			for _, size := range []int{100, 400_000} {
+				question := random(size)
+				for _, body := range []io.Reader{bytes.NewReader(question), streamed(question)} {
+					p.hangUp(1)
+					p.try(post(t.Context(), r.URL(outer.Path), body, urgent)).want(t, question)
+				}
+			}
+		})
+	}
+}
+
+func TestADeadRelayFailsAtOnceAndNothingHasLeft(t *testing.T) {
+	t.Parallel()
+	party := fronttest.NewParty(t)
+	r, p := party.Start(t), newPhone(t, party)
+	r.Stop()
+	p.udpBlocked.Store(true) // so only TCP can tell
+	for _, o := range []Options{{}, urgent} {
+		got := p.try(post(t.Context(), r.URL(outer.Path), bytes.NewReader(random(10)), o))
+		if !Unsent(got.err) {
+			t.Errorf("with %+v: %v", o, got.err)
+		}
+	}
+}
+
+func TestEarlyDataMayHaveLeft(t *testing.T) {
+	t.Parallel()
+	party := fronttest.NewParty(t)
+	r, p := party.Start(t), newPhone(t, party)
+	p.getTicket(r)
+	r.Stop()
+	p.udpBlocked.Store(true)
+	ctx, cancel := context.WithCancel(t.Context())
+	p.tcpHangs.Store(true)
+	got := p.try(post(ctx, r.URL(outer.Path), bytes.NewReader(random(10)), Options{Urgent: true, Sent: cancel}))
+	if got.err == nil || Unsent(got.err) {
+		t.Errorf("got %v", got.err)
+	}
+}
+
+func TestATicketEndsWithItsUseTheNetworkOrItsTime(t *testing.T) {
+	t.Parallel()
+	party := fronttest.NewParty(t)
+	r, p := party.Start(t), newPhone(t, party)
+	has := func(host string) bool {
+		p.Transport.mu.Lock()
+		defer p.Transport.mu.Unlock()
+		return p.ticketFor(host) >= 0
+	}
+	p.getTicket(r)
+	if !has("127.0.0.1") || has("relay.example") {
+		t.Error("a ticket is for the hosts that its issuer's certificate names")
+	}
+	p.slept.Add(int64(handshake.TicketLife))
+	if has("127.0.0.1") {
+		t.Error("a ticket outlived its time")
+	}
+
+	p.getTicket(r)
+	p.NetworkChanged()
+	if has("127.0.0.1") {
+		t.Error("a ticket outlived its network")
+	}
+
+	// This connection uses the ticket, and its next comes after the network has changed.
+	p.getTicket(r)
+	p.tcpHangs.Store(true)
+	p.deaf.Store(true)
+	done := p.start(post(t.Context(), r.URL(outer.Path), bytes.NewReader(random(10)), urgent))
+	e := <-r.Exchanges
+	if has("127.0.0.1") {
+		t.Error("a ticket outlived its use")
+	}
+	p.NetworkChanged()
+	p.deaf.Store(false)
+	answer := random(100_000)
+	e.Send(nil, answer, true)
+	(<-done).want(t, answer)
+	if has("127.0.0.1") || p.Connected(r.URL("")) {
+		t.Error("the old network left a ticket or a connection")
+	}
+}
+
+func TestAReplayedFirstFlightIsNotForwarded(t *testing.T) {
+	t.Parallel()
+	party := fronttest.NewParty(t)
+	r, p := party.Start(t), newPhone(t, party)
+	p.getTicket(r)
+	// The peer has the same keys, and its own record of used tickets.
+	other := *party
+	other.Keys = party.Keys.Clone()
+	peer := other.Start(t)
+	p.sendsEarly(r, 100)
+	p.hangUp(1)
+	r.Stop()
+	again := party.Start(t, func(n *fronttest.Relay) { n.Addr, n.Host = r.Addr, r.Addr })
+
+	p.mu.Lock()
+	flight := p.sent[:4]
+	p.mu.Unlock()
+	for _, to := range []*fronttest.Relay{again, peer} {
+		socket, err := to.Socket("udp")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer socket.Close()
+		for _, datagram := range flight {
+			socket.Write(datagram)
+		}
+		// The relay repeats its reply only after a wait, by when it has acted on all that it will.
+		for first := time.Now(); time.Since(first) < 100*time.Millisecond; {
+			socket.SetReadDeadline(time.Now().Add(2 * time.Second))
+			socket.Read(make([]byte, 1500))
+		}
+		if len(to.Exchanges) > 0 {
+			t.Error("a relay forwarded the copy")
+		}
+	}
+}
+
+func TestOverloadIsAStandardRefusal(t *testing.T) {
+	t.Parallel()
+	party := fronttest.NewParty(t)
+	r, p := party.Start(t), newPhone(t, party)
+	p.tcpHangs.Store(true)
+	r.Starved.Store(true)
+	view := Options{Urgent: true, AcceptPush: true}
+	for _, want := range []time.Duration{time.Second, 7 * time.Second} {
+		got := p.try(get(t.Context(), r.URL("/v1/view"), view))
+		if got.err != nil {
+			t.Fatal(got.err)
+		}
+		if wait, refused := refusal.Wait(got.Response); !refused || wait != want {
+			t.Errorf("status %d, and a wait of %v; want %v", got.StatusCode, wait, want)
+		}
+		r.Starved.Store(false)
+		r.Busy.Store(true)
+	}
+}
+
+func TestARelayDropsAPhoneThatAcknowledgesNothing(t *testing.T) {
+	t.Parallel()
+	party := fronttest.NewParty(t)
+	r, p := party.Start(t), newPhone(t, party)
+	p.tcpHangs.Store(true)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	p.start(post(ctx, r.URL(outer.Path), bytes.NewReader(random(10)), urgent))
+	e := <-r.Exchanges
+	p.udpBlocked.Store(true)
+	for chunks := 0; ; chunks++ {
+		e.Send(nil, random(100), false)
+		select {
+		case <-e.Gone:
+			return
+		case <-time.After(150 * time.Millisecond):
+		}
+		if chunks == 100 { // half the time after which QUIC itself would give up
+			t.Fatal("the relay is still sending")
+		}
+	}
+}
+
+func TestACancelEndsOnlyItsOwnStream(t *testing.T) {
+	t.Parallel()
+	party := fronttest.NewParty(t)
+	r, p := party.Start(t), newPhone(t, party)
+	p.tcpHangs.Store(true)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancelled := p.start(post(ctx, r.URL(outer.Path), bytes.NewReader(random(10)), urgent))
+	first := <-r.Exchanges
+	kept := p.start(post(t.Context(), r.URL(outer.Path), bytes.NewReader(random(10)), urgent))
+	second := <-r.Exchanges
+	cancel()
+	<-first.Gone
+	second.Send(nil, second.Body, true)
+	(<-kept).want(t, second.Body)
+	if got := <-cancelled; got.err == nil || p.udpDials.Load() != 1 {
+		t.Errorf("%v, after %d dials", got.err, p.udpDials.Load())
+	}
+}
+
+func TestAStoppingRelayFinishesItsAnswers(t *testing.T) {
+	t.Parallel()
+	party := fronttest.NewParty(t)
+	r, p := party.Start(t), newPhone(t, party)
+	p.tcpHangs.Store(true)
+	done := p.start(post(t.Context(), r.URL(outer.Path), bytes.NewReader(random(10)), urgent))
+	e := <-r.Exchanges
+	go r.Stop()
+	eventually(t, func() bool {
+		socket, err := r.Socket("tcp")
+		if err == nil {
+			socket.Close()
+		}
+		return err != nil
+	})
+	answer := random(1 << 20)
+	e.Send(nil, answer, true)
+	(<-done).want(t, answer)
+}
+
+func TestQUICIsUsedOnlyWhereItSavesATrip(t *testing.T) {
+	t.Parallel()
+	party := fronttest.NewParty(t)
+	r := party.Start(t)
+	r.Echo(t)
+	for name, c := range map[string]struct {
+		connected bool
+		size      int
+		options   Options
+		quic      bool
+	}{
+		"time to spare":              {size: 100},
+		"urgent":                     {size: 100, options: urgent, quic: true},
+		"urgent and connected":       {connected: true, size: 100, options: urgent},
+		"beyond TCP's first window":  {connected: true, size: 30_000, options: urgent, quic: true},
+		"the connection is in doubt": {connected: true, size: 100, options: Options{Urgent: true, Fresh: true}, quic: true},
+	} {
+		p := newPhone(t, party)
+		if c.connected {
+			p.Connect(t.Context(), r.URL(""))
+			eventually(t, func() bool { return p.tickets() == 1 })
+		}
+		question := random(c.size)
+		p.try(post(t.Context(), r.URL(outer.Path), bytes.NewReader(question), c.options)).want(t, question)
+		if used := p.udpDials.Load() > 0; used != c.quic {
+			t.Errorf("%s: QUIC was used: %v", name, used)
+		}
+	}
+}
+
+func TestAGuardedRequestStopsAtAWithdrawal(t *testing.T) {
+	t.Parallel()
+	party := fronttest.NewParty(t)
+	r := party.Start(t)
+	r.Withdrawal.Store(8)
+	h2 := &http.Transport{TLSClientConfig: tlsConfig(party.Roots), ForceAttemptHTTP2: true}
+	h2.TLSClientConfig.NextProtos = []string{"h2"}
+	for name, via := range map[string]http.RoundTripper{"ours": newPhone(t, party), "net/http": NewStandard(party.Roots), "HTTP/2": h2} {
+		for size, want := range map[uint64]int{8: http.StatusPreconditionFailed, 9: http.StatusOK} {
+			ask := joint.Ask{Size: size, Root: 1, Guard: true}
+			req := post(t.Context(), r.URL(ask.Path()), bytes.NewReader([]byte("turn")), urgent)
+			req.Header.Set(joint.Field, ask.String())
+			if want == http.StatusOK {
+				go func() { (<-r.Exchanges).Send(nil, []byte("answer"), true) }()
+			}
+			resp, err := via.RoundTrip(req)
+			if err != nil {
+				t.Fatal(err)
+			}
+			view, err := joint.TakeView(resp, outer.Chunked.ResponseType())
+			rest, _ := io.ReadAll(resp.Body)
+			resp.Body.Close()
+			forwarded := string(rest) == "answer" || len(r.Exchanges) > 0
+			if err != nil || resp.StatusCode != want || !bytes.Equal(view, fronttest.View(size)) || resp.Header.Get("Age") != "2" || forwarded != (want == http.StatusOK) {
+				t.Errorf("%s, size %d: status %d, %d bytes of view, then %q: %v", name, size, resp.StatusCode, len(view), rest, err)
+			}
+		}
+	}
+	got := newPhone(t, party).try(post(t.Context(), r.URL(joint.GuardedPath), bytes.NewReader([]byte("turn")), urgent))
+	if got.err != nil || got.StatusCode != http.StatusBadRequest {
+		t.Errorf("a guarded request that names no view: %+v", got)
+	}
+}

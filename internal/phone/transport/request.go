@@ -1,0 +1,135 @@
+package transport
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"sync"
+	"sync/atomic"
+)
+
+// recordSize is the most that one TLS record holds. Any socket takes that much without waiting.
+const recordSize = 16 << 10
+
+// A request is one call of RoundTrip, which may try more than one connection.
+type request struct {
+	*http.Request
+	ctx     context.Context
+	options Options
+	body    *body // nil for none
+	left    atomic.Bool
+	sent    sync.Once
+}
+
+func newRequest(req *http.Request) *request {
+	r := &request{Request: req, ctx: req.Context()}
+	r.options, _ = r.ctx.Value(optionsKey{}).(Options)
+	if req.Body != nil && req.Body != http.NoBody {
+		r.body = &body{source: req.Body, again: req.GetBody}
+	}
+	return r
+}
+
+func (r *request) size() int64 { return max(r.ContentLength, r.options.Size) }
+
+// repeatable reports whether the request may be sent again, and can be.
+func (r *request) repeatable() bool {
+	harmless := r.options.Urgent || r.options.Brief || cmp.Or(r.Method, http.MethodGet) == http.MethodGet
+	return harmless && r.ctx.Err() == nil && r.body.rewindable()
+}
+
+func (r *request) heartbeat() {
+	if r.options.Heartbeat != nil {
+		r.options.Heartbeat()
+	}
+}
+
+func (r *request) noteSent() {
+	if r.options.Sent != nil {
+		r.sent.Do(r.options.Sent)
+	}
+}
+
+// small reports whether the request can be written at once, without waiting for its body or for the server.
+func (r *request) small() bool {
+	return r.body == nil || r.GetBody != nil && 0 < r.ContentLength && r.ContentLength < recordSize
+}
+
+// ownFields are written by head, whatever the request's header says.
+var ownFields = map[string]bool{"Host": true, "User-Agent": true, "Content-Length": true, "Transfer-Encoding": true}
+
+// head encodes the request's line and fields. Request.Write would hold back the end of a body that pauses.
+func (r *request) head(out *bytes.Buffer) {
+	out.WriteString(cmp.Or(r.Method, http.MethodGet) + " " + r.URL.RequestURI() + " HTTP/1.1\r\nHost: " + r.URL.Host)
+	out.WriteString("\r\nUser-Agent: " + UserAgent + "\r\n")
+	_ = r.Header.WriteSubset(out, ownFields) // a Buffer takes everything
+	switch {
+	case r.body != nil && r.ContentLength <= 0:
+		out.WriteString("Transfer-Encoding: chunked\r\n")
+	case r.body != nil || r.Method == http.MethodPost:
+		out.WriteString("Content-Length: " + strconv.FormatInt(r.ContentLength, 10) + "\r\n")
+	}
+	out.WriteString("\r\n")
+}
+
+// A bodyError is a failure of the caller's own body, which no response will follow.
+type bodyError struct{ error }
+
+func (e bodyError) Unwrap() error { return e.error }
+
+type scratch struct {
+	out   bytes.Buffer
+	piece [recordSize - 512]byte // leaves room in a record for a head
+}
+
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
+
+// write sends the request, and each piece of its body as soon as that has been read. whole is called before the last write.
+func (r *request) write(w io.Writer, content io.Reader, whole func()) error {
+	s := scratches.Get().(*scratch)
+	defer scratches.Put(s)
+	s.out.Reset()
+	r.head(&s.out)
+	chunked := r.ContentLength <= 0
+	var total int64
+	for more := content != nil; more; {
+		// A head waits to share a packet with its body only if that is in memory.
+		if total > 0 || r.GetBody == nil {
+			if _, err := s.out.WriteTo(w); err != nil {
+				return err
+			}
+		}
+		n, err := content.Read(s.piece[:])
+		total += int64(n)
+		more = err == nil && (chunked || total < r.ContentLength)
+		switch {
+		case err != nil && !errors.Is(err, io.EOF):
+			return bodyError{err}
+		case !chunked && !more && total != r.ContentLength:
+			return bodyError{fmt.Errorf("the request's body does not have its stated %d bytes", r.ContentLength)}
+		case chunked:
+			appendChunk(&s.out, s.piece[:n], !more)
+		default:
+			s.out.Write(s.piece[:n])
+		}
+	}
+	whole()
+	_, err := s.out.WriteTo(w)
+	return err
+}
+
+func appendChunk(out *bytes.Buffer, p []byte, last bool) {
+	if len(p) > 0 {
+		out.WriteString(strconv.FormatInt(int64(len(p)), 16) + "\r\n")
+		out.Write(p)
+		out.WriteString("\r\n")
+	}
+	if last {
+		out.WriteString("0\r\n\r\n")
+	}
+}

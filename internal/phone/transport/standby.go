@@ -1,0 +1,133 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/quic-go/quic-go"
+
+	"larchmere.example/blindlot/internal/wire/refusal"
+)
+
+const (
+	// minGrace is the least that QUIC's first reply may lag TCP's, which a kernel sends with no work.
+	minGrace = 25 * time.Millisecond
+	// A handshake that has begun gets lossGraces more, to make up for a lost packet.
+	lossGraces = 6
+)
+
+var errQUICSilent = errors.New("the server did not answer over QUIC")
+
+// overQUIC sends r over a QUIC connection. Until that has been seen to work, a TCP connection stands by to take over.
+func (t *Transport) overQUIC(route route, to target, r *request) (*http.Response, error) {
+	c, q := route.conn, route.conn.quic
+	if q.isConfirmed() {
+		return c.request(r)
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, connectTime)
+	defer cancel()
+	standby := make(chan standbyResult, 1)
+	go func() { standby <- t.standBy(ctx, c, to, r) }()
+
+	send := c.request
+	if q.pushed && !route.kept {
+		send = c.awaitPush
+	}
+	resp, err := send(r)
+	if failure, ok := errors.AsType[*quic.TransportError](err); ok && failure.ErrorCode == quic.ConnectionRefused {
+		resp, err = refusal.Response(r.Request), nil
+	}
+	if err == nil || q.isConfirmed() || r.ctx.Err() != nil {
+		cancel()
+		if result := <-standby; result.conn != nil {
+			_ = result.conn.park() // a later request finds out
+		}
+		if err != nil && !q.isConfirmed() {
+			c.retire() // no later request should wait for it
+		}
+		return resp, err
+	}
+	result := <-standby
+	if result.conn == nil {
+		return nil, errors.Join(result.err, err)
+	}
+	return r.exchange(result.conn.nextTurn(r.options.Brief))
+}
+
+// A standbyResult holds a TCP connection with the caller as its user, or the reason for none, which is nil if none was needed.
+type standbyResult struct {
+	conn *Conn
+	err  error
+}
+
+// standBy dials TCP beside a new QUIC connection. Only if that is silent for half a round trip longer than TCP does it
+// make the TLS handshake, so that a relay which is reached by QUIC never wakes for it. It stops the QUIC
+// connection if TCP is ready first, or has failed with no sign of life from either.
+func (t *Transport) standBy(ctx context.Context, rival *Conn, to target, r *request) standbyResult {
+	q := rival.quic
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		select {
+		case <-q.confirmed:
+			cancel()
+			r.heartbeat()
+		case <-ctx.Done():
+		}
+	}()
+	began := time.Now()
+	socket, err := t.dialTCP(ctx, to)
+	if !q.needsStandby(ctx, max(time.Since(began)/2, minGrace)) {
+		if err == nil {
+			reset(socket)
+		}
+		return standbyResult{}
+	}
+	if err != nil {
+		q.stop(errQUICSilent)
+		return standbyResult{err: err}
+	}
+	t.mu.Lock()
+	c := t.add(to.addr, new(tcpConn), nil)
+	c.owner.Store(rival.owner.Load()) // nil if the network has changed since the dial
+	t.mu.Unlock()
+	if err := t.secure(ctx, c, to, socket); err != nil {
+		return standbyResult{err: err}
+	}
+	if !q.isConfirmed() {
+		q.stop(errQUICSilent)
+		r.heartbeat()
+	}
+	return standbyResult{conn: c}
+}
+
+// needsStandby waits until the connection has failed, or has had its grace. It reports false if ctx ends first.
+func (q *quicConn) needsStandby(ctx context.Context, grace time.Duration) bool {
+	timer := time.NewTimer(grace)
+	defer timer.Stop()
+	for extended := false; ; extended = true {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-q.life.Done():
+			failure, ok := errors.AsType[*quic.TransportError](context.Cause(q.life))
+			return !ok || failure.ErrorCode != quic.ConnectionRefused
+		case <-timer.C:
+			if extended || !isDone(q.heard) {
+				return true
+			}
+			timer.Reset(lossGraces * grace)
+		}
+	}
+}
+
+// reset closes a socket that has sent nothing, in the way that its server's kernel handles alone.
+func reset(socket net.Conn) {
+	if tcp, ok := socket.(interface{ SetLinger(int) error }); ok {
+		_ = tcp.SetLinger(0) // if this fails, the server merely sees the connection end
+	}
+	_ = socket.Close()
+}

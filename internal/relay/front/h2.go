@@ -1,0 +1,46 @@
+package front
+
+import (
+	"net/http"
+
+	"larchmere.example/blindlot/internal/wire/joint"
+)
+
+// ServeHTTP serves a request that net/http has read. It sends no heartbeats.
+func (s *Server) ServeHTTP(w http.ResponseWriter, req *http.Request) {
+	v := s.screen(req, new(phone))
+	if v.answer != nil {
+		v.answer.ServeHTTP(w, req)
+		return
+	}
+	w.Header().Set(bufferingField, noBuffering)
+	s.OHTTP.ServeHTTP(&viewFirst{ResponseWriter: w, server: s, ask: v.ask}, req)
+}
+
+// A viewFirst puts the view that was asked for ahead of an encapsulated response.
+type viewFirst struct {
+	http.ResponseWriter
+	server *Server
+	ask    *joint.Ask // nil once the response has begun
+}
+
+func (w *viewFirst) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+// WriteHeader is called only for a refusal, which has no view.
+func (w *viewFirst) WriteHeader(status int) {
+	w.ask = nil
+	w.ResponseWriter.WriteHeader(status)
+}
+
+func (w *viewFirst) Write(p []byte) (int, error) {
+	view, age, ok := w.server.viewFor(w.ask)
+	w.ask = nil
+	if ok {
+		w.Header().Set("Content-Type", joint.ContentType)
+		w.Header().Set(joint.AgeField, age)
+		if _, err := w.ResponseWriter.Write(joint.AppendView(nil, view)); err != nil {
+			return 0, err
+		}
+	}
+	return w.ResponseWriter.Write(p)
+}

@@ -1,0 +1,121 @@
+package front
+
+import (
+	"net/http"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"larchmere.example/blindlot/internal/server/hop"
+	"larchmere.example/blindlot/internal/wire/joint"
+	"larchmere.example/blindlot/internal/wire/outer"
+	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/refusal"
+)
+
+const viewPath = "/v1/view"
+
+// Views is the relay's copy of the log.
+type Views interface {
+	// View returns the encoded view for a phone with that tree size and root version.
+	View(size uint64, rootVersion uint32) ([]byte, error)
+	// Age is how long ago a live log confirmed that view.
+	Age() time.Duration
+	// Stands reports whether the relay knows that no release has been revoked, and no seat retired, since that tree size.
+	Stands(size uint64) bool
+}
+
+var errUnguarded = problem.New(problem.Malformed, "a request to %s needs a %s field that ends in \"guard\"", joint.GuardedPath, joint.Field)
+
+// A phone is what the requests of one connection share.
+type phone struct {
+	// paid says that the connection was admitted in place of its first piece of new work.
+	paid atomic.Bool
+	// viewed says that it has just had a view. A request for the proof and the bundle is then part of the same work.
+	viewed atomic.Bool
+}
+
+// A verdict says what to do with a request.
+type verdict struct {
+	// answer, if set, answers it here. Otherwise it is forwarded.
+	answer http.Handler
+	// last says that the request is faulty, so that its connection takes no other.
+	last bool
+	mode outer.Mode
+	// ask, if set, asks for a view ahead of the response.
+	ask *joint.Ask
+}
+
+func refuse(cause *problem.Error) verdict {
+	return verdict{answer: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { hop.Refuse(w, cause) }), last: true}
+}
+
+func turnAway(wait int) verdict {
+	return verdict{answer: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { refusal.Write(w, wait) })}
+}
+
+// screen judges a request by its head. A question starts by asking for a view, so that is where new work is admitted.
+func (s *Server) screen(req *http.Request, from *phone) verdict {
+	switch path := req.URL.Path; {
+	case req.Method == http.MethodPost && (path == outer.Path || path == joint.GuardedPath):
+		return s.screenEncapsulated(req, from)
+	case path == viewPath:
+		if wait, ok := s.Gate.Admit(from.paid.Swap(false)); !ok {
+			return turnAway(wait)
+		}
+		from.viewed.Store(true)
+	}
+	return verdict{answer: s.Other}
+}
+
+func (s *Server) screenEncapsulated(req *http.Request, from *phone) verdict {
+	mode, cause := hop.RequestMode(req)
+	if cause != nil {
+		return refuse(cause)
+	}
+	field, guarded := req.Header.Get(joint.Field), req.URL.Path == joint.GuardedPath
+	viewed := from.viewed.Swap(false)
+	if field == "" && !guarded {
+		return verdict{mode: mode}
+	}
+	ask, err := joint.ParseAsk(field)
+	switch {
+	case err != nil:
+		return refuse(problem.New(problem.Malformed, "%v", err))
+	case guarded && !ask.Guard:
+		return refuse(errUnguarded)
+	}
+	if !viewed {
+		if wait, ok := s.Gate.Admit(from.paid.Swap(false)); !ok {
+			return turnAway(wait)
+		}
+	}
+	if ask.Guard && !s.Views.Stands(ask.Size) {
+		from.viewed.Store(true)
+		return verdict{answer: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { s.withhold(w, ask) })}
+	}
+	return verdict{mode: mode, ask: &ask}
+}
+
+// withhold answers a guarded request that may have been sealed to something that has since been withdrawn.
+func (s *Server) withhold(w http.ResponseWriter, ask joint.Ask) {
+	view, age, ok := s.viewFor(&ask)
+	if !ok {
+		hop.Refuse(w, problem.New(problem.Unavailable, "the relay has no view to check the request against"))
+		return
+	}
+	w.Header().Set("Content-Type", joint.ContentType)
+	w.Header().Set(joint.AgeField, age)
+	w.WriteHeader(http.StatusPreconditionFailed)
+	_, _ = w.Write(joint.AppendView(nil, view)) // a phone that has gone needs no error
+}
+
+// viewFor returns the view that was asked for, if any was and the relay has one, and its age in seconds.
+func (s *Server) viewFor(ask *joint.Ask) (view []byte, age string, ok bool) {
+	if ask == nil {
+		return nil, "", false
+	}
+	age = strconv.Itoa(int(s.Views.Age() / time.Second)) // before the view, so that it is never younger than the truth
+	view, err := s.Views.View(ask.Size, ask.Root)
+	return view, age, err == nil
+}

@@ -1,0 +1,232 @@
+package front
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/http"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"larchmere.example/blindlot/internal/server/hop"
+	"larchmere.example/blindlot/internal/server/link/sock"
+	"larchmere.example/blindlot/internal/server/serve"
+)
+
+const (
+	handshakeTime = 10 * time.Second
+	idleTime      = 2 * time.Minute
+)
+
+func (s *Server) serveTCP(ctx context.Context, l net.Listener, config *tls.Config) error {
+	defer context.AfterFunc(ctx, func() { l.Close() })()
+	h2 := sock.NewHandoff(l.Addr())
+	go s.accept(s.Crowd.Limit(l), config, h2)
+	drained := make(chan struct{})
+	go func() {
+		defer close(drained)
+		<-ctx.Done()
+		s.drainTCP()
+	}()
+	err := s.Crowd.Serve(ctx, h2, s)
+	<-drained
+	return err
+}
+
+func (s *Server) accept(l net.Listener, config *tls.Config, h2 *sock.Handoff) {
+	for {
+		socket, err := l.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			time.Sleep(5 * time.Millisecond) // out of descriptors, until a connection ends
+			continue
+		}
+		paid, ok := s.Gate.Connection()
+		if !ok {
+			_ = socket.Close() // its hello is unread, so the phone gets a reset
+			continue
+		}
+		go s.greet(socket.(*net.TCPConn), paid, config, h2)
+	}
+}
+
+func (s *Server) greet(socket *net.TCPConn, paid bool, config *tls.Config, h2 *sock.Handoff) {
+	under, err := sock.New(socket)
+	if err != nil {
+		return
+	}
+	c := &conn{tls: tls.Server(under, config), sock: under}
+	c.from.paid.Store(paid)
+	c.reading.Store(true)
+	c.progress.Mark()
+	s.Crowd.Add(c)
+	defer s.Crowd.Remove(c)
+	switch {
+	case under.SetReadDeadline(time.Now().Add(handshakeTime)) != nil || c.tls.Handshake() != nil:
+		under.Abort()
+	case c.tls.ConnectionState().NegotiatedProtocol == "h2":
+		h2.Give(c.tls)
+	default:
+		c.init(s, c, &c.from)
+		c.serve()
+	}
+}
+
+func (s *Server) drainTCP() {
+	for deadline := time.Now().Add(serve.DrainTime); s.closeIdle(time.Now().After(deadline)) > 0; {
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+// closeIdle returns how many HTTP/1.1 connections were open.
+func (s *Server) closeIdle(force bool) (open int) {
+	for _, guest := range s.Crowd.Guests() {
+		c, ours := guest.(*conn)
+		if !ours {
+			continue
+		}
+		open++
+		if force || !c.secure.Load() {
+			c.abort()
+		} else if !c.reading.Load() && !c.answering() {
+			c.close()
+		}
+	}
+	return open
+}
+
+// A conn is the channel of one TCP connection. Its goroutine only reads. While an answer
+// streams it waits for the next request, and so notices a phone that goes.
+type conn struct {
+	tls  *tls.Conn
+	sock *sock.Conn
+	reader
+	from phone
+
+	secure   atomic.Bool // the handshake is over
+	reading  atomic.Bool // the handshake or a request is arriving
+	progress serve.Progress
+	reply    atomic.Pointer[reply] // to the latest request
+}
+
+func (c *conn) Read(p []byte) (int, error) {
+	n, err := c.tls.Read(p)
+	c.progress.Add(n)
+	return n, err
+}
+
+func (c *conn) SetReadDeadline(t time.Time) error { return c.sock.SetReadDeadline(t) }
+
+func (c *conn) send(p []byte) (behind bool) {
+	if _, err := c.tls.Write(p); err != nil {
+		c.sock.Abort() // the connection's goroutine then abandons its reply
+	}
+	return c.sock.Backlog() > 0
+}
+
+func (c *conn) backlog() int { return c.sock.Backlog() }
+
+// close sends TLS's closing alert only if there is no backlog, which it would cut short.
+func (c *conn) close() {
+	if c.sock.Backlog() == 0 {
+		_ = c.tls.CloseWrite() // the phone may have gone
+	}
+	_ = c.sock.Close()
+}
+
+func (c *conn) abort() { c.sock.Abort() }
+
+func (c *conn) begin(r *reply) {
+	r.writers = &c.server.writers
+	c.reply.Store(r)
+}
+
+func (c *conn) end(r *reply) {
+	c.progress.Mark()
+	if r.closing && !c.reading.Load() {
+		c.close()
+	}
+}
+
+// trusts is always true, since TLS over TCP has no early data here.
+func (*conn) trusts(*http.Request) bool { return true }
+
+func (c *conn) answering() bool {
+	r := c.reply.Load()
+	return r != nil && !r.ended.Load()
+}
+
+// Waiting implements serve.Guest.
+func (c *conn) Waiting() (since time.Duration, ok bool) {
+	if c.reading.Load() {
+		return c.progress.Since(), c.progress.Stalled()
+	}
+	return c.progress.Since(), !c.answering()
+}
+
+// Dismiss implements serve.Guest.
+func (c *conn) Dismiss() {
+	if c.reading.Load() {
+		c.abort()
+	} else {
+		c.close()
+	}
+}
+
+func (c *conn) serve() {
+	c.sock.BeforeRead = c.batch.EndTurn
+	c.sock.Detach(func() {
+		if r := c.reply.Load(); r != nil {
+			r.drained()
+		}
+	})
+	defer func() {
+		if r := c.reply.Load(); r != nil {
+			r.abandon()
+		}
+		c.batch.Flush()
+		_ = c.sock.Close()
+	}()
+	c.secure.Store(true)
+	c.reading.Store(false)
+	for c.awaitRequest() {
+		c.progress.Mark()
+		c.reading.Store(true)
+		more := c.handle()
+		c.reading.Store(false)
+		// A reply that ended while its request was being read has left the closing to us.
+		if r := c.reply.Load(); !more || (r.closing && r.ended.Load()) {
+			c.close()
+			return
+		}
+	}
+}
+
+// awaitRequest reports whether another request has begun, and can be answered.
+func (c *conn) awaitRequest() bool {
+	for {
+		if c.sock.SetReadDeadline(time.Now().Add(idleTime)) != nil {
+			return false
+		}
+		_, err := c.in.Peek(1)
+		if err == nil {
+			break
+		}
+		if !errors.Is(err, os.ErrDeadlineExceeded) || !c.answering() {
+			return false
+		}
+	}
+	// A pipelined request waits for the one before to be answered and read.
+	if r := c.reply.Load(); r != nil {
+		c.batch.Flush()
+		r.await()
+		if r.closing || !awaitRoom(c) {
+			return false
+		}
+	}
+	return c.sock.SetReadDeadline(time.Now().Add(hop.StallTime)) == nil
+}

@@ -1,0 +1,91 @@
+// Package handshake holds what a phone and a Blindlot relay agree on before they connect, so that a ticket from any
+// connection, over TCP too, lets the phone send a request in the first flight of a QUIC connection.
+//
+// Each QUIC stream carries one HTTP/1.1 request and its response. docs/protocol/relay.md has the details.
+package handshake
+
+import (
+	"bytes"
+	"crypto/tls"
+	"encoding/binary"
+	"time"
+
+	"github.com/quic-go/quic-go"
+	"github.com/quic-go/quic-go/quicvarint"
+)
+
+const (
+	// Protocol is the ALPN name over both TCP and QUIC. TLS allows early data only under the name that the ticket was issued for.
+	Protocol = "http/1.1"
+	// TicketPrefix starts each ticket of a Blindlot relay. It promises the limits below, and so changes if they are lowered.
+	TicketPrefix = "blt1"
+	// TicketLife is how long after its issue a ticket may be used, once.
+	TicketLife = 30 * time.Minute
+
+	// Window is how many bytes a phone may send on a connection beyond what the relay has read. Most photos fit.
+	Window = 512 << 10
+	// Streams is how many requests a connection may carry at once.
+	Streams = 32
+)
+
+// IsTicket reports whether a TLS session ticket came from a Blindlot relay.
+func IsTicket(ticket []byte) bool { return bytes.HasPrefix(ticket, []byte(TicketPrefix)) }
+
+// RelayConfig returns the QUIC settings that a ticket promises.
+func RelayConfig() *quic.Config {
+	return &quic.Config{
+		Versions:                       []quic.Version{quic.Version1},
+		Allow0RTT:                      true,
+		InitialStreamReceiveWindow:     Window,
+		MaxStreamReceiveWindow:         Window,
+		InitialConnectionReceiveWindow: Window,
+		MaxConnectionReceiveWindow:     Window,
+		MaxIncomingStreams:             Streams,
+		MaxIncomingUniStreams:          -1,
+		DisablePathMTUDiscovery:        true,
+	}
+}
+
+// quic-go allows early data only in a session where it finds the relay's transport parameters, which it puts there
+// during a QUIC handshake. These are the tags of its record of them. If a new version changes one, connections still
+// work but take a round trip more, and TestATicketFromTCPCarriesEarlyData fails.
+const (
+	extraPrefix        = "quic-go1"
+	phoneRevision      = 5
+	relayRevision      = 6
+	parametersRevision = 1
+)
+
+// AllowEarlyDataAtPhone makes a phone's session fit for 0-RTT, however it was made.
+func AllowEarlyDataAtPhone(s *tls.SessionState) { allowEarlyData(s, phoneExtra) }
+
+// AllowEarlyDataAtRelay makes a relay's session fit for 0-RTT, however it was made.
+func AllowEarlyDataAtRelay(s *tls.SessionState) { allowEarlyData(s, relayExtra) }
+
+func allowEarlyData(s *tls.SessionState, extra []byte) {
+	s.EarlyData = true
+	s.Extra = [][]byte{extra}
+}
+
+var (
+	phoneExtra = appendParameters([]byte(extraPrefix), phoneRevision)
+	relayExtra = appendParameters(binary.BigEndian.AppendUint32([]byte(extraPrefix), uint32(quic.Version1)), relayRevision)
+)
+
+// appendParameters encodes the limits of RelayConfig as in section 18 of RFC 9000.
+func appendParameters(b []byte, revision uint64) []byte {
+	b = quicvarint.Append(b, revision)
+	b = quicvarint.Append(b, parametersRevision)
+	for _, p := range []struct{ id, value uint64 }{
+		{0x04, Window},  // initial_max_data
+		{0x05, Window},  // initial_max_stream_data_bidi_local
+		{0x06, Window},  // initial_max_stream_data_bidi_remote
+		{0x08, Streams}, // initial_max_streams_bidi
+		{0x0e, 4},       // active_connection_id_limit, which quic-go fixes
+	} {
+		b = quicvarint.Append(b, p.id)
+		b = quicvarint.Append(b, uint64(quicvarint.Len(p.value)))
+		b = quicvarint.Append(b, p.value)
+	}
+	return b
+}
