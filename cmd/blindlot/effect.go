@@ -8,13 +8,24 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"time"
 
 	"golang.org/x/term"
 
 	"larchmere.example/blindlot/internal/operator/controller/api"
 )
 
-const underFloor = "phones refuse every question until enough seats are live again"
+// describeOutage says what follows from an order that takes the fleet under its floor.
+func describeOutage(e api.Effect) string {
+	const refusal = "phones refuse every question until enough seats are live again"
+	switch {
+	case e.LiveAfter+e.Restarting < e.Floor:
+		return refusal + `. Too few restart by themselves: that needs "release revoke --then", a rollout, or more seats`
+	case e.Restart > 0:
+		return fmt.Sprintf("%s. %d restart at once, which has lately taken %v", refusal, e.Restarting, time.Duration(e.Restart).Round(time.Second))
+	}
+	return fmt.Sprintf("%s. %d restart at once", refusal, e.Restarting)
+}
 
 // A guard stands before an order that may take the fleet under its floor.
 type guard struct{ preview, keepFloor bool }
@@ -52,7 +63,7 @@ func (g *guard) allow(ctx context.Context, e api.Effect) error {
 	case g.preview:
 		return nil
 	}
-	fmt.Fprintf(os.Stderr, "Warning: %s: %s.\n", outcome, underFloor)
+	fmt.Fprintf(os.Stderr, "Warning: %s: %s.\n", outcome, describeOutage(e))
 	if !term.IsTerminal(int(os.Stdin.Fd())) {
 		return nil
 	}
@@ -79,7 +90,9 @@ func printEffect(e api.Effect, preview bool) {
 	}
 	fmt.Printf("Live seats %s from %d to %d. The floor is %d.\n", verb, e.LiveBefore, e.LiveAfter, e.Floor)
 	if e.LiveAfter < e.Floor {
-		fmt.Printf("That is under the floor: %s.\n", underFloor)
+		fmt.Printf("That is under the floor: %s.\n", describeOutage(e))
+	} else if e.Restarting > 0 {
+		fmt.Printf("Seats that restart at once on another release: %d.\n", e.Restarting)
 	}
 	if preview {
 		fmt.Println("Nothing was changed.")

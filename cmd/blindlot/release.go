@@ -14,9 +14,9 @@ import (
 )
 
 func init() {
-	registerOperator("release publish", "--binary F [--node-config C] [--commit HASH]", "",
+	registerOperator("release publish", "--binary F [--node-config C] [--commit HASH] [--name NAME]", "",
 		"Log a node release, and print its measurement", publishCommand)
-	registerOperator("release revoke", "[--preview] [--keep-floor]", "MEASUREMENT",
+	registerOperator("release revoke", "[--then MEASUREMENT] [--preview] [--keep-floor]", "MEASUREMENT",
 		"Withdraw a release for good, and take out the seats that run it", revokeCommand)
 	register(command{name: "release digest", usage: "PATH", run: printDigest,
 		summary: "Print the digest of a model's file or folder, for a node configuration"})
@@ -26,7 +26,11 @@ func publishCommand(fs *flag.FlagSet) operatorFunc {
 	binaryPath := fs.String("binary", "", "the node `program`")
 	configPath := fs.String("node-config", "", "the node's configuration `file` (default: that of the running release)")
 	commit := fs.String("commit", "", "the source `commit` (default: the one that make build recorded in the program)")
+	name := fs.String("name", "", "a `label` for status to show, such as 2027.01-gemma")
 	return func(ctx context.Context, op *api.Operator, _ []string) error {
+		if err := api.CheckName(*name); err != nil {
+			return usageError("--name: %v", err)
+		}
 		if *binaryPath == "" {
 			return usageError("--binary is required")
 		}
@@ -44,6 +48,9 @@ func publishCommand(fs *flag.FlagSet) operatorFunc {
 			return err
 		}
 		m, logged, err := op.Publish(ctx, binary, nodeConfig, *commit)
+		if err == nil && *name != "" {
+			err = op.Name(ctx, api.Naming{Release: m, Name: *name})
+		}
 		if err != nil {
 			return err
 		}
@@ -86,13 +93,18 @@ func parseMeasurement(s string) (attest.Measurement, error) {
 
 func revokeCommand(fs *flag.FlagSet) operatorFunc {
 	guard := newGuard(fs, true)
+	var then attest.Measurement
+	fs.Func("then", "roll out this `release` in the same order, so that the revoked seats restart at once", func(s string) (err error) {
+		then, err = attest.ParseMeasurement(s)
+		return err
+	})
 	return func(ctx context.Context, op *api.Operator, args []string) error {
 		m, err := parseMeasurement(args[0])
 		if err != nil {
 			return err
 		}
 		err = guard.give(ctx, func(preview bool) (api.Effect, error) {
-			return inTime(ctx, op.Revoke, api.Revocation{Release: m, Preview: preview})
+			return inTime(ctx, op.Revoke, api.Revocation{Release: m, Then: then, Preview: preview})
 		})
 		if err == nil && !guard.preview {
 			fmt.Println("Revoked", m)

@@ -19,8 +19,8 @@ func init() {
 
 func rolloutCommand(fs *flag.FlagSet) operatorFunc {
 	var order api.Rollout
-	fs.IntVar(&order.Waves, "waves", 0, "the `number` of equal waves (default 12)")
-	fs.DurationVar((*time.Duration)(&order.Over), "over", 0, "spread the waves over this `time` (default: as fast as is safe)")
+	fs.IntVar(&order.Waves, "waves", 0, "restart at most one in this `number` of the seats at once (default: as many as is safe)")
+	fs.DurationVar((*time.Duration)(&order.Over), "over", 0, "spread the restarts over this `time` (default: as fast as is safe)")
 	fs.Func("except", "`seats` that stay as they are, such as 3,10-19", func(s string) (err error) {
 		order.Except, err = parseSeats(s)
 		return err
@@ -76,8 +76,8 @@ func followRollout(ctx context.Context, op *api.Operator, release attest.Measure
 	switch {
 	case ctx.Err() != nil:
 		return errors.New("stopped watching; the rollout goes on, and the same command follows it again")
-	case p.Phase == api.Halted && p.Moved > 0:
-		return fmt.Errorf("%w; \"blindlot release rollback\" returns the %d seats that moved", err, p.Moved)
+	case p.Phase == api.Halted && p.Moved+p.Proving > 0:
+		return fmt.Errorf("%w; \"blindlot release rollback\" returns the %d seats that moved", err, p.Moved+p.Proving)
 	}
 	return err
 }
@@ -87,6 +87,6 @@ func describeRollout(p *api.Progress) string {
 	if p.Reason != "" {
 		phase += " (" + p.Reason + ")"
 	}
-	return fmt.Sprintf("%s: %d waiting, %d draining, %d restarting, %d moved, %d failed",
-		phase, p.Waiting, p.Draining, p.Restarting, p.Moved, len(p.Failed))
+	return fmt.Sprintf("%s: %d waiting, %d draining, %d restarting, %d proving, %d moved, %d failed",
+		phase, p.Waiting, p.Draining, p.Restarting, p.Proving, p.Moved, len(p.Failed))
 }

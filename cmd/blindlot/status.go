@@ -108,7 +108,7 @@ func printFleet(w io.Writer, f *api.Status) {
 	if f == nil {
 		return
 	}
-	fmt.Fprintf(w, "Fleet: %d of %d seats live, floor %d\n", f.Live, f.Seats, f.Floor)
+	fmt.Fprintf(w, "Fleet: %d of %d seats live, floor %d; slots %.0f%% full; %d gateways report\n", f.Live, f.Seats, f.Floor, 100*f.Load, f.Gateways)
 	byReason := map[api.Absence][]attest.Seat{}
 	for _, seat := range slices.Sorted(maps.Keys(f.NotLive)) {
 		byReason[f.NotLive[seat]] = append(byReason[f.NotLive[seat]], seat)
@@ -119,13 +119,25 @@ func printFleet(w io.Writer, f *api.Status) {
 	if len(f.Failing) > 0 {
 		fmt.Fprintf(w, "  live but unwell\t%s\n", formatSeats(f.Failing))
 	}
+	if len(f.Unheard) > 0 {
+		fmt.Fprintf(w, "  serving, but their platform is silent\t%s\n", formatSeats(f.Unheard))
+	}
+	byCause := map[string][]attest.Seat{}
+	for _, seat := range slices.Sorted(maps.Keys(f.Causes)) {
+		byCause[f.Causes[seat]] = append(byCause[f.Causes[seat]], seat)
+	}
+	for _, cause := range slices.Sorted(maps.Keys(byCause)) {
+		fmt.Fprintf(w, "  last ended on %s: %q\n", formatSeats(byCause[cause]), cause)
+	}
 	fmt.Fprintf(w, "Keys: gateway epoch %d, token epoch %d, trust root version %d\n\nReleases\n", f.GatewayEpoch, f.TokenEpoch, f.RootVersion)
 	for _, r := range f.Releases {
 		state := fmt.Sprintf("%d of %d seats live", r.Live, r.Seats)
 		if r.Revoked {
 			state = "revoked"
+		} else if r.Unapproved {
+			state = "not approved"
 		}
-		fmt.Fprintf(w, "  %s\tentry %d\tcommit %.12q\t%s\n", r.Measurement, r.Index, r.Commit, state)
+		fmt.Fprintf(w, "  %s\tentry %d\tcommit %.12q\t%s\t%s\n", r.Measurement, r.Index, r.Commit, state, r.Name)
 	}
 	if f.Rollout != nil {
 		fmt.Fprintf(w, "Rollout of %.12s %s\n", f.Rollout.Release, describeRollout(f.Rollout))

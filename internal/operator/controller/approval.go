@@ -88,26 +88,6 @@ func checkGrowth(roster, floor int, well map[attest.Seat]string) error {
 	return nil
 }
 
-// wellSeats returns the zone of each seat that could be drawn, were it in the roster.
-func (l *leader) wellSeats(d *draft) map[attest.Seat]string {
-	health, _ := l.health.snapshot(len(d.fleet.Seats))
-	zones := map[attest.Seat]string{}
-	for i, seat := range d.fleet.Seats {
-		if seat.Hold == "" && health[i].Steady && d.fleet.Well(seat, health[i]) {
-			zones[attest.Seat(i)] = health[i].Zone
-		}
-	}
-	return zones
-}
-
-// checkApproved refuses a release that phones would not seal to.
-func (s *state) checkApproved(release attest.Measurement) error {
-	if a := s.manifest.Approval; a != nil && !a.Lists(release) && s.fleet.Usable(s.fleet.Find(release)) {
-		return problem.New(problem.Forbidden, `approval %d does not list release %s: the app team adds it with "blindlot approval draft"`, a.Serial, release)
-	}
-	return nil
-}
-
 // checkApprovalUnder refuses a trust root under which phones would refuse the approval in force.
 func (s *state) checkApprovalUnder(next *trustroot.Root) error {
 	if s.manifest.Approval == nil {

@@ -5,11 +5,11 @@ import (
 	"encoding/hex"
 	"errors"
 	"io"
-	"io/fs"
 	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"larchmere.example/blindlot/internal/base/durable"
@@ -22,10 +22,35 @@ import (
 
 // binaries holds published node binaries, each in a file named by its SHA-256.
 // They are too large for the replicated log, and need no order: publishing
-// stores one on a majority, and every replica copies what it lacks.
-type binaries struct{ dir string }
+// stores one on a majority, and every replica copies what it lacks. A replica is
+// ready only once it has, so disks that are replaced one at a time lose none.
+type binaries struct {
+	dir     string
+	sending chan struct{} // has a place for each download that may run at once
+	whole   atomic.Bool
+	// checked says when each file was last found to match its name. Only copyFromPeers uses it.
+	checked map[api.Digest]time.Time
+}
 
-const copyEvery = 2 * time.Second
+const (
+	copyEvery, copyRetry = 2 * time.Second, 50 * time.Millisecond
+	checkEvery           = 6 * time.Hour
+	// maxDownloads leaves a replica the time for its other work, however many platforms fetch.
+	maxDownloads = 8
+	// sendPatience frees the place of a platform that has stopped reading.
+	sendPatience = time.Minute
+)
+
+func newBinaries(dir string, env serve.Env) *binaries {
+	b := &binaries{dir: dir, sending: make(chan struct{}, maxDownloads), checked: map[api.Digest]time.Time{}}
+	env.Needs("binaries", func() error {
+		if !b.whole.Load() {
+			return errors.New("still copying them from the other replicas")
+		}
+		return nil
+	})
+	return b
+}
 
 func (b *binaries) path(d api.Digest) string { return filepath.Join(b.dir, hex.EncodeToString(d[:])) }
 
@@ -62,17 +87,37 @@ func (b *binaries) get(w http.ResponseWriter, r *http.Request) {
 		problem.Write(w, err)
 		return
 	}
+	select {
+	case b.sending <- struct{}{}:
+		defer func() { <-b.sending }()
+	case <-r.Context().Done():
+		return
+	}
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(sendPatience)) // every server here supports it
 	f, err := os.Open(b.path(d))
 	if err != nil {
 		problem.Write(w, problem.New(problem.NotFound, "this replica does not hold that binary"))
 		return
 	}
 	defer f.Close()
-	// The caller checks the digest too. A damaged copy is dropped, so that it
-	// is copied again from a peer.
-	if _, err := io.Copy(w, api.Checked(f, d)); errors.Is(err, api.ErrDigest) {
-		_ = os.Remove(f.Name())
+	_, _ = io.Copy(w, f) // the caller checks the digest, and asks another replica
+}
+
+// holds reports whether the binary is here and sound.
+func (b *binaries) holds(d api.Digest) bool {
+	f, err := os.Open(b.path(d))
+	if err != nil {
+		return false
 	}
+	defer f.Close()
+	if at, ok := b.checked[d]; !ok || time.Since(at) > checkEvery {
+		if _, err := io.Copy(io.Discard, api.Checked(f, d)); err != nil {
+			_ = os.Remove(f.Name()) // so that no peer waits to copy it
+			return false
+		}
+		b.checked[d] = time.Now()
+	}
+	return true
 }
 
 func (b *binaries) list(w http.ResponseWriter, _ *http.Request) {
@@ -92,20 +137,41 @@ func (b *binaries) copyFromPeers(ctx context.Context, cfg Config, id *mtls.Ident
 			defer peers[peer].Close()
 		}
 	}
-	for {
-		if sleep.For(ctx, copyEvery) != nil {
-			return
-		}
-		for peer, client := range peers {
-			digests, _ := client.Binaries(ctx, peer) // a peer that is down lists none
-			for _, d := range digests {
-				if _, err := os.Stat(b.path(d)); !errors.Is(err, fs.ErrNotExist) {
-					continue
-				}
-				if err := client.Binary(ctx, d, func(r io.Reader) error { return b.store(d, r) }); err != nil && ctx.Err() == nil {
-					log.Warn("could not copy a node binary", "from", peer.Name, "error", err)
-				}
-			}
+	files, _ := os.ReadDir(b.dir) // no folder, no binaries
+	for _, f := range files {
+		if d, err := parseDigest(f.Name()); err == nil {
+			b.holds(d)
 		}
 	}
+	// A published binary was on a majority. So many peers include one of those, even if this replica was another.
+	needed, copied := min(len(cfg.Peers)/2+1, len(peers)), map[serve.Endpoint]bool{}
+	for wait := time.Duration(0); sleep.For(ctx, wait) == nil; {
+		for peer, client := range peers {
+			if b.copyFrom(ctx, peer, client, log) {
+				copied[peer] = true
+			}
+		}
+		wait = copyRetry
+		if len(copied) >= needed {
+			b.whole.Store(true)
+			wait = copyEvery
+		}
+	}
+}
+
+// copyFrom reports whether this replica now holds all that a peer does.
+func (b *binaries) copyFrom(ctx context.Context, peer serve.Endpoint, client *api.Client, log *slog.Logger) bool {
+	digests, err := client.Binaries(ctx, peer)
+	all := err == nil
+	for _, d := range digests {
+		if b.holds(d) {
+			continue
+		}
+		err := client.Binary(ctx, d, func(r io.Reader) error { return b.store(d, r) })
+		if err != nil && ctx.Err() == nil {
+			log.Warn("could not copy a node binary", "from", peer.Name, "error", err)
+		}
+		all = all && err == nil
+	}
+	return all
 }

@@ -43,6 +43,9 @@ type Policy struct {
 	// Restart is how long a node may take to finish its answers and come up on
 	// a new release. The default is 2 minutes.
 	Restart config.Duration `json:"restart,omitempty"`
+	// Prove is how long a seat must serve a new release before more seats may try it.
+	// The default is a third of Drain.
+	Prove config.Duration `json:"prove,omitempty"`
 }
 
 const (

@@ -1,4 +1,4 @@
-// Package controller turns heartbeats and operators' orders into manifests.
+// Package controller turns platforms' heartbeats, gateways' reports and operators' orders into manifests.
 //
 // It runs inside each replica of the log and acts only in the leader, so it
 // survives whatever the log survives. It sees the fleet's health and never a
@@ -6,7 +6,8 @@
 // reaches them as public, cosigned log entries.
 //
 // An order is acknowledged only once its effect is on a majority's disks and,
-// if it changed the manifest, cosigned. Package plan makes the decisions.
+// if it changed the manifest, cosigned. Package health judges the seats, and
+// package plan makes the decisions.
 package controller
 
 import (
@@ -46,7 +47,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	c := &controller{
 		cfg: cfg, env: env, firstRoot: root,
 		keys:     newPublicKeys(cfg.Controller, id, env.Log),
-		binaries: &binaries{dir: filepath.Join(string(cfg.DataDir), "binaries")},
+		binaries: newBinaries(filepath.Join(string(cfg.DataDir), "binaries"), env),
 	}
 	c.registerMetrics()
 	c.registerApprovalMetrics()

@@ -26,7 +26,8 @@ type app struct {
 type leader struct {
 	*controller
 	term   log.Term
-	health *healthTable
+	watch  *watch
+	began  time.Time
 	state  atomic.Pointer[state] // the last one committed; never changed in place
 	orders chan order
 	done   chan struct{}
@@ -42,7 +43,7 @@ var errPreview = errors.New("only a preview")
 
 // Lead implements log.App.
 func (c *controller) Lead(ctx context.Context, term log.Term) {
-	l := &leader{controller: c, term: term, health: newHealthTable(), orders: make(chan order), done: make(chan struct{})}
+	l := &leader{controller: c, term: term, began: time.Now(), orders: make(chan order), done: make(chan struct{})}
 	defer close(l.done)
 	if err := l.run(ctx); ctx.Err() == nil {
 		c.env.Log.Error("the controller starts over", "error", err)
@@ -60,12 +61,14 @@ func (l *leader) run(ctx context.Context) error {
 			return err
 		}
 	}
+	s.fleet.Resume(l.clock())
+	l.watch = newWatch()
 	// The last leader's final entries may never have been cosigned. A manifest
 	// on top of them is, so an order that is repeated can be acknowledged.
 	if err := l.commit(ctx, l.newDraft(s), true); err != nil {
 		return err
 	}
-	l.health.restart()
+	l.watch.judge(s)
 	l.leader.Store(l)
 	defer l.leader.Store(nil)
 
@@ -86,15 +89,29 @@ func (l *leader) run(ctx context.Context) error {
 
 func (l *leader) step(ctx context.Context) error {
 	d := l.newDraft(l.state.Load())
-	health, starting := l.health.snapshot(len(d.fleet.Seats))
-	d.fleet.Step(d.now, health, starting, l.limits(d.state))
+	l.watch.judge(d.state)
+	l.plan(d)
 	l.followSchedule(ctx, d)
 	return l.commit(ctx, d, false)
 }
 
+// plan runs the planner on a draft, once.
+func (l *leader) plan(d *draft) {
+	if !d.planned {
+		d.fleet.Approval, d.planned = d.manifest.Approval, true
+		d.fleet.Step(l.clock(), l.watch.picture.Load(), l.limits(d.state))
+	}
+}
+
+// clock is the planner's time. It never steps, whatever the machine's wall clock does.
+func (l *leader) clock() time.Time { return l.began.Round(0).Add(time.Since(l.began)) }
+
 func (l *leader) limits(s *state) plan.Limits {
-	p := l.cfg.Controller
-	return plan.Limits{Floor: s.floor(), Drain: p.Drain.Or(defaultDrain), Restart: p.Restart.Or(defaultRestart)}
+	drain := l.cfg.Controller.Drain.Or(defaultDrain)
+	return plan.Limits{
+		Floor: s.floor(), Drain: drain,
+		Restart: l.cfg.Controller.Restart.Or(defaultRestart), Prove: l.cfg.Controller.Prove.Or(drain / 3),
+	}
 }
 
 func (l *leader) obey(ctx context.Context, o order) error {
@@ -103,6 +120,7 @@ func (l *leader) obey(ctx context.Context, o order) error {
 		o.done <- err
 		return nil //nolint:nilerr // a refused order does not end the term
 	}
+	l.plan(d)
 	if err := l.commit(ctx, d, false); err != nil {
 		o.done <- problem.New(problem.Unavailable, "the log did not confirm the order")
 		return err
@@ -143,6 +161,7 @@ func (l *leader) commit(ctx context.Context, d *draft, logManifest bool) error {
 		if err := l.term.Append(ctx, entries, d.encoded.fleet); err != nil {
 			return err
 		}
+		defer l.watch.announce(d.state)
 	}
 	l.state.Store(d.state)
 	return nil

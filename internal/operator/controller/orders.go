@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"net/http"
 
+	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/operator/controller/plan"
+	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -26,16 +28,13 @@ func (l *leader) publish(r *http.Request, data []byte) (logged api.Logged, err e
 			return problem.New(problem.Forbidden, "%v", err)
 		}
 		switch id := d.fleet.Find(m); {
-		case d.fleet.Usable(id):
+		case id != 0 && !d.fleet.Releases[id-1].Revoked:
 			logged.Index = d.fleet.Releases[id-1].Index
 		case id != 0:
 			return problem.New(problem.Conflict, "release %s was revoked, which is for good", m)
 		case len(d.manifest.Releases) >= maxReleases:
 			return problem.New(problem.Conflict, "%d releases are in force; revoke one that no seat runs first", maxReleases)
 		default:
-			if d.fleet.Current == 0 {
-				l.health.restart() // the whole fleet is about to come up
-			}
 			logged.Index = d.log(data)
 			d.fleet.Publish(plan.Release{Measurement: m, Index: logged.Index, Commit: release.Commit})
 		}
@@ -44,24 +43,25 @@ func (l *leader) publish(r *http.Request, data []byte) (logged api.Logged, err e
 	return logged, err
 }
 
+func (l *leader) name(r *http.Request, order api.Naming) (struct{}, error) {
+	return struct{}{}, l.order(r.Context(), func(d *draft) error { return d.fleet.Name(order) })
+}
+
 func (l *leader) rollout(r *http.Request, order api.Rollout) (struct{}, error) {
-	return struct{}{}, l.order(r.Context(), func(d *draft) error {
-		if err := d.checkApproved(order.Release); err != nil {
-			return err
-		}
-		health, starting := l.health.snapshot(len(d.fleet.Seats))
-		if starting {
-			return problem.New(problem.Unavailable, "the controller is still hearing from the fleet")
-		}
-		if d.fleet.Count(manifest.Live) == 0 {
-			l.health.restart()
-		}
-		return d.fleet.StartRollout(order, d.now, health, l.limits(d.state))
-	})
+	return struct{}{}, l.order(r.Context(), func(d *draft) error { return l.startRollout(d, order) })
+}
+
+func (l *leader) startRollout(d *draft, order api.Rollout) error {
+	return d.fleet.StartRollout(order, l.clock(), l.watch.picture.Load(), l.limits(d.state))
 }
 
 func (l *leader) revoke(r *http.Request, order api.Revocation) (api.Effect, error) {
-	return l.withEffect(r, order.Preview, func(d *draft) error { return d.fleet.Revoke(order.Release) })
+	return l.withEffect(r, order.Preview, func(d *draft) error {
+		if err := d.fleet.Revoke(order.Release); err != nil || order.Then == (attest.Measurement{}) {
+			return err
+		}
+		return l.startRollout(d, api.Rollout{Release: order.Then})
+	})
 }
 
 func (l *leader) setSeats(r *http.Request, order api.SeatOrder) (api.Effect, error) {
@@ -72,13 +72,17 @@ func (l *leader) setSeats(r *http.Request, order api.SeatOrder) (api.Effect, err
 
 func (l *leader) withEffect(r *http.Request, preview bool, apply func(*draft) error) (effect api.Effect, err error) {
 	err = l.order(r.Context(), func(d *draft) error {
-		effect = api.Effect{LiveBefore: d.fleet.Count(manifest.Live), Floor: d.floor()}
+		effect = api.Effect{LiveBefore: d.fleet.Count(manifest.Live), Floor: d.floor(), Restart: config.Duration(d.fleet.Restart)}
 		if err := apply(d); err != nil {
 			return err
 		}
-		for _, s := range d.fleet.Seats {
+		l.plan(d)
+		for i, s := range d.fleet.Seats {
 			if s.State == manifest.Live && s.Hold == "" {
 				effect.LiveAfter++
+			}
+			if i < len(d.base.fleet.Seats) && s.Release != 0 && s.Release != d.base.fleet.Seats[i].Release {
+				effect.Restarting++
 			}
 		}
 		if preview {

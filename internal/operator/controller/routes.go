@@ -18,10 +18,12 @@ func (c *controller) routes() http.Handler {
 		mux.Handle(method+" "+api.Prefix+name, mtls.Allow(h, roles...))
 	}
 	route("POST", "heartbeat", lead(c, (*leader).heartbeat), mtls.Platform)
+	route("POST", "report", lead(c, (*leader).report), mtls.Gateway)
 	route("POST", "directory", lead(c, (*leader).directory), mtls.Gateway, mtls.Operator)
 	route("POST", "release", lead(c, (*leader).release), mtls.Platform, mtls.Operator)
 	route("POST", "status", lead(c, (*leader).status), mtls.Operator)
 	route("POST", "publish", lead(c, (*leader).publish), mtls.Operator)
+	route("POST", "name", lead(c, (*leader).name), mtls.Operator)
 	route("POST", "rollout", lead(c, (*leader).rollout), mtls.Operator)
 	route("POST", "revoke", lead(c, (*leader).revoke), mtls.Operator)
 	route("POST", "seats", lead(c, (*leader).setSeats), mtls.Operator)
@@ -57,16 +59,6 @@ func lead[Request, Reply any](c *controller, call func(*leader, *http.Request, R
 		w.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(w).Encode(reply) // a caller that has gone asks again
 	}
-}
-
-func (l *leader) heartbeat(r *http.Request, beat api.Heartbeat) (api.Orders, error) {
-	fleet := l.state.Load().fleet
-	l.health.record(mtls.Caller(r).Name, beat, len(fleet.Seats))
-	return fleet.Orders(beat.Seats), nil
-}
-
-func (l *leader) directory(*http.Request, struct{}) ([]api.Place, error) {
-	return l.health.places(), nil
 }
 
 func (l *leader) release(_ *http.Request, m attest.Measurement) ([]byte, error) {

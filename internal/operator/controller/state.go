@@ -3,8 +3,6 @@ package controller
 import (
 	"encoding/json"
 	"fmt"
-	"reflect"
-	"slices"
 	"time"
 
 	"larchmere.example/blindlot/internal/operator/controller/plan"
@@ -74,11 +72,13 @@ type draft struct {
 	now     time.Time
 	logSize uint64
 	entries [][]byte
+	planned bool
 }
 
 func (l *leader) newDraft(base *state) *draft {
 	s := *base
 	s.fleet, s.manifest = base.fleet.Clone(), base.manifest.Clone()
+	s.fleet.Approval = s.manifest.Approval
 	return &draft{state: &s, base: base, now: l.now(), logSize: l.term.Size()}
 }
 
@@ -90,9 +90,7 @@ func (d *draft) log(entry []byte) uint64 {
 
 // encode brings the manifest in line with the fleet, and encodes both.
 func (d *draft) encode() (err error) {
-	a, b := d.fleet, d.base.fleet
-	if d.encoded.fleet == nil || a.Current != b.Current || !slices.Equal(a.Seats, b.Seats) ||
-		!slices.Equal(a.Releases, b.Releases) || !reflect.DeepEqual(a.Rollout, b.Rollout) {
+	if d.encoded.fleet == nil || !d.fleet.Same(d.base.fleet) {
 		d.fleet.Describe(d.manifest)
 		if d.encoded.fleet, err = json.Marshal(stored{storedVersion, d.fleet}); err != nil {
 			return err

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/operator/controller/health"
 	"larchmere.example/blindlot/internal/operator/controller/plan"
 	"larchmere.example/blindlot/internal/verify/manifest"
 )
@@ -40,13 +41,17 @@ func FuzzParseFleet(f *testing.F) {
 		if err != nil {
 			return
 		}
-		health := make([]plan.Health, len(fleet.Seats))
-		for i, s := range fleet.Seats {
-			health[i] = plan.Health{Heard: true, SeatHealth: api.SeatHealth{Ready: true, Running: fleet.Measurement(s.Release)}}
+		picture := &health.Picture{}
+		for _, s := range fleet.Seats {
+			picture.Seats = append(picture.Seats, health.Seat{Heard: true, Reach: health.Reached, SeatHealth: api.SeatHealth{Ready: true, Running: fleet.Measurement(s.Release)}})
 		}
+		fleet.Resume(time.Unix(1_900_000_000, 0))
 		for hour := range int64(3) {
-			fleet.Step(time.Unix(1_900_000_000+3600*hour, 0), health, false, plan.Limits{Floor: 1})
-			fleet.Orders([]api.SeatHealth{{Seat: 0}, {Seat: 1}})
+			now := time.Unix(1_900_000_000+3600*hour, 0)
+			fleet.Step(now, picture, plan.Limits{Floor: 1})
+			fleet.Holdup(now, picture, plan.Limits{Floor: 1})
+			fleet.Duty(0)
+			fleet.Duty(1)
 			fleet.Progress()
 			fleet.Describe(&manifest.Manifest{})
 			if err := fleet.Validate(); err != nil {

@@ -1,50 +1,64 @@
 package controller
 
 import (
+	"cmp"
 	"net/http"
+	"slices"
 
 	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/operator/controller/health"
 	"larchmere.example/blindlot/internal/operator/controller/plan"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 )
 
-func (l *leader) status(*http.Request, struct{}) (api.Status, error) { return l.picture(), nil }
+func (l *leader) status(*http.Request, struct{}) (api.Status, error) { return l.describe(), nil }
 
-func (l *leader) picture() api.Status {
-	s := l.state.Load()
-	f := s.fleet
+func (l *leader) describe() api.Status {
+	s, picture := l.state.Load(), l.watch.picture.Load()
+	f, limits := s.fleet, l.limits(s)
 	status := api.Status{
 		Leader: l.cfg.Name, LogSize: l.term.Size(),
-		Seats: len(f.Seats), Live: f.Count(manifest.Live), Draining: f.Count(manifest.Draining), Floor: s.floor(),
-		NotLive: map[attest.Seat]api.Absence{}, Current: f.Measurement(f.Current), Rollout: f.Progress(),
+		Seats: len(f.Seats), Live: f.Count(manifest.Live), Draining: f.Count(manifest.Draining), Floor: limits.Floor,
+		NotLive: map[attest.Seat]api.Absence{}, Current: f.Measurement(f.Current), Rollout: f.Progress(), Gateways: picture.Gateways,
 		GatewayEpoch: s.manifest.Gateway.Epoch, TokenEpoch: s.manifest.Token.Epoch, RootVersion: s.manifest.RootVersion(),
 	}
-	for _, r := range f.Releases {
-		status.Releases = append(status.Releases, api.Release{Measurement: r.Measurement, Index: r.Index, Commit: r.Commit, Revoked: r.Revoked})
+	status.Causes = map[attest.Seat]string{}
+	status.Load = picture.Demand / float64(max(status.Live, 1))
+	for i, r := range f.Releases {
+		status.Releases = append(status.Releases, api.Release{
+			Measurement: r.Measurement, Name: r.Name, Index: r.Index, Commit: r.Commit,
+			Revoked: r.Revoked, Unapproved: !r.Revoked && !f.Usable(plan.ReleaseID(i+1)),
+		})
 	}
-	health, _ := l.health.snapshot(len(f.Seats))
 	if status.Rollout != nil {
-		status.Rollout.HeldBack = f.Holdup(l.now(), health, l.limits(s))
+		status.Rollout.HeldBack = f.Holdup(l.clock(), picture, limits)
 	}
 	for i, seat := range f.Seats {
+		h := picture.Seat(i)
 		if seat.Release != 0 {
 			status.Releases[seat.Release-1].Seats++
 		}
+		if h.Heard && !h.Ready && h.Cause != "" {
+			status.Causes[attest.Seat(i)] = h.Cause
+		}
+		if seat.State != manifest.Out && h.Silent {
+			status.Unheard = append(status.Unheard, attest.Seat(i))
+		}
 		if seat.State != manifest.Live {
-			status.NotLive[attest.Seat(i)] = whyNotLive(f, seat, health[i])
+			status.NotLive[attest.Seat(i)] = whyNotLive(f, i, h)
 			continue
 		}
 		status.Releases[seat.Release-1].Live++
-		if !f.Well(seat, health[i]) {
+		if f.Sick(seat, h) {
 			status.Failing = append(status.Failing, attest.Seat(i))
 		}
 	}
 	return status
 }
 
-func whyNotLive(f *plan.Fleet, s plan.Seat, h plan.Health) api.Absence {
-	switch {
+func whyNotLive(f *plan.Fleet, i int, h health.Seat) api.Absence {
+	switch s := f.Seats[i]; {
 	case s.State == manifest.Draining:
 		return api.Draining
 	case s.Hold == api.Retire:
@@ -53,14 +67,24 @@ func whyNotLive(f *plan.Fleet, s plan.Seat, h plan.Health) api.Absence {
 		return api.HeldOut
 	case s.Release == 0:
 		return api.NoRelease
-	case !f.Usable(s.Release):
+	case f.Releases[s.Release-1].Revoked:
 		return api.ReleaseRevoked
+	case !f.Usable(s.Release):
+		return api.Unapproved
 	case !h.Heard:
 		return api.Silent
+	case !h.Ready && h.Crashes > 0:
+		return api.Exiting
 	case !h.Ready:
 		return api.NotReady
-	case !f.Well(s, h):
+	case h.Running != f.Measurement(s.Release):
 		return api.WrongRelease
+	case h.Reach != health.Reached:
+		return api.Unreachable
+	case !f.InRoster(i):
+		return api.OffRoster
+	case h.For < s.Backoff():
+		return api.BackingOff
 	default:
 		return api.Joining
 	}
@@ -71,7 +95,7 @@ func (c *controller) registerMetrics() {
 	gauge := func(name, help string, value func(api.Status) int) {
 		c.env.Gauge("blindlot_controller_"+name, help, func() float64 {
 			if l := c.leader.Load(); l != nil {
-				return float64(value(l.picture()))
+				return float64(value(l.describe()))
 			}
 			return 0
 		})
@@ -81,10 +105,26 @@ func (c *controller) registerMetrics() {
 	gauge("live_seats", "Seats that phones draw.", func(s api.Status) int { return s.Live })
 	gauge("floor_seats", "The fewest live seats that phones accept.", func(s api.Status) int { return s.Floor })
 	gauge("failing_seats", "Live seats that are unwell.", func(s api.Status) int { return len(s.Failing) })
-	gauge("rollout_halted", "1 if the latest rollout halted.", func(s api.Status) int {
-		if s.Rollout != nil && s.Rollout.Phase == api.Halted {
-			return 1
+	gauge("unheard_seats", "Seats that serve although their platform is silent, and so take no orders.", func(s api.Status) int { return len(s.Unheard) })
+	gauge("absent_seats", "Seats that are out for a fault of their own.", func(s api.Status) (n int) {
+		for _, why := range s.NotLive {
+			if slices.Contains([]api.Absence{api.Silent, api.Exiting, api.Unreachable, api.BackingOff, api.WrongRelease}, why) {
+				n++
+			}
 		}
-		return 0
+		return n
 	})
+	gauge("reporting_gateways", "Gateways whose reports decide which seats are live.", func(s api.Status) int { return s.Gateways })
+	gauge("load_percent", "How full the live seats' slots are.", func(s api.Status) int { return int(100 * s.Load) })
+	gauge("rollout_moved_seats", "Seats that the latest rollout has moved.", func(s api.Status) int {
+		return cmp.Or(s.Rollout, &api.Progress{}).Moved
+	})
+	for _, phase := range []api.Phase{api.Running, api.Paused, api.Halted} {
+		gauge("rollout_"+string(phase), "1 if the latest rollout is "+string(phase)+".", func(s api.Status) int {
+			if s.Rollout != nil && s.Rollout.Phase == phase {
+				return 1
+			}
+			return 0
+		})
+	}
 }

@@ -103,6 +103,10 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 		return nil
 	})
 	group.Go(func() error {
+		g.seats.report(background, control)
+		return nil
+	})
+	group.Go(func() error {
 		defer stop()
 		return g.serve(serving, cfg.Listen, id, mux)
 	})

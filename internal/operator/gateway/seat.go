@@ -65,6 +65,7 @@ type node struct {
 type nodeLink interface {
 	Open(link.Receiver) link.Stream
 	Silent() bool
+	Doubt()
 	Backlog() int
 }
 

@@ -38,7 +38,8 @@ type seats struct {
 	table   atomic.Pointer[map[attest.Seat]*seat] // replaced, never changed
 	watcher *link.Watcher
 	dials   chan struct{}
-	settled atomic.Bool // each seat that was live at the start has been tried
+	moved   chan struct{} // the controller's directory has changed
+	settled atomic.Bool   // each seat that was live at the start has been tried
 	running sync.WaitGroup
 
 	arriving sync.Mutex
@@ -48,7 +49,7 @@ type seats struct {
 }
 
 func newSeats(id *mtls.Identity, log *mirror.Mirror, env serve.Env) *seats {
-	s := &seats{id: id, log: log, dials: make(chan struct{}, maxDials)}
+	s := &seats{id: id, log: log, dials: make(chan struct{}, maxDials), moved: make(chan struct{}, 1)}
 	s.table.Store(&map[attest.Seat]*seat{})
 	env.Gauge("blindlot_gateway_seats_connected", "Seats whose node this gateway can reach.", func() (n float64) {
 		for _, seat := range *s.table.Load() {
@@ -95,6 +96,9 @@ func (s *seats) follow(ctx context.Context, dir *directory) {
 		}
 		select {
 		case <-changed:
+		case <-s.moved:
+			time.Sleep(max(fetchMissing, rest) - time.Since(fetched))
+			fetched = time.Time{}
 		case <-time.After(min(wait, time.Second)):
 		case <-ctx.Done():
 		}
@@ -143,7 +147,6 @@ func (s *seats) survey(m *manifest.Manifest) (pace time.Duration, untried bool) 
 		case seat == nil && listed:
 			pace, untried = fetchMissing, true
 		case seat == nil:
-			pace = min(pace, time.Second) // so as to be connected by the time it is live
 		case listed && seat.serving() == nil:
 			pace, untried = min(pace, fetchUnreachable), untried || !seat.tried.Load()
 		}

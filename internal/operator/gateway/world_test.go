@@ -202,6 +202,7 @@ func (w *world) Start(b *link.Batch, _ manifest.LedgerEpoch, signed [32]byte, do
 }
 
 func (w *world) Silent() bool { return w.silent }
+func (*world) Doubt()         {}
 func (*world) Backlog() int   { return 0 }
 
 func (w *world) Open(r link.Receiver) link.Stream {

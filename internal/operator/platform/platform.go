@@ -76,14 +76,14 @@ func RunHosted(ctx context.Context, cfg Config, env serve.Env, host Host, twin s
 		return err
 	}
 	p := &platform{
-		cfg: cfg, env: env, controller: api.NewClient(cfg.Mirror.Logs, id), loader: newLoader(twin),
+		cfg: cfg, env: env, controller: api.NewPlatformClient(cfg.Mirror.Logs, id), loader: newLoader(twin),
 		nodeCPUs: cfg.NodeCPUs, changed: make(chan struct{}, 1), news: make(chan struct{}, 1),
 	}
 	defer p.controller.Close()
 	if p.nodeCPUs == 0 {
 		p.nodeCPUs = max(1, economy.Processors()/len(cfg.Seats))
 	}
-	if p.mirror, err = mirror.New(cfg.Mirror, id, cfg.DataDir, env); err != nil {
+	if p.mirror, err = mirror.NewSparing(cfg.Mirror, p.controller.HTTP(), cfg.DataDir, env); err != nil {
 		return err
 	}
 	p.releases = newReleases(string(cfg.DataDir), p.controller, env.Log, p.news)
@@ -105,7 +105,7 @@ func RunHosted(ctx context.Context, cfg Config, env serve.Env, host Host, twin s
 	reporting.Go(func() { p.report(after) })
 
 	g, ctx := errgroup.WithContext(ctx)
-	g.Go(func() error { return p.mirror.RunSparingly(ctx) })
+	g.Go(func() error { return p.mirror.Run(ctx) })
 	g.Go(func() error { p.steer(ctx, host); return nil })
 	for _, s := range p.seats {
 		g.Go(func() error { s.run(ctx); return nil })

@@ -3,9 +3,11 @@ package platform
 import (
 	"context"
 	"io"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -119,15 +121,30 @@ func (r *releases) recheck(image *Image) {
 	}
 }
 
-// keepOnly drops every other release.
+// spareReleases is how many unused releases a platform keeps, for a quick way back.
+const spareReleases = 2
+
+// keepOnly drops the other releases, but for those that were last wanted.
 func (r *releases) keepOnly(keep map[attest.Measurement]bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	var unused []fs.FileInfo
 	folders, _ := os.ReadDir(r.dir) // no folder, nothing to drop
 	for _, folder := range folders {
-		if m, err := attest.ParseMeasurement(folder.Name()); err == nil && !keep[m] {
-			delete(r.images, m)
-			_ = os.RemoveAll(filepath.Join(r.dir, folder.Name())) // tried again with the next orders
+		m, nameErr := attest.ParseMeasurement(folder.Name())
+		info, err := folder.Info()
+		switch {
+		case nameErr != nil || err != nil:
+		case keep[m]:
+			_ = os.Chtimes(filepath.Join(r.dir, folder.Name()), time.Time{}, time.Now()) // at worst it is fetched again
+		default:
+			unused = append(unused, info)
 		}
+	}
+	slices.SortFunc(unused, func(a, b fs.FileInfo) int { return b.ModTime().Compare(a.ModTime()) })
+	for _, folder := range unused[min(spareReleases, len(unused)):] {
+		m, _ := attest.ParseMeasurement(folder.Name())
+		delete(r.images, m)
+		_ = os.RemoveAll(filepath.Join(r.dir, folder.Name())) // tried again with the next orders
 	}
 }

@@ -118,7 +118,7 @@ func (s *seat) quote(ctx context.Context, measurement attest.Measurement, key []
 	if len(key) != attest.MaxHPKEKeySize {
 		return nil, errors.New("that is not an MLKEM768-X25519 key")
 	}
-	for {
+	for refreshed := false; ; {
 		changed := s.mirror.Changed()
 		if v := s.mirror.Latest(); v != nil {
 			// The quote lasts as long as its checkpoint, by the witnesses' clocks.
@@ -127,6 +127,12 @@ func (s *seat) quote(ctx context.Context, measurement attest.Measurement, key []
 				s.quotedRoot.Store(v.Root().Version)
 				q := attest.Quote{Seat: s.number, Measurement: measurement, HPKEKey: key, Checkpoint: v.Checkpoint(), Expiry: expiry}
 				return s.key.Bundle(s.config.Certificate, q), nil
+			}
+			if !refreshed {
+				refreshed = s.mirror.Refresh(ctx) == nil
+				if refreshed {
+					continue
+				}
 			}
 		}
 		select {

@@ -138,6 +138,13 @@ func (w *Watcher) tick(late time.Duration) {
 	}
 }
 
+// Doubt makes the link's watcher probe the peer soon, even if the link is idle.
+func (l *Link) Doubt() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.askedAt = l.reads.Load() + 1
+}
+
 // probe sends a ping if the peer has been quiet for too long.
 func (l *Link) probe(b *Batch, p *Patience, s *silence) (sent bool) {
 	l.mu.Lock()

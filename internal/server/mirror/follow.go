@@ -23,24 +23,78 @@ const (
 	retryDelay  = 100 * time.Millisecond
 	refreshTime = time.Second
 	refreshGap  = 50 * time.Millisecond
+	// A sparing mirror asks at least this often, and gives a replica this long.
+	sparingGap, sparingPatience = 20 * time.Second, 3 * time.Second
 )
 
-// follow listens to one of replicas at a time, for as long as that one has a leader.
-func (m *Mirror) follow(ctx context.Context, replicas []tiles.Client) {
+// follow listens to one replica.
+func (m *Mirror) follow(ctx context.Context, replica tiles.Client) {
 	var etag string
 	var warned time.Time
-	for i := rand.N(len(replicas)); ctx.Err() == nil; {
-		replica := replicas[i%len(replicas)]
-		next, live, err := m.poll(ctx, replica, etag)
-		if etag = next; live || (err == nil && len(replicas) == 1) {
-			continue
+	for ctx.Err() == nil {
+		var err error
+		etag, _, err = m.poll(ctx, replica, etag)
+		if err != nil && ctx.Err() == nil {
+			warned = m.warn(replica, err, warned)
+			_ = sleep.For(ctx, retryDelay)
 		}
-		i++
-		if err != nil && time.Since(warned) > time.Minute && ctx.Err() == nil {
-			m.env.Log.Warn("cannot follow a log replica", "replica", replica.Prefix, "error", err)
-			warned = time.Now()
+	}
+}
+
+// warn logs a replica's failure at most once a minute, and returns when it last did.
+func (m *Mirror) warn(replica tiles.Client, err error, last time.Time) time.Time {
+	if time.Since(last) < time.Minute {
+		return last
+	}
+	m.env.Log.Warn("cannot follow a log replica", "replica", replica.Prefix, "error", err)
+	return time.Now()
+}
+
+// versions are those of a trust root and an approval.
+type versions struct{ root, approval uint32 }
+
+// Expect tells a sparing mirror that the log has reached a trust root's version and an approval's
+// serial. It then asks until its view has both.
+func (m *Mirror) Expect(root, approval uint32) {
+	m.expected.Store(&versions{root, approval})
+	if m.lacksExpected() {
+		select {
+		case m.hurry <- struct{}{}:
+		default:
 		}
-		_ = sleep.For(ctx, retryDelay)
+	}
+}
+
+func (m *Mirror) lacksExpected() bool {
+	want, s := cmp.Or(m.expected.Load(), &versions{}), m.Latest()
+	return s == nil || s.Manifest().RootVersion() < want.root || cmp.Or(s.Manifest().Approval, &manifest.Approval{}).Serial < want.approval
+}
+
+// followSparingly keeps to one replica for as long as that one has a leader.
+func (m *Mirror) followSparingly(ctx context.Context) {
+	var warned time.Time
+	for i, retry := rand.N(len(m.replicas)), retryDelay; ctx.Err() == nil; {
+		replica := m.replicas[i%len(m.replicas)]
+		try, cancel := context.WithTimeout(ctx, sparingPatience)
+		_, live, err := m.poll(try, replica, "")
+		cancel()
+		if err != nil && ctx.Err() == nil {
+			warned = m.warn(replica, err, warned)
+		}
+		wait := retry
+		switch {
+		case !live:
+			i, retry = i+1, min(retry+retry/2, sparingPatience)
+		case m.lacksExpected():
+			retry = min(retry+retry/2, sparingPatience)
+		default:
+			wait, retry = sparingGap, retryDelay
+		}
+		select {
+		case <-ctx.Done():
+		case <-m.hurry:
+		case <-time.After(wait - rand.N(wait/4)):
+		}
 	}
 }
 

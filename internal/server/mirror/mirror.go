@@ -8,7 +8,7 @@ package mirror
 import (
 	"context"
 	"errors"
-	"slices"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -61,6 +61,10 @@ type Mirror struct {
 	// negative until then.
 	confirmed atomic.Int64
 
+	// hurry wakes a sparing mirror, and is nil in any other. expected is what Expect was last told.
+	hurry    chan struct{}
+	expected atomic.Pointer[versions]
+
 	refreshes   singleflight.Group
 	nextRefresh time.Time // only the round that refreshes holds may touch it
 }
@@ -88,6 +92,20 @@ type reply struct {
 // New returns a mirror that starts from what dataDir holds. It adds metrics and
 // a readiness check to env.
 func New(cfg Config, id *mtls.Identity, dataDir config.Path, env serve.Env) (*Mirror, error) {
+	return newMirror(cfg, id.HTTPClient(mtls.Log), dataDir, env)
+}
+
+// NewSparing is New for a role that has thousands of servers. Such a mirror asks one replica every
+// twenty seconds or so, and sooner after Expect.
+func NewSparing(cfg Config, client *http.Client, dataDir config.Path, env serve.Env) (*Mirror, error) {
+	m, err := newMirror(cfg, client, dataDir, env)
+	if err == nil {
+		m.hurry = make(chan struct{}, 1)
+	}
+	return m, err
+}
+
+func newMirror(cfg Config, client *http.Client, dataDir config.Path, env serve.Env) (*Mirror, error) {
 	if err := cfg.Validate(); err != nil {
 		return nil, err
 	}
@@ -96,7 +114,6 @@ func New(cfg Config, id *mtls.Identity, dataDir config.Path, env serve.Env) (*Mi
 		return nil, err
 	}
 	m := &Mirror{root: root, dataDir: string(dataDir), env: env, started: time.Now()}
-	client := id.HTTPClient(mtls.Log)
 	for _, log := range cfg.Logs {
 		m.replicas = append(m.replicas, tiles.Client{HTTP: client, Prefix: log.URL("/log/")})
 	}
@@ -126,19 +143,16 @@ func New(cfg Config, id *mtls.Identity, dataDir config.Path, env serve.Env) (*Mi
 	return m, nil
 }
 
-// Run follows the log until ctx ends. It listens to every replica at once, so
-// one that is dead or paused delays nothing.
-func (m *Mirror) Run(ctx context.Context) error { return m.run(ctx, 1) }
-
-// RunSparingly is Run for a role that has thousands of servers, and can wait three
-// seconds for news. It listens to one replica, and moves on when that one fails.
-func (m *Mirror) RunSparingly(ctx context.Context) error { return m.run(ctx, len(m.replicas)) }
-
-// run listens to one replica from each group of that size.
-func (m *Mirror) run(ctx context.Context, group int) error {
+// Run follows the log until ctx ends. Unless the mirror is sparing it listens to every
+// replica at once, so one that is dead or paused delays nothing.
+func (m *Mirror) Run(ctx context.Context) error {
 	var wg sync.WaitGroup
-	for replicas := range slices.Chunk(m.replicas, group) {
-		wg.Go(func() { m.follow(ctx, replicas) })
+	if m.hurry != nil {
+		wg.Go(func() { m.followSparingly(ctx) })
+	} else {
+		for _, replica := range m.replicas {
+			wg.Go(func() { m.follow(ctx, replica) })
+		}
 	}
 	m.keepSaved(ctx)
 	wg.Wait()

@@ -38,15 +38,43 @@ func (c *Client) Close() { c.http.CloseIdleConnections() }
 
 // How long one replica may take. An order waits for the witnesses.
 const (
-	heartbeatPatience = 700 * time.Millisecond
-	readPatience      = 2 * time.Second
-	orderPatience     = 10 * time.Second
-	maxReply          = 16 << 20
+	readPatience  = 2 * time.Second
+	orderPatience = 10 * time.Second
+	maxReply      = 16 << 20
 )
 
-// Heartbeat reports a platform's seats and returns what they must run.
-func (c *Client) Heartbeat(ctx context.Context, h Heartbeat) (Orders, error) {
-	return call[Orders](ctx, c, "heartbeat", h, heartbeatPatience)
+// Report tells every replica which seats a gateway reaches, and returns the leader's reply. Asking
+// them in turn would make a new leader wait for the time-out of a silent one.
+func (c *Client) Report(ctx context.Context, r Report) (Doubts, error) {
+	replicas, replies := c.known.all(), make(chan *Doubts)
+	gone := make(chan struct{})
+	defer close(gone)
+	for i, at := range replicas {
+		go func() {
+			var reply *Doubts
+			doubts, err := callAt[Doubts](ctx, c, at, "report", r, readPatience)
+			if err == nil {
+				c.leader.Store(int64(i))
+				reply = &doubts
+			}
+			select {
+			case replies <- reply:
+			case <-gone:
+			}
+		}()
+	}
+	late := time.After(ReportEvery)
+	for range replicas {
+		select {
+		case doubts := <-replies:
+			if doubts != nil {
+				return *doubts, nil
+			}
+		case <-late:
+			return Doubts{}, problem.Unavailable
+		}
+	}
+	return Doubts{}, problem.NotLeader
 }
 
 // Directory returns the place of each seat that the leader has heard from. A new
@@ -97,6 +125,12 @@ func (c *Client) Revoke(ctx context.Context, r Revocation) (Effect, error) {
 	return call[Effect](ctx, c, "revoke", r, orderPatience)
 }
 
+// Name labels a logged release.
+func (c *Client) Name(ctx context.Context, n Naming) error {
+	_, err := call[struct{}](ctx, c, "name", n, orderPatience)
+	return err
+}
+
 // SetSeats applies an order to seats.
 func (c *Client) SetSeats(ctx context.Context, o SeatOrder) (Effect, error) {
 	return call[Effect](ctx, c, "seats", o, orderPatience)
@@ -114,31 +148,44 @@ func (c *Client) Restate(ctx context.Context, times uint8) error {
 	return err
 }
 
+// call asks until the leader answers or ctx ends.
 func call[Reply any](ctx context.Context, c *Client, name string, request any, patience time.Duration) (Reply, error) {
-	var reply Reply
-	body, err := json.Marshal(request)
-	if err != nil {
-		return reply, err
-	}
-	if len(c.logs) == 0 {
-		return reply, errors.New("the config names no log replica")
-	}
-	for tries := 1; ; tries++ {
-		first := c.leader.Load()
-		try, cancel := context.WithTimeout(ctx, patience)
-		err := c.do(try, c.known.all()[first], http.MethodPost, name, bytes.NewReader(body), func(r io.Reader) error {
-			return json.NewDecoder(io.LimitReader(r, maxReply)).Decode(&reply)
-		})
-		cancel()
+	for {
+		reply, err := callEach[Reply](ctx, c, name, request, patience)
 		if final(err) {
 			return reply, err
 		}
-		n := len(c.known.all())
-		c.leader.CompareAndSwap(first, (first+1)%int64(n))
-		if tries%n == 0 && sleep.For(ctx, 100*time.Millisecond) != nil || ctx.Err() != nil {
+		if sleep.For(ctx, 100*time.Millisecond) != nil {
 			return reply, fmt.Errorf("no log replica took the call (last: %w): %w", err, ctx.Err())
 		}
 	}
+}
+
+// callEach asks each replica at most once, beginning with the last leader.
+func callEach[Reply any](ctx context.Context, c *Client, name string, request any, patience time.Duration) (reply Reply, err error) {
+	err = problem.New(problem.Malformed, "the config names no log replica")
+	for tries := 0; tries < len(c.known.all()); tries++ {
+		first := c.leader.Load()
+		reply, err = callAt[Reply](ctx, c, c.known.all()[first], name, request, patience)
+		if final(err) || ctx.Err() != nil {
+			break
+		}
+		c.leader.CompareAndSwap(first, (first+1)%int64(len(c.known.all())))
+	}
+	return reply, err
+}
+
+func callAt[Reply any](ctx context.Context, c *Client, at serve.Endpoint, name string, request any, patience time.Duration) (reply Reply, err error) {
+	body, err := json.Marshal(request)
+	if err != nil {
+		return reply, problem.New(problem.Malformed, "%v", err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	err = c.do(ctx, at, http.MethodPost, name, bytes.NewReader(body), func(r io.Reader) error {
+		return json.NewDecoder(io.LimitReader(r, maxReply)).Decode(&reply)
+	})
+	return reply, err
 }
 
 // final reports whether trying again, here or at another replica, is pointless.

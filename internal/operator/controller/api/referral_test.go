@@ -13,7 +13,7 @@ import (
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
 )
 
-func TestHeartbeatFindsALeaderThatTheConfigLacks(t *testing.T) {
+func TestACallFindsALeaderThatTheConfigLacks(t *testing.T) {
 	party := mtlstest.New(t)
 	replica := func(name string, h http.HandlerFunc) serve.Endpoint {
 		s := httptest.NewUnstartedServer(h)
@@ -31,7 +31,7 @@ func TestHeartbeatFindsALeaderThatTheConfigLacks(t *testing.T) {
 	defer c.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
-	if _, err := c.Heartbeat(ctx, Heartbeat{}); err != nil {
+	if _, err := c.Status(ctx); err != nil {
 		t.Fatal(err)
 	}
 }

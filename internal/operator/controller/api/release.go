@@ -10,7 +10,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
+	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -19,6 +22,7 @@ import (
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 // A Digest is the SHA-256 of a node binary.
@@ -49,6 +53,16 @@ func (o *Operator) Publish(ctx context.Context, binary, nodeConfig []byte, commi
 		err = o.amendIfAble(ctx, AddRelease(release.Measurement()))
 	}
 	return release.Measurement(), logged, err
+}
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9._+-]{0,40}$`)
+
+// CheckName reports why a label cannot be a release's name. An empty one removes the name.
+func CheckName(name string) error {
+	if !namePattern.MatchString(name) {
+		return problem.New(problem.Malformed, "a release's name has up to 40 letters, digits and . _ + -")
+	}
+	return nil
 }
 
 // sourceCommit reads the build tag "commit.HASH" that the Makefile sets. Unlike
@@ -115,13 +129,16 @@ func ParseRelease(data []byte, m attest.Measurement) (*manifest.Release, error) 
 }
 
 // Binary passes a published binary to store, from the first replica that has it
-// whole. The reader fails at its end if the bytes are wrong.
+// whole. It asks the followers in a random order, and the leader last. The reader fails at its end if the bytes are wrong.
 func (c *Client) Binary(ctx context.Context, digest Digest, store func(io.Reader) error) error {
 	var errs []error
-	first := int(c.leader.Load())
-	for i := range c.logs {
+	leader, order := c.leader.Load(), slices.Clone(c.known.all())
+	last := len(order) - 1
+	order[leader], order[last] = order[last], order[leader]
+	rand.Shuffle(last, func(i, j int) { order[i], order[j] = order[j], order[i] })
+	for _, at := range order {
 		try, cancel := context.WithTimeout(ctx, transferPatience)
-		err := c.do(try, c.logs[(first+i)%len(c.logs)], http.MethodGet, binaryPath(digest), nil, func(r io.Reader) error {
+		err := c.do(try, at, http.MethodGet, binaryPath(digest), nil, func(r io.Reader) error {
 			return store(Checked(r, digest))
 		})
 		cancel()

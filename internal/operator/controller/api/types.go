@@ -7,6 +7,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/manifest"
 )
 
 // Prefix begins the path of every call.
@@ -15,10 +16,34 @@ const Prefix = "/v1/control/"
 // MaxBinary is the size of the largest node binary that can be published.
 const MaxBinary = 1 << 30
 
+const (
+	// The time between a platform's heartbeats grows with the fleet, from one of these to the other.
+	LeastInterval, LongestInterval = 500 * time.Millisecond, 10 * time.Second
+	// ReportEvery is the longest time between a gateway's reports.
+	ReportEvery = 250 * time.Millisecond
+)
+
 // A Heartbeat is a platform's report on its seats.
 type Heartbeat struct {
 	Zone  string       `json:"zone"`
 	Seats []SeatHealth `json:"seats"`
+	// Known is the Tag of the orders that the platform has. The controller holds its reply until
+	// they change, for at most Wait.
+	Known uint64          `json:"known,omitempty"`
+	Wait  config.Duration `json:"wait,omitempty"`
+}
+
+// A Report lists the seats whose nodes a gateway reaches, and that take its questions.
+type Report struct {
+	Reached manifest.Roster `json:"reached"`
+}
+
+// Doubts answer a Report.
+type Doubts struct {
+	// Seats are those that the gateway should dial or probe again now.
+	Seats manifest.Roster `json:"seats"`
+	// Directory changes whenever the directory does.
+	Directory uint64 `json:"directory"`
 }
 
 // SeatHealth is the condition of one seat's node.
@@ -31,7 +56,9 @@ type SeatHealth struct {
 	// Load is the number of questions that the node runs or queues, for each of its slots.
 	Load float64 `json:"load,omitempty"`
 	// Crashes counts the exits in a row of this measurement's node.
-	Crashes  int    `json:"crashes,omitempty"`
+	Crashes int `json:"crashes,omitempty"`
+	// Cause says why the node last ended, until it is ready again. It holds nothing of any question.
+	Cause    string `json:"cause,omitempty"`
 	Answered uint64 `json:"answered,omitempty"`
 	Failed   uint64 `json:"failed,omitempty"`
 }
@@ -43,6 +70,14 @@ type Orders struct {
 	Run map[attest.Measurement][]attest.Seat `json:"run"`
 	// Fetch is a release that some of these seats will soon be told to run.
 	Fetch attest.Measurement `json:"fetch,omitzero"`
+	// Root and Approval are the trust root's version and the approval's serial. A platform whose
+	// view has earlier ones should refresh it.
+	Root     uint32 `json:"root,omitempty"`
+	Approval uint32 `json:"approval,omitempty"`
+	// Tag changes whenever any of the above does. Interval is the time between heartbeats that
+	// bring no news. A controller of the first release gives neither.
+	Tag      uint64          `json:"tag,omitempty"`
+	Interval config.Duration `json:"interval,omitempty"`
 }
 
 // A Place says where a seat's node listens.
@@ -55,9 +90,9 @@ type Place struct {
 // A Rollout is the order to move the fleet to a release.
 type Rollout struct {
 	Release attest.Measurement `json:"release"`
-	// Waves is the number of equal waves. The default is 12.
+	// Waves, unless it is zero, lets no more than that fraction of the seats restart at once.
 	Waves int `json:"waves,omitempty"`
-	// Over is the time to spread them over. The default is as fast as is safe.
+	// Over is the time to spread the restarts over. The default is as fast as is safe.
 	Over config.Duration `json:"over,omitempty"`
 	// Except lists seats that stay as they are.
 	Except []attest.Seat `json:"except,omitempty"`
@@ -69,7 +104,7 @@ type Phase string
 // The phases of a rollout.
 const (
 	Running Phase = "running"
-	// Paused means that much of the fleet is silent. It resumes by itself.
+	// Paused means that much of the fleet has been lost meanwhile. It resumes by itself.
 	Paused Phase = "paused"
 	// Halted means that the release proved unhealthy or was revoked.
 	Halted Phase = "halted"
@@ -86,7 +121,9 @@ type Progress struct {
 	Waiting    int                `json:"waiting"`
 	Draining   int                `json:"draining"`
 	Restarting int                `json:"restarting"`
-	Moved      int                `json:"moved"`
+	// Proving seats serve the release, but have not yet done so for long enough to count as Moved.
+	Proving int `json:"proving"`
+	Moved   int `json:"moved"`
 	// HeldBack says why seats whose turn has come are not moving.
 	HeldBack string `json:"held_back,omitempty"`
 	// Failed seats did not come up on the release, and went back to their own.
@@ -120,7 +157,15 @@ type SeatOrder struct {
 // A Revocation withdraws a release.
 type Revocation struct {
 	Release attest.Measurement `json:"release"`
+	// Then is a release to roll out in the same order, if any.
+	Then    attest.Measurement `json:"then,omitzero"`
 	Preview bool               `json:"preview,omitempty"`
+}
+
+// A Naming gives a release a label for people.
+type Naming struct {
+	Release attest.Measurement `json:"release"`
+	Name    string             `json:"name"`
 }
 
 // An Effect is what an order did to the fleet, or would do. Phones refuse while
@@ -129,6 +174,10 @@ type Effect struct {
 	LiveBefore int `json:"live_before"`
 	LiveAfter  int `json:"live_after"`
 	Floor      int `json:"floor"`
+	// Restarting is the number of seats that the order restarts on another release, and Restart is
+	// how long that has lately taken, if it is known.
+	Restarting int             `json:"restarting,omitempty"`
+	Restart    config.Duration `json:"restart,omitempty"`
 }
 
 // A KeyKind names a key that the manifest carries.
@@ -148,9 +197,12 @@ type Logged struct {
 // A Release is a logged release and its place in the fleet.
 type Release struct {
 	Measurement attest.Measurement `json:"measurement"`
-	Index       uint64             `json:"index"`
-	Commit      string             `json:"commit,omitempty"`
-	Revoked     bool               `json:"revoked,omitempty"`
+	// Name is the operator's label for it. It is not logged.
+	Name       string `json:"name,omitempty"`
+	Index      uint64 `json:"index"`
+	Commit     string `json:"commit,omitempty"`
+	Revoked    bool   `json:"revoked,omitempty"`
+	Unapproved bool   `json:"unapproved,omitempty"`
 	// Seats counts the seats that are assigned to it, and Live those of them
 	// that phones draw.
 	Seats int `json:"seats"`
@@ -171,6 +223,13 @@ const (
 	NotReady       Absence = "not ready"
 	WrongRelease   Absence = "wrong release"
 	Joining        Absence = "joining"
+	Unapproved     Absence = "release not approved"
+	OffRoster      Absence = "not in the roster"
+	Unreachable    Absence = "gateways cannot reach it"
+	// Exiting means that the node keeps ending, as it does when its model fails a test question.
+	Exiting Absence = "node or model exits"
+	// BackingOff means that the seat is well, and waits because it was taken out lately.
+	BackingOff Absence = "waiting to return"
 )
 
 // Status is the leader's picture of the fleet.
@@ -186,6 +245,14 @@ type Status struct {
 	// Failing lists live seats that are unwell but cannot be taken out, since
 	// the fleet is at its floor.
 	Failing []attest.Seat `json:"failing,omitempty"`
+	// Causes says why nodes that are not ready last ended, in their platforms' words.
+	Causes map[attest.Seat]string `json:"causes,omitempty"`
+	// Unheard lists seats that serve although their platform is silent.
+	Unheard []attest.Seat `json:"unheard,omitempty"`
+	// Load is the share of live seats' slots that questions fill or wait for.
+	Load float64 `json:"load"`
+	// Gateways is the number of gateways whose reports decide which seats are live.
+	Gateways int `json:"gateways"`
 	// Current is the release that a new seat gets.
 	Current      attest.Measurement `json:"current,omitzero"`
 	Releases     []Release          `json:"releases"`

@@ -1,19 +1,21 @@
 // Package plan decides each seat's state and release. It has no I/O and no
-// clock: the controller feeds it heartbeats, orders and the time, and logs the
-// result before it calls Step again.
+// clock: the controller feeds it the fleet's health, orders and a time that
+// never steps, and logs the result before it calls Step again.
 //
-// Only revoking a release or retiring a seat takes the live count under the
-// floor. A dead seat that cannot be taken out stays listed, since phones refuse
-// a smaller fleet outright but can redraw around a dead seat.
+// Only withdrawing a release or a seat takes the live count under the floor. A
+// dead seat that cannot be taken out stays listed, since phones refuse a smaller
+// fleet outright but can redraw around a dead seat.
 package plan
 
 import (
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
 	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/operator/controller/health"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -28,6 +30,7 @@ type Release struct {
 	Index       uint64             `json:"index"`
 	Commit      string             `json:"commit,omitempty"`
 	Revoked     bool               `json:"revoked,omitempty"`
+	Name        string             `json:"name,omitempty"`
 }
 
 // A Seat is what has been decided about one machine. The keys are short because
@@ -37,32 +40,40 @@ type Seat struct {
 	Release ReleaseID      `json:"r,omitempty"`
 	// Hold is api.Out, api.Retire or empty.
 	Hold api.SeatAction `json:"h,omitempty"`
-	// Since is when the seat was first known to be logged as draining, or began
-	// to restart for a rollout, in Unix milliseconds.
+	// Since is when the seat's state or release last changed, in milliseconds of the fleet's
+	// clock. It is zero if nothing waits on that, and until a drain is known to be logged.
 	Since int64 `json:"t,omitempty"`
+	// Strikes counts evictions. Each doubles the wait to return, and an hour of service forgives one.
+	Strikes uint8 `json:"k,omitempty"`
 
-	// The seat's part in the latest rollout.
-	Move move      `json:"m,omitempty"`
-	Wave int       `json:"w,omitempty"`
-	Was  ReleaseID `json:"b,omitempty"`
+	// The seat's part in the latest rollout: how far it has come, its place in the queue, and the
+	// release that it came from.
+	Move  move      `json:"m,omitempty"`
+	Place int       `json:"w,omitempty"`
+	Was   ReleaseID `json:"b,omitempty"`
+	// Proving says that a seat which has moved has not served for long enough.
+	Proving bool `json:"p,omitempty"`
+	// Excused says that the seat was not serving before, so its faults say nothing of the release.
+	Excused bool `json:"x,omitempty"`
 }
 
-// A Fleet is the replicated state that manifests are made from.
+// A Fleet is the replicated state that manifests are made from. Replicas of the first release
+// must be able to lead from it, so it only ever gains fields.
 type Fleet struct {
 	Releases []Release `json:"releases"`
 	// Current is the release of a seat that has no other.
 	Current ReleaseID `json:"current"`
 	Seats   []Seat    `json:"seats"`
 	Rollout *Rollout  `json:"rollout,omitempty"`
-}
+	// Clock is the time of the last Step, in milliseconds.
+	Clock int64 `json:"clock,omitempty"`
+	// Restart is how long seats have lately been out for a new release.
+	Restart time.Duration `json:"restart,omitempty"`
 
-// Health is the latest heartbeat about a seat. It is zero for a silent one.
-type Health struct {
-	api.SeatHealth
-	Zone  string
-	Heard bool
-	// Steady says that the node has been ready long enough to be drawn again.
-	Steady bool
+	// Approval is the manifest's. If it is nil, every seat and release may serve.
+	Approval *manifest.Approval `json:"-"`
+	// batched is when routine changes were last made.
+	batched time.Time
 }
 
 // Limits are the rules that a fleet is run by.
@@ -72,15 +83,46 @@ type Limits struct {
 	Drain time.Duration
 	// Restart is how long a node may take to come up on a new release.
 	Restart time.Duration
+	// Prove is how long a seat must serve a new release before it counts as moved.
+	Prove time.Duration
 }
 
-// Clone returns a copy that shares nothing with f.
+// Clone returns a copy that can be changed freely.
 func (f *Fleet) Clone() *Fleet {
-	c := &Fleet{Releases: slices.Clone(f.Releases), Current: f.Current, Seats: slices.Clone(f.Seats)}
+	c := *f
+	c.Releases, c.Seats = slices.Clone(f.Releases), slices.Clone(f.Seats)
 	if f.Rollout != nil {
 		c.Rollout = new(*f.Rollout)
 	}
-	return c
+	return &c
+}
+
+// Same reports whether f and other differ in nothing that is worth storing.
+func (f *Fleet) Same(other *Fleet) bool {
+	return f.Current == other.Current && slices.Equal(f.Seats, other.Seats) &&
+		slices.Equal(f.Releases, other.Releases) && reflect.DeepEqual(f.Rollout, other.Rollout)
+}
+
+// Resume moves a stored fleet onto a new leader's clock. Everything keeps the age that it had
+// when it was stored, so two leaders' clocks need not agree.
+func (f *Fleet) Resume(now time.Time) {
+	stored, r := f.Clock, f.Rollout
+	if r != nil && r.Began == 0 { // as the first release stores it
+		r.Began = r.Start.UnixMilli()
+		stored = max(stored, r.Began)
+	}
+	for _, s := range f.Seats {
+		stored = max(stored, s.Since)
+	}
+	f.Clock = now.UnixMilli()
+	for i, s := range f.Seats {
+		if s.Since != 0 {
+			f.Seats[i].Since += f.Clock - stored
+		}
+	}
+	if r != nil {
+		r.Began += f.Clock - stored
+	}
 }
 
 // Validate reports a stored fleet that refers to what it does not hold.
@@ -90,7 +132,7 @@ func (f *Fleet) Validate() error {
 		return errors.New("the controller's state names a release that it lacks")
 	}
 	for i, s := range f.Seats {
-		if !known(s.Release) || !known(s.Was) || s.Move > failed || s.Move != staying && f.Rollout == nil {
+		if !known(s.Release) || !known(s.Was) || s.Move > failed || (s.Move != staying || s.Proving) && f.Rollout == nil {
 			return fmt.Errorf("the controller's state of seat %d names a release or a rollout that it lacks", i)
 		}
 	}
@@ -110,8 +152,26 @@ func (f *Fleet) Measurement(id ReleaseID) attest.Measurement {
 	return f.Releases[id-1].Measurement
 }
 
-// Usable reports whether id is a release that has not been revoked.
-func (f *Fleet) Usable(id ReleaseID) bool { return id != 0 && !f.Releases[id-1].Revoked }
+// Usable reports whether id is a release that is approved and has not been revoked.
+func (f *Fleet) Usable(id ReleaseID) bool {
+	return id != 0 && !f.Releases[id-1].Revoked && (f.Approval == nil || f.Approval.Lists(f.Measurement(id)))
+}
+
+// InRoster reports whether the approval lets phones draw seat i.
+func (f *Fleet) InRoster(i int) bool {
+	return f.Approval == nil || f.Approval.Roster.Has(attest.Seat(i))
+}
+
+func (f *Fleet) inService(i int) bool { return f.Seats[i].Hold == "" && f.InRoster(i) }
+
+// Listed says for each seat whether it is live or draining.
+func (f *Fleet) Listed() []bool {
+	listed := make([]bool, len(f.Seats))
+	for i, s := range f.Seats {
+		listed[i] = s.State != manifest.Out
+	}
+	return listed
+}
 
 // Count returns the number of seats in a state.
 func (f *Fleet) Count(state manifest.State) (n int) {
@@ -134,21 +194,27 @@ func (f *Fleet) Publish(r Release) {
 	}
 }
 
-// Revoke withdraws a release for good, and takes its seats out.
+// Revoke withdraws a release for good. The next Step takes its seats out, and must come before
+// the fleet is described.
 func (f *Fleet) Revoke(m attest.Measurement) error {
 	id := f.Find(m)
 	if id == 0 {
 		return notLogged(m)
 	}
 	f.Releases[id-1].Revoked = true
-	for i := range f.Seats {
-		if s := &f.Seats[i]; s.Release == id {
-			s.State = manifest.Out
-		}
+	return nil
+}
+
+// Name labels a release.
+func (f *Fleet) Name(order api.Naming) error {
+	id := f.Find(order.Release)
+	if id == 0 {
+		return notLogged(order.Release)
 	}
-	if r := f.Rollout; r != nil && r.Target == id && r.active() {
-		f.halt("its release was revoked")
+	if err := api.CheckName(order.Name); err != nil {
+		return err
 	}
+	f.Releases[id-1].Name = order.Name
 	return nil
 }
 
@@ -190,38 +256,40 @@ func (f *Fleet) SetSeats(order api.SeatOrder, floor int) error {
 	return nil
 }
 
-// InService returns the number of seats that no operator holds out.
+// InService returns the number of seats in the roster that no operator holds out.
 func (f *Fleet) InService() (n int) {
-	for _, s := range f.Seats {
-		if s.Hold == "" {
+	for i := range f.Seats {
+		if f.inService(i) {
 			n++
 		}
 	}
 	return n
 }
 
-// Orders returns what the given seats must run.
-func (f *Fleet) Orders(seats []api.SeatHealth) api.Orders {
-	orders := api.Orders{Run: map[attest.Measurement][]attest.Seat{}}
-	for _, h := range seats {
-		if int(h.Seat) >= len(f.Seats) {
-			continue
-		}
-		s := f.Seats[h.Seat]
-		if f.Usable(s.Release) {
-			m := f.Measurement(s.Release)
-			orders.Run[m] = append(orders.Run[m], h.Seat)
-		}
-		if s.Move == waiting {
-			orders.Fetch = f.Measurement(f.Rollout.Target)
-		}
+// Duty returns the release that a seat must run, and one that it will soon need. Either may be zero.
+// Only seats that are about to restart fetch a release, so a rollout's budget also bounds downloads.
+func (f *Fleet) Duty(seat attest.Seat) (run, fetch ReleaseID) {
+	if int(seat) >= len(f.Seats) {
+		return 0, 0
 	}
-	return orders
+	s := f.Seats[seat]
+	if f.Usable(s.Release) {
+		run = s.Release
+	}
+	if s.Move == waiting && s.State == manifest.Draining {
+		fetch = f.Rollout.Target
+	}
+	return run, fetch
 }
 
-// Well reports whether a seat's node is ready on the release that it must run.
-func (f *Fleet) Well(s Seat, h Health) bool {
-	return h.Ready && f.Usable(s.Release) && h.Running == f.Measurement(s.Release)
+// Well reports whether a seat is known to answer on the release that it must run.
+func (f *Fleet) Well(s Seat, h health.Seat) bool {
+	return h.Up() && f.Usable(s.Release) && h.Running == f.Measurement(s.Release)
+}
+
+// Sick reports whether a seat is known not to. A seat of which too little is known is neither well nor sick.
+func (f *Fleet) Sick(s Seat, h health.Seat) bool {
+	return h.Down() || !f.Usable(s.Release) || h.Heard && h.Running != f.Measurement(s.Release)
 }
 
 // Describe writes the releases and seats into a manifest.

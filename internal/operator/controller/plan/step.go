@@ -1,44 +1,67 @@
 package plan
 
 import (
+	"slices"
 	"time"
 
+	"larchmere.example/blindlot/internal/operator/controller/health"
 	"larchmere.example/blindlot/internal/verify/manifest"
+)
+
+const (
+	// An evicted seat must be well for 2 s before it returns, and for twice as long after each
+	// further eviction, up to 64 s.
+	maxStrikes = 6
+	// forgiveAfter is how long a seat serves to halve that wait.
+	forgiveAfter = time.Hour
+	// batchesPerDrain bounds how many manifests routine changes make in the time of one drain.
+	batchesPerDrain = 56
 )
 
 // A step is one pass over the fleet.
 type step struct {
 	*Fleet
 	Limits
-	now    time.Time
-	health []Health // by seat
-	live   int
+	picture *health.Picture
+	now     time.Time
+	live    int
 }
 
-// Step brings the fleet up to date with its health, which has one item a seat.
-// While starting is true, health is incomplete or nodes are still coming up, so
-// no seat is judged by its silence.
-func (f *Fleet) Step(now time.Time, health []Health, starting bool, limits Limits) {
-	p := &step{Fleet: f, Limits: limits, now: now, health: health, live: f.Count(manifest.Live)}
-	for i := range f.Seats {
-		// A drain counts from the first step after the one that began it: only
-		// then is it known to be public.
-		if s := &f.Seats[i]; s.State == manifest.Draining && s.Since == 0 {
-			s.Since = now.UnixMilli()
-		}
-	}
-	p.admit(starting)
-	if starting {
-		return
-	}
+func (f *Fleet) newStep(now time.Time, picture *health.Picture, limits Limits) *step {
+	return &step{Fleet: f, Limits: limits, picture: picture, now: now, live: f.Count(manifest.Live)}
+}
+
+// Step brings the fleet up to date with its orders and its health. What protects phones happens
+// at once. Routine changes wait to share a manifest.
+func (f *Fleet) Step(now time.Time, picture *health.Picture, limits Limits) {
+	p := f.newStep(now, picture, limits)
+	f.Clock = now.UnixMilli()
+	p.age()
+	before := slices.Clone(f.Seats)
+	p.withdraw()
 	p.judgeRollout()
 	p.callBack()
 	p.evict()
-	p.finishDrains()
-	p.startDrains()
+	urgent := p.live < p.Floor || !slices.Equal(before, f.Seats)
+	if !urgent && now.Sub(f.batched) < p.batchTime() {
+		return
+	}
+	p.admit()
+	p.evict() // each seat that joins a fleet at its floor frees a dead one
+	p.moveSeats()
+	if !slices.Equal(before, f.Seats) {
+		f.batched = now
+	}
 }
 
-func (p *step) well(i int) bool { return p.Well(p.Seats[i], p.health[i]) }
+func (p *step) batchTime() time.Duration { return p.Drain / batchesPerDrain }
+
+func (p *step) health(i int) health.Seat { return p.picture.Seat(i) }
+
+func (p *step) well(i int) bool { return p.Well(p.Seats[i], p.health(i)) }
+func (p *step) sick(i int) bool { return p.Sick(p.Seats[i], p.health(i)) }
+
+func (p *step) since(s Seat) time.Duration { return p.now.Sub(time.UnixMilli(s.Since)) }
 
 func (p *step) set(s *Seat, state manifest.State) {
 	if s.State == manifest.Live {
@@ -48,98 +71,120 @@ func (p *step) set(s *Seat, state manifest.State) {
 		p.live++
 	}
 	s.State, s.Since = state, 0
+	if state != manifest.Draining && (s.Strikes > 0 || s.Proving || s.Move == restarting) {
+		s.Since = p.Clock
+	}
 }
 
-// admit makes well seats live. A fleet that is coming up is admitted whole, so
-// that the log shows no small fleet that an attacker could hold a phone on.
-func (p *step) admit(starting bool) {
+// age starts the clock of drains that the last step began, since only now are they known to be
+// public, and forgives evictions.
+func (p *step) age() {
+	for i := range p.Seats {
+		switch s := &p.Seats[i]; {
+		case s.State == manifest.Draining && s.Since == 0:
+			s.Since = p.Clock
+		case s.State == manifest.Live && s.Strikes > 0 && p.since(*s) >= forgiveAfter:
+			s.Strikes--
+			p.set(s, manifest.Live)
+		}
+	}
+}
+
+// withdraw takes out the seats that phones may no longer use, whatever the floor. Those whose
+// release is gone restart at once on the one that the fleet is moving to, or else runs.
+func (p *step) withdraw() {
+	if r := p.Rollout; r.active() && !p.Usable(r.Target) {
+		p.halt("its release was withdrawn")
+	}
+	for i := range p.Seats {
+		s := &p.Seats[i]
+		usable := p.Usable(s.Release)
+		if s.State != manifest.Out && (!usable || !p.InRoster(i)) {
+			p.set(s, manifest.Out)
+		}
+		switch {
+		case usable || s.Release == 0:
+		case s.Move == waiting:
+			p.restart(s, s.Excused)
+		case p.Usable(p.Current):
+			s.Release, s.Proving = p.Current, false
+			if s.Move != failed {
+				s.Move = staying
+			}
+		}
+	}
+}
+
+// Backoff returns how long a seat must have been well before it goes live.
+func (s Seat) Backoff() time.Duration {
+	if s.Strikes == 0 {
+		return 0
+	}
+	return time.Second << min(s.Strikes, maxStrikes)
+}
+
+// admit makes well seats live. A fleet that is coming up is admitted whole, so that the log shows
+// no small fleet that an attacker could hold a phone on. A rollout that ends an outage does not wait for that.
+func (p *step) admit() {
 	var ready []*Seat
 	for i := range p.Seats {
 		s := &p.Seats[i]
-		if s.State == manifest.Out && s.Hold == "" && p.well(i) && (p.health[i].Steady || p.live < p.Floor) && !p.due(*s) {
+		if s.State == manifest.Out && p.inService(i) && p.well(i) && (p.health(i).For >= s.Backoff() || p.live < p.Floor) {
 			ready = append(ready, s)
 		}
 	}
-	if p.live < p.Floor && p.live+len(ready) < p.InService() && (starting || p.live+len(ready) < p.Floor) {
+	after := p.live + len(ready)
+	if p.live < p.Floor && after < p.InService() && (after < p.Floor || p.picture.Starting && !p.Rollout.active()) {
 		return
 	}
 	for _, s := range ready {
-		p.set(s, manifest.Live)
 		if s.Move == restarting {
-			s.Move = moved
+			p.arrive(s)
+		}
+		p.set(s, manifest.Live)
+	}
+}
+
+// evict takes out sick seats, as far as the floor allows.
+func (p *step) evict() {
+	for i := 0; i < len(p.Seats) && !p.picture.Starting; i++ {
+		s := &p.Seats[i]
+		if p.sick(i) && (s.State == manifest.Draining || s.State == manifest.Live && p.live > p.Floor) {
+			s.Strikes = min(s.Strikes+1, maxStrikes)
+			p.set(s, manifest.Out)
 		}
 	}
 }
 
-// leaving reports whether there is a reason to drain s.
-func (p *step) leaving(s Seat) bool { return s.Hold != "" || p.due(s) }
-
-// wellAndLive counts the seats that phones draw and that can answer them.
-func (p *step) wellAndLive() (n int) {
+// serving counts the seats that phones draw and that are not known to fail them.
+func (p *step) serving() (n int) {
 	for i, s := range p.Seats {
-		if s.State == manifest.Live && p.well(i) {
+		if s.State == manifest.Live && !p.sick(i) {
 			n++
 		}
 	}
 	return n
 }
 
-// callBack returns to service the draining seats that have no more reason to
-// leave, and as many others as it takes to fill the floor with well seats.
+// callBack returns to service the draining seats that have no more reason to leave, and as many
+// others as the floor and the load need. The load never takes a rollout's last seat.
 func (p *step) callBack() {
-	short := p.Floor - p.wellAndLive()
-	for _, needed := range []bool{false, true} {
-		for i := range p.Seats {
-			s := &p.Seats[i]
-			if s.State == manifest.Draining && p.well(i) && (!p.leaving(*s) || needed && short > 0) {
-				p.set(s, manifest.Live)
-				short--
-			}
-		}
-	}
-}
-
-func (p *step) evict() {
+	var leaving []int
 	for i := range p.Seats {
-		s := &p.Seats[i]
-		if !p.well(i) && (s.State == manifest.Draining || s.State == manifest.Live && p.live > p.Floor) {
-			p.set(s, manifest.Out)
+		switch s := &p.Seats[i]; {
+		case s.State != manifest.Draining || p.sick(i):
+		case s.Hold == "" && (s.Move != waiting || !p.Rollout.running()):
+			p.set(s, manifest.Live)
+		default:
+			leaving = append(leaving, i)
 		}
 	}
-}
-
-// finishDrains takes out the seats whose draws have run out, and restarts those
-// that a rollout is waiting for.
-func (p *step) finishDrains() {
-	room := p.newRoom()
-	for i := range p.Seats {
-		s := &p.Seats[i]
-		drained := p.drained(*s)
-		switch {
-		case drained && s.Hold != "":
-			p.set(s, manifest.Out)
-		case p.due(*s) && s.State == manifest.Out && p.health[i].Heard,
-			p.due(*s) && drained && room.take(*s, p.health[i].Zone):
-			p.set(s, manifest.Out)
-			p.restart(s)
-		}
-	}
-}
-
-func (p *step) drained(s Seat) bool {
-	return s.State == manifest.Draining && s.Since != 0 && p.since(s) >= p.Drain
-}
-
-func (p *step) since(s Seat) time.Duration { return p.now.Sub(time.UnixMilli(s.Since)) }
-
-// startDrains marks the seats that are to leave, earliest wave first, as far as
-// the floor allows.
-func (p *step) startDrains() {
-	spare := p.wellAndLive() - p.Floor
-	for _, i := range p.leavers() {
-		if s := &p.Seats[i]; spare > 0 && s.State == manifest.Live && p.well(i) {
-			p.set(s, manifest.Draining)
-			spare--
+	p.sortByTurn(leaving)
+	serving, needed := p.serving(), seatsFor(p.picture.Demand, callBackLoad)
+	for k, i := range slices.Backward(leaving) {
+		if s := &p.Seats[i]; serving < p.Floor || serving < needed && s.Hold == "" && k > 0 {
+			p.set(s, manifest.Live)
+			serving++
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/operator/controller/health"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 )
@@ -18,38 +19,85 @@ type failer interface {
 	Fatalf(format string, args ...any)
 }
 
-// A machine follows its orders, and takes world.down to restart.
+// A flaw is how a release is bad.
+type flaw string
+
+const (
+	exitsAtStart    flaw = "exits at start"
+	neverReady      flaw = "is never ready"
+	hangsMachine    flaw = "hangs its machine while it loads"
+	diesAtQuestion  flaw = "exits at its first question"
+	hangsAtQuestion flaw = "hangs its machine at its first question"
+	refusesGateways flaw = "lets no gateway connect"
+	freezesSoon     flaw = "freezes after five seconds"
+)
+
+var flaws = []flaw{exitsAtStart, neverReady, hangsMachine, diesAtQuestion, hangsAtQuestion, refusesGateways, freezesSoon}
+
+// A machine is a platform and its one node, which takes world.down to start.
 type machine struct {
-	running attest.Measurement
-	upAt    time.Time
-	dead    bool // silent
-	stuck   bool // ignores orders
-	zone    int
+	zone             int
+	ordered, running attest.Measurement
+	upAt             time.Time
+	crashes          int
+	told             api.SeatHealth // its last heartbeat
+	toldAt, silentAt time.Time
+
+	dead    bool          // nobody hears it
+	mute    bool          // the controller does not hear it
+	expired bool          // gateways refuse its certificate
+	stuck   bool          // it ignores orders
+	broken  bool          // any release exits on it
+	lasts   time.Duration // if set, its node exits after serving so long
 }
 
-// A world runs a fleet in three zones, and checks every manifest that it makes.
+// A gateway reports the nodes that it reaches.
+type gateway struct {
+	dead bool
+	// blind says which zones it has no route to.
+	blind [3]bool
+}
+
+// A world runs a fleet in three zones under the real health table and planner, and checks every
+// manifest that they make.
 type world struct {
 	t        failer
 	fleet    *Fleet
+	table    *health.Table
+	picture  *health.Picture
 	limits   Limits
 	now      time.Time
+	tick     time.Duration
+	skew     time.Duration // of the leader's clock
 	machines []machine
+	gateways []gateway
 	down     time.Duration
-	broken   attest.Measurement // crashes at start
-	useless  attest.Measurement // starts, and fails every question
+	flaws    map[attest.Measurement]flaw
+	demand   float64 // as a share of the whole fleet's slots
+	deaf     bool    // the leader hears nothing
 
+	manifests     int
 	drainingSince map[int]time.Time
-	undrained     int // well seats that went out with draws still pending
-	leastWell     int // fewest seats that were well and could be drawn or called back
+	tried         map[int]bool // seats that have run a flawed release
+	undrained     int          // serving seats that a rollout took out with draws still pending
+	wronged       int          // seats that were evicted although they had been serving for two seconds
+	servingSince  []time.Time
+	leastServing  int // fewest seats that served and could be drawn or called back
+	leastLive     int
 }
 
-const tick = 500 * time.Millisecond
+const (
+	tick = 250 * time.Millisecond
+	// noticeTime is how long a gateway takes to notice that a node is silent.
+	noticeTime = 750 * time.Millisecond
+)
 
 func newWorld(t failer, seats int) *world {
 	w := &world{
-		t: t, fleet: &Fleet{Seats: make([]Seat, seats)}, machines: make([]machine, seats),
-		limits: Limits{Floor: (seats*3 + 4) / 5, Drain: 28 * time.Second, Restart: 2 * time.Minute},
-		now:    time.Unix(1_800_000_000, 0), down: 10 * time.Second, drainingSince: map[int]time.Time{},
+		t: t, fleet: &Fleet{Seats: make([]Seat, seats)}, machines: make([]machine, seats), gateways: make([]gateway, 3),
+		limits: Limits{Floor: (seats*3 + 4) / 5, Drain: 28 * time.Second, Restart: 2 * time.Minute, Prove: 28 * time.Second / 3},
+		now:    time.Unix(1_800_000_000, 0), tick: tick, down: 10 * time.Second,
+		flaws: map[attest.Measurement]flaw{}, drainingSince: map[int]time.Time{}, tried: map[int]bool{},
 	}
 	for i := range w.machines {
 		w.machines[i].zone = i % 3
@@ -57,86 +105,185 @@ func newWorld(t failer, seats int) *world {
 	for _, m := range []attest.Measurement{releaseA, releaseB, releaseC} {
 		w.fleet.Publish(Release{Measurement: m})
 	}
-	w.run(15 * time.Second)
+	w.elect(0)
+	w.run(30 * time.Second)
 	w.wantLive(seats)
-	w.leastWell = seats
+	w.leastServing, w.leastLive, w.manifests = seats, seats, 0
 	return w
 }
 
-func (w *world) health() []Health {
-	health := make([]Health, len(w.fleet.Seats))
-	for i, m := range w.machines {
-		if m.dead {
+// newSlowWorld is newWorld in longer steps, for tests that last minutes.
+func newSlowWorld(t failer, seats int) *world {
+	w := newWorld(t, seats)
+	w.tick = 2 * tick
+	return w
+}
+
+// elect starts a new leader, whose clock is off by skew, from the stored form of the fleet.
+func (w *world) elect(skew time.Duration) {
+	data, _ := json.Marshal(w.fleet)
+	w.fleet, w.skew = &Fleet{Approval: w.fleet.Approval}, skew
+	if err := errors.Join(json.Unmarshal(data, w.fleet), w.fleet.Validate()); err != nil {
+		w.t.Fatalf("%v", err)
+	}
+	w.fleet.Resume(w.clock())
+	w.table = health.New(w.clock())
+	w.picture = w.table.Judge(w.clock(), w.fleet.Listed())
+	for i := range w.machines {
+		w.machines[i].toldAt = time.Time{}
+	}
+}
+
+func (w *world) clock() time.Time { return w.now.Add(w.skew) }
+
+func (w *world) ready(m *machine) bool {
+	f := w.flaws[m.running]
+	return m.running != attest.Measurement{} && !w.now.Before(m.upAt) && f != neverReady &&
+		(f != freezesSoon || w.now.Sub(m.upAt) < 5*time.Second)
+}
+
+// serves reports whether a phone would get an answer from the machine.
+func (w *world) serves(m *machine) bool {
+	return !m.dead && !m.expired && w.ready(m) && w.flaws[m.running] != refusesGateways
+}
+
+func (w *world) runMachine(i int) {
+	m := &w.machines[i]
+	if m.dead {
+		return
+	}
+	m.silentAt = w.now
+	if m.running != m.ordered && (!m.stuck || m.running == attest.Measurement{}) {
+		m.running, m.upAt, m.crashes = m.ordered, w.now.Add(w.down), 0
+	}
+	f, up := w.flaws[m.running], w.now.Sub(m.upAt)
+	asked := up >= 0 && w.fleet.Seats[i].State == manifest.Live
+	if f != "" {
+		w.tried[i] = true
+	}
+	switch {
+	case f == hangsMachine && up > -w.down/2, f == hangsAtQuestion && asked:
+		m.dead = true
+	case (f == exitsAtStart || m.broken) && up > -w.down/2:
+		m.upAt, m.crashes = w.now.Add(w.down), m.crashes+1
+	case f == diesAtQuestion && asked, m.lasts > 0 && up >= m.lasts:
+		m.upAt, m.crashes = w.now.Add(w.down), 1
+	}
+}
+
+func (w *world) talk() {
+	load := w.demand * float64(len(w.machines)) / float64(max(w.fleet.Count(manifest.Live), 1))
+	for i := range w.machines {
+		m, seat := &w.machines[i], attest.Seat(i)
+		if m.dead || m.mute || w.deaf {
 			continue
 		}
-		h := Health{Heard: true, Zone: fmt.Sprint(m.zone), Steady: w.now.Sub(m.upAt) >= time.Second}
-		h.Running, h.Ready = m.running, !w.now.Before(m.upAt)
-		if h.Ready && m.running == w.broken {
-			h.Ready, h.Crashes = false, 3
-		} else if h.Ready && m.running == w.useless {
-			h.Failed = uint64(w.now.Sub(m.upAt).Seconds() * 5)
+		run, _ := w.fleet.Duty(seat)
+		m.ordered = w.fleet.Measurement(run)
+		h := api.SeatHealth{Seat: seat, Running: m.running, Ready: w.ready(m), Crashes: m.crashes}
+		if h == m.told && w.now.Sub(m.toldAt) < health.Interval(len(w.machines)) {
+			continue
 		}
-		health[i] = h
+		m.told, m.toldAt = h, w.now
+		if w.fleet.Seats[i].State == manifest.Live {
+			h.Load = load
+		}
+		from := health.Platform{Serves: func(s uint32) bool { return s == uint32(i) }}
+		w.table.Heartbeat(w.clock(), from, api.Heartbeat{Zone: "abc"[m.zone : m.zone+1], Seats: []api.SeatHealth{h}})
 	}
-	return health
+	for g, gw := range w.gateways {
+		var reached []attest.Seat
+		for i := range w.machines {
+			m := w.machines[i]
+			m.dead = m.dead && w.now.Sub(m.silentAt) >= noticeTime
+			if w.serves(&m) && !gw.blind[m.zone] {
+				reached = append(reached, attest.Seat(i))
+			}
+		}
+		if !gw.dead && !w.deaf {
+			w.table.Report(w.clock(), fmt.Sprint(g), api.Report{Reached: manifest.NewRoster(reached...)})
+		}
+	}
 }
 
 func (w *world) step() {
 	w.t.Helper()
-	w.now = w.now.Add(tick)
-	for i, s := range w.fleet.Seats {
-		if m, want := &w.machines[i], w.fleet.Measurement(s.Release); m.running != want && !m.stuck && !m.dead {
-			m.running, m.upAt = want, w.now.Add(w.down)
-		}
+	w.now = w.now.Add(w.tick)
+	for i := range w.machines {
+		w.runMachine(i)
 	}
-	before, health := w.fleet.Clone(), w.health()
-	w.fleet.Step(w.now, health, false, w.limits)
+	w.talk()
+	before := w.fleet.Clone()
+	w.picture = w.table.Judge(w.clock(), w.fleet.Listed())
+	w.fleet.Step(w.clock(), w.picture, w.limits)
+	w.check(before)
+}
 
-	if live := w.fleet.Count(manifest.Live); live < min(w.limits.Floor, before.Count(manifest.Live)) {
-		w.t.Fatalf("%d live seats breach the floor of %d", live, w.limits.Floor)
-	}
-	well := 0
+func (w *world) check(before *Fleet) {
+	w.t.Helper()
+	w.servingSince = append(w.servingSince, make([]time.Time, len(w.fleet.Seats)-len(w.servingSince))...)
+	serving, withdrawn, changed := 0, 0, false
 	for i, s := range w.fleet.Seats {
-		was := before.Seats[i]
-		if s.State != manifest.Out && !w.fleet.Usable(s.Release) {
-			w.t.Fatalf("seat %d is %v on a revoked release", i, s.State)
+		was, m := before.Seats[i], &w.machines[i]
+		if !w.serves(m) || m.running != w.fleet.Measurement(was.Release) {
+			w.servingSince[i] = w.now
 		}
-		if s.State != manifest.Out && was.State != manifest.Out && s.Release != was.Release {
-			w.t.Fatalf("seat %d changed release while in service", i)
-		}
-		if s.State == manifest.Draining && was.State != manifest.Draining {
+		allowed := w.fleet.Usable(was.Release) && w.fleet.InRoster(i)
+		sound := allowed && w.now.Sub(w.servingSince[i]) > 2*time.Second
+		switch left := s.State == manifest.Out && was.State != manifest.Out; {
+		case s.State != manifest.Out && (!w.fleet.Usable(s.Release) || !w.fleet.InRoster(i)):
+			w.t.Fatalf("seat %d is %v, and is not approved", i, s.State)
+		case s.State != manifest.Out && was.State != manifest.Out && s.Release != was.Release && sound && !w.picture.Seat(i).Down():
+			w.t.Fatalf("seat %d changed release while it served", i)
+		case s.State == manifest.Draining && was.State != manifest.Draining:
 			w.drainingSince[i] = w.now
-		}
-		if s.State == manifest.Out && was.State != manifest.Out && s.Move != failed && before.Well(was, health[i]) &&
-			(was.State == manifest.Live || w.now.Sub(w.drainingSince[i]) < w.limits.Drain) {
+		case left && !allowed:
+			withdrawn++
+		case left && sound && w.picture.Seat(i).Down():
+			w.wronged++
+		case left && sound && (was.State == manifest.Live || w.now.Sub(w.drainingSince[i]) < w.limits.Drain):
 			w.undrained++
 		}
-		if s.State != manifest.Out && w.fleet.Well(s, health[i]) {
-			well++
+		if s.State != manifest.Out && w.serves(m) {
+			serving++
 		}
+		changed = changed || s.State != was.State || s.State != manifest.Out && s.Release != was.Release
 	}
-	w.leastWell = min(w.leastWell, well)
+	live := w.fleet.Count(manifest.Live)
+	if live < min(w.limits.Floor, before.Count(manifest.Live)-withdrawn) {
+		w.t.Fatalf("%d live seats breach the floor of %d", live, w.limits.Floor)
+	}
+	if changed {
+		w.manifests++
+	}
+	w.leastServing, w.leastLive = min(w.leastServing, serving), min(w.leastLive, live)
 }
 
 func (w *world) run(d time.Duration) {
 	w.t.Helper()
-	for range d / tick {
+	for range d / w.tick {
 		w.step()
 	}
 }
 
-// crashController makes the fleet again from its stored form.
-func (w *world) crashController() {
-	data, _ := json.Marshal(w.fleet)
-	w.fleet = &Fleet{}
-	if err := errors.Join(json.Unmarshal(data, w.fleet), w.fleet.Validate()); err != nil {
-		w.t.Fatalf("%v", err)
+// until runs until done is true, and returns how long that took.
+func (w *world) until(what string, done func() bool) time.Duration {
+	w.t.Helper()
+	began := w.now
+	for !done() {
+		if w.now.Sub(began) > time.Hour {
+			w.t.Fatalf("after an hour, not yet: %s. %+v, held back: %q", what, w.fleet.Progress(), w.holdup())
+		}
+		w.step()
 	}
+	return w.now.Sub(began)
 }
+
+func (w *world) holdup() string { return w.fleet.Holdup(w.clock(), w.picture, w.limits) }
 
 func (w *world) rollout(order api.Rollout) {
 	w.t.Helper()
-	if err := w.fleet.StartRollout(order, w.now, w.health(), w.limits); err != nil {
+	if err := w.fleet.StartRollout(order, w.clock(), w.picture, w.limits); err != nil {
 		w.t.Fatalf("%v", err)
 	}
 }
@@ -144,28 +291,31 @@ func (w *world) rollout(order api.Rollout) {
 // await runs until the rollout ends, and returns how long that took.
 func (w *world) await(want api.Phase) time.Duration {
 	w.t.Helper()
-	began := w.now
-	for w.fleet.Rollout.active() && w.now.Sub(began) < time.Hour {
-		w.step()
-	}
+	took := w.until("the rollout ends", func() bool { return !w.fleet.Rollout.active() })
 	if p := w.fleet.Progress(); p.Phase != want {
 		w.t.Fatalf("the rollout is %+v, want %s", p, want)
 	}
-	return w.now.Sub(began)
+	return took
 }
 
+// setZone takes a zone's machines and gateway away, or brings them back.
 func (w *world) setZone(zone int, dead bool) {
 	for i, m := range w.machines {
 		if m.zone == zone {
 			w.machines[i].dead = dead
 		}
 	}
+	if zone < len(w.gateways) {
+		w.gateways[zone].dead = dead
+	}
 }
+
+func (w *world) live() int { return w.fleet.Count(manifest.Live) }
 
 func (w *world) wantLive(n int) {
 	w.t.Helper()
-	if live := w.fleet.Count(manifest.Live); live != n {
-		w.t.Fatalf("%d seats are live, want %d", live, n)
+	if w.live() != n {
+		w.t.Fatalf("%d seats are live, want %d", w.live(), n)
 	}
 }
 
@@ -176,4 +326,12 @@ func (w *world) liveOn(m attest.Measurement) (n int) {
 		}
 	}
 	return n
+}
+
+// wantAllOn checks that every seat serves a release, and that none was hurried or wronged on the way.
+func (w *world) wantAllOn(m attest.Measurement) {
+	w.t.Helper()
+	if w.liveOn(m) != len(w.machines) || w.undrained+w.wronged > 0 {
+		w.t.Fatalf("%d of %d seats are on %.1s; %d left undrained, and %d were wrongly evicted", w.liveOn(m), len(w.machines), m[:], w.undrained, w.wronged)
+	}
 }

@@ -1,0 +1,94 @@
+package api
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/serve"
+)
+
+const (
+	// heartbeatPatience is how long the leader may take, beyond the time that it holds the reply.
+	heartbeatPatience = 1500 * time.Millisecond
+	// newsGap is the least time between two heartbeats that bring news.
+	newsGap = 50 * time.Millisecond
+	// A platform that has never had orders retries within a time that doubles between these.
+	firstRetry, slowestRetry = 50 * time.Millisecond, 2 * time.Second
+)
+
+// NewPlatformClient is NewClient for one of thousands of platforms. Its connections are seldom
+// pinged, since that alone would keep the log busy.
+func NewPlatformClient(logs []serve.Endpoint, id *mtls.Identity) *Client {
+	c, transport := NewClient(logs, id), id.Transport(mtls.Peer{Role: mtls.Log})
+	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: 25 * time.Second, PingTimeout: 5 * time.Second}
+	c.http.Transport = transport
+	return c
+}
+
+// HTTP returns the client that c calls the log's replicas with.
+func (c *Client) HTTP() *http.Client { return c.http }
+
+// Beat sends a platform's heartbeats until ctx ends, and passes each reply to obey. The leader holds
+// a reply until the orders change, so they arrive at once although heartbeats are rare. A value on
+// news sends the next heartbeat early.
+func (c *Client) Beat(ctx context.Context, health func() Heartbeat, news <-chan struct{}, obey func(Orders)) {
+	var last Orders
+	for spread, urgent := firstRetry, true; ctx.Err() == nil; {
+		beat, sent := health(), time.Now()
+		if !urgent {
+			beat.Known, beat.Wait = last.Tag, last.Interval
+		}
+		orders, interrupted, err := c.heartbeat(ctx, beat, news)
+		urgent = interrupted || err != nil
+		switch {
+		case interrupted:
+			_ = sleep.For(ctx, newsGap-time.Since(sent))
+		case err != nil:
+			// A whole fleet loses its leader at once, and each handshake costs the next one dearly.
+			_ = sleep.For(ctx, rand.N(spread))
+			spread = max(spread, min(2*spread, slowestRetry))
+		default:
+			last, spread = orders, max(time.Duration(orders.Interval)-LeastInterval, firstRetry)
+			obey(orders)
+			if orders.Interval == 0 { // this controller holds no reply
+				awaitNews(ctx, news, LeastInterval)
+				_ = sleep.For(ctx, newsGap-time.Since(sent))
+			}
+		}
+	}
+}
+
+// heartbeat asks each replica at most once. News interrupts only a reply that is being held.
+func (c *Client) heartbeat(ctx context.Context, beat Heartbeat, news <-chan struct{}) (orders Orders, interrupted bool, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if beat.Wait == config.Duration(0) {
+		news = nil
+	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		orders, err = callEach[Orders](ctx, c, "heartbeat", beat, time.Duration(beat.Wait)+heartbeatPatience)
+	}()
+	select {
+	case <-news:
+		cancel()
+		<-done
+		return Orders{}, true, nil
+	case <-done:
+		return orders, false, err
+	}
+}
+
+func awaitNews(ctx context.Context, news <-chan struct{}, limit time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-news:
+	case <-time.After(limit):
+	}
+}

@@ -1,0 +1,243 @@
+// Package health judges which seats phones would get an answer from. It has no
+// I/O and no clock: the controller feeds it platforms' heartbeats, gateways'
+// reports and a time that never steps.
+//
+// Gateways say whether a seat can be reached, by majority. Its own platform says
+// whether its node answers a test question. A controller that hears nothing
+// therefore finds nobody at fault. Nothing here is replicated: a new leader
+// starts from an empty Table.
+package health
+
+import (
+	"time"
+
+	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/verify/attest"
+)
+
+const (
+	// A new leader judges nobody for firstLook. Nor does any leader while a fleet that was
+	// mostly down has gained a seat within settleTime, up to longestStart.
+	firstLook    = 400 * time.Millisecond
+	settleTime   = 1500 * time.Millisecond
+	longestStart = time.Minute
+	// demandMemory is the time in which the estimate of the load forgets all but 1/e of the past.
+	demandMemory = 5 * time.Second
+	maxCause     = 300
+)
+
+// Interval returns how often each platform of a fleet should repeat its heartbeat. The
+// controller of up to 10,000 seats gets at most a thousand a second, apart from those that bring news.
+func Interval(seats int) time.Duration {
+	return min(max(api.LeastInterval, time.Duration(seats)*time.Millisecond), api.LongestInterval)
+}
+
+// A Seat is the verdict on one seat. The zero Seat is one of which nothing is known.
+type Seat struct {
+	// SeatHealth and Zone are its platform's last word.
+	api.SeatHealth
+	Zone string
+	// Heard says that this word is recent. Silent says that the platform has said nothing for
+	// a time in which most others were heard.
+	Heard, Silent bool
+	Reach         Reach
+	// For is how long Up has been as it is, on the same release.
+	For time.Duration
+}
+
+// Up reports whether the seat is known to answer.
+func (s Seat) Up() bool { return s.Heard && s.Ready && s.Reach == Reached }
+
+// Down reports whether the seat is known not to answer.
+func (s Seat) Down() bool { return s.Reach == Lost || s.Heard && !s.Ready }
+
+// A Picture is the verdict on a fleet. It never changes.
+type Picture struct {
+	Seats []Seat
+	// Starting says that the fleet is coming up, so that a seat that is down is probably only late.
+	Starting bool
+	// Deaf says that most platforms of listed seats have not been heard lately. Partial says
+	// that, or that this leader is too new to have heard them all.
+	Deaf, Partial bool
+	// Gateways is the number of gateways whose reports counted.
+	Gateways int
+	// Demand is the load, as the number of seats whose slots it would fill.
+	Demand float64
+}
+
+// Seat returns the verdict on seat i, which may have been added since the picture was made.
+func (p *Picture) Seat(i int) Seat {
+	if i < len(p.Seats) {
+		return p.Seats[i]
+	}
+	return Seat{}
+}
+
+// A Table gathers what the fleet says. It is not safe for concurrent use.
+type Table struct {
+	seats    []record
+	gateways map[string]report
+	places   uint64 // the version of the seats' addresses
+
+	began, judged time.Time
+	// hearing is a clock that runs only while most platforms are heard.
+	hearing time.Duration
+	demand  float64
+	// The present start began at startedAt, and ends at startsUntil unless a seat comes up.
+	startedAt, startsUntil time.Time
+	mostlyDown             bool
+	suspects               []attest.Seat
+}
+
+type record struct {
+	api.SeatHealth
+	platform, zone string
+	certified      bool // the platform's certificate lists this seat
+	heardAt        time.Time
+	hearingAt      time.Duration
+
+	up, missing bool
+	since       time.Time // when up or Running last changed
+	missedAt    time.Time // when some gateway first missed the seat, if one still does
+}
+
+// New returns the table of a leader whose term begins now.
+func New(now time.Time) *Table {
+	return &Table{gateways: map[string]report{}, began: now, judged: now, startedAt: now, startsUntil: now.Add(firstLook)}
+}
+
+// A Platform is the sender of a heartbeat, as its certificate describes it.
+type Platform struct {
+	Name string
+	// Serves is nil if the certificate lists no seats, as those of the first release did not.
+	Serves func(seat uint32) bool
+}
+
+// Heartbeat notes what a platform says of its own seats, and ignores the rest. A platform whose
+// certificate lists none gets only seats that no other platform speaks for.
+func (t *Table) Heartbeat(now time.Time, from Platform, beat api.Heartbeat) {
+	certified := from.Serves != nil
+	for _, h := range beat.Seats {
+		if int(h.Seat) >= len(t.seats) || certified && !from.Serves(uint32(h.Seat)) {
+			continue
+		}
+		r := &t.seats[h.Seat]
+		if !certified && r.platform != from.Name && (r.certified || t.heard(now, r)) {
+			continue
+		}
+		h.Cause = h.Cause[:min(len(h.Cause), maxCause)]
+		if h.Addr != r.Addr {
+			t.places++
+		}
+		if h.Running != r.Running || !h.Ready && r.Ready {
+			r.up, r.since = false, now
+		}
+		r.SeatHealth, r.platform, r.zone, r.certified = h, from.Name, beat.Zone, certified
+		r.heardAt, r.hearingAt = now, t.hearing
+	}
+}
+
+// patience is how long a platform may say nothing.
+func (t *Table) patience() time.Duration { return 2*Interval(len(t.seats)) + time.Second }
+
+func (t *Table) heard(now time.Time, r *record) bool {
+	return !r.heardAt.IsZero() && now.Sub(r.heardAt) < t.patience()
+}
+
+// overdue reports whether a seat's platform has missed a heartbeat.
+func (t *Table) overdue(now time.Time, r *record) bool {
+	return now.Sub(r.heardAt) > Interval(len(t.seats))+api.LeastInterval
+}
+
+// Places returns the address of every seat that has been heard of.
+func (t *Table) Places() []api.Place {
+	places := make([]api.Place, 0, len(t.seats))
+	for _, r := range t.seats {
+		if !r.heardAt.IsZero() {
+			places = append(places, api.Place{Seat: r.Seat, Addr: r.Addr, Zone: r.zone})
+		}
+	}
+	return places
+}
+
+// Judge returns the verdict on a fleet that has one item of listed for each seat, which is true
+// if the manifest lets phones use that seat. Call it several times a second.
+func (t *Table) Judge(now time.Time, listed []bool) *Picture {
+	for len(t.seats) < len(listed) {
+		t.seats = append(t.seats, record{hearingAt: t.hearing, since: now})
+	}
+	// A leader that was itself paused has heard nothing meanwhile.
+	elapsed := min(now.Sub(t.judged), api.LeastInterval)
+	t.judged = now
+	p := &Picture{Seats: make([]Seat, len(listed))}
+	p.Deaf = !most(listed, func(i int) bool { return !t.overdue(now, &t.seats[i]) })
+	if !p.Deaf {
+		t.hearing += elapsed
+	}
+
+	jury := t.convene(now, listed)
+	p.Gateways = len(jury.counted)
+	missing := make([]bool, len(listed))
+	demand := 0.0
+	for i := range p.Seats {
+		r, s := &t.seats[i], &p.Seats[i]
+		*s = Seat{SeatHealth: r.SeatHealth, Zone: r.zone, Heard: t.heard(now, r), Silent: t.hearing-r.hearingAt >= t.patience()}
+		s.Reach = jury.reach(attest.Seat(i), s)
+		missing[i] = s.Down() || jury.missedByAll(attest.Seat(i))
+		if s.Up() != r.up {
+			r.up, r.since = s.Up(), now
+		}
+		s.For = now.Sub(r.since)
+		if s.Heard && s.Ready {
+			demand += min(max(s.Load, 0), 2) // one platform's word is bounded
+		}
+		p.Partial = p.Partial || listed[i] && r.heardAt.IsZero() && !s.Silent
+	}
+	p.Partial = p.Partial || p.Deaf
+	t.demand += (demand - t.demand) * float64(elapsed) / float64(demandMemory)
+	p.Demand = t.demand
+	p.Starting = t.starting(now, listed, missing)
+	t.suspects = t.suspect(now, listed, jury)
+	return p
+}
+
+// starting follows a fleet that is mostly down, and then comes up.
+func (t *Table) starting(now time.Time, listed, missing []bool) bool {
+	rose, anyListed := false, false
+	for _, l := range listed {
+		anyListed = anyListed || l
+	}
+	for i := range missing {
+		rose = rose || t.seats[i].missing && !missing[i] && (listed[i] || !anyListed)
+		t.seats[i].missing = missing[i]
+	}
+	wasDown := t.mostlyDown
+	t.mostlyDown = !most(listed, func(i int) bool { return !missing[i] })
+	starting := now.Before(t.startsUntil)
+	switch {
+	case !starting && (t.mostlyDown && !wasDown || wasDown && rose):
+		t.startedAt, t.startsUntil = now, now.Add(settleTime)
+	case starting && (rose || t.mostlyDown && !wasDown) && now.Sub(t.startedAt) < longestStart:
+		t.startsUntil = now.Add(settleTime)
+	}
+	return now.Before(t.startsUntil)
+}
+
+// most reports whether ok holds for at least half of the listed seats, or of all if none is listed.
+func most(listed []bool, ok func(i int) bool) bool {
+	var all, allOK, in, inOK int
+	for i, l := range listed {
+		n := 0
+		if ok(i) {
+			n = 1
+		}
+		all, allOK = all+1, allOK+n
+		if l {
+			in, inOK = in+1, inOK+n
+		}
+	}
+	if in == 0 {
+		return 2*allOK >= all
+	}
+	return 2*inOK >= in
+}

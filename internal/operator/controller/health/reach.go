@@ -1,0 +1,130 @@
+package health
+
+import (
+	"maps"
+	"time"
+
+	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/manifest"
+)
+
+const (
+	// A gateway's report counts for reportLife. For gatewayMemory it is still expected to report.
+	reportLife    = 3 * api.ReportEvery
+	gatewayMemory = 10 * time.Second
+	// firstReport is how long a new leader waits before it takes it that no gateway reports.
+	firstReport = 2 * time.Second
+	// A zone is suspect while two of its listed seats were first missed within newsTime.
+	newsTime = time.Second
+)
+
+// A Reach says whether phones' questions get to a seat.
+type Reach uint8
+
+// A seat is Unknown while the gateways are divided, or too few of them report.
+const (
+	Unknown Reach = iota
+	Reached
+	Lost
+)
+
+type report struct {
+	reached manifest.Roster
+	at      time.Time
+}
+
+// Report notes which seats a gateway reaches, and returns those that it should look at again.
+// Gateways probe idle links seldom, so it is the first doubt about a seat that makes them all try.
+func (t *Table) Report(now time.Time, gateway string, r api.Report) api.Doubts {
+	t.gateways[gateway] = report{r.Reached, now}
+	var doubts []attest.Seat
+	for _, seat := range t.suspects {
+		if r.Reached.Has(seat) {
+			doubts = append(doubts, seat)
+		}
+	}
+	for i := range t.seats {
+		if s := &t.seats[i]; s.Ready && !r.Reached.Has(attest.Seat(i)) && !t.overdue(now, s) {
+			doubts = append(doubts, attest.Seat(i))
+		}
+	}
+	return api.Doubts{Seats: manifest.NewRoster(doubts...), Directory: uint64(t.began.UnixNano()) + t.places}
+}
+
+// A jury is the gateways' reports at one moment.
+type jury struct {
+	// reporting holds every report that is recent, and counted those that reach half of the fleet.
+	reporting, counted []manifest.Roster
+	// quorate says that at least half of the gateways report.
+	quorate bool
+	// absent says that none has for a long time, as with gateways of the first release.
+	absent bool
+}
+
+func (t *Table) convene(now time.Time, listed []bool) jury {
+	maps.DeleteFunc(t.gateways, func(_ string, r report) bool { return now.Sub(r.at) > gatewayMemory })
+	j := jury{absent: len(t.gateways) == 0 && now.Sub(t.began) > firstReport}
+	for _, r := range t.gateways {
+		if now.Sub(r.at) > reportLife {
+			continue
+		}
+		j.reporting = append(j.reporting, r.reached)
+		if most(listed, func(i int) bool { return r.reached.Has(attest.Seat(i)) }) {
+			j.counted = append(j.counted, r.reached)
+		}
+	}
+	j.quorate = 2*len(j.reporting) >= len(t.gateways)
+	return j
+}
+
+// reach gives the verdict on one seat. With no gateway to ask, the leader's own hearing decides.
+func (j jury) reach(seat attest.Seat, s *Seat) Reach {
+	voters := j.counted
+	if len(voters) == 0 {
+		voters = j.reporting // they can still vouch for what they do reach
+	}
+	switch yes := reaching(voters, seat); {
+	case j.absent && s.Heard, 2*yes > len(voters):
+		return Reached
+	case j.absent && s.Silent, 2*yes < len(j.counted) && j.quorate:
+		return Lost
+	}
+	return Unknown
+}
+
+func (j jury) missedByAll(seat attest.Seat) bool {
+	return len(j.reporting) > 0 && reaching(j.reporting, seat) == 0
+}
+
+func reaching(reports []manifest.Roster, seat attest.Seat) (n int) {
+	for _, r := range reports {
+		if r.Has(seat) {
+			n++
+		}
+	}
+	return n
+}
+
+// suspect returns the listed seats that some gateway misses, whose platform is late, or whose
+// zone is losing seats.
+func (t *Table) suspect(now time.Time, listed []bool, j jury) (suspects []attest.Seat) {
+	losses := map[string]int{}
+	for i := range listed {
+		r := &t.seats[i]
+		switch {
+		case !listed[i] || reaching(j.counted, attest.Seat(i)) == len(j.counted):
+			r.missedAt = time.Time{}
+		case r.missedAt.IsZero():
+			r.missedAt = now
+		case now.Sub(r.missedAt) < newsTime:
+			losses[r.zone]++
+		}
+	}
+	for i := range listed {
+		if r := &t.seats[i]; listed[i] && (!r.missedAt.IsZero() || losses[r.zone] > 1 || t.overdue(now, r)) {
+			suspects = append(suspects, attest.Seat(i))
+		}
+	}
+	return suspects
+}

@@ -1,0 +1,238 @@
+package plan
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"larchmere.example/blindlot/internal/verify/manifest"
+)
+
+const (
+	// So many seats try a release first, and each that proves it lets so many more try.
+	firstTrials, trialsPerProof = 3, 4
+	// A rollout drains seats while the others' slots would be at most drainLoad full, and calls
+	// them back above callBackLoad. Blind draws begin to queue between the two.
+	drainLoad, callBackLoad = 0.82, 0.9
+	// reserveShare is the inverse of the part of the seats above the floor that a rollout leaves
+	// live, for other faults and for stragglers whose release is revoked.
+	reserveShare = 3
+	// shortfallShare is the inverse of the most that restarts may leave the floor short of well
+	// seats when a zone fails. A phone's budget earns one redraw in as many questions.
+	shortfallShare = 32
+)
+
+func seatsFor(demand, load float64) int { return int(math.Ceil(demand / load)) }
+
+// A budget says whether one more seat may restart. A draining seat can be called back and a
+// restarting one cannot, so this is what bounds the harm of a bad release, or of a zone that
+// fails meanwhile. A seat begins to drain only if the budget foresees room when the drain ends.
+type budget struct {
+	floor, most int
+	// up counts the seats that are live or could be called back, and down those that restart.
+	up, down tally
+	// unproven seats have been given the release and have not yet served it for long enough.
+	unproven, proven int
+}
+
+// A tally counts seats by zone.
+type tally struct {
+	in    map[string]int
+	total int
+}
+
+func (t *tally) add(zone string, n int) { t.in[zone], t.total = t.in[zone]+n, t.total+n }
+
+func (t *tally) outside(zone string) int { return t.total - t.in[zone] }
+
+// budgetIn returns the budget as it will be after some time, if restarts go as they have.
+func (p *step) budgetIn(ahead time.Duration) *budget {
+	b := &budget{floor: p.Floor, most: p.Rollout.Most, up: tally{in: map[string]int{}}, down: tally{in: map[string]int{}}}
+	for i, s := range p.Seats {
+		if !p.inService(i) {
+			continue
+		}
+		zone, listed := p.health(i).Zone, s.State != manifest.Out && !p.sick(i)
+		back, inFlight := p.backIn(i, ahead > 0)
+		switch {
+		case inFlight && back > ahead:
+			b.down.add(zone, 1)
+		case inFlight || listed:
+			b.up.add(zone, 1)
+		}
+		// Until some restart has been timed, its length is a guess, and no proof is foreseen from a drain.
+		guessed := p.Fleet.Restart == 0 && s.Move == waiting
+		switch {
+		case inFlight && (guessed || back+p.Prove > ahead), s.Proving && !inFlight, s.Move != failed && p.against(i):
+			b.unproven++
+		case inFlight || listed && s.Release == p.Rollout.Target:
+			b.proven++
+		}
+	}
+	return b
+}
+
+// backIn returns how soon a seat in flight should be live on the new release, or was.
+// A draining seat is in flight only to one who looks ahead.
+func (p *step) backIn(i int, lookingAhead bool) (back time.Duration, inFlight bool) {
+	const never = 1000 * time.Hour
+	s, takes := p.Seats[i], cmp.Or(p.Fleet.Restart, p.Drain/2)
+	switch {
+	case s.Excused && s.Move != waiting:
+		return 0, false
+	case s.Move == waiting && s.State == manifest.Draining && lookingAhead && s.Since == 0:
+		return p.Drain + takes, true
+	case s.Move == waiting && s.State == manifest.Draining && lookingAhead:
+		return max(p.Drain-p.since(s), 0) + takes, true
+	case s.Move == restarting && p.since(s) > takes+takes/2+p.batchTime():
+		return never, true
+	case s.Move == restarting:
+		return max(takes-p.since(s), 1), true
+	case s.Proving && s.State == manifest.Live:
+		return -min(p.since(s), p.Prove-1), true
+	}
+	return 0, false
+}
+
+// limit returns how many seats outside a zone may be down, in case that zone fails. A
+// fleet that cannot spare a zone and a seat together still moves, a few seats at a time.
+func (b *budget) limit(lost string) int {
+	return max(b.up.outside(lost)+b.down.outside(lost)-b.floor, b.floor/shortfallShare, 1)
+}
+
+// A holdup says why a seat must wait. It is called only if somebody wants to know.
+type holdup func() string
+
+// take reserves room for a seat of a zone, or says why there is none.
+func (b *budget) take(zone string) holdup {
+	if b.unproven >= firstTrials+trialsPerProof*b.proven {
+		return func() string { return "more seats restart as those before them prove the release" }
+	}
+	if b.most > 0 && b.down.total >= b.most {
+		return func() string { return fmt.Sprintf("a wave has only %d seats", b.most) }
+	}
+	// The seat's own zone does not matter, since its loss would take the seat anyway.
+	atRisk, found := "", false
+	for other := range b.up.in {
+		if other != zone && len(b.up.in) > 2 && b.down.outside(other) >= b.limit(other) && (!found || other < atRisk) {
+			atRisk, found = other, true
+		}
+	}
+	if found {
+		return func() string {
+			return fmt.Sprintf("losing zone %q would leave %d well seats for a floor of %d, so only %d in other zones restart at once",
+				atRisk, b.up.outside(atRisk)+b.down.outside(atRisk), b.floor, b.limit(atRisk))
+		}
+	}
+	b.up.add(zone, -1)
+	b.down.add(zone, 1)
+	b.unproven++
+	return nil
+}
+
+// sortByTurn puts seats that the operator holds out first, and then a rollout's in their order.
+func (p *step) sortByTurn(seats []int) {
+	slices.SortStableFunc(seats, func(a, b int) int {
+		return cmp.Or(cmp.Compare(p.Seats[b].Hold, p.Seats[a].Hold), p.Seats[a].Place-p.Seats[b].Place)
+	})
+}
+
+func (p *step) drained(s Seat) bool {
+	return s.State == manifest.Draining && s.Since != 0 && p.since(s) >= p.Drain
+}
+
+// moveSeats drains and takes out the seats that the operator holds, and then moves a rollout's.
+// It returns the first reason for which one of those had to wait.
+func (p *step) moveSeats() holdup {
+	var waiters []int
+	serving := p.serving()
+	for i := range p.Seats {
+		switch s := &p.Seats[i]; {
+		case s.Hold != "" && p.drained(*s):
+			p.set(s, manifest.Out)
+		case s.Hold != "" && s.State == manifest.Live && serving > p.Floor:
+			p.set(s, manifest.Draining)
+			serving--
+		case s.Move == waiting && p.Rollout.running():
+			waiters = append(waiters, i)
+		}
+	}
+	if waiters == nil {
+		return nil
+	}
+	p.sortByTurn(waiters)
+	p.restartIdle(waiters)
+	if p.picture.Partial || p.picture.Starting {
+		return func() string { return "the controller has not heard from the whole fleet" }
+	}
+	if why := p.restartDrained(waiters); why != nil {
+		return why
+	}
+	return p.startDrains(waiters)
+}
+
+// restartIdle gives the release to seats that serve nobody, once a sound seat has proved it, or
+// if none is left to. A seat that has only just fallen sick waits, since its zone may be failing.
+func (p *step) restartIdle(waiters []int) {
+	sound := func(i int) bool { return p.Seats[i].State != manifest.Out && !p.sick(i) }
+	if b := p.budgetIn(0); b.proven == 0 && (b.unproven > 0 || slices.ContainsFunc(waiters, sound)) {
+		return
+	}
+	for _, i := range waiters {
+		s, h := &p.Seats[i], p.health(i)
+		if !sound(i) && h.Heard && (s.Excused || h.For >= p.Prove) {
+			p.restart(s, true)
+		}
+	}
+}
+
+// restartDrained restarts the seats whose draws have run out. It returns a holdup only if one has
+// waited so long that no more should drain.
+func (p *step) restartDrained(waiters []int) (first holdup) {
+	b := p.budgetIn(0)
+	for _, i := range waiters {
+		s := &p.Seats[i]
+		if s.Move != waiting || s.Hold != "" || !p.drained(*s) || !p.well(i) {
+			continue
+		}
+		switch why := b.take(p.health(i).Zone); {
+		case why == nil:
+			p.set(s, manifest.Out)
+			p.restart(s, false)
+		case first == nil && p.since(*s) > p.Drain+p.Drain/4:
+			first = why
+		}
+	}
+	return first
+}
+
+// startDrains marks the seats whose turn has come, and for which there will be room.
+func (p *step) startDrains(waiters []int) (first holdup) {
+	now, serving := p.budgetIn(0), p.serving()
+	out := now.up.total + now.down.total - serving
+	reserve := p.Floor + (serving+out-p.Floor+reserveShare-1)/reserveShare
+	keep := max(reserve, seatsFor(p.picture.Demand, drainLoad))
+	then := p.budgetIn(p.Drain + 2*p.batchTime())
+	for _, i := range waiters {
+		s := &p.Seats[i]
+		switch {
+		case s.State != manifest.Live || s.Move != waiting || !p.well(i):
+			continue
+		case p.now.Before(p.Rollout.turnOf(*s)):
+			return first
+		case serving <= p.Floor, serving <= keep && out > 0:
+			return func() string {
+				return fmt.Sprintf("%d well seats stay live, for the load and above the floor of %d", max(keep, p.Floor), p.Floor)
+			}
+		}
+		if why := then.take(p.health(i).Zone); why == nil {
+			p.set(s, manifest.Draining)
+			serving, out = serving-1, out+1
+		} else if first == nil {
+			first = why
+		}
+	}
+	return first
+}

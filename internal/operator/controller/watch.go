@@ -1,0 +1,142 @@
+package controller
+
+import (
+	"encoding/binary"
+	"hash/fnv"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/operator/controller/health"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+// A watch is a leader's side of its talk with platforms and gateways.
+type watch struct {
+	picture atomic.Pointer[health.Picture]
+
+	mu    sync.Mutex
+	table *health.Table
+	// held lists the heartbeats whose reply waits for new orders.
+	held map[*api.Heartbeat]chan struct{}
+}
+
+func newWatch() *watch {
+	return &watch{table: health.New(time.Now()), held: map[*api.Heartbeat]chan struct{}{}}
+}
+
+// judge brings the picture up to date.
+func (w *watch) judge(s *state) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.picture.Store(w.table.Judge(time.Now(), s.fleet.Listed()))
+}
+
+// announce answers the held heartbeats whose orders s has changed.
+func (w *watch) announce(s *state) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for beat, changed := range w.held {
+		if s.tag(beat.Seats) != beat.Known {
+			close(changed)
+			delete(w.held, beat)
+		}
+	}
+}
+
+func (l *leader) heartbeat(r *http.Request, beat api.Heartbeat) (api.Orders, error) {
+	changed := make(chan struct{})
+	l.watch.mu.Lock()
+	l.watch.table.Heartbeat(time.Now(), health.Platform{Name: mtls.Caller(r).Name, Serves: seatsOf(r)}, beat)
+	l.watch.held[&beat] = changed
+	l.watch.mu.Unlock()
+	defer func() {
+		l.watch.mu.Lock()
+		defer l.watch.mu.Unlock()
+		delete(l.watch.held, &beat)
+	}()
+
+	if s := l.state.Load(); s.tag(beat.Seats) == beat.Known {
+		select {
+		case <-changed:
+		case <-time.After(min(time.Duration(beat.Wait), health.Interval(len(s.fleet.Seats)))):
+		case <-r.Context().Done():
+			return api.Orders{}, problem.Unavailable
+		case <-l.done:
+			return api.Orders{}, problem.NotLeader
+		}
+	}
+	return l.state.Load().orders(beat.Seats), nil
+}
+
+func seatsOf(*http.Request) func(uint32) bool { return nil }
+
+// orders returns what the given seats must run.
+func (s *state) orders(seats []api.SeatHealth) api.Orders {
+	orders := api.Orders{
+		Run: map[attest.Measurement][]attest.Seat{}, Root: s.manifest.RootVersion(), Approval: s.approvalSerial(),
+		Tag: s.tag(seats), Interval: config.Duration(health.Interval(len(s.fleet.Seats))),
+	}
+	for _, h := range seats {
+		run, fetch := s.fleet.Duty(h.Seat)
+		if m := s.fleet.Measurement(run); run != 0 {
+			orders.Run[m] = append(orders.Run[m], h.Seat)
+		}
+		if fetch != 0 {
+			orders.Fetch = s.fleet.Measurement(fetch)
+		}
+	}
+	return orders
+}
+
+// tag returns a digest of those orders that is the same under any leader.
+func (s *state) tag(seats []api.SeatHealth) uint64 {
+	h := fnv.New64a()
+	add := func(a, b uint32) {
+		var word [8]byte
+		binary.BigEndian.PutUint64(word[:], uint64(a)<<32|uint64(b))
+		_, _ = h.Write(word[:]) // a hash takes all
+	}
+	add(s.manifest.RootVersion(), s.approvalSerial())
+	for _, seat := range seats {
+		run, fetch := s.fleet.Duty(seat.Seat)
+		add(uint32(run), uint32(fetch))
+	}
+	return h.Sum64()
+}
+
+func (s *state) approvalSerial() uint32 {
+	if s.manifest.Approval == nil {
+		return 0
+	}
+	return s.manifest.Approval.Serial
+}
+
+func (l *leader) report(r *http.Request, report api.Report) (api.Doubts, error) {
+	l.watch.mu.Lock()
+	defer l.watch.mu.Unlock()
+	return l.watch.table.Report(time.Now(), mtls.Caller(r).Name, report), nil
+}
+
+func (l *leader) directory(*http.Request, struct{}) ([]api.Place, error) {
+	l.watch.mu.Lock()
+	defer l.watch.mu.Unlock()
+	return l.watch.table.Places(), nil
+}
+
+// wellSeats returns the zone of each seat that answers on its release, in the roster or not, and
+// that the operator does not hold out.
+func (l *leader) wellSeats(d *draft) map[attest.Seat]string {
+	zones := map[attest.Seat]string{}
+	for i, h := range l.watch.picture.Load().Seats {
+		if s := d.fleet.Seats[i]; s.Hold == "" && d.fleet.Well(s, h) {
+			zones[attest.Seat(i)] = h.Zone
+		}
+	}
+	return zones
+}

@@ -1,0 +1,66 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/manifest"
+)
+
+// lookEvery is how often a gateway looks for a change that is worth an early report.
+const lookEvery = api.ReportEvery / 3
+
+// report tells the controller which seats this gateway reaches, until ctx ends. The controller
+// lists a seat only while most gateways do, since phones reach seats through them alone.
+func (s *seats) report(ctx context.Context, control *api.Client) {
+	var sent manifest.Roster
+	var sentAt time.Time
+	var directory uint64
+	for sleep.For(ctx, lookEvery) == nil {
+		reached := s.reached()
+		// A gateway that has not tried every seat would report seats as lost that are not.
+		if !s.settled.Load() || reached == sent && time.Since(sentAt) < api.ReportEvery-lookEvery/2 {
+			continue
+		}
+		sent, sentAt = reached, time.Now()
+		doubts, err := control.Report(ctx, api.Report{Reached: reached})
+		if err != nil {
+			continue // The mirror reports a log that is down, and the first release's controller takes no reports.
+		}
+		for _, number := range doubts.Seats.Seats() {
+			if seat := s.get(number); seat != nil {
+				seat.doubt()
+			}
+		}
+		if doubts.Directory != directory {
+			directory = doubts.Directory
+			select {
+			case s.moved <- struct{}{}:
+			default:
+			}
+		}
+	}
+}
+
+func (s *seats) reached() manifest.Roster {
+	table := *s.table.Load()
+	reached := make([]attest.Seat, 0, len(table))
+	for number, seat := range table {
+		if seat.serving() != nil {
+			reached = append(reached, number)
+		}
+	}
+	return manifest.NewRoster(reached...)
+}
+
+// doubt probes the seat's link, or dials if there is none.
+func (s *seat) doubt() {
+	if n := s.node.Load(); n != nil {
+		n.link.Doubt()
+	} else {
+		s.hasten()
+	}
+}
