@@ -26,19 +26,34 @@ func checkPattern(pattern string) error {
 	if len(pattern) > maxPattern {
 		return Fault("a pattern is too long")
 	}
+	if !portable.MatchString(pattern) {
+		return Fault(`a pattern may use only literals, classes, groups, | and counts, with ^ and $ at its ends: ` +
+			`model servers cannot look ahead or back, and a literal bracket or brace needs a backslash`)
+	}
 	return checkExpression(pattern)
 }
+
+// portable matches the patterns that Go and the model servers read alike. llama.cpp loops for ever on a lone ] or },
+// and crashes on {,3} and on a count that follows nothing.
+var portable = regexp.MustCompile(`^\^?(?:\|*(?:` + opening + `|` + atom + `(?:(?:[*+?]|\{\d{1,4}(?:,\d{0,4})?\})\??)?))*\|*\$?$`)
+
+const (
+	escape  = `\\(?:[dDwWsSnrt[:punct:] ]|x[[:xdigit:]]{2}|u[[:xdigit:]]{4})`
+	class   = `\[\^?(?:` + escape + `|[^\\\[\]^[:cntrl:]])(?:` + escape + `|[^\\\[\][:cntrl:]])*\]`
+	opening = `\((?:\?:)?`
+	atom    = `(?:` + escape + `|` + class + `|[^\\\[\]{}(|*+?^$[:cntrl:]])`
+)
 
 func checkExpression(pattern string) error {
 	parsed, err := syntax.Parse(codePoint.ReplaceAllString(pattern, `\x{$1}`), syntax.Perl)
 	if err != nil {
-		return Fault("a pattern is not a regular expression, or looks ahead or back, which model servers cannot do")
+		return Fault("a pattern is not a regular expression, or repeats over 1,000 times")
 	}
 	_, err = matchesEmpty(parsed, 0)
 	return err
 }
 
-const errEmptyRepeat = Fault("a pattern or grammar repeats something that may be empty, such as ^* or (a*)*")
+const errEmptyRepeat = Fault("a pattern or grammar repeats something that may be empty, such as (a*)*")
 
 // matchesEmpty reports whether an expression matches the empty string. It fails if such a one is repeated.
 func matchesEmpty(re *syntax.Regexp, depth int) (bool, error) {
