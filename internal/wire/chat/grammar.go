@@ -17,7 +17,7 @@ const (
 const errGrammar = Fault("the grammar is not GBNF, or is too large")
 
 // grammarToken matches white space, a comment, a string, a class, a count, a name with or without its ::=, or an operator.
-var grammarToken = regexp.MustCompile(`^(?s:\s+|#[^\r\n]*|"(?:\\.|[^"\\])*"|\[(?:\\.|[^\]\\])*\]|\{\d+(?:,\d*)?\}|[a-zA-Z0-9-]+(?:[ \t]*::=)?|[()|*+?.])`)
+var grammarToken = regexp.MustCompile(`^(?s:\s+|#[^\r\n]*|"(?:` + escape + `|[^"\\\x00])*"|` + class + `|\{\d+(?:,\d*)?\}|[a-zA-Z0-9-]+(?:[ \t]*::=)?|[()|*+?.])`)
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (g *Grammar) UnmarshalText(text []byte) error {
@@ -35,10 +35,7 @@ func (g *Grammar) UnmarshalText(text []byte) error {
 			return err
 		}
 	}
-	if checkExpression(all.String()) == nil {
-		return nil
-	}
-	return Fault("the grammar is not GBNF, repeats too much, or repeats something that may be empty")
+	return checkExpression(all.String())
 }
 
 // rules returns the tokens of each rule.
@@ -68,7 +65,7 @@ func (g Grammar) rules() (map[string][]string, error) {
 	return rules, nil
 }
 
-// expand writes a regular expression of the same shape as a rule, in which a dot stands for each string or class.
+// expand writes a regular expression of the same shape as a rule, in which a dot stands for each string.
 func expand(out *strings.Builder, rules map[string][]string, name string, depth int) error {
 	if depth > maxNesting {
 		return Fault("the grammar refers to itself, or is nested too deeply: use a JSON schema for nested answers")
@@ -81,9 +78,11 @@ func expand(out *strings.Builder, rules map[string][]string, name string, depth 
 		switch {
 		case token == `""`:
 			out.WriteString("()")
-		case token[0] == '"' || token[0] == '[':
+		case token[0] == '"' && (strings.Contains(token, `\x00`) || strings.Contains(token, `\u0000`)):
+			return errUnwritable
+		case token[0] == '"':
 			out.WriteString(".")
-		case strings.ContainsAny(token[:1], "{()|*+?."):
+		case strings.ContainsAny(token[:1], "[{()|*+?."):
 			out.WriteString(token)
 		default:
 			if err := expand(out, rules, token, depth+1); err != nil {

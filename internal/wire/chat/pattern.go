@@ -3,6 +3,7 @@ package chat
 import (
 	"regexp"
 	"regexp/syntax"
+	"slices"
 )
 
 const (
@@ -47,11 +48,14 @@ const (
 func checkExpression(pattern string) error {
 	parsed, err := syntax.Parse(codePoint.ReplaceAllString(pattern, `\x{$1}`), syntax.Perl)
 	if err != nil {
-		return Fault("a pattern is not a regular expression, or repeats over 1,000 times")
+		return Fault("a pattern or grammar is malformed, or repeats over 1,000 times")
 	}
 	_, err = matchesEmpty(parsed, 0)
 	return err
 }
+
+// llama.cpp aborts when a grammar allows none of the model's tokens.
+const errUnwritable = Fault("a pattern or grammar asks for a character that no model can write")
 
 const errEmptyRepeat = Fault("a pattern or grammar repeats something that may be empty, such as (a*)*")
 
@@ -71,7 +75,17 @@ func matchesEmpty(re *syntax.Regexp, depth int) (bool, error) {
 		}
 	}
 	switch re.Op {
-	case syntax.OpLiteral, syntax.OpCharClass, syntax.OpAnyChar, syntax.OpAnyCharNotNL, syntax.OpNoMatch:
+	case syntax.OpLiteral:
+		if slices.Contains(re.Rune, 0) {
+			return false, errUnwritable
+		}
+		return false, nil
+	case syntax.OpCharClass, syntax.OpNoMatch:
+		if len(re.Rune) == 0 || re.Rune[len(re.Rune)-1] == 0 {
+			return false, errUnwritable
+		}
+		return false, nil
+	case syntax.OpAnyChar, syntax.OpAnyCharNotNL:
 		return false, nil
 	case syntax.OpAlternate:
 		return empties > 0, nil

@@ -113,6 +113,10 @@ func (r *Request) checkConstraints() error {
 	if len(r.Tools)+len(r.Functions) > maxTools {
 		return fmt.Errorf("a request may hold %d tools", maxTools)
 	}
+	// At the end of a grammar the model can only stop, and llama.cpp aborts if it may not.
+	if r.Constrained() && (r.IgnoreEOS || r.MinTokens > 0) {
+		return Fault(`"ignore_eos" and "min_tokens" cannot be used with tools, schemas or grammars`)
+	}
 	type field struct {
 		name   string
 		schema Schema
