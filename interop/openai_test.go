@@ -124,7 +124,7 @@ func TestSDKsWhenAnswersFail(t *testing.T) {
 		}
 		client := must(blindlot.New(must(blindlot.ParseConfig(f.Config())), blindlot.Options{Storage: blindlot.MemoryStorage(), Transport: f}))
 		defer client.Close()
-		server := httptest.NewServer(proxy.Handler(client))
+		server := httptest.NewServer(proxy.Handler(client, proxy.Options{Key: "mark-key"}))
 		defer server.Close()
 		base := server.URL + "/v1"
 

@@ -35,7 +35,9 @@ func (d *deviceFlags) add(fs *flag.FlagSet) {
 	fs.StringVar(&d.state, "state", "", "the device's own `folder`, made if missing")
 }
 
-func (d *deviceFlags) client() (*blindlot.Client, error) {
+func (d *deviceFlags) client() (*blindlot.Client, error) { return d.clientWith(blindlot.Options{}) }
+
+func (d *deviceFlags) clientWith(opts blindlot.Options) (*blindlot.Client, error) {
 	if d.config == "" || d.state == "" {
 		return nil, usageError("--config and --state are required")
 	}
@@ -43,11 +45,11 @@ func (d *deviceFlags) client() (*blindlot.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	storage, err := blindlot.DirStorage(d.state)
+	opts.Storage, err = blindlot.DirStorage(d.state)
 	if err != nil {
 		return nil, err
 	}
-	return blindlot.New(cfg, blindlot.Options{Storage: storage})
+	return blindlot.New(cfg, opts)
 }
 
 func runAsk(ctx context.Context, args []string) error {

@@ -3,10 +3,12 @@ package main
 import (
 	"context"
 	"fmt"
-	"net"
 	"net/http"
+	"os"
+	"path/filepath"
 	"time"
 
+	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/phone/proxy"
 	"larchmere.example/blindlot/internal/server/economy"
 )
@@ -15,7 +17,7 @@ func init() {
 	register(command{
 		name:    "proxy",
 		usage:   "--config device.json --state DIR --listen ADDR",
-		summary: "Serve the OpenAI chat API on loopback, in front of the client",
+		summary: "Serve the OpenAI API on loopback, in front of the client",
 		run:     runProxy,
 	})
 }
@@ -24,26 +26,34 @@ func runProxy(ctx context.Context, args []string) error {
 	var device deviceFlags
 	fs := newFlags("proxy")
 	device.add(fs)
-	addr := fs.String("listen", "127.0.0.1:8080", "a loopback `address`; port 0 picks a free one")
+	addr := fs.String("listen", "127.0.0.1:8080", "a loopback `address`, where port 0 picks a free one, or unix:PATH for a socket file")
 	if err := parseOnlyFlags(fs, args); err != nil {
 		return err
 	}
 	if err := proxy.CheckAddress(*addr); err != nil {
 		return usageError("--listen: %v", err)
 	}
-	client, err := device.client()
+	account := &proxy.Account{File: device.config}
+	client, err := device.clientWith(blindlot.Options{AccountToken: account.Token})
 	if err != nil {
 		return err
 	}
 	defer client.Close()
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", *addr)
+	key, err := proxy.LoadKey(device.state)
+	if err != nil {
+		return err
+	}
+	listener, base, err := proxy.Listen(ctx, *addr)
 	if err != nil {
 		return err
 	}
 	economy.Gather(ctx, proxy.Garbage)
-	fmt.Printf("ready http://%s/v1\n", listener.Addr())
+	fmt.Println("ready", base)
+	if proxy.NeedsKey {
+		fmt.Fprintln(os.Stderr, "Its API key is in", filepath.Join(device.state, proxy.KeyFile))
+	}
 
-	server := &http.Server{Handler: proxy.Handler(client), ReadHeaderTimeout: 10 * time.Second}
+	server := &http.Server{Handler: proxy.Handler(client, proxy.Options{Key: key, Account: account}), ReadHeaderTimeout: 10 * time.Second}
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(listener) }()
 	select {

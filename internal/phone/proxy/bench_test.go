@@ -11,8 +11,8 @@ import (
 	"testing"
 
 	"larchmere.example/blindlot"
-	"larchmere.example/blindlot/internal/phone/scrub"
 	"larchmere.example/blindlot/internal/server/economy"
+	"larchmere.example/blindlot/internal/wire/chat"
 )
 
 // scrubbing does what the client does to a request before it is a question, and then answers at once.
@@ -21,9 +21,11 @@ type scrubbing struct{ canned }
 func (s *scrubbing) RoundTrip(r *http.Request) (*http.Response, error) {
 	body := make([]byte, r.ContentLength, r.ContentLength+bytes.MinRead)
 	io.ReadFull(r.Body, body)
-	if _, err := scrub.Chat(body); err != nil {
+	request, err := chat.Parse(body)
+	if err != nil {
 		return nil, err
 	}
+	request.Encode()
 	return s.canned.RoundTrip(r)
 }
 
@@ -45,11 +47,13 @@ func BenchmarkAddedWait(b *testing.B) {
 		b.Run(c.name, func(b *testing.B) {
 			server := httptest.NewServer(Handler(&scrubbing{canned{
 				contentType: "text/event-stream", body: func() io.Reader { return strings.NewReader("data: {}\n\ndata: [DONE]\n\n") },
-			}}))
+			}}, Options{Key: key}))
 			defer server.Close()
 			body := []byte(`{"model":"m","messages":[{"role":"user","content":` + c.content + `}]}`)
 			for b.Loop() {
-				resp, err := server.Client().Post(server.URL+"/v1/chat/completions", "application/json", bytes.NewReader(body))
+				req, _ := http.NewRequest(http.MethodPost, server.URL+"/v1/chat/completions", bytes.NewReader(body))
+				req.Header.Set("Authorization", "Bearer "+key)
+				resp, err := server.Client().Do(req)
 				if err != nil || resp.StatusCode != http.StatusOK {
 					b.Fatal(resp, err)
 				}

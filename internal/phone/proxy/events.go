@@ -7,47 +7,119 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"sync"
+	"time"
 
 	"larchmere.example/blindlot"
+	"larchmere.example/blindlot/internal/wire/chat"
 )
+
+// maxSilence is how long a stream may send nothing. It is under the shortest read timeout that HTTP clients have by default, httpx's 5 s.
+const maxSilence = 4 * time.Second
+
+// events is the response to one question. If the app asked for a stream, it is never silent for long: while the model thinks,
+// the headers leave, and then comments. Once they have, a failure can only be an event.
+type events struct {
+	w http.ResponseWriter
+
+	mu             sync.Mutex
+	heartbeat      *time.Timer
+	begun, stopped bool
+}
+
+func newEvents(w http.ResponseWriter, wanted func() bool) *events {
+	e := &events{w: w}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.heartbeat = time.AfterFunc(maxSilence, func() {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		if !e.stopped && (e.begun || wanted()) {
+			_ = e.send([]byte(": waiting\n\n")) // a caller that has gone ends the request's context
+		}
+	})
+	return e
+}
+
+// send needs e.mu.
+func (e *events) send(data []byte) error {
+	if !e.begun {
+		e.begun = true
+		e.w.Header().Set("Content-Type", chat.StreamType)
+	}
+	e.heartbeat.Reset(maxSilence)
+	if _, err := e.w.Write(data); err != nil {
+		return err
+	}
+	return http.NewResponseController(e.w).Flush()
+}
+
+// write sends whole events.
+func (e *events) write(data []byte) error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if len(data) == 0 && e.begun {
+		return nil
+	}
+	return e.send(data)
+}
+
+// setHeader does nothing once the headers have left.
+func (e *events) setHeader(name, value string) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if !e.begun {
+		e.w.Header().Set(name, value)
+	}
+}
+
+func (e *events) stop() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.stopped = true
+	e.heartbeat.Stop()
+}
+
+// end sends a whole answer or an error. If a stream has begun, that is an error, and the connection is cut after it.
+func (e *events) end(status int, body []byte) {
+	e.stop()
+	if !e.begun {
+		writeJSON(e.w, status, body)
+		return
+	}
+	_, _ = fmt.Fprintf(e.w, "data: %s\n\n", bytes.ReplaceAll(body, []byte("\n"), nil)) // a caller that has gone needs no error
+	_ = http.NewResponseController(e.w).Flush()
+	panic(http.ErrAbortHandler)
+}
+
+// copy passes on server-sent events as each one completes. SDKs take the end of the body, or a [DONE] event, for success.
+// So [DONE] is held back until the answer's last chunk has been authenticated.
+func (e *events) copy(answer io.Reader) error {
+	var held []byte
+	for {
+		held = slices.Grow(held, 4<<10)
+		n, readErr := answer.Read(held[len(held):cap(held)])
+		held = held[:len(held)+n]
+		if errors.Is(readErr, io.EOF) {
+			return e.write(held)
+		}
+		ready := releasable(held)
+		if err := e.write(held[:ready]); err != nil {
+			return err
+		}
+		held = held[:copy(held, held[ready:])]
+		if readErr != nil {
+			return readErr
+		}
+		if len(held) > blindlot.MaxAnswer {
+			return &blindlot.Error{Code: blindlot.TooLarge, Err: errors.New("one event of the answer is too large")}
+		}
+	}
+}
 
 // isDone reports whether a line starts the last event. The space after a field's colon is optional.
 func isDone(line []byte) bool {
 	return bytes.HasPrefix(line, []byte("data: [DONE]")) || bytes.HasPrefix(line, []byte("data:[DONE]"))
-}
-
-// copyEvents passes on server-sent events as each one completes.
-//
-// SDKs take the end of the body, or a [DONE] event, for success. So [DONE] is held back until the
-// answer's last chunk has been authenticated, and a broken answer ends with an error event and a cut connection.
-func copyEvents(w http.ResponseWriter, answer io.Reader) {
-	flusher := http.NewResponseController(w)
-	var held []byte
-	for {
-		held = slices.Grow(held, 4<<10)
-		n, err := answer.Read(held[len(held):cap(held)])
-		held = held[:len(held)+n]
-		if errors.Is(err, io.EOF) {
-			_, _ = w.Write(held) // a caller that has gone needs no error
-			return
-		}
-		ready := releasable(held)
-		if _, err := w.Write(held[:ready]); err != nil {
-			return
-		}
-		held = held[:copy(held, held[ready:])]
-		if err == nil && len(held) > blindlot.MaxAnswer {
-			err = &blindlot.Error{Code: blindlot.TooLarge, Err: errors.New("one event of the answer is too large")}
-		}
-		if err != nil {
-			_, _ = fmt.Fprintf(w, "data: %s\n\n", errorBody(string(blindlot.CodeOf(err)), err.Error()))
-			_ = flusher.Flush()
-			panic(http.ErrAbortHandler)
-		}
-		if flusher.Flush() != nil {
-			return
-		}
-	}
 }
 
 // releasable returns the length of the whole events at the start of data, up to any [DONE].

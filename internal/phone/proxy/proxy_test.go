@@ -9,9 +9,13 @@ import (
 	"strings"
 	"testing"
 	"testing/iotest"
+	"testing/synctest"
+	"time"
 
 	"larchmere.example/blindlot"
 )
+
+const key = "the-key"
 
 // A canned client answers every question in one way.
 type canned struct {
@@ -31,9 +35,10 @@ func (c *canned) RoundTrip(*http.Request) (*http.Response, error) {
 }
 
 func post(t *testing.T, c Client, change func(*http.Request)) (status int, body string, err error) {
-	server := httptest.NewServer(Handler(c))
+	server := httptest.NewServer(Handler(c, Options{Key: key}))
 	defer server.Close()
 	req, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, server.URL+"/v1/chat/completions", strings.NewReader("{}"))
+	req.Header.Set("Authorization", "Bearer "+key)
 	if change != nil {
 		change(req)
 	}
@@ -63,7 +68,7 @@ func TestOtherOriginsAreForbidden(t *testing.T) {
 
 func TestCheckAddress(t *testing.T) {
 	for addr, ok := range map[string]bool{
-		"127.0.0.1:0": true, "[::1]:80": true, "localhost:8080": true,
+		"127.0.0.1:0": true, "[::1]:80": true, "localhost:8080": true, "unix:s/api": true, "unix:@api": false,
 		":8080": false, "0.0.0.0:80": false, "[::]:80": false, "192.0.2.1:80": false, "localhost": false, "localhost.example:80": false,
 	} {
 		if err := CheckAddress(addr); (err == nil) != ok {
@@ -105,4 +110,67 @@ func TestBrokenAnswerNeverLooksWhole(t *testing.T) {
 	if status, body, _ := post(t, c, nil); status != http.StatusServiceUnavailable || strings.Contains(body, "DONE") {
 		t.Errorf("not streamed: got %d %q", status, body)
 	}
+}
+
+func TestBaseURLsAsPeopleWriteThem(t *testing.T) {
+	c := &canned{contentType: "application/json", body: func() io.Reader { return strings.NewReader(`"answer"`) }}
+	for target, want := range map[string]string{
+		"POST /chat/completions": "answer", "POST /v1//chat/completions/?api-version=1": "answer", "POST /v1/v1/responses": "answer",
+		"POST /embeddings": "answer", "GET /models": `"id":"blindlot"`, "GET /v1/models/org/gpt": `"id":"org/gpt"`,
+		"GET /v1/chat/completions": "not-found", "GET /v1/receipts/none": "not-found",
+	} {
+		_, body, _ := post(t, c, func(r *http.Request) {
+			r.Method, r.URL.Opaque, _ = strings.Cut(target, " ")
+		})
+		if !strings.Contains(body, want) {
+			t.Errorf("%s: got %s", target, body)
+		}
+	}
+}
+
+// A thinker takes 40 s to begin its answer, and as long again to end it.
+type thinker struct{ canned }
+
+func (th *thinker) RoundTrip(r *http.Request) (*http.Response, error) {
+	time.Sleep(40 * time.Second)
+	return th.canned.RoundTrip(r)
+}
+
+type pause struct{}
+
+func (pause) Read([]byte) (int, error) {
+	time.Sleep(40 * time.Second)
+	return 0, io.EOF
+}
+
+// A timedRecorder notes the longest silence between its flushes.
+type timedRecorder struct {
+	*httptest.ResponseRecorder
+	last    time.Time
+	longest time.Duration
+}
+
+func (r *timedRecorder) Flush() { r.last, r.longest = time.Now(), max(r.longest, time.Since(r.last)) }
+
+func TestAStreamIsNeverSilentForLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &thinker{canned{contentType: "text/event-stream", body: func() io.Reader {
+			return io.MultiReader(strings.NewReader("data: 1\n\ndata: "), pause{}, strings.NewReader("2\n\n"))
+		}}}
+		ask := func(body string) *timedRecorder {
+			w := &timedRecorder{ResponseRecorder: httptest.NewRecorder(), last: time.Now()}
+			req := httptest.NewRequest(http.MethodPost, "http://localhost/v1/responses", strings.NewReader(body))
+			req.Header.Set("Authorization", "Bearer "+key)
+			Handler(c, Options{Key: key}).ServeHTTP(w, req)
+			return w
+		}
+		w := ask(`{"stream":true}`)
+		if got := strings.ReplaceAll(w.Body.String(), ": waiting\n\n", ""); got != "data: 1\n\ndata: 2\n\n" || w.longest != maxSilence {
+			t.Errorf("got %q, with a silence of %v", got, w.longest)
+		}
+		c.err = &blindlot.Error{Code: blindlot.Busy, Err: io.EOF}
+		if w := ask(`{"stream":false}`); w.Code != http.StatusServiceUnavailable || strings.Contains(w.Body.String(), "waiting") {
+			t.Errorf("an answer that is not streamed gave %d %q", w.Code, w.Body)
+		}
+	})
 }

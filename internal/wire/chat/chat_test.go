@@ -139,6 +139,7 @@ func TestRefusalsNameTheFieldAndQuoteNothing(t *testing.T) {
 		with(`"grammar":"root ::= [z-a]"`):                                                                 "malformed",
 		with(`"grammar":"root ::= \"\\x00\""`):                                                             "no model can write",
 		with(`"ignore_eos":true,"json_schema":{}`):                                                         "ignore_eos",
+		withSchema(`{"type":"integer","minimum":9223372036854775807}`):                                     "range of numbers",
 		withSchema(`{"pattern":"^(?!secret).*$"}`):                                                         "look ahead",
 		withSchema(`{"pattern":"^secret]$"}`):                                                              "only literals",
 		withSchema(`{"pattern":"^{,3}$"}`):                                                                 "only literals",

@@ -2,6 +2,7 @@ package chat
 
 import (
 	"bytes"
+	"errors"
 	"reflect"
 	"slices"
 	"strconv"
@@ -217,6 +218,11 @@ func checkKeywords(s object) error {
 	if len(children(s["properties"])) > maxProperties {
 		return Fault("an object in the schema has too many properties")
 	}
+	// llama.cpp loops for ever on a range that holds only the largest integer.
+	least, most := bound(s, "minimum", "exclusiveMinimum", -maxExact), bound(s, "maximum", "exclusiveMaximum", maxExact)
+	if least > min(most, maxExact) || most < -maxExact {
+		return Fault("a range of numbers in the schema is empty, or lies beyond 2^53")
+	}
 	patterns, _ := s["patternProperties"].(object)
 	for pattern := range patterns {
 		if err := checkPattern(pattern); err != nil {
@@ -227,4 +233,19 @@ func checkKeywords(s object) error {
 		return checkPattern(pattern)
 	}
 	return nil
+}
+
+// maxExact is the largest integer that every JSON parser holds exactly.
+const maxExact = 1 << 53
+
+// bound returns the number under the first of two keywords that the schema has, or else fallback.
+func bound(s object, inclusive, exclusive string, fallback float64) float64 {
+	for _, keyword := range []string{inclusive, exclusive} {
+		if text, ok := s[keyword].(literal); ok {
+			if n, err := strconv.ParseFloat(string(text), 64); !errors.Is(err, strconv.ErrSyntax) {
+				return n
+			}
+		}
+	}
+	return fallback
 }

@@ -1,0 +1,95 @@
+// Package openai is the part of OpenAI's API that a phone serves by itself: its routes, its list of models, its errors,
+// and the Responses API. That one is translated to and from a chat, so it passes the same allow-list, keeps
+// to the same rules for conversations, and looks to a node like any other.
+package openai
+
+import (
+	"bytes"
+	"compress/gzip"
+	"fmt"
+	"io"
+	"net/http"
+	"path"
+	"strings"
+
+	"larchmere.example/blindlot/internal/wire/chat"
+)
+
+// A Route is one of the API's operations.
+type Route int
+
+// The routes.
+const (
+	NoRoute Route = iota
+	Chat
+	Responses
+	Embeddings
+	ListModels
+	GetModel
+)
+
+// Routes says in words what RouteOf knows.
+const Routes = "POST /v1/chat/completions, /v1/responses and /v1/embeddings, and GET /v1/models"
+
+// RouteOf judges a request by the end of its path, since base URLs come with and without /v1 and a last slash.
+func RouteOf(req *http.Request) Route {
+	clean := path.Clean("/" + req.URL.Path)
+	post, get := req.Method == http.MethodPost, req.Method == http.MethodGet || req.Method == ""
+	switch {
+	case post && strings.HasSuffix(clean, "/chat/completions"):
+		return Chat
+	case post && strings.HasSuffix(clean, "/responses"):
+		return Responses
+	case post && strings.HasSuffix(clean, "/embeddings"):
+		return Embeddings
+	case get && strings.HasSuffix(clean, "/models"):
+		return ListModels
+	case get && strings.Contains(clean, "/models/"):
+		return GetModel
+	default:
+		return NoRoute
+	}
+}
+
+// Model is the one name that is listed. The release decides which model really answers, under any name.
+const Model = "blindlot"
+
+type object = map[string]any
+
+// Models answers ListModels and GetModel.
+func Models(req *http.Request) []byte {
+	model := object{"id": Model, "object": "model", "created": 0, "owned_by": "blindlot"}
+	if RouteOf(req) == ListModels {
+		return chat.Encode(object{"object": "list", "data": []object{model}}, 0)
+	}
+	_, model["id"], _ = strings.Cut(path.Clean("/"+req.URL.Path), "/models/")
+	return chat.Encode(model, 0)
+}
+
+// ErrorBody returns an error as SDKs expect it, in a response or in an event of either kind of stream.
+func ErrorBody(code, message string) []byte {
+	return chat.Encode(object{
+		"error": object{"type": "blindlot_error", "code": code, "message": message, "param": nil},
+		"type":  "error", "sequence_number": 0,
+	}, 0)
+}
+
+// ReadBody reads and closes a request's body, which may be compressed. It stops one byte after limit, for the caller to refuse.
+func ReadBody(req *http.Request, limit int64) ([]byte, error) {
+	if req.Body == nil {
+		return nil, nil
+	}
+	defer req.Body.Close()
+	var from io.Reader = req.Body
+	if req.Header.Get("Content-Encoding") == "gzip" {
+		var err error
+		if from, err = gzip.NewReader(from); err != nil {
+			return nil, fmt.Errorf("reading the request: %w", err)
+		}
+	}
+	body := bytes.NewBuffer(make([]byte, 0, min(max(req.ContentLength, 0), limit)+bytes.MinRead))
+	if _, err := body.ReadFrom(io.LimitReader(from, limit+1)); err != nil {
+		return nil, fmt.Errorf("reading the request: %w", err)
+	}
+	return body.Bytes(), nil
+}

@@ -1,0 +1,195 @@
+package openai
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"larchmere.example/blindlot/internal/wire/chat"
+)
+
+// A request is one of the Responses API.
+type request struct {
+	Model             chat.Name        `json:"model"`
+	Input             input            `json:"input"`
+	Instructions      string           `json:"instructions"`
+	MaxOutputTokens   *int             `json:"max_output_tokens"`
+	Temperature       *float64         `json:"temperature"`
+	TopP              *float64         `json:"top_p"`
+	Stream            bool             `json:"stream"`
+	Tools             chat.List[tool]  `json:"tools"`
+	ToolChoice        *chat.ToolChoice `json:"tool_choice"`
+	ParallelToolCalls *bool            `json:"parallel_tool_calls"`
+	Text              struct {
+		Format *struct {
+			chat.NamedSchema
+			Type chat.Name `json:"type"`
+		} `json:"format"`
+		Verbosity chat.Name `json:"verbosity"`
+	} `json:"text"`
+	Reasoning struct {
+		Effort chat.Name `json:"effort"`
+	} `json:"reasoning"`
+	Store *bool `json:"store"`
+
+	// These need a server that keeps conversations.
+	PreviousResponseID string `json:"previous_response_id"`
+	Background         bool   `json:"background"`
+
+	// These ask for extras that no node gives, and change nothing in the answer.
+	Include       jsontext.Value `json:"include"`
+	StreamOptions jsontext.Value `json:"stream_options"`
+	Truncation    jsontext.Value `json:"truncation"`
+	MaxToolCalls  jsontext.Value `json:"max_tool_calls"`
+
+	Other jsontext.Value `json:",embed"`
+}
+
+type tool struct {
+	chat.Function
+	Type string `json:"type"`
+}
+
+func (t *tool) Check() error { return (&chat.Tool{Type: t.Type, Function: t.Function}).Check() }
+
+// input is a list of items, or a user's words alone.
+type input struct{ items chat.List[item] }
+
+func (i *input) UnmarshalJSONFrom(in *jsontext.Decoder) error {
+	if in.PeekKind() != '"' {
+		return i.items.UnmarshalJSONFrom(in)
+	}
+	i.items = chat.List[item]{{Type: messageItem, Role: chat.User}}
+	return json.UnmarshalDecode(in, &i.items[0].Content.Text)
+}
+
+// The types of items.
+const (
+	messageItem   = "message"
+	callItem      = "function_call"
+	resultItem    = "function_call_output"
+	reasoningItem = "reasoning"
+	referenceItem = "item_reference"
+)
+
+type item struct {
+	Type      string    `json:"type"`
+	ID        chat.Name `json:"id"`
+	Role      string    `json:"role"`
+	Content   content   `json:"content"`
+	CallID    string    `json:"call_id"`
+	Name      chat.Name `json:"name"`
+	Arguments string    `json:"arguments"`
+	Output    content   `json:"output"`
+}
+
+func (i *item) Check() error {
+	switch {
+	case i.Type == "" && i.Role != "":
+		i.Type = messageItem
+	case i.Type == "" && i.ID != "":
+		i.Type = referenceItem
+	case i.Type != messageItem && i.Type != callItem && i.Type != resultItem && i.Type != reasoningItem && i.Type != referenceItem:
+		return chat.Fault("an item must be a message, a function_call or a function_call_output")
+	}
+	return nil
+}
+
+// content is a chat's content, read from this API's parts.
+type content chat.Content
+
+func (c *content) UnmarshalJSONFrom(in *jsontext.Decoder) error {
+	*c = content{}
+	if in.PeekKind() == '"' {
+		return json.UnmarshalDecode(in, &c.Text)
+	}
+	var parts chat.List[part]
+	if err := parts.UnmarshalJSONFrom(in); err != nil {
+		return err
+	}
+	for _, p := range parts {
+		c.Parts = append(c.Parts, p.Part)
+	}
+	return nil
+}
+
+type part struct {
+	chat.Part
+	Detail chat.Name `json:"detail"`
+}
+
+func (p *part) Check() error {
+	switch p.Type {
+	case "input_text", "output_text", "reasoning_text":
+		p.Type = chat.TextPart
+	case "input_image":
+		p.Type = chat.ImagePart
+		if p.ImageURL != nil {
+			p.ImageURL.Detail = p.Detail
+		}
+	}
+	return p.Part.Check()
+}
+
+// chat returns the request as a chat's. It has not been cleaned.
+func (r *request) chat(earlier *Memory) (*chat.Request, error) {
+	if r.PreviousResponseID != "" || r.Background {
+		return nil, errors.New(`no node keeps a conversation, so "previous_response_id" and "background" cannot work: send the earlier items in "input"`)
+	}
+	if err := chat.RefuseUnknown(r.Other); err != nil {
+		return nil, err
+	}
+	c := &chat.Request{
+		Model: r.Model, MaxTokens: r.MaxOutputTokens, Temperature: r.Temperature, TopP: r.TopP, ParallelToolCalls: r.ParallelToolCalls,
+		Stream: r.Stream, StreamOptions: chat.StreamOptions{IncludeUsage: r.Stream},
+		ReasoningEffort: r.Reasoning.Effort, Verbosity: r.Text.Verbosity, ToolChoice: r.ToolChoice,
+	}
+	if choice := c.ToolChoice; choice != nil {
+		choice.Function.Name, choice.Name = choice.Name, ""
+	}
+	for _, t := range r.Tools {
+		c.Tools = append(c.Tools, chat.Tool{Type: t.Type, Function: t.Function})
+	}
+	if format := r.Text.Format; format != nil && format.Type != "text" {
+		c.ResponseFormat = &chat.ResponseFormat{Type: format.Type}
+		if format.Type == "json_schema" {
+			c.ResponseFormat.JSONSchema = &format.NamedSchema
+		}
+	}
+	if r.Instructions != "" {
+		c.Messages = append(c.Messages, chat.Message{Role: chat.System, Content: &chat.Content{Text: r.Instructions}})
+	}
+	recalled := 0
+	for i, it := range r.Input.items {
+		if it.Type == referenceItem {
+			var ok bool
+			it, ok = earlier.recall(it.ID)
+			recalled += it.size()
+			if !ok || recalled > maxRemembered {
+				return nil, fmt.Errorf(`input[%d] refers to an item that this device no longer holds: set "store" to false, and the SDK sends items whole`, i)
+			}
+		}
+		c.Messages = appendItem(c.Messages, it)
+	}
+	return c, nil
+}
+
+func appendItem(messages []chat.Message, it item) []chat.Message {
+	switch it.Type {
+	case messageItem:
+		return append(messages, chat.Message{Role: it.Role, Content: (*chat.Content)(&it.Content)})
+	case resultItem:
+		return append(messages, chat.Message{Role: chat.ToolRole, ToolCallID: it.CallID, Content: (*chat.Content)(&it.Output)})
+	case callItem:
+		// In a chat, an answer's calls are part of its message.
+		if len(messages) == 0 || messages[len(messages)-1].Role != chat.Assistant {
+			messages = append(messages, chat.Message{Role: chat.Assistant})
+		}
+		last := &messages[len(messages)-1]
+		call := chat.ToolCall{ID: it.CallID, Type: "function", Function: chat.FunctionCall{Name: it.Name, Arguments: it.Arguments}}
+		last.ToolCalls = append(last.ToolCalls, call)
+	}
+	return messages
+}

@@ -1,0 +1,220 @@
+package openai
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"io"
+	"maps"
+	"time"
+
+	"larchmere.example/blindlot/internal/wire/chat"
+)
+
+// maxAnswer bounds an answer, which the last event repeats whole.
+const maxAnswer = 64 << 20
+
+// ErrNotChat means that a node's answer could not be translated.
+var ErrNotChat = errors.New("the node's answer is not a chat completion, or is too large")
+
+// A Response turns the answer to a chat into that of the Responses API.
+type Response struct {
+	stream bool
+	memory *Memory // nil if the app asked that nothing be kept
+	fields object  // of the response object
+
+	from     *bufio.Scanner
+	gathered chat.Gathered
+	reason   string
+	// messageID is set once the answer has some text.
+	messageID chat.Name
+	events    int
+	out       bytes.Buffer
+	err       error
+}
+
+// NewResponse reads a request of the Responses API, and returns the body of the chat that stands for it.
+func NewResponse(body []byte, memory *Memory) (*Response, []byte, error) {
+	var in request
+	if err := chat.Decode(body, &in); err != nil {
+		return nil, nil, err
+	}
+	asked, err := in.chat(memory)
+	if err != nil {
+		return nil, nil, err
+	}
+	r := &Response{stream: in.Stream, fields: object{
+		"id": "resp_" + rand.Text(), "object": "response", "created_at": time.Now().Unix(), "model": cmp.Or(in.Model, Model),
+		"status": "in_progress", "output": []object{}, "error": nil, "incomplete_details": nil, "store": false,
+		"tools": []object{}, "tool_choice": "auto", "parallel_tool_calls": true,
+	}}
+	if in.Store == nil || *in.Store {
+		r.memory = memory
+	}
+	return r, asked.Encode(), nil
+}
+
+// Translate returns a reader of the answer in the Responses API's form. An error of answer's is passed on,
+// and the event that says that the answer is complete comes only after answer's io.EOF.
+func (r *Response) Translate(answer io.Reader) io.Reader {
+	r.from = bufio.NewScanner(answer)
+	r.from.Buffer(nil, maxAnswer)
+	if !r.stream {
+		r.from.Split(whole)
+	}
+	r.event("response.created", object{"response": r.fields})
+	r.event("response.in_progress", object{"response": r.fields})
+	return r
+}
+
+// whole is a bufio.SplitFunc whose one token is all the input.
+func whole(data []byte, atEOF bool) (int, []byte, error) {
+	if atEOF && len(data) > 0 {
+		return len(data), data, nil
+	}
+	return 0, nil, nil
+}
+
+// Read implements io.Reader.
+func (r *Response) Read(p []byte) (int, error) {
+	for r.out.Len() == 0 && r.err == nil {
+		r.err = r.advance()
+	}
+	if r.out.Len() == 0 {
+		return 0, r.err
+	}
+	return r.out.Read(p)
+}
+
+// advance translates one more event.
+func (r *Response) advance() error {
+	more := r.from.Scan()
+	switch err := r.from.Err(); {
+	case errors.Is(err, bufio.ErrTooLong), r.gathered.Size() > maxAnswer, err == nil && !more && r.reason == "":
+		return ErrNotChat
+	case err != nil:
+		return err
+	case !more:
+		r.finish()
+		return io.EOF
+	}
+	data, isData := r.from.Bytes(), true
+	if r.stream {
+		data, isData = chat.EventData(data)
+	}
+	if !isData {
+		return nil
+	}
+	if string(data) == chat.Done {
+		r.reason = cmp.Or(r.reason, "stop")
+		return nil
+	}
+	c, err := chat.ParseCompletion(data)
+	if err != nil || c.Failed() {
+		return ErrNotChat
+	}
+	r.add(c)
+	return nil
+}
+
+func (r *Response) add(c *chat.Completion) {
+	if u := c.Usage; u != nil {
+		r.fields["usage"] = object{
+			"input_tokens": u.PromptTokens, "output_tokens": u.CompletionTokens, "total_tokens": u.TotalTokens,
+			"input_tokens_details": object{"cached_tokens": 0}, "output_tokens_details": object{"reasoning_tokens": 0},
+		}
+	}
+	if len(c.Choices) == 0 {
+		return
+	}
+	choice := c.Choices[0]
+	r.gathered.Add(choice)
+	if choice.FinishReason != nil {
+		r.reason = cmp.Or(*choice.FinishReason, r.reason)
+	}
+	text := choice.Output().Text() + choice.Output().Refusal
+	if text == "" {
+		return
+	}
+	if r.messageID == "" {
+		r.messageID = chat.Name("msg_" + rand.Text())
+		r.event("response.output_item.added", object{"output_index": 0, "item": r.message("in_progress")})
+		r.textEvent("response.content_part.added", object{"part": textPart("")})
+	}
+	r.textEvent("response.output_text.delta", object{"delta": text, "logprobs": []object{}})
+}
+
+func (r *Response) finish() {
+	status := "completed"
+	if r.reason != "stop" && r.reason != "tool_calls" {
+		status = "incomplete"
+		r.fields["incomplete_details"] = object{"reason": "max_output_tokens"}
+		if r.reason != "length" {
+			r.fields["incomplete_details"] = object{"reason": "content_filter"}
+		}
+	}
+	said := r.gathered.Choice().Message
+	var output []object
+	if r.messageID != "" {
+		text := said.Text() + said.Refusal
+		output = append(output, r.message(status, textPart(text)))
+		r.textEvent("response.output_text.done", object{"text": text, "logprobs": []object{}})
+		r.textEvent("response.content_part.done", object{"part": textPart(text)})
+		r.event("response.output_item.done", object{"output_index": 0, "item": output[0]})
+		r.remember(item{Type: messageItem, ID: r.messageID, Role: chat.Assistant, Content: content{Text: text}})
+	}
+	for _, call := range said.ToolCalls {
+		output = append(output, r.call(call, len(output), status))
+	}
+	r.fields["status"], r.fields["output"] = status, output
+	r.event("response."+status, object{"response": r.fields})
+	if !r.stream {
+		r.out.Write(chat.Encode(r.fields, r.gathered.Size()))
+	}
+}
+
+// call writes the events of one function call, and returns its item. A call is of no use before it is whole, so it is not streamed.
+func (r *Response) call(call chat.OutputCall, index int, status string) object {
+	id, arguments := chat.Name("fc_"+rand.Text()), call.Function.Arguments
+	callID := cmp.Or(call.ID, "call_"+rand.Text())
+	it := object{"type": callItem, "id": id, "call_id": callID, "name": call.Function.Name, "arguments": "", "status": "in_progress"}
+	r.event("response.output_item.added", object{"output_index": index, "item": it})
+	r.event("response.function_call_arguments.delta", object{"output_index": index, "item_id": id, "delta": arguments})
+	r.event("response.function_call_arguments.done", object{"output_index": index, "item_id": id, "name": call.Function.Name, "arguments": arguments})
+	it["arguments"], it["status"] = arguments, status
+	r.event("response.output_item.done", object{"output_index": index, "item": it})
+	r.remember(item{Type: callItem, ID: id, CallID: callID, Name: chat.Name(call.Function.Name), Arguments: arguments})
+	return it
+}
+
+func (r *Response) remember(it item) {
+	if r.memory != nil {
+		r.memory.keep(it)
+	}
+}
+
+func (r *Response) message(status string, parts ...object) object {
+	return object{"type": messageItem, "id": r.messageID, "role": chat.Assistant, "status": status, "content": parts}
+}
+
+func textPart(text string) object {
+	return object{"type": "output_text", "text": text, "annotations": []object{}}
+}
+
+func (r *Response) textEvent(kind string, fields object) {
+	maps.Copy(fields, object{"item_id": r.messageID, "output_index": 0, "content_index": 0})
+	r.event(kind, fields)
+}
+
+// event writes an event, if the answer is streamed.
+func (r *Response) event(kind string, fields object) {
+	if !r.stream {
+		return
+	}
+	fields["type"], fields["sequence_number"] = kind, r.events
+	r.events++
+	r.out.WriteString("event: " + kind + "\n")
+	r.out.Write(chat.AppendEvent(nil, fields))
+}

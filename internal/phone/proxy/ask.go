@@ -1,0 +1,96 @@
+package proxy
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"larchmere.example/blindlot"
+	"larchmere.example/blindlot/internal/phone/openai"
+	"larchmere.example/blindlot/internal/wire/chat"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+// ask puts a question to the client, and passes on its answer.
+func (p *proxy) ask(w http.ResponseWriter, r *http.Request) {
+	id := "req_" + rand.Text()
+	w.Header().Set("X-Request-Id", id)
+	body, err := openai.ReadBody(r, blindlot.MaxQuestion)
+	out := newEvents(w, func() bool { return wantsStream(body) })
+	defer out.stop()
+	if err != nil {
+		fail(out, &blindlot.Error{Code: blindlot.Rejected, Err: err})
+		return
+	}
+	question := r.Clone(r.Context())
+	question.Header, question.Body, question.ContentLength = nil, io.NopCloser(bytes.NewReader(body)), int64(len(body))
+	resp, err := p.client.RoundTrip(question)
+	if err != nil {
+		fail(out, err)
+		return
+	}
+	defer resp.Body.Close()
+	if details, ok := blindlot.DetailsOf(resp); ok {
+		p.receipts.keep(id, details)
+		out.setHeader("Blindlot-Seat", strconv.FormatUint(uint64(details.Seat), 10))
+		out.setHeader("Blindlot-Measurement", details.Measurement)
+	}
+	contentType := resp.Header.Get("Content-Type")
+	if resp.StatusCode == http.StatusOK && strings.HasPrefix(contentType, chat.StreamType) {
+		if err := out.copy(resp.Body); err != nil {
+			fail(out, err)
+		}
+		return
+	}
+	// Nothing leaves until the answer is whole, so a broken one becomes a plain error.
+	answer, err := io.ReadAll(http.MaxBytesReader(nil, resp.Body, blindlot.MaxAnswer))
+	switch {
+	case err != nil:
+		fail(out, err)
+	case contentType == problem.ContentType:
+		sealed := problem.Parse(resp.StatusCode, answer)
+		out.end(resp.StatusCode, openai.ErrorBody(string(sealed.Code), sealed.Error()))
+	default:
+		out.end(resp.StatusCode, answer)
+	}
+}
+
+func wantsStream(body []byte) bool {
+	var request struct {
+		Stream bool `json:"stream"`
+	}
+	return chat.Decode(body, &request) == nil && request.Stream
+}
+
+func fail(out *events, err error) {
+	code := blindlot.CodeOf(err)
+	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
+		code = blindlot.TooLarge
+	}
+	status := http.StatusServiceUnavailable
+	switch code {
+	case blindlot.Rejected:
+		status = http.StatusBadRequest
+	case blindlot.TooLarge:
+		status = http.StatusRequestEntityTooLarge
+	case blindlot.Code(problem.Truncated), blindlot.Code(problem.EmptyAnswer):
+		status = http.StatusUnprocessableEntity
+	case blindlot.Unauthorized:
+		status = http.StatusUnauthorized
+	case blindlot.QuotaExceeded:
+		status = http.StatusTooManyRequests
+	case blindlot.StorageFailed, blindlot.InvalidConfig:
+		status = http.StatusInternalServerError
+	default:
+		if code.Refusal() {
+			status = http.StatusBadGateway
+		}
+	}
+	// The client has already tried for as long as is useful. An SDK that retries anyway wins no new draw.
+	out.setHeader("X-Should-Retry", strconv.FormatBool(code == blindlot.Interrupted))
+	out.end(status, openai.ErrorBody(string(code), err.Error()))
+}

@@ -1,0 +1,73 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/netip"
+	"os"
+	"strings"
+	"syscall"
+)
+
+// unixPrefix starts the address of a socket file. Another user can take a TCP port while the proxy is down, and would then
+// be sent questions. Nobody can do that to a file in the owner's folder.
+const unixPrefix = "unix:"
+
+// Listen listens at an address that passed CheckAddress, and returns the API's base URL.
+func Listen(ctx context.Context, addr string) (net.Listener, string, error) {
+	path, isFile := strings.CutPrefix(addr, unixPrefix)
+	if !isFile {
+		l, err := new(net.ListenConfig).Listen(ctx, "tcp", addr)
+		if err != nil {
+			return nil, "", err
+		}
+		return l, "http://" + l.Addr().String() + "/v1", nil
+	}
+	removeDeadSocket(ctx, path)
+	// The file must be private from its first moment.
+	defer syscall.Umask(syscall.Umask(0o077))
+	l, err := new(net.ListenConfig).Listen(ctx, "unix", path)
+	return l, "http://localhost/v1 through " + addr, err
+}
+
+// removeDeadSocket removes the file that a proxy leaves when it is killed.
+func removeDeadSocket(ctx context.Context, path string) {
+	if info, err := os.Lstat(path); err != nil || info.Mode().Type() != fs.ModeSocket {
+		return
+	}
+	conn, err := new(net.Dialer).DialContext(ctx, "unix", path)
+	if err == nil {
+		conn.Close()
+	} else if errors.Is(err, syscall.ECONNREFUSED) {
+		_ = os.Remove(path) // listening then fails, and says why
+	}
+}
+
+// CheckAddress refuses a listening address that other machines could reach.
+func CheckAddress(addr string) error {
+	if path, isFile := strings.CutPrefix(addr, unixPrefix); isFile {
+		if path == "" || path[0] == '@' {
+			return fmt.Errorf("%q must name a file, since any user can reach a socket that has none", addr)
+		}
+		return nil
+	}
+	if _, _, err := net.SplitHostPort(addr); err != nil {
+		return err
+	}
+	if !loopback(addr) {
+		return fmt.Errorf("%q is not a loopback address, such as 127.0.0.1:8080: questions reach the proxy unencrypted", addr)
+	}
+	return nil
+}
+
+func loopback(hostport string) bool {
+	host, _, err := net.SplitHostPort(hostport)
+	if err != nil {
+		host = strings.Trim(hostport, "[]")
+	}
+	ip, _ := netip.ParseAddr(host) // a name gives the zero address, which is not loopback
+	return ip.IsLoopback() || strings.EqualFold(host, "localhost")
+}
