@@ -42,6 +42,7 @@ func (n *Node) Serve(ctx context.Context, addr string, id *mtls.Identity, quote 
 				c.Close()
 				return
 			}
+			defer mtls.Recheck(c, id.ServerConfig())()
 			n.gateways.Run(link.New(c, link.Options{Accept: n.Accept, Watcher: watcher}))
 		})
 	}()

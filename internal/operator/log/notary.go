@@ -12,6 +12,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/operator/log/merkle"
+	"larchmere.example/blindlot/internal/server/dial"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 )
@@ -50,7 +51,7 @@ func newNotary(cfg Config, env serve.Env) (*notary, error) {
 	// HTTP/1.1, so that a request that times out takes its connection with it.
 	// A witness is another party, and may not redirect us into our own network.
 	n.client = &http.Client{
-		Transport:     &http.Transport{TLSClientConfig: tlsConfig},
+		Transport:     env.ObservePeerCertificates(&http.Transport{TLSClientConfig: tlsConfig, DialContext: dial.Context}),
 		Timeout:       witnessTimeout,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}

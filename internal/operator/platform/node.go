@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"reflect"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -180,7 +181,7 @@ func (n *node) watch(ctx context.Context, image *Image) error {
 		case <-n.model.exited:
 			return errors.New("its model server exited")
 		case <-renew.C:
-			if material, err := n.nodeTLS(); err == nil && !bytes.Equal(material.Cert, n.boot.TLS.Cert) {
+			if material, err := n.nodeTLS(); err == nil && !reflect.DeepEqual(material, n.boot.TLS) {
 				n.boot.TLS = material
 				_ = n.guest.Renew(material) // a node that has gone shows as exited
 			}

@@ -59,11 +59,16 @@ var dnsLabel = regexp.MustCompile(`^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$`)
 
 // Issue makes a key and a certificate for mutual TLS.
 func (a *Authority) Issue(p Peer, life time.Duration) (certPEM, keyPEM []byte, err error) {
+	return a.IssueTo(Holder{Peer: p}, life)
+}
+
+// IssueTo is Issue for a holder with a generation or seats.
+func (a *Authority) IssueTo(p Holder, life time.Duration) (certPEM, keyPEM []byte, err error) {
 	if !dnsLabel.MatchString(p.Name) {
 		return nil, nil, fmt.Errorf("%s name %q: use lower-case letters, digits and hyphens", p.Role, p.Name)
 	}
 	return a.sign(&x509.Certificate{
-		Subject:     pkix.Name{CommonName: p.Name},
+		Subject:     pkix.Name{CommonName: p.Name, OrganizationalUnit: p.units()},
 		DNSNames:    p.dnsNames(),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},

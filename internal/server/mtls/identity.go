@@ -1,13 +1,13 @@
 package mtls
 
 import (
+	"cmp"
 	"crypto/tls"
-	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
+	"reflect"
 	"sync"
 	"time"
 
@@ -60,13 +60,19 @@ func (f Files) Read() (m Material, err error) {
 
 // An Identity is a certificate and the authorities that its holder trusts.
 type Identity struct {
-	pair  *KeyPair
-	pool  *x509.CertPool
-	roles map[string][]Role // by an authority's certificate
+	pair *KeyPair
+
+	mu    sync.Mutex
+	trust *trust
+	// files are those that trust came from, if any, and when they were last read.
+	files Files
+	read  time.Time
+	last  []Trusted
 }
 
-// Load returns the identity in the files. It picks up a renewed certificate
-// without a restart.
+// Load returns the identity in the files. It picks up a renewed certificate, a
+// removed machine or a retired authority without a restart. It takes a restart
+// to trust a new authority.
 func Load(f Files) (*Identity, error) {
 	m, err := f.Read()
 	if err != nil {
@@ -77,51 +83,78 @@ func Load(f Files) (*Identity, error) {
 		return nil, fmt.Errorf("%s: %w", f.Cert, err)
 	}
 	id.pair.certFile, id.pair.keyFile = f.Cert, f.Key
+	id.files, id.read, id.last = f, time.Now(), m.Authorities
 	return id, nil
 }
 
 // New returns the identity in m.
 func New(m Material) (*Identity, error) {
-	id := &Identity{pair: &KeyPair{}, pool: x509.NewCertPool(), roles: map[string][]Role{}}
-	if err := id.Renew(m.Cert, m.Key); err != nil {
+	id := &Identity{pair: &KeyPair{}}
+	if err := id.Renew(m); err != nil {
 		return nil, err
-	}
-	for _, a := range m.Authorities {
-		cert, err := parseCertificate(a.Cert)
-		if err != nil {
-			return nil, fmt.Errorf("authority for %v: %w", a.Roles, err)
-		}
-		id.pool.AddCert(cert)
-		id.roles[string(cert.Raw)] = append(id.roles[string(cert.Raw)], a.Roles...)
 	}
 	return id, nil
 }
 
-// Renew makes new connections use another certificate.
-func (id *Identity) Renew(certPEM, keyPEM []byte) error {
-	cert, err := tls.X509KeyPair(certPEM, keyPEM)
+// Renew makes new connections use m's certificate, and refuses the machines that m has as removed.
+func (id *Identity) Renew(m Material) error {
+	cert, err := tls.X509KeyPair(m.Cert, m.Key)
 	if err != nil {
 		return err
 	}
+	trust, err := newTrust(m.Authorities)
+	if err != nil {
+		return err
+	}
+	id.mu.Lock()
+	id.trust = trust
+	id.mu.Unlock()
 	id.pair.mu.Lock()
-	defer id.pair.mu.Unlock()
 	id.pair.cert = &cert
+	id.pair.mu.Unlock()
 	return nil
 }
+
+// currentTrust reads the files again when that is due. A hung disk holds up only
+// the one caller that reads.
+func (id *Identity) currentTrust() *trust {
+	id.mu.Lock()
+	due := !id.read.IsZero() && time.Since(id.read) > rereadEvery
+	if due {
+		id.read = time.Time{} // one reader at a time
+	}
+	id.mu.Unlock()
+	if due {
+		id.reread()
+	}
+	id.mu.Lock()
+	defer id.mu.Unlock()
+	return id.trust
+}
+
+func (id *Identity) reread() {
+	m, err := id.files.Read()
+	var changed *trust
+	if err == nil && !reflect.DeepEqual(m.Authorities, id.last) {
+		id.last = m.Authorities
+		changed, err = newTrust(m.Authorities)
+	}
+	if err != nil {
+		slog.Warn("cannot read the authorities again, so the old ones stay in use", "error", err)
+	}
+	id.mu.Lock()
+	defer id.mu.Unlock()
+	id.trust, id.read = cmp.Or(changed, id.trust), time.Now()
+}
+
+// AuthorityExpiry returns when the first of the trusted parties has no valid authority left.
+func (id *Identity) AuthorityExpiry() time.Time { return id.currentTrust().expiry }
 
 // Self returns the holder of the identity.
 func (id *Identity) Self() Peer { return holder(id.pair.Current().Leaf) }
 
 // Expiry returns when the certificate in use runs out.
 func (id *Identity) Expiry() time.Time { return id.pair.Current().Leaf.NotAfter }
-
-func parseCertificate(certPEM []byte) (*x509.Certificate, error) {
-	block, _ := pem.Decode(certPEM)
-	if block == nil {
-		return nil, errors.New("no PEM certificate found")
-	}
-	return x509.ParseCertificate(block.Bytes)
-}
 
 // A KeyPair is a certificate and key that follow their files.
 type KeyPair struct {

@@ -3,14 +3,14 @@
 //
 // A certificate names its holder as NAME.ROLE.blindlot.invalid. Each party has
 // its own certificate authority, and a server's config says which roles each
-// authority may vouch for, so a relay's operator cannot mint a gateway.
+// authority may vouch for, so a relay's operator cannot mint a gateway. An
+// authority's file also lists the machines that its party has removed.
 package mtls
 
 import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -18,6 +18,7 @@ import (
 	"strings"
 	"time"
 
+	"larchmere.example/blindlot/internal/server/dial"
 	"larchmere.example/blindlot/internal/server/link/sock"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -56,7 +57,7 @@ func (p Peer) ServerName() string {
 }
 
 // NodeName returns the name in the certificate of a seat's node.
-func NodeName(seat uint32) string { return fmt.Sprintf("seat-%d", seat) }
+func NodeName(seat uint32) string { return fmt.Sprint(seatPrefix, seat) }
 
 // PeerOf returns the other end of a connection that an Identity verified. It is
 // the zero Peer for any other connection.
@@ -81,17 +82,8 @@ func holder(cert *x509.Certificate) Peer {
 
 func (p Peer) dnsNames() []string { return []string{p.ServerName(), Peer{Role: p.Role}.ServerName()} }
 
-// verify runs after crypto/tls has checked the chain, and adds that the
-// authority may vouch for the role.
-func (id *Identity) verify(state tls.ConnectionState) error {
-	peer := PeerOf(state)
-	for _, chain := range state.VerifiedChains {
-		if slices.Contains(id.roles[string(chain[len(chain)-1].Raw)], peer.Role) {
-			return nil
-		}
-	}
-	return errors.New("mtls: the peer's authority may not vouch for its role")
-}
+// verify goes by the authorities' files as they are now.
+func (id *Identity) verify(state tls.ConnectionState) error { return id.currentTrust().admit(state) }
 
 // ServerConfig returns a config that admits any certified peer. Use Allow or
 // PeerOf to decide what each may do.
@@ -100,7 +92,7 @@ func (id *Identity) ServerConfig() *tls.Config {
 		MinVersion:             tls.VersionTLS13,
 		GetCertificate:         func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return id.pair.Current(), nil },
 		ClientAuth:             tls.RequireAndVerifyClientCert,
-		ClientCAs:              id.pool,
+		ClientCAs:              id.currentTrust().pool,
 		VerifyConnection:       id.verify,
 		SessionTicketsDisabled: true,
 	}
@@ -112,7 +104,7 @@ func (id *Identity) ClientConfig(want Peer) *tls.Config {
 	return &tls.Config{
 		MinVersion:           tls.VersionTLS13,
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return id.pair.Current(), nil },
-		RootCAs:              id.pool,
+		RootCAs:              id.currentTrust().pool,
 		ServerName:           want.ServerName(),
 		VerifyConnection:     id.verify,
 	}
@@ -122,7 +114,7 @@ func (id *Identity) ClientConfig(want Peer) *tls.Config {
 // drops a connection within three seconds of its going silent.
 func (id *Identity) Transport(want Peer) *http.Transport {
 	return &http.Transport{
-		DialContext:         dial,
+		DialContext:         dialQuietly,
 		TLSClientConfig:     id.ClientConfig(want),
 		TLSHandshakeTimeout: 3 * time.Second,
 		ForceAttemptHTTP2:   true,
@@ -133,8 +125,8 @@ func (id *Identity) Transport(want Peer) *http.Transport {
 	}
 }
 
-func dial(ctx context.Context, network, addr string) (net.Conn, error) {
-	return sock.Quiet((&net.Dialer{Timeout: 2 * time.Second}).DialContext(ctx, network, addr))
+func dialQuietly(ctx context.Context, _, addr string) (net.Conn, error) {
+	return sock.Quiet(dial.TCP(ctx, net.Dialer{Timeout: 2 * time.Second}, addr))
 }
 
 // HTTPClient returns a client, with its own connections, for servers of one

@@ -67,7 +67,7 @@ func (h *Host) listen() {
 			}
 		case m.Renew != nil:
 			// A renewal caught halfway fails here, and the next one succeeds.
-			_ = h.Identity.Renew(m.Renew.Cert, m.Renew.Key)
+			_ = h.Identity.Renew(*m.Renew)
 		}
 		if err != nil {
 			return

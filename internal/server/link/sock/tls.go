@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"larchmere.example/blindlot/internal/server/dial"
 	"larchmere.example/blindlot/internal/server/stack"
 )
 
@@ -26,7 +27,7 @@ func deadline(d time.Duration) time.Time { return time.Now().Add(d) }
 
 // Dial connects to addr and completes a TLS handshake.
 func Dial(ctx context.Context, addr string, config *tls.Config) (*tls.Conn, error) {
-	tcp, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", addr)
+	tcp, err := dial.TCP(ctx, net.Dialer{KeepAlive: -1}, addr)
 	if err != nil {
 		return nil, err
 	}
