@@ -36,7 +36,7 @@ type site struct {
 func newSite(t *testing.T) *site {
 	s := &site{T: t, root: t.TempDir()}
 	s.exec("go", "build", "-o", s.path("bin")+"/", "../cmd/blindlot", "../cmd/blindlot-node")
-	text := s.blindlot("topology", "--fleet", "guide", "--nodes", "6", "--shards", "1", "--data-root", s.path("data"))
+	text := s.blindlot("topology", "--fleet", "guide", "--development", "--nodes", "6", "--shards", "1", "--data-root", s.path("data"))
 	s.must(os.WriteFile(s.path("topology.json"), text, 0o600))
 	var err error
 	s.topology, err = topology.Load(s.path("topology.json"))

@@ -16,7 +16,9 @@ func init() {
 		usage:   "--topology F --dir D --party P",
 		summary: "Make one party's secrets and public files",
 		run: func(_ context.Context, args []string) error {
-			return runProvision(newFlags("provision keys"), args, true, provision.Keys)
+			return runProvision(newFlags("provision keys"), args, true, func(f provision.Folder, t *topology.Topology, p provision.Party) error {
+				return provision.Keys(f, t, p, provision.Options{Note: noteProvision})
+			})
 		},
 	})
 	register(command{
@@ -31,22 +33,9 @@ func init() {
 			})
 		},
 	})
-	register(command{
-		name:    "provision rotate",
-		usage:   "--topology F --dir D --party operator|hardware",
-		summary: "Make a new key for the log or the hardware authority, and keep the old one beside it",
-		run: func(_ context.Context, args []string) error {
-			return runProvision(newFlags("provision rotate"), args, true, provision.RotateKey)
-		},
-	})
-	register(command{
-		name:    "provision retire",
-		usage:   "--topology F --dir D --party operator|hardware",
-		summary: "Delete the old key that a rotation kept",
-		run: func(_ context.Context, args []string) error {
-			return runProvision(newFlags("provision retire"), args, true, provision.RetireKey)
-		},
-	})
+	registerRotation("provision rotate", "Make a party's next key, and keep the old one beside it", provision.Introduce, provision.RotateKey)
+	registerRotation("provision activate", "Put a new TLS authority or digest key to use, once every server has it", provision.Activate, nil)
+	registerRotation("provision retire", "Delete the old key that a rotation kept", provision.Retire, provision.RetireKey)
 	register(command{
 		name:    "provision all",
 		usage:   "--topology F --dir D [--renew]",
@@ -61,9 +50,29 @@ func init() {
 	})
 }
 
+// registerRotation adds one step of a rotation. signing takes it for the log's or
+// the hardware authority's key, and is nil if those need no such step.
+func registerRotation(name, summary string, stage provision.Stage, signing func(provision.Folder, *topology.Topology, provision.Party) error) {
+	register(command{name: name, usage: "--topology F --dir D --party P [--key tls|digest]", summary: summary, run: func(_ context.Context, args []string) error {
+		fs := newFlags(name)
+		key := fs.String("key", "", "tls for the party's TLS authority, or digest for the ledger's digest `key` (default: the log's or the hardware authority's)")
+		return runProvision(fs, args, true, func(f provision.Folder, t *topology.Topology, p provision.Party) error {
+			switch {
+			case *key != "":
+				return provision.Advance(f, t, p, provision.StagedKey(*key), stage, provision.Options{Note: noteProvision})
+			case signing == nil:
+				return usageError("--key is required")
+			}
+			return signing(f, t, p)
+		})
+	}})
+}
+
+func noteProvision(text string) { fmt.Fprintln(os.Stderr, "note:", text) }
+
 func provisionOptions(fs *flag.FlagSet) *provision.Options {
-	opts := &provision.Options{Note: func(text string) { fmt.Fprintln(os.Stderr, "note:", text) }}
-	fs.BoolVar(&opts.Renew, "renew", false, "replace every certificate, not only those in the last third of their life")
+	opts := &provision.Options{Note: noteProvision}
+	fs.BoolVar(&opts.Renew, "renew", false, "replace every certificate, not only those past the first sixth of their life")
 	return opts
 }
 

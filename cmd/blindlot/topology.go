@@ -10,12 +10,13 @@ import (
 
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/deploy/topology"
+	"larchmere.example/blindlot/internal/server/mtls"
 )
 
 func init() {
 	register(command{
 		name:    "topology",
-		usage:   "--fleet NAME --nodes N [--hosts H1,H2,...] [--data-root DIR] [--relays N] [--shards N] ...",
+		usage:   "--fleet NAME --nodes N [--hosts H1,H2,...] [--relay-hosts ...] [--witness-hosts ...] [--development] [--relays N] [--shards N] ...",
 		summary: "Print a topology file to start from",
 		run:     runTopology,
 	})
@@ -32,6 +33,11 @@ func runTopology(_ context.Context, args []string) error {
 	var size topology.Size
 	fleet := fs.String("fleet", "", "the deployment's `name`, which never changes")
 	hosts := fs.String("hosts", "127.0.0.1", "the `hosts` to spread the machines over, zone by zone in turn")
+	ownHosts := map[mtls.Role]*string{
+		mtls.Relay:   fs.String("relay-hosts", "", "the `hosts` of the relays, which another party runs (default: --hosts)"),
+		mtls.Witness: fs.String("witness-hosts", "", "the `hosts` of the seven witnesses, each its own party (default: --hosts)"),
+	}
+	development := fs.Bool("development", false, "allow one party to run everything, and mark the trust root so")
 	port := fs.Int("port", 7000, "the first `port` on each host")
 	dataRoot := fs.String("data-root", "", "the `folder` under which each machine keeps its data (default: data, beside machines)")
 	fs.IntVar(&size.Seats, "nodes", 6, "the `number` of seats")
@@ -50,7 +56,14 @@ func runTopology(_ context.Context, args []string) error {
 		}
 	}
 	t := topology.Standard(*fleet, size)
-	t.Spread(strings.Split(strings.ReplaceAll(*hosts, " ", ""), ","), *port)
+	t.Development = *development
+	split := func(list string) []string { return strings.Split(strings.ReplaceAll(list, " ", ""), ",") }
+	t.Spread(split(*hosts), *port)
+	for _, role := range []mtls.Role{mtls.Relay, mtls.Witness} {
+		if *ownHosts[role] != "" {
+			t.Rehost(role, split(*ownHosts[role]), *port)
+		}
+	}
 	for i, m := range t.Machines {
 		if *dataRoot != "" {
 			t.Machines[i].DataDir = path.Join(*dataRoot, m.Name)
@@ -86,8 +99,6 @@ func runTopologyReplace(_ context.Context, args []string) error {
 		return err
 	}
 	fmt.Printf("Provision again, and start %s on an empty data folder, without \"create\".\n", names[0])
-	if *host != "" {
-		fmt.Println("Then restart, one at a time, each machine whose config changed.")
-	}
+	fmt.Println("Then copy every machine's folder to it. Each server follows the move, and refuses the old machine.")
 	return nil
 }

@@ -21,7 +21,7 @@ import (
 func init() {
 	register(command{name: "trust-root show", usage: "--config F", summary: "Print the trust root in force", run: showRoot})
 	register(command{
-		name: "trust-root draft", usage: "--config F --from NEXT --out PROPOSAL",
+		name: "trust-root draft", usage: "--config F --from NEXT --out PROPOSAL [--restore-removed-keys]",
 		summary: "Draft the successor of the trust root in force", run: draftRoot,
 	})
 	register(command{
@@ -76,11 +76,8 @@ func draftRoot(ctx context.Context, args []string) error {
 	configFile := fs.String("config", "", rootConfigUsage)
 	from := fs.String("from", "", "a `file` with the wanted trust root; its version is set for you")
 	out := fs.String("out", "", "the `file` to write")
+	restore := fs.Bool("restore-removed-keys", false, "allow keys that an earlier version removed")
 	if err := parseOnlyFlags(fs, args, "config", "from", "out"); err != nil {
-		return err
-	}
-	next, err := trustroot.Load(*from)
-	if err != nil {
 		return err
 	}
 	s, err := newestSnapshot(ctx, *configFile)
@@ -88,7 +85,13 @@ func draftRoot(ctx context.Context, args []string) error {
 		return err
 	}
 	root := s.Root()
-	next.Version = root.Version + 1
+	next, err := root.Wanted(*from)
+	if err != nil {
+		return err
+	}
+	if err := trustroot.CheckNoneRestored(s.Lineage(), next); err != nil && !*restore {
+		return fmt.Errorf("%s: %w\nIf that is meant, give --restore-removed-keys", *from, err)
+	}
 	successor, err := root.Draft(next)
 	if err != nil {
 		return fmt.Errorf("%s: %w", *from, err)

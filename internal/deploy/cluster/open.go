@@ -73,6 +73,7 @@ func (h *Home) create(seats int) (err error) {
 		return err
 	}
 	t := topology.Standard("dev-"+strings.ToLower(rand.Text()[:8]), topology.Size{Seats: seats})
+	t.Development = true
 	t.DailyQuota, t.CertificateLife = DevelopmentQuota, config.Duration(10*365*24*time.Hour)
 	if h.ports, err = AssignPorts(t); err != nil {
 		return err
@@ -96,7 +97,11 @@ func (h *Home) create(seats int) (err error) {
 
 // resume leaves the configs as they are, edits and all, unless the cluster has to move.
 func (h *Home) resume(note func(string)) (err error) {
-	if h.ports, err = reclaimPorts(h.Topology); !errors.Is(err, errClaimed) {
+	if err := provision.MarkDevelopment(h.Folder, h.Topology); err != nil {
+		return err
+	}
+	h.ports, err = reclaimPorts(h.Topology)
+	if !errors.Is(err, errClaimed) {
 		return err
 	}
 	note("another cluster has taken this one's ports, so it moves to new ones and device.json changes")

@@ -16,6 +16,14 @@ import (
 
 const defaultCertificateLife = 90 * 24 * time.Hour
 
+// A certificate is renewed once it has lived 1/renewAfter of its life. By default every
+// monthly run then renews it, and it outlasts one run that is forgotten.
+const renewAfter = 6
+
+func (j *job) certificateLife() time.Duration {
+	return j.topology.CertificateLife.Or(defaultCertificateLife)
+}
+
 // A certifier makes one party's certificates. Each file holds a certificate and its key, so
 // that one rename renews both.
 type certifier struct {
@@ -24,10 +32,16 @@ type certifier struct {
 	cert      *x509.Certificate
 	life      time.Duration
 	certified map[attest.Seat]attest.Certificate // the hardware authority's, once read
+	register  register
+	// authorityFiles hold each party's authorities and removed machines, once read.
+	authorityFiles map[Party][]byte
 }
 
 func (j *job) certifier() *certifier {
-	c := &certifier{job: j, life: j.topology.CertificateLife.Or(defaultCertificateLife)}
+	c := &certifier{job: j, life: j.certificateLife(), authorityFiles: map[Party][]byte{}}
+	if j.party == Operator || j.party == Relays {
+		c.register = j.updateRegister()
+	}
 	pair := j.secret(caFile)
 	if parsed, err := tls.X509KeyPair(pair, pair); j.check(err) {
 		c.cert = parsed.Leaf
@@ -37,14 +51,14 @@ func (j *job) certifier() *certifier {
 	return c
 }
 
-// certify makes sure that path holds a certificate for hosts, with a third of its life ahead.
-func (c *certifier) certify(path string, hosts []string, issue func() (cert, key []byte, err error)) {
+// certify makes sure that path holds a young certificate of the party's, which fits.
+func (c *certifier) certify(path string, fits func(*x509.Certificate) bool, issue func() (cert, key []byte, err error)) {
 	if c.err != nil {
 		return
 	}
 	pair := c.existing(path)
-	if old, err := tls.X509KeyPair(pair, pair); err == nil && !c.opts.Renew && time.Until(old.Leaf.NotAfter) > c.life/3 &&
-		names(old.Leaf, hosts) && old.Leaf.CheckSignatureFrom(c.cert) == nil {
+	if old, err := tls.X509KeyPair(pair, pair); err == nil && !c.opts.Renew && time.Until(old.Leaf.NotAfter) > c.life-c.life/renewAfter &&
+		fits(old.Leaf) && old.Leaf.CheckSignatureFrom(c.cert) == nil {
 		return
 	}
 	cert, key, err := issue()
@@ -52,12 +66,24 @@ func (c *certifier) certify(path string, hosts []string, issue func() (cert, key
 	c.writeKey(path, slices.Concat(cert, key))
 }
 
-func names(cert *x509.Certificate, hosts []string) bool {
-	return !slices.ContainsFunc(hosts, func(host string) bool { return cert.VerifyHostname(host) != nil })
+func (c *certifier) certifyPeer(path string, h mtls.Holder) {
+	fits := func(cert *x509.Certificate) bool {
+		has := mtls.HolderOf(cert)
+		return has.Peer == h.Peer && has.Generation == h.Generation && slices.Equal(has.Seats, slices.Sorted(slices.Values(h.Seats)))
+	}
+	c.certify(path, fits, func() ([]byte, []byte, error) { return c.authority.IssueTo(h, c.life) })
 }
 
-func (c *certifier) certifyPeer(path string, p mtls.Peer) {
-	c.certify(path, []string{p.ServerName()}, func() ([]byte, []byte, error) { return c.authority.Issue(p, c.life) })
+// authorityFile returns a party's authorities, followed by the machines that it has removed.
+func (c *certifier) authorityFile(p Party) []byte {
+	if c.authorityFiles[p] == nil {
+		r := c.register
+		if p != c.party {
+			r = c.decodeRegister(p, c.existing(publicFile(p, registerFile)))
+		}
+		c.authorityFiles[p] = slices.Concat(c.public(p, caFile), r.removed().PEM())
+	}
+	return c.authorityFiles[p]
 }
 
 // fabricFiles is the "tls" section for a certificate at path, and for the two parties' authorities.
@@ -70,10 +96,12 @@ func fabricFiles(path, operator, relays string) mtls.Files {
 
 // fabricTLS gives m its place in the servers' mutual TLS.
 func (c *certifier) fabricTLS(m topology.Machine) mtls.Files {
-	c.certifyPeer(machineFile(m.Name, "tls.pem"), mtls.Peer{Role: m.Role, Name: m.Name})
-	return fabricFiles("tls.pem",
-		string(c.give(m, "operator-ca.pem", c.public(Operator, caFile))),
-		string(c.give(m, "relays-ca.pem", c.public(Relays, caFile))))
+	c.certifyPeer(machineFile(m.Name, fabricCertFile), mtls.Holder{
+		Peer: mtls.Peer{Role: m.Role, Name: m.Name}, Generation: c.register[registerKey(m.Role, m.Name)].Generation, Seats: m.Seats,
+	})
+	return fabricFiles(fabricCertFile,
+		string(c.give(m, "operator-ca.pem", c.authorityFile(Operator))),
+		string(c.give(m, "relays-ca.pem", c.authorityFile(Relays))))
 }
 
 // publicTLS gives m a listener for callers with no certificate.
@@ -82,7 +110,10 @@ func (c *certifier) publicTLS(m topology.Machine) serve.PublicTLS {
 		return serve.PublicTLS{Listen: m.Bound().PublicAddr(), Cert: config.Path(m.PublicCert), Key: config.Path(m.PublicKey)}
 	}
 	hosts := c.publicHosts(m)
-	c.certify(machineFile(m.Name, "public.pem"), hosts, func() ([]byte, []byte, error) { return c.authority.IssuePublic(hosts, c.life) })
+	fits := func(cert *x509.Certificate) bool {
+		return !slices.ContainsFunc(hosts, func(host string) bool { return cert.VerifyHostname(host) != nil })
+	}
+	c.certify(machineFile(m.Name, "public.pem"), fits, func() ([]byte, []byte, error) { return c.authority.IssuePublic(hosts, c.life) })
 	return serve.PublicTLS{Listen: m.Bound().PublicAddr(), Cert: "public.pem", Key: "public.pem"}
 }
 

@@ -38,7 +38,7 @@ func (f Folder) Path(elem ...string) string {
 func (f Folder) Topology() string { return f.Path("topology.json") }
 
 // Device is the path of the phones' config.
-func (f Folder) Device() string { return f.Path("device.json") }
+func (f Folder) Device() string { return f.Path(deviceFile) }
 
 // Config is the path of a machine's config.
 func (f Folder) Config(machine string) string { return f.Path(machineFile(machine, configFile)) }
@@ -76,11 +76,14 @@ const (
 )
 
 const (
-	configFile    = "config.json"
-	trustRootFile = "trust-root.json"
-	jwksFile      = "accounts.jwks"
-	keysFile      = "keys.json"
-	caFile        = "ca.pem"
+	configFile     = "config.json"
+	trustRootFile  = "trust-root.json"
+	jwksFile       = "accounts.jwks"
+	keysFile       = "keys.json"
+	caFile         = "ca.pem"
+	deviceFile     = "device.json"
+	roleFile       = "role.env"
+	fabricCertFile = "tls.pem"
 )
 
 // These paths are relative to a Folder.

@@ -26,11 +26,12 @@ func (f Folder) SealedKey(platform string, seat uint32) config.Path {
 // so the authority need keep no root key after it has delivered it.
 func (j *job) seats() {
 	j.secret(AuthorityFile)
+	j.publicKeys(Hardware) // Without it, the list of seats may have been lost too.
 	if j.err != nil {
 		return
 	}
 	authority := attest.NewAuthoritySigner(j.keepSeed(secretFile(Hardware, AuthorityFile)))
-	certified := j.seatCertificates(j.existing(publicFile(Hardware, seatsFile)))
+	certified := j.seatCertificates(j.record(seatsFile))
 	if j.hasPrevious(AuthorityFile) {
 		old := attest.NewAuthoritySigner(j.keepSeed(secretFile(Hardware, previous(AuthorityFile)))).Key()
 		for seat, cert := range certified {

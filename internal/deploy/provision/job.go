@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,10 +26,15 @@ type job struct {
 	topology *topology.Topology
 	party    Party
 	opts     Options
+	// development exempts the deployment from what production needs.
+	development bool
 
 	err error
 	// Keys are on disk before anything that names them, so that a rerun after a crash finds them.
 	keyFiles, otherFiles []file
+	// records are the public files that must never be made anew once they exist.
+	records         []string
+	removals, notes []string
 }
 
 type file struct {
@@ -51,6 +57,28 @@ func (j *job) existing(path string) []byte {
 	}
 	return data
 }
+
+// record returns one of this party's public files that cannot be worked out
+// again, or nil if it was never written. One that has been lost is an error.
+func (j *job) record(name string) []byte {
+	j.records = append(j.records, name)
+	data := j.existing(publicFile(j.party, name))
+	if data == nil && j.existing(j.receipt(name)) != nil {
+		j.check(j.lost(name))
+	}
+	return data
+}
+
+// receipt is the path of a file that says, to whoever restores only the secrets, that a record existed.
+func (j *job) receipt(name string) string { return secretFile(j.party, name+".published") }
+
+func (j *job) lost(name string) error {
+	return fmt.Errorf("%s is missing, though this party was provisioned before. Restore all of %s, from a backup or from any other party's copy",
+		j.folder.Path(publicFile(j.party, name)), j.folder.Path(publicFile(j.party, "")))
+}
+
+// note tells a person of something, once the job has succeeded.
+func (j *job) note(text string) { j.notes = append(j.notes, text) }
 
 // public returns one of a party's public files.
 func (j *job) public(p Party, name string) []byte {
@@ -100,6 +128,9 @@ func (j *job) writeKey(path string, data []byte) { j.keyFiles = append(j.keyFile
 
 func (j *job) write(path string, data []byte) { j.otherFiles = append(j.otherFiles, file{path, data}) }
 
+// remove deletes a file, if it exists, after all the writes.
+func (j *job) remove(path string) { j.removals = append(j.removals, path) }
+
 func (j *job) writeJSON(path string, v any) {
 	if validator, ok := v.(interface{ Validate() error }); ok && j.err == nil {
 		if err := validator.Validate(); err != nil {
@@ -115,18 +146,42 @@ func (j *job) marshal(v any) []byte {
 	return append(data, '\n')
 }
 
-// commit writes the files that have changed. It writes many at once, so that they share syncs.
+// commit carries out the job, unless it has failed.
 func (j *job) commit() error {
-	for _, files := range [][]file{j.keyFiles, j.otherFiles} {
-		var group errgroup.Group
-		group.SetLimit(32)
-		for _, f := range files {
-			path := j.folder.Path(f.path)
-			if !bytes.Equal(j.existing(f.path), f.data) && j.err == nil && j.check(durable.MkdirAll(filepath.Dir(path))) {
-				group.Go(func() error { return durable.WriteFile(path, f.data, 0o600) })
-			}
+	j.writeAll(j.keyFiles)
+	j.writeAll(j.otherFiles)
+	var receipts []file
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(j.records))) {
+		if j.existing(publicFile(j.party, name)) != nil {
+			receipts = append(receipts, file{j.receipt(name), fmt.Appendf(nil, "Back up %s with this folder.\n", publicFile(j.party, name))})
 		}
-		j.check(group.Wait())
+	}
+	j.writeAll(receipts)
+	for _, path := range j.removals {
+		if j.existing(path) != nil && j.err == nil {
+			j.check(os.Remove(j.folder.Path(path)))
+		}
+	}
+	if j.err == nil && j.opts.Note != nil {
+		for _, text := range j.notes {
+			j.opts.Note(text)
+		}
 	}
 	return j.err
+}
+
+// writeAll writes the files that have changed. It writes many at once, so that they share syncs.
+func (j *job) writeAll(files []file) {
+	var group errgroup.Group
+	group.SetLimit(32)
+	for _, f := range files {
+		path := j.folder.Path(f.path)
+		if j.err != nil || bytes.Equal(j.existing(f.path), f.data) {
+			continue
+		}
+		if j.check(durable.MkdirAll(filepath.Dir(path))) {
+			group.Go(func() error { return durable.WriteFile(path, f.data, 0o600) })
+		}
+	}
+	j.check(group.Wait())
 }

@@ -1,9 +1,11 @@
 package provision
 
 import (
+	"bytes"
 	"crypto/rand"
 	"encoding/pem"
 	"fmt"
+	"os"
 	"slices"
 
 	"golang.org/x/mod/sumdb/note"
@@ -41,6 +43,11 @@ func (j *job) origin() string { return j.topology.Fleet + "/log" }
 func (j *job) keys() {
 	seed := func(name string) [32]byte { return j.keepSeed(secretFile(j.party, name)) }
 	keys := publicKeys{Fleet: j.topology.Fleet}
+	// Without its public files, a party would take itself for a new one, and make its records anew.
+	secrets, _ := os.ReadDir(j.folder.Path(secretFile(j.party, ""))) // A new party has none.
+	if len(secrets) > 0 && j.existing(publicFile(j.party, keysFile)) == nil {
+		j.check(fmt.Errorf("%w. If its keys were never shared, delete %s and start again", j.lost(keysFile), j.folder.Secret(j.party, "")))
+	}
 	switch j.party {
 	case App:
 		keys.Approver = manifest.NewApproverSigner(seed(ApproverFile)).Key()
@@ -61,25 +68,44 @@ func (j *job) keys() {
 			keys.PreviousAuthority = attest.NewAuthoritySigner(seed(previous(AuthorityFile))).Key()
 		}
 	case Operator:
-		seed(DigestKeyFile)
+		for _, id := range j.digestKeyIDs().Listed {
+			seed(digestKeyFile(id))
+		}
 		keys.Log = j.keepLogKey(LogKeyFile)
 		if j.hasPrevious(LogKeyFile) {
 			keys.PreviousLog = j.keepLogKey(previous(LogKeyFile))
 		}
 		j.keepAuthority()
+		j.updateRegister()
 	case Relays:
 		j.keepAuthority()
+		j.updateRegister()
 	default:
 		keys.Witness = checkpoint.NewWitnessSigner(string(j.party), seed(WitnessKeyFile)).Key()
 		j.keepAuthority()
 	}
 	// Others rely on what was published, so a lost secret must not be quietly made anew.
 	if j.existing(publicFile(j.party, keysFile)) != nil {
-		if j.publicKeys(j.party); len(j.keyFiles) > 0 {
+		published := j.publicKeys(j.party)
+		if len(j.keyFiles) > 0 {
 			j.check(fmt.Errorf("%s is missing, though this party's keys were made before: restore it", j.folder.Path(j.keyFiles[0].path)))
+		}
+		if !keys.continues(published) {
+			j.check(j.swapped(keysFile))
 		}
 	}
 	j.writeJSON(publicFile(j.party, keysFile), keys)
+}
+
+// continues reports whether k has the keys that were published, as its own or as those that a rotation replaces.
+func (k publicKeys) continues(published publicKeys) bool {
+	return k.Witness == published.Witness && (k.Log == published.Log || k.PreviousLog == published.Log) &&
+		(k.Authority == published.Authority || k.PreviousAuthority == published.Authority)
+}
+
+func (j *job) swapped(name string) error {
+	return fmt.Errorf(`the secrets in %s are not those behind %s: restore the right ones. Only "provision rotate" changes a key`,
+		j.folder.Secret(j.party, ""), j.folder.Path(publicFile(j.party, name)))
 }
 
 func (j *job) publicKeys(p Party) (keys publicKeys) {
@@ -105,18 +131,34 @@ func (j *job) keepLogKey(name string) checkpoint.LogKey {
 	return signer.Key()
 }
 
-// keepAuthority keeps the party's certificate authority. Its secret file holds the certificate and the key.
-func (j *job) keepAuthority() {
-	pair := j.keep(secretFile(j.party, caFile), func() []byte {
-		authority, err := mtls.NewAuthority(fmt.Sprintf("%s %s", j.topology.Fleet, j.party))
-		if !j.check(err) {
-			return nil
-		}
-		return slices.Concat(authority.CertPEM, authority.KeyPEM)
-	})
-	if block, _ := pem.Decode(pair); block != nil && block.Type == "CERTIFICATE" {
-		j.write(publicFile(j.party, caFile), pem.EncodeToMemory(block))
-	} else {
-		j.check(fmt.Errorf("%s does not start with a certificate", j.folder.Secret(j.party, caFile)))
+// newAuthority returns the content of an authority's secret file: the certificate and the key.
+func (j *job) newAuthority() []byte {
+	authority, err := mtls.NewAuthority(fmt.Sprintf("%s %s", j.topology.Fleet, j.party))
+	if !j.check(err) {
+		return nil
 	}
+	return slices.Concat(authority.CertPEM, authority.KeyPEM)
+}
+
+// keepAuthority keeps the party's certificate authority, and publishes it with any other of a rotation.
+func (j *job) keepAuthority() {
+	current := j.authorityCertificate(caFile, j.keep(secretFile(j.party, caFile), j.newAuthority))
+	if published := j.existing(publicFile(j.party, caFile)); published != nil && !bytes.Contains(published, current) {
+		j.check(j.swapped(caFile))
+	}
+	for _, name := range []string{nextCAFile, previous(caFile)} {
+		if pair := j.existing(secretFile(j.party, name)); pair != nil {
+			current = append(current, j.authorityCertificate(name, pair)...)
+		}
+	}
+	j.write(publicFile(j.party, caFile), current)
+}
+
+func (j *job) authorityCertificate(name string, pair []byte) []byte {
+	block, _ := pem.Decode(pair)
+	if block == nil || block.Type != "CERTIFICATE" {
+		j.check(fmt.Errorf("%s does not start with a certificate", j.folder.Secret(j.party, name)))
+		return nil
+	}
+	return pem.EncodeToMemory(block)
 }

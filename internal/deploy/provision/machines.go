@@ -35,7 +35,7 @@ func (j *job) machines() {
 	for _, m := range j.topology.Machines {
 		if partyOf(m) == j.party && j.err == nil {
 			j.writeJSON(machineFile(m.Name, configFile), c.config(m))
-			j.write(machineFile(m.Name, "role.env"), fmt.Appendf(nil, "ROLE=%s\n", m.Role)) // for the systemd unit
+			j.write(machineFile(m.Name, roleFile), fmt.Appendf(nil, "ROLE=%s\n", m.Role)) // for the systemd unit
 		}
 	}
 	if j.party == Operator {
@@ -140,7 +140,7 @@ func (j *job) policy(trustRoot config.Path) controller.Policy {
 	}
 	return controller.Policy{
 		TrustRoot: trustRoot, Seats: int(seats), Gateways: t.Endpoints(mtls.Gateway), Issuers: t.Endpoints(mtls.Issuer),
-		Shards: chosen.Shards, GatewayKeyLife: chosen.GatewayKeyLife, TokenKeyLife: chosen.TokenKeyLife,
+		Shards: chosen.Shards, DigestKey: j.digestKeyIDs().Current, GatewayKeyLife: chosen.GatewayKeyLife, TokenKeyLife: chosen.TokenKeyLife,
 		FirstKeysAge: chosen.FirstKeysAge, Drain: chosen.Drain, Restart: chosen.Restart,
 	}
 }
@@ -154,7 +154,11 @@ func (j *job) shard(id uint16) ledger.Shard {
 }
 
 func (j *job) digestKeys(m topology.Machine) []ledger.DigestKey {
-	return []ledger.DigestKey{{ID: 0, File: j.giveSecret(m, DigestKeyFile)}}
+	var keys []ledger.DigestKey
+	for _, id := range j.digestKeyIDs().Listed {
+		keys = append(keys, ledger.DigestKey{ID: id, File: j.giveSecret(m, digestKeyFile(id))})
+	}
+	return keys
 }
 
 func (j *job) ledgerClient(m topology.Machine) ledger.ClientConfig {
@@ -185,7 +189,7 @@ func (c *certifier) platformSeats(m topology.Machine) (seats []platform.SeatConf
 			c.check(fmt.Errorf("%s does not certify seat %d: get a newer one from the party %q", c.folder.Path(publicFile(Hardware, seatsFile)), seat, Hardware))
 		}
 		pair := fmt.Sprintf("seats/%d.pem", seat)
-		c.certifyPeer(machineFile(m.Name, pair), mtls.Peer{Role: mtls.Node, Name: mtls.NodeName(seat)})
+		c.certifyPeer(machineFile(m.Name, pair), mtls.Holder{Peer: mtls.Peer{Role: mtls.Node, Name: mtls.NodeName(seat)}})
 		seats = append(seats, platform.SeatConfig{
 			Certificate: cert, RootKey: config.Path(sealedKeyFile(seat)), Listen: m.Bound().NodeAddr(i), Advertise: m.NodeAddr(i),
 			Cert: config.Path(pair), Key: config.Path(pair),
@@ -198,7 +202,7 @@ func (c *certifier) platformSeats(m topology.Machine) (seats []platform.SeatConf
 // approver's key can publish.
 func (c *certifier) operator() {
 	pair := secretFile(Operator, "operator.pem")
-	c.certifyPeer(pair, mtls.Peer{Role: mtls.Operator, Name: "operator"})
+	c.certifyPeer(pair, mtls.Holder{Peer: mtls.Peer{Role: mtls.Operator, Name: "operator"}})
 	c.writeJSON(api.OperatorFile, api.OperatorConfig{
 		Fleet: c.topology.Fleet, TLS: fabricFiles(pair, publicFile(Operator, caFile), publicFile(Relays, caFile)),
 		Logs: c.topology.Endpoints(mtls.Log), Ledgers: c.topology.Endpoints(mtls.Ledger),

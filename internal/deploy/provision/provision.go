@@ -48,18 +48,21 @@ func partyOf(m topology.Machine) Party {
 
 // Options change what a rerun replaces.
 type Options struct {
-	// Renew replaces every certificate, and not only those in the last third of their life.
+	// Renew replaces every certificate, and not only those past the first sixth of their life.
 	Renew bool
 	// NewTrustRoot writes the first trust root again. Phones that shipped with the old one
 	// would never learn of it, so this is only for development.
 	NewTrustRoot bool
 	// Note, if set, is told of anything that needs a person's attention.
 	Note func(string)
+
+	// allParties says that one folder holds every party's secrets.
+	allParties bool
 }
 
 // Keys makes those of a party's secrets that are missing, and writes its public files.
-func Keys(f Folder, t *topology.Topology, p Party) error {
-	return run(f, t, p, Options{}, (*job).keys)
+func Keys(f Folder, t *topology.Topology, p Party, opts Options) error {
+	return run(f, t, p, opts, (*job).keys)
 }
 
 // Machines writes what a party contributes to the machines' folders.
@@ -68,8 +71,9 @@ func Machines(f Folder, t *topology.Topology, p Party, opts Options) error {
 	return run(f, t, p, opts, (*job).machines)
 }
 
-// All does the work of every party in one folder, for development.
+// All does the work of every party in one folder, for development, and marks the trust root so.
 func All(f Folder, t *topology.Topology, opts Options) error {
+	opts.allParties = true
 	parties := Parties(t)
 	inParallel := func(parties []Party, step func(*job)) error {
 		var group errgroup.Group
@@ -101,6 +105,12 @@ func run(f Folder, t *topology.Topology, p Party, opts Options, step func(*job))
 		return fmt.Errorf("party %q is none of %q", p, parties)
 	}
 	j := &job{folder: f, topology: t, party: p, opts: opts}
+	j.development = j.isDevelopment()
+	if !j.development {
+		if err := t.CheckProduction(); err != nil {
+			return err
+		}
+	}
 	step(j)
 	return j.commit()
 }

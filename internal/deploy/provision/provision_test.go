@@ -25,6 +25,7 @@ func must(t *testing.T, err error) {
 func small() *topology.Topology {
 	t := topology.Standard("test", topology.Size{Seats: 4})
 	t.AssignPorts(7000)
+	t.Development = true
 	return t
 }
 
@@ -63,7 +64,7 @@ func TestPartiesShareNoSecret(t *testing.T) {
 		}
 	}
 	for p, f := range folders {
-		must(t, Keys(f, top, p))
+		must(t, Keys(f, top, p, Options{}))
 		publish(p)
 	}
 	before := files(t, folders[Operator])
@@ -123,7 +124,7 @@ func TestRerunChangesOnlyWhatItMust(t *testing.T) {
 	must(t, All(f, top, Options{Note: func(text string) { notes = append(notes, text) }}))
 	grown := files(t, f)
 	for _, path := range changed(first, grown) {
-		if !slices.Contains([]string{configFile, seatsFile, "operator.json"}, filepath.Base(path)) {
+		if !slices.Contains([]string{configFile, seatsFile, registerFile, "operator.json"}, filepath.Base(path)) && path != "machines/platform-4/tls.pem" {
 			t.Errorf("growing changed %s", path)
 		}
 	}

@@ -55,7 +55,7 @@ func RotateKey(f Folder, t *topology.Topology, p Party) error {
 	if err != nil {
 		return err
 	}
-	return Keys(f, t, p)
+	return Keys(f, t, p, Options{})
 }
 
 // RetireKey deletes the key that RotateKey replaced.
@@ -70,7 +70,7 @@ func RetireKey(f Folder, t *topology.Topology, p Party) error {
 	if err != nil {
 		return err
 	}
-	return Keys(f, t, p)
+	return Keys(f, t, p, Options{})
 }
 
 func (k publicKeys) logKeys() []checkpoint.LogKey { return present(k.Log, k.PreviousLog) }

@@ -2,10 +2,12 @@ package provision
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"time"
 
+	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/operator/issuer/account"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
@@ -13,39 +15,78 @@ import (
 	"larchmere.example/blindlot/internal/verify/trustroot"
 )
 
-// proposedRootFile is the trust root that the topology now calls for, if it differs from the first.
+// proposedRootFile holds the keys of the trust root that follow from the topology,
+// once they differ from the first root's.
 const proposedRootFile = "trust-root.proposed.json"
 
 const developmentAccountLife = 10 * 365 * 24 * time.Hour
 
+// A device is the content of device.json.
+type device struct {
+	trustroot.Root
+	AccountToken string `json:"account_token,omitempty"`
+}
+
 // trustRoot writes the first trust root and device.json, once. Installed apps follow only
 // signed successors, so a later change of topology yields a proposal for one.
 func (j *job) trustRoot() {
-	root, path := j.wantedRoot(), publicFile(App, trustRootFile)
-	if shipped := j.existing(path); shipped == nil || j.opts.NewTrustRoot {
-		j.writeJSON(path, root)
-	} else if !bytes.Equal(shipped, j.marshal(root)) && j.err == nil {
-		j.writeJSON(proposedRootFile, root)
-		if j.opts.Note != nil {
-			j.opts.Note(fmt.Sprintf("the topology differs from the first trust root. Phones learn of that only from a successor: %s has its content",
-				j.folder.Path(proposedRootFile)))
+	path := publicFile(App, trustRootFile)
+	root, shipped := j.wantedRoot(), j.record(trustRootFile)
+	if shipped == nil {
+		root.SetMinApprovalSerial(1) // so that platforms launch nothing before the first approval
+	} else {
+		first := new(trustroot.Root)
+		if !j.check(config.Decode(j.folder.Path(path), shipped, first)) {
+			return
 		}
-		return
-	} else if j.existing("device.json") != nil {
-		return
+		root.KeepChoicesOf(first)
+		if !j.opts.NewTrustRoot {
+			j.propose(first, root)
+			root = first
+		}
 	}
+	if j.development {
+		root.MarkDevelopment()
+	}
+	if shipped == nil || !bytes.Equal(shipped, j.marshal(root)) && (j.development || j.opts.NewTrustRoot) {
+		j.writeJSON(path, root)
+	}
+	if shipped == nil || j.opts.NewTrustRoot || j.existing(deviceFile) == nil {
+		j.writeJSON(deviceFile, device{*root, j.developmentAccount()})
+	} else if j.development {
+		j.markDevelopment(deviceFile)
+	}
+}
 
-	device := struct {
-		*trustroot.Root
-		AccountToken string `json:"account_token,omitempty"`
-	}{Root: root}
-	if j.topology.Accounts == nil && j.secret(AccountSeedFile) != nil {
-		var err error
-		minter := account.NewMinter(j.keepSeed(secretFile(App, AccountSeedFile)))
-		device.AccountToken, err = minter.Mint("development", time.Now().Add(developmentAccountLife))
-		j.check(err)
+// propose writes the proposal if the topology has changed. An earlier proposal
+// is always replaced, since it may name keys that have gone.
+func (j *job) propose(first, wanted *trustroot.Root) {
+	changes := trustroot.Changes(first, wanted)
+	if changes == "nothing" && j.existing(proposedRootFile) == nil {
+		return
 	}
-	j.writeJSON("device.json", device)
+	j.check(wanted.Validate())
+	var keys map[string]json.RawMessage
+	j.check(json.Unmarshal(j.marshal(wanted), &keys))
+	for _, key := range trustroot.Choices {
+		delete(keys, key)
+	}
+	proposal := j.marshal(keys)
+	if !bytes.Equal(proposal, j.existing(proposedRootFile)) {
+		j.write(proposedRootFile, proposal)
+		j.note(fmt.Sprintf(`the topology calls for another trust root. Phones learn of that only from a successor: give %s to "trust-root draft"`,
+			j.folder.Path(proposedRootFile)))
+	}
+}
+
+func (j *job) developmentAccount() string {
+	if j.topology.Accounts != nil || j.secret(AccountSeedFile) == nil {
+		return ""
+	}
+	minter := account.NewMinter(j.keepSeed(secretFile(App, AccountSeedFile)))
+	token, err := minter.Mint("development", time.Now().Add(developmentAccountLife))
+	j.check(err)
+	return token
 }
 
 func (j *job) wantedRoot() *trustroot.Root {

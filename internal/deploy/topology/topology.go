@@ -21,6 +21,9 @@ type Topology struct {
 	Fleet    string    `json:"fleet"`
 	Machines []Machine `json:"machines"`
 
+	// Development marks the trust root as that of a fleet that protects nobody, and waives CheckProduction.
+	Development bool `json:"development,omitempty"`
+
 	// Accounts is whoever signs the users' JWTs. Without it, a development key does.
 	Accounts *Accounts `json:"accounts,omitempty"`
 	// DailyQuota is the number of tokens that an account may get in a day.
@@ -85,7 +88,7 @@ type Machine struct {
 
 	// Shard is the one of which a ledger machine is a replica.
 	Shard uint16 `json:"shard,omitempty"`
-	// Generation is raised when a new machine takes over a ledger or log replica's name.
+	// Generation is raised when a new machine takes over the name. A witness and a platform have none.
 	Generation uint16 `json:"generation,omitempty"`
 
 	// Seats are those that a platform serves.
@@ -172,7 +175,7 @@ func (t *Topology) Machine(name string) (Machine, error) {
 	return Machine{}, fmt.Errorf("the topology has no machine %q", name)
 }
 
-// Replace moves a machine's name to a new host. A replica gets the next generation, so that
+// Replace moves a machine's name to a new host. Any but a witness gets the next generation, so that
 // its peers refuse the old machine should it ever come back.
 func (t *Topology) Replace(name, host string) error {
 	m, err := t.Machine(name)
@@ -181,7 +184,7 @@ func (t *Topology) Replace(name, host string) error {
 		return err
 	case m.Role == mtls.Platform:
 		return errors.New("a seat is its hardware, so a platform is not replaced: retire its seats and add new ones")
-	case m.Role == mtls.Ledger || m.Role == mtls.Log:
+	case m.Role != mtls.Witness:
 		m.Generation++
 	}
 	m.Host = cmp.Or(host, m.Host)

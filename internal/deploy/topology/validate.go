@@ -91,8 +91,8 @@ func (m Machine) validate() error {
 		return errors.New(`key "seats": a platform has some, and no other machine has any`)
 	case m.Shard != 0 && m.Role != mtls.Ledger:
 		return errors.New(`key "shard": only a ledger replica has one`)
-	case m.Generation != 0 && m.Role != mtls.Ledger && m.Role != mtls.Log:
-		return errors.New(`key "generation": only a ledger or log replica has one`)
+	case m.Generation != 0 && (m.Role == mtls.Witness || m.Role == mtls.Platform):
+		return errors.New(`key "generation": a witness or a platform has none`)
 	case m.PublicURL+m.PublicCert != "" && !m.IsPublic():
 		return errors.New(`keys "public_url" and "public_cert": only a relay, an issuer or a witness has them`)
 	case (m.PublicCert == "") != (m.PublicKey == ""):

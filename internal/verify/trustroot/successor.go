@@ -37,6 +37,10 @@ func (r *Root) Next(s *manifest.Successor) (*Root, error) {
 	if err := r.CheckSuccessor(next); err != nil {
 		return nil, err
 	}
+	// Every key of a development fleet once lay in one folder, so it stays one.
+	if r.Development() {
+		next.MarkDevelopment()
+	}
 	return next, nil
 }
 

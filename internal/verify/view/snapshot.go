@@ -1,6 +1,7 @@
 package view
 
 import (
+	"slices"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -18,10 +19,15 @@ type Snapshot struct {
 	checkpoint checkpoint.Cosigned
 	manifest   *manifest.Manifest
 	times      span
+	// earlier are the roots that were followed to reach root.
+	earlier []*trustroot.Root
 }
 
 // Root returns the trust root in force.
 func (s *Snapshot) Root() *trustroot.Root { return s.root }
+
+// Lineage returns the trust roots from the one that s was verified under to the one in force.
+func (s *Snapshot) Lineage() []*trustroot.Root { return append(slices.Clip(s.earlier), s.root) }
 
 // Checkpoint returns the checkpoint. Callers must not change its lists.
 func (s *Snapshot) Checkpoint() checkpoint.Cosigned { return s.checkpoint }
@@ -87,7 +93,9 @@ func authenticate(root *trustroot.Root, last checkpoint.Cosigned, v *View, withP
 	s := &Snapshot{root: root, checkpoint: v.Checkpoint}
 	var err error
 	for _, p := range v.Successors {
-		if s.root, err = nextRoot(s.root, p.Entry); err != nil {
+		s.earlier = append(s.earlier, s.root)
+		s.root, err = nextRoot(s.root, p.Entry)
+		if err != nil {
 			return nil, err
 		}
 	}

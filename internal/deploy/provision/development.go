@@ -1,0 +1,44 @@
+package provision
+
+import (
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/deploy/topology"
+)
+
+// isDevelopment reports whether a deployment is exempt from what production needs: its
+// topology says so, or an earlier run of All made the folder.
+func (j *job) isDevelopment() bool {
+	if j.topology.Development || j.opts.allParties {
+		return true
+	}
+	if data := j.existing(publicFile(App, trustRootFile)); data != nil {
+		var first device
+		if config.Decode(trustRootFile, data, &first) == nil && first.Development() {
+			return true
+		}
+	}
+	// The first release marked no trust root. Its development folders are known by their content.
+	return j.topology.Accounts == nil && j.existing(secretFile(App, AccountSeedFile)) != nil &&
+		j.existing(secretFile(Operator, LogKeyFile)) != nil && j.existing(secretFile(Hardware, AuthorityFile)) != nil
+}
+
+// MarkDevelopment marks every copy of the first trust root in a development
+// cluster's folder, and changes nothing else. The first release left them unmarked.
+func MarkDevelopment(f Folder, t *topology.Topology) error {
+	return run(f, t, App, Options{allParties: true}, func(j *job) {
+		j.markDevelopment(publicFile(App, trustRootFile))
+		j.markDevelopment(deviceFile)
+		for _, m := range t.Machines {
+			j.markDevelopment(machineFile(m.Name, trustRootFile))
+		}
+	})
+}
+
+// markDevelopment marks the trust root in a file, if there is such a file and it can be read.
+func (j *job) markDevelopment(path string) {
+	var content device
+	if config.Decode(path, j.existing(path), &content) == nil && !content.Development() {
+		content.MarkDevelopment()
+		j.writeJSON(path, content)
+	}
+}

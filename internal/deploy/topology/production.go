@@ -1,0 +1,69 @@
+package topology
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+
+	"larchmere.example/blindlot/internal/server/mtls"
+)
+
+// CheckProduction reports what would let the operator alone break a promise to users.
+func (t *Topology) CheckProduction() error {
+	var problems []error
+	if t.Accounts == nil {
+		problems = append(problems, errors.New(`key "accounts" is missing, so every phone would share one development account`))
+	}
+	onHost := map[string][]Machine{}
+	for _, m := range t.Machines {
+		onHost[m.hostKey()] = append(onHost[m.hostKey()], m)
+	}
+	for _, m := range t.Machines {
+		if m.Role != mtls.Relay && m.Role != mtls.Witness {
+			continue
+		}
+		for _, other := range onHost[m.hostKey()] {
+			// The relays are one party, and each witness is another.
+			if other.Name != m.Name && (m.Role == mtls.Witness || other.Role != mtls.Relay) {
+				problems = append(problems, fmt.Errorf("%s shares the host %s with %s, which another party runs", m.Name, m.Host, other.Name))
+				break
+			}
+		}
+	}
+	if problems == nil {
+		return nil
+	}
+	return fmt.Errorf("this topology is unfit for production:\n%w\nTo try Blindlot out, set \"development\": true in it", errors.Join(problems...))
+}
+
+// hostKey is equal for two machines that are evidently on one host.
+func (m Machine) hostKey() string {
+	name := strings.TrimSuffix(strings.ToLower(m.Host), ".")
+	ip := net.ParseIP(name)
+	switch {
+	case name == "localhost" || ip.IsLoopback():
+		return "localhost"
+	case ip != nil:
+		return ip.String()
+	}
+	return name
+}
+
+// Rehost deals the machines of one role to hosts of their own, with ports from first on each.
+func (t *Topology) Rehost(role mtls.Role, hosts []string, first int) {
+	used, turn := map[string]int{}, 0
+	for _, m := range t.Machines {
+		if m.Role != role {
+			used[m.Host] = max(used[m.Host], m.Port+m.Ports()-first)
+		}
+	}
+	for i := range t.Machines {
+		if m := &t.Machines[i]; m.Role == role {
+			m.Host = hosts[turn%len(hosts)]
+			m.Port = first + used[m.Host]
+			used[m.Host] += m.Ports()
+			turn++
+		}
+	}
+}
