@@ -80,7 +80,8 @@ func TestEveryKeyOfTheTrustRootRotates(t *testing.T) {
 
 	// Version 3 drops the old witness, relay and authority, and asks more of the keys in use.
 	top.MinKeyLifetime = config.Duration(3 * time.Hour)
-	top.Machines = slices.DeleteFunc(top.Machines, func(m topology.Machine) bool { return m.Name == "witness-1" || m.Name == "relay-1" })
+	top.Machines = slices.DeleteFunc(top.Machines, func(m topology.Machine) bool { return m.Name == "witness-1" })
+	top.Machines[slices.IndexFunc(top.Machines, func(m topology.Machine) bool { return m.Name == "relay-1" })].Unlisted = true
 	ok(t, config.Save(f.Topology(), top))
 	f.provision("retire", "--party", "operator")
 	f.provision("retire", "--party", "hardware")

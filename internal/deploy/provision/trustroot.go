@@ -102,6 +102,9 @@ func (j *job) wantedRoot() *trustroot.Root {
 		RootKeys: own.Roots, RootThreshold: rootThreshold,
 	}
 	for _, m := range t.Machines {
+		if m.Unlisted {
+			continue
+		}
 		switch m.Role {
 		case mtls.Witness:
 			root.Witnesses = append(root.Witnesses, j.publicKeys(partyOf(m)).Witness)

@@ -81,6 +81,9 @@ type Machine struct {
 	// public port. That port is then open on every interface.
 	PublicURL string `json:"public_url,omitempty"`
 
+	// Unlisted keeps a relay or an issuer out of the trust root, and in service for the apps that still know it.
+	Unlisted bool `json:"unlisted,omitempty"`
+
 	// PublicCert and PublicKey name files on the machine that hold a certificate from a
 	// public authority. Without them, the machine's own party issues one.
 	PublicCert string `json:"public_cert,omitempty"`

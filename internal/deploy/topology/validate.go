@@ -95,6 +95,8 @@ func (m Machine) validate() error {
 		return errors.New(`key "generation": a witness or a platform has none`)
 	case m.PublicURL+m.PublicCert != "" && !m.IsPublic():
 		return errors.New(`keys "public_url" and "public_cert": only a relay, an issuer or a witness has them`)
+	case m.Unlisted && m.Role != mtls.Relay && m.Role != mtls.Issuer:
+		return errors.New(`key "unlisted": only a relay or an issuer has it`)
 	case (m.PublicCert == "") != (m.PublicKey == ""):
 		return errors.New(`keys "public_cert" and "public_key": give both or neither`)
 	}
