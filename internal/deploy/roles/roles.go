@@ -73,6 +73,9 @@ func Define[C Config](name mtls.Role, summary string, create func(C) error, run 
 			if err := env.ObserveCertificates(c.Common().TLS, publicTLS(c)); err != nil {
 				return fmt.Errorf("%s: %w", configFile, err)
 			}
+			following, stop := context.WithCancel(ctx)
+			defer stop()
+			go followConfig(following, configFile, c, env)
 			return withAdmin(ctx, c.Common().Admin, env, func(ctx context.Context) error { return run(ctx, c, env) })
 		})
 	}

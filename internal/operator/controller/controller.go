@@ -52,6 +52,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	c.registerMetrics()
 	c.registerApprovalMetrics()
 	c.registerKeyMetrics()
+	serve.FollowConfig(env, func(next Config) { c.keys.setMachines(next.Controller) })
 
 	var background sync.WaitGroup
 	defer background.Wait()

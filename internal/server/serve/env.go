@@ -19,7 +19,8 @@ type Env struct {
 	Log     *slog.Logger
 	Metrics *prometheus.Registry
 
-	checks *checks
+	checks    *checks
+	followers *followers
 }
 
 type checks struct {
@@ -34,10 +35,11 @@ func NewEnv(name string) Env {
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return Env{
-		Now:     time.Now,
-		Log:     slog.New(slog.NewJSONHandler(os.Stderr, nil)).With("server", name),
-		Metrics: metrics,
-		checks:  &checks{},
+		Now:       time.Now,
+		Log:       slog.New(slog.NewJSONHandler(os.Stderr, nil)).With("server", name),
+		Metrics:   metrics,
+		checks:    &checks{},
+		followers: &followers{},
 	}
 }
 

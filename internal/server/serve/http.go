@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"larchmere.example/blindlot/internal/server/link/sock"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 // DrainTime is how long a stopping server lets open requests run.
@@ -22,7 +23,23 @@ const DrainTime = 30 * time.Second
 // HTTP serves h at addr until ctx ends, then lets open requests finish. With a
 // nil tlsConfig it speaks plain HTTP.
 func HTTP(ctx context.Context, addr string, tlsConfig *tls.Config, h http.Handler) error {
-	return listen(ctx, addr, tlsConfig, nil, h)
+	return listen(ctx, addr, tlsConfig, nil, stillAdmitted(tlsConfig, h))
+}
+
+// stillAdmitted refuses a caller that was removed after it had connected.
+func stillAdmitted(config *tls.Config, h http.Handler) http.Handler {
+	if config == nil || config.VerifyConnection == nil {
+		return h
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := config.VerifyConnection(*r.TLS); err != nil {
+			// A machine whose certificate was replaced connects again, and shows the new one.
+			w.Header().Set("Connection", "close")
+			problem.Write(w, problem.New(problem.Unavailable, "%v", err))
+			return
+		}
+		h.ServeHTTP(w, r)
+	})
 }
 
 // Public is HTTP for a listener that anyone may connect to. A Crowd looks after its connections.

@@ -7,6 +7,7 @@ import (
 
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/server/link/sock"
+	"larchmere.example/blindlot/internal/server/mtls"
 )
 
 // Links takes links and HTTP on one address until ctx ends, and then lets open
@@ -21,10 +22,11 @@ func Links(ctx context.Context, addr string, config *tls.Config, h http.Handler,
 	web := sock.NewHandoff(l.Addr())
 	go sock.Serve(ctx, l, link.ServerConfig(config, "h2", "http/1.1"), func(conn *tls.Conn) {
 		if conn.ConnectionState().NegotiatedProtocol == link.Protocol {
+			defer mtls.Recheck(conn, config)()
 			accept(conn)
 		} else {
 			web.Give(conn)
 		}
 	})
-	return on(ctx, web, nil, maxStreams(config), nil, h)
+	return on(ctx, web, nil, maxStreams(config), nil, stillAdmitted(config, h))
 }

@@ -33,7 +33,19 @@ func New(t testing.TB) *Party {
 // Files issues a certificate and writes it to a temporary folder.
 func (p *Party) Files(role mtls.Role, name string) mtls.Files {
 	p.t.Helper()
-	cert, key, err := p.Issue(mtls.Peer{Role: role, Name: name}, time.Hour)
+	return p.FilesOf(mtls.Holder{Peer: mtls.Peer{Role: role, Name: name}})
+}
+
+// Platform issues the certificate of a platform that may speak for the seats, and loads it.
+func (p *Party) Platform(name string, seats ...uint32) *mtls.Identity {
+	p.t.Helper()
+	return p.load(p.FilesOf(mtls.Holder{Peer: mtls.Peer{Role: mtls.Platform, Name: name}, Seats: seats}))
+}
+
+// FilesOf is Files for a holder with a generation or seats.
+func (p *Party) FilesOf(holder mtls.Holder) mtls.Files {
+	p.t.Helper()
+	cert, key, err := p.IssueTo(holder, time.Hour)
 	if err != nil {
 		p.t.Fatal(err)
 	}
@@ -55,7 +67,12 @@ func (p *Party) Files(role mtls.Role, name string) mtls.Files {
 // Identity issues a certificate and loads it.
 func (p *Party) Identity(role mtls.Role, name string) *mtls.Identity {
 	p.t.Helper()
-	id, err := mtls.Load(p.Files(role, name))
+	return p.load(p.Files(role, name))
+}
+
+func (p *Party) load(files mtls.Files) *mtls.Identity {
+	p.t.Helper()
+	id, err := mtls.Load(files)
 	if err != nil {
 		p.t.Fatal(err)
 	}

@@ -1,0 +1,90 @@
+package roles
+
+import (
+	"bytes"
+	"context"
+	"os"
+	"reflect"
+	"time"
+
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/server/dial"
+	"larchmere.example/blindlot/internal/server/serve"
+)
+
+const reloadEvery = 5 * time.Second
+
+// followConfig tells the running server of its peers as its config file changes, until ctx ends.
+func followConfig[C Config](ctx context.Context, file string, current C, env serve.Env) {
+	var known addressBook
+	known.update(endpoints(current))
+	var seen []byte
+	for sleep.For(ctx, reloadEvery) == nil {
+		data, err := os.ReadFile(file)
+		if err != nil || bytes.Equal(data, seen) {
+			continue
+		}
+		seen = data
+		var next C
+		if err := config.Load(file, &next); err != nil {
+			env.Log.Warn("cannot use the changed config, so the old one stays in use", "error", err)
+			continue
+		}
+		if reflect.DeepEqual(next, current) {
+			continue
+		}
+		current = next
+		env.Log.Info("the config changed: its peers apply now, and anything else at the next start")
+		dial.Redirect(known.update(endpoints(next)))
+		env.Reconfigure(next)
+	}
+}
+
+// An addressBook holds, for every address that a config has given, the peer that last had it.
+type addressBook struct{ names map[string]string }
+
+// update notes the present peers, and returns where each address that they have left now leads.
+func (b *addressBook) update(peers []serve.Endpoint) map[string]string {
+	if b.names == nil {
+		b.names = map[string]string{}
+	}
+	present := map[string]string{}
+	for _, e := range peers {
+		b.names[e.Addr], present[e.Name] = e.Name, e.Addr
+	}
+	moves := map[string]string{}
+	for addr, name := range b.names {
+		if now, listed := present[name]; listed && now != addr {
+			moves[addr] = now
+		}
+	}
+	return moves
+}
+
+// endpoints returns every peer that a role's config names.
+func endpoints(c any) []serve.Endpoint {
+	var found []serve.Endpoint
+	var walk func(reflect.Value)
+	walk = func(v reflect.Value) {
+		if e, ok := reflect.TypeAssert[serve.Endpoint](v); ok {
+			found = append(found, e)
+			return
+		}
+		switch v.Kind() {
+		case reflect.Struct:
+			for field, value := range v.Fields() {
+				if field.IsExported() {
+					walk(value)
+				}
+			}
+		case reflect.Slice, reflect.Array:
+			for i := range v.Len() {
+				walk(v.Index(i))
+			}
+		default:
+		}
+	}
+	walk(reflect.ValueOf(c))
+	return found
+}

@@ -1,0 +1,36 @@
+package serve
+
+import "sync"
+
+// followers are told of each new config of the running server.
+type followers struct {
+	mu     sync.Mutex
+	list   []func(any)
+	latest any // nil until the config changes
+}
+
+// FollowConfig calls use with the server's config, of type C, each time that its
+// file changes and is valid. That is how a role learns of added and removed
+// peers. A peer that only moved needs no care: package dial follows it.
+// Calls come one at a time, and must not block.
+func FollowConfig[C any](e Env, use func(C)) {
+	typed := func(next any) {
+		if c, ok := next.(C); ok {
+			use(c)
+		}
+	}
+	e.followers.mu.Lock()
+	defer e.followers.mu.Unlock()
+	e.followers.list = append(e.followers.list, typed)
+	typed(e.followers.latest)
+}
+
+// Reconfigure passes a new config to those that follow it.
+func (e Env) Reconfigure(next any) {
+	e.followers.mu.Lock()
+	defer e.followers.mu.Unlock()
+	e.followers.latest = next
+	for _, use := range e.followers.list {
+		use(next)
+	}
+}
