@@ -36,6 +36,8 @@ type audit struct {
 	Releases []*Release        `json:"releases"`
 	Events   []Finding         `json:"events"`
 	Fleet    fleet             `json:"fleet"`
+	// Serial is the highest of any approval that the app team signed.
+	Serial uint32 `json:"serial,omitempty"`
 	// Cosigned is the witnesses' time for the last checkpoint that was read to its
 	// end. Every entry from Next on was logged later.
 	Cosigned time.Time `json:"cosigned,omitzero"`
@@ -61,6 +63,11 @@ type Release struct {
 	Problem string `json:"problem,omitempty"`
 	// Dropped is set once a manifest has revoked it, whatever later ones say.
 	Dropped bool `json:"dropped,omitempty"`
+	// Serving is set while seats are live or draining on it. ServedFrom is when
+	// the monitor first saw that, and ServedUntil when it last saw that end.
+	Serving     bool      `json:"serving,omitempty"`
+	ServedFrom  time.Time `json:"served_from,omitzero"`
+	ServedUntil time.Time `json:"served_until,omitzero"`
 }
 
 // resume restores what is derived from the stored fields.
@@ -132,6 +139,8 @@ func (a *audit) read(entry []byte) {
 	case *manifest.Manifest:
 		a.checkRoots(e)
 		a.checkReleases(e)
+		a.checkApproval(e)
+		a.checkApproved(e)
 		a.checkKeys(e)
 		a.checkLedger(e)
 		a.checkSeats(e)
@@ -237,9 +246,20 @@ func (a *audit) checkKeys(m *manifest.Manifest) {
 	}
 	a.checkKey("gateway", gateway(a.last.Gateway), gateway(m.Gateway))
 	a.checkKey("token", a.last.Token, m.Token)
+	a.checkComingKeys(m)
 	accepted := func(m *manifest.Manifest) int { return max(len(m.GatewayAccepted), len(m.TokenAccepted)) }
 	if n := accepted(m); n > maxAcceptedKeys && n > accepted(a.last) {
 		a.report(true, KindKey, "%d earlier or later keys are accepted at once, which splits devices into small groups", n)
+	}
+}
+
+// checkComingKeys reports a token key that is not the one named for its epoch. Some phones would hold tokens under each.
+func (a *audit) checkComingKeys(m *manifest.Manifest) {
+	named := append(m.KeyPlan().Coming, manifest.ComingKey{Epoch: m.Token.Epoch, Tag: manifest.TagOf(m.Token.Key)})
+	for _, old := range a.last.KeyPlan().Coming {
+		if slices.ContainsFunc(named, func(k manifest.ComingKey) bool { return k.Epoch == old.Epoch && k.Tag != old.Tag }) {
+			a.report(true, KindKey, "the token key of epoch %d changed after it was named", old.Epoch)
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -10,15 +11,17 @@ import (
 )
 
 const (
-	// A fleet is shrinking under this share of the most live seats in peakDays.
+	// A fleet has shrunk under this share of the most live seats in peakDays.
 	shrinkPercent = 80
 	peakDays      = 7
-	// An eviction takes a live seat out without draining it. The fleet flaps if,
+	// An eviction takes a live seat out for any other reason than a change of release. The fleet flaps if,
 	// in flapWindow, one seat has seatFlaps of them, or there are fleetFlaps
 	// separate ones and one for each twenty seats.
 	flapWindow = time.Hour
 	seatFlaps  = 4
 	fleetFlaps = 20
+	// maxEvictions bounds the list. A fleet with that many is flapping whatever its size.
+	maxEvictions = manifest.MaxSeats / 20
 	// rolloutQuiet is how long after its last step a rollout explains missing seats.
 	rolloutQuiet = 10 * time.Minute
 	// historyLength is how many manifests the page's chart shows.
@@ -35,12 +38,16 @@ type fleet struct {
 	Ran []uint64 `json:"ran"`
 	// Evictions are those of the last flapWindow.
 	Evictions []eviction `json:"evictions,omitempty"`
+	// Restarting holds the seats that were drained and are now out.
+	Restarting map[attest.Seat]bool `json:"restarting,omitempty"`
 	// Target is the release that a seat last moved to, and Moved is when.
 	// Drained is when a seat last began to drain.
 	Target  attest.Measurement `json:"target,omitzero"`
 	Moved   time.Time          `json:"moved,omitzero"`
 	Drained time.Time          `json:"drained,omitzero"`
-	// Dip is set while a fleet that was once clear of its floor is not.
+	// Mixed is set from a seat's move to Target until every seat in service runs it.
+	Mixed bool `json:"mixed,omitempty"`
+	// Dip is set while a fleet that was once clear of its floor has shrunk.
 	Dip *dip `json:"dip,omitempty"`
 	// WasClear is set once the fleet has been clear of its floor.
 	WasClear bool `json:"was_clear"`
@@ -52,91 +59,181 @@ type eviction struct {
 }
 
 type dip struct {
-	Entry   uint64 `json:"entry"`
-	Least   int    `json:"least"`
-	Rollout bool   `json:"rollout"`
+	Entry uint64    `json:"entry"`
+	Began time.Time `json:"began,omitzero"`
+	Least int       `json:"least"`
+	// Moved counts the seats that came back on another release.
+	Moved int `json:"moved,omitempty"`
 }
+
+// A census counts a manifest's seats as phones do.
+type census struct{ live, seats, floor int }
+
+func (a *audit) census(m *manifest.Manifest) census {
+	c := census{live: m.Drawable(), seats: len(m.Seats), floor: m.Floor(a.root.MinLiveSeats)}
+	if m.Approval != nil {
+		c.seats = m.Approval.Roster.Len()
+	}
+	return c
+}
+
+// clear is the fewest live seats that are over a twentieth of the way from the floor to the whole fleet.
+// A victim held on a manifest with fewer meets each hostile seat more often than the fleet's size suggests.
+func (c census) clear() int { return max(c.floor, min(c.seats, c.floor+(c.seats-c.floor)/20+1)) }
 
 func day(t time.Time) int64 { return t.Unix() / (24 * 60 * 60) }
 
-// nearFloor reports whether live is within a twentieth of the way from the floor
-// to the whole fleet. A victim held on such a manifest meets each hostile seat
-// more often than the fleet's size suggests.
-func nearFloor(live, seats, floor int) bool {
-	return live < floor || live < seats && live <= floor+(seats-floor)/20
+// peak is the most live seats of recent days, less any that have since been retired.
+func (f *fleet) peak(c census, now time.Time) int {
+	peak := 0
+	for d, n := range f.Peaks {
+		if d > day(now)-peakDays {
+			peak = max(peak, n)
+		}
+	}
+	return min(peak, c.seats)
 }
+
+// unshrunk is the fewest live seats that do not count as shrunk from a peak.
+func unshrunk(peak int) int { return (peak*shrinkPercent + 99) / 100 }
 
 func (a *audit) checkSeats(m *manifest.Manifest) {
 	f, seen := &a.Fleet, a.seen()
 	if len(m.Seats) < len(a.last.Seats) {
 		a.report(true, KindBadEntry, "the fleet went from %d seat numbers to %d, though numbers are never reused", len(a.last.Seats), len(m.Seats))
 	}
-	releases := make([]uint64, len(m.Releases))
-	for i, measurement := range m.Releases {
-		releases[i] = a.release(measurement).Entry + 1
-	}
-	f.Ran = append(f.Ran, make([]uint64, max(len(m.Seats)-len(f.Ran), 0))...)
-	var evicted []attest.Seat
-	live, moved := 0, false
-	for seat, e := range m.Seats {
-		wasLive := seat < len(a.last.Seats) && a.last.Seats[seat].State == manifest.Live
-		switch {
-		case e.State == manifest.Live:
-			live++
-			if ran := f.Ran[seat]; ran != releases[e.Release] && ran != 0 {
-				// A seat can be lent to another release after a victim has drawn it. Going there or coming back is a step down.
-				if to := m.Releases[e.Release]; releases[e.Release] < ran && to != f.Target {
-					a.report(true, KindOldRelease, "seat %d went back to the older release %s", seat, short(to))
-				}
-				moved, f.Target, f.Moved = true, m.Releases[e.Release], seen
-			}
-			f.Ran[seat] = releases[e.Release]
-		case wasLive && e.State == manifest.Out:
-			evicted = append(evicted, attest.Seat(seat))
-		case wasLive:
-			f.Drained = seen
-		}
-	}
+	evicted, moved := a.followSeats(m)
 	if earliest := a.earliest(); evicted != nil && a.now.Sub(earliest) < flapWindow {
 		f.forget(a.now)
 		f.Evictions = append(f.Evictions, eviction{earliest, evicted})
 	}
-	f.Live = append(f.Live[max(len(f.Live)+1-historyLength, 0):], live)
+	c := a.census(m)
+	f.Live = append(f.Live[max(len(f.Live)+1-historyLength, 0):], c.live)
 	if f.Peaks == nil {
 		f.Peaks = map[int64]int{}
 	}
-	if today := day(seen); live > f.Peaks[today] {
-		f.Peaks[today] = live
-		delete(f.Peaks, today-peakDays)
-	}
-	a.checkFloor(live, len(m.Seats), moved)
+	// The manifest before was in force until now, so it counts for today too.
+	today := day(seen)
+	f.Peaks[today] = max(f.Peaks[today], slices.Max(f.Live[max(len(f.Live)-2, 0):]))
+	maps.DeleteFunc(f.Peaks, func(d int64, _ int) bool { return d <= today-peakDays })
+	a.checkDip(c, moved)
 }
 
-// checkFloor reports a dip to the floor once it is over. One manifest is enough
+// followSeats judges each seat's change. It returns the seats that were evicted, and how many moved to another release.
+func (a *audit) followSeats(m *manifest.Manifest) (evicted []attest.Seat, moved int) {
+	f := &a.Fleet
+	releases := make([]*Release, len(m.Releases))
+	for i, measurement := range m.Releases {
+		releases[i] = a.release(measurement)
+	}
+	f.Ran = append(f.Ran, make([]uint64, max(len(m.Seats)-len(f.Ran), 0))...)
+	if f.Restarting == nil {
+		f.Restarting = map[attest.Seat]bool{}
+	}
+	serving := make([]bool, len(releases))
+	var lent []attest.Seat
+	for i, e := range m.Seats {
+		seat, was := attest.Seat(i), manifest.Out
+		if i < len(a.last.Seats) {
+			was = a.last.Seats[i].State
+		}
+		if e.State == manifest.Out {
+			if was == manifest.Live {
+				evicted = append(evicted, seat)
+			} else if was == manifest.Draining {
+				f.Restarting[seat] = true
+			}
+			continue
+		}
+		release, ran := releases[e.Release], f.Ran[i]
+		serving[e.Release] = true
+		f.Ran[i] = release.Entry + 1
+		if ran != 0 && ran != f.Ran[i] {
+			moved++
+			a.noteMove(seat, release, f.Ran[i] < ran)
+			// Questions follow their seat, so a seat can be lent to a release after a victim has drawn it.
+			if was == manifest.Live {
+				lent = append(lent, seat)
+			}
+		} else if was == manifest.Out && f.Restarting[seat] {
+			evicted = append(evicted, seat) // its drain was for nothing
+		}
+		if was == manifest.Out {
+			delete(f.Restarting, seat)
+		}
+		if was == manifest.Live && e.State == manifest.Draining {
+			f.Drained = a.seen()
+		}
+	}
+	if lent != nil {
+		a.report(true, KindLent, "%d seats changed release while live, outside any rollout, the lowest being seat %d", len(lent), lent[0])
+	}
+	a.noteServing(releases, serving)
+	return evicted, moved
+}
+
+func (a *audit) noteMove(seat attest.Seat, to *Release, older bool) {
+	f := &a.Fleet
+	if to.Measurement != f.Target {
+		if older {
+			a.report(true, KindOldRelease, "seat %d went back to the older release %s", seat, short(to.Measurement))
+		} else {
+			a.report(false, KindRollout, "seats began to move to release %s", short(to.Measurement))
+		}
+		f.Mixed = true
+	}
+	f.Target = to.Measurement
+	f.Moved = a.seen()
+}
+
+// noteServing dates the releases that a manifest has seats on, and the end of a rollout.
+func (a *audit) noteServing(listed []*Release, serving []bool) {
+	others := false
+	for _, r := range a.Releases {
+		i := slices.Index(listed, r)
+		serves := i >= 0 && serving[i]
+		others = others || serves && r.Measurement != a.Fleet.Target
+		if serves && r.ServedFrom.IsZero() {
+			r.ServedFrom = a.seen()
+		}
+		if r.Serving && !serves {
+			r.ServedUntil = a.seen()
+		}
+		r.Serving = serves
+	}
+	if a.Fleet.Mixed && !others && slices.Contains(serving, true) {
+		a.Fleet.Mixed = false
+		a.report(false, KindRollout, "every seat in service runs release %s", short(a.Fleet.Target))
+	}
+}
+
+// checkDip reports a deep dip once it is over. One manifest is enough
 // to hold a victim on, however soon the next follows.
-func (a *audit) checkFloor(live, seats int, moved bool) {
-	f, low := &a.Fleet, nearFloor(live, seats, a.root.MinLiveSeats)
+func (a *audit) checkDip(c census, moved int) {
+	f, seen := &a.Fleet, a.seen()
+	enough := max(c.clear(), unshrunk(f.peak(c, seen)))
+	low := c.live < enough
 	if low && f.WasClear && f.Dip == nil {
-		f.Dip = &dip{Entry: a.Next, Least: live}
+		f.Dip = &dip{Entry: a.Next, Began: seen, Least: c.live}
 	}
 	f.WasClear = f.WasClear || !low
 	if f.Dip == nil {
 		return
 	}
-	f.Dip.Least, f.Dip.Rollout = min(f.Dip.Least, live), f.Dip.Rollout || moved
-	if !low {
-		during := ""
-		if f.Dip.Rollout {
-			during = " during a rollout"
-		}
-		a.report(!f.Dip.Rollout, KindFloor, "from entry %d the fleet fell to %d live seats%s, against a floor of %d",
-			f.Dip.Entry, f.Dip.Least, during, a.root.MinLiveSeats)
-		f.Dip = nil
+	f.Dip.Least = min(f.Dip.Least, c.live)
+	f.Dip.Moved += moved
+	if low {
+		return
 	}
+	// A rollout explains a dip only if it is moved seats that end it, and not one of them for show.
+	rollout, during := f.Dip.Moved >= enough-f.Dip.Least, ""
+	if rollout {
+		during = " during a rollout"
+	}
+	a.report(!rollout, KindFloor, "from entry %d, seen at %s, the fleet fell to %d live seats of %d%s, against a floor of %d",
+		f.Dip.Entry, stamp(f.Dip.Began), f.Dip.Least, c.seats, during, c.floor)
+	f.Dip = nil
 }
-
-// maxEvictions bounds the list. A fleet with that many is flapping whatever its size.
-const maxEvictions = manifest.MaxSeats / 20
 
 func (f *fleet) forget(now time.Time) {
 	for len(f.Evictions) > 0 && (now.Sub(f.Evictions[0].After) >= flapWindow || len(f.Evictions) > maxEvictions) {
@@ -167,22 +264,23 @@ func (a *audit) conditions(now time.Time) (found []Finding) {
 			add(true, KindUnapproved, "release %s is not revoked, though %s", short(listed), r.Problem)
 		}
 	}
+	found = append(found, a.approvalConditions(now)...)
 
-	f, live, seats, floor := &a.Fleet, a.last.Count(manifest.Live), len(a.last.Seats), a.root.MinLiveSeats
-	peak := 0
-	for d, n := range f.Peaks {
-		if d > day(now)-peakDays {
-			peak = max(peak, n)
-		}
-	}
+	f, c := &a.Fleet, a.census(a.last)
+	peak := f.peak(c, now)
 	switch {
-	case live < floor:
-		add(true, KindFloor, "%d seats are live, under the floor of %d, so phones refuse to ask", live, floor)
-	case nearFloor(live, seats, floor):
+	case c.live < c.floor:
+		add(true, KindFloor, "%d seats are live, under the floor of %d, so phones refuse to ask", c.live, c.floor)
+	case c.live < c.clear():
 		add(true, KindFloor, "%d of %d seats are live, at the floor of %d, so each gets %.2f times its share of questions",
-			live, seats, floor, float64(seats)/float64(live))
-	case live*100 < peak*shrinkPercent:
-		add(!f.rollingOut(now), KindShrinking, "%d seats are live, down from %d", live, peak)
+			c.live, c.seats, c.floor, float64(c.seats)/float64(c.live))
+	case c.live < unshrunk(peak):
+		// A rollout explains only the seats that it has drained.
+		planned := a.last.Count(manifest.Draining) + len(f.Restarting)
+		add(!f.rollingOut(now) || c.live+planned < unshrunk(peak), KindShrinking, "%d seats are live, down from %d", c.live, peak)
+	}
+	if r := a.rollout(now); r != nil && !f.rollingOut(now) && 2*r.Moved < r.Total {
+		add(true, KindLent, "%d of %d seats run release %s, and no rollout is moving the rest", r.Moved, r.Total, short(r.To))
 	}
 
 	f.forget(now)
@@ -190,15 +288,16 @@ func (a *audit) conditions(now time.Time) (found []Finding) {
 	var flapping []attest.Seat
 	for _, e := range f.Evictions {
 		for _, seat := range e.Seats {
-			if flaps[seat]++; flaps[seat] == seatFlaps {
+			flaps[seat]++
+			if flaps[seat] == seatFlaps {
 				flapping = append(flapping, seat)
 			}
 		}
 	}
 	if len(flapping) > 0 {
-		add(true, KindFlapping, "seats taken out without warning %d times or more within an hour: %d, the lowest being seat %d", seatFlaps, len(flapping), slices.Min(flapping))
-	} else if len(f.Evictions) >= max(fleetFlaps, seats/20) {
-		add(true, KindFlapping, "seats were taken out without warning on %d separate occasions within an hour", len(f.Evictions))
+		add(true, KindFlapping, "seats evicted %d times or more within an hour: %d, the lowest being seat %d", seatFlaps, len(flapping), slices.Min(flapping))
+	} else if len(f.Evictions) >= max(fleetFlaps, c.seats/20) {
+		add(true, KindFlapping, "seats were evicted on %d separate occasions within an hour", len(f.Evictions))
 	}
 	return found
 }

@@ -8,11 +8,9 @@ package monitor
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
-	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -25,12 +23,6 @@ import (
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/tiles"
 	"larchmere.example/blindlot/internal/verify/trustroot"
-)
-
-const (
-	stateVersion = 1
-	stateFile    = "monitor.json"
-	leavesFile   = "leaves"
 )
 
 // Options adjusts a Monitor.
@@ -65,17 +57,9 @@ type Monitor struct {
 	head    checkpoint.Cosigned // state.Checkpoint, parsed
 	hashes  tiles.Hashes
 	trouble []Finding // of the last Sync
-}
-
-// state is the stored form, beside the leaf hashes.
-type state struct {
-	Version int `json:"version"`
-	// Checkpoint is the newest whose tree the monitor has rebuilt, as a note.
-	Checkpoint string    `json:"checkpoint"`
-	Audit      audit     `json:"audit"`
-	Forks      []Finding `json:"forks,omitempty"`
-	// Ahead holds signed checkpoints that are larger than Checkpoint.
-	Ahead []handed `json:"ahead,omitempty"`
+	// salvaged is the checkpoint that outlived a damaged state, until it has been judged.
+	salvaged  []byte
+	savedTree checkpoint.Tree
 }
 
 // Open returns a monitor whose state is in dir, which is made if it is missing.
@@ -86,56 +70,18 @@ func Open(shipped *trustroot.Root, dir string, opts Options) (*Monitor, error) {
 	if opts.Found == nil {
 		opts.Found = func(Finding) {}
 	}
-	m := &Monitor{shipped: shipped, dir: dir, opts: opts, lock: flock.New(filepath.Join(dir, "monitor.lock")), state: state{Version: stateVersion}}
+	m := &Monitor{shipped: shipped, dir: dir, opts: opts, lock: flock.New(filepath.Join(dir, "monitor.lock"))}
 	if err := durable.MkdirAll(dir); err != nil {
 		return nil, err
 	}
 	if locked, err := m.lock.TryLock(); !locked {
 		return nil, errors.Join(fmt.Errorf("%s is in use by another monitor", dir), err)
 	}
-	if err := errors.Join(durable.Sweep(dir, stateFile), m.load()); err != nil {
+	if err := errors.Join(durable.Sweep(dir, stateFile, checkpointFile), m.load()); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", filepath.Join(dir, stateFile), err), m.lock.Close())
 	}
 	m.publish()
 	return m, nil
-}
-
-func (m *Monitor) load() error {
-	data, err := os.ReadFile(filepath.Join(m.dir, stateFile))
-	if err == nil {
-		err = json.Unmarshal(data, &m.state)
-	}
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	if m.state.Version != stateVersion {
-		return fmt.Errorf("it has version %d, and this program reads version %d", m.state.Version, stateVersion)
-	}
-	m.state.Audit.emit = m.opts.Found
-	if err := m.state.Audit.resume(m.shipped); err != nil || m.state.Checkpoint == "" {
-		return err
-	}
-	n, err := checkpoint.ParseNote([]byte(m.state.Checkpoint))
-	if err != nil {
-		return err
-	}
-	if n.Origin != m.shipped.Log.Origin {
-		return fmt.Errorf("it is for log %q; give each log a state folder of its own", n.Origin)
-	}
-	m.head = n.Cosigned
-	// Damaged hashes are fetched again, and must still match the checkpoint.
-	m.hashes, _ = tiles.LoadLeaves(filepath.Join(m.dir, leavesFile), m.head.Tree)
-	m.savedLeaves = m.hashes.Size()
-	return nil
-}
-
-// save needs mu.
-func (m *Monitor) save() error {
-	data, err := json.Marshal(m.state)
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(filepath.Join(m.dir, stateFile), data, 0o600)
 }
 
 // Close releases the state folder.

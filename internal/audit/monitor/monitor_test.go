@@ -106,6 +106,7 @@ func (w *world) set(from, to int, state manifest.State, release uint8) {
 func (w *world) publish(r *manifest.Release) {
 	m := w.Log.Manifest()
 	m.Releases = append(m.Releases, r.Measurement())
+	w.Approve(m)
 	w.Log.Append(r, m)
 }
 
@@ -180,6 +181,64 @@ func TestAlerts(t *testing.T) {
 				w.set(i, i+1, manifest.Live, 0)
 			}
 		}},
+		"evictions behind an instant drain": {monitor.KindFlapping, func(w *world) {
+			for i := range 20 {
+				w.wave(i, i+1, 0, 0)
+			}
+		}},
+		"a deep dip well over the floor": {monitor.KindFloor, func(w *world) {
+			w.set(0, 21, manifest.Draining, 0)
+			w.set(0, 21, manifest.Live, 0)
+		}},
+		"a deep dip with one seat moved for show": {monitor.KindFloor, func(w *world) {
+			w.publish(w.NewRelease("second"))
+			w.set(0, 37, manifest.Draining, 0)
+			w.wave(0, 1, 0, 1)
+			w.set(1, 37, manifest.Live, 0)
+		}},
+		"nodes frozen just after a rollout": {monitor.KindShrinking, func(w *world) {
+			w.publish(w.NewRelease("second"))
+			for i := 0; i < 100; i += 10 {
+				w.wave(i, i+10, 0, 1)
+			}
+			w.set(0, 31, manifest.Out, 0)
+		}},
+		"live seats lent to a newer release": {monitor.KindLent, func(w *world) {
+			w.publish(w.NewRelease("a debug build, approved and never rolled out"))
+			w.set(7, 8, manifest.Live, 1)
+		}},
+		"a release that the approval lacks": {monitor.KindUnapproved, func(w *world) {
+			m, r := w.Log.Manifest(), w.NewRelease("second")
+			m.Releases = append(m.Releases, r.Measurement())
+			w.Log.Append(r, m)
+			w.wave(7, 8, 0, 1)
+		}},
+		"a renewed approval": {none, func(w *world) { w.Log.Update(func(m *manifest.Manifest) { w.Approve(m) }) }},
+		"an approval that steps back": {monitor.KindApproval, func(w *world) {
+			first := w.Log.Manifest().Approval
+			w.Log.Update(func(m *manifest.Manifest) { w.Approve(m) })
+			w.Log.Update(func(m *manifest.Manifest) { m.Approval = first })
+		}},
+		"an approval that the operator made": {monitor.KindApproval, func(w *world) {
+			w.Log.Update(func(m *manifest.Manifest) { m.Approval = m.Approval.Successor(w.now().Add(manifest.ApprovalLife)) })
+		}},
+		"a removed approval": {monitor.KindApproval, func(w *world) { w.Log.Update(func(m *manifest.Manifest) { m.Approval = nil }) }},
+		"an approval near its expiry": {monitor.KindApproval, func(w *world) {
+			w.wait(manifest.ApprovalLife - manifest.RenewApprovalBefore + time.Minute)
+		}},
+		"a revocation hidden from open chats": {monitor.KindApproval, func(w *world) {
+			w.publish(w.NewRelease("second"))
+			m := w.Log.Manifest()
+			m.Releases = m.Releases[:1]
+			w.Log.Append(m)
+		}},
+		"a coming key that changes": {monitor.KindKey, func(w *world) {
+			for tag := range byte(2) {
+				w.Log.Update(func(m *manifest.Manifest) {
+					m.SetKeyPlan(manifest.KeyPlan{Coming: []manifest.ComingKey{{Epoch: m.Token.Epoch + 1, Tag: manifest.KeyTag{tag}}}})
+				})
+			}
+		}},
 		"a short-lived key":     {monitor.KindKey, func(w *world) { w.wait(time.Hour); w.rotate(0, time.Minute, 1) }},
 		"a key replaced early":  {monitor.KindKey, func(w *world) { w.rotate(0, time.Hour, 1) }},
 		"a key dated ahead":     {monitor.KindKey, func(w *world) { w.rotate(time.Hour, time.Hour, 1) }},
@@ -216,6 +275,89 @@ func TestAlertsEndWithTheirCause(t *testing.T) {
 	w.wantAlerts(w.once(), monitor.KindUnapproved)
 	w.Log.Update(func(m *manifest.Manifest) { m.Releases = m.Releases[:1] })
 	w.wantAlerts(w.once())
+}
+
+func TestEveryDeepDipAlerts(t *testing.T) {
+	w := newWorld(t, 2000)
+	w.wantAlerts(w.once())
+	for range 12 {
+		w.wait(61 * time.Minute)
+		w.wantAlerts(w.once())
+		w.set(1241, 2000, manifest.Draining, 0)
+		w.set(1241, 2000, manifest.Live, 0)
+		w.wantAlerts(w.once(), monitor.KindFloor)
+	}
+}
+
+func TestSeatsLeftOnAnotherReleaseAlert(t *testing.T) {
+	w := newWorld(t, 100)
+	w.publish(w.NewRelease("a debug build"))
+	w.wantAlerts(w.once())
+	w.wave(0, 5, 0, 1)
+	w.wantAlerts(w.once())
+	w.wait(11 * time.Minute)
+	w.wantAlerts(w.once(), monitor.KindLent)
+}
+
+func TestADamagedStateAccusesNobody(t *testing.T) {
+	w := newWorld(t, 10)
+	w.publish(w.NewRelease("second"))
+	w.wave(0, 1, 0, 1)
+	w.once()
+	path := filepath.Join(w.dir, "monitor.json")
+	whole, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for bit := 0; bit < 8*len(whole); bit += 1 + 8*len(whole)/500 {
+		damaged := slices.Clone(whole)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		os.WriteFile(path, damaged, 0o600)
+		r := w.once()
+		if w.wantAlerts(r); r.Live != 10 || len(r.Releases) != 2 {
+			t.Fatalf("with bit %d flipped the report is %+v", bit, r)
+		}
+	}
+}
+
+func TestAnEmptyStateForgetsNoHistory(t *testing.T) {
+	w := newWorld(t, 10)
+	w.wave(0, 1, 0, 0)
+	w.once()
+	rewritten := w.branch(12)
+	w.show(rewritten, rewritten)
+	for range 2 { // the second time, only the evidence is left
+		os.WriteFile(filepath.Join(w.dir, "monitor.json"), nil, 0o600)
+		if _, err := w.evidence(w.once()).Check(w.Root); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestItSaysWithinAMinuteThatNothingIsConfirmed(t *testing.T) {
+	w := newWorld(t, 16)
+	m := w.open()
+	defer m.Close()
+	summary := func() monitor.Summary {
+		m.Sync(t.Context())
+		return m.Report().Summary
+	}
+	if s := summary(); !s.Well || !strings.HasPrefix(s.Running, "Now 16 of 16 machines are in service") {
+		t.Fatalf("%+v", s)
+	}
+	then := w.now()
+	frozen := w.Log.Handler(func() time.Time { return then })
+	w.serve(0, frozen)
+	w.serve(1, frozen)
+	w.wait(50 * time.Second)
+	s := summary()
+	if s.Well || s.Confirmed != "Nothing has been confirmed since 08:00:00 UTC on 15 Jan 2027." || !strings.HasPrefix(s.Running, "When last confirmed,") {
+		t.Fatalf("%+v", s)
+	}
+	w.show(w.Log, w.Log)
+	if s := summary(); !s.Well || !strings.Contains(m.Report().History[0].Text, "nothing was confirmed from 08:00:00") {
+		t.Fatalf("%+v, %v", s, m.Report().History)
+	}
 }
 
 func TestABackdatedKey(t *testing.T) {

@@ -2,7 +2,7 @@ package monitor
 
 import (
 	"bytes"
-	_ "embed" // the page and its style
+	_ "embed" // the page, its style and its script
 	"encoding/json"
 	"fmt"
 	"html/template"
@@ -12,7 +12,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
@@ -25,9 +24,11 @@ var (
 	pageSource string
 	//go:embed page.css
 	pageStyle []byte
+	//go:embed page.js
+	pageScript []byte
 
 	pageTemplate = sync.OnceValue(func() *template.Template {
-		return template.Must(template.New("page").Funcs(template.FuncMap{"short": short, "number": number}).Parse(pageSource))
+		return template.Must(template.New("page").Funcs(template.FuncMap{"short": short, "number": number, "stamp": stamp}).Parse(pageSource))
 	})
 )
 
@@ -55,6 +56,7 @@ func (m *Monitor) Handler() http.Handler {
 		reply(w, "text/html; charset=utf-8", body, err)
 	})
 	mux.HandleFunc("GET /page.css", func(w http.ResponseWriter, _ *http.Request) { reply(w, "text/css", pageStyle, nil) })
+	mux.HandleFunc("GET /page.js", func(w http.ResponseWriter, _ *http.Request) { reply(w, "text/javascript", pageScript, nil) })
 	mux.HandleFunc("GET /status.json", func(w http.ResponseWriter, _ *http.Request) {
 		body, err := json.Marshal(m.Report())
 		reply(w, "application/json", body, err)
@@ -85,7 +87,8 @@ func reply(w http.ResponseWriter, contentType string, body []byte, err error) {
 		return
 	}
 	w.Header().Set("Content-Type", contentType)
-	w.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'self'; frame-ancestors 'none'")
+	w.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'self'; script-src 'self'; connect-src 'self'; frame-ancestors 'none'")
+	w.Header().Set("Cache-Control", "no-cache")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	_, _ = w.Write(body)
 }
@@ -93,14 +96,14 @@ func reply(w http.ResponseWriter, contentType string, body []byte, err error) {
 // page adds to a Report what the template draws.
 type page struct{ *Report }
 
-// colours is how many release colours the style sheet has.
-const colours = 5
+// looks is how many pairs of a colour and a shape the style sheet has for releases.
+const looks = 5
 
-// Colour returns a release's class. It follows the release's place in the log,
+// Look returns a release's class. It follows the release's place in the log,
 // so that it stays the same from one manifest to the next.
-func (p page) Colour(m attest.Measurement) string {
+func (p page) Look(m attest.Measurement) string {
 	newer := slices.IndexFunc(p.Releases, func(r ReleaseReport) bool { return r.Measurement == m })
-	return fmt.Sprint("r", (len(p.Releases)-1-newer)%colours)
+	return fmt.Sprint("r", (len(p.Releases)-1-newer)%looks)
 }
 
 type cell struct{ Class, Title string }
@@ -109,7 +112,7 @@ type cell struct{ Class, Title string }
 func (p page) Cells() []cell {
 	var classes, names []string
 	for _, release := range p.manifest.Releases {
-		classes, names = append(classes, p.Colour(release)), append(names, short(release))
+		classes, names = append(classes, p.Look(release)), append(names, short(release))
 	}
 	cells := make([]cell, len(p.manifest.Seats))
 	for seat, e := range p.manifest.Seats {
@@ -121,7 +124,7 @@ func (p page) Cells() []cell {
 	return cells
 }
 
-func (p page) Out() int { return p.Seats - p.Live - p.Draining }
+func (p page) Out() int { return max(0, p.Seats-p.Live-p.Draining) }
 
 // Cosigners returns how many witnesses cosigned the checkpoint.
 func (p page) Cosigners() int {
@@ -147,22 +150,9 @@ func (p page) Chart() string {
 
 func (p page) Manifests() int { return len(p.live) }
 
-// Recent returns the first lines of History.
-func (p page) Recent() []Finding { return p.History[:min(len(p.History), 12)] }
-
-// Ago words the time since t.
-func (p page) Ago(t time.Time) string {
-	switch d := max(p.Time.Sub(t), 0); {
-	case t.IsZero():
-		return "at the start"
-	case d < 2*time.Minute:
-		return fmt.Sprintf("%d s ago", d/time.Second)
-	case d < 2*time.Hour:
-		return fmt.Sprintf("%d min ago", d/time.Minute)
-	case d < 48*time.Hour:
-		return fmt.Sprintf("%d h ago", d/time.Hour)
-	}
-	return t.UTC().Format("2 Jan 2006")
+// Past returns the part of History that is about entries, and so keeps its time.
+func (p page) Past() []Finding {
+	return slices.DeleteFunc(slices.Clone(p.History), func(f Finding) bool { return slices.Contains(p.conditions, f) })
 }
 
 // number groups the digits of an integer in threes.

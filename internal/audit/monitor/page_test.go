@@ -5,13 +5,17 @@ import (
 	"crypto/sha256"
 	"flag"
 	"fmt"
+	"io"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"larchmere.example/blindlot/internal/audit/monitor"
 	"larchmere.example/blindlot/internal/verify/manifest"
 )
 
@@ -19,6 +23,10 @@ var screenshot = flag.String("screenshot", "", "write a picture of the page to t
 
 // browse returns the DOM that Chromium builds from the monitor's page.
 func (w *world) browse(args ...string) string {
+	return w.browseThrough(func(m *monitor.Monitor) http.Handler { return m.Handler() }, args...)
+}
+
+func (w *world) browseThrough(handler func(*monitor.Monitor) http.Handler, args ...string) string {
 	chromium, err := exec.LookPath("chromium")
 	if err != nil {
 		w.t.Skip("chromium is not on the PATH")
@@ -26,7 +34,7 @@ func (w *world) browse(args ...string) string {
 	m := w.open()
 	defer m.Close()
 	m.Sync(w.t.Context())
-	server := httptest.NewServer(m.Handler())
+	server := httptest.NewServer(handler(m))
 	defer server.Close()
 	args = append(args, "--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
 		"--disable-component-update", "--disable-sync", "--hide-scrollbars", "--user-data-dir="+w.t.TempDir(),
@@ -87,11 +95,12 @@ func TestThePageShowsARollout(t *testing.T) {
 
 	var args []string
 	if *screenshot != "" {
-		args = []string{"--screenshot=" + *screenshot, "--window-size=1280,1190"}
+		args = []string{"--screenshot=" + *screenshot, "--window-size=1280,1400"}
 	}
 	wantCounts(t, w.browse(args...), map[string]int{
 		`: live on `: 1830, `: draining on `: 82, `: out"`: 88, "835 of 2,000 seats moved": 1,
-		">approved<": 2, ">revoked<": 1, `<i class="signed">`: 7, ">No alerts<": 1, `id="alerts"`: 0,
+		">approved<": 2, ">revoked<": 1, `<i class="signed">`: 7, ">All is well:": 1, "<h2>Alerts": 0,
+		w.Release.Measurement().String(): 1, "seats began to move to release": 2, "In service since": 2,
 	})
 }
 
@@ -104,8 +113,61 @@ func TestThePageKeepsTextAsText(t *testing.T) {
 	w.wave(0, 1, 0, 1)
 	w.once(w.branch(5).Note(w.now()))
 	dom := w.browse()
-	wantCounts(t, dom, map[string]int{"<script": 0, "<img": 0, `id="alerts"`: 1, `href="evidence/fork-5-`: 1, ">unapproved<": 1})
+	wantCounts(t, dom, map[string]int{"<script": 1, `<script src="page.js"`: 1, "<img": 0, "<h2>Alerts": 1, `href="evidence/fork-5-`: 1, ">unapproved<": 1})
 	if !strings.Contains(dom, "<code>\"&gt;&lt;script&gt;alert(1)") {
 		t.Error("the commit is not shown")
+	}
+}
+
+// visit shows the page 390 pixels wide, selects a measurement and focuses a link, and notes what it sees over time.
+const visit = `<iframe src="monitor/" style="width: 390px; height: 800px; border: 0"></iframe><pre id="seen"></pre><script>
+const frame = document.querySelector("iframe");
+const note = (what, value) => document.getElementById("seen").append(what + "=" + value + ";");
+frame.onload = () => {
+  const page = frame.contentDocument, code = page.querySelector("#releases code"), link = page.querySelector("a");
+  note("outside", [...page.querySelectorAll("body *")].filter(e => e.getBoundingClientRect().right > 390).length);
+  link.focus();
+  page.getSelection().selectAllChildren(code);
+  setTimeout(() => {
+    note("running", page.getElementById("running").textContent);
+    note("selected", page.getSelection().toString());
+    note("focused", page.activeElement === link);
+  }, 7500);
+  setTimeout(() => note("verdict", page.getElementById("verdict").textContent), 12500);
+};
+</script>`
+
+func TestThePageFitsAPhoneAndStaysCurrentWithoutReloading(t *testing.T) {
+	w := newWorld(t, 2000)
+	var loads atomic.Int32
+	dom := w.browseThrough(func(m *monitor.Monitor) http.Handler {
+		return http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/" {
+				io.WriteString(rw, "<!doctype html>"+visit)
+				return
+			}
+			if r.URL.Path == "/monitor/" {
+				switch loads.Add(1) {
+				case 2:
+					w.set(0, 1, manifest.Out, 0)
+					m.Sync(t.Context())
+				case 3:
+					http.Error(rw, "the monitor is down", http.StatusBadGateway)
+					return
+				}
+			}
+			reply := httptest.NewRecorder()
+			http.StripPrefix("/monitor", m.Handler()).ServeHTTP(reply, r)
+			rw.Header().Set("Content-Type", reply.Header().Get("Content-Type"))
+			rw.Header().Set("Content-Security-Policy", strings.Replace(reply.Header().Get("Content-Security-Policy"), "ancestors 'none'", "ancestors 'self'", 1))
+			io.Copy(rw, reply.Body)
+		})
+	}, "--virtual-time-budget=14000")
+	wantCounts(t, dom, map[string]int{
+		"outside=0;": 1, "running=Now 1,999 of 2,000 machines": 1, "selected=" + w.Release.Measurement().String() + ";": 1,
+		"focused=true;": 1, "verdict=This page cannot reach its monitor": 1,
+	})
+	if t.Failed() {
+		t.Log(dom)
 	}
 }

@@ -10,11 +10,16 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest"
 )
 
-// alertLife is how long a past event counts as an alert.
-const alertLife = time.Hour
+const (
+	// alertLife is how long a past event counts as an alert.
+	alertLife = time.Hour
+	// unconfirmedAfter is how old the newest cosignatures may be before the monitor stops saying that all is well.
+	unconfirmedAfter = 45 * time.Second
+)
 
 // A Report is the monitor's picture of the log. It never changes.
 type Report struct {
+	Summary     Summary         `json:"summary"`
 	Time        time.Time       `json:"time"`
 	Fleet       string          `json:"fleet"`
 	Origin      string          `json:"origin"`
@@ -26,10 +31,11 @@ type Report struct {
 	Alerts  []Finding `json:"alerts"`
 	History []Finding `json:"history"`
 
-	Seats    int `json:"seats"`
-	Live     int `json:"live"`
-	Draining int `json:"draining"`
-	Floor    int `json:"floor"`
+	Seats    int                `json:"seats"`
+	Live     int                `json:"live"`
+	Draining int                `json:"draining"`
+	Floor    int                `json:"floor"`
+	Approval *manifest.Approval `json:"approval,omitempty"`
 	// Releases are newest first.
 	Releases  []ReleaseReport `json:"releases"`
 	Rollout   *Rollout        `json:"rollout,omitempty"`
@@ -45,7 +51,11 @@ type Report struct {
 // A ReleaseReport is a release and its place in the fleet.
 type ReleaseReport struct {
 	Release
+	// Number counts releases in the log's order, from 1.
+	Number  int  `json:"number"`
 	Revoked bool `json:"revoked,omitempty"`
+	// Approved says that the approval in force lists it.
+	Approved bool `json:"approved,omitempty"`
 	// Seats counts those that are live or draining on it.
 	Seats int `json:"seats"`
 }
@@ -70,10 +80,11 @@ func (m *Monitor) Report() *Report { return m.report.Load() }
 // publish needs mu.
 func (m *Monitor) publish() *Report {
 	a, now := &m.state.Audit, m.opts.Now()
+	c := a.census(a.last)
 	r := &Report{
 		Time: now, Fleet: a.root.Fleet, Origin: a.root.Log.Origin, RootVersion: a.root.Version,
 		Checkpoint: m.head.Tree, Cosigned: a.Cosigned, Quorum: a.root.WitnessQuorum,
-		Seats: len(a.last.Seats), Live: a.last.Count(manifest.Live), Draining: a.last.Count(manifest.Draining), Floor: a.root.MinLiveSeats,
+		Seats: c.seats, Live: c.live, Draining: a.last.Count(manifest.Draining), Floor: c.floor, Approval: a.last.Approval,
 		Releases: a.releaseReports(), Rollout: a.rollout(now), manifest: a.last, live: slices.Clone(a.Fleet.Live),
 		Alerts: append([]Finding{}, m.state.Forks...), History: []Finding{},
 	}
@@ -92,6 +103,7 @@ func (m *Monitor) publish() *Report {
 			r.History = append(r.History, f)
 		}
 	}
+	r.Summary = r.summarize()
 	m.report.Store(r)
 	return r
 }
@@ -100,10 +112,11 @@ func (m *Monitor) conditions(now time.Time) []Finding {
 	a, found := &m.state.Audit, slices.Clone(m.trouble)
 	if !a.Cosigned.IsZero() {
 		found = append(found, a.conditions(now)...)
-		// Half, so that there is time to act before phones refuse.
-		if age := now.Sub(a.Cosigned); age > a.root.ManifestAge()/2 {
-			found = append(found, Finding{Alert: true, Kind: KindStale, Text: fmt.Sprintf(
-				"the newest checkpoint was cosigned %s ago; phones refuse after %s", age.Round(time.Second), a.root.ManifestAge())})
+		// It is an alert at half the greatest age, so that there is time to act before phones refuse.
+		age := now.Sub(a.Cosigned)
+		if alert := age > a.root.ManifestAge()/2; alert || age > unconfirmedAfter {
+			found = append(found, Finding{Alert: alert, Kind: KindStale, Text: fmt.Sprintf(
+				"nothing has been confirmed since %s; phones refuse after %s", stamp(a.Cosigned), a.root.ManifestAge())})
 		}
 	}
 	for _, h := range m.state.Ahead {
@@ -138,8 +151,8 @@ func (a *audit) releaseReports() []ReleaseReport {
 		}
 	}
 	reports := []ReleaseReport{}
-	for _, r := range slices.Backward(a.Releases) {
-		report := ReleaseReport{Release: *r, Revoked: true}
+	for n, r := range slices.Backward(a.Releases) {
+		report := ReleaseReport{Release: *r, Number: n + 1, Revoked: true, Approved: a.last.Approval.Lists(r.Measurement)}
 		if i := slices.Index(a.last.Releases, r.Measurement); i >= 0 {
 			report.Revoked, report.Seats = false, seats[i]
 		}
@@ -148,10 +161,10 @@ func (a *audit) releaseReports() []ReleaseReport {
 	return reports
 }
 
-// rollout returns the latest rollout while it is unfinished or recent.
+// rollout returns the latest rollout while it is unfinished or recent, unless its release is revoked or another seems to have begun.
 func (a *audit) rollout(now time.Time) *Rollout {
 	target := a.release(a.Fleet.Target)
-	if target == nil {
+	if target == nil || target.Dropped {
 		return nil
 	}
 	r := &Rollout{
@@ -162,7 +175,7 @@ func (a *audit) rollout(now time.Time) *Rollout {
 	mixed := slices.ContainsFunc(a.last.Seats, func(e manifest.SeatEntry) bool {
 		return e.State != manifest.Out && a.last.Releases[e.Release] != r.To
 	})
-	if !mixed && now.Sub(a.Fleet.Moved) >= rolloutQuiet {
+	if !mixed && (now.Sub(a.Fleet.Moved) >= rolloutQuiet || a.last.Count(manifest.Draining) > 0 || len(a.Fleet.Restarting) > 0 && r.Moved == r.Total) {
 		return nil
 	}
 	return r

@@ -40,6 +40,7 @@ func (m *Monitor) Sync(ctx context.Context) error {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.noteOutage()
 	m.trouble = nil
 	for _, o := range offers {
 		if o.err != nil {
@@ -52,9 +53,17 @@ func (m *Monitor) Sync(ctx context.Context) error {
 			err = errors.Join(err, judgeErr)
 		}
 	}
-	err = errors.Join(err, m.judgeAhead(), m.save())
+	err = errors.Join(err, m.judgeSalvaged(), m.judgeAhead(), m.save())
 	m.announce(m.publish())
 	return err
+}
+
+// noteOutage puts a time without confirmation into the history, once it is over. It needs mu.
+func (m *Monitor) noteOutage() {
+	a, last := &m.state.Audit, m.Report()
+	if _, wasStale := m.announced[KindStale]; wasStale && a.Cosigned.After(last.Cosigned) {
+		a.report(false, KindStale, "nothing was confirmed from %s until %s", stamp(last.Cosigned), stamp(a.Cosigned))
+	}
 }
 
 // follow makes o's checkpoint the monitor's, and reads the entries under it.

@@ -171,6 +171,7 @@ func (f *Fleet) Succeed(prev *trustroot.Root, change func(next *trustroot.Root))
 	}
 	m := f.Log.Manifest()
 	m.Roots = append(m.Roots, f.Log.Size())
+	m.LastWithdrawal = f.Log.Size() + 1
 	f.Log.Append(s, m)
 	return &next
 }
