@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/nodeid"
 	"larchmere.example/blindlot/internal/wire/envelope"
 )
 
@@ -54,7 +55,7 @@ type keyring struct {
 	bundle []byte
 }
 
-func (r *keyring) find(id attest.KeyID) *key {
+func (r *keyring) find(id nodeid.KeyID) *key {
 	for _, k := range r.keys {
 		if k.ID() == id {
 			return k

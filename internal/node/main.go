@@ -11,7 +11,7 @@ import (
 
 	"larchmere.example/blindlot/internal/server/economy"
 	"larchmere.example/blindlot/internal/server/link/sock"
-	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/nodeid"
 	"larchmere.example/blindlot/internal/wire/launch"
 )
 
@@ -57,7 +57,7 @@ func run(newEngine func(Config, launch.Boot) (Engine, error)) error {
 	defer stop()
 	// A node's live heap is tiny, and would otherwise be collected every hundred questions.
 	economy.Gather(ctx, 6<<20)
-	n := New(config, attest.Seat(host.Boot.Seat), engine)
+	n := New(config, nodeid.Seat(host.Boot.Seat), engine)
 	n.governor = &governor{node: n, load: economy.NewGovernor()}
 	ended := make(chan error, 3)
 	if w, ok := engine.(Watcher); ok {

@@ -8,9 +8,10 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/node/held"
-	"larchmere.example/blindlot/internal/server/hop"
 	"larchmere.example/blindlot/internal/server/link"
+	"larchmere.example/blindlot/internal/wire/chunk"
 	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/nodestate"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -95,10 +96,10 @@ func (m *message) take(b *link.Batch, p []byte, last bool) (err error) {
 // begin acts on the start of the stream, and returns what follows that.
 func (m *message) begin(b *link.Batch, p []byte, last bool) (rest []byte, err error) {
 	n := m.reader.node
-	if len(p) < hop.DigestSize+envelope.HeaderSize {
-		return nil, hop.ErrCutShort
+	if len(p) < nodestate.DigestSize+envelope.HeaderSize {
+		return nil, chunk.ErrTruncated
 	}
-	token, p := [hop.DigestSize]byte(p), p[hop.DigestSize:]
+	token, p := [nodestate.DigestSize]byte(p), p[nodestate.DigestSize:]
 	if envelope.Version(p[0]) != envelope.V2 {
 		m.upload, err = n.newUpload(envelope.V1, token, p)
 		return p, err
@@ -167,9 +168,9 @@ func (m *message) start(b *link.Batch) error {
 	}
 
 	m.upload = nil
-	tolerance := hop.Full // A phone of version 1 cannot say that it will not move.
+	tolerance := nodestate.Full // A phone of version 1 cannot say that it will not move.
 	if m.resume != nil {
-		tolerance = hop.RefusedAt(m.resume.Patient)
+		tolerance = nodestate.RefusedAt(m.resume.Patient)
 	}
 	n.governor.noteJob()
 	go n.run(ctx, u, tolerance, a)

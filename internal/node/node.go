@@ -14,19 +14,19 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/node/held"
-	"larchmere.example/blindlot/internal/server/hop"
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/server/pace"
-	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/nodeid"
 	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/launch"
+	"larchmere.example/blindlot/internal/wire/nodestate"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 // A Node serves one seat.
 type Node struct {
 	config Config
-	seat   attest.Seat
+	seat   nodeid.Seat
 	engine Engine
 
 	keyring  atomic.Pointer[keyring]
@@ -44,7 +44,7 @@ type Node struct {
 }
 
 // New returns a node with a Config from ParseConfig.
-func New(config Config, seat attest.Seat, engine Engine) *Node {
+func New(config Config, seat nodeid.Seat, engine Engine) *Node {
 	n := &Node{config: config, seat: seat, engine: engine}
 	n.keyring.Store(&keyring{})
 	n.slots = slots{total: config.Slots, maxQueue: config.Queue, changed: n.gateways.Announce}
@@ -71,10 +71,10 @@ func (n *Node) Health() launch.Health {
 	return health
 }
 
-// State returns what the node tells gateways, as hop.ParseNodeState reads it.
+// State returns what the node tells gateways, as nodestate.Parse reads it.
 func (n *Node) State() []byte {
 	ring := n.keyring.Load()
-	state := hop.NodeState{Serving: ring.bundle != nil && !n.draining.Load(), Resumes: true, Load: hop.Load(n.slots.level.Load()), Bundle: ring.bundle}
+	state := nodestate.State{Serving: ring.bundle != nil && !n.draining.Load(), Resumes: true, Load: nodestate.Load(n.slots.level.Load()), Bundle: ring.bundle}
 	for _, k := range ring.keys {
 		state.Keys = append(state.Keys, k.ID())
 	}
@@ -82,7 +82,7 @@ func (n *Node) State() []byte {
 }
 
 // run takes a question from its envelope's end to the engine's.
-func (n *Node) run(ctx context.Context, u *upload, refusedAt hop.Load, a *answer) {
+func (n *Node) run(ctx context.Context, u *upload, refusedAt nodestate.Load, a *answer) {
 	defer a.cancel()
 	defer u.discard()
 	if err := n.admit(ctx, u, refusedAt, a); err != nil {
@@ -93,7 +93,7 @@ func (n *Node) run(ctx context.Context, u *upload, refusedAt hop.Load, a *answer
 }
 
 // admit waits for the question's part, if it has one, and then for a slot.
-func (n *Node) admit(ctx context.Context, u *upload, refusedAt hop.Load, a *answer) error {
+func (n *Node) admit(ctx context.Context, u *upload, refusedAt nodestate.Load, a *answer) error {
 	part := u.part()
 	if part.IsZero() {
 		return n.slots.acquire(ctx, refusedAt)

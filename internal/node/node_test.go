@@ -8,11 +8,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"larchmere.example/blindlot/internal/server/hop"
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/wire/bhttp"
 	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/nodestate"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -120,7 +120,7 @@ func TestAtTwiceCapacityTheExcessIsRefusedAtOnce(t *testing.T) {
 		})
 		var asked []*gateway
 		for range offered {
-			if hop.Load(n.slots.level.Load()) < hop.Full { // as gateways do
+			if nodestate.Load(n.slots.level.Load()) < nodestate.Full { // as gateways do
 				asked = append(asked, ask(n, sealed(n, 0)))
 			}
 			time.Sleep(service / 4)

@@ -5,14 +5,15 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/node/held"
-	"larchmere.example/blindlot/internal/server/hop"
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 // maxStall is how long a reader may stay congested. The relay usually gives up on the
 // phone first.
-const maxStall = 2 * hop.StallTime
+const maxStall = 20 * time.Second
+
+var errStalled = problem.New(problem.Unavailable, "the phone has stopped reading")
 
 // A reader sends an answer's sealed chunks down one stream, as fast as that takes them.
 // Its lock is taken after its answer's.
@@ -66,7 +67,7 @@ func (r *reader) pump(b *link.Batch) (sent bool) {
 		if last {
 			r.end()
 		} else if congested {
-			r.stall = time.AfterFunc(maxStall, func() { r.leave(nil, hop.ErrGone) })
+			r.stall = time.AfterFunc(maxStall, func() { r.leave(nil, errStalled) })
 		}
 	}
 	return sent

@@ -7,11 +7,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"larchmere.example/blindlot/internal/server/hop"
+	"larchmere.example/blindlot/internal/wire/nodestate"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
-// The expected waits from which a node is hop.Busy, and hop.Full.
+// The expected waits from which a node is nodestate.Busy, and nodestate.Full.
 const (
 	busyWait = 40 * time.Millisecond
 	fullWait = time.Second
@@ -25,7 +25,7 @@ type slots struct {
 	total, maxQueue int
 	// changed is called, with no lock held, after level has changed.
 	changed func()
-	// level holds a hop.Load. It rises when the queue reaches a level's limit, and falls when
+	// level holds a nodestate.Load. It rises when the queue reaches a level's limit, and falls when
 	// the queue is half that. Gateways refuse questions meanwhile, before the token is spent,
 	// and the half that is left keeps the engine busy until new ones come.
 	level atomic.Uint32
@@ -37,15 +37,15 @@ type slots struct {
 }
 
 // limit returns the length of queue at which the node reaches a level of load.
-func (s *slots) limit(level hop.Load) int {
-	if level == hop.Packed {
-		return max(s.total, s.limit(hop.Full))
+func (s *slots) limit(level nodestate.Load) int {
+	if level == nodestate.Packed {
+		return max(s.total, s.limit(nodestate.Full))
 	}
 	if s.hold == 0 {
 		return s.maxQueue
 	}
 	wait := fullWait
-	if level == hop.Busy {
+	if level == nodestate.Busy {
 		wait = busyWait
 	}
 	return min(s.maxQueue, max(2, int(time.Duration(s.total)*wait/s.hold)))
@@ -60,8 +60,8 @@ func (s *slots) load() (taken, queued int) {
 
 // unlock brings level up to date.
 func (s *slots) unlock() {
-	was, now := hop.Load(s.level.Load()), hop.Free
-	for level := hop.Busy; level <= hop.Packed; level++ {
+	was, now := nodestate.Load(s.level.Load()), nodestate.Free
+	for level := nodestate.Busy; level <= nodestate.Packed; level++ {
 		limit := s.limit(level)
 		if len(s.queue) >= limit || (was >= level && len(s.queue) > limit/2) {
 			now = level
@@ -74,9 +74,9 @@ func (s *slots) unlock() {
 	}
 }
 
-// acquire waits for a slot. It fails at once with hop.ErrBusy if the node is well past the
+// acquire waits for a slot. It fails at once with nodestate.ErrBusy if the node is well past the
 // load at which this question is refused.
-func (s *slots) acquire(ctx context.Context, refusedAt hop.Load) error {
+func (s *slots) acquire(ctx context.Context, refusedAt nodestate.Load) error {
 	s.mu.Lock()
 	if s.taken < s.total {
 		s.taken++
@@ -87,7 +87,7 @@ func (s *slots) acquire(ctx context.Context, refusedAt hop.Load) error {
 	// so there is some room for them.
 	if limit := s.limit(refusedAt); len(s.queue) >= limit+limit/2 {
 		s.unlock()
-		return hop.ErrBusy
+		return nodestate.ErrBusy
 	}
 	turn := make(chan struct{})
 	s.queue = append(s.queue, turn)

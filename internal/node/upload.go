@@ -4,10 +4,10 @@ import (
 	"net/http"
 	"slices"
 
-	"larchmere.example/blindlot/internal/server/hop"
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/wire/bhttp"
 	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/nodestate"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -31,7 +31,7 @@ var (
 type upload struct {
 	node    *Node
 	version envelope.Version
-	token   [hop.DigestSize]byte
+	token   [nodestate.DigestSize]byte
 	key     *key
 	opener  *envelope.RequestOpener
 	decoder *bhttp.Decoder
@@ -44,7 +44,7 @@ type upload struct {
 
 // newUpload prepares for the envelope that begins with start, and for which the token with
 // that digest was spent.
-func (n *Node) newUpload(version envelope.Version, token [hop.DigestSize]byte, start []byte) (*upload, error) {
+func (n *Node) newUpload(version envelope.Version, token [nodestate.DigestSize]byte, start []byte) (*upload, error) {
 	header, err := envelope.ParseHeader(start)
 	if err != nil {
 		return nil, err
@@ -83,7 +83,7 @@ func (u *upload) add(p []byte, last bool) error {
 		return err
 	}
 	if uint64(u.filled+len(u.body))+u.decoder.Remaining() > envelope.MaxQuestion {
-		return hop.ErrTooLarge
+		return envelope.ErrTooLarge
 	}
 	return nil
 }

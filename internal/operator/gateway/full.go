@@ -1,6 +1,6 @@
 package gateway
 
-import "larchmere.example/blindlot/internal/server/hop"
+import "larchmere.example/blindlot/internal/wire/nodestate"
 
 // full returns the share of the nodes in service that refuse new questions.
 func (s *seats) full() float64 {
@@ -8,7 +8,7 @@ func (s *seats) full() float64 {
 	for _, seat := range *s.table.Load() {
 		if n := seat.serving(); n != nil && seat.listed.Load() {
 			serving++
-			if n.Load >= hop.Busy {
+			if n.Load >= nodestate.Busy {
 				full++
 			}
 		}

@@ -13,6 +13,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/nodestate"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
 )
@@ -39,7 +40,7 @@ var (
 
 // judge acts on the request, if enough of it has come.
 func (q *request) judge(b *link.Batch) {
-	head, content := &q.decoder.Request, q.pending.B[hop.DigestSize:]
+	head, content := &q.decoder.Request, q.pending.B[nodestate.DigestSize:]
 	var act func(*link.Batch, []byte) error
 	var needs int
 	switch head.Path {
@@ -122,7 +123,7 @@ func (q *request) ask(_ *link.Batch, content []byte) error {
 	if err != nil {
 		return err
 	}
-	return q.pay(n, header, key, tok, hop.Full)
+	return q.pay(n, header, key, tok, nodestate.Full)
 }
 
 // message takes a resume, and the envelope and token that may come with it. The node gets the
@@ -159,7 +160,7 @@ func (q *request) message(b *link.Batch, content []byte) error {
 	}
 	key, err := q.tokenKey(tok)
 	if err == nil {
-		err = q.pay(n, header, key, tok, hop.RefusedAt(resume.Patient))
+		err = q.pay(n, header, key, tok, nodestate.RefusedAt(resume.Patient))
 	}
 	// No message comes before the first, so the node holds nothing for it. A fleet that
 	// is full, and a flood of bad tokens, thus cost the nodes nothing.
@@ -188,7 +189,7 @@ func (q *request) part(b *link.Batch, content []byte) error {
 		return errUnpaidRate
 	}
 	q.isPart = true
-	clear(q.pending.B[:hop.DigestSize])
+	clear(q.pending.B[:nodestate.DigestSize])
 	return q.openNode(b)
 }
 
@@ -228,14 +229,14 @@ func (q *request) tokenKey(tok token.Token) (tokenKey, error) {
 
 // pay has the token spent, unless something shows that the question would fail. The
 // cheapest checks come first.
-func (q *request) pay(n *node, header envelope.Header, key tokenKey, tok token.Token, refusedAt hop.Load) error {
+func (q *request) pay(n *node, header envelope.Header, key tokenKey, tok token.Token, refusedAt nodestate.Load) error {
 	switch {
 	case !n.Serving:
 		return errSeatDown
 	case !slices.Contains(n.Keys, header.KeyID):
 		return problem.StaleKey
 	case n.Load >= refusedAt:
-		return hop.ErrBusy
+		return nodestate.ErrBusy
 	case !q.complete && n.link.Backlog() > busyNodeBacklog:
 		return errBacklog
 	}
@@ -256,7 +257,7 @@ func (q *request) unlock(b *link.Batch) {
 		q.mu.Unlock()
 		return
 	}
-	digest := [hop.DigestSize]byte(q.pending.B)
+	digest := [nodestate.DigestSize]byte(q.pending.B)
 	q.due = nil
 	q.mu.Unlock()
 	q.ledger.Start(b, *epoch, digest, q.paid)
@@ -292,8 +293,8 @@ func (q *request) passResume(b *link.Batch, withheld error) error {
 		first = q.earlier[0]
 	}
 	bare := link.GetBuffer(0)
-	bare.B = append(bare.B, first.B[:hop.DigestSize+envelope.ResumeSize]...)
-	clear(bare.B[:hop.DigestSize])
+	bare.B = append(bare.B, first.B[:nodestate.DigestSize+envelope.ResumeSize]...)
+	clear(bare.B[:nodestate.DigestSize])
 	q.release()
 	q.pending, q.withheld, q.complete, q.dropping = bare, withheld, true, true
 	return q.openNode(b)

@@ -8,6 +8,7 @@ import (
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/bhttp"
+	"larchmere.example/blindlot/internal/wire/nodestate"
 	"larchmere.example/blindlot/internal/wire/ohttp"
 	"larchmere.example/blindlot/internal/wire/outer"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -110,7 +111,7 @@ func (q *request) Data(b *link.Batch, p []byte, last bool) {
 		return
 	}
 	if q.phase == awaitKeyID {
-		q.phase, q.pending = opening, link.GetBuffer(hop.DigestSize)
+		q.phase, q.pending = opening, link.GetBuffer(nodestate.DigestSize)
 		if len(p) > 0 && q.keys.gatewayKey(p[0]) == nil {
 			q.awaitKey()
 		}
@@ -148,7 +149,7 @@ func (q *request) awaitKey() {
 		if q.resume(nil, opening) {
 			sealed := q.pending
 			defer sealed.Free()
-			q.pending = link.GetBuffer(hop.DigestSize)
+			q.pending = link.GetBuffer(nodestate.DigestSize)
 			q.open(nil, sealed.B)
 		}
 	}()
@@ -192,7 +193,7 @@ func (q *request) wait(f func()) {
 func (q *request) open(b *link.Batch, p []byte) {
 	if q.opener == nil {
 		q.opener, q.decoder = ohttp.NewRequestOpener(q.keys.gatewayKey, q.mode), bhttp.NewRequestDecoder()
-		q.pending.B = q.pending.B[:hop.DigestSize]
+		q.pending.B = q.pending.B[:nodestate.DigestSize]
 	} else if q.pending == nil {
 		q.pending = link.GetBuffer(len(p))
 	} else if q.spent && len(q.pending.B) >= link.MaxFrame {

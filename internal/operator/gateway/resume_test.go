@@ -127,7 +127,7 @@ func TestChunksAreTakenOnlyInOrder(t *testing.T) {
 		first := p.ask()
 		time.Sleep(time.Second)
 		hedge := p.ask()
-		if p.Take(first.chunks[1]) || p.read(first) != len(first.chunks) || p.read(hedge) != 0 {
+		if p.Take(first.chunks[1]) || p.read(first)+p.read(hedge) != len(hedge.chunks) {
 			t.Fatal("the phone took a gap or a repeat")
 		}
 		p.finish(hedge, "1")

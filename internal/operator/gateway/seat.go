@@ -11,11 +11,11 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"larchmere.example/blindlot/internal/server/hop"
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/nodestate"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -56,7 +56,7 @@ type seat struct {
 
 // A node is a connection and the latest state that came over it.
 type node struct {
-	hop.NodeState
+	nodestate.State
 	bundleReply []byte
 	link        nodeLink
 }
@@ -182,7 +182,7 @@ func (s *seat) keepConnected(ctx context.Context, all *seats) {
 func (s *seat) connect(ctx context.Context, all *seats) (silent bool) {
 	var l *link.Link
 	follow := func(_ *link.Batch, p []byte) {
-		state, err := hop.ParseNodeState(p)
+		state, err := nodestate.Parse(p)
 		if err != nil {
 			l.Close()
 		} else if s.node.Swap(&node{state, exchange.BundleReply(state.Bundle), l}) == nil {

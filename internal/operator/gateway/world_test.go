@@ -13,12 +13,12 @@ import (
 
 	realnode "larchmere.example/blindlot/internal/node"
 	"larchmere.example/blindlot/internal/operator/signer"
-	"larchmere.example/blindlot/internal/server/hop"
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/nodestate"
 	"larchmere.example/blindlot/internal/wire/ohttp"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
@@ -172,7 +172,7 @@ func (*world) tokenKey(id token.KeyID) (tokenKey, bool) {
 	return tokenKey{PublicKey: issuerKey.Public(), epoch: &manifest.LedgerEpoch{}}, id == issuerKey.Public().ID()
 }
 
-func (w *world) state() hop.NodeState { return must(hop.ParseNodeState(w.node.State())) }
+func (w *world) state() nodestate.State { return must(nodestate.Parse(w.node.State())) }
 
 func (w *world) get(number attest.Seat) *seat {
 	if number != 0 {

@@ -1,3 +1,5 @@
+// Package hop holds what relays and gateways say to each other beside the sealed messages
+// that they pass on.
 package hop
 
 // A Fitness is what a gateway tells each relay, in the first byte of a notice, when it

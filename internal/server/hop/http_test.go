@@ -25,7 +25,7 @@ func (h hasty) Data(_ *link.Batch, p []byte, _ bool) {
 	if strings.Contains(string(p), "a") {
 		h.caller.Send(nil, []byte("answer"), true)
 	} else if strings.Contains(string(p), "r") {
-		h.caller.Reset(nil, ErrBusy)
+		h.caller.Reset(nil, ErrGone)
 	}
 }
 

@@ -34,7 +34,6 @@ const DiscardTime = 2 * time.Second
 var (
 	ErrTooLarge = problem.New(problem.TooLarge, "a question may have at most %d MiB", outer.MaxQuestion>>20)
 	ErrCutShort = problem.New(problem.Malformed, "the request was cut short")
-	ErrBusy     = problem.New(problem.Busy, "the node's slots and queue are full")
 	// ErrGone ends a request whose phone has gone, or has stopped reading.
 	ErrGone = problem.New(problem.Unavailable, "the phone has gone")
 	// ErrGatewayLost ends a request that a gateway may have acted on.

@@ -15,7 +15,7 @@ import (
 	"crypto/hpke"
 	"encoding/binary"
 
-	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/nodeid"
 	"larchmere.example/blindlot/internal/wire/chunk"
 	"larchmere.example/blindlot/internal/wire/outer"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -36,7 +36,7 @@ const (
 	// MaxMessage bounds an envelope's plaintext: a question and its framing.
 	MaxMessage = MaxQuestion + 64<<10
 	// HeaderSize is how much of an envelope ParseHeader needs.
-	HeaderSize = 1 + 4 + len(attest.KeyID{}) + 2
+	HeaderSize = 1 + 4 + len(nodeid.KeyID{}) + 2
 	// AnswerHeadSize is the size of the version and the nonce that precede an answer's chunks.
 	AnswerHeadSize = 1 + len(Nonce{})
 
@@ -59,8 +59,8 @@ func Suite() (hpke.KEM, hpke.KDF, hpke.AEAD) {
 // A Header is the part of an envelope that a gateway can read.
 type Header struct {
 	Version Version
-	Seat    attest.Seat
-	KeyID   attest.KeyID
+	Seat    nodeid.Seat
+	KeyID   nodeid.KeyID
 }
 
 // ParseHeader decodes the first HeaderSize bytes of an envelope of either version.
@@ -75,7 +75,7 @@ func ParseHeader(request []byte) (Header, error) {
 	if flags := binary.BigEndian.Uint16(request[HeaderSize-2:]); flags != 0 {
 		return Header{}, problem.New(problem.UpdateApp, "the envelope has unknown flags %#04x", flags)
 	}
-	return Header{Version(request[0]), attest.Seat(binary.BigEndian.Uint32(request[1:])), attest.KeyID(request[5:])}, nil
+	return Header{Version(request[0]), nodeid.Seat(binary.BigEndian.Uint32(request[1:])), nodeid.KeyID(request[5:])}, nil
 }
 
 func errVersion(v byte) error {

@@ -6,7 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 
-	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/nodeid"
 	"larchmere.example/blindlot/internal/wire/chunk"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/stream"
@@ -17,7 +17,7 @@ import (
 type PrivateKey struct {
 	key    hpke.PrivateKey
 	public []byte
-	id     attest.KeyID
+	id     nodeid.KeyID
 }
 
 // GenerateKey returns a new key.
@@ -32,20 +32,20 @@ func GenerateKey() (*PrivateKey, error) {
 
 func newPrivateKey(key hpke.PrivateKey) *PrivateKey {
 	public := key.PublicKey().Bytes()
-	return &PrivateKey{key, public, attest.KeyIDOf(public)}
+	return &PrivateKey{key, public, nodeid.KeyIDOf(public)}
 }
 
 // Public returns the public key to be quoted, which the caller must not change.
 func (k *PrivateKey) Public() []byte { return k.public }
 
 // ID returns the identifier by which envelopes name the key.
-func (k *PrivateKey) ID() attest.KeyID { return k.id }
+func (k *PrivateKey) ID() nodeid.KeyID { return k.id }
 
 // A RequestOpener is a stream.Codec from an envelope of either version, header
 // included, to a binary HTTP request.
 type RequestOpener struct {
 	key   *PrivateKey
-	seat  attest.Seat
+	seat  nodeid.Seat
 	token [32]byte
 
 	prefix   []byte
@@ -60,7 +60,7 @@ type RequestOpener struct {
 
 // Open returns the opener of an envelope that was sealed to this key at this seat,
 // and bound to the token with the given digest. Any other fails to open.
-func (k *PrivateKey) Open(seat attest.Seat, token [32]byte) *RequestOpener {
+func (k *PrivateKey) Open(seat nodeid.Seat, token [32]byte) *RequestOpener {
 	return &RequestOpener{key: k, seat: seat, token: token}
 }
 

@@ -4,7 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
-	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/nodeid"
 	"larchmere.example/blindlot/internal/wire/chunk"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -31,7 +31,7 @@ type PartID [sha256.Size]byte
 
 // A PartHeader precedes a part's sealed chunks.
 type PartHeader struct {
-	Seat attest.Seat
+	Seat nodeid.Seat
 	ID   PartID
 	// Size is that of the sealed chunks.
 	Size int
@@ -52,7 +52,7 @@ func ParsePartHeader(message []byte) (PartHeader, error) {
 	if size > uint32(paddedSize(MaxPart)) {
 		return PartHeader{}, errPartTooLarge
 	}
-	return PartHeader{attest.Seat(binary.BigEndian.Uint32(message[2:])), PartID(message[6:]), int(size)}, nil
+	return PartHeader{nodeid.Seat(binary.BigEndian.Uint32(message[2:])), PartID(message[6:]), int(size)}, nil
 }
 
 // A PartKey opens a part, and says where it belongs. It travels only inside an envelope.

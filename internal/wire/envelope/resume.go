@@ -8,7 +8,7 @@ import (
 	"encoding/binary"
 	"time"
 
-	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/nodeid"
 	"larchmere.example/blindlot/internal/wire/chunk"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -82,7 +82,7 @@ func (s *Secret) Made(r Resume) bool {
 type Resume struct {
 	// Kind is KindRead or KindCancel.
 	Kind Kind
-	Seat attest.Seat
+	Seat nodeid.Seat
 	// Patient says that the question will not move to another seat, and would rather
 	// join a long queue than hear that the node is busy.
 	Patient bool
@@ -130,7 +130,7 @@ func ParseResume(message []byte) (Resume, error) {
 	}
 	return Resume{
 		Kind:    Kind(message[1]),
-		Seat:    attest.Seat(binary.BigEndian.Uint32(message[2:])),
+		Seat:    nodeid.Seat(binary.BigEndian.Uint32(message[2:])),
 		Patient: message[6] == flagPatient,
 		Handle:  Handle(message[7:]),
 		Counter: binary.BigEndian.Uint32(message[23:]),

@@ -1,29 +1,30 @@
-// Package hop holds what relays, gateways and nodes say to each other beside
-// the sealed messages that they pass on.
-package hop
+// Package nodestate is what a node tells gateways about itself, and what they put in front of
+// each message that they pass it.
+package nodestate
 
 import (
 	"errors"
 	"slices"
 
-	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/nodeid"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 // DigestSize is the size of the accepted token's digest, which a gateway sends
-// a node in front of each envelope.
+// a node in front of each message. It is zero unless an envelope follows.
 const DigestSize = 32
 
-// NodeState is what a node tells each gateway when it connects, and at every
+// A State is what a node tells each gateway when it connects, and at every
 // change. With it a gateway serves the bundle, and refuses a question that the
 // node would refuse, before the token is spent.
-type NodeState struct {
+type State struct {
 	// Serving is false until the node has a quoted key, and once it is stopping.
 	Serving bool
 	// Resumes says that the node takes messages of version 2.
 	Resumes bool
 	Load    Load
 	// Keys are those that the node can open.
-	Keys   []attest.KeyID
+	Keys   []nodeid.KeyID
 	Bundle []byte
 }
 
@@ -49,6 +50,9 @@ const (
 	Packed
 )
 
+// ErrBusy refuses a question for the node's load.
+var ErrBusy = problem.New(problem.Busy, "the node's slots and queue are full")
+
 // loadFlags gives each level the flags of those below it, for readers that know only flagFull.
 var loadFlags = [...]byte{Free: 0, Busy: flagBusy, Full: flagBusy | flagFull, Packed: flagBusy | flagFull | flagPacked}
 
@@ -73,7 +77,7 @@ func loadOf(flags byte) Load {
 }
 
 // Append appends the encoding of s: flags, the number of keys, the keys, the bundle.
-func (s NodeState) Append(dst []byte) []byte {
+func (s State) Append(dst []byte) []byte {
 	flags := loadFlags[s.Load]
 	if s.Serving {
 		flags |= flagServing
@@ -88,22 +92,22 @@ func (s NodeState) Append(dst []byte) []byte {
 	return append(dst, s.Bundle...)
 }
 
-var errState = errors.New("hop: malformed node state")
+var errState = errors.New("nodestate: malformed node state")
 
-// ParseNodeState decodes a state, ignoring flags that it does not know. The result
+// Parse decodes a state, ignoring flags that it does not know. The result
 // shares no memory with data.
-func ParseNodeState(data []byte) (NodeState, error) {
-	const idSize = len(attest.KeyID{})
+func Parse(data []byte) (State, error) {
+	const idSize = len(nodeid.KeyID{})
 	if len(data) < 2 {
-		return NodeState{}, errState
+		return State{}, errState
 	}
-	s := NodeState{Serving: data[0]&flagServing != 0, Resumes: data[0]&flagResumes != 0, Load: loadOf(data[0])}
+	s := State{Serving: data[0]&flagServing != 0, Resumes: data[0]&flagResumes != 0, Load: loadOf(data[0])}
 	keysSize, rest := int(data[1])*idSize, data[2:]
-	if len(rest) < keysSize || len(rest)-keysSize > attest.MaxBundleSize {
-		return NodeState{}, errState
+	if len(rest) < keysSize || len(rest)-keysSize > nodeid.MaxBundleSize {
+		return State{}, errState
 	}
 	for id := range slices.Chunk(rest[:keysSize], idSize) {
-		s.Keys = append(s.Keys, attest.KeyID(id))
+		s.Keys = append(s.Keys, nodeid.KeyID(id))
 	}
 	s.Bundle = slices.Clone(rest[keysSize:])
 	return s, nil

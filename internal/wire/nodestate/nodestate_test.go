@@ -1,17 +1,17 @@
-package hop
+package nodestate
 
 import (
 	"bytes"
 	"testing"
 
-	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/nodeid"
 )
 
-func FuzzNodeState(f *testing.F) {
-	f.Add(NodeState{}.Append(nil))
-	f.Add(NodeState{Serving: true, Resumes: true, Load: Full, Keys: []attest.KeyID{{1}, {2}}, Bundle: []byte("bundle")}.Append(nil))
+func FuzzState(f *testing.F) {
+	f.Add(State{}.Append(nil))
+	f.Add(State{Serving: true, Resumes: true, Load: Full, Keys: []nodeid.KeyID{{1}, {2}}, Bundle: []byte("bundle")}.Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		s, err := ParseNodeState(data)
+		s, err := Parse(data)
 		if err != nil {
 			return
 		}
