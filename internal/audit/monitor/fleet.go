@@ -138,9 +138,10 @@ func (a *audit) followSeats(m *manifest.Manifest) (evicted []attest.Seat, moved 
 			was = a.last.Seats[i].State
 		}
 		if e.State == manifest.Out {
-			if was == manifest.Live {
+			switch was {
+			case manifest.Live:
 				evicted = append(evicted, seat)
-			} else if was == manifest.Draining {
+			case manifest.Draining:
 				f.Restarting[seat] = true
 			}
 			continue

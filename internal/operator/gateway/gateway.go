@@ -68,6 +68,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	}
 	id, log, spender := b.ID, b.Log, b.Ledger
 	defer spender.Close()
+	serve.FollowConfig(env, func(next Config) { spender.Follow(next.Ledger) })
 	held, err := openKeys(cfg, id, log, env)
 	if err != nil {
 		return err

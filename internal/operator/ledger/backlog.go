@@ -69,7 +69,8 @@ func (r *remote) hasRoom() bool {
 
 // Full returns the share of the ledger that has lately had no room for a spend.
 func (c *Client) Full() (share float64) {
-	for _, s := range c.shards {
+	shards := c.known.Load().shards
+	for _, s := range shards {
 		var full [core.Replicas]float64
 		for i, r := range s.remotes {
 			if full[i] = 1; r.voting.Load() {
@@ -77,7 +78,7 @@ func (c *Client) Full() (share float64) {
 			}
 		}
 		if slices.Sort(full[:]); s.quorum.Load() {
-			share += full[1] / float64(len(c.shards))
+			share += full[1] / float64(len(shards))
 		}
 	}
 	return share

@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,16 +35,28 @@ var errFull = fmt.Errorf("%w (%w)", problem.New(problem.Overloaded, "the ledger 
 
 // A Client spends tokens or quota. It is safe for concurrent use.
 type Client struct {
+	id  *mtls.Identity
+	log *slog.Logger
+	// known is replaced, never changed.
+	known atomic.Pointer[knowledge]
+
+	// mu is held while known is replaced, and guards closed.
+	mu     sync.Mutex
+	closed bool
+	wg     sync.WaitGroup
+}
+
+// A knowledge is what one version of the config says.
+type knowledge struct {
 	shards map[uint16]*shard
 	keys   map[uint16]*digestKey
-	stop   context.CancelFunc
-	wg     sync.WaitGroup
 }
 
 // A shard is a client's view of three replicas.
 type shard struct {
 	remotes [core.Replicas]*remote
 	quorum  atomic.Bool
+	stop    context.CancelFunc
 
 	mu sync.Mutex
 	// regained is closed when the quorum that was lost at lostAt is back.
@@ -53,41 +66,81 @@ type shard struct {
 
 // NewClient returns a client, which keeps in touch with every replica until Close.
 func NewClient(cfg ClientConfig, id *mtls.Identity, env serve.Env) (*Client, error) {
-	if err := cfg.Validate(); err != nil {
+	c := &Client{id: id, log: env.Log}
+	c.known.Store(new(knowledge))
+	if err := c.apply(cfg); err != nil {
 		return nil, err
-	}
-	keys, err := loadKeys(cfg.DigestKeys)
-	if err != nil {
-		return nil, err
-	}
-	ctx, stop := context.WithCancel(context.Background())
-	c := &Client{shards: map[uint16]*shard{}, keys: keys, stop: stop}
-	for _, listed := range cfg.Shards {
-		s := &shard{regained: make(chan struct{}), lostAt: time.Now().Add(voteTimeout - quorumGrace)}
-		c.shards[listed.ID] = s
-		for i, endpoint := range listed.Replicas {
-			s.remotes[i] = &remote{
-				shard: listed.ID, index: i, endpoint: endpoint, log: env.Log, changed: s.recount,
-				tls: id.ClientConfig(mtls.Peer{Role: mtls.Ledger, Name: endpoint.Name}),
-			}
-		}
-		for _, r := range s.remotes {
-			c.wg.Go(func() { r.run(ctx) })
-		}
 	}
 	return c, nil
 }
 
+// Follow takes in a changed config: shards and digest keys that were added or removed.
+// After a bad one the client carries on as it was.
+func (c *Client) Follow(cfg ClientConfig) {
+	if err := c.apply(cfg); err != nil {
+		c.log.Error("the ledger's section of the changed config cannot be used", "error", err)
+	}
+}
+
+func (c *Client) apply(cfg ClientConfig) error {
+	if err := cfg.Validate(); err != nil {
+		return err
+	}
+	keys, err := loadKeys(cfg.DigestKeys)
+	if err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed {
+		return nil
+	}
+	old, next := c.known.Load(), &knowledge{shards: map[uint16]*shard{}, keys: keys}
+	for _, listed := range cfg.Shards {
+		next.shards[listed.ID] = old.shards[listed.ID]
+		if next.shards[listed.ID] == nil {
+			next.shards[listed.ID] = c.connect(listed)
+		}
+	}
+	c.known.Store(next)
+	for id, s := range old.shards {
+		if next.shards[id] == nil {
+			s.stop()
+		}
+	}
+	return nil
+}
+
+func (c *Client) connect(listed Shard) *shard {
+	ctx, stop := context.WithCancel(context.Background())
+	s := &shard{stop: stop, regained: make(chan struct{}), lostAt: time.Now().Add(voteTimeout - quorumGrace)}
+	for i, endpoint := range listed.Replicas {
+		s.remotes[i] = &remote{
+			shard: listed.ID, index: i, endpoint: endpoint, log: c.log, changed: s.recount,
+			tls: c.id.ClientConfig(mtls.Peer{Role: mtls.Ledger, Name: endpoint.Name}),
+		}
+	}
+	for _, r := range s.remotes {
+		c.wg.Go(func() { r.run(ctx) })
+	}
+	return s
+}
+
 // Close ends the client's connections.
 func (c *Client) Close() {
-	c.stop()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.closed = true
+	for _, s := range c.known.Load().shards {
+		s.stop()
+	}
 	c.wg.Wait()
 }
 
 // Reachable reports whether some shard has two replicas that vote. One shard's
 // outage is the same for every gateway, and no reason to avoid this one.
 func (c *Client) Reachable() bool {
-	for _, s := range c.shards {
+	for _, s := range c.known.Load().shards {
 		if s.quorum.Load() {
 			return true
 		}
@@ -117,13 +170,14 @@ func (c *Client) Spend(ctx context.Context, epoch manifest.LedgerEpoch, signed [
 // once if b is nil. done is called once, within a few seconds, perhaps before
 // Start returns. It must not block, and gets its goroutine's batch or nil.
 func (c *Client) Start(b *link.Batch, epoch manifest.LedgerEpoch, signed [32]byte, done func(*link.Batch, error)) {
-	key := c.keys[epoch.DigestKey]
+	known := c.known.Load()
+	key := known.keys[epoch.DigestKey]
 	if key == nil || len(epoch.Shards) == 0 {
 		done(b, fmt.Errorf("no digest key %d in this server's config: %w", epoch.DigestKey, ErrNotTried))
 		return
 	}
 	id, spend := key.spend(epoch, signed)
-	s, a := c.shards[id], &attempt{spend: spend, done: done}
+	s, a := known.shards[id], &attempt{spend: spend, done: done}
 	switch {
 	case s == nil:
 		done(b, fmt.Errorf("no ledger shard %d in this server's config: %w", id, ErrNotTried))

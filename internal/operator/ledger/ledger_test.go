@@ -394,3 +394,17 @@ func TestAFlippedBitAndThenANewDiskLoseNoToken(t *testing.T) {
 	r.spend(first, 1)
 	r.refuses(r.gateway, first, problem.TokenSpent, tokens...)
 }
+
+func TestAClientLearnsOfAShardWithoutARestart(t *testing.T) {
+	r := start(t, 2)
+	added, few := epoch(3, 1), r.Client
+	few.Shards = few.Shards[:1]
+	r.log.Publish(listing(first, added))
+	r.gateway = r.connect(mtls.Gateway, few)
+	r.refuses(r.gateway, added, ledger.ErrNotTried, newToken())
+	r.gateway.Follow(r.Client)
+	r.spend(added, 1)
+	r.gateway.Follow(few)
+	r.refuses(r.gateway, added, ledger.ErrNotTried, newToken())
+	r.spend(first, 1)
+}

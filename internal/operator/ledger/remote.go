@@ -168,7 +168,7 @@ func (r *remote) setVoting(voting bool, cause error) {
 // Stalled reports whether no shard has two replicas that vote and are prompt. It
 // is so well before Reachable turns false, and also while the disks are only slow.
 func (c *Client) Stalled() bool {
-	for _, s := range c.shards {
+	for _, s := range c.known.Load().shards {
 		prompt := 0
 		for _, r := range s.remotes {
 			if r.voting.Load() && !r.late.Load() {
