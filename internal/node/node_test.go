@@ -47,6 +47,7 @@ type gateway struct {
 	start time.Time
 	at    []time.Duration
 	sizes []int
+	got   []byte
 	ended chan error
 }
 
@@ -63,7 +64,8 @@ func ask(n *Node, request []byte) *gateway {
 }
 
 func (g *gateway) Send(_ *link.Batch, p []byte, last bool) bool {
-	if g.at, g.sizes = append(g.at, time.Since(g.start)), append(g.sizes, len(p)); last {
+	g.at, g.sizes, g.got = append(g.at, time.Since(g.start)), append(g.sizes, len(p)), append(g.got, p...)
+	if last {
 		g.ended <- nil
 	}
 	return false
@@ -73,6 +75,8 @@ func (*gateway) Hold()                                       {}
 func (*gateway) Release(*link.Batch)                         {}
 
 func silent(context.Context, *Question, Answer) error { return nil }
+
+func echo(_ context.Context, q *Question, a Answer) error { return a.Finish(q.Body) }
 
 func TestASealedQuestionIsOpenedOnce(t *testing.T) {
 	n := newNode("", silent)
