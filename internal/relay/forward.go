@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -16,6 +17,9 @@ const (
 	// ones take a link of their own, so that they do not hold up text.
 	maxKept  = 64 << 10
 	maxTries = 3
+	// maxHeld bounds the uploads that wait for a gateway to catch up. Each holds its transport's window, half a
+	// megabyte over QUIC, so more are refused.
+	maxHeld = 256
 )
 
 // A forward carries one request to a gateway, and its answer back. It is the
@@ -35,8 +39,10 @@ type forward struct {
 	kept     []byte // the mode, then the request so far; nil once it cannot be sent again
 	complete bool   // the whole request has come
 	tries    int
-	unsure   bool // a gateway that went silent may have spent the token
+	unsure   bool      // a gateway that went silent may have spent the token
+	gateways *gateways // nil until the first try
 	current  *attempt
+	held     bool // it counts toward maxHeld
 	ended    bool
 	first    attempt // saves an allocation
 }
@@ -64,19 +70,43 @@ func (f *forward) Data(b *link.Batch, p []byte, last bool) {
 	if f.ended {
 		return
 	}
-	if f.complete = last; f.kept != nil {
+	f.complete = last
+	if f.kept != nil {
 		f.kept = append(f.kept, p...)
 	}
-	if f.current == nil && f.bundle && !f.relay.gate.Continue() {
+	switch {
+	case f.current == nil && f.bundle && !f.relay.gate.Continue():
 		f.fail(b, admit.ErrOverloaded)
-	} else if f.current == nil {
+	case f.current == nil:
+		f.gateways = f.relay.gateways.Load()
+		f.gateways.inUse.Add(1)
 		f.try(b, nil)
-	} else if f.current.stream.Send(b, p, last) {
-		f.phone.Hold()
+	case f.current.stream.Send(b, p, last):
+		f.hold(b)
 	}
 	if len(f.kept) > 1+maxKept {
 		f.kept = nil
 	}
+}
+
+// hold stops the upload until the gateway has caught up.
+func (f *forward) hold(b *link.Batch) {
+	f.phone.Hold()
+	f.setHeld(true)
+	if !f.complete && f.relay.held.Load() > maxHeld {
+		f.current.stream.Reset(b, errOverloaded)
+		f.fail(b, errOverloaded)
+	}
+}
+
+func (f *forward) setHeld(held bool) {
+	switch {
+	case held && !f.held:
+		f.relay.held.Add(1)
+	case f.held && !held:
+		f.relay.held.Add(-1)
+	}
+	f.held = held
 }
 
 // try sends what has come so far to the best gateway but the current one, which
@@ -88,29 +118,45 @@ func (f *forward) try(b *link.Batch, cause *problem.Error) {
 	}
 	a.forward = f
 	var refusal *problem.Error
-	if a.choice, a.stream, refusal = f.relay.gateways.open(a, f.bulk, avoid); refusal != nil {
-		if cause == nil {
-			cause = refusal
-		}
-		f.fail(b, cause)
+	a.choice, a.stream, refusal = f.gateways.open(a, f.bulk, avoid)
+	if refusal != nil {
+		f.fail(b, cmp.Or(cause, refusal))
 		return
 	}
 	f.current = a
-	if f.tries++; f.bundle && f.complete {
+	f.tries++
+	if f.bundle && f.complete {
 		a.sent = time.Now()
 	}
-	a.stream.Send(b, f.kept, f.complete) // too little to congest it
+	// The last attempt's hold ends with it. This one's is made first, so that the upload never runs on.
+	congested, wasHeld := a.stream.Send(b, f.kept, f.complete), f.held
+	f.setHeld(congested)
+	if congested {
+		f.phone.Hold()
+	}
+	if wasHeld {
+		f.phone.Release(b)
+	}
 	if due := &a.gateway.trip.due; !f.bulk && due.Load() && due.Swap(false) {
 		a.lane.Ping(b)
 	}
 }
 
-func (f *forward) end() { f.ended, f.current, f.kept = true, nil, nil }
+func (f *forward) end() {
+	if !f.ended && f.gateways != nil {
+		f.gateways.inUse.Add(-1)
+	}
+	f.setHeld(false)
+	f.ended = true
+	f.current = nil
+	f.kept = nil
+}
 
 func (f *forward) fail(b *link.Batch, cause *problem.Error) {
 	// Any other refusal tells the phone that its token is unspent. It fetches the
 	// manifest after this one too, so it still learns of a new key.
-	if f.end(); f.unsure {
+	f.end()
+	if f.unsure {
 		cause = hop.ErrGatewayLost
 	}
 	f.phone.Reset(b, cause)
@@ -141,18 +187,27 @@ func (a *attempt) Data(b *link.Batch, p []byte, last bool) {
 	if a.current != a {
 		return
 	}
-	if a.kept = nil; a.phone.Send(b, p, last) {
+	a.kept = nil
+	if a.phone.Send(b, p, last) {
 		a.stream.Hold()
 	}
 	if last {
 		a.end()
-		if a.relay.forwarded.Inc(); !a.sent.IsZero() {
+		a.relay.forwarded.Inc()
+		if !a.sent.IsZero() {
 			a.relay.queueing.observe(a.gateway, time.Since(a.sent))
 		}
 	}
 }
 
-func (a *attempt) Drained(b *link.Batch) { a.phone.Release(b) }
+func (a *attempt) Drained(b *link.Batch) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.current == a {
+		a.setHeld(false)
+		a.phone.Release(b)
+	}
+}
 
 func (a *attempt) Closed(b *link.Batch, cause *problem.Error) {
 	a.mu.Lock()

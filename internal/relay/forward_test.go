@@ -51,8 +51,9 @@ func refusingGateway(t *testing.T) *gateway {
 }
 
 func TestATokenIsNotCalledUnspentAfterASilentGatewayHadIt(t *testing.T) {
-	r := &relay{gateways: newGateways(Config{}), outcomes: outcome.Register(prometheus.NewRegistry(), "relay")}
-	r.gateways.all, r.resent = []*gateway{refusingGateway(t)}, r.outcomes.Of("resent")
+	r := &relay{outcomes: outcome.Register(prometheus.NewRegistry(), "relay")}
+	r.gateways.Store(&gateways{all: []*gateway{refusingGateway(t)}, place: Place{Of: 1}})
+	r.resent = r.outcomes.Of("resent")
 	for first, unspent := range map[*problem.Error]bool{link.ErrUnread: false, errOverloaded: true} {
 		phone := refusedPhone{cause: make(chan *problem.Error, 1)}
 		f := r.accept(phone, outer.Chunked, 0).(*forward)

@@ -11,8 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"larchmere.example/blindlot/internal/server/hop"
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/server/mtls"
@@ -69,6 +67,7 @@ type gateways struct {
 	place Place
 	spill spill
 
+	inUse     atomic.Int64  // requests that have not ended
 	turn      atomic.Uint32 // counts small requests
 	moreLanes atomic.Uint32 // text lanes in use, beyond the first
 }
@@ -84,16 +83,6 @@ func newGateways(cfg Config) *gateways {
 	}
 	slices.SortFunc(gs.all, func(a, b *gateway) int { return strings.Compare(a.Name, b.Name) })
 	return gs
-}
-
-func (gs *gateways) register(env serve.Env) {
-	env.Gauge("blindlot_relay_spilled_ratio", "The share of requests that go outside the relay's slice of the gateways.", gs.spill.share)
-	for _, g := range gs.all {
-		env.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "blindlot_relay_gateway_round_trip_seconds", Help: "The recent round trip to a gateway, queues included.",
-			ConstLabels: prometheus.Labels{"gateway": g.Name, "address": g.Addr},
-		}, func() float64 { return g.trip.usual().Seconds() }))
-	}
 }
 
 // connect keeps every link up until ctx ends.

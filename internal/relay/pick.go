@@ -146,8 +146,8 @@ func (gs *gateways) health() error {
 
 // await gives the links a moment to come up, so that a starting relay does not
 // refuse its first phones.
-func (gs *gateways) await(ctx context.Context) {
-	for deadline := time.Now().Add(startTime); gs.health() != nil && ctx.Err() == nil && time.Now().Before(deadline); {
+func (gs *gateways) await(ctx context.Context, patience time.Duration) {
+	for deadline := time.Now().Add(patience); gs.health() != nil && ctx.Err() == nil && time.Now().Before(deadline); {
 		time.Sleep(2 * time.Millisecond)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -85,7 +86,8 @@ func (v views) Stands(size uint64) bool {
 }
 
 type relay struct {
-	gateways *gateways
+	gateways atomic.Pointer[gateways] // those that new requests go to
+	held     atomic.Int64             // uploads that are waiting for a gateway
 	gate     *admit.Gate
 	queueing queueing
 
@@ -107,10 +109,13 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	if err != nil {
 		return err
 	}
-	r := &relay{gateways: newGateways(cfg), outcomes: outcome.Register(env.Metrics, "relay")}
-	r.forwarded, r.abandoned, r.resent = r.outcomes.Of("forwarded"), r.outcomes.Of("abandoned"), r.outcomes.Of("resent")
+	r := &relay{outcomes: outcome.Register(env.Metrics, "relay")}
+	r.forwarded = r.outcomes.Of("forwarded")
+	r.abandoned = r.outcomes.Of("abandoned")
+	r.resent = r.outcomes.Of("resent")
+	r.gateways.Store(newGateways(cfg))
 	r.gate = admit.New(env, r.queueing.look)
-	r.gate.Full = r.gateways.full
+	r.gate.Full = func() float64 { return r.gateways.Load().full() }
 	mux := http.NewServeMux()
 	mux.Handle("GET /v1/view", log.Handler())
 	mux.Handle("GET /log/", log.Handler())
@@ -120,12 +125,13 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	keys.Configure(public)
 	public.SessionTicketsDisabled = cfg.TCPOnly
 	party := tickets.NewParty(keys, id, cfg.Peers, env)
-	r.gateways.register(env)
+	serve.FollowConfig(env, func(next Config) { party.SetPeers(next.Peers) })
+	r.observeGateways(env)
 	env.Ready("gateways", func() error {
 		if ctx.Err() != nil {
 			return errors.New("the relay is stopping")
 		}
-		return r.gateways.health()
+		return r.gateways.Load().health()
 	})
 
 	// Open requests need the links and the log until the drain is over.
@@ -134,7 +140,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	group.Go(func() error { return log.Run(background) })
 	group.Go(func() error { return r.gate.Run(background) })
 	group.Go(func() error {
-		r.gateways.connect(background, id)
+		r.keepGateways(background, cfg, id, env)
 		return nil
 	})
 	if cfg.Listen != "" {
@@ -144,7 +150,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 		defer stop()
 		party.Start(serving)
 		go party.Run(background)
-		r.gateways.await(serving)
+		r.gateways.Load().await(serving, startTime)
 		return server.Serve(serving, cfg.Public.Listen, public)
 	})
 	return group.Wait()

@@ -32,27 +32,31 @@ const (
 // A Party is the relays that share keys, as one of them sees it. Each exchange sends all of one relay's keys and
 // returns all of the other's, over mutual TLS under the party's own authority. The operator has no part in it.
 type Party struct {
-	keys    *Keys
-	peers   []serve.Endpoint
-	id      *mtls.Identity
-	reached atomic.Int64 // peers, in the last round
+	keys      *Keys
+	peers     atomic.Pointer[[]serve.Endpoint]
+	id        *mtls.Identity
+	unreached atomic.Int64 // peers, in the last round
 }
 
 // NewParty returns the party of a relay with those peers, which may be none.
 func NewParty(keys *Keys, id *mtls.Identity, peers []serve.Endpoint, env serve.Env) *Party {
-	p := &Party{keys: keys, id: id, peers: peers}
+	p := &Party{keys: keys, id: id}
+	p.SetPeers(peers)
 	env.Gauge("blindlot_relay_peers_unreached", "Relays of the same party with which the last exchange of ticket keys failed.", func() float64 {
-		return float64(int64(len(peers)) - p.reached.Load())
+		return float64(p.unreached.Load())
 	})
 	return p
 }
+
+// SetPeers replaces the list of peers.
+func (p *Party) SetPeers(peers []serve.Endpoint) { p.peers.Store(&peers) }
 
 // Handler answers the peers' exchanges.
 func (p *Party) Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST "+keysPath, func(w http.ResponseWriter, r *http.Request) {
 		caller := mtls.Caller(r)
-		listed := slices.ContainsFunc(p.peers, func(e serve.Endpoint) bool { return e.Name == caller.Name })
+		listed := slices.ContainsFunc(*p.peers.Load(), func(e serve.Endpoint) bool { return e.Name == caller.Name })
 		if caller.Role != mtls.Relay || !listed {
 			problem.Write(w, problem.New(problem.Forbidden, `only the relays under "peers" get ticket keys`))
 			return
@@ -89,10 +93,10 @@ func (p *Party) Run(ctx context.Context) {
 	var due time.Time
 	for ctx.Err() == nil {
 		if p.keys.Rotate() || time.Now().After(due) {
-			reached := p.round(ctx, func() {})
-			p.reached.Store(reached)
+			unreached := p.round(ctx, func() {})
+			p.unreached.Store(unreached)
 			due = time.Now().Add(roundTime)
-			if reached < int64(len(p.peers)) {
+			if unreached > 0 {
 				due = time.Now().Add(retryTime)
 			}
 		}
@@ -100,22 +104,23 @@ func (p *Party) Run(ctx context.Context) {
 	}
 }
 
-// round exchanges keys with every peer at once, calls each after each success, and returns how many there were.
+// round exchanges keys with every peer at once, calls each after each success, and returns how many failed.
 func (p *Party) round(ctx context.Context, each func()) int64 {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTime)
 	defer cancel()
-	var reached atomic.Int64
+	var failed atomic.Int64
 	var exchanges sync.WaitGroup
-	for _, peer := range p.peers {
+	for _, peer := range *p.peers.Load() {
 		exchanges.Go(func() {
 			if p.exchange(ctx, peer) == nil {
-				reached.Add(1)
 				each()
+			} else {
+				failed.Add(1)
 			}
 		})
 	}
 	exchanges.Wait()
-	return reached.Load()
+	return failed.Load()
 }
 
 func (p *Party) exchange(ctx context.Context, peer serve.Endpoint) error {
