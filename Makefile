@@ -25,7 +25,7 @@ FUZZERS = $(shell grep -r --include='*_test.go' '^func Fuzz' ./*_test.go interna
 .PHONY: build node demo test lint unit e2e fuzz interop cross drills dist clean
 
 build: node
-	$(BUILD) -o $(BIN)/ ./cmd/blindlot
+	$(BUILD) -o $(BIN)/ ./cmd/blindlot ./cmd/blindlot-relay
 	cd drill && $(BUILD) -o $(abspath $(BIN))/ ./cmd/blindlot-drill
 
 node:

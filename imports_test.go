@@ -27,10 +27,10 @@ func linked(t *testing.T, pattern string) []string {
 func TestNoProgramLinksWhatItMustNot(t *testing.T) {
 	servers := []string{"internal/relay", "internal/audit", "internal/deploy", "internal/testkit"}
 	for pattern, forbidden := range map[string][]string{
-		"./mobile":            append(servers, "internal/node", "internal/server/mtls", "github.com/prometheus"),
-		"./cmd/blindlot-node": servers,
-		"./cmd/blindlot":      {"internal/testkit"},
-		"./internal/relay":    {"internal/wire/ohttp", "internal/wire/envelope", "internal/wire/chunk", "internal/wire/bhttp", "internal/wire/token"},
+		"./mobile":             append(servers, "internal/node", "internal/server/mtls", "github.com/prometheus"),
+		"./cmd/blindlot-node":  servers,
+		"./cmd/blindlot":       {"internal/testkit"},
+		"./cmd/blindlot-relay": {"internal/operator", "internal/node", "internal/phone", "internal/deploy", "internal/wire/hpke", "internal/wire/ohttp", "internal/wire/envelope", "internal/wire/chunk", "internal/wire/bhttp", "internal/wire/token"},
 	} {
 		for _, pkg := range linked(t, pattern) {
 			if inTrees(pkg, forbidden) {

@@ -67,7 +67,7 @@ type fleet struct {
 
 	mu       sync.Mutex
 	kept     []http.RoundTripper // with a connection
-	tickets  []*transport.Ticket
+	warm     []http.RoundTripper // with tickets
 	waits    []time.Duration
 	failures int
 	failure  error
@@ -94,15 +94,15 @@ func (f *fleet) lend(q question) http.RoundTripper {
 		t.DialContext = dial
 		return t
 	}
-	t := transport.New(transport.Config{Roots: f.roots, Dial: dial, TCPOnly: *via == "tcp"})
-	if n := len(f.tickets); !q.cold && n > 0 {
-		t.Adopt(transport.Kept{Tickets: []*transport.Ticket{f.tickets[n-1]}})
-		f.tickets = f.tickets[:n-1]
+	if n := len(f.warm); !q.cold && n > 0 {
+		t := f.warm[n-1]
+		f.warm = f.warm[:n-1]
+		return t
 	}
-	return t
+	return transport.New(transport.Config{Roots: f.roots, Dial: dial, TCPOnly: *via == "tcp"})
 }
 
-// takeBack keeps a few transports with their connections, and the tickets of the rest.
+// takeBack keeps a few transports with their connections, and the rest with only their tickets.
 func (f *fleet) takeBack(t http.RoundTripper) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -119,7 +119,8 @@ func (f *fleet) takeBack(t http.RoundTripper) {
 		for _, c := range kept.Conns {
 			c.Close()
 		}
-		f.tickets = append(f.tickets, kept.Tickets...)
+		t.Adopt(transport.Kept{Tickets: kept.Tickets})
+		f.warm = append(f.warm, t)
 	}
 }
 

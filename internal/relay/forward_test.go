@@ -58,6 +58,7 @@ func TestATokenIsNotCalledUnspentAfterASilentGatewayHadIt(t *testing.T) {
 		phone := refusedPhone{cause: make(chan *problem.Error, 1)}
 		f := r.accept(phone, outer.Chunked, 0).(*forward)
 		f.first.forward, f.current, f.tries = f, &f.first, 1
+		f.gateways = r.gateways.Load()
 		f.first.Closed(nil, first)
 		reply := httptest.NewRecorder()
 		if hop.Refuse(reply, <-phone.cause); (reply.Header().Get(outer.TokenField) == outer.Unspent) != unspent {

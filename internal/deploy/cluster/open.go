@@ -17,6 +17,7 @@ import (
 	"larchmere.example/blindlot/internal/deploy/provision"
 	"larchmere.example/blindlot/internal/deploy/roles"
 	"larchmere.example/blindlot/internal/deploy/topology"
+	"larchmere.example/blindlot/internal/server/daemon"
 )
 
 // DevelopmentQuota is more tokens than any test spends in a day.
@@ -39,7 +40,7 @@ func Open(dir string, seats int, note func(string)) (_ *Home, err error) {
 	if h.Folder, err = provision.NewFolder(dir); err != nil {
 		return nil, err
 	}
-	if h.lock, err = roles.LockDir(dir); err != nil {
+	if h.lock, err = daemon.LockDir(dir); err != nil {
 		return nil, err
 	}
 	h.Topology, err = topology.Load(h.Folder.Topology())

@@ -247,6 +247,7 @@ func (t *Transport) NetworkChanged() {
 		c.owner.Store(nil)
 		c.retire()
 	}
+	t.udpWorks.Store(false)
 	t.conns = nil
 	t.tickets = nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +31,16 @@ type quicConn struct {
 	heard chan struct{}
 	// confirmed is closed once the handshake is over.
 	confirmed chan struct{}
+	// decided lets only the first of confirm and giveUp take effect.
+	decided sync.Once
+}
+
+func (q *quicConn) confirm() { q.decided.Do(func() { close(q.confirmed) }) }
+
+// giveUp stops a connection whose handshake is not over, and reports whether it was one.
+func (q *quicConn) giveUp() bool {
+	q.decided.Do(func() { q.stop(errQUICSilent) })
+	return !q.isConfirmed()
 }
 
 func (q *quicConn) isConfirmed() bool { return isDone(q.confirmed) }
@@ -87,7 +98,8 @@ func (t *Transport) runQUIC(c *Conn, to target, ticket *Ticket) error {
 			if _, err := q.conn.NextConnection(q.life); err != nil {
 				return err
 			}
-			close(q.confirmed)
+			q.confirm()
+			t.udpWorks.Store(c.owner.Load() == t)
 		case <-q.conn.Context().Done():
 			return context.Cause(q.conn.Context())
 		case <-q.life.Done():

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -17,6 +18,9 @@ const (
 	minGrace = 25 * time.Millisecond
 	// A handshake that has begun gets lossGraces more, to make up for a lost packet.
 	lossGraces = 6
+	// Where UDP has worked, silence more likely means a busy relay, to which a second connection would only add work.
+	// TCP is then dialled after headStart, or as soon as QUIC fails.
+	headStart = 250 * time.Millisecond
 )
 
 var errQUICSilent = errors.New("the server did not answer over QUIC")
@@ -37,24 +41,36 @@ func (t *Transport) overQUIC(route route, to target, r *request) (*http.Response
 		send = c.awaitPush
 	}
 	resp, err := send(r)
-	if failure, ok := errors.AsType[*quic.TransportError](err); ok && failure.ErrorCode == quic.ConnectionRefused {
-		resp, err = refusal.Response(r.Request), nil
+	if err == nil {
+		q.confirm() // a response cannot come before the handshake is over
 	}
-	if err == nil || q.isConfirmed() || r.ctx.Err() != nil {
+	if q.isConfirmed() || isRefusal(err) || r.ctx.Err() != nil && err != nil {
 		cancel()
 		if result := <-standby; result.conn != nil {
 			_ = result.conn.park() // a later request finds out
 		}
-		if err != nil && !q.isConfirmed() {
+		if !q.isConfirmed() {
 			c.retire() // no later request should wait for it
+		}
+		if isRefusal(err) {
+			return refusal.Response(r.Request), nil
 		}
 		return resp, err
 	}
+	if err == nil {
+		_ = resp.Body.Close() // TCP was ready a moment sooner
+	}
 	result := <-standby
 	if result.conn == nil {
-		return nil, errors.Join(result.err, err)
+		return nil, cmp.Or(result.err, err, errQUICSilent)
 	}
 	return r.exchange(result.conn.nextTurn(r.options.Brief))
+}
+
+// isRefusal reports whether a relay was too busy for a handshake.
+func isRefusal(err error) bool {
+	failure, ok := errors.AsType[*quic.TransportError](err)
+	return ok && failure.ErrorCode == quic.ConnectionRefused
 }
 
 // A standbyResult holds a TCP connection with the caller as its user, or the reason for none, which is nil if none was needed.
@@ -78,16 +94,20 @@ func (t *Transport) standBy(ctx context.Context, rival *Conn, to target, r *requ
 		case <-ctx.Done():
 		}
 	}()
+	if t.udpWorks.Load() && !q.needsStandby(ctx, headStart, 0) {
+		return standbyResult{}
+	}
 	began := time.Now()
 	socket, err := t.dialTCP(ctx, to)
-	if !q.needsStandby(ctx, max(time.Since(began)/2, minGrace)) {
+	grace := max(time.Since(began)/2, minGrace)
+	if !q.needsStandby(ctx, grace, lossGraces*grace) {
 		if err == nil {
 			reset(socket)
 		}
 		return standbyResult{}
 	}
 	if err != nil {
-		q.stop(errQUICSilent)
+		q.giveUp()
 		return standbyResult{err: err}
 	}
 	t.mu.Lock()
@@ -97,15 +117,16 @@ func (t *Transport) standBy(ctx context.Context, rival *Conn, to target, r *requ
 	if err := t.secure(ctx, c, to, socket); err != nil {
 		return standbyResult{err: err}
 	}
-	if !q.isConfirmed() {
-		q.stop(errQUICSilent)
+	if q.giveUp() {
+		t.udpWorks.Store(false)
 		r.heartbeat()
 	}
 	return standbyResult{conn: c}
 }
 
-// needsStandby waits until the connection has failed, or has had its grace. It reports false if ctx ends first.
-func (q *quicConn) needsStandby(ctx context.Context, grace time.Duration) bool {
+// needsStandby waits until the connection has failed, or has had its grace, and more if the server has been heard.
+// It reports false if ctx ends first.
+func (q *quicConn) needsStandby(ctx context.Context, grace, more time.Duration) bool {
 	timer := time.NewTimer(grace)
 	defer timer.Stop()
 	for extended := false; ; extended = true {
@@ -113,13 +134,12 @@ func (q *quicConn) needsStandby(ctx context.Context, grace time.Duration) bool {
 		case <-ctx.Done():
 			return false
 		case <-q.life.Done():
-			failure, ok := errors.AsType[*quic.TransportError](context.Cause(q.life))
-			return !ok || failure.ErrorCode != quic.ConnectionRefused
+			return !isRefusal(context.Cause(q.life))
 		case <-timer.C:
 			if extended || !isDone(q.heard) {
 				return true
 			}
-			timer.Reset(lossGraces * grace)
+			timer.Reset(more)
 		}
 	}
 }

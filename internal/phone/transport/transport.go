@@ -18,6 +18,7 @@ import (
 	"net/http"
 	"net/url"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"larchmere.example/blindlot/internal/wire/handshake"
@@ -49,6 +50,8 @@ type Config struct {
 // Making one is cheap: it has no goroutine or socket until it is used.
 type Transport struct {
 	config Config
+	// udpWorks says that the last QUIC handshake on this network succeeded.
+	udpWorks atomic.Bool
 
 	mu      sync.Mutex
 	conns   []*Conn   // in use, idle or being opened; oldest first

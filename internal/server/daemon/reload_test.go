@@ -1,4 +1,4 @@
-package roles
+package daemon
 
 import (
 	"maps"
