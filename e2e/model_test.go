@@ -18,23 +18,36 @@ import (
 	"larchmere.example/blindlot/internal/wire/launch"
 )
 
-func TestANodeFrontsAMeasuredModelServer(t *testing.T) {
-	takeTurn(t)
-	server, weights := filepath.Join(t.TempDir(), "server"), filepath.Join(t.TempDir(), "weights")
+func measured(t *testing.T, path string) launch.File {
+	return launch.File{Path: path, SHA256: succeed(t, "release", "digest", path)}
+}
+
+// standIn returns the configuration of a model server that repeats each question. Its last argument names its weights.
+func standIn(t *testing.T) launch.Model {
+	dir := t.TempDir()
+	server, weights := filepath.Join(dir, "server"), filepath.Join(dir, "weights")
 	ok(t, exec.Command("go", "build", "-o", server, "../internal/testkit/testserver").Run())
 	ok(t, os.WriteFile(weights, []byte("Echo:"), 0o600))
-	measured := func(path string) launch.File {
-		return launch.File{Path: path, SHA256: succeed(t, "release", "digest", path)}
-	}
+	return launch.Model{Server: measured(t, server), Files: []launch.File{measured(t, dir)}, Args: []string{"--uds", "{socket}", "--weights", weights}}
+}
+
+func configOf(t *testing.T, model launch.Model) string {
+	return writeTemp(t, must(json.Marshal(map[string]launch.Model{"model": model})))
+}
+
+func TestANodeFrontsAMeasuredModelServer(t *testing.T) {
+	takeTurn(t)
+	model := standIn(t)
+	weights := model.Args[len(model.Args)-1]
 	f := prepareFleet(t, 1)
-	f.start("--node-config", writeTemp(t, must(json.Marshal(map[string]launch.Model{"model": {
-		Server: measured(server), Files: []launch.File{measured(filepath.Dir(weights))},
-		Args: []string{"--uds", "{socket}", "--weights", weights},
-	}}))))
+	f.start("--node-config", configOf(t, model))
 	client, ctx := f.client(), context.Background()
 
-	if a, err := client.Ask(ctx, []byte("is this safe")); err != nil || string(a.Body) != "Echo: is this safe " {
-		t.Fatalf("got %+v, %v", a, err)
+	// "BM" is all of a bitmap's signature.
+	for _, text := range []string{"is this safe", "BMI is 31. Is that obese?", "BMP shows potassium 6.1"} {
+		if a, err := client.Ask(ctx, []byte(text)); err != nil || string(a.Body) != "Echo: "+text+" " {
+			t.Fatalf("got %+v, %v", a, err)
+		}
 	}
 	chat := `{"model": "echo", "stream": true, "messages": [{"role": "user", "content": "hello"}]}`
 	resp := must((&http.Client{Transport: client}).Post("https://any.invalid/v1/chat/completions", "application/json", strings.NewReader(chat)))

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -185,13 +186,14 @@ func (f *fleet) seizePlatforms() *atomic.Pointer[platform.Image] {
 		ok(f.t, config.Load(f.Config(p.Name), &cfg))
 		env := serve.NewEnv(p.Name)
 		env.Log = slog.New(slog.DiscardHandler)
+		seized := must(platform.Open(cfg, env))
 		wg.Go(func() {
-			err := platform.RunHosted(ctx, cfg, env, func(_ attest.Seat, ordered *platform.Image) *platform.Image {
-				if chosen := image.Load(); chosen != nil {
-					return chosen
-				}
-				return ordered
-			}, "")
+			for seat, ordered := range seized.Orders(ctx) {
+				seized.Launch(seat, cmp.Or(image.Load(), ordered))
+			}
+		})
+		wg.Go(func() {
+			err := seized.Serve(ctx)
 			if err != nil && ctx.Err() == nil {
 				f.t.Error(err)
 			}

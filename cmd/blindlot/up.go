@@ -11,9 +11,11 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/deploy/cluster"
 	"larchmere.example/blindlot/internal/deploy/supervisor"
 	"larchmere.example/blindlot/internal/deploy/topology"
+	"larchmere.example/blindlot/internal/operator/platform/sandbox"
 	"larchmere.example/blindlot/internal/verify/manifest"
 )
 
@@ -94,6 +96,11 @@ func runUp(ctx context.Context, args []string) error {
 	if err != nil {
 		return err
 	}
+	for _, gap := range append(sandbox.Leaks(), sandbox.Try()) {
+		if gap != nil {
+			noteUp("not confined, as only a development fleet may be: " + gap.Error())
+		}
+	}
 	if err = awaitReady(ctx, c, home, *nodeBinary, measured); err == nil {
 		c.Refresh(ctx)
 		fmt.Printf("ready: %d nodes. Ask with: blindlot ask --config %s --state DIR TEXT\n", seats, filepath.Join(*dir, "device.json"))
@@ -107,10 +114,28 @@ func runUp(ctx context.Context, args []string) error {
 
 func noteUp(text string) { fmt.Fprintln(os.Stderr, "blindlot up:", text) }
 
+// noteCauses says why nodes will not start, as soon as that is known.
+func noteCauses(ctx context.Context, c *cluster.Cluster) {
+	const most = 3 // a server's output may differ each time by its timestamps
+	said := map[string]bool{}
+	for len(said) < most && sleep.For(ctx, time.Second) == nil {
+		status, _ := c.Operator().Status(ctx) // the log may not be up yet
+		for seat, cause := range status.Causes {
+			if !said[cause] && len(said) < most {
+				said[cause] = true
+				noteUp(fmt.Sprintf("the node of seat %d ended: %s", seat, cause))
+			}
+		}
+	}
+}
+
 // awaitReady returns once a question has succeeded. A new cluster must be wholly well first.
 // A resumed one may have seats out or a release revoked, and is kept running for its operator
 // to mend for as long as that takes.
 func awaitReady(ctx context.Context, c *cluster.Cluster, home *cluster.Home, nodeBinary string, nodeConfig []byte) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	go noteCauses(ctx, c)
 	within := func(d time.Duration, wait func(context.Context) error) error {
 		ctx, cancel := context.WithTimeout(ctx, d+time.Duration(home.Topology.SeatCount())*50*time.Millisecond)
 		defer cancel()

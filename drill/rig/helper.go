@@ -11,9 +11,7 @@ import (
 
 	"larchmere.example/blindlot/drill/rig/network"
 	"larchmere.example/blindlot/internal/deploy/roles"
-	"larchmere.example/blindlot/internal/operator/platform"
 	"larchmere.example/blindlot/internal/server/mtls"
-	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/attest"
 )
 
@@ -24,9 +22,6 @@ const (
 
 	steadyClock, steppedClock = "steady", "stepped"
 )
-
-// twinVariable gives platforms the path of a platform.Twin of the drill, which is also the nodes' binary.
-const twinVariable = "BLINDLOT_DRILL_TWIN"
 
 // Main must be called first in main, or in TestMain. If this process was started as one of
 // the rig's own, a server or the delay line, Main plays that part and exits.
@@ -55,9 +50,7 @@ func runServer(tamperFile, clock, name, configFile string) error {
 	}
 	t := &tamperer{file: tamperFile, seats: map[attest.Seat]*hostedSeat{}}
 	if role.Name == mtls.Platform {
-		role = roles.Define(role.Name, role.Summary, nil, func(ctx context.Context, c platform.Config, env serve.Env) error {
-			return platform.RunHosted(ctx, c, env, t.host, os.Getenv(twinVariable))
-		})
+		role = roles.Define(role.Name, role.Summary, nil, t.runPlatform)
 	}
 	now := time.Now
 	if clock == steppedClock {

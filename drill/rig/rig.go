@@ -24,7 +24,6 @@ import (
 	"larchmere.example/blindlot/internal/deploy/supervisor"
 	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/operator/controller/api"
-	"larchmere.example/blindlot/internal/operator/platform"
 	"larchmere.example/blindlot/internal/server/mtls"
 )
 
@@ -80,7 +79,6 @@ type Rig struct {
 	network  *network.Network // nil on loopback or the real network
 	volumes  map[string]*volume
 	valves   map[string]*valve.Valve
-	twin     string
 	meter    meter
 	draws    atomic.Uint64
 	cleanup  Applied // what Stop undoes
@@ -117,9 +115,6 @@ func Start(ctx context.Context, opts Options) (_ *Rig, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := r.makeTwin(self); err != nil {
-		return nil, err
-	}
 	r.cluster, err = cluster.Start(cluster.Options{
 		Folder: r.folder, Topology: r.topology, Machines: opts.Machines, Restart: true, OnExit: r.noteExit,
 		Command: func(m topology.Machine) supervisor.Spec { return r.command(self, m) },
@@ -145,25 +140,12 @@ func Start(ctx context.Context, opts Options) (_ *Rig, err error) {
 	return r, nil
 }
 
-// makeTwin lets all nodes on this host run from one copy of self. A real node has a processor's caches
-// to itself, and here each platform's copy would push the others' out of them.
-func (r *Rig) makeTwin(self string) error {
-	binary, err := os.Open(self)
-	if err != nil {
-		return err
-	}
-	defer binary.Close()
-	var release func()
-	r.twin, release, err = platform.Twin(binary)
-	return r.cleanup.onUndo(func() error { release(); return nil }, err)
-}
-
 func (r *Rig) command(self string, m topology.Machine) supervisor.Spec {
 	clock := steadyClock
 	if r.opts.anyFault(m.Role, func(f Fault) bool { return f.Do == workload.ClockStep }) {
 		clock = steppedClock
 	}
-	spec := supervisor.Spec{Argv: []string{self, serverCommand, r.tamperFile(m.Name), clock}, Env: []string{twinVariable + "=" + r.twin}}
+	spec := supervisor.Spec{Argv: []string{self, serverCommand, r.tamperFile(m.Name), clock}}
 	if r.opts.Blindlot != "" && clock == steadyClock && m.Role != mtls.Platform {
 		spec.Argv = []string{r.opts.Blindlot}
 	}

@@ -2,6 +2,7 @@ package rig
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"os"
@@ -13,6 +14,7 @@ import (
 
 	"larchmere.example/blindlot/internal/operator/platform"
 	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/attest"
 )
 
@@ -142,7 +144,22 @@ func (t *tamperer) now() time.Time {
 	return time.Now()
 }
 
-// host is the machine's platform.Host.
+// runPlatform runs a platform whose host may not follow its orders. Its nodes are not confined, since they write the drill's notes.
+func (t *tamperer) runPlatform(ctx context.Context, cfg platform.Config, env serve.Env) error {
+	cfg.Unconfined = true
+	p, err := platform.Open(cfg, env)
+	if err != nil {
+		return err
+	}
+	go func() {
+		for seat, ordered := range p.Orders(ctx) {
+			p.Launch(seat, t.host(seat, ordered))
+		}
+	}()
+	return p.Serve(ctx)
+}
+
+// host chooses what a seat runs, or nil for nothing, given what was ordered.
 func (t *tamperer) host(seat attest.Seat, ordered *platform.Image) *platform.Image {
 	t.mu.Lock()
 	defer t.mu.Unlock()

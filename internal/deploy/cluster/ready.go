@@ -17,6 +17,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/operator/ledger"
 	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/server/serve"
 )
 
@@ -165,7 +166,7 @@ func (c *Cluster) askAdmin(ctx context.Context, m topology.Machine, path string)
 	return string(body), err
 }
 
-// TryQuestion asks one as a new phone would. A node that answers "rejected", as one that
+// TryQuestion asks one as a new phone would. A node that rejects it or cuts its answer short, as one that
 // fronts a model server may, has still shown that the way is open.
 // It reads at most enough bytes of the answer, since a model may take minutes over the whole.
 func (c *Cluster) TryQuestion(ctx context.Context, enough int64) error {
@@ -187,7 +188,7 @@ func (c *Cluster) TryQuestion(ctx context.Context, enough int64) error {
 			return nil
 		}
 	}
-	if err != nil && !errors.Is(err, blindlot.Rejected) {
+	if err != nil && !errors.Is(err, blindlot.Rejected) && !errors.Is(err, blindlot.Code(problem.Truncated)) && !errors.Is(err, blindlot.Code(problem.EmptyAnswer)) {
 		return fmt.Errorf("a question fails: %w", err)
 	}
 	return nil

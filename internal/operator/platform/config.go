@@ -19,6 +19,9 @@ type Config struct {
 	// NodeCPUs is how many cores each node may use at once. The default is all
 	// of them if there is one seat, and otherwise an equal share, at least one.
 	NodeCPUs int `json:"node_cpus,omitempty"`
+	// Unconfined runs nodes and model servers with no sandbox, so that a test's node can write notes or a profile.
+	// It is off because such a node could keep questions, and it is quoted only in a development fleet (journal/confinement.md).
+	Unconfined bool `json:"unconfined,omitempty"`
 }
 
 // A SeatConfig is what the hardware authority and the operator gave one seat.

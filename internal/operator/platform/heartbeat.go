@@ -9,13 +9,13 @@ import (
 )
 
 // report sends heartbeats, at once when a node's health changes.
-func (p *platform) report(ctx context.Context) {
+func (p *Platform) report(ctx context.Context) {
 	p.controller.Beat(ctx, p.heartbeat, p.changed, func(reply api.Orders) { p.obey(ctx, reply) })
 }
 
-func (p *platform) reportSoon() { nudge(p.changed) }
+func (p *Platform) reportSoon() { nudge(p.changed) }
 
-func (p *platform) heartbeat() api.Heartbeat {
+func (p *Platform) heartbeat() api.Heartbeat {
 	beat := api.Heartbeat{Zone: p.cfg.Zone}
 	for _, s := range p.seats {
 		beat.Seats = append(beat.Seats, s.health())
@@ -23,7 +23,7 @@ func (p *platform) heartbeat() api.Heartbeat {
 	return beat
 }
 
-func (p *platform) obey(ctx context.Context, reply api.Orders) {
+func (p *Platform) obey(ctx context.Context, reply api.Orders) {
 	p.mirror.Expect(reply.Root, reply.Approval)
 	orders, keep := map[attest.Seat]attest.Measurement{}, map[attest.Measurement]bool{reply.Fetch: true}
 	for m, seats := range reply.Run {

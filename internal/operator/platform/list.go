@@ -20,7 +20,7 @@ type Node struct {
 	Ready bool        `json:"ready"`
 }
 
-func (p *platform) listNodes(w http.ResponseWriter, _ *http.Request) {
+func (p *Platform) listNodes(w http.ResponseWriter, _ *http.Request) {
 	nodes := []Node{}
 	for _, s := range p.seats {
 		s.mu.Lock()

@@ -20,15 +20,11 @@ type program struct {
 
 // A loader shares one program among the seats that use the same Image.
 type loader struct {
-	offered string // the path of a Twin, or empty
-
 	mu       sync.Mutex
 	programs map[*Image]*program
 }
 
-func newLoader(offered string) *loader {
-	return &loader{offered: offered, programs: map[*Image]*program{}}
-}
+func newLoader() *loader { return &loader{programs: map[*Image]*program{}} }
 
 // load returns image's program. Call release when its node has exited.
 func (l *loader) load(image *Image) (*program, error) {
@@ -47,10 +43,6 @@ func (l *loader) load(image *Image) (*program, error) {
 			return nil, err
 		}
 		hash.Sum(p.digest[:0])
-		if twin, ok := adopt(l.offered, p.digest); ok {
-			p.discard()
-			p.frozen = twin
-		}
 		p.compact()
 		l.programs[image] = p
 	}
@@ -62,7 +54,8 @@ func (l *loader) release(image *Image) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	p := l.programs[image]
-	if p.users--; p.users == 0 {
+	p.users--
+	if p.users == 0 {
 		p.discard()
 		delete(l.programs, image)
 	}

@@ -1,27 +1,34 @@
 package platform
 
 import (
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
+	"maps"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"syscall"
+	"time"
 
 	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/operator/platform/sandbox"
 	"larchmere.example/blindlot/internal/wire/launch"
 )
 
 // A modelServer is the model server of one launch. It is zero if the node's
 // configuration names none.
 type modelServer struct {
-	cmd    *exec.Cmd
-	socket string
-	exited chan struct{}
-	// measured holds the real path of each file whose digest was checked.
-	measured map[string]bool
+	process *sandbox.Process
+	// dir is in memory. It holds the socket, and is the server's home.
+	dir, socket string
+	output      earlyOutput
+	exited      chan struct{}
+	exit        sandbox.Exit // set before exited is closed
 }
 
 // startModel checks the server and its files against the digests in the node's
@@ -33,8 +40,30 @@ func (s *seat) startModel(nodeConfig []byte) (*modelServer, error) {
 		return &modelServer{}, nil //nolint:nilerr // what else a configuration may be is the node's affair
 	}
 	model := parsed.Model
+	reads, err := measure(model, s.confined())
+	if err != nil {
+		return nil, err
+	}
+	machine := sha256.Sum256([]byte(s.cfg.DataDir))
+	dir, err := sandbox.MemoryDir(fmt.Sprintf("blindlot-%x-%d", machine[:6], s.number))
+	if err != nil {
+		return nil, err
+	}
+	m := &modelServer{dir: dir, socket: filepath.Join(dir, "model.sock"), exited: make(chan struct{})}
+	if err := m.start(model, reads, s.confined()); err != nil {
+		return nil, errors.Join(err, os.RemoveAll(dir))
+	}
+	return m, nil
+}
+
+// measure checks every digest, and returns the paths that the server may read.
+func measure(model *launch.Model, confined bool) ([]string, error) {
+	var paths []string
 	measured := map[string]bool{}
 	for _, f := range append([]launch.File{model.Server}, model.Files...) {
+		if !filepath.IsAbs(f.Path) {
+			return nil, fmt.Errorf("%q is not an absolute path", f.Path)
+		}
 		digest, err := digestNoting(f.Path, measured)
 		if err != nil {
 			return nil, err
@@ -42,55 +71,104 @@ func (s *seat) startModel(nodeConfig []byte) (*modelServer, error) {
 		if !strings.EqualFold(digest, f.SHA256) {
 			return nil, fmt.Errorf("%s has digest %s, and the release says %s", f.Path, digest, f.SHA256)
 		}
+		paths = append(paths, f.Path)
 	}
-	dir, err := os.MkdirTemp("", "model")
-	if err != nil {
-		return nil, err
-	}
-	m := &modelServer{socket: filepath.Join(dir, "model.sock"), exited: make(chan struct{}), measured: measured}
-	// Model servers print prompts when they fail, so their output goes nowhere.
-	m.cmd = &exec.Cmd{
-		Path: model.Server.Path, Args: []string{model.Server.Path}, Dir: dir,
-		Env: append([]string{}, model.Env...), SysProcAttr: childAttributes(),
-	}
+	// A sandbox hides every other file, but not the system's.
 	for _, arg := range model.Args {
-		m.cmd.Args = append(m.cmd.Args, strings.ReplaceAll(arg, "{socket}", m.socket))
+		path := arg[strings.IndexByte(arg, '=')+1:]
+		target, isDir, err := resolve(path)
+		if err == nil && filepath.IsAbs(path) && !isDir && !measured[target] && !strings.HasPrefix(target, "/dev/") &&
+			(!confined || sandbox.IsSystemFile(target)) {
+			return nil, fmt.Errorf(`its arguments name %s, which "files" does not list`, path)
+		}
 	}
-	if err := m.cmd.Start(); err != nil {
-		return nil, errors.Join(err, os.RemoveAll(dir))
-	}
-	go func() {
-		_ = m.cmd.Wait() // any exit is a failure, unless stop caused it
-		close(m.exited)
-	}()
-	return m, nil
+	return slices.AppendSeq(paths, maps.Keys(measured)), nil
 }
 
-// systemLibraries belong to the machine, as its kernel and the platform do.
-var systemLibraries = []string{"/lib/", "/lib64/", "/usr/lib/", "/usr/lib64/"}
-
-// checkCode fails if the server has loaded a library that the release does not list.
-func (m *modelServer) checkCode() error {
-	if m.cmd == nil {
-		return nil
-	}
-	loaded, err := loadedCode(m.cmd.Process.Pid)
+func (m *modelServer) start(model *launch.Model, reads []string, confined bool) error {
+	output, outputEnd, err := os.Pipe()
 	if err != nil {
 		return err
 	}
-	unlisted := slices.DeleteFunc(loaded, func(path string) bool {
-		return m.measured[path] || slices.ContainsFunc(systemLibraries, func(dir string) bool { return strings.HasPrefix(path, dir) })
-	})
-	if len(unlisted) > 0 {
-		return fmt.Errorf(`its model server runs code that "files" does not list: %s`, strings.Join(unlisted, ", "))
+	defer outputEnd.Close()
+	spec := sandbox.Spec{
+		Path: model.Server.Path, Args: []string{model.Server.Path}, Env: append([]string{"HOME=" + m.dir, "TMPDIR=" + m.dir}, model.Env...),
+		Dir: m.dir, Stdout: outputEnd, Stderr: outputEnd, Reads: reads, Writes: m.dir, GPU: model.GPU,
 	}
+	for _, arg := range model.Args {
+		spec.Args = append(spec.Args, strings.ReplaceAll(arg, "{socket}", m.socket))
+	}
+	if m.process, err = sandbox.Start(spec, confined); err != nil {
+		return errors.Join(err, output.Close())
+	}
+	var reading sync.WaitGroup
+	reading.Go(func() { m.output.read(output) })
+	go func() {
+		m.exit = m.process.Wait()
+		_ = output.SetReadDeadline(time.Now().Add(100 * time.Millisecond)) // an unconfined server's daemon may hold the pipe
+		reading.Wait()
+		output.Close()
+		close(m.exited)
+	}()
 	return nil
 }
 
+// killed reports whether something outside the server ended it. It needs exited to be closed.
+func (m *modelServer) killed() bool {
+	return m.exit.Signal == syscall.SIGKILL || m.exit.Signal == syscall.SIGTERM
+}
+
 func (m *modelServer) stop() {
-	if m.cmd != nil {
-		_ = m.cmd.Process.Kill() // it may have exited already
+	if m.process != nil {
+		m.process.Kill()
 		<-m.exited
-		_ = os.RemoveAll(m.cmd.Dir)
+		_ = os.RemoveAll(m.dir) // the next launch tries again
 	}
+}
+
+// earlyOutput keeps the end of what a server printed before any question could reach it, which says why it would not start.
+// Later output is dropped, since servers print prompts when they fail.
+type earlyOutput struct {
+	mu     sync.Mutex
+	tail   []byte
+	closed bool
+}
+
+const keptOutput = 1 << 10
+
+func (o *earlyOutput) read(from io.Reader) {
+	buffer := make([]byte, 16<<10)
+	for {
+		n, err := from.Read(buffer)
+		o.mu.Lock()
+		if !o.closed {
+			o.tail = append(o.tail, buffer[:n]...)
+			o.tail = o.tail[max(len(o.tail)-keptOutput, 0):]
+		}
+		o.mu.Unlock()
+		clear(buffer[:n])
+		if err != nil {
+			return
+		}
+	}
+}
+
+func (o *earlyOutput) close() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.tail, o.closed = nil, true
+}
+
+// quote returns the last lines as the end of a sentence, or nothing.
+func (o *earlyOutput) quote() string {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	text := strings.TrimSpace(string(o.tail))
+	if _, whole, ok := strings.Cut(text, "\n"); ok && len(o.tail) == keptOutput {
+		text = whole
+	}
+	if text == "" {
+		return ""
+	}
+	return fmt.Sprintf("; the model server last printed %q", text)
 }

@@ -4,9 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"testing"
 )
@@ -31,25 +29,5 @@ func TestDigestOfAFolderWithLinks(t *testing.T) {
 	do(os.Symlink(t.TempDir(), filepath.Join(dir, "plugins")))
 	if _, err := Digest(dir); err == nil || !strings.Contains(err.Error(), "plugins links to a folder outside") {
 		t.Errorf("a link to another folder gave %v", err)
-	}
-}
-
-func TestCodeOutsideTheMeasurementIsFound(t *testing.T) {
-	if runtime.GOOS != "linux" {
-		t.Skip("only Linux lists what a process has mapped")
-	}
-	self, err := os.Executable()
-	if err != nil {
-		t.Fatal(err)
-	}
-	m := &modelServer{cmd: &exec.Cmd{Process: &os.Process{Pid: os.Getpid()}}, measured: map[string]bool{}}
-	if err := m.checkCode(); err == nil || !strings.Contains(err.Error(), filepath.Base(self)) {
-		t.Errorf("an unlisted program gave %v", err)
-	}
-	if _, err := digestNoting(self, m.measured); err != nil {
-		t.Fatal(err)
-	}
-	if err := m.checkCode(); err != nil {
-		t.Error(err)
 	}
 }

@@ -6,13 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"reflect"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/operator/platform/sandbox"
 	"larchmere.example/blindlot/internal/server/link/sock"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/attest"
@@ -28,19 +27,24 @@ const (
 	silentPolls, hungPolls = 2, 120
 	renewEvery             = time.Minute
 	// stopPatience is how long a node gets to finish its answers.
-	stopPatience = serve.DrainTime + 5*time.Second
+	stopPatience = serve.DrainTime + 15*time.Second
+	// lastWords is how long a node outlives a model server that has crashed.
+	lastWords = time.Second
 )
 
 // A node is one launch.
 type node struct {
 	*seat
-	cmd    *exec.Cmd
-	guest  *launch.Guest
-	boot   launch.Boot
-	exited chan struct{}
-	model  *modelServer
-	// unmeasured tells why the node got no quote.
-	unmeasured chan error
+	process *sandbox.Process
+	exit    sandbox.Exit // set before exited is closed
+	guest   *launch.Guest
+	boot    launch.Boot
+	exited  chan struct{}
+	model   *modelServer
+	// unquoted tells why the node will get no quote.
+	unquoted chan error
+	// counts are the engine's, as last heard.
+	counts launch.EngineHealth
 	// unanswered counts the polling rounds since the node last spoke.
 	unanswered atomic.Int32
 	started    atomic.Bool // it has been ready
@@ -69,6 +73,9 @@ func (s *seat) runNode(ctx context.Context, image *Image) error {
 	if boot.TLS, err = s.nodeTLS(); err != nil {
 		return err
 	}
+	if err := s.mayQuote(); err != nil {
+		return err
+	}
 	model, err := s.startModel(boot.Config)
 	if err != nil {
 		return fmt.Errorf("its model server: %w", err)
@@ -76,7 +83,7 @@ func (s *seat) runNode(ctx context.Context, image *Image) error {
 	defer model.stop()
 	boot.ModelSocket = model.socket
 
-	n := &node{seat: s, boot: boot, exited: make(chan struct{}), model: model, unmeasured: make(chan error, 1)}
+	n := &node{seat: s, boot: boot, exited: make(chan struct{}), model: model, unquoted: make(chan error, 1)}
 	if err := n.start(ctx, program, measurement); err != nil {
 		return err
 	}
@@ -86,8 +93,6 @@ func (s *seat) runNode(ctx context.Context, image *Image) error {
 }
 
 func (n *node) start(ctx context.Context, program *program, measurement attest.Measurement) error {
-	n.cmd = nodeCommand(program.path(), n.nodeCPUs)
-	n.cmd.Stderr = os.Stderr
 	stdin, toNode, inErr := os.Pipe()
 	fromNode, stdout, outErr := os.Pipe()
 	closeAll := func(files ...*os.File) {
@@ -95,51 +100,65 @@ func (n *node) start(ctx context.Context, program *program, measurement attest.M
 			f.Close()
 		}
 	}
-	n.cmd.Stdin, n.cmd.Stdout = stdin, stdout
+	spec := nodeSpec(program.path(), n.nodeCPUs)
+	spec.Image, spec.Stdin, spec.Stdout, spec.Stderr = program.file, stdin, stdout, os.Stderr
+	if n.model.dir != "" {
+		spec.Reads = []string{n.model.dir}
+	}
 	err := errors.Join(inErr, outErr)
 	if err == nil {
-		err = n.cmd.Start()
+		n.process, err = sandbox.Start(spec, n.confined())
 	}
-	if closeAll(stdin, stdout); err != nil {
+	closeAll(stdin, stdout)
+	if err != nil {
 		closeAll(toNode, fromNode)
 		return err
 	}
-	n.setPID(n.cmd.Process.Pid)
+	n.setPID(n.process.PID())
 	// A binary that never reads its input must not hold the seat.
-	deaf := time.AfterFunc(stopPatience, n.kill)
+	deaf := time.AfterFunc(stopPatience, n.process.Kill)
 	guest, err := launch.Start(sock.NewPipe(fromNode), sock.NewPipe(toNode), n.boot)
 	deaf.Stop()
 	n.guest = guest
 	go func() {
 		// Waiting for the pipe to close first saves a thread for each node.
 		if err == nil {
-			_ = guest.Serve(func(key []byte) ([]byte, error) {
-				// A node asks for its first quote once its model server is ready, and so has loaded its libraries.
-				if err := n.model.checkCode(); err != nil {
-					select {
-					case n.unmeasured <- err:
-					default:
-					}
-					return nil, err
-				}
-				ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
-				defer cancel()
-				return n.quote(ctx, measurement, key)
-			}, n.heard)
+			_ = guest.Serve(func(key []byte) ([]byte, error) { return n.quoteKey(ctx, measurement, key) }, n.heard)
 		}
-		n.kill()
-		_ = n.cmd.Wait() // watch reports the exit status
+		n.process.Kill()
+		n.exit = n.process.Wait()
 		closeAll(toNode, fromNode)
 		n.setPID(0)
+		n.models.observe(n.number, launch.EngineHealth{}, launch.Health{})
 		n.update(func(h *api.SeatHealth) { h.Ready = false })
 		close(n.exited)
 	}()
 	return nil
 }
 
-// nodeCommand fixes a node's arguments, folder and environment, since they are outside the measurement.
-func nodeCommand(path string, cpus int) *exec.Cmd {
-	return &exec.Cmd{Path: path, Args: nodeArgv(), Dir: "/", Env: []string{fmt.Sprintf("GOMAXPROCS=%d", cpus)}, SysProcAttr: childAttributes()}
+// quoteKey answers the node's request for a quote. No question can reach the node before the first.
+func (n *node) quoteKey(ctx context.Context, measurement attest.Measurement, key []byte) ([]byte, error) {
+	n.model.output.close()
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	bundle, err := n.quote(ctx, measurement, key)
+	if err != nil {
+		return nil, err
+	}
+	// The machine's settings may have changed since the launch, and so may the trust root.
+	if err := n.mayQuote(); err != nil {
+		select {
+		case n.unquoted <- err:
+		default:
+		}
+		return nil, err
+	}
+	return bundle, nil
+}
+
+// nodeSpec fixes a node's arguments, folder and environment, since they are outside the measurement.
+func nodeSpec(path string, cpus int) sandbox.Spec {
+	return sandbox.Spec{Path: path, Args: nodeArgv(), Dir: "/", Env: []string{fmt.Sprintf("GOMAXPROCS=%d", cpus)}, Network: true}
 }
 
 func nodeArgv() []string { return []string{programName, launch.Command} }
@@ -150,15 +169,19 @@ func (s *seat) setPID(pid int) {
 	s.pid = pid
 }
 
-func (n *node) kill() { _ = n.cmd.Process.Kill() } // it may have exited already
-
 func (n *node) heard(health launch.Health) {
 	n.unanswered.Store(0)
 	if health.Ready {
 		n.started.Store(true)
 	}
+	n.models.observe(n.number, n.counts, health)
+	n.counts = health.Engine
 	n.update(func(h *api.SeatHealth) {
 		h.Ready, h.Answered, h.Failed = health.Ready && !n.stopping.Load(), health.Answered, health.Failed
+		if h.Ready {
+			h.Cause = ""
+		}
+		h.Load = float64(health.Busy+health.Queued) / float64(max(health.Slots, 1))
 	})
 }
 
@@ -175,11 +198,11 @@ func (n *node) watch(ctx context.Context, image *Image) error {
 				return nil
 			}
 		case <-n.exited:
-			return errors.New(n.cmd.ProcessState.String())
-		case err := <-n.unmeasured:
+			return fmt.Errorf("%v%s", n.exit, n.model.output.quote())
+		case err := <-n.unquoted:
 			return err
 		case <-n.model.exited:
-			return errors.New("its model server exited")
+			return n.outlive()
 		case <-renew.C:
 			if material, err := n.nodeTLS(); err == nil && !reflect.DeepEqual(material, n.boot.TLS) {
 				n.boot.TLS = material
@@ -204,18 +227,37 @@ func (n *node) poll() time.Duration {
 			return startingPollEvery
 		}
 	case missed >= hungPolls:
-		n.kill()
+		n.process.Kill()
 	case missed >= silentPolls:
 		n.update(func(h *api.SeatHealth) { h.Ready = false })
 	}
 	return untilRound()
 }
 
+// outlive ends a node whose model server has ended. After a crash the node gets a moment to reject the question that caused it,
+// which would otherwise go on to end another node. A server that was killed from outside leaves no question to blame.
+func (n *node) outlive() error {
+	n.stopping.Store(true)
+	n.update(func(h *api.SeatHealth) { h.Ready = false })
+	if n.started.Load() && !n.model.killed() {
+		select {
+		case <-n.exited:
+		case <-time.After(lastWords):
+		}
+	}
+	n.process.Kill()
+	return fmt.Errorf("its model server ended (%v)%s", n.model.exit, n.model.output.quote())
+}
+
 // stop lets the node finish its answers, and waits until it has exited.
 func (n *node) stop() {
 	n.stopping.Store(true)
 	n.update(func(h *api.SeatHealth) { h.Ready = false })
-	_ = n.cmd.Process.Signal(syscall.SIGTERM) // it may have exited already
-	defer time.AfterFunc(stopPatience, n.kill).Stop()
+	if n.started.Load() {
+		n.process.Terminate()
+	} else {
+		n.process.Kill()
+	}
+	defer time.AfterFunc(stopPatience, n.process.Kill).Stop()
 	<-n.exited
 }

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"larchmere.example/blindlot/internal/operator/platform/sandbox"
 )
 
 func TestNothingOutsideTheMeasurementReachesANode(t *testing.T) {
@@ -14,8 +16,17 @@ func TestNothingOutsideTheMeasurementReachesANode(t *testing.T) {
 	if err := os.WriteFile(script, []byte("#!/bin/sh\necho \"$* in $(pwd)\"\nexport\n"), 0o700); err != nil {
 		t.Fatal(err)
 	}
-	out, err := nodeCommand(script, 2).Output()
-	if seen := string(out); err != nil || !strings.HasPrefix(seen, "run-seat in /\n") || !strings.Contains(seen, "GOMAXPROCS") || strings.Contains(seen, "unmeasured") {
-		t.Fatalf("the node saw %q, %v", seen, err)
+	for _, confined := range []bool{false, sandbox.Try() == nil} {
+		var out strings.Builder
+		spec := nodeSpec(script, 2)
+		spec.Stdout, spec.Reads = &out, []string{script}
+		node, err := sandbox.Start(spec, confined)
+		if err != nil {
+			t.Fatal(err)
+		}
+		exit := node.Wait()
+		if seen := out.String(); !strings.HasPrefix(seen, "run-seat in /\n") || !strings.Contains(seen, "GOMAXPROCS") || strings.Contains(seen, "unmeasured") {
+			t.Fatalf("the node saw %q, %v", seen, exit)
+		}
 	}
 }

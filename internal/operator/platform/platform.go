@@ -4,6 +4,7 @@
 // configuration that it really launches, and signs quotes whose every field but
 // the node's key is its own. The root key never enters a node's process. The
 // root of trust is simulated: whoever controls this process controls its seats.
+// Outside a development fleet it quotes only nodes that it has confined.
 //
 // As host, it reports its nodes' health to the controller, fetches the releases
 // that it is ordered to run, and restarts nodes. It sees no question. It keeps
@@ -15,6 +16,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"net/http"
 	"sync"
@@ -39,12 +41,8 @@ type Image struct {
 	Config []byte
 }
 
-// A Host chooses what a seat runs, or nil for nothing, given what the controller
-// ordered. It is asked again twice a second. A machine's owner can always
-// make this choice, so nothing depends on its honesty: quotes say what ran.
-type Host func(seat attest.Seat, ordered *Image) *Image
-
-type platform struct {
+// A Platform serves some seats.
+type Platform struct {
 	cfg        Config
 	env        serve.Env
 	mirror     *mirror.Mirror
@@ -53,6 +51,11 @@ type platform struct {
 	loader     *loader
 	seats      []*seat
 	nodeCPUs   int
+	identity   *mtls.Identity
+	models     *modelMetrics
+	// noSandbox says why nodes run unconfined, and exposedKey names a root key that even a confined one could read.
+	noSandbox  error
+	exposedKey string
 
 	orders  atomic.Pointer[map[attest.Seat]attest.Measurement]
 	changed chan struct{} // a node's health changed, so report it now
@@ -63,40 +66,61 @@ const heartbeatEvery = 500 * time.Millisecond
 
 // Run serves the seats until ctx ends, and then lets their nodes finish.
 func Run(ctx context.Context, cfg Config, env serve.Env) error {
-	return RunHosted(ctx, cfg, env, func(_ attest.Seat, ordered *Image) *Image { return ordered }, "")
-}
-
-// RunHosted is Run under a host that may not follow orders, and may offer a Twin.
-func RunHosted(ctx context.Context, cfg Config, env serve.Env, host Host, twin string) error {
-	id, err := mtls.Load(cfg.TLS)
+	p, err := Open(cfg, env)
 	if err != nil {
 		return err
 	}
-	if err := durable.MkdirAll(string(cfg.DataDir)); err != nil {
-		return err
+	ctx, stop := context.WithCancel(ctx)
+	var steering sync.WaitGroup
+	defer steering.Wait()
+	defer stop()
+	steering.Go(func() {
+		for seat, image := range p.Orders(ctx) {
+			p.Launch(seat, image)
+		}
+	})
+	return p.Serve(ctx)
+}
+
+// Open loads a platform's keys and its last orders.
+func Open(cfg Config, env serve.Env) (*Platform, error) {
+	id, err := mtls.Load(cfg.TLS)
+	if err != nil {
+		return nil, err
 	}
-	p := &platform{
-		cfg: cfg, env: env, controller: api.NewPlatformClient(cfg.Mirror.Logs, id), loader: newLoader(twin),
+	if err := durable.MkdirAll(string(cfg.DataDir)); err != nil {
+		return nil, err
+	}
+	p := &Platform{
+		cfg: cfg, env: env, controller: api.NewPlatformClient(cfg.Mirror.Logs, id), loader: newLoader(),
+		identity: id, models: newModelMetrics(env),
 		nodeCPUs: cfg.NodeCPUs, changed: make(chan struct{}, 1), news: make(chan struct{}, 1),
 	}
-	defer p.controller.Close()
 	if p.nodeCPUs == 0 {
 		p.nodeCPUs = max(1, economy.Processors()/len(cfg.Seats))
 	}
 	if p.mirror, err = mirror.NewSparing(cfg.Mirror, p.controller.HTTP(), cfg.DataDir, env); err != nil {
-		return err
+		return nil, err
 	}
 	p.releases = newReleases(string(cfg.DataDir), p.controller, env.Log, p.news)
 	for i, sc := range cfg.Seats {
 		s, err := p.newSeat(sc)
 		if err != nil {
-			return fmt.Errorf(`key "seats[%d]": %w`, i, err)
+			return nil, fmt.Errorf(`key "seats[%d]": %w`, i, err)
 		}
 		p.seats = append(p.seats, s)
 	}
 	p.loadOrders()
+	if err := p.prepareSandbox(); err != nil {
+		return nil, err
+	}
 	p.registerHealth()
+	return p, nil
+}
 
+// Serve keeps each seat's node running and reports on it until ctx ends, and then lets the nodes finish.
+func (p *Platform) Serve(ctx context.Context) error {
+	defer p.controller.Close()
 	// Heartbeats go on while nodes finish, so that phones stop drawing them.
 	after, stop := context.WithCancel(context.WithoutCancel(ctx))
 	var reporting sync.WaitGroup
@@ -106,39 +130,50 @@ func RunHosted(ctx context.Context, cfg Config, env serve.Env, host Host, twin s
 
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return p.mirror.Run(ctx) })
-	g.Go(func() error { p.steer(ctx, host); return nil })
 	for _, s := range p.seats {
 		g.Go(func() error { s.run(ctx); return nil })
 	}
-	if cfg.Listen != "" {
+	if p.cfg.Listen != "" {
 		mux := http.NewServeMux()
 		mux.Handle("GET "+nodesPath, mtls.Allow(http.HandlerFunc(p.listNodes), mtls.Operator))
-		g.Go(func() error { return serve.HTTP(ctx, cfg.Listen, id.ServerConfig(), mux) })
+		g.Go(func() error { return serve.HTTP(ctx, p.cfg.Listen, p.identity.ServerConfig(), mux) })
 	}
 	return g.Wait()
 }
 
-// steer tells each seat what to run. A seat keeps what it has while the release
-// that it was ordered to run is still being fetched, or is not approved.
-func (p *platform) steer(ctx context.Context, host Host) {
-	ordered := make([]*Image, len(p.seats))
-	approvals := newApprovals(string(p.cfg.DataDir), p.env.Log)
-	for {
-		orders := *p.orders.Load()
-		for i, s := range p.seats {
-			if m, ok := orders[s.number]; !ok {
-				ordered[i] = nil
-			} else if image := p.releases.image(ctx, m); image != nil && approvals.allow(p.mirror.Latest(), m, p.env.Now()) {
-				ordered[i] = image
+// Orders yields what each seat is to run, or nil for nothing, at least twice a second until ctx ends.
+// A seat keeps what it has while its next release is still being fetched, or is not approved.
+func (p *Platform) Orders(ctx context.Context) iter.Seq2[attest.Seat, *Image] {
+	return func(yield func(attest.Seat, *Image) bool) {
+		ordered := make([]*Image, len(p.seats))
+		approvals := newApprovals(string(p.cfg.DataDir), p.env.Log)
+		for ctx.Err() == nil {
+			orders := *p.orders.Load()
+			for i, s := range p.seats {
+				if m, ok := orders[s.number]; !ok {
+					ordered[i] = nil
+				} else if image := p.releases.image(ctx, m); image != nil && approvals.allow(p.mirror.Latest(), m, p.env.Now()) {
+					ordered[i] = image
+				}
+				if !yield(s.number, ordered[i]) {
+					return
+				}
 			}
-			s.want(host(s.number, ordered[i]))
+			select {
+			case <-ctx.Done():
+			case <-p.news:
+			case <-p.mirror.Changed():
+			case <-time.After(untilRound()):
+			}
 		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-p.news:
-		case <-p.mirror.Changed():
-		case <-time.After(untilRound()):
+	}
+}
+
+// Launch sets what a seat runs, or nil for nothing. Its quotes say what was launched, whatever was ordered.
+func (p *Platform) Launch(number attest.Seat, image *Image) {
+	for _, s := range p.seats {
+		if s.number == number {
+			s.want(image)
 		}
 	}
 }
@@ -161,7 +196,7 @@ func nudge(c chan<- struct{}) {
 	}
 }
 
-func (p *platform) registerHealth() {
+func (p *Platform) registerHealth() {
 	ready := func() (n int) {
 		for _, s := range p.seats {
 			if s.health().Ready {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,7 +18,7 @@ import (
 
 // A seat keeps one node running.
 type seat struct {
-	*platform
+	*Platform
 	number attest.Seat
 	config SeatConfig
 	key    attest.RootSigner
@@ -37,12 +38,12 @@ const (
 	stableAfter = 30 * time.Second
 )
 
-func (p *platform) newSeat(cfg SeatConfig) (*seat, error) {
+func (p *Platform) newSeat(cfg SeatConfig) (*seat, error) {
 	seed, err := config.Secret(cfg.RootKey)
 	if err != nil {
 		return nil, err
 	}
-	s := &seat{platform: p, number: cfg.Certificate.Seat, config: cfg, key: attest.NewRootSigner(seed), wake: make(chan struct{}, 1)}
+	s := &seat{Platform: p, number: cfg.Certificate.Seat, config: cfg, key: attest.NewRootSigner(seed), wake: make(chan struct{}, 1)}
 	if s.key.Key() != cfg.Certificate.RootKey {
 		return nil, fmt.Errorf("%s is not the key in the seat's certificate", cfg.RootKey)
 	}
@@ -98,7 +99,9 @@ func (s *seat) run(ctx context.Context) {
 				continue
 			}
 			s.env.Log.Warn("a node ended", "seat", s.number, "error", err)
+			s.models.restarts.Inc()
 			s.update(func(h *api.SeatHealth) {
+				h.Cause = shorten(err.Error())
 				if h.Crashes++; time.Since(began) > stableAfter {
 					h.Crashes = 1
 				}
@@ -111,6 +114,15 @@ func (s *seat) run(ctx context.Context) {
 		case <-retry:
 		}
 	}
+}
+
+// shorten keeps a cause's start, which says what ended, and its end, where a model server says why.
+func shorten(cause string) string {
+	const head, tail = 90, 200
+	if len(cause) <= head+tail {
+		return cause
+	}
+	return strings.ToValidUTF8(cause[:head]+"…"+cause[len(cause)-tail:], "")
 }
 
 // quote signs a bundle for a node's key. The node chooses nothing else in it.

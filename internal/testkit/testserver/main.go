@@ -4,6 +4,8 @@
 // A message that starts with "fail" is printed, as real servers do, and fails.
 // One that starts with "cut" stops halfway, and one with "endless" goes on until
 // it is cancelled. "working" gets the number of other answers being written.
+// "crash" ends the server, and after "hang" it answers nothing. "limit" is cut
+// at the limit of tokens, and "think" gets only reasoning.
 package main
 
 import (
@@ -19,7 +21,10 @@ import (
 	"time"
 )
 
-var working atomic.Int64
+var (
+	working atomic.Int64
+	hung    atomic.Bool
+)
 
 func main() {
 	socket, weightsFile := flag.String("uds", "", "socket to listen on"), flag.String("weights", "", "file of words")
@@ -42,7 +47,10 @@ func main() {
 func chat(w http.ResponseWriter, r *http.Request, weights string) {
 	working.Add(1)
 	defer working.Add(-1)
-	var req struct{ Messages []struct{ Content any } }
+	var req struct {
+		Messages  []struct{ Content any }
+		MaxTokens int `json:"max_tokens"`
+	}
 	if json.NewDecoder(r.Body).Decode(&req) != nil || len(req.Messages) == 0 {
 		http.Error(w, `{"error":{"message":"no messages"}}`, http.StatusBadRequest)
 		return
@@ -54,10 +62,25 @@ func chat(w http.ResponseWriter, r *http.Request, weights string) {
 		http.Error(w, "failed on "+text, http.StatusInternalServerError)
 		return
 	}
+	if text == "crash" {
+		log.Fatal("crashed on ", text)
+	}
+	if text == "hang" || hung.Load() {
+		hung.Store(true)
+		<-r.Context().Done()
+		return
+	}
 	w.Header().Set("Content-Type", "text/event-stream")
+	if text == "think" {
+		fmt.Fprint(w, `data: {"choices":[{"delta":{"reasoning_content":"hm"},"finish_reason":"stop"}]}`+"\n\n")
+		return
+	}
 	words := strings.Fields(weights + " " + text)
 	if text == "working" {
 		words = []string{fmt.Sprint(working.Load() - 1)}
+	}
+	if req.MaxTokens > 0 {
+		words = words[:min(len(words), req.MaxTokens)]
 	}
 	for i := 0; r.Context().Err() == nil && (i < len(words) || strings.HasPrefix(text, "endless")); i++ {
 		word, _ := json.Marshal(words[i%len(words)] + " ")
@@ -67,6 +90,9 @@ func chat(w http.ResponseWriter, r *http.Request, weights string) {
 	}
 	if strings.HasPrefix(text, "cut") {
 		panic(http.ErrAbortHandler)
+	}
+	if text == "limit" {
+		fmt.Fprint(w, `data: {"choices":[{"finish_reason":"length"}]}`+"\n\n")
 	}
 	fmt.Fprint(w, "data: [DONE]\n\n")
 }

@@ -91,6 +91,8 @@ func TestOrdinarySchemasPass(t *testing.T) {
 		`{"pattern":"^\\d{1,4}(\\.\\d+)? ?(mg|ml)$"}`,
 		`{"anyOf":[{"type":"array","items":{"$ref":"#"}},{"type":"object","additionalProperties":{"$ref":"#"}},{"type":"string"}]}`,
 		`{"anyOf":[{"required":["op"],"properties":{"op":{"const":"+"},"l":{"$ref":"#"}}},{"required":["op"],"properties":{"op":{"enum":["-"]},"l":{"$ref":"#"}}}]}`,
+		`{"type":"number","exclusiveMinimum":0,"exclusiveMaximum":1}`,
+		`{"type":"integer","minimum":-9223372036854775808,"maximum":9223372036854775807}`,
 		`{"pattern":"^[\\u00c0-\\u017f]+$"}`,
 	} {
 		if _, err := scrub(withSchema(schema)); err != nil {
@@ -140,6 +142,8 @@ func TestRefusalsNameTheFieldAndQuoteNothing(t *testing.T) {
 		with(`"grammar":"root ::= \"\\x00\""`):                                                             "no model can write",
 		with(`"ignore_eos":true,"json_schema":{}`):                                                         "ignore_eos",
 		withSchema(`{"type":"integer","minimum":9223372036854775807}`):                                     "range of numbers",
+		withSchema(`{"type":"integer","exclusiveMinimum":0,"exclusiveMaximum":1}`):                         "is empty",
+		withSchema(`{"type":"array","minItems":6,"maxItems":5}`):                                           "is empty",
 		withSchema(`{"pattern":"^(?!secret).*$"}`):                                                         "look ahead",
 		withSchema(`{"pattern":"^secret]$"}`):                                                              "only literals",
 		withSchema(`{"pattern":"^{,3}$"}`):                                                                 "only literals",

@@ -2,7 +2,7 @@ package chat
 
 import (
 	"bytes"
-	"errors"
+	"math"
 	"reflect"
 	"slices"
 	"strconv"
@@ -218,10 +218,8 @@ func checkKeywords(s object) error {
 	if len(children(s["properties"])) > maxProperties {
 		return Fault("an object in the schema has too many properties")
 	}
-	// llama.cpp loops for ever on a range that holds only the largest integer.
-	least, most := bound(s, "minimum", "exclusiveMinimum", -maxExact), bound(s, "maximum", "exclusiveMaximum", maxExact)
-	if least > min(most, maxExact) || most < -maxExact {
-		return Fault("a range of numbers in the schema is empty, or lies beyond 2^53")
+	if !rangesHold(s) {
+		return Fault("a range of numbers, lengths or counts in the schema is empty, or lies beyond 2^53")
 	}
 	patterns, _ := s["patternProperties"].(object)
 	for pattern := range patterns {
@@ -235,17 +233,23 @@ func checkKeywords(s object) error {
 	return nil
 }
 
-// maxExact is the largest integer that every JSON parser holds exactly.
-const maxExact = 1 << 53
-
-// bound returns the number under the first of two keywords that the schema has, or else fallback.
-func bound(s object, inclusive, exclusive string, fallback float64) float64 {
-	for _, keyword := range []string{inclusive, exclusive} {
-		if text, ok := s[keyword].(literal); ok {
-			if n, err := strconv.ParseFloat(string(text), 64); !errors.Is(err, strconv.ErrSyntax) {
-				return n
-			}
+// rangesHold reports whether some value meets each of a schema's ranges. llama.cpp crashes or loops for ever otherwise.
+func rangesHold(s object) bool {
+	const maxExact = 1 << 53 // the largest integer that every JSON parser holds exactly
+	number := func(keyword string, fallback float64) float64 {
+		text, _ := s[keyword].(literal)
+		n, err := strconv.ParseFloat(string(text), 64)
+		if err != nil {
+			return fallback
 		}
+		return n
 	}
-	return fallback
+	least, most := number("minimum", -maxExact), number("maximum", maxExact)
+	above, below := number("exclusiveMinimum", -maxExact), number("exclusiveMaximum", maxExact)
+	if s["type"] != "number" {
+		above, below = math.Trunc(above)+1, math.Trunc(below)-1
+	}
+	return max(least, above, -maxExact) <= min(most, below, maxExact) &&
+		max(number("minLength", 0), 0) <= number("maxLength", maxExact) &&
+		max(number("minItems", 0), 0) <= number("maxItems", maxExact)
 }
