@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -55,7 +56,7 @@ setsid sleep 600 &
 echo kept > %q/question
 exec %[3]q --uds "$1" --weights weights
 `, rootKey, unlisted, server, notes), 0o700))
-	f.start("--node-config", configOf(t, launch.Model{Server: measured(t, wrapper), Files: model.Files, Args: []string{"{socket}"}}))
+	f.start("--no-restart", "--node-config", configOf(t, launch.Model{Server: measured(t, wrapper), Files: model.Files, Args: []string{"{socket}"}}))
 
 	if a, err := f.client().Ask(t.Context(), []byte("q")); err != nil || string(a.Body) != "listed q " {
 		t.Errorf("the server could read: %+v, %v", a, err)
@@ -108,14 +109,15 @@ func TestOnlyADevelopmentFleetQuotesAnUnconfinedNode(t *testing.T) {
 		ok(t, os.WriteFile(file, must(json.Marshal(content)), 0o600))
 	}
 	edit(file, func(c map[string]any) { c["unconfined"] = true })
-	f.start()
+	f.start("--no-restart")
 
 	var cfg platform.Config
 	ok(t, config.Load(file, &cfg))
 	host := f.processes(mtls.Platform)[0].Name
 	f.kill(host)
 	edit(string(cfg.Mirror.TrustRoot), func(root map[string]any) { delete(root["extensions"].(map[string]any), "development") })
-	f.spawnAgain(host)
+	argv := f.process(host).Argv
+	f.started[host] = spawn(t, exec.Command(argv[0], argv[1:]...), f.Path("logs", host+".log"))
 	eventually(t, func() error {
 		causes := f.status().Causes
 		return unless(strings.Contains(causes[0], "gets no quote"), "the causes are %v", causes)

@@ -1,0 +1,88 @@
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"image"
+	"image/jpeg"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/testkit/tinymodel"
+	"larchmere.example/blindlot/internal/wire/chat"
+	"larchmere.example/blindlot/internal/wire/launch"
+)
+
+func TestUpSaysWhyAModelServerWillNotStart(t *testing.T) {
+	takeTurn(t)
+	model, output := standIn(t), filepath.Join(t.TempDir(), "up.txt")
+	model.Args[2] = "--wieghts"
+	f := prepareFleet(t, 1)
+	f.up = spawn(t, command(context.Background(), "up", "--dir", f.dir, "--node-config", configOf(t, model)), output)
+	eventually(t, func() error {
+		said := string(must(os.ReadFile(output)))
+		return unless(strings.Contains(said, "exit status 2") && strings.Contains(said, "not defined: -wieghts"), "up says %q", said)
+	})
+}
+
+func TestASeatWhoseModelAnswersNothingRestarts(t *testing.T) {
+	takeTurn(t)
+	model := standIn(t)
+	model.Stall = config.Duration(3 * time.Second)
+	f := prepareFleet(t, 1)
+	f.start("--node-config", configOf(t, model))
+	node := f.processes(mtls.Node)[0]
+	ctx, cancel := context.WithCancel(t.Context())
+	go f.client().Ask(ctx, []byte("hang"))
+	eventually(t, func() error { return unless(!alive(node.PID), "the node still runs") })
+	cancel()
+	eventually(t, func() error {
+		_, err := f.client().Ask(t.Context(), []byte("q"))
+		return err
+	})
+}
+
+func TestTheManualsModelExampleWorks(t *testing.T) {
+	server := tinymodel.Server(t)
+	installed := filepath.Dir(filepath.Dir(server))
+	if _, err := os.Stat(filepath.Join(installed, "conda-meta")); err != nil {
+		t.Skip("llama-server is not in a conda environment of its own, as the manual has it")
+	}
+	takeTurn(t)
+	weights, projector := tinymodel.Write(t)
+	example := regexp.MustCompile("(?s)```json\n(.*?)```").FindSubmatch(must(os.ReadFile("../docs/operations/models.md")))[1]
+	paths := strings.NewReplacer("/opt/llama", installed, "/models/clinic.gguf", weights, "/models/projector.gguf", projector)
+	var node struct {
+		Slots int          `json:"slots"`
+		Model launch.Model `json:"model"`
+	}
+	ok(t, json.Unmarshal([]byte(paths.Replace(string(example))), &node))
+	node.Model.Server = measured(t, node.Model.Server.Path)
+	for i, file := range node.Model.Files {
+		node.Model.Files[i] = measured(t, file.Path)
+	}
+	node.Model.Args = append(node.Model.Args, "--threads", "1") // the tests share their cores
+	f := prepareFleet(t, 1)
+	f.start("--node-config", writeTemp(t, must(json.Marshal(node))))
+
+	var photo bytes.Buffer
+	ok(t, jpeg.Encode(&photo, image.NewGray(image.Rect(0, 0, 64, 48)), nil))
+	request := must(chat.FromAsk(photo.Bytes()))
+	request.Messages = append(request.Messages, chat.Message{Role: chat.User, Content: &chat.Content{Text: strings.Repeat("long ", 200)}})
+	request.Model, request.MaxTokens = "blindlot", new(3000)
+	resp := must((&http.Client{Transport: f.client()}).Post("https://any.invalid/v1/chat/completions", chat.JSONType, bytes.NewReader(request.Encode())))
+	body := must(io.ReadAll(resp.Body))
+	answer, err := chat.ParseCompletion(body)
+	if err != nil || answer.Usage == nil || answer.Usage.PromptTokens < 1000 || answer.Usage.CompletionTokens != 1024 || *answer.Choices[0].FinishReason != "length" {
+		t.Errorf("a long question with a photo, to a model that never stops, got %s", body)
+	}
+}
