@@ -1,0 +1,148 @@
+package e2e
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/deploy/provision"
+	"larchmere.example/blindlot/internal/deploy/topology"
+	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/operator/ledger"
+	"larchmere.example/blindlot/internal/verify/manifest"
+)
+
+// releasedCommit is the first release.
+const releasedCommit = "65151fa"
+
+// An overview is part of what "status --json" prints.
+type overview struct {
+	Fleet    api.Status
+	Approval *manifest.Approval
+	Ledger   []struct{ Status *ledger.Status }
+}
+
+func (f *fleet) overview() (o overview) {
+	ok(f.t, json.Unmarshal([]byte(succeed(f.t, "status", "--dir", f.dir, "--json")), &o))
+	return o
+}
+
+func (o overview) spends() (n int) {
+	for _, replica := range o.Ledger {
+		if replica.Status != nil {
+			n += int(replica.Status.Spends())
+		}
+	}
+	return n
+}
+
+// The archive is never made again. It holds a cluster's, a phone's and a monitor's
+// folders as the first release left them, after four questions and the retirement of
+// seat 3. The node program is too large to keep, so its release was revoked, and a
+// line of text was published as another.
+func TestTheFirstReleasesFoldersOpenWhole(t *testing.T) {
+	takeTurn(t)
+	dir := t.TempDir()
+	ok(t, exec.Command("tar", "-xzf", "testdata/v1/deployment.tar.gz", "-C", dir).Run())
+	f := newFleet(t)
+	ok(t, os.Rename(filepath.Join(dir, "cluster"), f.dir))
+	f.up = spawn(t, command(t.Context(), "up", "--dir", f.dir), filepath.Join(dir, "up.txt"))
+
+	var o overview
+	eventually(t, func() error {
+		if r := run("status", "--dir", f.dir); r.code != 0 {
+			return unless(false, "status: %+v", r)
+		}
+		o = f.overview()
+		// Each of the four tokens is on at least two replicas.
+		return unless(o.Approval != nil && o.spends() >= 2*4, "approval %v, and %d spends", o.Approval, o.spends())
+	})
+	if r := o.Fleet.Releases; len(r) != 2 || !r[0].Revoked || o.Fleet.NotLive[3] != api.Retired ||
+		o.Approval.Roster.String() != "0-2" || o.Approval.Lists(r[0].Measurement) || !o.Approval.Lists(r[1].Measurement) {
+		t.Fatalf("the fleet came back as %+v, under %+v", o.Fleet, o.Approval)
+	}
+	succeed(t, "release", "rollout", "--dir", f.dir, f.publish("{}"))
+	f.awaitLive(3)
+
+	returning := &phone{t, f.Device(), filepath.Join(dir, "phone")}
+	if r := returning.ask(); r.LiveSeats != 3 || !f.root().Development() {
+		t.Errorf("got %+v, under a trust root with %s", r, f.root().Extensions)
+	}
+	// The fleet was at its floor, and then under it. The monitor may say so, and nothing worse.
+	audit := run("monitor", "--config", f.Device(), "--state", filepath.Join(dir, "monitor"), "--once")
+	if audit.code != 0 && !strings.Contains(audit.stderr, "alerts in force") || strings.Contains(audit.stdout, "ALERT fork") {
+		t.Errorf("the monitor: %+v", audit)
+	}
+	v1 := &outsider{t: t, http: f.public()}
+	ok(t, json.Unmarshal(must(os.ReadFile(f.Device())), &v1.root))
+	v1.readView()
+	if got := v1.ask(0, []byte("still?")); string(got) != digest([]byte("still?")) {
+		t.Errorf("a client of version 1 got %q", got)
+	}
+}
+
+// buildRelease builds the first release from this repository's history.
+func buildRelease(t *testing.T) (program string) {
+	source, archive := t.TempDir(), filepath.Join(t.TempDir(), "release.tar")
+	if out, err := exec.Command("git", "-C", "..", "archive", "-o", archive, releasedCommit).CombinedOutput(); err != nil {
+		t.Skipf("this checkout lacks commit %s: %v: %s", releasedCommit, err, out)
+	}
+	ok(t, exec.Command("tar", "-xf", archive, "-C", source).Run())
+	build := exec.Command("go", "build", "-trimpath", "-buildvcs=false", "-o", "bin/", "./cmd/blindlot", "./cmd/blindlot-node")
+	build.Dir = source
+	if out, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	return filepath.Join(source, "bin", "blindlot")
+}
+
+func TestTheFirstReleasesClientIsAnsweredThroughAnUpgrade(t *testing.T) {
+	if testing.Short() {
+		t.Skip("builds the first release")
+	}
+	takeTurn(t)
+	old, f := buildRelease(t), newFleet(t)
+	before := spawn(t, exec.Command(old, "up", "--dir", f.dir, "--nodes", "4"), filepath.Join(t.TempDir(), "up.txt"))
+	stays, updates := f.phone(), f.phone()
+	oldAsk := func(p *phone) error {
+		out, err := exec.Command(old, p.args("still?")...).CombinedOutput()
+		return unless(err == nil && strings.TrimSpace(string(out)) == digest([]byte("still?")), "the old client: %v: %s", err, out)
+	}
+	eventually(t, func() error { return oldAsk(stays) })
+	ok(t, oldAsk(updates))
+	// An installed app keeps the trust root that it shipped with.
+	shipped := must(os.ReadFile(f.Device()))
+	before.stop(syscall.SIGTERM)
+
+	start := func() {
+		f.start()
+		stays.config = writeTemp(t, shipped)
+		if !strings.Contains(string(shipped), f.root().Relays[0]) { // Another cluster has taken its ports.
+			stays.config = f.Device()
+		}
+	}
+	start()
+	f.awaitLive(4)
+	ok(t, oldAsk(stays))
+
+	// The operator provisions with the new program, and rolls out the new node.
+	f.up.stop(syscall.SIGTERM)
+	top := must(topology.Load(f.Topology()))
+	top.Controller.Drain = config.Duration(200 * time.Millisecond)
+	ok(t, config.Save(f.Topology(), top))
+	f.provision("machines", "--party", string(provision.Operator))
+	start()
+	release := f.publish("{}")
+	succeed(t, "release", "rollout", "--dir", f.dir, release)
+	f.awaitLive(4)
+	ok(t, oldAsk(stays))
+	if r := updates.ask(); r.Measurement != release {
+		t.Errorf("the updated phone got %+v", r)
+	}
+}
