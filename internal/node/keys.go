@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/nodeid"
 	"larchmere.example/blindlot/internal/wire/envelope"
 )
@@ -86,7 +85,8 @@ func keepKeys(ctx context.Context, rotation time.Duration, quote Quoter, publish
 			wait := quoteRetry
 			if bundle, err := quote.Quote(ctx, current.Public()); err == nil {
 				publish(&keyring{append([]*key{current}, previous...), bundle})
-				if wait = requoteAfter(bundle); rotate == nil {
+				wait = maxQuoteAge
+				if rotate == nil {
 					rotate, worn = time.After(rotation), current.worn
 				}
 			}
@@ -104,12 +104,4 @@ func keepKeys(ctx context.Context, rotation time.Duration, quote Quoter, publish
 		previous = []*key{current}
 	}
 	return nil
-}
-
-func requoteAfter(bundle []byte) time.Duration {
-	parsed, err := attest.ParseBundle(bundle)
-	if err != nil {
-		return maxQuoteAge
-	}
-	return min(max(time.Until(parsed.Quote.Expiry)/3, time.Second), maxQuoteAge)
 }

@@ -186,9 +186,8 @@ func (n *node) heard(health launch.Health) {
 }
 
 func (n *node) watch(ctx context.Context, image *Image) error {
-	poll, renew := time.NewTimer(startingPollEvery), time.NewTicker(renewEvery)
+	poll, renewed := time.NewTimer(startingPollEvery), time.Now()
 	defer poll.Stop()
-	defer renew.Stop()
 	for {
 		select {
 		case <-ctx.Done():
@@ -203,14 +202,21 @@ func (n *node) watch(ctx context.Context, image *Image) error {
 			return err
 		case <-n.model.exited:
 			return n.outlive()
-		case <-renew.C:
-			if material, err := n.nodeTLS(); err == nil && !reflect.DeepEqual(material, n.boot.TLS) {
-				n.boot.TLS = material
-				_ = n.guest.Renew(material) // a node that has gone shows as exited
-			}
 		case <-poll.C:
+			if time.Since(renewed) > renewEvery {
+				renewed = time.Now()
+				n.renewTLS()
+			}
 			poll.Reset(n.poll())
 		}
+	}
+}
+
+// renewTLS passes on the node's certificate and authorities, if their files have changed.
+func (n *node) renewTLS() {
+	if material, err := n.nodeTLS(); err == nil && !reflect.DeepEqual(material, n.boot.TLS) {
+		n.boot.TLS = material
+		_ = n.guest.Renew(material) // a node that has gone shows as exited
 	}
 }
 
@@ -219,9 +225,7 @@ func (n *node) watch(ctx context.Context, image *Image) error {
 func (n *node) poll() time.Duration {
 	switch missed := n.unanswered.Add(1) - 1; {
 	case missed == 0:
-		// A new trust root may not know the witnesses of the last quote.
-		v := n.mirror.Latest()
-		requote := n.started.Load() && v != nil && v.Root().Version != n.quotedRoot.Load()
+		requote := n.started.Load() && n.quoteOutdated()
 		_ = n.guest.Poll(requote) // a node that has gone shows as exited
 		if !n.started.Load() {
 			return startingPollEvery

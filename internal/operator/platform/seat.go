@@ -14,6 +14,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/view"
 )
 
 // A seat keeps one node running.
@@ -23,8 +24,8 @@ type seat struct {
 	config SeatConfig
 	key    attest.RootSigner
 	wake   chan struct{} // wanted changed
-	// quotedRoot is the version of the trust root under the last quote.
-	quotedRoot atomic.Uint32
+	// quoted is the view under the last quote.
+	quoted atomic.Pointer[view.Snapshot]
 
 	mu     sync.Mutex
 	wanted *Image
@@ -125,6 +126,15 @@ func shorten(cause string) string {
 	return strings.ToValidUTF8(cause[:head]+"…"+cause[len(cause)-tail:], "")
 }
 
+// quoteOutdated reports whether the node should ask for a quote ahead of its own schedule. A new
+// trust root may not know the last quote's witnesses. And a quote ages by the witnesses' clocks,
+// which run on while the log is down or this machine is suspended.
+func (s *seat) quoteOutdated() bool {
+	const maxLag = attest.MaxCheckpointAge / 6
+	quoted, latest := s.quoted.Load(), s.mirror.Latest()
+	return quoted != nil && latest != nil && (latest.Root().Version != quoted.Root().Version || latest.Time().Sub(quoted.Time()) > maxLag)
+}
+
 // quote signs a bundle for a node's key. The node chooses nothing else in it.
 func (s *seat) quote(ctx context.Context, measurement attest.Measurement, key []byte) ([]byte, error) {
 	if len(key) != attest.MaxHPKEKeySize {
@@ -136,7 +146,7 @@ func (s *seat) quote(ctx context.Context, measurement attest.Measurement, key []
 			// The quote lasts as long as its checkpoint, by the witnesses' clocks.
 			expiry := v.Time().Add(attest.MaxCheckpointAge)
 			if expiry.Sub(s.env.Now()) > attest.MaxCheckpointAge/2 || s.mirror.Age() < 5*time.Second {
-				s.quotedRoot.Store(v.Root().Version)
+				s.quoted.Store(v)
 				q := attest.Quote{Seat: s.number, Measurement: measurement, HPKEKey: key, Checkpoint: v.Checkpoint(), Expiry: expiry}
 				return s.key.Bundle(s.config.Certificate, q), nil
 			}

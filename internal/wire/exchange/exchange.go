@@ -5,7 +5,7 @@ package exchange
 import (
 	"encoding/binary"
 
-	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/nodeid"
 	"larchmere.example/blindlot/internal/wire/bhttp"
 	"larchmere.example/blindlot/internal/wire/outer"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -40,7 +40,7 @@ const (
 // ReplySize is the size of every reply that is not an answer, so that a relay
 // cannot tell a bundle from a refusal, or one refusal from another.
 // It leaves room for the longest head, and no more, since every refetch pays for it.
-const ReplySize = attest.MaxBundleSize + 76
+const ReplySize = nodeid.MaxBundleSize + 76
 
 const (
 	statusOK           = 200
@@ -54,16 +54,16 @@ func post(path string, header ...bhttp.Field) *bhttp.Request {
 }
 
 // BundleRequest returns the whole request for a seat's bundle.
-func BundleRequest(seat attest.Seat) []byte {
+func BundleRequest(seat nodeid.Seat) []byte {
 	return post(BundlePath).Append(make([]byte, 0, 64), binary.BigEndian.AppendUint32(nil, uint32(seat)))
 }
 
 // ParseSeat decodes the content of a bundle request.
-func ParseSeat(content []byte) (attest.Seat, error) {
+func ParseSeat(content []byte) (nodeid.Seat, error) {
 	if len(content) != 4 {
 		return 0, problem.New(problem.Malformed, "a bundle request holds a seat's number in 4 bytes")
 	}
-	return attest.Seat(binary.BigEndian.Uint32(content)), nil
+	return nodeid.Seat(binary.BigEndian.Uint32(content)), nil
 }
 
 // AskRequest returns the head of a question. Its content is an envelope.
