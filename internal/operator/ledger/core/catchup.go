@@ -119,7 +119,7 @@ func (r *Replica) Receive(from int, reply *Reply) Progress {
 		r.runs[from] = reply.Run
 		for _, size := range reply.Sizes {
 			if int(size.Held) > 2*r.Held(size.Epoch) {
-				r.Reserve(size.Epoch, int(size.Held))
+				r.set(size.Epoch).Reserve(int(size.Held))
 			}
 		}
 		p.next, p.run, p.health, p.until = Copy, reply.Run, reply.Health, reply.Head

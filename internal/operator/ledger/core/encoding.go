@@ -99,7 +99,7 @@ func (r *Reply) Append(b []byte) []byte {
 func (r *Reply) Parse(data []byte) error {
 	d := message(data)
 	*r = Reply{d.u64(), RunID(d.u64()), d.u16(), Health(d.below(uint8(healths))), d.bool(), d.u64(), d.sizes(),
-		Extract{Facts: d.facts(), Head: d.position(), Next: d.position(), Done: d.bool(), Batches: d.batches()}}
+		Extract{Facts: d.facts(), Head: d.position(), Next: d.position(), Done: d.bool(), Batches: d.batches(nil)}}
 	return d.end("reply")
 }
 
@@ -115,17 +115,17 @@ func (c *Commit) Append(b []byte) []byte {
 	return appendBatches(b, c.Batches)
 }
 
-// Parse decodes a commit into c.
+// Parse decodes a commit into c, and into the room of its batches.
 func (c *Commit) Parse(data []byte) error {
 	d := decoder{s: data}
-	*c = Commit{Mark: Mark(d.u64())}
+	*c = Commit{Mark: Mark(d.u64()), Batches: c.Batches}
 	if d.bool() {
 		c.State = &State{Facts: d.facts(), Damaged: d.bool()}
 		for i := range c.State.Copied {
 			c.State.Copied[i] = d.position()
 		}
 	}
-	c.Batches = d.batches()
+	c.Batches = d.batches(c.Batches[:0])
 	return d.end("commit")
 }
 
@@ -229,19 +229,21 @@ func (d *decoder) facts() Facts {
 	return f
 }
 
-// batches reads to the end.
-func (d *decoder) batches() (batches []Batch) {
+// batches reads to the end, into the room of an empty list.
+func (d *decoder) batches(batches []Batch) []Batch {
 	for d.more() {
 		e, n := d.epoch(), int(d.u32())
 		var raw []byte
 		if d.need(n > 0 && n <= len(d.s)/8 && d.s.ReadBytes(&raw, 8*n)); d.bad {
 			return nil
 		}
-		digests := make([]uint64, n)
+		batches = slices.Grow(batches, 1)[:len(batches)+1]
+		last := &batches[len(batches)-1]
+		digests := slices.Grow(last.Digests[:0], n)[:n]
 		for i := range digests {
 			digests[i] = order.Uint64(raw[8*i:])
 		}
-		batches = append(batches, Batch{e, digests})
+		*last = Batch{e, digests}
 	}
 	return batches
 }

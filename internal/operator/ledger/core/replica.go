@@ -45,21 +45,18 @@ type Replica struct {
 	takenFloors Floors
 }
 
-// New returns a replica with nothing on its disk. Replay then gives it the
-// disk's commits, and Start the state that they ended in.
+// New returns a replica with nothing on its disk. Load then gives it the
+// disk's digests, and Start the state that its commits ended in.
 func New(config Config) *Replica {
 	r := &Replica{config: config, sets: map[Epoch]*digestset.Set{}}
 	r.runs[config.Index] = RunID(r.random())
 	return r
 }
 
-// Reserve says how many digests Replay is about to bring for e.
-func (r *Replica) Reserve(e Epoch, n int) { r.set(e).Reserve(n) }
+// Load gives the replica the digests of an epoch that are on disk already.
+func (r *Replica) Load(e Epoch, set *digestset.Set) { r.sets[e] = set }
 
-// Replay adds digests that are on disk already.
-func (r *Replica) Replay(b Batch) { r.set(b.Epoch).AddAll(b.Digests) }
-
-// Start ends the replay.
+// Start ends the loading.
 func (r *Replica) Start(s State) {
 	r.state = s
 	r.state.Facts = s.clone()

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 )
 
@@ -82,6 +83,26 @@ func TestManyAtOnceAreNewOnceAndCanBeListed(t *testing.T) {
 		slices.Sort(listed)
 		if !slices.Equal(added, values) || !slices.Equal(listed, values) || s.Len() != len(values) {
 			t.Errorf("of %d values, %d were new and %d are listed, and Len is %d", len(values), len(added), len(listed), s.Len())
+		}
+		s.Free(nil)
+	}
+}
+
+func TestALoaderLosesNothingHoweverManyComeAndWherever(t *testing.T) {
+	for _, expected := range []int{0, 10_000, 100_000} {
+		values := append(random(100_000), 0)
+		for _, v := range random(5000) {
+			values = append(values, v>>partBits) // all in one table
+		}
+		l := NewLoader(expected)
+		var adders sync.WaitGroup
+		for part := range slices.Chunk(append(values, values[:500]...), 7000) {
+			adders.Go(func() { l.Add(part) })
+		}
+		adders.Wait()
+		s := l.Finish()
+		if s.Len() != len(values) || len(s.AddAll(values)) > 0 {
+			t.Errorf("made for %d, it holds %d of %d values", expected, s.Len(), len(values))
 		}
 		s.Free(nil)
 	}

@@ -38,7 +38,7 @@ func (j *Journal) Complete(req core.Request, reply *core.Reply) error {
 			return j.found(from.Segment, err)
 		}
 		offset, err = openBatches(data, from.Segment, offset, reply.Facts.Floors, func(b core.Batch) {
-			reply.Batches = merge(reply.Batches, b)
+			reply.Batches = merge(reply.Batches, b, len(data)/8)
 		})
 		if err != nil {
 			return j.found(from.Segment, err)
@@ -51,11 +51,15 @@ func (j *Journal) Complete(req core.Request, reply *core.Reply) error {
 	return nil
 }
 
-// merge adds b to the batch of its epoch.
-func merge(batches []core.Batch, b core.Batch) []core.Batch {
+// merge copies b into the batch of its epoch. The first batch is likely the largest, so it gets room for most digests.
+func merge(batches []core.Batch, b core.Batch, most int) []core.Batch {
 	i := slices.IndexFunc(batches, func(have core.Batch) bool { return have.Epoch == b.Epoch })
 	if i < 0 {
-		return append(batches, b)
+		i = len(batches)
+		batches = append(batches, core.Batch{Epoch: b.Epoch})
+		if i == 0 {
+			batches[i].Digests = make([]uint64, 0, most)
+		}
 	}
 	batches[i].Digests = append(batches[i].Digests, b.Digests...)
 	return batches

@@ -76,29 +76,29 @@ func intact(data []byte, segment uint64, offset int) bool {
 	return size > 0 && size <= len(data) && order.Uint32(data[size-4:]) == checksum(segment, offset, data[:size-4])
 }
 
-// decodeFrame decodes the frame that starts data. An intact frame that makes no
+// decodeFrame decodes the frame that starts data into c. An intact frame that makes no
 // sense is not errBroken: it is another program's, and must not be wiped.
-func decodeFrame(data []byte, segment uint64, offset int) (h header, c core.Commit, size int, err error) {
+func decodeFrame(data []byte, segment uint64, offset int, c *core.Commit) (h header, size int, err error) {
 	if !intact(data, segment, offset) {
-		return h, c, 0, errBroken
+		return h, 0, errBroken
 	}
 	size = frameSize(data)
 	s := cryptobyte.String(data[frameHead : size-4])
 	if offset == 0 {
 		if !bytes.HasPrefix(s, append([]byte(magic), version)) {
-			return h, c, 0, fmt.Errorf("segment %d has a format that this version cannot read", segment)
+			return h, 0, fmt.Errorf("segment %d has a format that this version cannot read", segment)
 		}
 		h.previous.Segment = segment - 1
 		if !s.Skip(len(magic)+1) || !s.ReadUint16(&h.shard) || !s.ReadUint8(&h.index) ||
 			!s.ReadUint64((*uint64)(&h.run)) || !s.ReadUint64(&h.first) || h.first > segment ||
 			!s.ReadUint64((*uint64)(&h.previous.Run)) || !s.ReadUint32(&h.previous.Offset) {
-			return h, c, 0, fmt.Errorf("segment %d has a malformed header", segment)
+			return h, 0, fmt.Errorf("segment %d has a malformed header", segment)
 		}
 	}
 	if c.Parse(s) != nil || offset == 0 && c.State == nil {
-		return h, c, 0, fmt.Errorf("segment %d has a malformed commit at byte %d", segment, offset)
+		return h, 0, fmt.Errorf("segment %d has a malformed commit at byte %d", segment, offset)
 	}
-	return h, c, size, nil
+	return h, size, nil
 }
 
 // unfinished reports whether what follows a segment's last intact frame, at

@@ -316,3 +316,40 @@ func FuzzSegment(f *testing.F) {
 		}
 	})
 }
+
+// BenchmarkOpen loads 32 million digests that were committed 32 at a time, as at 60,000 spends a second.
+func BenchmarkOpen(b *testing.B) {
+	const digests = 32 << 20
+	config := Config{Disk: unsynced{Dir(b.TempDir())}, SegmentSize: 4 << 20}
+	load := func() (*Journal, *core.Replica) {
+		r := core.New(core.Config{Rand: rand.Reader})
+		j, _, err := Open(config, r)
+		must(b, err)
+		return j, r
+	}
+	j, _ := load()
+	for n := 0; n < digests; n += 32 {
+		must(b, errors.Join(j.Tidy(), j.Append(commit(five, n, 32))))
+	}
+	must(b, j.Close())
+	for b.Loop() {
+		j, r := load()
+		if r.Held(five) != digests {
+			b.Fatalf("it holds %d", r.Held(five))
+		}
+		r.Close()
+		must(b, j.Close())
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/digests, "ns/digest")
+}
+
+type unsynced struct{ Dir }
+
+type unsyncedFile struct{ File }
+
+func (d unsynced) Allocate(segment uint64, _ int) (File, error) {
+	f, err := d.Dir.Allocate(segment, 0)
+	return unsyncedFile{f}, err
+}
+
+func (unsyncedFile) Sync() error { return nil }

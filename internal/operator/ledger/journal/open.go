@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"larchmere.example/blindlot/internal/operator/ledger/core"
+	"larchmere.example/blindlot/internal/operator/ledger/digestset"
 )
 
 // A damage is a reason not to trust what the disk holds.
@@ -149,23 +150,24 @@ func inParallel(n int, read func(i int, buf []byte) []byte) {
 
 // load replays a journal that passed check, and returns the next segment's number.
 func (j *Journal) load(numbers []uint64, counts map[core.Epoch]int, r *core.Replica) (uint64, error) {
+	loaders := map[core.Epoch]*digestset.Loader{}
 	for e, n := range counts {
 		if !j.state.Floors.Closed(e) {
-			r.Reserve(e, n)
+			loaders[e] = digestset.NewLoader(n)
 		}
 	}
-	var replaying sync.Mutex
 	errs := make([]error, len(j.segments))
 	inParallel(len(j.segments), func(i int, buf []byte) []byte {
 		var batches []core.Batch
-		buf, errs[i] = j.readBatches(j.segments[i].end, buf, j.state.Floors, func(b core.Batch) { batches = merge(batches, b) })
-		replaying.Lock()
-		defer replaying.Unlock()
+		buf, errs[i] = j.readBatches(j.segments[i].end, buf, j.state.Floors, func(b core.Batch) { batches = merge(batches, b, int(j.segments[i].end.Offset)/8) })
 		for _, b := range batches {
-			r.Replay(b)
+			loaders[b.Epoch].Add(b.Digests)
 		}
 		return buf
 	})
+	for e, loader := range loaders {
+		r.Load(e, loader.Finish())
+	}
 	if err := errors.Join(errs...); err != nil {
 		return 0, err
 	}
@@ -184,10 +186,11 @@ func (j *Journal) load(numbers []uint64, counts map[core.Epoch]int, r *core.Repl
 }
 
 // scan passes on the intact commits that start data, which lies at offset in its
-// segment, and returns the offset at which they end.
+// segment, and returns the offset at which they end. Each commit's batches are overwritten by the next.
 func scan(data []byte, segment uint64, offset int, each func(core.Commit)) (first header, end int, err error) {
+	var c core.Commit
 	for end = offset; ; {
-		h, c, size, err := decodeFrame(data[end-offset:], segment, end)
+		h, size, err := decodeFrame(data[end-offset:], segment, end, &c)
 		if errors.Is(err, errBroken) {
 			return first, end, nil
 		} else if err != nil {
