@@ -1,7 +1,6 @@
 package blindlot_test
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +14,9 @@ import (
 	"time"
 
 	"larchmere.example/blindlot"
-	"larchmere.example/blindlot/internal/phone/probe"
+	"larchmere.example/blindlot/internal/phone/client"
+	"larchmere.example/blindlot/internal/phone/transport"
+	"larchmere.example/blindlot/internal/phone/wallet"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/bhttp"
@@ -40,16 +41,16 @@ func TestRelaySeesOnlyTheBucket(t *testing.T) {
 	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
 		sizes := map[int]bool{}
 		f.Intercept = func(req *http.Request) (*http.Response, error) {
-			if req.Header.Get("Incremental") != "" {
-				body, _ := io.ReadAll(req.Body)
-				sizes[len(body)], req.Body = true, io.NopCloser(bytes.NewReader(body))
+			if isMessage(req) {
+				sizes[int(req.ContentLength)] = true
 			}
 			return nil, nil
 		}
 		buckets := map[int]bool{}
 		for size := 1 << 20; size < 3<<19; size += 50_001 {
+			p.prepare()
 			p.answer(strings.Repeat("q", size))
-			buckets[envelope.RequestSize(size+64)] = true
+			buckets[envelope.RequestSize(size+64+envelope.PreambleSize)] = true
 		}
 		if len(sizes) != len(buckets) {
 			t.Errorf("questions in %d buckets had %d sizes", len(buckets), len(sizes))
@@ -64,16 +65,26 @@ func TestRoundTripsOfEachKindOfDevice(t *testing.T) {
 		within(t, 3*trip, func() { p.answer("first contact: tokens come alongside the bundle") })
 		within(t, 2*trip, func() { p.answer("the manifest is recent") })
 		time.Sleep(5*time.Second + 1)
-		p.paths()
-		within(t, 3*trip, func() { p.answer("warm") })
-		if !slices.Contains(p.paths(), "/v1/view") {
-			t.Error("drew from a manifest over 5 s old")
+		f.SetSeats(manifest.Live, 0) // logs a new manifest
+		within(t, 2*trip, func() {
+			if a := p.answer("warm"); a.Checkpoint.Size != f.Log.Size() || p.count(client.Ahead) != 1 {
+				t.Error("did not draw ahead, or sealed under the manifest that it drew from")
+			}
+		})
+		p.restart()
+		time.Sleep(29 * time.Minute)
+		within(t, 2*trip, func() { p.answer("warm, after a restart") })
+		time.Sleep(61 * time.Minute)
+		within(t, 3*trip, func() { p.answer("stale") })
+		if p.count(client.Ahead) != 2 {
+			t.Error("drew from a manifest over an hour old")
 		}
+		p.wantRedraws(0)
 		time.Sleep(time.Minute)
 		within(t, 0, p.Prepare)
 		time.Sleep(19 * time.Second)
 		within(t, trip, func() { p.answer("prepared") })
-		if p.count(probe.Prepared) != 1 {
+		if p.count(client.Prepared) != 1 {
 			t.Error("the prepared draw was not used")
 		}
 	})
@@ -88,7 +99,7 @@ func TestNothingSentMarksTheDevice(t *testing.T) {
 			return write("{}")
 		}
 		req, _ := http.NewRequest(http.MethodPost, "https://any.example/base/chat/completions?key=mark",
-			strings.NewReader(`{"user":"mark","messages":[{"content":"hi"}]}`))
+			strings.NewReader(`{"user":"mark","messages":[{"role":"user","content":"hi"}]}`))
 		req.Header.Set("Authorization", "mark")
 		resp, err := p.RoundTrip(req)
 		if err != nil {
@@ -102,7 +113,7 @@ func TestNothingSentMarksTheDevice(t *testing.T) {
 			t.Errorf("the node saw %s", seen)
 		}
 		for _, req := range p.requests {
-			if req.UserAgent() != "" || (req.Header.Get("Authorization") != "") != (req.URL.Path == token.RequestPath) {
+			if req.UserAgent() != transport.UserAgent || (req.Header.Get("Authorization") != "") != (req.URL.Path == token.RequestPath) {
 				t.Errorf("%s had headers %v", req.URL, req.Header)
 			}
 		}
@@ -118,6 +129,7 @@ func breakOnce(f *fabrictest.Fabric) {
 		}
 		broken = true
 		write("part")
+		time.Sleep(time.Second)
 		return errors.New("cut")
 	}
 }
@@ -138,7 +150,7 @@ func TestBrokenAnswer(t *testing.T) {
 				t.Fatalf("the next read gave %v", again)
 			}
 			p.restart()
-			if a := p.answer("q"); a.Seat != s.Seat || p.count(probe.Remembered) != 1 {
+			if a := p.answer("q"); a.Seat != s.Seat || p.count(client.Remembered) != 1 {
 				t.Fatalf("the retry went to seat %d, not %d", a.Seat, s.Seat)
 			}
 		})
@@ -220,7 +232,7 @@ func TestWalletIsRefilledAheadOfNeed(t *testing.T) {
 			if i > 0 && slices.Contains(p.paths(), token.RequestPath) {
 				t.Fatalf("question %d went to the issuer", i)
 			}
-			within(t, 0, func() { p.Close() })
+			within(t, wallet.MaxPause, func() { p.Close() })
 		}
 		p.fail("closed", blindlot.Canceled)
 	})

@@ -2,17 +2,18 @@ package blindlot
 
 import (
 	"context"
+	"errors"
 	"net/http"
-	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
-	"larchmere.example/blindlot/internal/phone/device"
-	"larchmere.example/blindlot/internal/phone/draw"
-	"larchmere.example/blindlot/internal/phone/http1"
-	"larchmere.example/blindlot/internal/phone/probe"
-	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/phone/client"
+)
+
+const (
+	// MaxQuestion is the size of the largest question.
+	MaxQuestion = client.MaxQuestion
+	// MaxAnswer is the size of the largest answer that Ask will hold. A Stream has no limit.
+	MaxAnswer = client.MaxAnswer
 )
 
 // Options are what an app supplies. Only Storage is required.
@@ -20,137 +21,90 @@ type Options struct {
 	// Storage holds the device's state. Every client on one device should be given the same one.
 	Storage Storage
 	// AccountToken returns the user's JWT, which only issuers see. It is called for each batch of tokens,
-	// so it can return a fresh one. The default is the Config's account_token.
+	// so it can return a fresh one. An error counts as an outage, unless it wraps [Unauthorized].
+	// The default is the Config's account_token.
 	AccountToken func(ctx context.Context) (string, error)
-	// Transport carries requests to relays and issuers. To change the default, start from [Config.NewTransport].
+	// Transport carries requests to relays and issuers. To change the default, start from the Config's NewTransport.
 	Transport http.RoundTripper
 	// Now is the wall clock. The default is [time.Now].
 	Now func() time.Time
-	// MaxAttempts limits how often one call sends its question. By default it stops after using up 6 tokens.
+	// MaxAttempts limits how often one call seals its question. Resuming an answer is no attempt.
+	// By default a call makes at most 8, with at most 4 tokens.
 	MaxAttempts int
-	// Probe is for this module's own test harness.
-	Probe *probe.Hooks
 }
 
 // A Client asks questions for one device. It is safe for concurrent use,
-// and runs nothing in the background except to prepare a question or refill its tokens.
+// and runs nothing in the background except to prepare a question, cancel one or refill its tokens.
 type Client struct {
-	config *Config
-	opts   Options
-
-	relays, issuers rotation
-	latest          atomic.Pointer[snapshot] // the newest verified view; never goes back
-	size            atomic.Uint64            // of the largest checkpoint accepted, which may have been below the floor
-	fetches         atomic.Uint64            // counts the fetches of a view that have begun
-	fetching        chan struct{}            // holds a value while a view is being fetched
-	inFlight        atomic.Int32             // questions
-	relayStrain     strain
-	issuerStrain    strain
-	lastBatch       atomic.Pointer[time.Time] // when tokens were last asked for
-	turnedAway      turnedAway
-	retries         pacer
-
-	mu         sync.Mutex
-	root       *trustroot.Root  // the newest known
-	transport  *http1.Transport // the default one, once made
-	preparing  *preparation
-	prepared   *preparation // the last that drew, until a question takes it
-	refilling  *refill
-	early      *earlyConn // to an issuer
-	closing    chan struct{}
-	background sync.WaitGroup
+	client      *client.Client
+	maxAttempts int
 }
-
-var noHooks probe.Hooks
 
 // New returns a client. It does no I/O.
-func New(cfg *Config, opts Options) (*Client, error) {
-	switch {
-	case cfg == nil || cfg.root == nil:
-		return nil, errorf(InvalidConfig, "the Config must come from LoadConfig or ParseConfig")
-	case opts.Storage == nil:
-		return nil, errorf(InvalidConfig, "Options.Storage is missing")
-	case opts.MaxAttempts < 0:
-		return nil, errorf(InvalidConfig, "Options.MaxAttempts is negative")
+func New(cfg *Config, opts Options) (*Client, error) { return newClient(cfg, opts, nil) }
+
+func newClient(cfg *Config, opts Options, watcher *client.Watcher) (*Client, error) {
+	if opts.MaxAttempts < 0 {
+		return nil, &Error{Code: InvalidConfig, Err: errors.New("Options.MaxAttempts is negative")}
 	}
-	if opts.Now == nil {
-		opts.Now = time.Now
+	c, err := client.New(cfg, client.Options{
+		Storage: opts.Storage, AccountToken: opts.AccountToken, Transport: opts.Transport, Now: opts.Now, Watcher: watcher,
+	})
+	if err != nil {
+		return nil, err
 	}
-	if opts.Probe == nil {
-		opts.Probe = &noHooks
-	}
-	c := &Client{config: cfg, root: cfg.root, opts: opts, fetching: make(chan struct{}, 1), closing: make(chan struct{})}
-	c.relays.start()
-	c.issuers.start()
-	c.retries.start()
-	if i := slices.Index(cfg.root.Relays, opts.Probe.NearRelay); i >= 0 {
-		c.relays.startAt(i, len(cfg.root.Relays))
-	}
-	return c, nil
+	return &Client{c, opts.MaxAttempts}, nil
 }
+
+// Ask sends a question and returns the whole answer. A photo loses its metadata first.
+//
+// It tries again, as the rules of the draw allow, until ctx's deadline, or for 30 seconds if there is none.
+// After an error, asking again in the same words is safe: it shows the question to no new node for free.
+func (c *Client) Ask(ctx context.Context, question []byte) (*Answer, error) {
+	return c.client.Ask(ctx, client.Question{Body: question, MaxAttempts: c.maxAttempts})
+}
+
+// Stream is like Ask, but returns as soon as the answer starts. The caller must close the Stream.
+func (c *Client) Stream(ctx context.Context, question []byte) (*Stream, error) {
+	return c.client.Stream(ctx, client.Question{Body: question, MaxAttempts: c.maxAttempts})
+}
+
+// Prepare gets ready for a question, so that one asked in the next 20 seconds takes a single round trip.
+// Call it when the chat screen opens and while the user types, as often as is convenient.
+// It returns at once and reports nothing.
+func (c *Client) Prepare() { c.PrepareContext(context.Background()) }
+
+// PrepareContext is Prepare, with ctx's values passed to the Transport and to AccountToken.
+// Cancelling ctx has no effect.
+func (c *Client) PrepareContext(ctx context.Context) { c.client.Prepare(ctx) }
+
+// PrepareAsk is Prepare for a large question, such as a photo, that Ask or Stream will probably be given.
+// It uploads the question now, under a key that stays on the device unless the question is then asked.
+func (c *Client) PrepareAsk(question []byte) {
+	c.client.PrepareDraft(context.Background(), client.Question{Body: question})
+}
+
+// PrepareChat is PrepareAsk for the draft of a chat completion request. It uploads the draft's largest photo,
+// so the user may go on typing. Call it when the user attaches a photo.
+func (c *Client) PrepareChat(draft []byte) {
+	c.client.PrepareDraft(context.Background(), client.Question{Body: draft, Chat: true})
+}
+
+// Refresh fetches and verifies the newest manifest. Questions do so by themselves.
+func (c *Client) Refresh(ctx context.Context) error { return c.client.Refresh(ctx) }
+
+// Refill fetches now whatever tokens the wallet lacks. The client refills by itself, later.
+// An app that calls Refill from a background job moves that work off peak, and away from the time of any question.
+// While the service is overloaded it fails with [Busy].
+func (c *Client) Refill(ctx context.Context) error { return c.client.Refill(ctx) }
+
+// NetworkChanged drops idle connections and transport tickets. An app that is told of a new network should call it,
+// so that no relay can follow the device from one to the other. Answers that are under way go on by themselves.
+func (c *Client) NetworkChanged() { c.client.NetworkChanged() }
+
+// Status reads the device's state.
+func (c *Client) Status() (Status, error) { return c.client.Status() }
 
 // Close stops any preparation, completes any refill of tokens that is due, which takes at most a few seconds,
 // and closes idle connections. Questions in flight go on, and new ones fail.
-func (c *Client) Close() error {
-	c.mu.Lock()
-	if !c.closed() {
-		close(c.closing)
-	}
-	if c.preparing != nil {
-		c.preparing.cancel()
-	}
-	c.mu.Unlock()
-	c.background.Wait()
-	c.NetworkChanged()
-	return nil
-}
-
-func (c *Client) closed() bool {
-	select {
-	case <-c.closing:
-		return true
-	default:
-		return false
-	}
-}
-
-// Status is what an app may want to show or log about a device.
-type Status struct {
-	Tokens            int  // questions that can be asked without reaching an issuer
-	Redraws           int  // moves to another seat that the budget would pay for
-	SteeringSuspected bool // so many questions failed that new draws are being spaced
-	// Evidence, if any, proves that the log contradicted itself. "blindlot monitor" can check it.
-	Evidence []byte
-}
-
-// Status reads the device's state.
-func (c *Client) Status() (Status, error) {
-	st, err := device.Read(c.opts.Storage)
-	if err != nil {
-		return Status{}, storageError(err)
-	}
-	evidence, err := device.Evidence(c.opts.Storage)
-	if err != nil {
-		return Status{}, storageError(err)
-	}
-	return Status{len(st.Wallet.Tokens), st.Draws.Budget / draw.Unit, st.Draws.Alarm.Raised(), evidence}, nil
-}
-
-// now is wall time alone: a monotonic clock may stand still while a phone sleeps.
-func (c *Client) now() time.Time { return c.opts.Now().Round(0) }
-
-func (c *Client) update(change func(*device.State) error) error {
-	if err := device.Update(c.opts.Storage, change); err != nil {
-		return storageError(err)
-	}
-	return nil
-}
-
-func await[T any](ctx context.Context, done <-chan T) error {
-	select {
-	case <-done:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
+func (c *Client) Close() error { return c.client.Close() }

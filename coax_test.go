@@ -111,6 +111,8 @@ func TestAGatewayCannotSendAPhoneToTheIssuer(t *testing.T) {
 			p.answer("first")
 			var before, after []time.Duration
 			for i := range rounds {
+				time.Sleep(5 * time.Minute)
+				p.change(func(st *device.State) { st.Wallet.Tokens = st.Wallet.Tokens[:2] })
 				issued, sealed := watch(f, 2)
 				p.answer(fmt.Sprint(i))
 				synctest.Wait()
@@ -126,7 +128,7 @@ func TestAGatewayCannotSendAPhoneToTheIssuer(t *testing.T) {
 			p.answer("first")
 			var gaps []time.Duration
 			for i := range rounds {
-				device.Update(p.opts.Storage, func(st *device.State) error { st.Wallet.Tokens = st.Wallet.Tokens[:1]; return nil })
+				device.Update(context.Background(), p.opts.Storage, func(st *device.State) error { st.Wallet.Tokens = st.Wallet.Tokens[:1]; return nil })
 				issued, sealed := watch(f, 0)
 				p.answer(fmt.Sprint(i))
 				time.Sleep(time.Minute)
@@ -174,7 +176,7 @@ func TestErrorsAndStateHoldNoSecret(t *testing.T) {
 				if err == nil {
 					t.Fatal("it was answered")
 				}
-				paid, _ := token.Parse(p.seals[0].Token.Bytes)
+				paid, _ := token.Parse(p.seals[0].Token)
 				left := fmt.Sprintf("%v %+v %s", err, err, p.state().Marshal())
 				for _, s := range []string{secret, fabrictest.Account, paid.Authorization(), string(paid.Marshal())} {
 					if strings.Contains(left, s) {
@@ -191,12 +193,7 @@ func TestAWithheldManifestRunsOut(t *testing.T) {
 	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
 		old := f.Log.View(f.Log.Size(), 1, time.Now())
 		p.answer("before")
-		f.Intercept = func(req *http.Request) (*http.Response, error) {
-			if req.Method == http.MethodGet {
-				return fabrictest.ViewReply(old, 0), nil
-			}
-			return nil, nil
-		}
+		showView(f, old)
 		time.Sleep(9 * time.Minute)
 		p.answer("held")
 		time.Sleep(61 * time.Second)
@@ -211,12 +208,7 @@ func TestAQuoteGivesAwayAWithheldManifest(t *testing.T) {
 	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
 		old := f.Log.View(0, 1, time.Now())
 		f.SetSeats(manifest.Out, 0)
-		f.Intercept = func(req *http.Request) (*http.Response, error) {
-			if req.Method == http.MethodGet {
-				return fabrictest.ViewReply(old, 0), nil
-			}
-			return nil, nil
-		}
+		showView(f, old)
 		p.fail("held", blindlot.StaleLog)
 		if len(p.seals) != 0 {
 			t.Errorf("sealed %d times", len(p.seals))

@@ -137,8 +137,8 @@ func TestChangeOfNetwork(t *testing.T) {
 	p.opts.Transport = nil
 	p.restart()
 
-	if a := p.answer("during"); a.Attempts != 2 {
-		t.Errorf("made %d attempts", a.Attempts)
+	if a := p.answer("during"); a.Attempts != 1 || f.Started() != 1 {
+		t.Errorf("made %d attempts, and ran %d times", a.Attempts, f.Started())
 	}
 	n.changes.Add(1)
 	p.NetworkChanged()
@@ -175,8 +175,12 @@ func TestFullStorageOrAKillGivesNoFreeDrawAndReusesNoToken(t *testing.T) {
 					p.answer("before")
 					time.Sleep(time.Minute)
 					seen := map[uint32]bool{}
+					var mu sync.Mutex
 					f.Gateway = func(r fabrictest.Request) error {
-						if seen[r.Seat] = true; r.Sealed {
+						mu.Lock()
+						defer mu.Unlock()
+						seen[r.Seat] = true
+						if r.Sealed {
 							return problem.SeatUnavailable
 						}
 						return nil
@@ -191,6 +195,8 @@ func TestFullStorageOrAKillGivesNoFreeDrawAndReusesNoToken(t *testing.T) {
 					}
 					p.restart()
 					p.fail("q", blindlot.Unavailable)
+					mu.Lock()
+					defer mu.Unlock()
 					if paid := 4 - p.state().Draws.Budget/32; len(seen) > 1+paid {
 						t.Errorf("named %d seats, and paid for %d moves", len(seen), paid)
 					}

@@ -7,16 +7,14 @@ import (
 	"net/http"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/iotest"
 	"time"
 
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/phone/draw"
-	"larchmere.example/blindlot/internal/phone/probe"
+	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
-	"larchmere.example/blindlot/internal/wire/exchange"
 )
 
 // Relays that are late, silent, overloaded or cut at any step make two deliveries of a question overlap in every order.
@@ -28,7 +26,6 @@ func TestUnsteadyRelaysCostOnlyTime(t *testing.T) {
 			mu       sync.Mutex
 			dice     = rand.New(rand.NewPCG(1, 2))
 			posts    int
-			silenced atomic.Bool
 		)
 		roll := func(n int) int {
 			mu.Lock()
@@ -36,7 +33,7 @@ func TestUnsteadyRelaysCostOnlyTime(t *testing.T) {
 			return dice.IntN(n)
 		}
 		overLink(f, func(req *http.Request) (*http.Response, error) {
-			if req.URL.Path != exchange.OHTTPPath || req.Header.Get("Incremental") == "" {
+			if !isMessage(req) {
 				return nil, nil
 			}
 			mu.Lock()
@@ -48,13 +45,13 @@ func TestUnsteadyRelaysCostOnlyTime(t *testing.T) {
 			}
 			fate := roll(12)
 			switch {
-			case fate == 0 && !silenced.Swap(true): // a question's second silence is rightly held against its seat
+			case fate == 0:
 				io.CopyN(io.Discard, req.Body, 100_000)
 				return hang(req)
 			case fate == 1:
 				return nil, io.ErrClosedPipe
 			case fate == 2:
-				fabrictest.Receipt(req)
+				fabrictest.Heartbeat(req)
 				return overloaded(0), nil
 			}
 			resp, err := f.Serve(req)
@@ -65,7 +62,7 @@ func TestUnsteadyRelaysCostOnlyTime(t *testing.T) {
 				resp.Body.Close()
 				return nil, err
 			}
-			if fabrictest.Receipt(req); fate == 3 {
+			if fabrictest.Heartbeat(req); fate == 3 {
 				cut := io.MultiReader(io.LimitReader(resp.Body, int64(roll(300))), iotest.ErrReader(io.ErrClosedPipe))
 				resp.Body = struct {
 					io.Reader
@@ -80,7 +77,6 @@ func TestUnsteadyRelaysCostOnlyTime(t *testing.T) {
 		for i := range questions {
 			time.Sleep(10 * time.Second) // so that a relay is no longer taken for overloaded
 			question, first := fmt.Sprint(i, strings.Repeat("photo", []int{0, 0, 0, 30_000}[i%4])), len(p.seals)
-			silenced.Store(false)
 			p.Prepare()
 			time.Sleep(2 * time.Second)
 			if a, err := p.ask(question); err == nil && string(a.Body) != question {
@@ -95,12 +91,15 @@ func TestUnsteadyRelaysCostOnlyTime(t *testing.T) {
 				asked[seal.TokenDigest] = i
 			}
 		}
+		if f.Started() != questions+1 {
+			t.Errorf("%d questions ran %d times", questions+1, f.Started())
+		}
 		copies := posts - (len(p.seals) - 1)
-		if answered < questions*9/10 || copies < 10 {
+		if answered < questions || copies < 10 {
 			t.Errorf("%d of %d questions were answered, with %d copies sent", answered, questions, copies)
 		}
-		if p.count(probe.Paid) > 0 || p.state().Draws.Budget != draw.MaxBudget {
-			t.Errorf("%d redraws were paid for", p.count(probe.Paid))
+		if p.count(client.Paid) > 0 || p.state().Draws.Budget != draw.MaxBudget {
+			t.Errorf("%d redraws were paid for", p.count(client.Paid))
 		}
 	})
 }

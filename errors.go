@@ -1,102 +1,46 @@
 package blindlot
 
-import (
-	"errors"
-	"fmt"
-)
+import "larchmere.example/blindlot/internal/phone/client"
+
+// An Error is what every failed call returns: a Code, and its cause in Err.
+// Its text holds no part of a question, and no words of any server but a node that sealed them.
+type Error = client.Error
 
 // A Code names why a call failed. Codes never change meaning, so an app may store and translate them.
 // Test for one with errors.Is(err, blindlot.Offline).
-type Code string
+//
+// Its Refusal method reports whether it is a refusal on grounds of trust,
+// and its Advice method says in English what a user can do about it.
+type Code = client.Code
+
+// CodeOf returns the code of an error from this package, or "" for any other.
+func CodeOf(err error) Code { return client.CodeOf(err) }
 
 // Refusals: the client could not trust what it was shown, and sealed nothing to it.
 const (
-	UntrustedLog  Code = "untrusted-log"   // the log's signature, cosignatures or proofs are not good
-	SplitView     Code = "split-view"      // the log contradicts what this device saw before
-	StaleLog      Code = "stale-log"       // the newest checkpoint on offer is too old
-	WrongClock    Code = "wrong-clock"     // this device's clock is too far from the witnesses'
-	FleetTooSmall Code = "fleet-too-small" // fewer seats are live than the trust root's floor
-	UntrustedNode Code = "untrusted-node"  // the seat's attestation is not good, or not for a logged release
-	UpdateApp     Code = "update-app"      // the service uses a format or trust root that this version cannot follow
+	UntrustedLog  = client.UntrustedLog  // the log's signature, cosignatures or proofs are not good
+	SplitView     = client.SplitView     // the log contradicts what this device saw before
+	StaleLog      = client.StaleLog      // the newest checkpoint on offer is too old
+	WrongClock    = client.WrongClock    // this device's clock is too far from the witnesses'
+	FleetTooSmall = client.FleetTooSmall // fewer seats are live than the trust root's floor
+	UntrustedNode = client.UntrustedNode // the seat's attestation is not good, or not for a logged release
+	UpdateApp     = client.UpdateApp     // the service uses a format or trust root that this version cannot follow
 )
 
 // Other failures.
 const (
-	Offline           Code = "offline"            // no relay is in reach
-	Unavailable       Code = "unavailable"        // the service did not answer in time
-	Busy              Code = "busy"               // the service is overloaded
-	SteeringSuspected Code = "steering-suspected" // so many questions failed that new draws are being spaced
-	Interrupted       Code = "interrupted"        // the answer broke off, and what came is not the whole of it
-	Unauthorized      Code = "unauthorized"       // the issuer refused the account token
-	QuotaExceeded     Code = "quota-exceeded"     // the account has used today's questions
-	TooLarge          Code = "too-large"          // the question or its answer is over the limit
-	Rejected          Code = "rejected"           // the node could not use the question
-	StorageFailed     Code = "storage-failed"     // the device's state could not be read or saved
-	InvalidConfig     Code = "invalid-config"     // the configuration is not valid, or not this state's
-	Canceled          Code = "canceled"           // the caller gave up, or closed the client
+	Offline           = client.Offline           // no relay is in reach
+	Unavailable       = client.Unavailable       // the service did not answer in time
+	Busy              = client.Busy              // the service is overloaded
+	SteeringSuspected = client.SteeringSuspected // so many questions failed that new draws are being spaced
+	Interrupted       = client.Interrupted       // the answer broke off, and what came is not the whole of it
+	Unauthorized      = client.Unauthorized      // the issuer refused the account token
+	QuotaExceeded     = client.QuotaExceeded     // the account has used today's questions
+	TooLarge          = client.TooLarge          // the question or its answer is over the limit
+	Rejected          = client.Rejected          // the node could not use the question
+	Truncated         = client.Truncated         // the model reached its limit before the answer's end
+	EmptyAnswer       = client.EmptyAnswer       // the model finished without a word
+	StorageFailed     = client.StorageFailed     // the device's state could not be read or saved
+	InvalidConfig     = client.InvalidConfig     // the configuration is not valid, or not this state's
+	Canceled          = client.Canceled          // the caller gave up, or closed the client
 )
-
-func (c Code) Error() string { return string(c) }
-
-// Refusal reports whether c is a refusal on grounds of trust.
-func (c Code) Refusal() bool {
-	switch c {
-	case UntrustedLog, SplitView, StaleLog, WrongClock, FleetTooSmall, UntrustedNode, UpdateApp:
-		return true
-	default:
-		return false
-	}
-}
-
-var advice = map[Code]string{
-	UntrustedLog:      "Try again later. If this lasts, tell the app's makers.",
-	SplitView:         "Do not trust this service for now. Send the evidence that this device kept to the app's makers or to a monitor.",
-	StaleLog:          "Check this device's date and time. If they are right, try again later.",
-	WrongClock:        "Set this device's date and time, then try again.",
-	FleetTooSmall:     "Try again later, when more of the service is running.",
-	UntrustedNode:     "Try again later. If this lasts, tell the app's makers.",
-	UpdateApp:         "Update the app.",
-	Offline:           "Check the connection, and sign in to the network if it asks.",
-	Unavailable:       "Ask again in a moment, in the same words.",
-	Busy:              "Ask again in a moment, in the same words.",
-	SteeringSuspected: "Wait, then ask again in the same words: rewording a blocked question shows it to another node.",
-	Interrupted:       "Discard the partial answer and ask again, in the same words.",
-	Unauthorized:      "Sign in again.",
-	QuotaExceeded:     "Try again tomorrow.",
-	TooLarge:          "Send less: a question may hold 32 MiB.",
-	Rejected:          "Correct the question.",
-	StorageFailed:     "Free some storage on this device, and check that the app may write to it.",
-	InvalidConfig:     "Correct the configuration.",
-}
-
-// Advice returns, in English, what a user can do about c.
-func (c Code) Advice() string { return advice[c] }
-
-// An Error is what every failed call returns. Its text holds no part of a question.
-type Error struct {
-	Code Code
-	Err  error // the cause
-}
-
-func (e *Error) Error() string {
-	text := fmt.Sprintf("%s: %v", e.Code, e.Err)
-	if a := e.Code.Advice(); a != "" {
-		text += ". " + a
-	}
-	return text
-}
-
-// Unwrap returns the code and the cause.
-func (e *Error) Unwrap() []error { return []error{e.Code, e.Err} }
-
-// CodeOf returns the code of an error from this package, or "" for any other.
-func CodeOf(err error) Code {
-	if e, ok := errors.AsType[*Error](err); ok {
-		return e.Code
-	}
-	return ""
-}
-
-func errorf(code Code, format string, args ...any) *Error {
-	return &Error{Code: code, Err: fmt.Errorf(format, args...)}
-}

@@ -13,7 +13,7 @@ import (
 
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/phone/draw"
-	"larchmere.example/blindlot/internal/phone/probe"
+	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -29,6 +29,8 @@ func TestSameDevicesLiveThroughRolloutsAndZoneLosses(t *testing.T) {
 	fabrictest.TokenKey()
 	synctest.Test(t, func(t *testing.T) {
 		f := fabrictest.New(seats)
+		defer f.Close()
+		f.NoLedger = true
 		var down [seats]atomic.Bool
 		f.Gateway = func(r fabrictest.Request) error {
 			if down[r.Seat].Load() {
@@ -49,7 +51,6 @@ func TestSameDevicesLiveThroughRolloutsAndZoneLosses(t *testing.T) {
 		}
 
 		var (
-			lend          = lendOneToken(f)
 			running, stop = context.WithCancel(t.Context())
 			wg            sync.WaitGroup
 			phones        []*phone
@@ -57,11 +58,11 @@ func TestSameDevicesLiveThroughRolloutsAndZoneLosses(t *testing.T) {
 		)
 		for range devices {
 			p := newPhone(t, f, blindlot.MemoryStorage())
-			p.opts.Probe.Lend = lend
 			phones = append(phones, p)
 			wg.Go(func() {
 				for running.Err() == nil {
 					time.Sleep(rand.N(50 * time.Second))
+					p.fillWallet()
 					if rand.N(10) < 7 {
 						p.Prepare()
 						time.Sleep(time.Second + rand.N(14*time.Second))
@@ -74,7 +75,7 @@ func TestSameDevicesLiveThroughRolloutsAndZoneLosses(t *testing.T) {
 		}
 		redraws := func() (n int) {
 			for _, p := range phones {
-				n += p.count(probe.Paid)
+				n += p.count(client.Paid)
 			}
 			return n
 		}

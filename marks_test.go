@@ -8,7 +8,6 @@ import (
 
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
-	"larchmere.example/blindlot/internal/wire/exchange"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -22,15 +21,15 @@ func TestAPhoneHasNoWayOfItsOwnRoundTheRelays(t *testing.T) {
 		p.restart()
 		strides := map[int]bool{}
 		for i := range 30 {
-			before := len(p.seals)
+			before := len(p.messages)
 			f.Intercept = func(req *http.Request) (*http.Response, error) {
-				if req.Header.Get("Incremental") != "" && req.URL.Path == exchange.OHTTPPath && len(p.seals) == before+1 {
+				if isMessage(req) && len(p.messages) == before+1 {
 					return fabrictest.Problem(problem.Unavailable), nil
 				}
 				return f.Serve(req)
 			}
 			p.answer(fmt.Sprint(i))
-			from, to := slices.Index(f.Root.Relays, p.seals[before].Relay), slices.Index(f.Root.Relays, p.seals[before+1].Relay)
+			from, to := slices.Index(f.Root.Relays, p.messages[before].Relay), slices.Index(f.Root.Relays, p.messages[before+1].Relay)
 			strides[(to-from+11)%11] = true
 		}
 		if len(strides) < 4 {

@@ -1,12 +1,10 @@
 package blindlot_test
 
 import (
-	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -15,12 +13,11 @@ import (
 
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/phone/draw"
-	"larchmere.example/blindlot/internal/phone/probe"
+	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/outer"
 	"larchmere.example/blindlot/internal/wire/problem"
-	"larchmere.example/blindlot/internal/wire/refusal"
 	"larchmere.example/blindlot/internal/wire/token"
 )
 
@@ -41,11 +38,14 @@ func refuse(f *fabrictest.Fabric, seconds int, chosen func(*http.Request) bool) 
 	}
 }
 
+// longWait is a Retry-After, in seconds, that outlasts a question.
+const longWait = 31
+
 func anyRequest(*http.Request) bool { return true }
 
 func TestLastingOverloadFailsAtOnceAndRaisesNoAlarm(t *testing.T) {
 	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
-		refuse(f, refusal.MaxWait, anyRequest)
+		refuse(f, longWait, anyRequest)
 		for i := range 3 * draw.AlarmRun {
 			within(t, 0, func() { p.fail(fmt.Sprint("question ", i), blindlot.Busy) })
 			if n := len(p.paths()); n > 2 {
@@ -74,7 +74,8 @@ func TestBriefOverloadIsWaitedOut(t *testing.T) {
 			})
 		}
 		time.Sleep(time.Until(end) - 1)
-		if n := len(p.paths()); n > 5 {
+		// Each asks two relays at once, and one more after the four seconds that it was told to wait.
+		if n := len(p.paths()); n > 20*3 {
 			t.Errorf("20 questions made %d requests of overloaded relays", n)
 		}
 		asking.Wait()
@@ -102,37 +103,18 @@ func TestOneRelayCannotFailARefresh(t *testing.T) {
 	})
 }
 
-func TestEachDrawIsAdmittedWhileRelaysAreStrained(t *testing.T) {
-	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
-		f.Intercept = func(req *http.Request) (*http.Response, error) {
-			resp, err := f.Serve(req)
-			if err == nil && req.Method == http.MethodGet {
-				resp.Header.Set(refusal.LoadField, refusal.LoadHigh)
-			}
-			return resp, err
-		}
-		p.answer("first")
-		refuse(f, refusal.MaxWait, anyRequest)
-		p.prepare()
-		p.fail("second", blindlot.Busy)
-		if len(p.draws) != 1 || p.state().Draws.Held != nil {
-			t.Fatal("the phone drew from the manifest that it had")
-		}
-	})
-}
-
 // Servers that have seen the seat get nothing by blaming their load.
 func TestOverloadAfterTheDrawIsAFailureLikeAnyOther(t *testing.T) {
 	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
 		p.answer("first")
-		refuse(f, refusal.MaxWait, func(req *http.Request) bool { return req.Method == http.MethodPost })
+		refuse(f, longWait, func(req *http.Request) bool { return req.Method == http.MethodPost })
 		began := time.Now()
 		p.fail("again and again", blindlot.Busy)
 		if took := time.Since(began); took < 25*time.Second {
 			t.Errorf("the servers ended a question after %v", took)
 		}
 		p.fail("again and again", blindlot.Busy)
-		if n := p.count(probe.Free, probe.Paid); n != 2 {
+		if n := p.freeDraws() + p.count(client.Paid); n != 2 {
 			t.Errorf("two questions made %d draws", n)
 		}
 		for i := 2; i < draw.AlarmRun; i++ {
@@ -140,7 +122,7 @@ func TestOverloadAfterTheDrawIsAFailureLikeAnyOther(t *testing.T) {
 		}
 		p.fail("the last straw", blindlot.SteeringSuspected)
 
-		refuse(f, refusal.MaxWait, anyRequest)
+		refuse(f, longWait, anyRequest)
 		time.Sleep(time.Minute)
 		p.fail("refused before its draw", blindlot.SteeringSuspected)
 	})
@@ -203,16 +185,17 @@ func TestAShardThatIsDownGetsAnotherToken(t *testing.T) {
 		t.Run(fmt.Sprint(shards, " shards"), func(t *testing.T) {
 			simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
 				f.Log.Update(func(m *manifest.Manifest) { m.Ledger[0].Shards = []uint16{0, 1}[:shards] })
+				var refused atomic.Bool
 				f.Gateway = func(r fabrictest.Request) error {
-					if r.Sealed && len(p.seals) == 1 {
+					if r.Sealed && !refused.Swap(true) {
 						return problem.LedgerUnavailable
 					}
 					return nil
 				}
 				p.answer("question")
-				tokens := map[[32]byte]bool{p.seals[0].TokenDigest: true, p.seals[1].TokenDigest: true}
+				tokens := map[[32]byte]bool{p.seals[0].TokenDigest: true, p.seals[len(p.seals)-1].TokenDigest: true}
 				if len(tokens) != wantTokens {
-					t.Errorf("two attempts had %d tokens, want %d", len(tokens), wantTokens)
+					t.Errorf("two messages had %d tokens, want %d", len(tokens), wantTokens)
 				}
 			})
 		})
@@ -233,37 +216,9 @@ func TestATokenThatWasNeverSentIsNotGivenUp(t *testing.T) {
 	})
 }
 
-func TestARefusedHandshakeSaysOverloaded(t *testing.T) {
-	t.Parallel()
-	f := fabrictest.New(20)
-	server := f.Listen()
-	defer server.Close()
-	refusing, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer refusing.Close()
-	config := &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		hello.Conn.Write(refusal.Alert(refusal.MaxWait))
-		return nil, errors.Join(problem.Overloaded, hello.Conn.Close())
-	}}
-	go func() {
-		for conn, err := refusing.Accept(); err == nil; conn, err = refusing.Accept() {
-			_ = tls.Server(conn, config).Handshake()
-		}
-	}()
-	f.Root.Relays = []string{"https://" + refusing.Addr().String()}
-	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-	defer cancel()
-	_, err = newClient(t, f, blindlot.Options{Storage: blindlot.MemoryStorage()}).Ask(ctx, []byte("question"))
-	if !errors.Is(err, blindlot.Busy) || ctx.Err() != nil {
-		t.Fatalf("got %v, want busy before the deadline", err)
-	}
-}
-
 func TestARefillThatCanWaitGivesWay(t *testing.T) {
 	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
-		refuse(f, refusal.MaxWait, anyRequest)
+		refuse(f, longWait, anyRequest)
 		p.fail("question", blindlot.Busy)
 		f.Intercept = nil
 		time.Sleep(4 * time.Second)
@@ -277,75 +232,91 @@ func TestARefillThatCanWaitGivesWay(t *testing.T) {
 	})
 }
 
-// The drill's calls of Refill stand for the refills of many phones, most of which will not have met an overload that is over.
-func TestTheDrillsRefillsKeepUpTheirLoad(t *testing.T) {
-	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
-		pooled := 0
-		p.opts.Probe.Surplus = func(_ context.Context, tokens []probe.Token) { pooled += len(tokens) }
-		p.restart()
-		refuse(f, refusal.MaxWait, anyRequest)
-		p.fail("question", blindlot.Busy)
-		f.Intercept = nil
-		time.Sleep(10 * time.Second)
-		if err := p.Refill(t.Context()); err != nil || pooled == 0 {
-			t.Fatalf("%d tokens came: %v", pooled, err)
-		}
-	})
-}
-
-func TestAPhonesOwnRefillWaitsOutOverload(t *testing.T) {
-	for name, warns := range map[string]func(*http.Request) bool{
-		"of relays":  func(req *http.Request) bool { return req.Method == http.MethodGet },
-		"of issuers": func(req *http.Request) bool { return req.URL.Path == token.RequestPath },
-	} {
-		t.Run(name, func(t *testing.T) {
-			simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
-				f.Intercept = func(req *http.Request) (*http.Response, error) {
-					resp, err := f.Serve(req)
-					if err == nil && warns(req) {
-						resp.Header.Set(refusal.LoadField, refusal.LoadHigh)
-					}
-					return resp, err
-				}
-				drain := func(to int) {
-					for p.answer(fmt.Sprint(len(p.seals))); len(p.state().Wallet.Tokens) > to; {
-						p.answer(fmt.Sprint(len(p.seals)))
-					}
-				}
-				drain(1)
-				if err := p.Refill(t.Context()); !errors.Is(err, blindlot.Busy) {
-					t.Errorf("the app's refill: %v", err)
-				}
-				time.Sleep(25 * time.Second)
-				if n := len(p.state().Wallet.Tokens); n != 1 {
-					t.Fatalf("the wallet went to %d tokens during the overload", n)
-				}
-				drain(0)
-				within(t, 0, func() { p.answer("a question that needs tokens does not wait") })
-				drain(1)
-				time.Sleep(time.Minute)
-				if n := len(p.state().Wallet.Tokens); n <= 1 {
-					t.Fatalf("the wallet has %d tokens a minute after the overload", n)
-				}
-			})
-		})
-	}
-}
-
 // A device that asks for many users must not wait longer for admission than each would on a phone of their own.
 func TestARefusalDoesNotSpeakForLaterQuestions(t *testing.T) {
 	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
-		refuse(f, refusal.MaxWait, anyRequest)
+		refuse(f, longWait, anyRequest)
 		p.fail("first", blindlot.Busy)
 		p.paths()
-		p.fail("at the same moment", blindlot.Busy)
 		time.Sleep(time.Second / 4)
 		p.fail("a little later", blindlot.Busy)
-		if n := len(p.paths()); n != 1 {
-			t.Errorf("they made %d requests, want one for the later", n)
+		if n := len(p.paths()); n != 2 {
+			t.Errorf("it made %d requests, want one at each of two relays", n)
 		}
 		f.Intercept = nil
 		time.Sleep(time.Second / 4)
 		within(t, 0, func() { p.answer("once there is room") })
 	})
+}
+
+func TestEachDrawIsAdmittedWhileRelaysAreStrained(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		var refused atomic.Bool
+		refuse(f, 1, func(*http.Request) bool { return !refused.Swap(true) })
+		p.answer("first")
+		refuse(f, longWait, anyRequest)
+		p.prepare()
+		p.fail("second", blindlot.Busy)
+		time.Sleep(25 * time.Second)
+		p.restart()
+		p.fail("not drawn ahead, though the client is new", blindlot.Busy)
+		if len(p.draws) != 1 || p.state().Draws.Held != nil {
+			t.Fatal("the phone drew from the manifest that it had")
+		}
+	})
+}
+
+func TestAPhonesOwnRefillWaitsOutOverload(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		var refused atomic.Bool
+		p.answer("first")
+		refuse(f, 1, func(*http.Request) bool { return !refused.Swap(true) })
+		for len(p.state().Wallet.Tokens) > 1 {
+			p.answer(fmt.Sprint(len(p.seals)))
+		}
+		p.paths()
+		time.Sleep(25 * time.Second)
+		if slices.Contains(p.paths(), token.RequestPath) {
+			t.Fatal("it went to the issuer during the overload")
+		}
+		time.Sleep(5 * time.Minute)
+		if n := len(p.state().Wallet.Tokens); n <= 1 {
+			t.Fatalf("the wallet has %d tokens after the overload", n)
+		}
+	})
+}
+
+// Any server in front of a relay may say it, with no problem document.
+func TestRetryAfterIsObeyedWhoeverSendsIt(t *testing.T) {
+	for name, tc := range map[string]struct {
+		status int
+		value  func() string
+		only   string
+	}{
+		"429":           {http.StatusTooManyRequests, func() string { return "20" }, ""},
+		"503":           {http.StatusServiceUnavailable, func() string { return "20" }, ""},
+		"a date":        {http.StatusServiceUnavailable, func() string { return time.Now().Add(20 * time.Second).UTC().Format(http.TimeFormat) }, ""},
+		"of a question": {http.StatusTooManyRequests, func() string { return "20" }, outer.Path},
+		"of an issuer":  {http.StatusTooManyRequests, func() string { return "20" }, token.RequestPath},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+				var refusals atomic.Int32
+				back := time.Now().Add(19 * time.Second)
+				f.Intercept = func(req *http.Request) (*http.Response, error) {
+					if time.Now().After(back) || tc.only != "" && req.URL.Path != tc.only {
+						return nil, nil
+					}
+					refusals.Add(1)
+					resp := fabrictest.Reply(tc.status, "text/html", []byte("<h1>Slow down"))
+					resp.Header.Set("Retry-After", tc.value())
+					return resp, nil
+				}
+				p.answer("q")
+				if n := refusals.Load(); n != 2 {
+					t.Errorf("%d requests were refused", n)
+				}
+			})
+		})
+	}
 }

@@ -13,30 +13,41 @@ import (
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/phone/draw"
-	"larchmere.example/blindlot/internal/phone/probe"
+	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
+	"larchmere.example/blindlot/internal/verify/view"
 )
 
 // A phone is a real client on an in-memory fabric, and a record of what it did.
 type phone struct {
 	*blindlot.Client
-	t      testing.TB
-	fabric *fabrictest.Fabric
-	opts   blindlot.Options
+	t       testing.TB
+	fabric  *fabrictest.Fabric
+	opts    blindlot.Options
+	watcher client.Watcher
 
 	mu       sync.Mutex
-	draws    []probe.Draw
-	seals    []probe.Seal
+	draws    []client.Draw
+	seals    []client.Seal
+	messages []client.Message
 	outcomes int
 	requests []*http.Request
 }
 
 // simulate runs a test on a simulated clock, with 20 seats and a new phone that may make 4 attempts.
 func simulate(t *testing.T, test func(*testing.T, *phone, *fabrictest.Fabric)) {
+	simulateFleet(t, 20, test)
+}
+
+func simulateFleet(t *testing.T, seats int, test func(*testing.T, *phone, *fabrictest.Fabric)) {
 	t.Parallel()
 	fabrictest.TokenKey()
 	synctest.Test(t, func(t *testing.T) {
-		f := fabrictest.New(20)
+		f := fabrictest.New(seats)
+		t.Cleanup(func() {
+			time.Sleep(time.Minute) // so that hooks which are asleep return
+			f.Close()
+		})
 		test(t, newPhone(t, f, blindlot.MemoryStorage()), f)
 	})
 }
@@ -48,20 +59,24 @@ func newPhone(t testing.TB, f *fabrictest.Fabric, storage blindlot.Storage) *pho
 		defer p.mu.Unlock()
 		f()
 	}
-	p.opts = blindlot.Options{Storage: storage, MaxAttempts: 4, Probe: &probe.Hooks{
-		Draw:    func(_ context.Context, d probe.Draw) { record(func() { p.draws = append(p.draws, d) }) },
-		Seal:    func(_ context.Context, s probe.Seal) { record(func() { p.seals = append(p.seals, s) }) },
-		Outcome: func(context.Context, probe.Outcome) { record(func() { p.outcomes++ }) },
-	}}
+	p.watcher = client.Watcher{
+		Draw:    func(_ context.Context, d client.Draw) { record(func() { p.draws = append(p.draws, d) }) },
+		Seal:    func(_ context.Context, s client.Seal) { record(func() { p.seals = append(p.seals, s) }) },
+		Message: func(_ context.Context, m client.Message) { record(func() { p.messages = append(p.messages, m) }) },
+		Outcome: func(context.Context, client.Outcome) { record(func() { p.outcomes++ }) },
+	}
+	p.opts = blindlot.Options{Storage: storage, MaxAttempts: 4}
 	p.opts.Transport = transportFunc(func(req *http.Request) (*http.Response, error) {
 		record(func() { p.requests = append(p.requests, req) })
 		return f.RoundTrip(req)
 	})
 	p.restart()
 	t.Cleanup(func() {
-		if p.outcomes != len(p.seals) {
-			t.Errorf("%d attempts had %d outcomes", len(p.seals), p.outcomes)
-		}
+		record(func() {
+			if p.outcomes != len(p.seals) {
+				t.Errorf("%d attempts had %d outcomes", len(p.seals), p.outcomes)
+			}
+		})
 	})
 	return p
 }
@@ -71,11 +86,15 @@ type transportFunc func(*http.Request) (*http.Response, error)
 func (f transportFunc) RoundTrip(req *http.Request) (*http.Response, error) { return f(req) }
 
 func newClient(t testing.TB, f *fabrictest.Fabric, opts blindlot.Options) *blindlot.Client {
+	return newWatched(t, f, opts, nil)
+}
+
+func newWatched(t testing.TB, f *fabrictest.Fabric, opts blindlot.Options, watcher *client.Watcher) *blindlot.Client {
 	cfg, err := blindlot.ParseConfig(f.Config())
 	if err != nil {
 		t.Fatal(err)
 	}
-	c, err := blindlot.New(cfg, opts)
+	c, err := blindlot.NewWatched(cfg, opts, watcher)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -84,7 +103,26 @@ func newClient(t testing.TB, f *fabrictest.Fabric, opts blindlot.Options) *blind
 }
 
 // restart replaces the client with one that knows only what is in storage.
-func (p *phone) restart() { p.Client = newClient(p.t, p.fabric, p.opts) }
+func (p *phone) restart() { p.Client = newWatched(p.t, p.fabric, p.opts, &p.watcher) }
+
+var oneToken = sync.OnceValue(func() device.Token {
+	tokens, _ := fabrictest.TokenKey().Mint(1)
+	return device.Token{Epoch: 1, Bytes: tokens[0].Marshal()}
+})
+
+// fillWallet spares a long simulation the cost of RSA. Its fabric must have NoLedger set.
+func (p *phone) fillWallet() {
+	p.change(func(st *device.State) {
+		st.Wallet = device.Wallet{Tokens: slices.Repeat([]device.Token{oneToken()}, 12), Used: 1}
+	})
+}
+
+func (p *phone) change(change func(*device.State)) {
+	device.Update(context.Background(), p.opts.Storage, func(st *device.State) error {
+		change(st)
+		return nil
+	})
+}
 
 func (p *phone) ask(question string) (*blindlot.Answer, error) {
 	ctx, cancel := context.WithTimeout(p.t.Context(), 30*time.Second)
@@ -116,25 +154,23 @@ func (p *phone) prepare() {
 }
 
 func (p *phone) state() *device.State {
-	st, err := device.Read(p.opts.Storage)
+	st, err := device.Read(context.Background(), p.opts.Storage)
 	if err != nil {
 		p.t.Fatal(err)
 	}
 	return st
 }
 
-func (p *phone) emptyBudget() {
-	device.Update(p.opts.Storage, func(st *device.State) error { st.Draws.Budget = 0; return nil })
-}
+func (p *phone) emptyBudget() { p.change(func(st *device.State) { st.Draws.Budget = 0 }) }
 
 func (p *phone) wantRedraws(n int) {
 	p.t.Helper()
-	if got := p.count(probe.Paid); got != n || n == 0 && p.state().Draws.Budget != draw.MaxBudget {
+	if got := p.count(client.Paid); got != n || n == 0 && p.state().Draws.Budget != draw.MaxBudget {
 		p.t.Fatalf("made %d redraws, want %d", got, n)
 	}
 }
 
-func (p *phone) count(kinds ...probe.DrawKind) (n int) {
+func (p *phone) count(kinds ...client.DrawKind) (n int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, d := range p.draws {
@@ -156,8 +192,23 @@ func (p *phone) paths() (paths []string) {
 	return paths
 }
 
-// relay returns the host of the relay that took the last attempt.
-func (p *phone) relay() string { return p.seals[len(p.seals)-1].Relay[len("https://"):] }
+// relay returns the host of the relay that took the last message.
+func (p *phone) relay() string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.messages[len(p.messages)-1].Relay[len("https://"):]
+}
+
+// freeDraws counts the draws that questions made for nothing.
+func (p *phone) freeDraws() int { return p.count(client.Free, client.Ahead, client.Prepared) }
+
+// isMessage reports whether a request is a message or a part, as opposed to one for a view, a bundle or tokens.
+func isMessage(req *http.Request) bool { return req.Header.Get("Incremental") != "" }
+
+// showView has every relay send one view.
+func showView(f *fabrictest.Fabric, v *view.View) {
+	f.Views = func(string, uint64) ([]byte, int) { return v.Marshal(), 0 }
+}
 
 func hang(req *http.Request) (*http.Response, error) {
 	<-req.Context().Done()
@@ -167,7 +218,8 @@ func hang(req *http.Request) (*http.Response, error) {
 func within(t *testing.T, limit time.Duration, f func()) {
 	t.Helper()
 	began := time.Now()
-	if f(); time.Since(began) > limit {
+	f()
+	if time.Since(began) > limit {
 		t.Fatalf("took %v of simulated time, want at most %v", time.Since(began), limit)
 	}
 }

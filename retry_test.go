@@ -47,20 +47,20 @@ func TestFaultsOfThePathCostNoRedraw(t *testing.T) {
 		attempts int
 	}{
 		"relay killed": {atRelay(func(*http.Request) (*http.Response, error) { return nil, errors.New("reset") }), 0, 1},
-		"relay killed after its receipt": {atRelay(func(req *http.Request) (*http.Response, error) {
-			fabrictest.Receipt(req)
+		"relay killed after a heartbeat": {atRelay(func(req *http.Request) (*http.Response, error) {
+			fabrictest.Heartbeat(req)
 			return nil, errors.New("reset")
-		}), 0, 2},
-		"relay paused": {atRelay(hang), 6 * time.Millisecond, 1},
-		"relay paused after its receipt": {atRelay(func(req *http.Request) (*http.Response, error) {
-			fabrictest.Receipt(req)
+		}), 0, 1},
+		"relay paused": {atRelay(hang), 301 * time.Millisecond, 1},
+		"relay paused after a heartbeat": {atRelay(func(req *http.Request) (*http.Response, error) {
+			fabrictest.Heartbeat(req)
 			return hang(req)
-		}), 401 * time.Millisecond, 2},
+		}), 301 * time.Millisecond, 1},
 		"relay without a gateway": {atRelay(func(*http.Request) (*http.Response, error) {
 			return fabrictest.Problem(problem.Unavailable), nil
-		}), 0, 2},
-		"zone cut off from the ledger": {atGateway(problem.LedgerUnavailable), 0, 2},
-		"zone cut off from the seat":   {atGateway(problem.SeatUnavailable), 0, 2},
+		}), 0, 1},
+		"zone cut off from the ledger": {atGateway(problem.LedgerUnavailable), 0, 1},
+		"zone cut off from the seat":   {atGateway(problem.SeatUnavailable), 0, 1},
 		"new key":                      {func(_ *phone, f *fabrictest.Fabric) { f.Rekey() }, 0, 2},
 		"all ledger replicas down": {func(_ *phone, f *fabrictest.Fabric) {
 			back := time.Now().Add(9 * time.Second)
@@ -70,7 +70,7 @@ func TestFaultsOfThePathCostNoRedraw(t *testing.T) {
 				}
 				return nil
 			}
-		}, 13 * time.Second, 4},
+		}, 13 * time.Second, 1},
 		"no signal for a while": {func(_ *phone, f *fabrictest.Fabric) {
 			back := time.Now().Add(15 * time.Second)
 			f.Intercept = func(*http.Request) (*http.Response, error) {
@@ -79,7 +79,7 @@ func TestFaultsOfThePathCostNoRedraw(t *testing.T) {
 				}
 				return nil, nil
 			}
-		}, 21 * time.Second, 2},
+		}, 21 * time.Second, 1},
 		"slow inference": {func(_ *phone, f *fabrictest.Fabric) {
 			f.Engine = func(ctx context.Context, q *fabrictest.Question, write fabrictest.Writer) error {
 				time.Sleep(25 * time.Second)
@@ -127,15 +127,17 @@ func TestStaleRelayIsLeftAndStaleLogIsBorne(t *testing.T) {
 		p.answer("before")
 		frozen, old, logDown := p.relay(), f.Log.View(f.Log.Size(), 1, time.Now()), false
 		f.SetSeats(manifest.Out, 1, 2, 3)
-		f.Intercept = func(req *http.Request) (*http.Response, error) {
-			if logDown && req.Method == http.MethodGet {
-				return fabrictest.ViewReply(f.Log.View(f.Log.Size(), 1, time.Now().Add(-time.Minute)), 60), nil
+		f.Views = func(relay string, size uint64) ([]byte, int) {
+			switch {
+			case logDown:
+				return f.Log.View(size, 1, time.Now().Add(-time.Minute)).Marshal(), 60
+			case relay == frozen:
+				return old.Marshal(), 6
+			default:
+				return nil, 0
 			}
-			if req.URL.Host == frozen && req.Method == http.MethodGet {
-				return fabrictest.ViewReply(old, 6), nil
-			}
-			return nil, nil
 		}
+		p.emptyBudget() // so that it does not draw ahead
 		for _, logDown = range []bool{false, true} {
 			time.Sleep(6 * time.Second)
 			within(t, 0, func() {
@@ -166,12 +168,12 @@ func TestFaultsOfTheSeatCostOneRedraw(t *testing.T) {
 		"busy": {refuse(problem.Busy), 0},
 		"silent, then taken out": {func(f *fabrictest.Fabric, seat uint32) {
 			f.SetSeats(manifest.Out, seat)
-			f.Engine = func(ctx context.Context, q *fabrictest.Question, write fabrictest.Writer) error {
-				if q.Seat == seat {
-					<-ctx.Done()
-					return ctx.Err()
+			f.Gateway = func(r fabrictest.Request) error {
+				if r.Seat == seat {
+					time.Sleep(40 * time.Second)
+					return problem.SeatUnavailable
 				}
-				return fabrictest.Echo(ctx, q, write)
+				return nil
 			}
 		}, 3 * time.Second},
 	} {
@@ -193,7 +195,7 @@ func TestFaultsOfTheSeatCostOneRedraw(t *testing.T) {
 func TestAQuestionThatBreaksEnginesCostsLittle(t *testing.T) {
 	for name, tc := range map[string]struct {
 		status, tokens int
-	}{"the node says so": {http.StatusInternalServerError, 2}, "it only cuts the answer": {0, 6}} {
+	}{"the node says so": {http.StatusInternalServerError, 2}, "it only cuts the answer": {0, 4}} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
 				p.opts.MaxAttempts = 0
@@ -228,14 +230,14 @@ func TestEmptyBudgetKeepsTryingItsSeat(t *testing.T) {
 			return nil
 		}
 		time.AfterFunc(time.Until(back), func() { f.SetSeats(manifest.Live, seat) })
-		if a := p.answer("q"); a.Attempts != 2 {
+		if a := p.answer("q"); a.Attempts != 1 {
 			t.Errorf("%+v", a.Details)
 		}
 	})
 }
 
 func TestTokens(t *testing.T) {
-	t.Run("a wallet from a backup is replaced", func(t *testing.T) {
+	t.Run("a wallet from a backup is soon used up", func(t *testing.T) {
 		simulate(t, func(_ *testing.T, p *phone, _ *fabrictest.Fabric) {
 			p.answer("first")
 			backup := p.state().Wallet
@@ -243,8 +245,13 @@ func TestTokens(t *testing.T) {
 				p.answer(fmt.Sprint(i))
 			}
 			p.Close()
-			device.Update(p.opts.Storage, func(st *device.State) error { st.Wallet = backup; return nil })
+			device.Update(context.Background(), p.opts.Storage, func(st *device.State) error { st.Wallet = backup; return nil })
+			p.opts.MaxAttempts = 0
 			p.restart()
+			// No refusal costs a token that has not left, so each question gets through four of them.
+			for range len(backup.Tokens) / 4 {
+				p.fail("restored", blindlot.Unavailable)
+			}
 			p.answer("restored")
 			p.wantRedraws(0)
 		})
@@ -260,7 +267,7 @@ func TestTokens(t *testing.T) {
 			p.fail("q", blindlot.Unavailable)
 			f.Gateway = nil
 			p.answer("q")
-			if p.seals[0].TokenDigest != p.seals[3].TokenDigest || p.seals[0].TokenDigest == p.seals[4].TokenDigest {
+			if len(p.seals) != 2 || p.seals[0].TokenDigest == p.seals[1].TokenDigest {
 				t.Fatal("want one unspent token for the first call, and another for the second")
 			}
 		})

@@ -1,6 +1,7 @@
 package blindlot_test
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"sync/atomic"
@@ -31,7 +32,7 @@ func (s *watchedStorage) Save(name string, data []byte) error {
 func warmPhone(t *testing.T, f *fabrictest.Fabric, storage *watchedStorage, before func()) *phone {
 	p := newPhone(t, f, storage)
 	p.answer("first")
-	time.Sleep(time.Minute)
+	time.Sleep(5 * time.Minute)
 	p.opts.Transport = transportFunc(func(req *http.Request) (*http.Response, error) {
 		if req.Method == http.MethodPost {
 			before()
@@ -43,14 +44,14 @@ func warmPhone(t *testing.T, f *fabrictest.Fabric, storage *watchedStorage, befo
 	return p
 }
 
-func TestTheViewAndTheDrawAreStoredInOneWriteBeforeTheSeatIsNamed(t *testing.T) {
+func TestOneWriteComesBeforeTheSeatIsNamedAndOneBeforeTheSeal(t *testing.T) {
 	simulate(t, func(t *testing.T, _ *phone, f *fabrictest.Fabric) {
 		storage, posts := new(watchedStorage), 0
 		p := warmPhone(t, f, storage, func() {
 			posts++
-			st, err := device.Read(storage)
-			if err != nil || len(st.Draws.Questions) != 1 || storage.saves.Load() != 1 {
-				t.Errorf("request %d left after %d saves, with %+v stored: %v", posts, storage.saves.Load(), st.Draws.Questions, err)
+			st, err := device.Read(context.Background(), storage)
+			if err != nil || len(st.Draws.Ties) != 1 || int(storage.saves.Load()) != posts {
+				t.Errorf("request %d left after %d saves, with %+v stored: %v", posts, storage.saves.Load(), st.Draws.Ties, err)
 			}
 		})
 		if a := p.answer("second"); a.Draws != 1 || posts != 2 {

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot"
-	"larchmere.example/blindlot/internal/phone/probe"
+	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -79,7 +79,7 @@ func TestServersCannotVetoAPreparedDraw(t *testing.T) {
 					time.Sleep(time.Second)
 					p.prepare()
 				}
-				if a := p.answer("q"); a.Seat != seat || p.count(probe.Prepared) != 1 {
+				if a := p.answer("q"); a.Seat != seat || p.count(client.Prepared) != 1 {
 					t.Fatalf("drew seat %d and used %d", seat, a.Seat)
 				}
 			})
@@ -119,7 +119,7 @@ func TestAlarmSpacesDrawsAcrossRestartsUntilAnAnswer(t *testing.T) {
 			p.restart()
 			p.fail(fmt.Sprint("spaced", i), blindlot.SteeringSuspected)
 		}
-		if took := time.Since(began); took != (1+2+4+8+16)*time.Second || p.count(probe.Free) != 13 {
+		if took := time.Since(began); took != (1+2+4+8+16)*time.Second || p.freeDraws() != 13 {
 			t.Errorf("five draws took %v", took)
 		}
 		within(t, 0, func() { p.fail("its turn is past its deadline", blindlot.SteeringSuspected) })
@@ -145,9 +145,12 @@ func TestNoSignalRaisesNoAlarm(t *testing.T) {
 		for i := range 20 {
 			p.fail(fmt.Sprint(i), blindlot.Offline)
 		}
-		p.wantRedraws(0)
-		if p.count(probe.Free) != 1 {
-			t.Error("it drew without a manifest")
+		// Each draw ahead has set a redraw aside, so they stop while one is left.
+		if n := p.count(client.Ahead); n > 3 || p.freeDraws() != 1+n {
+			t.Errorf("it made %d draws without a fresh manifest", p.freeDraws()-1)
 		}
+		f.Intercept = nil
+		within(t, 0, func() { p.answer("after") })
+		p.wantRedraws(0)
 	})
 }

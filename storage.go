@@ -20,7 +20,7 @@ type Storage interface {
 func DirStorage(dir string) (Storage, error) {
 	d, err := device.OpenDir(dir)
 	if err != nil {
-		return nil, &Error{StorageFailed, err}
+		return nil, &Error{Code: StorageFailed, Err: err}
 	}
 	return d, nil
 }

@@ -3,9 +3,11 @@ package blindlot_test
 import (
 	"errors"
 	"net/http"
-	"strconv"
+	"slices"
 	"testing"
 	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
 
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
@@ -18,16 +20,12 @@ import (
 
 // showLog has every relay serve views of a log, changed at will.
 func showLog(f *fabrictest.Fabric, log *viewtest.Log, age time.Duration, change func(*view.View)) {
-	f.Intercept = func(req *http.Request) (*http.Response, error) {
-		if req.Method != http.MethodGet {
-			return nil, nil
-		}
-		size, _ := strconv.ParseUint(req.FormValue("size"), 10, 64)
+	f.Views = func(_ string, size uint64) ([]byte, int) {
 		v := log.View(size, 1, time.Now().Add(-age))
 		if change != nil {
 			change(v)
 		}
-		return fabrictest.ViewReply(v, 0), nil
+		return v.Marshal(), 0
 	}
 }
 
@@ -57,9 +55,21 @@ func TestRefusalsSealNothing(t *testing.T) {
 		"below the floor": {blindlot.FleetTooSmall, func(_ *phone, f *fabrictest.Fabric) { f.SetSeats(manifest.Out, 0, 1, 2, 3, 4, 5, 6, 7, 8) }},
 		"clock ahead":     {blindlot.WrongClock, clock(time.Hour)},
 		"clock behind":    {blindlot.WrongClock, clock(-time.Hour)},
-		"newer format": {blindlot.UpdateApp, func(_ *phone, f *fabrictest.Fabric) {
-			f.Intercept = func(*http.Request) (*http.Response, error) {
-				return fabrictest.Reply(http.StatusOK, view.ContentType, []byte{99}), nil
+		"a relay's claim of a newer format": {blindlot.UntrustedLog, func(_ *phone, f *fabrictest.Fabric) {
+			f.Views = func(string, uint64) ([]byte, int) { return []byte{99}, 0 }
+		}},
+		"a logged manifest of a newer format": {blindlot.UpdateApp, func(p *phone, f *fabrictest.Fabric) {
+			p.emptyBudget() // so that it asks for no bundle, which this fabric could not make
+			honest := f.Log.View(f.Log.Size(), 1, time.Now())
+			entry := slices.Clone(honest.Manifest.Entry)
+			entry[0] = 99
+			f.Log.AppendRaw(entry)
+			f.Views = func(_ string, size uint64) ([]byte, int) {
+				_, hashes := f.Log.Contents()
+				v := view.View{Checkpoint: f.Log.Checkpoint(time.Now()), From: size, Manifest: view.Proven{Entry: entry}}
+				v.Manifest.Proof, _ = tlog.ProveRecord(int64(v.Checkpoint.Size), int64(v.Checkpoint.Size-1), hashes)
+				v.Consistency, _ = tlog.ProveTree(int64(v.Checkpoint.Size), int64(size), hashes)
+				return v.Marshal(), 0
 			}
 		}},
 		"unlogged release": {blindlot.UntrustedNode, func(_ *phone, f *fabrictest.Fabric) { forge(f, func(q *attest.Quote) { q.Measurement[0] ^= 1 }) }},
@@ -71,6 +81,7 @@ func TestRefusalsSealNothing(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
 				p.answer("before")
+				time.Sleep(6 * time.Second)
 				tc.spoil(p, f)
 				p.restart()
 				within(t, 5*time.Second, func() {
@@ -117,6 +128,7 @@ func TestPhoneFollowsTheTrustRootToNewRelays(t *testing.T) {
 			return nil, nil
 		}
 		p.restart()
+		time.Sleep(2 * time.Hour)
 		if p.answer("after a restart"); p.relay() != "new.invalid" {
 			t.Fatalf("used %s", p.relay())
 		}

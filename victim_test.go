@@ -13,9 +13,8 @@ import (
 	"time"
 
 	"larchmere.example/blindlot"
-	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/phone/draw"
-	"larchmere.example/blindlot/internal/phone/probe"
+	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -87,18 +86,15 @@ func (a *attacker) play(f *fabrictest.Fabric) {
 // For the full size: go test -run Victim -victim-questions 1000000 -timeout 0 -v .
 func TestVictimOfSelectiveFailure(t *testing.T) {
 	const seats, held = 2000, 3
-	t.Parallel()
-	fabrictest.TokenKey()
-	synctest.Test(t, func(t *testing.T) {
+	simulateFleet(t, seats, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
 		var (
 			n                 = *victimQuestions
-			f                 = fabrictest.New(seats)
 			evil              = &attacker{held: held, seen: map[uint32]bool{}}
-			storage           = blindlot.MemoryStorage()
 			random            = rand.New(rand.NewPCG(1, 2)) // the victim's habits and the attacker's whims, not the draw
 			exposed, named    int
 			readable, alarmed bool
 		)
+		f.NoLedger = true
 		evil.play(f)
 		f.Engine = func(ctx context.Context, q *fabrictest.Question, write fabrictest.Writer) error {
 			if q.Seat >= held {
@@ -106,27 +102,25 @@ func TestVictimOfSelectiveFailure(t *testing.T) {
 			}
 			return fabrictest.Echo(ctx, q, write)
 		}
-		cfg, _ := blindlot.ParseConfig(f.Config())
-		opts := blindlot.Options{Storage: storage, Transport: f, MaxAttempts: 4, Probe: &probe.Hooks{
-			Lend: lendOneToken(f),
-			Seal: func(_ context.Context, s probe.Seal) { readable = readable || s.Seat < held },
-		}}
-		client, _ := blindlot.New(cfg, opts)
+		p.opts.Transport = f
+		p.watcher = client.Watcher{Seal: func(_ context.Context, s client.Seal) { readable = readable || s.Seat < held }}
+		p.restart()
 		ask := func(i int) error {
 			ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 			defer cancel()
-			_, err := client.Ask(ctx, fmt.Append(nil, i))
+			_, err := p.Ask(ctx, fmt.Append(nil, i))
 			synctest.Wait()
 			return err
 		}
 		for i := range n {
 			time.Sleep(30 * time.Second) // the longest spacing, so the alarm holds no question back
 			if random.IntN(100) == 0 {
-				client.Close()
-				client, _ = blindlot.New(cfg, opts)
+				p.Close()
+				p.restart()
 			}
 			// The attacker can work out the budget. It has each redraw spent as soon as it is earned.
-			st, _ := device.Read(storage)
+			p.fillWallet()
+			st := p.state()
 			evil.mu.Lock()
 			switch evil.tactic = endAtOnce; {
 			case st.Draws.Budget+1 >= draw.Unit:
@@ -139,7 +133,7 @@ func TestVictimOfSelectiveFailure(t *testing.T) {
 			alarmed, readable = alarmed || st.Draws.Alarm.Raised(), false
 
 			if random.IntN(4) == 0 {
-				client.Prepare()
+				p.Prepare()
 				synctest.Wait()
 			}
 			if err := ask(i); err != nil && random.IntN(10) == 0 {
@@ -153,7 +147,7 @@ func TestVictimOfSelectiveFailure(t *testing.T) {
 			}
 		}
 		time.Sleep(time.Minute)
-		client.Close()
+		p.Close()
 
 		fair := 1.03 * held / seats
 		low, high := binomialQuantile(n, fair, 1e-6), binomialQuantile(n+4, fair, 1-1e-6)
@@ -166,14 +160,6 @@ func TestVictimOfSelectiveFailure(t *testing.T) {
 			t.Errorf("exposure is out of bounds, or there was no alarm (%v)", alarmed)
 		}
 	})
-}
-
-// lendOneToken spares a simulation the cost of RSA. The fabric must then forget what it spends.
-func lendOneToken(f *fabrictest.Fabric) func(context.Context, []uint32) (probe.Token, bool) {
-	tokens, _ := fabrictest.TokenKey().Mint(1)
-	lent := probe.Token{Epoch: 1, Bytes: tokens[0].Marshal()}
-	f.NoLedger = true
-	return func(context.Context, []uint32) (probe.Token, bool) { return lent, true }
 }
 
 // binomialQuantile returns the least k for which P(X ≤ k) ≥ q.

@@ -6,26 +6,26 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/phone/draw"
-	"larchmere.example/blindlot/internal/phone/probe"
+	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
-func TestDeadSeatsInARowAreLeftWithoutAPause(t *testing.T) {
+func TestTwoDeadSeatsInARowAreLeftWithoutAPause(t *testing.T) {
 	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
 		f.Gateway = func(fabrictest.Request) error {
-			if p.count(probe.Paid) < 3 {
+			if p.count(client.Paid) < 2 {
 				return problem.SeatUnavailable
 			}
 			return nil
 		}
 		within(t, 0, func() { p.answer("q") })
-		p.wantRedraws(3)
+		p.wantRedraws(2)
 	})
 }
 
-func TestTheLastRedrawWaitsForTheManifestToDropALostZone(t *testing.T) {
+func TestTheLastRedrawsWaitForTheManifestToDropALostZone(t *testing.T) {
 	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
 		evicted := time.Now().Add(2500 * time.Millisecond)
 		f.Gateway = func(fabrictest.Request) error {
@@ -36,7 +36,7 @@ func TestTheLastRedrawWaitsForTheManifestToDropALostZone(t *testing.T) {
 		}
 		time.AfterFunc(time.Until(evicted), func() { f.SetSeats(manifest.Out, 0, 1, 2, 3, 4, 5) })
 		time.AfterFunc(time.Until(evicted)-time.Millisecond, func() {
-			if left := p.state().Draws.Budget / draw.Unit; left != 1 {
+			if left := p.state().Draws.Budget / draw.Unit; left != 2 {
 				t.Errorf("%d redraws were left when the manifest changed", left)
 			}
 		})

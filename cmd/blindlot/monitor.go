@@ -123,10 +123,14 @@ func deviceCheckpoint(shipped *trustroot.Root, dir string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if conflict, err := device.Evidence(storage); err != nil || len(conflict) > 0 {
-		return conflict, err
+	conflicts, err := device.Evidence(context.Background(), storage)
+	if err != nil {
+		return nil, err
 	}
-	state, err := device.Read(storage)
+	if len(conflicts) > 0 {
+		return conflicts[0], nil
+	}
+	state, err := device.Read(context.Background(), storage)
 	if err != nil {
 		return nil, err
 	}

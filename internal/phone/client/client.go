@@ -1,110 +1,240 @@
 // Package client runs a phone's questions. The root package is its public front.
+//
+// Each call is a run: a question.Machine, and one goroutine that performs its actions. Requests have goroutines
+// of their own, which only move bytes and post reports to the run. So all that a question verifies, stores and
+// seals happens on one goroutine, in the order that the Machine gives.
 package client
 
 import (
-	"bytes"
 	"context"
 	"net/http"
+	"sync"
+	"sync/atomic"
 	"time"
 
-	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/phone/device"
-	"larchmere.example/blindlot/internal/phone/probe"
+	"larchmere.example/blindlot/internal/phone/draw"
+	"larchmere.example/blindlot/internal/phone/question"
+	"larchmere.example/blindlot/internal/phone/wallet"
+	"larchmere.example/blindlot/internal/verify/manifest"
 )
+
+// storageLimit bounds a use of the storage that no caller's context does.
+const storageLimit = 10 * time.Second
 
 // Options are what a client is given. Only Storage is required.
 type Options struct {
 	Storage      device.Storage
 	AccountToken func(ctx context.Context) (string, error)
-	Transport    http.RoundTripper
-	Now          func() time.Time
-	Watcher      *Watcher
+	// Transport replaces the default one. The client uses its Connected, Connect and NetworkChanged methods
+	// if it has those of a *transport.Transport, and never closes it.
+	Transport http.RoundTripper
+	Now       func() time.Time
+	Watcher   *Watcher
 }
 
-// A Question is what an app asks.
-type Question struct {
-	Body []byte
-	// Chat says that Body is a request of the OpenAI chat API. Only those have later turns.
-	Chat bool
-	// MaxAttempts limits how many envelopes the call seals. Zero means the default.
-	MaxAttempts int
+// A Client asks questions for one device. It is safe for concurrent use.
+type Client struct {
+	config *Config
+	opts   Options
+
+	network  network
+	trust    trust
+	kept     kept
+	refiller *wallet.Refiller
+
+	inFlight atomic.Int32 // questions
+	waiting  atomic.Int32 // those of them that are backing off
+
+	mu            sync.Mutex
+	closed        bool
+	stopPreparing context.CancelFunc // nil unless a preparation is running
+	nextDraft     *Question          // what to prepare once that is over
+	background    sync.WaitGroup
 }
-
-// The types that the root package shares with this one.
-type (
-	Config = blindlot.Config
-	Stream = blindlot.Stream
-)
-
-// A Client asks questions for one device.
-type Client struct{ front *blindlot.Client }
 
 // New returns a client. It does no I/O.
 func New(cfg *Config, opts Options) (*Client, error) {
-	front, err := blindlot.New(cfg, blindlot.Options{
-		Storage: opts.Storage, AccountToken: opts.AccountToken, Transport: opts.Transport, Now: opts.Now, Probe: hooks(opts.Watcher),
+	switch {
+	case cfg == nil || cfg.root == nil:
+		return nil, errorf(InvalidConfig, "the Config must come from LoadConfig or ParseConfig")
+	case opts.Storage == nil:
+		return nil, errorf(InvalidConfig, "Options.Storage is missing")
+	}
+	if opts.Now == nil {
+		opts.Now = time.Now
+	}
+	if opts.AccountToken == nil {
+		opts.AccountToken = func(context.Context) (string, error) { return cfg.account, nil }
+	}
+	if opts.Watcher == nil {
+		opts.Watcher = new(Watcher)
+	}
+	c := &Client{config: cfg, opts: opts}
+	c.network.start(cfg, opts.Transport, c.now)
+	c.trust.start(cfg.root)
+	c.refiller = wallet.NewRefiller(wallet.Config{
+		Storage:      opts.Storage,
+		AccountToken: opts.AccountToken,
+		Exchange:     c.askIssuers,
+		Manifest:     func() *manifest.Manifest { return c.trust.manifest.Load() },
+		Now:          c.now,
 	})
-	return &Client{front}, err
+	return c, nil
 }
 
-// Stream asks a question, and returns as soon as its answer starts.
-func (c *Client) Stream(ctx context.Context, q Question) (*Stream, error) {
-	ctx = probe.LimitAttempts(ctx, q.MaxAttempts)
-	if !q.Chat {
-		return c.front.Stream(ctx, q.Body)
+// Close stops any preparation, completes any refill of tokens that is due, which takes at most a few seconds,
+// and closes idle connections. Questions in flight go on, and new ones fail.
+func (c *Client) Close() error {
+	c.mu.Lock()
+	c.closed = true
+	if c.stopPreparing != nil {
+		c.stopPreparing()
 	}
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "/v1/chat/completions", bytes.NewReader(q.Body))
-	if err != nil {
-		return nil, err
-	}
-	resp, err := c.front.RoundTrip(req) //nolint:bodyclose // the caller closes the stream
-	if err != nil {
-		return nil, err
-	}
-	return resp.Body.(*Stream), nil
+	c.mu.Unlock()
+	c.refiller.Close()
+	c.background.Wait()
+	c.network.close()
+	return nil
 }
 
-// Prepare gets ready for a question. It returns at once.
-func (c *Client) Prepare(ctx context.Context) { c.front.PrepareContext(ctx) }
+func (c *Client) isClosed() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.closed
+}
+
+// inBackground runs work that ends by itself within seconds, and that Close waits for.
+func (c *Client) inBackground(work func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed {
+		go work()
+		return
+	}
+	c.background.Go(work)
+}
+
+// NetworkChanged drops idle connections and transport tickets.
+func (c *Client) NetworkChanged() { c.network.changed() }
+
+// Status is what an app may want to show or log about a device.
+type Status struct {
+	Tokens            int  // questions that can be asked without reaching an issuer
+	Redraws           int  // moves to another seat that the budget would pay for
+	SteeringSuspected bool // so many questions failed that new draws are being spaced
+	// Evidence, if any, holds two checkpoints that the log signed and did not show to be consistent.
+	// "blindlot monitor" can check it.
+	Evidence []byte
+}
+
+// Status reads the device's state.
+func (c *Client) Status() (Status, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), storageLimit)
+	defer cancel()
+	st, err := device.Read(ctx, c.opts.Storage)
+	if err != nil {
+		return Status{}, storageError(err)
+	}
+	evidence, err := device.Evidence(ctx, c.opts.Storage)
+	if err != nil {
+		return Status{}, storageError(err)
+	}
+	status := Status{Redraws: redraws(st), SteeringSuspected: st.Draws.Alarm.Raised()}
+	for _, t := range st.Wallet.Tokens {
+		if !t.Reserved {
+			status.Tokens++
+		}
+	}
+	if len(evidence) > 0 {
+		status.Evidence = evidence[0]
+	}
+	return status, nil
+}
+
+func redraws(st *device.State) int { return max(0, st.Draws.Budget/draw.Unit+st.Draws.Aside) }
 
 // Refresh fetches and verifies the newest manifest.
-func (c *Client) Refresh(ctx context.Context) error { return c.front.Refresh(ctx) }
-
-// Refill fetches tokens now, if the wallet has room.
-func (c *Client) Refill(ctx context.Context) error { return c.front.Refill(ctx) }
-
-// NetworkChanged drops idle connections.
-func (c *Client) NetworkChanged() { c.front.NetworkChanged() }
-
-// Close ends the client's work in the background.
-func (c *Client) Close() error { return c.front.Close() }
-
-func hooks(w *Watcher) *probe.Hooks {
-	h := new(probe.Hooks)
-	if w == nil {
-		return h
-	}
-	kinds := map[probe.DrawKind]DrawKind{probe.Free: Free, probe.Prepared: Prepared, probe.Paid: Paid, probe.Remembered: Remembered}
-	h.View = func(ctx context.Context, v probe.View) {
-		report(ctx, w.View, View{v.Checkpoint.Size, v.Checkpoint.Root, v.LiveSeats, v.Relay, v.Raw})
-	}
-	h.Draw = func(ctx context.Context, d probe.Draw) { report(ctx, w.Draw, Draw{kinds[d.Kind], d.Seat, d.LiveSeats}) }
-	h.Seal = func(ctx context.Context, s probe.Seal) {
-		report(ctx, w.Seal, sealOf(s))
-		report(ctx, w.Message, Message{s.Relay, true})
-	}
-	h.Outcome = func(ctx context.Context, o probe.Outcome) {
-		report(ctx, w.Outcome, Outcome{sealOf(o.Seal), o.Started, o.Unspent, o.Err})
-	}
-	return h
+func (c *Client) Refresh(ctx context.Context) error {
+	return c.pinned(ctx, func(ctx context.Context) error { return c.refresh(ctx, true) })
 }
 
-func sealOf(s probe.Seal) Seal {
-	return Seal{s.Attempt, s.Seat, s.Measurement, s.KeyID, s.Checkpoint.Size, s.Checkpoint.Root, s.LiveSeats, s.Token.Bytes, s.TokenDigest, s.At}
+// Refill fetches now whatever tokens the wallet lacks.
+func (c *Client) Refill(ctx context.Context) error {
+	return c.pinned(ctx, func(ctx context.Context) error {
+		if c.network.overloadedWithin(admissionLasts) {
+			return errorf(Busy, "the service is overloaded, and tokens that no question needs yet can wait")
+		}
+		if err := c.refresh(ctx, false); err != nil {
+			return err
+		}
+		if err := c.refiller.Refill(ctx); err != nil {
+			return tokenFault(err).Err
+		}
+		return nil
+	})
 }
 
-func report[T any](ctx context.Context, to func(context.Context, T), event T) {
-	if to != nil {
-		to(ctx, event)
+func (c *Client) refresh(ctx context.Context, newView bool) error {
+	r := c.newRun(ctx, question.Call{Goal: question.Refresh, NewView: newView})
+	if err := r.update(nil); err != nil {
+		return err
+	}
+	return r.drive()
+}
+
+// callLimit bounds a Refresh or a Refill whose context has no earlier deadline.
+const callLimit = 30 * time.Second
+
+// pinned makes a call that waits for the servers, without letting them outwait a prepared draw.
+func (c *Client) pinned(ctx context.Context, call func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	began := c.now()
+	pin := func(st *device.State) error {
+		st.Draws.Pin(began)
+		return nil
+	}
+	if err := device.Update(ctx, c.opts.Storage, pin); err != nil {
+		return explain(ctx, storageError(err))
+	}
+	err := call(ctx)
+	// Prepare may have drawn meanwhile.
+	pinErr := c.record(ctx, pin)
+	switch {
+	case err != nil:
+		return explain(ctx, err)
+	case pinErr != nil:
+		return storageError(pinErr)
+	default:
+		return nil
 	}
 }
+
+// recordGrace is how long a call that is past its end still waits for its outcome to be stored.
+const recordGrace = 100 * time.Millisecond
+
+// record stores how a call ended, which must be tried even if ctx has ended too. It then soon stops waiting,
+// so change may run after record has returned.
+func (c *Client) record(ctx context.Context, change func(*device.State) error) error {
+	done := make(chan error, 1)
+	c.inBackground(func() {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), farewellLimit)
+		defer cancel()
+		done <- device.Update(ctx, c.opts.Storage, change)
+	})
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-done:
+		return err
+	case <-time.After(recordGrace):
+		return ctx.Err()
+	}
+}
+
+// now is wall time alone: a monotonic clock may stand still while a phone sleeps.
+func (c *Client) now() time.Time { return c.opts.Now().Round(0) }

@@ -85,3 +85,9 @@ type Outcome struct {
 	// Err is nil if the answer came whole.
 	Err error
 }
+
+func report[T any](ctx context.Context, to func(context.Context, T), event T) {
+	if to != nil {
+		to(ctx, event)
+	}
+}

@@ -3,6 +3,7 @@ package device
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -12,36 +13,59 @@ import (
 	"path/filepath"
 	"reflect"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
-func sample() *State {
-	at := time.UnixMilli(1_800_000_000_000)
+var at = time.UnixMilli(1_800_000_000_000)
+
+func sampleOfVersion1() *State {
 	return &State{
-		Key:   [32]byte{1, 2, 3},
 		Trust: Trust{Fleet: "fleet", Size: 9, Memory: []byte("view")},
 		Draws: draw.State{
-			Budget:    70,
-			Held:      &draw.Held{Pick: draw.Pick{Seat: 5, Live: 20}, At: at, Pinned: true},
-			Questions: []draw.Question{{Digest: draw.Digest{7}, Pick: draw.Pick{Seat: 6, Live: 19}, Expiry: at, Counted: true}},
-			Clock:     at,
-			Alarm:     draw.Alarm{Run: 3, Score: 6, Doublings: 1, LastDraw: at},
+			Key:    [32]byte{1, 2, 3},
+			Budget: 70,
+			Held:   &draw.Held{Pick: draw.Pick{Seat: 5, Live: 20}, At: at, Pinned: true},
+			Ties: []draw.Tie{{
+				ID: 1, Pick: draw.Pick{Seat: 6, Live: 19}, Drawn: at, Used: at,
+				Questions: []draw.Question{{Digest: draw.Digest{7}, Expiry: at, Failed: true, Counted: true}},
+			}},
+			LastTie: 1,
+			Clock:   at,
+			Alarm:   draw.Alarm{Run: 3, Score: 6, Doublings: 1, LastDraw: at},
 		},
-		Wallet: Wallet{Used: 11, Tokens: []Token{{4, []byte("token")}}},
+		Wallet: Wallet{Used: 11, Tokens: []Token{{Epoch: 4, Bytes: []byte("token")}}},
 	}
 }
 
-func TestVersion1StillOpens(t *testing.T) {
-	data, err := os.ReadFile("testdata/state-v1")
-	if err != nil {
-		t.Fatal(err)
-	}
-	got, err := Parse(data)
-	if err != nil || !reflect.DeepEqual(got, sample()) {
-		t.Fatalf("got %+v, %v", got, err)
+func sample() *State {
+	s := sampleOfVersion1()
+	s.Trust.Fetched = at.Add(time.Second)
+	s.Overloaded = at.Add(2 * time.Second)
+	s.Draws.Budget = -70
+	s.Draws.Aside = 1
+	tie := &s.Draws.Ties[0]
+	tie.Release = [32]byte{8}
+	tie.BarredSince = at.Add(3 * time.Second)
+	tie.Marks = []draw.Mark{{9}, {10}}
+	tie.Questions[0].Started = at.Add(4 * time.Second)
+	s.Wallet.Tokens = append(s.Wallet.Tokens, Token{Epoch: 5, Bytes: []byte("tomorrow's"), Reserved: true})
+	return s
+}
+
+func TestEveryVersionStillOpens(t *testing.T) {
+	for name, want := range map[string]*State{"state-v1": sampleOfVersion1(), "state-v2": sample()} {
+		data, err := os.ReadFile(filepath.Join("testdata", name))
+		if err != nil {
+			t.Fatal(err)
+		}
+		got, err := Parse(data)
+		if err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("%s gave %+v, %v", name, got, err)
+		}
 	}
 }
 
@@ -54,7 +78,7 @@ func FuzzParse(f *testing.F) {
 	f.Add(data[:len(data)-crc32.Size])
 	f.Fuzz(func(t *testing.T, body []byte) {
 		data := sealed(body)
-		if s, err := Parse(data); err == nil && !bytes.Equal(s.Marshal(), data) {
+		if s, err := Parse(data); err == nil && data[0] == version && !bytes.Equal(s.Marshal(), data) {
 			t.Fatal("a state has two encodings")
 		}
 	})
@@ -73,14 +97,14 @@ func TestOnlyANewDeviceGetsABudget(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			st, err := Read(s)
+			st, err := Read(t.Context(), s)
 			if err != nil || st.Draws.Budget != draw.MaxBudget {
 				t.Fatalf("new device: %+v, %v", st, err)
 			}
 			if err := damage(filepath.Join(dir, StateRecord), st.Marshal()); err != nil {
 				t.Fatal(err)
 			}
-			if st, err = Read(s); err != nil || st.Draws.Budget != 0 {
+			if st, err = Read(t.Context(), s); err != nil || st.Draws.Budget != 0 {
 				t.Fatalf("after the damage: %+v, %v", st, err)
 			}
 		})
@@ -90,26 +114,60 @@ func TestOnlyANewDeviceGetsABudget(t *testing.T) {
 func TestNewerStateIsLeftAlone(t *testing.T) {
 	newer := sealed([]byte{version + 1})
 	m := &Memory{records: []record{{StateRecord, newer}}}
-	if _, err := Read(m); !errors.Is(err, problem.UpdateApp) || !bytes.Equal(m.records[0].data, newer) {
+	if _, err := Read(t.Context(), m); !errors.Is(err, problem.UpdateApp) || !bytes.Equal(m.records[0].data, newer) {
 		t.Fatalf("got %v", err)
 	}
 }
 
-func TestBatchFollowsUse(t *testing.T) {
-	var w Wallet
-	for range 200 {
-		if w.Low() {
-			w.Add(make([]Token, w.Batch())...)
+func TestAnUpdateEndsByItsDeadlineWhileTheStorageHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &hanging{goOn: make(chan struct{})}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		err := Update(ctx, s, func(*State) error {
+			t.Error("the change ran after its caller had left")
+			return nil
+		})
+		if _, ok := errors.AsType[*StorageError](err); !ok || !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("got %v", err)
 		}
-		if _, ok := w.Take(); !ok {
-			t.Fatal("the wallet ran dry")
+		close(s.goOn)
+		synctest.Wait()
+		if _, err := Read(t.Context(), s); err != nil {
+			t.Errorf("once the storage is well: %v", err)
+		}
+	})
+}
+
+type hanging struct {
+	Memory
+	goOn chan struct{}
+}
+
+func (h *hanging) Load(name string) ([]byte, error) {
+	<-h.goOn
+	return h.Memory.Load(name)
+}
+
+func TestNoRelayCanCrowdOutTheProofOfAFork(t *testing.T) {
+	s := new(Memory)
+	keep := func(piece string, proven bool) {
+		if err := KeepEvidence(t.Context(), s, []byte(piece), proven); err != nil {
+			t.Fatal(err)
 		}
 	}
-	if w.Batch() != maxBatch {
-		t.Errorf("a keen user's batch is %d", w.Batch())
+	for i := range 4 * maxEvidence {
+		keep(fmt.Sprint("doubt ", i), false)
+		if i == 2*maxEvidence {
+			keep("fork", true)
+		}
 	}
-	if w.Keep([]uint32{1}); len(w.Tokens) != 0 || w.Batch() != firstBatch {
-		t.Errorf("after expiry: %d tokens, batch %d", len(w.Tokens), w.Batch())
+	if err := DropEvidence(t.Context(), s, func(piece []byte) bool { return string(piece) == "doubt 0" }); err != nil {
+		t.Fatal(err)
+	}
+	pieces, err := Evidence(t.Context(), s)
+	if err != nil || len(pieces) != maxEvidence-1 || string(pieces[0]) != "fork" || string(pieces[1]) != "doubt 1" {
+		t.Fatalf("got %q, %v", pieces, err)
 	}
 }
 
@@ -155,7 +213,7 @@ func TestProcessesShareAStateAndDieAtAnyMoment(t *testing.T) {
 	if files, _ := os.ReadDir(dir); len(files) != 3 {
 		t.Errorf("the folder holds %v", files)
 	}
-	st, err := Read(s)
+	st, err := Read(t.Context(), s)
 	if err != nil || len(seen) < 10*processes || st.Trust.Size < uint64(len(seen)) || st.Draws.Budget != draw.MaxBudget {
 		t.Fatalf("%d numbers handed out; state %+v, %v", len(seen), st, err)
 	}
@@ -165,7 +223,7 @@ func count(t *testing.T, dir string) {
 	s, err := OpenDir(dir)
 	for err == nil {
 		var n uint64
-		if err = Update(s, func(st *State) error { st.Trust.Size++; n = st.Trust.Size; return nil }); err == nil {
+		if err = Update(t.Context(), s, func(st *State) error { st.Trust.Size++; n = st.Trust.Size; return nil }); err == nil {
 			fmt.Println(n)
 		}
 	}

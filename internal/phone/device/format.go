@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"slices"
 	"time"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -15,9 +14,9 @@ import (
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
-// The state record is a version byte, the fields in the order of Marshal, and a CRC-32C of all that.
+// The state record is a version byte, the fields in the order of appendTo, and a CRC-32C of all that.
 // Every later version keeps the first byte and the checksum where they are.
-const version = 1
+const version = 2
 
 var (
 	errDamaged = errors.New("the device's state is damaged")
@@ -29,111 +28,156 @@ func (s *State) Marshal() []byte { return s.appendTo(nil) }
 
 // appendTo writes the state record into an empty buffer, or a new one if that is too small.
 func (s *State) appendTo(buf []byte) []byte {
-	size := 160 + len(s.Trust.Fleet) + len(s.Trust.Memory) + 34*len(s.Draws.Questions)
-	for _, t := range s.Wallet.Tokens {
-		size += 8 + len(t.Bytes)
-	}
-	b := cryptobyte.NewBuilder(slices.Grow(buf, size))
+	b := cryptobyte.NewBuilder(buf)
 	b.AddUint8(version)
-	b.AddBytes(s.Key[:])
-
 	codec.AddBlob(b, []byte(s.Trust.Fleet))
 	b.AddUint64(s.Trust.Size)
 	codec.AddBlob(b, s.Trust.Memory)
-
-	d := &s.Draws
-	b.AddUint8(uint8(d.Budget))
-	addTime(b, d.Clock)
-	b.AddBytes([]byte{d.Alarm.Run, d.Alarm.Score, d.Alarm.Doublings})
-	addTime(b, d.Alarm.LastDraw)
-	addBool(b, d.Held != nil)
-	if h := d.Held; h != nil {
-		addPick(b, h.Pick)
-		addTime(b, h.At)
-		addBool(b, h.Pinned)
-	}
-	b.AddUint32(uint32(len(d.Questions)))
-	for i := range d.Questions {
-		q := &d.Questions[i]
-		b.AddBytes(q.Digest[:])
-		addPick(b, q.Pick)
-		addTime(b, q.Expiry)
-		addBool(b, q.InFlight)
-		addBool(b, q.Counted)
-	}
-
+	addTime(b, s.Trust.Fetched)
+	addTime(b, s.Overloaded)
+	addDraws(b, &s.Draws)
 	b.AddUint16(s.Wallet.Used)
-	b.AddUint32(uint32(len(s.Wallet.Tokens)))
-	for _, t := range s.Wallet.Tokens {
-		b.AddUint32(t.Epoch)
-		codec.AddBlob(b, t.Bytes)
-	}
+	addList(b, s.Wallet.Tokens, addToken)
 	data := b.BytesOrPanic()
 	return binary.BigEndian.AppendUint32(data, crc32.Checksum(data, castagnoli))
 }
 
-// Parse reads a state record. The result shares memory with data.
+// Parse reads a state record of any released version. The result shares memory with data.
 func Parse(data []byte) (*State, error) {
 	n := len(data) - crc32.Size
 	if n < 1 || crc32.Checksum(data[:n], castagnoli) != binary.BigEndian.Uint32(data[n:]) {
 		return nil, errDamaged
 	}
-	if data[0] != version {
+	read, known := map[byte]func(*cryptobyte.String, *State) bool{1: readVersion1, version: readState}[data[0]]
+	if !known {
 		return nil, fmt.Errorf("the device's state has version %d, from a newer app: %w", data[0], problem.UpdateApp)
 	}
 	in := cryptobyte.String(data[1:n])
 	s := new(State)
-	var fleet []byte
-	if !in.CopyBytes(s.Key[:]) || !codec.ReadBlob(&in, &fleet) || !in.ReadUint64(&s.Trust.Size) ||
-		!codec.ReadBlob(&in, &s.Trust.Memory) ||
-		!readDraws(&in, &s.Draws) || !readWallet(&in, &s.Wallet) || !in.Empty() {
+	if !read(&in, s) || !in.Empty() {
 		return nil, errDamaged
 	}
-	s.Trust.Fleet = string(fleet)
 	return s, nil
 }
 
-func readDraws(in *cryptobyte.String, d *draw.State) bool {
-	var (
-		budget uint8
-		held   bool
-		count  uint32
-	)
-	a := &d.Alarm
-	if !in.ReadUint8(&budget) || budget > draw.MaxBudget || !readTime(in, &d.Clock) ||
-		!in.ReadUint8(&a.Run) || !in.ReadUint8(&a.Score) || !in.ReadUint8(&a.Doublings) || !readTime(in, &a.LastDraw) ||
-		!readBool(in, &held) {
-		return false
-	}
-	d.Budget = int(budget)
-	if held {
-		d.Held = new(draw.Held)
-		if !readPick(in, &d.Held.Pick) || !readTime(in, &d.Held.At) || !readBool(in, &d.Held.Pinned) {
-			return false
-		}
-	}
-	if !in.ReadUint32(&count) || uint64(count) > uint64(len(*in)/34) {
-		return false
-	}
-	d.Questions = make([]draw.Question, count, count+1)
-	for i := range d.Questions {
-		q := &d.Questions[i]
-		if !in.CopyBytes(q.Digest[:]) || !readPick(in, &q.Pick) || !readTime(in, &q.Expiry) ||
-			!readBool(in, &q.InFlight) || !readBool(in, &q.Counted) {
-			return false
-		}
-	}
-	return true
+func readState(in *cryptobyte.String, s *State) bool {
+	return readTrust(in, &s.Trust) && readTime(in, &s.Trust.Fetched) && readTime(in, &s.Overloaded) &&
+		readDraws(in, &s.Draws) && in.ReadUint16(&s.Wallet.Used) && readList(in, &s.Wallet.Tokens, readToken)
 }
 
-func readWallet(in *cryptobyte.String, w *Wallet) bool {
-	var count uint32
-	if !in.ReadUint16(&w.Used) || !in.ReadUint32(&count) || count > maxTokens {
+func readTrust(in *cryptobyte.String, t *Trust) bool {
+	var fleet []byte
+	ok := codec.ReadBlob(in, &fleet) && in.ReadUint64(&t.Size) && codec.ReadBlob(in, &t.Memory)
+	t.Fleet = string(fleet)
+	return ok
+}
+
+func addDraws(b *cryptobyte.Builder, d *draw.State) {
+	b.AddBytes(d.Key[:])
+	b.AddUint16(uint16(d.Budget))
+	b.AddUint8(uint8(d.Aside))
+	addTime(b, d.Clock)
+	b.AddBytes([]byte{d.Alarm.Run, d.Alarm.Score, d.Alarm.Doublings})
+	addTime(b, d.Alarm.LastDraw)
+	addBool(b, d.Held != nil)
+	if d.Held != nil {
+		addPick(b, d.Held.Pick)
+		addTime(b, d.Held.At)
+		addBool(b, d.Held.Pinned)
+	}
+	b.AddUint64(uint64(d.LastTie))
+	addList(b, d.Ties, addTie)
+}
+
+func readDraws(in *cryptobyte.String, d *draw.State) bool {
+	var budget uint16
+	var aside uint8
+	if !in.CopyBytes(d.Key[:]) || !in.ReadUint16(&budget) || !in.ReadUint8(&aside) {
 		return false
 	}
-	w.Tokens = make([]Token, count)
-	for i := range w.Tokens {
-		if !in.ReadUint32(&w.Tokens[i].Epoch) || !codec.ReadBlob(in, &w.Tokens[i].Bytes) {
+	d.Budget = int(int16(budget))
+	d.Aside = int(aside)
+	return d.Budget >= draw.MinBudget && d.Budget+d.Aside*draw.Unit <= draw.MaxBudget &&
+		readTime(in, &d.Clock) && readAlarm(in, &d.Alarm) && readHeld(in, &d.Held, readPick) &&
+		in.ReadUint64((*uint64)(&d.LastTie)) && readList(in, &d.Ties, readTie)
+}
+
+func readAlarm(in *cryptobyte.String, a *draw.Alarm) bool {
+	return in.ReadUint8(&a.Run) && in.ReadUint8(&a.Score) && in.ReadUint8(&a.Doublings) && readTime(in, &a.LastDraw)
+}
+
+func readHeld(in *cryptobyte.String, held **draw.Held, readPick func(*cryptobyte.String, *draw.Pick) bool) bool {
+	var present bool
+	if !readBool(in, &present) {
+		return false
+	}
+	if !present {
+		return true
+	}
+	h := new(draw.Held)
+	*held = h
+	return readPick(in, &h.Pick) && readTime(in, &h.At) && readBool(in, &h.Pinned)
+}
+
+func addTie(b *cryptobyte.Builder, t *draw.Tie) {
+	b.AddUint64(uint64(t.ID))
+	addPick(b, t.Pick)
+	addTime(b, t.Drawn)
+	addTime(b, t.Used)
+	addTime(b, t.BarredSince)
+	addList(b, t.Marks, func(b *cryptobyte.Builder, m *draw.Mark) { b.AddBytes(m[:]) })
+	addList(b, t.Questions, addQuestion)
+}
+
+func readTie(in *cryptobyte.String, t *draw.Tie) bool {
+	return in.ReadUint64((*uint64)(&t.ID)) && readPick(in, &t.Pick) &&
+		readTime(in, &t.Drawn) && readTime(in, &t.Used) && readTime(in, &t.BarredSince) &&
+		readList(in, &t.Marks, func(in *cryptobyte.String, m *draw.Mark) bool { return in.CopyBytes(m[:]) }) &&
+		readList(in, &t.Questions, readQuestion)
+}
+
+func addQuestion(b *cryptobyte.Builder, q *draw.Question) {
+	b.AddBytes(q.Digest[:])
+	addTime(b, q.Started)
+	addTime(b, q.Expiry)
+	addBool(b, q.Failed)
+	addBool(b, q.Counted)
+}
+
+func readQuestion(in *cryptobyte.String, q *draw.Question) bool {
+	return in.CopyBytes(q.Digest[:]) && readTime(in, &q.Started) && readTime(in, &q.Expiry) &&
+		readBool(in, &q.Failed) && readBool(in, &q.Counted)
+}
+
+func addToken(b *cryptobyte.Builder, t *Token) {
+	b.AddUint32(t.Epoch)
+	b.AddUint32(uint32(len(t.Bytes)))
+	b.AddBytes(t.Bytes)
+	addBool(b, t.Reserved)
+}
+
+func readToken(in *cryptobyte.String, t *Token) bool {
+	return in.ReadUint32(&t.Epoch) && codec.ReadBlob(in, &t.Bytes) && readBool(in, &t.Reserved)
+}
+
+func addList[T any](b *cryptobyte.Builder, items []T, add func(*cryptobyte.Builder, *T)) {
+	b.AddUint32(uint32(len(items)))
+	for i := range items {
+		add(b, &items[i])
+	}
+}
+
+func readList[T any](in *cryptobyte.String, items *[]T, read func(*cryptobyte.String, *T) bool) bool {
+	const leastItemSize = 8
+	var count uint32
+	if !in.ReadUint32(&count) || uint64(count) > uint64(len(*in)/leastItemSize) {
+		return false
+	}
+	if count > 0 {
+		*items = make([]T, count)
+	}
+	for i := range *items {
+		if !read(in, &(*items)[i]) {
 			return false
 		}
 	}
@@ -143,10 +187,11 @@ func readWallet(in *cryptobyte.String, w *Wallet) bool {
 func addPick(b *cryptobyte.Builder, p draw.Pick) {
 	b.AddUint32(p.Seat)
 	b.AddUint32(p.Live)
+	b.AddBytes(p.Release[:])
 }
 
 func readPick(in *cryptobyte.String, p *draw.Pick) bool {
-	return in.ReadUint32(&p.Seat) && in.ReadUint32(&p.Live)
+	return in.ReadUint32(&p.Seat) && in.ReadUint32(&p.Live) && in.CopyBytes(p.Release[:])
 }
 
 func addTime(b *cryptobyte.Builder, t time.Time) { b.AddUint64(uint64(t.UnixMilli())) }
@@ -155,6 +200,9 @@ func readTime(in *cryptobyte.String, t *time.Time) bool {
 	var ms uint64
 	ok := in.ReadUint64(&ms)
 	*t = time.UnixMilli(int64(ms))
+	if t.IsZero() {
+		*t = time.Time{}
+	}
 	return ok
 }
 

@@ -2,10 +2,12 @@ package device
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"larchmere.example/blindlot/internal/phone/draw"
 )
@@ -16,76 +18,141 @@ const (
 	StateRecord = "state"
 	// installedRecord is written once, after the first state. It tells a lost state from a new device.
 	installedRecord = "installed"
-	// EvidenceRecord holds the first proof that this device saw of the log contradicting itself.
+	// EvidenceRecord holds what this device has seen of the log contradicting itself.
 	EvidenceRecord = "evidence"
 )
 
 // State is everything that a device keeps.
 type State struct {
-	Key    [32]byte // for the digests of questions
 	Trust  Trust
 	Draws  draw.State
 	Wallet Wallet
+	// Overloaded is when the device last met overload, by its own clock, or zero.
+	Overloaded time.Time
 }
 
 // Trust is how far a device has followed the log.
 type Trust struct {
-	Fleet  string // empty until the first checkpoint
-	Size   uint64 // of the largest checkpoint accepted
-	Memory []byte // that checkpoint, its manifest and the trust root's successors, as package view encodes them
+	Fleet   string    // empty until the first checkpoint
+	Size    uint64    // of the largest checkpoint accepted
+	Memory  []byte    // that checkpoint, its manifest and the trust root's successors, as package view encodes them
+	Fetched time.Time // when a view was last verified, by the device's clock, or zero
+}
+
+// MaxTokens is the most that a Wallet may hold.
+const MaxTokens = 512
+
+// A Wallet holds tokens that have never left the device. Package wallet has its rules.
+type Wallet struct {
+	// Tokens are taken in order, so those of earlier epochs come first.
+	Tokens []Token
+	// Used counts the tokens taken, and halves when some expire unused. It is 0 only until the first is taken.
+	Used uint16
+}
+
+// A Token is a Privacy Pass token in its wire form.
+type Token struct {
+	Epoch uint32 // of the key that signed it
+	Bytes []byte
+	// Reserved is set until this device has seen that key be the manifest's one key to issue under.
+	Reserved bool
+}
+
+// NewState returns the state of a device that has just been installed.
+func NewState() *State {
+	st := &State{Draws: draw.State{Budget: draw.MaxBudget}}
+	rand.Read(st.Draws.Key[:])
+	return st
 }
 
 // Update calls change with the stored state, under the lock, and saves what it changed.
 // If change or the save fails, the stored state is as it was.
 //
+// Update returns when ctx ends, even if the storage hangs. Then change is not running and never will,
+// but a change that it has made may still be saved.
+//
 // A state that is damaged, or missing where there has been one, is replaced by one with an empty redraw budget.
-func Update(s Storage, change func(*State) error) error {
-	_, err := visit(s, change)
+func Update(ctx context.Context, s Storage, change func(*State) error) error {
+	var caller sync.Mutex // is held while change runs, since change uses the caller's variables
+	err := locked(ctx, s, func() error {
+		return update(s, func(st *State) error {
+			caller.Lock()
+			defer caller.Unlock()
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return change(st)
+		})
+	})
+	caller.Lock()
+	defer caller.Unlock()
 	return err
 }
 
-// visit is Update with a change that may be nil. It returns the state as stored.
-func visit(s Storage, change func(*State) error) (st *State, err error) {
-	if err := s.Lock(); err != nil {
-		return nil, &StorageError{err}
+// Read returns the stored state.
+func Read(ctx context.Context, s Storage) (*State, error) {
+	var state *State
+	err := Update(ctx, s, func(st *State) error {
+		state = st
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
-	defer func() {
-		if e := s.Unlock(); e != nil && err == nil {
-			err = &StorageError{e}
+	return state, nil
+}
+
+// locked runs work under the storage's lock. The storage is the app's and may hang, so work has its own goroutine.
+func locked(ctx context.Context, s Storage, work func() error) error {
+	done := make(chan error, 1)
+	go func() {
+		if err := s.Lock(); err != nil {
+			done <- &StorageError{err}
+			return
 		}
+		err := work()
+		if unlockErr := s.Unlock(); unlockErr != nil && err == nil {
+			err = &StorageError{unlockErr}
+		}
+		done <- err
 	}()
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return &StorageError{ctx.Err()}
+	}
+}
+
+func update(s Storage, change func(*State) error) error {
 	old, err := s.Load(StateRecord)
 	if err != nil {
-		return nil, &StorageError{err}
+		return &StorageError{err}
 	}
-	st, err = Parse(old)
+	st, err := Parse(old)
 	fresh := errors.Is(err, errDamaged)
 	if fresh {
 		st, err = start(s, len(old) > 0)
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if change != nil {
-		if err := change(st); err != nil {
-			return nil, err
-		}
-	} else if !fresh {
-		return st, nil
+	if err := change(st); err != nil {
+		return err
 	}
 	data := changed(st, old)
 	if data == nil {
-		return st, nil
+		return nil
 	}
 	if err := s.Save(StateRecord, data); err != nil {
-		return nil, &StorageError{err}
+		return &StorageError{err}
 	}
 	if fresh {
-		if err := s.Save(installedRecord, []byte{version}); err != nil {
-			return nil, &StorageError{err}
+		if err := s.Save(installedRecord, []byte{1}); err != nil {
+			return &StorageError{err}
 		}
 	}
-	return st, nil
+	return nil
 }
 
 var scratch = sync.Pool{New: func() any { return new([]byte) }}
@@ -94,7 +161,8 @@ var scratch = sync.Pool{New: func() any { return new([]byte) }}
 func changed(st *State, old []byte) []byte {
 	buf := scratch.Get().(*[]byte)
 	defer scratch.Put(buf)
-	if *buf = st.appendTo((*buf)[:0]); bytes.Equal(*buf, old) {
+	*buf = st.appendTo((*buf)[:0])
+	if bytes.Equal(*buf, old) {
 		return nil
 	}
 	return bytes.Clone(*buf)
@@ -105,47 +173,14 @@ func start(s Storage, damaged bool) (*State, error) {
 	if err != nil {
 		return nil, &StorageError{err}
 	}
-	st := new(State)
-	rand.Read(st.Key[:])
-	if !damaged && len(installed) == 0 {
-		st.Draws = draw.New()
+	st := NewState()
+	if damaged || len(installed) > 0 {
+		st.Draws.Budget = 0
 	}
 	return st, nil
 }
 
-// Read returns the stored state.
-func Read(s Storage) (*State, error) { return visit(s, nil) }
-
-// Seed returns the storage of a new device that has followed the log as far as another has.
-// It has a full redraw budget and no tokens. Nothing else that a device keeps outlasts an hour.
-func Seed(t Trust) *Memory {
-	st := State{Trust: t, Draws: draw.New()}
-	rand.Read(st.Key[:])
-	return &Memory{records: []record{{StateRecord, st.Marshal()}}}
-}
-
-// KeepEvidence stores evidence against the log, unless some is stored already.
-func KeepEvidence(s Storage, evidence []byte) (err error) {
-	if err := s.Lock(); err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, s.Unlock()) }()
-	if old, err := s.Load(EvidenceRecord); err != nil || len(old) > 0 {
-		return err
-	}
-	return s.Save(EvidenceRecord, evidence)
-}
-
-// Evidence returns what KeepEvidence stored, if anything.
-func Evidence(s Storage) (evidence []byte, err error) {
-	if err := s.Lock(); err != nil {
-		return nil, err
-	}
-	defer func() { err = errors.Join(err, s.Unlock()) }()
-	return s.Load(EvidenceRecord)
-}
-
-// A StorageError is a failure of the Storage itself.
+// A StorageError is a failure of the Storage itself, or the end of the caller's context while it waited for it.
 type StorageError struct{ Err error }
 
 func (e *StorageError) Error() string { return fmt.Sprintf("device storage: %v", e.Err) }

@@ -166,7 +166,7 @@ func TestVersion1TwinFileStillOpens(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if got, err := Parse(record); err != nil || !reflect.DeepEqual(got, sample()) {
+	if got, err := Parse(record); err != nil || !reflect.DeepEqual(got, sampleOfVersion1()) {
 		t.Fatalf("got %+v, %v", got, err)
 	}
 }

@@ -1,190 +1,190 @@
 // Package draw decides which seat a question goes to.
 //
-// It guarantees that n new questions make at most 4 + n·33/32 draws whatever the servers do, and that
-// nothing a server does after it has seen a draw decides whether that draw is used.
+// It guarantees that n new chats make at most 8 + n·33/32 draws whatever the servers do, and that
+// nothing a server does after it has seen a draw decides whether that draw is used. A question
+// that is not part of a chat counts as a chat of one turn.
 //
 // The package has no I/O and no clock. The caller passes the time and the randomness, and must store
 // a changed State durably, under a lock, before it sends anything that names a seat.
 // docs/protocol/client.md gives the rules in words.
 package draw
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 const (
-	// Unit is the price of one redraw. Each new question earns 1.
+	// Unit is the price of one redraw. Each new chat earns 1.
 	Unit = 32
 	// MaxBudget is what a new device starts with, and the most that it can hold.
 	MaxBudget = 4 * Unit
-
-	// HoldFor is how long a prepared draw waits for a question.
-	HoldFor = 20 * time.Second
-	// RememberFor is how long after its end an unanswered question makes an identical one a retry.
-	RememberFor = 10 * time.Minute
-	// MaxFlight is the longest that the caller may let a question run. If the process dies meanwhile,
-	// the question is remembered as though it had failed at the last moment.
+	// MinBudget is how far moves from seats that have long been barred may overdraw the budget.
+	MinBudget = -4 * Unit
+	// OverdraftAfter is how long every verified manifest must have barred a seat before a move may overdraw.
+	OverdraftAfter = 10 * time.Minute
+	// MaxFlight is the longest that the caller may let a question run.
 	MaxFlight = 30 * time.Minute
-	// MaxRemembered bounds the memory. A full memory delays new draws: forgetting would give free ones.
-	MaxRemembered = 4096
-
-	// othersFlight is how long a question that may belong to a dead process keeps Prepare from drawing.
-	othersFlight = 2 * time.Minute
-	// witnessLag is how far the phone's clock may run ahead of the witnesses' and still expire memories.
-	witnessLag = time.Minute
 )
 
-// A Digest identifies a question's content under a key that never leaves the device.
-type Digest [16]byte
-
-// A Lot picks seats from one verified manifest.
-type Lot interface {
-	// Live is the number of live seats. It is at least 1.
-	Live() int
-	// Pick returns a live seat, uniformly, with the phone's own randomness.
-	Pick() uint32
-}
-
-// A Pick is a drawn seat, and the number of seats that it was drawn from.
+// A Pick is a drawn seat.
 type Pick struct {
-	Seat uint32
-	Live uint32
+	Seat    uint32
+	Live    uint32   // the number of seats that it was drawn from
+	Release [32]byte // the measurement that the seat had to run at the draw, or a later one that it has moved to
 }
 
-// Held is a draw that Prepare made and no question has taken yet.
-type Held struct {
-	Pick
-	At time.Time
-	// Pinned keeps the draw past HoldFor. It is set when the app waits for the servers meanwhile: they have
-	// seen the draw, and by stalling could otherwise choose whether the next question is in time for it.
-	Pinned bool
-}
-
-// A Question is one that is in flight, or that ended without a whole answer.
-type Question struct {
-	Digest Digest
-	Pick
-	Expiry   time.Time
-	InFlight bool
-	Counted  bool // toward the alarm, which counts a question once however often it is retried
+// A Lot is the seats of one verified manifest.
+type Lot interface {
+	// Live is the number of seats that can be drawn. It is at least 1.
+	Live() int
+	// Pick returns one of them, uniformly, with the phone's own randomness.
+	Pick() Pick
+	// Follow returns p with the release that its seat must run now. It returns false if the manifest
+	// bars the seat: it is out, or its release has changed to one that is not later in the approval.
+	Follow(p Pick) (Pick, bool)
 }
 
 // State is all that a device remembers about its draws. The zero State has an empty budget.
 type State struct {
-	Budget    int // in 1/Unit of a redraw; 0 ≤ Budget ≤ MaxBudget
-	Held      *Held
-	Questions []Question // no two have one Digest
+	// Key makes the digests of this device's questions useless to anyone who lacks its state.
+	Key [32]byte
+	// Budget is in 1/Unit of a redraw. MinBudget ≤ Budget, and Budget + Aside·Unit ≤ MaxBudget.
+	Budget int
+	// Aside counts the redraws that draws ahead of the view have taken out of Budget until a view is verified.
+	Aside int
+	Held  *Held
+	// Ties are in the order of their last use. No two have one ID, or a Question with one Digest.
+	Ties    []Tie
+	LastTie TieID
 	// Clock is the latest time that both the phone and the witnesses had reached. It never goes back.
 	Clock time.Time
 	Alarm Alarm
 }
 
-// New returns the state of a new device.
-func New() State { return State{Budget: MaxBudget} }
-
-// Kind says how a question came by its seat.
+// Kind says how a question came by its first seat.
 type Kind uint8
 
 // The ways to come by a first seat.
 const (
 	None     Kind = iota // it has none yet
 	Free                 // drawn now
+	Ahead                // drawn now, from the last manifest
 	Prepared             // drawn by Prepare
-	Retry                // not drawn: remembered from an identical question
+	Retry                // not drawn: that of an unanswered question with the same user messages
+	Later                // not drawn: that of the chat's earlier turns
 )
 
-// Claim gives a question the seat that is already its own: that of an identical question, or else the held draw.
-// It must be called the moment a question is asked, before anything that a server could delay.
-// If it returns None, the caller fetches a manifest and calls Begin.
-func (s *State) Claim(d Digest, now time.Time) (Pick, Kind) {
+// A Seating is a question's hold on its seat. The zero Seating has Kind None.
+type Seating struct {
+	Pick
+	Kind Kind
+	// Tie is the same for all turns and retries of one chat.
+	Tie TieID
+	// Continues reports that the question is a later turn, whether or not it is also a retry.
+	Continues bool
+
+	content Content
+}
+
+// Claim gives a question the seat that is already its own: that of an unanswered question with the same
+// user messages, that of its chat, or else the held draw. The caller must claim the moment that a question
+// is asked, before anything that a server could delay. After Kind None it calls DrawAhead or Begin.
+func (s *State) Claim(c Content, now time.Time) Seating {
 	s.dropExpiredHold(now)
-	if q := s.find(d); q != nil {
-		if s.Held != nil {
-			s.Held.Pinned = true
+	tie, kind := s.match(c)
+	switch kind {
+	case Retry:
+		// The servers caused this retry, so it must not let them outwait the held draw.
+		s.Pin(now)
+	case Later:
+		s.Held = nil
+	default:
+		if s.Held == nil {
+			return Seating{}
 		}
-		if now.After(q.Expiry) {
-			return Pick{}, None // the clock may have jumped: Begin asks the witnesses
-		}
-		return s.resume(q, now), Retry
+		return s.takeHeld(c, now)
 	}
-	if s.Held == nil {
-		return Pick{}, None
+	if s.overdue(tie, kind, c, now) {
+		// The phone's clock may have jumped, so Begin decides by the witnesses'.
+		return Seating{}
 	}
-	return s.takeHeld(d, now), Prepared
+	return s.seat(tie, kind, c, now)
+}
+
+// DrawAhead makes a new question's free draw from the last manifest that the phone verified, which the caller
+// has found recent and full enough. It sets one redraw aside until Verified is called, and needs one more,
+// because the fresh view may veto the draw. It returns Kind None if the question must wait for a view.
+func (s *State) DrawAhead(c Content, last Lot, now time.Time) Seating {
+	tie, _ := s.match(c)
+	if tie != nil || s.Held != nil || s.Budget < 2*Unit || s.wait(now) > 0 {
+		return Seating{}
+	}
+	s.Budget -= Unit
+	s.Aside++
+	return s.open(s.draw(last, now), Ahead, c, now)
 }
 
 // Begin gives a question its first seat, from a manifest that was just verified and that the witnesses
-// cosigned at the time given. If new draws are being spaced, it returns None and how long to wait.
-func (s *State) Begin(d Digest, lot Lot, now, witnessed time.Time) (Pick, Kind, time.Duration) {
+// cosigned at the time given. If new draws are being spaced, it returns Kind None and how long to wait.
+func (s *State) Begin(c Content, lot Lot, now, witnessed time.Time) (Seating, time.Duration) {
 	s.expire(now, witnessed)
-	if q := s.find(d); q != nil {
-		return s.resume(q, now), Retry, 0
+	tie, kind := s.match(c)
+	if tie == nil && s.Held != nil && s.Held.Pinned {
+		return s.takeHeld(c, now), 0
 	}
-	// Only a pinned draw is taken here. Any other was made after Claim, so the servers,
-	// which chose when the manifest came, would be choosing whether this question gets it.
-	if s.Held != nil && s.Held.Pinned {
-		return s.takeHeld(d, now), Prepared, 0
+	// Any draw that is still held was made while this question waited for the servers. They chose when the
+	// manifest came, so this question may not have it, and they will choose when it ends, so the draw is pinned.
+	s.Pin(now)
+	if tie != nil {
+		return s.seat(tie, kind, c, now), 0
 	}
 	if wait := s.wait(now); wait > 0 {
-		return Pick{}, None, wait
+		return Seating{}, wait
 	}
-	p := s.draw(lot, now)
-	s.add(d, p, now)
-	return p, Free, 0
+	return s.open(s.draw(lot, now), Free, c, now), 0
 }
 
-// CanPrepare reports whether Prepare might draw now.
-func (s *State) CanPrepare(now time.Time) bool {
-	s.dropExpiredHold(now)
-	if s.Held != nil {
-		return false
-	}
-	return !slices.ContainsFunc(s.Questions, func(q Question) bool {
-		started := q.Expiry.Add(-MaxFlight - RememberFor)
-		return q.InFlight && now.Sub(started) < othersFlight
-	})
-}
-
-// Prepare makes and holds a draw for the next new question, unless one is held,
-// a question is in flight or new draws are being spaced.
-func (s *State) Prepare(lot Lot, now, witnessed time.Time) (Pick, bool) {
+// Verified must be called for every view that the phone verifies, consistency proof included. It gives back what
+// draws ahead have set aside, notes the seats that the manifest bars, and forgets what has expired.
+func (s *State) Verified(lot Lot, now, witnessed time.Time) {
+	s.Budget += s.Aside * Unit
+	s.Aside = 0
 	s.expire(now, witnessed)
-	if !s.CanPrepare(now) || s.wait(now) > 0 {
-		return Pick{}, false
-	}
-	stalled := slices.ContainsFunc(s.Questions, func(q Question) bool { return q.InFlight })
-	s.Held = &Held{Pick: s.draw(lot, now), At: now, Pinned: stalled}
-	return s.Held.Pick, true
-}
-
-// Pin keeps any draw that has been held since the time given, at which the app began to wait for the servers.
-func (s *State) Pin(since time.Time) {
-	if h := s.Held; h != nil && since.Sub(h.At) <= HoldFor {
-		h.Pinned = true
+	for i := range s.Ties {
+		s.Ties[i].follow(lot, now)
 	}
 }
 
-// Move takes a question away from the seat that failed it. If an identical question has already paid
-// to move, it follows that one for nothing. Otherwise it pays for a redraw, provided that
-// the given number of redraws stays in the budget afterwards. It reports whether it paid.
-// The question has not moved if the seat returned is still from.
-func (s *State) Move(d Digest, from Pick, lot Lot, reserve int, now time.Time) (to Pick, paid bool) {
-	q := s.remember(d, from)
-	s.resume(q, now)
-	if q.Seat != from.Seat || s.Budget < (1+reserve)*Unit {
-		return q.Pick, false
+// CanMove reports whether the budget would pay for a move and still hold the given number of redraws.
+func (s *State) CanMove(reserve int) bool { return s.Budget >= (1+reserve)*Unit }
+
+// Move takes a question away from the seat that failed it, and its chat with it. If another question of the chat
+// has already paid to move, this one follows for nothing. Otherwise it pays for a redraw, provided that the given
+// number of redraws stays in the budget, or that the seat has been barred for long enough to overdraw it.
+// The question has not moved if it returns the same seat and false.
+func (s *State) Move(q Seating, lot Lot, reserve int, now time.Time) (moved Seating, paid bool) {
+	tie := s.remember(q, now)
+	tie.follow(lot, now)
+	if tie.Seat != q.Seat {
+		q.Pick = tie.Pick
+		return q, false
 	}
-	seat := lot.Pick()
-	for seat == from.Seat {
+	barred := !tie.BarredSince.IsZero()
+	mayOverdraw := barred && now.Sub(tie.BarredSince) >= OverdraftAfter && s.Budget-Unit >= MinBudget
+	if !s.CanMove(reserve) && !mayOverdraw {
+		return q, false
+	}
+	// A seat that is barred for its release may be drawn again, as any other: that draw is paid for and uniform.
+	pick := lot.Pick()
+	for pick.Seat == q.Seat && !barred {
 		if lot.Live() == 1 {
-			return q.Pick, false
+			return q, false
 		}
-		seat = lot.Pick()
+		pick = lot.Pick()
 	}
 	s.Budget -= Unit
-	q.Pick = Pick{seat, uint32(lot.Live())}
-	return q.Pick, true
+	tie.Pick = pick
+	tie.BarredSince = time.Time{}
+	q.Pick = pick
+	return q, true
 }
 
 // An Ending is how a question ended.
@@ -192,102 +192,60 @@ type Ending uint8
 
 // The ways that a question ends.
 const (
-	Answered   Ending = iota // a whole answer came
-	Unanswered               // none came, though a relay was in reach
-	Abandoned                // none came, through no fault of the servers: no signal, or the user's own choice
+	Answered   Ending = iota // the node sealed an answer, even one cut at its length, or a rejection
+	Unanswered               // it did not, though a relay was in reach
+	Abandoned                // it did not, through no fault of the servers: no signal, or the user's own choice
 )
 
-// End records the end of a question that held the seat given.
-func (s *State) End(d Digest, at Pick, how Ending, now time.Time) {
-	q := s.remember(d, at)
+// End records how a question ended, and the text of its answer that reached the app: whole, part or none.
+// No more than the first AnswerBytes of the text matter.
+func (s *State) End(q Seating, how Ending, answer string, now time.Time) {
+	tie := s.remember(q, now)
+	digest := s.digest(q.content)
+	question := tie.question(digest)
+	if q.content.chat {
+		tie.mark(s.answerMarks(q.content, answer))
+	}
+	tie.Used = s.latest(now)
 	if how == Answered {
-		s.Alarm.answered(q.Counted)
-		s.Questions = slices.DeleteFunc(s.Questions, func(q Question) bool { return q.Digest == d })
+		s.Alarm.answered(question.Counted)
+		tie.keepQuestions(func(other Question) bool { return other.Digest != digest })
+		s.dropEmptyTies()
 		return
 	}
-	q.InFlight = false
-	q.Expiry = s.latest(now).Add(RememberFor)
-	if how == Unanswered && !q.Counted {
-		q.Counted = true
+	question.Started = time.Time{}
+	if !question.Failed {
+		question.Failed = true
+		question.Expiry = s.latest(now).Add(TieLife)
+	}
+	if how == Unanswered && !question.Counted {
+		question.Counted = true
 		s.Alarm.unanswered()
 	}
 }
 
-func (s *State) find(d Digest) *Question {
-	for i := range s.Questions {
-		if s.Questions[i].Digest == d {
-			return &s.Questions[i]
-		}
-	}
-	return nil
-}
-
-// remember finds a question, or puts it back: an identical one may have been answered while it was in flight.
-func (s *State) remember(d Digest, at Pick) *Question {
-	if q := s.find(d); q != nil {
-		return q
-	}
-	s.Questions = append(s.Questions, Question{Digest: d, Pick: at})
-	return &s.Questions[len(s.Questions)-1]
-}
-
-func (s *State) resume(q *Question, now time.Time) Pick {
-	q.InFlight = true
-	q.Expiry = s.latest(now).Add(MaxFlight + RememberFor)
-	return q.Pick
-}
-
-// add records a new question, which is the only thing that earns budget.
-func (s *State) add(d Digest, p Pick, now time.Time) {
-	s.Budget = min(s.Budget+1, MaxBudget)
-	s.resume(s.remember(d, p), now)
-}
-
-func (s *State) takeHeld(d Digest, now time.Time) Pick {
-	p := s.Held.Pick
-	s.Held = nil
-	s.add(d, p, now)
-	return p
+// open ties a new chat to its draw. Nothing else earns budget.
+func (s *State) open(p Pick, kind Kind, c Content, now time.Time) Seating {
+	s.Budget = min(s.Budget+1, MaxBudget-s.Aside*Unit)
+	s.LastTie++
+	return s.seat(s.addTie(s.LastTie, p, now), kind, c, now)
 }
 
 func (s *State) draw(lot Lot, now time.Time) Pick {
 	s.Alarm.drew(now)
-	return Pick{lot.Pick(), uint32(lot.Live())}
+	return lot.Pick()
 }
 
 // wait is how long until the next free draw may be made.
 func (s *State) wait(now time.Time) time.Duration {
-	if len(s.Questions) >= MaxRemembered {
+	unanswered := 0
+	for i := range s.Ties {
+		unanswered += len(s.Ties[i].Questions)
+	}
+	if unanswered >= MaxQuestions {
 		return maxSpacing
 	}
 	return s.Alarm.wait(now)
-}
-
-func (s *State) dropExpiredHold(now time.Time) {
-	switch h := s.Held; {
-	case h == nil:
-	case now.Before(h.At): // the clock went back
-		h.At = now
-	case !h.Pinned && now.Sub(h.At) > HoldFor:
-		s.Held = nil
-	}
-}
-
-// expire forgets old questions. It goes by the witnesses' time as well as the phone's,
-// so that a clock that jumps ahead does not turn retries into new questions.
-func (s *State) expire(now, witnessed time.Time) {
-	if bound := witnessed.Add(witnessLag); bound.Before(now) {
-		now = bound
-	}
-	s.Clock = s.latest(now)
-	// No honest expiry lies beyond this, so one that does was written while the clock was far ahead.
-	furthest := s.Clock.Add(MaxFlight + 2*RememberFor)
-	for i := range s.Questions {
-		if s.Questions[i].Expiry.After(furthest) {
-			s.Questions[i].Expiry = furthest
-		}
-	}
-	s.Questions = slices.DeleteFunc(s.Questions, func(q Question) bool { return now.After(q.Expiry) })
 }
 
 func (s *State) latest(now time.Time) time.Time {

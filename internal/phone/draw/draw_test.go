@@ -1,6 +1,7 @@
 package draw
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,10 +9,19 @@ import (
 )
 
 // counting picks seats 0, 1, 2 and so on, so a seat's number says which draw it was.
-type counting struct{ draws uint32 }
+type counting struct {
+	draws  uint32
+	barred map[uint32]bool
+}
 
-func (*counting) Live() int      { return 1 << 30 }
-func (c *counting) Pick() uint32 { c.draws++; return c.draws - 1 }
+func (*counting) Live() int { return 1 << 30 }
+
+func (c *counting) Pick() Pick {
+	c.draws++
+	return Pick{Seat: c.draws - 1}
+}
+
+func (c *counting) Follow(p Pick) (Pick, bool) { return p, !c.barred[p.Seat] }
 
 // A phone drives a State the way that the client does.
 type phone struct {
@@ -20,31 +30,39 @@ type phone struct {
 	now time.Time
 }
 
-func newPhone() *phone { return &phone{State: New(), now: time.Unix(1_800_000_000, 0)} }
+func newPhone() *phone {
+	return &phone{State: State{Budget: MaxBudget}, lot: counting{barred: map[uint32]bool{}}, now: time.Unix(1_800_000_000, 0)}
+}
 
-func digest(n int) Digest { return Digest{byte(n), byte(n >> 8), byte(n >> 16)} }
+func single(n int) Content { return Single("/v1/ask", fmt.Append(nil, n)) }
 
 func (p *phone) pass(d time.Duration) { p.now = p.now.Add(d) }
 
-func (p *phone) ask(n int) (Pick, Kind, time.Duration) {
-	if pick, kind := p.Claim(digest(n), p.now); kind != None {
-		return pick, kind, 0
+func (p *phone) verify() { p.Verified(&p.lot, p.now, p.now) }
+
+func (p *phone) ask(c Content) (Seating, time.Duration) {
+	if q := p.Claim(c, p.now); q.Kind != None {
+		return q, 0
 	}
-	return p.Begin(digest(n), &p.lot, p.now, p.now)
+	p.verify()
+	return p.Begin(c, &p.lot, p.now, p.now)
 }
 
-func (p *phone) run(t *testing.T, n int, how Ending) Pick {
+func (p *phone) end(q Seating, how Ending) { p.End(q, how, "", p.now) }
+
+func (p *phone) move(q Seating) (Seating, bool) { return p.Move(q, &p.lot, 0, p.now) }
+
+func (p *phone) run(t *testing.T, n int, how Ending) {
 	t.Helper()
-	pick, kind, wait := p.ask(n)
-	if kind == None {
+	q, wait := p.ask(single(n))
+	if q.Kind == None {
 		p.pass(wait)
-		pick, kind, _ = p.ask(n)
+		q, _ = p.ask(single(n))
 	}
-	if kind == None {
+	if q.Kind == None {
 		t.Fatalf("question %d has no seat after waiting %v", n, wait)
 	}
-	p.End(digest(n), pick, how, p.now)
-	return pick
+	p.end(q, how)
 }
 
 func (p *phone) prepare() bool {
@@ -52,25 +70,30 @@ func (p *phone) prepare() bool {
 	return ok
 }
 
-func (p *phone) want(t *testing.T, n int, seat uint32, kind Kind) Pick {
+func (p *phone) want(t *testing.T, n int, seat uint32, kind Kind) Seating {
 	t.Helper()
-	pick, got, _ := p.ask(n)
-	if got != kind || pick.Seat != seat {
-		t.Fatalf("question %d got seat %d of kind %d, want seat %d of kind %d", n, pick.Seat, got, seat, kind)
+	return p.wantOf(t, single(n), seat, kind)
+}
+
+func (p *phone) wantOf(t *testing.T, c Content, seat uint32, kind Kind) Seating {
+	t.Helper()
+	q, _ := p.ask(c)
+	if q.Kind != kind || q.Seat != seat {
+		t.Fatalf("got seat %d of kind %d, want seat %d of kind %d", q.Seat, q.Kind, seat, kind)
 	}
-	return pick
+	return q
 }
 
 func TestBudgetStartsAtFourAndEarnsOnlyByQuestions(t *testing.T) {
 	p := newPhone()
 	redraws := func(n int) (paid int) {
-		at, _, _ := p.ask(n)
+		at, _ := p.ask(single(n))
 		for ok := true; ok; {
-			if at, ok = p.Move(digest(n), at, &p.lot, 0, p.now); ok {
+			if at, ok = p.move(at); ok {
 				paid++
 			}
 		}
-		p.End(digest(n), at, Answered, p.now)
+		p.end(at, Answered)
 		return paid
 	}
 	if got := redraws(0); got != 4 {
@@ -88,40 +111,39 @@ func TestBudgetStartsAtFourAndEarnsOnlyByQuestions(t *testing.T) {
 	}
 }
 
-func TestRetryStartsAtTheLastSeatForTenMinutes(t *testing.T) {
+func TestRetryStartsAtTheLastSeatForADayFromTheFirstFailure(t *testing.T) {
 	p := newPhone()
-	at := p.want(t, 1, 0, Free)
-	at, _ = p.Move(digest(1), at, &p.lot, 0, p.now)
-	p.End(digest(1), at, Abandoned, p.now)
+	at, _ := p.move(p.want(t, 1, 0, Free))
+	p.end(at, Abandoned)
 	budget := p.Budget
 
-	p.pass(RememberFor)
-	p.End(digest(1), p.want(t, 1, 1, Retry), Unanswered, p.now)
+	p.pass(TieLife)
+	p.end(p.want(t, 1, 1, Retry), Unanswered)
 	if p.Budget != budget {
 		t.Error("a retry earned budget")
 	}
-	p.pass(RememberFor + time.Second)
-	p.End(digest(1), p.want(t, 1, 2, Free), Answered, p.now)
+	p.pass(time.Second)
+	p.end(p.want(t, 1, 2, Free), Answered)
 	p.want(t, 1, 3, Free)
 }
 
 func TestIdenticalQuestionsInFlightShareTheirDraws(t *testing.T) {
 	p := newPhone()
 	first, second := p.want(t, 1, 0, Free), p.want(t, 1, 0, Retry)
-	first, _ = p.Move(digest(1), first, &p.lot, 0, p.now)
-	second, paid := p.Move(digest(1), second, &p.lot, 0, p.now)
-	if paid || second != first {
+	first, _ = p.move(first)
+	second, paid := p.move(second)
+	if paid || second.Pick != first.Pick {
 		t.Fatalf("the second moved to %v (paid: %v), the first to %v", second, paid, first)
 	}
-	p.End(digest(1), first, Answered, p.now)
-	p.End(digest(1), second, Unanswered, p.now)
+	p.end(first, Answered)
+	p.end(second, Unanswered)
 	p.want(t, 1, 1, Retry)
 }
 
 func TestQuestionOfADeadProcessIsRemembered(t *testing.T) {
 	p := newPhone()
 	p.want(t, 1, 0, Free)
-	p.pass(MaxFlight + RememberFor)
+	p.pass(MaxFlight + TieLife)
 	if !p.prepare() {
 		t.Error("it kept Prepare from drawing for good")
 	}
@@ -153,7 +175,7 @@ func TestPreparedDraw(t *testing.T) {
 		p.prepare()
 		at := p.want(t, 1, 0, Retry)
 		p.pass(time.Minute)
-		p.End(digest(1), at, Answered, p.now)
+		p.end(at, Answered)
 		p.want(t, 2, 1, Prepared)
 	})
 	t.Run("outlasts another process's question that the servers stall", func(t *testing.T) {
@@ -163,7 +185,7 @@ func TestPreparedDraw(t *testing.T) {
 		p.prepare()
 		p.pass(time.Minute) // they dislike that draw, and would end the question once there is one that they like
 		p.prepare()
-		p.End(digest(1), at, Answered, p.now)
+		p.end(at, Answered)
 		p.want(t, 2, 1, Prepared)
 	})
 	t.Run("outlasts a clock that goes back", func(t *testing.T) {
@@ -177,16 +199,71 @@ func TestPreparedDraw(t *testing.T) {
 func TestClockJumpsGiveNoFreeDraw(t *testing.T) {
 	p := newPhone()
 	truth := p.now
-	at := p.want(t, 1, 0, Free)
-	p.End(digest(1), at, Unanswered, truth.Add(-time.Hour))
-	p.End(digest(1), p.want(t, 1, 0, Retry), Unanswered, truth)
+	p.End(p.want(t, 1, 0, Free), Unanswered, "", truth.Add(-2*TieLife))
+	p.end(p.want(t, 1, 0, Retry), Unanswered)
 
-	ahead := truth.Add(RememberFor + time.Minute)
-	if _, kind := p.Claim(digest(1), ahead); kind != None {
-		t.Fatalf("Claim gave kind %d", kind)
+	ahead := truth.Add(2 * TieLife)
+	if q := p.Claim(single(1), ahead); q.Kind != None {
+		t.Fatalf("Claim gave kind %d", q.Kind)
 	}
-	if _, kind, _ := p.Begin(digest(1), &p.lot, ahead, truth.Add(2*time.Minute)); kind != Retry {
-		t.Fatalf("two minutes later by the witnesses, Begin gave kind %d", kind)
+	if q := p.DrawAhead(single(1), &p.lot, ahead); q.Kind != None {
+		t.Fatalf("DrawAhead gave kind %d", q.Kind)
+	}
+	if q, _ := p.Begin(single(1), &p.lot, ahead, truth.Add(2*time.Minute)); q.Kind != Retry {
+		t.Fatalf("two minutes later by the witnesses, Begin gave kind %d", q.Kind)
+	}
+}
+
+func TestADrawMadeWhileAQuestionWaitsForItsViewIsPinned(t *testing.T) {
+	p := newPhone()
+	p.Claim(single(1), p.now)
+	p.prepare() // in another process
+	q, _ := p.Begin(single(1), &p.lot, p.now, p.now)
+	if q.Kind != Free {
+		t.Fatalf("the servers chose that it got a draw of kind %d", q.Kind)
+	}
+	p.pass(time.Minute)
+	p.end(q, Answered)
+	p.want(t, 2, 0, Prepared)
+}
+
+func TestDrawingAheadSetsARedrawAsideUntilAViewIsVerified(t *testing.T) {
+	p := newPhone()
+	for n, want := range []Kind{Ahead, Ahead, Ahead, None} {
+		if q := p.DrawAhead(single(n), &p.lot, p.now); q.Kind != want {
+			t.Fatalf("question %d got kind %d, with a budget of %d", n, q.Kind, p.Budget)
+		}
+	}
+	p.verify()
+	if p.Budget != MaxBudget || p.Aside != 0 {
+		t.Fatalf("after the view the budget is %d, with %d aside", p.Budget, p.Aside)
+	}
+	p.want(t, 0, 0, Retry)
+}
+
+func TestOnlyASeatBarredForTenMinutesOverdrawsTheBudget(t *testing.T) {
+	p := newPhone()
+	p.Budget = 0
+	q := p.want(t, 1, 0, Free)
+	p.lot.barred[0] = true
+	p.verify()
+	p.pass(OverdraftAfter - time.Second)
+	delete(p.lot.barred, 0)
+	p.verify() // which starts the ten minutes again
+
+	for moves := range 5 {
+		p.lot.barred[q.Seat] = true
+		p.verify()
+		p.pass(OverdraftAfter - time.Second)
+		if _, paid := p.move(q); paid {
+			t.Fatal("it overdrew a second early")
+		}
+		p.pass(time.Second)
+		moved, paid := p.move(q)
+		if paid != (moves < 4) {
+			t.Fatalf("move %d: paid is %v, and the budget %d", moves, paid, p.Budget)
+		}
+		q = moved
 	}
 }
 
@@ -203,13 +280,13 @@ func TestAlarmInARow(t *testing.T) {
 		p.run(t, n, Unanswered)
 	}
 	for n, seconds := range []time.Duration{1, 2, 4, 8, 16, 30, 30} {
-		if _, _, wait := p.ask(100 + n); wait != seconds*time.Second || p.prepare() {
+		if _, wait := p.ask(single(100 + n)); wait != seconds*time.Second || p.prepare() {
 			t.Fatalf("draw %d waits %v, want %d s", n, wait, seconds)
 		}
 		p.run(t, 100+n, Unanswered)
 	}
 	p.pass(-time.Hour)
-	if _, _, wait := p.ask(200); wait != maxSpacing {
+	if _, wait := p.ask(single(200)); wait != maxSpacing {
 		t.Fatalf("after the clock went back the wait is %v", wait)
 	}
 	for n := range 7 {
@@ -253,68 +330,78 @@ func TestAnsweredRetriesRaiseNoAlarm(t *testing.T) {
 
 func TestFullMemoryDelaysInsteadOfForgetting(t *testing.T) {
 	p := newPhone()
-	for n := range MaxRemembered {
+	for n := range MaxQuestions {
 		p.run(t, n, Abandoned)
 	}
-	p.want(t, MaxRemembered, 0, None)
+	p.want(t, MaxQuestions, 0, None)
 	p.want(t, 0, 0, Retry)
 }
 
-// Whatever the order of questions, moves, endings and time, the draws that questions use
-// number at most 4 + n·33/32, where n counts the questions that a separate model calls new.
+// Whatever the order of turns, moves, endings, bars and time, the draws that questions use
+// number at most 8 + n·33/32, where n counts the questions that a separate model calls new chats.
 func TestDrawBound(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		type flight struct {
-			n  int
-			at Pick
-		}
 		var (
-			p         = newPhone()
-			flights   []flight
-			retryTill = map[int]time.Time{}
-			used      = map[uint32]bool{}
-			questions int
+			p       = newPhone()
+			flights []Seating
+			chats   []*chat
+			used    = map[uint32]bool{}
 		)
-		some := func(t *rapid.T) int {
-			if len(flights) == 0 {
+		some := func(t *rapid.T, n int) int {
+			if n == 0 {
 				t.Skip()
 			}
-			return rapid.IntRange(0, len(flights)-1).Draw(t, "flight")
+			return rapid.IntRange(0, n-1).Draw(t, "which")
 		}
+		ask := func(c *chat, ahead bool) bool {
+			q := p.Claim(c.content(), p.now)
+			if q.Kind == None && ahead {
+				q = p.DrawAhead(c.content(), &p.lot, p.now)
+			}
+			if q.Kind == None {
+				q, _ = p.Begin(c.content(), &p.lot, p.now, p.now)
+			}
+			if q.Kind != None {
+				used[q.Seat] = true
+				flights = append(flights, q)
+			}
+			return q.Kind != None
+		}
+		start := p.now
 		t.Repeat(map[string]func(*rapid.T){
-			"ask": func(t *rapid.T) {
-				n := rapid.IntRange(0, 5).Draw(t, "question")
-				at, kind, _ := p.ask(n)
-				if kind == None {
-					return
+			"open": func(t *rapid.T) {
+				c := newChat(fmt.Sprint(rapid.IntRange(0, 3).Draw(t, "opening")))
+				if ask(c, rapid.Bool().Draw(t, "ahead")) {
+					chats = append(chats, c)
 				}
-				if p.now.After(retryTill[n]) {
-					questions++
-				}
-				retryTill[n] = p.now.Add(RememberFor)
-				used[at.Seat] = true
-				flights = append(flights, flight{n, at})
+			},
+			"go on": func(t *rapid.T) {
+				c := chats[some(t, len(chats))]
+				c.say(fmt.Sprint(rapid.IntRange(0, 3).Draw(t, "words")))
+				ask(c, rapid.Bool().Draw(t, "ahead"))
 			},
 			"move": func(t *rapid.T) {
-				f := &flights[some(t)]
-				f.at, _ = p.Move(digest(f.n), f.at, &p.lot, 0, p.now)
-				used[f.at.Seat] = true
+				f := &flights[some(t, len(flights))]
+				*f, _ = p.move(*f)
+				used[f.Seat] = true
 			},
 			"end": func(t *rapid.T) {
-				i, how := some(t), Ending(rapid.IntRange(0, 2).Draw(t, "how"))
-				p.End(digest(flights[i].n), flights[i].at, how, p.now)
-				retryTill[flights[i].n] = p.now.Add(RememberFor)
-				if how == Answered {
-					delete(retryTill, flights[i].n)
-				}
+				i := some(t, len(flights))
+				p.end(flights[i], Ending(rapid.IntRange(0, 2).Draw(t, "how")))
 				flights = append(flights[:i], flights[i+1:]...)
 			},
+			"bar":     func(t *rapid.T) { p.lot.barred[flights[some(t, len(flights))].Seat] = true },
+			"verify":  func(*rapid.T) { p.verify() },
 			"crash":   func(*rapid.T) { flights = nil },
 			"prepare": func(*rapid.T) { p.prepare() },
-			"wait":    func(t *rapid.T) { p.pass(time.Duration(rapid.IntRange(0, 400).Draw(t, "s")) * time.Second) },
+			"wait": func(t *rapid.T) {
+				if p.now.Sub(start) < TieIdle-OverdraftAfter {
+					p.pass(time.Duration(rapid.IntRange(0, 600).Draw(t, "s")) * time.Second)
+				}
+			},
 			"": func(t *rapid.T) {
-				if len(used)*32 > 4*32+questions*33 || p.Budget < 0 || p.Budget > MaxBudget {
-					t.Fatalf("%d questions used %d draws, and the budget is %d", questions, len(used), p.Budget)
+				if len(used)*32 > 8*32+len(chats)*33 || p.Budget < MinBudget || p.Budget+p.Aside*Unit > MaxBudget {
+					t.Fatalf("%d chats used %d draws, and the budget is %d", len(chats), len(used), p.Budget)
 				}
 			},
 		})

@@ -12,9 +12,6 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"net/http/httptrace"
-	"net/textproto"
-	"strconv"
 	"sync"
 	"time"
 
@@ -24,9 +21,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/wire/envelope"
-	"larchmere.example/blindlot/internal/wire/exchange"
 	"larchmere.example/blindlot/internal/wire/ohttp"
-	"larchmere.example/blindlot/internal/wire/outer"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
 )
@@ -34,8 +29,8 @@ import (
 // Account is the account token that the issuers accept.
 const Account = "account-token"
 
-// cosignEvery is long, since signing would be most of a simulation's work.
-const cosignEvery = 2 * time.Minute
+// cosignEvery is as long as a client bears, since signing would be most of a simulation's work.
+const cosignEvery = 20 * time.Second
 
 // TokenKey is the issuers' key. Every Fabric shares it, since making one is slow.
 var TokenKey = sync.OnceValue(func() *signer.Key { return must(signer.Derive([32]byte{}, 1)) })
@@ -47,16 +42,22 @@ type Fabric struct {
 
 	// Intercept sees each request first. If it returns nil twice, the request goes on.
 	Intercept func(*http.Request) (*http.Response, error)
+	// Views, if set, makes each view that a relay sends, alone or beside a reply, for a phone that has a checkpoint
+	// of the given size. It gives the view's age in seconds too. If it returns nil, the relay is honest.
+	Views func(relay string, size uint64) (data []byte, age int)
 	// Gateway sees each request for a seat. An error is sent as a refusal, with the token unspent.
 	Gateway func(Request) error
 	// Forge, if set, makes the bundles.
 	Forge func(honest attest.Quote) []byte
-	// Engine answers a question by calling write. An error cuts the answer short. The default is Echo.
+	// Engine answers a question by calling write. The default is Echo.
+	// A problem.Code that it returns is sealed. After any other error the node has lost the answer, as if it had restarted.
 	Engine func(ctx context.Context, q *Question, write Writer) error
 	// NoLedger lets a token be spent again and again.
 	NoLedger bool
-	// NoPulse makes the relays stock ones, which say nothing between a receipt and the reply.
-	NoPulse bool
+	// Stock makes the relays ones that only forward: they send no heartbeat, and no view beside a reply.
+	Stock bool
+	// Legacy makes the gateways and nodes ones that speak only version 1.
+	Legacy bool
 
 	gatewayKey *ohttp.PrivateKey
 
@@ -65,20 +66,34 @@ type Fabric struct {
 	spent    map[[32]byte]bool
 	views    map[[3]uint64]*view.View
 	cosigned time.Time
+	nodes    map[attest.Seat]*node
+	started  int
+
+	running context.Context // ends at Close
+	stop    context.CancelFunc
+	work    sync.WaitGroup
 }
 
 // New returns a fleet of live seats.
 func New(seats int) *Fabric {
 	f := &Fabric{
 		Fleet: viewtest.NewFleet(seats, time.Now()), Engine: Echo, gatewayKey: must(ohttp.DeriveKey(viewtest.Seed(), 1)),
-		keys: map[attest.Seat]*envelope.PrivateKey{}, spent: map[[32]byte]bool{},
+		keys: map[attest.Seat]*envelope.PrivateKey{}, spent: map[[32]byte]bool{}, nodes: map[attest.Seat]*node{},
 	}
+	f.running, f.stop = context.WithCancel(context.Background())
 	f.Root.Relays = []string{"https://relay0.invalid", "https://relay1.invalid", "https://relay2.invalid"}
 	f.Root.Issuers = []string{"https://issuer0.invalid", "https://issuer1.invalid"}
 	f.Log.Update(func(m *manifest.Manifest) {
 		m.Gateway.Config, m.Token.Key = f.gatewayKey.Config().Bytes(), TokenKey().Public().Bytes()
+		m.Gateway.KeepUntil = time.Now().AddDate(1, 0, 0) // as if the controller renewed the promise
 	})
 	return f
+}
+
+// Close stops every answer, and waits for the engines to return.
+func (f *Fabric) Close() {
+	f.stop()
+	f.work.Wait()
 }
 
 // Config returns a device.json.
@@ -106,65 +121,29 @@ func (f *Fabric) Rekey() {
 	clear(f.keys)
 }
 
+// Restart has every node forget its key and its answers.
+func (f *Fabric) Restart() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, n := range f.nodes {
+		n.stop()
+	}
+	clear(f.nodes)
+	clear(f.keys)
+}
+
+// Started returns how many inferences have begun.
+func (f *Fabric) Started() int {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.started
+}
+
 // Spent returns how many tokens have been accepted.
 func (f *Fabric) Spent() int {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return len(f.spent)
-}
-
-// RoundTrip implements http.RoundTripper.
-func (f *Fabric) RoundTrip(req *http.Request) (*http.Response, error) {
-	if req.Body != nil {
-		defer req.Body.Close()
-	}
-	if trace := httptrace.ContextClientTrace(req.Context()); trace != nil && trace.WroteHeaders != nil {
-		trace.WroteHeaders()
-	}
-	if f.Intercept != nil {
-		if resp, err := f.Intercept(req); resp != nil || err != nil {
-			return resp, err
-		}
-	}
-	if req.Context().Err() == nil {
-		Receipt(req)
-	}
-	return f.Serve(req)
-}
-
-// Receipt tells the sender of a request that it has arrived, as a reply's first byte does.
-func Receipt(req *http.Request) {
-	if trace := httptrace.ContextClientTrace(req.Context()); trace != nil && trace.GotFirstResponseByte != nil {
-		trace.GotFirstResponseByte()
-	}
-}
-
-// Pulse gives the sender of a question a relay's sign of life.
-func Pulse(req *http.Request, uploading bool) {
-	if trace := httptrace.ContextClientTrace(req.Context()); trace != nil && trace.Got1xxResponse != nil && req.Header.Get(outer.PulseField) == outer.Pulse {
-		header := textproto.MIMEHeader{}
-		if uploading {
-			header.Set(outer.UploadField, outer.UploadOpen)
-		}
-		_ = trace.Got1xxResponse(http.StatusProcessing, header) // the client takes any number
-	}
-}
-
-// Serve answers a request without Intercept.
-func (f *Fabric) Serve(req *http.Request) (*http.Response, error) {
-	if err := req.Context().Err(); err != nil {
-		return nil, err
-	}
-	switch req.URL.Path {
-	case exchange.OHTTPPath:
-		return f.gateway(req)
-	case token.RequestPath:
-		return issue(req), nil
-	default:
-		size, _ := strconv.ParseUint(req.FormValue("size"), 10, 64)
-		root, _ := strconv.ParseUint(req.FormValue("root"), 10, 32)
-		return ViewReply(f.view(size, uint32(root)), 0), nil
-	}
 }
 
 func (f *Fabric) view(size uint64, root uint32) *view.View {
@@ -195,14 +174,6 @@ func issue(req *http.Request) *http.Response {
 // Reply returns a whole response.
 func Reply(status int, contentType string, body []byte) *http.Response {
 	return &http.Response{StatusCode: status, Header: http.Header{"Content-Type": {contentType}}, ContentLength: -1, Body: io.NopCloser(bytes.NewReader(body))}
-}
-
-// ViewReply returns a view from a relay that last heard from the log age seconds ago.
-func ViewReply(v *view.View, age int) *http.Response {
-	resp := Reply(http.StatusOK, view.ContentType, v.Marshal())
-	resp.Header.Set("Age", strconv.Itoa(age))
-	resp.Header.Set("Date", time.Now().UTC().Format(http.TimeFormat))
-	return resp
 }
 
 // Problem returns err as a relay or an issuer sends it.

@@ -2,169 +2,154 @@ package fabrictest
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
-	"sync"
 	"time"
 
-	"larchmere.example/blindlot/internal/testkit/streamtest"
+	"larchmere.example/blindlot/internal/node/held"
 	"larchmere.example/blindlot/internal/verify/attest"
-	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/bhttp"
 	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/exchange"
 	"larchmere.example/blindlot/internal/wire/ohttp"
-	"larchmere.example/blindlot/internal/wire/outer"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/stream"
 	"larchmere.example/blindlot/internal/wire/token"
 )
 
-// A Request is what a gateway can see.
+// A Request is what a gateway can see. One with none of the flags asks for the seat's bundle.
 type Request struct {
-	Relay  string // its host name
-	Seat   uint32
-	Sealed bool // a question, as opposed to a request for the bundle
+	Relay   string // its host name
+	Seat    uint32
+	Sealed  bool // a message with an envelope and a token
+	Resume  bool // a message without
+	Cancel  bool
+	Part    bool
+	Patient bool
 }
 
-// A Question is what a node can see.
-type Question struct {
-	Seat uint32
-	Head bhttp.Request
-	Body []byte
-	// Reply is the head of the answer, which an engine may change before its first write.
-	Reply bhttp.Response
+// A visit is a request that a gateway has opened, and the way back.
+type visit struct {
+	Request
+	ctx     context.Context
+	head    bhttp.Request
+	content []byte
+	outer   stream.Codec
+	out     io.Writer
 }
 
-// A Writer sends one sealed chunk of an answer.
-type Writer func(content string) error
-
-// Echo answers with the question.
-func Echo(_ context.Context, q *Question, write Writer) error { return write(string(q.Body)) }
-
-func (f *Fabric) gateway(req *http.Request) (*http.Response, error) {
-	sealed, err := io.ReadAll(req.Body)
-	if err != nil {
-		return nil, err
-	}
-	mode, _ := outer.ModeOf(req.Header.Get("Content-Type"))
+// gateway answers an encapsulated request. An error resets the reply.
+func (f *Fabric) gateway(ctx context.Context, relay string, mode ohttp.Mode, sealed []byte, out io.Writer) (err error) {
 	opener := ohttp.NewRequestOpener(func(uint8) *ohttp.PrivateKey { return f.gatewayKey }, mode)
-	head, content, err := bhttp.ParseRequest(must(opener.Append(nil, sealed, true)))
+	plain, err := opener.Append(nil, sealed, true)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	outer := must(opener.Response())
-	whole := func(reply []byte) (*http.Response, error) {
-		return Reply(http.StatusOK, mode.ResponseType(), must(outer.Append(nil, reply, true))), nil
+	v := &visit{Request: Request{Relay: relay}, ctx: ctx, outer: must(opener.Response()), out: out}
+	v.head, v.content, err = bhttp.ParseRequest(plain)
+	if err != nil {
+		return err
 	}
-
-	var to envelope.Header
-	if head.Path == exchange.BundlePath {
-		to.Seat = must(exchange.ParseSeat(content))
-	} else {
-		to = must(envelope.ParseHeader(content))
+	if f.Legacy && (v.head.Path == exchange.MessagePath || v.head.Path == exchange.PartPath) {
+		return v.refuse(problem.NotFound, true)
 	}
+	v.describe()
 	if f.Gateway != nil {
-		if err := f.Gateway(Request{req.URL.Host, uint32(to.Seat), head.Path == exchange.AskPath}); err != nil {
-			return whole(exchange.Refusal(err, true))
+		if err := f.Gateway(v.Request); err != nil {
+			return v.refuse(err, true)
 		}
 	}
-	key := f.key(to.Seat)
-	if head.Path == exchange.BundlePath {
-		return whole(exchange.BundleReply(f.bundle(to.Seat, key)))
+	seat := attest.Seat(v.Seat)
+	switch v.head.Path {
+	case exchange.BundlePath:
+		return v.write(exchange.BundleReply(f.bundle(seat, f.key(seat))), true)
+	case exchange.PartPath:
+		f.node(seat).storePart(v.content)
+		return v.write(exchange.PartReply(), true)
+	case exchange.AskPath:
+		return f.askOnce(v)
+	default:
+		return f.message(v)
 	}
-	if to.KeyID != key.ID() {
-		return whole(exchange.StaleKeyReply(f.bundle(to.Seat, key), true))
+}
+
+func (v *visit) describe() {
+	switch v.head.Path {
+	case exchange.BundlePath:
+		v.Seat = uint32(must(exchange.ParseSeat(v.content)))
+	case exchange.PartPath:
+		v.Seat = uint32(must(envelope.ParsePartHeader(v.content)).Seat)
+		v.Part = true
+	case exchange.AskPath:
+		v.Seat = uint32(must(envelope.ParseHeader(v.content)).Seat)
+		v.Sealed = true
+	default:
+		resume := must(envelope.ParseResume(v.content))
+		v.Seat = uint32(resume.Seat)
+		v.Patient = resume.Patient
+		v.Cancel = resume.Kind == envelope.KindCancel
+		v.Sealed = len(v.content) > envelope.ResumeSize
+		v.Resume = !v.Sealed && !v.Cancel
 	}
-	t := must(token.ParseAuthorization(head.Header.Get("authorization")))
+}
+
+func (v *visit) write(reply []byte, end bool) error {
+	_, err := v.out.Write(must(v.outer.Append(nil, reply, end)))
+	return err
+}
+
+func (v *visit) refuse(why error, unspent bool) error {
+	return v.write(exchange.Refusal(why, unspent), true)
+}
+
+// pay spends a request's token and opens its envelope. If it cannot, it sends the refusal and returns no question.
+func (f *Fabric) pay(v *visit, sealed []byte) (*Question, *envelope.RequestOpener, error) {
+	seat := attest.Seat(v.Seat)
+	key := f.key(seat)
+	if must(envelope.ParseHeader(sealed)).KeyID != key.ID() {
+		return nil, nil, v.write(exchange.StaleKeyReply(f.bundle(seat, key), true), true)
+	}
+	t := must(token.ParseAuthorization(v.head.Header.Get("authorization")))
 	if err := f.spend(t); err != nil {
-		return whole(exchange.Refusal(err, false))
+		return nil, nil, v.refuse(err, false)
 	}
-
-	resp := Reply(http.StatusOK, mode.ResponseType(), nil)
-	r, w := io.Pipe()
-	resp.Body = r
-	stop := context.AfterFunc(req.Context(), func() { w.CloseWithError(req.Context().Err()) })
-	out := &pulser{Writer: w, begun: make(chan struct{})}
-	if !f.NoPulse {
-		go out.beat(req)
-	}
-	go func() {
-		defer stop()
-		defer out.begin()
-		w.CloseWithError(f.node(req.Context(), to.Seat, key.Open(to.Seat, t.Digest()), content, streamtest.NewWriter(out, outer)))
-	}()
-	return resp, nil
-}
-
-// A pulser is a reply on its way through a relay, which sends pulses until it begins.
-type pulser struct {
-	io.Writer
-	once  sync.Once
-	begun chan struct{}
-}
-
-func (p *pulser) begin() { p.once.Do(func() { close(p.begun) }) }
-
-func (p *pulser) Write(b []byte) (int, error) {
-	p.begin()
-	return p.Writer.Write(b)
-}
-
-func (p *pulser) beat(req *http.Request) {
-	for {
-		select {
-		case <-p.begun:
-			return
-		case <-req.Context().Done():
-			return
-		case <-time.After(outer.PulseEvery):
-			Pulse(req, false)
-		}
-	}
-}
-
-func (f *Fabric) node(ctx context.Context, seat attest.Seat, opener *envelope.RequestOpener, sealed []byte, out *streamtest.Writer) (err error) {
-	q := &Question{Seat: uint32(seat), Reply: bhttp.Response{Status: http.StatusOK}}
-	if q.Head, q.Body, err = bhttp.ParseRequest(must(opener.Append(nil, sealed, true))); err != nil {
-		return err
-	}
-	var (
-		answer *bhttp.Encoder
-		layers = stream.Chain{must(opener.Response()), (&bhttp.Response{Status: http.StatusOK}).Encoder(bhttp.Indeterminate)}
-	)
-	seal := func(content string, end bool) []byte {
-		if answer == nil {
-			answer = q.Reply.Encoder(bhttp.Indeterminate)
-		}
-		return must(layers.Append(nil, must(answer.Append(nil, []byte(content), end)), end))
-	}
-	output := make(chan struct{})
-	started := sync.OnceFunc(func() { close(output) })
-	var pulse sync.WaitGroup
-	pulse.Go(func() { // a node that is slow to start says so each second, unless it is out of service
-		for state, _ := f.Log.Manifest().Seat(seat); state != manifest.Out; {
-			select {
-			case <-output:
-				return
-			case <-time.After(time.Second):
-				_, _ = out.Write(must(layers.Append(nil, nil, false))) // the engine's own write will fail too
-			}
-		}
-	})
-	write := func(content string) error {
-		started()
-		pulse.Wait()
-		_, err := out.Write(seal(content, false))
-		return err
-	}
-	err = f.Engine(ctx, q, write)
-	started()
-	pulse.Wait()
+	opener := key.Open(seat, t.Digest())
+	q := &Question{Seat: v.Seat, Reply: bhttp.Response{Status: http.StatusOK}}
+	var err error
+	q.Head, q.Body, err = bhttp.ParseRequest(must(opener.Append(nil, sealed, true)))
 	if err != nil {
-		return io.EOF // the body ends cleanly, as a hostile relay would have it
+		return nil, nil, err
 	}
-	return out.End(seal("", true))
+	return q, opener, nil
+}
+
+// message passes a resume on always, and its envelope if the node has no answer to it.
+func (f *Fabric) message(v *visit) error {
+	n, resume := f.node(attest.Seat(v.Seat)), must(envelope.ParseResume(v.content))
+	answer, w, err := n.answers.Obey(resume, time.Now())
+	if errors.Is(err, held.ErrNotHeld) && v.Sealed {
+		q, opener, payErr := f.pay(v, v.content[envelope.ResumeSize:])
+		if q == nil {
+			return payErr
+		}
+		fresh := newWork(n.running)
+		answer, w, err = n.answers.Start(resume, opener.Preamble().Secret, fresh, time.Now())
+		if w == fresh {
+			f.work.Go(func() { f.run(n, answer, w, q, opener.Preamble().Part) })
+		}
+	}
+	switch {
+	case err != nil:
+		return v.refuse(err, false)
+	case v.Cancel:
+		if w != nil {
+			w.stop()
+		}
+		return v.refuse(problem.NotHeld, true)
+	default:
+		return n.attach(v, answer, w, resume)
+	}
 }
 
 func (f *Fabric) key(seat attest.Seat) *envelope.PrivateKey {

@@ -1,0 +1,171 @@
+package blindlot_test
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/testkit/fabrictest"
+	"larchmere.example/blindlot/internal/wire/outer"
+)
+
+var photo = strings.Repeat("photo", 200_000)
+
+// heartbeat plays a relay that has a question, for so many heartbeats.
+func heartbeat(req *http.Request, count int) {
+	fabrictest.Heartbeat(req)
+	for range count {
+		if sleep.For(req.Context(), outer.HeartbeatEvery) == nil {
+			fabrictest.Heartbeat(req)
+		}
+	}
+}
+
+func TestARelayThatDiesHoldingAQuestionIsSoonLeft(t *testing.T) {
+	for name, tc := range map[string]struct {
+		question string
+		heartbeats   int
+		restarts bool // it answers other requests
+		limit    time.Duration
+	}{
+		"text":                        {"text", 0, false, 1200 * time.Millisecond},
+		"text, after heartbeats":          {"text", 2, false, 1700 * time.Millisecond},
+		"photo":                       {photo, 0, false, 1200 * time.Millisecond},
+		"photo, after heartbeats":         {photo, 2, false, 1700 * time.Millisecond},
+		"photo, at a restarted relay": {photo, 1, true, 2500 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+				dead := preparedOverLink(p, f)
+				overLink(f, func(req *http.Request) (*http.Response, error) {
+					if req.URL.Host != dead || tc.restarts && !isMessage(req) {
+						return nil, nil
+					}
+					if isMessage(req) {
+						time.Sleep(linkTrip)
+						heartbeat(req, tc.heartbeats)
+					}
+					return hang(req)
+				})
+				within(t, tc.limit, func() {
+					if a := p.answer(tc.question); a.Attempts != 1 || f.Spent() != 2 {
+						t.Errorf("made %d attempts", a.Attempts)
+					}
+				})
+				p.wantRedraws(0)
+			})
+		})
+	}
+}
+
+func TestAnUploadThatTheRelayIsStillReadingIsNotSilence(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		preparedOverLink(p, f)
+		overLink(f, func(req *http.Request) (*http.Response, error) {
+			heartbeat(req, 100) // 400 KB in 25 s
+			return nil, nil
+		})
+		if a := p.answer(photo[:400_000]); a.Attempts != 1 || len(p.paths()) != 1 {
+			t.Errorf("made %d attempts, or checked the relay", a.Attempts)
+		}
+	})
+}
+
+func TestAHeartbeatDoesNotSpeakForTheSeat(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		idle := preparedOverLink(p, f)
+		overLink(f, func(req *http.Request) (*http.Response, error) {
+			if req.URL.Host == idle && isMessage(req) {
+				heartbeat(req, 1000)
+			}
+			return nil, nil
+		})
+		within(t, 4700*time.Millisecond, func() { p.answer("text") })
+		p.wantRedraws(0)
+	})
+}
+
+func TestALinkThatStallsCostsNoToken(t *testing.T) {
+	for _, stall := range []time.Duration{300, 600, 1200, 1800, 3000} {
+		t.Run((stall * time.Millisecond).String(), func(t *testing.T) {
+			simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+				preparedOverLink(p, f)
+				back := time.Now().Add(linkTrip + stall*time.Millisecond)
+				overLink(f, func(req *http.Request) (*http.Response, error) {
+					if isMessage(req) {
+						time.Sleep(linkTrip)
+						fabrictest.Heartbeat(req)
+					}
+					return nil, sleep.For(req.Context(), time.Until(back))
+				})
+				if a := p.answer("during"); a.Attempts != 1 {
+					t.Errorf("made %d attempts", a.Attempts)
+				}
+			})
+		})
+	}
+}
+
+func TestARelayWithoutHeartbeatsIsKept(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		f.Stock = true
+		preparedOverLink(p, f)
+		f.Engine = func(ctx context.Context, q *fabrictest.Question, write fabrictest.Writer) error {
+			time.Sleep(10 * time.Second)
+			return fabrictest.Echo(ctx, q, write)
+		}
+		if a, paths := p.answer("during"), p.paths(); a.Attempts != 1 || len(paths) != 1 {
+			t.Errorf("made %d attempts, and requested %v", a.Attempts, paths)
+		}
+	})
+}
+
+func TestTheLastAttemptOutwaitsAShortPause(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		p.opts.MaxAttempts = 1
+		p.restart()
+		paused := preparedOverLink(p, f)
+		var asked atomic.Bool
+		back := time.Now().Add(1500 * time.Millisecond)
+		overLink(f, func(req *http.Request) (*http.Response, error) {
+			if req.URL.Host != paused {
+				return nil, nil
+			}
+			if !asked.Swap(true) {
+				fabrictest.Heartbeat(req)
+			}
+			return nil, sleep.For(req.Context(), time.Until(back))
+		})
+		p.answer("during")
+	})
+}
+
+func TestARelayThatRefusesTheConnectionCostsNoAttempt(t *testing.T) {
+	for name, question := range map[string]string{"text": "text", "photo": photo} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+				crashed := preparedOverLink(p, f)
+				overLink(f, func(req *http.Request) (*http.Response, error) {
+					if req.URL.Host == crashed {
+						return nil, &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}
+					}
+					return nil, nil
+				})
+				within(t, linkTrip, func() {
+					if a := p.answer(question); a.Attempts != 1 || f.Spent() != 2 {
+						t.Errorf("made %d attempts, and two answers spent %d tokens", a.Attempts, f.Spent())
+					}
+				})
+				if p.answer("the next"); p.relay() == crashed {
+					t.Error("went back to that relay")
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,257 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"larchmere.example/blindlot/internal/phone/device"
+	"larchmere.example/blindlot/internal/phone/draw"
+	"larchmere.example/blindlot/internal/phone/question"
+	"larchmere.example/blindlot/internal/phone/seal"
+	"larchmere.example/blindlot/internal/phone/wallet"
+	"larchmere.example/blindlot/internal/wire/bhttp"
+	"larchmere.example/blindlot/internal/wire/chat"
+	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/exchange"
+)
+
+const (
+	// MaxQuestion is the size of the largest question.
+	MaxQuestion = envelope.MaxQuestion
+	// MaxAnswer is the size of the largest answer that Ask will hold. A Stream has no limit.
+	MaxAnswer = 64 << 20
+)
+
+// ErrTooLarge refuses a question that is over MaxQuestion.
+var ErrTooLarge = &Error{TooLarge, errors.New("the question is over the limit")}
+
+// A Question is what an app asks.
+type Question struct {
+	Body []byte
+	// Chat says that Body is a request of the OpenAI chat API. Only those have later turns.
+	Chat bool
+	// Path, if Chat is not set, names another JSON API of the node's, for a Body that the caller has cleaned.
+	// With neither, Body is a plain question: text, or a photo.
+	Path string
+	// MaxAttempts limits how many envelopes the call seals. Zero means the default.
+	MaxAttempts int
+}
+
+// A Checkpoint names one state of the public log.
+type Checkpoint struct {
+	Size uint64 `json:"size"`
+	Root string `json:"root"` // in base64, as in the log's own checkpoints
+}
+
+// Details say where a question went, and what the client had verified when it sealed it.
+type Details struct {
+	Seat        uint32     `json:"seat"`
+	LiveSeats   int        `json:"live_seats"`  // how many the seat was drawn from
+	Measurement string     `json:"measurement"` // of the seat's software, in hex
+	Checkpoint  Checkpoint `json:"checkpoint"`
+	Draws       int        `json:"draws"`    // seats that this call held, the first included
+	Attempts    int        `json:"attempts"` // times that this call sealed the question; resuming is none
+	// Receipt lets anyone check the seat, the measurement and the checkpoint offline.
+	Receipt *Receipt `json:"-"`
+}
+
+// An Answer is a whole, authenticated answer.
+type Answer struct {
+	Body []byte
+	Details
+}
+
+// A cleaned question is one as it is sealed, with all that could identify its sender taken out.
+type cleaned struct {
+	request seal.Request
+	content draw.Content
+	chat    bool
+	// said is what the assistant has already said to the chat's last turn, as before a tool's result.
+	said string
+}
+
+func (q Question) clean() (cleaned, error) {
+	if len(q.Body) > MaxQuestion {
+		return cleaned{}, ErrTooLarge
+	}
+	var c cleaned
+	head := &bhttp.Request{Method: http.MethodPost, Scheme: "https", Authority: "node.invalid", Path: q.Path}
+	body := q.Body
+	var turns []draw.Turn
+	switch {
+	case q.Chat:
+		request, err := chat.Parse(body)
+		if err != nil {
+			return c, &Error{Rejected, err}
+		}
+		head.Path = chat.Path
+		body = request.Encode()
+		for _, turn := range request.Turns() {
+			turns = append(turns, draw.Turn{User: turn.User, Replied: turn.Followed, Answer: turn.Answer})
+			c.said = turn.Answer
+		}
+	case q.Path == "":
+		scrubbed, err := chat.ScrubAsk(body)
+		if err != nil {
+			return c, &Error{Rejected, err}
+		}
+		head.Path = exchange.AskPath
+		body = scrubbed
+	}
+	if len(body) > MaxQuestion {
+		return c, ErrTooLarge
+	}
+	if head.Path != exchange.AskPath {
+		head.Header = bhttp.Fields{{Name: "content-type", Value: chat.JSONType}}
+	}
+	c.request = seal.Request{Head: head, Body: body}
+	c.chat = len(turns) > 0
+	if c.chat {
+		c.content = draw.Chat(turns)
+	} else {
+		c.content = draw.Single(head.Path, body)
+	}
+	return c, nil
+}
+
+// An asking is a run for an answer, from the app's call until its end is recorded.
+type asking struct {
+	*run
+	cleaned cleaned
+	cancel  context.CancelFunc
+}
+
+// begin claims the seat that is already a question's own, if any. It waits for no server,
+// so that none can choose whether the question is in time for a prepared draw.
+func (c *Client) begin(ctx context.Context, q Question) (*asking, error) {
+	switch {
+	case c.isClosed():
+		return nil, errorf(Canceled, "the client is closed")
+	case ctx.Err() != nil:
+		return nil, &Error{Canceled, ctx.Err()}
+	}
+	cleaned, err := q.clean()
+	if err != nil {
+		return nil, err
+	}
+	body := cleaned.request.Body
+	call := question.Call{MaxAttempts: q.MaxAttempts, Size: len(body), PartSize: min(len(body), envelope.MaxPart)}
+	call.Deadline, _ = ctx.Deadline()
+	call.Admission = c.network.overloadedWithin(admissionLasts)
+	ctx, cancel := context.WithTimeout(ctx, draw.MaxFlight)
+
+	a := &asking{run: c.newRun(ctx, call), cleaned: cleaned, cancel: cancel}
+	a.request = cleaned.request
+	a.partSpan = body[:call.PartSize]
+	a.content = cleaned.content
+	a.purse.wanted = true
+	a.answer.anyStatus = q.Chat || q.Path != ""
+	c.inFlight.Add(1)
+	if err := a.claim(); err != nil {
+		return nil, a.end(err, "", 0)
+	}
+	if a.stored.emptyWallet && a.stored.firstContact && a.purse.spare == nil {
+		a.connectIssuer()
+	}
+	return a, nil
+}
+
+// Ask sends a question and returns the whole answer. Nothing reaches the app before,
+// so an answer that is lost with its node is asked for again.
+func (c *Client) Ask(ctx context.Context, q Question) (*Answer, error) {
+	began := time.Now()
+	a, err := c.begin(ctx, q)
+	if err != nil {
+		return nil, err
+	}
+	a.answer.anyStatus = false
+	err = a.end(a.drive(), "", time.Since(began))
+	if err != nil {
+		return nil, err
+	}
+	return &Answer{a.answer.content, a.details()}, nil
+}
+
+func (r *run) details() Details {
+	receipt := r.attempt.receipt
+	return Details{
+		Seat:        r.seating.Seat,
+		LiveSeats:   int(r.seating.Live),
+		Measurement: receipt.Measurement,
+		Checkpoint:  receipt.Checkpoint,
+		Draws:       r.draws,
+		Attempts:    r.machine.Attempts(),
+		Receipt:     receipt,
+	}
+}
+
+// stalled is how long the servers must have kept a user waiting for the user's giving up to count against them.
+const stalled = 2 * time.Second
+
+// end records how a question ended, and returns the error for the app. text is that of the answer as it
+// reached the app, and waited is how long the app had been waiting for more.
+func (a *asking) end(cause error, text string, waited time.Duration) error {
+	c := a.client
+	defer c.inFlight.Add(-1)
+	defer a.cancel()
+	var failure *Error
+	if cause != nil {
+		failure = explain(a.ctx, cause)
+	}
+	a.cancelAnswer()
+	if failure != nil {
+		a.endAttempt(failure)
+	} else {
+		a.endAttempt(nil)
+	}
+	if a.cleaned.chat && a.recipient != nil {
+		c.kept.keep(a.seating.Tie, a.recipient, c.now())
+	}
+
+	alarm := a.recordEnd(a.ending(failure, waited), a.cleaned.said+text)
+	switch {
+	case failure == nil:
+		return nil
+	case alarm && (failure.Code == Unavailable || failure.Code == Busy):
+		return &Error{SteeringSuspected, fmt.Errorf("many questions have gone unanswered, this one as %w: %w", failure.Code, failure.Err)}
+	default:
+		return failure
+	}
+}
+
+// recordEnd stores a run's end, and reports whether the steering alarm is raised. If that fails,
+// the question stays on record as in flight, which is the safe side.
+func (r *run) recordEnd(how draw.Ending, text string) bool {
+	c := r.client
+	seating, seated, unused := r.seating, r.draws > 0, r.purse.unused()
+	var alarm atomic.Bool
+	_ = c.record(r.ctx, func(st *device.State) error {
+		if seated {
+			st.Draws.End(seating, how, text, c.now())
+		}
+		wallet.Put(&st.Wallet, unused...)
+		st.Overloaded = c.network.noteOverload(st.Overloaded)
+		alarm.Store(st.Draws.Alarm.Raised())
+		return nil
+	})
+	return alarm.Load()
+}
+
+// ending says whether a question's tie ends, and whether its failure counts toward the steering alarm.
+func (a *asking) ending(failure *Error, waited time.Duration) draw.Ending {
+	canceled := failure != nil && failure.Code == Canceled
+	switch {
+	case a.answer.settled && !canceled:
+		return draw.Answered
+	case failure == nil:
+		return draw.Unanswered
+	case !a.reached || failure.Code == StorageFailed || canceled && waited < stalled:
+		return draw.Abandoned
+	default:
+		return draw.Unanswered
+	}
+}

@@ -1,0 +1,53 @@
+package client
+
+import (
+	"crypto/x509"
+	"net/http"
+	"os"
+	"sync"
+
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/phone/transport"
+	"larchmere.example/blindlot/internal/verify/trustroot"
+)
+
+// A Config is the trust root that an app ships, and in development an account token.
+// It never changes, so many clients may share one.
+type Config struct {
+	root     *trustroot.Root
+	account  string
+	tlsRoots func() *x509.CertPool // root's, parsed once
+}
+
+// LoadConfig reads a device.json.
+func LoadConfig(path string) (*Config, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, &Error{InvalidConfig, err}
+	}
+	return parseConfig(path, data)
+}
+
+// ParseConfig reads the contents of a device.json.
+func ParseConfig(data []byte) (*Config, error) {
+	return parseConfig("the device's configuration", data)
+}
+
+func parseConfig(name string, data []byte) (*Config, error) {
+	var file struct {
+		trustroot.Root
+		AccountToken string `json:"account_token"`
+	}
+	if err := config.Decode(name, data, &file); err != nil {
+		return nil, &Error{InvalidConfig, err}
+	}
+	return &Config{&file.Root, file.AccountToken, sync.OnceValue(file.CertPool)}, nil
+}
+
+// NewTransport returns a transport for an app that must change how the client dials. It sends nothing that tells
+// one device from another. It speaks only TCP, so a new connection takes two round trips more than by default.
+func (c *Config) NewTransport() *http.Transport { return transport.NewStandard(c.tlsRoots()) }
+
+// Development reports whether the trust root is that of a fleet made for development, where one party holds every key.
+// An app's release build should check that it is not.
+func (c *Config) Development() bool { return c.root.Development() }

@@ -1,0 +1,305 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"syscall"
+	"time"
+
+	"larchmere.example/blindlot/internal/phone/device"
+	"larchmere.example/blindlot/internal/phone/question"
+	"larchmere.example/blindlot/internal/phone/wallet"
+	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/wire/bhttp"
+	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/refusal"
+)
+
+// This file says what each failure means for a question, and what the app is told of it.
+//
+// Servers have seen the draw and not the question. So nothing that they say may lead the user to change
+// the question, which would be a new draw: neither their words, nor a complaint about its size or form.
+
+func fault(cause question.Cause, code Code, err error) question.Fault {
+	return question.Fault{Cause: cause, Err: &Error{code, err}, Lasting: code == Offline || code.Refusal()}
+}
+
+func final(err error) question.Fault     { return question.Fault{Cause: question.Final, Err: err} }
+func pathFault(err error) question.Fault { return fault(question.Path, Unavailable, err) }
+
+// A faultError lets a function return a fault that is not final as its error.
+type faultError struct{ question.Fault }
+
+func (f faultError) Error() string { return fmt.Sprint(f.Err) }
+
+func faultOf(err error) question.Fault {
+	if f, ok := errors.AsType[faultError](err); ok {
+		return f.Fault
+	}
+	return final(err)
+}
+
+// A veiled error has only the client's own words. Its cause may quote a server, and is there for errors.Is and errors.As.
+type veiled struct {
+	words string
+	cause error
+}
+
+func (v veiled) Error() string { return v.words }
+func (v veiled) Unwrap() error { return v.cause }
+
+// linkFault judges a request that got no reply, or whose reply broke off.
+func linkFault(err error, now time.Time) question.Fault {
+	words := "the connection failed"
+	invalid, isInvalid := errors.AsType[x509.CertificateInvalidError](err)
+	_, isUnverified := errors.AsType[*tls.CertificateVerificationError](err)
+	_, isUnknownName := errors.AsType[*net.DNSError](err)
+	errno, isErrno := errors.AsType[syscall.Errno](err)
+	switch outdated := isInvalid && invalid.Reason == x509.Expired; {
+	case outdated && now.Before(invalid.Cert.NotBefore):
+		return fault(question.Untrusted, WrongClock, veiled{"by this device's clock, the server's certificate is not yet valid", err})
+	case outdated:
+		return fault(question.Path, Unavailable, veiled{"by this device's clock, the server's certificate has expired: check the date", err})
+	case isUnverified:
+		words = "the server's certificate is not trusted: perhaps a captive portal"
+	case isUnknownName:
+		words = "the server's name could not be looked up"
+	case isErrno:
+		words += ": " + errno.Error()
+	}
+	return fault(question.Offline, Offline, veiled{words, err})
+}
+
+// relayFault judges a reply from outside the encapsulation, where nobody knows the seat or the token.
+func relayFault(resp *http.Response) question.Fault {
+	status := resp.StatusCode
+	if status < http.StatusBadRequest || status == http.StatusNetworkAuthenticationRequired {
+		return fault(question.Offline, Offline, fmt.Errorf("something other than the service answered, with status %d: perhaps a captive portal", status))
+	}
+	return outerFault(resp, problem.Read(resp).Bare())
+}
+
+func outerFault(resp *http.Response, p *problem.Error) question.Fault {
+	wait, asked := refusal.Wait(resp)
+	switch {
+	case asked || p.Code == problem.Overloaded || resp.StatusCode == http.StatusTooManyRequests:
+		f := fault(question.Overloaded, Busy, &problem.Error{Code: problem.Overloaded})
+		f.RetryAfter = wait
+		return f
+	case p.Code == problem.UnknownGatewayKey:
+		return fault(question.OldView, Unavailable, p)
+	default:
+		return pathFault(veiled{fmt.Sprintf("a server answered with status %d", resp.StatusCode), p})
+	}
+}
+
+// issuerFault judges an issuer's refusal. Only its own word for it makes an outage a fault of the account.
+func issuerFault(resp *http.Response) question.Fault {
+	if resp.StatusCode < http.StatusBadRequest || resp.StatusCode == http.StatusNetworkAuthenticationRequired {
+		return relayFault(resp)
+	}
+	switch p := problem.Read(resp).Bare(); p.Code {
+	case problem.Unauthorized, problem.Forbidden:
+		return fault(question.Final, Unauthorized, veiled{"the issuer refused the account token", p})
+	case problem.QuotaExceeded:
+		return fault(question.Final, QuotaExceeded, veiled{"the account has used today's tokens", p})
+	default:
+		return outerFault(resp, p)
+	}
+}
+
+// tokenFault judges an error of the refiller's.
+func tokenFault(err error) question.Fault {
+	_, ofAccountToken := errors.AsType[*wallet.AccountError](err)
+	_, ofStorage := errors.AsType[*device.StorageError](err)
+	overload, overloaded := errors.AsType[overloadError](err)
+	public, isPublic := errors.AsType[*Error](err)
+	switch {
+	case errors.Is(err, wallet.ErrNoAccount), ofAccountToken && errors.Is(err, Unauthorized):
+		return fault(question.Final, Unauthorized, err)
+	case ofAccountToken:
+		// The app's own way to its sign-in service may be down, which says nothing of the account.
+		f := pathFault(err)
+		f.Lasting = true
+		return f
+	case errors.Is(err, wallet.ErrUnknownKey):
+		return fault(question.Final, UpdateApp, err)
+	case ofStorage && !errors.Is(err, context.DeadlineExceeded):
+		return final(storageError(err))
+	case overloaded:
+		return question.Fault{Cause: question.Overloaded, Err: public, RetryAfter: overload.retryAfter}
+	case isPublic && (public.Code == Unauthorized || public.Code == QuotaExceeded):
+		return final(public)
+	case isPublic && public.Code != Offline:
+		return question.Fault{Cause: question.Path, Err: public, Lasting: public.Code.Refusal()}
+	default:
+		// A relay has answered, so the phone is not offline.
+		return pathFault(veiled{"no issuer gave tokens", causeOf(err)})
+	}
+}
+
+func causeOf(err error) error {
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e.Err
+	}
+	return err
+}
+
+var gatewayCauses = map[problem.Code]question.Cause{
+	problem.SeatUnavailable:   question.Seat,
+	problem.StaleKey:          question.Seat,
+	problem.NotFound:          question.Seat,
+	problem.Busy:              question.Busy,
+	problem.Overloaded:        question.Overloaded,
+	problem.TooLarge:          question.Final,
+	problem.UnknownGatewayKey: question.OldView,
+}
+
+// messageCauses are those that only the refusal of a message can have.
+var messageCauses = map[problem.Code]question.Cause{
+	problem.TokenSpent:        question.Token,
+	problem.TokenInvalid:      question.Token,
+	problem.TokenExpired:      question.Token,
+	problem.LedgerUnavailable: question.Shard,
+	problem.NotHeld:           question.NotHeld,
+	problem.PartMissing:       question.PartMissing,
+	problem.NotFound:          question.Legacy,
+}
+
+// gatewayFault judges a refusal inside Oblivious HTTP. A gateway that lies here can waste a question or the budget,
+// as it could by failing outright.
+func gatewayFault(need question.Need, head *bhttp.Response, content []byte) question.Fault {
+	if need == question.Message && exchange.IsBundle(head) && len(content) > 0 {
+		f := fault(question.StaleKey, Unavailable, &problem.Error{Code: problem.StaleKey})
+		f.Bundle = content
+		return f
+	}
+	p := problem.Parse(head.Status, content).Bare()
+	cause, known := messageCauses[p.Code]
+	if !known || need != question.Message {
+		cause, known = gatewayCauses[p.Code]
+	}
+	switch {
+	case !known, cause == question.Final && need == question.Part:
+		return pathFault(veiled{"the gateway could not pass the question on", p})
+	case cause == question.Final:
+		return fault(cause, Unavailable, veiled{"the gateway would not pass the question on", p})
+	case cause == question.Busy || cause == question.Overloaded:
+		return fault(cause, Busy, p)
+	default:
+		return fault(cause, Unavailable, p)
+	}
+}
+
+// nodeFault judges a problem that the node sealed, having opened the question.
+func nodeFault(p *problem.Error) question.Fault {
+	switch p.Code {
+	case problem.Rejected, problem.Malformed, problem.NotFound:
+		return fault(question.Final, Rejected, p)
+	case problem.TooLarge:
+		return fault(question.Final, TooLarge, p)
+	case problem.Truncated:
+		return fault(question.Final, Truncated, p)
+	case problem.EmptyAnswer:
+		return fault(question.Final, EmptyAnswer, p)
+	case problem.Busy, problem.Overloaded:
+		return fault(question.Busy, Busy, p)
+	default:
+		return fault(question.Engine, Unavailable, p)
+	}
+}
+
+// viewFault judges the refusal of a view, and keeps any evidence.
+func (r *run) viewFault(err error) question.Fault {
+	if public, ok := errors.AsType[*Error](err); ok {
+		return final(public)
+	}
+	r.keepEvidence(err)
+	if errors.Is(err, view.Behind) || errors.Is(err, view.BelowFloor) {
+		// A relay that is late will catch up, and a fleet that is restarting will come back.
+		return fault(question.Path, refusalCode(err), err)
+	}
+	return fault(question.Untrusted, refusalCode(err), err)
+}
+
+// seatFault judges a seat that cannot be sealed to.
+func (r *run) seatFault(err error) question.Fault {
+	switch {
+	case errors.Is(err, errOvertaken):
+		return question.Fault{Cause: question.Outdated}
+	case errors.Is(err, view.Behind):
+		return fault(question.OldView, StaleLog, err)
+	case errors.Is(err, problem.UpdateApp), errors.Is(err, problem.Malformed), errors.Is(err, view.Malformed):
+		// Nothing vouches for a bundle that cannot be read, so it is no ground for "update the app".
+		return fault(question.Seat, UntrustedNode, errors.New("the seat's bundle cannot be used"))
+	case refusalCode(err) == UntrustedNode:
+		return fault(question.Seat, UntrustedNode, err)
+	}
+	f := r.viewFault(err)
+	if f.Cause == question.Untrusted && !errors.Is(err, view.Fork) {
+		f.Cause = question.OldView
+	}
+	return f
+}
+
+func refusalCode(err error) Code {
+	if errors.Is(err, problem.UpdateApp) {
+		return UpdateApp
+	}
+	switch reason, _ := errors.AsType[view.Reason](err); reason {
+	case view.Stale, view.Behind:
+		return StaleLog
+	case view.WrongClock:
+		return WrongClock
+	case view.Fork:
+		return SplitView
+	case view.BelowFloor:
+		return FleetTooSmall
+	case view.Uncertified, view.WrongSeat, view.BadQuote, view.QuoteExpired, view.WrongRelease, view.SeatOut:
+		return UntrustedNode
+	default:
+		return UntrustedLog
+	}
+}
+
+// storageError is the error for a failed update of the device's state. The change's own error passes through.
+func storageError(err error) error {
+	if _, ok := errors.AsType[*Error](err); ok {
+		return err
+	}
+	if errors.Is(err, problem.UpdateApp) {
+		return &Error{UpdateApp, err}
+	}
+	return &Error{StorageFailed, err}
+}
+
+// publicError gives the Machine's own reasons their codes.
+func publicError(err error) error {
+	switch {
+	case err == nil || CodeOf(err) != "":
+		return err
+	case errors.Is(err, question.ErrNoReply):
+		return &Error{Offline, err}
+	default:
+		return &Error{Unavailable, err}
+	}
+}
+
+// explain adds the caller's own part, if any, to the error of a call.
+func explain(ctx context.Context, err error) *Error {
+	e, _ := errors.AsType[*Error](publicError(err))
+	switch ended := ctx.Err(); {
+	case errors.Is(ended, context.Canceled):
+		return &Error{Canceled, ended}
+	case ended == nil || errors.Is(e, ended):
+		return e
+	default:
+		return &Error{e.Code, fmt.Errorf("%w (%w)", e.Err, ended)}
+	}
+}

@@ -1,0 +1,201 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"larchmere.example/blindlot/internal/phone/transport"
+	"larchmere.example/blindlot/internal/verify/trustroot"
+)
+
+const (
+	// firstTrip is the round trip that a client assumes until it has measured one.
+	firstTrip = 100 * time.Millisecond
+	// idleTime is how long an app's own transport is assumed to keep a connection.
+	idleTime = 30 * time.Second
+	// For strainLasts after a refusal for overload, the client hedges late and draws nothing ahead of its view.
+	strainLasts = 30 * time.Second
+	// For admissionLasts, each new draw needs a view of its own, so that relays can refuse it before it is made.
+	admissionLasts = 5 * time.Second
+)
+
+// A connector is a transport that knows its connections, as the default one does.
+type connector interface {
+	Connected(*url.URL) bool
+	Connect(context.Context, *url.URL) error
+	NetworkChanged()
+}
+
+// network is the client's transport, and what its calls have learnt of the way to the servers.
+type network struct {
+	config *Config
+	given  http.RoundTripper // the app's, or nil
+	now    func() time.Time
+
+	mu         sync.Mutex
+	own        *transport.Transport // nil until it is needed
+	ownRoots   string               // the authorities that own trusts
+	last       string               // the relay that last served a request
+	lastAt     time.Time
+	stock      map[string]bool // relays that have shown that they are not Blindlot's
+	trip       time.Duration   // zero until one is measured
+	overloaded time.Time
+}
+
+func (n *network) start(config *Config, given http.RoundTripper, now func() time.Time) {
+	n.config = config
+	n.given = given
+	n.now = now
+}
+
+// transport returns the transport under a trust root, which may name other authorities than the one before it.
+func (n *network) transport(root *trustroot.Root) http.RoundTripper {
+	if n.given != nil {
+		return n.given
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.own != nil && n.ownRoots == root.TLSRoots {
+		return n.own
+	}
+	if n.own != nil {
+		n.own.Close()
+	}
+	authorities := n.config.tlsRoots
+	if root.TLSRoots != n.config.root.TLSRoots {
+		authorities = root.CertPool
+	}
+	n.own = transport.New(transport.Config{Roots: authorities(), Now: n.now})
+	n.ownRoots = root.TLSRoots
+	return n.own
+}
+
+func (n *network) changed() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.last = ""
+	n.trip = 0
+	if given, ok := n.given.(connector); ok {
+		given.NetworkChanged()
+	}
+	if n.own != nil {
+		n.own.NetworkChanged()
+	}
+}
+
+func (n *network) close() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.own != nil {
+		n.own.Close()
+		n.own = nil
+	}
+}
+
+// choose returns the server for a request. A question keeps to the one that last served it, or else to one that
+// is connected. A new connection's server is drawn at random, so that a device has no relay of its own for a gateway
+// to know it by. Servers that have failed the question are used only once all have, in turn.
+func (n *network) choose(via http.RoundTripper, servers []string, preferred string, avoid []string) string {
+	if slices.Contains(servers, preferred) {
+		return preferred
+	}
+	candidates := slices.DeleteFunc(slices.Clone(servers), func(s string) bool { return slices.Contains(avoid, s) })
+	if len(candidates) == 0 {
+		return avoid[slices.IndexFunc(avoid, func(s string) bool { return slices.Contains(servers, s) })]
+	}
+	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+
+	n.mu.Lock()
+	last, recent := n.last, n.now().Sub(n.lastAt).Abs() < idleTime
+	n.mu.Unlock()
+	if slices.Contains(candidates, last) && connected(via, last, recent) {
+		return last
+	}
+	for _, server := range candidates {
+		if connected(via, server, false) {
+			return server
+		}
+	}
+	return candidates[0]
+}
+
+// connected reports whether a transport has a connection to a server, or returns the guess if it cannot say.
+func connected(via http.RoundTripper, server string, guess bool) bool {
+	knows, ok := via.(connector)
+	if !ok {
+		return guess
+	}
+	u, err := url.Parse(server)
+	return err == nil && knows.Connected(u)
+}
+
+// served notes that a relay has given a good reply.
+func (n *network) served(relay string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.last = relay
+	n.lastAt = n.now()
+}
+
+// whole reports whether a relay's URL has a path. It is then used as it is, and serves no views.
+func whole(relay string) bool {
+	_, path, _ := strings.Cut(strings.TrimPrefix(relay, "https://"), "/")
+	return path != ""
+}
+
+// isStock reports whether a relay only forwards, with no heartbeat and no view beside its reply.
+func (n *network) isStock(relay string) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return whole(relay) || n.stock[relay]
+}
+
+func (n *network) markStock(relay string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.stock == nil {
+		n.stock = map[string]bool{}
+	}
+	n.stock[relay] = true
+}
+
+// measured takes the time from a request that is answered at once to its server's first sign.
+func (n *network) measured(trip time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.trip != 0 {
+		trip = (n.trip + trip) / 2
+	}
+	n.trip = max(trip, 1)
+}
+
+func (n *network) usualTrip() time.Duration {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.trip == 0 {
+		return firstTrip
+	}
+	return n.trip
+}
+
+// noteOverload notes that this device met overload at the given time, and returns the latest at which it has.
+func (n *network) noteOverload(at time.Time) time.Time {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if at.After(n.overloaded) && !at.After(n.now()) {
+		n.overloaded = at
+	}
+	return n.overloaded
+}
+
+func (n *network) overloadedWithin(d time.Duration) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.now().Sub(n.overloaded).Abs() < d
+}

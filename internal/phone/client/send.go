@@ -1,0 +1,264 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"strings"
+	"time"
+
+	"larchmere.example/blindlot/internal/phone/question"
+	"larchmere.example/blindlot/internal/phone/seal"
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/joint"
+	"larchmere.example/blindlot/internal/wire/ohttp"
+)
+
+// This file turns the Machine's requests into fetches, and their outcomes into its reports.
+
+const viewPath = "/v1/view"
+
+// viewSources returns the servers that give views: those that the trust root lists for it, or else its own relays.
+func viewSources(root *trustroot.Root) []string {
+	if urls := root.Views(); len(urls) > 0 {
+		return urls
+	}
+	var sources []string
+	for _, relay := range root.Relays {
+		if !whole(relay) {
+			sources = append(sources, relay)
+		}
+	}
+	return sources
+}
+
+// at returns the URL of a path at a server. A server's URL that has a path of its own is whole.
+func at(server, path string) string {
+	if whole(server) {
+		return server
+	}
+	return strings.TrimSuffix(server, "/") + path
+}
+
+// send starts a request on a goroutine of its own.
+func (r *run) send(s question.Send) {
+	ctx, cancel := context.WithCancel(r.ctx)
+	r.open[s.ID] = cancel
+	if r.joinPreparation(ctx, s) {
+		return
+	}
+	x, err := r.newFetch(s)
+	if err != nil {
+		r.fail(s.ID, faultOf(err))
+		return
+	}
+	r.machine.Sent(s.ID, x.server, x.stock)
+	r.listen(ctx, s, x)
+	if s.Need == question.Bundle {
+		r.bundleSent = make(chan struct{})
+		x.sent = r.bundleSent
+	} else if s.Need == question.Part {
+		x.after = r.bundleSent
+	}
+	go func() {
+		result := x.do(ctx)
+		r.post(ctx, s.ID, func() { r.ended(s, x, result) })
+	}()
+}
+
+// post hands a report to the run's goroutine, unless its request is dropped first.
+func (r *run) post(ctx context.Context, id question.ID, deliver func()) {
+	select {
+	case r.reports <- posted{id, deliver}:
+	case <-ctx.Done():
+	}
+}
+
+// listen has a fetch report what it meets on its way.
+func (r *run) listen(ctx context.Context, s question.Send, x *fetch) {
+	began := time.Now()
+	// Only a server that answers at once shows how long a round trip takes.
+	measure := s.Need == question.ViewOnly || s.Need == question.Bundle
+	heard := func() {
+		if measure {
+			r.client.network.measured(time.Since(began))
+			measure = false
+		}
+		r.machine.Heard(time.Now(), s.ID)
+	}
+	x.heard = func() {
+		select {
+		case r.reports <- posted{s.ID, heard}:
+		default: // The run has other reports to wake it, and the next sign will do.
+		}
+	}
+	x.viewed = func(o offer) { r.post(ctx, s.ID, func() { r.takeOffer(s.ID, o) }) }
+	x.chunked = func(chunks []seal.Chunk) { r.post(ctx, s.ID, func() { r.takeChunks(s.ID, x.server, chunks) }) }
+}
+
+func (r *run) newFetch(s question.Send) (*fetch, error) {
+	switch s.Need {
+	case question.ViewOnly:
+		return r.toViewSource(s)
+	case question.Issuer:
+		return r.toIssuer(s), nil
+	default:
+		return r.toSeat(s)
+	}
+}
+
+// to returns a fetch from one of some servers.
+func (r *run) to(servers []string, s question.Send, snap *snapshot) *fetch {
+	network := &r.client.network
+	via := network.transport(snap.root)
+	x := &fetch{send: s, via: via, server: network.choose(via, servers, s.Relay, s.Avoid), now: r.client.now}
+	x.urgent = r.goal == question.Answer && !whole(x.server)
+	x.ask = joint.Ask{Size: snap.memory.Checkpoint().Size, Root: r.client.trust.latest.Load().root.Version, Guard: s.Guard}
+	return x
+}
+
+func (r *run) toViewSource(s question.Send) (*fetch, error) {
+	snap := r.snapshot()
+	sources := viewSources(snap.root)
+	if len(sources) == 0 {
+		return nil, errorf(InvalidConfig, `every relay's URL has a path, so the trust root must list "views" among its extensions`)
+	}
+	x := r.to(sources, s, snap)
+	x.url = at(x.server, viewPath)
+	return x, nil
+}
+
+func (r *run) toIssuer(s question.Send) *fetch {
+	snap := r.snapshot()
+	x := r.to(snap.root.Issuers, s, snap)
+	x.url = strings.TrimSuffix(x.server, "/") + r.issuerRequest.Path
+	x.issuer = r.issuerRequest
+	return x
+}
+
+// toGateway returns a fetch inside Oblivious HTTP, under the manifest's one gateway key.
+func (r *run) toGateway(s question.Send) (*fetch, error) {
+	snap := r.snapshot()
+	manifest := r.client.trust.manifest.Load()
+	if snap.drawable != nil {
+		manifest = snap.drawable.Manifest()
+	}
+	key, err := ohttp.ParseKeyConfig(manifest.Gateway.Config)
+	if len(manifest.Gateway.Config) == 0 {
+		return nil, faultError{question.Fault{Cause: question.OldView, Err: errorf(Unavailable, "the manifest has no gateway key yet")}}
+	}
+	if err != nil {
+		return nil, errorf(UpdateApp, "the manifest's gateway key is of an unknown kind")
+	}
+	x := r.to(snap.root.Relays, s, snap)
+	x.gateway = key
+	x.stock = r.client.network.isStock(x.server)
+	x.url = at(x.server, x.ask.Path())
+	return x, nil
+}
+
+func (r *run) toSeat(s question.Send) (*fetch, error) {
+	x, err := r.toGateway(s)
+	if err != nil {
+		return nil, err
+	}
+	if s.Guard && x.stock {
+		return nil, faultError{question.Fault{Cause: question.Unguarded}}
+	}
+	r.named = true
+	seat := attest.Seat(r.seating.Seat)
+	switch s.Need {
+	case question.Bundle:
+		x.inner = wholeRequest(exchange.BundleRequest(seat))
+	case question.Part:
+		if r.request.Part == nil {
+			r.request.Part, err = seal.NewPart(seat, r.partSpan)
+		}
+		if err == nil && r.goal == question.Prepare {
+			r.client.kept.uploading(r.prepared, r.request.Part, r.partSpan)
+		}
+		x.inner = r.request.Part
+	default:
+		x.message, err = r.nextMessage(s, x.server)
+		x.inner = x.message
+	}
+	return x, err
+}
+
+func (r *run) nextMessage(s question.Send, relay string) (*seal.Message, error) {
+	var message *seal.Message
+	if s.Bare {
+		message = r.sealed.Resume()
+	} else {
+		message = r.sealed.Ask(s.Patient)
+	}
+	if message == nil {
+		return nil, errors.New("the seat cannot resume an answer")
+	}
+	if message.Paying {
+		r.attempt.unsettled++
+	}
+	report(r.ctx, r.client.opts.Watcher.Message, Message{Relay: relay, Envelope: message.Paying})
+	return message, nil
+}
+
+// wholeRequest is a binary HTTP request that is already encoded.
+type wholeRequest []byte
+
+func (w wholeRequest) Size() int         { return len(w) }
+func (w wholeRequest) Reader() io.Reader { return bytes.NewReader(w) }
+
+// ended reports the outcome of a fetch.
+func (r *run) ended(s question.Send, x *fetch, result result) {
+	if result.stock {
+		r.client.network.markStock(x.server)
+	}
+	if s.Need == question.Issuer && result.fault == nil {
+		if err := x.issuer.Accept(result.content); err != nil {
+			result.fault = new(pathFault(errors.New("the issuer's reply is not valid")))
+		}
+	}
+	if result.fault != nil {
+		r.fail(s.ID, r.judge(x.message, result))
+		return
+	}
+	r.drop(s.ID)
+	if s.Need != question.Issuer {
+		r.served(x.server)
+	}
+	if s.Need == question.Part && r.goal == question.Prepare {
+		r.client.kept.uploaded(r.prepared)
+	}
+	r.machine.Replied(time.Now(), s.ID, result.content)
+}
+
+func (r *run) served(relay string) {
+	r.reached = true
+	r.relay = relay
+	r.client.network.served(relay)
+}
+
+// judge returns a fetch's fault as far as it is to be believed.
+func (r *run) judge(message *seal.Message, result result) question.Fault {
+	fault := *result.fault
+	if message == nil {
+		return fault
+	}
+	if message.Paying && result.unspent {
+		r.attempt.unsettled = max(0, r.attempt.unsettled-1)
+	}
+	if !result.refused {
+		return fault
+	}
+	if !r.sealed.Believes(message) {
+		return question.Fault{Cause: question.Outdated}
+	}
+	fault.Spent = message.Paying && !result.unspent
+	if fault.Cause == question.Shard && !r.hasOtherShards() {
+		fault.Cause = question.Path
+	}
+	return fault
+}

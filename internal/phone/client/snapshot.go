@@ -1,0 +1,184 @@
+package client
+
+import (
+	"bytes"
+	"crypto/rand"
+	"math/big"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"larchmere.example/blindlot/internal/phone/device"
+	"larchmere.example/blindlot/internal/phone/draw"
+	"larchmere.example/blindlot/internal/phone/question"
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/verify/view"
+)
+
+const (
+	// A view is doubtful if its relay says that it has not heard from the log for staleAge,
+	// or if its cosignatures are staleLag older than this client is used to.
+	staleAge = 2 * time.Second
+	staleLag = 30 * time.Second
+	// recallAge is the age beyond which a stored view is of no use but to prove consistency from.
+	recallAge = time.Hour
+)
+
+// A snapshot is what a device knows of the log at one moment. It never changes.
+type snapshot struct {
+	memory view.Memory
+	stored []byte // memory, as the device's state holds it
+	root   *trustroot.Root
+
+	// drawable is nil if there is no manifest to draw from, and verified unless it may be sealed under too.
+	drawable *view.Drawable
+	verified *view.Verified
+	// unproven says that drawable is newer than memory, and has no consistency proof yet. It is never stored.
+	unproven bool
+
+	fetched  time.Time // by the wall clock
+	doubtful bool
+}
+
+// trust holds the snapshot of the device's stored state, which all of a client's calls share.
+type trust struct {
+	shipped *trustroot.Root
+	mu      sync.Mutex // orders the writers of latest and manifest
+	latest  atomic.Pointer[snapshot]
+	// manifest is that of the last snapshot that was verified.
+	manifest atomic.Pointer[manifest.Manifest]
+	// usualLag is the age of cosignatures that several servers have agreed on, as when the phone's clock is ahead.
+	usualLag atomic.Int64
+	// disputed says that the device may hold evidence which a good proof would refute.
+	disputed atomic.Bool
+}
+
+func (t *trust) start(shipped *trustroot.Root) {
+	t.shipped = shipped
+	t.latest.Store(&snapshot{root: shipped})
+}
+
+// load returns the snapshot of a state, which another process may have changed. The caller holds the storage's lock.
+func (t *trust) load(st *device.State, now time.Time) (*snapshot, error) {
+	if fleet := t.shipped.Fleet; st.Trust.Fleet != "" && st.Trust.Fleet != fleet {
+		return nil, errorf(InvalidConfig, "this state belongs to fleet %s, and the configuration is for %s", st.Trust.Fleet, fleet)
+	}
+	if latest := t.latest.Load(); bytes.Equal(latest.stored, st.Trust.Memory) {
+		return latest, nil
+	}
+	memory, err := view.ParseMemory(st.Trust.Memory)
+	if err != nil {
+		return nil, storageError(err)
+	}
+	root, err := memory.Root(t.shipped)
+	if err != nil {
+		return nil, &Error{refusalCode(err), err}
+	}
+	s := &snapshot{memory: memory, stored: bytes.Clone(st.Trust.Memory), root: root, fetched: st.Trust.Fetched}
+	// A stored view that no longer verifies is only a checkpoint to go on from, so the errors do not matter.
+	age := now.Sub(memory.Time())
+	if age < root.ManifestAge() {
+		s.verified, _ = memory.Resume(t.shipped, now)
+	}
+	switch {
+	case s.verified != nil:
+		s.drawable = s.verified.Drawable()
+		s.memory = s.verified.Memory()
+		s.doubtful = t.lags(s)
+	case age < recallAge:
+		s.drawable, _ = memory.Recall(t.shipped)
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.set(s)
+	return s, nil
+}
+
+// publishIfNewer publishes a view once it is safely stored. Another call may have stored a newer one since.
+func (t *trust) publishIfNewer(s *snapshot) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	latest := t.latest.Load()
+	size, latestSize := s.memory.Checkpoint().Size, latest.memory.Checkpoint().Size
+	if size > latestSize || size == latestSize && !s.memory.Time().Before(latest.memory.Time()) {
+		t.set(s)
+	}
+}
+
+func (t *trust) set(s *snapshot) {
+	if s.verified != nil {
+		t.manifest.Store(s.verified.Manifest())
+	}
+	t.latest.Store(s)
+}
+
+func (s *snapshot) lag() time.Duration { return s.fetched.Sub(s.drawable.Time()) }
+
+// lags reports whether a view's cosignatures were so old when it came that its server may be hiding a newer one.
+func (t *trust) lags(s *snapshot) bool { return s.lag() > time.Duration(t.usualLag.Load())+staleLag }
+
+// settle accepts a doubtful view, since other servers have no better one. It returns the snapshot to use.
+func (t *trust) settle(s *snapshot) *snapshot {
+	settled := *s
+	settled.doubtful = false
+	if t.lags(s) {
+		t.usualLag.Store(int64(s.lag()))
+	}
+	t.latest.CompareAndSwap(s, &settled)
+	return &settled
+}
+
+// recent reports whether s may be drawn from and sealed under at once.
+func (s *snapshot) recent(now time.Time) bool {
+	age := now.Sub(s.fetched)
+	return s.verified != nil && !s.doubtful && 0 <= age && age <= question.DrawAge
+}
+
+// describe returns s as a Machine sees it.
+func (s *snapshot) describe(seating draw.Seating, now time.Time) question.View {
+	if s.drawable == nil {
+		return question.View{}
+	}
+	v := question.View{
+		Proven:   s.verified != nil,
+		Doubtful: s.doubtful,
+		Age:      now.Sub(s.fetched),
+		Cosigned: now.Sub(s.drawable.Time()),
+	}
+	if s.verified != nil {
+		v.Fresh = s.verified.Fresh(now) == nil
+	} else {
+		v.Fresh = s.unproven && v.Age.Abs() <= question.SealAge
+	}
+	v.Gateway = s.drawable.GatewayPromised(now) || v.Fresh && v.Age.Abs() <= question.SealAge
+	if seating.Kind != draw.None && v.Fresh && v.Proven {
+		_, allowed := s.Follow(seating.Pick)
+		v.Bars = !allowed
+	}
+	return v
+}
+
+// Live implements draw.Lot.
+func (s *snapshot) Live() int { return s.drawable.LiveSeats() }
+
+// Pick implements draw.Lot.
+func (s *snapshot) Pick() draw.Pick {
+	n, _ := rand.Int(rand.Reader, big.NewInt(int64(s.Live()))) // The system's generator never fails.
+	seat := s.drawable.LiveSeat(int(n.Int64()))
+	_, release := s.drawable.Seat(seat)
+	return draw.Pick{Seat: uint32(seat), Live: uint32(s.Live()), Release: release}
+}
+
+// Follow implements draw.Lot.
+func (s *snapshot) Follow(p draw.Pick) (draw.Pick, bool) {
+	state, release := s.drawable.Seat(attest.Seat(p.Seat))
+	// A tie from a state of version 1 has no release.
+	known := p.Release != [32]byte{}
+	if state == manifest.Out || known && !s.drawable.Follows(p.Release, release) {
+		return p, false
+	}
+	p.Release = release
+	return p, true
+}

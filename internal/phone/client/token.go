@@ -1,0 +1,213 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net/url"
+	"time"
+
+	"larchmere.example/blindlot/internal/phone/device"
+	"larchmere.example/blindlot/internal/phone/question"
+	"larchmere.example/blindlot/internal/phone/wallet"
+	"larchmere.example/blindlot/internal/verify/manifest"
+)
+
+// issuerLimit bounds one visit to the issuers, so that an app's AccountToken that hangs is called again.
+const issuerLimit = 10 * time.Second
+
+// A taken token is out of the wallet.
+type taken struct {
+	device.Token
+	need wallet.Need // what the wallet lacked afterwards
+	left bool        // it has left the device, so no other question may have it
+}
+
+// A purse holds a question's tokens.
+type purse struct {
+	token *taken // the one that envelopes are bound to
+	// spare was taken in an earlier write, so that TakeToken needs none of its own.
+	spare *taken
+	// wanted says that the next update should take a spare.
+	wanted bool
+	asked  bool // the refiller has been told of the question
+
+	cancel  context.CancelFunc // ends a visit to the issuers
+	visited chan *taken        // gets what that brought, or nil
+}
+
+func hasToken(st *device.State, snap *snapshot) bool {
+	copied := device.Wallet{Tokens: st.Wallet.Tokens}
+	return wallet.Usable(&copied, snap.drawable.Manifest()) > 0
+}
+
+// reviewWallet notes what an update finds in the wallet, and takes a token if one is wanted and may be used now.
+func (r *run) reviewWallet(st *device.State, snap *snapshot) *taken {
+	// While the alarm is raised, a failure of the account must not be mistaken for another unanswered draw.
+	r.stored.firstContact = st.Wallet.Used == 0 && !st.Draws.Alarm.Raised()
+	r.stored.emptyWallet = len(st.Wallet.Tokens) == 0
+	if snap.verified == nil {
+		return nil
+	}
+	r.stored.emptyWallet = !hasToken(st, snap)
+	v := snap.describe(r.seating, r.client.now())
+	if !r.purse.wanted || r.purse.spare != nil || !v.Fresh {
+		return nil
+	}
+	m := snap.verified.Manifest()
+	token, ok := wallet.Take(&st.Wallet, m)
+	if !ok {
+		return nil
+	}
+	return &taken{Token: token, need: wallet.NeedOf(&st.Wallet, m)}
+}
+
+// takeToken finds the question a token, from the wallet if it can.
+func (r *run) takeToken() {
+	p := &r.purse
+	if p.spare != nil && !r.listed(p.spare) {
+		p.spare = nil
+	}
+	if p.spare == nil {
+		p.wanted = true
+		if err := r.update(nil); err != nil {
+			r.machine.NoToken(time.Now(), r.facts(), final(err))
+			return
+		}
+	}
+	if p.spare != nil {
+		r.useToken(p.spare)
+		return
+	}
+	r.stored.emptyWallet = true
+	r.visitIssuers()
+}
+
+// listed reports whether a token that has not left may still do so, under the newest manifest.
+func (r *run) listed(t *taken) bool {
+	w := device.Wallet{Tokens: []device.Token{t.Token}}
+	return wallet.Usable(&w, r.client.trust.manifest.Load()) > 0
+}
+
+func (r *run) useToken(t *taken) {
+	p := &r.purse
+	p.token = t
+	p.spare = nil
+	p.wanted = false
+	if !p.asked && r.goal == question.Answer {
+		p.asked = true
+		r.client.refiller.Asked(r.ctx, t.need)
+	}
+	r.machine.GotToken()
+}
+
+func (r *run) visitIssuers() {
+	c, p := r.client, &r.purse
+	ctx, cancel := context.WithTimeout(r.ctx, issuerLimit)
+	visited := make(chan *taken, 1)
+	p.visited = visited
+	p.wanted = false
+	seen := r.named && !r.stored.firstContact
+	stopped := make(chan struct{})
+	p.cancel = func() {
+		close(stopped)
+		cancel()
+	}
+	go func() {
+		token, err := c.refiller.Await(ctx, seen)
+		if err != nil {
+			visited <- nil
+		} else {
+			visited <- &taken{Token: token}
+		}
+		select {
+		case r.reports <- posted{deliver: func() { r.visitEnded(err) }}:
+		case <-stopped:
+		}
+	}()
+}
+
+func (r *run) visitEnded(err error) {
+	r.purse.stopWaiting()
+	if err == nil {
+		// The reserve for the coming days was left for the next refill.
+		r.purse.spare.need = r.walletNeed()
+		r.stored.emptyWallet = r.purse.spare.need.Usable == 0
+		r.useToken(r.purse.spare)
+		return
+	}
+	fault := tokenFault(err)
+	if code := CodeOf(fault.Err); r.machine.Attempts() > 0 && (code == Unauthorized || code == QuotaExceeded) {
+		// The operator has seen the seat and refused a token, and must not now choose what the user is told.
+		fault.Err = errorf(Unavailable, "a token was refused, and no issuer gave another")
+	}
+	r.machine.NoToken(time.Now(), r.facts(), fault)
+}
+
+// walletNeed returns what the wallet lacks, or nothing if it cannot be read.
+func (r *run) walletNeed() wallet.Need {
+	st, err := device.Read(r.ctx, r.client.opts.Storage)
+	if err != nil {
+		return wallet.Need{}
+	}
+	return wallet.NeedOf(&st.Wallet, r.client.trust.manifest.Load())
+}
+
+// stopWaiting ends any visit to the issuers, and keeps the token that it has brought.
+func (p *purse) stopWaiting() {
+	if p.cancel == nil {
+		return
+	}
+	p.cancel()
+	p.cancel = nil
+	p.spare = <-p.visited
+}
+
+// unused returns the tokens that never left the device.
+func (p *purse) unused() []device.Token {
+	var tokens []device.Token
+	for _, t := range []*taken{p.token, p.spare} {
+		if t != nil && !t.left {
+			tokens = append(tokens, t.Token)
+		}
+	}
+	return tokens
+}
+
+// overloadError carries an issuer's Retry-After through the refiller.
+type overloadError struct {
+	error
+	retryAfter time.Duration
+}
+
+func (e overloadError) Unwrap() error { return e.error }
+
+// askIssuers is the refiller's way to the issuers, with the same hedge and back-off as any other request.
+func (c *Client) askIssuers(ctx context.Context, request wallet.Request) error {
+	r := c.newRun(ctx, question.Call{Goal: question.Issue})
+	r.issuerRequest = request
+	err := r.drive()
+	if errors.Is(err, Busy) {
+		return overloadError{err, r.machine.RetryAfter()}
+	}
+	return err
+}
+
+// connectIssuer opens a connection for a device's first tokens, which can be asked for only once a manifest names their key.
+func (r *run) connectIssuer() {
+	c, root := r.client, r.snapshot().root
+	via := c.network.transport(root)
+	knows, ok := via.(connector)
+	issuer, err := url.Parse(c.network.choose(via, root.Issuers, "", nil))
+	if ok && err == nil {
+		go func() { _ = knows.Connect(r.ctx, issuer) }() // The request for tokens will meet any failure again.
+	}
+}
+
+// hasOtherShards reports whether another token might lie on another shard of the ledger than the present one.
+func (r *run) hasOtherShards() bool {
+	if r.purse.token == nil || r.stored.emptyWallet {
+		return false
+	}
+	epoch, _ := r.client.trust.manifest.Load().LedgerEpoch(manifest.Tokens, r.purse.token.Epoch)
+	return len(epoch.Shards) > 1
+}

@@ -1,0 +1,167 @@
+package client
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"time"
+
+	"larchmere.example/blindlot/internal/phone/device"
+	"larchmere.example/blindlot/internal/phone/question"
+	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+// An offer is a server's view, not yet verified.
+type offer struct {
+	data   []byte
+	source string
+	from   uint64        // the size of checkpoint that the server was asked to prove consistency from
+	pushed bool          // the server had not seen that request
+	age    time.Duration // since the server heard from the log, by its own account
+	date   time.Time     // the server's clock, or zero
+}
+
+// errOvertaken says that an offer proves nothing, through no fault of its server's.
+var errOvertaken = errors.New("the view was not made for the checkpoint that the device now has")
+
+// snapshot returns the newest view that the run has.
+func (r *run) snapshot() *snapshot {
+	latest := r.client.trust.latest.Load()
+	if r.unproven != nil && latest.verified != nil && !latest.fetched.Before(r.unproven.fetched) {
+		r.unproven = nil
+	}
+	if r.unproven != nil {
+		return r.unproven
+	}
+	return latest
+}
+
+// takeOffer verifies the view in a reply, and tells the Machine.
+func (r *run) takeOffer(id question.ID, o offer) {
+	err := r.accept(o)
+	switch {
+	case err == nil:
+		r.reached = true
+		r.machine.Viewed(id, r.snapshot().doubtful)
+	case !errors.Is(err, errOvertaken):
+		r.machine.BadView(time.Now(), r.facts(), id, r.viewFault(err))
+	}
+}
+
+// accept verifies a view against the stored checkpoint and stores its own, in one step.
+func (r *run) accept(o offer) error {
+	trust := &r.client.trust
+	var refusal error
+	err := r.update(func(st *device.State, last *snapshot) error {
+		now := r.client.now()
+		verified, pending, err := verifyOffer(trust, last, o, now)
+		refusal = view.BlameClock(err, o.date, now)
+		switch refused, _ := errors.AsType[*view.Refusal](err); {
+		case refused != nil && refused.Memory != nil:
+			// The checkpoint is good and the fleet is not. Nobody may now lead the device back to an earlier one.
+			st.Trust = storedTrust(trust, *refused.Memory, time.Time{})
+			r.unproven = nil
+		case pending != nil:
+			r.unproven = &snapshot{memory: last.memory, root: pending.Root(), drawable: pending.Drawable(), unproven: true, fetched: now}
+			r.unproven.doubtful = o.age > staleAge || trust.lags(r.unproven)
+		case verified != nil:
+			r.store(st, last, verified, o, now)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if refusal == nil {
+		r.dropRefutedEvidence()
+	}
+	return refusal
+}
+
+// verifyOffer returns a view that is verified in full, or else one that lacks only its consistency proof.
+func verifyOffer(t *trust, last *snapshot, o offer, now time.Time) (*view.Verified, *view.Pending, error) {
+	if !o.pushed && o.from == last.memory.Checkpoint().Size {
+		verified, err := view.Verify(t.shipped, last.memory, o.data, now)
+		if errors.Is(err, problem.UpdateApp) {
+			// Only what the log has signed may say that the app is too old, and a relay can forge the view's own version.
+			if _, unreadable := view.Parse(o.data); unreadable != nil {
+				err = &view.Refusal{Reason: view.Malformed, Detail: "the view is in no format that this app knows"}
+			}
+		}
+		return verified, nil, err
+	}
+	// Whatever is wrong with such a view, the request that follows will show it.
+	pending, err := view.VerifyCosigned(t.shipped, last.memory, o.data, now)
+	if err != nil {
+		return nil, nil, errOvertaken
+	}
+	if pending.NeedsProof(last.memory) {
+		return nil, pending, nil
+	}
+	verified, err := pending.Complete(last.memory, 0, nil, now)
+	if err != nil {
+		return nil, nil, errOvertaken
+	}
+	return verified, nil, nil
+}
+
+// store makes a verified view the device's, unless the last one is better.
+func (r *run) store(st *device.State, last *snapshot, verified *view.Verified, o offer, now time.Time) {
+	trust := &r.client.trust
+	checkpoint := verified.Checkpoint()
+	report(r.ctx, r.client.opts.Watcher.View, View{checkpoint.Size, checkpoint.Root, verified.LiveSeats(), o.source, o.data})
+
+	same := last.verified != nil && last.verified.Checkpoint().Size == checkpoint.Size
+	if same && verified.Time().Before(last.verified.Time()) {
+		verified = last.verified
+	}
+	s := &snapshot{memory: verified.Memory(), root: verified.Root(), drawable: verified.Drawable(), verified: verified, fetched: now}
+	s.doubtful = o.age > staleAge || trust.lags(s)
+	if s.lag() < time.Duration(trust.usualLag.Load()) {
+		trust.usualLag.Store(int64(max(s.lag(), 0)))
+	}
+	r.unproven = nil
+	if same && s.doubtful && last.recent(now) {
+		st.Draws.Verified(last, now, last.drawable.Time())
+		return
+	}
+	st.Trust = storedTrust(trust, s.memory, now)
+	st.Draws.Verified(s, now, verified.Time())
+	s.stored = st.Trust.Memory
+	r.storing = s
+}
+
+func storedTrust(t *trust, memory view.Memory, fetched time.Time) device.Trust {
+	return device.Trust{Fleet: t.shipped.Fleet, Size: memory.Checkpoint().Size, Memory: memory.Marshal(), Fetched: fetched}
+}
+
+// keepEvidence stores the two checkpoints of a refusal that has any. The refusal stands even if that fails.
+func (r *run) keepEvidence(err error) {
+	refusal, ok := errors.AsType[*view.Refusal](err)
+	if !ok || refusal.Conflict == nil {
+		return
+	}
+	piece, _ := json.Marshal(refusal.Conflict) // Strings always encode.
+	_ = device.KeepEvidence(r.ctx, r.client.opts.Storage, piece, refusal.Conflict.Proven)
+	if !refusal.Conflict.Proven {
+		r.client.trust.disputed.Store(true)
+	}
+}
+
+// dropRefutedEvidence forgets a proof that failed, once a good one has led to the same checkpoint.
+func (r *run) dropRefutedEvidence() {
+	trust := &r.client.trust
+	if !trust.disputed.Load() {
+		return
+	}
+	root := []byte(trust.latest.Load().memory.Checkpoint().Root.String())
+	_ = device.DropEvidence(r.ctx, r.client.opts.Storage, func(piece []byte) bool {
+		var conflict view.Conflict
+		refuted := json.Unmarshal(piece, &conflict) == nil && !conflict.Proven && bytes.Contains([]byte(conflict.Offered), root)
+		if refuted {
+			trust.disputed.Store(false)
+		}
+		return refuted
+	})
+}

@@ -1,0 +1,72 @@
+package draw
+
+import "time"
+
+const (
+	// HoldFor is how long a prepared draw waits for a question.
+	HoldFor = 20 * time.Second
+	// othersFlight is how long a question that may belong to a dead process keeps Prepare from drawing.
+	othersFlight = 2 * time.Minute
+)
+
+// Held is a draw that Prepare made and no question has taken yet.
+type Held struct {
+	Pick
+	At time.Time
+	// Pinned keeps the draw past HoldFor. It is set when the app waits for the servers meanwhile: they have
+	// seen the draw, and by stalling could otherwise choose whether the next question is in time for it.
+	Pinned bool
+}
+
+// CanPrepare reports whether Prepare might draw now.
+func (s *State) CanPrepare(now time.Time) bool {
+	s.dropExpiredHold(now)
+	return s.Held == nil && !s.inFlightSince(now.Add(-othersFlight))
+}
+
+// Prepare makes and holds a draw for the next new question, unless one is held,
+// a question is in flight or new draws are being spaced.
+func (s *State) Prepare(lot Lot, now, witnessed time.Time) (Pick, bool) {
+	s.expire(now, witnessed)
+	if !s.CanPrepare(now) || s.wait(now) > 0 {
+		return Pick{}, false
+	}
+	stalled := s.inFlightSince(now.Add(-MaxFlight))
+	s.Held = &Held{Pick: s.draw(lot, now), At: now, Pinned: stalled}
+	return s.Held.Pick, true
+}
+
+// Pin keeps any draw that was still held at the time given, at which the app began to wait for the servers.
+func (s *State) Pin(since time.Time) {
+	if s.Held != nil && since.Sub(s.Held.At) <= HoldFor {
+		s.Held.Pinned = true
+	}
+}
+
+func (s *State) takeHeld(c Content, now time.Time) Seating {
+	pick := s.Held.Pick
+	s.Held = nil
+	return s.open(pick, Prepared, c, now)
+}
+
+func (s *State) dropExpiredHold(now time.Time) {
+	switch h := s.Held; {
+	case h == nil:
+	case now.Before(h.At): // the clock went back
+		h.At = now
+	case !h.Pinned && now.Sub(h.At) > HoldFor:
+		s.Held = nil
+	}
+}
+
+// inFlightSince reports whether a question that started after the time given has not ended.
+func (s *State) inFlightSince(since time.Time) bool {
+	for i := range s.Ties {
+		for _, q := range s.Ties[i].Questions {
+			if q.Started.After(since) {
+				return true
+			}
+		}
+	}
+	return false
+}

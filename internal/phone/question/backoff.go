@@ -1,0 +1,167 @@
+package question
+
+import (
+	"time"
+
+	"larchmere.example/blindlot/internal/wire/envelope"
+)
+
+// This file holds the one back-off, and the limits of a call's patience.
+
+const (
+	// The first quickTries failures in a row are each followed at once by a request to another relay. Then the wait
+	// doubles from firstPause to maxPause, and is half to one and a half times that.
+	quickTries = 2
+	firstPause = 200 * time.Millisecond
+	maxPause   = 2 * time.Second
+	// seatPause bounds the wait of a question that looks whether its seat is back, or has been dropped.
+	seatPause = time.Second
+	// evictionPoll replaces it just after a zone's loss, when the next manifest is due at any moment.
+	evictionPoll = 400 * time.Millisecond
+	// A device lets freeWaiters of its questions back off as they like. Each further one waits crowdPause longer,
+	// so that a proxy with many failing questions sends little more than a phone does.
+	freeWaiters = 8
+	crowdPause  = 250 * time.Millisecond
+	// tooLate is too little time to be worth halving for one more try.
+	tooLate = 500 * time.Millisecond
+	// admitBy is the time that a question needs once overloaded relays let it in. One that drew a seat with less
+	// to go would waste their work, and count toward the steering alarm.
+	admitBy = 3 * time.Second
+
+	// patience is how long a call without a deadline goes on trying, after its start or its last chunk.
+	patience = 30 * time.Second
+	// shortPatience replaces it for lasting faults, and for views that cannot be trusted even if there is a deadline.
+	shortPatience = 3 * time.Second
+	// fewTries is how many requests may fail a call that no user is waiting for.
+	fewTries = 3
+	// deadFor is how long a seat may be out of reach before an answer that the user is reading counts as lost.
+	deadFor = envelope.ReaderWait
+)
+
+type backOff struct {
+	failures  int // in a row, at this seat
+	overloads int
+	until     time.Time // nothing new is sent before
+	progress  time.Time // when the call began, or its last chunk came
+	lasting   time.Time // when the present run of lasting faults began, or zero
+}
+
+// pause sets the wait that follows a failure.
+func (m *Machine) pause(now time.Time, f Facts, fault Fault) {
+	b := &m.backOff
+	b.failures++
+	switch {
+	case !fault.Lasting:
+		b.lasting = time.Time{}
+	case b.lasting.IsZero():
+		b.lasting = now
+	}
+	if m.call.Goal != Answer && b.failures >= fewTries {
+		m.giveUp()
+		return
+	}
+	wait := m.jitter(m.doubled(b.failures - quickTries))
+	switch {
+	case m.resumable(now):
+		// No server may make the question stay away until its node has stopped the answer.
+		b.until = now.Add(min(wait, nextResume))
+	case fault.Cause == Overloaded:
+		m.stayAway(now, f, wait, fault.RetryAfter)
+	default:
+		m.sleep(now, f, wait)
+	}
+}
+
+// stayAway obeys Retry-After, but for a question's first: the next relay may have room.
+func (m *Machine) stayAway(now time.Time, f Facts, wait, asked time.Duration) {
+	m.backOff.overloads++
+	room := m.limit().Sub(now) - admitBy
+	switch {
+	case m.backOff.overloads == 1:
+		m.sleep(now, f, wait)
+	case asked <= room && m.call.Goal == Answer:
+		wait = max(wait, asked+m.call.Jitter(asked/2), crowding(f))
+		m.backOff.until = now.Add(min(wait, room))
+	case m.seated && m.call.Goal == Answer:
+		// The servers may know the seat by now, so what they ask for must not end the question.
+		m.sleep(now, f, max(wait, asked))
+	default:
+		m.giveUp()
+	}
+}
+
+// waitForSeat sets the wait of a question that would move and cannot.
+func (m *Machine) waitForSeat(now time.Time, f Facts) {
+	m.backOff.failures++
+	wait := m.jitter(min(m.doubled(m.backOff.failures), seatPause))
+	switch left := m.call.MaxAttempts - m.attempts; {
+	case m.resumable(now):
+		m.backOff.until = now.Add(min(wait, nextResume))
+		return
+	case m.seat.strikes > 0 && m.amongTheDead(now):
+		wait = min(wait, evictionPoll, m.moves.firstStrike.Add(evictionTime).Sub(now))
+	case m.seat.strikes > 0 || f.View.Bars || left == 0:
+	case m.attempts == 1 && m.backOff.failures == 1:
+		// The seat was busy, and the next message may join its long queue.
+		wait = 0
+	case m.attempts > 1:
+		// Each refusal of a busy seat costs an attempt, so the last ones are spread over the time that is left.
+		wait = max(wait, m.limit().Sub(now)/time.Duration(3*left*left))
+	}
+	m.sleep(now, f, wait)
+}
+
+// sleep waits for about the given time, but keeps some of what is left for later tries.
+func (m *Machine) sleep(now time.Time, f Facts, wait time.Duration) {
+	if wait > 0 {
+		wait = max(wait, crowding(f))
+	}
+	if left := m.limit().Sub(now); left > tooLate {
+		wait = min(wait, left/2+m.call.Jitter(left/4))
+	} else if !m.limit().Equal(m.call.Deadline) {
+		wait = min(wait, left)
+	}
+	m.backOff.until = now.Add(wait)
+}
+
+func crowding(f Facts) time.Duration {
+	return time.Duration(max(0, f.Waiting-freeWaiters)) * crowdPause
+}
+
+// doubled returns the nth wait of the back-off, from 1.
+func (m *Machine) doubled(n int) time.Duration {
+	if n < 1 {
+		return 0
+	}
+	return min(firstPause<<min(n-1, 8), maxPause)
+}
+
+// jitter keeps devices that failed together from returning together.
+func (m *Machine) jitter(d time.Duration) time.Duration { return d/2 + m.call.Jitter(d) }
+
+// resumable reports whether the node may still be running the answer, and waiting for a reader.
+func (m *Machine) resumable(now time.Time) bool {
+	return m.seat.held && now.Sub(m.backOff.progress) < envelope.ReaderWait
+}
+
+// limit returns the time after which no request is started.
+func (m *Machine) limit() time.Time {
+	b := &m.backOff
+	short := m.call.Deadline.IsZero() && !m.seat.held || m.reason.Cause == Untrusted
+	limit := m.call.Deadline
+	switch {
+	case m.seat.held && (limit.IsZero() || limit.Sub(b.progress) > envelope.Retention):
+		limit = b.progress.Add(envelope.Retention)
+	case limit.IsZero():
+		limit = b.progress.Add(patience)
+	}
+	if end := b.lasting.Add(shortPatience); short && !b.lasting.IsZero() && end.Before(limit) {
+		return end
+	}
+	return limit
+}
+
+func (m *Machine) outOfPatience(now time.Time) bool {
+	tries := m.backOff.failures + m.requests.silences
+	return !now.Before(m.limit()) || m.call.Goal != Answer && tries > 2*fewTries
+}

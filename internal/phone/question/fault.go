@@ -1,0 +1,419 @@
+package question
+
+import (
+	"errors"
+	"time"
+)
+
+// The reasons for giving up that the Machine finds by itself.
+var (
+	ErrNoReply = errors.New("no relay replied")
+	ErrSilent  = errors.New("the service went silent")
+	ErrBarred  = errors.New("the question's seat is out of service, and it cannot move")
+)
+
+// A Cause says what went wrong, and so what the question does about it.
+type Cause uint8
+
+// The causes. Those from Seat on are about the question's seat or token,
+// and only a refusal inside Oblivious HTTP or the device's own checks may give them.
+const (
+	Final      Cause = iota // nothing that another try could mend
+	Outdated                // the request's end says nothing about the present
+	Offline                 // no reply came, which may be the phone's own loss of signal
+	Path                    // a relay, a gateway or the ledger failed
+	Overloaded              // one of them has no room
+	Untrusted               // the view cannot be trusted
+	OldView                 // the view is older than the gateway's key or the seat's quote
+	Unguarded               // the relay does not vouch for the view, and forwarded nothing
+
+	Seat        // the seat is out of reach, or its bundle is bad
+	Busy        // the seat has no room
+	StaleKey    // the seat has a new key
+	Token       // the token was refused
+	Shard       // the token's shard of the ledger is down, and there are others
+	NotHeld     // the seat does not have the answer
+	PartMissing // the seat has the question, and waits for its part
+	Legacy      // the gateway or the seat speaks only version 1
+	Engine      // the seat opened the question and failed on it
+)
+
+// A Fault is the failure of an action or a request.
+type Fault struct {
+	Cause Cause
+	// Err is what the app is told if the question goes no further.
+	Err error
+	// Lasting says that waiting seldom mends this: there is no signal, or something cannot be trusted.
+	Lasting bool
+	// RetryAfter is how long an overloaded server asked the device to stay away.
+	RetryAfter time.Duration
+	// Spent says that a gateway may have spent the token before it refused.
+	Spent bool
+	// Bundle is the seat's new one, for StaleKey.
+	Bundle []byte
+}
+
+const (
+	// A seat is left after this many refusals in a row, each through another relay: one gateway may be cut off from
+	// a healthy seat. One more is needed once the answer has started, since leaving wastes it.
+	deadStrikes = 2
+	// deadMoves is how many dead seats in a row a question leaves before it waits for the manifest to drop the rest.
+	deadMoves = 2
+	// evictionTime is about how long the manifest takes to do that.
+	evictionTime = 3 * time.Second
+	// chatWait is how long a later turn bears a busy seat before it pays to move its conversation.
+	chatWait = time.Second
+	// raceWait is how long a copy of a message may need to get from the ledger to the node.
+	raceWait = 50 * time.Millisecond
+	// maxRekeys is how often a seat may answer with a new key before it counts as dead.
+	maxRekeys = 2
+	// maxPartFailures is how often a part that an envelope counts on may fail before the body goes whole.
+	maxPartFailures = 3
+)
+
+// moves is what a question remembers from seat to seat.
+type moves struct {
+	count          int
+	firstStrike    time.Time // against any seat
+	engineFailures int
+}
+
+// BadView reports that the view in a request's reply was refused. The rest of the reply may still be of use.
+func (m *Machine) BadView(now time.Time, f Facts, id ID, fault Fault) {
+	r := m.requests.find(id)
+	r.badView = true
+	r.withView = false
+	// The device's older view may still be within its time, but must not outrank a refusal of the newest.
+	m.wantView = true
+	if fault.Cause == Final {
+		m.reason.note(fault)
+		m.giveUp()
+		return
+	}
+	if r.need != Message {
+		m.failPath(now, f, r, fault)
+	}
+}
+
+// NoToken reports that no issuer gave the token that TakeToken asked for.
+func (m *Machine) NoToken(now time.Time, f Facts, fault Fault) {
+	m.token = noToken
+	m.tokens--
+	if m.seat.held {
+		return
+	}
+	m.reason.note(fault)
+	if fault.Cause == Final || m.call.Goal != Answer {
+		m.giveUp()
+		return
+	}
+	// Several issuers have failed already, so this is no first failure.
+	m.backOff.failures = max(m.backOff.failures, quickTries)
+	m.backOff.overloads++
+	m.pause(now, f, fault)
+}
+
+// Failed reports the failure of a request, or with ID 0 that of the last action.
+func (m *Machine) Failed(now time.Time, f Facts, id ID, fault Fault) {
+	r := m.requests.remove(id)
+	if fault.Spent && m.seat.sealed {
+		m.token = consumed
+	}
+	if r.need == Part && fault.Cause != Final {
+		m.failPart(now, f, r, fault)
+		return
+	}
+	switch fault.Cause {
+	case Final:
+		m.reason.note(fault)
+		m.giveUp()
+	case Outdated:
+	case Unguarded:
+		m.noGuard = true
+	case Seat:
+		m.failSeat(now, f, r, fault)
+	case Busy:
+		m.failBusy(now, f, fault)
+	case StaleKey:
+		m.failKey(now, f, r, fault)
+	case Token, Shard:
+		m.failToken(now, f, r, fault)
+	case NotHeld:
+		m.failHeld(now, f, r, fault)
+	case PartMissing:
+		m.seat.part.stored = false
+		m.failPart(now, f, r, fault)
+	case Legacy:
+		m.downgrade(now, f, r, fault)
+	case Engine:
+		m.failEngine(fault)
+	default:
+		m.failPath(now, f, r, fault)
+	}
+}
+
+// failPath tries another relay. Nothing that a relay says costs a redraw or a token.
+func (m *Machine) failPath(now time.Time, f Facts, r *request, fault Fault) {
+	m.requests.shun(r.relay)
+	m.countDoubt(r)
+	if fault.Cause == OldView {
+		m.wantView = true
+	}
+	// A request that another has replaced fails when the node lets it go, which is no news.
+	if r.id != 0 && m.requests.alive(r.need) && !r.badView {
+		return
+	}
+	m.reason.note(fault)
+	m.pause(now, f, fault)
+}
+
+func (m *Machine) failSeat(now time.Time, f Facts, r *request, fault Fault) {
+	if r.id == 0 && m.seat.cached {
+		m.takeBundle(nil)
+		return
+	}
+	m.reason.note(fault)
+	m.requests.shun(r.relay)
+	if r.id == 0 {
+		// The bad bundle came through the relay that served the question last.
+		m.requests.shun(m.requests.relay)
+	}
+	if m.call.Goal == Prepare {
+		m.giveUp()
+		return
+	}
+	if m.seat.strikes == 0 {
+		m.seat.struck = now
+	}
+	if m.moves.firstStrike.IsZero() {
+		m.moves.firstStrike = now
+	}
+	m.seat.strikes++
+
+	needed := deadStrikes
+	if m.seat.held {
+		needed++
+	} else {
+		// Asking for the bundle again tries the seat through another gateway, and costs no upload.
+		m.takeBundle(nil)
+	}
+	switch {
+	case m.delivered && now.Sub(m.seat.struck) >= deadFor:
+		m.giveUp()
+	case m.delivered || m.seat.strikes < needed:
+		m.pause(now, f, fault)
+	case m.amongTheDead(now):
+		m.leave(1)
+	default:
+		m.leave(0)
+	}
+}
+
+func (m *Machine) leave(reserve int) {
+	m.seat.leaving = true
+	m.seat.reserve = reserve
+}
+
+// amongTheDead reports whether the question has just met dead seats in a row, as when a zone is lost.
+// It then keeps its last redraw for the manifest that drops them.
+func (m *Machine) amongTheDead(now time.Time) bool {
+	return m.moves.count > 0 && now.Sub(m.moves.firstStrike) < evictionTime
+}
+
+// awaitsEviction reports whether another draw from the same manifest is too likely to be wasted.
+func (m *Machine) awaitsEviction(now time.Time) bool {
+	lastChance := m.moves.count >= deadMoves || m.attempts+1 == m.call.MaxAttempts
+	return m.seat.strikes > 0 && m.amongTheDead(now) && lastChance
+}
+
+// Stuck reports that the budget did not pay for a move. The question waits, and then tries its seat again.
+func (m *Machine) Stuck(now time.Time, f Facts) {
+	m.seat.leaving = false
+	if f.View.Bars && !m.seat.held {
+		m.wantView = true
+		m.reason.noteIfNone(Fault{Cause: Seat, Err: ErrBarred})
+	}
+	m.waitForSeat(now, f)
+}
+
+// failBusy moves a new question at once, but keeps the last redraw for a seat that is dead: a busy one will have room.
+func (m *Machine) failBusy(now time.Time, f Facts, fault Fault) {
+	if m.seat.held {
+		m.lose(fault, true)
+	}
+	m.reason.note(fault)
+	m.endAttempt()
+	m.seat.strikes = 0
+	if m.seat.busySince.IsZero() {
+		m.seat.busySince = now
+	}
+	waited := now.Sub(m.seat.busySince)
+	switch {
+	case m.attempts == m.call.MaxAttempts || m.call.Goal == Prepare:
+		m.giveUp()
+	case m.later && waited < chatWait:
+		m.backOff.until = now.Add(chatWait - waited)
+	default:
+		m.leave(1)
+	}
+}
+
+func (m *Machine) failKey(now time.Time, f Facts, r *request, fault Fault) {
+	m.seat.rekeys++
+	if m.seat.rekeys > maxRekeys || m.seat.held {
+		m.failSeat(now, f, r, fault)
+		return
+	}
+	m.reason.note(fault)
+	m.endAttempt()
+	m.takeBundle(fault.Bundle)
+}
+
+func (m *Machine) failToken(now time.Time, f Facts, r *request, fault Fault) {
+	spare := m.tokens+1 < maxTokens && m.attempts+1 < m.call.MaxAttempts
+	if !m.seat.sealed || m.seat.held || fault.Cause == Shard && !spare {
+		m.failPath(now, f, r, fault)
+		return
+	}
+	m.reason.note(fault)
+	m.token = consumed
+	if fault.Cause == Token && m.requests.has(Message) && !m.seat.raced {
+		// An earlier copy may have spent the token a moment ago, and be about to start the answer.
+		m.seat.raced = true
+		m.backOff.until = now.Add(raceWait)
+		return
+	}
+	m.endAttempt()
+	if m.tokens > 1 {
+		// Two refusals may be one gateway's fault.
+		m.requests.shun(r.relay)
+	}
+}
+
+func (m *Machine) failHeld(now time.Time, f Facts, r *request, fault Fault) {
+	m.seat.strikes++
+	// One gateway's word does not end an answer that the user is reading.
+	if !m.seat.held || m.delivered && m.seat.strikes < deadStrikes {
+		m.failPath(now, f, r, fault)
+		return
+	}
+	m.lose(fault, false)
+}
+
+// failEngine gives one other seat a try. If that fails too, the question is the likely cause.
+func (m *Machine) failEngine(fault Fault) {
+	m.lose(fault, true)
+	m.moves.engineFailures++
+	if m.moves.engineFailures > 1 {
+		m.giveUp()
+	}
+	m.leave(1)
+}
+
+// failPart sends a part again if an envelope counts on it. Otherwise the body goes whole, and nobody is the wiser.
+func (m *Machine) failPart(now time.Time, f Facts, r *request, fault Fault) {
+	counted := m.seat.sealed || m.seat.held
+	if m.requests.alive(Part) {
+		// Another copy is on its way. A message that came before it waits a little, and is sent again.
+		if r.need == Message {
+			m.pause(now, f, fault)
+		}
+		return
+	}
+	m.seat.part.failures++
+	switch {
+	case !counted:
+		m.dropPart()
+	case m.seat.part.failures > maxPartFailures:
+		m.dropPart()
+		m.lose(fault, true)
+	case fault.Cause != PartMissing:
+		m.requests.shun(r.relay)
+		m.pause(now, f, fault)
+	}
+}
+
+func (m *Machine) downgrade(now time.Time, f Facts, r *request, fault Fault) {
+	if m.seat.held || m.seat.legacy {
+		m.failSeat(now, f, r, fault)
+		return
+	}
+	m.reason.note(fault)
+	m.seat.legacy = true
+	m.dropPart()
+	m.drop(func(other *request) bool { return other.need == Message })
+	if m.seat.sealed && m.token == unspent {
+		// Nobody could read that envelope, so it was no attempt.
+		m.attempts--
+	}
+	m.endAttempt()
+	m.queue = append(m.queue, Restart{Legacy: true})
+}
+
+// lose gives up an answer that has started. The question starts again, unless the app has part of that answer.
+func (m *Machine) lose(fault Fault, newSecret bool) {
+	m.reason.note(fault)
+	if m.delivered {
+		m.giveUp()
+		return
+	}
+	m.drop(func(r *request) bool { return r.need == Message || r.need == Part })
+	m.queue = append(m.queue, Restart{NewSecret: newSecret, Legacy: m.seat.legacy})
+	m.seat.held = false
+	m.seat.strikes = 0
+	m.seat.part = partState{givenUp: true}
+	m.endAttempt()
+}
+
+// A reason is the fault that best explains why a question has no answer.
+type reason struct {
+	Fault
+	passedOver int // faults since, each of which said less
+}
+
+// note keeps a fault, unless a recent one says more: one relay that is out of reach must not hide another's refusal.
+func (r *reason) note(fault Fault) {
+	if r.Err != nil && telling(fault) < telling(r.Fault) && r.passedOver < fewTries {
+		r.passedOver++
+		return
+	}
+	*r = reason{Fault: fault}
+}
+
+func (r *reason) noteIfNone(fault Fault) {
+	if r.Err == nil {
+		r.note(fault)
+	}
+}
+
+func (r *reason) forget(cause Cause) {
+	if r.Cause == cause || r.Cause == Offline {
+		*r = reason{}
+	}
+}
+
+func telling(fault Fault) int {
+	switch fault.Cause {
+	case Offline:
+		return 0
+	case Path:
+		return 1
+	case Untrusted:
+		return 3
+	case Final:
+		return 4
+	default:
+		return 2
+	}
+}
+
+// RetryAfter returns the wait that a server asked for, if Reason is that it is overloaded.
+func (m *Machine) RetryAfter() time.Duration { return m.reason.RetryAfter }
+
+// Reason returns why the call has not reached its goal so far.
+func (m *Machine) Reason() error {
+	if m.reason.Err == nil {
+		return ErrSilent
+	}
+	return m.reason.Err
+}

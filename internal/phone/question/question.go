@@ -1,0 +1,414 @@
+// Package question decides what one question does next: which request to send, how long to wait for it,
+// and when to leave a seat or give up. It has no I/O, clock, lock or goroutine.
+//
+// A driver calls [Machine.Next], performs the [Action], reports what came of it through the Machine's other
+// methods, and calls Next again. Requests run in the background, and the driver reports on them while it waits.
+//
+// The Machine is policy, and cannot break a promise: package draw decides whether a draw or a move
+// is allowed, and packages view and seal whether anything may be sealed.
+// docs/protocol/client.md gives the policy in words.
+package question
+
+import (
+	"time"
+)
+
+// The greatest ages of a view for each use, counted from its fetch.
+const (
+	// DrawAge is for a draw or a move.
+	DrawAge = 5 * time.Second
+	// SealAge is for sending an envelope.
+	SealAge = 25 * time.Second
+	// GuardedAge replaces SealAge for a later turn whose relay vouches for the view. It counts from the cosignatures.
+	GuardedAge = 2 * time.Minute
+)
+
+const (
+	// maxTokens is the most that one question takes from the wallet: its own, and three more after refusals.
+	maxTokens = 4
+	// defaultAttempts bounds the envelopes of a call that sets no limit.
+	defaultAttempts = 8
+	// earlySize is the size above which a body is worth a request of its own, while the bundle is fetched.
+	// A smaller one fits into the first flight of its message.
+	earlySize = 8 << 10
+	// opinions is how many servers are asked for a view before a doubtful one is used.
+	opinions = 3
+)
+
+// A Goal is how far a call goes.
+type Goal uint8
+
+// The goals.
+const (
+	Answer  Goal = iota // a whole answer
+	Prepare             // a seat, its verified bundle, and the upload of any part
+	Refresh             // a verified view
+	Issue               // a good reply from any issuer
+)
+
+// A Call describes the call that a Machine serves.
+type Call struct {
+	Goal Goal
+	// Deadline is the caller's, or zero. The driver ends the call then, with the Machine's Reason.
+	Deadline time.Time
+	// MaxAttempts bounds the envelopes that are sealed. Zero means the default.
+	MaxAttempts int
+	// Size is that of the body, and PartSize that of the stretch of it that could travel ahead, if any.
+	Size, PartSize int
+	// NewView asks for a view from the network, however recent the device's is.
+	NewView bool
+	// Admission asks for the same before a draw, so that overloaded relays can refuse a question that has no seat yet.
+	Admission bool
+	// Jitter returns a random duration from 0 to d.
+	Jitter func(d time.Duration) time.Duration
+}
+
+// Facts are what the device knows at one moment. Other questions change them too.
+type Facts struct {
+	View View
+	// Sources is the number of servers that give views.
+	Sources int
+	// Redraws is the number of moves that the budget would pay for.
+	Redraws int
+	// EmptyWallet says that a token would have to come from an issuer. FirstContact says that the device has never
+	// had one, so that the issuer knows when it asks whatever it does.
+	EmptyWallet, FirstContact bool
+	// Trip is the usual time from a request to the first sign of its server.
+	Trip time.Duration
+	// Strained says that a server has recently refused this device for overload.
+	Strained bool
+	// Waiting is the number of the device's other questions that are backing off.
+	Waiting int
+}
+
+// View describes the newest view that a question has.
+type View struct {
+	// Fresh says that the witnesses' cosignatures are verified and have not expired. The view may then be drawn from.
+	Fresh bool
+	// Proven says that the consistency proof is verified too.
+	Proven bool
+	// Doubtful says that the view's server may be out of touch with the log, or hiding a newer one.
+	Doubtful bool
+	// Bars says that nothing may be sealed to the question's seat.
+	Bars bool
+	// Gateway says that the view's gateway key may be used, which can be so when it is no longer Fresh.
+	Gateway bool
+	// Age is the time since the fetch, and Cosigned the time since the cosignatures.
+	Age, Cosigned time.Duration
+}
+
+// A Machine is the state of one call.
+type Machine struct {
+	call Call
+
+	wantView bool // a view must come from the network before the next draw or envelope
+	doubts   int  // servers that were asked in vain for a better view than a doubtful one
+	noGuard  bool // a relay would not vouch for the view
+
+	seated bool
+	later  bool // the question is a later turn, and still at its conversation's seat
+	seat   seat
+	moves  moves
+
+	token    tokenState
+	tokens   int // taken from the wallet
+	attempts int
+
+	delivered bool // part of the answer has reached the app, so the question can never start again
+
+	requests requests
+	backOff  backOff
+	reason   reason
+
+	queue []Action // decided already, and to be done before anything else
+	over  bool
+}
+
+// seat is all that a question forgets when it moves.
+type seat struct {
+	bundle   []byte // nil until one has come
+	cached   bool   // it came before this call, so it may simply have expired
+	admitted bool   // it is verified
+	rekeys   int
+
+	sealed  bool // there is an envelope that later messages repeat
+	checked bool // its recipient has been verified again since the last message
+	raced   bool // a copy of the message has lost the token to another
+	// held says that a chunk of the answer has come. Messages then carry no envelope and need no view.
+	held   bool
+	legacy bool // the seat speaks version 1, whose answers cannot be resumed
+
+	part partState
+
+	strikes   int       // refusals in a row that blame the seat
+	struck    time.Time // when the first of them came
+	busySince time.Time
+	leaving   bool // the question should move, if the budget then still holds reserve
+	reserve   int
+}
+
+type tokenState uint8
+
+const (
+	noToken  tokenState = iota
+	ordered             // the driver is getting one
+	unspent             // as far as is known
+	consumed            // a gateway has tried to spend it, so it can serve no other envelope
+)
+
+type partState struct {
+	used     bool // a part is on its way or stored, and an envelope may leave its bytes out
+	stored   bool
+	failures int
+	givenUp  bool
+}
+
+// New returns the Machine of a call that begins now.
+func New(call Call, now time.Time) *Machine {
+	if call.MaxAttempts == 0 {
+		call.MaxAttempts = defaultAttempts
+	}
+	m := &Machine{call: call, wantView: call.NewView || call.Admission}
+	m.backOff.progress = now
+	return m
+}
+
+// Next returns what the driver must do now.
+func (m *Machine) Next(now time.Time, f Facts) Action {
+	if !m.over {
+		m.doubtSilentRequests(now, f)
+	}
+	if len(m.queue) == 0 {
+		if action := m.plan(now, f); action != nil {
+			return action
+		}
+	}
+	action := m.queue[0]
+	if _, last := action.(Done); !last {
+		m.queue = m.queue[1:]
+	}
+	return action
+}
+
+// plan returns the next step on the way to the goal, or nil if it has queued some.
+func (m *Machine) plan(now time.Time, f Facts) Action {
+	switch {
+	case now.Before(m.backOff.until):
+		return Wait{Until: m.backOff.until, BackingOff: true}
+	case m.partIsDue(f):
+		return m.send(now, f, Send{Need: Part})
+	case m.requests.alive(Message), m.requests.alive(Part) && m.requests.has(Message):
+		// A message may be queued behind its own part, on the link or at the node.
+		return m.await(now, f)
+	case m.seat.held && !m.seat.leaving:
+		return m.resume(now, f)
+	case m.call.Goal == Issue:
+		return m.need(now, f, Send{Need: Issuer})
+	case f.View.Fresh && f.View.Doubtful && m.doubts >= min(opinions, f.Sources):
+		m.doubts = 0
+		return Settle{}
+	case m.call.Goal == Refresh:
+		return m.planRefresh(now, f)
+	case m.issuerFirst(f):
+		return m.planIssuer(now, f)
+	case !m.seated:
+		return m.planDraw(now, f)
+	case m.seat.leaving || f.View.Bars:
+		return m.planMove(now, f)
+	default:
+		return m.planSeat(now, f)
+	}
+}
+
+func (m *Machine) planRefresh(now time.Time, f Facts) Action {
+	if !m.proven(f, DrawAge) {
+		return m.fetchView(now, f)
+	}
+	return m.finish(nil)
+}
+
+// issuerFirst reports whether the question must have its token before it names a seat. The issuer knows the account,
+// and could otherwise match its visit with the gateway's.
+func (m *Machine) issuerFirst(f Facts) bool {
+	return f.EmptyWallet && !f.FirstContact && (m.token == noToken || m.token == ordered)
+}
+
+func (m *Machine) planIssuer(now time.Time, f Facts) Action {
+	switch {
+	case m.token == ordered:
+		return m.await(now, f)
+	case !m.proven(f, SealAge):
+		return m.fetchView(now, f)
+	default:
+		return m.takeToken(now, f)
+	}
+}
+
+func (m *Machine) planDraw(now time.Time, f Facts) Action {
+	if !m.recent(f, DrawAge) {
+		return m.fetchView(now, f)
+	}
+	return Draw{}
+}
+
+func (m *Machine) planMove(now time.Time, f Facts) Action {
+	switch {
+	case !m.proven(f, DrawAge):
+		return m.fetchView(now, f)
+	case m.call.Goal == Prepare:
+		return m.finish(nil)
+	case m.attempts == m.call.MaxAttempts && f.View.Bars && !m.seat.held:
+		m.reason.note(Fault{Cause: Seat, Err: ErrBarred})
+		return m.giveUp()
+	case f.View.Bars:
+		return Move{}
+	case m.attempts == m.call.MaxAttempts || m.awaitsEviction(now):
+		m.Stuck(now, f)
+		return m.plan(now, f)
+	default:
+		return Move{Reserve: m.seat.reserve}
+	}
+}
+
+// planSeat takes a question from a seat that it may use to the message that asks for the answer.
+func (m *Machine) planSeat(now time.Time, f Facts) Action {
+	sealable := m.proven(f, SealAge)
+	guarded := !sealable && m.mayGuard(f)
+	switch {
+	case (sealable || guarded) && m.token == noToken && (m.call.Goal == Answer || f.EmptyWallet):
+		return m.takeToken(now, f)
+	case m.seat.bundle == nil && f.View.Gateway && !m.awaitsOpinion(f):
+		withView := !m.proven(f, DrawAge) || m.seat.strikes > 0
+		if withView && m.requests.alive(Bundle) && !m.requests.bringsView() && !m.proven(f, SealAge) {
+			// A stock relay brings no view, so that is fetched from elsewhere at the same time.
+			return m.fetchView(now, f)
+		}
+		return m.need(now, f, Send{Need: Bundle, WithView: withView})
+	case m.seat.bundle == nil || !sealable && !guarded:
+		return m.fetchView(now, f)
+	case !m.seat.admitted:
+		return Admit{Bundle: m.seat.bundle}
+	case m.call.Goal == Prepare && m.requests.has(Part), m.token == ordered:
+		return m.await(now, f)
+	case m.call.Goal == Prepare:
+		return m.finish(nil)
+	case !m.seat.sealed:
+		return m.seal(now, f)
+	case !m.seat.checked:
+		return Seal{Again: true}
+	}
+	return m.send(now, f, Send{
+		Need:    Message,
+		Guard:   guarded,
+		Patient: m.later || m.attempts == m.call.MaxAttempts || f.Redraws < 2,
+		// A later turn keeps the view fresh for the next one.
+		WithView: guarded || m.later && f.View.Age > DrawAge,
+	})
+}
+
+func (m *Machine) takeToken(now time.Time, f Facts) Action {
+	if m.tokens == maxTokens || m.attempts == m.call.MaxAttempts {
+		return m.giveUpOnceQuiet(now, f)
+	}
+	m.tokens++
+	m.token = ordered
+	return TakeToken{}
+}
+
+func (m *Machine) seal(now time.Time, f Facts) Action {
+	if m.attempts == m.call.MaxAttempts {
+		return m.giveUpOnceQuiet(now, f)
+	}
+	if m.seat.part.used && !m.seat.part.stored && !m.requests.trusted(Part) {
+		m.dropPart()
+	}
+	return Seal{WithPart: m.seat.part.used}
+}
+
+// giveUpOnceQuiet ends a question that may seal no more. If an earlier message is still on its way, the node may
+// yet start the answer, so the question asks for that until the message is given up.
+func (m *Machine) giveUpOnceQuiet(now time.Time, f Facts) Action {
+	if !m.requests.has(Message) || m.seat.legacy || m.backOff.failures > fewTries {
+		return m.giveUp()
+	}
+	return m.send(now, f, Send{Need: Message, Bare: true})
+}
+
+func (m *Machine) resume(now time.Time, f Facts) Action {
+	if m.seat.legacy {
+		m.lose(Fault{Cause: Path, Err: ErrSilent}, false)
+		return nil
+	}
+	return m.send(now, f, Send{Need: Message, Bare: true})
+}
+
+func (m *Machine) fetchView(now time.Time, f Facts) Action {
+	if m.requests.bringsView() {
+		return m.overlap(now, f)
+	}
+	// Only a draw can use a view that has no proof, and only the first request can gain a round trip by it.
+	unproven := m.requests.last == 0 && !m.seated && m.call.Goal != Refresh && !m.issuerFirst(f)
+	return m.send(now, f, Send{Need: ViewOnly, WithView: true, AcceptUnproven: unproven})
+}
+
+// need sends a request unless one for the same thing is still showing signs of life.
+func (m *Machine) need(now time.Time, f Facts, s Send) Action {
+	if !m.requests.alive(s.Need) {
+		return m.send(now, f, s)
+	}
+	return m.overlap(now, f)
+}
+
+// overlap waits for the open requests, and uses the time to upload the body if that is worthwhile.
+func (m *Machine) overlap(now time.Time, f Facts) Action {
+	if m.startsPart(f) {
+		m.seat.part.used = true
+		return m.send(now, f, Send{Need: Part})
+	}
+	return m.await(now, f)
+}
+
+// startsPart reports whether a body should travel now, while the question waits for something else.
+func (m *Machine) startsPart(f Facts) bool {
+	part := m.seat.part
+	untroubled := !m.issuerFirst(f) && m.seat.strikes == 0 && !m.seat.leaving && !m.seat.legacy && !f.View.Bars && !f.Strained
+	return m.seated && untroubled && f.View.Gateway && m.call.PartSize > earlySize && !m.seat.sealed && !part.used && !part.givenUp
+}
+
+// partIsDue reports whether a part must be sent that somebody is counting on.
+func (m *Machine) partIsDue(f Facts) bool {
+	part := m.seat.part
+	// Until an envelope counts on it, a silent part is not sent again: the body may still go whole.
+	counted := m.seat.sealed || m.seat.held || m.call.Goal == Prepare || !m.requests.has(Part)
+	return part.used && !part.stored && counted && f.View.Gateway && !m.requests.alive(Part) && !m.issuerFirst(f)
+}
+
+// recent reports whether the view may be drawn from, and was fetched within the given time.
+func (m *Machine) recent(f Facts, age time.Duration) bool {
+	return f.View.Fresh && !f.View.Doubtful && !m.wantView && 0 <= f.View.Age && f.View.Age <= age
+}
+
+func (m *Machine) proven(f Facts, age time.Duration) bool { return f.View.Proven && m.recent(f, age) }
+
+// awaitsOpinion reports whether other servers must be asked for a view before the seat is named again.
+func (m *Machine) awaitsOpinion(f Facts) bool { return f.View.Doubtful && m.doubts > 0 }
+
+func (m *Machine) mayGuard(f Facts) bool {
+	view := f.View
+	usable := view.Fresh && view.Proven && !view.Doubtful && view.Cosigned <= GuardedAge
+	return m.later && m.seat.cached && usable && !m.noGuard && !m.wantView
+}
+
+func (m *Machine) giveUp() Action { return m.finish(m.Reason()) }
+
+// finish queues the end of the call, which Next then returns for ever.
+func (m *Machine) finish(err error) Action {
+	if !m.over {
+		m.over = true
+		m.queue = append(m.queue, Done{Err: err})
+	}
+	return nil
+}
+
+// Attempts returns the number of envelopes that have been sealed.
+func (m *Machine) Attempts() int { return m.attempts }

@@ -1,0 +1,164 @@
+package question
+
+import "time"
+
+// This file holds the reports of things that went well. fault.go has the others.
+
+// A Seating describes the seat that a question has come to hold.
+type Seating struct {
+	// Later says that the seat is that of the question's conversation.
+	Later bool
+	// Ahead says that it was drawn from an old view, so a new one must have the chance to veto it.
+	Ahead bool
+	// Bundle is the seat's, if the device has kept one for this conversation or this prepared draw.
+	Bundle []byte
+	// Part says that a part of the body is to go ahead, or has gone, and PartStored that the seat has it.
+	Part, PartStored bool
+}
+
+// Seated reports that the question holds a seat, or a new one. A seat that is claimed with no view
+// is reported before the first call of Next.
+func (m *Machine) Seated(s Seating) {
+	if m.seated {
+		m.moves.count++
+		m.endAttempt()
+		m.drop(func(r *request) bool { return r.need != ViewOnly })
+		// What the last seat's requests met says little about the relays that carried them.
+		m.backOff.failures = 0
+	}
+	if m.requests.last == 0 {
+		// The seat was the question's before it asked, so it needs no admission.
+		m.wantView = m.call.NewView || s.Ahead
+	}
+	m.seated = true
+	m.later = s.Later
+	m.seat = seat{bundle: s.Bundle, cached: s.Bundle != nil, part: partState{used: s.Part, stored: s.PartStored}}
+}
+
+// spacingPoll is how often a question that waits for a spaced draw looks whether an answer has ended the alarm.
+const spacingPoll = 500 * time.Millisecond
+
+// Spaced reports that no draw may be made for the given time. err is what the app is told if the call cannot wait.
+func (m *Machine) Spaced(now time.Time, wait time.Duration, err error) {
+	m.reason.note(Fault{Cause: Final, Err: err})
+	if m.call.Goal != Answer || wait >= m.limit().Sub(now) {
+		m.giveUp()
+		return
+	}
+	m.backOff.until = now.Add(min(wait, spacingPoll))
+}
+
+// Admitted reports that the bundle is good. newKey says that the present envelope, if any, is sealed to another key.
+func (m *Machine) Admitted(newKey bool) {
+	m.seat.admitted = true
+	if newKey {
+		m.endAttempt()
+	}
+}
+
+// GotToken reports that the question has the token that TakeToken asked for.
+func (m *Machine) GotToken() { m.token = unspent }
+
+// Sealed reports that the envelope may leave.
+func (m *Machine) Sealed() {
+	if !m.seat.sealed {
+		m.attempts++
+	}
+	m.seat.sealed = true
+	m.seat.checked = true
+}
+
+// endAttempt makes the next message need a new envelope, and a new token unless the present one is unspent.
+func (m *Machine) endAttempt() {
+	m.seat.sealed = false
+	m.seat.checked = false
+	if m.token == consumed {
+		m.token = noToken
+	}
+}
+
+// Sent reports the server that a request went to. stock says that it gives no heartbeats, and no view beside a reply.
+func (m *Machine) Sent(id ID, relay string, stock bool) {
+	r := m.requests.find(id)
+	r.relay = relay
+	r.stock = stock
+	r.withView = r.withView && (r.need == ViewOnly || !stock)
+	if r.need == Bundle {
+		// A part follows the bundle's request onto its connection.
+		m.requests.relay = relay
+	}
+}
+
+// Heard reports a sign of life from a request's server: a handshake, a heartbeat or some bytes of the reply.
+func (m *Machine) Heard(now time.Time, id ID) {
+	r := m.requests.find(id)
+	r.heard = now
+	r.acknowledged = true
+	r.doubted = false
+}
+
+// Viewed reports that a request has brought a good view. doubtful is as in View, for the best that the device now has.
+func (m *Machine) Viewed(id ID, doubtful bool) {
+	m.wantView = false
+	m.requests.find(id).withView = false
+	m.reason.forget(Untrusted)
+	m.drop(func(r *request) bool { return r.need == ViewOnly && r.id != id })
+	if !doubtful {
+		m.doubts = 0
+		return
+	}
+	m.doubts++
+	m.requests.shun(m.requests.find(id).relay)
+}
+
+// Replied reports that a request for a view, a bundle or a part has ended well.
+func (m *Machine) Replied(now time.Time, id ID, bundle []byte) {
+	r := m.requests.remove(id)
+	m.drop(func(other *request) bool { return other.need == r.need })
+	m.requests.silences = 0
+	if m.doubts == 0 && !r.badView {
+		m.requests.prefer(r.relay)
+	}
+	switch r.need {
+	case Issuer:
+		m.finish(nil)
+	case Bundle:
+		m.takeBundle(bundle)
+	case Part:
+		m.seat.part.stored = true
+		// The part may have held the message up until now.
+		m.requests.revive(now, Message)
+	default:
+	}
+}
+
+func (m *Machine) takeBundle(bundle []byte) {
+	m.seat.bundle = bundle
+	m.seat.cached = false
+	m.seat.admitted = false
+}
+
+// Chunk reports an authentic chunk, which shows that the node is sending the answer this way.
+// delivered says that content of the answer has now been passed to the app.
+func (m *Machine) Chunk(now time.Time, id ID, delivered bool) {
+	m.Heard(now, id)
+	r := m.requests.find(id)
+	r.answered = now
+	m.requests.silences = 0
+	m.requests.prefer(r.relay)
+	// The node obeys only the newest message. So an older one is dead, and a newer one may yet take the answer over.
+	m.drop(func(other *request) bool { return other.id < id && other.need != Part })
+
+	m.seat.held = true
+	m.seat.strikes = 0
+	m.seat.leaving = false
+	if m.seat.sealed {
+		m.token = consumed
+	}
+	m.delivered = m.delivered || delivered
+	m.backOff = backOff{progress: now}
+	m.reason = reason{}
+}
+
+// Answered reports that the answer is whole.
+func (m *Machine) Answered() { m.finish(nil) }

@@ -1,0 +1,164 @@
+package wallet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"larchmere.example/blindlot/internal/phone/device"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/token"
+)
+
+// A Request is for any issuer.
+type Request struct {
+	Path   string
+	Header http.Header
+	Body   []byte // nil for a GET
+	Limit  int    // on the bytes of the reply
+	// Accept reads the body of a reply with status 200 or 206. After an error, another issuer should be asked.
+	// Its calls must not overlap, nor outlast the exchange.
+	Accept func(reply []byte) error
+}
+
+// An AccountError is a failure of the app's AccountToken. It says nothing about the account.
+type AccountError struct{ Err error }
+
+func (e *AccountError) Error() string { return fmt.Sprintf("getting the account token: %v", e.Err) }
+func (e *AccountError) Unwrap() error { return e.Err }
+
+// ErrNoAccount says that the app gave an empty account token.
+var ErrNoAccount = errors.New("there is no account token")
+
+// issue gets at least one of the tokens that are needed.
+func (r *Refiller) issue(ctx context.Context, m *manifest.Manifest, need Need) ([]device.Token, error) {
+	account, err := r.account(ctx)
+	if err != nil {
+		return nil, err
+	}
+	orders, epochs, err := r.orders(ctx, m, need)
+	if err != nil {
+		return nil, err
+	}
+	request, err := token.NewMixedRequest(orders...)
+	if err != nil {
+		return nil, err
+	}
+	var signed []token.Token
+	err = r.Exchange(ctx, Request{
+		Path:   token.RequestPath,
+		Header: http.Header{"Content-Type": {token.BatchRequestType}, "Authorization": {"Bearer " + account}},
+		Body:   request.Body(),
+		Limit:  token.MaxBatchSize,
+		Accept: func(reply []byte) (err error) {
+			signed, err = request.Finalize(reply)
+			if err == nil && len(signed) == 0 {
+				return problem.New(problem.Unavailable, "the issuer signed nothing")
+			}
+			return err
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	tokens := make([]device.Token, len(signed))
+	for i, t := range signed {
+		epoch := epochs[t.KeyID]
+		tokens[i] = device.Token{Epoch: epoch, Bytes: t.Marshal(), Reserved: epoch != m.Token.Epoch}
+	}
+	return tokens, nil
+}
+
+// orders turns a need into orders, the most urgent first, and gives the epoch of each one's key.
+func (r *Refiller) orders(ctx context.Context, m *manifest.Manifest, need Need) ([]token.Order, map[token.KeyID]uint32, error) {
+	var orders []token.Order
+	epochs := map[token.KeyID]uint32{}
+	if need.Now > 0 {
+		key, err := currentKey(m)
+		if err != nil {
+			return nil, nil, err
+		}
+		orders = append(orders, token.Order{Key: key, Count: need.Now})
+		epochs[key.ID()] = m.Token.Epoch
+	}
+	if len(need.Reserve) == 0 {
+		return orders, epochs, nil
+	}
+	keys, err := r.comingKeys(ctx, m.KeyPlan())
+	if err != nil && len(orders) == 0 {
+		return nil, nil, err
+	}
+	// After an error the reserve waits for the next refill, and today's tokens do not.
+	for _, coming := range m.KeyPlan().Coming {
+		key, count := keys[coming.Epoch], need.Reserve[coming.Epoch]
+		if key != nil && count > 0 {
+			orders = append(orders, token.Order{Key: key, Count: count})
+			epochs[key.ID()] = coming.Epoch
+		}
+	}
+	if len(orders) == 0 {
+		return nil, nil, problem.New(problem.Unavailable, "the issuer has none of the coming keys that are needed")
+	}
+	return orders, epochs, nil
+}
+
+func currentKey(m *manifest.Manifest) (*token.PublicKey, error) {
+	if len(m.Token.Key) == 0 {
+		return nil, problem.New(problem.Unavailable, "the manifest has no token key yet")
+	}
+	key, err := token.ParsePublicKey(m.Token.Key)
+	if err != nil {
+		return nil, ErrUnknownKey
+	}
+	return key, nil
+}
+
+// ErrUnknownKey says that the verified manifest's token key is of a kind that only a newer app can use.
+var ErrUnknownKey = errors.New("the manifest's token key is of an unknown kind")
+
+// comingKeys fetches the public keys that a plan names, by epoch.
+func (r *Refiller) comingKeys(ctx context.Context, plan manifest.KeyPlan) (map[uint32]*token.PublicKey, error) {
+	named := map[uint32]*token.PublicKey{}
+	err := r.Exchange(ctx, Request{
+		Path:   token.KeyListPath,
+		Header: http.Header{},
+		Limit:  token.MaxKeyListSize,
+		Accept: func(reply []byte) error {
+			keys, err := token.ParseKeyList(reply)
+			for _, key := range keys {
+				if coming, ok := plan.Find(key.Bytes()); ok {
+					named[coming.Epoch] = key
+				}
+			}
+			return err
+		},
+	})
+	return named, err
+}
+
+// account calls the app's AccountToken, which may ignore its context.
+func (r *Refiller) account(ctx context.Context) (string, error) {
+	type result struct {
+		account string
+		err     error
+	}
+	done := make(chan result, 1)
+	go func() {
+		account, err := r.AccountToken(ctx)
+		done <- result{account, err}
+	}()
+	select {
+	case <-ctx.Done():
+		return "", &AccountError{ctx.Err()}
+	case got := <-done:
+		if got.err != nil {
+			return "", &AccountError{got.err}
+		}
+		if got.account == "" {
+			return "", ErrNoAccount
+		}
+		return got.account, nil
+	}
+}

@@ -1,0 +1,224 @@
+package wallet
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/phone/device"
+	"larchmere.example/blindlot/internal/verify/manifest"
+)
+
+const (
+	// MaxPause is the longest random pause between an issuer's reply and the question that waited for it.
+	MaxPause = 250 * time.Millisecond
+	// maxDetour replaces MaxPause, on both sides of the visit, for a question that a gateway has already had.
+	// A gateway can use up a wallet, and could otherwise ask the issuer whose account came at that instant.
+	maxDetour = 2 * time.Second
+	// maxGap is the time between questions that a schedule assumes until it has seen a shorter one.
+	maxGap = 30 * time.Second
+	// maxSpread is the longest that a refill is put off.
+	maxSpread = 2 * time.Minute
+	// overloadLasts is how long after meeting overload a phone makes no refill that can wait.
+	overloadLasts = 30 * time.Second
+	// backgroundLimit and closeLimit bound a refill that no caller's context does.
+	backgroundLimit = 10 * time.Second
+	closeLimit      = 3 * time.Second
+)
+
+// Config is what a Refiller works with. All of it is required.
+type Config struct {
+	Storage      device.Storage
+	AccountToken func(ctx context.Context) (string, error)
+	// Exchange asks issuers until one's reply is accepted, or each has failed. The Refiller passes its error on.
+	Exchange func(ctx context.Context, r Request) error
+	// Manifest returns the newest that the client has verified. The client uses the Refiller only once it has one.
+	Manifest func() *manifest.Manifest
+	Now      func() time.Time
+}
+
+// A Refiller fetches one device's tokens, one batch at a time. It is safe for concurrent use.
+type Refiller struct {
+	Config
+	turn chan struct{} // holds a value while a batch is on its way
+
+	mu        sync.Mutex
+	lastAsked time.Time
+	timer     *time.Timer // nil unless a refill is scheduled
+	due       time.Time
+	values    context.Context // of the question that scheduled it
+	closed    bool
+}
+
+// NewRefiller returns a Refiller that has nothing scheduled.
+func NewRefiller(c Config) *Refiller { return &Refiller{Config: c, turn: make(chan struct{}, 1)} }
+
+// Await takes a token for a question that found none, and asks the issuers once if it has to. The issuer knows
+// the account and chooses when to reply, so Await then pauses at random, and the caller must name no seat before
+// it returns. seen says that a gateway has already had the question or its seat.
+func (r *Refiller) Await(ctx context.Context, seen bool) (device.Token, error) {
+	longest := MaxPause
+	if seen {
+		longest = maxDetour
+		if err := sleep.For(ctx, rand.N(longest)); err != nil {
+			return device.Token{}, err
+		}
+	}
+	t, firstContact, err := r.takeOrFetch(ctx)
+	if err == nil && !firstContact {
+		// If ctx ends meanwhile the caller finds that out next, and puts the token back.
+		_ = sleep.For(ctx, rand.N(longest))
+	}
+	return t, err
+}
+
+func (r *Refiller) takeOrFetch(ctx context.Context) (t device.Token, firstContact bool, err error) {
+	if err := r.takeTurn(ctx); err != nil {
+		return t, false, err
+	}
+	defer r.endTurn()
+	var fetched []device.Token
+	for {
+		var need Need
+		var taken bool
+		m := r.Manifest()
+		err := device.Update(ctx, r.Storage, func(st *device.State) error {
+			firstContact = st.Wallet.Used == 0
+			Put(&st.Wallet, fetched...)
+			need = NeedOf(&st.Wallet, m)
+			t, taken = Take(&st.Wallet, m)
+			return nil
+		})
+		if err != nil || taken {
+			return t, firstContact, err
+		}
+		need.Reserve = nil // its keys would cost the question a round trip
+		fetched, err = r.issue(ctx, m, need)
+		if err != nil {
+			return t, false, err
+		}
+	}
+}
+
+// Refill fetches tokens now unless the wallet holds a whole batch. That is sooner than the schedule would,
+// so an app that calls it off peak seldom refills at any other time.
+func (r *Refiller) Refill(ctx context.Context) error { return r.refill(ctx, true) }
+
+func (r *Refiller) refill(ctx context.Context, early bool) error {
+	if err := r.takeTurn(ctx); err != nil {
+		return err
+	}
+	defer r.endTurn()
+	st, err := device.Read(ctx, r.Storage)
+	if err != nil {
+		return err
+	}
+	m := r.Manifest()
+	need := NeedOf(&st.Wallet, m)
+	// The batch may grow with the next few questions.
+	if early && need.Usable < batchAfter(st.Wallet.Used+firstBatch) {
+		need.Now = batchAfter(st.Wallet.Used)
+	}
+	if !need.Any() {
+		return nil
+	}
+	tokens, err := r.issue(ctx, m, need)
+	if err != nil {
+		return err
+	}
+	return device.Update(ctx, r.Storage, func(st *device.State) error {
+		Put(&st.Wallet, tokens...)
+		return nil
+	})
+}
+
+// Asked schedules a refill if the wallet needs one. The client calls it once for each question, when that has its
+// first token. The time is random, within half of how long the usable tokens would last at the user's pace.
+// So it follows from the app's calls alone, and says little about when any of them was made.
+func (r *Refiller) Asked(ctx context.Context, need Need) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	gap := min(time.Since(r.lastAsked), maxGap)
+	r.lastAsked = time.Now()
+	if need.Any() {
+		r.values = context.WithoutCancel(ctx)
+		r.schedule(min(time.Duration(need.Usable+1)*gap/2, maxSpread))
+	}
+}
+
+// schedule brings the next refill forward to a random time within spread. The caller holds r.mu.
+func (r *Refiller) schedule(spread time.Duration) {
+	delay := rand.N(spread + 1) // the runtime's generator is unpredictable
+	due := time.Now().Add(delay)
+	switch {
+	case r.closed:
+	case r.timer == nil:
+		r.timer = time.AfterFunc(delay, r.background)
+		r.due = due
+	case due.Before(r.due):
+		r.timer.Reset(delay)
+		r.due = due
+	}
+}
+
+// unschedule cancels any scheduled refill, and returns the context that it would have had, or nil.
+func (r *Refiller) unschedule() context.Context {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.timer == nil {
+		return nil
+	}
+	r.timer.Stop()
+	r.timer = nil
+	return r.values
+}
+
+func (r *Refiller) background() {
+	values := r.unschedule()
+	if values == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(values, backgroundLimit)
+	defer cancel()
+	st, err := device.Read(ctx, r.Storage)
+	if err == nil && r.Now().Sub(st.Overloaded).Abs() < overloadLasts {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.schedule(maxSpread)
+		return
+	}
+	// After a failure the next question schedules another. A retry would let the issuer choose its time.
+	_ = r.refill(ctx, false)
+}
+
+// Close completes a refill that is scheduled or under way, within a few seconds, since the process may be about to end.
+func (r *Refiller) Close() {
+	r.mu.Lock()
+	r.closed = true
+	r.mu.Unlock()
+	values := r.unschedule()
+	scheduled := values != nil
+	if !scheduled {
+		values = context.Background()
+	}
+	ctx, cancel := context.WithTimeout(values, closeLimit)
+	defer cancel()
+	if scheduled && sleep.For(ctx, rand.N(MaxPause)) == nil {
+		_ = r.refill(ctx, false) // the next question will find out what is wrong
+	} else if r.takeTurn(ctx) == nil {
+		r.endTurn()
+	}
+}
+
+func (r *Refiller) takeTurn(ctx context.Context) error {
+	select {
+	case r.turn <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (r *Refiller) endTurn() { <-r.turn }

@@ -1,0 +1,126 @@
+// Package wallet keeps a phone in tokens, so that the operator cannot time a question against an account.
+//
+// A token leaves only under a key that this phone has seen be the manifest's one key to issue under, so that
+// none marks its holder. A wallet also holds a few tokens under each coming day's key, so that a user who returns
+// within two weeks need not wait for an issuer. docs/protocol/tokens.md gives the rules in words.
+package wallet
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"slices"
+
+	"larchmere.example/blindlot/internal/phone/device"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/wire/token"
+)
+
+const (
+	// firstBatch is small because a rare user's tokens expire unused. Issuers sign eight at a time.
+	firstBatch = 8
+	maxBatch   = 64
+	// maxUsed is where Wallet.Used stops counting, since a batch can grow no more.
+	maxUsed = 2 * maxBatch
+
+	// leastReserve is the number of tokens under each coming key. It covers a returning user until a refill.
+	leastReserve = 2
+	// nearKeys is how many of the coming keys have a reserve that grows with use.
+	nearKeys = 2
+	// maxAccepted is how many earlier keys' tokens may leave. Each one more would split the phones further.
+	maxAccepted = 2
+)
+
+// Take removes and returns the oldest token that may leave under a verified manifest.
+// The state must be saved before the token is sent.
+func Take(w *device.Wallet, m *manifest.Manifest) (device.Token, bool) {
+	if Usable(w, m) == 0 {
+		return device.Token{}, false
+	}
+	t := w.Tokens[0]
+	w.Tokens = w.Tokens[1:]
+	w.Used = min(w.Used+1, maxUsed)
+	t.Bytes = bytes.Clone(t.Bytes) // or it would keep the whole record alive
+	return t, true
+}
+
+// Put adds tokens that have never left the device: new ones, or one that Take gave and no question sent.
+func Put(w *device.Wallet, tokens ...device.Token) {
+	w.Tokens = append(w.Tokens, tokens...)
+	slices.SortStableFunc(w.Tokens, func(a, b device.Token) int { return cmp.Compare(a.Epoch, b.Epoch) })
+	w.Tokens = w.Tokens[:min(len(w.Tokens), device.MaxTokens)]
+}
+
+// Usable brings a wallet up to date with a verified manifest, and counts the tokens that may leave under it.
+// They are the wallet's first.
+func Usable(w *device.Wallet, m *manifest.Manifest) int {
+	current := keyID(m.Token)
+	var accepted []token.KeyID
+	for _, key := range m.TokenAccepted[max(0, len(m.TokenAccepted)-maxAccepted):] {
+		accepted = append(accepted, keyID(key))
+	}
+	var usable, coming []device.Token
+	expired := false
+	for _, t := range w.Tokens {
+		parsed, err := token.Parse(t.Bytes)
+		switch {
+		case err != nil:
+		case parsed.KeyID == current:
+			t.Reserved = false
+			usable = append(usable, t)
+		case t.Epoch > m.Token.Epoch:
+			coming = append(coming, t)
+		case t.Reserved:
+			// Its day passed unseen. Nothing shows that other phones had that key, even if it is still accepted.
+		case slices.Contains(accepted, parsed.KeyID):
+			usable = append(usable, t)
+		default:
+			expired = true
+		}
+	}
+	if expired {
+		w.Used -= w.Used / 2
+	}
+	w.Tokens = append(usable, coming...)
+	return len(usable)
+}
+
+func keyID(key manifest.TokenKey) token.KeyID { return sha256.Sum256(key.Key) }
+
+// A Need is what a wallet lacks.
+type Need struct {
+	Usable  int            // tokens that it has for now
+	Now     int            // tokens that it wants under the manifest's one key
+	Reserve map[uint32]int // tokens that it wants under each coming epoch's key
+}
+
+// Any reports whether a refill would add anything.
+func (n Need) Any() bool { return n.Now > 0 || len(n.Reserve) > 0 }
+
+// batchAfter returns the size of a batch for a wallet that has given so many tokens.
+func batchAfter(used uint16) int { return min(firstBatch*(1+int(used)/16), maxBatch) }
+
+// NeedOf brings a wallet up to date with a verified manifest, and says what it lacks.
+// It wants a batch once half of one is left, and the batch grows with use.
+func NeedOf(w *device.Wallet, m *manifest.Manifest) Need {
+	need := Need{Usable: Usable(w, m), Reserve: map[uint32]int{}}
+	batch := batchAfter(w.Used)
+	if need.Usable <= batch/2 {
+		need.Now = batch
+	}
+	held := map[uint32]int{}
+	for _, t := range w.Tokens[need.Usable:] {
+		held[t.Epoch]++
+	}
+	for i, key := range m.KeyPlan().Coming {
+		want := leastReserve
+		if i < nearKeys {
+			want = max(want, batch/4)
+		}
+		// A reserve that is half there can wait for the next refill that has another reason.
+		if held[key.Epoch] < want && (need.Now > 0 || held[key.Epoch] == 0) {
+			need.Reserve[key.Epoch] = want - held[key.Epoch]
+		}
+	}
+	return need
+}
