@@ -18,6 +18,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/wire/bhttp"
 	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/joint"
 	"larchmere.example/blindlot/internal/wire/ohttp"
 	"larchmere.example/blindlot/internal/wire/outer"
 	"larchmere.example/blindlot/internal/wire/token"
@@ -82,6 +83,9 @@ func (s *spy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.Write(lies.view(r))
 		return
 	}
+	if lies.view != nil {
+		r.Header.Del(joint.Field) // or the real relay would send its honest view beside the reply
+	}
 	if mode, isOHTTP := outer.ModeOf(r.Header.Get("Content-Type")); isOHTTP {
 		body, err := io.ReadAll(r.Body)
 		if err != nil {
@@ -90,6 +94,8 @@ func (s *spy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		opener := ohttp.NewRequestOpener(func(uint8) *ohttp.PrivateKey { return s.key }, mode)
 		request, _ := opener.Append(nil, body, true)
 		switch head, content, _ := bhttp.ParseRequest(request); {
+		case head.Path == exchange.PartPath, head.Path == exchange.MessagePath && head.Header.Get("authorization") == "":
+			// Neither a part nor a bare resume lets a node open anything.
 		case head.Path != exchange.BundlePath: // counts what does not open, too
 			tok, _ := token.ParseAuthorization(head.Header.Get("authorization"))
 			s.mu.Lock()

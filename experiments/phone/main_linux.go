@@ -159,7 +159,7 @@ func newPhone(k kind, cfg *blindlot.Config) (*blindlot.Client, error) {
 		}
 	}
 	if k.log && !k.tokens {
-		if err := device.Update(storage, func(st *device.State) error { st.Wallet = device.Wallet{}; return nil }); err != nil {
+		if err := device.Update(context.Background(), storage, func(st *device.State) error { st.Wallet = device.Wallet{}; return nil }); err != nil {
 			return nil, err
 		}
 	}

@@ -21,8 +21,9 @@ const firstBackoff = 200 * time.Millisecond
 // A lot is a fleet in which every seat is live.
 type lot int
 
-func (l lot) Live() int    { return int(l) }
-func (l lot) Pick() uint32 { return rand.Uint32N(uint32(l)) }
+func (l lot) Live() int                          { return int(l) }
+func (l lot) Pick() draw.Pick                    { return draw.Pick{Seat: rand.Uint32N(uint32(l)), Live: uint32(l)} }
+func (lot) Follow(p draw.Pick) (draw.Pick, bool) { return p, true }
 
 type phones struct {
 	policy
@@ -61,8 +62,7 @@ func (ps *phones) change(device uint64, do func(*draw.State)) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	if ps.devices[device] == nil {
-		fresh := draw.New()
-		ps.devices[device] = &fresh
+		ps.devices[device] = &draw.State{Budget: draw.MaxBudget}
 	}
 	do(ps.devices[device])
 }
@@ -71,16 +71,16 @@ func (ps *phones) question(q workload.Question) *record.Question {
 	var (
 		r      = &record.Question{Device: q.Device, Targeted: q.Targeted, At: q.At, Late: time.Since(ps.start) - q.At, Result: record.Failed, Error: "busy"}
 		seats  = lot(len(ps.keys))
-		secret draw.Digest // serves as the question's digest too
-		pick   draw.Pick
+		secret [16]byte // serves as the question too
+		pick   draw.Seating
 		insist bool
 	)
 	cryptorand.Read(secret[:])
 	drew := func(paid bool) {
 		r.Draws = append(r.Draws, record.Draw{Seat: pick.Seat, LiveSeats: seats.Live(), Paid: paid})
 	}
-	ps.change(q.Device, func(s *draw.State) { pick, _, _ = s.Begin(secret, seats, time.Now(), time.Now()) })
-	defer ps.change(q.Device, func(s *draw.State) { s.End(secret, pick, draw.Answered, time.Now()) })
+	ps.change(q.Device, func(s *draw.State) { pick, _ = s.Begin(draw.Single("", secret[:]), seats, time.Now(), time.Now()) })
+	defer ps.change(q.Device, func(s *draw.State) { s.End(pick, draw.Answered, "", time.Now()) })
 	drew(false)
 	var others []uint32
 	for _, seat := range rand.Perm(seats.Live()) {
@@ -107,12 +107,12 @@ func (ps *phones) question(q workload.Question) *record.Question {
 			break
 		}
 		if ps.freeRedraws > 0 {
-			pick.Seat, insist = seats.Pick(), try == ps.freeRedraws
+			pick.Seat, insist = seats.Pick().Seat, try == ps.freeRedraws
 			drew(false)
 			continue
 		}
 		var paid bool
-		ps.change(q.Device, func(s *draw.State) { pick, paid = s.Move(secret, pick, seats, 1, time.Now()) })
+		ps.change(q.Device, func(s *draw.State) { pick, paid = s.Move(pick, seats, 1, time.Now()) })
 		if paid {
 			drew(true)
 		} else if q.Targeted {
