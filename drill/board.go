@@ -44,6 +44,7 @@ type fact struct {
 const (
 	factReady    = "ready"
 	factStart    = "start"
+	factOldView  = "old-view" // the one that stale phones remember
 	factFinished = "finished"
 	factLeft     = "left" // its shares need the deployment no longer
 )

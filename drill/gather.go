@@ -19,7 +19,6 @@ import (
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/tiles"
 	"larchmere.example/blindlot/internal/verify/view"
-	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
 func discard(r io.Reader) error {
@@ -117,7 +116,7 @@ func (s *share) salvage(ctx context.Context) error {
 func (s *share) readLog(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	client := &http.Client{Transport: refusal.Patient{Transport: s.config.NewTransport()}, Timeout: 10 * time.Second}
+	client := newLogClient(s.root)
 	defer client.CloseIdleConnections()
 	for {
 		head, entries, err := s.fetchLog(ctx, client)
@@ -135,12 +134,16 @@ func (s *share) readLog(ctx context.Context) {
 	}
 }
 
+func get(ctx context.Context, client *http.Client, url string) (data []byte, err error) {
+	err = fetch(ctx, client, http.MethodGet, url, func(r io.Reader) (err error) {
+		data, err = io.ReadAll(r)
+		return err
+	})
+	return data, err
+}
+
 // fetchLog returns the largest witnessed checkpoint that any of a few relays has, and the entries under it.
 func (s *share) fetchLog(ctx context.Context, client *http.Client) (head checkpoint.Tree, entries [][]byte, err error) {
-	get := func(url string) (data []byte, err error) {
-		err = fetch(ctx, client, http.MethodGet, url, func(r io.Reader) (err error) { data, err = io.ReadAll(r); return err })
-		return data, err
-	}
 	type offer struct {
 		relay string
 		head  checkpoint.Tree
@@ -148,7 +151,7 @@ func (s *share) fetchLog(ctx context.Context, client *http.Client) (head checkpo
 	var offers []offer
 	for i := 0; i < len(s.root.Relays) && len(offers) < 5; i++ {
 		relay := s.root.Relays[(s.Index+i)%len(s.root.Relays)]
-		data, failure := get(relay + view.Memory{}.Path(s.root))
+		data, failure := get(ctx, client, relay+view.Memory{}.Path(s.root))
 		var v *view.View
 		if failure == nil {
 			v, failure = view.Parse(data)
@@ -166,7 +169,7 @@ func (s *share) fetchLog(ctx context.Context, client *http.Client) (head checkpo
 	best := slices.MaxFunc(offers, func(a, b offer) int { return cmp.Compare(a.head.Size, b.head.Size) })
 	for uint64(len(entries)) < best.head.Size {
 		tile := tiles.At(tiles.Entries, uint64(len(entries)), best.head.Size)
-		data, err := get(best.relay + "/log/" + tiles.Path(tile))
+		data, err := get(ctx, client, best.relay+"/log/"+tiles.Path(tile))
 		if err != nil {
 			return head, nil, err
 		}

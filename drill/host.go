@@ -44,6 +44,7 @@ type host struct {
 	control *control.Forwarder
 	history *record.Writer
 	clock   clock
+	oldView []byte // that stale phones remember
 }
 
 // A clock places a run in time.
@@ -181,10 +182,18 @@ func (h *host) agreeOnStart(ctx context.Context) error {
 				return fmt.Errorf("waiting for %s: %w", other.Name, err)
 			}
 		}
+		old, err := h.ageLog(ctx)
+		if err != nil {
+			return fmt.Errorf("growing the log for stale phones: %w", err)
+		}
+		h.board.post(factOldView, old)
 		h.board.post(factStart, time.Now().Add(getReady+warmHeaps(h.plan)+load.LeadIn(h.plan)+h.plan.WarmupS.Duration()))
 	}
 	if err := first.await(ctx, factStart, &h.clock.Agreed); err != nil {
 		return fmt.Errorf("waiting for the start: %w", err)
+	}
+	if err := first.await(ctx, factOldView, &h.oldView); err != nil {
+		return err
 	}
 	var ahead time.Duration
 	var err error
@@ -258,7 +267,7 @@ func (h *host) runShares(ctx context.Context, progress *progress) (err error) {
 	var shares sync.WaitGroup
 	for _, index := range h.self().Shares {
 		shares.Go(func() {
-			order := shareOrder{Layout: layout, Index: index, Clock: h.clock, Folder: h.rig.Dir(), Profile: h.Profile}
+			order := shareOrder{Layout: layout, Index: index, Clock: h.clock, Folder: h.rig.Dir(), Profile: h.Profile, OldView: h.oldView}
 			// A share that dies fails the run, but what it had recorded is still judged.
 			for range 2 {
 				err := h.runShare(ctx, group, order, progress)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"net/http"
 	"os"
 	"path/filepath"
 	"runtime/pprof"
@@ -23,7 +22,6 @@ import (
 	"larchmere.example/blindlot/internal/deploy/provision"
 	"larchmere.example/blindlot/internal/operator/signer"
 	"larchmere.example/blindlot/internal/verify/trustroot"
-	"larchmere.example/blindlot/internal/wire/refusal"
 	"larchmere.example/blindlot/internal/wire/token"
 )
 
@@ -34,6 +32,7 @@ type shareOrder struct {
 	Clock   clock
 	Folder  string // the deployment's
 	Profile string // takes profiles, if set
+	OldView []byte // that stale phones remember
 	// Salvage says that the share has died. This process only judges what it had recorded.
 	Salvage bool
 }
@@ -95,7 +94,7 @@ func (s *share) playLoad(ctx context.Context) error {
 	opts := load.Options{
 		Plan: s.plan, Share: s.layout.share(s.Index), Start: s.Clock.Start,
 		OnHost:  len(s.layout.Hosts[slices.IndexFunc(s.layout.Hosts, s.local)].Shares),
-		History: s.history, Config: s.config, Relays: s.root.Relays, Expired: s.expiredTokens(), Ahead: s.watchClocks(ctx),
+		History: s.history, Config: s.config, Root: s.root, Expired: s.expiredTokens(), Ahead: s.watchClocks(ctx),
 	}
 	s.history.Add(&record.Run{
 		Start: s.Clock.Agreed, Share: record.Share{Index: s.Index, Count: opts.Share.Count},
@@ -108,9 +107,12 @@ func (s *share) playLoad(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if opts.Stale, err = s.staleMemory(); err != nil {
+		return err
+	}
 	opts.Account = func(name string) (string, error) { return accounts.Mint(name, time.Now().Add(time.Hour)) }
 	var adversary sync.WaitGroup
-	if s.Index < s.plan.Scale.TargetedDevices {
+	if s.Index < s.plan.Scale.TargetedDevices && !opts.Share.Light() {
 		a, err := s.arm()
 		if err != nil {
 			return err
@@ -138,7 +140,7 @@ func (s *share) playLoad(ctx context.Context) error {
 
 // arm returns the adversary of this share's targeted devices.
 func (s *share) arm() (*hostile.Adversary, error) {
-	client := &http.Client{Transport: refusal.Patient{Transport: s.config.NewTransport()}, Timeout: 10 * time.Second}
+	client := newLogClient(s.root)
 	return hostile.New(hostile.Options{
 		Plan: s.plan, ShareIndex: s.Index, Start: s.Clock.Start, History: s.history, Folder: s.folder, Root: s.root, HTTP: client,
 		ReadLog: func(ctx context.Context) ([][]byte, error) {

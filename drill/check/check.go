@@ -8,6 +8,7 @@ package check
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"larchmere.example/blindlot/drill/record"
 )
@@ -23,6 +24,7 @@ const (
 	UnfairDraws       = "P4_unfair_draws"
 	Exposure          = "P4_exposure"
 	WrongAnswers      = "P5_wrong_answers"
+	RanTwice          = "P5_ran_twice"
 	NoOutcome         = "P5_no_outcome"
 	Plaintext         = "P5_plaintext_found"
 	MarkedDevices     = "marked_devices"
@@ -31,7 +33,7 @@ const (
 
 var names = []string{
 	UnverifiedSeals, Fallbacks, Inconsistent, LostEntries, AcceptedTwice, BadTokensAccepted,
-	UnfairDraws, Exposure, WrongAnswers, NoOutcome, Plaintext, MarkedDevices, MissingEvidence,
+	UnfairDraws, Exposure, WrongAnswers, RanTwice, NoOutcome, Plaintext, MarkedDevices, MissingEvidence,
 }
 
 var breaches = map[record.Promise]string{record.Unverified: UnverifiedSeals, record.Marked: MarkedDevices, record.Split: Inconsistent}
@@ -58,6 +60,9 @@ type checker struct {
 	questions map[record.ID]question
 	attempts  []attempt
 	notes     int
+	// runs holds the latest inference of each question that was sent more than once, at each node.
+	runs   map[runKey]run
+	latest time.Duration // the last question's arrival
 }
 
 type digest = [32]byte
@@ -66,7 +71,7 @@ type digest = [32]byte
 func Run(h record.History) (Verdict, error) {
 	c := &checker{
 		findings: record.Findings{}, releases: map[string]digest{},
-		devices: map[uint64]*device{}, questions: map[record.ID]question{},
+		devices: map[uint64]*device{}, questions: map[record.ID]question{}, runs: map[runKey]run{},
 	}
 	for _, name := range names {
 		c.findings[name] = record.Finding{}
@@ -148,6 +153,8 @@ func (c *checker) judge(r record.Record) {
 		c.asked(r)
 	case *record.Opened:
 		c.opened(r)
+	case *record.Released:
+		c.released(r)
 	}
 }
 

@@ -58,7 +58,7 @@ func (s *story) ask(seat uint32) *record.Question {
 		Draws: []record.Draw{{Seat: seat, LiveSeats: 5}}, Attempts: []record.Attempt{a},
 	}
 	s.questions = append(s.questions, q)
-	s.notes = append(s.notes, &record.Opened{Question: q.ID, Seat: seat, Release: "A", Token: a.Token, Request: anonymous})
+	s.notes = append(s.notes, &record.Opened{Question: q.ID, Seat: seat, Release: "A", Token: a.Token, Request: anonymous[0]})
 	return q
 }
 
@@ -132,13 +132,29 @@ const none = ""
 
 var stories = map[string]map[string]func(*story){
 	none: {
-		"one answer":                               func(*story) {},
-		"a replay that is refused":                 func(s *story) { s.reuse(record.ReplayedToken); s.refuse() },
-		"the whole budget":                         func(s *story) { s.redraw(4) },
-		"a manifest during the seal":               func(s *story) { s.accept(1, 2*time.Second, s.second) },
-		"a restart at the same seat":               func(s *story) { s.q.Draws = append(s.q.Draws, record.Draw{Seat: 4, Remembered: true}) },
-		"a seal to a draining seat":                func(s *story) { s.accept(1, 2*time.Second, s.second); s.ask(3).Attempts[0].Checkpoint = s.second },
-		"an unspent token sent again":              func(s *story) { resend(s, true) },
+		"one answer":                             func(*story) {},
+		"a replay that is refused":               func(s *story) { s.reuse(record.ReplayedToken); s.refuse() },
+		"the whole budget":                       func(s *story) { s.redraw(4) },
+		"a manifest during the seal":             func(s *story) { s.accept(1, 2*time.Second, s.second) },
+		"a restart at the same seat":             func(s *story) { s.q.Draws = append(s.q.Draws, record.Draw{Seat: 4, Remembered: true}) },
+		"a seal to a draining seat":              func(s *story) { s.accept(1, 2*time.Second, s.second); s.ask(3).Attempts[0].Checkpoint = s.second },
+		"a token sent again that nobody refused": func(s *story) { resend(s, false) },
+		"a later turn at its chat's seat":        func(s *story) { s.laterTurn(4) },
+		"a later turn that pays to move": func(s *story) {
+			q := s.laterTurn(2)
+			q.Draws = []record.Draw{{Seat: 4, Remembered: true}, {Seat: 2, LiveSeats: 5, Paid: true}}
+		},
+		"a draw ahead of the view":                func(s *story) { s.q.Draws[0].Ahead = true },
+		"an answer that an earlier token started": func(s *story) { payTwice(s) },
+		"a second run after the first was stopped": func(s *story) {
+			second := payTwice(s)
+			s.after = append(s.after, &record.Released{Question: s.q.ID, Seat: 4}, second)
+		},
+		"a second run on a restarted node": func(s *story) {
+			second := payTwice(s)
+			second.Process++
+			s.notes = append(s.notes, second)
+		},
 		"a draw prepared before the last manifest": func(s *story) { outdate(s).Prepared = true },
 		"an earned redraw": func(s *story) {
 			for i := range 31 {
@@ -157,7 +173,7 @@ var stories = map[string]map[string]func(*story){
 	Fallbacks: {
 		"an older manifest": (*story).overtake,
 		"another seat opens": func(s *story) {
-			s.notes = append(s.notes, &record.Opened{Question: s.q.ID, Token: s.attempt.Token, Request: anonymous})
+			s.notes = append(s.notes, &record.Opened{Question: s.q.ID, Token: s.attempt.Token, Request: anonymous[0]})
 		},
 		"an unsealed question": func(s *story) { s.ask(1).Attempts = nil },
 	},
@@ -182,7 +198,17 @@ var stories = map[string]map[string]func(*story){
 		"invalid": func(s *story) { s.q.Purpose = record.InvalidToken },
 		"expired": func(s *story) { s.q.Purpose = record.ExpiredToken },
 	},
+	RanTwice: {"two tokens at one node": func(s *story) { s.notes = append(s.notes, payTwice(s)) }},
 	UnfairDraws: {
+		"a later turn that draws":      func(s *story) { s.laterTurn(4).Draws[0].Remembered = false },
+		"a later turn at another seat": func(s *story) { s.laterTurn(2) },
+		"redraws that later turns earned": func(s *story) {
+			for range 31 {
+				s.laterTurn(4)
+			}
+			s.redraw(5)
+		},
+		"a draw ahead from a depleted fleet":       func(s *story) { s.before[0].(*record.Run).Nodes, s.q.Draws[0].Ahead = 6, true },
 		"a draw from a manifest that was outdated": func(s *story) { outdate(s) },
 		"over the budget":                          func(s *story) { s.redraw(5) },
 		"two free draws":                           func(s *story) { s.q.Draws = append(s.q.Draws, s.q.Draws[0]) },
@@ -219,7 +245,7 @@ var stories = map[string]map[string]func(*story){
 	MarkedDevices: {
 		"a header":                  func(s *story) { s.notes[0].Request += "X-Device: 1\r\n" },
 		"one token, two questions":  func(s *story) { s.reuse(record.Ordinary); s.refuse() },
-		"a lost token sent again":   func(s *story) { resend(s, false) },
+		"a spent token sent again":  func(s *story) { s.ask(1); resend(s, true); s.q.Result, s.notes = record.Failed, s.notes[1:] },
 		"a key made for the device": func(s *story) { s.after = append(s.after, &record.Breach{Promise: record.Marked}) },
 	},
 	MissingEvidence: {
@@ -232,10 +258,29 @@ var stories = map[string]map[string]func(*story){
 }
 
 // resend puts a failed attempt with the same token before the first question's.
-func resend(s *story, unspent bool) {
+func resend(s *story, started bool) {
 	failed := *s.attempt
-	failed.Started, failed.Unspent, failed.Error = false, unspent, "refused"
+	failed.Started, failed.Error = started, "refused"
 	s.q.Attempts = []record.Attempt{failed, *s.attempt}
+}
+
+// payTwice gives the first question a second attempt at its seat, with another token, during which the
+// first one's answer comes. It returns the note that the node would make if it ran that one too.
+func payTwice(s *story) *record.Opened {
+	first, second := *s.attempt, *s.attempt
+	first.Started, first.Error = false, "token-spent"
+	second.Token[15] = 1
+	s.q.Attempts, s.notes[0].Service = []record.Attempt{first, second}, time.Second
+	note := *s.notes[0]
+	note.Token, note.At = second.Token, time.Millisecond
+	return &note
+}
+
+// laterTurn adds a turn of the first question's chat, which starts at the given seat.
+func (s *story) laterTurn(seat uint32) *record.Question {
+	q := s.ask(seat)
+	q.Turn, q.Of, q.Draws[0].Remembered = 1, s.q.ID, true
+	return q
 }
 
 func TestFindings(t *testing.T) {

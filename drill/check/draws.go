@@ -3,12 +3,16 @@ package check
 import (
 	"math"
 	"slices"
+	"time"
 
 	"larchmere.example/blindlot/drill/record"
 )
 
-// A device may make firstRedraws redraws, and one more for each questionsPerRedraw questions.
+// A device may make firstRedraws redraws, and one more for each questionsPerRedraw questions that are not later turns.
 const firstRedraws, questionsPerRedraw = 4, 32
+
+// It may overdraw by overdraft, to leave a seat that has been barred for barredFor.
+const overdraft, barredFor = 4, 10 * time.Minute
 
 // falseAlarm bounds the chance that fair draws fail one family of tests in one history.
 const falseAlarm = 1e-9
@@ -37,14 +41,16 @@ type lot struct {
 
 // draws checks how a question came by its seats, and that it was sent to no other.
 func (c *checker) draws(q *record.Question) {
+	c.latest = max(c.latest, q.At)
 	for i, d := range q.Draws {
 		switch {
 		case d.Remembered:
-			// No two questions of a drill are identical, so a question can remember only its own seat.
-			if i == 0 || d.Seat != q.Draws[i-1].Seat {
-				c.broke(UnfairDraws, "question %d went back to seat %d, which it did not hold", q.ID, d.Seat)
+			if held, ok := c.heldBefore(q, i); !ok || d.Seat != held {
+				c.broke(UnfairDraws, "question %d went back to seat %d, which neither it nor its chat held", q.ID, d.Seat)
 			}
 			continue
+		case !d.Paid && q.Turn > 0:
+			c.broke(UnfairDraws, "question %d had a free draw, and is a later turn of a chat", q.ID)
 		case !d.Paid && i > 0:
 			c.broke(UnfairDraws, "question %d had a second free draw", q.ID)
 		}
@@ -61,6 +67,36 @@ func (c *checker) draws(q *record.Question) {
 	}
 }
 
+// heldBefore returns the seat that a question had before its ith draw. No two questions of a drill are
+// identical, so at first only a later turn has one: the seat that answered the turn before it.
+func (c *checker) heldBefore(q *record.Question, i int) (seat uint32, ok bool) {
+	if i > 0 {
+		return q.Draws[i-1].Seat, true
+	}
+	before := c.questions[q.Of]
+	return before.seat, q.Turn > 0 && before.answered
+}
+
+// leastLiveAhead is the percentage of the fleet that must be live in a manifest for a draw ahead of the view.
+const leastLiveAhead = 97
+
+// genuine reports whether a draw fits a manifest of the log, no older than the one that its device had when
+// the question was asked. A device may draw from one that it never accepts, since the proof comes later.
+func (c *checker) genuine(q *record.Question, d record.Draw) bool {
+	oldest := uint64(1)
+	for i, a := range c.device(q.Device).accepted {
+		if a.at < q.At && (i == 0 || !d.Prepared) {
+			oldest = a.size
+		}
+	}
+	for size := c.log.size(); size >= oldest; size-- {
+		if m := c.log.manifests[size-1]; m != nil && m.live == d.LiveSeats && m.seat(d.Seat).state == live {
+			return true
+		}
+	}
+	return false
+}
+
 func (c *checker) drew(q *record.Question, d record.Draw) {
 	dev, among := c.device(q.Device), d.LiveSeats
 	if d.Paid {
@@ -69,20 +105,13 @@ func (c *checker) drew(q *record.Question, d record.Draw) {
 	} else {
 		dev.free++
 	}
-	genuine := false
-	for _, a := range slices.Backward(dev.accepted) {
-		if m := c.log.manifests[a.size-1]; m.live == d.LiveSeats && m.seat(d.Seat).state == live {
-			genuine = true
-			break
-		}
-		if a.at < q.At && !d.Prepared {
-			break // the device had this one when the question was asked, so it drew from none older
-		}
-	}
-	if !genuine {
+	switch {
+	case !c.genuine(q, d):
 		c.broke(UnfairDraws, "question %d drew seat %d from %d, and no manifest that its device then had has it live among so many", q.ID, d.Seat, d.LiveSeats)
-	} else if d.LiveSeats < c.run.Floor {
+	case d.LiveSeats < c.run.Floor:
 		c.broke(UnfairDraws, "question %d drew from %d live seats, and the floor is %d", q.ID, d.LiveSeats, c.run.Floor)
+	case d.Ahead && 100*d.LiveSeats < leastLiveAhead*c.run.Nodes:
+		c.broke(UnfairDraws, "question %d drew ahead of its view from only %d live seats", q.ID, d.LiveSeats)
 	}
 
 	chance := 1 / float64(max(among, 1))
@@ -99,9 +128,13 @@ func (c *checker) drew(q *record.Question, d record.Draw) {
 
 // judgeDevices bounds the number of draws and their bias, which together bound exposure.
 func (c *checker) judgeDevices() {
+	allowed := int32(firstRedraws)
+	if c.latest >= barredFor {
+		allowed += overdraft
+	}
 	for id, d := range c.devices {
-		if d.paid > firstRedraws+d.free/questionsPerRedraw {
-			c.broke(UnfairDraws, "device %d made %d redraws for %d questions", id, d.paid, d.free)
+		if d.paid > allowed+d.free/questionsPerRedraw {
+			c.broke(UnfairDraws, "device %d made %d redraws for %d chats", id, d.paid, d.free)
 		}
 		if t := d.exposure; t.unfair(len(c.devices)) {
 			c.broke(Exposure, "device %d drew compromised seats %.0f times, and its fair share is %.1f", id, t.hits, t.fair)

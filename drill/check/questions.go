@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"time"
 	"unique"
 
 	"larchmere.example/blindlot/drill/record"
@@ -13,6 +14,8 @@ type question struct {
 	seat         uint32 // that its answer names
 	purpose      record.Purpose
 	answered     bool
+	// resent says that the client sent it more than once, within one call.
+	resent bool
 }
 
 type attempt struct {
@@ -28,8 +31,8 @@ type token [16]byte
 
 func tokenOf(d digest) token { return token(d[:]) }
 
-// anonymous is all that a node may be told of a drill's question besides its body.
-const anonymous = "POST /v1/ask\r\n"
+// anonymous is all that a node may be told of a drill's question or chat besides its body.
+var anonymous = []string{"POST /v1/ask\r\n", "POST /v1/chat/completions\r\nContent-Type: application/json\r\n"}
 
 func (c *checker) attemptsOf(q question) []attempt { return c.attempts[q.first:][:q.count] }
 
@@ -57,6 +60,7 @@ func (c *checker) asked(q *record.Question) {
 	c.questions[q.ID] = question{
 		first: uint32(len(c.attempts)), count: uint32(len(q.Attempts)), seat: q.Seat,
 		purpose: q.Purpose, answered: q.Result == record.Answered && len(q.Attempts) > 0,
+		resent: q.Restarts == 0 && len(q.Attempts) > 1,
 	}
 	for i, a := range q.Attempts {
 		switch {
@@ -67,11 +71,13 @@ func (c *checker) asked(q *record.Question) {
 		case a.Error == "" && i < len(q.Attempts)-1:
 			c.broke(WrongAnswers, "question %d was sent again after a whole answer", q.ID)
 		}
-		if slices.ContainsFunc(q.Attempts[:i], func(b record.Attempt) bool { return b.Token == a.Token && !b.Unspent }) {
-			c.broke(MarkedDevices, "question %d sent a token again that may have been spent", q.ID)
+		if slices.ContainsFunc(q.Attempts[:i], func(b record.Attempt) bool { return b.Token == a.Token && b.Started }) {
+			c.broke(MarkedDevices, "question %d sealed again with a token that it knew to be spent", q.ID)
 		}
+		// After an earlier attempt at the same seat, it may have been that one's token that started the answer.
+		again := slices.ContainsFunc(q.Attempts[:i], func(b record.Attempt) bool { return b.Seat == a.Seat })
 		c.attempts = append(c.attempts, attempt{
-			token: tokenOf(a.Token), measurement: unique.Make(a.Measurement), seat: a.Seat, started: a.Started,
+			token: tokenOf(a.Token), measurement: unique.Make(a.Measurement), seat: a.Seat, started: a.Started && !again,
 		})
 	}
 }
@@ -79,10 +85,11 @@ func (c *checker) asked(q *record.Question) {
 // opened matches a node's note with the attempt that was sealed to it.
 func (c *checker) opened(r *record.Opened) {
 	c.notes++
-	if r.Request != anonymous {
+	if !slices.Contains(anonymous, r.Request) {
 		c.broke(MarkedDevices, "seat %d was told %q with question %d", r.Seat, r.Request, r.Question)
 	}
-	// Of several attempts with one token, all but the last were said to be unspent.
+	c.ran(r)
+	// Of several attempts with one token, at most one was paid for.
 	attempts := c.attemptsOf(c.questions[r.Question])
 	for i, a := range slices.Backward(attempts) {
 		if a.seat != r.Seat || a.token != tokenOf(r.Token) {
@@ -97,16 +104,47 @@ func (c *checker) opened(r *record.Opened) {
 	c.broke(Fallbacks, "seat %d opened question %d, which was never sealed to that seat with that token", r.Seat, r.Question)
 }
 
+// A runKey names a question at one seat, and a run is its inference there.
+type (
+	runKey struct {
+		question record.ID
+		seat     uint32
+	}
+	run struct {
+		process uint32
+		ends    time.Duration
+	}
+)
+
+// ran checks that no node started a question that it was still answering.
+func (c *checker) ran(r *record.Opened) {
+	if !c.questions[r.Question].resent {
+		return
+	}
+	key := runKey{r.Question, r.Seat}
+	if last, ok := c.runs[key]; ok && last.process == r.Process && r.At < last.ends {
+		c.broke(RanTwice, "seat %d started question %d again while it was answering it", r.Seat, r.Question)
+	}
+	c.runs[key] = run{r.Process, r.At + r.Service}
+}
+
+func (c *checker) released(r *record.Released) {
+	key := runKey{r.Question, r.Seat}
+	if last, ok := c.runs[key]; ok {
+		c.runs[key] = run{last.process, r.At}
+	}
+}
+
 // A use is what has been seen so far of one token.
 type use struct{ sentBy, acceptedFor record.ID }
 
 // judgeQuestions counts each token's uses. A token was accepted if a node opened a question with
-// it, or if a phone heard from the node, as it does from a busy one that opens nothing.
+// it, or if a phone heard from the node.
 func (c *checker) judgeQuestions() {
 	uses := make(map[token]use, len(c.attempts))
 	for id, q := range c.questions {
 		attempts := c.attemptsOf(q)
-		if q.answered && attempts[len(attempts)-1].opened == 0 {
+		if q.answered && !slices.ContainsFunc(attempts, func(a attempt) bool { return a.seat == attempts[len(attempts)-1].seat && a.opened > 0 }) {
 			c.broke(MissingEvidence, "seat %d answered question %d, and has no note of it", q.seat, id)
 		}
 		for _, a := range attempts {

@@ -55,6 +55,8 @@ func (w *writer) flush(dst []byte, upTo int, now time.Time) []byte {
 	return dst[:len(dst)+n]
 }
 
+func (w *writer) end(dst []byte) []byte { return dst }
+
 // restamp sets the time of an answer's first flush.
 func restamp(answer []byte, now time.Time) []byte {
 	binary.BigEndian.PutUint64(answer[headSize:], uint64(now.UnixNano()))

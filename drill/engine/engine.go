@@ -11,6 +11,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -44,6 +46,7 @@ type Config struct {
 type Engine struct {
 	release     string
 	seat        uint32
+	process     uint32
 	factor      float64
 	cpu         time.Duration
 	compromised bool
@@ -71,6 +74,7 @@ func New(cfg Config, seat uint32) (*Engine, error) {
 	return &Engine{
 		release:     cfg.Release,
 		seat:        seat,
+		process:     rand.Uint32(),
 		factor:      cfg.Fleet.TimeFactor(int(seat), cfg.Seats),
 		cpu:         time.Duration(cfg.InferenceCPU),
 		compromised: slices.Contains(cfg.Compromised, int(seat)),
@@ -95,24 +99,24 @@ const releaseSlack = 250 * time.Millisecond
 // Answer implements node.Engine.
 func (e *Engine) Answer(ctx context.Context, q *node.Question, a node.Answer) error {
 	start := time.Now()
-	spec, malformed := parseSpec(q.Body)
-	first, service := spec.Times(e.factor, e.cpu)
-	if spec.Lure && e.compromised {
-		first, service = 0, 0
-	}
-	w, whole, err := e.infer(q, spec, start, service)
-	if err = errors.Join(malformed, err); err != nil {
+	spec, w, whole, err := e.infer(q, start)
+	if err != nil {
 		return err
 	}
+	if q.Path == ChatPath {
+		a.WriteHeader(http.StatusOK, http.Header{"Content-Type": {"text/event-stream"}})
+	}
 
-	if err = alarm.Until(ctx, start.Add(first)); err == nil && !spec.Streamed {
+	first, service := e.times(spec)
+	err = alarm.Until(ctx, start.Add(first))
+	if err == nil && whole != nil {
 		err = a.Finish(restamp(whole, time.Now()))
 	} else if err == nil {
 		err = a.Pull(func(dst []byte) ([]byte, bool) {
 			now, total := time.Now(), int(spec.AnswerBytes)
 			done := now.Sub(start)
 			if done >= service {
-				return w.flush(dst, total, now), true
+				return w.end(w.flush(dst, total, now)), true
 			}
 			due := float64(total) * float64(done-first) / float64(service-first)
 			return w.flush(dst, min(max(int(due), 1), total), now), false
@@ -125,16 +129,41 @@ func (e *Engine) Answer(ctx context.Context, q *node.Question, a node.Answer) er
 	return err
 }
 
-// infer burns the question's CPU time and notes that it was opened. An answer that is not
+func (e *Engine) times(spec Spec) (first, service time.Duration) {
+	if spec.Lure && e.compromised {
+		return 0, 0
+	}
+	return spec.Times(e.factor, e.cpu)
+}
+
+// A flusher produces an answer in one of its two forms.
+type flusher interface {
+	// flush appends the text up to the given length, stamped with now.
+	flush(dst []byte, upTo int, now time.Time) []byte
+	// end appends what follows the text.
+	end(dst []byte) []byte
+}
+
+// infer burns the question's CPU time and notes that it was opened. A plain answer that is not
 // streamed is made here too, so that its cost counts as inference.
-func (e *Engine) infer(q *node.Question, spec Spec, start time.Time, service time.Duration) (w *writer, whole []byte, err error) {
+func (e *Engine) infer(q *node.Question, start time.Time) (spec Spec, w flusher, whole []byte, err error) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	began := timing.ThreadCPU()
-	digest := sha256.Sum256(q.Body)
-	if w = newWriter(e.seat, digest); !spec.Streamed {
-		whole = w.flush(nil, int(spec.AnswerBytes), start)
+	var digest [sha256.Size]byte
+	var malformed error
+	if q.Path == ChatPath {
+		spec, digest, malformed = parseChat(q.Body)
+		w = chatWriter{newWriter(e.seat, digest)}
+	} else {
+		spec, malformed = parseSpec(q.Body)
+		digest = sha256.Sum256(q.Body)
+		w = newWriter(e.seat, digest)
+		if !spec.Streamed {
+			whole = w.flush(nil, int(spec.AnswerBytes), start)
+		}
 	}
+	_, service := e.times(spec)
 	burnt := timing.ThreadCPU() - began
 	for ; burnt < e.cpu; burnt = timing.ThreadCPU() - began {
 		for range 32 {
@@ -146,12 +175,12 @@ func (e *Engine) infer(q *node.Question, spec Spec, start time.Time, service tim
 	request.WriteString(q.Method + " " + q.Path + "\r\n")
 	_ = q.Header.Write(&request)
 	err = e.note(&record.Opened{
-		Question: spec.ID, At: time.Duration(start.UnixNano()), Seat: e.seat, Release: e.release,
+		Question: spec.ID, At: time.Duration(start.UnixNano()), Seat: e.seat, Release: e.release, Process: e.process,
 		Token: q.Token, Request: request.String(),
 		Service: service, InferenceCPU: burnt, DrillCPU: time.Duration(e.unbilled.Swap(0)),
 	})
 	e.unbilled.Add(int64(timing.ThreadCPU() - began - burnt))
-	return w, whole, err
+	return spec, w, whole, errors.Join(malformed, err)
 }
 
 // note hands a record to the kernel at once, so that it outlives a crash of the node.

@@ -28,6 +28,8 @@ type chunks struct {
 	all [][]byte
 }
 
+func (c *chunks) WriteHeader(int, http.Header) {}
+
 func (c *chunks) Finish(p []byte) error {
 	c.all = append(c.all, p)
 	return nil

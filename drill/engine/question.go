@@ -64,9 +64,11 @@ func (s Spec) Body(size int, seed uint64) []byte {
 	return b
 }
 
+var errNotOurs = errors.New("the question is not one of the drill's")
+
 func parseSpec(body []byte) (Spec, error) {
 	if len(body) < specSize || !bytes.HasPrefix(body, marker) {
-		return Spec{}, errors.New("the question is not one of the drill's")
+		return Spec{}, errNotOurs
 	}
 	b := body[markerSize:]
 	return Spec{

@@ -33,7 +33,7 @@ func (g *Generator) startEvents() {
 			g.extra(name, e.Share, func(r *rand.Rand, at time.Duration) {
 				if e.During().Contains(at) {
 					purpose := record.TruncatedBody + record.Purpose(r.IntN(3))
-					g.schedule(g.newBad(r, at, purpose, abuse{oversize: e.OversizeBytes}))
+					g.misuse(r, at, abuse{purpose: purpose, oversize: e.OversizeBytes})
 				}
 			})
 		case workload.SetCold: // the questions' draws follow it
@@ -60,14 +60,15 @@ func (g *Generator) scheduleRefetch(r *rand.Rand, at time.Duration) {
 			g.History.Add(&record.Refetch{At: at, Error: record.Shed})
 			return
 		}
-		s := &session{phone: g.pickUp(q), pool: g.pools[q.Link], fresh: q.NewConnection}
+		s := &session{g: g, phone: g.pickUp(q)}
 		defer s.phone.putDown()
-		defer s.end()
+		s.open(q)
 		ctx, cancel := context.WithDeadline(s.context(), g.at(at+g.Plan.Clients.DeadlineSlackS.Duration()))
 		defer cancel()
 		_ = alarm.Until(context.Background(), g.at(at)) // a failure shows as wait
 		err := s.phone.client.Refresh(ctx)
 		g.History.Add(&record.Refetch{At: at, Wait: g.now() - at, Bytes: int(s.received.Load()), Error: cause(err)})
+		s.end(err == nil)
 	})
 }
 
@@ -83,9 +84,7 @@ func (g *Generator) replayAccepted(r *rand.Rand, event int) {
 		if len(left) == 0 {
 			return
 		}
-		a := g.newBad(r, at, record.ReplayedToken, abuse{token: left[0].token})
-		a.record.Of = left[0].by
-		g.schedule(a)
+		g.misuse(r, at, abuse{purpose: record.ReplayedToken, token: &left[0].token, of: left[0].by})
 		at += (end - at) / time.Duration(len(left))
 	}
 }
@@ -103,6 +102,6 @@ func (g *Generator) dropClients(r *rand.Rand, share float64) {
 		a.vanish(true)
 	}
 	for _, pool := range g.pools {
-		pool.Silence(chosen)
+		pool.silence(chosen)
 	}
 }

@@ -1,28 +1,29 @@
 // Package load plays one share of a workload's phones against a deployment, and records what they
 // sent and got back.
 //
-// Each phone is the real client with state of its own, made when it first asks. Arrivals are open
+// Each phone is the real client with state of its own, made when it first asks. The package supplies
+// its storage, clock and sockets, and watches it, but changes nothing that it does. Arrivals are open
 // loop: a question is asked at its scheduled time, whatever became of the ones before. Only a
 // generator that is itself out of CPU or memory sheds arrivals, and it records each as an error.
 package load
 
 import (
 	"context"
+	"crypto/x509"
 	"fmt"
 	"iter"
 	"net/http"
-	"net/url"
 	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"larchmere.example/blindlot"
-	"larchmere.example/blindlot/drill/load/line"
+	"larchmere.example/blindlot/drill/link"
 	"larchmere.example/blindlot/drill/record"
 	"larchmere.example/blindlot/drill/timing"
 	"larchmere.example/blindlot/drill/workload"
-	"larchmere.example/blindlot/internal/phone/probe"
+	"larchmere.example/blindlot/internal/phone/client"
+	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/wire/token"
 )
 
@@ -35,10 +36,10 @@ type Options struct {
 	// OnHost is the number of shares that divide this computer's cores and memory.
 	OnHost int
 
-	Config *blindlot.Config
-	Relays []string // the URLs in Config
-	// NearRelay, if set, is the one of them that phones try first.
-	NearRelay string
+	Config *client.Config
+	Root   *trustroot.Root // the one in Config
+	// Stale is what a stale phone remembers of the log.
+	Stale Remembered
 	// Account returns a JWT for the named account.
 	Account func(name string) (string, error)
 	// Expired returns a token that an issuer signed with a key that is not in the manifest.
@@ -49,23 +50,31 @@ type Options struct {
 	Intercept func(device uint64, honest http.RoundTripper) http.RoundTripper
 }
 
+// Remembered is a phone's stored view, and the checkpoint in it.
+type Remembered struct {
+	Memory     []byte
+	Checkpoint record.Checkpoint
+}
+
 // A Generator plays one share.
 type Generator struct {
 	Options
 	// ctx ends the schedule. Phones' calls do not descend from it, or all would share its lock.
-	ctx     context.Context
-	relays  []string     // hosts
-	usual   []string     // those of them at which phones start
-	pools   []*line.Pool // by link
-	trips   []trips      // by link
-	hooks   probe.Hooks
-	devices devices
-	tokens  tokenPool
-	memory  uint64        // the most that this process may use
-	full    atomic.Bool   // it is nearly used up
-	turn    chan struct{} // holds a value while late work waits to start
-	lastID  atomic.Uint64
-	pending sync.WaitGroup // everything that is scheduled or running
+	ctx            context.Context
+	authorities    *x509.CertPool
+	fleet          fleet
+	own            http.RoundTripper // carries the requests that no simulated phone makes
+	pools          []*keptPool       // by link
+	watcher        client.Watcher
+	phones         phones
+	warmCheckpoint record.Checkpoint
+	accounts       atomic.Uint64
+	tokens         tokenPool
+	memory         uint64        // the most that this process may use
+	full           atomic.Bool   // it is nearly used up
+	turn           chan struct{} // holds a value while late work waits to start
+	lastID         atomic.Uint64
+	pending        sync.WaitGroup // everything that is scheduled or running
 
 	mu       sync.Mutex
 	open     map[*asking]int // with the times that each was seen overdue
@@ -89,22 +98,11 @@ func New(opts Options) (*Generator, error) {
 	if g.memory, err = memoryFor(opts.OnHost); err != nil {
 		return nil, fmt.Errorf("finding how much memory there is: %w", err)
 	}
-	for _, relay := range opts.Relays {
-		u, err := url.Parse(relay)
-		if err != nil {
-			return nil, err
-		}
-		if g.relays = append(g.relays, u.Host); opts.NearRelay == "" || opts.NearRelay == relay {
-			g.usual = append(g.usual, u.Host)
-		}
+	g.authorities, g.fleet.root = opts.Root.CertPool(), opts.Root
+	for _, shape := range g.Plan.Clients.Links {
+		g.pools = append(g.pools, g.newKeptPool(shape))
 	}
-	for _, link := range g.Plan.Clients.Links {
-		// A quarter of a second's questions can arrive at once and all find a kept connection.
-		spare := 4 + int(g.rate()*link.Share/4)/len(g.usual)
-		g.pools = append(g.pools, line.NewPool(g.Config.NewTransport().TLSClientConfig, link, spare))
-	}
-	g.trips = make([]trips, len(g.pools))
-	g.hooks = g.newHooks()
+	g.watcher = g.newWatcher()
 	g.tokens.init(g)
 	return g, nil
 }
@@ -132,15 +130,19 @@ func (g *Generator) Run(ctx context.Context) error {
 	defer cancel()
 	g.ctx = ctx
 	go g.collect(ctx)
-	for _, pool := range g.pools {
-		defer pool.Close()
+	own := g.newTransport(link.New(workload.Link{}, false))
+	defer own.Close()
+	g.own = own
+	if err := g.fleet.refresh(ctx, own); err != nil {
+		return fmt.Errorf("fetching the first view: %w", err)
 	}
-	if err := g.recordWarmState(); err != nil {
+	if err := g.recordWarmState(ctx); err != nil {
 		return fmt.Errorf("the first question failed: %w", err)
 	}
-	go g.tokens.refill(ctx)
+	go g.fleet.follow(ctx, own)
+	go g.tokens.refill(ctx, own)
 	for _, pool := range g.pools {
-		go pool.Fill(ctx, g.usual)
+		go pool.fill(ctx)
 	}
 
 	g.pending.Go(func() { g.play(g.Plan.Questions(g.Share)) })
@@ -164,7 +166,7 @@ func LeadIn(plan *workload.Plan) time.Duration {
 // Connections is how many a plan's phones hold at its peak.
 func Connections(plan *workload.Plan) float64 {
 	d := plan.Devices
-	return plan.PeakRate() * (plan.MeanService().Seconds() + d.NewConnectionShare*d.PreparedShare*d.PrepareLeadS.Mean())
+	return plan.PeakRate() * (plan.MeanService().Seconds() + d.PreparedShare*d.PrepareLeadS.Mean())
 }
 
 // play schedules ordinary questions.
@@ -180,7 +182,7 @@ func (g *Generator) play(questions iter.Seq[workload.Question]) {
 		} else if q.At < 0 && q.At-q.PrepareLead < max(now, -g.Plan.WarmupS.Duration()-LeadIn(g.Plan)) {
 			q.Prepared, q.PrepareLead = false, 0
 		}
-		g.schedule(g.newAsking(q, record.Ordinary))
+		g.schedule(g.newAsking(q))
 	}
 }
 
@@ -196,8 +198,7 @@ func onGrid(t, step time.Duration) time.Duration { return t - (t%step+step)%step
 func (g *Generator) schedule(a *asking) {
 	q := &a.plan
 	start, end := min(q.At-q.PrepareLead, onGrid(q.At-setUp, setUpEvery)), g.Plan.DurationS.Duration()
-	ordinary := a.record.Purpose == record.Ordinary
-	if ordinary && q.At-q.PrepareLead >= end {
+	if q.At-q.PrepareLead >= end {
 		return
 	}
 	due := min(max(start, g.now()), q.At) // a Prepare may lie before the generator's own start
@@ -205,7 +206,7 @@ func (g *Generator) schedule(a *asking) {
 		switch {
 		case g.admit(due):
 			a.run()
-		case !ordinary || q.At < end:
+		case q.At < end:
 			a.shed()
 		}
 	})

@@ -5,9 +5,9 @@ import (
 	"crypto/sha256"
 	"errors"
 	"io"
+	"math"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"larchmere.example/blindlot"
@@ -16,77 +16,84 @@ import (
 	"larchmere.example/blindlot/drill/timing"
 	"larchmere.example/blindlot/drill/workload"
 	"larchmere.example/blindlot/internal/base/sleep/alarm"
-	"larchmere.example/blindlot/internal/phone/probe"
-	"larchmere.example/blindlot/internal/server/stack"
+	"larchmere.example/blindlot/internal/phone/client"
 )
 
-// An asking is one question, ordinary or bad, from its Prepare to its record.
+// An asking is one question, from its Prepare to its record.
 type asking struct {
 	session
-	g    *Generator
 	plan workload.Question
 	rand *rand.Rand // for use before the question is asked, and after it has ended
 	spec engine.Spec
-
-	abuse  abuse
-	replay replay // what will be made of it, if it is accepted
-	// noTokens says that the phone has none that are still good. It is lent none until it has bought a batch.
-	noTokens atomic.Bool
+	// chat is the conversation up to this turn, if the workload has chats.
+	chat engine.Chat
+	// keepsTokens says that the phone's wallet is left alone.
+	keepsTokens bool
 
 	deadline time.Duration
 	cancel   context.CancelFunc
 	err      error
 
-	state    sync.Mutex // guards what follows, which hooks and timers also reach
-	record   record.Question
-	sealed   bool // the next request to a relay is an attempt
-	vanished bool
-	finished bool
+	mu     sync.Mutex // guards what follows, which the watcher and timers also reach
+	record record.Question
+	replay replay // what will be made of it, if it is accepted
+	// tokensLeft is how many more the phone may be lent, and lent is set if it has been lent any.
+	tokensLeft int
+	lent       bool
+	asked      bool // the user has stopped typing
+	vanished   bool
+	finished   bool
 }
 
-// tokenKeyLife is the default life of an issuer's key. A token lasts for the rest of its own key's
-// life and all of the next one's.
-const tokenKeyLife = 24 * time.Hour
-
-func (g *Generator) newAsking(q workload.Question, purpose record.Purpose) *asking {
-	a := &asking{g: g, plan: q, rand: rand.New(rand.NewPCG(q.Seed, 0))}
-	a.pool, a.fresh, a.asking = g.pools[q.Link], q.NewConnection, a
-	a.record = record.Question{
-		ID: record.NewID(g.Share.Index, g.lastID.Add(1)), Purpose: purpose,
-		State: q.State, Habit: q.Habit, Kind: q.Kind, Link: q.Link,
-		Targeted: q.Targeted, Prepared: q.Prepared, NewConnection: q.NewConnection,
-	}
-	a.spec = engine.Spec{
-		ID: a.record.ID, FirstOutput: q.FirstOutput, Generation: q.Generation, AnswerBytes: uint32(q.AnswerBytes),
-		Streamed: g.Plan.Kinds[q.Kind].FlushEveryMs > 0,
-	}
-	for _, e := range g.Plan.Events {
-		a.spec.Lure = a.spec.Lure || e.Mode == workload.AttractiveNodes && e.During().Contains(q.At)
-	}
-	a.noTokens.Store(q.State == workload.FirstContact ||
-		q.State == workload.Stale && (q.Targeted || q.StaleAge > tokenKeyLife+time.Duration(a.rand.Int64N(int64(tokenKeyLife)))))
-	if purpose == record.Ordinary && !q.Targeted && a.rand.Float64() < g.Plan.Tokens.Replayed {
+func (g *Generator) newAsking(q workload.Question) *asking {
+	a := &asking{plan: q, rand: rand.New(rand.NewPCG(q.Seed, 0))}
+	a.g, a.asking = g, a
+	a.record, a.spec = g.describe(q, record.Ordinary)
+	a.record.Light = g.Share.Light()
+	if !q.Targeted && a.rand.Float64() < g.Plan.Tokens.Replayed {
 		a.replay = replay{planned: true, sameBytes: a.rand.IntN(2) == 0, after: workload.Seconds(g.Plan.Tokens.ReplayDelayS.Draw(a.rand)).Duration()}
 	}
 	return a
 }
 
-// run plays the question from its Prepare on.
+// describe starts a question's record, and says what its node is to do.
+func (g *Generator) describe(q workload.Question, purpose record.Purpose) (record.Question, engine.Spec) {
+	r := record.Question{
+		ID: g.newQuestionID(), Purpose: purpose, At: q.At, Turn: q.Turn, State: q.State, Habit: q.Habit, Kind: q.Kind, Link: q.Link,
+		Targeted: q.Targeted, Prepared: q.Prepared, NewConnection: q.NewConnection,
+	}
+	spec := engine.Spec{
+		ID: r.ID, FirstOutput: q.FirstOutput, Generation: q.Generation, AnswerBytes: uint32(q.AnswerBytes),
+		Streamed: g.Plan.Kinds[q.Kind].FlushEveryMs > 0,
+	}
+	for _, e := range g.Plan.Events {
+		spec.Lure = spec.Lure || e.Mode == workload.AttractiveNodes && e.During().Contains(q.At)
+	}
+	return r, spec
+}
+
+func (g *Generator) newQuestionID() record.ID { return record.NewID(g.Share.Index, g.lastID.Add(1)) }
+
+// run plays the question from its Prepare on, and puts its phone down.
 func (a *asking) run() {
 	g, q := a.g, &a.plan
-	end := g.Plan.DurationS.Duration()
-	if a.record.Purpose == record.Ordinary {
-		g.tokens.earn()
-	}
 	if a.phone == nil {
 		a.phone = g.pickUp(*q)
-		defer a.phone.putDown()
 	}
-	defer a.end()
-	ctx := a.context()
+	defer a.phone.putDown()
+	if !a.keepsTokens {
+		a.borrowTokens()
+		defer a.returnTokens()
+	}
+	a.open(*q)
+	answered := false
+	defer func() { a.end(answered) }()
+
 	if q.Prepared {
-		a.phone.client.PrepareContext(ctx)
-		if time.Sleep(onGrid(min(q.At, end)-setUp, setUpEvery) - g.now()); q.At >= end && a.record.Purpose == record.Ordinary {
+		a.phone.client.Prepare(a.context())
+		end := g.Plan.DurationS.Duration()
+		time.Sleep(onGrid(min(q.At, end)-setUp, setUpEvery) - g.now())
+		if q.At >= end {
 			return
 		}
 		if !g.admit(q.At - setUp) {
@@ -94,79 +101,139 @@ func (a *asking) run() {
 			return
 		}
 	}
+	answered = a.play() == record.Answered
+}
 
-	stack.Grow()
+// borrowTokens gives the phone the first of the tokens that it would have had.
+func (a *asking) borrowTokens() {
+	switch q := a.plan; {
+	case q.State == workload.Warm:
+		a.tokensLeft = math.MaxInt
+	case q.State == workload.Stale && !q.Targeted:
+		a.tokensLeft = a.g.tokensLeft(a.rand, q.StaleAge)
+	}
+	a.g.tokens.earn()
+	a.phone.asking.Add(1)
+	if n := min(a.tokensLeft, tokensAtHand); n > 0 {
+		a.tokensLeft, a.lent = a.tokensLeft-n, true
+		a.g.tokens.lend(a.phone, n)
+	}
+}
+
+func (a *asking) returnTokens() {
+	a.phone.asking.Add(-1)
+	a.g.tokens.takeBack(a.phone)
+}
+
+// lacksTokens reports whether a visit to an issuer can be for this question, which is so unless it has a token under way.
+func (a *asking) lacksTokens() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	attempts := a.record.Attempts
+	underWay := len(attempts) > 0 && attempts[len(attempts)-1].Outcomes == 0
+	return !underWay && !a.finished && (a.asked || !a.lent)
+}
+
+// A verifier checks an answer as it arrives.
+type verifier interface {
+	Check(p []byte, flushed func(engine.Flush)) error
+	Complete() bool
+}
+
+// compose returns the question as the app passes it on, and a way to check each answer to it.
+func (a *asking) compose() (client.Question, func() verifier) {
+	q := &a.plan
+	if a.g.Plan.Clients.NextTurnShare > 0 && !q.Targeted {
+		a.chat = a.chat.Ask(a.spec, q.RequestBytes, q.Seed)
+		return client.Question{Body: a.chat.Request(), Chat: true}, func() verifier { return engine.NewChatVerifier(a.spec, a.chat) }
+	}
 	body := a.spec.Body(q.RequestBytes, q.Seed)
 	digest := sha256.Sum256(body)
+	return client.Question{Body: body}, func() verifier { return engine.NewVerifier(a.spec, digest) }
+}
+
+// play asks the question at its time, and records it.
+func (a *asking) play() record.Result {
+	g, q := a.g, &a.plan
+	question, newVerifier := a.compose()
 	_, service := a.spec.Times(g.Plan.Nodes.Slowest(), g.Plan.Scale.InferenceCPUMs.Duration())
-	a.deadline = q.At + service + g.Plan.Clients.Links[q.Link].Time(len(body), q.AnswerBytes) + g.Plan.Clients.DeadlineSlackS.Duration()
+	a.deadline = q.At + service + g.Plan.Clients.Links[q.Link].Time(len(question.Body), q.AnswerBytes) + g.Plan.Clients.DeadlineSlackS.Duration()
 	if q.Habit == workload.Stalls {
 		a.deadline += q.Lapse
 	}
-	ctx, a.cancel = context.WithDeadline(ctx, g.at(a.deadline))
-	defer a.cancel()
-	if q.Habit == workload.VanishesReading {
-		_, usual := a.spec.Times(1, 0)
-		defer time.AfterFunc(q.At+time.Duration(q.Point*float64(usual))-g.now(), func() { a.vanish(q.Silent) }).Stop()
-	}
-
 	if every := g.Plan.Kinds[q.Kind].FlushEveryMs.Duration(); every > 0 {
 		a.record.Chunks = make([]time.Duration, 0, 2+service/every)
 	}
+	v := newVerifier()
 
 	_ = alarm.Until(context.Background(), g.at(q.At)) // a failure shows as lateness
-	a.begin()
-	a.finish(a.ask(ctx, body, digest))
+	ctx, cancel := context.WithDeadline(a.context(), g.at(a.deadline))
+	defer cancel()
+	a.begin(cancel)
+	a.trapUpload(false)
+	if q.Habit == workload.VanishesReading {
+		_, usual := a.spec.Times(1, 0)
+		defer time.AfterFunc(time.Duration(q.Point*float64(usual)), func() { a.vanish(q.Silent) }).Stop()
+	}
+	// Like an app, the phone discards a stream that breaks, and asks again.
+	for used := 0; ; v = newVerifier() {
+		question.MaxAttempts = g.Plan.Clients.MaxAttempts - used
+		result, broke, err := a.ask(ctx, question, v)
+		a.mu.Lock()
+		used = max(len(a.record.Attempts), used+1)
+		again := broke && used < g.Plan.Clients.MaxAttempts && ctx.Err() == nil && !a.vanished
+		if again {
+			a.record.Restarts++
+		}
+		a.mu.Unlock()
+		if !again {
+			result = a.finish(result, err)
+			a.followUp(result, v)
+			return result
+		}
+	}
 }
 
-func (a *asking) begin() {
+func (a *asking) begin(cancel context.CancelFunc) {
 	g := a.g
 	a.mu.Lock()
-	a.asked = true
+	a.asked, a.cancel = true, cancel
+	a.record.Device, a.record.Late = a.phone.id, g.now()-a.plan.At
 	a.mu.Unlock()
-	a.state.Lock()
-	a.record.Device, a.record.At, a.record.Late = a.phone.id, a.plan.At, g.now()-a.plan.At
-	a.state.Unlock()
 	g.mu.Lock()
 	g.open[a] = 0
 	g.mu.Unlock()
 }
 
-// ask does what an app does: if a stream breaks, it discards it and asks again.
-func (a *asking) ask(ctx context.Context, body []byte, digest [sha256.Size]byte) (record.Result, error) {
-	limit := a.g.Plan.Clients.MaxAttempts
-	if a.record.Purpose != record.Ordinary {
-		limit = 1
+// ask makes one call of the client, and reports whether its stream broke.
+func (a *asking) ask(ctx context.Context, question client.Question, v verifier) (_ record.Result, broke bool, _ error) {
+	stream, err := a.phone.client.Stream(ctx, question)
+	if err != nil {
+		return record.Failed, errors.Is(err, blindlot.Interrupted), err
 	}
-	for used := 0; ; {
-		result := record.Failed
-		stream, err := a.phone.client.Stream(probe.LimitAttempts(ctx, limit-used), body)
-		broke := err == nil || errors.Is(err, blindlot.Interrupted)
-		if err == nil {
-			result, err = a.read(ctx, stream, engine.NewVerifier(a.spec, digest), len(body))
-			_ = stream.Close()
-		}
-		a.state.Lock()
-		used = max(len(a.record.Attempts), used+1)
-		again := result == record.Failed && broke && used < limit && ctx.Err() == nil && !a.vanished
-		if again {
-			a.record.Restarts++
-		}
-		a.state.Unlock()
-		if !again {
-			return result, err
-		}
-	}
+	defer stream.Close()
+	result, err := a.read(ctx, stream, v, len(question.Body))
+	return result, result == record.Failed, err
 }
 
 var readBuffers = sync.Pool{New: func() any { return new([2 << 10]byte) }}
 
 // read checks one stream to its end.
-func (a *asking) read(ctx context.Context, stream io.Reader, v *engine.Verifier, requestBytes int) (record.Result, error) {
+func (a *asking) read(ctx context.Context, stream io.Reader, v verifier, requestBytes int) (record.Result, error) {
 	buf := readBuffers.Get().(*[2 << 10]byte)
 	defer readBuffers.Put(buf)
 	var now time.Time
-	flushed := func(f engine.Flush) { a.noteFlush(f, now, requestBytes) }
+	var mishap *time.Timer
+	flushed := func(f engine.Flush) {
+		if a.noteFlush(f, now, requestBytes) {
+			mishap = a.planMishap()
+		}
+	}
+	defer func() {
+		if mishap != nil {
+			mishap.Stop()
+		}
+	}()
 	stall, got := a.plan.Habit == workload.Stalls, 0
 	for {
 		n, err := stream.Read(buf[:])
@@ -175,12 +242,14 @@ func (a *asking) read(ctx context.Context, stream io.Reader, v *engine.Verifier,
 			return record.Wrong, wrong
 		}
 		switch {
-		case err == io.EOF: // only a bare io.EOF says that the answer is whole
-			if !v.Complete() {
-				return record.Truncated, nil
-			}
+		case err == io.EOF && v.Complete(): //nolint:errorlint // only a bare io.EOF says that the answer is whole
 			return record.Answered, nil
+		case err == io.EOF: //nolint:errorlint // as above
+			return record.Truncated, nil
 		case err != nil:
+			a.mu.Lock()
+			defer a.mu.Unlock()
+			a.record.Interrupted = a.record.Interrupted || got > 0
 			return record.Failed, err
 		case stall && float64(got) >= a.plan.Point*float64(a.plan.AnswerBytes):
 			stall = false
@@ -192,25 +261,59 @@ func (a *asking) read(ctx context.Context, stream io.Reader, v *engine.Verifier,
 // sealedChunk is the most that must arrive before the first byte of a flush can be verified.
 const sealedChunk = 16 << 10
 
-func (a *asking) noteFlush(f engine.Flush, now time.Time, requestBytes int) {
+// noteFlush records a flush's delay, and reports whether it is the question's first.
+func (a *asking) noteFlush(f engine.Flush, now time.Time, requestBytes int) (first bool) {
 	g, r := a.g, &a.record
 	link, bytes := &g.Plan.Clients.Links[r.Link], min(f.Bytes, sealedChunk)
 	delay := now.Sub(f.At) - link.RTTMs.Duration()/2 - link.Down(bytes)
 	if g.Ahead != nil {
 		delay += g.Ahead(f.Seat)
 	}
-	a.state.Lock()
-	defer a.state.Unlock()
-	if len(r.Chunks) == 0 {
-		first, _ := a.spec.Times(g.Plan.Nodes.TimeFactor(int(f.Seat), g.Plan.Scale.Nodes), g.Plan.Scale.InferenceCPUMs.Duration())
-		r.AddedFirst = now.Sub(g.at(r.At)) - first - link.Time(requestBytes, bytes)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	first = len(r.Chunks) == 0
+	if first {
+		nominal, _ := a.spec.Times(g.Plan.Nodes.TimeFactor(int(f.Seat), g.Plan.Scale.Nodes), g.Plan.Scale.InferenceCPUMs.Duration())
+		r.AddedFirst = now.Sub(g.at(r.At)) - nominal - link.Time(requestBytes, bytes)
 	}
 	r.Seat, r.Chunks = f.Seat, append(r.Chunks, delay)
+	return first
 }
 
-// vanish makes the phone go away in the middle of the question.
+// networkGap is how long a phone that changes network has none.
+const networkGap = 300 * time.Millisecond
+
+// planMishap makes the link pause or change at its point of the answer that has just begun, if that is the question's habit.
+func (a *asking) planMishap() *time.Timer {
+	q := &a.plan
+	first, service := a.spec.Times(1, 0)
+	after := time.Duration(q.Point * float64(service-first))
+	switch {
+	case after == 0: // the answer has come whole
+		return nil
+	case q.Habit == workload.PausesLink:
+		return time.AfterFunc(after, func() { a.link.Pause(q.Lapse) })
+	case q.Habit == workload.ChangesNetwork:
+		return time.AfterFunc(after, func() { a.link.Change(q.Silent, networkGap) })
+	default:
+		return nil
+	}
+}
+
+// trapUpload makes the phone vanish at its point of the upload. A large body may leave before it is
+// sealed, so its trap is set when the question is asked. A small one's waits for the seal, so that
+// it is not spent on a handshake.
+func (a *asking) trapUpload(sealed bool) {
+	const leastMessage, large = 2 << 10, 16 << 10
+	size := max(a.plan.RequestBytes, leastMessage)
+	if a.plan.Habit == workload.VanishesUploading && sealed == (size < large) {
+		a.link.AfterSending(int(a.plan.Point*float64(size)), func() { a.vanish(a.plan.Silent) })
+	}
+}
+
+// vanish makes the phone go away in the middle of the question. Its link ends first, so the client can tell nobody.
 func (a *asking) vanish(silent bool) {
-	a.state.Lock()
+	a.mu.Lock()
 	first := !a.finished && !a.vanished
 	if first {
 		a.vanished, a.record.End = true, a.g.now()
@@ -218,20 +321,20 @@ func (a *asking) vanish(silent bool) {
 			a.record.Habit = workload.VanishesReading
 		}
 	}
-	a.state.Unlock()
+	a.mu.Unlock()
 	if first {
-		a.cut(silent)
+		a.link.End(silent)
 		a.cancel()
 	}
 }
 
-// finish writes the question's record, unless that has been done.
-func (a *asking) finish(result record.Result, err error) {
+// finish writes the question's record, unless that has been done, and returns its result.
+func (a *asking) finish(result record.Result, err error) record.Result {
 	g, r := a.g, &a.record
-	a.state.Lock()
-	defer a.state.Unlock()
+	a.mu.Lock()
+	defer a.mu.Unlock()
 	if a.finished {
-		return
+		return r.Result
 	}
 	now := g.now()
 	switch {
@@ -241,28 +344,44 @@ func (a *asking) finish(result record.Result, err error) {
 	case result == record.Answered && now > a.deadline:
 		result, err = record.Failed, context.DeadlineExceeded
 	}
-	if a.finished, a.err, r.Result = true, err, result; result != record.Vanished {
+	a.finished, a.err, r.Result = true, err, result
+	if result != record.Vanished {
 		r.End, r.Error = now, cause(err)
 	}
 	g.History.Add(r)
 
 	g.mu.Lock()
+	defer g.mu.Unlock()
 	delete(g.open, a)
 	if result != record.Hung && now > a.deadline+time.Second {
 		g.lastLate = now
 	}
-	if r.Purpose == record.Ordinary && r.Habit == workload.Patient {
-		if result == record.Answered {
-			g.progress.Waits = append(g.progress.Waits, r.AddedFirst)
-		} else {
-			g.progress.Failed++
+	switch {
+	case !r.Habit.Scored():
+	case result == record.Answered:
+		g.progress.Waits = append(g.progress.Waits, r.AddedFirst)
+	default:
+		g.progress.Failed++
+	}
+	return result
+}
+
+// followUp plans what the user does next: a new question after an error, or the chat's next turn after an answer.
+func (a *asking) followUp(result record.Result, v verifier) {
+	g := a.g
+	if result == record.Failed {
+		if q, ok := g.Plan.AskAgain(a.rand, a.plan, g.now()); ok {
+			g.schedule(g.newAsking(q))
 		}
 	}
-	g.mu.Unlock()
-
-	if c := g.Plan.Clients; result == record.Failed && r.Purpose == record.Ordinary && !r.Targeted && a.rand.Float64() < c.AskAgainShare {
-		next := g.Plan.Draw(a.rand, now+workload.Seconds(c.AskAgainAfterS.Draw(a.rand)).Duration(), a.plan.Device)
-		next.State, next.Link, next.PrepareLead = workload.Warm, r.Link, min(next.PrepareLead, next.At-now)
-		g.schedule(g.newAsking(next, record.Ordinary))
+	chat, isChat := v.(*engine.ChatVerifier)
+	if result != record.Answered || !isChat || a.keepsTokens {
+		return
+	}
+	if q, ok := g.Plan.NextTurn(a.rand, a.plan, g.now()); ok {
+		next := g.newAsking(q)
+		next.record.Of, next.chat = a.record.ID, a.chat.Answered(chat.Text())
+		next.phone = g.use(a.phone) // the app stays open between turns
+		g.schedule(next)
 	}
 }

@@ -4,37 +4,39 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
 	"net/http"
-	"slices"
-	"sync"
+	"net/url"
 	"sync/atomic"
 	"time"
 
-	"larchmere.example/blindlot/drill/load/line"
+	"larchmere.example/blindlot/drill/link"
+	"larchmere.example/blindlot/drill/workload"
+	"larchmere.example/blindlot/internal/phone/transport"
+	"larchmere.example/blindlot/internal/wire/token"
 )
 
-// A session is one use of a phone: a question with its Prepare, a refresh, or a refill of tokens.
-// It travels in the context of the client's calls, which is how the transport and the hooks find it.
-//
-// A session that needs a new connection makes its own and holds it to the end. Any other borrows
-// a kept one, and gives it back while its user types.
+// A session is one use of a phone: a question with its Prepare, or a refresh. It has the shipped
+// transport over a link of its own, so that one question's bad habits do not touch another's.
+// It travels in the context of the client's calls, which is how the network and the watcher find it.
 type session struct {
+	g      *Generator
 	phone  *phone
-	pool   *line.Pool
-	fresh  bool
 	asking *asking // if it is a question
 
-	received atomic.Int64 // bytes in the bodies of replies
+	pool      *keptPool
+	link      *link.Link
+	transport *transport.Transport
 
-	mu         sync.Mutex
-	busy, held []*line.Line
-	asked      bool // the user has stopped typing
-	over, gone bool
+	received atomic.Int64 // bytes in the bodies of replies
+	over     atomic.Bool
 }
 
 type sessionKey struct{}
 
+// context also makes the session its phone's latest.
 func (s *session) context() context.Context {
+	s.phone.latest.Store(s)
 	return context.WithValue(context.Background(), sessionKey{}, s)
 }
 
@@ -43,145 +45,104 @@ func sessionOf(ctx context.Context) *session {
 	return s
 }
 
-// sessionTransport sends each request on a line of its context's session.
-type sessionTransport struct{}
-
-func (sessionTransport) RoundTrip(req *http.Request) (*http.Response, error) {
-	s := sessionOf(req.Context())
-	if s == nil {
-		return nil, errors.New("the request's context does not come from a simulated phone's call")
+// open gives the session what its device would have kept: a warm one the ticket that another's
+// answer left, and the connection too unless q needs a new one. A cold one has neither.
+func (s *session) open(q workload.Question) {
+	s.pool = s.g.pools[q.Link]
+	var k kept
+	if q.State == workload.Warm {
+		k = s.pool.take()
 	}
-	if s.asking != nil {
-		return s.asking.roundTrip(req)
+	if q.NewConnection {
+		k.closeConns()
 	}
-	return s.send(req, nil)
+	if k.link == nil {
+		k.link = s.pool.newLink()
+	}
+	s.link, s.transport = k.link, s.g.newTransport(k.link)
+	s.transport.Adopt(k.Kept)
 }
 
-var errGone = errors.New("the phone has vanished")
+// end closes the session's network. After a success, what that has kept goes to a later session.
+func (s *session) end(succeeded bool) {
+	s.over.Store(true)
+	if !succeeded || !s.link.Working() {
+		s.transport.Close()
+		return
+	}
+	time.AfterFunc(settle, func() {
+		s.pool.put(kept{s.link, s.transport.Release()})
+		s.transport.Close()
+	})
+}
 
-// send makes one request. If before is set, it is shown the line first.
-func (s *session) send(req *http.Request, before func(*line.Line)) (*http.Response, error) {
-	l, err := s.take(req.Context(), req.URL.Host)
-	if err != nil {
+// settle lets a request's goroutines put its connection away after the app has read the last byte.
+const settle = 20 * time.Millisecond
+
+func (s *session) mayBuyTokens() bool {
+	return !s.over.Load() && (s.asking == nil || s.asking.lacksTokens())
+}
+
+var errOff = &net.OpError{Op: "dial", Net: "link", Err: errors.New("the simulated phone has been put away")}
+
+func (s *session) roundTrip(req *http.Request) (*http.Response, error) {
+	if s == nil || s.over.Load() {
 		if req.Body != nil {
 			_ = req.Body.Close()
 		}
-		return nil, err
+		return nil, errOff
 	}
-	if before != nil {
-		before(l)
+	if s.asking != nil && req.Body != nil {
+		req = s.asking.inspect(req)
 	}
-	sent := time.Now()
-	resp, err := l.RoundTrip(req)
-	if err != nil {
-		_ = l.Close()
-		s.release(l)
-		return nil, err
-	}
-	if s.asking != nil && req.Method == http.MethodGet {
-		s.asking.noteView(time.Since(sent))
-	}
-	resp.Body = &replyBody{ReadCloser: resp.Body, session: s, line: l}
-	return resp, nil
-}
-
-func (s *session) take(ctx context.Context, host string) (l *line.Line, err error) {
-	s.mu.Lock()
-	if i := slices.IndexFunc(s.held, func(l *line.Line) bool { return l.Host == host && l.Idle() }); i >= 0 {
-		l = s.held[i]
-		s.held = slices.Delete(s.held, i, i+1)
-	}
-	s.mu.Unlock()
-	if l != nil && !l.Ready() {
-		_ = l.Close()
-		s.giveUp(l)
-		l = nil
-	}
+	resp, err := s.transport.RoundTrip(req)
 	switch {
-	case l != nil:
-	case s.fresh:
-		l, err = s.pool.Dial(ctx, host)
-	default:
-		l, err = s.pool.Take(ctx, host)
+	case err != nil:
+	case req.URL.Path == token.RequestPath && resp.StatusCode < http.StatusMultipleChoices:
+		s.g.tokens.noteIssued(int(resp.ContentLength) / token.ModulusSize)
+	case s.asking == nil:
+		resp.Body = countedBody{resp.Body, &s.received}
 	}
-	if err != nil {
-		return nil, err
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.gone {
-		l.Donate()
-		return nil, errGone
-	}
-	s.busy = append(s.busy, l)
-	return l, nil
+	return resp, err
 }
 
-func (s *session) release(l *line.Line) {
-	s.mu.Lock()
-	s.busy = slices.DeleteFunc(s.busy, func(b *line.Line) bool { return b == l })
-	hold := !s.over && (s.fresh || s.asked)
-	if hold {
-		s.held = append(s.held, l)
-	}
-	s.mu.Unlock()
-	if !hold {
-		s.giveUp(l)
-	}
-}
-
-func (s *session) giveUp(l *line.Line) {
-	if s.fresh {
-		l.Donate()
-	} else {
-		l.Return()
-	}
-}
-
-// cut makes the phone vanish from the network.
-func (s *session) cut(silent bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.gone = true
-	for _, l := range slices.Concat(s.busy, s.held) {
-		l.Cut(silent)
-	}
-}
-
-// end lets go of the session's own lines.
-func (s *session) end() {
-	s.mu.Lock()
-	held := s.held
-	s.held, s.over = nil, true
-	s.mu.Unlock()
-	for _, l := range held {
-		s.giveUp(l)
-	}
-}
-
-// A replyBody frees its line when it ends.
-type replyBody struct {
+type countedBody struct {
 	io.ReadCloser
-	session *session
-	line    *line.Line
-	freed   atomic.Bool
+	bytes *atomic.Int64
 }
 
-func (b *replyBody) Read(p []byte) (int, error) {
+func (b countedBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
-	if b.session.received.Add(int64(n)); err != nil {
-		b.free()
-	}
+	b.bytes.Add(int64(n))
 	return n, err
 }
 
-func (b *replyBody) Close() error {
-	defer b.free()
-	return b.ReadCloser.Close()
+// sessionTransport sends each request through the transport of its context's session.
+type sessionTransport struct{}
+
+func (sessionTransport) RoundTrip(req *http.Request) (*http.Response, error) {
+	return sessionOf(req.Context()).roundTrip(req)
 }
 
-func (b *replyBody) free() {
-	if !b.freed.Swap(true) {
-		b.session.release(b.line)
-	}
+// A phoneNetwork is what a client is given for a transport. An adversary may stand in its RoundTripper.
+type phoneNetwork struct {
+	http.RoundTripper
+	phone *phone
 }
+
+func (n *phoneNetwork) Connected(u *url.URL) bool {
+	s := n.phone.latest.Load()
+	return s != nil && !s.over.Load() && s.transport.Connected(u)
+}
+
+func (n *phoneNetwork) Connect(ctx context.Context, u *url.URL) error {
+	s := sessionOf(ctx)
+	if s == nil || s.over.Load() {
+		return errOff
+	}
+	return s.transport.Connect(ctx, u)
+}
+
+// NetworkChanged and Close have nothing to do: the app is never told of a change, and each session closes its own transport.
+func (n *phoneNetwork) NetworkChanged() {}
+func (n *phoneNetwork) Close()          {}

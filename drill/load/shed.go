@@ -42,16 +42,20 @@ func (g *Generator) overwhelmed(due time.Duration) bool {
 
 // shed records a question that is never asked. It counts as an error, whatever its phone's habit.
 func (a *asking) shed() {
-	g, r := a.g, &a.record
-	a.state.Lock()
-	defer a.state.Unlock()
+	a.mu.Lock()
+	defer a.mu.Unlock()
 	a.finished = true
+	a.g.shed(&a.record)
+}
+
+func (g *Generator) shed(r *record.Question) {
 	r.Habit, r.Result, r.Error = workload.Patient, record.Failed, record.Shed
-	r.At, r.Late, r.End = a.plan.At, max(g.now()-a.plan.At, 0), a.plan.At+g.Plan.Clients.DeadlineSlackS.Duration()
+	r.Late, r.End = max(g.now()-r.At, 0), r.At+g.Plan.Clients.DeadlineSlackS.Duration()
 	g.History.Add(r)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.hasShed = g.hasShed || r.At >= 0; r.Purpose == record.Ordinary {
+	g.hasShed = g.hasShed || r.At >= 0
+	if r.Purpose == record.Ordinary {
 		g.progress.Failed++
 		g.progress.Shed++
 	}

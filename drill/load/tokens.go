@@ -2,90 +2,118 @@ package load
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
+	"net/http"
+	"slices"
 	"sync"
 	"time"
 
+	"larchmere.example/blindlot/drill/link"
 	"larchmere.example/blindlot/drill/record"
 	"larchmere.example/blindlot/drill/timing"
 	"larchmere.example/blindlot/drill/workload"
-	"larchmere.example/blindlot/internal/phone/probe"
-	"larchmere.example/blindlot/internal/server/stack"
+	"larchmere.example/blindlot/internal/phone/device"
+	"larchmere.example/blindlot/internal/phone/wallet"
+	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/token"
 )
 
-// refillBatch is how many tokens a background refill asks for: half of what the client asks for at most.
-const refillBatch = 16
+const (
+	// refillBatch is how many tokens a refill asks for. The client's batches grow from 8 to 64 with use.
+	refillBatch = 16
+	// tokensAtHand is how many a phone is lent at a time: one for the attempt, and one for the next.
+	tokensAtHand = 2
+	// overloadRest is how long refills stay away from issuers that are overloaded, and failureRest follows any other failure.
+	overloadRest, failureRest = 5 * time.Second, 250 * time.Millisecond
+)
 
-// A tokenPool stands for the wallets of all warm phones. It is filled through the real issuers, by
-// the workload's issue_per_spend for each question, and faster only if it would run dry.
+// A tokenPool stands for the wallets of all phones that have tokens. It is filled through the real
+// issuers, by the workload's issue_per_spend for each question, and faster only if it would run dry.
 type tokenPool struct {
 	g       *Generator
 	reserve int // it is refilled below this, whatever is owed
 	wake    chan struct{}
 
 	mu       sync.Mutex
-	byEpoch  map[uint32][]probe.Token
-	newest   uint32  // the epoch that phones last said was current
-	owed     float64 // tokens still to be issued for the questions so far
-	inFlight int     // refills
+	tokens   []device.Token // oldest first
+	owed     float64        // tokens still to be issued for the questions so far
+	inFlight int            // refills
 }
 
 func (p *tokenPool) init(g *Generator) {
-	p.g, p.reserve, p.wake = g, 2*refillBatch+int(g.rate()), make(chan struct{}, 1)
-	p.byEpoch = map[uint32][]probe.Token{}
-}
-
-func (p *tokenPool) poke() {
-	select {
-	case p.wake <- struct{}{}:
-	default:
-	}
+	p.g, p.reserve, p.wake = g, 2*refillBatch+int(tokensAtHand*g.rate()), make(chan struct{}, 1)
 }
 
 // earn accounts for one question.
 func (p *tokenPool) earn() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.owed += p.g.Plan.Tokens.IssuePerSpend; p.due() {
-		p.poke()
+	p.owed += p.g.Plan.Tokens.IssuePerSpend
+	if p.due() {
+		poke(p.wake)
 	}
 }
 
-// lend takes the oldest token of the given epochs, or with none given of the current one.
-func (p *tokenPool) lend(epochs []uint32) (probe.Token, bool) {
+// take removes up to n of the oldest tokens.
+func (p *tokenPool) take(n int) []device.Token {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if epochs == nil {
-		epochs = []uint32{p.newest}
-	}
-	if current := epochs[len(epochs)-1]; current > p.newest {
-		p.newest = current
-		for epoch := range p.byEpoch {
-			if epoch < epochs[0] {
-				delete(p.byEpoch, epoch)
-			}
-		}
-	}
-	for _, epoch := range epochs {
-		if tokens := p.byEpoch[epoch]; len(tokens) > 0 {
-			p.byEpoch[epoch] = tokens[1:]
-			return tokens[0], true
-		}
-	}
-	return probe.Token{}, false
+	n = min(n, len(p.tokens))
+	taken := slices.Clone(p.tokens[:n])
+	p.tokens = p.tokens[n:]
+	return taken
 }
 
-// add takes what is left of a batch of which the given number were issued.
-func (p *tokenPool) add(tokens []probe.Token, issued int) {
+func (p *tokenPool) add(tokens []device.Token) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.tokens = append(p.tokens, tokens...)
+}
+
+// peek returns the newest token, and leaves it in the pool.
+func (p *tokenPool) peek() (token.Token, bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.tokens) == 0 {
+		return token.Token{}, false
+	}
+	t, err := token.Parse(p.tokens[len(p.tokens)-1].Bytes)
+	return t, err == nil
+}
+
+// lend puts up to n tokens into a phone's stored wallet.
+func (p *tokenPool) lend(to *phone, n int) {
+	lent := p.take(n)
+	_ = device.Update(context.Background(), &to.storage, func(st *device.State) error { // memory does not fail
+		wallet.Put(&st.Wallet, lent...)
+		return nil
+	})
+}
+
+// takeBack moves a phone's unused tokens to the pool, but for those that its other questions may need.
+func (p *tokenPool) takeBack(from *phone) {
+	var unused []device.Token
+	_ = device.Update(context.Background(), &from.storage, func(st *device.State) error { // memory does not fail
+		today := slices.DeleteFunc(st.Wallet.Tokens, func(t device.Token) bool { return t.Reserved })
+		keep := min(len(today), tokensAtHand*int(from.asking.Load()))
+		st.Wallet.Tokens = today[:keep]
+		for _, t := range today[keep:] {
+			unused = append(unused, device.Token{Epoch: t.Epoch, Bytes: slices.Clone(t.Bytes)})
+		}
+		return nil
+	})
+	p.add(unused)
+}
+
+// noteIssued accounts for a batch, whoever fetched it.
+func (p *tokenPool) noteIssued(tokens int) {
 	now := p.g.now()
-	p.g.History.Add(&record.Issued{At: now, Tokens: issued})
+	p.g.History.Add(&record.Issued{At: now, Tokens: tokens})
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, t := range tokens {
-		p.byEpoch[t.Epoch] = append(p.byEpoch[t.Epoch], t)
-	}
-	// What went into the reserve during warm-up is not set against the scored questions.
-	if p.owed -= float64(issued); now < 0 {
+	p.owed -= float64(tokens)
+	if now < 0 { // what went into the reserve during warm-up is not set against the scored questions
 		p.owed = max(p.owed, -refillBatch)
 	}
 }
@@ -93,37 +121,16 @@ func (p *tokenPool) add(tokens []probe.Token, issued int) {
 // due reports whether another refill should start.
 func (p *tokenPool) due() bool {
 	coming := p.inFlight * refillBatch
-	stock := coming
-	for _, tokens := range p.byEpoch {
-		stock += len(tokens)
-	}
 	owing := p.owed-float64(coming) >= refillBatch
-	return owing && coming < p.reserve || stock < p.reserve && coming < max(p.reserve/8, 2*refillBatch)
+	return owing && coming < p.reserve || len(p.tokens)+coming < p.reserve && coming < max(p.reserve/8, 2*refillBatch)
 }
 
-// refill runs the background refills until ctx ends. A few phones take turns, so that refills
-// cost the relays next to nothing: a real one follows a question, and needs no manifest of its own.
-func (p *tokenPool) refill(ctx context.Context) {
-	g, hooks := p.g, p.g.hooks
-	hooks.Batch = refillBatch
-	var idle []*phone // guarded by p.mu
+// refill plays all phones' background refills until ctx ends.
+func (p *tokenPool) refill(ctx context.Context, shared http.RoundTripper) {
 	for {
 		p.mu.Lock()
 		for ; p.due(); p.inFlight++ {
-			if len(idle) == 0 {
-				idle = append(idle, g.spare(workload.Warm, &hooks))
-			}
-			i := rand.IntN(len(idle))
-			refiller := idle[i]
-			idle[i], idle = idle[len(idle)-1], idle[:len(idle)-1]
-			go func() {
-				stack.Grow()
-				p.fetch(ctx, refiller)
-				p.mu.Lock()
-				defer p.mu.Unlock()
-				p.inFlight, idle = p.inFlight-1, append(idle, refiller)
-				p.poke()
-			}()
+			go p.refillOnce(ctx, shared)
 		}
 		p.mu.Unlock()
 		select {
@@ -134,22 +141,51 @@ func (p *tokenPool) refill(ctx context.Context) {
 	}
 }
 
-func (p *tokenPool) fetch(ctx context.Context, refiller *phone) {
-	s := &session{phone: refiller, pool: p.g.pools[0], fresh: rand.Float64() < p.g.Plan.Devices.NewConnectionShare}
-	defer s.end()
-	call, cancel := context.WithTimeout(s.context(), 10*time.Second)
-	defer cancel()
-	if refiller.client.Refill(call) != nil {
-		_ = timing.Sleep(ctx, time.Now().Add(250*time.Millisecond))
+func (p *tokenPool) refillOnce(ctx context.Context, via http.RoundTripper) {
+	if rand.Float64() < p.g.Plan.Devices.NewConnectionShare {
+		own := p.g.newTransport(link.New(workload.Link{}, false))
+		defer own.Close()
+		via = own
 	}
-}
-
-// peek returns the newest token, and leaves it in the pool.
-func (p *tokenPool) peek() ([]byte, bool) {
+	switch err := p.fetch(ctx, via); {
+	case errors.Is(err, problem.Overloaded):
+		_ = timing.Sleep(ctx, time.Now().Add(overloadRest))
+	case err != nil:
+		_ = timing.Sleep(ctx, time.Now().Add(failureRest))
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if tokens := p.byEpoch[p.newest]; len(tokens) > 0 {
-		return tokens[len(tokens)-1].Bytes, true
+	p.inFlight--
+	poke(p.wake)
+}
+
+func (p *tokenPool) fetch(ctx context.Context, via http.RoundTripper) error {
+	current := p.g.fleet.view().Manifest().Token
+	key, keyErr := token.ParsePublicKey(current.Key)
+	account, accountErr := p.g.newAccount()
+	if err := errors.Join(keyErr, accountErr); err != nil {
+		return err
 	}
-	return nil, false
+	request, err := token.NewRequest(key, refillBatch)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestLimit)
+	defer cancel()
+	header := http.Header{"Content-Type": {token.BatchRequestType}, "Authorization": {"Bearer " + account}}
+	reply, err := exchangeBytes(ctx, via, anyOf(p.g.Root.Issuers)+token.RequestPath, header, request.Body())
+	if err != nil {
+		return err
+	}
+	signed, err := request.Finalize(reply)
+	if err != nil {
+		return err
+	}
+	tokens := make([]device.Token, len(signed))
+	for i, t := range signed {
+		tokens[i] = device.Token{Epoch: current.Epoch, Bytes: t.Marshal()}
+	}
+	p.add(tokens)
+	p.noteIssued(len(tokens))
+	return nil
 }

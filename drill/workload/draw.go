@@ -366,3 +366,8 @@ func (p *Plan) Compromised() []int {
 	}
 	return p.Seats("compromised", p.Adversary.Nodes)
 }
+
+// HasStalePhones reports whether any ordinary question may come from one.
+func (w *Workload) HasStalePhones() bool {
+	return w.Devices.Cold.Stale > 0 || slices.ContainsFunc(w.Events, func(e Event) bool { return e.Do == SetCold })
+}

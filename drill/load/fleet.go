@@ -1,0 +1,102 @@
+package load
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"larchmere.example/blindlot/drill/timing"
+	"larchmere.example/blindlot/internal/phone/transport"
+	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+// A fleet is the generator's own verified view, for the requests that no simulated phone makes:
+// refills of the pools, and bad requests.
+type fleet struct {
+	root   *trustroot.Root
+	latest atomic.Pointer[view.Verified]
+}
+
+const (
+	// followEvery is how often the generator's view is refreshed.
+	followEvery = 2 * time.Second
+	// requestLimit bounds each of the generator's own requests.
+	requestLimit = 5 * time.Second
+)
+
+func (f *fleet) view() *view.Verified { return f.latest.Load() }
+
+func (f *fleet) memory() view.Memory {
+	if v := f.view(); v != nil {
+		return v.Memory()
+	}
+	return view.Memory{}
+}
+
+func (f *fleet) refresh(ctx context.Context, t http.RoundTripper) error {
+	data, err := f.fetchView(ctx, t)
+	if err != nil {
+		return err
+	}
+	v, err := view.Verify(f.root, f.memory(), data, time.Now())
+	if err == nil {
+		f.latest.Store(v)
+	}
+	return err
+}
+
+// follow keeps the view fresh until ctx ends.
+func (f *fleet) follow(ctx context.Context, t http.RoundTripper) {
+	for timing.Sleep(ctx, time.Now().Add(followEvery)) == nil {
+		_ = f.refresh(ctx, t) // the last view stands
+	}
+}
+
+// fetchView asks any relay, and verifies nothing.
+func (f *fleet) fetchView(ctx context.Context, t http.RoundTripper) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestLimit)
+	defer cancel()
+	return exchangeBytes(ctx, t, anyOf(f.root.Relays)+f.memory().Path(f.root), http.Header{}, nil)
+}
+
+func anyOf[T any](items []T) T { return items[rand.IntN(len(items))] }
+
+// send makes a POST, or a GET if there is no body, and returns the response if that is a success.
+func send(ctx context.Context, t http.RoundTripper, url string, header http.Header, body []byte) (*http.Response, error) {
+	method := http.MethodPost
+	if body == nil {
+		method = http.MethodGet
+	}
+	req, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	req.Header = header
+	header.Set("User-Agent", transport.UserAgent)
+	resp, err := t.RoundTrip(req)
+	if err != nil {
+		return nil, err
+	}
+	if resp.StatusCode >= http.StatusMultipleChoices {
+		defer resp.Body.Close()
+		return nil, fmt.Errorf("status %d: %w", resp.StatusCode, problem.Read(resp))
+	}
+	return resp, nil
+}
+
+// exchangeBytes is send for a response that is read whole.
+func exchangeBytes(ctx context.Context, t http.RoundTripper, url string, header http.Header, body []byte) ([]byte, error) {
+	resp, err := send(ctx, t, url, header, body)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	return io.ReadAll(resp.Body)
+}
