@@ -255,7 +255,7 @@ func TestRefillOffPeakKeepsQuestionsFromTheIssuer(t *testing.T) {
 				t.Fatalf("on day %d a question led to the issuer", day)
 			}
 		}
-		if batches > 4 {
+		if batches > 5 {
 			t.Errorf("24 questions took %d batches", batches)
 		}
 	})

@@ -28,12 +28,16 @@ type Storage interface {
 func DirStorage(dir string) (Storage, error) { return blindlot.DirStorage(dir) }
 
 // An Account supplies the user's JWT. Token is called for each batch of tokens, on a background thread.
+// It returns an empty token if the user is signed out. An error counts as an outage, and is tried again.
 type Account interface {
 	Token() (string, error)
 }
 
 // A Client asks questions for one device. Any thread may use it.
-type Client struct{ client *blindlot.Client }
+type Client struct {
+	client      *blindlot.Client
+	development bool
+}
 
 // NewClient returns a client for the contents of a device.json.
 // With no account, it uses the account_token there.
@@ -50,13 +54,24 @@ func NewClient(config []byte, storage Storage, account Account) (*Client, error)
 	if err != nil {
 		return nil, err
 	}
-	return &Client{client}, nil
+	return &Client{client, cfg.Development()}, nil
 }
 
 // Prepare gets ready for a question. Call it while the user types. It returns at once.
 func (c *Client) Prepare() { c.client.Prepare() }
 
-// NetworkChanged drops idle connections. Call it when the network changes, and when the app wakes.
+// PrepareChat is Prepare for the draft of a chat request that holds a photo. It uploads the photo while the user types,
+// under a key that stays on the device unless the question is then asked. It returns at once.
+func (c *Client) PrepareChat(draft []byte) { c.client.PrepareChat(draft) }
+
+// PrepareAsk is PrepareChat for a large question that Ask or Stream will probably be given.
+func (c *Client) PrepareAsk(question []byte) { c.client.PrepareAsk(question) }
+
+// Development reports whether the configuration is that of a fleet made for development, where one party holds
+// every key. An app's release build should check that it is not.
+func (c *Client) Development() bool { return c.development }
+
+// NetworkChanged drops idle connections and transport tickets. Call it when the network changes, and when the app wakes.
 func (c *Client) NetworkChanged() { c.client.NetworkChanged() }
 
 // Refill fetches tokens if few are left. Call it from a background job, off peak.

@@ -55,8 +55,8 @@ func TestAskAndChat(t *testing.T) {
 	if err := errors.Join(json.Unmarshal(answer.Receipt, &receipt), receipt.Verify(cfg)); err != nil {
 		t.Error(err)
 	}
-	answer, err = c.NewCall(60_000).Chat([]byte(`{"user":"ann","messages":[{}]}`), nil)
-	if err != nil || string(answer.Body) != `{"messages":[{}]}` {
+	answer, err = c.NewCall(60_000).Chat([]byte(`{"user":"ann","messages":[{"role":"user","content":"hi"}]}`), nil)
+	if err != nil || string(answer.Body) != `{"messages":[{"content":"hi","role":"user"}]}` {
 		t.Fatalf("got %+v, %v", answer, err)
 	}
 }
@@ -85,7 +85,7 @@ func TestPiecesHoldWholeCharactersAndCancelEndsThem(t *testing.T) {
 }
 
 func TestErrorCodes(t *testing.T) {
-	c := start(t, fabrictest.New(4), accountFunc(func() (string, error) { return "", errors.New("signed out") }))
+	c := start(t, fabrictest.New(4), accountFunc(func() (string, error) { return "", nil }))
 	_, signedOut := c.NewCall(0).Ask(nil)
 	_, badChat := c.NewCall(0).Chat([]byte("{"), nil)
 	_, noStorage := NewClient(fabrictest.New(4).Config(), nil, nil)
