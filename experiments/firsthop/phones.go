@@ -42,7 +42,7 @@ func lognormal(median, sigma, most float64) float64 {
 
 func draw() question {
 	if *flow != "mix" {
-		return question{script: script{chunks: 1}, size: *size, later: *flow == "turn", cold: *flow == "cold"}
+		return question{script: script{chunks: uint16(*chunks)}, size: *size, later: *flow == "turn", cold: *flow == "cold"}
 	}
 	q := question{prepared: rand.N(100) < 50, cold: rand.N(100) < 12, connected: rand.N(100) < 30}
 	var bytes, tokens float64

@@ -1,74 +1,69 @@
 package transport
 
 import (
-	"bytes"
+	"crypto/tls"
 	"net"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 )
 
 // Until it has heard from a phone twice, a relay may send only three times the bytes that it has received. So a first
-// flight is padded to these sizes, which leave room for a view and a bundle, or without a ticket for a view and a
-// public certificate chain. Address tokens would do that too, but only while the phone's address stays the same.
+// flight is padded to leave room for a view and a bundle, or without a ticket for a view and a public certificate chain.
+// Address tokens would do that too, but only while the phone's address stays the same.
+//
+// The padding is copies of the first datagram, which also make up for its loss. quic-go counts a copy, but sends nothing
+// in answer to one. So the hello is made to fill two datagrams, and the copies go before the second.
 const (
-	flightWithTicket = 3600
-	flightWithout    = 4800
-	// padDelay lets the requests of the first flight leave before it is measured.
-	padDelay = time.Millisecond
+	copiesWithTicket = 1
+	copiesWithout    = 2
+	// An early request of selfPadding bytes needs none.
+	selfPadding = 2400
 )
 
-// datagrams makes a connected UDP socket into the [net.PacketConn] of one QUIC connection.
-// It pads the first flight with copies of its first datagram, which also make up for the loss of that one.
-type datagrams struct {
-	net.Conn
-	heard     chan struct{}
-	hasHeard  bool // only the reader touches it
-	minFlight int
+// helloPadding is protocol names that no server picks.
+var helloPadding = slices.Repeat([]string{strings.Repeat("-", 250)}, 4)
 
-	mu    sync.Mutex
-	first []byte
-	sent  int
+// pad returns how many copies the first flight needs, and if any makes room for them in config's hello.
+func pad(config *tls.Config, hasTicket bool, requestSize int64) (copies int) {
+	switch {
+	case !hasTicket:
+		copies = copiesWithout
+	case requestSize < selfPadding:
+		copies = copiesWithTicket
+	default:
+		return 0
+	}
+	config.NextProtos = append(config.NextProtos, helloPadding...)
+	return copies
 }
 
-func newDatagrams(socket net.Conn, hasTicket bool, heard chan struct{}) *datagrams {
-	d := &datagrams{Conn: socket, heard: heard, minFlight: flightWithout}
-	if hasTicket {
-		d.minFlight = flightWithTicket
-	}
-	return d
+// datagrams makes a connected UDP socket into the [net.PacketConn] of one QUIC connection.
+type datagrams struct {
+	net.Conn
+	heard  chan struct{} // closed at the first datagram from the server
+	copies int
+	first  sync.Once
 }
 
 func (d *datagrams) ReadFrom(p []byte) (int, net.Addr, error) {
 	n, err := d.Read(p)
-	if err == nil && !d.hasHeard {
-		d.hasHeard = true
+	if err == nil && !isDone(d.heard) {
 		close(d.heard)
 	}
 	return n, serverAddr{}, err
 }
 
 func (d *datagrams) WriteTo(p []byte, _ net.Addr) (int, error) {
-	d.mu.Lock()
-	if d.sent == 0 {
-		d.first = bytes.Clone(p)
-		time.AfterFunc(padDelay, d.pad)
-	}
-	d.sent += len(p)
-	d.mu.Unlock()
-	return d.Write(p)
-}
-
-func (d *datagrams) pad() {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	for d.sent < d.minFlight && !isDone(d.heard) {
-		d.sent += len(d.first)
-		if _, err := d.Write(d.first); err != nil {
-			_ = d.Close() // the reader must learn of it, since a socket reports an error only once
-			break
+	copies := 0
+	d.first.Do(func() { copies = d.copies })
+	for range copies {
+		if _, err := d.Write(p); err != nil {
+			return 0, err
 		}
 	}
-	d.first = nil
+	return d.Write(p)
 }
 
 // SetReadDeadline closes the socket, since quic-go sets a deadline only to stop reading for good.

@@ -58,16 +58,14 @@ func (p *phone) dial(ctx context.Context, network, addr string) (net.Conn, error
 type lossy struct {
 	net.Conn
 	phone *phone
-	bytes atomic.Int64
 	heard atomic.Bool
 }
 
 func (l *lossy) Read(b []byte) (int, error) {
 	for {
 		n, err := l.Conn.Read(b)
-		// A real link's delay lets the whole first flight leave before anything comes back.
-		for err == nil && l.phone.oneFlight.Load() && l.bytes.Load() < l.phone.flight() {
-			time.Sleep(time.Millisecond)
+		if l.phone.oneFlight.Load() && !l.heard.Load() {
+			time.Sleep(100 * time.Millisecond) // the link's delay
 		}
 		if err != nil || !l.phone.deaf.Load() {
 			l.heard.Store(true)
@@ -76,25 +74,30 @@ func (l *lossy) Read(b []byte) (int, error) {
 	}
 }
 
-func (p *phone) flight() int64 {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if len(p.sent) > 1 && !bytes.Equal(p.sent[0], p.sent[1]) {
-		return flightWithTicket
-	}
-	return flightWithout
-}
-
 func (l *lossy) Write(b []byte) (int, error) {
 	p := l.phone
-	if p.udpBlocked.Load() || p.oneFlight.Load() && l.heard.Load() {
+	if p.udpBlocked.Load() || p.oneFlight.Load() && l.heard.Load() && !isFirstFlight(b, p.sentSoFar()) {
 		return len(b), nil
+	}
+	if p.oneFlight.Load() {
+		time.Sleep(5 * time.Millisecond) // as on a slow link, the relay has dealt with each datagram before the next comes
 	}
 	p.mu.Lock()
 	p.sent = append(p.sent, bytes.Clone(b))
 	p.mu.Unlock()
-	defer l.bytes.Add(int64(len(b)))
 	return l.Conn.Write(b)
+}
+
+// isFirstFlight reports whether a datagram still names the connection as the phone did before it heard from the relay.
+func isFirstFlight(datagram []byte, sent [][]byte) bool {
+	const idAt = 5 // in a long header: the length, and then the destination's ID
+	return bytes.HasPrefix(datagram[idAt:], sent[0][idAt:idAt+1+int(sent[0][idAt])])
+}
+
+func (p *phone) sentSoFar() [][]byte {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.sent
 }
 
 func (p *phone) tickets() int {

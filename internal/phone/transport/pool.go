@@ -221,7 +221,7 @@ func (t *Transport) choose(to target, r *request, fresh bool) route {
 		quic.join()
 		return route{conn: quic, kept: true}
 	case urgent && quicIsSooner:
-		return route{conn: t.startQUIC(to, r.options.AcceptPush)}
+		return route{conn: t.startQUIC(to, r)}
 	case tcp != nil:
 		tcp.join()
 		return route{conn: tcp, kept: true, turn: tcp.nextTurn(r.options.Brief)}

@@ -46,23 +46,24 @@ func (q *quicConn) giveUp() bool {
 func (q *quicConn) isConfirmed() bool { return isDone(q.confirmed) }
 
 // startQUIC returns a connection that is being opened, with a ticket if there is one. It needs t.mu.
-func (t *Transport) startQUIC(to target, acceptPush bool) *Conn {
+func (t *Transport) startQUIC(to target, first *request) *Conn {
 	ticket := t.takeTicket(to.host)
 	q := &quicConn{
-		pushed: acceptPush && ticket == nil,
+		pushed: first.options.AcceptPush && ticket == nil,
 		ready:  make(chan struct{}), heard: make(chan struct{}), confirmed: make(chan struct{}),
 	}
 	q.life, q.stop = context.WithCancelCause(context.Background())
 	c := t.add(to.addr, nil, q)
+	size := first.size()
 	go func() {
-		q.stop(t.runQUIC(c, to, ticket))
+		q.stop(t.runQUIC(c, to, ticket, size))
 		c.Close()
 	}()
 	return c
 }
 
 // runQUIC opens c, and returns when it has ended.
-func (t *Transport) runQUIC(c *Conn, to target, ticket *Ticket) error {
+func (t *Transport) runQUIC(c *Conn, to target, ticket *Ticket, requestSize int64) error {
 	q := c.quic
 	socket, err := t.config.Dial(q.life, "udp", to.addr)
 	if err == nil {
@@ -85,7 +86,8 @@ func (t *Transport) runQUIC(c *Conn, to target, ticket *Ticket) error {
 	if q.pushed {
 		config.MaxIncomingUniStreams = 1
 	}
-	q.conn, err = quic.DialEarly(q.life, newDatagrams(socket, ticket != nil, q.heard), serverAddr{}, tlsConfig, config)
+	packets := &datagrams{Conn: socket, heard: q.heard, copies: pad(tlsConfig, ticket != nil, requestSize)}
+	q.conn, err = quic.DialEarly(q.life, packets, serverAddr{}, tlsConfig, config)
 	if err != nil {
 		return err
 	}

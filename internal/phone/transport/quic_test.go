@@ -218,9 +218,7 @@ func TestAReplayedFirstFlightIsNotForwarded(t *testing.T) {
 	r.Stop()
 	again := party.Start(t, func(n *fronttest.Relay) { n.Addr, n.Host = r.Addr, r.Addr })
 
-	p.mu.Lock()
-	flight := p.sent[:4]
-	p.mu.Unlock()
+	flight := p.sentSoFar()[:4]
 	for _, to := range []*fronttest.Relay{again, peer} {
 		socket, err := to.Socket("udp")
 		if err != nil {
