@@ -144,6 +144,7 @@ func TestRefusalsNameTheFieldAndQuoteNothing(t *testing.T) {
 		withSchema(`{"type":"integer","minimum":9223372036854775807}`):                                     "range of numbers",
 		withSchema(`{"type":"integer","exclusiveMinimum":0,"exclusiveMaximum":1}`):                         "is empty",
 		withSchema(`{"type":"array","minItems":6,"maxItems":5}`):                                           "is empty",
+		withSchema(`{"type":"string","minLength":5,"maxLength":true}`):                                     "out of bounds",
 		withSchema(`{"pattern":"^(?!secret).*$"}`):                                                         "look ahead",
 		withSchema(`{"pattern":"^secret]$"}`):                                                              "only literals",
 		withSchema(`{"pattern":"^{,3}$"}`):                                                                 "only literals",
@@ -259,7 +260,7 @@ func TestEmbeddings(t *testing.T) {
 
 // The node parses what the phone encoded, so that must pass and come out the same.
 func FuzzParse(f *testing.F) {
-	f.Add([]byte(withPart(`{"type":"image_url","image_url":{"url":"data:;base64,AA=="}},{"type":"input_audio","input_audio":{"data":"AA","format":"wav"}}`)))
+	f.Add([]byte(withPart(`{"type":"image_url","image_url":{"url":"data:;base64,AA=="}},{"type":"input_audio","input_audio":{"data":"//sAAA","format":"wav"}}`)))
 	f.Add([]byte(withSchema(`{"$ref":"#/a/0","a":[{"pattern":"^a+$","anyOf":[{}]}]}`)))
 	f.Add([]byte(with(`"grammar":"root ::= (\"a\" | [b])+ x{2}\nx ::= \"c\"","logit_bias":{"1":2},"stop":"a","tool_choice":"auto","seed":-1`)))
 	f.Add([]byte(`{"input":["a"],"choices":[{"delta":{"tool_calls":[{"index":0}]}}]}`))

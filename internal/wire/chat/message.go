@@ -109,10 +109,11 @@ func (p *Part) Check() error {
 	case p.Type == ImagePart && p.ImageURL != nil && len(p.ImageURL.URL.Data) > 0:
 		*p = Part{Type: ImagePart, ImageURL: p.ImageURL}
 	case p.Type == AudioPart && p.InputAudio != nil && len(p.InputAudio.Data) > 0:
-		if format := p.InputAudio.Format; format != "wav" && format != "mp3" {
-			return Fault(`a recording's "format" must be wav or mp3`)
+		data, format, err := photo.CleanRecording(p.InputAudio.Data)
+		if err != nil {
+			return Fault(err.Error())
 		}
-		*p = Part{Type: AudioPart, InputAudio: p.InputAudio}
+		*p = Part{Type: AudioPart, InputAudio: &Audio{Data: data, Format: format}}
 	default:
 		return Fault(`a part must be "text", "image_url" or "input_audio", with the field of that name: ` +
 			`a remote file would leak the question, and a video's or document's metadata cannot be removed`)

@@ -219,7 +219,7 @@ func checkKeywords(s object) error {
 		return Fault("an object in the schema has too many properties")
 	}
 	if !rangesHold(s) {
-		return Fault("a range of numbers, lengths or counts in the schema is empty, or lies beyond 2^53")
+		return Fault("a range of numbers, lengths or counts in the schema is empty or out of bounds")
 	}
 	patterns, _ := s["patternProperties"].(object)
 	for pattern := range patterns {
@@ -244,12 +244,17 @@ func rangesHold(s object) bool {
 		}
 		return n
 	}
+	for _, keyword := range []string{"minLength", "maxLength", "minItems", "maxItems"} {
+		if n := number(keyword, -1); s[keyword] != nil && s[keyword] != literal("null") && (n < 0 || n > math.MaxInt32) {
+			return false
+		}
+	}
 	least, most := number("minimum", -maxExact), number("maximum", maxExact)
 	above, below := number("exclusiveMinimum", -maxExact), number("exclusiveMaximum", maxExact)
 	if s["type"] != "number" {
 		above, below = math.Trunc(above)+1, math.Trunc(below)-1
 	}
 	return max(least, above, -maxExact) <= min(most, below, maxExact) &&
-		max(number("minLength", 0), 0) <= number("maxLength", maxExact) &&
-		max(number("minItems", 0), 0) <= number("maxItems", maxExact)
+		number("minLength", 0) <= number("maxLength", maxExact) &&
+		number("minItems", 0) <= number("maxItems", maxExact)
 }

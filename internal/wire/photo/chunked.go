@@ -3,6 +3,7 @@ package photo
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"iter"
 )
 
 // PNG, WebP and GIF are plain lists of named pieces, so each is cleaned by copying the pieces that draw the picture.
@@ -47,26 +48,35 @@ func appendPNGChunk(dst []byte, name string, body []byte) []byte {
 	return binary.BigEndian.AppendUint32(dst, crc32.ChecksumIEEE(dst[start:]))
 }
 
+// riffHead is the size of a RIFF file's mark, length and kind.
+const riffHead = 12
+
+// riffChunks yields each chunk's name and body. A last one that claims too much, as a recorder's often does, gets what there is.
+func riffChunks(rest []byte) iter.Seq2[string, []byte] {
+	return func(yield func(string, []byte) bool) {
+		for len(rest) >= 8 {
+			size := int(min(uint64(binary.LittleEndian.Uint32(rest[4:])), uint64(len(rest)-8)))
+			if !yield(string(rest[:4]), rest[8:8+size]) {
+				return
+			}
+			rest = rest[min(8+size+size%2, len(rest)):]
+		}
+	}
+}
+
 func cleanWebP(data []byte) (Photo, error) {
+	// The extended header's flags.
 	const (
-		head = 12
-		// The extended header's flags.
 		hasEXIF       = 0x08
 		alphaOrMotion = 0x12
 	)
-	p := Photo{Type: "image/webp", Data: append(make([]byte, 0, len(data)), data[:head]...)}
+	p := Photo{Type: "image/webp", Data: append(make([]byte, 0, len(data)), data[:riffHead]...)}
 	file, ok := section(data, 0, 8+uint64(binary.LittleEndian.Uint32(data[4:])))
-	if !ok || len(file) < head {
+	if !ok || len(file) < riffHead {
 		return p, errDamaged
 	}
 	flagsAt := 0
-	for rest := file[head:]; len(rest) >= 8; {
-		body, ok := section(rest, 8, uint64(binary.LittleEndian.Uint32(rest[4:])))
-		if !ok {
-			return p, errDamaged
-		}
-		name := string(rest[:4])
-		rest = rest[min(8+len(body)+len(body)%2, len(rest)):]
+	for name, body := range riffChunks(file[riffHead:]) {
 		switch name {
 		case "VP8X":
 			if len(body) != 10 || flagsAt != 0 {

@@ -47,7 +47,10 @@ func cleanJPEG(data []byte) (Photo, error) {
 		rest = rest[len(segment):]
 		switch {
 		case marker == markerScan:
-			coded := bytes.TrimRight(rest[:nextMarker(rest)], "\xff")
+			coded := rest[:nextMarker(rest)]
+			for len(coded) > 0 && coded[len(coded)-1] == 0xff { // padding before the marker
+				coded = coded[:len(coded)-1]
+			}
 			p.Data = append(append(p.Data, segment...), coded...)
 			rest, scanned = rest[len(coded):], true
 			if len(rest) == 0 {
