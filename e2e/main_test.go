@@ -21,6 +21,10 @@ const patience = 90 * time.Second
 var bin string
 
 func TestMain(m *testing.M) {
+	// BLINDLOT_BIN names a folder of binaries that are built already.
+	if bin = os.Getenv("BLINDLOT_BIN"); bin != "" {
+		os.Exit(m.Run())
+	}
 	var err error
 	if bin, err = os.MkdirTemp("", "blindlot-e2e-"); err == nil {
 		build := exec.Command("go", "build", "-o", bin, "../cmd/blindlot", "../cmd/blindlot-node")

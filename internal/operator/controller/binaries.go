@@ -41,15 +41,17 @@ const (
 	sendPatience = time.Minute
 )
 
-func newBinaries(dir string, env serve.Env) *binaries {
-	b := &binaries{dir: dir, sending: make(chan struct{}, maxDownloads), checked: map[api.Digest]time.Time{}}
-	env.Needs("binaries", func() error {
-		if !b.whole.Load() {
-			return errors.New("still copying them from the other replicas")
-		}
-		return nil
-	})
-	return b
+func binariesDir(cfg Config) string { return filepath.Join(string(cfg.DataDir), "binaries") }
+
+func newBinaries(dir string) *binaries {
+	return &binaries{dir: dir, sending: make(chan struct{}, maxDownloads), checked: map[api.Digest]time.Time{}}
+}
+
+func (b *binaries) readiness() error {
+	if !b.whole.Load() {
+		return errors.New("still copying them from the other replicas")
+	}
+	return nil
 }
 
 func (b *binaries) path(d api.Digest) string { return filepath.Join(b.dir, hex.EncodeToString(d[:])) }
@@ -120,12 +122,19 @@ func (b *binaries) holds(d api.Digest) bool {
 	return true
 }
 
-func (b *binaries) list(w http.ResponseWriter, _ *http.Request) {
+func (b *binaries) digests() (digests []api.Digest) {
 	files, _ := os.ReadDir(b.dir) // no folder, no binaries
 	for _, f := range files {
 		if d, err := parseDigest(f.Name()); err == nil {
-			_, _ = w.Write(d[:])
+			digests = append(digests, d)
 		}
+	}
+	return digests
+}
+
+func (b *binaries) list(w http.ResponseWriter, _ *http.Request) {
+	for _, d := range b.digests() {
+		_, _ = w.Write(d[:])
 	}
 }
 
@@ -137,11 +146,8 @@ func (b *binaries) copyFromPeers(ctx context.Context, cfg Config, id *mtls.Ident
 			defer peers[peer].Close()
 		}
 	}
-	files, _ := os.ReadDir(b.dir) // no folder, no binaries
-	for _, f := range files {
-		if d, err := parseDigest(f.Name()); err == nil {
-			b.holds(d)
-		}
+	for _, d := range b.digests() {
+		b.holds(d) // drops a copy that has rotted
 	}
 	// A published binary was on a majority. So many peers include one of those, even if this replica was another.
 	needed, copied := min(len(cfg.Peers)/2+1, len(peers)), map[serve.Endpoint]bool{}

@@ -12,7 +12,6 @@ package controller
 
 import (
 	"context"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 
@@ -47,8 +46,9 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	c := &controller{
 		cfg: cfg, env: env, firstRoot: root,
 		keys:     newPublicKeys(cfg.Controller, id, env.Log),
-		binaries: newBinaries(filepath.Join(string(cfg.DataDir), "binaries"), env),
+		binaries: newBinaries(binariesDir(cfg)),
 	}
+	env.Needs("binaries", c.binaries.readiness)
 	c.registerMetrics()
 	c.registerApprovalMetrics()
 	c.registerKeyMetrics()

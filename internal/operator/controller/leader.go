@@ -71,6 +71,8 @@ func (l *leader) run(ctx context.Context) error {
 	l.watch.judge(s)
 	l.leader.Store(l)
 	defer l.leader.Store(nil)
+	// This goroutine may be waiting for a disk that hangs, and callers must then look elsewhere.
+	defer context.AfterFunc(ctx, func() { l.leader.CompareAndSwap(l, nil) })()
 
 	tick := time.NewTicker(stepEvery)
 	defer tick.Stop()

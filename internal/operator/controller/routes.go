@@ -34,7 +34,7 @@ func (c *controller) routes() http.Handler {
 	route("POST", "restate", lead(c, (*leader).restate), mtls.Operator)
 	route("PUT", "binaries/{digest}", c.binaries.put, mtls.Operator)
 	route("GET", "binaries/{digest}", c.binaries.get, mtls.Platform, mtls.Log, mtls.Operator)
-	route("GET", "binaries", c.binaries.list, mtls.Log)
+	route("GET", "binaries", c.binaries.list, mtls.Log, mtls.Operator)
 	return mux
 }
 

@@ -52,7 +52,7 @@ func (w *watch) announce(s *state) {
 func (l *leader) heartbeat(r *http.Request, beat api.Heartbeat) (api.Orders, error) {
 	changed := make(chan struct{})
 	l.watch.mu.Lock()
-	l.watch.table.Heartbeat(time.Now(), health.Platform{Name: mtls.Caller(r).Name, Serves: seatsOf(r)}, beat)
+	l.watch.table.Heartbeat(time.Now(), health.Platform{Name: mtls.Caller(r).Name, Serves: mtls.Seats(r)}, beat)
 	l.watch.held[&beat] = changed
 	l.watch.mu.Unlock()
 	defer func() {
@@ -73,8 +73,6 @@ func (l *leader) heartbeat(r *http.Request, beat api.Heartbeat) (api.Orders, err
 	}
 	return l.state.Load().orders(beat.Seats), nil
 }
-
-func seatsOf(*http.Request) func(uint32) bool { return nil }
 
 // orders returns what the given seats must run.
 func (s *state) orders(seats []api.SeatHealth) api.Orders {

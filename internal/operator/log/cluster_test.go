@@ -131,15 +131,15 @@ func parseTree(checkpoint []byte) tlog.Tree {
 	return tlog.Tree{N: int64(c.Size), Hash: tlog.Hash(c.Hash)}
 }
 
-// A cluster is three replicas in this process, on real sockets and disks, with
+// A cluster is three or five replicas in this process, on real sockets and disks, with
 // seven witnesses. It is also their App.
 type cluster struct {
 	http.Handler
 	t         testing.TB
 	party     *mtlstest.Party
 	client    *http.Client
-	configs   [3]Config
-	running   [3]*process
+	configs   []Config
+	running   []*process
 	witnesses []*mockWitness
 	logKey    note.Verifier
 	acked     [][]byte // the entries that the log must hold
@@ -156,8 +156,10 @@ type process struct {
 }
 
 // newCluster creates a log and starts none of it.
-func newCluster(t testing.TB) *cluster {
-	c := &cluster{Handler: http.NotFoundHandler(), t: t, party: mtlstest.New(t)}
+func newCluster(t testing.TB) *cluster { return newClusterOf(t, 3) }
+
+func newClusterOf(t testing.TB, replicas int) *cluster {
+	c := &cluster{configs: make([]Config, replicas), running: make([]*process, replicas), Handler: http.NotFoundHandler(), t: t, party: mtlstest.New(t)}
 	// The test's own requests are not retried, so they must not take a slow replica for a dead one.
 	transport := c.party.Identity(mtls.Operator, "operator").Transport(mtls.Peer{Role: mtls.Log})
 	transport.HTTP2, transport.TLSHandshakeTimeout = nil, 0
@@ -176,7 +178,7 @@ func newCluster(t testing.TB) *cluster {
 		c.configs[i] = cfg
 		ok(t, Create(cfg))
 	}
-	t.Cleanup(func() { c.stop(0, 1, 2) })
+	t.Cleanup(func() { c.stop([]int{0, 1, 2, 3, 4}[:replicas]...) })
 	return c
 }
 

@@ -16,7 +16,7 @@ import (
 type Config struct {
 	serve.Config
 
-	// Peers lists all three replicas, this one (by Name) among them. Each
+	// Peers lists all replicas, three or five, this one (by Name) among them. Each
 	// replica lists the same names, which are those in their certificates.
 	Peers []serve.Endpoint `json:"peers"`
 
@@ -57,8 +57,8 @@ func (c Config) Validate() error {
 	}
 	names := c.peerNames()
 	switch {
-	case len(c.Peers) != consensus.Replicas || len(names) != consensus.Replicas:
-		return errors.New("peers: need three replicas with different names")
+	case len(c.Peers) != len(names) || len(names) != consensus.FewestReplicas && len(names) != consensus.MostReplicas:
+		return errors.New("peers: need three or five replicas with different names")
 	case !slices.Contains(names, c.Name):
 		return fmt.Errorf("peers: this replica, %q, is not among them", c.Name)
 	case !checkpoint.ValidName(c.Origin):

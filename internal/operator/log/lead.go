@@ -34,9 +34,15 @@ func (r *replica) leadWhenElected(ctx context.Context, app App, n *notary) {
 				l.host(leading, app)
 			}
 		})
-		_, _ = r.await(ctx, func(v *view) bool { return v.Leader != r.id || v.Term != l.term })
+		wg.Go(func() {
+			l.watch(leading)
+			cancel()
+		})
+		_, _ = r.await(leading, func(v *view) bool { return v.Leader != r.id || v.Term != l.term })
 		cancel()
 		wg.Wait()
+		// While the loop hangs, the view still says that this replica leads.
+		_ = r.call(ctx, func() error { return nil })
 	}
 }
 

@@ -1,4 +1,4 @@
-// Package log is one of the three replicas of the public, append-only log.
+// Package log is one of the three or five replicas of the public, append-only log.
 //
 // It sees nothing of users or questions. Raft orders its entries, and the
 // leader signs a checkpoint only over entries that a majority holds on disk. A
@@ -101,7 +101,7 @@ func withDisk(cfg Config, f func(*wal.File, consensus.Disk) error) error {
 	if err := durable.MkdirAll(dir); err != nil {
 		return err
 	}
-	file, disk, err := wal.Open(filepath.Join(dir, "raft"), fmt.Sprintf("replica %d of %s", cfg.idOf(cfg.Name), cfg.Origin))
+	file, disk, err := wal.Open(filepath.Join(dir, "raft"), fmt.Sprintf("replica %d of %s", cfg.idOf(cfg.Name), cfg.Origin), len(cfg.Peers))
 	if err != nil {
 		return err
 	}

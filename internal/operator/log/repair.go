@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"net/http"
+	"slices"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -24,9 +25,9 @@ const (
 // copies yields the peers' copies of a full tile, the leader's first, since it
 // is known to be up.
 func (r *replica) copies(ctx context.Context, tile tlog.Tile) iter.Seq[[]byte] {
-	links := r.links
-	if links[1].id == r.view.Load().Leader {
-		links = []*link{links[1], links[0]}
+	links, leader := slices.Clone(r.links), r.view.Load().Leader
+	if i := slices.IndexFunc(links, func(l *link) bool { return l.id == leader }); i > 0 {
+		links[0], links[i] = links[i], links[0]
 	}
 	return func(yield func([]byte) bool) {
 		for _, l := range links {

@@ -29,12 +29,13 @@ const (
 
 // A replica gives the consensus core its clock, disk and network.
 type replica struct {
-	cfg   Config
-	env   serve.Env
-	id    consensus.ID
-	links []*link
-	store *merkle.Store
-	pace  pace
+	cfg    Config
+	env    serve.Env
+	id     consensus.ID
+	links  []*link
+	store  *merkle.Store
+	pace   pace
+	vitals *vitals
 
 	// Only loop touches these.
 	core       *consensus.Core
@@ -48,6 +49,7 @@ type replica struct {
 	snapshots chan consensus.Message
 	view      atomic.Pointer[view]
 	repairs   atomic.Int64
+	handovers atomic.Int64
 	damaged   atomic.Int64 // tiles that the last scrub could not repair
 }
 
@@ -61,7 +63,7 @@ type view struct {
 
 func newReplica(cfg Config, env serve.Env, id *mtls.Identity, file *wal.File, disk consensus.Disk) (*replica, error) {
 	r := &replica{
-		cfg: cfg, env: env, id: cfg.idOf(cfg.Name), file: file,
+		cfg: cfg, env: env, id: cfg.idOf(cfg.Name), file: file, vitals: newVitals(),
 		calls: make(chan func() error), failed: make(chan error, 1), snapshots: make(chan consensus.Message, 1),
 	}
 	for _, p := range cfg.Peers {
@@ -81,7 +83,7 @@ func newReplica(cfg Config, env serve.Env, id *mtls.Identity, file *wal.File, di
 	r.applied = disk.Snapshot.GetMetadata().GetIndex()
 	r.snapshotAt = r.applied
 	r.core, err = consensus.New(consensus.Config{
-		ID: r.id, Generation: cfg.Generation,
+		ID: r.id, Replicas: len(cfg.Peers), Generation: cfg.Generation,
 		// The top-level generator is ChaCha8, seeded by the operating system.
 		Run: rand.Uint64() | 1, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Logger: &raft.DefaultLogger{Logger: slog.NewLogLogger(env.Log.Handler(), slog.LevelDebug)},
@@ -121,6 +123,7 @@ func (r *replica) loop(ctx context.Context) error {
 			if r.pace.observe(time.Since(due)); r.pace.period() != before {
 				ticker.Reset(r.pace.period())
 			}
+			mark(&r.vitals.turned)
 			r.core.Tick()
 		case call := <-r.calls:
 			if err := call(); err != nil {
@@ -136,6 +139,7 @@ func (r *replica) drain() error {
 		if err := r.carryOut(out); err != nil {
 			return err
 		}
+		mark(&r.vitals.turned)
 		if r.applied > r.snapshotAt && (r.file.Grown > compactBytes || r.applied-r.snapshotAt >= compactEntries) {
 			r.core.Compact(r.machine.marshal())
 			r.snapshotAt = r.applied
@@ -144,6 +148,9 @@ func (r *replica) drain() error {
 	old, status := r.view.Load(), r.core.Status()
 	if old.applied == r.applied && reflect.DeepEqual(old.Status, status) {
 		return nil
+	}
+	if old.applied != r.applied {
+		mark(&r.vitals.applied)
 	}
 	if old.Leader != status.Leader || old.Current != status.Current {
 		r.env.Log.Info("replica changed state", "term", status.Term, "leader", r.name(status.Leader), "current", status.Current, "size", r.machine.tree.Size())

@@ -31,7 +31,8 @@ func (r *replica) handler(ctx context.Context, app App, n *notary) http.Handler 
 		w.Header().Set("Content-Type", "application/json")
 		return json.NewEncoder(w).Encode(r.status(n))
 	}), mtls.Operator))
-	mux.Handle("/v1/control/", app)
+	mux.Handle("GET "+standingPath, mtls.Allow(r.serveStanding(n), mtls.Log))
+	mux.Handle("/v1/control/", r.vitals.countCallers(app))
 	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		reqCtx, cancel := context.WithCancel(req.Context())
 		defer cancel()
@@ -67,7 +68,7 @@ func (r *replica) serveCheckpoint(w http.ResponseWriter, req *http.Request) erro
 		return problem.New(problem.Unavailable, "this log replica is catching up")
 	case v.cosigned == 0:
 		return problem.New(problem.Unavailable, "the log has no cosigned checkpoint yet")
-	case v.Leader == 0:
+	case v.Leader == 0 || r.sickness() != nil:
 		w.Header().Set("Blindlot-Stale", "1")
 	}
 	w.Header().Set("Content-Type", "text/plain; charset=utf-8")

@@ -42,6 +42,10 @@ func (r *replica) status(n *notary) Status {
 	if err := r.readiness(); err != nil {
 		s.Problem = err.Error()
 	}
+	if r.hung() {
+		s.Leader = ""
+		return s
+	}
 	if v.Leader == r.id {
 		for _, w := range n.witnesses {
 			s.Witnesses = append(s.Witnesses, w.lastStatus())
@@ -73,7 +77,7 @@ func (r *replica) readiness() error {
 	case v.Leader == 0:
 		return errors.New("no leader")
 	}
-	return nil
+	return r.sickness()
 }
 
 // observe registers the replica's readiness and metrics.
@@ -94,14 +98,18 @@ func (r *replica) observe(n *notary) {
 	gauge("checkpoint_timestamp_seconds", "The time that a quorum of witnesses vouches for, or 0.", func(v *view) float64 {
 		return float64(max(r.quorumTime(v).Unix(), 0))
 	})
-	gauge("failing_witnesses", "Witnesses whose last answer to this leader was no cosignature.", func(v *view) (count float64) {
-		for _, w := range n.witnesses {
-			if v.Leader == r.id && w.lastStatus().Error != "" {
-				count++
-			}
+	gauge("failing_witnesses", "Witnesses whose last answer to this leader was no cosignature.", func(v *view) float64 {
+		if v.Leader != r.id {
+			return 0
 		}
-		return count
+		return float64(n.failing())
 	})
+	gauge("idle_seconds", "Time since this replica applied anything. A leader commits every few seconds.", func(*view) float64 {
+		return time.Since(*r.vitals.applied.Load()).Seconds()
+	})
+	r.env.Metrics.MustRegister(prometheus.NewCounterFunc(
+		prometheus.CounterOpts{Name: "blindlot_log_handovers_total", Help: "Times that this replica asked a better placed peer to lead."},
+		func() float64 { return float64(r.handovers.Load()) }))
 	gauge("damaged_tiles", "Tiles that the last scrub could not repair.", func(*view) float64 { return float64(r.damaged.Load()) })
 	r.env.Metrics.MustRegister(prometheus.NewCounterFunc(
 		prometheus.CounterOpts{Name: "blindlot_log_repairs_total", Help: "Missing or damaged files that peers have made good."},

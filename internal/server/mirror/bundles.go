@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
-	"golang.org/x/sync/singleflight"
 
 	"larchmere.example/blindlot/internal/verify/tiles"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -16,8 +15,9 @@ import (
 
 const (
 	bundleCacheBytes = 32 << 20
-	// maxBundleFetches bounds the load that monitors can put on the log.
-	maxBundleFetches = 4
+	// maxFetches bounds the load that monitors and long absent phones can put on the log.
+	maxFetches = 4
+	fetchTime  = 10 * time.Second
 	// hedgeDelay is how long a replica has before the next is asked too.
 	hedgeDelay = 250 * time.Millisecond
 )
@@ -25,9 +25,6 @@ const (
 // bundleCache holds verified entry bundles. Only monitors ask for them, so they
 // are fetched on demand.
 type bundleCache struct {
-	fetches singleflight.Group
-	slots   chan struct{}
-
 	mu     sync.Mutex
 	widest map[int64]bundle // by tile number
 	bytes  int
@@ -67,47 +64,75 @@ func (c *bundleCache) put(n int64, b bundle) {
 	}
 }
 
-func (m *Mirror) bundle(ctx context.Context, t tlog.Tile, hashes tiles.Hashes) ([]byte, error) {
+func (m *Mirror) bundle(t tlog.Tile, hashes reader) ([]byte, error) {
 	if b := m.bundles.get(t.N); b.width >= t.W {
 		return b.cut(t.W), nil
 	}
-	widest := tiles.At(tiles.Entries, uint64(t.N)*tiles.Width, hashes.Size())
-	fetched, err, _ := m.bundles.fetches.Do(tiles.Path(widest), func() (any, error) {
-		m.bundles.slots <- struct{}{}
-		defer func() { <-m.bundles.slots }()
-		b, err := m.fetchBundle(context.WithoutCancel(ctx), widest, hashes)
-		if err == nil {
-			m.bundles.put(t.N, b)
+	leaves, err := hashes.tile(0, t.N)
+	if err != nil {
+		return nil, err
+	}
+	widest := tiles.At(tiles.Entries, uint64(t.N)*tiles.Width, hashes.Size)
+	data, err := m.fetch(widest, func(data []byte) bool {
+		entries, err := tiles.ParseBundle(widest, data)
+		for i, e := range entries {
+			if tlog.RecordHash(e) != leaves.Leaf(uint64(i)) {
+				return false
+			}
 		}
-		return b, err
+		return err == nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	return fetched.(bundle).cut(t.W), nil
+	b := bundle{widest.W, data}
+	m.bundles.put(t.N, b)
+	return b.cut(t.W), nil
 }
 
-// fetchBundle returns the first good copy that a replica gives.
-func (m *Mirror) fetchBundle(ctx context.Context, t tlog.Tile, hashes tiles.Hashes) (bundle, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	results, order := make(chan [][]byte, len(m.replicas)), rand.Perm(len(m.replicas))
+var errNoTile = problem.New(problem.Unavailable, "no log replica gave that part of the log")
+
+// fetch returns the first sound copy of a tile or bundle that a replica gives.
+func (m *Mirror) fetch(t tlog.Tile, sound func([]byte) bool) ([]byte, error) {
+	data, err, _ := m.fetches.Do(tiles.Path(t), func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), fetchTime)
+		defer cancel()
+		select {
+		case m.slots <- struct{}{}:
+			defer func() { <-m.slots }()
+			return m.hedge(ctx, t, sound)
+		case <-ctx.Done():
+			return []byte(nil), errNoTile
+		}
+	})
+	return data.([]byte), err
+}
+
+func (m *Mirror) hedge(ctx context.Context, t tlog.Tile, sound func([]byte) bool) ([]byte, error) {
+	results, order := make(chan []byte, len(m.replicas)), rand.Perm(len(m.replicas))
 	for failed := 0; failed < len(m.replicas); {
 		if len(order) > 0 {
 			go func(replica tiles.Client) {
-				entries, _ := replica.Entries(ctx, t, hashes) // nil on failure, which follow reports
-				results <- entries
+				data, _ := sourceAt(ctx, replica)(t) // nil on failure, which follow reports
+				results <- data
 			}(m.replicas[order[0]])
 			order = order[1:]
 		}
 		select {
-		case entries := <-results:
-			if entries != nil {
-				return bundle{t.W, tiles.Bundle(entries)}, nil
+		case data := <-results:
+			if sound(data) {
+				return data, nil
 			}
 			failed++
 		case <-time.After(hedgeDelay):
 		}
 	}
-	return bundle{}, problem.New(problem.Unavailable, "no log replica gave those entries")
+	return nil, errNoTile
+}
+
+func sourceAt(ctx context.Context, replica tiles.Client) source {
+	return func(t tlog.Tile) ([]byte, error) {
+		_, data, err := replica.Get(ctx, tiles.Path(t), tiles.MaxBundleSize)
+		return data, err
+	}
 }

@@ -172,44 +172,46 @@ func (m *Mirror) adopt(ctx context.Context, replica tiles.Client, note []byte) e
 	if err != nil {
 		return err
 	}
-	// All fetching comes before the lock, so that a slow replica holds up no other.
-	base := m.state.Load()
-	from := base.hashes.Size()
-	if n.Size < from || base.whole != nil && sameSignatures(base.snapshot.Checkpoint(), n.Cosigned) {
-		return nil
+	// No lock is held while fetching, so a slow replica holds up no other.
+	for {
+		base := m.state.Load()
+		if n.Size < base.edge.Size || base.whole != nil && sameSignatures(base.snapshot.Checkpoint(), n.Cosigned) {
+			return nil
+		}
+		next, err := m.advance(ctx, replica, base, n.Cosigned)
+		if err != nil {
+			return err
+		}
+		if base.snapshot != nil && n.Size == base.edge.Size && !fresher(next.snapshot, base.snapshot) {
+			return nil
+		}
+		if m.state.CompareAndSwap(base, next) {
+			close(base.changed)
+			return nil
+		}
 	}
-	leaves, err := replica.Leaves(ctx, from, n.Size)
-	if err != nil {
-		return err
-	}
-	entries, err := m.fetchEntries(ctx, replica, base, n.Size)
-	if err != nil {
-		return err
-	}
+}
 
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	old := m.state.Load()
-	if n.Size < old.hashes.Size() {
-		return nil
-	}
-	hashes := old.hashes.Append(leaves[old.hashes.Size()-from:]...)
-	if hashes.Tree(n.Size) != n.Tree {
-		return fmt.Errorf("checkpoint %d does not match the log as this server has seen it", n.Size)
-	}
-	whole, err := view.Build(n.Cosigned, m.root.Version, hashes, func(i uint64) ([]byte, error) { return entries[i], nil })
+// advance returns the state that follows base at a checkpoint.
+func (m *Mirror) advance(ctx context.Context, replica tiles.Client, base *state, c checkpoint.Cosigned) (*state, error) {
+	e, err := readEdge(sourceAt(ctx, replica), c.Tree, base.edge)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	next, err := m.verify(old, whole, hashes)
+	entries, err := m.fetchEntries(ctx, replica, base, c.Size)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if old.snapshot == nil || n.Size > old.hashes.Size() || fresher(next.snapshot, old.snapshot) {
-		m.state.Store(next)
-		close(old.changed)
+	hashes := m.from(e, sourceAt(ctx, replica))
+	whole, err := view.Build(c, m.root.Version, hashes, func(i uint64) ([]byte, error) { return entries[i], nil })
+	if err != nil {
+		return nil, err
 	}
-	return nil
+	next, err := m.verify(base, whole, hashes)
+	if err != nil || m.hurry != nil { // a sparing mirror serves no phone
+		return next, err
+	}
+	return next, hashes.holdRecent(ctx, base.edge.Size)
 }
 
 // fetchEntries returns, by index, the manifest and the successors of the
@@ -217,7 +219,7 @@ func (m *Mirror) adopt(ctx context.Context, replica tiles.Client, note []byte) e
 func (m *Mirror) fetchEntries(ctx context.Context, replica tiles.Client, base *state, size uint64) (map[uint64][]byte, error) {
 	entries := map[uint64][]byte{}
 	if base.whole != nil {
-		entries[base.hashes.Size()-1] = base.whole.Manifest.Entry
+		entries[base.edge.Size-1] = base.whole.Manifest.Entry
 		roots := base.snapshot.Manifest().Roots
 		for i, p := range base.whole.Successors {
 			entries[roots[len(roots)-len(base.whole.Successors)+i]] = p.Entry
@@ -245,7 +247,7 @@ func (m *Mirror) fetchEntries(ctx context.Context, replica tiles.Client, base *s
 }
 
 // verify makes the state that follows old. hashes must match whole's checkpoint.
-func (m *Mirror) verify(old *state, whole *view.View, hashes tiles.Hashes) (*state, error) {
+func (m *Mirror) verify(old *state, whole *view.View, hashes reader) (*state, error) {
 	root, last := m.root, checkpoint.Cosigned{}
 	if old.snapshot != nil {
 		root, last = old.snapshot.Root(), old.snapshot.Checkpoint()
@@ -259,14 +261,15 @@ func (m *Mirror) verify(old *state, whole *view.View, hashes tiles.Hashes) (*sta
 		return nil, err
 	}
 	for i, index := range s.Manifest().Roots[m.root.Version-1:] {
-		if tlog.RecordHash(whole.Successors[i].Entry) != hashes.Leaf(index) {
+		p := whole.Successors[i]
+		if tlog.CheckRecord(p.Proof, int64(hashes.Size), hashes.Root, int64(index), tlog.RecordHash(p.Entry)) != nil {
 			return nil, errors.New("a successor of the trust root has moved in the log")
 		}
 	}
 	whole.Checkpoint = s.Checkpoint()
 	brief := *whole
 	brief.Checkpoint = fewestSignatures(s)
-	return &state{snapshot: s, hashes: hashes, whole: whole, brief: &brief, changed: make(chan struct{})}, nil
+	return &state{snapshot: s, edge: hashes.edge, whole: whole, brief: &brief, changed: make(chan struct{})}, nil
 }
 
 // fewestSignatures keeps a bare quorum: those nearest the median time, so that

@@ -1,6 +1,7 @@
 // Package mirror is how a server follows the log. A mirror verifies each new
-// checkpoint against the trust root, never goes back, and keeps the log's hashes,
-// so that it can answer any number of phones without asking the log anything.
+// checkpoint against the trust root, never goes back, and keeps the log's recent
+// hashes, so that it can answer any number of phones without asking the log
+// anything. Neither its memory nor its disk grows with the log.
 //
 // It sees only public data, and the tree size that a phone asks from.
 package mirror
@@ -13,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/mod/sumdb/tlog"
 	"golang.org/x/sync/singleflight"
 
 	"larchmere.example/blindlot/internal/base/config"
@@ -50,12 +52,15 @@ type Mirror struct {
 	dataDir  string
 	env      serve.Env
 	started  time.Time
-	// savedLeaves is how many good hashes the disk holds. Only keepSaved changes it.
-	savedLeaves uint64
+	// savedTiles is the number of full tiles that the log had when they were last stored. Only keepSaved changes it.
+	savedTiles uint64
 
-	mu      sync.Mutex // held to replace state
 	state   atomic.Pointer[state]
+	tiles   tileCache
 	bundles bundleCache
+	// fetches joins requests for the same tile, and slots has a place for each that may run at once.
+	fetches singleflight.Group
+	slots   chan struct{}
 	// confirmed is when, since started, the newest request was sent that a replica
 	// in touch with its leader answered with no more than state holds. It is
 	// negative until then.
@@ -73,7 +78,7 @@ type Mirror struct {
 // The first has only changed.
 type state struct {
 	snapshot *view.Snapshot
-	hashes   tiles.Hashes
+	edge     edge
 	// whole is the view for a new phone with the configured root, and brief the
 	// same with no more signatures than it needs.
 	whole, brief *view.View
@@ -117,7 +122,7 @@ func newMirror(cfg Config, client *http.Client, dataDir config.Path, env serve.E
 	for _, log := range cfg.Logs {
 		m.replicas = append(m.replicas, tiles.Client{HTTP: client, Prefix: log.URL("/log/")})
 	}
-	m.bundles.slots, m.bundles.widest = make(chan struct{}, maxBundleFetches), map[int64]bundle{}
+	m.slots, m.tiles.tiles, m.bundles.widest = make(chan struct{}, maxFetches), map[tlog.Hash]heldTile{}, map[int64]bundle{}
 	m.confirmed.Store(-1)
 	m.state.Store(&state{changed: make(chan struct{})})
 	m.load()
@@ -129,7 +134,7 @@ func newMirror(cfg Config, client *http.Client, dataDir config.Path, env serve.E
 		return nil
 	})
 	env.Gauge("blindlot_mirror_log_size", "Entries under the newest verified checkpoint.", func() float64 {
-		return float64(m.state.Load().hashes.Size())
+		return float64(m.state.Load().edge.Size)
 	})
 	env.Gauge("blindlot_mirror_manifest_age_seconds", "Time since the witnesses cosigned the manifest in use.", func() float64 {
 		if s := m.Latest(); s != nil {

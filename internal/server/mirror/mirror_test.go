@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -25,6 +26,7 @@ import (
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/tiles"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
 )
@@ -107,8 +109,12 @@ func (w *world) await(m *mirror.Mirror) {
 
 func (w *world) grow(n int) {
 	entry, _ := w.Log.Manifest().Marshal()
-	for range n {
-		w.Log.AppendRaw(entry)
+	for i := range n {
+		if i%100 == 99 && i < n-1 {
+			w.Log.AppendRaw(fmt.Append(nil, w.Log.Size())) // so that no two tiles are alike
+		} else {
+			w.Log.AppendRaw(entry)
+		}
 	}
 }
 
@@ -293,14 +299,14 @@ func TestAWitnessWithAWrongClockIsLeftOut(t *testing.T) {
 }
 
 func TestADamagedCacheIsFetchedAgain(t *testing.T) {
-	for _, name := range []string{"mirror-view", "mirror-leaves"} {
+	for name, at := range map[string]func(size int) int{"edge": func(int) int { return 40 }, "view": func(size int) int { return size - 40 }} {
 		w := newWorld(t, 10)
 		m, stop := w.start()
 		w.await(m)
 		stop()
-		data, _ := os.ReadFile(filepath.Join(w.dir, name))
-		data[40] ^= 1
-		os.WriteFile(filepath.Join(w.dir, name), data, 0o600)
+		data, _ := os.ReadFile(filepath.Join(w.dir, "mirror-head"))
+		data[at(len(data))] ^= 1
+		os.WriteFile(filepath.Join(w.dir, "mirror-head"), data, 0o600)
 		w.serve(dead, dead, dead)
 		m, stop = w.start()
 		if m.Latest() != nil || get(m.Handler(), "/v1/view?size=0&root=1").Code != http.StatusServiceUnavailable {
@@ -313,6 +319,87 @@ func TestADamagedCacheIsFetchedAgain(t *testing.T) {
 		if m, _ = w.start(); m.Latest() == nil {
 			t.Errorf("%s was not repaired", name)
 		}
+	}
+}
+
+func TestAMirrorOfALongLogHoldsOnlyItsEnd(t *testing.T) {
+	w := newWorld(t, 1)
+	ancient := w.Verified(time.Now()).Memory()
+	w.grow(150_000)
+	lately := w.Verified(time.Now()).Memory()
+	w.grow(60_000)
+	m, stop := w.start()
+	w.await(m)
+	if _, err := w.fetch(m, ancient); err != nil {
+		t.Error("a phone that has been away for the whole log:", err)
+	}
+	for n := range int64(500) {
+		path := "/log/" + tiles.Path(tiles.Full(0, n))
+		if got, want := get(m.Handler(), path), get(w.honest(), path); got.Body.String() != want.Body.String() {
+			t.Fatalf("%s: %d", path, got.Code)
+		}
+	}
+	w.grow(300)
+	w.await(m)
+	stop()
+	if info, err := os.Stat(filepath.Join(w.dir, "mirror-tiles")); err != nil || info.Size() > 3<<20 {
+		t.Errorf("its tiles: %v, %v", info, err)
+	}
+	w.serve(dead, dead, dead)
+	m, _ = w.start()
+	if _, err := w.fetch(m, lately); err != nil {
+		t.Error("a phone that is 60,300 entries behind, while the log is down:", err)
+	}
+}
+
+func TestOpensTheCacheOfVersion1(t *testing.T) {
+	w := newWorld(t, 10)
+	first := w.Verified(time.Now()).Memory()
+	w.grow(600)
+	m, stop := w.start()
+	w.await(m)
+	stop()
+	_, hashes := w.Log.Contents()
+	w.dir = t.TempDir()
+	whole, _ := m.View(0, 1)
+	if err := errors.Join(os.WriteFile(filepath.Join(w.dir, "mirror-view"), whole, 0o600), tiles.SaveLeaves(filepath.Join(w.dir, "mirror-leaves"), hashes, 0)); err != nil {
+		t.Fatal(err)
+	}
+	w.serve(dead, dead, dead)
+	for range 2 {
+		m, stop = w.start()
+		if _, err := w.fetch(m, first); err != nil {
+			t.Fatal(err)
+		}
+		stop()
+	}
+	if _, err := os.Stat(filepath.Join(w.dir, "mirror-leaves")); err == nil {
+		t.Error("the file that grew with the log is still there")
+	}
+}
+
+// BenchmarkMemory reports the heap that a mirror keeps, once it has served phones of every age.
+func BenchmarkMemory(b *testing.B) {
+	for _, size := range []int{1000, 100_000, 1_000_000} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			heap := func() float64 {
+				var stats runtime.MemStats
+				runtime.GC()
+				runtime.GC()
+				runtime.ReadMemStats(&stats)
+				return float64(stats.HeapAlloc) / 1e6
+			}
+			w := newWorld(b, 1)
+			w.grow(size)
+			before := heap()
+			m, _ := w.start()
+			w.await(m)
+			for i := range 1000 {
+				m.View(uint64(i*size/1000), 1)
+			}
+			b.ReportMetric(heap()-before, "MB")
+			runtime.KeepAlive(m)
+		})
 	}
 }
 

@@ -35,7 +35,7 @@ func (m *Mirror) View(size uint64, rootVersion uint32) ([]byte, error) {
 	if r := slot.Load(); r != nil && r.size == size && r.rootVersion == rootVersion {
 		return r.body, nil
 	}
-	v, err := s.brief.Since(size, rootVersion, s.snapshot.Root().Version, s.hashes)
+	v, err := s.brief.Since(size, rootVersion, s.snapshot.Root().Version, m.onDemand(s.edge))
 	if err != nil {
 		return nil, err
 	}
@@ -89,19 +89,25 @@ func (m *Mirror) serveTile(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
 	s := m.state.Load()
 	t, err := tiles.ParsePath("tile/" + r.PathValue("rest"))
-	if err != nil || !tiles.Exists(t, s.hashes.Size()) {
+	if err != nil || !tiles.Exists(t, s.edge.Size) {
 		problem.Write(w, problem.New(problem.NotFound, "no such tile"))
 		return
 	}
-	var body []byte
-	if t.L == tiles.Entries {
-		body, err = m.bundle(r.Context(), t, s.hashes)
-	} else {
-		body, err = tlog.ReadTileData(t, s.hashes)
-	}
+	body, err := m.tile(t, m.onDemand(s.edge))
 	if err != nil {
 		problem.Write(w, err)
 		return
 	}
 	write(w, "application/octet-stream", "public, max-age=31536000, immutable", body)
+}
+
+func (m *Mirror) tile(t tlog.Tile, hashes reader) ([]byte, error) {
+	if t.L == tiles.Entries {
+		return m.bundle(t, hashes)
+	}
+	held, err := hashes.tile(t.L, t.N)
+	if err != nil {
+		return nil, err
+	}
+	return tileData(held, t.W), nil
 }

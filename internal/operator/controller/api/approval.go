@@ -230,8 +230,13 @@ func (o *Operator) Rollout(ctx context.Context, r Rollout) error {
 	return o.Client.Rollout(ctx, r)
 }
 
-// Revoke is Client.Revoke, followed by an approval without the release.
+// Revoke is Client.Revoke, after any approval that its rollout needs, and followed by one without the release.
 func (o *Operator) Revoke(ctx context.Context, r Revocation) (Effect, error) {
+	if r.Then != (attest.Measurement{}) && !r.Preview {
+		if err := o.amendIfAble(ctx, lastInLine(r.Then)); err != nil {
+			return Effect{}, err
+		}
+	}
 	effect, err := o.Client.Revoke(ctx, r)
 	if err != nil || r.Preview {
 		return effect, err

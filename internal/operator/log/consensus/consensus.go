@@ -1,5 +1,5 @@
-// Package consensus orders the log's commands among three replicas. It is etcd
-// Raft, made safe for a replica that returns with an old or empty disk.
+// Package consensus orders the log's commands among three or five replicas. It is
+// etcd Raft, made safe for a replica that returns with an old or empty disk.
 //
 // It has no I/O and no clock. After each call of Tick, Step, Propose, Compact
 // or Resign, the caller must carry out every Output that Next returns.
@@ -7,11 +7,15 @@
 // Raft assumes that a disk never forgets. A replica cannot tell whether its
 // disk did, so at every start it picks a new run ID and:
 //
-//  1. has both peers accept that ID, after which they ignore its earlier runs
-//     and forget what those acknowledged;
-//  2. learns both peers' term and last entry;
+//  1. has a quorum of peers accept that ID, after which they ignore its earlier
+//     runs and forget what those acknowledged. That is both of two, or three of four;
+//  2. learns those peers' term and last entry;
 //  3. votes only in higher terms, and only for logs at least that current,
 //     its own included.
+//
+// Of five replicas, the peer that was not asked may lead, and still count an
+// earlier run. So each vote and acknowledgement names the runs that its sender
+// has accepted, and counts only together with those very runs.
 //
 // No committed entry is lost as long as no second disk is damaged before the
 // first replica has caught up.
@@ -27,10 +31,10 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 )
 
-// Replicas is the size of a cluster.
-const Replicas = 3
+// A cluster has one of these sizes.
+const FewestReplicas, MostReplicas = 3, 5
 
-// An ID numbers a replica, from 1 to Replicas.
+// An ID numbers a replica, from 1.
 type ID uint8
 
 // Times, in ticks.
@@ -39,6 +43,7 @@ const (
 	leaseTicks       = 12 // of silence, before a follower gives up on its leader
 	jitterTicks      = 6  // the most that it then waits before it campaigns
 	checkQuorumTicks = 20
+	shunTicks        = 4
 	snapshotTicks    = 20 // before a snapshot is sent again
 )
 
@@ -51,6 +56,7 @@ var (
 // Config is what a Core needs beside its disk.
 type Config struct {
 	ID         ID
+	Replicas   int
 	Generation uint64
 	Run        uint64     // random, never zero, and new at every start
 	Rand       *rand.Rand // for challenges and timeouts
@@ -61,7 +67,7 @@ type Config struct {
 type Core struct {
 	cfg     Config
 	storage *raft.MemoryStorage
-	node    *raft.RawNode // nil until both peers have reported
+	node    *raft.RawNode // nil until a quorum of peers has reported
 	peers   []*peer
 
 	promise  Promise  // as the next Output will leave it on disk
@@ -95,9 +101,14 @@ func New(cfg Config, d Disk) (*Core, error) {
 		d.Snapshot, c.rewrite = NewSnapshot(Position{}, nil), true
 	}
 	c.applied = PositionOf(d.Snapshot.GetMetadata())
-	must(c.storage.ApplySnapshot(d.Snapshot))
+	snapshot, voters := NewSnapshot(c.applied, d.Snapshot.GetData()), new(pb.ConfState)
+	snapshot.Metadata.ConfState = voters
+	for id := range uint64(cfg.Replicas) {
+		voters.Voters = append(voters.Voters, id+1)
+	}
+	must(c.storage.ApplySnapshot(snapshot))
 	must(c.storage.Append(d.Entries))
-	for id := ID(1); id <= Replicas; id++ {
+	for id := ID(1); int(id) <= cfg.Replicas; id++ {
 		if id != cfg.ID {
 			p := &peer{id: id, challenge: c.newChallenge()}
 			c.peers = append(c.peers, p)
@@ -152,6 +163,7 @@ func (c *Core) restartTimer(silence int) {
 // leader's lease run out and yet never campaign.
 func (c *Core) Tick() {
 	for _, p := range c.peers {
+		p.shunned = max(p.shunned-1, 0)
 		if p.run == 0 || !c.caughtUp {
 			c.greet(p, 0, true)
 		}
@@ -176,7 +188,7 @@ func (c *Core) Tick() {
 
 // retrySnapshots ends Raft's wait for a snapshot that went unanswered.
 func (c *Core) retrySnapshots() {
-	var waiting [Replicas + 1]bool
+	var waiting [MostReplicas + 1]bool
 	c.node.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
 		waiting[id] = pr.State == tracker.StateSnapshot
 	})
@@ -195,12 +207,13 @@ func (c *Core) retrySnapshots() {
 func (c *Core) Step(m Message) error {
 	p := c.peer(m.From)
 	switch {
-	case p == nil || m.To != c.cfg.ID:
+	case p == nil || p.shunned > 0 || m.To != c.cfg.ID:
 	case m.Hello != nil:
 		return c.stepHello(p, m)
 	case m.FromRun != p.run || m.ToRun != c.cfg.Run:
 		c.greet(p, 0, false)
 	case c.node != nil:
+		c.pair(p, m)
 		c.stepRaft(m.Raft)
 	}
 	return nil
@@ -263,9 +276,16 @@ func (c *Core) Resign() bool {
 		}
 	})
 	if heir != raft.None {
-		c.node.TransferLeader(heir)
+		c.HandOver(ID(heir))
 	}
 	return heir != raft.None
+}
+
+// HandOver asks a follower to take over, if this replica leads.
+func (c *Core) HandOver(to ID) {
+	if c.Status().Leader == c.cfg.ID {
+		c.node.TransferLeader(uint64(to))
+	}
 }
 
 // Next returns the next piece of work, if there is one. The caller must finish
@@ -337,7 +357,7 @@ func (c *Core) last() Position {
 type Status struct {
 	Term        uint64
 	Leader      ID   // zero if none was heard lately
-	Awaited     []ID // peers that must report before this replica joins
+	Awaited     []ID // peers that have not reported, while too few have for this replica to join
 	CaughtUp    bool // it holds every entry that was committed when it started
 	Current     bool // and has applied them
 	Generations Generations

@@ -18,14 +18,14 @@ var (
 )
 
 // sweep simulates count schedules on all cores, and passes on each outcome.
-func sweep(first, count uint64, f flaw, outcome func(seed uint64, s stats, err error)) {
+func sweep(first, count uint64, replicas int, f flaw, outcome func(seed uint64, s stats, err error)) {
 	var wg sync.WaitGroup
 	var mu sync.Mutex
 	workers := uint64(runtime.GOMAXPROCS(0))
 	for worker := range workers {
 		wg.Go(func() {
 			for seed := first + worker; seed < first+count; seed += workers {
-				s, err := simulate(seed, f)
+				s, err := simulate(seed, replicas, f)
 				mu.Lock()
 				outcome(seed, s, err)
 				mu.Unlock()
@@ -39,8 +39,13 @@ func sweep(first, count uint64, f flaw, outcome func(seed uint64, s stats, err e
 //
 //	go test ./internal/operator/log/consensus -run Simulation -v -schedules 100000 -timeout 1h
 func TestSimulation(t *testing.T) {
+	t.Run("three", func(t *testing.T) { testSimulation(t, FewestReplicas) })
+	t.Run("five", func(t *testing.T) { testSimulation(t, MostReplicas) })
+}
+
+func testSimulation(t *testing.T, replicas int) {
 	var sum stats
-	sweep(*firstSeed, *schedules, sound, func(seed uint64, s stats, err error) {
+	sweep(*firstSeed, *schedules, replicas, sound, func(seed uint64, s stats, err error) {
 		if err != nil {
 			t.Errorf("-seed %d -schedules 1: %v", seed, err)
 		}
@@ -57,12 +62,16 @@ func TestSimulation(t *testing.T) {
 
 // With -rates, this reports how often each flaw is caught.
 func TestEachPartOfTheRuleIsNeeded(t *testing.T) {
-	for _, f := range []flaw{trustsOwnDisk, ignoresTerm, ignoresLast, asksOnePeer, reusesRun, noGenerations, sendsThenSyncs} {
+	for _, f := range []flaw{trustsOwnDisk, ignoresTerm, ignoresLast, asksOnePeer, reusesRun, noGenerations, sendsThenSyncs, pairsNoRuns} {
+		replicas := FewestReplicas
+		if f == pairsNoRuns {
+			replicas = MostReplicas
+		}
 		const batch, limit = 32, 5000
 		var tried, caught uint64
 		var example error
 		for ; tried < *rates || caught == 0 && tried < limit; tried += batch {
-			sweep(tried, batch, f, func(_ uint64, _ stats, err error) {
+			sweep(tried, batch, replicas, f, func(_ uint64, _ stats, err error) {
 				if err != nil && !strings.Contains(err.Error(), storm) {
 					caught, example = caught+1, err
 				}
@@ -77,8 +86,8 @@ func TestEachPartOfTheRuleIsNeeded(t *testing.T) {
 
 func TestASeedFixesItsSchedule(t *testing.T) {
 	for seed := range uint64(10) {
-		first, _ := simulate(seed, sound)
-		if second, _ := simulate(seed, sound); first != second {
+		first, _ := simulate(seed, FewestReplicas, sound)
+		if second, _ := simulate(seed, FewestReplicas, sound); first != second {
 			t.Errorf("seed %d gave %+v, then %+v", seed, first, second)
 		}
 	}
@@ -87,6 +96,7 @@ func TestASeedFixesItsSchedule(t *testing.T) {
 func FuzzParseMessage(f *testing.F) {
 	f.Add(Message{From: 1, To: 2, FromRun: 3, Hello: &Hello{Term: 4}}.Marshal())
 	f.Add(Message{From: 1, To: 2, FromRun: 3, Raft: &pb.Message{From: new(uint64(1)), To: new(uint64(2))}}.Marshal())
+	f.Add(Message{From: 1, To: 5, FromRun: 3, Runs: &[MostReplicas]uint64{4: 9}, Hello: &Hello{Generations: Generations{4: 1}}}.Marshal())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		m, err := ParseMessage(data)
 		if err != nil {

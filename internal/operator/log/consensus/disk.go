@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -23,12 +24,14 @@ func PositionOf(e interface {
 
 // Before reports whether a log that ends at p is less current than one that
 // ends at q.
-func (p Position) Before(q Position) bool {
-	return p.Term < q.Term || p.Term == q.Term && p.Index < q.Index
+func (p Position) Before(q Position) bool { return p.compare(q) < 0 }
+
+func (p Position) compare(q Position) int {
+	return cmp.Or(cmp.Compare(p.Term, q.Term), cmp.Compare(p.Index, q.Index))
 }
 
 // Generations holds the highest generation known of each replica.
-type Generations [Replicas]uint64
+type Generations [MostReplicas]uint64
 
 func (g Generations) of(id ID) uint64 { return g[id-1] }
 
@@ -53,10 +56,17 @@ func Genesis() Disk {
 	return Disk{Promise: Promise{Term: genesis.Term}, Snapshot: NewSnapshot(genesis, nil)}
 }
 
-// NewSnapshot returns the snapshot of a state machine at a position.
+// Restored returns the disk of a replica whose state machine comes from a copy of a log with so many
+// entries. A longer copy stands later, so it prevails if replicas are restored from several.
+func Restored(entries uint64, state []byte) Disk {
+	at := Position{Term: genesis.Term + 1, Index: genesis.Index + entries}
+	return Disk{Promise: Promise{Term: at.Term}, Snapshot: NewSnapshot(at, state)}
+}
+
+// NewSnapshot returns the snapshot of a state machine at a position. A Core adds the voters.
 func NewSnapshot(at Position, state []byte) *pb.Snapshot {
 	return &pb.Snapshot{Data: state, Metadata: &pb.SnapshotMetadata{
-		Term: new(at.Term), Index: new(at.Index), ConfState: &pb.ConfState{Voters: []uint64{1, 2, 3}},
+		Term: new(at.Term), Index: new(at.Index),
 	}}
 }
 

@@ -3,7 +3,6 @@ package consensus
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -15,6 +14,8 @@ type Message struct {
 	From, To ID
 	FromRun  uint64
 	ToRun    uint64 // the run of To that From has accepted, or zero
+	// Runs holds the run of each replica that From has accepted. It is nil among three replicas.
+	Runs *[MostReplicas]uint64
 
 	Hello *Hello
 	Raft  *pb.Message
@@ -30,7 +31,8 @@ type Hello struct {
 	Last        Position
 }
 
-const messageVersion = 1
+// Three replicas speak version 1. Five speak version 2, which has Runs after the header.
+const versionOfThree, versionOfFive = 1, 2
 
 // header is the start of an encoded message. The rest is a Hello, field by
 // field in big-endian order, or Raft's protocol buffer.
@@ -41,16 +43,35 @@ type header struct {
 	IsHello        bool
 }
 
-// Marshal encodes m.
-func (m Message) Marshal() []byte {
-	b, err := binary.Append(nil, binary.BigEndian, header{messageVersion, m.From, m.To, m.FromRun, m.ToRun, m.Hello != nil})
-	must(err)
-	if m.Hello != nil {
-		b, err = binary.Append(b, binary.BigEndian, m.Hello)
-	} else {
-		b, err = proto.MarshalOptions{}.MarshalAppend(b, m.Raft)
+// helloFields returns the fields of m's Hello in the order of their encoding.
+func (m Message) helloFields() []any {
+	h := m.Hello
+	generations := h.Generations[:FewestReplicas]
+	if m.Runs != nil {
+		generations = h.Generations[:]
 	}
-	must(err)
+	return []any{generations, &h.Challenge, &h.Answer, &h.Ask, &h.Term, &h.Last.Term, &h.Last.Index}
+}
+
+// Marshal encodes m.
+func (m Message) Marshal() (b []byte) {
+	h := &header{versionOfThree, m.From, m.To, m.FromRun, m.ToRun, m.Hello != nil}
+	fields := []any{h}
+	if m.Runs != nil {
+		h.Version, fields = versionOfFive, append(fields, m.Runs[:])
+	}
+	if m.Hello != nil {
+		fields = append(fields, m.helloFields()...)
+	}
+	var err error
+	for _, field := range fields {
+		b, err = binary.Append(b, binary.BigEndian, field)
+		must(err)
+	}
+	if m.Hello == nil {
+		b, err = proto.MarshalOptions{}.MarshalAppend(b, m.Raft)
+		must(err)
+	}
 	return b
 }
 
@@ -58,14 +79,28 @@ func (m Message) Marshal() []byte {
 func ParseMessage(b []byte) (Message, error) {
 	var h header
 	n, err := binary.Decode(b, binary.BigEndian, &h)
-	if err != nil || h.Version != messageVersion || h.FromRun == 0 {
-		return Message{}, fmt.Errorf("not a replica's message of version %d", messageVersion)
+	if err != nil || h.Version != versionOfThree && h.Version != versionOfFive || h.FromRun == 0 {
+		return Message{}, errors.New("not a replica's message of a known version")
 	}
 	m := Message{From: h.From, To: h.To, FromRun: h.FromRun, ToRun: h.ToRun}
+	var fields []any
+	if h.Version == versionOfFive {
+		m.Runs = new([MostReplicas]uint64)
+		fields = append(fields, m.Runs[:])
+	}
 	if h.IsHello {
 		m.Hello = new(Hello)
-		_, err = binary.Decode(b[n:], binary.BigEndian, m.Hello) // later versions may add fields
-		return m, err
+		fields = append(fields, m.helloFields()...)
+	}
+	for _, field := range fields {
+		size, err := binary.Decode(b[n:], binary.BigEndian, field)
+		if err != nil {
+			return Message{}, err
+		}
+		n += size
+	}
+	if h.IsHello {
+		return m, nil // later versions may add fields
 	}
 	m.Raft = new(pb.Message)
 	if err := proto.Unmarshal(b[n:], m.Raft); err != nil {

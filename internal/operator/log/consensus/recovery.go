@@ -1,6 +1,11 @@
 package consensus
 
-import pb "go.etcd.io/raft/v3/raftpb"
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
 
 // A peer is what this run knows of another replica. None of it is stored.
 type peer struct {
@@ -17,6 +22,7 @@ type peer struct {
 	term     uint64
 	last     Position
 
+	shunned     int // ticks for which it is still ignored, so that two peers cannot have each other dropped without pause
 	snapshotAge int // ticks for which a snapshot has been on its way
 }
 
@@ -31,21 +37,46 @@ func (c *Core) peer(id ID) *peer {
 
 func (c *Core) newChallenge() uint64 { return c.cfg.Rand.Uint64() | 1 }
 
-// floor is the least position of a log that surely holds every committed
-// entry. It is never below genesis, so empty disks alone elect nobody.
+// quorum is a majority of the cluster. So many peers include one from any majority, even from one
+// that an earlier run of this replica was part of.
+func (c *Core) quorum() int { return c.cfg.Replicas/2 + 1 }
+
+// floor is the least position of a log that surely holds every committed entry: the highest that the
+// lowest quorum of peers has reported. It is never below genesis, so empty disks alone elect nobody.
 func (c *Core) floor() Position {
-	floor := genesis
+	var reports []Position
 	for _, p := range c.peers {
-		if floor.Before(p.last) {
-			floor = p.last
+		if p.reported {
+			reports = append(reports, p.last)
 		}
 	}
-	return floor
+	slices.SortFunc(reports, Position.compare)
+	return slices.MaxFunc([]Position{genesis, reports[c.quorum()-1]}, Position.compare)
 }
 
 func (c *Core) send(p *peer, m Message) {
 	m.From, m.To, m.FromRun, m.ToRun = c.cfg.ID, p.id, c.cfg.Run, p.run
+	if c.cfg.Replicas > FewestReplicas {
+		m.Runs = new([MostReplicas]uint64)
+		for _, other := range c.peers {
+			m.Runs[other.id-1] = other.run
+		}
+	}
 	c.outbox = append(c.outbox, m)
+}
+
+// pair drops each run that the sender of a vote or an acknowledgement has not accepted too. One that
+// is alive is soon accepted again, and then asked again.
+func (c *Core) pair(from *peer, m Message) {
+	if t := m.Raft.GetType(); m.Runs == nil || t != pb.MsgAppResp && t != pb.MsgVoteResp {
+		return
+	}
+	for _, p := range c.peers {
+		if p != from && p.run != 0 && p.run != m.Runs[p.id-1] {
+			c.setRun(p, 0)
+			p.shunned = shunTicks
+		}
+	}
 }
 
 func (c *Core) greet(p *peer, answer uint64, ask bool) {
@@ -99,7 +130,11 @@ func (c *Core) learnGenerations(g Generations) {
 // setRun accepts a run. A leader must then forget how much of the log the peer
 // held: Raft never lowers that mark, and would tell an empty disk to commit
 // entries that it lacks. Removing the voter and adding it back resets the
-// mark. In between the quorum is two of two, which is also two of three.
+// mark. In between the quorum is two of two, which is also two of three, or
+// three of four, which is also three of five.
+//
+// Among five, what other peers have said was not paired with the new run, so that
+// is forgotten too.
 func (c *Core) setRun(p *peer, run uint64) {
 	p.run, p.challenge = run, c.newChallenge()
 	switch c.Status().Leader {
@@ -107,8 +142,15 @@ func (c *Core) setRun(p *peer, run uint64) {
 		must(c.node.ForgetLeader())
 		c.restartTimer(leaseTicks)
 	case c.cfg.ID:
-		for _, change := range []pb.ConfChangeType{pb.ConfChangeRemoveNode, pb.ConfChangeAddNode} {
-			c.node.ApplyConfChange(&pb.ConfChange{Type: change.Enum(), NodeId: new(uint64(p.id))})
+		for _, other := range c.peers {
+			if other == p || run != 0 && c.cfg.Replicas > FewestReplicas {
+				c.node.ApplyConfChange(&pb.ConfChange{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(other.id))})
+				c.node.ApplyConfChange(&pb.ConfChange{Type: pb.ConfChangeAddNode.Enum(), NodeId: new(uint64(other.id))})
+			}
+		}
+	default:
+		if c.cfg.Replicas > FewestReplicas && c.node != nil && c.node.BasicStatus().RaftState == raft.StateCandidate {
+			must(c.node.Campaign()) // which discards the votes so far
 		}
 	}
 }
@@ -122,7 +164,7 @@ func (c *Core) takeReport(p *peer, h *Hello) {
 		p.last = h.Last
 	}
 	p.reported, p.term = true, max(p.term, h.Term)
-	if c.node == nil && len(c.Status().Awaited) == 0 {
+	if c.node == nil && len(c.peers)-len(c.Status().Awaited) >= c.quorum() {
 		c.start()
 	}
 }

@@ -23,23 +23,25 @@ const (
 	asksOnePeer    flaw = "it learns from one peer only"
 	reusesRun      flaw = "runs are not told apart"
 	noGenerations  flaw = "a replacement has no higher generation"
+	pairsNoRuns    flaw = "among five, a vote counts with any run"
 	sendsThenSyncs flaw = "messages leave before the write is durable"
 )
 
-// A world is three machines and a network, driven by one seed. Time is in
+// A world is three or five machines and a network, driven by one seed. Time is in
 // hundredths of a tick.
 type world struct {
-	rand   *rand.Rand
-	flaw   flaw
-	now    int
-	events events
-	calm   bool // faults have ended
+	rand     *rand.Rand
+	flaw     flaw
+	replicas int
+	now      int
+	events   events
+	calm     bool // faults have ended
 
 	// The weather, which differs from seed to seed.
 	loss, late, repeat, powerLoss float64
-	cut                           [Replicas + 1][Replicas + 1]bool
+	cut                           [MostReplicas + 1][MostReplicas + 1]bool
 
-	machines [Replicas + 1]*machine
+	machines []*machine // by ID
 	zombies  []*machine // replaced, and still running
 	damaged  *machine   // its disk went back, and it has not caught up yet
 
@@ -96,10 +98,10 @@ func (quiet) Infof(string, ...any)              {}
 func (quiet) Warningf(string, ...any)           {}
 func (quiet) Panicf(format string, args ...any) { panic(fmt.Sprintf("raft: "+format, args...)) }
 
-// simulate runs one schedule: a storm of faults, then a calm in which all three
+// simulate runs one schedule: a storm of faults, then a calm in which all
 // replicas must agree on a new entry.
-func simulate(seed uint64, f flaw) (s stats, err error) {
-	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), flaw: f, history: []uint64{0, 0}, leaders: map[uint64]ID{}}
+func simulate(seed uint64, replicas int, f flaw) (s stats, err error) {
+	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), flaw: f, replicas: replicas, machines: make([]*machine, replicas+1), history: []uint64{0, 0}, leaders: map[uint64]ID{}}
 	defer func() {
 		if s = w.stats; err == nil {
 			if p := recover(); p != nil {
@@ -109,7 +111,7 @@ func simulate(seed uint64, f flaw) (s stats, err error) {
 	}()
 	w.loss, w.late = w.oneOf(0, 0.02, 0.1, 0.3), w.oneOf(0, 0.02, 0.1, 0.3)
 	w.repeat, w.powerLoss = w.oneOf(0, 0.05, 0.2), w.oneOf(0, 0.01, 0.05)
-	for id := ID(1); id <= Replicas; id++ {
+	for id := ID(1); int(id) <= replicas; id++ {
 		w.machines[id] = &machine{id: id, disk: Genesis(), past: []Disk{Genesis()}}
 		w.restartLater(w.machines[id])
 	}
@@ -121,7 +123,7 @@ func simulate(seed uint64, f flaw) (s stats, err error) {
 	w.every(int(w.oneOf(1, 4, 15))*tick, w.propose)
 	w.runUntil(400*tick, func() bool { return false })
 
-	w.calm, w.cut, w.loss, w.late, w.powerLoss = true, [Replicas + 1][Replicas + 1]bool{}, 0, 0, 0
+	w.calm, w.cut, w.loss, w.late, w.powerLoss = true, [MostReplicas + 1][MostReplicas + 1]bool{}, 0, 0, 0
 	for _, z := range w.zombies {
 		z.core = nil
 	}
@@ -143,7 +145,7 @@ func (w *world) oneOf(values ...float64) float64 { return values[w.rand.IntN(len
 func (w *world) chance(p float64) bool           { return w.rand.Float64() < p }
 
 func (w *world) after(delay int, do func()) {
-	if w.stats.Steps++; w.stats.Steps > 200_000 {
+	if w.stats.Steps++; w.stats.Steps > 200_000*w.replicas*(w.replicas-1)/6 {
 		panic(storm)
 	}
 	heap.Push(&w.events, event{w.now + delay, w.stats.Steps, do})
@@ -164,13 +166,17 @@ func (w *world) runUntil(deadline int, done func() bool) bool {
 
 // strike picks one fault, and aims at the leader half of the time.
 func (w *world) strike() {
-	m := w.machines[1+w.rand.IntN(Replicas)]
+	m := w.machines[1+w.rand.IntN(w.replicas)]
 	for _, other := range w.machines[1:] {
 		if other.core != nil && other.core.Status().Leader == other.id && w.chance(0.3) {
 			m = other
 		}
 	}
-	switch other := ID(1 + w.rand.IntN(Replicas)); w.rand.IntN(12) {
+	if w.replicas > FewestReplicas && w.chance(0.25) {
+		w.isolatePair(m)
+		return
+	}
+	switch other := ID(1 + w.rand.IntN(w.replicas)); w.rand.IntN(12) {
 	case 0, 1, 2:
 		w.crash(m)
 	case 3:
@@ -184,7 +190,7 @@ func (w *world) strike() {
 	case 6:
 		w.cut[m.id][other], w.cut[other][m.id] = true, true
 	case 7, 8:
-		w.cut = [Replicas + 1][Replicas + 1]bool{}
+		w.cut = [MostReplicas + 1][MostReplicas + 1]bool{}
 	case 9:
 		w.replace(m)
 	case 10:
@@ -192,6 +198,28 @@ func (w *world) strike() {
 	case 11:
 		w.drive(m, func() { m.core.Compact(binary.BigEndian.AppendUint64(nil, m.state)) })
 	}
+}
+
+// isolatePair leaves m with one peer for a while. That one then crashes and joins the others, of
+// whom one soon hears m again.
+func (w *world) isolatePair(m *machine) {
+	var others []ID
+	for _, i := range w.rand.Perm(w.replicas) {
+		if id := ID(i + 1); id != m.id {
+			others = append(others, id)
+		}
+	}
+	cut := func(id ID, cut bool) { w.cut[m.id][id], w.cut[id][m.id] = cut && !w.calm, cut && !w.calm }
+	for i, id := range others {
+		cut(id, i > 0)
+	}
+	w.after(w.rand.IntN(4*tick), func() {
+		cut(others[0], true)
+		if !w.calm {
+			w.crash(w.machines[others[0]])
+		}
+		w.after(w.rand.IntN(8*tick), func() { cut(others[1], false) })
+	})
 }
 
 // crash stops a machine. If no other disk is damaged, this one may come back
@@ -241,7 +269,7 @@ func (w *world) restartLater(m *machine) {
 		if w.flaw == reusesRun {
 			run = 1
 		}
-		core, err := New(Config{ID: m.id, Generation: m.generation, Run: run, Rand: w.rand, Logger: quiet{}}, m.disk)
+		core, err := New(Config{ID: m.id, Replicas: w.replicas, Generation: m.generation, Run: run, Rand: w.rand, Logger: quiet{}}, m.disk)
 		must(err)
 		m.core = core
 		w.restore(m, m.disk.Snapshot.GetMetadata().GetIndex(), m.disk.Snapshot.GetData())
@@ -331,7 +359,7 @@ func (w *world) post(messages []Message) {
 
 func (w *world) flawed(m Message) *Hello {
 	h := *m.Hello
-	blind := w.flaw == trustsOwnDisk || w.flaw == asksOnePeer && m.From == m.To%Replicas+1
+	blind := w.flaw == trustsOwnDisk || w.flaw == asksOnePeer && m.From == m.To%ID(w.replicas)+1
 	if blind || w.flaw == ignoresTerm {
 		h.Term = 0
 	}
@@ -354,6 +382,9 @@ func (w *world) deliver(wire []byte) {
 		return
 	}
 	w.drive(m, func() {
+		if w.flaw == pairsNoRuns {
+			msg.Runs = nil
+		}
 		if err := m.core.Step(msg); err != nil {
 			if m == w.machines[m.id] {
 				panic("the newest machine was told that it is replaced")

@@ -44,11 +44,11 @@ func readItem(s *cryptobyte.String) (at consensus.Position, data []byte, ok bool
 
 // marshalChange encodes the promise, then the snapshot if there is one, then
 // the entries. Only a file's first change has a snapshot.
-func marshalChange(d consensus.Disk) []byte {
+func marshalChange(d consensus.Disk, replicas int) []byte {
 	var b cryptobyte.Builder
 	b.AddUint64(d.Term)
 	b.AddUint8(uint8(d.Vote))
-	for _, g := range d.Generations {
+	for _, g := range d.Generations[:replicas] {
 		b.AddUint64(g)
 	}
 	if d.Snapshot != nil {
@@ -60,10 +60,10 @@ func marshalChange(d consensus.Disk) []byte {
 	return b.BytesOrPanic()
 }
 
-func parseChange(s cryptobyte.String, first bool) (consensus.Disk, error) {
+func parseChange(s cryptobyte.String, first bool, replicas int) (consensus.Disk, error) {
 	var d consensus.Disk
 	ok := s.ReadUint64(&d.Term) && s.ReadUint8((*uint8)(&d.Vote))
-	for i := range d.Generations {
+	for i := range replicas {
 		ok = ok && s.ReadUint64(&d.Generations[i])
 	}
 	if ok && first {

@@ -16,13 +16,20 @@ import (
 	"larchmere.example/blindlot/internal/operator/log/consensus"
 )
 
-const version = 1
+// versionFor returns the format of a log's files. That of five replicas has room for their generations.
+func versionFor(replicas int) byte {
+	if replicas > consensus.FewestReplicas {
+		return 2
+	}
+	return 1
+}
 
 // A File is an open write-ahead log.
 type File struct {
-	path   string
-	header []byte
-	f      *os.File // nil until the file has a snapshot
+	path     string
+	header   []byte
+	replicas int
+	f        *os.File // nil until the file has a snapshot
 
 	// Grown is the number of bytes after the snapshot's record.
 	Grown int
@@ -32,8 +39,8 @@ type File struct {
 
 // Open reads the file at path, which must belong to owner. A missing file is
 // an empty disk. A damaged one is copied to path.damaged and then cut short.
-func Open(path, owner string) (*File, consensus.Disk, error) {
-	w := &File{path: path, header: append([]byte{version}, owner...)}
+func Open(path, owner string, replicas int) (*File, consensus.Disk, error) {
+	w := &File{path: path, header: append([]byte{versionFor(replicas)}, owner...), replicas: replicas}
 	data, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, consensus.Disk{}, err
@@ -61,8 +68,8 @@ func (w *File) replay(data []byte) (disk consensus.Disk, sound int, err error) {
 	switch {
 	case !ok:
 		return disk, 0, nil
-	case len(header) == 0 || header[0] != version:
-		return disk, 0, fmt.Errorf("is not of format version %d: a newer release wrote it", version)
+	case len(header) == 0 || header[0] != w.header[0]:
+		return disk, 0, fmt.Errorf("is not of format version %d: a newer release wrote it, or a log with other than %d replicas", w.header[0], w.replicas)
 	case !bytes.Equal(header, w.header):
 		return disk, 0, fmt.Errorf("belongs to %q, not to %q", header[1:], w.header[1:])
 	}
@@ -71,7 +78,7 @@ func (w *File) replay(data []byte) (disk consensus.Disk, sound int, err error) {
 		if !ok {
 			return disk, sound, nil
 		}
-		change, err := parseChange(payload, first)
+		change, err := parseChange(payload, first, w.replicas)
 		if err == nil {
 			disk, err = disk.With(change)
 		}
@@ -90,9 +97,9 @@ func (w *File) replay(data []byte) (disk consensus.Disk, sound int, err error) {
 func (w *File) Write(change consensus.Disk) error {
 	if change.Snapshot != nil {
 		w.Grown = 0
-		return w.replace(appendRecord(appendRecord(nil, w.header), marshalChange(change)))
+		return w.replace(appendRecord(appendRecord(nil, w.header), marshalChange(change, w.replicas)))
 	}
-	n, err := w.f.Write(appendRecord(nil, marshalChange(change)))
+	n, err := w.f.Write(appendRecord(nil, marshalChange(change, w.replicas)))
 	if w.Grown += n; err != nil {
 		return err
 	}

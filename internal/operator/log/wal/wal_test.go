@@ -23,17 +23,17 @@ func change(term, index uint64, data string) consensus.Disk {
 // sample returns a file, and the encoding of each disk that it has stood for.
 func sample(t *testing.T) (file []byte, past [][]byte) {
 	path := filepath.Join(t.TempDir(), "raft")
-	w, disk, err := Open(path, "owner")
+	w, disk, err := Open(path, "owner", 3)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer w.Close()
-	past = [][]byte{marshalChange(disk)}
+	past = [][]byte{marshal(disk)}
 	for _, c := range []consensus.Disk{consensus.Genesis(), change(2, 2, "a"), change(2, 3, "b"), change(3, 3, "replaces b")} {
 		if disk, err = disk.With(c); err != nil || w.Write(c) != nil {
 			t.Fatal("cannot write the sample", err)
 		}
-		past = append(past, marshalChange(disk))
+		past = append(past, marshal(disk))
 	}
 	file, _ = os.ReadFile(path)
 	return file, past
@@ -42,8 +42,8 @@ func sample(t *testing.T) (file []byte, past [][]byte) {
 func TestAnyDamageLeavesAnEarlierDisk(t *testing.T) {
 	file, past := sample(t)
 	age := func(data []byte) int {
-		disk, _, err := (&File{header: []byte("\x01owner")}).replay(data)
-		i := slices.IndexFunc(past, func(p []byte) bool { return bytes.Equal(p, marshalChange(disk)) })
+		disk, _, err := (&File{header: []byte("\x01owner"), replicas: 3}).replay(data)
+		i := slices.IndexFunc(past, func(p []byte) bool { return bytes.Equal(p, marshal(disk)) })
 		if err != nil || i < 0 {
 			t.Fatalf("read %+v, %v", disk, err)
 		}
@@ -65,13 +65,13 @@ func TestWritesFollowATornRecord(t *testing.T) {
 	file, past := sample(t)
 	path := filepath.Join(t.TempDir(), "raft")
 	os.WriteFile(path, file[:len(file)-1], 0o600)
-	w, _, err := Open(path, "owner")
+	w, _, err := Open(path, "owner", 3)
 	if err != nil || w.Dropped == 0 || w.Write(change(3, 3, "replaces b")) != nil {
 		t.Fatal("cannot write after a torn record", err)
 	}
 	w.Close()
-	w, disk, err := Open(path, "owner")
-	if err != nil || w.Dropped != 0 || !bytes.Equal(marshalChange(disk), past[len(past)-1]) {
+	w, disk, err := Open(path, "owner", 3)
+	if err != nil || w.Dropped != 0 || !bytes.Equal(marshal(disk), past[len(past)-1]) {
 		t.Errorf("read %+v, %v", disk, err)
 	}
 	w.Close()
@@ -84,7 +84,7 @@ func TestAForeignOrNewerFileIsRefusedAndKept(t *testing.T) {
 	for want, header := range map[string]string{"belongs to": "\x01another", "newer release": "\x02owner"} {
 		path, file := filepath.Join(t.TempDir(), "raft"), appendRecord(nil, []byte(header))
 		os.WriteFile(path, file, 0o600)
-		_, _, err := Open(path, "owner")
+		_, _, err := Open(path, "owner", 3)
 		if after, _ := os.ReadFile(path); err == nil || !strings.Contains(err.Error(), want) || !bytes.Equal(after, file) {
 			t.Errorf("got %v, want %q and the file unchanged", err, want)
 		}
@@ -92,10 +92,10 @@ func TestAForeignOrNewerFileIsRefusedAndKept(t *testing.T) {
 }
 
 func FuzzParseChange(f *testing.F) {
-	f.Add(marshalChange(consensus.Genesis()), true)
-	f.Add(marshalChange(change(2, 2, "a")), false)
+	f.Add(marshal(consensus.Genesis()), true)
+	f.Add(marshal(change(2, 2, "a")), false)
 	f.Fuzz(func(t *testing.T, data []byte, first bool) {
-		if d, err := parseChange(data, first); err == nil && !bytes.Equal(marshalChange(d), data) {
+		if d, err := parseChange(data, first, 3); err == nil && !bytes.Equal(marshal(d), data) {
 			t.Errorf("%+v has two encodings", d)
 		}
 	})
@@ -103,16 +103,34 @@ func FuzzParseChange(f *testing.F) {
 
 // Records with good checksums, which a fuzzer would not find, and then any bytes.
 func FuzzReplay(f *testing.F) {
-	f.Add(marshalChange(consensus.Genesis()), marshalChange(change(2, 2, "a")), []byte{0, 0, 0, 1})
+	f.Add(marshal(consensus.Genesis()), marshal(change(2, 2, "a")), []byte{0, 0, 0, 1})
 	f.Fuzz(func(t *testing.T, first, second, tail []byte) {
 		header := []byte("\x01owner")
 		file := append(appendRecord(appendRecord(appendRecord(nil, header), first), second), tail...)
-		disk, sound, err := (&File{header: header}).replay(file)
+		disk, sound, err := (&File{header: header, replicas: 3}).replay(file)
 		if err != nil {
 			return
 		}
-		if again, n, err := (&File{header: header}).replay(file[:sound]); err != nil || n != sound || !bytes.Equal(marshalChange(again), marshalChange(disk)) {
+		if again, n, err := (&File{header: header, replicas: 3}).replay(file[:sound]); err != nil || n != sound || !bytes.Equal(marshal(again), marshal(disk)) {
 			t.Fatalf("the sound part of %x reads differently: %v", file, err)
 		}
 	})
+}
+
+func marshal(d consensus.Disk) []byte { return marshalChange(d, 3) }
+
+func TestFiveReplicasKeepAllGenerations(t *testing.T) {
+	path, want := filepath.Join(t.TempDir(), "raft"), consensus.Genesis()
+	want.Generations = consensus.Generations{1, 2, 3, 4, 5}
+	w, _, err := Open(path, "owner", 5)
+	if err != nil || w.Write(want) != nil || w.Close() != nil {
+		t.Fatal(err)
+	}
+	w, got, err := Open(path, "owner", 5)
+	if err != nil || got.Promise != want.Promise || w.Close() != nil {
+		t.Errorf("got %+v, %v", got.Promise, err)
+	}
+	if _, _, err := Open(path, "owner", 3); err == nil {
+		t.Error("a log of three replicas opened it")
+	}
 }

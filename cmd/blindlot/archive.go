@@ -1,0 +1,60 @@
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/operator/controller"
+	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/server/serve"
+)
+
+func init() {
+	registerOperator("log archive", "[--once] [--admin ADDR]", "FOLDER", "Keep a copy of the log and its binaries, from which it can be restored", archiveCommand)
+	register(command{name: "log restore", usage: "--config F --from FOLDER", run: restoreCommand,
+		summary: "Fill one log replica's empty data folder from an archive, when every replica's disk is lost"})
+}
+
+func archiveCommand(fs *flag.FlagSet) operatorFunc {
+	admin := fs.String("admin", "", "the `address` for metrics")
+	once := fs.Bool("once", false, "stop when the copy is up to date")
+	return func(ctx context.Context, op *api.Operator, args []string) error {
+		env := serve.NewEnv("archive")
+		g, ctx := errgroup.WithContext(ctx)
+		ctx, stop := context.WithCancel(ctx)
+		g.Go(func() error { return serve.Admin(ctx, *admin, env) })
+		g.Go(func() error {
+			defer stop()
+			size, err := controller.KeepArchive(ctx, op, args[0], *once, env)
+			if err == nil {
+				fmt.Printf("The archive holds %d entries.\n", size)
+			}
+			return err
+		})
+		return g.Wait()
+	}
+}
+
+func restoreCommand(ctx context.Context, args []string) error {
+	fs := newFlags("log restore")
+	file := fs.String("config", "", "the replica's config `file`")
+	from := fs.String("from", "", "the archive's `folder`")
+	if err := parseOnlyFlags(fs, args, "config", "from"); err != nil {
+		return err
+	}
+	var cfg controller.Config
+	if err := config.Load(*file, &cfg); err != nil {
+		return err
+	}
+	size, err := controller.Restore(ctx, cfg, *from, serve.NewEnv(cfg.Name))
+	if err != nil {
+		return err
+	}
+	fmt.Printf("Restored %d entries, which every witness accepts. Start %s, and the other replicas on empty folders.\n", size, cfg.Name)
+	fmt.Println(`Seats that were out are held out: "blindlot status" lists them, and "blindlot seat in" returns them.`)
+	return nil
+}

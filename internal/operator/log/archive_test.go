@@ -1,0 +1,88 @@
+package log
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/verify/tiles"
+)
+
+// A counter's state is the number of entries that it has seen.
+type counter uint64
+
+func (c *counter) Visit(index uint64, _ []byte) { *c = counter(index + 1) }
+func (c *counter) State() ([]byte, error)       { return fmt.Append(nil, uint64(*c)), nil }
+
+func (c *cluster) pull(dir string) *Archive {
+	c.t.Helper()
+	c.audit(0)
+	a, err := OpenArchive(dir)
+	ok(c.t, err)
+	_, err = a.Pull(c.t.Context(), tiles.Client{HTTP: c.client, Prefix: "https://" + c.configs[0].Listen + "/log/"}, "")
+	ok(c.t, err)
+	return a
+}
+
+func TestALogWhoseDisksAreAllLostIsRestored(t *testing.T) {
+	c := startCluster(t)
+	whole, rotten := t.TempDir(), t.TempDir()
+	c.add(200)
+	c.pull(whole)
+	c.add(400)
+	short := c.pull(t.TempDir())
+	c.add(1)
+	c.pull(whole)
+	c.pull(rotten)
+	ok(t, os.WriteFile(filepath.Join(rotten, "tile", "entries", "001"), []byte("rot"), 0o600))
+	restore := func(dir string) error {
+		a, err := OpenArchive(dir)
+		ok(t, err)
+		return Restore(t.Context(), c.configs[1], serve.NewEnv("restore"), a, new(counter))
+	}
+	c.stop(0, 1, 2)
+	wantError := func(err error, words string) {
+		t.Helper()
+		if err == nil || !strings.Contains(err.Error(), words) {
+			t.Errorf("got %v, want %q", err, words)
+		}
+	}
+	wantError(restore(whole), "already holds")
+	for i := range 3 {
+		ok(t, os.RemoveAll(c.dir(i)))
+	}
+	wantError(restore(t.TempDir()), "holds no archive")
+	wantError(restore(short.store.Dir), "claims to have seen 601")
+	wantError(restore(rotten), "no sound copy")
+	keys := c.configs[1].SigningKeys
+	c.configs[1].SigningKeys, _ = newSigningKey(t)
+	wantError(restore(whole), "signing keys")
+	c.configs[1].SigningKeys = keys
+
+	ok(t, restore(whole))
+	c.start(0, 1, 2)
+	if term, _ := c.lead(); string(term.State()) != "601" {
+		t.Errorf("the state is %q", term.State())
+	}
+	c.add(5)
+	c.audit(0, 1, 2)
+}
+
+func TestAnArchiveTakesNoOtherLog(t *testing.T) {
+	c, other, dir := startCluster(t), newCluster(t), t.TempDir()
+	other.start(0, 1, 2)
+	c.add(3)
+	other.add(300)
+	other.audit(0)
+	a := c.pull(dir)
+	if _, err := a.Pull(t.Context(), tiles.Client{HTTP: other.client, Prefix: "https://" + other.configs[0].Listen + "/log/"}, ""); err == nil {
+		t.Error("it was extended by another log")
+	}
+	c.add(300)
+	if a = c.pull(dir); a.Size() != 303 {
+		t.Errorf("it holds %d entries", a.Size())
+	}
+}

@@ -1,0 +1,206 @@
+package log
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/operator/log/merkle"
+	"larchmere.example/blindlot/internal/server/mtls"
+)
+
+const (
+	standingPath = "/v1/peer/standing"
+
+	// A replica whose loop has not turned for hungAfter, at a prompt pace, waits for its disk.
+	hungAfter = 3 * time.Second
+	// A leader commits something at least every idleCommit, so a replica that has applied nothing
+	// for behindAfter is not being kept up to date.
+	idleCommit, behindAfter = 12 * time.Second, 30 * time.Second
+	// callerMemory outlasts the time between any platform's heartbeats.
+	callerMemory = 12 * time.Second
+	// The watchdog looks every watchEvery. It asks its peers how they stand every compareEvery.
+	watchEvery, compareEvery = 250 * time.Millisecond, 2 * time.Second
+	// outheardRounds is how often in a row a peer must hear more before the leader gives way.
+	outheardRounds = 3
+)
+
+// vitals say when a replica last did each part of its job. They are read without its loop, which may hang.
+type vitals struct {
+	turned, applied atomic.Pointer[time.Time]
+
+	mu      sync.Mutex
+	callers map[mtls.Peer]time.Time // of the App, whether or not this replica led
+}
+
+func newVitals() *vitals {
+	v := &vitals{callers: map[mtls.Peer]time.Time{}}
+	mark(&v.turned)
+	mark(&v.applied)
+	return v
+}
+
+func mark(at *atomic.Pointer[time.Time]) { at.Store(new(time.Now())) }
+
+// countCallers returns h, with each caller noted.
+func (v *vitals) countCallers(h http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		caller := mtls.Caller(req)
+		v.mu.Lock()
+		v.callers[caller] = time.Now()
+		v.mu.Unlock()
+		h.ServeHTTP(w, req)
+	})
+}
+
+func (r *replica) hung() bool { return time.Since(*r.vitals.turned.Load()) > r.pace.stretch(hungAfter) }
+
+// sickness says why a replica that Raft finds nothing wrong with cannot be relied on.
+func (r *replica) sickness() error {
+	if r.hung() {
+		return errors.New("its disk hangs")
+	}
+	if idle := time.Since(*r.vitals.applied.Load()); idle > behindAfter {
+		return fmt.Errorf("it is behind: it has applied nothing for %v", idle.Round(time.Second))
+	}
+	return nil
+}
+
+// A standing is how well a replica would lead.
+type standing struct {
+	// Gateways and Platforms count those that have called lately. Platforms call a follower only
+	// while they cannot reach the leader.
+	Gateways  int `json:"gateways"`
+	Platforms int `json:"platforms"`
+	// Witnessed says that a quorum of witnesses cosigns for it.
+	Witnessed bool `json:"witnessed"`
+}
+
+func (v *vitals) standing() (s standing) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	maps.DeleteFunc(v.callers, func(_ mtls.Peer, at time.Time) bool { return time.Since(at) > callerMemory })
+	for caller := range v.callers {
+		switch caller.Role {
+		case mtls.Gateway:
+			s.Gateways++
+		case mtls.Platform:
+			s.Platforms++
+		}
+	}
+	return s
+}
+
+// outhears reports whether s hears far more of the fleet than other. Gateways come first, so that
+// two replicas that each hear one kind do not take turns.
+func (s standing) outhears(other standing) bool {
+	return s.Gateways > 2*other.Gateways || s.Gateways >= other.Gateways && s.Platforms > 2*other.Platforms
+}
+
+// serveStanding answers a leader's watchdog. With the query "witnesses" it has the witnesses cosign
+// what this replica has applied, since nothing less shows that they would.
+func (r *replica) serveStanding(n *notary) fallible {
+	return func(w http.ResponseWriter, req *http.Request) error {
+		if err := r.readiness(); err != nil {
+			return err
+		}
+		s := r.vitals.standing()
+		if tree := r.tree(); req.URL.Query().Has("witnesses") {
+			ctx, cancel := context.WithTimeout(req.Context(), compareEvery*3/4)
+			defer cancel()
+			s.Witnessed = tree.Size() == 0 || len(n.witnesses)-len(n.tryAll(ctx, r.store, tree)) >= r.cfg.Quorum
+		}
+		return json.NewEncoder(w).Encode(s)
+	}
+}
+
+// watch is a leader's one watchdog. It hands the lead to a peer that can do the job better, and
+// returns if the disk hangs, which peers notice by themselves.
+func (l *leadership) watch(ctx context.Context) {
+	var comparing sync.WaitGroup
+	defer comparing.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	comparing.Go(func() { l.compare(ctx) })
+	for sleep.For(ctx, watchEvery) == nil {
+		if l.hung() {
+			l.env.Log.Error("the disk hangs, so this replica stops leading")
+			return
+		}
+	}
+}
+
+func (l *leadership) compare(ctx context.Context) {
+	began, outheard := time.Now(), map[*link]int{}
+	for sleep.For(ctx, compareEvery) == nil {
+		if time.Since(*l.vitals.applied.Load()) > idleCommit {
+			_ = l.commit(ctx, l.term, nil) // it fails only when the leadership ends
+		}
+		own := l.vitals.standing()
+		own.Witnessed = len(l.notary.witnesses)-l.notary.failing() >= l.cfg.Quorum
+		for _, peer := range l.links {
+			s, err := peer.standing(ctx, !own.Witnessed)
+			outheard[peer]++
+			// Callers take a while to find a new leader.
+			if err != nil || !s.outhears(own) || time.Since(began) < callerMemory {
+				outheard[peer] = 0
+			}
+			if own.Witnessed && outheard[peer] >= outheardRounds {
+				s, _ = peer.standing(ctx, true) // no answer leaves it unwitnessed
+			}
+			if s.Witnessed {
+				l.env.Log.Warn("a peer can lead better", "peer", peer.Name, "its", s, "own", own)
+				l.handovers.Add(1)
+				_ = l.call(ctx, func() error { l.core.HandOver(peer.id); return nil }) // as above
+				break
+			}
+		}
+	}
+}
+
+func (l *link) standing(ctx context.Context, witnesses bool) (s standing, err error) {
+	path := standingPath
+	if witnesses {
+		path += "?witnesses"
+	}
+	reply, err := l.do(ctx, http.MethodGet, path, nil, 1<<10)
+	if err == nil {
+		err = json.Unmarshal(reply, &s)
+	}
+	return s, err
+}
+
+// failing counts the witnesses whose last answer to this leader was no cosignature.
+func (n *notary) failing() (count int) {
+	for _, w := range n.witnesses {
+		if w.lastStatus().Error != "" {
+			count++
+		}
+	}
+	return count
+}
+
+// tryAll asks each witness once to cosign a committed tree, and returns the refusals.
+func (n *notary) tryAll(ctx context.Context, store *merkle.Store, tree merkle.Tree) (refusals []error) {
+	req, errs := n.sign(tree), make([]error, len(n.witnesses))
+	var asking sync.WaitGroup
+	for i, w := range n.witnesses {
+		asking.Go(func() {
+			// A client of its own, since this replica may begin to lead meanwhile.
+			once := &witness{index: w.index, url: w.url, key: w.key, client: w.client, log: w.log}
+			if _, err := once.cosign(ctx, store, req); err != nil {
+				errs[i] = fmt.Errorf("%s: %w", w.key.Name(), err)
+			}
+		})
+	}
+	asking.Wait()
+	return slices.DeleteFunc(errs, func(err error) bool { return err == nil })
+}

@@ -1,0 +1,173 @@
+package log
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/verify/tiles"
+)
+
+// Only the leader loses its way to the witnesses (a route, DNS, a firewall). Its two peers reach all seven.
+func TestALeaderWithoutWitnessesGivesWay(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	var cut [3]atomic.Bool
+	for i := range c.configs {
+		c.configs[i].Witnesses = slices.Clone(c.configs[i].Witnesses)
+		for j, w := range c.witnesses {
+			s := httptest.NewServer(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
+				if cut[i].Load() {
+					panic(http.ErrAbortHandler)
+				}
+				w.ServeHTTP(rw, r)
+			}))
+			t.Cleanup(s.Close)
+			c.configs[i].Witnesses[j].URL = s.URL
+		}
+	}
+	c.start(0, 1, 2)
+	c.add(1)
+	_, leader := c.lead()
+	cut[leader].Store(true)
+	c.add(1)
+	c.audit(0, 1, 2)
+}
+
+func TestNoPeerCanDoBetterWhileTheWitnessesAreDown(t *testing.T) {
+	c := startCluster(t)
+	c.add(1)
+	term, leader := c.lead()
+	var asked atomic.Int64
+	for _, w := range c.witnesses {
+		w.set(func(w http.ResponseWriter, _ *http.Request) {
+			asked.Add(1)
+			w.WriteHeader(http.StatusInternalServerError)
+		})
+	}
+	go term.Append(t.Context(), [][]byte{[]byte("a revocation")}, nil)
+	eventually(t, "the leader has found the witnesses down", func() bool { return asked.Load() > 7 })
+	peer := c.party.Identity(mtls.Log, c.configs[leader].Name).HTTPClient(mtls.Log)
+	defer peer.CloseIdleConnections()
+	var s standing
+	eventually(t, "a peer says how it stands", func() bool {
+		return serve.GetJSON(t.Context(), peer, "https://"+c.configs[(leader+1)%3].Listen+standingPath+"?witnesses", &s) == nil
+	})
+	if s.Witnessed {
+		t.Error("it claims that the witnesses cosign for it")
+	}
+}
+
+func TestALeaderThatHearsNoPlatformGivesWay(t *testing.T) {
+	c := startCluster(t)
+	c.add(1)
+	_, deaf := c.lead()
+	platform := c.party.Identity(mtls.Platform, "platform").HTTPClient(mtls.Log)
+	defer platform.CloseIdleConnections()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go func() {
+		for i := 0; sleep.For(ctx, 100*time.Millisecond) == nil; i++ {
+			if i%3 != deaf {
+				serve.Get(ctx, platform, "https://"+c.configs[i%3].Listen+"/v1/control/heartbeat")
+			}
+		}
+	}()
+	eventually(t, "another replica leads", func() bool { _, leader := c.lead(); return leader != deaf })
+	c.add(1)
+	c.audit(0, 1, 2)
+}
+
+func TestWhoOuthearsWhom(t *testing.T) {
+	for _, c := range []struct {
+		peer, leader standing
+		want         bool
+	}{
+		{standing{Gateways: 6}, standing{Gateways: 6, Platforms: 2000}, false},
+		{standing{Gateways: 6, Platforms: 667}, standing{Gateways: 4, Platforms: 1333}, false},
+		{standing{Gateways: 6, Platforms: 2000}, standing{Gateways: 6}, true},
+		{standing{Gateways: 6}, standing{Platforms: 2000}, true},
+		{standing{Platforms: 2000}, standing{Gateways: 6}, false},
+		{standing{}, standing{}, false},
+	} {
+		if got := c.peer.outhears(c.leader); got != c.want {
+			t.Errorf("%+v outhears %+v: %v", c.peer, c.leader, got)
+		}
+	}
+}
+
+// stall stops a replica's loop, as a write to a hung disk does, until the returned function is called.
+func stall(t *testing.T, r *replica) (release func()) {
+	hung, released := make(chan struct{}), make(chan struct{})
+	go r.call(t.Context(), func() error { close(hung); <-released; return nil })
+	<-hung
+	release = sync.OnceFunc(func() { close(released) })
+	t.Cleanup(release)
+	return release
+}
+
+func TestEntriesAreLoggedWhileOneDiskHangs(t *testing.T) {
+	for name, follows := range map[string]bool{"the leader's": false, "a follower's": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t)
+			c.add(1)
+			old, sick := c.lead()
+			r := old.(*term).replica
+			eventually(t, "the replica has its part", func() bool {
+				if follows {
+					r.resign(t.Context())
+				}
+				_, leader := c.lead()
+				return follows == (leader != sick)
+			})
+			release := stall(t, r)
+			<-old.(*term).ctx.Done()
+			c.add(tiles.Width)
+			eventually(t, "it says that it is not ready", func() bool { return strings.Contains(c.status(sick).Problem, "hangs") })
+			if _, _, header := c.get(sick, "/log/checkpoint"); header.Get("Blindlot-Stale") == "" {
+				t.Error("it passes its checkpoint off as the newest")
+			}
+			c.add(3)
+			release()
+			c.audit(0, 1, 2)
+		})
+	}
+}
+
+func TestAReplicaThatAppliesNothingIsBehind(t *testing.T) {
+	r := &replica{vitals: newVitals()}
+	ok(t, r.sickness())
+	r.vitals.applied.Store(new(time.Now().Add(-time.Minute)))
+	if err := r.sickness(); err == nil || !strings.Contains(err.Error(), "behind") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestFiveReplicasBearALossAndAnEmptyDiskTogether(t *testing.T) {
+	t.Parallel()
+	c := newClusterOf(t, 5)
+	c.start(0, 1, 2, 3, 4)
+	c.add(300)
+	_, lost := c.lead()
+	c.stop(lost)
+	for step := 1; step < 5; step++ {
+		i := (lost + step) % 5
+		c.stop(i)
+		c.add(2)
+		ok(t, os.RemoveAll(c.dir(i)))
+		c.start(i)
+		c.audit(i)
+	}
+	c.start(lost)
+	c.audit(0, 1, 2, 3, 4)
+}
