@@ -17,8 +17,10 @@ const Prefix = "/v1/control/"
 const MaxBinary = 1 << 30
 
 const (
-	// The time between a platform's heartbeats grows with the fleet, from one of these to the other.
-	LeastInterval, LongestInterval = 500 * time.Millisecond, 10 * time.Second
+	// LeastInterval is the time between a platform's heartbeats in a small fleet.
+	LeastInterval = 500 * time.Millisecond
+	// LongestInterval is that time in the largest fleets.
+	LongestInterval = 10 * time.Second
 	// ReportEvery is the longest time between a gateway's reports.
 	ReportEvery = 250 * time.Millisecond
 )

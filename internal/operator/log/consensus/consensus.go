@@ -32,7 +32,10 @@ import (
 )
 
 // A cluster has one of these sizes.
-const FewestReplicas, MostReplicas = 3, 5
+const (
+	FewestReplicas = 3
+	MostReplicas   = 5
+)
 
 // An ID numbers a replica, from 1.
 type ID uint8
