@@ -171,10 +171,10 @@ func (j *job) ledgerClient(m topology.Machine) ledger.ClientConfig {
 
 func (j *job) accounts(m topology.Machine) account.Config {
 	if a := j.topology.Accounts; a != nil {
-		return account.Config{Issuer: a.Issuer, Audience: a.Audience, JWKSURL: a.JWKSURL}
+		return account.Config{Issuer: a.Issuer, Rules: a.Rules, JWKSURL: a.JWKSURL}
 	}
 	return account.Config{
-		Issuer: account.DevelopmentIssuer, Audience: account.DevelopmentAudience,
+		Issuer: account.DevelopmentIssuer, Rules: account.Rules{Audience: account.DevelopmentAudience},
 		JWKSFile: j.give(m, jwksFile, j.public(App, jwksFile)),
 	}
 }

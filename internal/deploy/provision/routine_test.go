@@ -15,6 +15,7 @@ import (
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/operator/controller"
+	"larchmere.example/blindlot/internal/operator/issuer/account"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
@@ -61,7 +62,7 @@ func TestProductionRefusesDevelopmentDefaults(t *testing.T) {
 		top.Spread([]string{"a.internal", "b.internal", "c.internal"}, 7000)
 		top.Rehost(mtls.Relay, []string{"relays.example"}, 7000)
 		top.Rehost(mtls.Witness, strings.Fields("w1 w2 w3 w4 w5 w6 w7"), 7000)
-		top.Accounts = &topology.Accounts{Issuer: "i", Audience: "a", JWKSURL: "https://accounts.example/jwks"}
+		top.Accounts = &topology.Accounts{Issuer: "i", Rules: account.Rules{Audience: "a"}, JWKSURL: "https://accounts.example/jwks"}
 		return top
 	}
 	for want, spoil := range map[string]func(*topology.Topology){

@@ -11,6 +11,7 @@ import (
 	"strconv"
 
 	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/operator/issuer/account"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
 )
@@ -54,11 +55,11 @@ type Controller struct {
 	Shards []uint16 `json:"shards,omitempty"`
 }
 
-// Accounts names an identity provider.
+// Accounts names an identity provider, and says which of its accounts get how many tokens.
 type Accounts struct {
-	Issuer   string `json:"issuer"`
-	Audience string `json:"audience"`
-	JWKSURL  string `json:"jwks_url"`
+	Issuer  string `json:"issuer"`
+	JWKSURL string `json:"jwks_url"`
+	account.Rules
 }
 
 // A Machine runs one server. Several may share a host.

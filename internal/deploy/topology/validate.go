@@ -63,8 +63,10 @@ func (t *Topology) Validate() error {
 		return fmt.Errorf(`key "witness_quorum": with %d witnesses it must be from %d to %d`, witnesses, (witnesses+1)/2+1, witnesses)
 	case t.Floor() < 1 || t.Floor() > len(seats):
 		return fmt.Errorf(`key "min_live_seats": must be from 1 to the number of seats, %d`, len(seats))
-	case t.Accounts != nil && slices.Contains([]string{t.Accounts.Issuer, t.Accounts.Audience, t.Accounts.JWKSURL}, ""):
+	case t.Accounts != nil && slices.Contains([]string{t.Accounts.Issuer, t.Accounts.JWKSURL}, ""):
 		return errors.New(`key "accounts": needs "issuer", "audience" and "jwks_url"`)
+	case t.Accounts != nil:
+		return t.Accounts.Validate()
 	}
 	return nil
 }

@@ -38,7 +38,7 @@ type Config struct {
 	// Seed is optional: see keys.RingConfig.
 	Seed     config.Path    `json:"seed,omitempty"`
 	Accounts account.Config `json:"accounts"`
-	// DailyQuota is the most tokens that an account gets in a UTC day.
+	// DailyQuota is the most tokens that an account gets in a UTC day, unless its class says otherwise.
 	DailyQuota uint32              `json:"daily_quota,omitempty"`
 	Mirror     mirror.Config       `json:"mirror"`
 	Ledger     ledger.ClientConfig `json:"ledger"`

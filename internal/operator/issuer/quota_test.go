@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"larchmere.example/blindlot/internal/operator/issuer/account"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -34,6 +35,8 @@ func (l *memoryLedger) Spend(_ context.Context, _ manifest.LedgerEpoch, signed [
 	return nil
 }
 
+var ada = account.Account{ID: "ada"}
+
 var someDay = manifest.LedgerEpoch{Kind: manifest.Quota, Number: 20_000}
 
 // drain asks each issuer from several phones at once until it says that the quota is gone.
@@ -43,7 +46,7 @@ func drain(t *testing.T, size func() int, issuers ...*quota) int {
 	for i := range 4 * len(issuers) {
 		wg.Go(func() {
 			for {
-				n, err := issuers[i%len(issuers)].take(t.Context(), someDay, "ada", size())
+				n, err := issuers[i%len(issuers)].take(t.Context(), someDay, ada, size())
 				if total.Add(int64(n)); errors.Is(err, problem.QuotaExceeded) {
 					return
 				}
@@ -79,7 +82,7 @@ func TestOutageCostsNoQuota(t *testing.T) {
 	l := &memoryLedger{loss: 1}
 	q := newQuota(l, 100)
 	for range 50 {
-		if _, err := q.take(t.Context(), someDay, "ada", 16); !errors.Is(err, problem.LedgerUnavailable) {
+		if _, err := q.take(t.Context(), someDay, ada, 16); !errors.Is(err, problem.LedgerUnavailable) {
 			t.Fatal(err)
 		}
 	}
@@ -92,7 +95,7 @@ func TestForgetfulIssuersFindFreeSlotsQuickly(t *testing.T) {
 	const daily, batches = 2_000_000, 2_000_000 / slotSize / 2
 	l := new(memoryLedger)
 	for range batches {
-		if n, err := newQuota(l, daily).take(t.Context(), someDay, "ada", slotSize); n != slotSize {
+		if n, err := newQuota(l, daily).take(t.Context(), someDay, ada, slotSize); n != slotSize {
 			t.Fatal(n, err)
 		}
 	}
@@ -111,9 +114,52 @@ func TestExhaustionIsRememberedForOneAccountAndDay(t *testing.T) {
 	}
 	tomorrow := someDay
 	tomorrow.Number++
-	a, _ := q.take(t.Context(), tomorrow, "ada", 64)
-	b, _ := q.take(t.Context(), someDay, "bob", 64)
+	a, _ := q.take(t.Context(), tomorrow, ada, 64)
+	b, _ := q.take(t.Context(), someDay, account.Account{ID: "bob"}, 64)
 	if a != 64 || b != 64 {
 		t.Errorf("tomorrow gave %d, another account %d", a, b)
+	}
+}
+
+// lateLedger records each spend, but while it is slow its reply comes after the caller has given up.
+type lateLedger struct {
+	memoryLedger
+	slow bool
+}
+
+func (l *lateLedger) Spend(ctx context.Context, e manifest.LedgerEpoch, signed [32]byte) error {
+	if err := l.memoryLedger.Spend(ctx, e, signed); !l.slow {
+		return err
+	}
+	return problem.LedgerUnavailable
+}
+
+func TestASlowLedgerDoesNotBurnTheDay(t *testing.T) {
+	l := &lateLedger{slow: true}
+	issuers := []*quota{newQuota(l, DefaultDailyQuota), newQuota(l, DefaultDailyQuota), newQuota(l, DefaultDailyQuota)}
+	const tries, batch = 48, 32
+	for i := range tries {
+		if n, _ := issuers[i%3].take(t.Context(), someDay, ada, batch); n > 0 {
+			t.Fatal("tokens were granted with no yes from the ledger")
+		}
+	}
+	l.slow = false
+	// Each issuer risks the first batch that it is asked for, and nothing after that.
+	if left := drain(t, func() int { return batch }, issuers[0]); left < DefaultDailyQuota-len(issuers)*batch {
+		t.Errorf("%d refused requests for %d tokens left %d of the day's %d", tries, batch, left, DefaultDailyQuota)
+	}
+}
+
+func TestAChangeOfClassGivesAtMostTheLargerQuota(t *testing.T) {
+	q, total := newQuota(new(memoryLedger), 32), 0
+	for _, c := range []struct {
+		class uint32
+		want  int
+	}{{0, 32}, {160, 160}, {64, 160}, {0, 160}} {
+		n, _ := q.take(t.Context(), someDay, account.Account{ID: ada.ID, DailyQuota: c.class}, 256)
+		total += n
+		if total != c.want {
+			t.Errorf("with a class's quota of %d the account has had %d tokens, want %d", c.class, total, c.want)
+		}
 	}
 }

@@ -47,6 +47,7 @@ type server struct {
 	quota    *quota
 	workers  *workers
 	requests *prometheus.CounterVec
+	refusals *prometheus.CounterVec
 	issued   prometheus.Counter
 }
 
@@ -57,9 +58,13 @@ func newServer(env serve.Env, source keySource, accounts *account.Verifier, q *q
 		requests: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "blindlot_issuer_requests_total", Help: "Token requests, by outcome: ok or a problem code.",
 		}, []string{"outcome"}),
+		refusals: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "blindlot_issuer_account_refusals_total", Help: "Account tokens that were refused, by reason.",
+		}, []string{"reason"}),
 		issued: prometheus.NewCounter(prometheus.CounterOpts{Name: "blindlot_issuer_tokens_total", Help: "Tokens signed."}),
 	}
-	env.Metrics.MustRegister(s.requests, s.issued)
+	env.Metrics.MustRegister(s.requests, s.refusals, s.issued)
+	env.Gauge("blindlot_issuer_jwks_age_seconds", "Time since the identity provider's keys were last read.", func() float64 { return accounts.KeysAge().Seconds() })
 	env.Gauge("blindlot_issuer_backlog_tokens", "Tokens admitted and not yet signed.", func() float64 { return float64(s.workers.backlog.Load()) })
 	return s
 }
@@ -89,6 +94,7 @@ func (s *server) serveTokens(w http.ResponseWriter, r *http.Request) {
 		outcome = string(code)
 		switch code {
 		case problem.Unauthorized:
+			s.refusals.WithLabelValues(problem.From(err).Detail).Inc()
 			w.Header().Set("WWW-Authenticate", "Bearer")
 		case problem.QuotaExceeded:
 			now := s.env.Now()
@@ -133,7 +139,7 @@ func (s *server) issue(w http.ResponseWriter, r *http.Request) error {
 	}
 	scheme, credential, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
-		return problem.New(problem.Unauthorized, "the request has no account token")
+		return problem.New(problem.Unauthorized, "missing")
 	}
 	who, err := s.accounts.Verify(r.Context(), strings.TrimSpace(credential), s.env.Now())
 	if err != nil {
@@ -177,7 +183,7 @@ func (s *server) issue(w http.ResponseWriter, r *http.Request) error {
 
 // sign signs as many of a request's first entries as the quota covers. Today's quota pays
 // for a coming epoch's tokens too.
-func (s *server) sign(ctx context.Context, who account.ID, runs []token.Run) ([]token.Block, error) {
+func (s *server) sign(ctx context.Context, who account.Account, runs []token.Run) ([]token.Block, error) {
 	jobs, epoch, err := s.resolve(ctx, runs)
 	if err != nil {
 		return nil, err

@@ -75,7 +75,7 @@ func newFixture(t testing.TB, daily uint32) *fixture {
 	minter, path, env := account.NewMinter([32]byte{2}), filepath.Join(t.TempDir(), "jwks.json"), serve.NewEnv("issuer")
 	must(0, os.WriteFile(path, must(minter.JWKS()), 0o600))
 	accounts := must(account.NewVerifier(account.Config{
-		Issuer: account.DevelopmentIssuer, Audience: account.DevelopmentAudience, JWKSFile: config.Path(path),
+		Issuer: account.DevelopmentIssuer, Rules: account.Rules{Audience: account.DevelopmentAudience}, JWKSFile: config.Path(path),
 	}, env.Log))
 	f := &fixture{seen: manifestAt(2), logged: manifestAt(2), bearer: "Bearer " + must(minter.Mint("ada", time.Now().Add(time.Hour)))}
 	f.server = newServer(env, f, accounts, newQuota(&f.ledger, daily))

@@ -19,9 +19,9 @@ import (
 
 // Config is the "accounts" section of an issuer's config.
 type Config struct {
-	// Issuer and Audience must match a token's iss and aud.
-	Issuer   string `json:"issuer"`
-	Audience string `json:"audience"`
+	// Issuer must match a token's iss.
+	Issuer string `json:"issuer"`
+	Rules
 	// Exactly one of JWKSFile and JWKSURL names the provider's keys.
 	JWKSFile config.Path `json:"jwks_file,omitempty"`
 	JWKSURL  string      `json:"jwks_url,omitempty"`
@@ -44,8 +44,6 @@ func (c Config) Validate() error {
 	switch {
 	case c.Issuer == "":
 		return errors.New(`key "accounts.issuer" is missing`)
-	case c.Audience == "":
-		return errors.New(`key "accounts.audience" is missing`)
 	case (c.JWKSFile == "") == (c.JWKSURL == ""):
 		return errors.New(`give one of the keys "accounts.jwks_file" and "accounts.jwks_url"`)
 	}
@@ -57,54 +55,61 @@ func (c Config) Validate() error {
 			return fmt.Errorf(`key "accounts.algorithms": %q is not one of %v`, algorithm, asymmetric)
 		}
 	}
-	return nil
+	return c.Rules.Validate()
 }
 
 // An ID is an account's subject.
 type ID string
+
+// An Account is whom a JWT vouches for.
+type Account struct {
+	ID ID
+	// DailyQuota is that of the account's class, or zero if it is in none.
+	DailyQuota uint32
+}
 
 const (
 	maxTokenSize = 8 << 10
 	clockLeeway  = time.Minute
 )
 
-func unauthorized(why string) error {
-	return problem.New(problem.Unauthorized, "the account token %s", why)
-}
+// unauthorized is a refusal whose detail is one of a few fixed reasons, fit for a metric's label.
+func unauthorized(reason string) error { return problem.New(problem.Unauthorized, "%s", reason) }
 
-// Verify returns the account that a JWT vouches for. Its errors are
-// problem.Unauthorized, or problem.Unavailable while no keys are known.
-func (v *Verifier) Verify(ctx context.Context, raw string, now time.Time) (ID, error) {
+// Verify returns the account that a JWT vouches for. Its errors are problem.Unauthorized,
+// with the reason as their detail, or problem.Unavailable while no keys are known.
+func (v *Verifier) Verify(ctx context.Context, raw string, now time.Time) (Account, error) {
 	if len(raw) > maxTokenSize {
-		return "", unauthorized("is too long")
+		return Account{}, unauthorized("too-long")
 	}
 	parsed, err := jwt.ParseSigned(raw, v.config.Algorithms)
 	if err != nil {
-		return "", unauthorized("is not a JWT signed with an allowed algorithm")
+		return Account{}, unauthorized("malformed-or-other-algorithm")
 	}
-	header := parsed.Headers[0]
-	keys, err := v.find(ctx, header)
+	keys, err := v.find(ctx, parsed.Headers[0])
 	if err != nil {
-		return "", err
+		return Account{}, err
 	}
-	var claims jwt.Claims
-	if !slices.ContainsFunc(keys, func(k jose.JSONWebKey) bool { return parsed.Claims(k.Key, &claims) == nil }) {
-		return "", unauthorized("is not signed by a key of the identity provider")
+	var registered jwt.Claims
+	var all claims
+	if !slices.ContainsFunc(keys, func(k jose.JSONWebKey) bool { return parsed.Claims(k.Key, &registered, &all) == nil }) {
+		return Account{}, unauthorized("bad-signature")
 	}
-	expected := jwt.Expected{Issuer: v.config.Issuer, AnyAudience: jwt.Audience{v.config.Audience}, Time: now}
-	switch err := claims.ValidateWithLeeway(expected, clockLeeway); {
+	switch err := registered.ValidateWithLeeway(jwt.Expected{Issuer: v.config.Issuer, Time: now}, clockLeeway); {
 	case errors.Is(err, jwt.ErrInvalidIssuer):
-		return "", unauthorized("is from another provider (iss)")
-	case errors.Is(err, jwt.ErrInvalidAudience):
-		return "", unauthorized("is meant for another service (aud)")
+		return Account{}, unauthorized("other-issuer")
 	case errors.Is(err, jwt.ErrExpired):
-		return "", unauthorized("has expired")
+		return Account{}, unauthorized("expired")
 	case err != nil:
-		return "", unauthorized("is not valid yet")
-	case claims.Expiry == nil:
-		return "", unauthorized("has no expiry (exp)")
-	case claims.Subject == "":
-		return "", unauthorized("names no account (sub)")
+		return Account{}, unauthorized("not-yet-valid")
+	case registered.Expiry == nil:
+		return Account{}, unauthorized("no-expiry")
+	case registered.Subject == "":
+		return Account{}, unauthorized("no-subject")
 	}
-	return ID(claims.Subject), nil
+	quota, err := v.config.apply(all)
+	if err != nil {
+		return Account{}, err
+	}
+	return Account{ID(registered.Subject), quota}, nil
 }

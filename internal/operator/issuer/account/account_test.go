@@ -41,7 +41,7 @@ var (
 func fromFile(t testing.TB, jwks string, algorithms ...jose.SignatureAlgorithm) (*Verifier, error) {
 	path := filepath.Join(t.TempDir(), "jwks.json")
 	must(0, os.WriteFile(path, []byte(jwks), 0o600))
-	return NewVerifier(Config{Issuer: DevelopmentIssuer, Audience: DevelopmentAudience, JWKSFile: config.Path(path), Algorithms: algorithms}, quiet)
+	return NewVerifier(Config{Issuer: DevelopmentIssuer, Rules: Rules{Audience: DevelopmentAudience}, JWKSFile: config.Path(path), Algorithms: algorithms}, quiet)
 }
 
 func TestVerify(t *testing.T) {
@@ -57,7 +57,7 @@ func TestVerify(t *testing.T) {
 	}
 	v := must(fromFile(t, jwks))
 	for _, good := range []string{sign(jose.ES256, ec, nil), sign(jose.ES256, ec.Key, nil), sign(jose.RS256, rs, nil)} {
-		if id, err := v.Verify(t.Context(), good, now); id != "ada" {
+		if id, err := v.Verify(t.Context(), good, now); id.ID != "ada" {
 			t.Error(err)
 		}
 	}
@@ -120,8 +120,8 @@ func FuzzVerify(f *testing.F) {
 	v := must(fromFile(f, string(must(m.JWKS()))))
 	f.Add(must(m.Mint("ada", now)))
 	f.Fuzz(func(t *testing.T, raw string) {
-		if id, err := v.Verify(t.Context(), raw, now); id != "ada" && !errors.Is(err, problem.Unauthorized) {
-			t.Fatalf("%q vouches for %q, %v", raw, id, err)
+		if id, err := v.Verify(t.Context(), raw, now); id.ID != "ada" && !errors.Is(err, problem.Unauthorized) {
+			t.Fatalf("%q vouches for %v, %v", raw, id, err)
 		}
 	})
 }
@@ -137,7 +137,7 @@ func TestKeysFollowTheProvider(t *testing.T) {
 		w.Write(must(served.Load().JWKS()))
 	}))
 	defer provider.Close()
-	v := must(NewVerifier(Config{Issuer: DevelopmentIssuer, Audience: DevelopmentAudience, JWKSURL: provider.URL}, quiet))
+	v := must(NewVerifier(Config{Issuer: DevelopmentIssuer, Rules: Rules{Audience: DevelopmentAudience}, JWKSURL: provider.URL}, quiet))
 	v.client.Transport = provider.Client().Transport
 	first, second := NewMinter([32]byte{1}), NewMinter([32]byte{2})
 	second.key.KeyID = "second"
@@ -152,11 +152,18 @@ func TestKeysFollowTheProvider(t *testing.T) {
 	later(first)
 	expect(first, nil, 2)
 	expect(second, problem.Unauthorized, 2)
+	read := v.loaded.Load()
 	later(nil)
 	expect(second, problem.Unauthorized, 3)
 	expect(first, nil, 3)
+	if v.loaded.Load() != read {
+		t.Error("a failed read made the keys look fresh")
+	}
 	later(second)
 	expect(second, nil, 4)
+	if v.loaded.Load() == read {
+		t.Error("a good read left the keys looking old")
+	}
 	expect(first, problem.Unauthorized, 4)
 }
 

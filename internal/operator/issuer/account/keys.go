@@ -37,6 +37,8 @@ type Verifier struct {
 	client *http.Client
 	log    *slog.Logger
 	keys   atomic.Pointer[[]jose.JSONWebKey]
+	// loaded is when the keys were last read, or else when the Verifier was made.
+	loaded atomic.Pointer[time.Time]
 
 	mu      sync.Mutex
 	started time.Time     // of the last refresh
@@ -61,6 +63,7 @@ func NewVerifier(c Config, log *slog.Logger) (*Verifier, error) {
 			return nil
 		},
 	}}
+	v.loaded.Store(new(time.Now()))
 	if c.JWKSFile != "" {
 		if err := v.load(); err != nil {
 			return nil, err
@@ -73,7 +76,8 @@ func NewVerifier(c Config, log *slog.Logger) (*Verifier, error) {
 func (v *Verifier) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		wait := v.config.Refresh.Or(defaultRefresh)
-		if v.refresh(ctx, min(wait, minRefreshGap)); v.Ready() != nil {
+		v.refresh(ctx, min(wait, minRefreshGap))
+		if v.Ready() != nil {
 			wait = minRefreshGap
 		}
 		_ = sleep.For(ctx, wait)
@@ -87,6 +91,9 @@ func (v *Verifier) Ready() error {
 	}
 	return nil
 }
+
+// KeysAge returns how long it is since the provider's keys were last read.
+func (v *Verifier) KeysAge() time.Duration { return time.Since(*v.loaded.Load()) }
 
 // refresh reads the keys, or waits for a read that began less than gap ago.
 func (v *Verifier) refresh(ctx context.Context, gap time.Duration) {
@@ -139,6 +146,7 @@ func (v *Verifier) load() error {
 		return fmt.Errorf("%s%s: %w", v.config.JWKSFile, v.config.JWKSURL, err)
 	}
 	v.keys.Store(&keys)
+	v.loaded.Store(new(time.Now()))
 	return nil
 }
 
