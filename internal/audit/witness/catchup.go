@@ -1,15 +1,13 @@
 package witness
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
-	"crypto/tls"
-	"crypto/x509"
+	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -20,157 +18,203 @@ import (
 	"larchmere.example/blindlot/internal/verify/sign"
 )
 
-// Witnesses ask each other GET /latest?nonce=N. The report is a signature over
-// the nonce and the stored note, followed by that note. The nonce keeps whoever
-// carries the report from replaying an old one.
+// Witnesses ask each other GET /latest?nonce=N. The reply is a signature over the nonce and
+// a report, followed by that report. The nonce keeps whoever carries the reply from
+// replaying an old one.
+//
+// If the nonce begins with fullReport, the report is a JSON object. Otherwise, and always
+// from a witness of the first release, it is the largest head as a note. The signature
+// covers the nonce, so nobody in between can turn the one into the other.
 
 const (
-	nonceSize   = 26 // of rand.Text
-	askTimeout  = 2 * time.Second
+	nonceSize   = 26  // of rand.Text
+	fullReport  = "v" // which rand.Text never gives
 	firstRetry  = 25 * time.Millisecond
 	latestRetry = time.Second
+	// maxReportedHeads bounds the proofs that one peer can make a witness ask of the log.
+	maxReportedHeads = 8
 )
 
 type reportKind struct{}
 
 func (reportKind) Purpose() string { return "blindlot witness report v1\n" }
 
+// A report is what a peer knows. Its first two fields are those of its state.
+type report struct {
+	Heads    []head    `json:"heads"`
+	Deposits []deposit `json:"deposits,omitempty"`
+
+	firstRelease bool
+}
+
 // serveLatest answers while the witness is starting too, or a cluster that
 // restarts as a whole would wait for ever. A witness with no state does not
 // answer: it must not count as one that has seen nothing.
 func (w *witness) serveLatest(rw http.ResponseWriter, r *http.Request) {
 	nonce := r.URL.Query().Get("nonce")
-	w.mu.Lock()
-	stored := w.stored
-	w.mu.Unlock()
-	switch {
-	case len(nonce) != nonceSize:
+	if len(nonce) != nonceSize {
 		http.Error(rw, fmt.Sprintf("the nonce must have %d characters", nonceSize), http.StatusBadRequest)
-	case stored == nil:
-		http.Error(rw, "this witness has no state yet", http.StatusServiceUnavailable)
-	default:
-		signature := w.reporter.Sign(w.cfg.Origin, append([]byte(nonce), stored.note...))
-		rw.Header().Set("Content-Type", "application/octet-stream")
-		_, _ = rw.Write(append(signature[:], stored.note...))
+		return
 	}
+	content, ok := w.report(strings.HasPrefix(nonce, fullReport))
+	if !ok {
+		http.Error(rw, "this witness has no state yet", http.StatusServiceUnavailable)
+		return
+	}
+	signature := w.reporter.Sign(w.cfg.Origin, append([]byte(nonce), content...))
+	rw.Header().Set("Content-Type", "application/octet-stream")
+	_, _ = rw.Write(append(signature[:], content...))
 }
 
-// catchUp returns once most of the other witnesses have reported. Any checkpoint
-// that a quorum cosigned is then among the heads, or a prefix of one.
-func (w *witness) catchUp(ctx context.Context, client *http.Client) {
-	peers := slices.DeleteFunc(slices.Clone(w.cfg.Peers), func(p Peer) bool { return p.Key.Public() == w.signer.Key().Public() })
-	reports := make(chan head, len(peers))
+func (w *witness) report(full bool) (content []byte, ok bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	heads := w.state.Heads
+	if len(heads) == 0 || w.state.Rejoining {
+		return nil, false
+	}
+	if !full {
+		return heads[len(heads)-1].note, true
+	}
+	content, err := json.Marshal(report{Heads: heads[max(0, len(heads)-maxReportedHeads):], Deposits: w.state.Deposits})
+	return content, err == nil
+}
+
+// catchUp returns once most of the other witnesses have reported, and what they said is on
+// disk. Whatever this witness or a quorum has cosigned is then among the heads, or a prefix of one.
+func (w *witness) catchUp(ctx context.Context) {
+	reports, ok := w.hearMost(ctx)
+	if !ok {
+		return
+	}
+	if !w.learn(reports) {
+		w.env.Log.Error("no state and no peer to learn it from; a witness of a new log must be created first")
+		return
+	}
+	for err := w.flush(ctx); err != nil; err = w.flush(ctx) {
+		w.env.Log.Error("what the peers reported is not on disk yet", "error", err)
+		if sleep.For(ctx, latestRetry) != nil {
+			return
+		}
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.caughtUp = true
+}
+
+func (w *witness) hearMost(ctx context.Context) (heard []report, ok bool) {
+	reports := make(chan report, len(w.peers))
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for _, p := range peers {
+	for _, p := range w.peers {
 		asking.Go(func() {
-			if h, ok := w.keepAsking(ctx, client, p); ok {
-				reports <- h
+			if r, ok := w.keepAsking(ctx, p); ok {
+				reports <- r
 			}
 		})
 	}
-	var heard []head
-	for len(peers) > 0 && len(heard) <= len(peers)/2 {
+	for len(heard) < w.quorums.hear {
 		select {
-		case h := <-reports:
-			heard = append(heard, h)
+		case r := <-reports:
+			heard = append(heard, r)
 		case <-ctx.Done():
-			return
+			return nil, false
 		}
 	}
-
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.stored != nil {
-		w.addHead(*w.stored)
-	}
-	for _, h := range heard {
-		w.addHead(h)
-	}
-	if len(w.heads) > 1 && w.heads[0].Size == 0 {
-		w.heads = w.heads[1:] // everything extends an empty log
-	}
-	if w.heads == nil {
-		w.env.Log.Error("no state and no peer to learn it from; a witness of a new log must be created first")
-	}
+	return heard, true
 }
 
-func (w *witness) keepAsking(ctx context.Context, client *http.Client, p Peer) (head, bool) {
+// learn adds the reports to the state, and chooses this run's incarnation. It reports
+// whether the witness has a state now.
+func (w *witness) learn(reports []report) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.state.Rejoining = w.state.Rejoining || len(w.state.Heads) == 0
+	for _, r := range reports {
+		for _, h := range r.Heads {
+			w.addHead(h)
+		}
+		for _, d := range r.Deposits {
+			w.keep(d)
+		}
+	}
+	for _, d := range w.state.Deposits {
+		if !w.isOwn(d) {
+			continue
+		}
+		w.incarnation = max(w.incarnation, d.Incarnation+1)
+		// Retiring a stolen key of the log frees a witness that was led onto a false branch.
+		if h, ok := w.signedHead(d.Head); ok {
+			w.addHead(h)
+		}
+	}
+	if heads := w.state.Heads; len(heads) > 1 && heads[0].Size == 0 {
+		w.state.Heads = heads[1:] // everything extends an empty log
+	}
+	w.changes++
+	return len(w.state.Heads) > 0
+}
+
+func (w *witness) keepAsking(ctx context.Context, p Peer) (report, bool) {
 	warned := false
 	for wait := firstRetry; ; wait = min(wait*3/2, latestRetry) {
-		h, err := w.ask(ctx, client, p)
+		r, err := w.ask(ctx, p)
 		if err == nil {
-			return h, true
+			return r, true
 		}
 		if wait == latestRetry && !warned && ctx.Err() == nil {
 			w.env.Log.Warn("waiting for a peer", "peer", p.Key.Name(), "error", err)
 			warned = true
 		}
 		if sleep.For(ctx, wait) != nil {
-			return head{}, false
+			return report{}, false
 		}
 	}
 }
 
-func (w *witness) ask(ctx context.Context, client *http.Client, p Peer) (head, error) {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
-	nonce := rand.Text()[:nonceSize]
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(p.URL, "/")+"/latest?nonce="+nonce, nil)
+func (w *witness) ask(ctx context.Context, p Peer) (report, error) {
+	nonce := (fullReport + rand.Text())[:nonceSize]
+	reply, err := w.call(ctx, p, http.MethodGet, "/latest?nonce="+nonce, nil)
 	if err != nil {
-		return head{}, err
+		return report{}, err
 	}
-	resp, err := client.Do(req)
-	if err != nil {
-		return head{}, err
-	}
-	defer resp.Body.Close()
-	if resp.StatusCode != http.StatusOK {
-		return head{}, errors.New(resp.Status)
-	}
-	report, err := io.ReadAll(io.LimitReader(resp.Body, maxRequestSize))
-	if err != nil {
-		return head{}, err
-	}
-	return w.parseReport(p.Key, nonce, report)
+	return w.parseReport(p.Key, nonce, reply)
 }
 
-func (w *witness) parseReport(from checkpoint.WitnessKey, nonce string, report []byte) (head, error) {
+// parseReport returns a report whose heads are all signed by the log, and whose deposits are all genuine.
+func (w *witness) parseReport(from checkpoint.WitnessKey, nonce string, reply []byte) (r report, err error) {
 	var signature sign.Signature
-	note := report[copy(signature[:], report):]
-	if !sign.Key[reportKind](from.Public()).Verify(w.cfg.Origin, append([]byte(nonce), note...), signature) {
-		return head{}, errors.New("the report is not signed by the peer's key")
+	content := reply[copy(signature[:], reply):]
+	if !sign.Key[reportKind](from.Public()).Verify(w.cfg.Origin, append([]byte(nonce), content...), signature) {
+		return report{}, errors.New("the report is not signed by the peer's key")
 	}
-	if len(note) == 0 {
-		return head{}, nil
+	// A note ends in a newline, and JSON from this package never does.
+	if bytes.HasSuffix(content, []byte("}")) {
+		err = json.Unmarshal(content, &r)
+	} else {
+		r = report{Heads: make([]head, 1), firstRelease: true}
+		r.Heads[0], err = parseHead(content)
 	}
-	n, err := checkpoint.ParseNote(note)
-	if err != nil {
-		return head{}, err
+	if err != nil || len(r.Heads) == 0 || len(r.Heads) > maxReportedHeads || len(r.Deposits) > maxReportedDeposits {
+		return report{}, errors.New("the report is malformed")
 	}
-	// Without this, one hostile witness could stop the rest with a made-up head.
-	h, ok := w.signedHead(n, note)
-	if !ok {
-		return head{}, errors.New("the peer's checkpoint is not signed by a known key of the log")
+	// Without this, one hostile witness could stop the rest with a made-up head. A smaller head
+	// may be under a key that the log has since retired.
+	var signed []head
+	for i, h := range r.Heads {
+		kept, ok := w.signedHead(h)
+		switch {
+		case ok || len(h.note) == 0:
+			signed = append(signed, kept)
+		case i == len(r.Heads)-1:
+			return report{}, errors.New("the peer's checkpoint is not signed by a known key of the log")
+		}
 	}
-	return h, nil
+	r.Heads, r.Deposits = signed, slices.DeleteFunc(r.Deposits, func(d deposit) bool { return !w.genuine(d) })
+	return r, nil
 }
 
-func peerClient(cfg Config) (*http.Client, error) {
-	tlsConfig := &tls.Config{MinVersion: tls.VersionTLS13}
-	if cfg.PeerRoots != "" {
-		pem, err := os.ReadFile(string(cfg.PeerRoots))
-		if err != nil {
-			return nil, err
-		}
-		if tlsConfig.RootCAs = x509.NewCertPool(); !tlsConfig.RootCAs.AppendCertsFromPEM(pem) {
-			return nil, fmt.Errorf("%s holds no certificate", cfg.PeerRoots)
-		}
-	}
-	return &http.Client{
-		Transport:     &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true},
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}, nil
-}
+// maxReportedDeposits leaves room for the deposits of witnesses that have been replaced.
+const maxReportedDeposits = 4 * checkpoint.MaxSignatures

@@ -70,7 +70,6 @@ func newCluster(t testing.TB) *cluster {
 		}
 	}
 	c.client, _ = peerClient(c.configs[0])
-	c.client.Transport.(*http.Transport).DisableKeepAlives = false
 	t.Cleanup(func() { c.stop(everyone...) })
 	c.start(everyone...)
 	c.await(everyone...)

@@ -2,6 +2,7 @@ package witness
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -54,7 +55,7 @@ func parseRequest(body []byte) (r request, err error) {
 func (w *witness) serveAddCheckpoint(rw http.ResponseWriter, r *http.Request) {
 	status, reply := http.StatusBadRequest, "the request is too large or was cut short\n"
 	if body, err := io.ReadAll(http.MaxBytesReader(rw, r.Body, maxRequestSize)); err == nil {
-		status, reply = w.addCheckpoint(body)
+		status, reply = w.addCheckpoint(r.Context(), body)
 	}
 	w.requests.WithLabelValues(strconv.Itoa(status)).Inc()
 	rw.Header().Set("Content-Type", "text/plain; charset=utf-8")
@@ -65,22 +66,21 @@ func (w *witness) serveAddCheckpoint(rw http.ResponseWriter, r *http.Request) {
 	_, _ = io.WriteString(rw, reply)
 }
 
-// signedHead returns n, which was parsed from signed, with only the log's signatures.
-// There must be one, and all must be good.
-func (w *witness) signedHead(n *checkpoint.Note, signed []byte) (h head, ok bool) {
+// signedHead returns h with only the log's signatures. There must be one, and all must be good.
+func (w *witness) signedHead(h head) (head, bool) {
 	var keys []note.Verifier
 	for _, key := range w.cfg.LogKeys {
 		keys = append(keys, key)
 	}
-	opened, err := note.Open(signed, note.VerifierList(keys...))
-	if err != nil || n.Origin != w.cfg.Origin {
+	opened, err := note.Open(h.note, note.VerifierList(keys...))
+	if err != nil || h.origin != w.cfg.Origin {
 		return head{}, false
 	}
 	kept, err := note.Sign(&note.Note{Text: opened.Text, Sigs: opened.Sigs})
-	return head{n.Tree, kept}, err == nil
+	return head{h.Tree, h.origin, kept}, err == nil
 }
 
-func (w *witness) addCheckpoint(body []byte) (status int, reply string) {
+func (w *witness) addCheckpoint(ctx context.Context, body []byte) (status int, reply string) {
 	r, err := parseRequest(body)
 	if err != nil {
 		return http.StatusBadRequest, err.Error() + "\n"
@@ -88,7 +88,7 @@ func (w *witness) addCheckpoint(body []byte) (status int, reply string) {
 	if r.note.Origin != w.cfg.Origin {
 		return http.StatusNotFound, "unknown log\n"
 	}
-	next, ok := w.signedHead(r.note, r.signed)
+	next, ok := w.signedHead(head{r.note.Tree, r.note.Origin, r.signed})
 	if !ok {
 		return http.StatusForbidden, "the checkpoint has no signature by a known key of the log, or a bad one\n"
 	}
@@ -96,12 +96,39 @@ func (w *witness) addCheckpoint(body []byte) (status int, reply string) {
 		return http.StatusBadRequest, "the old size is larger than the checkpoint\n"
 	}
 
+	if err := w.cosigning.lock(ctx); err != nil {
+		return http.StatusServiceUnavailable, "the request was given up\n"
+	}
+	defer w.cosigning.unlock()
+	if status, reply := w.advance(r, next); status != http.StatusOK {
+		return status, reply
+	}
+	// The commit point. If it fails, next stays the head, which is safe wherever it
+	// has been stored, and the next request stores it again.
+	err = w.remember(ctx, next)
+
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if err != nil {
+		if w.stuck == nil {
+			w.env.Log.Error("cannot cosign", "error", err)
+		}
+		w.stuck = err
+		return http.StatusServiceUnavailable, "the checkpoint could not be stored here and at enough other witnesses\n"
+	}
+	line := w.signer.Key().Line(w.signer.Cosign(r.note.Text, w.env.Now()))
+	w.cosigned, w.stuck = slices.Concat(next.note, line), nil
+	return http.StatusOK, string(line)
+}
+
+// advance takes in the request's proof, and returns status 200 once next extends every head.
+func (w *witness) advance(r request, next head) (status int, reply string) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if err := w.ready(); err != nil {
 		return http.StatusServiceUnavailable, err.Error() + "\n"
 	}
-	switch old := w.heads[0]; {
+	switch old := w.state.Heads[0]; {
 	case r.oldSize != old.Size:
 		return w.wantProof()
 	case next.Size == old.Size && next.Size > 0 && next.Root != old.Root:
@@ -115,32 +142,28 @@ func (w *witness) addCheckpoint(body []byte) (status int, reply string) {
 	}
 	// After a start there may be several heads. The protocol carries one proof, so
 	// the log is asked for them one at a time, as if each were the last cosigned.
-	w.heads = w.heads[1:]
-	w.addHead(next)
+	if !bytes.Equal(w.state.Heads[0].note, next.note) {
+		w.state.Heads = w.state.Heads[1:]
+		w.changes++
+		w.addHead(next)
+	}
 	if err := w.ready(); err != nil {
 		return http.StatusServiceUnavailable, err.Error() + "\n"
 	}
-	if len(w.heads) > 1 {
+	if len(w.state.Heads) > 1 {
 		return w.wantProof()
 	}
-	// The commit point. If the write fails, next stays the head, which is safe
-	// whether or not it reached the disk, and the next request writes it again.
-	if w.stored == nil || !bytes.Equal(w.stored.note, next.note) {
-		if err := saveState(w.cfg, next); err != nil {
-			w.env.Log.Error("cannot store the checkpoint", "error", err)
-			return http.StatusInternalServerError, "cannot store the checkpoint\n"
-		}
-		w.stored = &next
+	if w.state.Rejoining {
+		w.state.Rejoining = false
+		w.changes++
 	}
-	line := w.signer.Key().Line(w.signer.Cosign(r.note.Text, w.env.Now()))
-	w.cosigned = slices.Concat(next.note, line)
-	return http.StatusOK, string(line)
+	return http.StatusOK, ""
 }
 
 // serveCosigned gives monitors what was last cosigned, without the log in between.
 func (w *witness) serveCosigned(rw http.ResponseWriter, r *http.Request) {
 	w.mu.Lock()
-	cosigned, isNew := w.cosigned, w.stored != nil && len(w.stored.note) == 0
+	cosigned, isNew := w.cosigned, len(w.state.Heads) == 1 && len(w.state.Heads[0].note) == 0
 	w.mu.Unlock()
 	switch {
 	case isNew:
@@ -155,5 +178,5 @@ func (w *witness) serveCosigned(rw http.ResponseWriter, r *http.Request) {
 }
 
 func (w *witness) wantProof() (status int, reply string) {
-	return http.StatusConflict, fmt.Sprintf("%d\n", w.heads[0].Size)
+	return http.StatusConflict, fmt.Sprintf("%d\n", w.state.Heads[0].Size)
 }

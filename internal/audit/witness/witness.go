@@ -1,15 +1,20 @@
 // Package witness cosigns a log's checkpoints, as long as each extends the last
 // (C2SP tlog-witness, with Ed25519 cosignatures from C2SP tlog-cosignature).
 //
-// It sees only checkpoints, which are public. It cosigns a checkpoint only once
-// that is on its disk. It cannot tell whether its disk is old, so at every start
-// it first hears from most of the other witnesses, and cosigns nothing that the
-// log has not proven to extend all that they hold.
+// It sees only checkpoints, which are public. It cosigns a checkpoint only once that is
+// on its own disk and on most of its peers'. It cannot tell whether its disk is old, so at
+// every start it first hears from most of the other witnesses, stores what they say, and
+// cosigns nothing that the log has not proven to extend it all.
+//
+// A witness therefore never cosigns two checkpoints that conflict, even with a hostile log
+// and one hostile peer, provided that only one witness at a time has a damaged disk and
+// has yet to catch up.
 package witness
 
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -29,27 +34,46 @@ import (
 	"larchmere.example/blindlot/internal/verify/sign"
 )
 
-// A head is a log-signed checkpoint.
-type head struct {
-	checkpoint.Tree
-	note []byte
-}
-
 type witness struct {
-	cfg      Config
-	env      serve.Env
-	signer   checkpoint.WitnessSigner
-	reporter sign.Signer[reportKind]
-	requests *prometheus.CounterVec
+	cfg     Config
+	env     serve.Env
+	disk    disk
+	client  *http.Client
+	peers   []Peer // without this witness
+	quorums quorums
+	// run identifies this run of the process.
+	run string
+
+	signer    checkpoint.WitnessSigner
+	reporter  sign.Signer[reportKind]
+	depositor sign.Signer[depositKind]
+	receipter sign.Signer[receiptKind]
+
+	requests    *prometheus.CounterVec
+	unprotected prometheus.Counter
+
+	// cosigning lets one request at a time past the checks that need no state.
+	cosigning turn
+	// claimed says that this run's incarnation is safe with the peers, and deposited which
+	// checkpoint last was.
+	claimed   bool
+	deposited checkpoint.Tree
+
+	// writing guards flushed, the count of changes that the disk holds.
+	writing turn
+	flushed uint64
 
 	mu sync.Mutex
-	// stored is what the disk holds, or nil if it is empty or damaged.
-	stored *head
-	// heads are the checkpoints that the next cosigned one must extend, by rising
-	// size. There is none until the witness has caught up, and one once it cosigns.
-	heads []head
+	// state has no head while the disk is empty or damaged and nothing has been learnt.
+	state   state
+	changes uint64
+	// incarnation is fixed once the witness has caught up.
+	incarnation uint64
+	caughtUp    bool
 	// cosigned is the last checkpoint cosigned in this run, as a note.
 	cosigned []byte
+	// stuck is why the last good checkpoint could not be cosigned, or nil.
+	stuck error
 	// halted is set for good when two heads conflict.
 	halted bool
 }
@@ -60,10 +84,31 @@ func Create(cfg Config) error {
 	if _, err := os.Stat(statePath(cfg)); !errors.Is(err, os.ErrNotExist) {
 		return errors.Join(fmt.Errorf("%s already holds a witness's state", cfg.DataDir), err)
 	}
-	if err := durable.MkdirAll(string(cfg.DataDir)); err != nil {
+	w, err := open(cfg, serve.NewEnv(cfg.Name))
+	if err != nil {
 		return err
 	}
-	return saveState(cfg, head{})
+	defer w.client.CloseIdleConnections()
+	return w.create(context.Background())
+}
+
+// create refuses if a peer has seen a checkpoint, since an empty state would vouch to
+// others that there has been none. Peers that do not answer may be yet to be created.
+func (w *witness) create(ctx context.Context) error {
+	var asking errgroup.Group
+	for _, p := range w.peers {
+		asking.Go(func() error {
+			r, _ := w.ask(ctx, p)
+			if slices.ContainsFunc(r.Heads, func(h head) bool { return h.Size > 0 }) {
+				return fmt.Errorf("the log is not new: %s has seen a checkpoint of it; start this witness without creating it, and it will learn from its peers", p.Key.Name())
+			}
+			return nil
+		})
+	}
+	if err := asking.Wait(); err != nil {
+		return err
+	}
+	return w.disk.write(state{Heads: make([]head, 1)}.encode())
 }
 
 // Run serves as a witness until ctx ends.
@@ -72,51 +117,74 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	if err != nil {
 		return err
 	}
+	defer w.client.CloseIdleConnections()
 	tlsConfig, err := cfg.Public.ServerConfig()
 	if err != nil {
 		return err
 	}
-	client, err := peerClient(cfg)
-	if err != nil {
-		return err
-	}
-	defer client.CloseIdleConnections()
+	w.load()
+	w.observe()
 	g, ctx := errgroup.WithContext(ctx)
-	g.Go(func() error { w.catchUp(ctx, client); return nil })
+	g.Go(func() error { w.catchUp(ctx); return nil })
 	g.Go(func() error { return serve.Public(ctx, cfg.Public.Listen, tlsConfig, w.handler()) })
 	return g.Wait()
 }
 
 func open(cfg Config, env serve.Env) (*witness, error) {
 	seed, err := config.Secret(cfg.Key)
-	if err == nil {
-		err = durable.MkdirAll(string(cfg.DataDir))
-	}
 	if err != nil {
 		return nil, err
 	}
+	client, err := peerClient(cfg)
+	if err != nil {
+		return nil, err
+	}
+	return newWitness(cfg, env, seed, stateFile(statePath(cfg)), client), durable.MkdirAll(string(cfg.DataDir))
+}
+
+func newWitness(cfg Config, env serve.Env, seed [32]byte, d disk, client *http.Client) *witness {
 	w := &witness{
-		cfg: cfg, env: env, signer: checkpoint.NewWitnessSigner(cfg.Name, seed), reporter: sign.NewSigner[reportKind](seed),
+		cfg: cfg, env: env, disk: d, client: client, run: rand.Text(), cosigning: newTurn(), writing: newTurn(),
+		signer: checkpoint.NewWitnessSigner(cfg.Name, seed), reporter: sign.NewSigner[reportKind](seed),
+		depositor: sign.NewSigner[depositKind](seed), receipter: sign.NewSigner[receiptKind](seed),
 		requests: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "blindlot_witness_requests_total", Help: "Requests to cosign, by HTTP status.",
 		}, []string{"status"}),
+		unprotected: prometheus.NewCounter(prometheus.CounterOpts{
+			Name: "blindlot_witness_old_peer_deposits_total", Help: "Deposits that a peer was too old to store.",
+		}),
 	}
-	if w.stored, err = loadState(cfg); err != nil {
-		env.Log.Warn("no usable state; it will be learnt from the other witnesses", "error", err)
+	w.peers = slices.DeleteFunc(slices.Clone(cfg.Peers), func(p Peer) bool { return p.Key.Public() == w.signer.Key().Public() })
+	w.quorums = quorumsOf(len(w.peers))
+	return w
+}
+
+// load reads what earlier runs left.
+func (w *witness) load() {
+	data, err := w.disk.read()
+	if err == nil {
+		w.state, err = parseState(data, w.cfg.Origin)
 	}
-	if _, err := os.Stat(conflictPath(cfg)); err == nil {
+	if err != nil {
+		w.env.Log.Warn("no usable state; it will be learnt from the other witnesses", "file", statePath(w.cfg), "error", err)
+	}
+	w.state.Deposits = slices.DeleteFunc(w.state.Deposits, func(d deposit) bool { return !w.genuine(d) }) // of former peers
+	if _, err := os.Stat(conflictPath(w.cfg)); err == nil {
 		w.halted = true
-		env.Log.Error("halted by an earlier conflict", "evidence", conflictPath(cfg))
+		w.env.Log.Error("halted by an earlier conflict", "evidence", conflictPath(w.cfg))
 	}
-	env.Metrics.MustRegister(w.requests)
-	env.Gauge("blindlot_witness_halted", "1 if the witness met conflicting checkpoints and has stopped.", w.gauge(func() bool { return w.halted }))
-	env.Gauge("blindlot_witness_caught_up", "1 once the witness has heard from most of its peers.", w.gauge(func() bool { return w.heads != nil }))
-	env.Ready("witness", func() error {
+}
+
+// observe adds the witness's metrics and its condition of readiness.
+func (w *witness) observe() {
+	w.env.Metrics.MustRegister(w.requests, w.unprotected)
+	w.env.Gauge("blindlot_witness_halted", "1 if the witness met conflicting checkpoints and has stopped.", w.gauge(func() bool { return w.halted }))
+	w.env.Gauge("blindlot_witness_caught_up", "1 once the witness has heard from most of its peers.", w.gauge(func() bool { return w.caughtUp }))
+	w.env.Ready("witness", func() error {
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		return w.ready()
+		return cmp.Or(w.ready(), w.stuck)
 	})
-	return w, nil
 }
 
 func (w *witness) gauge(holds func() bool) func() float64 {
@@ -133,6 +201,7 @@ func (w *witness) gauge(holds func() bool) func() float64 {
 func (w *witness) handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST /add-checkpoint", w.serveAddCheckpoint)
+	mux.HandleFunc("POST /deposit", w.serveDeposit)
 	mux.HandleFunc("GET /latest", w.serveLatest)
 	mux.HandleFunc(fmt.Sprintf("GET /%x/checkpoint", sha256.Sum256([]byte(w.cfg.Origin))), w.serveCosigned)
 	return mux
@@ -142,21 +211,22 @@ func (w *witness) ready() error {
 	switch {
 	case w.halted:
 		return errors.New("halted: the log signed conflicting checkpoints")
-	case w.heads == nil:
+	case !w.caughtUp:
 		return errors.New("catching up from the other witnesses")
 	}
 	return nil
 }
 
-// addHead records that h must be extended, and halts if that cannot be.
+// addHead records that h must be extended, and halts if that cannot be. The caller holds w.mu.
 func (w *witness) addHead(h head) {
-	i, found := slices.BinarySearchFunc(w.heads, h.Size, func(h head, size uint64) int { return cmp.Compare(h.Size, size) })
+	i, found := slices.BinarySearchFunc(w.state.Heads, h.Size, func(h head, size uint64) int { return cmp.Compare(h.Size, size) })
 	switch {
 	case !found:
-		w.heads = slices.Insert(w.heads, i, h)
-	case w.heads[i].Root != h.Root && h.Size > 0:
+		w.state.Heads = slices.Insert(w.state.Heads, i, h)
+		w.changes++
+	case w.state.Heads[i].Root != h.Root && h.Size > 0:
 		w.halted = true
-		err := config.Save(conflictPath(w.cfg), map[string]string{"accepted": string(w.heads[i].note), "offered": string(h.note)})
+		err := config.Save(conflictPath(w.cfg), map[string]string{"accepted": string(w.state.Heads[i].note), "offered": string(h.note)})
 		w.env.Log.Error("halted: the log signed two checkpoints of one size", "size", h.Size, "evidence", conflictPath(w.cfg), "error", err)
 	}
 }

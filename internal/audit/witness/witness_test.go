@@ -3,6 +3,7 @@ package witness
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -14,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/sign"
@@ -212,9 +214,18 @@ func TestNothingIsCosignedThatIsNotStored(t *testing.T) {
 	c.want(0, c.Log, 0)
 	os.Rename(dir+".away", dir)
 	c.want(1, c.Log, 0)
-	if h, err := loadState(c.configs[0]); err != nil || h.Size != 2 {
-		t.Fatal(h, err)
+	wantStored(t, c.configs[0], 2)
+}
+
+// wantStored checks the size of the largest head on a witness's disk.
+func wantStored(t *testing.T, cfg Config, size uint64) state {
+	t.Helper()
+	data, _ := os.ReadFile(statePath(cfg))
+	s, err := parseState(data, cfg.Origin)
+	if err != nil || s.Heads[len(s.Heads)-1].Size != size {
+		t.Fatal(s.Heads, err)
 	}
+	return s
 }
 
 func TestReportsCannotBeReplayedOrMadeUp(t *testing.T) {
@@ -226,8 +237,8 @@ func TestReportsCannotBeReplayedOrMadeUp(t *testing.T) {
 		signature := sign.NewSigner[reportKind](c.seeds[by]).Sign(c.Log.Origin, append([]byte(nonce), note...))
 		return append(signature[:], note...)
 	}
-	if h, err := w.parseReport(c.Root.Witnesses[1], "now", report(1, "now", c.Log)); err != nil || h.Size != 2 {
-		t.Fatal(h, err)
+	if r, err := w.parseReport(c.Root.Witnesses[1], "now", report(1, "now", c.Log)); err != nil || r.Heads[0].Size != 2 {
+		t.Fatal(r, err)
 	}
 	for name, bad := range map[string][]byte{
 		"replayed": report(1, "old", c.Log), "another peer's": report(2, "now", c.Log),
@@ -300,14 +311,23 @@ func FuzzParseRequest(f *testing.F) {
 
 func FuzzParseReport(f *testing.F) {
 	fleet, seed := viewtest.NewFleet(1, time.Now()), viewtest.Seed()
-	w := &witness{cfg: Config{Origin: fleet.Log.Origin, LogKeys: fleet.Root.Log.Keys}}
+	w := newWitness(Config{Origin: fleet.Log.Origin, LogKeys: fleet.Root.Log.Keys}, serve.Env{}, viewtest.Seed(), nil, nil)
 	peer, reporter := checkpoint.NewWitnessSigner("peer", seed).Key(), sign.NewSigner[reportKind](seed)
 	f.Add(fleet.Log.Note(time.Now()))
+	own := head{note: fleet.Log.Note(time.Now())}
+	full, _ := json.Marshal(report{Heads: []head{own}, Deposits: []deposit{w.newDeposit(own)}})
+	f.Add(full)
 	// A hostile peer signs any note, and cannot make one that the log did not.
 	f.Fuzz(func(t *testing.T, note []byte) {
 		signature := reporter.Sign(w.cfg.Origin, append([]byte("nonce"), note...))
-		if h, err := w.parseReport(peer, "nonce", append(signature[:], note...)); err == nil && len(note) > 0 && h.Size != fleet.Log.Size() {
-			t.Fatalf("%q read as %+v", note, h.Tree)
+		r, _ := w.parseReport(peer, "nonce", append(signature[:], note...))
+		for _, d := range r.Deposits {
+			r.Heads = append(r.Heads, d.Head)
+		}
+		for _, h := range r.Heads {
+			if len(h.note) > 0 && h.Size != fleet.Log.Size() {
+				t.Fatalf("%q read as %+v", note, h.Tree)
+			}
 		}
 	})
 }
@@ -316,7 +336,5 @@ func FuzzParseReport(f *testing.F) {
 func TestVersion1StateIsStillRead(t *testing.T) {
 	cfg := Config{Origin: "log.test.example"}
 	cfg.DataDir = "testdata/v1"
-	if h, err := loadState(cfg); err != nil || h.Size != 2 {
-		t.Fatal(h, err)
-	}
+	wantStored(t, cfg, 2)
 }
