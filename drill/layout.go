@@ -13,13 +13,11 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"larchmere.example/blindlot/drill/engine"
-	"larchmere.example/blindlot/drill/load"
 	"larchmere.example/blindlot/drill/record"
 	"larchmere.example/blindlot/drill/workload"
 	"larchmere.example/blindlot/internal/base/config"
@@ -38,7 +36,7 @@ type Layout struct {
 	// Scratch is a folder, the same on every host, for histories and the nodes' notes.
 	Scratch string `json:"scratch"`
 	Hosts   []Host `json:"hosts"`
-	// Bounds, if shares are unequal, cut the load from 0 to 1 into each share's stretch.
+	// Bounds cut the load from 0 to 1 into each share's stretch.
 	Bounds []float64 `json:"bounds,omitempty"`
 	// Probes, if not 0, says that only so many shares, the first, run the real client.
 	Probes int `json:"probes,omitempty"`
@@ -92,11 +90,7 @@ func (l *Layout) shares() (n int) {
 }
 
 func (l *Layout) share(index int) workload.Share {
-	s := workload.Share{Index: index, Count: l.shares(), Probes: l.Probes}
-	if l.Bounds != nil {
-		s.From, s.To = l.Bounds[index], l.Bounds[index+1]
-	}
-	return s
+	return workload.Share{Index: index, Count: l.shares(), From: l.Bounds[index], To: l.Bounds[index+1], Probes: l.Probes}
 }
 
 // addrs lists where each host serves the others.
@@ -160,29 +154,6 @@ func (l *Layout) releases(plan *workload.Plan, binary []byte) (list []*record.Re
 		list = append(list, &record.Release{Name: name, Measurement: attest.Measure(digest, l.nodeConfig(plan, name))})
 	}
 	return list
-}
-
-// What one process of the generator is given at most, unless the user says otherwise. A busy process
-// takes less CPU for each question, but its collections of garbage must stay short, and its open files few.
-const (
-	shareRate        = 1500
-	shareConnections = 7000
-	// A fabric that is short of cores can keep every question open until its deadline.
-	// This many leave room within a common limit of 20,000 files.
-	shareBacklog = 12000
-	// Up to fewShares, each gets only fewConnections. Such a load leaves CPU to spare, and each
-	// process then has open files enough for all the questions that gather in a whole outage.
-	fewShares, fewConnections = 4, 2000
-)
-
-// sharesFor is the number of processes that a plan's load needs.
-func sharesFor(plan *workload.Plan) int {
-	held := load.Connections(plan)
-	backlog := 0.0
-	if plan.Scale.FabricCores > 0 {
-		backlog = plan.PeakRate() * plan.Clients.DeadlineSlackS.Duration().Seconds()
-	}
-	return int(math.Ceil(max(plan.PeakRate()/shareRate, held/shareConnections, min(held/fewConnections, fewShares), backlog/shareBacklog, 1)))
 }
 
 func seatNumbers(seats []int) (numbers []uint32) {

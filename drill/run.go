@@ -1,7 +1,6 @@
 package drill
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"larchmere.example/blindlot/drill/record"
 	"larchmere.example/blindlot/drill/report"
 	"larchmere.example/blindlot/drill/rig"
 	"larchmere.example/blindlot/drill/workload"
@@ -19,6 +17,8 @@ import (
 type Options struct {
 	// Shares is the number of processes that make the load. Zero gives as many as it needs.
 	Shares int
+	// Probes, if under 1, is the share of questions that real clients ask. Light phones ask the rest.
+	Probes float64
 	// Keep, if set, is a new folder that takes the deployment, its logs and the histories, and is
 	// not removed afterwards.
 	Keep string
@@ -28,26 +28,18 @@ type Options struct {
 	Progress io.Writer
 }
 
-func (o Options) shares(plan *workload.Plan) ([]int, error) {
-	n := cmp.Or(o.Shares, sharesFor(plan))
-	if n < 0 || n > record.MaxShares {
-		return nil, fmt.Errorf("the load can be split into 1 to %d shares", record.MaxShares)
-	}
-	list := make([]int, n)
-	for i := range list {
-		list[i] = i
-	}
-	return list, nil
-}
-
 // Isolate must be called before Run, and before any output. If the workload needs a network or
 // disks of its own, it runs this program again in new namespaces, and exits when that does.
 func Isolate(plan *workload.Plan) error { return rig.Isolate(rigOptions(plan)) }
 
 // Run plays a workload on this machine alone.
 func Run(ctx context.Context, plan *workload.Plan, opts Options) (_ *report.Report, err error) {
-	shares, err := opts.shares(plan)
-	if err != nil {
+	layout := &Layout{Version: layoutVersion, Workload: plan.Workload, Scale: plan.ScaleName, Hosts: []Host{{Name: "local", Addr: "127.0.0.1:0"}}}
+	split := Split{Real: []Player{{Speed: 1}}, Probes: opts.Probes, Shares: opts.Shares}
+	if opts.Probes < 1 {
+		split.Light = split.Real
+	}
+	if err := layout.split(plan, split, func(string) *Host { return &layout.Hosts[0] }); err != nil {
 		return nil, err
 	}
 	dir := opts.Keep
@@ -62,13 +54,8 @@ func Run(ctx context.Context, plan *workload.Plan, opts Options) (_ *report.Repo
 	if dir, err = filepath.Abs(dir); err != nil {
 		return nil, err
 	}
-	h := &host{
-		Options: opts, plan: plan, folder: filepath.Join(dir, "deployment"), out: dir,
-		layout: &Layout{
-			Version: layoutVersion, Workload: plan.Workload, Scale: plan.ScaleName, Scratch: dir,
-			Hosts: []Host{{Name: "local", Addr: "127.0.0.1:0", Shares: shares}},
-		},
-	}
+	layout.Scratch = dir
+	h := &host{Options: opts, plan: plan, layout: layout, folder: filepath.Join(dir, "deployment"), out: dir}
 	if err := h.play(ctx); err != nil {
 		return nil, err
 	}

@@ -23,14 +23,9 @@ import (
 type Spread struct {
 	// Topology is the deployment. Plan changes it as the drill needs.
 	Topology *topology.Topology
-	// Load lists the hosts that play phones. The first also keeps the time and is the operator,
-	// so no fault should hit it.
-	Load []string
-	// Speeds, if set, has a positive number for each of those hosts, which gets load in proportion.
-	Speeds []float64
-	// Shares is the number of processes that play phones, on all those hosts together.
-	// Zero gives as many as the load needs, and at least one a host.
-	Shares int
+	// Split says who plays the phones. The first host of real clients also keeps the time and is
+	// the operator, so no fault should hit it.
+	Split
 	// Port is where each host serves facts to the others.
 	Port int
 	// Data and Scratch are folders that every host has. Servers write below the first, unless the
@@ -75,7 +70,7 @@ func Plan(plan *workload.Plan, dir string, s Spread) (*Layout, error) {
 	if t.SeatCount() != plan.Scale.Nodes {
 		return nil, fmt.Errorf("the topology has %d seats, and the scale has %d nodes", t.SeatCount(), plan.Scale.Nodes)
 	}
-	if len(s.Load) == 0 || t.Accounts != nil {
+	if len(s.Real) == 0 || t.Accounts != nil {
 		return nil, errors.New("a drill needs a host for its load, and a topology without an identity provider")
 	}
 	for _, e := range plan.Events {
@@ -83,11 +78,7 @@ func Plan(plan *workload.Plan, dir string, s Spread) (*Layout, error) {
 			return nil, fmt.Errorf("the event %q can be played only on one host: apply it from outside the drill instead", e)
 		}
 	}
-	if s.Shares == 0 {
-		s.Shares = (sharesFor(plan) + len(s.Load) - 1) / len(s.Load) * len(s.Load)
-	}
-	shares, err := Options{Shares: s.Shares}.shares(plan)
-	if err != nil {
+	if err := s.checkApart(); err != nil {
 		return nil, err
 	}
 
@@ -100,12 +91,8 @@ func Plan(plan *workload.Plan, dir string, s Spread) (*Layout, error) {
 		}
 		return &l.Hosts[i]
 	}
-	for _, share := range shares {
-		h := host(s.Load[share%len(s.Load)])
-		h.Shares = append(h.Shares, share)
-	}
-	if s.Speeds != nil {
-		l.Bounds = bounds(s.Speeds, len(shares))
+	if err := l.split(plan, s.Split, host); err != nil {
+		return nil, err
 	}
 	for i, m := range t.Machines {
 		h := host(m.Host)
@@ -126,17 +113,20 @@ func Plan(plan *workload.Plan, dir string, s Spread) (*Layout, error) {
 	return l, errors.Join(config.Save(folder.Topology(), t), l.save(folder.Path(layoutFile)))
 }
 
-// bounds cuts the load into shares that go round the hosts, so that each host's follows its speed.
-func bounds(speeds []float64, shares int) []float64 {
-	cuts := make([]float64, shares+1)
-	for i := range shares {
-		host := i % len(speeds)
-		cuts[i+1] = cuts[i] + speeds[host]/float64(workload.Share{Index: host, Count: len(speeds)}.Of(shares))
+// checkApart refuses to let relays, real clients and light phones share a host, which would take a
+// network out of the waits, or put the generator's load into them.
+func (s Spread) checkApart() error {
+	for _, m := range s.Topology.With(mtls.Relay) {
+		if plays(s.Real, m.Host) || plays(s.Light, m.Host) {
+			return fmt.Errorf("%s would run both a relay and phones", m.Host)
+		}
 	}
-	for i := range cuts {
-		cuts[i] /= cuts[shares]
+	for _, p := range s.Light {
+		if plays(s.Real, p.Host) {
+			return fmt.Errorf("%s would run both real clients and light phones", p.Host)
+		}
 	}
-	return cuts
+	return nil
 }
 
 // Play runs one host's part of the run that Plan provisioned in dir, and leaves its summary,

@@ -13,23 +13,36 @@ import (
 	"larchmere.example/blindlot/drill/workload"
 )
 
-func TestLoadFollowsSpeed(t *testing.T) {
-	speeds := []float64{5, 2, 3}
-	const shares, refetches = 7, 10001
-	l := &Layout{Hosts: []Host{{Shares: make([]int, shares)}}, Bounds: bounds(speeds, shares)}
-	plan := &workload.Plan{Workload: new(workload.Workload), Scale: workload.Scale{RefetchDevices: refetches}}
-	parts, made := make([]float64, len(speeds)), 0
-	for i := range shares {
-		parts[i%len(speeds)] += l.share(i).Part()
-		made += len(slices.Collect(plan.Refetches(plan.Rand("", i), workload.Event{OverS: 10}, l.share(i))))
+func TestLoadFollowsSpeedAndTheProbesShare(t *testing.T) {
+	const refetches = 10001
+	w, err := workload.Load("../workloads/phones.json")
+	if err != nil {
+		t.Fatal(err)
 	}
-	for i, part := range parts {
-		if math.Abs(part-speeds[i]/10) > 1e-9 {
-			t.Errorf("hosts with the speeds %v get %v of the load", speeds, parts)
+	plan, _ := w.At("small")
+	plan.Scale.RefetchDevices = refetches
+	l := &Layout{Hosts: make([]Host, 4)}
+	split := Split{Real: []Player{{"0", 9}}, Light: []Player{{"1", 5}, {"2", 2}, {"3", 3}}, Probes: 0.2, Shares: 8}
+	if err := l.split(plan, split, func(name string) *Host { return &l.Hosts[name[0]-'0'] }); err != nil {
+		t.Fatal(err)
+	}
+	made := 0
+	for i, want := range []float64{0.2, 0.4, 0.16, 0.24} {
+		part := 0.0
+		for _, index := range l.Hosts[i].Shares {
+			share := l.share(index)
+			part += share.Part()
+			made += len(slices.Collect(plan.Refetches(plan.Rand("", index), workload.Event{OverS: 10}, share)))
+			if share.Light() != (i > 0) {
+				t.Errorf("share %d, on host %d, is of the wrong kind", index, i)
+			}
+		}
+		if math.Abs(part-want) > 1e-9 {
+			t.Errorf("host %d gets %v of the load, want %v", i, part, want)
 		}
 	}
-	if made != refetches {
-		t.Errorf("the shares make %d refetches of %d", made, refetches)
+	if made != refetches || l.shares() != split.Shares {
+		t.Errorf("%d shares make %d refetches of %d", l.shares(), made, refetches)
 	}
 }
 

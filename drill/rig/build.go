@@ -24,9 +24,9 @@ import (
 	"larchmere.example/blindlot/internal/server/mtls"
 )
 
-// ratePerRelay keeps a relay's connections, five or six for each question a second, well
-// within a common limit of 20,000 files.
-const ratePerRelay = 2000
+// ratePerRelay keeps a relay's connections, nine or ten for each question a second, within a common
+// limit of 20,000 files even while one relay in three is down.
+const ratePerRelay, ratePerGateway = 1200, 2000
 
 // build makes all that the servers need to start: network, keys, disks and first state.
 func (r *Rig) build() (err error) {
@@ -63,9 +63,11 @@ func (r *Rig) build() (err error) {
 }
 
 func (r *Rig) plan() error {
-	perZone := int(math.Ceil(r.opts.Rate / ratePerRelay / float64(r.opts.Zones)))
-	servers := max(3, r.opts.Zones*max(1, perZone))
-	t := topology.Standard("drill", topology.Size{Seats: r.opts.Nodes, Zones: r.opts.Zones, Relays: servers, Gateways: servers})
+	servers := func(rateEach float64) int {
+		perZone := int(math.Ceil(r.opts.Rate / rateEach / float64(r.opts.Zones)))
+		return max(3, r.opts.Zones*max(1, perZone))
+	}
+	t := topology.Standard("drill", topology.Size{Seats: r.opts.Nodes, Zones: r.opts.Zones, Relays: servers(ratePerRelay), Gateways: servers(ratePerGateway)})
 	t.DailyQuota = cmp.Or(r.opts.DailyQuota, cluster.DevelopmentQuota)
 	t.Controller.FirstKeysAge = config.Duration(r.opts.FirstKeysAge)
 	if r.opts.Adjust != nil {

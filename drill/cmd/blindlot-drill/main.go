@@ -23,13 +23,13 @@ import (
 )
 
 const usage = `Usage:
-  blindlot-drill run FILE --scale NAME --report OUT.json
+  blindlot-drill run FILE --scale NAME --report OUT.json [--probes SHARE]
         Play a workload on this machine. Exits 0 only if every promise and pass row holds.
 
 On several machines:
   blindlot-drill speed
         Print how fast this host is at playing phones, for --load HOST=SPEED.
-  blindlot-drill plan FILE --scale NAME --dir D --load HOSTS (--topology T | --relay HOSTS ...)
+  blindlot-drill plan FILE --scale NAME --dir D --load HOSTS [--probes SHARE --light HOSTS] (--topology T | --relay HOSTS ...)
         Provision D. Then copy D and this binary to every host.
   blindlot-drill play --dir D --host NAME --out FOLDER
         Play one host's part. Start it on all hosts within a few minutes.
@@ -128,6 +128,17 @@ func (f *flags) report() *string {
 	return f.String("report", "", "the `file` for the JSON report; the HTML page goes beside it")
 }
 
+func (f *flags) probes(share *float64) {
+	*share = 1
+	f.Func("probes", "the `share` of questions that use the real client and give the waits; light phones ask the rest (default 1)", func(text string) (err error) {
+		*share, err = strconv.ParseFloat(text, 64)
+		if err != nil || !(*share > 0 && *share <= 1) {
+			return errors.New("want a number above 0 and at most 1")
+		}
+		return nil
+	})
+}
+
 func (f *flags) options() *drill.Options {
 	opts := &drill.Options{Progress: os.Stderr}
 	f.StringVar(&opts.Profile, "profile", "", "a `folder` for CPU and heap profiles of the generator")
@@ -138,6 +149,7 @@ func run(ctx context.Context, f *flags) error {
 	out, opts := f.report(), f.options()
 	f.IntVar(&opts.Shares, "shares", 0, "the `number` of processes that play phones (default: as many as the load needs)")
 	f.StringVar(&opts.Keep, "keep", "", "a new `folder` in which to keep the deployment, its logs and the histories")
+	f.probes(&opts.Probes)
 	p, err := f.parseWorkload("report")
 	if err != nil {
 		return err
@@ -172,7 +184,9 @@ func plan(_ context.Context, f *flags) error {
 	var s drill.Spread
 	dir := f.String("dir", "", "the new `folder` to provision")
 	file := f.String("topology", "", "a topology `file`, in place of the roles' lists of hosts")
-	load := f.String("load", "", "the `hosts` that play phones, separated by commas or spaces; as HOST=SPEED, each gets load in proportion")
+	load := f.String("load", "", "the `hosts` that run the real client, separated by commas or spaces; as HOST=SPEED, each gets load in proportion")
+	light := f.String("light", "", "the `hosts` of light phones, in the same form; needs --probes")
+	f.probes(&s.Probes)
 	lists := map[mtls.Role]*string{}
 	for _, role := range topology.Roles {
 		lists[role] = f.String(string(role), "", "the `hosts` of the "+string(role)+" machines; list one twice to give it two")
@@ -186,8 +200,14 @@ func plan(_ context.Context, f *flags) error {
 		return err
 	}
 	split := func(list string) []string { return strings.Fields(strings.ReplaceAll(list, ",", " ")) }
-	if s.Load, s.Speeds, err = parseSpeeds(split(*load)); err != nil {
-		return usageError{err}
+	if s.Real, err = parsePlayers(split(*load)); err != nil {
+		return usageError{fmt.Errorf("--load: %w", err)}
+	}
+	if s.Light, err = parsePlayers(split(*light)); err != nil {
+		return usageError{fmt.Errorf("--light: %w", err)}
+	}
+	if (s.Probes < 1) != (len(s.Light) > 0) {
+		return usageError{errors.New("--light and a --probes below 1 go together")}
 	}
 	if *file != "" {
 		s.Topology, err = topology.Load(*file)
@@ -211,22 +231,23 @@ func plan(_ context.Context, f *flags) error {
 	return nil
 }
 
-// parseSpeeds reads hosts that are all HOST, or all HOST=SPEED.
-func parseSpeeds(list []string) (hosts []string, speeds []float64, err error) {
+// parsePlayers reads hosts that are all HOST, or all HOST=SPEED.
+func parsePlayers(list []string) (players []drill.Player, err error) {
 	for _, item := range list {
 		host, text, given := strings.Cut(item, "=")
-		if hosts = append(hosts, host); given {
-			speed, err := strconv.ParseFloat(text, 32)
-			if err != nil || !(speed > 0) || math.IsInf(speed, 0) {
-				return nil, nil, fmt.Errorf("--load: the speed in %q is not a positive number", item)
-			}
-			speeds = append(speeds, speed)
+		if given != strings.Contains(list[0], "=") {
+			return nil, errors.New("give a speed for every host, or for none")
 		}
+		speed := 1.0
+		if given {
+			speed, err = strconv.ParseFloat(text, 32)
+		}
+		if err != nil || !(speed > 0) || math.IsInf(speed, 0) {
+			return nil, fmt.Errorf("the speed in %q is not a positive number", item)
+		}
+		players = append(players, drill.Player{Host: host, Speed: speed})
 	}
-	if speeds != nil && len(speeds) != len(hosts) {
-		return nil, nil, errors.New("--load: give a speed for every host, or for none")
-	}
-	return hosts, speeds, nil
+	return players, nil
 }
 
 func speed(_ context.Context, f *flags) error {
