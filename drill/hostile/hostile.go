@@ -23,6 +23,7 @@ import (
 	"larchmere.example/blindlot/drill/workload"
 	"larchmere.example/blindlot/internal/deploy/provision"
 	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/wire/joint"
 	"larchmere.example/blindlot/internal/wire/token"
 )
 
@@ -74,6 +75,9 @@ type tactic struct {
 	tokens func(device uint64, signatures []byte) bool
 	undo   func(context.Context) error
 }
+
+// meddles reports whether the tactic has a way with views or with a gateway's replies.
+func (t tactic) meddles() bool { return t.view != nil || t.bundle != nil || t.ask != nil }
 
 // New gathers the adversary's keys.
 func New(opts Options) (*Adversary, error) {
@@ -192,10 +196,14 @@ func (m *middle) RoundTrip(req *http.Request) (*http.Response, error) {
 	switch {
 	case strings.HasSuffix(req.URL.Path, token.RequestPath):
 		return m.issue(req, t)
-	case req.Method == http.MethodPost:
-		return m.gateway(req, t)
-	default:
+	case req.URL.Path == token.KeyListPath:
+		return m.honest.RoundTrip(req)
+	case req.Method != http.MethodPost:
 		return m.relay(req, t)
+	case req.Header.Get(joint.Field) != "" && t.meddles():
+		return m.viewAndGateway(req, t)
+	default:
+		return m.gateway(req, t)
 	}
 }
 

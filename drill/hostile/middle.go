@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"strconv"
@@ -15,6 +16,7 @@ import (
 	"larchmere.example/blindlot/internal/wire/bhttp"
 	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/joint"
 	"larchmere.example/blindlot/internal/wire/ohttp"
 	"larchmere.example/blindlot/internal/wire/outer"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -30,7 +32,8 @@ type opened struct {
 	keyID   uint8
 	message []byte // binary HTTP
 	seat    attest.Seat
-	paid    token.Token // if it is a question
+	// paid is the token of a message that carries an envelope, and zero in a bare resume.
+	paid    token.Token
 }
 
 // A reply is what a target gets in place of the real gateway's.
@@ -66,6 +69,44 @@ func (m *middle) relay(req *http.Request, t tactic) (*http.Response, error) {
 	return m.honest.RoundTrip(req)
 }
 
+// viewAndGateway answers a request that asks for the relay's view beside the gateway's reply. It
+// handles each as if it had come alone, and forwards whatever the view that the target named.
+func (m *middle) viewAndGateway(req *http.Request, t tactic) (*http.Response, error) {
+	ask, err := joint.ParseAsk(req.Header.Get(joint.Field))
+	if err != nil {
+		return nil, err
+	}
+	url := fmt.Sprintf("https://%s/v1/view?size=%d&root=%d", req.URL.Host, ask.Size, ask.Root)
+	viewReq, err := http.NewRequestWithContext(req.Context(), http.MethodGet, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	offered, err := m.relay(viewReq, t)
+	if err != nil || offered.StatusCode != http.StatusOK {
+		return offered, err
+	}
+	data, err := readAndClose(offered.Body)
+	if err != nil {
+		return nil, err
+	}
+
+	plain := req.Clone(req.Context())
+	plain.Header.Del(joint.Field)
+	plain.URL.Path = exchange.OHTTPPath
+	resp, err := m.gateway(plain, t)
+	if err != nil || resp.StatusCode != http.StatusOK {
+		return resp, err
+	}
+	resp.Header.Set("Content-Type", joint.ContentType)
+	resp.Header.Set(joint.AgeField, offered.Header.Get("Age"))
+	resp.ContentLength = -1
+	resp.Body = struct {
+		io.Reader
+		io.Closer
+	}{io.MultiReader(bytes.NewReader(joint.AppendView(nil, data)), resp.Body), resp.Body}
+	return resp, nil
+}
+
 func (m *middle) issue(req *http.Request, t tactic) (*http.Response, error) {
 	resp, err := m.honest.RoundTrip(req)
 	if err != nil || t.tokens == nil || resp.StatusCode != http.StatusOK {
@@ -85,7 +126,8 @@ func readAndClose(r io.ReadCloser) ([]byte, error) {
 
 func withBody(req *http.Request, body []byte) *http.Request {
 	req = req.Clone(req.Context())
-	req.Body, req.GetBody, req.ContentLength = io.NopCloser(bytes.NewReader(body)), nil, int64(len(body))
+	req.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil }
+	req.Body, req.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
 	return req
 }
 
@@ -106,11 +148,15 @@ func (m *middle) gateway(req *http.Request, t tactic) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	act := t.bundle
-	if head.Path == exchange.AskPath {
-		act, err = t.ask, o.inspect(head, content)
-	} else {
+	var act func(*opened) reply
+	switch head.Path {
+	case exchange.BundlePath:
+		act = t.bundle
 		o.seat, err = exchange.ParseSeat(content)
+	case exchange.MessagePath:
+		act, err = t.ask, o.inspectMessage(head, content)
+	case exchange.AskPath:
+		act, err = t.ask, o.inspect(head, content)
 	}
 	if err != nil {
 		return nil, err
@@ -124,7 +170,17 @@ func (m *middle) gateway(req *http.Request, t tactic) (*http.Response, error) {
 	return m.honest.RoundTrip(withBody(req, body))
 }
 
-// inspect reads a question's header and token, as a gateway can.
+// inspectMessage reads a resume, and the envelope if one follows it.
+func (o *opened) inspectMessage(head bhttp.Request, content []byte) error {
+	resume, err := envelope.ParseResume(content)
+	o.seat = resume.Seat
+	if err != nil || len(content) == envelope.ResumeSize {
+		return err
+	}
+	return o.inspect(head, content[envelope.ResumeSize:])
+}
+
+// inspect reads an envelope's header and token, as a gateway can.
 func (o *opened) inspect(head bhttp.Request, content []byte) error {
 	header, headerErr := envelope.ParseHeader(content)
 	paid, tokenErr := token.ParseAuthorization(head.Header.Get("authorization"))

@@ -1,9 +1,7 @@
 package hostile
 
 import (
-	"bytes"
 	"context"
-	"io"
 	"net/http"
 	"slices"
 	"strconv"
@@ -37,7 +35,7 @@ func (k *attack) ushers(device uint64) bool {
 }
 
 func (u usher) RoundTrip(req *http.Request) (*http.Response, error) {
-	isView := req.Method == http.MethodGet
+	isView := req.URL.Path == "/v1/view"
 	if !u.During().Contains(u.now().Duration()) || !isView && !strings.HasSuffix(req.URL.Path, exchange.OHTTPPath) {
 		return u.honest.RoundTrip(req)
 	}
@@ -49,7 +47,7 @@ func (u usher) RoundTrip(req *http.Request) (*http.Response, error) {
 		}
 		req = withBody(req, body)
 	}
-	resp, err := refusal.RoundTrip(u.honest, req)
+	resp, err := u.honest.RoundTrip(req)
 	if err != nil {
 		return nil, err
 	}
@@ -61,9 +59,7 @@ func (u usher) RoundTrip(req *http.Request) (*http.Response, error) {
 	}
 	_ = resp.Body.Close()
 	// The adversary's own connections are open already, and it keeps asking for more.
-	req = withBody(req, body)
-	req.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil }
-	return u.HTTP.Transport.RoundTrip(req)
+	return u.HTTP.Transport.RoundTrip(withBody(req, body))
 }
 
 // viewInsteadOf returns the real log as the adversary last saw it, unless the target has seen more.
