@@ -33,7 +33,7 @@ type opened struct {
 	message []byte // binary HTTP
 	seat    attest.Seat
 	// paid is the token of a message that carries an envelope, and zero in a bare resume.
-	paid    token.Token
+	paid token.Token
 }
 
 // A reply is what a target gets in place of the real gateway's.

@@ -40,8 +40,8 @@ func (g *Generator) extra(purpose string, share float64, do func(r *rand.Rand, a
 
 func (g *Generator) startBadTokens() {
 	g.extra("raced", g.Plan.Tokens.Raced, func(r *rand.Rand, at time.Duration) {
-		fresh, ok := g.takeToken()
-		if !ok {
+		fresh, err := g.takeToken()
+		if err != nil {
 			return
 		}
 		race, first := abuse{purpose: record.Raced, token: &fresh}, r.IntN(len(g.Root.Relays))
@@ -71,13 +71,12 @@ func (g *Generator) startBadTokens() {
 	})
 }
 
-func (g *Generator) takeToken() (token.Token, bool) {
+func (g *Generator) takeToken() (token.Token, error) {
 	taken := g.tokens.take(1)
 	if len(taken) == 0 {
-		return token.Token{}, false
+		return token.Token{}, errNoToken
 	}
-	t, err := token.Parse(taken[0].Bytes)
-	return t, err == nil
+	return token.Parse(taken[0].Bytes)
 }
 
 // wasAccepted plans the replays of a token that a node has answered for. The caller holds a.mu.

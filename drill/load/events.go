@@ -66,7 +66,7 @@ func (g *Generator) scheduleRefetch(r *rand.Rand, at time.Duration) {
 		ctx, cancel := context.WithDeadline(s.context(), g.at(at+g.Plan.Clients.DeadlineSlackS.Duration()))
 		defer cancel()
 		_ = alarm.Until(context.Background(), g.at(at)) // a failure shows as wait
-		err := s.phone.client.Refresh(ctx)
+		err := s.phone.app.Refresh(ctx)
 		g.History.Add(&record.Refetch{At: at, Wait: g.now() - at, Bytes: int(s.received.Load()), Error: cause(err)})
 		s.end(err == nil)
 	})

@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"larchmere.example/blindlot/drill/light"
 	"larchmere.example/blindlot/drill/link"
 	"larchmere.example/blindlot/drill/record"
 	"larchmere.example/blindlot/drill/timing"
@@ -66,6 +67,7 @@ type Generator struct {
 	own            http.RoundTripper // carries the requests that no simulated phone makes
 	pools          []*keptPool       // by link
 	watcher        client.Watcher
+	lightFleet     light.Fleet
 	phones         phones
 	warmCheckpoint record.Checkpoint
 	accounts       atomic.Uint64
@@ -103,6 +105,7 @@ func New(opts Options) (*Generator, error) {
 		g.pools = append(g.pools, g.newKeptPool(shape))
 	}
 	g.watcher = g.newWatcher()
+	g.lightFleet.Root, g.lightFleet.Watcher, g.lightFleet.Wallet = opts.Root, &g.watcher, lightWallet{g}
 	g.tokens.init(g)
 	return g, nil
 }

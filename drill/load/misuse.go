@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/drill/engine"
+	"larchmere.example/blindlot/drill/light"
 	"larchmere.example/blindlot/drill/record"
 	"larchmere.example/blindlot/drill/timing"
 	"larchmere.example/blindlot/drill/workload"
@@ -81,9 +82,9 @@ func (b *badRequest) run() error {
 	ctx, cancel := g.badContext(b.plan.At + service)
 	defer cancel()
 	if b.token == nil {
-		good, ok := g.takeToken()
-		if !ok {
-			return problem.New(problem.Unavailable, "the pool has no token")
+		good, err := g.takeToken()
+		if err != nil {
+			return err
 		}
 		b.token = &good
 	}
@@ -127,15 +128,7 @@ func (b *badRequest) draw(ctx context.Context) (*view.Recipient, error) {
 
 // post sends a binary HTTP request to a gateway, with damage done on the way, and returns the content of a 200 reply.
 func (b *badRequest) post(ctx context.Context, v *view.Verified, mode ohttp.Mode, request []byte, damage func([]byte) []byte) ([]byte, error) {
-	key, err := ohttp.ParseKeyConfig(v.Manifest().Gateway.Config)
-	if err != nil {
-		return nil, err
-	}
-	outer, err := ohttp.NewRequestSealer(key, mode)
-	if err != nil {
-		return nil, err
-	}
-	body, err := outer.Append(nil, request, true)
+	body, opener, err := light.Encapsulate(v.Manifest().Gateway.Config, mode, request)
 	if err != nil {
 		return nil, err
 	}
@@ -143,7 +136,7 @@ func (b *badRequest) post(ctx context.Context, v *view.Verified, mode ohttp.Mode
 	if err != nil {
 		return nil, err
 	}
-	reply, err := outer.Response().Append(nil, sealed, true)
+	reply, err := opener.Append(nil, sealed, true)
 	if err != nil {
 		return nil, err
 	}

@@ -10,10 +10,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"larchmere.example/blindlot/drill/light"
 	"larchmere.example/blindlot/drill/record"
 	"larchmere.example/blindlot/drill/workload"
 	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/phone/device"
+	"larchmere.example/blindlot/internal/verify/view"
 )
 
 // A phone is one installation of the app.
@@ -21,14 +23,16 @@ type phone struct {
 	id       uint64 // its name in the history
 	number   uint64 // the workload's device
 	targeted bool
-	storage  device.Memory
+	storage  device.Memory // of the real client
+	memory   light.Memory  // of a light phone
+	light    bool
 	// latest is the session whose connections the client is told of.
 	latest atomic.Pointer[session]
 	// asking counts its questions that hold lent tokens.
 	asking atomic.Int32
 
 	mu       sync.Mutex
-	client   *client.Client // nil while the app is not running; users may read it without mu
+	app      app // nil while the app is not running; users may read it without mu
 	users    int
 	used     bool
 	closing  *time.Timer
@@ -37,7 +41,8 @@ type phone struct {
 
 // phones holds those that have asked so far, and what new ones start from.
 type phones struct {
-	warm     *device.State // as a successful question and its refill left it before warm-up
+	warm     *device.State  // as a successful question and its refill left it before warm-up
+	warmView *view.Verified // the one in that state
 	byNumber sync.Map
 	installs atomic.Uint64
 }
@@ -51,21 +56,31 @@ const (
 
 // install returns a phone that nothing else knows of, in the state in which it asks q. It has no tokens yet.
 func (g *Generator) install(q workload.Question) *phone {
-	p := &phone{id: g.newDeviceID(), number: q.Device, targeted: q.Targeted}
+	p := &phone{id: g.newDeviceID(), number: q.Device, targeted: q.Targeted, light: g.Share.Light()}
 	if q.State == workload.FirstContact {
+		p.memory.FirstContact = true
+		return p
+	}
+	stale := q.State == workload.Stale && !q.Targeted
+	p.accepted = g.warmCheckpoint
+	if stale {
+		p.accepted = g.Stale.Checkpoint
+	}
+	g.History.Add(&record.Accepted{Device: p.id, At: math.MinInt64, Checkpoint: p.accepted})
+	if p.light {
+		p.memory.Size = p.accepted.Size
+		if !stale {
+			p.memory.View = g.phones.warmView
+		}
 		return p
 	}
 	st := device.NewState()
 	st.Trust, st.Wallet.Used = g.phones.warm.Trust, g.phones.warm.Wallet.Used
 	st.Trust.Fetched = st.Trust.Fetched.Add(g.Plan.ClockOffset(p.number))
-	tree := g.warmCheckpoint
-	if q.State == workload.Stale && !q.Targeted {
-		st.Trust.Memory, tree = g.Stale.Memory, g.Stale.Checkpoint
-		st.Trust.Size, st.Trust.Fetched = tree.Size, time.Now().Add(-q.StaleAge)
+	if stale {
+		st.Trust.Memory, st.Trust.Size, st.Trust.Fetched = g.Stale.Memory, p.accepted.Size, time.Now().Add(-q.StaleAge)
 	}
 	_ = p.storage.Save(device.StateRecord, st.Marshal()) // memory does not fail
-	p.accepted = tree
-	g.History.Add(&record.Accepted{Device: p.id, At: math.MinInt64, Checkpoint: tree})
 	return p
 }
 
@@ -113,8 +128,8 @@ func (g *Generator) use(p *phone) *phone {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.users++
-	if p.client == nil {
-		p.client = g.newClient(p)
+	if p.app == nil {
+		p.app = g.newApp(p)
 	}
 	return p
 }
@@ -136,22 +151,25 @@ func (p *phone) putDown() {
 
 func (p *phone) closeIfIdle() {
 	p.mu.Lock()
-	idle := p.client
+	idle := p.app
 	p.closing = nil
 	if p.users > 0 || idle == nil {
 		p.mu.Unlock()
 		return
 	}
-	p.client = nil
+	p.app = nil
 	p.latest.Store(nil)
 	p.mu.Unlock()
 	_ = idle.Close()
 }
 
-func (g *Generator) newClient(p *phone) *client.Client {
+func (g *Generator) newApp(p *phone) app {
 	network := &phoneNetwork{phone: p, RoundTripper: sessionTransport{}}
 	if p.targeted && g.Intercept != nil {
 		network.RoundTripper = g.Intercept(p.number, network.RoundTripper)
+	}
+	if p.light {
+		return g.lightFleet.NewPhone(&p.memory, network)
 	}
 	offset := g.Plan.ClockOffset(p.number)
 	c, err := client.New(g.Config, client.Options{
@@ -161,7 +179,7 @@ func (g *Generator) newClient(p *phone) *client.Client {
 	if err != nil {
 		panic(err) // the options are the same for every phone, and are valid
 	}
-	return c
+	return realApp{c}
 }
 
 var errNotSignedIn = errors.New("the drill's pool of tokens plays this phone's refills")
@@ -185,8 +203,9 @@ func (g *Generator) newAccount() (string, error) {
 // recordWarmState asks one question from a new phone, lets it refill, and keeps what that left behind.
 func (g *Generator) recordWarmState(ctx context.Context) error {
 	q := workload.Question{At: min(g.now(), -1), State: workload.FirstContact, NewConnection: true} // never scored
-	p := g.use(g.install(q))
-	defer p.putDown()
+	p := g.install(q)
+	p.light = false
+	defer g.use(p).putDown()
 	a := g.newAsking(q)
 	a.phone, a.keepsTokens = g.use(p), true
 	a.run()
@@ -197,7 +216,7 @@ func (g *Generator) recordWarmState(ctx context.Context) error {
 	s := &session{g: g, phone: p}
 	s.open(q)
 	defer s.end(false)
-	if err := p.client.Refill(s.context()); err != nil {
+	if err := p.app.(realApp).Refill(s.context()); err != nil {
 		return err
 	}
 	st, err := device.Read(ctx, &p.storage)
@@ -206,7 +225,11 @@ func (g *Generator) recordWarmState(ctx context.Context) error {
 	}
 	st.Trust.Fetched = st.Trust.Fetched.Add(-g.Plan.ClockOffset(p.number))
 	g.phones.warm, g.warmCheckpoint = st, p.lastAccepted()
-	return nil
+	memory, err := view.ParseMemory(st.Trust.Memory)
+	if err == nil {
+		g.phones.warmView, err = memory.Resume(g.Root, time.Now())
+	}
+	return err
 }
 
 func (p *phone) lastAccepted() record.Checkpoint {

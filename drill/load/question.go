@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
-	"io"
 	"math"
 	"math/rand/v2"
 	"sync"
@@ -90,7 +89,7 @@ func (a *asking) run() {
 	defer func() { a.end(answered) }()
 
 	if q.Prepared {
-		a.phone.client.Prepare(a.context())
+		a.phone.app.Prepare(a.context())
 		end := g.Plan.DurationS.Duration()
 		time.Sleep(onGrid(min(q.At, end)-setUp, setUpEvery) - g.now())
 		if q.At >= end {
@@ -113,6 +112,9 @@ func (a *asking) borrowTokens() {
 		a.tokensLeft = a.g.tokensLeft(a.rand, q.StaleAge)
 	}
 	a.g.tokens.earn()
+	if a.phone.light {
+		return
+	}
 	a.phone.asking.Add(1)
 	if n := min(a.tokensLeft, tokensAtHand); n > 0 {
 		a.tokensLeft, a.lent = a.tokensLeft-n, true
@@ -121,8 +123,10 @@ func (a *asking) borrowTokens() {
 }
 
 func (a *asking) returnTokens() {
-	a.phone.asking.Add(-1)
-	a.g.tokens.takeBack(a.phone)
+	if !a.phone.light {
+		a.phone.asking.Add(-1)
+		a.g.tokens.takeBack(a.phone)
+	}
 }
 
 // lacksTokens reports whether a visit to an issuer can be for this question, which is so unless it has a token under way.
@@ -205,57 +209,41 @@ func (a *asking) begin(cancel context.CancelFunc) {
 	g.mu.Unlock()
 }
 
-// ask makes one call of the client, and reports whether its stream broke.
+// ask makes one call of the app, checks its answer to the end, and reports whether its stream broke.
 func (a *asking) ask(ctx context.Context, question client.Question, v verifier) (_ record.Result, broke bool, _ error) {
-	stream, err := a.phone.client.Stream(ctx, question)
-	if err != nil {
-		return record.Failed, errors.Is(err, blindlot.Interrupted), err
-	}
-	defer stream.Close()
-	result, err := a.read(ctx, stream, v, len(question.Body))
-	return result, result == record.Failed, err
-}
-
-var readBuffers = sync.Pool{New: func() any { return new([2 << 10]byte) }}
-
-// read checks one stream to its end.
-func (a *asking) read(ctx context.Context, stream io.Reader, v verifier, requestBytes int) (record.Result, error) {
-	buf := readBuffers.Get().(*[2 << 10]byte)
-	defer readBuffers.Put(buf)
 	var now time.Time
 	var mishap *time.Timer
 	flushed := func(f engine.Flush) {
-		if a.noteFlush(f, now, requestBytes) {
+		if a.noteFlush(f, now, len(question.Body)) {
 			mishap = a.planMishap()
 		}
 	}
-	defer func() {
-		if mishap != nil {
-			mishap.Stop()
-		}
-	}()
-	stall, got := a.plan.Habit == workload.Stalls, 0
-	for {
-		n, err := stream.Read(buf[:])
-		now, got = time.Now(), got+n
-		if wrong := v.Check(buf[:n], flushed); wrong != nil {
-			return record.Wrong, wrong
-		}
-		switch {
-		case err == io.EOF && v.Complete(): //nolint:errorlint // only a bare io.EOF says that the answer is whole
-			return record.Answered, nil
-		case err == io.EOF: //nolint:errorlint // as above
-			return record.Truncated, nil
-		case err != nil:
-			a.mu.Lock()
-			defer a.mu.Unlock()
-			a.record.Interrupted = a.record.Interrupted || got > 0
-			return record.Failed, err
-		case stall && float64(got) >= a.plan.Point*float64(a.plan.AnswerBytes):
+	// The client reads far ahead of an app that stalls, so no server sees a stall, and a light phone plays none.
+	stall, got := a.plan.Habit == workload.Stalls && !a.phone.light, 0
+	err := a.phone.app.Ask(ctx, question, func(p []byte) error {
+		now, got = time.Now(), got+len(p)
+		wrong := v.Check(p, flushed)
+		if stall && float64(got) >= a.plan.Point*float64(a.plan.AnswerBytes) {
 			stall = false
 			_ = timing.Sleep(ctx, now.Add(a.plan.Lapse))
 		}
+		return wrong
+	})
+	if mishap != nil {
+		mishap.Stop()
 	}
+	switch {
+	case errors.Is(err, engine.ErrWrong):
+		return record.Wrong, false, err
+	case err == nil && v.Complete():
+		return record.Answered, false, nil
+	case err == nil:
+		return record.Truncated, false, nil
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.record.Interrupted = a.record.Interrupted || got > 0
+	return record.Failed, got > 0 || errors.Is(err, blindlot.Interrupted), err
 }
 
 // sealedChunk is the most that must arrive before the first byte of a flush can be verified.

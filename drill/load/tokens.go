@@ -65,6 +65,12 @@ func (p *tokenPool) take(n int) []device.Token {
 	return taken
 }
 
+func (p *tokenPool) has() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.tokens) > 0
+}
+
 func (p *tokenPool) add(tokens []device.Token) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -147,7 +153,7 @@ func (p *tokenPool) refillOnce(ctx context.Context, via http.RoundTripper) {
 		defer own.Close()
 		via = own
 	}
-	switch err := p.fetch(ctx, via); {
+	switch err := p.fetch(ctx, via, refillBatch); {
 	case errors.Is(err, problem.Overloaded):
 		_ = timing.Sleep(ctx, time.Now().Add(overloadRest))
 	case err != nil:
@@ -159,14 +165,14 @@ func (p *tokenPool) refillOnce(ctx context.Context, via http.RoundTripper) {
 	poke(p.wake)
 }
 
-func (p *tokenPool) fetch(ctx context.Context, via http.RoundTripper) error {
+func (p *tokenPool) fetch(ctx context.Context, via http.RoundTripper, count int) error {
 	current := p.g.fleet.view().Manifest().Token
 	key, keyErr := token.ParsePublicKey(current.Key)
 	account, accountErr := p.g.newAccount()
 	if err := errors.Join(keyErr, accountErr); err != nil {
 		return err
 	}
-	request, err := token.NewRequest(key, refillBatch)
+	request, err := token.NewRequest(key, count)
 	if err != nil {
 		return err
 	}

@@ -52,7 +52,7 @@ func (a *asking) noteSeal(s client.Seal) {
 	if first {
 		a.trapUpload(true)
 	}
-	if !first && a.tokensLeft > 0 {
+	if !first && a.tokensLeft > 0 && !a.phone.light {
 		a.tokensLeft--
 		a.g.tokens.lend(a.phone, 1)
 	}
