@@ -14,9 +14,7 @@ MODULES = $(patsubst %/go.mod,%,$(wildcard ./go.mod */go.mod))
 # The race detector needs a C compiler, which a machine with only Go lacks.
 RACE = $(if $(filter 1,$(shell go env CGO_ENABLED)),-race)
 
-# The workloads that come with the project's design, where they are at hand.
-WORKLOADS ?= ../shared/workloads
-DRILLS = $(patsubst $(WORKLOADS)/%.json,drill-%,$(wildcard $(addprefix $(WORKLOADS)/,faults.json rollout.json hostile.json short.json)))
+WORKLOADS ?= workloads
 
 # Each fuzz test is a target, such as fuzz/internal/wire/bhttp/FuzzDecoder, or fuzz/./FuzzReceipt in the root package.
 FUZZTIME ?= 1m
@@ -69,9 +67,11 @@ fuzz/%:
 interop:
 	cd interop && go test -count=1 -timeout 20m ./...
 
-# Needs Linux and root. With -j they run side by side, in about eight minutes.
-drills: $(DRILLS)
-	@test -n "$(DRILLS)" || echo "no drills: $(WORKLOADS) is missing"
+# Needs Linux and root. With -j the first four run side by side, and all take about fifteen minutes.
+# The last two hold waits to tens of milliseconds, so each runs alone.
+drills: drill-faults drill-rollout drill-hostile drill-short
+	$(MAKE) drill-mobile
+	$(MAKE) drill-chats
 
 drill-%: build
 	@mkdir -p scratch

@@ -13,7 +13,7 @@ type bug struct {
 
 const (
 	publish       = `{"at_s": 0, "do": "publish", "release": "B"}`
-	crashGateways = `{"at_s": 2, "do": "crash", "duty": "gateway", "pick": "all", "for_s": 0.5}`
+	crashNodes = `{"at_s": 4, "do": "crash", "duty": "node", "pick": "all", "for_s": 0.5}`
 )
 
 func attack(mode string) string {
@@ -50,7 +50,7 @@ var bugs = []bug{
 	},
 	{
 		name: "the gateway ignores a token's signature", finding: check.BadTokensAccepted,
-		file: "internal/operator/gateway/request.go", sound: "key.Verify(tok); err != nil", broken: "key.Verify(tok); false",
+		file: "internal/operator/gateway/judge.go", sound: "key.Verify(tok); err != nil", broken: "key.Verify(tok); false",
 	},
 	{
 		name: "redraws are free", finding: check.UnfairDraws,
@@ -59,17 +59,17 @@ var bugs = []bug{
 	},
 	{
 		name: "the draw favours low seats", finding: check.Exposure,
-		file: "snapshot.go", sound: "s.LiveSeat(int(n.Int64()))", broken: "s.LiveSeat(int(n.Int64()) / 4)",
+		file: "internal/phone/client/snapshot.go", sound: "LiveSeat(int(n.Int64()))", broken: "LiveSeat(int(n.Int64()) / 4)",
 	},
 	{
 		name: "a broken stream ends cleanly", finding: check.WrongAnswers,
-		file: "ask.go", sound: "return n, s.end(&Error{Interrupted, faultOf(err).err.Err})", broken: "_ = s.end(err); return n, io.EOF",
-		events: crashGateways,
+		file: "internal/phone/client/stream.go", sound: "s.result = a.end(interruption(cause), text, waited)", broken: "_ = a.end(interruption(cause), text, waited)",
+		events: crashNodes,
 	},
 	{
 		name: "a broken stream never ends", finding: check.NoOutcome,
-		file: "ask.go", sound: "return n, s.end(&Error{Interrupted, faultOf(err).err.Err})", broken: "select {}",
-		events: crashGateways,
+		file: "internal/phone/client/stream.go", sound: "return &Error{Interrupted, causeOf(cause)}", broken: "select {}",
+		events: crashNodes,
 	},
 	{
 		name: "the node logs questions", finding: check.Plaintext,
@@ -77,6 +77,6 @@ var bugs = []bug{
 	},
 	{
 		name: "the phone tells the node its version", finding: check.MarkedDevices,
-		file: "ask.go", sound: "Header: header}", broken: `Header: append(header, bhttp.Field{Name: "user-agent", Value: "app/1.2"})}`,
+		file: "internal/phone/client/ask.go", sound: "Path: q.Path}", broken: `Path: q.Path, Header: bhttp.Fields{{Name: "user-agent", Value: "app/1.2"}}}`,
 	},
 }

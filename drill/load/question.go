@@ -160,6 +160,7 @@ func (a *asking) compose() (client.Question, func() verifier) {
 func (a *asking) play() record.Result {
 	g, q := a.g, &a.plan
 	question, newVerifier := a.compose()
+	a.record.RequestBytes = len(question.Body)
 	_, service := a.spec.Times(g.Plan.Nodes.Slowest(), g.Plan.Scale.InferenceCPUMs.Duration())
 	a.deadline = q.At + service + g.Plan.Clients.Links[q.Link].Time(len(question.Body), q.AnswerBytes) + g.Plan.Clients.DeadlineSlackS.Duration()
 	if q.Habit == workload.Stalls {

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -61,6 +62,9 @@ func (s *session) open(q workload.Question) {
 	}
 	s.link, s.transport = k.link, s.g.newTransport(k.link)
 	s.transport.Adopt(k.Kept)
+	if a := s.asking; a != nil {
+		a.record.Ticket, a.record.Connected = len(k.Tickets) > 0, slices.ContainsFunc(k.Conns, (*transport.Conn).Open)
+	}
 }
 
 // end closes the session's network. After a success, what that has kept goes to a later session.

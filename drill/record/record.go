@@ -135,6 +135,9 @@ type Question struct {
 	Kind, Link int            // indexes into the workload's lists
 
 	Targeted, Prepared, NewConnection bool
+	// Ticket and Connected say what its transport held when the user began.
+	Ticket, Connected bool
+	RequestBytes      int
 	// Light says that a light phone asked it, whose waits are not measured.
 	Light bool
 

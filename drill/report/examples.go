@@ -34,14 +34,25 @@ func (e *examples) add(more ...Example) {
 
 // keepExample keeps a scored question if it is among the slowest to be answered, or to fail.
 func (z *summarizer) keepExample(q *record.Question) {
-	list, took := &z.Slowest, q.AddedFirst
-	if q.Result != record.Answered {
-		list, took = &z.Failures, q.End-q.At
+	if q.Result == record.Answered {
+		z.offer(&z.Slowest, q, q.AddedFirst)
+	} else {
+		z.offer(&z.Failures, q, q.End-q.At)
 	}
+}
+
+func (z *summarizer) offer(list *examples, q *record.Question, took time.Duration) {
 	if !list.wants(took) {
 		return
 	}
-	story := []string{fmt.Sprintf("%s; asked %v ms late", strings.Join(z.classes(q)[1:], ", "), millis(q.Late))}
+	traits := append(z.classes(q)[1:], fmt.Sprint(q.RequestBytes, " bytes"))
+	for trait, holds := range map[string]bool{"had a ticket": q.Ticket, "had a connection": q.Connected, "light": q.Light, "drew ahead": len(q.Draws) > 0 && q.Draws[0].Ahead} {
+		if holds {
+			traits = append(traits, trait)
+		}
+	}
+	slices.Sort(traits[len(z.classes(q)):])
+	story := []string{fmt.Sprintf("%s; asked %v ms late", strings.Join(traits, ", "), millis(q.Late))}
 	var seats []uint32
 	for _, d := range q.Draws {
 		seats = append(seats, d.Seat)

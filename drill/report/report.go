@@ -65,6 +65,7 @@ type Report struct {
 	BytesPerRefetch       Value            `json:"bytes_per_refetch"`
 	TokensPerAnswer       Value            `json:"tokens_per_answer"`
 	TokensIssuedPerAnswer Value            `json:"tokens_issued_per_answer"`
+	WarmTicketShare       Value            `json:"warm_ticket_share"`
 	GeneratorLateP99Ms    Value            `json:"generator_late_p99_ms"`
 
 	Slowest  []Example `json:"slowest"`
@@ -124,6 +125,7 @@ func (s *Summary) Report() (*Report, error) {
 		BytesPerRefetch:       ratio(s.Counts[refetchBytes], s.Counts[refetches]),
 		TokensPerAnswer:       ratio(s.Counts[tokensBurnt], answered),
 		TokensIssuedPerAnswer: ratio(s.Counts[tokensIssued], s.Counts[completed]),
+		WarmTicketShare:       ratio(s.Counts[warmDialledWithTicket], s.Counts[warmDialled]),
 		GeneratorLateP99Ms:    s.Late.ms(0.99),
 		Rows:                  []Row{}, Events: []Event{},
 		Slowest: s.Slowest, Failures: s.Failures,

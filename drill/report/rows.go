@@ -44,6 +44,9 @@ type Slice struct {
 	// Control is the control's p99 in the same window, beside a wait.
 	Control *ControlP99 `json:"control_p99_ms,omitempty"`
 
+	// Slowest has the stories of the slowest questions, if a limit on waits was missed.
+	Slowest []Example `json:"slowest,omitempty"`
+
 	// Allowed is the greatest Count that is within an exposure row's bound, and
 	// OverFleetShare is Value divided by the compromised share of the whole fleet.
 	Allowed        *int64 `json:"allowed,omitempty"`
@@ -116,6 +119,9 @@ func (s *Summary) slice(plan *workload.Plan, row workload.Row, window workload.W
 	tooHigh := row.Max != nil && out.Value > Value(*row.Max) && !forgiven
 	tooLow := row.Min != nil && out.Value < Value(*row.Min)
 	out.OK = !tooHigh && !tooLow
+	if !out.OK {
+		out.Slowest = c.Slowest
+	}
 	return out
 }
 

@@ -209,6 +209,10 @@ func (z *summarizer) question(q *record.Question) {
 	z.Counts[firstFailed] += o.firstFailed
 	z.Counts[restarted] += o.restarted
 	z.Counts[interrupted] += one(q.Interrupted)
+	if q.State == workload.Warm && !q.Connected {
+		z.Counts[warmDialled]++
+		z.Counts[warmDialledWithTicket] += one(q.Ticket)
+	}
 	z.Counts[resumes] += int64(q.Resumes)
 	sec.Failed, sec.Retried = sec.Failed+o.failed, sec.Retried+o.firstFailed
 	if o.failed > 0 {
@@ -330,6 +334,7 @@ func (z *summarizer) measure(metric workload.Metric, c *cell, q *record.Question
 	case workload.AddedFirstP99:
 		if o.timed {
 			c.Waits.add(o.wait)
+			z.offer(&c.Slowest, q, min(o.wait, q.End-q.At))
 		}
 	case workload.AddedChunkP99:
 		for _, d := range o.chunks {

@@ -59,18 +59,20 @@ type Summary struct {
 
 // The keys of Summary.Counts.
 const (
-	completed    = "completed" // answers that ended between the first and the last sample of CPU time
-	firstFailed  = "first_failed"
-	restarted    = "restarted"
-	interrupted  = "interrupted"
-	resumes      = "resumes"
-	askedLightly = "asked_by_light_phones"
-	tokensBurnt  = "tokens_burnt"
-	tokensIssued = "tokens_issued"
-	refetches    = "refetches"
-	refetchBytes = "refetch_bytes"
-	inferenceCPU = "inference_cpu_ns"
-	notesCPU     = "notes_cpu_ns"
+	completed             = "completed" // answers that ended between the first and the last sample of CPU time
+	firstFailed           = "first_failed"
+	restarted             = "restarted"
+	interrupted           = "interrupted"
+	warmDialled           = "warm_dialled"
+	warmDialledWithTicket = "warm_dialled_with_ticket"
+	resumes               = "resumes"
+	askedLightly          = "asked_by_light_phones"
+	tokensBurnt           = "tokens_burnt"
+	tokensIssued          = "tokens_issued"
+	refetches             = "refetches"
+	refetchBytes          = "refetch_bytes"
+	inferenceCPU          = "inference_cpu_ns"
+	notesCPU              = "notes_cpu_ns"
 )
 
 type counts[K comparable] map[K]int64
@@ -93,6 +95,7 @@ type cell struct {
 	Restarted   int64   `json:",omitempty"`
 	Waits       histogram
 	Control     controls
+	Slowest     examples `json:",omitempty"`
 }
 
 // controls holds the control's waits with one trip to a relay, and with two.
@@ -175,6 +178,7 @@ func (c *cell) merge(o *cell) {
 	c.FirstFailed, c.Restarted = c.FirstFailed+o.FirstFailed, c.Restarted+o.Restarted
 	c.Waits.merge(&o.Waits)
 	c.Control.merge(&o.Control)
+	c.Slowest.add(o.Slowest...)
 }
 
 func (s *Summary) class(name string) *histogram {

@@ -65,6 +65,7 @@ func (r *Report) Facts() [][2]string {
 		{"fabric CPU, µs/answer", largest(r.FabricCPUUsPerAnswer)},
 		{"other CPU, µs/answer", largest(r.OtherCPUUsPerAnswer)},
 		{"tokens/answer", fmt.Sprintf("%v burnt, %v issued", r.TokensPerAnswer, r.TokensIssuedPerAnswer)},
+		{"warm dials with a ticket", r.WarmTicketShare.String()},
 		{"bytes/refetch", r.BytesPerRefetch.String()},
 		{"generator late, p99", r.GeneratorLateP99Ms.String() + " ms"},
 	}
