@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/phone/client"
+	"larchmere.example/blindlot/internal/phone/openai"
 )
 
 const (
@@ -38,6 +39,7 @@ type Options struct {
 type Client struct {
 	client      *client.Client
 	maxAttempts int
+	items       openai.Memory
 }
 
 // New returns a client. It does no I/O.
@@ -53,7 +55,7 @@ func newClient(cfg *Config, opts Options, watcher *client.Watcher) (*Client, err
 	if err != nil {
 		return nil, err
 	}
-	return &Client{c, opts.MaxAttempts}, nil
+	return &Client{client: c, maxAttempts: opts.MaxAttempts}, nil
 }
 
 // Ask sends a question and returns the whole answer. A photo loses its metadata first.
@@ -107,4 +109,7 @@ func (c *Client) Status() (Status, error) { return c.client.Status() }
 
 // Close stops any preparation, completes any refill of tokens that is due, which takes at most a few seconds,
 // and closes idle connections. Questions in flight go on, and new ones fail.
-func (c *Client) Close() error { return c.client.Close() }
+func (c *Client) Close() error {
+	c.items.Clear()
+	return c.client.Close()
+}

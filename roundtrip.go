@@ -2,55 +2,118 @@ package blindlot
 
 import (
 	"bytes"
+	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"strconv"
-	"strings"
 
 	"larchmere.example/blindlot/internal/phone/client"
+	"larchmere.example/blindlot/internal/phone/openai"
+	"larchmere.example/blindlot/internal/wire/chat"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
-// RoundTrip implements [http.RoundTripper] for an SDK of the OpenAI chat API, whatever its base URL.
+// RoundTrip implements [http.RoundTripper] for an SDK of OpenAI's API, whatever its base URL.
+// It serves chat completions, the Responses API with no stored state, embeddings, and the list of models.
 //
-// Only the body of a POST to a path that ends in /chat/completions is sent. Headers are not, nor fields
-// that identify the user. A remote image URL is refused. The response's Body is a [*Stream].
+// Only what shapes the answer is sent: no header, no field that identifies the user, and no photo's metadata.
+// A remote image URL is refused. The Body of a chat's or an embedding's answer is a [*Stream]. See also [DetailsOf].
 func (c *Client) RoundTrip(req *http.Request) (*http.Response, error) {
-	body, err := chatBody(req)
+	body, err := openai.ReadBody(req, MaxQuestion)
+	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
+		return nil, client.ErrTooLarge
+	}
+	if err != nil {
+		return nil, &Error{Code: Rejected, Err: err}
+	}
+	q := client.Question{Body: body, Chat: true, MaxAttempts: c.maxAttempts}
+	var translation *openai.Response
+	switch openai.RouteOf(req) {
+	case openai.Chat:
+	case openai.Responses:
+		translation, q.Body, err = openai.NewResponse(body, &c.items)
+	case openai.Embeddings:
+		q.Chat, q.Path = false, chat.EmbeddingsPath
+		q.Body, err = scrubEmbeddings(body)
+	case openai.ListModels, openai.GetModel:
+		return jsonResponse(req, http.StatusOK, openai.Models(req)), nil
+	default:
+		err = errors.New("only these can be sent: " + openai.Routes)
+	}
+	if err != nil {
+		return nil, &Error{Code: Rejected, Err: err}
+	}
+	s, err := c.client.Stream(req.Context(), q)
+	if err != nil {
+		return refusalFor(req, err)
+	}
+	resp := response(req.WithContext(context.WithValue(req.Context(), detailsKey{}, s.Details)), s.Status, s.ContentType, s)
+	if translation != nil && s.Status == http.StatusOK {
+		resp.Body = translated{translation.Translate(s), s}
+	}
+	return resp, nil
+}
+
+func scrubEmbeddings(body []byte) ([]byte, error) {
+	request, err := chat.ParseEmbeddings(body)
 	if err != nil {
 		return nil, err
 	}
-	s, err := c.client.Stream(req.Context(), client.Question{Body: body, Chat: true, MaxAttempts: c.maxAttempts})
-	if err != nil {
-		return nil, err
+	return request.Encode(), nil
+}
+
+// refusalFor returns a failed question's error. OpenAI's SDK retries after any error of its transport, and after a node's last word
+// that would be a new draw, and perhaps a second crashed model server. So it gets a status that it does not retry.
+func refusalFor(req *http.Request, err error) (*http.Response, error) {
+	sealed, ok := errors.AsType[*problem.Error](err)
+	code := CodeOf(err)
+	if ok && (code == Rejected || code == Truncated || code == EmptyAnswer) && req.Header.Get("X-Stainless-Retry-Count") != "" {
+		return jsonResponse(req, sealed.Code.Status(), openai.ErrorBody(string(code), err.Error())), nil
 	}
+	return nil, err
+}
+
+func jsonResponse(req *http.Request, status int, body []byte) *http.Response {
+	return response(req, status, chat.JSONType, io.NopCloser(bytes.NewReader(body)))
+}
+
+func response(req *http.Request, status int, contentType string, body io.ReadCloser) *http.Response {
 	return &http.Response{
-		Status:        strconv.Itoa(s.Status) + " " + http.StatusText(s.Status),
-		StatusCode:    s.Status,
+		Status:        strconv.Itoa(status) + " " + http.StatusText(status),
+		StatusCode:    status,
 		Proto:         "HTTP/1.1",
 		ProtoMajor:    1,
 		ProtoMinor:    1,
-		Header:        http.Header{"Content-Type": {s.ContentType}}, // a node may set no cookie or redirect
-		Body:          s,
+		Header:        http.Header{"Content-Type": {contentType}}, // a node may set no cookie or redirect
+		Body:          body,
 		ContentLength: -1,
 		Request:       req,
-	}, nil
+	}
 }
 
-func chatBody(req *http.Request) ([]byte, error) {
-	if req.Body != nil {
-		defer req.Body.Close()
+// translated is an answer in the form of the Responses API.
+type translated struct {
+	from io.Reader
+	io.Closer
+}
+
+func (t translated) Read(p []byte) (int, error) {
+	n, err := t.from.Read(p)
+	if errors.Is(err, openai.ErrNotChat) {
+		err = &Error{Code: Interrupted, Err: err}
 	}
-	if req.Method != http.MethodPost || !strings.HasSuffix(req.URL.Path, "/chat/completions") || req.Body == nil {
-		return nil, &Error{Code: Rejected, Err: errors.New("only a POST with a body to /v1/chat/completions can be sent")}
+	return n, err
+}
+
+type detailsKey struct{}
+
+// DetailsOf returns the seat, the measurement and the receipt of a response from [Client.RoundTrip], which OpenAI's SDK
+// gives through option.WithResponseInto. It reports false for one that holds no node's answer, such as the list of models.
+func DetailsOf(resp *http.Response) (Details, bool) {
+	if resp.Request == nil {
+		return Details{}, false
 	}
-	if req.ContentLength > MaxQuestion {
-		return nil, client.ErrTooLarge
-	}
-	body := bytes.NewBuffer(make([]byte, 0, max(req.ContentLength, 0)+bytes.MinRead))
-	if _, err := body.ReadFrom(io.LimitReader(req.Body, MaxQuestion+1)); err != nil {
-		return nil, &Error{Code: Rejected, Err: fmt.Errorf("reading the request: %w", err)}
-	}
-	return body.Bytes(), nil
+	details, ok := resp.Request.Context().Value(detailsKey{}).(Details)
+	return details, ok
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"image"
 	"image/jpeg"
 	"io"
@@ -15,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/testkit/tinymodel"
@@ -49,6 +51,49 @@ func TestASeatWhoseModelAnswersNothingRestarts(t *testing.T) {
 		_, err := f.client().Ask(t.Context(), []byte("q"))
 		return err
 	})
+}
+
+func TestAQuestionsOwnFaultCostsNoRedrawAndNoSecondNode(t *testing.T) {
+	takeTurn(t)
+	f := prepareFleet(t, 3)
+	f.start("--node-config", configOf(t, standIn(t)))
+	f.awaitLive(3)
+	client, nodes := f.client(), f.processes(mtls.Node)
+	must(client.Ask(t.Context(), []byte("q")))
+	before := must(client.Status())
+	for range 11 {
+		for question, want := range map[string]blindlot.Code{"fail": blindlot.Rejected, "limit": blindlot.Truncated, "think": blindlot.EmptyAnswer} {
+			if a, err := client.Ask(t.Context(), []byte(question)); !errors.Is(err, want) {
+				t.Fatalf("%q got %+v, %v", question, a, err)
+			}
+		}
+	}
+	for range 16 {
+		client.Ask(t.Context(), []byte("fail"))
+	}
+	eventually(t, func() error {
+		var metrics []byte
+		for _, p := range f.processes(mtls.Platform) {
+			metrics = append(metrics, must(f.admin(p.Name, "/metrics"))...)
+		}
+		return unless(regexp.MustCompile(`blindlot_model_answers_total{outcome="rejected"} [1-9]`).Match(metrics), "no metric counts the rejections")
+	})
+
+	if _, err := client.Ask(t.Context(), []byte("crash")); !errors.Is(err, blindlot.Rejected) {
+		t.Errorf("a question that crashes the server got %v", err)
+	}
+	eventually(t, func() error {
+		ended := 0
+		for _, node := range nodes {
+			if !alive(node.PID) {
+				ended++
+			}
+		}
+		return unless(ended == 1, "%d nodes have ended", ended)
+	})
+	if after := must(client.Status()); after.Redraws < before.Redraws || after.SteeringSuspected {
+		t.Errorf("the device went from %+v to %+v", before, after)
+	}
 }
 
 func TestTheManualsModelExampleWorks(t *testing.T) {

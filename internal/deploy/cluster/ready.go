@@ -17,7 +17,6 @@ import (
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/operator/ledger"
 	"larchmere.example/blindlot/internal/server/mtls"
-	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/server/serve"
 )
 
@@ -188,7 +187,7 @@ func (c *Cluster) TryQuestion(ctx context.Context, enough int64) error {
 			return nil
 		}
 	}
-	if err != nil && !errors.Is(err, blindlot.Rejected) && !errors.Is(err, blindlot.Code(problem.Truncated)) && !errors.Is(err, blindlot.Code(problem.EmptyAnswer)) {
+	if err != nil && !errors.Is(err, blindlot.Rejected) && !errors.Is(err, blindlot.Truncated) && !errors.Is(err, blindlot.EmptyAnswer) {
 		return fmt.Errorf("a question fails: %w", err)
 	}
 	return nil

@@ -74,12 +74,15 @@ func ErrorBody(code, message string) []byte {
 	}, 0)
 }
 
-// ReadBody reads and closes a request's body, which may be compressed. It stops one byte after limit, for the caller to refuse.
+// ReadBody reads and closes a request's body, which may be compressed. One that is over limit gives an *http.MaxBytesError.
 func ReadBody(req *http.Request, limit int64) ([]byte, error) {
 	if req.Body == nil {
 		return nil, nil
 	}
 	defer req.Body.Close()
+	if req.ContentLength > limit {
+		return nil, &http.MaxBytesError{Limit: limit}
+	}
 	var from io.Reader = req.Body
 	if req.Header.Get("Content-Encoding") == "gzip" {
 		var err error
@@ -87,8 +90,8 @@ func ReadBody(req *http.Request, limit int64) ([]byte, error) {
 			return nil, fmt.Errorf("reading the request: %w", err)
 		}
 	}
-	body := bytes.NewBuffer(make([]byte, 0, min(max(req.ContentLength, 0), limit)+bytes.MinRead))
-	if _, err := body.ReadFrom(io.LimitReader(from, limit+1)); err != nil {
+	body := bytes.NewBuffer(make([]byte, 0, max(req.ContentLength, 0)+bytes.MinRead))
+	if _, err := body.ReadFrom(http.MaxBytesReader(nil, io.NopCloser(from), limit)); err != nil {
 		return nil, fmt.Errorf("reading the request: %w", err)
 	}
 	return body.Bytes(), nil

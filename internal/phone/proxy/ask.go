@@ -12,7 +12,6 @@ import (
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/phone/openai"
 	"larchmere.example/blindlot/internal/wire/chat"
-	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 // ask puts a question to the client, and passes on its answer.
@@ -23,7 +22,11 @@ func (p *proxy) ask(w http.ResponseWriter, r *http.Request) {
 	out := newEvents(w, func() bool { return wantsStream(body) })
 	defer out.stop()
 	if err != nil {
-		fail(out, &blindlot.Error{Code: blindlot.Rejected, Err: err})
+		code := blindlot.Rejected
+		if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
+			code = blindlot.TooLarge
+		}
+		fail(out, &blindlot.Error{Code: code, Err: err})
 		return
 	}
 	question := r.Clone(r.Context())
@@ -48,15 +51,11 @@ func (p *proxy) ask(w http.ResponseWriter, r *http.Request) {
 	}
 	// Nothing leaves until the answer is whole, so a broken one becomes a plain error.
 	answer, err := io.ReadAll(http.MaxBytesReader(nil, resp.Body, blindlot.MaxAnswer))
-	switch {
-	case err != nil:
+	if err != nil {
 		fail(out, err)
-	case contentType == problem.ContentType:
-		sealed := problem.Parse(resp.StatusCode, answer)
-		out.end(resp.StatusCode, openai.ErrorBody(string(sealed.Code), sealed.Error()))
-	default:
-		out.end(resp.StatusCode, answer)
+		return
 	}
+	out.end(resp.StatusCode, answer)
 }
 
 func wantsStream(body []byte) bool {
@@ -77,7 +76,7 @@ func fail(out *events, err error) {
 		status = http.StatusBadRequest
 	case blindlot.TooLarge:
 		status = http.StatusRequestEntityTooLarge
-	case blindlot.Code(problem.Truncated), blindlot.Code(problem.EmptyAnswer):
+	case blindlot.Truncated, blindlot.EmptyAnswer:
 		status = http.StatusUnprocessableEntity
 	case blindlot.Unauthorized:
 		status = http.StatusUnauthorized
