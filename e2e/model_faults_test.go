@@ -27,12 +27,12 @@ import (
 func TestUpSaysWhyAModelServerWillNotStart(t *testing.T) {
 	takeTurn(t)
 	model, output := standIn(t), filepath.Join(t.TempDir(), "up.txt")
-	model.Args[2] = "--wieghts"
+	model.Args[2] = "--typo"
 	f := prepareFleet(t, 1)
 	f.up = spawn(t, command(context.Background(), "up", "--dir", f.dir, "--node-config", configOf(t, model)), output)
 	eventually(t, func() error {
 		said := string(must(os.ReadFile(output)))
-		return unless(strings.Contains(said, "exit status 2") && strings.Contains(said, "not defined: -wieghts"), "up says %q", said)
+		return unless(strings.Contains(said, "exit status 2") && strings.Contains(said, "not defined: -typo"), "up says %q", said)
 	})
 }
 

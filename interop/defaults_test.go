@@ -107,7 +107,7 @@ func scripted(t *testing.T) (*blindlot.Client, chan *fabrictest.Question) {
 		q.Reply.Header = bhttp.Fields{{Name: "content-type", Value: "text/event-stream"}}
 		write(`data: {"choices":[{"delta":` + said + `,"finish_reason":"` + reason + `"}],"usage":{}}` + "\n\ndata: [DONE]\n\n")
 		if strings.Contains(body, "break") {
-			return errors.New("cut")
+			return problem.EngineFailed
 		}
 		return nil
 	}

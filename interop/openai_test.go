@@ -18,6 +18,7 @@ import (
 	"larchmere.example/blindlot/internal/phone/proxy"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/wire/bhttp"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 // A chat is one completion for an SDK to make. Each SDK adds a key, a user and metadata that start with "mark".
@@ -120,7 +121,7 @@ func TestSDKsWhenAnswersFail(t *testing.T) {
 				<-ctx.Done()
 				freed <- true
 			}
-			return errors.New("cut")
+			return problem.EngineFailed
 		}
 		client := must(blindlot.New(must(blindlot.ParseConfig(f.Config())), blindlot.Options{Storage: blindlot.MemoryStorage(), Transport: f}))
 		defer client.Close()

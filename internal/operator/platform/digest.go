@@ -87,3 +87,25 @@ func digestFile(path string) (string, error) {
 	_, err = io.Copy(hash, f)
 	return hex.EncodeToString(hash.Sum(nil)), err
 }
+
+// fileStates remember how measured files looked, so that a later change is noticed without reading them all again.
+type fileStates map[string]fs.FileInfo
+
+func statesOf(paths []string) fileStates {
+	states := fileStates{}
+	for _, path := range paths {
+		states[path], _ = os.Stat(path) // a file that has gone counts as changed
+	}
+	return states
+}
+
+// check fails if a file has been written or replaced. A server that maps its weights would see that at once.
+func (f fileStates) check() error {
+	for path, was := range f {
+		now, err := os.Stat(path)
+		if err != nil || !os.SameFile(was, now) || !now.IsDir() && (now.Size() != was.Size() || !now.ModTime().Equal(was.ModTime())) {
+			return fmt.Errorf("%s has changed since it was measured", path)
+		}
+	}
+	return nil
+}

@@ -26,6 +26,7 @@ type modelServer struct {
 	process *sandbox.Process
 	// dir is in memory. It holds the socket, and is the server's home.
 	dir, socket string
+	files       fileStates
 	output      earlyOutput
 	exited      chan struct{}
 	exit        sandbox.Exit // set before exited is closed
@@ -49,7 +50,7 @@ func (s *seat) startModel(nodeConfig []byte) (*modelServer, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &modelServer{dir: dir, socket: filepath.Join(dir, "model.sock"), exited: make(chan struct{})}
+	m := &modelServer{dir: dir, socket: filepath.Join(dir, "model.sock"), files: statesOf(reads), exited: make(chan struct{})}
 	if err := m.start(model, reads, s.confined()); err != nil {
 		return nil, errors.Join(err, os.RemoveAll(dir))
 	}

@@ -103,7 +103,8 @@ func TestTheKeyAndTheSocketArePrivate(t *testing.T) {
 		}
 	}
 	go http.Serve(l, Handler(&canned{}, Options{}))
-	client := http.Client{Transport: &http.Transport{Dial: func(_, _ string) (net.Conn, error) { return net.Dial("unix", socket) }}}
+	dial := func(context.Context, string, string) (net.Conn, error) { return net.Dial("unix", socket) }
+	client := http.Client{Transport: &http.Transport{DialContext: dial}}
 	resp, err := client.Get("http://any/v1/models")
 	if err != nil {
 		t.Fatal(err)
