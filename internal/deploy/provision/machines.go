@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -108,7 +109,9 @@ func (c *certifier) witness(m topology.Machine, base serve.Config) witness.Confi
 		PeerRoots: c.give(m, "witness-ca.pem", c.publicRoots(witnesses)),
 	}
 	for _, w := range witnesses {
-		cfg.Peers = append(cfg.Peers, witness.Peer{URL: w.URL(), Key: c.publicKeys(partyOf(w)).Witness})
+		if !w.OtherSoftware {
+			cfg.Peers = append(cfg.Peers, witness.Peer{URL: w.URL(), Key: c.publicKeys(partyOf(w)).Witness})
+		}
 	}
 	return cfg
 }
@@ -124,7 +127,12 @@ func (j *job) log(m topology.Machine, base serve.Config) log.Config {
 		cfg.SigningKeys = append(cfg.SigningKeys, j.giveSecret(m, previous(LogKeyFile)))
 	}
 	for _, w := range witnesses {
-		cfg.Witnesses = append(cfg.Witnesses, log.Witness{URL: w.URL(), Key: j.publicKeys(partyOf(w)).Witness.String()})
+		listed := log.Witness{URL: w.URL(), Key: j.publicKeys(partyOf(w)).Witness.String(), RequestsPerDay: w.RequestsPerDay}
+		if w.OtherSoftware {
+			listed.RequestsPerDay = cmp.Or(w.RequestsPerDay, log.MinRequestsPerDay)
+			cfg.WitnessOnlyKeys = append(cfg.WitnessOnlyKeys, j.give(m, logKeyFor(w), j.keepLogKeyFor(w)))
+		}
+		cfg.Witnesses = append(cfg.Witnesses, listed)
 	}
 	return cfg
 }

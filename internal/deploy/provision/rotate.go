@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"larchmere.example/blindlot/internal/deploy/topology"
+	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 )
@@ -45,6 +46,11 @@ func RotateKey(f Folder, t *topology.Topology, p Party) error {
 		}
 		j.writeKey(kept, current)
 		if p == Operator {
+			for _, w := range t.With(mtls.Witness) {
+				if w.OtherSoftware {
+					j.keepLogKeyFor(w)
+				}
+			}
 			j.write(secretFile(p, name), j.newLogKey())
 			return
 		}
@@ -56,6 +62,14 @@ func RotateKey(f Folder, t *topology.Topology, p Party) error {
 		return err
 	}
 	return Keys(f, t, p, Options{})
+}
+
+// logKeyFor names the copy of the log's key that is kept for a witness that runs other software.
+func logKeyFor(w topology.Machine) string { return "for-" + w.Name + "-" + LogKeyFile }
+
+// keepLogKeyFor returns the key that the log had when w joined, which outlasts rotations.
+func (j *job) keepLogKeyFor(w topology.Machine) []byte {
+	return j.keep(secretFile(Operator, logKeyFor(w)), func() []byte { return j.secret(LogKeyFile) })
 }
 
 // RetireKey deletes the key that RotateKey replaced.

@@ -85,6 +85,13 @@ type Machine struct {
 	// Unlisted keeps a relay or an issuer out of the trust root, and in service for the apps that still know it.
 	Unlisted bool `json:"unlisted,omitempty"`
 
+	// OtherSoftware marks a witness that does not run Blindlot's. The others do not count on it
+	// as a peer, and it goes on knowing the log by the key that it was first given.
+	OtherSoftware bool `json:"other_software,omitempty"`
+	// RequestsPerDay is the most that a witness allows the log. By default ours has no limit,
+	// and one that runs other software has 8,640.
+	RequestsPerDay int `json:"requests_per_day,omitempty"`
+
 	// PublicCert and PublicKey name files on the machine that hold a certificate from a
 	// public authority. Without them, the machine's own party issues one.
 	PublicCert string `json:"public_cert,omitempty"`

@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 
+	"larchmere.example/blindlot/internal/operator/log"
 	"larchmere.example/blindlot/internal/server/mtls"
 )
 
@@ -44,8 +45,8 @@ func (t *Topology) Validate() error {
 			return fmt.Errorf(`key "machines": none has the role %q`, role)
 		}
 	}
-	if n := len(t.With(mtls.Log)); n != 3 {
-		return fmt.Errorf(`key "machines": the log needs 3 replicas, not %d`, n)
+	if n := len(t.With(mtls.Log)); n != 3 && n != 5 {
+		return fmt.Errorf(`key "machines": the log needs 3 or 5 replicas, not %d`, n)
 	}
 	for _, shard := range t.Shards() {
 		if n := len(t.Replicas(shard)); n != 3 {
@@ -97,6 +98,10 @@ func (m Machine) validate() error {
 		return errors.New(`key "generation": a witness or a platform has none`)
 	case m.PublicURL+m.PublicCert != "" && !m.IsPublic():
 		return errors.New(`keys "public_url" and "public_cert": only a relay, an issuer or a witness has them`)
+	case (m.OtherSoftware || m.RequestsPerDay != 0) && m.Role != mtls.Witness:
+		return errors.New(`keys "other_software" and "requests_per_day": only a witness has them`)
+	case m.RequestsPerDay != 0 && m.RequestsPerDay < log.MinRequestsPerDay:
+		return fmt.Errorf(`key "requests_per_day": must be at least %d`, log.MinRequestsPerDay)
 	case m.Unlisted && m.Role != mtls.Relay && m.Role != mtls.Issuer:
 		return errors.New(`key "unlisted": only a relay or an issuer has it`)
 	case (m.PublicCert == "") != (m.PublicKey == ""):

@@ -16,18 +16,17 @@ type job struct {
 
 // jobsFor finds the key of each run of a request. It stops at the first key that it cannot
 // sign under, and fails if that leaves nothing to sign.
-func (s *server) jobsFor(m *manifest.Manifest, runs []token.Run) ([]job, error) {
+func (s *server) jobsFor(m *manifest.Manifest, runs []token.Run) (jobs []job, err error) {
 	listed := keys.Token.Listed(m)
-	var jobs []job
 	for _, run := range runs {
-		key, err := s.find(listed, run.Key)
-		if err != nil && len(jobs) == 0 {
-			return nil, err
-		}
-		if err != nil {
+		var key *signer.Key
+		if key, err = s.find(listed, run.Key); err != nil {
 			break
 		}
 		jobs = append(jobs, job{key, run.Blinded})
+	}
+	if len(jobs) == 0 {
+		return nil, err
 	}
 	return jobs, nil
 }

@@ -29,6 +29,9 @@ type Config struct {
 	// SigningKeys are files that each hold a note signing key named Origin.
 	// All of them sign every checkpoint, so a rotation lists old and new.
 	SigningKeys []config.Path `json:"signing_keys"`
+	// WitnessOnlyKeys are earlier keys of the log that some witness cannot be made to forget.
+	// They sign what witnesses are sent, and nothing that is published.
+	WitnessOnlyKeys []config.Path `json:"witness_only_keys,omitempty"`
 
 	// Witnesses are asked to cosign every checkpoint. A checkpoint is
 	// published once Quorum of them have.
@@ -48,6 +51,8 @@ type Config struct {
 type Witness struct {
 	URL string `json:"url"` // the prefix before /add-checkpoint
 	Key string `json:"key"` // its cosignature/v1 verifier key, in note format
+	// RequestsPerDay is the most that the witness allows, or zero if it sets no limit.
+	RequestsPerDay int `json:"requests_per_day,omitempty"`
 }
 
 // Validate reports the first key that is missing or makes no sense.
@@ -65,7 +70,7 @@ func (c Config) Validate() error {
 		return errors.New("origin: need a name with no space or plus sign")
 	case len(c.SigningKeys) == 0:
 		return errors.New("signing_keys: missing")
-	case max(len(c.SigningKeys), len(c.Witnesses)) > checkpoint.MaxSignatures:
+	case max(len(c.SigningKeys)+len(c.WitnessOnlyKeys), len(c.Witnesses)) > checkpoint.MaxSignatures:
 		return fmt.Errorf("signing_keys, witnesses: a checkpoint has room for %d of each", checkpoint.MaxSignatures)
 	case c.Quorum < 1 || c.Quorum > len(c.Witnesses):
 		return fmt.Errorf("quorum: must be from 1 to the number of witnesses, %d", len(c.Witnesses))
@@ -74,6 +79,9 @@ func (c Config) Validate() error {
 	for _, w := range c.Witnesses {
 		if u, err := url.Parse(w.URL); err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") {
 			return fmt.Errorf("witnesses: %q is not an http or https URL", w.URL)
+		}
+		if w.RequestsPerDay != 0 && w.RequestsPerDay < MinRequestsPerDay {
+			return fmt.Errorf("witnesses: requests_per_day of %q must be at least %d", w.URL, MinRequestsPerDay)
 		}
 		if keys[w.Key] {
 			return fmt.Errorf("witnesses: key %q is listed twice", w.Key)

@@ -26,6 +26,8 @@ type request struct {
 	tree       merkle.Tree
 	text       string // the checkpoint's body
 	checkpoint []byte // the same, signed by the log
+	// forWitnesses is checkpoint with the signatures of the keys that only witnesses know.
+	forWitnesses []byte
 }
 
 // A cosignature is a witness's checked answer.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 
 	"golang.org/x/mod/sumdb/note"
@@ -19,23 +20,22 @@ import (
 
 // A notary holds the log's signing keys and knows its witnesses.
 type notary struct {
-	origin    string
-	signers   []note.Signer
-	witnesses []*witness
-	client    *http.Client
+	origin  string
+	signers []note.Signer
+	// allSigners also has the keys that only witnesses know.
+	allSigners []note.Signer
+	witnesses  []*witness
+	client     *http.Client
 }
 
 func newNotary(cfg Config, env serve.Env) (*notary, error) {
 	n := &notary{origin: cfg.Origin}
-	for _, path := range cfg.SigningKeys {
-		signer, err := readSigner(path)
-		if err != nil {
-			return nil, fmt.Errorf("signing_keys: %s: %w", path, err)
-		}
-		if signer.Name() != cfg.Origin {
-			return nil, fmt.Errorf("signing_keys: %s is a key for %q, not for the origin %q", path, signer.Name(), cfg.Origin)
-		}
-		n.signers = append(n.signers, signer)
+	var err error
+	if n.signers, err = readSigners(cfg.SigningKeys, cfg.Origin); err != nil {
+		return nil, fmt.Errorf("signing_keys: %w", err)
+	}
+	if n.allSigners, err = readSigners(slices.Concat(cfg.SigningKeys, cfg.WitnessOnlyKeys), cfg.Origin); err != nil {
+		return nil, fmt.Errorf("witness_only_keys: %w", err)
 	}
 
 	tlsConfig := new(tls.Config)
@@ -60,13 +60,32 @@ func newNotary(cfg Config, env serve.Env) (*notary, error) {
 		if err := key.UnmarshalText([]byte(w.Key)); err != nil {
 			return nil, fmt.Errorf("witnesses: %w", err)
 		}
+		throttled := *n.client
+		throttled.Transport = newThrottle(n.client.Transport, w.RequestsPerDay)
 		n.witnesses = append(n.witnesses, &witness{
 			index: i, url: strings.TrimSuffix(w.URL, "/") + "/add-checkpoint", key: key,
-			client: n.client, log: env.Log.With("witness", key.Name()),
+			client: &throttled, log: env.Log.With("witness", key.Name()),
 			status: WitnessStatus{Name: key.Name()},
 		})
 	}
 	return n, nil
+}
+
+// readSigners returns each key once, however many of the files hold it.
+func readSigners(paths []config.Path, origin string) (signers []note.Signer, err error) {
+	for _, path := range paths {
+		signer, err := readSigner(path)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		if signer.Name() != origin {
+			return nil, fmt.Errorf("%s is a key for %q, not for the origin %q", path, signer.Name(), origin)
+		}
+		if !slices.ContainsFunc(signers, func(s note.Signer) bool { return s.KeyHash() == signer.KeyHash() }) {
+			signers = append(signers, signer)
+		}
+	}
+	return signers, nil
 }
 
 func readSigner(path config.Path) (note.Signer, error) {
@@ -83,9 +102,13 @@ func readSigner(path config.Path) (note.Signer, error) {
 // sign signs a tree, all of whose entries must be committed.
 func (n *notary) sign(tree merkle.Tree) request {
 	text := string(tree.Head().Text(n.origin))
-	signed, err := note.Sign(&note.Note{Text: text}, n.signers...)
+	return request{tree: tree, text: text, checkpoint: signNote(text, n.signers), forWitnesses: signNote(text, n.allSigners)}
+}
+
+func signNote(text string, signers []note.Signer) []byte {
+	signed, err := note.Sign(&note.Note{Text: text}, signers...)
 	if err != nil {
 		panic(err) // the text is well formed, and so are the signers' names
 	}
-	return request{tree: tree, text: text, checkpoint: signed}
+	return signed
 }

@@ -54,6 +54,10 @@ func (w *witness) serve(ctx context.Context, store *merkle.Store, desk <-chan re
 		if ctx.Err() != nil {
 			return
 		}
+		if early, ok := errors.AsType[*tooEarly](err); ok {
+			retry = time.After(early.wait)
+			continue
+		}
 		w.record(c, err)
 		if err != nil {
 			retry, wait = time.After(wait), min(2*wait, maxWitnessRetry)
@@ -132,7 +136,7 @@ func (w *witness) post(ctx context.Context, store *merkle.Store, req request) (s
 	for _, hash := range proof {
 		body = fmt.Appendln(body, hash)
 	}
-	body = append(append(body, '\n'), req.checkpoint...)
+	body = append(append(body, '\n'), req.forWitnesses...)
 	post, err := http.NewRequestWithContext(ctx, http.MethodPost, w.url, bytes.NewReader(body))
 	if err != nil {
 		return 0, nil, err
