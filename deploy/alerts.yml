@@ -37,9 +37,21 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "A server is up and not ready."}
       - alert: CertificateExpiring
-        expr: "blindlot_certificate_expiry_timestamp_seconds - time() < 14 * 86400"
+        expr: "blindlot_certificate_expiry_timestamp_seconds - time() < 21 * 86400"
         labels: {severity: ticket}
-        annotations: {summary: "A certificate runs out within 14 days."}
+        annotations: {summary: "A certificate runs out within 21 days."}
+      - alert: CertificateAboutToExpire
+        expr: "min(blindlot_certificate_expiry_timestamp_seconds) - time() < 3 * 86400"
+        labels: {severity: page}
+        annotations: {summary: "A certificate runs out within 3 days, and its server then stops."}
+      - alert: WitnessCertificateExpiring
+        expr: "max by (peer) (blindlot_peer_certificate_expiry_timestamp_seconds) - time() < 14 * 86400"
+        labels: {severity: ticket}
+        annotations: {summary: "A witness's certificate runs out within 14 days."}
+      - alert: AuthorityExpiring
+        expr: "min(blindlot_authority_expiry_timestamp_seconds) - time() < 2 * 365 * 86400"
+        labels: {severity: ticket}
+        annotations: {summary: "A TLS authority runs out within two years."}
       - alert: ApprovalExpiring
         expr: "(blindlot_controller_approval_expiry_timestamp_seconds > 0) - time() < 30 * 86400"
         labels: {severity: ticket}

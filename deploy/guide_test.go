@@ -41,7 +41,7 @@ func TestGuide(t *testing.T) {
 	s.whileAsking("upgrade", func() {
 		s.restart(slices.DeleteFunc(slices.Clone(s.topology.Machines), func(m topology.Machine) bool { return m.Role == mtls.Platform })...)
 	})
-	s.whileAsking("replace a ledger replica", func() { s.replace("ledger-0b", mtls.Gateway, mtls.Issuer, mtls.Ledger) })
+	s.whileAsking("replace a ledger replica", func() { s.replace("ledger-0b") })
 	s.whileAsking("replace a witness", func() { s.replace("witness-3", mtls.Log, mtls.Witness) })
 	s.whileAsking("add seats", func() {
 		m := s.add(topology.Machine{Name: "platform-new", Role: mtls.Platform, Seats: topology.Seats{6, 7}})
@@ -53,7 +53,18 @@ func TestGuide(t *testing.T) {
 		s.awaitLive(8)
 	})
 	s.whileAsking("add a shard", s.addShard)
-	s.whileAsking("replace a log replica", func() { s.replace("log-2", mtls.Log, mtls.Ledger, mtls.Issuer, mtls.Gateway, mtls.Relay) })
+	s.whileAsking("replace a log replica", func() { s.replace("log-2") })
+	s.whileAsking("remove an issuer", func() { s.remove("issuer-3") })
+	// Every other gateway stops, so questions are answered only if the relays have learnt of the new one.
+	others := s.topology.With(mtls.Gateway)
+	added := s.add(topology.Machine{Name: "gateway-new", Role: mtls.Gateway})
+	s.provision("machines")
+	s.start(added)
+	s.awaitReady(added)
+	for _, m := range others {
+		s.servers.Kill(m.Name)
+	}
+	s.awaitLive(8)
 }
 
 // approve has the app team draft and sign an approval, and the operator log it.
@@ -140,6 +151,23 @@ func (s *site) replace(name string, restart ...mtls.Role) {
 	s.awaitReady(*m)
 }
 
+// remove takes a machine out of the topology, and leaves it running. Its peers must stop serving it.
+func (s *site) remove(name string) {
+	m, err := s.topology.Machine(name)
+	s.must(err)
+	s.topology.Machines = slices.DeleteFunc(s.topology.Machines, func(m topology.Machine) bool { return m.Name == name })
+	s.provision("machines")
+	s.eventually(func() error {
+		resp, err := http.Get("http://" + m.AdminAddr() + "/readyz")
+		s.must(err)
+		defer resp.Body.Close()
+		if resp.StatusCode == http.StatusOK {
+			return fmt.Errorf("%s is still ready", name)
+		}
+		return nil
+	})
+}
+
 func (s *site) addShard() {
 	for _, name := range []string{"ledger-1a", "ledger-1b", "ledger-1c"} {
 		s.add(topology.Machine{Name: name, Role: mtls.Ledger, Shard: 1})
@@ -153,7 +181,6 @@ func (s *site) addShard() {
 	for _, m := range s.topology.Replicas(1) {
 		s.awaitReady(m)
 	}
-	s.restart(slices.Concat(s.topology.With(mtls.Gateway), s.topology.With(mtls.Issuer))...)
 	s.topology.Controller.Shards = nil
 	s.provision("machines")
 	s.restart(s.topology.With(mtls.Log)...)

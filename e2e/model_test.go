@@ -104,7 +104,7 @@ func TestACheckoutReproducesALoggedRelease(t *testing.T) {
 	for _, dir := range []string{"cmd", "internal"} {
 		ok(t, os.CopyFS(filepath.Join(checkout, dir), os.DirFS(filepath.Join("..", dir))))
 	}
-	for _, name := range []string{"Makefile", "go.mod", "go.sum"} {
+	for _, name := range []string{"go.mod", "go.sum"} {
 		ok(t, os.WriteFile(filepath.Join(checkout, name), must(os.ReadFile(filepath.Join("..", name))), 0o600))
 	}
 	reproduce := []string{"release", "reproduce", "--config", f.Device(), "--source", checkout, f.status().Current.String()}

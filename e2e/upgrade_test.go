@@ -36,7 +36,7 @@ func (f *fleet) overview() (o overview) {
 func (o overview) spends() (n int) {
 	for _, replica := range o.Ledger {
 		if replica.Status != nil {
-			n += int(replica.Status.Spends())
+			n += replica.Status.Spends()
 		}
 	}
 	return n

@@ -54,6 +54,9 @@ func publishCommand(fs *flag.FlagSet) operatorFunc {
 		if err != nil {
 			return err
 		}
+		if state, err := op.Approval(ctx); err == nil && !state.InForce.Lists(m) {
+			fmt.Println(`No seat runs it until the app team has approved it, with "blindlot approval draft --add".`)
+		}
 		fmt.Printf("Logged and cosigned as entry %d. Its measurement:\n%s\n", logged.Index, m)
 		return nil
 	}

@@ -22,13 +22,13 @@ func init() {
 	})
 }
 
-// buildTag is what a logged commit must look like to be passed to make.
+// buildTag is what a logged commit must look like to be passed to the compiler.
 var buildTag = regexp.MustCompile(`^[0-9A-Za-z_.]+$`)
 
 func reproduce(ctx context.Context, args []string) error {
 	fs := newFlags("release reproduce")
 	config := fs.String("config", "", "the trust root, in a JSON `file`")
-	source := fs.String("source", "", "the source `folder`, whose Makefile is run")
+	source := fs.String("source", "", "the source `folder`")
 	args, err := parseFlags(fs, args)
 	if err != nil {
 		return err
@@ -53,9 +53,7 @@ func reproduce(ctx context.Context, args []string) error {
 	if !buildTag.MatchString(release.Commit) {
 		return fmt.Errorf("%q is not a commit", release.Commit)
 	}
-	build := exec.CommandContext(ctx, "make", "-s", "-C", *source, "node", "COMMIT="+release.Commit, "BIN="+scratch)
-	build.Stdout, build.Stderr = os.Stderr, os.Stderr
-	if err := build.Run(); err != nil {
+	if err := buildNode(ctx, *source, release.Commit, scratch); err != nil {
 		return fmt.Errorf("building %s: %w", *source, err)
 	}
 	built, err := platform.Digest(filepath.Join(scratch, "blindlot-node"))
@@ -67,6 +65,16 @@ func reproduce(ctx context.Context, args []string) error {
 	}
 	fmt.Printf("Reproduced: %s builds that binary, which with that configuration measures %s.\n", *source, m)
 	return nil
+}
+
+// buildNode builds as "make node" does. It runs nothing of the checkout's: a Makefile
+// could harm the auditor's machine, or hand over a binary that the source does not give.
+func buildNode(ctx context.Context, source, commit, out string) error {
+	build := exec.CommandContext(ctx, "go", "build", "-trimpath", "-buildvcs=false", "-ldflags=-buildid=", "-mod=readonly",
+		"-tags", "commit."+commit, "-o", out+string(filepath.Separator), "./cmd/blindlot-node")
+	build.Env = append(os.Environ(), "CGO_ENABLED=0", "GOFLAGS=", "GOEXPERIMENT=", "GOAMD64=v1", "GOARM64=v8.0", "GOWORK=off")
+	build.Dir, build.Stdout, build.Stderr = source, os.Stderr, os.Stderr
+	return build.Run()
 }
 
 // findRelease reads the whole public log, as a monitor does.
