@@ -118,7 +118,7 @@ func TestBadRequestsGetTypedErrorsAndHarmNoOther(t *testing.T) {
 		{"no token", send(w.wrap(tokenless.Append(nil, used.envelope))), problem.TokenInvalid},
 		{"a flipped bit in the envelope", spoilt(func(s *sealed) { s.envelope[len(s.envelope)-1]++ }), problem.Malformed},
 		{"half an envelope", spoilt(func(s *sealed) { s.envelope = s.envelope[:len(s.envelope)/2] }), problem.Malformed},
-		{"an envelope of a later version", spoilt(func(s *sealed) { s.envelope[0]++ }), problem.UpdateApp},
+		{"an envelope of a later version", spoilt(func(s *sealed) { s.envelope[0] = byte(envelope.V2) + 1 }), problem.UpdateApp},
 		{"a seat that does not exist", spoilt(func(s *sealed) { s.envelope[1] = 0x7f }), problem.SeatUnavailable},
 		{"an envelope over the limit", send(w.wrap(append(exchange.AskRequest(w.token()).AppendHead(nil, envelope.MaxRequestSize+1), slices.Concat(used.envelope, make([]byte, 100<<10))...))), problem.TooLarge},
 		{"a flipped bit outside", damaged(func(b []byte) []byte { b[60]++; return b }), problem.Malformed},

@@ -15,11 +15,11 @@ import (
 	"larchmere.example/blindlot/internal/relay"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/testkit/v1phone"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/wire/bhttp"
-	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/exchange"
 	"larchmere.example/blindlot/internal/wire/ohttp"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -141,12 +141,12 @@ type sealed struct {
 	question []byte
 	token    token.Token
 	envelope []byte
-	sealer   *envelope.RequestSealer
+	sealer   *v1phone.RequestSealer
 }
 
 func (w *wire) seal(seat attest.Seat, tok token.Token) sealed {
 	to := must(w.view.Admit(seat, must(w.bundle(seat)), time.Now()))
-	s := sealed{question: randomBytes(100), token: tok, sealer: must(envelope.Seal(to, tok.Digest(), time.Now()))}
+	s := sealed{question: randomBytes(100), token: tok, sealer: must(v1phone.Seal(to, tok.Digest(), time.Now()))}
 	head := bhttp.Request{Method: http.MethodPost, Scheme: "https", Authority: "node.invalid", Path: exchange.AskPath}
 	s.envelope = must(s.sealer.Append(nil, head.Append(nil, s.question), true))
 	return s

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/server/link"
+	"larchmere.example/blindlot/internal/testkit/v1phone"
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/wire/bhttp"
 	"larchmere.example/blindlot/internal/wire/envelope"
@@ -38,7 +39,7 @@ func sealed(n *Node, size int) []byte {
 	var token [32]byte
 	to := viewtest.NewFleet(1, time.Now()).Recipient(0, n.keyring.Load().keys[0].Public(), time.Now())
 	message := (&bhttp.Request{Method: "POST", Path: "/v1/ask"}).Append(nil, make([]byte, size))
-	return must(must(envelope.Seal(to, token, time.Now())).Append(token[:], message, true))
+	return must(must(v1phone.Seal(to, token, time.Now())).Append(token[:], message, true))
 }
 
 // A gateway notes what a node sends on one stream.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/server/link"
+	"larchmere.example/blindlot/internal/testkit/v1phone"
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/wire/bhttp"
 	"larchmere.example/blindlot/internal/wire/envelope"
@@ -22,7 +23,7 @@ func TestALargeUploadComesInPiecesThatAreWiped(t *testing.T) {
 		rand.Read(text)
 		for _, message := range [][]byte{head.Append(nil, text), bhttp.AppendContent(head.AppendHead(nil, bhttp.Indeterminate), text, true)} {
 			var token [32]byte
-			sealed := must(must(envelope.Seal(to, token, time.Now())).Append(nil, message, true))
+			sealed := must(must(v1phone.Seal(to, token, time.Now())).Append(nil, message, true))
 			u := must(n.newUpload(envelope.V1, token, sealed))
 			for p := range slices.Chunk(sealed, link.MaxFrame) {
 				if err := u.add(p, false); err != nil || cap(u.body) > pieceSize {

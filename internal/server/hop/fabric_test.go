@@ -29,12 +29,12 @@ import (
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/testkit/ledgertest"
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
+	"larchmere.example/blindlot/internal/testkit/v1phone"
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/wire/bhttp"
-	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/exchange"
 	"larchmere.example/blindlot/internal/wire/ohttp"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -290,12 +290,12 @@ func mint() token.Token { return must(issuerKey().Mint(1))[0] }
 // A question is sealed and ready to send.
 type question struct {
 	outer  *ohttp.RequestSealer
-	inner  *envelope.RequestSealer
+	inner  *v1phone.RequestSealer
 	sealed []byte
 }
 
 func (p *phone) seal(to *view.Recipient, tok token.Token, text []byte) *question {
-	q := &question{outer: must(ohttp.NewRequestSealer(p.key, p.mode)), inner: must(envelope.Seal(to, tok.Digest(), time.Now()))}
+	q := &question{outer: must(ohttp.NewRequestSealer(p.key, p.mode)), inner: must(v1phone.Seal(to, tok.Digest(), time.Now()))}
 	head := bhttp.Request{Method: http.MethodPost, Scheme: "https", Authority: "node.invalid", Path: "/v1/ask"}
 	sealed := must(q.inner.Append(nil, head.Append(nil, text), true))
 	q.sealed = must(q.outer.Append(nil, exchange.AskRequest(tok).Append(nil, sealed), true))

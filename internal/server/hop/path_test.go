@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/node"
+	"larchmere.example/blindlot/internal/testkit/v1phone"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/bhttp"
 	"larchmere.example/blindlot/internal/wire/envelope"
@@ -122,7 +123,7 @@ func TestBadRequestsAreRefusedAlikeAndReachNoEngine(t *testing.T) {
 		check(err, problem.Malformed, true)
 
 		// An envelope is bound to its token.
-		inner := must(envelope.Seal(to, used.Digest(), time.Now()))
+		inner := must(v1phone.Seal(to, used.Digest(), time.Now()))
 		_, err = p.send(exchange.AskRequest(mint()).Append(nil, must(inner.Append(nil, nil, true))))
 		check(err, problem.Malformed, false)
 		q := p.seal(to, mint(), random(100_000))

@@ -1,4 +1,4 @@
-package envelope
+package envelope_test
 
 import (
 	"bytes"
@@ -8,7 +8,9 @@ import (
 	"testing"
 
 	"larchmere.example/blindlot/internal/testkit/streamtest"
+	"larchmere.example/blindlot/internal/testkit/v1phone"
 	"larchmere.example/blindlot/internal/wire/chunk"
+	. "larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/stream"
 )
@@ -27,7 +29,9 @@ var (
 	testToken = [32]byte{1}
 )
 
-func newSealer() *RequestSealer { return must(seal(testSeat, testKey.Public(), testToken)) }
+func newSealer() *v1phone.RequestSealer {
+	return must(v1phone.SealToKey(testSeat, testKey.Public(), testToken))
+}
 func newOpener() *RequestOpener { return testKey.Open(testSeat, testToken) }
 
 func random(n int) []byte {
@@ -37,7 +41,7 @@ func random(n int) []byte {
 }
 
 // converse returns both ends of a request that has been opened.
-func converse(t testing.TB) (*RequestSealer, *RequestOpener) {
+func converse(t testing.TB) (*v1phone.RequestSealer, *RequestOpener) {
 	phone, node := newSealer(), newOpener()
 	streamtest.Must(t, stream.Chain{phone, node}, []byte("question"), 0)
 	return phone, node
@@ -51,7 +55,7 @@ func TestRoundTrip(t *testing.T) {
 			if len(sealed) != RequestSize(size) {
 				t.Errorf("%d bytes in pieces of %d sealed to %d, want %d", size, step, len(sealed), RequestSize(size))
 			}
-			if h, err := ParseHeader(sealed); err != nil || h != (Header{V1, testSeat, testKey.ID()}) {
+			if h, err := ParseHeader(sealed); err != nil || h != (Header{Version: V1, Seat: testSeat, KeyID: testKey.ID()}) {
 				t.Errorf("header %v, %v", h, err)
 			}
 			question := streamtest.Must(t, node, sealed, step)
@@ -68,11 +72,11 @@ func TestLimit(t *testing.T) {
 	if got := streamtest.Must(t, stream.Chain{newSealer(), newOpener()}, message[1:], 0); len(got) != MaxMessage {
 		t.Errorf("the largest request opened to %d bytes", len(got))
 	}
-	if _, err := newSealer().Append(nil, message, false); !errors.Is(err, problem.TooLarge) {
+	if _, err := newSealer().Append(nil, message, true); !errors.Is(err, problem.TooLarge) {
 		t.Errorf("sealing too much: %v", err)
 	}
 	s := newSealer()
-	endless := appendPadded(s.prefix, s.cipher, MaxMessage+ChunkRoom, false)
+	endless := AppendPadded(s.Prefix, s.Cipher, MaxMessage+ChunkRoom, false)
 	if _, err := streamtest.Feed(newOpener(), endless, 1<<20); !errors.Is(err, problem.TooLarge) {
 		t.Errorf("opening endless padding: %v", err)
 	}
@@ -81,8 +85,8 @@ func TestLimit(t *testing.T) {
 func TestBuckets(t *testing.T) {
 	sizes := map[int]bool{}
 	for n := 0; n <= MaxMessage; n += 1 + n/500 {
-		room := requestRoom(n)
-		if room < n || (n > maxDoubling && room > n+n/4) || room > max(2*n, minRequestRoom) {
+		room := RequestRoom(n)
+		if room < n || (n > MaxDoubling && room > n+n/4) || room > max(2*n, MinRequestRoom) {
 			t.Fatalf("%d bytes get room for %d", n, room)
 		}
 		sizes[room] = true
@@ -97,7 +101,7 @@ func TestFlushSizes(t *testing.T) {
 	s := must(node.Response())
 	must(s.Append(nil, nil, false))
 	for _, c := range [][2]int{{0, 256}, {256, 256}, {3, 256}, {700, 1024}, {0, 1024}, {5000, 8192}, {1, 4096}} {
-		if got := len(must(s.Append(nil, make([]byte, c[0]), false))) - 2 - lengthSize - chunk.TagSize; got != c[1] {
+		if got := len(must(s.Append(nil, make([]byte, c[0]), false))) - 2 - LengthSize - chunk.TagSize; got != c[1] {
 			t.Errorf("a flush of %d has room for %d, want %d", c[0], got, c[1])
 		}
 	}
@@ -122,8 +126,8 @@ func TestBinding(t *testing.T) {
 		"another token":  {testKey.Open(testSeat, [32]byte{2}), sealed, problem.Malformed},
 		"another seat":   {testKey.Open(8, testToken), sealed, problem.StaleKey},
 		"another key":    {otherKey.Open(testSeat, testToken), sealed, problem.StaleKey},
-		"rewritten seat": {testKey.Open(8, testToken), readdressed(Header{V1, 8, testKey.ID()}), problem.Malformed},
-		"rewritten key":  {otherKey.Open(testSeat, testToken), readdressed(Header{V1, testSeat, otherKey.ID()}), problem.Malformed},
+		"rewritten seat": {testKey.Open(8, testToken), readdressed(Header{Version: V1, Seat: 8, KeyID: testKey.ID()}), problem.Malformed},
+		"rewritten key":  {otherKey.Open(testSeat, testToken), readdressed(Header{Version: V1, Seat: testSeat, KeyID: otherKey.ID()}), problem.Malformed},
 		"next version":   {newOpener(), slices.Concat([]byte{3}, sealed[1:]), problem.UpdateApp},
 	} {
 		if got, err := streamtest.Feed(c.opener, c.message, 0); len(got) > 0 || !errors.Is(err, c.want) {
@@ -142,7 +146,7 @@ func TestRequestID(t *testing.T) {
 		t.Errorf("IDs %x, replayed %x, other %x", first.ID(), replay.ID(), other.ID())
 	}
 	// X25519 ignores the top bit of a point, which must not make a replay look new.
-	sealed[HeaderSize+encSize-1] ^= 0x80
+	sealed[HeaderSize+EncSize-1] ^= 0x80
 	if _, err := streamtest.Feed(newOpener(), sealed, 0); err == nil {
 		t.Error("a re-encoded key share opened")
 	}
@@ -197,7 +201,7 @@ func TestChunksAllocateNothing(t *testing.T) {
 }
 
 func FuzzParseHeader(f *testing.F) {
-	f.Add(Header{V1, testSeat, testKey.ID()}.Append(nil))
+	f.Add(Header{Version: V1, Seat: testSeat, KeyID: testKey.ID()}.Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if h, err := ParseHeader(data); err == nil && !bytes.HasPrefix(data, h.Append(nil)) {
 			t.Fatalf("parsed as %v", h)
@@ -212,12 +216,12 @@ func FuzzRequestOpener(f *testing.F) {
 	f.Add([]byte("\x00\x02hi"), []byte("\x11aaaaaaaaaaaaaaaaa\x00"), uint8(200))
 	f.Fuzz(func(t *testing.T, plaintext, tail []byte, step uint8) {
 		s := newSealer()
-		sealed := append(chunk.Seal(s.prefix, s.cipher, plaintext, len(tail) == 0), tail...)
+		sealed := append(chunk.Seal(s.Prefix, s.Cipher, plaintext, len(tail) == 0), tail...)
 		got, err := streamtest.Agree(t, func() stream.Codec { return newOpener() }, sealed, int(step))
 		if err != nil || len(plaintext) > chunk.Size {
 			return
 		}
-		want := slices.Concat([]byte{byte(len(got) >> 8), byte(len(got))}, got, make([]byte, len(plaintext)-lengthSize-len(got)))
+		want := slices.Concat([]byte{byte(len(got) >> 8), byte(len(got))}, got, make([]byte, len(plaintext)-LengthSize-len(got)))
 		if len(tail) > 0 || !bytes.Equal(plaintext, want) {
 			t.Fatalf("opened %q", got)
 		}

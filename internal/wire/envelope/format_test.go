@@ -1,4 +1,4 @@
-package envelope
+package envelope_test
 
 import (
 	"crypto/aes"
@@ -10,10 +10,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"larchmere.example/blindlot/internal/testkit/streamtest"
-	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/testkit/v1phone"
+	. "larchmere.example/blindlot/internal/wire/envelope"
 )
 
 // This phone is written from docs/protocol/messages.md, on the standard library alone.
@@ -41,29 +41,21 @@ func TestAgainstThePhoneOfTheDocs(t *testing.T) {
 
 func fixtureOpener() *RequestOpener {
 	seed := [32]byte{1}
-	return newPrivateKey(must(stdhpke.MLKEM768X25519().NewPrivateKey(seed[:]))).Open(testSeat, testToken)
+	return NewPrivateKey(must(stdhpke.MLKEM768X25519().NewPrivateKey(seed[:]))).Open(testSeat, testToken)
 }
 
 // fixture returns a request and its response as version 1 wrote them, and the response's opener.
-func fixture(t testing.TB) (request, response []byte, phone func() *ResponseOpener) {
+func fixture(t testing.TB) (request, response []byte, phone func() *v1phone.ResponseOpener) {
 	lines := strings.Fields(string(must(os.ReadFile("testdata/v1.hex"))))
 	request, response = must(hex.DecodeString(lines[0])), must(hex.DecodeString(lines[1]))
 	node := fixtureOpener()
 	streamtest.Must(t, node, request, 0)
-	return request, response, func() *ResponseOpener { return &ResponseOpener{context: node.context} }
+	return request, response, func() *v1phone.ResponseOpener { return &v1phone.ResponseOpener{Context: node.Context()} }
 }
 
 func TestVersion1StillOpens(t *testing.T) {
 	request, response, phone := fixture(t)
 	if q, a := streamtest.Must(t, fixtureOpener(), request, 0), streamtest.Must(t, phone(), response, 0); string(q) != "question" || string(a) != "answer" {
 		t.Errorf("opened %q and %q", q, a)
-	}
-}
-
-func TestNothingIsSealedToAnUnverifiedRecipient(t *testing.T) {
-	for _, to := range []*view.Recipient{nil, {}} {
-		if s, err := Seal(to, testToken, time.Now()); s != nil || err == nil {
-			t.Errorf("sealed to %v", to)
-		}
 	}
 }

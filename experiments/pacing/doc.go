@@ -1,0 +1,9 @@
+// Package pacing measures the CPU that gateways and nodes spend on a streamed answer, each in
+// a process of its own, under a load generator that costs little and runs no relay.
+//
+//	go build -o /tmp/node ./pacing/node
+//	go test ./pacing -bench . -benchtime 1x -blindlot ../../bin/blindlot -node /tmp/node
+//
+// The patches are designs that were measured with it and not shipped. journal/pace.md and
+// journal/spend-overlap.md have the figures.
+package pacing

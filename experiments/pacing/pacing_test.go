@@ -1,0 +1,306 @@
+//go:build linux
+
+package pacing
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/hex"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/base/sleep/alarm"
+	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/operator/gateway"
+	"larchmere.example/blindlot/internal/operator/signer"
+	"larchmere.example/blindlot/internal/phone/seal"
+	"larchmere.example/blindlot/internal/server/hop"
+	"larchmere.example/blindlot/internal/server/link"
+	"larchmere.example/blindlot/internal/server/mirror"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/testkit/ledgertest"
+	"larchmere.example/blindlot/internal/testkit/mtlstest"
+	"larchmere.example/blindlot/internal/testkit/viewtest"
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/wire/bhttp"
+	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/launch"
+	"larchmere.example/blindlot/internal/wire/ohttp"
+	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/stream"
+)
+
+var (
+	blindlot = flag.String("blindlot", "", "the program that runs gateways")
+	nodeFile = flag.String("node", "", "the program that runs nodes")
+	version1 = flag.Bool("v1", false, "send envelopes of version 1, as the first release needs")
+	nodes    = flag.Int("nodes", 20, "nodes, each asked 30 questions a second")
+	nodeCPUs = flag.Int("node-cpus", 1, "each node's GOMAXPROCS")
+	gateways = flag.Int("gateways", 1, "gateways")
+	warmUp   = flag.Duration("warm", 5*time.Second, "load that is not scored")
+	scored   = flag.Duration("scored", 10*time.Second, "load that is")
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// A rig is the processes under test, with a log and a ledger in this one.
+type rig struct {
+	b      *testing.B
+	party  *mtlstest.Party
+	fleet  *viewtest.Fleet
+	issuer *signer.Key
+	outer  *ohttp.KeyConfig
+
+	places     []api.Place
+	recipients []*view.Recipient
+	links      []*link.Link
+	pids       map[string][]int
+}
+
+func (r *rig) file(data []byte) config.Path {
+	path := filepath.Join(r.b.TempDir(), "file")
+	must(0, os.WriteFile(path, data, 0o600))
+	return config.Path(path)
+}
+
+func (r *rig) start(role string, cmd *exec.Cmd) {
+	must(0, cmd.Start())
+	r.pids[role] = append(r.pids[role], cmd.Process.Pid)
+	r.b.Cleanup(func() {
+		cmd.Process.Kill()
+		cmd.Wait()
+	})
+}
+
+// startNode plays the node's platform.
+func (r *rig) startNode(seat uint32) {
+	cmd := exec.Command(*nodeFile, launch.Command)
+	cmd.Env = []string{fmt.Sprint("GOMAXPROCS=", *nodeCPUs)}
+	in, out := must(cmd.StdinPipe()), must(cmd.StdoutPipe())
+	r.start("node", cmd)
+	boot := launch.Boot{Seat: seat, Listen: mtlstest.FreeAddr(r.b), Config: []byte(`{"slots": 176}`)}
+	boot.TLS = must(r.party.Files(mtls.Node, mtls.NodeName(seat)).Read())
+	keys := make(chan []byte, 1)
+	go must(launch.Start(out, in, boot)).Serve(func(key []byte) ([]byte, error) {
+		keys <- key
+		return r.fleet.Bundle(attest.Seat(seat), key, time.Now()), nil
+	}, func(launch.Health) {})
+	r.recipients = append(r.recipients, r.fleet.Recipient(attest.Seat(seat), <-keys, time.Now()))
+	r.places = append(r.places, api.Place{Seat: attest.Seat(seat), Addr: boot.Listen})
+}
+
+// startGateway returns once the gateway says on a relay's link that it is fit.
+func (r *rig) startGateway(cfg gateway.Config, name string) {
+	cfg.Config = serve.Config{Name: name, Listen: mtlstest.FreeAddr(r.b), DataDir: config.Path(r.b.TempDir()), TLS: r.party.Files(mtls.Gateway, name)}
+	cmd := exec.Command(*blindlot, "gateway", "--config", string(r.file(must(json.Marshal(cfg)))))
+	cmd.Stderr = must(os.Create(filepath.Join(os.TempDir(), "pacing-gateway.log")))
+	r.start("gateway", cmd)
+	fit, tls := make(chan struct{}), r.party.Identity(mtls.Relay, "relay").ClientConfig(mtls.Peer{Role: mtls.Gateway})
+	becameFit := sync.OnceFunc(func() { close(fit) })
+	notice := func(_ *link.Batch, p []byte) {
+		if hop.Fitness(p[0]) == hop.Fit {
+			becameFit()
+		}
+	}
+	for range 200 {
+		time.Sleep(50 * time.Millisecond)
+		if l, err := link.Dial(r.b.Context(), cfg.Listen, tls, link.Options{Notice: notice}); err == nil {
+			go l.Run()
+			r.links = append(r.links, l)
+			<-fit
+			return
+		}
+	}
+	r.b.Fatal("the gateway did not start")
+}
+
+func newRig(b *testing.B) *rig {
+	seed := viewtest.Seed()
+	r := &rig{b: b, party: mtlstest.New(b), fleet: viewtest.NewFleet(*nodes, time.Now()), pids: map[string][]int{}}
+	r.issuer, r.outer = must(signer.Derive(seed, 1)), must(ohttp.DeriveKey(seed, 1)).Config()
+	r.fleet.Log.Update(func(m *manifest.Manifest) {
+		m.Gateway.Epoch, m.Gateway.Config = 1, r.outer.Bytes()
+		m.Token.Epoch, m.Token.Key = 1, r.issuer.Public().Bytes()
+		m.Ledger = []manifest.LedgerEpoch{{Kind: manifest.Tokens, Number: 1, Shards: []uint16{0}}}
+	})
+	for seat := range uint32(*nodes) {
+		r.startNode(seat)
+	}
+	log, mux := serve.Endpoint{Name: "log", Addr: mtlstest.FreeAddr(b)}, http.NewServeMux()
+	mux.Handle("/log/", r.fleet.Log.Handler(time.Now))
+	mux.HandleFunc(api.Prefix+"directory", func(w http.ResponseWriter, _ *http.Request) { json.NewEncoder(w).Encode(r.places) })
+	go serve.HTTP(b.Context(), log.Addr, r.party.Identity(mtls.Log, log.Name).ServerConfig(), mux)
+	cfg := gateway.Config{
+		KeySeed: r.file(hex.AppendEncode(nil, seed[:])),
+		Mirror:  mirror.Config{TrustRoot: r.file(must(json.Marshal(r.fleet.Root))), Logs: []serve.Endpoint{log}},
+		Ledger:  ledgertest.Start(b, r.party, 1, ledgertest.NewLog(r.fleet.Log.Manifest())).Client,
+	}
+	for i := range *gateways {
+		r.startGateway(cfg, fmt.Sprint("gateway-", i))
+	}
+	return r
+}
+
+// A question is sealed before the run, and is the link.Receiver of its answer.
+type question struct {
+	bundle, sealed []byte
+	first          time.Duration
+	outer          stream.Chain
+	inner          *seal.Opener
+	answer         *bhttp.Decoder
+
+	mu     sync.Mutex
+	sent   time.Time
+	wait   time.Duration   // until the first output, less the engine's time
+	delays []time.Duration // of each later flush
+}
+
+func lognormal(median, sigma, most float64) int {
+	return int(min(median*math.Exp(sigma*rand.NormFloat64()), most))
+}
+
+// question draws from the text questions of peak.json.
+func (r *rig) question(q *question) {
+	size, first, rest := lognormal(3000, 0.9, 60_000), lognormal(180, 0.4, 1500), 18*lognormal(140, 0.7, 1000)
+	if rand.Float64() < 0.27 {
+		size, first, rest = lognormal(500, 0.6, 6000), lognormal(60, 0.3, 400), 0
+	}
+	body := make([]byte, 8+size)
+	binary.BigEndian.PutUint32(body, uint32(first))
+	binary.BigEndian.PutUint32(body[4:], uint32(first+rest))
+	to := r.recipients[rand.N(len(r.recipients))]
+	sealer := seal.NewQuestion(to.Seat())
+	if *version1 {
+		sealer.Downgrade()
+	}
+	must(sealer.Seal(to, must(r.issuer.Mint(1))[0], seal.Request{Head: &bhttp.Request{Method: "POST", Path: "/"}, Body: body}, time.Now()))
+	m, outer := sealer.Ask(false), must(ohttp.NewRequestSealer(r.outer, ohttp.Chunked))
+	q.bundle = must(must(ohttp.NewRequestSealer(r.outer, ohttp.Plain)).Append([]byte{byte(ohttp.Plain)}, exchange.BundleRequest(to.Seat()), true))
+	q.sealed = must(outer.Append([]byte{byte(ohttp.Chunked)}, m.Bytes(), true))
+	q.first, q.inner, q.answer = time.Duration(first)*time.Millisecond, m.Opener(), bhttp.NewResponseDecoder()
+	q.outer = stream.Chain{outer.Response(), bhttp.NewResponseDecoder()}
+}
+
+func (q *question) Data(_ *link.Batch, p []byte, last bool) {
+	now := time.Now()
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	chunks, _ := q.inner.Open(must(q.outer.Append(nil, p, last)), last) // A refusal does not open, and counts as unanswered.
+	for _, c := range chunks {
+		stamp := must(q.answer.Append(nil, c.Content, c.Last))
+		if len(stamp) > 0 && q.wait == 0 {
+			q.wait = now.Sub(q.sent) - q.first
+		} else if len(stamp) > 0 {
+			q.delays = append(q.delays, now.Sub(time.Unix(0, int64(binary.BigEndian.Uint64(stamp)))))
+		}
+	}
+}
+
+func (*question) Drained(*link.Batch)                {}
+func (*question) Closed(*link.Batch, *problem.Error) {}
+
+type unread struct{ *question }
+
+func (unread) Data(*link.Batch, []byte, bool) {}
+
+// usage returns the CPU time of some processes in microseconds, and how often their threads have been run.
+func usage(pids []int) (micros, runs float64) {
+	for _, pid := range pids {
+		for _, file := range must(filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", pid))) {
+			var nanos, waited, slices float64
+			must(fmt.Fscan(strings.NewReader(string(must(os.ReadFile(file)))), &nanos, &waited, &slices))
+			micros, runs = micros+nanos/1e3, runs+slices
+		}
+	}
+	return micros, runs
+}
+
+// send plays Poisson arrivals. Each also fetches the bundle of a question that lies ahead, as Prepare does.
+func (r *rig) send(questions []question, rate float64) {
+	due := time.Now()
+	for i := range questions {
+		q := &questions[i]
+		for _, message := range []*[]byte{&q.bundle, &q.sealed} {
+			due = due.Add(time.Duration(rand.ExpFloat64() / (2 * rate) * float64(time.Second)))
+			must(0, alarm.Until(context.Background(), due))
+			var to link.Receiver = unread{}
+			if message == &q.sealed {
+				q.sent, to = time.Now(), q
+			}
+			r.links[rand.N(len(r.links))].Open(to).Send(nil, *message, true)
+		}
+	}
+}
+
+func BenchmarkStreams(b *testing.B) {
+	if *blindlot == "" || *nodeFile == "" {
+		b.Skip("needs -blindlot and -node")
+	}
+	r, rate := newRig(b), 30*float64(*nodes)
+	warm := int(rate * warmUp.Seconds())
+	questions := make([]question, warm+int(rate*scored.Seconds()))
+	var sealing sync.WaitGroup
+	for part := range slices.Chunk(questions, len(questions)/8) {
+		sealing.Go(func() {
+			for i := range part {
+				r.question(&part[i])
+			}
+		})
+	}
+	sealing.Wait()
+
+	r.send(questions[:warm], rate)
+	questions = questions[warm:]
+	before := map[string][2]float64{}
+	for role, pids := range r.pids {
+		micros, runs := usage(pids)
+		before[role] = [2]float64{micros, runs}
+	}
+	r.send(questions, rate)
+	for role, pids := range r.pids {
+		micros, runs := usage(pids)
+		b.ReportMetric((micros-before[role][0])/float64(len(questions)), role+"-µs")
+		b.ReportMetric((runs-before[role][1])/float64(len(questions)), role+"-wakes")
+	}
+	time.Sleep(2 * time.Second)
+	reportWaits(b, questions)
+}
+
+func reportWaits(b *testing.B, questions []question) {
+	var waits, delays []time.Duration
+	for i := range questions {
+		q := &questions[i]
+		q.mu.Lock()
+		if q.wait != 0 {
+			waits, delays = append(waits, q.wait), append(delays, q.delays...)
+		}
+		q.mu.Unlock()
+	}
+	b.ReportMetric(float64(len(questions)-len(waits)), "unanswered")
+	for name, values := range map[string][]time.Duration{"wait": waits, "chunk": delays} {
+		slices.Sort(values)
+		b.ReportMetric(values[len(values)/2].Seconds()*1e3, name+"-p50-ms")
+		b.ReportMetric(values[len(values)*99/100].Seconds()*1e3, name+"-p99-ms")
+	}
+}
