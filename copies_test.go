@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/base/sleep"
-	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/phone/client"
+	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 )
 
@@ -23,9 +23,9 @@ func TestUnsteadyRelaysCostOnlyTime(t *testing.T) {
 	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
 		preparedOverLink(p, f)
 		var (
-			mu       sync.Mutex
-			dice     = rand.New(rand.NewPCG(1, 2))
-			posts    int
+			mu    sync.Mutex
+			dice  = rand.New(rand.NewPCG(1, 2))
+			posts int
 		)
 		roll := func(n int) int {
 			mu.Lock()

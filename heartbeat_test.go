@@ -29,15 +29,15 @@ func heartbeat(req *http.Request, count int) {
 
 func TestARelayThatDiesHoldingAQuestionIsSoonLeft(t *testing.T) {
 	for name, tc := range map[string]struct {
-		question string
-		heartbeats   int
-		restarts bool // it answers other requests
-		limit    time.Duration
+		question   string
+		heartbeats int
+		restarts   bool // it answers other requests
+		limit      time.Duration
 	}{
 		"text":                        {"text", 0, false, 1200 * time.Millisecond},
-		"text, after heartbeats":          {"text", 2, false, 1700 * time.Millisecond},
+		"text, after heartbeats":      {"text", 2, false, 1700 * time.Millisecond},
 		"photo":                       {photo, 0, false, 1200 * time.Millisecond},
-		"photo, after heartbeats":         {photo, 2, false, 1700 * time.Millisecond},
+		"photo, after heartbeats":     {photo, 2, false, 1700 * time.Millisecond},
 		"photo, at a restarted relay": {photo, 1, true, 2500 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {

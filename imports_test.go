@@ -27,8 +27,8 @@ func linked(t *testing.T, pattern string) []string {
 func TestNoProgramLinksWhatItMustNot(t *testing.T) {
 	servers := []string{"internal/relay", "internal/audit", "internal/deploy", "internal/testkit"}
 	for pattern, forbidden := range map[string][]string{
-		"./mobile":             append(servers, "internal/node", "internal/server/mtls", "github.com/prometheus"),
-		"./cmd/blindlot-node":  servers,
+		"./mobile":             append(servers, "internal/node", "internal/operator", "internal/server/mtls", "github.com/prometheus", "github.com/cloudflare/circl"),
+		"./cmd/blindlot-node":  append(servers, "internal/operator", "internal/phone", "internal/server/hop", "internal/verify/view", "internal/verify/attest", "github.com/cloudflare/circl", "golang.org/x/text"),
 		"./cmd/blindlot":       {"internal/testkit"},
 		"./cmd/blindlot-relay": {"internal/operator", "internal/node", "internal/phone", "internal/deploy", "internal/wire/hpke", "internal/wire/ohttp", "internal/wire/envelope", "internal/wire/chunk", "internal/wire/bhttp", "internal/wire/token"},
 	} {

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"larchmere.example/blindlot"
+	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/phone/draw"
-	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/verify/view"
 )

@@ -127,7 +127,6 @@ func TestASilentIssuerCostsAFewRoundTrips(t *testing.T) {
 	})
 }
 
-
 // Whichever copy of a message the ledger accepts, the question is answered once, for one token.
 func TestAWrongDoubtCostsNoToken(t *testing.T) {
 	const ms = time.Millisecond

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/phone/client"
+	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/problem"

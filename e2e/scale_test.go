@@ -17,6 +17,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/deploy/authority"
 	"larchmere.example/blindlot/internal/deploy/provision"
 	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/operator/controller/api"
@@ -143,7 +144,7 @@ func TestSimulatedPlatforms(t *testing.T) {
 	var cfg platform.Config
 	ok(t, config.Load(folder.Config("platform-1"), &cfg))
 	pair := must(os.ReadFile(string(folder.Secret(provision.Operator, "ca.pem"))))
-	authority, material := must(mtls.ParseAuthority(pair, pair)), must(cfg.TLS.Read())
+	authority, material := must(authority.Parse(pair, pair)), must(cfg.TLS.Read())
 	var wg sync.WaitGroup
 	for seat := first; seat < first+n; seat++ {
 		name := fmt.Sprint("simulated-", seat)

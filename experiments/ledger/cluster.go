@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/deploy/authority"
 	"larchmere.example/blindlot/internal/operator/ledger"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
@@ -133,7 +134,7 @@ type cluster struct {
 
 // newCluster provisions a shard and its spenders, and starts nothing.
 func newCluster(o options) (c *cluster, err error) {
-	authority, err := mtls.NewAuthority("bench")
+	authority, err := authority.New("bench")
 	if err != nil {
 		return nil, err
 	}

@@ -23,6 +23,7 @@ import (
 	"sync"
 	"time"
 
+	"larchmere.example/blindlot/internal/deploy/authority"
 	"larchmere.example/blindlot/internal/server/mtls"
 )
 
@@ -73,7 +74,7 @@ func main() {
 		serve()
 		return
 	}
-	authority := must(mtls.NewAuthority("links"))
+	authority := must(authority.New("links"))
 	cert, key, err := authority.Issue(mtls.Peer{Role: mtls.Gateway, Name: "any"}, time.Hour)
 	material := mtls.Material{Cert: must(cert, err), Key: key, Authorities: []mtls.Trusted{{Cert: authority.CertPEM, Roles: []mtls.Role{mtls.Gateway}}}}
 	fmt.Println("design        source µs/answer  forwarder µs/answer  chunk delay p50, p99")

@@ -42,7 +42,8 @@ func (k *key) firstSight(id envelope.RequestID) bool {
 	if _, ok := k.seen[id]; ok {
 		return false
 	}
-	if k.seen[id] = struct{}{}; len(k.seen) == maxSeen {
+	k.seen[id] = struct{}{}
+	if len(k.seen) == maxSeen {
 		close(k.worn)
 	}
 	return true

@@ -18,7 +18,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"larchmere.example/blindlot/internal/base/config"
-	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/deploy/authority"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
 	"larchmere.example/blindlot/internal/testkit/viewtest"
@@ -48,7 +48,7 @@ func newCluster(t testing.TB) *cluster {
 		os.WriteFile(filepath.Join(dir, name), data, 0o600)
 		return config.Path(filepath.Join(dir, name))
 	}
-	authority, _ := mtls.NewAuthority("witnesses")
+	authority, _ := authority.New("witnesses")
 	cert, key, _ := authority.IssuePublic([]string{"127.0.0.1"}, time.Hour)
 	var peers []Peer
 	for i := range everyone {

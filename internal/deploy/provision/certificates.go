@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/deploy/authority"
 	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
@@ -28,7 +29,7 @@ func (j *job) certificateLife() time.Duration {
 // that one rename renews both.
 type certifier struct {
 	*job
-	authority *mtls.Authority
+	authority *authority.Authority
 	cert      *x509.Certificate
 	life      time.Duration
 	certified map[attest.Seat]attest.Certificate // the hardware authority's, once read
@@ -45,7 +46,7 @@ func (j *job) certifier() *certifier {
 	pair := j.secret(caFile)
 	if parsed, err := tls.X509KeyPair(pair, pair); j.check(err) {
 		c.cert = parsed.Leaf
-		c.authority, err = mtls.ParseAuthority(pair, pair)
+		c.authority, err = authority.Parse(pair, pair)
 		j.check(err)
 	}
 	return c

@@ -11,8 +11,8 @@ import (
 	"golang.org/x/mod/sumdb/note"
 
 	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/deploy/authority"
 	"larchmere.example/blindlot/internal/operator/issuer/account"
-	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/manifest"
@@ -133,7 +133,7 @@ func (j *job) keepLogKey(name string) checkpoint.LogKey {
 
 // newAuthority returns the content of an authority's secret file: the certificate and the key.
 func (j *job) newAuthority() []byte {
-	authority, err := mtls.NewAuthority(fmt.Sprintf("%s %s", j.topology.Fleet, j.party))
+	authority, err := authority.New(fmt.Sprintf("%s %s", j.topology.Fleet, j.party))
 	if !j.check(err) {
 		return nil
 	}

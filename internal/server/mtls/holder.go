@@ -26,7 +26,8 @@ const (
 	seatPrefix       = "seat-"
 )
 
-func (h Holder) units() []string {
+// Units returns the organizational units of the holder's certificate.
+func (h Holder) Units() []string {
 	var units []string
 	if h.Generation > 0 {
 		units = append(units, fmt.Sprint(generationPrefix, h.Generation))

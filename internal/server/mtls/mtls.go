@@ -74,13 +74,14 @@ func holder(cert *x509.Certificate) Peer {
 	}
 	name, role, _ := strings.Cut(strings.TrimSuffix(cert.DNSNames[0], domain), ".")
 	p := Peer{Role(role), name}
-	if !slices.Equal(cert.DNSNames, p.dnsNames()) {
+	if !slices.Equal(cert.DNSNames, p.DNSNames()) {
 		return Peer{}
 	}
 	return p
 }
 
-func (p Peer) dnsNames() []string { return []string{p.ServerName(), Peer{Role: p.Role}.ServerName()} }
+// DNSNames returns the names in the peer's certificate.
+func (p Peer) DNSNames() []string { return []string{p.ServerName(), Peer{Role: p.Role}.ServerName()} }
 
 // verify goes by the authorities' files as they are now.
 func (id *Identity) verify(state tls.ConnectionState) error { return id.currentTrust().admit(state) }

@@ -11,19 +11,20 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/deploy/authority"
 	"larchmere.example/blindlot/internal/server/mtls"
 )
 
 // A Party is an authority that is trusted for every role.
 type Party struct {
-	*mtls.Authority
+	*authority.Authority
 	t testing.TB
 }
 
 // New returns a Party with a fresh key.
 func New(t testing.TB) *Party {
 	t.Helper()
-	a, err := mtls.NewAuthority("test")
+	a, err := authority.New("test")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,4 +1,5 @@
-package mtls
+// Package authority issues the certificates that package mtls checks. Only provisioning links it.
+package authority
 
 import (
 	"crypto"
@@ -13,6 +14,8 @@ import (
 	"net"
 	"regexp"
 	"time"
+
+	"larchmere.example/blindlot/internal/server/mtls"
 )
 
 // An Authority is one party's certificate authority. Keys are ECDSA P-256,
@@ -31,8 +34,8 @@ const (
 	backdate = 48 * time.Hour
 )
 
-// NewAuthority makes an authority with a fresh key.
-func NewAuthority(name string) (*Authority, error) {
+// New makes an authority with a fresh key.
+func New(name string) (*Authority, error) {
 	certPEM, keyPEM, err := (*Authority)(nil).sign(&x509.Certificate{
 		Subject:               pkix.Name{CommonName: name},
 		IsCA:                  true,
@@ -43,11 +46,11 @@ func NewAuthority(name string) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	return ParseAuthority(certPEM, keyPEM)
+	return Parse(certPEM, keyPEM)
 }
 
-// ParseAuthority returns an authority made earlier.
-func ParseAuthority(certPEM, keyPEM []byte) (*Authority, error) {
+// Parse returns an authority made earlier.
+func Parse(certPEM, keyPEM []byte) (*Authority, error) {
 	pair, err := tls.X509KeyPair(certPEM, keyPEM)
 	if err != nil {
 		return nil, err
@@ -58,18 +61,18 @@ func ParseAuthority(certPEM, keyPEM []byte) (*Authority, error) {
 var dnsLabel = regexp.MustCompile(`^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$`)
 
 // Issue makes a key and a certificate for mutual TLS.
-func (a *Authority) Issue(p Peer, life time.Duration) (certPEM, keyPEM []byte, err error) {
-	return a.IssueTo(Holder{Peer: p}, life)
+func (a *Authority) Issue(p mtls.Peer, life time.Duration) (certPEM, keyPEM []byte, err error) {
+	return a.IssueTo(mtls.Holder{Peer: p}, life)
 }
 
 // IssueTo is Issue for a holder with a generation or seats.
-func (a *Authority) IssueTo(p Holder, life time.Duration) (certPEM, keyPEM []byte, err error) {
+func (a *Authority) IssueTo(p mtls.Holder, life time.Duration) (certPEM, keyPEM []byte, err error) {
 	if !dnsLabel.MatchString(p.Name) {
 		return nil, nil, fmt.Errorf("%s name %q: use lower-case letters, digits and hyphens", p.Role, p.Name)
 	}
 	return a.sign(&x509.Certificate{
-		Subject:     pkix.Name{CommonName: p.Name, OrganizationalUnit: p.units()},
-		DNSNames:    p.dnsNames(),
+		Subject:     pkix.Name{CommonName: p.Name, OrganizationalUnit: p.Units()},
+		DNSNames:    p.DNSNames(),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}, life)
