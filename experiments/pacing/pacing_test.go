@@ -154,7 +154,7 @@ func newRig(b *testing.B) *rig {
 	cfg := gateway.Config{
 		KeySeed: r.file(hex.AppendEncode(nil, seed[:])),
 		Mirror:  mirror.Config{TrustRoot: r.file(must(json.Marshal(r.fleet.Root))), Logs: []serve.Endpoint{log}},
-		Ledger:  ledgertest.Start(b, r.party, 1, ledgertest.NewLog(r.fleet.Log.Manifest())).Client,
+		Ledger:  ledgertest.Start(b, r.party, 1, ledgertest.NewLog(&manifest.Manifest{Ledger: r.fleet.Log.Manifest().Ledger})).Client,
 	}
 	for i := range *gateways {
 		r.startGateway(cfg, fmt.Sprint("gateway-", i))

@@ -18,7 +18,6 @@ import (
 	"larchmere.example/blindlot/internal/operator/ledger"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
-	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 // Await calls check until it succeeds. If ctx ends first, it returns the last failure.

@@ -144,7 +144,8 @@ func newFabric(t testing.TB, nodeConfig string) *fabric {
 		m.Token.Epoch, m.Token.Key = 1, issuerKey().Public().Bytes()
 		m.Ledger = []manifest.LedgerEpoch{{Kind: manifest.Tokens, Number: 1, Shards: []uint16{0}}}
 	})
-	f.ledger = ledgertest.Start(t, f.party, 1, ledgertest.NewLog(f.fleet.Log.Manifest()))
+	// A ledger that is made after the first release takes its epochs for lost, so it is shown none.
+	f.ledger = ledgertest.Start(t, f.party, 1, ledgertest.NewLog(&manifest.Manifest{Ledger: f.fleet.Log.Manifest().Ledger}))
 
 	log := serve.Endpoint{Name: "log", Addr: mtlstest.FreeAddr(t)}
 	mux := http.NewServeMux()
