@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -93,6 +94,20 @@ func TestAQuestionsOwnFaultCostsNoRedrawAndNoSecondNode(t *testing.T) {
 	})
 	if after := must(client.Status()); after.Redraws < before.Redraws || after.SteeringSuspected {
 		t.Errorf("the device went from %+v to %+v", before, after)
+	}
+}
+
+func TestTheFirstReleasesClientHearsOfAModelsFaults(t *testing.T) {
+	if testing.Short() {
+		t.Skip("builds the first release")
+	}
+	takeTurn(t)
+	old, f := buildRelease(t), prepareFleet(t, 1)
+	f.start("--node-config", configOf(t, standIn(t)))
+	for question, want := range map[string]string{"q": "Echo: q", "fail": "ask: rejected", "think": "ask: rejected", "limit": "ask: unavailable"} {
+		if out, _ := exec.Command(old, f.phone().args(question)...).CombinedOutput(); !strings.Contains(string(out), want) {
+			t.Errorf("%q got %q, want %q", question, out, want)
+		}
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"larchmere.example/blindlot/internal/wire/launch"
 )
 
 func TestDigestOfAFolderWithLinks(t *testing.T) {
@@ -29,5 +31,30 @@ func TestDigestOfAFolderWithLinks(t *testing.T) {
 	do(os.Symlink(t.TempDir(), filepath.Join(dir, "plugins")))
 	if _, err := Digest(dir); err == nil || !strings.Contains(err.Error(), "plugins links to a folder outside") {
 		t.Errorf("a link to another folder gave %v", err)
+	}
+}
+
+func TestWeightsThatAreUnlistedOrChangedAreNoticed(t *testing.T) {
+	weights := filepath.Join(t.TempDir(), "weights")
+	if err := os.WriteFile(weights, []byte("first"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	file := func(path string) launch.File {
+		digest, _ := Digest(path)
+		return launch.File{Path: path, SHA256: digest}
+	}
+	model := &launch.Model{Server: file("/bin/sh"), Args: []string{"--model=" + weights}}
+	if _, err := measure(model, false); err == nil || !strings.Contains(err.Error(), "does not list") {
+		t.Errorf("with no sandbox to hide them, unlisted weights gave %v", err)
+	}
+	model.Files = []launch.File{file(filepath.Dir(weights))}
+	reads, err := measure(model, false)
+	states := statesOf(reads)
+	if err != nil || states.check() != nil {
+		t.Fatal(err, states.check())
+	}
+	os.WriteFile(weights, []byte("another"), 0o600)
+	if err := states.check(); err == nil {
+		t.Error("other weights went unnoticed")
 	}
 }

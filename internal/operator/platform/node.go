@@ -206,6 +206,10 @@ func (n *node) watch(ctx context.Context, image *Image) error {
 			if time.Since(renewed) > renewEvery {
 				renewed = time.Now()
 				n.renewTLS()
+				if err := n.model.files.check(); err != nil {
+					n.process.Kill()
+					return err
+				}
 			}
 			poll.Reset(n.poll())
 		}

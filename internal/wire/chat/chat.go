@@ -11,6 +11,7 @@ package chat
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -59,7 +60,7 @@ type Request struct {
 	Temperature         *float64           `json:"temperature,omitzero"`
 	ToolChoice          *ToolChoice        `json:"tool_choice,omitzero"`
 	Tools               List[Tool]         `json:"tools,omitempty"`
-	TopK                *int32             `json:"top_k,omitzero"`
+	TopK                *int               `json:"top_k,omitzero"`
 	TopLogprobs         *int               `json:"top_logprobs,omitzero"`
 	TopP                *float64           `json:"top_p,omitzero"`
 	TypicalP            *float64           `json:"typical_p,omitzero"`
@@ -126,7 +127,7 @@ func (r *Request) checkSampling() error {
 	case r.ChatTemplateKwargs != nil && len(r.ChatTemplateKwargs.Other) > 0:
 		return errors.New(`"chat_template_kwargs" may hold only "enable_thinking", "thinking" and "reasoning_effort"`)
 	}
-	const most = 1 << 30
+	const most = math.MaxInt32
 	return errors.Join(
 		within("frequency_penalty", r.FrequencyPenalty, -2, 2),
 		within("presence_penalty", r.PresencePenalty, -2, 2),

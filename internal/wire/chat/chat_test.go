@@ -35,9 +35,9 @@ func TestOnlyWhatShapesTheAnswerIsKept(t *testing.T) {
 	tagged := url(jpeg[:2] + "\xff\xe1\x00\x0bExif\x00\x00GPS" + jpeg[2:])
 	for name, c := range map[string]struct{ in, want string }{
 		"top-level fields": {
-			"\ufeff" + `{"user": "ann", "seed": 12345678901234567890, "metadata": {"id": "7"}, "stop": null, "new": null, "n": 1, "top_p": 1.0,
+			"\ufeff" + `{"user": "ann", "seed": 12345678901234567890, "metadata": {"id": "7"}, "stop": null, "new": null, "n": 1.0, "top_k": 4e1, "top_p": 1.0,
 			"messages": [{"role": "user", "content": "<b>\u00e9 https://a.example \ud83d"}], "model": "m"}`,
-			`{"messages":[{"content":"<b>é https://a.example ` + "\ufffd" + `","role":"user"}],"model":"m","seed":12345678901234567890,"top_p":1}`,
+			`{"messages":[{"content":"<b>é https://a.example ` + "\ufffd" + `","role":"user"}],"model":"m","seed":12345678901234567890,"top_k":40,"top_p":1}`,
 		},
 		"a message's and a part's fields, and a photo's metadata": {
 			`{"messages":[{"role":"user","name":"account-4711","metadata":{"device":"pixel"},"content":[{"type":"image_url","uuid":"photo-1",
@@ -145,6 +145,7 @@ func TestRefusalsNameTheFieldAndQuoteNothing(t *testing.T) {
 		withSchema(`{"type":"integer","exclusiveMinimum":0,"exclusiveMaximum":1}`):                         "is empty",
 		withSchema(`{"type":"array","minItems":6,"maxItems":5}`):                                           "is empty",
 		withSchema(`{"type":"string","minLength":5,"maxLength":true}`):                                     "out of bounds",
+		with(`"max_tokens":1.5`):                                                                           "max_tokens: it must be a whole",
 		withSchema(`{"pattern":"^(?!secret).*$"}`):                                                         "look ahead",
 		withSchema(`{"pattern":"^secret]$"}`):                                                              "only literals",
 		withSchema(`{"pattern":"^{,3}$"}`):                                                                 "only literals",
@@ -198,7 +199,7 @@ func TestTextIsTextAndAPhotoIsAPhoto(t *testing.T) {
 		}
 	}
 	r, err := FromAsk([]byte("\xff\xd8\xff\xfe\x00\x05GPS\xff\xda\x00\x02\x01"))
-	if err != nil || string(r.Turns()[0].User) != "data:image/jpeg;base64,/9j/2gACAQ==" {
+	if err != nil || string(r.Messages[0].Content.Append(nil)) != "data:image/jpeg;base64,/9j/2gACAQ==" {
 		t.Errorf("a photo became %+v, %v", r, err)
 	}
 	for _, other := range []string{"", "%PDF-1.7\xff", "q\x00"} {

@@ -15,7 +15,7 @@ const (
 
 // An Embeddings request asks for a vector for each of some texts.
 type Embeddings struct {
-	Dimensions     uint16 `json:"dimensions,omitzero"`
+	Dimensions     int    `json:"dimensions,omitzero"`
 	EncodingFormat Name   `json:"encoding_format,omitzero"`
 	Input          Inputs `json:"input"`
 	Model          Name   `json:"model,omitzero"`
@@ -59,7 +59,7 @@ func ParseEmbeddings(body []byte) (*Embeddings, error) {
 	if e.EncodingFormat != "" && e.EncodingFormat != "float" && e.EncodingFormat != "base64" {
 		return nil, errors.New(`"encoding_format" must be float or base64`)
 	}
-	return e, nil
+	return e, within("dimensions", &e.Dimensions, 0, 1<<16)
 }
 
 // Encode returns the request as it is sealed.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,6 +20,19 @@ const byteOrderMark = "\ufeff"
 // It also mends half an emoji, which JavaScript writes when it cuts a string.
 var lenient = json.JoinOptions(jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
 
+// wholeNumbers reads 8.0 as 8, since Gson and others write every number in a map that way.
+var wholeNumbers = json.WithUnmarshalers(json.UnmarshalFromFunc(func(in *jsontext.Decoder, n *int) error {
+	var number float64
+	if err := json.UnmarshalDecode(in, &number); err != nil {
+		return err
+	}
+	if number != math.Trunc(number) || math.Abs(number) > math.MaxInt32 {
+		return faultAt(in, Fault("it must be a whole number, under 2^31"))
+	}
+	*n = int(number)
+	return nil
+}))
+
 // A Fault says what is wrong with a value, in words that quote none of it. Decode adds which field it is.
 type Fault string
 
@@ -30,7 +44,7 @@ func Decode(body []byte, v any) error {
 	if !utf8.Valid(body) {
 		return errors.New("the request is not UTF-8")
 	}
-	err := json.Unmarshal(body, v, lenient)
+	err := json.Unmarshal(body, v, lenient, wholeNumbers)
 	if err == nil {
 		return nil
 	}
@@ -160,6 +174,7 @@ func (i *Integer) UnmarshalJSON(value []byte) error {
 	if string(value) == "null" {
 		return nil
 	}
+	value = bytes.TrimSuffix(value, []byte(".0"))
 	if _, err := strconv.ParseUint(strings.TrimPrefix(string(value), "-"), 10, 64); err != nil {
 		return Fault("it must be a whole number")
 	}

@@ -26,9 +26,22 @@ func (r *Request) Turns() []Turn {
 				answer = later.Content.Append(answer)
 			}
 		}
-		turns = append(turns, Turn{User: m.Content.Append(nil), Answer: string(answer), Followed: i+1 < len(r.Messages)})
+		turns = append(turns, Turn{User: m.Content.identity(), Answer: string(answer), Followed: i+1 < len(r.Messages)})
 	}
 	return turns
+}
+
+// identity is like Append, but spares a photo the trip through base64.
+func (c *Content) identity() []byte {
+	id := []byte(c.Text)
+	for i, p := range c.Parts {
+		if p.Type == ImagePart {
+			id = append(id, p.ImageURL.URL.Data...)
+		} else {
+			id = (&Content{Parts: c.Parts[i : i+1]}).Append(id)
+		}
+	}
+	return id
 }
 
 // Append appends the content's text, photos' URLs and recordings, in order and with nothing between them.
