@@ -54,6 +54,9 @@ var zeros [bundleSize]byte
 
 func (a *answer) Data(b *link.Batch, p []byte, last bool) {
 	a.head = append(a.head, p[:min(len(p), 5-len(a.head))]...) // the first byte is the mode
+	if *burst > 0 {
+		time.Sleep(time.Duration(len(p)) * time.Second / 60e6)
+	}
 	if !last {
 		return
 	}

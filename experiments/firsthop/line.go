@@ -34,6 +34,7 @@ func raiseLine(end int) {
 	for _, err := net.InterfaceByName(device(end)); err != nil; _, err = net.InterfaceByName(device(end)) {
 		time.Sleep(10 * time.Millisecond)
 	}
+	check(os.WriteFile("/proc/sys/net/ipv4/conf/"+device(end)+"/route_localnet", []byte("1"), 0o600))
 	ip("addr add " + lineAddress(end) + "/24 dev " + device(end))
 	ip("link set " + device(end) + " up txqueuelen 10000")
 }

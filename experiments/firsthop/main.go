@@ -8,6 +8,7 @@
 //	blindlot up --dir D --nodes 3 &
 //	firsthop -dir D -relay "bin/blindlot relay" -rate 1000            # the relay's CPU, over loopback
 //	firsthop -dir D -relay "bin/blindlot relay" -rtt 60ms -loss 0.01  # waits and bytes; needs root
+//	firsthop -dir D -proxy bin/blindlot -rtt 60ms                      # the real client, in each state of a device
 //
 // With -rtt, the phones run in a network namespace of their own, joined by a line that delays and loses IP packets.
 // Run the cluster and this command together under "unshare -n", so that the line's device is not the host's.
@@ -44,6 +45,9 @@ var (
 	via      = flag.String("via", "quic", "quic (as shipped), tcp (TCPOnly) or standard (net/http)")
 	separate = flag.Bool("separate", false, "ask for the view, then the bundle, then the answer, as release 65151fa does")
 	noPush   = flag.Bool("no-push", false, "a cold phone asks for its view")
+	proxyCmd = flag.String("proxy", "", "measure through this blindlot `program`'s proxy and the whole cluster, in place of -relay")
+	burst    = flag.Int("burst", 0, "ask this many questions at once, of a gateway that reads 60 MB a second, in place of -rate")
+	apps     = flag.Int("apps", 100, "how many proxies")
 	role     = flag.String("role", "", "for the command's own children")
 )
 
@@ -70,6 +74,8 @@ func main() {
 		runGateway()
 	case "phones":
 		runPhones()
+	case "proxies":
+		runProxies()
 	default:
 		run()
 	}
@@ -88,6 +94,13 @@ func child(role string) []string {
 }
 
 func run() {
+	if *proxyCmd != "" {
+		proxies := start(syscall.CLONE_NEWNET, child("proxies")...)
+		joinByLine(proxies.Process.Pid)
+		check(proxies.Wait())
+		fmt.Println()
+		return
+	}
 	data := must(os.MkdirTemp("", "firsthop"))
 	defer os.RemoveAll(data)
 	config := relayConfig(data)
@@ -103,6 +116,11 @@ func run() {
 		return
 	}
 	phones := start(0, child("phones")...)
+	if *burst > 0 {
+		check(phones.Wait())
+		fmt.Printf("; relay %d MB at most\n", usageOf(relay.Process.Pid).megabytes)
+		return
+	}
 	time.Sleep(warmUp)
 	relayBefore, phonesBefore := usageOf(relay.Process.Pid), usageOf(phones.Process.Pid)
 	time.Sleep(*length)
@@ -141,7 +159,7 @@ func usageOf(pid int) (u usage) {
 			switch f := strings.Fields(line); f[0] {
 			case "voluntary_ctxt_switches:":
 				u.wakes += must(strconv.ParseFloat(f[1], 64))
-			case "VmRSS:":
+			case "VmHWM:":
 				u.megabytes = must(strconv.Atoi(f[1])) >> 10
 			}
 		}

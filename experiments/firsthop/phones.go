@@ -69,7 +69,7 @@ type fleet struct {
 	kept     []http.RoundTripper // with a connection
 	warm     []http.RoundTripper // with tickets
 	waits    []time.Duration
-	failures int
+	refusals []time.Duration
 	failure  error
 }
 
@@ -192,7 +192,9 @@ func (q question) ask(t http.RoundTripper) (time.Duration, error) {
 func (f *fleet) run(scored bool) {
 	q := draw()
 	t := f.lend(q)
+	began := time.Now()
 	wait, err := q.ask(t)
+	took := time.Since(began)
 	if *flow != "mix" {
 		time.Sleep(4 * *rtt) // the ticket follows a short answer
 	}
@@ -202,7 +204,7 @@ func (f *fleet) run(scored bool) {
 	switch {
 	case !scored:
 	case err != nil:
-		f.failures++
+		f.refusals = append(f.refusals, took)
 		f.failure = err
 	default:
 		f.waits = append(f.waits, wait)
@@ -215,16 +217,29 @@ func runPhones() {
 	if *rtt > 0 {
 		raiseLine(phoneEnd)
 	}
-	began := time.Now()
-	for due := time.Duration(0); due < warmUp+*length+time.Second; due += time.Duration(rand.ExpFloat64() / *rate * 1e9) {
-		time.Sleep(due - time.Since(began))
-		go f.run(due > warmUp)
+	if *burst > 0 {
+		var phones sync.WaitGroup
+		for range *burst {
+			phones.Go(func() { f.run(true) })
+		}
+		phones.Wait()
+	} else {
+		f.arrive()
 	}
 	f.mu.Lock()
 	slices.Sort(f.waits)
 	at := func(share float64) float64 { return f.waits[int(share*float64(len(f.waits)))].Seconds() * 1e3 }
 	fmt.Printf("%d answered: wait p50 %.1f ms, p90 %.1f, p99 %.1f", len(f.waits), at(.5), at(.9), at(.99))
-	if f.failures > 0 {
-		fmt.Printf("; %d failed (%v)", f.failures, f.failure)
+	if n := len(f.refusals); n > 0 {
+		slices.Sort(f.refusals)
+		fmt.Printf("; %d failed, 99%% within %.0f ms (%v)", n, f.refusals[n*99/100].Seconds()*1e3, f.failure)
+	}
+}
+
+func (f *fleet) arrive() {
+	began := time.Now()
+	for due := time.Duration(0); due < warmUp+*length+time.Second; due += time.Duration(rand.ExpFloat64() / *rate * 1e9) {
+		time.Sleep(due - time.Since(began))
+		go f.run(due > warmUp)
 	}
 }

@@ -3,6 +3,7 @@ package relay
 import (
 	"crypto/tls"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -64,5 +65,51 @@ func TestATokenIsNotCalledUnspentAfterASilentGatewayHadIt(t *testing.T) {
 		if hop.Refuse(reply, <-phone.cause); (reply.Header().Get(outer.TokenField) == outer.Unspent) != unspent {
 			t.Errorf("after %v: %v %s", first, reply.Header(), reply.Body)
 		}
+	}
+}
+
+// heldPhone is a phone's stream that counts its holds.
+type heldPhone struct {
+	refusedPhone
+	holds *atomic.Int64
+}
+
+func (p heldPhone) Hold()               { p.holds.Add(1) }
+func (p heldPhone) Release(*link.Batch) { p.holds.Add(-1) }
+
+// stuck is a gateway that takes no more of any upload.
+type stuck struct{ link.Stream }
+
+func (stuck) Send(*link.Batch, []byte, bool) (congested bool) { return true }
+func (stuck) Reset(*link.Batch, *problem.Error)               {}
+
+func TestOnlySoManyUploadsWaitForAGateway(t *testing.T) {
+	r := &relay{outcomes: outcome.Register(prometheus.NewRegistry(), "relay")}
+	r.abandoned = r.outcomes.Of("abandoned")
+	phone := heldPhone{refusedPhone{cause: make(chan *problem.Error, 1)}, new(atomic.Int64)}
+	upload := func() *forward {
+		f := r.accept(phone, outer.Chunked, 2<<20).(*forward)
+		f.first = attempt{forward: f, stream: stuck{}}
+		f.current = &f.first
+		f.Data(nil, make([]byte, 100), false)
+		return f
+	}
+	var uploads []*forward
+	for range maxHeld {
+		uploads = append(uploads, upload())
+	}
+	if len(phone.cause) > 0 || phone.holds.Load() != maxHeld {
+		t.Fatalf("%d uploads are held, and %d refused", phone.holds.Load(), len(phone.cause))
+	}
+	upload()
+	if cause := <-phone.cause; cause.Code != problem.Overloaded {
+		t.Errorf("one too many got %v", cause)
+	}
+	uploads[0].first.Drained(nil)
+	uploads[1].Closed(nil, hop.ErrGone)
+	upload()
+	upload()
+	if len(phone.cause) > 0 {
+		t.Error("uploads that went on or ended kept their places")
 	}
 }

@@ -275,6 +275,9 @@ func (t *Transport) Release() Kept {
 	t.prune()
 	kept := Kept{Tickets: t.tickets}
 	t.tickets = nil
+	for _, ticket := range kept.Tickets {
+		ticket.udpWorks = t.udpWorks.Load()
+	}
 	t.conns = slices.DeleteFunc(t.conns, func(c *Conn) bool {
 		if !c.idle() {
 			return false
@@ -291,6 +294,9 @@ func (t *Transport) Adopt(kept Kept) {
 	defer t.mu.Unlock()
 	for _, c := range kept.Conns {
 		c.owner.Store(t)
+	}
+	if slices.ContainsFunc(kept.Tickets, func(k *Ticket) bool { return k.udpWorks }) {
+		t.udpWorks.Store(true)
 	}
 	t.conns = append(t.conns, kept.Conns...)
 	t.tickets = append(t.tickets, kept.Tickets...)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"net"
 	"net/http"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"larchmere.example/blindlot/internal/wire/handshake"
 	"larchmere.example/blindlot/internal/wire/joint"
 	"larchmere.example/blindlot/internal/wire/outer"
+	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
@@ -383,4 +385,75 @@ func TestAGuardedRequestStopsAtAWithdrawal(t *testing.T) {
 	if got.err != nil || got.StatusCode != http.StatusBadRequest {
 		t.Errorf("a guarded request that names no view: %+v", got)
 	}
+}
+
+func TestALastingAnswerMovesToTCPAndLosesNothing(t *testing.T) {
+	t.Parallel()
+	party := fronttest.NewParty(t)
+	r := party.Start(t)
+	for _, end := range []string{"whole", "cut", "cancelled"} {
+		p := newPhone(t, party)
+		p.getTicket(r)
+		p.udpWorks.Store(true)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		done := p.start(post(ctx, r.URL(outer.Path), bytes.NewReader(random(10)), urgent))
+		e := <-r.Exchanges
+		var answer []byte
+		send := func(last bool) {
+			chunk := random(1 + len(answer)%700)
+			answer = append(answer, chunk...)
+			e.Send(nil, chunk, last)
+		}
+		eventually(t, func() bool {
+			send(false)
+			p.Transport.mu.Lock()
+			defer p.Transport.mu.Unlock()
+			p.prune()
+			return len(p.conns) == 1 && p.conns[0].tcp != nil
+		})
+		p.udpBlocked.Store(true)
+		p.deaf.Store(true)
+		send(false)
+		switch end {
+		case "whole":
+			send(true)
+			(<-done).want(t, answer)
+			if !p.Connected(r.URL("")) {
+				t.Error("no connection is left for the next turn")
+			}
+		case "cut":
+			e.Reset(nil, problem.New(problem.Unavailable, "cut"))
+			if got := <-done; got.err == nil || !bytes.Equal(got.body, answer) {
+				t.Errorf("a cut answer gave %d of %d bytes, and %v", len(got.body), len(answer), got.err)
+			}
+		default:
+			cancel()
+			<-e.Gone
+		}
+	}
+}
+
+func TestAnAnswerStaysOnQUICIfTCPReachesAnotherRelay(t *testing.T) {
+	t.Parallel()
+	party := fronttest.NewParty(t)
+	r, other, p := party.Start(t), party.Start(t), newPhone(t, party)
+	p.config.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+		if network == "tcp" {
+			addr = other.Addr
+		}
+		return p.dial(ctx, network, addr)
+	}
+	p.tcpHangs.Store(true)
+	done := p.start(post(t.Context(), r.URL(outer.Path), bytes.NewReader(random(10)), urgent))
+	e := <-r.Exchanges
+	p.tcpHangs.Store(false)
+	e.Send(nil, []byte("first "), false)
+	eventually(t, func() bool {
+		p.Transport.mu.Lock()
+		defer p.Transport.mu.Unlock()
+		return p.idleTCP(r.Addr)
+	})
+	e.Send(nil, []byte("last"), true)
+	(<-done).want(t, []byte("first last"))
 }

@@ -144,7 +144,7 @@ func (n *turn) release(outcome outcome) {
 		c.tcp.last = nil
 	}
 	switch {
-	case outcome == whole && !(last && c.tcp.in.Buffered() > 0):
+	case outcome == whole && (!last || c.tcp.in.Buffered() == 0):
 		go c.watch()
 	case n.mayRead != nil && !isDone(n.mayRead):
 		c.retired = true // the request before it may still finish

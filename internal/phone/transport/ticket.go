@@ -19,6 +19,8 @@ type Ticket struct {
 	session *tls.ClientSessionState
 	issuer  *x509.Certificate
 	issued  time.Time
+	// udpWorks carries what its Transport knew of the network to one that adopts it.
+	udpWorks bool
 }
 
 // ticketFor returns the index of the newest ticket for a host, or -1. It drops those that have expired. It needs t.mu.

@@ -173,7 +173,11 @@ func (t *Transport) follow(route route, to target, r *request) (*http.Response, 
 	c := route.conn
 	if c.quic != nil {
 		defer c.leave()
-		return t.overQUIC(route, to, r)
+		resp, err := t.overQUIC(route, to, r)
+		if err == nil {
+			t.handOver(c, r, resp)
+		}
+		return resp, err
 	}
 	if !route.kept {
 		if err := t.openTCP(r.ctx, c, to); err != nil {

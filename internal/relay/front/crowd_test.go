@@ -3,9 +3,12 @@ package front
 import (
 	"errors"
 	"io"
+	"net"
 	"net/http"
+	"os"
 	"syscall"
 	"testing"
+	"time"
 )
 
 func TestAServerThatIsShortOfDescriptorsMakesRoomByItself(t *testing.T) {
@@ -39,4 +42,39 @@ func TestAServerThatIsShortOfDescriptorsMakesRoomByItself(t *testing.T) {
 		}
 	}
 	t.Error("the oldest connection is still open")
+}
+
+func TestUploadsThatDripMakeRoomForNewcomers(t *testing.T) {
+	s := new(Server)
+	dial := startServer(t, s)
+	answering, answeringIn := dial()
+	defer answering.Close()
+	io.WriteString(answering, post+"Keep-Alive: pulse\r\nContent-Length: 5\r\n\r\nnever")
+	dripping, in := dial()
+	defer dripping.Close()
+	io.WriteString(dripping, post+"Expect: 100-continue\r\nContent-Length: 100000\r\n\r\n")
+	nextResponse(t, in)
+	silent, err := net.Dial("tcp", dripping.RemoteAddr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer silent.Close()
+	silent.Write([]byte{22}) // the start of a handshake
+	for _, conn := range []net.Conn{dripping, silent} {
+		// Each would otherwise last 10 s or more.
+		for tries := 0; ; tries++ {
+			s.Crowd.Thin(10)
+			io.WriteString(dripping, "x")
+			conn.SetReadDeadline(time.Now().Add(100 * time.Millisecond))
+			if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
+				break
+			}
+			if tries == 50 {
+				t.Fatal("a connection that sends next to nothing keeps its descriptor")
+			}
+		}
+	}
+	for range 12 { // more heartbeats than were sent before the others went
+		nextResponse(t, answeringIn)
+	}
 }

@@ -90,7 +90,7 @@ func (s *Server) acceptSessions(ctx context.Context, l *quic.EarlyListener) erro
 	for {
 		conn, err := l.Accept(ctx)
 		if ctx.Err() != nil {
-			return nil
+			return nil //nolint:nilerr // the relay is stopping
 		}
 		if err != nil {
 			return err

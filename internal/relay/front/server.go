@@ -39,9 +39,10 @@ type Server struct {
 	// Crowd looks after the TCP connections.
 	Crowd serve.Crowd
 
-	writers  writers
-	draining atomic.Bool
-	counts   struct{ full, early, silent atomic.Int64 }
+	writers   writers
+	handovers handovers
+	draining  atomic.Bool
+	counts    struct{ full, early, handedOver, silent atomic.Int64 }
 
 	mu       sync.Mutex
 	sessions map[*session]struct{}
@@ -85,5 +86,6 @@ func (s *Server) Observe(env serve.Env) {
 	})
 	env.Counter("blindlot_relay_quic_handshakes_total", "QUIC connections that had no ticket which this relay could take.", s.counts.full.Load)
 	env.Counter("blindlot_relay_quic_early_total", "QUIC connections whose first flight carried requests.", s.counts.early.Load)
+	env.Counter("blindlot_relay_quic_handovers_total", "Answers that began over QUIC and went on over TCP.", s.counts.handedOver.Load)
 	env.Counter("blindlot_relay_quic_silent_total", "QUIC connections that were dropped for acknowledging nothing.", s.counts.silent.Load)
 }

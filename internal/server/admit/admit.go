@@ -30,9 +30,6 @@ const (
 	// The process counts as short of CPU once its own delay reaches starvedDelay, and for starvedTicks afterwards.
 	starvedDelay = newTarget / 2
 	starvedTicks = 10
-	// Work that can wait is asked to after warnAfter ticks in a row with warnDelay.
-	warnDelay = 10 * time.Millisecond
-	warnAfter = 3
 )
 
 // ErrOverloaded is the cause of a Gate's refusals.
@@ -47,7 +44,6 @@ type Gate struct {
 	shortage     shortage
 	beyond       func() time.Duration
 	delay        atomic.Int64
-	queued       atomic.Int64 // ticks in a row with a delay over warnDelay
 	starved      atomic.Int64 // ticks for which the process still counts as short of CPU
 
 	connections, requests, draws prometheus.Counter // refused
@@ -132,11 +128,6 @@ func (g *Gate) Run(ctx context.Context) error {
 func (g *Gate) step(own time.Duration) {
 	delay := max(own, g.beyond())
 	g.delay.Store(int64(delay))
-	if delay < warnDelay {
-		g.queued.Store(0)
-	} else {
-		g.queued.Add(1)
-	}
 	if own >= starvedDelay {
 		g.starved.Store(starvedTicks)
 	} else {
@@ -207,16 +198,12 @@ func (g *Gate) Admit(paid bool) (wait int, ok bool) {
 	return wait, ok
 }
 
-// Handler takes each of h's requests as new work. Its replies say when work is queueing, well before any is refused,
-// so that callers put off what can wait and leave the room to those that cannot.
+// Handler takes each of h's requests as new work.
 func (g *Gate) Handler(h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if wait, ok := g.Admit(false); !ok {
 			refusal.Write(w, wait)
 			return
-		}
-		if g.queued.Load() >= warnAfter || g.fresh.engaged.Load() {
-			w.Header().Set(refusal.LoadField, refusal.LoadHigh)
 		}
 		h.ServeHTTP(w, r)
 	})

@@ -29,8 +29,8 @@ func (r *rig) run(ticks int, own, further time.Duration) {
 	}
 }
 
-// crowd sends requests at once, and counts the standard refusals and the answers that warn.
-func (r *rig) crowd(t *testing.T) (refused, warned int) {
+// crowd sends requests at once, and counts the standard refusals.
+func (r *rig) crowd(t *testing.T) (refused int) {
 	t.Helper()
 	handler := r.Handler(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 	for range 200 {
@@ -42,18 +42,16 @@ func (r *rig) crowd(t *testing.T) (refused, warned int) {
 			refused++
 		case w.Code != http.StatusOK:
 			t.Fatalf("status %d is neither an answer nor a refusal", w.Code)
-		case w.Header().Get(refusal.LoadField) == refusal.LoadHigh:
-			warned++
 		}
 	}
-	return refused, warned
+	return refused
 }
 
 func TestAGateRefusesRequestsWhileAQueueStands(t *testing.T) {
 	r := newRig()
 	r.run(standing, 0, time.Second)
-	if refused, warned := r.crowd(t); refused == 0 || warned == 0 {
-		t.Errorf("with a queue, %d were refused and %d warned", refused, warned)
+	if refused := r.crowd(t); refused == 0 || refused == 200 {
+		t.Errorf("with a queue, %d were refused", refused)
 	}
 	for range 200 {
 		if paid, ok := r.Connection(); paid || !ok {
@@ -61,15 +59,15 @@ func TestAGateRefusesRequestsWhileAQueueStands(t *testing.T) {
 		}
 	}
 	r.run(2*calm, 0, 0)
-	if refused, warned := r.crowd(t); refused+warned > 0 {
-		t.Errorf("with the queue gone, %d were refused and %d warned", refused, warned)
+	if refused := r.crowd(t); refused > 0 {
+		t.Errorf("with the queue gone, %d were refused", refused)
 	}
 }
 
 func TestAServerShortOfCPUMakesNoMoreHandshakesThanThereIsRoomFor(t *testing.T) {
 	r := newRig()
 	r.run(standing, time.Second, 0)
-	r.fresh.valve.flow = 0 // so it has its least burst, and earns no more
+	r.fresh.valve.flow = 0 // so it earns no more
 	admitted := 0
 	r.fresh.valve.credit = 3
 	for range 20 {
@@ -87,13 +85,10 @@ func TestAServerShortOfCPUMakesNoMoreHandshakesThanThereIsRoomFor(t *testing.T) 
 	}
 }
 
-func TestAWarningComesBeforeAnyRefusal(t *testing.T) {
+func TestAShortQueueIsNoReasonToRefuse(t *testing.T) {
 	r := newRig()
-	if refused, warned := r.crowd(t); refused+warned > 0 {
-		t.Fatal("an idle server warns or refuses")
-	}
-	r.run(2*draining, 0, 2*warnDelay)
-	if refused, warned := r.crowd(t); refused > 0 || warned == 0 {
-		t.Errorf("with a short queue that stands, %d were refused and %d warned", refused, warned)
+	r.run(2*draining, 0, newTarget/2)
+	if refused := r.crowd(t); refused > 0 {
+		t.Errorf("%d were refused", refused)
 	}
 }

@@ -13,7 +13,7 @@ func FuzzWait(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, status int, value string) {
 		wait, refused := Wait(&http.Response{StatusCode: status, Header: http.Header{"Retry-After": {value}}})
-		if wait < 0 || wait > MaxWait*time.Second || refused && status != http.StatusServiceUnavailable {
+		if wait < 0 || wait > MaxWait*time.Second || refused && status != http.StatusServiceUnavailable && status != http.StatusTooManyRequests {
 			t.Errorf("%d with %q: wait %v, refused %v", status, value, wait, refused)
 		}
 	})

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"io"
 	"log"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/wire/refusal"
@@ -28,7 +30,7 @@ func TestAPatientCallerGetsPastBothKindsOfRefusal(t *testing.T) {
 		if hellos.Add(1) > 1 {
 			return nil, nil
 		}
-		hello.Conn.Write(refusal.Alert(3))
+		hello.Conn.(*net.TCPConn).SetLinger(0)
 		return nil, errors.Join(io.EOF, hello.Conn.Close())
 	}}
 	server.StartTLS()
@@ -41,5 +43,27 @@ func TestAPatientCallerGetsPastBothKindsOfRefusal(t *testing.T) {
 	defer resp.Body.Close()
 	if got, _ := io.ReadAll(resp.Body); string(got) != "body" || requests.Load() != 2 {
 		t.Fatalf("got %q after %d requests", got, requests.Load())
+	}
+}
+
+func TestAnyServersStandardRefusalIsUnderstood(t *testing.T) {
+	const now, later = "Wed, 06 Jan 2027 09:00:00 GMT", "Wed, 06 Jan 2027 09:00:20 GMT"
+	for _, c := range []struct {
+		status     int
+		retryAfter string
+		wait       time.Duration
+		refused    bool
+	}{
+		{503, "20", 20 * time.Second, true},
+		{429, later, 20 * time.Second, true},
+		{429, "", 0, true},
+		{503, "99999999999999999999", refusal.MaxWait * time.Second, true},
+		{503, "", 0, false},
+		{200, "20", 0, false},
+	} {
+		wait, refused := refusal.Wait(&http.Response{StatusCode: c.status, Header: http.Header{"Retry-After": {c.retryAfter}, "Date": {now}}})
+		if wait != c.wait || refused != c.refused {
+			t.Errorf("%+v: got %v, %v", c, wait, refused)
+		}
 	}
 }
