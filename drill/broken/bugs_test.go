@@ -54,7 +54,7 @@ var bugs = []bug{
 	},
 	{
 		name: "redraws are free", finding: check.UnfairDraws,
-		file: "internal/phone/draw/draw.go", sound: "s.Budget -= Unit", broken: "",
+		file: "internal/phone/draw/draw.go", sound: "s.Budget -= Unit\n\ttie.Pick = pick", broken: "tie.Pick = pick",
 		events: attack("withheld_bundles"),
 	},
 	{

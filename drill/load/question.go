@@ -117,8 +117,8 @@ func (a *asking) borrowTokens() {
 	}
 	a.phone.asking.Add(1)
 	if n := min(a.tokensLeft, tokensAtHand); n > 0 {
-		a.tokensLeft, a.lent = a.tokensLeft-n, true
-		a.g.tokens.lend(a.phone, n)
+		a.tokensLeft -= n
+		a.lent = a.g.tokens.lend(a.phone, n)
 	}
 }
 
