@@ -12,7 +12,7 @@ type bug struct {
 }
 
 const (
-	publish       = `{"at_s": 0, "do": "publish", "release": "B"}`
+	publish    = `{"at_s": 0, "do": "publish", "release": "B"}`
 	crashNodes = `{"at_s": 4, "do": "crash", "duty": "node", "pick": "all", "for_s": 0.5}`
 )
 

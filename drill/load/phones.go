@@ -188,7 +188,7 @@ var errNotSignedIn = errors.New("the drill's pool of tokens plays this phone's r
 // A refill that could wait gets no account, since the pool makes those at the workload's rate.
 func (g *Generator) accountToken(ctx context.Context) (string, error) {
 	s := sessionOf(ctx)
-	if s == nil || !s.mayBuyTokens() {
+	if s == nil || !s.mayBuyTokens(ctx) {
 		return "", errNotSignedIn
 	}
 	return g.newAccount()

@@ -36,10 +36,8 @@ type asking struct {
 	mu     sync.Mutex // guards what follows, which the watcher and timers also reach
 	record record.Question
 	replay replay // what will be made of it, if it is accepted
-	// tokensLeft is how many more the phone may be lent, and lent is set if it has been lent any.
+	// tokensLeft is how many more the phone may be lent.
 	tokensLeft int
-	lent       bool
-	asked      bool // the user has stopped typing
 	vanished   bool
 	finished   bool
 }
@@ -118,7 +116,7 @@ func (a *asking) borrowTokens() {
 	a.phone.asking.Add(1)
 	if n := min(a.tokensLeft, tokensAtHand); n > 0 {
 		a.tokensLeft -= n
-		a.lent = a.g.tokens.lend(a.phone, n)
+		a.g.tokens.lend(a.phone, n)
 	}
 }
 
@@ -129,13 +127,13 @@ func (a *asking) returnTokens() {
 	}
 }
 
-// lacksTokens reports whether a visit to an issuer can be for this question, which is so unless it has a token under way.
+// lacksTokens reports whether the question may still need a token, which is so unless it has one under way.
 func (a *asking) lacksTokens() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	attempts := a.record.Attempts
 	underWay := len(attempts) > 0 && attempts[len(attempts)-1].Outcomes == 0
-	return !underWay && !a.finished && (a.asked || !a.lent)
+	return !underWay && !a.finished
 }
 
 // A verifier checks an answer as it arrives.
@@ -202,7 +200,7 @@ func (a *asking) play() record.Result {
 func (a *asking) begin(cancel context.CancelFunc) {
 	g := a.g
 	a.mu.Lock()
-	a.asked, a.cancel = true, cancel
+	a.cancel = cancel
 	a.record.Device, a.record.Late = a.phone.id, g.now()-a.plan.At
 	a.mu.Unlock()
 	g.mu.Lock()

@@ -13,6 +13,7 @@ import (
 
 	"larchmere.example/blindlot/drill/link"
 	"larchmere.example/blindlot/drill/workload"
+	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/phone/transport"
 	"larchmere.example/blindlot/internal/wire/token"
 )
@@ -83,8 +84,13 @@ func (s *session) end(succeeded bool) {
 // settle lets a request's goroutines put its connection away after the app has read the last byte.
 const settle = 20 * time.Millisecond
 
-func (s *session) mayBuyTokens() bool {
-	return !s.over.Load() && (s.asking == nil || s.asking.lacksTokens())
+// mayBuyTokens reports whether a visit to an issuer is for the session itself, and not a refill that could wait.
+func (s *session) mayBuyTokens(ctx context.Context) bool {
+	if s.over.Load() || s.asking == nil {
+		return !s.over.Load()
+	}
+	st, err := device.Read(ctx, &s.phone.storage)
+	return err == nil && len(st.Wallet.Tokens) == 0 && s.asking.lacksTokens()
 }
 
 var errOff = &net.OpError{Op: "dial", Net: "link", Err: errors.New("the simulated phone has been put away")}

@@ -88,14 +88,13 @@ func (p *tokenPool) peek() (token.Token, bool) {
 	return t, err == nil
 }
 
-// lend puts up to n tokens into a phone's stored wallet, and reports whether there were any.
-func (p *tokenPool) lend(to *phone, n int) bool {
+// lend puts up to n tokens into a phone's stored wallet.
+func (p *tokenPool) lend(to *phone, n int) {
 	lent := p.take(n)
 	_ = device.Update(context.Background(), &to.storage, func(st *device.State) error { // memory does not fail
 		wallet.Put(&st.Wallet, lent...)
 		return nil
 	})
-	return len(lent) > 0
 }
 
 // takeBack moves a phone's unused tokens to the pool, but for those that its other questions may need.
