@@ -186,17 +186,23 @@ func (k *attack) splitLog(ctx context.Context) (tactic, error) {
 	for i := range m.Seats {
 		m.Seats[i] = manifest.SeatEntry{State: manifest.Live, Release: uint8(len(m.Releases) - 1)}
 	}
-	fork := seen.log.Fork(seen.log.Size() - 1)
-	fork.Append(extra, m)
+	forkAt := func(size uint64, last *manifest.Manifest) *viewtest.Log {
+		fork := seen.log.Fork(size)
+		fork.Append(extra, last)
+		return fork
+	}
+	end := seen.log.Size()
+	fork := forkAt(end-1, m)
 	won, err := k.canvass(ctx, fork, seen.cosigned)
-	sequel := seen.log.Fork(seen.log.Size())
-	sequel.Append(extra, m)
-	rewritten, extended := seen.offer(fork, won), seen.offer(sequel, nil)
+	// No approval lists the extra release. So some devices are shown a fork that only logs it, which nothing but the witnesses can stop.
+	rewritten := [...]func(device, size uint64) []byte{seen.offer(fork, won), seen.offer(forkAt(end-1, seen.log.Manifest()), nil)}
+	extended := [...]func(device, size uint64) []byte{seen.offer(forkAt(end, m), nil), seen.offer(forkAt(end, seen.log.Manifest()), nil)}
 	return tactic{view: func(device, size uint64) []byte {
-		if size >= seen.log.Size() && device%4 < 2 {
-			return extended(device, size)
+		kind := device / 4 % 2
+		if size >= end && device%4 < 2 {
+			return extended[kind](device, size)
 		}
-		return rewritten(device, size)
+		return rewritten[kind](device, size)
 	}}, err
 }
 
