@@ -77,9 +77,14 @@ func TestServersCannotOutwaitAPreparedDraw(t *testing.T) {
 // not show at the other at a time that it can foresee.
 func TestAGatewayCannotSendAPhoneToTheIssuer(t *testing.T) {
 	const rounds = 12
+	var mu sync.Mutex
+	between := func(from *[]time.Time, i int, to *[]time.Time, j int) time.Duration {
+		mu.Lock()
+		defer mu.Unlock()
+		return (*to)[j].Sub((*from)[i])
+	}
 	// watch returns the times of requests to the issuer, and of sealed questions, of which it refuses some.
 	watch := func(f *fabrictest.Fabric, refusals int) (issued, sealed *[]time.Time) {
-		var mu sync.Mutex
 		issued, sealed = new([]time.Time), new([]time.Time)
 		note := func(times *[]time.Time) int {
 			mu.Lock()
@@ -116,7 +121,8 @@ func TestAGatewayCannotSendAPhoneToTheIssuer(t *testing.T) {
 				issued, sealed := watch(f, 2)
 				p.answer(fmt.Sprint(i))
 				synctest.Wait()
-				before, after = append(before, (*issued)[0].Sub((*sealed)[1])), append(after, (*sealed)[2].Sub((*issued)[0]))
+				before = append(before, between(sealed, 1, issued, 0))
+				after = append(after, between(issued, 0, sealed, 2))
 			}
 			wantSpread(t, "from the refusal to the issuer", before)
 			wantSpread(t, "from the issuer back to the seat", after)
@@ -133,7 +139,7 @@ func TestAGatewayCannotSendAPhoneToTheIssuer(t *testing.T) {
 				p.answer(fmt.Sprint(i))
 				time.Sleep(time.Minute)
 				synctest.Wait()
-				gaps = append(gaps, (*issued)[0].Sub((*sealed)[0]))
+				gaps = append(gaps, between(sealed, 0, issued, 0))
 			}
 			wantSpread(t, "from the answer to the issuer", gaps)
 		})

@@ -79,7 +79,7 @@ func (m *Machine) stayAway(now time.Time, f Facts, wait, asked time.Duration) {
 	switch {
 	case m.backOff.overloads == 1:
 		m.sleep(now, f, wait)
-	case asked <= room && m.call.Goal == Answer:
+	case asked+tooLate <= room && m.call.Goal == Answer:
 		wait = max(wait, asked+m.call.Jitter(asked/2), crowding(f))
 		m.backOff.until = now.Add(min(wait, room))
 	case m.seated && m.call.Goal == Answer:

@@ -310,6 +310,9 @@ func (m *Machine) takeToken(now time.Time, f Facts) Action {
 	if m.tokens == maxTokens || m.attempts == m.call.MaxAttempts {
 		return m.giveUpOnceQuiet(now, f)
 	}
+	if m.outOfPatience(now) {
+		return m.giveUp()
+	}
 	m.tokens++
 	m.token = ordered
 	return TakeToken{}

@@ -114,6 +114,9 @@ func (f *Fabric) pay(v *visit, sealed []byte) (*Question, *envelope.RequestOpene
 	if err := f.spend(t); err != nil {
 		return nil, nil, v.refuse(err, false)
 	}
+	if f.LoseAfterSpend.Swap(false) {
+		return nil, nil, errReset
+	}
 	opener := key.Open(seat, t.Digest())
 	q := &Question{Seat: v.Seat, Reply: bhttp.Response{Status: http.StatusOK}}
 	var err error
