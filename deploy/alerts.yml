@@ -111,3 +111,20 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations: {summary: "Over 5% of token requests fail."}
+      - alert: KeyRotationStopped
+        expr: "max by (key) (blindlot_controller_key_overdue_seconds) > 600"
+        labels: {severity: ticket}
+        annotations: {summary: "A gateway or token key should have been replaced ten minutes ago."}
+      - alert: KeyRotationLongStopped
+        expr: "max by (key) (blindlot_controller_key_overdue_seconds) > 6 * 3600"
+        labels: {severity: page}
+        annotations: {summary: "A key has been overdue for six hours."}
+      - alert: KeysNotStored
+        expr: "max by (key) (blindlot_controller_key_machines_lacking + blindlot_controller_coming_keys_unnamed) > 0"
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "A gateway or an issuer does not store the keys, or coming keys cannot be named."}
+      - alert: AccountKeysStale
+        expr: "blindlot_issuer_jwks_age_seconds > 3600"
+        labels: {severity: ticket}
+        annotations: {summary: "An issuer has not read the identity provider's keys for an hour."}

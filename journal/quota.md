@@ -34,3 +34,16 @@ three issuers serving twelve phones of one account hand out exactly the quota, i
 - An issuer whose clock is wrong charges the nearest open day, so an account may get tomorrow's tokens early, but not twice.
 - An issuer also signs under the previous key. Refusing would fail phones whose manifest is seconds old, and would protect nobody:
   only the phone can hold an issuer to one key.
+
+## A ledger that answers late
+
+A ledger that records spends and answers too late made every refused request use up new slots: 48 requests left about 200 of 2,000 tokens.
+
+| Option | Why not |
+|---|---|
+| Ask for the same slot again, and take "spent" as our own | Another issuer may have won it, so the quota would no longer hold |
+| Retry only the doubtful slots | One slow shard's slots fill the list and block the account on sound shards |
+| A budget of doubtful slots that refills with time | Refuses the account for a while after the ledger is well |
+| **After a doubtful failure, spend random values until one gets its yes** | Chosen |
+
+A probe costs no account anything and needs no clock. The same 48 requests now leave at least 1,904 (`TestASlowLedgerDoesNotBurnTheDay`).

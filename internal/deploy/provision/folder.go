@@ -66,8 +66,8 @@ func (f Folder) Accounts() (*account.Minter, error) {
 // The parties' secrets. Each is 32 bytes in hex, but for the log's key, which is in note format.
 const (
 	LogKeyFile      = "log.key"       // operator
-	GatewaySeedFile = "gateway.seed"  // operator
-	IssuerSeedFile  = "issuer.seed"   // operator
+	GatewaySeedFile = "gateway.seed"  // operator, if the first release made it
+	IssuerSeedFile  = "issuer.seed"   // likewise
 	DigestKeyFile   = "digest-0.key"  // operator
 	AuthorityFile   = "authority.key" // hardware
 	WitnessKeyFile  = "witness.key"   // each witness
