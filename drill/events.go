@@ -205,9 +205,9 @@ func (c *conductor) seats(s *step, share float64) []uint32 {
 	return seatNumbers(c.plan.Seats(fmt.Sprint("event ", s.index), workload.ShareOf(share, c.plan.Scale.Nodes)))
 }
 
-func (c *conductor) launchUnlogged(_ context.Context, s *step) error {
+func (c *conductor) launchUnlogged(ctx context.Context, s *step) error {
 	seats := c.seats(s, s.Share)
-	undo, err := c.rig.LaunchUnlogged(seats, c.layout.nodeConfig(c.plan, unloggedRelease))
+	undo, err := c.rig.LaunchUnlogged(ctx, seats, c.layout.nodeConfig(c.plan, unloggedRelease))
 	s.target = fmt.Sprint(len(seats), " nodes")
 	c.lasts(s, undo)
 	return err

@@ -81,7 +81,13 @@ func (r *Rig) Stick(seats []uint32) (undo func() error, err error) {
 }
 
 // LaunchUnlogged restarts the seats' nodes with another configuration, and so another measurement.
-func (r *Rig) LaunchUnlogged(seats []uint32, config []byte) (undo func() error, err error) {
+// It kills the old ones, which would otherwise wait for their readers until no phone drew those seats any more.
+func (r *Rig) LaunchUnlogged(ctx context.Context, seats []uint32, config []byte) (undo func() error, err error) {
+	for _, t := range r.nodes(ctx) {
+		if t.pid != 0 && slices.Contains(seats, t.seats[0]) {
+			defer signal(syscall.SIGKILL, t.pid)
+		}
+	}
 	return r.tamperSeats(seats, func(t *tampering, seat uint32, on bool) {
 		if delete(t.Unlogged, seat); on {
 			t.Unlogged[seat] = config
