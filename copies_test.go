@@ -44,13 +44,13 @@ func TestUnsteadyRelaysCostOnlyTime(t *testing.T) {
 				return nil, err
 			}
 			fate := roll(12)
-			switch {
-			case fate == 0:
+			switch fate {
+			case 0:
 				io.CopyN(io.Discard, req.Body, 100_000)
 				return hang(req)
-			case fate == 1:
+			case 1:
 				return nil, io.ErrClosedPipe
-			case fate == 2:
+			case 2:
 				fabrictest.Heartbeat(req)
 				return overloaded(0), nil
 			}

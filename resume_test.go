@@ -376,7 +376,7 @@ func TestABufferingRelayStillGetsTheQuestionAnsweredOnce(t *testing.T) {
 			}
 			body, err := io.ReadAll(resp.Body)
 			if err != nil {
-				return fabrictest.Reply(http.StatusBadGateway, "text/html", nil), nil
+				return fabrictest.Reply(http.StatusBadGateway, "text/html", nil), nil //nolint:nilerr // the relay's own reply
 			}
 			replaceBody(resp, iotest.HalfReader(bytes.NewReader(body)))
 			return resp, nil

@@ -43,8 +43,9 @@ type Client struct {
 	kept     kept
 	refiller *wallet.Refiller
 
-	inFlight atomic.Int32 // questions
-	waiting  atomic.Int32 // those of them that are backing off
+	lastBatch atomic.Pointer[time.Time] // when tokens were last asked for
+	inFlight  atomic.Int32              // questions
+	waiting   atomic.Int32              // those of them that are backing off
 
 	mu            sync.Mutex
 	closed        bool

@@ -247,7 +247,7 @@ func (x *fetch) readReply(body io.Reader, outerLayer *ohttp.ResponseOpener) resu
 	)
 	for {
 		n, readErr := body.Read(buf)
-		end := readErr == io.EOF //nolint:errorlint // Only a bare io.EOF is a clean end.
+		end := readErr == io.EOF // Only a bare io.EOF is a clean end.
 		var err error
 		content, err = layers.Append(content, buf[:n], end)
 

@@ -60,7 +60,8 @@ func (r *run) send(s question.Send) {
 	if s.Need == question.Bundle {
 		r.bundleSent = make(chan struct{})
 		x.sent = r.bundleSent
-	} else if s.Need == question.Part {
+	}
+	if s.Need == question.Part {
 		x.after = r.bundleSent
 	}
 	go func() {

@@ -185,6 +185,13 @@ func (e overloadError) Unwrap() error { return e.error }
 func (c *Client) askIssuers(ctx context.Context, request wallet.Request) error {
 	r := c.newRun(ctx, question.Call{Goal: question.Issue})
 	r.issuerRequest = request
+	if request.Body != nil && c.opts.Transport == nil {
+		// Most devices need no other batch for hours, and their idle connections would fill the issuers.
+		before := c.lastBatch.Swap(new(time.Now()))
+		if before == nil || time.Since(*before) > idleTime {
+			request.Header.Set("Connection", "close")
+		}
+	}
 	err := r.drive()
 	if errors.Is(err, Busy) {
 		return overloadError{err, r.machine.RetryAfter()}

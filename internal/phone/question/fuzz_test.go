@@ -37,8 +37,8 @@ type chaos struct {
 	dice *rand.Rand
 	open map[ID]Send
 
-	sends, tokensTaken, envelopes int
-	hasSeat, checked, appHasPart  bool
+	sends, tokensTaken           int
+	hasSeat, checked, appHasPart bool
 }
 
 func (c *chaos) chance(n int) bool { return c.dice.IntN(n) == 0 }
