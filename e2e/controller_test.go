@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -179,4 +180,39 @@ func TestALogThatLostEveryDiskIsRestoredFromItsArchive(t *testing.T) {
 		t.Errorf("answered by %s", r.Measurement)
 	}
 	f.audit()
+}
+
+// Servers of the first release are replaced one at a time. After each role a node crashes, and
+// after each server the whole fleet is live and answers.
+func TestServersOfTwoReleasesRunOneFleet(t *testing.T) {
+	if testing.Short() {
+		t.Skip("builds the first release")
+	}
+	old := buildRelease(t)
+	for name, order := range map[string][]mtls.Role{
+		"the log first": {mtls.Log, mtls.Platform, mtls.Gateway, mtls.Relay},
+		"the log last":  {mtls.Relay, mtls.Gateway, mtls.Platform, mtls.Log},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t)
+			spawn(t, exec.Command(old, "up", "--dir", f.dir, "--nodes", "6", "--no-restart"), filepath.Join(t.TempDir(), "up.txt"))
+			phone := f.phone()
+			answers := func() error {
+				out, err := exec.Command(old, phone.args("still?")...).CombinedOutput()
+				return unless(err == nil && strings.TrimSpace(string(out)) == digest([]byte("still?")), "%v: %s", err, out)
+			}
+			eventually(t, answers)
+			for _, role := range order {
+				for _, p := range f.processes(role) {
+					f.kill(p.Name)
+					f.started[p.Name] = spawn(t, command(context.Background(), p.Argv[1:]...), f.Path("logs", p.Name+".log"))
+					eventually(t, func() error { _, err := f.admin(p.Name, "/readyz"); return err })
+					f.awaitLive(6)
+					eventually(t, answers)
+				}
+				f.crashNode(f.processes(mtls.Node)[0].Name)
+				f.awaitLive(6)
+			}
+		})
+	}
 }

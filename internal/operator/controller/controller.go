@@ -27,6 +27,7 @@ type controller struct {
 	firstRoot *trustroot.Root
 	keys      *publicKeys
 	binaries  *binaries
+	evictions atomic.Int64
 	leader    atomic.Pointer[leader] // nil unless this replica leads
 }
 

@@ -11,6 +11,7 @@ import (
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/operator/controller/plan"
 	"larchmere.example/blindlot/internal/operator/log"
+	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -43,7 +44,7 @@ var errPreview = errors.New("only a preview")
 
 // Lead implements log.App.
 func (c *controller) Lead(ctx context.Context, term log.Term) {
-	l := &leader{controller: c, term: term, began: time.Now(), orders: make(chan order), done: make(chan struct{})}
+	l := &leader{controller: c, term: term, watch: newWatch(), began: time.Now(), orders: make(chan order), done: make(chan struct{})}
 	defer close(l.done)
 	if err := l.run(ctx); ctx.Err() == nil {
 		c.env.Log.Error("the controller starts over", "error", err)
@@ -62,12 +63,12 @@ func (l *leader) run(ctx context.Context) error {
 		}
 	}
 	s.fleet.Resume(l.clock())
-	l.watch = newWatch()
 	// The last leader's final entries may never have been cosigned. A manifest
 	// on top of them is, so an order that is repeated can be acknowledged.
 	if err := l.commit(ctx, l.newDraft(s), true); err != nil {
 		return err
 	}
+	l.watch = newWatch() // nobody could call until now, so the fleet has not been silent
 	l.watch.judge(s)
 	l.leader.Store(l)
 	defer l.leader.Store(nil)
@@ -101,7 +102,7 @@ func (l *leader) step(ctx context.Context) error {
 func (l *leader) plan(d *draft) {
 	if !d.planned {
 		d.fleet.Approval, d.planned = d.manifest.Approval, true
-		d.fleet.Step(l.clock(), l.watch.picture.Load(), l.limits(d.state))
+		d.evicted = d.fleet.Step(l.clock(), l.watch.picture.Load(), l.limits(d.state))
 	}
 }
 
@@ -166,5 +167,9 @@ func (l *leader) commit(ctx context.Context, d *draft, logManifest bool) error {
 		defer l.watch.announce(d.state)
 	}
 	l.state.Store(d.state)
+	if len(d.evicted) > 0 {
+		l.evictions.Add(int64(len(d.evicted)))
+		l.env.Log.Warn("sick seats were taken out", "seats", manifest.NewRoster(d.evicted...))
+	}
 	return nil
 }

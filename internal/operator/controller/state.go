@@ -7,6 +7,7 @@ import (
 
 	"larchmere.example/blindlot/internal/operator/controller/plan"
 	"larchmere.example/blindlot/internal/operator/log"
+	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 )
@@ -73,6 +74,7 @@ type draft struct {
 	logSize uint64
 	entries [][]byte
 	planned bool
+	evicted []attest.Seat
 }
 
 func (l *leader) newDraft(base *state) *draft {

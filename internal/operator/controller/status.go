@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/operator/controller/health"
 	"larchmere.example/blindlot/internal/operator/controller/plan"
@@ -100,6 +102,9 @@ func (c *controller) registerMetrics() {
 			return 0
 		})
 	}
+	c.env.Metrics.MustRegister(prometheus.NewCounterFunc(
+		prometheus.CounterOpts{Name: "blindlot_controller_evictions_total", Help: "Sick seats that this replica has taken out."},
+		func() float64 { return float64(c.evictions.Load()) }))
 	gauge("leading", "1 on the replica whose controller acts.", func(api.Status) int { return 1 })
 	gauge("seats", "Seats in the fleet.", func(s api.Status) int { return s.Seats })
 	gauge("live_seats", "Seats that phones draw.", func(s api.Status) int { return s.Live })

@@ -148,28 +148,27 @@ func (c *Client) Restate(ctx context.Context, times uint8) error {
 	return err
 }
 
-// call asks until the leader answers or ctx ends.
+// call asks the replicas in turn, until the leader answers or ctx ends.
 func call[Reply any](ctx context.Context, c *Client, name string, request any, patience time.Duration) (Reply, error) {
-	for {
-		reply, err := callEach[Reply](ctx, c, name, request, patience)
+	for tries := 1; ; tries++ {
+		reply, err := callNext[Reply](ctx, c, name, request, patience)
 		if final(err) {
 			return reply, err
 		}
-		if sleep.For(ctx, 100*time.Millisecond) != nil {
+		if tries%len(c.known.all()) == 0 && sleep.For(ctx, 100*time.Millisecond) != nil || ctx.Err() != nil {
 			return reply, fmt.Errorf("no log replica took the call (last: %w): %w", err, ctx.Err())
 		}
 	}
 }
 
-// callEach asks each replica at most once, beginning with the last leader.
-func callEach[Reply any](ctx context.Context, c *Client, name string, request any, patience time.Duration) (reply Reply, err error) {
-	err = problem.New(problem.Malformed, "the config names no log replica")
-	for tries := 0; tries < len(c.known.all()); tries++ {
-		first := c.leader.Load()
-		reply, err = callAt[Reply](ctx, c, c.known.all()[first], name, request, patience)
-		if final(err) || ctx.Err() != nil {
-			break
-		}
+// callNext asks the replica that is thought to lead. If that fails, the next is thought to.
+func callNext[Reply any](ctx context.Context, c *Client, name string, request any, patience time.Duration) (reply Reply, err error) {
+	if len(c.logs) == 0 {
+		return reply, problem.New(problem.Malformed, "the config names no log replica")
+	}
+	first := c.leader.Load()
+	reply, err = callAt[Reply](ctx, c, c.known.all()[first], name, request, patience)
+	if !final(err) && !errors.Is(ctx.Err(), context.Canceled) {
 		c.leader.CompareAndSwap(first, (first+1)%int64(len(c.known.all())))
 	}
 	return reply, err

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"net/http"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 const (
@@ -38,6 +40,7 @@ func (c *Client) HTTP() *http.Client { return c.http }
 // news sends the next heartbeat early.
 func (c *Client) Beat(ctx context.Context, health func() Heartbeat, news <-chan struct{}, obey func(Orders)) {
 	var last Orders
+	var refusals int
 	for spread, urgent := firstRetry, true; ctx.Err() == nil; {
 		beat, sent := health(), time.Now()
 		if !urgent {
@@ -48,11 +51,15 @@ func (c *Client) Beat(ctx context.Context, health func() Heartbeat, news <-chan 
 		switch {
 		case interrupted:
 			_ = sleep.For(ctx, newsGap-time.Since(sent))
+		case errors.Is(err, problem.NotLeader) && refusals < len(c.logs)-2:
+			refusals++ // the leader is one of the others
 		case err != nil:
+			refusals = 0
 			// A whole fleet loses its leader at once, and each handshake costs the next one dearly.
 			_ = sleep.For(ctx, rand.N(spread))
 			spread = max(spread, min(2*spread, slowestRetry))
 		default:
+			refusals = 0
 			last, spread = orders, max(time.Duration(orders.Interval)-LeastInterval, firstRetry)
 			obey(orders)
 			if orders.Interval == 0 { // this controller holds no reply
@@ -63,7 +70,7 @@ func (c *Client) Beat(ctx context.Context, health func() Heartbeat, news <-chan 
 	}
 }
 
-// heartbeat asks each replica at most once. News interrupts only a reply that is being held.
+// heartbeat asks one replica, and moves on to the next if that fails. News interrupts only a reply that is being held.
 func (c *Client) heartbeat(ctx context.Context, beat Heartbeat, news <-chan struct{}) (orders Orders, interrupted bool, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -73,7 +80,7 @@ func (c *Client) heartbeat(ctx context.Context, beat Heartbeat, news <-chan stru
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		orders, err = callEach[Orders](ctx, c, "heartbeat", beat, time.Duration(beat.Wait)+heartbeatPatience)
+		orders, err = callNext[Orders](ctx, c, "heartbeat", beat, time.Duration(beat.Wait)+heartbeatPatience)
 	}()
 	select {
 	case <-news:

@@ -9,6 +9,7 @@
 package health
 
 import (
+	"slices"
 	"time"
 
 	"larchmere.example/blindlot/internal/operator/controller/api"
@@ -98,6 +99,7 @@ type record struct {
 
 	up, missing bool
 	since       time.Time // when up or Running last changed
+	roseAt      time.Time // when it last came up in a start
 	missedAt    time.Time // when some gateway first missed the seat, if one still does
 }
 
@@ -203,13 +205,14 @@ func (t *Table) Judge(now time.Time, listed []bool) *Picture {
 
 // starting follows a fleet that is mostly down, and then comes up.
 func (t *Table) starting(now time.Time, listed, missing []bool) bool {
-	rose, anyListed := false, false
-	for _, l := range listed {
-		anyListed = anyListed || l
-	}
+	rose, anyListed := false, slices.Contains(listed, true)
 	for i := range missing {
-		rose = rose || t.seats[i].missing && !missing[i] && (listed[i] || !anyListed)
-		t.seats[i].missing = missing[i]
+		r := &t.seats[i]
+		// A seat counts once in a start, so that one which flaps cannot prolong it.
+		if r.missing && !missing[i] && (listed[i] || !anyListed) && (r.roseAt.Before(t.startedAt) || t.mostlyDown) {
+			rose, r.roseAt = true, now
+		}
+		r.missing = missing[i]
 	}
 	wasDown := t.mostlyDown
 	t.mostlyDown = !most(listed, func(i int) bool { return !missing[i] })

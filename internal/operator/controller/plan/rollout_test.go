@@ -217,7 +217,7 @@ func TestRevokingARollbacksStragglersKeepsTheFloor(t *testing.T) {
 }
 
 func TestRevokingTheRunningRelease(t *testing.T) {
-	w := newSlowWorld(t, 20)
+	w := newWorld(t, 20)
 	if err := w.fleet.Revoke(releaseA); err != nil {
 		t.Fatal(err)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/operator/controller/health"
+	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 )
 
@@ -25,6 +26,7 @@ type step struct {
 	picture *health.Picture
 	now     time.Time
 	live    int
+	evicted []attest.Seat
 }
 
 func (f *Fleet) newStep(now time.Time, picture *health.Picture, limits Limits) *step {
@@ -32,8 +34,8 @@ func (f *Fleet) newStep(now time.Time, picture *health.Picture, limits Limits) *
 }
 
 // Step brings the fleet up to date with its orders and its health. What protects phones happens
-// at once. Routine changes wait to share a manifest.
-func (f *Fleet) Step(now time.Time, picture *health.Picture, limits Limits) {
+// at once. Routine changes wait to share a manifest. It returns the sick seats that it took out.
+func (f *Fleet) Step(now time.Time, picture *health.Picture, limits Limits) (evicted []attest.Seat) {
 	p := f.newStep(now, picture, limits)
 	f.Clock = now.UnixMilli()
 	p.age()
@@ -44,7 +46,7 @@ func (f *Fleet) Step(now time.Time, picture *health.Picture, limits Limits) {
 	p.evict()
 	urgent := p.live < p.Floor || !slices.Equal(before, f.Seats)
 	if !urgent && now.Sub(f.batched) < p.batchTime() {
-		return
+		return nil
 	}
 	p.admit()
 	p.evict() // each seat that joins a fleet at its floor frees a dead one
@@ -52,6 +54,7 @@ func (f *Fleet) Step(now time.Time, picture *health.Picture, limits Limits) {
 	if !slices.Equal(before, f.Seats) {
 		f.batched = now
 	}
+	return p.evicted
 }
 
 func (p *step) batchTime() time.Duration { return p.Drain / batchesPerDrain }
@@ -150,6 +153,7 @@ func (p *step) evict() {
 	for i := 0; i < len(p.Seats) && !p.picture.Starting; i++ {
 		s := &p.Seats[i]
 		if p.sick(i) && (s.State == manifest.Draining || s.State == manifest.Live && p.live > p.Floor) {
+			p.evicted = append(p.evicted, attest.Seat(i))
 			s.Strikes = min(s.Strikes+1, maxStrikes)
 			p.set(s, manifest.Out)
 		}
