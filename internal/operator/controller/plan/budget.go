@@ -12,7 +12,7 @@ import (
 
 const (
 	// So many seats try a release first, and each that proves it lets so many more try.
-	firstTrials, trialsPerProof = 3, 4
+	firstTrials, trialsPerProof = 3, 6
 	// A rollout drains seats while the others' slots would be at most drainLoad full, and calls
 	// them back above callBackLoad. Blind draws begin to queue between the two.
 	drainLoad, callBackLoad = 0.82, 0.9
@@ -62,8 +62,8 @@ func (p *step) budgetIn(ahead time.Duration) *budget {
 		case inFlight || listed:
 			b.up.add(zone, 1)
 		}
-		// Until some restart has been timed, its length is a guess, and no proof is foreseen from a drain.
-		guessed := p.Fleet.Restart == 0 && s.Move == waiting
+		// Until some restart has been timed, its length is a guess, so only the first seats' proofs are foreseen.
+		guessed := p.Fleet.Restart == 0 && s.Move == waiting && s.Place >= firstTrials
 		switch {
 		case inFlight && (guessed || back+p.Prove > ahead), s.Proving && !inFlight, s.Move != failed && p.against(i):
 			b.unproven++
@@ -78,7 +78,7 @@ func (p *step) budgetIn(ahead time.Duration) *budget {
 // A draining seat is in flight only to one who looks ahead.
 func (p *step) backIn(i int, lookingAhead bool) (back time.Duration, inFlight bool) {
 	const never = 1000 * time.Hour
-	s, takes := p.Seats[i], cmp.Or(p.Fleet.Restart, p.Drain/2)
+	s, takes := p.Seats[i], cmp.Or(p.Fleet.Restart, p.Drain/3)
 	switch {
 	case s.Excused && s.Move != waiting:
 		return 0, false
