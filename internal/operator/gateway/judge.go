@@ -302,7 +302,9 @@ func (q *request) passResume(b *link.Batch, withheld error) error {
 
 // openNode starts the stream to the node with all that has been opened.
 func (q *request) openNode(b *link.Batch) error {
-	if n := q.seat.node.Load(); n != nil && (n.Resumes || !(q.resumes || q.isPart)) {
+	// The seat may have gone back to an old release during the spend.
+	version2 := q.resumes || q.isPart
+	if n := q.seat.node.Load(); n != nil && (n.Resumes || !version2) {
 		q.node, q.nodeLink = n.link.Open((*answer)(q)), n.link
 	}
 	if q.node == nil {
