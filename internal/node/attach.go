@@ -14,10 +14,10 @@ import (
 const (
 	// maxGap is the longest between an answer's ticks. It leaves the grid and the gateway
 	// their share of a heartbeat.
-	maxGap = envelope.Heartbeat - 2*pace.Step
+	maxGap = envelope.Heartbeat - pace.Step - pace.GatewayLag
 	// gapSpread varies a heartbeat's first gap, which would otherwise show where the node's
 	// clock stands on the grid.
-	gapSpread = 5 * pace.Step
+	gapSpread = 50 * time.Millisecond
 )
 
 var (
@@ -163,7 +163,7 @@ func (a *answer) Tick(b *link.Batch, at time.Time) {
 		every := time.Duration(a.node.config.Pace)
 		a.flushAt = a.flushAt.Add((now.Sub(a.flushAt)/every + 1) * every)
 	}
-	due := now.Add(maxGap - pace.Step/2)
+	due := now.Add(maxGap)
 	if a.started {
 		due = earlier(due, a.flushAt)
 	}

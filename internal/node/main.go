@@ -58,6 +58,10 @@ func run(newEngine func(Config, launch.Boot) (Engine, error)) error {
 	// A node's live heap is tiny, and would otherwise be collected every hundred questions.
 	economy.Gather(ctx, 6<<20)
 	n := New(config, nodeid.Seat(host.Boot.Seat), engine)
+	n.wheel.Timer, err = exactTimer()
+	if err != nil {
+		return err
+	}
 	n.governor = &governor{node: n, load: economy.NewGovernor()}
 	ended := make(chan error, 3)
 	if w, ok := engine.(Watcher); ok {

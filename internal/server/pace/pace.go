@@ -31,16 +31,30 @@ type Ticker interface {
 	Tick(b *link.Batch, at time.Time)
 }
 
+// A Timer wakes one goroutine.
+type Timer interface {
+	// Set replaces the time at which Wait returns, even during the wait.
+	Set(time.Time)
+	Wait()
+}
+
+type runtimeTimer struct{ *time.Timer }
+
+func (t runtimeTimer) Set(at time.Time) { t.Reset(time.Until(at)) }
+func (t runtimeTimer) Wait()            { <-t.C }
+
 // A Wheel calls Tickers on the grid, and flushes what those of one instant sent together.
 // It sleeps through instants that have none. The zero Wheel is ready for use.
 type Wheel struct {
 	// Lag shifts the grid.
 	Lag time.Duration
+	// Timer, if set, takes the place of one of the runtime's.
+	Timer Timer
 
-	mu    sync.Mutex
-	slots []slot // earliest first
-	spare [][]Ticker
-	timer *time.Timer // nil while no goroutine runs
+	mu      sync.Mutex
+	slots   []slot // earliest first
+	spare   [][]Ticker
+	running bool
 }
 
 type slot struct {
@@ -100,20 +114,23 @@ func (w *Wheel) takeSpare() []Ticker {
 // wakeFor sets the timer again if the slot that changed is the first. With no slot left,
 // the timer stays as it was, and ends the goroutine.
 func (w *Wheel) wakeFor(changed int) {
-	switch {
-	case changed > 0 || len(w.slots) == 0:
-	case w.timer == nil:
-		w.timer = time.NewTimer(time.Until(w.slots[0].at))
-		go w.run(w.timer)
-	default:
-		w.timer.Reset(time.Until(w.slots[0].at))
+	if changed > 0 || len(w.slots) == 0 {
+		return
+	}
+	if w.Timer == nil {
+		w.Timer = runtimeTimer{time.NewTimer(time.Hour)}
+	}
+	w.Timer.Set(w.slots[0].at)
+	if !w.running {
+		w.running = true
+		go w.run()
 	}
 }
 
-func (w *Wheel) run(timer *time.Timer) {
+func (w *Wheel) run() {
 	b := link.Batch{Paced: true}
 	for more := true; more; more = w.rest() {
-		<-timer.C
+		w.Timer.Wait()
 		for s, ok := w.takeDue(); ok; s, ok = w.takeDue() {
 			for _, t := range s.tickers {
 				t.Tick(&b, s.at)
@@ -147,7 +164,7 @@ func (w *Wheel) rest() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if len(w.slots) == 0 {
-		w.timer = nil
+		w.running = false
 		return false
 	}
 	w.wakeFor(0)

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/server/dial"
-	"larchmere.example/blindlot/internal/server/stack"
 )
 
 const (
@@ -68,7 +67,6 @@ func Serve(ctx context.Context, l net.Listener, config *tls.Config, handle func(
 			continue
 		}
 		go func() {
-			stack.Grow()
 			c, err := New(tcp.(*net.TCPConn))
 			if err != nil {
 				return

@@ -1,0 +1,55 @@
+package node
+
+import (
+	"os"
+	"sync"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"larchmere.example/blindlot/internal/server/pace"
+)
+
+// A descriptorTimer is a pace.Timer on a timer descriptor. An idle Go process sleeps for whole
+// milliseconds, and so wakes twice for each of the runtime's timers. It wakes once for a
+// descriptor, which saves a node a sixth of its CPU (journal/pace.md).
+type descriptorTimer struct {
+	file *os.File // It is never closed, so fd stays valid.
+	fd   uintptr
+	raw  syscall.RawConn
+
+	mu  sync.Mutex
+	due time.Time
+}
+
+func exactTimer() (pace.Timer, error) {
+	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("timerfd_create", err)
+	}
+	t := &descriptorTimer{file: os.NewFile(uintptr(fd), "timer"), fd: uintptr(fd)}
+	t.raw, err = t.file.SyscallConn()
+	return t, err
+}
+
+func (t *descriptorTimer) Set(at time.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.due = at
+	// A wait of zero would stop the timer. Setting it clears its count, so it is never read. The
+	// call cannot block, and fails only on a bad argument.
+	wait := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(max(time.Until(at), 1)))}
+	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, t.fd, 0, uintptr(unsafe.Pointer(&wait)), 0, 0, 0)
+}
+
+func (t *descriptorTimer) Wait() {
+	_ = t.raw.Read(t.isDue) // It fails only on a closed file.
+}
+
+func (t *descriptorTimer) isDue(uintptr) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return time.Until(t.due) <= 0
+}
