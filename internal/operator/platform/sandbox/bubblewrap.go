@@ -1,7 +1,9 @@
 package sandbox
 
 import (
+	"debug/elf"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -41,6 +43,9 @@ func bubblewrap(spec Spec) []string {
 		args = append(args, "--dev", "/dev", "--tmpfs", "/tmp", "--bind", spec.Writes, spec.Writes)
 	}
 	system := systemFiles
+	if isStatic(spec.Image) {
+		system = nil // each mount also slows the launch
+	}
 	if spec.GPU {
 		system = slices.Concat(gpuFiles, systemFiles)
 		for _, pattern := range gpuDevices {
@@ -62,6 +67,15 @@ func bubblewrap(spec Spec) []string {
 	}
 	args = append(args, "--remount-ro", "/", "--chdir", spec.Dir, "--", program)
 	return append(args, spec.Args[1:]...)
+}
+
+// isStatic reports whether a program needs no interpreter and no library, as a node built without cgo does not.
+func isStatic(image *os.File) bool {
+	if image == nil {
+		return false
+	}
+	program, err := elf.NewFile(image)
+	return err == nil && !slices.ContainsFunc(program.Progs, func(p *elf.Prog) bool { return p.Type == elf.PT_INTERP })
 }
 
 // mounts returns the arguments that show each path that exists. Files appear at their real paths,
