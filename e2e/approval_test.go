@@ -4,9 +4,15 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/deploy/cluster"
 	"larchmere.example/blindlot/internal/deploy/provision"
+	"larchmere.example/blindlot/internal/deploy/topology"
+	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
@@ -67,7 +73,8 @@ func TestOnlyTheAppTeamAddsAReleaseOrASeat(t *testing.T) {
 	before := f.status().LogSize
 	accept(team.draft(two, "--drop-seats", "5", "--drop", first))
 	eventually(t, func() error { return f.relaysHave(f.status().LogSize) })
-	if r := p.ask(); r.LiveSeats != 5 {
+	// A phone that has just asked may draw from the view that it holds.
+	if r := f.phone().ask(); r.LiveSeats != 5 {
 		t.Errorf("with a seat out of the roster: %+v", r)
 	}
 	m := must(manifest.Parse(must(view.Parse(must(f.viewAt(f.root().Relays[0])))).Manifest.Entry))
@@ -134,4 +141,34 @@ func TestADevelopmentFleetMakesRoomInItsApproval(t *testing.T) {
 	}
 	f.awaitLive(2)
 	f.phone().ask()
+}
+
+func TestADevelopmentFleetApprovesNewSeatsAndRenews(t *testing.T) {
+	takeTurn(t)
+	f := startFleet(t, 3)
+	top := must(topology.Load(f.Topology()))
+	added := &topology.Topology{Machines: []topology.Machine{
+		{Name: "platform-new", Role: mtls.Platform, Zone: topology.ZoneName(1), Host: "127.0.0.1", Seats: topology.Seats{3}},
+	}}
+	defer must(cluster.AssignPorts(added)).Close()
+	top.Machines = append(top.Machines, added.Machines...)
+	ok(t, config.Save(f.Topology(), top))
+	f.provision("all")
+	platform := spawn(t, command(t.Context(), "platform", "--config", f.Config("platform-new")), f.Path("logs", "platform-new.log"))
+	succeed(t, "seat", "add", "--dir", f.dir, "3")
+	f.awaitLive(4)
+	if r := f.phone().ask(); r.LiveSeats != 4 {
+		t.Errorf("with a seat added: %+v", r)
+	}
+	platform.stop(syscall.SIGTERM)
+
+	team := appTeam{f, string(f.Secret(provision.App, ""))}
+	succeed(t, "approval", "publish", "--dir", f.dir, team.draft([]int{1, 2}, "--days", "1"))
+	f.up.stop(syscall.SIGTERM)
+	top.Machines = top.Machines[:len(top.Machines)-1] // Its ports lie apart from the cluster's.
+	ok(t, config.Save(f.Topology(), top))
+	f.start()
+	if left := time.Until(f.overview().Approval.Expiry); left < manifest.ApprovalLife-time.Hour {
+		t.Errorf("up left an approval with %s to run", left)
+	}
 }

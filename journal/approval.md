@@ -27,8 +27,9 @@ A refetch may take 6,500 bytes, and in the worst case took 5,947 before: 2,000 s
 | A signature carries 2 bytes of its key, not 32. They only say which key to try | 60 bytes |
 | A roster is run lengths, or a bitmap if that is shorter | 247 bytes for a roster with no holes. With a hole in every eight seats, runs alone would take 500 and the bitmap takes 250 |
 
-`go test ./internal/verify/view -run RefetchSize -v` gives 6,424 bytes with two approved releases and 6,492 with three, on that worst roster.
-A roster with no holes takes 247 less. The key plan, which came later, adds up to 125.
+On that worst roster a refetch took 6,424 bytes with two approved releases, and 6,492 with three. The key plan, which came later, adds up to 125, and so
+takes the worst case over the budget. With the plan, and a hole in every fifty seats, `go test ./internal/verify/view -run RefetchSize -v` gives 6,379 and 6,447.
+Naming approved releases by their place in the manifest's list would save 31 bytes each. We left that out, to keep the signed bytes and the sent bytes the same.
 
 ## A manifest with no approval
 

@@ -34,9 +34,11 @@ func TestASilentFirstNameserverOnlyDelaysTheFirstDial(t *testing.T) {
 			t.Errorf("three dials of 2 s resolved the name: %v", got)
 		}
 
+		synctest.Wait()
 		answer = netip.MustParseAddr("127.0.0.2")
 		resolves()
 		time.Sleep(6 * time.Second)
+		synctest.Wait()
 		failure = errors.New("every nameserver is down")
 		for range 3 {
 			if !resolves() {

@@ -33,11 +33,12 @@ func midRollout(seats, releases int) *viewtest.Fleet {
 			}
 			m.Seats[i+1] = e
 		}
-		// The roster has as many holes as make it longest.
+		// The roster has lost one machine in fifty.
 		f.Approve(m, func(a *manifest.Approval) {
-			a.Roster = manifest.NewRoster(slices.DeleteFunc(a.Roster.Seats(), func(seat attest.Seat) bool { return seat%8 == 7 })...)
+			a.Roster = manifest.NewRoster(slices.DeleteFunc(a.Roster.Seats(), func(seat attest.Seat) bool { return seat%50 == 49 })...)
 		})
 		m.LastWithdrawal = 1
+		m.SetKeyPlan(manifest.KeyPlan{Coming: make([]manifest.ComingKey, manifest.MaxComingKeys)})
 		m.GatewayAccepted, m.TokenAccepted, m.Ledger = []manifest.GatewayKey{m.Gateway, m.Gateway}, []manifest.TokenKey{m.Token}, nil
 		for n := range uint32(5) {
 			m.Ledger = append(m.Ledger, manifest.LedgerEpoch{Kind: manifest.Tokens, Number: n, Shards: make([]uint16, 8)})

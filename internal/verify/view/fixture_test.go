@@ -5,6 +5,7 @@ import (
 	"os"
 	"testing"
 
+	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
 )
@@ -49,5 +50,30 @@ func TestVersion1IsStillRead(t *testing.T) {
 	stored = append([]byte{1}, stored[1:len(stored)-4]...)
 	if _, tree, err := view.CheckReceipt(root, stored, 3, read("bundle"), start); err != nil || tree != s.Checkpoint().Tree {
 		t.Fatal(tree, err)
+	}
+}
+
+// The files in testdata/v2 are never made again either. The manifest holds approval 2,
+// whose roster lacks seat 9, and the stored view is of version 2.
+func TestAnApprovedViewIsStillRead(t *testing.T) {
+	root, err := trustroot.Load("testdata/v2/trust-root.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	stored, err := os.ReadFile("testdata/v2/memory")
+	if err != nil {
+		t.Fatal(err)
+	}
+	memory, err := view.ParseMemory(stored)
+	if err != nil {
+		t.Fatal(err)
+	}
+	v, err := memory.Resume(root, start)
+	if err != nil || v.LiveSeats() != 9 || !v.WithdrawnSince(2) {
+		t.Fatal(v, err)
+	}
+	var proposal trustroot.ProposedApproval
+	if err := config.Load("testdata/v2/approval.json", &proposal); err != nil || !proposal.Approval.Equal(v.Manifest().Approval) {
+		t.Fatal(proposal, err)
 	}
 }

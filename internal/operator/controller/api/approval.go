@@ -35,6 +35,9 @@ type ApprovalState struct {
 
 // Approval returns the approval in force.
 func (c *Client) Approval(ctx context.Context) (ApprovalState, error) {
+	// A leader of the first release does not know this call, and looks like one that is down.
+	ctx, cancel := context.WithTimeout(ctx, 2*orderPatience)
+	defer cancel()
 	return call[ApprovalState](ctx, c, "approval", struct{}{}, readPatience)
 }
 
@@ -71,9 +74,6 @@ func (o *Operator) amend(ctx context.Context, change Amendment, nextRoot *trustr
 		return err
 	}
 	state, err := o.Approval(ctx)
-	if errors.Is(err, problem.NotFound) {
-		return errors.Join(ErrNoOfflineKeys, errors.New("the log's leader is too old to take approvals"))
-	}
 	for err == nil {
 		refusal := o.amendOnce(ctx, state, held, change, nextRoot)
 		if !errors.Is(refusal, problem.Conflict) {
