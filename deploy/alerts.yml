@@ -69,6 +69,49 @@ groups:
         expr: "blindlot_controller_rollout_halted == 1"
         labels: {severity: ticket}
         annotations: {summary: "A rollout halted on an unhealthy release."}
+      - alert: NoController
+        expr: "max(blindlot_controller_leading) == 0"
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "No log replica leads, so no seat is judged and no order is taken."}
+      - alert: LogReplicaBehind
+        expr: "blindlot_log_idle_seconds > 60"
+        labels: {severity: ticket}
+        annotations: {summary: "A log replica has applied nothing for a minute."}
+      - alert: LogLeaderUnsteady
+        expr: "max(changes(blindlot_log_term[30m])) > 5"
+        labels: {severity: ticket}
+        annotations: {summary: "The log has changed its leader over five times in half an hour."}
+      - alert: ArchiveBehind
+        expr: "(max(blindlot_log_cosigned_size offset 5m) > max(blindlot_archive_size)) or absent(blindlot_archive_size)"
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "No archive is up to date, so the log could not be restored."}
+      - alert: GatewaysNotReporting
+        expr: "blindlot_controller_reporting_gateways == 0 and blindlot_controller_leading == 1"
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "No gateway tells the controller which seats it reaches."}
+      - alert: PlatformsSilent
+        expr: "blindlot_controller_unheard_seats > 0"
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Some seats serve, but their platforms take no orders."}
+      - alert: SeatsSick
+        expr: "blindlot_controller_absent_seats > 0.02 * blindlot_controller_seats"
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "Over 2% of the seats are out for faults of their own."}
+      - alert: FleetTooFull
+        expr: "blindlot_controller_load_percent > 82"
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "Slots are so full that questions queue and rollouts crawl."}
+      - alert: RolloutStalled
+        expr: "(blindlot_controller_rollout_paused == 1 or blindlot_controller_rollout_running == 1) and changes(blindlot_controller_rollout_moved_seats[30m]) == 0"
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "A rollout has moved no seat for half an hour."}
       - alert: WitnessesFailing
         expr: "max(blindlot_log_failing_witnesses) > 1"
         for: 2m

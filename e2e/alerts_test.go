@@ -21,10 +21,11 @@ func TestEveryAlertHasItsMetricsAndARunbookLine(t *testing.T) {
 	}
 
 	f := startFleet(t, 1)
-	canary, monitor := mtlstest.FreeAddr(t), mtlstest.FreeAddr(t)
+	canary, monitor, archive := mtlstest.FreeAddr(t), mtlstest.FreeAddr(t), mtlstest.FreeAddr(t)
 	spawn(t, command(context.Background(), "canary", "--config", f.Device(), "--state", t.TempDir(), "--admin", canary), f.Path("canary.txt"))
 	spawn(t, command(context.Background(), "monitor", "--config", f.Device(), "--state", t.TempDir(), "--admin", monitor), f.Path("monitor.txt"))
-	admins := []string{canary, monitor}
+	spawn(t, command(context.Background(), "log", "archive", "--dir", f.dir, "--admin", archive, t.TempDir()), f.Path("archive.txt"))
+	admins := []string{canary, monitor, archive}
 	for _, p := range f.processes() {
 		admins = append(admins, p.Admin)
 	}

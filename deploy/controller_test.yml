@@ -1,0 +1,108 @@
+# Run by "promtool test rules".
+rule_files: [alerts.yml]
+tests:
+  - name: a routine rollout on eight seats alerts nobody
+    interval: 1m
+    input_series:
+      - {series: blindlot_controller_leading, values: "1x60"}
+      - {series: blindlot_controller_reporting_gateways, values: "3x60"}
+      - {series: blindlot_controller_unheard_seats, values: "0x60"}
+      - {series: blindlot_controller_absent_seats, values: "0x60"}
+      - {series: blindlot_controller_seats, values: "8x60"}
+      - {series: blindlot_controller_live_seats, values: "6x60"}
+      - {series: blindlot_controller_floor_seats, values: "5x60"}
+      - {series: blindlot_controller_failing_seats, values: "0x60"}
+      - {series: blindlot_controller_load_percent, values: "70x60"}
+      - {series: blindlot_controller_rollout_running, values: "1x60"}
+      - {series: blindlot_controller_rollout_moved_seats, values: "0+1x60"}
+      - {series: blindlot_log_idle_seconds, values: "12x60"}
+      - {series: blindlot_log_term, values: "2x30 3x30"}
+      - {series: blindlot_log_cosigned_size, values: "100+20x60"}
+      - {series: blindlot_archive_size, values: "99+20x60"}
+    alert_rule_test:
+      - {eval_time: 55m, alertname: NoController}
+      - {eval_time: 55m, alertname: LogReplicaBehind}
+      - {eval_time: 55m, alertname: LogLeaderUnsteady}
+      - {eval_time: 55m, alertname: ArchiveBehind}
+      - {eval_time: 55m, alertname: GatewaysNotReporting}
+      - {eval_time: 55m, alertname: PlatformsSilent}
+      - {eval_time: 55m, alertname: SeatsSick}
+      - {eval_time: 55m, alertname: FleetTooFull}
+      - {eval_time: 55m, alertname: RolloutStalled}
+      - {eval_time: 55m, alertname: FleetNearFloor}
+  - name: NoController
+    interval: 1m
+    input_series:
+      - {series: blindlot_controller_leading, values: "1 0x60"}
+    alert_rule_test:
+      - eval_time: 55m
+        alertname: NoController
+        exp_alerts: [{exp_labels: {severity: page}, exp_annotations: {summary: "No log replica leads, so no seat is judged and no order is taken."}}]
+  - name: LogReplicaBehind
+    interval: 1m
+    input_series:
+      - {series: blindlot_log_idle_seconds, values: "0+60x60"}
+    alert_rule_test:
+      - eval_time: 55m
+        alertname: LogReplicaBehind
+        exp_alerts: [{exp_labels: {severity: ticket}, exp_annotations: {summary: "A log replica has applied nothing for a minute."}}]
+  - name: LogLeaderUnsteady
+    interval: 1m
+    input_series:
+      - {series: blindlot_log_term, values: "2+1x60"}
+    alert_rule_test:
+      - eval_time: 55m
+        alertname: LogLeaderUnsteady
+        exp_alerts: [{exp_labels: {severity: ticket}, exp_annotations: {summary: "The log has changed its leader over five times in half an hour."}}]
+  - name: ArchiveBehind
+    interval: 1m
+    input_series:
+      - {series: blindlot_log_cosigned_size, values: "100+1x60"}
+      - {series: blindlot_archive_size, values: "100x60"}
+    alert_rule_test:
+      - eval_time: 55m
+        alertname: ArchiveBehind
+        exp_alerts: [{exp_labels: {severity: ticket}, exp_annotations: {summary: "No archive is up to date, so the log could not be restored."}}]
+  - name: GatewaysNotReporting
+    interval: 1m
+    input_series:
+      - {series: blindlot_controller_leading, values: "1x60"}
+      - {series: blindlot_controller_reporting_gateways, values: "0x60"}
+    alert_rule_test:
+      - eval_time: 55m
+        alertname: GatewaysNotReporting
+        exp_alerts: [{exp_labels: {severity: ticket}, exp_annotations: {summary: "No gateway tells the controller which seats it reaches."}}]
+  - name: PlatformsSilent
+    interval: 1m
+    input_series:
+      - {series: blindlot_controller_unheard_seats, values: "1x60"}
+    alert_rule_test:
+      - eval_time: 55m
+        alertname: PlatformsSilent
+        exp_alerts: [{exp_labels: {severity: ticket}, exp_annotations: {summary: "Some seats serve, but their platforms take no orders."}}]
+  - name: SeatsSick
+    interval: 1m
+    input_series:
+      - {series: blindlot_controller_absent_seats, values: "50x60"}
+      - {series: blindlot_controller_seats, values: "2000x60"}
+    alert_rule_test:
+      - eval_time: 55m
+        alertname: SeatsSick
+        exp_alerts: [{exp_labels: {severity: ticket}, exp_annotations: {summary: "Over 2% of the seats are out for faults of their own."}}]
+  - name: FleetTooFull
+    interval: 1m
+    input_series:
+      - {series: blindlot_controller_load_percent, values: "90x60"}
+    alert_rule_test:
+      - eval_time: 55m
+        alertname: FleetTooFull
+        exp_alerts: [{exp_labels: {severity: ticket}, exp_annotations: {summary: "Slots are so full that questions queue and rollouts crawl."}}]
+  - name: RolloutStalled
+    interval: 1m
+    input_series:
+      - {series: blindlot_controller_rollout_paused, values: "1x60"}
+      - {series: blindlot_controller_rollout_moved_seats, values: "7x60"}
+    alert_rule_test:
+      - eval_time: 55m
+        alertname: RolloutStalled
+        exp_alerts: [{exp_labels: {severity: ticket}, exp_annotations: {summary: "A rollout has moved no seat for half an hour."}}]
