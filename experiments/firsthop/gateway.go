@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/binary"
+	"math/rand/v2"
 	"net/http"
 	"path/filepath"
 	"sync"
@@ -54,8 +55,8 @@ var zeros [bundleSize]byte
 
 func (a *answer) Data(b *link.Batch, p []byte, last bool) {
 	a.head = append(a.head, p[:min(len(p), 5-len(a.head))]...) // the first byte is the mode
-	if *burst > 0 {
-		time.Sleep(time.Duration(len(p)) * time.Second / 60e6)
+	if *burst > 0 && rand.N(2<<20) < len(p) {
+		time.Sleep(10 * time.Millisecond)
 	}
 	if !last {
 		return

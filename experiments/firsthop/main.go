@@ -46,7 +46,7 @@ var (
 	separate = flag.Bool("separate", false, "ask for the view, then the bundle, then the answer, as release 65151fa does")
 	noPush   = flag.Bool("no-push", false, "a cold phone asks for its view")
 	proxyCmd = flag.String("proxy", "", "measure through this blindlot `program`'s proxy and the whole cluster, in place of -relay")
-	burst    = flag.Int("burst", 0, "ask this many questions at once, of a gateway that reads 60 MB a second, in place of -rate")
+	burst    = flag.Int("burst", 0, "ask this many questions at once, of a gateway that reads 200 MB a second at most, in place of -rate")
 	apps     = flag.Int("apps", 100, "how many proxies")
 	role     = flag.String("role", "", "for the command's own children")
 )

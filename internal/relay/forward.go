@@ -17,8 +17,8 @@ const (
 	// ones take a link of their own, so that they do not hold up text.
 	maxKept  = 64 << 10
 	maxTries = 3
-	// maxHeld bounds the uploads that wait for a gateway to catch up. Each holds its transport's window, half a
-	// megabyte over QUIC, so more are refused.
+	// maxHeld bounds the uploads that wait for a gateway to catch up. Each holds its transport's window,
+	// so more are refused.
 	maxHeld = 256
 )
 

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -260,6 +261,32 @@ func TestOverloadIsAStandardRefusal(t *testing.T) {
 		r.Busy.Store(true)
 	}
 }
+
+func TestARefusedFirstFlightIsJudgedOnce(t *testing.T) {
+	t.Parallel()
+	party := fronttest.NewParty(t)
+	gate := new(secondComesIn)
+	r, p := party.Start(t, func(r *fronttest.Relay) { r.Gate = gate }), newPhone(t, party)
+	gate.armed.Store(true)
+	p.tcpHangs.Store(true)
+	p.oneFlight.Store(true) // so the relay gets every datagram of it
+	got := p.try(get(t.Context(), r.URL("/v1/view"), urgent))
+	if got.err != nil || got.StatusCode != http.StatusServiceUnavailable || gate.asked.Load() != 1 {
+		t.Errorf("the gate was asked %d times: %+v", gate.asked.Load(), got)
+	}
+}
+
+// secondComesIn is a gate that, once armed, refuses one connection.
+type secondComesIn struct {
+	armed atomic.Bool
+	asked atomic.Int64
+}
+
+func (g *secondComesIn) Connection() (paid, ok bool) {
+	return false, !g.armed.Load() || g.asked.Add(1) > 1
+}
+
+func (*secondComesIn) Admit(bool) (wait int, ok bool) { return 0, true }
 
 func TestARelayDropsAPhoneThatAcknowledgesNothing(t *testing.T) {
 	t.Parallel()

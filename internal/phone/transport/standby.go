@@ -115,6 +115,9 @@ func (t *Transport) standBy(ctx context.Context, rival *Conn, to target, r *requ
 	c.owner.Store(rival.owner.Load()) // nil if the network has changed since the dial
 	t.mu.Unlock()
 	if err := t.secure(ctx, c, to, socket); err != nil {
+		if ctx.Err() == nil && !isDone(q.heard) {
+			q.giveUp()
+		}
 		return standbyResult{err: err}
 	}
 	if q.giveUp() {

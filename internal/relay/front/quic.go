@@ -3,7 +3,6 @@ package front
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"maps"
 	"math"
 	"net"
@@ -27,11 +26,7 @@ const (
 	quicIdleTime = 30 * time.Second
 	// lingerTime is how long a stopping relay leaves a quiet connection open, since closing discards what the phone has not read.
 	lingerTime = time.Second
-	// maxSessions bounds the memory of QUIC connections, as the limit on descriptors does for TCP.
-	maxSessions = 1 << 16
 )
-
-var errTurnedAway = errors.New("the relay is overloaded")
 
 // A session is one QUIC connection.
 type session struct {
@@ -50,18 +45,7 @@ type session struct {
 type sessionKey struct{}
 
 func (s *Server) serveQUIC(ctx context.Context, udp net.PacketConn, config *tls.Config) error {
-	var opened atomic.Int64 // connections, including those still in their handshakes
-	transport := &quic.Transport{Conn: udp, ConnContext: func(ctx context.Context, _ *quic.ClientInfo) (context.Context, error) {
-		paid, ok := s.Gate.Connection()
-		if !ok || opened.Load() >= maxSessions {
-			return nil, errTurnedAway
-		}
-		opened.Add(1)
-		context.AfterFunc(ctx, func() { opened.Add(-1) })
-		n := &session{server: s}
-		n.phone.paid.Store(paid)
-		return context.WithValue(ctx, sessionKey{}, n), nil
-	}}
+	transport := &quic.Transport{Conn: udp, ConnContext: (&door{server: s}).admit}
 	defer transport.Close()
 	settings := handshake.RelayConfig()
 	settings.MaxIdleTimeout = quicIdleTime

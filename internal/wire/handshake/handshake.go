@@ -22,8 +22,9 @@ const (
 	// TicketLife is how long after its issue a ticket may be used, once.
 	TicketLife = 30 * time.Minute
 
-	// Window is how many bytes a phone may send on a connection beyond what the relay has read. Most photos fit.
-	Window = 512 << 10
+	// Window is how many bytes a phone may send on a connection beyond what the relay has read. It allows 35 Mbit/s
+	// on a 60 ms link, and is the memory that an upload takes while its gateway is behind.
+	Window = 256 << 10
 	// Streams is how many requests a connection may carry at once.
 	Streams = 32
 )
