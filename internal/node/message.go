@@ -30,7 +30,7 @@ type message struct {
 	begun  bool
 	resume *envelope.Resume // nil in version 1
 	upload *upload          // set while an envelope is arriving
-	part   *arrivingPart    // set while a part is
+	part   *partUpload      // set while a part is
 }
 
 // Accept takes a stream that a gateway has opened.

@@ -17,37 +17,50 @@ const (
 	partGrace = time.Second
 	// partWait is how long a question waits for a part that is not arriving.
 	partWait = 30 * time.Second
-	// partOverhead is what a part is charged apart from its bytes.
+	// partOverhead is what each piece of a part is charged apart from its bytes.
 	partOverhead = 1 << 10
 )
 
 var (
-	errPartRoom  = problem.New(problem.Overloaded, "the node has no room for a part that nobody has paid for")
-	errPartWrong = problem.New(problem.Malformed, "the part does not have the size or the digest that its header gives")
+	errPartRoom      = problem.New(problem.Overloaded, "the node has no room for a part that nobody has paid for")
+	errPartNeverCame = problem.New(problem.Unavailable, "the question's part never came")
+	errPartWrong     = problem.New(problem.Malformed, "the part does not have the size or the digest that its header gives")
 )
 
 // parts keeps the sealed parts that travel ahead of their questions. Anyone can send one
-// without a token, so they have a budget of their own, and the oldest make room for the new.
-// A part that a paid question waits for is never put out, and may take the budget to twice its size.
+// without a token, so they have a budget of their own, and the oldest uploads make room for
+// new ones, whether or not they have ended. A part that a paid question waits for is never
+// put out, and may take the budget to twice its size.
 type parts struct {
 	limit int
 
-	mu     sync.Mutex
-	used   int
-	byID   map[envelope.PartID]*part
-	stored []*part // the whole ones, oldest first
+	// mu also guards each part and partUpload.
+	mu      sync.Mutex
+	used    int
+	byID    map[envelope.PartID]*part
+	uploads []*partUpload // those that hold memory, oldest first
 }
 
 // A part is all that is known of one PartID. It is forgotten once it has no bytes, no
 // upload and no question.
 type part struct {
 	id       envelope.PartID
-	pieces   [][]byte // nil until one upload is whole
-	charged  int
-	storedAt time.Time
-	uploads  int
+	whole    *partUpload // the first upload to end
+	arriving int
 	waiters  int
 	changed  chan struct{} // closed and replaced when an upload begins or ends
+}
+
+// A partUpload is one sending of a part.
+type partUpload struct {
+	store   *parts
+	part    *part
+	left    int
+	digest  hash.Hash
+	pieces  [][]byte
+	charged int
+	endedAt time.Time // zero while it is arriving
+	dropped bool
 }
 
 func (s *parts) get(id envelope.PartID) *part {
@@ -63,97 +76,106 @@ func (s *parts) get(id envelope.PartID) *part {
 func (s *parts) update(p *part) {
 	close(p.changed)
 	p.changed = make(chan struct{})
-	if p.pieces == nil && p.uploads == 0 && p.waiters == 0 {
+	if p.whole == nil && p.arriving == 0 && p.waiters == 0 {
 		delete(s.byID, p.id)
 	}
 }
 
-func (s *parts) drop(i int) {
-	p := s.stored[i]
-	s.stored = slices.Delete(s.stored, i, i+1)
-	s.used -= p.charged
-	p.pieces, p.charged = nil, 0
-	s.update(p)
+// drop gives back an upload's memory.
+func (s *parts) drop(u *partUpload) {
+	if u.dropped {
+		return
+	}
+	i := slices.Index(s.uploads, u)
+	s.uploads = slices.Delete(s.uploads, i, i+1)
+	s.used -= u.charged
+	u.pieces, u.dropped = nil, true
+	if u.part.whole == u {
+		u.part.whole = nil
+	} else {
+		u.part.arriving--
+	}
+	s.update(u.part)
 }
 
 // expire drops the parts that have waited too long for their questions.
 func (s *parts) expire(now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for len(s.stored) > 0 && now.Sub(s.stored[0].storedAt) >= envelope.Retention {
-		s.drop(0)
+	for _, u := range slices.Clone(s.uploads) {
+		if !u.endedAt.IsZero() && now.Sub(u.endedAt) >= envelope.Retention {
+			s.drop(u)
+		}
 	}
 }
 
-// charge takes n bytes of the budget for an upload of p.
-func (s *parts) charge(p *part, n int) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for s.used+n > s.limit {
-		i := slices.IndexFunc(s.stored, func(old *part) bool { return old.waiters == 0 })
+// charge takes n bytes of the budget for u, and reports false if u has to go instead.
+func (s *parts) charge(u *partUpload, n int) bool {
+	for s.used+n > s.limit && !u.dropped {
+		i := slices.IndexFunc(s.uploads, func(old *partUpload) bool { return old.part.waiters == 0 })
 		if i < 0 {
 			break
 		}
-		s.drop(i)
+		s.drop(s.uploads[i])
 	}
-	if s.used+n > 2*s.limit || (s.used+n > s.limit && p.waiters == 0) {
+	if u.dropped || s.used+n > 2*s.limit {
 		return false
 	}
 	s.used += n
+	u.charged += n
 	return true
 }
 
-// An arrivingPart is one upload of a part. Several may be under way, and the first to end serves.
-type arrivingPart struct {
-	store   *parts
-	part    *part
-	left    int
-	digest  hash.Hash
-	pieces  [][]byte
-	charged int
-}
-
-func (s *parts) expect(header envelope.PartHeader) *arrivingPart {
+func (s *parts) expect(header envelope.PartHeader) *partUpload {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	p := s.get(header.ID)
-	p.uploads++
-	s.update(p)
-	return &arrivingPart{store: s, part: p, left: header.Size, digest: sha256.New()}
+	u := &partUpload{store: s, part: s.get(header.ID), left: header.Size, digest: sha256.New()}
+	s.uploads = append(s.uploads, u)
+	u.part.arriving++
+	s.update(u.part)
+	return u
 }
 
 // add takes the next bytes. After an error the upload must be abandoned.
-func (u *arrivingPart) add(p []byte, last bool) error {
+func (u *partUpload) add(p []byte, last bool) error {
 	u.left -= len(p)
 	u.digest.Write(p)
 	if u.left < 0 || (last && (u.left > 0 || envelope.PartID(u.digest.Sum(nil)) != u.part.id)) {
 		return errPartWrong
 	}
-	if !u.store.charge(u.part, len(p)+partOverhead) {
+	piece, s := slices.Clone(p), u.store
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.charge(u, len(p)+partOverhead) {
 		return errPartRoom
 	}
-	u.charged += len(p) + partOverhead
-	u.pieces = append(u.pieces, slices.Clone(p))
-	if last {
-		u.end(true)
+	u.pieces = append(u.pieces, piece)
+	switch {
+	case !last:
+	case u.part.whole != nil:
+		s.drop(u)
+	default:
+		u.part.whole, u.endedAt = u, time.Now()
+		u.part.arriving--
+		s.update(u.part)
 	}
 	return nil
 }
 
-func (u *arrivingPart) abandon() { u.end(false) }
+func (u *partUpload) abandon() {
+	u.store.mu.Lock()
+	defer u.store.mu.Unlock()
+	u.store.drop(u)
+}
 
-func (u *arrivingPart) end(whole bool) {
-	s, p := u.store, u.part
+// look returns a part's chunks if they are whole, and otherwise what a question needs to wait for them.
+func (s *parts) look(p *part) (pieces [][]byte, arriving bool, changed <-chan struct{}) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if whole && p.pieces == nil {
-		p.pieces, p.charged, p.storedAt = u.pieces, u.charged, time.Now()
-		s.stored = append(s.stored, p)
-	} else {
-		s.used -= u.charged
+	if p.whole != nil {
+		pieces = p.whole.pieces
 	}
-	p.uploads--
-	s.update(p)
+	return pieces, p.arriving > 0, p.changed
 }
 
 // await returns a part's sealed chunks once they are whole. It calls overdue with true
@@ -166,9 +188,7 @@ func (s *parts) await(ctx context.Context, id envelope.PartID, overdue func(bool
 	defer s.leave(p)
 	defer overdue(false)
 	for {
-		s.mu.Lock()
-		pieces, arriving, changed := p.pieces, p.uploads > 0, p.changed
-		s.mu.Unlock()
+		pieces, arriving, changed := s.look(p)
 		if pieces != nil {
 			return pieces, nil
 		}
@@ -193,8 +213,6 @@ func (s *parts) await(ctx context.Context, id envelope.PartID, overdue func(bool
 	}
 }
 
-var errPartNeverCame = problem.New(problem.Unavailable, "the question's part never came")
-
 func (s *parts) leave(p *part) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -206,7 +224,7 @@ func (s *parts) leave(p *part) {
 func (s *parts) forget(id envelope.PartID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if i := slices.IndexFunc(s.stored, func(p *part) bool { return p.id == id }); i >= 0 {
-		s.drop(i)
+	if p := s.byID[id]; p != nil && p.whole != nil {
+		s.drop(p.whole)
 	}
 }
