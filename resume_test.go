@@ -470,3 +470,31 @@ func TestANodesSealedVerdictIsFinal(t *testing.T) {
 		})
 	}
 }
+
+// The app is so slow that the answer waits for it, and the call ends while several chunks are in hand.
+func TestNoPieceIsSkippedWhenACallEnds(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		var whole strings.Builder
+		for i := range 400 {
+			fmt.Fprint(&whole, i, " ")
+		}
+		f.Engine = func(_ context.Context, _ *fabrictest.Question, write fabrictest.Writer) error {
+			for piece := range strings.SplitAfterSeq(whole.String(), " ") {
+				write(piece)
+			}
+			return nil
+		}
+		for i := range 200 {
+			ctx, cancel := context.WithCancel(t.Context())
+			s, err := p.Stream(ctx, fmt.Append(nil, i))
+			if err != nil {
+				t.Fatal(err)
+			}
+			synctest.Wait()
+			go cancel()
+			if got, _, _ := read(s); !strings.HasPrefix(whole.String(), got) {
+				t.Fatalf("the app read %q", got)
+			}
+		}
+	})
+}

@@ -54,6 +54,10 @@ func (c *Client) Stream(ctx context.Context, q Question) (*Stream, error) {
 			s.start()
 			defer close(started)
 		}
+		// Once one piece has been dropped no later one may follow it, or the app would read an answer with a gap.
+		if a.ctx.Err() != nil {
+			return
+		}
 		select {
 		case s.pieces <- content:
 		case <-a.ctx.Done():
