@@ -249,7 +249,7 @@ func (r *request) readReply(body io.Reader, outerLayer *ohttp.ResponseOpener) ([
 	var content []byte
 	for buf := make([]byte, 3<<10); ; {
 		n, readErr := body.Read(buf)
-		end := readErr == io.EOF //nolint:errorlint // only a bare io.EOF is a clean end
+		end := readErr == io.EOF
 		var err error
 		content, err = layers.Append(content, buf[:n], end)
 		good := gateway.HasHead() && gateway.Response.Status == http.StatusOK

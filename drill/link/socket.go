@@ -30,7 +30,7 @@ func (s *socket) lose(silently bool) {
 		s.setDeaf(true)
 		return
 	}
-	go s.Conn.Close() //nolint:errcheck // it waits for calls in progress, which may want the lock
+	go s.Conn.Close() // It waits for calls in progress, which may want the lock
 	if s.abort != nil {
 		s.abort()
 	}

@@ -104,6 +104,6 @@ func (c *udpConn) Close() error {
 	c.link.mu.Lock()
 	defer c.link.mu.Unlock()
 	c.fail(net.ErrClosed)
-	c.link.timers.at(c.lastArrival, func() { go c.socket.Close() }) //nolint:errcheck // nobody is left to tell
+	c.link.timers.at(c.lastArrival, func() { go c.socket.Close() })
 	return nil
 }
