@@ -107,9 +107,18 @@ func TestMetrics(t *testing.T) {
 		value       float64
 		ok          bool
 	}{
-		"one in a hundred may be slow": {"", `"added_first_p99_ms", "max": 2`, all(quick, questions(10, Q{AddedFirst: sec})), 1, true},
-		"but no more":                  {"", `"added_first_p99_ms", "max": 2`, all(quick, questions(11, Q{AddedFirst: sec})), 1000, false},
-		"errors wait for ever":         {"", `"added_first_p99_ms", "max": 2`, all(quick, questions(11, failed)), math.Inf(1), false},
+		"light phones give no waits":                              {"", `"added_first_p99_ms", "max": 2`, all(quick, questions(500, Q{Light: true, AddedFirst: sec})), 1, true},
+		"light phones give errors":                                {"", `"error_share", "max": 0`, all(quick, questions(10, Q{Light: true, Result: record.Failed})), 0.01, false},
+		"later turns by themselves":                               {"", `"added_first_p99_ms", "max": 2, "only": {"turn": "later"}`, all(questions(90, Q{AddedFirst: sec}), questions(10, Q{Turn: 2, AddedFirst: ms})), 1, true},
+		"first turns by themselves":                               {"", `"added_first_p99_ms", "max": 2, "only": {"turn": "first"}`, all(quick, questions(99, Q{Turn: 1, AddedFirst: sec})), 1, true},
+		"one interruption is allowed":                             {"", `"interrupted_share", "max": 0`, all(questions(99, Q{}), questions(1, Q{Interrupted: true})), 0.01, true},
+		"an interruption counts though its question was answered": {"", `"interrupted_share", "max": 0`, all(quick, questions(10, Q{Interrupted: true, Habit: workload.PausesLink})), 0.01, false},
+		"a changed network counts in errors":                      {"", `"error_share", "max": 0`, all(quick, questions(10, Q{Habit: workload.ChangesNetwork, Result: record.Failed})), 0.01, false},
+		"a paused link's chunks do not count":                     {"", `"added_chunk_p99_ms", "max": 2`, all(quick, questions(500, Q{Habit: workload.PausesLink, Chunks: []time.Duration{sec}})), 1, true},
+		"a resume is no attempt":                                  {"", `"attempts_per_question", "max": 1`, questions(10, Q{Resumes: 5}), 1, true},
+		"one in a hundred may be slow":                            {"", `"added_first_p99_ms", "max": 2`, all(quick, questions(10, Q{AddedFirst: sec})), 1, true},
+		"but no more":                                             {"", `"added_first_p99_ms", "max": 2`, all(quick, questions(11, Q{AddedFirst: sec})), 1000, false},
+		"errors wait for ever":                                    {"", `"added_first_p99_ms", "max": 2`, all(quick, questions(11, failed)), math.Inf(1), false},
 		"warm-up, bad requests and bad habits are left out": {"", `"error_share", "max": 0`, all(quick,
 			questions(9, Q{At: -1, Result: record.Failed}), questions(9, Q{Purpose: record.Raced, Result: record.Failed}),
 			questions(9, Q{Habit: workload.Stalls, Result: record.Failed})), 0, true},
@@ -239,5 +248,22 @@ func TestFailedRefetchesAreCountedByCause(t *testing.T) {
 		&record.Refetch{At: sec, Wait: ms}, busy, busy, &record.Refetch{At: sec, Error: "offline"}, busy)
 	if text := strings.Join(strings.Fields(r.Text()), " "); !strings.Contains(text, "refetches 5, of which 4 failed refetch errors busy:overloaded 3, offline 1") {
 		t.Error(r.Text())
+	}
+}
+
+func TestTheControlAndTheHostsStandBesideTheWaits(t *testing.T) {
+	r := judge(t, planWith(t, "", `{"metric": "added_first_p99_ms", "window_s": [0, 6], "max": 5}`),
+		&record.Question{AddedFirst: sec, End: 2 * sec, Ticket: true, Attempts: []record.Attempt{{}}},
+		&record.Control{At: sec, Trips: 1, Wait: ms}, &record.Control{At: sec, Trips: 2, Wait: 2 * ms}, &record.Control{At: 7 * sec, Trips: 2, Failed: true},
+		&record.Host{Name: "h", Span: 10 * sec, Total: 100 * sec, Idle: 50 * sec, Stolen: 20 * sec, Packets: 5000})
+	row := r.Rows[0]
+	if *row.Control != (ControlP99{1, 2}) || r.ControlMs["two_trips"].P99 != infinite {
+		t.Errorf("the row's control is %v, and the run's %v", row.Control, r.ControlMs)
+	}
+	if slowest := row.Slices[0].Slowest; len(slowest) != 1 || !strings.Contains(slowest[0].Story, "had a ticket") {
+		t.Errorf("the row that failed tells of %v", slowest)
+	}
+	if len(r.Hosts) != 1 || r.Hosts[0] != (Host{Name: "h", BusyPercent: 30, StolenPercent: 20, PacketsPerS: 500}) {
+		t.Errorf("the hosts are %v", r.Hosts)
 	}
 }

@@ -216,3 +216,32 @@ func TestSharesOfNodesRoundUp(t *testing.T) {
 		t.Error(slow, ShareOf(0.005, 20), ShareOf(0.07, 100))
 	}
 }
+
+func TestLaterTurnsKeepTheirDeviceAndLink(t *testing.T) {
+	w, err := Load("../../workloads/chats.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	p, _ := w.At("one_machine")
+	r := p.Rand("test", 0)
+	var chats, turns, paused float64
+	for first := range p.Questions(Share{Count: 1}) {
+		chats++
+		for q, more := first, true; more; {
+			turns++
+			if q.Habit == PausesLink && q.Lapse >= time.Second && q.Lapse <= 6*time.Second {
+				paused++
+			}
+			if q.Habit == VanishesReading || q.Habit == VanishesUploading {
+				break
+			}
+			answered, turn := q.At+time.Second, q.Turn
+			q, more = p.NextTurn(r, q, answered)
+			if more && (q.Device != first.Device || q.Link != first.Link || q.State != Warm || q.Turn != turn+1 || q.At-q.PrepareLead < answered) {
+				t.Fatalf("%+v follows %+v", q, first)
+			}
+		}
+	}
+	near(t, "the turns of a chat", turns/chats, p.TurnsPerChat(), 0.02)
+	near(t, "the share of links that pause", paused/turns, p.Clients.PauseLink, 0.05)
+}

@@ -19,6 +19,7 @@ import (
 
 	"larchmere.example/blindlot/drill/record"
 	"larchmere.example/blindlot/drill/report"
+	"larchmere.example/blindlot/drill/workload"
 )
 
 const phones = "../../../workloads/phones.json"
@@ -110,6 +111,43 @@ func TestRun(t *testing.T) {
 	}
 }
 
+// Real and light phones must both keep a chat at its seat, and its answers whole, over links that lose packets, pause and change.
+func TestChatsOverBadLinksWithLightPhones(t *testing.T) {
+	c := build(t)
+	w, err := workload.Load(phones)
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.Clients.NextTurnShare, w.Clients.NextTurnAfterS = 0.5, workload.Dist{Fixed: new(0.5)}
+	w.Clients.PauseLink, w.Clients.PauseS, w.Clients.ChangeNetwork = 0.15, workload.Dist{Fixed: new(2.5)}, 0.15
+	w.Clients.Links[1].Loss, w.Clients.DeadlineSlackS = 0.01, 30
+	w.Pass = []workload.Row{{Metric: workload.InterruptedShare, WindowS: workload.Window{0, w.DurationS}, Max: new(0.0)}}
+	data, _ := json.Marshal(w)
+	if err := os.WriteFile(c.path("w.json"), data, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	c.exits(2, "run", c.path("w.json"), "--scale", "small", "--report", c.path("r.json"), "--probes", "0")
+	c.exits(0, "run", c.path("w.json"), "--scale", "small", "--report", c.path("r.json"), "--probes", "0.5", "--keep", c.path("kept"))
+	for share, light := range []bool{false, true} {
+		var laterTurns, resumed, stale int
+		for r := range record.History(c.path(fmt.Sprintf("kept/share-%d.history", share))).Records() {
+			switch r := r.(type) {
+			case *record.Question:
+				if r.Result == record.Answered && r.Light == light {
+					laterTurns, resumed = laterTurns+min(r.Turn, 1), resumed+min(r.Resumes, 1)
+				}
+			case *record.Accepted:
+				if r.Checkpoint.Size < 1000 {
+					stale++
+				}
+			}
+		}
+		if laterTurns == 0 || resumed == 0 || stale == 0 {
+			t.Errorf("share %d had %d later turns, %d resumed answers and %d stale phones", share, laterTurns, resumed, stale)
+		}
+	}
+}
+
 var hosts = []string{"127.0.0.11", "127.0.0.12", "127.0.0.13", "127.0.0.14", "127.0.0.15"}
 
 // plan spreads a workload over the hosts, of which the first two play phones.
@@ -128,6 +166,9 @@ func (c command) plan(workload string) {
 		args = append(args, "--"+role, servers)
 	}
 	c.exits(2, append(args, "--relay", servers, "--load", hosts[0]+"=0")...)
+	c.exits(2, append(args, "--relay", servers, "--probes", "0.5")...)
+	c.exits(1, append(args, "--relay", servers, "--probes", "0.5", "--light", hosts[1])...)
+	c.exits(1, append(args, "--relay", hosts[0])...)
 	args = append(args, "--relay", servers)
 	c.exits(0, args...)
 }
