@@ -24,6 +24,7 @@ import (
 	"larchmere.example/blindlot/internal/server/mirror"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/verify/view"
 )
 
 // Config is a relay's config file.
@@ -80,9 +81,10 @@ type views struct {
 const maxGuardAge = 25 * time.Second
 
 // Stands implements front.Views.
-func (v views) Stands(size uint64) bool {
-	s := v.Latest()
-	return s != nil && s.CosignedWithin(maxGuardAge, v.now()) && !s.WithdrawnSince(size)
+func (v views) Stands(size uint64) bool { return stands(v.Latest(), size, v.now()) }
+
+func stands(s *view.Snapshot, size uint64, now time.Time) bool {
+	return s != nil && s.CosignedWithin(maxGuardAge, now) && !s.WithdrawnSince(size)
 }
 
 type relay struct {

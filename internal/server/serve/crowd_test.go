@@ -39,6 +39,7 @@ func crowded(t *testing.T) (addr string, client *tls.Config) {
 	done := make(chan error)
 	go func() {
 		done <- serve.Public(ctx, addr, &tls.Config{Certificates: []tls.Certificate{cert}}, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			io.Copy(io.Discard, r.Body)
 			if r.URL.Path == "/wait" {
 				http.NewResponseController(w).Flush()
 				<-ctx.Done()
@@ -121,4 +122,29 @@ func TestBusyConnectionsLeaveDescriptorsForTheServer(t *testing.T) {
 			return
 		}
 	}
+}
+
+func TestConnectionsThatDripABodyMakeRoom(t *testing.T) {
+	addr, config := crowded(t)
+	var dripping []*tls.Conn
+	for range descriptors {
+		c, err := tls.Dial("tcp", addr, config)
+		if err != nil {
+			break
+		}
+		defer c.Close()
+		io.WriteString(c, "POST / HTTP/1.1\r\nHost: h\r\nContent-Length: 100000\r\n\r\n")
+		dripping = append(dripping, c)
+	}
+	// The server would otherwise wait for those for ever.
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		for _, c := range dripping {
+			io.WriteString(c, "x")
+		}
+		if c, err := tls.Dial("tcp", addr, config); err == nil {
+			c.Close()
+			return
+		}
+	}
+	t.Error("no newcomer got in")
 }
