@@ -80,8 +80,22 @@ func TestSameDevicesLiveThroughRolloutsAndZoneLosses(t *testing.T) {
 			return n
 		}
 
+		// A draw from a manifest that is older than the drain may meet a seat that has gone out since.
+		vetoes := func() (n int) {
+			for _, p := range phones {
+				p.mu.Lock()
+				for i := 1; i < len(p.draws); i++ {
+					if p.draws[i].Kind == client.Paid && p.draws[i-1].Kind == client.Ahead {
+						n++
+					}
+				}
+				p.mu.Unlock()
+			}
+			return n
+		}
+
 		for i := range *incidents {
-			before := redraws()
+			before := redraws() - vetoes()
 			for wave := range waves {
 				some := every(waves, wave)
 				f.SetSeats(manifest.Draining, some...)
@@ -93,7 +107,7 @@ func TestSameDevicesLiveThroughRolloutsAndZoneLosses(t *testing.T) {
 				set(some, false)
 				f.SetSeats(manifest.Live, some...)
 			}
-			if n := redraws() - before; n != 0 {
+			if n := redraws() - vetoes() - before; n != 0 {
 				t.Errorf("rollout %d cost %d redraws", i, n)
 			}
 			zone := every(3, i%3)

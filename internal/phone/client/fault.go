@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -190,6 +191,8 @@ func gatewayFault(need question.Need, head *bhttp.Response, content []byte) ques
 		return pathFault(veiled{"the gateway could not pass the question on", p})
 	case cause == question.Final:
 		return fault(cause, Unavailable, veiled{"the gateway would not pass the question on", p})
+	case p.Code == problem.TokenSpent:
+		return fault(cause, Unavailable, veiled{"the token is spent, and the node has no answer for it", p})
 	case cause == question.Busy || cause == question.Overloaded:
 		return fault(cause, Busy, p)
 	default:
@@ -199,15 +202,18 @@ func gatewayFault(need question.Need, head *bhttp.Response, content []byte) ques
 
 // nodeFault judges a problem that the node sealed, having opened the question.
 func nodeFault(p *problem.Error) question.Fault {
+	verdict := func(code Code, words string) question.Fault {
+		return fault(question.Final, code, veiled{cmp.Or(p.Detail, words), p})
+	}
 	switch p.Code {
 	case problem.Rejected, problem.Malformed, problem.NotFound:
-		return fault(question.Final, Rejected, p)
+		return verdict(Rejected, "the node could not use the question")
 	case problem.TooLarge:
-		return fault(question.Final, TooLarge, p)
+		return verdict(TooLarge, "the question is over the node's limit")
 	case problem.Truncated:
-		return fault(question.Final, Truncated, p)
+		return verdict(Truncated, "the model reached its limit before the answer's end")
 	case problem.EmptyAnswer:
-		return fault(question.Final, EmptyAnswer, p)
+		return verdict(EmptyAnswer, "the model finished without a word")
 	case problem.Busy, problem.Overloaded:
 		return fault(question.Busy, Busy, p)
 	default:
