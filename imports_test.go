@@ -7,35 +7,97 @@ import (
 	"testing"
 )
 
-const module = "larchmere.example/blindlot/"
+const module = "larchmere.example/blindlot"
 
-// inTrees reports whether a package is one of the trees, or lies below one.
-func inTrees(pkg string, trees []string) bool {
-	return slices.ContainsFunc(trees, func(tree string) bool { return strings.HasPrefix(pkg+"/", tree+"/") })
+// mayImport holds, for each group under internal, what of this module its packages may import besides each other.
+// "." is the public client.
+var mayImport = map[string]string{
+	"base":     "",
+	"wire":     "base verify/nodeid server/mtls",
+	"verify":   "base wire/codec wire/problem",
+	"phone":    "base wire verify .",
+	"server":   "base wire verify",
+	"node":     "base wire verify/nodeid server",
+	"relay":    "base wire verify server",
+	"operator": "base wire verify server",
+	"audit":    "base wire verify server .",
+	"deploy":   "base wire verify server relay operator audit .",
+	"testkit":  "base wire verify server node relay operator deploy",
 }
 
-// linked returns all that the packages link but the standard library, with this module's name left off.
-func linked(t *testing.T, pattern string) []string {
+// mayLink holds all that each program of a trusted or independent party may link besides the standard library.
+// A name is a package under internal, or a tree of them if it ends in a slash, or else another module.
+var mayLink = map[string]string{
+	// The phone links no server code, no private key's arithmetic and no metrics.
+	"./mobile": `. base/ phone/ verify/
+		wire/bhttp wire/chat wire/chunk wire/codec wire/envelope wire/exchange wire/handshake wire/joint wire/ohttp wire/outer
+		wire/photo wire/problem wire/refusal wire/stream wire/token wire/token/modn wire/varint
+		filippo.io/bigmod github.com/go-json-experiment/json github.com/gofrs/flock github.com/quic-go/quic-go
+		golang.org/x/crypto golang.org/x/mod golang.org/x/net golang.org/x/sys`,
+	// The node is what is attested, so each line that it links must be audited.
+	"./cmd/blindlot-node": `base/ node node/ verify/nodeid
+		server/dial server/economy server/link server/link/sock server/mtls server/pace
+		wire/bhttp wire/chat wire/chunk wire/envelope wire/launch wire/nodestate wire/outer wire/photo wire/problem wire/stream wire/varint
+		github.com/go-json-experiment/json golang.org/x/crypto golang.org/x/sys`,
+	// The relay links nothing that can open a question or read a token.
+	"./cmd/blindlot-relay": `base/ relay relay/ server/ verify/
+		wire/codec wire/handshake wire/joint wire/outer wire/problem wire/refusal
+		github.com/KimMachineGun/automemlimit github.com/beorn7/perks github.com/cespare/xxhash/v2 github.com/munnerz/goautoneg
+		github.com/pbnjay/memory github.com/prometheus/ github.com/quic-go/quic-go golang.org/x/ google.golang.org/protobuf`,
+}
+
+// goList returns the fields of each line that "go list" prints, with this module's packages named as in the tables.
+func goList(t *testing.T, args ...string) (rows [][]string) {
 	t.Helper()
-	out, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "-f", "{{if not .Standard}}{{.ImportPath}}{{end}}", pattern).Output()
+	out, err := exec.CommandContext(t.Context(), "go", append([]string{"list"}, args...)...).Output()
 	if err != nil {
 		t.Fatal(err)
 	}
-	return strings.Fields(strings.ReplaceAll(string(out), module, ""))
+	for line := range strings.Lines(strings.NewReplacer(module+"/internal/", "", module, ".").Replace(string(out))) {
+		rows = append(rows, strings.Fields(line))
+	}
+	return rows
 }
 
-func TestNoProgramLinksWhatItMustNot(t *testing.T) {
-	servers := []string{"internal/relay", "internal/audit", "internal/deploy", "internal/testkit"}
-	for pattern, forbidden := range map[string][]string{
-		"./mobile":             append(servers, "internal/node", "internal/operator", "internal/server/mtls", "github.com/prometheus", "github.com/cloudflare/circl"),
-		"./cmd/blindlot-node":  append(servers, "internal/operator", "internal/phone", "internal/server/hop", "internal/verify/view", "internal/verify/attest", "github.com/cloudflare/circl", "golang.org/x/text"),
-		"./cmd/blindlot":       {"internal/testkit"},
-		"./cmd/blindlot-relay": {"internal/operator", "internal/node", "internal/phone", "internal/deploy", "internal/wire/hpke", "internal/wire/ohttp", "internal/wire/envelope", "internal/wire/chunk", "internal/wire/bhttp", "internal/wire/token"},
-	} {
-		for _, pkg := range linked(t, pattern) {
-			if inTrees(pkg, forbidden) {
-				t.Errorf("%s links %s", pattern, pkg)
+func TestEachGroupImportsOnlyWhatItMay(t *testing.T) {
+	groupOf := func(pkg string) string { return strings.Split(pkg, "/")[0] }
+	imports := `{{.ImportPath}}{{range .Imports}}{{if eq (printf "%.9s" .) "larchmere"}} {{.}}{{end}}{{end}}`
+	for _, row := range goList(t, "-f", imports, "./internal/...") {
+		allowed, known := mayImport[groupOf(row[0])]
+		if !known {
+			t.Errorf("%s is in no group", row[0])
+		}
+		for _, pkg := range row[1:] {
+			listed := slices.ContainsFunc(strings.Fields(allowed), func(name string) bool { return name == pkg || name == groupOf(pkg) })
+			if !listed && groupOf(pkg) != groupOf(row[0]) {
+				t.Errorf("%s imports %s", row[0], pkg)
 			}
+		}
+	}
+}
+
+func TestEachProgramLinksOnlyWhatItMay(t *testing.T) {
+	const fields = "{{if not .Standard}}{{.ImportPath}} {{.Module.Path}} {{len .SFiles}}{{end}}"
+	for program, allowed := range mayLink {
+		for _, row := range goList(t, "-deps", "-f", fields, program) {
+			pkg, owner, assembly := row[0], row[1], row[2] != "0"
+			if owner != "." {
+				pkg = owner
+			}
+			listed := slices.ContainsFunc(strings.Fields(allowed), func(name string) bool {
+				return name == pkg || strings.HasSuffix(name, "/") && strings.HasPrefix(pkg, name)
+			})
+			if !listed && pkg != program {
+				t.Errorf("%s links %s", program, pkg)
+			}
+			if owner == "." && assembly {
+				t.Errorf("%s links the assembly of %s", program, pkg)
+			}
+		}
+	}
+	for _, row := range goList(t, "-deps", "./cmd/blindlot") {
+		if strings.HasPrefix(row[0], "testkit/") {
+			t.Errorf("blindlot links %s", row[0])
 		}
 	}
 }
