@@ -7,8 +7,13 @@ import (
 	"larchmere.example/blindlot/internal/server/economy"
 )
 
-// calmAfter is how long after its last bulk copy a replica goes back to one processor.
-const calmAfter = 500 * time.Millisecond
+const (
+	// calmAfter is how long after its last bulk copy a replica goes back to one processor.
+	calmAfter = 500 * time.Millisecond
+	// bulkGarbage is what may gather during a bulk copy. The sets are not on the heap, so the collector
+	// would otherwise run for every few replies, which doubles the time of a refill.
+	bulkGarbage = 256 << 20
+)
 
 // scaleProcessors runs a voting replica on one processor. It is then a single
 // loop, which reads every link, votes, syncs and answers, for half the CPU of
@@ -17,19 +22,28 @@ const calmAfter = 500 * time.Millisecond
 func (s *server) scaleProcessors(ctx context.Context) error {
 	defer economy.Use(economy.Processors())
 	for {
-		select {
-		case <-s.bulk:
-			continue
-		case <-time.After(calmAfter):
-		case <-ctx.Done():
-			return nil
-		}
 		economy.Use(1)
 		select {
 		case <-s.bulk:
-			economy.Use(economy.Processors())
 		case <-ctx.Done():
 			return nil
+		}
+		economy.Use(economy.Processors())
+		copying, done := context.WithCancel(ctx)
+		economy.Gather(copying, bulkGarbage)
+		s.awaitCalm(ctx)
+		done()
+	}
+}
+
+func (s *server) awaitCalm(ctx context.Context) {
+	for {
+		select {
+		case <-s.bulk:
+		case <-time.After(calmAfter):
+			return
+		case <-ctx.Done():
+			return
 		}
 	}
 }

@@ -170,7 +170,7 @@ func (r *Replica) merge(f Facts) {
 func (r *Replica) absorb(reply *Reply) bool {
 	room := absorbAtOnce
 	if !r.voting {
-		room = maxBacklog / 4
+		room = maxBacklog / 2
 	}
 	for ; len(reply.Batches) > 0; reply.Batches = reply.Batches[1:] {
 		b := &reply.Batches[0]
