@@ -245,7 +245,8 @@ func (r *run) recordEnd(how draw.Ending, text string) bool {
 func (a *asking) ending(failure *Error, waited time.Duration) draw.Ending {
 	canceled := failure != nil && failure.Code == Canceled
 	switch {
-	case a.answer.settled && !canceled:
+	case a.answer.settled:
+		// That holds even if the app closed the stream without reading to its end, as SDKs do after the last event.
 		return draw.Answered
 	case failure == nil:
 		return draw.Unanswered

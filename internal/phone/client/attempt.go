@@ -110,6 +110,7 @@ func (r *run) cancelAnswer() {
 		return
 	}
 	x.inner = message
+	x.heard = func() {}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.ctx), farewellLimit)
 	r.client.inBackground(func() {
 		defer cancel()

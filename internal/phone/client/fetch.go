@@ -49,10 +49,10 @@ type fetch struct {
 	// sent, if set, is closed once the request has its place on a connection. It waits for after first.
 	sent, after chan struct{}
 
-	// These are all optional. heard must not block.
-	heard   func()
-	viewed  func(offer)
-	chunked func([]seal.Chunk)
+	// heard is told of each sign of life, and must not block. received is given the chunks of an answer, and any view.
+	heard    func()
+	received func([]seal.Chunk, *offer)
+	offered  *offer // a view that has yet to be passed on
 }
 
 // A result is how a fetch ended.
@@ -114,7 +114,7 @@ func (x *fetch) roundTrip(ctx context.Context, header http.Header, body []byte) 
 		Sent:       placed,
 		Heartbeat:  x.heard,
 	}))
-	if err == nil && x.heard != nil {
+	if err == nil {
 		x.heard()
 	}
 	return resp, err
@@ -142,19 +142,25 @@ func (x *fetch) getView(ctx context.Context) result {
 		return result{fault: fault}
 	}
 	x.offer(resp, data)
+	x.pass(nil)
 	return result{}
 }
 
 func (x *fetch) offer(resp *http.Response, data []byte) {
-	if x.viewed == nil {
-		return
-	}
 	age, _ := strconv.Atoi(resp.Header.Get("Age"))     // None means fresh.
 	date, _ := http.ParseTime(resp.Header.Get("Date")) // None gives no opinion of the clock.
-	x.viewed(offer{
+	x.offered = &offer{
 		data: data, source: x.server, from: x.ask.Size, pushed: transport.Pushed(resp),
 		age: time.Duration(min(age, 1<<20)) * time.Second, date: date,
-	})
+	}
+}
+
+// pass hands chunks on to the run, with the view if that has not gone yet.
+func (x *fetch) pass(chunks []seal.Chunk) {
+	if len(chunks) > 0 || x.offered != nil {
+		x.received(chunks, x.offered)
+		x.offered = nil
+	}
 }
 
 func (x *fetch) readAll(resp *http.Response, limit int) ([]byte, *question.Fault) {
@@ -210,6 +216,11 @@ func (x *fetch) askGateway(ctx context.Context) result {
 	if offered != nil {
 		x.offer(resp, offered)
 	}
+	// A message's view goes with its first chunks, or else before its refusal.
+	if x.message == nil {
+		x.pass(nil)
+	}
+	defer x.pass(nil)
 	switch status := resp.StatusCode; {
 	case x.ask.Guard && (status == http.StatusPreconditionFailed || status == http.StatusNotFound):
 		return result{fault: &question.Fault{Cause: question.Unguarded}, unspent: true, stock: status == http.StatusNotFound}
@@ -262,9 +273,9 @@ func (x *fetch) readReply(body io.Reader, outerLayer *ohttp.ResponseOpener) resu
 			err = errors.Join(err, openErr)
 		}
 		switch {
-		case len(chunks) > 0 && x.chunked != nil:
-			x.chunked(chunks)
-		case n > 0 && x.heard != nil:
+		case len(chunks) > 0:
+			x.pass(chunks)
+		case n > 0:
 			x.heard()
 		}
 

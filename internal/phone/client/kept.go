@@ -114,6 +114,13 @@ func (k *kept) uploaded(p *preparation) {
 	p.stored = true
 }
 
+func (k *kept) forgetPart(p *preparation) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	p.part = nil
+	p.span = nil
+}
+
 // lacksPart reports whether there is a photo that has not been sent to a seat.
 func (k *kept) lacksPart(tie draw.TieID, pick draw.Pick, photo []byte) bool {
 	k.mu.Lock()

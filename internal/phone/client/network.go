@@ -19,6 +19,8 @@ const (
 	firstTrip = 100 * time.Millisecond
 	// idleTime is how long an app's own transport is assumed to keep a connection.
 	idleTime = 30 * time.Second
+	// stockLasts is how long a relay is taken for a stock one. It may be upgraded, or only have lacked a view.
+	stockLasts = 10 * time.Minute
 	// For strainLasts after a refusal for overload, the client hedges late and draws nothing ahead of its view.
 	strainLasts = 30 * time.Second
 	// For admissionLasts, each new draw needs a view of its own, so that relays can refuse it before it is made.
@@ -43,8 +45,8 @@ type network struct {
 	ownRoots   string               // the authorities that own trusts
 	last       string               // the relay that last served a request
 	lastAt     time.Time
-	stock      map[string]bool // relays that have shown that they are not Blindlot's
-	trip       time.Duration   // zero until one is measured
+	stock      map[string]time.Time // when a relay last showed that it is not Blindlot's
+	trip       time.Duration        // zero until one is measured
 	overloaded time.Time
 }
 
@@ -153,16 +155,16 @@ func whole(relay string) bool {
 func (n *network) isStock(relay string) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return whole(relay) || n.stock[relay]
+	return whole(relay) || n.now().Sub(n.stock[relay]).Abs() < stockLasts
 }
 
 func (n *network) markStock(relay string) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.stock == nil {
-		n.stock = map[string]bool{}
+		n.stock = map[string]time.Time{}
 	}
-	n.stock[relay] = true
+	n.stock[relay] = n.now()
 }
 
 // measured takes the time from a request that is answered at once to its server's first sign.

@@ -97,6 +97,9 @@ func cleanDraft(draft *Question) (cleaned, bool) {
 	return c, err == nil
 }
 
+// partLife is how long an upload is counted on, and kept in memory. A node keeps it for a minute.
+const partLife = 40 * time.Second
+
 // minPhoto is the size below which a draft is not worth uploading, and is likely to be text that will change.
 const minPhoto = 32 << 10
 
@@ -136,6 +139,10 @@ func (c *Client) runPreparation(ctx context.Context, tie draw.TieID, pick *draw.
 		r.prepareSeat(*pick, tie != 0)
 	}
 	_ = r.drive()
+	if photo != nil {
+		prepared := r.prepared
+		time.AfterFunc(partLife, func() { c.kept.forgetPart(prepared) })
+	}
 	if len(r.purse.unused()) > 0 {
 		r.recordEnd(draw.Abandoned, "")
 	}

@@ -96,8 +96,15 @@ func (r *run) listen(ctx context.Context, s question.Send, x *fetch) {
 		default: // The run has other reports to wake it, and the next sign will do.
 		}
 	}
-	x.viewed = func(o offer) { r.post(ctx, s.ID, func() { r.takeOffer(s.ID, o) }) }
-	x.chunked = func(chunks []seal.Chunk) { r.post(ctx, s.ID, func() { r.takeChunks(s.ID, x.server, chunks) }) }
+	x.received = func(chunks []seal.Chunk, o *offer) {
+		r.post(ctx, s.ID, func() {
+			// Verifying and storing a view takes milliseconds, which must not come before an answer's first bytes.
+			r.takeChunks(s.ID, x.server, chunks)
+			if o != nil {
+				r.takeOffer(s.ID, *o)
+			}
+		})
+	}
 }
 
 func (r *run) newFetch(s question.Send) (*fetch, error) {

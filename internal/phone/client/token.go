@@ -31,8 +31,9 @@ type purse struct {
 	wanted bool
 	asked  bool // the refiller has been told of the question
 
-	cancel  context.CancelFunc // ends a visit to the issuers
-	visited chan *taken        // gets what that brought, or nil
+	connecting chan struct{}      // if set, closes once the early connection to an issuer is open or has failed
+	cancel     context.CancelFunc // ends a visit to the issuers
+	visited    chan *taken        // gets what that brought, or nil
 }
 
 func hasToken(st *device.State, snap *snapshot) bool {
@@ -112,7 +113,16 @@ func (r *run) visitIssuers() {
 		close(stopped)
 		cancel()
 	}
+	connecting, limit := p.connecting, 2*c.network.usualTrip()
 	go func() {
+		if connecting != nil {
+			// Its handshake is further on than a new one's would be.
+			select {
+			case <-connecting:
+			case <-time.After(limit):
+			case <-ctx.Done():
+			}
+		}
 		token, err := c.refiller.Await(ctx, seen)
 		if err != nil {
 			visited <- nil
@@ -205,9 +215,15 @@ func (r *run) connectIssuer() {
 	via := c.network.transport(root)
 	knows, ok := via.(connector)
 	issuer, err := url.Parse(c.network.choose(via, root.Issuers, "", nil))
-	if ok && err == nil {
-		go func() { _ = knows.Connect(r.ctx, issuer) }() // The request for tokens will meet any failure again.
+	if !ok || err != nil {
+		return
 	}
+	connecting := make(chan struct{})
+	r.purse.connecting = connecting
+	go func() {
+		defer close(connecting)
+		_ = knows.Connect(r.ctx, issuer) // The request for tokens will meet any failure again.
+	}()
 }
 
 // hasOtherShards reports whether another token might lie on another shard of the ledger than the present one.
