@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -14,7 +13,6 @@ import (
 	"larchmere.example/blindlot/drill/record"
 	"larchmere.example/blindlot/drill/rig"
 	"larchmere.example/blindlot/drill/workload"
-	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/verify/attest"
 )
@@ -55,7 +53,10 @@ func (h *host) playEvents(ctx context.Context) []record.Record {
 }
 
 func faultOf(e workload.Event) rig.Fault {
-	return rig.Fault{Do: e.Do, Duty: string(e.Duty), Pick: string(e.Pick), Zone: e.Zone, OneWay: e.OneWay, By: e.ByS.Duration()}
+	return rig.Fault{
+		Do: e.Do, Duty: string(e.Duty), Pick: string(e.Pick), Zone: e.Zone, OneWay: e.OneWay, By: e.ByS.Duration(),
+		From: string(e.From), Share: e.Share, Every: e.EveryS.Duration(),
+	}
 }
 
 // A step is an event under way.
@@ -228,36 +229,4 @@ func (c *conductor) revoke(ctx context.Context, s *step) error {
 	effect, err := c.rig.Operator().Revoke(ctx, api.Revocation{Release: c.measurements[s.Release]})
 	s.target = fmt.Sprintf("%d seats taken out", effect.LiveBefore-effect.LiveAfter)
 	return err
-}
-
-// rollOut gives the order, and follows it until every node that can move serves again. The
-// controller is not told which nodes are stuck.
-func (c *conductor) rollOut(ctx context.Context, s *step) error {
-	stuck := c.seats(s, s.StuckShare)
-	_, err := c.rig.Stick(stuck)
-	if err = errors.Join(err, c.rig.SetRestartDelay(s.DownS.Duration())); err != nil || c.index > 0 {
-		return err
-	}
-	release, operator := c.measurements[s.Release], c.rig.Operator()
-	s.then = func(ctx context.Context) error {
-		ctx, cancel := context.WithDeadline(ctx, c.clock.Start.Add(max(c.plan.DurationS, s.AtS+s.OverS).Duration()+orderLimit))
-		defer cancel()
-		var last api.Status
-		for ctx.Err() == nil {
-			if status, err := operator.Status(ctx); err == nil {
-				last = status
-			}
-			i := slices.IndexFunc(last.Releases, func(r api.Release) bool { return r.Measurement == release })
-			if i >= 0 && last.Releases[i].Live >= c.plan.Scale.Nodes-len(stuck) {
-				s.target = fmt.Sprintf("%d nodes moved, %d stuck", last.Releases[i].Live, len(stuck))
-				return nil
-			}
-			if p := last.Rollout; p != nil && p.Release == release && p.Phase == api.Halted {
-				return fmt.Errorf("the rollout halted: %s", p.Reason)
-			}
-			time.Sleep(500 * time.Millisecond)
-		}
-		return fmt.Errorf("the rollout never finished: %+v", last.Rollout)
-	}
-	return operator.Rollout(ctx, api.Rollout{Release: release, Waves: s.Batches, Over: config.Duration(s.OverS.Duration())})
 }

@@ -34,6 +34,9 @@ require (
 	golang.org/x/time v0.16.0 // indirect
 )
 
-require larchmere.example/blindlot v0.0.0
+require (
+	github.com/elastic/go-seccomp-bpf v1.6.0
+	larchmere.example/blindlot v0.0.0
+)
 
 replace larchmere.example/blindlot => ..

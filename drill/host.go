@@ -126,6 +126,7 @@ func (h *host) play(ctx context.Context) (err error) {
 		h.plan.Name, h.plan.ScaleName, h.plan.Scale.Nodes, h.plan.Scale.BaseRateRPS, h.layout.shares())
 	opts := rigOptions(h.plan)
 	opts.Dir, opts.Machines, opts.Resume = h.folder, h.self().Machines, h.resume
+	opts.PlatformPerSeat = h.layout.PlatformPerSeat
 	if h.index == 0 {
 		opts.NodeBinary, opts.NodeConfig = h.binary, h.layout.nodeConfig(h.plan, workload.FirstRelease)
 	}
@@ -220,7 +221,7 @@ func (h *host) playTimeline(ctx context.Context) error {
 		if err := h.rig.Recovered(); err != nil {
 			h.history.Add(&record.Trouble{What: err.Error()})
 		}
-		h.board.finish(h.clock.Start, append(found, h.searchForPlaintext()...))
+		h.board.finish(h.clock.Start, append(found, h.searchForPlaintext(ctx)...))
 
 		// The servers stay up until every share has read the log.
 		last, cancel := context.WithTimeout(ctx, h.plan.Clients.DeadlineSlackS.Duration()+stragglers)

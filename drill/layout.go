@@ -40,6 +40,8 @@ type Layout struct {
 	Bounds []float64 `json:"bounds,omitempty"`
 	// Probes, if not 0, says that only so many shares, the first, run the real client.
 	Probes int `json:"probes,omitempty"`
+	// PlatformPerSeat says that every seat has a platform process of its own.
+	PlatformPerSeat bool `json:"platform_per_seat,omitempty"`
 }
 
 // A Host is one computer's part in a run.
@@ -135,7 +137,7 @@ const unloggedRelease = "(unlogged)"
 func (l *Layout) nodeConfig(plan *workload.Plan, release string) []byte {
 	own, _ := json.Marshal(engine.Config{ // plain data always encodes
 		Release: release, Notes: l.notes(), InferenceCPU: config.Duration(plan.Scale.InferenceCPUMs.Duration()),
-		Fleet: plan.Nodes, Seats: plan.Scale.Nodes, Compromised: plan.Compromised(),
+		Fleet: plan.Nodes, Seats: plan.Scale.Nodes, Compromised: plan.Compromised(), Defect: plan.DefectOf(release),
 	})
 	data, _ := json.Marshal(node.Config{Slots: plan.Nodes.Slots, Pace: config.Duration(plan.Pace()), Engine: own})
 	return data

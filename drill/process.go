@@ -32,7 +32,12 @@ func Main() {
 			if err := json.Unmarshal(c.Engine, &own); err != nil {
 				return nil, fmt.Errorf(`the configuration's "engine": %w`, err)
 			}
-			return engine.New(own, boot.Seat)
+			e, err := engine.New(own, boot.Seat)
+			if err != nil {
+				return nil, err
+			}
+			// The engine has opened its notes, and nothing else in a node has a reason to write a file.
+			return e, trapFileWrites()
 		})
 	case shareCommand:
 		ctx, _ := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

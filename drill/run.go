@@ -19,6 +19,8 @@ type Options struct {
 	Shares int
 	// Probes, if under 1, is the share of questions that real clients ask. Light phones ask the rest.
 	Probes float64
+	// PlatformPerSeat gives every seat a platform process of its own, as in production.
+	PlatformPerSeat bool
 	// Keep, if set, is a new folder that takes the deployment, its logs and the histories, and is
 	// not removed afterwards.
 	Keep string
@@ -35,6 +37,7 @@ func Isolate(plan *workload.Plan) error { return rig.Isolate(rigOptions(plan)) }
 // Run plays a workload on this machine alone.
 func Run(ctx context.Context, plan *workload.Plan, opts Options) (_ *report.Report, err error) {
 	layout := &Layout{Version: layoutVersion, Workload: plan.Workload, Scale: plan.ScaleName, Hosts: []Host{{Name: "local", Addr: "127.0.0.1:0"}}}
+	layout.PlatformPerSeat = opts.PlatformPerSeat
 	split := Split{Real: []Player{{Speed: 1}}, Probes: opts.Probes, Shares: opts.Shares}
 	if opts.Probes < 1 {
 		split.Light = split.Real

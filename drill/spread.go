@@ -26,6 +26,8 @@ type Spread struct {
 	// Split says who plays the phones. The first host of real clients also keeps the time and is
 	// the operator, so no fault should hit it.
 	Split
+	// PlatformPerSeat says that the topology gives every seat a platform of its own, many to a host.
+	PlatformPerSeat bool
 	// Port is where each host serves facts to the others.
 	Port int
 	// Data and Scratch are folders that every host has. Servers write below the first, unless the
@@ -35,9 +37,10 @@ type Spread struct {
 
 // Place returns a standard deployment with one machine of each role for each time that a host is
 // listed under it. Machines go to the zones in turn, and every three ledger machines are a shard.
-// The log's three replicas and the seven witnesses go round the hosts that they are given.
+// The log's three replicas and the seven witnesses go round the hosts that they are given, and so
+// do the platforms if there is to be one for each seat.
 // Ports run on from firstPort, and none is used twice, so the hosts may be one computer's addresses.
-func Place(plan *workload.Plan, hosts map[mtls.Role][]string, firstPort int) (*topology.Topology, error) {
+func Place(plan *workload.Plan, hosts map[mtls.Role][]string, firstPort int, platformPerSeat bool) (*topology.Topology, error) {
 	for _, role := range topology.Roles {
 		if len(hosts[role]) == 0 {
 			return nil, fmt.Errorf("no host is listed for the role %s", role)
@@ -46,10 +49,14 @@ func Place(plan *workload.Plan, hosts map[mtls.Role][]string, firstPort int) (*t
 	if len(hosts[mtls.Ledger])%3 != 0 {
 		return nil, errors.New("the ledger's hosts must come in threes")
 	}
-	t := topology.Standard("drill", topology.Size{
+	size := topology.Size{
 		Seats: plan.Scale.Nodes, Zones: plan.Network.Zones, Relays: len(hosts[mtls.Relay]), Gateways: len(hosts[mtls.Gateway]),
 		Issuers: len(hosts[mtls.Issuer]), Shards: len(hosts[mtls.Ledger]) / 3, Platforms: len(hosts[mtls.Platform]),
-	})
+	}
+	if platformPerSeat {
+		size.Platforms = size.Seats
+	}
+	t := topology.Standard("drill", size)
 	t.AssignPorts(firstPort)
 	placed := map[mtls.Role]int{}
 	for i := range t.Machines {
@@ -70,6 +77,9 @@ func Plan(plan *workload.Plan, dir string, s Spread) (*Layout, error) {
 	if t.SeatCount() != plan.Scale.Nodes {
 		return nil, fmt.Errorf("the topology has %d seats, and the scale has %d nodes", t.SeatCount(), plan.Scale.Nodes)
 	}
+	if platforms := len(t.With(mtls.Platform)); s.PlatformPerSeat && platforms != t.SeatCount() {
+		return nil, fmt.Errorf("the topology has %d platforms for %d seats, and not one for each", platforms, t.SeatCount())
+	}
 	if len(s.Real) == 0 || t.Accounts != nil {
 		return nil, errors.New("a drill needs a host for its load, and a topology without an identity provider")
 	}
@@ -84,6 +94,7 @@ func Plan(plan *workload.Plan, dir string, s Spread) (*Layout, error) {
 
 	run := "blindlot-drill-" + rand.Text()[:8]
 	l := &Layout{Version: layoutVersion, Workload: plan.Workload, Scale: plan.ScaleName, Scratch: filepath.Join(s.Scratch, run)}
+	l.PlatformPerSeat = s.PlatformPerSeat
 	host := func(name string) *Host {
 		i := slices.IndexFunc(l.Hosts, func(h Host) bool { return h.Name == name })
 		if i < 0 {

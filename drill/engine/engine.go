@@ -40,6 +40,7 @@ type Config struct {
 	Fleet        workload.Nodes  `json:"fleet"`
 	Seats        int             `json:"seats"`
 	Compromised  []int           `json:"compromised,omitempty"`
+	Defect       workload.Defect `json:"defect,omitempty"`
 }
 
 // An Engine is one node's inference.
@@ -50,6 +51,7 @@ type Engine struct {
 	factor      float64
 	cpu         time.Duration
 	compromised bool
+	defect      workload.Defect
 
 	notes *os.File
 	// unbilled is CPU time spent on notes and not yet written in one.
@@ -78,6 +80,7 @@ func New(cfg Config, seat uint32) (*Engine, error) {
 		factor:      cfg.Fleet.TimeFactor(int(seat), cfg.Seats),
 		cpu:         time.Duration(cfg.InferenceCPU),
 		compromised: slices.Contains(cfg.Compromised, int(seat)),
+		defect:      cfg.Defect,
 		notes:       notes,
 	}, nil
 }
@@ -98,6 +101,9 @@ const releaseSlack = 250 * time.Millisecond
 
 // Answer implements node.Engine.
 func (e *Engine) Answer(ctx context.Context, q *node.Question, a node.Answer) error {
+	if e.defect == workload.DiesAtFirstQuestion {
+		os.Exit(1)
+	}
 	start := time.Now()
 	spec, w, whole, err := e.infer(q, start)
 	if err != nil {
@@ -108,6 +114,12 @@ func (e *Engine) Answer(ctx context.Context, q *node.Question, a node.Answer) er
 	}
 
 	first, service := e.times(spec)
+	// If this call never returns, this note is the last on its slot. A failure to write shows at the next question.
+	noted := make(chan struct{})
+	overdue := time.AfterFunc(time.Until(start.Add(service+releaseSlack)), func() {
+		_ = e.note(&record.Released{Question: spec.ID, Seat: e.seat, At: record.NotYet})
+		close(noted)
+	})
 	err = alarm.Until(ctx, start.Add(first))
 	if err == nil && whole != nil {
 		err = a.Finish(restamp(whole, time.Now()))
@@ -122,7 +134,11 @@ func (e *Engine) Answer(ctx context.Context, q *node.Question, a node.Answer) er
 			return w.flush(dst, min(max(int(due), 1), total), now), false
 		})
 	}
-	if err != nil || time.Since(start) > service+releaseSlack {
+	late := !overdue.Stop()
+	if late {
+		<-noted
+	}
+	if err != nil || late {
 		released := &record.Released{Question: spec.ID, Seat: e.seat, At: time.Duration(time.Now().UnixNano())}
 		err = errors.Join(err, e.note(released))
 	}

@@ -11,6 +11,7 @@
 package record
 
 import (
+	"math"
 	"time"
 
 	"larchmere.example/blindlot/drill/workload"
@@ -204,7 +205,10 @@ type Opened struct {
 	InferenceCPU, DrillCPU time.Duration
 }
 
-// Released follows an Opened whose slot was freed early or late.
+// NotYet is the time of a release that is overdue. It is far later than any run, on any clock.
+const NotYet = time.Duration(math.MaxInt64 / 4 * 3)
+
+// Released follows an Opened whose slot was freed early or late. A late one comes after another whose time is NotYet.
 type Released struct {
 	Question ID
 	At       time.Duration

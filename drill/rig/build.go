@@ -67,7 +67,11 @@ func (r *Rig) plan() error {
 		perZone := int(math.Ceil(r.opts.Rate / rateEach / float64(r.opts.Zones)))
 		return max(3, r.opts.Zones*max(1, perZone))
 	}
-	t := topology.Standard("drill", topology.Size{Seats: r.opts.Nodes, Zones: r.opts.Zones, Relays: servers(ratePerRelay), Gateways: servers(ratePerGateway)})
+	size := topology.Size{Seats: r.opts.Nodes, Zones: r.opts.Zones, Relays: servers(ratePerRelay), Gateways: servers(ratePerGateway)}
+	if r.opts.PlatformPerSeat {
+		size.Platforms = size.Seats
+	}
+	t := topology.Standard("drill", size)
 	t.DailyQuota = cmp.Or(r.opts.DailyQuota, cluster.DevelopmentQuota)
 	t.Controller.FirstKeysAge = config.Duration(r.opts.FirstKeysAge)
 	if r.opts.Adjust != nil {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/netip"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -26,7 +25,10 @@ type Fault struct {
 	Duty   string        // entry, token_state, or a role's name
 	Pick   string        // busiest, random, all or leader
 	Zone   string        // partition: random or of_token_leader
-	OneWay bool          // partition
+	OneWay bool          // partition and cut_off
+	From   string        // cut_off: the duty of the peers
+	Share  float64       // cut_off: how many of them; 0 is all
+	Every  time.Duration // crash_loop
 	By     time.Duration // clock_step
 	Disk   *Snapshot     // old_disk_restart and cluster_restart: from Rig.Snapshot
 	// Targets, if not nil, stands in for Pick. Rigs that each run some of the machines take it from one rig's Choose.
@@ -43,8 +45,8 @@ func (f Fault) role() mtls.Role {
 	case "controller":
 		return mtls.Log
 	case "node":
-		// A node has no disk, and takes its clock and its view of the log from its platform.
-		if f.Do == workload.ClockStep || f.Do == workload.FreezeKeys || f.Do == workload.FullDisk {
+		// A node has no disk, and takes its clock, its address and its view of the log from its platform.
+		if f.Do == workload.ClockStep || f.Do == workload.FreezeKeys || f.Do == workload.CutOff || f.sickensDisk() {
 			return mtls.Platform
 		}
 	}
@@ -53,12 +55,14 @@ func (f Fault) role() mtls.Role {
 
 func (f Fault) losesPower() bool { return f.Do == workload.PowerLoss || f.Do == workload.TornRecord }
 
+func (f Fault) sickensDisk() bool { return f.Do == workload.FullDisk || f.Do == workload.HungDisk }
+
 func (f Fault) needsVolume() bool {
-	return f.role() != mtls.Node && (f.losesPower() || f.Do == workload.FullDisk)
+	return f.role() != mtls.Node && (f.losesPower() || f.sickensDisk())
 }
 
 func (f Fault) needsNetwork() bool {
-	return f.losesPower() || f.Do == workload.Partition || f.Do == workload.FreezeKeys
+	return f.losesPower() || f.Do == workload.Partition || f.Do == workload.CutOff || f.Do == workload.FreezeKeys
 }
 
 // NeedsOneHost reports whether f needs the rig's own network or disks.
@@ -133,10 +137,17 @@ func (r *Rig) apply(ctx context.Context, f Fault, a *Applied) error {
 			if r.network == nil {
 				return a.onUndo(r.valves[t.name].Shut(), nil)
 			}
-			return a.onUndo(r.network.Drop(r.flowsWithLog(t)...))
+			// All keys and membership come from the log.
+			return a.onUndo(r.network.Drop(flowsWith(t, r.topology.With(mtls.Log), false)...))
 		})
 	case workload.FullDisk:
 		return each(targets, func(t target) error { return a.onUndo(r.volumes[t.name].Fill()) })
+	case workload.HungDisk:
+		return each(targets, func(t target) error { return a.onUndo(r.volumes[t.name].Hang()) })
+	case workload.CutOff:
+		return each(targets, func(t target) error { return r.cutOff(f, t, a) })
+	case workload.CrashLoop:
+		return r.crashLoop(f.Every, targets, a)
 	case workload.Pause:
 		pids := r.freeze(targets)
 		return a.onUndo(func() error { signal(syscall.SIGCONT, pids...); return nil }, nil)
@@ -271,13 +282,4 @@ func (r *Rig) partition(f Fault, a *Applied) error {
 		}
 	}
 	return a.onUndo(r.network.Drop(lost...))
-}
-
-// flowsWithLog is a machine's traffic with the log, from which all keys and membership come.
-func (r *Rig) flowsWithLog(t target) (flows []network.Flow) {
-	for _, m := range r.topology.With(mtls.Log) {
-		self, log := network.Host(t.host()), network.Host(netip.MustParseAddr(m.Host))
-		flows = append(flows, network.Flow{From: self, To: log}, network.Flow{From: log, To: self})
-	}
-	return flows
 }

@@ -26,7 +26,7 @@ func Isolate(opts Options) error {
 		return nil
 	}
 	if needsVolumes && os.Geteuid() != 0 {
-		return errors.New("power loss, torn records and full disks use loop devices, so this workload needs root")
+		return errors.New("power loss, torn records, and full or hung disks use loop devices, so this workload needs root")
 	}
 	self, err := os.Executable()
 	if err != nil {

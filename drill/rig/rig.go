@@ -38,6 +38,8 @@ type Options struct {
 	FirstKeysAge time.Duration // how old the first gateway and token keys are
 	Seed         uint64        // drives random picks
 	Cores        int           // if not 0, servers and nodes are confined to this many
+	// PlatformPerSeat gives every seat a platform process of its own.
+	PlatformPerSeat bool
 
 	NodeBinary string // the first release, which Start publishes; empty if another host does
 	NodeConfig []byte // its measured configuration
@@ -108,6 +110,9 @@ func Start(ctx context.Context, opts Options) (_ *Rig, err error) {
 	if r.folder, err = provision.NewFolder(opts.Dir); err != nil {
 		return nil, err
 	}
+	if err := os.MkdirAll(r.TempDir(), 0o700); err != nil {
+		return nil, err
+	}
 	if err := r.build(); err != nil {
 		return nil, err
 	}
@@ -149,6 +154,11 @@ func (r *Rig) command(self string, m topology.Machine) supervisor.Spec {
 	if r.opts.Blindlot != "" && clock == steadyClock && m.Role != mtls.Platform {
 		spec.Argv = []string{r.opts.Blindlot}
 	}
+	spec.Env = []string{"TMPDIR=" + r.TempDir()}
+	if r.opts.PlatformPerSeat && m.Role == mtls.Platform {
+		// Each platform would otherwise keep threads and caches for all of this computer's cores, and so would its node.
+		spec.Env = append(spec.Env, "GOMAXPROCS=1")
+	}
 	spec.Within = func(start func() error) error {
 		confined := func() error { return onCores(r.opts.Cores, true, start) }
 		if r.network == nil {
@@ -173,6 +183,9 @@ func (r *Rig) noteExit(exit supervisor.Exit) {
 
 // Dir is laid out as by "blindlot up", so every command that takes --dir works on it.
 func (r *Rig) Dir() string { return string(r.folder) }
+
+// TempDir is the servers' folder for temporary files.
+func (r *Rig) TempDir() string { return r.folder.Path("tmp") }
 
 // Folder names the files in Dir.
 func (r *Rig) Folder() provision.Folder { return r.folder }

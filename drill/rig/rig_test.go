@@ -113,6 +113,23 @@ func TestFaultsBite(t *testing.T) {
 		}
 	})
 	under(Fault{Do: workload.Partition, Zone: "random", OneWay: true}, func(cluster.Process, *Applied) { awaitLive(4) })
+	under(Fault{Do: workload.CutOff, Duty: "node", Pick: "random", From: "gateway"}, func(hit cluster.Process, _ *Applied) {
+		awaitLive(5)
+		if refused, silent := dial(hit.Addr); refused || silent {
+			t.Error("a machine that is cut off from the gateways cannot be reached from elsewhere")
+		}
+	})
+	under(Fault{Do: workload.CrashLoop, Duty: "issuer", Pick: "random", Every: 300 * time.Millisecond}, func(hit cluster.Process, _ *Applied) {
+		runs := map[int]bool{}
+		eventually(func() error {
+			pid, _ := r.cluster.PID(hit.Name)
+			runs[pid] = true
+			if len(runs) < 4 {
+				return fmt.Errorf("%s has run %d times in a crash loop", hit.Name, len(runs))
+			}
+			return nil
+		})
+	})
 	copied := make(chan error, 1)
 	under(Fault{Do: workload.PowerLoss, Duty: "token_state", Pick: "all"}, func(hit cluster.Process, a *Applied) {
 		go func() { _, err := r.Snapshot("token_state"); copied <- err }()

@@ -27,6 +27,7 @@ type tampering struct {
 	RestartDelay time.Duration
 	Down, Stuck  map[uint32]bool
 	Unlogged     map[uint32][]byte // the configuration to launch
+	HangsOn      []byte            // the configuration that hangs the machine
 }
 
 // tamperLag is the longest that a server may act on an old tampering.
@@ -194,6 +195,18 @@ func (t *tamperer) host(seat attest.Seat, ordered *platform.Image) *platform.Ima
 			return nil
 		}
 	}
+	if s.image != ordered && bytes.Equal(ordered.Config, t.current.HangsOn) {
+		time.AfterFunc(hangAfter, hang)
+	}
 	*s = hostedSeat{image: ordered}
 	return ordered
+}
+
+// hangAfter is long enough for a seat to go live and take questions, and too short for it to prove its release.
+const hangAfter = 4 * time.Second
+
+// hang freezes this platform and its nodes.
+func hang() {
+	self := os.Getpid()
+	signal(syscall.SIGSTOP, append(childrenOf(self), self)...)
 }

@@ -24,6 +24,9 @@ const (
 	TornRecord       Action = "torn_record_restart"
 	FlippedBit       Action = "flipped_bit_restart"
 	ClusterRestart   Action = "cluster_restart"
+	HungDisk         Action = "hung_disk"
+	CutOff           Action = "cut_off"
+	CrashLoop        Action = "crash_loop"
 )
 
 // What operators do.
@@ -96,6 +99,24 @@ var modes = []Mode{
 	WithheldBundles, EvictAfterDraw, FrozenView, MarkedKeys, CrossedAnswers,
 }
 
+// Defect is what is wrong with a bad release.
+type Defect string
+
+// The defects of a publish event's release.
+const (
+	HangsMachine        Defect = "hangs_machine"
+	DiesAtFirstQuestion Defect = "dies_at_first_question"
+)
+
+// DefectOf returns what is wrong with a release, or "" if nothing is.
+func (w *Workload) DefectOf(release string) Defect {
+	i := slices.IndexFunc(w.Events, func(e Event) bool { return e.Do == Publish && e.Release == release })
+	if i < 0 {
+		return ""
+	}
+	return w.Events[i].Defect
+}
+
 // FirstRelease is the release on which the fleet starts.
 const FirstRelease = "A"
 
@@ -112,12 +133,16 @@ type Event struct {
 	Zone   string  `json:"zone,omitempty"`
 	OneWay bool    `json:"one_way,omitempty"`
 	ByS    Seconds `json:"by_s,omitempty"`
+	From   Duty    `json:"from,omitempty"`
+	EveryS Seconds `json:"every_s,omitempty"`
 
-	Release    string  `json:"release,omitempty"`
-	OverS      Seconds `json:"over_s,omitempty"`
-	Batches    int     `json:"batches,omitempty"`
-	DownS      Seconds `json:"down_s,omitempty"`
-	StuckShare float64 `json:"stuck_share,omitempty"`
+	Release     string  `json:"release,omitempty"`
+	OverS       Seconds `json:"over_s,omitempty"`
+	Batches     int     `json:"batches,omitempty"`
+	DownS       Seconds `json:"down_s,omitempty"`
+	StuckShare  float64 `json:"stuck_share,omitempty"`
+	Defect      Defect  `json:"defect,omitempty"`
+	HaltsWithin int     `json:"halts_within,omitempty"`
 
 	FrontShare    float64  `json:"front_share,omitempty"`
 	FrontS        Seconds  `json:"front_s,omitempty"`
@@ -143,9 +168,12 @@ var eventFields = map[Action]string{
 	TornRecord:       "duty pick",
 	FlippedBit:       "duty pick",
 	ClusterRestart:   "duty pick age_s",
-	Publish:          "release",
+	HungDisk:         "duty pick",
+	CutOff:           "duty pick from share? one_way?",
+	CrashLoop:        "duty pick every_s",
+	Publish:          "release defect?",
 	Revoke:           "release",
-	Rollout:          "release over_s batches down_s? stuck_share?",
+	Rollout:          "release over_s batches down_s? stuck_share? halts_within?",
 	RotateTokenKey:   "",
 	UnloggedNodes:    "share",
 	Refetch:          "over_s front_share? front_s?",
@@ -202,13 +230,21 @@ func (e Event) validate() error {
 	c.share("share", e.Share)
 	c.share("stuck_share", e.StuckShare)
 	c.share("front_share", e.FrontShare)
+	c.that(e.IsFault() || !strings.HasPrefix(eventFields[e.Do], "duty "), "duty is empty")
 	switch e.Do {
+	case CutOff:
+		c.that(slices.Contains(duties, e.From), "from %q is not one of %q", e.From, duties)
+	case CrashLoop:
+		c.that(e.EveryS > 0, "every_s must be positive")
 	case Partition:
 		c.that(e.Zone == ZoneRandom || e.Zone == ZoneOfTokenLeader, "zone must be %q or %q", ZoneRandom, ZoneOfTokenLeader)
 	case Publish, Revoke:
 		c.that(e.Release != "", "release is empty")
+		defects := []Defect{HangsMachine, DiesAtFirstQuestion}
+		c.that(e.Defect == "" || slices.Contains(defects, e.Defect), "defect %q is not one of %q", e.Defect, defects)
 	case Rollout:
 		c.that(e.Batches > 0 && e.OverS > 0, "batches and over_s must be positive")
+		c.that(e.HaltsWithin >= 0, "halts_within is negative")
 	case Refetch:
 		c.that(e.FrontS <= e.OverS, "front_s exceeds over_s")
 	case ReplayAccepted:
@@ -220,7 +256,6 @@ func (e Event) validate() error {
 	case Misbehave:
 		c.that(slices.Contains(modes, e.Mode), "mode %q is not one of %q", e.Mode, modes)
 	default:
-		c.that(e.IsFault() || !strings.HasPrefix(eventFields[e.Do], "duty "), "duty is empty")
 	}
 	return errors.Join(c.errs...)
 }

@@ -23,7 +23,7 @@ import (
 )
 
 const usage = `Usage:
-  blindlot-drill run FILE --scale NAME --report OUT.json [--probes SHARE]
+  blindlot-drill run FILE --scale NAME --report OUT.json [--probes SHARE] [--platform-per-seat]
         Play a workload on this machine. Exits 0 only if every promise and pass row holds.
 
 On several machines:
@@ -139,6 +139,10 @@ func (f *flags) probes(share *float64) {
 	})
 }
 
+func (f *flags) platformPerSeat(set *bool) {
+	f.BoolVar(set, "platform-per-seat", false, "give every seat a platform process of its own, as in production")
+}
+
 func (f *flags) options() *drill.Options {
 	opts := &drill.Options{Progress: os.Stderr}
 	f.StringVar(&opts.Profile, "profile", "", "a `folder` for CPU and heap profiles of the generator")
@@ -150,6 +154,7 @@ func run(ctx context.Context, f *flags) error {
 	f.IntVar(&opts.Shares, "shares", 0, "the `number` of processes that play phones (default: as many as the load needs)")
 	f.StringVar(&opts.Keep, "keep", "", "a new `folder` in which to keep the deployment, its logs and the histories")
 	f.probes(&opts.Probes)
+	f.platformPerSeat(&opts.PlatformPerSeat)
 	p, err := f.parseWorkload("report")
 	if err != nil {
 		return err
@@ -187,6 +192,7 @@ func plan(_ context.Context, f *flags) error {
 	load := f.String("load", "", "the `hosts` that run the real client, separated by commas or spaces; as HOST=SPEED, each gets load in proportion")
 	light := f.String("light", "", "the `hosts` of light phones, in the same form; needs --probes")
 	f.probes(&s.Probes)
+	f.platformPerSeat(&s.PlatformPerSeat)
 	lists := map[mtls.Role]*string{}
 	for _, role := range topology.Roles {
 		lists[role] = f.String(string(role), "", "the `hosts` of the "+string(role)+" machines; list one twice to give it two")
@@ -216,7 +222,7 @@ func plan(_ context.Context, f *flags) error {
 		for role, list := range lists {
 			hosts[role] = split(*list)
 		}
-		s.Topology, err = drill.Place(p, hosts, s.Port+1)
+		s.Topology, err = drill.Place(p, hosts, s.Port+1, s.PlatformPerSeat)
 	}
 	if err != nil {
 		return usageError{err}
@@ -226,7 +232,12 @@ func plan(_ context.Context, f *flags) error {
 		return err
 	}
 	for _, h := range layout.Hosts {
-		fmt.Printf("%s: %d shares, %d nodes, %s\n", h.Name, len(h.Shares), len(h.Seats), h.Machines)
+		const mostShown = 12
+		machines := h.Machines
+		if len(machines) > mostShown {
+			machines = append(machines[:mostShown:mostShown], fmt.Sprintf("and %d more", len(machines)-mostShown))
+		}
+		fmt.Printf("%s: %d shares, %d nodes, %s\n", h.Name, len(h.Shares), len(h.Seats), machines)
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"syscall"
 	"testing"
+	"time"
 )
 
 func must(t *testing.T, err error) {
@@ -66,6 +67,21 @@ func TestFullVolumeRefusesWritesUntilReleased(t *testing.T) {
 		t.Errorf("writing to a full volume: %v", err)
 	}
 	must(t, errors.Join(release(), write()))
+}
+
+func TestAHungVolumeHoldsWritesAndThenTakesThem(t *testing.T) {
+	v, dir := testVolume(t)
+	release, err := v.Hang()
+	must(t, err)
+	written := make(chan error, 1)
+	go func() { written <- os.WriteFile(filepath.Join(dir, "f"), []byte("late"), 0o600) }()
+	select {
+	case err := <-written:
+		t.Fatalf("a write to a hung volume returned %v", errors.Join(err, release()))
+	case <-time.After(300 * time.Millisecond):
+	}
+	must(t, release())
+	must(t, <-written)
 }
 
 func TestDamageLandsInTheDataNotInReservedSpace(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -20,14 +21,14 @@ const (
 	ext4NoLogFlush = 2
 )
 
-// A Volume is an ext4 file system in an image file, which can lose power or fill up.
+// A Volume is an ext4 file system in an image file, which can lose power, fill up or hang.
 type Volume struct{ image, dir string }
 
 // NewVolume creates image and mounts it on dir. That needs root, and should be done in a
 // private mount namespace, whose end frees the mount and its loop device.
 func NewVolume(image, dir string) (*Volume, error) {
 	if os.Geteuid() != 0 {
-		return nil, errors.New("disks that lose power or fill up need root")
+		return nil, errors.New("disks that lose power, fill up or hang need root")
 	}
 	v := &Volume{image, dir}
 	err := errors.Join(os.MkdirAll(dir, 0o700), os.WriteFile(image, nil, 0o600), os.Truncate(image, volumeBytes))
@@ -97,6 +98,32 @@ func (v *Volume) Fill() (release func() error, err error) {
 		<-stopped
 		return errors.Join(ballast.Close(), os.Remove(ballast.Name()))
 	}, nil
+}
+
+// Hang blocks every write until release is called. Not even a kill ends such a wait, so a process
+// in a session of its own does the thawing, and does it however this one ends.
+func (v *Volume) Hang() (release func() error, err error) {
+	keeper := exec.Command("sh", "-c", `trap '' HUP INT TERM PIPE; fsfreeze --freeze "$0" || exit; echo; read -r _; fsfreeze --unfreeze "$0"`, v.dir)
+	var complaints strings.Builder
+	keeper.Stderr, keeper.SysProcAttr = &complaints, &unix.SysProcAttr{Setsid: true}
+	hold, holdErr := keeper.StdinPipe()
+	frozen, frozenErr := keeper.StdoutPipe()
+	if err := errors.Join(holdErr, frozenErr); err != nil {
+		return nil, err
+	}
+	if err := keeper.Start(); err != nil {
+		return nil, err
+	}
+	release = func() error {
+		if err := errors.Join(hold.Close(), keeper.Wait()); err != nil {
+			return fmt.Errorf("fsfreeze: %w: %s", err, &complaints)
+		}
+		return nil
+	}
+	if _, err := frozen.Read(make([]byte, 1)); err != nil {
+		return nil, errors.Join(err, release())
+	}
+	return release, nil
 }
 
 // Close unmounts the volume. A killed process's files close a moment after it has gone.

@@ -4,7 +4,7 @@ package disk
 
 import "errors"
 
-var errNeedsLinux = errors.New("disks that lose power or fill up need Linux")
+var errNeedsLinux = errors.New("disks that lose power, fill up or hang need Linux")
 
 // A Volume exists only on Linux.
 type Volume struct{}
@@ -20,6 +20,9 @@ func (*Volume) RestorePower() error { return errNeedsLinux }
 
 // Fill fails: it needs Linux.
 func (*Volume) Fill() (func() error, error) { return nil, errNeedsLinux }
+
+// Hang fails: it needs Linux.
+func (*Volume) Hang() (func() error, error) { return nil, errNeedsLinux }
 
 // Close does nothing.
 func (*Volume) Close() error { return nil }
