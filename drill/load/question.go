@@ -127,15 +127,6 @@ func (a *asking) returnTokens() {
 	}
 }
 
-// lacksTokens reports whether the question may still need a token, which is so unless it has one under way.
-func (a *asking) lacksTokens() bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	attempts := a.record.Attempts
-	underWay := len(attempts) > 0 && attempts[len(attempts)-1].Outcomes == 0
-	return !underWay && !a.finished
-}
-
 // A verifier checks an answer as it arrives.
 type verifier interface {
 	Check(p []byte, flushed func(engine.Flush)) error

@@ -90,7 +90,7 @@ func (s *session) mayBuyTokens(ctx context.Context) bool {
 		return !s.over.Load()
 	}
 	st, err := device.Read(ctx, &s.phone.storage)
-	return err == nil && len(st.Wallet.Tokens) == 0 && s.asking.lacksTokens()
+	return err == nil && len(st.Wallet.Tokens) == 0
 }
 
 var errOff = &net.OpError{Op: "dial", Net: "link", Err: errors.New("the simulated phone has been put away")}
