@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"net/http"
@@ -74,7 +73,7 @@ func (t *Transport) runQUIC(c *Conn, to target, ticket *Ticket, requestSize int6
 	}
 	defer socket.Close()
 	tlsConfig := q.sessions.tlsConfig(t, c, to.host, ticket)
-	tlsConfig.CurvePreferences = []tls.CurveID{tls.CurveP256} // the cheapest, and every Blindlot relay has it
+	tlsConfig.CurvePreferences = cheapestCurve
 	config := &quic.Config{
 		Versions:                []quic.Version{quic.Version1},
 		HandshakeIdleTimeout:    connectTime / 2,

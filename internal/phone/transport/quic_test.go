@@ -168,11 +168,7 @@ func TestATicketEndsWithItsUseTheNetworkOrItsTime(t *testing.T) {
 	t.Parallel()
 	party := fronttest.NewParty(t)
 	r, p := party.Start(t), newPhone(t, party)
-	has := func(host string) bool {
-		p.Transport.mu.Lock()
-		defer p.Transport.mu.Unlock()
-		return p.ticketFor(host) >= 0
-	}
+	has := p.hasTicket
 	p.getTicket(r)
 	if !has("127.0.0.1") || has("relay.example") {
 		t.Error("a ticket is for the hosts that its issuer's certificate names")

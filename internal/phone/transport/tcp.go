@@ -40,7 +40,11 @@ func (t *Transport) secure(ctx context.Context, c *Conn, to target, socket net.C
 	tcp := c.tcp
 	tcp.corked.Conn = socket
 	tcp.corked.holding = true
-	tcp.tls = tls.Client(&tcp.corked, tcp.sessions.tlsConfig(t, c, to.host, nil))
+	config := tcp.sessions.tlsConfig(t, c, to.host, nil)
+	if to.relay && t.hasTicket(to.host) {
+		config.CurvePreferences = cheapestCurve
+	}
+	tcp.tls = tls.Client(&tcp.corked, config)
 	if err := tcp.tls.HandshakeContext(ctx); err != nil {
 		_ = tcp.corked.flush() // an alert, perhaps
 		c.Close()

@@ -35,6 +35,12 @@ func (t *Transport) ticketFor(host string) int {
 	return -1
 }
 
+func (t *Transport) hasTicket(host string) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.ticketFor(host) >= 0
+}
+
 // takeTicket removes and returns the newest ticket for a host, or nil. It needs t.mu.
 func (t *Transport) takeTicket(host string) *Ticket {
 	i := t.ticketFor(host)

@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/wire/handshake"
+	"larchmere.example/blindlot/internal/wire/joint"
 )
 
 // UserAgent is the same on every device and in every version, so it marks nobody.
@@ -106,6 +107,9 @@ func tlsConfig(roots *x509.CertPool) *tls.Config {
 	}
 }
 
+// cheapestCurve is for a server that is known to be a Blindlot relay. crypto/tls would otherwise choose X25519, which costs a relay more.
+var cheapestCurve = []tls.CurveID{tls.CurveP256}
+
 // now drops the monotonic reading, which stands still while a phone sleeps.
 func (t *Transport) now() time.Time { return t.config.Now().Round(0) }
 
@@ -114,6 +118,8 @@ type target struct {
 	host  string
 	addr  string
 	proxy *url.URL // nil for none
+	// relay says that the request is one that only a Blindlot relay understands.
+	relay bool
 }
 
 func (t *Transport) targetOf(req *http.Request) (target, error) {
@@ -121,7 +127,8 @@ func (t *Transport) targetOf(req *http.Request) (target, error) {
 		return target{}, fmt.Errorf("%s is not an https URL", req.URL.Redacted())
 	}
 	proxy, err := t.config.Proxy(req)
-	return target{host: req.URL.Hostname(), addr: addrOf(req.URL), proxy: proxy}, err
+	relay := req.Header.Get(joint.Field) != "" || req.Header.Get(handshake.HandoverField) != ""
+	return target{host: req.URL.Hostname(), addr: addrOf(req.URL), proxy: proxy, relay: relay}, err
 }
 
 func addrOf(u *url.URL) string {

@@ -225,23 +225,40 @@ func TestTheLongestIdleConnectionMakesRoom(t *testing.T) {
 		_, err := http.ReadResponse(in, nil)
 		return err == nil
 	}
-	uploading, uploadingIn := dial()
-	io.WriteString(uploading, post+"Expect: 100-continue\r\nContent-Length: 2\r\n\r\n")
-	http.ReadResponse(uploadingIn, nil)
-	oldest, oldestIn := dial()
-	answers(oldest, oldestIn)
-	newer, newerIn := dial()
-	answers(newer, newerIn)
-	answers(dial())
+	// idle opens a connection, and waits until the server has that many with no work.
+	idle := func(want int) (*tls.Conn, *bufio.Reader) {
+		conn, in := dial()
+		t.Cleanup(func() { conn.Close() })
+		answers(conn, in)
+		for idleConns(s) != want {
+			time.Sleep(time.Millisecond)
+		}
+		return conn, in
+	}
+	busy, busyIn := dial()
+	defer busy.Close()
+	io.WriteString(busy, post+"Keep-Alive: pulse\r\nContent-Length: 5\r\n\r\nnever")
+	nextResponse(t, busyIn)
+	_, oldestIn := idle(1)
+	newer, newerIn := idle(2)
+	idle(3)
 	s.Crowd.Thin(1)
 	if _, err := oldestIn.ReadByte(); !errors.Is(err, io.EOF) {
 		t.Errorf("the oldest connection: %v", err)
 	}
-	io.WriteString(uploading, "ab")
-	if _, err := http.ReadResponse(uploadingIn, nil); err != nil || !answers(newer, newerIn) {
-		t.Errorf("another connection was closed: %v", err)
+	if !answers(newer, newerIn) {
+		t.Error("another connection was closed")
 	}
-	uploading.Close()
+	nextResponse(t, busyIn)
+}
+
+func idleConns(s *Server) (n int) {
+	for _, guest := range s.Crowd.Guests() {
+		if c := guest.(*conn); !c.reading.Load() && !c.answering() {
+			n++
+		}
+	}
+	return n
 }
 
 func TestHeadsSayWhatTheBodyIs(t *testing.T) {

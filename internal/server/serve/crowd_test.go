@@ -148,3 +148,21 @@ func TestConnectionsThatDripABodyMakeRoom(t *testing.T) {
 	}
 	t.Error("no newcomer got in")
 }
+
+func TestASlowUploadIsNotAStalledOne(t *testing.T) {
+	var p serve.Progress
+	p.Mark()
+	for range 7 {
+		p.Add(1 << 10)
+	}
+	before := p.Since()
+	time.Sleep(time.Millisecond)
+	p.Add(1)
+	if p.Since() != before {
+		t.Error("a drip counted as progress")
+	}
+	p.Add(1 << 10)
+	if p.Since() == before {
+		t.Error("8 KiB did not count as progress")
+	}
+}
