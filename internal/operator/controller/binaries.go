@@ -25,9 +25,10 @@ import (
 // stores one on a majority, and every replica copies what it lacks. A replica is
 // ready only once it has, so disks that are replaced one at a time lose none.
 type binaries struct {
-	dir     string
-	sending chan struct{} // has a place for each download that may run at once
-	whole   atomic.Bool
+	dir string
+	// Each of these has a place for each download that may run at once. Platforms come to the leader last.
+	sending, sendingAsLeader chan struct{}
+	whole                    atomic.Bool
 	// checked says when each file was last found to match its name. Only copyFromPeers uses it.
 	checked map[api.Digest]time.Time
 }
@@ -36,7 +37,7 @@ const (
 	copyEvery, copyRetry = 2 * time.Second, 50 * time.Millisecond
 	checkEvery           = 6 * time.Hour
 	// maxDownloads leaves a replica the time for its other work, however many platforms fetch.
-	maxDownloads = 8
+	maxDownloads = 4
 	// sendPatience frees the place of a platform that has stopped reading.
 	sendPatience = time.Minute
 )
@@ -44,7 +45,7 @@ const (
 func binariesDir(cfg Config) string { return filepath.Join(string(cfg.DataDir), "binaries") }
 
 func newBinaries(dir string) *binaries {
-	return &binaries{dir: dir, sending: make(chan struct{}, maxDownloads), checked: map[api.Digest]time.Time{}}
+	return &binaries{dir: dir, sending: make(chan struct{}, maxDownloads), sendingAsLeader: make(chan struct{}, 1), checked: map[api.Digest]time.Time{}}
 }
 
 func (b *binaries) readiness() error {
@@ -83,15 +84,15 @@ func (b *binaries) put(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (b *binaries) get(w http.ResponseWriter, r *http.Request) {
+func (b *binaries) get(w http.ResponseWriter, r *http.Request, places chan struct{}) {
 	d, err := parseDigest(r.PathValue("digest"))
 	if err != nil {
 		problem.Write(w, err)
 		return
 	}
 	select {
-	case b.sending <- struct{}{}:
-		defer func() { <-b.sending }()
+	case places <- struct{}{}:
+		defer func() { <-places }()
 	case <-r.Context().Done():
 		return
 	}

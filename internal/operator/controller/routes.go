@@ -33,9 +33,17 @@ func (c *controller) routes() http.Handler {
 	route("POST", "root", lead(c, (*leader).publishRoot), mtls.Operator)
 	route("POST", "restate", lead(c, (*leader).restate), mtls.Operator)
 	route("PUT", "binaries/{digest}", c.binaries.put, mtls.Operator)
-	route("GET", "binaries/{digest}", c.binaries.get, mtls.Platform, mtls.Log, mtls.Operator)
+	route("GET", "binaries/{digest}", c.serveBinary, mtls.Platform, mtls.Log, mtls.Operator)
 	route("GET", "binaries", c.binaries.list, mtls.Log, mtls.Operator)
 	return mux
+}
+
+func (c *controller) serveBinary(w http.ResponseWriter, r *http.Request) {
+	if c.leader.Load() != nil && mtls.Caller(r).Role == mtls.Platform {
+		c.binaries.get(w, r, c.binaries.sendingAsLeader)
+	} else {
+		c.binaries.get(w, r, c.binaries.sending)
+	}
 }
 
 // lead makes a handler of a call that only the leader can answer.

@@ -66,7 +66,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env, app App) error {
 		spawn := func(f func(context.Context)) { g.Go(func() error { f(running); return nil }) }
 		g.Go(func() error { return r.loop(running) })
 		g.Go(func() error {
-			return serve.HTTP(running, cfg.Listen, id.ServerConfig(), r.handler(running, app, notary))
+			return serve.HTTP(running, cfg.Listen, paceHandshakes(id.ServerConfig()), r.handler(running, app, notary))
 		})
 		for _, l := range r.links {
 			spawn(func(ctx context.Context) { l.run(ctx, l.bulk) })

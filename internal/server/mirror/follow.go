@@ -75,7 +75,7 @@ func (m *Mirror) followSparingly(ctx context.Context) {
 	var warned time.Time
 	for i, retry := rand.N(len(m.replicas)), retryDelay; ctx.Err() == nil; {
 		replica := m.replicas[i%len(m.replicas)]
-		try, cancel := context.WithTimeout(ctx, sparingPatience)
+		try, cancel := context.WithTimeout(ctx, sparingPatience+retry)
 		_, live, err := m.poll(try, replica, "")
 		cancel()
 		if err != nil && ctx.Err() == nil {
@@ -84,9 +84,9 @@ func (m *Mirror) followSparingly(ctx context.Context) {
 		wait := retry
 		switch {
 		case !live:
-			i, retry = i+1, min(retry+retry/2, sparingPatience)
+			i, retry = i+1, min(retry+retry/2, sparingGap)
 		case m.lacksExpected():
-			retry = min(retry+retry/2, sparingPatience)
+			retry = min(retry+retry/2, sparingGap)
 		default:
 			wait, retry = sparingGap, retryDelay
 		}

@@ -19,16 +19,15 @@ const (
 	heartbeatPatience = 1500 * time.Millisecond
 	// newsGap is the least time between two heartbeats that bring news.
 	newsGap = 50 * time.Millisecond
-	// A platform that has never had orders retries within a time that doubles between these.
-	firstRetry, slowestRetry = 50 * time.Millisecond, 2 * time.Second
+	// A platform waits for a random part of a time that grows from firstRetry while it fails. That time
+	// stops at slowRetry or at its interval, or at slowestRetry if it does not know the fleet's size.
+	firstRetry, slowRetry, slowestRetry = 50 * time.Millisecond, 2 * time.Second, 20 * time.Second
 )
 
-// NewPlatformClient is NewClient for one of thousands of platforms. Its connections are seldom
-// pinged, since that alone would keep the log busy.
+// NewPlatformClient is NewClient for one of thousands of platforms.
 func NewPlatformClient(logs []serve.Endpoint, id *mtls.Identity) *Client {
-	c, transport := NewClient(logs, id), id.Transport(mtls.Peer{Role: mtls.Log})
-	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: 25 * time.Second, PingTimeout: 5 * time.Second}
-	c.http.Transport = transport
+	c := NewClient(logs, id)
+	c.http.Transport = id.PatientTransport(mtls.Peer{Role: mtls.Log})
 	return c
 }
 
@@ -41,12 +40,12 @@ func (c *Client) HTTP() *http.Client { return c.http }
 func (c *Client) Beat(ctx context.Context, health func() Heartbeat, news <-chan struct{}, obey func(Orders)) {
 	var last Orders
 	var refusals int
-	for spread, urgent := firstRetry, true; ctx.Err() == nil; {
+	for spread, limit, urgent := firstRetry, slowestRetry, true; ctx.Err() == nil; {
 		beat, sent := health(), time.Now()
 		if !urgent {
 			beat.Known, beat.Wait = last.Tag, last.Interval
 		}
-		orders, interrupted, err := c.heartbeat(ctx, beat, news)
+		orders, interrupted, err := c.heartbeat(ctx, beat, news, max(time.Duration(beat.Wait), spread)+heartbeatPatience)
 		urgent = interrupted || err != nil
 		switch {
 		case interrupted:
@@ -55,11 +54,14 @@ func (c *Client) Beat(ctx context.Context, health func() Heartbeat, news <-chan 
 			refusals++ // the leader is one of the others
 		case err != nil:
 			refusals = 0
+			if errors.Is(err, context.DeadlineExceeded) && last.Run != nil {
+				c.Close() // a connection that was cut off would be slow to recover
+			}
 			// A whole fleet loses its leader at once, and each handshake costs the next one dearly.
 			_ = sleep.For(ctx, rand.N(spread))
-			spread = max(spread, min(2*spread, slowestRetry))
+			spread = min(spread+spread/2, limit)
 		default:
-			refusals = 0
+			refusals, limit = 0, max(slowRetry, time.Duration(orders.Interval))
 			last, spread = orders, max(time.Duration(orders.Interval)-LeastInterval, firstRetry)
 			obey(orders)
 			if orders.Interval == 0 { // this controller holds no reply
@@ -71,7 +73,7 @@ func (c *Client) Beat(ctx context.Context, health func() Heartbeat, news <-chan 
 }
 
 // heartbeat asks one replica, and moves on to the next if that fails. News interrupts only a reply that is being held.
-func (c *Client) heartbeat(ctx context.Context, beat Heartbeat, news <-chan struct{}) (orders Orders, interrupted bool, err error) {
+func (c *Client) heartbeat(ctx context.Context, beat Heartbeat, news <-chan struct{}, patience time.Duration) (orders Orders, interrupted bool, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if beat.Wait == config.Duration(0) {
@@ -80,7 +82,7 @@ func (c *Client) heartbeat(ctx context.Context, beat Heartbeat, news <-chan stru
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		orders, err = callNext[Orders](ctx, c, "heartbeat", beat, time.Duration(beat.Wait)+heartbeatPatience)
+		orders, err = callNext[Orders](ctx, c, "heartbeat", beat, patience)
 	}()
 	select {
 	case <-news:

@@ -78,7 +78,7 @@ func (p *step) budgetIn(ahead time.Duration) *budget {
 // A draining seat is in flight only to one who looks ahead.
 func (p *step) backIn(i int, lookingAhead bool) (back time.Duration, inFlight bool) {
 	const never = 1000 * time.Hour
-	s, takes := p.Seats[i], cmp.Or(p.Fleet.Restart, p.Drain/3)
+	s, takes := p.Seats[i], cmp.Or(p.Fleet.Restart, p.Drain/8)
 	switch {
 	case s.Excused && s.Move != waiting:
 		return 0, false
@@ -102,12 +102,14 @@ func (b *budget) limit(lost string) int {
 	return max(b.up.outside(lost)+b.down.outside(lost)-b.floor, b.floor/shortfallShare, 1)
 }
 
+func (b *budget) mayTry() bool { return b.unproven < firstTrials+trialsPerProof*b.proven }
+
 // A holdup says why a seat must wait. It is called only if somebody wants to know.
 type holdup func() string
 
 // take reserves room for a seat of a zone, or says why there is none.
 func (b *budget) take(zone string) holdup {
-	if b.unproven >= firstTrials+trialsPerProof*b.proven {
+	if !b.mayTry() {
 		return func() string { return "more seats restart as those before them prove the release" }
 	}
 	if b.most > 0 && b.down.total >= b.most {
@@ -173,16 +175,23 @@ func (p *step) moveSeats() holdup {
 	return p.startDrains(waiters)
 }
 
-// restartIdle gives the release to seats that serve nobody, once a sound seat has proved it, or
-// if none is left to. A seat that has only just fallen sick waits, since its zone may be failing.
+// restartIdle gives the release to seats that serve nobody, and so need no drain.
 func (p *step) restartIdle(waiters []int) {
 	sound := func(i int) bool { return p.Seats[i].State != manifest.Out && !p.sick(i) }
-	if b := p.budgetIn(0); b.proven == 0 && (b.unproven > 0 || slices.ContainsFunc(waiters, sound)) {
-		return
-	}
+	b := p.budgetIn(0)
+	// Sick seats cannot judge a release, so they wait until another has proved it, if any is left to.
+	proved := b.proven > 0 || b.unproven == 0 && !slices.ContainsFunc(waiters, sound)
+	spared := p.serving() >= max(p.Floor, seatsFor(p.picture.Demand, drainLoad))
 	for _, i := range waiters {
-		s, h := &p.Seats[i], p.health(i)
-		if !sound(i) && h.Heard && (s.Excused || h.For >= p.Prove) {
+		switch s, h := &p.Seats[i], p.health(i); {
+		case sound(i) || !h.Heard:
+		case p.well(i) && p.inService(i):
+			// It is about to return from a fault. That would only be to drain again.
+			if spared && b.mayTry() && !p.now.Before(p.Rollout.turnOf(*s)) {
+				p.restart(s, s.Strikes > 1)
+				b.unproven++
+			}
+		case proved && (s.Excused || h.For >= p.Prove): // one that has only just fallen sick may be in a failing zone
 			p.restart(s, true)
 		}
 	}
@@ -208,12 +217,27 @@ func (p *step) restartDrained(waiters []int) (first holdup) {
 	return first
 }
 
+// reserve returns how many seats above the floor stay live, of so many that could be. A rollout that
+// would otherwise miss the time that it was given uses more, but still stays clear of the floor.
+func (p *step) reserve(seats, waiting int) int {
+	spare := seats - p.Floor
+	usual, least := (spare+reserveShare-1)/reserveShare, max(p.Floor/20, spare/20+1)
+	r, cycle := p.Rollout, p.Drain+p.Fleet.Restart
+	left := time.UnixMilli(r.Began).Add(r.Over - cycle - p.Prove).Sub(p.now)
+	switch {
+	case r.Over == 0 || usual <= least:
+		return usual
+	case left < cycle:
+		return least
+	}
+	return min(max(spare-int(time.Duration(waiting)*cycle/left), least), usual)
+}
+
 // startDrains marks the seats whose turn has come, and for which there will be room.
 func (p *step) startDrains(waiters []int) (first holdup) {
 	now, serving := p.budgetIn(0), p.serving()
 	out := now.up.total + now.down.total - serving
-	reserve := p.Floor + (serving+out-p.Floor+reserveShare-1)/reserveShare
-	keep := max(reserve, seatsFor(p.picture.Demand, drainLoad))
+	keep := max(p.Floor+p.reserve(serving+out, len(waiters)), seatsFor(p.picture.Demand, drainLoad))
 	then := p.budgetIn(p.Drain + 2*p.batchTime())
 	for _, i := range waiters {
 		s := &p.Seats[i]

@@ -32,6 +32,8 @@ type Rollout struct {
 	// Period is the least time between two seats' turns, which count from Began on the fleet's clock.
 	Period time.Duration `json:"period"`
 	Began  int64         `json:"began,omitempty"`
+	// Over is the time that the operator gave it, or zero.
+	Over time.Duration `json:"over,omitempty"`
 	// Most bounds the seats that restart at once, unless it is zero.
 	Most   int       `json:"most,omitempty"`
 	Phase  api.Phase `json:"phase"`
@@ -95,7 +97,10 @@ func (f *Fleet) StartRollout(order api.Rollout, now time.Time, picture *health.P
 	}
 	// The last seat's turn comes early enough to drain, and twice as long again to restart.
 	spread := max(0, time.Duration(order.Over)-3*limits.Drain)
-	f.Rollout = &Rollout{Target: target, From: from, Start: now, Began: now.UnixMilli(), Period: spread / time.Duration(max(1, len(queue)-1)), Phase: api.Running}
+	f.Rollout = &Rollout{
+		Target: target, From: from, Start: now, Began: now.UnixMilli(), Over: time.Duration(order.Over),
+		Period: spread / time.Duration(max(1, len(queue)-1)), Phase: api.Running,
+	}
 	if order.Waves > 0 {
 		f.Rollout.Most = 1 + (len(f.Seats)-1)/order.Waves
 	}

@@ -62,6 +62,21 @@ func TestZoneFailsDuringRollout(t *testing.T) {
 	}
 }
 
+func TestAZoneThatReturnsDuringARolloutNeedsNoDrain(t *testing.T) {
+	w := newWorld(t, 45)
+	w.rollout(api.Rollout{Release: releaseB})
+	w.until("some have moved", func() bool { return w.fleet.Progress().Moved >= 6 })
+	w.setZone(1, true)
+	w.run(12 * time.Second)
+	w.setZone(1, false)
+	w.run(w.down + 5*time.Second)
+	for i := 1; i < 45; i += 3 {
+		if s := w.fleet.Seats[i]; s.State != manifest.Live || w.fleet.Measurement(s.Release) != releaseB {
+			t.Errorf("seat %d is %+v", i, s)
+		}
+	}
+}
+
 func TestABadReleaseHaltsInItsFirstSeats(t *testing.T) {
 	for _, flaw := range flaws {
 		for _, c := range []struct{ seats, chosen int }{{3, 3}, {20, 20}, {300, 100}, {600, 600}} {
@@ -198,6 +213,15 @@ func TestARolloutLeavesRoomForTheLoad(t *testing.T) {
 			}
 			w.wantAllOn(releaseB)
 		})
+	}
+}
+
+func TestAHurriedRolloutUsesItsReserveButKeepsClearOfTheFloor(t *testing.T) {
+	w := newSlowWorld(t, 100)
+	w.down = 2 * time.Second
+	w.rollout(api.Rollout{Release: releaseB, Over: config.Duration(time.Minute)})
+	if w.await(api.Done); w.leastLive != 63 {
+		t.Errorf("as few as %d seats were live", w.leastLive)
 	}
 }
 

@@ -1,0 +1,19 @@
+package mtls
+
+import (
+	"net/http"
+	"time"
+)
+
+// Patient is a protocol name that a client offers, beside HTTP/2, to say that its handshake can wait.
+const Patient = "blindlot-patient"
+
+// PatientTransport is Transport for one of thousands of like clients. It makes one connection to a
+// server, lets the server put off the handshake, and seldom pings, since that alone would keep the server busy.
+func (id *Identity) PatientTransport(want Peer) *http.Transport {
+	t := id.Transport(want)
+	t.TLSClientConfig.NextProtos = []string{"h2", Patient}
+	t.MaxConnsPerHost, t.TLSHandshakeTimeout = 1, 10*time.Second
+	t.HTTP2 = &http.HTTP2Config{SendPingTimeout: 25 * time.Second, PingTimeout: 5 * time.Second}
+	return t
+}
