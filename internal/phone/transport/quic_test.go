@@ -258,6 +258,18 @@ func TestOverloadIsAStandardRefusal(t *testing.T) {
 	}
 }
 
+func TestAnAdmittedPhoneKeepsItsPlaceWhenQUICIsRefused(t *testing.T) {
+	t.Parallel()
+	party := fronttest.NewParty(t)
+	r, p := party.Start(t), newPhone(t, party)
+	r.Echo(t)
+	p.try(get(t.Context(), r.URL("/v1/view"), Options{})).want(t, fronttest.View(0))
+	p.tcpHangs.Store(true)
+	r.Starved.Store(true)
+	question := random(4 * tcpFlight)
+	p.try(post(t.Context(), r.URL(outer.Path), bytes.NewReader(question), urgent)).want(t, question)
+}
+
 func TestARefusedFirstFlightIsJudgedOnce(t *testing.T) {
 	t.Parallel()
 	party := fronttest.NewParty(t)

@@ -53,7 +53,7 @@ func (t *Transport) overQUIC(route route, to target, r *request) (*http.Response
 			c.retire() // no later request should wait for it
 		}
 		if isRefusal(err) {
-			return refusal.Response(r.Request), nil
+			return t.afterRefusal(to, r)
 		}
 		return resp, err
 	}
@@ -65,6 +65,20 @@ func (t *Transport) overQUIC(route route, to target, r *request) (*http.Response
 		return nil, cmp.Or(result.err, err, errQUICSilent)
 	}
 	return r.exchange(result.conn.nextTurn(r.options.Brief))
+}
+
+// afterRefusal sends r on a TCP connection that the relay has already admitted, if there is one.
+func (t *Transport) afterRefusal(to target, r *request) (*http.Response, error) {
+	t.mu.Lock()
+	c := t.newest(to.addr, (*Conn).takesTurn)
+	if c == nil {
+		t.mu.Unlock()
+		return refusal.Response(r.Request), nil
+	}
+	c.join()
+	turn := c.nextTurn(r.options.Brief)
+	t.mu.Unlock()
+	return r.exchange(turn)
 }
 
 // isRefusal reports whether a relay was too busy for a handshake.

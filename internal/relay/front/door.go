@@ -51,7 +51,7 @@ func (d *door) admit(ctx context.Context, client *quic.ClientInfo) (context.Cont
 	}
 	d.open.Add(1)
 	context.AfterFunc(ctx, func() { d.open.Add(-1) })
-	n := &session{server: d.server}
+	n := &session{server: d.server, rationed: paid}
 	n.phone.paid.Store(paid)
 	return context.WithValue(ctx, sessionKey{}, n), nil
 }

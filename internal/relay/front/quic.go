@@ -33,8 +33,10 @@ type session struct {
 	server *Server
 	conn   *quic.Conn
 	phone  phone
-	open   atomic.Int32 // replies that have not ended
-	wrote  atomic.Bool  // since the last sweep
+	// rationed says that it began while handshakes were being refused. A handover would take a question's place.
+	rationed bool
+	open     atomic.Int32 // replies that have not ended
+	wrote    atomic.Bool  // since the last sweep
 
 	// Only sweep uses these.
 	received uint64    // packets, at the last sweep

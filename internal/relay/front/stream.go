@@ -68,7 +68,7 @@ func (s *stream) SetReadDeadline(t time.Time) error { return s.request.SetReadDe
 
 func (s *stream) begin(r *reply) {
 	s.reply = r
-	r.movable = true
+	r.movable = !s.session.rationed
 	s.session.open.Add(1)
 	r.mu.Lock() // end needs unwatch
 	defer r.mu.Unlock()
