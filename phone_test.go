@@ -44,7 +44,9 @@ func simulateFleet(t *testing.T, seats int, test func(*testing.T, *phone, *fabri
 	fabrictest.TokenKey()
 	synctest.Test(t, func(t *testing.T) {
 		f := fabrictest.New(seats)
+		simulations.Store(f, new(sync.Mutex))
 		t.Cleanup(func() {
+			defer simulations.Delete(f)
 			time.Sleep(time.Minute) // so that hooks which are asleep return
 			f.Close()
 		})
@@ -127,7 +129,19 @@ func (p *phone) change(change func(*device.State)) {
 func (p *phone) ask(question string) (*blindlot.Answer, error) {
 	ctx, cancel := context.WithTimeout(p.t.Context(), 30*time.Second)
 	defer cancel()
+	defer p.settle()
 	return p.Ask(ctx, []byte(question))
+}
+
+// simulations holds, for each fabric on a simulated clock, the lock that lets one goroutine wait for the others.
+var simulations sync.Map
+
+// settle lets what a question has left in the background finish, so that the test may change the fabric's hooks.
+func (p *phone) settle() {
+	if waiter, ok := simulations.Load(p.fabric); ok && waiter.(*sync.Mutex).TryLock() {
+		synctest.Wait()
+		waiter.(*sync.Mutex).Unlock()
+	}
 }
 
 func (p *phone) answer(question string) *blindlot.Answer {

@@ -14,6 +14,7 @@ import (
 
 	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/phone/question"
+	"larchmere.example/blindlot/internal/phone/transport"
 	"larchmere.example/blindlot/internal/phone/wallet"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/wire/bhttp"
@@ -67,6 +68,11 @@ func linkFault(err error, now time.Time) question.Fault {
 		return fault(question.Untrusted, WrongClock, veiled{"by this device's clock, the server's certificate is not yet valid", err})
 	case outdated:
 		return fault(question.Path, Unavailable, veiled{"by this device's clock, the server's certificate has expired: check the date", err})
+	case transport.Unsent(err) && errors.Is(err, syscall.ECONNRESET):
+		// A relay that has no CPU to spare for handshakes resets them.
+		f := fault(question.Overloaded, Busy, veiled{"the server refused the connection", err})
+		f.RetryAfter = time.Second
+		return f
 	case isUnverified:
 		words = "the server's certificate is not trusted: perhaps a captive portal"
 	case isUnknownName:

@@ -82,8 +82,9 @@ func (m *Machine) stayAway(now time.Time, f Facts, wait, asked time.Duration) {
 	case asked+tooLate <= room && m.call.Goal == Answer:
 		wait = max(wait, asked+m.call.Jitter(asked/2), crowding(f))
 		m.backOff.until = now.Add(min(wait, room))
-	case m.seated && m.call.Goal == Answer:
-		// The servers may know the seat by now, so what they ask for must not end the question.
+	case m.seated && !m.ahead && m.call.Goal == Answer:
+		// The question was let in, so it goes on trying. One that drew ahead is still at the door. It keeps its seat
+		// for a retry and counts toward the alarm, so ending it gains the servers nothing.
 		m.sleep(now, f, max(wait, asked))
 	default:
 		m.giveUp()

@@ -200,7 +200,12 @@ func (m *Machine) failSeat(now time.Time, f Facts, r *request, fault Fault) {
 	switch {
 	case m.delivered && now.Sub(m.seat.struck) >= deadFor:
 		m.giveUp()
-	case m.delivered || m.seat.strikes < needed:
+	case m.delivered:
+		m.pause(now, f, fault)
+		if last := m.seat.struck.Add(deadFor); last.Before(m.backOff.until) {
+			m.backOff.until = last
+		}
+	case m.seat.strikes < needed:
 		m.pause(now, f, fault)
 	case m.amongTheDead(now):
 		m.leave(1)

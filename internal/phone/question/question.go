@@ -106,6 +106,7 @@ type Machine struct {
 	noGuard  bool // a relay would not vouch for the view
 
 	seated bool
+	ahead  bool // it drew ahead of its view, which has yet to come
 	later  bool // the question is a later turn, and still at its conversation's seat
 	seat   seat
 	moves  moves

@@ -32,6 +32,7 @@ func (m *Machine) Seated(s Seating) {
 	}
 	m.seated = true
 	m.later = s.Later
+	m.ahead = s.Ahead
 	m.seat = seat{bundle: s.Bundle, cached: s.Bundle != nil, part: partState{used: s.Part, stored: s.PartStored}}
 }
 
@@ -94,12 +95,14 @@ func (m *Machine) Heard(now time.Time, id ID) {
 	r := m.requests.find(id)
 	r.heard = now
 	r.acknowledged = true
+	m.requests.misjudged = m.requests.misjudged || r.doubted
 	r.doubted = false
 }
 
 // Viewed reports that a request has brought a good view. doubtful is as in View, for the best that the device now has.
 func (m *Machine) Viewed(id ID, doubtful bool) {
 	m.wantView = false
+	m.ahead = false
 	m.requests.find(id).withView = false
 	m.reason.forget(Untrusted)
 	m.drop(func(r *request) bool { return r.need == ViewOnly && r.id != id })

@@ -17,7 +17,7 @@ import (
 const (
 	// slack is how late a sign may be, beside two round trips.
 	slack = 50 * time.Millisecond
-	// strainedSlack replaces all that while servers are overloaded, when hedges would make it worse.
+	// strainedSlack replaces all that while servers are overloaded or slow, when hedges would make it worse.
 	strainedSlack = time.Second
 	// maxPatience bounds the doubling of the wait after each silence in a row.
 	maxPatience = 8 * time.Second
@@ -68,12 +68,14 @@ type request struct {
 
 // requests are a question's open requests, oldest first, and what it has learnt of the relays.
 type requests struct {
-	open     []*request
-	last     ID
-	rested   time.Time // when the question has its whole burst again
-	silences int       // requests that were doubted since the last good reply
-	relay    string    // the one to use again, if any
-	avoid    []string  // those that have failed, the longest ago first
+	open []*request
+	last ID
+	// misjudged says that a doubted request has come back to life. Something is slow, and hedges would add to its load.
+	misjudged bool
+	rested    time.Time // when the question has its whole burst again
+	silences  int       // requests that were doubted since the last good reply
+	relay     string    // the one to use again, if any
+	avoid     []string  // those that have failed, the longest ago first
 }
 
 // send starts a request, unless the call has run out of patience.
@@ -156,7 +158,8 @@ func (m *Machine) due(r *request, f Facts) time.Time {
 // patience returns the longest silence that r is allowed: the gap that its servers leave between signs, and a margin.
 func (m *Machine) patience(r *request, f Facts) time.Duration {
 	margin := slack + 2*f.Trip
-	if f.Strained {
+	wary := f.Strained || m.requests.misjudged
+	if wary {
 		margin = max(margin, strainedSlack)
 	}
 	var gap time.Duration
@@ -176,7 +179,7 @@ func (m *Machine) patience(r *request, f Facts) time.Duration {
 	switch {
 	case resumable && !r.answered.IsZero():
 		return min(wait, firstResume)
-	case resumable && r.sent.Sub(m.backOff.progress) < envelope.ReaderWait && f.Strained:
+	case resumable && r.sent.Sub(m.backOff.progress) < envelope.ReaderWait && wary:
 		return firstResume
 	case resumable && r.sent.Sub(m.backOff.progress) < envelope.ReaderWait:
 		return nextResume
