@@ -68,3 +68,17 @@ costs 33 ms where UDP is blocked, and finds a crashed relay in one trip. But a b
 No phone has such a link, so those figures would no longer show what a relay costs.
 
 What all this costs in CPU is in [relay-cpu.md](relay-cpu.md).
+
+## Through the proxy
+
+`firsthop -proxy` runs `blindlot proxy`, unchanged, across the same line to a whole cluster of 16 nodes and three relays. Times are to the whole answer, so they include the fabric, the built-in
+inference and the phone's disk. 60 proxies ran with no loss, and 150 with 1%, so each p99 is the worst or second worst sample.
+
+| The device | Trips | Median; p99, ms | The same at 1% loss | KB up, down |
+|---|---|---|---|---|
+| Later turn, connected | 1 | 93; 103 | 86; 211 | 7.2, 3.2 |
+| Later turn, no connection | 1 | 99; 114 | 86; 162 | 9.3, 4.1 |
+| New chat, connected | 2 | 156; 164 | 151; 301 | 6.9, 5.1 |
+| New chat, no connection | 2 | 165; 177 | 159; 417 | 12.1, 6.8 |
+| Restarted, so no ticket | 3 | 235; 253 | 227; 415 | 13.7, 6.9 |
+| First contact | 5 | 376; 412 | 378; 839 | 18.3, 12.4 |
