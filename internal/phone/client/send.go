@@ -123,7 +123,8 @@ func (r *run) to(servers []string, s question.Send, snap *snapshot) *fetch {
 	network := &r.client.network
 	via := network.transport(snap.root)
 	x := &fetch{send: s, via: via, server: network.choose(via, servers, s.Relay, s.Avoid), now: r.client.now}
-	x.urgent = r.goal == question.Answer && !whole(x.server)
+	// QUIC costs a relay more than TCP does, which one that is overloaded cannot afford.
+	x.urgent = r.goal == question.Answer && !whole(x.server) && !network.overloadedWithin(strainLasts)
 	x.ask = joint.Ask{Size: snap.memory.Checkpoint().Size, Root: r.client.trust.latest.Load().root.Version, Guard: s.Guard}
 	return x
 }

@@ -75,6 +75,10 @@ func (m *Machine) pause(now time.Time, f Facts, fault Fault) {
 // stayAway obeys Retry-After, but for a question's first: the next relay may have room.
 func (m *Machine) stayAway(now time.Time, f Facts, wait, asked time.Duration) {
 	m.backOff.overloads++
+	if n := m.backOff.overloads - 2; n >= 0 {
+		// A server that refuses a handshake cannot say how long to wait, so the least wait doubles.
+		asked = max(asked, time.Second<<min(n, 5))
+	}
 	room := m.limit().Sub(now) - admitBy
 	switch {
 	case m.backOff.overloads == 1:

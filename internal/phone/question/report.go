@@ -119,6 +119,7 @@ func (m *Machine) Replied(now time.Time, id ID, bundle []byte) {
 	r := m.requests.remove(id)
 	m.drop(func(other *request) bool { return other.need == r.need })
 	m.requests.silences = 0
+	m.backOff.overloads = 0
 	if m.doubts == 0 && !r.badView {
 		m.requests.prefer(r.relay)
 	}
