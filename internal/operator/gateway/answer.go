@@ -13,7 +13,7 @@ import (
 // errCut is all that a relay learns of why an answer broke off.
 var errCut = problem.New(problem.Unavailable, "the answer was cut short")
 
-// refusalTimes are the only delays, from the moment that a request names its seat, after which
+// refusalTimes are the only delays, from when a request has named its seat or ended its upload, after which
 // a refusal leaves that had to wait for anything. A relay can then time neither the way to
 // the node, nor a dial or a silence that several requests have met together. After the last
 // come its multiples.

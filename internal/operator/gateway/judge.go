@@ -65,7 +65,8 @@ func (q *request) judge(b *link.Batch) {
 	}
 }
 
-// reach returns the seat's node, which may be stopping.
+// reach returns the seat's node, which may be stopping. One that has no bundle yet is starting,
+// and is waited for like one that is not connected.
 func (q *request) reach(number attest.Seat) (*node, error) {
 	q.seat = q.seats.get(number)
 	var n *node
@@ -73,7 +74,7 @@ func (q *request) reach(number attest.Seat) (*node, error) {
 		n = q.seat.connected()
 	}
 	switch {
-	case n != nil && (n.Serving || n.Bundle != nil):
+	case n != nil && (n.Serving || len(n.Bundle) > 0):
 		return n, nil
 	case q.awaitedSeat:
 		return nil, errSeatDown

@@ -110,6 +110,9 @@ func (q *request) Data(b *link.Batch, p []byte, last bool) {
 		q.refuse(b, err)
 		return
 	}
+	if last && q.phase == forwarding {
+		q.timedFrom = time.Now() // The upload's own length must not lengthen the wait for its reply.
+	}
 	if q.phase == awaitKeyID {
 		q.phase, q.pending = opening, link.GetBuffer(nodestate.DigestSize)
 		if len(p) > 0 && q.keys.gatewayKey(p[0]) == nil {

@@ -135,7 +135,8 @@ func (s *seat) await() {
 	if s.node.Load() != nil {
 		return
 	}
-	if s.hasten(); wait > 0 {
+	s.hasten()
+	if wait > 0 {
 		select {
 		case <-attempt:
 		case <-time.After(wait):
@@ -197,7 +198,8 @@ func (s *seat) connect(ctx context.Context, all *seats) (silent bool) {
 	peer := mtls.Peer{Role: mtls.Node, Name: mtls.NodeName(uint32(s.number))}
 	l, err := link.Dial(dialing, s.addr, all.id.ClientConfig(peer), link.Options{Notice: follow, Watcher: all.watcher})
 	cancel()
-	if done(); err != nil {
+	done()
+	if err != nil {
 		return errors.Is(dialing.Err(), context.DeadlineExceeded)
 	}
 	defer context.AfterFunc(ctx, l.Close)()

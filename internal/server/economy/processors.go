@@ -45,7 +45,8 @@ func Blocking(f func() error) error {
 func change(f func()) {
 	current.Lock()
 	defer current.Unlock()
-	if f(); current.wanted > 0 {
+	f()
+	if current.wanted > 0 {
 		n := max(current.wanted, 1+min(current.blocking, 1))
 		runtime.GOMAXPROCS(n)
 		inUse.Store(int64(n))

@@ -19,7 +19,8 @@ func (l *Link) Ping(b *Batch) {
 // putPing needs l.mu.
 func (l *Link) putPing() {
 	e := &l.echo
-	if e.pings++; l.opts.Echo != nil && e.timed <= e.pongs {
+	e.pings++
+	if l.opts.Echo != nil && e.timed <= e.pongs {
 		e.timed, e.sent = e.pings, time.Now()
 	}
 	l.put(framePing, 0, nil)

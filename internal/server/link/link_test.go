@@ -160,6 +160,7 @@ func TestManyLargeStreamsWaitForASlowPeerInBoundedMemory(t *testing.T) {
 					<-c.drained
 				}
 			}
+			stop() // The first streams may fit in the kernel's buffers.
 			s.Send(nil, nil, true)
 			if err := <-c.done; err != nil {
 				t.Error(err)

@@ -103,11 +103,13 @@ func (s *stream) Send(b *Batch, p []byte, last bool) (congested bool) {
 		if s.unannounced {
 			kind, s.unannounced = kind|flagOpen, false
 		}
-		if more = n < len(p); last && !more {
+		more = n < len(p)
+		if last && !more {
 			kind |= flagLast
 		}
 		l.put(kind, s.id, p[:n])
-		if p = p[n:]; more && len(l.out.B) >= flushSize {
+		p = p[n:]
+		if more && len(l.out.B) >= flushSize {
 			l.flushLocked()
 		}
 	}
@@ -175,13 +177,15 @@ func (l *Link) deliver(b *Batch, id uint32, p []byte, last bool) {
 		l.mu.Unlock()
 		return
 	}
-	if s.owed += len(p); s.owed > maxOwed {
+	s.owed += len(p)
+	if s.owed > maxOwed {
 		s.reset(errOverrun)
 		l.release(b)
 		s.receiver.Closed(b, errOverrun)
 		return
 	}
-	if s.answered, s.gotLast = true, last; last && s.opener {
+	s.answered, s.gotLast = true, last
+	if last && s.opener {
 		s.end()
 	}
 	due := s.owed >= minWindow

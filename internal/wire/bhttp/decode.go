@@ -62,19 +62,23 @@ func (d *Decoder) Append(dst, src []byte, end bool) ([]byte, error) {
 			}
 		case beforeContent, betweenContent:
 			var done bool
-			if d.left, src, done = d.length.Scan(src); !done {
+			d.left, src, done = d.length.Scan(src)
+			if !done {
 				break
 			}
-			if d.state = inContent; d.left == 0 {
+			d.state = inContent
+			if d.left == 0 {
 				d.state = inTrailers
 			}
 		case inContent:
 			n := min(d.left, uint64(len(src)))
 			dst, src = append(dst, src[:n]...), src[n:]
-			if d.left -= n; d.left > 0 {
+			d.left -= n
+			if d.left > 0 {
 				break
 			}
-			if d.state = inTrailers; d.indeterminate {
+			d.state = inTrailers
+			if d.indeterminate {
 				d.state = betweenContent
 			}
 		case inPadding:
@@ -118,7 +122,8 @@ func (d *Decoder) section(src []byte, end bool) (rest []byte, err error) {
 		return nil, nil
 	}
 	p.text, p.pos = string(in[:p.pos]), 0
-	if d.parse(&p); p.err != nil {
+	d.parse(&p)
+	if p.err != nil {
 		return nil, p.err
 	}
 	d.indeterminate, d.held = p.indeterminate, nil

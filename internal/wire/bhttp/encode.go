@@ -104,10 +104,12 @@ func (e *Encoder) Append(dst, src []byte, end bool) ([]byte, error) {
 	if !e.known {
 		return AppendContent(dst, src, end), nil
 	}
-	if e.left -= len(src); e.left < 0 || (end && e.left > 0) {
+	e.left -= len(src)
+	if e.left < 0 || (end && e.left > 0) {
 		return dst, errLength
 	}
-	if dst = append(dst, src...); end {
+	dst = append(dst, src...)
+	if end {
 		dst = append(dst, 0)
 	}
 	return dst, nil

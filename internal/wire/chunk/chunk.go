@@ -138,7 +138,8 @@ type Batcher struct{ held []byte }
 // at the end with the rest. A full chunk waits until more follows, since it may be the last.
 func (b *Batcher) Feed(src []byte, end bool, emit func(p []byte, end bool)) {
 	if len(b.held) > 0 {
-		if src, _ = stream.Gather(&b.held, src, Size); len(src) == 0 {
+		src, _ = stream.Gather(&b.held, src, Size)
+		if len(src) == 0 {
 			src = b.held
 		} else {
 			emit(b.held, false)
@@ -185,7 +186,8 @@ func (o *Opener) Append(dst, src []byte, end bool) ([]byte, error) {
 			sealed, src = src[:o.want], src[o.want:]
 		} else {
 			var full bool
-			if src, full = stream.Gather(&o.held, src, o.want); !full {
+			src, full = stream.Gather(&o.held, src, o.want)
+			if !full {
 				break
 			}
 			sealed, o.held = o.held, o.held[:0]
@@ -205,7 +207,8 @@ func (o *Opener) Append(dst, src []byte, end bool) ([]byte, error) {
 		return dst, errTooLarge
 	case !end || len(o.held) > 0:
 		o.held = append(o.held, src...)
-		if src = o.held; !end {
+		src = o.held
+		if !end {
 			return dst, nil
 		}
 	}

@@ -143,7 +143,8 @@ func (r *Reader) next(most int) ([]byte, error) {
 		r.fill()
 	}
 	out := r.out[r.off:min(r.off+most, len(r.out))]
-	if r.off += len(out); r.off == len(r.out) && (len(out) == 0 || errors.Is(r.err, io.EOF)) {
+	r.off += len(out)
+	if r.off == len(r.out) && (len(out) == 0 || errors.Is(r.err, io.EOF)) {
 		return out, r.err
 	}
 	return out, nil

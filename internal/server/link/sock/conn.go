@@ -133,7 +133,8 @@ func (c *Conn) Write(p []byte) (int, error) {
 	switch {
 	case c.err != nil:
 	case c.corked || c.inFlight > 0:
-		if c.backlog = append(c.backlog, p...); !c.corked {
+		c.backlog = append(c.backlog, p...)
+		if !c.corked {
 			c.waiting.Add(int64(len(p)))
 		}
 	default:
@@ -197,11 +198,13 @@ func (c *Conn) drain(p []byte) {
 		c.mu.Lock()
 		p, c.backlog = c.backlog, nil
 		c.waiting.Store(int64(len(p)))
-		if c.inFlight = len(p); err == nil && len(p) > 0 {
+		c.inFlight = len(p)
+		if err == nil && len(p) > 0 {
 			c.mu.Unlock()
 			continue
 		}
-		if c.inFlight = 0; err != nil || c.closing {
+		c.inFlight = 0
+		if err != nil || c.closing {
 			_ = c.fail(cmp.Or(err, net.ErrClosed))
 		}
 		open, drained := c.err == nil, c.drained
@@ -241,7 +244,8 @@ func (c *Conn) Backlog() int { return int(c.waiting.Load()) }
 func (c *Conn) Close() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.closing = true; c.inFlight > 0 {
+	c.closing = true
+	if c.inFlight > 0 {
 		return c.SetWriteDeadline(deadline(lingerTime))
 	}
 	return c.fail(net.ErrClosed)
