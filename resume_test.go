@@ -241,20 +241,14 @@ func delayed(f *fabrictest.Fabric, before, after time.Duration) transportFunc {
 // Each story breaks a phone that lacks the rule that it is named for.
 func TestTheRulesOfResuming(t *testing.T) {
 	const ms = time.Millisecond
-	// lostAfterSpend has the first token spent for a message that never reaches its node.
-	lostAfterSpend := func(f *fabrictest.Fabric) transportFunc {
-		return func(req *http.Request) (*http.Response, error) {
-			f.LoseAfterSpend.Store(true)
-			return f.Serve(req)
-		}
-	}
 	for name, tc := range map[string]struct {
 		story        func(*fabrictest.Fabric)
 		runs, tokens int
 		answer       int // the inference whose text the app gets
 	}{
 		"spent takes another token": {func(f *fabrictest.Fabric) {
-			script(f, map[int32]transportFunc{1: lostAfterSpend(f)})
+			var lost atomic.Bool
+			f.AfterSpend = func() bool { return lost.Swap(true) }
 		}, 1, 2, 1},
 		"one secret for all tokens": {func(f *fabrictest.Fabric) {
 			// The node has started, and the gateways say twice that the token is spent.
@@ -495,6 +489,23 @@ func TestNoPieceIsSkippedWhenACallEnds(t *testing.T) {
 			if got, _, _ := read(s); !strings.HasPrefix(whole.String(), got) {
 				t.Fatalf("the app read %q", got)
 			}
+		}
+	})
+}
+
+// Each first copy spends its token at once and then takes seconds to reach the node, with no sign of life.
+// Its hedges are told that the token is spent.
+func TestASlowWayToTheNodeDoesNotUseUpTheTokens(t *testing.T) {
+	simulateDefault(t, 20, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		p.answer("before")
+		p.prepare()
+		f.AfterSpend = func() bool {
+			time.Sleep(6 * time.Second)
+			return true
+		}
+		within(t, 7*time.Second, func() { p.answer("q") })
+		if f.Started() != 2 {
+			t.Errorf("two questions ran %d times", f.Started())
 		}
 	})
 }

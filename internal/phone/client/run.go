@@ -194,10 +194,14 @@ func (r *run) settle() {
 	}
 }
 
+// slowStorage is how long the storage must have held up a call that runs out of time, to be named as the cause.
+const slowStorage = time.Second
+
 // update changes the device's state under its lock. change, which may be nil, is given the snapshot of that state.
 // A question that will need a token takes one in the same write.
 func (r *run) update(change func(*device.State, *snapshot) error) error {
 	c := r.client
+	began := time.Now()
 	var spare *taken
 	r.storing = nil
 	err := device.Update(r.ctx, c.opts.Storage, func(st *device.State) error {
@@ -220,6 +224,10 @@ func (r *run) update(change func(*device.State, *snapshot) error) error {
 		r.stored.redraws = redraws(st)
 		return nil
 	})
+	if err != nil && r.ctx.Err() != nil && time.Since(began) < slowStorage {
+		// The call merely ran out of time here.
+		return publicError(r.machine.Reason())
+	}
 	if err != nil {
 		return storageError(err)
 	}

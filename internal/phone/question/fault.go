@@ -283,9 +283,10 @@ func (m *Machine) failToken(now time.Time, f Facts, r *request, fault Fault) {
 	m.reason.note(fault)
 	m.token = consumed
 	if fault.Cause == Token && m.requests.has(Message) && !m.seat.raced {
-		// An earlier copy may have spent the token a moment ago, and be about to start the answer.
+		// An earlier copy may have spent the token, and be about to start the answer. If that has happened to
+		// earlier tokens too, the way to the node is slow, so each waits eight times as long as the last.
 		m.seat.raced = true
-		m.backOff.until = now.Add(raceWait)
+		m.backOff.until = now.Add(raceWait << (3 * (m.tokens - 1)))
 		return
 	}
 	m.endAttempt()

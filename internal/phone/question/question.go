@@ -330,9 +330,9 @@ func (m *Machine) seal(now time.Time, f Facts) Action {
 }
 
 // giveUpOnceQuiet ends a question that may seal no more. If an earlier message is still on its way, the node may
-// yet start the answer, so the question asks for that until the message is given up.
+// yet start the answer, so the question goes on asking for that.
 func (m *Machine) giveUpOnceQuiet(now time.Time, f Facts) Action {
-	if !m.requests.has(Message) || m.seat.legacy || m.backOff.failures > fewTries {
+	if !m.requests.has(Message) || m.seat.legacy {
 		return m.giveUp()
 	}
 	return m.send(now, f, Send{Need: Message, Bare: true})

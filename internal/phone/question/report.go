@@ -73,6 +73,7 @@ func (m *Machine) Sealed() {
 func (m *Machine) endAttempt() {
 	m.seat.sealed = false
 	m.seat.checked = false
+	m.seat.raced = false
 	if m.token == consumed {
 		m.token = noToken
 	}

@@ -13,7 +13,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"larchmere.example/blindlot/internal/operator/signer"
@@ -55,8 +54,8 @@ type Fabric struct {
 	Engine func(ctx context.Context, q *Question, write Writer) error
 	// NoLedger lets a token be spent again and again.
 	NoLedger bool
-	// LoseAfterSpend has the next gateway that spends a token die before it reaches the node. It may be set at any time.
-	LoseAfterSpend atomic.Bool
+	// AfterSpend, if set, runs between a token's spend and the node. If it returns false, the gateway has died.
+	AfterSpend func() bool
 	// Stock makes the relays ones that only forward: they send no heartbeat, and no view beside a reply.
 	Stock bool
 	// Legacy makes the gateways and nodes ones that speak only version 1.

@@ -114,7 +114,7 @@ func (f *Fabric) pay(v *visit, sealed []byte) (*Question, *envelope.RequestOpene
 	if err := f.spend(t); err != nil {
 		return nil, nil, v.refuse(err, false)
 	}
-	if f.LoseAfterSpend.Swap(false) {
+	if f.AfterSpend != nil && !f.AfterSpend() {
 		return nil, nil, errReset
 	}
 	opener := key.Open(seat, t.Digest())
