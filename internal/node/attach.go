@@ -31,8 +31,9 @@ type attachment struct {
 	reader  *reader   // nil while there is none
 	counter uint32    // the newest reader's
 	leftAt  time.Time // when the last reader went
-	// lacksPart is set while the question's part is overdue. Readers are then told so.
-	lacksPart bool
+	// awaitsPart is set until the question's part has come, and lacksPart while that is
+	// overdue. Readers are then told so.
+	awaitsPart, lacksPart bool
 
 	flushAt time.Time // when the next flush of output is due, once there has been one
 	tickAt  time.Time // the instant at which the wheel will call
@@ -113,6 +114,28 @@ func (a *answer) setLacksPart(lacks bool) {
 	if lacks && a.reader != nil {
 		a.dismiss(nil, errNoPart)
 	}
+}
+
+// giveWay stops a question that still waits for its part, in favour of a newly paid envelope,
+// and reports whether it did. A phone that cannot get the part through can thus send the
+// question whole under the same secret, and it runs once even if the part does come.
+func (a *answer) giveWay(b *link.Batch, to envelope.Resume) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !a.awaitsPart || a.ended || to.Kind != envelope.KindRead {
+		return false
+	}
+	a.chunks.GiveWay(to, time.Now())
+	a.stop(b, errSuperseded)
+	return true
+}
+
+// gotPart ends the wait for the question's part, and reports whether the question is still wanted.
+func (a *answer) gotPart() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.awaitsPart = false
+	return !a.ended
 }
 
 // drawPhase starts the answer's ticks afresh, at a random instant of the grid. Neither the

@@ -120,6 +120,9 @@ func (m *message) begin(b *link.Batch, p []byte, last bool) (rest []byte, err er
 	m.resume, m.reader.counter, p = &resume, resume.Counter, p[envelope.ResumeSize:]
 	chunks, work, err := n.answers.Obey(resume, time.Now())
 	paid := len(p) > 0 || !last
+	if err == nil && paid && work != nil && work.giveWay(b, resume) {
+		err = held.ErrNotHeld
+	}
 	switch {
 	case err == nil:
 		m.obey(b, chunks, work)
@@ -149,6 +152,7 @@ func (m *message) start(b *link.Batch) error {
 	n, u := m.reader.node, m.upload
 	ctx, cancel := context.WithCancel(context.Background())
 	a := &answer{node: n, cancel: cancel, resumable: m.resume != nil}
+	a.awaitsPart = !u.part().IsZero()
 	a.head.Status, a.changed.L = http.StatusOK, &a.mu
 
 	// A resume can find the answer as soon as the table has it, and waits here until it has begun.

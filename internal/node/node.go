@@ -102,6 +102,9 @@ func (n *Node) admit(ctx context.Context, u *upload, refusedAt nodestate.Load, a
 	if err != nil {
 		return err
 	}
+	if !a.gotPart() {
+		return context.Canceled
+	}
 	if err := u.insert(sealed); err != nil {
 		return err
 	}

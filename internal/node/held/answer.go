@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/wire/chunk"
+	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -102,6 +103,17 @@ func (a *Answer[W]) Stop(now time.Time) {
 	a.table.mu.Lock()
 	defer a.table.mu.Unlock()
 	a.stop(now)
+}
+
+// GiveWay stops an answer whose question has not reached the engine, so that the envelope of
+// the message r, which Obey has just taken, can start another.
+func (a *Answer[W]) GiveWay(r envelope.Resume, now time.Time) {
+	a.table.mu.Lock()
+	defer a.table.mu.Unlock()
+	a.stop(now)
+	if a.counter == r.Counter {
+		a.counter--
+	}
 }
 
 func (a *Answer[W]) stop(now time.Time) {

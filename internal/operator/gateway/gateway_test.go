@@ -65,13 +65,13 @@ func TestAReaderHearsFromTheNodeAtEveryHeartbeat(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		for _, c := range calls {
 			before := c.sentAt
-			for _, at := range c.times {
+			for _, at := range c.arrivals() {
 				if at.Sub(before) > envelope.Heartbeat {
 					t.Fatalf("a silence of %v", at.Sub(before))
 				}
 				before = at
 			}
-			if !c.over() || c.cut {
+			if !c.over() || c.wasCut() {
 				t.Error("an answer did not end well")
 			}
 		}
@@ -111,7 +111,7 @@ func TestAFinishedAnswerIsKeptForAMinute(t *testing.T) {
 		time.Sleep(envelope.Retention)
 		first, second := p.send(p.Resume()), p.send(p.Resume())
 		p.read(second)
-		if string(p.text) != "q" || !p.whole || first.chunks[0].Nonce != second.chunks[0].Nonce {
+		if string(p.text) != "q" || !p.whole || first.opened()[0].Nonce != second.opened()[0].Nonce {
 			t.Fatalf("got %q", p.text)
 		}
 		p.Restart()
@@ -272,6 +272,29 @@ func TestAMissingPartCostsNoToken(t *testing.T) {
 	})
 }
 
+func TestAQuestionSentWholeInPlaceOfItsPartRunsOnce(t *testing.T) {
+	for name, partComesFirst := range map[string]bool{"the part comes just before": true, "the part comes just after": false} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, "", func(w *world) {
+				p, part := w.withPhoto()
+				c := p.ask()
+				time.Sleep(2 * time.Second)
+				p.read(c)
+				p.Restart()
+				p.request.Part = nil
+				p.pay(mint())
+				if partComesFirst {
+					w.post(part, nil)
+				}
+				c = p.ask()
+				w.post(part, nil)
+				p.expectEcho(c)
+				w.expectInferences(1)
+			})
+		})
+	}
+}
+
 func TestUnpaidPartsMakeRoomForNewOnes(t *testing.T) {
 	simulate(t, `{"upload_mib": 64}`, func(w *world) {
 		first, part := w.withPhoto()
@@ -295,7 +318,7 @@ func TestChunkTimesShowNeitherTheNodeNorItsDistance(t *testing.T) {
 		const every = 150 * time.Millisecond
 		epoch, phases := time.Now(), map[time.Duration]int{}
 		for _, distance := range []time.Duration{130 * time.Microsecond, 1700 * time.Microsecond, 7 * time.Millisecond} {
-			w.distance = distance
+			w.distance.Store(int64(distance))
 			var calls []*call
 			for range 100 {
 				calls = append(calls, w.phone("q").ask())
@@ -304,12 +327,12 @@ func TestChunkTimesShowNeitherTheNodeNorItsDistance(t *testing.T) {
 			w.cutLinks()
 			time.Sleep(time.Second)
 			for _, c := range calls {
-				for _, at := range c.times[1:] {
-					if at.Sub(epoch)%pace.Step != pace.GatewayLag || at.Sub(c.times[1])%every != 0 {
-						t.Fatalf("at a distance of %v, chunks came at %v", distance, c.times)
+				for _, at := range c.arrivals()[1:] {
+					if at.Sub(epoch)%pace.Step != pace.GatewayLag || at.Sub(c.arrivals()[1])%every != 0 {
+						t.Fatalf("at a distance of %v, chunks came at %v", distance, c.arrivals())
 					}
 				}
-				phases[c.times[1].Sub(epoch)%every]++
+				phases[c.arrivals()[1].Sub(epoch)%every]++
 			}
 		}
 		for phase, n := range phases {
@@ -327,7 +350,7 @@ func TestEachReaderGetsANewPhase(t *testing.T) {
 			c := p.ask()
 			time.Sleep(600 * time.Millisecond)
 			p.read(c)
-			phases[c.times[2].Sub(epoch)%(150*time.Millisecond)] = true
+			phases[c.arrivals()[2].Sub(epoch)%(150*time.Millisecond)] = true
 		}
 		if len(phases) < 8 {
 			t.Errorf("40 readers had %d phases", len(phases))
@@ -340,7 +363,7 @@ func TestRefusalsHaveOneSizeAndDoNotTimeTheNode(t *testing.T) {
 		sizes := map[int]bool{}
 		for _, distance := range []time.Duration{0, 300 * time.Microsecond, 4 * time.Millisecond} {
 			for _, w.silent = range []bool{false, true} {
-				w.distance = distance
+				w.distance.Store(int64(distance))
 				p := w.phone("q")
 				forged := mint()
 				forged.Nonce[0] ^= 1
@@ -348,7 +371,7 @@ func TestRefusalsHaveOneSizeAndDoNotTimeTheNode(t *testing.T) {
 				for _, c := range []*call{p.ask(), p.ask(), p.send(p.Resume())} {
 					err := c.refusal()
 					sizes[c.size] = true
-					if took := c.times[0].Sub(c.sentAt); err == nil || took != refusalTimes[0] {
+					if took := c.arrivals()[0].Sub(c.sentAt); err == nil || took != refusalTimes[0] {
 						t.Errorf("at a distance of %v, %v came after %v", distance, err, took)
 					}
 				}

@@ -83,6 +83,25 @@ func (c *call) hangUp() {
 	synctest.Wait()
 }
 
+// arrivals returns the time of each write so far.
+func (c *call) arrivals() []time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.times)
+}
+
+func (c *call) opened() []seal.Chunk {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.chunks)
+}
+
+func (c *call) wasCut() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.cut
+}
+
 func (c *call) over() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()

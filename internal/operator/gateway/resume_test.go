@@ -127,7 +127,7 @@ func TestChunksAreTakenOnlyInOrder(t *testing.T) {
 		first := p.ask()
 		time.Sleep(time.Second)
 		hedge := p.ask()
-		if p.Take(first.chunks[1]) || p.read(first)+p.read(hedge) != len(hedge.chunks) {
+		if p.Take(first.opened()[1]) || p.read(first)+p.read(hedge) != len(hedge.opened()) {
 			t.Fatal("the phone took a gap or a repeat")
 		}
 		p.finish(hedge, "1")
@@ -251,7 +251,7 @@ func TestResumesAreLimitedInRateAndNeverInNumber(t *testing.T) {
 	simulate(t, "", func(w *world) {
 		p := w.phone("q")
 		for range 200 {
-			if c := p.ask(); c.over() || len(c.chunks) == 0 {
+			if c := p.ask(); c.over() || len(c.opened()) == 0 {
 				t.Fatalf("message %d got %v", c.message.Counter, c.refusal())
 			}
 			time.Sleep(250 * time.Millisecond)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -51,7 +52,7 @@ type world struct {
 	engine  func(context.Context, *realnode.Question, realnode.Answer) error
 	release chan struct{}
 	// distance is the time that a frame takes between the gateway and the node.
-	distance time.Duration
+	distance atomic.Int64
 
 	mu      sync.Mutex
 	spent   map[[32]byte]bool
@@ -185,7 +186,7 @@ func (w *world) get(number attest.Seat) *seat {
 }
 
 // await takes as long as a dial might.
-func (w *world) await(attest.Seat) { time.Sleep(w.distance) }
+func (w *world) await(attest.Seat) { time.Sleep(time.Duration(w.distance.Load())) }
 
 func (w *world) Start(b *link.Batch, _ manifest.LedgerEpoch, signed [32]byte, done func(*link.Batch, error)) {
 	w.mu.Lock()
@@ -269,7 +270,7 @@ func (p *pipe) cut() {
 }
 
 func (e *end) put(f frame) {
-	f.at = time.Now().Add(e.pipe.world.distance)
+	f.at = time.Now().Add(time.Duration(e.pipe.world.distance.Load()))
 	e.frames <- f
 }
 

@@ -332,7 +332,7 @@ func (m *Machine) failPart(now time.Time, f Facts, r *request, fault Fault) {
 		m.dropPart()
 	case m.seat.part.failures > maxPartFailures:
 		m.dropPart()
-		m.lose(fault, true)
+		m.lose(fault, false) // The node lets the whole question take the waiting one's place.
 	case fault.Cause != PartMissing:
 		m.requests.shun(r.relay)
 		m.pause(now, f, fault)

@@ -21,6 +21,7 @@
 //	not-held      The node has lost or stopped the answer. If the app has read none of it,
 //	              call Restart, and Seal with another token.
 //	part-missing  The node holds the question, but not its Part. Send that again, and Ask.
+//	              To give up on the Part, call Restart, and Seal without it with another token.
 //	not-found     The gateway or the node knows only version 1. Call Downgrade, Seal and Ask.
 package seal
 

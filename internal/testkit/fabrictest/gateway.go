@@ -127,16 +127,28 @@ func (f *Fabric) pay(v *visit, sealed []byte) (*Question, *envelope.RequestOpene
 	return q, opener, nil
 }
 
+// unspent reports whether the ledger would accept the request's token.
+func (f *Fabric) unspent(v *visit) bool {
+	t := must(token.ParseAuthorization(v.head.Header.Get("authorization")))
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return !f.spent[t.Digest()]
+}
+
 // message passes a resume on always, and its envelope if the node has no answer to it.
 func (f *Fabric) message(v *visit) error {
 	n, resume := f.node(attest.Seat(v.Seat)), must(envelope.ParseResume(v.content))
 	answer, w, err := n.answers.Obey(resume, time.Now())
+	if w != nil && v.Sealed && f.unspent(v) && n.giveWay(answer, w, resume) {
+		err = held.ErrNotHeld
+	}
 	if errors.Is(err, held.ErrNotHeld) && v.Sealed {
 		q, opener, payErr := f.pay(v, v.content[envelope.ResumeSize:])
 		if q == nil {
 			return payErr
 		}
 		fresh := newWork(n.running)
+		fresh.awaitsPart = !opener.Preamble().Part.IsZero()
 		answer, w, err = n.answers.Start(resume, opener.Preamble().Secret, fresh, time.Now())
 		if w == fresh {
 			f.work.Go(func() { f.run(n, answer, w, q, opener.Preamble().Part) })

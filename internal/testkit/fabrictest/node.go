@@ -50,9 +50,10 @@ type work struct {
 	ctx  context.Context
 	stop context.CancelFunc
 
-	reader    uint32    // the counter of the message that is reading, or 0
-	left      time.Time // when the last reader went
-	lacksPart bool
+	reader     uint32    // the counter of the message that is reading, or 0
+	left       time.Time // when the last reader went
+	lacksPart  bool
+	awaitsPart bool
 }
 
 func newWork(running context.Context) *work {
@@ -91,6 +92,18 @@ func (n *node) look(do func()) <-chan struct{} {
 
 func (n *node) storePart(content []byte) {
 	n.change(func() { n.parts[must(envelope.ParsePartHeader(content)).ID] = content[envelope.PartHeaderSize:] })
+}
+
+// giveWay stops work that still waits for its part, in favour of a newly paid envelope.
+func (n *node) giveWay(answer *held.Answer[*work], w *work, to envelope.Resume) (gave bool) {
+	n.change(func() {
+		gave = w.awaitsPart
+		if gave {
+			answer.GiveWay(to, time.Now())
+			w.stop()
+		}
+	})
+	return gave
 }
 
 // run makes an answer.
@@ -143,7 +156,10 @@ func (n *node) awaitPart(w *work, id envelope.PartID) (sealed []byte) {
 	missing := time.After(partWait)
 	for {
 		changed := n.look(func() {
-			sealed = n.parts[id]
+			if w.ctx.Err() == nil {
+				sealed = n.parts[id]
+			}
+			w.awaitsPart = sealed == nil
 			w.lacksPart = w.lacksPart && sealed == nil
 		})
 		if sealed != nil {
