@@ -13,8 +13,8 @@ import (
 	"larchmere.example/blindlot/drill/control"
 	"larchmere.example/blindlot/drill/record"
 	"larchmere.example/blindlot/drill/workload"
-	"larchmere.example/blindlot/internal/base/sleep/alarm"
 	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/testkit/alarm"
 )
 
 // Each host of real clients sends the control's two kinds of message at a twentieth of the

@@ -25,8 +25,8 @@ import (
 	"larchmere.example/blindlot/drill/timing"
 	"larchmere.example/blindlot/drill/workload"
 	"larchmere.example/blindlot/internal/base/config"
-	"larchmere.example/blindlot/internal/base/sleep/alarm"
 	"larchmere.example/blindlot/internal/node"
+	"larchmere.example/blindlot/internal/testkit/alarm"
 )
 
 // Config is the "engine" section of a node's measured configuration.

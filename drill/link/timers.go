@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"larchmere.example/blindlot/internal/base/sleep/alarm"
+	"larchmere.example/blindlot/internal/testkit/alarm"
 )
 
 // A timers runs short functions at their times, in order. The runtime's own timers can be a

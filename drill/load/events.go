@@ -10,7 +10,7 @@ import (
 	"larchmere.example/blindlot/drill/record"
 	"larchmere.example/blindlot/drill/timing"
 	"larchmere.example/blindlot/drill/workload"
-	"larchmere.example/blindlot/internal/base/sleep/alarm"
+	"larchmere.example/blindlot/internal/testkit/alarm"
 )
 
 // startEvents schedules the events that happen on phones. Every share plays its part of each.

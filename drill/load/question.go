@@ -14,8 +14,8 @@ import (
 	"larchmere.example/blindlot/drill/record"
 	"larchmere.example/blindlot/drill/timing"
 	"larchmere.example/blindlot/drill/workload"
-	"larchmere.example/blindlot/internal/base/sleep/alarm"
 	"larchmere.example/blindlot/internal/phone/client"
+	"larchmere.example/blindlot/internal/testkit/alarm"
 )
 
 // An asking is one question, from its Prepare to its record.

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"larchmere.example/blindlot/internal/base/sleep/alarm"
+	"larchmere.example/blindlot/internal/testkit/alarm"
 )
 
 var sleeps = map[string]func(context.Context, time.Time) error{"runtime": Sleep, "exact": alarm.Until}

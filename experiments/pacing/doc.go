@@ -5,5 +5,5 @@
 //	go test ./pacing -bench . -benchtime 1x -blindlot ../../bin/blindlot -node /tmp/node
 //
 // The patches are designs that were measured with it and not shipped. journal/pace.md and
-// journal/spend-overlap.md have the figures.
+// journal/resuming.md have the figures.
 package pacing

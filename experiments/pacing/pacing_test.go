@@ -22,7 +22,6 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/base/config"
-	"larchmere.example/blindlot/internal/base/sleep/alarm"
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/operator/gateway"
 	"larchmere.example/blindlot/internal/operator/signer"
@@ -32,6 +31,7 @@ import (
 	"larchmere.example/blindlot/internal/server/mirror"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/testkit/alarm"
 	"larchmere.example/blindlot/internal/testkit/ledgertest"
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
 	"larchmere.example/blindlot/internal/testkit/viewtest"

@@ -55,8 +55,6 @@ func run(newEngine func(Config, launch.Boot) (Engine, error)) error {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM, os.Interrupt)
 	defer stop()
-	// A node's live heap is tiny, and would otherwise be collected every hundred questions.
-	economy.Gather(ctx, 6<<20)
 	n := New(config, nodeid.Seat(host.Boot.Seat), engine)
 	n.wheel.Timer, err = exactTimer()
 	if err != nil {

@@ -14,7 +14,7 @@ import (
 
 // A descriptorTimer is a pace.Timer on a timer descriptor. An idle Go process sleeps for whole
 // milliseconds, and so wakes twice for each of the runtime's timers. It wakes once for a
-// descriptor, which saves a node a sixth of its CPU (journal/pace.md).
+// descriptor, which saves a node an eighth of its CPU (journal/pace.md).
 type descriptorTimer struct {
 	file *os.File // It is never closed, so fd stays valid.
 	fd   uintptr

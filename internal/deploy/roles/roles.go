@@ -85,7 +85,6 @@ func economize(ctx context.Context, role mtls.Role) {
 	case mtls.Relay:
 		relay.Tune(ctx)
 	case mtls.Gateway:
-		economy.Gather(ctx, 32<<20)
 		go economy.Run(ctx, 100*time.Millisecond)
 	case mtls.Ledger, mtls.Issuer: // an issuer's batch takes milliseconds, which no other should wait behind
 		economy.Gather(ctx, 32<<20)

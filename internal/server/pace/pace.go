@@ -18,7 +18,7 @@ import (
 
 const (
 	// Step is the distance between the grid's instants. It bounds the time for which a
-	// gateway holds a chunk.
+	// gateway holds a chunk. A longer one saves nodes CPU, and journal/pace.md says why not.
 	Step = 10 * time.Millisecond
 	// GatewayLag is how far the gateways' grid lies behind the nodes'. It covers a node's
 	// tick and the way from another zone.
