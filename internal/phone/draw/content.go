@@ -39,10 +39,12 @@ type Turn struct {
 
 // Content is what the rules need to know of a question. It is made outside the lock, since a question may be large.
 type Content struct {
-	users   hash // of all user messages
-	chat    bool
-	last    hash   // of the last user message
-	earlier []hash // of each earlier turn with its answer, and with the answer's longest opening
+	users hash // of all user messages
+	chat  bool
+	last  hash // of the last user message
+	// earlier covers each earlier turn with its answer, and with the answer's longest opening. It covers the turn
+	// as an open one twice, so that such a match weighs as much as those two.
+	earlier []hash
 }
 
 // Single describes a question that has no turns, such as Ask's.
@@ -65,7 +67,8 @@ func Chat(turns []Turn) Content {
 		earlier := i < len(turns)-1 || turn.Replied
 		if earlier && (i == 0 || i >= len(turns)-maxEarlier) {
 			hashes := answerHashes(c.last, turn.Answer)
-			c.earlier = append(c.earlier, hashes[max(0, len(hashes)-2):]...)
+			open := openHash(c.last)
+			c.earlier = append(c.earlier, hashes[len(hashes)-2], hashes[len(hashes)-1], open, open)
 		}
 	}
 	c.users = hash(users.Sum(nil))
@@ -84,6 +87,9 @@ func answerHashes(user hash, answer string) []hash {
 	}
 	return append(hashes, with(text))
 }
+
+// openHash covers a user turn whose end is not on record, and so stands for any answer to it. No text has its last byte.
+func openHash(user hash) hash { return sha256.Sum256(append(user[:], 0xff)) }
 
 // letters keeps what survives an app's handling of an answer, which may trim it,
 // drop its formatting or its reasoning, or cut it inside a character.
@@ -124,3 +130,6 @@ func (s *State) marks(hashes []hash) []Mark {
 func (s *State) answerMarks(c Content, answer string) []Mark {
 	return s.marks(answerHashes(c.last, answer))
 }
+
+// openMark stands in for those until the question's end is recorded.
+func (s *State) openMark(c Content) Mark { return Mark(s.keyed(openHash(c.last))) }

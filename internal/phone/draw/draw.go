@@ -95,7 +95,7 @@ func (s *State) Claim(c Content, now time.Time) Seating {
 		// The servers caused this retry, so it must not let them outwait the held draw.
 		s.Pin(now)
 	case Later:
-		s.Held = nil
+		s.dropUnpinnedHold()
 	default:
 		if s.Held == nil {
 			return Seating{}
@@ -203,12 +203,19 @@ func (s *State) End(q Seating, how Ending, answer string, now time.Time) {
 	tie := s.remember(q, now)
 	digest := s.digest(q.content)
 	question := tie.question(digest)
+	followed := false
 	if q.content.chat {
-		tie.mark(s.answerMarks(q.content, answer))
+		followed = tie.closeTurn(s.openMark(q.content), s.answerMarks(q.content, answer))
 	}
 	tie.Used = s.latest(now)
-	if how == Answered {
+	switch {
+	case how == Answered:
 		s.Alarm.answered(question.Counted)
+	case how == Unanswered && !question.Counted:
+		question.Counted = true
+		s.Alarm.unanswered()
+	}
+	if how == Answered || followed {
 		tie.keepQuestions(func(other Question) bool { return other.Digest != digest })
 		s.dropEmptyTies()
 		return
@@ -217,10 +224,6 @@ func (s *State) End(q Seating, how Ending, answer string, now time.Time) {
 	if !question.Failed {
 		question.Failed = true
 		question.Expiry = s.latest(now).Add(TieLife)
-	}
-	if how == Unanswered && !question.Counted {
-		question.Counted = true
-		s.Alarm.unanswered()
 	}
 }
 

@@ -49,6 +49,14 @@ func (s *State) takeHeld(c Content, now time.Time) Seating {
 	return s.open(pick, Prepared, c, now)
 }
 
+// dropUnpinnedHold is for a later turn. A pinned draw stays: the servers have seen it, and by answering or failing
+// the user since then they may have chosen whether the chat goes on.
+func (s *State) dropUnpinnedHold() {
+	if s.Held != nil && !s.Held.Pinned {
+		s.Held = nil
+	}
+}
+
 func (s *State) dropExpiredHold(now time.Time) {
 	switch h := s.Held; {
 	case h == nil:

@@ -98,17 +98,17 @@ func (s *State) overdue(tie *Tie, kind Kind, c Content, now time.Time) bool {
 func (s *State) seat(tie *Tie, kind Kind, c Content, now time.Time) Seating {
 	continues := tie.shared(s.marks(c.earlier)) > 0
 	if kind == Later {
-		// The user has gone on, so the chat's failed questions are over. A bad seat could otherwise
-		// break off its answer to an opening that all chats share, and so keep them all.
-		tie.keepQuestions(func(q Question) bool { return !q.Failed })
+		// The user has gone on, so the chat's earlier questions are over. A bad seat could otherwise
+		// break off its answer to an opening that all chats share, or never end it, and so keep them all.
+		tie.Questions = nil
 	}
 	q := Seating{Pick: tie.Pick, Kind: kind, Tie: tie.ID, Continues: continues, content: c}
 	tie = s.remember(q, now)
 	tie.question(s.digest(c)).Started = now
 	tie.Used = s.latest(now)
 	if c.chat {
-		// The next turn must find this one even if the process dies before any answer.
-		tie.mark(s.answerMarks(c, ""))
+		// The next turn must find this one even if its stream is still open, or its process has died.
+		tie.mark(len(tie.Marks), s.openMark(c))
 		s.forgetIdlestChat()
 	}
 	return q
@@ -218,10 +218,25 @@ func (t *Tie) shared(marks []Mark) int {
 	return n
 }
 
-func (t *Tie) mark(marks []Mark) {
+// closeTurn puts the marks of a turn's answer in place of its open mark. It reports whether a later turn has begun.
+func (t *Tie) closeTurn(open Mark, answer []Mark) (followed bool) {
+	at := slices.Index(t.Marks, open)
+	if at < 0 {
+		t.mark(len(t.Marks), answer...)
+		return false
+	}
+	t.Marks = slices.Delete(t.Marks, at, at+1)
+	followed = at < len(t.Marks)
+	t.mark(at, answer...)
+	return followed
+}
+
+// mark inserts those of the marks that the tie lacks.
+func (t *Tie) mark(at int, marks ...Mark) {
 	for _, m := range marks {
 		if !slices.Contains(t.Marks, m) {
-			t.Marks = append(t.Marks, m)
+			t.Marks = slices.Insert(t.Marks, at, m)
+			at++
 		}
 	}
 	if excess := len(t.Marks) - MaxMarks; excess > 0 {
