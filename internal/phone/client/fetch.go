@@ -213,7 +213,8 @@ func (x *fetch) askGateway(ctx context.Context) result {
 	if err != nil {
 		return failed(linkFault(err, x.now()))
 	}
-	if offered != nil {
+	// A view that was not asked for would count as another server's opinion, and after a cancel has nobody to take it.
+	if withView && offered != nil {
 		x.offer(resp, offered)
 	}
 	// A message's view goes with its first chunks, or else before its refusal.

@@ -138,7 +138,12 @@ func authenticate(root *trustroot.Root, last checkpoint.Cosigned, v *View, withP
 }
 
 func nextRoot(root *trustroot.Root, entry []byte) (*trustroot.Root, error) {
-	root, err := root.Follow(entry)
+	// Nothing vouches for an entry that cannot be read, so it is no ground for "update the app".
+	successor, err := manifest.ParseSuccessor(entry)
+	if err != nil {
+		return nil, refuse(BadRoot, "%v", err)
+	}
+	root, err = root.Next(successor)
 	if err != nil {
 		return nil, unreadable(BadRoot, err)
 	}
