@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"reflect"
 	"sync/atomic"
 	"time"
 
@@ -167,6 +168,9 @@ func (l *leader) commit(ctx context.Context, d *draft, logManifest bool) error {
 		defer l.watch.announce(d.state)
 	}
 	l.state.Store(d.state)
+	if p := d.fleet.Progress(); !reflect.DeepEqual(p, d.base.fleet.Progress()) {
+		l.env.Log.Info("the rollout changed", "progress", p)
+	}
 	if len(d.evicted) > 0 {
 		l.evictions.Add(int64(len(d.evicted)))
 		l.env.Log.Warn("sick seats were taken out", "seats", manifest.NewRoster(d.evicted...))
