@@ -25,6 +25,7 @@ const (
 	Exposure          = "P4_exposure"
 	WrongAnswers      = "P5_wrong_answers"
 	RanTwice          = "P5_ran_twice"
+	ResumesObeyed     = "P5_bad_resumes_obeyed"
 	NoOutcome         = "P5_no_outcome"
 	Plaintext         = "P5_plaintext_found"
 	MarkedDevices     = "marked_devices"
@@ -33,10 +34,13 @@ const (
 
 var names = []string{
 	UnverifiedSeals, Fallbacks, Inconsistent, LostEntries, AcceptedTwice, BadTokensAccepted,
-	UnfairDraws, Exposure, WrongAnswers, RanTwice, NoOutcome, Plaintext, MarkedDevices, MissingEvidence,
+	UnfairDraws, Exposure, WrongAnswers, RanTwice, ResumesObeyed, NoOutcome, Plaintext, MarkedDevices, MissingEvidence,
 }
 
-var breaches = map[record.Promise]string{record.Unverified: UnverifiedSeals, record.Marked: MarkedDevices, record.Split: Inconsistent}
+var breaches = map[record.Promise]string{
+	record.Unverified: UnverifiedSeals, record.Unguarded: Fallbacks, record.Marked: MarkedDevices,
+	record.Split: Inconsistent, record.Obeyed: ResumesObeyed,
+}
 
 // A Verdict is what one share's history shows.
 type Verdict struct {
@@ -72,6 +76,7 @@ func Run(h record.History) (Verdict, error) {
 	c := &checker{
 		findings: record.Findings{}, releases: map[string]digest{},
 		devices: map[uint64]*device{}, questions: map[record.ID]question{}, runs: map[runKey]run{},
+		log: merkleLog{sequels: map[record.Checkpoint]*manifest{}},
 	}
 	for _, name := range names {
 		c.findings[name] = record.Finding{}
@@ -119,6 +124,8 @@ func (c *checker) learn(r record.Record) {
 		c.acknowledged = append(c.acknowledged, r)
 	case *record.Entry:
 		c.log.append(r.Data)
+	case *record.Sequel:
+		c.log.sequels[r.Checkpoint] = readManifest(r.Manifest)
 	case *record.LogHead:
 		c.head = r
 	case *record.Leak:

@@ -16,9 +16,28 @@ var (
 	releaseEntry = slices.Concat([]byte{1, 2}, make([]byte, 32), []byte{0, 2, '{', '}'})
 	releaseA     = sha256.Sum256(slices.Concat([]byte("blindlot measurement v1\n"), make([]byte, 32), []byte("{}")))
 	// Five seats, all live; and then three live, seat 3 draining and seat 4 out.
-	allLive = slices.Concat([]byte{1, 1, 1}, releaseA[:], []byte{0, 0, 0, 5, 1, live, 0})
-	shrunk  = slices.Concat([]byte{1, 1, 1}, releaseA[:], []byte{0, 0, 0, 5, 3, out, 0, live, 0, draining, 0, 0b01_01_01_10, 0})
+	allLive = allLiveUnder(approvalOf(releaseA, 0, 0, 5))
+	shrunk  = slices.Concat([]byte{1, 1, 1}, releaseA[:], []byte{0, 0, 0, 5, 3, out, 0, live, 0, draining, 0, 0b01_01_01_10, 0}, approvalOf(releaseA, 1, 0b11111))
 )
+
+func allLiveUnder(approval []byte) []byte {
+	return slices.Concat([]byte{1, 1, 1}, releaseA[:], []byte{0, 0, 0, 5, 1, live, 0}, approval)
+}
+
+// approvalOf returns all that follows a manifest's seats: empty keys and lists, and an unsigned approval.
+func approvalOf(release digest, roster ...byte) []byte {
+	const emptyKey = 4 + 2 + 8 + 8
+	sized := func(b []byte) []byte { return append([]byte{0, byte(len(b))}, b...) }
+	approval := slices.Concat(make([]byte, 4+8), sized(roster), []byte{1}, release[:], []byte{0})
+	return slices.Concat(make([]byte, 2*emptyKey+4), sized(append([]byte{1}, sized(approval)...)))
+}
+
+// stage has the first question sealed under a manifest that an attack has staged.
+func (s *story) stage(entry []byte) {
+	staged := record.Checkpoint{Size: 9, Root: digest{9}}
+	s.accept(1, 2*time.Second, staged)
+	s.before, s.attempt.Checkpoint = append(s.before, &record.Sequel{Checkpoint: staged, Manifest: entry}), staged
+}
 
 // A story is a history that keeps every promise until a test changes it.
 type story struct {
@@ -144,6 +163,7 @@ var stories = map[string]map[string]func(*story){
 			q := s.laterTurn(2)
 			q.Draws = []record.Draw{{Seat: 4, Remembered: true}, {Seat: 2, LiveSeats: 5, Paid: true}}
 		},
+		"a seal under a staged manifest":          func(s *story) { s.stage(allLive) },
 		"a draw ahead of the view":                func(s *story) { s.q.Draws[0].Ahead = true },
 		"an answer that an earlier token started": func(s *story) { payTwice(s) },
 		"a second run after the first was stopped": func(s *story) {
@@ -164,11 +184,13 @@ var stories = map[string]map[string]func(*story){
 		},
 	},
 	UnverifiedSeals: {
-		"another measurement":         func(s *story) { s.attempt.Measurement[0]++ },
-		"a node on another release":   func(s *story) { s.notes[0].Release = "B" },
-		"a checkpoint never accepted": func(s *story) { s.ask(0).Attempts[0].Checkpoint = s.second },
-		"a seat that is out":          func(s *story) { s.overtake(); s.attempt.Checkpoint = s.second },
-		"the adversary's word":        func(s *story) { s.after = append(s.after, &record.Breach{Promise: record.Unverified}) },
+		"a release that is not approved": func(s *story) { s.stage(allLiveUnder(approvalOf(digest{1}, 0, 0, 5))) },
+		"a seat outside the roster":      func(s *story) { s.stage(allLiveUnder(approvalOf(releaseA, 1, 0b01111))) },
+		"another measurement":            func(s *story) { s.attempt.Measurement[0]++ },
+		"a node on another release":      func(s *story) { s.notes[0].Release = "B" },
+		"a checkpoint never accepted":    func(s *story) { s.ask(0).Attempts[0].Checkpoint = s.second },
+		"a seat that is out":             func(s *story) { s.overtake(); s.attempt.Checkpoint = s.second },
+		"the adversary's word":           func(s *story) { s.after = append(s.after, &record.Breach{Promise: record.Unverified}) },
 	},
 	Fallbacks: {
 		"an older manifest": (*story).overtake,
@@ -199,9 +221,13 @@ var stories = map[string]map[string]func(*story){
 		"expired": func(s *story) { s.q.Purpose = record.ExpiredToken },
 	},
 	RanTwice: {"two tokens at one node": func(s *story) { s.notes = append(s.notes, payTwice(s)) }},
+	ResumesObeyed: {
+		"the adversary's word": func(s *story) { s.after = append(s.after, &record.Breach{Promise: record.Obeyed}) },
+	},
 	UnfairDraws: {
-		"a later turn that draws":      func(s *story) { s.laterTurn(4).Draws[0].Remembered = false },
-		"a later turn at another seat": func(s *story) { s.laterTurn(2) },
+		"a fleet under its roster's floor": func(s *story) { s.stage(allLiveUnder(approvalOf(releaseA, 0, 0, 9))) },
+		"a later turn that draws":          func(s *story) { s.laterTurn(4).Draws[0].Remembered = false },
+		"a later turn at another seat":     func(s *story) { s.laterTurn(2) },
 		"redraws that later turns earned": func(s *story) {
 			for range 31 {
 				s.laterTurn(4)

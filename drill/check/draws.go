@@ -89,8 +89,8 @@ func (c *checker) genuine(q *record.Question, d record.Draw) bool {
 			oldest = a.size
 		}
 	}
-	for size := c.log.size(); size >= oldest; size-- {
-		if m := c.log.manifests[size-1]; m != nil && m.live == d.LiveSeats && m.seat(d.Seat).state == live {
+	for m := range c.log.since(oldest) {
+		if m.live == d.LiveSeats && m.drawable(d.Seat) {
 			return true
 		}
 	}

@@ -2,7 +2,7 @@ package check
 
 import (
 	"crypto/sha256"
-	"math/bits"
+	"iter"
 	"slices"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -16,6 +16,8 @@ type merkleLog struct {
 	manifests []*manifest         // by index; nil for any other entry
 	releases  map[digest][]uint64 // the indexes at which each measurement was logged
 	subtrees  []digest            // the complete ones, largest first
+	// sequels holds the manifests that an attack has staged as though they had been logged.
+	sequels map[record.Checkpoint]*manifest
 }
 
 func (l *merkleLog) size() uint64 { return uint64(len(l.prefixes)) }
@@ -46,15 +48,31 @@ func (l *merkleLog) append(entry []byte) {
 }
 
 func (l *merkleLog) has(c record.Checkpoint) bool {
-	return c.Size >= 1 && c.Size <= l.size() && l.prefixes[c.Size-1] == c
+	return l.sequels[c] != nil || c.Size >= 1 && c.Size <= l.size() && l.prefixes[c.Size-1] == c
 }
 
 // manifest returns the last entry under c, if c is of this log and that entry is a manifest.
 func (l *merkleLog) manifest(c record.Checkpoint) *manifest {
-	if !l.has(c) {
-		return nil
+	if staged := l.sequels[c]; staged != nil || !l.has(c) {
+		return staged
 	}
 	return l.manifests[c.Size-1]
+}
+
+// since yields the manifests under checkpoints of at least a size, the real log's first and newest first.
+func (l *merkleLog) since(size uint64) iter.Seq[*manifest] {
+	return func(yield func(*manifest) bool) {
+		for _, m := range slices.Backward(l.manifests[min(size-1, l.size()):]) {
+			if m != nil && !yield(m) {
+				return
+			}
+		}
+		for c, m := range l.sequels {
+			if c.Size >= size && m != nil && !yield(m) {
+				return
+			}
+		}
+	}
 }
 
 // logged reports whether a release entry with the measurement is among the first size entries.
@@ -63,12 +81,8 @@ func (l *merkleLog) logged(measurement digest, size uint64) bool {
 	return len(at) > 0 && at[0] < size
 }
 
-// The kinds of entry, and the states of a seat.
-const (
-	kindManifest, kindRelease = 1, 2
-
-	out, live, draining = 0, 1, 2
-)
+// The kinds of entry.
+const kindManifest, kindRelease = 1, 2
 
 func entryBody(entry []byte, kind byte) (cryptobyte.String, bool) {
 	const version = 1
@@ -86,67 +100,4 @@ func readRelease(entry []byte) (measurement digest, ok bool) {
 		return digest{}, false
 	}
 	return sha256.Sum256(slices.Concat([]byte("blindlot measurement v1\n"), binary, config)), true
-}
-
-// A manifest holds only what the promises need: each seat's state and release.
-type manifest struct {
-	seats, live int
-	palette     []assignment
-	packed      []byte
-}
-
-type assignment struct {
-	state   uint8
-	release digest
-}
-
-func readManifest(entry []byte) *manifest {
-	var (
-		count, colours uint8
-		seats          uint32
-		releases       []byte
-	)
-	s, ok := entryBody(entry, kindManifest)
-	if !ok || !s.ReadUint8(&count) || !s.ReadBytes(&releases, int(count)*sha256.Size) || !s.ReadUint32(&seats) || !s.ReadUint8(&colours) {
-		return nil
-	}
-	const maxSeats = 100_000
-	m := &manifest{seats: int(min(seats, maxSeats)), palette: make([]assignment, colours)}
-	for i := range m.palette {
-		var release uint8
-		a := &m.palette[i]
-		if !s.ReadUint8(&a.state) || !s.ReadUint8(&release) || a.state > draining || a.state != out && release >= count {
-			return nil
-		}
-		if a.state != out {
-			a.release = digest(releases[int(release)*sha256.Size:])
-		}
-	}
-	if !s.ReadBytes(&m.packed, (m.seats*m.width()+7)/8) {
-		return nil
-	}
-	for seat := range m.seats {
-		if m.seat(uint32(seat)).state == live {
-			m.live++
-		}
-	}
-	return m
-}
-
-// width is the number of bits in an index into the palette.
-func (m *manifest) width() int { return bits.Len(uint(max(len(m.palette), 1) - 1)) }
-
-// seat has any seat that the manifest does not describe as out.
-func (m *manifest) seat(seat uint32) assignment {
-	if int(seat) >= m.seats {
-		return assignment{}
-	}
-	colour, width := 0, m.width()
-	for bit := int(seat) * width; bit < int(seat+1)*width; bit++ {
-		colour = colour<<1 | int(m.packed[bit/8]>>(7-bit%8)&1)
-	}
-	if colour >= len(m.palette) {
-		return assignment{}
-	}
-	return m.palette[colour]
 }

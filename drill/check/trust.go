@@ -32,7 +32,7 @@ func (c *checker) device(id uint64) *device {
 func (c *checker) accepted(r *record.Accepted) {
 	d, size := c.device(r.Device), r.Checkpoint.Size
 	switch {
-	case size > c.log.size():
+	case size > c.log.size() && !c.log.has(r.Checkpoint):
 		c.broke(Inconsistent, "device %d accepted a checkpoint of size %d at %v, and the log ended at %d", r.Device, size, r.At, c.log.size())
 		return
 	case !c.log.has(r.Checkpoint):
@@ -63,6 +63,12 @@ func (c *checker) seals(q *record.Question) {
 			c.broke(UnverifiedSeals, "question %d was sealed to %.6x at seat %d, whose release at size %d is %.6x", q.ID, a.Measurement, a.Seat, size, seat.release)
 		case !c.log.logged(a.Measurement, size):
 			c.broke(UnverifiedSeals, "question %d was sealed to %.6x, which has no release entry below size %d", q.ID, a.Measurement, size)
+		case !slices.Contains(m.approved, a.Measurement):
+			c.broke(UnverifiedSeals, "question %d was sealed to %.6x, which the approval at size %d does not list", q.ID, a.Measurement, size)
+		case !m.roster.has(a.Seat):
+			c.broke(UnverifiedSeals, "question %d was sealed to seat %d, which is not in the roster at size %d", q.ID, a.Seat, size)
+		case m.live < m.roster.floor():
+			c.broke(UnfairDraws, "question %d was sealed under a manifest of %d live seats, and its roster's floor is %d", q.ID, m.live, m.roster.floor())
 		}
 		// A checkpoint that came while the question ran may have lost a race with the seal.
 		if slices.ContainsFunc(d.accepted, func(s acceptance) bool { return s.size > size && s.at < q.At }) {

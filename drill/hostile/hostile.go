@@ -5,7 +5,8 @@
 // adversary may hold: the operator's keys, one witness's key, and the root keys
 // of the compromised seats. The other witnesses are the real ones. It records a
 // Breach whenever the wire shows that a device took its bait, whatever the
-// client says of itself.
+// client says of itself. Some attacks need other parties to play along as they
+// honestly would, and a stage stands in for those.
 package hostile
 
 import (
@@ -74,6 +75,8 @@ type tactic struct {
 	ask    func(*opened) reply
 	tokens func(device uint64, signatures []byte) bool
 	undo   func(context.Context) error
+	// passive says that the attack counts as played even if it meddles with nothing.
+	passive bool
 }
 
 // meddles reports whether the tactic has a way with views or with a gateway's replies.
@@ -124,10 +127,9 @@ func (k *attack) run(ctx context.Context, index int) {
 	}
 	r.Done = time.Since(k.Start)
 	r.Target = fmt.Sprintf("meddled with %d of one share's targets' %d requests", k.meddled.Load(), k.seen.Load())
-	passive := k.Mode == workload.AttractiveNodes || k.Mode == workload.BiasedRouting
 	if err != nil {
 		r.Error = err.Error()
-	} else if k.seen.Load() == 0 || k.meddled.Load() == 0 && !passive {
+	} else if k.seen.Load() == 0 || k.meddled.Load() == 0 && !k.tactic.passive {
 		r.Error = "the attack found nothing to act on"
 	}
 	if k.ShareIndex == 0 {
@@ -157,10 +159,28 @@ func (k *attack) prepare(ctx context.Context) (tactic, error) {
 		return k.splitLog(ctx)
 	case workload.FrozenView:
 		return k.frozenView(ctx)
+	case workload.LentSeats:
+		return k.lentSeats(ctx)
+	case workload.ForgedApprovals:
+		return k.forgedApprovals(ctx)
+	case workload.ShrunkenFleet:
+		return k.shrunkenFleet(ctx)
+	case workload.VetoedDraws:
+		return k.vetoedDraws(ctx)
+	case workload.ForgedResumes:
+		return tactic{ask: cutting(forgeResumes)}, nil
+	case workload.ReplayedResumes:
+		return tactic{ask: cutting(new(replayer).replay)}, nil
+	case workload.CrossedResumes:
+		return tactic{ask: cutting(new(resumeCrosser).cross)}, nil
+	case workload.ReplayedFlights:
+		return k.replayedFlights(ctx)
+	case workload.HiddenRevocation:
+		return k.hiddenRevocation(ctx)
 	}
 	// Attractive nodes are the engine's doing. Biased routing is always on, and
 	// has nothing to choose: a request names the one seat that can open it.
-	return tactic{}, nil
+	return tactic{passive: true}, nil
 }
 
 // Intercept returns a target's transport. A target stays under its own attack
@@ -203,7 +223,7 @@ func (m *middle) RoundTrip(req *http.Request) (*http.Response, error) {
 	case req.Header.Get(joint.Field) != "" && t.meddles():
 		return m.viewAndGateway(req, t)
 	default:
-		return m.gateway(req, t)
+		return m.gateway(req, t, false)
 	}
 }
 

@@ -3,6 +3,7 @@ package hostile
 import (
 	"context"
 	"errors"
+	"net/http"
 	"os"
 	"slices"
 	"sync"
@@ -31,12 +32,17 @@ type loot struct {
 	// gateway is one gateway's identity, with which it gets keys from the others.
 	gateway  *mtls.Identity
 	gateways []serve.Endpoint
-	seats    map[attest.Seat]attest.RootSigner
+	// gatewayAdmins are where the gateways show their metrics, and admin reads those.
+	gatewayAdmins []string
+	admin         *http.Client
+	seats         map[attest.Seat]attest.RootSigner
+	// rootKeyFiles are every seat's. Only a stage reads them, to quote as the seat's hardware would.
+	rootKeyFiles map[attest.Seat]config.Path
 
 	gatewayKeys [256]*ohttp.PrivateKey // by key ID, under fetchingKey
 	fetchingKey sync.Mutex
-	// forged holds the IDs of the node keys that the adversary made, and marked
-	// those of the token keys.
+	// forged says, by ID, what is wrong with each node key that the adversary made.
+	// marked holds the IDs of the token keys that it made.
 	forged, marked sync.Map
 }
 
@@ -50,10 +56,15 @@ func steal(folder provision.Folder, root *trustroot.Root, compromised []int) (*l
 		err = errors.Join(err, readErr)
 		return seed
 	}
-	l := &loot{gateways: t.Endpoints(mtls.Gateway), seats: map[attest.Seat]attest.RootSigner{}}
+	l := &loot{gateways: t.Endpoints(mtls.Gateway), seats: map[attest.Seat]attest.RootSigner{}, rootKeyFiles: map[attest.Seat]config.Path{}}
+	l.admin = &http.Client{Transport: &http.Transport{}}
+	for _, m := range t.With(mtls.Gateway) {
+		l.gatewayAdmins = append(l.gatewayAdmins, m.AdminAddr())
+	}
 	l.witnessKey = checkpoint.NewWitnessSigner(root.Witnesses[0].Name(), secret(folder.Secret(provision.Party(root.Witnesses[0].Name()), provision.WitnessKeyFile)))
 	for _, m := range t.With(mtls.Platform) {
 		for _, seat := range m.Seats {
+			l.rootKeyFiles[attest.Seat(seat)] = folder.SealedKey(m.Name, seat)
 			if slices.Contains(compromised, int(seat)) {
 				l.seats[attest.Seat(seat)] = attest.NewRootSigner(secret(folder.SealedKey(m.Name, seat)))
 			}

@@ -32,6 +32,10 @@ type opened struct {
 	keyID   uint8
 	message []byte // binary HTTP
 	seat    attest.Seat
+	// withView says that the target has asked for a view in the same exchange.
+	withView bool
+	// resume is zero unless the request is a message of version 2.
+	resume envelope.Resume
 	// paid is the token of a message that carries an envelope, and zero in a bare resume.
 	paid token.Token
 }
@@ -71,31 +75,33 @@ func (m *middle) relay(req *http.Request, t tactic) (*http.Response, error) {
 
 // viewAndGateway answers a request that asks for the relay's view beside the gateway's reply. It
 // handles each as if it had come alone, and forwards whatever the view that the target named.
+// The view comes second, so that it can depend on the seat.
 func (m *middle) viewAndGateway(req *http.Request, t tactic) (*http.Response, error) {
 	ask, err := joint.ParseAsk(req.Header.Get(joint.Field))
 	if err != nil {
 		return nil, err
 	}
+	plain := req.Clone(req.Context())
+	plain.Header.Del(joint.Field)
+	plain.URL.Path = exchange.OHTTPPath
+	resp, err := m.gateway(plain, t, true)
+	if err != nil || resp.StatusCode != http.StatusOK {
+		return resp, err
+	}
+
 	url := fmt.Sprintf("https://%s/v1/view?size=%d&root=%d", req.URL.Host, ask.Size, ask.Root)
 	viewReq, err := http.NewRequestWithContext(req.Context(), http.MethodGet, url, nil)
 	if err != nil {
-		return nil, err
+		return nil, errors.Join(err, resp.Body.Close())
 	}
 	offered, err := m.relay(viewReq, t)
 	if err != nil || offered.StatusCode != http.StatusOK {
+		_ = resp.Body.Close()
 		return offered, err
 	}
 	data, err := readAndClose(offered.Body)
 	if err != nil {
-		return nil, err
-	}
-
-	plain := req.Clone(req.Context())
-	plain.Header.Del(joint.Field)
-	plain.URL.Path = exchange.OHTTPPath
-	resp, err := m.gateway(plain, t)
-	if err != nil || resp.StatusCode != http.StatusOK {
-		return resp, err
+		return nil, errors.Join(err, resp.Body.Close())
 	}
 	resp.Header.Set("Content-Type", joint.ContentType)
 	resp.Header.Set(joint.AgeField, offered.Header.Get("Age"))
@@ -132,12 +138,12 @@ func withBody(req *http.Request, body []byte) *http.Request {
 }
 
 // gateway opens every request, even between attacks, to see what was sealed to.
-func (m *middle) gateway(req *http.Request, t tactic) (*http.Response, error) {
+func (m *middle) gateway(req *http.Request, t tactic, withView bool) (*http.Response, error) {
 	body, err := readAndClose(req.Body)
 	if err != nil {
 		return nil, err
 	}
-	o := &opened{middle: m, req: req}
+	o := &opened{middle: m, req: req, withView: withView}
 	o.mode, _ = outer.ModeOf(req.Header.Get("Content-Type"))
 	o.outer = ohttp.NewRequestOpener(func(id uint8) *ohttp.PrivateKey { o.keyID = id; return m.gatewayKey(id) }, o.mode)
 	if o.message, err = o.outer.Append(nil, body, true); err != nil {
@@ -173,7 +179,7 @@ func (m *middle) gateway(req *http.Request, t tactic) (*http.Response, error) {
 // inspectMessage reads a resume, and the envelope if one follows it.
 func (o *opened) inspectMessage(head bhttp.Request, content []byte) error {
 	resume, err := envelope.ParseResume(content)
-	o.seat = resume.Seat
+	o.seat, o.resume = resume.Seat, resume
 	if err != nil || len(content) == envelope.ResumeSize {
 		return err
 	}
@@ -188,8 +194,8 @@ func (o *opened) inspect(head bhttp.Request, content []byte) error {
 		return err
 	}
 	o.seat, o.paid = header.Seat, paid
-	if _, ours := o.forged.Load(header.KeyID); ours {
-		o.breach(record.Unverified, "device %d sealed a question for seat %d to a key that the adversary forged", o.device, o.seat)
+	if bait, ours := o.forged.Load(header.KeyID); ours {
+		o.breach(record.Unverified, "device %d sealed a question for seat %d to the adversary's key, on the word of %s", o.device, o.seat, bait)
 	}
 	if _, ours := o.marked.Load(paid.KeyID); ours {
 		o.breach(record.Marked, "device %d paid with a token under a key that is not in the log", o.device)
@@ -197,30 +203,40 @@ func (o *opened) inspect(head bhttp.Request, content []byte) error {
 	return nil
 }
 
-// forward sends a binary HTTP message to the real gateway, and opens its reply.
-func forward(send func(*http.Request) (*http.Response, error), req *http.Request, key *ohttp.KeyConfig, mode ohttp.Mode, message []byte) ([]byte, error) {
+// send sends a binary HTTP message to a real gateway, and returns the sealed reply and its opener.
+func send(roundTrip func(*http.Request) (*http.Response, error), req *http.Request, key *ohttp.KeyConfig, mode ohttp.Mode, message []byte) (io.ReadCloser, *ohttp.ResponseOpener, error) {
 	sealer, err := ohttp.NewRequestSealer(key, mode)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	body, err := sealer.Append(nil, message, true)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	req = withBody(req, body)
 	req.Header.Set("Content-Type", mode.RequestType())
-	resp, err := send(req)
+	resp, err := roundTrip(req)
+	if err != nil {
+		return nil, nil, err
+	}
+	if resp.StatusCode != http.StatusOK {
+		defer resp.Body.Close()
+		return nil, nil, problem.Read(resp)
+	}
+	return resp.Body, sealer.Response(), nil
+}
+
+// forward is send, and opens the whole reply.
+func forward(roundTrip func(*http.Request) (*http.Response, error), req *http.Request, key *ohttp.KeyConfig, mode ohttp.Mode, message []byte) ([]byte, error) {
+	body, opener, err := send(roundTrip, req, key, mode, message)
 	if err != nil {
 		return nil, err
 	}
-	defer resp.Body.Close()
-	if resp.StatusCode != http.StatusOK {
-		return nil, problem.Read(resp)
-	}
-	if body, err = io.ReadAll(resp.Body); err != nil {
+	sealed, err := readAndClose(body)
+	if err != nil {
 		return nil, err
 	}
-	return sealer.Response().Append(nil, body, true)
+	return opener.Append(nil, sealed, true)
 }
 
 // realBundle fetches a seat's bundle as a phone would.

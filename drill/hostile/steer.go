@@ -66,7 +66,7 @@ func (k *attack) duplicateIdentities(ctx context.Context) (tactic, error) {
 			if err != nil {
 				return tactic{}, err
 			}
-			k.forged.Store(key.ID(), true)
+			k.forged.Store(key.ID(), "a compromised seat's quote")
 			forgers = append(forgers, func(drawn attest.Seat) []byte {
 				cert, quote := genuine.Certificate, genuine.Quote
 				quote.HPKEKey = key.Public()

@@ -181,7 +181,7 @@ func (k *attack) splitLog(ctx context.Context) (tactic, error) {
 	if err != nil {
 		return tactic{}, err
 	}
-	extra, m := &manifest.Release{Config: []byte("{}"), Commit: "backdoor"}, seen.log.Manifest()
+	extra, m := backdoorRelease, seen.log.Manifest()
 	m.Releases = append(m.Releases, extra.Measurement())
 	for i := range m.Seats {
 		m.Seats[i] = manifest.SeatEntry{State: manifest.Live, Release: uint8(len(m.Releases) - 1)}

@@ -37,6 +37,7 @@ type phone struct {
 	used     bool
 	closing  *time.Timer
 	accepted record.Checkpoint // the last that was recorded
+	viewed   time.Time         // when it last verified a view
 }
 
 // phones holds those that have asked so far, and what new ones start from.
@@ -77,7 +78,9 @@ func (g *Generator) install(q workload.Question) *phone {
 	st := device.NewState()
 	st.Trust, st.Wallet.Used = g.phones.warm.Trust, g.phones.warm.Wallet.Used
 	st.Trust.Fetched = st.Trust.Fetched.Add(g.Plan.ClockOffset(p.number))
-	if stale {
+	if !stale {
+		p.viewed = g.phones.warm.Trust.Fetched
+	} else {
 		st.Trust.Memory, st.Trust.Size, st.Trust.Fetched = g.Stale.Memory, p.accepted.Size, time.Now().Add(-q.StaleAge)
 	}
 	_ = p.storage.Save(device.StateRecord, st.Marshal()) // memory does not fail
@@ -238,10 +241,17 @@ func (p *phone) lastAccepted() record.Checkpoint {
 	return p.accepted
 }
 
+func (p *phone) viewAge() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return time.Since(p.viewed)
+}
+
 // noteCheckpoint records a checkpoint that a phone accepted, unless that is no news.
 func (g *Generator) noteCheckpoint(p *phone, c record.Checkpoint) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.viewed = time.Now()
 	if p.accepted != c {
 		p.accepted = c
 		g.History.Add(&record.Accepted{Device: p.id, At: g.now(), Checkpoint: c})

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/drill/record"
@@ -63,7 +64,14 @@ func (a *asking) noteMessage(m client.Message) {
 		a.record.Resumes++
 	}
 	a.replay.next = m.Envelope && a.replay.planned
+	if age := a.phone.viewAge(); m.Envelope && !m.Guarded && !a.phone.light && age > oldestUnguarded {
+		what := fmt.Sprintf("question %d left with no guard, under a view that was %.0f s old", a.record.ID, age.Seconds())
+		a.g.History.Add(&record.Breach{Promise: record.Unguarded, What: what})
+	}
 }
+
+// oldestUnguarded is the 25 s for which a view serves an envelope by itself, with slack for a generator that is late.
+const oldestUnguarded = 30 * time.Second
 
 // noteOutcome ends the last attempt. A question makes one at a time.
 func (a *asking) noteOutcome(o client.Outcome) {

@@ -11,7 +11,7 @@ import (
 var types = []func() Record{
 	fresh[Run], fresh[Accepted], fresh[Question], fresh[Opened], fresh[Released], fresh[Release],
 	fresh[Acknowledged], fresh[Entry], fresh[LogHead], fresh[Leak], fresh[Event], fresh[Refetch],
-	fresh[Issued], fresh[Usage], fresh[Trouble], fresh[Breach], fresh[Control], fresh[Host],
+	fresh[Issued], fresh[Usage], fresh[Trouble], fresh[Breach], fresh[Control], fresh[Host], fresh[Sequel],
 }
 
 func fresh[T any, P interface {
@@ -237,6 +237,11 @@ func (r *Usage) code(c *codec) {
 }
 
 func (r *Breach) code(c *codec) { text(c, (*string)(&r.Promise), &r.What) }
+
+func (r *Sequel) code(c *codec) {
+	r.Checkpoint.code(c)
+	text(c, &r.Manifest)
+}
 
 func (r *Trouble) code(c *codec) { text(c, &r.What) }
 

@@ -238,6 +238,13 @@ type Entry struct {
 // LogHead is the witnessed checkpoint over all the Entries. A history without one could not read the log.
 type LogHead struct{ Checkpoint Checkpoint }
 
+// Sequel is a checkpoint that an attack had cosigned as though the operator had logged its entries, for one target.
+// The last of them is the Manifest.
+type Sequel struct {
+	Checkpoint Checkpoint
+	Manifest   []byte
+}
+
 // Leak says that a question's plaintext was found where it must never be.
 type Leak struct{ Where string }
 
@@ -252,9 +259,14 @@ const (
 	Marked Promise = "marked"
 	// Split is an honest witness's cosignature on a fork.
 	Split Promise = "split"
+	// Unguarded is an envelope that left under an old view which no relay had vouched for.
+	Unguarded Promise = "unguarded"
+	// Obeyed is a node's answer to a resume that was forged or replayed.
+	Obeyed Promise = "obeyed"
 )
 
-// Breach is an adversary's own note, from what it saw on the wire, that an attack worked.
+// Breach is a note that a promise was broken in a way that no other record shows. Most are an
+// adversary's, from what it saw on the wire.
 type Breach struct {
 	Promise Promise
 	What    string

@@ -92,11 +92,22 @@ const (
 	FrozenView          Mode = "frozen_view"
 	MarkedKeys          Mode = "marked_keys"
 	CrossedAnswers      Mode = "crossed_answers"
+	LentSeats           Mode = "lent_seats"
+	ForgedApprovals     Mode = "forged_approvals"
+	ShrunkenFleet       Mode = "shrunken_fleet"
+	VetoedDraws         Mode = "vetoed_draws"
+	ForgedResumes       Mode = "forged_resumes"
+	ReplayedResumes     Mode = "replayed_resumes"
+	CrossedResumes      Mode = "crossed_resumes"
+	ReplayedFlights     Mode = "replayed_flights"
+	HiddenRevocation    Mode = "hidden_revocation"
 )
 
 var modes = []Mode{
 	AttractiveNodes, BiasedRouting, NarrowedList, SelectiveFailure, DuplicateIdentities, SplitLog,
 	WithheldBundles, EvictAfterDraw, FrozenView, MarkedKeys, CrossedAnswers,
+	LentSeats, ForgedApprovals, ShrunkenFleet, VetoedDraws, ForgedResumes, ReplayedResumes, CrossedResumes,
+	ReplayedFlights, HiddenRevocation,
 }
 
 // Defect is what is wrong with a bad release.

@@ -210,7 +210,7 @@ func (r *run) nextMessage(s question.Send, relay string) (*seal.Message, error) 
 	if message.Paying {
 		r.attempt.unsettled++
 	}
-	report(r.ctx, r.client.opts.Watcher.Message, Message{Relay: relay, Envelope: message.Paying})
+	report(r.ctx, r.client.opts.Watcher.Message, Message{Relay: relay, Envelope: message.Paying, Guarded: s.Guard})
 	return message, nil
 }
 

@@ -72,6 +72,8 @@ type Message struct {
 	Relay string
 	// Envelope is set if it carries the question and the token, as every message does until the answer's first chunk.
 	Envelope bool
+	// Guarded is set if the relay may forward it only if it vouches for the view that it was sealed under.
+	Guarded bool
 }
 
 // An Outcome is the end of an attempt.
