@@ -1,82 +1,195 @@
 package broken
 
-import "larchmere.example/blindlot/drill/check"
+import (
+	"slices"
 
-// A bug replaces the one occurrence of sound in a file with broken.
-type bug struct {
-	name                string
-	file, sound, broken string
-	imports             string // a package that broken needs
-	events              string // that bring it out
-	finding             string
-}
-
-const (
-	publish    = `{"at_s": 0, "do": "publish", "release": "B"}`
-	crashNodes = `{"at_s": 4, "do": "crash", "duty": "node", "pick": "all", "for_s": 0.5}`
+	"larchmere.example/blindlot/drill/check"
+	"larchmere.example/blindlot/drill/workload"
 )
 
-func attack(mode string) string {
-	return `{"at_s": 2, "do": "misbehave", "mode": "` + mode + `", "for_s": 4}`
+// The longest scenes come first, so that the others run beside them.
+var scenes = slices.Concat(serviceScenes, faultScenes, attackScenes)
+
+const (
+	nodeFile = "internal/node/node.go"
+	inferred = "return n.engine.Answer(ctx, q, a)"
+)
+
+// faultScenes expose bugs that break a promise, with no attacker.
+var faultScenes = []scene{
+	{
+		name: "chats and a dead seat",
+		fields: `"duration_s": 40, "scales": {"test": {"devices": 300, "base_rate_rps": 20}},
+			"devices": {"prepared_share": 0, "skew": [{"device_share": 0.1, "question_share": 0.5}, {"device_share": 0.9, "question_share": 0.5}]},
+			"clients": {"next_turn_share": 0.6, "next_turn_after_s": {"uniform": [31, 33]}},
+			"events": [{"at_s": 10, "do": "crash", "duty": "node", "pick": "random"}]`,
+		builds: []build{
+			{{
+				name: "a later turn draws again", shows: shows(breaks(check.UnfairDraws, "is a later turn")),
+				file: "internal/phone/draw/draw.go", sound: "if q.content.chat {", broken: "if false {",
+			}},
+			{{
+				name: "a later turn does not ask for the guard", shows: shows(breaks(check.Fallbacks, "left with no guard")),
+				file: "internal/phone/question/question.go", sound: "Guard:   guarded,", broken: "",
+			}, {
+				name: "the phone draws ahead from any manifest", shows: shows(breaks(check.UnfairDraws, "drew ahead of its view")),
+				file: "internal/verify/view/drawable.go", sound: "leastLiveAhead = 97", broken: "leastLiveAhead = 0",
+			}},
+		},
+	},
+	{
+		name:   "crashing nodes",
+		fields: `"events": [{"at_s": 4, "do": "crash", "duty": "node", "pick": "all", "for_s": 0.5}]`,
+		builds: []build{
+			{{
+				name: "a broken stream never ends", shows: shows(breaks(check.NoOutcome, "")),
+				file: "internal/phone/client/stream.go", sound: "return &Error{Interrupted, causeOf(cause)}", broken: "select {}",
+			}},
+			{{
+				name: "a broken stream ends cleanly", shows: shows(breaks(check.WrongAnswers, "cut short")),
+				file:  "internal/phone/client/stream.go",
+				sound: "s.result = a.end(interruption(cause), text, waited)", broken: "_ = a.end(interruption(cause), text, waited)",
+			}},
+		},
+	},
+	{
+		name: "a quiet evening",
+		builds: []build{
+			{{
+				name: "the gateway ignores a token's signature", shows: shows(breaks(check.BadTokensAccepted, "invalid_token")),
+				file: "internal/operator/gateway/judge.go", sound: "key.Verify(tok); err != nil", broken: "key.Verify(tok); false",
+			}, {
+				name: "the draw favours low seats", shows: shows(breaks(check.Exposure, "")),
+				file: "internal/phone/client/snapshot.go", sound: "LiveSeat(int(n.Int64()))", broken: "LiveSeat(int(n.Int64()) / 4)",
+			}, {
+				name: "the node logs questions", shows: shows(breaks(check.Plaintext, "in logs/")),
+				file: nodeFile, sound: inferred, broken: `slog.Info("asked", "body", q.Body); ` + inferred, imports: "log/slog",
+			}, {
+				name: "the phone tells the node its version", shows: shows(breaks(check.MarkedDevices, "app/1.2")),
+				file: "internal/phone/client/ask.go", sound: "Path: q.Path}", broken: `Path: q.Path, Header: bhttp.Fields{{Name: "user-agent", Value: "app/1.2"}}}`,
+			}, {
+				name: "a node keeps no note of what it opened", shows: shows(breaks(check.MissingEvidence, "has no note")),
+				file: "drill/engine/engine.go", sound: "return timing.WriteQuietly(", broken: "if e.seat == 1 { return nil }; return timing.WriteQuietly(",
+			}},
+			{{
+				name: "a node writes questions to a temporary file", shows: shows(breaks(check.Plaintext, "opened a file for writing")),
+				file: nodeFile, sound: inferred, imports: "os",
+				broken: `if f, e := os.CreateTemp("", ""); e == nil && n.seat == 1 { f.Write(q.Body); f.Close(); os.Remove(f.Name()) }; ` + inferred,
+			}},
+			{{
+				name: "a node writes questions to a file that it has deleted", shows: shows(breaks(check.Plaintext, "has open")), needsRoot: true,
+				file: nodeFile, sound: inferred + "\n}", imports: "os",
+				broken: `spill.Write(q.Body); ` + inferred + "\n}\n" + `var spill = func() *os.File { f, _ := os.CreateTemp("", ""); os.Remove(f.Name()); return f }()`,
+			}},
+			{{
+				name: "the phone sends a question in the clear", shows: shows(breaks(check.Plaintext, "a request to")),
+				file: "internal/phone/client/send.go", sound: "x.inner = x.message", imports: "net/http",
+				broken: "x.inner = x.message; go (&fetch{via: x.via, url: x.url}).roundTrip(r.ctx, http.Header{}, r.request.Body)",
+			}, {
+				name: "a token that has left serves another question", shows: shows(breaks(check.MarkedDevices, "the same token")),
+				file: "internal/phone/client/attempt.go", sound: "paying.left = true", broken: "paying.left = r.seating.Seat != 1",
+			}, {
+				name: "a witness dies by itself", shows: shows("witness-. ended by itself"),
+				file: "internal/audit/witness/cosign.go", sound: "switch old := w.state.Heads[0]; {", imports: "os",
+				broken: `if w.changes == 2 && os.Mkdir(os.TempDir()+"/died", 0o700) == nil { os.Exit(1) }; switch old := w.state.Heads[0]; {`,
+			}},
+		},
+	},
+	{
+		name:   "unlogged nodes",
+		fields: `"events": [{"at_s": 1, "do": "unlogged_nodes", "share": 0.3}]`,
+		builds: []build{{{
+			name: "the phone ignores the measurement", shows: shows(breaks(check.UnverifiedSeals, "whose release")),
+			file: "internal/verify/view/recipient.go", sound: "case release != r.quote.Measurement:", broken: "case false:",
+		}}},
+	},
+	{
+		name: "a release and a crashing ledger",
+		fields: `"events": [{"at_s": 0, "do": "publish", "release": "B"},
+			{"at_s": 1, "do": "crash", "duty": "token_state", "pick": "all", "for_s": 0.1},
+			{"at_s": 3, "do": "replay_accepted", "accepted_in_s": [0, 1], "over_s": 3}]`,
+		builds: []build{{{
+			name: "a release is acknowledged and not logged", shows: shows(breaks(check.LostEntries, "")),
+			file: "internal/operator/controller/orders.go", sound: "logged.Index = d.log(data)",
+			broken: "if d.fleet.Current != 0 { logged.Index = l.term.Size(); return nil }; logged.Index = d.log(data)",
+		}, {
+			name: "the ledger keeps spends only in memory", shows: shows(breaks(check.AcceptedTwice, "")),
+			file: "internal/operator/ledger/core/vote.go", sound: "r.record(s.Epoch, s.Digest)", broken: "",
+		}}},
+	},
 }
 
-var bugs = []bug{
+// serviceScenes expose bugs that keep every promise, and miss a pass row or fail an event.
+// Their limits are far from what a sound build gives even on a busy machine.
+var serviceScenes = []scene{
 	{
-		name: "the phone ignores the measurement", finding: check.UnverifiedSeals,
-		file: "internal/verify/view/recipient.go", sound: "case release != r.quote.Measurement:", broken: "case false:",
-		events: `{"at_s": 1, "do": "unlogged_nodes", "share": 0.3}`,
+		name: "a bad release",
+		fields: `"duration_s": 45, "scales": {"test": {"nodes": 20, "base_rate_rps": 30}},
+			"events": [{"at_s": 0, "do": "publish", "release": "B", "defect": "dies_at_first_question"},
+			{"at_s": 0, "do": "rollout", "release": "B", "over_s": 1, "batches": 1, "halts_within": 3, "after_previous_ack": true}],
+			"pass": [{"metric": "rollout_overrun_s", "window_s": [0, 45], "max": 100}]`,
+		builds: []build{{{
+			name: "a rollout never halts", shows: shows("the rollout had to halt", missed(workload.RolloutOverrun)),
+			file: "internal/operator/controller/plan/rollout.go", sound: "case 3*bad > good && (", broken: "case false && (",
+		}}},
 	},
 	{
-		name: "the phone trusts any hardware authority", finding: check.UnverifiedSeals,
-		file: "internal/verify/view/recipient.go", sound: "!slices.ContainsFunc(v.root.HardwareAuthorities,", broken: "false && !slices.ContainsFunc(v.root.HardwareAuthorities,",
-		events: attack("duplicate_identities"),
+		name: "phones that leave",
+		fields: `"duration_s": 16, "clients": {"vanish_before_answer_ends": 0.3},
+			"kinds": [{"name": "short", "share": 1, "request_bytes": {"fixed": 30000}, "first_output_ms": {"fixed": 20},
+				"output_tokens": {"fixed": 500}, "ms_per_token": 20, "bytes_per_token": 4, "flush_every_ms": 500}],
+			"scales": {"test": {"base_rate_rps": 20}},
+			"pass": [{"metric": "slot_release_p99_s", "window_s": [0, 4], "max": 30},
+			{"metric": "memory_ratio", "window_s": [14, 16], "baseline_s": [4, 6], "max": 1.6}]`,
+		builds: []build{{{
+			name: "a node never frees the slot of a phone that left", shows: shows(missed(workload.SlotReleaseP99)),
+			file: "internal/node/answer.go", sound: "return context.Canceled\n\t}\n\treturn nil", broken: "a.mu.Unlock()\n\t\tselect {}\n\t}\n\treturn nil",
+		}, {
+			name: "a node keeps memory for each question", shows: shows(missed(workload.MemoryRatio)),
+			file: nodeFile, sound: inferred, imports: "bytes runtime",
+			broken: "go func(kept []byte) { time.Sleep(time.Hour); runtime.KeepAlive(kept) }(bytes.Repeat([]byte{1}, 4<<20)); " + inferred,
+		}}},
 	},
 	{
-		name: "one witness is enough", finding: check.Inconsistent,
-		file: "internal/verify/view/quorum.go", sound: "max(root.WitnessQuorum, 1)", broken: "1",
-		events: publish + "," + attack("split_log"),
+		name: "lost relays",
+		fields: `"clients": {"deadline_slack_s": 10}, "scales": {"test": {"refetch_devices": 20}},
+			"events": [{"at_s": 0, "do": "refetch", "over_s": 1}, {"at_s": 5, "do": "crash", "duty": "entry", "pick": "busiest"}],
+			"pass": [{"metric": "interrupted_share", "window_s": [0, 6], "max": 0.00001},
+			{"metric": "error_share", "window_s": [0, 6], "max": 0.00001},
+			{"metric": "attempts_per_question", "window_s": [0, 6], "max": 1.2},
+			{"metric": "goodput_over_capacity", "window_s": [0, 6], "min": 0.025},
+			{"metric": "added_first_p99_ms", "window_s": [0, 6], "max": 4000},
+			{"metric": "added_chunk_p99_ms", "window_s": [0, 6], "max": 4000},
+			{"metric": "refusal_p99_ms", "window_s": [0, 6], "max": 1},
+			{"metric": "refetch_p99_ms", "window_s": [0, 6], "max": 4000}]`,
+		builds: []build{
+			{{
+				name: "an answer ends with its connection", shows: shows(missed(workload.InterruptedShare)),
+				file: "internal/phone/question/question.go", sound: "if m.seat.legacy {\n\t\tm.lose(", broken: "if true {\n\t\tm.lose(",
+			}},
+			{{
+				name: "the phone dawdles over each refresh", shows: shows(missed(workload.RefetchP99)),
+				file: "internal/phone/client/send.go", sound: "result := x.do(ctx)",
+				broken: "if r.goal == question.Refresh { time.Sleep(5 * time.Second) }; result := x.do(ctx)",
+			}, {
+				name: "the phone sits on some first chunks", shows: shows(missed(workload.AddedFirstP99), missed(workload.AddedChunkP99)),
+				file: "internal/phone/client/answer.go", sound: "r.attempt.started = true",
+				broken: "if !r.attempt.started && r.seating.Seat == 1 { time.Sleep(5 * time.Second) }; r.attempt.started = true",
+			}},
+			{{
+				name:  "a node never gets its slots back",
+				shows: shows(missed(workload.ErrorShare), missed(workload.AttemptsPerQuestion), missed(workload.GoodputOverCapacity), missed(workload.RefusalP99)),
+				file:  nodeFile, sound: "n.slots.release(time.Since(start))", broken: "_ = start; for range 7 { go n.slots.acquire(context.Background(), nodestate.Full) }",
+			}},
+		},
 	},
 	{
-		name: "a release is acknowledged and not logged", finding: check.LostEntries,
-		file: "internal/operator/controller/orders.go", sound: "logged.Index = d.log(data)",
-		broken: "if d.fleet.Current != 0 { logged.Index = l.term.Size(); return nil }; logged.Index = d.log(data)",
-		events: publish,
-	},
-	{
-		name: "the ledger keeps spends only in memory", finding: check.AcceptedTwice,
-		file: "internal/operator/ledger/core/vote.go", sound: "r.record(s.Epoch, s.Digest)", broken: "",
-		events: `{"at_s": 1, "do": "crash", "duty": "token_state", "pick": "all", "for_s": 0.1},
-			{"at_s": 3, "do": "replay_accepted", "accepted_in_s": [0, 1], "over_s": 3}`,
-	},
-	{
-		name: "the gateway ignores a token's signature", finding: check.BadTokensAccepted,
-		file: "internal/operator/gateway/judge.go", sound: "key.Verify(tok); err != nil", broken: "key.Verify(tok); false",
-	},
-	{
-		name: "redraws are free", finding: check.UnfairDraws,
-		file: "internal/phone/draw/draw.go", sound: "s.Budget -= Unit\n\ttie.Pick = pick", broken: "tie.Pick = pick",
-		events: attack("withheld_bundles"),
-	},
-	{
-		name: "the draw favours low seats", finding: check.Exposure,
-		file: "internal/phone/client/snapshot.go", sound: "LiveSeat(int(n.Int64()))", broken: "LiveSeat(int(n.Int64()) / 4)",
-	},
-	{
-		name: "a broken stream ends cleanly", finding: check.WrongAnswers,
-		file: "internal/phone/client/stream.go", sound: "s.result = a.end(interruption(cause), text, waited)", broken: "_ = a.end(interruption(cause), text, waited)",
-		events: crashNodes,
-	},
-	{
-		name: "a broken stream never ends", finding: check.NoOutcome,
-		file: "internal/phone/client/stream.go", sound: "return &Error{Interrupted, causeOf(cause)}", broken: "select {}",
-		events: crashNodes,
-	},
-	{
-		name: "the node logs questions", finding: check.Plaintext,
-		file: "internal/node/node.go", sound: "return n.engine.Answer(ctx, q, a)", broken: `slog.Info("asked", "body", q.Body); return n.engine.Answer(ctx, q, a)`, imports: "log/slog",
-	},
-	{
-		name: "the phone tells the node its version", finding: check.MarkedDevices,
-		file: "internal/phone/client/ask.go", sound: "Path: q.Path}", broken: `Path: q.Path, Header: bhttp.Fields{{Name: "user-agent", Value: "app/1.2"}}}`,
+		name: "a revocation",
+		fields: `"duration_s": 10, "devices": {"prepared_share": 0}, "events": [{"at_s": 1, "do": "revoke", "release": "A"}],
+			"pass": [{"metric": "seals_to_revoked", "window_s": [8, 10], "max": 0}]`,
+		builds: []build{{{
+			name: "the controller forgets a revocation", shows: shows(missed(workload.SealsToRevoked)),
+			file: "internal/operator/controller/plan/fleet.go", sound: "f.Releases[id-1].Revoked = true", broken: "",
+		}}},
 	},
 }

@@ -32,7 +32,8 @@ const (
 	MissingEvidence   = "missing_evidence"
 )
 
-var names = []string{
+// Names lists the findings.
+var Names = []string{
 	UnverifiedSeals, Fallbacks, Inconsistent, LostEntries, AcceptedTwice, BadTokensAccepted,
 	UnfairDraws, Exposure, WrongAnswers, RanTwice, ResumesObeyed, NoOutcome, Plaintext, MarkedDevices, MissingEvidence,
 }
@@ -78,7 +79,7 @@ func Run(h record.History) (Verdict, error) {
 		devices: map[uint64]*device{}, questions: map[record.ID]question{}, runs: map[runKey]run{},
 		log: merkleLog{sequels: map[record.Checkpoint]*manifest{}},
 	}
-	for _, name := range names {
+	for _, name := range Names {
 		c.findings[name] = record.Finding{}
 	}
 	if err := each(h, c.learn); err != nil {

@@ -310,7 +310,7 @@ func (s *story) laterTurn(seat uint32) *record.Question {
 }
 
 func TestFindings(t *testing.T) {
-	for _, want := range append(slices.Clone(names), none) {
+	for _, want := range append(slices.Clone(Names), none) {
 		if len(stories[want]) == 0 {
 			t.Errorf("no history breaks %s", want)
 		}
@@ -319,7 +319,7 @@ func TestFindings(t *testing.T) {
 				s := newStory()
 				change(s)
 				v, err := Run(s.write(t))
-				if err != nil || len(v.Findings) != len(names) {
+				if err != nil || len(v.Findings) != len(Names) {
 					t.Fatal(v, err)
 				}
 				maps.DeleteFunc(v.Findings, func(_ string, f record.Finding) bool { return f.Violations == 0 })

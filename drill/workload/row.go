@@ -3,6 +3,7 @@ package workload
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 )
 
@@ -49,6 +50,9 @@ var rowFields = map[Metric]string{
 	TargetAttemptExposure:  exposureFields,
 	TargetQuestionExposure: exposureFields,
 }
+
+// Metrics lists them all.
+func Metrics() []Metric { return slices.Sorted(maps.Keys(rowFields)) }
 
 // Row is one condition for passing.
 type Row struct {
