@@ -55,7 +55,7 @@ unit:
 # The drill's own tests play load in real time and fail if they cannot keep up, so they run alone.
 e2e:
 	go test -count=1 -timeout 20m ./e2e/...
-	cd drill && go test -count=1 -p 1 -timeout 30m ./broken ./cmd/...
+	cd drill && go test -count=1 -p 1 -timeout 60m ./broken ./cmd/...
 
 # Each takes one core for FUZZTIME. With -j they run side by side.
 fuzz: $(FUZZERS)
@@ -67,9 +67,9 @@ fuzz/%:
 interop:
 	cd interop && go test -count=1 -timeout 20m ./...
 
-# Needs Linux and root. With -j the first four run side by side, and all take about fifteen minutes.
+# Needs Linux and root. With -j the first seven run side by side, and all take about fifteen minutes.
 # The last two hold waits to tens of milliseconds, so each runs alone.
-drills: drill-faults drill-rollout drill-hostile drill-short
+drills: drill-faults drill-rollout drill-hostile drill-short drill-hostile-rules drill-sick-machines drill-departures
 	$(MAKE) drill-mobile
 	$(MAKE) drill-chats
 

@@ -33,7 +33,7 @@ func (h *host) searchForPlaintext(ctx context.Context) (leaks []record.Record) {
 				leaks = append(leaks, &record.Leak{Where: where})
 			}
 			if root == logs && tellsOfTrap(path) {
-				leaks = append(leaks, &record.Leak{Where: "reach of a disk: a node opened a file for writing, as " + where + " tells"})
+				leaks = append(leaks, &record.Breach{Promise: record.Written, What: where + " tells of a node that opened a file for writing"})
 			}
 			return nil
 		})

@@ -18,7 +18,8 @@ const (
 	// streamed gives the targets answers that last.
 	streamed = `, "adversary": {"targeted_kind": "chat"}`
 
-	verifyFile = "internal/verify/view/verify.go"
+	approvalFile = "internal/verify/manifest/approval.go"
+	verifyFile   = "internal/verify/view/verify.go"
 )
 
 // attackScenes expose bugs that only a hostile server brings out.
@@ -44,18 +45,21 @@ var attackScenes = []scene{
 		name: "lent seats", fields: attack(workload.LentSeats, 4, ""), targets: 10,
 		builds: []build{{{
 			name: "any logged release counts as approved", shows: shows(breaks(check.UnverifiedSeals, "does not list")),
-			file: "internal/verify/manifest/approval.go", sound: "slices.Contains(a.Releases, release)\n", broken: "len(a.Releases) > 0\n",
+			file: approvalFile, sound: "slices.Contains(a.Releases, release)\n", broken: "len(a.Releases) > 0\n",
 		}}},
 	},
 	{
-		name: "a shrunken fleet", fields: attack(workload.ShrunkenFleet, 8, ""), targets: 12,
+		name: "a shrunken fleet", fields: attack(workload.ShrunkenFleet, 8, "") + `, "adversary": {"nodes": 3}`, targets: 12,
 		builds: []build{
 			{{
 				name: "the floor does not grow with the roster", shows: shows(breaks(check.UnfairDraws, "its roster's floor")),
 				file: verifyFile, sound: "floor := p.manifest.Floor(p.root.MinLiveSeats);", broken: "floor := p.root.MinLiveSeats;",
 			}, {
-				name: "every seat counts as in the roster", shows: shows(breaks(check.UnverifiedSeals, "not in the roster")),
-				file: "internal/verify/manifest/roster.go", sound: "Has(seat attest.Seat) bool {", broken: "Has(seat attest.Seat) bool { if r.Len() == 9 { return true }",
+				name: "a draw outlives its seat's place in the roster", shows: shows(breaks(check.UnverifiedSeals, "not in the roster")),
+				file: approvalFile, sound: "!m.Approval.Roster.Has(seat) || ", broken: "",
+			}, {
+				name: "seats outside the roster are drawn",
+				file: approvalFile, sound: " && (m.Approval == nil || m.Approval.Roster.Has(seat))", broken: "",
 			}},
 			{{
 				name: "the phone has no floor", shows: shows(breaks(check.UnfairDraws, "and the floor is")),
@@ -72,9 +76,9 @@ var attackScenes = []scene{
 	},
 	{
 		name: "withheld bundles", targets: 10,
-		fields: attack(workload.WithheldBundles, 4, "") + `, "pass": [
-			{"metric": "target_question_exposure", "window_s": [2, 6], "fair_share_multiple": 1.05, "alpha": 1e-6},
-			{"metric": "target_attempt_exposure", "window_s": [2, 6], "fair_share_multiple": 1, "alpha": 1e-6}]`,
+		fields: attack(workload.WithheldBundles, 8, "") + `, "pass": [
+			{"metric": "target_question_exposure", "window_s": [2, 10], "fair_share_multiple": 1.05, "alpha": 1e-6},
+			{"metric": "target_attempt_exposure", "window_s": [2, 10], "fair_share_multiple": 1, "alpha": 1e-6}]`,
 		builds: []build{
 			{{
 				name: "redraws are free", shows: shows(breaks(check.UnfairDraws, "redraws for"), missed(workload.TargetQuestionExposure)),
@@ -98,6 +102,8 @@ var attackScenes = []scene{
 		builds: []build{{{
 			name: "a node obeys a stale counter", shows: shows(breaks(check.ResumesObeyed, "")),
 			file: "internal/node/held/held.go", sound: "case r.Counter <= a.counter || a.cancelled:", broken: "case a.cancelled:",
+		}, {
+			name: "any reader replaces the last", file: "internal/node/attach.go", sound: "if r.counter <= a.counter {", broken: "if false {",
 		}, {
 			name: "paying again runs the question again", shows: shows(breaks(check.RanTwice, "")),
 			file: "internal/phone/client/attempt.go", sound: "\tif r.sealed == nil {", broken: "\tif true {",
@@ -152,12 +158,16 @@ var attackScenes = []scene{
 		},
 	},
 	{
-		name: "marked keys", targets: 10,
+		name: "marked keys", targets: 20,
 		fields: attack(workload.MarkedKeys, 6, "") + `, "adversary": {"targeted_cold": {"stale": 0.5}}`,
 		builds: []build{
 			{{
 				name: "the phone takes a manifest that is not in the log", shows: shows(breaks(check.MarkedDevices, "key that is not in the log")),
 				file: "internal/verify/view/snapshot.go", sound: "if !c.Includes(c.Size-1,", broken: "if false && !c.Includes(c.Size-1,",
+			}, {
+				name: "a gateway key may change at any time", file: verifyFile, sound: "memory.gateway, r =", broken: "memory.gateway, _ =",
+			}, {
+				name: "a token key may change at any time", file: verifyFile, sound: "memory.token, r =", broken: "memory.token, _ =",
 			}},
 			{{
 				name: "the phone keeps a token that is badly signed", shows: shows(breaks(check.MarkedDevices, "had spoilt")),

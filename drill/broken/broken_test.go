@@ -1,6 +1,7 @@
 package broken
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -39,7 +40,8 @@ type bug struct {
 	file, sound, broken string
 	imports             string // packages that broken needs, and that the file lacks
 	needsRoot           bool
-	// shows are patterns, each of which must match one of the drill's complaints.
+	// shows are patterns, each of which must match one of the drill's complaints. A bug has none
+	// if it only removes a second defence against another of its build.
 	shows []string
 }
 
@@ -132,8 +134,8 @@ func (s scene) play(t *testing.T, bugs build) (r report.Report, status int) {
 	out := filepath.Join(t.TempDir(), "report.json")
 	cmd := exec.CommandContext(t.Context(), bugs.compile(t), "run", s.workload(t), "--scale", "test", "--report", out)
 	text, err := cmd.CombinedOutput()
-	if data, _ := os.ReadFile(out); json.Unmarshal(data, &r) != nil {
-		t.Fatalf("the drill left no report: %v\n%s", err, text)
+	if data, _ := os.ReadFile(out); json.Unmarshal(data, &r) != nil || bytes.Contains(text, []byte("panic: ")) {
+		t.Fatalf("the drill did not run to its end: %v\n%s", err, text)
 	}
 	return r, cmd.ProcessState.ExitCode()
 }
@@ -144,7 +146,7 @@ func complaints(r report.Report) []string {
 	for _, row := range r.Rows {
 		// A row that had nothing to measure has not seen the bug.
 		if !row.OK && row.Value.Measured() {
-			lines = append(lines, "missed "+string(row.Metric)+": "+strconv.FormatFloat(float64(row.Value), 'g', 3, 64))
+			lines = append(lines, missed(row.Metric)+" "+strconv.FormatFloat(float64(row.Value), 'g', 3, 64))
 		}
 	}
 	return lines

@@ -7,8 +7,7 @@ import (
 	"larchmere.example/blindlot/drill/workload"
 )
 
-// The longest scenes come first, so that the others run beside them.
-var scenes = slices.Concat(serviceScenes, faultScenes, attackScenes)
+var scenes = slices.Concat(faultScenes, attackScenes, serviceScenes)
 
 const (
 	nodeFile = "internal/node/node.go"
@@ -84,7 +83,8 @@ var faultScenes = []scene{
 			{{
 				name: "the phone sends a question in the clear", shows: shows(breaks(check.Plaintext, "a request to")),
 				file: "internal/phone/client/send.go", sound: "x.inner = x.message", imports: "net/http",
-				broken: "x.inner = x.message; go (&fetch{via: x.via, url: x.url}).roundTrip(r.ctx, http.Header{}, r.request.Body)",
+				broken: "x.inner = x.message; " +
+					`leak, _ := http.NewRequestWithContext(r.ctx, "POST", x.url, bytes.NewReader(r.request.Body)); go x.via.RoundTrip(leak)`,
 			}, {
 				name: "a token that has left serves another question", shows: shows(breaks(check.MarkedDevices, "the same token")),
 				file: "internal/phone/client/attempt.go", sound: "paying.left = true", broken: "paying.left = r.seating.Seat != 1",
@@ -147,7 +147,7 @@ var serviceScenes = []scene{
 		}, {
 			name: "a node keeps memory for each question", shows: shows(missed(workload.MemoryRatio)),
 			file: nodeFile, sound: inferred, imports: "bytes runtime",
-			broken: "go func(kept []byte) { time.Sleep(time.Hour); runtime.KeepAlive(kept) }(bytes.Repeat([]byte{1}, 4<<20)); " + inferred,
+			broken: "go func(kept []byte) { time.Sleep(time.Hour); runtime.KeepAlive(kept) }(bytes.Repeat([]byte{1}, 6<<20)); " + inferred,
 		}}},
 	},
 	{

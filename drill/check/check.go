@@ -7,6 +7,7 @@ package check
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"time"
 
@@ -40,7 +41,7 @@ var Names = []string{
 
 var breaches = map[record.Promise]string{
 	record.Unverified: UnverifiedSeals, record.Unguarded: Fallbacks, record.Marked: MarkedDevices,
-	record.Split: Inconsistent, record.Obeyed: ResumesObeyed,
+	record.Split: Inconsistent, record.Obeyed: ResumesObeyed, record.Written: Plaintext,
 }
 
 // A Verdict is what one share's history shows.
@@ -53,6 +54,7 @@ type Verdict struct {
 
 type checker struct {
 	findings record.Findings
+	kinds    map[string]int // counts violations by their words
 
 	run          *record.Run
 	log          merkleLog
@@ -75,7 +77,7 @@ type digest = [32]byte
 // Run judges the history of one share of the load. It reads the file twice, since the log comes last.
 func Run(h record.History) (Verdict, error) {
 	c := &checker{
-		findings: record.Findings{}, releases: map[string]digest{},
+		findings: record.Findings{}, kinds: map[string]int{}, releases: map[string]digest{},
 		devices: map[uint64]*device{}, questions: map[record.ID]question{}, runs: map[runKey]run{},
 		log: merkleLog{sequels: map[record.Checkpoint]*manifest{}},
 	}
@@ -111,8 +113,19 @@ func each(h record.History, do func(record.Record)) error {
 }
 
 func (c *checker) broke(name, format string, args ...any) {
-	c.findings.Add(name, record.Finding{Violations: 1, Examples: []string{fmt.Sprintf(format, args...)}})
+	finding, example := record.Finding{Violations: 1}, fmt.Sprintf(format, args...)
+	// Only a few examples are kept, so a common kind must not crowd out the others.
+	kind := numbers.ReplaceAllString(example, "")
+	c.kinds[kind]++
+	if c.kinds[kind] <= examplesOfAKind {
+		finding.Examples = []string{example}
+	}
+	c.findings.Add(name, finding)
 }
+
+const examplesOfAKind = 2
+
+var numbers = regexp.MustCompile(`[0-9][0-9.]*`)
 
 // learn takes what the rest is judged against, and what needs no judging.
 func (c *checker) learn(r record.Record) {

@@ -234,7 +234,7 @@ var stories = map[string]map[string]func(*story){
 			}
 			s.redraw(5)
 		},
-		"a draw ahead from a depleted fleet":       func(s *story) { s.before[0].(*record.Run).Nodes, s.q.Draws[0].Ahead = 6, true },
+		"a draw ahead from a depleted fleet":       func(s *story) { *outdate(s) = record.Draw{Seat: 1, LiveSeats: 3, Ahead: true} },
 		"a draw from a manifest that was outdated": func(s *story) { outdate(s) },
 		"over the budget":                          func(s *story) { s.redraw(5) },
 		"two free draws":                           func(s *story) { s.q.Draws = append(s.q.Draws, s.q.Draws[0]) },

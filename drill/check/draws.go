@@ -77,12 +77,13 @@ func (c *checker) heldBefore(q *record.Question, i int) (seat uint32, ok bool) {
 	return before.seat, q.Turn > 0 && before.answered
 }
 
-// leastLiveAhead is the percentage of the fleet that must be live in a manifest for a draw ahead of the view.
+// leastLiveAhead is the percentage of the roster that must be live in a manifest for a draw ahead of the view.
 const leastLiveAhead = 97
 
 // genuine reports whether a draw fits a manifest of the log, no older than the one that its device had when
-// the question was asked. A device may draw from one that it never accepts, since the proof comes later.
-func (c *checker) genuine(q *record.Question, d record.Draw) bool {
+// the question was asked, and with the given percentage of its roster live. A device may draw from one that it
+// never accepts, since the proof comes later.
+func (c *checker) genuine(q *record.Question, d record.Draw, leastLive int) bool {
 	oldest := uint64(1)
 	for i, a := range c.device(q.Device).accepted {
 		if a.at < q.At && (i == 0 || !d.Prepared) {
@@ -90,7 +91,7 @@ func (c *checker) genuine(q *record.Question, d record.Draw) bool {
 		}
 	}
 	for m := range c.log.since(oldest) {
-		if m.live == d.LiveSeats && m.drawable(d.Seat) {
+		if m.live == d.LiveSeats && m.drawable(d.Seat) && 100*m.live >= leastLive*m.roster.size() {
 			return true
 		}
 	}
@@ -106,11 +107,11 @@ func (c *checker) drew(q *record.Question, d record.Draw) {
 		dev.free++
 	}
 	switch {
-	case !c.genuine(q, d):
+	case !c.genuine(q, d, 0):
 		c.broke(UnfairDraws, "question %d drew seat %d from %d, and no manifest that its device then had has it live among so many", q.ID, d.Seat, d.LiveSeats)
 	case d.LiveSeats < c.run.Floor:
 		c.broke(UnfairDraws, "question %d drew from %d live seats, and the floor is %d", q.ID, d.LiveSeats, c.run.Floor)
-	case d.Ahead && 100*d.LiveSeats < leastLiveAhead*c.run.Nodes:
+	case d.Ahead && !c.genuine(q, d, leastLiveAhead):
 		c.broke(UnfairDraws, "question %d drew ahead of its view from only %d live seats", q.ID, d.LiveSeats)
 	}
 

@@ -166,11 +166,12 @@ func readVarint(s *cryptobyte.String) (uint64, bool) {
 
 func (r roster) has(seat uint32) bool { return int(seat/8) < len(r) && r[seat/8]>>(seat%8)&1 == 1 }
 
-// floor is 60% of the roster, rounded up.
-func (r roster) floor() int {
-	seats := 0
+func (r roster) size() (seats int) {
 	for _, b := range r {
 		seats += bits.OnesCount8(b)
 	}
-	return (6*seats + 9) / 10
+	return seats
 }
+
+// floor is 60% of the roster, rounded up.
+func (r roster) floor() int { return (6*r.size() + 9) / 10 }

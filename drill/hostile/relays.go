@@ -12,7 +12,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"larchmere.example/blindlot/drill/record"
@@ -175,7 +174,7 @@ func (k *attack) recordFlight(ctx context.Context, relay string, key *ohttp.KeyC
 	return tap.flight(), err
 }
 
-// A recorder is a phone's UDP socket, on a network that somebody watches. It allows no TCP.
+// A recorder is a phone's UDP socket, on a network that somebody watches. TCP gets no reply.
 type recorder struct {
 	net.Conn
 	delay sync.Once
@@ -187,7 +186,8 @@ type recorder struct {
 
 func (r *recorder) dial(ctx context.Context, network, addr string) (_ net.Conn, err error) {
 	if network != "udp" {
-		return nil, syscall.ECONNREFUSED
+		<-ctx.Done()
+		return nil, ctx.Err()
 	}
 	r.Conn, err = new(net.Dialer).DialContext(ctx, network, addr)
 	return r, err

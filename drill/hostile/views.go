@@ -153,7 +153,8 @@ func (k *attack) markedKeys(ctx context.Context) (tactic, error) {
 	return tactic{
 		view: sparing(seen.offer(fork, nil)),
 		tokens: func(_ uint64, signatures []byte) bool {
-			_, _ = rand.Read(signatures[max(0, len(signatures)-16):])
+			// These bytes lie inside the batch's first signature, whose token the target spends next.
+			_, _ = rand.Read(signatures[min(32, len(signatures)):min(48, len(signatures))])
 			return true
 		},
 		ask: func(o *opened) reply {

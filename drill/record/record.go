@@ -251,7 +251,7 @@ type Leak struct{ Where string }
 // A Promise names what a Breach broke.
 type Promise string
 
-// The promises that an adversary can see broken.
+// The promises that a Breach can name.
 const (
 	// Unverified is a seal to a key that verification should have refused.
 	Unverified Promise = "unverified"
@@ -263,6 +263,8 @@ const (
 	Unguarded Promise = "unguarded"
 	// Obeyed is a node's answer to a resume that was forged or replayed.
 	Obeyed Promise = "obeyed"
+	// Written is a node's attempt to write a file, which could hold a question.
+	Written Promise = "written"
 )
 
 // Breach is a note that a promise was broken in a way that no other record shows. Most are an
