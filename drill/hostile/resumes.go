@@ -162,16 +162,18 @@ func (c *resumeCrosser) cross(o *opened, s sample) sample {
 	if !known {
 		return s
 	}
-	switch way := o.resume.Handle[0] % 5; {
-	case way == 0: // the start of the same answer, in place of its next chunks
+	switch o.resume.Handle[0] % 6 {
+	case 0: // the start of the same answer, in place of its next chunks
 		return first.(sample)
-	case way == 1: // another question's chunks
+	case 1: // another question's chunks
 		return *other
-	case way == 2: // its own, and then the same again
+	case 2: // its own, and then the same again
 		const lastBytes = 64
 		return sample{message: slices.Concat(s.message, s.message[max(len(s.message)-lastBytes, 0):])}
-	case way == 3: // word that the node has lost an answer which the app has begun to read
+	case 3: // word that the node has lost an answer which the app has begun to read
 		return refused(problem.NotHeld)
+	case 4: // word that the node has no room for a question that it is answering
+		return refused(problem.Busy)
 	default: // word that the token was bad, when the resume carried none
 		return refused(problem.TokenInvalid)
 	}
