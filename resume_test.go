@@ -509,3 +509,30 @@ func TestASlowWayToTheNodeDoesNotUseUpTheTokens(t *testing.T) {
 		}
 	})
 }
+
+func TestAGatewaysBusyDoesNotEndAnAnswerThatHasBegun(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		want := count(f)
+		cut := time.Now().Add(time.Second)
+		line(func(_ *http.Request, born time.Time) error {
+			if born.Before(cut) && time.Now().After(cut) {
+				return io.ErrUnexpectedEOF
+			}
+			return nil
+		}).attach(f)
+		var refused atomic.Bool
+		f.Gateway = func(fabrictest.Request) error {
+			if time.Now().After(cut) && !refused.Swap(true) {
+				return problem.Busy
+			}
+			return nil
+		}
+		s, err := p.Stream(t.Context(), []byte("q"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got, _, err := read(s); got != want || err != nil || f.Started() != 1 || !refused.Load() {
+			t.Errorf("got %q, %v, from %d inferences", got, err, f.Started())
+		}
+	})
+}

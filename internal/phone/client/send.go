@@ -269,5 +269,9 @@ func (r *run) judge(message *seal.Message, result result) question.Fault {
 	if fault.Cause == question.Shard && !r.hasOtherShards() {
 		fault.Cause = question.Path
 	}
+	// A node that has sent a chunk seals its "busy". To believe a gateway's would start the question a second time.
+	if fault.Cause == question.Busy && message.Offset > 0 {
+		fault.Cause = question.Path
+	}
 	return fault
 }
