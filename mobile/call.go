@@ -5,15 +5,13 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"io"
 	"net/http"
 	"time"
-	"unicode/utf8"
 
 	"larchmere.example/blindlot"
 )
 
-// A Call is one question, which another thread can cancel. Use it for one of Ask, Stream and Chat, once.
+// A Call is one question, which another thread can cancel. Use it for one thing, once.
 type Call struct {
 	client *blindlot.Client
 	ctx    context.Context
@@ -34,17 +32,27 @@ func (c *Client) NewCall(timeoutMillis int64) *Call {
 // Cancel ends the call, and frees the node.
 func (c *Call) Cancel() { c.cancel() }
 
+// Refill is the client's Refill, as a call that can be cancelled.
+func (c *Call) Refill() error {
+	defer c.cancel()
+	return c.client.Refill(c.ctx)
+}
+
 // An Answer says that an answer came whole, and where from.
 type Answer struct {
-	Body        []byte // empty if it went to a Listener
-	Status      int    // of a Chat, as in HTTP; otherwise 200
-	Seat        int64
-	Measurement string
-	Receipt     []byte // JSON, for "blindlot verify"
+	Body           []byte // empty if it went to a Listener
+	Status         int    // of a Chat, as in HTTP; otherwise 200
+	Seat           int64
+	LiveSeats      int // how many the seat was drawn from
+	Measurement    string
+	LogSize        int64 // of the witnessed checkpoint that lists the measurement
+	LogRoot        string
+	SealedAtMillis int64  // since 1970, by the device's clock
+	Receipt        []byte // JSON, for "blindlot verify"
 }
 
 // A Listener receives an answer in pieces, on the thread of the call. If the answer is UTF-8, so is each piece.
-// The answer is whole only if the call then returns no error.
+// The answer is whole only if the call then returns no error. On iOS a piece's bytes are only lent, so copy what you keep.
 type Listener interface {
 	OnPiece(piece []byte)
 }
@@ -73,55 +81,51 @@ func (c *Call) Stream(question []byte, listener Listener) (*Answer, error) {
 // The response's body goes to the listener, or without one into the Answer.
 func (c *Call) Chat(request []byte, listener Listener) (*Answer, error) {
 	defer c.cancel()
+	stream, status, err := c.post(request)
+	if err != nil {
+		return nil, err
+	}
+	return deliver(stream, status, listener)
+}
+
+// post sends a chat completion request. The caller closes the stream.
+func (c *Call) post(request []byte) (stream *blindlot.Stream, status int, err error) {
 	req, err := http.NewRequestWithContext(c.ctx, http.MethodPost, "/v1/chat/completions", bytes.NewReader(request))
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	resp, err := c.client.RoundTrip(req) //nolint:bodyclose // deliver closes it
+	resp, err := c.client.RoundTrip(req) //nolint:bodyclose // the body is the stream
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	return deliver(resp.Body.(*blindlot.Stream), resp.StatusCode, listener)
+	return resp.Body.(*blindlot.Stream), resp.StatusCode, nil
 }
 
 func deliver(stream *blindlot.Stream, status int, listener Listener) (*Answer, error) {
 	defer stream.Close()
-	var held []byte
-	for buf := make([]byte, 16<<10); ; {
-		n, err := stream.Read(buf)
-		held = append(held, buf[:n]...)
-		whole := err == io.EOF //nolint:errorlint // an error that wraps io.EOF is an answer cut short
-		if !whole {
-			n = wholeRunes(held)
-		} else {
-			n = len(held)
-		}
-		if listener != nil && n > 0 {
-			listener.OnPiece(held[:n])
-			held = bytes.Clone(held[n:])
+	var body []byte
+	for in := newPieces(stream); ; {
+		piece, err := in.next()
+		if listener == nil {
+			body = append(body, piece...)
+		} else if len(piece) > 0 {
+			listener.OnPiece(piece)
 		}
 		switch {
-		case whole:
-			return newAnswer(held, status, stream.Details)
+		case isEnd(err):
+			return newAnswer(body, status, stream.Details)
 		case err != nil:
 			return nil, err
-		case len(held) > blindlot.MaxAnswer:
+		case len(body) > blindlot.MaxAnswer:
 			return nil, &blindlot.Error{Code: blindlot.TooLarge, Err: errors.New("the answer needs a listener")}
 		}
 	}
 }
 
-// wholeRunes returns the length of text without any character that is cut short at its end.
-func wholeRunes(text []byte) int {
-	for i := len(text) - 1; i >= max(0, len(text)-utf8.UTFMax+1); i-- {
-		if utf8.RuneStart(text[i]) && !utf8.FullRune(text[i:]) {
-			return i
-		}
-	}
-	return len(text)
-}
-
 func newAnswer(body []byte, status int, d blindlot.Details) (*Answer, error) {
 	receipt, err := json.Marshal(d.Receipt)
-	return &Answer{Body: body, Status: status, Seat: int64(d.Seat), Measurement: d.Measurement, Receipt: receipt}, err
+	return &Answer{
+		Body: body, Status: status, Seat: int64(d.Seat), LiveSeats: d.LiveSeats, Measurement: d.Measurement,
+		LogSize: int64(d.Checkpoint.Size), LogRoot: d.Checkpoint.Root, SealedAtMillis: d.Receipt.SealedAt.UnixMilli(), Receipt: receipt,
+	}, err
 }

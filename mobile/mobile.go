@@ -1,4 +1,5 @@
 // Package mobile is the client in types that gomobile can bind, for Kotlin and Swift.
+// The folder kotlin holds a library over it, with coroutines.
 //
 // Calls that ask block, so make them off the main thread. Every error's message starts with a stable
 // code, which ErrorCode extracts.
@@ -20,7 +21,7 @@ type Storage interface {
 	Unlock() error
 	// Load returns a record, or no bytes if there is none.
 	Load(name string) ([]byte, error)
-	// Save replaces a record atomically and durably.
+	// Save replaces a record atomically and durably. On iOS the bytes are only lent for the call.
 	Save(name string, data []byte) error
 }
 
@@ -83,6 +84,23 @@ func (c *Client) Evidence() ([]byte, error) {
 	return status.Evidence, err
 }
 
+// Status is what an app may want to show or log about a device.
+type Status struct {
+	Tokens            int    // questions that can be asked without reaching an issuer
+	Redraws           int    // moves to another seat that the budget would pay for
+	SteeringSuspected bool   // so many questions failed that new draws are being spaced
+	Evidence          []byte // as from the client's Evidence
+}
+
+// Status reads the device's state.
+func (c *Client) Status() (*Status, error) {
+	s, err := c.client.Status()
+	if err != nil {
+		return nil, err
+	}
+	return &Status{Tokens: s.Tokens, Redraws: s.Redraws, SteeringSuspected: s.SteeringSuspected, Evidence: s.Evidence}, nil
+}
+
 // Close completes any refill of tokens that is due, and closes idle connections.
 func (c *Client) Close() error { return c.client.Close() }
 
@@ -95,5 +113,5 @@ func ErrorCode(message string) string {
 // IsRefusal reports whether a code is a refusal on grounds of trust.
 func IsRefusal(code string) bool { return blindlot.Code(code).Refusal() }
 
-// Advice returns, in English, what a user can do about a code.
+// Advice returns what a patient can do about a code, in English. An app translates it by the code.
 func Advice(code string) string { return blindlot.Code(code).Advice() }

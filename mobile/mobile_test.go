@@ -1,6 +1,8 @@
 package mobile
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -8,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -81,6 +84,46 @@ func TestPiecesHoldWholeCharactersAndCancelEndsThem(t *testing.T) {
 	}))
 	if err == nil || ErrorCode(err.Error()) != "canceled" || !slices.Equal(pieces, []string{"a", "😷"}) {
 		t.Fatalf("got %q, %v", pieces, err)
+	}
+}
+
+func TestAChatsTextIsWholeOnlyIfTheModelFinished(t *testing.T) {
+	const start = ": comment\n\n" + `data: {"choices":[{"delta":{"role":"assistant","reasoning_content":"hm"}}]}` + "\n\n" +
+		`data: {"choices":[{"delta":{"content":"a\n😷"},"finish_reason":null}]}` + "\r\n\r\n"
+	const finish = `data: {"choices":[{"delta":{},"finish_reason":%q}]}` + "\n\n" + `data: {"choices":[]}` + "\n\ndata: [DONE]\n\n"
+	for end, want := range map[string]blindlot.Code{
+		fmt.Sprintf(finish, "stop"):           "",
+		"data: [DONE]\n\n":                    "",
+		fmt.Sprintf(finish, "length"):         blindlot.Truncated,
+		fmt.Sprintf(finish, "content_filter"): blindlot.Truncated,
+		"":                                    blindlot.Interrupted,
+		"data: {\n\ndata: [DONE]\n\n":         blindlot.Interrupted,
+		`data: {"error":{}}`:                  blindlot.Interrupted,
+	} {
+		events := &chatText{lines: bufio.NewScanner(strings.NewReader(start + end))}
+		reply := &Reply{cancel: func() {}, next: events.next}
+		if text, err := reply.Next(); text != "a\n😷" || err != nil {
+			t.Errorf("%q: first got %q, %v", end, text, err)
+		}
+		for range 2 {
+			if text, err := reply.Next(); text != "" || blindlot.CodeOf(err) != want || (err == nil) != (want == "") {
+				t.Errorf("%q: got %q, %v, want %q", end, text, err, want)
+			}
+		}
+	}
+}
+
+func TestKotlinHasEveryErrorCode(t *testing.T) {
+	goSource, err := os.ReadFile("../internal/phone/client/errors.go")
+	kotlin, err2 := os.ReadFile("../kotlin/src/main/kotlin/Errors.kt")
+	codes := regexp.MustCompile(`Code = ("[a-z-]+")`).FindAllSubmatch(goSource, -1)
+	if err := errors.Join(err, err2); err != nil || len(codes) < 20 {
+		t.Fatal(len(codes), err)
+	}
+	for _, code := range codes {
+		if !bytes.Contains(kotlin, code[1]) {
+			t.Errorf("Errors.kt lacks %s", code[1])
+		}
 	}
 }
 

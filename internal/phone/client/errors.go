@@ -50,30 +50,31 @@ func (c Code) Refusal() bool {
 	}
 }
 
+// advice is in words for a patient, who knows nothing of logs or nodes. The Kotlin library's blindlot.xml repeats it, for translators.
 var advice = map[Code]string{
-	UntrustedLog:      "Try again later. If this lasts, tell the app's makers.",
-	SplitView:         "Do not trust this service for now. Send the evidence that this device kept to the app's makers or to a monitor.",
-	StaleLog:          "Check this device's date and time. If they are right, try again later.",
-	WrongClock:        "Set this device's date and time, then try again.",
-	FleetTooSmall:     "Try again later, when more of the service is running.",
-	UntrustedNode:     "Try again later. If this lasts, tell the app's makers.",
-	UpdateApp:         "Update the app.",
-	Offline:           "Check the connection, and sign in to the network if it asks.",
-	Unavailable:       "Ask again in a moment, in the same words.",
-	Busy:              "Ask again in a moment, in the same words.",
-	SteeringSuspected: "Wait, then ask again in the same words: rewording a blocked question shows it to another node.",
-	Interrupted:       "Discard the partial answer and ask again, in the same words.",
+	UntrustedLog:      "The app could not confirm that the service is private. Try again later, and tell the app's makers if this lasts.",
+	SplitView:         "The service failed a privacy check. Do not use it for now, and tell the app's makers.",
+	StaleLog:          "The app could not confirm that the service is up to date. Check this device's date and time, or try again later.",
+	WrongClock:        "This device's date or time looks wrong. Correct it, then try again.",
+	FleetTooSmall:     "Too little of the service is running to keep your question private. Try again later.",
+	UntrustedNode:     "The computer that would answer failed a privacy check. Try again later, and tell the app's makers if this lasts.",
+	UpdateApp:         "Update the app to keep asking questions.",
+	Offline:           "Check your internet connection, and sign in to the network if it asks.",
+	Unavailable:       "The service did not answer. Ask again in a moment, in the same words.",
+	Busy:              "The service is busy. Ask again in a moment, in the same words.",
+	SteeringSuspected: "Several questions have not got through. Wait a little, then ask again in the same words, which keeps your question most private.",
+	Interrupted:       "The answer broke off, so do not rely on it. Ask again, in the same words.",
 	Unauthorized:      "Sign in again.",
-	QuotaExceeded:     "Try again tomorrow.",
-	TooLarge:          "Send less: a question may hold 32 MiB.",
-	Rejected:          "Correct the question.",
-	Truncated:         "Discard the partial answer, and ask for a shorter one.",
-	EmptyAnswer:       "Ask in other words.",
-	StorageFailed:     "Free some storage on this device, and check that the app may write to it.",
-	InvalidConfig:     "Correct the configuration.",
+	QuotaExceeded:     "You have used today's questions. Try again tomorrow.",
+	TooLarge:          "That is too much to send at once. A question and its photos may hold 32 MB.",
+	Rejected:          "The service could not read that question. Try other words, or another photo.",
+	Truncated:         "The answer was too long and is not complete, so do not rely on it. Ask for a shorter one.",
+	EmptyAnswer:       "The answer was empty. Ask in other words.",
+	StorageFailed:     "The app could not save to this device. Free some space, then try again.",
+	InvalidConfig:     "The app is not set up correctly. Update it, or tell its makers.",
 }
 
-// Advice returns, in English, what a user can do about c.
+// Advice returns what a patient can do about c, in English. An app translates it by the code.
 func (c Code) Advice() string { return advice[c] }
 
 // An Error is what every failed call returns. Its text holds no part of a question,
@@ -85,7 +86,9 @@ type Error struct {
 
 func (e *Error) Error() string {
 	text := fmt.Sprintf("%s: %v", e.Code, e.Err)
-	if a := e.Code.Advice(); a != "" {
+	// The cause of these two tells a programmer what to correct, and a patient's advice would only blur that.
+	correctable := e.Code == InvalidConfig || e.Code == Rejected
+	if a := e.Code.Advice(); a != "" && !correctable {
 		text += ". " + a
 	}
 	return text

@@ -1,0 +1,140 @@
+package example.larchmere.blindlot
+
+import java.io.File
+import kotlin.time.Duration
+import kotlinx.coroutines.Dispatchers
+import kotlinx.coroutines.Job
+import kotlinx.coroutines.NonCancellable
+import kotlinx.coroutines.SupervisorJob
+import kotlinx.coroutines.asExecutor
+import kotlinx.coroutines.flow.Flow
+import kotlinx.coroutines.flow.flow
+import kotlinx.coroutines.runBlocking
+import kotlinx.coroutines.suspendCancellableCoroutine
+import kotlinx.coroutines.withContext
+import mobile.Account
+import mobile.Call
+import mobile.Conversation
+import mobile.Mobile
+import mobile.Reply
+
+/**
+ * Asks private questions for one device. Make one for the app, and use it from any coroutine: no call blocks its thread.
+ *
+ * A failed call throws [BlindlotException]. Cancelling a coroutine ends its call, and frees the node.
+ * A `timeout` bounds a whole call. Without one, the client tries for 30 s to get an answer started.
+ */
+public class Blindlot private constructor(private val client: mobile.Client, private val accountCalls: Job) {
+    public companion object {
+        /**
+         * Returns a client for the contents of a device.json, with its state in a private folder that is not backed up.
+         *
+         * [account] gives the user's JWT, or null if the user is signed out. An exception from it counts as an outage.
+         * Without it, the client uses the `account_token` in [config].
+         */
+        public suspend fun open(config: ByteArray, stateDir: File, account: (suspend () -> String?)? = null): Blindlot =
+            withContext(Dispatchers.IO) {
+                val accountCalls = SupervisorJob()
+                val bound = account?.let { Account { runBlocking(accountCalls) { account().orEmpty() } } }
+                Blindlot(typed { Mobile.newClient(config, Mobile.dirStorage(stateDir.path), bound) }, accountCalls)
+            }
+    }
+
+    /** Whether one party holds all of this fleet's keys. A release build should check that it is false. */
+    public val isDevelopment: Boolean get() = client.development()
+
+    /** Gets ready for a question, and returns at once. Call it when the chat screen opens, and while the user types. */
+    public fun prepare(): Unit = client.prepare()
+
+    /** Is [prepare] for a chat with a photo, which goes up while the user types. No node can open it unless the question is asked. */
+    public suspend fun prepare(draft: List<Message>): Unit = withContext(Dispatchers.Default) { client.prepareChat(bind(draft).request()) }
+
+    /**
+     * Asks the last of [messages], and emits the answer's text as it comes. Send earlier turns with their answers: the chat then stays on one node.
+     *
+     * Each collection asks once. [onVerified] runs in the collector's context, before the first text.
+     * The answer is whole only if the flow completes without an exception.
+     */
+    public fun chat(messages: List<Message>, timeout: Duration? = null, onVerified: suspend (Verification) -> Unit = {}): Flow<String> {
+        val turns = messages.toList()
+        return textOf(timeout, onVerified) { openChat(bind(turns)) }
+    }
+
+    /** Is [chat] for a question that stands alone. */
+    public fun stream(question: String, timeout: Duration? = null, onVerified: suspend (Verification) -> Unit = {}): Flow<String> =
+        textOf(timeout, onVerified) { open(question.encodeToByteArray()) }
+
+    /** Returns the whole answer to a question that stands alone. */
+    public suspend fun ask(question: String, timeout: Duration? = null): Answer =
+        newCall(timeout).await { answerOf(ask(question.encodeToByteArray())) }
+
+    /** Sends the JSON of an OpenAI chat completion request, as for tools or a schema. The answer's text is the response's JSON. */
+    public suspend fun complete(request: String, timeout: Duration? = null): Answer =
+        newCall(timeout).await { answerOf(chat(request.encodeToByteArray(), null)) }
+
+    /** Fetches tokens if few are left. Call it from a background job, off peak. */
+    public suspend fun refill(): Unit = newCall(null).await { refill() }
+
+    /** Call this when the network changes and when the app wakes. Answers that are under way go on. */
+    public fun networkChanged(): Unit = client.networkChanged()
+
+    /** Reads the device's state. */
+    public suspend fun status(): Status = withContext(Dispatchers.IO) {
+        val status = typed { client.status() }
+        Status(status.tokens.toInt(), status.redraws.toInt(), status.steeringSuspected, status.evidence)
+    }
+
+    /** Completes any refill that is due, and closes connections. Later calls throw [IllegalStateException]. */
+    public suspend fun close(): Unit = withContext(NonCancellable + Dispatchers.IO) {
+        try {
+            typed { client.close() }
+        } finally {
+            accountCalls.cancel()
+        }
+    }
+
+    // The binding takes 0 for no limit, so a timeout that has already run out becomes the shortest one.
+    private fun newCall(timeout: Duration?): Call =
+        client.newCall(if (timeout == null || timeout.isInfinite()) 0 else timeout.inWholeMilliseconds.coerceAtLeast(1))
+
+    private fun textOf(timeout: Duration?, onVerified: suspend (Verification) -> Unit, open: Call.() -> Reply): Flow<String> = flow {
+        val call = newCall(timeout)
+        try {
+            val reply = call.await(open)
+            onVerified(verificationOf(reply.verified()))
+            while (true) {
+                val text = call.await { reply.next() }
+                if (text.isEmpty()) break
+                emit(text)
+            }
+        } finally {
+            call.cancel()
+        }
+    }
+}
+
+/** Runs a blocking step of a call on another thread. Cancelling the coroutine cancels the call, which ends the step. */
+private suspend fun <T> Call.await(step: Call.() -> T): T = suspendCancellableCoroutine { caller ->
+    caller.invokeOnCancellation { cancel() }
+    Dispatchers.IO.asExecutor().execute { caller.resumeWith(runCatching { typed { step() } }) }
+}
+
+private fun bind(messages: List<Message>): Conversation = Conversation().apply {
+    for (message in messages) {
+        add(message.role.name.lowercase(), message.text)
+        message.photos.forEach(::attach)
+    }
+}
+
+// The binding gives null for no bytes.
+private fun answerOf(answer: mobile.Answer) = Answer(answer.body?.decodeToString().orEmpty(), verificationOf(answer))
+
+private fun verificationOf(answer: mobile.Answer) = Verification(
+    seat = answer.seat,
+    liveSeats = answer.liveSeats.toInt(),
+    measurement = answer.measurement,
+    logSize = answer.logSize,
+    logRoot = answer.logRoot,
+    sealedAtMillis = answer.sealedAtMillis,
+    receipt = answer.receipt.decodeToString(),
+)

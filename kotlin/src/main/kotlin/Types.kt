@@ -1,0 +1,47 @@
+package example.larchmere.blindlot
+
+/** One turn of a chat. Each photo is the bytes of its file, and loses its metadata before it leaves. */
+public class Message(public val role: Role, public val text: String, public val photos: List<ByteArray> = emptyList()) {
+    public enum class Role { SYSTEM, USER, ASSISTANT }
+
+    public companion object {
+        public fun system(text: String): Message = Message(Role.SYSTEM, text)
+
+        public fun user(text: String, vararg photos: ByteArray): Message = Message(Role.USER, text, photos.toList())
+
+        public fun assistant(text: String): Message = Message(Role.ASSISTANT, text)
+    }
+}
+
+/** What this device checked before it sealed a question: all that a "verified" badge may claim. */
+public data class Verification(
+    /** The machine that alone could open the question. */
+    val seat: Long,
+    /** How many machines this device drew it from. */
+    val liveSeats: Int,
+    /** The digest of that machine's software and configuration, in hex. */
+    val measurement: String,
+    /** The size of the witnessed checkpoint of the public log that lists the measurement. */
+    val logSize: Long,
+    /** That checkpoint's root hash. */
+    val logRoot: String,
+    /** When the question was sealed, in milliseconds since 1970. */
+    val sealedAtMillis: Long,
+    /** JSON with which `blindlot verify` repeats the checks. It holds nothing of the question or the answer. */
+    val receipt: String,
+)
+
+/** A whole answer. */
+public class Answer(public val text: String, public val verification: Verification)
+
+/** What an app may want to show or log about a device. */
+public class Status(
+    /** Questions that can be asked without reaching an issuer. */
+    public val tokens: Int,
+    /** Moves to another seat that the budget would pay for. */
+    public val redraws: Int,
+    /** So many questions failed that new ones are being spaced. */
+    public val steeringSuspected: Boolean,
+    /** Proof that the log contradicted itself, for `blindlot monitor`. It is null unless that has happened. */
+    public val evidence: ByteArray?,
+)

@@ -1,0 +1,172 @@
+package example.larchmere.blindlot
+
+import java.io.File
+import java.io.IOException
+import java.util.Base64
+import kotlin.system.exitProcess
+import kotlin.time.Duration.Companion.milliseconds
+import kotlin.time.Duration.Companion.minutes
+import kotlinx.coroutines.CompletableDeferred
+import kotlinx.coroutines.async
+import kotlinx.coroutines.awaitAll
+import kotlinx.coroutines.awaitCancellation
+import kotlinx.coroutines.cancelAndJoin
+import kotlinx.coroutines.coroutineScope
+import kotlinx.coroutines.delay
+import kotlinx.coroutines.flow.take
+import kotlinx.coroutines.flow.toList
+import kotlinx.coroutines.launch
+import kotlinx.coroutines.runBlocking
+import kotlinx.coroutines.withTimeout
+
+// interop/kotlin_test.go runs these against one node, whose model repeats each question after "Echo:".
+
+/** Stands in for an app's screen. */
+class Screen {
+    var badge: Verification? = null
+    val answers = mutableListOf<String>()
+    var advice: Pair<String, String>? = null
+
+    fun showBadge(verification: Verification) {
+        badge = verification
+    }
+
+    fun showAnswer(text: String) {
+        checkNotNull(badge) { "text came before the badge" }
+        answers += text
+    }
+
+    fun replaceAnswerWithAdvice(key: String, english: String) {
+        advice = key to english
+    }
+}
+
+private fun same(got: Any?, want: Any?) = check(got == want) { "got $got, want $want" }
+
+private suspend fun failure(call: suspend () -> Unit): ErrorCode? = try {
+    call()
+    null
+} catch (e: BlindlotException) {
+    e.code
+}
+
+private class Tests(val config: ByteArray, val jwt: String, val dir: File, val strings: File) {
+    private suspend fun newPhone(name: String, account: suspend () -> String?) = connect(config, File(dir, name), account)
+
+    suspend fun run() {
+        val client = newPhone("main") { jwt }
+        test("the manual's sample") { sample(client) }
+        test("whole answers") { wholeAnswers(client) }
+        test("part of an answer is an error") { parts(client) }
+        test("cancelling frees the node") { cancelling(client) }
+        test("accounts") { accounts() }
+        test("advice") { advice() }
+        test("closing") {
+            client.close()
+            check(runCatching { client.ask("late") }.exceptionOrNull() is IllegalStateException)
+            same(failure { Blindlot.open("{}".encodeToByteArray(), dir) }, ErrorCode.INVALID_CONFIG)
+        }
+    }
+
+    private suspend fun test(name: String, body: suspend () -> Unit) {
+        withTimeout(1.minutes) { body() }
+        println("ok: $name")
+    }
+
+    private suspend fun sample(client: Blindlot) {
+        val history = mutableListOf<Message>()
+        val screen = Screen()
+        client.prepare()
+        send(client, history, "Is \"größe\" 😷 safe?", screen)
+        same(screen.answers, listOf("Echo: ", "Echo: Is ", "Echo: Is \"größe\" ", "Echo: Is \"größe\" 😷 ", "Echo: Is \"größe\" 😷 safe? "))
+        send(client, history, "And now?", screen)
+        same(history.map { it.text }.drop(2), listOf("And now?", "Echo: And now? "))
+        same(screen.advice, null)
+
+        val badge = checkNotNull(screen.badge)
+        check(badge.liveSeats == 1 && badge.logSize > 0 && badge.measurement in badge.receipt && badge.sealedAtMillis > 0) { badge }
+        File(dir, "receipt.json").writeText(badge.receipt)
+
+        send(client, history, "limit", screen)
+        same(screen.advice, "blindlot_truncated" to ErrorCode.TRUNCATED.advice)
+        same(history.size, 4)
+    }
+
+    private suspend fun wholeAnswers(client: Blindlot) = coroutineScope {
+        same(List(8) { async { client.ask("number $it").text } }.awaitAll(), List(8) { "Echo: number $it " })
+        same(client.stream("one 😷").toList().joinToString(""), "Echo: one 😷 ")
+        check("\"Echo: hi \"" in client.complete("""{"messages": [{"role": "user", "content": "hi"}]}""").text)
+
+        val gif = Base64.getDecoder().decode("R0lGODlhAQABAIAAAAAAAP///yH5BAEAAAAALAAAAAABAAEAAAIBRAA7")
+        val draft = listOf(Message.system("Be brief."), Message.user("rash", gif))
+        client.prepare(draft)
+        val seen = client.chat(draft).toList().joinToString("")
+        check("text:rash" in seen && "data:image/gif;base64,R0lG" in seen) { seen }
+
+        client.networkChanged()
+        client.refill()
+        val status = client.status()
+        check(status.tokens > 0 && status.redraws > 0 && !status.steeringSuspected && status.evidence == null)
+    }
+
+    private suspend fun parts(client: Blindlot) {
+        val text = StringBuilder()
+        same(failure { client.chat(listOf(Message.user("cut here"))).collect(text::append) }, ErrorCode.INTERRUPTED)
+        check(text.startsWith("Echo: ")) { text }
+        same(failure { client.ask("limit") }, ErrorCode.TRUNCATED)
+        same(failure { client.complete("{") }, ErrorCode.REJECTED)
+        same(failure { client.chat(emptyList()).toList() }, ErrorCode.REJECTED)
+        check(failure { client.stream("endless wait", 500.milliseconds).collect {} } != null)
+    }
+
+    private suspend fun cancelling(client: Blindlot) = coroutineScope {
+        suspend fun awaitOthers(count: Int) {
+            while (client.ask("working").text != "$count ") delay(50)
+        }
+        same(client.chat(listOf(Message.user("endless chat"))).take(3).toList().size, 3)
+        awaitOthers(0)
+        val stuckCollector = launch { client.stream("endless stream").collect { awaitCancellation() } }
+        val asker = launch { client.ask("endless ask") }
+        awaitOthers(2)
+        stuckCollector.cancelAndJoin()
+        asker.cancelAndJoin()
+        awaitOthers(0)
+    }
+
+    private suspend fun accounts() {
+        same(failure { newPhone("signed-out") { null }.ask("q") }, ErrorCode.UNAUTHORIZED)
+        val outage = failure { newPhone("outage") { throw IOException("no network") }.ask("q", 1000.milliseconds) }
+        check(outage == ErrorCode.OFFLINE || outage == ErrorCode.UNAVAILABLE) { "an outage gave $outage" }
+
+        val called = CompletableDeferred<Unit>()
+        val ended = CompletableDeferred<Unit>()
+        val hung = newPhone("hung") {
+            called.complete(Unit)
+            try {
+                awaitCancellation()
+            } finally {
+                ended.complete(Unit)
+            }
+        }
+        check(failure { hung.ask("q", 1000.milliseconds) } != null)
+        called.await()
+        hung.close()
+        ended.await()
+    }
+
+    private fun advice() {
+        val resources = Regex("""<string name="(\w+)">(.*)</string>""").findAll(strings.readText())
+            .associate { it.groupValues[1] to it.groupValues[2].replace("\\'", "'") }
+        same(resources, ErrorCode.entries.associate { it.adviceKey to it.advice })
+        check(ErrorCode.SPLIT_VIEW.isRefusal && !ErrorCode.OFFLINE.isRefusal)
+    }
+}
+
+/** Takes a device.json, a JWT, a scratch folder and the file of string resources. */
+fun main(args: Array<String>) {
+    // The event loop has one thread, as an app's has, so a call that blocked it would hang a test.
+    val result = runCatching { runBlocking { Tests(File(args[0]).readBytes(), args[1], File(args[2]), File(args[3])).run() } }
+    result.exceptionOrNull()?.printStackTrace()
+    // The binding's threads would keep the JVM running.
+    exitProcess(if (result.isSuccess) 0 else 1)
+}
