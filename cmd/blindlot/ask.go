@@ -13,6 +13,8 @@ import (
 	"time"
 	"unicode"
 
+	"golang.org/x/term"
+
 	"larchmere.example/blindlot"
 )
 
@@ -22,7 +24,7 @@ func init() {
 	register(command{
 		name:    "ask",
 		usage:   "--config device.json --state DIR [--file F] [--json] [--receipt F] [--timeout D] [TEXT]",
-		summary: "Ask one private question",
+		summary: "Ask one private question: standard input, TEXT or a file",
 		run:     runAsk,
 	})
 }
@@ -35,11 +37,18 @@ func (d *deviceFlags) add(fs *flag.FlagSet) {
 	fs.StringVar(&d.state, "state", "", "the device's own `folder`, made if missing")
 }
 
+func (d *deviceFlags) check() error {
+	if d.config == "" || d.state == "" {
+		return usageError("--config and --state are required")
+	}
+	return nil
+}
+
 func (d *deviceFlags) client() (*blindlot.Client, error) { return d.clientWith(blindlot.Options{}) }
 
 func (d *deviceFlags) clientWith(opts blindlot.Options) (*blindlot.Client, error) {
-	if d.config == "" || d.state == "" {
-		return nil, usageError("--config and --state are required")
+	if err := d.check(); err != nil {
+		return nil, err
 	}
 	cfg, err := blindlot.LoadConfig(d.config)
 	if err != nil {
@@ -64,20 +73,23 @@ func runAsk(ctx context.Context, args []string) error {
 	switch {
 	case err != nil:
 		return err
-	case (len(text) == 1) == (*file != "") || len(text) > 1:
-		return usageError("give one question: TEXT in quotes, or --file")
+	case len(text) > 1 || len(text) == 1 && *file != "":
+		return errOneQuestion
 	case *timeout < 0:
 		return usageError("--timeout is negative")
+	}
+	if err := device.check(); err != nil {
+		return err
+	}
+	question, err := readQuestion(ctx, *file, text)
+	if err != nil {
+		return err
 	}
 	client, err := device.client()
 	if err != nil {
 		return err
 	}
 	defer client.Close() // which lets a refill of tokens finish
-	question, err := readQuestion(*file, text)
-	if err != nil {
-		return err
-	}
 
 	details, err := ask(ctx, client, question, *timeout, *asJSON)
 	if blindlot.CodeOf(err).Refusal() {
@@ -93,19 +105,41 @@ func runAsk(ctx context.Context, args []string) error {
 	return os.WriteFile(*receipt, append(data, '\n'), 0o600)
 }
 
-func readQuestion(file string, text []string) ([]byte, error) {
-	if file == "" {
+var errOneQuestion = usageError("give one question: on standard input, as TEXT in quotes, or with --file")
+
+func readQuestion(ctx context.Context, file string, text []string) ([]byte, error) {
+	if len(text) == 1 {
 		return []byte(text[0]), nil
 	}
 	in := os.Stdin
-	if file != "-" {
+	if file != "" && file != "-" {
 		var err error
 		if in, err = os.Open(file); err != nil {
 			return nil, err
 		}
 		defer in.Close()
 	}
-	return io.ReadAll(io.LimitReader(in, blindlot.MaxQuestion+1)) // the client refuses the extra byte
+	if term.IsTerminal(int(in.Fd())) {
+		fmt.Fprintln(os.Stderr, "Type the question, then Ctrl-D on a line of its own.")
+	}
+
+	// A read of a terminal or a pipe cannot be cancelled, so it is left behind at a signal.
+	var question []byte
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		question, err = io.ReadAll(io.LimitReader(in, blindlot.MaxQuestion+1)) // the client refuses the extra byte
+		done <- err
+	}()
+	select {
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	case err := <-done:
+		if err == nil && file == "" && len(question) == 0 {
+			return nil, errOneQuestion
+		}
+		return question, err
+	}
 }
 
 // ask prints the answer: as it comes on a terminal, and otherwise only once it is whole.

@@ -63,6 +63,9 @@ func dispatch(ctx context.Context, args []string) int {
 	if len(args) > 1 && args[0] == "help" {
 		args = append(slices.Clone(args[1:]), "--help")
 	}
+	if slices.Equal(args, []string{"--version"}) {
+		args = []string{"version"}
+	}
 	c, rest, found := findCommand(args)
 	if !found {
 		return explainCommands(args)
