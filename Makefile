@@ -1,11 +1,14 @@
 # COMMIT is recorded in the node binary, and from there in its release's log entry.
 COMMIT ?= $(shell git describe --always --dirty=.modified --abbrev=40 --exclude='*' 2>/dev/null || echo unknown)
-VERSION ?= $(shell git describe --always --tags 2>/dev/null || echo unknown)
+VERSION ?= $(shell git describe --always --tags --abbrev=12 --dirty=.modified 2>/dev/null || echo unknown)
 BIN ?= bin
-PLATFORM = $(shell go env GOOS)-$(shell go env GOARCH)
+DIST ?= dist
+# Every file of an archive or an image has the commit's date.
+SOURCE_DATE_EPOCH ?= $(shell git log -1 --format=%ct 2>/dev/null || echo 0)
 
 # With the same source, Go version, system and processor family, these give the same bytes anywhere.
 BUILD = CGO_ENABLED=0 GOFLAGS= GOEXPERIMENT= GOAMD64=v1 GOARM64=v8.0 go build -trimpath -buildvcs=false -ldflags=-buildid=
+STAMP = -ldflags='-buildid= -X main.version=$(VERSION) -X main.commit=$(COMMIT)'
 
 LINTER_VERSION = v2.15.0
 LINTER = $(CURDIR)/.tools/golangci-lint-$(LINTER_VERSION)/golangci-lint
@@ -20,10 +23,10 @@ WORKLOADS ?= workloads
 FUZZTIME ?= 1m
 FUZZERS = $(shell grep -r --include='*_test.go' '^func Fuzz' ./*_test.go internal | sed -E 's|^(.*)/[^/]*:func ([A-Za-z0-9]*).*|fuzz/\1/\2|')
 
-.PHONY: build node demo test lint unit e2e fuzz interop cross drills dist clean
+.PHONY: build node demo test lint unit e2e fuzz interop cross drills dist images clean
 
 build: node
-	$(BUILD) -o $(BIN)/ ./cmd/blindlot ./cmd/blindlot-relay
+	$(BUILD) $(STAMP) -o $(BIN)/ ./cmd/blindlot ./cmd/blindlot-relay
 	cd drill && $(BUILD) -o $(abspath $(BIN))/ ./cmd/blindlot-drill
 
 node:
@@ -63,7 +66,7 @@ fuzz: $(FUZZERS)
 fuzz/%:
 	go test ./$(*D) -run '^$$' -fuzz '^$(*F)$$' -fuzztime $(FUZZTIME) -fuzzminimizetime 2s -parallel 1
 
-# Needs Node.js and npm. Its nginx test needs nginx.
+# A test skips without what it needs: npm, nginx, kotlinc, qemu-aarch64, skopeo or umoci.
 interop:
 	cd interop && go test -count=1 -timeout 20m ./...
 
@@ -78,12 +81,19 @@ drill-%: build
 	$(BIN)/blindlot-drill run $(WORKLOADS)/$*.json --scale small --report scratch/$*.json >scratch/$*.log 2>&1; \
 		status=$$?; grep -v answers/s scratch/$*.log; exit $$status
 
+# Both take GOOS and GOARCH, and give the same bytes for the same commit and Go version.
 dist:
-	rm -rf dist/blindlot-$(VERSION)-$(PLATFORM)
-	$(MAKE) build BIN=dist/blindlot-$(VERSION)-$(PLATFORM)/bin
-	cp -R LICENSE README.md CHANGELOG.md docs deploy workloads dist/blindlot-$(VERSION)-$(PLATFORM)/
-	tar -C dist -czf dist/blindlot-$(VERSION)-$(PLATFORM).tar.gz blindlot-$(VERSION)-$(PLATFORM)
-	rm -r dist/blindlot-$(VERSION)-$(PLATFORM)
+	$(call package,archive,$(shell go env GOOS))
+
+images:
+	$(call package,images,linux)
+
+define package
+	GOOS=$(2) $(MAKE) build BIN=$(DIST)/$(1)
+	cd packaging && GOOS= GOARCH= go run . -version $(VERSION) -commit $(COMMIT) -date $(SOURCE_DATE_EPOCH) \
+		-os $(2) -arch $(shell go env GOARCH) -bin $(abspath $(DIST)/$(1)) -out $(abspath $(DIST)) $(1)
+	rm -r $(DIST)/$(1)
+endef
 
 clean:
 	rm -rf bin dist scratch .tools
