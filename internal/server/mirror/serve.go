@@ -58,7 +58,8 @@ func (m *Mirror) serveView(w http.ResponseWriter, r *http.Request) {
 		problem.Write(w, err)
 		return
 	}
-	writeCurrent(w, view.ContentType, age, body)
+	// A CDN may keep a view for a second, which is well within the time that a seat drains for. A phone's own cache may not.
+	writeCurrent(w, view.ContentType, "max-age=0, s-maxage=1", age, body)
 }
 
 func (m *Mirror) serveCheckpoint(w http.ResponseWriter, _ *http.Request) {
@@ -67,12 +68,12 @@ func (m *Mirror) serveCheckpoint(w http.ResponseWriter, _ *http.Request) {
 		problem.Write(w, errNoView)
 		return
 	}
-	writeCurrent(w, "text/plain; charset=utf-8", age, s.Root().Note(s.Checkpoint()))
+	writeCurrent(w, "text/plain; charset=utf-8", "no-store", age, s.Root().Note(s.Checkpoint()))
 }
 
-func writeCurrent(w http.ResponseWriter, contentType string, age time.Duration, body []byte) {
+func writeCurrent(w http.ResponseWriter, contentType, cacheControl string, age time.Duration, body []byte) {
 	w.Header().Set("Age", strconv.Itoa(int(age/time.Second)))
-	write(w, contentType, "no-store", body)
+	write(w, contentType, cacheControl, body)
 }
 
 func write(w http.ResponseWriter, contentType, cacheControl string, body []byte) {
