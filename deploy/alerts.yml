@@ -13,7 +13,7 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "A server has not heard from a live log replica."}
       - alert: CanaryRefused
-        expr: "increase(blindlot_canary_questions_total{outcome=\"refused\"}[2m]) > 0"
+        expr: "time() - blindlot_canary_refused_timestamp_seconds < 120"
         labels: {severity: page}
         annotations: {summary: "The real client refuses on grounds of trust, so phones do too."}
       - alert: CanaryUnanswered
@@ -112,6 +112,29 @@ groups:
         for: 30m
         labels: {severity: ticket}
         annotations: {summary: "A rollout has moved no seat for half an hour."}
+      - alert: ModelFailing
+        expr: "sum(rate(blindlot_model_answers_total{outcome=\"failed\"}[5m])) > 0.05 * sum(rate(blindlot_model_answers_total[5m]))"
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "The models fail over 5% of their questions."}
+      - alert: ModelAnswersCutShort
+        expr: "sum(rate(blindlot_model_answers_total{outcome=~\"truncated|empty\"}[30m])) > 0.1 * sum(rate(blindlot_model_answers_total[30m]))"
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "Over 10% of answers are cut at the limit of tokens, or empty."}
+      - alert: ModelSlow
+        expr: "sum(rate(blindlot_model_first_tokens_total{within=\"+Inf\"}[10m])) > 0.05 * sum(rate(blindlot_model_first_tokens_total[10m]))"
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Over 5% of answers take more than 16 s to begin."}
+      - alert: ModelTestsFailing
+        expr: "increase(blindlot_model_failed_tests_total[30m]) > 2"
+        labels: {severity: ticket}
+        annotations: {summary: "A machine's model keeps failing its node's own test question."}
+      - alert: NodesRestarting
+        expr: "increase(blindlot_platform_node_failures_total[30m]) > 3"
+        labels: {severity: ticket}
+        annotations: {summary: "A machine's nodes keep ending, or will not start."}
       - alert: WitnessesFailing
         expr: "max(blindlot_log_failing_witnesses) > 1"
         for: 2m
@@ -134,6 +157,10 @@ groups:
         expr: "blindlot_ledger_void == 1"
         labels: {severity: page}
         annotations: {summary: "Two disks of one shard were damaged, and its open epochs are void."}
+      - alert: LedgerMending
+        expr: "max_over_time(blindlot_ledger_mending[1h]) == 1"
+        labels: {severity: ticket}
+        annotations: {summary: "Part of a ledger replica's journal went bad in the last hour."}
       - alert: LedgerSlow
         expr: "histogram_quantile(0.99, rate(blindlot_ledger_commit_seconds_bucket[5m])) > 0.01"
         for: 10m
@@ -149,11 +176,17 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations: {summary: "A relay or issuer has been turning phones away for two minutes."}
+      # What a stranger can cause, with a bad JWT or a bad request, counts on neither side.
       - alert: IssuerFailing
-        expr: "sum(rate(blindlot_issuer_requests_total{outcome!~\"ok|quota-exceeded\"}[5m])) > 0.05 * sum(rate(blindlot_issuer_requests_total[5m]))"
+        expr: "sum(rate(blindlot_issuer_requests_total{outcome=~\".*unavailable|overloaded|internal\"}[5m])) > 0.05 * sum(rate(blindlot_issuer_requests_total{outcome=~\"ok|.*unavailable|overloaded|internal\"}[5m]))"
         for: 5m
         labels: {severity: page}
-        annotations: {summary: "Over 5% of token requests fail."}
+        annotations: {summary: "Issuers fail over 5% of token requests by their own fault."}
+      - alert: AccountsRefused
+        expr: "sum(rate(blindlot_issuer_requests_total{outcome=\"unauthorized\"}[15m])) > 0 unless sum(rate(blindlot_issuer_requests_total{outcome=\"ok\"}[15m])) > 0"
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "Issuers refuse accounts, and have served none for half an hour."}
       - alert: KeyRotationStopped
         expr: "max by (key) (blindlot_controller_key_overdue_seconds) > 600"
         labels: {severity: ticket}

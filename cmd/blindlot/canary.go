@@ -6,7 +6,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/audit/canary"
+	"larchmere.example/blindlot/internal/phone/proxy"
 	"larchmere.example/blindlot/internal/server/serve"
 )
 
@@ -29,7 +31,8 @@ func runCanary(ctx context.Context, args []string) error {
 	if *every <= 0 {
 		return usageError("--every must be positive")
 	}
-	client, err := device.client()
+	account := &proxy.Account{File: device.config} // A canary outlives any one JWT.
+	client, err := device.clientWith(blindlot.Options{AccountToken: account.Token})
 	if err != nil {
 		return err
 	}

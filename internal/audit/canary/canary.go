@@ -30,9 +30,11 @@ func Run(ctx context.Context, client *blindlot.Client, interval time.Duration, e
 		Buckets: prometheus.ExponentialBuckets(0.002, 2, 14),
 	})
 	env.Metrics.MustRegister(outcomes, waits)
-	var answeredAt atomic.Int64
+	var answeredAt, refusedAt atomic.Int64
 	var failing atomic.Bool
 	env.Gauge("blindlot_canary_answered_timestamp_seconds", "When a question was last answered, or 0.", func() float64 { return float64(answeredAt.Load()) })
+	// A counter would hide each code's first refusal, since its series would start at 1.
+	env.Gauge("blindlot_canary_refused_timestamp_seconds", "When the client last refused on grounds of trust, or 0.", func() float64 { return float64(refusedAt.Load()) })
 	env.Ready("last question", func() error {
 		if failing.Load() || answeredAt.Load() == 0 {
 			return errors.New("not answered")
@@ -50,12 +52,15 @@ func Run(ctx context.Context, client *blindlot.Client, interval time.Duration, e
 			return
 		}
 		outcome, code := "answered", blindlot.CodeOf(err)
-		if failing.Store(err != nil); err == nil {
+		failing.Store(err != nil)
+		if err == nil {
 			waits.Observe(time.Since(began).Seconds())
 			answeredAt.Store(env.Now().Unix())
 		} else {
-			if outcome = "failed"; code.Refusal() {
+			outcome = "failed"
+			if code.Refusal() {
 				outcome = "refused"
+				refusedAt.Store(env.Now().Unix())
 			}
 			env.Log.Warn("a question was not answered", "outcome", outcome, "error", err)
 		}
