@@ -11,29 +11,18 @@ import (
 	"strings"
 
 	"larchmere.example/blindlot"
-	"larchmere.example/blindlot/internal/testkit/fabrictest"
 )
 
-// startExampleFleet stands in for "blindlot up", with nodes that echo. It returns a device.json and a state folder.
-func startExampleFleet() (deviceJSON []byte, stateDir string, stop func()) {
-	fleet := fabrictest.New(16)
-	server := fleet.Listen()
-	stateDir, err := os.MkdirTemp("", "blindlot-example")
+// These examples need a fleet: run "blindlot up --dir fleet" in the same folder first.
+// The tests in interop run them so, from another module.
+
+// openClient returns a client of that fleet, with the device's state in the folder "phone".
+func openClient() *blindlot.Client {
+	cfg, err := blindlot.LoadConfig("fleet/device.json")
 	if err != nil {
 		log.Fatal(err)
 	}
-	return fleet.Config(), stateDir, func() { server.Close(); os.RemoveAll(stateDir) }
-}
-
-func Example() {
-	deviceJSON, stateDir, stop := startExampleFleet()
-	defer stop()
-
-	cfg, err := blindlot.ParseConfig(deviceJSON)
-	if err != nil {
-		log.Fatal(err)
-	}
-	storage, err := blindlot.DirStorage(stateDir)
+	storage, err := blindlot.DirStorage("phone")
 	if err != nil {
 		log.Fatal(err)
 	}
@@ -41,64 +30,57 @@ func Example() {
 	if err != nil {
 		log.Fatal(err)
 	}
+	return client
+}
+
+func Example() {
+	client := openClient()
 	defer client.Close()
 
 	client.Prepare() // while the user types
 	answer, err := client.Ask(context.Background(), []byte("Can I take ibuprofen with warfarin?"))
 	if err != nil {
-		log.Fatal(err)
+		fmt.Println(blindlot.CodeOf(err).Advice())
+		return
 	}
-	fmt.Printf("%s\n", answer.Body)
-	fmt.Println("drawn from", answer.LiveSeats, "seats; receipt holds:", answer.Receipt.Verify(cfg) == nil)
-	// Output:
-	// Can I take ibuprofen with warfarin?
-	// drawn from 16 seats; receipt holds: true
-}
-
-func exampleClient() (client *blindlot.Client, stop func()) {
-	deviceJSON, _, stopFleet := startExampleFleet()
-	cfg, _ := blindlot.ParseConfig(deviceJSON)
-	client, _ = blindlot.New(cfg, blindlot.Options{Storage: blindlot.MemoryStorage()})
-	return client, func() { client.Close(); stopFleet() }
+	fmt.Printf("%s\nfrom seat %d of %d\n", answer.Body, answer.Seat, answer.LiveSeats)
 }
 
 func ExampleClient_Stream() {
-	client, stop := exampleClient()
-	defer stop()
+	client := openClient()
+	defer client.Close()
 
 	stream, err := client.Stream(context.Background(), []byte("What is a normal resting pulse?"))
 	if err != nil {
-		log.Fatal(err)
+		fmt.Println(blindlot.CodeOf(err).Advice())
+		return
 	}
 	defer stream.Close()
-	if _, err := io.Copy(os.Stdout, stream); errors.Is(err, blindlot.Interrupted) {
+	if _, err := io.Copy(os.Stdout, stream); err != nil {
 		fmt.Println("\nThat was only part of the answer.")
 	}
-	// Output: What is a normal resting pulse?
 }
 
 func ExampleClient_RoundTrip() {
-	client, stop := exampleClient()
-	defer stop()
+	client := openClient()
+	defer client.Close()
 
-	// Give this HTTP client to an OpenAI SDK.
+	// Give this HTTP client to an OpenAI SDK. The field "user" never leaves the device.
 	httpClient := &http.Client{Transport: client}
 	resp, err := httpClient.Post("https://blindlot.invalid/v1/chat/completions", "application/json",
 		strings.NewReader(`{"user": "ann", "messages": [{"role": "user", "content": "Hello"}]}`))
 	if err != nil {
-		log.Fatal(err)
+		fmt.Println(blindlot.CodeOf(err).Advice())
+		return
 	}
 	defer resp.Body.Close()
-	io.Copy(os.Stdout, resp.Body) // the echo shows what the node saw
-	// Output: {"messages":[{"content":"Hello","role":"user"}]}
+	io.Copy(os.Stdout, resp.Body)
 }
 
 func ExampleCodeOf() {
-	client, stop := exampleClient()
-	defer stop()
+	client := openClient()
+	defer client.Close()
 
 	_, err := client.Ask(context.Background(), make([]byte, blindlot.MaxQuestion+1))
-	code := blindlot.CodeOf(err)
-	fmt.Println(code, code.Refusal(), code.Advice())
-	// Output: too-large false Send less: a question may hold 32 MiB.
+	fmt.Println(blindlot.CodeOf(err), errors.Is(err, blindlot.TooLarge))
 }

@@ -54,7 +54,7 @@ var build = sync.OnceValue(func() error {
 })
 
 // binary returns the path of the blindlot command, built from this checkout.
-func binary(t *testing.T) string {
+func binary(t testing.TB) string {
 	t.Helper()
 	if err := build(); err != nil {
 		t.Fatal(err)
@@ -81,25 +81,33 @@ var startCluster = sync.OnceValues(func() (c *cluster, err error) {
 // up starts a cluster of four nodes, and returns a function that stops it.
 func up(dir string, flags ...string) (c *cluster, end func(), err error) {
 	c = &cluster{Dir: dir, Device: filepath.Join(dir, "device.json")}
-	up := exec.Command(filepath.Join(work, "blindlot"), append([]string{"up", "--dir", dir, "--nodes", "4"}, flags...)...)
+	end, err = startUp(exec.Command(filepath.Join(work, "blindlot"), append([]string{"up", "--dir", dir, "--nodes", "4"}, flags...)...))
+	if err != nil {
+		return nil, end, err
+	}
+	return c, end, json.Unmarshal(must(os.ReadFile(c.Device)), c)
+}
+
+// startUp starts a "blindlot up" command, and waits until it is ready.
+func startUp(up *exec.Cmd) (end func(), err error) {
 	up.Stderr = os.Stderr
 	stdout := must(up.StdoutPipe())
 	if err := up.Start(); err != nil {
-		return nil, func() {}, err
+		return func() {}, err
 	}
 	end = func() { stop(up) }
 	defer time.AfterFunc(time.Minute, func() { up.Process.Signal(syscall.SIGTERM) }).Stop()
 	for lines := bufio.NewScanner(stdout); lines.Scan(); {
 		if strings.HasPrefix(lines.Text(), "ready") {
 			go io.Copy(io.Discard, stdout)
-			return c, end, json.Unmarshal(must(os.ReadFile(c.Device)), c)
+			return end, nil
 		}
 	}
-	return nil, end, errors.New("blindlot up ended before it was ready")
+	return end, errors.New("blindlot up ended before it was ready")
 }
 
 // runningCluster returns the shared cluster, which it starts on first use.
-func runningCluster(t *testing.T) *cluster {
+func runningCluster(t testing.TB) *cluster {
 	t.Helper()
 	binary(t)
 	c, err := startCluster()
@@ -139,7 +147,7 @@ func freeAddr() string {
 }
 
 // startServer runs cmd until the test ends, and returns once it listens on addr.
-func startServer(t *testing.T, cmd *exec.Cmd, addr string) {
+func startServer(t testing.TB, cmd *exec.Cmd, addr string) {
 	t.Helper()
 	cmd.Stderr = t.Output()
 	must(0, cmd.Start())
@@ -186,4 +194,9 @@ func builtinAnswer(question []byte) string {
 		h = sha256.Sum256(h[:])
 	}
 	return hex.EncodeToString(h[:])
+}
+
+func writeJSON(t testing.TB, path string, v any) {
+	t.Helper()
+	check(t, os.WriteFile(path, must(json.Marshal(v)), 0o600))
 }

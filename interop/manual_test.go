@@ -1,0 +1,77 @@
+package interop
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+var codeBlock = regexp.MustCompile("(?ms)^```(\\w*)\n(.*?)^```$")
+
+// blockIn returns the first block of code in a page that is in the given language and holds the given text.
+func blockIn(t *testing.T, page, language, text string) string {
+	t.Helper()
+	for _, block := range codeBlock.FindAllStringSubmatch(string(must(os.ReadFile(page))), -1) {
+		if block[1] == language && strings.Contains(block[2], text) {
+			return block[2]
+		}
+	}
+	t.Fatalf("%s has no %s block with %q", page, language, text)
+	return ""
+}
+
+func manualBlock(t *testing.T, language, text string) string {
+	t.Helper()
+	return blockIn(t, "../docs/integration.md", language, text)
+}
+
+// need skips a test unless all the programs are installed.
+func need(t testing.TB, programs ...string) {
+	t.Helper()
+	for _, program := range programs {
+		if _, err := exec.LookPath(program); err != nil {
+			t.Skip("this test needs " + program)
+		}
+	}
+}
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// shell runs a script, which stops at its first failure, and returns its standard output.
+func shell(t *testing.T, dir, script string, env ...string) string {
+	t.Helper()
+	cmd := exec.CommandContext(t.Context(), "bash", "-euo", "pipefail", "-c", script)
+	cmd.Dir, cmd.Env, cmd.Stderr = dir, append(os.Environ(), env...), t.Output()
+	out, err := cmd.Output()
+	if err != nil {
+		t.Fatalf("%s: %v\n%s", script, err, out)
+	}
+	return string(out)
+}
+
+// echoCluster starts a cluster for one test. Its one node's model repeats each question word by word, after "Echo:".
+func echoCluster(t testing.TB) *cluster {
+	model, dir := t.TempDir(), t.TempDir()
+	server, weights, config := filepath.Join(model, "server"), filepath.Join(model, "weights"), filepath.Join(dir, "node.json")
+	check(t, run("..", "go", "build", "-o", server, "./internal/testkit/testserver"))
+	check(t, os.WriteFile(weights, []byte("Echo:"), 0o600))
+	measured := func(path string) map[string]string {
+		digest := must(exec.Command(binary(t), "release", "digest", path).Output())
+		return map[string]string{"path": path, "sha256": strings.Fields(string(digest))[0]}
+	}
+	writeJSON(t, config, map[string]any{"slots": 16, "model": map[string]any{
+		"server": measured(server), "files": []any{measured(weights)}, "args": []string{"--uds", "{socket}", "--weights", weights},
+	}})
+	c, end, err := up(filepath.Join(dir, "fleet"), "--nodes", "1", "--node-config", config)
+	t.Cleanup(end)
+	check(t, err)
+	return c
+}
