@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -301,4 +302,65 @@ func checkOutcome(t *testing.T, text string, err error) {
 		t.Errorf("servers with no key caused %q", err)
 	default:
 	}
+}
+
+// Every relay's view is old while the log is down. That must not teach the phone to trust one relay's old view afterwards.
+func TestAnOutageOfTheLogDoesNotLetOneRelayHideARevocation(t *testing.T) {
+	simulateDefault(t, 20, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		p.opts.Transport = connectedTo{f, "relay0.invalid"}
+		p.restart()
+		p.answer("before")
+		old, revoked := f.Log.View(f.Log.Size(), 1, time.Now()), f.Release.Measurement()
+		forge(f, func(q *attest.Quote) { q.Measurement, q.Checkpoint = revoked, old.Checkpoint })
+		showView(f, old)
+		time.Sleep(5 * time.Minute)
+		p.answer("while the log is down")
+
+		time.Sleep(time.Hour)
+		old = f.Log.View(f.Log.Size(), 1, time.Now())
+		next := f.NewRelease("fixed")
+		m := f.Log.Manifest()
+		m.Releases = []attest.Measurement{next.Measurement()}
+		f.Approve(m)
+		f.Log.Append(next, m)
+		f.Views = func(relay string, _ uint64) ([]byte, int) {
+			if relay == "relay0.invalid" {
+				return old.Marshal(), 0
+			}
+			return nil, 0
+		}
+		time.Sleep(5 * time.Minute)
+		if _, err := p.ask("after"); err == nil || len(p.seals) != 2 {
+			t.Error("sealed to a release that was revoked five minutes ago")
+		}
+	})
+}
+
+func TestAPhoneWhoseClockIsAheadAsksForOtherViewsOnlyOnce(t *testing.T) {
+	simulateDefault(t, 20, func(t *testing.T, p *phone, _ *fabrictest.Fabric) {
+		p.opts.Now = func() time.Time { return time.Now().Add(3 * time.Minute) }
+		p.restart()
+		p.answer("first")
+		time.Sleep(11 * time.Minute)
+		p.paths()
+		p.answer("second")
+		if paths := p.paths(); slices.Contains(paths, "/v1/view") {
+			t.Errorf("it asked for %v", paths)
+		}
+	})
+}
+
+// A gateway can empty one phone's budget, which then takes 64 chats to come back.
+func TestAnEmptyBudgetDoesNotMarkAPhonesQuestions(t *testing.T) {
+	simulateDefault(t, 20, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		p.answer("before")
+		p.emptyBudget()
+		f.Gateway = func(r fabrictest.Request) error {
+			if r.Patient {
+				t.Error("the question's first message shows the gateway that the budget is low")
+			}
+			return nil
+		}
+		p.answer("after")
+	})
 }

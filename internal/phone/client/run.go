@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"larchmere.example/blindlot/internal/phone/device"
@@ -30,6 +31,8 @@ type run struct {
 	unproven *snapshot // a view that may be drawn from, while its proof is on its way
 	storing  *snapshot // the view that the update under way is saving
 	stored   storedFacts
+	// clockLeads says how far the phone's clock was ahead of the date on each good view.
+	clockLeads []time.Duration
 
 	content   draw.Content
 	seating   draw.Seating
@@ -188,7 +191,11 @@ func (r *run) fail(id question.ID, fault question.Fault) {
 }
 
 func (r *run) settle() {
-	settled := r.client.trust.settle(r.snapshot())
+	var clockAhead time.Duration
+	if len(r.clockLeads) > 0 {
+		clockAhead = slices.Min(r.clockLeads)
+	}
+	settled := r.client.trust.settle(r.snapshot(), clockAhead)
 	if settled.unproven {
 		r.unproven = settled
 	}

@@ -49,7 +49,7 @@ type trust struct {
 	latest  atomic.Pointer[snapshot]
 	// manifest is that of the last snapshot that was verified.
 	manifest atomic.Pointer[manifest.Manifest]
-	// usualLag is the age of cosignatures that several servers have agreed on, as when the phone's clock is ahead.
+	// usualLag is how old cosignatures seem because the phone's clock is ahead, as several servers have agreed.
 	usualLag atomic.Int64
 	// disputed says that the device may hold evidence which a good proof would refute.
 	disputed atomic.Bool
@@ -120,11 +120,13 @@ func (s *snapshot) lag() time.Duration { return s.fetched.Sub(s.drawable.Time())
 func (t *trust) lags(s *snapshot) bool { return s.lag() > time.Duration(t.usualLag.Load())+staleLag }
 
 // settle accepts a doubtful view, since other servers have no better one. It returns the snapshot to use.
-func (t *trust) settle(s *snapshot) *snapshot {
+// Only as much of its lag as those servers' clocks explain becomes usual. The rest is an outage of the log,
+// after which one relay's old view must be doubted again.
+func (t *trust) settle(s *snapshot, clockAhead time.Duration) *snapshot {
 	settled := *s
 	settled.doubtful = false
 	if t.lags(s) {
-		t.usualLag.Store(int64(s.lag()))
+		t.usualLag.Store(int64(max(min(s.lag(), clockAhead), 0)))
 	}
 	t.latest.CompareAndSwap(s, &settled)
 	return &settled

@@ -299,9 +299,10 @@ func (m *Machine) planSeat(now time.Time, f Facts) Action {
 		return Seal{Again: true}
 	}
 	return m.send(now, f, Send{
-		Need:    Message,
-		Guard:   guarded,
-		Patient: m.later || m.attempts == m.call.MaxAttempts || f.Redraws < 2,
+		Need:  Message,
+		Guard: guarded,
+		// A low budget shows only once the seat has been busy, or it would mark all of the device's questions.
+		Patient: m.later || m.attempts == m.call.MaxAttempts || f.Redraws < 2 && !m.seat.busySince.IsZero(),
 		// A later turn keeps the view fresh for the next one.
 		WithView: guarded || m.later && f.View.Age > DrawAge,
 	})
