@@ -47,7 +47,7 @@ func TestRelaySeesOnlyTheBucket(t *testing.T) {
 			return nil, nil
 		}
 		buckets := map[int]bool{}
-		for size := 1 << 20; size < 3<<19; size += 50_001 {
+		for size := 40_000; size < 60_000; size += 1_001 {
 			p.prepare()
 			p.answer(strings.Repeat("q", size))
 			buckets[envelope.RequestSize(size+64+envelope.PreambleSize)] = true

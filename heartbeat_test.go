@@ -66,13 +66,17 @@ func TestARelayThatDiesHoldingAQuestionIsSoonLeft(t *testing.T) {
 
 func TestAnUploadThatTheRelayIsStillReadingIsNotSilence(t *testing.T) {
 	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		var uploads atomic.Int32
 		preparedOverLink(p, f)
 		overLink(f, func(req *http.Request) (*http.Response, error) {
-			heartbeat(req, 100) // 400 KB in 25 s
+			if req.ContentLength > 400_000 {
+				uploads.Add(1)
+				heartbeat(req, 100) // 400 KB in 25 s
+			}
 			return nil, nil
 		})
-		if a := p.answer(photo[:400_000]); a.Attempts != 1 || len(p.paths()) != 1 {
-			t.Errorf("made %d attempts, or checked the relay", a.Attempts)
+		if a := p.answer(photo[:400_000]); a.Attempts != 1 || uploads.Load() != 1 {
+			t.Errorf("made %d attempts, and %d uploads", a.Attempts, uploads.Load())
 		}
 	})
 }

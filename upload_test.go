@@ -138,3 +138,20 @@ func TestAPartsKeyLeavesOnlyForAVerifiedSeat(t *testing.T) {
 		})
 	}
 }
+
+func TestRelaySeesOnlyAPartsBucket(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, _ *fabrictest.Fabric) {
+		sizes := map[int64]bool{}
+		for extra := range 20 {
+			p.answer(photo[:500_000+100*extra])
+		}
+		for _, req := range p.requests {
+			if isMessage(req) {
+				sizes[req.ContentLength] = true
+			}
+		}
+		if len(sizes) > 3 {
+			t.Errorf("20 photos and their messages had %d sizes", len(sizes))
+		}
+	})
+}

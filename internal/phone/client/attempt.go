@@ -47,6 +47,9 @@ func (r *run) seal(action question.Seal) {
 	if r.sealed == nil {
 		r.sealed = seal.NewQuestion(attest.Seat(r.seating.Seat))
 	}
+	if action.WithPart {
+		r.makePart()
+	}
 	request, now := r.request, r.client.now()
 	if !action.WithPart {
 		request.Part = nil

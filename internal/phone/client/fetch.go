@@ -120,7 +120,7 @@ func (x *fetch) roundTrip(ctx context.Context, header http.Header, body []byte) 
 	return resp, err
 }
 
-// orderLimit is the longest that a part waits for the bundle's request to go first, in case the transport never says so.
+// orderLimit is the longest that a part waits for the request before it, in case the transport never says so.
 const orderLimit = 150 * time.Millisecond
 
 func (x *fetch) getView(ctx context.Context) result {

@@ -23,10 +23,10 @@ type run struct {
 
 	reports chan posted
 	open    map[question.ID]context.CancelFunc
-	// bundleSent closes once the last request for a bundle has its place on a connection.
-	bundleSent chan struct{}
-	relay      string // the last that gave a good reply
-	reached    bool   // a relay has answered, so a failure is not the phone's own
+	// lastSent closes once the last request but a part has its place on a connection.
+	lastSent chan struct{}
+	relay    string // the last that gave a good reply
+	reached  bool   // a relay has answered, so a failure is not the phone's own
 
 	unproven *snapshot // a view that may be drawn from, while its proof is on its way
 	storing  *snapshot // the view that the update under way is saving

@@ -57,12 +57,12 @@ func (r *run) send(s question.Send) {
 	}
 	r.machine.Sent(s.ID, x.server, x.stock)
 	r.listen(ctx, s, x)
-	if s.Need == question.Bundle {
-		r.bundleSent = make(chan struct{})
-		x.sent = r.bundleSent
-	}
+	// A part must not hold up the small request that was made before it.
 	if s.Need == question.Part {
-		x.after = r.bundleSent
+		x.after = r.lastSent
+	} else {
+		r.lastSent = make(chan struct{})
+		x.sent = r.lastSent
 	}
 	go func() {
 		result := x.do(ctx)
@@ -183,10 +183,8 @@ func (r *run) toSeat(s question.Send) (*fetch, error) {
 	case question.Bundle:
 		x.inner = wholeRequest(exchange.BundleRequest(seat))
 	case question.Part:
-		if r.request.Part == nil {
-			r.request.Part, err = seal.NewPart(seat, r.partSpan)
-		}
-		if err == nil && r.goal == question.Prepare {
+		r.makePart()
+		if r.goal == question.Prepare {
 			r.client.kept.uploading(r.prepared, r.request.Part, r.partSpan)
 		}
 		x.inner = r.request.Part
@@ -195,6 +193,13 @@ func (r *run) toSeat(s question.Send) (*fetch, error) {
 		x.inner = x.message
 	}
 	return x, err
+}
+
+// makePart seals the stretch of the body that travels apart, once for each seat.
+func (r *run) makePart() {
+	if r.request.Part == nil {
+		r.request.Part, _ = seal.NewPart(attest.Seat(r.seating.Seat), r.partSpan) // It fails only over envelope.MaxPart.
+	}
 }
 
 func (r *run) nextMessage(s question.Send, relay string) (*seal.Message, error) {

@@ -316,7 +316,7 @@ func (m *Machine) failEngine(fault Fault) {
 	m.leave(1)
 }
 
-// failPart sends a part again if an envelope counts on it. Otherwise the body goes whole, and nobody is the wiser.
+// failPart sends a part again if an envelope counts on it. Otherwise it is dropped, and the next seal decides how the body goes.
 func (m *Machine) failPart(now time.Time, f Facts, r *request, fault Fault) {
 	counted := m.seat.sealed || m.seat.held
 	if m.requests.alive(Part) {
@@ -363,11 +363,12 @@ func (m *Machine) lose(fault Fault, newSecret bool) {
 		m.giveUp()
 		return
 	}
-	m.drop(func(r *request) bool { return r.need == Message || r.need == Part })
+	m.drop(func(r *request) bool { return r.need == Message })
 	m.queue = append(m.queue, Restart{NewSecret: newSecret, Legacy: m.seat.legacy})
 	m.seat.held = false
 	m.seat.strikes = 0
-	m.seat.part = partState{givenUp: true}
+	// The node forgets a part once its question has run.
+	m.seat.part.stored = m.seat.part.stored && fault.Cause == NotHeld
 	m.endAttempt()
 }
 

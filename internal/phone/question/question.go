@@ -31,6 +31,9 @@ const (
 	// earlySize is the size above which a body is worth a request of its own, while the bundle is fetched.
 	// A smaller one fits into the first flight of its message.
 	earlySize = 8 << 10
+	// apartSize is the size above which a body travels as a part even if there is nothing to wait for. Its messages
+	// are then small, so a lost connection costs one more upload at most, and no token.
+	apartSize = 64 << 10
 	// opinions is how many servers are asked for a view before a doubtful one is used.
 	opinions = 3
 )
@@ -161,7 +164,7 @@ type partState struct {
 	used     bool // a part is on its way or stored, and an envelope may leave its bytes out
 	stored   bool
 	failures int
-	givenUp  bool
+	tried    bool // one has been dropped, so no other goes ahead of the envelope
 }
 
 // New returns the Machine of a call that begins now.
@@ -198,8 +201,7 @@ func (m *Machine) plan(now time.Time, f Facts) Action {
 		return Wait{Until: m.backOff.until, BackingOff: true}
 	case m.partIsDue(f):
 		return m.send(now, f, Send{Need: Part})
-	case m.requests.alive(Message), m.requests.alive(Part) && m.requests.has(Message):
-		// A message may be queued behind its own part, on the link or at the node.
+	case m.requests.alive(Message), m.behindPart() && m.requests.has(Message):
 		return m.await(now, f)
 	case m.seat.held && !m.seat.leaving:
 		return m.resume(now, f)
@@ -327,6 +329,9 @@ func (m *Machine) seal(now time.Time, f Facts) Action {
 	if m.seat.part.used && !m.seat.part.stored && !m.requests.trusted(Part) {
 		m.dropPart()
 	}
+	if m.call.PartSize > apartSize && m.seat.part.failures <= maxPartFailures && !m.seat.legacy {
+		m.seat.part.used = true
+	}
 	return Seal{WithPart: m.seat.part.used}
 }
 
@@ -377,16 +382,26 @@ func (m *Machine) overlap(now time.Time, f Facts) Action {
 func (m *Machine) startsPart(f Facts) bool {
 	part := m.seat.part
 	untroubled := !m.issuerFirst(f) && m.seat.strikes == 0 && !m.seat.leaving && !m.seat.legacy && !f.View.Bars && !f.Strained
-	return m.seated && untroubled && f.View.Gateway && m.call.PartSize > earlySize && !m.seat.sealed && !part.used && !part.givenUp
+	return m.seated && untroubled && f.View.Gateway && m.call.PartSize > earlySize && !m.seat.sealed && !part.used && !part.tried
 }
 
 // partIsDue reports whether a part must be sent that somebody is counting on.
 func (m *Machine) partIsDue(f Facts) bool {
 	part := m.seat.part
-	// Until an envelope counts on it, a silent part is not sent again: the body may still go whole.
-	counted := m.seat.sealed || m.seat.held || m.call.Goal == Prepare || !m.requests.has(Part)
-	return part.used && !part.stored && counted && f.View.Gateway && !m.requests.alive(Part) && !m.issuerFirst(f)
+	switch {
+	case !part.used || part.stored || m.seat.leaving || m.requests.alive(Part) || !f.View.Gateway || m.issuerFirst(f):
+		return false
+	case m.seat.sealed || m.seat.held:
+		// The message goes first. Behind a long upload, it could come after the node has stopped waiting for a reader.
+		return m.requests.alive(Message)
+	default:
+		// Until an envelope counts on it, a silent part is not sent again: the body may still go whole.
+		return m.call.Goal == Prepare || !m.requests.has(Part)
+	}
 }
+
+// behindPart reports whether a question's first message may be queued behind its part, and so have had no chance to be heard.
+func (m *Machine) behindPart() bool { return !m.seat.held && m.requests.alive(Part) }
 
 // recent reports whether the view may be drawn from, and was fetched within the given time.
 func (m *Machine) recent(f Facts, age time.Duration) bool {

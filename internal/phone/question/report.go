@@ -85,8 +85,8 @@ func (m *Machine) Sent(id ID, relay string, stock bool) {
 	r.relay = relay
 	r.stock = stock
 	r.withView = r.withView && (r.need == ViewOnly || !stock)
-	if r.need == Bundle {
-		// A part follows the bundle's request onto its connection.
+	if r.need == Bundle || r.need == Message && m.seat.part.used && !m.seat.part.stored {
+		// A part follows this request to its relay.
 		m.requests.relay = relay
 	}
 }

@@ -202,8 +202,7 @@ func (m *Machine) doubtSilentRequests(now time.Time, f Facts) {
 			continue
 		}
 		r.doubted = true
-		// A message that waits behind its part has had no chance to be heard.
-		if r.need == Message && m.requests.alive(Part) {
+		if r.need == Message && m.behindPart() {
 			continue
 		}
 		m.requests.silences++
@@ -239,9 +238,9 @@ func (m *Machine) drop(match func(*request) bool) {
 	})
 }
 
-// dropPart gives up the early upload. The next envelope carries the whole body.
+// dropPart gives up the upload that is under way.
 func (m *Machine) dropPart() {
-	m.seat.part = partState{givenUp: true}
+	m.seat.part = partState{failures: m.seat.part.failures, tried: true}
 	m.drop(func(r *request) bool { return r.need == Part })
 }
 
