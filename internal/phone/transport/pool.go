@@ -188,9 +188,27 @@ func (t *Transport) newest(addr string, fits func(*Conn) bool) *Conn {
 	return nil
 }
 
-func (t *Transport) idleTCP(addr string) bool {
+// idleTCP needs t.mu.
+func (t *Transport) idleTCP(addr string) *Conn {
 	t.prune()
-	return t.newest(addr, func(c *Conn) bool { return c.tcp != nil && c.idle() }) != nil
+	return t.newest(addr, func(c *Conn) bool { return c.tcp != nil && c.idle() })
+}
+
+func (t *Transport) hasIdleTCP(addr string) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.idleTCP(addr) != nil
+}
+
+// takeIdleTCP returns a connection with the caller as its user, or nil.
+func (t *Transport) takeIdleTCP(addr string) *Conn {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	c := t.idleTCP(addr)
+	if c != nil {
+		c.join()
+	}
+	return c
 }
 
 func isQUIC(c *Conn) bool { return c.quic != nil }

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -114,9 +113,10 @@ func TestTCPTakesOverWhereUDPFails(t *testing.T) {
 	t.Parallel()
 	party := fronttest.NewParty(t)
 	for name, fail := range map[string]func(*phone, *fronttest.Relay){
-		"blocked":        func(p *phone, _ *fronttest.Relay) { p.udpBlocked.Store(true) },
-		"one way":        func(p *phone, _ *fronttest.Relay) { p.deaf.Store(true) },
-		"port is closed": func(_ *phone, r *fronttest.Relay) { r.TCPOnly = true },
+		"blocked":               func(p *phone, _ *fronttest.Relay) { p.udpBlocked.Store(true) },
+		"relay is short of CPU": func(_ *phone, r *fronttest.Relay) { r.Starved.Store(true) },
+		"one way":               func(p *phone, _ *fronttest.Relay) { p.deaf.Store(true) },
+		"port is closed":        func(_ *phone, r *fronttest.Relay) { r.TCPOnly = true },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -241,20 +241,19 @@ func TestAReplayedFirstFlightIsNotForwarded(t *testing.T) {
 func TestOverloadIsAStandardRefusal(t *testing.T) {
 	t.Parallel()
 	party := fronttest.NewParty(t)
-	r, p := party.Start(t), newPhone(t, party)
-	p.tcpHangs.Store(true)
-	r.Starved.Store(true)
-	view := Options{Urgent: true, AcceptPush: true}
-	for _, want := range []time.Duration{time.Second, 7 * time.Second} {
-		got := p.try(get(t.Context(), r.URL("/v1/view"), view))
+	r := party.Start(t)
+	r.Busy.Store(true)
+	for _, starved := range []bool{false, true} {
+		r.Starved.Store(starved)
+		p := newPhone(t, party)
+		p.tcpHangs.Store(!starved)
+		got := p.try(get(t.Context(), r.URL("/v1/view"), Options{Urgent: true, AcceptPush: true}))
 		if got.err != nil {
 			t.Fatal(got.err)
 		}
-		if wait, refused := refusal.Wait(got.Response); !refused || wait != want {
-			t.Errorf("status %d, and a wait of %v; want %v", got.StatusCode, wait, want)
+		if wait, refused := refusal.Wait(got.Response); !refused || wait != 7*time.Second || Pushed(got.Response) == starved {
+			t.Errorf("starved %v: %v", starved, got.Response)
 		}
-		r.Starved.Store(false)
-		r.Busy.Store(true)
 	}
 }
 
@@ -269,32 +268,6 @@ func TestAnAdmittedPhoneKeepsItsPlaceWhenQUICIsRefused(t *testing.T) {
 	question := random(4 * tcpFlight)
 	p.try(post(t.Context(), r.URL(outer.Path), bytes.NewReader(question), urgent)).want(t, question)
 }
-
-func TestARefusedFirstFlightIsJudgedOnce(t *testing.T) {
-	t.Parallel()
-	party := fronttest.NewParty(t)
-	gate := new(secondComesIn)
-	r, p := party.Start(t, func(r *fronttest.Relay) { r.Gate = gate }), newPhone(t, party)
-	gate.armed.Store(true)
-	p.tcpHangs.Store(true)
-	p.oneFlight.Store(true) // so the relay gets every datagram of it
-	got := p.try(get(t.Context(), r.URL("/v1/view"), urgent))
-	if got.err != nil || got.StatusCode != http.StatusServiceUnavailable || gate.asked.Load() != 1 {
-		t.Errorf("the gate was asked %d times: %+v", gate.asked.Load(), got)
-	}
-}
-
-// secondComesIn is a gate that, once armed, refuses one connection.
-type secondComesIn struct {
-	armed atomic.Bool
-	asked atomic.Int64
-}
-
-func (g *secondComesIn) Connection() (paid, ok bool) {
-	return false, !g.armed.Load() || g.asked.Add(1) > 1
-}
-
-func (*secondComesIn) Admit(bool) (wait int, ok bool) { return 0, true }
 
 func TestARelayDropsAPhoneThatAcknowledgesNothing(t *testing.T) {
 	t.Parallel()
@@ -484,11 +457,7 @@ func TestAnAnswerStaysOnQUICIfTCPReachesAnotherRelay(t *testing.T) {
 	e := <-r.Exchanges
 	p.tcpHangs.Store(false)
 	e.Send(nil, []byte("first "), false)
-	eventually(t, func() bool {
-		p.Transport.mu.Lock()
-		defer p.Transport.mu.Unlock()
-		return p.idleTCP(r.Addr)
-	})
+	eventually(t, func() bool { return p.hasIdleTCP(r.Addr) })
 	e.Send(nil, []byte("last"), true)
 	(<-done).want(t, []byte("first last"))
 }

@@ -7,10 +7,6 @@ import (
 	"net"
 	"net/http"
 	"time"
-
-	"github.com/quic-go/quic-go"
-
-	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
 const (
@@ -44,16 +40,13 @@ func (t *Transport) overQUIC(route route, to target, r *request) (*http.Response
 	if err == nil {
 		q.confirm() // a response cannot come before the handshake is over
 	}
-	if q.isConfirmed() || isRefusal(err) || r.ctx.Err() != nil && err != nil {
+	if q.isConfirmed() || r.ctx.Err() != nil && err != nil {
 		cancel()
 		if result := <-standby; result.conn != nil {
 			_ = result.conn.park() // a later request finds out
 		}
 		if !q.isConfirmed() {
 			c.retire() // no later request should wait for it
-		}
-		if isRefusal(err) {
-			return t.afterRefusal(to, r)
 		}
 		return resp, err
 	}
@@ -65,26 +58,6 @@ func (t *Transport) overQUIC(route route, to target, r *request) (*http.Response
 		return nil, cmp.Or(result.err, err, errQUICSilent)
 	}
 	return r.exchange(result.conn.nextTurn(r.options.Brief))
-}
-
-// afterRefusal sends r on a TCP connection that the relay has already admitted, if there is one.
-func (t *Transport) afterRefusal(to target, r *request) (*http.Response, error) {
-	t.mu.Lock()
-	c := t.newest(to.addr, (*Conn).takesTurn)
-	if c == nil {
-		t.mu.Unlock()
-		return refusal.Response(r.Request), nil
-	}
-	c.join()
-	turn := c.nextTurn(r.options.Brief)
-	t.mu.Unlock()
-	return r.exchange(turn)
-}
-
-// isRefusal reports whether a relay was too busy for a handshake.
-func isRefusal(err error) bool {
-	failure, ok := errors.AsType[*quic.TransportError](err)
-	return ok && failure.ErrorCode == quic.ConnectionRefused
 }
 
 // A standbyResult holds a TCP connection with the caller as its user, or the reason for none, which is nil if none was needed.
@@ -108,8 +81,12 @@ func (t *Transport) standBy(ctx context.Context, rival *Conn, to target, r *requ
 		case <-ctx.Done():
 		}
 	}()
-	if t.udpWorks.Load() && !q.needsStandby(ctx, headStart, 0) {
+	if (t.udpWorks.Load() || t.hasIdleTCP(to.addr)) && !q.needsStandby(ctx, headStart, 0) {
 		return standbyResult{}
+	}
+	if c := t.takeIdleTCP(to.addr); c != nil {
+		q.giveUp()
+		return standbyResult{conn: c}
 	}
 	began := time.Now()
 	socket, err := t.dialTCP(ctx, to)
@@ -151,7 +128,7 @@ func (q *quicConn) needsStandby(ctx context.Context, grace, more time.Duration) 
 		case <-ctx.Done():
 			return false
 		case <-q.life.Done():
-			return !isRefusal(context.Cause(q.life))
+			return true
 		case <-timer.C:
 			if extended || !isDone(q.heard) {
 				return true

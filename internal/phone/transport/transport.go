@@ -202,7 +202,7 @@ func (t *Transport) Connect(ctx context.Context, u *url.URL) error {
 		return err
 	}
 	t.mu.Lock()
-	if t.idleTCP(to.addr) {
+	if t.idleTCP(to.addr) != nil {
 		t.mu.Unlock()
 		return nil
 	}

@@ -3,6 +3,7 @@ package front
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"maps"
 	"math"
 	"net"
@@ -26,6 +27,8 @@ const (
 	quicIdleTime = 30 * time.Second
 	// lingerTime is how long a stopping relay leaves a quiet connection open, since closing discards what the phone has not read.
 	lingerTime = time.Second
+	// maxSessions bounds the memory of QUIC connections, as the limit on descriptors does for TCP.
+	maxSessions = 1 << 16
 )
 
 // A session is one QUIC connection.
@@ -33,10 +36,8 @@ type session struct {
 	server *Server
 	conn   *quic.Conn
 	phone  phone
-	// rationed says that it began while handshakes were being refused. A handover would take a question's place.
-	rationed bool
-	open     atomic.Int32 // replies that have not ended
-	wrote    atomic.Bool  // since the last sweep
+	open   atomic.Int32 // replies that have not ended
+	wrote  atomic.Bool  // since the last sweep
 
 	// Only sweep uses these.
 	received uint64    // packets, at the last sweep
@@ -44,10 +45,22 @@ type session struct {
 	active   time.Time // when one last saw a write or a packet
 }
 
-type sessionKey struct{}
+var errUseTCP = errors.New("the relay has no room for QUIC")
+
+// admitQUIC refuses every new connection while the relay is short of CPU. Their phones go on over TCP, which
+// costs half as much, and only there does the relay decide whom to turn away.
+func (s *Server) admitQUIC(ctx context.Context, _ *quic.ClientInfo) (context.Context, error) {
+	if s.Gate.Strained() || s.opened.Load() >= maxSessions {
+		s.counts.refused.Add(1)
+		return nil, errUseTCP
+	}
+	s.opened.Add(1)
+	context.AfterFunc(ctx, func() { s.opened.Add(-1) })
+	return ctx, nil
+}
 
 func (s *Server) serveQUIC(ctx context.Context, udp net.PacketConn, config *tls.Config) error {
-	transport := &quic.Transport{Conn: udp, ConnContext: (&door{server: s}).admit}
+	transport := &quic.Transport{Conn: udp, ConnContext: s.admitQUIC}
 	defer transport.Close()
 	settings := handshake.RelayConfig()
 	settings.MaxIdleTimeout = quicIdleTime
@@ -81,8 +94,7 @@ func (s *Server) acceptSessions(ctx context.Context, l *quic.EarlyListener) erro
 		if err != nil {
 			return err
 		}
-		n := conn.Context().Value(sessionKey{}).(*session)
-		n.conn = conn
+		n := &session{server: s, conn: conn}
 		s.track(n, true)
 		go n.serve()
 	}

@@ -41,8 +41,9 @@ type Server struct {
 
 	writers   writers
 	handovers handovers
+	opened    atomic.Int64 // QUIC connections, including those still in their handshakes
 	draining  atomic.Bool
-	counts    struct{ full, early, handedOver, silent atomic.Int64 }
+	counts    struct{ full, early, handedOver, refused, silent atomic.Int64 }
 
 	mu       sync.Mutex
 	sessions map[*session]struct{}
@@ -50,6 +51,7 @@ type Server struct {
 
 // A Gate decides what the relay takes on. See package admit.
 type Gate interface {
+	Strained() bool
 	Connection() (paid, ok bool)
 	Admit(paid bool) (wait int, ok bool)
 }
@@ -87,5 +89,6 @@ func (s *Server) Observe(env serve.Env) {
 	env.Counter("blindlot_relay_quic_handshakes_total", "QUIC connections that had no ticket which this relay could take.", s.counts.full.Load)
 	env.Counter("blindlot_relay_quic_early_total", "QUIC connections whose first flight carried requests.", s.counts.early.Load)
 	env.Counter("blindlot_relay_quic_handovers_total", "Answers that began over QUIC and went on over TCP.", s.counts.handedOver.Load)
+	env.Counter("blindlot_relay_quic_refused_total", "First datagrams of QUIC that were refused, so that their phones use TCP.", s.counts.refused.Load)
 	env.Counter("blindlot_relay_quic_silent_total", "QUIC connections that were dropped for acknowledging nothing.", s.counts.silent.Load)
 }

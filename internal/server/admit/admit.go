@@ -30,6 +30,9 @@ const (
 	// The process counts as short of CPU once its own delay reaches starvedDelay, and for starvedTicks afterwards.
 	starvedDelay = newTarget / 2
 	starvedTicks = 10
+	// After strainAfter such ticks in a row it gives up what costs CPU only to save time, for strainTicks.
+	strainAfter = 4
+	strainTicks = 200
 )
 
 // ErrOverloaded is the cause of a Gate's refusals.
@@ -45,6 +48,8 @@ type Gate struct {
 	beyond       func() time.Duration
 	delay        atomic.Int64
 	starved      atomic.Int64 // ticks for which the process still counts as short of CPU
+	strained     atomic.Int64 // likewise
+	late         int          // ticks in a row with starvedDelay
 
 	connections, requests, draws prometheus.Counter // refused
 }
@@ -130,8 +135,15 @@ func (g *Gate) step(own time.Duration) {
 	g.delay.Store(int64(delay))
 	if own >= starvedDelay {
 		g.starved.Store(starvedTicks)
+		g.late++
 	} else {
 		g.starved.Add(-1)
+		g.late = 0
+	}
+	if g.late >= strainAfter {
+		g.strained.Store(strainTicks)
+	} else {
+		g.strained.Add(-1)
 	}
 	g.fresh.step(delay)
 	g.begun.step(delay)
@@ -167,6 +179,9 @@ func (l *lane) earn() {
 }
 
 func (l *lane) wait() int { return min(int(l.valve.asked), refusal.MaxWait) }
+
+// Strained reports whether the process has lately been short of CPU. That shows before any work is refused.
+func (g *Gate) Strained() bool { return g.strained.Load() > 0 }
 
 // Connection reports whether to make a handshake with a new phone. If that counted as admitting its first piece of
 // new work, paid is true.

@@ -92,3 +92,21 @@ func TestAShortQueueIsNoReasonToRefuse(t *testing.T) {
 		t.Errorf("%d were refused", refused)
 	}
 }
+
+func TestStrainShowsBeforeAnyRefusalButNotAtOnePause(t *testing.T) {
+	r := newRig()
+	r.run(2, time.Second, 0)
+	r.run(2*draining, 0, time.Second)
+	if r.Strained() {
+		t.Error("a pause, or a queue further on, counts as strain")
+	}
+	r = newRig()
+	r.run(strainAfter, time.Second, 0)
+	if refused := r.crowd(t); !r.Strained() || refused > 0 {
+		t.Errorf("strained: %v, with %d refused", r.Strained(), refused)
+	}
+	r.run(strainTicks, 0, 0)
+	if r.Strained() {
+		t.Error("the strain outlasted its cause")
+	}
+}

@@ -60,7 +60,7 @@ type Relay struct {
 	Exchanges chan *Exchange
 	// Withdrawal is the tree size up to which no view stands.
 	Withdrawal atomic.Uint64
-	// Busy refuses new work, and Starved new connections.
+	// Busy refuses new work, and Starved new QUIC connections.
 	Busy, Starved atomic.Bool
 	// Stop stops the relay, and waits for it.
 	Stop func()
@@ -122,7 +122,10 @@ func (*Relay) Age() time.Duration { return 2 * time.Second }
 func (r *Relay) Stands(size uint64) bool { return size > r.Withdrawal.Load() }
 
 // Connection implements front.Gate.
-func (r *Relay) Connection() (paid, ok bool) { return false, !r.Starved.Load() }
+func (*Relay) Connection() (paid, ok bool) { return false, true }
+
+// Strained implements front.Gate.
+func (r *Relay) Strained() bool { return r.Starved.Load() }
 
 // Admit implements front.Gate.
 func (r *Relay) Admit(bool) (wait int, ok bool) { return 7, !r.Busy.Load() }

@@ -2,9 +2,7 @@
 package refusal
 
 import (
-	"bytes"
 	"errors"
-	"io"
 	"math/rand/v2"
 	"net/http"
 	"strconv"
@@ -22,24 +20,10 @@ var body = problem.From(problem.Overloaded).Body()
 
 // Write refuses a request, and asks for a wait of some seconds.
 func Write(w http.ResponseWriter, wait int) {
-	setFields(w.Header(), wait)
+	w.Header().Set("Content-Type", problem.ContentType)
+	w.Header().Set("Retry-After", strconv.Itoa(wait))
 	w.WriteHeader(http.StatusServiceUnavailable)
 	_, _ = w.Write(body) // a caller that has gone needs no error
-}
-
-func setFields(h http.Header, wait int) {
-	h.Set("Content-Type", problem.ContentType)
-	h.Set("Retry-After", strconv.Itoa(wait))
-}
-
-// Response stands for a connection that a relay has refused, which cannot say how long to wait.
-func Response(req *http.Request) *http.Response {
-	resp := &http.Response{
-		Status: "503 Service Unavailable", StatusCode: http.StatusServiceUnavailable, Header: http.Header{},
-		Body: io.NopCloser(bytes.NewReader(body)), ContentLength: int64(len(body)), Request: req,
-	}
-	setFields(resp.Header, 1)
-	return resp
 }
 
 // Wait reports whether a reply is a refusal for overload, and the wait that it asks for, up to MaxWait seconds.
