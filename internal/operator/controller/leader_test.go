@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"encoding/json"
 	"log/slog"
+	"net/http"
 	"net/http/httptest"
 	"sync"
 	"testing"
@@ -49,11 +50,11 @@ func (m *memoryTerm) Append(_ context.Context, entries [][]byte, state []byte) e
 // A bench is the real leader, on a simulated clock, over a fleet that was all live under the last leader.
 type bench struct {
 	*leader
-	t       *testing.T
+	t       testing.TB
 	release attest.Measurement
 }
 
-func newBench(t *testing.T, seats int, wallClock func() time.Time) *bench {
+func newBench(t testing.TB, seats int, wallClock func() time.Time) *bench {
 	f := viewtest.NewFleet(seats, time.Now())
 	m := f.Log.Manifest()
 	fleet := &plan.Fleet{Seats: make([]plan.Seat, seats)}
@@ -76,7 +77,9 @@ func newBench(t *testing.T, seats int, wallClock func() time.Time) *bench {
 		cancel()
 		leading.Wait()
 	})
-	time.Sleep(50 * time.Millisecond)
+	for c.leader.Load() == nil {
+		time.Sleep(10 * time.Millisecond)
+	}
 	return &bench{c.leader.Load(), t, m.Releases[0]}
 }
 
@@ -86,7 +89,7 @@ func (b *bench) beat(from, to int, ready bool, last api.Orders) api.Orders {
 	for i := from; i < to; i++ {
 		h.Seats = append(h.Seats, api.SeatHealth{Seat: attest.Seat(i), Running: b.release, Ready: ready})
 	}
-	r := httptest.NewRequestWithContext(b.t.Context(), "POST", "/", nil)
+	r := httptest.NewRequestWithContext(b.t.Context(), http.MethodPost, "/", nil)
 	r.TLS = &tls.ConnectionState{VerifiedChains: [][]*x509.Certificate{{{}}}} // a certificate that lists no seats
 	orders, err := b.heartbeat(r, h)
 	if err != nil {
@@ -155,7 +158,7 @@ func TestAHeartbeatIsHeldUntilItsOrdersChange(t *testing.T) {
 		if again := b.beat(0, 1, true, orders); time.Since(began) != 10*time.Second || orders.Interval != config.Duration(10*time.Second) || again.Tag != orders.Tag {
 			t.Errorf("after %v: %+v, then %+v", time.Since(began), orders, again)
 		}
-		go b.setSeats(httptest.NewRequest("POST", "/", nil), api.SeatOrder{Action: api.Retire, Seats: []attest.Seat{0}})
+		go b.setSeats(httptest.NewRequest(http.MethodPost, "/", nil), api.SeatOrder{Action: api.Retire, Seats: []attest.Seat{0}})
 		began = time.Now()
 		if next := b.beat(0, 1, true, orders); time.Since(began) > time.Second || len(next.Run) > 0 {
 			t.Errorf("after %v: %+v", time.Since(began), next)
@@ -172,7 +175,7 @@ func TestAWallClockThatStepsBackDelaysNoDrain(t *testing.T) {
 			}
 			return time.Now()
 		})
-		if _, err := b.setSeats(httptest.NewRequest("POST", "/", nil), api.SeatOrder{Action: api.Out, Seats: []attest.Seat{3}}); err != nil {
+		if _, err := b.setSeats(httptest.NewRequest(http.MethodPost, "/", nil), api.SeatOrder{Action: api.Out, Seats: []attest.Seat{3}}); err != nil {
 			t.Fatal(err)
 		}
 		for _, want := range []api.Absence{api.Draining, api.HeldOut} {

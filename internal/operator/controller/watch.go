@@ -92,18 +92,15 @@ func (s *state) orders(seats []api.SeatHealth) api.Orders {
 	return orders
 }
 
-// tag returns a digest of those orders that is the same under any leader.
+// tag returns a digest of those orders that is the same under any leader. It leaves out the trust
+// root and the approval, so that a whole fleet does not learn of a new one in the same instant.
 func (s *state) tag(seats []api.SeatHealth) uint64 {
 	h := fnv.New64a()
-	add := func(a, b uint32) {
-		var word [8]byte
-		binary.BigEndian.PutUint64(word[:], uint64(a)<<32|uint64(b))
-		_, _ = h.Write(word[:]) // a hash takes all
-	}
-	add(s.manifest.RootVersion(), s.approvalSerial())
 	for _, seat := range seats {
+		var word [8]byte
 		run, fetch := s.fleet.Duty(seat.Seat)
-		add(uint32(run), uint32(fetch))
+		binary.BigEndian.PutUint64(word[:], uint64(run)<<32|uint64(fetch))
+		_, _ = h.Write(word[:]) // a hash takes all
 	}
 	return h.Sum64()
 }

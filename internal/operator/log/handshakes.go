@@ -13,7 +13,7 @@ import (
 
 const (
 	// handshakeGap lets a replica spend about half a core on platforms' handshakes.
-	handshakeGap = 3 * time.Millisecond
+	handshakeGap = 4 * time.Millisecond
 	// longestQueue is how long a handshake may wait for its turn.
 	longestQueue = 5 * time.Second
 )

@@ -76,7 +76,7 @@ type Orders struct {
 	// view has earlier ones should refresh it.
 	Root     uint32 `json:"root,omitempty"`
 	Approval uint32 `json:"approval,omitempty"`
-	// Tag changes whenever any of the above does. Interval is the time between heartbeats that
+	// Tag changes whenever Run or Fetch does. Interval is the time between heartbeats that
 	// bring no news. A controller of the first release gives neither.
 	Tag      uint64          `json:"tag,omitempty"`
 	Interval config.Duration `json:"interval,omitempty"`
