@@ -69,5 +69,10 @@ So the rise is the price of two promises, that timing hides the seat and that a 
 ## Refusals
 
 A refusal that came from the node, or after a dial or a silence, showed the way to the node, and several requests that were refused at one instant showed
-that they shared a seat. One fixed delay would have to be the longest, 0.8 s, for every `busy`. So refusals leave at the first of 10, 120, 400, 800 ms and so on.
-A relay still learns which of those it was, and sees together the answers that a dying node cuts. The exact time of a first output is not hidden either: that is the user's wait.
+that they shared a seat. One fixed delay would have to be the longest, 0.8 s, for every `busy`. So refusals leave at the first of 20, 120, 400, 800 ms and so on.
+
+That was not enough. A relay can send a recorded request again for as long as the gateway's key lasts, and a gateway waited for a seat that was down or starting.
+One probe a second would have named a victim's seat at its next restart, which the manifest dates. Remembering requests for a key's life would take a billion entries.
+So no request waits for a seat any more, which is affordable now that a seat goes live only once most gateways reach it ([arrivals](arrivals.md) has the wait that this replaces).
+
+What is left: a relay learns which of those delays it was, so a probe that meets a node in the 0.6 s after it falls silent shows that. It also sees together the answers that a dying node cuts. The exact time of a first output is not hidden either: that is the user's wait.

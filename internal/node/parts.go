@@ -17,6 +17,9 @@ const (
 	partGrace = time.Second
 	// partWait is how long a question waits for a part that is not arriving.
 	partWait = 30 * time.Second
+	// maxPartWait bounds that wait however often an upload begins. The largest part takes
+	// nine minutes at 120 kbit/s.
+	maxPartWait = 10 * time.Minute
 	// partOverhead is what each piece of a part is charged apart from its bytes.
 	partOverhead = 1 << 10
 )
@@ -187,6 +190,8 @@ func (s *parts) await(ctx context.Context, id envelope.PartID, overdue func(bool
 	s.mu.Unlock()
 	defer s.leave(p)
 	defer overdue(false)
+	ctx, cancel := context.WithTimeoutCause(ctx, maxPartWait, errPartNeverCame)
+	defer cancel()
 	for {
 		pieces, arriving, changed := s.look(p)
 		if pieces != nil {
@@ -207,7 +212,7 @@ func (s *parts) await(ctx context.Context, id envelope.PartID, overdue func(bool
 			case <-giveUp:
 				return nil, errPartNeverCame
 			case <-ctx.Done():
-				return nil, ctx.Err()
+				return nil, context.Cause(ctx)
 			}
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"larchmere.example/blindlot/internal/wire/envelope"
 )
@@ -34,6 +35,24 @@ func TestUnpaidUploadsThatNeverEndShutOutNoOther(t *testing.T) {
 		}
 		if err := paid.add(nil, true); err != nil || len((<-got)[0]) != size {
 			t.Errorf("the part that a question waited for got %v", err)
+		}
+	})
+}
+
+func TestUploadsThatBeginAgainAndAgainDoNotHoldAQuestionForEver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &parts{limit: 1 << 20, byID: map[envelope.PartID]*part{}}
+		ended := make(chan error, 1)
+		go func() {
+			_, err := s.await(context.Background(), envelope.PartID{}, func(bool) {})
+			ended <- err
+		}()
+		for range maxPartWait/(7*time.Second) + 1 {
+			s.expect(envelope.PartHeader{}).abandon()
+			time.Sleep(7 * time.Second)
+		}
+		if len(ended) == 0 || !errors.Is(<-ended, errPartNeverCame) {
+			t.Error("the question still waits")
 		}
 	})
 }

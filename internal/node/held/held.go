@@ -29,6 +29,9 @@ const (
 	// A question may be resumed resumeBurst times at once, and then once each resumeGap.
 	resumeBurst = 10
 	resumeGap   = 200 * time.Millisecond
+	// A resume counts once more for each resumeBytes that it has sent again, up to maxResumeCost.
+	resumeBytes   = 64 << 10
+	maxResumeCost = 4 * time.Second
 	// maxKept bounds the chunks that one answer keeps after they have been read. It is
 	// more than the windows of the hops to a phone hold together.
 	maxKept = 8 << 20
@@ -116,8 +119,18 @@ func (t *Table[W]) obey(r envelope.Resume, now time.Time) (_ *Answer[W], none W,
 	if a.rested.Before(now) {
 		a.rested = now
 	}
-	a.rested = a.rested.Add(resumeGap)
+	a.rested = a.rested.Add(a.cost(r.Offset))
 	return a, a.work, nil
+}
+
+// cost returns how much of the limit on resumes is used by one from that chunk. The readers of a
+// finished answer do not end one another, so this bounds the memory that they hold on their way.
+func (a *Answer[W]) cost(offset uint32) time.Duration {
+	again := 0
+	for _, sealed := range a.chunks[offset-a.first : max(a.read, offset)-a.first] {
+		again += len(sealed)
+	}
+	return min(time.Duration(1+again/resumeBytes)*resumeGap, maxResumeCost)
 }
 
 // serves reports whether this is the answer that r names, and has the chunk that r wants.

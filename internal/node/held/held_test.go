@@ -116,3 +116,19 @@ func TestAResumeMustBelongToItsEnvelope(t *testing.T) {
 		}
 	}
 }
+
+func TestALargeAnswerCannotBeFetchedOverAndOver(t *testing.T) {
+	table := NewTable[int](64 << 20)
+	q, a := start(t, table, epoch)
+	a.Append(make([]byte, 4<<20), true, epoch)
+	a.Read(nil, 0, 8<<20)
+	obeyed := 0
+	for at := time.Duration(0); at < 20*time.Second; at += resumeGap {
+		if _, _, err := table.Obey(q.resume(0), epoch.Add(at)); err == nil {
+			obeyed++
+		}
+	}
+	if obeyed < 5 || obeyed > 6 {
+		t.Errorf("it was sent %d times in 20 s", obeyed)
+	}
+}

@@ -14,10 +14,10 @@ import (
 var errCut = problem.New(problem.Unavailable, "the answer was cut short")
 
 // refusalTimes are the only delays, from when a request has named its seat or ended its upload, after which
-// a refusal leaves that had to wait for anything. A relay can then time neither the way to
-// the node, nor a dial or a silence that several requests have met together. After the last
-// come its multiples.
-var refusalTimes = []time.Duration{10 * time.Millisecond, 120 * time.Millisecond, 400 * time.Millisecond}
+// a refusal of a question or a part leaves. A relay can then time neither the way to the node, nor
+// a silence that several requests have met together. The first covers a spend and a trip to the
+// node, and so a refusal looks the same whether or not the seat is up. After the last come its multiples.
+var refusalTimes = []time.Duration{20 * time.Millisecond, 120 * time.Millisecond, 400 * time.Millisecond}
 
 // refusalDelay returns how much longer a refusal is held.
 func refusalDelay(elapsed time.Duration) time.Duration {

@@ -395,3 +395,20 @@ func TestRequestsWithoutATokenAreLimitedForEachSeat(t *testing.T) {
 		paid.finish(answer, "1")
 	})
 }
+
+// A relay can send a phone's request again for as long as the gateway's key lasts, and the manifest tells it which
+// seats are down at each moment. So the time that a reply takes must not show whether the request's seat is one of them.
+func TestARepeatedRequestDoesNotShowThatItsSeatIsDown(t *testing.T) {
+	simulate(t, "", func(w *world) {
+		w.distance.Store(int64(2 * time.Millisecond))
+		took := map[bool]time.Duration{}
+		for _, w.silent = range []bool{false, true} {
+			c := w.post(exchange.BundleRequest(0), nil)
+			_ = c.refusal()
+			took[w.silent] = c.arrivals()[0].Sub(c.sentAt)
+		}
+		if took[false] != took[true] {
+			t.Errorf("a request for a bundle takes %v while its seat is up, and %v while it is down", took[false], took[true])
+		}
+	})
+}

@@ -65,24 +65,20 @@ func (q *request) judge(b *link.Batch) {
 	}
 }
 
-// reach returns the seat's node, which may be stopping. One that has no bundle yet is starting,
-// and is waited for like one that is not connected.
+// reach returns the seat's node, which may be starting or stopping. It never waits for one: a
+// relay can send a phone's request again and again, and the manifest tells it which seats are
+// down when, so the time of a reply must not show whether this seat is.
 func (q *request) reach(number attest.Seat) (*node, error) {
 	q.seat = q.seats.get(number)
-	var n *node
-	if q.seat != nil {
-		n = q.seat.connected()
-	}
-	switch {
-	case n != nil && (n.Serving || len(n.Bundle) > 0):
-		return n, nil
-	case q.awaitedSeat:
+	if q.seat == nil {
 		return nil, errSeatDown
 	}
-	q.awaitedSeat = true
-	q.startTiming()
-	q.wait(func() { q.seats.await(number) })
-	return nil, errWaiting
+	n := q.seat.connected()
+	if n == nil {
+		q.seat.hasten()
+		return nil, errSeatDown
+	}
+	return n, nil
 }
 
 // startTiming has any reply but an answer held until one of the refusalTimes.

@@ -34,7 +34,7 @@ const (
 	awaitKeyID              // nothing of the encapsulated request has come
 	awaitKey                // its key is unknown; pending holds sealed bytes
 	opening                 // reading until it is clear what is asked
-	waiting                 // for a manifest, a connection or the ledger
+	waiting                 // for a manifest or the ledger
 	forwarding
 	ended
 )
@@ -59,8 +59,8 @@ type request struct {
 	paused   bool // the relay was told to wait
 	dropping bool // the rest of the request is not wanted
 
-	// Each of these waits is made at most once.
-	askedLog, logAnswered, awaitedSeat bool
+	// The log is asked for a token's key at most once.
+	askedLog, logAnswered bool
 
 	spent     bool                  // a spend was tried
 	due       *manifest.LedgerEpoch // set until the spend has been started

@@ -250,7 +250,7 @@ func TestALostReaderIsNoCancel(t *testing.T) {
 func TestResumesAreLimitedInRateAndNeverInNumber(t *testing.T) {
 	simulate(t, "", func(w *world) {
 		p := w.phone("q")
-		for range 200 {
+		for range 60 {
 			if c := p.ask(); c.over() || len(c.opened()) == 0 {
 				t.Fatalf("message %d got %v", c.message.Counter, c.refusal())
 			}

@@ -38,7 +38,6 @@ type keySource interface {
 // A seatSource has the connections to nodes.
 type seatSource interface {
 	get(attest.Seat) *seat
-	await(attest.Seat)
 }
 
 // A spender is the ledger's client.

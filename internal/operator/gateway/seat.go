@@ -2,9 +2,7 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,11 +19,11 @@ import (
 
 const (
 	// A seat is dialled again after the first while phones may use it, after the
-	// second while they may not, and after the third if a request waits for it.
+	// second while they may not, and after the third if a request names it.
 	redialListed = 250 * time.Millisecond
 	redialOut    = time.Second
 	redialWanted = 20 * time.Millisecond
-	// connectWait is how long a request waits for a connection that is being made.
+	// connectWait is how long a dial takes at most, unless it hangs.
 	connectWait = 100 * time.Millisecond
 	dialTime    = 2 * time.Second
 	// unpaidRate is how many resumes and parts a second one gateway passes to one node, and how
@@ -47,11 +45,9 @@ type seat struct {
 	wanted chan struct{} // hastens the next dial
 	unpaid *rate.Limiter // of the requests that reach the node with no token spent
 
-	mu       sync.Mutex
-	attempt  chan struct{} // closed when the next attempt to connect has a result
-	dialled  time.Time     // when that attempt began, if it has
-	hangUp   func()        // ends that attempt
-	hopeless bool          // the next attempt is not worth waiting for
+	mu      sync.Mutex
+	dialled time.Time // when the present attempt to connect began, if there is one
+	hangUp  func()    // ends that attempt
 }
 
 // A node is a connection and the latest state that came over it.
@@ -120,53 +116,19 @@ func (s *seat) hasten() {
 	}
 }
 
-// await waits for one more attempt to connect. A phone may know of a node's
-// return before the gateway does.
-func (s *seat) await() {
-	s.mu.Lock()
-	attempt, wait := s.attempt, connectWait
-	if !s.dialled.IsZero() {
-		wait -= time.Since(s.dialled) // a dial to a machine that has gone hangs
-	}
-	if s.hopeless {
-		wait = 0
-	}
-	s.mu.Unlock()
-	if s.node.Load() != nil {
-		return
-	}
-	s.hasten()
-	if wait > 0 {
-		select {
-		case <-attempt:
-		case <-time.After(wait):
-		}
-	}
-}
-
 func (s *seat) attempted() {
 	s.tried.Store(true)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	close(s.attempt)
-	s.attempt, s.dialled = make(chan struct{}), time.Time{}
-}
-
-func (s *seat) setHopeless(hopeless bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.hopeless = hopeless
+	s.dialled = time.Time{}
 }
 
 func (s *seat) keepConnected(ctx context.Context, all *seats) {
 	for ctx.Err() == nil {
-		silent := s.connect(ctx, all)
-		// A machine that has only just refused will again, and one that was silent will hang the dial.
-		s.setHopeless(true)
+		s.connect(ctx, all)
 		s.node.Store(nil)
 		s.attempted()
 		time.Sleep(redialWanted)
-		s.setHopeless(silent)
 		wait := redialOut
 		if s.listed.Load() {
 			wait = redialListed
@@ -179,8 +141,8 @@ func (s *seat) keepConnected(ctx context.Context, all *seats) {
 	}
 }
 
-// connect follows the node's state until the connection ends, and reports whether silence ended it.
-func (s *seat) connect(ctx context.Context, all *seats) (silent bool) {
+// connect follows the node's state until the connection ends.
+func (s *seat) connect(ctx context.Context, all *seats) {
 	var l *link.Link
 	follow := func(_ *link.Batch, p []byte) {
 		state, err := nodestate.Parse(p)
@@ -200,10 +162,10 @@ func (s *seat) connect(ctx context.Context, all *seats) (silent bool) {
 	cancel()
 	done()
 	if err != nil {
-		return errors.Is(dialing.Err(), context.DeadlineExceeded)
+		return
 	}
 	defer context.AfterFunc(ctx, l.Close)()
-	return errors.Is(l.Run(), net.ErrClosed) // the watcher closed it
+	_ = l.Run() // The caller dials again, whatever ended it.
 }
 
 // turnToDial waits for room among the dials under way. One that hangs, as dials

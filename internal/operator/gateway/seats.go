@@ -42,14 +42,13 @@ type seats struct {
 	settled atomic.Bool   // each seat that was live at the start has been tried
 	running sync.WaitGroup
 
-	arriving sync.Mutex
+	// Only follow uses these.
 	noted    *manifest.Manifest
-	notedAt  time.Time
-	expected map[attest.Seat]time.Time // replaced, never changed
+	expected map[attest.Seat]time.Time
 }
 
 func newSeats(id *mtls.Identity, log *mirror.Mirror, env serve.Env) *seats {
-	s := &seats{id: id, log: log, dials: make(chan struct{}, maxDials), moved: make(chan struct{}, 1)}
+	s := &seats{id: id, expected: map[attest.Seat]time.Time{}, log: log, dials: make(chan struct{}, maxDials), moved: make(chan struct{}, 1)}
 	s.table.Store(&map[attest.Seat]*seat{})
 	env.Gauge("blindlot_gateway_seats_connected", "Seats whose node this gateway can reach.", func() (n float64) {
 		for _, seat := range *s.table.Load() {
@@ -120,7 +119,7 @@ func (s *seats) place(ctx context.Context, addrs map[attest.Seat]string) {
 			table = maps.Clone(old)
 		}
 		seatCtx, stop := context.WithCancel(ctx)
-		seat := &seat{number: number, addr: addr, stop: stop, wanted: make(chan struct{}, 1), attempt: make(chan struct{})}
+		seat := &seat{number: number, addr: addr, stop: stop, wanted: make(chan struct{}, 1)}
 		seat.unpaid = rate.NewLimiter(unpaidRate, unpaidRate)
 		table[number] = seat
 		s.running.Go(func() { seat.keepConnected(seatCtx, s) })

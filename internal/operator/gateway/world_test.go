@@ -185,9 +185,6 @@ func (w *world) get(number attest.Seat) *seat {
 	return w.seat
 }
 
-// await takes as long as a dial might.
-func (w *world) await(attest.Seat) { time.Sleep(time.Duration(w.distance.Load())) }
-
 func (w *world) Start(b *link.Batch, _ manifest.LedgerEpoch, signed [32]byte, done func(*link.Batch, error)) {
 	w.mu.Lock()
 	err := w.ledger

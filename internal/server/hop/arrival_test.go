@@ -11,18 +11,21 @@ import (
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
+// gauge reads one of the first gateway's.
+func (f *fabric) gauge(name string) float64 {
+	for _, family := range must(f.envs[0].Metrics.Gather()) {
+		if family.GetName() == name {
+			return family.GetMetric()[0].GetGauge().GetValue()
+		}
+	}
+	return 0
+}
+
 // takeOut ends the node, and waits until the first gateway knows that its seat is out.
 func takeOut(t *testing.T, f *fabric, p *phone) {
 	p.recipient()
 	f.fleet.Log.Update(func(m *manifest.Manifest) { m.Seats[0].State = manifest.Out })
-	eventually(t, "the gateway had the manifest", func() bool {
-		for _, family := range must(f.envs[0].Metrics.Gather()) {
-			if family.GetName() == "blindlot_mirror_log_size" {
-				return uint64(family.GetMetric()[0].GetGauge().GetValue()) == f.fleet.Log.Size()
-			}
-		}
-		return false
-	})
+	eventually(t, "the gateway had the manifest", func() bool { return uint64(f.gauge("blindlot_mirror_log_size")) == f.fleet.Log.Size() })
 	f.stopNode()
 	for refusals := 0; refusals < 3; {
 		if _, err := p.send(exchange.BundleRequest(0)); errors.Is(err, problem.SeatUnavailable) {
@@ -31,31 +34,29 @@ func takeOut(t *testing.T, f *fabric, p *phone) {
 	}
 }
 
-func TestASeatThatGoesLiveAtANewAddressIsNotRefused(t *testing.T) {
-	f := newFabric(t, "")
-	p := f.phone("stock")
-	takeOut(t, f, p)
-	f.nodeAddr.Store(new(mtlstest.FreeAddr(t)))
-	f.startNode("")
-	f.fleet.Log.Update(func(m *manifest.Manifest) { m.Seats[0].State = manifest.Live })
-	if _, err := p.send(exchange.BundleRequest(0)); err != nil {
-		t.Fatal(err)
-	}
-}
-
-func TestASeatThatHasJustGoneLiveIsWaitedFor(t *testing.T) {
-	f := newFabric(t, "")
-	p := f.phone("stock")
-	takeOut(t, f, p)
-	f.fleet.Log.Update(func(m *manifest.Manifest) { m.Seats[0].State = manifest.Live })
-	served := make(chan error)
-	go func() {
-		_, err := p.send(exchange.BundleRequest(0))
-		served <- err
-	}()
-	time.Sleep(300 * time.Millisecond) // as if the handshake were slow
-	f.startNode("")
-	if err := <-served; err != nil {
-		t.Fatal(err)
+// A request cannot wait for a seat without showing the relay that it is down, so the gateway must find the seat by itself.
+func TestASeatThatGoesLiveIsReachedUnasked(t *testing.T) {
+	for name, change := range map[string]func(*fabric, func()){
+		"at a new address": func(f *fabric, goLive func()) {
+			f.nodeAddr.Store(new(mtlstest.FreeAddr(f.t)))
+			f.startNode("")
+			goLive()
+		},
+		"before it listens": func(f *fabric, goLive func()) {
+			goLive()
+			time.Sleep(300 * time.Millisecond) // as if the handshake were slow
+			f.startNode("")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFabric(t, "")
+			p := f.phone("stock")
+			takeOut(t, f, p)
+			change(f, func() { f.fleet.Log.Update(func(m *manifest.Manifest) { m.Seats[0].State = manifest.Live }) })
+			eventually(t, "the gateway reached the seat", func() bool { return f.gauge("blindlot_gateway_seats_connected") == 1 })
+			if _, err := p.send(exchange.BundleRequest(0)); err != nil {
+				t.Fatal(err)
+			}
+		})
 	}
 }
