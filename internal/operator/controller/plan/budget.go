@@ -67,7 +67,7 @@ func (p *step) budgetIn(ahead time.Duration) *budget {
 		switch {
 		case inFlight && (guessed || back+p.Prove > ahead), s.Proving && !inFlight, s.Move != failed && p.against(i):
 			b.unproven++
-		case inFlight || listed && s.Release == p.Rollout.Target:
+		case inFlight || listed && s.Release == p.Rollout.Target && p.health(i).Heard:
 			b.proven++
 		}
 	}

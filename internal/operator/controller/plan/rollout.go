@@ -162,7 +162,7 @@ func (p *step) against(i int) bool {
 	case p.well(i) && h.For >= p.Prove:
 		return false
 	}
-	return p.exited(i) || (h.Silent || s.Move == moved && h.Down()) && !p.well(i) && h.For >= p.Prove/2
+	return p.exited(i) || (h.Silent && h.Reach != health.Reached || s.Move == moved && h.Down()) && h.For >= p.Prove/2
 }
 
 // hopeless reports whether a seat should go back to its old release.
@@ -225,6 +225,8 @@ func (p *step) judgeRollout() {
 			p.sendBack(s, failed)
 		case s.Move == restarting && p.well(i) && (s.State == manifest.Live || !p.inService(i)):
 			p.arrive(s)
+		case s.Proving && h.Silent && h.Reach == health.Reached: // it serves, and nobody can vouch for it
+			s.Proving, s.Excused = false, true
 		case s.Proving && s.State == manifest.Live && p.well(i) && min(h.For, p.since(*s)) >= p.Prove:
 			s.Proving = false
 			p.set(s, manifest.Live)

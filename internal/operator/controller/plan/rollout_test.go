@@ -240,6 +240,33 @@ func TestRevokingARollbacksStragglersKeepsTheFloor(t *testing.T) {
 	}
 }
 
+func TestSeatsThatWereLostBeforeARevocationHaltNothing(t *testing.T) {
+	w := newWorld(t, 31)
+	w.rollout(api.Rollout{Release: releaseB})
+	w.until("some have moved", func() bool { return w.fleet.Progress().Moved >= 6 })
+	w.setZone(2, true)
+	w.run(10 * time.Second)
+	if err := w.fleet.Revoke(releaseA); err != nil {
+		t.Fatal(err)
+	}
+	w.run(time.Minute)
+	w.setZone(2, false)
+	w.await(api.Done)
+	w.run(time.Minute)
+	w.wantAllOn(releaseB)
+}
+
+func TestServingSeatsWhosePlatformsFallSilentHaltNothing(t *testing.T) {
+	w := newWorld(t, 60)
+	w.rollout(api.Rollout{Release: releaseB})
+	w.until("the first seats serve it", func() bool { return w.liveOn(releaseB) == 3 })
+	for i, s := range w.fleet.Seats {
+		w.machines[i].mute = s.Proving
+	}
+	w.await(api.Done)
+	w.wantAllOn(releaseB)
+}
+
 func TestRevokingTheRunningRelease(t *testing.T) {
 	w := newWorld(t, 20)
 	if err := w.fleet.Revoke(releaseA); err != nil {

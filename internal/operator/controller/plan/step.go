@@ -108,7 +108,8 @@ func (p *step) withdraw() {
 		switch {
 		case usable || s.Release == 0:
 		case s.Move == waiting:
-			p.restart(s, s.Excused)
+			h := p.health(i)
+			p.restart(s, s.Excused || !h.Heard || s.Strikes > 0 && h.Down())
 		case p.Usable(p.Current):
 			s.Release, s.Proving = p.Current, false
 			if s.Move != failed {
