@@ -57,10 +57,7 @@ type attempt struct {
 
 func (r *relay) accept(phone link.Stream, mode outer.Mode, size int64) link.Receiver {
 	f := &forward{relay: r, phone: phone, bulk: size > maxKept || size < 0, bundle: 0 <= size && size < maxBundleRequest}
-	if f.bulk {
-		size = 0
-	}
-	f.kept = append(make([]byte, 0, 1+size), byte(mode))
+	f.kept = []byte{byte(mode)} // it grows as bytes come, not on the phone's word
 	return f
 }
 

@@ -72,6 +72,7 @@ func (t *Transport) runQUIC(c *Conn, to target, ticket *Ticket, requestSize int6
 		return err
 	}
 	defer socket.Close()
+	ticket = t.stillHere(ticket, socket)
 	tlsConfig := q.sessions.tlsConfig(t, c, to.host, ticket)
 	tlsConfig.CurvePreferences = cheapestCurve
 	config := &quic.Config{

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -202,6 +203,31 @@ func TestATicketEndsWithItsUseTheNetworkOrItsTime(t *testing.T) {
 		t.Error("the old network left a ticket or a connection")
 	}
 }
+
+func TestATicketDoesNotFollowADeviceToAnotherAddress(t *testing.T) {
+	t.Parallel()
+	party := fronttest.NewParty(t)
+	r, p := party.Start(t), newPhone(t, party)
+	p.getTicket(r)
+	p.getTicket(r)
+	p.config.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+		socket, err := p.dial(ctx, network, addr)
+		return moved{socket}, err
+	}
+	p.tcpHangs.Store(true)
+	p.try(get(t.Context(), r.URL("/v1/view"), urgent)).want(t, fronttest.View(0))
+	p.Transport.mu.Lock()
+	defer p.Transport.mu.Unlock()
+	old := slices.ContainsFunc(p.Transport.tickets, func(k *Ticket) bool { return k.from.IsLoopback() })
+	if old || p.conns[0].quic.conn.ConnectionState().TLS.DidResume {
+		t.Error("a ticket from the old address was used or kept")
+	}
+}
+
+// moved is a socket on another network.
+type moved struct{ net.Conn }
+
+func (moved) LocalAddr() net.Addr { return &net.UDPAddr{IP: net.IPv4(192, 0, 2, 1)} }
 
 func TestAReplayedFirstFlightIsNotForwarded(t *testing.T) {
 	t.Parallel()

@@ -3,6 +3,8 @@ package transport
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"net"
+	"net/netip"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -19,6 +21,7 @@ type Ticket struct {
 	session *tls.ClientSessionState
 	issuer  *x509.Certificate
 	issued  time.Time
+	from    netip.Addr // the device's own address then, if it is known
 	// udpWorks carries what its Transport knew of the network to one that adopts it.
 	udpWorks bool
 }
@@ -52,9 +55,30 @@ func (t *Transport) takeTicket(host string) *Ticket {
 	return ticket
 }
 
+// stillHere returns ticket if the device has the address that it had then. Otherwise the network has changed, though
+// the app has not said so, and every ticket from that address goes.
+func (t *Transport) stillHere(ticket *Ticket, socket net.Conn) *Ticket {
+	if ticket == nil || ticket.from == localAddr(socket) {
+		return ticket
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.tickets = slices.DeleteFunc(t.tickets, func(k *Ticket) bool { return k.from == ticket.from })
+	return nil
+}
+
+// localAddr returns a socket's own IP address, or the zero one if it has none.
+func localAddr(socket net.Conn) netip.Addr {
+	if addr, ok := socket.LocalAddr().(interface{ AddrPort() netip.AddrPort }); ok {
+		return addr.AddrPort().Addr().Unmap()
+	}
+	return netip.Addr{}
+}
+
 // A sessions is the [tls.ClientSessionCache] of one connection.
 type sessions struct {
 	conn   *Conn
+	from   netip.Addr
 	offer  *Ticket // nil for a full handshake
 	issuer atomic.Pointer[x509.Certificate]
 	// issued is set by the first ticket, which also shows that the server is a Blindlot relay. Any other is ignored,
@@ -65,6 +89,7 @@ type sessions struct {
 // tlsConfig returns the settings of one connection, which offers a ticket if it is given one, and keeps the next.
 func (s *sessions) tlsConfig(t *Transport, c *Conn, host string, offer *Ticket) *tls.Config {
 	s.conn = c
+	s.from = localAddr(c.Socket())
 	s.offer = offer
 	config := tlsConfig(t.config.Roots)
 	config.ServerName = host
@@ -97,7 +122,7 @@ func (s *sessions) Put(_ string, session *tls.ClientSessionState) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if s.conn.owner.Load() == t { // the network may have changed meanwhile
-		t.tickets = append(t.tickets, &Ticket{session: session, issuer: s.issuer.Load(), issued: t.now()})
+		t.tickets = append(t.tickets, &Ticket{session: session, issuer: s.issuer.Load(), issued: t.now(), from: s.from})
 		t.tickets = slices.Delete(t.tickets, 0, max(len(t.tickets)-maxTickets, 0))
 	}
 }

@@ -52,6 +52,8 @@ func (c *reader) init(s *Server, ch channel, from *phone) {
 
 // handle reads one request, and reports whether it was read whole and another may follow.
 func (c *reader) handle() bool {
+	arriving := c.server.arrivals.begin(c.channel.abort)
+	defer arriving.end()
 	req, cause := c.readHead()
 	r := &reply{server: c.server, channel: c.channel}
 	r.closing = cause != nil || req.Close || req.ProtoMinor == 0 || c.server.draining.Load()
@@ -64,6 +66,11 @@ func (c *reader) handle() bool {
 		r.Reset(nil, cause)
 		c.discard(c.in)
 		return false
+	}
+	if req.Body == http.NoBody {
+		arriving.end()
+	} else {
+		req.Body = arrivingBody{req.Body, arriving}
 	}
 	if !c.channel.trusts(req) {
 		c.channel.abort()
@@ -90,6 +97,13 @@ func (c *reader) forward(r *reply, req *http.Request, v verdict) bool {
 	to := c.server.OHTTP(r, v.mode, req.ContentLength)
 	interim := !r.unchunked // HTTP/1.0 has no interim responses
 	r.start(to, interim && strings.EqualFold(req.Header.Get("Expect"), "100-continue"), interim && req.Header.Get(outer.HeartbeatField) == outer.Heartbeat)
+	// Waiting here takes no buffer, which a head alone has not earned.
+	if req.Body != http.NoBody {
+		if _, err := c.in.Peek(1); err != nil {
+			r.Reset(nil, hop.ErrCutShort)
+			return false
+		}
+	}
 	upload := hop.Upload{Body: req.Body, To: to, SetDeadline: c.channel.SetReadDeadline}
 	for r.Wait(&c.batch) {
 		last, failure := upload.Next(&c.batch)

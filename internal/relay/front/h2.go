@@ -2,6 +2,8 @@ package front
 
 import (
 	"net/http"
+	"sync"
+	"time"
 
 	"larchmere.example/blindlot/internal/wire/joint"
 )
@@ -13,6 +15,17 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 		v.answer.ServeHTTP(w, req)
 		return
 	}
+	control := http.NewResponseController(w)
+	var returned sync.RWMutex // keeps a drop from using w afterwards
+	defer returned.Lock()
+	arriving := s.arrivals.begin(func() {
+		if returned.TryRLock() {
+			defer returned.RUnlock()
+			_ = control.SetReadDeadline(time.Unix(1, 0)) // this fails only if the request has ended
+		}
+	})
+	defer arriving.end()
+	req.Body = arrivingBody{req.Body, arriving}
 	w.Header().Set(bufferingField, noBuffering)
 	s.OHTTP.ServeHTTP(&viewFirst{ResponseWriter: w, server: s, ask: v.ask}, req)
 }

@@ -27,8 +27,8 @@ const (
 	quicIdleTime = 30 * time.Second
 	// lingerTime is how long a stopping relay leaves a quiet connection open, since closing discards what the phone has not read.
 	lingerTime = time.Second
-	// maxSessions bounds the memory of QUIC connections, as the limit on descriptors does for TCP.
-	maxSessions = 1 << 16
+	// maxSessions bounds the memory of QUIC connections, as the limit on descriptors does for TCP. Further phones use TCP.
+	maxSessions = 8192
 )
 
 // A session is one QUIC connection.

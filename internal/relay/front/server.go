@@ -40,6 +40,7 @@ type Server struct {
 	Crowd serve.Crowd
 
 	writers   writers
+	arrivals  arrivals
 	handovers handovers
 	opened    atomic.Int64 // QUIC connections, including those still in their handshakes
 	draining  atomic.Bool
@@ -86,6 +87,7 @@ func (s *Server) Observe(env serve.Env) {
 	env.Gauge("blindlot_relay_connections", "Open connections from phones.", func() float64 {
 		return float64(s.Crowd.Len() + len(s.openSessions()))
 	})
+	env.Counter("blindlot_relay_arrivals_dropped_total", "Requests that were dropped unfinished, because too many were arriving.", s.arrivals.dropped.Load)
 	env.Counter("blindlot_relay_quic_handshakes_total", "QUIC connections that had no ticket which this relay could take.", s.counts.full.Load)
 	env.Counter("blindlot_relay_quic_early_total", "QUIC connections whose first flight carried requests.", s.counts.early.Load)
 	env.Counter("blindlot_relay_quic_handovers_total", "Answers that began over QUIC and went on over TCP.", s.counts.handedOver.Load)

@@ -169,4 +169,9 @@ func (s *stream) finish() {
 	s.session.open.Add(-1)
 }
 
-func (s *stream) abort() { s.out.CancelWrite(0) }
+func (s *stream) abort() {
+	s.out.CancelWrite(0)
+	if s.request != nil {
+		s.request.CancelRead(0)
+	}
+}
