@@ -68,9 +68,10 @@ func (w *witness) newDeposit(h head) deposit {
 
 func (w *witness) isOwn(d deposit) bool { return d.Witness.Public() == w.signer.Key().Public() }
 
-// genuine reports whether d is signed by this witness or by one of its peers.
+// genuine reports whether d is signed by this witness or by one of its peers. The key must have
+// its usual name too, since no signature covers that and a long one would swell this witness's reports.
 func (w *witness) genuine(d deposit) bool {
-	known := w.isOwn(d) || slices.ContainsFunc(w.peers, func(p Peer) bool { return p.Key.Public() == d.Witness.Public() })
+	known := d.Witness == w.signer.Key() || slices.ContainsFunc(w.peers, func(p Peer) bool { return p.Key == d.Witness })
 	return known && len(d.Signature) == len(sign.Signature{}) && len(d.Head.note) <= maxDepositedNote &&
 		sign.Key[depositKind](d.Witness.Public()).Verify(w.cfg.Origin, d.signed(), sign.Signature(d.Signature))
 }

@@ -83,6 +83,9 @@ func parseState(data []byte, origin string) (s state, err error) {
 	if err != nil || foreign || len(s.Heads) == 0 {
 		return state{}, fmt.Errorf("the state holds no checkpoint of log %s", origin)
 	}
+	if slices.ContainsFunc(s.Deposits, func(d deposit) bool { return d.Witness == checkpoint.WitnessKey{} }) {
+		return state{}, errors.New("the state holds a deposit that names no witness")
+	}
 	return s, nil
 }
 
