@@ -23,6 +23,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/wire/joint"
 	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/token"
 )
 
 // addView puts a view before a reply that has none.
@@ -113,6 +114,22 @@ func TestARelayCannotSayThatTheAppIsTooOld(t *testing.T) {
 			v.Successors[0].Entry[i] = 0xff // its version, and then its kind
 			showView(f, v)
 			p.fail("q", blindlot.UntrustedLog)
+		}
+	})
+}
+
+// The draft on batched tokens says that a client must ignore it.
+func TestABatchOfAnotherMediaTypeIsIgnored(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		f.Intercept = func(req *http.Request) (*http.Response, error) {
+			resp, err := f.Serve(req)
+			if err == nil && req.URL.Path == token.RequestPath {
+				resp.Header.Set("Content-Type", token.ResponseType)
+			}
+			return resp, err
+		}
+		if err := p.Refill(t.Context()); !errors.Is(err, blindlot.Unavailable) || len(p.state().Wallet.Tokens) > 0 {
+			t.Errorf("the wallet has %d tokens: %v", len(p.state().Wallet.Tokens), err)
 		}
 	})
 }

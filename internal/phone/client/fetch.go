@@ -183,6 +183,9 @@ func (x *fetch) askIssuer(ctx context.Context) result {
 	if resp.StatusCode != http.StatusOK && resp.StatusCode != http.StatusPartialContent {
 		return failed(issuerFault(resp))
 	}
+	if want := x.issuer.ReplyType; want != "" && resp.Header.Get("Content-Type") != want {
+		return failed(pathFault(errors.New("the issuer's reply is not of the type that was asked for")))
+	}
 	content, fault := x.readAll(resp, x.issuer.Limit)
 	return result{content: content, fault: fault}
 }

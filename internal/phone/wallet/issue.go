@@ -18,6 +18,8 @@ type Request struct {
 	Header http.Header
 	Body   []byte // nil for a GET
 	Limit  int    // on the bytes of the reply
+	// ReplyType, if set, is the media type without which a reply must be ignored.
+	ReplyType string
 	// Accept reads the body of a reply with status 200 or 206. After an error, another issuer should be asked.
 	// Its calls must not overlap, nor outlast the exchange.
 	Accept func(reply []byte) error
@@ -48,10 +50,11 @@ func (r *Refiller) issue(ctx context.Context, m *manifest.Manifest, need Need) (
 	}
 	var signed []token.Token
 	err = r.Exchange(ctx, Request{
-		Path:   token.RequestPath,
-		Header: http.Header{"Content-Type": {token.BatchRequestType}, "Authorization": {"Bearer " + account}},
-		Body:   request.Body(),
-		Limit:  token.MaxBatchSize,
+		Path:      token.RequestPath,
+		Header:    http.Header{"Content-Type": {token.BatchRequestType}, "Authorization": {"Bearer " + account}},
+		Body:      request.Body(),
+		Limit:     token.MaxBatchSize,
+		ReplyType: token.BatchResponseType,
 		Accept: func(reply []byte) (err error) {
 			signed, err = request.Finalize(reply)
 			if err == nil && len(signed) == 0 {

@@ -23,10 +23,7 @@ func TestAProofThatComesLater(t *testing.T) {
 	if err != nil || pending.LiveSeats() != 10 || !pending.NeedsProof(last) {
 		t.Fatal(pending, err)
 	}
-	proof, err := view.ParseProof(view.MarshalProof(p.from(p.Log).Consistency))
-	if err != nil {
-		t.Fatal(err)
-	}
+	proof := p.from(p.Log).Consistency
 	size := last.Checkpoint().Size
 	if _, err := pending.Complete(last, size, nil, p.now); !errors.Is(err, view.Unproven) {
 		t.Errorf("with no proof: %v", err)

@@ -145,20 +145,3 @@ func (v *View) after(rootVersion uint32) *View {
 	}
 	return &rest
 }
-
-// MarshalProof encodes a consistency proof that travels without its view.
-func MarshalProof(proof []tlog.Hash) []byte {
-	b := cryptobyte.NewBuilder([]byte{wireVersion})
-	codec.AddProof(b, proof)
-	return b.BytesOrPanic()
-}
-
-// ParseProof decodes what MarshalProof wrote.
-func ParseProof(data []byte) (proof []tlog.Hash, err error) {
-	s := cryptobyte.String(data)
-	var version uint8
-	if !s.ReadUint8(&version) || version != wireVersion || !codec.ReadProof(&s, &proof) || !s.Empty() {
-		return nil, refuse(BadProof, "the consistency proof is malformed")
-	}
-	return proof, nil
-}
