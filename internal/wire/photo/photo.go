@@ -61,6 +61,10 @@ func Clean(data []byte) (Photo, error) {
 	default:
 		return p, ErrNotPhoto
 	}
+	// What is left of a file that holds no picture can look like text, and a node would then take it for that.
+	if err == nil && IsText(p.Data) {
+		err = errDamaged
+	}
 	if errors.Is(err, errDamaged) {
 		return Photo{}, fmt.Errorf("the photo's metadata cannot be removed: %w", err)
 	}
