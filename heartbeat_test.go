@@ -69,13 +69,13 @@ func TestAnUploadThatTheRelayIsStillReadingIsNotSilence(t *testing.T) {
 		var uploads atomic.Int32
 		preparedOverLink(p, f)
 		overLink(f, func(req *http.Request) (*http.Response, error) {
-			if req.ContentLength > 400_000 {
+			if req.ContentLength > 40_000 {
 				uploads.Add(1)
-				heartbeat(req, 100) // 400 KB in 25 s
+				heartbeat(req, 100) // 40 KB in 25 s
 			}
 			return nil, nil
 		})
-		if a := p.answer(photo[:400_000]); a.Attempts != 1 || uploads.Load() != 1 {
+		if a := p.answer(photo[:40_000]); a.Attempts != 1 || uploads.Load() != 1 {
 			t.Errorf("made %d attempts, and %d uploads", a.Attempts, uploads.Load())
 		}
 	})

@@ -30,7 +30,7 @@ const (
 	// A relay's heartbeats show only that the relay is alive. They count for relayCredit, and for as long as
 	// the body would take to go up on the slowest link.
 	relayCredit = 2 * time.Second
-	slowestLink = 12 << 10 // bytes a second
+	slowestLink = 1536 // bytes a second, which is less than any relay bears
 	// slowLink is the rate that is assumed for an upload to a relay that gives no heartbeats.
 	slowLink = 32 << 10
 	// legacyGap is the longest that a node of version 1 leaves a reader without a chunk, with room to spare.

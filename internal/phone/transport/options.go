@@ -45,6 +45,11 @@ func With(req *http.Request, o Options) *http.Request {
 	trace.WroteHeaders = o.Sent
 	if o.Heartbeat != nil {
 		req.Header.Set(outer.HeartbeatField, outer.Heartbeat)
+		trace.GotConn = func(conn httptrace.GotConnInfo) {
+			if !conn.Reused {
+				o.Heartbeat()
+			}
+		}
 		trace.Got1xxResponse = func(int, textproto.MIMEHeader) error {
 			o.Heartbeat()
 			return nil

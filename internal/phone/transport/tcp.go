@@ -20,7 +20,7 @@ type tcpConn struct {
 }
 
 // openTCP dials c and makes its handshake. It closes c if that fails.
-func (t *Transport) openTCP(ctx context.Context, c *Conn, to target) error {
+func (t *Transport) openTCP(ctx context.Context, c *Conn, to target, connected func()) error {
 	ctx, cancel := context.WithTimeout(ctx, connectTime)
 	defer cancel()
 	socket, err := t.dialTCP(ctx, to)
@@ -28,6 +28,7 @@ func (t *Transport) openTCP(ctx context.Context, c *Conn, to target) error {
 		c.Close()
 		return err
 	}
+	connected()
 	return t.secure(ctx, c, to, socket)
 }
 

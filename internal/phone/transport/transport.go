@@ -187,7 +187,7 @@ func (t *Transport) follow(route route, to target, r *request) (*http.Response, 
 		return resp, err
 	}
 	if !route.kept {
-		if err := t.openTCP(r.ctx, c, to); err != nil {
+		if err := t.openTCP(r.ctx, c, to, r.heartbeat); err != nil {
 			return nil, err
 		}
 		r.heartbeat()
@@ -208,7 +208,7 @@ func (t *Transport) Connect(ctx context.Context, u *url.URL) error {
 	}
 	c := t.add(to.addr, new(tcpConn), nil)
 	t.mu.Unlock()
-	if err := t.openTCP(ctx, c, to); err != nil {
+	if err := t.openTCP(ctx, c, to, func() {}); err != nil {
 		return err
 	}
 	return c.park()
