@@ -563,10 +563,13 @@ func BenchmarkFirstRun(b *testing.B) {
 	b.ReportMetric(float64(time.Since(began).Milliseconds()), "ms/next-run")
 }
 
-// The files in testdata/v1 are never made again: every release must read them.
-func TestVersion1StateIsStillRead(t *testing.T) {
+// The files in testdata are never made again: every release must read them.
+func TestVersion1StateIsStillRead(t *testing.T) { testStillRead(t, "testdata/v1") }
+func TestVersion2StateIsStillRead(t *testing.T) { testStillRead(t, "testdata/v2") }
+
+func testStillRead(t *testing.T, fixture string) {
 	w := newWorld(t, 1)
-	os.CopyFS(w.dir, os.DirFS("testdata/v1"))
+	os.CopyFS(w.dir, os.DirFS(fixture))
 	var err error
 	if w.Root, err = trustroot.Load(filepath.Join(w.dir, "trust-root.json")); err != nil {
 		t.Fatal(err)
