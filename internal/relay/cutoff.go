@@ -23,7 +23,8 @@ func (gs *gateways) cutOff() bool {
 // A stalled gateway cannot tell slow disks from a lost network, and holds its questions for a second. A relay that hears
 // no other zone can. It ends those questions' waits, so that their phones go to a relay that can serve them.
 func (gs *gateways) noteFitness(l *lane, fitness hop.Fitness) {
-	if l.fitness.Store(uint32(fitness)); fitness != hop.Stalled || l.watched.Swap(true) {
+	l.fitness.Store(uint32(fitness))
+	if fitness != hop.Stalled || l.watched.Swap(true) {
 		return
 	}
 	go func() {

@@ -34,7 +34,8 @@ func (q *queueing) observe(g *gateway, took time.Duration) {
 func (q *queueing) look() time.Duration {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.last = q.last * 3 / 4; q.timed {
+	q.last = q.last * 3 / 4
+	if q.timed {
 		q.last, q.timed = q.least, false
 	}
 	return q.last

@@ -96,7 +96,8 @@ func (gs *gateways) survey(all, local []choice, index, maxBacklog int, avoid *ga
 		case standing > best:
 			best, all, local = standing, all[:0], local[:0]
 		}
-		if all = append(all, choice{g, l}); g.local {
+		all = append(all, choice{g, l})
+		if g.local {
 			local = append(local, choice{g, l})
 		}
 	}

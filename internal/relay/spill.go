@@ -60,7 +60,8 @@ func (gs *gateways) rebalance(r *rand.Rand, now time.Time) {
 		if l := g.lanes[1].Load(); gone > 0 && l != nil && l.Suspect() {
 			g.trip.observe(gone, now) // its ping will take at least about that long
 		}
-		if lately = append(lately, g); g.local {
+		lately = append(lately, g)
+		if g.local {
 			local = append(local, g)
 		}
 	}

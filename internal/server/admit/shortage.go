@@ -33,7 +33,8 @@ type shortage struct {
 // step ends a tick, in which the given share of the nodes was full.
 func (s *shortage) step(full float64) {
 	s.mean += (full - s.mean) * tick.Seconds() / smoothing.Seconds()
-	if s.run += tick; s.mean <= mostFull {
+	s.run += tick
+	if s.mean <= mostFull {
 		s.run = 0
 	}
 	s.share.Store(math.Float64bits((full - someFull) / (mostFull - someFull)))

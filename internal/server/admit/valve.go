@@ -73,10 +73,12 @@ func (v *valve) take() bool {
 // A server that is behind meets its work in batches, and whichever kind it came to first would get
 // all the credit. So only every so many arrivals may have some.
 func (v *valve) try() bool {
-	if v.skip = max(v.skip-1, 0); v.skip >= 1 {
+	v.skip = max(v.skip-1, 0)
+	if v.skip >= 1 {
 		return false
 	}
-	if v.skip += v.stride; v.credit < 1 {
+	v.skip += v.stride
+	if v.credit < 1 {
 		return false
 	}
 	v.credit--
@@ -103,7 +105,8 @@ func (v *valve) step(delay time.Duration, offered int) {
 
 // adjust takes the delay as a multiple of the target.
 func (v *valve) adjust(x float64) {
-	if v.slack++; x > 0.2 || v.refused == 0 {
+	v.slack++
+	if x > 0.2 || v.refused == 0 {
 		v.slack = 0
 	}
 	if x > 1 || v.refused > 0 {
@@ -121,10 +124,12 @@ func (v *valve) adjust(x float64) {
 	}
 	// That lags the load. A phone that would soon get in must not be told to give up.
 	v.asked = min(v.wait, share*maxWait)
-	if v.run++; v.refused > 0 || x >= 1 {
+	v.run++
+	if v.refused > 0 || x >= 1 {
 		v.run = 0
 	}
-	if v.refused = 0; v.run == calm {
+	v.refused = 0
+	if v.run == calm {
 		*v = valve{target: v.target}
 	}
 }
