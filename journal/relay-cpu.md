@@ -54,14 +54,23 @@ One is kept if it gains a tenth of its role's CPU, or a visible part of the p99.
 
 One relay on one core, which carries about 520 a second. Phones do not retry here.
 
-| Offered | Answered, as a share of capacity | 99% of refusals within |
-|---|---|---|
-| 1.5; 2.3; 3.8 times, at first | 85%; 67%; 59% | 5 s |
-| 1.7; 2.7 times, now | 108%; 95% | 1.3 s |
+| Admission | Offered | Answered, as a share of that capacity | 99% of refusals within |
+|---|---|---|---|
+| Each QUIC datagram draws | 1.5; 2.3; 3.8 times | 85%; 67%; 59% | 5 s |
+| A refusal stands for its socket | 1.7; 2.7 times | 108%; 95% | 1.3 s |
 
 quic-go asks for admission once for each datagram of a first flight. A phone gave up at the first refusal while its second datagram was being admitted, so the relay spent its handshakes on phones
-that had gone. A refusal now stands for its socket. quic-go also drops refusals when more than four wait, so the phone gives up when its TCP standby is reset.
-Shares over 100% are within the host's drift.
+that had gone. Remembering refusals mended that here, but not `surge.json`, where real clients retry and the whole fabric has two cores. There the relay was paying double for speed that nobody got.
+**So a relay that is short of CPU now refuses all QUIC, and admits only over TCP.** That needs no memory of refusals, and is what a browser does when QUIC is refused.
+
+| `surge.json`, one run each on the same 8-core guest | Answered | Errors from 45 s | Verdict |
+|---|---|---|---|
+| Release 65151fa | 25,658 | 0 | Passed |
+| QUIC admitted like TCP | 14,899 | 13% | Failed |
+| QUIC shed first | 19,950 | 2.1% | **Failed** |
+
+In both failures the generator was 6 s late or more. At a flat 150 a second an answer cost the fabric 7.1 ms in the release and 10.3 ms now, of which the relay's share rose by 1.4 ms and the node's by 1.1.
+So the same two cores have less to spare for the backlog.
 
 The private TLS alert is gone. A relay that has CPU to spare, because the queue is at its gateways, makes the handshake and answers 503 with the true wait. One that has none
 resets the connection, which cannot carry a wait, so the client must lengthen its own.
@@ -77,4 +86,5 @@ Against a gateway that reads about 150 MB a second, over QUIC, in a control grou
 | 1,000 of 2 MiB | 257, and 743 refused with a 503 | 338 MB |
 
 Without a cap, and with a window of 512 KiB, the first took 554 MB, since a relay lets garbage grow to twice what is live. The window is now 256 KiB, and the collector knows of the cap.
+A review then found that a head alone held 119 KiB, on its stated length, and that one phone could open 32 on each connection. Memory is now taken as bytes come, and only 2,048 requests may be unfinished.
 Over TCP the waiting bytes are the kernel's, and the same three took 219, 162 (with 16 MB each) and 274 MB with no cap.
