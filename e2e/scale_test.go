@@ -164,10 +164,10 @@ func simulatePlatform(ctx context.Context, seat attest.Seat, control *api.Client
 	var mu sync.Mutex
 	var ordered attest.Measurement
 	health, news := api.SeatHealth{Seat: seat, Addr: "simulated"}, make(chan struct{}, 1)
-	report := func(running attest.Measurement, ready bool) {
+	report := func(change func()) {
 		mu.Lock()
 		defer mu.Unlock()
-		health.Running, health.Ready = running, ready
+		change()
 		select {
 		case news <- struct{}{}:
 		default:
@@ -176,7 +176,11 @@ func simulatePlatform(ctx context.Context, seat attest.Seat, control *api.Client
 	fetches := map[attest.Measurement]func(){}
 	fetch := func(m attest.Measurement) (wait func()) {
 		if fetches[m] == nil {
+			mu.Lock()
+			health.Fetching = true
+			mu.Unlock()
 			fetches[m] = sync.OnceFunc(func() {
+				defer report(func() { health.Fetching = false })
 				for discard := func(r io.Reader) error { _, err := io.Copy(io.Discard, r); return err }; ctx.Err() == nil; time.Sleep(time.Second) {
 					if r, err := control.Release(ctx, m); err == nil && control.Binary(ctx, r.Binary, discard) == nil {
 						return
@@ -204,9 +208,9 @@ func simulatePlatform(ctx context.Context, seat attest.Seat, control *api.Client
 			fetched := fetch(m)
 			go func() {
 				fetched()
-				report(m, false)
+				report(func() { health.Running, health.Ready = m, false })
 				time.Sleep(10 * time.Second)
-				report(m, true)
+				report(func() { health.Ready = true })
 			}()
 		}
 	})

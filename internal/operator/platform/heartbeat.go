@@ -16,9 +16,11 @@ func (p *Platform) report(ctx context.Context) {
 func (p *Platform) reportSoon() { nudge(p.changed) }
 
 func (p *Platform) heartbeat() api.Heartbeat {
-	beat := api.Heartbeat{Zone: p.cfg.Zone}
+	beat, fetching := api.Heartbeat{Zone: p.cfg.Zone}, p.releases.fetching()
 	for _, s := range p.seats {
-		beat.Seats = append(beat.Seats, s.health())
+		h := s.health()
+		h.Fetching = fetching
+		beat.Seats = append(beat.Seats, h)
 	}
 	return beat
 }

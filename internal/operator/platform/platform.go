@@ -102,7 +102,7 @@ func Open(cfg Config, env serve.Env) (*Platform, error) {
 	if p.mirror, err = mirror.NewSparing(cfg.Mirror, p.controller.HTTP(), cfg.DataDir, env); err != nil {
 		return nil, err
 	}
-	p.releases = newReleases(string(cfg.DataDir), p.controller, env.Log, p.news)
+	p.releases = newReleases(string(cfg.DataDir), p.controller, env.Log, p.news, p.changed)
 	for i, sc := range cfg.Seats {
 		s, err := p.newSeat(sc)
 		if err != nil {

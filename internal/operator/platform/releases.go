@@ -5,6 +5,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -23,13 +24,17 @@ type releases struct {
 	controller *api.Client
 	log        *slog.Logger
 	news       chan<- struct{} // nudged when a fetch ends
+	arrived    chan<- struct{} // and this one if it succeeded
 
 	mu     sync.Mutex
 	images map[attest.Measurement]*Image // nil while one is being fetched
 }
 
-func newReleases(dataDir string, controller *api.Client, log *slog.Logger, news chan<- struct{}) *releases {
-	return &releases{dir: filepath.Join(dataDir, "releases"), controller: controller, log: log, news: news, images: map[attest.Measurement]*Image{}}
+func newReleases(dataDir string, controller *api.Client, log *slog.Logger, news, arrived chan<- struct{}) *releases {
+	return &releases{
+		dir: filepath.Join(dataDir, "releases"), controller: controller, log: log,
+		news: news, arrived: arrived, images: map[attest.Measurement]*Image{},
+	}
 }
 
 // image returns a release, or nil while it is being fetched.
@@ -42,6 +47,12 @@ func (r *releases) image(ctx context.Context, m attest.Measurement) *Image {
 		go r.obtain(ctx, m)
 	}
 	return image
+}
+
+func (r *releases) fetching() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Contains(slices.Collect(maps.Values(r.images)), nil)
 }
 
 func (r *releases) obtain(ctx context.Context, m attest.Measurement) {
@@ -57,8 +68,11 @@ func (r *releases) obtain(ctx context.Context, m attest.Measurement) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.images[m] = image; image == nil {
+	if image == nil {
 		delete(r.images, m)
+	} else {
+		r.images[m] = image
+		nudge(r.arrived)
 	}
 	nudge(r.news)
 }

@@ -55,6 +55,8 @@ type SeatHealth struct {
 	// Running is what the platform measured when it last launched the node.
 	Running attest.Measurement `json:"running,omitzero"`
 	Ready   bool               `json:"ready,omitempty"`
+	// Fetching says that its platform is still downloading a release.
+	Fetching bool `json:"fetching,omitempty"`
 	// Load is the number of questions that the node runs or queues, for each of its slots.
 	Load float64 `json:"load,omitempty"`
 	// Crashes counts the exits in a row of this measurement's node.

@@ -206,7 +206,11 @@ func (p *step) restartDrained(waiters []int) (first holdup) {
 		if s.Move != waiting || s.Hold != "" || !p.drained(*s) || !p.well(i) {
 			continue
 		}
-		switch why := b.take(p.health(i).Zone); {
+		why := holdup(func() string { return "platforms are still downloading the release" })
+		if h := p.health(i); !h.Fetching || p.since(*s) > p.Drain+p.Limits.Restart {
+			why = b.take(h.Zone)
+		}
+		switch {
 		case why == nil:
 			p.set(s, manifest.Out)
 			p.restart(s, false)

@@ -151,6 +151,17 @@ func TestSickMachinesHaltNothing(t *testing.T) {
 	}
 }
 
+func TestSlowDownloadsHaltNothing(t *testing.T) {
+	w := newSlowWorld(t, 60)
+	for i := range w.machines {
+		w.machines[i].fetchedAt = w.now.Add(100 * time.Second)
+	}
+	w.rollout(api.Rollout{Release: releaseB})
+	w.until("it says why it waits", func() bool { return strings.Contains(w.holdup(), "downloading") })
+	w.await(api.Done)
+	w.wantAllOn(releaseB)
+}
+
 func TestStuckSeatGoesBackAndHoldsNobodyUp(t *testing.T) {
 	for _, c := range []struct{ seats, stuck int }{{200, 7}, {200, 0}, {20, 0}, {20, 10}} {
 		w := newSlowWorld(t, c.seats)

@@ -43,12 +43,13 @@ type machine struct {
 	told             api.SeatHealth // its last heartbeat
 	toldAt, silentAt time.Time
 
-	dead    bool          // nobody hears it
-	mute    bool          // the controller does not hear it
-	expired bool          // gateways refuse its certificate
-	stuck   bool          // it ignores orders
-	broken  bool          // any release exits on it
-	lasts   time.Duration // if set, its node exits after serving so long
+	dead      bool          // nobody hears it
+	mute      bool          // the controller does not hear it
+	expired   bool          // gateways refuse its certificate
+	fetchedAt time.Time     // it downloads until then
+	stuck     bool          // it ignores orders
+	broken    bool          // any release exits on it
+	lasts     time.Duration // if set, its node exits after serving so long
 }
 
 // A gateway reports the nodes that it reaches.
@@ -153,7 +154,7 @@ func (w *world) runMachine(i int) {
 		return
 	}
 	m.silentAt = w.now
-	if m.running != m.ordered && (!m.stuck || m.running == attest.Measurement{}) {
+	if m.running != m.ordered && (!m.stuck && !w.now.Before(m.fetchedAt) || m.running == attest.Measurement{}) {
 		m.running, m.upAt, m.crashes = m.ordered, w.now.Add(w.down), 0
 	}
 	f, up := w.flaws[m.running], w.now.Sub(m.upAt)
@@ -180,7 +181,7 @@ func (w *world) talk() {
 		}
 		run, _ := w.fleet.Duty(seat)
 		m.ordered = w.fleet.Measurement(run)
-		h := api.SeatHealth{Seat: seat, Running: m.running, Ready: w.ready(m), Crashes: m.crashes}
+		h := api.SeatHealth{Seat: seat, Running: m.running, Ready: w.ready(m), Crashes: m.crashes, Fetching: w.now.Before(m.fetchedAt)}
 		if h == m.told && w.now.Sub(m.toldAt) < health.Interval(len(w.machines)) {
 			continue
 		}
