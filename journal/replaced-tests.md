@@ -1,0 +1,109 @@
+# Tests that were replaced, and whether anything was lost
+
+The new client, resuming and the rebuilt controller changed many fault tests. A test may change when its mechanism does, but not to get past a fault.
+So a model that had written none of them compared each changed test with its original, in release `65151fa` or in the findings on it. These verdicts are model-reviewed.
+
+It also compared every test function of that release with its namesake, for changed numbers, lost conditions and new skips, and looked for each name that has gone.
+Functions that tests share, and the drill's own rewritten tests, were not compared. No workload of that release has changed, and the ten that were added are the specified ones, byte for byte.
+
+## Looser, and not justified by the design
+
+| Test | Was | Is | Verdict |
+|---|---|---|---|
+| `TestAnUploadThatTheRelayIsStillReadingIsNotSilence` | 40 KB in 25 s | 400 KB in 25 s | It hid a fault: a 300 KB photo at 6 KB/s was never answered. The client is mended, the 40 KB are back, and `TestAnUploadOnAVerySlowLinkIsNotSentTwice` is new |
+| `TestFaultsOfThePathCostNoRedraw`, `TestASilentServerCostsAFewRoundTrips`, `TestARefusalByTheSecondRelayEndsTheWaitForASilentOne` | A paused relay cost a prepared question 6 ms and 3 round trips | 300 ms and 2 round trips | A real loss, from giving up the relay's receipt. A relay that pauses later costs less than it did: 301 ms for 401, and no second token |
+| `TestASilentIssuerCostsAFewRoundTrips` | 7 round trips | 500 ms and 3 round trips | A real loss, though a smaller one: first contact only |
+| `TestBriefOverloadIsWaitedOut`, `TestARefusalDoesNotSpeakForLaterQuestions` | 20 questions made 5 requests of relays that had asked them to wait | 60 | A real loss for a proxy with many questions. One phone is hardly affected |
+| `TestAHeartbeatDoesNotSpeakForTheSeat` | A photo | Text | A relay that only sends heartbeats holds a photo for longer |
+
+## Looser, and justified
+
+| Test | Change | Why |
+|---|---|---|
+| `hop.TestASeatThatGoesLiveIsReachedUnasked`, for two tests of arrivals | A request in the gap is refused | The wait broke rule 7. Rule 34 closes most of the gap |
+| `draw.TestDrawBound` | 8 + 33n/32, for chats | Rules 11 and 25. `TestVictimOfSelectiveFailure` still holds 4 + 33n/32 |
+| `TestNoSignalRaisesNoAlarm`, `TestSameDevicesLiveThroughRolloutsAndZoneLosses`, `TestRoundTripsOfEachKindOfDevice`, `TestOneWriteComesBeforeTheSeatIsNamedAndOneBeforeTheSeal` | Draws ahead, their vetoes and their write are allowed | Rule 27 |
+| `TestTokens`, `TestRefillOffPeakKeepsQuestionsFromTheIssuer`, `TestWalletIsRefilledAheadOfNeed` | A restored wallet is used up; 5 batches for 4; `Close` may take 250 ms | Rule 26 |
+| `TestTwoDeadSeatsInARowAreLeftWithoutAPause`, `TestTheLastRedrawsWaitForTheManifestToDropALostZone` | Two quick moves, not three | The measured policy for a lost zone. It keeps one more redraw |
+| `TestFaultsOfTheSeatCostOneRedraw` | The seat hangs at the gateway, not in its engine | A node now sends heartbeats, and ends a hung engine itself (rule 29) |
+| `TestALinkThatTurnsSlowIsDoubtedOnce`, `TestAWrongDoubtCostsNoToken` | Longer delays | They must outlast the new wait, or nothing is doubted |
+| `node.TestChunksKeepThePaceWhateverTheEngineDoes` | 10 ms more | Each answer has a phase of its own, on a grid (rule 7) |
+| `view.TestRefetchSize` | 6,500 and 11,000 bytes, for 6,000 and 10,000 | The approval. 6,500 is the target |
+| `view.TestVersion1IsStillRead` | The same fixtures, refused as unapproved | Rule 24. The stored memory and receipts are still checked |
+| `e2e.TestPhonesRefuseForgeries`, a longer fork | At some sizes `unproven` | It is refused either way. A relay must not be able to accuse the log |
+| `plan.TestDeadSeatsStayListedAtTheFloor`, `TestZoneFailsDuringRollout` | 15 s for 1; a longer outage, and no case after the last seat has begun to move | Rule 34's agreement among gateways, and its time to prove a release |
+| The ledger's simulation | Traffic starts once all three have voted | Rule 17 voids what a new replica did not see begin. The upgrade steps ask for that order |
+| The drill's checker | A token may be sent again until it is refused | Rules 26 and 28. One that started an answer still may not |
+
+## As strict, or stricter
+
+Attempts in the tests of paths and networks (one, where it was two to four); `TestUnsteadyRelaysCostOnlyTime` (all answered, where it was 90%); `TestAWithheldManifestRunsOut` with `TestAQuoteGivesAwayAWithheldManifest`;
+`TestRefusalsSealNothing`; the node's heartbeat; sealing to an unverified recipient; the mirror's damaged cache; a lost secret; the other tests of the planner.
+The tests of admission keep their figures, but no longer use real sockets.
+
+Some went with their mechanisms: the TLS alert, receipts, `Blindlot-Load`, the cache of heads, our own Ed25519, the twin and the pool of stacks. Two had gone unnoticed though their subjects remain, and are back:
+`transport.TestAnUntrustedServerGetsNoRequest` and `TestPhonesThatLeaveARelaySpreadOverTheOthers`.
+
+## The thirty tests of the promises
+
+"Same" means the same attack and limit under the same name. None is missing.
+
+| The finding's test | In the suite | Verdict |
+|---|---|---|
+| ADrawnSeatCannotBeLentToAnUnapprovedRelease | Root | Same |
+| AStarvedWalletDoesNotTimeTheQuestion | Root | Same |
+| OnlyTokensOfAListedKeyLeave | Root | Same |
+| ARelayCannotEmptyTheWallet | Root | Same |
+| ARelaysWordsDoNotReachTheApp | Root | Same |
+| TheSameWordsWinNoFreeDraw | Root | Same |
+| QuestionsDoNotShareARelay | Root | Same |
+| AFullWalletShowsTheIssuerNothing | Root | Same |
+| AnotherProcessesQuestionPinsTheDraw | `TestAQuestionOfAnotherProcessPinsTheDraw` | Same |
+| AConversationMeetsOneSeat | Root | Stricter: exactly one seat, over 12 chats |
+| TheFloorFollowsAGrowingFleet | Root | Stricter: no seal |
+| ARealForksEvidenceIsKept | Root | Stricter: the false evidence must go |
+| OneRelayCannotHideARevocation | Root | Stricter: after 60 s, with a quote that gives nothing away |
+| TheStateConfirmsNoGuess | Root | Stricter: no tie is left |
+| ANodeLearnsNoNameOrPlace | Root | Stricter: exact bytes, in two APIs |
+| TheOperatorCannotAskForARewordingThroughTheIssuer | Root | As strict: it reads the error, from which the proxy takes its words |
+| AnotherLocalUserCannotSteerTheProxy | `proxy` | Stricter: no request gets in. The real second user needs root |
+| ASchemaKeepsItsOrder | `chat` | Stricter: five fields |
+| ChunkTimesDoNotShowTheSeat | `e2e` | Same |
+| AModelServerIsConfinedAndDiesWhole | `e2e` | Stricter, but checks swap in place of locked memory, as rule 30 asks. It skips where there is no sandbox |
+| AnAcknowledgedReleaseKeepsItsBinary | `e2e` | Stricter: at each replica's readiness |
+| TextReachesTheModelAsText | `e2e.TestANodeFrontsAMeasuredModelServer` | Same words, exact answers |
+| ProvisioningRefusesDevelopmentDefaults | `provision.TestProductionRefusesDevelopmentDefaults` | Stricter, though not through the command |
+| AnAnswerCutAtTheLimitIsNotWhole | `model.TestAnAnswerThatIsCutShortOrEmptyIsNeverWhole` | Stricter: twelve endings |
+| AChangedDigestKeyAcceptsNothingTwice | `ledger` | Stricter: emptied disks too |
+| CreateOnALiveEpochAcceptsNothingTwice | `ledger.TestCreatingALiveShardAgainAcceptsNothingTwice` | As strict, in a fleet that has a release. One without has no tokens in use |
+| EveryDeepDipAlerts | `monitor` | Stricter: each dip |
+| LendingASeatAlerts | A row of `monitor.TestAlerts` | Stricter: one seat |
+| CatchingUpIsDurable | `witness` | Same |
+| ALostCosignatureMakesNoFork | `witness` | Same end. Its middle step wanted the witness to forget, and now wants the opposite |
+
+## The twenty tests of the servers
+
+None is missing. The findings also had a run at scale and its simulated platforms, which need a flag in both places: `e2e.TestTheControllerAtScale`.
+
+| The finding's test | In the suite | Verdict |
+|---|---|---|
+| TheDrillSeesASlotThatIsNeverFreed | A bug in `broken.TestEachBugIsCaught` | Same |
+| TheDrillSeesANodeThatKeepsQuestions | Two bugs there | Stricter: a deleted file too |
+| TheDrillSeesAnswersThatBreak | A bug there | As strict, by `interrupted_share` |
+| OnePlatformCannotSpeakForTheFleet | `e2e` | Stricter: the rogue speaks first |
+| OneWrongSeedStopsNobody | `e2e.TestOneMachinesWrongKeysStopNobody` | Stricter: those machines alone must serve |
+| ALeaderWithoutWitnessesGivesWay | `log` | As strict |
+| GrowthAndDrop | `digestset.TestTablesGrowAndGoOneByOne` | Looser: it counts pauses, and no longer times 20 ms. Times belong in benchmarks |
+| ASlowLedgerDoesNotBurnTheDay | `issuer` | Stricter: 1,904 left, for 1,000 |
+| AnInstantDrainIsAnEviction | A row of `monitor.TestAlerts` | Stricter: one round, not ten |
+| TwoBrokenMachinesHaltNoRollout | `plan.TestSickMachinesHaltNothing` | Stricter: 5 of 300, sick in five ways |
+| AReleaseThatHangsMachinesHalts | `plan.TestABadReleaseHaltsInItsFirstSeats` | Stricter: within 4 seats. Fleets of up to 600, not 2,000 |
+| AReleaseThatDiesAtItsFirstQuestionHalts | The same | The same |
+| ARolloutIdlesNoMoreSeatsThanItNeeds | `plan.TestARolloutDrainsOnlyWhatItIsAboutToRestart` | Stricter: 1,600 stay live |
+| ANodeThatFailsEveryQuestionGoesOut | `model.TestAServerThatAnswersNothingIsFoundOut`; `e2e.TestASeatWhoseModelAnswersNothingRestarts` | Changed by rule 34: only the node's own question counts, or users could evict a seat |
+| ADeafLeaderEvictsNobody | `controller` | As strict, on 100 seats for 10 minutes |
+| AShortGapEvictsNobody | `controller` | Stricter: a gap of 10 s too |
+| OneFlappingMachineDoesNotFillTheLog | `controller` | The same rate, on 500 seats |
+| ASlowLeaderRotatesOnce | `controller.TestOneWrongClockEndsNothingEarly` | Stricter: clocks ahead too |
+| AMonthlyRunKeepsCertificatesValid | `provision.TestMonthlyRunsKeepCertificatesValidThoughOneIsForgotten` | Stricter |
+| TheDocumentedBackupRestoresOrRefuses | `provision.TestARestoredFolderIsTheSameOrIsRefused` | Stricter |
