@@ -52,6 +52,7 @@ A request is doubted after the gap that its servers may leave, plus 50 ms and tw
 | `overload.json`: a refusal took 10 s at p99 | A question that had drawn ahead counted as let in, and kept trying | It may be turned away like any other, and keeps its tie. 115 ms |
 | A 161 KB turn used four tokens in 3.5 s on a starved host | Each hedge was told that its token was spent, by its own slower copy | It waits for that copy, eight times as long with each token |
 | `relays-in-turn.json`: two photos of 700 KB failed on a 450 kbit/s link | A lost connection cost the token and a whole new upload, and a resume could wait behind the upload | A body over 64 KiB always goes as a part, after its message, and survives a restart |
+| A zone cut at 6,000 a second, with relays short of CPU: some questions waited 30 s, and long answers missed their deadlines when asked again | Waits for overload doubled without end, for seated questions too. A lost answer took 8 s to fail. No failure of the path fetched a view | The least wait stops at 4 s, and holds only before a question is let in. An evicted seat is given 4 s. A message after a failure asks for the view |
 | A device with a view 6 s old sealed under it, after refusing a newer one | 25 s had not passed | A refused view outranks an older one |
 
 ## Overload

@@ -35,7 +35,14 @@ const (
 	// fewTries is how many requests may fail a call that no user is waiting for.
 	fewTries = 3
 	// deadFor is how long a seat may be out of reach before an answer that the user is reading counts as lost.
-	deadFor = envelope.ReaderWait
+	// evictedFor replaces it once the manifest has the seat out, so that the user may ask again in good time.
+	deadFor    = envelope.ReaderWait
+	evictedFor = 4 * time.Second
+
+	// A question that has not been let in gives up after maxRefusals for overload. The least wait between them
+	// doubles from 1 s to maxLeastWait.
+	maxRefusals  = 7
+	maxLeastWait = 4 * time.Second
 )
 
 type backOff struct {
@@ -75,18 +82,21 @@ func (m *Machine) pause(now time.Time, f Facts, fault Fault) {
 // stayAway obeys Retry-After, but for a question's first: the next relay may have room.
 func (m *Machine) stayAway(now time.Time, f Facts, wait, asked time.Duration) {
 	m.backOff.overloads++
-	if n := m.backOff.overloads - 2; n >= 0 {
+	letIn := m.seated && !m.ahead
+	if n := m.backOff.overloads - 2; n >= 0 && !letIn {
 		// A server that refuses a handshake cannot say how long to wait, so the least wait doubles.
-		asked = max(asked, time.Second<<min(n, 5))
+		asked = max(asked, min(time.Second<<min(n, maxRefusals), maxLeastWait))
 	}
 	room := m.limit().Sub(now) - admitBy
 	switch {
 	case m.backOff.overloads == 1:
 		m.sleep(now, f, wait)
+	case m.backOff.overloads >= maxRefusals && !letIn:
+		m.giveUp()
 	case asked+tooLate <= room && m.call.Goal == Answer:
 		wait = max(wait, asked+m.call.Jitter(asked/2), crowding(f))
 		m.backOff.until = now.Add(min(wait, room))
-	case m.seated && !m.ahead && m.call.Goal == Answer:
+	case letIn && m.call.Goal == Answer:
 		// The question was let in, so it goes on trying. One that drew ahead is still at the door. It keeps its seat
 		// for a retry and counts toward the alarm, so ending it gains the servers nothing.
 		m.sleep(now, f, max(wait, asked))

@@ -197,13 +197,17 @@ func (m *Machine) failSeat(now time.Time, f Facts, r *request, fault Fault) {
 		// Asking for the bundle again tries the seat through another gateway, and costs no upload.
 		m.takeBundle(nil)
 	}
+	lost := m.seat.struck.Add(deadFor)
+	if f.View.Bars {
+		lost = m.seat.struck.Add(evictedFor)
+	}
 	switch {
-	case m.delivered && now.Sub(m.seat.struck) >= deadFor:
+	case m.delivered && !now.Before(lost):
 		m.giveUp()
 	case m.delivered:
 		m.pause(now, f, fault)
-		if last := m.seat.struck.Add(deadFor); last.Before(m.backOff.until) {
-			m.backOff.until = last
+		if lost.Before(m.backOff.until) {
+			m.backOff.until = lost
 		}
 	case m.seat.strikes < needed:
 		m.pause(now, f, fault)

@@ -34,6 +34,8 @@ const (
 	// apartSize is the size above which a body travels as a part even if there is nothing to wait for. Its messages
 	// are then small, so a lost connection costs one more upload at most, and no token.
 	apartSize = 64 << 10
+	// newsAge is the age above which a view is worth asking for again, beside a message that follows a failure.
+	newsAge = 500 * time.Millisecond
 	// opinions is how many servers are asked for a view before a doubtful one is used.
 	opinions = 3
 )
@@ -305,8 +307,8 @@ func (m *Machine) planSeat(now time.Time, f Facts) Action {
 		Guard: guarded,
 		// A low budget shows only once the seat has been busy, or it would mark all of the device's questions.
 		Patient: m.later || m.attempts == m.call.MaxAttempts || f.Redraws < 2 && !m.seat.busySince.IsZero(),
-		// A later turn keeps the view fresh for the next one.
-		WithView: guarded || m.later && f.View.Age > DrawAge,
+		// A later turn keeps the view fresh for the next one. After a failure, the view may show that the seat is out.
+		WithView: guarded || m.later && f.View.Age > DrawAge || m.backOff.failures > 0 && f.View.Age > newsAge,
 	})
 }
 
@@ -349,7 +351,7 @@ func (m *Machine) resume(now time.Time, f Facts) Action {
 		m.lose(Fault{Cause: Path, Err: ErrSilent}, false)
 		return nil
 	}
-	return m.send(now, f, Send{Need: Message, Bare: true})
+	return m.send(now, f, Send{Need: Message, Bare: true, WithView: m.seat.strikes > 1 && !f.View.Bars})
 }
 
 func (m *Machine) fetchView(now time.Time, f Facts) Action {
