@@ -196,7 +196,7 @@ func (t *tamperer) host(seat attest.Seat, ordered *platform.Image) *platform.Ima
 		}
 	}
 	if s.image != ordered && bytes.Equal(ordered.Config, t.current.HangsOn) {
-		time.AfterFunc(hangAfter, hang)
+		time.AfterFunc(hangAfter, func() { t.hangIfRunning(s, ordered) })
 	}
 	*s = hostedSeat{image: ordered}
 	return ordered
@@ -205,8 +205,12 @@ func (t *tamperer) host(seat attest.Seat, ordered *platform.Image) *platform.Ima
 // hangAfter is long enough for a seat to go live and take questions, and too short for it to prove its release.
 const hangAfter = 4 * time.Second
 
-// hang freezes this platform and its nodes.
-func hang() {
-	self := os.Getpid()
-	signal(syscall.SIGSTOP, append(childrenOf(self), self)...)
+// hangIfRunning freezes this platform and its nodes, unless the seat has left the bad release, as it does just after a reboot.
+func (t *tamperer) hangIfRunning(s *hostedSeat, bad *platform.Image) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if s.image == bad {
+		self := os.Getpid()
+		signal(syscall.SIGSTOP, append(childrenOf(self), self)...)
+	}
 }

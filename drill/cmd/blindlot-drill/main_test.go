@@ -151,7 +151,7 @@ func TestChatsOverBadLinksWithLightPhones(t *testing.T) {
 var hosts = []string{"127.0.0.11", "127.0.0.12", "127.0.0.13", "127.0.0.14", "127.0.0.15"}
 
 // plan spreads a workload over the hosts, of which the first two play phones.
-func (c command) plan(workload string) {
+func (c command) plan(workload string, flags ...string) string {
 	l, err := net.Listen("tcp", hosts[0]+":0")
 	if err != nil {
 		c.Skipf("this needs several loopback addresses: %v", err)
@@ -170,12 +170,14 @@ func (c command) plan(workload string) {
 	c.exits(1, append(args, "--relay", servers, "--probes", "0.5", "--light", hosts[1])...)
 	c.exits(1, append(args, "--relay", hosts[0])...)
 	args = append(args, "--relay", servers)
-	c.exits(0, args...)
+	return c.exits(0, append(args, flags...)...)
 }
 
 func TestSeveralHosts(t *testing.T) {
 	c := build(t)
-	c.plan(phones)
+	if out := c.plan(phones, "--platform-per-seat"); !strings.Contains(out, "platform-4") {
+		t.Errorf("three hosts got no more than three platforms:\n%s", out)
+	}
 	var playing sync.WaitGroup
 	for _, host := range hosts {
 		playing.Go(func() { c.exits(0, "play", "--dir", c.path("plan"), "--host", host, "--out", c.path("out/"+host)) })
