@@ -91,7 +91,7 @@ var faultScenes = []scene{
 			}, {
 				name: "a witness dies by itself", shows: shows("witness-. ended by itself"),
 				file: "internal/audit/witness/cosign.go", sound: "switch old := w.state.Heads[0]; {", imports: "os",
-				broken: `if w.changes == 2 && os.Mkdir(os.TempDir()+"/died", 0o700) == nil { os.Exit(1) }; switch old := w.state.Heads[0]; {`,
+				broken: `if os.Mkdir(os.TempDir()+"/died", 0o700) == nil { os.Exit(1) }; switch old := w.state.Heads[0]; {`,
 			}},
 		},
 	},
