@@ -158,8 +158,8 @@ var attackScenes = []scene{
 		},
 	},
 	{
-		name: "marked keys", targets: 20,
-		fields: attack(workload.MarkedKeys, 6, "") + `, "adversary": {"targeted_cold": {"stale": 0.5}}`,
+		name: "marked keys", targets: 30,
+		fields: attack(workload.MarkedKeys, 6, "") + `, "adversary": {"targeted_cold": {"stale": 1}}`,
 		builds: []build{
 			{{
 				name: "the phone takes a manifest that is not in the log", shows: shows(breaks(check.MarkedDevices, "key that is not in the log")),

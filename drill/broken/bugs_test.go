@@ -25,7 +25,7 @@ var faultScenes = []scene{
 		builds: []build{
 			{{
 				name: "a later turn draws again", shows: shows(breaks(check.UnfairDraws, "is a later turn")),
-				file: "internal/phone/draw/draw.go", sound: "if q.content.chat {", broken: "if false {",
+				file: "internal/phone/draw/tie.go", sound: "return tie, Later", broken: "return nil, None",
 			}},
 			{{
 				name: "a later turn does not ask for the guard", shows: shows(breaks(check.Fallbacks, "left with no guard")),
