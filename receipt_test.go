@@ -47,18 +47,20 @@ func TestReceipt(t *testing.T) {
 	})
 }
 
-// The files in testdata/v1 are never made again: every release must read them.
+// The files in testdata are never made again: every release must read them. Those in v1 are from before approvals.
 func TestAVersion1ReceiptStillVerifies(t *testing.T) {
-	cfg, err := blindlot.LoadConfig("testdata/v1/device.json")
-	if err != nil {
-		t.Fatal(err)
-	}
-	data, err := os.ReadFile("testdata/v1/receipt.json")
-	if err != nil {
-		t.Fatal(err)
-	}
-	var r blindlot.Receipt
-	if err := errors.Join(json.Unmarshal(data, &r), r.Verify(cfg)); err != nil {
-		t.Fatal(err)
+	for _, dir := range []string{"testdata/v1", "testdata/approved"} {
+		cfg, err := blindlot.LoadConfig(dir + "/device.json")
+		if err != nil {
+			t.Fatal(err)
+		}
+		data, err := os.ReadFile(dir + "/receipt.json")
+		if err != nil {
+			t.Fatal(err)
+		}
+		var r blindlot.Receipt
+		if err := errors.Join(json.Unmarshal(data, &r), r.Verify(cfg)); err != nil {
+			t.Errorf("%s: %v", dir, err)
+		}
 	}
 }

@@ -29,6 +29,24 @@ func TestOpensStateOfVersion1(t *testing.T) {
 	}
 }
 
+// The version is the same, since the first release's replicas skip the fields that it did not have.
+func TestOpensStateWithTheFieldsOfTheSecondRelease(t *testing.T) {
+	data, err := os.ReadFile("testdata/state-v1-proving.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	fleet, err := parseFleet(data)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !fleet.Seats[0].Proving || fleet.Seats[1].Strikes != 2 || fleet.Rollout.Over != 5*time.Minute || fleet.Restart != 12*time.Second {
+		t.Errorf("got %+v with %+v", fleet, fleet.Rollout)
+	}
+	if again, _ := json.Marshal(stored{storedVersion, fleet}); string(again)+"\n" != string(data) {
+		t.Errorf("it is stored again as %s", again)
+	}
+}
+
 // A state that is read at all can be run: every replica reads the same one, so a panic would stop all three.
 func FuzzParseFleet(f *testing.F) {
 	data, err := os.ReadFile("testdata/state-v1.json")
