@@ -9,9 +9,7 @@
 // docs/protocol/client.md gives the policy in words.
 package question
 
-import (
-	"time"
-)
+import "time"
 
 // The greatest ages of a view for each use, counted from its fetch.
 const (
@@ -39,68 +37,6 @@ const (
 	// opinions is how many servers are asked for a view before a doubtful one is used.
 	opinions = 3
 )
-
-// A Goal is how far a call goes.
-type Goal uint8
-
-// The goals.
-const (
-	Answer  Goal = iota // a whole answer
-	Prepare             // a seat, its verified bundle, and the upload of any part
-	Refresh             // a verified view
-	Issue               // a good reply from any issuer
-)
-
-// A Call describes the call that a Machine serves.
-type Call struct {
-	Goal Goal
-	// Deadline is the caller's, or zero. The driver ends the call then, with the Machine's Reason.
-	Deadline time.Time
-	// MaxAttempts bounds the envelopes that are sealed. Zero means the default.
-	MaxAttempts int
-	// Size is that of the body, and PartSize that of the stretch of it that could travel ahead, if any.
-	Size, PartSize int
-	// NewView asks for a view from the network, however recent the device's is.
-	NewView bool
-	// Admission asks for the same before a draw, so that overloaded relays can refuse a question that has no seat yet.
-	Admission bool
-	// Jitter returns a random duration from 0 to d.
-	Jitter func(d time.Duration) time.Duration
-}
-
-// Facts are what the device knows at one moment. Other questions change them too.
-type Facts struct {
-	View View
-	// Sources is the number of servers that give views.
-	Sources int
-	// Redraws is the number of moves that the budget would pay for.
-	Redraws int
-	// EmptyWallet says that a token would have to come from an issuer. FirstContact says that the device has never
-	// had one, so that the issuer knows when it asks whatever it does.
-	EmptyWallet, FirstContact bool
-	// Trip is the usual time from a request to the first sign of its server.
-	Trip time.Duration
-	// Strained says that a server has recently refused this device for overload.
-	Strained bool
-	// Waiting is the number of the device's other questions that are backing off.
-	Waiting int
-}
-
-// View describes the newest view that a question has.
-type View struct {
-	// Fresh says that the witnesses' cosignatures are verified and have not expired. The view may then be drawn from.
-	Fresh bool
-	// Proven says that the consistency proof is verified too.
-	Proven bool
-	// Doubtful says that the view's server may be out of touch with the log, or hiding a newer one.
-	Doubtful bool
-	// Bars says that nothing may be sealed to the question's seat.
-	Bars bool
-	// Gateway says that the view's gateway key may be used, which can be so when it is no longer Fresh.
-	Gateway bool
-	// Age is the time since the fetch, and Cosigned the time since the cosignatures.
-	Age, Cosigned time.Duration
-}
 
 // A Machine is the state of one call.
 type Machine struct {

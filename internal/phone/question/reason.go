@@ -1,0 +1,66 @@
+package question
+
+import (
+	"errors"
+	"time"
+)
+
+// The reasons for giving up that the Machine finds by itself.
+var (
+	ErrNoReply = errors.New("no relay replied")
+	ErrSilent  = errors.New("the service went silent")
+	ErrBarred  = errors.New("the question's seat is out of service, and it cannot move")
+)
+
+// A reason is the fault that best explains why a question has no answer.
+type reason struct {
+	Fault
+	passedOver int // faults since, each of which said less
+}
+
+// note keeps a fault, unless a recent one says more: one relay that is out of reach must not hide another's refusal.
+func (r *reason) note(fault Fault) {
+	if r.Err != nil && telling(fault) < telling(r.Fault) && r.passedOver < fewTries {
+		r.passedOver++
+		return
+	}
+	*r = reason{Fault: fault}
+}
+
+func (r *reason) noteIfNone(fault Fault) {
+	if r.Err == nil {
+		r.note(fault)
+	}
+}
+
+func (r *reason) forget(cause Cause) {
+	if r.Cause == cause || r.Cause == Offline {
+		*r = reason{}
+	}
+}
+
+func telling(fault Fault) int {
+	switch fault.Cause {
+	case Offline:
+		return 0
+	case Path:
+		return 1
+	case Untrusted:
+		return 3
+	case Final:
+		return 4
+	default:
+		return 2
+	}
+}
+
+// RetryAfter returns the wait that a server asked for, if Reason is that it is overloaded.
+func (m *Machine) RetryAfter() time.Duration { return m.reason.RetryAfter }
+
+// Reason returns why the call has not reached its goal so far.
+func (m *Machine) Reason() error {
+	if m.reason.Err == nil {
+		return ErrSilent
+	}
+	return m.reason.Err
+}
