@@ -68,16 +68,18 @@ func (s *session) open(q workload.Question) {
 	}
 }
 
-// end closes the session's network. After a success, what that has kept goes to a later session.
+// end closes the session's network, and passes what that has kept to a later session. After a failure
+// it passes only a ticket and what goes with it: to drop those would make the pool add to an overload.
 func (s *session) end(succeeded bool) {
 	s.over.Store(true)
-	if !succeeded || !s.link.Working() {
-		s.transport.Close()
-		return
-	}
 	time.AfterFunc(settle, func() {
-		s.pool.put(kept{s.link, s.transport.Release()})
+		k := kept{s.link, s.transport.Release()}
 		s.transport.Close()
+		if s.link.Working() && (succeeded || len(k.Tickets) > 0) {
+			s.pool.put(k)
+		} else {
+			k.closeConns()
+		}
 	})
 }
 
