@@ -31,7 +31,12 @@ var (
 		return all
 	})
 	timersShared atomic.Uint64
+	timerGrain   atomic.Int64
 )
+
+// Coarsen makes all of this process's links move their packets together, once in each grain.
+// That spares it most of its wakings, and adds up to grain to each crossing, so it suits only phones whose waits are not measured.
+func Coarsen(grain time.Duration) { timerGrain.Store(int64(grain)) }
 
 func sharedTimers() *timers { return allTimers()[timersShared.Add(1)%timerLoops] }
 
@@ -66,9 +71,11 @@ func (t *timers) run() {
 	rough := time.NewTimer(time.Hour)
 	for {
 		do, next := t.takeDue()
-		switch wait := time.Until(next); {
+		switch wait, grain := time.Until(next), time.Duration(timerGrain.Load()); {
 		case do != nil:
 			do()
+		case grain > 0:
+			time.Sleep(grain - time.Duration(time.Now().UnixNano())%grain)
 		case wait <= exactWithin:
 			_ = alarm.Until(context.Background(), next) // after a failure, the loop spins until then
 		default:

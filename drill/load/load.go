@@ -132,6 +132,10 @@ func (g *Generator) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	g.ctx = ctx
+	if g.Share.Light() {
+		link.Coarsen(lightGrain)
+		giveWay()
+	}
 	go g.collect(ctx)
 	own := g.newTransport(link.New(workload.Link{}, false))
 	defer own.Close()
@@ -154,6 +158,9 @@ func (g *Generator) Run(ctx context.Context) error {
 	g.startEvents()
 	return g.drain()
 }
+
+// lightGrain is how often light phones' links move their packets.
+const lightGrain = 2 * time.Millisecond
 
 // LeadIn is how long before warm-up phones may call Prepare. Without it, the first questions of a
 // warm-up do their own preparing while later ones do theirs, which nearly doubles the handshakes.
