@@ -31,9 +31,10 @@ type Fleet struct {
 	Watcher *client.Watcher
 	Wallet  Wallet
 
-	mu         sync.Mutex
-	views      map[string]*view.Verified // by their bytes
-	recipients sync.Map                  // by seat
+	mu             sync.Mutex
+	views          map[string]*view.Verified // by their bytes
+	recipients     sync.Map                  // by seat
+	bundleRequests sync.Map                  // by seat
 }
 
 // A Wallet has the tokens of the phone whose call made ctx.

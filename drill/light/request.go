@@ -18,7 +18,9 @@ import (
 	"larchmere.example/blindlot/internal/phone/question"
 	"larchmere.example/blindlot/internal/phone/seal"
 	"larchmere.example/blindlot/internal/phone/transport"
+	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/wire/bhttp"
+	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/exchange"
 	"larchmere.example/blindlot/internal/wire/joint"
 	"larchmere.example/blindlot/internal/wire/ohttp"
@@ -38,6 +40,7 @@ type request struct {
 
 	// A request inside Oblivious HTTP has a gateway's key and an inner request, which may be a message.
 	gateway []byte
+	seat    attest.Seat // whose bundle is wanted, if there is no inner
 	inner   func() []byte
 	message *seal.Message
 	// placed is closed once a bundle's request has its place on a connection. A part waits for that.
@@ -57,7 +60,7 @@ func (c *call) send(s question.Send) {
 	switch seat := c.tie; s.Need {
 	case question.Bundle:
 		c.bundlePlaced = make(chan struct{})
-		r.inner, r.placed = func() []byte { return exchange.BundleRequest(seat.seat) }, c.bundlePlaced
+		r.seat, r.placed = seat.seat, c.bundlePlaced
 	case question.Part:
 		if c.part == nil {
 			c.part, _ = seal.NewPart(seat.seat, c.partSpan()) // it fails only for a longer span
@@ -203,11 +206,11 @@ func (r *request) askGateway(ctx context.Context) ([]byte, *failure) {
 	if r.WithView {
 		header.Set(joint.Field, r.ask.String())
 	}
-	body, opener, err := Encapsulate(r.gateway, mode, r.inner())
+	sealed, err := r.encapsulate(mode)
 	if err != nil {
 		return nil, &failure{Fault: fault(question.Final, client.UpdateApp, err)}
 	}
-	resp, err := r.roundTrip(ctx, r.ask.Path(), header, body)
+	resp, err := r.roundTrip(ctx, r.ask.Path(), header, sealed.Body)
 	if err != nil {
 		return nil, offline(err)
 	}
@@ -222,24 +225,52 @@ func (r *request) askGateway(ctx context.Context) ([]byte, *failure) {
 	if resp.StatusCode != http.StatusOK {
 		return nil, relayFailure(resp)
 	}
-	return r.readReply(resp.Body, opener)
+	return r.readReply(resp.Body, sealed.Response())
 }
 
-// Encapsulate seals a binary HTTP request to a gateway's key, and returns the opener of its reply.
-func Encapsulate(keyConfig []byte, mode ohttp.Mode, request []byte) ([]byte, *ohttp.ResponseOpener, error) {
+// encapsulate uses one request for a seat's bundle again and again. A gateway does the same work for it.
+func (r *request) encapsulate(mode ohttp.Mode) (*Encapsulated, error) {
+	if r.inner != nil {
+		return Encapsulate(r.gateway, mode, r.inner())
+	}
+	requests := &r.call.fleet.bundleRequests
+	if known, ok := requests.Load(r.seat); ok && bytes.Equal(known.(*Encapsulated).keyConfig, r.gateway) {
+		return known.(*Encapsulated), nil
+	}
+	sealed, err := Encapsulate(r.gateway, mode, exchange.BundleRequest(r.seat))
+	if err == nil {
+		requests.Store(r.seat, sealed)
+	}
+	return sealed, err
+}
+
+// An Encapsulated is a request of Oblivious HTTP.
+type Encapsulated struct {
+	Body []byte
+	// Response returns an opener for one reply to it.
+	Response  func() *ohttp.ResponseOpener
+	keyConfig []byte
+}
+
+// Encapsulate seals a binary HTTP request to a gateway's key.
+func Encapsulate(keyConfig []byte, mode ohttp.Mode, request []byte) (*Encapsulated, error) {
 	key, err := ohttp.ParseKeyConfig(keyConfig)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	sealer, err := ohttp.NewRequestSealer(key, mode)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	body, err := sealer.Append(make([]byte, 0, len(request)+len(request)/256+128), request, true)
-	return body, sealer.Response(), err
+	return &Encapsulated{Body: body, Response: sealer.Response, keyConfig: keyConfig}, err
 }
 
 var errDamaged = errors.New("the reply was damaged or cut short")
+
+// readEvery is how often an answer that has settled into its pace is read. The kernel acknowledges
+// it meanwhile, so servers see no difference. The Machine bears this much silence, which is a node's between heartbeats.
+const readEvery = envelope.Heartbeat
 
 // readReply passes on the chunks of an answer as they come, and returns any other content.
 func (r *request) readReply(body io.Reader, outerLayer *ohttp.ResponseOpener) ([]byte, *failure) {
@@ -247,6 +278,7 @@ func (r *request) readReply(body io.Reader, outerLayer *ohttp.ResponseOpener) ([
 	layers := stream.Chain{outerLayer, gateway}
 	var answer *seal.Opener
 	var content []byte
+	first, trickling := true, false
 	for buf := make([]byte, 3<<10); ; {
 		n, readErr := body.Read(buf)
 		end := readErr == io.EOF
@@ -260,6 +292,8 @@ func (r *request) readReply(body io.Reader, outerLayer *ohttp.ResponseOpener) ([
 			chunks, openErr := answer.Open(content, end && err == nil)
 			content, err = content[:0], errors.Join(err, openErr)
 			r.call.report(r.ID, func() { r.call.takeChunks(r.ID, chunks) })
+			trickling = trickling || len(chunks) > 0 && !first
+			first = first && len(chunks) == 0
 		}
 		switch {
 		case err != nil, end && answer != nil:
@@ -270,6 +304,8 @@ func (r *request) readReply(body io.Reader, outerLayer *ohttp.ResponseOpener) ([
 			return nil, r.refusal(&gateway.Response, content)
 		case readErr != nil:
 			return nil, offline(readErr)
+		case trickling && n < len(buf):
+			time.Sleep(readEvery)
 		}
 	}
 }

@@ -2,9 +2,14 @@ package load
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"io"
 	"math"
+	"slices"
+	"strings"
 	"sync"
+	"time"
 
 	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -75,3 +80,28 @@ func (w lightWallet) Take(ctx context.Context) (token.Token, error) {
 }
 
 var errNoToken = problem.New(problem.Unavailable, "the drill's pool has no token")
+
+// trustServers verifies each relay's and issuer's certificate once, and then trusts it as it stands.
+// That spares each of a light phone's handshakes one signature. A server that is down is verified every time.
+func (g *Generator) trustServers(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	servers := slices.Concat(g.Root.Relays, g.Root.Issuers)
+	certificates := make([]*x509.Certificate, len(servers))
+	var dialling sync.WaitGroup
+	for i, server := range servers {
+		dialling.Go(func() {
+			dialer := tls.Dialer{Config: &tls.Config{RootCAs: g.authorities}}
+			if conn, err := dialer.DialContext(ctx, "tcp", strings.TrimPrefix(server, "https://")); err == nil {
+				certificates[i] = conn.(*tls.Conn).ConnectionState().PeerCertificates[0]
+				_ = conn.Close()
+			}
+		})
+	}
+	dialling.Wait()
+	for _, c := range certificates {
+		if c != nil {
+			g.authorities.AddCert(c)
+		}
+	}
+}

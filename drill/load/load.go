@@ -135,6 +135,7 @@ func (g *Generator) Run(ctx context.Context) error {
 	if g.Share.Light() {
 		link.Coarsen(lightGrain)
 		giveWay()
+		g.trustServers(ctx)
 	}
 	go g.collect(ctx)
 	own := g.newTransport(link.New(workload.Link{}, false))

@@ -128,15 +128,15 @@ func (b *badRequest) draw(ctx context.Context) (*view.Recipient, error) {
 
 // post sends a binary HTTP request to a gateway, with damage done on the way, and returns the content of a 200 reply.
 func (b *badRequest) post(ctx context.Context, v *view.Verified, mode ohttp.Mode, request []byte, damage func([]byte) []byte) ([]byte, error) {
-	body, opener, err := light.Encapsulate(v.Manifest().Gateway.Config, mode, request)
+	outer, err := light.Encapsulate(v.Manifest().Gateway.Config, mode, request)
 	if err != nil {
 		return nil, err
 	}
-	sealed, err := exchangeBytes(ctx, b.g.own, b.relay+exchange.OHTTPPath, http.Header{"Content-Type": {mode.RequestType()}}, damage(body))
+	sealed, err := exchangeBytes(ctx, b.g.own, b.relay+exchange.OHTTPPath, http.Header{"Content-Type": {mode.RequestType()}}, damage(outer.Body))
 	if err != nil {
 		return nil, err
 	}
-	reply, err := opener.Append(nil, sealed, true)
+	reply, err := outer.Response().Append(nil, sealed, true)
 	if err != nil {
 		return nil, err
 	}
