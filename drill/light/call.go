@@ -34,10 +34,10 @@ type call struct {
 	over  bool
 	done  chan error
 
-	unproven     *view.Verified // a pushed view, until a relay's own reply stands for its proof
-	tie          *tie
-	bundlePlaced chan struct{} // that of the last request for a bundle
-	recipient    *view.Recipient
+	unproven   *view.Verified // a pushed view, until a relay's own reply stands for its proof
+	tie        *tie
+	lastPlaced chan struct{} // that of the last request but for parts
+	recipient  *view.Recipient
 
 	question client.Question
 	deliver  func([]byte) error

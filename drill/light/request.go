@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"syscall"
 	"time"
 
 	"larchmere.example/blindlot/internal/phone/client"
@@ -30,6 +31,9 @@ import (
 	"larchmere.example/blindlot/internal/wire/stream"
 )
 
+// orderLimit is the longest that a part waits for the request before it.
+const orderLimit = 150 * time.Millisecond
+
 // A request is one HTTP exchange, on a goroutine of its own.
 type request struct {
 	question.Send
@@ -43,8 +47,9 @@ type request struct {
 	seat    attest.Seat // whose bundle is wanted, if there is no inner
 	inner   func() []byte
 	message *seal.Message
-	// placed is closed once a bundle's request has its place on a connection. A part waits for that.
+	// placed is closed once a request has its place on a connection. A part waits for the one before it.
 	placed chan struct{}
+	urgent bool
 }
 
 func (c *call) send(s question.Send) {
@@ -52,20 +57,24 @@ func (c *call) send(s question.Send) {
 	c.open[s.ID] = cancel
 	r := &request{
 		Send: s, call: c, relay: c.chooseRelay(s), began: time.Now(),
-		ask: joint.Ask{Size: c.Size, Root: c.fleet.Root.Version, Guard: s.Guard},
+		ask:    joint.Ask{Size: c.Size, Root: c.fleet.Root.Version, Guard: s.Guard},
+		urgent: c.goal == question.Answer && time.Since(c.overloaded) >= strainLasts,
 	}
+	if s.Need != question.Part {
+		c.lastPlaced = make(chan struct{})
+	}
+	r.placed = c.lastPlaced
 	if s.Need != question.ViewOnly {
 		r.gateway = c.newest().Manifest().Gateway.Config
 	}
 	switch seat := c.tie; s.Need {
 	case question.Bundle:
-		c.bundlePlaced = make(chan struct{})
-		r.seat, r.placed = seat.seat, c.bundlePlaced
+		r.seat = seat.seat
 	case question.Part:
 		if c.part == nil {
 			c.part, _ = seal.NewPart(seat.seat, c.partSpan()) // it fails only for a longer span
 		}
-		r.inner, r.placed = c.part.Bytes, c.bundlePlaced
+		r.inner = c.part.Bytes
 	case question.Message:
 		if s.Bare {
 			r.message = c.sealed.Resume()
@@ -150,18 +159,19 @@ func (r *request) roundTrip(ctx context.Context, path string, header http.Header
 	req.Header = header
 	header.Set("User-Agent", transport.UserAgent)
 	options := transport.Options{
-		Urgent: r.call.goal == question.Answer, Fresh: r.Fresh && r.Need != question.Part, AcceptPush: r.AcceptUnproven,
+		Urgent: r.urgent, Fresh: r.Fresh && r.Need != question.Part, AcceptPush: r.AcceptUnproven,
 		Brief: r.Need == question.ViewOnly || r.Need == question.Bundle,
 		// The transport may hold its own locks, and the phone's is taken before those.
 		Heartbeat: func() { go r.heard() },
 	}
-	if r.Need == question.Bundle {
+	if r.Need != question.Part {
 		options.Sent = sync.OnceFunc(func() { close(r.placed) })
 		defer options.Sent()
 	} else if r.placed != nil {
 		select {
 		case <-r.placed:
 		case <-ctx.Done():
+		case <-time.After(orderLimit):
 		}
 	}
 	resp, err := r.call.network.RoundTrip(transport.With(req, options))
@@ -315,6 +325,12 @@ func fault(cause question.Cause, code client.Code, err error) question.Fault {
 }
 
 func offline(err error) *failure {
+	if transport.Unsent(err) && errors.Is(err, syscall.ECONNRESET) {
+		// A relay that has no CPU to spare for handshakes resets them.
+		f := &failure{Fault: fault(question.Overloaded, client.Busy, err)}
+		f.RetryAfter = time.Second
+		return f
+	}
 	return &failure{Fault: fault(question.Offline, client.Offline, err)}
 }
 
@@ -348,6 +364,8 @@ func (r *request) refusal(head *bhttp.Response, content []byte) *failure {
 	case exchange.IsBundle(head):
 		f.Fault = fault(question.StaleKey, client.Unavailable, problem.StaleKey)
 		f.Bundle = content
+	case cause == question.Busy && r.message != nil && r.message.Offset > 0:
+		// A node that has sent a chunk seals its own "busy", so this one blames the path.
 	case cause == question.Busy || cause == question.Overloaded:
 		f.Fault = fault(cause, client.Busy, p)
 	case known:
