@@ -21,7 +21,6 @@ import (
 	"larchmere.example/blindlot/internal/phone/transport"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/wire/bhttp"
-	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/exchange"
 	"larchmere.example/blindlot/internal/wire/joint"
 	"larchmere.example/blindlot/internal/wire/ohttp"
@@ -278,17 +277,12 @@ func Encapsulate(keyConfig []byte, mode ohttp.Mode, request []byte) (*Encapsulat
 
 var errDamaged = errors.New("the reply was damaged or cut short")
 
-// readEvery is how often an answer that has settled into its pace is read. The kernel acknowledges
-// it meanwhile, so servers see no difference. The Machine bears this much silence, which is a node's between heartbeats.
-const readEvery = envelope.Heartbeat
-
 // readReply passes on the chunks of an answer as they come, and returns any other content.
 func (r *request) readReply(body io.Reader, outerLayer *ohttp.ResponseOpener) ([]byte, *failure) {
 	gateway := bhttp.NewResponseDecoder()
 	layers := stream.Chain{outerLayer, gateway}
 	var answer *seal.Opener
 	var content []byte
-	first, trickling := true, false
 	for buf := make([]byte, 3<<10); ; {
 		n, readErr := body.Read(buf)
 		end := readErr == io.EOF
@@ -302,8 +296,6 @@ func (r *request) readReply(body io.Reader, outerLayer *ohttp.ResponseOpener) ([
 			chunks, openErr := answer.Open(content, end && err == nil)
 			content, err = content[:0], errors.Join(err, openErr)
 			r.call.report(r.ID, func() { r.call.takeChunks(r.ID, chunks) })
-			trickling = trickling || len(chunks) > 0 && !first
-			first = first && len(chunks) == 0
 		}
 		switch {
 		case err != nil, end && answer != nil:
@@ -314,8 +306,6 @@ func (r *request) readReply(body io.Reader, outerLayer *ohttp.ResponseOpener) ([
 			return nil, r.refusal(&gateway.Response, content)
 		case readErr != nil:
 			return nil, offline(readErr)
-		case trickling && n < len(buf):
-			time.Sleep(readEvery)
 		}
 	}
 }
