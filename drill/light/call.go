@@ -300,7 +300,7 @@ func (c *call) seal(action question.Seal) {
 		request.Head = chatHead
 	}
 	if action.WithPart {
-		request.Part = c.part
+		request.Part = c.makePart()
 	}
 	if c.sealed == nil {
 		c.sealed = seal.NewQuestion(c.tie.seat)
@@ -334,6 +334,14 @@ func (c *call) endAttempt(err error) {
 		c.fleet.Watcher.Outcome(c.ctx, *c.attempt)
 		c.attempt = nil
 	}
+}
+
+// makePart seals the stretch of the body that travels apart, once for each seat.
+func (c *call) makePart() *seal.Part {
+	if c.part == nil {
+		c.part, _ = seal.NewPart(c.tie.seat, c.partSpan()) // it fails only for a longer span
+	}
+	return c.part
 }
 
 // partSpan is the stretch of the body that may travel ahead.

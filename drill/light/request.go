@@ -66,14 +66,11 @@ func (c *call) send(s question.Send) {
 	if s.Need != question.ViewOnly {
 		r.gateway = c.newest().Manifest().Gateway.Config
 	}
-	switch seat := c.tie; s.Need {
+	switch s.Need {
 	case question.Bundle:
-		r.seat = seat.seat
+		r.seat = c.tie.seat
 	case question.Part:
-		if c.part == nil {
-			c.part, _ = seal.NewPart(seat.seat, c.partSpan()) // it fails only for a longer span
-		}
-		r.inner = c.part.Bytes
+		r.inner = c.makePart().Bytes
 	case question.Message:
 		if s.Bare {
 			r.message = c.sealed.Resume()
@@ -81,7 +78,7 @@ func (c *call) send(s question.Send) {
 			r.message = c.sealed.Ask(s.Patient)
 		}
 		r.inner = r.message.Bytes
-		c.fleet.Watcher.Message(c.ctx, client.Message{Relay: r.relay, Envelope: r.message.Paying})
+		c.fleet.Watcher.Message(c.ctx, client.Message{Relay: r.relay, Envelope: r.message.Paying, Guarded: s.Guard})
 	default:
 	}
 	c.machine.Sent(s.ID, r.relay, false)
