@@ -216,3 +216,27 @@ func TestServersOfTwoReleasesRunOneFleet(t *testing.T) {
 		})
 	}
 }
+
+func TestPlatformsGetABinaryFromEachOther(t *testing.T) {
+	takeTurn(t)
+	f := startFleet(t, 3)
+	var logs []string
+	for _, p := range f.processes(mtls.Log) {
+		logs = append(logs, p.Name)
+		eventually(t, func() error {
+			held, _ := os.ReadDir(filepath.Join(p.DataDir, "binaries"))
+			return unless(len(held) == 1, "%s holds %d binaries", p.Name, len(held))
+		})
+	}
+	// Nothing is left for a replica to serve, or to copy from its peers.
+	resume := f.freeze(logs...)
+	for _, p := range f.processes(mtls.Log) {
+		ok(t, os.RemoveAll(filepath.Join(p.DataDir, "binaries")))
+	}
+	resume()
+	p := f.processes(mtls.Platform)[0]
+	f.kill(p.Name)
+	ok(t, os.RemoveAll(p.DataDir))
+	f.restart(p.Name)
+	f.awaitLive(3)
+}

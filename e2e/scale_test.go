@@ -182,7 +182,7 @@ func simulatePlatform(ctx context.Context, seat attest.Seat, control *api.Client
 			fetches[m] = sync.OnceFunc(func() {
 				defer report(func() { health.Fetching = false })
 				for discard := func(r io.Reader) error { _, err := io.Copy(io.Discard, r); return err }; ctx.Err() == nil; time.Sleep(time.Second) {
-					if r, err := control.Release(ctx, m); err == nil && control.Binary(ctx, r.Binary, discard) == nil {
+					if r, err := control.Release(ctx, m); err == nil && control.Download(ctx, api.Wanted{Release: m}, r.Binary, discard) == nil {
 						return
 					}
 				}

@@ -38,8 +38,6 @@ const (
 	checkEvery           = 6 * time.Hour
 	// maxDownloads leaves a replica the time for its other work, however many platforms fetch.
 	maxDownloads = 4
-	// sendPatience frees the place of a platform that has stopped reading.
-	sendPatience = time.Minute
 )
 
 func binariesDir(cfg Config) string { return filepath.Join(string(cfg.DataDir), "binaries") }
@@ -90,20 +88,7 @@ func (b *binaries) get(w http.ResponseWriter, r *http.Request, places chan struc
 		problem.Write(w, err)
 		return
 	}
-	select {
-	case places <- struct{}{}:
-		defer func() { <-places }()
-	case <-r.Context().Done():
-		return
-	}
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(sendPatience)) // every server here supports it
-	f, err := os.Open(b.path(d))
-	if err != nil {
-		problem.Write(w, problem.New(problem.NotFound, "this replica does not hold that binary"))
-		return
-	}
-	defer f.Close()
-	_, _ = io.Copy(w, f) // the caller checks the digest, and asks another replica
+	api.SendBinary(w, b.path(d), places)
 }
 
 // holds reports whether the binary is here and sound.

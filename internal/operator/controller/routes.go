@@ -18,6 +18,7 @@ func (c *controller) routes() http.Handler {
 		mux.Handle(method+" "+api.Prefix+name, mtls.Allow(h, roles...))
 	}
 	route("POST", "heartbeat", lead(c, (*leader).heartbeat), mtls.Platform)
+	route("POST", "source", lead(c, (*leader).source), mtls.Platform)
 	route("POST", "report", lead(c, (*leader).report), mtls.Gateway)
 	route("POST", "directory", lead(c, (*leader).directory), mtls.Gateway, mtls.Operator)
 	route("POST", "release", lead(c, (*leader).release), mtls.Platform, mtls.Operator)
@@ -39,9 +40,12 @@ func (c *controller) routes() http.Handler {
 }
 
 func (c *controller) serveBinary(w http.ResponseWriter, r *http.Request) {
-	if c.leader.Load() != nil && mtls.Caller(r).Role == mtls.Platform {
+	switch {
+	case mtls.Caller(r).Role != mtls.Platform:
+		c.binaries.get(w, r, nil) // a peer's copy, or the archive's, never waits for platforms
+	case c.leader.Load() != nil:
 		c.binaries.get(w, r, c.binaries.sendingAsLeader)
-	} else {
+	default:
 		c.binaries.get(w, r, c.binaries.sending)
 	}
 }

@@ -118,6 +118,12 @@ func (l *leader) report(r *http.Request, report api.Report) (api.Doubts, error) 
 	return l.watch.table.Report(time.Now(), mtls.Caller(r).Name, report), nil
 }
 
+func (l *leader) source(_ *http.Request, wanted api.Wanted) (api.Source, error) {
+	l.watch.mu.Lock()
+	defer l.watch.mu.Unlock()
+	return l.watch.table.Source(time.Now(), wanted), nil
+}
+
 func (l *leader) directory(*http.Request, struct{}) ([]api.Place, error) {
 	l.watch.mu.Lock()
 	defer l.watch.mu.Unlock()

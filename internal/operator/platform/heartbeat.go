@@ -3,6 +3,8 @@ package platform
 import (
 	"context"
 	"maps"
+	"net"
+	"strconv"
 
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/verify/attest"
@@ -17,6 +19,10 @@ func (p *Platform) reportSoon() { nudge(p.changed) }
 
 func (p *Platform) heartbeat() api.Heartbeat {
 	beat, fetching := api.Heartbeat{Zone: p.cfg.Zone}, p.releases.fetching()
+	if _, port, err := net.SplitHostPort(p.cfg.Listen); err == nil {
+		number, _ := strconv.ParseUint(port, 10, 16) // without a number, it offers nothing
+		beat.Port = uint16(number)
+	}
 	for _, s := range p.seats {
 		h := s.health()
 		h.Fetching = fetching

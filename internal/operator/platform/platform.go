@@ -102,7 +102,7 @@ func Open(cfg Config, env serve.Env) (*Platform, error) {
 	if p.mirror, err = mirror.NewSparing(cfg.Mirror, p.controller.HTTP(), cfg.DataDir, env); err != nil {
 		return nil, err
 	}
-	p.releases = newReleases(string(cfg.DataDir), p.controller, env.Log, p.news, p.changed)
+	p.releases = newReleases(cfg, p.controller, env.Log, p.news, p.changed)
 	for i, sc := range cfg.Seats {
 		s, err := p.newSeat(sc)
 		if err != nil {
@@ -136,6 +136,7 @@ func (p *Platform) Serve(ctx context.Context) error {
 	if p.cfg.Listen != "" {
 		mux := http.NewServeMux()
 		mux.Handle("GET "+nodesPath, mtls.Allow(http.HandlerFunc(p.listNodes), mtls.Operator))
+		mux.Handle("GET "+api.ReleasesPath+"{measurement}", mtls.Allow(http.HandlerFunc(p.releases.send), mtls.Platform))
 		g.Go(func() error { return serve.HTTP(ctx, p.cfg.Listen, p.identity.ServerConfig(), mux) })
 	}
 	return g.Wait()

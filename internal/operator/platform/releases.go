@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,12 +16,14 @@ import (
 	"larchmere.example/blindlot/internal/base/durable"
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 // releases is a cache of the releases that the platform was ordered to run. Each
 // is a folder, named by its measurement, with the binary and its log entry.
 type releases struct {
-	dir        string
+	dir, zone  string
+	sending    chan struct{} // has a place for each other platform that may download at once
 	controller *api.Client
 	log        *slog.Logger
 	news       chan<- struct{} // nudged when a fetch ends
@@ -30,9 +33,9 @@ type releases struct {
 	images map[attest.Measurement]*Image // nil while one is being fetched
 }
 
-func newReleases(dataDir string, controller *api.Client, log *slog.Logger, news, arrived chan<- struct{}) *releases {
+func newReleases(cfg Config, controller *api.Client, log *slog.Logger, news, arrived chan<- struct{}) *releases {
 	return &releases{
-		dir: filepath.Join(dataDir, "releases"), controller: controller, log: log,
+		dir: filepath.Join(string(cfg.DataDir), "releases"), zone: cfg.Zone, sending: make(chan struct{}, maxUploads), controller: controller, log: log,
 		news: news, arrived: arrived, images: map[attest.Measurement]*Image{},
 	}
 }
@@ -116,11 +119,27 @@ func (r *releases) fetch(ctx context.Context, m attest.Measurement) error {
 	if err := durable.MkdirAll(filepath.Dir(entryPath)); err != nil {
 		return err
 	}
-	err = r.controller.Binary(ctx, release.Binary, func(binary io.Reader) error { return durable.WriteFrom(binaryPath, binary, 0o500) })
+	err = r.controller.Download(ctx, api.Wanted{Release: m, Zone: r.zone}, release.Binary, func(binary io.Reader) error {
+		return durable.WriteFrom(binaryPath, binary, 0o500)
+	})
 	if err != nil {
 		return err
 	}
 	return durable.WriteFile(entryPath, entry, 0o600)
+}
+
+// maxUploads leaves most of a platform's link to its nodes.
+const maxUploads = 2
+
+// send gives another platform a release's binary.
+func (r *releases) send(w http.ResponseWriter, req *http.Request) {
+	m, err := attest.ParseMeasurement(req.PathValue("measurement"))
+	if err != nil {
+		problem.Write(w, problem.New(problem.Malformed, "%v", err))
+		return
+	}
+	_, binary := r.paths(m)
+	api.SendBinary(w, binary, r.sending)
 }
 
 // recheck makes the next use of image check its files, and fetch them again if

@@ -22,10 +22,11 @@ import (
 // A Client calls the controller. Every order is safe to repeat, so a call tries
 // the log's replicas in turn until the leader answers or its context ends.
 type Client struct {
-	logs   []serve.Endpoint
-	http   *http.Client
-	known  replicas     // logs, and any that they have referred to
-	leader atomic.Int64 // index in known of the replica to try first
+	logs      []serve.Endpoint
+	http      *http.Client
+	platforms *http.Client // only a platform's client has one
+	known     replicas     // logs, and any that they have referred to
+	leader    atomic.Int64 // index in known of the replica to try first
 }
 
 // NewClient returns a client for the log's replicas.

@@ -28,6 +28,7 @@ const (
 func NewPlatformClient(logs []serve.Endpoint, id *mtls.Identity) *Client {
 	c := NewClient(logs, id)
 	c.http.Transport = id.PatientTransport(mtls.Peer{Role: mtls.Log})
+	c.platforms = id.HTTPClient(mtls.Platform)
 	return c
 }
 

@@ -10,10 +10,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net/http"
 	"regexp"
-	"slices"
 	"strings"
 	"time"
 
@@ -28,7 +26,7 @@ import (
 // A Digest is the SHA-256 of a node binary.
 type Digest = [sha256.Size]byte
 
-// transferPatience bounds the transfer of one binary to or from one replica.
+// transferPatience bounds the upload of one binary.
 const transferPatience = 2 * time.Minute
 
 // Publish stores a node binary on a majority of the log's replicas, then
@@ -126,28 +124,6 @@ func ParseRelease(data []byte, m attest.Measurement) (*manifest.Release, error) 
 		return nil, fmt.Errorf("the entry is not release %s", m)
 	}
 	return release, nil
-}
-
-// Binary passes a published binary to store, from the first replica that has it
-// whole. It asks the followers in a random order, and the leader last. The reader fails at its end if the bytes are wrong.
-func (c *Client) Binary(ctx context.Context, digest Digest, store func(io.Reader) error) error {
-	var errs []error
-	leader, order := c.leader.Load(), slices.Clone(c.known.all())
-	last := len(order) - 1
-	order[leader], order[last] = order[last], order[leader]
-	rand.Shuffle(last, func(i, j int) { order[i], order[j] = order[j], order[i] })
-	for _, at := range order {
-		try, cancel := context.WithTimeout(ctx, transferPatience)
-		err := c.do(try, at, http.MethodGet, binaryPath(digest), nil, func(r io.Reader) error {
-			return store(Checked(r, digest))
-		})
-		cancel()
-		if err == nil {
-			return nil
-		}
-		errs = append(errs, err)
-	}
-	return fmt.Errorf("no log replica gave binary %x: %w", digest, errors.Join(errs...))
 }
 
 // Binaries lists the binaries that one replica holds.

@@ -29,6 +29,8 @@ const (
 type Heartbeat struct {
 	Zone  string       `json:"zone"`
 	Seats []SeatHealth `json:"seats"`
+	// Port is where, on its seats' host, the platform gives other platforms the releases that it runs.
+	Port uint16 `json:"port,omitempty"`
 	// Known is the Tag of the orders that the platform has. The controller holds its reply until
 	// they change, for at most Wait.
 	Known uint64          `json:"known,omitempty"`

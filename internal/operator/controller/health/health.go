@@ -9,9 +9,12 @@
 package health
 
 import (
+	"net"
 	"slices"
+	"strconv"
 	"time"
 
+	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/verify/attest"
 )
@@ -76,9 +79,10 @@ func (p *Picture) Seat(i int) Seat {
 
 // A Table gathers what the fleet says. It is not safe for concurrent use.
 type Table struct {
-	seats    []record
-	gateways map[string]report
-	places   uint64 // the version of the seats' addresses
+	seats      []record
+	gateways   map[string]report
+	places     uint64 // the version of the seats' addresses
+	nextSource int    // the seat at which Source looks next
 
 	began, judged time.Time
 	// hearing is a clock that runs only while most platforms are heard.
@@ -93,7 +97,9 @@ type Table struct {
 type record struct {
 	api.SeatHealth
 	platform, zone string
-	certified      bool // the platform's certificate lists this seat
+	port           uint16
+	offeredAt      time.Time // when Source last named its platform
+	certified      bool      // the platform's certificate lists this seat
 	heardAt        time.Time
 	hearingAt      time.Duration
 
@@ -135,7 +141,7 @@ func (t *Table) Heartbeat(now time.Time, from Platform, beat api.Heartbeat) {
 			r.up, r.since = false, now
 		}
 		r.SeatHealth, r.platform, r.zone, r.certified = h, from.Name, beat.Zone, certified
-		r.heardAt, r.hearingAt = now, t.hearing
+		r.port, r.heardAt, r.hearingAt = beat.Port, now, t.hearing
 	}
 }
 
@@ -160,6 +166,30 @@ func (t *Table) Places() []api.Place {
 		}
 	}
 	return places
+}
+
+// Source names a platform that runs a release, in the asker's zone if it finds one. It goes round
+// the fleet a stretch at a time, and names none more than twice a second.
+func (t *Table) Source(now time.Time, wanted api.Wanted) api.Source {
+	const stretch = 128
+	var best *record
+	for range min(stretch, len(t.seats)) {
+		t.nextSource = (t.nextSource + 1) % len(t.seats)
+		r := &t.seats[t.nextSource]
+		if r.Running != wanted.Release || r.port == 0 || t.overdue(now, r) || now.Sub(r.offeredAt) < api.LeastInterval {
+			continue
+		}
+		best = r
+		if r.zone == wanted.Zone {
+			break
+		}
+	}
+	source := api.Source{Retry: config.Duration(Interval(len(t.seats)))}
+	if best != nil {
+		host, _, _ := net.SplitHostPort(best.Addr) // a wrong address costs the asker one try
+		best.offeredAt, source.Addr = now, net.JoinHostPort(host, strconv.Itoa(int(best.port)))
+	}
+	return source
 }
 
 // Judge returns the verdict on a fleet that has one item of listed for each seat, which is true
