@@ -2,6 +2,7 @@ package blindlot_test
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -67,5 +68,24 @@ func TestServersPayForEveryDrawAheadThatTheyDislike(t *testing.T) {
 			t.Errorf("it made %d free draws, or kept a seat that is out", p.freeDraws()-1)
 		}
 		p.wantRedraws(1)
+	})
+}
+
+// A large body travels as a part, whose buckets come sixteen to a doubling. Its message has one size.
+func TestRelaySeesOnlyTheBucketOfALargeBody(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, _ *fabrictest.Fabric) {
+		for size := 1<<20 + 1; size < 3<<19; size += 20_001 {
+			p.prepare()
+			p.answer(strings.Repeat("q", size))
+		}
+		sizes := map[int64]bool{}
+		for _, req := range p.requests {
+			if isMessage(req) {
+				sizes[req.ContentLength] = true
+			}
+		}
+		if len(sizes) != 8+1 {
+			t.Errorf("27 bodies in 8 buckets gave these sizes: %v", sizes)
+		}
 	})
 }

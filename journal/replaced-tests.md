@@ -28,6 +28,7 @@ Functions that tests share, and the drill's own rewritten tests, were not compar
 | `TestFaultsOfTheSeatCostOneRedraw` | The seat hangs at the gateway, not in its engine | A node now sends heartbeats, and ends a hung engine itself (rule 29) |
 | `TestALinkThatTurnsSlowIsDoubtedOnce`, `TestAWrongDoubtCostsNoToken` | Longer delays | They must outlast the new wait, or nothing is doubted |
 | `node.TestChunksKeepThePaceWhateverTheEngineDoes` | 10 ms more | Each answer has a phase of its own, on a grid (rule 7) |
+| `TestRelaySeesOnlyTheBucket` | Bodies of 40 to 60 KB, not of over 1 MiB | Large ones now travel as parts, whose buckets are four times finer: two more bits of a photo's size, for its speed. `TestRelaySeesOnlyTheBucketOfALargeBody` holds that |
 | `view.TestRefetchSize` | 6,500 and 11,000 bytes, for 6,000 and 10,000 | The approval. 6,500 is the target |
 | `view.TestVersion1IsStillRead` | The same fixtures, refused as unapproved | Rule 24. The stored memory and receipts are still checked |
 | `e2e.TestPhonesRefuseForgeries`, a longer fork | At some sizes `unproven` | It is refused either way. A relay must not be able to accuse the log |
@@ -38,7 +39,7 @@ Functions that tests share, and the drill's own rewritten tests, were not compar
 ## As strict, or stricter
 
 Attempts in the tests of paths and networks (one, where it was two to four); `TestUnsteadyRelaysCostOnlyTime` (all answered, where it was 90%); `TestAWithheldManifestRunsOut` with `TestAQuoteGivesAwayAWithheldManifest`;
-`TestRefusalsSealNothing`; the node's heartbeat; sealing to an unverified recipient; the mirror's damaged cache; a lost secret; the other tests of the planner.
+`TestRefusalsSealNothing`; the node's heartbeat; sealing to an unverified recipient; the mirror's damaged cache; a lost secret; the other tests of the planner; the drill's sound build, which must now pass each scene.
 The tests of admission keep their figures, but no longer use real sockets.
 
 Some went with their mechanisms: the TLS alert, receipts, `Blindlot-Load`, the cache of heads, our own Ed25519, the twin and the pool of stacks. Two had gone unnoticed though their subjects remain, and are back:
@@ -87,9 +88,9 @@ None is missing. The findings also had a run at scale and its simulated platform
 
 | The finding's test | In the suite | Verdict |
 |---|---|---|
-| TheDrillSeesASlotThatIsNeverFreed | A bug in `broken.TestEachBugIsCaught` | Same |
+| TheDrillSeesASlotThatIsNeverFreed | A bug in `broken.TestEachBugIsCaught` | The same bug. The limit is 30 s, since a node now waits for a reader, and the measured value must exceed it |
 | TheDrillSeesANodeThatKeepsQuestions | Two bugs there | Stricter: a deleted file too |
-| TheDrillSeesAnswersThatBreak | A bug there | As strict, by `interrupted_share` |
+| TheDrillSeesAnswersThatBreak | A bug there | As strict, by `interrupted_share`. The workload format has the other two metrics ignore a restart |
 | OnePlatformCannotSpeakForTheFleet | `e2e` | Stricter: the rogue speaks first |
 | OneWrongSeedStopsNobody | `e2e.TestOneMachinesWrongKeysStopNobody` | Stricter: those machines alone must serve |
 | ALeaderWithoutWitnessesGivesWay | `log` | As strict |
