@@ -39,7 +39,11 @@ func (r *reason) forget(cause Cause) {
 	}
 }
 
+// telling ranks faults by how much they say. Silence says least, since its request may yet end in a way that says more.
 func telling(fault Fault) int {
+	if errors.Is(fault.Err, ErrSilent) || errors.Is(fault.Err, ErrNoReply) {
+		return -1
+	}
 	switch fault.Cause {
 	case Offline:
 		return 0
