@@ -78,7 +78,7 @@ func (p *step) budgetIn(ahead time.Duration) *budget {
 // A draining seat is in flight only to one who looks ahead.
 func (p *step) backIn(i int, lookingAhead bool) (back time.Duration, inFlight bool) {
 	const never = 1000 * time.Hour
-	s, takes := p.Seats[i], cmp.Or(p.Fleet.Restart, p.Drain/8)
+	s, takes := p.Seats[i], p.restartTime()
 	switch {
 	case s.Excused && s.Move != waiting:
 		return 0, false
@@ -197,8 +197,8 @@ func (p *step) restartIdle(waiters []int) {
 	}
 }
 
-// restartDrained restarts the seats whose draws have run out. It returns a holdup only if one has
-// waited so long that no more should drain.
+// restartDrained restarts the seats whose draws have run out. It returns a holdup only if no more should
+// drain: one has waited long, and those that drain already will keep the restarts busy for a whole drain.
 func (p *step) restartDrained(waiters []int) (first holdup) {
 	b := p.budgetIn(0)
 	for _, i := range waiters {
@@ -218,8 +218,14 @@ func (p *step) restartDrained(waiters []int) (first holdup) {
 			first = why
 		}
 	}
+	if time.Duration(p.Count(manifest.Draining))*p.restartTime() < time.Duration(max(b.down.total, 1))*p.Drain {
+		return nil
+	}
 	return first
 }
+
+// restartTime returns how long a restart should take. Until one has been timed, it guesses low.
+func (p *step) restartTime() time.Duration { return cmp.Or(p.Fleet.Restart, p.Drain/8) }
 
 // reserve returns how many seats above the floor stay live, of so many that could be. A rollout that
 // would otherwise miss the time that it was given uses more, but still stays clear of the floor.
