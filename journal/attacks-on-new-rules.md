@@ -33,6 +33,11 @@ The harm is that the operator sees one request twice. So the attack sends a requ
 
 Two bugs needed a second edit to show, because a second defence stopped them: a node checks a resume's counter in its table and again at the reader, and a forged manifest's keys also break the promise of a least lifetime.
 
+## A wrong guess
+
+Three runs lost a few targets' questions, and the busy machine was blamed. It was the adversary: it asked for a view while a bundle's reply lay unread, and over TCP the
+transport had queued the one behind the other. Busy relays only sent more phones to TCP. The sign was that each such question moved on just as its attack ended.
+
 ## Phones that leave
 
 In `departures.json`, 9,440 of 10,494 phones left in the middle, half of them silently. Four nodes, each allowed 64 MiB of held answers, took 537 MiB together after 60 s, 619 after 90 s and 651 after both 195 and 210 s.

@@ -38,6 +38,7 @@ A slot that is never freed left no note, and no note meant "on time". The engine
 | Questions | 24,404 answered and none failed, in the one run of three in which the generator was under 200 ms late. The other two were 0.9 and 2.3 s late, their relays shed load, and 4 and 179 failed |
 
 With `--platform-per-seat` and 300 seats, a seat took 10.3 MiB for its platform, 10.2 MiB for its node, and 33 MiB for the platform's private copy of the drill's binary.
+`fleet-rollout.json` passed that way at `small`, with 20,145 answers and no error. At 300 seats the rollout ended in time, but the machine ran out of CPU and the generator shed questions.
 
 ## Wrong guesses
 

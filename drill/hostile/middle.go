@@ -88,6 +88,14 @@ func (m *middle) viewAndGateway(req *http.Request, t tactic) (*http.Response, er
 	if err != nil || resp.StatusCode != http.StatusOK {
 		return resp, err
 	}
+	// The transport may queue the view's request behind a bundle's, whose reply must then be read first.
+	if resp.Header.Get("Content-Type") == ohttp.Plain.ResponseType() {
+		bundle, err := readAndClose(resp.Body)
+		if err != nil {
+			return nil, err
+		}
+		resp.Body = io.NopCloser(bytes.NewReader(bundle))
+	}
 
 	url := fmt.Sprintf("https://%s/v1/view?size=%d&root=%d", req.URL.Host, ask.Size, ask.Root)
 	viewReq, err := http.NewRequestWithContext(req.Context(), http.MethodGet, url, nil)
