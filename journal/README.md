@@ -2,27 +2,35 @@
 
 One entry for each design decision: the problem, the options with their numbers, the choice and the wrong guesses.
 An entry's numbers are those of its day; [docs/performance.md](../docs/performance.md) has the current ones.
+So are its paths and the names of its tests: older entries come from before the packages were grouped as [DEVELOPING.md](../DEVELOPING.md#package-map) shows.
 [BASELINE](BASELINE) names the commit of the plain, untuned version that later work is measured against.
 
 ## The goal
 
 - [main-job](main-job.md): The main job and its target
+- [small-enough-to-audit](small-enough-to-audit.md): Less of our own in the phone and the node
 
 ## The phone
 
 - [draw](draw.md): Keeping the servers out of the draw
 - [steering](steering.md): Steering: who chooses the node, and what else an attacker can lean on
+- [conversations](conversations.md): How a phone knows that a request continues a chat
+- [client](client.md): One state machine for a question
 - [retries](retries.md): Spending four attempts
+- [wallet](wallet.md): Keeping tokens so that the issuer cannot time a question
 - [views](views.md): What a phone fetches, and what it remembers
+- [approval](approval.md): Taking the choice of software and machines from the operator
 - [verification-cost](verification-cost.md): Thirteen signatures a question
 - [phone](phone.md): What a question costs the phone
 - [client-transport](client-transport.md): A transport that stays on the caller's goroutine
 - [device-storage](device-storage.md): Saving the device's state
+- [proxy](proxy.md): Whose proxy it is, and the Responses API
 - [proxy-media](proxy-media.md): Photos through the proxy
 
 ## A question's path
 
 - [sealing](sealing.md): The sealed layers
+- [resuming](resuming.md): Answers that outlive their connections
 - [links](links.md): Links in place of HTTP/2
 - [silence](silence.md): Telling a silent machine from a slow one
 - [spill](spill.md): Leaving a slow gateway
@@ -30,37 +38,52 @@ An entry's numbers are those of its day; [docs/performance.md](../docs/performan
 - [descriptors](descriptors.md): Running out of descriptors
 - [tail](tail.md): The tail with no failure
 - [relay-front](relay-front.md): What phones connect to
+- [quic](quic.md): Round trips between the phone and the relay
+- [relay-cpu](relay-cpu.md): What the relay costs, with QUIC
 - [wake-ups](wake-ups.md): Paying for wake-ups
+- [pace](pace.md): A phase for each answer, and what it costs
 - [server-cpu](server-cpu.md): Where the servers' CPU goes
 - [cold-memory](cold-memory.md): Cold memory, and a second processor
 - [overload](overload.md): Refusing overload at a node
 - [admission](admission.md): Admitting questions under overload
 - [tokens](tokens.md): Making blind RSA cheap
+- [lasting-tokens](lasting-tokens.md): Tokens that last two weeks and mark nobody
 - [quota](quota.md): A daily quota with no counter
 
 ## The ledger and the log
 
 - [ledger-spend](ledger-spend.md): The spend: no leader, and one loop a replica
 - [ledger-recovery](ledger-recovery.md): How a ledger replica catches up, and how it knows that it is damaged
+- [ledger-slips](ledger-slips.md): A changed key, a second create and a rotten disk
+- [ledger-at-size](ledger-at-size.md): A ledger replica of 500 million spends
 - [log-storage](log-storage.md): A log that lives for years
 - [log-recovery](log-recovery.md): Raft with a disk that forgets
 - [witness-catch-up](witness-catch-up.md): A witness that cannot trust its disk
+- [witness-deposits](witness-deposits.md): A cosignature outlives its witness's disk
 - [monitor](monitor.md): What a monitor calls an alert
+- [monitor-alerts](monitor-alerts.md): What the monitor takes for a rollout, and when it stops saying that all is well
 
 ## Running a fleet
 
 - [controller](controller.md): Where the controller lives, and what it stores
 - [rollouts](rollouts.md): Rollouts that cost no redraws and keep the floor
 - [platform](platform.md): Measuring what really runs
+- [confinement](confinement.md): Confining nodes and model servers
+- [keys](keys.md): Keys that no one machine chooses
 - [provisioning](provisioning.md): Provisioning, and running a cluster on one host
 - [deployment](deployment.md): Following the deployment guide for real
+- [routine-work](routine-work.md): Routine work that is forgotten, late or repeated
 - [model-server](model-server.md): A real model server
+- [model-boundary](model-boundary.md): What reaches a model, and how an answer ends
 
 ## Checking and measuring
 
 - [history-checker](history-checker.md): A checker that shares nothing with the product
 - [timing](timing.md): Testing our own arithmetic for timing
 - [specification-review](specification-review.md): Reading the code against its specifications
+- [protocol-review](protocol-review.md): A review of the new protocol
+- [attacks-on-new-rules](attacks-on-new-rules.md): Attacking the approval, resumes and early data
+- [replaced-tests](replaced-tests.md): Tests that were replaced, and whether anything was lost
 - [speed-review](speed-review.md): Reading the changes that were made for speed and overload
 - [recovery-review](recovery-review.md): Reading the changes to failure detection, admission and the load generator
 - [end-to-end-tests](end-to-end-tests.md): Seeing that nothing was sealed
@@ -70,8 +93,10 @@ An entry's numbers are those of its day; [docs/performance.md](../docs/performan
 - [peers](peers.md): Beside the peers
 - [drill-measurement](drill-measurement.md): How the drill measures
 - [drill-generator](drill-generator.md): Keeping the generator punctual
+- [drill-phones](drill-phones.md): Measuring the client that ships
 - [drill-network](drill-network.md): A network for the drill, without netem
 - [drill-disks](drill-disks.md): Disks that lose power
+- [sick-machine-drills](sick-machine-drills.md): Machines that run and cannot work
 - [drill-hosts](drill-hosts.md): One drill on many machines
 - [separate-machines](separate-machines.md): Runs on separate machines
 - [promise-check](promise-check.md): Checking every promise on the final code

@@ -3,11 +3,11 @@
 ## The problem
 
 `peak.json` at 5,000 questions a second fills a 32-vCPU machine that it shares with the phones, and needed 35 to 40% off the fabric's CPU to pass.
-This round took off **12%** (7% on `short`), so it does not close that gap. [Two earlier rounds](server-cpu.md) had left the profiles flat.
+This work took off **12%** (7% on `short`), so it does not close that gap. [Two earlier passes](server-cpu.md) had left the profiles flat.
 
 ## Where a relay's time went
 
-`perf` on a 32-vCPU AMD EPYC (Zen 5) guest, `peak` at 4,000/s on 200 nodes, before this round. Other tests held about four cores. An answer took 1,338 µs at the relay.
+`perf` on a 32-vCPU AMD EPYC (Zen 5) guest, `peak` at 4,000/s on 200 nodes, before this work. Other tests held about four cores. An answer took 1,338 µs at the relay.
 
 | Share | Of |
 |---|---|

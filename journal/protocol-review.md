@@ -1,6 +1,6 @@
 # A review of the new protocol
 
-A model that had written none of the code read it against the design's promises and rules 1 to 12 and 24 to 31, as the adversary would:
+A model that had written none of the code read it against [the promises](../docs/promises.md) and the design's rules for phones, approval and resuming, as the adversary would:
 one that runs every server, k seats and one witness. It covered approval, drawing ahead, chats, resuming, early uploads, the wallet and the transport.
 Every fault below was shown by a test that failed first. The suite and the drill had passed with all of them present.
 
@@ -23,7 +23,7 @@ Every fault below was shown by a test that failed first. The suite and the drill
 Three more were found by reading, and got their tests or limits with their fixes. A ticket followed a device to another network unless the app
 reported the change (`transport.TestATicketDoesNotFollowADeviceToAnotherAddress`). One token could keep about 100 readers on a finished answer. It could also keep a question waiting for its part for ever.
 
-Rule 25 says that a later turn drops *any* held draw, and rule 10 that no server may decide which draws are used. For a pinned draw they conflict, and the code follows rule 10.
+The design said that a later turn drops *any* held draw, and also that no server may decide which draws are used. For a pinned draw they conflict, and the code follows the second.
 The price is that such a draw can be old when it is used, and so cost a paid move.
 
 ## What held
@@ -47,7 +47,7 @@ The first four rows' tests are new. The others existed, and were only matched wi
 These were read and not measured. The first three are in the threat model.
 
 - A program that closes its client after each answer makes a due refill within 250 ms of a moment that the gateway chooses. Putting it off would only make the next question wait for the issuer.
-- `Prepare` fetches two bundles in a row, which hints that two seats are one phone's. Rule 25 asks for both.
+- `Prepare` fetches two bundles in a row, which hints that two seats are one phone's. It needs both, since the user may start a chat or continue one.
 - A repeated message still shows a node that has just fallen silent. Refusing repeats would need a time in each request, or every request of a key's life in every gateway's memory.
 - An issuer can say `quota-exceeded` to a retry, and tomorrow the tie has ended. Failing the user for a day does as much.
 - Whoever floods one seat with resumes, which need no token, can use up its share of them at a gateway.

@@ -1,7 +1,7 @@
 # Tests that were replaced, and whether anything was lost
 
 The new client, resuming and the rebuilt controller changed many fault tests. A test may change when its mechanism does, but not to get past a fault.
-So a model that had written none of them compared each changed test with its original, in release `65151fa` or in the findings on it. These verdicts are model-reviewed.
+So a model that had written none of them compared each changed test with its original, in release `65151fa` or in the reviews of it. These verdicts are model-reviewed.
 
 It also compared every test function of that release with its namesake, for changed numbers, lost conditions and new skips, and looked for each name that has gone.
 Functions that tests share, and the drill's own rewritten tests, were not compared. No workload of that release has changed, and the ten that were added are the specified ones, byte for byte.
@@ -20,21 +20,21 @@ Functions that tests share, and the drill's own rewritten tests, were not compar
 
 | Test | Change | Why |
 |---|---|---|
-| `hop.TestASeatThatGoesLiveIsReachedUnasked`, for two tests of arrivals | A request in the gap is refused | The wait broke rule 7. Rule 34 closes most of the gap |
-| `draw.TestDrawBound` | 8 + 33n/32, for chats | Rules 11 and 25. `TestVictimOfSelectiveFailure` still holds 4 + 33n/32 |
-| `TestNoSignalRaisesNoAlarm`, `TestSameDevicesLiveThroughRolloutsAndZoneLosses`, `TestRoundTripsOfEachKindOfDevice`, `TestOneWriteComesBeforeTheSeatIsNamedAndOneBeforeTheSeal` | Draws ahead, their vetoes and their write are allowed | Rule 27 |
-| `TestTokens`, `TestRefillOffPeakKeepsQuestionsFromTheIssuer`, `TestWalletIsRefilledAheadOfNeed` | A restored wallet is used up; 5 batches for 4; `Close` may take 250 ms | Rule 26 |
+| `hop.TestASeatThatGoesLiveIsReachedUnasked`, for two tests of arrivals | A request in the gap is refused | The wait showed the relay which seat was asked. Listing only seats that gateways reach closes most of the gap |
+| `draw.TestDrawBound` | 8 + 33n/32, for chats | A retry starts at its question's seat, and a chat is one draw. `TestVictimOfSelectiveFailure` still holds 4 + 33n/32 |
+| `TestNoSignalRaisesNoAlarm`, `TestSameDevicesLiveThroughRolloutsAndZoneLosses`, `TestRoundTripsOfEachKindOfDevice`, `TestOneWriteComesBeforeTheSeatIsNamedAndOneBeforeTheSeal` | Draws ahead, their vetoes and their write are allowed | A phone may now draw ahead of the view |
+| `TestTokens`, `TestRefillOffPeakKeepsQuestionsFromTheIssuer`, `TestWalletIsRefilledAheadOfNeed` | A restored wallet is used up; 5 batches for 4; `Close` may take 250 ms | The issuer must not be able to time a question against an account |
 | `TestTwoDeadSeatsInARowAreLeftWithoutAPause`, `TestTheLastRedrawsWaitForTheManifestToDropALostZone` | Two quick moves, not three | The measured policy for a lost zone. It keeps one more redraw |
-| `TestFaultsOfTheSeatCostOneRedraw` | The seat hangs at the gateway, not in its engine | A node now sends heartbeats, and ends a hung engine itself (rule 29) |
+| `TestFaultsOfTheSeatCostOneRedraw` | The seat hangs at the gateway, not in its engine | A node now sends heartbeats, and ends a hung engine itself |
 | `TestALinkThatTurnsSlowIsDoubtedOnce`, `TestAWrongDoubtCostsNoToken` | Longer delays | They must outlast the new wait, or nothing is doubted |
-| `node.TestChunksKeepThePaceWhateverTheEngineDoes` | 10 ms more | Each answer has a phase of its own, on a grid (rule 7) |
+| `node.TestChunksKeepThePaceWhateverTheEngineDoes` | 10 ms more | Each answer has a phase of its own, on a grid, so that chunks do not show the seat |
 | `TestRelaySeesOnlyTheBucket` | Bodies of 40 to 60 KB, not of over 1 MiB | Large ones now travel as parts, whose buckets are four times finer: two more bits of a photo's size, for its speed. `TestRelaySeesOnlyTheBucketOfALargeBody` holds that |
 | `view.TestRefetchSize` | 6,500 and 11,000 bytes, for 6,000 and 10,000 | The approval. 6,500 is the target |
-| `view.TestVersion1IsStillRead` | The same fixtures, refused as unapproved | Rule 24. The stored memory and receipts are still checked |
+| `view.TestVersion1IsStillRead` | The same fixtures, refused as unapproved | A phone now needs an approval. The stored memory and receipts are still checked |
 | `e2e.TestPhonesRefuseForgeries`, a longer fork | At some sizes `unproven` | It is refused either way. A relay must not be able to accuse the log |
-| `plan.TestDeadSeatsStayListedAtTheFloor`, `TestZoneFailsDuringRollout` | 15 s for 1; a longer outage, and no case after the last seat has begun to move | Rule 34's agreement among gateways, and its time to prove a release |
-| The ledger's simulation | Traffic starts once all three have voted | Rule 17 voids what a new replica did not see begin. The upgrade steps ask for that order |
-| The drill's checker | A token may be sent again until it is refused | Rules 26 and 28. One that started an answer still may not |
+| `plan.TestDeadSeatsStayListedAtTheFloor`, `TestZoneFailsDuringRollout` | 15 s for 1; a longer outage, and no case after the last seat has begun to move | Most gateways must now agree that a seat is dead, and a release takes time to prove itself |
+| The ledger's simulation | Traffic starts once all three have voted | An epoch that a new replica did not see begin is void. The upgrade steps ask for that order |
+| The drill's checker | A token may be sent again until it is refused | Otherwise a relay could empty a wallet, and resuming needs it. One that started an answer still may not |
 
 ## As strict, or stricter
 
@@ -49,7 +49,7 @@ Some went with their mechanisms: the TLS alert, receipts, `Blindlot-Load`, the c
 
 "Same" means the same attack and limit under the same name. None is missing.
 
-| The finding's test | In the suite | Verdict |
+| The review's test | In the suite | Verdict |
 |---|---|---|
 | ADrawnSeatCannotBeLentToAnUnapprovedRelease | Root | Same |
 | AStarvedWalletDoesNotTimeTheQuestion | Root | Same |
@@ -70,7 +70,7 @@ Some went with their mechanisms: the TLS alert, receipts, `Blindlot-Load`, the c
 | AnotherLocalUserCannotSteerTheProxy | `proxy` | Stricter: no request gets in. The real second user needs root |
 | ASchemaKeepsItsOrder | `chat` | Stricter: five fields |
 | ChunkTimesDoNotShowTheSeat | `e2e` | Same |
-| AModelServerIsConfinedAndDiesWhole | `e2e` | Stricter, but checks swap in place of locked memory, as rule 30 asks. It skips where there is no sandbox |
+| AModelServerIsConfinedAndDiesWhole | `e2e` | Stricter, but checks swap in place of locked memory, which is what confinement limits. It skips where there is no sandbox |
 | AnAcknowledgedReleaseKeepsItsBinary | `e2e` | Stricter: at each replica's readiness |
 | TextReachesTheModelAsText | `e2e.TestANodeFrontsAMeasuredModelServer` | Same words, exact answers |
 | ProvisioningRefusesDevelopmentDefaults | `provision.TestProductionRefusesDevelopmentDefaults` | Stricter, though not through the command |
@@ -84,9 +84,9 @@ Some went with their mechanisms: the TLS alert, receipts, `Blindlot-Load`, the c
 
 ## The twenty tests of the servers
 
-None is missing. The findings also had a run at scale and its simulated platforms, which need a flag in both places: `e2e.TestTheControllerAtScale`.
+None is missing. The review also had a run at scale and its simulated platforms, which need a flag in both places: `e2e.TestTheControllerAtScale`.
 
-| The finding's test | In the suite | Verdict |
+| The review's test | In the suite | Verdict |
 |---|---|---|
 | TheDrillSeesASlotThatIsNeverFreed | A bug in `broken.TestEachBugIsCaught` | The same bug. The limit is 30 s, since a node now waits for a reader, and the measured value must exceed it |
 | TheDrillSeesANodeThatKeepsQuestions | Two bugs there | Stricter: a deleted file too |
@@ -101,7 +101,7 @@ None is missing. The findings also had a run at scale and its simulated platform
 | AReleaseThatHangsMachinesHalts | `plan.TestABadReleaseHaltsInItsFirstSeats` | Stricter: within 4 seats. Fleets of up to 600, not 2,000 |
 | AReleaseThatDiesAtItsFirstQuestionHalts | The same | The same |
 | ARolloutIdlesNoMoreSeatsThanItNeeds | `plan.TestARolloutDrainsOnlyWhatItIsAboutToRestart` | Stricter: 1,600 stay live |
-| ANodeThatFailsEveryQuestionGoesOut | `model.TestAServerThatAnswersNothingIsFoundOut`; `e2e.TestASeatWhoseModelAnswersNothingRestarts` | Changed by rule 34: only the node's own question counts, or users could evict a seat |
+| ANodeThatFailsEveryQuestionGoesOut | `model.TestAServerThatAnswersNothingIsFoundOut`; `e2e.TestASeatWhoseModelAnswersNothingRestarts` | Changed on purpose: only the node's own question counts, or users could evict a seat |
 | ADeafLeaderEvictsNobody | `controller` | As strict, on 100 seats for 10 minutes |
 | AShortGapEvictsNobody | `controller` | Stricter: a gap of 10 s too |
 | OneFlappingMachineDoesNotFillTheLog | `controller` | The same rate, on 500 seats |

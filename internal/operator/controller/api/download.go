@@ -18,7 +18,7 @@ import (
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
-// ReleasesPath, and then a measurement, is where a platform gives other platforms a binary.
+// ReleasesPath followed by a measurement is where a platform gives other platforms a binary.
 const ReleasesPath = "/v1/releases/"
 
 // A download may take any time, but not stall for stallPatience within any stallUnit bytes.
