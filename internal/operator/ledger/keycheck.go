@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"larchmere.example/blindlot/internal/base/durable"
@@ -19,7 +18,7 @@ const (
 	// keysField is on each reply to a peer. The first release sent none.
 	keysField = "Blindlot-Digest-Keys"
 	// keysFile is in the data folder. It has the keyChecks of the last run, and the first release wrote none.
-	keysFile = "digest-keys.json"
+	keysFile = "digest-keys"
 )
 
 var errOtherKey = errors.New("the peer has another digest key")
@@ -58,8 +57,8 @@ func (k keyChecks) differs(other keyChecks, id uint16) bool {
 // pin checks the keys against those that the replica's spends were stored under, and records them for the next run.
 func (k keyChecks) pin(dir string, r *core.Replica) error {
 	path := filepath.Join(dir, keysFile)
-	data, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	data, err := durable.ReadSummed(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, durable.ErrDamaged) {
 		return err
 	}
 	// If the record is missing or damaged, both peers still have theirs.
@@ -82,5 +81,5 @@ func (k keyChecks) pin(dir string, r *core.Replica) error {
 	for id, check := range k {
 		pinned[id] = check
 	}
-	return durable.WriteFile(path, []byte(pinned.String()), 0o600)
+	return durable.WriteSummed(path, []byte(pinned.String()), 0o600)
 }

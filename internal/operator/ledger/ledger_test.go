@@ -363,6 +363,23 @@ func TestAChangedDigestKeyAcceptsNothingTwice(t *testing.T) {
 	r.spend(second, 1)
 }
 
+func TestADamagedRecordOfKeysIsNotTakenForAChangedKey(t *testing.T) {
+	r := start(t, 1)
+	a := r.replicas[0]
+	tokens := r.spend(first, 30)
+	a.Stop()
+	paths, err := filepath.Glob(filepath.Join(string(a.Config.DataDir), "digest-keys*"))
+	r.must(err)
+	record, err := os.ReadFile(paths[0])
+	r.must(err)
+	record[10] ^= 1 // One digit of the check value becomes another.
+	r.must(os.WriteFile(paths[0], record, 0o600))
+	r.restart(a)
+	r.replicas[1].Stop()
+	r.spend(first, 1)
+	r.refuses(r.gateway, first, problem.TokenSpent, tokens...)
+}
+
 func TestCreatingALiveShardAgainAcceptsNothingTwice(t *testing.T) {
 	r := start(t, 1)
 	released := listing(first, second)

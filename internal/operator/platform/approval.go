@@ -2,10 +2,8 @@ package platform
 
 import (
 	"log/slog"
-	"os"
 	"path/filepath"
 	"strconv"
-	"strings"
 	"time"
 
 	"larchmere.example/blindlot/internal/base/durable"
@@ -30,9 +28,9 @@ type approvals struct {
 
 func newApprovals(dataDir string, log *slog.Logger) *approvals {
 	a := &approvals{file: filepath.Join(dataDir, "approval-serial"), log: log}
-	// Without the file, the trust root's least serial applies, as on a new machine.
-	data, _ := os.ReadFile(a.file)
-	if serial, err := strconv.ParseUint(strings.TrimSpace(string(data)), 10, 32); err == nil {
+	// If the file is missing or damaged, the trust root's least serial applies, as on a new machine.
+	data, _ := durable.ReadSummed(a.file)
+	if serial, err := strconv.ParseUint(string(data), 10, 32); err == nil {
 		a.serial = uint32(serial)
 	}
 	return a
@@ -64,7 +62,7 @@ func (a *approvals) remember(serial uint32) {
 		return
 	}
 	a.serial = serial
-	if err := durable.WriteFile(a.file, strconv.AppendUint(nil, uint64(serial), 10), 0o600); err != nil {
+	if err := durable.WriteSummed(a.file, strconv.AppendUint(nil, uint64(serial), 10), 0o600); err != nil {
 		a.log.Warn("could not keep the approval's serial for a restart", "error", err)
 	}
 }

@@ -2,6 +2,7 @@ package platform
 
 import (
 	"log/slog"
+	"os"
 	"testing"
 	"time"
 
@@ -36,4 +37,22 @@ func TestOnlyApprovedReleasesAreLaunched(t *testing.T) {
 	}, first, false)
 	want("a step back", func(m *manifest.Manifest) { m.Approval = firstApproval }, first, false)
 	want("withheld", withhold, first, false)
+}
+
+func TestADamagedSerialDoesNotStopAPlatformLaunching(t *testing.T) {
+	now, dir := time.Now(), t.TempDir()
+	f := viewtest.NewFleet(1, now)
+	before := newApprovals(dir, slog.Default())
+	before.allow(f.Snapshot(now), f.Release.Measurement(), now)
+	record, err := os.ReadFile(before.file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	record[0] ^= 4 // Serial 1 becomes 5.
+	if err := os.WriteFile(before.file, record, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if !newApprovals(dir, slog.Default()).allow(f.Snapshot(now), f.Release.Measurement(), now) {
+		t.Error("it refuses the approval in force")
+	}
 }
