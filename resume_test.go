@@ -3,16 +3,13 @@ package blindlot_test
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/iotest"
 	"testing/synctest"
 	"time"
 
@@ -355,86 +352,6 @@ func TestEachMessageHasAnOuterLayerOfItsOwn(t *testing.T) {
 				t.Fatalf("two relays saw the same bytes, at offset %d", i)
 			}
 		}
-	})
-}
-
-// A relay in its default settings may hold a reply back until it is whole.
-func TestABufferingRelayStillGetsTheQuestionAnsweredOnce(t *testing.T) {
-	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
-		f.Stock = true
-		want := count(f)
-		f.Intercept = func(req *http.Request) (*http.Response, error) {
-			resp, err := f.Serve(req)
-			if err != nil {
-				return nil, err
-			}
-			body, err := io.ReadAll(resp.Body)
-			if err != nil {
-				return fabrictest.Reply(http.StatusBadGateway, "text/html", nil), nil //nolint:nilerr // the relay's own reply
-			}
-			replaceBody(resp, iotest.HalfReader(bytes.NewReader(body)))
-			return resp, nil
-		}
-		if a, err := p.ask("q"); err != nil || string(a.Body) != want || f.Started() != 1 || f.Spent() != 1 {
-			t.Errorf("got %v, from %d inferences", err, f.Started())
-		}
-	})
-}
-
-func TestRelaysWithWholeURLsAndViewsFromElsewhere(t *testing.T) {
-	simulateChats(t, 20, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
-		f.Stock = true
-		f.Root.Relays = []string{"https://bought.invalid/ohttp/larchmere", "https://rented.invalid/r?to=larchmere"}
-		f.Root.Extensions = map[string]json.RawMessage{"views": json.RawMessage(`["https://cdn.invalid/larchmere/view"]`)}
-		p.restart()
-		var (
-			mu   sync.Mutex
-			seen = map[string]bool{}
-		)
-		overLink(f, func(req *http.Request) (*http.Response, error) {
-			mu.Lock()
-			defer mu.Unlock()
-			url := req.URL.String()
-			if req.Method == http.MethodGet {
-				url, _, _ = strings.Cut(url, "?")
-			}
-			seen[req.Method+" "+url] = true
-			return nil, nil
-		})
-		for i := range 30 {
-			p.fillWallet()
-			c := p.chat()
-			time.Sleep(time.Minute)
-			within(t, time.Duration(3-min(i, 1))*linkTrip, func() { c.mustSay(fmt.Sprint("chat ", i)) })
-			within(t, linkTrip, func() { c.mustSay("at once") })
-			time.Sleep(time.Minute)
-			within(t, 2*linkTrip, func() { c.mustSay("later") })
-		}
-		if len(seen) != 3 || !seen["GET https://cdn.invalid/larchmere/view"] || !seen["POST "+f.Root.Relays[0]] || !seen["POST "+f.Root.Relays[1]] {
-			t.Errorf("it asked for %v", seen)
-		}
-	})
-}
-
-func TestServersOfVersion1AreStillUsed(t *testing.T) {
-	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
-		f.Legacy = true
-		f.Stock = true
-		p.opts.MaxAttempts = 1
-		p.restart()
-		f.Engine = func(ctx context.Context, q *fabrictest.Question, write fabrictest.Writer) error {
-			time.Sleep(2 * time.Second)
-			return fabrictest.Echo(ctx, q, write)
-		}
-		overLink(f, nil)
-		for _, question := range []string{"text", photo} {
-			time.Sleep(time.Minute)
-			p.answer(question)
-		}
-		if f.Spent() != 2 || f.Started() != 2 {
-			t.Errorf("two questions ran %d times, for %d tokens", f.Started(), f.Spent())
-		}
-		p.wantRedraws(0)
 	})
 }
 

@@ -154,13 +154,13 @@ func TestNotes(t *testing.T) {
 		t.Errorf("%+v, and then %+v", first, last)
 	}
 	files, _ := Notes(dir)
-	if data, _ := os.ReadFile(string(files[0])); bytes.Contains(data, Marker()) {
+	if data, _ := os.ReadFile(string(files[0])); bytes.Contains(data, marker) {
 		t.Error("the notes hold a question")
 	}
 }
 
 func TestWatchSeesAcrossWrites(t *testing.T) {
-	text := slices.Concat(make([]byte, 40), Marker(), make([]byte, 40))
+	text := slices.Concat(make([]byte, 40), marker, make([]byte, 40))
 	for piece := 1; piece <= len(text); piece++ {
 		found := 0
 		w := &Watch{Found: func() { found++ }}

@@ -13,16 +13,12 @@ import (
 	"larchmere.example/blindlot/drill/record"
 )
 
-// marker begins every question. It is computed, so that no binary holds it, and has only letters
-// and digits, so that no logger's quoting changes it.
+// marker begins every question, and so must never be seen outside a phone or a node's memory. It is computed,
+// so that no binary holds it, and has only letters and digits, so that no logger's quoting changes it.
 var marker = func() []byte {
 	sum := sha256.Sum256([]byte("blindlot drill: this is a question's plaintext"))
 	return base32.StdEncoding.AppendEncode(nil, sum[:])[:markerSize]
 }()
-
-// Marker returns the bytes that begin every question, and so must never be seen outside a phone
-// or a node's memory.
-func Marker() []byte { return bytes.Clone(marker) }
 
 // A Spec tells a node what to do with a question. It travels at the head of the body.
 type Spec struct {

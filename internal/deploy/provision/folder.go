@@ -68,7 +68,6 @@ const (
 	LogKeyFile      = "log.key"       // operator
 	GatewaySeedFile = "gateway.seed"  // operator, if the first release made it
 	IssuerSeedFile  = "issuer.seed"   // likewise
-	DigestKeyFile   = "digest-0.key"  // operator
 	AuthorityFile   = "authority.key" // hardware
 	WitnessKeyFile  = "witness.key"   // each witness
 	ApproverFile    = "approver.key"  // app

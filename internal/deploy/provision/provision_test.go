@@ -152,8 +152,8 @@ func TestLostSecretIsNotMadeAnew(t *testing.T) {
 	must(t, All(f, top, Options{}))
 	must(t, os.Remove(string(f.Secret(App, RootKeyFile(1))))) // taken offline, as it should be
 	must(t, All(f, top, Options{}))
-	must(t, os.Remove(string(f.Secret(Operator, DigestKeyFile))))
-	if err := All(f, top, Options{}); err == nil || !strings.Contains(err.Error(), DigestKeyFile) {
+	must(t, os.Remove(string(f.Secret(Operator, digestKeyFile(0)))))
+	if err := All(f, top, Options{}); err == nil || !strings.Contains(err.Error(), digestKeyFile(0)) {
 		t.Errorf("with a seed lost: %v", err)
 	}
 }

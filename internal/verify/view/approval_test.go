@@ -77,8 +77,8 @@ func TestOnlyWhatIsApprovedIsDrawnOrSealedTo(t *testing.T) {
 	for n := range v.LiveSeats() {
 		live = append(live, v.LiveSeat(n))
 	}
-	if !slices.Equal(live, []attest.Seat{0, 1, 2, 4, 5, 6, 7, 8, 9}) || v.LiveShare() != 0.9 {
-		t.Errorf("live: %v, a share of %v", live, v.LiveShare())
+	if !slices.Equal(live, []attest.Seat{0, 1, 2, 4, 5, 6, 7, 8, 9}) {
+		t.Errorf("live: %v", live)
 	}
 	for _, seat := range []attest.Seat{3, 10} {
 		if _, err := v.Admit(seat, p.Bundle(seat, nodeKey, p.now), p.now); !errors.Is(err, view.SeatOut) {

@@ -55,9 +55,6 @@ func (d *Drawable) Follows(from, to attest.Measurement) bool {
 	return from == to || d.manifest.Approval.Later(from, to)
 }
 
-// LiveShare returns the share of the roster that can be drawn, from 0 to 1.
-func (d *Drawable) LiveShare() float64 { return float64(d.live) / float64(d.rosterSize()) }
-
 func (d *Drawable) rosterSize() int { return d.manifest.Approval.Roster.Len() }
 
 // GatewayPromised reports whether the operator has promised that, at now, the
