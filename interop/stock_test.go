@@ -79,13 +79,16 @@ func stockServers(t testing.TB, c *cluster) (relay, cache *stockServer) {
 	return newStockServer(t, c, fmt.Sprintf(stockRelay, c.processes("gateway")[0].Addr)), newStockServer(t, c, fmt.Sprintf(stockCache, c.Relays[0]))
 }
 
-// stockConfig returns the cluster's trust root, with only those two servers in place of its relays.
-func stockConfig(c *cluster, relayAddr, cacheAddr string) *blindlot.Config {
-	var device map[string]any
+// stockDevice returns the cluster's device.json, with only those two servers in place of its relays.
+func stockDevice(c *cluster, relayAddr, cacheAddr string) (device map[string]any) {
 	must(0, json.Unmarshal(must(os.ReadFile(c.Device)), &device))
 	device["relays"] = []string{"https://" + relayAddr + stockPath}
 	device["extensions"].(map[string]any)["views"] = []string{"https://" + cacheAddr + "/v1/view"}
-	return must(blindlot.ParseConfig(must(json.Marshal(device))))
+	return device
+}
+
+func stockConfig(c *cluster, relayAddr, cacheAddr string) *blindlot.Config {
+	return must(blindlot.ParseConfig(must(json.Marshal(stockDevice(c, relayAddr, cacheAddr)))))
 }
 
 func TestAnAnswerStreamsAndResumesThroughARelayThatOnlyForwards(t *testing.T) {
@@ -134,6 +137,10 @@ func TestAnAnswerStreamsAndResumesThroughARelayThatOnlyForwards(t *testing.T) {
 			t.Errorf("the relay was sent %s", request)
 		}
 	}
+
+	monitorsConfig := filepath.Join(t.TempDir(), "device.json")
+	writeJSON(t, monitorsConfig, stockDevice(c, relay.addr, cache.addr))
+	check(t, run(".", binary(t), "monitor", "--config", monitorsConfig, "--state", t.TempDir(), "--once"))
 
 	// New phones ask for the same URL, so the cache soon answers one by itself.
 	for phones := 0; !strings.Contains(cache.requests(), "GET /v1/view - HIT"); phones++ {
@@ -190,7 +197,7 @@ func delay(to, from net.Conn, by time.Duration) {
 
 // BenchmarkStockRelay counts the round trips to an answer through a relay that only forwards. Run it with -benchtime 1x: it takes two minutes.
 func BenchmarkStockRelay(b *testing.B) {
-	const trip = 150 * time.Millisecond
+	const trip = 60 * time.Millisecond
 	c := runningCluster(b)
 	relay, cache := stockServers(b, c)
 	cfg, storage := stockConfig(c, slowLink(b, relay.addr, trip), slowLink(b, cache.addr, trip)), blindlot.MemoryStorage()

@@ -367,6 +367,17 @@ func TestABackdatedKey(t *testing.T) {
 	w.wantAlerts(w.once(), monitor.KindKey)
 }
 
+func TestRelaysThatOnlyForwardAreNotAskedForTheLog(t *testing.T) {
+	w := newWorld(t, 10)
+	forwarder, cache := w.Root.Relays[0], w.Root.Relays[1]
+	w.serve(0, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("a relay that only forwards was asked") }))
+	w.serve(1, http.StripPrefix("/tenant", w.Log.Handler(w.now)))
+	w.Root.Relays = []string{forwarder + "/tenant/relay"}
+	w.wantAlerts(w.once(), monitor.KindUnreachable)
+	w.Root.Extensions = map[string]json.RawMessage{"views": json.RawMessage(`["` + cache + `/tenant/v1/view"]`)}
+	w.wantAlerts(w.once())
+}
+
 func TestBadRelays(t *testing.T) {
 	w := newWorld(t, 10)
 	for range 600 {

@@ -40,18 +40,22 @@ func newClient(root *trustroot.Root) *http.Client {
 	}
 }
 
+// askRelays asks every server that may show a phone a view. Each serves the log too, under /log/ in place of /v1/view.
 func askRelays(ctx context.Context, client *http.Client, root *trustroot.Root) []*offer {
 	ctx, cancel := context.WithTimeout(ctx, viewTimeout)
 	defer cancel()
 	var offers []*offer
 	var wg sync.WaitGroup
-	for _, relay := range root.Relays {
-		base := tiles.Client{HTTP: client, Prefix: strings.TrimSuffix(relay, "/")}
-		o := &offer{relay: relay, log: tiles.Client{HTTP: base.HTTP, Prefix: base.Prefix + "/log/"}}
+	viewPath, query, _ := strings.Cut(view.Memory{}.Path(root), "?")
+	for _, relay := range append(root.FullRelays(), root.Views()...) {
+		viewURL, ownQuery, _ := strings.Cut(trustroot.At(relay, viewPath), "?")
+		views := tiles.Client{HTTP: client, Prefix: viewURL}
+		o := &offer{relay: relay, log: tiles.Client{HTTP: client, Prefix: strings.TrimSuffix(viewURL, viewPath) + "/log/"}}
 		offers = append(offers, o)
 		wg.Go(func() {
 			var data []byte
-			if _, data, o.err = base.Get(ctx, view.Memory{}.Path(root), view.MaxSize); o.err != nil {
+			_, data, o.err = views.Get(ctx, "?"+strings.TrimPrefix(ownQuery+"&"+query, "&"), view.MaxSize)
+			if o.err != nil {
 				return
 			}
 			if o.view, o.err = view.Parse(data); o.err == nil {
@@ -60,6 +64,9 @@ func askRelays(ctx context.Context, client *http.Client, root *trustroot.Root) [
 		})
 	}
 	wg.Wait()
+	if len(offers) == 0 {
+		return []*offer{{relay: strings.Join(root.Relays, ", "), err: errors.New(`it only forwards, and the trust root lists no "views"`)}}
+	}
 	return offers
 }
 

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -145,17 +144,11 @@ func (n *network) served(relay string) {
 	n.lastAt = n.now()
 }
 
-// whole reports whether a relay's URL has a path. It is then used as it is, and serves no views.
-func whole(relay string) bool {
-	_, path, _ := strings.Cut(strings.TrimPrefix(relay, "https://"), "/")
-	return path != ""
-}
-
 // isStock reports whether a relay only forwards, with no heartbeat and no view beside its reply.
 func (n *network) isStock(relay string) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return whole(relay) || n.now().Sub(n.stock[relay]).Abs() < stockLasts
+	return trustroot.IsWhole(relay) || n.now().Sub(n.stock[relay]).Abs() < stockLasts
 }
 
 func (n *network) markStock(relay string) {

@@ -125,7 +125,7 @@ func (r *run) facts() question.Facts {
 		Waiting:      int(c.waiting.Load()),
 	}
 	if f.View.Doubtful {
-		f.Sources = len(viewSources(snap.root))
+		f.Sources = len(snap.root.ViewSources())
 	}
 	return f
 }

@@ -21,28 +21,6 @@ import (
 
 const viewPath = "/v1/view"
 
-// viewSources returns the servers that give views: those that the trust root lists for it, or else its own relays.
-func viewSources(root *trustroot.Root) []string {
-	if urls := root.Views(); len(urls) > 0 {
-		return urls
-	}
-	var sources []string
-	for _, relay := range root.Relays {
-		if !whole(relay) {
-			sources = append(sources, relay)
-		}
-	}
-	return sources
-}
-
-// at returns the URL of a path at a server. A server's URL that has a path of its own is whole.
-func at(server, path string) string {
-	if whole(server) {
-		return server
-	}
-	return strings.TrimSuffix(server, "/") + path
-}
-
 // send starts a request on a goroutine of its own.
 func (r *run) send(s question.Send) {
 	ctx, cancel := context.WithCancel(r.ctx)
@@ -124,19 +102,19 @@ func (r *run) to(servers []string, s question.Send, snap *snapshot) *fetch {
 	via := network.transport(snap.root)
 	x := &fetch{send: s, via: via, server: network.choose(via, servers, s.Relay, s.Avoid), now: r.client.now}
 	// QUIC costs a relay more than TCP does, which one that is overloaded cannot afford.
-	x.urgent = r.goal == question.Answer && !whole(x.server) && !network.overloadedWithin(strainLasts)
+	x.urgent = r.goal == question.Answer && !trustroot.IsWhole(x.server) && !network.overloadedWithin(strainLasts)
 	x.ask = joint.Ask{Size: snap.memory.Checkpoint().Size, Root: r.client.trust.latest.Load().root.Version, Guard: s.Guard}
 	return x
 }
 
 func (r *run) toViewSource(s question.Send) (*fetch, error) {
 	snap := r.snapshot()
-	sources := viewSources(snap.root)
+	sources := snap.root.ViewSources()
 	if len(sources) == 0 {
 		return nil, errorf(InvalidConfig, `every relay's URL has a path, so the trust root must list "views" among its extensions`)
 	}
 	x := r.to(sources, s, snap)
-	x.url = at(x.server, viewPath)
+	x.url = trustroot.At(x.server, viewPath)
 	return x, nil
 }
 
@@ -165,7 +143,7 @@ func (r *run) toGateway(s question.Send) (*fetch, error) {
 	x := r.to(snap.root.Relays, s, snap)
 	x.gateway = key
 	x.stock = r.client.network.isStock(x.server)
-	x.url = at(x.server, x.ask.Path())
+	x.url = trustroot.At(x.server, x.ask.Path())
 	return x, nil
 }
 

@@ -1,0 +1,31 @@
+package trustroot
+
+import (
+	"slices"
+	"strings"
+)
+
+// IsWhole reports whether a server's URL has a path. It is then used as it is, and a relay with such a URL only forwards.
+func IsWhole(server string) bool {
+	_, path, _ := strings.Cut(strings.TrimPrefix(server, "https://"), "/")
+	return path != ""
+}
+
+// At returns the URL of a path at a server, or the server's own URL if that is whole.
+func At(server, path string) string {
+	if IsWhole(server) {
+		return server
+	}
+	return strings.TrimSuffix(server, "/") + path
+}
+
+// ViewSources returns the servers that give phones their views: those that r lists for it, or else its relays that do more than forward.
+func (r *Root) ViewSources() []string {
+	if urls := r.Views(); len(urls) > 0 {
+		return urls
+	}
+	return r.FullRelays()
+}
+
+// FullRelays returns the relays that serve views and the log, and do not only forward.
+func (r *Root) FullRelays() []string { return slices.DeleteFunc(slices.Clone(r.Relays), IsWhole) }
