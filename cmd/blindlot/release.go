@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"flag"
 	"fmt"
@@ -69,6 +70,10 @@ func releaseConfig(ctx context.Context, op *api.Operator, path string) ([]byte, 
 		data, err := os.ReadFile(path)
 		if err != nil {
 			return nil, err
+		}
+		// A node takes no configuration for the default one, but an empty file is more likely a failed export, and would drop the model.
+		if len(bytes.TrimSpace(data)) == 0 {
+			return nil, fmt.Errorf("%s is empty; for the default configuration, write {} in it", path)
 		}
 		if _, err := node.ParseConfig(data); err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
