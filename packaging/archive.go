@@ -35,7 +35,7 @@ func (r release) writeArchive() error {
 	files.add("README.md", []byte(strings.ReplaceAll(readme, "{version}", r.version)+contents(files)), plain)
 	for name, file := range files {
 		if path.Ext(name) == ".md" {
-			file.data = unlinkMissing(name, file.data, files)
+			file.data = unlinkMissing(name, file.data, files, os.DirFS(r.source))
 			files[name] = file
 		}
 	}
@@ -100,14 +100,15 @@ func contents(files tree) string {
 var relativeLink = regexp.MustCompile(`\[([^\[\]]*)\]\(([\w./@-]+)(?:#[^)]*)?\)`)
 
 // unlinkMissing rewrites a page's links to what only the source holds, such as the journal, as words that say so.
-func unlinkMissing(page string, text []byte, files tree) []byte {
+func unlinkMissing(page string, text []byte, files tree, source fs.FS) []byte {
 	return relativeLink.ReplaceAllFunc(text, func(link []byte) []byte {
 		parts := relativeLink.FindSubmatch(link)
 		label, target := string(parts[1]), path.Join(path.Dir(page), string(parts[2]))
 		_, isFile := files[target]
 		_, isFolder := files[target+"/"]
+		_, notInSource := fs.Stat(source, target) // Such a link is left for a test to find.
 		switch {
-		case target != "README.md" && (isFile || isFolder):
+		case notInSource != nil || target != "README.md" && (isFile || isFolder):
 			return link
 		case strings.Trim(label, "`") == target:
 			return fmt.Appendf(nil, "the source's `%s`", target)
