@@ -119,8 +119,9 @@ func runningCluster(t testing.TB) *cluster {
 
 // A process is a row of processes.json.
 type process struct {
-	Role, Name, Addr string
-	PID              int
+	Role, Name, Addr, Admin string
+	PID                     int
+	Argv                    []string
 }
 
 func (c *cluster) processes(role string) (found []process) {

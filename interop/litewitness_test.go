@@ -2,6 +2,7 @@ package interop
 
 import (
 	"crypto/ed25519"
+	"encoding/json"
 	"net"
 	"net/http"
 	"net/http/httputil"
@@ -9,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -21,8 +23,8 @@ import (
 	"larchmere.example/blindlot/internal/verify/trustroot"
 )
 
-// An unmodified litewitness takes over witness-1's key and address. Two more
-// witnesses are stopped, so no checkpoint reaches its quorum without it.
+// An unmodified litewitness takes over witness-1's key and address, which the topology marks as the manual says.
+// Two more witnesses are stopped, so no checkpoint reaches its quorum without it.
 func TestLitewitnessCosignsTheLog(t *testing.T) {
 	blindlot, dir := binary(t), filepath.Join(t.TempDir(), "cluster")
 	if err := run(".", "go", "build", "-o", work, "filippo.io/torchwood/cmd/litewitness", "filippo.io/torchwood/cmd/witnessctl"); err != nil {
@@ -33,10 +35,32 @@ func TestLitewitnessCosignsTheLog(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	witnesses := c.processes("witness")[:3]
-	for _, w := range witnesses {
-		must(0, syscall.Kill(w.PID, syscall.SIGKILL))
+	witnesses := c.processes("witness")
+	servers := slices.Concat(c.processes("witness")[1:], c.processes("log"))
+	restartAll := func() {
+		for i := range servers {
+			servers[i].restart(t)
+		}
 	}
+	var topology map[string]any
+	topologyFile := filepath.Join(dir, "topology.json")
+	check(t, json.Unmarshal(must(os.ReadFile(topologyFile)), &topology))
+	topology["machines"].([]any)[0].(map[string]any)["other_software"] = true
+	writeJSON(t, topologyFile, topology)
+	const provision = "\nblindlot provision all --topology topology.json --dir .\n"
+	path := "PATH=" + work + ":" + os.Getenv("PATH")
+	shell(t, dir, "cp device.json installed.json"+provision, path)
+	restartAll()
+	stopTwo := func() {
+		for i, server := range servers {
+			if server.Name == witnesses[1].Name || server.Name == witnesses[2].Name {
+				check(t, syscall.Kill(server.PID, syscall.SIGKILL))
+				servers[i].PID = 0
+			}
+		}
+	}
+	stopTwo()
+	check(t, syscall.Kill(witnesses[0].PID, syscall.SIGKILL))
 
 	root, name, db := must(trustroot.Load(c.Device)), witnesses[0].Name, filepath.Join(dir, "litewitness.db")
 	machine := filepath.Join(dir, "machines", name)
@@ -74,6 +98,54 @@ func TestLitewitnessCosignsTheLog(t *testing.T) {
 	if err != nil || strings.Count(string(audit), "new release") != 3 {
 		t.Fatalf("monitor: %s, %v", audit, err)
 	}
+
+	// The manual's rotation of the log's key tells litewitness nothing, and the quorum still needs it afterwards.
+	shell(t, dir, "blindlot provision rotate --topology topology.json --dir . --party operator"+provision, path)
+	restartAll()
+	shell(t, dir, `
+		blindlot trust-root draft --config installed.json --from trust-root.proposed.json --out proposal.json
+		for holder in 1 2; do blindlot trust-root sign --key secrets/app/root-$holder.key proposal.json; done
+		blindlot trust-root publish --dir . proposal.json
+		blindlot provision retire --topology topology.json --dir . --party operator`+provision, path)
+	slices.Reverse(servers)
+	restartAll()
+	stopTwo()
+	out := shell(t, dir, `
+		echo '{"slots": 7}' >node.json
+		blindlot release publish --dir . --binary "$(command -v blindlot-node)" --node-config node.json >&2
+		blindlot ask --config installed.json --state phone hello`, path)
+	if out != builtinAnswer([]byte("hello"))+"\n" {
+		t.Errorf("after the rotation, got %q", out)
+	}
+}
+
+// restart starts a server again from its row, after ending it if it runs, and waits until it is ready.
+func (p *process) restart(t *testing.T) {
+	await := func(what string, done func() bool) {
+		for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(20 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("%s has not %s", p.Name, what)
+			}
+		}
+	}
+	if p.PID != 0 {
+		check(t, syscall.Kill(p.PID, syscall.SIGTERM))
+		await("ended", func() bool { return syscall.Kill(p.PID, 0) != nil })
+	}
+	cmd := exec.CommandContext(t.Context(), p.Argv[0], p.Argv[1:]...)
+	check(t, cmd.Start())
+	ended := make(chan error, 1)
+	go func() { ended <- cmd.Wait() }()
+	t.Cleanup(func() { <-ended })
+	p.PID = cmd.Process.Pid
+	await("become ready", func() bool {
+		resp, err := http.Get("http://" + p.Admin + "/readyz")
+		if err != nil {
+			return false
+		}
+		defer resp.Body.Close()
+		return resp.StatusCode == http.StatusOK
+	})
 }
 
 // serveAgent returns the socket of an SSH agent that holds key, which is how litewitness signs.

@@ -277,6 +277,7 @@ type quorums struct{ hear, deposit int }
 // quorumsOf makes the two sets share two peers, since one may be hostile. With the default
 // quorum of cosignatures, a deposit then needs no more witnesses than a checkpoint does.
 func quorumsOf(peers int) quorums {
-	hear := min(peers, peers/2+1)
+	// With an odd number of peers, a start gets the larger share, so that a running witness bears as many failed peers as it can.
+	hear := min(peers, (peers+3)/2)
 	return quorums{hear, min(peers, peers-hear+2)}
 }
