@@ -67,6 +67,11 @@ func TestANodeFrontsAMeasuredModelServer(t *testing.T) {
 		return nil
 	}))
 
+	eventually(t, func() error {
+		release := f.status().Releases[0]
+		return unless(release.Answered == 4 && release.Failed > 0, "status does not show how the model did: %+v", release)
+	})
+
 	// The server says how many answers it is writing.
 	wantWorking := func(count string) {
 		eventually(t, func() error {

@@ -132,6 +132,9 @@ func printFleet(w io.Writer, f *api.Status) {
 	fmt.Fprintf(w, "Keys: gateway epoch %d, token epoch %d, trust root version %d\n\nReleases\n", f.GatewayEpoch, f.TokenEpoch, f.RootVersion)
 	for _, r := range f.Releases {
 		state := fmt.Sprintf("%d of %d seats live", r.Live, r.Seats)
+		if r.Answered+r.Failed > 0 {
+			state += fmt.Sprintf("; their engines answered %d and failed %d", r.Answered, r.Failed)
+		}
 		if r.Revoked {
 			state = "revoked"
 		} else if r.Unapproved {

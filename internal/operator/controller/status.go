@@ -39,7 +39,12 @@ func (l *leader) describe() api.Status {
 	for i, seat := range f.Seats {
 		h := picture.Seat(i)
 		if seat.Release != 0 {
-			status.Releases[seat.Release-1].Seats++
+			release := &status.Releases[seat.Release-1]
+			release.Seats++
+			if h.Running == release.Measurement {
+				release.Answered += h.Answered
+				release.Failed += h.Failed
+			}
 		}
 		if h.Heard && !h.Ready && h.Cause != "" {
 			status.Causes[attest.Seat(i)] = h.Cause

@@ -213,6 +213,9 @@ type Release struct {
 	// that phones draw.
 	Seats int `json:"seats"`
 	Live  int `json:"live"`
+	// Answered and Failed count the questions that its nodes' engines have finished and failed, since each node started.
+	Answered uint64 `json:"answered"`
+	Failed   uint64 `json:"failed"`
 }
 
 // An Absence is why phones do not draw a seat.
