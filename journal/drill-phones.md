@@ -54,9 +54,25 @@ That design cannot match the new client's load: a third of questions begin over 
 | The real client with a shared cache of verified signatures | The cache would sit in the code that decides P1, for the generator's sake |
 | The real client with a trust root of fewer witnesses | A root must keep a majority quorum, and a view carries only five cosignatures |
 | An event loop with its own QUIC | Another QUIC to keep true to quic-go's behaviour |
-| **The client's state machine and transport under a second driver** | Chosen. Policy is shared, so it cannot drift |
+| **The client's state machine and transport under a second driver** | Chosen. Policy is shared, so only the driver can drift |
 
-LIGHT
+Each pair is one run with light phones and one with only real ones, on virtual machines of eight cores. Two such machines can differ by more than a tenth, so each pair of CPU figures is from the same ones.
+
+| Workload | Figure | Light | Real |
+|---|---|---|---|
+| `mobile.json`, `one_machine`, over eight machines | Fabric's CPU for each answer | 7.76 ms | 7.67 ms |
+| | Resumes | 44,496 | 45,732 |
+| `mobile.json` at 250 a second | Fabric's CPU | 10.8 ms | 10.8 ms |
+| | Generator's CPU | 6.7 ms | 9.9 ms |
+| `peak.json` at 400 a second | Fabric's CPU | 7.70 ms | 7.54 ms |
+| | Generator's CPU | 5.0 ms | 6.8 ms |
+| `overlapping-faults.json` | Interrupted answers | 83 | 83 |
+| | Resumes | 1,761 | 1,709 |
+| `overload.json` | Errors | 2,738 | 2,673 |
+
+So a light phone is about 1.4 times cheaper, where the study's prototype was four times.
+
+One build read flowing answers only every 300 ms, and had missed that the client now sends every large body as a part. It failed 0.2% to 0.4% of questions that real phones did not fail, and was hardly cheaper. Both were put right together, so which did the harm is not known. No short test noticed the missing part: only the comparison did.
 
 The wrong guess was that signatures and storage were most of a phone. Signatures are 29% on `peak.json` and 19% on `mobile.json`. The rest is flat: TLS and QUIC handshakes, HPKE, the link's timers, system calls and wake-ups, and all of it is what the servers see.
 On separate machines the limit was packets anyway, about 100,000 a second on a host that played 500 questions a second.
