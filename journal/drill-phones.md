@@ -70,7 +70,10 @@ Each pair is one run with light phones and one with only real ones, on virtual m
 | | Resumes | 1,761 | 1,709 |
 | `overload.json` | Errors | 2,738 | 2,673 |
 
-So a light phone is about 1.4 times cheaper, where the study's prototype was four times.
+After later changes to both, three pairs on `peak.json` had the fabric's CPU 8%, 8% and 12% higher with light phones, the last on a host that lost a tenth of its time. On `overlapping-faults.json` there were no errors, and 90 and 94 interrupted answers against 85.
+One figure is not within a tenth: light phones count about 510 failed first attempts there, and real ones about 890. The cause is not known, so take that figure from a run of real phones.
+
+A light phone is about 1.4 times cheaper, where the study's prototype was four times.
 
 One build read flowing answers only every 300 ms, and had missed that the client now sends every large body as a part. It failed 0.2% to 0.4% of questions that real phones did not fail, and was hardly cheaper. Both were put right together, so which did the harm is not known. No short test noticed the missing part: only the comparison did.
 
