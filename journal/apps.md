@@ -32,6 +32,8 @@ builder's own would make it differ between machines, so they come from a pinned 
 | A restarted app | 4.8 | 6.3 |
 
 We first blamed load for the 3.1. nginx's log showed a second connection: the handshake outlasted the 300 ms that the client gives a silent relay, and its hedge retired the good one.
+Counting a TCP connection as a sign of life then made the 60 ms column far worse, with 3.5 trips prepared and 7 to 8 for a new question. The benchmark's link accepts a connection at once, as a VPN or a carrier's proxy does,
+and the client took that for its round trip. It now measures from the connection to the handshake's end, which gave 1.3, 1.4, 2.6, 4.5, 4.5 and 5.5. The 150 ms column was not measured again.
 
 **Alerts.** `CanaryRefused` watched a counter whose series began at 1, so it missed each code's first refusal. Comparing with the series two minutes before would page after every gap in scraping, so the canary exports a timestamp.
 `IssuerFailing` now leaves strangers' requests out of both sides of its ratio: in the denominator they could hide real failures.

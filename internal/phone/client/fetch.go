@@ -49,6 +49,8 @@ type fetch struct {
 	// sent, if set, is closed once the request has its place on a connection. It waits for after first.
 	sent, after chan struct{}
 
+	// dialed, if set, is told of a new TCP connection, and must not block.
+	dialed func()
 	// heard is told of each sign of life, and must not block. received is given the chunks of an answer, and any view.
 	heard    func()
 	received func([]seal.Chunk, *offer)
@@ -113,6 +115,7 @@ func (x *fetch) roundTrip(ctx context.Context, header http.Header, body []byte) 
 		AcceptPush: x.send.AcceptUnproven,
 		Sent:       placed,
 		Heartbeat:  x.heard,
+		Dialed:     x.dialed,
 	}))
 	if err == nil {
 		x.heard()

@@ -68,12 +68,19 @@ func (r *run) listen(ctx context.Context, s question.Send, x *fetch) {
 		}
 		r.machine.Heard(time.Now(), s.ID)
 	}
-	x.heard = func() {
+	// Something close to the phone may accept a connection at once, so a trip is measured from that to the handshake's end.
+	dialed := func() {
+		began = time.Now()
+		r.machine.Heard(began, s.ID)
+	}
+	sign := func(report func()) {
 		select {
-		case r.reports <- posted{s.ID, heard}:
+		case r.reports <- posted{s.ID, report}:
 		default: // The run has other reports to wake it, and the next sign will do.
 		}
 	}
+	x.heard = func() { sign(heard) }
+	x.dialed = func() { sign(dialed) }
 	x.received = func(chunks []seal.Chunk, o *offer) {
 		r.post(ctx, s.ID, func() {
 			// Verifying and storing a view takes milliseconds, which must not come before an answer's first bytes.

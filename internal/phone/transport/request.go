@@ -43,6 +43,12 @@ func (r *request) repeatable() bool {
 	return harmless && r.ctx.Err() == nil && r.body.rewindable()
 }
 
+func (r *request) dialed() {
+	if r.options.Dialed != nil {
+		r.options.Dialed()
+	}
+}
+
 func (r *request) heartbeat() {
 	if r.options.Heartbeat != nil {
 		r.options.Heartbeat()

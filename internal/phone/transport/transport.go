@@ -187,7 +187,7 @@ func (t *Transport) follow(route route, to target, r *request) (*http.Response, 
 		return resp, err
 	}
 	if !route.kept {
-		if err := t.openTCP(r.ctx, c, to, r.heartbeat); err != nil {
+		if err := t.openTCP(r.ctx, c, to, r.dialed); err != nil {
 			return nil, err
 		}
 		r.heartbeat()
