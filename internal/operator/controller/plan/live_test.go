@@ -13,6 +13,7 @@ import (
 )
 
 func TestALostZoneIsOutInASecond(t *testing.T) {
+	t.Parallel()
 	for name, prepare := range map[string]func(*world){
 		"three gateways":  func(*world) {},
 		"two gateways":    func(w *world) { w.gateways = w.gateways[:2]; w.run(time.Minute) },
@@ -33,6 +34,7 @@ func TestALostZoneIsOutInASecond(t *testing.T) {
 }
 
 func TestALeaderThatHearsTooLittleEvictsNobody(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]func(w *world, on bool){
 		"nothing": func(w *world, on bool) { w.deaf = on },
 		"no platform": func(w *world, on bool) {
@@ -75,6 +77,7 @@ func TestALeaderThatHearsTooLittleEvictsNobody(t *testing.T) {
 }
 
 func TestMostGatewaysMustAgree(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 30)
 	w.gateways[0].blind = [3]bool{false, true, true} // it reaches under half, and does not count
 	w.gateways[1].blind[1] = true
@@ -86,6 +89,7 @@ func TestMostGatewaysMustAgree(t *testing.T) {
 }
 
 func TestASeatThatGatewaysCannotReachGoesOut(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 100)
 	w.machines[5].expired = true
 	w.run(time.Second)
@@ -97,6 +101,7 @@ func TestASeatThatGatewaysCannotReachGoesOut(t *testing.T) {
 
 // Gateways of the first release send no reports.
 func TestWithoutReportsHeartbeatsDecide(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 30)
 	w.gateways = nil
 	w.elect(0)
@@ -115,6 +120,7 @@ func TestWithoutReportsHeartbeatsDecide(t *testing.T) {
 }
 
 func TestAPlatformSpeaksOnlyForItsOwnSeats(t *testing.T) {
+	t.Parallel()
 	now := time.Unix(1_800_000_000, 0)
 	claim := func(table *health.Table, from health.Platform) {
 		table.Heartbeat(now, from, api.Heartbeat{Seats: []api.SeatHealth{{Seat: 0, Addr: from.Name}, {Seat: 1, Addr: from.Name}, {Seat: 9}}})
@@ -134,6 +140,7 @@ func TestAPlatformSpeaksOnlyForItsOwnSeats(t *testing.T) {
 }
 
 func TestACrashLoopDoesNotFillTheLog(t *testing.T) {
+	t.Parallel()
 	for _, lasts := range []time.Duration{tick, 1250 * time.Millisecond, 3 * time.Second, 9 * time.Second, 20 * time.Second, 70 * time.Second} {
 		t.Run(fmt.Sprint(lasts), func(t *testing.T) {
 			w := newWorld(t, 20)
@@ -155,6 +162,7 @@ func TestACrashLoopDoesNotFillTheLog(t *testing.T) {
 }
 
 func TestAMachineOfFlappingSeatsDoesNotFillTheLog(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 2000)
 	w.down = tick
 	for i := range 8 {
@@ -167,6 +175,7 @@ func TestAMachineOfFlappingSeatsDoesNotFillTheLog(t *testing.T) {
 }
 
 func TestEachHourOfServiceHalvesTheWait(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 5)
 	w.fleet.Seats[0].Strikes, w.fleet.Seats[0].Since = maxStrikes, w.fleet.Clock
 	w.run(2*time.Hour + time.Second)
@@ -176,6 +185,7 @@ func TestEachHourOfServiceHalvesTheWait(t *testing.T) {
 }
 
 func TestDeadSeatsStayListedAtTheFloor(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 30)
 	w.setZone(0, true)
 	w.run(time.Second)
@@ -186,6 +196,7 @@ func TestDeadSeatsStayListedAtTheFloor(t *testing.T) {
 }
 
 func TestAFleetThatRestartsWholeStaysListed(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 30)
 	for i := range w.machines {
 		w.machines[i].upAt = w.now.Add(time.Second + time.Duration(i)*tick)
@@ -197,6 +208,7 @@ func TestAFleetThatRestartsWholeStaysListed(t *testing.T) {
 }
 
 func TestOnlyTheRosterIsLive(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 20)
 	w.fleet.Approval = &manifest.Approval{Roster: manifest.FirstSeats(15), Releases: []attest.Measurement{releaseA, releaseB}}
 	w.limits.Floor = 9
@@ -214,6 +226,7 @@ func TestOnlyTheRosterIsLive(t *testing.T) {
 }
 
 func TestSeatOrders(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 10)
 	set := func(action api.SeatAction, seats ...attest.Seat) error {
 		f := w.fleet.Clone()

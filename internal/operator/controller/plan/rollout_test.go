@@ -20,6 +20,7 @@ import (
 var fiveMinutes = api.Rollout{Release: releaseB, Waves: 12, Over: config.Duration(5 * time.Minute)}
 
 func TestRolloutDrainsFirstAndEndsInTime(t *testing.T) {
+	t.Parallel()
 	for _, seats := range []int{3, 5, 16, 20, 200, 2000} {
 		t.Run(fmt.Sprint(seats), func(t *testing.T) {
 			t.Parallel()
@@ -39,6 +40,7 @@ func TestRolloutDrainsFirstAndEndsInTime(t *testing.T) {
 // Whenever a zone fails, enough well seats are left to fill the floor, the
 // rollout waits, and it ends once the zone is back.
 func TestZoneFailsDuringRollout(t *testing.T) {
+	t.Parallel()
 	for _, seats := range []int{20, 200} {
 		for at := time.Second; at < 300*time.Second; at += 7 * time.Second {
 			w, zone := newSlowWorld(t, seats), int(at/time.Second)%3
@@ -63,6 +65,7 @@ func TestZoneFailsDuringRollout(t *testing.T) {
 }
 
 func TestAZoneThatReturnsDuringARolloutNeedsNoDrain(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 45)
 	w.rollout(api.Rollout{Release: releaseB})
 	w.until("some have moved", func() bool { return w.fleet.Progress().Moved >= 6 })
@@ -78,6 +81,7 @@ func TestAZoneThatReturnsDuringARolloutNeedsNoDrain(t *testing.T) {
 }
 
 func TestABadReleaseHaltsInItsFirstSeats(t *testing.T) {
+	t.Parallel()
 	for _, flaw := range flaws {
 		for _, c := range []struct{ seats, chosen int }{{3, 3}, {20, 20}, {300, 100}, {600, 600}} {
 			t.Run(fmt.Sprint(flaw, ", ", c.chosen, " of ", c.seats), func(t *testing.T) {
@@ -106,6 +110,7 @@ func TestABadReleaseHaltsInItsFirstSeats(t *testing.T) {
 }
 
 func TestAReleaseThatFailsLateHaltsAndRollsBack(t *testing.T) {
+	t.Parallel()
 	w := newSlowWorld(t, 240)
 	w.rollout(fiveMinutes)
 	w.until("half have moved", func() bool { return w.liveOn(releaseB) >= 120 })
@@ -120,6 +125,7 @@ func TestAReleaseThatFailsLateHaltsAndRollsBack(t *testing.T) {
 }
 
 func TestSickMachinesHaltNothing(t *testing.T) {
+	t.Parallel()
 	for name, sicken := range map[string]func(*machine){
 		"broken":   func(m *machine) { m.broken, m.upAt = true, m.upAt.Add(time.Hour); m.running = attest.Measurement{} },
 		"dead":     func(m *machine) { m.dead = true },
@@ -152,6 +158,7 @@ func TestSickMachinesHaltNothing(t *testing.T) {
 }
 
 func TestSlowDownloadsHaltNothing(t *testing.T) {
+	t.Parallel()
 	w := newSlowWorld(t, 60)
 	for i := range w.machines {
 		w.machines[i].fetchedAt = w.now.Add(100 * time.Second)
@@ -163,6 +170,7 @@ func TestSlowDownloadsHaltNothing(t *testing.T) {
 }
 
 func TestStuckSeatGoesBackAndHoldsNobodyUp(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct{ seats, stuck int }{{200, 7}, {200, 0}, {20, 0}, {20, 10}} {
 		w := newSlowWorld(t, c.seats)
 		w.machines[c.stuck].stuck = true
@@ -179,6 +187,7 @@ func TestStuckSeatGoesBackAndHoldsNobodyUp(t *testing.T) {
 
 // A seat that is draining takes no questions. It should not drain long before there is room to restart it.
 func TestARolloutDrainsOnlyWhatItIsAboutToRestart(t *testing.T) {
+	t.Parallel()
 	for _, order := range []api.Rollout{{Release: releaseB}, fiveMinutes} {
 		t.Run(fmt.Sprint(order.Over), func(t *testing.T) {
 			t.Parallel()
@@ -207,6 +216,7 @@ func TestARolloutDrainsOnlyWhatItIsAboutToRestart(t *testing.T) {
 
 // The seats that stay live are at most 85% full, and a third of those above the floor stay.
 func TestARolloutLeavesRoomForTheLoad(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		seats  int
 		demand float64
@@ -228,6 +238,7 @@ func TestARolloutLeavesRoomForTheLoad(t *testing.T) {
 }
 
 func TestAHurriedRolloutUsesItsReserveButKeepsClearOfTheFloor(t *testing.T) {
+	t.Parallel()
 	w := newSlowWorld(t, 100)
 	w.down = 2 * time.Second
 	w.rollout(api.Rollout{Release: releaseB, Over: config.Duration(time.Minute)})
@@ -237,6 +248,7 @@ func TestAHurriedRolloutUsesItsReserveButKeepsClearOfTheFloor(t *testing.T) {
 }
 
 func TestRevokingARollbacksStragglersKeepsTheFloor(t *testing.T) {
+	t.Parallel()
 	for moved := 60; moved < 100; moved += 4 {
 		w := newSlowWorld(t, 100)
 		w.rollout(api.Rollout{Release: releaseB})
@@ -252,6 +264,7 @@ func TestRevokingARollbacksStragglersKeepsTheFloor(t *testing.T) {
 }
 
 func TestSeatsThatWereLostBeforeARevocationHaltNothing(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 31)
 	w.rollout(api.Rollout{Release: releaseB})
 	w.until("some have moved", func() bool { return w.fleet.Progress().Moved >= 6 })
@@ -268,6 +281,7 @@ func TestSeatsThatWereLostBeforeARevocationHaltNothing(t *testing.T) {
 }
 
 func TestServingSeatsWhosePlatformsFallSilentHaltNothing(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 60)
 	w.rollout(api.Rollout{Release: releaseB})
 	w.until("the first seats serve it", func() bool { return w.liveOn(releaseB) == 3 })
@@ -279,6 +293,7 @@ func TestServingSeatsWhosePlatformsFallSilentHaltNothing(t *testing.T) {
 }
 
 func TestRevokingTheRunningRelease(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 20)
 	if err := w.fleet.Revoke(releaseA); err != nil {
 		t.Fatal(err)
@@ -297,6 +312,7 @@ func TestRevokingTheRunningRelease(t *testing.T) {
 }
 
 func TestAFleetThatCannotStartRollsBack(t *testing.T) {
+	t.Parallel()
 	w := newSlowWorld(t, 20)
 	w.flaws[releaseA] = exitsAtStart
 	w.run(time.Minute)
@@ -310,6 +326,7 @@ func TestAFleetThatCannotStartRollsBack(t *testing.T) {
 // After any step, the loss of any zone would leave the floor filled with well seats. If the fleet has
 // nothing to spare for that, the rollout makes it worse by one seat, or a 32nd of the floor, at most.
 func TestUnevenZones(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		sizes  [3]int
 		within time.Duration
@@ -366,6 +383,7 @@ func newZones(t *testing.T, sizes [3]int) *world {
 }
 
 func TestARolloutSaysWhatHoldsItBack(t *testing.T) {
+	t.Parallel()
 	want := func(w *world, order api.Rollout, words string) {
 		t.Helper()
 		w.rollout(order)
@@ -384,6 +402,7 @@ func TestARolloutSaysWhatHoldsItBack(t *testing.T) {
 // After any history of faults and orders, no manifest has broken a rule, and a
 // last rollout brings every seat to one release.
 func TestAnyHistory(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		seats := rapid.IntRange(3, 60).Draw(t, "seats")
 		w := newWorld(t, seats)
