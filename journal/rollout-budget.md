@@ -45,6 +45,7 @@ Each of seven kinds of bad release halts having reached at most four seats, in f
 - A seat that was evicted while it proved the release gave its place to another before it counted against the release, and six seats tried it in place of three.
 - A zone that came back machine by machine halted the rollout: the pause ended first, and the last seats then looked like failures. Seats that fall in an outage are now excused.
 - Two more came from a drill, and are now simulated too: seats that were lost before a revocation restarted them, and seats that served while only their platform was silent, both halted a sound release.
+- One came from a host that lost half its time to the hypervisor. The starved leader knew no seat to be well, so five silent ones were "5 of 5", with 2,000 serving. A listed seat now counts for the release until it is known to be sick.
 
 ## Two workloads that now fail
 

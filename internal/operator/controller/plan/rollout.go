@@ -238,7 +238,7 @@ func (p *step) judgeRollout() {
 			left++
 		case s.Move == waiting && s.State == manifest.Draining, s.Proving && p.inService(i), s.Move == restarting && p.awaited(i):
 			inFlight++
-		case s.Release == r.Target && p.well(i):
+		case s.Release == r.Target && (p.well(i) || s.State != manifest.Out && !p.sick(i)):
 			good++
 		}
 	}

@@ -292,6 +292,20 @@ func TestServingSeatsWhosePlatformsFallSilentHaltNothing(t *testing.T) {
 	w.wantAllOn(releaseB)
 }
 
+func TestALeaderThatKnowsLittleHaltsNothing(t *testing.T) {
+	w := newSlowWorld(t, 100)
+	w.rollout(api.Rollout{Release: releaseB})
+	w.until("half have moved", func() bool { return w.fleet.Progress().Moved >= 50 })
+	w.machines[0].dead, w.machines[1].dead = true, true
+	w.run(10 * time.Second)
+	for i := range w.gateways {
+		w.gateways[i].dead = true
+	}
+	w.run(5 * time.Second)
+	clear(w.gateways)
+	w.await(api.Done)
+}
+
 func TestRevokingTheRunningRelease(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 20)
