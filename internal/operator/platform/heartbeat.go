@@ -43,7 +43,7 @@ func (p *Platform) obey(ctx context.Context, reply api.Orders) {
 	if reply.Fetch != (attest.Measurement{}) {
 		p.releases.image(ctx, reply.Fetch)
 	}
-	if old := p.orders.Swap(&orders); !maps.Equal(*old, orders) {
+	if old := p.orders.Swap(&orders); old == &noOrders || !maps.Equal(*old, orders) {
 		p.releases.keepOnly(keep)
 		nudge(p.news)
 		p.saveOrders(orders)

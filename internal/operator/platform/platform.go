@@ -110,7 +110,7 @@ func Open(cfg Config, env serve.Env) (*Platform, error) {
 		}
 		p.seats = append(p.seats, s)
 	}
-	p.loadOrders()
+	p.orders.Store(&noOrders)
 	if err := p.prepareSandbox(); err != nil {
 		return nil, err
 	}
@@ -130,6 +130,7 @@ func (p *Platform) Serve(ctx context.Context) error {
 
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return p.mirror.Run(ctx) })
+	g.Go(func() error { p.recallOrders(ctx); return nil })
 	for _, s := range p.seats {
 		g.Go(func() error { s.run(ctx); return nil })
 	}
