@@ -15,6 +15,7 @@ import (
 
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -450,6 +451,23 @@ func TestAGatewaysBusyDoesNotEndAnAnswerThatHasBegun(t *testing.T) {
 		}
 		if got, _, err := read(s); got != want || err != nil || f.Started() != 1 || !refused.Load() {
 			t.Errorf("got %q, %v, from %d inferences", got, err, f.Started())
+		}
+	})
+}
+
+// The first seat is running the question when the gateways lose it. The only other seat is down, so the question comes back.
+func TestAQuestionThatComesBackToASeatDoesNotRunThereTwice(t *testing.T) {
+	simulateDefault(t, 2, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		want := count(f)
+		script(f, map[int32]transportFunc{1: delayed(f, 0, time.Minute)})
+		f.Gateway = func(fabrictest.Request) error {
+			if f.Started() > 0 && p.count(client.Paid) < 2 {
+				return problem.SeatUnavailable
+			}
+			return nil
+		}
+		if a, err := p.ask("q"); err != nil || string(a.Body) != want || a.Draws != 3 || f.Started() != 1 {
+			t.Errorf("got %v, from %d inferences", err, f.Started())
 		}
 	})
 }

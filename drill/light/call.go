@@ -11,6 +11,7 @@ import (
 	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/phone/question"
 	"larchmere.example/blindlot/internal/phone/seal"
+	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/wire/bhttp"
@@ -43,6 +44,7 @@ type call struct {
 	deliver  func([]byte) error
 	token    token.Token
 	sealed   *seal.Question
+	secrets  map[attest.Seat]*seal.Question // one for each seat, which the question may come back to
 	part     *seal.Part
 	attempt  *client.Outcome // nil unless one is under way
 
@@ -231,7 +233,10 @@ func (c *call) move(reserve int) {
 
 func (c *call) hold(t *tie, kind client.DrawKind) {
 	c.leaveAttempt()
-	c.tie, c.recipient, c.sealed, c.part, c.response = t, nil, nil, nil, nil
+	c.tie, c.recipient, c.sealed, c.part, c.response = t, nil, c.secrets[t.seat], nil, nil
+	if c.sealed != nil {
+		c.sealed.Restart()
+	}
 	c.fleet.Watcher.Draw(c.ctx, client.Draw{Kind: kind, Seat: uint32(t.seat), LiveSeats: t.live})
 	c.machine.Seated(question.Seating{Later: kind == client.LaterTurn, Ahead: kind == client.Ahead, Bundle: t.bundle})
 }
@@ -303,7 +308,7 @@ func (c *call) seal(action question.Seal) {
 		request.Part = c.makePart()
 	}
 	if c.sealed == nil {
-		c.sealed = seal.NewQuestion(c.tie.seat)
+		c.newSecret()
 	}
 	if _, err := c.sealed.Seal(c.recipient, c.token, request, time.Now()); err != nil {
 		c.fail(0, fault(question.Seat, client.UntrustedNode, err))
@@ -351,7 +356,7 @@ func (c *call) partSpan() []byte {
 
 func (c *call) restart(action question.Restart) {
 	if action.NewSecret || c.sealed == nil {
-		c.sealed = seal.NewQuestion(c.tie.seat)
+		c.newSecret()
 	}
 	c.sealed.Restart()
 	c.response = nil
@@ -421,4 +426,12 @@ func (c *call) takeChunk(chunk seal.Chunk) *question.Fault {
 		return &question.Fault{Cause: question.Final, Err: err}
 	}
 	return nil
+}
+
+func (c *call) newSecret() {
+	if c.secrets == nil {
+		c.secrets = map[attest.Seat]*seal.Question{}
+	}
+	c.sealed = seal.NewQuestion(c.tie.seat)
+	c.secrets[c.tie.seat] = c.sealed
 }

@@ -94,6 +94,7 @@ func (r *run) restart(action question.Restart) {
 	r.sealed.Restart()
 	if action.Legacy {
 		r.sealed.Downgrade()
+		r.downgraded = true
 	}
 	r.answer.reset()
 }

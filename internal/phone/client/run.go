@@ -44,12 +44,14 @@ type run struct {
 	// A question waits for the bundle and the upload that Prepare has under way, but only the first time.
 	joinedBundle, joinsUpload bool
 
-	request  seal.Request
-	partSpan []byte // the stretch of the body that may travel ahead
-	sealed   *seal.Question
-	attempt  attempt
-	purse    purse
-	answer   answer
+	request    seal.Request
+	partSpan   []byte // the stretch of the body that may travel ahead
+	sealed     *seal.Question
+	downgraded bool                      // sealed speaks version 1, which has no secret to keep
+	left       map[uint32]*seal.Question // what sealed was at each seat that the question has left
+	attempt    attempt
+	purse      purse
+	answer     answer
 
 	issuerRequest wallet.Request
 }
@@ -75,6 +77,7 @@ func (c *Client) newRun(ctx context.Context, call question.Call) *run {
 		goal:    call.Goal,
 		machine: question.New(call, time.Now()),
 		reports: make(chan posted, 8),
+		left:    map[uint32]*seal.Question{},
 		open:    map[question.ID]context.CancelFunc{},
 	}
 }

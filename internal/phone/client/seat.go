@@ -148,6 +148,7 @@ func (r *run) hold(seating draw.Seating, kind DrawKind) {
 	first := r.draws == 0
 	r.leaveSeat()
 	r.seating = seating
+	r.sealed = r.left[seating.Seat]
 	r.draws++
 	report(r.ctx, c.opts.Watcher.Draw, Draw{Kind: kind, Seat: seating.Seat, LiveSeats: int(seating.Live)})
 
@@ -169,7 +170,12 @@ func (r *run) hold(seating draw.Seating, kind DrawKind) {
 // leaveSeat forgets all that belongs to the present seat.
 func (r *run) leaveSeat() {
 	r.endAttempt(r.attempt.fault)
-	r.sealed = nil
+	if r.sealed != nil && !r.downgraded {
+		// The seat may be running the question. If it is drawn again, the same secret keeps it from running twice.
+		r.sealed.Restart()
+		r.left[r.seating.Seat] = r.sealed
+	}
+	r.downgraded = false
 	r.recipient = nil
 	r.prepared = nil
 	r.request.Part = nil

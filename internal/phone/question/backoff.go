@@ -14,6 +14,9 @@ const (
 	quickTries = 2
 	firstPause = 200 * time.Millisecond
 	maxPause   = 2 * time.Second
+	// Waits are strainedPauses times as long while servers are overloaded. The questions that gather in an outage
+	// would otherwise keep them so.
+	strainedPauses = 4
 	// seatPause bounds the wait of a question that looks whether its seat is back, or has been dropped.
 	seatPause = time.Second
 	// evictionPoll replaces it just after a zone's loss, when the next manifest is due at any moment.
@@ -68,6 +71,9 @@ func (m *Machine) pause(now time.Time, f Facts, fault Fault) {
 		return
 	}
 	wait := m.jitter(m.doubled(b.failures - quickTries))
+	if f.Strained && fault.Cause != Overloaded {
+		wait *= strainedPauses
+	}
 	switch {
 	case m.resumable(now):
 		// No server may make the question stay away until its node has stopped the answer.

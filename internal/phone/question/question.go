@@ -244,7 +244,7 @@ func (m *Machine) planSeat(now time.Time, f Facts) Action {
 		// A low budget shows only once the seat has been busy, or it would mark all of the device's questions.
 		Patient: m.later || m.attempts == m.call.MaxAttempts || f.Redraws < 2 && !m.seat.busySince.IsZero(),
 		// A later turn keeps the view fresh for the next one. After a failure, the view may show that the seat is out.
-		WithView: guarded || m.later && f.View.Age > DrawAge || m.backOff.failures > 0 && f.View.Age > newsAge,
+		WithView: guarded || m.later && f.View.Age > DrawAge || m.backOff.failures > 0 && f.View.Age > newsAge && !f.Strained,
 	})
 }
 
