@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/operator/gateway"
@@ -129,4 +130,26 @@ func TestATokenOfAComingEpochPaysOnlyOnceThatHasBegun(t *testing.T) {
 	succeed(t, "key", "rotate", "--dir", f.dir, "token")
 	ok(t, w.ask(w.relay, w.seal(0, tomorrows)))
 	wantProblem(t, "a second time", w.ask(w.relay, w.seal(0, tomorrows)), problem.TokenSpent)
+}
+
+// The wallet's oldest tokens go first, and they are more than a question may take.
+func TestAPhoneWhoseViewIsOlderThanTheEndOfItsTokensIsAnswered(t *testing.T) {
+	takeTurn(t)
+	f := startFleet(t, 2, func(top *topology.Topology) { top.MinKeyLifetime = config.Duration(time.Second) })
+	rotate := func(epoch uint32) {
+		succeed(t, "key", "rotate", "--dir", f.dir, "token")
+		eventually(t, func() error { return unless(f.status().TokenEpoch == epoch, "epoch %d has not begun", epoch) })
+	}
+	// The phone's clock stands still, so its view stays recent however long a rotation takes.
+	now := time.Now()
+	options := blindlot.Options{Storage: blindlot.MemoryStorage(), Now: func() time.Time { return now }}
+	client := must(blindlot.New(must(blindlot.LoadConfig(f.Device())), options))
+	defer client.Close()
+	ok(t, client.Refill(t.Context()))
+	must(client.Ask(t.Context(), []byte("before")))
+	rotate(2)
+	rotate(3)
+	eventually(t, func() error { return unless(f.loggedManifest().Token.Epoch == 3, "the relay has the old manifest") })
+	_, err := client.Ask(t.Context(), []byte("after"))
+	ok(t, err)
 }

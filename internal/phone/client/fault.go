@@ -199,6 +199,10 @@ func gatewayFault(need question.Need, head *bhttp.Response, content []byte) ques
 		return fault(cause, Unavailable, veiled{"the gateway would not pass the question on", p})
 	case p.Code == problem.TokenSpent:
 		return fault(cause, Unavailable, veiled{"the token is spent, and the node has no answer for it", p})
+	case p.Code == problem.TokenExpired:
+		f := fault(cause, Unavailable, p)
+		f.Expired = true
+		return f
 	case cause == question.Busy || cause == question.Overloaded:
 		return fault(cause, Busy, p)
 	default:

@@ -39,6 +39,8 @@ type Fault struct {
 	RetryAfter time.Duration
 	// Spent says that a gateway may have spent the token before it refused.
 	Spent bool
+	// Expired says that the token's key has ended, which the question's view may not show yet.
+	Expired bool
 	// Bundle is the seat's new one, for StaleKey.
 	Bundle []byte
 }
@@ -269,6 +271,10 @@ func (m *Machine) failKey(now time.Time, f Facts, r *request, fault Fault) {
 }
 
 func (m *Machine) failToken(now time.Time, f Facts, r *request, fault Fault) {
+	if fault.Expired {
+		// Under the same view the wallet would give more tokens of that key.
+		m.wantView = true
+	}
 	spare := m.tokens+1 < maxTokens && m.attempts+1 < m.call.MaxAttempts
 	if !m.seat.sealed || m.seat.held || fault.Cause == Shard && !spare {
 		m.failPath(now, f, r, fault)
