@@ -33,6 +33,12 @@ The harm is that the operator sees one request twice. So the attack sends a requ
 
 Two bugs needed a second edit to show, because a second defence stopped them: a node checks a resume's counter in its table and again at the reader, and a forged manifest's keys also break the promise of a least lifetime.
 
+## An attack that a new rule blunted
+
+`marked_keys` forged both keys at once, and spoilt every target's tokens. Once a phone with an empty wallet went to the issuer before it named a seat, no target
+sent a gateway anything, so a build that took a manifest from outside the log passed the drill in every run. Half the targets now keep the real token key
+and get good tokens. That build is then caught, in three runs of three. Only the broken build showed this, since a sound one passes a blunt attack too.
+
 ## A wrong guess
 
 Three runs lost a few targets' questions, and the busy machine was blamed. It was the adversary: it asked for a view while a bundle's reply lay unread, and over TCP the

@@ -147,12 +147,28 @@ func (k *attack) markedKeys(ctx context.Context) (tactic, error) {
 	if err != nil {
 		return tactic{}, err
 	}
-	m.Gateway.Config, m.Token.Key = gatewayKey.Config().Bytes(), tokenKey.Public().Bytes()
-	fork := seen.log.Fork(seen.log.Size())
-	fork.Append(m)
+	offer := func() func(device, size uint64) []byte {
+		fork := seen.log.Fork(seen.log.Size())
+		fork.Append(m)
+		return seen.offer(fork, nil)
+	}
+	m.Gateway.Config = gatewayKey.Config().Bytes()
+	gatewayKeyAlone := offer()
+	m.Token.Key = tokenKey.Public().Bytes()
+	bothKeys := offer()
+	// A phone that can get no token sends nothing to a gateway. So half keep the real token key, and get good tokens.
+	keepsTokens := func(device uint64) bool { return !spared(device) && device/4%2 == 0 }
 	return tactic{
-		view: sparing(seen.offer(fork, nil)),
-		tokens: func(_ uint64, signatures []byte) bool {
+		view: sparing(func(device, size uint64) []byte {
+			if keepsTokens(device) {
+				return gatewayKeyAlone(device, size)
+			}
+			return bothKeys(device, size)
+		}),
+		tokens: func(device uint64, signatures []byte) bool {
+			if keepsTokens(device) {
+				return false
+			}
 			// These bytes lie inside the batch's first signature, whose token the target spends next.
 			_, _ = rand.Read(signatures[min(32, len(signatures)):min(48, len(signatures))])
 			return true
