@@ -50,8 +50,10 @@ cross:
 	GOOS=darwin GOARCH=arm64 go vet ./...
 	cd drill && GOOS=darwin GOARCH=arm64 go vet ./...
 
+# The planner has no goroutines, and the race detector makes its simulations over ten times as slow.
 unit:
-	go test $(RACE) -p 8 -timeout 30m $$(go list ./... | grep -v /e2e)
+	go test $(RACE) -p 8 -timeout 30m $$(go list ./... | grep -v -e /e2e -e /controller/plan)
+	go test -timeout 30m ./internal/operator/controller/plan
 	cd drill && go test $(RACE) -p 8 -timeout 30m $$(go list ./... | grep -v -e /broken -e /cmd/)
 	cd experiments && go test ./...
 

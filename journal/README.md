@@ -26,6 +26,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [device-storage](device-storage.md): Saving the device's state
 - [proxy](proxy.md): Whose proxy it is, and the Responses API
 - [proxy-media](proxy-media.md): Photos through the proxy
+- [apps](apps.md): Kotlin, installing, and relays that only forward
 
 ## A question's path
 
@@ -58,6 +59,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [ledger-at-size](ledger-at-size.md): A ledger replica of 500 million spends
 - [log-storage](log-storage.md): A log that lives for years
 - [log-recovery](log-recovery.md): Raft with a disk that forgets
+- [log-watchdog](log-watchdog.md): A sick leader, five replicas, and a lost log
 - [witness-catch-up](witness-catch-up.md): A witness that cannot trust its disk
 - [witness-deposits](witness-deposits.md): A cosignature outlives its witness's disk
 - [monitor](monitor.md): What a monitor calls an alert
@@ -66,7 +68,9 @@ So are its paths and the names of its tests: older entries come from before the 
 ## Running a fleet
 
 - [controller](controller.md): Where the controller lives, and what it stores
+- [liveness](liveness.md): Who is live: ask the gateways
 - [rollouts](rollouts.md): Rollouts that cost no redraws and keep the floor
+- [rollout-budget](rollout-budget.md): One budget in place of waves
 - [platform](platform.md): Measuring what really runs
 - [confinement](confinement.md): Confining nodes and model servers
 - [keys](keys.md): Keys that no one machine chooses
