@@ -31,7 +31,8 @@ The draw is an action of its own. The old client made it inside the view's write
 | An early part from 1,850 bytes | 78 | 68 | 142 | 83 | 145 |
 
 The early part gains large text 11 ms, and moves no p99: QUIC's first flight already holds 40 KB. A lower threshold gained 2 ms at most, for about 3% more CPU, so it stays at 8 KiB.
-Unprepared photos gained less than hoped: the p99 was 250 ms with it and 257 without, since prepared ones wait as long for the link. `PrepareChat` is what removes that wait, and the drill does not call it.
+For photos, the p99 was 250 ms while only unprepared ones had a part, and 257 with none. It was 162 ms in a later run, once every body over 64 KiB went as a part; other changes came between the two.
+The drill does not call `PrepareChat`, which uploads while the user types.
 
 On `chats.json`, a later turn with no connection took 13 ms at the median and 16 at p90. Without the relay's guard, so with a view fetched after 25 s, it took 14 and 80.
 
@@ -53,13 +54,17 @@ A request is doubted after the gap that its servers may leave, plus 50 ms and tw
 | A 161 KB turn used four tokens in 3.5 s on a starved host | Each hedge was told that its token was spent, by its own slower copy | It waits for that copy, eight times as long with each token |
 | `relays-in-turn.json`: two photos of 700 KB failed on a 450 kbit/s link | A lost connection cost the token and a whole new upload, and a resume could wait behind the upload | A body over 64 KiB always goes as a part, after its message, and survives a restart |
 | A zone cut at 6,000 a second, with relays short of CPU: some questions waited 30 s, and long answers missed their deadlines when asked again | Waits for overload doubled without end, for seated questions too. A lost answer took 8 s to fail. No failure of the path fetched a view | The least wait stops at 4 s, and holds only before a question is let in. An evicted seat is given 4 s. A message after a failure asks for the view |
+| A question ran twice on one node | It left a seat that seemed dead, came back, and was sealed under a new secret | A question keeps one secret for each seat |
 | A device with a view 6 s old sealed under it, after refusing a newer one | 25 s had not passed | A refused view outranks an older one |
 
 ## Overload
 
 Questions no longer share a refusal, so 20 at once on one device make up to 60 requests where they made 5. Sharing it needed two of the eight brakes, and could shut a device out after the overload had ended.
 A relay that resets a handshake cannot say how long to wait, so the least wait doubles. With that and no QUIC while strained, `surge.json` went from 16,600 answers to 19,900 on an 8-core machine.
-It still fails there, where the release answers 30,200 and passes: the base load alone now fills the fabric's two cores. [QUIC](quic.md) has the costs.
+With waits four times as long while strained, and no view on retries, it answered 23,000 to 25,800 and passed two runs of three. The release answers 30,200 there and passes.
+
+`faults-in-overload.json` still fails on that machine: 11,900 answers against the release's 25,900, and 2% errors after the overload (limit 0.1%). The generator runs out of CPU and of its
+20,000 open files, so the run does not show how much is the product's. TCP alone gave 11,950, so [QUIC](quic.md) is not the cause.
 
 ## Wrong guesses
 
