@@ -19,6 +19,9 @@ func Call(ctx context.Context, client *http.Client, method, url string, body []b
 	if err != nil {
 		return nil, err
 	}
+	// The callers try again by themselves. net/http's own second try, after a
+	// server's GOAWAY, has a data race with the first one's reading of the body.
+	req.GetBody = nil
 	resp, err := client.Do(req)
 	if err != nil {
 		return nil, err
