@@ -102,6 +102,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [drill-disks](drill-disks.md): Disks that lose power
 - [sick-machine-drills](sick-machine-drills.md): Machines that run and cannot work
 - [drill-hosts](drill-hosts.md): One drill on many machines
+- [half-scale](half-scale.md): Half scale, with each role on its own hosts
 - [separate-machines](separate-machines.md): Runs on separate machines
 - [promise-check](promise-check.md): Checking every promise on the final code
 - [replaced-workloads](replaced-workloads.md): Two failed workloads, and whether they were wrong

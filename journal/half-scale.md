@@ -1,0 +1,69 @@
+# Half scale, with each role on its own hosts
+
+## Problem
+
+[The earlier runs](separate-machines.md) reached 60,000 questions a second by putting each relay on its phones' host, which hid the cost of the phone's hop.
+Now phones use QUIC and nodes pace their chunks, and we wanted the hop back, with a control that says what the test network adds by itself.
+The aim was `peak.json`, `rollout.json` and `mobile.json` at `full`, and a zone cut off for real at a tenth.
+
+## Why not the full scale
+
+Each host's packets pass through a single-threaded tunnel on its own cores. At a tenth of the scale, with 286 questions a second for each relay host, the control's two-trip p99
+was already 171 to 207 ms. More hosts of that size would not lower it, and smaller shares need more hosts. From the rehearsals, `full` needed 1,750 to 2,100 cores, most of them for phones and tunnels.
+
+We had hoped that [light phones](drill-phones.md) would be four times cheaper than real ones. They are 1.4 times cheaper, since QUIC and the kernel cost more than the checks that they skip.
+So we ran half: 30,000 a second, 1,000 nodes and 20 million devices, on 236 hosts and about 1,050 cores. `rollout.json` was not run there.
+
+## A zone cut off, three times
+
+6,000 a second on 180 nodes, with one zone of three cut off for 40 s by the network itself. Each row changes both the layout and the code, so neither gain stands alone.
+
+| Run | Limit met first | Errors | p99 wait in the cut | Promises |
+|---|---|---|---|---|
+| 1 | The surviving relays' hosts were full | 0.93% in the worst 10 s | Up to the deadline | Held |
+| 2 (`82409d6`), more relays | The surviving nodes' hosts were full | 0.13% | 3 to 18 s | **Four questions ran twice on one node** |
+| 3 (`94284a4`), 42 relays, 12 gateways, 9 hosts for nodes | No host was over 75% busy | 5 of 672,680, and 5 in 100,000 in the worst 10 s | 2,986, 1,795, 798 and 790 ms in each 10 s | Held |
+
+Run 1 showed that waits for overload doubled without end, even for a question that had its seat. [They are bounded now](client.md).
+
+Run 2 found the only broken promise of these runs, which no drill on one machine had found. A question left a seat that seemed dead, drew it again, and was sealed under a new secret,
+so the node could not tell that it was the same question. A question now keeps one secret for each seat, and a test plays that order. We did not confirm that all four came that way.
+Run 3 had none, but it was also less starved, so it is weaker evidence than the test.
+
+In run 3 the cut came about 10 s later than the workload's own event would, so its row for the first 10 s scored a quiet time. The wait stayed near 800 ms until the cut ended,
+where on one machine it returns to 45 ms after 10 s. We do not know why. One guess is the phones' first tries at the 14 silent relays, since each phone learns that for itself.
+
+## A rollout on 2,000 platform processes
+
+50 hosts, 6,000 a second, and the log's leader killed halfway. The first try never came up: every platform fetched the node binary from the log, whose three tunnels could not carry it.
+Platforms now fetch it from each other. The second try (`232f37f`) passed, with no error and no broken answer in 2.09 million questions, and took 280 s.
+
+## Half scale
+
+Both at `94284a4`, one run each, with one question in twenty on the real client.
+
+| | `peak.json` | `mobile.json` |
+|---|---|---|
+| Questions | 7,264,174 | 5,364,037 |
+| Failed | 0 | 229,310, with 41,638 that the generator shed |
+| Answers interrupted | 69, in a run that crashes a node | 22,195 |
+| Broken promises | 0 | 0 |
+| Warm p99 in the first minute | 246 ms | 901 ms |
+| Control, one and two trips | 186, 272 ms | 311, 424 ms |
+| Generator late, p99 | 24 ms | 264 ms |
+| Fabric µs an answer: relay, node, gateway, issuer, ledger | 1,957; 1,178; 801; 198; 89 | 2,202; 1,313; 916; 212; 92 |
+| The generator's µs an answer | 4,466 | 6,215 |
+| The median host: busy, stolen | 57%, 3% | 63%, 4% |
+
+`peak.json`'s wait is 0.9 of the two-trip control, but a control of 272 ms can hide anything that the fabric adds.
+
+In `mobile.json`, six hosts for light phones were 82 to 85% busy or had up to 38% of their time stolen. They fell behind, held up to 14,580 open questions where the others held 1,900,
+and ran out of files. In the last 5 s no other host had a failure. We did not split the whole run's errors by host, so we cannot say that the fabric caused none.
+A starved host also makes its own load worse: silence looks like a dead relay, and each resume opens more sockets. That run had 852,660 resumes. A real phone has one question to spend them on,
+and a host of simulated ones has thousands.
+
+## What to do next
+
+The release took 2,243 µs an answer at 60,000/s, with its relays on loopback, so the two figures are not alike. Side by side on one machine the rise is 1.7 times.
+The relay's QUIC and the node's pacing are most of it. Both are wake-ups and packets, and neither has a quick cure: see [relay-cpu.md](relay-cpu.md) and [pace.md](pace.md).
+For the waits at scale, a faster network matters more than any change here. Leave the hosts for phones under 60% busy.
