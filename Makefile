@@ -23,7 +23,7 @@ WORKLOADS ?= workloads
 FUZZTIME ?= 1m
 FUZZERS = $(shell grep -r --include='*_test.go' '^func Fuzz' ./*_test.go internal | sed -E 's|^(.*)/[^/]*:func ([A-Za-z0-9]*).*|fuzz/\1/\2|')
 
-.PHONY: build node demo test lint unit e2e fuzz interop cross drills dist images clean
+.PHONY: build node demo test lint unit e2e fuzz interop cross drills waits dist images clean
 
 build: node
 	$(BUILD) $(STAMP) -o $(BIN)/ ./cmd/blindlot ./cmd/blindlot-relay
@@ -72,9 +72,11 @@ fuzz/%:
 interop:
 	cd interop && go test -count=1 -timeout 20m ./...
 
-# Needs Linux and root. With -j the first seven run side by side, and all take about fifteen minutes.
-# The last two hold waits to tens of milliseconds, so each runs alone.
-drills: drill-faults drill-rollout drill-hostile drill-short drill-hostile-rules drill-sick-machines drill-departures
+# Needs Linux and root. With -j they run side by side, in about eight minutes.
+drills: drill-faults drill-rollout drill-hostile drill-short drill-hostile-rules drill-sick-machines drill-departures drill-dead-relays
+
+# These time a phone's wait, each alone. They pass by about 5 ms on a quiet machine and fail on a noisy one, so CI leaves them out.
+waits:
 	$(MAKE) drill-mobile
 	$(MAKE) drill-chats
 
