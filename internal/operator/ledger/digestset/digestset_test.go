@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 )
 
 func (s *Set) bytes() (n int) {
@@ -140,4 +141,25 @@ func BenchmarkAdd(b *testing.B) {
 		s.Add(rand.Uint64())
 	}
 	b.ReportMetric(float64(s.bytes())/float64(s.Len()), "bytes/member")
+}
+
+// BenchmarkLongestPause grows a set to b.N members and frees it. A replica can serve between any two steps, so the longest one is its pause.
+func BenchmarkLongestPause(b *testing.B) {
+	var s Set
+	var longest time.Duration
+	last := time.Now()
+	step := func() {
+		now := time.Now()
+		longest, last = max(longest, now.Sub(last)), now
+	}
+	for i := range b.N {
+		s.Add(rand.Uint64())
+		if i%64 == 0 { // a commit's worth
+			step()
+		}
+	}
+	b.ReportMetric(longest.Seconds()*1000, "ms/growing")
+	longest, last = 0, time.Now()
+	s.Free(step)
+	b.ReportMetric(longest.Seconds()*1000, "ms/freeing")
 }
