@@ -13,6 +13,8 @@ import (
 	"math/bits"
 )
 
+//go:generate go run ./_gen
+
 const (
 	// MaxBits bounds a modulus, which leaves room for unreduced values.
 	MaxBits = limbs*limbBits - 8
@@ -48,11 +50,11 @@ func (s sum) add(x, y uint64) sum {
 
 func (s sum) carry() sum { return sum{s.lo>>limbBits | s.hi<<(64-limbBits), s.hi >> limbBits} }
 
-// mul sets z to a number below 2m that is x·y/R mod m, if x·y is below m·R.
+// mulPortable sets z to a number below 2m that is x·y/R mod m, if x·y is below m·R.
 //
 // It adds up x·y and the multiple q of m that clears its low half, one column at a time.
 // A limb of z is written after the last use of that limb of x and y, so z may be either.
-func mul(m *modulus, z, x, y *number) {
+func mulPortable(m *modulus, z, x, y *number) {
 	var s sum
 	var q number
 	for k := range limbs {
@@ -115,7 +117,7 @@ func (p *Power) Exp(x *Block) Block {
 	z := choose(&table, p.digits[0])
 	for _, digit := range p.digits[1:] {
 		for range window {
-			mul(&p.m, &z, &z, &z)
+			square(&p.m, &z)
 		}
 		t := choose(&table, digit)
 		mul(&p.m, &z, &z, &t)

@@ -59,12 +59,29 @@ func TestNoColumnOverflows(t *testing.T) {
 		b := join(&x)
 		return new(big.Int).SetBytes(b[:])
 	}
-	var product number
+	product, portable, squared := x, x, x
 	mul(&p.m, &product, &x, &x)
+	mulPortable(&p.m, &portable, &x, &x)
+	square(&p.m, &squared)
 	want := new(big.Int).Exp(value(x), big.NewInt(2), m)
 	got := new(big.Int).Lsh(value(product), limbs*limbBits)
-	if got.Mod(got, m).Cmp(want) != 0 || value(product).Cmp(new(big.Int).Lsh(m, 1)) >= 0 {
-		t.Errorf("the product is %x", product)
+	if squared != product || portable != product || got.Mod(got, m).Cmp(want) != 0 || value(product).Cmp(new(big.Int).Lsh(m, 1)) >= 0 {
+		t.Errorf("the product is %x, or %x in Go, and the square %x", product, portable, squared)
+	}
+}
+
+func TestTheKernelsAgreeWithGo(t *testing.T) {
+	for range 2000 {
+		m := new(big.Int).SetBytes(random(MaxBits / 8))
+		p, in := NewPower(m.SetBit(m, 0, 1), []byte{1}), split((*Block)(random(len(Block{}))))
+		x, y := in[0], p.scale[0]
+		var want, wantSquare number
+		mulPortable(&p.m, &want, &x, &y)
+		mulPortable(&p.m, &wantSquare, &y, &y)
+		mul(&p.m, &x, &x, &y)
+		if square(&p.m, &y); x != want || y != wantSquare {
+			t.Fatalf("modulo %x: got %x and %x, want %x and %x", m, x, y, want, wantSquare)
+		}
 	}
 }
 
