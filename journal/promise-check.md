@@ -2,11 +2,100 @@
 
 ## Problem
 
+The tests were written beside the code. Since the [third check](#the-third-check) that code gained approvals, chats that keep their seat, resuming, QUIC,
+random keys, a new controller and confinement. This check starts from the design, the README and the manual, and uses a new workload and a new judge.
+The judge is model-written. Its author had written none of the product when the check began, and then made the two fixes below.
+
+## Result
+
+**No promise was broken on `e9eb890`**, and no run on it failed. Each line is one run, on virtual machines of 4 or 8 cores.
+One later commit, `0f94472`, changed the issuer's arithmetic for processors without IFMA. On it we repeated only Flips, with IFMA on and off, and found no violation.
+
+| Run | Questions | Faults | Outcome |
+|---|---|---|---|
+| The drill, `hosts-chats.json`: 210 nodes on three machines | 61,057 | 10 on servers. Then a machine paused and was cut off, and there were five real power losses, with an old and a wiped disk. The last two took two zones together | Passed. 2 missed their deadline, after that double loss. No replayed token was accepted, and 44,920 were refused as spent. One answer broke in the window that allows one: it began at 39 s, and its node lost power at 50 s |
+| [Faults](#the-judge) | 13,530 | 303 on servers and 1,887 on links | No violation. 136 answers broke, each with its own node. 2,200 copied tokens got 2,199 answers. All were ready 3.6 s after the outage |
+| Keys | 8,041 | 247 and 1,202, through seven gateway rotations and five of the token key | No violation, and no error |
+| Flips | 1,075 | 65 flipped bits | No violation. 6 answers broke with their nodes |
+| Power | 2,232 | Two real power losses of every replica at once | No violation. 11 of 11 releases were kept, 824 copied tokens got 815 answers, and 18 sleeping wallets were whole |
+| Upgrade | 18,915 by `65151fa`'s phones, 1,825 by new ones | 57 restarts, and a rollout | No violation, and no error. 6,120 copied tokens got 6,120 answers. The monitor raised `floor`, rightly, since we drained a third of the seats at a time |
+
+## What it found
+
+| Fault | Cause and fix |
+|---|---|
+| After one flipped bit, a ledger replica never started again. Its peers then could not restart either, so the next outage stopped the shard for good | Its record of digest keys had no checksum, so a changed digit looked like a changed key. A platform's approval serial had the same fault: 1 became 5, and it refused every release. Both now have a checksum, and a damaged one counts as missing (`b1b2627`) |
+| With token keys of 23 s, 86 of 6,439 questions failed, all just after a key had ended | A phone whose view was some seconds old went on taking that key's tokens until the question had had its four. `token-expired` now fetches a view first (`170d846`). The same seed then gave 0 of 6,504 |
+| The changelog's steps left out a restart of the relays, and the approval of the new node | They were added |
+
+The first two have tests that failed before the fix. The drill flips bits too, and had not hit those files, so the judge now flips one in every kind of stored file.
+
+## The judge
+
+It is not kept. It runs `blindlot up` with 24 nodes, and uses only the commands, the Go client and the log's tiles, which it hashes and parses itself.
+The nodes front its own model server. Each answer is a hash chain of the whole chat, and names the run, the server process and the release that wrote it.
+Half the phones reach the relays through a link that pauses for up to 5.8 s, resets, or loses its flows in silence, by TCP and UDP.
+
+| Run | Does |
+|---|---|
+| Faults | Relays, gateways, issuers, log, witnesses and each shard have a loop of kills, stops, pauses, and old, empty and flipped disks. Platforms then join, during a rollout and a revocation. Then everything is killed, and eight servers return with old or empty disks |
+| Keys | The same loops, while gateway keys last 19 s and token keys 23 s |
+| Flips | Flips a bit in each kind of stored file of each role, in turn |
+| Power | The machine that holds every replica and the phones' state loses power twice, under load |
+| Upgrade | A running `65151fa` is upgraded one server at a time by the changelog's steps. That release's phones ask throughout, and the new client takes over 40 of their folders |
+
+| Promise | How it is judged |
+|---|---|
+| P1 | Each answer's seat and measurement are in the manifest under its checkpoint, the measurement is in the approval, and the fleet is above its floor. The answer's own words show that this release and this seat wrote it. None is sealed to a release 30 s after its revocation. 80 receipts a run verify offline |
+| P2 | Each checkpoint is a prefix of the final log, and no device's goes back. Each acknowledged release is in that log and in force, and revoked ones and retired seats stay so |
+| P3 | A wallet is copied three times, and no copy can buy tokens. Two race, and the third asks after faults, power loss or the upgrade. Together they get no more answers than there were tokens |
+| Nothing stored is lost | One wallet in five sleeps until the end, and must then get an answer for every token |
+| P4; a chat is one draw | No later turn or retry changes seat unpaid, across restarts of the app. Moves fit the budget. First draws pass a χ² test with 23 degrees of freedom |
+| P5 | Each answer is computed again, and is one whole run. Each broken one is the start of one, with a typed error. Every call ends by its deadline. No stored file or log has the questions' marker |
+| Resuming | No question may fail while only links and servers other than platforms do. At any time, an answer may break only if its own node was killed. No question runs more often than it was sealed |
+| Rule 32; catching up | Every server is ready again with no operator, and none dies unprovoked |
+| Rule 33 | Keys rotate while their holders lose disks, survive a restart of all, and are gone from every disk once they have ended |
+| Rules 34 and 35 | Only in part: failed seats leave and return, a rollout goes on through faults, and provisioning is repeated under load |
+
+**It can fail.** A build had five planted bugs: a ledger that forgets, a later turn that draws again, a draw that skips a tenth of the seats, an answer that ends with its connection,
+and a broken stream that ends cleanly. The judge reported 204 wallets with more answers than tokens, 4,500 unpaid moves, a χ² of 963 and 4,134 wrong answers.
+The last bug hid the fourth's errors, so that one showed only as cut answers. We did not make its checks of P1, P2 or plaintext fire.
+
+## Runs before the final commit
+
+None is left out.
+
+| Run | Commit | Outcome |
+|---|---|---|
+| `hosts-chats.json`, 210 nodes. Five power losses, the last two together, with an old and a wiped disk | `42a5763` | Passed. 34 of 60,814 questions failed, all after two zones had gone together |
+| The same, with a zone cut off at 90 s | `b1b2627` | **Failed.** We could not end the partition until after the run, so that zone's notes were not collected, and its servers were still unready. None of 61,098 questions failed |
+| Faults; Keys | `ff1d3c1` | **Failed**, on the ledger's record of keys. We stopped both |
+| Keys | `b1b2627` | **Failed**, on expired tokens |
+| Faults, with two seeds; Flips; Upgrade | `b1b2627` | No violation |
+| Keys, with two seeds; Faults; Flips | `55aa7e1` | No violation |
+| Power | `55aa7e1` | Not judged: we could not cut the power a second time |
+| Power | `ff1d3c1` | The judge's mistake: it had not synced its copies of wallets, and the power cut took them. With the copies on another disk, no violation |
+| Upgrade, twice | `ff1d3c1` | The judge's mistakes: it took nodes for servers, and then waited for a platform whose only seat it had retired. In the second run none of 23,346 questions failed |
+| Faults | `ff1d3c1` | Did not start. That machine gives outgoing connections the ports from 16,384, and some had taken ports that `up` had chosen |
+
+## Left
+
+- A question that has used its four tokens, while an earlier message of it is still open on a silent link, goes on resuming until its deadline. It could fail at once.
+- While a zone was cut off from the phones too, later turns had a p99 added wait of 3.4 s, against 1.6 s for other warm questions. Our guess is that the drill's pool of tokens
+  ran dry on the silent issuer, and the phones then made their random pauses. We did not prove that.
+- `blindlot up` assumes the usual range of ports for outgoing connections, and takes a minute to report a clash.
+- Not checked here: hostile servers, speed, overload, hung and full disks, wrong clocks, successors of the trust root, quota, the proxy, the mobile binding, and real model servers.
+  The judge verifies no signature and reads no process's memory. Its faults run on one machine, and the drill's on three, of which the phones' never failed.
+  The drill's phones ran short of CPU, so its waits mean nothing. No other workload was played here.
+- The upgrade ran on a development fleet, where `release` signs the second approval by itself, and no key rotated during it.
+
+## The third check
+
 The tests were written beside the code. Since the [second check](#the-second-check) that code gained a relay's pulse, moves between gateways, new admission,
 a reserve of descriptors, changes to rollouts and the log's clock, one write for a view and its draw, and another signature check. This check starts from the design,
 the README and the manual. It aims new workloads at those parts, and adds a judge for promises that no check had covered. The checker, a model, wrote none of the product.
 
-## Result
+### Result
 
 **No promise was broken on `fe4cb46`**, the last commit that changed behaviour, on one machine or on sixteen. **Two workloads failed**:
 `dead-relays.json` on missed deadlines, and `hosts-outages.json` because its generator ran out of CPU. Each line below is one run, and none is left out.
@@ -39,7 +128,7 @@ the README and the manual. It aims new workloads at those parts, and adds a judg
 The sixteen were virtual machines of 1 to 8 cores, with 36 nodes at 260 questions a second. The other drills ran at `small`, on four cores each of a
 busy 32-core machine. The seven workloads from `wrong-disks.json` down are older than this check, and unchanged. The drill's checker found nothing under any of its 13 keys in any run.
 
-## The judges
+### The judges
 
 The drill's checker takes draws and seals from the client's own reports, verifies no signature, bounds redraws only over a whole run, and reads no memory.
 It also cannot see the ledger accept the same bytes twice, since the node refuses the second. Four programs, which are not kept, cover these.
@@ -84,7 +173,7 @@ an exceeded quota, a draw or token not stored, an overspent budget, and a succes
 changing that byte also changes the challenge, and we forged no signature for it. We did not make its checks of a token's life or of descriptors fire.
 The other three judges were tried against planted bugs in the second check, and not again.
 
-## Runs before the final commit
+### Runs before the final commit
 
 None broke a promise.
 
@@ -103,7 +192,7 @@ but most met the last only because they had been slow to leave an earlier one. [
 
 That run also showed a fault in the drill. A phone without tokens gave its batch to the pool and was lent none, so each lost attempt sent it back to the issuer. `16c4674` fixed that.
 
-## Left
+### Left
 
 - **`dead-relays.json` failed in two of its three runs on adequate cores, and is unchanged.** In the last, each of the five was a warm question with a slow first output that lost two or three attempts.
   A silent gateway costs 1.5 s once padding has begun the reply, a relay that goes silent in the middle of an answer costs 2 s, and the node's work so far is lost with the attempt.
