@@ -62,6 +62,29 @@ and ran out of files. In the last 5 s no other host had a failure. We did not sp
 A starved host also makes its own load worse: silence looks like a dead relay, and each resume opens more sockets. That run had 852,660 resumes. A real phone has one question to spend them on,
 and a host of simulated ones has thousands.
 
+## On one machine
+
+An idle 32-core guest without IFMA, each pair of commits in turn, three times. Each cell gives every run, or else the median.
+
+| `surge.json` at `small` | Answered | Errors after the surge (limit 0.01%) | Issuer, µs an answer | Fabric |
+|---|---|---|---|---|
+| The release, | 27,600 to 29,000 | Passed | 1,093 | 3,529 |
+| against `55aa7e1` | 18,400; 21,800; 21,900 | 5.2%, 0.05%, 0.23% | 1,957 | 5,182 |
+| Without `mont`'s assembly, | 18,393; 20,891; 16,432 | 2.7%, 2.2%, 8.5% | 2,372; 2,029; 2,611 | 6,306; 5,504; 7,407 |
+| against with it | 21,629; 20,423; 22,598 | 0.59%, 0.45%, 0.26% | 1,585; 1,665; 1,394 | 5,180; 5,441; 4,871 |
+
+We had blamed QUIC for `surge.json`, but the issuer had become the largest cost. We had deleted its assembly for processors without IFMA, and every guest that we then tested on had IFMA.
+Restoring it takes a third off the issuer and answers 18% more, by itself. The workload still fails.
+
+`mobile.json` at `one_machine` failed three runs of three at `55aa7e1`, with a warm p99 of 413 to 752 ms and 7.6 ms of fabric CPU an answer. It was not run again with the assembly.
+There are two suspects, neither tested. Phones and fabric may simply fill the machine. Or a relay may think itself short of CPU and refuse QUIC for 10 s, which `blindlot_relay_quic_refused_total` would show.
+
+## At `small`
+
+At `936a23b`, on guests of 6 and 8 cores, 31 workloads ran once or more. None broke a promise, and `dead-relays.json` passed ten runs of ten. Those that failed are in [the manual](../docs/performance.md#workloads-that-fail).
+`hosts-stutter.json` did not start at first, and a ledger replica lost its port in `overload.json`: those guests give outgoing connections ports from the range that a local cluster uses.
+The ledger and the log each passed 100,000 simulated schedules.
+
 ## What to do next
 
 The release took 2,243 µs an answer at 60,000/s, with its relays on loopback, so the two figures are not alike. Side by side on one machine the rise is 1.7 times.

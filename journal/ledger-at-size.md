@@ -39,7 +39,7 @@ A refill still pays the misses, twice, since it must know which digests are new 
 ## Pauses
 
 Each table now has its own ladder of sizes, which rounding cannot merge, so one table grows at a time. A closed epoch's set is handed to a goroutine that frees a table each millisecond, outside the lock.
-Tests check both as properties. The pause itself was not timed at this size.
+Tests check both as properties. `BenchmarkLongestPause` grows the set alone to 500 million: its longest step was 7.8, 11.6 and 16.1 ms in three runs, and 4.8 to 8.2 ms while it was freed. A whole replica's pause was not timed.
 
 ## Raw system calls, and one processor
 

@@ -20,7 +20,7 @@ One core of a busy 32-core machine, three runs, in µs. The ranges are wide for 
 | `mont`'s assembly deleted: a token on an issuer without IFMA | −2,788 of assembly, −141 of Go | 500 to 550 | 1,080 to 1,250; `bigmod` takes 2,150 to 2,330 |
 
 No real phone has IFMA, so a phone's figures before were the drill's. The old HPKE is `experiments/hpke`.
-The ladder and the RSA kernels stay, 1,271 lines of assembly, tested against the standard library. Only gateways and issuers opt in to them.
+Deleting `mont`'s assembly was a mistake, and it is [back](half-scale.md#on-one-machine). With the ladder and the IFMA kernels that is 4,059 lines of assembly, tested against the standard library. Only gateways and issuers opt in to them.
 
 ## Each replacement by itself
 

@@ -8,11 +8,11 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
@@ -36,7 +36,7 @@ func TestAPatientCallerGetsPastBothKindsOfRefusal(t *testing.T) {
 	server.StartTLS()
 	defer server.Close()
 	client := &http.Client{Transport: refusal.Patient{Transport: server.Client().Transport.(*http.Transport)}}
-	resp, err := serve.Call(t.Context(), client, http.MethodPost, server.URL, []byte("body"))
+	resp, err := client.Post(server.URL, "text/plain", strings.NewReader("body"))
 	if err != nil {
 		t.Fatal(err)
 	}
