@@ -108,6 +108,7 @@ func (p *phone) tickets() int {
 
 // hangUp waits until the phone has that many tickets, and closes its connections.
 func (p *phone) hangUp(tickets int) {
+	p.t.Helper()
 	eventually(p.t, func() bool { return p.tickets() == tickets })
 	kept := p.Release()
 	for _, c := range kept.Conns {

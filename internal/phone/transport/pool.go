@@ -26,7 +26,7 @@ type Conn struct {
 	addr  string
 	tcp   *tcpConn
 	quic  *quicConn
-	owner atomic.Pointer[Transport] // gets its tickets; nil once the network has changed
+	owner atomic.Pointer[Transport] // gets its tickets; nil once it has left the pool, or the network has changed
 
 	mu        sync.Mutex
 	socket    net.Conn // nil until it is dialled
@@ -265,6 +265,7 @@ func (t *Transport) NetworkChanged() {
 		c.owner.Store(nil)
 		c.retire()
 	}
+	t.network++
 	t.udpWorks.Store(false)
 	t.conns = nil
 	t.tickets = nil

@@ -19,6 +19,7 @@ const quicSilence = 30 * time.Second
 type quicConn struct {
 	sessions sessions
 	pushed   bool // the relay was invited to push its view
+	network  int  // Transport.network when it was opened
 	// life ends when the connection does, with the cause.
 	life context.Context
 	stop context.CancelCauseFunc
@@ -48,8 +49,9 @@ func (q *quicConn) isConfirmed() bool { return isDone(q.confirmed) }
 func (t *Transport) startQUIC(to target, first *request) *Conn {
 	ticket := t.takeTicket(to.host)
 	q := &quicConn{
-		pushed: first.options.AcceptPush && ticket == nil,
-		ready:  make(chan struct{}), heard: make(chan struct{}), confirmed: make(chan struct{}),
+		pushed:  first.options.AcceptPush && ticket == nil,
+		network: t.network,
+		ready:   make(chan struct{}), heard: make(chan struct{}), confirmed: make(chan struct{}),
 	}
 	q.life, q.stop = context.WithCancelCause(context.Background())
 	c := t.add(to.addr, nil, q)

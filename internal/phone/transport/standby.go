@@ -103,7 +103,9 @@ func (t *Transport) standBy(ctx context.Context, rival *Conn, to target, r *requ
 	}
 	t.mu.Lock()
 	c := t.add(to.addr, new(tcpConn), nil)
-	c.owner.Store(rival.owner.Load()) // nil if the network has changed since the dial
+	if q.network != t.network {
+		c.owner.Store(nil) // its ticket would link the new network to a request that the old one saw
+	}
 	t.mu.Unlock()
 	if err := t.secure(ctx, c, to, socket); err != nil {
 		if ctx.Err() == nil && !isDone(q.heard) {

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"larchmere.example/blindlot/internal/testkit/fronttest"
 	"larchmere.example/blindlot/internal/wire/outer"
@@ -304,5 +305,37 @@ func TestBytesAfterAResponseAreNotTakenForTheNext(t *testing.T) {
 	for range 2 {
 		p.try(get(t.Context(), u, Options{})).want(t, []byte("a"))
 		defer (<-conns).Close()
+	}
+}
+
+// A QUIC connection that fails at once may leave the pool before TCP is connected.
+func TestTheStandbyIsKeptUnlessTheNetworkHasChanged(t *testing.T) {
+	t.Parallel()
+	party := fronttest.NewParty(t)
+	r := party.Start(t, func(r *fronttest.Relay) { r.TCPOnly = true })
+	for _, changed := range []bool{false, true} {
+		p := newPhone(t, party)
+		pooled := func() int {
+			p.Transport.mu.Lock()
+			defer p.Transport.mu.Unlock()
+			p.prune()
+			return len(p.conns)
+		}
+		p.config.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+			if network == "udp" {
+				return nil, net.ErrClosed
+			}
+			for pooled() > 0 {
+				time.Sleep(time.Millisecond)
+			}
+			if changed {
+				p.NetworkChanged()
+			}
+			return p.dial(ctx, network, addr)
+		}
+		p.try(get(t.Context(), r.URL("/v1/view"), urgent)).want(t, fronttest.View(0))
+		if ticket, kept := p.tickets() == 1, p.Connected(r.URL("")); ticket == changed || kept == changed {
+			t.Errorf("network changed %v: has a ticket %v, and a connection %v", changed, ticket, kept)
+		}
 	}
 }

@@ -57,6 +57,7 @@ type Transport struct {
 	mu      sync.Mutex
 	conns   []*Conn   // in use, idle or being opened; oldest first
 	tickets []*Ticket // oldest first
+	network int       // how often the network has changed
 	closed  bool
 }
 
