@@ -140,13 +140,6 @@ func stop(cmd *exec.Cmd) {
 	cmd.Wait()
 }
 
-// freeAddr returns a loopback address that nothing listens on.
-func freeAddr() string {
-	l := must(net.Listen("tcp", "127.0.0.1:0"))
-	defer l.Close()
-	return l.Addr().String()
-}
-
 // startServer runs cmd until the test ends, and returns once it listens on addr.
 func startServer(t testing.TB, cmd *exec.Cmd, addr string) {
 	t.Helper()

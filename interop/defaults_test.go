@@ -19,6 +19,7 @@ import (
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/phone/proxy"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
+	"larchmere.example/blindlot/internal/testkit/mtlstest"
 	"larchmere.example/blindlot/internal/wire/bhttp"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -30,7 +31,7 @@ func useSDK(t *testing.T, base, use, text string) (r chatResult) {
 }
 
 func TestJavaScriptSDKsWithTheirDefaultSettings(t *testing.T) {
-	addr, device := freeAddr(), runningCluster(t).Device
+	addr, device := mtlstest.FreeAddr(t), runningCluster(t).Device
 	startServer(t, exec.Command(binary(t), "proxy", "--config", device, "--state", t.TempDir(), "--listen", addr), addr)
 	const text = "Is <this> safe? 😷"
 	answer, digest := builtinAnswer([]byte(text)), sha256.Sum256([]byte(text))

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/crypto/ssh/agent"
 
 	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/testkit/mtlstest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 )
 
@@ -69,7 +70,7 @@ func TestLitewitnessCosignsTheLog(t *testing.T) {
 	ctl := filepath.Join(work, "witnessctl")
 	must(0, run(dir, ctl, "add-log", "-db", db, "-origin", root.Log.Origin))
 	must(0, run(dir, ctl, "add-key", "-db", db, "-origin", root.Log.Origin, "-key", root.Log.Keys[0].String()))
-	addr := freeAddr()
+	addr := mtlstest.FreeAddr(t)
 	startServer(t, exec.Command(filepath.Join(work, "litewitness"), "-db", db, "-name", name, "-listen", addr,
 		"-ssh-agent", serveAgent(t, key), "-key", ssh.FingerprintSHA256(must(ssh.NewPublicKey(key.Public())))), addr)
 

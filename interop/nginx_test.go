@@ -17,6 +17,7 @@ import (
 	"strings"
 	"testing"
 
+	"larchmere.example/blindlot/internal/testkit/mtlstest"
 	"larchmere.example/blindlot/internal/wire/exchange"
 	"larchmere.example/blindlot/internal/wire/ohttp"
 )
@@ -32,7 +33,7 @@ func startNginx(t *testing.T, c *cluster, gateways ...string) string {
 	if err != nil {
 		t.Skip("this test needs nginx on PATH")
 	}
-	dir, addr, servers := t.TempDir(), freeAddr(), ""
+	dir, addr, servers := t.TempDir(), mtlstest.FreeAddr(t), ""
 	must(0, os.CopyFS(dir, os.DirFS(c.machineDir("relay"))))
 	for _, gateway := range gateways {
 		servers += "server " + gateway + ";\n"
@@ -46,7 +47,7 @@ func startNginx(t *testing.T, c *cluster, gateways ...string) string {
 
 func TestNginxAsTheRelay(t *testing.T) {
 	c := runningCluster(t)
-	gateways := []string{freeAddr()} // a dead one, which nginx must pass over
+	gateways := []string{mtlstest.FreeAddr(t)} // a dead one, which nginx must pass over
 	for _, p := range c.processes("gateway") {
 		gateways = append(gateways, p.Addr)
 	}

@@ -17,6 +17,7 @@ import (
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/phone/proxy"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
+	"larchmere.example/blindlot/internal/testkit/mtlstest"
 	"larchmere.example/blindlot/internal/wire/bhttp"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -81,7 +82,7 @@ func goChat(t *testing.T, c chat, options ...option.RequestOption) (r chatResult
 }
 
 func TestSDKsThroughTheProxyAndACluster(t *testing.T) {
-	addr := freeAddr()
+	addr := mtlstest.FreeAddr(t)
 	startServer(t, exec.Command(binary(t), "proxy", "--config", runningCluster(t).Device, "--state", t.TempDir(), "--listen", addr), addr)
 	base, photo := "http://"+addr+"/v1", "data:image/jpeg;base64,"+strings.Repeat("AbC+", 100_000)
 	withEachSDK(t, func(t *testing.T, sdk func(chat) chatResult) {

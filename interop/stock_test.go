@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot"
+	"larchmere.example/blindlot/internal/testkit/mtlstest"
 )
 
 const stockPath = "/tenants/7/relay"
@@ -51,7 +52,7 @@ type stockServer struct {
 
 func newStockServer(t testing.TB, c *cluster, location string) *stockServer {
 	need(t, "nginx")
-	s := &stockServer{dir: t.TempDir(), addr: freeAddr()}
+	s := &stockServer{dir: t.TempDir(), addr: mtlstest.FreeAddr(t)}
 	check(t, os.CopyFS(s.dir, os.DirFS(c.machineDir("relay"))))
 	conf := fmt.Sprintf(`daemon off; master_process off; pid nginx.pid; events {}
 		http {

@@ -30,9 +30,13 @@ until both peers had been told of it. It calls them, so it is ready first, and t
 ## Ports
 
 Ports from the kernel's ephemeral range can be taken by any outgoing connection while a server restarts. So a cluster takes
-blocks of 128 between 10,240 and 32,000, and claims each with a UDP socket on its first port. That needs no shared file and
+blocks of 128 from 10,240 up, outside the range that the kernel names, and claims each with a UDP socket on its first port. That needs no shared file and
 ends with the process. If another cluster holds a stopped one's blocks, it moves and says so. A lock on each data folder
 makes sure that a move never starts a second server on a disk that is in use.
+
+The first version took 10,240 to 32,000, which is below the default range. Guests whose range began at 16,384 then lost a port in three runs.
+A host that gives every port to outgoing connections has no safe block, and gets a risky one. Holding each port with a bound socket that
+does not listen would cover that too, but only for TCP and only on Linux, so it was not built.
 
 ## Figures
 

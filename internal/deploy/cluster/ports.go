@@ -5,16 +5,51 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/server/mtls"
 )
 
-// Clusters take ports in whole blocks. The range lies below the ports that Linux and macOS
-// give to outgoing connections, so that none takes a server's port while it restarts.
-const firstPort, endPort, blockSize = 10240, 32000, 128
+// Clusters take ports in whole blocks.
+const firstPort, endPort, blockSize = 10240, 1 << 16, 128
+
+// A portRange includes both ends.
+type portRange struct{ low, high int }
+
+// ephemeralPorts returns those that this host gives to outgoing connections, any of which could take a server's
+// port while it starts or restarts.
+func ephemeralPorts() portRange {
+	r := portRange{low: 32768, high: 65535} // macOS has no such file, and its range lies within this
+	if text, err := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range"); err == nil {
+		_, _ = fmt.Sscan(string(text), &r.low, &r.high) // the kernel wrote it
+	}
+	return r
+}
+
+// starts returns each place at which count ports could begin. Those that avoid the ephemeral ports come first,
+// rotated by turn.
+func starts(count int, ephemeral portRange, turn int) []int {
+	var safe, risky []int
+	for first := firstPort; first+count <= endPort; first += blockSize {
+		if first+count <= ephemeral.low || first > ephemeral.high {
+			safe = append(safe, first)
+		} else {
+			risky = append(risky, first)
+		}
+	}
+	turn %= max(len(safe), 1)
+	return slices.Concat(safe[turn:], safe[:turn], risky)
+}
+
+// Each search for ports goes on where this process's last one ended, so that it spares those of a cluster which is stopped.
+var search = struct {
+	sync.Mutex
+	turn int
+}{turn: rand.IntN(endPort)}
 
 // Ports is a claim on some blocks, which other clusters on this host respect. The claim on a
 // block is a UDP socket on its first port: it needs no shared file, and ends with its process.
@@ -67,9 +102,10 @@ func checkFree(t *topology.Topology) error {
 
 // AssignPorts gives t's machines loopback ports that are free, and claims them.
 func AssignPorts(t *topology.Topology) (Ports, error) {
-	starts := (endPort - firstPort - t.Ports()) / blockSize
-	for _, block := range rand.Perm(max(0, starts)) {
-		first := firstPort + block*blockSize
+	search.Lock()
+	defer search.Unlock()
+	for _, first := range starts(t.Ports(), ephemeralPorts(), search.turn) {
+		search.turn++
 		t.AssignPorts(first)
 		if p, err := claim(t, first, t.Ports()); err == nil {
 			if checkFree(t) == nil {
