@@ -35,6 +35,8 @@ type fetch struct {
 	urgent bool // a user is waiting
 	ask    joint.Ask
 	now    func() time.Time
+	// viewSize is about how large a view will be.
+	viewSize int
 
 	// A request inside Oblivious HTTP has a gateway's key and an inner request, which may be a message.
 	gateway *ohttp.KeyConfig
@@ -113,6 +115,7 @@ func (x *fetch) roundTrip(ctx context.Context, header http.Header, body []byte) 
 		Fresh:      x.send.Fresh && need != question.Part,
 		Brief:      need == question.ViewOnly || need == question.Bundle,
 		AcceptPush: x.send.AcceptUnproven,
+		ReplySize:  x.replySize(),
 		Sent:       placed,
 		Heartbeat:  x.heard,
 		Dialed:     x.dialed,
@@ -121,6 +124,18 @@ func (x *fetch) roundTrip(ctx context.Context, header http.Header, body []byte) 
 		x.heard()
 	}
 	return resp, err
+}
+
+// replySize returns about how much must come back for the run to go on.
+func (x *fetch) replySize() int {
+	switch {
+	case x.send.Need == question.ViewOnly:
+		return x.viewSize
+	case x.send.WithView:
+		return x.viewSize + exchange.ReplySize
+	default:
+		return exchange.ReplySize
+	}
 }
 
 // orderLimit is the longest that a part waits for the request before it, in case the transport never says so.

@@ -199,7 +199,7 @@ func (r *run) settle() {
 		clockAhead = slices.Min(r.clockLeads)
 	}
 	settled := r.client.trust.settle(r.snapshot(), clockAhead)
-	if settled.unproven {
+	if settled.unproven != nil {
 		r.unproven = settled
 	}
 }

@@ -107,7 +107,7 @@ func (r *run) newFetch(s question.Send) (*fetch, error) {
 func (r *run) to(servers []string, s question.Send, snap *snapshot) *fetch {
 	network := &r.client.network
 	via := network.transport(snap.root)
-	x := &fetch{send: s, via: via, server: network.choose(via, servers, s.Relay, s.Avoid), now: r.client.now}
+	x := &fetch{send: s, via: via, server: network.choose(via, servers, s.Relay, s.Avoid), now: r.client.now, viewSize: snap.viewSize()}
 	// QUIC costs a relay more than TCP does, which one that is overloaded cannot afford.
 	x.urgent = r.goal == question.Answer && !trustroot.IsWhole(x.server) && !network.overloadedWithin(strainLasts)
 	x.ask = joint.Ask{Size: snap.memory.Checkpoint().Size, Root: r.client.trust.latest.Load().root.Version, Guard: s.Guard}

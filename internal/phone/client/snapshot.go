@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
 	"math/big"
 	"sync"
@@ -35,8 +36,8 @@ type snapshot struct {
 	// drawable is nil if there is no manifest to draw from, and verified unless it may be sealed under too.
 	drawable *view.Drawable
 	verified *view.Verified
-	// unproven says that drawable is newer than memory, and has no consistency proof yet. It is never stored.
-	unproven bool
+	// unproven is set if drawable is newer than memory, and has no consistency proof yet. It is never stored.
+	unproven *view.Pending
 
 	fetched  time.Time // by the wall clock
 	doubtful bool
@@ -65,7 +66,8 @@ func (t *trust) load(st *device.State, now time.Time) (*snapshot, error) {
 	if fleet := t.shipped.Fleet; st.Trust.Fleet != "" && st.Trust.Fleet != fleet {
 		return nil, errorf(InvalidConfig, "this state belongs to fleet %s, and the configuration is for %s", st.Trust.Fleet, fleet)
 	}
-	if latest := t.latest.Load(); bytes.Equal(latest.stored, st.Trust.Memory) {
+	latest := t.latest.Load()
+	if bytes.Equal(latest.stored, st.Trust.Memory) {
 		return latest, nil
 	}
 	memory, err := view.ParseMemory(st.Trust.Memory)
@@ -78,8 +80,10 @@ func (t *trust) load(st *device.State, now time.Time) (*snapshot, error) {
 	}
 	s := &snapshot{memory: memory, stored: bytes.Clone(st.Trust.Memory), root: root, fetched: st.Trust.Fetched}
 	// A stored view that no longer verifies is only a checkpoint to go on from, so the errors do not matter.
+	// An older view serves only a later turn, and an app that has just started has no chat's bundle.
 	age := now.Sub(memory.Time())
-	if age < root.ManifestAge() {
+	maySeal := now.Sub(s.fetched) <= question.SealAge || latest.verified != nil
+	if maySeal && age < root.ManifestAge() {
 		s.verified, _ = memory.Resume(t.shipped, now)
 	}
 	switch {
@@ -87,7 +91,7 @@ func (t *trust) load(st *device.State, now time.Time) (*snapshot, error) {
 		s.drawable = s.verified.Drawable()
 		s.memory = s.verified.Memory()
 		s.doubtful = t.lags(s)
-	case age < recallAge:
+	case age < recallAge && !s.fetched.IsZero(): // A view that was refused has no time of fetching.
 		s.drawable, _ = memory.Recall(t.shipped)
 	}
 	t.mu.Lock()
@@ -138,6 +142,12 @@ func (s *snapshot) recent(now time.Time) bool {
 	return s.verified != nil && !s.doubtful && 0 <= age && age <= question.DrawAge
 }
 
+// viewSize returns about how large the next view will be: the last one, and room for a proof and for the fleet to grow.
+func (s *snapshot) viewSize() int {
+	const usual, room = 4000, 800
+	return cmp.Or(len(s.stored), usual) + room
+}
+
 // describe returns s as a Machine sees it.
 func (s *snapshot) describe(seating draw.Seating, now time.Time) question.View {
 	if s.drawable == nil {
@@ -152,7 +162,7 @@ func (s *snapshot) describe(seating draw.Seating, now time.Time) question.View {
 	if s.verified != nil {
 		v.Fresh = s.verified.Fresh(now) == nil
 	} else {
-		v.Fresh = s.unproven && v.Age.Abs() <= question.SealAge
+		v.Fresh = s.unproven != nil && v.Age.Abs() <= question.SealAge
 	}
 	v.Gateway = s.drawable.GatewayPromised(now) || v.Fresh && v.Age.Abs() <= question.SealAge
 	if seating.Kind != draw.None && v.Fresh && v.Proven {

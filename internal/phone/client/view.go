@@ -58,7 +58,7 @@ func (r *run) accept(o offer) error {
 	var refusal error
 	err := r.update(func(st *device.State, last *snapshot) error {
 		now := r.client.now()
-		verified, pending, err := verifyOffer(trust, last, o, now)
+		verified, pending, err := r.verifyOffer(last, o, now)
 		refusal = view.BlameClock(err, o.date, now)
 		switch refused, _ := errors.AsType[*view.Refusal](err); {
 		case refused != nil && refused.Memory != nil:
@@ -66,7 +66,7 @@ func (r *run) accept(o offer) error {
 			st.Trust = storedTrust(trust, *refused.Memory, time.Time{})
 			r.unproven = nil
 		case pending != nil:
-			r.unproven = &snapshot{memory: last.memory, root: pending.Root(), drawable: pending.Drawable(), unproven: true, fetched: now}
+			r.unproven = &snapshot{memory: last.memory, root: pending.Root(), drawable: pending.Drawable(), unproven: pending, fetched: now}
 			r.unproven.doubtful = o.age > staleAge || trust.lags(r.unproven)
 		case verified != nil:
 			r.store(st, last, verified, o, now)
@@ -83,9 +83,9 @@ func (r *run) accept(o offer) error {
 }
 
 // verifyOffer returns a view that is verified in full, or else one that lacks only its consistency proof.
-func verifyOffer(t *trust, last *snapshot, o offer, now time.Time) (*view.Verified, *view.Pending, error) {
+func (r *run) verifyOffer(last *snapshot, o offer, now time.Time) (*view.Verified, *view.Pending, error) {
 	if !o.pushed && o.from == last.memory.Checkpoint().Size {
-		verified, err := view.Verify(t.shipped, last.memory, o.data, now)
+		verified, err := r.verifyProven(last, o.data, now)
 		if errors.Is(err, problem.UpdateApp) {
 			// Only what the log has signed may say that the app is too old, and a relay can forge the view's own version.
 			if _, unreadable := view.Parse(o.data); unreadable != nil {
@@ -95,7 +95,7 @@ func verifyOffer(t *trust, last *snapshot, o offer, now time.Time) (*view.Verifi
 		return verified, nil, err
 	}
 	// Whatever is wrong with such a view, the request that follows will show it.
-	pending, err := view.VerifyCosigned(t.shipped, last.memory, o.data, now)
+	pending, err := view.VerifyCosigned(r.client.trust.shipped, last.memory, o.data, now)
 	if err != nil {
 		return nil, nil, errOvertaken
 	}
@@ -107,6 +107,14 @@ func verifyOffer(t *trust, last *snapshot, o offer, now time.Time) (*view.Verifi
 		return nil, nil, errOvertaken
 	}
 	return verified, nil, nil
+}
+
+// verifyProven verifies a view that came with its proof. It is usually the very one that came without.
+func (r *run) verifyProven(last *snapshot, data []byte, now time.Time) (*view.Verified, error) {
+	if r.unproven != nil {
+		return r.unproven.unproven.Verify(last.memory, data, now)
+	}
+	return view.Verify(r.client.trust.shipped, last.memory, data, now)
 }
 
 // store makes a verified view the device's, unless the last one is better.

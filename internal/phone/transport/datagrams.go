@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"crypto/tls"
 	"net"
 	"slices"
@@ -10,39 +11,45 @@ import (
 )
 
 // Until it has heard from a phone twice, a relay may send only three times the bytes that it has received. So a first
-// flight is padded to leave room for a view and a bundle, or without a ticket for a view and a public certificate chain.
-// Address tokens would do that too, but only while the phone's address stays the same.
+// flight is padded to leave room for the reply. Address tokens would do that too, but only while the phone's address
+// stays the same. Each datagram of padding delays the request by its time on the uplink, so there is no more than needed.
 //
 // The padding is copies of the first datagram, which also make up for its loss. quic-go counts a copy, but sends nothing
-// in answer to one. So the hello is made to fill two datagrams, and the copies go before the second.
+// in answer to one, so something new must follow. With a ticket that is the request. Without, the hello is made to
+// fill two datagrams.
 const (
-	copiesWithTicket = 1
-	copiesWithout    = 2
-	// An early request of selfPadding bytes needs none.
-	selfPadding = 2400
+	amplification = 3
+	datagramSize  = 1280
+	// Beside its response, a relay sends handshakeSize, and certificatesSize more to a phone with no ticket.
+	// The first covers the packets' own headers too, and the second a public chain of RSA keys.
+	handshakeSize    = 1000
+	certificatesSize = 4200
+	// usualReply is a large fleet's view, and a bundle.
+	usualReply = 8000
+	maxCopies  = 8
 )
 
 // helloPadding is protocol names that no server picks.
 var helloPadding = slices.Repeat([]string{strings.Repeat("-", 250)}, 4)
 
-// pad returns how many copies the first flight needs, and if any makes room for them in config's hello.
-func pad(config *tls.Config, hasTicket bool, requestSize int64) (copies int) {
-	switch {
-	case !hasTicket:
-		copies = copiesWithout
-	case requestSize < selfPadding:
-		copies = copiesWithTicket
-	default:
-		return 0
+// pad returns how many copies the first flight of r needs, and makes room for them in config's hello if it must.
+func pad(config *tls.Config, hasTicket bool, r *request) (copies int) {
+	reply := handshakeSize + cmp.Or(r.options.ReplySize, usualReply)
+	sent := datagramSize + int(min(r.size(), maxCopies*datagramSize))
+	if !hasTicket {
+		config.NextProtos = append(config.NextProtos, helloPadding...)
+		reply += certificatesSize
+		sent = 2 * datagramSize
 	}
-	config.NextProtos = append(config.NextProtos, helloPadding...)
-	return copies
+	missing := max(reply/amplification-sent, 0)
+	return min((missing+datagramSize-1)/datagramSize, maxCopies)
 }
 
 // datagrams makes a connected UDP socket into the [net.PacketConn] of one QUIC connection.
 type datagrams struct {
 	net.Conn
 	heard  chan struct{} // closed at the first datagram from the server
+	begun  chan struct{} // closed once the first datagram and its copies have been written
 	copies int
 	first  sync.Once
 }
@@ -56,14 +63,14 @@ func (d *datagrams) ReadFrom(p []byte) (int, net.Addr, error) {
 }
 
 func (d *datagrams) WriteTo(p []byte, _ net.Addr) (int, error) {
-	copies := 0
-	d.first.Do(func() { copies = d.copies })
-	for range copies {
-		if _, err := d.Write(p); err != nil {
-			return 0, err
+	n, err := d.Write(p)
+	d.first.Do(func() {
+		for range d.copies {
+			_, _ = d.Write(p) // a failure is a loss
 		}
-	}
-	return d.Write(p)
+		close(d.begun)
+	})
+	return n, err
 }
 
 // SetReadDeadline closes the socket, since quic-go sets a deadline only to stop reading for good.

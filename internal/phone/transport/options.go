@@ -28,6 +28,9 @@ type Options struct {
 	AcceptPush bool
 	// Size is about how many bytes the body will have, if the request has no ContentLength.
 	Size int64
+	// ReplySize is about how many bytes the start of the response will have, such as a view and a bundle. A new QUIC
+	// connection leaves room for that much in its first round trip. Zero stands for those of a large fleet.
+	ReplySize int
 
 	// Sent is called once the request has its place on a connection, ahead of any that is made later.
 	Sent func()

@@ -55,16 +55,15 @@ func (t *Transport) startQUIC(to target, first *request) *Conn {
 	}
 	q.life, q.stop = context.WithCancelCause(context.Background())
 	c := t.add(to.addr, nil, q)
-	size := first.size()
 	go func() {
-		q.stop(t.runQUIC(c, to, ticket, size))
+		q.stop(t.runQUIC(c, to, ticket, first))
 		c.Close()
 	}()
 	return c
 }
 
 // runQUIC opens c, and returns when it has ended.
-func (t *Transport) runQUIC(c *Conn, to target, ticket *Ticket, requestSize int64) error {
+func (t *Transport) runQUIC(c *Conn, to target, ticket *Ticket, first *request) error {
 	q := c.quic
 	socket, err := t.config.Dial(q.life, "udp", to.addr)
 	if err == nil {
@@ -88,12 +87,16 @@ func (t *Transport) runQUIC(c *Conn, to target, ticket *Ticket, requestSize int6
 	if q.pushed {
 		config.MaxIncomingUniStreams = 1
 	}
-	packets := &datagrams{Conn: socket, heard: q.heard, copies: pad(tlsConfig, ticket != nil, requestSize)}
+	packets := &datagrams{Conn: socket, heard: q.heard, begun: make(chan struct{}), copies: pad(tlsConfig, ticket != nil, first)}
 	q.conn, err = quic.DialEarly(q.life, packets, serverAddr{}, tlsConfig, config)
 	if err != nil {
 		return err
 	}
 	defer q.conn.CloseWithError(0, "") //nolint:errcheck // it never fails
+	// A request that shared the hello's datagram would leave nothing new to follow the copies.
+	if err := q.await(q.conn.Context(), packets.begun); err != nil {
+		return err
+	}
 	close(q.ready)
 	for handshake := q.conn.HandshakeComplete(); ; handshake = nil {
 		select {

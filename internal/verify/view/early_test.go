@@ -113,3 +113,46 @@ func TestNoDamageToAProofMakesAFork(t *testing.T) {
 		}
 	}
 }
+
+func TestAPendingViewIsCompletedOnlyByAGoodProof(t *testing.T) {
+	p := newPhone(t)
+	p.Log.Update(func(*manifest.Manifest) {})
+	last := p.memory()
+	pending, err := view.VerifyCosigned(p.Root, last, p.Log.View(0, 1, p.now).Marshal(), p.now)
+	if err != nil {
+		t.Fatal(err)
+	}
+	damaged := p.from(p.Log)
+	damaged.Consistency[0][0]++
+	if _, err := pending.Verify(last, damaged.Marshal(), p.now); err == nil {
+		t.Error("a damaged proof completed the view")
+	}
+	for _, c := range []struct {
+		name   string
+		change func()
+	}{
+		{"the same view", func() {}},
+		{"newer cosignatures", func() { p.now = p.now.Add(time.Minute) }},
+		{"a larger log", func() { p.Log.Update(func(*manifest.Manifest) {}) }},
+	} {
+		c.change()
+		data := p.from(p.Log).Marshal()
+		want, _ := view.Verify(p.Root, last, data, p.now)
+		got, err := pending.Verify(last, data, p.now)
+		if err != nil || !slices.Equal(got.Memory().Marshal(), want.Memory().Marshal()) {
+			t.Errorf("%s: the result is not that of Verify: %v", c.name, err)
+		}
+	}
+}
+
+func TestAnAppWithANewerRootRecallsNothing(t *testing.T) {
+	p := newPhone(t)
+	if _, err := p.memory().Recall(p.Root); err != nil {
+		t.Fatal(err)
+	}
+	newer := *p.Root
+	newer.Version++
+	if _, err := p.memory().Recall(&newer); !errors.Is(err, view.Behind) {
+		t.Errorf("Recall: %v", err)
+	}
+}

@@ -23,8 +23,7 @@ const memoryVersion = 2
 // the newest approval's serial.
 // The zero Memory is a new device's.
 //
-// Stored bytes can only make a phone stricter than a new one. They vouch for
-// nothing: all that is used from them is verified again.
+// Stored bytes vouch for no recipient: a view is verified again before anything is sealed under it.
 type Memory struct {
 	checkpoint     checkpoint.Cosigned
 	manifest       Proven
@@ -82,15 +81,26 @@ func (m Memory) Resume(shipped *trustroot.Root, now time.Time) (*Verified, error
 	return verify(shipped, m, m.view(), now)
 }
 
-// Recall verifies the remembered view again, whatever its age. The result's
+// Recall returns the remembered view, whatever its age, which must be one that the phone accepted. The result's
 // MayDrawAhead and GatewayPromised say what it is still good for.
+//
+// It checks no signature again. Nothing can be sealed on its word, and whoever could alter it could as well
+// read or write the seats that are stored beside it.
 func (m Memory) Recall(shipped *trustroot.Root) (*Drawable, error) {
-	p, err := cosigned(shipped, m, m.view(), true, quorumOfAnyAge)
+	root, err := m.Root(shipped)
 	if err != nil {
 		return nil, err
 	}
-	if _, r := p.judge(m, p.Time()); r != nil {
-		r.Memory = nil
+	if m.rootVersion != root.Version {
+		return nil, refuse(Behind, "the view was accepted under trust root %d, which %d has replaced", m.rootVersion, root.Version)
+	}
+	stored, err := manifest.Parse(m.manifest.Entry)
+	if err != nil {
+		return nil, unreadable(Malformed, err)
+	}
+	s := Snapshot{root: root, checkpoint: m.checkpoint, manifest: stored, times: span{m.seen, m.seen, m.seen}}
+	p := &Pending{Drawable{s, stored.Drawable()}, Memory{approval: stored.Approval}}
+	if r := p.judgeFleet(shipped.MinApprovalSerial(), m.seen); r != nil {
 		return nil, r
 	}
 	return p.Drawable(), nil

@@ -38,7 +38,7 @@ func (m Memory) admit(shipped *trustroot.Root, seat attest.Seat, bundle []byte, 
 }
 
 func (m Memory) admitVersion1(shipped *trustroot.Root, seat attest.Seat, bundle []byte, now time.Time) (*Recipient, error) {
-	p, err := cosigned(shipped, m, m.view(), true, freshAt(now))
+	p, err := cosigned(shipped, m, m.view(), true, now)
 	if err != nil {
 		return nil, err
 	}

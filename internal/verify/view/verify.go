@@ -1,6 +1,7 @@
 package view
 
 import (
+	"slices"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -35,7 +36,7 @@ func Verify(shipped *trustroot.Root, last Memory, data []byte, now time.Time) (*
 }
 
 func verify(shipped *trustroot.Root, last Memory, v *View, now time.Time) (*Verified, error) {
-	p, err := cosigned(shipped, last, v, true, freshAt(now))
+	p, err := cosigned(shipped, last, v, true, now)
 	if err != nil {
 		return nil, err
 	}
@@ -50,7 +51,7 @@ func VerifyCosigned(shipped *trustroot.Root, last Memory, data []byte, now time.
 	if err != nil {
 		return nil, unreadable(Malformed, err)
 	}
-	p, err := cosigned(shipped, last, v, false, freshAt(now))
+	p, err := cosigned(shipped, last, v, false, now)
 	if err != nil {
 		return nil, err
 	}
@@ -92,6 +93,18 @@ func (p *Pending) Complete(last Memory, from uint64, proof []tlog.Hash, now time
 	return p.accept(last, now)
 }
 
+// Verify is the package's Verify, and skips the signatures if data is p again with its proof.
+func (p *Pending) Verify(last Memory, data []byte, now time.Time) (*Verified, error) {
+	v, err := Parse(data)
+	if err != nil {
+		return nil, unreadable(Malformed, err)
+	}
+	if v.Checkpoint.Tree == p.checkpoint.Tree && slices.Equal(v.Checkpoint.Cosignatures, p.checkpoint.Cosignatures) {
+		return p.Complete(last, v.From, v.Consistency, now)
+	}
+	return verify(p.memory.shipped, last, v, now)
+}
+
 // freshAt asks for a quorum of cosignatures that are fresh at now.
 func freshAt(now time.Time) func(*Snapshot) *Refusal {
 	return func(s *Snapshot) (r *Refusal) {
@@ -101,13 +114,13 @@ func freshAt(now time.Time) func(*Snapshot) *Refusal {
 }
 
 // cosigned authenticates v for a phone. Its result has yet to be judged.
-func cosigned(shipped *trustroot.Root, last Memory, v *View, withProof bool, quorum func(*Snapshot) *Refusal) (*Pending, error) {
+func cosigned(shipped *trustroot.Root, last Memory, v *View, withProof bool, now time.Time) (*Pending, error) {
 	root, err := last.Root(shipped)
 	if err != nil {
 		return nil, err
 	}
 	v = v.after(root.Version)
-	s, err := authenticate(root, last.checkpoint, v, withProof, quorum)
+	s, err := authenticate(root, last.checkpoint, v, withProof, freshAt(now))
 	if err != nil {
 		return nil, err
 	}
