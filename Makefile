@@ -18,12 +18,14 @@ MODULES = $(patsubst %/go.mod,%,$(wildcard ./go.mod */go.mod))
 RACE = $(if $(filter 1,$(shell go env CGO_ENABLED)),-race)
 
 WORKLOADS ?= workloads
+# The longest come first, so that side by side they end soonest.
+DRILLS = $(addprefix drill-,sick-machines rollout faults hostile hostile-rules departures dead-relays short)
 
 # Each fuzz test is a target, such as fuzz/internal/wire/bhttp/FuzzDecoder, or fuzz/./FuzzReceipt in the root package.
 FUZZTIME ?= 1m
 FUZZERS = $(shell grep -r --include='*_test.go' '^func Fuzz' ./*_test.go internal | sed -E 's|^(.*)/[^/]*:func ([A-Za-z0-9]*).*|fuzz/\1/\2|')
 
-.PHONY: build node demo test lint unit e2e fuzz interop cross drills waits dist images clean
+.PHONY: build node demo test lint unit e2e e2e-quick e2e-year selftest broken fuzz interop cross drills waits dist images clean
 
 build: node
 	$(BUILD) $(STAMP) -o $(BIN)/ ./cmd/blindlot ./cmd/blindlot-relay
@@ -35,7 +37,7 @@ node:
 demo: build
 	go run ./scripts/demo $(BIN)/blindlot
 
-test: lint cross unit e2e
+test: lint cross unit e2e selftest broken
 
 $(LINTER):
 	GOBIN=$(dir $@) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINTER_VERSION)
@@ -57,10 +59,18 @@ unit:
 	cd drill && go test $(RACE) -p 8 -timeout 30m $$(go list ./... | grep -v -e /broken -e /cmd/)
 	cd experiments && go test ./...
 
-# The drill's own tests play load in real time and fail if they cannot keep up, so they run alone.
-e2e:
-	go test -count=1 -timeout 60m ./e2e/...
-	cd drill && go test -count=1 -p 1 -timeout 60m ./broken ./cmd/...
+# One test takes seven minutes and little CPU, so CI runs it apart from the rest, beside other work.
+e2e-quick: PART = -skip TestFourHundredDays
+e2e-year: PART = -run TestFourHundredDays
+e2e e2e-quick e2e-year:
+	go test -count=1 -timeout 60m $(PART) ./e2e/...
+
+# The drill's own tests play load in real time, and fail if they cannot keep up.
+selftest:
+	cd drill && go test -count=1 -timeout 60m ./cmd/...
+
+broken:
+	cd drill && go test -count=1 -timeout 60m ./broken
 
 # Each takes one core for FUZZTIME. With -j they run side by side.
 fuzz: $(FUZZERS)
@@ -73,7 +83,7 @@ interop:
 	cd interop && go test -count=1 -timeout 20m ./...
 
 # Needs Linux and root. With -j they run side by side, in about eight minutes.
-drills: drill-faults drill-rollout drill-hostile drill-short drill-hostile-rules drill-sick-machines drill-departures drill-dead-relays
+drills: $(DRILLS)
 
 # These time a phone's wait, each alone. They pass by about 5 ms on a quiet machine and fail on a noisy one, so CI leaves them out.
 waits:
