@@ -9,11 +9,10 @@ package link
 
 import (
 	"context"
-	"maps"
+	"math"
 	"math/rand/v2"
 	"net"
 	"os"
-	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -23,23 +22,36 @@ import (
 
 // A Link is one phone's network. Its sockets share its rates. It is safe for concurrent use.
 type Link struct {
-	shape workload.Link
-	// direct says that sockets are used as they are, since the link costs no time and never pauses.
-	direct bool
-	timers *timers
+	loop *Loop
+	rtt  time.Duration
+	loss float64
+	// ideal says that it costs no time, and polled that its sockets need not be read at once.
+	ideal, polled bool
 
 	mu       sync.Mutex // also guards the link's sockets and streams
 	up, down direction
-	sockets  map[*socket]bool
+	sockets  []*socket
 	// The link carries nothing before pausedUntil, and makes no socket before offlineUntil.
-	pausedUntil, offlineUntil time.Time
+	pausedUntil, offlineUntil moment
 	trap                      *trap
 }
 
+// never is later than anything that happens.
+const never moment = math.MaxInt64 / 2
+
 // A direction is one way of the link.
 type direction struct {
-	transfer func(bytes int) time.Duration
-	free     time.Time // when it will have sent all that it has
+	perByte float64 // nanoseconds
+	free    moment  // when it will have sent all that it has
+}
+
+func newDirection(transfer func(bytes int) time.Duration) direction {
+	const many = 1 << 20
+	return direction{perByte: float64(transfer(many)) / many}
+}
+
+func (d *direction) transfer(bytes int) time.Duration {
+	return time.Duration(float64(bytes) * d.perByte)
 }
 
 // A trap goes off part of the way through what the phone sends.
@@ -48,67 +60,78 @@ type trap struct {
 	sprung func()
 }
 
-// New returns a link of the given shape. Only one that is pausable may be paused.
-func New(shape workload.Link, pausable bool) *Link {
+// NewLink returns a link of the given shape.
+func (l *Loop) NewLink(shape workload.Link) *Link {
+	rtt := shape.RTTMs.Duration()
 	return &Link{
-		shape: shape, direct: shape.Ideal() && !pausable, timers: sharedTimers(),
-		up: direction{transfer: shape.Up}, down: direction{transfer: shape.Down}, sockets: map[*socket]bool{},
+		loop: l, rtt: rtt, loss: shape.Loss, ideal: shape.Ideal(), polled: rtt/2 >= 2*pollEvery || l.grain >= pollEvery,
+		up: newDirection(shape.Up), down: newDirection(shape.Down),
 	}
 }
 
 // A link's queue holds what it sends in queueTime, and at least queueBytes. It drops what comes on top.
 const queueTime, queueBytes = 300 * time.Millisecond, 64 << 10
 
-// carry puts a packet on the link at now, and returns when it arrives, unless it is lost. The caller holds l.mu.
-func (l *Link) carry(d *direction, now time.Time, bytes int) (arrival time.Time, ok bool) {
-	if now.Before(l.pausedUntil) || d.free.Sub(now) > max(queueTime, d.transfer(queueBytes)) {
-		return time.Time{}, false
+// carry puts a packet on the link at t, and returns when it arrives, unless it is lost. The caller holds l.mu.
+func (l *Link) carry(d *direction, t moment, bytes int) (arrival moment, ok bool) {
+	if t < l.pausedUntil || d.free-t > max(queueTime, d.transfer(queueBytes)) {
+		return 0, false
 	}
-	d.free = latest(d.free, now).Add(d.transfer(bytes))
-	return d.free.Add(l.rtt() / 2), !l.loses()
+	d.free = max(d.free, t) + d.transfer(bytes)
+	return d.free + l.rtt/2, !l.loses()
 }
 
-func (l *Link) loses() bool { return l.shape.Loss > 0 && rand.Float64() < l.shape.Loss }
+func (l *Link) loses() bool { return l.loss > 0 && rand.Float64() < l.loss }
 
-func (l *Link) rtt() time.Duration { return l.shape.RTTMs.Duration() }
-
-func latest(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b
-}
-
-// Dial opens a socket on the network "tcp" or "udp".
+// Dial opens a socket on the network "tcp" or "udp". It has no deadlines.
 func (l *Link) Dial(ctx context.Context, network, addr string) (net.Conn, error) {
-	if err := l.connect(ctx, network); err != nil {
+	conn, err := l.dial(ctx, network == "tcp", addr)
+	if err != nil {
 		return nil, &net.OpError{Op: "dial", Net: network, Err: err}
 	}
-	conn, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, network, addr)
+	return conn, nil
+}
+
+func (l *Link) dial(ctx context.Context, tcp bool, addr string) (net.Conn, error) {
+	to, err := l.loop.resolve(addr)
+	if err == nil && tcp {
+		err = l.playHandshake(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
-	s := &socket{Conn: conn, link: l}
-	if tcp, ok := conn.(*net.TCPConn); ok {
-		// Real phones each have their own ports. Closing with a reset keeps this machine's from all lying in TIME_WAIT.
-		_ = tcp.SetLinger(0)
-		s.tcp = tcp
-	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if time.Now().Before(l.offlineUntil) {
-		_ = conn.Close()
-		return nil, &net.OpError{Op: "dial", Net: network, Err: errUnreachable}
+	if now() < l.offlineUntil {
+		return nil, errUnreachable
 	}
-	l.sockets[s] = true
-	switch {
-	case l.direct:
-		return s, nil
-	case s.tcp != nil:
-		return newTCPConn(s), nil
-	default:
-		return newUDPConn(s), nil
+	conn, s := l.newConn(tcp)
+	if err := s.open(ctx, to); err != nil {
+		s.release()
+		return nil, err
 	}
+	s.protocol = conn
+	if now() < l.pausedUntil {
+		s.setDeaf(true)
+	}
+	s.step()
+	return conn, nil
+}
+
+type connection interface {
+	net.Conn
+	protocol
+}
+
+func (l *Link) newConn(tcp bool) (connection, *socket) {
+	if !tcp {
+		c := &udpConn{socket: socket{link: l}}
+		return c, &c.socket
+	}
+	c := &tcpConn{socket: socket{link: l, tcp: true}}
+	c.up.init(l, &l.up)
+	c.down.init(l, &l.down)
+	return c, &c.socket
 }
 
 var errUnreachable = os.NewSyscallError("connect", syscall.ENETUNREACH)
@@ -116,26 +139,21 @@ var errUnreachable = os.NewSyscallError("connect", syscall.ENETUNREACH)
 // firstSYNTimeout is how long TCP waits for the reply to its first packet. Each later wait is twice the last.
 const firstSYNTimeout = time.Second
 
-// connect waits as long as the kernel's own handshake would take over the link.
-func (l *Link) connect(ctx context.Context, network string) error {
+// playHandshake waits as long as the kernel's own handshake would take over the link.
+func (l *Link) playHandshake(ctx context.Context) error {
 	for timeout := firstSYNTimeout; ; timeout *= 2 {
 		l.mu.Lock()
-		now := time.Now()
-		offline := now.Before(l.offlineUntil)
-		arrival, sent := now, true
-		if network == "tcp" && !l.direct {
-			arrival, sent = l.carry(&l.up, now, tcpHeaders)
-		}
+		t := now()
+		offline := t < l.offlineUntil
+		arrival, sent := l.carry(&l.up, t, tcpHeaders)
 		l.mu.Unlock()
 		switch {
 		case offline:
 			return errUnreachable
-		case network != "tcp" || l.direct:
-			return nil
 		case sent && !l.loses():
-			return l.timers.sleep(ctx, arrival.Add(l.rtt()/2))
+			return l.loop.sleep(ctx, arrival+l.rtt/2)
 		}
-		if err := l.timers.sleep(ctx, now.Add(timeout)); err != nil {
+		if err := l.loop.sleep(ctx, t+timeout); err != nil {
 			return err
 		}
 	}
@@ -145,14 +163,15 @@ func (l *Link) connect(ctx context.Context, network string) error {
 func (l *Link) Pause(d time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.pausedUntil = time.Now().Add(d)
-	paused := slices.Collect(maps.Keys(l.sockets))
-	for _, s := range paused {
+	l.pausedUntil = now() + d
+	for _, s := range l.sockets {
 		s.setDeaf(true)
 	}
-	l.timers.at(l.pausedUntil, func() {
-		for _, s := range paused {
-			s.setDeaf(s.lost.Load())
+	time.AfterFunc(d, func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		for _, s := range l.sockets {
+			s.setDeaf(now() < l.pausedUntil)
 		}
 	})
 }
@@ -161,18 +180,16 @@ func (l *Link) Pause(d time.Duration) {
 func (l *Link) Change(silently bool, gap time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.offlineUntil = time.Now().Add(gap)
-	for s := range l.sockets {
+	l.offlineUntil = now() + gap
+	lost := l.sockets
+	l.sockets = nil
+	for _, s := range lost {
 		s.lose(silently)
 	}
-	clear(l.sockets)
 }
 
 // End is a Change after which the phone never comes back.
-func (l *Link) End(silently bool) {
-	const never = 1000 * time.Hour
-	l.Change(silently, never)
-}
+func (l *Link) End(silently bool) { l.Change(silently, never) }
 
 // AfterSending lets only so many more bytes reach the servers, and then calls sprung, which should end the link.
 func (l *Link) AfterSending(bytes int, sprung func()) {
@@ -181,25 +198,9 @@ func (l *Link) AfterSending(bytes int, sprung func()) {
 	l.trap = &trap{bytes, sprung}
 }
 
-// spend returns how many of n bytes may leave, and the function to call afterwards if they spring the trap.
-func (l *Link) spend(n int) (allowed int, sprung func()) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	t := l.trap
-	switch {
-	case t == nil:
-		return n, nil
-	case t.bytes >= n:
-		t.bytes -= n
-		return n, nil
-	}
-	l.trap = nil
-	return t.bytes, t.sprung
-}
-
 // Working reports whether the link carries packets now.
 func (l *Link) Working() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return time.Now().After(latest(l.pausedUntil, l.offlineUntil))
+	return now() >= max(l.pausedUntil, l.offlineUntil)
 }

@@ -5,9 +5,12 @@ import (
 	"crypto/rand"
 	"errors"
 	"io"
+	mathrand "math/rand/v2"
 	"net"
 	"os"
 	"runtime"
+	"slices"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -28,8 +31,12 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// connect returns the two ends of a TCP connection over l.
-func connect(t *testing.T, l *Link) (phone, server net.Conn) {
+func newLink(t *testing.T, shape workload.Link) *Link {
+	return must(Start(t.Context(), Fine)).NewLink(shape)
+}
+
+// dial returns the two ends of a TCP connection over l.
+func dial(t *testing.T, l *Link) (phone, server net.Conn) {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
 	phone = must(l.Dial(t.Context(), "tcp", listener.Addr().String()))
@@ -38,8 +45,8 @@ func connect(t *testing.T, l *Link) (phone, server net.Conn) {
 	return phone, server
 }
 
-// send passes size bytes from one end to the other, and returns how long that took.
-func send(t *testing.T, from, to net.Conn, size int) time.Duration {
+// pass sends size bytes from one end to the other, and returns how long that took.
+func pass(t *testing.T, from, to net.Conn, size int) time.Duration {
 	t.Helper()
 	sent, got, began := make([]byte, size), make([]byte, size), time.Now()
 	rand.Read(sent)
@@ -52,32 +59,32 @@ func send(t *testing.T, from, to net.Conn, size int) time.Duration {
 
 func atLeast(t *testing.T, what string, got, want time.Duration) {
 	t.Helper()
-	if got < want {
+	if got < want-Fine { // two crossings may each be half a grain early
 		t.Errorf("%s took %v, want at least %v", what, got, want)
 	}
 }
 
 func TestTCPPaysForItsHandshakeSlowStartAndRate(t *testing.T) {
 	began := time.Now()
-	phone, server := connect(t, New(workload.Link{RTTMs: 40}, false))
+	phone, server := dial(t, newLink(t, workload.Link{RTTMs: 40}))
 	atLeast(t, "the handshake", time.Since(began), rtt)
 	// Windows of 10, 20 and 40 segments hold 70, so the last one leaves after three round trips.
-	atLeast(t, "an upload", send(t, phone, server, 71*segmentBytes), 3*rtt+rtt/2)
-	atLeast(t, "a download", send(t, server, phone, 11*segmentBytes), rtt+rtt/2)
+	atLeast(t, "an upload", pass(t, phone, server, 71*segmentBytes), 3*rtt+rtt/2)
+	atLeast(t, "a download", pass(t, server, phone, 11*segmentBytes), rtt+rtt/2)
 
-	phone, server = connect(t, New(workload.Link{UpKbitS: new(8000.0)}, false))
-	atLeast(t, "600 KB at 8 Mbit/s", send(t, phone, server, 600_000), 600*time.Millisecond)
+	phone, server = dial(t, newLink(t, workload.Link{UpKbitS: new(8000.0)}))
+	atLeast(t, "600 KB at 8 Mbit/s", pass(t, phone, server, 600_000), 600*time.Millisecond)
 }
 
 func TestLossDelaysTCPAndDropsDatagrams(t *testing.T) {
-	l := New(workload.Link{RTTMs: 2, Loss: 0.1}, false)
-	phone, server := connect(t, l)
-	send(t, phone, server, 200_000)
+	l := newLink(t, workload.Link{RTTMs: 2, Loss: 0.1})
+	phone, server := dial(t, l)
+	pass(t, phone, server, 200_000)
 
 	lost := 0
 	for range 10_000 {
 		l.mu.Lock()
-		if _, ok := l.carry(&l.up, time.Now(), 100); !ok {
+		if _, ok := l.carry(&l.up, now(), 100); !ok {
 			lost++
 		}
 		l.mu.Unlock()
@@ -88,7 +95,7 @@ func TestLossDelaysTCPAndDropsDatagrams(t *testing.T) {
 }
 
 func TestAPauseLosesDatagramsAndHoldsTCP(t *testing.T) {
-	l := New(workload.Link{RTTMs: 40}, true)
+	l := newLink(t, workload.Link{RTTMs: 40})
 	echo := must(net.ListenPacket("udp", "127.0.0.1:0"))
 	defer echo.Close()
 	go func() {
@@ -102,7 +109,7 @@ func TestAPauseLosesDatagramsAndHoldsTCP(t *testing.T) {
 	}()
 	udp := must(l.Dial(t.Context(), "udp", echo.LocalAddr().String()))
 	defer udp.Close()
-	phone, server := connect(t, l)
+	phone, server := dial(t, l)
 
 	const pause = time.Second
 	began := time.Now()
@@ -111,9 +118,9 @@ func TestAPauseLosesDatagramsAndHoldsTCP(t *testing.T) {
 	if time.Since(began) >= pause {
 		t.Skip("this machine stalled for the whole pause")
 	}
-	send(t, phone, server, 100)
+	pass(t, phone, server, 100)
 	atLeast(t, "TCP through a pause", time.Since(began), pause)
-	send(t, server, phone, 100)
+	pass(t, server, phone, 100)
 
 	began = time.Now()
 	udp.Write([]byte("kept"))
@@ -127,8 +134,8 @@ func TestAPauseLosesDatagramsAndHoldsTCP(t *testing.T) {
 func TestAChangeOfNetwork(t *testing.T) {
 	for name, shape := range shapes {
 		t.Run(name+", with resets", func(t *testing.T) {
-			l := New(shape, false)
-			phone, server := connect(t, l)
+			l := newLink(t, shape)
+			phone, server := dial(t, l)
 			l.Change(false, 0)
 			if _, err := phone.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNABORTED) {
 				t.Errorf("the phone read %v", err)
@@ -136,24 +143,25 @@ func TestAChangeOfNetwork(t *testing.T) {
 			if _, err := server.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNRESET) {
 				t.Errorf("the server read %v", err)
 			}
-			phone, server = connect(t, l)
-			send(t, phone, server, 100)
+			phone, server = dial(t, l)
+			pass(t, phone, server, 100)
 		})
 		t.Run(name+", in silence", func(t *testing.T) {
 			if runtime.GOOS != "linux" {
 				t.Skip("only Linux lets a socket be deaf")
 			}
-			l := New(shape, false)
-			phone, server := connect(t, l)
+			l := newLink(t, shape)
+			phone, server := dial(t, l)
 			l.End(true)
 			must(phone.Write([]byte("a")))
 			must(server.Write([]byte("b")))
-			for _, end := range []net.Conn{phone, server} {
-				end.SetReadDeadline(time.Now().Add(3 * rtt))
-				if _, err := end.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
-					t.Errorf("an end read %v", err)
-				}
-				phone.Close()
+			time.AfterFunc(3*rtt, func() { phone.Close() })
+			if _, err := phone.Read(make([]byte, 1)); !errors.Is(err, net.ErrClosed) {
+				t.Errorf("the phone read %v", err)
+			}
+			server.SetReadDeadline(time.Now().Add(3 * rtt))
+			if _, err := server.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
+				t.Errorf("the server read %v", err)
 			}
 			if _, err := l.Dial(t.Context(), "udp", "127.0.0.1:9"); !errors.Is(err, syscall.ENETUNREACH) {
 				t.Errorf("a phone that has gone dialled: %v", err)
@@ -164,12 +172,89 @@ func TestAChangeOfNetwork(t *testing.T) {
 
 func TestAnUploadEndsAtItsTrap(t *testing.T) {
 	for name, shape := range shapes {
-		l := New(shape, false)
-		phone, server := connect(t, l)
+		l := newLink(t, shape)
+		phone, server := dial(t, l)
 		l.AfterSending(5000, func() { l.End(false) })
 		phone.Write(make([]byte, 9000))
 		if got, _ := io.ReadAll(server); len(got) != 5000 {
 			t.Errorf("%s: the server got %d bytes", name, len(got))
 		}
+	}
+}
+
+func TestFullBuffersHoldTheSenderAndLoseNothing(t *testing.T) {
+	for name, shape := range map[string]workload.Link{"ideal": {}, "short": {RTTMs: 2}, "polled": {RTTMs: 8}} {
+		t.Run(name, func(t *testing.T) {
+			phone, server := dial(t, newLink(t, shape))
+			pass(t, phone, lateReader{server, new(sync.Once)}, 12<<20)
+			pass(t, server, lateReader{phone, new(sync.Once)}, 12<<20)
+		})
+	}
+}
+
+type lateReader struct {
+	net.Conn
+	first *sync.Once
+}
+
+func (r lateReader) Read(p []byte) (int, error) {
+	r.first.Do(func() { time.Sleep(3 * rtt) })
+	return r.Conn.Read(p)
+}
+
+func TestAnEndComesAfterItsBytesAndFreesTheSocket(t *testing.T) {
+	for name, shape := range shapes {
+		l := newLink(t, shape)
+		phone, server := dial(t, l)
+		must(server.Write([]byte("last words")))
+		server.Close()
+		if got, err := io.ReadAll(phone); string(got) != "last words" || err != nil {
+			t.Errorf("%s: the phone read %q and %v", name, got, err)
+		}
+		phone.Close()
+
+		phone, server = dial(t, l)
+		must(phone.Write([]byte("goodbye")))
+		phone.Close()
+		if got, _ := io.ReadAll(server); string(got) != "goodbye" {
+			t.Errorf("%s: the server read %q", name, got)
+		}
+		if _, err := l.Dial(t.Context(), "tcp", "127.0.0.1:1"); !errors.Is(err, syscall.ECONNREFUSED) {
+			t.Errorf("%s: a closed port gave %v", name, err)
+		}
+		for l.loop.Sockets() > 0 {
+			time.Sleep(time.Millisecond)
+		}
+	}
+}
+
+// BenchmarkRoundTrip reports by how much an echo over a link misses the link's round trip, with 200 links at work.
+func BenchmarkRoundTrip(b *testing.B) {
+	const links, trip = 200, 60 * time.Millisecond
+	loop := must(Start(b.Context(), Fine))
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	errs := make([][]time.Duration, links)
+	var phones sync.WaitGroup
+	for i := range links {
+		phone := must(loop.NewLink(workload.Link{RTTMs: 60}).Dial(b.Context(), "tcp", listener.Addr().String()))
+		server := must(listener.Accept())
+		go io.Copy(struct{ io.Writer }{server}, struct{ io.Reader }{server})
+		phones.Go(func() {
+			defer phone.Close()
+			for range b.N {
+				time.Sleep(mathrand.N(time.Millisecond))
+				began := time.Now()
+				must(phone.Write([]byte{0}))
+				must(phone.Read([]byte{0}))
+				errs[i] = append(errs[i], time.Since(began)-trip)
+			}
+		})
+	}
+	b.ResetTimer()
+	phones.Wait()
+	all := slices.Sorted(slices.Values(slices.Concat(errs...)))
+	for name, percent := range map[string]int{"p1-µs": 1, "p50-µs": 50, "p99-µs": 99} {
+		b.ReportMetric(float64(all[len(all)*percent/100].Microseconds()), name)
 	}
 }

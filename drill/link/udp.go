@@ -1,109 +1,90 @@
 package link
 
 import (
-	"bytes"
 	"errors"
-	"net"
-	"sync"
-	"syscall"
-	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
 	udpHeaders  = 28
 	maxDatagram = 1500 - udpHeaders
-	// maxUnread stands for the phone's receive buffer.
-	maxUnread = 256
+	// maxUnread stands for the phone's receive buffer, and for what the link holds on the way to it.
+	maxUnread = 4096
 )
 
-// A udpConn is the phone's end of a UDP socket. It has no deadlines.
+// A udpConn is the phone's end of a UDP socket.
 type udpConn struct {
-	*socket
-	changed sync.Cond // on the link's lock, which guards what follows
-	unread  [][]byte
-	end     error
-	// lastArrival is when the last datagram that the phone sent reaches the socket.
-	lastArrival time.Time
+	socket
+	up, down queue
+	arrived  fifo[int] // the sizes of the datagrams at the front of down that the phone may read
 }
 
-func newUDPConn(s *socket) *udpConn {
-	c := &udpConn{socket: s}
-	c.changed.L = &s.link.mu
-	s.abort = func() { c.fail(errAborted) }
-	go c.receive()
-	return c
+func (c *udpConn) advance(horizon moment) moment {
+	for c.up.next() <= horizon && !c.silent {
+		_, _ = c.transmit(c.up.take(c.up.packets.pop().size)) // a failure is a loss
+	}
+	if c.failed != nil {
+		if c.up.packets.len() == 0 || c.silent {
+			c.release()
+		}
+		return c.up.next()
+	}
+	if c.news&readable != 0 {
+		c.news = 0
+		c.receive()
+	}
+	for c.down.next() <= horizon {
+		c.arrived.push(c.down.packets.pop().size)
+		c.changed.Signal()
+	}
+	return min(c.up.next(), c.down.next())
 }
 
-func (c *udpConn) fail(err error) {
-	c.end = err
-	c.changed.Broadcast()
-}
-
-// receive puts what the server sends on the link.
+// receive puts what the server has sent on the link.
 func (c *udpConn) receive() {
-	l, buf := c.link, make([]byte, maxDatagram+1)
+	buf := buffers.Get().(*[32 << 10]byte)
+	defer buffers.Put(buf)
 	for {
-		n, err := c.socket.Read(buf)
-		if errors.Is(err, syscall.ECONNREFUSED) || n > maxDatagram {
+		n, came, err := receive(c.fd, buf[:])
+		if errors.Is(err, unix.ECONNREFUSED) || n > maxDatagram {
 			continue // mobile networks seldom pass ICMP, and never a larger packet
 		}
 		if err != nil {
 			return
 		}
-		datagram := bytes.Clone(buf[:n])
-		l.mu.Lock()
-		arrival, ok := l.carry(&l.down, time.Now(), n+udpHeaders)
-		l.mu.Unlock()
-		if ok {
-			l.timers.at(arrival, func() { c.arrive(datagram) })
+		arrival, ok := c.link.carry(&c.link.down, came, n+udpHeaders)
+		if ok && c.down.packets.len()+c.arrived.len() < maxUnread {
+			c.down.Write(buf[:n])
+			c.down.packets.push(packet{arrival, n})
 		}
-	}
-}
-
-func (c *udpConn) arrive(datagram []byte) {
-	c.link.mu.Lock()
-	defer c.link.mu.Unlock()
-	if len(c.unread) < maxUnread && !c.lost.Load() {
-		c.unread = append(c.unread, datagram)
-		c.changed.Signal()
 	}
 }
 
 func (c *udpConn) Read(p []byte) (int, error) {
 	c.link.mu.Lock()
 	defer c.link.mu.Unlock()
-	for len(c.unread) == 0 && c.end == nil {
+	for c.arrived.len() == 0 && c.failed == nil {
 		c.changed.Wait()
 	}
-	if c.end != nil {
-		return 0, c.end
+	if c.failed != nil {
+		return 0, c.failed
 	}
-	n := copy(p, c.unread[0])
-	c.unread[0], c.unread = nil, c.unread[1:]
-	return n, nil
+	return copy(p, c.down.take(c.arrived.pop())), nil
 }
 
 func (c *udpConn) Write(p []byte) (int, error) {
 	l := c.link
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if c.end != nil {
-		return 0, c.end
+	if c.failed != nil {
+		return 0, c.failed
 	}
-	arrival, ok := l.carry(&l.up, time.Now(), len(p)+udpHeaders)
-	if ok && len(p) <= maxDatagram {
-		datagram := bytes.Clone(p)
-		c.lastArrival = arrival
-		l.timers.at(arrival, func() { _, _ = c.socket.Write(datagram) }) // a failure is a loss
+	arrival, ok := l.carry(&l.up, now(), len(p)+udpHeaders)
+	if ok && len(p) <= maxDatagram && !c.silent {
+		c.up.Write(p)
+		c.up.packets.push(packet{arrival, len(p)})
+		c.step()
 	}
 	return len(p), nil
-}
-
-// Close lets what has been sent arrive first.
-func (c *udpConn) Close() error {
-	c.link.mu.Lock()
-	defer c.link.mu.Unlock()
-	c.fail(net.ErrClosed)
-	c.link.timers.at(c.lastArrival, func() { go c.socket.Close() })
-	return nil
 }

@@ -48,7 +48,7 @@ func (g *Generator) newKeptPool(shape workload.Link) *keptPool {
 	return &keptPool{g: g, shape: shape, spare: 8 + int(g.rate()*shape.Share*cover.Seconds()), wake: make(chan struct{}, 1)}
 }
 
-func (p *keptPool) newLink() *link.Link { return link.New(p.shape, p.g.Plan.Clients.PauseLink > 0) }
+func (p *keptPool) newLink() *link.Link { return p.g.loop.NewLink(p.shape) }
 
 func (g *Generator) newTransport(l *link.Link) *transport.Transport {
 	return newTransport(g.authorities, l)

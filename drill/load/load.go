@@ -62,6 +62,7 @@ type Generator struct {
 	Options
 	// ctx ends the schedule. Phones' calls do not descend from it, or all would share its lock.
 	ctx            context.Context
+	loop           *link.Loop
 	authorities    *x509.CertPool
 	fleet          fleet
 	own            http.RoundTripper // carries the requests that no simulated phone makes
@@ -132,13 +133,18 @@ func (g *Generator) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	g.ctx = ctx
+	grain := link.Fine
 	if g.Share.Light() {
-		link.Coarsen(lightGrain)
+		grain = link.Coarse
 		giveWay()
 		g.trustServers(ctx)
 	}
+	var err error
+	if g.loop, err = link.Start(ctx, grain); err != nil {
+		return fmt.Errorf("starting the links: %w", err)
+	}
 	go g.collect(ctx)
-	own := g.newTransport(link.New(workload.Link{}, false))
+	own := g.newTransport(g.loop.NewLink(workload.Link{}))
 	defer own.Close()
 	g.own = own
 	if err := g.fleet.refresh(ctx, own); err != nil {
@@ -159,9 +165,6 @@ func (g *Generator) Run(ctx context.Context) error {
 	g.startEvents()
 	return g.drain()
 }
-
-// lightGrain is how often light phones' links move their packets.
-const lightGrain = 2 * time.Millisecond
 
 // LeadIn is how long before warm-up phones may call Prepare. Without it, the first questions of a
 // warm-up do their own preparing while later ones do theirs, which nearly doubles the handshakes.

@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"larchmere.example/blindlot/drill/link"
 	"larchmere.example/blindlot/drill/record"
 	"larchmere.example/blindlot/drill/timing"
 	"larchmere.example/blindlot/drill/workload"
@@ -149,7 +148,7 @@ func (p *tokenPool) refill(ctx context.Context, shared http.RoundTripper) {
 
 func (p *tokenPool) refillOnce(ctx context.Context, via http.RoundTripper) {
 	if rand.Float64() < p.g.Plan.Devices.NewConnectionShare {
-		own := p.g.newTransport(link.New(workload.Link{}, false))
+		own := p.g.newTransport(p.g.loop.NewLink(workload.Link{}))
 		defer own.Close()
 		via = own
 	}
