@@ -133,16 +133,18 @@ func operations() []target {
 			x := block(fixed, 1)
 			return func() { modulus.Pow65537(*x) }
 		}},
-		{"mont.Power.Exp: the exponent", false, func(fixed bool) func() {
-			exponent := make([]byte, prime.Size())
-			fill(exponent, fixed)
-			power, x := mont.NewPower(factor, exponent), block(false, 0)
-			return func() { power.Exp(x) }
-		}},
 		{"signer.Sign: the message", false, func(fixed bool) func() {
 			blinded := []token.Block{*block(fixed, 1)}
 			return func() { must(key.Sign(blinded)) }
 		}},
+	}
+	for _, kernel := range mont.Kernels() {
+		list = append(list, target{"mont.Power.Exp, " + kernel.Name + ": the exponent", false, func(fixed bool) func() {
+			exponent := make([]byte, prime.Size())
+			fill(exponent, fixed)
+			power, bases := mont.NewPower(kernel, factor, exponent), []token.Block{*block(false, 0)}
+			return func() { power.Exp(bases) }
+		}})
 	}
 	if !ifma.Supported() {
 		return list
@@ -151,12 +153,6 @@ func operations() []target {
 		target{"ifma.X25519: the key", false, func(fixed bool) func() {
 			s := secret(fixed)
 			return func() { ifma.X25519(s, &peer) }
-		}},
-		target{"ifma.Power.Exp: the exponent", false, func(fixed bool) func() {
-			exponent := make([]byte, prime.Size())
-			fill(exponent, fixed)
-			power, blocks := ifma.NewPower(prime, exponent), []token.Block{*block(false, 0)}
-			return func() { power.Exp(blocks, blocks) }
 		}},
 	)
 }

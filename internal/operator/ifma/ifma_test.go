@@ -7,7 +7,6 @@ import (
 	"encoding/hex"
 	"math/big"
 	mathrand "math/rand/v2"
-	"slices"
 	"testing"
 
 	"filippo.io/bigmod"
@@ -64,23 +63,6 @@ func checkModulus(t *testing.T, nBytes, xBytes, yBytes []byte) {
 	}
 }
 
-const powerSize = MaxPowerBits / 8
-
-func checkPower(t *testing.T, mBytes, exponent, xBytes []byte) {
-	prepared, m := modulus(mBytes, min(max(len(mBytes), 2), powerSize))
-	exponent = fit(exponent, 1+len(exponent)%powerSize)
-	in, out := []block{block(fit(m.Bytes(), 256))}, make([]block, Lanes)
-	for x := range slices.Chunk(xBytes[:min(len(xBytes), (Lanes-1)*256)], 256) {
-		in = append(in, block(fit(x, 256)))
-	}
-	NewPower(prepared, exponent).Exp(out, in)
-	for i := range in {
-		if want := new(big.Int).Exp(number(in[i][:]), number(exponent), m); number(out[i][:]).Cmp(want) != 0 {
-			t.Fatalf("%x ^ %x mod %x = %x", in[i], exponent, m, out[i])
-		}
-	}
-}
-
 func checkX25519(t *testing.T, scalarBytes, pointBytes []byte) {
 	scalar, point := [32]byte(fit(scalarBytes, 32)), [32]byte(fit(pointBytes, 32))
 	private, _ := ecdh.X25519().NewPrivateKey(scalar[:])
@@ -96,9 +78,8 @@ func checkX25519(t *testing.T, scalarBytes, pointBytes []byte) {
 
 func TestAgainstTheStandardLibrary(t *testing.T) {
 	needIFMA(t)
-	for i := range 200 {
+	for range 200 {
 		checkModulus(t, awkward(256), awkward(256), awkward(256))
-		checkPower(t, awkward(powerSize-i%6), awkward(85), awkward(256*(1+i%Lanes)))
 		for range 20 {
 			checkX25519(t, awkward(32), awkward(32))
 		}
@@ -142,13 +123,6 @@ func FuzzModulus(f *testing.F) {
 	f.Fuzz(checkModulus)
 }
 
-func FuzzPower(f *testing.F) {
-	needIFMA(f)
-	f.Add(ones, ones[:85], ones)
-	f.Add([]byte{}, []byte{}, ones)
-	f.Fuzz(checkPower)
-}
-
 func FuzzX25519(f *testing.F) {
 	needIFMA(f)
 	f.Add(ones[:32], ones[:32])
@@ -158,13 +132,11 @@ func FuzzX25519(f *testing.F) {
 func BenchmarkKernels(b *testing.B) {
 	needIFMA(b)
 	n, _ := modulus(awkward(256), 256)
-	p, _ := modulus(awkward(86), 86)
-	m, c := NewModulus(n), NewPower(p, make([]byte, 86))
-	in, out, point := make([]block, Lanes), make([]block, Lanes), [32]byte{9}
+	m := NewModulus(n)
+	in, point := make([]block, 2), [32]byte{9}
 	for name, run := range map[string]func(){
 		"Mul":      func() { m.Mul(&in[0], &in[1]) },
 		"Pow65537": func() { m.Pow65537(&in[0]) },
-		"Power":    func() { c.Exp(out, in) },
 		"X25519":   func() { X25519(&point, &point) },
 	} {
 		b.Run(name, func(b *testing.B) {

@@ -7,8 +7,8 @@ func Supported() bool { return false }
 
 const unsupported = "ifma: not supported on this processor"
 
-func lanesMul(_, _, _, _ *lanes, _ uint64)             { panic(unsupported) }
-func lanesSquare(_, _ *lanes, _ uint64, _ *[28]vector) { panic(unsupported) }
-func lanesSelect(_ *lanes, _ *[16]lanes, _ uint64)     { panic(unsupported) }
+func lanesMul(_, _, _, _ *Lanes, _ uint64)             { panic(unsupported) }
+func lanesSquare(_, _ *Lanes, _ uint64, _ *[28]vector) { panic(unsupported) }
+func lanesSelect(_ *Lanes, _ *[16]Lanes, _ uint64)     { panic(unsupported) }
 func wideMul(_, _, _, _ *wide, _ uint64)               { panic(unsupported) }
 func ladder(_ *[5]vector, _ *[255]int8)                { panic(unsupported) }

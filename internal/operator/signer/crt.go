@@ -6,7 +6,6 @@ import (
 
 	"filippo.io/bigmod"
 
-	"larchmere.example/blindlot/internal/operator/ifma"
 	"larchmere.example/blindlot/internal/operator/signer/mont"
 	"larchmere.example/blindlot/internal/wire/token"
 )
@@ -17,12 +16,11 @@ type share struct {
 	prime    *bigmod.Modulus
 	exponent []byte
 	unit     token.Block // 1 modulo this prime, and 0 modulo the others
-	fast     *ifma.Power // nil without IFMA
-	plain    *mont.Power // nil, like fast, for the larger primes of a two-prime key
+	power    *mont.Power // nil for the larger primes of a two-prime key
 }
 
 // newShare runs once for a key, and is the only step that is not constant-time.
-func newShare(n, p *big.Int) (s share, err error) {
+func newShare(n, p *big.Int, kernel *mont.Kernel) (s share, err error) {
 	others := new(big.Int).Div(n, p)
 	unit := new(big.Int).ModInverse(others, p)
 	exponent := new(big.Int).ModInverse(big.NewInt(token.Exponent), new(big.Int).Sub(p, big.NewInt(1)))
@@ -34,26 +32,19 @@ func newShare(n, p *big.Int) (s share, err error) {
 	}
 	unit.Mul(unit, others).FillBytes(s.unit[:])
 	s.exponent = exponent.FillBytes(make([]byte, s.prime.Size()))
-	if ifma.Supported() && p.BitLen() <= ifma.MaxPowerBits {
-		s.fast = ifma.NewPower(s.prime, s.exponent)
-	}
 	if p.BitLen() <= mont.MaxBits {
-		s.plain = mont.NewPower(p, s.exponent)
+		s.power = mont.NewPower(kernel, p, s.exponent)
 	}
 	return s, nil
 }
 
-// powers takes at most ifma.Lanes numbers below n.
-func (s *share) powers(in []token.Block, n *bigmod.Modulus) (out [ifma.Lanes]token.Block) {
-	if s.fast != nil {
-		s.fast.Exp(out[:], in)
-		return out
+// powers takes numbers below n, and returns such numbers that are congruent to their powers.
+func (s *share) powers(in []token.Block, n *bigmod.Modulus) []token.Block {
+	if s.power != nil {
+		return s.power.Exp(in)
 	}
+	out := make([]token.Block, len(in))
 	for i := range in {
-		if s.plain != nil {
-			out[i] = s.plain.Exp(&in[i])
-			continue
-		}
 		x, _ := bigmod.NewNat().SetOverflowingBytes(in[i][:], n) // no Block has more bits than n
 		power := bigmod.NewNat().Exp(bigmod.NewNat().Mod(x, s.prime), s.exponent, s.prime)
 		copy(out[i][token.ModulusSize-s.prime.Size():], power.Bytes(s.prime))

@@ -5,11 +5,11 @@ package signer
 import (
 	"errors"
 	"math/big"
-	"slices"
 
 	"filippo.io/bigmod"
 
 	"larchmere.example/blindlot/internal/operator/ifma"
+	"larchmere.example/blindlot/internal/operator/signer/mont"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
 )
@@ -24,7 +24,9 @@ type Key struct {
 }
 
 // New returns the key whose modulus, of 2048 bits, is the product of primes.
-func New(primes []*big.Int) (k *Key, err error) {
+func New(primes []*big.Int) (*Key, error) { return newKey(primes, mont.Kernels()[0]) }
+
+func newKey(primes []*big.Int, kernel *mont.Kernel) (k *Key, err error) {
 	n := big.NewInt(1)
 	for _, p := range primes {
 		n.Mul(n, p)
@@ -41,7 +43,7 @@ func New(primes []*big.Int) (k *Key, err error) {
 		return nil, err
 	}
 	for i, p := range primes {
-		if k.shares[i], err = newShare(n, p); err != nil {
+		if k.shares[i], err = newShare(n, p, kernel); err != nil {
 			return nil, err
 		}
 	}
@@ -68,16 +70,11 @@ func (k *Key) Sign(blinded []token.Block) ([]token.Block, error) {
 	if err := k.Check(blinded); err != nil {
 		return nil, err
 	}
-	n, signatures := k.public.Modulus(), make([]token.Block, 0, len(blinded))
-	for batch := range slices.Chunk(blinded, ifma.Lanes) {
-		var sums [ifma.Lanes]token.Block
-		for _, s := range k.shares {
-			powers := s.powers(batch, k.n)
-			for i := range batch {
-				sums[i] = n.Add(sums[i], n.Mul(powers[i], s.unit))
-			}
+	n, signatures := k.public.Modulus(), make([]token.Block, len(blinded))
+	for _, s := range k.shares {
+		for i, power := range s.powers(blinded, k.n) {
+			signatures[i] = n.Add(signatures[i], n.Mul(power, s.unit))
 		}
-		signatures = append(signatures, sums[:len(batch)]...)
 	}
 	for i := range signatures {
 		if n.Pow65537(signatures[i]) != blinded[i] {

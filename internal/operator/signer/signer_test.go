@@ -7,6 +7,7 @@ import (
 	"math/big"
 	"testing"
 
+	"larchmere.example/blindlot/internal/operator/signer/mont"
 	"larchmere.example/blindlot/internal/wire/token"
 )
 
@@ -34,11 +35,15 @@ var private = func() (k struct {
 }()
 
 func implementations() map[string]*Key {
-	portable, library := must(New(private.Primes)), must(New(private.Primes))
-	for i := range portable.shares {
-		portable.shares[i].fast, library.shares[i].fast, library.shares[i].plain = nil, nil, nil
+	library := must(New(private.Primes))
+	for i := range library.shares {
+		library.shares[i].power = nil
 	}
-	return map[string]*Key{"fastest": must(New(private.Primes)), "portable": portable, "bigmod": library}
+	keys := map[string]*Key{"bigmod": library}
+	for _, kernel := range mont.Kernels() {
+		keys[kernel.Name] = must(newKey(private.Primes, kernel))
+	}
+	return keys
 }
 
 func block(x *big.Int) token.Block { return token.Block(x.FillBytes(make([]byte, token.ModulusSize))) }

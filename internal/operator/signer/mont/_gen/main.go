@@ -1,5 +1,8 @@
-// Command _gen writes kernels_amd64.s: mulPortable with every loop unrolled, and the same for a square.
-// It uses only instructions that every amd64 processor has.
+// Command _gen writes vector_amd64.s, the kernel for AVX2. It is mulPortable on four lanes, with
+// every loop unrolled.
+//
+// The columns are summed a block at a time, each in a register of its own. One factor of each
+// product is then loaded once for the whole block, and the other comes straight from memory.
 package main
 
 import (
@@ -10,8 +13,12 @@ import (
 )
 
 const (
-	limbs    = 12
-	limbBits = 60
+	limbs      = 25
+	limbBits   = 29
+	vectorSize = 32
+	tableSize  = 16
+	columns    = 2*limbs - 1
+	blockSize  = 9
 )
 
 // An array is a register that points at limbs, and where they begin.
@@ -20,102 +27,143 @@ type array struct {
 	first int
 }
 
-func (a array) at(i int) string { return fmt.Sprintf("%d(%s)", 8*(a.first+i), a.base) }
+func (a array) at(i int) string { return fmt.Sprintf("%d(%s)", vectorSize*(a.first+i), a.base) }
 
 var (
-	m, z, x, y = array{"R8", 0}, array{"DI", 0}, array{"SI", 0}, array{"BX", 0}
-	q, twice   = array{"SP", 0}, array{"SP", limbs}
-	k0         = m.at(limbs)
+	m, z, x, y = array{"AX", 0}, array{"DI", 0}, array{"SI", 0}, array{"BX", 0}
+	q, twice   = array{"CX", 0}, array{"CX", limbs}
 )
 
-// A column is summed in lo and hi. The carry from the one before joins last, so that columns overlap.
-const lo, hi, carryLo, carryHi, mask = "R9", "R10", "R11", "R12", "R13"
+// The registers below these hold a block's columns.
+const factor, product, carry, mask = "Y12", "Y13", "Y14", "Y15"
 
 var out bytes.Buffer
 
 func line(format string, args ...any) { fmt.Fprintf(&out, format+"\n", args...) }
 
-func op(name string, from any, to string) { line("\t%s %v, %s", name, from, to) }
-
-// addTimes adds AX times a limb.
-func addTimes(limb string) {
-	line("\tMULQ %s", limb)
-	op("ADDQ", "AX", lo)
-	op("ADCQ", "DX", hi)
+// A block is the columns from first up to end.
+type block struct {
+	first, end int
+	begun      map[int]bool
 }
 
-func addProduct(a, b string) {
-	op("MOVQ", a, "AX")
-	addTimes(b)
-}
+func (b *block) register(column int) string { return fmt.Sprint("Y", column-b.first) }
 
-// montgomery takes a function that adds column k of the product, whose terms run from first to last.
-func montgomery(column func(k, first, last int)) {
-	op("MOVQ", "m+0(FP)", m.base)
-	op("MOVQ", fmt.Sprintf("$%#x", uint64(1<<limbBits-1)), mask)
-	op("XORL", carryLo, carryLo)
-	op("XORL", carryHi, carryHi)
-	for k := range 2*limbs - 1 {
-		line("\n\t// Column %d", k)
-		op("XORL", lo, lo)
-		op("XORL", hi, hi)
-		first, last := max(0, k-limbs+1), min(k, limbs-1)
-		column(k, first, last)
-		for i := first; i <= last && i < k; i++ {
-			addProduct(q.at(i), m.at(k-i))
-		}
-		op("ADDQ", carryLo, lo)
-		op("ADCQ", carryHi, hi)
-		op("MOVQ", lo, "AX")
-		if k < limbs {
-			op("IMULQ", k0, "AX")
-			op("ANDQ", mask, "AX")
-			op("MOVQ", "AX", q.at(k))
-			addTimes(m.at(0))
-		} else {
-			op("ANDQ", mask, "AX")
-			op("MOVQ", "AX", z.at(k-limbs))
-		}
-		op("MOVQ", lo, carryLo)
-		op("MOVQ", hi, carryHi)
-		op("SHRQ", fmt.Sprint("$", limbBits), carryLo)
-		op("SHRQ", fmt.Sprint("$", limbBits), carryHi)
-		op("SHLQ", fmt.Sprint("$", 64-limbBits), hi)
-		op("ORQ", hi, carryLo)
+// addRow adds limb i of one number, times the limbs of by from low to high, to those of the
+// block's columns that they fall in. The limb is loaded from limb, unless that is the factor's register.
+func (b *block) addRow(i int, limb string, by array, low, high int) {
+	low, high = max(low, b.first-i), min(high, b.end-1-i)
+	if low <= high && limb != factor {
+		line("\tVMOVDQU %s, %s", limb, factor)
 	}
-	op("MOVQ", carryLo, z.at(limbs-1))
-	line("\tRET")
+	for j := low; j <= high; j++ {
+		if b.begun[i+j] {
+			line("\tADDPRODUCT(%s, %s)", by.at(j), b.register(i+j))
+		} else {
+			line("\tVPMULUDQ %s, %s, %s", by.at(j), factor, b.register(i+j))
+		}
+		b.begun[i+j] = true
+	}
+}
+
+// finish takes a column's carry out. A low column gives a limb of q, and a high one a limb of z.
+func (b *block) finish(column int) {
+	sum := b.register(column)
+	if column > 0 {
+		line("\tVPADDQ %s, %s, %s", carry, sum, sum)
+	}
+	line("\tVPAND %s, %s, %s", mask, sum, factor)
+	line("\tVPSRLQ $%d, %s, %s", limbBits, sum, carry)
+	if column >= limbs {
+		line("\tVMOVDQU %s, %s", factor, z.at(column-limbs))
+		return
+	}
+	// The lowest limb of m is all ones, so its product with q's limb clears the column and carries that limb.
+	line("\tVMOVDQU %s, %s", factor, q.at(column))
+	line("\tVPADDQ %s, %s, %s", factor, carry, carry)
+	b.addRow(column, factor, m, 1, limbs-1)
+}
+
+// montgomery takes a function that adds row i of the product to a block.
+func montgomery(addRow func(b *block, i int)) {
+	line("\tMOVQ m+8(FP), %s", m.base)
+	line("\tVMOVDQU %s, %s", m.at(0), mask)
+	for first := 0; first < columns; first += blockSize {
+		b := &block{first, min(first+blockSize, columns), map[int]bool{}}
+		line("\n\t// Columns %d to %d", b.first, b.end-1)
+		for i := range limbs {
+			addRow(b, i)
+		}
+		for i := range min(first, limbs) {
+			b.addRow(i, q.at(i), m, 1, limbs-1)
+		}
+		for column := b.first; column < b.end; column++ {
+			b.finish(column)
+		}
+	}
+	line("\tVMOVDQU %s, %s", carry, z.at(limbs-1))
+	line("\tVZEROUPPER\n\tRET")
+}
+
+func mul() {
+	line("\n// func mulAVX2(z, m *quad, scratch *[2]quad, x, y *quad)\nTEXT ·mulAVX2(SB), NOSPLIT, $0-40")
+	line("\tMOVQ z+0(FP), %s\n\tMOVQ scratch+16(FP), %s", z.base, q.base)
+	line("\tMOVQ x+24(FP), %s\n\tMOVQ y+32(FP), %s", x.base, y.base)
+	montgomery(func(b *block, i int) { b.addRow(i, x.at(i), y, 0, limbs-1) })
+}
+
+func square() {
+	line("\n// func squareAVX2(z, m *quad, scratch *[2]quad)\nTEXT ·squareAVX2(SB), NOSPLIT, $0-24")
+	line("\tMOVQ z+0(FP), %s\n\tMOVQ scratch+16(FP), %s", z.base, q.base)
+	for i := 1; i < limbs; i++ {
+		line("\tVMOVDQU %s, %s", z.at(i), factor)
+		line("\tVPADDQ %s, %[1]s, %[1]s", factor)
+		line("\tVMOVDQU %s, %s", factor, twice.at(i))
+	}
+	montgomery(func(b *block, i int) {
+		limb := z.at(i)
+		if b.first <= 2*i && 2*i < b.end {
+			b.addRow(i, limb, z, i, i)
+			limb = factor
+		}
+		b.addRow(i, limb, twice, i+1, limbs-1)
+	})
+}
+
+// choose makes one pass over the whole table for each block of limbs.
+func choose() {
+	const index, entry, chosen, minusOne = "Y12", "Y11", "Y14", "Y15"
+	line("\n// func chooseAVX2(z *quad, table *[16]quad, index uint64)\nTEXT ·chooseAVX2(SB), NOSPLIT, $0-24")
+	line("\tMOVQ z+0(FP), %s\n\tMOVQ index+16(FP), AX\n\tVMOVQ AX, X12\n\tVPBROADCASTQ X12, %s", z.base, index)
+	line("\tVPCMPEQQ %s, %[1]s, %[1]s", minusOne)
+	for first := 0; first < limbs; first += blockSize {
+		b := &block{first: first, end: min(first+blockSize, limbs)}
+		line("\n\tMOVQ table+8(FP), %s\n\tMOVQ $%d, CX", x.base, tableSize)
+		line("\tVPXOR %s, %[1]s, %[1]s", entry)
+		for i := b.first; i < b.end; i++ {
+			line("\tVPXOR %s, %[1]s, %[1]s", b.register(i))
+		}
+		line("\nfrom%d:\n\tVPCMPEQQ %s, %s, %s", first, index, entry, chosen)
+		for i := b.first; i < b.end; i++ {
+			line("\tVPAND %s, %s, %s", x.at(i), chosen, product)
+			line("\tVPOR %s, %s, %[2]s", product, b.register(i))
+		}
+		line("\tVPSUBQ %s, %s, %[2]s", minusOne, entry)
+		line("\tADDQ $%d, %s\n\tDECQ CX\n\tJNZ from%d", limbs*vectorSize, x.base, first)
+		for i := b.first; i < b.end; i++ {
+			line("\tVMOVDQU %s, %s", b.register(i), z.at(i))
+		}
+	}
+	line("\tVZEROUPPER\n\tRET")
 }
 
 func main() {
-	line("// Code generated by _gen. DO NOT EDIT.\n\n//go:build !purego")
-
-	line("\n// func mul(m *modulus, z, x, y *number)\nTEXT ·mul(SB), $%d-32", 8*limbs)
-	op("MOVQ", "z+8(FP)", z.base)
-	op("MOVQ", "x+16(FP)", x.base)
-	op("MOVQ", "y+24(FP)", y.base)
-	montgomery(func(k, first, last int) {
-		for i := first; i <= last; i++ {
-			addProduct(x.at(i), y.at(k-i))
-		}
-	})
-
-	line("\n// func square(m *modulus, z *number)\nTEXT ·square(SB), $%d-16", 2*8*limbs)
-	op("MOVQ", "z+8(FP)", z.base)
-	for i := range limbs - 1 {
-		op("MOVQ", z.at(i), "AX")
-		op("ADDQ", "AX", "AX")
-		op("MOVQ", "AX", twice.at(i))
-	}
-	montgomery(func(k, first, _ int) {
-		for i := first; i < k-i; i++ {
-			addProduct(twice.at(i), z.at(k-i))
-		}
-		if k%2 == 0 {
-			addProduct(z.at(k/2), "AX")
-		}
-	})
-	if err := os.WriteFile("kernels_amd64.s", out.Bytes(), 0o644); err != nil {
+	line("// Code generated by _gen. DO NOT EDIT.\n\n//go:build !purego\n\n#include \"textflag.h\"\n")
+	line("#define ADDPRODUCT(limb, sum) VPMULUDQ limb, %s, %s; VPADDQ %[2]s, sum, sum", factor, product)
+	mul()
+	square()
+	choose()
+	if err := os.WriteFile("vector_amd64.s", out.Bytes(), 0o644); err != nil {
 		log.Fatal(err)
 	}
 }
