@@ -27,8 +27,8 @@ const (
 	// defaultAttempts bounds the envelopes of a call that sets no limit.
 	defaultAttempts = 8
 	// earlySize is the size above which a body is worth a request of its own, while the bundle is fetched.
-	// A smaller one fits into the first flight of its message.
-	earlySize = 8 << 10
+	// A smaller one, with its padding, takes about 4 ms of a cellular uplink.
+	earlySize = 4 << 10
 	// apartSize is the size above which a body travels as a part even if there is nothing to wait for. Its messages
 	// are then small, so a lost connection costs one more upload at most, and no token.
 	apartSize = 64 << 10
