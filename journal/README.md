@@ -22,6 +22,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [approval](approval.md): Taking the choice of software and machines from the operator
 - [verification-cost](verification-cost.md): Thirteen signatures a question
 - [phone](phone.md): What a question costs the phone
+- [milliseconds](milliseconds.md): The milliseconds beside the round trips
 - [client-transport](client-transport.md): A transport that stays on the caller's goroutine
 - [device-storage](device-storage.md): Saving the device's state
 - [proxy](proxy.md): Whose proxy it is, and the Responses API
