@@ -47,10 +47,11 @@ import (
 )
 
 var (
-	blindlot = flag.String("blindlot", "", "the program that runs gateways")
-	nodeFile = flag.String("node", "", "the program that runs nodes")
+	blindlot = flag.String("blindlot", "", "the program that runs gateways, or several, with commas, to compare side by side")
+	nodeFile = flag.String("node", "", "the same for nodes")
 	version1 = flag.Bool("v1", false, "send envelopes of version 1, as the first release needs")
-	nodes    = flag.Int("nodes", 20, "nodes, each asked 30 questions a second")
+	nodes    = flag.Int("nodes", 20, "nodes")
+	nodeRate = flag.Float64("rate", 30, "questions a second for each node")
 	nodeCPUs = flag.Int("node-cpus", 1, "each node's GOMAXPROCS")
 	gateways = flag.Int("gateways", 1, "gateways")
 	warmUp   = flag.Duration("warm", 5*time.Second, "load that is not scored")
@@ -84,9 +85,16 @@ func (r *rig) file(data []byte) config.Path {
 	return config.Path(path)
 }
 
-func (r *rig) start(role string, cmd *exec.Cmd) {
+// inTurn returns the program, of a flag's list, that runs the numbered process.
+func inTurn(programs string, number int) string {
+	list := strings.Split(programs, ",")
+	return list[number%len(list)]
+}
+
+func (r *rig) start(cmd *exec.Cmd) {
 	must(0, cmd.Start())
-	r.pids[role] = append(r.pids[role], cmd.Process.Pid)
+	program := filepath.Base(cmd.Path)
+	r.pids[program] = append(r.pids[program], cmd.Process.Pid)
 	r.b.Cleanup(func() {
 		cmd.Process.Kill()
 		cmd.Wait()
@@ -95,10 +103,10 @@ func (r *rig) start(role string, cmd *exec.Cmd) {
 
 // startNode plays the node's platform.
 func (r *rig) startNode(seat uint32) {
-	cmd := exec.Command(*nodeFile, launch.Command)
+	cmd := exec.Command(inTurn(*nodeFile, int(seat)), launch.Command)
 	cmd.Env = []string{fmt.Sprint("GOMAXPROCS=", *nodeCPUs)}
 	in, out := must(cmd.StdinPipe()), must(cmd.StdoutPipe())
-	r.start("node", cmd)
+	r.start(cmd)
 	boot := launch.Boot{Seat: seat, Listen: mtlstest.FreeAddr(r.b), Config: []byte(`{"slots": 176}`)}
 	boot.TLS = must(r.party.Files(mtls.Node, mtls.NodeName(seat)).Read())
 	keys := make(chan []byte, 1)
@@ -113,9 +121,9 @@ func (r *rig) startNode(seat uint32) {
 // startGateway returns once the gateway says on a relay's link that it is fit.
 func (r *rig) startGateway(cfg gateway.Config, name string) {
 	cfg.Config = serve.Config{Name: name, Listen: mtlstest.FreeAddr(r.b), DataDir: config.Path(r.b.TempDir()), TLS: r.party.Files(mtls.Gateway, name)}
-	cmd := exec.Command(*blindlot, "gateway", "--config", string(r.file(must(json.Marshal(cfg)))))
+	cmd := exec.Command(inTurn(*blindlot, len(r.links)), "gateway", "--config", string(r.file(must(json.Marshal(cfg)))))
 	cmd.Stderr = must(os.Create(filepath.Join(os.TempDir(), "pacing-gateway.log")))
-	r.start("gateway", cmd)
+	r.start(cmd)
 	fit, tls := make(chan struct{}), r.party.Identity(mtls.Relay, "relay").ClientConfig(mtls.Peer{Role: mtls.Gateway})
 	becameFit := sync.OnceFunc(func() { close(fit) })
 	notice := func(_ *link.Batch, p []byte) {
@@ -257,7 +265,7 @@ func BenchmarkStreams(b *testing.B) {
 	if *blindlot == "" || *nodeFile == "" {
 		b.Skip("needs -blindlot and -node")
 	}
-	r, rate := newRig(b), 30*float64(*nodes)
+	r, rate := newRig(b), *nodeRate*float64(*nodes)
 	warm := int(rate * warmUp.Seconds())
 	questions := make([]question, warm+int(rate*scored.Seconds()))
 	var sealing sync.WaitGroup
@@ -273,15 +281,20 @@ func BenchmarkStreams(b *testing.B) {
 	r.send(questions[:warm], rate)
 	questions = questions[warm:]
 	before := map[string][2]float64{}
-	for role, pids := range r.pids {
+	for program, pids := range r.pids {
 		micros, runs := usage(pids)
-		before[role] = [2]float64{micros, runs}
+		before[program] = [2]float64{micros, runs}
 	}
 	r.send(questions, rate)
-	for role, pids := range r.pids {
+	for program, pids := range r.pids {
 		micros, runs := usage(pids)
-		b.ReportMetric((micros-before[role][0])/float64(len(questions)), role+"-µs")
-		b.ReportMetric((runs-before[role][1])/float64(len(questions)), role+"-wakes")
+		all := *gateways
+		if strings.Contains(*nodeFile+",", program+",") {
+			all = *nodes
+		}
+		share := float64(len(questions)*len(pids)) / float64(all)
+		b.ReportMetric((micros-before[program][0])/share, program+"-µs")
+		b.ReportMetric((runs-before[program][1])/share, program+"-wakes")
 	}
 	time.Sleep(2 * time.Second)
 	reportWaits(b, questions)
