@@ -38,7 +38,8 @@ func (g *governor) noteJob() {
 func (g *governor) Tick(_ *link.Batch, at time.Time) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.load.Look(at, g.jobs)
+	running, _ := g.node.slots.load()
+	g.load.Look(at, g.jobs, running)
 	g.jobs, g.looking = 0, g.node.unfinished.Load() > 0
 	if g.looking {
 		g.node.wheel.Add(g, time.Now().Add(lookEvery))

@@ -11,6 +11,7 @@ import (
 
 	"larchmere.example/blindlot/internal/server/economy"
 	"larchmere.example/blindlot/internal/server/link/sock"
+	"larchmere.example/blindlot/internal/server/pace"
 	"larchmere.example/blindlot/internal/verify/nodeid"
 	"larchmere.example/blindlot/internal/wire/launch"
 )
@@ -56,7 +57,7 @@ func run(newEngine func(Config, launch.Boot) (Engine, error)) error {
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM, os.Interrupt)
 	defer stop()
 	n := New(config, nodeid.Seat(host.Boot.Seat), engine)
-	n.wheel.Timer, err = exactTimer()
+	n.wheel.Timer, err = pace.ExactTimer()
 	if err != nil {
 		return err
 	}

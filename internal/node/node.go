@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/node/held"
+	"larchmere.example/blindlot/internal/server/economy"
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/server/pace"
 	"larchmere.example/blindlot/internal/verify/nodeid"
@@ -83,6 +84,7 @@ func (n *Node) State() []byte {
 
 // run takes a question from its envelope's end to the engine's.
 func (n *Node) run(ctx context.Context, u *upload, refusedAt nodestate.Load, a *answer) {
+	economy.GrowStack()
 	defer a.cancel()
 	defer u.discard()
 	if err := n.admit(ctx, u, refusedAt, a); err != nil {

@@ -28,6 +28,7 @@ import (
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/server/mirror"
 	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/pace"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/wire/exchange"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -82,6 +83,10 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 		ledger: spender,
 	}
 	g.router = newRouter(g.keys, g.seats, g.ledger, env.Metrics)
+	g.wheel.Timer, err = pace.ExactTimer()
+	if err != nil {
+		return err
+	}
 	g.relays.State = func() []byte {
 		return []byte{byte(g.fitness()), byte(hop.FullnessOf(max(g.seats.full(), g.ledger.Full())))}
 	}

@@ -90,21 +90,25 @@ func NewGovernor() *Governor {
 const (
 	// shortJob is the CPU time of a job that others can afford to wait behind.
 	shortJob = 2 * time.Millisecond
+	// upkeep is what a job that goes on may take between two looks, to send its output.
+	upkeep = 300 * time.Microsecond
 	// maxExcess lets a collection, or one odd job, pass without calling the jobs long.
 	maxExcess = 10 * time.Millisecond
 )
 
 // Look is for a process whose jobs may be long, and which then needs every
 // processor however few jobs there are. It fits the processors to the load since
-// the last look, in which jobs began. This look was due at the given time.
-func (g *Governor) Look(due time.Time, jobs int) {
+// the last look, from how many jobs began meanwhile and how many are running. This look
+// was due at the given time.
+func (g *Governor) Look(due time.Time, began, running int) {
 	if g.all > 1 {
-		g.look(due, g.jobsAreLong(cpuTime()-g.used, jobs))
+		g.look(due, g.jobsAreLong(cpuTime()-g.used, began, running))
 	}
 }
 
-func (g *Governor) jobsAreLong(used time.Duration, jobs int) bool {
-	g.excess = min(max(g.excess+used-time.Duration(jobs)*shortJob, 0), maxExcess)
+func (g *Governor) jobsAreLong(used time.Duration, began, running int) bool {
+	explained := time.Duration(began)*shortJob + time.Duration(running)*upkeep
+	g.excess = min(max(g.excess+used-explained, 0), maxExcess)
 	return g.excess == maxExcess
 }
 

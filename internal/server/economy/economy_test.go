@@ -48,20 +48,21 @@ func TestProcessorsFollowTheLoad(t *testing.T) {
 func TestLongJobsAreToldFromShortOnes(t *testing.T) {
 	var g Governor
 	for _, step := range []struct {
-		what string
-		used time.Duration
-		jobs int
-		want bool
+		what           string
+		used           time.Duration
+		began, running int
+		want           bool
 	}{
-		{"many short jobs", 90 * time.Millisecond, 300, false},
-		{"one, and a collection", 8 * time.Millisecond, 1, false},
-		{"a few more", 2 * time.Millisecond, 5, false},
-		{"two of 4 ms", 8 * time.Millisecond, 2, false},
-		{"three more", 12 * time.Millisecond, 3, true},
-		{"short ones again", time.Millisecond, 2, false},
-		{"one of 20 ms", 20 * time.Millisecond, 1, true},
+		{"many short jobs", 90 * time.Millisecond, 300, 0, false},
+		{"one, and a collection", 8 * time.Millisecond, 1, 0, false},
+		{"a few more", 2 * time.Millisecond, 5, 0, false},
+		{"two of 4 ms", 8 * time.Millisecond, 2, 0, false},
+		{"three more", 12 * time.Millisecond, 3, 0, true},
+		{"short ones again", time.Millisecond, 2, 0, false},
+		{"none begins, and sixty stream", 12 * time.Millisecond, 0, 60, false},
+		{"one of 20 ms", 20 * time.Millisecond, 1, 0, true},
 	} {
-		if got := g.jobsAreLong(step.used, step.jobs); got != step.want {
+		if got := g.jobsAreLong(step.used, step.began, step.running); got != step.want {
 			t.Errorf("%s: long is %v", step.what, got)
 		}
 	}

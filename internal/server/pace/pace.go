@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"larchmere.example/blindlot/internal/server/economy"
 	"larchmere.example/blindlot/internal/server/link"
 )
 
@@ -128,6 +129,7 @@ func (w *Wheel) wakeFor(changed int) {
 }
 
 func (w *Wheel) run() {
+	economy.GrowStack()
 	b := link.Batch{Paced: true}
 	for more := true; more; more = w.rest() {
 		w.Timer.Wait()

@@ -1,11 +1,10 @@
-package node
+package pace
 
 import (
 	"testing"
 	"time"
 
 	"larchmere.example/blindlot/internal/server/link"
-	"larchmere.example/blindlot/internal/server/pace"
 )
 
 type lateness chan time.Duration
@@ -13,7 +12,11 @@ type lateness chan time.Duration
 func (l lateness) Tick(_ *link.Batch, at time.Time) { l <- time.Since(at) }
 
 func TestTheExactTimerIsNeverEarlyAndCanBeBroughtForward(t *testing.T) {
-	wheel, ticks := pace.Wheel{Timer: must(exactTimer())}, make(lateness, 1)
+	timer, err := ExactTimer()
+	if err != nil {
+		t.Fatal(err)
+	}
+	wheel, ticks := Wheel{Timer: timer}, make(lateness, 1)
 	defer wheel.Remove(ticks, wheel.Add(ticks, time.Now().Add(time.Hour)))
 	for _, wait := range []time.Duration{-time.Second, 0, 30 * time.Millisecond} {
 		wheel.Add(ticks, time.Now().Add(wait))

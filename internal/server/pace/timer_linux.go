@@ -1,4 +1,4 @@
-package node
+package pace
 
 import (
 	"os"
@@ -8,28 +8,30 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"larchmere.example/blindlot/internal/server/pace"
 )
 
-// A descriptorTimer is a pace.Timer on a timer descriptor. An idle Go process sleeps for whole
+// A descriptorTimer is a Timer on a timer descriptor. An idle Go process sleeps for whole
 // milliseconds, and so wakes twice for each of the runtime's timers. It wakes once for a
 // descriptor, which saves a node an eighth of its CPU (journal/pace.md).
 type descriptorTimer struct {
 	file *os.File // It is never closed, so fd stays valid.
 	fd   uintptr
 	raw  syscall.RawConn
+	// check is isDue, made into a value once and not at each wait.
+	check func(uintptr) bool
 
 	mu  sync.Mutex
 	due time.Time
 }
 
-func exactTimer() (pace.Timer, error) {
+// ExactTimer returns a Timer for a Wheel that lasts as long as its process.
+func ExactTimer() (Timer, error) {
 	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("timerfd_create", err)
 	}
 	t := &descriptorTimer{file: os.NewFile(uintptr(fd), "timer"), fd: uintptr(fd)}
+	t.check = t.isDue
 	t.raw, err = t.file.SyscallConn()
 	return t, err
 }
@@ -45,7 +47,7 @@ func (t *descriptorTimer) Set(at time.Time) {
 }
 
 func (t *descriptorTimer) Wait() {
-	_ = t.raw.Read(t.isDue) // It fails only on a closed file.
+	_ = t.raw.Read(t.check) // It fails only on a closed file.
 }
 
 func (t *descriptorTimer) isDue(uintptr) bool {
