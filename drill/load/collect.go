@@ -14,11 +14,11 @@ import (
 
 const (
 	// Between collections a share allocates leastGarbage, or garbageEach for each of its connections,
-	// unless its live heap is larger or its memory is short. A collection holds questions up, and
-	// with that much it takes under one part in 300 of the time, and so stays out of their p99.
-	leastGarbage, garbageEach = 512 << 20, 1 << 20
+	// unless its live heap is larger or its memory is short. A collection holds questions up, at
+	// each of their trips. With that much it takes about a thousandth of the time, and so stays out of their p99.
+	leastGarbage, garbageEach = 512 << 20, 4 << 20
 	// questionBytes is a generous guess at what one question allocates.
-	questionBytes = 256 << 10
+	questionBytes = 512 << 10
 	// recheckFull is how often a share that is full looks whether it still is.
 	recheckFull = time.Second
 )
@@ -44,8 +44,8 @@ func (g *Generator) collect(ctx context.Context) {
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(int64(g.memory / 2 * 3)))
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	questions := g.rate() * (g.Plan.WarmupS + g.Plan.DurationS).Duration().Seconds()
-	allowance := max(leastGarbage, min(uint64(Connections(g.Plan)*g.Share.Part()*garbageEach), g.memory/4))
-	useHugePages(ctx, min(3*allowance, g.memory), min(uint64(questions*questionBytes), allowance*5/4+leastGarbage/4))
+	allowance := max(leastGarbage, min(uint64(Connections(g.Plan)*g.Share.Part()*garbageEach), g.memory/2))
+	useHugePages(ctx, min(2*allowance+leastGarbage, g.memory), min(uint64(questions*questionBytes), allowance*9/8+leastGarbage/4))
 	samples := []metrics.Sample{
 		{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/allocs:bytes"},
 		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"},
@@ -66,7 +66,8 @@ func (g *Generator) collect(ctx context.Context) {
 		}
 		garbage, crowded := allocated-ended, live+stacks > g.memory/3*2
 		g.full.Store(crowded || live+stacks+garbage > g.memory)
-		due := garbage > min(max(live, allowance), g.memory/4) || crowded && time.Since(last) > recheckFull
+		room := g.memory - min(live+stacks, g.memory/3*2)
+		due := garbage > min(max(live, allowance), room/3*2) || crowded && time.Since(last) > recheckFull
 		runtime.GOMAXPROCS(staff.look(time.Now(), timing.ProcessCPU(), len(g.turn) > 0, due || cycles < awaited))
 		if due && cycles >= awaited {
 			awaited, started, last = cycles+1, allocated, time.Now()
