@@ -22,8 +22,8 @@ const (
 	// quorumGrace is how long spends wait for a shard that has just lost its
 	// quorum. After that they fail at once.
 	quorumGrace = 250 * time.Millisecond
-	// probeInterval is how often a replica is asked whether it votes.
-	probeInterval = 100 * time.Millisecond
+	// watchInterval is how often a link to a replica is looked at, or dialled if there is none.
+	watchInterval = 100 * time.Millisecond
 )
 
 // ErrNotTried is in the error of a spend that was sent to no replica, and has

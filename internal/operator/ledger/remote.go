@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/operator/ledger/core"
@@ -24,7 +25,7 @@ type remote struct {
 	log      *slog.Logger
 
 	voting  atomic.Bool
-	late    atomic.Bool // it has owed an answer for a probeInterval or more
+	late    atomic.Bool // it has owed an answer for a watchInterval or more
 	changed func()
 	backlog backlog
 
@@ -39,7 +40,7 @@ type remote struct {
 
 // run keeps a link to the replica until ctx ends.
 func (r *remote) run(ctx context.Context) {
-	for ok := true; ok; ok = sleep.For(ctx, probeInterval) == nil {
+	for ok := true; ok; ok = sleep.For(ctx, watchInterval) == nil {
 		err := r.connect(ctx)
 		if ctx.Err() != nil {
 			err = nil
@@ -87,33 +88,28 @@ func (r *remote) connect(ctx context.Context) error {
 // or owed an answer for twice that. That bounds both a spend's wait and the memory held for a
 // paused replica. It counts ticks, so that its own pause is not blamed on another.
 func (r *remote) watch(ctx context.Context, l *link.Link) error {
-	var ballots, owed, late, silent int
-	var seen struct{ ballots, votes int }
-	for first := true; ; first = false {
+	r.mu.Lock()
+	w := watch{seen: count{r.ballots, r.votes}}
+	r.mu.Unlock()
+	for {
 		r.mu.Lock()
-		answered := first || r.ballots > ballots && r.votes >= owed
+		before, now := w.seen, count{r.ballots, r.votes}
 		waiting := len(r.waiting)
-		if silent++; first || r.ballots > seen.ballots {
-			silent = 0
+		probe := w.tick(now, waiting, r.voting.Load())
+		if now.ballots > before.ballots {
+			r.backlog.answered(now.votes - before.votes)
 		}
-		if !first && silent == 0 {
-			r.backlog.answered(r.votes - seen.votes)
-		}
-		seen.ballots, seen.votes = r.ballots, r.votes
-		if answered {
-			ballots, owed, late = r.ballots, r.votes+len(r.waiting), 0
-		}
-		r.backlog.tick(waiting, late)
+		r.backlog.tick(waiting, w.late)
 		r.mu.Unlock()
-		if answered && waiting == 0 {
+		if probe {
 			l.Notify(nil, core.AppendSpends(nil, r.shard, nil))
 		}
-		r.late.Store(!answered)
-		const patience = int(voteTimeout / probeInterval)
-		if late++; silent >= patience || late > 2*patience {
+		r.late.Store(w.late > 0)
+		if w.overdue() {
 			return errors.New("no answer in time")
 		}
-		if sleep.For(ctx, probeInterval) != nil {
+		// The ticks of all links fall together, and so share one wake-up.
+		if sleep.For(ctx, watchInterval-time.Since(firstTick)%watchInterval) != nil {
 			return nil //nolint:nilerr // being told to stop is no failure
 		}
 	}

@@ -1,0 +1,48 @@
+package ledger
+
+import "time"
+
+const (
+	// idleTicks is how long a voting replica that owes nothing may be quiet before it is probed.
+	// While spends flow, their ballots show that it lives.
+	idleTicks     = 5
+	patienceTicks = int(voteTimeout / watchInterval)
+)
+
+var firstTick = time.Now()
+
+// A count is how many ballots, and how many votes in them, have come from a replica.
+type count struct{ ballots, votes int }
+
+// A watch follows one link to a replica from tick to tick. It does no I/O and reads no clock.
+type watch struct {
+	seen count // at the last tick
+	owed count // what must have come for the replica to be up to date
+
+	late   int // ticks for which it has been behind owed
+	silent int // of those, the latest in a row in which no ballot came
+	idle   int // ticks in a row in which no ballot came
+}
+
+// tick takes what has come so far and how many spends wait, and reports whether to send a probe.
+func (w *watch) tick(now count, waiting int, voting bool) (probe bool) {
+	w.idle++
+	w.silent++
+	if now.ballots > w.seen.ballots {
+		w.idle, w.silent = 0, 0
+	}
+	w.seen = now
+	if now.ballots < w.owed.ballots || now.votes < w.owed.votes {
+		w.late++
+		return false
+	}
+	w.late, w.silent = 0, 0
+	w.owed = count{now.ballots, now.votes + waiting}
+	probe = waiting == 0 && (!voting || w.idle >= idleTicks)
+	if probe {
+		w.owed.ballots++
+	}
+	return probe
+}
+
+func (w *watch) overdue() bool { return w.silent >= patienceTicks || w.late >= 2*patienceTicks }
