@@ -74,8 +74,7 @@ func TestBriefOverloadIsWaitedOut(t *testing.T) {
 			})
 		}
 		time.Sleep(time.Until(end) - 1)
-		// Each asks two relays at once, and one more after the four seconds that it was told to wait.
-		if n := len(p.paths()); n > 20*3 {
+		if n := len(p.paths()); n > 5 {
 			t.Errorf("20 questions made %d requests of overloaded relays", n)
 		}
 		asking.Wait()
@@ -89,6 +88,24 @@ func TestOneRelayCannotKeepAPhoneAway(t *testing.T) {
 		refuse(f, 1<<30, func(req *http.Request) bool { return req.URL.Host == liar })
 		time.Sleep(time.Minute)
 		within(t, 0, func() { p.answer("second") })
+	})
+}
+
+func TestOneRelayCannotReviveAnOldOverload(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		p.answer("first")
+		liar := p.relay()
+		p.opts.Transport = connectedTo{f, liar}
+		p.restart()
+		refuse(f, longWait, anyRequest)
+		if err := p.Refresh(t.Context()); !errors.Is(err, blindlot.Busy) {
+			t.Fatal(err)
+		}
+		refuse(f, 1<<30, func(req *http.Request) bool { return req.URL.Host == liar })
+		time.Sleep(time.Minute)
+		if err := p.Refresh(t.Context()); err != nil {
+			t.Fatal(err)
+		}
 	})
 }
 
@@ -238,10 +255,11 @@ func TestARefusalDoesNotSpeakForLaterQuestions(t *testing.T) {
 		refuse(f, longWait, anyRequest)
 		p.fail("first", blindlot.Busy)
 		p.paths()
+		p.fail("at the same moment", blindlot.Busy)
 		time.Sleep(time.Second / 4)
 		p.fail("a little later", blindlot.Busy)
-		if n := len(p.paths()); n != 2 {
-			t.Errorf("it made %d requests, want one at each of two relays", n)
+		if n := len(p.paths()); n != 1 {
+			t.Errorf("they made %d requests, want one for the later", n)
 		}
 		f.Intercept = nil
 		time.Sleep(time.Second / 4)

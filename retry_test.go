@@ -51,7 +51,7 @@ func TestFaultsOfThePathCostNoRedraw(t *testing.T) {
 			fabrictest.Heartbeat(req)
 			return nil, errors.New("reset")
 		}), 0, 1},
-		"relay paused": {atRelay(hang), 301 * time.Millisecond, 1},
+		"relay paused": {atRelay(hang), 6 * time.Millisecond, 1},
 		"relay paused after a heartbeat": {atRelay(func(req *http.Request) (*http.Response, error) {
 			fabrictest.Heartbeat(req)
 			return hang(req)

@@ -2,17 +2,18 @@ package blindlot_test
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
-	"larchmere.example/blindlot/internal/wire/outer"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
 )
@@ -43,15 +44,14 @@ func preparedOverLink(p *phone, f *fabrictest.Fabric) string {
 }
 
 func TestASilentServerCostsAFewRoundTrips(t *testing.T) {
-	const doubt = 50*time.Millisecond + 2*linkTrip
 	for name, tc := range map[string]struct {
 		question string
 		idle     time.Duration
-		limit    time.Duration
+		trips    time.Duration
 	}{
-		"prepared":       {"text", 0, doubt + outer.HeartbeatEvery + linkTrip},
-		"prepared photo": {strings.Repeat("photo", 100_000), 0, doubt + outer.HeartbeatEvery + linkTrip},
-		"unprepared":     {"text", 22 * time.Second, doubt + 2*linkTrip},
+		"prepared":       {"text", 0, 4},
+		"prepared photo": {strings.Repeat("photo", 100_000), 0, 8},
+		"unprepared":     {"text", time.Minute, 6},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
@@ -66,7 +66,7 @@ func TestASilentServerCostsAFewRoundTrips(t *testing.T) {
 					}
 					return hang(req)
 				})
-				within(t, tc.limit, func() {
+				within(t, tc.trips*linkTrip+6*time.Millisecond, func() {
 					if a := p.answer(tc.question); a.Attempts != 1 || f.Spent() != 2 {
 						t.Errorf("made %d attempts, and two answers spent %d tokens", a.Attempts, f.Spent())
 					}
@@ -76,6 +76,45 @@ func TestASilentServerCostsAFewRoundTrips(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A lost zone's relays are silent for as long as it is lost, and each phone finds that out alone.
+func TestEachOfSeveralSilentRelaysCostsAFewRoundTrips(t *testing.T) {
+	for silent, trips := range map[int32]time.Duration{1: 3, 2: 7, 3: 12} {
+		t.Run(fmt.Sprint(silent), func(t *testing.T) {
+			simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+				preparedOverLink(p, f)
+				var requests atomic.Int32
+				overLink(f, func(req *http.Request) (*http.Response, error) {
+					if requests.Add(1) <= silent {
+						return hang(req)
+					}
+					return nil, nil
+				})
+				within(t, trips*linkTrip+10*time.Millisecond, func() { p.answer("during") })
+			})
+		})
+	}
+}
+
+// Every request is slow from some moment on. The phone must learn that, and not go on hedging.
+func TestASlowFabricIsNotHedgedForLong(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		preparedOverLink(p, f)
+		var requests atomic.Int64
+		overLink(f, func(req *http.Request) (*http.Response, error) {
+			delay := []time.Duration{600, 150, 450, 300}[requests.Add(1)%4] * time.Millisecond
+			return nil, sleep.For(req.Context(), delay)
+		})
+		p.answer("the first may be hedged")
+		before := len(p.messages)
+		for i := range 5 {
+			p.answer(fmt.Sprint(i))
+		}
+		if n := len(p.messages) - before; n != 5 {
+			t.Errorf("five questions sent %d messages", n)
+		}
+	})
 }
 
 func TestASlowModelIsNotDoubted(t *testing.T) {
@@ -95,7 +134,7 @@ func TestASlowModelIsNotDoubted(t *testing.T) {
 func TestALinkThatTurnsSlowIsDoubtedOnce(t *testing.T) {
 	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
 		preparedOverLink(p, f)
-		overLink(f, func(req *http.Request) (*http.Response, error) { return nil, sleep.For(req.Context(), 7*linkTrip) })
+		overLink(f, func(req *http.Request) (*http.Response, error) { return nil, sleep.For(req.Context(), 4*linkTrip) })
 		p.answer("first")
 		if paths := p.paths(); len(paths) != 2 {
 			t.Errorf("the first question requested %v", paths)
@@ -123,7 +162,7 @@ func TestASilentIssuerCostsAFewRoundTrips(t *testing.T) {
 			}
 			return nil, nil
 		})
-		within(t, 500*time.Millisecond+3*linkTrip, func() { p.answer("first contact") })
+		within(t, 7*linkTrip, func() { p.answer("first contact") })
 	})
 }
 
@@ -177,6 +216,6 @@ func TestARefusalByTheSecondRelayEndsTheWaitForASilentOne(t *testing.T) {
 			once.Do(func() { err = problem.Busy })
 			return err
 		}
-		within(t, 10*linkTrip, func() { p.answer("during") })
+		within(t, 7*linkTrip, func() { p.answer("during") })
 	})
 }

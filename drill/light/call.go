@@ -163,7 +163,7 @@ func (c *call) newest() *view.Verified {
 func (c *call) facts() question.Facts {
 	now := time.Now()
 	f := question.Facts{
-		Sources: len(c.fleet.Root.Relays), Redraws: redraws - c.moves, Trip: c.trip, Strained: now.Sub(c.overloaded) < strainLasts,
+		Sources: len(c.fleet.Root.Relays), Redraws: redraws - c.moves, Trip: c.network.Trips().Usual(), Strained: now.Sub(c.overloaded) < strainLasts,
 		FirstContact: c.FirstContact, EmptyWallet: c.goal != question.Refresh && !c.delivered && !c.fleet.Wallet.Has(c.ctx),
 	}
 	v := c.newest()

@@ -18,6 +18,7 @@ import (
 	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/phone/question"
+	"larchmere.example/blindlot/internal/phone/transport"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
@@ -47,6 +48,7 @@ type Wallet interface {
 // A Network is a phone's transport.
 type Network interface {
 	http.RoundTripper
+	Trips() *transport.Trips
 	Connected(*url.URL) bool
 }
 
@@ -111,7 +113,6 @@ type Phone struct {
 	newestChat *tie
 	inFlight   int
 	preparing  bool
-	trip       time.Duration
 	overloaded time.Time
 }
 
@@ -126,7 +127,6 @@ type tie struct {
 
 // The client's own figures.
 const (
-	firstTrip      = 100 * time.Millisecond
 	strainLasts    = 30 * time.Second
 	admissionLasts = 5 * time.Second
 	doubtfulAge    = 2 // seconds
@@ -135,7 +135,7 @@ const (
 
 // NewPhone starts the app of a phone that remembers m, and updates m as it goes.
 func (f *Fleet) NewPhone(m *Memory, network Network) *Phone {
-	return &Phone{fleet: f, network: network, Memory: m, ties: map[string]*tie{}, trip: firstTrip}
+	return &Phone{fleet: f, network: network, Memory: m, ties: map[string]*tie{}}
 }
 
 // Close does nothing, since a light phone has nothing to finish.

@@ -135,8 +135,8 @@ func (r *request) ended(content []byte, f *failure) {
 
 func (r *request) heard() {
 	r.call.report(r.ID, func() {
-		if !r.began.IsZero() && (r.Need == question.ViewOnly || r.Need == question.Bundle) {
-			r.call.trip = (r.call.trip + time.Since(r.began)) / 2
+		if !r.began.IsZero() && (r.Need == question.ViewOnly || r.Need == question.Bundle || r.Receipt) {
+			r.call.network.Trips().Observe(time.Since(r.began))
 		}
 		r.began = time.Time{}
 		r.call.machine.Heard(time.Now(), r.ID)
@@ -154,6 +154,9 @@ func (r *request) roundTrip(ctx context.Context, path string, header http.Header
 	}
 	req.Header = header
 	header.Set("User-Agent", transport.UserAgent)
+	if r.Receipt {
+		transport.AskReceipt(header)
+	}
 	options := transport.Options{
 		Urgent: r.urgent, Fresh: r.Fresh && r.Need != question.Part, AcceptPush: r.AcceptUnproven,
 		Brief: r.Need == question.ViewOnly || r.Need == question.Bundle,

@@ -147,6 +147,14 @@ func (n *phoneNetwork) Connected(u *url.URL) bool {
 	return s != nil && !s.over.Load() && s.transport.Connected(u)
 }
 
+func (n *phoneNetwork) Trips() *transport.Trips {
+	s := n.phone.latest.Load()
+	if s == nil {
+		return new(transport.Trips)
+	}
+	return s.transport.Trips()
+}
+
 func (n *phoneNetwork) Connect(ctx context.Context, u *url.URL) error {
 	s := sessionOf(ctx)
 	if s == nil || s.over.Load() {

@@ -39,6 +39,7 @@ type Client struct {
 	opts   Options
 
 	network  network
+	door     door
 	trust    trust
 	kept     kept
 	refiller *wallet.Refiller

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"larchmere.example/blindlot/internal/phone/question"
@@ -27,14 +28,15 @@ import (
 
 // A fetch is one HTTP exchange. It runs on a goroutine of its own, and shares nothing that changes with its run.
 type fetch struct {
-	send   question.Send
-	via    http.RoundTripper
-	server string
-	url    string
-	stock  bool // the server is a relay that only forwards
-	urgent bool // a user is waiting
-	ask    joint.Ask
-	now    func() time.Time
+	send    question.Send
+	network *network
+	via     http.RoundTripper
+	server  string
+	url     string
+	stock   bool // the server is a relay that only forwards
+	urgent  bool // a user is waiting
+	ask     joint.Ask
+	now     func() time.Time
 	// viewSize is about how large a view will be.
 	viewSize int
 
@@ -102,6 +104,15 @@ func (x *fetch) roundTrip(ctx context.Context, header http.Header, body []byte) 
 	}
 	req.Header = header
 	header.Set("User-Agent", transport.UserAgent)
+	var receiptDue atomic.Bool
+	if x.send.Receipt && !x.stock && body != nil {
+		transport.AskReceipt(header)
+		receiptDue.Store(true)
+	}
+	heartbeat := func() {
+		receiptDue.Store(false)
+		x.heard()
+	}
 	if x.after != nil {
 		select {
 		case <-x.after:
@@ -117,13 +128,17 @@ func (x *fetch) roundTrip(ctx context.Context, header http.Header, body []byte) 
 		AcceptPush: x.send.AcceptUnproven,
 		ReplySize:  x.replySize(),
 		Sent:       placed,
-		Heartbeat:  x.heard,
+		Heartbeat:  heartbeat,
 		Dialed:     x.dialed,
 	}))
-	if err == nil {
-		x.heard()
+	if err != nil {
+		return nil, err
 	}
-	return resp, err
+	if receiptDue.Load() && resp.StatusCode == http.StatusOK {
+		x.network.missedReceipt()
+	}
+	x.heard()
+	return resp, nil
 }
 
 // replySize returns about how much must come back for the run to go on.

@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// firstTrip is the round trip that a client assumes until it has measured one.
-	firstTrip = 100 * time.Millisecond
 	// idleTime is how long an app's own transport is assumed to keep a connection.
 	idleTime = 30 * time.Second
 	// stockLasts is how long a relay is taken for a stock one. It may be upgraded, or only have lacked a view.
@@ -38,6 +36,8 @@ type network struct {
 	config *Config
 	given  http.RoundTripper // the app's, or nil
 	now    func() time.Time
+	// givenTrips serves a given transport that has no estimate of its own.
+	givenTrips transport.Trips
 
 	mu         sync.Mutex
 	own        *transport.Transport // nil until it is needed
@@ -45,7 +45,7 @@ type network struct {
 	last       string               // the relay that last served a request
 	lastAt     time.Time
 	stock      map[string]time.Time // when a relay last showed that it is not Blindlot's
-	trip       time.Duration        // zero until one is measured
+	noReceipt  time.Time            // when a reply last began without the receipt that was asked for
 	overloaded time.Time
 }
 
@@ -81,7 +81,7 @@ func (n *network) changed() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.last = ""
-	n.trip = 0
+	n.givenTrips.Reset()
 	if given, ok := n.given.(connector); ok {
 		given.NetworkChanged()
 	}
@@ -160,23 +160,30 @@ func (n *network) markStock(relay string) {
 	n.stock[relay] = n.now()
 }
 
-// measured takes the time from a request that is answered at once to its server's first sign.
-func (n *network) measured(trip time.Duration) {
+func (n *network) missedReceipt() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.trip != 0 {
-		trip = (n.trip + trip) / 2
-	}
-	n.trip = max(trip, 1)
+	n.noReceipt = n.now()
 }
 
-func (n *network) usualTrip() time.Duration {
+// lacksReceipts reports whether a relay, or a proxy before it, has lately given no receipt. HTTP allows that.
+func (n *network) lacksReceipts() bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.trip == 0 {
-		return firstTrip
+	return !n.noReceipt.IsZero() && n.now().Sub(n.noReceipt).Abs() < stockLasts
+}
+
+// trips returns the transport's estimate of its round trips, or the client's own if it keeps none.
+func (n *network) trips() *transport.Trips {
+	if given, ok := n.given.(interface{ Trips() *transport.Trips }); ok {
+		return given.Trips()
 	}
-	return n.trip
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.own != nil {
+		return n.own.Trips()
+	}
+	return &n.givenTrips
 }
 
 // noteOverload notes that this device met overload at the given time, and returns the latest at which it has.

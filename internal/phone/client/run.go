@@ -19,6 +19,7 @@ type run struct {
 	client  *Client
 	ctx     context.Context
 	goal    question.Goal
+	began   time.Time
 	machine *question.Machine
 
 	reports chan posted
@@ -26,7 +27,9 @@ type run struct {
 	// lastSent closes once the last request but a part has its place on a connection.
 	lastSent chan struct{}
 	relay    string // the last that gave a good reply
-	reached  bool   // a relay has answered, so a failure is not the phone's own
+	// waitedAtDoor says that it has waited for another call's request for a view.
+	waitedAtDoor bool
+	reached      bool // a relay has answered, so a failure is not the phone's own
 
 	unproven *snapshot // a view that may be drawn from, while its proof is on its way
 	storing  *snapshot // the view that the update under way is saving
@@ -75,6 +78,7 @@ func (c *Client) newRun(ctx context.Context, call question.Call) *run {
 		client:  c,
 		ctx:     ctx,
 		goal:    call.Goal,
+		began:   time.Now(),
 		machine: question.New(call, time.Now()),
 		reports: make(chan posted, 8),
 		left:    map[uint32]*seal.Question{},
@@ -123,7 +127,8 @@ func (r *run) facts() question.Facts {
 		Redraws:      r.stored.redraws,
 		EmptyWallet:  r.stored.emptyWallet && r.purse.spare == nil,
 		FirstContact: r.stored.firstContact,
-		Trip:         c.network.usualTrip(),
+		Trip:         c.network.trips().Usual(),
+		NoReceipts:   c.network.lacksReceipts(),
 		Strained:     c.network.overloadedWithin(strainLasts),
 		Waiting:      int(c.waiting.Load()),
 	}

@@ -34,6 +34,9 @@ func (r *run) send(s question.Send) {
 		return
 	}
 	r.machine.Sent(s.ID, x.server, x.stock)
+	if s.Need == question.ViewOnly && r.shareView(ctx, s, x.server) {
+		return
+	}
 	r.listen(ctx, s, x)
 	// A part must not hold up the small request that was made before it.
 	if s.Need == question.Part {
@@ -60,10 +63,10 @@ func (r *run) post(ctx context.Context, id question.ID, deliver func()) {
 func (r *run) listen(ctx context.Context, s question.Send, x *fetch) {
 	began := time.Now()
 	// Only a server that answers at once shows how long a round trip takes.
-	measure := s.Need == question.ViewOnly || s.Need == question.Bundle
+	measure := s.Need == question.ViewOnly || s.Need == question.Bundle || s.Need == question.Message && s.Receipt && !x.stock
 	heard := func() {
 		if measure {
-			r.client.network.measured(time.Since(began))
+			r.client.network.trips().Observe(time.Since(began))
 			measure = false
 		}
 		r.machine.Heard(time.Now(), s.ID)
@@ -71,7 +74,7 @@ func (r *run) listen(ctx context.Context, s question.Send, x *fetch) {
 	// Something close to the phone may accept a connection at once, so a trip is measured from that to the handshake's end.
 	dialed := func() {
 		began = time.Now()
-		r.machine.Heard(began, s.ID)
+		r.machine.Dialed(began, s.ID)
 	}
 	sign := func(report func()) {
 		select {
@@ -107,7 +110,8 @@ func (r *run) newFetch(s question.Send) (*fetch, error) {
 func (r *run) to(servers []string, s question.Send, snap *snapshot) *fetch {
 	network := &r.client.network
 	via := network.transport(snap.root)
-	x := &fetch{send: s, via: via, server: network.choose(via, servers, s.Relay, s.Avoid), now: r.client.now, viewSize: snap.viewSize()}
+	x := &fetch{send: s, network: network, via: via, now: r.client.now, viewSize: snap.viewSize()}
+	x.server = network.choose(via, servers, s.Relay, s.Avoid)
 	// QUIC costs a relay more than TCP does, which one that is overloaded cannot afford.
 	x.urgent = r.goal == question.Answer && !trustroot.IsWhole(x.server) && !network.overloadedWithin(strainLasts)
 	x.ask = joint.Ask{Size: snap.memory.Checkpoint().Size, Root: r.client.trust.latest.Load().root.Version, Guard: s.Guard}
@@ -220,6 +224,9 @@ func (r *run) ended(s question.Send, x *fetch, result result) {
 			result.fault = new(pathFault(errors.New("the issuer's reply is not valid")))
 		}
 	}
+	if s.Need == question.ViewOnly && result.fault != nil && result.fault.Cause == question.Overloaded {
+		r.client.door.refused(x.server, *result.fault)
+	}
 	if result.fault != nil {
 		r.fail(s.ID, r.judge(x.message, result))
 		return
@@ -238,6 +245,7 @@ func (r *run) served(relay string) {
 	r.reached = true
 	r.relay = relay
 	r.client.network.served(relay)
+	r.client.door.open()
 }
 
 // judge returns a fetch's fault as far as it is to be believed.

@@ -113,7 +113,7 @@ func (r *run) visitIssuers() {
 		close(stopped)
 		cancel()
 	}
-	connecting, limit := p.connecting, 2*c.network.usualTrip()
+	connecting, limit := p.connecting, 2*c.network.trips().Usual()
 	go func() {
 		if connecting != nil {
 			// Its handshake is further on than a new one's would be.

@@ -52,7 +52,8 @@ const (
 	Issuer  // for tokens or their keys, which goes to an issuer in place of a relay
 )
 
-// Send asks to start a request. Report Sent at once. Later report Heard for each sign of life, Viewed or BadView
+// Send asks to start a request. Report Sent at once. Later report Dialed for a new TCP connection, Heard for each sign of life,
+// Viewed or BadView
 // for a view, Chunk for each chunk of an answer, and last one of Replied, Failed and Answered.
 type Send struct {
 	ID   ID
@@ -63,6 +64,8 @@ type Send struct {
 	Avoid []string
 	// Fresh asks for a new connection, since the last one went silent.
 	Fresh bool
+	// Receipt asks the server for a sign of life as soon as it has the request. A stock relay is asked for none.
+	Receipt bool
 
 	// WithView asks for the relay's view too, and AcceptUnproven says that one without a proof will do.
 	WithView, AcceptUnproven bool

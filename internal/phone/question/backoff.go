@@ -38,9 +38,10 @@ const (
 	// fewTries is how many requests may fail a call that no user is waiting for.
 	fewTries = 3
 	// deadFor is how long a seat may be out of reach before an answer that the user is reading counts as lost.
-	// evictedFor replaces it once the manifest has the seat out, so that the user may ask again in good time.
+	// Once the manifest has the seat out, evictedFor to twice that replaces it, so that the user may ask again in good
+	// time. The spread keeps a lost zone's users from all doing so at the same instant.
 	deadFor    = envelope.ReaderWait
-	evictedFor = 4 * time.Second
+	evictedFor = 3 * time.Second
 
 	// A question that has not been let in gives up after maxRefusals for overload. The least wait between them
 	// doubles from 1 s to maxLeastWait.
@@ -56,9 +57,8 @@ type backOff struct {
 	lasting   time.Time // when the present run of lasting faults began, or zero
 }
 
-// pause sets the wait that follows a failure.
-func (m *Machine) pause(now time.Time, f Facts, fault Fault) {
-	b := &m.backOff
+// count notes one more failure in a row.
+func (b *backOff) count(now time.Time, fault Fault) {
 	b.failures++
 	switch {
 	case !fault.Lasting:
@@ -66,6 +66,12 @@ func (m *Machine) pause(now time.Time, f Facts, fault Fault) {
 	case b.lasting.IsZero():
 		b.lasting = now
 	}
+}
+
+// pause sets the wait that follows a failure.
+func (m *Machine) pause(now time.Time, f Facts, fault Fault) {
+	b := &m.backOff
+	b.count(now, fault)
 	if m.call.Goal != Answer && b.failures >= fewTries {
 		m.giveUp()
 		return
@@ -130,6 +136,24 @@ func (m *Machine) waitForSeat(now time.Time, f Facts) {
 		wait = max(wait, m.limit().Sub(now)/time.Duration(3*left*left))
 	}
 	m.sleep(now, f, wait)
+}
+
+// waitForAnswer sets the wait of a question whose seat is out of reach in the middle of its answer, or ends it.
+func (m *Machine) waitForAnswer(now time.Time, f Facts, fault Fault) {
+	lost := m.seat.struck.Add(deadFor)
+	if f.View.Bars {
+		lost = m.seat.struck.Add(m.seat.evictedFor)
+		// Most gateways have lost the seat, so no other relay is worth trying in a hurry.
+		m.backOff.until = now.Add(m.jitter(seatPause))
+	} else {
+		m.pause(now, f, fault)
+	}
+	switch {
+	case !now.Before(lost):
+		m.giveUp()
+	case lost.Before(m.backOff.until):
+		m.backOff.until = lost
+	}
 }
 
 // sleep waits for about the given time, but keeps some of what is left for later tries.

@@ -40,8 +40,10 @@ type Facts struct {
 	// EmptyWallet says that a token would have to come from an issuer. FirstContact says that the device has never
 	// had one, so that the issuer knows when it asks whatever it does.
 	EmptyWallet, FirstContact bool
-	// Trip is the usual time from a request to the first sign of its server.
+	// Trip is the usual time from a request to the first sign of its server, and more if that varies.
 	Trip time.Duration
+	// NoReceipts says that something on the way has lately held back a receipt, so none can be counted on.
+	NoReceipts bool
 	// Strained says that a server has recently refused this device for overload.
 	Strained bool
 	// Waiting is the number of the device's other questions that are backing off.

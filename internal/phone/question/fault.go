@@ -1,6 +1,9 @@
 package question
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // A Cause says what went wrong, and so what the question does about it.
 type Cause uint8
@@ -55,8 +58,6 @@ const (
 	evictionTime = 3 * time.Second
 	// chatWait is how long a later turn bears a busy seat before it pays to move its conversation.
 	chatWait = time.Second
-	// raceWait is how long a copy of a message may need to get from the ledger to the node.
-	raceWait = 50 * time.Millisecond
 	// maxRekeys is how often a seat may answer with a new key before it counts as dead.
 	maxRekeys = 2
 	// maxPartFailures is how often a part that an envelope counts on may fail before the body goes whole.
@@ -165,10 +166,11 @@ func (m *Machine) failSeat(now time.Time, f Facts, r *request, fault Fault) {
 		return
 	}
 	m.reason.note(fault)
-	m.requests.shun(r.relay)
 	if r.id == 0 {
 		// The bad bundle came through the relay that served the question last.
 		m.requests.shun(m.requests.relay)
+	} else {
+		m.noteRefuser(r.relay)
 	}
 	if m.call.Goal == Prepare {
 		m.giveUp()
@@ -176,6 +178,7 @@ func (m *Machine) failSeat(now time.Time, f Facts, r *request, fault Fault) {
 	}
 	if m.seat.strikes == 0 {
 		m.seat.struck = now
+		m.seat.evictedFor = evictedFor + m.call.Jitter(evictedFor)
 	}
 	if m.moves.firstStrike.IsZero() {
 		m.moves.firstStrike = now
@@ -189,25 +192,28 @@ func (m *Machine) failSeat(now time.Time, f Facts, r *request, fault Fault) {
 		// Asking for the bundle again tries the seat through another gateway, and costs no upload.
 		m.takeBundle(nil)
 	}
-	lost := m.seat.struck.Add(deadFor)
-	if f.View.Bars {
-		lost = m.seat.struck.Add(evictedFor)
-	}
 	switch {
-	case m.delivered && !now.Before(lost):
-		m.giveUp()
 	case m.delivered:
-		m.pause(now, f, fault)
-		if lost.Before(m.backOff.until) {
-			m.backOff.until = lost
-		}
-	case m.seat.strikes < needed:
-		m.pause(now, f, fault)
+		m.waitForAnswer(now, f, fault)
+	case m.seat.strikes < needed && !f.View.Bars:
+		m.backOff.count(now, fault)
 	case m.amongTheDead(now):
 		m.leave(1)
 	default:
 		m.leave(0)
 	}
+}
+
+// noteRefuser has the seat tried through another relay than one whose gateway cannot reach it. Only the last few
+// are shunned, so a question that keeps trying its seat goes round connections that it has, and not round the fleet.
+func (m *Machine) noteRefuser(relay string) {
+	m.requests.shun(relay)
+	refusers := slices.DeleteFunc(m.seat.refusers, func(other string) bool { return other == relay })
+	if len(refusers) == deadStrikes {
+		m.requests.forgive(refusers[0])
+		refusers = refusers[1:]
+	}
+	m.seat.refusers = append(refusers, relay)
 }
 
 func (m *Machine) leave(reserve int) {
@@ -282,11 +288,11 @@ func (m *Machine) failToken(now time.Time, f Facts, r *request, fault Fault) {
 	}
 	m.reason.note(fault)
 	m.token = consumed
-	if fault.Cause == Token && m.requests.has(Message) && !m.seat.raced {
-		// An earlier copy may have spent the token, and be about to start the answer. If that has happened to
-		// earlier tokens too, the way to the node is slow, so each waits eight times as long as the last.
+	if fault.Cause == Token && (m.requests.alive(Message) || m.requests.has(Message) && !m.seat.raced) {
+		// An earlier copy may have spent the token, and be about to start the answer. The question waits for that
+		// copy like any other request, and once it has ended or gone silent asks with the same token once more.
 		m.seat.raced = true
-		m.backOff.until = now.Add(raceWait << (3 * (m.tokens - 1)))
+		m.requests.revive(now, Message)
 		return
 	}
 	m.endAttempt()

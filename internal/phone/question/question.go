@@ -82,11 +82,13 @@ type seat struct {
 
 	part partState
 
-	strikes   int       // refusals in a row that blame the seat
-	struck    time.Time // when the first of them came
-	busySince time.Time
-	leaving   bool // the question should move, if the budget then still holds reserve
-	reserve   int
+	strikes    int           // refusals in a row that blame the seat
+	struck     time.Time     // when the first of them came
+	evictedFor time.Duration // how long after that an answer is given up, if the manifest has the seat out
+	refusers   []string      // the relays that brought the last of them, and are shunned for that alone
+	busySince  time.Time
+	leaving    bool // the question should move, if the budget then still holds reserve
+	reserve    int
 }
 
 type tokenState uint8
@@ -274,9 +276,9 @@ func (m *Machine) seal(now time.Time, f Facts) Action {
 }
 
 // giveUpOnceQuiet ends a question that may seal no more. If an earlier message is still on its way, the node may
-// yet start the answer, so the question goes on asking for that.
+// yet start the answer, so the question goes on asking for that, a few times.
 func (m *Machine) giveUpOnceQuiet(now time.Time, f Facts) Action {
-	if !m.requests.has(Message) || m.seat.legacy {
+	if !m.requests.has(Message) || m.seat.legacy || m.backOff.failures > 2*fewTries {
 		return m.giveUp()
 	}
 	return m.send(now, f, Send{Need: Message, Bare: true})
@@ -287,7 +289,10 @@ func (m *Machine) resume(now time.Time, f Facts) Action {
 		m.lose(Fault{Cause: Path, Err: ErrSilent}, false)
 		return nil
 	}
-	return m.send(now, f, Send{Need: Message, Bare: true, WithView: m.seat.strikes > 1 && !f.View.Bars})
+	// Until the app has part of the answer, a view that has the seat out lets the question start again at once.
+	troubled := m.seat.strikes > 0 || m.requests.silences > 0
+	withView := m.seat.strikes > 1 || troubled && !m.delivered && !f.Strained
+	return m.send(now, f, Send{Need: Message, Bare: true, WithView: withView && !f.View.Bars})
 }
 
 func (m *Machine) fetchView(now time.Time, f Facts) Action {

@@ -25,6 +25,9 @@ func (m *Machine) Seated(s Seating) {
 		m.drop(func(r *request) bool { return r.need != ViewOnly })
 		// What the last seat's requests met says little about the relays that carried them.
 		m.backOff.failures = 0
+		for _, relay := range m.seat.refusers {
+			m.requests.prefer(relay)
+		}
 	}
 	if m.requests.last == 0 {
 		// The seat was the question's before it asked, so it needs no admission.
@@ -91,11 +94,16 @@ func (m *Machine) Sent(id ID, relay string, stock bool) {
 	}
 }
 
+// Dialed reports that a request's connection has been accepted. Its handshake takes another round trip, but the kernel
+// of a paused server accepts too, so this is no sign of life.
+func (m *Machine) Dialed(now time.Time, id ID) { m.requests.find(id).heard = now }
+
 // Heard reports a sign of life from a request's server: a handshake, a heartbeat or some bytes of the reply.
 func (m *Machine) Heard(now time.Time, id ID) {
 	r := m.requests.find(id)
 	r.heard = now
 	r.acknowledged = true
+	m.requests.linkInDoubt = false
 	m.requests.misjudged = m.requests.misjudged || r.doubted
 	r.doubted = false
 }

@@ -267,6 +267,7 @@ func (t *Transport) NetworkChanged() {
 	}
 	t.network++
 	t.udpWorks.Store(false)
+	t.trips.Reset()
 	t.conns = nil
 	t.tickets = nil
 }
@@ -285,6 +286,8 @@ type Kept struct {
 	Conns []*Conn
 	// Tickets are unused, newest last. Each serves once, within 30 minutes of its issue.
 	Tickets []*Ticket
+
+	trips estimate
 }
 
 // Release takes the idle connections and the tickets away from t.
@@ -292,7 +295,7 @@ func (t *Transport) Release() Kept {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.prune()
-	kept := Kept{Tickets: t.tickets}
+	kept := Kept{Tickets: t.tickets, trips: t.trips.load()}
 	t.tickets = nil
 	for _, ticket := range kept.Tickets {
 		ticket.udpWorks = t.udpWorks.Load()
@@ -316,6 +319,9 @@ func (t *Transport) Adopt(kept Kept) {
 	}
 	if slices.ContainsFunc(kept.Tickets, func(k *Ticket) bool { return k.udpWorks }) {
 		t.udpWorks.Store(true)
+	}
+	if kept.trips.measured {
+		t.trips.store(kept.trips)
 	}
 	t.conns = append(t.conns, kept.Conns...)
 	t.tickets = append(t.tickets, kept.Tickets...)

@@ -101,6 +101,7 @@ func (t *Transport) standBy(ctx context.Context, rival *Conn, to target, r *requ
 		q.giveUp()
 		return standbyResult{err: err}
 	}
+	r.dialed()
 	t.mu.Lock()
 	c := t.add(to.addr, new(tcpConn), nil)
 	if q.network != t.network {

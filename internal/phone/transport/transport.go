@@ -53,6 +53,7 @@ type Transport struct {
 	config Config
 	// udpWorks says that the last QUIC handshake on this network succeeded.
 	udpWorks atomic.Bool
+	trips    Trips
 
 	mu      sync.Mutex
 	conns   []*Conn   // in use, idle or being opened; oldest first
@@ -179,6 +180,7 @@ func (t *Transport) carry(r *request) (*http.Response, error) {
 
 func (t *Transport) follow(route route, to target, r *request) (*http.Response, error) {
 	c := route.conn
+	r.handshakes.Store(!route.kept)
 	if c.quic != nil {
 		defer c.leave()
 		resp, err := t.overQUIC(route, to, r)

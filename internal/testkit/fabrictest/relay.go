@@ -45,6 +45,9 @@ func (f *Fabric) Serve(req *http.Request) (*http.Response, error) {
 	if err := req.Context().Err(); err != nil {
 		return nil, err
 	}
+	if req.Header.Get("Expect") != "" && (!f.Stock || req.URL.Path == token.RequestPath) {
+		Heartbeat(req)
+	}
 	switch {
 	case req.URL.Path == token.RequestPath:
 		return issue(req), nil

@@ -1,0 +1,195 @@
+package question
+
+import (
+	"time"
+
+	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/outer"
+)
+
+// This file holds the one rule for silence and the one hedge.
+//
+// Sending any request again is harmless. So a request that has shown no sign of life for longer than it should
+// is doubted, and once every request for the thing that the question needs is doubted, another goes through
+// another relay. The doubted ones stay open, since the link may only be slow, and the first good reply wins.
+
+const (
+	// firstSlack is how late a relay's first sign may be, beside two round trips. It grows fourfold with each
+	// silence in a row. A lost zone takes many relays with it, so each of the first gentleSilences adds only
+	// one round trip. Later ones double them.
+	firstSlack     = 5 * time.Millisecond
+	gentleSilences = 2
+	// slack is how late any other sign may be, beside two round trips.
+	slack = 50 * time.Millisecond
+	// strainedSlack replaces all that while servers are overloaded or slow, when hedges would make it worse.
+	strainedSlack = time.Second
+	// maxPatience bounds the growth of the wait after each silence in a row.
+	maxPatience = 8 * time.Second
+
+	// A relay can read a request's head only once its first TLS record is whole. The slowest uplink
+	// carries tripBytes of that in a round trip.
+	firstRecord = 16 << 10
+	tripBytes   = 4 << 10
+
+	// A question that wakes late to doubt a request may have been kept from reading its signs too.
+	// It waits lateFactor times as long as it was late, up to maxGrace, before it doubts anything.
+	lateFactor = 2
+	maxGrace   = 500 * time.Millisecond
+
+	// A node stops an answer that has had no reader for envelope.ReaderWait. So a question whose answer has started
+	// resumes after at most firstResume of silence, and then every nextResume until that time has passed.
+	firstResume = time.Second
+	nextResume  = 500 * time.Millisecond
+
+	// A relay's heartbeats show only that the relay is alive. They count for relayCredit, and for as long as
+	// the body would take to go up on the slowest link.
+	relayCredit = 2 * time.Second
+	slowestLink = 1536 // bytes a second, which is less than any relay bears
+	// slowLink is the rate that is assumed for an upload to a relay that gives no heartbeats.
+	slowLink = 32 << 10
+	// legacyGap is the longest that a node of version 1 leaves a reader without a chunk, with room to spare.
+	// Such an answer cannot be resumed, so a doubt ends it.
+	legacyGap = 4 * time.Second
+
+	// signingTime is what an issuer may take. Asking a second may cost the account a batch of its quota.
+	signingTime = 200 * time.Millisecond
+)
+
+// await waits until the first request that is not yet doubted would be.
+func (m *Machine) await(now time.Time, f Facts) Action {
+	var until time.Time
+	if m.token == ordered && m.call.Deadline.IsZero() && !m.seat.held {
+		until = m.limit()
+		if !now.Before(until) {
+			return m.giveUp()
+		}
+	}
+	for _, r := range m.requests.open {
+		if due := m.due(r, f); !r.doubted && (until.IsZero() || due.Before(until)) {
+			until = due
+		}
+	}
+	m.requests.awaited = until
+	return Wait{Until: until}
+}
+
+// due returns when r's silence makes it doubted.
+func (m *Machine) due(r *request, f Facts) time.Time {
+	patience := m.patience(r, f)
+	due := r.heard.Add(patience)
+	vouched := r.sent
+	if !r.answered.IsZero() {
+		vouched = r.answered
+	}
+	credit := max(relayCredit<<min(r.doublings, 4), patience) + transfer(r.size, slowestLink)
+	if stalled := vouched.Add(credit); stalled.Before(due) {
+		due = stalled
+	}
+	if due.Before(m.requests.grace) {
+		return m.requests.grace
+	}
+	return due
+}
+
+// wary reports whether something is known to be slow, so that a hedge would more likely add to its load than get round it.
+func (m *Machine) wary(f Facts) bool { return f.Strained || m.requests.misjudged }
+
+// patience returns the longest silence that r is allowed: the gap that its servers leave between signs, and a margin.
+func (m *Machine) patience(r *request, f Facts) time.Duration {
+	wary := m.wary(f)
+	// Silence counts as a server's opinion of a doubtful view, so one that is asked for that is not hurried.
+	if r.prompt() && !r.acknowledged && !wary && m.doubts == 0 {
+		return firstSignPatience(r, f.Trip)
+	}
+	margin := slack + 2*f.Trip
+	if wary {
+		margin = max(margin, strainedSlack)
+	}
+	wait := m.gap(r) + margin
+
+	resumable := r.need == Message && m.seat.held && !m.seat.legacy
+	switch {
+	case resumable && !r.answered.IsZero():
+		return min(wait, firstResume)
+	case resumable && r.sent.Sub(m.backOff.progress) < envelope.ReaderWait && wary:
+		return firstResume
+	case resumable && r.sent.Sub(m.backOff.progress) < envelope.ReaderWait:
+		return nextResume
+	}
+	wait = min(wait<<min(r.doublings, 8), max(wait, maxPatience))
+	if r.answered.IsZero() && (r.stock || r.doublings > 0 && !r.acknowledged) {
+		wait += transfer(r.size, slowLink)
+	}
+	return wait
+}
+
+// prompt reports whether r's relay gives its first sign as soon as it has the request: a handshake, a receipt or the reply.
+func (r *request) prompt() bool {
+	return r.need == ViewOnly || r.need == Bundle || r.need == Message && r.receipt && !r.stock
+}
+
+// firstSignPatience is the patience for a prompt request, until its relay has given a sign.
+func firstSignPatience(r *request, trip time.Duration) time.Duration {
+	silences := min(r.doublings, 8)
+	gentle := min(silences, gentleSilences)
+	trips := trip*time.Duration(2+gentle) + trip*time.Duration(min(r.size, firstRecord))/tripBytes
+	wait := trips<<(silences-gentle) + firstSlack<<(2*silences)
+	return min(wait, max(trips, maxPatience))
+}
+
+// gap returns the longest that r's servers leave it without a sign while all is well.
+func (m *Machine) gap(r *request) time.Duration {
+	switch {
+	case r.need == Message && m.seat.legacy:
+		return legacyGap
+	case r.need == Message && (r.stock || !r.answered.IsZero()):
+		return envelope.Heartbeat
+	case r.need == Message || r.need == Part:
+		return outer.HeartbeatEvery
+	case r.need == Issuer && (r.acknowledged || !r.receipt):
+		return signingTime
+	default:
+		return 0
+	}
+}
+
+func transfer(bytes, perSecond int) time.Duration {
+	return time.Duration(bytes) * time.Second / time.Duration(perSecond)
+}
+
+// excuseLateness gives the open requests more time if the question has woken late from its last wait for them.
+// The end of that grace earns no other, or a device that is always late would never doubt anything.
+func (rs *requests) excuseLateness(now time.Time) {
+	late := now.Sub(rs.awaited)
+	if !rs.awaited.IsZero() && late > 0 && !rs.awaited.Equal(rs.grace) {
+		rs.grace = now.Add(min(lateFactor*late, maxGrace))
+	}
+	rs.awaited = time.Time{}
+}
+
+// doubtSilentRequests applies the rule for silence.
+func (m *Machine) doubtSilentRequests(now time.Time, f Facts) {
+	m.requests.excuseLateness(now)
+	for _, r := range m.requests.open {
+		if r.doubted || now.Before(m.due(r, f)) {
+			continue
+		}
+		r.doubted = true
+		if r.need == Message && m.behindPart() {
+			continue
+		}
+		m.requests.silences++
+		m.requests.linkInDoubt = true
+		m.requests.shun(r.relay)
+		m.countDoubt(r)
+		if r.need == Message && !m.seat.held && now.Before(r.heard.Add(m.patience(r, f))) {
+			// The relay is alive and the seat says nothing, so a new manifest may have it out.
+			m.wantView = true
+		}
+		if r.acknowledged {
+			m.reason.note(Fault{Cause: Path, Err: ErrSilent})
+		} else {
+			m.reason.note(Fault{Cause: Offline, Err: ErrNoReply})
+		}
+	}
+}

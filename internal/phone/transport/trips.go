@@ -1,0 +1,67 @@
+package transport
+
+import (
+	"sync"
+	"time"
+)
+
+// firstTrip is the round trip that is assumed until one has been measured.
+const firstTrip = 100 * time.Millisecond
+
+// Trips estimates the time from a request to its server's first sign of life, much as TCP does in RFC 6298.
+// The zero value has measured nothing. It is safe for concurrent use.
+type Trips struct {
+	mu sync.Mutex
+	estimate
+}
+
+type estimate struct {
+	measured        bool
+	mean, deviation time.Duration
+}
+
+// Trips returns the estimate for the network that the device is on. The caller feeds it,
+// since only the caller knows which requests a server answers at once.
+func (t *Transport) Trips() *Trips { return &t.trips }
+
+// Observe takes one measurement.
+func (t *Trips) Observe(trip time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.measured {
+		t.estimate = estimate{measured: true, mean: trip, deviation: trip / 4}
+		return
+	}
+	// A slow spell must be believed at once and forgotten slowly, or each request in it would be hedged.
+	excess := (trip - t.mean).Abs() - t.deviation
+	if excess > 0 {
+		t.deviation += excess / 2
+	} else {
+		t.deviation += excess / 8
+	}
+	t.mean += (trip - t.mean) / 4
+}
+
+// Usual returns the mean, or more if trips vary so much that twice the mean would often be exceeded.
+func (t *Trips) Usual() time.Duration {
+	e := t.load()
+	if !e.measured {
+		return firstTrip
+	}
+	return max(e.mean, e.mean/2+2*e.deviation)
+}
+
+// Reset forgets all measurements.
+func (t *Trips) Reset() { t.store(estimate{}) }
+
+func (t *Trips) load() estimate {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.estimate
+}
+
+func (t *Trips) store(e estimate) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.estimate = e
+}
