@@ -53,9 +53,13 @@ cross:
 	cd drill && GOOS=darwin GOARCH=arm64 go vet ./...
 
 # The planner has no goroutines, and the race detector makes its simulations over ten times as slow.
+# The tests of hop run alone, since their servers give up on a peer that waits half a second for a processor.
+# Its largest_test.go says why two of them run without the race detector.
 unit:
-	go test $(RACE) -p 8 -timeout 30m $$(go list ./... | grep -v -e /e2e -e /controller/plan)
+	go test $(RACE) -p 8 -timeout 30m $$(go list ./... | grep -v -e /e2e -e /controller/plan -e /hop$$)
 	go test -timeout 30m ./internal/operator/controller/plan
+	go test $(RACE) -timeout 30m ./internal/server/hop
+	go test -run Largest ./internal/server/hop
 	cd drill && go test $(RACE) -p 8 -timeout 30m $$(go list ./... | grep -v -e /broken -e /cmd/)
 	cd experiments && go test ./...
 

@@ -16,7 +16,6 @@ import (
 	"larchmere.example/blindlot/internal/testkit/v1phone"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/bhttp"
-	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/exchange"
 	"larchmere.example/blindlot/internal/wire/ohttp"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -40,11 +39,15 @@ func refused(t *testing.T, err error, code problem.Code, unspent bool) *refusal 
 }
 
 func TestQuestionsOfEverySizeComeBackWhole(t *testing.T) {
+	echoSizes(t, 0, 1000, 16<<10, 60_000, 64<<10, 300_000, 3<<20)
+}
+
+func echoSizes(t *testing.T, sizes ...int) {
 	f := newFabric(t, `{"pace": "5ms"}`)
 	for _, entry := range entries {
 		p := f.phone(entry)
 		to := p.recipient()
-		for _, size := range []int{0, 1000, 16 << 10, 60_000, 64 << 10, 300_000, 3 << 20, envelope.MaxQuestion} {
+		for _, size := range sizes {
 			for _, p.mode = range []ohttp.Mode{ohttp.Plain, ohttp.Chunked} {
 				if p.mode == ohttp.Plain && size > 500_000 {
 					continue
@@ -132,11 +135,6 @@ func TestBadRequestsAreRefusedAlikeAndReachNoEngine(t *testing.T) {
 		if !errors.Is(err, problem.Malformed) {
 			t.Errorf("a flipped bit: got %v", err)
 		}
-		if _, err = p.ask(to, mint(), make([]byte, envelope.MaxQuestion+1)); !errors.Is(err, problem.TooLarge) {
-			t.Errorf("one byte too many: got %v", err)
-		}
-		_, err = p.post(t.Context(), nil, bytes.NewReader(make([]byte, 40<<20)))
-		refused(t, err, problem.TooLarge, true)
 
 		for _, size := range sizes {
 			if size != sizes[0] || size < exchange.ReplySize {
