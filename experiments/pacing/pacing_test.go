@@ -314,6 +314,7 @@ func reportWaits(b *testing.B, questions []question) {
 	for name, values := range map[string][]time.Duration{"wait": waits, "chunk": delays} {
 		slices.Sort(values)
 		b.ReportMetric(values[len(values)/2].Seconds()*1e3, name+"-p50-ms")
+		b.ReportMetric(values[len(values)*95/100].Seconds()*1e3, name+"-p95-ms")
 		b.ReportMetric(values[len(values)*99/100].Seconds()*1e3, name+"-p99-ms")
 	}
 }

@@ -127,7 +127,7 @@ func (q *request) pass(b *link.Batch, p []byte, last bool) {
 	case !b.IsPaced() || len(q.held.B) == 0:
 		q.sendHeld(b)
 	case !waiting:
-		q.wheel.Add((*answer)(q), time.Now())
+		q.wheel.AddNext((*answer)(q))
 	}
 }
 

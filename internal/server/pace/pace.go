@@ -80,6 +80,21 @@ func (w *Wheel) Add(t Ticker, due time.Time) time.Time {
 	return w.slots[i].at
 }
 
+// AddNext has t called once, at the wheel's next tick. If the process is behind, that tick is
+// overdue, and what the process reads late does not have to wait a whole step more.
+func (w *Wheel) AddNext(t Ticker) {
+	now := time.Now()
+	w.mu.Lock()
+	overdue := len(w.slots) > 0 && w.slots[0].at.Before(now)
+	if overdue {
+		w.slots[0].tickers = append(w.slots[0].tickers, t)
+	}
+	w.mu.Unlock()
+	if !overdue {
+		w.Add(t, now)
+	}
+}
+
 // Remove takes back a call that Add promised for that instant, unless it is under way.
 func (w *Wheel) Remove(t Ticker, at time.Time) {
 	w.mu.Lock()
@@ -133,6 +148,7 @@ func (w *Wheel) run() {
 	b := link.Batch{Paced: true}
 	for more := true; more; more = w.rest() {
 		w.Timer.Wait()
+		economy.GiveWay() // What came before the instant, and has not been read yet, joins this tick.
 		for s, ok := w.takeDue(); ok; s, ok = w.takeDue() {
 			for _, t := range s.tickers {
 				t.Tick(&b, s.at)

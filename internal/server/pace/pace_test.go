@@ -39,3 +39,28 @@ func TestTicksComeInOrderOnTheGrid(t *testing.T) {
 		}
 	})
 }
+
+// A lateTimer is a Timer of a process that is always that far behind.
+type lateTimer struct {
+	runtimeTimer
+	by time.Duration
+}
+
+func (t lateTimer) Set(at time.Time) { t.runtimeTimer.Set(at.Add(t.by)) }
+
+func TestWhatIsReadLateJoinsATickThatIsOverdue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const ms = time.Millisecond
+		wheel := Wheel{Lag: 4 * ms, Timer: lateTimer{runtimeTimer{time.NewTimer(time.Hour)}, 3 * ms}}
+		w := &witness{start: time.Now()}
+		for _, read := range []time.Duration{1 * ms, 5 * ms, 8 * ms} {
+			time.Sleep(time.Until(w.start.Add(read)))
+			wheel.AddNext(w)
+		}
+		time.Sleep(time.Second)
+		synctest.Wait()
+		if want := []time.Duration{7 * ms, 7 * ms, 17 * ms}; !slices.Equal(w.at, want) {
+			t.Errorf("got ticks at %v, want %v", w.at, want)
+		}
+	})
+}
