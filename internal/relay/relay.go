@@ -121,7 +121,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	mux := http.NewServeMux()
 	mux.Handle("GET /v1/view", log.Handler())
 	mux.Handle("GET /log/", log.Handler())
-	server := &front.Server{OHTTP: r.accept, Other: mux, Views: views{log, env.Now}, Gate: r.gate, Host: cfg.host(), TCPOnly: cfg.TCPOnly}
+	server := &front.Server{OHTTP: gathered(r.accept), Other: mux, Views: views{log, env.Now}, Gate: r.gate, Host: cfg.host(), TCPOnly: cfg.TCPOnly}
 	server.Observe(env)
 	keys := tickets.New(env.Now)
 	keys.Configure(public)

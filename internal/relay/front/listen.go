@@ -2,7 +2,6 @@ package front
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 
@@ -14,10 +13,7 @@ func listenTCP(ctx context.Context, addr string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := limitSilence(l.(*net.TCPListener)); err != nil {
-		return nil, errors.Join(err, l.Close())
-	}
-	return l, nil
+	return quietListener(l.(*net.TCPListener))
 }
 
 func listenUDP(addr string) (net.PacketConn, error) {
@@ -25,5 +21,5 @@ func listenUDP(addr string) (net.PacketConn, error) {
 	if err != nil {
 		return nil, fmt.Errorf(`a relay needs its public port for UDP too, unless "tcp_only" is set: %w`, err)
 	}
-	return udp, nil
+	return quietUDP(udp.(*net.UDPConn)), nil
 }

@@ -40,6 +40,7 @@ type Server struct {
 	Crowd serve.Crowd
 
 	writers   writers
+	closer    closer
 	arrivals  arrivals
 	handovers handovers
 	opened    atomic.Int64 // QUIC connections, including those still in their handshakes

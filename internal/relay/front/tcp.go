@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"os"
@@ -50,11 +51,11 @@ func (s *Server) accept(l net.Listener, config *tls.Config, h2 *sock.Handoff) {
 			_ = socket.Close() // its hello is unread, so the phone gets a reset
 			continue
 		}
-		go s.greet(socket.(*net.TCPConn), paid, config, h2)
+		go s.greet(socket.(sock.Socket), paid, config, h2)
 	}
 }
 
-func (s *Server) greet(socket *net.TCPConn, paid bool, config *tls.Config, h2 *sock.Handoff) {
+func (s *Server) greet(socket sock.Socket, paid bool, config *tls.Config, h2 *sock.Handoff) {
 	under, err := sock.New(socket)
 	if err != nil {
 		return
@@ -106,6 +107,7 @@ type conn struct {
 	sock *sock.Conn
 	reader
 	from phone
+	gone bool // the phone has closed its end
 
 	secure   atomic.Bool // the handshake is over
 	reading  atomic.Bool // the handshake or a request is arriving
@@ -116,6 +118,7 @@ type conn struct {
 func (c *conn) Read(p []byte) (int, error) {
 	n, err := c.tls.Read(p)
 	c.progress.Add(n)
+	c.gone = errors.Is(err, io.EOF)
 	return n, err
 }
 
@@ -189,7 +192,11 @@ func (c *conn) serve() {
 			r.abandon()
 		}
 		c.batch.Flush()
-		_ = c.sock.Close()
+		if c.gone {
+			c.server.closer.add(c.sock)
+		} else {
+			_ = c.sock.Close()
+		}
 	}()
 	c.secure.Store(true)
 	c.reading.Store(false)

@@ -161,7 +161,7 @@ func (l limited) Accept() (net.Conn, error) {
 			l.thin() // it may be for want of a descriptor
 			return nil, err
 		}
-		inUse := descriptor(conn.(*net.TCPConn))
+		inUse := descriptor(conn.(syscall.Conn))
 		if inUse >= 18*l.twentieth {
 			l.thin()
 		}
@@ -186,7 +186,7 @@ func (l limited) awaitRoom() bool {
 }
 
 // descriptor returns a new connection's. That is the lowest that was free, so all below it are in use.
-func descriptor(conn *net.TCPConn) (n int) {
+func descriptor(conn syscall.Conn) (n int) {
 	if raw, err := conn.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) { n = int(fd) }) // fails only if conn is closed
 	}

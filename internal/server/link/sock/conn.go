@@ -44,8 +44,14 @@ type call struct {
 	try func(fd uintptr) (done bool)
 }
 
+// A Socket is a TCP connection that the runtime polls, such as a [net.TCPConn].
+type Socket interface {
+	net.Conn
+	syscall.Conn
+}
+
 // New takes over c.
-func New(c *net.TCPConn) (*Conn, error) {
+func New(c Socket) (*Conn, error) {
 	raw, err := c.SyscallConn()
 	if err != nil {
 		return nil, errors.Join(err, c.Close())

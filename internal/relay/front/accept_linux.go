@@ -1,0 +1,82 @@
+package front
+
+import (
+	"errors"
+	"net"
+	"os"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// A listener accepts with one system call, which does not tell the scheduler. Package net makes four,
+// and telling the scheduler wakes the runtime's monitor thread.
+type listener struct {
+	file   *os.File
+	raw    syscall.RawConn
+	addr   net.Addr
+	closed atomic.Bool
+}
+
+// quietListener takes over l. Its connections are dropped once their data has gone unacknowledged for silenceTime.
+func quietListener(l *net.TCPListener) (net.Listener, error) {
+	defer l.Close()
+	fd, err := duplicate(l)
+	if err != nil {
+		return nil, err
+	}
+	file := os.NewFile(uintptr(fd), "listener")
+	// Connections inherit these options.
+	err = errors.Join(
+		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1),
+		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(silenceTime.Milliseconds())),
+	)
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	raw, _ := file.SyscallConn() // it fails only for a nil file
+	return &listener{file: file, raw: raw, addr: l.Addr()}, nil
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	var (
+		accepted uintptr
+		errno    syscall.Errno
+	)
+	err := l.raw.Read(func(fd uintptr) bool {
+		accepted, _, errno = unix.RawSyscall6(unix.SYS_ACCEPT4, fd, 0, 0, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0, 0)
+		return errno != unix.EAGAIN
+	})
+	switch {
+	case err != nil && l.closed.Load():
+		return nil, net.ErrClosed
+	case err != nil:
+		return nil, err
+	case errno != 0:
+		return nil, os.NewSyscallError("accept4", errno)
+	}
+	return socket{os.NewFile(accepted, "tcp")}, nil
+}
+
+func (l *listener) Addr() net.Addr { return l.addr }
+
+func (l *listener) Close() error {
+	l.closed.Store(true)
+	return l.file.Close()
+}
+
+// A socket is an accepted connection. The relay has no use for its addresses, and does not ask for them.
+type socket struct{ *os.File }
+
+func (socket) LocalAddr() net.Addr  { return new(net.TCPAddr) }
+func (socket) RemoteAddr() net.Addr { return new(net.TCPAddr) }
+
+func duplicate(c syscall.Conn) (fd int, err error) {
+	raw, err := c.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	controlErr := raw.Control(func(original uintptr) { fd, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) })
+	return fd, errors.Join(controlErr, err)
+}
