@@ -5,12 +5,15 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"time"
 
+	"larchmere.example/blindlot/drill/link"
 	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/phone/question"
 	"larchmere.example/blindlot/internal/phone/seal"
+	"larchmere.example/blindlot/internal/phone/transport"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/view"
@@ -18,27 +21,26 @@ import (
 	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
 )
 
-// A call drives one Machine. It has no goroutine of its own: whichever has news for the Machine
-// takes the phone's lock and performs the actions that follow, which spares each chunk two wakings.
+// A call drives one Machine. Whatever has news for the Machine reports it, and then calls step.
 type call struct {
 	*Phone
 	ctx     context.Context
 	goal    question.Goal
 	machine *question.Machine
 
-	open  map[question.ID]context.CancelFunc
-	timer *time.Timer
-	wakes time.Time // when timer fires, or zero
+	trips *transport.Trips
+	open  []*request
+	timer *link.Timer
 	over  bool
-	done  chan error
+	done  func(error)
 
-	unproven   *view.Verified // a pushed view, until a relay's own reply stands for its proof
-	tie        *tie
-	lastPlaced chan struct{} // that of the last request but for parts
-	recipient  *view.Recipient
+	unproven  *view.Verified // a pushed view, until a relay's own reply stands for its proof
+	tie       *tie
+	recipient *view.Recipient
 
 	question client.Question
 	deliver  func([]byte) error
@@ -46,43 +48,24 @@ type call struct {
 	sealed   *seal.Question
 	secrets  map[attest.Seat]*seal.Question // one for each seat, which the question may come back to
 	part     *seal.Part
-	attempt  *client.Outcome // nil unless one is under way
+	// envelopes counts those that the present token has been sealed into.
+	envelopes int
+	attempt   *client.Outcome // nil unless one is under way
 
 	response  *bhttp.Decoder
 	delivered bool
 }
 
-func (p *Phone) newCall(ctx context.Context, spec question.Call) *call {
+func (p *Phone) newCall(ctx context.Context, spec question.Call, done func(error)) *call {
 	spec.Jitter = func(d time.Duration) time.Duration { return rand.N(max(d, 0) + 1) }
 	spec.Admission = time.Since(p.overloaded) < admissionLasts
-	return &call{
-		Phone: p, ctx: ctx, goal: spec.Goal, machine: question.New(spec, time.Now()),
-		open: map[question.ID]context.CancelFunc{}, done: make(chan error, 1),
-	}
+	network, _ := p.fleet.App.Transport(ctx)
+	c := &call{Phone: p, ctx: ctx, goal: spec.Goal, machine: question.New(spec, time.Now()), trips: &network.Trips, done: done}
+	c.timer = p.fleet.Loop.NewTimer(c.step)
+	return c
 }
 
-// run returns when the call is over. The caller holds the phone's lock, which run lets go of meanwhile.
-func (c *call) run() error {
-	c.timer = time.AfterFunc(time.Hour, func() { c.report(0, func() { c.wakes = time.Time{} }) })
-	defer c.timer.Stop()
-	c.step()
-	c.mu.Unlock()
-	defer c.mu.Lock()
-	defer context.AfterFunc(c.ctx, func() {
-		c.report(0, func() { c.finish(errors.Join(c.machine.Reason(), c.ctx.Err())) })
-	})()
-	return <-c.done
-}
-
-// report gives the Machine news of a request, unless that has been dropped, or with ID 0 of the call.
-func (c *call) report(id question.ID, news func()) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if !c.over && (id == 0 || c.open[id] != nil) {
-		news()
-		c.step()
-	}
-}
+func (c *call) abort(cause error) { c.finish(errors.Join(c.machine.Reason(), cause)) }
 
 // step performs the Machine's actions until it must wait.
 func (c *call) step() {
@@ -108,9 +91,7 @@ func (c *call) step() {
 		case question.Drop:
 			c.drop(action.ID)
 		case question.Wait:
-			// Most chunks only put the time off, so the timer is left to fire early.
-			if !action.Until.IsZero() && (c.wakes.IsZero() || action.Until.Before(c.wakes)) {
-				c.wakes = action.Until
+			if !action.Until.IsZero() {
 				c.timer.Reset(action.Until.Sub(now))
 			}
 			return
@@ -121,22 +102,31 @@ func (c *call) step() {
 }
 
 func (c *call) finish(err error) {
-	c.over = true
-	for id := range c.open {
-		c.drop(id)
+	if c.over {
+		return
 	}
+	c.over = true
+	c.timer.Stop()
+	for _, r := range c.open {
+		r.exchange.Cancel()
+	}
+	c.open = nil
 	if err != nil && c.delivered {
 		err = &client.Error{Code: client.Interrupted, Err: err}
 	} else if err != nil && client.CodeOf(err) == "" {
 		err = &client.Error{Code: client.Unavailable, Err: err}
 	}
-	c.done <- err
+	c.done(err)
+}
+
+func (c *call) isOpen(id question.ID) bool {
+	return slices.ContainsFunc(c.open, func(r *request) bool { return r.ID == id })
 }
 
 func (c *call) drop(id question.ID) {
-	if cancel := c.open[id]; cancel != nil {
-		cancel()
-		delete(c.open, id)
+	if i := slices.IndexFunc(c.open, func(r *request) bool { return r.ID == id }); i >= 0 {
+		c.open[i].exchange.Cancel()
+		c.open = slices.Delete(c.open, i, i+1)
 	}
 }
 
@@ -163,8 +153,8 @@ func (c *call) newest() *view.Verified {
 func (c *call) facts() question.Facts {
 	now := time.Now()
 	f := question.Facts{
-		Sources: len(c.fleet.Root.Relays), Redraws: redraws - c.moves, Trip: c.network.Trips().Usual(), Strained: now.Sub(c.overloaded) < strainLasts,
-		FirstContact: c.FirstContact, EmptyWallet: c.goal != question.Refresh && !c.delivered && !c.fleet.Wallet.Has(c.ctx),
+		Sources: len(c.fleet.Root.Relays), Redraws: redraws - c.moves, Trip: c.trips.Usual(), Strained: now.Sub(c.overloaded) < strainLasts,
+		FirstContact: c.FirstContact, EmptyWallet: c.goal != question.Refresh && !c.delivered && !c.fleet.App.HasToken(c.ctx),
 	}
 	v := c.newest()
 	if v == nil {
@@ -250,7 +240,7 @@ func (c *call) verifyRecipient(bundle []byte) bool {
 	case err != nil:
 		c.fail(0, fault(question.Seat, client.UntrustedNode, err))
 	default:
-		c.recipient, c.tie.bundle = r, bundle
+		c.recipient, c.tie.bundle = r, r.Bundle()
 	}
 	return err == nil
 }
@@ -267,19 +257,22 @@ func (c *call) takeToken() {
 			c.machine.NoToken(time.Now(), c.facts(), fault(question.Path, client.Unavailable, err))
 			return
 		}
-		c.token = t
+		c.token, c.envelopes = t, 0
 		c.machine.GotToken()
 	}
-	switch wallet := c.fleet.Wallet; {
+	switch app := c.fleet.App; {
 	case c.goal == question.Prepare:
 		// The question itself fetches a light phone's first tokens.
 		c.machine.GotToken()
-	case wallet.Has(c.ctx):
-		took(wallet.Take(c.ctx))
+	case app.HasToken(c.ctx):
+		took(app.TakeToken(c.ctx))
 	default:
 		go func() {
-			t, err := wallet.Take(c.ctx)
-			c.report(0, func() { took(t, err) })
+			t, err := app.TakeToken(c.ctx)
+			c.fleet.Loop.Post(func() {
+				took(t, err)
+				c.step()
+			})
 		}()
 	}
 }
@@ -400,6 +393,7 @@ func (c *call) takeChunks(id question.ID, chunks []seal.Chunk) {
 			c.fail(id, *failure)
 			return
 		case chunk.Last:
+			c.drop(id)
 			c.machine.Answered()
 		}
 	}
@@ -407,7 +401,7 @@ func (c *call) takeChunks(id question.ID, chunks []seal.Chunk) {
 
 func (c *call) takeChunk(chunk seal.Chunk) *question.Fault {
 	if chunk.Failure != nil {
-		return new(nodeFault(chunk.Failure))
+		return new(client.NodeFault(chunk.Failure))
 	}
 	if c.response == nil {
 		c.response = bhttp.NewResponseDecoder()
@@ -419,7 +413,7 @@ func (c *call) takeChunk(chunk seal.Chunk) *question.Fault {
 	case len(content) == 0:
 		return nil
 	case c.response.Response.Status != http.StatusOK:
-		return new(nodeFault(problemIn(&c.response.Response, content)))
+		return new(client.NodeFault(problem.Parse(c.response.Response.Status, content)))
 	}
 	c.delivered = true
 	if err := c.deliver(content); err != nil {
@@ -432,6 +426,9 @@ func (c *call) newSecret() {
 	if c.secrets == nil {
 		c.secrets = map[attest.Seat]*seal.Question{}
 	}
-	c.sealed = seal.NewQuestion(c.tie.seat)
+	c.sealed = seal.NewQuestionWith(c.tie.seat, func(publicKey, info []byte) ([]byte, envelope.Exporter, error) {
+		c.envelopes++
+		return c.fleet.encapsulate(c.envelopes-1, publicKey, info)
+	})
 	c.secrets[c.tie.seat] = c.sealed
 }

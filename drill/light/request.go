@@ -2,376 +2,308 @@ package light
 
 import (
 	"bytes"
-	"context"
+	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
-	"net/url"
 	"slices"
 	"strconv"
-	"sync"
+	"strings"
 	"syscall"
 	"time"
 
+	"larchmere.example/blindlot/drill/light/lean"
 	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/phone/question"
 	"larchmere.example/blindlot/internal/phone/seal"
-	"larchmere.example/blindlot/internal/phone/transport"
-	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/bhttp"
 	"larchmere.example/blindlot/internal/wire/exchange"
 	"larchmere.example/blindlot/internal/wire/joint"
 	"larchmere.example/blindlot/internal/wire/ohttp"
 	"larchmere.example/blindlot/internal/wire/outer"
-	"larchmere.example/blindlot/internal/wire/problem"
-	"larchmere.example/blindlot/internal/wire/refusal"
 	"larchmere.example/blindlot/internal/wire/stream"
 )
 
-// orderLimit is the longest that a part waits for the request before it.
-const orderLimit = 150 * time.Millisecond
-
-// A request is one HTTP exchange, on a goroutine of its own.
+// A request is one HTTP exchange. It is a [lean.Reader].
 type request struct {
 	question.Send
-	call  *call
-	relay string
-	ask   joint.Ask
-	began time.Time
+	call     *call
+	exchange *lean.Exchange
+	began    time.Time // zero once its server has been heard
+	message  *seal.Message
 
-	// A request inside Oblivious HTTP has a gateway's key and an inner request, which may be a message.
-	gateway []byte
-	seat    attest.Seat // whose bundle is wanted, if there is no inner
-	inner   func() []byte
-	message *seal.Message
-	// placed is closed once a request has its place on a connection. A part waits for the one before it.
-	placed chan struct{}
-	urgent bool
+	// refusal is a reply that is not a success, until its end.
+	refusal *http.Response
+	// viewToCome says that the body starts with a view, of this age, which a relay may have pushed.
+	viewToCome, pushed bool
+	age                int
+
+	outer   outerOpener
+	gateway *bhttp.Decoder
+	answer  *seal.Opener
+	content []byte
 }
 
+const heartbeatField = outer.HeartbeatField + ": " + outer.Heartbeat + "\r\n"
+
+var modeFields = [...]string{
+	ohttp.Plain:   heartbeatField + "Content-Type: " + ohttp.Plain.RequestType() + "\r\n",
+	ohttp.Chunked: heartbeatField + "Content-Type: " + ohttp.Chunked.RequestType() + "\r\n" + outer.IncrementalField + ": " + outer.Incremental + "\r\n",
+}
+
+var errPutAway = &net.OpError{Op: "dial", Net: "link", Err: errors.New("the simulated phone has been put away")}
+
 func (c *call) send(s question.Send) {
-	ctx, cancel := context.WithCancel(c.ctx)
-	c.open[s.ID] = cancel
-	r := &request{
-		Send: s, call: c, relay: c.chooseRelay(s), began: time.Now(),
-		ask:    joint.Ask{Size: c.Size, Root: c.fleet.Root.Version, Guard: s.Guard},
-		urgent: c.goal == question.Answer && time.Since(c.overloaded) >= strainLasts,
+	transport, own := c.fleet.App.Transport(c.ctx)
+	if !own {
+		c.finish(errPutAway)
+		return
 	}
-	if s.Need != question.Part {
-		c.lastPlaced = make(chan struct{})
+	r, relay := &request{Send: s, call: c, began: time.Now()}, c.chooseRelay(transport, s)
+	out := lean.Request{
+		Addr: addrOf(relay), Urgent: c.goal == question.Answer && time.Since(c.overloaded) >= strainLasts,
+		Fresh: s.Fresh && s.Need != question.Part, Brief: s.Need == question.ViewOnly || s.Need == question.Bundle, AcceptPush: s.AcceptUnproven,
+		Receipt: s.Receipt,
 	}
-	r.placed = c.lastPlaced
-	if s.Need != question.ViewOnly {
-		r.gateway = c.newest().Manifest().Gateway.Config
+	if s.WithView {
+		out.ReplySize = c.viewSize()
 	}
-	switch s.Need {
-	case question.Bundle:
-		r.seat = c.tie.seat
-	case question.Part:
-		r.inner = c.makePart().Bytes
-	case question.Message:
-		if s.Bare {
-			r.message = c.sealed.Resume()
-		} else {
-			r.message = c.sealed.Ask(s.Patient)
-		}
-		r.inner = r.message.Bytes
-		c.fleet.Watcher.Message(c.ctx, client.Message{Relay: r.relay, Envelope: r.message.Paying, Guarded: s.Guard})
+	ask := joint.Ask{Size: c.Size, Root: c.fleet.Root.Version, Guard: s.Guard}
+	if s.Need == question.ViewOnly {
+		out.Path = "/v1/view?size=" + strconv.FormatUint(ask.Size, 10) + "&root=" + strconv.Itoa(int(ask.Root))
+		out.Fields = heartbeatField
+	} else if err := r.encapsulate(&out, relay, ask); err != nil {
+		c.fail(s.ID, fault(question.Final, client.UpdateApp, err))
+		return
+	}
+	c.machine.Sent(s.ID, relay, false)
+	c.open = append(c.open, r)
+	r.exchange = transport.Start(out, r)
+}
+
+// viewSize is the client's guess at the size of the next view.
+func (c *call) viewSize() int {
+	const usual, room = 4000, 800
+	if c.FirstContact && c.View == nil || c.fleet.viewSize == 0 {
+		return usual + room
+	}
+	return c.fleet.viewSize + room
+}
+
+func addrOf(relay string) string { return strings.TrimPrefix(relay, "https://") }
+
+// encapsulate makes out a request of Oblivious HTTP.
+func (r *request) encapsulate(out *lean.Request, relay string, ask joint.Ask) (err error) {
+	c, mode := r.call, ohttp.Chunked
+	var inner []byte
+	switch {
+	case r.Need == question.Bundle:
+		mode, inner = ohttp.Plain, exchange.BundleRequest(c.tie.seat)
+	case r.Need == question.Part:
+		inner = c.makePart().Bytes()
+	case r.Bare:
+		r.message = c.sealed.Resume()
 	default:
+		r.message = c.sealed.Ask(r.Patient)
 	}
-	c.machine.Sent(s.ID, r.relay, false)
-	go func() {
-		content, failure := r.do(ctx)
-		c.report(s.ID, func() { r.ended(content, failure) })
-	}()
+	if r.outer.key, err = c.fleet.outerKey(c.newest().Manifest().Gateway.Config, mode); err != nil {
+		return err
+	}
+	if r.message != nil {
+		inner = r.message.Bytes()
+	}
+	out.Path, out.Fields, out.Body = ask.Path(), modeFields[mode], r.outer.key.seal(inner)
+	out.ReplySize += exchange.ReplySize
+	if r.WithView {
+		out.Fields, out.ForRelay = out.Fields+joint.Field+": "+ask.String()+"\r\n", true
+	}
+	if r.message != nil {
+		c.fleet.Watcher.Message(c.ctx, client.Message{Relay: relay, Envelope: r.message.Paying, Guarded: r.Guard})
+		c.fleet.App.Sending(c.ctx, out)
+	}
+	return nil
 }
 
 // chooseRelay keeps to the relay that last served the question, or else to one that is connected.
 // Otherwise it draws among those that have not failed the question.
-func (c *call) chooseRelay(s question.Send) string {
+func (c *call) chooseRelay(transport *lean.Transport, s question.Send) string {
 	if s.Relay != "" {
 		return s.Relay
 	}
 	relays := c.fleet.Root.Relays
-	first, fallback := rand.IntN(len(relays)), ""
-	for i := range relays {
-		relay := relays[(first+i)%len(relays)]
+	chosen, candidates := "", 0
+	for _, relay := range relays {
 		if slices.Contains(s.Avoid, relay) {
 			continue
 		}
-		if u, err := url.Parse(relay); err == nil && c.network.Connected(u) {
+		if transport.Connected(addrOf(relay)) {
 			return relay
 		}
-		if fallback == "" {
-			fallback = relay
+		candidates++
+		if rand.IntN(candidates) == 0 {
+			chosen = relay
 		}
 	}
-	if fallback == "" {
+	if chosen == "" {
 		return s.Avoid[0]
 	}
-	return fallback
+	return chosen
 }
 
-// A failure is how a request failed. refused says that it is a gateway's refusal, inside Oblivious HTTP.
-type failure struct {
-	question.Fault
-	refused bool
+// Dialed implements [lean.Reader].
+func (r *request) Dialed() {
+	r.began = time.Now()
+	r.call.machine.Dialed(r.began, r.ID)
 }
 
-func (r *request) ended(content []byte, f *failure) {
+// Heard implements [lean.Reader].
+func (r *request) Heard() {
+	r.noteSign()
+	r.call.step()
+}
+
+func (r *request) noteSign() {
+	now := time.Now()
+	if !r.began.IsZero() && (r.Need == question.ViewOnly || r.Need == question.Bundle || r.Receipt) {
+		r.call.trips.Observe(now.Sub(r.began))
+	}
+	r.began = time.Time{}
+	r.call.machine.Heard(now, r.ID)
+}
+
+// Head implements [lean.Reader].
+func (r *request) Head(head lean.Head, pushed bool) {
+	r.noteSign()
+	ageField := "Age"
+	if string(head.Get("Content-Type")) == joint.ContentType {
+		r.viewToCome, ageField = true, joint.AgeField
+	}
+	r.pushed = pushed
+	if age := head.Get(ageField); age != nil {
+		r.age, _ = strconv.Atoi(string(age)) // one that cannot be read means fresh
+	}
+	if head.Status != http.StatusOK {
+		r.refusal = &http.Response{StatusCode: head.Status, Header: head.Header()}
+	}
+}
+
+// Failed implements [lean.Reader].
+func (r *request) Failed(err error, unsent bool) {
+	if unsent && errors.Is(err, syscall.ECONNRESET) {
+		err = &net.OpError{Op: "dial", Err: err} // which is how the client knows that nothing has left
+	}
+	r.call.fail(r.ID, client.LinkFault(err, time.Now()))
+	r.call.step()
+}
+
+// Body implements [lean.Reader].
+func (r *request) Body(p []byte, end bool) {
 	c := r.call
-	switch {
-	case f == nil:
-		c.drop(r.ID)
-		c.machine.Replied(time.Now(), r.ID, content)
-	case f.refused && r.message != nil && !c.sealed.Believes(r.message):
-		c.fail(r.ID, question.Fault{Cause: question.Outdated})
-	default:
-		c.fail(r.ID, f.Fault)
+	defer c.step()
+	var offered []byte
+	if r.viewToCome {
+		offered, p = r.cutView(p)
 	}
-}
-
-func (r *request) heard() {
-	r.call.report(r.ID, func() {
-		if !r.began.IsZero() && (r.Need == question.ViewOnly || r.Need == question.Bundle || r.Receipt) {
-			r.call.network.Trips().Observe(time.Since(r.began))
-		}
-		r.began = time.Time{}
-		r.call.machine.Heard(time.Now(), r.ID)
-	})
-}
-
-func (r *request) roundTrip(ctx context.Context, path string, header http.Header, body []byte) (*http.Response, error) {
-	method := http.MethodPost
-	if body == nil {
-		method = http.MethodGet
+	if r.Need != question.ViewOnly && r.refusal == nil && !r.viewToCome {
+		r.open(p, end)
+	} else {
+		r.content = append(r.content, p...)
+		r.noteSign()
 	}
-	req, err := http.NewRequestWithContext(ctx, method, r.relay+path, bytes.NewReader(body))
-	if err != nil {
-		return nil, err
-	}
-	req.Header = header
-	header.Set("User-Agent", transport.UserAgent)
-	if r.Receipt {
-		transport.AskReceipt(header)
-	}
-	options := transport.Options{
-		Urgent: r.urgent, Fresh: r.Fresh && r.Need != question.Part, AcceptPush: r.AcceptUnproven,
-		Brief: r.Need == question.ViewOnly || r.Need == question.Bundle,
-		// The transport may hold its own locks, and the phone's is taken before those.
-		Heartbeat: func() { go r.heard() },
-	}
-	if r.Need != question.Part {
-		options.Sent = sync.OnceFunc(func() { close(r.placed) })
-		defer options.Sent()
-	} else if r.placed != nil {
-		select {
-		case <-r.placed:
-		case <-ctx.Done():
-		case <-time.After(orderLimit):
-		}
-	}
-	resp, err := r.call.network.RoundTrip(transport.With(req, options))
-	if err == nil {
-		r.heard()
-	}
-	return resp, err
-}
-
-func (r *request) do(ctx context.Context) ([]byte, *failure) {
-	if r.Need != question.ViewOnly {
-		return r.askGateway(ctx)
-	}
-	resp, err := r.roundTrip(ctx, fmt.Sprintf("/v1/view?size=%d&root=%d", r.ask.Size, r.ask.Root), http.Header{}, nil)
-	if err != nil {
-		return nil, offline(err)
-	}
-	defer resp.Body.Close()
-	if resp.StatusCode != http.StatusOK {
-		return nil, relayFailure(resp)
-	}
-	data, err := io.ReadAll(resp.Body)
-	if err != nil {
-		return nil, offline(err)
-	}
-	r.offer(resp, data)
-	return nil, nil
-}
-
-func (r *request) offer(resp *http.Response, data []byte) {
-	age, _ := strconv.Atoi(resp.Header.Get("Age")) // none means fresh
-	r.call.report(r.ID, func() { r.call.takeView(r.ID, data, transport.Pushed(resp), age) })
-}
-
-func (r *request) askGateway(ctx context.Context) ([]byte, *failure) {
-	mode, header := ohttp.Plain, http.Header{}
-	if r.Need != question.Bundle {
-		mode = ohttp.Chunked
-		header.Set(outer.IncrementalField, outer.Incremental)
-	}
-	header.Set("Content-Type", mode.RequestType())
-	if r.WithView {
-		header.Set(joint.Field, r.ask.String())
-	}
-	sealed, err := r.encapsulate(mode)
-	if err != nil {
-		return nil, &failure{Fault: fault(question.Final, client.UpdateApp, err)}
-	}
-	resp, err := r.roundTrip(ctx, r.ask.Path(), header, sealed.Body)
-	if err != nil {
-		return nil, offline(err)
-	}
-	defer resp.Body.Close()
-	offered, err := joint.TakeView(resp, mode.ResponseType())
-	if err != nil {
-		return nil, offline(err)
+	if r.Need == question.ViewOnly && r.refusal == nil && end {
+		offered = r.content
 	}
 	if offered != nil {
-		r.offer(resp, offered)
+		c.takeView(r.ID, offered, r.pushed, r.age)
 	}
-	if resp.StatusCode != http.StatusOK {
-		return nil, relayFailure(resp)
+	if end && c.isOpen(r.ID) {
+		r.end()
 	}
-	return r.readReply(resp.Body, sealed.Response())
 }
 
-// encapsulate uses one request for a seat's bundle again and again. A gateway does the same work for it.
-func (r *request) encapsulate(mode ohttp.Mode) (*Encapsulated, error) {
-	if r.inner != nil {
-		return Encapsulate(r.gateway, mode, r.inner())
+// cutView returns the view once it is whole, and what follows it. Until then it leaves p to be added to r.content.
+func (r *request) cutView(p []byte) (view, rest []byte) {
+	const lengthSize = 4
+	all := p
+	if len(r.content) > 0 {
+		all = append(r.content, p...)
 	}
-	requests := &r.call.fleet.bundleRequests
-	if known, ok := requests.Load(r.seat); ok && bytes.Equal(known.(*Encapsulated).keyConfig, r.gateway) {
-		return known.(*Encapsulated), nil
+	if len(all) < lengthSize || len(all)-lengthSize < int(binary.BigEndian.Uint32(all)) {
+		return nil, p
 	}
-	sealed, err := Encapsulate(r.gateway, mode, exchange.BundleRequest(r.seat))
-	if err == nil {
-		requests.Store(r.seat, sealed)
-	}
-	return sealed, err
-}
-
-// An Encapsulated is a request of Oblivious HTTP.
-type Encapsulated struct {
-	Body []byte
-	// Response returns an opener for one reply to it.
-	Response  func() *ohttp.ResponseOpener
-	keyConfig []byte
-}
-
-// Encapsulate seals a binary HTTP request to a gateway's key.
-func Encapsulate(keyConfig []byte, mode ohttp.Mode, request []byte) (*Encapsulated, error) {
-	key, err := ohttp.ParseKeyConfig(keyConfig)
-	if err != nil {
-		return nil, err
-	}
-	sealer, err := ohttp.NewRequestSealer(key, mode)
-	if err != nil {
-		return nil, err
-	}
-	body, err := sealer.Append(make([]byte, 0, len(request)+len(request)/256+128), request, true)
-	return &Encapsulated{Body: body, Response: sealer.Response, keyConfig: keyConfig}, err
+	r.viewToCome, r.content = false, nil
+	size := lengthSize + binary.BigEndian.Uint32(all)
+	return all[lengthSize:size], all[size:]
 }
 
 var errDamaged = errors.New("the reply was damaged or cut short")
 
-// readReply passes on the chunks of an answer as they come, and returns any other content.
-func (r *request) readReply(body io.Reader, outerLayer *ohttp.ResponseOpener) ([]byte, *failure) {
-	gateway := bhttp.NewResponseDecoder()
-	layers := stream.Chain{outerLayer, gateway}
-	var answer *seal.Opener
-	var content []byte
-	for buf := make([]byte, 3<<10); ; {
-		n, readErr := body.Read(buf)
-		end := readErr == io.EOF
-		var err error
-		content, err = layers.Append(content, buf[:n], end)
-		good := gateway.HasHead() && gateway.Response.Status == http.StatusOK
-		if good && r.message != nil {
-			if answer == nil {
-				answer = r.message.Opener()
-			}
-			chunks, openErr := answer.Open(content, end && err == nil)
-			content, err = content[:0], errors.Join(err, openErr)
-			r.call.report(r.ID, func() { r.call.takeChunks(r.ID, chunks) })
-		}
-		switch {
-		case err != nil, end && answer != nil:
-			return nil, &failure{Fault: fault(question.Path, client.Unavailable, errDamaged)}
-		case end && good:
-			return content, nil
-		case end:
-			return nil, r.refusal(&gateway.Response, content)
-		case readErr != nil:
-			return nil, offline(readErr)
-		}
+// open passes on the chunks of an answer as they come, and keeps any other content.
+func (r *request) open(p []byte, end bool) {
+	c := r.call
+	if r.gateway == nil {
+		r.gateway = bhttp.NewResponseDecoder()
 	}
+	var err error
+	r.content, err = stream.Chain{&r.outer, r.gateway}.Append(r.content, p, end)
+	var chunks []seal.Chunk
+	if r.message != nil && r.gateway.HasHead() && r.gateway.Response.Status == http.StatusOK {
+		if r.answer == nil {
+			r.answer = r.message.Opener()
+		}
+		var openErr error
+		chunks, openErr = r.answer.Open(r.content, end && err == nil)
+		r.content, err = r.content[:0], errors.Join(err, openErr)
+	}
+	if len(chunks) == 0 {
+		r.noteSign()
+	}
+	c.takeChunks(r.ID, chunks)
+	if err != nil && c.isOpen(r.ID) {
+		c.fail(r.ID, fault(question.Path, client.Unavailable, errDamaged))
+	}
+}
+
+// end reports a reply that has come whole.
+func (r *request) end() {
+	c := r.call
+	switch {
+	case r.refusal != nil && r.refusal.StatusCode == http.StatusPreconditionFailed:
+		c.fail(r.ID, question.Fault{Cause: question.Unguarded})
+	case r.refusal != nil:
+		r.refusal.Body = io.NopCloser(bytes.NewReader(r.content))
+		c.fail(r.ID, client.RelayFault(r.refusal))
+	case r.viewToCome || r.answer != nil: // the last chunk would have ended the call, if it were this answer's
+		c.fail(r.ID, fault(question.Path, client.Unavailable, errDamaged))
+	case r.Need == question.ViewOnly || r.gateway.Response.Status == http.StatusOK:
+		c.drop(r.ID)
+		c.machine.Replied(time.Now(), r.ID, r.content)
+	default:
+		c.fail(r.ID, r.judge(&r.gateway.Response))
+	}
+}
+
+// judge returns a gateway's refusal as far as it is to be believed.
+func (r *request) judge(head *bhttp.Response) question.Fault {
+	c, f := r.call, client.GatewayFault(r.Need, head, r.content)
+	if r.message == nil {
+		return f
+	}
+	if !c.sealed.Believes(r.message) {
+		return question.Fault{Cause: question.Outdated}
+	}
+	f.Spent = r.message.Paying && !exchange.IsUnspent(head)
+	m := c.newest().Manifest()
+	epoch, _ := m.LedgerEpoch(manifest.Tokens, m.Token.Epoch)
+	if f.Cause == question.Shard && len(epoch.Shards) <= 1 || f.Cause == question.Busy && r.message.Offset > 0 {
+		f.Cause = question.Path
+	}
+	return f
 }
 
 func fault(cause question.Cause, code client.Code, err error) question.Fault {
-	return question.Fault{Cause: cause, Err: &client.Error{Code: code, Err: err}, Lasting: code == client.Offline || code.Refusal()}
-}
-
-func offline(err error) *failure {
-	if transport.Unsent(err) && errors.Is(err, syscall.ECONNRESET) {
-		// A relay that has no CPU to spare for handshakes resets them.
-		f := &failure{Fault: fault(question.Overloaded, client.Busy, err)}
-		f.RetryAfter = time.Second
-		return f
-	}
-	return &failure{Fault: fault(question.Offline, client.Offline, err)}
-}
-
-func relayFailure(resp *http.Response) *failure {
-	wait, overloaded := refusal.Wait(resp)
-	p := problem.Read(resp)
-	f := &failure{Fault: fault(question.Path, client.Unavailable, p)}
-	switch {
-	case resp.StatusCode == http.StatusPreconditionFailed:
-		f.Fault = question.Fault{Cause: question.Unguarded}
-	case overloaded || p.Code == problem.Overloaded:
-		f.Fault = fault(question.Overloaded, client.Busy, problem.Overloaded)
-		f.RetryAfter = wait
-	case p.Code == problem.UnknownGatewayKey:
-		f.Cause = question.OldView
-	}
-	return f
-}
-
-// causes says what an honest gateway's refusals mean. Any other blames the path.
-var causes = map[problem.Code]question.Cause{
-	problem.SeatUnavailable: question.Seat, problem.Busy: question.Busy, problem.Overloaded: question.Overloaded,
-	problem.TokenSpent: question.Token, problem.TokenInvalid: question.Token, problem.TokenExpired: question.Token,
-	problem.NotHeld: question.NotHeld, problem.PartMissing: question.PartMissing, problem.UnknownGatewayKey: question.OldView,
-}
-
-func (r *request) refusal(head *bhttp.Response, content []byte) *failure {
-	p := problemIn(head, content)
-	f := &failure{Fault: fault(question.Path, client.Unavailable, p), refused: true}
-	switch cause, known := causes[p.Code]; {
-	case exchange.IsBundle(head):
-		f.Fault = fault(question.StaleKey, client.Unavailable, problem.StaleKey)
-		f.Bundle = content
-	case cause == question.Busy && r.message != nil && r.message.Offset > 0:
-		// A node that has sent a chunk seals its own "busy", so this one blames the path.
-	case cause == question.Busy || cause == question.Overloaded:
-		f.Fault = fault(cause, client.Busy, p)
-	case known:
-		f.Cause = cause
-	}
-	f.Spent = r.message != nil && r.message.Paying && !exchange.IsUnspent(head)
-	return f
-}
-
-func problemIn(head *bhttp.Response, content []byte) *problem.Error {
-	return problem.Parse(head.Status, content)
-}
-
-func nodeFault(p *problem.Error) question.Fault {
-	if p.Code == problem.Busy || p.Code == problem.Overloaded {
-		return fault(question.Busy, client.Busy, p)
-	}
-	return fault(question.Engine, client.Unavailable, p)
+	return question.Fault{Cause: cause, Err: &client.Error{Code: code, Err: err}, Lasting: code.Refusal()}
 }

@@ -105,7 +105,8 @@ func (l *Link) dial(ctx context.Context, tcp bool, addr string) (net.Conn, error
 	if now() < l.offlineUntil {
 		return nil, errUnreachable
 	}
-	conn, s := l.newConn(tcp)
+	conn := l.newConn(tcp)
+	s := conn.base()
 	if err := s.open(ctx, to); err != nil {
 		s.release()
 		return nil, err
@@ -121,17 +122,17 @@ func (l *Link) dial(ctx context.Context, tcp bool, addr string) (net.Conn, error
 type connection interface {
 	net.Conn
 	protocol
+	base() *socket
 }
 
-func (l *Link) newConn(tcp bool) (connection, *socket) {
+func (l *Link) newConn(tcp bool) connection {
 	if !tcp {
-		c := &udpConn{socket: socket{link: l}}
-		return c, &c.socket
+		return &udpConn{socket: socket{link: l}}
 	}
 	c := &tcpConn{socket: socket{link: l, tcp: true}}
 	c.up.init(l, &l.up)
 	c.down.init(l, &l.down)
-	return c, &c.socket
+	return c
 }
 
 var errUnreachable = os.NewSyscallError("connect", syscall.ENETUNREACH)

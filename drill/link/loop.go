@@ -19,7 +19,7 @@ func now() moment { return time.Since(epoch) }
 const (
 	// Fine is the grain for phones whose waits are measured.
 	Fine = 500 * time.Microsecond
-	// Coarse is the grain for the others. It spares a process most of its wakings.
+	// Coarse is the grain for the others. It spares a process most of its wakings. Such a loop does all its work on one goroutine.
 	Coarse = 2 * time.Millisecond
 )
 
@@ -52,7 +52,7 @@ type Loop struct {
 // A tick counts grains since the epoch.
 type tick int64
 
-// A task is a socket or a sleeper. It does all that is due by the time that it is called.
+// A task is a socket, a sleeper, an alarm or a posted function. It does all that is due by the time that it is called.
 type task interface{ run(events) }
 
 // events say what the kernel has to tell of a socket.
@@ -164,7 +164,7 @@ func (l *Loop) run() {
 		}
 		batch = l.take(batch[:0], news, t, nextPoll)
 		rest := batch
-		for ; len(rest) > batchSize; rest = rest[batchSize:] {
+		for ; len(rest) > batchSize && l.grain < Coarse; rest = rest[batchSize:] {
 			go runAll(append([]entry(nil), rest[:batchSize]...))
 		}
 		runAll(rest)
@@ -182,10 +182,16 @@ func runAll(batch []entry) {
 	clear(batch)
 }
 
-// take appends the tasks that are due at t and the sockets that have news, and sets the alarm for the next round.
+// take appends the sockets that have news and the tasks that are due at t, and sets the alarm for the next round.
+// The news goes first, so that a loop that is late does not take its own delay for a server's silence.
 func (l *Loop) take(batch []entry, news []notice, t, nextPoll moment) []entry {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	for _, n := range news {
+		if s := l.sockets[n.fd]; s != nil {
+			batch = append(batch, entry{task: s, events: n.events})
+		}
+	}
 	for present := tick(t / l.grain); l.done < present; {
 		l.done++
 		slot := &l.wheel[l.done%wheelSize]
@@ -199,11 +205,6 @@ func (l *Loop) take(batch []entry, news []notice, t, nextPoll moment) []entry {
 		}
 		clear((*slot)[len(later):])
 		*slot = later
-	}
-	for _, n := range news {
-		if s := l.sockets[n.fd]; s != nil {
-			batch = append(batch, entry{task: s, events: n.events})
-		}
 	}
 	if l.wakes <= l.done {
 		last := l.done + wheelSize

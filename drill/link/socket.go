@@ -38,12 +38,32 @@ type socket struct {
 	news events
 	// wakes is the tick at which the loop will run the socket, if it is still to come.
 	wakes tick
+
+	// receiver, if set, takes the place of calls of Read. signalled says that it has yet to be told something,
+	// running that the loop is about to look, and deaf, which only the loop touches, that it is told no more.
+	receiver                 Receiver
+	signalled, running, deaf bool
 }
+
+func (s *socket) base() *socket { return s }
 
 // A protocol moves a socket's bytes.
 type protocol interface {
 	// advance does all that is due by the horizon, and returns when there will be more to do.
 	advance(horizon moment) (next moment)
+	// tryRead is Read without the wait. It returns nothing and no error if nothing has come.
+	tryRead(p []byte) (int, error)
+}
+
+// Read implements [net.Conn].
+func (s *socket) Read(p []byte) (int, error) {
+	s.link.mu.Lock()
+	defer s.link.mu.Unlock()
+	for ; ; s.changed.Wait() {
+		if n, err := s.protocol.tryRead(p); n > 0 || err != nil || len(p) == 0 {
+			return n, err
+		}
+	}
 }
 
 // buffers holds those that the kernel's bytes are read into.
@@ -56,7 +76,12 @@ func (s *socket) run(e events) {
 	if e == 0 {
 		s.wakes = 0
 	}
+	s.running = true
 	s.step()
+	if s.signalled {
+		s.deliver()
+	}
+	s.running = false
 }
 
 // step advances the socket, and has the loop do so again when that is due.
@@ -134,6 +159,8 @@ func (s *socket) awaitHandshake(ctx context.Context, to netip.AddrPort) error {
 
 type handshake struct{ *socket }
 
+func (handshake) tryRead([]byte) (int, error) { return 0, nil }
+
 func (h handshake) advance(moment) moment {
 	h.changed.Broadcast()
 	return never
@@ -163,7 +190,8 @@ func (s *socket) lose(silently bool) {
 	s.silent = silently
 	switch {
 	case !silently:
-		s.fail(errAborted)
+		s.failed = errAborted
+		s.signal()
 		s.release()
 	case s.failed != nil: // the phone has closed it, but the server has yet to hear of that
 		s.abandon()
@@ -179,11 +207,6 @@ func (s *socket) setDeaf(deaf bool) {
 	}
 }
 
-func (s *socket) fail(err error) {
-	s.failed = err
-	s.changed.Broadcast()
-}
-
 // Close lets what has been sent arrive first. It tells the server nothing if the socket went silent.
 func (s *socket) Close() error {
 	s.link.mu.Lock()
@@ -191,7 +214,8 @@ func (s *socket) Close() error {
 	if errors.Is(s.failed, net.ErrClosed) {
 		return nil
 	}
-	s.fail(net.ErrClosed)
+	s.failed = net.ErrClosed
+	s.changed.Broadcast()
 	if s.silent {
 		s.abandon()
 	}

@@ -44,7 +44,7 @@ func (c *tcpConn) advance(horizon moment) moment {
 	ended := c.down.ends <= horizon
 	if moved && c.writers > 0 || came || ended != c.ended {
 		c.ended = ended
-		c.changed.Broadcast()
+		c.signal()
 	}
 	return min(next, nextDown)
 }
@@ -104,23 +104,19 @@ func (c *tcpConn) noteEnd(err error) {
 	}
 }
 
-func (c *tcpConn) Read(p []byte) (int, error) {
-	c.link.mu.Lock()
-	defer c.link.mu.Unlock()
-	for ; c.failed == nil; c.changed.Wait() {
-		if c.down.arrived > 0 {
-			full := c.down.arrived >= bufferBytes
-			n := copy(p, c.down.consume(len(p)))
-			if full {
-				c.step()
-			}
-			return n, nil
-		}
-		if c.ended {
-			return 0, c.ending
-		}
+func (c *tcpConn) tryRead(p []byte) (int, error) {
+	switch {
+	case c.failed != nil:
+		return 0, c.failed
+	case c.down.arrived == 0 && c.ended:
+		return 0, c.ending
 	}
-	return 0, c.failed
+	full := c.down.arrived >= bufferBytes
+	n := copy(p, c.down.consume(len(p)))
+	if full {
+		c.step()
+	}
+	return n, nil
 }
 
 func (c *tcpConn) Write(p []byte) (written int, err error) {
@@ -128,6 +124,9 @@ func (c *tcpConn) Write(p []byte) (written int, err error) {
 	defer c.link.mu.Unlock()
 	for c.failed == nil && !c.silent && written < len(p) {
 		room := bufferBytes - c.up.unsent - max(c.up.arrived-bufferBytes, 0)
+		if c.receiver != nil {
+			room = len(p)
+		}
 		if room <= 0 {
 			c.writers++
 			c.changed.Wait()

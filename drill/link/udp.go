@@ -36,7 +36,7 @@ func (c *udpConn) advance(horizon moment) moment {
 	}
 	for c.down.next() <= horizon {
 		c.arrived.push(c.down.packets.pop().size)
-		c.changed.Signal()
+		c.signal()
 	}
 	return min(c.up.next(), c.down.next())
 }
@@ -61,13 +61,8 @@ func (c *udpConn) receive() {
 	}
 }
 
-func (c *udpConn) Read(p []byte) (int, error) {
-	c.link.mu.Lock()
-	defer c.link.mu.Unlock()
-	for c.arrived.len() == 0 && c.failed == nil {
-		c.changed.Wait()
-	}
-	if c.failed != nil {
+func (c *udpConn) tryRead(p []byte) (int, error) {
+	if c.failed != nil || c.arrived.len() == 0 {
 		return 0, c.failed
 	}
 	return copy(p, c.down.take(c.arrived.pop())), nil

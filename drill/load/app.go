@@ -2,15 +2,13 @@ package load
 
 import (
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"io"
 	"math"
-	"slices"
-	"strings"
+	"net/http"
+	"net/url"
 	"sync"
-	"time"
 
+	"larchmere.example/blindlot/drill/light/lean"
 	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
@@ -50,23 +48,40 @@ func (a realApp) Ask(ctx context.Context, q client.Question, deliver func([]byte
 	}
 }
 
-// lightWallet gives light phones their tokens straight from the pool.
-type lightWallet struct{ g *Generator }
+// lightApp is the rest of each light phone. It gives them their tokens straight from the pool.
+type lightApp struct{ g *Generator }
+
+func (lightApp) Transport(ctx context.Context) (_ *lean.Transport, own bool) {
+	s := sessionOf(ctx)
+	return s.lean, !s.over.Load()
+}
+
+func (lightApp) Sending(ctx context.Context, r *lean.Request) {
+	a := sessionOf(ctx).asking
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.replay.next {
+		a.replay.next, a.replay.body = false, r.Body
+		a.replay.request = &http.Request{URL: &url.URL{Host: r.Addr, Path: r.Path}, Header: r.Header()}
+	}
+}
 
 // firstBatch is how many tokens the client asks for when it has none.
 const firstBatch = 8
 
-func (w lightWallet) Has(ctx context.Context) bool {
+func (l lightApp) HasToken(ctx context.Context) bool {
 	a := sessionOf(ctx).asking
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.tokensLeft > 0 && w.g.tokens.has()
+	return a.tokensLeft > 0 && l.g.tokens.has()
 }
 
-func (w lightWallet) Take(ctx context.Context) (token.Token, error) {
-	a, bought := sessionOf(ctx).asking, !w.Has(ctx)
+func (l lightApp) TakeToken(ctx context.Context) (token.Token, error) {
+	a, bought := sessionOf(ctx).asking, !l.HasToken(ctx)
 	if bought {
-		if err := w.g.tokens.fetch(ctx, a.transport, firstBatch); err != nil {
+		toIssuer := l.g.newTransport(a.link)
+		defer toIssuer.Close()
+		if err := l.g.tokens.fetch(ctx, toIssuer, firstBatch); err != nil {
 			return token.Token{}, err
 		}
 	}
@@ -76,32 +91,7 @@ func (w lightWallet) Take(ctx context.Context) (token.Token, error) {
 	if bought {
 		a.tokensLeft = math.MaxInt
 	}
-	return w.g.takeToken()
+	return l.g.takeToken()
 }
 
 var errNoToken = problem.New(problem.Unavailable, "the drill's pool has no token")
-
-// trustServers verifies each relay's and issuer's certificate once, and then trusts it as it stands.
-// That spares each of a light phone's handshakes one signature. A server that is down is verified every time.
-func (g *Generator) trustServers(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	servers := slices.Concat(g.Root.Relays, g.Root.Issuers)
-	certificates := make([]*x509.Certificate, len(servers))
-	var dialling sync.WaitGroup
-	for i, server := range servers {
-		dialling.Go(func() {
-			dialer := tls.Dialer{Config: &tls.Config{RootCAs: g.authorities}}
-			if conn, err := dialer.DialContext(ctx, "tcp", strings.TrimPrefix(server, "https://")); err == nil {
-				certificates[i] = conn.(*tls.Conn).ConnectionState().PeerCertificates[0]
-				_ = conn.Close()
-			}
-		})
-	}
-	dialling.Wait()
-	for _, c := range certificates {
-		if c != nil {
-			g.authorities.AddCert(c)
-		}
-	}
-}

@@ -38,13 +38,16 @@ func memoryFor(shares int) (uint64, error) {
 // meanwhile help it, which holds questions up for tens of milliseconds. One that starts far below
 // the runtime's goal needs the least help, and a fixed allowance of garbage makes them rare.
 func (g *Generator) collect(ctx context.Context) {
-	staff := &staff{all: runtime.GOMAXPROCS(0), at: time.Now(), used: timing.ProcessCPU()}
+	staff := &staff{light: g.Share.Light(), all: runtime.GOMAXPROCS(0), at: time.Now(), used: timing.ProcessCPU()}
 	runtime.GOMAXPROCS(min(leastCores, staff.all))
 	// At its own limit the runtime collects without pause, so that is only the last defence.
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(int64(g.memory / 2 * 3)))
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	questions := g.rate() * (g.Plan.WarmupS + g.Plan.DurationS).Duration().Seconds()
 	allowance := max(leastGarbage, min(uint64(Connections(g.Plan)*g.Share.Part()*garbageEach), g.memory/2))
+	if g.Share.Light() {
+		allowance = leastGarbage / 2 // nobody measures the waits that its collections cause
+	}
 	useHugePages(ctx, min(2*allowance+leastGarbage, g.memory), min(uint64(questions*questionBytes), allowance*9/8+leastGarbage/4))
 	samples := []metrics.Sample{
 		{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/allocs:bytes"},

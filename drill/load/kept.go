@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"larchmere.example/blindlot/drill/light"
+	"larchmere.example/blindlot/drill/light/lean"
 	"larchmere.example/blindlot/drill/link"
 	"larchmere.example/blindlot/drill/timing"
 	"larchmere.example/blindlot/drill/workload"
@@ -18,11 +20,15 @@ import (
 type kept struct {
 	link *link.Link
 	transport.Kept
+	lean *lean.Transport // a light phone passes on the whole of its transport
 }
 
 func (k *kept) closeConns() {
 	for _, c := range k.Conns {
 		c.Close()
+	}
+	if k.lean != nil {
+		k.lean.HangUp()
 	}
 	// A connection's last packets may still be on the old link, which must not be paused or cut with them.
 	k.link, k.Conns = nil, nil
@@ -102,13 +108,11 @@ func (p *keptPool) fill(ctx context.Context) {
 }
 
 func (p *keptPool) makeOne(ctx context.Context) {
-	l := p.newLink()
-	t := p.g.newTransport(l)
-	_, err := p.g.fleet.fetchView(ctx, t)
-	if err == nil {
-		p.put(kept{l, t.Release()})
+	fetchView := p.fetchView
+	if p.g.Share.Light() {
+		fetchView = p.fetchViewLightly
 	}
-	t.Close()
+	err := fetchView(ctx)
 	if err != nil {
 		_ = timing.Sleep(ctx, time.Now().Add(time.Second)) // the pool must not add to an overload
 	}
@@ -116,6 +120,31 @@ func (p *keptPool) makeOne(ctx context.Context) {
 	defer p.mu.Unlock()
 	p.filling--
 	poke(p.wake)
+}
+
+func (p *keptPool) fetchView(ctx context.Context) error {
+	l := p.newLink()
+	t := p.g.newTransport(l)
+	defer t.Close()
+	_, err := p.g.fleet.fetchView(ctx, t)
+	if err == nil {
+		p.put(kept{link: l, Kept: t.Release()})
+	}
+	return err
+}
+
+func (p *keptPool) fetchViewLightly(context.Context) error {
+	s := &session{g: p.g, phone: &phone{id: p.g.newDeviceID(), light: true}}
+	s.openLean(kept{link: p.newLink()})
+	ctx, cancel := context.WithTimeout(s.context(), requestLimit)
+	defer cancel()
+	err := p.g.lightFleet.NewPhone(&light.Memory{Size: p.g.warmCheckpoint.Size}).Refresh(ctx)
+	if err == nil {
+		p.put(kept{link: s.link, lean: s.lean})
+	} else {
+		s.lean.HangUp()
+	}
+	return err
 }
 
 // silence makes each idle link for which chosen returns true go silent. Its phone is gone.

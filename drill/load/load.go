@@ -68,7 +68,7 @@ type Generator struct {
 	own            http.RoundTripper // carries the requests that no simulated phone makes
 	pools          []*keptPool       // by link
 	watcher        client.Watcher
-	lightFleet     light.Fleet
+	lightFleet     *light.Fleet
 	phones         phones
 	warmCheckpoint record.Checkpoint
 	accounts       atomic.Uint64
@@ -106,7 +106,6 @@ func New(opts Options) (*Generator, error) {
 		g.pools = append(g.pools, g.newKeptPool(shape))
 	}
 	g.watcher = g.newWatcher()
-	g.lightFleet.Root, g.lightFleet.Watcher, g.lightFleet.Wallet = opts.Root, &g.watcher, lightWallet{g}
 	g.tokens.init(g)
 	return g, nil
 }
@@ -137,12 +136,12 @@ func (g *Generator) Run(ctx context.Context) error {
 	if g.Share.Light() {
 		grain = link.Coarse
 		giveWay()
-		g.trustServers(ctx)
 	}
 	var err error
 	if g.loop, err = link.Start(ctx, grain); err != nil {
 		return fmt.Errorf("starting the links: %w", err)
 	}
+	g.lightFleet = light.NewFleet(light.Options{Root: g.Root, Loop: g.loop, Watcher: &g.watcher, App: lightApp{g}})
 	go g.collect(ctx)
 	own := g.newTransport(g.loop.NewLink(workload.Link{}))
 	defer own.Close()

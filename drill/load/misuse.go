@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/drill/engine"
-	"larchmere.example/blindlot/drill/light"
 	"larchmere.example/blindlot/drill/record"
 	"larchmere.example/blindlot/drill/timing"
 	"larchmere.example/blindlot/drill/workload"
@@ -128,11 +127,19 @@ func (b *badRequest) draw(ctx context.Context) (*view.Recipient, error) {
 
 // post sends a binary HTTP request to a gateway, with damage done on the way, and returns the content of a 200 reply.
 func (b *badRequest) post(ctx context.Context, v *view.Verified, mode ohttp.Mode, request []byte, damage func([]byte) []byte) ([]byte, error) {
-	outer, err := light.Encapsulate(v.Manifest().Gateway.Config, mode, request)
+	key, err := ohttp.ParseKeyConfig(v.Manifest().Gateway.Config)
 	if err != nil {
 		return nil, err
 	}
-	sealed, err := exchangeBytes(ctx, b.g.own, b.relay+exchange.OHTTPPath, http.Header{"Content-Type": {mode.RequestType()}}, damage(outer.Body))
+	outer, err := ohttp.NewRequestSealer(key, mode)
+	if err != nil {
+		return nil, err
+	}
+	body, err := outer.Append(nil, request, true)
+	if err != nil {
+		return nil, err
+	}
+	sealed, err := exchangeBytes(ctx, b.g.own, b.relay+exchange.OHTTPPath, http.Header{"Content-Type": {mode.RequestType()}}, damage(body))
 	if err != nil {
 		return nil, err
 	}

@@ -167,12 +167,12 @@ func (p *phone) closeIfIdle() {
 }
 
 func (g *Generator) newApp(p *phone) app {
+	if p.light {
+		return g.lightFleet.NewPhone(&p.memory)
+	}
 	network := &phoneNetwork{phone: p, RoundTripper: sessionTransport{}}
 	if p.targeted && g.Intercept != nil {
 		network.RoundTripper = g.Intercept(p.number, network.RoundTripper)
-	}
-	if p.light {
-		return g.lightFleet.NewPhone(&p.memory, network)
 	}
 	offset := g.Plan.ClockOffset(p.number)
 	c, err := client.New(g.Config, client.Options{

@@ -20,6 +20,8 @@ const (
 // While one is idle, each chunk that arrives wakes a thread, on a core whose caches hold nothing of
 // use. So a share keeps as many as are busy, plus the square root of that, which keeps its queue short.
 type staff struct {
+	// light says that the share does nearly all its work on one goroutine.
+	light     bool
 	all, have int
 	busy      float64 // processors, on average
 	at        time.Time
@@ -35,6 +37,9 @@ func (s *staff) look(now time.Time, used time.Duration, late, collecting bool) i
 	if s.at, s.used = now, used; collecting {
 		// Questions wait for most of a collection, so it should be short. It says nothing of the load.
 		return min(max(s.have, mostCores), s.all)
+	}
+	if s.light {
+		return 1
 	}
 	if late {
 		// On a full host its threads wait for cores, and their CPU time says less than they would take.

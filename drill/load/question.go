@@ -155,12 +155,16 @@ func (a *asking) play() record.Result {
 	if q.Habit == workload.Stalls {
 		a.deadline += q.Lapse
 	}
-	if every := g.Plan.Kinds[q.Kind].FlushEveryMs.Duration(); every > 0 {
+	if every := g.Plan.Kinds[q.Kind].FlushEveryMs.Duration(); every > 0 && !a.phone.light {
 		a.record.Chunks = make([]time.Duration, 0, 2+service/every)
 	}
 	v := newVerifier()
 
-	_ = alarm.Until(context.Background(), g.at(q.At)) // a failure shows as lateness
+	if a.phone.light {
+		time.Sleep(q.At - g.now())
+	} else {
+		_ = alarm.Until(context.Background(), g.at(q.At)) // a failure shows as lateness
+	}
 	ctx, cancel := context.WithDeadline(a.context(), g.at(a.deadline))
 	defer cancel()
 	a.begin(cancel)
@@ -201,21 +205,23 @@ func (a *asking) begin(cancel context.CancelFunc) {
 
 // ask makes one call of the app, checks its answer to the end, and reports whether its stream broke.
 func (a *asking) ask(ctx context.Context, question client.Question, v verifier) (_ record.Result, broke bool, _ error) {
-	var now time.Time
 	var mishap *time.Timer
 	flushed := func(f engine.Flush) {
-		if a.noteFlush(f, now, len(question.Body)) {
+		if a.phone.light && len(a.record.Chunks) > 0 {
+			return // its delays are not measured
+		}
+		if a.noteFlush(f, time.Now(), len(question.Body)) {
 			mishap = a.planMishap()
 		}
 	}
 	// The client reads far ahead of an app that stalls, so no server sees a stall, and a light phone plays none.
 	stall, got := a.plan.Habit == workload.Stalls && !a.phone.light, 0
 	err := a.phone.app.Ask(ctx, question, func(p []byte) error {
-		now, got = time.Now(), got+len(p)
+		got += len(p)
 		wrong := v.Check(p, flushed)
 		if stall && float64(got) >= a.plan.Point*float64(a.plan.AnswerBytes) {
 			stall = false
-			_ = timing.Sleep(ctx, now.Add(a.plan.Lapse))
+			_ = timing.Sleep(ctx, time.Now().Add(a.plan.Lapse))
 		}
 		return wrong
 	})

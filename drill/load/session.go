@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"larchmere.example/blindlot/drill/light/lean"
 	"larchmere.example/blindlot/drill/link"
 	"larchmere.example/blindlot/drill/workload"
 	"larchmere.example/blindlot/internal/phone/device"
@@ -28,7 +29,8 @@ type session struct {
 
 	pool      *keptPool
 	link      *link.Link
-	transport *transport.Transport
+	transport *transport.Transport // of a real client
+	lean      *lean.Transport      // of a light phone
 
 	received atomic.Int64 // bytes in the bodies of replies
 	over     atomic.Bool
@@ -61,6 +63,10 @@ func (s *session) open(q workload.Question) {
 	if k.link == nil {
 		k.link = s.pool.newLink()
 	}
+	if s.phone.light {
+		s.openLean(k)
+		return
+	}
 	s.link, s.transport = k.link, s.g.newTransport(k.link)
 	s.transport.Adopt(k.Kept)
 	if a := s.asking; a != nil {
@@ -68,18 +74,34 @@ func (s *session) open(q workload.Question) {
 	}
 }
 
+func (s *session) openLean(k kept) {
+	s.link, s.lean = k.link, k.lean
+	if s.lean == nil {
+		s.lean = lean.New(s.g.loop)
+	}
+	s.lean.Use(s.link)
+}
+
 // end closes the session's network, and passes what that has kept to a later session. After a failure
 // it passes only a ticket and what goes with it: to drop those would make the pool add to an overload.
 func (s *session) end(succeeded bool) {
 	s.over.Store(true)
-	time.AfterFunc(settle, func() {
-		k := kept{s.link, s.transport.Release()}
-		s.transport.Close()
-		if s.link.Working() && (succeeded || len(k.Tickets) > 0) {
+	passOn := func(k kept, hasTicket bool) {
+		// A share of light phones has one real one, which records the warm state.
+		if s.link.Working() && (succeeded || hasTicket) && s.phone.light == s.g.Share.Light() {
 			s.pool.put(k)
 		} else {
 			k.closeConns()
 		}
+	}
+	if s.lean != nil {
+		s.g.loop.Post(func() { passOn(kept{link: s.link, lean: s.lean}, s.lean.PassOn()) })
+		return
+	}
+	time.AfterFunc(settle, func() {
+		k := kept{link: s.link, Kept: s.transport.Release()}
+		s.transport.Close()
+		passOn(k, len(k.Tickets) > 0)
 	})
 }
 

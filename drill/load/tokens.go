@@ -12,6 +12,7 @@ import (
 	"larchmere.example/blindlot/drill/record"
 	"larchmere.example/blindlot/drill/timing"
 	"larchmere.example/blindlot/drill/workload"
+	"larchmere.example/blindlot/internal/operator/ifma"
 	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/phone/wallet"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -171,7 +172,7 @@ func (p *tokenPool) fetch(ctx context.Context, via http.RoundTripper, count int)
 	if err := errors.Join(keyErr, accountErr); err != nil {
 		return err
 	}
-	request, err := token.NewRequest(key, count)
+	request, err := token.NewRequest(ifma.TokenKey(key), count)
 	if err != nil {
 		return err
 	}

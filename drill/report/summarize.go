@@ -209,7 +209,7 @@ func (z *summarizer) question(q *record.Question) {
 	z.Counts[firstFailed] += o.firstFailed
 	z.Counts[restarted] += o.restarted
 	z.Counts[interrupted] += one(q.Interrupted)
-	if q.State == workload.Warm && !q.Connected {
+	if q.State == workload.Warm && !q.Connected && !q.Light {
 		z.Counts[warmDialled]++
 		z.Counts[warmDialledWithTicket] += one(q.Ticket)
 	}

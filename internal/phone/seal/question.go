@@ -53,19 +53,27 @@ type Question struct {
 	counter uint32 // of the newest message
 	offset  uint32 // the number of chunks taken
 	nonce   envelope.Nonce
+
+	encapsulate Encapsulator
 }
+
+// An Encapsulator is HPKE's setup of a sender.
+type Encapsulator func(publicKey, info []byte) (enc []byte, context envelope.Exporter, err error)
 
 // sealed is an envelope, and the token that it is bound to.
 type sealed struct {
 	envelope []byte
 	token    token.Token
-	context  *hpke.Sender
+	context  envelope.Exporter
 }
 
 // NewQuestion draws the secret of a question to a seat.
-func NewQuestion(seat attest.Seat) *Question {
+func NewQuestion(seat attest.Seat) *Question { return NewQuestionWith(seat, encapsulate) }
+
+// NewQuestionWith is for a load generator, whose questions need no secrecy. A question is only as secret as e makes it.
+func NewQuestionWith(seat attest.Seat, e Encapsulator) *Question {
 	secret := envelope.NewSecret()
-	return &Question{seat: seat, secret: secret, handle: secret.Handle(), version: envelope.V2}
+	return &Question{seat: seat, secret: secret, handle: secret.Handle(), version: envelope.V2, encapsulate: e}
 }
 
 // A Request is what the node's engine is asked.
@@ -92,7 +100,7 @@ func (q *Question) Seal(to *view.Recipient, t token.Token, r Request, now time.T
 		return false, envelope.ErrTooLarge
 	}
 	header := envelope.Header{Version: q.version, Seat: q.seat, KeyID: to.KeyID()}
-	enc, context, err := encapsulate(publicKey, header.Info(t.Digest()))
+	enc, context, err := q.encapsulate(publicKey, header.Info(t.Digest()))
 	if err != nil {
 		return false, problem.New(problem.Malformed, "seat %d's key is unusable: %v", q.seat, err)
 	}
@@ -109,7 +117,7 @@ func (q *Question) Seal(to *view.Recipient, t token.Token, r Request, now time.T
 	return needsPart, nil
 }
 
-func encapsulate(publicKey, info []byte) (enc []byte, context *hpke.Sender, err error) {
+func encapsulate(publicKey, info []byte) (enc []byte, context envelope.Exporter, err error) {
 	kem, kdf, aead := envelope.Suite()
 	key, err := kem.NewPublicKey(publicKey)
 	if err != nil {
