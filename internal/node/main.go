@@ -63,8 +63,20 @@ func run(newEngine func(Config, launch.Boot) (Engine, error)) error {
 	}
 	n.governor = &governor{node: n, load: economy.NewGovernor()}
 	ended := make(chan error, 3)
+	seated, leave := context.WithCancel(context.Background())
+	defer leave()
+	go func() {
+		<-n.vacated
+		leave()
+		_ = host.Report() // If the platform has gone, host.Serve says so.
+	}()
 	if w, ok := engine.(Watcher); ok {
-		go func() { ended <- w.Watch(context.Background()) }()
+		go func() {
+			// The platform ends the model server of a node that has vacated its seat.
+			if err := w.Watch(seated); !n.hasVacated() {
+				ended <- err
+			}
+		}()
 	}
 	go func() { ended <- host.Serve(context.Background(), n.Health) }()
 	go func() { ended <- n.Serve(ctx, host.Boot.Listen, host.Identity, host) }()

@@ -150,6 +150,9 @@ func (m *message) obey(b *link.Batch, chunks *held.Answer[*answer], work *answer
 // start begins the work on a whole envelope, unless another copy of the question has.
 func (m *message) start(b *link.Batch) error {
 	n, u := m.reader.node, m.upload
+	if n.hasVacated() {
+		return errVacated
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	a := &answer{node: n, cancel: cancel, resumable: m.resume != nil}
 	a.awaitsPart = !u.part().IsZero()

@@ -39,6 +39,8 @@ type Node struct {
 	governor *governor
 	gateways link.Group
 	draining atomic.Bool
+	// vacated is closed once a stopping node has left its address and its engine to the next.
+	vacated chan struct{}
 
 	streams, unfinished atomic.Int64
 	answered, failed    atomic.Uint64
@@ -46,7 +48,7 @@ type Node struct {
 
 // New returns a node with a Config from ParseConfig.
 func New(config Config, seat nodeid.Seat, engine Engine) *Node {
-	n := &Node{config: config, seat: seat, engine: engine}
+	n := &Node{config: config, seat: seat, engine: engine, vacated: make(chan struct{})}
 	n.keyring.Store(&keyring{})
 	n.slots = slots{total: config.Slots, maxQueue: config.Queue, changed: n.gateways.Announce}
 	n.answers = held.NewTable[*answer](config.AnswerMiB << 20)
@@ -60,6 +62,7 @@ func New(config Config, seat nodeid.Seat, engine Engine) *Node {
 func (n *Node) Health() launch.Health {
 	health := launch.Health{
 		Ready:    n.keyring.Load().bundle != nil && !n.draining.Load(),
+		Vacated:  n.hasVacated(),
 		Open:     int(max(n.streams.Load(), n.unfinished.Load())),
 		Answered: n.answered.Load(),
 		Failed:   n.failed.Load(),
@@ -76,6 +79,7 @@ func (n *Node) Health() launch.Health {
 func (n *Node) State() []byte {
 	ring := n.keyring.Load()
 	state := nodestate.State{Serving: ring.bundle != nil && !n.draining.Load(), Resumes: true, Load: nodestate.Load(n.slots.level.Load()), Bundle: ring.bundle}
+	state.Vacated = n.hasVacated()
 	for _, k := range ring.keys {
 		state.Keys = append(state.Keys, k.ID())
 	}

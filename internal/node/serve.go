@@ -8,6 +8,7 @@ import (
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/server/link/sock"
 	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 const (
@@ -17,14 +18,16 @@ const (
 	lateReaderWait = 10 * time.Second
 )
 
+var errVacated = problem.New(problem.SeatUnavailable, "the node has left its seat")
+
 // A gateway that goes silent counts as its answers' reader for about seven seconds, unless their phones resume.
 var patience = link.Patience{
 	Tick: time.Second, Open: 4 * time.Second, Idle: 30 * time.Second,
 	Suspect: 2 * time.Second, Abandon: 2 * time.Second, Dead: 2 * time.Second,
 }
 
-// Serve takes questions from gateways at addr. When ctx ends it finishes the
-// open answers, lets their phones resume them, and returns.
+// Serve takes questions from gateways at addr. When ctx ends it finishes the open answers and vacates
+// the seat, where the next node can then start. It returns once their phones have had time to resume them.
 func (n *Node) Serve(ctx context.Context, addr string, id *mtls.Identity, quote Quoter) error {
 	listener, err := sock.Listen(ctx, addr)
 	if err != nil {
@@ -51,11 +54,29 @@ func (n *Node) Serve(ctx context.Context, addr string, id *mtls.Identity, quote 
 	n.draining.Store(true)
 	n.gateways.Announce()
 	link.Drain(drainTime, &n.streams, &n.unfinished)
-	n.awaitLateReaders(n.gateways.Len)
-	unlink()
+	listener.Close()
 	<-listening
+	n.Vacate()
+	n.awaitLateReaders(n.gateways.Len)
 	n.gateways.Close()
 	return err
+}
+
+// Vacate makes the node refuse new questions for good, and tells gateways to look for the seat's
+// next node. Serve calls it.
+func (n *Node) Vacate() {
+	n.draining.Store(true)
+	close(n.vacated)
+	n.gateways.Announce()
+}
+
+func (n *Node) hasVacated() bool {
+	select {
+	case <-n.vacated:
+		return true
+	default:
+		return false
+	}
 }
 
 // KeepKeys makes, rotates and quotes the node's keys until ctx ends. Serve calls it.

@@ -174,6 +174,10 @@ func (a *answer) Closed(b *link.Batch, cause *problem.Error) {
 	case q.phase == ended || q.answeredWhole || q.broken:
 	case cause == link.ErrLost || cause == link.ErrUnread:
 		q.refuse(b, errSeatDown)
+	case q.forFormer != nil && q.sealer == nil && errors.Is(cause, problem.NotHeld):
+		q.askFormerNext(b)
+	case q.onlyFormer && errors.Is(cause, problem.NotHeld):
+		q.refuse(b, errSeatDown)
 	case q.withheld != nil && errors.Is(cause, problem.NotHeld):
 		q.refuse(b, q.withheld)
 	default:

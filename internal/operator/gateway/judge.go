@@ -76,6 +76,9 @@ func (q *request) reach(number attest.Seat) (*node, error) {
 	n := q.seat.connected()
 	if n == nil {
 		q.seat.hasten()
+		n = q.seat.connectedFormer()
+	}
+	if n == nil {
 		return nil, errSeatDown
 	}
 	return n, nil
@@ -180,6 +183,8 @@ func (q *request) part(b *link.Batch, content []byte) error {
 		return err
 	case !n.Resumes:
 		return errOldNode
+	case n.Vacated:
+		return errSeatDown
 	case n.link.Backlog() > busyNodeBacklog:
 		return errBacklog
 	case !q.seat.unpaid.Allow():
@@ -294,7 +299,7 @@ func (q *request) passResume(b *link.Batch, withheld error) error {
 	clear(bare.B[:nodestate.DigestSize])
 	q.release()
 	q.pending, q.withheld, q.complete, q.dropping = bare, withheld, true, true
-	return q.openNode(b)
+	return q.findAnswer(b)
 }
 
 // openNode starts the stream to the node with all that has been opened.

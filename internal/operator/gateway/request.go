@@ -66,8 +66,11 @@ type request struct {
 	due       *manifest.LedgerEpoch // set until the spend has been started
 	resumes   bool                  // the request starts with a resume
 	isPart    bool
-	withheld  error     // why the node got that resume without its envelope
-	timedFrom time.Time // when the request named its seat, if a refusal is to be held
+	withheld  error  // why the node got that resume without its envelope
+	forFormer []byte // that resume, until the seat's former node has been asked too
+	// onlyFormer says that the seat's present node, which might hold the answer, could not be asked.
+	onlyFormer bool
+	timedFrom  time.Time // when the request named its seat, if a refusal is to be held
 
 	seat          *seat
 	node          link.Stream

@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// A seat is dialled again after the first while phones may use it, after the
-	// second while they may not, and after the third if a request names it.
+	// A seat is dialled again after the first while phones may use it or its node has just
+	// vacated it, after the second otherwise, and after the third if a request names it.
 	redialListed = 250 * time.Millisecond
 	redialOut    = time.Second
 	redialWanted = 20 * time.Millisecond
@@ -40,6 +40,7 @@ type seat struct {
 	stop   context.CancelFunc
 
 	node   atomic.Pointer[node] // nil while there is no connection
+	former atomic.Pointer[node] // set while a node that has vacated the seat keeps its last answers
 	listed atomic.Bool
 	tried  atomic.Bool
 	wanted chan struct{} // hastens the next dial
@@ -130,7 +131,7 @@ func (s *seat) keepConnected(ctx context.Context, all *seats) {
 		s.attempted()
 		time.Sleep(redialWanted)
 		wait := redialOut
-		if s.listed.Load() {
+		if s.listed.Load() || s.former.Load() != nil {
 			wait = redialListed
 		}
 		select {
@@ -141,15 +142,26 @@ func (s *seat) keepConnected(ctx context.Context, all *seats) {
 	}
 }
 
-// connect follows the node's state until the connection ends.
+// connect follows the node's state until the connection ends, or the node vacates the seat.
 func (s *seat) connect(ctx context.Context, all *seats) {
 	var l *link.Link
+	var former *node
+	vacant := make(chan struct{})
 	follow := func(_ *link.Batch, p []byte) {
 		state, err := nodestate.Parse(p)
-		if err != nil {
+		switch {
+		case err != nil:
 			l.Close()
-		} else if s.node.Swap(&node{state, exchange.BundleReply(state.Bundle), l}) == nil {
-			s.attempted()
+		case former != nil:
+		case state.Vacated:
+			former = &node{State: state, link: l}
+			s.former.Store(former)
+			close(vacant)
+		default:
+			before := s.node.Swap(&node{state, exchange.BundleReply(state.Bundle), l})
+			if before == nil {
+				s.attempted()
+			}
 		}
 	}
 	done := all.turnToDial()
@@ -164,8 +176,16 @@ func (s *seat) connect(ctx context.Context, all *seats) {
 	if err != nil {
 		return
 	}
-	defer context.AfterFunc(ctx, l.Close)()
-	_ = l.Run() // The caller dials again, whatever ended it.
+	all.running.Go(func() {
+		defer context.AfterFunc(ctx, l.Close)()
+		_ = l.Run() // The seat is dialled again, whatever ended it.
+		if former == nil {
+			close(vacant)
+		} else {
+			s.former.CompareAndSwap(former, nil)
+		}
+	})
+	<-vacant
 }
 
 // turnToDial waits for room among the dials under way. One that hangs, as dials

@@ -182,6 +182,9 @@ func (w *world) get(number attest.Seat) *seat {
 	state := w.state()
 	state.Resumes = !w.old
 	w.seat.node.Store(&node{state, exchange.BundleReply(state.Bundle), w})
+	if state.Vacated {
+		w.seat.node.Store(nil)
+	}
 	return w.seat
 }
 
@@ -203,8 +206,10 @@ func (w *world) Silent() bool { return w.silent }
 func (*world) Doubt()         {}
 func (*world) Backlog() int   { return 0 }
 
-func (w *world) Open(r link.Receiver) link.Stream {
-	p := &pipe{world: w}
+func (w *world) Open(r link.Receiver) link.Stream { return w.openTo(w.node, r) }
+
+func (w *world) openTo(n *realnode.Node, r link.Receiver) link.Stream {
+	p := &pipe{world: w, node: n}
 	p.up, p.down = &end{pipe: p, frames: make(chan frame, 1<<12)}, &end{pipe: p, to: r, frames: make(chan frame, 1<<12)}
 	go p.down.carry()
 	w.mu.Lock()
@@ -226,6 +231,7 @@ func (w *world) lastPipe() (p *pipe) {
 // A pipe is one stream between the gateway and the node.
 type pipe struct {
 	world    *world
+	node     *realnode.Node
 	up, down *end
 
 	mu   sync.Mutex
@@ -248,7 +254,7 @@ type frame struct {
 
 // deliver lets the node have the stream.
 func (p *pipe) deliver() {
-	p.up.to = p.world.node.Accept(p.down)
+	p.up.to = p.node.Accept(p.down)
 	go p.up.carry()
 }
 

@@ -40,6 +40,8 @@ type node struct {
 	guest   *launch.Guest
 	boot    launch.Boot
 	exited  chan struct{}
+	// vacated is closed once the node has exited, or said that it no longer needs its address or its model server.
+	vacated chan struct{}
 	model   *modelServer
 	// unquoted tells why the node will get no quote.
 	unquoted chan error
@@ -83,7 +85,7 @@ func (s *seat) runNode(ctx context.Context, image *Image) error {
 	defer model.stop()
 	boot.ModelSocket = model.socket
 
-	n := &node{seat: s, boot: boot, exited: make(chan struct{}), model: model, unquoted: make(chan error, 1)}
+	n := &node{seat: s, boot: boot, exited: make(chan struct{}), vacated: make(chan struct{}), model: model, unquoted: make(chan error, 1)}
 	if err := n.start(ctx, program, measurement); err != nil {
 		return err
 	}
@@ -128,16 +130,37 @@ func (n *node) start(ctx context.Context, program *program, measurement attest.M
 		n.process.Kill()
 		n.exit = n.process.Wait()
 		closeAll(toNode, fromNode)
-		n.setPID(0)
-		n.models.observe(n.number, launch.EngineHealth{}, launch.Health{})
-		n.update(func(h *api.SeatHealth) { h.Ready = false })
+		n.vacate()
 		close(n.exited)
 	}()
 	return nil
 }
 
+// vacate ends the node's hold on the seat, if it still has one. Only the goroutine that reads the node calls it.
+func (n *node) vacate() {
+	if n.hasVacated() {
+		return
+	}
+	n.setPID(0)
+	n.models.observe(n.number, launch.EngineHealth{}, launch.Health{})
+	n.update(func(h *api.SeatHealth) { h.Ready = false })
+	close(n.vacated)
+}
+
+func (n *node) hasVacated() bool {
+	select {
+	case <-n.vacated:
+		return true
+	default:
+		return false
+	}
+}
+
 // quoteKey answers the node's request for a quote. No question can reach the node before the first.
 func (n *node) quoteKey(ctx context.Context, measurement attest.Measurement, key []byte) ([]byte, error) {
+	if n.hasVacated() {
+		return nil, errors.New("the node has left its seat")
+	}
 	n.model.output.close()
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
@@ -170,6 +193,9 @@ func (s *seat) setPID(pid int) {
 }
 
 func (n *node) heard(health launch.Health) {
+	if n.hasVacated() {
+		return
+	}
 	n.unanswered.Store(0)
 	if health.Ready {
 		n.started.Store(true)
@@ -183,6 +209,9 @@ func (n *node) heard(health launch.Health) {
 		}
 		h.Load = float64(health.Busy+health.Queued) / float64(max(health.Slots, 1))
 	})
+	if health.Vacated && n.stopping.Load() {
+		n.vacate()
+	}
 }
 
 func (n *node) watch(ctx context.Context, image *Image) error {
@@ -257,7 +286,8 @@ func (n *node) outlive() error {
 	return fmt.Errorf("its model server ended (%v)%s", n.model.exit, n.model.output.quote())
 }
 
-// stop lets the node finish its answers, and waits until it has exited.
+// stop lets the node finish its answers, and waits until it has vacated the seat. The node then keeps
+// them a little longer for phones that resume, while the next one starts.
 func (n *node) stop() {
 	n.stopping.Store(true)
 	n.update(func(h *api.SeatHealth) { h.Ready = false })
@@ -266,6 +296,9 @@ func (n *node) stop() {
 	} else {
 		n.process.Kill()
 	}
-	defer time.AfterFunc(stopPatience, n.process.Kill).Stop()
-	<-n.exited
+	n.leaving.Go(func() {
+		defer time.AfterFunc(stopPatience, n.process.Kill).Stop()
+		<-n.exited
+	})
+	<-n.vacated
 }

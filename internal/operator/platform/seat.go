@@ -27,6 +27,9 @@ type seat struct {
 	// quoted is the view under the last quote.
 	quoted atomic.Pointer[view.Snapshot]
 
+	// leaving counts the nodes that have been told to stop and have not exited.
+	leaving sync.WaitGroup
+
 	mu     sync.Mutex
 	wanted *Image
 	status api.SeatHealth
@@ -91,6 +94,7 @@ func (s *seat) update(change func(*api.SeatHealth)) {
 }
 
 func (s *seat) run(ctx context.Context) {
+	defer s.leaving.Wait()
 	for ctx.Err() == nil {
 		var retry <-chan time.Time
 		if image := s.wants(); image != nil {

@@ -55,11 +55,7 @@ func (h *Host) listen() {
 			if m.Requote && len(h.requote) == 0 {
 				h.requote <- struct{}{}
 			}
-			var health Health
-			if f := h.health.Load(); f != nil {
-				health = (*f)()
-			}
-			err = h.conn.send(message{Health: &health})
+			err = h.Report()
 		case m.Quoted != nil:
 			select {
 			case h.quotes <- *m.Quoted:
@@ -73,6 +69,15 @@ func (h *Host) listen() {
 			return
 		}
 	}
+}
+
+// Report sends the platform the node's health, as a poll does.
+func (h *Host) Report() error {
+	var health Health
+	if f := h.health.Load(); f != nil {
+		health = (*f)()
+	}
+	return h.conn.send(message{Health: &health})
 }
 
 // Serve answers the platform's polls with health until ctx ends, when it returns

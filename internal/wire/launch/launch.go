@@ -35,6 +35,8 @@ type Boot struct {
 type Health struct {
 	// Ready says that the node listens and has a quoted key.
 	Ready bool `json:"ready"`
+	// Vacated says that a stopping node no longer needs its address or its model server, so that the next can start.
+	Vacated bool `json:"vacated,omitzero"`
 	// Open is the number of questions that it holds.
 	Open int `json:"open"`
 	// Answered counts questions that the engine finished, and Failed those on

@@ -22,6 +22,9 @@ type State struct {
 	Serving bool
 	// Resumes says that the node takes messages of version 2.
 	Resumes bool
+	// Vacated says that a stopping node has given up the seat's address to the next node. It still
+	// resumes its finished answers, over the links that it has.
+	Vacated bool
 	Load    Load
 	// Keys are those that the node can open.
 	Keys   []nodeid.KeyID
@@ -34,6 +37,7 @@ const (
 	flagResumes
 	flagBusy
 	flagPacked
+	flagVacated
 )
 
 // A Load says how long a node's queue is. Each level refuses more kinds of question.
@@ -85,6 +89,9 @@ func (s State) Append(dst []byte) []byte {
 	if s.Resumes {
 		flags |= flagResumes
 	}
+	if s.Vacated {
+		flags |= flagVacated
+	}
 	dst = append(dst, flags, byte(len(s.Keys)))
 	for _, id := range s.Keys {
 		dst = append(dst, id[:]...)
@@ -101,7 +108,7 @@ func Parse(data []byte) (State, error) {
 	if len(data) < 2 {
 		return State{}, errState
 	}
-	s := State{Serving: data[0]&flagServing != 0, Resumes: data[0]&flagResumes != 0, Load: loadOf(data[0])}
+	s := State{Serving: data[0]&flagServing != 0, Resumes: data[0]&flagResumes != 0, Vacated: data[0]&flagVacated != 0, Load: loadOf(data[0])}
 	keysSize, rest := int(data[1])*idSize, data[2:]
 	if len(rest) < keysSize || len(rest)-keysSize > nodeid.MaxBundleSize {
 		return State{}, errState

@@ -1,0 +1,111 @@
+package gateway
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	realnode "larchmere.example/blindlot/internal/node"
+	"larchmere.example/blindlot/internal/server/link"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+// A formerLink leads to a node that has vacated the seat.
+type formerLink struct {
+	*world
+	to     *realnode.Node
+	paused bool
+}
+
+func (l *formerLink) Open(r link.Receiver) link.Stream { return l.openTo(l.to, r) }
+func (l *formerLink) Silent() bool                     { return l.paused }
+
+// vacate stops the node by plan, and leaves the seat empty until restartNode.
+func (w *world) vacate() *formerLink {
+	w.stopNode()
+	w.node.Vacate()
+	l := &formerLink{world: w, to: w.node}
+	w.seat.former.Store(&node{State: w.state(), link: l})
+	synctest.Wait()
+	return l
+}
+
+// unread returns a phone whose answer has finished without it. If begun is set, it has had a chunk.
+func (w *world) unread(question string, begun bool) *phone {
+	w.engine = thinks(time.Second)
+	p := w.phone(question)
+	c := p.ask()
+	if begun {
+		time.Sleep(500 * time.Millisecond)
+		p.read(c)
+	}
+	c.hangUp()
+	time.Sleep(2 * time.Second)
+	return p
+}
+
+func (w *world) expectResumed(p *phone, want string) {
+	w.t.Helper()
+	p.read(p.ask())
+	if string(p.text) != want || !p.whole {
+		w.t.Fatalf("got %q, want all of %q", p.text, want)
+	}
+}
+
+func TestAnswersAreResumedFromANodeThatHasVacatedItsSeat(t *testing.T) {
+	for name, begun := range map[string]bool{"with the envelope": false, "after a chunk": true} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, "", func(w *world) {
+				early, late := w.unread("early", begun), w.unread("late", begun)
+				w.vacate()
+				w.expectResumed(early, "early")
+				w.restartNode()
+				next := w.unread("next", begun)
+				w.expectResumed(late, "late")
+				w.expectResumed(next, "next")
+				w.expectInferences(3)
+			})
+		})
+	}
+}
+
+func TestAVacatedSeatSpendsNoToken(t *testing.T) {
+	simulate(t, "", func(w *world) {
+		p := w.phone("q")
+		p.pay(mint())
+		w.vacate()
+		p.refused(p.ask(), problem.SeatUnavailable)
+		p.refused(p.ask(), problem.SeatUnavailable)
+		w.restartNode()
+		p.refused(p.ask(), problem.StaleKey)
+		if w.spends != 0 {
+			t.Errorf("%d tokens were spent", w.spends)
+		}
+	})
+}
+
+func TestAQuestionThatArrivesAfterItsNodeHasVacatedDoesNotRun(t *testing.T) {
+	simulate(t, "", func(w *world) {
+		w.phone("q").askSlowly()
+		w.vacate()
+		w.lastPipe().deliver()
+		synctest.Wait()
+		w.expectInferences(0)
+	})
+}
+
+func TestAnAnswerIsLostOnlyIfBothOfASeatsNodesSaySo(t *testing.T) {
+	simulate(t, "", func(w *world) {
+		lost := w.unread("lost", true)
+		w.restartNode()
+		kept := w.unread("kept", true)
+		former := w.vacate()
+		lost.refused(lost.ask(), problem.SeatUnavailable)
+		w.restartNode()
+		former.paused = true
+		kept.refused(kept.ask(), problem.SeatUnavailable)
+		former.paused = false
+		w.expectResumed(kept, "kept")
+		lost.refused(lost.ask(), problem.NotHeld)
+	})
+}
