@@ -83,6 +83,7 @@ func TestABrokenReleaseHaltsItsRollout(t *testing.T) {
 	if s := f.status(); s.Releases[0].Live != 6 || len(s.Rollout.Failed) != 2 {
 		t.Errorf("%+v, %+v", s, s.Rollout)
 	}
+	succeed(t, "monitor", "--config", f.Device(), "--state", t.TempDir(), "--once")
 }
 
 func TestKeysRotateOnScheduleWithNoFailedQuestion(t *testing.T) {

@@ -72,6 +72,8 @@ So are its paths and the names of its tests: older entries come from before the 
 - [liveness](liveness.md): Who is live: ask the gateways
 - [rollouts](rollouts.md): Rollouts that cost no redraws and keep the floor
 - [rollout-budget](rollout-budget.md): One budget in place of waves
+- [vacating](vacating.md): A stopped node leaves its seat before it leaves its answers
+- [halted-rollouts](halted-rollouts.md): A halted rollout is not an attack
 - [platform](platform.md): Measuring what really runs
 - [confinement](confinement.md): Confining nodes and model servers
 - [keys](keys.md): Keys that no one machine chooses

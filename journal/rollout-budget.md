@@ -47,7 +47,9 @@ Each of seven kinds of bad release halts having reached at most four seats, in f
 - Two more came from a drill, and are now simulated too: seats that were lost before a revocation restarted them, and seats that served while only their platform was silent, both halted a sound release.
 - One came from a host that lost half its time to the hypervisor. The starved leader knew no seat to be well, so five silent ones were "5 of 5", with 2,000 serving. A listed seat now counts for the release until it is known to be sick.
 
-## Two workloads that now fail
+## Two workloads that failed
+
+[A later entry](vacating.md) has the cure.
 
 `troubled-rollout.json` overruns by 91 to 105 s where it allows 60, and `two-rollouts.json` does not finish its rollouts. Both files are unchanged.
 

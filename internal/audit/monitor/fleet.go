@@ -11,9 +11,8 @@ import (
 )
 
 const (
-	// A fleet has shrunk under this share of the most live seats in peakDays.
-	shrinkPercent = 80
-	peakDays      = 7
+	// A fleet has shrunk if it is far under the most live seats in peakDays.
+	peakDays = 7
 	// An eviction takes a live seat out for any other reason than a change of release. The fleet flaps if,
 	// in flapWindow, one seat has seatFlaps of them, or there are fleetFlaps
 	// separate ones and one for each twenty seats.
@@ -47,6 +46,9 @@ type fleet struct {
 	Drained time.Time          `json:"drained,omitzero"`
 	// Mixed is set from a seat's move to Target until every seat in service runs it.
 	Mixed bool `json:"mixed,omitempty"`
+	// Trial is the latest release's. FellBack says that the last move took a seat back from it.
+	Trial    trial `json:"trial,omitzero"`
+	FellBack bool  `json:"fell_back,omitempty"`
 	// Dip is set while a fleet that was once clear of its floor has shrunk.
 	Dip *dip `json:"dip,omitempty"`
 	// WasClear is set once the fleet has been clear of its floor.
@@ -94,9 +96,6 @@ func (f *fleet) peak(c census, now time.Time) int {
 	return min(peak, c.seats)
 }
 
-// unshrunk is the fewest live seats that do not count as shrunk from a peak.
-func unshrunk(peak int) int { return (peak*shrinkPercent + 99) / 100 }
-
 func (a *audit) checkSeats(m *manifest.Manifest) {
 	f, seen := &a.Fleet, a.seen()
 	if len(m.Seats) < len(a.last.Seats) {
@@ -119,7 +118,7 @@ func (a *audit) checkSeats(m *manifest.Manifest) {
 	a.checkDip(c, moved)
 }
 
-// followSeats judges each seat's change. It returns the seats that were evicted, and how many moved to another release.
+// followSeats judges each seat's change. It returns the seats that were evicted, and how many moved to another release, less those that fell back.
 func (a *audit) followSeats(m *manifest.Manifest) (evicted []attest.Seat, moved int) {
 	f := &a.Fleet
 	releases := make([]*Release, len(m.Releases))
@@ -150,8 +149,7 @@ func (a *audit) followSeats(m *manifest.Manifest) (evicted []attest.Seat, moved 
 		serving[e.Release] = true
 		f.Ran[i] = release.Entry + 1
 		if ran != 0 && ran != f.Ran[i] {
-			moved++
-			a.noteMove(seat, release, f.Ran[i] < ran)
+			moved += a.noteMove(m, move{seat: seat, from: ran - 1, to: release, drained: was == manifest.Out && f.Restarting[seat]})
 			// Questions follow their seat, so a seat can be lent to a release after a victim has drawn it.
 			if was == manifest.Live {
 				lent = append(lent, seat)
@@ -171,20 +169,6 @@ func (a *audit) followSeats(m *manifest.Manifest) (evicted []attest.Seat, moved 
 	}
 	a.noteServing(releases, serving)
 	return evicted, moved
-}
-
-func (a *audit) noteMove(seat attest.Seat, to *Release, older bool) {
-	f := &a.Fleet
-	if to.Measurement != f.Target {
-		if older {
-			a.report(true, KindOldRelease, "seat %d went back to the older release %s", seat, short(to.Measurement))
-		} else {
-			a.report(false, KindRollout, "seats began to move to release %s", short(to.Measurement))
-		}
-		f.Mixed = true
-	}
-	f.Target = to.Measurement
-	f.Moved = a.seen()
 }
 
 // noteServing dates the releases that a manifest has seats on, and the end of a rollout.
@@ -212,7 +196,7 @@ func (a *audit) noteServing(listed []*Release, serving []bool) {
 // to hold a victim on, however soon the next follows.
 func (a *audit) checkDip(c census, moved int) {
 	f, seen := &a.Fleet, a.seen()
-	enough := max(c.clear(), unshrunk(f.peak(c, seen)))
+	enough := max(c.clear(), manifest.Unshrunk(f.peak(c, seen)))
 	low := c.live < enough
 	if low && f.WasClear && f.Dip == nil {
 		f.Dip = &dip{Entry: a.Next, Began: seen, Least: c.live}
@@ -230,6 +214,7 @@ func (a *audit) checkDip(c census, moved int) {
 	rollout, during := f.Dip.Moved >= enough-f.Dip.Least, ""
 	if rollout {
 		during = " during a rollout"
+		f.Trial.From = nil // Seats that have explained a dip cannot go back unreported.
 	}
 	a.report(!rollout, KindFloor, "from entry %d, seen at %s, the fleet fell to %d live seats of %d%s, against a floor of %d",
 		f.Dip.Entry, stamp(f.Dip.Began), f.Dip.Least, c.seats, during, c.floor)
@@ -275,10 +260,10 @@ func (a *audit) conditions(now time.Time) (found []Finding) {
 	case c.live < c.clear():
 		add(true, KindFloor, "%d of %d seats are live, at the floor of %d, so each gets %.2f times its share of questions",
 			c.live, c.seats, c.floor, float64(c.seats)/float64(c.live))
-	case c.live < unshrunk(peak):
+	case c.live < manifest.Unshrunk(peak):
 		// A rollout explains only the seats that it has drained.
 		planned := a.last.Count(manifest.Draining) + len(f.Restarting)
-		add(!f.rollingOut(now) || c.live+planned < unshrunk(peak), KindShrinking, "%d seats are live, down from %d", c.live, peak)
+		add(!f.rollingOut(now) || c.live+planned < manifest.Unshrunk(peak), KindShrinking, "%d seats are live, down from %d", c.live, peak)
 	}
 	if r := a.rollout(now); r != nil && !f.rollingOut(now) && 2*r.Moved < r.Total {
 		add(true, KindLent, "%d of %d seats run release %s, and no rollout is moving the rest", r.Moved, r.Total, short(r.To))

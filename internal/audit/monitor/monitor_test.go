@@ -114,6 +114,12 @@ func (w *world) wave(from, to int, old, next uint8) {
 	w.set(from, to, manifest.Live, next)
 }
 
+// fallBack evicts seats, which return on the first release.
+func (w *world) fallBack(from, to int) {
+	w.set(from, to, manifest.Out, 0)
+	w.set(from, to, manifest.Live, 0)
+}
+
 func (w *world) rotate(notBefore, life time.Duration, epochs uint32) {
 	w.Log.Update(func(m *manifest.Manifest) {
 		seed, from := viewtest.Seed(), w.now().Add(notBefore)
@@ -152,6 +158,81 @@ func TestAlerts(t *testing.T) {
 			}
 			w.wave(7, 8, 1, 0)
 			w.wave(7, 8, 0, 1)
+		}},
+		"a rollout that halts in its first seats": {none, func(w *world) {
+			w.publish(w.NewRelease("second"))
+			w.wave(0, 3, 0, 1)
+			w.fallBack(0, 1)
+			w.wave(3, 4, 0, 1)
+			w.fallBack(1, 3)
+			w.wave(3, 4, 1, 0)
+		}},
+		"two releases that halt": {none, func(w *world) {
+			for i, name := range []string{"second", "third"} {
+				w.publish(w.NewRelease(name))
+				w.wave(0, 3, 0, uint8(i+1))
+				w.fallBack(0, 3)
+			}
+		}},
+		"five seats that try a release and go back": {monitor.KindOldRelease, func(w *world) {
+			w.publish(w.NewRelease("second"))
+			for i := range 5 {
+				w.wave(i, i+1, 0, 1)
+				w.fallBack(i, i+1)
+			}
+		}},
+		"a seat that tries a release twice": {monitor.KindOldRelease, func(w *world) {
+			w.publish(w.NewRelease("second"))
+			for range 2 {
+				w.wave(7, 8, 0, 1)
+				w.fallBack(7, 8)
+			}
+		}},
+		"a seat that tries a release with no drain": {monitor.KindOldRelease, func(w *world) {
+			w.publish(w.NewRelease("second"))
+			w.set(7, 8, manifest.Out, 0)
+			w.set(7, 8, manifest.Live, 1)
+			w.fallBack(7, 8)
+		}},
+		"a seat that tries a release that was passed over": {monitor.KindOldRelease, func(w *world) {
+			w.publish(w.NewRelease("a debug build"))
+			w.publish(w.NewRelease("third"))
+			w.wave(7, 8, 0, 1)
+			w.fallBack(7, 8)
+		}},
+		"a seat that goes back further than it came": {monitor.KindOldRelease, func(w *world) {
+			w.publish(w.NewRelease("second"))
+			for i := 0; i < 100; i += 10 {
+				w.wave(i, i+10, 0, 1)
+			}
+			w.publish(w.NewRelease("third"))
+			w.wave(7, 8, 1, 2)
+			w.fallBack(7, 8)
+		}},
+		"a seat lent to an older release behind a halted rollout": {monitor.KindOldRelease, func(w *world) {
+			w.publish(w.NewRelease("second"))
+			for i := 0; i < 90; i += 10 {
+				w.wave(i, i+10, 0, 1)
+			}
+			w.publish(w.NewRelease("third"))
+			w.wave(99, 100, 0, 2)
+			w.fallBack(99, 100)
+			w.wave(7, 8, 1, 0)
+		}},
+		"a deep dip behind a halted rollout": {monitor.KindFloor, func(w *world) {
+			w.publish(w.NewRelease("second"))
+			w.set(0, 23, manifest.Draining, 0)
+			w.wave(0, 2, 0, 1)
+			w.fallBack(0, 2)
+			w.set(2, 23, manifest.Live, 0)
+		}},
+		"a deep dip that is ended by seats which then go back": {monitor.KindOldRelease, func(w *world) {
+			w.publish(w.NewRelease("second"))
+			w.set(0, 23, manifest.Draining, 0)
+			w.set(0, 3, manifest.Out, 0)
+			w.set(0, 3, manifest.Live, 1)
+			w.set(3, 23, manifest.Live, 0)
+			w.fallBack(0, 3)
 		}},
 		"a revoked release listed again": {monitor.KindOldRelease, func(w *world) {
 			w.publish(w.NewRelease("second"))

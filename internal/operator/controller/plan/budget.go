@@ -16,12 +16,13 @@ const (
 	// A rollout drains seats while the others' slots would be at most drainLoad full, and calls
 	// them back above callBackLoad. Blind draws begin to queue between the two.
 	drainLoad, callBackLoad = 0.82, 0.9
-	// reserveShare is the inverse of the part of the seats above the floor that a rollout leaves
-	// live, for other faults and for stragglers whose release is revoked.
-	reserveShare = 3
 	// shortfallShare is the inverse of the most that restarts may leave the floor short of well
 	// seats when a zone fails. A phone's budget earns one redraw in as many questions.
 	shortfallShare = 32
+	// A hurried rollout may leave it short by the inverse of briefShare, if restarts take under
+	// briefRestart. That costs phones about as many redraws as the second in which the zone is still listed.
+	briefShare   = 8
+	briefRestart = 8 * time.Second
 )
 
 func seatsFor(demand, load float64) int { return int(math.Ceil(demand / load)) }
@@ -31,6 +32,8 @@ func seatsFor(demand, load float64) int { return int(math.Ceil(demand / load)) }
 // fails meanwhile. A seat begins to drain only if the budget foresees room when the drain ends.
 type budget struct {
 	floor, most int
+	// brief is how many more seats may be down, once the release is proven, because they will soon be back.
+	brief int
 	// up counts the seats that are live or could be called back, and down those that restart.
 	up, down tally
 	// unproven seats have been given the release and have not yet served it for long enough.
@@ -50,6 +53,9 @@ func (t *tally) outside(zone string) int { return t.total - t.in[zone] }
 // budgetIn returns the budget as it will be after some time, if restarts go as they have.
 func (p *step) budgetIn(ahead time.Duration) *budget {
 	b := &budget{floor: p.Floor, most: p.Rollout.Most, up: tally{in: map[string]int{}}, down: tally{in: map[string]int{}}}
+	if p.hurried && p.Fleet.Restart > 0 && p.Fleet.Restart < briefRestart {
+		b.brief = p.Floor / briefShare
+	}
 	for i, s := range p.Seats {
 		if !p.inService(i) {
 			continue
@@ -99,7 +105,11 @@ func (p *step) backIn(i int, lookingAhead bool) (back time.Duration, inFlight bo
 // limit returns how many seats outside a zone may be down, in case that zone fails. A
 // fleet that cannot spare a zone and a seat together still moves, a few seats at a time.
 func (b *budget) limit(lost string) int {
-	return max(b.up.outside(lost)+b.down.outside(lost)-b.floor, b.floor/shortfallShare, 1)
+	spare := b.up.outside(lost) + b.down.outside(lost) - b.floor
+	if b.proven > 0 {
+		spare += b.brief
+	}
+	return max(spare, b.floor/shortfallShare, 1)
 }
 
 func (b *budget) mayTry() bool { return b.unproven < firstTrials+trialsPerProof*b.proven }
@@ -181,7 +191,7 @@ func (p *step) restartIdle(waiters []int) {
 	b := p.budgetIn(0)
 	// Sick seats cannot judge a release, so they wait until another has proved it, if any is left to.
 	proved := b.proven > 0 || b.unproven == 0 && !slices.ContainsFunc(waiters, sound)
-	spared := p.serving() >= max(p.Floor, seatsFor(p.picture.Demand, drainLoad))
+	spared := p.canSpare()
 	for _, i := range waiters {
 		switch s, h := &p.Seats[i], p.health(i); {
 		case sound(i) || !h.Heard:
@@ -227,27 +237,16 @@ func (p *step) restartDrained(waiters []int) (first holdup) {
 // restartTime returns how long a restart should take. Until one has been timed, it guesses low.
 func (p *step) restartTime() time.Duration { return cmp.Or(p.Fleet.Restart, p.Drain/8) }
 
-// reserve returns how many seats above the floor stay live, of so many that could be. A rollout that
-// would otherwise miss the time that it was given uses more, but still stays clear of the floor.
-func (p *step) reserve(seats, waiting int) int {
-	spare := seats - p.Floor
-	usual, least := (spare+reserveShare-1)/reserveShare, max(p.Floor/20, spare/20+1)
-	r, cycle := p.Rollout, p.Drain+p.Fleet.Restart
-	left := time.UnixMilli(r.Began).Add(r.Over - cycle - p.Prove).Sub(p.now)
-	switch {
-	case r.Over == 0 || usual <= least:
-		return usual
-	case left < cycle:
-		return least
-	}
-	return min(max(spare-int(time.Duration(waiting)*cycle/left), least), usual)
-}
-
 // startDrains marks the seats whose turn has come, and for which there will be room.
 func (p *step) startDrains(waiters []int) (first holdup) {
 	now, serving := p.budgetIn(0), p.serving()
-	out := now.up.total + now.down.total - serving
+	out := now.up.total + now.down.total - serving + p.felled()
 	keep := max(p.Floor+p.reserve(serving+out, len(waiters)), seatsFor(p.picture.Demand, drainLoad))
+	if now.proven == 0 && !p.hurried {
+		keep = max(keep, p.unshrunk(serving+out))
+		onTrial := p.onTrial()
+		serving, out = serving-onTrial, out+onTrial
+	}
 	then := p.budgetIn(p.Drain + 2*p.batchTime())
 	for _, i := range waiters {
 		s := &p.Seats[i]

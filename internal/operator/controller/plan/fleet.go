@@ -99,6 +99,11 @@ func (f *Fleet) Clone() *Fleet {
 
 // Same reports whether f and other differ in nothing that is worth storing.
 func (f *Fleet) Same(other *Fleet) bool {
+	// A new leader takes up drains and proofs at the age that they had when they were last stored.
+	const storeEvery = 1000 // milliseconds
+	if f.Rollout.running() && f.Clock/storeEvery != other.Clock/storeEvery {
+		return false
+	}
 	return f.Current == other.Current && slices.Equal(f.Seats, other.Seats) &&
 		slices.Equal(f.Releases, other.Releases) && reflect.DeepEqual(f.Rollout, other.Rollout)
 }
@@ -174,9 +179,13 @@ func (f *Fleet) Listed() []bool {
 }
 
 // Count returns the number of seats in a state.
-func (f *Fleet) Count(state manifest.State) (n int) {
+func (f *Fleet) Count(state manifest.State) int {
+	return f.count(func(s Seat) bool { return s.State == state })
+}
+
+func (f *Fleet) count(match func(Seat) bool) (n int) {
 	for _, s := range f.Seats {
-		if s.State == state {
+		if match(s) {
 			n++
 		}
 	}

@@ -48,7 +48,7 @@ func (r *Rollout) turnOf(s Seat) time.Time {
 }
 
 const (
-	// A node that has exited this often in a row will not come up.
+	// A node that has exited this often in a row, or been evicted this often before its proof, will not come up.
 	hopelessCrashes = 3
 	// A node that still serves its old release this long after the order is stuck.
 	ignoredFor = 30 * time.Second
@@ -144,6 +144,12 @@ func (p *step) arrive(s *Seat) {
 	s.Move, s.Proving, s.Since = moved, !s.Excused, p.Clock
 }
 
+// hasProved reports whether a live seat has served the new release for long enough. A new leader has
+// not watched it all that time, and goes by the word of the last unless the node has exited.
+func (p *step) hasProved(i int) bool {
+	return p.well(i) && p.since(p.Seats[i]) >= p.Prove && (p.health(i).For >= p.Prove || !p.exited(i))
+}
+
 // exited reports whether the node of a seat has ended on the new release.
 func (p *step) exited(i int) bool {
 	h := p.health(i)
@@ -175,13 +181,17 @@ func (p *step) hopeless(i int) bool {
 	if h.Up() { // on another release, so it has not even begun to stop
 		patience = min(patience, ignoredFor)
 	}
-	return p.against(i) && (h.Crashes >= hopelessCrashes || p.Rollout.Phase == api.Halted) ||
-		s.Move == restarting && !p.picture.Partial && p.since(s) > patience
+	gaveUp := h.Crashes >= hopelessCrashes || s.Proving && s.Strikes >= hopelessCrashes || p.Rollout.Phase == api.Halted
+	awaited := s.Move == restarting || s.Proving && s.State == manifest.Out && h.Heard
+	return p.against(i) && gaveUp || awaited && !p.picture.Partial && p.since(s) > patience
 }
 
 // sendBack gives a seat its old release again, if that is still allowed.
 func (p *step) sendBack(s *Seat, as move) {
 	s.Move, s.Proving = as, false
+	if s.State == manifest.Out {
+		s.Since = p.Clock
+	}
 	if p.Usable(s.Was) {
 		s.Release = s.Was
 	}
@@ -227,7 +237,9 @@ func (p *step) judgeRollout() {
 			p.arrive(s)
 		case s.Proving && h.Silent && h.Reach == health.Reached: // it serves, and nobody can vouch for it
 			s.Proving, s.Excused = false, true
-		case s.Proving && s.State == manifest.Live && p.well(i) && min(h.For, p.since(*s)) >= p.Prove:
+		case s.Proving && s.State == manifest.Live && p.sick(i):
+			s.Since = p.Clock
+		case s.Proving && s.State == manifest.Live && p.hasProved(i):
 			s.Proving = false
 			p.set(s, manifest.Live)
 		}

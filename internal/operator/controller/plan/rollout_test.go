@@ -109,6 +109,28 @@ func TestABadReleaseHaltsInItsFirstSeats(t *testing.T) {
 	}
 }
 
+// Monitors alert on a dip that no moved seats end, so a rollout that halts must not have made one.
+// A release that hangs machines is left out, since the seats that it takes are really lost.
+func TestARolloutThatHaltsHasNotShrunkTheFleet(t *testing.T) {
+	t.Parallel()
+	for _, flaw := range []flaw{exitsAtStart, neverReady, diesAtQuestion, refusesGateways, freezesSoon} {
+		for _, seats := range []int{5, 8, 12, 16, 29, 60} {
+			t.Run(fmt.Sprint(flaw, ", ", seats), func(t *testing.T) {
+				t.Parallel()
+				w := newSlowWorld(t, seats)
+				w.flaws[releaseB] = flaw
+				w.rollout(api.Rollout{Release: releaseB})
+				w.await(api.Halted)
+				w.run(time.Minute)
+				w.wantAllOn(releaseA)
+				if w.leastLive < manifest.Unshrunk(seats) || len(w.tried) > min(4, seats/2) {
+					t.Errorf("as few as %d seats were live, and %d tried it", w.leastLive, len(w.tried))
+				}
+			})
+		}
+	}
+}
+
 func TestAReleaseThatFailsLateHaltsAndRollsBack(t *testing.T) {
 	t.Parallel()
 	w := newSlowWorld(t, 240)

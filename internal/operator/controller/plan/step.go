@@ -27,10 +27,14 @@ type step struct {
 	now     time.Time
 	live    int
 	evicted []attest.Seat
+	// hurried says that the rollout would miss the time that it was given, at the usual pace.
+	hurried bool
 }
 
 func (f *Fleet) newStep(now time.Time, picture *health.Picture, limits Limits) *step {
-	return &step{Fleet: f, Limits: limits, picture: picture, now: now, live: f.Count(manifest.Live)}
+	p := &step{Fleet: f, Limits: limits, picture: picture, now: now, live: f.Count(manifest.Live)}
+	p.hurried = p.isBehind()
+	return p
 }
 
 // Step brings the fleet up to date with its orders and its health. What protects phones happens
@@ -131,8 +135,12 @@ func (s Seat) Backoff() time.Duration {
 // no small fleet that an attacker could hold a phone on. A rollout that ends an outage does not wait for that.
 func (p *step) admit() {
 	var ready []*Seat
+	mayLinger := p.hurried && p.canSpare()
 	for i := range p.Seats {
 		s := &p.Seats[i]
+		if mayLinger && p.awaitsProof(i) {
+			continue
+		}
 		if s.State == manifest.Out && p.inService(i) && p.well(i) && (p.health(i).For >= s.Backoff() || p.live < p.Floor) {
 			ready = append(ready, s)
 		}
@@ -171,14 +179,18 @@ func (p *step) serving() (n int) {
 	return n
 }
 
+// drainsOn reports whether a seat may keep its drain while the rollout is paused. Only a hurried
+// rollout lets it, in the hope that the outage is short.
+func (p *step) drainsOn(s Seat) bool { return p.hurried && p.since(s) < 2*p.Drain }
+
 // callBack returns to service the draining seats that have no more reason to leave, and as many
-// others as the floor and the load need. The load never takes a rollout's last seat.
+// others as the floor and the load need. The load never takes a running rollout's last seat.
 func (p *step) callBack() {
 	var leaving []int
 	for i := range p.Seats {
 		switch s := &p.Seats[i]; {
 		case s.State != manifest.Draining || p.sick(i):
-		case s.Hold == "" && (s.Move != waiting || !p.Rollout.running()):
+		case s.Hold == "" && (s.Move != waiting || !p.Rollout.running() && !p.drainsOn(*s)):
 			p.set(s, manifest.Live)
 		default:
 			leaving = append(leaving, i)
@@ -186,8 +198,12 @@ func (p *step) callBack() {
 	}
 	p.sortByTurn(leaving)
 	serving, needed := p.serving(), seatsFor(p.picture.Demand, callBackLoad)
+	paused := p.Rollout.active() && !p.Rollout.running()
+	if paused {
+		needed = max(needed, p.Floor+p.leastReserve(p.InService()))
+	}
 	for k, i := range slices.Backward(leaving) {
-		if s := &p.Seats[i]; serving < p.Floor || serving < needed && s.Hold == "" && k > 0 {
+		if s := &p.Seats[i]; serving < p.Floor || serving < needed && s.Hold == "" && (k > 0 || paused) {
 			p.set(s, manifest.Live)
 			serving++
 		}

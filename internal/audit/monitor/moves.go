@@ -1,0 +1,83 @@
+package monitor
+
+import (
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/manifest"
+)
+
+// trialSeats is the most seats that a bad release reaches before its rollout halts.
+const trialSeats = 4
+
+// A move is a seat's change of release, from the one whose Entry is from.
+type move struct {
+	seat    attest.Seat
+	from    uint64
+	to      *Release
+	drained bool
+}
+
+// A trial is the start of a release's first rollout. Its seats may go back without an alert, since
+// a rollout that halts does that. This gives an operator nothing: only the release that the app team
+// approved last has a trial, it has only one, and the operator could as well move the whole fleet to it.
+type trial struct {
+	// Entry is the release's.
+	Entry uint64 `json:"entry"`
+	// From holds the Entry of the release that each of its seats came from. It is nil once the trial is over.
+	From map[attest.Seat]uint64 `json:"from,omitempty"`
+}
+
+// noteMove reports the first seat of each run that moves to one release, and every seat that comes back from a trial.
+// It returns what the move adds to a rollout's progress.
+func (a *audit) noteMove(m *manifest.Manifest, mv move) (progress int) {
+	f, to := &a.Fleet, mv.to.Measurement
+	turned, fellBack := to != f.Target, f.Trial.isLeftBy(mv)
+	switch {
+	case fellBack:
+		a.report(false, KindRollout, "seat %d tried a new release, and went back to release %s", mv.seat, short(to))
+	case !turned && !f.FellBack:
+	case mv.to.Entry < mv.from:
+		a.report(true, KindOldRelease, "seat %d went back to the older release %s", mv.seat, short(to))
+	case turned:
+		a.report(false, KindRollout, "seats began to move to release %s", short(to))
+	}
+	// A move that raises no alert must not let the next seat go back unreported.
+	f.FellBack = fellBack || f.FellBack && !turned && mv.to.Entry > mv.from
+	f.Mixed = f.Mixed || turned
+	f.Target, f.Moved = to, a.seen()
+	if fellBack {
+		return -1
+	}
+	a.followTrial(m, mv)
+	return 1
+}
+
+// isLeftBy reports whether a move takes a seat of the trial back to where it came from.
+func (t *trial) isLeftBy(mv move) bool {
+	from, tried := t.From[mv.seat]
+	return tried && mv.from == t.Entry && mv.to.Entry == from
+}
+
+// followTrial begins a trial with a release's first seat, and ends it with the first that a halting rollout would not have moved.
+func (a *audit) followTrial(m *manifest.Manifest, mv move) {
+	t, to := &a.Fleet.Trial, mv.to
+	if to.Entry > t.Entry && to.ServedFrom.IsZero() && approvedLast(m, to.Measurement) {
+		*t = trial{Entry: to.Entry, From: map[attest.Seat]uint64{}}
+	}
+	if to.Entry != t.Entry || t.From == nil {
+		return
+	}
+	_, again := t.From[mv.seat]
+	if again || !mv.drained || to.Entry < mv.from || len(t.From) >= min(trialSeats, a.census(m).seats/2) {
+		t.From = nil
+		return
+	}
+	t.From[mv.seat] = mv.from
+}
+
+// approvedLast reports whether a release is the newest that the app team has approved. A fleet without an approval has none.
+func approvedLast(m *manifest.Manifest, release attest.Measurement) bool {
+	if m.Approval == nil || len(m.Approval.Releases) == 0 {
+		return false
+	}
+	return m.Approval.Releases[len(m.Approval.Releases)-1] == release
+}
