@@ -28,7 +28,7 @@ type tally struct {
 func sendTallies(ctx context.Context, c clock, g *load.Generator, to io.Writer) {
 	for t := firstTally(g.Plan); c.sleep(ctx, t) == nil; t += tallyEvery {
 		p := g.Progress()
-		line := tally{Answered: len(p.Waits), Failed: p.Failed, Open: p.Open, Shed: p.Shed}
+		line := tally{Answered: p.Answered, Failed: p.Failed, Open: p.Open, Shed: p.Shed}
 		if slices.Sort(p.Waits); len(p.Waits) > 0 {
 			line.P50, line.P99 = p.Waits[len(p.Waits)/2], p.Waits[len(p.Waits)*99/100]
 		}

@@ -27,6 +27,8 @@ const (
 	// pollEvery is how often sockets are read if their link is long enough to hide that. The kernel
 	// stamps each packet, and its crossing counts from then.
 	pollEvery = 2 * time.Millisecond
+	// longestWait bounds the time between rounds, so that Lag is up to date.
+	longestWait = 10 * time.Millisecond
 	// batchSize is the number of tasks that are worth a goroutine of their own.
 	batchSize = 24
 	// wheelSize is the number of ticks that have a slot each. A later task waits in its slot for another turn.
@@ -44,9 +46,10 @@ type Loop struct {
 
 	mu      sync.Mutex
 	wheel   [wheelSize][]entry
-	done    tick      // the last whose tasks have been taken
-	wakes   tick      // when the loop next looks at the wheel
-	sockets []*socket // by descriptor
+	done    tick          // the last whose tasks have been taken
+	wakes   tick          // when the loop next looks at the wheel
+	lag     time.Duration // of the last round that had a time
+	sockets []*socket     // by descriptor
 }
 
 // A tick counts grains since the epoch.
@@ -76,7 +79,8 @@ func Start(ctx context.Context, grain time.Duration) (*Loop, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Loop{grain: grain, poller: p, done: tick(now() / grain)}
+	present := tick(now() / grain)
+	l := &Loop{grain: grain, poller: p, done: present, wakes: present}
 	context.AfterFunc(ctx, p.stop)
 	go l.run()
 	return l, nil
@@ -84,6 +88,13 @@ func Start(ctx context.Context, grain time.Duration) (*Loop, error) {
 
 // Sockets returns how many descriptors the links hold.
 func (l *Loop) Sockets() int { return int(l.open.Load()) }
+
+// Lag returns how late the loop is. The runtime wakes it only when a processor has nothing else to do, so that is the whole process's backlog.
+func (l *Loop) Lag() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return max(l.lag, now()-moment(l.wakes)*l.grain)
+}
 
 // horizon is the latest time whose work is nearer to the present than to the next tick.
 func (l *Loop) horizon() moment { return now() + l.grain/2 }
@@ -207,7 +218,8 @@ func (l *Loop) take(batch []entry, news []notice, t, nextPoll moment) []entry {
 		*slot = later
 	}
 	if l.wakes <= l.done {
-		last := l.done + wheelSize
+		l.lag = t - moment(l.wakes)*l.grain
+		last := l.tickOf(t + longestWait)
 		if l.polled.Load() > 0 {
 			last = l.tickOf(nextPoll)
 		}

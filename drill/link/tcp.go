@@ -122,6 +122,13 @@ func (c *tcpConn) tryRead(p []byte) (int, error) {
 func (c *tcpConn) Write(p []byte) (written int, err error) {
 	c.link.mu.Lock()
 	defer c.link.mu.Unlock()
+	if c.link.ideal && c.up.Len() == 0 && c.failed == nil && !c.silent && now() >= c.link.pausedUntil {
+		var sendErr error
+		written, sendErr = c.transmit(p)
+		if sendErr != nil && !errors.Is(sendErr, unix.EAGAIN) {
+			c.noteEnd(sendErr)
+		}
+	}
 	for c.failed == nil && !c.silent && written < len(p) {
 		room := bufferBytes - c.up.unsent - max(c.up.arrived-bufferBytes, 0)
 		if c.receiver != nil {

@@ -46,7 +46,7 @@ func (g *Generator) collect(ctx context.Context) {
 	questions := g.rate() * (g.Plan.WarmupS + g.Plan.DurationS).Duration().Seconds()
 	allowance := max(leastGarbage, min(uint64(Connections(g.Plan)*g.Share.Part()*garbageEach), g.memory/2))
 	if g.Share.Light() {
-		allowance = leastGarbage / 2 // nobody measures the waits that its collections cause
+		allowance = max(leastGarbage, allowance/8) // nobody measures the waits that its collections cause
 	}
 	useHugePages(ctx, min(2*allowance+leastGarbage, g.memory), min(uint64(questions*questionBytes), allowance*9/8+leastGarbage/4))
 	samples := []metrics.Sample{

@@ -4,7 +4,7 @@
 // Each phone is the real client with state of its own, made when it first asks. The package supplies
 // its storage, clock and sockets, and watches it, but changes nothing that it does. Arrivals are open
 // loop: a question is asked at its scheduled time, whatever became of the ones before. Only a
-// generator that is itself out of CPU or memory sheds arrivals, and it records each as an error.
+// generator that is itself out of CPU, memory or files sheds arrivals, and it records each as an error.
 package load
 
 import (
@@ -89,9 +89,9 @@ type Generator struct {
 
 // Progress counts a share's ordinary questions since it was last asked for.
 type Progress struct {
-	Failed, Open int
-	Shed         int             // of those that failed
-	Waits        []time.Duration // of those answered
+	Answered, Failed, Open int
+	Shed                   int             // of those that failed
+	Waits                  []time.Duration // of those answered, if they are measured
 }
 
 // New returns a generator, which does nothing until Run.
@@ -276,9 +276,9 @@ func (g *Generator) drain() error {
 		}
 		var hung []*asking
 		g.mu.Lock()
-		backlog := g.hasShed && now-g.lastLate < hungAfter*time.Second
+		catchingUp := g.hasShed && now-g.lastLate < hungAfter*time.Second
 		for a, looks := range g.open {
-			if now > a.deadline && !backlog {
+			if now > a.deadline && !catchingUp {
 				if g.open[a] = looks + 1; looks >= hungAfter {
 					hung = append(hung, a)
 				}

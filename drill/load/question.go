@@ -343,7 +343,10 @@ func (a *asking) finish(result record.Result, err error) record.Result {
 	switch {
 	case !r.Habit.Scored():
 	case result == record.Answered:
-		g.progress.Waits = append(g.progress.Waits, r.AddedFirst)
+		g.progress.Answered++
+		if !r.Light {
+			g.progress.Waits = append(g.progress.Waits, r.AddedFirst)
+		}
 	default:
 		g.progress.Failed++
 	}

@@ -1,7 +1,10 @@
 package load
 
 import (
+	"math"
 	"runtime"
+	"sync"
+	"syscall"
 	"time"
 
 	"larchmere.example/blindlot/drill/record"
@@ -15,30 +18,47 @@ func (g *Generator) farBehind() time.Duration {
 	return max(2*time.Second, g.Plan.Clients.DeadlineSlackS.Duration()/3)
 }
 
-// behind is the lateness at which new work gives way to the questions that are open.
-const behind = 5 * time.Millisecond
+const (
+	// behind is the lateness at which new work gives way to the questions that are open.
+	behind = 5 * time.Millisecond
+	// backlog is the lag of the links at which it waits for them. Phones take 50 ms more for a server's silence.
+	backlog = 15 * time.Millisecond
+	// spareFiles is the part of a process's descriptors that is left for the hedges and resumes of open questions.
+	spareFiles = 0.2
+)
 
 // admit reports whether work that was due at the given time may start, and waits for its turn.
 //
 // The scheduler shares a busy process evenly, so every new question would slow all the open ones,
 // until they hedge, redial and cost several times as much. Late work therefore starts one piece at
-// a time, each behind everything else that can run. The wait counts as lateness.
+// a time, each behind everything else that can run, and none while the links are behind. The wait counts as lateness.
 func (g *Generator) admit(due time.Duration) bool {
-	if g.now()-due > behind || len(g.turn) > 0 {
+	if g.now()-due > behind || len(g.turn) > 0 || g.loop.Lag() > backlog {
 		g.turn <- struct{}{}
 		if !g.overwhelmed(due) {
 			runtime.Gosched()
+		}
+		for g.loop.Lag() > backlog && !g.overwhelmed(due) {
+			time.Sleep(time.Millisecond)
 		}
 		<-g.turn
 	}
 	return !g.overwhelmed(due)
 }
 
-// overwhelmed reports whether work that was due at the given time must be shed. A generator that
-// took on all of it would be killed for memory, and its whole history would go unchecked.
+// overwhelmed reports whether work that was due at the given time must be shed. A generator that took on
+// all of it would be killed for memory, or would blame the servers for the sockets that it could not open.
 func (g *Generator) overwhelmed(due time.Duration) bool {
-	return g.full.Load() || g.now()-due > g.farBehind()
+	return g.full.Load() || g.now()-due > g.farBehind() || g.loop.Sockets() > mostSockets()
 }
+
+var mostSockets = sync.OnceValue(func() int {
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return math.MaxInt
+	}
+	return int(float64(min(limit.Cur, math.MaxInt32)) * (1 - spareFiles))
+})
 
 // shed records a question that is never asked. It counts as an error, whatever its phone's habit.
 func (a *asking) shed() {

@@ -1,12 +1,14 @@
 package load
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"larchmere.example/blindlot/drill/record"
@@ -34,6 +36,7 @@ type tokenPool struct {
 	g       *Generator
 	reserve int // it is refilled below this, whatever is owed
 	wake    chan struct{}
+	key     atomic.Pointer[token.PublicKey] // the last that was used
 
 	mu       sync.Mutex
 	tokens   []device.Token // oldest first
@@ -165,14 +168,27 @@ func (p *tokenPool) refillOnce(ctx context.Context, via http.RoundTripper) {
 	poke(p.wake)
 }
 
+func (p *tokenPool) parseKey(encoded []byte) (*token.PublicKey, error) {
+	if key := p.key.Load(); key != nil && bytes.Equal(key.Bytes(), encoded) {
+		return key, nil
+	}
+	key, err := token.ParsePublicKey(encoded)
+	if err != nil {
+		return nil, err
+	}
+	key = ifma.TokenKey(key)
+	p.key.Store(key)
+	return key, nil
+}
+
 func (p *tokenPool) fetch(ctx context.Context, via http.RoundTripper, count int) error {
 	current := p.g.fleet.view().Manifest().Token
-	key, keyErr := token.ParsePublicKey(current.Key)
+	key, keyErr := p.parseKey(current.Key)
 	account, accountErr := p.g.newAccount()
 	if err := errors.Join(keyErr, accountErr); err != nil {
 		return err
 	}
-	request, err := token.NewRequest(ifma.TokenKey(key), count)
+	request, err := token.NewRequest(key, count)
 	if err != nil {
 		return err
 	}

@@ -248,7 +248,7 @@ func (r *Report) addTroubles() {
 		}
 	}
 	if shed > 0 {
-		r.Troubles = append(r.Troubles, fmt.Sprintf("the generator ran out of CPU or memory, and never asked %d questions", shed))
+		r.Troubles = append(r.Troubles, fmt.Sprintf("the generator ran out of CPU, memory or files, and never asked %d questions", shed))
 	}
 	if r.Answered == 0 {
 		r.Troubles = append(r.Troubles, "no question was answered")
