@@ -5,8 +5,14 @@ import (
 	"time"
 )
 
-// firstTrip is the round trip that is assumed until one has been measured.
-const firstTrip = 100 * time.Millisecond
+const (
+	// firstTrip is the round trip that is assumed until one has been measured.
+	firstTrip = 100 * time.Millisecond
+	// One measurement counts for at most maxJump times the usual trip and leeway,
+	// so that a single pause of the link does not slow the next questions' hedges for long.
+	maxJump = 4
+	leeway  = 50 * time.Millisecond
+)
 
 // Trips estimates the time from a request to its server's first sign of life, much as TCP does in RFC 6298.
 // The zero value has measured nothing. It is safe for concurrent use.
@@ -32,19 +38,21 @@ func (t *Trips) Observe(trip time.Duration) {
 		t.estimate = estimate{measured: true, mean: trip, deviation: trip / 4}
 		return
 	}
-	// A slow spell must be believed at once and forgotten slowly, or each request in it would be hedged.
+	trip = min(trip, maxJump*t.usual()+leeway)
+	// A slow spell must be believed sooner than it is forgotten, or each request in it would be hedged.
 	excess := (trip - t.mean).Abs() - t.deviation
 	if excess > 0 {
 		t.deviation += excess / 2
 	} else {
-		t.deviation += excess / 8
+		t.deviation += excess / 4
 	}
 	t.mean += (trip - t.mean) / 4
 }
 
 // Usual returns the mean, or more if trips vary so much that twice the mean would often be exceeded.
-func (t *Trips) Usual() time.Duration {
-	e := t.load()
+func (t *Trips) Usual() time.Duration { return t.load().usual() }
+
+func (e estimate) usual() time.Duration {
 	if !e.measured {
 		return firstTrip
 	}

@@ -28,6 +28,8 @@ func TestTripsFollowASlowSpellAtOnceAndForgetItSlowly(t *testing.T) {
 		trips.Observe(60 * ms)
 	}
 	want(60*ms, 61*ms)
+	trips.Observe(time.Minute)
+	want(200*ms, 500*ms)
 }
 
 func TestTripsGoWithWhatIsKeptAndEndWithTheNetwork(t *testing.T) {
