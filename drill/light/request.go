@@ -64,7 +64,7 @@ func (c *call) send(s question.Send) {
 	}
 	r, relay := &request{Send: s, call: c, began: time.Now()}, c.chooseRelay(transport, s)
 	out := lean.Request{
-		Addr: addrOf(relay), Urgent: c.goal == question.Answer && time.Since(c.overloaded) >= strainLasts,
+		Addr: addrOf(relay), Urgent: s.Urgent,
 		Fresh: s.Fresh && s.Need != question.Part, Brief: s.Need == question.ViewOnly || s.Need == question.Bundle, AcceptPush: s.AcceptUnproven,
 		Receipt: s.Receipt,
 	}

@@ -112,8 +112,7 @@ func (r *run) to(servers []string, s question.Send, snap *snapshot) *fetch {
 	via := network.transport(snap.root)
 	x := &fetch{send: s, network: network, via: via, now: r.client.now, viewSize: snap.viewSize()}
 	x.server = network.choose(via, servers, s.Relay, s.Avoid)
-	// QUIC costs a relay more than TCP does, which one that is overloaded cannot afford.
-	x.urgent = r.goal == question.Answer && !trustroot.IsWhole(x.server) && !network.overloadedWithin(strainLasts)
+	x.urgent = s.Urgent && !trustroot.IsWhole(x.server)
 	x.ask = joint.Ask{Size: snap.memory.Checkpoint().Size, Root: r.client.trust.latest.Load().root.Version, Guard: s.Guard}
 	return x
 }

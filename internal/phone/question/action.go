@@ -64,6 +64,8 @@ type Send struct {
 	Avoid []string
 	// Fresh asks for a new connection, since the last one went silent.
 	Fresh bool
+	// Urgent says that the user is waiting for an answer to begin, so a round trip is worth a relay's CPU.
+	Urgent bool
 	// Receipt asks the server for a sign of life as soon as it has the request. A stock relay is asked for none.
 	Receipt bool
 

@@ -166,10 +166,14 @@ func (m *Machine) failSeat(now time.Time, f Facts, r *request, fault Fault) {
 		return
 	}
 	m.reason.note(fault)
-	if r.id == 0 {
+	switch {
+	case r.id == 0:
 		// The bad bundle came through the relay that served the question last.
 		m.requests.shun(m.requests.relay)
-	} else {
+	case f.View.Age > newsAge && !f.View.Bars && !m.seat.lookedUp && !r.stock && m.call.Goal == Answer:
+		m.lookUp(now, r.relay)
+		return
+	default:
 		m.noteRefuser(r.relay)
 	}
 	if m.call.Goal == Prepare {
@@ -201,6 +205,20 @@ func (m *Machine) failSeat(now time.Time, f Facts, r *request, fault Fault) {
 		m.leave(1)
 	default:
 		m.leave(0)
+	}
+}
+
+// lookUp has the seat tried once more through the same relay, this time with a view. If that has the seat out,
+// no other gateway need be asked, and the relays that outlive a zone are spared a handshake for each of its questions.
+func (m *Machine) lookUp(now time.Time, relay string) {
+	m.seat.lookedUp = true
+	m.requests.prefer(relay)
+	if !m.seat.held {
+		m.takeBundle(nil)
+	}
+	if m.delivered {
+		// This question cannot start again, so it loses little by giving the manifest time.
+		m.backOff.until = now.Add(m.jitter(nextResume))
 	}
 }
 

@@ -82,6 +82,7 @@ type seat struct {
 
 	part partState
 
+	lookedUp   bool          // a refusal has had the question ask whether the manifest still lists the seat
 	strikes    int           // refusals in a row that blame the seat
 	struck     time.Time     // when the first of them came
 	evictedFor time.Duration // how long after that an answer is given up, if the manifest has the seat out
@@ -90,6 +91,9 @@ type seat struct {
 	leaving    bool // the question should move, if the budget then still holds reserve
 	reserve    int
 }
+
+// troubled reports whether a gateway has failed to reach the seat, so that a new view may have it out.
+func (s *seat) troubled() bool { return s.lookedUp || s.strikes > 0 }
 
 type tokenState uint8
 
@@ -141,7 +145,7 @@ func (m *Machine) plan(now time.Time, f Facts) Action {
 		return Wait{Until: m.backOff.until, BackingOff: true}
 	case m.partIsDue(f):
 		return m.send(now, f, Send{Need: Part})
-	case m.requests.alive(Message), m.behindPart() && m.requests.has(Message):
+	case m.expectsAnswer(f):
 		return m.await(now, f)
 	case m.seat.held && !m.seat.leaving:
 		return m.resume(now, f)
@@ -161,6 +165,13 @@ func (m *Machine) plan(now time.Time, f Facts) Action {
 	default:
 		return m.planSeat(now, f)
 	}
+}
+
+// expectsAnswer reports whether a message is worth waiting for. An older copy is not, once the question
+// is leaving a seat that the manifest has out.
+func (m *Machine) expectsAnswer(f Facts) bool {
+	underWay := m.requests.alive(Message) || m.behindPart() && m.requests.has(Message)
+	return underWay && (!m.seat.leaving || !f.View.Bars)
 }
 
 func (m *Machine) planRefresh(now time.Time, f Facts) Action {
@@ -221,7 +232,7 @@ func (m *Machine) planSeat(now time.Time, f Facts) Action {
 	case (sealable || guarded) && m.token == noToken && (m.call.Goal == Answer || f.EmptyWallet):
 		return m.takeToken(now, f)
 	case m.seat.bundle == nil && f.View.Gateway && !m.awaitsOpinion(f):
-		withView := !m.proven(f, DrawAge) || m.seat.strikes > 0
+		withView := !m.proven(f, DrawAge) || m.seat.troubled()
 		if withView && m.requests.alive(Bundle) && !m.requests.bringsView() && !m.proven(f, SealAge) {
 			// A stock relay brings no view, so that is fetched from elsewhere at the same time.
 			return m.fetchView(now, f)
@@ -290,8 +301,7 @@ func (m *Machine) resume(now time.Time, f Facts) Action {
 		return nil
 	}
 	// Until the app has part of the answer, a view that has the seat out lets the question start again at once.
-	troubled := m.seat.strikes > 0 || m.requests.silences > 0
-	withView := m.seat.strikes > 1 || troubled && !m.delivered && !f.Strained
+	withView := m.seat.troubled() || m.requests.silences > 0 && !m.delivered && !f.Strained
 	return m.send(now, f, Send{Need: Message, Bare: true, WithView: withView && !f.View.Bars})
 }
 
@@ -324,7 +334,7 @@ func (m *Machine) overlap(now time.Time, f Facts) Action {
 // startsPart reports whether a body should travel now, while the question waits for something else.
 func (m *Machine) startsPart(f Facts) bool {
 	part := m.seat.part
-	untroubled := !m.issuerFirst(f) && m.seat.strikes == 0 && !m.seat.leaving && !m.seat.legacy && !f.View.Bars && !f.Strained
+	untroubled := !m.issuerFirst(f) && !m.seat.troubled() && !m.seat.leaving && !m.seat.legacy && !f.View.Bars && !f.Strained
 	return m.seated && untroubled && f.View.Gateway && m.call.PartSize > earlySize && !m.seat.sealed && !part.used && !part.tried
 }
 

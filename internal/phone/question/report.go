@@ -164,6 +164,7 @@ func (m *Machine) Chunk(now time.Time, id ID, delivered bool) {
 
 	m.seat.held = true
 	m.seat.strikes = 0
+	m.seat.lookedUp = false
 	m.seat.leaving = false
 	if m.seat.sealed {
 		m.token = consumed

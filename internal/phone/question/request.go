@@ -84,6 +84,8 @@ func (m *Machine) send(now time.Time, f Facts, s Send) Action {
 	s.ID = r.id
 	s.Relay = rs.relay
 	s.Avoid = rs.avoid
+	// The loss of one machine has thousands of answers resumed at once, and overloaded relays have no CPU to spare.
+	s.Urgent = m.call.Goal == Answer && !m.delivered && !f.Strained
 	s.Fresh = rs.linkInDoubt && rs.relay == "" && !f.Strained
 	return s
 }

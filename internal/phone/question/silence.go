@@ -19,6 +19,10 @@ const (
 	// one round trip. Later ones double them.
 	firstSlack     = 5 * time.Millisecond
 	gentleSilences = 2
+	// A very short round trip is mostly the relay's own time, which a burst of work multiplies. Hedges would add to
+	// that burst, so such a trip counts as burstFactor times as long, up to shortTrip.
+	burstFactor = 16
+	shortTrip   = 30 * time.Millisecond
 	// slack is how late any other sign may be, beside two round trips.
 	slack = 50 * time.Millisecond
 	// strainedSlack replaces all that while servers are overloaded or slow, when hedges would make it worse.
@@ -130,6 +134,7 @@ func (r *request) prompt() bool {
 
 // firstSignPatience is the patience for a prompt request, until its relay has given a sign.
 func firstSignPatience(r *request, trip time.Duration) time.Duration {
+	trip = max(trip, min(burstFactor*trip, shortTrip))
 	silences := min(r.doublings, 8)
 	gentle := min(silences, gentleSilences)
 	trips := trip*time.Duration(2+gentle) + trip*time.Duration(min(r.size, firstRecord))/tripBytes
