@@ -273,6 +273,14 @@ func (q *request) paid(b *link.Batch, err error) {
 		return
 	}
 	q.spent = !errors.Is(err, ledger.ErrNotTried)
+	if q.orphaned {
+		if err == nil {
+			_ = q.openNode(b) // There is nobody to tell of a failure.
+		}
+		q.end(b)
+		q.abandoned.Inc()
+		return
+	}
 	switch {
 	case err == nil:
 		err = q.openNode(b)

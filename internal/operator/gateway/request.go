@@ -58,6 +58,7 @@ type request struct {
 	complete bool // the whole request has come
 	paused   bool // the relay was told to wait
 	dropping bool // the rest of the request is not wanted
+	orphaned bool // its relay went during the spend
 
 	// The log is asked for a token's key at most once.
 	askedLog, logAnswered bool
@@ -236,7 +237,12 @@ func (q *request) Drained(b *link.Batch) {
 func (q *request) Closed(b *link.Batch, _ *problem.Error) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.phase != ended {
+	switch {
+	case q.phase == ended:
+	case q.phase == waiting && q.spent && q.complete && q.resumes:
+		// The token is being spent, and the phone will ask for this answer by another way.
+		q.orphaned = true
+	default:
 		q.end(b)
 		q.abandoned.Inc()
 	}
