@@ -76,7 +76,7 @@ func TestABrokenReleaseHaltsItsRollout(t *testing.T) {
 	defer f.keepAsking()()
 	// Without --node-config, and with a program that is no node.
 	out := succeed(t, "release", "publish", "--dir", f.dir, "--binary", filepath.Join(bin, "blindlot"))
-	if r := run("release", "rollout", "--dir", f.dir, out[strings.LastIndex(out, "\n")+1:]); r.code != 1 || !strings.Contains(r.stderr, "halted") {
+	if r := run("release", "rollout", "--dir", f.dir, out[strings.LastIndex(out, "\n")+1:]); r.code != 1 || !strings.Contains(r.stderr, "halted") || !strings.Contains(r.stderr, "exit status 2") {
 		t.Fatalf("%+v", r)
 	}
 	f.awaitLive(6)

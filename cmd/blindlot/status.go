@@ -147,6 +147,9 @@ func printFleet(w io.Writer, f *api.Status) {
 		if f.Rollout.HeldBack != "" {
 			fmt.Fprintf(w, "  held back: %s\n", f.Rollout.HeldBack)
 		}
+		if len(f.Rollout.Failed) > 0 {
+			fmt.Fprintf(w, "  failed on %s\n", formatSeats(f.Rollout.Failed))
+		}
 	}
 	fmt.Fprintln(w)
 }

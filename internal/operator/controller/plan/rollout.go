@@ -226,8 +226,13 @@ func (p *step) judgeRollout() {
 		return
 	}
 	var good, bad, left, inFlight int
+	cause := ""
 	for i := range p.Seats {
 		s, h := &p.Seats[i], p.health(i)
+		// The platform forgets why the node ended once the seat is back on its old release.
+		if cause == "" && h.Cause != "" && p.exited(i) {
+			cause = fmt.Sprintf("; on seat %d it ended with %q", i, h.Cause)
+		}
 		switch {
 		case r.Phase == api.Paused && s.Move == restarting:
 			s.Since = p.Clock // the outage does not count toward its patience
@@ -257,7 +262,7 @@ func (p *step) judgeRollout() {
 	switch {
 	case r.Phase == api.Halted:
 	case 3*bad > good && (bad > 1 || good+inFlight == 0 && (left == 0 || p.serving() <= p.Floor)):
-		p.halt(fmt.Sprintf("the release failed on %d of the %d seats that tried it", bad, bad+good))
+		p.halt(fmt.Sprintf("the release failed on %d of the %d seats that tried it%s", bad, bad+good, cause))
 	case left+inFlight > 0 || p.picture.Partial:
 		r.Phase, r.Reason = api.Running, ""
 	case good == 0:
