@@ -101,7 +101,8 @@ func (t *Transport) startQUIC(x *Exchange) *quicConn {
 	g := greeting{group: tls.CurveP256, quic: plainParameters}
 	reply, sent := handshakeSize+x.ReplySize, datagramSize+len(x.Body)
 	if last := len(t.tickets) - 1; last >= 0 {
-		g.ticket, t.tickets = t.tickets[last], slices.Delete(t.tickets, last, last+1)
+		g.ticket = t.tickets[last]
+		t.tickets = slices.Delete(t.tickets, last, last+1)
 	} else {
 		g.padding, reply, sent = helloPadding, reply+certificatesSize, 2*datagramSize
 		x.pushed = x.AcceptPush
