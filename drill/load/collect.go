@@ -17,6 +17,9 @@ const (
 	// unless its live heap is larger or its memory is short. A collection holds questions up, at
 	// each of their trips. With that much it takes about a thousandth of the time, and so stays out of their p99.
 	leastGarbage, garbageEach = 512 << 20, 4 << 20
+	// A host's shares together allow at most garbageEachCore for each of its cores. In a virtual
+	// machine it takes a core some seconds to touch that much, which must be over before warm-up is.
+	garbageEachCore = 1 << 30
 	// questionBytes is a generous guess at what one question allocates.
 	questionBytes = 512 << 10
 	// recheckFull is how often a share that is full looks whether it still is.
@@ -27,7 +30,17 @@ const (
 // memory, which leaves the rest to servers and sockets. GOMEMLIMIT can lower it.
 func memoryFor(shares int) (uint64, error) {
 	host, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
-	return min(host/2/uint64(max(shares, 1)), uint64(debug.SetMemoryLimit(-1))), err
+	return min(host/2/uint64(shares), uint64(debug.SetMemoryLimit(-1))), err
+}
+
+// allowance returns how much garbage may gather between collections.
+func (g *Generator) allowance() uint64 {
+	wanted := uint64(Connections(g.Plan) * g.Share.Part() * garbageEach)
+	if g.Share.Light() {
+		wanted /= 32 // nobody measures the waits that its collections cause
+	}
+	touchable := uint64(runtime.NumCPU()) * garbageEachCore / uint64(g.OnHost)
+	return max(leastGarbage, min(wanted, touchable, g.memory/2))
 }
 
 // collect takes over the timing of garbage collections, and the number of processors, until ctx ends.
@@ -44,10 +57,7 @@ func (g *Generator) collect(ctx context.Context) {
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(int64(g.memory / 2 * 3)))
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	questions := g.rate() * (g.Plan.WarmupS + g.Plan.DurationS).Duration().Seconds()
-	allowance := max(leastGarbage, min(uint64(Connections(g.Plan)*g.Share.Part()*garbageEach), g.memory/2))
-	if g.Share.Light() {
-		allowance = max(leastGarbage, allowance/8) // nobody measures the waits that its collections cause
-	}
+	allowance := g.allowance()
 	useHugePages(ctx, min(2*allowance+leastGarbage, g.memory), min(uint64(questions*questionBytes), allowance*9/8+leastGarbage/4))
 	samples := []metrics.Sample{
 		{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/allocs:bytes"},
@@ -58,6 +68,8 @@ func (g *Generator) collect(ctx context.Context) {
 		started, ended uint64 // the bytes allocated by then, and by the start of the last that has ended
 		last           = time.Now()
 	)
+	// Shares fill up alike, so each makes its first collection after another part of the allowance. They then take turns.
+	next := allowance * uint64(g.Share.Index%g.OnHost+1) / uint64(g.OnHost)
 	metrics.Read(samples)
 	started = samples[1].Value.Uint64()
 	for timing.Sleep(ctx, time.Now().Add(50*time.Millisecond)) == nil {
@@ -70,10 +82,10 @@ func (g *Generator) collect(ctx context.Context) {
 		garbage, crowded := allocated-ended, live+stacks > g.memory/3*2
 		g.full.Store(crowded || live+stacks+garbage > g.memory)
 		room := g.memory - min(live+stacks, g.memory/3*2)
-		due := garbage > min(max(live, allowance), room/3*2) || crowded && time.Since(last) > recheckFull
+		due := garbage > min(max(live, next), room/3*2) || crowded && time.Since(last) > recheckFull
 		runtime.GOMAXPROCS(staff.look(time.Now(), timing.ProcessCPU(), len(g.turn) > 0, due || cycles < awaited))
 		if due && cycles >= awaited {
-			awaited, started, last = cycles+1, allocated, time.Now()
+			awaited, started, last, next = cycles+1, allocated, time.Now(), allowance
 			// GC returns only after it has swept, and it yields for each span. In a process that is
 			// behind, that takes minutes, so the next collection must not wait for it.
 			go runtime.GC()

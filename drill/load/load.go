@@ -97,8 +97,9 @@ type Progress struct {
 // New returns a generator, which does nothing until Run.
 func New(opts Options) (*Generator, error) {
 	g := &Generator{Options: opts, turn: make(chan struct{}, 1), open: map[*asking]int{}, accepted: make([][]acceptedToken, len(opts.Plan.Events))}
+	g.OnHost = max(g.OnHost, 1)
 	var err error
-	if g.memory, err = memoryFor(opts.OnHost); err != nil {
+	if g.memory, err = memoryFor(g.OnHost); err != nil {
 		return nil, fmt.Errorf("finding how much memory there is: %w", err)
 	}
 	g.authorities, g.fleet.root = opts.Root.CertPool(), opts.Root
