@@ -66,7 +66,7 @@ func (c *call) send(s question.Send) {
 	out := lean.Request{
 		Addr: addrOf(relay), Urgent: s.Urgent,
 		Fresh: s.Fresh && s.Need != question.Part, Brief: s.Need == question.ViewOnly || s.Need == question.Bundle, AcceptPush: s.AcceptUnproven,
-		Receipt: s.Receipt,
+		Ack: s.Ack,
 	}
 	if s.WithView {
 		out.ReplySize = c.viewSize()
@@ -167,7 +167,7 @@ func (r *request) Heard() {
 
 func (r *request) noteSign() {
 	now := time.Now()
-	if !r.began.IsZero() && (r.Need == question.ViewOnly || r.Need == question.Bundle || r.Receipt) {
+	if !r.began.IsZero() && (r.Need == question.ViewOnly || r.Need == question.Bundle || r.Ack) {
 		r.call.trips.Observe(now.Sub(r.began))
 	}
 	r.began = time.Time{}

@@ -22,8 +22,8 @@ type Request struct {
 	ReplySize                        int
 	// ForRelay says that only a Blindlot relay would understand it.
 	ForRelay bool
-	// Receipt asks for a sign of life at once, unless a handshake gives one.
-	Receipt bool
+	// Ack asks for a sign of life at once, unless a handshake gives one.
+	Ack bool
 }
 
 // Header returns the request's fields.
@@ -38,7 +38,7 @@ func (x *Exchange) appendHead(b []byte) []byte {
 	}
 	b = append(append(append(b, r.Path...), " HTTP/1.1\r\nHost: "...), r.Addr...)
 	b = append(append(b, "\r\nUser-Agent: "+transport.UserAgent+"\r\n"...), r.Fields...)
-	if r.Receipt && x.kept {
+	if r.Ack && x.kept {
 		b = append(b, "Expect: 100-continue\r\n"...)
 	}
 	if r.Body != nil {

@@ -104,13 +104,13 @@ func (x *fetch) roundTrip(ctx context.Context, header http.Header, body []byte) 
 	}
 	req.Header = header
 	header.Set("User-Agent", transport.UserAgent)
-	var receiptDue atomic.Bool
-	if x.send.Receipt && !x.stock && body != nil {
-		transport.AskReceipt(header)
-		receiptDue.Store(true)
+	var ackDue atomic.Bool
+	if x.send.Ack && !x.stock && body != nil {
+		transport.AskAck(header)
+		ackDue.Store(true)
 	}
 	heartbeat := func() {
-		receiptDue.Store(false)
+		ackDue.Store(false)
 		x.heard()
 	}
 	if x.after != nil {
@@ -134,8 +134,8 @@ func (x *fetch) roundTrip(ctx context.Context, header http.Header, body []byte) 
 	if err != nil {
 		return nil, err
 	}
-	if receiptDue.Load() && resp.StatusCode == http.StatusOK {
-		x.network.missedReceipt()
+	if ackDue.Load() && resp.StatusCode == http.StatusOK {
+		x.network.missedAck()
 	}
 	x.heard()
 	return resp, nil

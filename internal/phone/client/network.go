@@ -45,7 +45,7 @@ type network struct {
 	last       string               // the relay that last served a request
 	lastAt     time.Time
 	stock      map[string]time.Time // when a relay last showed that it is not Blindlot's
-	noReceipt  time.Time            // when a reply last began without the receipt that was asked for
+	noAck      time.Time            // when a reply last began without the ack that was asked for
 	overloaded time.Time
 }
 
@@ -160,17 +160,17 @@ func (n *network) markStock(relay string) {
 	n.stock[relay] = n.now()
 }
 
-func (n *network) missedReceipt() {
+func (n *network) missedAck() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.noReceipt = n.now()
+	n.noAck = n.now()
 }
 
-// lacksReceipts reports whether a relay, or a proxy before it, has lately given no receipt. HTTP allows that.
-func (n *network) lacksReceipts() bool {
+// lacksAcks reports whether a relay, or a proxy before it, has lately given no ack. HTTP allows that.
+func (n *network) lacksAcks() bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return !n.noReceipt.IsZero() && n.now().Sub(n.noReceipt).Abs() < stockLasts
+	return !n.noAck.IsZero() && n.now().Sub(n.noAck).Abs() < stockLasts
 }
 
 // trips returns the transport's estimate of its round trips, or the client's own if it keeps none.

@@ -128,7 +128,7 @@ func (r *run) facts() question.Facts {
 		EmptyWallet:  r.stored.emptyWallet && r.purse.spare == nil,
 		FirstContact: r.stored.firstContact,
 		Trip:         c.network.trips().Usual(),
-		NoReceipts:   c.network.lacksReceipts(),
+		NoAcks:       c.network.lacksAcks(),
 		Strained:     c.network.overloadedWithin(strainLasts),
 		Waiting:      int(c.waiting.Load()),
 	}

@@ -63,7 +63,7 @@ func (r *run) post(ctx context.Context, id question.ID, deliver func()) {
 func (r *run) listen(ctx context.Context, s question.Send, x *fetch) {
 	began := time.Now()
 	// Only a server that answers at once shows how long a round trip takes.
-	measure := s.Need == question.ViewOnly || s.Need == question.Bundle || s.Need == question.Message && s.Receipt && !x.stock
+	measure := s.Need == question.ViewOnly || s.Need == question.Bundle || s.Need == question.Message && s.Ack && !x.stock
 	heard := func() {
 		if measure {
 			r.client.network.trips().Observe(time.Since(began))

@@ -66,8 +66,8 @@ type Send struct {
 	Fresh bool
 	// Urgent says that the user is waiting for an answer to begin, so a round trip is worth a relay's CPU.
 	Urgent bool
-	// Receipt asks the server for a sign of life as soon as it has the request. A stock relay is asked for none.
-	Receipt bool
+	// Ack asks the server for a sign of life as soon as it has the request. A stock relay is asked for none.
+	Ack bool
 
 	// WithView asks for the relay's view too, and AcceptUnproven says that one without a proof will do.
 	WithView, AcceptUnproven bool

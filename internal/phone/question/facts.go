@@ -42,8 +42,8 @@ type Facts struct {
 	EmptyWallet, FirstContact bool
 	// Trip is the usual time from a request to the first sign of its server, and more if that varies.
 	Trip time.Duration
-	// NoReceipts says that something on the way has lately held back a receipt, so none can be counted on.
-	NoReceipts bool
+	// NoAcks says that something on the way has lately held back an ack, so none can be counted on.
+	NoAcks bool
 	// Strained says that a server has recently refused this device for overload.
 	Strained bool
 	// Waiting is the number of the device's other questions that are backing off.

@@ -22,8 +22,8 @@ type request struct {
 	relay string
 	size  int  // of the body or the part that it carries
 	stock bool // its relay gives no heartbeats
-	// receipt says that its server was asked for a sign as soon as it has the request.
-	receipt bool
+	// ack says that its server was asked for a sign as soon as it has the request.
+	ack bool
 	// withView says that a view is still to come in its reply.
 	withView bool
 	// doublings is the number of silences in a row that came before it.
@@ -71,8 +71,8 @@ func (m *Machine) send(now time.Time, f Facts, s Send) Action {
 	}
 	rs.rested = rs.rested.Add(burstGap)
 	rs.last++
-	s.Receipt = (s.Need == Message && !s.Bare && !m.seat.legacy || s.Need == Issuer) && !m.wary(f) && !f.NoReceipts
-	r := &request{id: rs.last, need: s.Need, receipt: s.Receipt, withView: s.WithView, doublings: rs.silences, sent: now, heard: now}
+	s.Ack = (s.Need == Message && !s.Bare && !m.seat.legacy || s.Need == Issuer) && !m.wary(f) && !f.NoAcks
+	r := &request{id: rs.last, need: s.Need, ack: s.Ack, withView: s.WithView, doublings: rs.silences, sent: now, heard: now}
 	if s.Need == Part || s.Need == Message && !s.Bare {
 		r.size = m.uploadSize(s.Need)
 	}

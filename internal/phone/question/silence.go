@@ -127,9 +127,9 @@ func (m *Machine) patience(r *request, f Facts) time.Duration {
 	return wait
 }
 
-// prompt reports whether r's relay gives its first sign as soon as it has the request: a handshake, a receipt or the reply.
+// prompt reports whether r's relay gives its first sign as soon as it has the request: a handshake, an ack or the reply.
 func (r *request) prompt() bool {
-	return r.need == ViewOnly || r.need == Bundle || r.need == Message && r.receipt && !r.stock
+	return r.need == ViewOnly || r.need == Bundle || r.need == Message && r.ack && !r.stock
 }
 
 // firstSignPatience is the patience for a prompt request, until its relay has given a sign.
@@ -151,7 +151,7 @@ func (m *Machine) gap(r *request) time.Duration {
 		return envelope.Heartbeat
 	case r.need == Message || r.need == Part:
 		return outer.HeartbeatEvery
-	case r.need == Issuer && (r.acknowledged || !r.receipt):
+	case r.need == Issuer && (r.acknowledged || !r.ack):
 		return signingTime
 	default:
 		return 0

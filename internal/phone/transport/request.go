@@ -23,7 +23,7 @@ type request struct {
 	options Options
 	body    *body // nil for none
 	left    atomic.Bool
-	// handshakes says that its connection is new. The handshake is then a sign of life, which saves the server a receipt.
+	// handshakes says that its connection is new. The handshake is then a sign of life, which saves the server an ack.
 	handshakes atomic.Bool
 	sent       sync.Once
 }
@@ -68,11 +68,11 @@ func (r *request) small() bool {
 	return r.body == nil || r.GetBody != nil && 0 < r.ContentLength && r.ContentLength < recordSize
 }
 
-const receipt = "100-continue"
+const expectAck = "100-continue"
 
-// AskReceipt has a request's server give a sign of life as soon as it has the head, for [Options.Heartbeat].
+// AskAck has a request's server give a sign of life as soon as it has the head, for [Options.Heartbeat].
 // The body does not wait for that.
-func AskReceipt(header http.Header) { header.Set("Expect", receipt) }
+func AskAck(header http.Header) { header.Set("Expect", expectAck) }
 
 // ownFields are written by head, whatever the request's header says.
 var ownFields = map[string]bool{"Host": true, "User-Agent": true, "Content-Length": true, "Transfer-Encoding": true, "Expect": true}
@@ -82,8 +82,8 @@ func (r *request) head(out *bytes.Buffer) {
 	out.WriteString(cmp.Or(r.Method, http.MethodGet) + " " + r.URL.RequestURI() + " HTTP/1.1\r\nHost: " + r.URL.Host)
 	out.WriteString("\r\nUser-Agent: " + UserAgent + "\r\n")
 	_ = r.Header.WriteSubset(out, ownFields) // a Buffer takes everything
-	if r.Header.Get("Expect") == receipt && !r.handshakes.Load() {
-		out.WriteString("Expect: " + receipt + "\r\n")
+	if r.Header.Get("Expect") == expectAck && !r.handshakes.Load() {
+		out.WriteString("Expect: " + expectAck + "\r\n")
 	}
 	switch {
 	case r.body != nil && r.ContentLength <= 0:

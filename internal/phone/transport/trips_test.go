@@ -45,22 +45,22 @@ func TestTripsGoWithWhatIsKeptAndEndWithTheNetwork(t *testing.T) {
 	}
 }
 
-func TestAHandshakeOrAReceiptIsTheFirstSign(t *testing.T) {
+func TestAHandshakeOrAnAckIsTheFirstSign(t *testing.T) {
 	t.Parallel()
-	var receipts, signs atomic.Int32
+	var acks, signs atomic.Int32
 	_, p, u := stock(t, nil, func(w http.ResponseWriter, r *http.Request) {
 		if r.Header.Get("Expect") != "" {
-			receipts.Add(1)
+			acks.Add(1)
 		}
 		echo(w, r)
 	})
 	for i := range int32(3) {
 		body := random(100)
 		req := post(t.Context(), u, bytes.NewReader(body), Options{Heartbeat: func() { signs.Add(1) }})
-		AskReceipt(req.Header)
+		AskAck(req.Header)
 		p.try(req).want(t, body)
-		if signs.Load() != i+1 || receipts.Load() != i {
-			t.Fatalf("%d requests asked for %d receipts, and had %d signs", i+1, receipts.Load(), signs.Load())
+		if signs.Load() != i+1 || acks.Load() != i {
+			t.Fatalf("%d requests asked for %d acks, and had %d signs", i+1, acks.Load(), signs.Load())
 		}
 	}
 }
