@@ -34,8 +34,8 @@ const (
 	shareRate        = 800
 	shareConnections = 6000
 	// A fabric that is short of cores can keep every question open until its deadline.
-	// This many leave room within a common limit of 20,000 files.
-	shareBacklog = 9000
+	// Each then has about five sockets, for its hedges over both transports. This many fit a common limit of 20,000 files.
+	shareBacklog = 3000
 	// Up to fewShares, each gets only fewConnections. Such a load leaves CPU to spare, and each
 	// process then has open files enough for all the questions that gather in a whole outage.
 	fewShares, fewConnections = 4, 2000
