@@ -161,7 +161,7 @@ func (x *Exchange) finish(last []byte) {
 }
 
 // handoverAfter is how long a response over QUIC lasts before its rest is asked for over TCP.
-const handoverAfter = 100 * time.Millisecond
+const handoverAfter = 30 * time.Millisecond
 
 // A handover reads the rest of a response, and holds that back until the part over QUIC has ended.
 type handover struct {

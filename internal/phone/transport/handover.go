@@ -12,8 +12,9 @@ import (
 	"larchmere.example/blindlot/internal/wire/handshake"
 )
 
-// handoverAfter is how long a response must last to be worth a TCP connection. It is less than an answer's pace.
-const handoverAfter = 100 * time.Millisecond
+// handoverAfter is how long a response must last to be worth a TCP connection. A response that comes whole has
+// ended by then, and every further 150 ms would bring one more chunk over QUIC.
+const handoverAfter = 30 * time.Millisecond
 
 // A handover is the body of a response that begins over QUIC and, if it lasts, goes on over TCP. That costs the relay
 // less, and leaves a connection for the next turn. Until the relay has the TCP request it keeps to QUIC, so nothing waits.
