@@ -72,6 +72,7 @@ func linkFault(err error, now time.Time) question.Fault {
 		// A relay that has no CPU to spare for handshakes resets them.
 		f := fault(question.Overloaded, Busy, veiled{"the server refused the connection", err})
 		f.RetryAfter = time.Second
+		f.Reset = true
 		return f
 	case isUnverified:
 		words = "the server's certificate is not trusted: perhaps a captive portal"

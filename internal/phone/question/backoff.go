@@ -47,11 +47,14 @@ const (
 	// doubles from 1 s to maxLeastWait.
 	maxRefusals  = 7
 	maxLeastWait = 4 * time.Second
+	// It gives up after maxResets too, so within 2 s. Questions that waited out so deep an overload would prolong it.
+	maxResets = 3
 )
 
 type backOff struct {
 	failures  int // in a row, at this seat
 	overloads int
+	resets    int       // among those
 	until     time.Time // nothing new is sent before
 	progress  time.Time // when the call began, or its last chunk came
 	lasting   time.Time // when the present run of lasting faults began, or zero
@@ -85,15 +88,19 @@ func (m *Machine) pause(now time.Time, f Facts, fault Fault) {
 		// No server may make the question stay away until its node has stopped the answer.
 		b.until = now.Add(min(wait, nextResume))
 	case fault.Cause == Overloaded:
-		m.stayAway(now, f, wait, fault.RetryAfter)
+		m.stayAway(now, f, wait, fault)
 	default:
 		m.sleep(now, f, wait)
 	}
 }
 
 // stayAway obeys Retry-After, but for a question's first: the next relay may have room.
-func (m *Machine) stayAway(now time.Time, f Facts, wait, asked time.Duration) {
+func (m *Machine) stayAway(now time.Time, f Facts, wait time.Duration, fault Fault) {
+	asked := fault.RetryAfter
 	m.backOff.overloads++
+	if fault.Reset {
+		m.backOff.resets++
+	}
 	letIn := m.seated && !m.ahead
 	if n := m.backOff.overloads - 2; n >= 0 && !letIn {
 		// A server that refuses a handshake cannot say how long to wait, so the least wait doubles.
@@ -103,7 +110,7 @@ func (m *Machine) stayAway(now time.Time, f Facts, wait, asked time.Duration) {
 	switch {
 	case m.backOff.overloads == 1:
 		m.sleep(now, f, wait)
-	case m.backOff.overloads >= maxRefusals && !letIn:
+	case (m.backOff.overloads >= maxRefusals || m.backOff.resets >= maxResets) && !letIn:
 		m.giveUp()
 	case asked+tooLate <= room && m.call.Goal == Answer:
 		wait = max(wait, asked+m.call.Jitter(asked/2), crowding(f))

@@ -40,6 +40,8 @@ type Fault struct {
 	Lasting bool
 	// RetryAfter is how long an overloaded server asked the device to stay away.
 	RetryAfter time.Duration
+	// Reset says that the server had no CPU to name a wait, which only a deep overload causes.
+	Reset bool
 	// Spent says that a gateway may have spent the token before it refused.
 	Spent bool
 	// Expired says that the token's key has ended, which the question's view may not show yet.

@@ -16,11 +16,12 @@ type listener struct {
 	file   *os.File
 	raw    syscall.RawConn
 	addr   net.Addr
+	gate   Gate
 	closed atomic.Bool
 }
 
-// quietListener takes over l. Its connections are dropped once their data has gone unacknowledged for silenceTime.
-func quietListener(l *net.TCPListener) (net.Listener, error) {
+// gatedListener takes over l. Its connections are dropped once their data has gone unacknowledged for silenceTime.
+func gatedListener(l *net.TCPListener, gate Gate) (net.Listener, error) {
 	defer l.Close()
 	fd, err := duplicate(l)
 	if err != nil {
@@ -36,27 +37,36 @@ func quietListener(l *net.TCPListener) (net.Listener, error) {
 		return nil, errors.Join(err, file.Close())
 	}
 	raw, _ := file.SyscallConn() // it fails only for a nil file
-	return &listener{file: file, raw: raw, addr: l.Addr()}, nil
+	return &listener{file: file, raw: raw, addr: l.Addr(), gate: gate}, nil
 }
 
+// Accept returns the next connection that the gate admits.
 func (l *listener) Accept() (net.Conn, error) {
-	var (
-		accepted uintptr
-		errno    syscall.Errno
-	)
-	err := l.raw.Read(func(fd uintptr) bool {
+	for {
+		fd, err := l.accept()
+		if err != nil {
+			return nil, err
+		}
+		if paid, ok := l.gate.Connection(); ok {
+			return admitted{socket{os.NewFile(fd, "tcp")}, paid}, nil
+		}
+		_, _, _ = unix.RawSyscall(unix.SYS_CLOSE, fd, 0, 0) // its hello is unread, so the phone gets a reset
+	}
+}
+
+func (l *listener) accept() (accepted uintptr, err error) {
+	var errno syscall.Errno
+	err = l.raw.Read(func(fd uintptr) bool {
 		accepted, _, errno = unix.RawSyscall6(unix.SYS_ACCEPT4, fd, 0, 0, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0, 0)
 		return errno != unix.EAGAIN
 	})
 	switch {
 	case err != nil && l.closed.Load():
-		return nil, net.ErrClosed
-	case err != nil:
-		return nil, err
-	case errno != 0:
-		return nil, os.NewSyscallError("accept4", errno)
+		return 0, net.ErrClosed
+	case errno != 0 && err == nil:
+		return 0, os.NewSyscallError("accept4", errno)
 	}
-	return socket{os.NewFile(accepted, "tcp")}, nil
+	return accepted, err
 }
 
 func (l *listener) Addr() net.Addr { return l.addr }

@@ -4,4 +4,26 @@ package front
 
 import "net"
 
-func quietListener(l *net.TCPListener) (net.Listener, error) { return l, nil }
+type listener struct {
+	*net.TCPListener
+	gate Gate
+}
+
+// gatedListener takes over l.
+func gatedListener(l *net.TCPListener, gate Gate) (net.Listener, error) {
+	return listener{l, gate}, nil
+}
+
+// Accept returns the next connection that the gate admits.
+func (l listener) Accept() (net.Conn, error) {
+	for {
+		socket, err := l.AcceptTCP()
+		if err != nil {
+			return nil, err
+		}
+		if paid, ok := l.gate.Connection(); ok {
+			return admitted{socket, paid}, nil
+		}
+		_ = socket.Close() // its hello is unread, so the phone gets a reset
+	}
+}

@@ -8,12 +8,19 @@ import (
 	"larchmere.example/blindlot/internal/server/link/sock"
 )
 
-func listenTCP(ctx context.Context, addr string) (net.Listener, error) {
+// An admitted is a connection that the gate has let in.
+type admitted struct {
+	sock.Socket
+	paid bool // see [phone]
+}
+
+// listenTCP returns a listener whose connections are of type admitted.
+func listenTCP(ctx context.Context, addr string, gate Gate) (net.Listener, error) {
 	l, err := sock.Listen(ctx, addr)
 	if err != nil {
 		return nil, err
 	}
-	return quietListener(l.(*net.TCPListener))
+	return gatedListener(l.(*net.TCPListener), gate)
 }
 
 func listenUDP(addr string) (net.PacketConn, error) {

@@ -63,7 +63,7 @@ func (s *Server) Serve(ctx context.Context, addr string, config *tls.Config) err
 	config = config.Clone()
 	config.NextProtos = []string{handshake.Protocol, "h2"}
 	config.DynamicRecordSizingDisabled = true
-	tcp, err := listenTCP(ctx, addr)
+	tcp, err := listenTCP(ctx, addr, s.Gate)
 	if err != nil {
 		return err
 	}

@@ -46,22 +46,17 @@ func (s *Server) accept(l net.Listener, config *tls.Config, h2 *sock.Handoff) {
 			time.Sleep(5 * time.Millisecond) // out of descriptors, until a connection ends
 			continue
 		}
-		paid, ok := s.Gate.Connection()
-		if !ok {
-			_ = socket.Close() // its hello is unread, so the phone gets a reset
-			continue
-		}
-		go s.greet(socket.(sock.Socket), paid, config, h2)
+		go s.greet(socket.(admitted), config, h2)
 	}
 }
 
-func (s *Server) greet(socket sock.Socket, paid bool, config *tls.Config, h2 *sock.Handoff) {
-	under, err := sock.New(socket)
+func (s *Server) greet(socket admitted, config *tls.Config, h2 *sock.Handoff) {
+	under, err := sock.New(socket.Socket)
 	if err != nil {
 		return
 	}
 	c := &conn{tls: tls.Server(under, config), sock: under}
-	c.from.paid.Store(paid)
+	c.from.paid.Store(socket.paid)
 	c.reading.Store(true)
 	c.progress.Mark()
 	s.Crowd.Add(c)

@@ -1,8 +1,9 @@
 // Package admit keeps a server that phones connect to doing useful work when it is offered more than it can carry.
 //
 // A Gate watches how long work waits. While a queue stands, it admits new work only at the rate that keeps
-// the wait short, and refuses the rest with a 503 and a Retry-After. Only a server that is itself short of CPU
-// refuses a connection before its handshake, since those would take the CPU that the admitted work needs.
+// the wait short, and refuses the rest with a 503 and a Retry-After. Only a server that is itself short of CPU,
+// and must refuse most of what comes, resets a connection before its handshake. Those would take the CPU that the
+// admitted work needs. A reset names no wait, so it stands for a long one.
 // Work that has begun is refused only if that is not enough. At other times a Gate costs an atomic add.
 package admit
 
@@ -30,9 +31,11 @@ const (
 	// The process counts as short of CPU once its own delay reaches starvedDelay, and for starvedTicks afterwards.
 	starvedDelay = newTarget / 2
 	starvedTicks = 10
-	// After strainAfter such ticks in a row it gives up what costs CPU only to save time, for strainTicks.
-	strainAfter = 4
-	strainTicks = 200
+	// It is strained once such ticks outnumber the others by strainAfter, or come while work is being refused.
+	// A busy neighbour delays a process for a few ticks at a time, and must not cost phones their round trips.
+	strainAfter = 20
+	// Each such tick prolongs the strain by strainStep ticks, up to maxStrain, so a brief cause has a brief effect.
+	strainStep, maxStrain = 10, 200
 )
 
 // ErrOverloaded is the cause of a Gate's refusals.
@@ -49,7 +52,7 @@ type Gate struct {
 	delay        atomic.Int64
 	starved      atomic.Int64 // ticks for which the process still counts as short of CPU
 	strained     atomic.Int64 // likewise
-	late         int          // ticks in a row with starvedDelay
+	late         int          // ticks with starvedDelay, less those without
 
 	connections, requests, draws prometheus.Counter // refused
 }
@@ -57,6 +60,7 @@ type Gate struct {
 // A lane is a valve with a clock and a lock.
 type lane struct {
 	engaged atomic.Bool
+	swamped atomic.Bool
 	offered atomic.Int64
 
 	mu    sync.Mutex
@@ -133,20 +137,21 @@ func (g *Gate) Run(ctx context.Context) error {
 func (g *Gate) step(own time.Duration) {
 	delay := max(own, g.beyond())
 	g.delay.Store(int64(delay))
-	if own >= starvedDelay {
-		g.starved.Store(starvedTicks)
-		g.late++
-	} else {
-		g.starved.Add(-1)
-		g.late = 0
-	}
-	if g.late >= strainAfter {
-		g.strained.Store(strainTicks)
-	} else {
-		g.strained.Add(-1)
-	}
 	g.fresh.step(delay)
 	g.begun.step(delay)
+	late := own >= starvedDelay
+	if late {
+		g.starved.Store(starvedTicks)
+		g.late = min(g.late+1, strainAfter)
+	} else {
+		g.starved.Add(-1)
+		g.late = max(g.late-1, 0)
+	}
+	if late && (g.late == strainAfter || g.fresh.engaged.Load()) {
+		g.strained.Store(min(g.strained.Load()+strainStep, maxStrain))
+	} else {
+		g.strained.Store(max(g.strained.Load()-1, 0))
+	}
 	if g.Full != nil {
 		g.shortage.step(g.Full())
 	}
@@ -157,6 +162,7 @@ func (l *lane) step(delay time.Duration) {
 	defer l.mu.Unlock()
 	l.valve.step(delay, int(l.offered.Swap(0)))
 	l.engaged.Store(l.valve.engaged)
+	l.swamped.Store(l.valve.swamped)
 }
 
 // take reports whether one more may pass, and if not, for how many seconds it should stay away.
@@ -180,13 +186,13 @@ func (l *lane) earn() {
 
 func (l *lane) wait() int { return min(int(l.valve.asked), refusal.MaxWait) }
 
-// Strained reports whether the process has lately been short of CPU. That shows before any work is refused.
+// Strained reports whether the process has lately been short of CPU, and should give up what costs CPU only to save time.
 func (g *Gate) Strained() bool { return g.strained.Load() > 0 }
 
 // Connection reports whether to make a handshake with a new phone. If that counted as admitting its first piece of
 // new work, paid is true.
 func (g *Gate) Connection() (paid, ok bool) {
-	if !g.fresh.engaged.Load() || g.starved.Load() <= 0 {
+	if !g.fresh.swamped.Load() || g.starved.Load() <= 0 {
 		return false, true
 	}
 	_, ok = g.fresh.take()

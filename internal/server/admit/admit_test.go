@@ -67,7 +67,13 @@ func TestAGateRefusesRequestsWhileAQueueStands(t *testing.T) {
 func TestAServerShortOfCPUMakesNoMoreHandshakesThanThereIsRoomFor(t *testing.T) {
 	r := newRig()
 	r.run(standing, time.Second, 0)
-	r.fresh.valve.flow = 0 // so it earns no more
+	if paid, ok := r.Connection(); paid || !ok {
+		t.Fatal("while refusals are few, each must get its handshake, so that it can be told how long to wait")
+	}
+	r.crowd(t)
+	r.run(1, time.Second, 0)
+	r.fresh.valve.stride = 0 // so that any arrival may have credit
+	r.fresh.valve.flow = 0   // so it earns no more
 	admitted := 0
 	r.fresh.valve.credit = 3
 	for range 20 {
@@ -93,20 +99,44 @@ func TestAShortQueueIsNoReasonToRefuse(t *testing.T) {
 	}
 }
 
-func TestStrainShowsBeforeAnyRefusalButNotAtOnePause(t *testing.T) {
-	r := newRig()
-	r.run(2, time.Second, 0)
-	r.run(2*draining, 0, time.Second)
-	if r.Strained() {
-		t.Error("a pause, or a queue further on, counts as strain")
+func TestOnlyALastingShortageOfCPUIsStrain(t *testing.T) {
+	for name, play := range map[string]func(*rig){
+		"a pause":            func(r *rig) { r.run(2, time.Second, 0) },
+		"a queue further on": func(r *rig) { r.run(2*draining, 0, time.Second) },
+		"a busy neighbour": func(r *rig) {
+			for range 100 {
+				r.run(standing, time.Millisecond, 0)
+				r.run(standing-1, 2*newTarget, 0)
+			}
+		},
+	} {
+		r := newRig()
+		play(r)
+		if r.Strained() {
+			t.Errorf("%s counts as strain", name)
+		}
 	}
-	r = newRig()
-	r.run(strainAfter, time.Second, 0)
-	if refused := r.crowd(t); !r.Strained() || refused > 0 {
-		t.Errorf("strained: %v, with %d refused", r.Strained(), refused)
-	}
-	r.run(strainTicks, 0, 0)
-	if r.Strained() {
-		t.Error("the strain outlasted its cause")
+}
+
+func TestStrainComesNoLaterThanRefusalsAndLastsByItsCause(t *testing.T) {
+	for _, c := range []struct {
+		what         string
+		ticks, lasts int
+		own          time.Duration
+	}{
+		{"a short queue that stands", strainAfter, strainStep, starvedDelay},
+		{"one that causes refusals", standing, strainStep, time.Second},
+		{"a long overload", 1000, maxStrain, time.Second},
+	} {
+		r := newRig()
+		r.run(c.ticks, c.own, 0)
+		r.run(c.lasts-1, 0, 0)
+		if !r.Strained() {
+			t.Errorf("%s: no strain", c.what)
+		}
+		r.run(1, 0, 0)
+		if r.Strained() {
+			t.Errorf("%s: the strain outlasted its time", c.what)
+		}
 	}
 }

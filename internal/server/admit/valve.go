@@ -22,6 +22,8 @@ const (
 	gain, haste, maxGain = 0.04, 0.02, 0.25
 	// bearable is the refusals, for each that passes, at which the wait for refused phones stays as it is.
 	bearable = 0.2
+	// swamping is the refusals, for each that passes, beyond which a handshake for each would take over a tenth of the CPU.
+	swamping = 2
 	// Refusals are counted over this many ticks. A process that is short of CPU makes them in bursts,
 	// and none in between.
 	window = 10
@@ -37,6 +39,7 @@ type valve struct {
 	target time.Duration
 
 	engaged bool
+	swamped bool
 	run     int           // of ticks toward engaging, or toward letting go
 	offered int           // during that run toward engaging
 	peak    time.Duration // likewise
@@ -117,6 +120,7 @@ func (v *valve) adjust(x float64) {
 	// A refusal is cheap but not free, so phones are kept away for about as long as all that were
 	// refused would take to serve.
 	share := refusals / max(v.rate, leastRate)
+	v.swamped = share > swamping
 	if share > bearable {
 		v.wait = min(v.wait+min(share, maxGrowth)*tick.Seconds(), maxWait)
 	} else {
