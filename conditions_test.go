@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot"
+	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -37,7 +38,16 @@ func TestSuspension(t *testing.T) {
 		if a := p.answer("after a nap"); a.Seat == seat || a.Checkpoint.Size != f.Log.Size() {
 			t.Fatalf("used what it prepared before: %+v", a.Details)
 		}
-		p.wantRedraws(0)
+		// The new draw is made ahead of the view, so it may meet the same seat. Only that costs a redraw.
+		drawn := p.draws[0]
+		if drawn.Kind != client.Ahead {
+			t.Fatalf("after the nap it drew %+v", drawn)
+		}
+		if drawn.Seat == seat {
+			p.wantRedraws(1)
+		} else {
+			p.wantRedraws(0)
+		}
 
 		// It falls asleep between verifying a seat and sealing to it.
 		f.Gateway = func(fabrictest.Request) error { slept.Store(int64(time.Hour)); return nil }
