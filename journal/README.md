@@ -35,6 +35,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [resuming](resuming.md): Answers that outlive their connections
 - [links](links.md): Links in place of HTTP/2
 - [silence](silence.md): Telling a silent machine from a slow one
+- [lost-zone](lost-zone.md): Where the seconds go when a zone is lost
 - [spill](spill.md): Leaving a slow gateway
 - [arrivals](arrivals.md): A seat that has just gone live
 - [descriptors](descriptors.md): Running out of descriptors

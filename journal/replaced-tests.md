@@ -8,6 +8,8 @@ Functions that tests share, and the drill's own rewritten tests, were not compar
 
 ## Looser, and not justified by the design
 
+The second, third and fourth rows have [since been won back](lost-zone.md#a-silent-relay), and have the release's limits again.
+
 | Test | Was | Is | Verdict |
 |---|---|---|---|
 | `TestAnUploadThatTheRelayIsStillReadingIsNotSilence` | 40 KB in 25 s | 400 KB in 25 s | It hid a fault: a 300 KB photo at 6 KB/s was never answered. The client is mended, the 40 KB are back, and `TestAnUploadOnAVerySlowLinkIsNotSentTwice` is new |
