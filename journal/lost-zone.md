@@ -1,0 +1,75 @@
+# Where the seconds go when a zone is lost
+
+## The problem
+
+`zone-loss.json` at `one_machine` had a warm p99 of 960 to 2,049 ms in the cut's first 10 s, where 1,000 are allowed, and up to two questions failed as `token-spent`.
+On [separate machines](half-scale.md) the p99 stayed near 800 ms for the whole cut. Three tests of silence were [looser than the release's](replaced-tests.md).
+
+The drill's history has only attempts. So a scratch build logged every action and report of each question's machine, and printed the slow ones.
+
+## The first seconds: the phones' own stampede
+
+Finding the dead seats takes gateways 0.4 s, and the manifest drops them 0.3 s later. That was not where the time went. For two seconds every request took 100 to 400 ms,
+since the two relays that were left were making handshakes. Five in nine of the 4,400 open answers had gone silent, and 1.5 s held about 3,900 hedges on new connections, where a quiet second has 750 connections in all.
+
+| What the traces showed | Change |
+|---|---|
+| After one silence, every later request closed its relay's connections and dialled again, though that relay had just replied | Only while no relay has been heard since the doubt |
+| Each resume made a QUIC handshake, and if it lasted a TCP one too | Once the app has part of the answer, resumes use TCP. On a 60 ms link that lengthens the pause by 120 ms |
+| A seat's refusal sent the question to a new relay for a second opinion, though a view would settle it. A third of prepared questions do that for 15 s | It first asks the same relay, with a view |
+| After a move it shunned the relays that had refused the old seat, and so went back to the one that was cut off | It keeps the last of them |
+| Answers on dead seats asked every 0.5 s, and after 4 s all their users asked again at the same instant | Once a second, and for 3 to 6 s |
+| A question with no output yet needed three refusals to leave a seat that the manifest had out, and waited for slow copies of its message | One refusal, and no wait |
+
+Runs of the workload's first 40 s, with the cut at 8 s, on 32 cores. Each is one run.
+
+| Build | Warm p99 in the cut's first 10 s, ms | New connections for hedges, a question, in its first 2 s |
+|---|---|---|
+| The first, fourth and fifth changes, with hedges after 5 ms and two trips | 1,288 | 1.18 |
+| All six, and a short trip counted as longer (below) | 343 | 0.01 |
+
+We did not have the machine for long enough to measure each change by itself.
+
+## Tokens
+
+A hedge and its first copy race for one token. With a zone lost, a shard has two replicas, so each copy can get one vote and both fail. A starved gateway also spent tokens whose relay had given up on it, and then dropped their envelopes.
+The phone waited for the earlier copy on a timer of 50 ms, eight times as long for each token. The fourth wait was 25 s, and went on after that copy had ended.
+
+The timer is gone: the earlier copy is awaited by the rule for silence, like any request. A gateway now forwards a whole envelope that it has paid for, even if its relay has gone.
+These causes were read from the code. No traced run had such a failure, before or after.
+
+## A silent relay
+
+A phone may not remember silent relays from one question to the next, since each new connection must draw its relay. With a third of them silent, one new connection in nine meets two in a row.
+The old waits were 250 ms and then 500 for a phone that had measured no trip, which is the 800 ms of the separate machines. That is arithmetic: we did not run there again.
+
+| Option | Outcome |
+|---|---|
+| The relay sends its first heartbeat at once | Not built. It costs a packet on new connections too, and the release's relays and nginx would not send it |
+| Count the kernel's acknowledgement | Not built. A paused relay's kernel gives one too |
+| **`Expect: 100-continue` on kept connections, and the handshake on new ones** | Chosen. A phone that gets a reply without it stops expecting it |
+| Keep the wait at two trips for the first three relays | A link that turned five times slower was hedged twice. Each silence now adds a trip |
+| Allow two missed heartbeats in mid-answer | A paused relay then cost 862 ms, where a test allows 600. Dropped |
+
+On a 60 ms link, one, two and three silent relays now cost 125, 325 and 645 ms. A message lost 420, 1,260 and 2,940. The drill's warm phones had also forgotten their round trip, which a running app knows, so the estimate now belongs to the transport and travels with its ticket.
+
+Calls that need a view at the same time share one request and its refusal. Twenty questions make three requests of overloaded relays where they made sixty.
+
+## Slow is not silent
+
+Quicker hedges made the stampede worse at first: with no link delay the wait was 7 ms, and nearly every new question was hedged. Four things hold them back.
+
+- The trip is a mean and a deviation, as in TCP, and acks feed it. One sample counts for at most four times the usual, since a single pause had slowed the next ten hedges.
+- A trip under 30 ms is mostly the relay's own time, and counts as 16 times as long, up to 30 ms. A real link hardly notices.
+- A question that wakes late waits twice its lateness before it doubts. On a starved host the sign is usually in the socket already.
+- As before, one wrong doubt makes the question's margin a second.
+
+## Spare capacity
+
+The runbook said to stay under 55%, which leaves 82% after the loss. That came from a simulation of nodes with 176 slots. With the 8 slots of the manual's own example, 13% of questions move at 80%,
+and a device earns a move for 3%. [The manual](../docs/operations/deploy.md#spare-capacity) now has the measured table. A rollout still drains down to 82% whatever the slots, so on small nodes it costs moves.
+
+## Wrong guesses
+
+- That the 2 s came from the gateway's patience, which its own lateness stretches. The gateways were prompt.
+- That a slice of 164 ms long after the cut was the fabric's. All four processes of phones were collecting garbage at once.
