@@ -63,9 +63,13 @@ func (n *Node) Serve(ctx context.Context, addr string, id *mtls.Identity, quote 
 }
 
 // Vacate makes the node refuse new questions for good, and tells gateways to look for the seat's
-// next node. Serve calls it.
+// next node. Serve calls it. A node with an unfinished answer keeps the seat until it exits, since
+// the platform would end its model server, and put another release's in its place.
 func (n *Node) Vacate() {
 	n.draining.Store(true)
+	if n.unfinished.Load() > 0 {
+		return
+	}
 	close(n.vacated)
 	n.gateways.Announce()
 }

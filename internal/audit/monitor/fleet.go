@@ -46,9 +46,10 @@ type fleet struct {
 	Drained time.Time          `json:"drained,omitzero"`
 	// Mixed is set from a seat's move to Target until every seat in service runs it.
 	Mixed bool `json:"mixed,omitempty"`
-	// Trial is the latest release's. FellBack says that the last move took a seat back from it.
-	Trial    trial `json:"trial,omitzero"`
-	FellBack bool  `json:"fell_back,omitempty"`
+	// WentBack says that an alert has told of seats going back to Target.
+	WentBack bool `json:"went_back,omitempty"`
+	// Trial is the latest release's.
+	Trial trial `json:"trial,omitzero"`
 	// Dip is set while a fleet that was once clear of its floor has shrunk.
 	Dip *dip `json:"dip,omitempty"`
 	// WasClear is set once the fleet has been clear of its floor.

@@ -219,6 +219,16 @@ func TestAlerts(t *testing.T) {
 			w.fallBack(99, 100)
 			w.wave(7, 8, 1, 0)
 		}},
+		"a seat lent to an older release behind one that catches up": {monitor.KindOldRelease, func(w *world) {
+			for i, name := range []string{"second", "third"} {
+				w.publish(w.NewRelease(name))
+				for first := 0; first < 90; first += 10 {
+					w.wave(first, first+10, uint8(i), uint8(i+1))
+				}
+			}
+			w.wave(99, 100, 0, 1)
+			w.wave(7, 8, 2, 1)
+		}},
 		"a deep dip behind a halted rollout": {monitor.KindFloor, func(w *world) {
 			w.publish(w.NewRelease("second"))
 			w.set(0, 23, manifest.Draining, 0)

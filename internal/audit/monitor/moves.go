@@ -31,17 +31,18 @@ type trial struct {
 func (a *audit) noteMove(m *manifest.Manifest, mv move) (progress int) {
 	f, to := &a.Fleet, mv.to.Measurement
 	turned, fellBack := to != f.Target, f.Trial.isLeftBy(mv)
+	// Only an alert speaks for the seats that follow. A move that raises none must not let them go back unreported.
+	f.WentBack = f.WentBack && !turned && !fellBack
 	switch {
 	case fellBack:
 		a.report(false, KindRollout, "seat %d tried a new release, and went back to release %s", mv.seat, short(to))
-	case !turned && !f.FellBack:
+	case f.WentBack:
 	case mv.to.Entry < mv.from:
+		f.WentBack = true
 		a.report(true, KindOldRelease, "seat %d went back to the older release %s", mv.seat, short(to))
 	case turned:
 		a.report(false, KindRollout, "seats began to move to release %s", short(to))
 	}
-	// A move that raises no alert must not let the next seat go back unreported.
-	f.FellBack = fellBack || f.FellBack && !turned && mv.to.Entry > mv.from
 	f.Mixed = f.Mixed || turned
 	f.Target, f.Moved = to, a.seen()
 	if fellBack {

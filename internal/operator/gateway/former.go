@@ -49,6 +49,9 @@ func (q *request) askFormer(b *link.Batch) error {
 		return errSeatDown
 	}
 	q.node, q.nodeLink = n.link.Open((*answer)(q)), n.link
+	if q.node == nil {
+		return errSeatDown
+	}
 	q.node.Send(b, resume, true)
 	return nil
 }

@@ -15,10 +15,17 @@ type formerLink struct {
 	*world
 	to     *realnode.Node
 	paused bool
+	closed bool
 }
 
-func (l *formerLink) Open(r link.Receiver) link.Stream { return l.openTo(l.to, r) }
-func (l *formerLink) Silent() bool                     { return l.paused }
+func (l *formerLink) Open(r link.Receiver) link.Stream {
+	if l.closed {
+		return nil
+	}
+	return l.openTo(l.to, r)
+}
+
+func (l *formerLink) Silent() bool { return l.paused }
 
 // vacate stops the node by plan, and leaves the seat empty until restartNode.
 func (w *world) vacate() *formerLink {
@@ -107,5 +114,29 @@ func TestAnAnswerIsLostOnlyIfBothOfASeatsNodesSaySo(t *testing.T) {
 		former.paused = false
 		w.expectResumed(kept, "kept")
 		lost.refused(lost.ask(), problem.NotHeld)
+	})
+}
+
+// A link takes no more streams a moment before the seat forgets it.
+func TestAResumeThatMeetsTheFormerNodesEndIsRefused(t *testing.T) {
+	simulate(t, "", func(w *world) {
+		p := w.unread("q", true)
+		w.vacate().closed = true
+		p.refused(p.ask(), problem.SeatUnavailable)
+		w.restartNode()
+		p.refused(p.ask(), problem.SeatUnavailable)
+	})
+}
+
+// The platform ends the model server of a node that has vacated, and gives its socket to the next release's.
+func TestANodeKeepsItsSeatWhileItsEngineHasAQuestion(t *testing.T) {
+	simulate(t, "", func(w *world) {
+		w.engine = thinks(time.Minute)
+		w.phone("q").ask()
+		synctest.Wait()
+		w.node.Vacate()
+		if health := w.node.Health(); health.Vacated || health.Open != 1 {
+			t.Errorf("%+v", health)
+		}
 	})
 }

@@ -156,3 +156,41 @@ func TestAnAppWithANewerRootRecallsNothing(t *testing.T) {
 		t.Errorf("Recall: %v", err)
 	}
 }
+
+func TestAPendingViewCannotBringBackARetiredRoot(t *testing.T) {
+	p := newPhone(t)
+	before := p.memory()
+	p.Succeed(p.Root, func(*trustroot.Root) {})
+	p.accept()
+	// Whoever holds the retired keys goes on from the same log, as if there had been no successor.
+	p.Log.Update(func(m *manifest.Manifest) { m.Roots = nil })
+	data := p.from(p.Log).Marshal()
+	pending, err := view.VerifyCosigned(p.Root, before, data, p.now)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := pending.Verify(p.memory(), data, p.now); !errors.Is(err, view.Behind) {
+		t.Errorf("Verify: %v", err)
+	}
+}
+
+// The first release stored a manifest without looking at its approval.
+func TestAnApprovalThatWasNeverVerifiedIsNotRecalled(t *testing.T) {
+	p := newPhone(t)
+	p.Log.Update(func(m *manifest.Manifest) {
+		forged := *m.Approval
+		forged.Expiry = forged.Expiry.Add(time.Hour)
+		m.Approval = &forged
+	})
+	_, err := p.verify(p.from(p.Log))
+	refusal, _ := errors.AsType[*view.Refusal](err)
+	if !errors.Is(err, view.Unapproved) {
+		t.Fatal(err)
+	}
+	// Version 1 of a stored view is version 2 less its last field, the serial.
+	stored := refusal.Memory.Marshal()
+	p.stored = append([]byte{1}, stored[1:len(stored)-4]...)
+	if _, err := p.memory().Recall(p.Root); !errors.Is(err, view.Unapproved) {
+		t.Errorf("Recall: %v", err)
+	}
+}

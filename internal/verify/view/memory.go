@@ -98,6 +98,10 @@ func (m Memory) Recall(shipped *trustroot.Root) (*Drawable, error) {
 	if err != nil {
 		return nil, unreadable(Malformed, err)
 	}
+	// A memory of version 1 has no serial, and its manifest's approval was never checked.
+	if stored.Approval != nil && stored.Approval.Serial != m.serial {
+		return nil, refuse(Unapproved, "the stored manifest's approval is not the last that was verified")
+	}
 	s := Snapshot{root: root, checkpoint: m.checkpoint, manifest: stored, times: span{m.seen, m.seen, m.seen}}
 	p := &Pending{Drawable{s, stored.Drawable()}, Memory{approval: stored.Approval}}
 	if r := p.judgeFleet(shipped.MinApprovalSerial(), m.seen); r != nil {

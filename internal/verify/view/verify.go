@@ -78,6 +78,9 @@ func (p *Pending) Complete(last Memory, from uint64, proof []tlog.Hash, now time
 	if err != nil {
 		return nil, err
 	}
+	if p.root.Version < root.Version {
+		return nil, refuse(Behind, "the manifest is under trust root %d, which %d has replaced", p.root.Version, root.Version)
+	}
 	if !p.NeedsProof(last) {
 		from, proof = last.checkpoint.Size, nil
 	}
