@@ -73,6 +73,37 @@ Each was read in its working group's source text. RFC 8446 was read in its revis
 Thirty-four fuzz tests, of every new or changed parser, ran for 20 s each on a very busy machine. The mirror's files had none, and now have one. An encoding of proofs that nothing sent was removed.
 Two failed, and their inputs are now seeds. A witness's state could be read with a deposit that it could not store again. A GIF with no picture was cleaned into something that passed for text.
 
+## A second review, of the work on speed
+
+Another model, which had written none of it either, read every change to the product after `25954dc`. It read the generators of the assembly only in part, and ran no load.
+
+| The suspicion | What the test showed | The fix | Test |
+|---|---|---|---|
+| A resume meets the end of the link to a node that has vacated its seat, as can happen at any planned restart | **It crashed the gateway** | The resume is refused, and the phone tries again | `gateway.TestAResumeThatMeetsTheFormerNodesEndIsRefused` |
+| A node's drain runs out with answers unfinished | It vacated all the same. The platform then ends the model server, which the node takes for a crash and may blame on the question. The next release's server has the same socket | Such a node keeps its seat until it exits | `gateway.TestANodeKeepsItsSeatWhileItsEngineHasAQuestion` |
+| The operator moves one lagging seat forward to a release, and then others back to it | **The monitor raised no alert**, since it reported only the first seat of a run. This was older than the rule for halted rollouts | Only an alert speaks for the seats that follow | A row of `monitor.TestAlerts` |
+| A view that waits for its proof is completed after the phone has learnt a new trust root | It was accepted under the retired root. We found no way to bring the client there | `Complete` refuses it | `view.TestAPendingViewCannotBringBackARetiredRoot` |
+| `Recall` checks no signature, and the first release stored manifests without reading their approval | A forged roster could be drawn from. The client was saved only because such a state has no time of fetching | The approval must have the serial that the phone verified | `view.TestAnApprovalThatWasNeverVerifiedIsNotRecalled` |
+
+| What held, by reading | Why |
+|---|---|
+| Drawing from a stored view whose signatures are not checked again | Only an accepted view is recalled, and it gives nothing that can be sealed to |
+| Skipping the signatures of a view that comes again with its proof | The manifest that is used is the one that was verified. The second copy gives only the proof |
+| Padding sized by the stored view | Only the relay sees it, and the phone tells the relay its tree size anyway |
+| The quicker hedge, and refusals that a device's calls share | Neither makes a draw or takes a token. One relay's refusal speaks only for that relay, and a doubtful view is never shared |
+| Two nodes on a seat | The former gets no envelope and no quote, and is killed at the same time as before |
+| A chunk that joins an overdue tick | It still leaves by the gateway's clock |
+| Signing with AVX2 | Each signature is raised to the public exponent and compared before any leaves |
+| Fewer probes of the ledger | They decide only whom a gateway asks. Votes and their pairing are unchanged |
+| The monitor's excuse for a halted rollout | It is good once for each approval's newest release, and ends when it explains a dip |
+| The drill's links | A crossing is off by at most 0.25 ms either way, and a question that is held back counts that as wait |
+
+These are prices, and were left:
+- A body of 4 to 8 KiB that travels as a part shows one more bit of its size, since parts have buckets at 6 and 8 KiB.
+- Three resets end a question that has no seat, within 2 s and whatever its deadline. That shortens a deep overload, and fails some questions that a brief one would have let through.
+- A question that keeps trying its seat goes round three relays. If none of their gateways reaches the seat, it does not find a fourth that does.
+- A hurried rollout may leave dead seats listed if a zone fails, which costs redraws ([the entry](vacating.md)).
+
 ## Wrong guesses
 
 - The cryptography was suspected first: nonces on resuming, a part's key, the bundle that a chat keeps. All of it held. The faults were in bookkeeping that assumes an order: that a stream ends before the next turn, or that a reply holds only what was asked for.

@@ -47,6 +47,22 @@ The tests of admission keep their figures, but no longer use real sockets.
 Some went with their mechanisms: the TLS alert, receipts, `Blindlot-Load`, the cache of heads, our own Ed25519, the twin and the pool of stacks. Two had gone unnoticed though their subjects remain, and are back:
 `transport.TestAnUntrustedServerGetsNoRequest` and `TestPhonesThatLeaveARelaySpreadOverTheOthers`.
 
+## Changes after `25954dc`
+
+Another model compared every test that changed from that commit on, and the scripts of `question`. No workload changed.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The second to fourth rows of the first table above, and `TestALinkThatTurnsSlowIsDoubtedOnce` | Back to the limits of the release | Restored. For an unprepared question that is 6 round trips after a minute's rest, where the last version had 290 ms after 22 s |
+| `refusal.TestAPatientCallerGetsPastBothKindsOfRefusal`, in `9a10ae7` | It posts with the client, not with `serve.Call` | As strict: the same refusals, body and count. No user of `Patient` goes through `serve.Call`, whose requests it would not repeat |
+| The 32 MiB cases of `hop` | Tests of their own, run without the race detector | The same assertions. The smaller sizes still run with it |
+| `ifma.FuzzPower`, and the tests of `mont` | One set for every kernel and lane. A power need only be congruent, and under 720 bits | As strict, for the new contract. The test of every size has shorter exponents, and the signer's tests cover whole ones on each kernel |
+| `admit.TestStrainShowsBeforeAnyRefusalButNotAtOnePause` | Two tests. Strain may come with the first refusals, not before them | Changed on purpose, so that a busy neighbour costs phones no round trip. The new ones pin how long it lasts |
+| `admit.TestAServerShortOfCPUMakesNoMoreHandshakesThanThereIsRoomFor` | It first refuses most of what comes | Changed on purpose: only then are connections reset. The count is the same |
+| `question`'s `dead.txt` | A lost answer ends after 3 to 6 s, for 4, and a view that has the seat out stands for the second refusal | Changed on purpose. Each move is still paid |
+| The drill's `link` | Lower bounds are 0.5 ms less | Justified: a crossing is now rounded to the nearest tick, and is not always late |
+| `e2e.TestABrokenReleaseHaltsItsRollout` | It needs the cause, and a quiet monitor | Stricter |
+
 ## The thirty tests of the promises
 
 "Same" means the same attack and limit under the same name. None is missing.
