@@ -4,6 +4,9 @@
 //	go build -o /tmp/node ./pacing/node
 //	go test ./pacing -bench . -benchtime 1x -blindlot ../../bin/blindlot -node /tmp/node
 //
+// Several programs, with commas between them, share the processes of a role. That compares them
+// to about 2%, however the host's speed drifts.
+//
 // The patches are designs that were measured with it and not shipped. journal/pace.md and
 // journal/resuming.md have the figures.
 package pacing

@@ -9,13 +9,16 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -44,6 +47,7 @@ import (
 	"larchmere.example/blindlot/internal/wire/ohttp"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/stream"
+	"larchmere.example/blindlot/internal/wire/token"
 )
 
 var (
@@ -51,7 +55,8 @@ var (
 	nodeFile = flag.String("node", "", "the same for nodes")
 	version1 = flag.Bool("v1", false, "send envelopes of version 1, as the first release needs")
 	nodes    = flag.Int("nodes", 20, "nodes")
-	nodeRate = flag.Float64("rate", 30, "questions a second for each node")
+	rates    = flag.String("rates", "600", "questions a second, or several rates, with commas, to play in turn")
+	links    = flag.Int("links", 1, "relays' links to each gateway")
 	nodeCPUs = flag.Int("node-cpus", 1, "each node's GOMAXPROCS")
 	gateways = flag.Int("gateways", 1, "gateways")
 	warmUp   = flag.Duration("warm", 5*time.Second, "load that is not scored")
@@ -75,8 +80,14 @@ type rig struct {
 
 	places     []api.Place
 	recipients []*view.Recipient
-	links      []*link.Link
+	links      []gatewayLink
 	pids       map[string][]int
+}
+
+// A gatewayLink is a relay's link, and the name of the program at its other end.
+type gatewayLink struct {
+	*link.Link
+	program string
 }
 
 func (r *rig) file(data []byte) config.Path {
@@ -119,9 +130,10 @@ func (r *rig) startNode(seat uint32) {
 }
 
 // startGateway returns once the gateway says on a relay's link that it is fit.
-func (r *rig) startGateway(cfg gateway.Config, name string) {
+func (r *rig) startGateway(cfg gateway.Config, number int) {
+	name := fmt.Sprint("gateway-", number)
 	cfg.Config = serve.Config{Name: name, Listen: mtlstest.FreeAddr(r.b), DataDir: config.Path(r.b.TempDir()), TLS: r.party.Files(mtls.Gateway, name)}
-	cmd := exec.Command(inTurn(*blindlot, len(r.links)), "gateway", "--config", string(r.file(must(json.Marshal(cfg)))))
+	cmd := exec.Command(inTurn(*blindlot, number), "gateway", "--config", string(r.file(must(json.Marshal(cfg)))))
 	cmd.Stderr = must(os.Create(filepath.Join(os.TempDir(), "pacing-gateway.log")))
 	r.start(cmd)
 	fit, tls := make(chan struct{}), r.party.Identity(mtls.Relay, "relay").ClientConfig(mtls.Peer{Role: mtls.Gateway})
@@ -131,11 +143,14 @@ func (r *rig) startGateway(cfg gateway.Config, name string) {
 			becameFit()
 		}
 	}
-	for range 200 {
+	for tries, linked := 0, 0; tries < 200; tries++ {
 		time.Sleep(50 * time.Millisecond)
 		if l, err := link.Dial(r.b.Context(), cfg.Listen, tls, link.Options{Notice: notice}); err == nil {
 			go l.Run()
-			r.links = append(r.links, l)
+			r.links = append(r.links, gatewayLink{l, filepath.Base(cmd.Path)})
+			linked++
+		}
+		if linked == *links {
 			<-fit
 			return
 		}
@@ -165,7 +180,7 @@ func newRig(b *testing.B) *rig {
 		Ledger:  ledgertest.Start(b, r.party, 1, ledgertest.NewLog(&manifest.Manifest{Ledger: r.fleet.Log.Manifest().Ledger})).Client,
 	}
 	for i := range *gateways {
-		r.startGateway(cfg, fmt.Sprint("gateway-", i))
+		r.startGateway(cfg, i)
 	}
 	return r
 }
@@ -178,10 +193,11 @@ type question struct {
 	inner          *seal.Opener
 	answer         *bhttp.Decoder
 
-	mu     sync.Mutex
-	sent   time.Time
-	wait   time.Duration   // until the first output, less the engine's time
-	delays []time.Duration // of each later flush
+	mu      sync.Mutex
+	program string // the gateway's
+	sent    time.Time
+	wait    time.Duration   // until the first output, less the engine's time
+	delays  []time.Duration // of each later flush
 }
 
 func lognormal(median, sigma, most float64) int {
@@ -189,7 +205,7 @@ func lognormal(median, sigma, most float64) int {
 }
 
 // question draws from the text questions of peak.json.
-func (r *rig) question(q *question) {
+func (r *rig) question(q *question, paid token.Token) {
 	size, first, rest := lognormal(3000, 0.9, 60_000), lognormal(180, 0.4, 1500), 18*lognormal(140, 0.7, 1000)
 	if rand.Float64() < 0.27 {
 		size, first, rest = lognormal(500, 0.6, 6000), lognormal(60, 0.3, 400), 0
@@ -202,7 +218,7 @@ func (r *rig) question(q *question) {
 	if *version1 {
 		sealer.Downgrade()
 	}
-	must(sealer.Seal(to, must(r.issuer.Mint(1))[0], seal.Request{Head: &bhttp.Request{Method: "POST", Path: "/"}, Body: body}, time.Now()))
+	must(sealer.Seal(to, paid, seal.Request{Head: &bhttp.Request{Method: "POST", Path: "/"}, Body: body}, time.Now()))
 	m, outer := sealer.Ask(false), must(ohttp.NewRequestSealer(r.outer, ohttp.Chunked))
 	q.bundle = must(must(ohttp.NewRequestSealer(r.outer, ohttp.Plain)).Append([]byte{byte(ohttp.Plain)}, exchange.BundleRequest(to.Seat()), true))
 	q.sealed = must(outer.Append([]byte{byte(ohttp.Chunked)}, m.Bytes(), true))
@@ -252,12 +268,54 @@ func (r *rig) send(questions []question, rate float64) {
 		for _, message := range []*[]byte{&q.bundle, &q.sealed} {
 			due = due.Add(time.Duration(rand.ExpFloat64() / (2 * rate) * float64(time.Second)))
 			must(0, alarm.Until(context.Background(), due))
+			l := r.links[rand.N(len(r.links))]
 			var to link.Receiver = unread{}
 			if message == &q.sealed {
-				q.sent, to = time.Now(), q
+				q.program, q.sent, to = l.program, time.Now(), q
 			}
-			r.links[rand.N(len(r.links))].Open(to).Send(nil, *message, true)
+			l.Open(to).Send(nil, *message, true)
 		}
+	}
+}
+
+// prepare seals that many questions, on all processors.
+func (r *rig) prepare(n int) []question {
+	questions := make([]question, n)
+	var sealing sync.WaitGroup
+	for part := range slices.Chunk(questions, 1+n/runtime.GOMAXPROCS(0)) {
+		sealing.Go(func() {
+			for batch := range slices.Chunk(part, 32) {
+				for i, paid := range must(r.issuer.Mint(len(batch))) {
+					r.question(&batch[i], paid)
+				}
+			}
+		})
+	}
+	sealing.Wait()
+	return questions
+}
+
+// A step is the load at one rate, and what each program spent on an answer of its scored part.
+type step struct {
+	rate          float64
+	warm, scored  []question
+	micros, wakes map[string]float64
+}
+
+func (r *rig) play(s *step) {
+	r.send(s.warm, s.rate)
+	for program, pids := range r.pids {
+		s.micros[program], s.wakes[program] = usage(pids)
+	}
+	r.send(s.scored, s.rate)
+	for program, pids := range r.pids {
+		all := *gateways
+		if strings.Contains(*nodeFile+",", program+",") {
+			all = *nodes
+		}
+		answers := float64(len(s.scored)*len(pids)) / float64(all)
+		micros, wakes := usage(pids)
+		s.micros[program], s.wakes[program] = (micros-s.micros[program])/answers, (wakes-s.wakes[program])/answers
 	}
 }
 
@@ -265,56 +323,50 @@ func BenchmarkStreams(b *testing.B) {
 	if *blindlot == "" || *nodeFile == "" {
 		b.Skip("needs -blindlot and -node")
 	}
-	r, rate := newRig(b), *nodeRate*float64(*nodes)
-	warm := int(rate * warmUp.Seconds())
-	questions := make([]question, warm+int(rate*scored.Seconds()))
-	var sealing sync.WaitGroup
-	for part := range slices.Chunk(questions, len(questions)/8) {
-		sealing.Go(func() {
-			for i := range part {
-				r.question(&part[i])
-			}
-		})
+	r := newRig(b)
+	var steps []*step
+	for text := range strings.SplitSeq(*rates, ",") {
+		rate := must(strconv.ParseFloat(text, 64))
+		warm, scored := r.prepare(int(rate*warmUp.Seconds())), r.prepare(int(rate*scored.Seconds()))
+		steps = append(steps, &step{rate, warm, scored, map[string]float64{}, map[string]float64{}})
 	}
-	sealing.Wait()
-
-	r.send(questions[:warm], rate)
-	questions = questions[warm:]
-	before := map[string][2]float64{}
-	for program, pids := range r.pids {
-		micros, runs := usage(pids)
-		before[program] = [2]float64{micros, runs}
-	}
-	r.send(questions, rate)
-	for program, pids := range r.pids {
-		micros, runs := usage(pids)
-		all := *gateways
-		if strings.Contains(*nodeFile+",", program+",") {
-			all = *nodes
-		}
-		share := float64(len(questions)*len(pids)) / float64(all)
-		b.ReportMetric((micros-before[program][0])/share, program+"-µs")
-		b.ReportMetric((runs-before[program][1])/share, program+"-wakes")
+	for _, s := range steps {
+		r.play(s)
 	}
 	time.Sleep(2 * time.Second)
-	reportWaits(b, questions)
+	for _, s := range steps {
+		for _, program := range slices.Sorted(maps.Keys(r.pids)) {
+			fmt.Printf("%.0f/s %s: %.0f µs, %.1f wake-ups%s\n", s.rate, program, s.micros[program], s.wakes[program], waitsAt(program, s.scored))
+		}
+	}
 }
 
-func reportWaits(b *testing.B, questions []question) {
+// waitsAt describes the waits of the questions that went to gateways of that program, if any did.
+func waitsAt(program string, questions []question) string {
 	var waits, delays []time.Duration
+	unanswered := 0
 	for i := range questions {
 		q := &questions[i]
 		q.mu.Lock()
-		if q.wait != 0 {
+		switch {
+		case q.program != program:
+		case q.wait == 0:
+			unanswered++
+		default:
 			waits, delays = append(waits, q.wait), append(delays, q.delays...)
 		}
 		q.mu.Unlock()
 	}
-	b.ReportMetric(float64(len(questions)-len(waits)), "unanswered")
-	for name, values := range map[string][]time.Duration{"wait": waits, "chunk": delays} {
-		slices.Sort(values)
-		b.ReportMetric(values[len(values)/2].Seconds()*1e3, name+"-p50-ms")
-		b.ReportMetric(values[len(values)*95/100].Seconds()*1e3, name+"-p95-ms")
-		b.ReportMetric(values[len(values)*99/100].Seconds()*1e3, name+"-p99-ms")
+	if len(waits)+unanswered == 0 {
+		return ""
 	}
+	return fmt.Sprintf("; wait %s; chunk %s; %d unanswered", percentiles(waits), percentiles(delays), unanswered)
+}
+
+func percentiles(values []time.Duration) string {
+	if len(values) == 0 {
+		return "unknown"
+	}
+	slices.Sort(values)
+	return fmt.Sprintf("p50 %.1f, p99 %.1f ms", values[len(values)/2].Seconds()*1e3, values[len(values)*99/100].Seconds()*1e3)
 }

@@ -223,16 +223,19 @@ func TestQuotaEpochIsTheNearestOpenOne(t *testing.T) {
 	}
 }
 
-// BenchmarkIssue times whole requests, less TLS and the ledger.
+// BenchmarkIssue times whole requests, less TLS and the ledger, on as many processors as -cpu says.
 func BenchmarkIssue(b *testing.B) {
 	for _, n := range []int{1, 8, 32, token.MaxBatch} {
 		b.Run(fmt.Sprint("batch=", n), func(b *testing.B) {
 			f, body := newFixture(b, 1<<30), must(token.NewRequest(publicKey(2), n)).Body()
-			for b.Loop() {
-				if w := f.post(token.BatchRequestType, f.bearer, body); w.Code != http.StatusOK {
-					b.Fatal(w.Body)
+			b.ResetTimer()
+			b.RunParallel(func(pb *testing.PB) {
+				for pb.Next() {
+					if w := f.post(token.BatchRequestType, f.bearer, body); w.Code != http.StatusOK {
+						b.Error(w.Body)
+					}
 				}
-			}
+			})
 			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*n), "µs/token")
 		})
 	}
