@@ -85,7 +85,7 @@ func economize(ctx context.Context, role mtls.Role) {
 	case mtls.Relay:
 		relay.Tune(ctx)
 	case mtls.Gateway:
-		go economy.Run(ctx, 100*time.Millisecond)
+		go economy.RunBursty(ctx, 100*time.Millisecond)
 	case mtls.Ledger, mtls.Issuer: // an issuer's batch takes milliseconds, which no other should wait behind
 		economy.Gather(ctx, 32<<20)
 	case mtls.Platform, mtls.Log: // no question waits for these two, and each look wakes them
