@@ -67,6 +67,7 @@ type Report struct {
 	TokensIssuedPerAnswer Value            `json:"tokens_issued_per_answer"`
 	WarmTicketShare       Value            `json:"warm_ticket_share"`
 	GeneratorLateP99Ms    Value            `json:"generator_late_p99_ms"`
+	LightLateP99Ms        Value            `json:"light_late_p99_ms"`
 
 	Slowest  []Example `json:"slowest"`
 	Failures []Example `json:"failures,omitempty"`
@@ -127,6 +128,7 @@ func (s *Summary) Report() (*Report, error) {
 		TokensIssuedPerAnswer: ratio(s.Counts[tokensIssued], s.Counts[completed]),
 		WarmTicketShare:       ratio(s.Counts[warmDialledWithTicket], s.Counts[warmDialled]),
 		GeneratorLateP99Ms:    s.Late.ms(0.99),
+		LightLateP99Ms:        s.LightLate.ms(0.99),
 		Rows:                  []Row{}, Events: []Event{},
 		Slowest: s.Slowest, Failures: s.Failures,
 		Troubles: slices.Clone(s.Troubles),
@@ -150,6 +152,9 @@ func (s *Summary) Report() (*Report, error) {
 	r.addEvents()
 	r.addPromises()
 	r.addTroubles()
+	if r.LightLateP99Ms > lightPunctual {
+		r.Notes = append(r.Notes, fmt.Sprintf("Light phones were %v ms late at p99, so the servers met smoother load than the workload's.", r.LightLateP99Ms))
+	}
 	if r.GeneratorLateP99Ms > punctual {
 		r.Notes = append(r.Notes, fmt.Sprintf("The generator was %v ms late at p99, so the latency rows measure the generator too.", r.GeneratorLateP99Ms))
 	}
@@ -270,3 +275,6 @@ func (r *Report) Save(path string) (page string, err error) {
 	}
 	return page, os.WriteFile(page, data, 0o644)
 }
+
+// lightPunctual is the lateness of light phones, in milliseconds, beyond which the report mentions it.
+const lightPunctual = 100

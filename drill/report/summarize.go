@@ -191,6 +191,7 @@ func (z *summarizer) question(q *record.Question) {
 	}
 	if q.Light {
 		z.Counts[askedLightly]++
+		z.LightLate.add(q.Late)
 	} else {
 		z.Late.add(q.Late)
 	}

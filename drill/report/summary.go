@@ -47,14 +47,16 @@ type Summary struct {
 
 	Slowest, Failures examples // of questions that are not targets'
 
-	Waits   map[string]*histogram // by class of question
-	Chunks  histogram
-	Late    histogram
-	Control controls
-	Hosts   []record.Host
-	Cells   [][]cell // by pass row and slice
-	Seconds []second
-	Usage   map[string][]usage // by role and second
+	Waits  map[string]*histogram // by class of question
+	Chunks histogram
+	Late   histogram
+	// LightLate is Late for light phones, whose lateness is no part of any wait.
+	LightLate histogram
+	Control   controls
+	Hosts     []record.Host
+	Cells     [][]cell // by pass row and slice
+	Seconds   []second
+	Usage     map[string][]usage // by role and second
 }
 
 // The keys of Summary.Counts.
@@ -152,6 +154,7 @@ func (s *Summary) Merge(o *Summary) error {
 	s.Failures.add(o.Failures...)
 	s.Chunks.merge(&o.Chunks)
 	s.Late.merge(&o.Late)
+	s.LightLate.merge(&o.LightLate)
 	s.Control.merge(&o.Control)
 	for i, row := range o.Cells {
 		for j := range row {

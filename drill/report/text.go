@@ -67,7 +67,7 @@ func (r *Report) Facts() [][2]string {
 		{"tokens/answer", fmt.Sprintf("%v burnt, %v issued", r.TokensPerAnswer, r.TokensIssuedPerAnswer)},
 		{"warm dials with a ticket", r.WarmTicketShare.String()},
 		{"bytes/refetch", r.BytesPerRefetch.String()},
-		{"generator late, p99", r.GeneratorLateP99Ms.String() + " ms"},
+		{"generator late, p99", r.lateness()},
 	}
 	return slices.DeleteFunc(facts, func(f [2]string) bool { return f[1] == "" })
 }
@@ -169,4 +169,13 @@ func (r Row) Scope() string {
 		parts = append(parts, fmt.Sprintf("control %v and %v", r.Control.OneTrip, r.Control.TwoTrips))
 	}
 	return strings.Join(slices.DeleteFunc(parts, func(s string) bool { return s == "" }), ", ")
+}
+
+// lateness tells of light phones too, if there were any.
+func (r *Report) lateness() string {
+	text := r.GeneratorLateP99Ms.String() + " ms"
+	if r.LightLateP99Ms.Measured() {
+		text += ", and " + r.LightLateP99Ms.String() + " ms for light phones"
+	}
+	return text
 }
