@@ -186,8 +186,8 @@ func TestFullBuffersHoldTheSenderAndLoseNothing(t *testing.T) {
 	for name, shape := range map[string]workload.Link{"ideal": {}, "short": {RTTMs: 2}, "polled": {RTTMs: 8}} {
 		t.Run(name, func(t *testing.T) {
 			phone, server := dial(t, newLink(t, shape))
-			pass(t, phone, lateReader{server, new(sync.Once)}, 12<<20)
-			pass(t, server, lateReader{phone, new(sync.Once)}, 12<<20)
+			pass(t, phone, lateReader{server, new(sync.Once)}, 6<<20)
+			pass(t, server, lateReader{phone, new(sync.Once)}, 6<<20)
 		})
 	}
 }

@@ -88,7 +88,7 @@ func (g *Generator) collect(ctx context.Context) {
 		garbage, crowded := allocated-ended, live+stacks > g.memory/3*2
 		g.full.Store(crowded || live+stacks+garbage > g.memory)
 		room := g.memory - min(live+stacks, g.memory/3*2)
-		due := garbage > min(max(live, next), room/8*7) || crowded && time.Since(last) > recheckFull
+		due := garbage > min(max(live, next), room/4*3) || crowded && time.Since(last) > recheckFull
 		free := g.now() >= freeAt
 		due = due || free
 		runtime.GOMAXPROCS(staff.look(time.Now(), timing.ProcessCPU(), len(g.turn) > 0, due || cycles < awaited))
