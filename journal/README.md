@@ -102,6 +102,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [drill-measurement](drill-measurement.md): How the drill measures
 - [drill-generator](drill-generator.md): Keeping the generator punctual
 - [drill-phones](drill-phones.md): Measuring the client that ships
+- [drill-loop](drill-loop.md): One loop for links and light phones
 - [drill-network](drill-network.md): A network for the drill, without netem
 - [drill-disks](drill-disks.md): Disks that lose power
 - [sick-machine-drills](sick-machine-drills.md): Machines that run and cannot work
