@@ -65,7 +65,7 @@ func (c *call) send(s question.Send) {
 	r, relay := &request{Send: s, call: c, began: time.Now()}, c.chooseRelay(transport, s)
 	out := lean.Request{
 		Addr: addrOf(relay), Urgent: s.Urgent,
-		Fresh: s.Fresh && s.Need != question.Part, Brief: s.Need == question.ViewOnly || s.Need == question.Bundle, AcceptPush: s.AcceptUnproven,
+		Fresh: s.Fresh, Brief: s.Need == question.ViewOnly || s.Need == question.Bundle, AcceptPush: s.AcceptUnproven,
 		Ack: s.Ack,
 	}
 	if s.WithView {

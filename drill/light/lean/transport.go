@@ -139,7 +139,7 @@ func (t *Transport) Start(r Request, reader Reader) *Exchange {
 func (t *Transport) route(x *Exchange, fresh bool) {
 	if fresh {
 		for _, c := range slices.Clone(t.conns) {
-			if c.base().addr == x.Addr {
+			if c.base().addr == x.Addr || x.Fresh && len(c.base().exchanges) == 0 {
 				c.base().retired = true
 				rest(c, 0)
 			}

@@ -123,7 +123,7 @@ func (x *fetch) roundTrip(ctx context.Context, header http.Header, body []byte) 
 	need := x.send.Need
 	resp, err := x.via.RoundTrip(transport.With(req, transport.Options{
 		Urgent:     x.urgent,
-		Fresh:      x.send.Fresh && need != question.Part,
+		Fresh:      x.send.Fresh,
 		Brief:      need == question.ViewOnly || need == question.Bundle,
 		AcceptPush: x.send.AcceptUnproven,
 		ReplySize:  x.replySize(),

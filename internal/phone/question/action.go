@@ -62,7 +62,7 @@ type Send struct {
 	Relay string
 	// Avoid lists the servers that have failed this question, the longest ago first. The driver must not keep it.
 	Avoid []string
-	// Fresh asks for a new connection, since the last one went silent.
+	// Fresh asks for a new connection, and that no idle one be used again, since the last went silent.
 	Fresh bool
 	// Urgent says that the user is waiting for an answer to begin, so a round trip is worth a relay's CPU.
 	Urgent bool

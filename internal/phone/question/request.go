@@ -42,7 +42,7 @@ type requests struct {
 	last ID
 	// misjudged says that a doubted request has come back to life. Something is slow, and hedges would add to its load.
 	misjudged bool
-	// linkInDoubt says that no server has been heard since the last doubt, so kept connections may all be dead.
+	// linkInDoubt says that nothing has been heard or sent since the last doubt, so kept connections may all be dead.
 	linkInDoubt bool
 	silences    int       // requests that were doubted since the last good reply
 	awaited     time.Time // when the last wait for a sign was to end, or zero
@@ -86,7 +86,8 @@ func (m *Machine) send(now time.Time, f Facts, s Send) Action {
 	s.Avoid = rs.avoid
 	// The loss of one machine has thousands of answers resumed at once, and overloaded relays have no CPU to spare.
 	s.Urgent = m.call.Goal == Answer && !m.delivered && !f.Strained
-	s.Fresh = rs.linkInDoubt && rs.relay == "" && !f.Strained
+	s.Fresh = rs.linkInDoubt && !f.Strained
+	rs.linkInDoubt = false
 	return s
 }
 

@@ -51,6 +51,8 @@ const (
 	slowestLink = 1536 // bytes a second, which is less than any relay bears
 	// slowLink is the rate that is assumed for an upload to a relay that gives no heartbeats.
 	slowLink = 32 << 10
+	// uplinkQueue is how much of an earlier copy's upload a hedge's head may have to wait behind.
+	uplinkQueue = 32 << 10
 	// legacyGap is the longest that a node of version 1 leaves a reader without a chunk, with room to spare.
 	// Such an answer cannot be resumed, so a doubt ends it.
 	legacyGap = 4 * time.Second
@@ -121,10 +123,15 @@ func (m *Machine) patience(r *request, f Facts) time.Duration {
 		return nextResume
 	}
 	wait = min(wait<<min(r.doublings, 8), max(wait, maxPatience))
-	if r.answered.IsZero() && (r.stock || r.doublings > 0 && !r.acknowledged) {
-		wait += transfer(r.size, slowLink)
+	switch {
+	case r.answered.IsZero() && (r.stock || f.NoAcks && r.doublings > 0 && !r.acknowledged):
+		// No sign will come before the whole upload has.
+		return wait + transfer(r.size, slowLink)
+	case r.doublings > 0 && !r.acknowledged:
+		return wait + transfer(min(r.size, uplinkQueue), slowLink)
+	default:
+		return wait
 	}
-	return wait
 }
 
 // prompt reports whether r's relay gives its first sign as soon as it has the request: a handshake, an ack or the reply.

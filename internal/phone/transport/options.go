@@ -18,7 +18,7 @@ type Options struct {
 	// QUIC if that saves a round trip. It may arrive twice, so it must be harmless to repeat.
 	// Leave it unset when there is time to spare, since QUIC costs a relay more, and for issuers.
 	Urgent bool
-	// Fresh asks for a new connection, because the kept ones are in doubt. The idle ones to that server are closed.
+	// Fresh asks for a new connection, because the kept ones are in doubt. All idle ones are closed.
 	Fresh bool
 	// Brief says that the server answers at once, as it does for a view or a bundle, and that the caller reads the
 	// answer at once. Another request may then follow this one on its TCP connection without waiting.

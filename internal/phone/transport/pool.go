@@ -225,7 +225,7 @@ func (t *Transport) choose(to target, r *request, fresh bool) route {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, c := range t.conns {
-		if fresh && c.addr == to.addr {
+		if fresh && c.addr == to.addr || r.options.Fresh && c.idle() {
 			c.retire()
 		}
 	}

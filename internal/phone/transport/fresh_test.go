@@ -1,0 +1,17 @@
+package transport
+
+import "testing"
+
+func TestAFreshRequestClosesTheIdleConnectionsToEveryServer(t *testing.T) {
+	t.Parallel()
+	_, p, first := stock(t, nil, echo)
+	_, _, second := stock(t, nil, echo)
+	p.try(get(t.Context(), first, Options{})).want(t, nil)
+	if !p.Connected(first) {
+		t.Fatal("no connection was kept")
+	}
+	p.try(get(t.Context(), second, Options{Fresh: true})).want(t, nil)
+	if p.Connected(first) {
+		t.Error("a connection that is in doubt is still kept")
+	}
+}
