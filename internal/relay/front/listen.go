@@ -23,10 +23,11 @@ func listenTCP(ctx context.Context, addr string, gate Gate) (net.Listener, error
 	return gatedListener(l.(*net.TCPListener), gate)
 }
 
-func listenUDP(addr string) (net.PacketConn, error) {
+// listenUDP returns a socket that may drop the datagrams for which ignore is true.
+func listenUDP(addr string, ignore func(*datagram) bool) (net.PacketConn, error) {
 	udp, err := net.ListenPacket("udp", addr)
 	if err != nil {
 		return nil, fmt.Errorf(`a relay needs its public port for UDP too, unless "tcp_only" is set: %w`, err)
 	}
-	return quietUDP(udp.(*net.UDPConn)), nil
+	return quietUDP(udp.(*net.UDPConn), ignore), nil
 }

@@ -59,6 +59,16 @@ func (s *Server) admitQUIC(ctx context.Context, _ *quic.ClientInfo) (context.Con
 	return ctx, nil
 }
 
+// ignores drops the datagrams of new connections while the relay is swamped. To refuse one, it would have to derive
+// its keys. Their phones turn to TCP a little later.
+func (s *Server) ignores(d *datagram) bool {
+	if !d.isLong() || !s.Gate.Swamped() {
+		return false
+	}
+	s.counts.refused.Add(1)
+	return true
+}
+
 func (s *Server) serveQUIC(ctx context.Context, udp net.PacketConn, config *tls.Config) error {
 	transport := &quic.Transport{Conn: udp, ConnContext: s.admitQUIC}
 	defer transport.Close()

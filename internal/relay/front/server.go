@@ -54,6 +54,7 @@ type Server struct {
 // A Gate decides what the relay takes on. See package admit.
 type Gate interface {
 	Strained() bool
+	Swamped() bool
 	Connection() (paid, ok bool)
 	Admit(paid bool) (wait int, ok bool)
 }
@@ -70,7 +71,7 @@ func (s *Server) Serve(ctx context.Context, addr string, config *tls.Config) err
 	defer tcp.Close()
 	group, ctx := errgroup.WithContext(ctx)
 	if !s.TCPOnly {
-		udp, err := listenUDP(addr)
+		udp, err := listenUDP(addr, s.ignores)
 		if err != nil {
 			return err
 		}

@@ -20,10 +20,14 @@ type datagram struct {
 	data, oob []byte
 }
 
+// These are bits of a datagram's first byte. Only the packets of a new connection have long headers.
+const longHeader, packetType, zeroRTT = 0x80, 0x30, 0x10
+
+func (d *datagram) isLong() bool { return len(d.data) > 0 && d.data[0]&longHeader != 0 }
+
 // hasFollower reports whether d is a full datagram of a request. One of a handshake is padded, and so tells nothing.
 func (d *datagram) hasFollower() bool {
-	const longHeader, packetType, zeroRTT = 0x80, 0x30, 0x10
-	return len(d.data) >= fullSize && (d.data[0]&longHeader == 0 || d.data[0]&packetType == zeroRTT)
+	return len(d.data) >= fullSize && (!d.isLong() || d.data[0]&packetType == zeroRTT)
 }
 
 // trains gathers each phone's datagrams of an upload, as a network card's receive offload does.

@@ -29,7 +29,8 @@ const (
 // the scheduler, which would wake the runtime's monitor thread for each datagram.
 type udpSocket struct {
 	*net.UDPConn
-	raw syscall.RawConn
+	raw    syscall.RawConn
+	ignore func(*datagram) bool
 
 	// The socket's read deadline is the earlier of these two.
 	mu       sync.Mutex
@@ -52,9 +53,9 @@ type mmsghdr struct {
 }
 
 // quietUDP takes over c.
-func quietUDP(c *net.UDPConn) net.PacketConn {
+func quietUDP(c *net.UDPConn, ignore func(*datagram) bool) net.PacketConn {
 	raw, _ := c.SyscallConn() // it fails only for a nil connection
-	return &udpSocket{UDPConn: c, raw: raw}
+	return &udpSocket{UDPConn: c, raw: raw, ignore: ignore}
 }
 
 func (s *udpSocket) SetReadDeadline(t time.Time) error {
@@ -114,9 +115,7 @@ func (s *udpSocket) deliver(messages []ipv4.Message) int {
 		m.N = copy(m.Buffers[0], d.data)
 		m.NN = copy(m.OOB, d.oob)
 		m.Addr = net.UDPAddrFromAddrPort(d.from)
-		if len(s.spare) < maxSpare {
-			s.spare = append(s.spare, d)
-		}
+		s.recycle(d)
 	}
 	return len(messages)
 }
@@ -147,10 +146,20 @@ func (s *udpSocket) receive() error {
 		d.from = decodeAddr(&s.senders[i])
 		d.data = d.data[:s.headers[i].length]
 		d.oob = d.oob[:s.headers[i].Controllen]
-		s.trains.add(d, now)
 		s.slots[i] = nil
+		if s.ignore(d) {
+			s.recycle(d)
+		} else {
+			s.trains.add(d, now)
+		}
 	}
 	return nil
+}
+
+func (s *udpSocket) recycle(d *datagram) {
+	if len(s.spare) < maxSpare {
+		s.spare = append(s.spare, d)
+	}
 }
 
 func (s *udpSocket) newDatagram() *datagram {

@@ -15,7 +15,7 @@ import (
 func TestTheUDPSocketAnswersEachFamily(t *testing.T) {
 	for _, c := range []struct{ listen, dial string }{{"127.0.0.1", "127.0.0.1"}, {"", "127.0.0.1"}, {"::1", "::1"}} {
 		t.Run(c.listen+" from "+c.dial, func(t *testing.T) {
-			conn, err := listenUDP(net.JoinHostPort(c.listen, "0"))
+			conn, err := listenUDP(net.JoinHostPort(c.listen, "0"), (*datagram).isLong)
 			if err != nil {
 				t.Skip("this machine cannot listen there: ", err)
 			}
@@ -27,6 +27,7 @@ func TestTheUDPSocketAnswersEachFamily(t *testing.T) {
 			}
 			defer phone.Close()
 
+			phone.Write([]byte{initialHeader}) // which is ignored
 			// Nothing follows this full datagram, so only its train's time lets it go.
 			sent := bytes.Repeat([]byte{shortHeader}, 1280)
 			phone.Write(sent)

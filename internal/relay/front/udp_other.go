@@ -4,4 +4,4 @@ package front
 
 import "net"
 
-func quietUDP(c *net.UDPConn) net.PacketConn { return c }
+func quietUDP(c *net.UDPConn, _ func(*datagram) bool) net.PacketConn { return c }

@@ -162,7 +162,7 @@ func (l *lane) step(delay time.Duration) {
 	defer l.mu.Unlock()
 	l.valve.step(delay, int(l.offered.Swap(0)))
 	l.engaged.Store(l.valve.engaged)
-	l.swamped.Store(l.valve.swamped)
+	l.swamped.Store(l.valve.swamped > 0)
 }
 
 // take reports whether one more may pass, and if not, for how many seconds it should stay away.
@@ -189,10 +189,13 @@ func (l *lane) wait() int { return min(int(l.valve.asked), refusal.MaxWait) }
 // Strained reports whether the process has lately been short of CPU, and should give up what costs CPU only to save time.
 func (g *Gate) Strained() bool { return g.strained.Load() > 0 }
 
+// Swamped reports whether the process is short of CPU and must refuse most of what comes, so that refusals must cost next to nothing.
+func (g *Gate) Swamped() bool { return g.fresh.swamped.Load() && g.starved.Load() > 0 }
+
 // Connection reports whether to make a handshake with a new phone. If that counted as admitting its first piece of
 // new work, paid is true.
 func (g *Gate) Connection() (paid, ok bool) {
-	if !g.fresh.swamped.Load() || g.starved.Load() <= 0 {
+	if !g.Swamped() {
 		return false, true
 	}
 	_, ok = g.fresh.take()

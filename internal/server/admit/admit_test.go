@@ -89,6 +89,14 @@ func TestAServerShortOfCPUMakesNoMoreHandshakesThanThereIsRoomFor(t *testing.T) 
 	if admitted != 3 {
 		t.Errorf("with room for 3, %d of 20 were let in", admitted)
 	}
+	r.run(2*window, time.Second, 0)
+	if !r.Swamped() {
+		t.Error("a gap between bursts of refusals would let every connection in")
+	}
+	r.run(2*calm, time.Second, 0)
+	if r.Swamped() {
+		t.Error("connections are still reset, long after the last refusal")
+	}
 }
 
 func TestAShortQueueIsNoReasonToRefuse(t *testing.T) {

@@ -39,7 +39,7 @@ type valve struct {
 	target time.Duration
 
 	engaged bool
-	swamped bool
+	swamped int           // ticks for which it still counts as swamped
 	run     int           // of ticks toward engaging, or toward letting go
 	offered int           // during that run toward engaging
 	peak    time.Duration // likewise
@@ -120,7 +120,11 @@ func (v *valve) adjust(x float64) {
 	// A refusal is cheap but not free, so phones are kept away for about as long as all that were
 	// refused would take to serve.
 	share := refusals / max(v.rate, leastRate)
-	v.swamped = share > swamping
+	// A starved process refuses in bursts, and must not start a handshake for all that came between two.
+	v.swamped = max(v.swamped-1, 0)
+	if share > swamping {
+		v.swamped = calm
+	}
 	if share > bearable {
 		v.wait = min(v.wait+min(share, maxGrowth)*tick.Seconds(), maxWait)
 	} else {

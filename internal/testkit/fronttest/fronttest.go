@@ -124,6 +124,9 @@ func (r *Relay) Stands(size uint64) bool { return size > r.Withdrawal.Load() }
 // Connection implements front.Gate.
 func (*Relay) Connection() (paid, ok bool) { return false, true }
 
+// Swamped implements front.Gate.
+func (*Relay) Swamped() bool { return false }
+
 // Strained implements front.Gate.
 func (r *Relay) Strained() bool { return r.Starved.Load() }
 
