@@ -1,6 +1,8 @@
 package blindlot_test
 
 import (
+	"bytes"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"sync"
@@ -18,10 +20,16 @@ func TestOnlyADeviceThatRefillsOftenKeepsItsIssuersConnection(t *testing.T) {
 	var (
 		mu      sync.Mutex
 		closing []bool
+		seen    = map[string]bool{}
 	)
 	issuer := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		r.Body = io.NopCloser(bytes.NewReader(body))
 		mu.Lock()
-		closing = append(closing, r.Close)
+		if !seen[string(body)] { // A slow reply is hedged, and the copy is no new batch.
+			closing = append(closing, r.Close)
+		}
+		seen[string(body)] = true
 		mu.Unlock()
 		server.Config.Handler.ServeHTTP(w, r)
 	}))
