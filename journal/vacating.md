@@ -20,7 +20,7 @@ Only the last was built.
 
 A resume does not say which of the two nodes it is for. A mark of the node's run in the nonce would say it, but only after the first chunk.
 So the gateway asks the present node and then the former, which costs one trip inside the fabric to the few resumes that need it.
-The price is that a gateway which starts during those 10 s cannot reach the former node.
+The price is that a gateway which starts during those 10 s cannot reach the former node. A node that is still answering when its 30 s run out keeps the seat until it exits, as before.
 
 ## The wait was not all
 
@@ -31,7 +31,7 @@ Both lose a zone in the middle, which calls the drains back. What counts then is
 |---|---|---|
 | No wait | 135 to 139 s, simulated | 140 s, simulated |
 | Brief restarts may exceed a zone's limit by an eighth of the floor, and returning seats wait for a running proof | 135 to 137 s simulated, 140 s measured | 115 s, simulated |
-| A new leader goes on with a proof, and drains that the floor can spare go on through a short pause | 121 s, measured | The same |
+| A new leader goes on with a proof, and drains that the floor can spare go on through a short pause | 121 s, measured | 112 s, measured |
 
 The measured run showed what the simulation had not: a change of leader in a proof's last second made it take 19 s in place of 9. The new leader counted from its own first look,
 and the fleet's clock was stored only when a seat changed. It is now stored each second of a rollout.
