@@ -206,10 +206,12 @@ func (a *asking) begin(cancel context.CancelFunc) {
 // ask makes one call of the app, checks its answer to the end, and reports whether its stream broke.
 func (a *asking) ask(ctx context.Context, question client.Question, v verifier) (_ record.Result, broke bool, _ error) {
 	var mishap *time.Timer
+	begun := false
 	flushed := func(f engine.Flush) {
-		if a.phone.light && len(a.record.Chunks) > 0 {
-			return // its delays are not measured
+		if a.phone.light && begun {
+			return // its delays are not measured, and the first flush has named the seat
 		}
+		begun = true
 		if a.noteFlush(f, time.Now(), len(question.Body)) {
 			mishap = a.planMishap()
 		}
