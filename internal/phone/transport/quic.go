@@ -187,13 +187,7 @@ type stream struct {
 	void atomic.Bool
 }
 
-// Write does not wait for a request's last piece to leave, so that the stream's end shares its datagram.
-func (s *stream) Write(p []byte) (int, error) {
-	if len(p) < pieceSize && s.out.TryWriteAll(p) == nil {
-		return len(p), nil
-	}
-	return s.out.Write(p)
-}
+func (s *stream) Write(p []byte) (int, error) { return s.out.Write(p) }
 
 func (s *stream) endRequest() { _ = s.out.Close() } // it fails only if the stream has been reset
 

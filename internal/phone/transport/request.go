@@ -99,12 +99,9 @@ type bodyError struct{ error }
 
 func (e bodyError) Unwrap() error { return e.error }
 
-// pieceSize is how much of a body is written at once. It leaves room in a record for a head.
-const pieceSize = recordSize - 512
-
 type scratch struct {
 	out   bytes.Buffer
-	piece [pieceSize]byte
+	piece [recordSize - 512]byte // leaves room in a record for a head
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
