@@ -111,6 +111,10 @@ func (r *Refiller) refill(ctx context.Context, early bool) error {
 		return err
 	}
 	defer r.endTurn()
+	return r.refillInTurn(ctx, early)
+}
+
+func (r *Refiller) refillInTurn(ctx context.Context, early bool) error {
 	st, err := device.Read(ctx, r.Storage)
 	if err != nil {
 		return err
@@ -175,7 +179,10 @@ func (r *Refiller) unschedule() context.Context {
 	return r.values
 }
 
+// background takes its turn before it takes the refill off the schedule, so that Close always finds one or the other.
 func (r *Refiller) background() {
+	r.turn <- struct{}{}
+	defer r.endTurn()
 	values := r.unschedule()
 	if values == nil {
 		return
@@ -190,7 +197,7 @@ func (r *Refiller) background() {
 		return
 	}
 	// After a failure the next question schedules another. A retry would let the issuer choose its time.
-	_ = r.refill(ctx, false)
+	_ = r.refillInTurn(ctx, false)
 }
 
 // Close completes a refill that is scheduled or under way, within a few seconds, since the process may be about to end.

@@ -249,3 +249,32 @@ func TestARefillThatCanWaitGivesWayToOverload(t *testing.T) {
 		}
 	})
 }
+
+// A slowStorage takes a while over each lock.
+type slowStorage struct {
+	device.Storage
+	asked chan struct{}
+}
+
+func (s slowStorage) Lock() error {
+	select {
+	case s.asked <- struct{}{}:
+	default:
+	}
+	time.Sleep(100 * time.Millisecond)
+	return s.Storage.Lock()
+}
+
+func TestCloseWaitsForARefillThatHasJustBegun(t *testing.T) {
+	run(t, func(p *phone) {
+		storage := slowStorage{p.Storage, make(chan struct{}, 1)}
+		p.Storage = storage
+		p.Asked(p.t.Context(), NeedOf(new(device.Wallet), p.current()))
+		<-storage.asked
+		p.Close()
+		if st := must(device.Read(p.t.Context(), storage.Storage)); len(st.Wallet.Tokens) == 0 {
+			p.t.Error("Close returned before the tokens were stored")
+		}
+		time.Sleep(time.Minute)
+	})
+}
