@@ -119,41 +119,61 @@ func TestThePageKeepsTextAsText(t *testing.T) {
 	}
 }
 
-// visit shows the page 390 pixels wide, selects a measurement and focuses a link, and notes what it sees over time.
-const visit = `<iframe src="monitor/" style="width: 390px; height: 800px; border: 0"></iframe><pre id="seen"></pre><script>
+// visit shows the page 390 pixels wide, selects a measurement and focuses a link, and notes what it sees at each change.
+// The browser prints the page once it has loaded, which the image puts off until the visit is over.
+const visit = `<iframe src="monitor/" style="width: 390px; height: 800px; border: 0"></iframe><pre id="seen"></pre><img src="hold"><script>
 const frame = document.querySelector("iframe");
 const note = (what, value) => document.getElementById("seen").append(what + "=" + value + ";");
-frame.onload = () => {
+const until = async holds => { while (!holds()) await new Promise(wake => setTimeout(wake, 50)); };
+frame.onload = async () => {
   const page = frame.contentDocument, code = page.querySelector("#releases code"), link = page.querySelector("a");
   note("outside", [...page.querySelectorAll("body *")].filter(e => e.getBoundingClientRect().right > 390).length);
   link.focus();
   page.getSelection().selectAllChildren(code);
-  setTimeout(() => {
-    note("running", page.getElementById("running").textContent);
-    note("selected", page.getSelection().toString());
-    note("focused", page.activeElement === link);
-  }, 7500);
-  setTimeout(() => note("verdict", page.getElementById("verdict").textContent), 12500);
+  const text = id => page.getElementById(id).textContent, running = text("running");
+  await until(() => text("running") !== running);
+  note("running", text("running"));
+  note("selected", page.getSelection().toString());
+  note("focused", page.activeElement === link);
+  const verdict = text("verdict");
+  await fetch("break");
+  await until(() => text("verdict") !== verdict);
+  note("verdict", text("verdict"));
+  await fetch("over");
 };
 </script>`
 
 func TestThePageFitsAPhoneAndStaysCurrentWithoutReloading(t *testing.T) {
 	w := newWorld(t, 2000)
 	var loads atomic.Int32
+	var down atomic.Bool
+	over := make(chan struct{})
 	dom := w.browseThrough(func(m *monitor.Monitor) http.Handler {
 		return http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
-			if r.URL.Path == "/" {
+			switch r.URL.Path {
+			case "/":
 				io.WriteString(rw, "<!doctype html>"+visit)
 				return
-			}
-			if r.URL.Path == "/monitor/" {
-				switch loads.Add(1) {
-				case 2:
-					w.set(0, 1, manifest.Out, 0)
-					m.Sync(t.Context())
-				case 3:
+			case "/hold":
+				select {
+				case <-over:
+				case <-r.Context().Done():
+				}
+				return
+			case "/over":
+				close(over)
+				return
+			case "/break":
+				down.Store(true)
+				return
+			case "/monitor/":
+				if down.Load() {
 					http.Error(rw, "the monitor is down", http.StatusBadGateway)
 					return
+				}
+				if loads.Add(1) == 2 {
+					w.set(0, 1, manifest.Out, 0)
+					m.Sync(t.Context())
 				}
 			}
 			reply := httptest.NewRecorder()
@@ -162,7 +182,7 @@ func TestThePageFitsAPhoneAndStaysCurrentWithoutReloading(t *testing.T) {
 			rw.Header().Set("Content-Security-Policy", strings.Replace(reply.Header().Get("Content-Security-Policy"), "ancestors 'none'", "ancestors 'self'", 1))
 			io.Copy(rw, reply.Body)
 		})
-	}, "--virtual-time-budget=14000")
+	})
 	wantCounts(t, dom, map[string]int{
 		"outside=0;": 1, "running=Now 1,999 of 2,000 machines": 1, "selected=" + w.Release.Measurement().String() + ";": 1,
 		"focused=true;": 1, "verdict=This page cannot reach its monitor": 1,
