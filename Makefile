@@ -17,6 +17,9 @@ MODULES = $(patsubst %/go.mod,%,$(wildcard ./go.mod */go.mod))
 # The race detector needs a C compiler, which a machine with only Go lacks.
 RACE = $(if $(filter 1,$(shell go env CGO_ENABLED)),-race)
 
+# These packages are tested one at a time, since their servers give up on a peer that waits too long for a processor.
+ALONE = internal/server/hop internal/audit/witness internal/phone/transport
+
 WORKLOADS ?= workloads
 # The longest come first, so that side by side they end soonest.
 DRILLS = $(addprefix drill-,sick-machines rollout faults hostile hostile-rules departures dead-relays short)
@@ -53,12 +56,11 @@ cross:
 	cd drill && GOOS=darwin GOARCH=arm64 go vet ./...
 
 # The planner has no goroutines, and the race detector makes its simulations over ten times as slow.
-# The tests of hop run alone, since their servers give up on a peer that waits half a second for a processor.
-# Its largest_test.go says why two of them run without the race detector.
+# largest_test.go in hop says why its tests too run without the race detector.
 unit:
-	go test $(RACE) -p 8 -timeout 30m $$(go list ./... | grep -v -e /e2e -e /controller/plan -e /hop$$)
+	go test $(RACE) -p 8 -timeout 30m $$(go list ./... | grep -v -e /e2e -e /controller/plan $(ALONE:%=-e /%$$))
 	go test -timeout 30m ./internal/operator/controller/plan
-	go test $(RACE) -timeout 30m ./internal/server/hop
+	go test $(RACE) -p 1 -timeout 30m $(ALONE:%=./%)
 	go test -run Largest ./internal/server/hop
 	cd drill && go test $(RACE) -p 8 -timeout 30m $$(go list ./... | grep -v -e /broken -e /cmd/)
 	cd experiments && go test ./...

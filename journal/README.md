@@ -109,6 +109,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [drill-hosts](drill-hosts.md): One drill on many machines
 - [half-scale](half-scale.md): Half scale, with each role on its own hosts
 - [separate-machines](separate-machines.md): Runs on separate machines
+- [flaky-tests](flaky-tests.md): Tests that failed now and then, and the stages of CI
 - [promise-check](promise-check.md): Checking every promise on the final code
 - [replaced-workloads](replaced-workloads.md): Two failed workloads, and whether they were wrong
 - [hostile-at-scale](hostile-at-scale.md): The hostile workload on 2,000 nodes

@@ -1,0 +1,28 @@
+# Tests that failed now and then, and the stages of CI
+
+One run of CI failed in a test that had always passed. To find its like, the test binaries were run again and again on five cores
+at the lowest priority, with 2 and 32 processors and up to twelve at once. The client's tests were also repeated without the race detector.
+
+| Test | Cause | Before | After |
+|---|---|---|---|
+| `TestTCPTakesOverWhereUDPFails` | The product. A refused QUIC connection left the pool, which cleared its owner. The TCP standby took that for a change of network, and kept neither its ticket nor itself | About 1 in 10, starved | 0 of 240 |
+| `TestSuspension` | The test. A draw made ahead of the view meets the one seat of twenty that is out, and rightly pays a redraw | 59 of 1,500, on any machine | 0 of 1,000 |
+| `TestTwoClientsShareOneFolder` | Most likely the product. `Close` missed a refill that had left the schedule and not yet taken its turn | 1 of 150 | A new test forces that order |
+| `TestOnlyADeviceThatRefillsOften…` | The test took a hedged copy of the first batch for the second | 2 of 150, and always with a slow issuer | Passes with a slow issuer |
+| Two tests of `hop` | Under the race detector a copy of 32 MiB cannot be preempted. A collection that starts meanwhile stops each goroutine that allocates, but not the watcher of the links | 2 of 4 runs of the package | Those sizes run without the detector: 0 of 8 |
+| `TestThePageFitsAPhone…` | Most likely Chromium's virtual time, which runs on while a reply is read | 1 of 3, starved | The test waits for the page to change |
+
+Three more failed once each, with several busy threads to a core: `TestPhonesThatLeaveSpoilNoOtherAnswer`, `TestABadDiskNeverLeadsToAFork` and
+`TestATicketFromTCPCarriesEarlyData`. Each runs real servers that give up on a peer, or send a packet again, after 0.2 to 2 s. Starvation is the likely cause and was not proven.
+Their limits are the product's, so they stay, and `make unit` tests those three packages one at a time. A simulated network under `synctest` would remove the kind.
+
+## What worked
+
+- Starving the machine finds races, but the likeliest failure of all needed no load. It showed only when one cheap test was run sixty times.
+- A watchdog that sleeps and measures saw no stall in `hop`, and so suggested a bug in the node. It allocated nothing, and the collector let it run. Dumps of the goroutines at the moment of silence showed the cause.
+
+## Stages
+
+Run one after another, CI took about 27 minutes on 32 cores. The 400 simulated days wait for seven minutes and use under one core, so they now run
+in the background. The outside peers run beside the unit tests, and the drill's own command beside the drills. The broken builds stay alone: they compile
+all the time, and a drill that lacks CPU sheds the questions that would show a bug. A failed stage no longer hides the later ones.
