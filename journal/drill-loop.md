@@ -60,6 +60,23 @@ That run failed, because the fabric took 5.0 ms an answer.
 
 **Drift came at once.** An order of evaluation dropped every ticket, so all QUIC handshakes were full ones. Every drill passed. Only a test against the relay's front, which asks whether early data was taken, noticed.
 
+A second fault was in the records. Light phones skipped the bookkeeping for all chunks but a question's first, so an answer that was restarted at another seat kept the old one's. The checker found it, as wrong answers, in a run that lost nodes.
+
+Each pair below ran at the same time on separate cores of one guest, one with `--probes 0.05` and one all real. A stall of the whole guest, 2.4 s long, fell in the second and third.
+
+| Workload | Figure | Light | Real |
+|---|---|---|---|
+| `peak.json` at 300 a second, 20 s | Fabric's CPU an answer, and the relay's | 10.6, 3.24 ms | 10.4, 3.16 ms |
+| | Generator's, with the probes | 3.0 ms | 8.2 ms |
+| The same, with the cores swapped | Fabric's CPU, and the relay's | 10.0, 3.30 ms | 9.6, 3.07 ms |
+| `overlapping-faults.json` at `small` | Fabric's CPU, and the relay's | 18.5, 5.43 ms | 19.1, 5.79 ms |
+| | Errors | 0 | 0 |
+| | Interrupted answers | 83 | 78 |
+| | Resumes | 1,749 | 1,657 |
+| | Failed first attempts | 876 | 1,001 |
+
+Only the last is not within a tenth. Such low rates are mostly wake-ups. At high ones a light process sends in bursts 2 ms apart, which may flatter a relay, and no all-real run could be made there to compare.
+
 ## Falling behind
 
 Late work had waited only for one turn of the scheduler, which lets a goroutine in now and then however long the queue is. So open questions starved, took that for a relay's silence, and resumed: 26,563 times in 30,662 questions, in one overloaded run.
