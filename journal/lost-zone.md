@@ -10,11 +10,11 @@ The drill's history has only attempts. So a scratch build logged every action an
 ## The first seconds: the phones' own stampede
 
 Finding the dead seats takes gateways 0.4 s, and the manifest drops them 0.3 s later. That was not where the time went. For two seconds every request took 100 to 400 ms,
-since the two relays that were left were making handshakes. Five in nine of the 4,400 open answers had gone silent, and 1.5 s held about 3,900 hedges on new connections, where a quiet second has 750 connections in all.
+since the two relays that were left were making handshakes. Five in nine of the 4,400 open answers had gone silent, and under 2 s held about 3,800 hedges on new connections, where a quiet second has 750 connections in all.
 
 | What the traces showed | Change |
 |---|---|
-| After one silence, every later request closed its relay's connections and dialled again, though that relay had just replied | Only while no relay has been heard since the doubt |
+| After one silence, every later request closed its relay's connections and dialled again, though that relay had just replied | Only the first request after a doubt |
 | Each resume made a QUIC handshake, and if it lasted a TCP one too | Once the app has part of the answer, resumes use TCP. On a 60 ms link that lengthens the pause by 120 ms |
 | A seat's refusal sent the question to a new relay for a second opinion, though a view would settle it. A third of prepared questions do that for 15 s | It first asks the same relay, with a view |
 | After a move it shunned the relays that had refused the old seat, and so went back to the one that was cut off | It keeps the last of them |
@@ -30,13 +30,16 @@ Runs of the workload's first 40 s, with the cut at 8 s, on 32 cores. Each is one
 
 We did not have the machine for long enough to measure each change by itself.
 
+The whole workload then ran three times. The first 10 s had 719, 460 and 664 ms, and no question failed in them. **None of the runs passed.** In the first, the phones' processes collected garbage together.
+In the other two a compiler took all the machine's cores for some seconds, 40 s after the cut. The slices that neither touched had a p99 of 21 to 79 ms, where 100 are allowed.
+
 ## Tokens
 
 A hedge and its first copy race for one token. With a zone lost, a shard has two replicas, so each copy can get one vote and both fail. A starved gateway also spent tokens whose relay had given up on it, and then dropped their envelopes.
 The phone waited for the earlier copy on a timer of 50 ms, eight times as long for each token. The fourth wait was 25 s, and went on after that copy had ended.
 
 The timer is gone: the earlier copy is awaited by the rule for silence, like any request. A gateway now forwards a whole envelope that it has paid for, even if its relay has gone.
-These causes were read from the code. No traced run had such a failure, before or after.
+These causes were read from the code, since no traced run had such a failure. In the run that the compiler froze, two questions still failed as `token-spent`, on a last attempt after three busy seats.
 
 ## A silent relay
 
@@ -53,7 +56,10 @@ The old waits were 250 ms and then 500 for a phone that had measured no trip, wh
 
 On a 60 ms link, one, two and three silent relays now cost 125, 325 and 645 ms. A message lost 420, 1,260 and 2,940. The drill's warm phones had also forgotten their round trip, which a running app knows, so the estimate now belongs to the transport and travels with its ticket.
 
-Calls that need a view at the same time share one request and its refusal. Twenty questions make three requests of overloaded relays where they made sixty.
+Calls that need a view at the same time share one request and its refusal. Twenty questions make at most five requests of overloaded relays where they made sixty.
+
+The first version closed only the new relay's idle connections, and never did so for a part. After an unseen change of network, a part's hedge then took a second dead connection,
+and was given a second for each 32 KiB: a chat's turn of 794 KB waited 27 s. The first request after a doubt now closes them all, and that allowance stops at 1 s wherever a sign can be expected.
 
 ## Slow is not silent
 
@@ -64,6 +70,19 @@ Quicker hedges made the stampede worse at first: with no link delay the wait was
 - A question that wakes late waits twice its lateness before it doubts. On a starved host the sign is usually in the socket already.
 - As before, one wrong doubt makes the question's margin a second.
 
+## A paused node, and a shard that is down
+
+100 questions a second on 12 nodes, one run each on five busy cores. The p99 is of all questions asked around a node's pause, or while every ledger replica was down for 5 s.
+
+| Build | Node paused, ms | Ledger down, ms | Its slowest question |
+|---|---|---|---|
+| The release | 196 | 15,294 | 16.8 s |
+| Now | 454 | 7,442 | 8.1 s |
+| With the back-off's longest pause halved, and a generator 2 s late | 111 | 7,381 | |
+
+Only about 1% of the first column's questions meet the paused node, so it is either theirs or not. The slowest took 0.8 s. An answer that it had begun waits 3 to 6 s for it to return, and then breaks.
+After the ledger's return the rest is the back-off, which also spreads 5 s of questions over 3 s. Halving it showed no gain, so it stays.
+
 ## Spare capacity
 
 The runbook said to stay under 55%, which leaves 82% after the loss. That came from a simulation of nodes with 176 slots. With the 8 slots of the manual's own example, 13% of questions move at 80%,
@@ -71,5 +90,5 @@ and a device earns a move for 3%. [The manual](../docs/operations/deploy.md#spar
 
 ## Wrong guesses
 
-- That the 2 s came from the gateway's patience, which its own lateness stretches. The gateways were prompt.
+- That the 2 s came from the gateway's patience, which its own lateness stretches. In the traced runs the gateways were prompt.
 - That a slice of 164 ms long after the cut was the fabric's. All four processes of phones were collecting garbage at once.
