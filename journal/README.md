@@ -45,11 +45,13 @@ So are its paths and the names of its tests: older entries come from before the 
 - [relay-cpu](relay-cpu.md): What the relay costs, with QUIC
 - [wake-ups](wake-ups.md): Paying for wake-ups
 - [pace](pace.md): A phase for each answer, and what it costs
+- [roofline](roofline.md): How far nodes and gateways are from their floor
 - [server-cpu](server-cpu.md): Where the servers' CPU goes
 - [cold-memory](cold-memory.md): Cold memory, and a second processor
 - [overload](overload.md): Refusing overload at a node
 - [admission](admission.md): Admitting questions under overload
 - [tokens](tokens.md): Making blind RSA cheap
+- [signing-lanes](signing-lanes.md): Four signatures at a time without IFMA
 - [lasting-tokens](lasting-tokens.md): Tokens that last two weeks and mark nobody
 - [quota](quota.md): A daily quota with no counter
 
