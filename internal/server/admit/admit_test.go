@@ -70,8 +70,14 @@ func TestAServerShortOfCPUMakesNoMoreHandshakesThanThereIsRoomFor(t *testing.T) 
 	if paid, ok := r.Connection(); paid || !ok {
 		t.Fatal("while refusals are few, each must get its handshake, so that it can be told how long to wait")
 	}
-	r.crowd(t)
-	r.run(1, time.Second, 0)
+	for ticks := range time.Duration(3 * calm) {
+		if r.Swamped() && ticks*tick < 2*time.Second {
+			t.Fatal("connections are reset in a burst that questions could wait out")
+		}
+		r.crowd(t)
+		r.run(1, time.Second, 0)
+	}
+	r.fresh.valve.skip = 0
 	r.fresh.valve.stride = 0 // so that any arrival may have credit
 	r.fresh.valve.flow = 0   // so it earns no more
 	admitted := 0

@@ -24,6 +24,9 @@ const (
 	bearable = 0.2
 	// swamping is the refusals, for each that passes, beyond which a handshake for each would take over a tenth of the CPU.
 	swamping = 2
+	// It counts only once the wait has grown to swampedWait, which takes 2 to 4 s. A reset soon ends a question,
+	// and a briefer burst is better waited out.
+	swampedWait = 8
 	// Refusals are counted over this many ticks. A process that is short of CPU makes them in bursts,
 	// and none in between.
 	window = 10
@@ -122,7 +125,7 @@ func (v *valve) adjust(x float64) {
 	share := refusals / max(v.rate, leastRate)
 	// A starved process refuses in bursts, and must not start a handshake for all that came between two.
 	v.swamped = max(v.swamped-1, 0)
-	if share > swamping {
+	if share > swamping && v.wait >= swampedWait {
 		v.swamped = calm
 	}
 	if share > bearable {
