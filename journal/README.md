@@ -43,6 +43,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [relay-front](relay-front.md): What phones connect to
 - [quic](quic.md): Round trips between the phone and the relay
 - [relay-cpu](relay-cpu.md): What the relay costs, with QUIC
+- [relay-batches](relay-batches.md): Fewer wake-ups at the relay, and a quicker no
 - [wake-ups](wake-ups.md): Paying for wake-ups
 - [pace](pace.md): A phase for each answer, and what it costs
 - [roofline](roofline.md): How far nodes and gateways are from their floor
