@@ -7,13 +7,14 @@ at the lowest priority, with 2 and 32 processors and up to twelve at once. The c
 |---|---|---|---|
 | `TestTCPTakesOverWhereUDPFails` | The product. A refused QUIC connection left the pool, which cleared its owner. The TCP standby took that for a change of network, and kept neither its ticket nor itself | About 1 in 10, starved | 0 of 240 |
 | `TestSuspension` | The test. A draw made ahead of the view meets the one seat of twenty that is out, and rightly pays a redraw | 59 of 1,500, on any machine | 0 of 1,000 |
-| `TestTwoClientsShareOneFolder` | Most likely the product. `Close` missed a refill that had left the schedule and not yet taken its turn | 1 of 150 | A new test forces that order |
+| `TestTwoClientsShareOneFolder` | Most likely the product. `Close` missed a refill that had left the schedule and not yet taken its turn | 1 of 150 | 0 of 75, and a new test forces that order |
 | `TestOnlyADeviceThatRefillsOften…` | The test took a hedged copy of the first batch for the second | 2 of 150, and always with a slow issuer | Passes with a slow issuer |
 | Two tests of `hop` | Under the race detector a copy of 32 MiB cannot be preempted. A collection that starts meanwhile stops each goroutine that allocates, but not the watcher of the links | 2 of 4 runs of the package | Those sizes run without the detector: 0 of 8 |
 | `TestThePageFitsAPhone…` | Most likely Chromium's virtual time, which runs on while a reply is read | 1 of 3, starved | The test waits for the page to change |
 
-Three more failed once each, with several busy threads to a core: `TestPhonesThatLeaveSpoilNoOtherAnswer`, `TestABadDiskNeverLeadsToAFork` and
-`TestATicketFromTCPCarriesEarlyData`. Each runs real servers that give up on a peer, or send a packet again, after 0.2 to 2 s. Starvation is the likely cause and was not proven.
+Two more failed once each, with several busy threads to a core: `TestPhonesThatLeaveSpoilNoOtherAnswer` and `TestABadDiskNeverLeadsToAFork`.
+Each runs real servers that give up on a peer after 0.2 to 2 s. Starvation is the likely cause and was not proven.
+`TestATicketFromTCPCarriesEarlyData` failed once by a bug that `b8cff9f` fixed. It still failed one run of two when its first datagram was held for 300 ms on purpose.
 Their limits are the product's, so they stay, and `make unit` tests those three packages one at a time. A simulated network under `synctest` would remove the kind.
 
 ## What worked
