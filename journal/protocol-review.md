@@ -75,7 +75,7 @@ Two failed, and their inputs are now seeds. A witness's state could be read with
 
 ## A second review, of the work on speed
 
-Another model, which had written none of it either, read every change to the product after `25954dc`. It read the generators of the assembly only in part, and ran no load.
+Another model, which had written none of it either, read every change to the product after `25954dc`. It did not read the assembly or its generator, read the drill's new links and transport only in part, and ran no load.
 
 | The suspicion | What the test showed | The fix | Test |
 |---|---|---|---|
@@ -96,11 +96,11 @@ Another model, which had written none of it either, read every change to the pro
 | Signing with AVX2 | Each signature is raised to the public exponent and compared before any leaves |
 | Fewer probes of the ledger | They decide only whom a gateway asks. Votes and their pairing are unchanged |
 | The monitor's excuse for a halted rollout | It is good once for each approval's newest release, and ends when it explains a dip |
-| The drill's links | A crossing is off by at most 0.25 ms either way, and a question that is held back counts that as wait |
+| The drill's links | A crossing is off by at most 0.25 ms either way, and a real client's question that is held back counts that as wait. Light phones' lateness was in no figure, and is now in the report |
 
 These are prices, and were left:
 - A body of 4 to 8 KiB that travels as a part shows one more bit of its size, since parts have buckets at 6 and 8 KiB.
-- Three resets end a question that has no seat, within 2 s and whatever its deadline. That shortens a deep overload, and fails some questions that a brief one would have let through.
+- Three resets end a question that has no seat, within 2 s and whatever its deadline. A relay resets only once its overload has lasted 2 s.
 - A question that keeps trying its seat goes round three relays. If none of their gateways reaches the seat, it does not find a fourth that does.
 - A hurried rollout may leave dead seats listed if a zone fails, which costs redraws ([the entry](vacating.md)).
 

@@ -61,6 +61,9 @@ Another model compared every test that changed from that commit on, and the scri
 | `admit.TestAServerShortOfCPUMakesNoMoreHandshakesThanThereIsRoomFor` | It first refuses most of what comes | Changed on purpose: only then are connections reset. The count is the same |
 | `question`'s `dead.txt` | A lost answer ends after 3 to 6 s, for 4, and a view that has the seat out stands for the second refusal | Changed on purpose. Each move is still paid |
 | The drill's `link` | Lower bounds are 0.5 ms less | Justified: a crossing is now rounded to the nearest tick, and is not always late |
+| `TestSuspension` | One redraw if the draw made ahead meets the seat that is out, and none otherwise | Justified, since a veto is a paid move. The count is still exact |
+| `TestOnlyADeviceThatRefillsOftenKeepsItsIssuersConnection` | A hedged copy is no second batch | As strict |
+| `monitor.TestThePageFitsAPhoneAndStaysCurrentWithoutReloading` | It waits for each change of the page | Slightly looser: the same five assertions, but not the period of 5 s |
 | `e2e.TestABrokenReleaseHaltsItsRollout` | It needs the cause, and a quiet monitor | Stricter |
 
 ## The thirty tests of the promises
