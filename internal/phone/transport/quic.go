@@ -94,8 +94,10 @@ func (t *Transport) runQUIC(c *Conn, to target, ticket *Ticket, first *request) 
 	}
 	defer q.conn.CloseWithError(0, "") //nolint:errcheck // it never fails
 	// A request that shared the hello's datagram would leave nothing new to follow the copies.
-	if err := q.await(q.conn.Context(), packets.begun); err != nil {
-		return err
+	if packets.copies > 0 {
+		if err := q.await(q.conn.Context(), packets.begun); err != nil {
+			return err
+		}
 	}
 	close(q.ready)
 	for handshake := q.conn.HandshakeComplete(); ; handshake = nil {
