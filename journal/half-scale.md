@@ -62,6 +62,45 @@ and ran out of files. In the last 5 s no other host had a failure. We did not sp
 A starved host also makes its own load worse: silence looks like a dead relay, and each resume opens more sockets. That run had 852,660 resumes. A real phone has one question to spend them on,
 and a host of simulated ones has thousands.
 
+## A lost zone and phones' links, again
+
+After [the work on a lost zone](lost-zone.md) and the new light phones, on hosts of 1 to 4 cores. Each column is one run.
+The first had 54 hosts and 153 cores. The others had the same 130 hosts and 400 cores: 45 for relays, 24 for gateways, 15 for nodes, 9 for three ledger shards,
+3 for issuers and the log, 1 for witnesses, 30 for light phones and 3 for real ones, which asked 6 or 7% of the questions. Hosts were about 3 ms apart.
+The network itself cut one zone from the other two for 40 s, within 2 s of the workload's time, and phones still reached it.
+
+| | `zone-loss.json` (`24508a3`) | `zone-loss.json` (`67d6821`) | `mobile.json` (`67d6821`) |
+|---|---|---|---|
+| Questions a second; nodes | 3,000; 90 | 7,500; 225 | 6,000; 200 |
+| Failed | 0 of 335,675 | 0 of 841,967 | 0 of 1,074,717 |
+| Answers interrupted, and asked again | 1,620 | 3,984 | 0 |
+| Promises | [A fault in light phones' records](promise-check.md#what-it-found) | Held | Held |
+| Fabric µs an answer | 5,199 | 5,476 | 6,726 |
+| Of that: relay, gateway, node, issuer, ledger | 2,517; 1,042; 1,178; 239; 172 | 2,696; 1,189; 1,086; 243; 218 | 3,406; 1,409; 1,268; 279; 303 |
+| The generator's µs an answer | 2,931 | 2,748 | 3,360 |
+| Late at p99, ms: real phones, light ones | 8; 122 | 14; 168 | 6; 28 |
+| Busy: the median host of the busiest role, and the busiest host | 58%; 76% | 51%; 65% | 52%; 65% |
+| Most time stolen from a host | 21% | 55% | 57% |
+
+**All three failed a row on waits.** These are the p99 waits of warm text in each 10 s of `zone-loss.json`, in ms. The control crosses zones, so it has no figure during the cut.
+
+| | Before the cut | Its first 10 s (limit 1,000) | The rest of it (limit 100) | After it (limit 100) |
+|---|---|---|---|---|
+| 3,000 a second | Not scored | 430 | 158, 88, 110 | 62, 110, 54, 63 |
+| Its two-trip control | | | | 45, 46, 48, 61 |
+| 7,500 a second | 208, 201, 99 | 951 | 218, 223, 197 | 79, 88, 45, 46 |
+| Its two-trip control | 263, 252, 130 | | | 1,051 as the cut ended; 39, 37, 36 |
+
+Run 3 above had 2,986 to 790 ms in the cut, and five errors. The layout and the rate differ, and so the code cannot have all the credit.
+
+In `mobile.json`'s first minute, text on the cellular link had a p99 of 245 ms when warm and 273 ms in all, against limits of 90 and 150. The control had 156 ms for one trip and 221 for two.
+Under the faults it had 301, 265, 237, 201, 287 and 197 ms in each 20 s, where 800 are allowed, while the two-trip control fell from 143 to 55. Every other row that counts held.
+At half scale this workload had lost 229,310 questions, with its generator overrun.
+
+We meant to keep the control under 100 ms. The smaller run did once the cut was over, so we kept about its load for each host, and took two and a half times the hosts.
+That was a wrong guess: in both larger runs the control began far above 100 ms, and fell to a quarter or less at a steady rate. The hosts with stolen time are one suspect, and freshly started
+processes and tunnels another. We tested neither. So these runs show errors and CPU, and their early waits show little. A longer warm-up would be the first thing to try.
+
 ## On one machine
 
 An idle 32-core guest without IFMA, each pair of commits in turn, three times. Each cell gives every run, or else the median.
