@@ -91,7 +91,7 @@ interop:
 # Needs Linux and root. With -j they run side by side, in about eight minutes.
 drills: $(DRILLS)
 
-# These time a phone's wait, each alone. They pass by about 5 ms on a quiet machine and fail on a noisy one, so CI leaves them out.
+# These time a phone's wait, each alone. They pass by 4 to 10 ms on a quiet machine, and a host that steals time can fail them, so CI leaves them out.
 waits:
 	$(MAKE) drill-mobile
 	$(MAKE) drill-chats

@@ -36,6 +36,37 @@ That was 5.5% of a simulated phone's CPU. The check protected nothing: the same 
 
 **Bodies over 4 KiB go early**, where the limit was 8. They are padded to 8 KiB, so they set the tail. One unprepared text in six pays for one more request, and gains up to 7 ms.
 
+## At `small`
+
+Each workload's first minute, with both running at once on an idle 32-core guest. Old and new ran alternately, and the new commit also has the relay's and the drill's changes. Cells are p99s in ms.
+
+| | Limit | `25954dc` | `a6fd16d` |
+|---|---|---|---|
+| Later turn | 35 | 17.9, 16.9, 17.4 | 17.7, 17.5, 17.8 |
+| Warm | 90 | 83.2, 83.6, 82.8 | 79.9, 80.0, 80.4 |
+| Any | 150 | 145, 145, 145 | 141, 141, 140 |
+
+The median of a later turn with no connection rose from 11.4 to 13.6 ms. Part of that was ours: a request waited for the hello's datagram to leave, even when no copies followed. It no longer does, and we did not time that again.
+
+## On one full machine
+
+`mobile.json` at `one_machine` had a warm p99 of 413 to 752 ms, for no known reason. One look at `top` gave it: the simulated phones took 9 to 13 ms of CPU a question, which is up to 20 of the 32 cores.
+Their collections stalled them for 100 to 200 ms, and one such stall could make a relay refuse QUIC for 10 s. Both of our suspects were guilty. [The drill](drill-loop.md) and [the relay](relay-batches.md) were changed.
+
+These are the first 40 s, on a 32-core guest without IFMA. The first two rows ran alternately, and so did the last two.
+
+| Commit | Warm p99, ms | Any | Time stolen, % | Phones' and fabric's CPU a question, ms |
+|---|---|---|---|---|
+| `25954dc` | 511, 628, 437 | 509, 628, 434 | 2.5, 3.5, 1.5 | 9.0; 7.2 |
+| `d8c14ca`: links on one loop | 471, 105, 108 | 491, 151, 149 | 6.7, 0.7, 0.3 | 7.6; 7.0 |
+| **`67d6821`**: fewer collections, no false strain | 93, 96, 89 | 149, 148, 146 | 2.6, 0.8, 0.2 | 7.3; 7.0 |
+| The same, with a relay adding a processor at 50% busy | 156, 173, 88 | 190, 205, 146 | 5.3, 3.0, 0.6 | 7.1; 7.2 |
+
+The last row is one word in `relay/tune.go`, `RunBursty` for `Run`. Its one quiet run gained 1 ms for 8% more of the relay's CPU, so it was not kept. Stolen time explains more of this table than any change after the second row.
+
+The whole workload still failed, with 121 and 169 ms, on a guest that lost no time. Its first 27 s were near the limit, and then both processes of phones that we examined grew worse in the same seconds.
+We did not find why. Idle connections begin to close at about that time, and the generator's heap reaches memory that it has not touched. Try those first.
+
 ## Not built
 
 | Idea | Would gain | Why not |
