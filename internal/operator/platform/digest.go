@@ -12,26 +12,29 @@ import (
 	"strings"
 
 	"golang.org/x/mod/sumdb/dirhash"
+	"golang.org/x/sys/unix"
 )
 
 // Digest returns the SHA-256 of a file in hex. That of a folder is the SHA-256 of a line "DIGEST  NAME" for each
 // file below it, sorted by name. A link to a file counts as that file. A link to another part of the folder counts
 // as a file "NAME/" that holds the part's name.
-func Digest(path string) (string, error) { return digestNoting(path, map[string]bool{}) }
+func Digest(path string) (string, error) { return digestNoting(path, fileStates{}) }
 
-// digestNoting adds the real path of each file that it reads to seen.
-func digestNoting(path string, seen map[string]bool) (string, error) {
+// digestNoting notes each file, folder and link in seen before it reads it, so that seen shows any change that the digest has missed.
+func digestNoting(path string, seen fileStates) (string, error) {
+	seen.note(path)
 	root, isDir, err := resolve(path)
 	if err != nil {
 		return "", err
 	}
+	seen.note(root)
 	if !isDir {
-		seen[root] = true
 		return digestFile(root)
 	}
 	var names []string
 	targets := map[string]string{}
 	err = fs.WalkDir(os.DirFS(root), ".", func(name string, d fs.DirEntry, err error) error {
+		seen.note(filepath.Join(root, name)) // WalkDir lists a folder only after this
 		if err != nil || d.IsDir() {
 			return err
 		}
@@ -40,7 +43,7 @@ func digestNoting(path string, seen map[string]bool) (string, error) {
 			return err
 		}
 		if !isDir {
-			seen[target] = true
+			seen.note(target)
 		} else if target, err = filepath.Rel(root, target); err != nil || !filepath.IsLocal(target) {
 			return fmt.Errorf("%s links to a folder outside %s, which the digest would not cover", name, path)
 		} else {
@@ -88,22 +91,41 @@ func digestFile(path string) (string, error) {
 	return hex.EncodeToString(hash.Sum(nil)), err
 }
 
-// fileStates remember how measured files looked, so that a later change is noticed without reading them all again.
-type fileStates map[string]fs.FileInfo
+// fileStates remember how measured paths looked, so that a later change is noticed without reading them all again.
+type fileStates map[string]fileState
 
-func statesOf(paths []string) fileStates {
-	states := fileStates{}
-	for _, path := range paths {
-		states[path], _ = os.Stat(path) // a file that has gone counts as changed
-	}
-	return states
+// A fileState describes what a path leads to, and is zero if it leads nowhere. A folder's times move when an entry is added,
+// removed or replaced. A copy can keep a file's size and its modified time, but no program can set the changed time.
+type fileState struct {
+	device, inode     uint64
+	size              int64
+	modified, changed unix.Timespec
 }
 
-// check fails if a file has been written or replaced. A server that maps its weights would see that at once.
+func stateOf(path string) fileState {
+	var s unix.Stat_t
+	if unix.Stat(path, &s) != nil {
+		return fileState{}
+	}
+	return fileState{uint64(s.Dev), s.Ino, s.Size, s.Mtim, s.Ctim} //nolint:unconvert // Dev is narrower on macOS
+}
+
+// note keeps the first state that it sees of a path, since a release may list a file and its folder too.
+func (f fileStates) note(path string) {
+	if !f.has(path) {
+		f[path] = stateOf(path)
+	}
+}
+
+func (f fileStates) has(path string) bool {
+	_, ok := f[path]
+	return ok
+}
+
+// check fails if anything has been written, added, removed or replaced. A server that maps its weights would see that at once.
 func (f fileStates) check() error {
 	for path, was := range f {
-		now, err := os.Stat(path)
-		if err != nil || !os.SameFile(was, now) || !now.IsDir() && (now.Size() != was.Size() || !now.ModTime().Equal(was.ModTime())) {
+		if stateOf(path) != was {
 			return fmt.Errorf("%s has changed since it was measured", path)
 		}
 	}

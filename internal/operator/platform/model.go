@@ -41,7 +41,7 @@ func (s *seat) startModel(nodeConfig []byte) (*modelServer, error) {
 		return &modelServer{}, nil //nolint:nilerr // what else a configuration may be is the node's affair
 	}
 	model := parsed.Model
-	reads, err := measure(model, s.confined())
+	files, err := measure(model, s.confined())
 	if err != nil {
 		return nil, err
 	}
@@ -50,17 +50,16 @@ func (s *seat) startModel(nodeConfig []byte) (*modelServer, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &modelServer{dir: dir, socket: filepath.Join(dir, "model.sock"), files: statesOf(reads), exited: make(chan struct{})}
-	if err := m.start(model, reads, s.confined()); err != nil {
+	m := &modelServer{dir: dir, socket: filepath.Join(dir, "model.sock"), files: files, exited: make(chan struct{})}
+	if err := m.start(model, s.confined()); err != nil {
 		return nil, errors.Join(err, os.RemoveAll(dir))
 	}
 	return m, nil
 }
 
-// measure checks every digest, and returns the paths that the server may read.
-func measure(model *launch.Model, confined bool) ([]string, error) {
-	var paths []string
-	measured := map[string]bool{}
+// measure checks every digest, and returns the paths that the server may read, as they were before they were hashed.
+func measure(model *launch.Model, confined bool) (fileStates, error) {
+	measured := fileStates{}
 	for _, f := range append([]launch.File{model.Server}, model.Files...) {
 		if !filepath.IsAbs(f.Path) {
 			return nil, fmt.Errorf("%q is not an absolute path", f.Path)
@@ -72,21 +71,20 @@ func measure(model *launch.Model, confined bool) ([]string, error) {
 		if !strings.EqualFold(digest, f.SHA256) {
 			return nil, fmt.Errorf("%s has digest %s, and the release says %s", f.Path, digest, f.SHA256)
 		}
-		paths = append(paths, f.Path)
 	}
 	// A sandbox hides every other file, but not the system's.
 	for _, arg := range model.Args {
 		path := arg[strings.IndexByte(arg, '=')+1:]
 		target, isDir, err := resolve(path)
-		if err == nil && filepath.IsAbs(path) && !isDir && !measured[target] && !strings.HasPrefix(target, "/dev/") &&
+		if err == nil && filepath.IsAbs(path) && !isDir && !measured.has(target) && !strings.HasPrefix(target, "/dev/") &&
 			(!confined || sandbox.IsSystemFile(target)) {
 			return nil, fmt.Errorf(`its arguments name %s, which "files" does not list`, path)
 		}
 	}
-	return slices.AppendSeq(paths, maps.Keys(measured)), nil
+	return measured, measured.check()
 }
 
-func (m *modelServer) start(model *launch.Model, reads []string, confined bool) error {
+func (m *modelServer) start(model *launch.Model, confined bool) error {
 	output, outputEnd, err := os.Pipe()
 	if err != nil {
 		return err
@@ -94,7 +92,7 @@ func (m *modelServer) start(model *launch.Model, reads []string, confined bool) 
 	defer outputEnd.Close()
 	spec := sandbox.Spec{
 		Path: model.Server.Path, Args: []string{model.Server.Path}, Env: append([]string{"HOME=" + m.dir, "TMPDIR=" + m.dir}, model.Env...),
-		Dir: m.dir, Stdout: outputEnd, Stderr: outputEnd, Reads: reads, Writes: m.dir, GPU: model.GPU,
+		Dir: m.dir, Stdout: outputEnd, Stderr: outputEnd, Reads: slices.Collect(maps.Keys(m.files)), Writes: m.dir, GPU: model.GPU,
 	}
 	for _, arg := range model.Args {
 		spec.Args = append(spec.Args, strings.ReplaceAll(arg, "{socket}", m.socket))

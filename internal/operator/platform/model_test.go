@@ -48,8 +48,7 @@ func TestWeightsThatAreUnlistedOrChangedAreNoticed(t *testing.T) {
 		t.Errorf("with no sandbox to hide them, unlisted weights gave %v", err)
 	}
 	model.Files = []launch.File{file(filepath.Dir(weights))}
-	reads, err := measure(model, false)
-	states := statesOf(reads)
+	states, err := measure(model, false)
 	if err != nil || states.check() != nil {
 		t.Fatal(err, states.check())
 	}

@@ -26,6 +26,8 @@ const (
 	// that was itself frozen does not blame its nodes.
 	silentPolls, hungPolls = 2, 120
 	renewEvery             = time.Minute
+	// checkFilesEvery leaves time to look at a large folder within the minute that the manual promises.
+	checkFilesEvery = 30 * time.Second
 	// stopPatience is how long a node gets to finish its answers.
 	stopPatience = serve.DrainTime + 15*time.Second
 	// lastWords is how long a node outlives a model server that has crashed.
@@ -43,6 +45,8 @@ type node struct {
 	// vacated is closed once the node has exited, or said that it no longer needs its address or its model server.
 	vacated chan struct{}
 	model   *modelServer
+	// filesChecked is when the model's files were last looked at.
+	filesChecked time.Time
 	// unquoted tells why the node will get no quote.
 	unquoted chan error
 	// counts are the engine's, as last heard.
@@ -168,8 +172,8 @@ func (n *node) quoteKey(ctx context.Context, measurement attest.Measurement, key
 	if err != nil {
 		return nil, err
 	}
-	// The machine's settings may have changed since the launch, and so may the trust root.
-	if err := n.mayQuote(); err != nil {
+	// The machine's settings may have changed since the launch, and so may the trust root and the files that the server has loaded.
+	if err := errors.Join(n.mayQuote(), n.model.files.check()); err != nil {
 		select {
 		case n.unquoted <- err:
 		default:
@@ -235,14 +239,26 @@ func (n *node) watch(ctx context.Context, image *Image) error {
 			if time.Since(renewed) > renewEvery {
 				renewed = time.Now()
 				n.renewTLS()
-				if err := n.model.files.check(); err != nil {
-					n.process.Kill()
-					return err
-				}
+			}
+			if err := n.checkFiles(); err != nil {
+				return err
 			}
 			poll.Reset(n.poll())
 		}
 	}
+}
+
+// checkFiles ends the node if its model's files have changed. It looks at them only if that is due.
+func (n *node) checkFiles() error {
+	if time.Since(n.filesChecked) < checkFilesEvery {
+		return nil
+	}
+	n.filesChecked = time.Now()
+	err := n.model.files.check()
+	if err != nil {
+		n.process.Kill()
+	}
+	return err
 }
 
 // renewTLS passes on the node's certificate and authorities, if their files have changed.
