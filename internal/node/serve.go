@@ -8,11 +8,12 @@ import (
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/server/link/sock"
 	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/wire/launch"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 const (
-	// drainTime is how long a stopping node goes on with its open answers.
+	// drainTime is how long a stopping node with no unfinished answer waits for uploads, and for the ends of answers to leave.
 	drainTime = 30 * time.Second
 	// lateReaderWait is how long it then keeps a finished answer.
 	lateReaderWait = 10 * time.Second
@@ -53,13 +54,24 @@ func (n *Node) Serve(ctx context.Context, addr string, id *mtls.Identity, quote 
 
 	n.draining.Store(true)
 	n.gateways.Announce()
-	link.Drain(drainTime, &n.streams, &n.unfinished)
+	n.finishAnswers()
 	listener.Close()
 	<-listening
 	n.Vacate()
 	n.awaitLateReaders(n.gateways.Len)
 	n.gateways.Close()
 	return err
+}
+
+// finishAnswers waits for every answer, however long it is. One that makes no progress ends by itself:
+// the engine gives up a stalled model, and the answer a phone that has gone or does not read.
+func (n *Node) finishAnswers() {
+	deadline := time.Now().Add(launch.LongestStop)
+	link.Drain(drainTime, &n.streams, &n.unfinished)
+	for n.unfinished.Load() > 0 && time.Now().Before(deadline) {
+		link.Drain(time.Until(deadline), &n.unfinished)
+		link.Drain(drainTime, &n.streams) // meanwhile an upload may become an answer
+	}
 }
 
 // Vacate makes the node refuse new questions for good, and tells gateways to look for the seat's

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -26,6 +27,27 @@ func TestAStoppingNodeWaitsForTheReadersOfItsLastAnswer(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		if alone, reachable := waited(0), waited(1); idle != 0 || alone != 0 || reachable != 7*time.Second {
 			t.Errorf("an idle node waits %v, one with no gateway %v, and one whose last answer is 3 s old %v", idle, alone, reachable)
+		}
+	})
+}
+
+func TestAStoppingNodeFinishesALongAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const length = 10 * time.Minute
+		n := newNode(`{"pace":"2s"}`, func(_ context.Context, _ *Question, a Answer) error {
+			for range length / time.Second {
+				a.Write([]byte("word "))
+				time.Sleep(time.Second)
+			}
+			return nil
+		})
+		g := ask(n, sealed(n, 0))
+		n.finishAnswers()
+		if took := time.Since(g.start); len(g.ended) == 0 || took > length+5*time.Second {
+			t.Errorf("the node stopped after %v, and %d answers had ended", took, len(g.ended))
+		}
+		if err := <-g.ended; err != nil {
+			t.Error(err)
 		}
 	})
 }

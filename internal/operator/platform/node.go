@@ -13,7 +13,6 @@ import (
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/operator/platform/sandbox"
 	"larchmere.example/blindlot/internal/server/link/sock"
-	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/wire/launch"
 )
@@ -28,8 +27,6 @@ const (
 	renewEvery             = time.Minute
 	// checkFilesEvery leaves time to look at a large folder within the minute that the manual promises.
 	checkFilesEvery = 30 * time.Second
-	// stopPatience is how long a node gets to finish its answers.
-	stopPatience = serve.DrainTime + 15*time.Second
 	// lastWords is how long a node outlives a model server that has crashed.
 	lastWords = time.Second
 )
@@ -55,6 +52,7 @@ type node struct {
 	unanswered atomic.Int32
 	started    atomic.Bool // it has been ready
 	stopping   atomic.Bool
+	open       atomic.Bool // it held questions when it last spoke
 }
 
 // runNode measures and launches image, and runs it until the seat wants
@@ -94,7 +92,7 @@ func (s *seat) runNode(ctx context.Context, image *Image) error {
 		return err
 	}
 	err = n.watch(ctx, image)
-	n.stop()
+	n.stop(measurement)
 	return err
 }
 
@@ -147,7 +145,7 @@ func (n *node) vacate() {
 	}
 	n.setPID(0)
 	n.models.observe(n.number, launch.EngineHealth{}, launch.Health{})
-	n.update(func(h *api.SeatHealth) { h.Ready = false })
+	n.update(func(h *api.SeatHealth) { h.Ready, h.Finishing = false, false })
 	close(n.vacated)
 }
 
@@ -201,6 +199,7 @@ func (n *node) heard(health launch.Health) {
 		return
 	}
 	n.unanswered.Store(0)
+	n.open.Store(health.Open > 0)
 	if health.Ready {
 		n.started.Store(true)
 	}
@@ -208,6 +207,7 @@ func (n *node) heard(health launch.Health) {
 	n.counts = health.Engine
 	n.update(func(h *api.SeatHealth) {
 		h.Ready, h.Answered, h.Failed = health.Ready && !n.stopping.Load(), health.Answered, health.Failed
+		h.Finishing = n.stopping.Load() && health.Open > 0
 		if h.Ready {
 			h.Cause = ""
 		}
@@ -300,21 +300,4 @@ func (n *node) outlive() error {
 	}
 	n.process.Kill()
 	return fmt.Errorf("its model server ended (%v)%s", n.model.exit, n.model.output.quote())
-}
-
-// stop lets the node finish its answers, and waits until it has vacated the seat. The node then keeps
-// them a little longer for phones that resume, while the next one starts.
-func (n *node) stop() {
-	n.stopping.Store(true)
-	n.update(func(h *api.SeatHealth) { h.Ready = false })
-	if n.started.Load() {
-		n.process.Terminate()
-	} else {
-		n.process.Kill()
-	}
-	n.leaving.Go(func() {
-		defer time.AfterFunc(stopPatience, n.process.Kill).Stop()
-		<-n.exited
-	})
-	<-n.vacated
 }

@@ -51,6 +51,10 @@ type Health struct {
 	Engine EngineHealth `json:"engine,omitzero"`
 }
 
+// LongestStop bounds how long a node that was told to stop goes on with its open answers. A model's limit of tokens
+// ends each answer well before that, so it is for an engine or a phone that would keep the seat for ever.
+const LongestStop = time.Hour
+
 // EngineHealth counts how a model's answers have ended. The counts move for many questions
 // at once, so that none shows what became of one question.
 type EngineHealth struct {

@@ -59,6 +59,8 @@ type SeatHealth struct {
 	Ready   bool               `json:"ready,omitempty"`
 	// Fetching says that its platform is still downloading a release.
 	Fetching bool `json:"fetching,omitempty"`
+	// Finishing says that the node has been told to stop and still holds questions, so the next cannot start. The platform bounds that.
+	Finishing bool `json:"finishing,omitempty"`
 	// Load is the number of questions that the node runs or queues, for each of its slots.
 	Load float64 `json:"load,omitempty"`
 	// Crashes counts the exits in a row of this measurement's node.

@@ -236,6 +236,8 @@ func (p *step) judgeRollout() {
 		switch {
 		case r.Phase == api.Paused && s.Move == restarting:
 			s.Since = p.Clock // the outage does not count toward its patience
+		case s.Move == restarting && h.Heard && h.Finishing:
+			s.Since = p.Clock // nor does the time that the old node takes over its answers
 		case p.hopeless(i):
 			p.sendBack(s, failed)
 		case s.Move == restarting && p.well(i) && (s.State == manifest.Live || !p.inService(i)):

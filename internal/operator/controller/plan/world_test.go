@@ -47,6 +47,7 @@ type machine struct {
 	mute      bool          // the controller does not hear it
 	expired   bool          // gateways refuse its certificate
 	fetchedAt time.Time     // it downloads until then
+	finishAt  time.Time     // its node has answers to finish until then
 	stuck     bool          // it ignores orders
 	broken    bool          // any release exits on it
 	lasts     time.Duration // if set, its node exits after serving so long
@@ -137,9 +138,11 @@ func (w *world) elect(skew time.Duration) {
 
 func (w *world) clock() time.Time { return w.now.Add(w.skew) }
 
+func (w *world) finishing(m *machine) bool { return m.running != m.ordered && w.now.Before(m.finishAt) }
+
 func (w *world) ready(m *machine) bool {
 	f := w.flaws[m.running]
-	return m.running != attest.Measurement{} && !w.now.Before(m.upAt) && f != neverReady &&
+	return m.running != attest.Measurement{} && !w.finishing(m) && !w.now.Before(m.upAt) && f != neverReady &&
 		(f != freezesSoon || w.now.Sub(m.upAt) < 5*time.Second)
 }
 
@@ -154,7 +157,7 @@ func (w *world) runMachine(i int) {
 		return
 	}
 	m.silentAt = w.now
-	if m.running != m.ordered && (!m.stuck && !w.now.Before(m.fetchedAt) || m.running == attest.Measurement{}) {
+	if m.running != m.ordered && !w.finishing(m) && (!m.stuck && !w.now.Before(m.fetchedAt) || m.running == attest.Measurement{}) {
 		m.running, m.upAt, m.crashes = m.ordered, w.now.Add(w.down), 0
 	}
 	f, up := w.flaws[m.running], w.now.Sub(m.upAt)
@@ -182,6 +185,7 @@ func (w *world) talk() {
 		run, _ := w.fleet.Duty(seat)
 		m.ordered = w.fleet.Measurement(run)
 		h := api.SeatHealth{Seat: seat, Running: m.running, Ready: w.ready(m), Crashes: m.crashes, Fetching: w.now.Before(m.fetchedAt)}
+		h.Finishing = w.finishing(m)
 		if h == m.told && w.now.Sub(m.toldAt) < health.Interval(len(w.machines)) {
 			continue
 		}
