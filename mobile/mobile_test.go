@@ -93,7 +93,7 @@ func TestAChatsTextIsWholeOnlyIfTheModelFinished(t *testing.T) {
 	const finish = `data: {"choices":[{"delta":{},"finish_reason":%q}]}` + "\n\n" + `data: {"choices":[]}` + "\n\ndata: [DONE]\n\n"
 	for end, want := range map[string]blindlot.Code{
 		fmt.Sprintf(finish, "stop"):           "",
-		"data: [DONE]\n\n":                    "",
+		"data: [DONE]\n\n":                    blindlot.Interrupted,
 		fmt.Sprintf(finish, "length"):         blindlot.Truncated,
 		fmt.Sprintf(finish, "content_filter"): blindlot.Truncated,
 		"":                                    blindlot.Interrupted,

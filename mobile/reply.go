@@ -78,8 +78,8 @@ func (r *Reply) Next() (string, error) {
 	return "", r.err
 }
 
-// isEnd reports whether an answer has ended whole. An error that wraps io.EOF is an answer cut short.
-func isEnd(err error) bool { return err == io.EOF } //nolint:errorlint // as the comment says
+// isEnd reports whether an answer has ended whole.
+func isEnd(err error) bool { return errors.Is(err, io.EOF) }
 
 // pieces reads an answer without splitting a character.
 type pieces struct {
@@ -116,7 +116,7 @@ func wholeRunes(text []byte) int {
 // chatText reads the text out of a chat's event stream.
 type chatText struct {
 	lines    *bufio.Scanner
-	finished bool // the model has ended its answer
+	finished bool // the model has given its reason for ending the answer
 	cut      bool // and did so before it had said everything
 }
 
@@ -127,11 +127,7 @@ func (t *chatText) next() (string, error) {
 		return "", t.end()
 	}
 	data, ok := chat.EventData(t.lines.Bytes())
-	if !ok {
-		return "", nil
-	}
-	if string(data) == chat.Done {
-		t.finished = true
+	if !ok || string(data) == chat.Done {
 		return "", nil
 	}
 	event, err := chat.ParseCompletion(data)

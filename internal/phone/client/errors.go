@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"io"
 )
 
 // A Code names why a call failed. Codes never change meaning, so an app may store and translate them.
@@ -94,8 +95,22 @@ func (e *Error) Error() string {
 	return text
 }
 
-// Unwrap returns the code and the cause.
-func (e *Error) Unwrap() []error { return []error{e.Code, e.Err} }
+// Unwrap returns the code and the cause. No Error is [io.EOF], which tells a reader that an answer is whole.
+func (e *Error) Unwrap() []error {
+	if errors.Is(e.Err, io.EOF) {
+		return []error{e.Code, unexpectedEOF{e.Err}}
+	}
+	return []error{e.Code, e.Err}
+}
+
+// An unexpectedEOF shows errors.Is and errors.As all of a cause, but with io.ErrUnexpectedEOF in place of io.EOF.
+type unexpectedEOF struct{ error }
+
+func (u unexpectedEOF) As(target any) bool { return errors.As(u.error, target) }
+
+func (u unexpectedEOF) Is(target error) bool {
+	return target == io.ErrUnexpectedEOF || target != io.EOF && errors.Is(u.error, target)
+}
 
 // CodeOf returns the code of an error from this package, or "" for any other.
 func CodeOf(err error) Code {
