@@ -64,3 +64,33 @@ func TestAVersion1ReceiptStillVerifies(t *testing.T) {
 		}
 	}
 }
+
+// A view of version 1 is one of version 2 with another first byte and no serial, so anyone can make it.
+func TestAReceiptCannotChooseToSkipItsApproval(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		r := *p.answer("q").Receipt
+		r.View = append([]byte{1}, r.View[1:len(r.View)-4]...)
+		cfg, _ := blindlot.ParseConfig(f.Config())
+		if err := r.Verify(cfg); err != nil {
+			t.Errorf("an old phone's receipt from an approved fleet: %v", err)
+		}
+		f.Root.SetMinApprovalSerial(f.Log.Manifest().Approval.Serial + 1)
+		cfg, _ = blindlot.ParseConfig(f.Config())
+		if err := r.Verify(cfg); !errors.Is(err, blindlot.UntrustedLog) {
+			t.Errorf("under an approval that the trust root refuses: %v", err)
+		}
+	})
+}
+
+func TestAReceiptWithNoApprovalFailsIfTheTrustRootAsksForOne(t *testing.T) {
+	root, err := os.ReadFile("testdata/v1/device.json")
+	data, err2 := os.ReadFile("testdata/v1/receipt.json")
+	cfg, err3 := blindlot.ParseConfig(append([]byte(`{"extensions":{"min_approval_serial":1},`), root[1:]...))
+	var r blindlot.Receipt
+	if err := errors.Join(err, err2, err3, json.Unmarshal(data, &r)); err != nil {
+		t.Fatal(err)
+	}
+	if err := r.Verify(cfg); !errors.Is(err, blindlot.UntrustedLog) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -12,14 +12,15 @@ import (
 // given the Memory that it had stored and the seat's bundle. It returns what
 // they prove, and nothing that can be sealed to.
 //
-// A Memory of version 1 is judged by the rules of its day, which knew no approval.
+// Nothing signs a Memory's version, so that alone excuses no check. The approval is left out only for a Memory of
+// version 1 whose manifest has none, under trust roots that ask for none.
 func CheckReceipt(shipped *trustroot.Root, stored []byte, seat attest.Seat, bundle []byte, sealedAt time.Time) (attest.Measurement, checkpoint.Tree, error) {
 	memory, err := ParseMemory(stored)
 	if err != nil {
 		return attest.Measurement{}, checkpoint.Tree{}, err
 	}
 	admit := memory.admit
-	if len(stored) > 0 && stored[0] == 1 {
+	if len(stored) > 0 && stored[0] == 1 && shipped.MinApprovalSerial() == 0 {
 		admit = memory.admitVersion1
 	}
 	r, err := admit(shipped, seat, bundle, sealedAt)
@@ -42,7 +43,9 @@ func (m Memory) admitVersion1(shipped *trustroot.Root, seat attest.Seat, bundle 
 	if err != nil {
 		return nil, err
 	}
-	p.manifest.Approval = nil
+	if p.manifest.Approval != nil || p.root.MinApprovalSerial() > 0 {
+		return m.admit(shipped, seat, bundle, now)
+	}
 	if live := p.manifest.Drawable(); live < p.root.MinLiveSeats {
 		return nil, refuse(BelowFloor, "the manifest has %d live seats, and the floor is %d", live, p.root.MinLiveSeats)
 	}
