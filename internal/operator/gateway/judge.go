@@ -100,7 +100,7 @@ func (q *request) bundle(b *link.Batch, content []byte) error {
 	if err != nil {
 		return err
 	}
-	if !n.Serving {
+	if !q.takesQuestions(n) {
 		return errSeatDown
 	}
 	q.reply(b, n.bundleReply)
@@ -233,7 +233,7 @@ func (q *request) tokenKey(tok token.Token) (tokenKey, error) {
 // cheapest checks come first.
 func (q *request) pay(n *node, header envelope.Header, key tokenKey, tok token.Token, refusedAt nodestate.Load) error {
 	switch {
-	case !n.Serving:
+	case !q.takesQuestions(n):
 		return errSeatDown
 	case !slices.Contains(n.Keys, header.KeyID):
 		return problem.StaleKey

@@ -128,3 +128,11 @@ func (k *keys) tokenKey(id token.KeyID) (key tokenKey, known bool) {
 	}
 	return key, known
 }
+
+func (k *keys) manifest() (*manifest.Manifest, uint64) {
+	latest := k.mirror.Latest()
+	if latest == nil {
+		return nil, 0
+	}
+	return latest.Manifest(), latest.Checkpoint().Size
+}

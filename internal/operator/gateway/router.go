@@ -33,6 +33,8 @@ type keySource interface {
 	gatewayKey(id uint8) *ohttp.PrivateKey
 	tokenKey(id token.KeyID) (key tokenKey, known bool)
 	catchUp() bool
+	// manifest returns that manifest and the size of its log, or nil.
+	manifest() (*manifest.Manifest, uint64)
 }
 
 // A seatSource has the connections to nodes.

@@ -12,7 +12,6 @@ import (
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/verify/attest"
-	"larchmere.example/blindlot/internal/wire/exchange"
 	"larchmere.example/blindlot/internal/wire/nodestate"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -55,6 +54,7 @@ type seat struct {
 type node struct {
 	nodestate.State
 	bundleReply []byte
+	quote       *attest.Quote // of the bundle, unverified, or nil
 	link        nodeLink
 }
 
@@ -158,7 +158,7 @@ func (s *seat) connect(ctx context.Context, all *seats) {
 			s.former.Store(former)
 			close(vacant)
 		default:
-			before := s.node.Swap(&node{state, exchange.BundleReply(state.Bundle), l})
+			before := s.node.Swap(newNode(state, l))
 			if before == nil {
 				s.attempted()
 			}

@@ -18,7 +18,6 @@ import (
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
-	"larchmere.example/blindlot/internal/wire/exchange"
 	"larchmere.example/blindlot/internal/wire/nodestate"
 	"larchmere.example/blindlot/internal/wire/ohttp"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -64,6 +63,9 @@ type world struct {
 	delay   bool // the next stream to the node waits for deliver
 	silent  bool
 	old     bool // the node says that it knows only version 1
+	// logged, if set, is the gateway's newest manifest, in a log of logSize.
+	logged  *manifest.Manifest
+	logSize uint64
 }
 
 // simulate runs a story, and then lets everything in it run out.
@@ -169,6 +171,11 @@ func (w *world) expectInferences(want int) {
 func (*world) gatewayKey(uint8) *ohttp.PrivateKey { return outerKey }
 func (*world) catchUp() bool                      { return true }
 
+func (w *world) manifest() (m *manifest.Manifest, size uint64) {
+	w.locked(func() { m, size = w.logged, w.logSize })
+	return m, size
+}
+
 func (*world) tokenKey(id token.KeyID) (tokenKey, bool) {
 	return tokenKey{PublicKey: issuerKey.Public(), epoch: &manifest.LedgerEpoch{}}, id == issuerKey.Public().ID()
 }
@@ -181,7 +188,7 @@ func (w *world) get(number attest.Seat) *seat {
 	}
 	state := w.state()
 	state.Resumes = !w.old
-	w.seat.node.Store(&node{state, exchange.BundleReply(state.Bundle), w})
+	w.seat.node.Store(newNode(state, w))
 	if state.Vacated {
 		w.seat.node.Store(nil)
 	}
