@@ -39,6 +39,10 @@ func (a *answer) isProblem() bool { return a.head().Header.Get("content-type") =
 // takeChunks takes those of a reply's chunks that are the next of the answer.
 func (r *run) takeChunks(id question.ID, relay string, chunks []seal.Chunk) {
 	for _, chunk := range chunks {
+		if !r.awaitRoom() {
+			r.machine.Full(time.Now())
+			return
+		}
 		if !r.sealed.Take(chunk) {
 			r.machine.Heard(time.Now(), id)
 			continue
@@ -59,6 +63,17 @@ func (r *run) takeChunks(id question.ID, relay string, chunks []seal.Chunk) {
 			return
 		}
 	}
+}
+
+// awaitRoom reports whether the app has room for another chunk.
+func (r *run) awaitRoom() bool {
+	for r.backlog != nil && !r.backlog.awaitRoom(r.ctx) {
+		// An answer of version 1 ends with its connection, so the network is the only place where it can wait.
+		if !r.downgraded || r.ctx.Err() != nil {
+			return false
+		}
+	}
+	return true
 }
 
 // take adds a chunk to the answer, and returns the fault that it shows, if any.

@@ -85,7 +85,7 @@ func (d *door) open() {
 // shareView lets another call's request stand for this one, and reports whether it does.
 // The call then plans afresh, and finds the other's view stored, or its refusal at the door.
 func (r *run) shareView(ctx context.Context, s question.Send, server string) bool {
-	if r.snapshot().doubtful {
+	if r.snapshot().doubted(r.client.now()) {
 		return false // Each server must give its own opinion.
 	}
 	door := &r.client.door

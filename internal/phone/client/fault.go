@@ -240,7 +240,9 @@ func (r *run) viewFault(err error) question.Fault {
 	r.keepEvidence(err)
 	if errors.Is(err, view.Behind) || errors.Is(err, view.BelowFloor) {
 		// A relay that is late will catch up, and a fleet that is restarting will come back.
-		return fault(question.Path, refusalCode(err), err)
+		f := fault(question.Path, refusalCode(err), err)
+		f.Behind = errors.Is(err, view.Behind)
+		return f
 	}
 	return fault(question.Untrusted, refusalCode(err), err)
 }
@@ -303,6 +305,8 @@ func publicError(err error) error {
 		return err
 	case errors.Is(err, question.ErrNoReply):
 		return &Error{Offline, err}
+	case errors.Is(err, question.ErrUnconfirmed):
+		return &Error{StaleLog, err}
 	default:
 		return &Error{Unavailable, err}
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -34,8 +35,8 @@ type run struct {
 	unproven *snapshot // a view that may be drawn from, while its proof is on its way
 	storing  *snapshot // the view that the update under way is saving
 	stored   storedFacts
-	// clockLeads says how far the phone's clock was ahead of the date on each good view.
-	clockLeads []time.Duration
+	// clockLeads says how far the phone's clock was ahead of the date on each server's last good view.
+	clockLeads map[string]time.Duration
 
 	content   draw.Content
 	seating   draw.Seating
@@ -55,6 +56,7 @@ type run struct {
 	attempt    attempt
 	purse      purse
 	answer     answer
+	backlog    *backlog // what the app has yet to read of a Stream, or nil
 
 	issuerRequest wallet.Request
 }
@@ -83,6 +85,8 @@ func (c *Client) newRun(ctx context.Context, call question.Call) *run {
 		reports: make(chan posted, 8),
 		left:    map[uint32]*seal.Question{},
 		open:    map[question.ID]context.CancelFunc{},
+
+		clockLeads: map[string]time.Duration{},
 	}
 }
 
@@ -106,7 +110,7 @@ func (r *run) drive() error {
 		case question.Restart:
 			r.restart(action)
 		case question.Settle:
-			r.settle()
+			r.settle(action)
 		case question.Send:
 			r.send(action)
 		case question.Drop:
@@ -133,6 +137,7 @@ func (r *run) facts() question.Facts {
 		Waiting:      int(c.waiting.Load()),
 	}
 	if f.View.Doubtful {
+		f.View.Lags = c.now().After(c.trust.lagsFrom(snap))
 		f.Sources = len(snap.root.ViewSources())
 	}
 	return f
@@ -198,12 +203,16 @@ func (r *run) fail(id question.ID, fault question.Fault) {
 	r.machine.Failed(time.Now(), r.facts(), id, fault)
 }
 
-func (r *run) settle() {
-	var clockAhead time.Duration
-	if len(r.clockLeads) > 0 {
-		clockAhead = slices.Min(r.clockLeads)
+func (r *run) settle(action question.Settle) {
+	snap := r.snapshot()
+	if snap.drawable == nil {
+		return // Another process has just stored a view that cannot be used.
 	}
-	settled := r.client.trust.settle(r.snapshot(), clockAhead)
+	// One server's date could make any old view seem usual.
+	if len(r.clockLeads) > 1 {
+		r.client.trust.learnClock(snap, slices.Min(slices.Collect(maps.Values(r.clockLeads))))
+	}
+	settled := r.client.trust.settle(snap, action.Unconfirmed)
 	if settled.unproven != nil {
 		r.unproven = settled
 	}

@@ -41,6 +41,12 @@ type snapshot struct {
 
 	fetched  time.Time // by the wall clock
 	doubtful bool
+	// doubtFrom, if it is set, is when a view that no other server confirmed becomes doubtful again.
+	doubtFrom time.Time
+}
+
+func (s *snapshot) doubted(now time.Time) bool {
+	return s.doubtful || !s.doubtFrom.IsZero() && now.After(s.doubtFrom)
 }
 
 // trust holds the snapshot of the device's stored state, which all of a client's calls share.
@@ -121,16 +127,28 @@ func (t *trust) set(s *snapshot) {
 func (s *snapshot) lag() time.Duration { return s.fetched.Sub(s.drawable.Time()) }
 
 // lags reports whether a view's cosignatures were so old when it came that its server may be hiding a newer one.
-func (t *trust) lags(s *snapshot) bool { return s.lag() > time.Duration(t.usualLag.Load())+staleLag }
+func (t *trust) lags(s *snapshot) bool { return s.fetched.After(t.lagsFrom(s)) }
 
-// settle accepts a doubtful view, since other servers have no better one. It returns the snapshot to use.
-// Only as much of its lag as those servers' clocks explain becomes usual. The rest is an outage of the log,
+// lagsFrom returns when a view's cosignatures become that old.
+func (t *trust) lagsFrom(s *snapshot) time.Time {
+	return s.drawable.Time().Add(time.Duration(t.usualLag.Load()) + staleLag)
+}
+
+// learnClock makes as much of a view's lag usual as the servers' clocks explain. The rest is an outage of the log,
 // after which one relay's old view must be doubted again.
-func (t *trust) settle(s *snapshot, clockAhead time.Duration) *snapshot {
-	settled := *s
-	settled.doubtful = false
+func (t *trust) learnClock(s *snapshot, clockAhead time.Duration) {
 	if t.lags(s) {
 		t.usualLag.Store(int64(max(min(s.lag(), clockAhead), 0)))
+	}
+}
+
+// settle accepts a doubtful view, since other servers have no better one. It returns the snapshot to use.
+func (t *trust) settle(s *snapshot, unconfirmed bool) *snapshot {
+	settled := *s
+	settled.doubtful = false
+	settled.doubtFrom = time.Time{}
+	if unconfirmed {
+		settled.doubtFrom = t.lagsFrom(s)
 	}
 	t.latest.CompareAndSwap(s, &settled)
 	return &settled
@@ -139,7 +157,7 @@ func (t *trust) settle(s *snapshot, clockAhead time.Duration) *snapshot {
 // recent reports whether s may be drawn from and sealed under at once.
 func (s *snapshot) recent(now time.Time) bool {
 	age := now.Sub(s.fetched)
-	return s.verified != nil && !s.doubtful && 0 <= age && age <= question.DrawAge
+	return s.verified != nil && !s.doubted(now) && 0 <= age && age <= question.DrawAge
 }
 
 // viewSize returns about how large the next view will be: the last one, and room for a proof and for the fleet to grow.
@@ -155,7 +173,7 @@ func (s *snapshot) describe(seating draw.Seating, now time.Time) question.View {
 	}
 	v := question.View{
 		Proven:   s.verified != nil,
-		Doubtful: s.doubtful,
+		Doubtful: s.doubted(now),
 		Age:      now.Sub(s.fetched),
 		Cosigned: now.Sub(s.drawable.Time()),
 	}

@@ -12,9 +12,6 @@ import (
 	"larchmere.example/blindlot/internal/wire/chat"
 )
 
-// maxPieces bounds how far an answer may run ahead of the app, in chunks. Beyond that it waits in the network.
-const maxPieces = 128
-
 // A Stream is an answer as it arrives. Every byte read from it is authentic, but the answer is whole only once
 // Read has returned io.EOF. A Stream resumes its answer through lost connections, and never starts another.
 type Stream struct {
@@ -25,7 +22,7 @@ type Stream struct {
 
 	asking *asking
 	// pieces closes once the run has stopped, with its error in outcome.
-	pieces  chan []byte
+	pieces  *backlog
 	stopped chan struct{}
 	outcome error
 	unread  []byte
@@ -47,25 +44,19 @@ func (c *Client) Stream(ctx context.Context, q Question) (*Stream, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Stream{asking: a, pieces: make(chan []byte, maxPieces), stopped: make(chan struct{})}
+	s := &Stream{asking: a, pieces: newBacklog(), stopped: make(chan struct{})}
 	started := make(chan struct{})
+	a.backlog = s.pieces
 	a.answer.pass = func(content []byte) {
 		if s.Receipt == nil {
 			s.start()
 			defer close(started)
 		}
-		// Once one piece has been dropped no later one may follow it, or the app would read an answer with a gap.
-		if a.ctx.Err() != nil {
-			return
-		}
-		select {
-		case s.pieces <- content:
-		case <-a.ctx.Done():
-		}
+		s.pieces.put(content)
 	}
 	go func() {
 		s.outcome = a.drive()
-		close(s.pieces)
+		s.pieces.close()
 		close(s.stopped)
 	}()
 	select {
@@ -94,7 +85,7 @@ func (s *Stream) start() {
 func (s *Stream) Read(p []byte) (int, error) {
 	for len(s.unread) == 0 && len(p) > 0 {
 		s.waiting.Store(new(time.Now()))
-		piece, ok := <-s.pieces
+		piece, ok := s.pieces.take()
 		if !ok {
 			s.unwatch()
 			if err := s.end(s.outcome); err != nil {

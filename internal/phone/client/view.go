@@ -44,9 +44,9 @@ func (r *run) takeOffer(id question.ID, o offer) {
 	case err == nil:
 		r.reached = true
 		if !o.date.IsZero() {
-			r.clockLeads = append(r.clockLeads, r.client.now().Sub(o.date))
+			r.clockLeads[o.source] = r.client.now().Sub(o.date)
 		}
-		r.machine.Viewed(id, r.snapshot().doubtful)
+		r.machine.Viewed(id, r.snapshot().doubted(r.client.now()))
 	case !errors.Is(err, errOvertaken):
 		r.machine.BadView(time.Now(), r.facts(), id, r.viewFault(err))
 	}

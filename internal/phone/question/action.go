@@ -35,7 +35,10 @@ type Restart struct {
 }
 
 // Settle says that other servers have no better view than the doubtful one, which must now count as sound.
-type Settle struct{}
+type Settle struct {
+	// Unconfirmed says that too few of them answered, so the view counts as sound only until it lags.
+	Unconfirmed bool
+}
 
 // An ID names one request of a call. IDs rise from 1.
 type ID int

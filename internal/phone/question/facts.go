@@ -58,6 +58,8 @@ type View struct {
 	Proven bool
 	// Doubtful says that the view's server may be out of touch with the log, or hiding a newer one.
 	Doubtful bool
+	// Lags says that its cosignatures are older than a relay that is in touch with the log would show.
+	Lags bool
 	// Bars says that nothing may be sealed to the question's seat.
 	Bars bool
 	// Gateway says that the view's gateway key may be used, which can be so when it is no longer Fresh.

@@ -46,6 +46,8 @@ type Fault struct {
 	Spent bool
 	// Expired says that the token's key has ended, which the question's view may not show yet.
 	Expired bool
+	// Behind says that the server's view is cosigned, and older than the device's.
+	Behind bool
 	// Bundle is the seat's new one, for StaleKey.
 	Bundle []byte
 }
@@ -84,6 +86,9 @@ func (m *Machine) BadView(now time.Time, f Facts, id ID, fault Fault) {
 		m.reason.note(fault)
 		m.giveUp()
 		return
+	}
+	if fault.Behind && f.View.Doubtful {
+		m.poll.agree(r.relay)
 	}
 	if r.need != Message {
 		m.failPath(now, f, r, fault)
@@ -150,7 +155,7 @@ func (m *Machine) Failed(now time.Time, f Facts, id ID, fault Fault) {
 // failPath tries another relay. Nothing that a relay says costs a redraw or a token.
 func (m *Machine) failPath(now time.Time, f Facts, r *request, fault Fault) {
 	m.requests.shun(r.relay)
-	m.countDoubt(r)
+	m.poll.miss(r, true)
 	if fault.Cause == OldView {
 		m.wantView = true
 	}

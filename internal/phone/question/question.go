@@ -34,8 +34,6 @@ const (
 	apartSize = 64 << 10
 	// newsAge is the age above which a view is worth asking for again, beside a message that follows a failure.
 	newsAge = 500 * time.Millisecond
-	// opinions is how many servers are asked for a view before a doubtful one is used.
-	opinions = 3
 )
 
 // A Machine is the state of one call.
@@ -43,7 +41,7 @@ type Machine struct {
 	call Call
 
 	wantView bool // a view must come from the network before the next draw or envelope
-	doubts   int  // servers that were asked in vain for a better view than a doubtful one
+	poll     poll
 	noGuard  bool // a relay would not vouch for the view
 
 	seated bool
@@ -124,6 +122,7 @@ func New(call Call, now time.Time) *Machine {
 // Next returns what the driver must do now.
 func (m *Machine) Next(now time.Time, f Facts) Action {
 	if !m.over {
+		m.poll.follow(now, f.View)
 		m.doubtSilentRequests(now, f)
 	}
 	if len(m.queue) == 0 {
@@ -140,6 +139,7 @@ func (m *Machine) Next(now time.Time, f Facts) Action {
 
 // plan returns the next step on the way to the goal, or nil if it has queued some.
 func (m *Machine) plan(now time.Time, f Facts) Action {
+	settle := m.poll.settle(now, f)
 	switch {
 	case now.Before(m.backOff.until):
 		return Wait{Until: m.backOff.until, BackingOff: true}
@@ -151,9 +151,9 @@ func (m *Machine) plan(now time.Time, f Facts) Action {
 		return m.resume(now, f)
 	case m.call.Goal == Issue:
 		return m.need(now, f, Send{Need: Issuer})
-	case f.View.Fresh && f.View.Doubtful && m.doubts >= min(opinions, f.Sources):
-		m.doubts = 0
-		return Settle{}
+	case settle != nil:
+		m.closePoll()
+		return settle
 	case m.call.Goal == Refresh:
 		return m.planRefresh(now, f)
 	case m.issuerFirst(f):
@@ -364,7 +364,7 @@ func (m *Machine) recent(f Facts, age time.Duration) bool {
 func (m *Machine) proven(f Facts, age time.Duration) bool { return f.View.Proven && m.recent(f, age) }
 
 // awaitsOpinion reports whether other servers must be asked for a view before the seat is named again.
-func (m *Machine) awaitsOpinion(f Facts) bool { return f.View.Doubtful && m.doubts > 0 }
+func (m *Machine) awaitsOpinion(f Facts) bool { return f.View.Doubtful && m.poll.isOpen() }
 
 func (m *Machine) mayGuard(f Facts) bool {
 	view := f.View

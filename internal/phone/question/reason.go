@@ -10,6 +10,8 @@ var (
 	ErrNoReply = errors.New("no relay replied")
 	ErrSilent  = errors.New("the service went silent")
 	ErrBarred  = errors.New("the question's seat is out of service, and it cannot move")
+	// ErrUnconfirmed says that the only view on offer is doubtful.
+	ErrUnconfirmed = errors.New("one server has an old view of the log, and no other gave its own")
 )
 
 // A reason is the fault that best explains why a question has no answer.
@@ -63,6 +65,9 @@ func (m *Machine) RetryAfter() time.Duration { return m.reason.RetryAfter }
 
 // Reason returns why the call has not reached its goal so far.
 func (m *Machine) Reason() error {
+	if m.poll.isOpen() && !m.seat.held && (m.reason.Err == nil || telling(m.reason.Fault) <= telling(Fault{Cause: Path})) {
+		return ErrUnconfirmed
+	}
 	if m.reason.Err == nil {
 		return ErrSilent
 	}

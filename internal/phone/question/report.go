@@ -112,24 +112,33 @@ func (m *Machine) Heard(now time.Time, id ID) {
 func (m *Machine) Viewed(id ID, doubtful bool) {
 	m.wantView = false
 	m.ahead = false
-	m.requests.find(id).withView = false
+	r := m.requests.find(id)
+	r.withView = false
 	m.reason.forget(Untrusted)
-	m.drop(func(r *request) bool { return r.need == ViewOnly && r.id != id })
+	// After a doubtful view, the requests to other servers may yet bring a better one.
+	m.drop(func(other *request) bool {
+		return other.need == ViewOnly && other != r && (!doubtful || other.relay == r.relay)
+	})
 	if !doubtful {
-		m.doubts = 0
+		m.poll = poll{}
 		return
 	}
-	m.doubts++
-	m.requests.shun(m.requests.find(id).relay)
+	m.poll.agree(r.relay)
+	m.requests.shun(r.relay)
 }
 
 // Replied reports that a request for a view, a bundle or a part has ended well.
 func (m *Machine) Replied(now time.Time, id ID, bundle []byte) {
 	r := m.requests.remove(id)
+	m.backOff.overloads = 0
+	if r.need == ViewOnly && m.poll.isOpen() {
+		// The question still waits for the other servers. Shunning this one has the next request go round them.
+		m.requests.shun(r.relay)
+		return
+	}
 	m.drop(func(other *request) bool { return other.need == r.need })
 	m.requests.silences = 0
-	m.backOff.overloads = 0
-	if m.doubts == 0 && !r.badView {
+	if !m.poll.isOpen() && !r.badView {
 		m.requests.prefer(r.relay)
 	}
 	switch r.need {
@@ -176,3 +185,15 @@ func (m *Machine) Chunk(now time.Time, id ID, delivered bool) {
 
 // Answered reports that the answer is whole.
 func (m *Machine) Answered() { m.finish(nil) }
+
+// fullPause is how long an answer waits at its node for the app to make room. It is well under envelope.ReaderWait.
+const fullPause = 3 * time.Second
+
+// Full reports an authentic chunk for which the app has no room. The question lets its connection go,
+// and resumes often enough for the node to keep the answer.
+func (m *Machine) Full(now time.Time) {
+	m.drop(func(r *request) bool { return r.need == Message })
+	m.requests.silences = 0
+	m.seat.strikes = 0
+	m.backOff = backOff{progress: now, until: now.Add(fullPause)}
+}

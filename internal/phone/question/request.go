@@ -102,13 +102,6 @@ func (m *Machine) uploadSize(need Need) int {
 	}
 }
 
-// countDoubt notes that a server which was asked for a second opinion gave none.
-func (m *Machine) countDoubt(r *request) {
-	if r.need == ViewOnly && m.doubts > 0 {
-		m.doubts++
-	}
-}
-
 // drop aborts the open requests that match.
 func (m *Machine) drop(match func(*request) bool) {
 	m.requests.open = slices.DeleteFunc(m.requests.open, func(r *request) bool {

@@ -126,6 +126,7 @@ func faultOf(a args) Fault {
 
 func (w *world) setView(a args) {
 	w.facts.View = View{Fresh: !a.has("expired"), Proven: !a.has("unproven"), Doubtful: a.has("doubtful"), Bars: a.has("bars"), Gateway: true}
+	w.facts.View.Lags = a.has("lags")
 	w.fetched = w.now.Add(-a.duration("age"))
 	w.cosigned = w.fetched
 }
@@ -254,6 +255,8 @@ func (w *world) next() string {
 		return "seal" + flags(map[string]bool{"again": a.Again, "without-part": a.WithPart})
 	case Restart:
 		return "restart" + flags(map[string]bool{"new-secret": a.NewSecret, "legacy": a.Legacy})
+	case Settle:
+		return "settle" + flags(map[string]bool{"unconfirmed": a.Unconfirmed})
 	case Admit:
 		return "admit " + string(a.Bundle)
 	case Done:

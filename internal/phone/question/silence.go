@@ -70,6 +70,9 @@ func (m *Machine) await(now time.Time, f Facts) Action {
 			return m.giveUp()
 		}
 	}
+	if due := m.poll.due(); due.After(now) && (until.IsZero() || due.Before(until)) {
+		until = due
+	}
 	for _, r := range m.requests.open {
 		if due := m.due(r, f); !r.doubted && (until.IsZero() || due.Before(until)) {
 			until = due
@@ -103,8 +106,8 @@ func (m *Machine) wary(f Facts) bool { return f.Strained || m.requests.misjudged
 // patience returns the longest silence that r is allowed: the gap that its servers leave between signs, and a margin.
 func (m *Machine) patience(r *request, f Facts) time.Duration {
 	wary := m.wary(f)
-	// Silence counts as a server's opinion of a doubtful view, so one that is asked for that is not hurried.
-	if r.prompt() && !r.acknowledged && !wary && m.doubts == 0 {
+	// The round trip was measured to other servers than one that is asked for a second opinion, so that is not hurried.
+	if r.prompt() && !r.acknowledged && !wary && !m.poll.isOpen() {
 		return firstSignPatience(r, f.Trip)
 	}
 	margin := slack + 2*f.Trip
@@ -193,7 +196,7 @@ func (m *Machine) doubtSilentRequests(now time.Time, f Facts) {
 		m.requests.silences++
 		m.requests.linkInDoubt = true
 		m.requests.shun(r.relay)
-		m.countDoubt(r)
+		m.poll.miss(r, false)
 		if r.need == Message && !m.seat.held && now.Before(r.heard.Add(m.patience(r, f))) {
 			// The relay is alive and the seat says nothing, so a new manifest may have it out.
 			m.wantView = true

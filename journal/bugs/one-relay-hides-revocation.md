@@ -1,0 +1,34 @@
+# One relay could hide a revocation
+
+**Found by** two independent tests by models: one of the whole system under faults, and one of the phone's guards.
+
+**How it showed.** One relay and one platform had lost the log, and the other two relays were 250 ms further away. About a fifth of
+questions were answered by a release that had been revoked 37 to 117 s before. A relay that also gave an old `Date` taught the
+phone that its clock was ahead, after which it doubted no old view.
+
+**Causes.**
+
+1. A doubtful view was settled by a count of three, to which a reply, a failure and 50 ms of silence each added one. One relay could also add several.
+2. The phone's usual lag was learnt from the `Date` fields that it had seen, even if one server gave them all.
+3. Gateways passed envelopes to a node that their own manifest had revoked.
+
+**Fix.** `question/opinion.go` counts servers, and only those that gave a view. Three settle a doubtful view at once. Two do once the
+others have failed, or have had 2 s. One never does, unless the trust root lists no other, so the question ends in `stale-log`. Requests
+to slow servers stay open meanwhile. The clock is learnt only from two servers or more.
+
+A view that is doubted only for its `Age`, with cosignatures under 30 s old, is still used once three servers have been asked.
+Any relay could have shown it as sound, and every election in the log makes such views, so waiting would cost all users and protect none.
+It becomes doubtful again when its cosignatures are 30 s old.
+
+A gateway refuses the bundle and new envelopes of a node whose quote its manifest has withdrawn, and still passes on resumes. A manifest shows
+a retired seat only as out, so the gateway refuses a seat that is out if its quote is from before the last withdrawal. A node that has seen more of the
+log than the gateway is never refused, or a gateway that has lost the log would stop every new release.
+
+**A wrong step.** The first version left the agreeing relays shunned after the poll. With the log down and one relay silent, the question
+then went to the silent one, with a patience that the poll had doubled, and took 7 s in place of 2.
+
+**Tests.** `TestOnlyAnotherServersViewIsASecondOpinion`, `TestQuestionsFlowWithTheLogAndOneRelayDown`, `question/testdata/views.txt` and
+`gateway.TestNoQuestionStartsOnARevokedReleaseOrARetiredSeat`.
+
+**Costs.** While the log has been down for over 30 s, or the phone's clock is that far ahead, a phone needs two of its sources of views in reach.
+If only two answer and another is silent, a question waits 2 s. No format changed.

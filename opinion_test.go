@@ -1,0 +1,107 @@
+package blindlot_test
+
+import (
+	"net/http"
+	"syscall"
+	"testing"
+	"time"
+
+	"larchmere.example/blindlot"
+	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/testkit/fabrictest"
+	"larchmere.example/blindlot/internal/verify/attest"
+)
+
+const staleRelay = "relay0.invalid"
+
+// revokeUnseen revokes the release, whose nodes run on. staleRelay keeps the view from before, and gives that time as its Date.
+// others is the fate of each request to another relay.
+func revokeUnseen(p *phone, f *fabrictest.Fabric, others func(*http.Request) error) {
+	p.opts.Transport = connectedTo{f, staleRelay}
+	p.restart()
+	p.answer("before")
+	then := time.Now()
+	old, revoked := f.Log.View(f.Log.Size(), 1, then), f.Release.Measurement()
+	next := f.NewRelease("fixed")
+	m := f.Log.Manifest()
+	m.Releases = []attest.Measurement{next.Measurement()}
+	f.Approve(m)
+	f.Log.Append(next, m)
+	forge(f, func(q *attest.Quote) { q.Measurement, q.Checkpoint = revoked, old.Checkpoint })
+	f.Views = func(relay string, _ uint64) ([]byte, int) {
+		if relay == staleRelay {
+			return old.Marshal(), 0
+		}
+		return nil, 0
+	}
+	f.Intercept = func(req *http.Request) (*http.Response, error) {
+		if req.URL.Host != staleRelay {
+			return nil, others(req)
+		}
+		resp, err := f.Serve(req)
+		if err == nil {
+			resp.Header.Set("Date", then.UTC().Format(http.TimeFormat))
+		}
+		return resp, err
+	}
+	time.Sleep(35 * time.Second)
+}
+
+func TestOnlyAnotherServersViewIsASecondOpinion(t *testing.T) {
+	for name, c := range map[string]struct {
+		others  func(*http.Request) error
+		unheard bool
+	}{
+		"far":      {func(req *http.Request) error { return sleep.For(req.Context(), 400*time.Millisecond) }, false},
+		"very far": {func(req *http.Request) error { return sleep.For(req.Context(), 3*time.Second) }, false},
+		"silent":   {func(req *http.Request) error { return sleep.For(req.Context(), time.Hour) }, true},
+		"dead":     {func(*http.Request) error { return syscall.ECONNREFUSED }, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulateDefault(t, 20, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+				revokeUnseen(p, f, c.others)
+				_ = p.Refresh(t.Context()) // It must teach the phone nothing about its clock.
+				_, err := p.ask("after")
+				if err == nil || len(p.seals) != 1 {
+					t.Fatal("it sealed to a release that was revoked 35 s ago")
+				}
+				if c.unheard && blindlot.CodeOf(err) != blindlot.StaleLog {
+					t.Errorf("got %v, want %s", err, blindlot.StaleLog)
+				}
+			})
+		})
+	}
+}
+
+// Two servers that agree are enough, so questions flow while the log and one relay are down.
+func TestQuestionsFlowWithTheLogAndOneRelayDown(t *testing.T) {
+	for name, c := range map[string]struct {
+		down  func(*http.Request) (*http.Response, error)
+		limit time.Duration
+	}{
+		"dead":   {func(*http.Request) (*http.Response, error) { return nil, syscall.ECONNREFUSED }, 0},
+		"silent": {hang, 3 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulateDefault(t, 20, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+				p.answer("before")
+				old := f.Log.View(f.Log.Size(), 1, time.Now())
+				forge(f, func(q *attest.Quote) { q.Checkpoint = old.Checkpoint })
+				showView(f, old)
+				f.Intercept = func(req *http.Request) (*http.Response, error) {
+					if req.URL.Host == staleRelay {
+						return c.down(req)
+					}
+					return nil, nil
+				}
+				for range 8 {
+					time.Sleep(time.Minute)
+					p.fillWallet()
+					f.NoLedger = true
+					within(t, c.limit, func() { p.answer("while the log is down") })
+				}
+				p.wantRedraws(0)
+			})
+		})
+	}
+}
