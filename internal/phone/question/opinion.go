@@ -85,11 +85,11 @@ func (p *poll) due() time.Time {
 	return p.began.Add(opinionTime)
 }
 
-// closePoll goes on through the servers that agreed, which were shunned only so that others would be asked.
+// closePoll goes on through the first server that agreed. Those that did were shunned only so that others would be asked.
 func (m *Machine) closePoll() {
 	m.drop(func(r *request) bool { return r.need == ViewOnly })
-	for _, server := range m.poll.agreed {
-		m.requests.forgive(server)
+	for _, server := range slices.Backward(m.poll.agreed) {
+		m.requests.prefer(server)
 	}
 	m.requests.silences = 0
 	m.poll = poll{}
