@@ -20,11 +20,12 @@ A view that is doubted only for its `Age`, with cosignatures under 30 s old, is 
 Any relay could have shown it as sound, and every election in the log makes such views, so waiting would cost all users and protect none.
 It becomes doubtful again when its cosignatures are 30 s old.
 
-A gateway refuses the bundle and new envelopes of a node whose quote its manifest has withdrawn, and still passes on resumes. A manifest shows
+A gateway refuses new envelopes for a node whose quote its manifest has withdrawn, and still passes on resumes. A manifest shows
 a retired seat only as out, so the gateway refuses a seat that is out if its quote is from before the last withdrawal. A node that has seen more of the
 log than the gateway is never refused, or a gateway that has lost the log would stop every new release.
 
-**A wrong step.** The first version left the agreeing relays shunned after the poll. With the log down and one relay silent, the question
+**Wrong steps.** The gateway at first withheld such a node's bundle too. That only hid from phones, and from `e2e.TestPhonesRefuseTheWrongSoftware`,
+what the node runs. The phone's first version left the agreeing relays shunned after the poll. With the log down and one relay silent, the question
 then went to the silent one, with a patience that the poll had doubled, and took 7 s in place of 2.
 
 **Tests.** `TestOnlyAnotherServersViewIsASecondOpinion`, `TestQuestionsFlowWithTheLogAndOneRelayDown`, `question/testdata/views.txt` and

@@ -100,7 +100,7 @@ func (q *request) bundle(b *link.Batch, content []byte) error {
 	if err != nil {
 		return err
 	}
-	if !q.takesQuestions(n) {
+	if !n.Serving {
 		return errSeatDown
 	}
 	q.reply(b, n.bundleReply)

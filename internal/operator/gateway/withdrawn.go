@@ -33,7 +33,7 @@ func withdrawn(q *attest.Quote, m *manifest.Manifest, size uint64) bool {
 	return !slices.Contains(m.Releases, q.Measurement) || q.Checkpoint.Size <= m.LastWithdrawal
 }
 
-// takesQuestions reports whether a node's bundle may be given out, and an envelope passed to it.
+// takesQuestions reports whether an envelope may be passed to a node.
 func (r *router) takesQuestions(n *node) bool {
 	if !n.Serving {
 		return false
