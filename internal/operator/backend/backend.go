@@ -23,6 +23,9 @@ func Open(cfg serve.Config, logs mirror.Config, ledgers ledger.ClientConfig, env
 	if b.Log, err = mirror.New(logs, b.ID, cfg.DataDir, env); err != nil {
 		return b, err
 	}
-	b.Ledger, err = ledger.NewClient(ledgers, b.ID, env)
-	return b, err
+	if b.Ledger, err = ledger.NewClient(ledgers, b.ID, env); err != nil {
+		return b, err
+	}
+	b.Ledger.FollowLog(ledger.Mirrored(b.Log), env)
+	return b, nil
 }

@@ -26,9 +26,10 @@ type Policy struct {
 	// Gateways and Issuers are asked for the public keys of coming epochs.
 	Gateways []serve.Endpoint `json:"gateways"`
 	Issuers  []serve.Endpoint `json:"issuers"`
-	// Shards and DigestKey go into each ledger epoch that is opened from now on.
-	Shards    []uint16 `json:"shards"`
-	DigestKey uint16   `json:"digest_key"`
+	// Shards and DigestKey go into each ledger epoch that is opened from now on. DigestCheck is that key's check value.
+	Shards      []uint16          `json:"shards"`
+	DigestKey   uint16            `json:"digest_key"`
+	DigestCheck manifest.KeyCheck `json:"digest_check,omitempty"`
 
 	// GatewayKeyLife and TokenKeyLife are how often each key rotates, though
 	// never within the trust root's least lifetime. The default is a day.

@@ -23,6 +23,7 @@ const lostAfter = 30 * time.Second
 type keySupply interface {
 	Fresh(listed []keys.Name, count int) []keys.Public
 	Census(keys.Name) keys.Census
+	Distrust(theft string, removed mtls.Removals) error
 }
 
 // publicKeys is what the controller knows of the gateways' and the issuers' keys.
@@ -31,6 +32,9 @@ type publicKeys struct {
 	supplies          map[api.KeyKind]keySupply
 	// absent holds since when each listed key has been missing. Only the leader's goroutine uses it.
 	absent map[api.KeyKind]map[keys.Name]time.Time
+	// thefts holds the api.Rotated of each order about stolen keys that this replica has committed, by ID.
+	// Another leader carries out a repeat again, which errs on the safe side.
+	thefts sync.Map
 }
 
 func newPublicKeys(p Policy, id *mtls.Identity, log *slog.Logger) *publicKeys {
@@ -82,6 +86,9 @@ func (l *leader) rotateKey(r *http.Request, order api.Rotation) (result api.Rota
 		result, err = l.rotate(d, order)
 		return err
 	})
+	if err == nil && order.Stolen && order.ID != "" {
+		l.keys.thefts.Store(order.ID, result)
+	}
 	return result, err
 }
 

@@ -10,6 +10,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/operator/keys"
 	"larchmere.example/blindlot/internal/operator/log"
+	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
@@ -32,6 +33,8 @@ func (s *memorySupply) Fresh(listed []keys.Name, count int) (fresh []keys.Public
 	}
 	return fresh
 }
+
+func (*memorySupply) Distrust(string, mtls.Removals) error { return nil }
 
 func (s *memorySupply) Census(name keys.Name) keys.Census {
 	key, stored := s.stored[name]
@@ -228,6 +231,30 @@ func TestAStolenKeyTakesTheComingOnesWithIt(t *testing.T) {
 		c.pass(time.Hour)
 		c.wantEpochs(1, 2+manifest.MaxComingKeys)
 	})
+}
+
+func TestStolenKeysGoThoughTheScheduleRotatesWhileTheOrderWaits(t *testing.T) {
+	for _, kind := range keyKinds {
+		onCalendar(t, func(c *calendar) {
+			order := api.Rotation{Kind: kind, From: 1, Stolen: true, ID: "theft"}
+			c.supply(kind).down = true
+			c.pass(25 * time.Hour)
+			if _, err := c.order(order); !errors.Is(err, problem.Unavailable) {
+				c.t.Fatalf("an order gets %v", err)
+			}
+			c.supply(kind).down = false
+			c.pass(time.Minute)
+			stolen := Policy{}.succession(c.m, kind)
+			rotated, err := c.order(order)
+			if err != nil || rotated.WaitsUntil.IsZero() {
+				c.t.Fatalf("with a stolen %s key in use: %+v, %v", kind, rotated, err)
+			}
+			c.pass(time.Until(rotated.WaitsUntil) + time.Minute)
+			if now := (Policy{}).succession(c.m, kind); now.inUse.Epoch <= keys.Highest(stolen.listed()) {
+				c.t.Errorf("the %s key of epoch %d is in use, and the thief has %v", kind, now.inUse.Epoch, stolen.listed())
+			}
+		})
+	}
 }
 
 func TestAManifestOfTheFirstReleaseGainsComingKeys(t *testing.T) {

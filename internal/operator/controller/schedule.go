@@ -114,7 +114,14 @@ func (l *leader) followSchedule(_ context.Context, d *draft) {
 // problem.Unavailable, for the caller to ask again, while new keys are being stored.
 func (l *leader) rotate(d *draft, order api.Rotation) (api.Rotated, error) {
 	s := l.cfg.Controller.succession(d.manifest, order.Kind)
-	if s.inUse.Epoch > order.From {
+	if order.Stolen {
+		if done, repeated := l.keys.thefts.Load(order.ID); repeated {
+			return done.(api.Rotated), nil
+		}
+		if err := l.keys.supplies[order.Kind].Distrust(order.ID, order.Removed); err != nil {
+			return api.Rotated{}, problem.New(problem.Unavailable, "%v", err)
+		}
+	} else if s.inUse.Epoch > order.From {
 		return api.Rotated{}, nil
 	}
 	s.retiring = true
@@ -180,6 +187,11 @@ func (l *leader) advance(d *draft, s *succession, discard bool) bool {
 // never changes an epoch that is listed, and never lists one again that has
 // closed, whatever the clock does.
 func (p Policy) openEpochs(m *manifest.Manifest, now time.Time) {
+	// A replica with an old config must not bring back a key that may have been deleted since.
+	digestKey := p.DigestKey
+	for _, e := range m.Ledger {
+		digestKey = max(digestKey, e.DigestKey)
+	}
 	var open []manifest.LedgerEpoch
 	for _, kind := range []manifest.LedgerKind{manifest.Tokens, manifest.Quota} {
 		current := m.Token.Epoch
@@ -199,9 +211,23 @@ func (p Policy) openEpochs(m *manifest.Manifest, now time.Time) {
 			if e, listed := m.LedgerEpoch(kind, number); listed {
 				open = append(open, e)
 			} else if number >= current {
-				open = append(open, manifest.LedgerEpoch{Kind: kind, Number: number, Shards: slices.Clone(p.Shards), DigestKey: p.DigestKey})
+				open = append(open, manifest.LedgerEpoch{Kind: kind, Number: number, Shards: slices.Clone(p.Shards), DigestKey: digestKey})
 			}
 		}
 	}
 	m.Ledger = open
+	p.bindDigestKeys(m)
+}
+
+// bindDigestKeys gives the check value of each key that an open epoch names. One that has been logged stands.
+func (p Policy) bindDigestKeys(m *manifest.Manifest) {
+	logged, checks := m.DigestChecks(), manifest.DigestChecks{}
+	for _, e := range m.Ledger {
+		if check, bound := logged[e.DigestKey]; bound {
+			checks[e.DigestKey] = check
+		} else if e.DigestKey == p.DigestKey && p.DigestCheck != 0 {
+			checks[e.DigestKey] = p.DigestCheck
+		}
+	}
+	m.SetDigestChecks(checks)
 }

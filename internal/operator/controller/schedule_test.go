@@ -39,3 +39,38 @@ func TestEpochsAreImmutable(t *testing.T) {
 		}
 	})
 }
+
+func TestEpochsStayBoundToOneDigestKeyWhicheverConfigLeads(t *testing.T) {
+	m, now := &manifest.Manifest{Token: manifest.TokenKey{Epoch: 1}}, time.Unix(1_800_000_000, 0)
+	for _, day := range []struct {
+		leader    Policy
+		wantKey   uint16
+		wantCheck manifest.KeyCheck
+	}{
+		{Policy{}, 0, 0}, // provisioned by an earlier release
+		{Policy{DigestCheck: 70}, 0, 70},
+		{Policy{DigestKey: 1, DigestCheck: 71}, 1, 71},
+		{Policy{DigestKey: 1, DigestCheck: 99}, 1, 71}, // from a desk that made key 1 again
+		{Policy{DigestCheck: 70}, 1, 71},               // a replica that missed its folder
+		{Policy{}, 1, 71},
+	} {
+		day.leader.Shards = []uint16{0}
+		day.leader.openEpochs(m, now)
+		data, err := m.Marshal()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if m, err = manifest.Parse(data); err != nil {
+			t.Fatal(err)
+		}
+		next, _ := m.LedgerEpoch(manifest.Tokens, m.Token.Epoch+1)
+		if next.DigestKey != day.wantKey || next.KeyCheck != day.wantCheck {
+			t.Fatalf("under %+v the next epoch is %+v", day.leader, next)
+		}
+		m.Token.Epoch++
+		now = now.Add(24 * time.Hour)
+	}
+	if checks := m.DigestChecks(); len(checks) != 1 {
+		t.Errorf("the old key's epochs have closed, and the manifest has %v", checks)
+	}
+}

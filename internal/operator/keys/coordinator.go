@@ -2,6 +2,8 @@ package keys
 
 import (
 	"context"
+	cryptorand "crypto/rand"
+	"fmt"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -33,6 +35,8 @@ const (
 // Every replica of the log runs one, leader or not, so that a machine with an empty disk
 // learns of its peers whenever it can learn of a manifest.
 type Coordinator struct {
+	role   mtls.Role
+	id     *mtls.Identity
 	client *http.Client
 	log    *slog.Logger
 	wake   chan struct{}
@@ -44,6 +48,11 @@ type Coordinator struct {
 	polling map[serve.Endpoint]bool
 	// proposal is the keys that the controller last asked for, or nil.
 	proposal *proposal
+	// series goes into each order for keys. It is new after each of the thefts.
+	series string
+	thefts map[string]bool
+	// removed only grows.
+	removed mtls.Removals
 }
 
 // A proposal is one order for new keys, on its way to most machines' disks.
@@ -61,7 +70,8 @@ type proposal struct {
 // NewCoordinator returns the coordinator of a role, which has no machines until SetMachines.
 func NewCoordinator(role mtls.Role, id *mtls.Identity, log *slog.Logger) *Coordinator {
 	return &Coordinator{
-		client: id.HTTPClient(role), log: log, wake: make(chan struct{}, 1),
+		role: role, id: id, client: id.HTTPClient(role), log: log, wake: make(chan struct{}, 1),
+		series: cryptorand.Text(), thefts: map[string]bool{},
 		reports: map[serve.Endpoint]map[Name]Public{}, polling: map[serve.Endpoint]bool{},
 	}
 }
@@ -75,6 +85,24 @@ func (c *Coordinator) SetMachines(machines []serve.Endpoint) {
 	nudge(c.wake)
 }
 
+// Distrust makes Fresh return only keys that were made after the first call about this theft, and that
+// none of the removed machines can get. It fails until this server's own folder lists those as removed.
+func (c *Coordinator) Distrust(theft string, removed mtls.Removals) error {
+	own := c.id.Removals(c.role)
+	for name, least := range removed {
+		if own[name] < least {
+			return fmt.Errorf("%s has not been told that %s was removed or replaced: copy every folder to its machine", c.id.Self().Name, name)
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.removed = c.removed.With(own)
+	if !c.thefts[theft] {
+		c.thefts[theft], c.series, c.proposal = true, cryptorand.Text(), nil
+	}
+	return nil
+}
+
 // Fresh returns new keys for the count epochs after the highest that is listed, once most
 // machines have stored them. Until then it returns nil, and the caller asks again.
 func (c *Coordinator) Fresh(listed []Name, count int) []Public {
@@ -82,7 +110,7 @@ func (c *Coordinator) Fresh(listed []Name, count int) []Public {
 	defer c.mu.Unlock()
 	p := c.proposal
 	if p == nil || p.order.Count < count || !slices.Equal(p.order.Listed, listed) {
-		p = &proposal{order: makeOrder{First: Highest(listed) + 1, Count: count, Listed: listed}, began: time.Now()}
+		p = &proposal{order: makeOrder{First: Highest(listed) + 1, Count: count, Listed: listed, Series: c.series}, began: time.Now()}
 		c.proposal = p
 		nudge(c.wake)
 	}
@@ -161,9 +189,11 @@ func (c *Coordinator) Run(ctx context.Context) {
 
 // round starts the calls that are due, and returns the time until the next round.
 func (c *Coordinator) round(ctx context.Context, calls *sync.WaitGroup) time.Duration {
+	removed := c.id.Removals(c.role)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	order, pause := storeOrder{Machines: c.machines}, pollEvery
+	c.removed = c.removed.With(removed)
+	order, pause := storeOrder{Machines: c.machines, Removed: c.removed}, pollEvery
 	if p := c.proposal; p != nil && time.Since(p.asked) > callTimeout {
 		c.proposal = nil
 	} else if p != nil && c.outcome(p) == nil {
@@ -187,7 +217,7 @@ func (c *Coordinator) round(ctx context.Context, calls *sync.WaitGroup) time.Dur
 func (c *Coordinator) poll(ctx context.Context, machine serve.Endpoint, order storeOrder) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	stored, err := call[[]Public](ctx, c.client, machine, storePath, order)
+	stored, err := call[[]Public](ctx, c.client, order.Removed, machine, storePath, order)
 	report := map[Name]Public{}
 	for _, public := range stored {
 		report[public.Name()] = public
@@ -211,12 +241,13 @@ func (c *Coordinator) startMaking(ctx context.Context, p *proposal, calls *sync.
 		return
 	}
 	maker := answering[rand.IntN(len(answering))]
-	p.making = true
+	p.making, p.order.Removed = true, c.removed
+	order := p.order
 	calls.Go(func() {
 		ctx, cancel := context.WithTimeout(ctx, makeTimeout)
 		defer cancel()
-		made, err := call[[]Public](ctx, c.client, maker, makePath, p.order)
-		names, ok := p.order.filledBy(made)
+		made, err := call[[]Public](ctx, c.client, order.Removed, maker, makePath, order)
+		names, ok := order.filledBy(made)
 
 		c.mu.Lock()
 		defer c.mu.Unlock()

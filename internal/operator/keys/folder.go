@@ -26,7 +26,7 @@ func newFolder(path string) *folder { return &folder{path: path, writing: make(c
 
 func (f *folder) file(name Name) string { return filepath.Join(f.path, name.String()+".key") }
 
-// read returns the content of every key's file. That of an unreadable file is nil.
+// read returns the content of every key's file. That of an unreadable file is nil, and of no other.
 func (f *folder) read() (map[Name][]byte, error) {
 	files, err := os.ReadDir(f.path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -41,7 +41,9 @@ func (f *folder) read() (map[Name][]byte, error) {
 		}
 		copy(name.Tag[:], tag)
 		if filepath.Base(f.file(name)) == file.Name() {
-			secrets[name], _ = os.ReadFile(f.file(name))
+			if secrets[name], err = os.ReadFile(f.file(name)); err != nil {
+				secrets[name] = nil
+			}
 		}
 	}
 	return secrets, nil
@@ -49,8 +51,9 @@ func (f *folder) read() (map[Name][]byte, error) {
 
 // replace makes the folder hold what wanted returns, durably. It reads every file, so it
 // also mends those that have been damaged or removed. It calls wanted only once it is
-// the one writer, so that a slow caller cannot bring back an erased key.
-func (f *folder) replace(ctx context.Context, wanted func() map[Name][]byte) error {
+// the one writer, so that a slow caller cannot bring back an erased key. wanted is given what the
+// folder holds, and keeps a file as it is by listing it with a nil secret.
+func (f *folder) replace(ctx context.Context, wanted func(present map[Name][]byte) map[Name][]byte) error {
 	select {
 	case f.writing <- struct{}{}:
 		defer func() { <-f.writing }()
@@ -61,15 +64,15 @@ func (f *folder) replace(ctx context.Context, wanted func() map[Name][]byte) err
 	if err != nil {
 		return err
 	}
-	secrets := wanted()
+	secrets := wanted(present)
 	for name := range present {
-		if secrets[name] == nil {
+		if _, keep := secrets[name]; !keep {
 			f.synced = false
 			err = errors.Join(err, os.Remove(f.file(name)))
 		}
 	}
 	for name, secret := range secrets {
-		if !bytes.Equal(present[name], secret) {
+		if secret != nil && !bytes.Equal(present[name], secret) {
 			f.synced = false
 			err = errors.Join(err, durable.MkdirAll(f.path), durable.WriteFile(f.file(name), secret, 0o600))
 		}

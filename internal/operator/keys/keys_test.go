@@ -39,6 +39,7 @@ type site struct {
 	t        *testing.T
 	party    *mtlstest.Party
 	machines []*machine
+	files    mtls.Files // the coordinator's
 
 	mu      sync.Mutex
 	logged  *manifest.Manifest
@@ -60,7 +61,8 @@ func newSite(t *testing.T, zones string) *site {
 		e := serve.Endpoint{Name: fmt.Sprint("gateway-", i), Zone: string(zone), Addr: mtlstest.FreeAddr(t)}
 		s.machines = append(s.machines, &machine{Endpoint: e, dir: config.Path(t.TempDir())})
 	}
-	s.Coordinator = NewCoordinator(mtls.Gateway, s.party.Identity(mtls.Log, "log"), quiet)
+	s.files = s.party.Files(mtls.Log, "log")
+	s.Coordinator = NewCoordinator(mtls.Gateway, must(mtls.Load(s.files)), quiet)
 	s.SetMachines(s.endpoints())
 	s.background(s.Run)
 	return s
@@ -262,7 +264,7 @@ func TestOnlyAListedPeerGetsASecret(t *testing.T) {
 	ask := func(role mtls.Role, name string) error {
 		client := s.party.Identity(role, name).HTTPClient(mtls.Gateway)
 		defer client.CloseIdleConnections()
-		_, err := call[[]secret](t.Context(), client, s.machines[0].Endpoint, secretsPath, names)
+		_, err := call[[]secret](t.Context(), client, nil, s.machines[0].Endpoint, secretsPath, names)
 		return err
 	}
 	if err := ask(mtls.Gateway, "gateway-1"); err != nil {

@@ -117,9 +117,11 @@ type held[K any] struct {
 	key    K
 	public Public
 	secret []byte
+	// series is that of the order for which this process made the key, or nil if it did not.
+	series *string
 }
 
 func (k Kind[K]) hold(secret []byte, epoch uint32) (held[K], error) {
 	key, public, err := k.open(secret, epoch)
-	return held[K]{key, Public{epoch, public}, secret}, err
+	return held[K]{key: key, public: Public{epoch, public}, secret: secret}, err
 }

@@ -8,6 +8,7 @@ import (
 	"iter"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -40,6 +41,10 @@ type makeOrder struct {
 	Count int    `json:"count"`
 	// Listed are the keys from which the new ones must differ in their last byte.
 	Listed []Name `json:"listed"`
+	// Series names the orders that may be answered with the same keys.
+	Series string `json:"series,omitempty"`
+	// Removed is as in a storeOrder.
+	Removed mtls.Removals `json:"removed,omitempty"`
 }
 
 // A storeOrder tells a machine who its peers are, and which new keys to fetch and store.
@@ -47,6 +52,8 @@ type storeOrder struct {
 	Machines []serve.Endpoint `json:"machines"`
 	Fetch    []Name           `json:"fetch,omitempty"`
 	From     serve.Endpoint   `json:"from,omitzero"`
+	// Removed comes with the order, so that a machine refuses those before it has the new keys, whatever its own folder says.
+	Removed mtls.Removals `json:"removed,omitempty"`
 }
 
 type secret struct {
@@ -54,7 +61,7 @@ type secret struct {
 	Secret []byte `json:"secret"`
 }
 
-func call[Reply any](ctx context.Context, client *http.Client, to serve.Endpoint, path string, request any) (reply Reply, err error) {
+func call[Reply any](ctx context.Context, client *http.Client, removed mtls.Removals, to serve.Endpoint, path string, request any) (reply Reply, err error) {
 	body, err := json.Marshal(request)
 	if err != nil {
 		return reply, err
@@ -67,6 +74,9 @@ func call[Reply any](ctx context.Context, client *http.Client, to serve.Endpoint
 	// Two names at one address would count as two machines.
 	if got := mtls.PeerOf(*resp.TLS).Name; got != to.Name {
 		return reply, errors.New(got + " answers at the address of " + to.Name)
+	}
+	if removed.Refuse(resp.TLS) {
+		return reply, errors.New(to.Name + " has been removed or replaced")
 	}
 	err = json.NewDecoder(io.LimitReader(resp.Body, maxMessage)).Decode(&reply)
 	return reply, err
@@ -94,6 +104,18 @@ type peers struct {
 	client   *http.Client
 	self     string
 	machines atomic.Pointer[[]serve.Endpoint]
+
+	mu sync.Mutex
+	// removed only grows, so that a replica of the log with an old folder lets nobody back in.
+	removed mtls.Removals
+}
+
+// exclude adds to the removed machines, and returns them all.
+func (p *peers) exclude(more mtls.Removals) mtls.Removals {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.removed = p.removed.With(more)
+	return p.removed
 }
 
 // learn replaces the list, and reports whether it has changed.
@@ -122,7 +144,7 @@ func (p *peers) ask(ctx context.Context, machines []serve.Endpoint, names []Name
 		replies := make(chan []secret, len(machines))
 		for _, machine := range machines {
 			go func() {
-				reply, _ := call[[]secret](ctx, p.client, machine, secretsPath, names) // the caller asks again for what is still missing
+				reply, _ := call[[]secret](ctx, p.client, nil, machine, secretsPath, names) // the caller asks again for what is still missing
 				replies <- reply
 			}()
 		}

@@ -49,6 +49,7 @@ type RingConfig struct {
 // A Ring is one machine's keys. It is safe for concurrent use.
 type Ring[K any] struct {
 	kind      Kind[K]
+	id        *mtls.Identity
 	manifests Manifests
 	log       *slog.Logger
 	folder    *folder
@@ -59,6 +60,9 @@ type Ring[K any] struct {
 	// seed is nil if none is configured. Only Run uses it, and notFromSeed.
 	seed        *[32]byte
 	notFromSeed map[Name]bool
+
+	// unread names the files that could not be read at the start, nor since. The folder's one writer owns it.
+	unread map[Name]bool
 
 	mu  sync.Mutex // held to replace set
 	set atomic.Pointer[Set[K]]
@@ -87,10 +91,10 @@ type followed struct {
 // whose keys the peers will give again.
 func OpenRing[K any](kind Kind[K], c RingConfig) (*Ring[K], error) {
 	r := &Ring[K]{
-		kind: kind, manifests: c.Manifests, log: c.Log,
+		kind: kind, id: c.ID, manifests: c.Manifests, log: c.Log,
 		folder: newFolder(filepath.Join(string(c.DataDir), "keys")),
 		peers:  &peers{client: c.ID.HTTPClient(kind.Role), self: c.ID.Self().Name},
-		wake:   make(chan struct{}, 1), notFromSeed: map[Name]bool{},
+		wake:   make(chan struct{}, 1), notFromSeed: map[Name]bool{}, unread: map[Name]bool{},
 	}
 	if c.Seed != "" {
 		seed, err := config.Secret(c.Seed)
@@ -106,7 +110,10 @@ func OpenRing[K any](kind Kind[K], c RingConfig) (*Ring[K], error) {
 		return nil, err
 	}
 	for name, secret := range secrets {
-		if !r.take(name, secret) {
+		if secret == nil {
+			r.unread[name] = true
+			r.log.Warn("a stored key cannot be read", "key", name.String())
+		} else if !r.take(name, secret) {
 			r.log.Warn("a stored key is damaged", "key", name.String())
 		}
 	}
@@ -236,10 +243,32 @@ func (r *Ring[K]) take(name Name, secret []byte) bool {
 // order, so those are the unlisted ones up to the highest that is listed. A machine
 // whose manifest is behind therefore keeps every newer key.
 func (r *Ring[K]) dropEnded(listed []Name) {
-	highest := Highest(listed)
 	r.change(func(keys map[Name]held[K]) {
-		maps.DeleteFunc(keys, func(name Name, _ held[K]) bool { return name.Epoch <= highest && !slices.Contains(listed, name) })
+		maps.DeleteFunc(keys, func(name Name, _ held[K]) bool { return ended(name, listed) })
 	})
+}
+
+func ended(name Name, listed []Name) bool {
+	return name.Epoch <= Highest(listed) && !slices.Contains(listed, name)
+}
+
+// takeUnread takes the keys whose files have become readable. It returns those that are still not, with no
+// secret, unless they have ended: such a file may be the last copy, and only have the wrong owner.
+func (r *Ring[K]) takeUnread(present map[Name][]byte) map[Name][]byte {
+	kept, m := map[Name][]byte{}, r.followed.Load().manifest
+	for name := range r.unread {
+		secret, exists := present[name]
+		switch {
+		case !exists || m != nil && ended(name, r.kind.Listed(m)):
+			delete(r.unread, name)
+		case secret != nil:
+			r.take(name, secret)
+			delete(r.unread, name)
+		default:
+			kept[name] = nil
+		}
+	}
+	return kept
 }
 
 // Highest returns the highest epoch among names, or zero.
@@ -265,8 +294,8 @@ func (r *Ring[K]) change(edit func(map[Name]held[K])) {
 // store makes the folder hold exactly the ring's keys, and returns their public halves.
 func (r *Ring[K]) store(ctx context.Context) ([]Public, error) {
 	var stored []Public
-	err := r.folder.replace(ctx, func() map[Name][]byte {
-		secrets := map[Name][]byte{}
+	err := r.folder.replace(ctx, func(present map[Name][]byte) map[Name][]byte {
+		secrets := r.takeUnread(present)
 		for name, h := range r.Keys().keys {
 			secrets[name] = h.secret
 			stored = append(stored, h.public)

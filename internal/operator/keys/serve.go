@@ -23,12 +23,13 @@ func (r *Ring[K]) Handler() http.Handler {
 
 var errTooManyKeys = problem.New(problem.Malformed, "a call names at most %d keys", maxKeysAtOnce)
 
-// serveMake returns a candidate for each epoch. It reuses those that the ring has, so
-// orders that are repeated, or come from one leader after another, pile nothing up.
+// serveMake returns a candidate for each epoch. It reuses those that it made for the same
+// series, so orders that are repeated pile nothing up. Any other may be on a stolen disk.
 func (r *Ring[K]) serveMake(req *http.Request, order makeOrder) ([]Public, error) {
 	if order.Count < 1 || order.Count+len(order.Listed) > 2*maxKeysAtOnce {
 		return nil, errTooManyKeys
 	}
+	r.peers.exclude(order.Removed)
 	for {
 		chosen, lacking := r.choose(order)
 		if len(lacking) == 0 {
@@ -37,7 +38,7 @@ func (r *Ring[K]) serveMake(req *http.Request, order makeOrder) ([]Public, error
 		if err := req.Context().Err(); err != nil {
 			return nil, problem.Unavailable
 		}
-		if err := r.generate(lacking); err != nil {
+		if err := r.generate(lacking, order.Series); err != nil {
 			return nil, err
 		}
 	}
@@ -53,7 +54,7 @@ func (r *Ring[K]) choose(order makeOrder) (chosen []Public, lacking []uint32) {
 epochs:
 	for i := range uint32(order.Count) {
 		for name, h := range keys {
-			if name.Epoch == order.First+i && !taken[name.LastByte()] {
+			if name.Epoch == order.First+i && !taken[name.LastByte()] && h.series != nil && *h.series == order.Series {
 				taken[name.LastByte()] = true
 				chosen = append(chosen, h.public)
 				continue epochs
@@ -64,7 +65,7 @@ epochs:
 	return chosen, lacking
 }
 
-func (r *Ring[K]) generate(epochs []uint32) error {
+func (r *Ring[K]) generate(epochs []uint32, series string) error {
 	var group errgroup.Group
 	group.SetLimit(max(1, runtime.GOMAXPROCS(0)/2)) // the other cores go on serving phones
 	for _, epoch := range epochs {
@@ -77,6 +78,7 @@ func (r *Ring[K]) generate(epochs []uint32) error {
 			if err != nil {
 				return err
 			}
+			h.series = &series
 			r.change(func(keys map[Name]held[K]) { keys[h.public.Name()] = h })
 			return nil
 		})
@@ -89,6 +91,7 @@ func (r *Ring[K]) serveStore(req *http.Request, order storeOrder) ([]Public, err
 	if len(order.Fetch) > maxKeysAtOnce {
 		return nil, errTooManyKeys
 	}
+	r.peers.exclude(order.Removed)
 	if r.peers.learn(order.Machines) {
 		nudge(r.wake)
 	}
@@ -109,8 +112,12 @@ func (r *Ring[K]) serveSecrets(req *http.Request, names []Name) ([]secret, error
 	if len(names) > maxKeysAtOnce {
 		return nil, errTooManyKeys
 	}
-	var secrets []secret
+	// The keys are read first, since a machine is excluded before the keys that it must not have arrive.
 	keys := r.Keys().keys
+	if r.peers.exclude(r.id.Removals(r.kind.Role)).Refuse(req.TLS) {
+		return nil, problem.New(problem.Forbidden, "%s has been removed or replaced", caller)
+	}
+	var secrets []secret
 	for _, name := range names {
 		if h, ok := keys[name]; ok {
 			secrets = append(secrets, secret{name, h.secret})

@@ -35,8 +35,12 @@ var errFull = fmt.Errorf("%w (%w)", problem.New(problem.Overloaded, "the ledger 
 
 // A Client spends tokens or quota. It is safe for concurrent use.
 type Client struct {
-	id  *mtls.Identity
-	log *slog.Logger
+	id   *mtls.Identity
+	log  *slog.Logger
+	keys *keyring
+	// life ends with Close.
+	life context.Context
+	end  context.CancelFunc
 	// known is replaced, never changed.
 	known atomic.Pointer[knowledge]
 
@@ -49,7 +53,6 @@ type Client struct {
 // A knowledge is what one version of the config says.
 type knowledge struct {
 	shards map[uint16]*shard
-	keys   map[uint16]*digestKey
 }
 
 // A shard is a client's view of three replicas.
@@ -66,12 +69,34 @@ type shard struct {
 
 // NewClient returns a client, which keeps in touch with every replica until Close.
 func NewClient(cfg ClientConfig, id *mtls.Identity, env serve.Env) (*Client, error) {
-	c := &Client{id: id, log: env.Log}
+	keys, err := openKeyring(cfg.DigestKeys)
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{id: id, log: env.Log, keys: keys}
+	c.life, c.end = context.WithCancel(context.Background())
 	c.known.Store(new(knowledge))
 	if err := c.apply(cfg); err != nil {
 		return nil, err
 	}
 	return c, nil
+}
+
+// FollowLog has the client read its digest keys again as their files change, until Close.
+// The server is not ready while it lacks the key or a shard of an open epoch.
+func (c *Client) FollowLog(manifests Manifests, env serve.Env) {
+	c.wg.Go(func() { c.keys.follow(c.life, manifests, c.log, func(keyChecks) error { return nil }) })
+	env.Needs("ledger epochs", func() error {
+		open, shards := openEpochs(manifests), c.known.Load().shards
+		for _, e := range open {
+			for _, id := range e.Shards {
+				if shards[id] == nil {
+					return fmt.Errorf("the config lacks shard %d, which %s epoch %d uses", id, e.Kind, e.Number)
+				}
+			}
+		}
+		return c.keys.covers(open)
+	})
 }
 
 // Follow takes in a changed config: shards and digest keys that were added or removed.
@@ -86,16 +111,13 @@ func (c *Client) apply(cfg ClientConfig) error {
 	if err := cfg.Validate(); err != nil {
 		return err
 	}
-	keys, err := loadKeys(cfg.DigestKeys)
-	if err != nil {
-		return err
-	}
+	c.keys.files.Store(&cfg.DigestKeys)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.closed {
 		return nil
 	}
-	old, next := c.known.Load(), &knowledge{shards: map[uint16]*shard{}, keys: keys}
+	old, next := c.known.Load(), &knowledge{shards: map[uint16]*shard{}}
 	for _, listed := range cfg.Shards {
 		next.shards[listed.ID] = old.shards[listed.ID]
 		if next.shards[listed.ID] == nil {
@@ -112,7 +134,7 @@ func (c *Client) apply(cfg ClientConfig) error {
 }
 
 func (c *Client) connect(listed Shard) *shard {
-	ctx, stop := context.WithCancel(context.Background())
+	ctx, stop := context.WithCancel(c.life)
 	s := &shard{stop: stop, regained: make(chan struct{}), lostAt: time.Now().Add(voteTimeout - quorumGrace)}
 	for i, endpoint := range listed.Replicas {
 		s.remotes[i] = &remote{
@@ -131,9 +153,7 @@ func (c *Client) Close() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.closed = true
-	for _, s := range c.known.Load().shards {
-		s.stop()
-	}
+	c.end()
 	c.wg.Wait()
 }
 
@@ -170,14 +190,17 @@ func (c *Client) Spend(ctx context.Context, epoch manifest.LedgerEpoch, signed [
 // once if b is nil. done is called once, within a few seconds, perhaps before
 // Start returns. It must not block, and gets its goroutine's batch or nil.
 func (c *Client) Start(b *link.Batch, epoch manifest.LedgerEpoch, signed [32]byte, done func(*link.Batch, error)) {
-	known := c.known.Load()
-	key := known.keys[epoch.DigestKey]
-	if key == nil || len(epoch.Shards) == 0 {
-		done(b, fmt.Errorf("no digest key %d in this server's config: %w", epoch.DigestKey, ErrNotTried))
+	key, err := c.keys.keys().of(epoch)
+	if err != nil {
+		done(b, fmt.Errorf("%w: %w", err, ErrNotTried))
+		return
+	}
+	if len(epoch.Shards) == 0 {
+		done(b, ErrNotTried)
 		return
 	}
 	id, spend := key.spend(epoch, signed)
-	s, a := known.shards[id], &attempt{spend: spend, done: done}
+	s, a := c.known.Load().shards[id], &attempt{spend: spend, done: done}
 	switch {
 	case s == nil:
 		done(b, fmt.Errorf("no ledger shard %d in this server's config: %w", id, ErrNotTried))

@@ -48,7 +48,7 @@ type Shard struct {
 }
 
 // A DigestKey is a secret that gateways, issuers and replicas share. The manifest
-// names it by its ID.
+// names it by its ID and its check value.
 type DigestKey struct {
 	ID   uint16      `json:"id"`
 	File config.Path `json:"file"`

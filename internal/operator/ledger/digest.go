@@ -7,7 +7,6 @@ import (
 	"hash"
 	"sync"
 
-	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/operator/ledger/core"
 	"larchmere.example/blindlot/internal/verify/manifest"
 )
@@ -26,19 +25,16 @@ type mac struct {
 	buf [64]byte
 }
 
-func loadKeys(files []DigestKey) (map[uint16]*digestKey, error) {
-	keys := map[uint16]*digestKey{}
-	for _, f := range files {
-		secret, err := config.Secret(f.File)
-		if err != nil {
-			return nil, err
-		}
-		k := &digestKey{}
-		k.macs.New = func() any { return &mac{Hash: hmac.New(sha256.New, secret[:])} }
-		k.check, _ = k.sum("blindlot key check v1\n", [32]byte{})
-		keys[f.ID] = k
-	}
-	return keys, nil
+func newDigestKey(secret [32]byte) *digestKey {
+	k := &digestKey{}
+	k.macs.New = func() any { return &mac{Hash: hmac.New(sha256.New, secret[:])} }
+	k.check, _ = k.sum("blindlot key check v1\n", [32]byte{})
+	return k
+}
+
+// KeyCheck returns the check value of a digest key, as the manifest gives it.
+func KeyCheck(secret [32]byte) manifest.KeyCheck {
+	return manifest.KeyCheck(newDigestKey(secret).check)
 }
 
 func (k *digestKey) sum(purpose string, data [32]byte) (first, second uint64) {

@@ -14,7 +14,7 @@ import (
 // refreshPause is the least time between two fetches that a replica asks for.
 const refreshPause = 50 * time.Millisecond
 
-// Manifests is where a replica learns which epochs are open.
+// Manifests is where a replica or a spender learns which epochs are open.
 type Manifests interface {
 	// Latest returns the newest verified manifest, or nil, and a channel that is
 	// closed when there is a newer one.
@@ -22,6 +22,9 @@ type Manifests interface {
 	// Refresh returns nil once Latest is as new as a live log was at the call.
 	Refresh(context.Context) error
 }
+
+// Mirrored returns the manifests of a server's copy of the log.
+func Mirrored(log *mirror.Mirror) Manifests { return mirrored{log} }
 
 type mirrored struct{ *mirror.Mirror }
 
@@ -41,7 +44,7 @@ func (s *server) follow(ctx context.Context, manifests Manifests) error {
 	for {
 		m, changed := manifests.Latest()
 		if m != nil {
-			s.store.with(func(r *core.Replica) { r.Follow(epochsOf(m, s.cfg.Shard.ID)) })
+			s.store.with(func(r *core.Replica) { s.obey(r, m) })
 		}
 		select {
 		case <-changed:
@@ -53,6 +56,13 @@ func (s *server) follow(ctx context.Context, manifests Manifests) error {
 	}
 }
 
+func (s *server) obey(r *core.Replica, m *manifest.Manifest) {
+	for id, check := range m.DigestChecks() {
+		r.FollowKey(id, uint64(check))
+	}
+	r.Follow(epochsOf(m, s.cfg.Shard.ID))
+}
+
 func (s *server) refresh(ctx context.Context, manifests Manifests) {
 	var inDoubt bool
 	s.store.with(func(r *core.Replica) { inDoubt = r.InDoubt() })
@@ -61,7 +71,7 @@ func (s *server) refresh(ctx context.Context, manifests Manifests) {
 	err := manifests.Refresh(fetch)
 	if m, _ := manifests.Latest(); m != nil {
 		s.store.with(func(r *core.Replica) {
-			r.Follow(epochsOf(m, s.cfg.Shard.ID))
+			s.obey(r, m)
 			if inDoubt && err == nil && r.Settle(m.Token.Epoch, inUse(m, s.cfg.Shard.ID)) {
 				s.env.Log.Error("two or more disks of this shard were damaged or created anew, so its token epochs are void; rotate the token key",
 					"void_through", m.Token.Epoch)

@@ -12,8 +12,7 @@ import (
 )
 
 // exchange serves one binary message, of at most limit bytes, with another. It tells the caller its keys.
-func exchange(limit int64, keys keyChecks, answer func(context.Context, mtls.Peer, []byte) ([]byte, error)) http.Handler {
-	field := keys.String()
+func exchange(limit int64, keys func() keyChecks, answer func(context.Context, mtls.Peer, []byte) ([]byte, error)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, err := readBody(r.Body, r.ContentLength, limit)
 		if err == nil {
@@ -24,7 +23,7 @@ func exchange(limit int64, keys keyChecks, answer func(context.Context, mtls.Pee
 			return
 		}
 		w.Header().Set("Content-Type", "application/octet-stream")
-		w.Header().Set(keysField, field)
+		w.Header().Set(keysField, keys().String())
 		w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 		_, _ = w.Write(body) // a lost reply is the caller's to notice
 	})

@@ -5,13 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"path/filepath"
 
 	"larchmere.example/blindlot/internal/base/durable"
-	"larchmere.example/blindlot/internal/operator/ledger/core"
 )
 
-// Under another digest key every spent token would look new. So a replica refuses to start with another key than
+// Under another digest key every spent token would look new. So a replica takes no other key than
 // its spends were stored under, and it copies, and therefore votes, only with peers that have the same keys.
 
 const (
@@ -54,32 +54,46 @@ func (k keyChecks) differs(other keyChecks, id uint16) bool {
 	return weHave && theyHave && ours != theirs
 }
 
-// pin checks the keys against those that the replica's spends were stored under, and records them for the next run.
-func (k keyChecks) pin(dir string, r *core.Replica) error {
-	path := filepath.Join(dir, keysFile)
-	data, err := durable.ReadSummed(path)
+// readPins returns what pin last recorded in dir. If the record is missing or damaged, both peers still have theirs.
+func readPins(dir string) (keyChecks, error) {
+	data, err := durable.ReadSummed(filepath.Join(dir, keysFile))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, durable.ErrDamaged) {
-		return err
+		return nil, err
 	}
-	// If the record is missing or damaged, both peers still have theirs.
 	var last keyChecks
 	if json.Unmarshal(data, &last) != nil {
 		last = nil
 	}
-	pinned := keyChecks{}
-	for _, terms := range r.State().Open {
-		check, known := last[terms.DigestKey]
-		if !known || r.Held(terms.Epoch) == 0 {
+	return last, nil
+}
+
+// pin gives the replica these keys, unless its spends were stored under others. It first records them for the next run.
+func (s *store) pin(keys keyChecks) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	pinned := maps.Clone(keys)
+	for _, terms := range s.replica.State().Open {
+		check, known := s.pinned[terms.DigestKey]
+		if !known || s.replica.Held(terms.Epoch) == 0 {
 			continue
 		}
-		if k.differs(last, terms.DigestKey) {
+		if keys.differs(s.pinned, terms.DigestKey) {
 			return fmt.Errorf("digest key %d is not the one that the spends of %s in %s were stored under: put its file back",
-				terms.DigestKey, terms.Epoch, dir)
+				terms.DigestKey, terms.Epoch, s.dir)
 		}
-		pinned[terms.DigestKey] = check // even if this run's config leaves the key out
+		pinned[terms.DigestKey] = check // even if the config leaves the key out
 	}
-	for id, check := range k {
-		pinned[id] = check
+	if err := durable.WriteSummed(filepath.Join(s.dir, keysFile), []byte(pinned.String()), 0o600); err != nil {
+		return err
 	}
-	return durable.WriteSummed(path, []byte(pinned.String()), 0o600)
+	s.pinned = pinned
+	s.replica.HoldKeys(keys)
+	return nil
+}
+
+// pins returns the keys that the replica holds or has spends under.
+func (s *store) pins() keyChecks {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.pinned
 }

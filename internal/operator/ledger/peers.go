@@ -97,7 +97,7 @@ func (s *server) step(ctx context.Context, client *http.Client, peer int) (core.
 	if err != nil {
 		return core.Rest, err
 	}
-	if err := s.store.keys.agree(header.Get(keysField)); err != nil {
+	if err := s.store.pins().agree(header.Get(keysField)); err != nil {
 		return core.Rest, err
 	}
 	s.noteCopy(len(body))

@@ -30,6 +30,7 @@ type server struct {
 	id      *mtls.Identity
 	index   int
 	store   *store
+	keys    *keyring
 	metrics metrics
 	// behind asks for a fresh manifest.
 	behind chan struct{}
@@ -56,7 +57,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	}
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return log.Run(ctx) })
-	g.Go(func() error { return ServeAlone(ctx, cfg, env, mirrored{log}) })
+	g.Go(func() error { return ServeAlone(ctx, cfg, env, Mirrored(log)) })
 	return g.Wait()
 }
 
@@ -84,12 +85,17 @@ func run(ctx context.Context, cfg Config, env serve.Env, manifests Manifests, al
 	if want := (mtls.Peer{Role: mtls.Ledger, Name: cfg.Name}); s.id.Self() != want {
 		return fmt.Errorf("the certificate is for %s, not %s", s.id.Self().ServerName(), want.ServerName())
 	}
+	if s.keys, err = openKeyring(cfg.DigestKeys); err != nil {
+		return err
+	}
+	serve.FollowConfig(env, func(next Config) { s.keys.files.Store(&next.DigestKeys) })
 	began := time.Now()
-	if s.store, err = openStore(cfg, env.Log); err != nil {
+	if s.store, err = openStore(cfg, s.keys.keys().checks(), env.Log); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.store.close()) }()
 	env.Log.Info("journal loaded", "took", time.Since(began).String())
+	env.Needs("ledger epochs", func() error { return s.keys.covers(openEpochs(manifests)) })
 	s.observe()
 
 	// The disk outlives the listener, whose last requests wait for it.
@@ -108,6 +114,7 @@ func run(ctx context.Context, cfg Config, env serve.Env, manifests Manifests, al
 	start(func() error { return s.store.scrub(ctx, env.Log) })
 	start(func() error { return s.store.freeClosed(ctx) })
 	start(func() error { return s.follow(ctx, manifests) })
+	start(func() error { s.keys.follow(ctx, manifests, env.Log, s.store.pin); return nil })
 	if alone {
 		start(func() error { return s.scaleProcessors(ctx) })
 	}
@@ -125,7 +132,7 @@ func run(ctx context.Context, cfg Config, env serve.Env, manifests Manifests, al
 
 func (s *server) handler() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("POST "+peerPath, mtls.Allow(exchange(core.MaxRequestSize, s.store.keys, s.servePeer), mtls.Ledger))
+	mux.Handle("POST "+peerPath, mtls.Allow(exchange(core.MaxRequestSize, s.store.pins, s.servePeer), mtls.Ledger))
 	mux.Handle("GET "+StatusPath, mtls.Allow(http.HandlerFunc(s.serveStatus), mtls.Operator))
 	return mux
 }

@@ -39,7 +39,7 @@ var (
 type store struct {
 	journal  *journal.Journal
 	lock     *flock.Flock
-	keys     keyChecks
+	dir      string
 	syncTime prometheus.Histogram
 	// wake tells commit that there may be something to write.
 	wake chan struct{}
@@ -47,6 +47,8 @@ type store struct {
 	mu      sync.Mutex
 	replica *core.Replica
 	synced  core.Ticket
+	// pinned is the content of keysFile. It is replaced, never changed.
+	pinned keyChecks
 	// writing is when the commit under way began, or zero.
 	writing time.Time
 	// owed lists the spenders that have ballots waiting for a commit.
@@ -95,29 +97,22 @@ func lockFolder(dir string) (*flock.Flock, error) {
 	return lock, err
 }
 
-func openStore(cfg Config, log *slog.Logger) (*store, error) {
-	keys, err := loadKeys(cfg.DigestKeys)
-	if err != nil {
-		return nil, err
-	}
-	checks := keyChecks{}
-	for id, k := range keys {
-		checks[id] = k.check
-	}
-	s := &store{keys: checks, wake: make(chan struct{}, 1), advanced: make(chan struct{})}
+func openStore(cfg Config, keys keyChecks, log *slog.Logger) (s *store, err error) {
+	s = &store{dir: string(cfg.DataDir), wake: make(chan struct{}, 1), advanced: make(chan struct{})}
 	if s.lock, err = lockFolder(string(cfg.DataDir)); err != nil {
 		return nil, err
 	}
 	disk := journalConfig(cfg)
-	s.replica = core.New(core.Config{
-		Index: disk.Index, Generation: cfg.Generation, KeyChecks: checks, Rand: rand.Reader,
-	})
+	s.replica = core.New(core.Config{Index: disk.Index, Generation: cfg.Generation, Rand: rand.Reader})
 	var damage string
 	if s.journal, damage, err = journal.Open(disk, s.replica); err != nil {
 		s.replica.Close()
 		return nil, errors.Join(fmt.Errorf("%s: %w", cfg.DataDir, err), s.lock.Close())
 	}
-	if err := checks.pin(string(cfg.DataDir), s.replica); err != nil {
+	if s.pinned, err = readPins(s.dir); err == nil {
+		err = s.pin(keys)
+	}
+	if err != nil {
 		return nil, errors.Join(err, s.close())
 	}
 	if damage != "" {

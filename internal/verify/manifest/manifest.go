@@ -91,13 +91,18 @@ type LedgerEpoch struct {
 	Number    uint32
 	Shards    []uint16
 	DigestKey uint16
+	// KeyCheck is that key's entry in the manifest's DigestChecks, or zero. Only SetDigestChecks changes it.
+	KeyCheck KeyCheck
 }
 
-// Equal reports whether e and other agree in every field.
+// Equal reports whether e and other agree in every field that both have.
 func (e LedgerEpoch) Equal(other LedgerEpoch) bool {
 	return e.Kind == other.Kind && e.Number == other.Number && e.DigestKey == other.DigestKey &&
-		slices.Equal(e.Shards, other.Shards)
+		slices.Equal(e.Shards, other.Shards) && (other.KeyCheck == 0 || e.Admits(other.KeyCheck))
 }
+
+// Admits reports whether the digest key with that check value may be the epoch's.
+func (e LedgerEpoch) Admits(check KeyCheck) bool { return e.KeyCheck == 0 || e.KeyCheck == check }
 
 // LedgerEpoch finds an open epoch.
 func (m *Manifest) LedgerEpoch(kind LedgerKind, number uint32) (LedgerEpoch, bool) {
@@ -163,13 +168,15 @@ func (m *Manifest) Marshal() ([]byte, error) {
 }
 
 func (m *Manifest) read(s *cryptobyte.String) bool {
-	return codec.ReadList(s, &m.Releases, readMeasurement) &&
+	ok := codec.ReadList(s, &m.Releases, readMeasurement) &&
 		readSeats(s, &m.Seats) &&
 		readGatewayKey(s, &m.Gateway) && codec.ReadList(s, &m.GatewayAccepted, readGatewayKey) &&
 		readTokenKey(s, &m.Token) && codec.ReadList(s, &m.TokenAccepted, readTokenKey) &&
 		codec.ReadList(s, &m.Ledger, readLedgerEpoch) &&
 		codec.ReadList(s, &m.Roots, (*cryptobyte.String).ReadUint64) &&
 		m.readExtensions(s)
+	m.bindEpochs()
+	return ok
 }
 
 func addMeasurement(b *cryptobyte.Builder, m attest.Measurement) { b.AddBytes(m[:]) }

@@ -2,7 +2,10 @@ package api
 
 import (
 	"context"
+	"crypto/rand"
 	"time"
+
+	"larchmere.example/blindlot/internal/server/mtls"
 )
 
 // A Rotation orders that the key of epoch From give way as soon as its promise allows.
@@ -10,8 +13,13 @@ type Rotation struct {
 	Kind KeyKind `json:"kind"`
 	From uint32  `json:"from"`
 	// Stolen also discards the coming keys, which a thief of the key in use has too.
-	// Tokens that phones hold under them are then worthless.
+	// Tokens that phones hold under them are then worthless. Such an order takes no notice
+	// of From, since the thief has the keys that the schedule has rotated to as well.
 	Stolen bool `json:"stolen,omitempty"`
+	// ID tells a repeat of such an order from a new one.
+	ID string `json:"id,omitempty"`
+	// Removed are the role's machines that must not get the new keys.
+	Removed mtls.Removals `json:"removed,omitempty"`
 }
 
 // Rotated acknowledges a Rotation.
@@ -22,14 +30,14 @@ type Rotated struct {
 }
 
 // RotateKey rotates a key ahead of schedule.
-func (c *Client) RotateKey(ctx context.Context, kind KeyKind, stolen bool) (Rotated, error) {
-	status, err := c.Status(ctx)
+func (o *Operator) RotateKey(ctx context.Context, kind KeyKind, stolen bool) (Rotated, error) {
+	status, err := o.Status(ctx)
 	if err != nil {
 		return Rotated{}, err
 	}
-	r := Rotation{Kind: kind, From: status.GatewayEpoch, Stolen: stolen}
+	r := Rotation{Kind: kind, From: status.GatewayEpoch, Stolen: stolen, ID: rand.Text(), Removed: o.Config.RemovedGateways}
 	if kind == TokenKey {
-		r.From = status.TokenEpoch
+		r.From, r.Removed = status.TokenEpoch, o.Config.RemovedIssuers
 	}
-	return call[Rotated](ctx, c, "rotate", r, orderPatience)
+	return call[Rotated](ctx, o.Client, "rotate", r, orderPatience)
 }

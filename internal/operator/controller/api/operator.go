@@ -21,6 +21,9 @@ type OperatorConfig struct {
 	Ledgers []serve.Endpoint `json:"ledgers,omitempty"`
 	// ApproverKey holds the seed that signs releases. Only publishing needs it.
 	ApproverKey config.Path `json:"approver_key,omitempty"`
+	// These must not get the keys that replace stolen ones.
+	RemovedGateways mtls.Removals `json:"removed_gateways,omitempty"`
+	RemovedIssuers  mtls.Removals `json:"removed_issuers,omitempty"`
 }
 
 // Validate reports a missing key.

@@ -211,16 +211,17 @@ func (r *Replica) Settle(issuing uint32, inUse bool) (voided bool) {
 	if !r.InDoubt() {
 		return false
 	}
-	if inUse && !r.twoDamaged() && !r.askedAgain {
-		// The peers may have begun to vote, rightly, since they were copied.
-		r.askedAgain = true
+	voided = r.twoDamaged() || inUse
+	if voided && r.wouldVoidBelow != issuing+1 {
+		// The peers may have begun to vote since they were copied, and may hold this epoch whole.
+		// So the replica voids an epoch only if the doubt is still there when it asks during that epoch.
+		r.wouldVoidBelow = issuing + 1
 		for i := range r.peers {
 			r.peers[i].copied = false
 			r.peers[i].next = Hello
 		}
 		return false
 	}
-	voided = r.twoDamaged() || inUse
 	if voided {
 		raise(r, &r.state.VoidBelow, issuing+1)
 		r.Follow(Floors{Tokens: r.state.VoidBelow}, nil)

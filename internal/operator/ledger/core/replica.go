@@ -15,8 +15,6 @@ const maxBacklog = 1 << 19
 type Config struct {
 	Index      int
 	Generation uint16
-	// KeyChecks holds the check value of each digest key, by ID.
-	KeyChecks map[uint16]uint64
 	// Rand gives run IDs, challenges and request IDs, and must not fail.
 	Rand io.Reader
 }
@@ -33,8 +31,10 @@ type Replica struct {
 	voting bool
 	runs   Runs
 	peers  [Replicas]peer
-	// askedAgain says that the peers were asked anew once a shard that seemed new was found to be in use.
-	askedAgain bool
+	// wouldVoidBelow is the floor that a voiding would have set when the peers were last asked anew, or zero.
+	wouldVoidBelow uint32
+	// heldKeys and loggedKeys have the check value of each digest key, by ID: of the replica's own, and as the log gives it.
+	heldKeys, loggedKeys map[uint16]uint64
 
 	// What the next commit will hold.
 	dirty   bool
@@ -48,7 +48,7 @@ type Replica struct {
 // New returns a replica with nothing on its disk. Load then gives it the
 // disk's digests, and Start the state that its commits ended in.
 func New(config Config) *Replica {
-	r := &Replica{config: config, sets: map[Epoch]*digestset.Set{}}
+	r := &Replica{config: config, sets: map[Epoch]*digestset.Set{}, loggedKeys: map[uint16]uint64{}}
 	r.runs[config.Index] = RunID(r.random())
 	return r
 }
@@ -116,6 +116,14 @@ func (r *Replica) Follow(floors Floors, open []Terms) {
 		}
 	}
 }
+
+// HoldKeys gives the replica the check values of its digest keys, by ID. The caller never changes
+// the key of an open epoch that has spends.
+func (r *Replica) HoldKeys(checks map[uint16]uint64) { r.heldKeys = checks }
+
+// FollowKey takes in the check value that a manifest gives. The replica votes under no other key of
+// that ID, since a shard with another key would be sent tokens that the others have accepted.
+func (r *Replica) FollowKey(id uint16, check uint64) { r.loggedKeys[id] = check }
 
 // Pending reports whether Take has something to give.
 func (r *Replica) Pending() bool { return r.dirty || r.backlog > 0 }

@@ -8,7 +8,8 @@ import (
 // These cover bounds that the simulation's small schedules do not reach.
 
 func voter() *Replica {
-	r := New(Config{KeyChecks: map[uint16]uint64{0: 0}, Rand: rand.Reader})
+	r := New(Config{Rand: rand.Reader})
+	r.HoldKeys(map[uint16]uint64{0: 0})
 	r.Start(State{Facts: Facts{Open: []Terms{{}}}})
 	r.startVoting()
 	return r

@@ -21,7 +21,7 @@ const (
 	Closed
 	// Unknown says that the epoch is not open here yet.
 	Unknown
-	// WrongTerms says that the spender has another shard map or digest key.
+	// WrongTerms says that the spender has another shard map or digest key, or the log another digest key.
 	WrongTerms
 	// NotVoting says that the replica is starting, or that its disk is behind.
 	NotVoting
@@ -64,7 +64,9 @@ func (r *Replica) decide(s Spend) Verdict {
 	if !open {
 		return Unknown
 	}
-	if check, ok := r.config.KeyChecks[terms.DigestKey]; !ok || s.Seal != terms.Map^check {
+	check, held := r.heldKeys[terms.DigestKey]
+	logged, bound := r.loggedKeys[terms.DigestKey]
+	if !held || bound && check != logged || s.Seal != terms.Map^check {
 		return WrongTerms
 	}
 	if !r.set(s.Epoch).Add(s.Digest) {

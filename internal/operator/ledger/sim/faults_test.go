@@ -10,7 +10,7 @@ import (
 var faults = []func(*world, int){
 	(*world).crash, (*world).powerLoss, (*world).blackout, (*world).failingDisk,
 	(*world).emptyDisk, (*world).oldDisk, (*world).corruptDisk, (*world).replace, (*world).cut, (*world).rotate,
-	(*world).rot, (*world).createAgain,
+	(*world).rot, (*world).createAgain, (*world).lateReplica,
 }
 
 type snapshot struct {
@@ -201,6 +201,29 @@ func (w *world) cut(i int) {
 	peer := (i + 1 + w.IntN(2)) % core.Replicas
 	w.cutUntil[i][peer] = w.now + w.IntN(150)
 	w.story("%d: replica %d cannot reach %d until %d", w.now, i, peer, w.cutUntil[i][peer])
+}
+
+// lateReplica cuts a replica off from the log for a while, and often empties its disk and a peer's just then.
+func (w *world) lateReplica(i int) {
+	w.logCutUntil[i] = w.now + w.IntN(300)
+	w.story("%d: replica %d cannot reach the log until %d", w.now, i, w.logCutUntil[i])
+	if w.chance(0.5) {
+		w.emptyDisk(i)
+		w.emptyDisk((i + 1) % core.Replicas)
+	}
+}
+
+// noteDoubt is called before any damage is made up for, and so sees every time that two disks have some.
+func (w *world) noteDoubt() {
+	damaged := map[int]bool{}
+	for _, m := range w.all() {
+		if m.damage != nil {
+			damaged[m.index] = true
+		}
+	}
+	if len(damaged) >= 2 {
+		w.doubtful = w.issuing
+	}
 }
 
 func (w *world) rotate(int) {

@@ -60,9 +60,8 @@ func (m *machine) start() {
 	}
 	w := m.w
 	w.starts++
-	p := &process{machine: m, replica: core.New(core.Config{
-		Index: m.index, Generation: m.generation, KeyChecks: map[uint16]uint64{0: 0}, Rand: w.source,
-	})}
+	p := &process{machine: m, replica: core.New(core.Config{Index: m.index, Generation: m.generation, Rand: w.source})}
+	p.replica.HoldKeys(map[uint16]uint64{0: w.key})
 	m.process = p
 	var why string
 	var err error
@@ -129,12 +128,16 @@ func (p *process) after(ticks int, f func()) {
 // chores tidies, follows a mirror that may lag far behind, and voids.
 func (p *process) chores() {
 	w := p.w
+	p.replica.FollowKey(0, loggedKey)
 	p.replica.Follow(manifest(pick(w, w.issuing, 1+w.Uint32N(w.issuing))))
-	if p.replica.InDoubt() && p.replica.Settle(w.issuing, w.released) {
+	if w.now >= w.logCutUntil[p.index] && p.replica.InDoubt() && p.replica.Settle(w.issuing, w.released) {
 		w.story("%d: replica %d voids through epoch %d", w.now, p.index, w.issuing)
 		w.voids++
 		if !w.twoDamaged {
 			w.fail("false alarm: replica %d voids, though disks were damaged one at a time", p.index)
+		}
+		if w.noteDoubt(); w.issuing > w.doubtful {
+			w.fail("false alarm: replica %d voids epoch %d, though no two disks were damaged after epoch %d", p.index, w.issuing, w.doubtful)
 		}
 		if w.chance(0.7) {
 			w.issuing++
@@ -176,6 +179,7 @@ func (p *process) commit() {
 			}
 			p.marks[p.index] = c.Mark
 			if voting {
+				p.w.noteDoubt()
 				p.damage = nil
 				p.w.founded[p.index] = true
 			}

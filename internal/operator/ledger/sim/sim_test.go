@@ -52,6 +52,22 @@ func TestSchedules(t *testing.T) {
 	}
 }
 
+func TestALateReplicaVoidsNoSoundEpoch(t *testing.T) {
+	voids := 0
+	for seed := range uint64(60) {
+		w := newWorld(seed, silent)
+		w.weather.faults, w.weather.allowTwoDamaged = []func(*world, int){(*world).lateReplica}, true
+		w.weather.faultGap, w.weather.loss, w.weather.late, w.weather.diskTime = 100, 0, 0, 1
+		if err := w.run(); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+		voids += w.voids
+	}
+	if voids == 0 {
+		t.Error("no schedule voided an epoch")
+	}
+}
+
 func TestASeedGivesOneSchedule(t *testing.T) {
 	for seed := range uint64(20) {
 		a, b := newWorld(seed, silent), newWorld(seed, silent)

@@ -39,6 +39,8 @@ var weakenings = []struct{ name, file, old, new, want string }{
 	{"an old disk is not damage", "core/catchup.go", "r.state.Damaged = true", "", twice},
 	{"a corrupt record is not damage", "journal/open.go", "Damaged: true", "Damaged: false", twice},
 	{"a shard that was created again voids nothing", "core/catchup.go", "r.twoDamaged() || inUse", "r.twoDamaged()", twice},
+	{"a late replica voids on what it heard before", "core/catchup.go", "r.wouldVoidBelow != issuing+1", "r.wouldVoidBelow == 0", falseAlarm},
+	{"a shard may have another key than the log's", "core/vote.go", "bound && check != logged", "bound && check != logged && false", twice},
 	{"a repair drops what a peer was promised", "journal/extract.go", "req.Until = j.mended", "", ""},
 	{"a repair writes nothing again", "journal/mend.go", "r.Rewrite(&m.rewrite)", "true", ""},
 	{"a torn write is damage", "journal/frame.go", `len(bytes.TrimLeft(tail[start:end], "\x00")) == 0`, "false", falseAlarm},

@@ -22,8 +22,11 @@ type world struct {
 	// which may go on running.
 	machines, replaced [core.Replicas]*machine
 	cutUntil           [core.Replicas][core.Replicas]int
-	// issuing is the newest manifest's token epoch and quota day.
-	issuing uint32
+	logCutUntil        [core.Replicas]int
+	// issuing is the newest manifest's token epoch and quota day, and doubtful the last in which two disks were damaged.
+	issuing, doubtful uint32
+	// key is the check value of the shard's digest key.
+	key uint64
 
 	spends   []core.Spend
 	echoes   []func()
@@ -56,6 +59,9 @@ type weather struct {
 	allowTwoDamaged                            bool
 	segmentSize, extractSize                   int
 }
+
+// loggedKey is the check value of the digest key that the log names.
+const loggedKey = 0
 
 type stats struct{ attempts, accepts, starts, damages, voids, mends int }
 
@@ -213,29 +219,43 @@ func (w *world) traffic() {
 
 // run plays the schedule, and returns the first broken promise.
 func (w *world) run() error {
+	w.begin()
+	defer w.end()
+	for end := 200 + w.IntN(350); w.now < end && w.failure == nil; {
+		w.play(w.traffic)
+	}
+	w.settle()
+	return w.failure
+}
+
+func (w *world) begin() {
 	for i := range w.machines {
 		w.machines[i] = w.newMachine(i, 0)
 		w.machines[i].create()
 		w.machines[i].start()
 	}
-	for end := 200 + w.IntN(350); w.now < end && w.failure == nil; w.tick() {
-		w.released = w.founded == [core.Replicas]bool{true, true, true}
-		if w.released {
-			w.traffic()
-		}
-		w.takeSnapshots()
-		if len(w.echoes) > 0 && w.chance(w.weather.echo) {
-			pick(w, w.echoes[max(0, len(w.echoes)-12):]...)()
-		}
-		if w.IntN(w.weather.faultGap) == 0 {
-			pick(w, w.weather.faults...)(w, w.IntN(core.Replicas))
-		}
+}
+
+// play is one tick, with its faults.
+func (w *world) play(traffic func()) {
+	w.released = w.founded == [core.Replicas]bool{true, true, true}
+	if w.released {
+		traffic()
 	}
-	w.settle()
+	w.takeSnapshots()
+	if len(w.echoes) > 0 && w.chance(w.weather.echo) {
+		pick(w, w.echoes[max(0, len(w.echoes)-12):]...)()
+	}
+	if w.IntN(w.weather.faultGap) == 0 {
+		pick(w, w.weather.faults...)(w, w.IntN(core.Replicas))
+	}
+	w.tick()
+}
+
+func (w *world) end() {
 	for _, m := range w.all() {
 		m.retire()
 	}
-	return w.failure
 }
 
 // settle ends the faults. The shard must then come back by itself, refuse all

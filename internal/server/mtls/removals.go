@@ -1,0 +1,51 @@
+package mtls
+
+import (
+	"crypto/tls"
+	"maps"
+	"slices"
+)
+
+// Removals is the part of a Removed that concerns one role: the least generation that is accepted, by name.
+type Removals map[string]uint32
+
+// Of returns the removals of one role.
+func (r Removed) Of(role Role) Removals {
+	removals := Removals{}
+	for peer, least := range r {
+		if peer.Role == role {
+			removals[peer.Name] = least
+		}
+	}
+	return removals
+}
+
+// With returns the removals that either has.
+func (r Removals) With(more Removals) Removals {
+	all := Removals{}
+	maps.Copy(all, r)
+	for name, least := range more {
+		all[name] = max(all[name], least)
+	}
+	return all
+}
+
+// Refuse reports whether the peer of an open connection is one that has been removed.
+func (r Removals) Refuse(state *tls.ConnectionState) bool {
+	holder := HolderOf(state.PeerCertificates[0])
+	return holder.Generation < r[holder.Name]
+}
+
+// Removals returns the machines of a role that the identity's files now list as removed.
+// Their open connections last for some seconds more.
+func (id *Identity) Removals(role Role) Removals {
+	var removals Removals
+	for _, authorities := range id.currentTrust().authorities {
+		for _, a := range authorities {
+			if slices.Contains(a.roles, role) {
+				removals = removals.With(a.removed.Of(role))
+			}
+		}
+	}
+	return removals
+}

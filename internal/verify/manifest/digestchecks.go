@@ -1,0 +1,73 @@
+package manifest
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"larchmere.example/blindlot/internal/wire/codec"
+)
+
+const extensionDigestChecks ExtensionType = 17
+
+// A KeyCheck tells two digest keys of one ID apart, and tells nothing else of the key.
+type KeyCheck uint64
+
+// MarshalText gives the value in hex, since many JSON tools would round a number of this size.
+func (c KeyCheck) MarshalText() ([]byte, error) { return fmt.Appendf(nil, "%016x", uint64(c)), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (c *KeyCheck) UnmarshalText(text []byte) error {
+	n, err := strconv.ParseUint(string(text), 16, 64)
+	if err != nil || len(text) != 16 {
+		return fmt.Errorf("%q is not 16 hexadecimal digits", text)
+	}
+	*c = KeyCheck(n)
+	return nil
+}
+
+// DigestChecks holds the check value of each digest key, by ID. One never changes while an open epoch names that ID.
+type DigestChecks map[uint16]KeyCheck
+
+// DigestChecks returns the check values that the manifest has. Those of earlier releases have none.
+func (m *Manifest) DigestChecks() DigestChecks {
+	type entry struct {
+		id    uint16
+		check uint64
+	}
+	s := cryptobyte.String(m.Extension(extensionDigestChecks))
+	var entries []entry
+	if !codec.ReadList(&s, &entries, func(s *cryptobyte.String, e *entry) bool { return s.ReadUint16(&e.id) && s.ReadUint64(&e.check) }) {
+		return DigestChecks{}
+	}
+	checks := DigestChecks{}
+	for _, e := range entries {
+		checks[e.id] = KeyCheck(e.check)
+	}
+	return checks
+}
+
+// SetDigestChecks replaces the manifest's check values, and with them each listed epoch's KeyCheck.
+func (m *Manifest) SetDigestChecks(checks DigestChecks) {
+	var value []byte
+	if len(checks) > 0 {
+		b := cryptobyte.NewBuilder(nil)
+		codec.AddList(b, slices.Sorted(maps.Keys(checks)), func(b *cryptobyte.Builder, id uint16) {
+			b.AddUint16(id)
+			b.AddUint64(uint64(checks[id]))
+		})
+		value = b.BytesOrPanic()
+	}
+	m.SetExtension(extensionDigestChecks, value)
+	m.bindEpochs()
+}
+
+func (m *Manifest) bindEpochs() {
+	checks := m.DigestChecks()
+	for i, e := range m.Ledger {
+		m.Ledger[i].KeyCheck = checks[e.DigestKey]
+	}
+}
