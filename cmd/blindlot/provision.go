@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -33,7 +34,10 @@ func init() {
 			})
 		},
 	})
-	registerRotation("provision rotate", "Make a party's next key, and keep the old one beside it", provision.Introduce, provision.RotateKey)
+	registerRotation("provision rotate", "Make a party's next key, and keep the old one beside it", provision.Introduce,
+		func(f provision.Folder, t *topology.Topology, p provision.Party, _ provision.Options) error {
+			return provision.RotateKey(f, t, p)
+		})
 	registerRotation("provision activate", "Put a new TLS authority or digest key to use, once every server has it", provision.Activate, nil)
 	registerRotation("provision retire", "Delete the old key that a rotation kept", provision.Retire, provision.RetireKey)
 	register(command{
@@ -52,18 +56,27 @@ func init() {
 
 // registerRotation adds one step of a rotation. signing takes it for the log's or
 // the hardware authority's key, and is nil if those need no such step.
-func registerRotation(name, summary string, stage provision.Stage, signing func(provision.Folder, *topology.Topology, provision.Party) error) {
-	register(command{name: name, usage: "--topology F --dir D --party P [--key tls|digest]", summary: summary, run: func(_ context.Context, args []string) error {
+func registerRotation(name, summary string, stage provision.Stage, signing func(provision.Folder, *topology.Topology, provision.Party, provision.Options) error) {
+	const usage = "--topology F --dir D --party P [--key tls|digest] [--config C]"
+	register(command{name: name, usage: usage, summary: summary, run: func(ctx context.Context, args []string) error {
 		fs := newFlags(name)
 		key := fs.String("key", "", "tls for the party's TLS authority, or digest for the ledger's digest `key` (default: the log's or the hardware authority's)")
+		rootFile := fs.String("config", "", "a `file` with a trust root whose relays answer, to ask which keys the fleet uses (default: the first trust root)")
 		return runProvision(fs, args, true, func(f provision.Folder, t *topology.Topology, p provision.Party) error {
+			opts := provision.Options{Note: noteProvision, Fleet: func() (provision.InForce, error) {
+				s, err := newestSnapshot(ctx, cmp.Or(*rootFile, f.FirstRoot()))
+				if err != nil {
+					return provision.InForce{}, err
+				}
+				return provision.InForce{Root: *s.Root(), Ledger: s.Manifest().Ledger}, nil
+			}}
 			switch {
 			case *key != "":
-				return provision.Advance(f, t, p, provision.StagedKey(*key), stage, provision.Options{Note: noteProvision})
+				return provision.Advance(f, t, p, provision.StagedKey(*key), stage, opts)
 			case signing == nil:
 				return usageError("--key is required")
 			}
-			return signing(f, t, p)
+			return signing(f, t, p, opts)
 		})
 	}})
 }

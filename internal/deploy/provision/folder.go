@@ -40,6 +40,9 @@ func (f Folder) Topology() string { return f.Path("topology.json") }
 // Device is the path of the phones' config.
 func (f Folder) Device() string { return f.Path(deviceFile) }
 
+// FirstRoot is the path of the first trust root, of which every party has a copy.
+func (f Folder) FirstRoot() string { return f.Path(publicFile(App, trustRootFile)) }
+
 // Config is the path of a machine's config.
 func (f Folder) Config(machine string) string { return f.Path(machineFile(machine, configFile)) }
 

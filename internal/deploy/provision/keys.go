@@ -68,9 +68,7 @@ func (j *job) keys() {
 			keys.PreviousAuthority = attest.NewAuthoritySigner(seed(previous(AuthorityFile))).Key()
 		}
 	case Operator:
-		for _, id := range j.digestKeyIDs().Listed {
-			seed(digestKeyFile(id))
-		}
+		j.keepDigestKeys(j.digestKeyIDs())
 		keys.Log = j.keepLogKey(LogKeyFile)
 		if j.hasPrevious(LogKeyFile) {
 			keys.PreviousLog = j.keepLogKey(previous(LogKeyFile))
@@ -90,17 +88,30 @@ func (j *job) keys() {
 		if len(j.keyFiles) > 0 {
 			j.check(fmt.Errorf("%s is missing, though this party's keys were made before: restore it", j.folder.Path(j.keyFiles[0].path)))
 		}
-		if !keys.continues(published) {
+		if !keys.continues(published) || keys.revives(published) {
 			j.check(j.swapped(keysFile))
 		}
 	}
 	j.writeJSON(publicFile(j.party, keysFile), keys)
 }
 
+// checkSecrets refuses secrets that are not those behind the party's public files. It writes nothing.
+func (j *job) checkSecrets() {
+	j.public(j.party, keysFile)
+	trial := &job{folder: j.folder, topology: j.topology, party: j.party, opts: j.opts, development: j.development, err: j.err}
+	trial.keys()
+	j.check(trial.err)
+}
+
 // continues reports whether k has the keys that were published, as its own or as those that a rotation replaces.
 func (k publicKeys) continues(published publicKeys) bool {
 	return k.Witness == published.Witness && (k.Log == published.Log || k.PreviousLog == published.Log) &&
 		(k.Authority == published.Authority || k.PreviousAuthority == published.Authority)
+}
+
+// revives reports whether k still has a key that has been retired, as a backup from the middle of a rotation does.
+func (k publicKeys) revives(published publicKeys) bool {
+	return k.rotating() && !published.rotating() && k.Log == published.Log && k.Authority == published.Authority
 }
 
 func (j *job) swapped(name string) error {
@@ -143,8 +154,14 @@ func (j *job) newAuthority() []byte {
 // keepAuthority keeps the party's certificate authority, and publishes it with any other of a rotation.
 func (j *job) keepAuthority() {
 	current := j.authorityCertificate(caFile, j.keep(secretFile(j.party, caFile), j.newAuthority))
-	if published := j.existing(publicFile(j.party, caFile)); published != nil && !bytes.Contains(published, current) {
-		j.check(j.swapped(caFile))
+	used := [][]byte{current}
+	if pair := j.existing(secretFile(j.party, previous(caFile))); pair != nil {
+		used = append(used, j.authorityCertificate(previous(caFile), pair))
+	}
+	for _, cert := range used {
+		if published := j.existing(publicFile(j.party, caFile)); published != nil && !bytes.Contains(published, cert) {
+			j.check(j.swapped(caFile))
+		}
 	}
 	for _, name := range []string{nextCAFile, previous(caFile)} {
 		if pair := j.existing(secretFile(j.party, name)); pair != nil {

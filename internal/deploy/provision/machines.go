@@ -29,9 +29,11 @@ func (j *job) machines() {
 		j.trustRoot()
 		return
 	case Hardware:
+		j.checkSecrets()
 		j.seats()
 		return
 	}
+	j.checkSecrets()
 	c := j.certifier()
 	for _, m := range j.topology.Machines {
 		if partyOf(m) == j.party && j.err == nil {
@@ -146,9 +148,11 @@ func (j *job) policy(trustRoot config.Path) controller.Policy {
 	for _, m := range t.With(mtls.Platform) {
 		seats = max(seats, slices.Max(m.Seats)+1)
 	}
+	digestKey := j.digestKeyIDs().Current
 	return controller.Policy{
 		TrustRoot: trustRoot, Seats: int(seats), Gateways: t.Endpoints(mtls.Gateway), Issuers: t.Endpoints(mtls.Issuer),
-		Shards: chosen.Shards, DigestKey: j.digestKeyIDs().Current, GatewayKeyLife: chosen.GatewayKeyLife, TokenKeyLife: chosen.TokenKeyLife,
+		Shards: chosen.Shards, DigestKey: digestKey, DigestCheck: j.digestCheck(digestKey),
+		GatewayKeyLife: chosen.GatewayKeyLife, TokenKeyLife: chosen.TokenKeyLife,
 		FirstKeysAge: chosen.FirstKeysAge, Drain: chosen.Drain, Restart: chosen.Restart,
 	}
 }
@@ -211,9 +215,11 @@ func (c *certifier) platformSeats(m topology.Machine) (seats []platform.SeatConf
 func (c *certifier) operator() {
 	pair := secretFile(Operator, "operator.pem")
 	c.certifyPeer(pair, mtls.Holder{Peer: mtls.Peer{Role: mtls.Operator, Name: "operator"}})
+	removed := c.register.removed()
 	c.writeJSON(api.OperatorFile, api.OperatorConfig{
 		Fleet: c.topology.Fleet, TLS: fabricFiles(pair, publicFile(Operator, caFile), publicFile(Relays, caFile)),
 		Logs: c.topology.Endpoints(mtls.Log), Ledgers: c.topology.Endpoints(mtls.Ledger),
-		ApproverKey: config.Path(secretFile(App, ApproverFile)),
+		ApproverKey:     config.Path(secretFile(App, ApproverFile)),
+		RemovedGateways: removed.Of(mtls.Gateway), RemovedIssuers: removed.Of(mtls.Issuer),
 	})
 }

@@ -55,6 +55,8 @@ type Options struct {
 	NewTrustRoot bool
 	// Note, if set, is told of anything that needs a person's attention.
 	Note func(string)
+	// Fleet asks the running fleet. Only the steps that could destroy a key call it.
+	Fleet func() (InForce, error)
 
 	// allParties says that one folder holds every party's secrets.
 	allParties bool

@@ -3,8 +3,8 @@ package provision
 import (
 	"bytes"
 	"crypto/rand"
+	"errors"
 	"fmt"
-	"os"
 	"slices"
 
 	"larchmere.example/blindlot/internal/deploy/topology"
@@ -38,11 +38,19 @@ func RotateKey(f Folder, t *topology.Topology, p Party) error {
 	if err != nil {
 		return err
 	}
+	// The key that is kept must be the one that was published.
+	if err := run(f, t, p, Options{}, (*job).checkSecrets); err != nil {
+		return err
+	}
 	err = run(f, t, p, Options{}, func(j *job) {
 		// The two are equal after a crash between the writes below.
 		current, kept := j.secret(name), secretFile(p, previous(name))
 		if old := j.existing(kept); old != nil && !bytes.Equal(old, current) {
-			j.check(fmt.Errorf(`%s is still there: finish that rotation with "provision retire" first`, f.Path(kept)))
+			// A run that was cut short has made the new key, and has yet to publish it.
+			if j.publicKeys(p).rotating() {
+				j.check(fmt.Errorf("%s: %w", f.Path(kept), errNotRetired))
+			}
+			return
 		}
 		j.writeKey(kept, current)
 		if p == Operator {
@@ -72,20 +80,40 @@ func (j *job) keepLogKeyFor(w topology.Machine) []byte {
 	return j.keep(secretFile(Operator, logKeyFor(w)), func() []byte { return j.secret(LogKeyFile) })
 }
 
-// RetireKey deletes the key that RotateKey replaced.
-func RetireKey(f Folder, t *topology.Topology, p Party) error {
+// RetireKey deletes the key that RotateKey replaced, once the fleet's trust root names the new one.
+func RetireKey(f Folder, t *topology.Topology, p Party, opts Options) error {
 	name, err := rotatingKey(p)
-	if err == nil && p == Hardware {
-		err = Machines(f, t, p, Options{}) // only the old key tells which certificates to make again
-	}
-	if err == nil {
-		err = os.Remove(string(f.Secret(p, previous(name))))
-	}
 	if err != nil {
 		return err
 	}
-	return Keys(f, t, p, Options{})
+	steps := []func(*job){(*job).checkSecrets, (*job).checkNewKeyInForce}
+	if p == Hardware {
+		steps = append(steps, (*job).machines) // only the old key tells which certificates to make again
+	}
+	for _, step := range append(steps, func(j *job) { j.remove(secretFile(p, previous(name))) }, (*job).keys) {
+		if err := run(f, t, p, opts, step); err != nil {
+			return err
+		}
+	}
+	return nil
 }
+
+func (j *job) checkNewKeyInForce() {
+	if !j.hasPrevious(rotatingKeys[j.party]) {
+		return
+	}
+	published := j.publicKeys(j.party)
+	if !published.rotating() {
+		j.check(errors.New(`the rotation was cut short: run "provision rotate" again`))
+	}
+	root := j.askFleet().Root
+	if !slices.Contains(root.Log.Keys, published.Log) && !slices.Contains(root.HardwareAuthorities, published.Authority) {
+		j.check(fmt.Errorf("the old key is still in use: version %d of the trust root is in force, and does not name the new one. Publish one that does", root.Version))
+	}
+}
+
+// rotating reports whether a new key stands beside the one that it replaces.
+func (k publicKeys) rotating() bool { return len(k.logKeys()) > 1 || len(k.authorities()) > 1 }
 
 func (k publicKeys) logKeys() []checkpoint.LogKey { return present(k.Log, k.PreviousLog) }
 func (k publicKeys) authorities() []attest.AuthorityKey {

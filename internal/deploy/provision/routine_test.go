@@ -250,7 +250,7 @@ func TestTheDigestKeyRotatesOnlyAsItsEpochsClose(t *testing.T) {
 		step := func(stage Stage, current uint16, held ...uint16) {
 			t.Helper()
 			for range 2 {
-				must(t, Advance(f, top, Operator, DigestKey, stage, Options{}))
+				must(t, Advance(f, top, Operator, DigestKey, stage, withEpochsUnder(current)))
 			}
 			must(t, All(f, top, Options{}))
 			var log controller.Config
@@ -269,7 +269,7 @@ func TestTheDigestKeyRotatesOnlyAsItsEpochsClose(t *testing.T) {
 		step(Introduce, 0, 0, 1)
 		step(Activate, 1, 0, 1)
 		time.Sleep(3 * 24 * time.Hour)
-		wantError(t, Advance(f, top, Operator, DigestKey, Retire, Options{}), "may be open until")
+		wantError(t, Advance(f, top, Operator, DigestKey, Retire, withEpochsUnder(1)), "may be open until")
 		time.Sleep(24 * time.Hour)
 		step(Retire, 1, 1)
 	})

@@ -4,10 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"slices"
-	"time"
 
-	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/deploy/topology"
 )
 
@@ -42,7 +39,7 @@ func Advance(f Folder, t *topology.Topology, p Party, key StagedKey, stage Stage
 	default:
 		return fmt.Errorf("the party %q has no %q key", p, key)
 	}
-	for _, step := range []func(*job){steps[stage], (*job).keys, (*job).machines} {
+	for _, step := range []func(*job){(*job).checkSecrets, steps[stage], (*job).keys, (*job).machines} {
 		if err := run(f, t, p, opts, step); err != nil {
 			return err
 		}
@@ -52,7 +49,7 @@ func Advance(f Folder, t *topology.Topology, p Party, key StagedKey, stage Stage
 
 var (
 	errNotActivated = errors.New(`a new key is waiting: run "provision activate" first`)
-	errNotRetired   = errors.New(`the last rotation's old key is still there: run "provision retire" first`)
+	errNotRetired   = errors.New(`the last rotation's old key is still there: finish that rotation's steps, of which "provision retire" is the last`)
 	errNoRotation   = errors.New(`no rotation is under way: run "provision rotate" first`)
 )
 
@@ -84,81 +81,4 @@ func (j *job) retireAuthority() {
 		j.check(errNotActivated)
 	}
 	j.remove(secretFile(j.party, previous(caFile)))
-}
-
-// digestKeysFile says which of the ledger's digest keys exist. Without it, key 0 is the only one.
-const digestKeysFile = "digest-keys.json"
-
-type digestKeys struct {
-	// Listed are the keys that ledger replicas, gateways and issuers hold, oldest first.
-	Listed []uint16 `json:"listed"`
-	// Current goes into the epochs that open from Since on.
-	Current uint16    `json:"current"`
-	Since   time.Time `json:"since,omitzero"`
-}
-
-func (d digestKeys) newest() uint16 { return slices.Max(d.Listed) }
-
-// Validate implements the check that config.Decode makes.
-func (d digestKeys) Validate() error {
-	if !slices.Contains(d.Listed, d.Current) {
-		return errors.New(`key "current" is not listed`)
-	}
-	return nil
-}
-
-func digestKeyFile(id uint16) string { return fmt.Sprintf("digest-%d.key", id) }
-
-func (j *job) digestKeyIDs() digestKeys {
-	keys, path := digestKeys{Listed: []uint16{0}}, publicFile(Operator, digestKeysFile)
-	if data := j.record(digestKeysFile); data != nil && !j.check(config.Decode(j.folder.Path(path), data, &keys)) {
-		return digestKeys{Listed: []uint16{0}}
-	}
-	return keys
-}
-
-func (j *job) introduceDigestKey() {
-	keys := j.digestKeyIDs()
-	switch {
-	case keys.Current != keys.newest():
-		return
-	case len(keys.Listed) > 1:
-		j.check(errNotRetired)
-	}
-	keys.Listed = append(keys.Listed, keys.Current+1)
-	j.keepSeed(secretFile(Operator, digestKeyFile(keys.newest())))
-	j.writeJSON(publicFile(Operator, digestKeysFile), keys)
-}
-
-func (j *job) activateDigestKey() {
-	keys := j.digestKeyIDs()
-	if len(keys.Listed) == 1 {
-		j.check(errNoRotation)
-	}
-	if keys.Current != keys.newest() {
-		keys.Current, keys.Since = keys.newest(), time.Now().UTC().Truncate(time.Second)
-		j.writeJSON(publicFile(Operator, digestKeysFile), keys)
-	}
-}
-
-func (j *job) retireDigestKey() {
-	// An epoch is open for three turns of its kind: as the next, the current and the previous one. A fourth is slack.
-	const day, turns = 24 * time.Hour, 4
-	keys := j.digestKeyIDs()
-	closed := keys.Since.Add(turns * max(day, j.topology.Controller.TokenKeyLife.Or(day)))
-	switch {
-	case keys.Current != keys.newest():
-		j.check(errNotActivated)
-	case len(keys.Listed) == 1:
-		return
-	case time.Now().Before(closed):
-		j.check(fmt.Errorf("ledger epochs under the old key may be open until %s", closed.Format(time.RFC3339)))
-	}
-	old := digestKeyFile(keys.Listed[0])
-	keys.Listed = []uint16{keys.Current}
-	j.writeJSON(publicFile(Operator, digestKeysFile), keys)
-	j.remove(secretFile(Operator, old))
-	for _, m := range j.topology.Machines {
-		j.remove(machineFile(m.Name, old))
-	}
 }

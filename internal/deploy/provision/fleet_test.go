@@ -1,0 +1,145 @@
+package provision
+
+import (
+	"errors"
+	"os"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/operator/controller"
+	"larchmere.example/blindlot/internal/operator/ledger"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/trustroot"
+)
+
+func fleetOf(inForce InForce) Options {
+	return Options{Fleet: func() (InForce, error) { return inForce, nil }}
+}
+
+var fleetDown = Options{Fleet: func() (InForce, error) { return InForce{}, errors.New("no relay answers") }}
+
+// following returns a fleet whose trust root names the keys that f has now.
+func following(t *testing.T, f Folder) Options {
+	j := &job{folder: f, topology: small()}
+	root := j.wantedRoot()
+	must(t, j.err)
+	return fleetOf(InForce{Root: *root})
+}
+
+func withEpochsUnder(keys ...uint16) Options {
+	var inForce InForce
+	for i, key := range keys {
+		inForce.Ledger = append(inForce.Ledger, manifest.LedgerEpoch{Kind: manifest.Tokens, Number: uint32(i), DigestKey: key})
+	}
+	return fleetOf(inForce)
+}
+
+// refuses checks that a step fails, and changes no file.
+func refuses(t *testing.T, f Folder, text string, step func() error) {
+	t.Helper()
+	before := files(t, f)
+	wantError(t, step(), text)
+	if paths := changed(before, files(t, f)); paths != nil {
+		t.Errorf("a step that refused changed %v", paths)
+	}
+}
+
+func copyOf(t *testing.T, f Folder) Folder {
+	backup := Folder(t.TempDir())
+	must(t, os.CopyFS(string(backup), os.DirFS(string(f))))
+	return backup
+}
+
+// restore replaces one of f's folders with that of a backup.
+func restore(t *testing.T, f, backup Folder, folder string) {
+	must(t, os.RemoveAll(f.Path(folder)))
+	must(t, os.CopyFS(f.Path(folder), os.DirFS(backup.Path(folder))))
+}
+
+func TestADigestKeyIsNotDestroyedWhileTheFleetUsesIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, top := provisioned(t)
+		old := copyOf(t, f)
+		must(t, Advance(f, top, Operator, DigestKey, Introduce, withEpochsUnder(0)))
+		must(t, Advance(f, top, Operator, DigestKey, Activate, Options{}))
+		time.Sleep(30 * 24 * time.Hour)
+		another := fleetOf(InForce{Ledger: []manifest.LedgerEpoch{{DigestKey: 1, KeyCheck: 7}}})
+		for text, fleet := range map[string]Options{
+			"copy its replicas' folders": withEpochsUnder(0, 0), "wait until it has closed": withEpochsUnder(0, 1),
+			"no relay answers": fleetDown, "not the key that the fleet uses": another,
+		} {
+			refuses(t, f, text, func() error { return Advance(f, top, Operator, DigestKey, Retire, fleet) })
+		}
+		refuses(t, old, "restore a newer backup", func() error { return Advance(old, top, Operator, DigestKey, Introduce, withEpochsUnder(0, 1)) })
+	})
+}
+
+func TestTheLogIsGivenTheCheckValueOfTheDigestKeyThatWasPublished(t *testing.T) {
+	f, top := provisioned(t)
+	var log controller.Config
+	must(t, config.Load(f.Config("log-1"), &log))
+	secret, err := config.Secret(config.Path(f.Path(machineFile("gateway-1", digestKeyFile(0)))))
+	must(t, err)
+	if log.Controller.DigestCheck != ledger.KeyCheck(secret) {
+		t.Errorf("the log has the check value %x", log.Controller.DigestCheck)
+	}
+	must(t, os.WriteFile(string(f.Secret(Operator, digestKeyFile(0))), seedText([32]byte{1}), 0o600))
+	refuses(t, f, "restore the right ones", func() error { return Machines(f, top, Operator, Options{}) })
+}
+
+func TestASigningKeyIsRetiredOnlyOnceTheFleetHasItsSuccessor(t *testing.T) {
+	for _, p := range []Party{Operator, Hardware} {
+		f, top := provisioned(t)
+		first, err := trustroot.Load(f.FirstRoot())
+		must(t, err)
+		before := copyOf(t, f)
+		must(t, RotateKey(f, top, p))
+		refuses(t, f, "finish that rotation", func() error { return RotateKey(f, top, p) })
+
+		// This is what a run leaves that is killed before it has published the new key.
+		restore(t, f, before, "public")
+		made := files(t, Folder(f.Path("secrets")))
+		refuses(t, f, "cut short", func() error { return RetireKey(f, top, p, fleetOf(InForce{Root: *first})) })
+		must(t, RotateKey(f, top, p))
+		if paths := changed(made, files(t, Folder(f.Path("secrets")))); paths != nil {
+			t.Errorf("the second run changed %v", paths)
+		}
+
+		refuses(t, f, "still in use", func() error { return RetireKey(f, top, p, fleetOf(InForce{Root: *first})) })
+		refuses(t, f, "no relay answers", func() error { return RetireKey(f, top, p, fleetDown) })
+		for range 2 {
+			must(t, RetireKey(f, top, p, following(t, f)))
+		}
+		if _, err := os.Stat(string(f.Secret(p, previous(rotatingKeys[p])))); err == nil {
+			t.Errorf("the old key of %s is still there", p)
+		}
+	}
+}
+
+func TestSecretsFromBeforeTheEndOfARotationAreRefused(t *testing.T) {
+	signing := func(p Party) []func(Folder) error {
+		return []func(Folder) error{
+			func(f Folder) error { return RotateKey(f, small(), p) },
+			func(f Folder) error { return RetireKey(f, small(), p, following(t, f)) },
+		}
+	}
+	var authority []func(Folder) error
+	for _, stage := range []Stage{Introduce, Activate, Retire} {
+		authority = append(authority, func(f Folder) error { return Advance(f, small(), Relays, TLSAuthority, stage, Options{}) })
+	}
+	for p, steps := range map[Party][]func(Folder) error{Operator: signing(Operator), Hardware: signing(Hardware), Relays: authority} {
+		f, top := provisioned(t)
+		var backups []Folder
+		for _, step := range steps {
+			backups = append(backups, copyOf(t, f))
+			must(t, step(f))
+		}
+		for _, backup := range backups {
+			restore(t, f, backup, "secrets")
+			refuses(t, f, "restore the right ones", func() error { return Machines(f, top, p, Options{}) })
+			refuses(t, f, "restore the right ones", func() error { return Keys(f, top, p, Options{}) })
+		}
+	}
+}
