@@ -161,6 +161,9 @@ func publishApproval(fs *flag.FlagSet) operatorFunc {
 		if err := config.Load(args[0], &p); err != nil {
 			return err
 		}
+		if err := awaitNewLedger(ctx, op); err != nil {
+			return err
+		}
 		err := guard.give(ctx, func(preview bool) (api.Effect, error) {
 			return inTime(ctx, op.Approve, api.ApprovalOrder{Approval: p.Approval, Preview: preview})
 		})

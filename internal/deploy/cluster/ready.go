@@ -17,7 +17,6 @@ import (
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/operator/ledger"
 	"larchmere.example/blindlot/internal/server/mtls"
-	"larchmere.example/blindlot/internal/server/serve"
 )
 
 // Await calls check until it succeeds. If ctx ends first, it returns the last failure.
@@ -46,8 +45,8 @@ func (c *Cluster) PublishFirst(ctx context.Context, binaryFile string, nodeConfi
 	} else if len(status.Releases) > 0 {
 		return c.approve(ctx)
 	}
-	if err := Await(ctx, func() error { return c.ledgersVote(ctx) }); err != nil {
-		return err
+	if err := Await(ctx, func() error { return ledger.AllVote(ctx, c.operator.Identity, c.operator.Config.Ledgers) }); err != nil {
+		return errors.Join(err, c.AllReady())
 	}
 	binary, err := os.ReadFile(binaryFile)
 	if err != nil {
@@ -55,23 +54,6 @@ func (c *Cluster) PublishFirst(ctx context.Context, binaryFile string, nodeConfi
 	}
 	if _, _, err := c.operator.Publish(ctx, binary, nodeConfig, ""); err != nil {
 		return fmt.Errorf("publishing the first release: %w", err)
-	}
-	return nil
-}
-
-// ledgersVote returns why some ledger replica, here or elsewhere, does not vote. One that first starts
-// after a release cannot tell that its shard is new, and voids the epochs that are open.
-func (c *Cluster) ledgersVote(ctx context.Context) error {
-	client := c.operator.Identity.HTTPClient(mtls.Ledger)
-	defer client.CloseIdleConnections()
-	for _, replica := range c.operator.Config.Ledgers {
-		var status ledger.Status
-		if err := serve.GetJSON(ctx, client, replica.URL(ledger.StatusPath), &status); err != nil {
-			return errors.Join(fmt.Errorf("waiting for %s: %w", replica.Name, err), c.AllReady())
-		}
-		if !status.Voting {
-			return fmt.Errorf("%s does not vote yet", replica.Name)
-		}
 	}
 	return nil
 }
