@@ -11,6 +11,6 @@
 **A wrong guess.** Asking again once, as a shard that looks new did, is not enough: the link can fail after that too. The simulation shows it at seed 267, and keeps it as a weakened rule.
 
 **Tests.** The simulation cuts replicas off from the log, and fails if one voids an epoch during which no two disks were damaged. Its first 300 mixed schedules miss the old fault,
-so `sim.TestALateReplicaVoidsNoSoundEpoch` plays that fault alone.
+so `sim.TestALateReplicaVoidsNoSoundEpoch` plays only that fault and rotations.
 
 **Costs.** One more exchange with both peers before a voiding.

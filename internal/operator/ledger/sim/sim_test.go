@@ -56,8 +56,8 @@ func TestALateReplicaVoidsNoSoundEpoch(t *testing.T) {
 	voids := 0
 	for seed := range uint64(60) {
 		w := newWorld(seed, silent)
-		w.weather.faults, w.weather.allowTwoDamaged = []func(*world, int){(*world).lateReplica}, true
-		w.weather.faultGap, w.weather.loss, w.weather.late, w.weather.diskTime = 100, 0, 0, 1
+		w.weather.faults, w.weather.allowTwoDamaged = []func(*world, int){(*world).lateReplica, (*world).rotate}, true
+		w.weather.faultGap, w.weather.loss, w.weather.late, w.weather.diskTime = 50, 0, 0, 1
 		if err := w.run(); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
