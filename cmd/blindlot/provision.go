@@ -3,9 +3,11 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
+	"time"
 
 	"larchmere.example/blindlot/internal/deploy/provision"
 	"larchmere.example/blindlot/internal/deploy/topology"
@@ -39,7 +41,7 @@ func init() {
 			return provision.RotateKey(f, t, p)
 		})
 	registerRotation("provision activate", "Put a new TLS authority or digest key to use, once every server has it", provision.Activate, nil)
-	registerRotation("provision retire", "Delete the old key that a rotation kept", provision.Retire, provision.RetireKey)
+	registerRotation("provision retire", "Delete the old key that a rotation kept", provision.Retire, retireSigningKey)
 	register(command{
 		name:    "provision all",
 		usage:   "--topology F --dir D [--renew]",
@@ -79,6 +81,17 @@ func registerRotation(name, summary string, stage provision.Stage, signing func(
 			return signing(f, t, p, opts)
 		})
 	}})
+}
+
+// retireSigningKey gives the relays time to learn of a trust root that has only just been published.
+func retireSigningKey(f provision.Folder, t *topology.Topology, p provision.Party, opts provision.Options) error {
+	const relaysLag = 5 * time.Second
+	for began := time.Now(); ; time.Sleep(relaysLag / 20) {
+		err := provision.RetireKey(f, t, p, opts)
+		if !errors.Is(err, provision.ErrStillInUse) || time.Since(began) > relaysLag {
+			return err
+		}
+	}
 }
 
 func noteProvision(text string) { fmt.Fprintln(os.Stderr, "note:", text) }

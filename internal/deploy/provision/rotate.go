@@ -80,6 +80,9 @@ func (j *job) keepLogKeyFor(w topology.Machine) []byte {
 	return j.keep(secretFile(Operator, logKeyFor(w)), func() []byte { return j.secret(LogKeyFile) })
 }
 
+// ErrStillInUse is why RetireKey refuses, with nothing changed, before the new key is in force.
+var ErrStillInUse = errors.New("the old key is still in use")
+
 // RetireKey deletes the key that RotateKey replaced, once the fleet's trust root names the new one.
 func RetireKey(f Folder, t *topology.Topology, p Party, opts Options) error {
 	name, err := rotatingKey(p)
@@ -108,7 +111,7 @@ func (j *job) checkNewKeyInForce() {
 	}
 	root := j.askFleet().Root
 	if !slices.Contains(root.Log.Keys, published.Log) && !slices.Contains(root.HardwareAuthorities, published.Authority) {
-		j.check(fmt.Errorf("the old key is still in use: version %d of the trust root is in force, and does not name the new one. Publish one that does", root.Version))
+		j.check(fmt.Errorf("%w: version %d of the trust root is in force, and does not name the new one. Publish one that does", ErrStillInUse, root.Version))
 	}
 }
 
