@@ -22,14 +22,14 @@ func init() {
 func archiveCommand(fs *flag.FlagSet) operatorFunc {
 	admin := fs.String("admin", "", "the `address` for metrics")
 	once := fs.Bool("once", false, "stop when the copy is up to date")
-	return func(ctx context.Context, op *api.Operator, args []string) error {
+	return func(ctx context.Context, _ *api.Operator, args []string) error {
 		env := serve.NewEnv("archive")
 		g, ctx := errgroup.WithContext(ctx)
 		ctx, stop := context.WithCancel(ctx)
 		g.Go(func() error { return serve.Admin(ctx, *admin, env) })
 		g.Go(func() error {
 			defer stop()
-			size, err := controller.KeepArchive(ctx, op, args[0], *once, env)
+			size, err := controller.KeepArchive(ctx, fs.Lookup("dir").Value.String(), args[0], *once, env)
 			if err == nil {
 				fmt.Printf("The archive holds %d entries.\n", size)
 			}

@@ -10,24 +10,27 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
-	"slices"
+	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 
 	"larchmere.example/blindlot/internal/base/durable"
-	"larchmere.example/blindlot/internal/operator/log/consensus"
 	"larchmere.example/blindlot/internal/operator/log/merkle"
-	"larchmere.example/blindlot/internal/operator/log/wal"
-	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/tiles"
 )
 
+// ErrOtherLog says that neither of an archive and a replica's log is the beginning of the other.
+var ErrOtherLog = errors.New("the archive holds another log: give this one an empty folder")
+
 // An Archive is a copy of the log in a folder, from which it can be restored once every replica's
 // disk is lost. It holds the full tiles, and one file with the newest checkpoint and the rest.
+// It is not safe for concurrent use.
 type Archive struct {
 	store *merkle.Store
 	head  machine
+
+	checked time.Time // when every file was last found sound
 }
 
 // OpenArchive opens the archive in dir, which is empty if dir is missing.
@@ -43,7 +46,7 @@ func OpenArchive(dir string) (*Archive, error) {
 		_, err = a.head.publish(a.head.checkpoint)
 	}
 	if err != nil || a.head.cosigned != a.head.tree.Size() {
-		return nil, fmt.Errorf("%s is damaged", a.headPath())
+		return nil, fmt.Errorf("%s is damaged: if the log still runs, remove that file and archive it again", a.headPath())
 	}
 	return a, nil
 }
@@ -58,40 +61,92 @@ func (a *Archive) headPath() string { return filepath.Join(a.store.Dir, "head") 
 // Size returns the number of entries that the archive holds.
 func (a *Archive) Size() uint64 { return uint64(a.head.tree.Size()) }
 
-// Pull extends the archive to a source's checkpoint, provided that this extends what it holds. Given
-// the tag that the last call returned, it lets a replica wait a second for news.
-func (a *Archive) Pull(ctx context.Context, source tiles.Client, tag string) (next string, err error) {
+// News is one replica's checkpoint.
+type News struct {
+	// Live is false if the replica hears no leader or is behind, so that the log may have more.
+	Live bool
+	// Tag lets the next Ask wait for another checkpoint.
+	Tag string
+
+	source tiles.Client
+	note   []byte
+	tree   checkpoint.Tree
+}
+
+// Ask returns a replica's checkpoint. Given the last one's tag, it lets the replica wait a second for another.
+func Ask(ctx context.Context, source tiles.Client, tag string) (News, error) {
 	header, note, err := source.Get(ctx, "checkpoint?wait="+url.QueryEscape(tag), checkpoint.MaxNoteSize)
 	if err != nil {
-		return "", err
+		return News{}, err
 	}
 	c, err := checkpoint.ParseNote(note)
 	if err != nil {
-		return "", err
+		return News{}, err
 	}
-	if c.Size <= a.Size() {
-		return header.Get("ETag"), nil
+	return News{Live: header.Get(staleHeader) == "", Tag: header.Get("ETag"), source: source, note: note, tree: c.Tree}, nil
+}
+
+// Take returns nil once the archive holds all that a checkpoint covers, and would restore. It reads every file back at
+// its first call and every few hours, and mends what is damaged from that replica.
+func (a *Archive) Take(ctx context.Context, news News) error {
+	read := func(t tlog.Tile) ([]byte, error) {
+		_, data, err := news.source.Get(ctx, tiles.Path(t), tiles.MaxBundleSize)
+		return data, err
 	}
-	head := a.head
-	head.tree, err = extend(a.store, head.tree, c.Size, func(t tlog.Tile) ([]byte, error) {
-		_, bundle, err := source.Get(ctx, tiles.Path(t), tiles.MaxBundleSize)
-		return bundle, err
-	}, func(uint64, []byte) {})
-	if err != nil {
-		return "", err
+	store := &merkle.Store{Dir: a.store.Dir, Repaired: func(tlog.Tile, error) {}, Copies: func(_ context.Context, t tlog.Tile) iter.Seq[[]byte] {
+		return func(yield func([]byte) bool) {
+			if data, err := read(t); err == nil {
+				yield(data)
+			}
+		}
+	}}
+	if stored, err := os.ReadFile(a.headPath()); err != nil || !bytes.Equal(stored, a.head.marshal()) {
+		a.checked = time.Time{} // the folder is new, or something else has written to it
+		if found, err := OpenArchive(a.store.Dir); err == nil && found.Size() > a.Size() {
+			a.head = found.head
+		}
 	}
-	if head, err = head.publish(note); err != nil {
-		return "", fmt.Errorf("%s does not extend the archive", source.Prefix)
+	due := time.Since(a.checked) > scrubEvery
+	head, err := a.headWith(ctx, store, news, read)
+	if err != nil || !due && head.cosigned == a.head.cosigned {
+		return err
 	}
-	if err := durable.MkdirAll(a.store.Dir); err != nil {
-		return "", err
+	if err := durable.MkdirAll(store.Dir); err != nil {
+		return err
 	}
 	// The commit point. Tiles beyond the old head are written again after a crash.
 	if err := durable.WriteFile(a.headPath(), head.marshal(), 0o600); err != nil {
-		return "", err
+		return err
 	}
-	a.head = head
-	return header.Get("ETag"), nil
+	if a.head = head; !due {
+		return nil
+	}
+	for tile := range head.tree.FullTilesSince(merkle.Tree{}) {
+		if err := errors.Join(ctx.Err(), store.Check(ctx, head.tree, tile)); err != nil {
+			return err
+		}
+	}
+	a.checked = time.Now()
+	return nil
+}
+
+// headWith returns the longer of the archive's head and the replica's, if one is the beginning of the other.
+func (a *Archive) headWith(ctx context.Context, store *merkle.Store, news News, read func(tlog.Tile) ([]byte, error)) (head machine, err error) {
+	head = a.head
+	if size := int64(news.tree.Size); size < head.tree.Size() {
+		proof, err := store.ProveTree(ctx, head.tree, size)
+		if err == nil && tlog.CheckTree(proof, head.tree.Size(), head.tree.Root(), size, news.tree.Root) != nil {
+			err = ErrOtherLog
+		}
+		return head, err
+	}
+	if head.tree, err = extend(store, head.tree, news.tree.Size, read, func(uint64, []byte) {}); err != nil {
+		return head, err
+	}
+	if head, err = head.publish(news.note); err != nil {
+		return head, ErrOtherLog
+	}
+	return head, nil
 }
 
 // extend grows a tree to size from the bundles that read gives, and passes each new entry to visit.
@@ -115,55 +170,4 @@ func extend(store *merkle.Store, tree merkle.Tree, size uint64, read func(tlog.T
 		}
 	}
 	return tree, nil
-}
-
-// A Rebuilder makes the App's state again from the log's entries.
-type Rebuilder interface {
-	// Visit is given every entry in order.
-	Visit(index uint64, entry []byte)
-	State() ([]byte, error)
-}
-
-// Restore makes the empty data folder of one replica hold the archived log. The other replicas then
-// start on empty folders, and copy it. Every witness must first cosign the archive, since a log that
-// went on from less than one of them has seen would be a fork.
-func Restore(ctx context.Context, cfg Config, env serve.Env, a *Archive, app Rebuilder) error {
-	if a.Size() == 0 {
-		return fmt.Errorf("%s holds no archive", a.store.Dir)
-	}
-	return withDisk(cfg, func(file *wal.File, disk consensus.Disk) error {
-		if disk.Snapshot.GetMetadata().GetIndex() > 0 || len(disk.Entries) > 0 || file.Dropped > 0 {
-			return fmt.Errorf("%s already holds a log replica", cfg.DataDir)
-		}
-		n, err := newNotary(cfg, env)
-		if err != nil {
-			return err
-		}
-		defer n.client.CloseIdleConnections()
-		restored, store := a.head, loneStore(string(cfg.DataDir))
-		read := func(t tlog.Tile) ([]byte, error) { return a.store.Tile(ctx, a.head.tree, t) }
-		if restored.tree, err = extend(store, merkle.Tree{}, a.Size(), read, app.Visit); err != nil {
-			return fmt.Errorf("reading the archive: %w", err)
-		}
-		if restored.state, err = app.State(); err != nil {
-			return err
-		}
-		if err := n.vouchFor(ctx, store, restored); err != nil {
-			return err
-		}
-		return file.Write(consensus.Restored(a.Size(), restored.marshal()))
-	})
-}
-
-// vouchFor returns nil if m's checkpoint is one that this log signed, and no witness has seen more.
-func (n *notary) vouchFor(ctx context.Context, store *merkle.Store, m machine) error {
-	// No signature leaves here unless the log made the same one before, or it could be made into a fork.
-	_, signatures, _ := bytes.Cut(n.sign(m.tree).checkpoint, []byte("\n\n"))
-	if !slices.ContainsFunc(slices.Collect(bytes.Lines(signatures)), func(line []byte) bool { return bytes.Contains(m.checkpoint, line) }) {
-		return errors.New("none of this replica's signing keys signed the archive's checkpoint")
-	}
-	if refusals := n.tryAll(ctx, store, m.tree); len(refusals) > 0 {
-		return fmt.Errorf("every witness must accept the archive's %d entries:\n%w", m.tree.Size(), errors.Join(refusals...))
-	}
-	return nil
 }

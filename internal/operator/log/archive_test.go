@@ -1,6 +1,7 @@
 package log
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -22,9 +23,21 @@ func (c *cluster) pull(dir string) *Archive {
 	c.audit(0)
 	a, err := OpenArchive(dir)
 	ok(c.t, err)
-	_, err = a.Pull(c.t.Context(), tiles.Client{HTTP: c.client, Prefix: "https://" + c.configs[0].Listen + "/log/"}, "")
-	ok(c.t, err)
+	ok(c.t, a.Take(c.t.Context(), c.news(0)))
 	return a
+}
+
+func (c *cluster) news(replica int) News {
+	c.t.Helper()
+	news, err := Ask(c.t.Context(), tiles.Client{HTTP: c.client, Prefix: "https://" + c.configs[replica].Listen + "/log/"}, "")
+	ok(c.t, err)
+	return news
+}
+
+func (c *cluster) restore(replica int, dir string) error {
+	a, err := OpenArchive(dir)
+	ok(c.t, err)
+	return Restore(c.t.Context(), c.configs[replica], serve.NewEnv("restore"), a, new(counter))
 }
 
 func TestALogWhoseDisksAreAllLostIsRestored(t *testing.T) {
@@ -38,11 +51,7 @@ func TestALogWhoseDisksAreAllLostIsRestored(t *testing.T) {
 	c.pull(whole)
 	c.pull(rotten)
 	ok(t, os.WriteFile(filepath.Join(rotten, "tile", "entries", "001"), []byte("rot"), 0o600))
-	restore := func(dir string) error {
-		a, err := OpenArchive(dir)
-		ok(t, err)
-		return Restore(t.Context(), c.configs[1], serve.NewEnv("restore"), a, new(counter))
-	}
+	restore := func(dir string) error { return c.restore(1, dir) }
 	c.stop(0, 1, 2)
 	wantError := func(err error, words string) {
 		t.Helper()
@@ -78,11 +87,55 @@ func TestAnArchiveTakesNoOtherLog(t *testing.T) {
 	other.add(300)
 	other.audit(0)
 	a := c.pull(dir)
-	if _, err := a.Pull(t.Context(), tiles.Client{HTTP: other.client, Prefix: "https://" + other.configs[0].Listen + "/log/"}, ""); err == nil {
+	if err := a.Take(t.Context(), other.news(0)); !errors.Is(err, ErrOtherLog) {
 		t.Error("it was extended by another log")
 	}
 	c.add(300)
 	if a = c.pull(dir); a.Size() != 303 {
 		t.Errorf("it holds %d entries", a.Size())
 	}
+}
+
+func TestAnArchiveTellsAShorterLogFromItsOwn(t *testing.T) {
+	c, other := startCluster(t), newCluster(t)
+	other.start(0, 1, 2)
+	c.add(3)
+	c.audit(0)
+	early := c.news(0)
+	c.add(297)
+	a := c.pull(t.TempDir())
+	ok(t, a.Take(t.Context(), early))
+	for _, more := range []int{3, 297} {
+		other.add(more)
+		other.audit(0)
+		if err := a.Take(t.Context(), other.news(0)); !errors.Is(err, ErrOtherLog) {
+			t.Errorf("beside another log of %d entries: %v", len(other.acked), err)
+		}
+	}
+}
+
+func TestAnArchiveMendsItself(t *testing.T) {
+	c, rotten, removed := startCluster(t), t.TempDir(), t.TempDir()
+	c.add(600)
+	c.pull(rotten)
+	flipBit(t, filepath.Join(rotten, "tile/entries/000"), 0.5)
+	flipBit(t, filepath.Join(rotten, "tile/0/001"), 0.5)
+	c.pull(rotten)
+	running := c.pull(removed)
+	ok(t, os.RemoveAll(removed))
+	ok(t, running.Take(t.Context(), c.news(0)))
+	c.stop(0, 1, 2)
+	for i, dir := range []string{rotten, removed} {
+		c.wipe(i)
+		ok(t, c.restore(i, dir))
+	}
+}
+
+func TestAReplicaWithNoLeaderIsNoProofOfAWholeArchive(t *testing.T) {
+	c := startCluster(t)
+	c.add(1)
+	c.audit(0)
+	eventually(t, "its news is live", func() bool { return c.news(0).Live })
+	c.stop(1, 2)
+	eventually(t, "its news is stale", func() bool { return !c.news(0).Live })
 }

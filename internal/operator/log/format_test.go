@@ -27,7 +27,7 @@ func TestTheFirstDiskFormatOpens(t *testing.T) {
 			ok(t, err)
 		}
 		if file.Dropped != 0 || disk.Generations[0] != 3 || m.tree.Size() != 262 || m.cosigned != 262 ||
-			string(m.state) != "last state" || len(m.timestamps()) < 5 {
+			string(m.state) != "last state" || len(timestamps(m.checkpoint)) < 5 {
 			t.Errorf("read %+v, %d entries, %d cosigned, state %q", disk.Promise, m.tree.Size(), m.cosigned, m.state)
 		}
 		for i := range uint64(262) {

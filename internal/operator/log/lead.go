@@ -89,7 +89,7 @@ func (t *term) Size() uint64  { return uint64(t.tree().Size()) }
 func (t *term) State() []byte { return t.view.Load().state }
 
 func (t *term) Witnessed() time.Time {
-	times := t.view.Load().timestamps()
+	times := timestamps(t.view.Load().checkpoint)
 	if len(times) == 0 {
 		return time.Time{}
 	}

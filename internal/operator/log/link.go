@@ -107,7 +107,7 @@ func (r *replica) receive(w http.ResponseWriter, req *http.Request) error {
 		switch {
 		case err != nil:
 			return problem.New(problem.Malformed, "%v", err)
-		case m.From != from || m.To != r.id:
+		case m.From != from || m.To != r.id || (m.Runs == nil) != (len(r.cfg.Peers) == consensus.FewestReplicas):
 			return problem.New(problem.Forbidden, "the two replicas' configs list different peers")
 		case m.Raft.GetType() == pb.MsgSnap:
 			replace(r.snapshots, m)

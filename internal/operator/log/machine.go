@@ -93,9 +93,9 @@ func (m machine) publish(note []byte) (machine, error) {
 	return m, nil
 }
 
-// timestamps returns those of the checkpoint's cosignatures, newest first.
-func (m machine) timestamps() (times []time.Time) {
-	if c, err := checkpoint.ParseNote(m.checkpoint); err == nil {
+// timestamps returns those of a checkpoint's cosignatures, newest first.
+func timestamps(note []byte) (times []time.Time) {
+	if c, err := checkpoint.ParseNote(note); err == nil {
 		for _, s := range c.Cosignatures {
 			times = append(times, time.Unix(s.Time, 0))
 		}

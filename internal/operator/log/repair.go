@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/operator/log/consensus"
 	"larchmere.example/blindlot/internal/operator/log/merkle"
 	"larchmere.example/blindlot/internal/verify/tiles"
 )
@@ -41,16 +42,21 @@ func (r *replica) copies(ctx context.Context, tile tlog.Tile) iter.Seq[[]byte] {
 
 // installSnapshots lets the core see a snapshot only once the full tiles under
 // it are on disk, so that acknowledging it means holding every entry. A snapshot
-// covers committed entries alone, so its tiles are right whoever sent it.
+// covers committed entries alone, so its tiles are right whoever sent it, unless a restore lies between.
 func (r *replica) installSnapshots(ctx context.Context) {
 	var have merkle.Tree
+	var term uint64 // in which the disk came to have that
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case m := <-r.snapshots:
-			if own := r.tree(); own.Size() > have.Size() {
-				have = own
+			v := r.view.Load()
+			if !consensus.SameBeginning(m.Raft.GetTerm(), v.Term) {
+				continue
+			}
+			if v.tree.Size() > have.Size() || !consensus.SameBeginning(term, v.Term) {
+				have, term = v.tree, v.Term
 			}
 			next, err := parseMachine(m.Raft.GetSnapshot().GetData())
 			if err == nil {

@@ -86,7 +86,8 @@ func newReplica(cfg Config, env serve.Env, id *mtls.Identity, file *wal.File, di
 		ID: r.id, Replicas: len(cfg.Peers), Generation: cfg.Generation,
 		// The top-level generator is ChaCha8, seeded by the operating system.
 		Run: rand.Uint64() | 1, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		Logger: &raft.DefaultLogger{Logger: slog.NewLogLogger(env.Log.Handler(), slog.LevelDebug)},
+		Logger:    &raft.DefaultLogger{Logger: slog.NewLogLogger(env.Log.Handler(), slog.LevelDebug)},
+		Witnessed: cfg.witnessedOn,
 	}, disk)
 	if err != nil {
 		return nil, err
@@ -155,6 +156,9 @@ func (r *replica) drain() error {
 	if old.Leader != status.Leader || old.Current != status.Current {
 		r.env.Log.Info("replica changed state", "term", status.Term, "leader", r.name(status.Leader), "current", status.Current, "size", r.machine.tree.Size())
 	}
+	if old.Outdated != status.Outdated && status.Outdated != 0 {
+		r.env.Log.Error("ignoring a peer whose restore is older than this log: empty its data folder", "peer", r.name(status.Outdated))
+	}
 	r.view.Store(&view{machine: r.machine, Status: status, applied: r.applied, changed: make(chan struct{})})
 	close(old.changed)
 	return nil
@@ -178,6 +182,9 @@ func (r *replica) carryOut(out consensus.Output) (err error) {
 	if out.Restore != nil {
 		if r.machine, err = parseMachine(out.Restore.GetData()); err != nil {
 			return fmt.Errorf("the leader's snapshot: %w", err)
+		}
+		if out.Restore.GetMetadata().GetIndex() == 0 && r.applied > 0 {
+			r.env.Log.Warn("this disk is from an earlier life of the log; peers will refill it")
 		}
 		r.applied = out.Restore.GetMetadata().GetIndex()
 		r.snapshotAt = r.applied

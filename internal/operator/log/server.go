@@ -17,7 +17,10 @@ import (
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
-const longPoll = time.Second
+const (
+	longPoll    = time.Second
+	staleHeader = "Blindlot-Stale"
+)
 
 // handler returns the replica's HTTP interface. Its requests end with ctx.
 func (r *replica) handler(ctx context.Context, app App, n *notary) http.Handler {
@@ -69,7 +72,7 @@ func (r *replica) serveCheckpoint(w http.ResponseWriter, req *http.Request) erro
 	case v.cosigned == 0:
 		return problem.New(problem.Unavailable, "the log has no cosigned checkpoint yet")
 	case v.Leader == 0 || r.sickness() != nil:
-		w.Header().Set("Blindlot-Stale", "1")
+		w.Header().Set(staleHeader, "1")
 	}
 	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
 	w.Header().Set("Cache-Control", "no-store")

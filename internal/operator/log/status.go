@@ -37,7 +37,7 @@ func (r *replica) status(n *notary) Status {
 	v := r.view.Load()
 	s := Status{
 		Name: r.cfg.Name, Generation: r.cfg.Generation, Term: v.Term, Leader: r.name(v.Leader),
-		Size: uint64(v.tree.Size()), Cosigned: uint64(v.cosigned), CosignedAt: r.quorumTime(v),
+		Size: uint64(v.tree.Size()), Cosigned: uint64(v.cosigned), CosignedAt: r.cfg.quorumTime(v.checkpoint),
 	}
 	if err := r.readiness(); err != nil {
 		s.Problem = err.Error()
@@ -54,10 +54,10 @@ func (r *replica) status(n *notary) Status {
 	return s
 }
 
-// quorumTime returns the time that a quorum of witnesses vouches for, or zero.
-func (r *replica) quorumTime(v *view) time.Time {
-	if times := v.timestamps(); len(times) >= r.cfg.Quorum {
-		return times[r.cfg.Quorum-1]
+// quorumTime returns the time that a quorum of witnesses vouches for in a checkpoint, or zero.
+func (c Config) quorumTime(note []byte) time.Time {
+	if times := timestamps(note); len(times) >= c.Quorum {
+		return times[c.Quorum-1]
 	}
 	return time.Time{}
 }
@@ -88,7 +88,7 @@ func (r *replica) observe(n *notary) {
 	}
 	gauge("size", "Entries that this replica has applied.", func(v *view) float64 { return float64(v.tree.Size()) })
 	gauge("cosigned_size", "Entries under the published checkpoint.", func(v *view) float64 { return float64(v.cosigned) })
-	gauge("term", "The Raft term.", func(v *view) float64 { return float64(v.Term) })
+	gauge("term", "The Raft term, within its era.", func(v *view) float64 { return float64(uint32(v.Term)) })
 	gauge("leader", "1 if this replica leads.", func(v *view) float64 {
 		if v.Leader == r.id {
 			return 1
@@ -96,7 +96,7 @@ func (r *replica) observe(n *notary) {
 		return 0
 	})
 	gauge("checkpoint_timestamp_seconds", "The time that a quorum of witnesses vouches for, or 0.", func(v *view) float64 {
-		return float64(max(r.quorumTime(v).Unix(), 0))
+		return float64(max(r.cfg.quorumTime(v.checkpoint).Unix(), 0))
 	})
 	gauge("failing_witnesses", "Witnesses whose last answer to this leader was no cosignature.", func(v *view) float64 {
 		if v.Leader != r.id {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -116,7 +115,10 @@ func (r *replica) serveStanding(n *notary) fallible {
 		if tree := r.tree(); req.URL.Query().Has("witnesses") {
 			ctx, cancel := context.WithTimeout(req.Context(), compareEvery*3/4)
 			defer cancel()
-			s.Witnessed = tree.Size() == 0 || len(n.witnesses)-len(n.tryAll(ctx, r.store, tree)) >= r.cfg.Quorum
+			if s.Witnessed = tree.Size() == 0; !s.Witnessed {
+				tried, _ := n.tryAll(ctx, r.store, tree)
+				s.Witnessed = len(tried.sigs) >= r.cfg.Quorum
+			}
 		}
 		return json.NewEncoder(w).Encode(s)
 	}
@@ -188,19 +190,25 @@ func (n *notary) failing() (count int) {
 	return count
 }
 
-// tryAll asks each witness once to cosign a committed tree, and returns the refusals.
-func (n *notary) tryAll(ctx context.Context, store *merkle.Store, tree merkle.Tree) (refusals []error) {
-	req, errs := n.sign(tree), make([]error, len(n.witnesses))
+// tryAll asks each witness once to cosign a committed tree, and returns the cosignatures and the refusals.
+func (n *notary) tryAll(ctx context.Context, store *merkle.Store, tree merkle.Tree) (r round, refusals []error) {
+	req, sigs, errs := n.sign(tree), make([]cosignature, len(n.witnesses)), make([]error, len(n.witnesses))
 	var asking sync.WaitGroup
 	for i, w := range n.witnesses {
 		asking.Go(func() {
 			// A client of its own, since this replica may begin to lead meanwhile.
 			once := &witness{index: w.index, url: w.url, key: w.key, client: w.client, log: w.log}
-			if _, err := once.cosign(ctx, store, req); err != nil {
-				errs[i] = fmt.Errorf("%s: %w", w.key.Name(), err)
-			}
+			sigs[i], errs[i] = once.cosign(ctx, store, req)
 		})
 	}
 	asking.Wait()
-	return slices.DeleteFunc(errs, func(err error) bool { return err == nil })
+	r.request = req
+	for i, err := range errs {
+		if err != nil {
+			refusals = append(refusals, fmt.Errorf("%s: %w", n.witnesses[i].key.Name(), err))
+		} else {
+			r.add(sigs[i])
+		}
+	}
+	return r, refusals
 }

@@ -18,7 +18,7 @@
 // has accepted, and counts only together with those very runs.
 //
 // No committed entry is lost as long as no second disk is damaged before the
-// first replica has caught up.
+// first replica has caught up. A disk from before a restore counts as empty: see Era.
 package consensus
 
 import (
@@ -64,6 +64,8 @@ type Config struct {
 	Run        uint64     // random, never zero, and new at every start
 	Rand       *rand.Rand // for challenges and timeouts
 	Logger     raft.Logger
+	// Witnessed returns the time of the newest cosigned checkpoint on a disk, applied or not, or zero.
+	Witnessed func(Disk) Era
 }
 
 // A Core is one run of one replica. It is not safe for concurrent use.
@@ -81,8 +83,11 @@ type Core struct {
 
 	silence, timeout int // ticks since a leader was heard, and until a campaign
 
-	rewrite bool // the next Output replaces the whole disk
-	outbox  []Message
+	outdated ID // the last peer that was heard from a restore that this log has outrun
+
+	rewrite   bool // the next Output replaces the whole disk
+	discarded bool // and empties the state machine
+	outbox    []Message
 }
 
 // An Output is work for the caller, to be done in the order of its fields.
@@ -98,6 +103,10 @@ func New(cfg Config, d Disk) (*Core, error) {
 	if d.Generations.of(cfg.ID) > cfg.Generation {
 		return nil, ErrReplaced
 	}
+	return newRun(cfg, d), nil
+}
+
+func newRun(cfg Config, d Disk) *Core {
 	c := &Core{cfg: cfg, storage: raft.NewMemoryStorage(), promise: d.Promise, saved: d.Promise}
 	c.promise.Generations[cfg.ID-1] = cfg.Generation
 	if d.Snapshot == nil {
@@ -118,7 +127,7 @@ func New(cfg Config, d Disk) (*Core, error) {
 			c.greet(p, 0, true)
 		}
 	}
-	return c, nil
+	return c
 }
 
 // must stops on an error that only a broken invariant can cause.
@@ -133,6 +142,9 @@ func must(err error) {
 func (c *Core) start() {
 	for _, p := range c.peers {
 		c.promise.Term = max(c.promise.Term, p.term)
+	}
+	if !c.last().Before(genesis) {
+		c.promise.Term = max(c.promise.Term, firstEra.firstTerm())
 	}
 	c.promise.Vote = c.cfg.ID
 	must(c.storage.SetHardState(&pb.HardState{
@@ -295,6 +307,9 @@ func (c *Core) HandOver(to ID) {
 // it before it calls any method again.
 func (c *Core) Next() (out Output, ok bool) {
 	var entries []*pb.Entry
+	if c.discarded {
+		out.Restore, c.discarded = NewSnapshot(Position{}, nil), false
+	}
 	if ok = c.node != nil && c.node.HasReady(); ok {
 		rd := c.node.Ready()
 		c.absorb(rd, &out)
@@ -363,12 +378,13 @@ type Status struct {
 	Awaited     []ID // peers that have not reported, while too few have for this replica to join
 	CaughtUp    bool // it holds every entry that was committed when it started
 	Current     bool // and has applied them
+	Outdated    ID   // a peer that is ignored, since it was restored while this log went on
 	Generations Generations
 }
 
 // Status returns the replica's status.
 func (c *Core) Status() Status {
-	s := Status{Term: c.promise.Term, CaughtUp: c.caughtUp, Current: c.current, Generations: c.promise.Generations}
+	s := Status{Term: c.promise.Term, CaughtUp: c.caughtUp, Current: c.current, Outdated: c.outdated, Generations: c.promise.Generations}
 	if c.node != nil {
 		s.Leader = ID(c.node.BasicStatus().Lead)
 		return s

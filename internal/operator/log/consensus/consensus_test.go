@@ -18,14 +18,14 @@ var (
 )
 
 // sweep simulates count schedules on all cores, and passes on each outcome.
-func sweep(first, count uint64, replicas int, f flaw, outcome func(seed uint64, s stats, err error)) {
+func sweep(first, count uint64, replicas int, f flaw, p plot, outcome func(seed uint64, s stats, err error)) {
 	var wg sync.WaitGroup
 	var mu sync.Mutex
 	workers := uint64(runtime.GOMAXPROCS(0))
 	for worker := range workers {
 		wg.Go(func() {
 			for seed := first + worker; seed < first+count; seed += workers {
-				s, err := simulate(seed, replicas, f)
+				s, err := simulate(seed, replicas, f, p)
 				mu.Lock()
 				outcome(seed, s, err)
 				mu.Unlock()
@@ -39,39 +39,47 @@ func sweep(first, count uint64, replicas int, f flaw, outcome func(seed uint64, 
 //
 //	go test ./internal/operator/log/consensus -run Simulation -v -schedules 100000 -timeout 1h
 func TestSimulation(t *testing.T) {
-	t.Run("three", func(t *testing.T) { testSimulation(t, FewestReplicas) })
-	t.Run("five", func(t *testing.T) { testSimulation(t, MostReplicas) })
+	for _, p := range []plot{oneLife, restoredAgain, restoredUnmarked} {
+		t.Run("three"+string(p), func(t *testing.T) { testSimulation(t, FewestReplicas, p) })
+		t.Run("five"+string(p), func(t *testing.T) { testSimulation(t, MostReplicas, p) })
+	}
 }
 
-func testSimulation(t *testing.T, replicas int) {
+func testSimulation(t *testing.T, replicas int, p plot) {
 	var sum stats
-	sweep(*firstSeed, *schedules, replicas, sound, func(seed uint64, s stats, err error) {
+	sweep(*firstSeed, *schedules, replicas, sound, p, func(seed uint64, s stats, err error) {
 		if err != nil {
 			t.Errorf("-seed %d -schedules 1: %v", seed, err)
 		}
 		sum = stats{
 			sum.Steps + s.Steps, sum.Commits + s.Commits, sum.Elections + s.Elections, sum.Crashes + s.Crashes,
-			sum.Damaged + s.Damaged, sum.Replaced + s.Replaced, sum.Snapshots + s.Snapshots,
+			sum.Damaged + s.Damaged, sum.Replaced + s.Replaced, sum.Snapshots + s.Snapshots, sum.Restores + s.Restores, sum.Foreign + s.Foreign,
 		}
 	})
 	t.Logf("%d schedules: %+v", *schedules, sum)
-	if *schedules >= 100 && min(sum.Commits, sum.Elections, sum.Damaged, sum.Replaced, sum.Snapshots) == 0 {
+	missesPlot := p != oneLife && sum.Foreign == 0
+	if *schedules >= 100 && (missesPlot || min(sum.Commits, sum.Elections, sum.Damaged, sum.Replaced, sum.Snapshots) == 0) {
 		t.Error("the schedules miss a kind of event")
 	}
 }
 
 // With -rates, this reports how often each flaw is caught.
 func TestEachPartOfTheRuleIsNeeded(t *testing.T) {
-	for _, f := range []flaw{trustsOwnDisk, ignoresTerm, ignoresLast, asksOnePeer, reusesRun, noGenerations, sendsThenSyncs, pairsNoRuns} {
+	for _, f := range []flaw{trustsOwnDisk, ignoresTerm, ignoresLast, asksOnePeer, reusesRun, noGenerations, sendsThenSyncs, pairsNoRuns, restoresInOneEra, keepsUnmarked} {
+		p := map[flaw]plot{restoresInOneEra: restoredAgain, keepsUnmarked: restoredUnmarked}[f]
 		replicas := FewestReplicas
 		if f == pairsNoRuns {
 			replicas = MostReplicas
 		}
-		const batch, limit = 32, 5000
+		const limit = 5000
+		batch := uint64(32)
+		if f == keepsUnmarked {
+			batch = 2 // some of its schedules end only as a storm, after a minute
+		}
 		var tried, caught uint64
 		var example error
 		for ; tried < *rates || caught == 0 && tried < limit; tried += batch {
-			sweep(tried, batch, replicas, f, func(_ uint64, _ stats, err error) {
+			sweep(tried, batch, replicas, f, p, func(_ uint64, _ stats, err error) {
 				if err != nil && !strings.Contains(err.Error(), storm) {
 					caught, example = caught+1, err
 				}
@@ -86,8 +94,8 @@ func TestEachPartOfTheRuleIsNeeded(t *testing.T) {
 
 func TestASeedFixesItsSchedule(t *testing.T) {
 	for seed := range uint64(10) {
-		first, _ := simulate(seed, FewestReplicas, sound)
-		if second, _ := simulate(seed, FewestReplicas, sound); first != second {
+		first, _ := simulate(seed, FewestReplicas, sound, oneLife)
+		if second, _ := simulate(seed, FewestReplicas, sound, oneLife); first != second {
 			t.Errorf("seed %d gave %+v, then %+v", seed, first, second)
 		}
 	}

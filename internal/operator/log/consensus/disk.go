@@ -57,9 +57,9 @@ func Genesis() Disk {
 }
 
 // Restored returns the disk of a replica whose state machine comes from a copy of a log with so many
-// entries. A longer copy stands later, so it prevails if replicas are restored from several.
-func Restored(entries uint64, state []byte) Disk {
-	at := Position{Term: genesis.Term + 1, Index: genesis.Index + entries}
+// entries. If replicas are restored from several, the last restore prevails, or the longest of one era.
+func Restored(era Era, entries uint64, state []byte) Disk {
+	at := Position{Term: era.firstTerm(), Index: genesis.Index + entries}
 	return Disk{Promise: Promise{Term: at.Term}, Snapshot: NewSnapshot(at, state)}
 }
 

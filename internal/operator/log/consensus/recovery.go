@@ -100,6 +100,9 @@ func (c *Core) stepHello(p *peer, m Message) error {
 		return nil
 	}
 	c.learnGenerations(h.Generations)
+	if !c.meetEra(p, h) {
+		return nil
+	}
 
 	known := m.FromRun == p.run
 	if !known && h.Answer == p.challenge {
@@ -107,6 +110,13 @@ func (c *Core) stepHello(p *peer, m Message) error {
 	}
 	if m.ToRun == c.cfg.Run {
 		c.takeReport(p, h)
+	}
+	if c.node == nil && len(c.peers)-len(c.Status().Awaited) >= c.quorum() {
+		if c.outlived() {
+			c.discardDisk()
+			return nil
+		}
+		c.start()
 	}
 	if h.Ask || !known || m.ToRun != c.cfg.Run {
 		c.greet(p, h.Challenge, false)
@@ -164,7 +174,4 @@ func (c *Core) takeReport(p *peer, h *Hello) {
 		p.last = h.Last
 	}
 	p.reported, p.term = true, max(p.term, h.Term)
-	if c.node == nil && len(c.peers)-len(c.Status().Awaited) >= c.quorum() {
-		c.start()
-	}
 }

@@ -16,15 +16,17 @@ import (
 type flaw string
 
 const (
-	sound          flaw = ""
-	trustsOwnDisk  flaw = "a replica trusts its own disk"
-	ignoresTerm    flaw = "it learns last entries but not terms"
-	ignoresLast    flaw = "it learns terms but not last entries"
-	asksOnePeer    flaw = "it learns from one peer only"
-	reusesRun      flaw = "runs are not told apart"
-	noGenerations  flaw = "a replacement has no higher generation"
-	pairsNoRuns    flaw = "among five, a vote counts with any run"
-	sendsThenSyncs flaw = "messages leave before the write is durable"
+	sound            flaw = ""
+	trustsOwnDisk    flaw = "a replica trusts its own disk"
+	ignoresTerm      flaw = "it learns last entries but not terms"
+	ignoresLast      flaw = "it learns terms but not last entries"
+	asksOnePeer      flaw = "it learns from one peer only"
+	reusesRun        flaw = "runs are not told apart"
+	noGenerations    flaw = "a replacement has no higher generation"
+	pairsNoRuns      flaw = "among five, a vote counts with any run"
+	sendsThenSyncs   flaw = "messages leave before the write is durable"
+	restoresInOneEra flaw = "a restore opens no era"
+	keepsUnmarked    flaw = "a disk of the unmarked era is kept"
 )
 
 // A world is three or five machines and a network, driven by one seed. Time is in
@@ -45,13 +47,15 @@ type world struct {
 	zombies  []*machine // replaced, and still running
 	damaged  *machine   // its disk went back, and it has not caught up yet
 
+	restores // of the whole cluster, in some schedules
+
 	// What must hold.
 	history []uint64      // the state after each committed index
 	leaders map[uint64]ID // by term
 	stats   stats
 }
 
-type stats struct{ Steps, Commits, Elections, Crashes, Damaged, Replaced, Snapshots int }
+type stats struct{ Steps, Commits, Elections, Crashes, Damaged, Replaced, Snapshots, Restores, Foreign int }
 
 // A machine is a disk, and perhaps a running core with its state machine.
 type machine struct {
@@ -100,7 +104,7 @@ func (quiet) Panicf(format string, args ...any) { panic(fmt.Sprintf("raft: "+for
 
 // simulate runs one schedule: a storm of faults, then a calm in which all
 // replicas must agree on a new entry.
-func simulate(seed uint64, replicas int, f flaw) (s stats, err error) {
+func simulate(seed uint64, replicas int, f flaw, p plot) (s stats, err error) {
 	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), flaw: f, replicas: replicas, machines: make([]*machine, replicas+1), history: []uint64{0, 0}, leaders: map[uint64]ID{}}
 	defer func() {
 		if s = w.stats; err == nil {
@@ -121,6 +125,7 @@ func simulate(seed uint64, replicas int, f flaw) (s stats, err error) {
 		}
 	})
 	w.every(int(w.oneOf(1, 4, 15))*tick, w.propose)
+	w.stage(p)
 	w.runUntil(400*tick, func() bool { return false })
 
 	w.calm, w.cut, w.loss, w.late, w.powerLoss = true, [MostReplicas + 1][MostReplicas + 1]bool{}, 0, 0, 0
@@ -130,7 +135,7 @@ func simulate(seed uint64, replicas int, f flaw) (s stats, err error) {
 	goal := uint64(len(w.history))
 	if !w.runUntil(w.now+400*tick, func() bool {
 		for _, m := range w.machines[1:] {
-			if m.core == nil || m.applied < goal || !m.core.Status().Current {
+			if m.core == nil || w.outlived(m) || m.applied < goal || !m.core.Status().Current {
 				return false
 			}
 		}
@@ -234,11 +239,12 @@ func (w *world) crash(m *machine) {
 		w.restartLater(m)
 		return
 	}
-	if (w.damaged == nil || w.damaged == m) && w.chance(0.6) {
+	if w.mayDamage(m) && w.chance(0.6) {
 		back := []int{2, 1 + w.rand.IntN(6), 1 + w.rand.IntN(len(m.past)+1), len(m.past) + 1}[w.rand.IntN(4)]
 		if m.disk = (Disk{}); back <= len(m.past) {
 			m.disk = m.past[len(m.past)-back]
 		}
+		w.maybeForeign(m)
 		w.damaged = m
 		w.stats.Damaged++
 	}
@@ -248,7 +254,7 @@ func (w *world) crash(m *machine) {
 // replace provisions a new machine. The old one may keep running, and may
 // keep getting messages.
 func (w *world) replace(old *machine) {
-	if w.damaged != nil && w.damaged != old {
+	if !w.mayDamage(old) {
 		return
 	}
 	m := &machine{id: old.id, generation: old.generation + 1}
@@ -269,10 +275,10 @@ func (w *world) restartLater(m *machine) {
 		if w.flaw == reusesRun {
 			run = 1
 		}
-		core, err := New(Config{ID: m.id, Replicas: w.replicas, Generation: m.generation, Run: run, Rand: w.rand, Logger: quiet{}}, m.disk)
+		core, err := New(Config{ID: m.id, Replicas: w.replicas, Generation: m.generation, Run: run, Rand: w.rand, Logger: quiet{}, Witnessed: neverWitnessed}, m.disk)
 		must(err)
 		m.core = core
-		w.restore(m, m.disk.Snapshot.GetMetadata().GetIndex(), m.disk.Snapshot.GetData())
+		w.load(m)
 		w.drive(m, func() {})
 		w.tick(m, core)
 	})
@@ -382,6 +388,7 @@ func (w *world) deliver(wire []byte) {
 		return
 	}
 	w.drive(m, func() {
+		w.hideOutlived(m, msg)
 		if w.flaw == pairsNoRuns {
 			msg.Runs = nil
 		}
@@ -397,6 +404,9 @@ func (w *world) deliver(wire []byte) {
 // apply checks that every replica commits the same history, for all time. An
 // entry that was committed and then lost would be overwritten by another.
 func (w *world) apply(m *machine, out Output) {
+	if w.outlived(m) {
+		return
+	}
 	if out.Restore != nil {
 		w.stats.Snapshots++
 		w.restore(m, out.Restore.GetMetadata().GetIndex(), out.Restore.GetData())
@@ -427,7 +437,11 @@ func number(data []byte) uint64 {
 }
 
 func (w *world) observe(m *machine) {
+	if w.outlived(m) {
+		return
+	}
 	s := m.core.Status()
+	w.observeRefill(m, s)
 	if m == w.damaged && s.CaughtUp {
 		w.damaged = nil
 	}

@@ -1,0 +1,119 @@
+package log
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
+	"golang.org/x/sync/errgroup"
+
+	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/operator/log/consensus"
+	"larchmere.example/blindlot/internal/operator/log/merkle"
+	"larchmere.example/blindlot/internal/operator/log/wal"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/verify/tiles"
+)
+
+// A Rebuilder makes the App's state again from the log's entries.
+type Rebuilder interface {
+	// Visit is given every entry in order.
+	Visit(index uint64, entry []byte)
+	State() ([]byte, error)
+}
+
+// Restore makes the empty data folder of one replica hold the archived log, in a new era. The other replicas then
+// copy it, whatever their folders held. Every witness must first cosign the archive, since a log that
+// went on from less than one of them has seen would be a fork.
+func Restore(ctx context.Context, cfg Config, env serve.Env, a *Archive, app Rebuilder) error {
+	if a.Size() == 0 {
+		return fmt.Errorf("%s holds no archive", a.store.Dir)
+	}
+	return withDisk(cfg, func(file *wal.File, disk consensus.Disk) error {
+		if disk.Snapshot.GetMetadata().GetIndex() > 0 || len(disk.Entries) > 0 || file.Dropped > 0 {
+			return fmt.Errorf("%s already holds a log replica", cfg.DataDir)
+		}
+		if err := checkLogIsDown(ctx, cfg); err != nil {
+			return err
+		}
+		n, err := newNotary(cfg, env)
+		if err != nil {
+			return err
+		}
+		defer n.client.CloseIdleConnections()
+		restored, store := a.head, loneStore(string(cfg.DataDir))
+		read := func(t tlog.Tile) ([]byte, error) { return a.store.Tile(ctx, a.head.tree, t) }
+		if restored.tree, err = extend(store, merkle.Tree{}, a.Size(), read, app.Visit); err != nil {
+			return fmt.Errorf("reading the archive: %w", err)
+		}
+		if restored.state, err = app.State(); err != nil {
+			return err
+		}
+		// Witnesses count whole seconds, and the era must be later than any cosignature or restore before it.
+		if err := sleep.For(ctx, time.Second); err != nil {
+			return err
+		}
+		vouched, err := n.vouchFor(ctx, store, restored)
+		if err != nil {
+			return err
+		}
+		return file.Write(consensus.Restored(cfg.eraOf(vouched), a.Size(), restored.marshal()))
+	})
+}
+
+// checkLogIsDown refuses to restore a log that still has a leader, and whose disks hold more than an archive can.
+func checkLogIsDown(ctx context.Context, cfg Config) error {
+	id, err := mtls.Load(cfg.TLS)
+	if err != nil {
+		return err
+	}
+	client := id.HTTPClient(mtls.Log)
+	defer client.CloseIdleConnections()
+	ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
+	defer cancel()
+	var g errgroup.Group
+	for _, p := range cfg.Peers {
+		g.Go(func() error {
+			if news, err := Ask(ctx, tiles.Client{HTTP: client, Prefix: p.URL("/log/")}, ""); err == nil && news.Live {
+				return fmt.Errorf("%s still carries the log. To refill one replica, start it on an empty folder. To restore the log, stop every replica first", p.Name)
+			}
+			return nil
+		})
+	}
+	return g.Wait()
+}
+
+// vouchFor returns m's checkpoint cosigned afresh, if it is one that this log signed, and no witness has seen more.
+func (n *notary) vouchFor(ctx context.Context, store *merkle.Store, m machine) ([]byte, error) {
+	// No signature leaves here unless the log made the same one before, or it could be made into a fork.
+	_, signatures, _ := bytes.Cut(n.sign(m.tree).checkpoint, []byte("\n\n"))
+	if !slices.ContainsFunc(slices.Collect(bytes.Lines(signatures)), func(line []byte) bool { return bytes.Contains(m.checkpoint, line) }) {
+		return nil, errors.New("none of this replica's signing keys signed the archive's checkpoint")
+	}
+	cosigned, refusals := n.tryAll(ctx, store, m.tree)
+	if len(refusals) > 0 {
+		return nil, fmt.Errorf("every witness must accept the archive's %d entries:\n%w", m.tree.Size(), errors.Join(refusals...))
+	}
+	return cosigned.note(), nil
+}
+
+// eraOf returns the era of a restore that the witnesses vouched for in note. It is by their clocks, since a replica's may be wrong.
+func (c Config) eraOf(note []byte) consensus.Era {
+	return consensus.Era(max(c.quorumTime(note).Unix(), 0))
+}
+
+// witnessedOn implements consensus.Config.Witnessed.
+func (c Config) witnessedOn(d consensus.Disk) consensus.Era {
+	for _, e := range slices.Backward(d.Entries) {
+		if note, ok := bytes.CutPrefix(e.GetData(), checkpointCommand(nil)); ok {
+			return c.eraOf(note)
+		}
+	}
+	m, _ := parseMachine(d.Snapshot.GetData()) // it was parsed when it was loaded or installed
+	return c.eraOf(m.checkpoint)
+}

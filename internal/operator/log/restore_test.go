@@ -1,0 +1,123 @@
+package log
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"larchmere.example/blindlot/internal/operator/log/consensus"
+	"larchmere.example/blindlot/internal/operator/log/wal"
+)
+
+// agedBackup gives the log a snapshot and several terms. It archives the log, stops it, and backs up replica 2.
+func (c *cluster) agedBackup() (archive string, putBack func()) {
+	for range 2 {
+		c.add(2)
+		c.audit(0, 1, 2)
+		_, leader := c.lead()
+		c.stop(leader)
+		c.start(leader)
+	}
+	c.compact()
+	c.add(1)
+	c.audit(0, 1, 2)
+	archive = c.t.TempDir()
+	c.pull(archive)
+	c.stop(0, 1, 2)
+	return archive, c.backup(2)
+}
+
+// outlast acknowledges entries, and then starts every replica again, one of them on an old disk.
+func (c *cluster) outlast(putBack func()) {
+	c.start(0, 1, 2)
+	c.add(3)
+	c.audit(0, 1, 2)
+	c.stop(0, 1, 2)
+	putBack()
+	c.start(0, 1, 2)
+	c.audit(0, 1, 2)
+	c.add(1)
+	c.audit(0, 1, 2)
+}
+
+func TestADiskFromBeforeARestoreCountsAsEmpty(t *testing.T) {
+	c := startCluster(t)
+	for _, emptied := range []int{3, 1} {
+		archive, putBack := c.agedBackup()
+		for i := range emptied {
+			c.wipe(i)
+		}
+		ok(t, c.restore(0, archive))
+		c.outlast(putBack)
+	}
+}
+
+// rewrite changes a stopped replica's Raft file.
+func (c *cluster) rewrite(replica int, change func(*consensus.Disk)) {
+	ok(c.t, withDisk(c.configs[replica], func(file *wal.File, d consensus.Disk) error {
+		change(&d)
+		return file.Write(d)
+	}))
+}
+
+// Release 04e153e counts terms from 1 in a new log, and from 2 again after a restore.
+func TestADiskFromBeforeAnUnmarkedRestoreCountsAsEmpty(t *testing.T) {
+	c := startCluster(t)
+	unmark := func(d *consensus.Disk) {
+		low := func(term uint64) *uint64 { return new(max(term%(1<<32), 2)) }
+		d.Term, d.Snapshot.Metadata.Term = *low(d.Term), low(d.Snapshot.GetMetadata().GetTerm())
+		for _, e := range d.Entries {
+			e.Term = low(e.GetTerm())
+		}
+	}
+	archive, _ := c.agedBackup()
+	c.rewrite(2, unmark)
+	putBack := c.backup(2)
+	for i := range 3 {
+		c.wipe(i)
+	}
+	ok(t, c.restore(0, archive))
+	c.rewrite(0, unmark)
+	c.outlast(putBack)
+}
+
+func TestALogThatRunsIsNotRestored(t *testing.T) {
+	c, archive := startCluster(t), t.TempDir()
+	c.add(1)
+	c.audit(0, 1, 2)
+	c.pull(archive)
+	c.stop(0)
+	c.wipe(0)
+	c.add(1)
+	eventually(t, "the restore names a replica that runs", func() bool {
+		c.wipe(0)
+		err := c.restore(0, archive)
+		return err != nil && strings.Contains(err.Error(), "still carries the log")
+	})
+}
+
+func TestARestoreThatTheLogHasOutrunErasesNothing(t *testing.T) {
+	c, archive := startCluster(t), t.TempDir()
+	c.add(1)
+	c.audit(0, 1, 2)
+	c.pull(archive)
+	c.stop(0, 1, 2)
+	c.wipe(0)
+	ok(t, c.restore(0, archive))
+	putBack := c.backup(0)
+	c.wipe(0)
+	c.start(0, 1, 2)
+	c.add(5)
+	c.audit(0, 1, 2)
+
+	c.stop(0)
+	putBack()
+	c.start(0)
+	time.Sleep(time.Second)
+	c.add(1)
+	c.audit(1, 2)
+	if status, _, _ := c.get(0, "/log/checkpoint"); status != http.StatusServiceUnavailable {
+		t.Errorf("the restored replica answers %d", status)
+	}
+}
