@@ -38,16 +38,11 @@ func TestSuspension(t *testing.T) {
 		if a := p.answer("after a nap"); a.Seat == seat || a.Checkpoint.Size != f.Log.Size() {
 			t.Fatalf("used what it prepared before: %+v", a.Details)
 		}
-		// The new draw is made ahead of the view, so it may meet the same seat. Only that costs a redraw.
-		drawn := p.draws[0]
-		if drawn.Kind != client.Ahead {
+		// A nap cannot be told from a step of the clock, which must free no draw. So the phone pays to leave the seat.
+		if drawn := p.draws[0]; drawn.Kind != client.Prepared {
 			t.Fatalf("after the nap it drew %+v", drawn)
 		}
-		if drawn.Seat == seat {
-			p.wantRedraws(1)
-		} else {
-			p.wantRedraws(0)
-		}
+		p.wantRedraws(1)
 
 		// It falls asleep between verifying a seat and sealing to it.
 		f.Gateway = func(fabrictest.Request) error { slept.Store(int64(time.Hour)); return nil }

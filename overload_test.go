@@ -137,11 +137,17 @@ func TestOverloadAfterTheDrawIsAFailureLikeAnyOther(t *testing.T) {
 		for i := 2; i < draw.AlarmRun; i++ {
 			p.fail(fmt.Sprint("question ", i), blindlot.Busy)
 		}
-		p.fail("the last straw", blindlot.SteeringSuspected)
+		// The code accuses nobody, since the load may be real. The alarm is raised all the same.
+		wantAlarm := func(err error) {
+			if status, _ := p.Status(); !status.SteeringSuspected || !errors.Is(err, blindlot.SteeringSuspected) {
+				t.Fatalf("no alarm: %v", err)
+			}
+		}
+		wantAlarm(p.fail("the last straw", blindlot.Busy))
 
 		refuse(f, longWait, anyRequest)
 		time.Sleep(time.Minute)
-		p.fail("refused before its draw", blindlot.SteeringSuspected)
+		wantAlarm(p.fail("refused before its draw", blindlot.Busy))
 	})
 }
 

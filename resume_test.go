@@ -373,9 +373,17 @@ func TestANodesSealedVerdictIsFinal(t *testing.T) {
 				if err != nil {
 					t.Fatal(err)
 				}
-				// Each verdict ends the tie, or a bad seat could keep its victim.
-				if _, _, err := read(s); blindlot.CodeOf(err) != want || f.Started() != 13 || p.freeDraws() != 13 {
+				// The same request returns to its seat for a while, or an SDK's retries would each be a draw.
+				if _, _, err := read(s); blindlot.CodeOf(err) != want || f.Started() != 13 || p.freeDraws() != 1 {
 					t.Errorf("got %v, after %d inferences and %d draws", err, f.Started(), p.freeDraws())
+				}
+				// No retry prolongs that, or a bad seat could keep its victim.
+				for range 2 {
+					time.Sleep(6 * time.Minute)
+					p.fail("q", want)
+				}
+				if p.freeDraws() != 2 {
+					t.Errorf("twelve minutes later it has made %d draws", p.freeDraws())
 				}
 				p.wantRedraws(0)
 			})

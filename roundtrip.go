@@ -32,6 +32,7 @@ func (c *Client) RoundTrip(req *http.Request) (*http.Response, error) {
 	switch openai.RouteOf(req) {
 	case openai.Chat:
 	case openai.Responses:
+		q.UntilEOF = true
 		translation, q.Body, err = openai.NewResponse(body, &c.items)
 	case openai.Embeddings:
 		q.Chat, q.Path = false, chat.EmbeddingsPath

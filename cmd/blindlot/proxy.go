@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"os"
 	"path/filepath"
 	"time"
@@ -53,7 +52,7 @@ func runProxy(ctx context.Context, args []string) error {
 		fmt.Fprintln(os.Stderr, "Its API key is in", filepath.Join(device.state, proxy.KeyFile))
 	}
 
-	server := &http.Server{Handler: proxy.Handler(client, proxy.Options{Key: key, Account: account}), ReadHeaderTimeout: 10 * time.Second}
+	server := proxy.NewServer(proxy.Handler(client, proxy.Options{Key: key, Account: account}))
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(listener) }()
 	select {

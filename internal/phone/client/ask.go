@@ -3,16 +3,12 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
-	"sync/atomic"
 	"time"
 
-	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/phone/question"
 	"larchmere.example/blindlot/internal/phone/seal"
-	"larchmere.example/blindlot/internal/phone/wallet"
 	"larchmere.example/blindlot/internal/wire/bhttp"
 	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/envelope"
@@ -37,6 +33,8 @@ type Question struct {
 	// Path, if Chat is not set, names another JSON API of the node's, for a Body that the caller has cleaned.
 	// With neither, Body is a plain question: text, or a photo.
 	Path string
+	// UntilEOF says that the app learns of the answer's end only once the Stream has returned io.EOF.
+	UntilEOF bool
 	// MaxAttempts limits how many envelopes the call seals. Zero means the default.
 	MaxAttempts int
 }
@@ -81,7 +79,10 @@ func (q Question) clean() (cleaned, error) {
 	var c cleaned
 	head := &bhttp.Request{Method: http.MethodPost, Scheme: "https", Authority: "node.invalid", Path: q.Path}
 	body := q.Body
-	var turns []draw.Turn
+	var (
+		turns   []draw.Turn
+		setting []byte
+	)
 	switch {
 	case q.Chat:
 		request, err := chat.Parse(body)
@@ -90,8 +91,9 @@ func (q Question) clean() (cleaned, error) {
 		}
 		head.Path = chat.Path
 		body = request.Encode()
+		setting = request.Setting()
 		for _, turn := range request.Turns() {
-			turns = append(turns, draw.Turn{User: turn.User, Replied: turn.Followed, Answer: turn.Answer})
+			turns = append(turns, draw.Turn{User: turn.User, Text: turn.Text, Replied: turn.Followed, Answer: turn.Answer})
 			c.said = turn.Answer
 		}
 	case q.Path == "":
@@ -111,7 +113,7 @@ func (q Question) clean() (cleaned, error) {
 	c.request = seal.Request{Head: head, Body: body}
 	c.chat = len(turns) > 0
 	if c.chat {
-		c.content = draw.Chat(turns)
+		c.content = draw.Chat(turns, setting)
 	} else {
 		c.content = draw.Single(head.Path, body)
 	}
@@ -123,6 +125,11 @@ type asking struct {
 	*run
 	cleaned cleaned
 	cancel  context.CancelFunc
+	// taken says that the app left a stream by itself, when it had what it could take for a whole answer.
+	// teased says that it had that much, and yet was left to wait for the end.
+	taken, teased bool
+	// reopen gives the question its seat back. It is nil unless the question is on record as answered.
+	reopen func(draw.Ending)
 }
 
 // begin claims the seat that is already a question's own, if any. It waits for no server,
@@ -186,73 +193,5 @@ func (r *run) details() Details {
 		Draws:       r.draws,
 		Attempts:    r.machine.Attempts(),
 		Receipt:     receipt,
-	}
-}
-
-// stalled is how long the servers must have kept a user waiting for the user's giving up to count against them.
-const stalled = 2 * time.Second
-
-// end records how a question ended, and returns the error for the app. text is that of the answer as it
-// reached the app, and waited is how long the app had been waiting for more.
-func (a *asking) end(cause error, text string, waited time.Duration) error {
-	c := a.client
-	defer c.inFlight.Add(-1)
-	defer a.cancel()
-	var failure *Error
-	if cause != nil {
-		failure = explain(a.ctx, cause)
-	}
-	a.cancelAnswer()
-	if failure != nil {
-		a.endAttempt(failure)
-	} else {
-		a.endAttempt(nil)
-	}
-	if a.cleaned.chat && a.recipient != nil {
-		c.kept.keep(a.seating.Tie, a.recipient, c.now())
-	}
-
-	alarm := a.recordEnd(a.ending(failure, waited), a.cleaned.said+text)
-	switch {
-	case failure == nil:
-		return nil
-	case alarm && (failure.Code == Unavailable || failure.Code == Busy):
-		return &Error{SteeringSuspected, fmt.Errorf("many questions have gone unanswered, this one as %w: %w", failure.Code, failure.Err)}
-	default:
-		return failure
-	}
-}
-
-// recordEnd stores a run's end, and reports whether the steering alarm is raised. If that fails,
-// the question stays on record as in flight, which is the safe side.
-func (r *run) recordEnd(how draw.Ending, text string) bool {
-	c := r.client
-	seating, seated, unused := r.seating, r.draws > 0, r.purse.unused()
-	var alarm atomic.Bool
-	_ = c.record(r.ctx, func(st *device.State) error {
-		if seated {
-			st.Draws.End(seating, how, text, c.now())
-		}
-		wallet.Put(&st.Wallet, unused...)
-		st.Overloaded = c.network.noteOverload(st.Overloaded)
-		alarm.Store(st.Draws.Alarm.Raised())
-		return nil
-	})
-	return alarm.Load()
-}
-
-// ending says whether a question's tie ends, and whether its failure counts toward the steering alarm.
-func (a *asking) ending(failure *Error, waited time.Duration) draw.Ending {
-	canceled := failure != nil && failure.Code == Canceled
-	switch {
-	case a.answer.settled:
-		// That holds even if the app closed the stream without reading to its end, as SDKs do after the last event.
-		return draw.Answered
-	case failure == nil:
-		return draw.Unanswered
-	case !a.reached || failure.Code == StorageFailed || canceled && waited < stalled:
-		return draw.Abandoned
-	default:
-		return draw.Unanswered
 	}
 }

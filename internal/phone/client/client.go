@@ -42,6 +42,7 @@ type Client struct {
 	door     door
 	trust    trust
 	kept     kept
+	streams  openStreams
 	refiller *wallet.Refiller
 
 	lastBatch atomic.Pointer[time.Time] // when tokens were last asked for
@@ -192,17 +193,20 @@ const callLimit = 30 * time.Second
 func (c *Client) pinned(ctx context.Context, call func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
-	began := c.now()
-	pin := func(st *device.State) error {
-		st.Draws.Pin(began)
+	var until time.Time
+	err := device.Update(ctx, c.opts.Storage, func(st *device.State) error {
+		c.kept.keepHeld(&st.Draws, c.now())
+		until = st.Draws.Await(c.now(), callLimit)
 		return nil
-	}
-	if err := device.Update(ctx, c.opts.Storage, pin); err != nil {
+	})
+	if err != nil {
 		return explain(ctx, storageError(err))
 	}
-	err := call(ctx)
-	// Prepare may have drawn meanwhile.
-	pinErr := c.record(ctx, pin)
+	err = call(ctx)
+	pinErr := c.record(ctx, func(st *device.State) error {
+		st.Draws.EndWait(until)
+		return nil
+	})
 	switch {
 	case err != nil:
 		return explain(ctx, err)

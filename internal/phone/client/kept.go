@@ -24,6 +24,9 @@ type kept struct {
 	chats map[draw.TieID]keptBundle
 	// forDraw is the last preparation for a held draw, and forChat the last for a chat's next turn.
 	forDraw, forChat *preparation
+	// held is the last draw that this client prepared, and heldAt its time by the monotonic clock.
+	held   draw.Pick
+	heldAt time.Time
 }
 
 type keptBundle struct {
@@ -53,6 +56,20 @@ func (k *kept) slot(tie draw.TieID) **preparation {
 		return &k.forDraw
 	}
 	return &k.forChat
+}
+
+func (k *kept) drew(pick draw.Pick) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.held = pick
+	k.heldAt = time.Now()
+}
+
+// keepHeld keeps a step of the wall clock from ending a draw that this client prepared.
+func (k *kept) keepHeld(draws *draw.State, now time.Time) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	draws.KeepHeld(k.held, time.Since(k.heldAt), now)
 }
 
 // offer makes a preparation the one that a question at its seat will find.

@@ -66,6 +66,7 @@ func (c *Client) prepareOnce(ctx context.Context, draft *Question) {
 	}
 	// st is a copy that is never stored, so claiming from it only looks.
 	now := c.now()
+	c.kept.keepHeld(&st.Draws, now)
 	mayDraw, held := st.Draws.CanPrepare(now), st.Draws.Held
 	tie, chatSeat, hasChat := st.Draws.NewestChat(now)
 	var photo, chatPhoto []byte

@@ -38,6 +38,8 @@ type run struct {
 	// clockLeads says how far the phone's clock was ahead of the date on each server's last good view.
 	clockLeads map[string]time.Duration
 
+	waitsUntil time.Time // names the wait that is on record while the question has no seat, if there is one
+
 	content   draw.Content
 	seating   draw.Seating
 	draws     int

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"fmt"
 	"time"
 
 	"larchmere.example/blindlot/internal/phone/device"
@@ -23,11 +24,20 @@ var drawKinds = map[draw.Kind]DrawKind{
 func (r *run) claim() error {
 	c := r.client
 	asked := c.now()
+	heard := c.streams.heard(r.content)
 	var seating draw.Seating
 	err := r.update(func(st *device.State, last *snapshot) error {
+		for _, h := range heard {
+			st.Draws.Heard(h.seating, h.text)
+		}
+		c.kept.keepHeld(&st.Draws, asked)
 		seating = st.Draws.Claim(r.content, asked)
 		if seating.Kind == draw.None && r.mayDrawAhead(st, last, asked) {
 			seating = st.Draws.DrawAhead(r.content, last, asked)
+		}
+		if seating.Kind == draw.None && (!last.recent(asked) || !hasToken(st, last)) {
+			// The servers will choose when this question gets its seat, and meanwhile another process may prepare.
+			r.waitsUntil = st.Draws.Await(asked, draw.MaxFlight)
 		}
 		return nil
 	})
@@ -69,11 +79,16 @@ func (r *run) draw() {
 	var (
 		seating draw.Seating
 		wait    time.Duration
+		alarm   draw.Alarm
 	)
 	err := r.update(func(st *device.State, stored *snapshot) error {
 		if lot := r.drawable(stored); lot != nil {
 			seating, wait = st.Draws.Begin(r.content, lot, r.client.now(), lot.drawable.Time())
 		}
+		if seating.Kind != draw.None {
+			st.Draws.EndWait(r.waitsUntil)
+		}
+		alarm = st.Draws.Alarm
 		return nil
 	})
 	switch {
@@ -82,7 +97,11 @@ func (r *run) draw() {
 	case seating.Kind != draw.None:
 		r.hold(seating, drawKinds[seating.Kind])
 	case wait > 0:
-		spaced := errorf(SteeringSuspected, "many questions have gone unanswered, and the next new one must wait %v", wait.Round(time.Second/10))
+		code := SteeringSuspected
+		if alarm.Busy > 0 {
+			code = Busy
+		}
+		spaced := alarmed(alarm, code, fmt.Errorf("many questions have gone unanswered, and the next new one must wait %v", wait.Round(time.Second/10)))
 		r.machine.Spaced(time.Now(), wait, spaced)
 	}
 }
@@ -100,8 +119,10 @@ func (r *run) drawForLater() {
 		if !tried || c.inFlight.Load() > 0 {
 			return nil
 		}
+		c.kept.keepHeld(&st.Draws, c.now())
 		pick, drew = st.Draws.Prepare(lot, c.now(), lot.drawable.Time())
 		if drew {
+			c.kept.drew(pick)
 			c.kept.offer(r.prepared, 0, pick)
 		}
 		return nil

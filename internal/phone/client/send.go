@@ -69,6 +69,7 @@ func (r *run) listen(ctx context.Context, s question.Send, x *fetch) {
 			r.client.network.trips().Observe(time.Since(began))
 			measure = false
 		}
+		r.reached = true // TLS has shown who gives the sign
 		r.machine.Heard(time.Now(), s.ID)
 	}
 	// Something close to the phone may accept a connection at once, so a trip is measured from that to the handshake's end.

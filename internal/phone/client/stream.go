@@ -30,11 +30,12 @@ type Stream struct {
 	waiting atomic.Pointer[time.Time]
 	unwatch func() bool
 
-	mu          sync.Mutex
-	transcript  *chat.Transcript // nil unless the question is a chat's turn
-	transcribed int
-	over        bool
-	result      error
+	hearing  hearing
+	untilEOF bool
+
+	mu     sync.Mutex
+	over   bool
+	result error
 }
 
 // Stream asks a question, and returns as soon as its answer starts. The caller must close the Stream.
@@ -44,7 +45,7 @@ func (c *Client) Stream(ctx context.Context, q Question) (*Stream, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Stream{asking: a, pieces: newBacklog(), stopped: make(chan struct{})}
+	s := &Stream{asking: a, pieces: newBacklog(), stopped: make(chan struct{}), untilEOF: q.UntilEOF}
 	started := make(chan struct{})
 	a.backlog = s.pieces
 	a.answer.pass = func(content []byte) {
@@ -52,6 +53,7 @@ func (c *Client) Stream(ctx context.Context, q Question) (*Stream, error) {
 			s.start()
 			defer close(started)
 		}
+		s.hearing.came(len(content))
 		s.pieces.put(content)
 	}
 	go func() {
@@ -76,8 +78,15 @@ func (s *Stream) start() {
 	s.Details = s.asking.details()
 	s.Status = head.Status
 	s.ContentType = head.Header.Get("content-type")
-	if s.asking.cleaned.chat {
-		s.transcript = chat.NewTranscript(s.ContentType)
+	a := s.asking
+	s.hearing.seating = a.seating
+	s.hearing.said = a.cleaned.said
+	s.hearing.chat = a.cleaned.chat
+	if a.answer.anyStatus {
+		s.hearing.transcript = chat.NewTranscript(s.ContentType)
+	}
+	if a.cleaned.chat {
+		a.client.streams.all.Store(&s.hearing, nil)
 	}
 }
 
@@ -89,13 +98,22 @@ func (s *Stream) Read(p []byte) (int, error) {
 		if !ok {
 			s.unwatch()
 			if err := s.end(s.outcome); err != nil {
-				return 0, err
+				return 0, s.tell(err)
 			}
 			return 0, io.EOF
 		}
 		s.unread = piece
 		s.waiting.Store(nil)
 	}
+	n, err := s.hand(p)
+	if err != nil {
+		return 0, s.tell(err)
+	}
+	return n, nil
+}
+
+// hand gives the app the next bytes, unless the question has failed.
+func (s *Stream) hand(p []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.over && s.result != nil {
@@ -103,12 +121,20 @@ func (s *Stream) Read(p []byte) (int, error) {
 	}
 	n := copy(p, s.unread)
 	s.unread = s.unread[n:]
-	// Events wrap each few letters in some hundred bytes.
-	if s.transcript != nil && s.transcribed < 256*draw.AnswerBytes {
-		s.transcribed += n
-		_, _ = s.transcript.Write(p[:n]) // It never fails.
-	}
+	s.hearing.read(p[:n])
 	return n, nil
+}
+
+// tell returns an error that the app is about to get. The app will then ask again, so a question
+// that is on record as answered gets its seat back.
+func (s *Stream) tell(err error) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if a := s.asking; a.reopen != nil {
+		a.reopen(draw.Unanswered)
+		a.reopen = nil
+	}
+	return err
 }
 
 // Close ends the question, and frees the node if it is still answering. It may be called during a Read.
@@ -131,15 +157,18 @@ func (s *Stream) end(cause error) error {
 		a.cancel()
 	}
 	<-s.stopped
-	var text string
-	if s.transcript != nil {
-		text = s.transcript.Text()
-	}
+	defer a.client.streams.all.Delete(&s.hearing)
 	var waited time.Duration
-	if since := s.waiting.Load(); since != nil {
+	since := s.waiting.Load()
+	if since != nil {
 		waited = time.Since(*since)
 	}
-	s.result = a.end(interruption(cause), text, waited)
+	if cause != nil && s.hearing.seemsWhole(a.answer.whole) {
+		// SDKs close a stream after its last event, without reading to its end.
+		a.taken = since == nil && !s.untilEOF && errors.Is(a.ctx.Err(), context.Canceled)
+		a.teased = !a.answer.whole
+	}
+	s.result = a.end(interruption(cause), s.hearing.text(), waited)
 	return s.result
 }
 

@@ -41,7 +41,7 @@ func sampleOfVersion1() *State {
 	}
 }
 
-func sample() *State {
+func sampleOfVersion2() *State {
 	s := sampleOfVersion1()
 	s.Trust.Fetched = at.Add(time.Second)
 	s.Overloaded = at.Add(2 * time.Second)
@@ -56,8 +56,25 @@ func sample() *State {
 	return s
 }
 
+func sample() *State {
+	s := sampleOfVersion2()
+	s.Stamp = 12
+	s.Draws.Alarm.Busy = 1
+	s.Draws.Waits = []time.Time{at.Add(5 * time.Second)}
+	tie := &s.Draws.Ties[0]
+	tie.Moves = 3
+	tie.Continued = true
+	tie.Last, tie.Answer = draw.Mark{13}, draw.Mark{14}
+	q := &tie.Questions[0]
+	q.Settled = true
+	q.Setting = draw.Mark{15}
+	q.Settings = 2
+	q.Ended = at.Add(6 * time.Second)
+	return s
+}
+
 func TestEveryVersionStillOpens(t *testing.T) {
-	for name, want := range map[string]*State{"state-v1": sampleOfVersion1(), "state-v2": sample()} {
+	for name, want := range map[string]*State{"state-v1": sampleOfVersion1(), "state-v2": sampleOfVersion2(), "state-v3": sample()} {
 		data, err := os.ReadFile(filepath.Join("testdata", name))
 		if err != nil {
 			t.Fatal(err)

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/gofrs/flock"
+	"golang.org/x/sys/unix"
 
 	"larchmere.example/blindlot/internal/base/durable"
 )
@@ -53,6 +54,14 @@ func (d *Dir) Lock() error {
 func (d *Dir) Unlock() error {
 	defer d.mu.Unlock()
 	return d.lock.Unlock()
+}
+
+// stamp returns a number that changes when the folder is copied or restored: the time at which the inode of its
+// lock file last changed. The client never writes that file, and no backup can carry that time.
+func (d *Dir) stamp() (uint64, error) {
+	var stat unix.Stat_t
+	err := unix.Stat(d.lock.Path(), &stat)
+	return uint64(stat.Ctim.Nano()), err
 }
 
 // Load implements Storage.

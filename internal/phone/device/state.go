@@ -29,6 +29,8 @@ type State struct {
 	Wallet Wallet
 	// Overloaded is when the device last met overload, by its own clock, or zero.
 	Overloaded time.Time
+	// Stamp is that of the Dir in which the state was saved, or zero.
+	Stamp uint64
 }
 
 // Trust is how far a device has followed the log.
@@ -72,6 +74,7 @@ func NewState() *State {
 // but a change that it has made may still be saved.
 //
 // A state that is damaged, or missing where there has been one, is replaced by one with an empty redraw budget.
+// One that has been restored into a Dir from a backup keeps all but its budget.
 func Update(ctx context.Context, s Storage, change func(*State) error) error {
 	var caller sync.Mutex // is held while change runs, since change uses the caller's variables
 	err := locked(ctx, s, func() error {
@@ -137,6 +140,9 @@ func update(s Storage, change func(*State) error) error {
 	if err != nil {
 		return err
 	}
+	if err := noteRestore(s, st); err != nil {
+		return &StorageError{err}
+	}
 	if err := change(st); err != nil {
 		return err
 	}
@@ -152,6 +158,23 @@ func update(s Storage, change func(*State) error) error {
 			return &StorageError{err}
 		}
 	}
+	return nil
+}
+
+// noteRestore empties the budget of a state that has been copied into its folder.
+func noteRestore(s Storage, st *State) error {
+	dir, ok := s.(*Dir)
+	if !ok {
+		return nil
+	}
+	stamp, err := dir.stamp()
+	if err != nil {
+		return err
+	}
+	if st.Stamp != 0 && st.Stamp != stamp {
+		st.Draws.Restored()
+	}
+	st.Stamp = stamp
 	return nil
 }
 

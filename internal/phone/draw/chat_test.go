@@ -8,12 +8,15 @@ import (
 )
 
 // A chat is the history that an app keeps.
-type chat struct{ turns []Turn }
+type chat struct {
+	turns  []Turn
+	system string
+}
 
 func newChat(opening string) *chat { return new(chat).say(opening) }
 
 func (c *chat) say(words string) *chat {
-	c.turns = append(c.turns, Turn{User: []byte(words)})
+	c.turns = append(c.turns, Turn{User: []byte(words), Text: words})
 	return c
 }
 
@@ -23,7 +26,7 @@ func (c *chat) hear(answer string) *chat {
 	return c
 }
 
-func (c *chat) content() Content { return Chat(c.turns) }
+func (c *chat) content() Content { return Chat(c.turns, []byte(c.system)) }
 
 // turn asks the chat's last turn, expects a seat, and gives the chat a whole answer.
 func (p *phone) turn(t *testing.T, c *chat, seat uint32, kind Kind, answer string) {
@@ -44,8 +47,8 @@ func TestAChatKeepsItsSeatAndEarnsOnce(t *testing.T) {
 	if p.Budget != 1 || len(p.Ties[0].Marks) > MaxMarks {
 		t.Errorf("the chat earned %d, and has %d marks", p.Budget, len(p.Ties[0].Marks))
 	}
-	p.wantOf(t, (&chat{c.turns[95:]}).say("a sliding window").content(), 0, Later)
-	p.wantOf(t, (&chat{c.turns[:2:2]}).say("an early turn, edited").content(), 0, Later)
+	p.wantOf(t, (&chat{turns: c.turns[95:]}).say("a sliding window").content(), 0, Later)
+	p.wantOf(t, (&chat{turns: c.turns[:2:2]}).say("an early turn, edited").content(), 0, Later)
 }
 
 func TestAChatIsKnownByWhateverTheAppKeptOfAnAnswer(t *testing.T) {
@@ -84,7 +87,8 @@ func TestChatsThatOpenAlikeKeepTheirOwnSeats(t *testing.T) {
 	p.turn(t, a.say("the left"), 0, Later, "I see.")
 	p.turn(t, b.say("the left"), 1, Later, "I see.")
 	p.turn(t, a.say("thanks"), 0, Later, "")
-	p.wantOf(t, newChat("Hi").hear("An answer that this device never saw.").say("so?").content(), 2, Free)
+	old := newChat("Hi").hear("An answer that this device never saw.").say("my back").hear("Where?")
+	p.wantOf(t, old.say("so?").content(), 2, Free)
 }
 
 func TestASeatCannotKeepChatsByBreakingOffTheirOpening(t *testing.T) {
@@ -158,13 +162,47 @@ func TestALaterTurnDropsTheHeldDraw(t *testing.T) {
 	p.want(t, 1, 2, Free)
 }
 
+func TestAChatIsKnownThoughTheAppEditsItsHistory(t *testing.T) {
+	for name, edit := range map[string]struct{ sent, kept string }{
+		"notes before":      {"Notes: warfarin.\nMore notes.\n\n%s", "%s"},
+		"notes after":       {"%s\n\nNotes: warfarin.\nMore notes.", "%s"},
+		"notes in its line": {"The patient takes warfarin. %s", "%s"},
+		"a label":           {"Context:\nwarfarin\nQuestion: %s", "%s"},
+		"a time added":      {"%s", "[10:32] %s"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p, c, kind := newPhone(), new(chat), Free
+			for _, words := range []string{"Hi", "my knee", "yes", "It has been swollen for a week now"} {
+				p.turn(t, c.say(fmt.Sprintf(edit.sent, words)), 0, kind, `{"reply": "I see."}`)
+				c.turns = c.turns[:len(c.turns)-1]
+				c.say(fmt.Sprintf(edit.kept, words)).hear("I see.")
+				kind = Later
+			}
+		})
+	}
+}
+
+func TestAnOpenChatOutlastsADaysQuotaOfOthers(t *testing.T) {
+	p := newPhone()
+	c := newChat("I have a rash")
+	p.turn(t, c, 0, Free, "Since when?")
+	for n := range uint32(2000) {
+		p.turn(t, newChat(fmt.Sprint(n)), n+1, Free, "An answer.")
+	}
+	p.turn(t, c.say("a week"), 0, Later, "")
+}
+
 func TestNoQuestionWaitsForRoomAmongChats(t *testing.T) {
 	p := newPhone()
+	c := newChat("I have a rash")
+	p.turn(t, c, 0, Free, "Since when?")
+	p.turn(t, c.say("a week"), 0, Later, "Does it itch?")
 	for n := range uint32(MaxChats + 10) {
-		p.turn(t, newChat(fmt.Sprint(n)), n, Free, "An answer.")
+		p.turn(t, newChat(fmt.Sprint(n)), n+1, Free, "An answer.")
 	}
 	_, newest, _ := p.NewestChat(p.now)
-	if len(p.Ties) != MaxChats || newest.Seat != MaxChats+9 {
+	if len(p.Ties) != MaxChats || newest.Seat != MaxChats+10 {
 		t.Errorf("it keeps %d chats, the newest on seat %d", len(p.Ties), newest.Seat)
 	}
+	p.turn(t, c.say("yes"), 0, Later, "")
 }

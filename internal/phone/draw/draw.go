@@ -4,6 +4,9 @@
 // nothing a server does after it has seen a draw decides whether that draw is used. A question
 // that is not part of a chat counts as a chat of one turn.
 //
+// A tie holds a chat to its seat. It follows what the app did and was told, never what merely reached the phone:
+// servers that could end it behind the app's back would win a draw, and a seat that could prolong it would keep its victim.
+//
 // The package has no I/O and no clock. The caller passes the time and the randomness, and must store
 // a changed State durably, under a lock, before it sends anything that names a seat.
 // docs/protocol/client.md gives the rules in words.
@@ -51,6 +54,8 @@ type State struct {
 	// Aside counts the redraws that draws ahead of the view have taken out of Budget until a view is verified.
 	Aside int
 	Held  *Held
+	// Waits holds, for each call that is waiting for the servers and has no seat, the time by which it must end.
+	Waits []time.Time
 	// Ties are in the order of their last use. No two have one ID, or a Question with one Digest.
 	Ties    []Tie
 	LastTie TieID
@@ -80,8 +85,12 @@ type Seating struct {
 	Tie TieID
 	// Continues reports that the question is a later turn, whether or not it is also a retry.
 	Continues bool
+	// Sealed is for the caller to set before End, if it has sealed the question to any seat.
+	Sealed bool
 
 	content Content
+	began   time.Time
+	moves   uint8 // the tie's
 }
 
 // Claim gives a question the seat that is already its own: that of an unanswered question with the same
@@ -102,7 +111,7 @@ func (s *State) Claim(c Content, now time.Time) Seating {
 		}
 		return s.takeHeld(c, now)
 	}
-	if s.overdue(tie, kind, c, now) {
+	if s.overdue(tie, kind, c, now) || s.pause(tie, kind, c, now) > 0 {
 		// The phone's clock may have jumped, so Begin decides by the witnesses'.
 		return Seating{}
 	}
@@ -123,7 +132,7 @@ func (s *State) DrawAhead(c Content, last Lot, now time.Time) Seating {
 }
 
 // Begin gives a question its first seat, from a manifest that was just verified and that the witnesses
-// cosigned at the time given. If new draws are being spaced, it returns Kind None and how long to wait.
+// cosigned at the time given. If the question is being spaced, it returns Kind None and how long to wait.
 func (s *State) Begin(c Content, lot Lot, now, witnessed time.Time) (Seating, time.Duration) {
 	s.expire(now, witnessed)
 	tie, kind := s.match(c)
@@ -133,6 +142,9 @@ func (s *State) Begin(c Content, lot Lot, now, witnessed time.Time) (Seating, ti
 	// Any draw that is still held was made while this question waited for the servers. They chose when the
 	// manifest came, so this question may not have it, and they will choose when it ends, so the draw is pinned.
 	s.Pin(now)
+	if pause := s.pause(tie, kind, c, now); pause > 0 {
+		return Seating{}, pause
+	}
 	if tie != nil {
 		return s.seat(tie, kind, c, now), 0
 	}
@@ -153,23 +165,33 @@ func (s *State) Verified(lot Lot, now, witnessed time.Time) {
 	}
 }
 
+// Restored is for a state that may be older than the device's last, and so may hold redraws that have been spent.
+func (s *State) Restored() {
+	s.Budget = min(s.Budget, 0)
+	s.Aside = 0
+}
+
 // CanMove reports whether the budget would pay for a move and still hold the given number of redraws.
 func (s *State) CanMove(reserve int) bool { return s.Budget >= (1+reserve)*Unit }
 
 // Move takes a question away from the seat that failed it, and its chat with it. If another question of the chat
 // has already paid to move, this one follows for nothing. Otherwise it pays for a redraw, provided that the given
 // number of redraws stays in the budget, or that the seat has been barred for long enough to overdraw it.
+// Other questions earn budget too, so the chat must also be within its own MaxMoves.
 // The question has not moved if it returns the same seat and false.
 func (s *State) Move(q Seating, lot Lot, reserve int, now time.Time) (moved Seating, paid bool) {
 	tie := s.remember(q, now)
 	tie.follow(lot, now)
 	if tie.Seat != q.Seat {
 		q.Pick = tie.Pick
+		q.moves = tie.Moves
 		return q, false
 	}
 	barred := !tie.BarredSince.IsZero()
-	mayOverdraw := barred && now.Sub(tie.BarredSince) >= OverdraftAfter && s.Budget-Unit >= MinBudget
-	if !s.CanMove(reserve) && !mayOverdraw {
+	longBarred := barred && now.Sub(tie.BarredSince) >= OverdraftAfter
+	mayOverdraw := longBarred && s.Budget-Unit >= MinBudget && tie.Moves < 2*MaxMoves
+	mayPay := s.CanMove(reserve) && tie.Moves < MaxMoves
+	if !mayPay && !mayOverdraw {
 		return q, false
 	}
 	// A seat that is barred for its release may be drawn again, as any other: that draw is paid for and uniform.
@@ -183,48 +205,10 @@ func (s *State) Move(q Seating, lot Lot, reserve int, now time.Time) (moved Seat
 	s.Budget -= Unit
 	tie.Pick = pick
 	tie.BarredSince = time.Time{}
+	tie.Moves++
 	q.Pick = pick
+	q.moves = tie.Moves
 	return q, true
-}
-
-// An Ending is how a question ended.
-type Ending uint8
-
-// The ways that a question ends.
-const (
-	Answered   Ending = iota // the node sealed an answer, even one cut at its length, or a rejection
-	Unanswered               // it did not, though a relay was in reach
-	Abandoned                // it did not, through no fault of the servers: no signal, or the user's own choice
-)
-
-// End records how a question ended, and the text of its answer that reached the app: whole, part or none.
-// No more than the first AnswerBytes of the text matter.
-func (s *State) End(q Seating, how Ending, answer string, now time.Time) {
-	tie := s.remember(q, now)
-	digest := s.digest(q.content)
-	question := tie.question(digest)
-	followed := false
-	if q.content.chat {
-		followed = tie.closeTurn(s.openMark(q.content), s.answerMarks(q.content, answer))
-	}
-	tie.Used = s.latest(now)
-	switch {
-	case how == Answered:
-		s.Alarm.answered(question.Counted)
-	case how == Unanswered && !question.Counted:
-		question.Counted = true
-		s.Alarm.unanswered()
-	}
-	if how == Answered || followed {
-		tie.keepQuestions(func(other Question) bool { return other.Digest != digest })
-		s.dropEmptyTies()
-		return
-	}
-	question.Started = time.Time{}
-	if !question.Failed {
-		question.Failed = true
-		question.Expiry = s.latest(now).Add(TieLife)
-	}
 }
 
 // open ties a new chat to its draw. Nothing else earns budget.
@@ -243,7 +227,7 @@ func (s *State) draw(lot Lot, now time.Time) Pick {
 func (s *State) wait(now time.Time) time.Duration {
 	unanswered := 0
 	for i := range s.Ties {
-		unanswered += len(s.Ties[i].Questions)
+		unanswered += s.Ties[i].unanswered()
 	}
 	if unanswered >= MaxQuestions {
 		return maxSpacing

@@ -387,7 +387,7 @@ func TestDrawBound(t *testing.T) {
 			},
 			"end": func(t *rapid.T) {
 				i := some(t, len(flights))
-				p.end(flights[i], Ending(rapid.IntRange(0, 2).Draw(t, "how")))
+				p.end(flights[i], Ending(rapid.IntRange(0, int(Settled)).Draw(t, "how")))
 				flights = append(flights[:i], flights[i+1:]...)
 			},
 			"bar":     func(t *rapid.T) { p.lot.barred[flights[some(t, len(flights))].Seat] = true },

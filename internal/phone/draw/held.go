@@ -1,6 +1,9 @@
 package draw
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// HoldFor is how long a prepared draw waits for a question.
@@ -31,7 +34,8 @@ func (s *State) Prepare(lot Lot, now, witnessed time.Time) (Pick, bool) {
 	if !s.CanPrepare(now) || s.wait(now) > 0 {
 		return Pick{}, false
 	}
-	stalled := s.inFlightSince(now.Add(-MaxFlight))
+	s.dropOldWaits(now)
+	stalled := len(s.Waits) > 0 || s.inFlightSince(now.Add(-MaxFlight))
 	s.Held = &Held{Pick: s.draw(lot, now), At: now, Pinned: stalled}
 	return s.Held.Pick, true
 }
@@ -40,6 +44,38 @@ func (s *State) Prepare(lot Lot, now, witnessed time.Time) (Pick, bool) {
 func (s *State) Pin(since time.Time) {
 	if s.Held != nil && since.Sub(s.Held.At) <= HoldFor {
 		s.Held.Pinned = true
+	}
+}
+
+// Await records that the app has begun a call that waits for the servers, for at most limit, and holds no seat.
+// It pins the held draw, and any that Prepare makes before EndWait is given the time that Await returns.
+func (s *State) Await(now time.Time, limit time.Duration) time.Time {
+	s.Pin(now)
+	s.dropOldWaits(now)
+	until := now.Add(limit).Truncate(time.Millisecond) // as it is stored
+	s.Waits = append(s.Waits, until)
+	return until
+}
+
+// EndWait records the end of a wait.
+func (s *State) EndWait(until time.Time) {
+	if i := slices.IndexFunc(s.Waits, until.Equal); i >= 0 {
+		s.Waits = slices.Delete(s.Waits, i, i+1)
+	}
+}
+
+// dropOldWaits forgets the waits of processes that have died.
+func (s *State) dropOldWaits(now time.Time) {
+	s.Waits = slices.DeleteFunc(s.Waits, func(until time.Time) bool {
+		return now.After(until) || until.Sub(now) > 2*MaxFlight
+	})
+}
+
+// KeepHeld keeps a step of the wall clock from ending a held draw. age is the time
+// since Prepare drew p, by a clock that does not step.
+func (s *State) KeepHeld(p Pick, age time.Duration, now time.Time) {
+	if h := s.Held; h != nil && h.Pick == p && age <= HoldFor && now.Sub(h.At) > HoldFor {
+		h.At = now.Add(-age)
 	}
 }
 

@@ -1,6 +1,10 @@
 package draw
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+	"time"
+)
 
 // The servers have seen a held draw when they take a retry. If they answer it the user goes on with the chat,
 // and if they fail it the user starts another. Either way the draw must go to the next new chat.
@@ -16,11 +20,124 @@ func TestServersCannotHaveAPinnedDrawDropped(t *testing.T) {
 
 func TestAChatIsKnownWhileItsAnswerHasNoRecordedEnd(t *testing.T) {
 	for _, kept := range []string{"", "Since", "Since when have you had it?"} {
+		t.Run("its stream stays open", func(t *testing.T) {
+			p := newPhone()
+			p.turn(t, newChat("Hi"), 0, Free, kept)
+			c := newChat("Hi")
+			p.Heard(p.wantOf(t, c.content(), 1, Free), kept)
+			p.wantOf(t, c.hear(kept).say("my knee").content(), 1, Later)
+		})
+		t.Run("its process dies", func(t *testing.T) {
+			p := newPhone()
+			earlier := newChat("Hi")
+			p.turn(t, earlier, 0, Free, kept)
+			p.turn(t, earlier.say("my ear"), 0, Later, "Which one?")
+			c := newChat("Hi")
+			p.wantOf(t, c.content(), 1, Free)
+			p.wantOf(t, c.hear(kept).say("my knee").content(), 1, Later)
+		})
+	}
+}
+
+func TestAChatThatBrokeOffTakesNoOtherThatOpenedAlike(t *testing.T) {
+	p := newPhone()
+	first := newChat("Check my medicines")
+	p.turn(t, first, 0, Free, "They go well together.")
+	p.wantOf(t, newChat("Check my medicines").content(), 1, Free) // Its process dies.
+	p.turn(t, first.say("And with alcohol?"), 0, Later, "No.")
+	p.wantOf(t, newChat("Check my medicines").content(), 1, Retry)
+}
+
+func TestASeatAttractsNoOtherThread(t *testing.T) {
+	const example = "This is the example of a good answer that the app puts before every question."
+	t.Run("by prompting a short reply", func(t *testing.T) {
 		p := newPhone()
-		p.turn(t, newChat("Hi"), 0, Free, kept)
+		c := newChat("I have a rash")
+		p.turn(t, c, 0, Free, "Does it itch?")
+		p.turn(t, c.say("yes"), 0, Later, "I see.")
+		p.wantOf(t, newChat("an old thread").hear("Is it bad?").say("yes").hear("Oh dear.").say("so?").content(), 1, Free)
+	})
+	t.Run("by repeating the app's example", func(t *testing.T) {
+		p := newPhone()
+		for seat := range uint32(3) {
+			p.turn(t, newChat("An example").hear(example).say(fmt.Sprint("question ", seat)), seat, Free, example)
+		}
+	})
+	t.Run("by the lines of the app's template", func(t *testing.T) {
+		p := newPhone()
+		dress := func(words string) string {
+			return "Here are the patient's own words:\n" + words + "\nAnswer briefly, and in plain English."
+		}
+		p.turn(t, newChat(dress("a rash")), 0, Free, "Since when?")
+		p.wantOf(t, newChat(dress("an old thread")).hear("Since when?").say(dress("a week")).content(), 1, Free)
+	})
+	t.Run("by failing its own chat for hours", func(t *testing.T) {
+		p := newPhone()
 		c := newChat("Hi")
-		p.wantOf(t, c.content(), 1, Free) // Its stream stays open, or its process dies.
-		p.wantOf(t, c.hear(kept).say("my knee").content(), 1, Later)
+		p.turn(t, c, 0, Free, "Hello!")
+		p.end(p.wantOf(t, c.say("my knee").content(), 0, Later), Unanswered)
+		p.pass(2 * TieIdle)
+		p.verify()
+		p.wantOf(t, newChat("Hi").hear("Hello!").say("an old thread").hear("Go on.").say("so?").content(), 1, Free)
+	})
+}
+
+// fail has a chat that opens with a button's words fail, after its seat could have read it.
+func (p *phone) fail(system string) (waited time.Duration) {
+	c := newChat("Explain my results")
+	c.system = system
+	q, waited := p.ask(c.content())
+	if q.Kind == None {
+		p.pass(waited)
+		q, _ = p.ask(c.content())
+	}
+	q.Sealed = true
+	p.end(q, Unanswered)
+	return waited
+}
+
+func TestASeatThatFailsAButtonReadsFewOfItsChats(t *testing.T) {
+	p := newPhone()
+	for range 20 {
+		if waited := p.fail("the same results"); waited > 0 {
+			t.Fatalf("the very same request waited %v", waited)
+		}
+	}
+	read := 1
+	for p.fail(fmt.Sprint("results ", read)); p.lot.draws == 1; read++ {
+		p.fail(fmt.Sprint("other results ", read))
+	}
+	if read < freeSettings || read > 15 {
+		t.Errorf("the seat read %d chats before its tie ended", read)
+	}
+}
+
+func TestAVerdictTiesOnlyTheSameRequest(t *testing.T) {
+	p := newPhone()
+	c := newChat("Explain my results")
+	p.end(p.wantOf(t, c.content(), 0, Free), Settled)
+	p.end(p.wantOf(t, c.content(), 0, Retry), Settled)
+	c.system = "other results"
+	p.wantOf(t, c.content(), 1, Free)
+}
+
+func TestAChatsMovesAreBoundedWhateverTheBudget(t *testing.T) {
+	p := newPhone()
+	q := p.want(t, 1, 0, Free)
+	moves := func(bar bool) (n int) {
+		for paid := true; paid; {
+			p.Budget = MaxBudget
+			p.lot.barred[q.Seat] = bar
+			p.verify()
+			p.pass(OverdraftAfter)
+			if q, paid = p.move(q); paid {
+				n++
+			}
+		}
+		return n
+	}
+	if plain, barred := moves(false), moves(true); plain != 4 || barred != 4 {
+		t.Errorf("it moved %d times, and %d more from barred seats", plain, barred)
 	}
 }
 

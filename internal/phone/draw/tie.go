@@ -12,12 +12,25 @@ const (
 	TieIdle = time.Hour
 	// MaxQuestions bounds the unanswered questions. At the bound new draws wait, since forgetting would give free ones.
 	MaxQuestions = 4096
-	// MaxChats bounds the chats that are remembered. At the bound the longest idle one is forgotten.
-	MaxChats = 1024
+	// VerdictLife is how long a request keeps its seat after a node has refused it, or answered it with nothing.
+	// That outlasts an SDK's retries.
+	VerdictLife = 10 * time.Minute
+	// MaxChats bounds the chats that are remembered, and likewise the verdicts. It is twice an account's default
+	// quota for a day. At the bound the longest idle chat is forgotten, first among those that have had only one turn.
+	MaxChats = 4096
 	// MaxMarks bounds the marks of one chat. Those of its first turn stay, and then those of its last turns.
-	MaxMarks = 48
+	MaxMarks = 96
+	// MaxMoves is how often one chat may pay to move. It may do so as often again from seats that have long been barred.
+	MaxMoves = MaxBudget / Unit
 
-	firstTurnMarks = len(openings) + 1
+	// A seat that fails some words keeps them, so it would read every new chat that opens with them, each with
+	// its own system message. The phone cannot tell those from retries whose system message holds the time.
+	// So once the seat has failed freeSettings of them, each further one waits: firstPause, and then twice as long each time.
+	freeSettings = 3
+	firstPause   = 30 * time.Second
+	maxSettings  = freeSettings + 12 // whose pause outlasts the tie
+
+	firstTurnMarks = 2 + maxPieces + len(openings) + 1
 	// witnessLag is how far the phone's clock may run ahead of the witnesses' and still end ties.
 	witnessLag = time.Minute
 )
@@ -33,17 +46,27 @@ type Tie struct {
 	Used  time.Time // when a turn last began or ended
 	// BarredSince is when the first of an unbroken run of verified manifests barred the seat, or zero.
 	BarredSince time.Time
+	Moves       uint8  // that the chat has paid for
+	Continued   bool   // it has had a later turn
 	Marks       []Mark // by which later turns are known, oldest first
-	Questions   []Question
+	// Last is the mark of the newest turn's user message, and Answer that of the newest answer alone. Either may be zero.
+	Last, Answer Mark
+	Questions    []Question
 }
 
-// A Question is one that is in flight, or that ended without an answer.
+// A Question is one that is in flight, or that ended without the app having its answer.
 type Question struct {
 	Digest  Digest
 	Started time.Time // zero unless it is in flight, or its process died
 	Expiry  time.Time
 	Failed  bool // so Expiry counts from its first failure, and no retry moves it
 	Counted bool // toward the alarm, which counts a question once however often it is retried
+	Settled bool // it last ended as Settled
+	// Setting marks the other messages of the request that last ended, at the time Ended, after the seat could have
+	// read it. Settings counts such failures in a row whose other messages differed.
+	Setting  Mark
+	Settings uint8
+	Ended    time.Time
 }
 
 // NewestChat returns the chat that is most likely to go on, so that Prepare can refresh its bundle.
@@ -56,36 +79,6 @@ func (s *State) NewestChat(now time.Time) (TieID, Pick, bool) {
 	return 0, Pick{}, false
 }
 
-// match finds the tie that a question belongs to, if any, and says whether as a Retry or a Later turn.
-func (s *State) match(c Content) (*Tie, Kind) {
-	digest := s.digest(c)
-	for i := range s.Ties {
-		if s.Ties[i].question(digest) != nil {
-			return &s.Ties[i], Retry
-		}
-	}
-	if tie := s.chatOf(c); tie != nil {
-		return tie, Later
-	}
-	return nil, None
-}
-
-// chatOf returns the chat that shares the most marks with a question's earlier turns, and of equals the one
-// that opened last. Chats often open alike, and each must keep its own seat. Servers have no say in that order.
-func (s *State) chatOf(c Content) *Tie {
-	var best *Tie
-	most := 0
-	earlier := s.marks(c.earlier)
-	for i := range s.Ties {
-		tie := &s.Ties[i]
-		shared := tie.shared(earlier)
-		if shared > most || shared == most && best != nil && tie.ID > best.ID {
-			best, most = tie, shared
-		}
-	}
-	return best
-}
-
 // overdue reports whether a match has ended by the phone's clock alone.
 func (s *State) overdue(tie *Tie, kind Kind, c Content, now time.Time) bool {
 	if kind == Retry {
@@ -94,21 +87,35 @@ func (s *State) overdue(tie *Tie, kind Kind, c Content, now time.Time) bool {
 	return tie.chatOver(now)
 }
 
+// pause returns how long a match must wait because its seat has failed the same words in too many other settings.
+func (s *State) pause(tie *Tie, kind Kind, c Content, now time.Time) time.Duration {
+	if kind != Retry {
+		return 0
+	}
+	q := tie.question(s.digest(c))
+	if q.Settings < freeSettings || q.Setting == s.mark(c.setting) {
+		return 0
+	}
+	return max(0, firstPause<<(q.Settings-freeSettings)-now.Sub(q.Ended))
+}
+
 // seat records that a question is in flight under a tie.
 func (s *State) seat(tie *Tie, kind Kind, c Content, now time.Time) Seating {
-	continues := tie.shared(s.marks(c.earlier)) > 0
+	continues := kind == Later || s.continuedBy(tie, c)
 	if kind == Later {
 		// The user has gone on, so the chat's earlier questions are over. A bad seat could otherwise
 		// break off its answer to an opening that all chats share, or never end it, and so keep them all.
 		tie.Questions = nil
+		tie.Continued = true
 	}
-	q := Seating{Pick: tie.Pick, Kind: kind, Tie: tie.ID, Continues: continues, content: c}
+	q := Seating{Pick: tie.Pick, Kind: kind, Tie: tie.ID, Continues: continues, content: c, began: now, moves: tie.Moves}
 	tie = s.remember(q, now)
 	tie.question(s.digest(c)).Started = now
 	tie.Used = s.latest(now)
 	if c.chat {
 		// The next turn must find this one even if its stream is still open, or its process has died.
-		tie.mark(len(tie.Marks), s.openMark(c))
+		tie.mark(len(tie.Marks), s.marks(append(slices.Clip(c.words), openHash(c.last)))...)
+		tie.Last = s.mark(messageHash(c.last))
 		s.forgetIdlestChat()
 	}
 	return q
@@ -120,7 +127,7 @@ func (s *State) remember(q Seating, now time.Time) *Tie {
 	digest := s.digest(q.content)
 	i := slices.IndexFunc(s.Ties, func(t Tie) bool { return t.ID == q.Tie })
 	if i < 0 {
-		s.addTie(q.Tie, q.Pick, now)
+		s.addTie(q.Tie, q.Pick, now).Moves = q.moves
 	} else {
 		tie := s.Ties[i]
 		s.Ties = append(slices.Delete(s.Ties, i, i+1), tie)
@@ -140,16 +147,35 @@ func (s *State) addTie(id TieID, p Pick, now time.Time) *Tie {
 	return &s.Ties[len(s.Ties)-1]
 }
 
+// forgetIdlestChat keeps the chats within MaxChats. The newest tie is the one in use, and always stays.
 func (s *State) forgetIdlestChat() {
-	chats := 0
-	for i := range slices.Backward(s.Ties) {
-		if len(s.Ties[i].Marks) == 0 {
+	chats, idlest := 1, -1
+	for i := range len(s.Ties) - 1 {
+		tie := &s.Ties[i]
+		if len(tie.Marks) == 0 {
 			continue
 		}
 		chats++
-		if chats > MaxChats {
-			s.Ties[i].Marks = nil
+		if idlest < 0 || s.Ties[idlest].Continued && !tie.Continued {
+			idlest = i
 		}
+	}
+	if chats > MaxChats {
+		s.Ties[idlest].forgetChat()
+		s.dropEmptyTies()
+	}
+}
+
+// forgetOldVerdicts keeps the verdicts within MaxChats.
+func (s *State) forgetOldVerdicts() {
+	verdicts := 0
+	for i := range slices.Backward(s.Ties) {
+		s.Ties[i].keepQuestions(func(q Question) bool {
+			if q.Settled {
+				verdicts++
+			}
+			return !q.Settled || verdicts <= MaxChats
+		})
 	}
 	s.dropEmptyTies()
 }
@@ -169,17 +195,18 @@ func (s *State) expire(now, witnessed time.Time) {
 		tie := &s.Ties[i]
 		tie.Drawn = earliest(tie.Drawn, furthest)
 		tie.Used = earliest(tie.Used, furthest)
-		if tie.chatOver(agreed) {
-			tie.Marks = nil
-		}
 		for j := range tie.Questions {
 			q := &tie.Questions[j]
 			q.Started = earliest(q.Started, now)
+			q.Ended = earliest(q.Ended, now)
 			q.Expiry = earliest(q.Expiry, furthest.Add(MaxFlight+TieLife))
 		}
 		tie.keepQuestions(func(q Question) bool {
 			return !agreed.After(q.Expiry) || agreed.Sub(q.Started) <= MaxFlight
 		})
+		if tie.chatOver(agreed) {
+			tie.forgetChat()
+		}
 	}
 	s.dropEmptyTies()
 }
@@ -191,8 +218,28 @@ func earliest(a, b time.Time) time.Time {
 	return a
 }
 
+func (t *Tie) idle(now time.Time) bool { return now.Sub(t.Used) > TieIdle }
+
+// chatOver reports whether a chat has lost its seat. One that is owed an answer does not go idle,
+// or the servers could win it a new draw by an hour's denial.
 func (t *Tie) chatOver(now time.Time) bool {
-	return now.Sub(t.Used) > TieIdle || now.Sub(t.Drawn) > TieLife
+	return t.idle(now) && t.unanswered() == 0 || now.Sub(t.Drawn) > TieLife
+}
+
+func (t *Tie) forgetChat() {
+	t.Marks = nil
+	t.Last, t.Answer = Mark{}, Mark{}
+}
+
+// unanswered counts the questions that have had neither an answer nor a verdict.
+func (t *Tie) unanswered() int {
+	n := 0
+	for _, q := range t.Questions {
+		if !q.Settled {
+			n++
+		}
+	}
+	return n
 }
 
 func (t *Tie) question(d Digest) *Question {
@@ -208,27 +255,15 @@ func (t *Tie) keepQuestions(keep func(Question) bool) {
 	t.Questions = slices.DeleteFunc(t.Questions, func(q Question) bool { return !keep(q) })
 }
 
-func (t *Tie) shared(marks []Mark) int {
-	n := 0
-	for _, m := range marks {
-		if slices.Contains(t.Marks, m) {
-			n++
-		}
-	}
-	return n
-}
-
-// closeTurn puts the marks of a turn's answer in place of its open mark. It reports whether a later turn has begun.
-func (t *Tie) closeTurn(open Mark, answer []Mark) (followed bool) {
+// closeTurn puts the marks of a turn's answer in place of its open mark.
+func (t *Tie) closeTurn(open Mark, answer []Mark) {
 	at := slices.Index(t.Marks, open)
 	if at < 0 {
-		t.mark(len(t.Marks), answer...)
-		return false
+		at = len(t.Marks)
+	} else {
+		t.Marks = slices.Delete(t.Marks, at, at+1)
 	}
-	t.Marks = slices.Delete(t.Marks, at, at+1)
-	followed = at < len(t.Marks)
 	t.mark(at, answer...)
-	return followed
 }
 
 // mark inserts those of the marks that the tie lacks.

@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"larchmere.example/blindlot/internal/wire/chat"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 // A Route is one of the API's operations.
@@ -68,8 +69,14 @@ func Models(req *http.Request) []byte {
 
 // ErrorBody returns an error as SDKs expect it, in a response or in an event of either kind of stream.
 func ErrorBody(code, message string) []byte {
+	kind := "blindlot_error"
+	switch problem.Code(code) {
+	case problem.Rejected, problem.TooLarge, problem.Truncated, problem.EmptyAnswer:
+		// Once a stream has begun, only this type keeps an SDK from sending the question again, perhaps to crash another node.
+		kind = "invalid_request_error"
+	}
 	return chat.Encode(object{
-		"error": object{"type": "blindlot_error", "code": code, "message": message, "param": nil},
+		"error": object{"type": kind, "code": code, "message": message, "param": nil},
 		"type":  "error", "sequence_number": 0,
 	}, 0)
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"larchmere.example/blindlot"
+	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/phone/openai"
 	"larchmere.example/blindlot/internal/wire/chat"
 )
@@ -29,7 +30,9 @@ func (p *proxy) ask(w http.ResponseWriter, r *http.Request) {
 		fail(out, &blindlot.Error{Code: code, Err: err})
 		return
 	}
-	question := r.Clone(r.Context())
+	ctx, delivery := client.WithDelivery(r.Context())
+	defer watchDelivery(r, delivery)
+	question := r.Clone(ctx)
 	question.Header, question.Body, question.ContentLength = nil, io.NopCloser(bytes.NewReader(body)), int64(len(body))
 	resp, err := p.client.RoundTrip(question)
 	if err != nil {

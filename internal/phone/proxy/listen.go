@@ -24,13 +24,16 @@ func Listen(ctx context.Context, addr string) (net.Listener, string, error) {
 		if err != nil {
 			return nil, "", err
 		}
-		return l, "http://" + l.Addr().String() + "/v1", nil
+		return callers{l}, "http://" + l.Addr().String() + "/v1", nil
 	}
 	removeDeadSocket(ctx, path)
 	// The file must be private from its first moment.
 	defer syscall.Umask(syscall.Umask(0o077))
 	l, err := new(net.ListenConfig).Listen(ctx, "unix", path)
-	return l, "http://localhost/v1 through " + addr, err
+	if err != nil {
+		return nil, "", err
+	}
+	return callers{l}, "http://localhost/v1 through " + addr, nil
 }
 
 // removeDeadSocket removes the file that a proxy leaves when it is killed.

@@ -90,7 +90,7 @@ func TestTheKeyAndTheSocketArePrivate(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	dead.(*net.UnixListener).SetUnlinkOnClose(false)
+	dead.(callers).Listener.(*net.UnixListener).SetUnlinkOnClose(false)
 	dead.Close()
 	l, _, err := Listen(t.Context(), unixPrefix+socket)
 	if err != nil {

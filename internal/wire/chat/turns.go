@@ -1,9 +1,13 @@
 package chat
 
+import "strings"
+
 // A Turn is a user's message, with what the assistant said to it.
 type Turn struct {
 	// User is the same for the same words and photos, whether the app wrote a string or a list of parts.
 	User []byte
+	// Text is the words alone, with a line break between parts.
+	Text string
 	// Answer is the text of all the assistant's messages before the next turn.
 	Answer string
 	// Followed says that some message comes after the user's. The last turn is followed when the app returns a tool's result.
@@ -26,9 +30,33 @@ func (r *Request) Turns() []Turn {
 				answer = later.Content.Append(answer)
 			}
 		}
-		turns = append(turns, Turn{User: m.Content.identity(), Answer: string(answer), Followed: i+1 < len(r.Messages)})
+		turns = append(turns, Turn{User: m.Content.identity(), Text: m.Content.words(), Answer: string(answer), Followed: i+1 < len(r.Messages)})
 	}
 	return turns
+}
+
+// Setting returns the content of all the messages that are not the user's.
+func (r *Request) Setting() []byte {
+	var setting []byte
+	for _, m := range r.Messages {
+		if m.Role != User {
+			setting = m.Content.Append(setting)
+		}
+	}
+	return setting
+}
+
+func (c *Content) words() string {
+	if len(c.Parts) == 0 {
+		return c.Text
+	}
+	var texts []string
+	for _, p := range c.Parts {
+		if p.Type == TextPart {
+			texts = append(texts, *p.Text)
+		}
+	}
+	return strings.Join(texts, "\n")
 }
 
 // identity is like Append, but spares a photo the trip through base64.

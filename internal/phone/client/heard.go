@@ -1,0 +1,70 @@
+package client
+
+import (
+	"sync"
+
+	"larchmere.example/blindlot/internal/phone/draw"
+	"larchmere.example/blindlot/internal/wire/chat"
+)
+
+// A hearing follows what the app has read of one stream. It is safe for concurrent use.
+type hearing struct {
+	seating draw.Seating
+	said    string // what the assistant had already said to the turn
+	chat    bool
+
+	mu         sync.Mutex
+	transcript *chat.Transcript // nil for a plain question
+	unread     int              // bytes that have come, and that the app has not read
+}
+
+func (h *hearing) came(n int) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.unread += n
+}
+
+func (h *hearing) read(p []byte) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.unread -= len(p)
+	if h.transcript != nil {
+		_, _ = h.transcript.Write(p) // It never fails.
+	}
+}
+
+// text returns the text of a chat's answer, as far as the app has read it.
+func (h *hearing) text() string {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if !h.chat {
+		return ""
+	}
+	return h.transcript.Text()
+}
+
+// seemsWhole reports whether the app could take what it has read for a whole answer. whole says that one has come.
+func (h *hearing) seemsWhole(whole bool) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return whole && h.unread == 0 || h.transcript != nil && h.transcript.MayHaveEnded()
+}
+
+// openStreams are the chats' answers that have begun and not ended.
+type openStreams struct{ all sync.Map } // of *hearing
+
+type heardText struct {
+	seating draw.Seating
+	text    string
+}
+
+// heard returns what the app has read of each open answer that a request may be going on from.
+func (o *openStreams) heard(c draw.Content) []heardText {
+	var found []heardText
+	for key := range o.all.Range {
+		if h := key.(*hearing); c.Follows(h.seating) {
+			found = append(found, heardText{h.seating, h.said + h.text()})
+		}
+	}
+	return found
+}

@@ -1,0 +1,46 @@
+package device
+
+import (
+	"time"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"larchmere.example/blindlot/internal/phone/draw"
+)
+
+// addVersion3 writes the fields that follow those of version 2.
+func addVersion3(b *cryptobyte.Builder, s *State) {
+	b.AddUint64(s.Stamp)
+	b.AddUint8(s.Draws.Alarm.Busy)
+	addList(b, s.Draws.Waits, func(b *cryptobyte.Builder, t *time.Time) { addTime(b, *t) })
+	for i := range s.Draws.Ties {
+		t := &s.Draws.Ties[i]
+		b.AddUint8(t.Moves)
+		addBool(b, t.Continued)
+		b.AddBytes(t.Last[:])
+		b.AddBytes(t.Answer[:])
+		for _, q := range t.Questions {
+			addBool(b, q.Settled)
+			b.AddBytes(q.Setting[:])
+			b.AddUint8(q.Settings)
+			addTime(b, q.Ended)
+		}
+	}
+}
+
+func readVersion3(in *cryptobyte.String, s *State) bool {
+	ok := readVersion2(in, s) && in.ReadUint64(&s.Stamp) && in.ReadUint8(&s.Draws.Alarm.Busy) && readList(in, &s.Draws.Waits, readTime)
+	for i := range s.Draws.Ties {
+		ok = ok && readTie3(in, &s.Draws.Ties[i])
+	}
+	return ok
+}
+
+func readTie3(in *cryptobyte.String, t *draw.Tie) bool {
+	ok := in.ReadUint8(&t.Moves) && readBool(in, &t.Continued) && in.CopyBytes(t.Last[:]) && in.CopyBytes(t.Answer[:])
+	for i := range t.Questions {
+		q := &t.Questions[i]
+		ok = ok && readBool(in, &q.Settled) && in.CopyBytes(q.Setting[:]) && in.ReadUint8(&q.Settings) && readTime(in, &q.Ended)
+	}
+	return ok
+}

@@ -1,0 +1,153 @@
+package draw
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// match finds the tie that a question belongs to, if any, and says whether as a Retry or a Later turn.
+func (s *State) match(c Content) (*Tie, Kind) {
+	digest, setting := s.digest(c), s.mark(c.setting)
+	for i := range s.Ties {
+		// A node's verdict is on one request. It says nothing of the same words in another setting.
+		if q := s.Ties[i].question(digest); q != nil && (!q.Settled || q.Setting == setting) {
+			return &s.Ties[i], Retry
+		}
+	}
+	if tie := s.chatOf(c); tie != nil {
+		return tie, Later
+	}
+	return nil, None
+}
+
+// chatOf returns the chat that a question's earlier turns resemble most, and of equals the one that opened last.
+// Chats often open alike, and each must keep its own seat. Servers have no say in that order.
+func (s *State) chatOf(c Content) *Tie {
+	if len(c.earlier) == 0 {
+		return nil
+	}
+	var (
+		best *Tie
+		most likeness
+	)
+	h := s.history(c)
+	for i := range s.Ties {
+		tie := &s.Ties[i]
+		like, continues := h.compare(tie, s.Clock)
+		if continues && (best == nil || cmp.Or(like.compare(most), cmp.Compare(tie.ID, best.ID)) > 0) {
+			best, most = tie, like
+		}
+	}
+	return best
+}
+
+// A clue is how well a tie knows one turn of a request's history.
+type clue uint8
+
+const (
+	noClue   clue = iota
+	byWords       // the user's message, or the answer, without the other
+	byStart       // the user's message with an opening of its answer
+	byOpen        // the user's message, in a turn whose answer is not on record
+	byAnswer      // the user's message with its whole answer
+)
+
+// A history holds the marks of a request's earlier turns.
+type history struct {
+	turns []earlierTurn
+	clues map[Mark][]turnClue
+	// newest is the last turn that has an answer. message is the mark of its user's message, and answers those of its answer alone.
+	newest  int
+	message Mark
+	answers []Mark
+}
+
+type turnClue struct {
+	turn int
+	clue clue
+}
+
+func (s *State) history(c Content) history {
+	h := history{turns: c.earlier, clues: map[Mark][]turnClue{}, newest: len(c.earlier) - 1}
+	marker := s.marker()
+	for i, turn := range c.earlier {
+		add := func(clue clue, hashes ...hash) {
+			for _, hash := range hashes {
+				mark := marker.mark(hash)
+				h.clues[mark] = append(h.clues[mark], turnClue{i, clue})
+			}
+		}
+		add(byAnswer, turn.whole)
+		add(byOpen, turn.open)
+		add(byStart, turn.opening)
+		add(byWords, turn.message)
+		add(byWords, turn.words...)
+		if turn.replied {
+			h.newest = i
+		}
+	}
+	h.message = marker.mark(c.earlier[h.newest].message)
+	h.answers = s.marks(c.earlier[h.newest].answers)
+	return h
+}
+
+// A likeness says how much a request resembles a chat. Each field counts only among chats that are equal in those before it.
+type likeness struct {
+	turns     int // of the request's that the chat knows
+	exactness int // the sum of their clues, in which an open turn counts as one with the very answer
+	// waiting is 1 if the chat's last turn is the request's newest earlier one. A chat that has gone on from there
+	// comes second, so a seat that has once given a common answer to a common opening attracts no later chat.
+	waiting int
+	guesses int // open turns, of which fewer is better
+}
+
+func (a likeness) compare(b likeness) int {
+	return cmp.Or(a.turns-b.turns, a.exactness-b.exactness, a.waiting-b.waiting, b.guesses-a.guesses)
+}
+
+// compare returns how much a request resembles a chat, and whether that is enough for it to continue the chat.
+//
+// A seat chooses its answers, can prompt short replies such as "yes", and can keep its chat from going idle by failing it.
+// None of that may attract a thread that is not its own. So unless the chat is in use and knows a message
+// with its answer, it must know the request's newest earlier turn, and something that no seat could have prompted.
+func (h *history) compare(tie *Tie, clock time.Time) (like likeness, continues bool) {
+	var clues [maxEarlier + 1]clue
+	for _, mark := range tie.Marks {
+		for _, found := range h.clues[mark] {
+			clues[found.turn] = max(clues[found.turn], found.clue)
+		}
+	}
+	var paired, telling bool
+	if len(tie.Marks) > 0 && slices.Contains(h.answers, tie.Answer) {
+		clues[h.newest] = max(clues[h.newest], byWords)
+		telling = true
+	}
+	for i, clue := range clues[:len(h.turns)] {
+		if clue == noClue {
+			continue
+		}
+		letters := h.turns[i].letters
+		paired = paired || clue == byAnswer && letters > 0 || clue == byStart && letters == openings[1]
+		telling = telling || i == 0 || h.turns[i].telling
+		like.turns++
+		like.exactness += int(min(clue, byOpen))
+		if clue == byOpen {
+			like.guesses++
+		}
+	}
+	if tie.Last == h.message {
+		like.waiting = 1
+	}
+	return like, paired && !tie.idle(clock) || clues[h.newest] != noClue && (paired || telling)
+}
+
+// continuedBy reports whether a question is a later turn of a tie's chat.
+func (s *State) continuedBy(tie *Tie, c Content) bool {
+	if len(c.earlier) == 0 {
+		return false
+	}
+	h := s.history(c)
+	_, continues := h.compare(tie, s.Clock)
+	return continues
+}

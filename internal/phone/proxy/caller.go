@@ -1,0 +1,120 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"sync"
+	"syscall"
+	"time"
+
+	"larchmere.example/blindlot/internal/phone/client"
+)
+
+// Servers can time an answer so that it reaches the proxy just as its caller gives up. The caller then asks again,
+// and must not win a draw. The only sign is that the kernel resets a connection that is closed with bytes unread.
+
+// lingerLimit is how long after an answer a connection that the proxy closes is watched for a reset.
+const lingerLimit = time.Second
+
+// NewServer returns the server for a Handler and a listener from Listen.
+func NewServer(h http.Handler) *http.Server {
+	return &http.Server{
+		Handler:           h,
+		ReadHeaderTimeout: 10 * time.Second,
+		ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, callerKey{}, c) },
+	}
+}
+
+type callerKey struct{}
+
+// watchDelivery has the connection of a request report whether the answer that was just written is left unread.
+func watchDelivery(r *http.Request, d *client.Delivery) {
+	if c, ok := r.Context().Value(callerKey{}).(*caller); ok {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.last = d
+		c.answered = time.Now()
+	}
+}
+
+type callers struct{ net.Listener }
+
+func (l callers) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &caller{socket: conn.(socket)}, nil
+}
+
+// A socket is a connection of TCP or of a Unix socket.
+type socket interface {
+	net.Conn
+	CloseWrite() error
+}
+
+// A caller is a connection to the proxy.
+type caller struct {
+	socket
+
+	mu       sync.Mutex
+	last     *client.Delivery // of the last answer, until another request shows that it was read
+	answered time.Time
+	reset    bool
+}
+
+func (c *caller) Read(p []byte) (int, error) {
+	n, err := c.socket.Read(p)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if n > 0 {
+		c.last = nil
+	}
+	c.reset = c.reset || isReset(err)
+	return n, err
+}
+
+func (c *caller) Write(p []byte) (int, error) {
+	n, err := c.socket.Write(p)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.reset = c.reset || isReset(err)
+	return n, err
+}
+
+func isReset(err error) bool {
+	return errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
+}
+
+func (c *caller) Close() error {
+	if _, overTCP := c.socket.(*net.TCPConn); overTCP {
+		// A caller that closed before the answer came has reset the connection since, which only a write shows.
+		_, _ = c.Write(nil)
+	}
+	c.mu.Lock()
+	last, reset, until := c.last, c.reset, c.answered.Add(lingerLimit)
+	c.last = nil
+	c.mu.Unlock()
+	switch {
+	case last != nil && reset:
+		last.Doubt()
+	case last != nil && time.Now().Before(until):
+		go c.linger(last, until)
+		return nil
+	}
+	return c.socket.Close()
+}
+
+// linger closes the connection once the caller has.
+func (c *caller) linger(last *client.Delivery, until time.Time) {
+	defer c.socket.Close()
+	err := errors.Join(c.CloseWrite(), c.SetReadDeadline(until))
+	if err == nil {
+		_, err = c.socket.Read(make([]byte, 1))
+	}
+	if isReset(err) {
+		last.Doubt()
+	}
+}
