@@ -25,7 +25,7 @@ var faultScenes = []scene{
 		builds: []build{
 			{{
 				name: "a later turn draws again", shows: shows(breaks(check.UnfairDraws, "is a later turn")),
-				file: "internal/phone/draw/tie.go", sound: "return tie, Later", broken: "return nil, None",
+				file: "internal/phone/draw/match.go", sound: "return tie, Later", broken: "return nil, None",
 			}},
 			{{
 				name: "a later turn does not ask for the guard", shows: shows(breaks(check.Fallbacks, "left with no guard")),
@@ -47,7 +47,7 @@ var faultScenes = []scene{
 			{{
 				name: "a broken stream ends cleanly", shows: shows(breaks(check.WrongAnswers, "cut short")),
 				file:  "internal/phone/client/stream.go",
-				sound: "s.result = a.end(interruption(cause), text, waited)", broken: "_ = a.end(interruption(cause), text, waited)",
+				sound: "s.result = a.end(interruption(cause), s.hearing.text(), waited)", broken: "_ = a.end(interruption(cause), s.hearing.text(), waited)",
 			}},
 		},
 	},
