@@ -25,7 +25,7 @@ import (
 )
 
 const (
-	// requestTimeout bounds an upload, and then the work and the reply.
+	// requestTimeout bounds the work for one request.
 	requestTimeout = 10 * time.Second
 	// refreshTimeout bounds the wait for a newer manifest.
 	refreshTimeout = 300 * time.Millisecond
@@ -85,9 +85,6 @@ func (s *server) manifest() (*manifest.Manifest, error) {
 }
 
 func (s *server) serveTokens(w http.ResponseWriter, r *http.Request) {
-	deadlines := http.NewResponseController(w)
-	_ = deadlines.SetReadDeadline(time.Now().Add(requestTimeout)) // fails only on a closed connection
-	_ = deadlines.SetWriteDeadline(time.Now().Add(2 * requestTimeout))
 	outcome := "ok"
 	if err := s.issue(w, r); err != nil {
 		code := problem.From(err).Code

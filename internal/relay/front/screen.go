@@ -17,8 +17,10 @@ const viewPath = "/v1/view"
 
 // Views is the relay's copy of the log.
 type Views interface {
-	// View returns the encoded view for a phone with that tree size and root version.
+	// View returns the encoded view for a phone with that tree size and root version. It may wait briefly for the log.
 	View(size uint64, rootVersion uint32) ([]byte, error)
+	// HeldView is View from memory alone. It never waits, so the reader of a gateway's link may call it.
+	HeldView(size uint64, rootVersion uint32) ([]byte, error)
 	// Age is how long ago a live log confirmed that view.
 	Age() time.Duration
 	// Stands reports whether the relay knows that no release has been revoked, and no seat retired, since that tree size.
@@ -90,6 +92,8 @@ func (s *Server) screenEncapsulated(req *http.Request, from *phone) verdict {
 			return turnAway(wait)
 		}
 	}
+	// Only this request waits for whatever its proof needs of the log. If that does not come, its response has no view.
+	_, _ = s.Views.View(ask.Size, ask.Root)
 	if ask.Guard && !s.Views.Stands(ask.Size) {
 		from.viewed.Store(true)
 		return verdict{answer: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { s.withhold(w, ask) })}
@@ -116,6 +120,6 @@ func (s *Server) viewFor(ask *joint.Ask) (view []byte, age string, ok bool) {
 		return nil, "", false
 	}
 	age = strconv.Itoa(int(s.Views.Age() / time.Second)) // before the view, so that it is never younger than the truth
-	view, err := s.Views.View(ask.Size, ask.Root)
+	view, err := s.Views.HeldView(ask.Size, ask.Root)
 	return view, age, err == nil
 }

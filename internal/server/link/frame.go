@@ -114,7 +114,7 @@ func (l *Link) dispatch(b *Batch, kind byte, id uint32, p []byte) error {
 		l.mu.Unlock()
 		if s != nil {
 			code, detail, _ := strings.Cut(string(p), " ")
-			s.receiver.Closed(b, &problem.Error{Code: problem.Code(code), Detail: detail})
+			s.receiver.Closed(b, problem.Received(code, detail))
 		}
 	case framePing:
 		l.mu.Lock()

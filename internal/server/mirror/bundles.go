@@ -1,26 +1,15 @@
 package mirror
 
 import (
-	"context"
 	"encoding/binary"
-	"math/rand/v2"
 	"sync"
-	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 
 	"larchmere.example/blindlot/internal/verify/tiles"
-	"larchmere.example/blindlot/internal/wire/problem"
 )
 
-const (
-	bundleCacheBytes = 32 << 20
-	// maxFetches bounds the load that monitors and long absent phones can put on the log.
-	maxFetches = 4
-	fetchTime  = 10 * time.Second
-	// hedgeDelay is how long a replica has before the next is asked too.
-	hedgeDelay = 250 * time.Millisecond
-)
+const bundleCacheBytes = 32 << 20
 
 // bundleCache holds verified entry bundles. Only monitors ask for them, so they
 // are fetched on demand.
@@ -73,7 +62,7 @@ func (m *Mirror) bundle(t tlog.Tile, hashes reader) ([]byte, error) {
 		return nil, err
 	}
 	widest := tiles.At(tiles.Entries, uint64(t.N)*tiles.Width, hashes.Size)
-	data, err := m.fetch(widest, func(data []byte) bool {
+	data, err := hashes.fetch(widest, func(data []byte) bool {
 		entries, err := tiles.ParseBundle(widest, data)
 		for i, e := range entries {
 			if tlog.RecordHash(e) != leaves.Leaf(uint64(i)) {
@@ -88,51 +77,4 @@ func (m *Mirror) bundle(t tlog.Tile, hashes reader) ([]byte, error) {
 	b := bundle{widest.W, data}
 	m.bundles.put(t.N, b)
 	return b.cut(t.W), nil
-}
-
-var errNoTile = problem.New(problem.Unavailable, "no log replica gave that part of the log")
-
-// fetch returns the first sound copy of a tile or bundle that a replica gives.
-func (m *Mirror) fetch(t tlog.Tile, sound func([]byte) bool) ([]byte, error) {
-	data, err, _ := m.fetches.Do(tiles.Path(t), func() (any, error) {
-		ctx, cancel := context.WithTimeout(context.Background(), fetchTime)
-		defer cancel()
-		select {
-		case m.slots <- struct{}{}:
-			defer func() { <-m.slots }()
-			return m.hedge(ctx, t, sound)
-		case <-ctx.Done():
-			return []byte(nil), errNoTile
-		}
-	})
-	return data.([]byte), err
-}
-
-func (m *Mirror) hedge(ctx context.Context, t tlog.Tile, sound func([]byte) bool) ([]byte, error) {
-	results, order := make(chan []byte, len(m.replicas)), rand.Perm(len(m.replicas))
-	for failed := 0; failed < len(m.replicas); {
-		if len(order) > 0 {
-			go func(replica tiles.Client) {
-				data, _ := sourceAt(ctx, replica)(t) // nil on failure, which follow reports
-				results <- data
-			}(m.replicas[order[0]])
-			order = order[1:]
-		}
-		select {
-		case data := <-results:
-			if sound(data) {
-				return data, nil
-			}
-			failed++
-		case <-time.After(hedgeDelay):
-		}
-	}
-	return nil, errNoTile
-}
-
-func sourceAt(ctx context.Context, replica tiles.Client) source {
-	return func(t tlog.Tile) ([]byte, error) {
-		_, data, err := replica.Get(ctx, tiles.Path(t), tiles.MaxBundleSize)
-		return data, err
-	}
 }

@@ -143,9 +143,14 @@ func (r reader) tile(level int, n int64) (tiles.Hashes, error) {
 	if hashes, ok := r.cache.get(want); ok {
 		return hashes, nil
 	}
+	// A fetch may outlast its caller's patience, so the check itself keeps a sound tile.
 	parse := func(data []byte) (tiles.Hashes, bool) {
 		hashes, err := readTile(func(tlog.Tile) ([]byte, error) { return data, nil }, t)
-		return hashes, err == nil && hashes.Tree(tiles.Width).Root == want
+		sound := err == nil && hashes.Tree(tiles.Width).Root == want
+		if sound {
+			r.cache.put(want, heldTile{t, hashes}, r.Size)
+		}
+		return hashes, sound
 	}
 	data, err := r.fetch(t, func(data []byte) bool { _, sound := parse(data); return sound })
 	if err != nil {
@@ -155,7 +160,6 @@ func (r reader) tile(level int, n int64) (tiles.Hashes, error) {
 	if !sound {
 		return tiles.Hashes{}, fmt.Errorf("%s does not match checkpoint %d", tiles.Path(t), r.Size)
 	}
-	r.cache.put(want, heldTile{t, hashes}, r.Size)
 	return hashes, nil
 }
 
@@ -196,6 +200,3 @@ func (r reader) holdRecent(ctx context.Context, from uint64) error {
 func (m *Mirror) from(e edge, s source) reader {
 	return reader{e, &m.tiles, func(t tlog.Tile, _ func([]byte) bool) ([]byte, error) { return s(t) }}
 }
-
-// onDemand returns a reader that takes them from any replica, as strangers' requests may make it.
-func (m *Mirror) onDemand(e edge) reader { return reader{e, &m.tiles, m.fetch} }

@@ -58,9 +58,9 @@ type Mirror struct {
 	state   atomic.Pointer[state]
 	tiles   tileCache
 	bundles bundleCache
-	// fetches joins requests for the same tile, and slots has a place for each that may run at once.
-	fetches singleflight.Group
-	slots   chan struct{}
+
+	forPhones, forMonitors lane
+
 	// confirmed is when, since started, the newest request was sent that a replica
 	// in touch with its leader answered with no more than state holds. It is
 	// negative until then.
@@ -122,7 +122,8 @@ func newMirror(cfg Config, client *http.Client, dataDir config.Path, env serve.E
 	for _, log := range cfg.Logs {
 		m.replicas = append(m.replicas, tiles.Client{HTTP: client, Prefix: log.URL("/log/")})
 	}
-	m.slots, m.tiles.tiles, m.bundles.widest = make(chan struct{}, maxFetches), map[tlog.Hash]heldTile{}, map[int64]bundle{}
+	m.forPhones.slots, m.forMonitors.slots = make(chan struct{}, maxFetches), make(chan struct{}, maxFetches)
+	m.tiles.tiles, m.bundles.widest = map[tlog.Hash]heldTile{}, map[int64]bundle{}
 	m.confirmed.Store(-1)
 	m.state.Store(&state{changed: make(chan struct{})})
 	m.load()

@@ -26,7 +26,19 @@ func (m *Mirror) Handler() http.Handler {
 // View returns the encoded view for a phone with that tree size and root version.
 // A phone that is ahead gets the newest there is, which it refuses as
 // view.Behind before it tries another relay. Callers must not change the bytes.
+// It may wait for viewPatience, if the phone has been away so long that its proof needs the log's help.
 func (m *Mirror) View(size uint64, rootVersion uint32) ([]byte, error) {
+	return m.view(size, rootVersion, func(e edge) reader { return m.onDemand(e, &m.forPhones, viewPatience) })
+}
+
+// HeldView is View from memory alone. It never waits.
+func (m *Mirror) HeldView(size uint64, rootVersion uint32) ([]byte, error) {
+	return m.view(size, rootVersion, func(e edge) reader {
+		return m.from(e, func(tlog.Tile) ([]byte, error) { return nil, errNoTile })
+	})
+}
+
+func (m *Mirror) view(size uint64, rootVersion uint32, hashes func(edge) reader) ([]byte, error) {
 	s := m.state.Load()
 	if s.snapshot == nil {
 		return nil, errNoView
@@ -35,7 +47,7 @@ func (m *Mirror) View(size uint64, rootVersion uint32) ([]byte, error) {
 	if r := slot.Load(); r != nil && r.size == size && r.rootVersion == rootVersion {
 		return r.body, nil
 	}
-	v, err := s.brief.Since(size, rootVersion, s.snapshot.Root().Version, m.onDemand(s.edge))
+	v, err := s.brief.Since(size, rootVersion, s.snapshot.Root().Version, hashes(s.edge))
 	if err != nil {
 		return nil, err
 	}
@@ -94,7 +106,7 @@ func (m *Mirror) serveTile(w http.ResponseWriter, r *http.Request) {
 		problem.Write(w, problem.New(problem.NotFound, "no such tile"))
 		return
 	}
-	body, err := m.tile(t, m.onDemand(s.edge))
+	body, err := m.tile(t, m.onDemand(s.edge, &m.forMonitors, fetchTime))
 	if err != nil {
 		problem.Write(w, err)
 		return

@@ -3,8 +3,6 @@ package serve
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
-	"io"
 	"net"
 	"net/http"
 	"runtime"
@@ -17,8 +15,8 @@ import (
 
 // A Guest is a connection from the public.
 type Guest interface {
-	// Waiting reports whether the server is only waiting for it, because it is idle or is slow to send what it has
-	// begun. since is its last Progress.
+	// Waiting reports whether the server is only waiting for it, because it is idle, or is slow to send what it has
+	// begun or to take its response. since is its last Progress.
 	Waiting() (since time.Duration, ok bool)
 	// Dismiss closes it without waiting.
 	Dismiss()
@@ -204,73 +202,4 @@ func (l limited) thin() {
 		c.Thin(l.twentieth)
 		time.Sleep(4 * time.Since(began)) // bounds the cost when none is waiting
 	}()
-}
-
-// A webGuest is a connection that net/http serves.
-type webGuest struct {
-	conn     net.Conn
-	active   atomic.Bool  // it has a request
-	sending  atomic.Int32 // handlers that are waiting for more of a request's body
-	progress Progress
-}
-
-func (g *webGuest) Waiting() (time.Duration, bool) {
-	return g.progress.Since(), !g.active.Load() || g.sending.Load() > 0 && g.progress.Stalled()
-}
-
-func (g *webGuest) Dismiss() {
-	conn := g.conn
-	if t, ok := conn.(*tls.Conn); ok {
-		conn = t.NetConn() // a closing alert could wait for the peer
-	}
-	conn.Close()
-}
-
-type guestKey struct{}
-
-// attend makes c look after a server's connections.
-func (c *Crowd) attend(server *http.Server) {
-	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
-		g := &webGuest{conn: conn}
-		g.progress.Mark()
-		c.add(conn, g)
-		return context.WithValue(ctx, guestKey{}, g)
-	}
-	server.ConnState = c.follow
-	h := server.Handler
-	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Body != http.NoBody {
-			r = r.WithContext(r.Context()) // net/http still needs to see its own body
-			r.Body = &watchedBody{ReadCloser: r.Body, guest: r.Context().Value(guestKey{}).(*webGuest)}
-		}
-		h.ServeHTTP(w, r)
-	})
-}
-
-func (c *Crowd) follow(conn net.Conn, state http.ConnState) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	g, known := c.guests[conn].(*webGuest)
-	switch {
-	case !known:
-	case state == http.StateClosed || state == http.StateHijacked:
-		delete(c.guests, conn)
-	default:
-		g.active.Store(state == http.StateActive)
-		g.progress.Mark()
-	}
-}
-
-// A watchedBody tells a guest's progress.
-type watchedBody struct {
-	io.ReadCloser
-	guest *webGuest
-}
-
-func (b *watchedBody) Read(p []byte) (int, error) {
-	b.guest.sending.Add(1)
-	defer b.guest.sending.Add(-1)
-	n, err := b.ReadCloser.Read(p)
-	b.guest.progress.Add(n)
-	return n, err
 }

@@ -115,6 +115,9 @@ func serveView(w http.ResponseWriter, req *http.Request) {
 // View implements front.Views.
 func (*Relay) View(size uint64, _ uint32) ([]byte, error) { return View(size), nil }
 
+// HeldView implements front.Views.
+func (*Relay) HeldView(size uint64, _ uint32) ([]byte, error) { return View(size), nil }
+
 // Age implements front.Views.
 func (*Relay) Age() time.Duration { return 2 * time.Second }
 

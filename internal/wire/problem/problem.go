@@ -163,13 +163,18 @@ func Parse(status int, body []byte) *Error {
 			return &Error{Code: UnknownGatewayKey, Detail: printable(doc.Detail)}
 		}
 		if code, ok := strings.CutPrefix(doc.Type, typePrefix); ok && code != "" {
-			return &Error{Code: Code(printable(code)), Detail: printable(doc.Detail)}
+			return Received(code, doc.Detail)
 		}
 	}
 	if status == http.StatusRequestEntityTooLarge {
 		return New(TooLarge, "HTTP status %d", status)
 	}
 	return New(Unavailable, "HTTP status %d", status)
+}
+
+// Received returns the Error that a peer sent as a code and a detail, each cut to a bounded length of printable text.
+func Received(code, detail string) *Error {
+	return &Error{Code: Code(printable(code)), Detail: printable(detail)}
 }
 
 func printable(s string) string {
