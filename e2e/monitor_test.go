@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,7 +12,9 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"larchmere.example/blindlot/internal/deploy/provision"
+	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/view"
 )
 
 func TestAMonitorPassesARolloutAndProvesAFork(t *testing.T) {
@@ -32,6 +35,15 @@ func TestAMonitorPassesARolloutAndProvesAFork(t *testing.T) {
 	key := strings.TrimSpace(string(must(os.ReadFile(string(f.Secret(provision.Operator, provision.LogKeyFile))))))
 	text := checkpoint.Tree{Size: 3, Root: tlog.Hash{1}}.Text(f.root().Log.Origin)
 	fork := must(note.Sign(&note.Note{Text: string(text)}, must(note.NewSigner(key))))
+	// The phone's first piece of evidence is harmless, and only its second shows the fork.
+	honest := must(note.Sign(&note.Note{Text: string(checkpoint.Tree{}.Text(f.root().Log.Origin))}, must(note.NewSigner(key))))
+	for _, offered := range [][]byte{honest, fork} {
+		piece := must(json.Marshal(view.Conflict{Accepted: string(honest), Offered: string(offered)}))
+		ok(t, device.KeepEvidence(t.Context(), must(device.OpenDir(p.state)), piece, true))
+	}
+	if r := run("monitor", "--config", f.Device(), "--state", t.TempDir(), "--once", "--checkpoint", p.state); r.code != 1 || !strings.Contains(r.stdout, ": fork") {
+		t.Errorf("a phone's folder: %+v", r)
+	}
 	for _, args := range [][]string{append(once, "--checkpoint", writeTemp(t, fork)), once} {
 		if r := run(args...); r.code != 1 || !strings.Contains(r.stdout, "ALERT fork") {
 			t.Fatalf("%+v", r)

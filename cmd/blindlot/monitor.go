@@ -101,24 +101,24 @@ func handIn(m *monitor.Monitor, root *trustroot.Root, path string) error {
 	if err != nil {
 		return err
 	}
-	var data []byte
+	pieces := make([][]byte, 1)
 	if info.IsDir() {
-		data, err = deviceCheckpoint(root, path)
-	} else if data, err = os.ReadFile(path); err == nil {
-		data, err = config.Text(data)
+		pieces, err = deviceCheckpoints(root, path)
+	} else if pieces[0], err = os.ReadFile(path); err == nil {
+		pieces[0], err = config.Text(pieces[0])
 	}
 	if err != nil {
 		return err
 	}
-	verdict, err := m.Submit(data)
+	verdict, err := m.Submit(pieces...)
 	if err == nil {
 		fmt.Printf("%s: %s\n", path, verdict)
 	}
 	return err
 }
 
-// deviceCheckpoint returns the conflict that a device has kept, or else its last checkpoint.
-func deviceCheckpoint(shipped *trustroot.Root, dir string) ([]byte, error) {
+// deviceCheckpoints returns every conflict that a device has kept, and its last checkpoint.
+func deviceCheckpoints(shipped *trustroot.Root, dir string) ([][]byte, error) {
 	storage, err := device.OpenDir(dir)
 	if err != nil {
 		return nil, err
@@ -126,9 +126,6 @@ func deviceCheckpoint(shipped *trustroot.Root, dir string) ([]byte, error) {
 	conflicts, err := device.Evidence(context.Background(), storage)
 	if err != nil {
 		return nil, err
-	}
-	if len(conflicts) > 0 {
-		return conflicts[0], nil
 	}
 	state, err := device.Read(context.Background(), storage)
 	if err != nil {
@@ -138,14 +135,17 @@ func deviceCheckpoint(shipped *trustroot.Root, dir string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if memory.Checkpoint().Size == 0 {
+	switch accepted := memory.Checkpoint().Size > 0; {
+	case !accepted && len(conflicts) > 0:
+		return conflicts, nil
+	case !accepted:
 		return nil, errors.New("no device has accepted a checkpoint in this folder")
 	}
 	root, err := memory.Root(shipped)
 	if err != nil {
 		return nil, err
 	}
-	return root.Note(memory.Checkpoint()), nil
+	return append(conflicts, root.Note(memory.Checkpoint())), nil
 }
 
 func summarise(r *monitor.Report) error {

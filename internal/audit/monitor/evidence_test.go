@@ -2,6 +2,7 @@ package monitor_test
 
 import (
 	"encoding/json"
+	"errors"
 	"net/http/httptest"
 	"path/filepath"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 // branch returns a fork of w's log, from entry 3, that has size entries.
@@ -104,6 +106,36 @@ func TestAnHonestLogCannotBeFramed(t *testing.T) {
 		if _, err := bad.Check(w.Root); err == nil {
 			t.Errorf("%s: accepted", name)
 		}
+	}
+}
+
+func TestACheckpointIsCalledAheadOnlyIfItIsKept(t *testing.T) {
+	w := newWorld(t, 10)
+	w.wave(0, 1, 0, 0)
+	m := w.open()
+	defer m.Close()
+	m.Sync(t.Context())
+	submit := func(log *viewtest.Log) {
+		if verdict, err := m.Submit(log.Note(w.now())); verdict != monitor.Ahead || err != nil {
+			t.Fatal(verdict, err)
+		}
+	}
+	for range 40 {
+		w.Log.Update(func(*manifest.Manifest) {})
+		submit(w.Log)
+	}
+	submit(w.branch(20))
+	w.show(w.Log, w.Log)
+	m.Sync(t.Context())
+	w.evidence(m.Report())
+
+	var notes [][]byte
+	for range 1025 {
+		w.Log.Update(func(*manifest.Manifest) {})
+		notes = append(notes, w.Log.Note(w.now()))
+	}
+	if _, err := m.Submit(notes...); !errors.Is(err, problem.Overloaded) {
+		t.Errorf("more than it can keep: %v", err)
 	}
 }
 

@@ -16,9 +16,14 @@ import (
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
-// maxKept bounds the forks that are kept, and the checkpoints that are ahead.
-// Only the log's key can make either, and one of them is enough for an alert.
-const maxKept = 32
+const (
+	// maxForks bounds the forks that are kept. One is enough for an alert.
+	maxForks = 32
+	// maxAhead bounds the checkpoints that wait to be judged. Any of them may be the only one of a fork, so more are refused.
+	maxAhead = 1024
+)
+
+var errFull = problem.New(problem.Overloaded, "this monitor is too far behind the log to keep another checkpoint: hand it in again later")
 
 // A Verdict says how a checkpoint stands to the monitor's copy of the log.
 type Verdict string
@@ -36,13 +41,21 @@ type handed struct {
 	Time time.Time `json:"time"`
 }
 
-// Submit judges what a client hands in: a checkpoint as a C2SP note, or the JSON
-// of a view.Conflict, which gets the worse verdict of its two.
-func (m *Monitor) Submit(data []byte) (verdict Verdict, err error) {
-	// No note holds a carriage return, unless a mail program or an editor put it there.
-	notes := []string{strings.TrimSpace(strings.ReplaceAll(string(data), "\r\n", "\n")) + "\n"}
+// notesIn returns a checkpoint's note, or the two of a view.Conflict.
+func notesIn(data []byte) []string {
 	if conflict := new(view.Conflict); json.Unmarshal(data, conflict) == nil {
-		notes = []string{conflict.Accepted, conflict.Offered}
+		return []string{conflict.Accepted, conflict.Offered}
+	}
+	// No note holds a carriage return, unless a mail program or an editor put it there.
+	return []string{strings.TrimSpace(strings.ReplaceAll(string(data), "\r\n", "\n")) + "\n"}
+}
+
+// Submit returns the worst verdict on what a client hands in. Each piece is a checkpoint
+// as a C2SP note, or the JSON of a view.Conflict.
+func (m *Monitor) Submit(pieces ...[]byte) (verdict Verdict, err error) {
+	var notes []string
+	for _, piece := range pieces {
+		notes = append(notes, notesIn(piece)...)
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -53,6 +66,10 @@ func (m *Monitor) Submit(data []byte) (verdict Verdict, err error) {
 		c, parseErr := parseSigned(m.state.Audit.root, []byte(note))
 		if parseErr != nil {
 			unsigned = parseErr
+			continue
+		}
+		if c.Size > m.hashes.Size() && len(m.state.Ahead) >= maxAhead && !m.keeps(c.Tree) {
+			err = errors.Join(err, errFull)
 			continue
 		}
 		v, judgeErr := m.judge(c)
@@ -75,8 +92,7 @@ func (m *Monitor) judge(c checkpoint.Cosigned) (Verdict, error) {
 	root := m.state.Audit.root
 	switch {
 	case c.Size > m.hashes.Size():
-		known := slices.ContainsFunc(m.state.Ahead, func(h handed) bool { return h.checkpoint().Tree == c.Tree })
-		if !known && len(m.state.Ahead) < maxKept {
+		if !m.keeps(c.Tree) {
 			m.state.Ahead = append(m.state.Ahead, handed{string(root.Note(c)), m.opts.Now()})
 		}
 		return Ahead, nil
@@ -84,6 +100,12 @@ func (m *Monitor) judge(c checkpoint.Cosigned) (Verdict, error) {
 		return Consistent, nil
 	}
 	return Forked, m.recordFork(root.Note(c), []byte(m.state.Checkpoint), c.Tree, m.hashes)
+}
+
+// keeps reports whether a tree is among those that wait to be judged.
+func (m *Monitor) keeps(tree checkpoint.Tree) bool {
+	text := string(tree.Text(m.shipped.Log.Origin))
+	return slices.ContainsFunc(m.state.Ahead, func(h handed) bool { return strings.HasPrefix(h.Note, text) })
 }
 
 // checkpoint returns the zero value if the stored note is damaged.
@@ -121,7 +143,7 @@ func (m *Monitor) recordFork(smaller, larger []byte, small checkpoint.Tree, hash
 		ours, theirs = theirs, ours
 	}
 	name := fmt.Sprintf("fork-%d-%x-%x.json", small.Size, ours[:4], theirs[:4])
-	if len(m.state.Forks) >= maxKept || slices.ContainsFunc(m.state.Forks, func(f Finding) bool { return f.Evidence == name }) {
+	if len(m.state.Forks) >= maxForks || slices.ContainsFunc(m.state.Forks, func(f Finding) bool { return f.Evidence == name }) {
 		return nil
 	}
 	e, err := prove(smaller, larger, small.Size, hashes, m.state.Audit.Successors)
