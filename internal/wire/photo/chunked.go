@@ -30,7 +30,7 @@ func cleanPNG(data []byte) (Photo, error) {
 		case "PLTE", "IDAT", "tRNS", "gAMA", "cHRM", "sRGB", "cICP", "sBIT", "CgBI", "acTL", "fcTL", "fdAT":
 			p.Data = append(p.Data, chunk...)
 		case "eXIf":
-			if block := orientationOnly(body); block != nil {
+			if block := p.orient(body); block != nil {
 				p.Data = appendPNGChunk(p.Data, name, block)
 			}
 		case "IEND":
@@ -48,8 +48,8 @@ func appendPNGChunk(dst []byte, name string, body []byte) []byte {
 	return binary.BigEndian.AppendUint32(dst, crc32.ChecksumIEEE(dst[start:]))
 }
 
-// riffHead is the size of a RIFF file's mark, length and kind.
-const riffHead = 12
+// riffHead is the size of a RIFF file's mark, length and kind, and chunkHead that of a chunk's name and length.
+const riffHead, chunkHead = 12, 8
 
 // riffChunks yields each chunk's name and body. A last one that claims too much, as a recorder's often does, gets what there is.
 func riffChunks(rest []byte) iter.Seq2[string, []byte] {
@@ -77,6 +77,7 @@ func cleanWebP(data []byte) (Photo, error) {
 	}
 	flagsAt := 0
 	for name, body := range riffChunks(file[riffHead:]) {
+		p.Pixels = max(p.Pixels, webPPixels(name, body))
 		switch name {
 		case "VP8X":
 			if len(body) != 10 || flagsAt != 0 {
@@ -88,7 +89,10 @@ func cleanWebP(data []byte) (Photo, error) {
 		case "VP8 ", "VP8L", "ALPH", "ANIM", "ANMF":
 			p.Data = appendRIFFChunk(p.Data, name, body)
 		case "EXIF":
-			if block := orientationOnly(body); block != nil && flagsAt != 0 {
+			if flagsAt == 0 {
+				continue // decoders look for it only under the extended header
+			}
+			if block := p.orient(body); block != nil {
 				p.Data = appendRIFFChunk(p.Data, name, block)
 				p.Data[flagsAt] |= hasEXIF
 			}
@@ -96,6 +100,24 @@ func cleanWebP(data []byte) (Photo, error) {
 	}
 	binary.LittleEndian.PutUint32(p.Data[4:], uint32(len(p.Data)-8))
 	return p, nil
+}
+
+// webPPixels returns the size of the canvas or picture that a chunk describes, or 0.
+func webPPixels(name string, body []byte) uint64 {
+	const side14, side24 = 1<<14 - 1, 1<<24 - 1
+	switch {
+	case name == "VP8X" && len(body) >= 10:
+		sides := binary.LittleEndian.Uint64(body[2:]) >> 16
+		return (sides&side24 + 1) * (sides>>24 + 1)
+	case name == "VP8L" && len(body) >= 5:
+		sides := uint64(binary.LittleEndian.Uint32(body[1:]))
+		return (sides&side14 + 1) * (sides>>14&side14 + 1)
+	case name == "VP8 " && len(body) >= 10:
+		sides := uint64(binary.LittleEndian.Uint32(body[6:]))
+		return (sides & side14) * (sides >> 16 & side14)
+	default:
+		return 0
+	}
 }
 
 func appendRIFFChunk(dst []byte, name string, body []byte) []byte {

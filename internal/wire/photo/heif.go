@@ -23,7 +23,7 @@ var (
 	pictureItems = []string{"hvc1", "av01", "avc1", "vvc1", "grid", "iovl", "iden", "tmap"}
 	// pictureProperties say how to decode and show a picture. Others hold captions, times and a camera's calibration.
 	pictureProperties = []string{
-		"hvcC", "av1C", "avcC", "vvcC", "ispe", "pixi", "colr", "pasp", "clap", "irot", "imir", "auxC", "rloc",
+		"hvcC", "av1C", "avcC", "vvcC", "ispe", "pixi", "colr", "pasp", "clap", "irot", "imir", "rloc",
 		"clli", "mdcv", "a1op", "a1lx", "lsel",
 	}
 )
@@ -52,12 +52,14 @@ func boxes(data []byte, start, end uint64) []box {
 // A heif is a file being cleaned.
 type heif struct {
 	*blank
-	pictures  map[uint32]bool // by item ID
+	needed    map[uint32]bool // the items that draw the main picture, by ID
+	pictures  map[uint32]bool // those of them that the file has
+	pixels    uint64          // of the largest picture
 	locations box
 	inline    box // the bytes of items that lie inside "meta"
 }
 
-// cleanHEIF copies the structure and the pictures into a blank file. Every other box becomes free space.
+// cleanHEIF copies the structure and the main picture into a blank file. Every other box becomes free space.
 func cleanHEIF(data []byte) (Photo, error) {
 	top := boxes(data, 0, uint64(len(data)))
 	if len(top) == 0 {
@@ -83,10 +85,10 @@ func cleanHEIF(data []byte) (Photo, error) {
 			h.free(b)
 		}
 	}
-	if len(h.pictures) == 0 || !h.keepPictures(top[len(top)-1].end) {
+	if len(h.pictures) == 0 || len(h.pictures) != len(h.needed) || !h.keepPictures(top[len(top)-1].end) {
 		return p, errDamaged
 	}
-	p.Data = h.data[:top[len(top)-1].end]
+	p.Data, p.Pixels = h.data[:top[len(top)-1].end], h.pixels
 	return p, nil
 }
 
@@ -105,12 +107,14 @@ func (h *heif) keepStart(b box, n uint64) []box {
 }
 
 func (h *heif) cleanMeta(meta box) {
-	for _, b := range h.keepStart(meta, 4) {
+	children := h.keepStart(meta, 4)
+	h.needed = neededItems(h.from, children)
+	for _, b := range children {
 		switch b.name {
 		case "iloc":
 			h.locations = b
 			h.keep(b.start, b.end-b.start)
-		case "pitm", "iref", "grpl", "dinf":
+		case "pitm", "iref", "dinf":
 			h.keep(b.start, b.end-b.start)
 		case "hdlr":
 			h.keepStart(b, 12) // its kind, and not the name of the program that wrote it
@@ -133,7 +137,7 @@ func (h *heif) cleanMeta(meta box) {
 	}
 }
 
-// cleanItem keeps an item's number, and a picture's type. Any other item gets a type that decoders pass over.
+// cleanItem keeps an item's number, and a needed picture's type. Any other item gets a type that decoders pass over.
 func (h *heif) cleanItem(b box) {
 	s := cryptobyte.String(h.from[b.body:b.end])
 	var version uint8
@@ -146,7 +150,7 @@ func (h *heif) cleanItem(b box) {
 	}
 	nameAt := b.end - uint64(len(s))
 	h.keep(b.start, nameAt-b.start)
-	if slices.Contains(pictureItems, string(kind)) {
+	if slices.Contains(pictureItems, string(kind)) && h.needed[uint32(id)] {
 		h.pictures[uint32(id)] = true
 	} else {
 		copy(h.data[nameAt-4:], "free")
@@ -160,7 +164,11 @@ func (h *heif) cleanProperties(properties box) {
 			h.keep(b.start, b.end-b.start)
 		case "ipco":
 			for _, property := range h.keepStart(b, 0) {
-				if slices.Contains(pictureProperties, property.name) {
+				body := h.from[property.body:property.end]
+				if property.name == "ispe" && len(body) >= 12 {
+					h.pixels = max(h.pixels, uint64(binary.BigEndian.Uint32(body[4:]))*uint64(binary.BigEndian.Uint32(body[8:])))
+				}
+				if slices.Contains(pictureProperties, property.name) || isAlpha(h.from, property) {
 					h.keep(property.start, property.end-property.start)
 				} else {
 					h.free(property)

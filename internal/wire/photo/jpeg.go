@@ -25,7 +25,7 @@ const (
 // cleanJPEG keeps the first picture's tables, frames and scans. Gain maps, depth maps and video follow its end, and go.
 func cleanJPEG(data []byte) (Photo, error) {
 	p := Photo{Type: "image/jpeg", Data: append(make([]byte, 0, len(data)), 0xff, markerStart)}
-	scanned, turned := false, false
+	scanned := false
 	for rest := data[2:]; ; {
 		// Decoders skip stray bytes between segments, and so does this.
 		rest = rest[nextMarker(rest):]
@@ -60,9 +60,9 @@ func cleanJPEG(data []byte) (Photo, error) {
 			p.Data = appendSegment(p.Data, marker, body[:12], []byte{0, 0}) // with no thumbnail
 		case marker == markerAdobe && has(body, 0, "Adobe") && len(body) >= 12:
 			p.Data = appendSegment(p.Data, marker, body[:12], nil) // it says how to read the colours
-		case marker == markerEXIF && has(body, 0, exifPrefix) && !turned:
-			if block := orientationOnly(body); block != nil {
-				p.Data, turned = appendSegment(p.Data, marker, []byte(exifPrefix), block), true
+		case marker == markerEXIF && has(body, 0, exifPrefix):
+			if block := p.orient(body); block != nil {
+				p.Data = appendSegment(p.Data, marker, []byte(exifPrefix), block)
 			}
 		case marker >= markerFirstFrame && marker < markerJFIF && marker != markerReserved:
 			p.Data = append(p.Data, segment...)
@@ -70,6 +70,46 @@ func cleanJPEG(data []byte) (Photo, error) {
 				p.Pixels += uint64(binary.BigEndian.Uint16(body[1:])) * uint64(binary.BigEndian.Uint16(body[3:]))
 			}
 		}
+	}
+}
+
+// blankJPEG overwrites the metadata in a JPEG file, or the head of one, and moves nothing: other fields of a TIFF may point into it.
+// Raw pixels can start like a JPEG file by chance, but do not go on to a scan like one, and are left alone.
+func blankJPEG(data []byte) {
+	if !has(data, 0, "\xff\xd8\xff") {
+		return
+	}
+	const jfifSize, adobeSize = 12, 12
+	var notes [][]byte
+	rest := data[2:]
+	for len(rest) >= 4 && rest[0] == 0xff && rest[1] != markerScan {
+		if rest[1] == 0xff { // padding
+			rest = rest[1:]
+			continue
+		}
+		segment, ok := section(rest, 0, 2+uint64(binary.BigEndian.Uint16(rest[2:])))
+		if !ok || len(segment) < 4 {
+			return
+		}
+		switch marker, body := rest[1], segment[4:]; {
+		case marker == markerJFIF && has(body, 0, "JFIF\x00"):
+			notes = append(notes, body[min(jfifSize, len(body)):])
+		case marker == markerAdobe && has(body, 0, "Adobe"):
+			notes = append(notes, body[min(adobeSize, len(body)):])
+		case marker >= markerJFIF:
+			notes = append(notes, body)
+		}
+		rest = rest[len(segment):]
+	}
+	if len(rest) >= 4 && rest[0] != 0xff {
+		return
+	}
+	for _, note := range notes {
+		clear(note)
+	}
+	// Whatever follows the picture's end goes too. Coded data never holds that marker.
+	if end := bytes.Index(rest, []byte{0xff, markerEnd}); end >= 0 && has(rest, 0, "\xff\xda") && nextMarker(rest[2:])+2 == end {
+		clear(rest[end+2:])
 	}
 }
 

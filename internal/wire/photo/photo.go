@@ -2,12 +2,13 @@
 // the camera's serial number, thumbnails, attached video and whatever else a phone adds.
 //
 // It knows the formats that phones' cameras and screenshots use: JPEG (with Ultra HDR and motion photos), HEIF and AVIF,
-// PNG, WebP, GIF, and TIFF with DNG. Each is rebuilt from the parts that a decoder needs, so an unknown part never stays.
+// PNG, WebP, GIF, BMP, and TIFF with DNG. Each is rebuilt from the parts that a decoder needs, so an unknown part never stays.
 // Pixels are neither decoded nor changed. Cleaning a clean photo changes nothing.
 package photo
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -19,17 +20,24 @@ type Photo struct {
 	// Type is the media type, such as image/jpeg.
 	Type string
 	Data []byte
-	// Pixels is the size that a compressed picture claims, or 0 if the format hides it.
+	// Pixels is the size that the picture claims, summed over a TIFF's pages.
 	Pixels uint64
+	// Orientation is what a JPEG's, PNG's or WebP's EXIF says, which many decoders do not read.
+	Orientation Orientation
 }
 
-// ErrNotPhoto means that the bytes are text, or in no format that a camera writes.
+// An Orientation says how a picture must be turned or mirrored, by EXIF's values 2 to 8.
+type Orientation uint8
+
+// Upright is the Orientation of a picture that is stored as it is to be shown.
+const Upright Orientation = 0
+
+// ErrNotPhoto means that the bytes are text, or in no known format of photos, documents or recordings.
 var ErrNotPhoto = errors.New("it is not a photo")
 
 var (
 	errDamaged = errors.New("it is damaged or cut short")
 	errVideo   = errors.New("a video or recording cannot be sent, since its metadata cannot be removed")
-	errJXL     = errors.New("a JPEG XL file cannot be sent, since its metadata cannot be removed: convert it to JPEG")
 )
 
 // IsText reports whether data is UTF-8 with no NUL. No photo is, while some text starts like a photo: "BMI", "GIF89a".
@@ -41,7 +49,7 @@ func Clean(data []byte) (Photo, error) {
 	var err error
 	switch {
 	case IsText(data):
-		return p, ErrNotPhoto
+		return p, cmp.Or(refuseForeign(data, true), ErrNotPhoto)
 	case has(data, 0, "\xff\xd8\xff"):
 		p, err = cleanJPEG(data)
 	case has(data, 0, pngSignature):
@@ -54,12 +62,10 @@ func Clean(data []byte) (Photo, error) {
 		p, err = cleanTIFF(data)
 	case has(data, 4, "ftyp"):
 		p, err = cleanHEIF(data)
-	case has(data, 0, "\x00\x00\x00\x0cJXL "):
-		return p, errJXL
 	case has(data, 0, "BM") && has(data, 6, "\x00\x00\x00\x00"):
-		p = Photo{Type: "image/bmp", Data: data} // a bitmap has no metadata
+		p, err = cleanBMP(data)
 	default:
-		return p, ErrNotPhoto
+		return p, cmp.Or(refuseForeign(data, false), ErrNotPhoto)
 	}
 	// What is left of a file that holds no picture can look like text, and a node would then take it for that.
 	if err == nil && IsText(p.Data) {
@@ -88,12 +94,11 @@ const (
 	tagOrientation = 274
 )
 
-// orientationOnly returns an EXIF block that holds the orientation in exif and nothing else.
-// It returns nil if the picture is upright.
-func orientationOnly(exif []byte) []byte {
+// orientationIn returns what an EXIF block says.
+func orientationIn(exif []byte) Orientation {
 	file, first, ok := openTIFF(bytes.TrimPrefix(exif, []byte(exifPrefix)))
 	if !ok {
-		return nil
+		return Upright
 	}
 	entries, _ := file.directory(first)
 	for _, e := range entries {
@@ -101,10 +106,23 @@ func orientationOnly(exif []byte) []byte {
 			continue
 		}
 		if turns := file.numbers(e); len(turns) == 1 && turns[0] > 1 && turns[0] <= 8 {
-			block := []byte("MM\x00*\x00\x00\x00\x08\x00\x01\x01\x12\x00\x03\x00\x00\x00\x01")
-			block = binary.BigEndian.AppendUint16(block, uint16(turns[0]))
-			return append(block, 0, 0, 0, 0, 0, 0)
+			return Orientation(turns[0])
 		}
 	}
-	return nil
+	return Upright
+}
+
+// orient takes the photo's orientation from the first EXIF block that has one, and then returns a block that holds nothing else.
+// Otherwise it returns nil.
+func (p *Photo) orient(exif []byte) []byte {
+	if p.Orientation != Upright {
+		return nil
+	}
+	p.Orientation = orientationIn(exif)
+	if p.Orientation == Upright {
+		return nil
+	}
+	block := []byte("MM\x00*\x00\x00\x00\x08\x00\x01\x01\x12\x00\x03\x00\x00\x00\x01")
+	block = binary.BigEndian.AppendUint16(block, uint16(p.Orientation))
+	return append(block, 0, 0, 0, 0, 0, 0)
 }

@@ -11,7 +11,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"reflect"
-	"strings"
 	"testing"
 )
 
@@ -113,26 +112,14 @@ func TestWhatCannotBeCleanedIsRefused(t *testing.T) {
 	}
 }
 
-func TestARecordingLosesItsTags(t *testing.T) {
-	const frames, sound = "\xff\xfb\x90\x00sound", "fmt \x02\x00\x00\x00\x01\x00data\x02\x00\x00\x00ab"
-	for data, want := range map[string]string{
-		"ID3\x04\x00\x00\x00\x00\x00\x06SECRET" + frames + "TAG" + strings.Repeat("SECRE", 25): frames,
-		"RIFF\x00\x00\x00\x00WAVELIST\x05\x00\x00\x00SECRE\x00" + sound:                        "RIFF\x18\x00\x00\x00WAVE" + sound,
-		"\x00\x00\x00\x14ftypM4A SECRET":                                                       "",
-	} {
-		if got, _, err := CleanRecording([]byte(data)); string(got) != want || (err == nil) != (want != "") {
-			t.Errorf("got %q, %v", got, err)
-		}
-	}
-}
-
 // The node cleans what the phone has cleaned, and must find nothing wrong with it.
 func FuzzClean(f *testing.F) {
 	for extension := range tagged {
 		f.Add(load(f, extension))
 	}
+	f.Add([]byte(bitmap))
+	f.Add(oldJPEGScan("SECRET"))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		CleanRecording(data)
 		once, err := Clean(data)
 		if err != nil {
 			return

@@ -1,46 +1,66 @@
 package photo
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 )
 
-var errRecording = errors.New("a recording must be a WAV or MP3 file")
+var (
+	errRecording = errors.New("a recording must be a WAV or MP3 file")
+	errWAV       = errors.New("the WAV file has no sound, or its header does not say where the sound ends: save it again")
+)
 
-// CleanRecording returns a WAV or MP3 file without its tags, which hold the same kinds of things as a photo's.
+// CleanRecording returns a WAV or MP3 file with all its sound and none of its tags, which hold the same kinds of things as a photo's.
 // It does not change data. The format is "wav" or "mp3".
 func CleanRecording(data []byte) (clean []byte, format string, err error) {
 	if has(data, 0, "RIFF") && has(data, 8, "WAVE") {
-		return cleanWAV(data), "wav", nil
+		clean, err = cleanWAV(data)
+		return clean, "wav", err
 	}
-	const id3Header, id3v1, apeFooter = 10, 128, 32
-	for has(data, 0, "ID3") && len(data) >= id3Header {
-		size := id3Header + (int(data[6]&0x7f)<<21 | int(data[7]&0x7f)<<14 | int(data[8]&0x7f)<<7 | int(data[9]&0x7f))
-		data = data[min(size, len(data)):]
-	}
-	for {
-		if len(data) >= id3v1 && has(data, len(data)-id3v1, "TAG") {
-			data = data[:len(data)-id3v1]
-		} else if len(data) >= apeFooter && has(data, len(data)-apeFooter, "APETAGEX") {
-			size := uint64(binary.LittleEndian.Uint32(data[len(data)-20:])) // without the tag's header, which goes next
-			data = data[:len(data)-int(min(max(size, apeFooter), uint64(len(data))))]
-		} else {
-			break
-		}
-	}
-	if len(data) < 4 || data[0] != 0xff || data[1] < 0xe0 {
-		return nil, "", errRecording
-	}
-	return data, "mp3", nil
+	clean, err = cleanMP3(data)
+	return clean, "mp3", err
 }
 
-func cleanWAV(data []byte) []byte {
-	clean := append(make([]byte, 0, len(data)), data[:riffHead]...)
+// cleanWAV keeps the format and the samples. Decoders read nothing after the samples, so the file ends there.
+func cleanWAV(data []byte) ([]byte, error) {
+	clean, described := append(make([]byte, 0, len(data)+1), data[:riffHead]...), false
+	at := riffHead
 	for name, body := range riffChunks(data[riffHead:]) {
-		if name == "fmt " || name == "fact" || name == "data" {
-			clean = appendRIFFChunk(clean, name, body)
+		at += chunkHead
+		if name == "fmt " || name == "fact" {
+			clean, described = appendRIFFChunk(clean, name, body), described || name == "fmt "
 		}
+		if name != "data" {
+			at += len(body) + len(body)%2
+			continue
+		}
+		switch rest := data[at+len(body):]; {
+		case len(body) == 0 && !isChunk(rest):
+			body = rest // a recorder writes the size last, and this one never did
+		case !endsSamples(rest) && !endsSamples(rest[len(body)%2:]):
+			return nil, errWAV
+		}
+		if !described || len(body) == 0 {
+			break
+		}
+		clean = appendRIFFChunk(clean, name, body)
+		binary.LittleEndian.PutUint32(clean[4:], uint32(len(clean)-chunkHead))
+		return clean, nil
 	}
-	binary.LittleEndian.PutUint32(clean[4:], uint32(len(clean)-8))
-	return clean
+	return nil, errWAV
+}
+
+// endsSamples reports whether what follows a WAV's samples is surely no more of them: padding, a tag or another kind of chunk.
+func endsSamples(rest []byte) bool {
+	if has(rest, 0, "data") || has(rest, 0, "RIFF") {
+		return false
+	}
+	return len(rest) < chunkHead || len(bytes.TrimLeft(rest, "\x00")) == 0 || isChunk(rest) || tagSize(rest) > 0
+}
+
+// isChunk reports whether data starts with a whole chunk that has a printable name.
+func isChunk(data []byte) bool {
+	return len(data) >= chunkHead && !bytes.ContainsFunc(data[:4], func(r rune) bool { return r < ' ' || r > '~' }) &&
+		uint64(binary.LittleEndian.Uint32(data[4:])) <= uint64(len(data)-chunkHead)
 }

@@ -2,6 +2,7 @@ package photo
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 )
 
@@ -24,9 +25,12 @@ const (
 	maxDirectories = 64
 
 	tagWidth, tagHeight              = 256, 257
+	tagCompression                   = 259
 	tagStrips, tagStripSizes         = 273, 279
 	tagTiles, tagTileSizes           = 324, 325
 	tagSubdirectories                = 330
+	tagJPEG, tagJPEGSize             = 513, 514
+	tagQuantizers, tagDC, tagAC      = 519, 520, 521
 	kindShort, kindLong, kindPointer = 3, 4, 13
 )
 
@@ -35,7 +39,8 @@ var kindSizes = [...]uint64{0, 1, 1, 2, 4, 8, 1, 1, 2, 4, 8, 4, 8, 4}
 
 // pictureTags are the fields of TIFF 6.0 and DNG 1.7 that say how to draw the picture.
 var pictureTags = []uint16{
-	254, 256, 257, 258, 259, 262, 266, 273, 274, 277, 278, 279, 284, 292, 293, 317, 320, 322, 323, 324, 325, 330, 338, 339, 347,
+	254, 256, 257, 258, 259, 262, 266, 273, 274, 277, 278, 279, 280, 281, 282, 283, 284, 292, 293, 296, 317, 320, 322, 323, 324, 325,
+	330, 332, 334, 336, 338, 339, 340, 341, 347, 512, 513, 514, 515, 517, 518, 519, 520, 521,
 	529, 530, 531, 532, 33421, 33422,
 	50706, 50707, 50710, 50711, 50712, 50713, 50714, 50715, 50716, 50717, 50718, 50719, 50720, 50721, 50722, 50727, 50728, 50729,
 	50730, 50778, 50779, 50829, 50830, 50964, 50965, 51008, 51009, 51022,
@@ -108,11 +113,15 @@ func cleanTIFF(data []byte) (Photo, error) {
 	p := Photo{Type: "image/tiff"}
 	out := newBlank(data)
 	out.keep(0, 8)
-	queue := []uint32{first}
+	queue, pictured := []uint32{first}, false
 	for i := 0; i < len(queue); i++ {
 		at := queue[i]
 		entries, next := file.directory(at)
-		entries = slices.DeleteFunc(entries, func(e entry) bool { return !slices.Contains(pictureTags, e.tag) })
+		// Under any other compression, these two fields point to a thumbnail.
+		oldJPEG := slices.ContainsFunc(entries, func(e entry) bool { return e.tag == tagCompression && slices.Equal(file.numbers(e), []uint32{6}) })
+		entries = slices.DeleteFunc(entries, func(e entry) bool {
+			return !slices.Contains(pictureTags, e.tag) || !oldJPEG && (e.tag == tagJPEG || e.tag == tagJPEGSize)
+		})
 		if len(entries) == 0 || len(entries) > len(pictureTags) || len(queue) > maxDirectories {
 			return p, errDamaged
 		}
@@ -127,38 +136,59 @@ func cleanTIFF(data []byte) (Photo, error) {
 			numbers[e.tag] = file.numbers(e)
 		}
 		file.order.PutUint32(table[2+len(entries)*entrySize:], next)
-		if !keepPixels(out, numbers[tagStrips], numbers[tagStripSizes]) || !keepPixels(out, numbers[tagTiles], numbers[tagTileSizes]) {
+		pieces := slices.Concat(numbers[tagStrips], numbers[tagTiles], numbers[tagJPEG])
+		sizes := slices.Concat(numbers[tagStripSizes], numbers[tagTileSizes], numbers[tagJPEGSize])
+		if !keepPixels(out, pieces, sizes) || !keepTables(out, numbers) {
 			return p, errDamaged
 		}
+		pictured = pictured || len(pieces) > 0
 		if width, height := numbers[tagWidth], numbers[tagHeight]; len(width) == 1 && len(height) == 1 {
-			p.Pixels = max(p.Pixels, uint64(width[0])*uint64(height[0]))
+			p.Pixels += min(uint64(width[0])*uint64(height[0]), math.MaxUint64/(2*maxDirectories))
 		}
 		queue = append(queue, numbers[tagSubdirectories]...)
 		if next != 0 {
 			queue = append(queue, next)
 		}
 	}
+	if !pictured {
+		return p, errDamaged
+	}
 	p.Data = out.data
 	return p, nil
 }
 
-// keepPixels copies strips or tiles. A DNG's preview is a whole JPEG file, with metadata of its own.
+// keepPixels copies strips, tiles and the head of an old-style JPEG. Any of them may be a JPEG file, with metadata of its own.
 func keepPixels(out *blank, offsets, sizes []uint32) bool {
 	if len(offsets) != len(sizes) {
 		return false
 	}
 	for i, offset := range offsets {
-		if !out.keep(uint64(offset), uint64(sizes[i])) {
+		if sizes[i] == 0 && offset != 0 || !out.keep(uint64(offset), uint64(sizes[i])) {
 			return false
 		}
-		piece := out.data[offset:][:sizes[i]]
-		if !has(piece, 0, "\xff\xd8\xff") {
-			continue
+	}
+	for i, offset := range offsets {
+		blankJPEG(out.data[offset:][:sizes[i]])
+	}
+	return true
+}
+
+// keepTables copies the tables of TIFF 6.0's own JPEG compression, which lie outside the strips.
+func keepTables(out *blank, numbers map[uint16][]uint32) bool {
+	const quantizerSize, countsSize = 64, 16
+	for _, offset := range numbers[tagQuantizers] {
+		if !out.keep(uint64(offset), quantizerSize) {
+			return false
 		}
-		// Raw pixels can start like a JPEG file by chance, and then do not parse as one.
-		if preview, err := cleanJPEG(piece); err == nil {
-			clear(piece)
-			copy(piece, preview.Data)
+	}
+	for _, offset := range slices.Concat(numbers[tagDC], numbers[tagAC]) {
+		counts, _ := section(out.from, uint64(offset), countsSize)
+		size := uint64(countsSize)
+		for _, codes := range counts {
+			size += uint64(codes)
+		}
+		if !out.keep(uint64(offset), size) {
+			return false
 		}
 	}
 	return true

@@ -1,0 +1,107 @@
+package photo
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var bitmap = "BM" + le32(58) + le32(0) + le32(54) + le32(40) + le32(1) + le32(1) + "\x01\x00\x18\x00" + strings.Repeat("\x00", 24) + "\xff\xff\xff\x00"
+
+// tiffOf returns a TIFF with content at offset 8, and so many pages with the same fields.
+func tiffOf(content string, fields map[uint16]int, pages int) []byte {
+	file := []byte("II*\x00" + le32(8+len(content)) + content)
+	for page := range pages {
+		file = binary.LittleEndian.AppendUint16(file, uint16(len(fields)))
+		for _, tag := range slices.Sorted(maps.Keys(fields)) {
+			file = append(binary.LittleEndian.AppendUint16(file, tag), "\x04\x00"+le32(1)+le32(fields[tag])...)
+		}
+		next := 0
+		if page < pages-1 {
+			next = len(file) + 4
+		}
+		file = append(file, le32(next)...)
+	}
+	return file
+}
+
+// oldJPEGScan returns a TIFF in compression 6, with a head, three tables and a strip. The head has a comment of 6 bytes.
+func oldJPEGScan(comment string) []byte {
+	head, quantizer, codes := "\xff\xd8\xff\xfe\x00\x08"+comment+"\xff\xdb\x00\x04QQ", strings.Repeat("q", 64), "\x02"+strings.Repeat("\x00", 15)+"hh"
+	return tiffOf(head+quantizer+codes+codes+"scan", map[uint16]int{
+		256: 8, 257: 8, 259: 6, 273: 126, 279: 4, 296: 2, 512: 1, 513: 8, 514: 18, 519: 26, 520: 90, 521: 108,
+	}, 1)
+}
+
+func TestAScannersTIFFKeepsItsTables(t *testing.T) {
+	if p, err := Clean(oldJPEGScan("SECRET")); err != nil || !bytes.Equal(p.Data, oldJPEGScan("\x00\x00\x00\x00\x00\x00")) {
+		t.Errorf("got %q, %v", p.Data, err)
+	}
+	thumbnail := tiffOf("scanSECRET", map[uint16]int{259: 1, 273: 8, 279: 4, 513: 12, 514: 6}, 1)
+	if p, err := Clean(thumbnail); err != nil || bytes.Contains(p.Data, []byte("SECRET")) {
+		t.Errorf("a thumbnail gave %q, %v", p.Data, err)
+	}
+	if _, err := Clean(tiffOf("", map[uint16]int{256: 8, 257: 8}, 1)); err == nil {
+		t.Error("a file with no picture passed")
+	}
+}
+
+func TestEveryFormatsPixelsAreCounted(t *testing.T) {
+	for extension := range tagged {
+		// HEVC pads a picture to 64 by 64.
+		if p, _ := Clean(load(t, extension)); p.Pixels != 64*48 && (extension != "heic" || p.Pixels != 64*64) {
+			t.Errorf("%s has %d pixels", extension, p.Pixels)
+		}
+	}
+	for file, want := range map[string]uint64{
+		bitmap: 1,
+		string(tiffOf("a", map[uint16]int{256: 10, 257: 20, 273: 8, 279: 1}, 3)):                 600,
+		"RIFF" + le32(18) + "WEBPVP8L" + le32(5) + "\x2f" + le32(9|19<<14) + "\x00":              200,
+		"RIFF" + le32(22) + "WEBPVP8 " + le32(10) + "\x00\x00\x00\x9d\x01\x2a" + le32(10|20<<16): 200,
+	} {
+		if p, err := Clean([]byte(file)); err != nil || p.Pixels != want {
+			t.Errorf("%q has %d pixels, %v", file, p.Pixels, err)
+		}
+	}
+}
+
+// libheif wrote the file with transparency and a thumbnail. Its items are the picture, its transparency, and the same two for the thumbnail.
+func TestAHEIFKeepsItsMainPictureAndItsTransparencyAlone(t *testing.T) {
+	file, err := os.ReadFile("testdata/thumbnail.heic")
+	if err != nil {
+		t.Fatal(err)
+	}
+	p, err := Clean(file)
+	if had, kept := bytes.Count(file, []byte("hvc1")), bytes.Count(p.Data, []byte("hvc1")); err != nil || had != 4 || kept != 2 {
+		t.Errorf("%d of %d pictures are left, %v", kept, had, err)
+	}
+	if tail := p.Data[len(p.Data)-20:]; !bytes.Equal(tail, make([]byte, 20)) {
+		t.Errorf("the thumbnail's bytes are left: %q", tail)
+	}
+}
+
+func TestDocumentsAndOtherMediaAreRefused(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, file := range []string{
+		"%PDF-1.7\n%\xe2\xe3", "%PDF-1.4\n1 0 obj<</Author(a)>>\n%%EOF\n", `{\rtf1\ansi{\info{\author a}}}`, "PK\x03\x04\x14\x00", "II+\x00\x08\x00\x00\x00",
+		strings.Repeat("\x00", 128) + "DICM", "RIFF\x00\x00\x00\x00WAVE", aTag(random, 0), string(frames(random, 3)),
+	} {
+		if _, err := Clean([]byte(file)); err == nil || errors.Is(err, ErrNotPhoto) {
+			t.Errorf("%.20q: %v", file, err)
+		}
+	}
+	for _, other := range []string{"%PDF-1.7 is at the top of my file. Why?", "RIFF is what?", string(noise(random, 1000))} {
+		if _, err := Clean([]byte(other)); !errors.Is(err, ErrNotPhoto) {
+			t.Errorf("%.20q: %v", other, err)
+		}
+	}
+	if p, err := Clean([]byte(bitmap + "SECRET")); err != nil || string(p.Data) != bitmap {
+		t.Errorf("a bitmap became %q, %v", p.Data, err)
+	}
+}

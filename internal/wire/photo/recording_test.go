@@ -1,0 +1,117 @@
+package photo
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/rand/v2"
+	"strings"
+	"testing"
+)
+
+// frames returns so many MP3 frames of one sample rate and of random bit rates, whose sizes are worked out afresh here.
+func frames(random *rand.Rand, count int) (sound []byte) {
+	kinds := []struct {
+		header string
+		size   int
+	}{{"\xff\xfb\x90\x00", 417}, {"\xff\xfb\x92\x00", 418}, {"\xff\xfb\xe0\x00", 1044}, {"\xff\xfb\x10\x00", 104}}
+	if random.IntN(2) == 0 {
+		kinds = append(kinds[:0], struct {
+			header string
+			size   int
+		}{"\xff\xf3\x48\xc0", 144})
+	}
+	for range count {
+		kind := kinds[random.IntN(len(kinds))]
+		sound = append(append(sound, kind.header...), noise(random, kind.size-4)...)
+	}
+	return sound
+}
+
+func noise(random *rand.Rand, size int) []byte {
+	data := make([]byte, size)
+	for i := range data {
+		data[i] = byte(random.Uint32())
+	}
+	return data
+}
+
+func le32(n int) string { return string(binary.LittleEndian.AppendUint32(nil, uint32(n))) }
+
+// aTag returns one of the kinds of tag that programs write. Some hold a cover, which is random bytes.
+func aTag(random *rand.Rand, kind int) string {
+	body := "SECRET" + string(noise(random, random.IntN(2)*9000))
+	id3 := string([]byte{0, 0, byte(len(body) >> 7), byte(len(body) & 127)})
+	ape := func(flags string) string {
+		return "APETAGEX" + le32(2000) + le32(len(body)+32) + le32(1) + "\x00\x00\x00" + flags + strings.Repeat("\x00", 8)
+	}
+	return []string{
+		"ID3\x03\x00\x00" + id3 + body,
+		"ID3\x04\x00\x10" + id3 + body + "3DI\x04\x00\x10" + id3,
+		"TAG" + strings.Repeat("SECRE", 25),
+		ape("\xa0") + body + ape("\x80"),
+		"LYRICSBEGINEAR00006SECRET000025LYRICS200",
+		"\x06\x00\x00\x00" + body + ape("\x00"),
+	}[kind]
+}
+
+func TestAnMP3KeepsAllItsFramesAndNothingElse(t *testing.T) {
+	for seed := range uint64(500) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		var file, want []byte
+		for range 1 + random.IntN(3) { // recordings that were joined
+			if random.IntN(2) == 0 {
+				file = append(file, aTag(random, 0)...)
+			}
+			sound := frames(random, 3+random.IntN(20))
+			file, want = append(file, sound...), append(want, sound...)
+			if random.IntN(4) == 0 { // it stopped in the middle of a frame
+				file = append(append(file, frames(random, 1)[:50]...), aTag(random, random.IntN(5))...)
+			}
+			for range random.IntN(3) {
+				file = append(file, aTag(random, random.IntN(6))...)
+			}
+		}
+		if got, format, err := CleanRecording(file); err != nil || format != "mp3" || !bytes.Equal(got, want) {
+			t.Errorf("seed %d: got %d of %d bytes, %v", seed, len(got), len(want), err)
+		}
+	}
+}
+
+func TestAWAVKeepsAllItsSoundOrIsRefused(t *testing.T) {
+	const (
+		head, format, list = "RIFF\x00\x00\x00\x00WAVE", "fmt \x02\x00\x00\x00\x01\x00", "LIST\x05\x00\x00\x00SECRE\x00"
+		samples            = "\x01\x80\x02\x80\x03\x80\x04\x80\x05\x80\x06\x80"
+	)
+	data := func(size int) string { return "data" + le32(size) + samples }
+	whole := "RIFF" + le32(34) + "WAVE" + format + data(12)
+	for name, c := range map[string][2]string{
+		"tagged":                   {head + list + format + data(12) + list, whole},
+		"with an ID3 tag after it": {head + format + data(12) + "TAG" + strings.Repeat("SECRE", 25), whole},
+		"with no size":             {head + format + data(0), whole},
+		"with the largest size":    {head + format + data(1<<31-1), whole},
+		"with an earlier size":     {head + format + data(2), ""},
+		"two, joined":              {whole + whole, ""},
+		"with no samples":          {head + format + "data" + le32(0) + list, ""},
+		"another format":           {"\x00\x00\x00\x14ftypM4A SECRET", ""},
+	} {
+		if got, _, err := CleanRecording([]byte(c[0])); string(got) != c[1] || (err == nil) != (c[1] != "") {
+			t.Errorf("%s: got %q, %v", name, got, err)
+		}
+	}
+}
+
+// The node cleans what the phone has cleaned, and must find nothing more.
+func FuzzCleanRecording(f *testing.F) {
+	random := rand.New(rand.NewPCG(1, 1))
+	f.Add(append(frames(random, 3), aTag(random, 2)...))
+	f.Add([]byte("RIFF\x00\x00\x00\x00WAVEfmt \x02\x00\x00\x00\x01\x00data\x01\x00\x00\x00a"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		once, _, err := CleanRecording(data)
+		if err != nil {
+			return
+		}
+		if twice, _, err := CleanRecording(once); err != nil || !bytes.Equal(once, twice) {
+			t.Fatalf("%q became %q, %v", once, twice, err)
+		}
+	})
+}
