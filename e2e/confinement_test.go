@@ -54,6 +54,7 @@ func TestAModelServerIsConfinedAndDiesWhole(t *testing.T) {
 setsid sleep 600 &
 { test -r %q && echo root-key; test -r %q && echo unlisted; test -r %q && echo listed; } > weights
 echo kept > %q/question
+echo kept > "$HOME/question"; echo kept > "$TMPDIR/upload"
 exec %[3]q --uds "$1" --weights weights
 `, rootKey, unlisted, server, notes), 0o700))
 	f.start("--no-restart", "--node-config", configOf(t, launch.Model{Server: measured(t, wrapper), Files: model.Files, Args: []string{"{socket}"}}))
@@ -80,9 +81,13 @@ exec %[3]q --uds "$1" --weights weights
 			t.Errorf("the %s can see the root key", name)
 		}
 	}
-	home := must(os.Readlink(fmt.Sprintf("/proc/%d/cwd", serverPID)))
+	// The one folder that the server shares with the machine holds its socket, and nothing that it wrote at home.
+	shared := filepath.Dir(strings.Fields(procFile(serverPID, "cmdline"))[2])
+	if left := must(os.ReadDir(shared)); len(left) != 1 {
+		t.Errorf("if the platform were killed, %v would stay", left)
+	}
 	f.crashNode(node.Name)
-	if _, err := os.Stat(home); err == nil || alive(serverPID) || alive(worker) {
+	if _, err := os.Stat(shared); err == nil || alive(serverPID) || alive(worker) {
 		t.Errorf("after the node's restart: its server lives: %v; the worker: %v; their folder: %v", alive(serverPID), alive(worker), err)
 	}
 
@@ -95,7 +100,7 @@ exec %[3]q --uds "$1" --weights weights
 	eventually(t, func() error {
 		return unless(!alive(node.PID) && !alive(serverPID) && !alive(worker), "something has outlived its platform")
 	})
-	ok(t, os.RemoveAll(must(filepath.Glob(home[:strings.LastIndex(home, "-")] + "-*"))[0]))
+	ok(t, os.RemoveAll(must(filepath.Glob(shared[:strings.LastIndex(shared, "-")] + "-*"))[0]))
 }
 
 func TestOnlyADevelopmentFleetQuotesAnUnconfinedNode(t *testing.T) {

@@ -24,7 +24,7 @@ import (
 // configuration names none.
 type modelServer struct {
 	process *sandbox.Process
-	// dir is in memory. It holds the socket, and is the server's home.
+	// dir is in memory. It holds the socket, and is the home of a server that is not confined.
 	dir, socket string
 	files       fileStates
 	output      earlyOutput
@@ -90,9 +90,14 @@ func (m *modelServer) start(model *launch.Model, confined bool) error {
 		return err
 	}
 	defer outputEnd.Close()
+	// The sandbox's own folder ends with the server, even if the platform is killed and removes nothing.
+	home := m.dir
+	if confined {
+		home = sandbox.Home
+	}
 	spec := sandbox.Spec{
-		Path: model.Server.Path, Args: []string{model.Server.Path}, Env: append([]string{"HOME=" + m.dir, "TMPDIR=" + m.dir}, model.Env...),
-		Dir: m.dir, Stdout: outputEnd, Stderr: outputEnd, Reads: slices.Collect(maps.Keys(m.files)), Writes: m.dir, GPU: model.GPU,
+		Path: model.Server.Path, Args: []string{model.Server.Path}, Env: append([]string{"HOME=" + home, "TMPDIR=" + home}, model.Env...),
+		Dir: home, Stdout: outputEnd, Stderr: outputEnd, Reads: slices.Collect(maps.Keys(m.files)), Writes: m.dir, GPU: model.GPU,
 	}
 	for _, arg := range model.Args {
 		spec.Args = append(spec.Args, strings.ReplaceAll(arg, "{socket}", m.socket))

@@ -23,6 +23,9 @@ var (
 	gpuFiles   = []string{"/sys", "/etc/vulkan", "/etc/OpenCL"}
 )
 
+// Home is a folder in memory that a confined program with Writes has to itself, and that ends with it.
+const Home = "/run/blindlot-home"
+
 // IsSystemFile reports whether every confined program can read the file at a real path.
 func IsSystemFile(path string) bool { return inAny(path, systemFiles) }
 
@@ -40,7 +43,7 @@ func bubblewrap(spec Spec) []string {
 		args = append(args, "--unshare-net")
 	}
 	if spec.Writes != "" {
-		args = append(args, "--dev", "/dev", "--tmpfs", "/tmp", "--bind", spec.Writes, spec.Writes)
+		args = append(args, "--dev", "/dev", "--tmpfs", "/tmp", "--tmpfs", Home, "--bind", spec.Writes, spec.Writes)
 	}
 	system := systemFiles
 	if isStatic(spec.Image) {
