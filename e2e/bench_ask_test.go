@@ -91,8 +91,9 @@ func BenchmarkProxy(b *testing.B) {
 		b.Run(size.name, func(b *testing.B) {
 			var w waits
 			for b.Loop() {
-				const room = 200 // for the JSON around the image
-				image := "data:image/jpeg;base64," + base64.StdEncoding.EncodeToString(randomBytes(max(0, size.bytes-room)*3/4))
+				const room = 200                                                                            // for the JSON around the image
+				scan := bytes.ReplaceAll(randomBytes(max(0, size.bytes-room)*3/4), []byte{0xff}, []byte{0}) // a JPEG's coded data holds no marker
+				image := "data:image/jpeg;base64,/9j/2gAC" + base64.StdEncoding.EncodeToString(scan)
 				body := fmt.Appendf(nil, `{"model":"m","messages":[{"role":"user","content":[{"type":"image_url","image_url":{"url":"%s"}}]}]}`, image)
 				var reply []byte
 				w.time(func() {

@@ -84,7 +84,7 @@ func goChat(t *testing.T, c chat, options ...option.RequestOption) (r chatResult
 func TestSDKsThroughTheProxyAndACluster(t *testing.T) {
 	addr := mtlstest.FreeAddr(t)
 	startServer(t, exec.Command(binary(t), "proxy", "--config", runningCluster(t).Device, "--state", t.TempDir(), "--listen", addr), addr)
-	base, photo := "http://"+addr+"/v1", "data:image/jpeg;base64,"+strings.Repeat("AbC+", 100_000)
+	base, photo := "http://"+addr+"/v1", "data:image/jpeg;base64,/9j/2gAC"+strings.Repeat("AbC+", 100_000)
 	withEachSDK(t, func(t *testing.T, sdk func(chat) chatResult) {
 		for _, c := range []chat{{Text: "<ß & 😷>"}, {Text: "streamed", Stream: true}, {Text: "photo", Image: photo}} {
 			c.BaseURL = base

@@ -72,6 +72,10 @@ func run(newEngine func(Config, launch.Boot) (Engine, error)) error {
 	}()
 	if w, ok := engine.(Watcher); ok {
 		go func() {
+			<-host.ServerKilled()
+			w.ServerKilled()
+		}()
+		go func() {
 			// The platform ends the model server of a node that has vacated its seat.
 			if err := w.Watch(seated); !n.hasVacated() {
 				ended <- err

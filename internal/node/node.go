@@ -70,7 +70,9 @@ func (n *Node) Health() launch.Health {
 	}
 	health.Busy, health.Queued = n.slots.load()
 	if w, ok := n.engine.(Watcher); ok {
-		health.Engine = w.Health()
+		// The operator knows when each question ran, so a model's counts come only in batches.
+		e := w.Health()
+		health.Engine, health.Answered, health.Failed, health.HearsOfKills = e, e.Whole+e.Truncated, e.Failed, true
 	}
 	return health
 }

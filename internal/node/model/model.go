@@ -2,7 +2,7 @@
 // server, such as vLLM or llama.cpp, which the platform has measured and launched.
 //
 // The server is reached only through a Unix socket, and gets only requests that were rebuilt from package chat's
-// allow-list, within the measured limit of tokens. The engine always streams from it, and so sees whether an answer
+// allow-list, within the measured limit of tokens. The engine streams from it, and so sees whether an answer
 // makes progress and how it ends: one that is cut short or empty ends in a typed error. The server's own words about a failure
 // go nowhere, since they may quote a question. Test questions tell a question's fault from the server's.
 package model
@@ -14,7 +14,6 @@ import (
 	"net"
 	"net/http"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"larchmere.example/blindlot/internal/node"
@@ -28,10 +27,11 @@ type Engine struct {
 	server    server
 	names     []chat.Name // that the server lists
 	maxTokens int
+	dialect   dialect
+	cache     *cacheGuard
 	tester    tester
 	tally     tally
-	// sent counts the questions that have gone to the server.
-	sent atomic.Uint64
+	intake    intake
 }
 
 // Connect waits until the server at socket lists its models, which may be
@@ -52,12 +52,27 @@ func connect(ctx context.Context, slots int, config *launch.Model, dial func(con
 		// Shorter than the servers' own limit, so that none closes a connection in use.
 		IdleConnTimeout: 2 * time.Second,
 	}
-	var err error
-	if e.names, err = e.server.awaitModels(ctx); err != nil {
+	models, err := e.server.awaitModels(ctx)
+	if err != nil {
 		return nil, err
+	}
+	for _, model := range models {
+		e.names = append(e.names, model.ID)
 	}
 	if err := e.tester.start(ctx, &e.server, e.name("")); err != nil {
 		return nil, fmt.Errorf("the model server lists its models, but %w", err)
+	}
+	switch {
+	case len(models) == 0:
+	case models[0].OwnedBy == "vllm":
+		e.dialect.vLLM = true
+	case models[0].OwnedBy == "llamacpp":
+		if e.dialect.llama, err = learnLlama(ctx, &e.server, models[0]); err != nil {
+			return nil, fmt.Errorf("trying the model's chat template: %w", err)
+		}
+		if e.cache, err = guardLlama(ctx, &e.server, config.Args, slots); err != nil {
+			return nil, fmt.Errorf("keeping the model server from reusing prompts: %w", err)
+		}
 	}
 	return e, nil
 }
@@ -112,27 +127,25 @@ func (e *Engine) Answer(ctx context.Context, q *node.Question, a node.Answer) er
 type job struct {
 	// try puts the question to the server once, and passes on what comes. It may be called again while firstToken is zero.
 	try func(context.Context) error
-	// intricate says that the server must decode media or compile a grammar, which is where servers crash.
-	intricate bool
+	// pixels are those of the question's photos.
+	pixels uint64
 	// constrained says that a grammar picks the answer's tokens, which is where servers hang.
 	constrained bool
 
-	began time.Time
+	// number is the place of the latest try among all that have gone to the server, from 1.
+	number uint64
+	// began is when the first try was sent. The latest was sent at sentAt, and ended at endedAt.
+	began, sentAt, endedAt time.Time
 	// firstToken is how long the server took to show any work on the answer, or zero before that.
 	firstToken time.Duration
 	// cutShort says that the answer met its limit of tokens, which a chat passes on with no error.
 	cutShort bool
 }
 
-// deathNotice is how long the platform takes to end a node whose server was killed from outside.
-// A node that lives longer has a server that crashed by itself.
-const deathNotice = 250 * time.Millisecond
-
 var (
-	errFailed  = problem.New(problem.EngineFailed, "the model server failed")
-	errCannot  = problem.New(problem.Rejected, "the model cannot answer this question, though it answers others: check its photos, schemas and tools")
-	errHung    = problem.New(problem.Rejected, "the model server stopped on this question, perhaps for its schemas or tools")
-	errCrashed = problem.New(problem.Rejected, "the model server crashed on this question, which must not be sent again")
+	errFailed = problem.New(problem.EngineFailed, "the model server failed")
+	errCannot = problem.New(problem.Rejected, "the model cannot answer this question, though it answers others: check its photos, schemas and tools")
+	errHung   = problem.New(problem.Rejected, "the model server stopped on this question, perhaps for its schemas or tools")
 )
 
 // run runs a job, and decides whose fault a failure is. Servers say 500 to many a bad question, and a phone would take
@@ -140,26 +153,28 @@ var (
 func (e *Engine) run(ctx context.Context, j *job) error {
 	j.began = time.Now()
 	for again := false; ; again = true {
-		number := e.sent.Add(1)
+		e.intake.enter(j)
 		err := j.try(ctx)
+		j.endedAt = time.Now()
 		fault, ok := errors.AsType[serverFault](err)
-		if !ok || ctx.Err() != nil {
+		crashed := fault == faultBrokeOff && j.firstToken == 0 && ctx.Err() == nil && e.crashed(ctx)
+		blamed := e.intake.leave(j, crashed)
+		switch {
+		case !ok || ctx.Err() != nil:
 			return err
-		}
-		newest := e.sent.Load() == number
-		if j.firstToken > 0 || fault == faultStalled || fault == faultUnreachable {
+		case blamed:
+			return errCrashed
+		case crashed:
+			return errFailed
+		case j.firstToken > 0 && fault == faultError && j.constrained:
+			// llama.cpp fails in this way when it cannot parse what a schema made its model write. It would on any node.
+			again = true
+		case j.firstToken > 0 || fault == faultStalled || fault == faultUnreachable:
 			e.tester.request()
 			if fault == faultStalled && j.constrained {
 				return errHung
 			}
 			return problem.New(problem.EngineFailed, "%v", fault)
-		}
-		if fault == faultBrokeOff && e.crashed(ctx) {
-			// Of the questions that the server had not begun to answer, these are the likely causes.
-			if j.intricate || newest {
-				return errCrashed
-			}
-			return errFailed
 		}
 		if e.tester.await(ctx) != nil {
 			return errFailed
@@ -170,34 +185,10 @@ func (e *Engine) run(ctx context.Context, j *job) error {
 	}
 }
 
-// crashed reports whether a server that dropped a connection has ended by itself.
-func (e *Engine) crashed(ctx context.Context) bool {
-	time.Sleep(deathNotice)
-	_, err := e.server.models(ctx)
-	return errors.Is(err, faultUnreachable)
-}
-
-func (j *job) progressed() {
+// progressed notes that the server has begun the answer, and so has got through the question.
+func (e *Engine) progressed(j *job) {
 	if j.firstToken == 0 {
 		j.firstToken = max(time.Since(j.began), 1)
+		e.intake.leave(j, false)
 	}
-}
-
-func (e *Engine) embeddingsJob(body []byte, a node.Answer) (*job, error) {
-	r, err := chat.ParseEmbeddings(body)
-	if err != nil {
-		return nil, err
-	}
-	r.Model = e.name(r.Model)
-	j := new(job)
-	j.try = func(ctx context.Context) error {
-		vectors, err := e.server.embed(ctx, r)
-		if err != nil {
-			return err
-		}
-		j.progressed()
-		a.WriteHeader(http.StatusOK, http.Header{"Content-Type": {chat.JSONType}})
-		return a.Finish(vectors)
-	}
-	return j, nil
 }

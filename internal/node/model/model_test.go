@@ -141,7 +141,7 @@ func TestAnAnswerThatIsCutShortOrEmptyIsNeverWhole(t *testing.T) {
 	}{
 		"whole":                  {word("Take two.") + ended("stop") + done, nil, nil, "stop"},
 		"only a finish reason":   {word("Take two.") + ended("stop"), nil, nil, "stop"},
-		"only the last event":    {word("Take two.") + done, nil, nil, "stop"},
+		"no finish reason":       {word("Take two.") + done, problem.EngineFailed, problem.EngineFailed, ""},
 		"cut at the limit":       {word("You may take both, unless") + ended("length") + done, problem.Truncated, nil, "length"},
 		"cut while it reasons":   {thought + ended("length") + done, problem.Truncated, nil, "length"},
 		"filtered":               {word("You may") + ended("content_filter") + done, problem.Truncated, nil, "content_filter"},
@@ -150,7 +150,7 @@ func TestAnAnswerThatIsCutShortOrEmptyIsNeverWhole(t *testing.T) {
 		"an error in the stream": {word("You may") + `data: {"error":{"message":"secret"}}` + "\n\n" + done, problem.EngineFailed, problem.EngineFailed, ""},
 		"only reasoning":         {thought + ended("stop") + done, problem.EmptyAnswer, problem.EmptyAnswer, ""},
 		"only white space":       {word(`\n`) + ended("stop") + done, problem.EmptyAnswer, problem.EmptyAnswer, ""},
-		"nothing":                {done, problem.EmptyAnswer, problem.EmptyAnswer, ""},
+		"nothing":                {ended("stop") + done, problem.EmptyAnswer, problem.EmptyAnswer, ""},
 	} {
 		simulate(t, func(t *testing.T, s *standIn) {
 			s.says(c.events)
@@ -173,7 +173,7 @@ func TestTheServerGetsABoundedStreamedUncachedRequest(t *testing.T) {
 		var got string
 		s.answer = func(w http.ResponseWriter, _ *http.Request, body string) {
 			got = body
-			io.WriteString(w, word("a")+done)
+			io.WriteString(w, word("a")+ended("stop")+done)
 		}
 		salts := map[string]bool{}
 		for fields, want := range map[string]string{
@@ -230,7 +230,7 @@ func TestOnlyAnAnswerThatMakesNoProgressFails(t *testing.T) {
 			}
 		}
 		s.answer = func(w http.ResponseWriter, _ *http.Request, _ string) {
-			for _, event := range []string{`data: {"prompt_progress":{"processed":1}}` + "\n\n", token(`{"reasoning":"hm"}`), word("a"), word("b"), done} {
+			for _, event := range []string{`data: {"prompt_progress":{"processed":1}}` + "\n\n", token(`{"reasoning":"hm"}`), word("a"), word("b"), ended("stop") + done} {
 				time.Sleep(119 * time.Second)
 				send(w, event)
 			}
@@ -258,7 +258,7 @@ func TestAQuestionThatFailsOnAHealthyServerIsRejected(t *testing.T) {
 				http.Error(w, "secret", http.StatusInternalServerError)
 				return
 			}
-			io.WriteString(w, word("a")+done)
+			io.WriteString(w, word("a")+ended("stop")+done)
 		}
 		if _, err := put(t, s.Engine, askPath, "unlucky"); err != nil {
 			t.Errorf("a passing failure gave %v", err)
@@ -310,7 +310,7 @@ func TestANodeDoesNotStartOnAServerThatCachesPrompts(t *testing.T) {
 		s, cached := newStandIn(t), 0
 		s.sick.Store(true)
 		s.answer = func(w http.ResponseWriter, _ *http.Request, _ string) {
-			fmt.Fprintf(w, word("a")+`data: {"usage":{"prompt_tokens_details":{"cached_tokens":%d}}}`+"\n\n"+done, cached)
+			fmt.Fprintf(w, word("a")+ended("length")+`data: {"usage":{"prompt_tokens_details":{"cached_tokens":%d}}}`+"\n\n"+done, cached)
 			cached = 16
 		}
 		if _, err := connect(t.Context(), 1, &launch.Model{}, s.dial); !errors.Is(err, errCached) {

@@ -24,21 +24,20 @@ type reply interface {
 	finish(e *ending) error
 }
 
-// An ending is what is known so far of an answer, apart from its tokens.
+// An ending is what is known so far of an answer.
 type ending struct {
+	terms    *terms
 	head     chat.Completion // with no choices
 	usage    *chat.Usage
 	reason   string
 	answered bool // some token was more than white space or reasoning
+	gathered chat.Gathered
 }
 
 // cutShort reports whether something other than the model's own choice ended the answer.
 func (e *ending) cutShort() bool {
 	return e.reason != "stop" && e.reason != "tool_calls" && e.reason != "function_call"
 }
-
-// empty reports whether the model finished with nothing. A chat that was cut short says so in its finish reason instead.
-func (e *ending) empty() bool { return !e.answered && !e.cutShort() }
 
 func (e *ending) completion(object string, choices ...chat.Choice) chat.Completion {
 	c := e.head
@@ -66,20 +65,20 @@ func (e *Engine) chatJob(body []byte, a node.Answer) (*job, error) {
 }
 
 func (e *Engine) completionJob(r *chat.Request, out reply) (*job, error) {
-	media, err := r.Media()
+	_, pixels := r.Media()
+	j := &job{pixels: pixels, constrained: r.Constrained()}
+	r.Model = e.name(r.Model)
+	terms, err := e.dialect.translate(r, e.maxTokens)
 	if err != nil {
 		return nil, err
 	}
-	limit := e.maxTokens
-	if asked := cmp.Or(r.MaxCompletionTokens, r.MaxTokens); asked != nil && *asked > 0 {
-		limit = min(limit, *asked)
-	}
-	r.Model, r.MaxTokens, r.MaxCompletionTokens, r.MinTokens = e.name(r.Model), &limit, nil, min(r.MinTokens, limit)
-
-	j := &job{intricate: media || r.Constrained(), constrained: r.Constrained()}
 	j.try = func(ctx context.Context) error {
-		end := &ending{reason: "stop"}
-		err := e.server.complete(ctx, *r, func(event *chat.Completion) error {
+		leave, err := e.cache.enterChat(ctx)
+		if err != nil {
+			return err
+		}
+		end := &ending{terms: terms}
+		err = e.server.complete(ctx, *r, func(event *chat.Completion) error {
 			if end.head.ID == "" {
 				end.head = chat.Completion{ID: event.ID, Created: event.Created, Model: event.Model}
 			}
@@ -87,17 +86,23 @@ func (e *Engine) completionJob(r *chat.Request, out reply) (*job, error) {
 			if !hasTokens(event) {
 				return nil
 			}
-			j.progressed()
-			end.answered = end.answered || output(event).Answers()
-			return out.add(event.Choices[0], end)
+			e.progressed(j)
+			choice, delta := event.Choices[0], output(event)
+			end.answered = end.answered || delta.Answers()
+			delta.ToolCalls = end.gathered.Add(choice)
+			if end.gathered.Size() > maxWhole {
+				return errTruncated
+			}
+			return out.add(chat.Choice{Delta: terms.spell(delta), Logprobs: choice.Logprobs}, end)
 		})
+		leave()
+		if err == nil {
+			err = end.judge()
+		}
 		if err != nil {
 			return err
 		}
 		j.cutShort = end.cutShort()
-		if end.empty() {
-			return errEmpty
-		}
 		return out.finish(end)
 	}
 	return j, nil
@@ -159,9 +164,6 @@ func (r *eventReply) begin() string {
 func (r *eventReply) add(choice chat.Choice, e *ending) error {
 	delta := choice.Output()
 	delta.Role = r.begin()
-	for i := range delta.ToolCalls {
-		delta.ToolCalls[i].Index = cmp.Or(delta.ToolCalls[i].Index, new(i))
-	}
 	r.buffer = chat.AppendEvent(r.buffer[:0], e.completion(chunkObject, chat.Choice{Delta: &delta, Logprobs: choice.Logprobs}))
 	_, err := r.out.Write(r.buffer)
 	return err
@@ -177,25 +179,16 @@ func (r *eventReply) finish(e *ending) error {
 	return r.out.Finish(append(last, "data: "+chat.Done+"\n\n"...))
 }
 
-// A wholeReply gathers a chat that the app did not ask to have streamed.
-type wholeReply struct {
-	out      node.Answer
-	gathered chat.Gathered
-}
+// A wholeReply sends a chat that the app did not ask to have streamed, once it has ended.
+type wholeReply struct{ out node.Answer }
 
-func (r *wholeReply) add(choice chat.Choice, _ *ending) error {
-	r.gathered.Add(choice)
-	if r.gathered.Size() > maxWhole {
-		return errTruncated
-	}
-	return nil
-}
+func (*wholeReply) add(chat.Choice, *ending) error { return nil }
 
 func (r *wholeReply) finish(e *ending) error {
-	choice := r.gathered.Choice()
-	choice.FinishReason = &e.reason
+	choice := e.gathered.Choice()
+	choice.Message, choice.FinishReason = e.terms.spell(*choice.Message), &e.reason
 	whole := e.completion("chat.completion", choice)
 	whole.Usage = e.usage
 	r.out.WriteHeader(http.StatusOK, http.Header{"Content-Type": {chat.JSONType}})
-	return r.out.Finish(chat.Encode(whole, r.gathered.Size()))
+	return r.out.Finish(chat.Encode(whole, e.gathered.Size()))
 }

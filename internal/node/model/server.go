@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
 
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/wire/chat"
@@ -28,6 +27,7 @@ const (
 	faultUnreachable serverFault = "the model server is not listening"
 	faultError       serverFault = "the model server reported an error"
 	faultBrokeOff    serverFault = "the model server broke off its answer"
+	faultNoReason    serverFault = "the model server ended its answer without saying why"
 	faultStalled     serverFault = "the model server stopped making progress"
 )
 
@@ -127,10 +127,33 @@ func (c *call) readAll() ([]byte, error) {
 	return body, nil
 }
 
-func (s *server) awaitModels(ctx context.Context) ([]chat.Name, error) {
+// fetch makes a request that is not streamed, and reads its answer into v.
+func (s *server) fetch(ctx context.Context, path string, body []byte, v any) error {
+	c, err := s.call(ctx, path, body)
+	if err != nil {
+		return err
+	}
+	defer c.end()
+	answer, err := c.readAll()
+	if err == nil && json.Unmarshal(answer, v) != nil {
+		return faultError
+	}
+	return err
+}
+
+// A listedModel is one that the server offers.
+type listedModel struct {
+	ID      chat.Name `json:"id"`
+	OwnedBy string    `json:"owned_by"`
+	Meta    struct {
+		Vocabulary uint32 `json:"n_vocab"`
+	} `json:"meta"`
+}
+
+func (s *server) awaitModels(ctx context.Context) ([]listedModel, error) {
 	for {
-		if names, err := s.models(ctx); err == nil {
-			return names, nil
+		if models, err := s.models(ctx); err == nil {
+			return models, nil
 		}
 		if err := sleep.For(ctx, 100*time.Millisecond); err != nil {
 			return nil, err
@@ -138,46 +161,17 @@ func (s *server) awaitModels(ctx context.Context) ([]chat.Name, error) {
 	}
 }
 
-func (s *server) models(ctx context.Context) ([]chat.Name, error) {
+func (s *server) models(ctx context.Context) ([]listedModel, error) {
 	c, err := s.call(ctx, "/v1/models", nil)
 	if err != nil {
 		return nil, err
 	}
 	defer c.end()
 	var list struct {
-		Data []struct {
-			ID string `json:"id"`
-		} `json:"data"`
+		Data []listedModel `json:"data"`
 	}
 	_ = json.UnmarshalRead(io.LimitReader(c.resp.Body, maxEvent), &list) // a server that names no model is asked by the app's name
-	var names []chat.Name
-	for _, model := range list.Data {
-		names = append(names, chat.Name(model.ID))
-	}
-	return names, nil
-}
-
-// embed returns the answer to an embeddings request, which holds a vector for each text.
-func (s *server) embed(ctx context.Context, r *chat.Embeddings) ([]byte, error) {
-	c, err := s.call(ctx, chat.EmbeddingsPath, r.Encode())
-	if err != nil {
-		return nil, err
-	}
-	defer c.end()
-	body, err := c.readAll()
-	if err != nil {
-		return nil, err
-	}
-	var answer struct {
-		Data []struct {
-			Embedding jsontext.Value `json:"embedding"`
-		} `json:"data"`
-	}
-	if json.Unmarshal(body, &answer) != nil || len(answer.Data) != len(r.Input) {
-		return nil, faultError
-	}
-	s.steps.Add(1)
-	return body, nil
+	return list.Data, nil
 }
 
 // streamed is a chat as the server gets it. Servers share a prompt cache by default, and a hit shows in an answer's counts
@@ -189,10 +183,10 @@ type streamed struct {
 	ReturnProgress bool   `json:"return_progress"`
 }
 
-// complete streams a chat's answer to each, an event at a time. It returns nil only if the server said that the answer had ended.
+// complete passes a chat's answer to each, an event at a time. It returns nil only if the server gave a reason for the answer's end.
 // The time that each takes does not count against the server.
 func (s *server) complete(ctx context.Context, r chat.Request, each func(*chat.Completion) error) error {
-	r.Stream, r.StreamOptions.IncludeUsage = true, true
+	r.StreamOptions.IncludeUsage = r.Stream
 	c, err := s.call(ctx, chat.Path, chat.Encode(streamed{Request: &r, CacheSalt: rand.Text(), ReturnProgress: true}, r.Size()))
 	if err != nil {
 		return err
@@ -200,8 +194,12 @@ func (s *server) complete(ctx context.Context, r chat.Request, each func(*chat.C
 	defer c.end()
 	if strings.HasPrefix(c.resp.Header.Get("Content-Type"), chat.JSONType) {
 		whole, err := c.readAll()
-		if err == nil {
-			_, err = c.event(whole, each)
+		if err != nil {
+			return err
+		}
+		finished, err := c.event(whole, each)
+		if err == nil && !finished {
+			return faultNoReason
 		}
 		return err
 	}
@@ -215,6 +213,9 @@ func (s *server) complete(ctx context.Context, r chat.Request, each func(*chat.C
 		data, ok := chat.EventData(lines.Bytes())
 		if !ok || len(data) == 0 {
 			continue
+		}
+		if string(data) == chat.Done && !finished {
+			return faultNoReason
 		}
 		if string(data) == chat.Done {
 			return nil

@@ -61,22 +61,15 @@ var errCached = errors.New("it has reused an earlier prompt, which would let one
 
 func (t *tester) askChat(ctx context.Context) error {
 	r := chat.Request{
-		Model: t.name, MaxTokens: new(1),
+		Model: t.name, MaxTokens: new(1), Stream: true,
 		Messages: chat.List[chat.Message]{{Role: chat.User, Content: &chat.Content{Text: testQuestion}}},
 	}
-	worked := false
-	err := t.server.complete(ctx, r, func(event *chat.Completion) error {
+	return t.server.complete(ctx, r, func(event *chat.Completion) error {
 		if event.Usage != nil && event.Usage.PromptDetails.CachedTokens > 0 {
 			return errCached
 		}
-		// The one token may be a mark that opens the model's reasoning, which the server counts and does not show.
-		worked = worked || hasTokens(event) || finishReason(event) != ""
 		return nil
 	})
-	if err == nil && !worked {
-		return faultError
-	}
-	return err
 }
 
 func (t *tester) askVector(ctx context.Context) error {

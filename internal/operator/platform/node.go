@@ -49,10 +49,11 @@ type node struct {
 	// counts are the engine's, as last heard.
 	counts launch.EngineHealth
 	// unanswered counts the polling rounds since the node last spoke.
-	unanswered atomic.Int32
-	started    atomic.Bool // it has been ready
-	stopping   atomic.Bool
-	open       atomic.Bool // it held questions when it last spoke
+	unanswered   atomic.Int32
+	started      atomic.Bool // it has been ready
+	stopping     atomic.Bool
+	hearsOfKills atomic.Bool
+	open         atomic.Bool // it held questions when it last spoke
 }
 
 // runNode measures and launches image, and runs it until the seat wants
@@ -199,6 +200,7 @@ func (n *node) heard(health launch.Health) {
 		return
 	}
 	n.unanswered.Store(0)
+	n.hearsOfKills.Store(health.HearsOfKills)
 	n.open.Store(health.Open > 0)
 	if health.Ready {
 		n.started.Store(true)
@@ -288,11 +290,15 @@ func (n *node) poll() time.Duration {
 }
 
 // outlive ends a node whose model server has ended. After a crash the node gets a moment to reject the question that caused it,
-// which would otherwise go on to end another node. A server that was killed from outside leaves no question to blame.
+// which would otherwise go on to end another node. A server that was killed may have run out of memory, so the node is told,
+// and judges that. One of a release that cannot be told would blame some question, and ends at once.
 func (n *node) outlive() error {
 	n.stopping.Store(true)
 	n.update(func(h *api.SeatHealth) { h.Ready = false })
-	if n.started.Load() && !n.model.killed() {
+	if n.model.killed() && n.hearsOfKills.Load() {
+		_ = n.guest.ServerKilled() // a node that has gone shows as exited
+	}
+	if n.started.Load() && (!n.model.killed() || n.hearsOfKills.Load()) {
 		select {
 		case <-n.exited:
 		case <-time.After(lastWords):

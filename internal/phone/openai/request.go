@@ -83,10 +83,14 @@ type item struct {
 	Name      chat.Name `json:"name"`
 	Arguments string    `json:"arguments"`
 	Output    content   `json:"output"`
+	// ToolCalls is a chat's field, which an app may put here by mistake.
+	ToolCalls chat.List[struct{}] `json:"tool_calls"`
 }
 
 func (i *item) Check() error {
 	switch {
+	case len(i.ToolCalls) > 0:
+		return chat.Fault(`"tool_calls" belongs to chats: here each call is an item of the type function_call`)
 	case i.Type == "" && i.Role != "":
 		i.Type = messageItem
 	case i.Type == "" && i.ID != "":

@@ -104,11 +104,7 @@ func (r *Response) advance() error {
 	if r.stream {
 		data, isData = chat.EventData(data)
 	}
-	if !isData {
-		return nil
-	}
-	if string(data) == chat.Done {
-		r.reason = cmp.Or(r.reason, "stop")
+	if !isData || string(data) == chat.Done {
 		return nil
 	}
 	c, err := chat.ParseCompletion(data)
@@ -178,14 +174,13 @@ func (r *Response) finish() {
 // call writes the events of one function call, and returns its item. A call is of no use before it is whole, so it is not streamed.
 func (r *Response) call(call chat.OutputCall, index int, status string) object {
 	id, arguments := chat.Name("fc_"+rand.Text()), call.Function.Arguments
-	callID := cmp.Or(call.ID, "call_"+rand.Text())
-	it := object{"type": callItem, "id": id, "call_id": callID, "name": call.Function.Name, "arguments": "", "status": "in_progress"}
+	it := object{"type": callItem, "id": id, "call_id": call.ID, "name": call.Function.Name, "arguments": "", "status": "in_progress"}
 	r.event("response.output_item.added", object{"output_index": index, "item": it})
 	r.event("response.function_call_arguments.delta", object{"output_index": index, "item_id": id, "delta": arguments})
 	r.event("response.function_call_arguments.done", object{"output_index": index, "item_id": id, "name": call.Function.Name, "arguments": arguments})
 	it["arguments"], it["status"] = arguments, status
 	r.event("response.output_item.done", object{"output_index": index, "item": it})
-	r.remember(item{Type: callItem, ID: id, CallID: callID, Name: chat.Name(call.Function.Name), Arguments: arguments})
+	r.remember(item{Type: callItem, ID: id, CallID: call.ID, Name: chat.Name(call.Function.Name), Arguments: arguments})
 	return it
 }
 

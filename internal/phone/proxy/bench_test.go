@@ -35,7 +35,8 @@ func BenchmarkAddedWait(b *testing.B) {
 	photo := func(size int) string {
 		pixels := make([]byte, size/4*3)
 		rand.Read(pixels)
-		return `[{"type":"image_url","image_url":{"url":"data:image/jpeg;base64,` + base64.StdEncoding.EncodeToString(pixels) + `"}}]`
+		pixels = bytes.ReplaceAll(pixels, []byte{0xff}, []byte{0}) // a JPEG's coded data holds no marker
+		return `[{"type":"image_url","image_url":{"url":"data:image/jpeg;base64,/9j/2gAC` + base64.StdEncoding.EncodeToString(pixels) + `"}}]`
 	}
 	for _, c := range []struct{ name, content string }{
 		{"text", `"` + strings.Repeat("q", 3000) + `"`},

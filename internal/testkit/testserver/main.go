@@ -91,8 +91,9 @@ func chat(w http.ResponseWriter, r *http.Request, weights string) {
 	if strings.HasPrefix(text, "cut") {
 		panic(http.ErrAbortHandler)
 	}
+	reason := "stop"
 	if text == "limit" {
-		fmt.Fprint(w, `data: {"choices":[{"finish_reason":"length"}]}`+"\n\n")
+		reason = "length"
 	}
-	fmt.Fprint(w, "data: [DONE]\n\n")
+	fmt.Fprintf(w, "data: {\"choices\":[{\"finish_reason\":%q}]}\n\ndata: [DONE]\n\n", reason)
 }

@@ -154,8 +154,8 @@ func within[N int | float64](field string, value *N, least, most N) error {
 // Encode returns the request as it is sealed. Parsing that gives the same request.
 func (r *Request) Encode() []byte { return Encode(r, r.Size()) }
 
-// ScrubAsk returns a plain question as it is sealed: a photo without its metadata, and anything else as it is.
-// It does not change its argument.
+// ScrubAsk returns a plain question as it is sealed: a photo without its metadata, and text or bytes of no known format as they are.
+// It refuses documents and other media, and does not change its argument.
 func ScrubAsk(question []byte) ([]byte, error) {
 	p, err := photo.Clean(question)
 	if errors.Is(err, photo.ErrNotPhoto) {

@@ -52,6 +52,13 @@ func TestOnlyWhatShapesTheAnswerIsKept(t *testing.T) {
 			`{"messages":[{"role":"user","name":"bo","content":"a"},{"role":"user","name":"al","content":"b"},{"role":"user","name":"bo","content":"c"}]}`,
 			`{"messages":[{"content":"a","name":"user_1","role":"user"},{"content":"b","name":"user_2","role":"user"},{"content":"c","name":"user_1","role":"user"}]}`,
 		},
+		"a named speaker among unnamed ones": {
+			`{"messages":[{"role":"user","content":"a"},{"role":"user","name":"doctor","content":"b"}]}`,
+			`{"messages":[{"content":"a","name":"user_1","role":"user"},{"content":"b","name":"user_2","role":"user"}]}`,
+		},
+		"an earlier refusal": {
+			`{"messages":[{"role":"assistant","content":null,"refusal":"No."}]}`, `{"messages":[{"content":"No.","role":"assistant"}]}`,
+		},
 		"calls keep their results": {
 			`{"messages":[{"role":"assistant","content":null,"tool_calls":[{"id":"x","function":{"name":"f","arguments":"{}"}},{"id":"y","function":{"name":"g"}}]},
 			{"role":"tool","tool_call_id":"y","content":"1"}]}`,
@@ -92,6 +99,8 @@ func TestOrdinarySchemasPass(t *testing.T) {
 		`{"anyOf":[{"type":"array","items":{"$ref":"#"}},{"type":"object","additionalProperties":{"$ref":"#"}},{"type":"string"}]}`,
 		`{"anyOf":[{"required":["op"],"properties":{"op":{"const":"+"},"l":{"$ref":"#"}}},{"required":["op"],"properties":{"op":{"enum":["-"]},"l":{"$ref":"#"}}}]}`,
 		`{"type":"number","exclusiveMinimum":0,"exclusiveMaximum":1}`,
+		`{"type":["number","null"],"exclusiveMinimum":0,"maximum":0.5}`,
+		`{"exclusiveMinimum":0,"exclusiveMaximum":1}`,
 		`{"type":"integer","minimum":-9223372036854775808,"maximum":9223372036854775807}`,
 		`{"pattern":"^[\\u00c0-\\u017f]+$"}`,
 	} {
@@ -145,6 +154,9 @@ func TestRefusalsNameTheFieldAndQuoteNothing(t *testing.T) {
 		withSchema(`{"type":"integer","exclusiveMinimum":0,"exclusiveMaximum":1}`):                         "is empty",
 		withSchema(`{"type":"array","minItems":6,"maxItems":5}`):                                           "is empty",
 		withSchema(`{"type":"string","minLength":5,"maxLength":true}`):                                     "out of bounds",
+		withSchema(`{"type":"number","minimum":1,"exclusiveMaximum":1}`):                                   "is empty",
+		withSchema(`{"properties":{"drug":{"enum":[]}}}`):                                                  "is empty",
+		withPart(`{"type":"image_url","image_url":"data:image/png;base64,c2VjcmV0AA=="}`):                  "an image must be",
 		with(`"max_tokens":1.5`):                                                                           "max_tokens: it must be a whole",
 		withSchema(`{"pattern":"^(?!secret).*$"}`):                                                         "look ahead",
 		withSchema(`{"pattern":"^secret]$"}`):                                                              "only literals",
@@ -261,7 +273,7 @@ func TestEmbeddings(t *testing.T) {
 
 // The node parses what the phone encoded, so that must pass and come out the same.
 func FuzzParse(f *testing.F) {
-	f.Add([]byte(withPart(`{"type":"image_url","image_url":{"url":"data:;base64,AA=="}},{"type":"input_audio","input_audio":{"data":"//sAAA","format":"wav"}}`)))
+	f.Add([]byte(withPart(`{"type":"image_url","image_url":{"url":"data:;base64,/9j/2gACAQ=="}},{"type":"input_audio","input_audio":{"data":"//MUAAAAAAAAAAAAAAAAAAAAAAAAAAAA","format":"wav"}}`)))
 	f.Add([]byte(withSchema(`{"$ref":"#/a/0","a":[{"pattern":"^a+$","anyOf":[{}]}]}`)))
 	f.Add([]byte(with(`"grammar":"root ::= (\"a\" | [b])+ x{2}\nx ::= \"c\"","logit_bias":{"1":2},"stop":"a","tool_choice":"auto","seed":-1`)))
 	f.Add([]byte(`{"input":["a"],"choices":[{"delta":{"tool_calls":[{"index":0}]}}]}`))

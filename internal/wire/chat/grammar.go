@@ -11,7 +11,7 @@ type Grammar string
 
 const (
 	maxGrammar  = 16 << 10
-	maxExpanded = 32 << 10
+	maxExpanded = 128 << 10
 )
 
 const errGrammar = Fault("the grammar is not GBNF, or is too large")
@@ -65,23 +65,30 @@ func (g Grammar) rules() (map[string][]string, error) {
 	return rules, nil
 }
 
-// expand writes a regular expression of the same shape as a rule, in which a dot stands for each string.
+// stringPiece matches an escape in a string, or the characters between escapes.
+var stringPiece = regexp.MustCompile(escape + `|[^\\]+`)
+
+// expand writes the regular expression that a rule stands for.
 func expand(out *strings.Builder, rules map[string][]string, name string, depth int) error {
 	if depth > maxNesting {
 		return Fault("the grammar refers to itself, or is nested too deeply: use a JSON schema for nested answers")
 	}
-	if rules[name] == nil || out.Len() > maxExpanded {
+	if rules[name] == nil {
 		return errGrammar
 	}
 	out.WriteString("(")
 	for _, token := range rules[name] {
 		switch {
+		case out.Len() > maxExpanded:
+			return errGrammar
 		case token == `""`:
 			out.WriteString("()")
 		case token[0] == '"' && (strings.Contains(token, `\x00`) || strings.Contains(token, `\u0000`)):
 			return errUnwritable
 		case token[0] == '"':
-			out.WriteString(".")
+			out.WriteString("(?:" + stringPiece.ReplaceAllStringFunc(token[1:len(token)-1], quoteUnlessEscape) + ")")
+		case token == ".":
+			out.WriteString("(?s:.)")
 		case strings.ContainsAny(token[:1], "[{()|*+?."):
 			out.WriteString(token)
 		default:
@@ -92,4 +99,11 @@ func expand(out *strings.Builder, rules map[string][]string, name string, depth 
 	}
 	out.WriteString(")")
 	return nil
+}
+
+func quoteUnlessEscape(piece string) string {
+	if piece[0] == '\\' {
+		return piece
+	}
+	return regexp.QuoteMeta(piece)
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"regexp"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -43,6 +42,7 @@ type Message struct {
 	FunctionCall     *FunctionCall  `json:"function_call,omitzero"`
 	Name             Name           `json:"name,omitzero"`
 	ReasoningContent string         `json:"reasoning_content,omitzero"`
+	Refusal          string         `json:"refusal,omitzero"` // Check moves it to Content
 	Role             string         `json:"role"`
 	ToolCallID       string         `json:"tool_call_id,omitzero"`
 	ToolCalls        List[ToolCall] `json:"tool_calls,omitempty"`
@@ -50,6 +50,10 @@ type Message struct {
 
 // Check is called for each message that is read.
 func (m *Message) Check() error {
+	if m.Refusal != "" && len(m.Content.Append(nil)) == 0 {
+		m.Content = &Content{Text: m.Refusal}
+	}
+	m.Refusal = ""
 	switch m.Role {
 	case Assistant:
 		if m.Content == nil && m.FunctionCall == nil && len(m.ToolCalls) == 0 {
@@ -137,14 +141,9 @@ func (i *Image) UnmarshalJSONFrom(in *jsontext.Decoder) error {
 }
 
 // A DataURL is a photo that travels in the request. Reading one removes its metadata.
-type DataURL struct {
-	photo.Photo
-	unknown bool // the bytes are in no format that package photo knows
-}
+type DataURL struct{ photo.Photo }
 
 const errRemote = Fault("it links to a remote file, and fetching that would leak the question: send the bytes in base64, a photo's as a data: URL")
-
-var imageType = regexp.MustCompile(`^image/[a-z]{3,4}$`)
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (u *DataURL) UnmarshalText(url []byte) error {
@@ -159,15 +158,10 @@ func (u *DataURL) UnmarshalText(url []byte) error {
 	}
 	var err error
 	u.Photo, err = photo.Clean(data)
-	u.unknown = errors.Is(err, photo.ErrNotPhoto)
-	if u.unknown {
-		// No camera wrote this. It is for the node to say whether its engine can use it.
-		claimed, _, _ := bytes.Cut(head, []byte(";"))
-		u.Photo = photo.Photo{Type: "application/octet-stream", Data: data}
-		if imageType.Match(claimed) {
-			u.Type = string(claimed)
-		}
-	} else if err != nil {
+	if errors.Is(err, photo.ErrNotPhoto) {
+		return Fault("an image must be JPEG, HEIF, AVIF, PNG, WebP, GIF, TIFF or BMP, since no other's metadata can be removed")
+	}
+	if err != nil {
 		return Fault(err.Error())
 	}
 	return nil
@@ -231,17 +225,7 @@ func (r *Request) cleanMessages() error {
 	if len(r.Messages) == 0 {
 		return errors.New(`"messages" must be a list of at least one message`)
 	}
-	media, pixels := 0, uint64(0)
-	for _, m := range r.Messages {
-		for _, p := range m.parts() {
-			if p.Type != TextPart {
-				media++
-			}
-			if p.Type == ImagePart {
-				pixels += min(p.ImageURL.URL.Pixels, maxPixels+1)
-			}
-		}
-	}
+	media, pixels := r.Media()
 	if media > maxMedia || pixels > maxPixels {
 		return fmt.Errorf("a question may hold %d photos and recordings, and %d megapixels in all", maxMedia, maxPixels>>20)
 	}
@@ -258,19 +242,20 @@ func (m *Message) parts() []Part {
 }
 
 // numberNames replaces speakers' names, which are often accounts. A role with only one speaker needs no name at all.
+// Messages with no name are one speaker's.
 func (r *Request) numberNames() {
 	speakers := map[string]map[Name]int{}
 	for _, m := range r.Messages {
 		if speakers[m.Role] == nil {
 			speakers[m.Role] = map[Name]int{}
 		}
-		if known := speakers[m.Role]; m.Name != "" && known[m.Name] == 0 {
+		if known := speakers[m.Role]; known[m.Name] == 0 {
 			known[m.Name] = len(known) + 1
 		}
 	}
 	for i := range r.Messages {
 		switch m := &r.Messages[i]; {
-		case m.Name == "", m.Role == FunctionRole: // that names a function
+		case m.Role == FunctionRole: // that names a function
 		case m.Role == ToolRole, len(speakers[m.Role]) == 1:
 			m.Name = ""
 		default:
@@ -325,17 +310,17 @@ func (r *Request) Size() int {
 	return size
 }
 
-// Media reports whether the request holds photos or recordings. It fails if an image is in no known format,
-// since a model server would hand such bytes to every decoder that it has.
-func (r *Request) Media() (bool, error) {
-	found := false
-	for i, m := range r.Messages {
+// Media returns how many photos and recordings the request holds, and the pixels of all its photos.
+func (r *Request) Media() (count int, pixels uint64) {
+	for _, m := range r.Messages {
 		for _, p := range m.parts() {
-			if p.Type == ImagePart && p.ImageURL.URL.unknown {
-				return false, fmt.Errorf("messages[%d]: an image must be JPEG, HEIF, AVIF, PNG, WebP, GIF, TIFF or BMP", i)
+			if p.Type != TextPart {
+				count++
 			}
-			found = found || p.Type != TextPart
+			if p.Type == ImagePart {
+				pixels += min(p.ImageURL.URL.Pixels, maxPixels+1)
+			}
 		}
 	}
-	return found, nil
+	return count, pixels
 }

@@ -21,7 +21,21 @@ func (p *Pattern) UnmarshalText(text []byte) error {
 }
 
 // codePoint matches a character as JavaScript spells it, and Go does not.
-var codePoint = regexp.MustCompile(`\\u([[:xdigit:]]{4})`)
+// It matches other escapes too, so that the u after an escaped backslash stays a letter.
+var codePoint = regexp.MustCompile(`\\(?:u[[:xdigit:]]{4}|.)`)
+
+func parseExpression(pattern string) (*syntax.Regexp, error) {
+	parsed, err := syntax.Parse(codePoint.ReplaceAllStringFunc(pattern, func(escape string) string {
+		if len(escape) == len(`\u0000`) {
+			return `\x{` + escape[2:] + `}`
+		}
+		return escape
+	}), syntax.Perl)
+	if err != nil {
+		return nil, Fault("a pattern or grammar is malformed, or repeats over 1,000 times")
+	}
+	return parsed, nil
+}
 
 func checkPattern(pattern string) error {
 	if len(pattern) > maxPattern {
@@ -46,9 +60,9 @@ const (
 )
 
 func checkExpression(pattern string) error {
-	parsed, err := syntax.Parse(codePoint.ReplaceAllString(pattern, `\x{$1}`), syntax.Perl)
+	parsed, err := parseExpression(pattern)
 	if err != nil {
-		return Fault("a pattern or grammar is malformed, or repeats over 1,000 times")
+		return err
 	}
 	_, err = matchesEmpty(parsed, 0)
 	return err

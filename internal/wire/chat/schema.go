@@ -38,6 +38,13 @@ func (s *Schema) UnmarshalJSON(value []byte) error {
 	if err != nil {
 		return Fault("the schema repeats a name, or holds half a character")
 	}
+	// A deeper one could pass the encoder's own limit once it is moved, as the Responses API moves it.
+	in := jsontext.NewDecoder(bytes.NewBuffer(compact))
+	for _, err := in.ReadToken(); err == nil; _, err = in.ReadToken() {
+		if in.StackDepth() > maxSchemaDepth+1 {
+			return errDeep
+		}
+	}
 	*s = compact
 	return nil
 }
@@ -221,6 +228,11 @@ func checkKeywords(s object) error {
 	if !rangesHold(s) {
 		return Fault("a range of numbers, lengths or counts in the schema is empty or out of bounds")
 	}
+	for _, keyword := range []string{"enum", "type", "anyOf", "oneOf"} {
+		if choices, isList := s[keyword].([]any); isList && len(choices) == 0 {
+			return Fault(`a list "` + keyword + `" in the schema is empty, so that no answer can meet it`)
+		}
+	}
 	patterns, _ := s["patternProperties"].(object)
 	for pattern := range patterns {
 		if err := checkPattern(pattern); err != nil {
@@ -251,8 +263,11 @@ func rangesHold(s object) bool {
 	}
 	least, most := number("minimum", -maxExact), number("maximum", maxExact)
 	above, below := number("exclusiveMinimum", -maxExact), number("exclusiveMaximum", maxExact)
-	if s["type"] != "number" {
+	if types, _ := s["type"].([]any); s["type"] == "integer" || slices.Contains(types, "integer") {
+		// Servers round a bound toward zero.
 		above, below = math.Trunc(above)+1, math.Trunc(below)-1
+	} else if max(least, above) >= below || above >= most {
+		return false
 	}
 	return max(least, above, -maxExact) <= min(most, below, maxExact) &&
 		number("minLength", 0) <= number("maxLength", maxExact) &&

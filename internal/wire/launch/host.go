@@ -21,6 +21,7 @@ type Host struct {
 	health  atomic.Pointer[func() Health]
 	gone    chan struct{}
 	requote chan struct{}
+	killed  chan struct{}
 
 	quoting sync.Mutex
 	lastID  uint64
@@ -33,7 +34,7 @@ var ErrGone = errors.New("the platform is gone")
 // Attach reads the Boot message. Until Serve is called, polls are answered with
 // "not ready".
 func Attach(in io.Reader, out io.Writer) (*Host, error) {
-	h := &Host{conn: newConn(in, out), gone: make(chan struct{}), requote: make(chan struct{}, 1), quotes: make(chan quoted, 8)}
+	h := &Host{conn: newConn(in, out), gone: make(chan struct{}), requote: make(chan struct{}, 1), killed: make(chan struct{}, 1), quotes: make(chan quoted, 8)}
 	m, err := h.conn.receive()
 	if err != nil || m.Boot == nil {
 		return nil, errors.New("no boot message on standard input: a node is launched by its platform")
@@ -61,6 +62,8 @@ func (h *Host) listen() {
 			case h.quotes <- *m.Quoted:
 			default: // only replies that nobody waits for can pile up
 			}
+		case m.Killed && len(h.killed) == 0:
+			h.killed <- struct{}{}
 		case m.Renew != nil:
 			// A renewal caught halfway fails here, and the next one succeeds.
 			_ = h.Identity.Renew(*m.Renew)
@@ -94,6 +97,9 @@ func (h *Host) Serve(ctx context.Context, health func() Health) error {
 
 // Requote delivers a value when the node should call Quote again ahead of time.
 func (h *Host) Requote() <-chan struct{} { return h.requote }
+
+// ServerKilled delivers a value once the platform has said that the model server was killed.
+func (h *Host) ServerKilled() <-chan struct{} { return h.killed }
 
 // Quote returns the seat's bundle for an HPKE public key. It waits while the
 // platform has no recent checkpoint to quote.

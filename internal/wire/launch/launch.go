@@ -40,13 +40,15 @@ type Health struct {
 	// Open is the number of questions that it holds.
 	Open int `json:"open"`
 	// Answered counts questions that the engine finished, and Failed those on
-	// which the engine itself failed. A phone's fault counts as neither.
+	// which the engine itself failed. A phone's fault counts as neither. A model's counts move with Engine.
 	Answered uint64 `json:"answered"`
 	Failed   uint64 `json:"failed"`
 	// Slots is how many questions the engine may work on. Busy of them are taken, and Queued questions wait for one.
 	Slots  int `json:"slots,omitzero"`
 	Busy   int `json:"busy,omitzero"`
 	Queued int `json:"queued,omitzero"`
+	// HearsOfKills says that the node reads the message that its model server was killed.
+	HearsOfKills bool `json:"hears_of_kills,omitzero"`
 	// Engine is zero unless the node fronts a model.
 	Engine EngineHealth `json:"engine,omitzero"`
 }
@@ -79,6 +81,7 @@ type message struct {
 	Requote bool           `json:"requote,omitempty"`
 	Quoted  *quoted        `json:"quoted,omitempty"`
 	Renew   *mtls.Material `json:"renew,omitempty"`
+	Killed  bool           `json:"killed,omitempty"`
 	// From the node.
 	Health *Health       `json:"health,omitempty"`
 	Quote  *quoteRequest `json:"quote,omitempty"`

@@ -1,0 +1,188 @@
+package model
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"larchmere.example/blindlot/internal/wire/chat"
+)
+
+// Servers pass over a field that they do not know, and answer as if it had not been there. So the node rewrites
+// each request into the fields that its server reads, and refuses one that asks for what the server cannot do.
+
+// A dialect is what the node knows of how its server reads a chat. That of an unknown server is zero.
+type dialect struct {
+	llama *llamaDialect
+	vLLM  bool
+}
+
+// translate rewrites a request for the server, within a limit of tokens, and returns what its answer must meet.
+func (d dialect) translate(r *chat.Request, maxTokens int) (*terms, error) {
+	t := &terms{limit: maxTokens}
+	for _, asked := range []*int{r.MaxTokens, r.MaxCompletionTokens} {
+		if asked != nil && *asked == 0 {
+			return nil, errors.New(`"max_tokens" of 0 leaves no room for an answer: leave it out for no limit`)
+		}
+		if asked != nil && *asked > 0 {
+			t.limit = min(t.limit, *asked)
+		}
+	}
+	// A streamed answer shows whether it makes progress.
+	r.MaxTokens, r.MaxCompletionTokens, r.MinTokens, r.Stream = &t.limit, nil, min(r.MinTokens, t.limit), true
+
+	steps := []func(*chat.Request, *terms) error{refuseNUL, functionsAsTools, narrowTools, oneConstraint, onePenalty, turnPhotos}
+	switch {
+	case d.llama != nil:
+		steps = append(steps, d.llama.messages, d.llama.sampling, d.llama.constraints)
+	case d.vLLM:
+		steps = append(steps, forVLLM)
+	}
+	for _, step := range steps {
+		if err := step(r, t); err != nil {
+			return nil, err
+		}
+	}
+	return t, nil
+}
+
+func unsupported(field string) error {
+	return fmt.Errorf("this model server does not support %q", field)
+}
+
+// refuseNUL refuses U+0000 in whatever becomes the prompt. Servers that are written in C end the prompt there.
+func refuseNUL(r *chat.Request, _ *terms) error {
+	raw := func(text string) bool { return strings.ContainsRune(text, 0) }
+	inJSON := func(text string) bool {
+		return raw(text) || strings.Contains(strings.ReplaceAll(text, `\\`, ""), `\u0000`)
+	}
+	inCall := func(c *chat.FunctionCall) bool { return c != nil && (raw(string(c.Name)) || inJSON(c.Arguments)) }
+	for i, m := range r.Messages {
+		found := raw(m.ReasoningContent) || raw(string(m.Name)) || inCall(m.FunctionCall) ||
+			slices.ContainsFunc(m.ToolCalls, func(c chat.ToolCall) bool { return inCall(&c.Function) })
+		if c := m.Content; c != nil {
+			found = found || raw(c.Text) || slices.ContainsFunc(c.Parts, func(p chat.Part) bool { return p.Text != nil && raw(*p.Text) })
+		}
+		if found {
+			return fmt.Errorf("messages[%d] holds a NUL character (U+0000), at which the model would stop reading: remove it", i)
+		}
+	}
+	rest := *r
+	rest.Messages = nil
+	if inJSON(string(rest.Encode())) {
+		return errors.New("a tool, schema or option holds a NUL character (U+0000), at which the model would stop reading: remove it")
+	}
+	return nil
+}
+
+// functionsAsTools rewrites OpenAI's older fields for calls, which neither llama.cpp nor vLLM reads.
+func functionsAsTools(r *chat.Request, t *terms) error {
+	if len(r.Functions) > 0 || r.FunctionCall != nil {
+		if len(r.Tools) > 0 || r.ToolChoice != nil {
+			return errors.New(`"functions" and "function_call" cannot be used with "tools" or "tool_choice"`)
+		}
+		for _, f := range r.Functions {
+			r.Tools = append(r.Tools, chat.Tool{Type: "function", Function: f})
+		}
+		r.ToolChoice, r.Functions, r.FunctionCall = r.FunctionCall, nil, nil
+		if len(r.Tools) > 0 {
+			r.ParallelToolCalls, t.functions = new(false), true
+		}
+	}
+	lastCall := ""
+	for i := range r.Messages {
+		m := &r.Messages[i]
+		if m.FunctionCall != nil {
+			lastCall = fmt.Sprintf("func%05d", i)
+			m.ToolCalls = append(m.ToolCalls, chat.ToolCall{ID: lastCall, Type: "function", Function: *m.FunctionCall})
+			m.FunctionCall = nil
+		}
+		if m.Role == chat.FunctionRole {
+			m.Role, m.ToolCallID = chat.ToolRole, cmp.Or(lastCall, fmt.Sprintf("func%05d", i))
+		}
+	}
+	return nil
+}
+
+// narrowTools turns the choice of one tool, which llama.cpp reads as "auto", into that tool alone and a call that is required.
+func narrowTools(r *chat.Request, t *terms) error {
+	if choice := r.ToolChoice; choice != nil && choice.Mode == "" {
+		name := cmp.Or(choice.Function.Name, choice.Name)
+		r.Tools = slices.DeleteFunc(r.Tools, func(tool chat.Tool) bool { return tool.Function.Name != name })
+		r.ToolChoice, r.ParallelToolCalls = &chat.ToolChoice{Mode: "required"}, new(false)
+	}
+	t.mustCall = r.ToolChoice != nil && r.ToolChoice.Mode == "required"
+	t.oneCall = r.ParallelToolCalls != nil && !*r.ParallelToolCalls
+	if t.mustCall && len(r.Tools) == 0 {
+		return errors.New(`"tool_choice" requires a tool that the request does not offer`)
+	}
+	return nil
+}
+
+// oneConstraint moves a schema, from whichever field holds it, to the one that OpenAI's API has.
+// Given two constraints, a server would heed one.
+func oneConstraint(r *chat.Request, _ *terms) error {
+	var outputs chat.StructuredOutputs
+	if r.StructuredOutputs != nil {
+		outputs = *r.StructuredOutputs
+	}
+	format := chat.ResponseFormat{Type: "text"}
+	if r.ResponseFormat != nil {
+		format = *r.ResponseFormat
+	}
+	var named chat.NamedSchema
+	if format.JSONSchema != nil {
+		named = *format.JSONSchema
+	}
+	schemas := slices.DeleteFunc([]chat.Schema{named.Schema, format.Schema, r.JSONSchema, outputs.JSON}, func(s chat.Schema) bool { return len(s) == 0 })
+	anyObject := len(schemas) == 0 && (format.Type == "json_object" || outputs.JSONObject)
+	count := len(schemas)
+	for _, given := range []bool{anyObject, r.Grammar != "", outputs.Grammar != "", outputs.Regex != "", len(outputs.Choice) > 0} {
+		if given {
+			count++
+		}
+	}
+	switch {
+	case count > 1:
+		return errors.New("a request may hold only one schema, grammar, pattern or list of choices for its answer")
+	case len(schemas) == 0 && format.Type == "json_schema":
+		return errors.New(`response_format: the type json_schema needs "json_schema" with a "schema"`)
+	case count == 0 && r.StructuredOutputs != nil:
+		return errors.New("structured_outputs: it holds no constraint")
+	case len(schemas) == 1:
+		named.Name, named.Schema = cmp.Or(named.Name, "answer"), schemas[0]
+		r.ResponseFormat, r.JSONSchema, r.StructuredOutputs = &chat.ResponseFormat{Type: "json_schema", JSONSchema: &named}, nil, nil
+	case anyObject:
+		r.ResponseFormat, r.StructuredOutputs = &chat.ResponseFormat{Type: "json_object"}, nil
+	default:
+		r.ResponseFormat = nil
+	}
+	return nil
+}
+
+// onePenalty gives the penalty for repeats under both llama.cpp's name and vLLM's.
+func onePenalty(r *chat.Request, _ *terms) error {
+	if r.RepeatPenalty != nil && r.RepetitionPenalty != nil && *r.RepeatPenalty != *r.RepetitionPenalty {
+		return errors.New(`"repeat_penalty" and "repetition_penalty" are one option, and differ`)
+	}
+	penalty := cmp.Or(r.RepeatPenalty, r.RepetitionPenalty)
+	r.RepeatPenalty, r.RepetitionPenalty = penalty, penalty
+	return nil
+}
+
+// asksForVerbosity reports whether a request asks for what only OpenAI's own models do.
+func asksForVerbosity(r *chat.Request) bool { return r.Verbosity != "" && r.Verbosity != "medium" }
+
+func forVLLM(r *chat.Request, _ *terms) error {
+	switch {
+	case r.TypicalP != nil && *r.TypicalP != 1:
+		return unsupported("typical_p")
+	case asksForVerbosity(r):
+		return unsupported("verbosity")
+	case r.Grammar != "":
+		r.StructuredOutputs, r.Grammar = &chat.StructuredOutputs{Grammar: r.Grammar}, ""
+	}
+	return nil
+}

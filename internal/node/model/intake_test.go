@@ -1,0 +1,67 @@
+package model
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"larchmere.example/blindlot/internal/wire/chat"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+func withPhoto(file []byte, fields string) string {
+	return `{"messages":[{"role":"user","content":[{"type":"image_url","image_url":"data:;base64,` + base64.StdEncoding.EncodeToString(file) + `"}]}],` + fields + `}`
+}
+
+// claiming returns a chat with a JPEG that claims so many pixels a side.
+func claiming(side uint16) string {
+	size := bytes.Repeat(binary.BigEndian.AppendUint16(nil, side), 2)
+	return withPhoto([]byte("\xff\xd8\xff\xc0\x00\x07\x08"+string(size)+"\xff\xda\x00\x02\x01"), `"n":1`)
+}
+
+func TestACrashIsBlamedOnOneQuestionAtMost(t *testing.T) {
+	text, photo, heavy, schema := chatOf("q", `"n":1`), claiming(3000), claiming(14000), withSchema(`{"type":"object"}`)
+	const nobody = -1
+	for name, c := range map[string]struct {
+		waiting []string // oldest first
+		killed  bool
+		blamed  int
+	}{
+		"photos and schemas that only waited": {[]string{photo, schema, photo, text}, false, 3},
+		"a heavy photo":                       {[]string{photo, heavy, text}, false, 1},
+		"a heavy photo takes all the memory":  {[]string{text, heavy, photo}, true, 1},
+		"someone kills the server":            {[]string{text, schema, photo}, true, nobody},
+	} {
+		simulate(t, func(t *testing.T, s *standIn) {
+			s.answer = func(_ http.ResponseWriter, r *http.Request, _ string) { <-r.Context().Done() }
+			var asking sync.WaitGroup
+			ask := func(i int, body string) {
+				asking.Go(func() {
+					want := problem.EngineFailed
+					if i == c.blamed {
+						want = problem.Rejected
+					}
+					if _, err := put(t, s.Engine, chat.Path, body); !errors.Is(err, want) {
+						t.Errorf("%s: question %d got %v", name, i, err)
+					}
+				})
+				time.Sleep(time.Millisecond)
+			}
+			for i, body := range c.waiting {
+				ask(i, body)
+			}
+			s.http.Close()
+			time.Sleep(time.Millisecond)
+			if c.killed {
+				s.ServerKilled()
+			}
+			ask(len(c.waiting), heavy) // it comes too late to be the cause
+			asking.Wait()
+		})
+	}
+}

@@ -1,0 +1,181 @@
+package model
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"larchmere.example/blindlot/internal/wire/chat"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+// A llamaDialect rewrites requests for llama.cpp. Its tests run each field of the allow-list against the real server.
+type llamaDialect struct {
+	vocabulary uint32 // how many tokens the model has, or 0 if the server does not say
+	// These say what the model's chat template puts into the prompt. It leaves out the rest in silence.
+	showsTools, showsCalls, showsNames, showsEffort bool
+}
+
+// learnLlama finds out what the chat template shows, by having the server render pairs of chats that differ in one thing.
+func learnLlama(ctx context.Context, s *server, model listedModel) (*llamaDialect, error) {
+	const (
+		hello  = `{"role":"user","content":"a"}`
+		called = `{"role":"assistant","content":"","tool_calls":[{"id":"call00001","type":"function","function":{"name":"%s","arguments":"{}"}}]},` +
+			`{"role":"tool","tool_call_id":"call00001","content":"b"}`
+	)
+	d := &llamaDialect{vocabulary: model.Meta.Vocabulary}
+	for request, shows := range map[string]*bool{
+		`{"messages":[` + hello + `],"tools":[{"type":"function","function":{"name":"%s","description":"a","parameters":{"type":"object","properties":{}}}}]}`: &d.showsTools,
+		`{"messages":[` + hello + `,` + called + `]}`:                                   &d.showsCalls,
+		`{"messages":[{"role":"user","name":"%s","content":"a"}]}`:                      &d.showsNames,
+		`{"messages":[` + hello + `],"chat_template_kwargs":{"reasoning_effort":"%s"}}`: &d.showsEffort,
+	} {
+		var rendered [2]struct {
+			Prompt string `json:"prompt"`
+		}
+		for i, word := range []string{"low", "high"} {
+			err := s.fetch(ctx, "/apply-template", fmt.Appendf(nil, request, word), &rendered[i])
+			if err != nil && !declined(err) {
+				return nil, err
+			}
+		}
+		*shows = rendered[0] != rendered[1]
+	}
+	return d, nil
+}
+
+// declined reports whether the server has answered a request with an error.
+func declined(err error) bool { return errors.Is(err, faultError) || errors.Is(err, problem.Rejected) }
+
+func (d *llamaDialect) messages(r *chat.Request, _ *terms) error {
+	if len(r.Tools) > 0 && !d.showsTools && mayCall(r) {
+		return errors.New(`this model's chat template has no place for "tools"`)
+	}
+	for i := range r.Messages {
+		m := &r.Messages[i]
+		if len(m.ToolCalls) > 0 && !d.showsCalls {
+			return fmt.Errorf("messages[%d]: this model's chat template has no place for calls of tools", i)
+		}
+		// Most templates leave names out, which would merge the speakers.
+		if m.Name == "" || d.showsNames || m.Role == chat.ToolRole || m.Content == nil {
+			continue
+		}
+		label := string(m.Name) + ": "
+		if len(m.Content.Parts) > 0 {
+			m.Content.Parts = slices.Insert(m.Content.Parts, 0, chat.Part{Type: chat.TextPart, Text: &label})
+		} else {
+			m.Content.Text = label + m.Content.Text
+		}
+	}
+	return nil
+}
+
+func mayCall(r *chat.Request) bool {
+	return len(r.Tools) > 0 && (r.ToolChoice == nil || r.ToolChoice.Mode != "none")
+}
+
+func (d *llamaDialect) sampling(r *chat.Request, _ *terms) error {
+	switch {
+	case r.MinTokens > 0:
+		return unsupported("min_tokens")
+	case len(r.StopTokenIDs) > 0:
+		return unsupported("stop_token_ids")
+	case asksForVerbosity(r):
+		return unsupported("verbosity")
+	}
+	for token := range r.LogitBias {
+		if d.vocabulary > 0 && token >= d.vocabulary {
+			return fmt.Errorf(`"logit_bias" names a token that this model lacks: it has %d`, d.vocabulary)
+		}
+	}
+	// The server keeps a seed's low 32 bits, and takes all ones for "any seed", as apps mean by -1 alone.
+	if seed, err := strconv.ParseUint(string(r.Seed), 10, 64); err == nil && seed&math.MaxUint32 == math.MaxUint32 {
+		r.Seed = "0"
+	}
+	// It gives the probabilities of an answer with tools only if that is not streamed.
+	if r.Logprobs && len(r.Tools) > 0 {
+		r.Stream = false
+	}
+	return d.effort(r)
+}
+
+// effort moves "reasoning_effort" to where the chat template reads it.
+func (d *llamaDialect) effort(r *chat.Request) error {
+	options := cmp.Or(r.ChatTemplateKwargs, new(chat.TemplateOptions))
+	switch effort := cmp.Or(options.ReasoningEffort, r.ReasoningEffort); {
+	case effort == "":
+		return nil
+	case effort == "none":
+		options.EnableThinking, options.ReasoningEffort = new(false), effort
+	case !d.showsEffort:
+		return errors.New(`this model's chat template has no place for "reasoning_effort"`)
+	default:
+		options.ReasoningEffort = effort
+	}
+	r.ChatTemplateKwargs, r.ReasoningEffort = options, ""
+	return nil
+}
+
+// The server enforces nothing for JSON mode, or for a schema with no keyword, so these stand in.
+const (
+	anyObject = `{"type":"object"}`
+	anyValue  = `{"type":["object","array","string","number","boolean","null"]}`
+)
+
+// constraints spells each schema and grammar so that the server can compile it. One that it cannot, it drops without a word.
+func (d *llamaDialect) constraints(r *chat.Request, t *terms) error {
+	if mayCall(r) && (r.ResponseFormat != nil || r.Grammar != "" || r.StructuredOutputs != nil) {
+		return errors.New(`this model server cannot call "tools" in an answer that has a schema or grammar: leave one out, or set "tool_choice" to none`)
+	}
+	t.arguments = map[string]chat.Schema{}
+	for i := range r.Tools {
+		f := &r.Tools[i].Function
+		if f.Strict != nil && *f.Strict {
+			t.arguments[string(f.Name)] = f.Parameters
+		}
+		f.Parameters = f.Parameters.Plain()
+	}
+	if format := r.ResponseFormat; format != nil {
+		named := cmp.Or(format.JSONSchema, &chat.NamedSchema{Schema: chat.Schema(anyObject)})
+		t.schema, named.Schema = named.Schema, named.Schema.Plain()
+		if string(t.schema) == "{}" {
+			named.Schema = chat.Schema(anyValue)
+		}
+		format.Type, format.JSONSchema = "json_schema", named
+		return nil
+	}
+	expression, err := expressionOf(r)
+	if err != nil || expression == nil {
+		return err
+	}
+	r.Grammar, r.StructuredOutputs = expression.Grammar(), nil
+	if len(r.Stop) == 0 { // a stop may end the answer anywhere
+		t.expression, err = expression.Whole()
+	}
+	return err
+}
+
+// expressionOf returns the grammar, pattern or choices that the answer must match, or nil.
+func expressionOf(r *chat.Request) (*chat.Expression, error) {
+	outputs := cmp.Or(r.StructuredOutputs, new(chat.StructuredOutputs))
+	switch grammar := cmp.Or(r.Grammar, outputs.Grammar); {
+	case grammar != "":
+		return grammar.Expression()
+	case outputs.Regex != "":
+		return outputs.Regex.Expression()
+	case len(outputs.Choice) > 0:
+		var choices []string
+		for _, choice := range outputs.Choice {
+			choices = append(choices, regexp.QuoteMeta(choice))
+		}
+		return chat.Pattern(strings.Join(choices, "|")).Expression()
+	default:
+		return nil, nil
+	}
+}

@@ -1,0 +1,100 @@
+package chat
+
+import (
+	"encoding/json"
+	"math/rand/v2"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+func aPattern(random *rand.Rand, depth int) string {
+	atoms := []string{"a", "B", `\d`, `\w`, `\s`, `\.`, `\-`, ".", `[Aa]`, `[^a]`, `[\d"]`, `\\`, `"`, `\u00e9`, "é"}
+	var out strings.Builder
+	for range 1 + random.IntN(2) {
+		if depth > 0 && random.IntN(3) == 0 {
+			out.WriteString("(" + aPattern(random, depth-1) + "|" + aPattern(random, depth-1) + []string{"", "|"}[random.IntN(2)] + ")")
+		} else {
+			out.WriteString(atoms[random.IntN(len(atoms))])
+		}
+		out.WriteString([]string{"", "", "", "?", "*", "+?", "{2}", "{0,2}", "{1,}"}[random.IntN(9)])
+	}
+	return out.String()
+}
+
+func matcher(t *testing.T, pattern string) *regexp.Regexp {
+	e, err := Pattern(regexp.MustCompile(`\\U([[:xdigit:]]{8})`).ReplaceAllString(pattern, `\x{$1}`)).Expression()
+	if err != nil {
+		t.Fatal(pattern, err)
+	}
+	whole, _ := e.Whole()
+	return whole
+}
+
+func TestAPatternMeansTheSameInItsPlainSpellings(t *testing.T) {
+	letters := []rune("aAB1 .-\"\\é\n")
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		pattern := "^" + aPattern(random, 2) + "$"
+		if checkPattern(pattern) != nil {
+			continue
+		}
+		e, _ := Pattern(pattern).Expression()
+		schema, _ := json.Marshal(map[string]string{"pattern": pattern})
+		var plain struct{ Pattern string }
+		json.Unmarshal(Schema(schema).Plain(), &plain)
+		meant, asGrammar, inJSON := matcher(t, pattern), matcher(t, strings.TrimPrefix(string(e.Grammar()), `root ::= "" `)), matcher(t, plain.Pattern)
+		for range 300 {
+			var text string
+			for range random.IntN(5) {
+				text += string(letters[random.IntN(len(letters))])
+			}
+			quoted, _ := json.Marshal(text)
+			if want := meant.MatchString(text); asGrammar.MatchString(text) != want || inJSON.Match(quoted[1:len(quoted)-1]) != want {
+				t.Fatalf("%s, %s and %s differ on %q", pattern, e.Grammar(), plain.Pattern, text)
+			}
+		}
+	}
+}
+
+func TestOnlyASchemasOwnPatternsAreSpelledAgain(t *testing.T) {
+	const schema = `{"const":{"pattern":"^\\d$"},"enum":["pattern","^\\d$"],"properties":{"default":{"pattern":"%s"},"pattern":{"pattern":"^[a-c]+$"}}}`
+	if got := Schema(strings.Replace(schema, "%s", `^\\d$`, 1)).Plain(); string(got) != strings.Replace(schema, "%s", "^[0-9]$", 1) {
+		t.Errorf("got %s", got)
+	}
+}
+
+func TestASchemaAdmitsOnlyWhatMeetsIt(t *testing.T) {
+	for schema, texts := range map[string][]string{ // the first is admitted
+		`{}`: {`[1] `, `[1`, `1 2`},
+		`{"type":["number","null"],"minimum":1,"exclusiveMaximum":2}`: {`1.5`, `2`, `0.9`, `"1"`},
+		`{"type":"integer"}`:                            {`2.0`, `2.5`, `null`},
+		`{"multipleOf":0.1}`:                            {`0.3`, `0.35`},
+		`{"pattern":"\\d","minLength":2,"maxLength":2}`: {`"é1"`, `"1"`, `"ab"`, `"123"`},
+		`{"enum":[{"a":[1]},2]}`:                        {`{"a":[1]}`, `{"a":[2]}`, `[2]`},
+		`{"prefixItems":[{"const":1}],"items":{"type":"string"},"uniqueItems":true,"maxItems":3}`:                                   {`[1,"a"]`, `[2]`, `[1,1]`, `[1,"a","a"]`, `[1,"a","b","c"]`},
+		`{"required":["a"],"properties":{"a":{"$ref":"#/$defs/a"}},"additionalProperties":false,"$defs":{"a":{"not":{"const":1}}}}`: {`{"a":2}`, `{}`, `{"a":1}`, `{"a":2,"b":2}`},
+		`{"anyOf":[{"type":"null"},{"type":"array","items":{"$ref":"#"}}]}`:                                                         {`[[null]]`, `[[1]]`},
+		`{"if":{"type":"string"},"then":{"const":"a"},"else":{"allOf":[{"const":1}]}}`:                                              {`"a"`, `"b"`, `2`},
+	} {
+		for i, text := range texts {
+			if Schema(schema).Admits(text) != (i == 0) {
+				t.Errorf("%s is wrong about %s", schema, text)
+			}
+		}
+	}
+}
+
+func FuzzSchema(f *testing.F) {
+	f.Add([]byte(`{"properties":{"a":{"pattern":"^\\d+$"},"b":{"items":{"$ref":"#"},"uniqueItems":true}},"not":{"enum":[1]}}`), `{"a":"1","b":[{}]}`)
+	f.Fuzz(func(t *testing.T, data []byte, text string) {
+		var s Schema
+		if Decode(data, &s) != nil || s.check() != nil || len(s) == 0 {
+			return
+		}
+		s.Admits(text)
+		if plain := s.Plain(); !json.Valid(plain) {
+			t.Fatalf("%s became %s", s, plain)
+		}
+	})
+}

@@ -1,0 +1,11 @@
+# `dimensions` was ignored
+
+**Found by** an independent test that replayed public reports about model servers, by a model.
+
+**How it showed.** A request for 16 dimensions got 64. A server that ignored base64 gave the Node SDK vectors of zeros.
+
+**Cause.** The node counted the vectors and passed the server's bytes on.
+
+**Fix.** It reads the numbers, checks their count, and does the encoding itself. Another size is `rejected`. Cutting the vectors would suit only models that were trained for it, and silently spoil the rest.
+
+**Test.** `model.TestVectorsHaveTheSizeAndEncodingThatWereAskedFor`.
