@@ -39,7 +39,7 @@ func TestAMonitorPassesARolloutAndProvesAFork(t *testing.T) {
 	honest := must(note.Sign(&note.Note{Text: string(checkpoint.Tree{}.Text(f.root().Log.Origin))}, must(note.NewSigner(key))))
 	for _, offered := range [][]byte{honest, fork} {
 		piece := must(json.Marshal(view.Conflict{Accepted: string(honest), Offered: string(offered)}))
-		ok(t, device.KeepEvidence(t.Context(), must(device.OpenDir(p.state)), piece, true))
+		ok(t, device.KeepEvidence(t.Context(), must(device.OpenDir(p.state)), piece, false))
 	}
 	if r := run("monitor", "--config", f.Device(), "--state", t.TempDir(), "--once", "--checkpoint", p.state); r.code != 1 || !strings.Contains(r.stdout, ": fork") {
 		t.Errorf("a phone's folder: %+v", r)

@@ -12,5 +12,6 @@ Only 32 checkpoints were kept ahead, since "one is enough for an alert", but tru
 Refusing at 32 would have been true as well, but a monitor that is cut off during one rollout would reach that.
 
 **Tests.** `monitor.TestACheckpointIsCalledAheadOnlyIfItIsKept`, and the phone's folder in `e2e.TestAMonitorPassesARolloutAndProvesAFork`.
+That one passed without the fix at first, since proven evidence is stored newest first and so the fork came first.
 
 **Costs.** `monitor.json` can be about a megabyte larger while the monitor is behind.

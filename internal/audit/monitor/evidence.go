@@ -41,15 +41,7 @@ func (e Evidence) Check(shipped *trustroot.Root) (string, error) {
 	if e.Version != evidenceVersion {
 		return "", fmt.Errorf("the evidence has version %d, and this program reads version %d", e.Version, evidenceVersion)
 	}
-	roots := []*trustroot.Root{shipped}
-	for _, entry := range e.Successors {
-		// One that does not follow is older than shipped, or forged. Either way it adds no key.
-		if s, err := manifest.ParseSuccessor(entry); err == nil {
-			if next, err := roots[len(roots)-1].Next(s); err == nil {
-				roots = append(roots, next)
-			}
-		}
-	}
+	roots := lineage(shipped, e.Successors)
 	small, smallWitnesses, err := signedByAny(roots, e.Smaller)
 	if err != nil {
 		return "", err
@@ -66,6 +58,20 @@ func (e Evidence) Check(shipped *trustroot.Root) (string, error) {
 	}
 	return fmt.Sprintf("log %s signed a checkpoint of %d entries (cosignatures: %d) that is not a prefix of its checkpoint of %d (cosignatures: %d)",
 		shipped.Log.Origin, small.Size, smallWitnesses, large.Size, largeWitnesses), nil
+}
+
+// lineage returns shipped and the trust roots that follow it, oldest first.
+func lineage(shipped *trustroot.Root, successors [][]byte) []*trustroot.Root {
+	roots := []*trustroot.Root{shipped}
+	for _, entry := range successors {
+		// One that does not follow is older than shipped, or forged. Either way it adds no key.
+		if s, err := manifest.ParseSuccessor(entry); err == nil {
+			if next, err := roots[len(roots)-1].Next(s); err == nil {
+				roots = append(roots, next)
+			}
+		}
+	}
+	return roots
 }
 
 func signedByAny(roots []*trustroot.Root, note string) (t checkpoint.Tree, witnesses int, err error) {

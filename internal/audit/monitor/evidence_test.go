@@ -60,6 +60,12 @@ func TestEveryForkBecomesEvidence(t *testing.T) {
 			return w.once()
 		},
 		"every relay, later": func(w *world) *monitor.Report { w.once(); w.show(w.branch(12), w.branch(12)); return w.once() },
+		"under a retired key": func(w *world) *monitor.Report {
+			held := w.branch(5).Note(w.now())
+			w.Log.Signers[0] = checkpoint.NewLogSigner(w.Log.Origin, viewtest.Seed())
+			w.Succeed(w.Root, func(r *trustroot.Root) { r.Log.Keys = []checkpoint.LogKey{w.Log.Signers[0].Key()} })
+			return w.once(held)
+		},
 		"under a later key": func(w *world) *monitor.Report {
 			w.Log.Signers[0] = checkpoint.NewLogSigner(w.Log.Origin, viewtest.Seed())
 			w.Succeed(w.Root, func(r *trustroot.Root) { r.Log.Keys = []checkpoint.LogKey{w.Log.Signers[0].Key()} })

@@ -12,6 +12,7 @@ import (
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/tiles"
+	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -62,8 +63,7 @@ func (m *Monitor) Submit(pieces ...[]byte) (verdict Verdict, err error) {
 	before := len(m.state.Forks) + len(m.state.Ahead)
 	var unsigned error
 	for _, note := range notes {
-		// One of a conflict's two may be under a key that has since been retired.
-		c, parseErr := parseSigned(m.state.Audit.root, []byte(note))
+		c, root, parseErr := m.parseHanded([]byte(note))
 		if parseErr != nil {
 			unsigned = parseErr
 			continue
@@ -72,7 +72,7 @@ func (m *Monitor) Submit(pieces ...[]byte) (verdict Verdict, err error) {
 			err = errors.Join(err, errFull)
 			continue
 		}
-		v, judgeErr := m.judge(c)
+		v, judgeErr := m.judge(c, root)
 		if err = errors.Join(err, judgeErr); verdict != Forked && (verdict != Ahead || v == Forked) {
 			verdict = v
 		}
@@ -87,9 +87,23 @@ func (m *Monitor) Submit(pieces ...[]byte) (verdict Verdict, err error) {
 	return verdict, err
 }
 
-// judge needs mu, and a checkpoint that the log signed.
-func (m *Monitor) judge(c checkpoint.Cosigned) (Verdict, error) {
-	root := m.state.Audit.root
+// parseHanded returns a checkpoint that the log signed, and the trust root under which it did. A retired key may have been
+// stolen, so it counts only with a quorum of its root's witnesses, as it did for phones. It needs mu.
+func (m *Monitor) parseHanded(note []byte) (checkpoint.Cosigned, *trustroot.Root, error) {
+	c, err := parseSigned(m.state.Audit.root, note)
+	if err == nil {
+		return c, m.state.Audit.root, nil
+	}
+	for _, root := range lineage(m.shipped, m.state.Audit.Successors) {
+		if c, err := parseSigned(root, note); err == nil && len(view.Cosignatures(root, c)) >= root.WitnessQuorum {
+			return c, root, nil
+		}
+	}
+	return c, nil, err
+}
+
+// judge needs mu, and a checkpoint that the log signed under root.
+func (m *Monitor) judge(c checkpoint.Cosigned, root *trustroot.Root) (Verdict, error) {
 	switch {
 	case c.Size > m.hashes.Size():
 		if !m.keeps(c.Tree) {

@@ -119,12 +119,12 @@ func (m *Monitor) judgeSalvaged() error {
 	if m.salvaged == nil || m.state.Audit.Cosigned.IsZero() {
 		return nil
 	}
-	c, err := parseSigned(m.state.Audit.root, m.salvaged)
+	c, root, err := m.parseHanded(m.salvaged)
 	m.salvaged = nil
 	if err != nil {
 		return nil //nolint:nilerr // it was damaged too
 	}
-	_, err = m.judge(c)
+	_, err = m.judge(c, root)
 	return err
 }
 

@@ -49,7 +49,7 @@ func (m *Monitor) Sync(ctx context.Context) error {
 		}
 		// What a relay offered is held against the log even if no phone would take it.
 		if root := m.state.Audit.root; o.view != nil && o.view.Checkpoint.SignedBy(root.Log.Origin, root.Log.Keys) {
-			_, judgeErr := m.judge(o.view.Checkpoint)
+			_, judgeErr := m.judge(o.view.Checkpoint, m.state.Audit.root)
 			err = errors.Join(err, judgeErr)
 		}
 	}

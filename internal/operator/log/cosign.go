@@ -17,8 +17,9 @@ const (
 	stragglerWait = time.Second
 
 	// A quorum's timestamps must lie this close together. Phones would refuse a
-	// quorum that includes a witness whose clock is far off.
-	clockAgreement = 30 * time.Second
+	// quorum that includes a witness whose clock is far off. Each clock may be a minute
+	// off either way, and its witness may take its time to answer.
+	clockAgreement = 2*time.Minute + witnessTimeout
 )
 
 // A request asks a witness to cosign a tree.
@@ -87,6 +88,8 @@ func (l *leadership) cosign(ctx context.Context) {
 		case <-again:
 			if r.published > 0 {
 				r = round{request: r.request}
+			} else if len(r.sigs) >= l.cfg.Quorum {
+				l.env.Log.Error("no checkpoint is published, since no quorum of witnesses agrees on the time", "newest", r.sigs[0].time, "oldest", r.sigs[len(r.sigs)-1].time)
 			}
 			ask()
 		case <-stragglers:

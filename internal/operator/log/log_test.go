@@ -168,6 +168,17 @@ func TestAWitnessWithAWrongClockIsNoPartOfAQuorum(t *testing.T) {
 	}
 }
 
+func TestClocksWithinAMinuteOfTheTruthMakeAQuorum(t *testing.T) {
+	var r round
+	now := time.Now()
+	for i, offset := range []time.Duration{time.Minute, 0, -time.Minute, 0, time.Minute} {
+		r.add(cosignature{witness: i, time: now.Add(offset)})
+	}
+	if !r.hasQuorum(5) {
+		t.Error("they make none")
+	}
+}
+
 func TestKeysAndWitnessesRotateOneReplicaAtATime(t *testing.T) {
 	c := startCluster(t)
 	c.add(300)
