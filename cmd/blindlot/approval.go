@@ -164,8 +164,8 @@ func publishApproval(fs *flag.FlagSet) operatorFunc {
 		if err := awaitNewLedger(ctx, op); err != nil {
 			return err
 		}
-		err := guard.give(ctx, func(preview bool) (api.Effect, error) {
-			return inTime(ctx, op.Approve, api.ApprovalOrder{Approval: p.Approval, Preview: preview})
+		err := guard.give(ctx, func(g api.Guard) (api.Effect, error) {
+			return inTime(ctx, op.Approve, api.ApprovalOrder{Approval: p.Approval, Guard: g})
 		})
 		if err == nil && !guard.preview {
 			fmt.Printf("Approval %d is in force until %s.\n", p.Approval.Serial, p.Approval.Expiry.UTC().Format(time.RFC3339))

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/term"
 
 	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 // describeOutage says what follows from an order that takes the fleet under its floor.
@@ -41,22 +42,29 @@ func newGuard(fs *flag.FlagSet, canPassFloor bool) *guard {
 
 // give previews an order, and then gives it. Before one that takes the fleet under its floor it asks
 // at a terminal. A script is warned and goes on: to stop serving is safer than to serve on bad seats.
-func (g *guard) give(ctx context.Context, order func(preview bool) (api.Effect, error)) error {
-	e, err := order(true)
-	if err == nil && e.LiveAfter < e.Floor && e.LiveAfter < e.LiveBefore {
-		err = g.allow(ctx, e)
+func (g *guard) give(ctx context.Context, order func(api.Guard) (api.Effect, error)) error {
+	for try := 1; ; try++ {
+		e, err := order(api.Guard{Preview: true})
+		allowed := err == nil && e.BreaksFloor()
+		if allowed {
+			err = g.allow(ctx, e)
+		}
+		if err == nil && !g.preview {
+			e, err = order(api.Guard{KeepFloor: !allowed})
+			// Another order may have come between the two. The next preview shows what this one does now.
+			if errors.Is(err, problem.Conflict) && try < 3 {
+				continue
+			}
+		}
+		if err == nil {
+			printEffect(e, g.preview)
+		}
+		return err
 	}
-	if err == nil && !g.preview {
-		e, err = order(false)
-	}
-	if err == nil {
-		printEffect(e, g.preview)
-	}
-	return err
 }
 
 func (g *guard) allow(ctx context.Context, e api.Effect) error {
-	outcome := fmt.Sprintf("this leaves %d of %d live seats, under the floor of %d", e.LiveAfter, e.LiveBefore, e.Floor)
+	outcome := e.Breach()
 	switch {
 	case g.keepFloor:
 		return fmt.Errorf("%s; nothing was changed", outcome)

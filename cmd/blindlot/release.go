@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"slices"
 
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/node"
@@ -83,9 +84,12 @@ func releaseConfig(ctx context.Context, op *api.Operator, path string) ([]byte, 
 		}
 		return config.Text(data)
 	}
-	status, err := inTime(ctx, func(ctx context.Context, _ struct{}) (api.Status, error) { return op.Status(ctx) }, struct{}{})
+	status, err := inTime(ctx, func(ctx context.Context, _ struct{}) (api.Status, error) { return op.Confirmed(ctx) }, struct{}{})
 	if err != nil || status.Current == (attest.Measurement{}) {
 		return []byte("{}"), err
+	}
+	if slices.ContainsFunc(status.Releases, func(r api.Release) bool { return r.Measurement == status.Current && r.Revoked }) {
+		fmt.Printf("It keeps the configuration of the fleet's last release, %.12s, which is revoked. --node-config gives it another.\n", status.Current)
 	}
 	release, err := op.Release(ctx, status.Current)
 	if err != nil {
@@ -114,8 +118,8 @@ func revokeCommand(fs *flag.FlagSet) operatorFunc {
 		if err != nil {
 			return err
 		}
-		err = guard.give(ctx, func(preview bool) (api.Effect, error) {
-			return inTime(ctx, op.Revoke, api.Revocation{Release: m, Then: then, Preview: preview})
+		err = guard.give(ctx, func(g api.Guard) (api.Effect, error) {
+			return inTime(ctx, op.Revoke, api.Revocation{Release: m, Then: then, Guard: g})
 		})
 		if err == nil && !guard.preview {
 			fmt.Println("Revoked", m)

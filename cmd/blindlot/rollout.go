@@ -5,6 +5,9 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
+	"os"
+	"slices"
 	"time"
 
 	"larchmere.example/blindlot/internal/operator/controller/api"
@@ -32,6 +35,7 @@ func rolloutCommand(fs *flag.FlagSet) operatorFunc {
 		if len(args) > 0 {
 			order.Release, err = parseMeasurement(args[0])
 		} else {
+			order.Back = true
 			order.Release, err = releaseBefore(start, op)
 		}
 		if err != nil {
@@ -41,26 +45,31 @@ func rolloutCommand(fs *flag.FlagSet) operatorFunc {
 			return err
 		}
 		fmt.Println("Rolling out", order.Release)
-		return followRollout(ctx, op, order.Release)
+		return followRollout(ctx, op, order)
 	}
 }
 
 func releaseBefore(ctx context.Context, op *api.Operator) (attest.Measurement, error) {
-	status, err := op.Status(ctx)
+	status, err := op.Confirmed(ctx)
 	if err != nil {
 		return attest.Measurement{}, err
 	}
-	if status.Rollout == nil {
-		return attest.Measurement{}, errors.New("there has been no rollout")
+	const advice = `name the release with "blindlot release rollout"; "blindlot status" lists them`
+	switch p := status.Rollout; {
+	case p == nil:
+		return attest.Measurement{}, errors.New("there has been no rollout since the log was created or restored: " + advice)
+	case p.From == attest.Measurement{}, p.From == p.Release && !p.Back:
+		return attest.Measurement{}, errors.New("the controller knows no release to go back to: " + advice)
+	default:
+		return p.From, nil
 	}
-	return status.Rollout.From, nil
 }
 
-func followRollout(ctx context.Context, op *api.Operator, release attest.Measurement) error {
+func followRollout(ctx context.Context, op *api.Operator, order api.Rollout) error {
 	var last string
 	told := map[string]bool{"": true}
 	began := time.Now()
-	p, err := op.AwaitRollout(ctx, release, func(s api.Status) {
+	p, err := op.AwaitRollout(ctx, order, func(s api.Status) {
 		if line := fmt.Sprintf("%s; %d of %d seats live", describeRollout(s.Rollout), s.Live, s.Seats); line != last {
 			fmt.Printf("%4.0fs  %s\n", time.Since(began).Seconds(), line)
 			last = line
@@ -70,16 +79,27 @@ func followRollout(ctx context.Context, op *api.Operator, release attest.Measure
 			told[why] = true
 		}
 	})
-	if len(p.Failed) > 0 {
-		fmt.Printf("These seats did not come up on it and went back: %s\n", formatSeats(p.Failed))
-	}
+	printExceptions(os.Stdout, "", &p)
 	switch {
 	case ctx.Err() != nil:
 		return errors.New("stopped watching; the rollout goes on, and the same command follows it again")
-	case p.Phase == api.Halted && p.Moved+p.Proving > 0:
+	case p.Phase == api.Halted && !p.Back && p.Moved+p.Proving > 0:
 		return fmt.Errorf("%w; \"blindlot release rollback\" returns the %d seats that moved", err, p.Moved+p.Proving)
 	}
 	return err
+}
+
+// printExceptions names the seats that a rollout has not moved, although it was to.
+func printExceptions(w io.Writer, indent string, p *api.Progress) {
+	wentBack := slices.DeleteFunc(slices.Clone(p.Failed), func(s attest.Seat) bool { return slices.Contains(p.Stranded, s) })
+	say := func(words string, seats []attest.Seat) {
+		if len(seats) > 0 {
+			fmt.Fprintf(w, "%sThese seats %s: %s\n", indent, words, formatSeats(seats))
+		}
+	}
+	say("did not come up on it and went back", wentBack)
+	say("did not come up on it, and have no release to go back to", p.Stranded)
+	say("are down, silent or still downloading, and move to it when they can", p.Behind)
 }
 
 func describeRollout(p *api.Progress) string {

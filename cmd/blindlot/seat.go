@@ -39,13 +39,13 @@ func seatCommand(fs *flag.FlagSet, action api.SeatAction) operatorFunc {
 		if err != nil {
 			return usageError("%v", err)
 		}
-		order := func(preview bool) (api.Effect, error) {
-			return inTime(ctx, op.SetSeats, api.SeatOrder{Action: action, Seats: seats, Now: now, Preview: preview})
+		order := func(g api.Guard) (api.Effect, error) {
+			return inTime(ctx, op.SetSeats, api.SeatOrder{Action: action, Seats: seats, Now: now, Guard: g})
 		}
 		if action == api.Retire {
 			return guard.give(ctx, order)
 		}
-		effect, err := order(guard.preview)
+		effect, err := order(api.Guard{Preview: guard.preview})
 		switch {
 		case err != nil:
 			return err
@@ -87,17 +87,27 @@ func enrol(ctx context.Context, op *api.Operator, seats []attest.Seat) error {
 
 func awaitOut(ctx context.Context, op *api.Operator, seats []attest.Seat) error {
 	fmt.Println("Draining...")
-	for {
-		status, err := op.Status(ctx)
-		if err != nil {
-			return err
+	var left, returned []attest.Seat
+	told := false
+	err := op.Await(ctx, func(s api.Status) bool {
+		left = slices.DeleteFunc(slices.Clone(seats), func(n attest.Seat) bool { return s.NotLive[n] == api.HeldOut || s.NotLive[n] == api.Retired })
+		returned = slices.DeleteFunc(slices.Clone(left), func(n attest.Seat) bool { return s.Leaving == nil || slices.Contains(s.Leaving, n) })
+		if kept := slices.DeleteFunc(slices.Clone(left), func(n attest.Seat) bool { return s.NotLive[n] != "" }); len(kept) > 0 && len(returned) == 0 && !told {
+			fmt.Printf("Seats %s stay live until the floor of %d can spare them.\n", formatSeats(kept), s.Floor)
+			told = true
 		}
-		if !slices.ContainsFunc(seats, func(s attest.Seat) bool { return status.NotLive[s] == "" || status.NotLive[s] == api.Draining }) {
-			fmt.Printf("Seats %s are out.\n", formatSeats(seats))
-			return nil
-		}
-		time.Sleep(250 * time.Millisecond)
+		return len(left) == 0 || len(returned) > 0
+	})
+	switch {
+	case ctx.Err() != nil:
+		return errors.New(`stopped watching; the seats go on leaving, unless "seat in" returns them`)
+	case err != nil:
+		return err
+	case len(returned) > 0:
+		return fmt.Errorf("another order has returned seats %s", formatSeats(returned))
 	}
+	fmt.Printf("Seats %s are out.\n", formatSeats(seats))
+	return nil
 }
 
 // parseSeats reads a list such as "3,10-19".

@@ -122,13 +122,8 @@ func printFleet(w io.Writer, f *api.Status) {
 	if len(f.Unheard) > 0 {
 		fmt.Fprintf(w, "  serving, but their platform is silent\t%s\n", formatSeats(f.Unheard))
 	}
-	byCause := map[string][]attest.Seat{}
-	for _, seat := range slices.Sorted(maps.Keys(f.Causes)) {
-		byCause[f.Causes[seat]] = append(byCause[f.Causes[seat]], seat)
-	}
-	for _, cause := range slices.Sorted(maps.Keys(byCause)) {
-		fmt.Fprintf(w, "  last ended on %s: %q\n", formatSeats(byCause[cause]), cause)
-	}
+	printCauses(w, "last ended on", f.Causes)
+	printCauses(w, "cannot get a release on", f.FetchErrors)
 	fmt.Fprintf(w, "Keys: gateway epoch %d, token epoch %d, trust root version %d\n\nReleases\n", f.GatewayEpoch, f.TokenEpoch, f.RootVersion)
 	for _, r := range f.Releases {
 		state := fmt.Sprintf("%d of %d seats live", r.Live, r.Seats)
@@ -147,11 +142,19 @@ func printFleet(w io.Writer, f *api.Status) {
 		if f.Rollout.HeldBack != "" {
 			fmt.Fprintf(w, "  held back: %s\n", f.Rollout.HeldBack)
 		}
-		if len(f.Rollout.Failed) > 0 {
-			fmt.Fprintf(w, "  failed on %s\n", formatSeats(f.Rollout.Failed))
-		}
+		printExceptions(w, "  ", f.Rollout)
 	}
 	fmt.Fprintln(w)
+}
+
+func printCauses(w io.Writer, words string, causes map[attest.Seat]string) {
+	byCause := map[string][]attest.Seat{}
+	for _, seat := range slices.Sorted(maps.Keys(causes)) {
+		byCause[causes[seat]] = append(byCause[causes[seat]], seat)
+	}
+	for _, cause := range slices.Sorted(maps.Keys(byCause)) {
+		fmt.Fprintf(w, "  %s %s: %q\n", words, formatSeats(byCause[cause]), cause)
+	}
 }
 
 func printServers(w io.Writer, s clusterStatus) {

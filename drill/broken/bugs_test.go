@@ -130,7 +130,7 @@ var serviceScenes = []scene{
 			"pass": [{"metric": "rollout_overrun_s", "window_s": [0, 45], "max": 100}]`,
 		builds: []build{{{
 			name: "a rollout never halts", shows: shows("the rollout had to halt", missed(workload.RolloutOverrun)),
-			file: "internal/operator/controller/plan/rollout.go", sound: "case 3*bad > good && (", broken: "case false && (",
+			file: "internal/operator/controller/plan/rollout.go", sound: "case c.damning(", broken: "case false && c.damning(",
 		}}},
 	},
 	{

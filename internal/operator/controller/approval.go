@@ -36,7 +36,7 @@ func (l *leader) approve(r *http.Request, order api.ApprovalOrder) (effect api.E
 		if err := checkSuccession(d.root, prev, next, d.now); err != nil {
 			return err
 		}
-		effect.LiveBefore = d.manifest.Drawable()
+		effect.LiveBefore, effect.FloorBefore = d.manifest.Drawable(), d.floor()
 		d.manifest.Approval = next
 		effect.LiveAfter, effect.Floor = d.manifest.Drawable(), d.floor()
 		if prev != nil && next.Roster.Without(prev.Roster).Len() > 0 {
@@ -49,10 +49,7 @@ func (l *leader) approve(r *http.Request, order api.ApprovalOrder) (effect api.E
 			}
 			effect.LiveAfter = len(well)
 		}
-		if order.Preview {
-			return errPreview
-		}
-		return nil
+		return check(order.Guard, effect)
 	})
 	return effect, err
 }

@@ -118,18 +118,23 @@ func (l *leader) limits(s *state) plan.Limits {
 	}
 }
 
+// obey answers an order only after a majority has taken a write from this leader. One that has been
+// replaced does not know it yet, and its state may make an order look done, or wrong, when it is neither.
 func (l *leader) obey(ctx context.Context, o order) error {
 	d := l.newDraft(l.state.Load())
-	if err := o.apply(d); err != nil {
-		o.done <- err
-		return nil //nolint:nilerr // a refused order does not end the term
+	l.watch.judge(d.state) // the last commit may have waited long
+	refusal := o.apply(d)
+	if refusal == nil {
+		l.plan(d)
+	} else {
+		d = l.newDraft(d.base)
 	}
-	l.plan(d)
+	d.ordered = true
 	if err := l.commit(ctx, d, false); err != nil {
 		o.done <- problem.New(problem.Unavailable, "the log did not confirm the order")
 		return err
 	}
-	o.done <- nil
+	o.done <- refusal
 	return nil
 }
 
@@ -160,7 +165,7 @@ func (l *leader) commit(ctx context.Context, d *draft, logManifest bool) error {
 	if logManifest || len(entries) > 0 || !bytes.Equal(d.encoded.manifest, before.manifest) {
 		entries = append(entries, d.encoded.manifest)
 	}
-	if len(entries) > 0 || !bytes.Equal(d.encoded.fleet, before.fleet) {
+	if d.ordered || len(entries) > 0 || !bytes.Equal(d.encoded.fleet, before.fleet) {
 		// The commit point. If the outcome is unknown, the next term reads it back.
 		if err := l.term.Append(ctx, entries, d.encoded.fleet); err != nil {
 			return err

@@ -5,10 +5,12 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,6 +31,8 @@ type memoryTerm struct {
 	mu      sync.Mutex
 	entries [][]byte
 	state   []byte
+	// replaced says that the other replicas have elected another leader.
+	replaced atomic.Bool
 }
 
 func (m *memoryTerm) Size() uint64 { m.mu.Lock(); defer m.mu.Unlock(); return uint64(len(m.entries)) }
@@ -41,6 +45,9 @@ func (m *memoryTerm) State() []byte        { m.mu.Lock(); defer m.mu.Unlock(); r
 func (m *memoryTerm) Witnessed() time.Time { return time.Now() }
 func (m *memoryTerm) Append(_ context.Context, entries [][]byte, state []byte) error {
 	time.Sleep(20 * time.Millisecond)
+	if m.replaced.Load() {
+		return errors.New("no majority took it")
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.entries, m.state = append(m.entries, entries...), state
@@ -52,11 +59,15 @@ type bench struct {
 	*leader
 	t       testing.TB
 	release attest.Measurement
+	signers *viewtest.Fleet
 }
 
-func newBench(t testing.TB, seats int, wallClock func() time.Time) *bench {
+func newBench(t testing.TB, seats int, wallClock func() time.Time, changes ...func(*manifest.Manifest)) *bench {
 	f := viewtest.NewFleet(seats, time.Now())
 	m := f.Log.Manifest()
+	for _, change := range changes {
+		change(m)
+	}
 	fleet := &plan.Fleet{Seats: make([]plan.Seat, seats)}
 	fleet.Publish(plan.Release{Measurement: m.Releases[0]})
 	for i := range fleet.Seats {
@@ -69,9 +80,10 @@ func newBench(t testing.TB, seats int, wallClock func() time.Time) *bench {
 	c := &controller{cfg: Config{Controller: Policy{Shards: []uint16{0}}}, env: env, firstRoot: f.Root, keys: newPublicKeys(Policy{}, mtlstest.New(t).Identity(mtls.Log, "log"), env.Log)}
 	ctx, cancel := context.WithCancel(context.Background())
 	var leading sync.WaitGroup
-	leading.Go(func() { c.Lead(ctx, &memoryTerm{entries: [][]byte{entry}, state: state}) })
+	term := &memoryTerm{entries: [][]byte{entry}, state: state}
+	leading.Go(func() { c.Lead(ctx, term) })
 	t.Cleanup(func() {
-		if c.leader.Load() == nil {
+		if c.leader.Load() == nil && !term.replaced.Load() {
 			t.Error("the leader has given up")
 		}
 		cancel()
@@ -80,7 +92,7 @@ func newBench(t testing.TB, seats int, wallClock func() time.Time) *bench {
 	for c.leader.Load() == nil {
 		time.Sleep(10 * time.Millisecond)
 	}
-	return &bench{c.leader.Load(), t, m.Releases[0]}
+	return &bench{c.leader.Load(), t, m.Releases[0], f}
 }
 
 // beat sends a heartbeat for some seats.

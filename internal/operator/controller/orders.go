@@ -56,7 +56,7 @@ func (l *leader) startRollout(d *draft, order api.Rollout) error {
 }
 
 func (l *leader) revoke(r *http.Request, order api.Revocation) (api.Effect, error) {
-	return l.withEffect(r, order.Preview, func(d *draft) error {
+	return l.withEffect(r, order.Guard, func(d *draft) error {
 		if err := d.fleet.Revoke(order.Release); err != nil || order.Then == (attest.Measurement{}) {
 			return err
 		}
@@ -65,12 +65,12 @@ func (l *leader) revoke(r *http.Request, order api.Revocation) (api.Effect, erro
 }
 
 func (l *leader) setSeats(r *http.Request, order api.SeatOrder) (api.Effect, error) {
-	return l.withEffect(r, order.Preview, func(d *draft) error {
-		return d.fleet.SetSeats(order, d.floor())
+	return l.withEffect(r, order.Guard, func(d *draft) error {
+		return d.fleet.SetSeats(order, l.watch.picture.Load(), d.floor())
 	})
 }
 
-func (l *leader) withEffect(r *http.Request, preview bool, apply func(*draft) error) (effect api.Effect, err error) {
+func (l *leader) withEffect(r *http.Request, guard api.Guard, apply func(*draft) error) (effect api.Effect, err error) {
 	err = l.order(r.Context(), func(d *draft) error {
 		effect = api.Effect{LiveBefore: d.fleet.Count(manifest.Live), Floor: d.floor(), Restart: config.Duration(d.fleet.Restart)}
 		if err := apply(d); err != nil {
@@ -85,12 +85,22 @@ func (l *leader) withEffect(r *http.Request, preview bool, apply func(*draft) er
 				effect.Restarting++
 			}
 		}
-		if preview {
-			return errPreview
-		}
-		return nil
+		// Seats that are held out stay live for as long as the floor needs them.
+		effect.LiveAfter = max(effect.LiveAfter, min(d.fleet.Count(manifest.Live), effect.Floor))
+		return check(guard, effect)
 	})
 	return effect, err
+}
+
+// check applies an order's guard to its effect. It runs in the order itself, since another may follow any preview.
+func check(guard api.Guard, e api.Effect) error {
+	switch {
+	case guard.KeepFloor && e.BreaksFloor():
+		return problem.New(problem.Conflict, "%s; nothing was changed", e.Breach())
+	case guard.Preview:
+		return errPreview
+	}
+	return nil
 }
 
 func (l *leader) restate(r *http.Request, times uint8) (struct{}, error) {
@@ -120,6 +130,9 @@ func (l *leader) publishRoot(r *http.Request, entry []byte) (logged api.Logged, 
 		}
 		if inService := d.fleet.InService(); next.MinLiveSeats > inService {
 			return problem.New(problem.Conflict, "its floor of %d is over the %d seats in service", next.MinLiveSeats, inService)
+		}
+		if well := d.fleet.Answering(l.watch.picture.Load()); next.MinLiveSeats > max(well, d.root.MinLiveSeats) {
+			return problem.New(problem.Conflict, "its floor of %d is over the %d seats that are well", next.MinLiveSeats, well)
 		}
 		if err := d.checkApprovalUnder(next); err != nil {
 			return err

@@ -74,6 +74,8 @@ type draft struct {
 	logSize uint64
 	entries [][]byte
 	planned bool
+	// ordered says that an order waits for the draft, which is then stored even if nothing changed.
+	ordered bool
 	evicted []attest.Seat
 }
 

@@ -47,6 +47,56 @@ func TestOpensStateWithTheFieldsOfTheSecondRelease(t *testing.T) {
 	}
 }
 
+func TestOpensStateWithTheFieldsOfTheThirdRelease(t *testing.T) {
+	data, err := os.ReadFile("testdata/state-v1-terms.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	fleet, err := parseFleet(data)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if p := fleet.Progress(); !p.Back || p.From != p.Release || len(p.Except) != 1 || !fleet.Seats[1].Broken || fleet.Seats[1].Able == 0 || !fleet.Seats[2].Slow {
+		t.Errorf("got %+v with %+v", fleet, p)
+	}
+	if again, _ := json.Marshal(stored{storedVersion, fleet}); string(again)+"\n" != string(data) {
+		t.Errorf("it is stored again as %s", again)
+	}
+}
+
+// Both fixtures are from the middle of a rollout, which a new leader must finish.
+func TestFinishesTheRolloutsOfEarlierReleases(t *testing.T) {
+	for _, name := range []string{"testdata/state-v1.json", "testdata/state-v1-proving.json"} {
+		data, err := os.ReadFile(name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		fleet, err := parseFleet(data)
+		if err != nil {
+			t.Fatal(err)
+		}
+		now := time.Unix(1_900_000_000, 0)
+		fleet.Resume(now)
+		for range 120 {
+			now = now.Add(time.Second)
+			fleet.Step(now, allWell(fleet), plan.Limits{Floor: 1, Drain: defaultDrain, Restart: defaultRestart, Prove: defaultDrain / 3})
+		}
+		if p := fleet.Progress(); p.Phase != api.Done || p.Moved != 3 || p.From != fleet.Measurement(1) || fleet.Current != 2 {
+			t.Errorf("%s: %+v", name, p)
+		}
+	}
+}
+
+// allWell returns a picture in which each seat has long answered on its release.
+func allWell(fleet *plan.Fleet) *health.Picture {
+	picture := &health.Picture{}
+	for _, s := range fleet.Seats {
+		node := api.SeatHealth{Ready: true, Running: fleet.Measurement(s.Release)}
+		picture.Seats = append(picture.Seats, health.Seat{Heard: true, Reach: health.Reached, For: time.Hour, SeatHealth: node})
+	}
+	return picture
+}
+
 // A state that is read at all can be run: every replica reads the same one, so a panic would stop all three.
 func FuzzParseFleet(f *testing.F) {
 	data, err := os.ReadFile("testdata/state-v1.json")
@@ -59,10 +109,7 @@ func FuzzParseFleet(f *testing.F) {
 		if err != nil {
 			return
 		}
-		picture := &health.Picture{}
-		for _, s := range fleet.Seats {
-			picture.Seats = append(picture.Seats, health.Seat{Heard: true, Reach: health.Reached, SeatHealth: api.SeatHealth{Ready: true, Running: fleet.Measurement(s.Release)}})
-		}
+		picture := allWell(fleet)
 		fleet.Resume(time.Unix(1_900_000_000, 0))
 		for hour := range int64(3) {
 			now := time.Unix(1_900_000_000+3600*hour, 0)

@@ -25,7 +25,8 @@ func (l *leader) describe() api.Status {
 		NotLive: map[attest.Seat]api.Absence{}, Current: f.Measurement(f.Current), Rollout: f.Progress(), Gateways: picture.Gateways,
 		GatewayEpoch: s.manifest.Gateway.Epoch, TokenEpoch: s.manifest.Token.Epoch, RootVersion: s.manifest.RootVersion(),
 	}
-	status.Causes = map[attest.Seat]string{}
+	status.Leaving = []attest.Seat{}
+	status.Causes, status.FetchErrors = map[attest.Seat]string{}, map[attest.Seat]string{}
 	status.Load = picture.Demand / float64(max(status.Live, 1))
 	for i, r := range f.Releases {
 		status.Releases = append(status.Releases, api.Release{
@@ -48,6 +49,12 @@ func (l *leader) describe() api.Status {
 		}
 		if h.Heard && !h.Ready && h.Cause != "" {
 			status.Causes[attest.Seat(i)] = h.Cause
+		}
+		if h.Heard && h.FetchError != "" {
+			status.FetchErrors[attest.Seat(i)] = h.FetchError
+		}
+		if seat.State != manifest.Out && seat.Hold != "" {
+			status.Leaving = append(status.Leaving, attest.Seat(i))
 		}
 		if seat.State != manifest.Out && h.Silent {
 			status.Unheard = append(status.Unheard, attest.Seat(i))

@@ -20,7 +20,7 @@ import (
 // An ApprovalOrder puts a signed approval in force.
 type ApprovalOrder struct {
 	Approval *manifest.Approval `json:"approval"`
-	Preview  bool               `json:"preview,omitempty"`
+	Guard
 }
 
 // ApprovalState is the approval in force, and what it takes to sign the next.

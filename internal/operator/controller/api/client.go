@@ -15,7 +15,7 @@ import (
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
-	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -89,6 +89,36 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	return call[Status](ctx, c, "status", struct{}{}, readPatience)
 }
 
+// Confirmed is Status from a leader that has just shown that it still leads, for callers that act on it.
+// It waits for the witnesses, as an order does.
+func (c *Client) Confirmed(ctx context.Context) (Status, error) {
+	if _, err := c.SetSeats(ctx, SeatOrder{Action: In, Guard: Guard{Preview: true}}); err != nil {
+		return Status{}, err
+	}
+	return c.Status(ctx)
+}
+
+// Await calls look with the status until it says that it has seen enough, also of a confirmed one.
+func (c *Client) Await(ctx context.Context, look func(Status) (enough bool)) error {
+	for confirming := false; ; {
+		read := c.Status
+		if confirming {
+			read = c.Confirmed
+		}
+		status, err := read(ctx)
+		if err != nil {
+			return err
+		}
+		enough := look(status)
+		if enough && confirming {
+			return nil
+		}
+		if confirming = enough; !enough && sleep.For(ctx, 250*time.Millisecond) != nil {
+			return ctx.Err()
+		}
+	}
+}
+
 // Rollout starts a rollout, in place of any that is under way. Follow it with
 // Status or AwaitRollout.
 func (c *Client) Rollout(ctx context.Context, r Rollout) error {
@@ -96,29 +126,29 @@ func (c *Client) Rollout(ctx context.Context, r Rollout) error {
 	return err
 }
 
-// AwaitRollout calls show with the progress of the rollout to release until it
-// ends. It fails if the rollout halts or another takes its place.
-func (c *Client) AwaitRollout(ctx context.Context, release attest.Measurement, show func(Status)) (Progress, error) {
-	for {
-		status, err := c.Status(ctx)
-		if err != nil {
-			return Progress{}, err
+// AwaitRollout calls show with the progress of an order's rollout until it ends. It fails if the
+// rollout halts, or if another takes its place that has another target or excepts other seats.
+func (c *Client) AwaitRollout(ctx context.Context, order Rollout, show func(Status)) (p Progress, err error) {
+	replaced := false
+	err = c.Await(ctx, func(s Status) bool {
+		replaced = s.Rollout == nil || s.Rollout.Release != order.Release ||
+			manifest.NewRoster(s.Rollout.Except...).Without(manifest.NewRoster(order.Except...)).Len() > 0
+		if replaced {
+			return true
 		}
-		p := status.Rollout
-		if p == nil || p.Release != release {
-			return Progress{}, errors.New("another rollout took this one's place")
-		}
-		show(status)
-		switch p.Phase {
-		case Done:
-			return *p, nil
-		case Halted:
-			return *p, fmt.Errorf("the rollout halted: %s", p.Reason)
-		}
-		if err := sleep.For(ctx, 250*time.Millisecond); err != nil {
-			return *p, err
-		}
+		p = *s.Rollout
+		show(s)
+		return p.Phase == Done || p.Phase == Halted
+	})
+	switch {
+	case err != nil:
+		return p, err
+	case replaced:
+		return Progress{}, errors.New("another rollout took this one's place")
+	case p.Phase == Halted:
+		return p, fmt.Errorf("the rollout halted: %s", p.Reason)
 	}
+	return p, nil
 }
 
 // Revoke withdraws a release, and takes out at once every seat that runs it.

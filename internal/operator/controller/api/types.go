@@ -59,6 +59,8 @@ type SeatHealth struct {
 	Ready   bool               `json:"ready,omitempty"`
 	// Fetching says that its platform is still downloading a release.
 	Fetching bool `json:"fetching,omitempty"`
+	// FetchError says why its last try at that failed.
+	FetchError string `json:"fetch_error,omitempty"`
 	// Finishing says that the node has been told to stop and still holds questions, so the next cannot start. The platform bounds that.
 	Finishing bool `json:"finishing,omitempty"`
 	// Load is the number of questions that the node runs or queues, for each of its slots.
@@ -104,6 +106,8 @@ type Rollout struct {
 	Over config.Duration `json:"over,omitempty"`
 	// Except lists seats that stay as they are.
 	Except []attest.Seat `json:"except,omitempty"`
+	// Back makes it a rollback, whose Release must be the From of the latest rollout.
+	Back bool `json:"back,omitempty"`
 }
 
 // A Phase is how far a rollout has come.
@@ -116,13 +120,17 @@ const (
 	Paused Phase = "paused"
 	// Halted means that the release proved unhealthy or was revoked.
 	Halted Phase = "halted"
-	Done   Phase = "done"
+	// Done means that no seat is left that could move now.
+	Done Phase = "done"
 )
 
 // Progress describes the latest rollout. Its counts are of seats.
 type Progress struct {
-	Release    attest.Measurement `json:"release"`
+	Release attest.Measurement `json:"release"`
+	// From is where a rollback goes. It is Release if this is one, and zero if that is not known.
 	From       attest.Measurement `json:"from"`
+	Back       bool               `json:"back,omitempty"`
+	Except     []attest.Seat      `json:"except,omitempty"`
 	Phase      Phase              `json:"phase"`
 	Reason     string             `json:"reason,omitempty"`
 	Started    time.Time          `json:"started"`
@@ -134,8 +142,11 @@ type Progress struct {
 	Moved   int `json:"moved"`
 	// HeldBack says why seats whose turn has come are not moving.
 	HeldBack string `json:"held_back,omitempty"`
-	// Failed seats did not come up on the release, and went back to their own.
-	Failed []attest.Seat `json:"failed,omitempty"`
+	// Failed seats did not come up on the release. They went back, but for the Stranded, which had no release to go to.
+	Failed   []attest.Seat `json:"failed,omitempty"`
+	Stranded []attest.Seat `json:"stranded,omitempty"`
+	// Behind lists the seats that a rollout is done without. They get the release when they can.
+	Behind []attest.Seat `json:"behind,omitempty"`
 }
 
 // A SeatAction is an operator's order about seats.
@@ -158,34 +169,22 @@ type SeatOrder struct {
 	Action SeatAction    `json:"action"`
 	Seats  []attest.Seat `json:"seats"`
 	// Now makes Out skip the drain, which costs redraws.
-	Now     bool `json:"now,omitempty"`
-	Preview bool `json:"preview,omitempty"`
+	Now bool `json:"now,omitempty"`
+	Guard
 }
 
 // A Revocation withdraws a release.
 type Revocation struct {
 	Release attest.Measurement `json:"release"`
 	// Then is a release to roll out in the same order, if any.
-	Then    attest.Measurement `json:"then,omitzero"`
-	Preview bool               `json:"preview,omitempty"`
+	Then attest.Measurement `json:"then,omitzero"`
+	Guard
 }
 
 // A Naming gives a release a label for people.
 type Naming struct {
 	Release attest.Measurement `json:"release"`
 	Name    string             `json:"name"`
-}
-
-// An Effect is what an order did to the fleet, or would do. Phones refuse while
-// LiveAfter is under Floor.
-type Effect struct {
-	LiveBefore int `json:"live_before"`
-	LiveAfter  int `json:"live_after"`
-	Floor      int `json:"floor"`
-	// Restarting is the number of seats that the order restarts on another release, and Restart is
-	// how long that has lately taken, if it is known.
-	Restarting int             `json:"restarting,omitempty"`
-	Restart    config.Duration `json:"restart,omitempty"`
 }
 
 // A KeyKind names a key that the manifest carries.
@@ -258,6 +257,10 @@ type Status struct {
 	Failing []attest.Seat `json:"failing,omitempty"`
 	// Causes says why nodes that are not ready last ended, in their platforms' words.
 	Causes map[attest.Seat]string `json:"causes,omitempty"`
+	// FetchErrors says why platforms cannot get a release that their seats need.
+	FetchErrors map[attest.Seat]string `json:"fetch_errors,omitempty"`
+	// Leaving lists the seats that are held out and still listed. It is nil from a controller of the first two releases.
+	Leaving []attest.Seat `json:"leaving"`
 	// Unheard lists seats that serve although their platform is silent.
 	Unheard []attest.Seat `json:"unheard,omitempty"`
 	// Load is the share of live seats' slots that questions fill or wait for.

@@ -47,6 +47,13 @@ type Seat struct {
 	Reach         Reach
 	// For is how long Up has been as it is, on the same release.
 	For time.Duration
+	// Steady is how long ago this leader last saw the node start, exit or change its readiness. It is very long if it never did.
+	Steady time.Duration
+	// Returns counts the times that its platform has come back from silence since the seat last served for a minute.
+	Returns int
+	// Missed says that gateways report, and that none of them reaches it. MissedFor is how long that has been so.
+	Missed    bool
+	MissedFor time.Duration
 }
 
 // Up reports whether the seat is known to answer.
@@ -104,7 +111,10 @@ type record struct {
 	hearingAt      time.Duration
 
 	up, missing bool
+	returns     int
 	since       time.Time // when up or Running last changed
+	changedAt   time.Time // when Running, Ready or Crashes last did
+	missedFor   time.Duration
 	roseAt      time.Time // when it last came up in a start
 	missedAt    time.Time // when some gateway first missed the seat, if one still does
 }
@@ -133,12 +143,18 @@ func (t *Table) Heartbeat(now time.Time, from Platform, beat api.Heartbeat) {
 		if !certified && r.platform != from.Name && (r.certified || t.heard(now, r)) {
 			continue
 		}
-		h.Cause = h.Cause[:min(len(h.Cause), maxCause)]
+		h.Cause, h.FetchError = h.Cause[:min(len(h.Cause), maxCause)], h.FetchError[:min(len(h.FetchError), maxCause)]
 		if h.Addr != r.Addr {
 			t.places++
 		}
 		if h.Running != r.Running || !h.Ready && r.Ready {
 			r.up, r.since = false, now
+		}
+		if !r.heardAt.IsZero() && (h.Running != r.Running || h.Ready != r.Ready || h.Crashes != r.Crashes) {
+			r.changedAt = now
+		}
+		if !r.heardAt.IsZero() && !t.heard(now, r) {
+			r.returns++
 		}
 		r.SeatHealth, r.platform, r.zone, r.certified = h, from.Name, beat.Zone, certified
 		r.port, r.heardAt, r.hearingAt = beat.Port, now, t.hearing
@@ -215,11 +231,21 @@ func (t *Table) Judge(now time.Time, listed []bool) *Picture {
 		r, s := &t.seats[i], &p.Seats[i]
 		*s = Seat{SeatHealth: r.SeatHealth, Zone: r.zone, Heard: t.heard(now, r), Silent: t.hearing-r.hearingAt >= t.patience()}
 		s.Reach = jury.reach(attest.Seat(i), s)
-		missing[i] = s.Down() || jury.missedByAll(attest.Seat(i))
+		s.Missed = jury.missedByAll(attest.Seat(i))
+		r.missedFor += elapsed
+		if !s.Missed {
+			r.missedFor = 0
+		}
+		s.MissedFor = r.missedFor
+		missing[i] = s.Down() || s.Missed
 		if s.Up() != r.up {
 			r.up, r.since = s.Up(), now
 		}
-		s.For = now.Sub(r.since)
+		s.For, s.Steady = now.Sub(r.since), now.Sub(r.changedAt)
+		if r.up && s.For >= time.Minute {
+			r.returns = 0
+		}
+		s.Returns = r.returns
 		if s.Heard && s.Ready {
 			demand += min(max(s.Load, 0), 2) // one platform's word is bounded
 		}

@@ -167,7 +167,7 @@ func (p *step) moveSeats() holdup {
 		case s.Hold != "" && s.State == manifest.Live && serving > p.Floor:
 			p.set(s, manifest.Draining)
 			serving--
-		case s.Move == waiting && p.Rollout.running():
+		case s.Move == waiting && p.Rollout.active() && !p.unable(i):
 			waiters = append(waiters, i)
 		}
 	}
@@ -176,8 +176,11 @@ func (p *step) moveSeats() holdup {
 	}
 	p.sortByTurn(waiters)
 	p.restartIdle(waiters)
-	if p.picture.Partial || p.picture.Starting {
-		return func() string { return "the controller has not heard from the whole fleet" }
+	switch {
+	case !p.Rollout.running():
+		return nil
+	case p.picture.Partial || p.picture.Starting:
+		return unheardFleet
 	}
 	if why := p.restartDrained(waiters); why != nil {
 		return why
@@ -187,24 +190,61 @@ func (p *step) moveSeats() holdup {
 
 // restartIdle gives the release to seats that serve nobody, and so need no drain.
 func (p *step) restartIdle(waiters []int) {
-	sound := func(i int) bool { return p.Seats[i].State != manifest.Out && !p.sick(i) }
-	b := p.budgetIn(0)
-	// Sick seats cannot judge a release, so they wait until another has proved it, if any is left to.
-	proved := b.proven > 0 || b.unproven == 0 && !slices.ContainsFunc(waiters, sound)
-	spared := p.canSpare()
+	b, running := p.budgetIn(0), p.Rollout.running()
+	// Sick seats are poor judges of a release, so they wait until a sound one has proved it. If no sound
+	// one can try it, they are the fleet's only way up.
+	stuck := !running || !p.canTry(waiters)
+	spared, restarts, mayRestart := p.canSpare(), 0, firstTrials+trialsPerProof*p.reachedOnTarget()
+	for i, s := range p.Seats {
+		if s.Move == restarting && p.awaited(i) {
+			restarts++
+		}
+	}
 	for _, i := range waiters {
 		switch s, h := &p.Seats[i], p.health(i); {
-		case sound(i) || !h.Heard:
+		case p.shunned(i):
+			if restarts < mayRestart {
+				if s.State == manifest.Draining {
+					p.set(s, manifest.Out)
+				}
+				p.restart(i, true)
+				restarts++
+			}
+		case p.sound(i) || !h.Heard || !running && !p.failing(i):
 		case p.well(i) && p.inService(i):
 			// It is about to return from a fault. That would only be to drain again.
 			if spared && b.mayTry() && !p.now.Before(p.Rollout.turnOf(*s)) {
-				p.restart(s, s.Strikes > 1)
+				p.restart(i, s.Strikes > 1)
 				b.unproven++
 			}
-		case proved && (s.Excused || h.For >= p.Prove): // one that has only just fallen sick may be in a failing zone
-			p.restart(s, true)
+		case !stuck && b.proven == 0:
+		case s.Excused || h.For >= p.Prove || p.failing(i) && (stuck || h.Returns >= hopelessCrashes):
+			// One that has only just fallen sick may be in a failing zone.
+			p.restart(i, true)
 		}
 	}
+}
+
+// reachedOnTarget counts the seats that answer on the new release.
+func (p *step) reachedOnTarget() (n int) {
+	for i, s := range p.Seats {
+		if s.Release == p.Rollout.Target && p.well(i) {
+			n++
+		}
+	}
+	return n
+}
+
+// canTry reports whether a sound seat is trying the release, or can be spared to.
+func (p *step) canTry(waiters []int) bool {
+	serving := p.serving()
+	for i, s := range p.Seats {
+		trying := s.Move == waiting && s.State == manifest.Draining || s.Move == restarting && !s.Excused || s.Proving
+		if trying && serving >= p.Floor && p.inService(i) && p.health(i).Heard {
+			return true
+		}
+	}
+	return serving > p.Floor && slices.ContainsFunc(waiters, p.sound)
 }
 
 // restartDrained restarts the seats whose draws have run out. It returns a holdup only if no more should
@@ -217,13 +257,13 @@ func (p *step) restartDrained(waiters []int) (first holdup) {
 			continue
 		}
 		why := holdup(func() string { return "platforms are still downloading the release" })
-		if h := p.health(i); !h.Fetching || p.since(*s) > p.Drain+p.Limits.Restart {
-			why = b.take(h.Zone)
+		if !p.fetching(i) {
+			why = b.take(p.health(i).Zone)
 		}
 		switch {
 		case why == nil:
 			p.set(s, manifest.Out)
-			p.restart(s, false)
+			p.restart(i, false)
 		case first == nil && p.since(*s) > p.Drain+p.Drain/4:
 			first = why
 		}

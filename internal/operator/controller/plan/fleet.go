@@ -5,6 +5,8 @@
 // Only withdrawing a release or a seat takes the live count under the floor. A
 // dead seat that cannot be taken out stays listed, since phones refuse a smaller
 // fleet outright but can redraw around a dead seat.
+//
+// TestSimulation states what every rollout keeps to, and checks it.
 package plan
 
 import (
@@ -55,6 +57,12 @@ type Seat struct {
 	Proving bool `json:"p,omitempty"`
 	// Excused says that the seat was not serving before, so its faults say nothing of the release.
 	Excused bool `json:"x,omitempty"`
+	// Broken says that its old release did not run either, so that going back would mend nothing.
+	Broken bool `json:"d,omitempty"`
+	// Slow says that the rollout has waited long enough for its platform to download the release.
+	Slow bool `json:"l,omitempty"`
+	// Able is since when a restarting seat's platform has been able to launch the release, or zero.
+	Able int64 `json:"a,omitempty"`
 }
 
 // A Fleet is the replicated state that manifests are made from. Replicas of the first release
@@ -117,12 +125,15 @@ func (f *Fleet) Resume(now time.Time) {
 		stored = max(stored, r.Began)
 	}
 	for _, s := range f.Seats {
-		stored = max(stored, s.Since)
+		stored = max(stored, s.Since, s.Able)
 	}
 	f.Clock = now.UnixMilli()
 	for i, s := range f.Seats {
 		if s.Since != 0 {
 			f.Seats[i].Since += f.Clock - stored
+		}
+		if s.Able != 0 {
+			f.Seats[i].Able += f.Clock - stored
 		}
 	}
 	if r != nil {
@@ -231,40 +242,6 @@ func notLogged(m attest.Measurement) error {
 	return problem.New(problem.NotFound, "release %s is not in the log; publish it first", m)
 }
 
-// SetSeats applies an operator's order. After an error, discard f.
-func (f *Fleet) SetSeats(order api.SeatOrder, floor int) error {
-	action, live := order.Action, f.Count(manifest.Live)
-	if !slices.Contains([]api.SeatAction{api.Add, api.Out, api.In, api.Retire}, action) {
-		return problem.New(problem.Malformed, "no such action on seats: %q", action)
-	}
-	for _, n := range slices.Sorted(slices.Values(order.Seats)) {
-		if action == api.Add && int(n) == len(f.Seats) && len(f.Seats) < manifest.MaxSeats {
-			f.Seats = append(f.Seats, Seat{Release: f.Current})
-		}
-		if int(n) >= len(f.Seats) {
-			return problem.New(problem.NotFound, "there is no seat %d: the next seat to add is %d", n, len(f.Seats))
-		}
-		s := &f.Seats[n]
-		switch {
-		case action == api.Retire:
-			*s = Seat{Hold: api.Retire}
-		case s.Hold == api.Retire:
-			return problem.New(problem.Conflict, "seat %d is retired, and numbers are never reused", n)
-		case action == api.Out:
-			s.Hold = api.Out
-			if order.Now && s.State == manifest.Live && live > floor {
-				s.State, live = manifest.Out, live-1
-			}
-		case action == api.In:
-			s.Hold = ""
-		}
-	}
-	if left := f.InService(); action == api.Out && left < floor {
-		return problem.New(problem.Conflict, "that leaves %d seats in service, under the floor of %d", left, floor)
-	}
-	return nil
-}
-
 // InService returns the number of seats in the roster that no operator holds out.
 func (f *Fleet) InService() (n int) {
 	for i := range f.Seats {
@@ -285,7 +262,7 @@ func (f *Fleet) Duty(seat attest.Seat) (run, fetch ReleaseID) {
 	if f.Usable(s.Release) {
 		run = s.Release
 	}
-	if s.Move == waiting && s.State == manifest.Draining {
+	if s.Move == waiting && (s.State == manifest.Draining || s.Slow) {
 		fetch = f.Rollout.Target
 	}
 	return run, fetch

@@ -230,7 +230,7 @@ func TestSeatOrders(t *testing.T) {
 	w := newWorld(t, 10)
 	set := func(action api.SeatAction, seats ...attest.Seat) error {
 		f := w.fleet.Clone()
-		err := f.SetSeats(api.SeatOrder{Action: action, Seats: seats}, w.limits.Floor)
+		err := f.SetSeats(api.SeatOrder{Action: action, Seats: seats}, w.picture, w.limits.Floor)
 		if err == nil {
 			w.fleet = f
 		}

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"fmt"
 	"time"
 
 	"larchmere.example/blindlot/internal/operator/controller/api"
@@ -15,9 +16,14 @@ func (f *Fleet) Progress() *api.Progress {
 	if r == nil {
 		return nil
 	}
-	p := &api.Progress{Release: f.Measurement(r.Target), From: f.Measurement(r.From), Phase: r.Phase, Reason: r.Reason, Started: r.Start}
+	p := &api.Progress{
+		Release: f.Measurement(r.Target), From: f.Measurement(r.wayBack()), Back: r.terms().Back, Except: r.terms().Except,
+		Phase: r.Phase, Reason: r.Reason, Started: r.Start,
+	}
 	for i, s := range f.Seats {
 		switch {
+		case s.behind() && r.Phase == api.Done:
+			p.Behind = append(p.Behind, attest.Seat(i))
 		case s.Move == waiting && s.State == manifest.Draining:
 			p.Draining++
 		case s.Move == waiting:
@@ -30,16 +36,67 @@ func (f *Fleet) Progress() *api.Progress {
 			p.Moved++
 		case s.Move == failed:
 			p.Failed = append(p.Failed, attest.Seat(i))
+			if s.Release == r.Target {
+				p.Stranded = append(p.Stranded, attest.Seat(i))
+			}
 		}
 	}
 	return p
 }
 
-// Holdup says why seats whose turn has come in the rollout are not moving. It is
-// empty if none is held back.
+// Holdup says what a running rollout waits for, beyond turns, drains, restarts and proofs that are on time.
+// It is empty if there is nothing else.
 func (f *Fleet) Holdup(now time.Time, picture *health.Picture, limits Limits) string {
-	if why := f.Clone().newStep(now, picture, limits).moveSeats(); why != nil {
+	if !f.Rollout.running() {
+		return ""
+	}
+	p := f.Clone().newStep(now, picture, limits)
+	if picture.Partial {
+		return unheardFleet()
+	}
+	for _, wait := range []struct {
+		words string
+		holds func(int, Seat, health.Seat) bool
+	}{
+		{"too few gateways agree on whether seats %s can be reached", func(_ int, s Seat, h health.Seat) bool {
+			return (s.behind() || s.Proving) && h.Heard && h.Ready && h.Reach == health.Unknown && h.For >= p.Prove
+		}},
+		{"seats %s are finishing long answers", func(_ int, s Seat, h health.Seat) bool {
+			return s.Move == restarting && h.Heard && h.Finishing && p.since(s) > p.Drain
+		}},
+		{"the platforms of seats %s are still downloading the release", func(i int, s Seat, h health.Seat) bool {
+			return s.behind() && h.Heard && p.fetching(i) && (s.Slow || p.drained(s) || s.Move == restarting && p.since(s) > p.Drain/4)
+		}},
+	} {
+		var seats []attest.Seat
+		for i, s := range p.Seats {
+			if wait.holds(i, s, p.health(i)) {
+				seats = append(seats, attest.Seat(i))
+			}
+		}
+		if seats != nil {
+			return p.withFloor(fmt.Sprintf(wait.words, manifest.NewRoster(seats...)))
+		}
+	}
+	if why := p.withFloor(""); why != "" {
+		return why
+	}
+	if why := p.moveSeats(); why != nil {
 		return why()
 	}
 	return ""
+}
+
+func unheardFleet() string { return "the controller has not heard from the whole fleet" }
+
+// withFloor adds to a reason that sick or absent seats leave none to spare, if they do.
+func (p *step) withFloor(reason string) string {
+	left := p.available(p.picture)
+	if left > p.Floor {
+		return reason
+	}
+	if reason != "" {
+		reason += "; "
+	}
+	return reason + fmt.Sprintf("only %d seats are well or restarting, and the floor is %d", left, p.Floor)
 }

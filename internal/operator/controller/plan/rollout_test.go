@@ -163,7 +163,7 @@ func TestSickMachinesHaltNothing(t *testing.T) {
 					sicken(&w.machines[i])
 				}
 				if held {
-					if err := w.fleet.SetSeats(api.SeatOrder{Action: api.Out, Seats: sick}, w.limits.Floor); err != nil {
+					if err := w.fleet.SetSeats(api.SeatOrder{Action: api.Out, Seats: sick}, w.picture, w.limits.Floor); err != nil {
 						t.Fatal(err)
 					}
 				}

@@ -68,6 +68,9 @@ func (p *step) health(i int) health.Seat { return p.picture.Seat(i) }
 func (p *step) well(i int) bool { return p.Well(p.Seats[i], p.health(i)) }
 func (p *step) sick(i int) bool { return p.Sick(p.Seats[i], p.health(i)) }
 
+// sound reports whether phones may use a seat, and it is not known to fail them.
+func (p *step) sound(i int) bool { return p.Seats[i].State != manifest.Out && !p.sick(i) }
+
 func (p *step) since(s Seat) time.Duration { return p.now.Sub(time.UnixMilli(s.Since)) }
 
 func (p *step) set(s *Seat, state manifest.State) {
@@ -83,10 +86,13 @@ func (p *step) set(s *Seat, state manifest.State) {
 	}
 }
 
-// age starts the clock of drains that the last step began, since only now are they known to be
-// public, and forgives evictions.
+// age starts the clock of drains and restarts that the last step began, since only now are they
+// known to be public, and forgives evictions.
 func (p *step) age() {
 	for i := range p.Seats {
+		if p.Seats[i].Move == restarting {
+			p.timeLaunch(i)
+		}
 		switch s := &p.Seats[i]; {
 		case s.State == manifest.Draining && s.Since == 0:
 			s.Since = p.Clock
@@ -102,6 +108,8 @@ func (p *step) age() {
 func (p *step) withdraw() {
 	if r := p.Rollout; r.active() && !p.Usable(r.Target) {
 		p.halt("its release was withdrawn")
+	} else if r != nil && !p.Usable(r.Target) {
+		p.dismiss()
 	}
 	for i := range p.Seats {
 		s := &p.Seats[i]
@@ -113,7 +121,7 @@ func (p *step) withdraw() {
 		case usable || s.Release == 0:
 		case s.Move == waiting:
 			h := p.health(i)
-			p.restart(s, s.Excused || !h.Heard || s.Strikes > 0 && h.Down())
+			p.restart(i, s.Excused || !h.Heard || s.Strikes > 0 && h.Down())
 		case p.Usable(p.Current):
 			s.Release, s.Proving = p.Current, false
 			if s.Move != failed {
@@ -183,14 +191,18 @@ func (p *step) serving() (n int) {
 // rollout lets it, in the hope that the outage is short.
 func (p *step) drainsOn(s Seat) bool { return p.hurried && p.since(s) < 2*p.Drain }
 
-// callBack returns to service the draining seats that have no more reason to leave, and as many
-// others as the floor and the load need. The load never takes a running rollout's last seat.
+// callBack returns to service the draining seats that have no more reason to leave or whose platform cannot
+// restart them, and as many others as the floor and the load need.
+// The load never takes a running rollout's last seat.
 func (p *step) callBack() {
 	var leaving []int
 	for i := range p.Seats {
 		switch s := &p.Seats[i]; {
 		case s.State != manifest.Draining || p.sick(i):
-		case s.Hold == "" && (s.Move != waiting || !p.Rollout.running() && !p.drainsOn(*s)):
+		case s.Hold == "" && (s.Move != waiting || !p.Rollout.running() && !p.drainsOn(*s) || p.unable(i)):
+			p.set(s, manifest.Live)
+		case s.Hold == "" && p.drained(*s) && p.fetching(i) && p.since(*s) > p.Drain+p.Limits.Restart:
+			s.Slow = true
 			p.set(s, manifest.Live)
 		default:
 			leaving = append(leaving, i)

@@ -1,9 +1,11 @@
 package plan
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"larchmere.example/blindlot/internal/operator/controller/api"
@@ -51,6 +53,16 @@ type machine struct {
 	stuck     bool          // it ignores orders
 	broken    bool          // any release exits on it
 	lasts     time.Duration // if set, its node exits after serving so long
+
+	download   time.Duration      // it takes so long to get a release
+	full       bool               // its disk takes no release
+	allergy    attest.Measurement // this release exits on it
+	fetch      attest.Measurement
+	arrives    map[attest.Measurement]time.Time // when it has, or will have, each release
+	answers    time.Duration                    // its node needs so long to finish its answers
+	stopsAt    time.Time                        // unless it is zero, its node is finishing them
+	tried      map[attest.Measurement]bool      // the releases that it has launched
+	vanishedAt time.Time                        // when neither platform nor node could last be heard
 }
 
 // A gateway reports the nodes that it reaches.
@@ -77,6 +89,9 @@ type world struct {
 	flaws    map[attest.Measurement]flaw
 	demand   float64 // as a share of the whole fleet's slots
 	deaf     bool    // the leader hears nothing
+	// No manifest is cosigned before witnessesBack. While the leader waits for that, platforms get the orders of logged.
+	witnessesBack time.Time
+	logged        *Fleet
 
 	manifests     int
 	drainingSince map[int]time.Time
@@ -129,6 +144,9 @@ func (w *world) elect(skew time.Duration) {
 		w.t.Fatalf("%v", err)
 	}
 	w.fleet.Resume(w.clock())
+	if w.logged != nil { // a leader's term begins only once the log is cosigned
+		w.witnessesBack, w.logged = time.Time{}, nil
+	}
 	w.table = health.New(w.clock())
 	w.picture = w.table.Judge(w.clock(), w.fleet.Listed())
 	for i := range w.machines {
@@ -138,11 +156,9 @@ func (w *world) elect(skew time.Duration) {
 
 func (w *world) clock() time.Time { return w.now.Add(w.skew) }
 
-func (w *world) finishing(m *machine) bool { return m.running != m.ordered && w.now.Before(m.finishAt) }
-
 func (w *world) ready(m *machine) bool {
 	f := w.flaws[m.running]
-	return m.running != attest.Measurement{} && !w.finishing(m) && !w.now.Before(m.upAt) && f != neverReady &&
+	return m.running != attest.Measurement{} && !w.now.Before(m.upAt) && m.stopsAt.IsZero() && f != neverReady &&
 		(f != freezesSoon || w.now.Sub(m.upAt) < 5*time.Second)
 }
 
@@ -151,14 +167,47 @@ func (w *world) serves(m *machine) bool {
 	return !m.dead && !m.expired && w.ready(m) && w.flaws[m.running] != refusesGateways
 }
 
+// routed reports whether some gateway that is alive has a route to the machine. A world with none has gateways that send no reports.
+func (w *world) routed(m *machine) bool {
+	return !slices.ContainsFunc(w.gateways, func(g gateway) bool { return !g.dead }) ||
+		slices.ContainsFunc(w.gateways, func(g gateway) bool { return !g.dead && !g.blind[m.zone] })
+}
+
+// lacks reports whether a machine has yet to download a release, and begins that.
+func (w *world) lacks(m *machine, release attest.Measurement) bool {
+	if m.arrives == nil {
+		m.arrives, m.tried = map[attest.Measurement]time.Time{}, map[attest.Measurement]bool{}
+	}
+	if _, begun := m.arrives[release]; !begun && !m.full {
+		m.arrives[release] = w.now.Add(m.download)
+	}
+	at, begun := m.arrives[release]
+	return release != attest.Measurement{} && (!begun || w.now.Before(at))
+}
+
+func (w *world) fetching(m *machine) bool {
+	return w.lacks(m, m.fetch) || w.lacks(m, m.ordered) || w.now.Before(m.fetchedAt)
+}
+
 func (w *world) runMachine(i int) {
 	m := &w.machines[i]
+	if m.dead || m.mute && !w.serves(m) {
+		m.vanishedAt = w.now
+	}
 	if m.dead {
 		return
 	}
 	m.silentAt = w.now
-	if m.running != m.ordered && !w.finishing(m) && (!m.stuck && !w.now.Before(m.fetchedAt) || m.running == attest.Measurement{}) {
-		m.running, m.upAt, m.crashes = m.ordered, w.now.Add(w.down), 0
+	changes := m.running != m.ordered && !w.lacks(m, m.ordered) && (!m.stuck && !w.now.Before(m.fetchedAt) || m.running == attest.Measurement{})
+	if changes && w.ready(m) {
+		m.stopsAt = w.now.Add(max(m.answers, m.finishAt.Sub(w.now)))
+	}
+	if w.now.Before(m.stopsAt) {
+		return
+	}
+	if changes || !m.stopsAt.IsZero() {
+		m.running, m.upAt, m.crashes, m.stopsAt = m.ordered, w.now.Add(w.down), 0, time.Time{}
+		m.tried[m.running] = true
 	}
 	f, up := w.flaws[m.running], w.now.Sub(m.upAt)
 	asked := up >= 0 && w.fleet.Seats[i].State == manifest.Live
@@ -168,7 +217,7 @@ func (w *world) runMachine(i int) {
 	switch {
 	case f == hangsMachine && up > -w.down/2, f == hangsAtQuestion && asked:
 		m.dead = true
-	case (f == exitsAtStart || m.broken) && up > -w.down/2:
+	case (f == exitsAtStart || m.broken || m.allergy == m.running && m.allergy != attest.Measurement{}) && up > -w.down/2:
 		m.upAt, m.crashes = w.now.Add(w.down), m.crashes+1
 	case f == diesAtQuestion && asked, m.lasts > 0 && up >= m.lasts:
 		m.upAt, m.crashes = w.now.Add(w.down), 1
@@ -182,10 +231,9 @@ func (w *world) talk() {
 		if m.dead || m.mute || w.deaf {
 			continue
 		}
-		run, _ := w.fleet.Duty(seat)
-		m.ordered = w.fleet.Measurement(run)
-		h := api.SeatHealth{Seat: seat, Running: m.running, Ready: w.ready(m), Crashes: m.crashes, Fetching: w.now.Before(m.fetchedAt)}
-		h.Finishing = w.finishing(m)
+		run, fetch := cmp.Or(w.logged, w.fleet).Duty(seat)
+		m.ordered, m.fetch = w.fleet.Measurement(run), w.fleet.Measurement(fetch)
+		h := api.SeatHealth{Seat: seat, Running: m.running, Ready: w.ready(m), Crashes: m.crashes, Fetching: w.fetching(m), Finishing: !m.stopsAt.IsZero()}
 		if h == m.told && w.now.Sub(m.toldAt) < health.Interval(len(w.machines)) {
 			continue
 		}
@@ -218,10 +266,17 @@ func (w *world) step() {
 		w.runMachine(i)
 	}
 	w.talk()
-	before := w.fleet.Clone()
+	if w.logged != nil && w.now.Before(w.witnessesBack) {
+		return
+	}
+	before, manifests := w.fleet.Clone(), w.manifests
 	w.picture = w.table.Judge(w.clock(), w.fleet.Listed())
 	w.fleet.Step(w.clock(), w.picture, w.limits)
 	w.check(before)
+	w.logged = nil
+	if w.manifests > manifests && w.now.Before(w.witnessesBack) {
+		w.logged = before
+	}
 }
 
 func (w *world) check(before *Fleet) {
@@ -230,7 +285,7 @@ func (w *world) check(before *Fleet) {
 	serving, withdrawn, changed := 0, 0, false
 	for i, s := range w.fleet.Seats {
 		was, m := before.Seats[i], &w.machines[i]
-		if !w.serves(m) || m.running != w.fleet.Measurement(was.Release) {
+		if !w.serves(m) || !w.routed(m) || m.running != w.fleet.Measurement(was.Release) {
 			w.servingSince[i] = w.now
 		}
 		allowed := w.fleet.Usable(was.Release) && w.fleet.InRoster(i)

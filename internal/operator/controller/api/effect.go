@@ -1,0 +1,39 @@
+package api
+
+import (
+	"fmt"
+
+	"larchmere.example/blindlot/internal/base/config"
+)
+
+// A Guard is the condition on an order that may take the fleet under its floor.
+type Guard struct {
+	// Preview returns the order's effect and changes nothing.
+	Preview bool `json:"preview,omitempty"`
+	// KeepFloor refuses the order if its effect breaks the floor.
+	KeepFloor bool `json:"keep_floor,omitempty"`
+}
+
+// An Effect is what an order did to the fleet, or would do. Phones refuse while
+// LiveAfter is under Floor.
+type Effect struct {
+	LiveBefore int `json:"live_before"`
+	LiveAfter  int `json:"live_after"`
+	Floor      int `json:"floor"`
+	// FloorBefore is zero if the order cannot change the floor.
+	FloorBefore int `json:"floor_before,omitempty"`
+	// Restarting is the number of seats that the order restarts on another release, and Restart is
+	// how long that has lately taken, if it is known.
+	Restarting int             `json:"restarting,omitempty"`
+	Restart    config.Duration `json:"restart,omitempty"`
+}
+
+// BreaksFloor reports whether the order takes the fleet under its floor, or further under it.
+func (e Effect) BreaksFloor() bool {
+	return e.LiveAfter < e.Floor && (e.LiveAfter < e.LiveBefore || e.FloorBefore > 0 && e.Floor > e.FloorBefore)
+}
+
+// Breach describes an effect that breaks the floor.
+func (e Effect) Breach() string {
+	return fmt.Sprintf("this leaves %d of %d live seats, under the floor of %d", e.LiveAfter, e.LiveBefore, e.Floor)
+}

@@ -1,0 +1,100 @@
+package controller
+
+import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+func (b *bench) seats(action api.SeatAction, guard api.Guard, seats ...attest.Seat) error {
+	_, err := b.setSeats(httptest.NewRequest(http.MethodPost, "/", nil), api.SeatOrder{Action: action, Seats: seats, Guard: guard})
+	return err
+}
+
+// By its own state each of these orders needs no write. Its successor's state may differ.
+func TestAReplacedLeaderAnswersNoOrder(t *testing.T) {
+	for name, order := range map[string]func(*bench) error{
+		"one that changes nothing": func(b *bench) error { return b.seats(api.In, api.Guard{}, 3) },
+		"a preview":                func(b *bench) error { return b.seats(api.Retire, api.Guard{Preview: true}, 3) },
+		"one that it would refuse": func(b *bench) error { return b.seats(api.Out, api.Guard{}, 10) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				b := newBench(t, 10, time.Now)
+				term := b.term.(*memoryTerm)
+				term.replaced.Store(true)
+				if err := order(b); !errors.Is(err, problem.Unavailable) {
+					t.Errorf("got %v", err)
+				}
+			})
+		})
+	}
+}
+
+func TestTheFloorIsKeptByTheOrderAndNotByItsPreview(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, 10, time.Now)
+		preview, keep := api.Guard{Preview: true, KeepFloor: true}, api.Guard{KeepFloor: true}
+		if err := errors.Join(b.seats(api.Retire, preview, 0, 1, 2), b.seats(api.Retire, preview, 3, 4, 5), b.seats(api.Retire, keep, 0, 1, 2)); err != nil {
+			t.Fatal(err)
+		}
+		if err := b.seats(api.Retire, keep, 3, 4, 5); !errors.Is(err, problem.Conflict) || b.describe().Live != 7 {
+			t.Errorf("got %v, and %d seats are live", err, b.describe().Live)
+		}
+		// An order that went under the floor may be repeated with any guard.
+		if err := errors.Join(b.seats(api.Retire, api.Guard{}, 3, 4, 5), b.seats(api.Retire, keep, 3, 4, 5)); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestAFirstApprovalThatRaisesTheFloorOverTheLiveSeatsIsGuarded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, 10, time.Now, func(m *manifest.Manifest) { m.Approval = nil })
+		approve := func(seats int) error {
+			a := b.signers.SignApproval(manifest.Approval{
+				Serial: 1, Expiry: time.Now().Add(time.Hour).Truncate(time.Second), Roster: manifest.FirstSeats(seats), Releases: []attest.Measurement{b.release},
+			})
+			_, err := b.approve(httptest.NewRequest(http.MethodPost, "/", nil), api.ApprovalOrder{Approval: a, Guard: api.Guard{KeepFloor: true}})
+			return err
+		}
+		if err := approve(20); !errors.Is(err, problem.Conflict) {
+			t.Errorf("a floor of 12: %v", err)
+		}
+		if err := approve(15); err != nil {
+			t.Errorf("a floor of 9: %v", err)
+		}
+	})
+}
+
+func (b *bench) succeed(change func(*trustroot.Root)) error {
+	b.signers.Succeed(b.signers.Root, change)
+	entries, _ := b.signers.Log.Contents()
+	_, err := b.publishRoot(httptest.NewRequest(http.MethodPost, "/", nil), entries[len(entries)-2])
+	return err
+}
+
+func TestATrustRootsFloorMustBeMetBySeatsThatAreWell(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, 9, time.Now)
+		for range 10 { // two platforms have died
+			b.beat(0, 7, true, api.Orders{})
+			time.Sleep(api.LeastInterval)
+		}
+		if err := b.succeed(func(next *trustroot.Root) { next.MinLiveSeats = 8 }); !errors.Is(err, problem.Conflict) {
+			t.Errorf("a floor of 8: %v", err)
+		}
+		if err := b.succeed(func(next *trustroot.Root) { next.MinLiveSeats = 7 }); err != nil {
+			t.Errorf("a floor of 7: %v", err)
+		}
+	})
+}

@@ -1,0 +1,193 @@
+package plan
+
+import (
+	"cmp"
+	"reflect"
+	"slices"
+	"time"
+
+	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/operator/controller/health"
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+// A Rollout moves seats to a release.
+type Rollout struct {
+	Target ReleaseID `json:"target"`
+	// From is where a rollback goes, or zero. A rollback's own From is its Target, so repeating it goes nowhere else.
+	From  ReleaseID `json:"from"`
+	Start time.Time `json:"start"`
+	// Period is the least time between two seats' turns, which count from Began on the fleet's clock.
+	Period time.Duration `json:"period"`
+	Began  int64         `json:"began,omitempty"`
+	// Over is the time that the operator gave it, or zero.
+	Over time.Duration `json:"over,omitempty"`
+	// Most bounds the seats that restart at once, unless it is zero.
+	Most   int       `json:"most,omitempty"`
+	Phase  api.Phase `json:"phase"`
+	Reason string    `json:"reason,omitempty"`
+	// Terms is nil if a leader of the first two releases stored the rollout. It is never changed in place.
+	Terms *Terms `json:"terms,omitempty"`
+}
+
+// Terms are the rest of the order that began a rollout.
+type Terms struct {
+	Back   bool          `json:"back,omitempty"`
+	Waves  int           `json:"waves,omitempty"`
+	Except []attest.Seat `json:"except,omitempty"`
+}
+
+func (r *Rollout) running() bool { return r != nil && r.Phase == api.Running }
+func (r *Rollout) active() bool  { return r.running() || r != nil && r.Phase == api.Paused }
+func (r *Rollout) terms() Terms  { return *cmp.Or(r.Terms, &Terms{}) }
+
+func (r *Rollout) turnOf(s Seat) time.Time {
+	return time.UnixMilli(r.Began).Add(time.Duration(s.Place) * r.Period)
+}
+
+// wayBack returns the release that a rollback goes to, or zero if none is known.
+func (r *Rollout) wayBack() ReleaseID {
+	switch {
+	case r == nil, r.From == r.Target && !r.terms().Back:
+		return 0
+	case r.Terms == nil && r.From > r.Target: // it may be a rollback, and From the release that failed
+		return 0
+	}
+	return r.From
+}
+
+// StartRollout plans a rollout in place of any other. Repeating the order for one that is under
+// way changes nothing. After an error, discard f.
+func (f *Fleet) StartRollout(order api.Rollout, now time.Time, picture *health.Picture, limits Limits) error {
+	p, target, latest := f.newStep(now, picture, limits), f.Find(order.Release), f.Rollout
+	if err := f.checkOrder(order, target); err != nil {
+		return err
+	}
+	except := manifest.NewRoster(order.Except...)
+	next := &Rollout{
+		Target: target, Start: now, Began: now.UnixMilli(), Over: time.Duration(order.Over), Phase: api.Running,
+		Terms: &Terms{Back: order.Back, Waves: order.Waves, Except: except.Seats()},
+	}
+	again := latest != nil && latest.Target == target
+	switch {
+	case order.Back:
+		next.From = target
+	case again:
+		next.From, next.Terms.Back = latest.wayBack(), latest.terms().Back
+	default:
+		next.From = f.releaseBefore(target)
+	}
+	if again && latest.active() && latest.Over == next.Over && reflect.DeepEqual(latest.Terms, next.Terms) {
+		return nil
+	}
+
+	f.Rollout = next
+	byZone, mends := map[string][]int{}, false
+	for i := range f.Seats {
+		p.enlist(i, except.Has(attest.Seat(i)), again)
+		switch {
+		case f.Seats[i].Move != waiting:
+		case p.sound(i):
+			byZone[p.health(i).Zone] = append(byZone[p.health(i).Zone], i)
+		case f.inService(i) && p.health(i).Heard:
+			mends = true
+		}
+	}
+	queue := f.interleave(byZone)
+	if len(queue) > 0 && !mends && f.InService() <= limits.Floor {
+		return problem.New(problem.Conflict,
+			"all %d seats are needed to keep the floor; add a seat, or revoke the running release first", f.InService())
+	}
+	for place, i := range queue {
+		f.Seats[i].Place = place
+	}
+	// The last seat's turn comes early enough to drain, and twice as long again to restart.
+	next.Period = max(0, next.Over-3*limits.Drain) / time.Duration(max(1, len(queue)-1))
+	if order.Waves > 0 {
+		next.Most = 1 + (len(f.Seats)-1)/order.Waves
+	}
+	return nil
+}
+
+func (f *Fleet) checkOrder(order api.Rollout, target ReleaseID) error {
+	switch {
+	case target == 0:
+		return notLogged(order.Release)
+	case order.Back && target != f.Rollout.wayBack():
+		return problem.New(problem.Conflict, "another rollout was ordered meanwhile, and %s is not the release before it", order.Release)
+	case f.Releases[target-1].Revoked:
+		return problem.New(problem.Conflict, "release %s is revoked", order.Release)
+	case !f.Usable(target):
+		return problem.New(problem.Forbidden, `approval %d does not list release %s: the app team adds it with "blindlot approval draft"`, f.Approval.Serial, order.Release)
+	case order.Waves < 0:
+		return problem.New(problem.Malformed, "a rollout cannot have %d waves", order.Waves)
+	case order.Over < 0:
+		return problem.New(problem.Malformed, "a rollout cannot take %v", time.Duration(order.Over))
+	}
+	return nil
+}
+
+// releaseBefore returns the release that a new rollout to target takes the fleet from, or zero.
+func (f *Fleet) releaseBefore(target ReleaseID) ReleaseID {
+	switch r := f.Rollout; {
+	case r.active() && r.terms().Back:
+		return r.Target // the fleet's release is the one that is being rolled back
+	case f.Current != target:
+		return f.Current
+	case r != nil:
+		return 0
+	}
+	// A restore has forgotten a rollout that had moved most seats. The others tell where it began.
+	left := make([]int, target) // by ReleaseID, of the earlier releases
+	for _, s := range f.Seats {
+		if s.Release != 0 && s.Release < target {
+			left[s.Release]++
+		}
+	}
+	return ReleaseID(slices.Index(left, slices.Max(left)))
+}
+
+// enlist gives a seat its part in a new rollout. With again, the rollout before it had the same target.
+func (p *step) enlist(i int, excepted, again bool) {
+	s, sound := &p.Seats[i], p.sound(i)
+	onTrial := s.Move == restarting || s.Proving
+	s.Place = 0
+	if s.Hold == api.Retire || again && (onTrial || s.Move == moved && sound) {
+		return
+	}
+	was := s.Release
+	if onTrial && s.Was != p.Rollout.Target && p.Usable(s.Was) {
+		was = s.Was // it has not yet shown that it can run its own
+	}
+	if excepted && s.Move == restarting && !sound {
+		p.sendBack(s, staying)
+	}
+	s.Move, s.Was, s.Proving, s.Able, s.Slow, s.Broken = staying, 0, false, 0, false, false
+	s.Excused = !sound && (p.Usable(s.Release) || !p.inService(i))
+	switch {
+	case excepted:
+	case s.Release != p.Rollout.Target:
+		s.Move, s.Was = waiting, was
+	case !sound, p.health(i).Running != attest.Measurement{} && !p.launched(i):
+		// It has been given the release, and has yet to serve it.
+		s.Move, s.Was, s.Since, s.Broken = restarting, s.Release, p.now.UnixMilli(), true
+	}
+}
+
+// interleave orders seats so that every stretch has each zone's fair share. Seats that were
+// evicted lately come last, since they would be poor judges of a release.
+func (f *Fleet) interleave(byZone map[string][]int) []int {
+	position := map[int]float64{}
+	var queue []int
+	for _, seats := range byZone {
+		slices.SortStableFunc(seats, func(a, b int) int { return cmp.Compare(f.Seats[a].Strikes, f.Seats[b].Strikes) })
+		for k, i := range seats {
+			position[i] = (float64(k) + 0.5) / float64(len(seats))
+		}
+		queue = append(queue, seats...)
+	}
+	slices.SortFunc(queue, func(a, b int) int { return cmp.Or(cmp.Compare(position[a], position[b]), a-b) })
+	return queue
+}

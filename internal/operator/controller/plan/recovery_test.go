@@ -1,0 +1,197 @@
+package plan
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+func (w *world) rollBack() {
+	w.t.Helper()
+	w.rollout(api.Rollout{Release: w.fleet.Progress().From, Back: true})
+}
+
+func (w *world) moveTo(release attest.Measurement, except ...attest.Seat) {
+	w.t.Helper()
+	w.rollout(api.Rollout{Release: release, Except: except})
+	w.await(api.Done)
+}
+
+func (w *world) revoke(release attest.Measurement) {
+	w.t.Helper()
+	if err := w.fleet.Revoke(release); err != nil {
+		w.t.Fatalf("%v", err)
+	}
+}
+
+func TestARepeatedRollbackGoesNoFurther(t *testing.T) {
+	t.Parallel()
+	w := newSlowWorld(t, 10)
+	w.moveTo(releaseB)
+	w.rollBack()
+	w.until("some are back", func() bool { return w.liveOn(releaseA) > 2 })
+	for range 2 { // while it runs, and once it is done
+		w.elect(time.Hour)
+		w.rollBack()
+		w.await(api.Done)
+		w.wantAllOn(releaseA)
+	}
+	if err := w.fleet.StartRollout(api.Rollout{Release: releaseB, Back: true}, w.clock(), w.picture, w.limits); !errors.Is(err, problem.Conflict) {
+		t.Errorf("a rollback that was worked out before the last one: %v", err)
+	}
+}
+
+func TestARolloutThatOvertakesARollbackIsNotRolledBackToTheBadRelease(t *testing.T) {
+	t.Parallel()
+	w := newSlowWorld(t, 10)
+	w.moveTo(releaseB)
+	w.rollBack()
+	w.run(time.Minute)
+	if w.moveTo(releaseC); w.fleet.Progress().From != releaseA {
+		t.Errorf("a rollback would go to %s", w.fleet.Progress().From)
+	}
+}
+
+// The first two releases stored a rollback as any other rollout, from the bad release.
+func TestAStoredRolloutThatMayBeARollbackHasNoWayBack(t *testing.T) {
+	t.Parallel()
+	w := newSlowWorld(t, 5)
+	w.fleet.Rollout = &Rollout{Target: 1, From: 2, Phase: api.Done}
+	if from := w.fleet.Progress().From; from != (attest.Measurement{}) {
+		t.Errorf("a rollback would go to %s", from)
+	}
+}
+
+func TestARollbackAfterARestoreLeavesTheBadRelease(t *testing.T) {
+	t.Parallel()
+	w := newSlowWorld(t, 10)
+	w.rollout(api.Rollout{Release: releaseB})
+	w.until("most have moved", func() bool { return w.liveOn(releaseB) >= 7 && w.fleet.Count(manifest.Out) == 0 })
+	var m manifest.Manifest
+	w.fleet.Describe(&m)
+	w.fleet = Recover(w.fleet.Releases, &m)
+	w.elect(0)
+	w.run(5 * time.Second)
+	w.moveTo(releaseB)
+	w.rollBack()
+	w.await(api.Done)
+	w.wantAllOn(releaseA)
+}
+
+func TestASecondOrderForTheSameReleaseKeepsItsOptions(t *testing.T) {
+	t.Parallel()
+	w := newSlowWorld(t, 6)
+	w.rollout(api.Rollout{Release: releaseB})
+	w.run(time.Second)
+	if w.moveTo(releaseB, 5); w.liveOn(releaseA) != 1 {
+		t.Errorf("%d seats stayed", w.liveOn(releaseA))
+	}
+	w.rollout(api.Rollout{Release: releaseC, Except: []attest.Seat{3, 4, 5}, Over: config.Duration(time.Hour)})
+	w.run(time.Second)
+	w.rollout(api.Rollout{Release: releaseC})
+	if took := w.await(api.Done); took > 10*time.Minute {
+		t.Errorf("took %v", took)
+	}
+	w.wantAllOn(releaseC)
+}
+
+func TestASecondOrderDoesNotEndTheFirstSeatsTrial(t *testing.T) {
+	t.Parallel()
+	w := newSlowWorld(t, 30)
+	w.flaws[releaseB] = neverReady
+	w.rollout(api.Rollout{Release: releaseB})
+	w.until("seats restart", func() bool { return w.fleet.Progress().Restarting > 0 })
+	w.rollout(api.Rollout{Release: releaseB, Waves: 5})
+	w.await(api.Halted)
+	w.run(time.Minute)
+	if w.wantAllOn(releaseA); len(w.tried) > 4 {
+		t.Errorf("%d seats tried it", len(w.tried))
+	}
+}
+
+func TestASoundReleaseEndsAnOutageWhateverASeatStillRuns(t *testing.T) {
+	t.Parallel()
+	w := newSlowWorld(t, 10)
+	w.flaws[releaseB] = exitsAtStart
+	w.rollout(api.Rollout{Release: releaseB, Except: []attest.Seat{0}})
+	w.run(time.Second)
+	w.revoke(releaseA)
+	w.await(api.Halted)
+	w.run(time.Minute)
+	if p := w.fleet.Progress(); len(p.Stranded) == 0 {
+		t.Errorf("seats are said to have gone back to a revoked release: %+v", p)
+	}
+	w.rollout(api.Rollout{Release: releaseC})
+	if took := w.until("all serve", func() bool { return w.liveOn(releaseC) == 10 }); took > 2*w.down {
+		t.Errorf("took %v", took)
+	}
+}
+
+func TestARollbackMendsAFleetAtOrUnderItsFloor(t *testing.T) {
+	t.Parallel()
+	for _, sick := range []int{4, 5, 9} {
+		for _, before := range []bool{true, false} { // they fail before the order, or just after it
+			w := newSlowWorld(t, 10)
+			w.moveTo(releaseB)
+			for i := range sick {
+				w.machines[i].allergy = releaseB
+			}
+			if before {
+				w.run(time.Minute)
+			}
+			w.rollBack()
+			w.await(api.Done)
+			w.run(time.Minute)
+			w.wantAllOn(releaseA)
+		}
+	}
+}
+
+func TestARollbackLeavesAReleaseThatNoGatewayCanReach(t *testing.T) {
+	t.Parallel()
+	w := newSlowWorld(t, 20)
+	w.moveTo(releaseB)
+	w.flaws[releaseB] = refusesGateways
+	w.rollBack()
+	w.await(api.Done)
+	w.run(time.Minute)
+	w.wantAllOn(releaseA)
+}
+
+func TestSeatOutRefusesWhenTooFewAreWell(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 10)
+	w.machines[0].dead, w.machines[3].dead, w.machines[6].dead = true, true, true
+	w.run(5 * time.Second)
+	out := func(seats ...attest.Seat) error {
+		return w.fleet.Clone().SetSeats(api.SeatOrder{Action: api.Out, Seats: seats}, w.picture, w.limits.Floor)
+	}
+	if err := out(1, 2); !errors.Is(err, problem.Conflict) || !strings.Contains(err.Error(), "5 well seats") {
+		t.Errorf("two more seats: %v", err)
+	}
+	if err := errors.Join(out(1), out(0, 3, 6)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestSeatOutNowSkipsADrainThatHasBegun(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 10)
+	for _, now := range []bool{false, true} {
+		if err := w.fleet.SetSeats(api.SeatOrder{Action: api.Out, Seats: []attest.Seat{4}, Now: now}, w.picture, w.limits.Floor); err != nil {
+			t.Fatal(err)
+		}
+		w.run(time.Second)
+	}
+	if !slices.Equal(w.fleet.Listed()[3:6], []bool{true, false, true}) {
+		t.Errorf("%+v", w.fleet.Seats)
+	}
+}

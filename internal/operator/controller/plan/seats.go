@@ -1,0 +1,84 @@
+package plan
+
+import (
+	"slices"
+
+	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/operator/controller/health"
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+// SetSeats applies an operator's order. After an error, discard f.
+func (f *Fleet) SetSeats(order api.SeatOrder, picture *health.Picture, floor int) error {
+	action, live, takesListed := order.Action, f.Count(manifest.Live), false
+	if !slices.Contains([]api.SeatAction{api.Add, api.Out, api.In, api.Retire}, action) {
+		return problem.New(problem.Malformed, "no such action on seats: %q", action)
+	}
+	before := f.InService()
+	for _, n := range slices.Sorted(slices.Values(order.Seats)) {
+		if action == api.Add && int(n) == len(f.Seats) && len(f.Seats) < manifest.MaxSeats {
+			f.Seats = append(f.Seats, f.newSeat())
+		}
+		if int(n) >= len(f.Seats) {
+			return problem.New(problem.NotFound, "there is no seat %d: the next seat to add is %d", n, len(f.Seats))
+		}
+		s := &f.Seats[n]
+		switch {
+		case action == api.Retire:
+			*s = Seat{Hold: api.Retire}
+		case s.Hold == api.Retire:
+			return problem.New(problem.Conflict, "seat %d is retired, and numbers are never reused", n)
+		case action == api.Out:
+			takesListed = takesListed || s.Hold == "" && s.State != manifest.Out
+			s.Hold = api.Out
+			if order.Now && s.State == manifest.Live && live > floor {
+				s.State, live = manifest.Out, live-1
+			} else if order.Now && s.State == manifest.Draining {
+				s.State = manifest.Out
+			}
+		case action == api.In:
+			s.Hold = ""
+		}
+	}
+	if left := f.InService(); action == api.Out && left < floor && left < before {
+		return problem.New(problem.Conflict, "that leaves %d seats in service, under the floor of %d", left, floor)
+	}
+	if left := f.available(picture); takesListed && left < floor {
+		return problem.New(problem.Conflict, "that leaves %d well seats, under the floor of %d", left, floor)
+	}
+	return nil
+}
+
+// newSeat returns a seat that joins the fleet, and any rollout that is under way.
+func (f *Fleet) newSeat() Seat {
+	s := Seat{Release: f.Current}
+	if r := f.Rollout; r.active() && r.Target != f.Current && !slices.Contains(r.terms().Except, attest.Seat(len(f.Seats))) {
+		s.Move, s.Was, s.Excused = waiting, f.Current, true
+	}
+	return s
+}
+
+// Answering counts the seats in service that phones could draw at once, and get an answer from.
+func (f *Fleet) Answering(picture *health.Picture) (n int) {
+	for i, s := range f.Seats {
+		h := picture.Seat(i)
+		flaps := s.Strikes >= hopelessCrashes && h.For < s.Backoff()
+		if f.inService(i) && !flaps && (f.Well(s, h) || s.State != manifest.Out && !f.Sick(s, h)) {
+			n++
+		}
+	}
+	return n
+}
+
+// available adds to those the seats that a rollout took out while they answered, and will bring back.
+func (f *Fleet) available(picture *health.Picture) int {
+	n := f.Answering(picture)
+	for i, s := range f.Seats {
+		if h := picture.Seat(i); f.inService(i) && s.Move == restarting && !s.Excused && h.Heard && !f.Well(s, h) {
+			n++
+		}
+	}
+	return n
+}
