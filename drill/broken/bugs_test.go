@@ -114,7 +114,9 @@ var faultScenes = []scene{
 			broken: "if d.fleet.Current != 0 { logged.Index = l.term.Size(); return nil }; logged.Index = d.log(data)",
 		}, {
 			name: "the ledger keeps spends only in memory", shows: shows(breaks(check.AcceptedTwice, "")),
-			file: "internal/operator/ledger/core/vote.go", sound: "r.record(s.Epoch, s.Digest)", broken: "",
+			file: "internal/operator/ledger/core/vote.go", broken: "",
+			// With its mark still rising, the spenders would give the replica away, and the shard would void.
+			sound: "r.record(s.Epoch, s.Digest)\n\tr.state.Marks[r.config.Index]++",
 		}}},
 	},
 }

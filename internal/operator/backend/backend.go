@@ -23,7 +23,7 @@ func Open(cfg serve.Config, logs mirror.Config, ledgers ledger.ClientConfig, env
 	if b.Log, err = mirror.New(logs, b.ID, cfg.DataDir, env); err != nil {
 		return b, err
 	}
-	if b.Ledger, err = ledger.NewClient(ledgers, b.ID, env); err != nil {
+	if b.Ledger, err = ledger.OpenClient(ledgers, cfg.DataDir, b.ID, env); err != nil {
 		return b, err
 	}
 	b.Ledger.FollowLog(ledger.Mirrored(b.Log), env)

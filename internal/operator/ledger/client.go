@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/operator/ledger/core"
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/server/mtls"
@@ -67,8 +68,13 @@ type shard struct {
 	lostAt   time.Time
 }
 
-// NewClient returns a client, which keeps in touch with every replica until Close.
+// NewClient returns a client, which keeps in touch with every replica until Close. It stores nothing.
 func NewClient(cfg ClientConfig, id *mtls.Identity, env serve.Env) (*Client, error) {
+	return OpenClient(cfg, "", id, env)
+}
+
+// OpenClient returns a client that also keeps the replicas' marks in a data folder.
+func OpenClient(cfg ClientConfig, dataDir config.Path, id *mtls.Identity, env serve.Env) (*Client, error) {
 	keys, err := openKeyring(cfg.DigestKeys)
 	if err != nil {
 		return nil, err
@@ -76,8 +82,15 @@ func NewClient(cfg ClientConfig, id *mtls.Identity, env serve.Env) (*Client, err
 	c := &Client{id: id, log: env.Log, keys: keys}
 	c.life, c.end = context.WithCancel(context.Background())
 	c.known.Store(new(knowledge))
-	if err := c.apply(cfg); err != nil {
+	var seen marksByShard
+	if dataDir != "" {
+		seen = c.readMarks(string(dataDir))
+	}
+	if err := c.apply(cfg, seen); err != nil {
 		return nil, err
+	}
+	if dataDir != "" {
+		c.wg.Go(func() { c.keepMarks(string(dataDir)) })
 	}
 	return c, nil
 }
@@ -102,12 +115,12 @@ func (c *Client) FollowLog(manifests Manifests, env serve.Env) {
 // Follow takes in a changed config: shards and digest keys that were added or removed.
 // After a bad one the client carries on as it was.
 func (c *Client) Follow(cfg ClientConfig) {
-	if err := c.apply(cfg); err != nil {
+	if err := c.apply(cfg, nil); err != nil {
 		c.log.Error("the ledger's section of the changed config cannot be used", "error", err)
 	}
 }
 
-func (c *Client) apply(cfg ClientConfig) error {
+func (c *Client) apply(cfg ClientConfig, seen marksByShard) error {
 	if err := cfg.Validate(); err != nil {
 		return err
 	}
@@ -121,7 +134,7 @@ func (c *Client) apply(cfg ClientConfig) error {
 	for _, listed := range cfg.Shards {
 		next.shards[listed.ID] = old.shards[listed.ID]
 		if next.shards[listed.ID] == nil {
-			next.shards[listed.ID] = c.connect(listed)
+			next.shards[listed.ID] = c.connect(listed, seen[listed.ID])
 		}
 	}
 	c.known.Store(next)
@@ -133,7 +146,7 @@ func (c *Client) apply(cfg ClientConfig) error {
 	return nil
 }
 
-func (c *Client) connect(listed Shard) *shard {
+func (c *Client) connect(listed Shard, seen [core.Replicas]core.Mark) *shard {
 	ctx, stop := context.WithCancel(c.life)
 	s := &shard{stop: stop, regained: make(chan struct{}), lostAt: time.Now().Add(voteTimeout - quorumGrace)}
 	for i, endpoint := range listed.Replicas {
@@ -141,6 +154,8 @@ func (c *Client) connect(listed Shard) *shard {
 			shard: listed.ID, index: i, endpoint: endpoint, log: c.log, changed: s.recount,
 			tls: c.id.ClientConfig(mtls.Peer{Role: mtls.Ledger, Name: endpoint.Name}),
 		}
+		s.remotes[i].tls.NextProtos = []string{markedLink}
+		s.remotes[i].mark.Store(uint64(seen[i]))
 	}
 	for _, r := range s.remotes {
 		c.wg.Go(func() { r.run(ctx) })

@@ -6,8 +6,9 @@
 // never a token, an account or a question.
 //
 // No token is accepted twice, whatever crashes, pauses or is cut off, so long as
-// a shard has one empty, old or corrupt disk at a time. When it finds two, it
-// voids its token epochs. docs/protocol/ledger.md is the specification. The rules
+// a peer or a spender remembers how far each old disk had come. A shard that finds two
+// damaged disks voids its token epochs.
+// docs/protocol/ledger.md is the specification. The rules
 // are in package core and the disk in package journal; this package is the network
 // and the clock around them.
 package ledger

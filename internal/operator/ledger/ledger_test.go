@@ -135,10 +135,15 @@ func (r *rig) wipe(replica *ledgertest.Replica) {
 
 // snapshot returns a function that brings back the replica's disk as it is now.
 func (r *rig) snapshot(replica *ledgertest.Replica) (restore func()) {
-	saved := r.TempDir()
 	replica.Stop()
+	defer r.restart(replica)
+	return r.liveSnapshot(replica)
+}
+
+// liveSnapshot is snapshot for a replica that is idle, or stopped.
+func (r *rig) liveSnapshot(replica *ledgertest.Replica) (restore func()) {
+	saved := r.TempDir()
 	r.must(os.CopyFS(saved, os.DirFS(string(replica.Config.DataDir))))
-	r.restart(replica)
 	return func() {
 		r.wipe(replica)
 		r.must(os.CopyFS(string(replica.Config.DataDir), os.DirFS(saved)))

@@ -28,6 +28,8 @@ type remote struct {
 	late    atomic.Bool // it has owed an answer for a watchInterval or more
 	changed func()
 	backlog backlog
+	// mark is from the replica's last ballot as a voter.
+	mark atomic.Uint64
 
 	mu   sync.Mutex
 	link *link.Link
@@ -72,6 +74,9 @@ func (r *remote) connect(ctx context.Context) error {
 	}})
 	if err != nil {
 		return err
+	}
+	if l.Speaks(markedLink) {
+		l.Notify(nil, new(core.Mark(r.mark.Load())).Append(nil))
 	}
 	r.mu.Lock()
 	r.link = l
@@ -143,6 +148,9 @@ func (r *remote) receive(b *link.Batch, p []byte, ballot *core.Ballot) error {
 	r.mu.Unlock()
 	if r.late.Load() {
 		r.late.Store(false)
+	}
+	if ballot.Mark != 0 {
+		r.mark.Store(uint64(ballot.Mark))
 	}
 	r.setVoting(ballot.Voting, nil)
 	for i, a := range decided {

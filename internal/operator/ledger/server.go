@@ -34,6 +34,8 @@ type server struct {
 	metrics metrics
 	// behind asks for a fresh manifest.
 	behind chan struct{}
+	// shown says that a spender has come.
+	shown chan struct{}
 	// bulk says that a large copy is under way.
 	bulk chan struct{}
 	// otherKey says of each peer that its last reply showed another digest key.
@@ -77,7 +79,7 @@ func run(ctx context.Context, cfg Config, env serve.Env, manifests Manifests, al
 	}
 	s := &server{
 		cfg: cfg, env: env, index: cfg.Shard.index(cfg.Name),
-		behind: make(chan struct{}, 1), bulk: make(chan struct{}, 1),
+		behind: make(chan struct{}, 1), shown: make(chan struct{}, 1), bulk: make(chan struct{}, 1),
 	}
 	if s.id, err = mtls.Load(cfg.TLS); err != nil {
 		return err
@@ -115,6 +117,7 @@ func run(ctx context.Context, cfg Config, env serve.Env, manifests Manifests, al
 	start(func() error { return s.store.freeClosed(ctx) })
 	start(func() error { return s.follow(ctx, manifests) })
 	start(func() error { s.keys.follow(ctx, manifests, env.Log, s.store.pin); return nil })
+	g.Go(func() error { s.vouch(ctx); return nil })
 	if alone {
 		start(func() error { return s.scaleProcessors(ctx) })
 	}
@@ -125,7 +128,9 @@ func run(ctx context.Context, cfg Config, env serve.Env, manifests Manifests, al
 	}
 	start(func() error {
 		defer stopDisk()
-		return serve.Links(ctx, cfg.Listen, s.id.ServerConfig(), s.handler(), func(conn *tls.Conn) { s.serveSpender(ctx, conn) })
+		config := s.id.ServerConfig()
+		config.NextProtos = []string{markedLink}
+		return serve.Links(ctx, cfg.Listen, config, s.handler(), func(conn *tls.Conn) { s.serveSpender(ctx, conn) })
 	})
 	return g.Wait()
 }

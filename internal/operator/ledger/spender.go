@@ -18,10 +18,13 @@ const maxHeld = 1024
 type spender struct {
 	link *link.Link
 	kind core.Kind
+	// marked says that the link is a markedLink.
+	marked bool
 
 	// These belong to the link's reader.
-	spends []core.Spend
-	ballot core.Ballot
+	greeted bool
+	spends  []core.Spend
+	ballot  core.Ballot
 
 	// These are under the store's lock.
 	held    []heldBallot
@@ -42,7 +45,7 @@ func (s *server) serveSpender(ctx context.Context, conn *tls.Conn) {
 		conn.Close()
 		return
 	}
-	p := &spender{kind: kind}
+	p := &spender{kind: kind, marked: conn.ConnectionState().NegotiatedProtocol == markedLink}
 	var refused error
 	p.link = link.New(conn, link.Options{Notice: func(b *link.Batch, data []byte) {
 		// Nothing is answered after a message that was not, or votes would meet
@@ -60,6 +63,13 @@ func (s *server) serveSpender(ctx context.Context, conn *tls.Conn) {
 }
 
 func (s *server) vote(b *link.Batch, p *spender, data []byte) (err error) {
+	if !p.greeted {
+		p.greeted = true
+		offer(s.shown, struct{}{}) // A spender of an earlier release has no marks to wait for.
+		if p.marked {
+			return s.show(data)
+		}
+	}
 	var shard uint16
 	if shard, p.spends, err = core.ParseSpends(data, p.spends); err != nil {
 		return err
@@ -78,7 +88,11 @@ func (s *server) vote(b *link.Batch, p *spender, data []byte) (err error) {
 			return
 		}
 		idle := len(p.held) == 0
-		p.hold(r.Vote(p.spends, &p.ballot))
+		ticket := r.Vote(p.spends, &p.ballot)
+		if !p.marked {
+			p.ballot.Mark = 0
+		}
+		p.hold(ticket)
 		if more := p.release(b, s.store.synced); more && idle {
 			s.store.owed = append(s.store.owed, p)
 		}
@@ -91,13 +105,28 @@ func (s *server) vote(b *link.Batch, p *spender, data []byte) (err error) {
 	return err
 }
 
+func (s *server) show(data []byte) error {
+	var seen core.Mark
+	if err := seen.Parse(data); err != nil {
+		return err
+	}
+	s.store.with(func(r *core.Replica) {
+		was := r.Health()
+		r.Show(seen)
+		if was != core.Damaged && r.Health() == core.Damaged {
+			s.env.Log.Warn("the disk is older than a gateway or an issuer has seen it; catching up from both peers")
+		}
+	})
+	return nil
+}
+
 // hold queues p.ballot. All of one commit's votes share a ballot if they can.
 func (p *spender) hold(ticket core.Ticket) {
 	if n := len(p.held); n > 0 {
 		last := &p.held[n-1]
 		if last.ticket == ticket && last.Runs == p.ballot.Runs && last.Voting == p.ballot.Voting &&
 			len(last.Verdicts)+len(p.ballot.Verdicts) <= core.MaxSpends {
-			last.Verdicts = append(last.Verdicts, p.ballot.Verdicts...)
+			last.Mark, last.Verdicts = p.ballot.Mark, append(last.Verdicts, p.ballot.Verdicts...)
 			return
 		}
 	}

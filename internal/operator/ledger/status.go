@@ -75,9 +75,13 @@ func (s *server) ready() error {
 			return fmt.Errorf("%s and this replica have different digest key files", peer.Name)
 		}
 	}
+	var awaitsSpenders bool
+	s.store.with(func(r *core.Replica) { awaitsSpenders = r.AwaitsSpenders() })
 	switch {
 	case s.store.hung():
 		return errors.New("a write to the disk has hung")
+	case len(status.WaitingFor) > 0 && awaitsSpenders:
+		return fmt.Errorf("waiting to copy %s, and to hear from a gateway or an issuer", strings.Join(status.WaitingFor, " and "))
 	case len(status.WaitingFor) > 0:
 		return fmt.Errorf("waiting to copy %s", strings.Join(status.WaitingFor, " and "))
 	case !status.Voting:

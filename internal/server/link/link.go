@@ -76,13 +76,13 @@ type Link struct {
 // Dial connects to a server that accepts links.
 func Dial(ctx context.Context, addr string, config *tls.Config, opts Options) (*Link, error) {
 	config = config.Clone()
-	config.NextProtos = []string{Protocol}
+	config.NextProtos = offered(config)
 	config.DynamicRecordSizingDisabled = true
 	conn, err := sock.Dial(ctx, addr, config)
 	if err != nil {
 		return nil, err
 	}
-	if conn.ConnectionState().NegotiatedProtocol != Protocol {
+	if !Is(conn.ConnectionState().NegotiatedProtocol) {
 		conn.Close()
 		return nil, errors.New("link: the server does not speak " + Protocol)
 	}
@@ -92,7 +92,7 @@ func Dial(ctx context.Context, addr string, config *tls.Config, opts Options) (*
 // ServerConfig returns config, made to accept links beside the other protocols.
 func ServerConfig(config *tls.Config, others ...string) *tls.Config {
 	config = config.Clone()
-	config.NextProtos = append([]string{Protocol}, others...)
+	config.NextProtos = append(offered(config), others...)
 	config.DynamicRecordSizingDisabled = true
 	return config
 }

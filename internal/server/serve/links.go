@@ -21,7 +21,7 @@ func Links(ctx context.Context, addr string, config *tls.Config, h http.Handler,
 	defer l.Close()
 	web := sock.NewHandoff(l.Addr())
 	go sock.Serve(ctx, l, link.ServerConfig(config, "h2", "http/1.1"), func(conn *tls.Conn) {
-		if conn.ConnectionState().NegotiatedProtocol == link.Protocol {
+		if link.Is(conn.ConnectionState().NegotiatedProtocol) {
 			defer mtls.Recheck(conn, config)()
 			accept(conn)
 		} else {

@@ -36,7 +36,7 @@ func (r *Replica) Health() Health {
 	switch {
 	case r.state.Damaged:
 		return Damaged
-	case r.voting || r.both(func(p *peer) bool { return p.heard }):
+	case r.voting || r.both(func(p *peer) bool { return p.heard }) && !r.AwaitsSpenders():
 		return Sound
 	}
 	return Undiagnosed
@@ -137,6 +137,9 @@ func (r *Replica) Receive(from int, reply *Reply) Progress {
 	case reply.Done:
 		p.copied = true
 		r.tryVoting()
+		if !p.copied {
+			return Rest
+		}
 	}
 	return AskAgain
 }
@@ -232,8 +235,10 @@ func (r *Replica) Settle(issuing uint32, inUse bool) (voided bool) {
 
 func (r *Replica) tryVoting() {
 	for i := range r.peers {
-		// A damaged replica must know whether it is the only one.
-		if p := &r.peers[i]; p.copied && r.state.Damaged && p.health == Undiagnosed {
+		// A damaged replica must know whether it is the only one. One that may yet prove
+		// to be damaged needs no spender's word if both its peers are sound.
+		p := &r.peers[i]
+		if p.copied && (r.state.Damaged && p.health == Undiagnosed || r.AwaitsSpenders() && p.health != Sound) {
 			p.copied, p.next = false, Hello
 		}
 	}
@@ -251,6 +256,6 @@ func (r *Replica) startVoting() {
 	// Starting each generation's marks above the last one's keeps a replaced
 	// machine that is still running from making its successor look behind.
 	mark := &r.state.Marks[r.config.Index]
-	raise(r, mark, max(*mark, Mark(r.config.Generation)<<48)+1)
+	raise(r, mark, max(*mark, r.shown, Mark(r.config.Generation)<<48)+1)
 	r.state.Damaged, r.voting = false, true
 }

@@ -9,8 +9,8 @@ import (
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
-// version leads every message. The journal has a version of its own.
-const version = 1
+// A version leads every message. Those that hold marks for spenders have markedVersion. The journal has a version of its own.
+const version, markedVersion = 1, 2
 
 // MaxSpends is the most spends in one message.
 const MaxSpends = 1024
@@ -44,7 +44,11 @@ func ParseSpends(data []byte, buf []Spend) (shard uint16, spends []Spend, err er
 
 // Append encodes the ballot.
 func (v *Ballot) Append(b []byte) []byte {
-	b = append(b, version)
+	if v.Mark == 0 {
+		b = append(b, version)
+	} else {
+		b = order.AppendUint64(append(b, markedVersion), uint64(v.Mark))
+	}
 	for _, run := range v.Runs {
 		b = order.AppendUint64(b, uint64(run))
 	}
@@ -58,6 +62,12 @@ func (v *Ballot) Append(b []byte) []byte {
 // Parse decodes a ballot into v.
 func (v *Ballot) Parse(data []byte) error {
 	d := message(data)
+	v.Mark = 0
+	if len(data) > 0 && data[0] == markedVersion {
+		d = messageOf(markedVersion, data)
+		v.Mark = Mark(d.u64())
+		d.need(v.Mark != 0)
+	}
 	for i := range v.Runs {
 		v.Runs[i] = RunID(d.u64())
 	}
@@ -66,6 +76,18 @@ func (v *Ballot) Parse(data []byte) error {
 		v.Verdicts = append(v.Verdicts, Verdict(d.below(uint8(Verdicts))))
 	}
 	return d.end("ballot")
+}
+
+// Append encodes the mark that a spender shows.
+func (m *Mark) Append(b []byte) []byte {
+	return order.AppendUint64(append(b, markedVersion), uint64(*m))
+}
+
+// Parse decodes that into m.
+func (m *Mark) Parse(data []byte) error {
+	d := messageOf(markedVersion, data)
+	*m = Mark(d.u64())
+	return d.end("mark")
 }
 
 // Append encodes the request.
@@ -176,7 +198,9 @@ type decoder struct {
 	bad, otherVersion bool
 }
 
-func message(data []byte) decoder {
+func message(data []byte) decoder { return messageOf(version, data) }
+
+func messageOf(version uint8, data []byte) decoder {
 	d := decoder{s: data}
 	d.otherVersion = d.u8() != version && !d.bad
 	return d

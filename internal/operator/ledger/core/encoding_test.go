@@ -50,7 +50,11 @@ func fuzz(f *testing.F, value encoded) {
 
 func FuzzSpends(f *testing.F) { fuzz(f, &spends{2, []Spend{{Epoch{Quota, 9}, 5, 6}, {}}}) }
 
-func FuzzBallot(f *testing.F) { fuzz(f, &Ballot{Runs{1, 2, 3}, true, []Verdict{Yes, NotVoting}}) }
+func FuzzBallot(f *testing.F) { fuzz(f, &Ballot{Runs{1, 2, 3}, true, 0, []Verdict{Yes, NotVoting}}) }
+
+func FuzzMarkedBallot(f *testing.F) { fuzz(f, &Ballot{Runs{1, 2, 3}, true, 9, []Verdict{Yes}}) }
+
+func FuzzMark(f *testing.F) { fuzz(f, new(Mark(3))) }
 
 func FuzzRequest(f *testing.F) {
 	fuzz(f, &Request{1, Copy, 2, 3, 4, Position{5, 6, 7}, Position{8, 9, 10}})
@@ -65,9 +69,9 @@ func FuzzCommit(f *testing.F) {
 }
 
 func TestUnknownVersion(t *testing.T) {
-	for _, value := range []encoded{&spends{}, &Ballot{}, &Request{}, &Reply{}} {
+	for _, value := range []encoded{&spends{}, &Ballot{}, new(Mark), &Request{}, &Reply{}} {
 		data := value.Append(nil)
-		data[0]++
+		data[0] = markedVersion + 1
 		if err := value.Parse(data); !errors.Is(err, problem.UpdateApp) {
 			t.Errorf("%T: got %v", value, err)
 		}

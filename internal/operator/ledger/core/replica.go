@@ -31,6 +31,10 @@ type Replica struct {
 	voting bool
 	runs   Runs
 	peers  [Replicas]peer
+	// unused says that the run began on a disk that was created and has never voted. vouched is set by Vouch.
+	unused, vouched bool
+	// shown is the highest mark that spenders have seen and the disk lacks.
+	shown Mark
 	// wouldVoidBelow is the floor that a voiding would have set when the peers were last asked anew, or zero.
 	wouldVoidBelow uint32
 	// heldKeys and loggedKeys have the check value of each digest key, by ID: of the replica's own, and as the log gives it.
@@ -60,6 +64,7 @@ func (r *Replica) Load(e Epoch, set *digestset.Set) { r.sets[e] = set }
 func (r *Replica) Start(s State) {
 	r.state = s
 	r.state.Facts = s.clone()
+	r.unused = !s.Damaged && s.Marks[r.config.Index] == 0
 	r.raiseGeneration(r.config.Index, r.config.Generation)
 	r.drop(s.Floors)
 }

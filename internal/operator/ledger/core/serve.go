@@ -20,7 +20,7 @@ type Health uint8
 
 // The states of a disk.
 const (
-	// Undiagnosed lasts until both peers have said what they saw of the disk.
+	// Undiagnosed lasts until both peers, and the spenders, have said what they saw of the disk.
 	Undiagnosed Health = iota
 	Sound
 	Damaged

@@ -39,8 +39,10 @@ type Runs [Replicas]RunID
 // A Ballot is one replica's answer to a list of spends.
 type Ballot struct {
 	// Runs is as it stood when the verdicts were reached.
-	Runs     Runs
-	Voting   bool
+	Runs   Runs
+	Voting bool
+	// Mark is a voting replica's mark after these verdicts. It is zero in a ballot of version 1.
+	Mark     Mark
 	Verdicts []Verdict
 }
 
@@ -49,6 +51,10 @@ func (r *Replica) Vote(spends []Spend, b *Ballot) Ticket {
 	b.Runs, b.Voting, b.Verdicts = r.runs, r.voting, b.Verdicts[:0]
 	for _, s := range spends {
 		b.Verdicts = append(b.Verdicts, r.decide(s))
+	}
+	b.Mark = 0
+	if r.voting {
+		b.Mark = r.state.Marks[r.config.Index]
 	}
 	return r.ticket()
 }

@@ -10,7 +10,7 @@ import (
 var faults = []func(*world, int){
 	(*world).crash, (*world).powerLoss, (*world).blackout, (*world).failingDisk,
 	(*world).emptyDisk, (*world).oldDisk, (*world).corruptDisk, (*world).replace, (*world).cut, (*world).rotate,
-	(*world).rot, (*world).createAgain, (*world).lateReplica,
+	(*world).rot, (*world).createAgain, (*world).lateReplica, (*world).twoOldDisks,
 }
 
 type snapshot struct {
@@ -18,7 +18,7 @@ type snapshot struct {
 	mark core.Mark
 }
 
-// A damage to a disk can be found if it is evident, as an empty disk is, or while
+// A damage to a disk can be found if it is evident, as an empty disk or one that spenders saw further on is, or while
 // a witness, who saw the disk further on, keeps its own.
 type damage struct {
 	evident   bool
@@ -164,13 +164,19 @@ func (w *world) oldDisk(i int) {
 	if len(w.machines[i].snapshots) == 0 {
 		return
 	}
-	old, d := pick(w, w.machines[i].snapshots...), &damage{}
+	old := pick(w, w.machines[i].snapshots...)
+	d := &damage{evident: old.mark > 0 && w.seen[i] > old.mark && len(w.all()) == core.Replicas}
 	for _, m := range w.machines {
 		if m.index != i && m.damage == nil && w.replaced[m.index] == nil && m.marks[i] > old.mark {
 			d.witnesses = append(d.witnesses, m)
 		}
 	}
 	w.swapDisk(i, "an old", d, old.disk.afterPowerLoss())
+}
+
+func (w *world) twoOldDisks(i int) {
+	w.oldDisk(i)
+	w.oldDisk((i + 1) % core.Replicas)
 }
 
 // replace starts a new machine, and often leaves the old one running.

@@ -77,6 +77,12 @@ func (m *machine) start() {
 			p.ask(peer)
 		}
 	}
+	// Spenders may be long in coming.
+	p.after(1+w.IntN(pick(w, 3, 3, 60, 300)), func() {
+		p.replica.Show(w.seen[m.index])
+		p.replica.Vouch()
+		p.commit()
+	})
 	p.chores()
 }
 
@@ -115,6 +121,9 @@ func (p *process) survives(err error) bool {
 	}
 	return false
 }
+
+// current reports whether spenders have a link to this process.
+func (p *process) current() bool { return p.w.machines[p.index].process == p }
 
 // after runs f later, if the process is still alive.
 func (p *process) after(ticks int, f func()) {
@@ -180,6 +189,9 @@ func (p *process) commit() {
 			p.marks[p.index] = c.Mark
 			if voting {
 				p.w.noteDoubt()
+				if p.damage != nil && p.current() {
+					p.w.seen[p.index] = c.Mark // as the next probe finds
+				}
 				p.damage = nil
 				p.w.founded[p.index] = true
 			}
@@ -210,7 +222,12 @@ func (p *process) vote(request []byte, deliver func(core.Ballot)) {
 	p.hold(p.replica.Vote(spends, &ballot), func() {
 		var got core.Ballot
 		p.w.must(got.Parse(ballot.Append(nil)))
-		p.w.send(func() { deliver(got) })
+		p.w.send(func() {
+			if got.Mark != 0 && p.current() {
+				p.w.seen[p.index] = max(p.w.seen[p.index], got.Mark)
+			}
+			deliver(got)
+		})
 	})
 	p.commit()
 }

@@ -37,6 +37,8 @@ var weakenings = []struct{ name, file, old, new, want string }{
 	{"two damaged disks void nothing", "core/catchup.go", "return p.health != Damaged", "return true", twice},
 	{"an undiagnosed peer counts as sound", "core/catchup.go", "p.health == Undiagnosed", "false", twice},
 	{"an old disk is not damage", "core/catchup.go", "r.state.Damaged = true", "", twice},
+	{"spenders' marks are ignored", "core/sighting.go", "r.state.Damaged, r.dirty = true, true", "", twice},
+	{"no replica waits for spenders", "core/sighting.go", "!r.vouched && !r.unused", "false", twice},
 	{"a corrupt record is not damage", "journal/open.go", "Damaged: true", "Damaged: false", twice},
 	{"a shard that was created again voids nothing", "core/catchup.go", "r.twoDamaged() || inUse", "r.twoDamaged()", twice},
 	{"a late replica voids on what it heard before", "core/catchup.go", "r.wouldVoidBelow != issuing+1", "r.wouldVoidBelow == 0", falseAlarm},

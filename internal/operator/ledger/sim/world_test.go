@@ -28,6 +28,8 @@ type world struct {
 	// key is the check value of the shard's digest key.
 	key uint64
 
+	// seen is the marks that the spenders remember.
+	seen     [core.Replicas]core.Mark
 	spends   []core.Spend
 	echoes   []func()
 	accepted map[uint64]int

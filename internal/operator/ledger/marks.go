@@ -1,0 +1,83 @@
+package ledger
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"time"
+
+	"larchmere.example/blindlot/internal/base/durable"
+	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/operator/ledger/core"
+	"larchmere.example/blindlot/internal/server/link"
+)
+
+const (
+	// markedLink is the ALPN name of a link that starts with the mark that the spender last saw, and whose ballots carry marks.
+	markedLink = link.Dialect + "ledger/2"
+	// marksFile is in a spender's data folder, and has the marks that it last saw, by shard.
+	marksFile = "ledger-marks"
+	// saveMarksEvery bounds what a spender that crashes forgets.
+	saveMarksEvery = time.Second
+	// showGrace is how long a starting replica waits for other spenders once one has come. Each dials every watchInterval.
+	showGrace = 3 * watchInterval
+)
+
+type marksByShard map[uint16][core.Replicas]core.Mark
+
+func (s *shard) marks() (marks [core.Replicas]core.Mark) {
+	for i, r := range s.remotes {
+		marks[i] = core.Mark(r.mark.Load())
+	}
+	return marks
+}
+
+// readMarks returns the marks in a spender's folder. Other spenders have them too, so it does without any that it cannot read.
+func (c *Client) readMarks(dir string) (marks marksByShard) {
+	data, err := durable.ReadSummed(filepath.Join(dir, marksFile))
+	if err == nil {
+		err = json.Unmarshal(data, &marks)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		c.log.Warn("cannot read the ledger's marks", "error", err)
+		return nil
+	}
+	return marks
+}
+
+// keepMarks stores the marks as they change, and once more when the client is closed.
+func (c *Client) keepMarks(dir string) {
+	var saved marksByShard
+	for running, failing := true, false; running; {
+		running = sleep.For(c.life, saveMarksEvery) == nil
+		marks := marksByShard{}
+		for id, s := range c.known.Load().shards {
+			marks[id] = s.marks()
+		}
+		if maps.Equal(marks, saved) {
+			continue
+		}
+		data, _ := json.Marshal(marks) // numbers always encode
+		err := errors.Join(durable.MkdirAll(dir), durable.WriteSummed(filepath.Join(dir, marksFile), data, 0o600))
+		if err == nil {
+			saved = marks
+		} else if !failing {
+			c.log.Warn("cannot store the ledger's marks", "error", err)
+		}
+		failing = err != nil
+	}
+}
+
+// vouch ends the replica's wait for spenders, soon after the first has come.
+func (s *server) vouch(ctx context.Context) {
+	select {
+	case <-s.shown:
+		if sleep.For(ctx, showGrace) == nil {
+			s.store.with((*core.Replica).Vouch)
+		}
+	case <-ctx.Done():
+	}
+}

@@ -1,0 +1,21 @@
+# Two ledger disks that went back together accepted tokens twice
+
+**Found by** the project's own design, which admitted it as a limit. A model's script showed it on real processes: 100 of 100 tokens, with nothing voided.
+
+**Cause.** All evidence of a shard's progress lay inside the shard. With the third replica down since the snapshot, nobody knew that the two disks had been further on.
+
+**Fix.** Ballots carry the replica's mark. Gateways and issuers keep the latest, on disk too, and show it first on every new link. A starting replica that is shown a higher mark than it holds is damaged,
+and the rule for two damaged disks then voids the epochs. Replicas that start together wait for a spender, however long that takes. `docs/protocol/ledger.md` says who must still all forget together.
+
+**What no design can close.** If every machine that saw a spend goes back to before it, the fleet is in a state that it really was in, and must act as it would have then. Voiding at every restart of two replicas would close it,
+and would turn each power cut into an outage of up to an hour.
+
+**Tried and dropped.**
+- Spenders showed all three marks, and replicas passed them on. At seed 5217 of the simulation, a shard that had lost all three disks then no longer looked new, voided nothing, and accepted a token twice. A shown mark now only sets the damage.
+- Waiting a fixed time for spenders. It fails in the likeliest case, a whole site that comes back with the ledger first.
+- Storing the marks in the controller. It would add a party that must forget, a second later than the gateways' own disks do, and would make a restart wait for the log.
+
+**Tests.** `ledger.TestTwoDisksThatGoBackTogetherAcceptNothingTwice`, in which only a stopped gateway's disk knows. The simulation rolls back any disks that spenders saw further on, and has two more weakened rules.
+The drill's broken build that keeps spends only in memory had to stop raising its mark too, or the spenders gave it away.
+
+**Costs.** 8 bytes a ballot, and one small synced write a second on each busy gateway and issuer. A shard with two or three starting replicas votes up to 0.4 s later. A new dialect of the ledger's link, which falls back for earlier releases.
