@@ -15,7 +15,7 @@ and would turn each power cut into an outage of up to an hour.
 - Waiting a fixed time for spenders. It fails in the likeliest case, a whole site that comes back with the ledger first.
 - Storing the marks in the controller. It would add a party that must forget, a second later than the gateways' own disks do, and would make a restart wait for the log.
 
-**Tests.** `ledger.TestTwoDisksThatGoBackTogetherAcceptNothingTwice`, in which only a stopped gateway's disk knows. The simulation rolls back any disks that spenders saw further on, and has two more weakened rules.
+**Tests.** `ledger.TestDisksThatGoBackTogetherAcceptNothingTwice`, in which only a stopped gateway's disk knows. The simulation rolls back any disks that spenders saw further on, and has two more weakened rules.
 The drill's broken build that keeps spends only in memory had to stop raising its mark too, or the spenders gave it away.
 
 **Costs.** 8 bytes a ballot, and one small synced write a second on each busy gateway and issuer. A shard with two or three starting replicas votes up to 0.4 s later. A new dialect of the ledger's link, which falls back for earlier releases.

@@ -47,6 +47,13 @@ func (a *attempt) vote(b *link.Batch, replica int, v core.Verdict, runs core.Run
 	a.mu.Unlock()
 }
 
+// open reports whether the attempt has yet to end.
+func (a *attempt) open() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.done != nil
+}
+
 func (a *attempt) endAndUnlock(b *link.Batch) {
 	done, tally := a.done, a.tally
 	a.done = nil

@@ -137,11 +137,11 @@ func (r *rig) wipe(replica *ledgertest.Replica) {
 func (r *rig) snapshot(replica *ledgertest.Replica) (restore func()) {
 	replica.Stop()
 	defer r.restart(replica)
-	return r.liveSnapshot(replica)
+	return r.copyDisk(replica)
 }
 
-// liveSnapshot is snapshot for a replica that is idle, or stopped.
-func (r *rig) liveSnapshot(replica *ledgertest.Replica) (restore func()) {
+// copyDisk is snapshot for a replica that is stopped.
+func (r *rig) copyDisk(replica *ledgertest.Replica) (restore func()) {
 	saved := r.TempDir()
 	r.must(os.CopyFS(saved, os.DirFS(string(replica.Config.DataDir))))
 	return func() {

@@ -73,6 +73,27 @@ func TestPausedReplicas(t *testing.T) {
 	valves[1].Unlock()
 }
 
+func TestASpendOutwaitsSlowReplicas(t *testing.T) {
+	r := start(t, 1)
+	r.replicas[2].Stop()
+	cfg := ledger.ClientConfig{Shards: slices.Clone(r.Client.Shards), DigestKeys: r.Client.DigestKeys}
+	slow := r.valve(cfg.Shards[0].Replicas[0].Addr)
+	cfg.Shards[0].Replicas[0].Addr = slow.addr
+	r.gateway = r.connect(mtls.Gateway, cfg)
+	// On a starved machine a link may be down just then, and the spend is not tried.
+	for err := ledger.ErrNotTried; errors.Is(err, ledger.ErrNotTried); {
+		r.spend(first, 1)
+		slow.Lock()
+		result := make(chan error, 1)
+		r.gateway.Start(nil, first, newToken(), func(_ *link.Batch, err error) { result <- err })
+		r.eventually("stopped sending spends", func() bool { return !r.gateway.Reachable() })
+		slow.Unlock()
+		if err = <-result; err != nil && !errors.Is(err, ledger.ErrNotTried) {
+			t.Fatalf("the token was lost: %v", err)
+		}
+	}
+}
+
 // Votes carry no IDs, so each must meet its own spend however many are under way.
 func TestVotesMeetTheirSpends(t *testing.T) {
 	r := start(t, 1)

@@ -15,8 +15,8 @@ import (
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
-// Only the gateway's disk knows of the spends, and the gateway starts last.
-func TestTwoDisksThatGoBackTogetherAcceptNothingTwice(t *testing.T) {
+// All three go back, so only the gateway's disk knows of the spends, and the gateway starts last.
+func TestDisksThatGoBackTogetherAcceptNothingTwice(t *testing.T) {
 	r := start(t, 1)
 	a, b, c := r.replicas[0], r.replicas[1], r.replicas[2]
 	dataDir := config.Path(t.TempDir())
@@ -31,11 +31,16 @@ func TestTwoDisksThatGoBackTogetherAcceptNothingTwice(t *testing.T) {
 	r.gateway.Close()
 	startGateway()
 	c.Stop()
-	restoreA, restoreB := r.liveSnapshot(a), r.liveSnapshot(b)
+	r.spend(first, 1)
+	a.Stop()
+	b.Stop()
+	restores := []func(){r.copyDisk(a), r.copyDisk(b), r.copyDisk(c)}
+	r.restart(a, b, c)
 	tokens := r.spend(first, 30)
 	r.gateway.Close()
-	restoreA()
-	restoreB()
+	for _, restore := range restores {
+		restore()
+	}
 	for _, replica := range r.replicas {
 		replica.Start()
 	}

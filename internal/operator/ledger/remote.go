@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,6 +15,8 @@ import (
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/server/serve"
 )
+
+var errNoAnswer = errors.New("no answer in time")
 
 // A remote is a client's link to one replica. Ballots come back in the order of
 // the spends, so neither carries an ID, and no spend needs a timer.
@@ -90,7 +93,7 @@ func (r *remote) connect(ctx context.Context) error {
 }
 
 // watch probes a quiet replica, and returns once the replica has said nothing for voteTimeout,
-// or owed an answer for twice that. That bounds both a spend's wait and the memory held for a
+// or owed an answer for twice that, unless a spend hangs on its vote. That bounds both a spend's wait and the memory held for a
 // paused replica. It counts ticks, so that its own pause is not blamed on another.
 func (r *remote) watch(ctx context.Context, l *link.Link) error {
 	r.mu.Lock()
@@ -105,13 +108,17 @@ func (r *remote) watch(ctx context.Context, l *link.Link) error {
 			r.backlog.answered(now.votes - before.votes)
 		}
 		r.backlog.tick(waiting, w.late)
+		needed := w.overdue() && slices.ContainsFunc(r.waiting, (*attempt).open)
 		r.mu.Unlock()
 		if probe {
 			l.Notify(nil, core.AppendSpends(nil, r.shard, nil))
 		}
 		r.late.Store(w.late > 0)
-		if w.overdue() {
-			return errors.New("no answer in time")
+		if w.overdue() && !needed || w.hopeless() {
+			return errNoAnswer
+		}
+		if w.mute() {
+			r.setVoting(false, errNoAnswer)
 		}
 		// The ticks of all links fall together, and so share one wake-up.
 		if sleep.For(ctx, watchInterval-time.Since(firstTick)%watchInterval) != nil {

@@ -7,6 +7,9 @@ const (
 	// While spends flow, their ballots show that it lives.
 	idleTicks     = 5
 	patienceTicks = int(voteTimeout / watchInterval)
+	// slowTicks is how long an overdue replica keeps its link while a spend hangs on its vote. It may
+	// have stored that spend, so giving up on a disk that is only slow would lose the token.
+	slowTicks = 6 * patienceTicks
 )
 
 var firstTick = time.Now()
@@ -45,4 +48,10 @@ func (w *watch) tick(now count, waiting int, voting bool) (probe bool) {
 	return probe
 }
 
-func (w *watch) overdue() bool { return w.silent >= patienceTicks || w.late >= 2*patienceTicks }
+// mute reports whether the replica should be sent no more spends until it has answered.
+func (w *watch) mute() bool { return w.silent >= patienceTicks }
+
+func (w *watch) overdue() bool { return w.mute() || w.late >= 2*patienceTicks }
+
+// hopeless reports whether even the spends that hang on the replica's vote should wait no longer.
+func (w *watch) hopeless() bool { return w.late >= slowTicks }

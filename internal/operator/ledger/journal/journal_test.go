@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"strings"
+	"syscall"
 	"testing"
 
 	"larchmere.example/blindlot/internal/operator/ledger/core"
@@ -353,3 +354,32 @@ func (d unsynced) Allocate(segment uint64, _ int) (File, error) {
 }
 
 func (unsyncedFile) Sync() error { return nil }
+
+// unreadable is a Disk on which one segment's reads fail.
+type unreadable struct {
+	Disk
+	segment uint64
+	err     error
+}
+
+func (d unreadable) Read(segment uint64, offset, n int, buf []byte) ([]byte, error) {
+	if segment == d.segment {
+		return nil, &os.PathError{Op: "read", Err: d.err}
+	}
+	return d.Disk.Read(segment, offset, n, buf)
+}
+
+func TestABadSectorIsDamageAndAWrongOwnerIsNot(t *testing.T) {
+	for failure, damaged := range map[error]bool{syscall.EIO: true, syscall.EACCES: false} {
+		config := configOf(copyOfFixture(t))
+		config.Disk = unreadable{config.Disk, 2, failure}
+		r := core.New(core.Config{Index: 1, Rand: rand.Reader})
+		j, _, err := Open(config, r)
+		if (err == nil) != damaged || r.State().Damaged != damaged {
+			t.Errorf("after %v: %v, and the state is %+v", failure, err, r.State())
+		}
+		if err == nil {
+			must(t, j.Close())
+		}
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"larchmere.example/blindlot/internal/operator/ledger/core"
 	"larchmere.example/blindlot/internal/operator/ledger/digestset"
@@ -84,6 +85,9 @@ func (j *Journal) check(numbers []uint64) (map[core.Epoch]int, error) {
 			j.state = r.state
 		}
 		switch {
+		case errors.Is(r.err, syscall.EIO):
+			// A bad sector. Any other failure, such as a wrong owner, leaves the journal as it is.
+			return nil, damage(fmt.Sprintf("segment %d cannot be read: %v", number, r.err))
 		case r.err != nil:
 			return nil, r.err
 		case r.end.Offset > 0 && (h.shard != j.config.Shard || int(h.index) != j.config.Index):
