@@ -4,13 +4,15 @@
 // An issuer sees who asks for tokens, when and how many. It signs blindly, so it
 // cannot recognise a token that is spent. It signs only for a valid JWT and under a
 // logged key, and all issuers together sign no more than an account's daily quota.
-// It stores only its keys: the quota lives in the ledger.
+// It stores its keys, and from a planned stop to the next start what accounts have paid
+// for and not had. The quota lives in the ledger.
 package issuer
 
 import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -79,7 +81,14 @@ func Run(ctx context.Context, c Config, env serve.Env) error {
 	if err != nil {
 		return err
 	}
-	s := newServer(env, logged{log, ring}, accounts, newQuota(spends, cmp.Or(c.DailyQuota, DefaultDailyQuota)))
+	quota := newQuota(spends, cmp.Or(c.DailyQuota, DefaultDailyQuota))
+	quota.inherit(string(c.DataDir))
+	defer func() {
+		if err := quota.bequeath(string(c.DataDir)); err != nil {
+			env.Log.Warn("cannot store the accounts' credit", "error", err)
+		}
+	}()
+	s := newServer(env, logged{log, ring}, accounts, quota)
 	env.Needs("account keys", accounts.Ready)
 	env.Needs("token key", func() error {
 		if !ring.Ready() {
@@ -121,6 +130,13 @@ func (l logged) latest() *manifest.Manifest {
 		return snapshot.Manifest()
 	}
 	return nil
+}
+
+func (l logged) witnessed() time.Time {
+	if snapshot := l.log.Latest(); snapshot != nil {
+		return snapshot.Time()
+	}
+	return time.Time{}
 }
 
 func (l logged) refresh(ctx context.Context) {

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"larchmere.example/blindlot/internal/operator/issuer/account"
 	"larchmere.example/blindlot/internal/operator/ledger"
@@ -28,6 +29,8 @@ const (
 	maxMisses = 128
 	// maxTallies bounds each of the two generations of remembered accounts.
 	maxTallies = 1 << 17
+	// ledgerPatience is how long a request waits for a spend. A later yes still goes to the account's credit.
+	ledgerPatience = 2 * time.Second
 )
 
 // A spender is the ledger.
@@ -51,6 +54,9 @@ func (d dayID) slot(j uint64) [32]byte {
 // one over the share that is free, however large the quota, and no issuer needs to
 // know how far another has got.
 type tally struct {
+	// number is the day's epoch.
+	number uint32
+	day    dayID
 	// daily is the quota, and slots how many slots it fills.
 	daily, slots uint64
 
@@ -60,6 +66,9 @@ type tally struct {
 	unsure        []uint64 // slots whose spend failed, and which may still be free
 	pending       int      // spends under way
 	credit        int      // tokens paid for and not yet signed
+	wanted        int      // tokens that requests are waiting for
+	// settled is closed, and replaced, whenever credit comes or a spend ends.
+	settled chan struct{}
 }
 
 // A tallyID tells apart the tallies of an account that changes class during a day. They
@@ -79,32 +88,57 @@ type quota struct {
 
 	mu          sync.Mutex
 	recent, old map[tallyID]*tally
+	// spare has the credit of the accounts whose tallies have gone.
+	spare credits
+
+	// inherited is the credit that the last run left, until the ledger has said whether it may be used.
+	inherited atomic.Pointer[bequest]
+	claiming  sync.Mutex
 }
 
 func newQuota(ledger spender, daily uint32) *quota {
 	return &quota{ledger: ledger, daily: daily, recent: map[tallyID]*tally{}}
 }
 
-func (q *quota) tally(day dayID, a account.Account) *tally {
-	id := tallyID{day, cmp.Or(a.DailyQuota, q.daily)}
+func (q *quota) tally(number uint32, a account.Account) *tally {
+	id := tallyID{dayOf(a.ID, number), cmp.Or(a.DailyQuota, q.daily)}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if t := q.recent[id]; t != nil {
-		return t
-	}
-	t := q.old[id]
+	q.spare.advance(number)
+	t := q.recent[id]
 	if t == nil {
-		t = newTally(uint64(id.daily))
+		if t = q.old[id]; t == nil {
+			t = newTally(number, id)
+		}
+		delete(q.old, id)
+		if len(q.recent) == maxTallies {
+			q.spare.collect(q.old)
+			q.recent, q.old = map[tallyID]*tally{}, q.recent
+		}
+		q.recent[id] = t
 	}
-	if len(q.recent) == maxTallies {
-		q.recent, q.old = map[tallyID]*tally{}, q.recent
+	if credit := q.spare.remove(id.day); credit > 0 {
+		t.add(credit)
 	}
-	q.recent[id] = t
 	return t
 }
 
-func newTally(daily uint64) *tally {
-	t := &tally{daily: daily, slots: (daily + slotSize - 1) / slotSize}
+// add gives the tally credit.
+func (t *tally) add(credit int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.credit += credit
+	t.wake()
+}
+
+func (t *tally) wake() {
+	close(t.settled)
+	t.settled = make(chan struct{})
+}
+
+func newTally(number uint32, id tallyID) *tally {
+	daily := uint64(id.daily)
+	t := &tally{number: number, day: id.day, daily: daily, slots: (daily + slotSize - 1) / slotSize, settled: make(chan struct{})}
 	t.start = rand.Uint64N(t.slots)
 	for t.stride == 0 || gcd(t.stride, t.slots) != 1 {
 		t.stride = 1 + rand.Uint64N(t.slots)
@@ -124,58 +158,91 @@ var (
 	errSearching = problem.New(problem.Overloaded, "the account's quota is nearly used up and the search for the rest goes on; ask again")
 )
 
+// A search is what one request's own spends have met. It is under its tally's lock.
+type search struct {
+	buying           bool
+	misses, failures int
+	failure          error
+}
+
 // take charges an account for up to n tokens, and returns how many it may have. The
 // error is nil if that is at least one.
-func (q *quota) take(ctx context.Context, epoch manifest.LedgerEpoch, a account.Account, n int) (int, error) {
-	day := dayOf(a.ID, epoch.Number)
-	t := q.tally(day, a)
-	var granted, misses, failures int
-	var failure error
-	for {
-		t.mu.Lock()
+//
+// It buys only what the spends under way will not cover, so requests that come together
+// leave less than one slot of credit between them.
+func (q *quota) take(ctx context.Context, epoch manifest.LedgerEpoch, a account.Account, n int) (granted int, err error) {
+	q.claimInherited(ctx, epoch)
+	t := q.tally(epoch.Number, a)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.wanted += n
+	defer func() { t.wanted -= n - granted }()
+	var s search
+	for patient := true; ; patient = t.await(ctx) {
 		fromCredit := min(n-granted, t.credit)
-		t.credit -= fromCredit
-		granted += fromCredit
-		var slots []uint64
+		t.credit, t.wanted, granted = t.credit-fromCredit, t.wanted-fromCredit, granted+fromCredit
+		if !patient {
+			s.failure = problem.LedgerUnavailable
+		}
 		// A failed spend is tried once more, on a slot that may lie on another shard.
-		if misses < maxMisses && failures < 2 && ctx.Err() == nil {
-			slots = t.next((n - granted + slotSize - 1) / slotSize)
+		if granted == n || !patient || s.misses >= maxMisses || s.failures >= 2 {
+			break
 		}
-		exhausted := t.walked == t.slots && len(t.unsure) == 0 && t.pending == 0
-		t.mu.Unlock()
-
-		switch {
-		case len(slots) > 0:
-		case granted > 0:
-			return granted, nil
-		case exhausted:
-			return 0, errQuota
-		case failure != nil:
-			return 0, problem.New(problem.LedgerUnavailable, "the quota cannot be charged: %s", problem.From(failure).Code)
-		default:
-			return 0, errSearching
-		}
-
-		results := q.spend(ctx, epoch, day, slots)
-		t.mu.Lock()
-		t.pending -= len(slots)
-		failed, won := 0, 0
-		for i, err := range results {
-			switch {
-			case err == nil:
-				won += int(min(slotSize, t.daily-slots[i]*slotSize))
-			case errors.Is(err, problem.TokenSpent):
-				misses++
-			default:
-				failure, failed = err, 1
-				t.unsure = append(t.unsure, slots[i])
+		if uncovered := min(n-granted, t.wanted-t.pending*slotSize); uncovered > 0 && !s.buying {
+			if slots := t.next((uncovered + slotSize - 1) / slotSize); len(slots) > 0 {
+				s.buying = true
+				go q.buy(ctx, epoch, t, slots, &s)
 			}
 		}
-		used := min(won, n-granted)
-		t.credit += won - used
-		t.mu.Unlock()
-		granted, failures = granted+used, failures+failed
+		if t.pending == 0 {
+			break
+		}
 	}
+	switch {
+	case granted > 0:
+		return granted, nil
+	case t.walked == t.slots && len(t.unsure) == 0 && t.pending == 0:
+		return 0, errQuota
+	case s.failure != nil:
+		return 0, problem.New(problem.LedgerUnavailable, "the quota cannot be charged: %s", problem.From(s.failure).Code)
+	}
+	return 0, errSearching
+}
+
+// await lets go of the tally until a spend has ended, and reports whether one did in time.
+func (t *tally) await(ctx context.Context) bool {
+	settled := t.settled
+	t.mu.Unlock()
+	defer t.mu.Lock()
+	select {
+	case <-settled:
+		return true
+	case <-time.After(ledgerPatience):
+	case <-ctx.Done():
+	}
+	return false
+}
+
+// buy spends slots, and adds those that it wins to the tally's credit.
+func (q *quota) buy(ctx context.Context, epoch manifest.LedgerEpoch, t *tally, slots []uint64, s *search) {
+	results := q.spend(ctx, epoch, t.day, slots)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.pending -= len(slots)
+	failed := 0
+	for i, err := range results {
+		switch {
+		case err == nil:
+			t.credit += int(min(slotSize, t.daily-slots[i]*slotSize))
+		case errors.Is(err, problem.TokenSpent):
+			s.misses++
+		default:
+			s.failure, failed = err, 1
+			t.unsure = append(t.unsure, slots[i])
+		}
+	}
+	s.buying, s.failures = false, s.failures+failed
+	t.wake()
 }
 
 // next returns up to n slots to try: new ones first, so that a dead shard does not
@@ -229,8 +296,5 @@ func (q *quota) probe(ctx context.Context, epoch manifest.LedgerEpoch) error {
 
 // refund returns tokens that were charged for and never signed.
 func (q *quota) refund(epoch manifest.LedgerEpoch, a account.Account, n int) {
-	t := q.tally(dayOf(a.ID, epoch.Number), a)
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.credit += n
+	q.tally(epoch.Number, a).add(n)
 }

@@ -36,6 +36,8 @@ const (
 type keySource interface {
 	// latest returns nil until one is known.
 	latest() *manifest.Manifest
+	// witnessed is when the witnesses cosigned that manifest. The true time is no earlier, whatever this machine's clock says.
+	witnessed() time.Time
 	refresh(ctx context.Context)
 	private(keys.Name) (*signer.Key, bool)
 }
@@ -94,7 +96,7 @@ func (s *server) serveTokens(w http.ResponseWriter, r *http.Request) {
 			s.refusals.WithLabelValues(problem.From(err).Detail).Inc()
 			w.Header().Set("WWW-Authenticate", "Bearer")
 		case problem.QuotaExceeded:
-			now := s.env.Now()
+			now := s.keys.witnessed()
 			w.Header().Set("Retry-After", strconv.Itoa(int(now.Truncate(day).Add(day).Sub(now).Seconds())+1))
 		case problem.Internal:
 			s.env.Log.Error("cannot sign", "error", err)
@@ -138,7 +140,7 @@ func (s *server) issue(w http.ResponseWriter, r *http.Request) error {
 	if !strings.EqualFold(scheme, "Bearer") {
 		return problem.New(problem.Unauthorized, "missing")
 	}
-	who, err := s.accounts.Verify(r.Context(), strings.TrimSpace(credential), s.env.Now())
+	who, err := s.verify(r.Context(), strings.TrimSpace(credential))
 	if err != nil {
 		return err
 	}
@@ -176,6 +178,21 @@ func (s *server) issue(w http.ResponseWriter, r *http.Request) error {
 	w.WriteHeader(status)
 	_, _ = w.Write(reply) // a lost reply costs the account some quota
 	return nil
+}
+
+// verify checks an account's JWT. Phones take a refusal as final, so this machine's clock alone never makes one.
+func (s *server) verify(ctx context.Context, jwt string) (account.Account, error) {
+	now, witnessed := s.env.Now(), s.keys.witnessed()
+	if now.Before(witnessed) {
+		now = witnessed
+	}
+	who, err := s.accounts.Verify(ctx, jwt, now)
+	if account.Expired(err) {
+		if _, err := s.accounts.Verify(ctx, jwt, witnessed); !account.Expired(err) {
+			return who, problem.New(problem.Unavailable, "the account's token has expired by this issuer's clock, and not by the witnesses'")
+		}
+	}
+	return who, err
 }
 
 // sign signs as many of a request's first entries as the quota covers. Today's quota pays
@@ -234,12 +251,12 @@ func (s *server) resolveNow(runs []token.Run) ([]job, manifest.LedgerEpoch, erro
 	if err != nil {
 		return nil, manifest.LedgerEpoch{}, err
 	}
-	epoch, err := quotaEpoch(m, s.env.Now())
+	epoch, err := quotaEpoch(m, s.keys.witnessed())
 	return jobs, epoch, err
 }
 
-// quotaEpoch returns the open quota epoch nearest to today, so that an issuer whose
-// clock is wrong still serves. A day's quota can be had only once, whenever that is.
+// quotaEpoch returns the open quota epoch nearest to today, which may not be open
+// yet while the controller is behind. A day's quota can be had only once, whenever that is.
 func quotaEpoch(m *manifest.Manifest, now time.Time) (manifest.LedgerEpoch, error) {
 	today := now.Unix() / int64(day/time.Second)
 	distance := func(e manifest.LedgerEpoch) int64 { return max(today-int64(e.Number), int64(e.Number)-today) }

@@ -65,6 +65,7 @@ type fixture struct {
 }
 
 func (f *fixture) latest() *manifest.Manifest { return f.seen }
+func (f *fixture) witnessed() time.Time       { return time.Now() }
 func (f *fixture) refresh(context.Context)    { f.seen = f.logged }
 
 func (f *fixture) private(name keys.Name) (*signer.Key, bool) {
@@ -211,6 +212,30 @@ func TestDirectory(t *testing.T) {
 	newFixture(t, 1).publicHandler().ServeHTTP(w, httptest.NewRequest(http.MethodGet, token.DirectoryPath, nil))
 	if body := w.Body.String(); strings.Count(body, `"token-key"`) != 1 || !strings.Contains(body, base64.URLEncoding.EncodeToString(publicKey(2).Bytes())) {
 		t.Error(body)
+	}
+}
+
+func TestAWrongClockSignsNobodyOut(t *testing.T) {
+	minter := account.NewMinter([32]byte{2})
+	for _, c := range []struct {
+		clockError, life time.Duration
+		want             int
+	}{{2 * time.Hour, time.Hour, 503}, {-2 * time.Hour, time.Hour, 200}, {2 * time.Hour, -time.Hour, 401}, {-2 * time.Hour, -time.Hour, 401}} {
+		f := newFixture(t, 16)
+		f.env.Now = func() time.Time { return time.Now().Add(c.clockError) }
+		f.bearer = "Bearer " + must(minter.Mint("ada", time.Now().Add(c.life)))
+		if status, _, err := f.obtain(2, 1); status != c.want {
+			t.Errorf("%+v: status %d, %v", c, status, err)
+		}
+	}
+}
+
+func TestAWrongClockSpendsNoOtherDaysQuota(t *testing.T) {
+	f, today := newFixture(t, 16), uint32(time.Now().Unix()/86400)
+	f.seen.Ledger = []manifest.LedgerEpoch{{Kind: manifest.Quota, Number: today}, {Kind: manifest.Quota, Number: today + 2}}
+	f.env.Now = func() time.Time { return time.Now().Add(2 * day) }
+	if _, epoch, err := f.resolveNow(must(token.ParseRuns(must(token.NewRequest(publicKey(2), 1)).Body(), true))); epoch.Number != today {
+		t.Errorf("day %d is charged to %d: %v", today, epoch.Number, err)
 	}
 }
 

@@ -76,8 +76,13 @@ const (
 // unauthorized is a refusal whose detail is one of a few fixed reasons, fit for a metric's label.
 func unauthorized(reason string) error { return problem.New(problem.Unauthorized, "%s", reason) }
 
+// Expired reports whether Verify refused a token for its age.
+func Expired(err error) bool {
+	return errors.Is(err, problem.Unauthorized) && problem.From(err).Detail == "expired"
+}
+
 // Verify returns the account that a JWT vouches for. Its errors are problem.Unauthorized,
-// with the reason as their detail, or problem.Unavailable while no keys are known.
+// with the reason as their detail, or problem.Unavailable if the provider's keys are needed and cannot be read.
 func (v *Verifier) Verify(ctx context.Context, raw string, now time.Time) (Account, error) {
 	if len(raw) > maxTokenSize {
 		return Account{}, unauthorized("too-long")
@@ -86,14 +91,11 @@ func (v *Verifier) Verify(ctx context.Context, raw string, now time.Time) (Accou
 	if err != nil {
 		return Account{}, unauthorized("malformed-or-other-algorithm")
 	}
-	keys, err := v.find(ctx, parsed.Headers[0])
-	if err != nil {
-		return Account{}, err
-	}
 	var registered jwt.Claims
 	var all claims
-	if !slices.ContainsFunc(keys, func(k jose.JSONWebKey) bool { return parsed.Claims(k.Key, &registered, &all) == nil }) {
-		return Account{}, unauthorized("bad-signature")
+	err = v.authenticate(ctx, parsed.Headers[0], func(k jose.JSONWebKey) bool { return parsed.Claims(k.Key, &registered, &all) == nil })
+	if err != nil {
+		return Account{}, err
 	}
 	switch err := registered.ValidateWithLeeway(jwt.Expected{Issuer: v.config.Issuer, Time: now}, clockLeeway); {
 	case errors.Is(err, jwt.ErrInvalidIssuer):

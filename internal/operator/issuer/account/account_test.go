@@ -5,6 +5,8 @@ import (
 	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/rsa"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
@@ -15,6 +17,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -126,6 +129,40 @@ func FuzzVerify(f *testing.F) {
 	})
 }
 
+func trust(v *Verifier, provider *httptest.Server) {
+	v.client.Transport.(*http.Transport).TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool()}
+	v.client.Transport.(*http.Transport).TLSClientConfig.RootCAs.AddCert(provider.Certificate())
+}
+
+func TestKeysAreNotReadOverAConnectionThatMayHaveDied(t *testing.T) {
+	var callers sync.Map
+	provider := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if _, used := callers.LoadOrStore(r.RemoteAddr, true); used {
+			<-r.Context().Done()
+		}
+		w.Write(must(NewMinter([32]byte{1}).JWKS()))
+	}))
+	defer provider.Close()
+	v := must(NewVerifier(Config{Issuer: DevelopmentIssuer, Rules: Rules{Audience: DevelopmentAudience}, JWKSURL: provider.URL}, quiet))
+	trust(v, provider)
+	for range 2 {
+		if err := v.refresh(t.Context(), 0); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestAPointerStepsIntoLists(t *testing.T) {
+	c := claims{"identities": []any{map[string]any{"provider": "Guest"}}, "byNumber": map[string]any{"0": "Guest"}}
+	for pointer, want := range map[string]bool{
+		"/identities/0/provider": true, "/byNumber/0": true, "/identities/1/provider": false, "/identities/-1/provider": false, "/identities/-": false,
+	} {
+		if c.meet(pointer, []any{"Guest"}) != want {
+			t.Errorf("%s: want %v", pointer, want)
+		}
+	}
+}
+
 func TestKeysFollowTheProvider(t *testing.T) {
 	var served atomic.Pointer[Minter]
 	var fetches atomic.Int32
@@ -138,7 +175,7 @@ func TestKeysFollowTheProvider(t *testing.T) {
 	}))
 	defer provider.Close()
 	v := must(NewVerifier(Config{Issuer: DevelopmentIssuer, Rules: Rules{Audience: DevelopmentAudience}, JWKSURL: provider.URL}, quiet))
-	v.client.Transport = provider.Client().Transport
+	trust(v, provider)
 	first, second := NewMinter([32]byte{1}), NewMinter([32]byte{2})
 	second.key.KeyID = "second"
 	expect := func(m *Minter, want error, wantFetches int32) {
@@ -154,7 +191,7 @@ func TestKeysFollowTheProvider(t *testing.T) {
 	expect(second, problem.Unauthorized, 2)
 	read := v.loaded.Load()
 	later(nil)
-	expect(second, problem.Unauthorized, 3)
+	expect(second, problem.Unavailable, 3)
 	expect(first, nil, 3)
 	if v.loaded.Load() != read {
 		t.Error("a failed read made the keys look fresh")

@@ -41,8 +41,14 @@ type Verifier struct {
 	loaded atomic.Pointer[time.Time]
 
 	mu      sync.Mutex
-	started time.Time     // of the last refresh
-	done    chan struct{} // closed when that one ends
+	started time.Time // of the last refresh
+	last    *reading
+}
+
+// A reading is one try at the provider's keys. err is set before done is closed.
+type reading struct {
+	done chan struct{}
+	err  error
 }
 
 // NewVerifier returns a Verifier. A key file must be readable at once, whereas a URL
@@ -56,6 +62,8 @@ func NewVerifier(c Config, log *slog.Logger) (*Verifier, error) {
 	}
 	v := &Verifier{config: c, log: log, client: &http.Client{
 		Timeout: fetchTimeout,
+		// Reads are rare, and a connection that has gone silent would fail them all.
+		Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true},
 		CheckRedirect: func(r *http.Request, via []*http.Request) error {
 			if r.URL.Scheme != "https" || len(via) > 5 {
 				return errors.New("redirected too often, or away from https")
@@ -76,9 +84,8 @@ func NewVerifier(c Config, log *slog.Logger) (*Verifier, error) {
 func (v *Verifier) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		wait := v.config.Refresh.Or(defaultRefresh)
-		v.refresh(ctx, min(wait, minRefreshGap))
-		if v.Ready() != nil {
-			wait = minRefreshGap
+		if v.refresh(ctx, min(wait, minRefreshGap)) != nil {
+			wait = min(wait, minRefreshGap)
 		}
 		_ = sleep.For(ctx, wait)
 	}
@@ -95,34 +102,43 @@ func (v *Verifier) Ready() error {
 // KeysAge returns how long it is since the provider's keys were last read.
 func (v *Verifier) KeysAge() time.Duration { return time.Since(*v.loaded.Load()) }
 
-// refresh reads the keys, or waits for a read that began less than gap ago.
-func (v *Verifier) refresh(ctx context.Context, gap time.Duration) {
+// refresh reads the keys, or waits for a read that began less than gap ago, and returns how that went.
+func (v *Verifier) refresh(ctx context.Context, gap time.Duration) error {
 	v.mu.Lock()
-	if v.done == nil || time.Since(v.started) >= gap {
-		done := make(chan struct{})
-		v.started, v.done = time.Now(), done
+	if v.last == nil || time.Since(v.started) >= gap {
+		r := &reading{done: make(chan struct{})}
+		v.started, v.last = time.Now(), r
 		go func() {
-			defer close(done)
-			if err := v.load(); err != nil {
-				v.log.Warn("cannot read the identity provider's keys", "error", err)
+			defer close(r.done)
+			if r.err = v.load(); r.err != nil {
+				v.log.Warn("cannot read the identity provider's keys", "error", r.err)
 			}
 		}()
 	}
-	done := v.done
+	last := v.last
 	v.mu.Unlock()
 	select {
-	case <-done:
+	case <-last.done:
+		return last.err
 	case <-ctx.Done():
+		return ctx.Err()
 	}
 }
 
-// find returns the keys that may have signed a token with this header.
-func (v *Verifier) find(ctx context.Context, header jose.Header) ([]jose.JSONWebKey, error) {
-	if found := v.matching(header); len(found) > 0 {
-		return found, nil
+// authenticate returns nil if one of the provider's keys passes the test. If none of those at hand does, the provider
+// may have a new one, so the token counts as forged only if the latest try at its keys succeeded.
+func (v *Verifier) authenticate(ctx context.Context, header jose.Header, signed func(jose.JSONWebKey) bool) error {
+	if slices.ContainsFunc(v.matching(header), signed) {
+		return nil
 	}
-	v.refresh(ctx, minRefreshGap)
-	return v.matching(header), v.Ready()
+	err := v.refresh(ctx, minRefreshGap)
+	switch {
+	case err != nil:
+		return problem.New(problem.Unavailable, "the identity provider's keys cannot be read")
+	case slices.ContainsFunc(v.matching(header), signed):
+		return nil
+	}
+	return unauthorized("bad-signature")
 }
 
 func (v *Verifier) matching(header jose.Header) (found []jose.JSONWebKey) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -113,14 +114,24 @@ func (c claims) meet(name string, values []any) bool {
 
 var unescapePointer = strings.NewReplacer("~1", "/", "~0", "~")
 
+// stepInto takes one step of a JSON Pointer (RFC 6901), and returns nil if there is no such member.
+func stepInto(value any, step string) any {
+	if list, ok := value.([]any); ok {
+		if i, err := strconv.Atoi(step); err == nil && i >= 0 && i < len(list) {
+			return list[i]
+		}
+	}
+	object, _ := value.(map[string]any)
+	return object[unescapePointer.Replace(step)]
+}
+
 // members returns a claim's value, or the members of one that has several.
 func (c claims) members(name string) (members []any) {
 	value := c[name]
 	if pointer, nested := strings.CutPrefix(name, "/"); nested {
 		value = map[string]any(c)
 		for step := range strings.SplitSeq(pointer, "/") {
-			object, _ := value.(map[string]any)
-			value = object[unescapePointer.Replace(step)]
+			value = stepInto(value, step)
 		}
 	}
 	if list, ok := value.([]any); ok {

@@ -1,0 +1,89 @@
+package issuer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"larchmere.example/blindlot/internal/operator/issuer/account"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+// slowLedger takes its time over each spend.
+type slowLedger struct {
+	memoryLedger
+	delay time.Duration
+}
+
+func (l *slowLedger) Spend(ctx context.Context, e manifest.LedgerEpoch, signed [32]byte) error {
+	time.Sleep(l.delay)
+	return l.memoryLedger.Spend(ctx, e, signed)
+}
+
+func takeAll(t *testing.T, q *quota, n int) {
+	t.Helper()
+	if got, err := q.take(t.Context(), someDay, ada, n); got != n {
+		t.Errorf("got %d of %d tokens: %v", got, n, err)
+	}
+}
+
+func slots() int { return slotSize }
+
+func TestRequestsThatComeTogetherLeaveLessThanASlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &slowLedger{delay: time.Millisecond}
+		q := newQuota(l, DefaultDailyQuota)
+		var requests sync.WaitGroup
+		for range 125 {
+			requests.Go(func() { takeAll(t, q, 1) })
+		}
+		requests.Wait()
+		if lost := DefaultDailyQuota - 125 - drain(t, slots, newQuota(l, DefaultDailyQuota)); lost >= slotSize {
+			t.Errorf("a crash cost the account %d tokens", lost)
+		}
+	})
+}
+
+func TestAYesThatComesTooLateIsKeptAsCredit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := newQuota(&slowLedger{delay: 2 * ledgerPatience}, 256)
+		if _, err := q.take(t.Context(), someDay, ada, 256); !errors.Is(err, problem.LedgerUnavailable) {
+			t.Errorf("got %v", err)
+		}
+		time.Sleep(2 * ledgerPatience)
+		takeAll(t, q, 256)
+	})
+}
+
+func TestABusyIssuerKeepsAnAccountsCredit(t *testing.T) {
+	q := newQuota(new(memoryLedger), slotSize)
+	takeAll(t, q, 1)
+	for i := range 2*maxTallies + 1 {
+		q.tally(someDay.Number, account.Account{ID: account.ID(fmt.Sprint(i))})
+	}
+	takeAll(t, q, slotSize-1)
+}
+
+func TestCreditOutlastsAPlannedStopAndIsGivenOnce(t *testing.T) {
+	l, dir, copied := new(memoryLedger), t.TempDir(), t.TempDir()
+	restart := func(dir string) int {
+		q := newQuota(l, slotSize)
+		q.inherit(dir)
+		n, _ := q.take(t.Context(), someDay, ada, slotSize)
+		return n
+	}
+	q := newQuota(l, slotSize)
+	takeAll(t, q, 1)
+	if err := errors.Join(q.bequeath(dir), os.CopyFS(copied, os.DirFS(dir))); err != nil {
+		t.Fatal(err)
+	}
+	if first, again := restart(dir), restart(copied); first != slotSize-1 || again != 0 {
+		t.Errorf("the next run gave %d tokens, and one on a copy of the disk %d", first, again)
+	}
+}
