@@ -11,6 +11,7 @@ import (
 
 	"larchmere.example/blindlot/internal/audit/monitor"
 	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/deploy/provision"
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/server/mirror"
 	"larchmere.example/blindlot/internal/verify/manifest"
@@ -41,7 +42,7 @@ func newestSnapshot(ctx context.Context, configFile string) (*view.Snapshot, err
 	if err != nil {
 		return nil, err
 	}
-	s, err := monitor.Newest(ctx, shipped)
+	s, err := monitor.Newest(ctx, shipped, provision.RelaysAuthority(configFile))
 	if err != nil {
 		return nil, err
 	}

@@ -85,8 +85,13 @@ func best(offers []*offer) []*offer {
 }
 
 // Newest asks the relays for the log's newest manifest, with the trust root in force.
-func Newest(ctx context.Context, shipped *trustroot.Root) (*view.Snapshot, error) {
-	client := newClient(shipped)
+// If the shipped root names the relays' TLS authorities, it also trusts later ones that it is given, in PEM.
+func Newest(ctx context.Context, shipped *trustroot.Root, laterAuthorities ...[]byte) (*view.Snapshot, error) {
+	dialling := *shipped
+	if dialling.TLSRoots != "" {
+		dialling.TLSRoots += "\n" + string(slices.Concat(laterAuthorities...))
+	}
+	client := newClient(&dialling)
 	defer client.CloseIdleConnections()
 	offers := askRelays(ctx, client, shipped)
 	if good := best(offers); len(good) > 0 {

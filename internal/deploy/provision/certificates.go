@@ -81,6 +81,7 @@ func (c *certifier) authorityFile(p Party) []byte {
 		r := c.register
 		if p != c.party {
 			r = c.decodeRegister(p, c.existing(publicFile(p, registerFile)))
+			c.applyTopology(p, r)
 		}
 		c.authorityFiles[p] = slices.Concat(c.public(p, caFile), r.removed().PEM())
 	}

@@ -1,6 +1,8 @@
 package provision
 
 import (
+	"fmt"
+
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/deploy/topology"
 )
@@ -24,8 +26,12 @@ func (j *job) isDevelopment() bool {
 
 // MarkDevelopment marks every copy of the first trust root in a development
 // cluster's folder, and changes nothing else. The first release left them unmarked.
+// It refuses any other folder, since the mark is for good and waives what protects users.
 func MarkDevelopment(f Folder, t *topology.Topology) error {
-	return run(f, t, App, Options{allParties: true}, func(j *job) {
+	if !(&job{folder: f, topology: t}).isDevelopment() {
+		return fmt.Errorf("%s belongs to a production fleet, and was left as it is: choose another folder for a development cluster", f)
+	}
+	return run(f, t, App, Options{}, func(j *job) {
 		j.markDevelopment(publicFile(App, trustRootFile))
 		j.markDevelopment(deviceFile)
 		for _, m := range t.Machines {

@@ -3,6 +3,7 @@ package provision
 import (
 	"cmp"
 	"errors"
+	"os"
 	"path/filepath"
 
 	"larchmere.example/blindlot/internal/base/config"
@@ -42,6 +43,17 @@ func (f Folder) Device() string { return f.Path(deviceFile) }
 
 // FirstRoot is the path of the first trust root, of which every party has a copy.
 func (f Folder) FirstRoot() string { return f.Path(publicFile(App, trustRootFile)) }
+
+// RelaysAuthority returns the relays' present TLS authorities, in PEM, if rootFile is a folder's Device or FirstRoot.
+// The first trust root names only their first, and is the one under which every later root can be checked.
+func RelaysAuthority(rootFile string) []byte {
+	dir := filepath.Dir(rootFile)
+	if filepath.Base(rootFile) == trustRootFile {
+		dir = filepath.Join(dir, "..", "..")
+	}
+	data, _ := os.ReadFile(Folder(dir).Path(publicFile(Relays, caFile))) // a file that lies elsewhere has none
+	return data
+}
 
 // Config is the path of a machine's config.
 func (f Folder) Config(machine string) string { return f.Path(machineFile(machine, configFile)) }

@@ -3,7 +3,9 @@ package provision
 import (
 	"crypto/tls"
 	"fmt"
+	"maps"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -28,6 +30,8 @@ type registration struct {
 	RemovedUntil time.Time `json:"removed_until,omitzero"`
 }
 
+func (r registration) removed() bool { return !r.RemovedUntil.IsZero() }
+
 func registerKey(role mtls.Role, name string) string { return string(role) + "/" + name }
 
 // updateRegister brings the party's register in line with the topology.
@@ -36,32 +40,69 @@ func (j *job) updateRegister() register {
 	if len(r) == 0 {
 		r = j.registerOfFolders()
 	}
-	present := map[string]bool{}
+	if j.party == Operator {
+		j.checkReplicaNames(r)
+	}
+	before := maps.Clone(r)
+	j.applyTopology(j.party, r)
 	for _, m := range j.topology.Machines {
 		if partyOf(m) != j.party {
 			continue
 		}
 		key := registerKey(m.Role, m.Name)
-		present[key] = true
-		entry, known := r[key]
-		if known && m.Generation > entry.Replaced {
-			entry.Generation++
+		entry := r[key]
+		// A machine that was replaced before it was registered has the generation of its predecessor.
+		if m.Generation > 0 && entry.Generation == 0 {
+			entry.Generation, entry.Replaced = 1, m.Generation
 		}
-		if !entry.RemovedUntil.IsZero() {
-			j.note(fmt.Sprintf("%s was removed earlier. It comes back with a new key, and its old certificates stay refused", m.Name))
-		}
-		r[key] = registration{Generation: entry.Generation, Replaced: max(entry.Replaced, m.Generation)}
+		r[key] = entry
 	}
-	for key, entry := range r {
-		if present[key] || !entry.RemovedUntil.IsZero() {
-			continue
-		}
+	for _, key := range slices.Sorted(maps.Keys(r)) {
 		_, name, _ := strings.Cut(key, "/")
-		r[key] = registration{entry.Generation + 1, entry.Replaced, j.lastExpiry(name)}
-		j.note(fmt.Sprintf("%s has left the topology. Each server refuses it once it has its new folder", name))
+		switch was, is := before[key].removed(), r[key].removed(); {
+		case was && !is:
+			j.note(fmt.Sprintf("%s was removed earlier. It comes back with a new key, and its old certificates stay refused", name))
+		case is && !was:
+			j.note(fmt.Sprintf("%s has left the topology. Each server refuses it once it has its new folder", name))
+		}
 	}
 	j.writeJSON(publicFile(j.party, registerFile), r)
 	return r
+}
+
+// applyTopology raises the generation of each machine in p's register that has been replaced or removed since.
+// Another party does the same with its copy, so that its servers refuse that machine whichever party provisions first.
+func (j *job) applyTopology(p Party, r register) {
+	for key, entry := range r {
+		role, name, _ := strings.Cut(key, "/")
+		m, err := j.topology.Machine(name)
+		present := err == nil && string(m.Role) == role && partyOf(m) == p
+		switch {
+		case present && entry.removed():
+			// The topology counts the replacements of a name that returns from the start.
+			r[key] = registration{Generation: entry.Generation, Replaced: m.Generation}
+		case present && m.Generation > entry.Replaced:
+			r[key] = registration{Generation: entry.Generation + 1, Replaced: m.Generation}
+		case !present && !entry.removed():
+			r[key] = registration{entry.Generation + 1, entry.Replaced, j.lastExpiry(name)}
+		}
+	}
+}
+
+// checkReplicaNames refuses a new name in a shard that exists. A replica's number is its name's rank, and is on every disk of the shard.
+func (j *job) checkReplicaNames(r register) {
+	for _, shard := range j.topology.Shards() {
+		var added []string
+		replicas := j.topology.Replicas(shard)
+		for _, m := range replicas {
+			if entry, known := r[registerKey(m.Role, m.Name)]; !known || entry.removed() {
+				added = append(added, m.Name)
+			}
+		}
+		if len(added) > 0 && len(added) < len(replicas) {
+			j.check(fmt.Errorf(`%s could never join shard %d, whose replicas keep their names: put the old name back, and use "topology replace"`, added[0], shard))
+		}
+	}
 }
 
 // registerOfFolders starts a register from the machines' folders, which are all
@@ -75,8 +116,7 @@ func (j *job) registerOfFolders() register {
 		}
 		role, found := strings.CutPrefix(strings.TrimSpace(string(j.existing(machineFile(folder.Name(), roleFile)))), "ROLE=")
 		if found && partyOf(topology.Machine{Name: folder.Name(), Role: mtls.Role(role)}) == j.party {
-			m, _ := j.topology.Machine(folder.Name()) // One that has left has no generation.
-			r[registerKey(mtls.Role(role), folder.Name())] = registration{Replaced: m.Generation}
+			r[registerKey(mtls.Role(role), folder.Name())] = registration{}
 		}
 	}
 	return r

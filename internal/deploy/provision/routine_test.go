@@ -56,15 +56,16 @@ func admits(server, client *mtls.Identity) bool {
 	return tls.Server(near, server.ServerConfig()).Handshake() == nil
 }
 
+func production() *topology.Topology {
+	top := topology.Standard("test", topology.Size{Seats: 3})
+	top.Spread([]string{"a.internal", "b.internal", "c.internal"}, 7000)
+	top.Rehost(mtls.Relay, []string{"relays.example"}, 7000)
+	top.Rehost(mtls.Witness, strings.Fields("w1 w2 w3 w4 w5 w6 w7"), 7000)
+	top.Accounts = &topology.Accounts{Issuer: "i", Rules: account.Rules{Audience: "a"}, JWKSURL: "https://accounts.example/jwks"}
+	return top
+}
+
 func TestProductionRefusesDevelopmentDefaults(t *testing.T) {
-	production := func() *topology.Topology {
-		top := topology.Standard("test", topology.Size{Seats: 3})
-		top.Spread([]string{"a.internal", "b.internal", "c.internal"}, 7000)
-		top.Rehost(mtls.Relay, []string{"relays.example"}, 7000)
-		top.Rehost(mtls.Witness, strings.Fields("w1 w2 w3 w4 w5 w6 w7"), 7000)
-		top.Accounts = &topology.Accounts{Issuer: "i", Rules: account.Rules{Audience: "a"}, JWKSURL: "https://accounts.example/jwks"}
-		return top
-	}
 	for want, spoil := range map[string]func(*topology.Topology){
 		`"accounts" is missing`:     func(top *topology.Topology) { top.Accounts = nil },
 		"relay-1 shares the host":   func(top *topology.Topology) { top.Rehost(mtls.Relay, []string{"A.internal."}, 7000) },

@@ -1,0 +1,36 @@
+package e2e
+
+import (
+	"strings"
+	"testing"
+
+	"larchmere.example/blindlot/internal/server/mtls"
+)
+
+func TestReplacingAPublicMachineSaysThatPhonesMustBeTold(t *testing.T) {
+	f := prepareFleet(t, 1)
+	for _, c := range []struct {
+		machine, host string
+		want          bool
+	}{{"issuer-1", "127.0.0.2", true}, {"relay-1", "127.0.0.2", true}, {"issuer-2", "", false}, {"gateway-1", "127.0.0.2", false}} {
+		if said := succeed(t, "topology", "replace", "--topology", f.Topology(), "--host", c.host, c.machine); strings.Contains(said, "trust root") != c.want {
+			t.Errorf("%+v: %s", c, said)
+		}
+	}
+}
+
+func TestTheAppTeamReachesRelaysUnderANewAuthority(t *testing.T) {
+	takeTurn(t)
+	f := startFleet(t, 1)
+	f.provision("rotate", "--party", "relays", "--key", "tls")
+	f.provision("activate", "--party", "relays", "--key", "tls")
+	for _, relay := range f.processes(mtls.Relay) {
+		f.kill(relay.Name)
+		argv := relay.Argv
+		spawn(t, command(t.Context(), argv[1:]...), f.Path("logs", relay.Name+".log"))
+	}
+	eventually(t, func() error {
+		r := run("trust-root", "show", "--config", f.Device())
+		return unless(r.code == 0, "trust-root show: %s", r.stderr)
+	})
+}
