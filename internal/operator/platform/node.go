@@ -75,7 +75,7 @@ func (s *seat) runNode(ctx context.Context, image *Image) error {
 			*h = api.SeatHealth{Seat: h.Seat, Addr: h.Addr, Running: measurement}
 		}
 	})
-	if boot.TLS, err = s.nodeTLS(); err != nil {
+	if boot.TLS, err = s.bootTLS(); err != nil {
 		return err
 	}
 	if err := s.mayQuote(); err != nil {
@@ -92,7 +92,7 @@ func (s *seat) runNode(ctx context.Context, image *Image) error {
 	if err := n.start(ctx, program, measurement); err != nil {
 		return err
 	}
-	err = n.watch(ctx, image)
+	err = n.watch(ctx, image, measurement)
 	n.stop(measurement)
 	return err
 }
@@ -220,7 +220,7 @@ func (n *node) heard(health launch.Health) {
 	}
 }
 
-func (n *node) watch(ctx context.Context, image *Image) error {
+func (n *node) watch(ctx context.Context, image *Image, measurement attest.Measurement) error {
 	poll, renewed := time.NewTimer(startingPollEvery), time.Now()
 	defer poll.Stop()
 	for {
@@ -228,7 +228,7 @@ func (n *node) watch(ctx context.Context, image *Image) error {
 		case <-ctx.Done():
 			return nil
 		case <-n.wake:
-			if n.wants() != image {
+			if !n.stillWants(image, measurement) {
 				return nil
 			}
 		case <-n.exited:
@@ -250,6 +250,14 @@ func (n *node) watch(ctx context.Context, image *Image) error {
 	}
 }
 
+// stillWants reports whether a node that was launched from image, and measured so, is what the seat should run. Seats share an Image,
+// and get a new one whenever its files have been checked again. That is a reason to restart only for a node whose copy was damaged.
+func (s *seat) stillWants(image *Image, measurement attest.Measurement) bool {
+	wanted := s.wants()
+	return wanted == image ||
+		wanted != nil && wanted.Binary == image.Binary && bytes.Equal(wanted.Config, image.Config) && measurement == (*s.orders.Load())[s.number]
+}
+
 // checkFiles ends the node if its model's files have changed. It looks at them only if that is due.
 func (n *node) checkFiles() error {
 	if time.Since(n.filesChecked) < checkFilesEvery {
@@ -265,7 +273,7 @@ func (n *node) checkFiles() error {
 
 // renewTLS passes on the node's certificate and authorities, if their files have changed.
 func (n *node) renewTLS() {
-	if material, err := n.nodeTLS(); err == nil && !reflect.DeepEqual(material, n.boot.TLS) {
+	if material, err := n.bootTLS(); err == nil && !reflect.DeepEqual(material, n.boot.TLS) {
 		n.boot.TLS = material
 		_ = n.guest.Renew(material) // a node that has gone shows as exited
 	}
