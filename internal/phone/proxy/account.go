@@ -2,9 +2,11 @@ package proxy
 
 import (
 	"context"
+	"encoding/base64"
 	"encoding/json"
 	"os"
 	"regexp"
+	"strings"
 	"sync"
 
 	"larchmere.example/blindlot/internal/base/config"
@@ -30,8 +32,43 @@ func (a *Account) offer(key string) {
 	defer a.mu.Unlock()
 	if key != a.given {
 		a.readFile() // so that an earlier change to the file does not count as a later one
-		a.given, a.newest = key, key
+		if a.given != "" || !outdated(key, a.inFile) {
+			a.newest = key
+		}
+		a.given = key
 	}
+}
+
+// outdated reports whether a key seems no newer than the JWT in the file. Of the first key that it is sent, the proxy cannot know
+// when it changed: an SDK may have been sending it since before the proxy was started.
+func outdated(key, inFile string) bool {
+	sent, filed := claimsOf(key), claimsOf(inFile)
+	switch {
+	case sent == nil || filed == nil:
+		return false
+	case sent.IssuedAt != 0 && filed.IssuedAt != 0:
+		return sent.IssuedAt <= filed.IssuedAt
+	default:
+		return sent.Expiry <= filed.Expiry
+	}
+}
+
+type claims struct {
+	IssuedAt float64 `json:"iat"`
+	Expiry   float64 `json:"exp"`
+}
+
+// claimsOf returns what a JWT says of its times, or nil. Issuers check its signature.
+func claimsOf(jwt string) *claims {
+	if !jwtShape.MatchString(jwt) {
+		return nil
+	}
+	c := new(claims)
+	payload, err := base64.RawURLEncoding.DecodeString(strings.Split(jwt, ".")[1])
+	if err != nil || json.Unmarshal(payload, c) != nil || *c == (claims{}) {
+		return nil
+	}
+	return c
 }
 
 // Token is the client's Options.AccountToken.
