@@ -26,11 +26,12 @@ type message struct {
 	reader reader
 
 	// mu guards the rest. It is taken before an answer's lock.
-	mu     sync.Mutex
-	begun  bool
-	resume *envelope.Resume // nil in version 1
-	upload *upload          // set while an envelope is arriving
-	part   *partUpload      // set while a part is
+	mu      sync.Mutex
+	begun   bool
+	resume  *envelope.Resume // nil in version 1
+	upload  *upload          // set while an envelope is arriving
+	arrival *arrival         // and this, if it has not come in one piece
+	part    *partUpload      // set while a part is
 }
 
 // Accept takes a stream that a gateway has opened.
@@ -60,6 +61,7 @@ func (m *message) Closed(b *link.Batch, cause *problem.Error) {
 
 // discard lets go of whatever was arriving.
 func (m *message) discard() {
+	m.reader.node.arrivals.forget(m)
 	if m.upload != nil {
 		m.upload.discard()
 	}
@@ -88,6 +90,8 @@ func (m *message) take(b *link.Batch, p []byte, last bool) (err error) {
 		err = m.upload.add(p, last)
 		if err == nil && last {
 			err = m.start(b)
+		} else if err == nil {
+			m.reader.node.arrivals.brought(m, len(p))
 		}
 	}
 	return err
@@ -175,6 +179,7 @@ func (m *message) start(b *link.Batch) error {
 	}
 
 	m.upload = nil
+	n.arrivals.forget(m)
 	tolerance := nodestate.Full // A phone of version 1 cannot say that it will not move.
 	if m.resume != nil {
 		tolerance = nodestate.RefusedAt(m.resume.Patient)

@@ -33,6 +33,7 @@ type Node struct {
 	keyring  atomic.Pointer[keyring]
 	slots    slots
 	memory   budget
+	arrivals arrivals
 	answers  *held.Table[*answer]
 	parts    parts
 	wheel    pace.Wheel

@@ -102,12 +102,22 @@ func (u *upload) makeRoom(n int) error {
 	}
 	size = max(min(size, pieceSize), len(u.body)+n)
 	old, charge := u.body, u.charged-cap(u.body)+size
-	if !u.node.memory.grow(u.charged, charge) {
+	if !u.reserve(charge) {
 		return errNoMemory
 	}
 	u.body, u.charged = append(make([]byte, 0, size), old...), charge
 	clear(old)
 	return nil
+}
+
+// reserve takes memory for the upload to grow to a size, from uploads that lag if there is no other.
+func (u *upload) reserve(size int) bool {
+	for !u.node.memory.grow(u.charged, size) {
+		if !u.node.arrivals.putOut() {
+			return false
+		}
+	}
+	return true
 }
 
 // trailerRoom covers what follows a request's content.
@@ -136,7 +146,7 @@ func (u *upload) insert(sealed [][]byte) error {
 	for _, piece := range sealed {
 		charge += len(piece)
 	}
-	if !u.node.memory.grow(u.charged, charge) {
+	if !u.reserve(charge) {
 		return errNoMemory
 	}
 	u.charged = charge

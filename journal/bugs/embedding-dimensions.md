@@ -8,4 +8,6 @@
 
 **Fix.** It reads the numbers, checks their count, and does the encoding itself. Another size is `rejected`. Cutting the vectors would suit only models that were trained for it, and silently spoil the rest.
 
+Writing each number with the digits of a 32-bit float also brings 2,048 vectors of 1,536 under the limit on an answer. An independent test, by a model, had seen them rejected.
+
 **Test.** `model.TestVectorsHaveTheSizeAndEncodingThatWereAskedFor`.

@@ -1,6 +1,6 @@
 # A `\d` in a pattern made llama.cpp drop the whole schema
 
-**Found by** a model, while it ran the allow-list against llama.cpp for the entry on ignored fields.
+**Found by** a model, while it ran the allow-list against llama.cpp for the entry on ignored fields. An independent test, by a model, found the same in the same hour.
 
 **How it showed.** With `\d`, `\w`, `\-` or `\/` in a schema's or tool's pattern, or in a grammar, the answer had status 200 and no constraint at all. So did a `maxLength` of 5,000, a grammar with no `root`, or with a line that starts with `|`. A `number` between 1 and 2 was answered with 777777E43.
 
