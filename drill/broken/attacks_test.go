@@ -82,7 +82,8 @@ var attackScenes = []scene{
 		builds: []build{
 			{{
 				name: "redraws are free", shows: shows(breaks(check.UnfairDraws, "redraws for"), missed(workload.TargetQuestionExposure)),
-				file: "internal/phone/draw/draw.go", sound: "s.Budget -= Unit\n\ttie.Pick = pick", broken: "tie.Pick = pick",
+				file: "internal/phone/draw/draw.go", sound: "s.Budget -= Unit\n\ttie.Pick = pick\n\ttie.BarredSince = time.Time{}\n\ttie.Moves++",
+				broken: "tie.Pick = pick; tie.BarredSince = time.Time{}",
 			}},
 			{{
 				name: "half of all draws go to the compromised seat", shows: shows(missed(workload.TargetAttemptExposure)),
