@@ -93,7 +93,7 @@ func (q Question) clean() (cleaned, error) {
 		body = request.Encode()
 		setting = request.Setting()
 		for _, turn := range request.Turns() {
-			turns = append(turns, draw.Turn{User: turn.User, Text: turn.Text, Replied: turn.Followed, Answer: turn.Answer})
+			turns = append(turns, draw.Turn{User: turn.User, Text: turn.Text, Replied: turn.Followed, Answer: turn.Answer, Unprompted: turn.Unprompted})
 			c.said = turn.Answer
 		}
 	case q.Path == "":

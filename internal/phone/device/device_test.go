@@ -59,6 +59,7 @@ func sampleOfVersion2() *State {
 func sample() *State {
 	s := sampleOfVersion2()
 	s.Stamp = 12
+	s.Draws.Greetings = []draw.Mark{{16}}
 	s.Draws.Alarm.Busy = 1
 	s.Draws.Waits = []time.Time{at.Add(5 * time.Second)}
 	tie := &s.Draws.Ties[0]

@@ -126,16 +126,20 @@ func addTie(b *cryptobyte.Builder, t *draw.Tie) {
 	addTime(b, t.Drawn)
 	addTime(b, t.Used)
 	addTime(b, t.BarredSince)
-	addList(b, t.Marks, func(b *cryptobyte.Builder, m *draw.Mark) { b.AddBytes(m[:]) })
+	addList(b, t.Marks, addMark)
 	addList(b, t.Questions, addQuestion)
 }
 
 func readTie(in *cryptobyte.String, t *draw.Tie) bool {
 	return in.ReadUint64((*uint64)(&t.ID)) && readPick(in, &t.Pick) &&
 		readTime(in, &t.Drawn) && readTime(in, &t.Used) && readTime(in, &t.BarredSince) &&
-		readList(in, &t.Marks, func(in *cryptobyte.String, m *draw.Mark) bool { return in.CopyBytes(m[:]) }) &&
+		readList(in, &t.Marks, readMark) &&
 		readList(in, &t.Questions, readQuestion)
 }
+
+func addMark(b *cryptobyte.Builder, m *draw.Mark) { b.AddBytes(m[:]) }
+
+func readMark(in *cryptobyte.String, m *draw.Mark) bool { return in.CopyBytes(m[:]) }
 
 func addQuestion(b *cryptobyte.Builder, q *draw.Question) {
 	b.AddBytes(q.Digest[:])

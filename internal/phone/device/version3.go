@@ -13,6 +13,7 @@ func addVersion3(b *cryptobyte.Builder, s *State) {
 	b.AddUint64(s.Stamp)
 	b.AddUint8(s.Draws.Alarm.Busy)
 	addList(b, s.Draws.Waits, func(b *cryptobyte.Builder, t *time.Time) { addTime(b, *t) })
+	addList(b, s.Draws.Greetings, addMark)
 	for i := range s.Draws.Ties {
 		t := &s.Draws.Ties[i]
 		b.AddUint8(t.Moves)
@@ -29,7 +30,8 @@ func addVersion3(b *cryptobyte.Builder, s *State) {
 }
 
 func readVersion3(in *cryptobyte.String, s *State) bool {
-	ok := readVersion2(in, s) && in.ReadUint64(&s.Stamp) && in.ReadUint8(&s.Draws.Alarm.Busy) && readList(in, &s.Draws.Waits, readTime)
+	ok := readVersion2(in, s) && in.ReadUint64(&s.Stamp) && in.ReadUint8(&s.Draws.Alarm.Busy) &&
+		readList(in, &s.Draws.Waits, readTime) && readList(in, &s.Draws.Greetings, readMark)
 	for i := range s.Draws.Ties {
 		ok = ok && readTie3(in, &s.Draws.Ties[i])
 	}

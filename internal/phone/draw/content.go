@@ -21,6 +21,8 @@ type Turn struct {
 	// Replied reports that another message follows, and Answer is the text of the assistant's.
 	Replied bool
 	Answer  string
+	// Unprompted says that User holds the system messages, since the assistant spoke first. Only the first turn may be.
+	Unprompted bool
 }
 
 // Content is what the rules need to know of a question. It is made outside the lock, since a question may be large.
@@ -48,11 +50,14 @@ func Chat(turns []Turn, setting []byte) Content {
 	users := sha256.New()
 	for i, turn := range turns {
 		c.last = sha256.Sum256(turn.User)
-		users.Write(c.last[:])
+		if !turn.Unprompted || len(turns) == 1 {
+			users.Write(c.last[:])
+		}
 		// The last turn is an earlier one too if the request carries a tool's result for its answer.
 		earlier := i < len(turns)-1 || turn.Replied
-		if earlier && (i == 0 || i >= len(turns)-maxEarlier) {
-			c.earlier = append(c.earlier, lookUp(turn, c.last))
+		first := i == 0 || i == 1 && turns[0].Unprompted
+		if earlier && (first || i >= len(turns)-maxEarlier) {
+			c.earlier = append(c.earlier, lookUp(turn, c.last, first))
 		}
 	}
 	c.users = hash(users.Sum(nil))

@@ -59,6 +59,8 @@ type State struct {
 	// Ties are in the order of their last use. No two have one ID, or a Question with one Digest.
 	Ties    []Tie
 	LastTie TieID
+	// Greetings mark the assistant's words with which the app has opened new chats, oldest first.
+	Greetings []Mark
 	// Clock is the latest time that both the phone and the witnesses had reached. It never goes back.
 	Clock time.Time
 	Alarm Alarm
@@ -215,6 +217,7 @@ func (s *State) Move(q Seating, lot Lot, reserve int, now time.Time) (moved Seat
 func (s *State) open(p Pick, kind Kind, c Content, now time.Time) Seating {
 	s.Budget = min(s.Budget+1, MaxBudget-s.Aside*Unit)
 	s.LastTie++
+	s.noteGreeting(c)
 	return s.seat(s.addTie(s.LastTie, p, now), kind, c, now)
 }
 

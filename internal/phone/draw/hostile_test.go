@@ -63,6 +63,14 @@ func TestASeatAttractsNoOtherThread(t *testing.T) {
 			p.turn(t, newChat("An example").hear(example).say(fmt.Sprint("question ", seat)), seat, Free, example)
 		}
 	})
+	t.Run("by repeating the app's greeting", func(t *testing.T) {
+		p := newPhone()
+		greeted := func() *chat { return (&chat{turns: []Turn{{User: []byte("system"), Unprompted: true}}}).hear(example) }
+		p.turn(t, greeted().say("my ear"), 0, Free, "Which one?")
+		p.pass(2 * TieLife)
+		p.turn(t, newChat("Think of a title"), 1, Free, example)
+		p.wantOf(t, greeted().say("my knee").content(), 2, Free)
+	})
 	t.Run("by the lines of the app's template", func(t *testing.T) {
 		p := newPhone()
 		dress := func(words string) string {

@@ -89,7 +89,24 @@ func (s *State) history(c Content) history {
 	}
 	h.message = marker.mark(c.earlier[h.newest].message)
 	h.answers = s.marks(c.earlier[h.newest].answers)
+	if c.earlier[h.newest].unprompted && slices.ContainsFunc(h.answers, func(m Mark) bool { return slices.Contains(s.Greetings, m) }) {
+		h.answers = nil
+	}
 	return h
+}
+
+// maxGreetings bounds State.Greetings.
+const maxGreetings = 16
+
+// noteGreeting remembers what the assistant says before any user in a new chat. No node has lately said that,
+// so it is the app's own, and a seat that gave it as an answer must not attract the chats that open with it.
+func (s *State) noteGreeting(c Content) {
+	if len(c.earlier) == 0 || !c.earlier[0].unprompted || len(c.earlier[0].answers) == 0 {
+		return
+	}
+	greeting := s.mark(c.earlier[0].answers[0])
+	s.Greetings = append(slices.DeleteFunc(s.Greetings, func(m Mark) bool { return m == greeting }), greeting)
+	s.Greetings = s.Greetings[max(0, len(s.Greetings)-maxGreetings):]
 }
 
 // A likeness says how much a request resembles a chat. Each field counts only among chats that are equal in those before it.
@@ -112,7 +129,7 @@ func (a likeness) compare(b likeness) int {
 // None of that may attract a thread that is not its own. So unless the chat is in use and knows a message
 // with its answer, it must know the request's newest earlier turn, and something that no seat could have prompted.
 func (h *history) compare(tie *Tie, clock time.Time) (like likeness, continues bool) {
-	var clues [maxEarlier + 1]clue
+	var clues [maxEarlier + 2]clue
 	for _, mark := range tie.Marks {
 		for _, found := range h.clues[mark] {
 			clues[found.turn] = max(clues[found.turn], found.clue)
@@ -129,7 +146,7 @@ func (h *history) compare(tie *Tie, clock time.Time) (like likeness, continues b
 		}
 		letters := h.turns[i].letters
 		paired = paired || clue == byAnswer && letters > 0 || clue == byStart && letters == openings[1]
-		telling = telling || i == 0 || h.turns[i].telling
+		telling = telling || h.turns[i].telling
 		like.turns++
 		like.exactness += int(min(clue, byOpen))
 		if clue == byOpen {

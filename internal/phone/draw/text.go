@@ -58,15 +58,17 @@ type earlierTurn struct {
 	answers              []hash // the answer alone, as it may have come before the app added to it
 	letters              int    // of the answer, up to its first opening that has any
 	replied              bool
-	telling              bool // the user's message is too long for a seat to have prompted it
+	telling              bool // no seat could have prompted the user's message: it is the first, or long
+	unprompted           bool
 }
 
-func lookUp(turn Turn, user hash) earlierTurn {
+func lookUp(turn Turn, user hash, first bool) earlierTurn {
 	paired := answerHashes(user, turn.Answer)
 	t := earlierTurn{
 		whole: paired[len(paired)-1], opening: paired[len(paired)-2], open: openHash(user),
-		message: messageHash(user), replied: turn.Replied, telling: len(turn.User) >= leastTelling,
-		letters: len(letters(turn.Answer, openings[1])),
+		message: messageHash(user), replied: turn.Replied, telling: first || len(turn.User) >= leastTelling,
+		unprompted: turn.Unprompted,
+		letters:    len(letters(turn.Answer, openings[1])),
 	}
 	// A piece is never compared with a piece, since all of an app's chats may share the lines of its template.
 	if text := strings.TrimSpace(turn.Text); text != "" {

@@ -1,6 +1,9 @@
 package chat
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
 
 // A Turn is a user's message, with what the assistant said to it.
 type Turn struct {
@@ -12,27 +15,46 @@ type Turn struct {
 	Answer string
 	// Followed says that some message comes after the user's. The last turn is followed when the app returns a tool's result.
 	Followed bool
+	// Unprompted says that User holds the system messages, since no user has spoken yet.
+	Unprompted bool
 }
 
-// Turns returns the chat's turns, oldest first.
+// Turns returns the chat's turns, oldest first. If the assistant speaks before any user does, or is asked to,
+// the system messages stand in for the user in a first turn.
 func (r *Request) Turns() []Turn {
 	var turns []Turn
+	spoken := slices.IndexFunc(r.Messages, func(m Message) bool { return m.Role == User || m.Role == Assistant })
+	if spoken < 0 {
+		spoken = len(r.Messages)
+	}
+	if rest := r.Messages[spoken:]; len(rest) == 0 || rest[0].Role == Assistant {
+		system := []byte("\x00system\x00")
+		for _, m := range r.Messages[:spoken] {
+			system = m.Content.Append(system)
+		}
+		turns = append(turns, Turn{User: system, Answer: answerIn(rest), Followed: len(rest) > 0, Unprompted: true})
+	}
 	for i, m := range r.Messages {
-		if m.Role != User {
-			continue
+		if m.Role == User {
+			rest := r.Messages[i+1:]
+			turns = append(turns, Turn{User: m.Content.identity(), Text: m.Content.words(), Answer: answerIn(rest), Followed: len(rest) > 0})
 		}
-		var answer []byte
-		for _, later := range r.Messages[i+1:] {
-			if later.Role == User {
-				break
-			}
-			if later.Role == Assistant {
-				answer = later.Content.Append(answer)
-			}
-		}
-		turns = append(turns, Turn{User: m.Content.identity(), Text: m.Content.words(), Answer: string(answer), Followed: i+1 < len(r.Messages)})
 	}
 	return turns
+}
+
+// answerIn returns the text of the assistant's messages before the first of a user.
+func answerIn(messages []Message) string {
+	var answer []byte
+	for _, m := range messages {
+		if m.Role == User {
+			break
+		}
+		if m.Role == Assistant {
+			answer = m.Content.Append(answer)
+		}
+	}
+	return string(answer)
 }
 
 // Setting returns the content of all the messages that are not the user's.

@@ -1,0 +1,87 @@
+package blindlot_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"testing"
+
+	"larchmere.example/blindlot"
+	"larchmere.example/blindlot/internal/testkit/fabrictest"
+	"larchmere.example/blindlot/internal/wire/chat"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+func (p *phone) send(messages ...message) error {
+	p.fillWallet()
+	body, _ := json.Marshal(message{"messages": messages})
+	req, _ := http.NewRequest(http.MethodPost, chat.Path, bytes.NewReader(body))
+	resp, err := p.RoundTrip(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	_, err = io.Copy(io.Discard, resp.Body)
+	return err
+}
+
+func says(role, content string) message { return message{"role": role, "content": content} }
+
+func TestAChatInWhichTheModelSpeaksFirstIsOneDraw(t *testing.T) {
+	simulateChats(t, 2000, func(t *testing.T, p *phone, _ *fabrictest.Fabric) {
+		const chats = 3
+		for n := range chats {
+			history := []message{says("system", fmt.Sprint("The record of patient ", n))}
+			for step := range 6 {
+				if err := p.send(history...); err != nil {
+					t.Fatal(err)
+				}
+				next := says("user", fmt.Sprint("symptom ", step))
+				if step < 3 {
+					next = message{"role": "tool", "tool_call_id": "call", "content": fmt.Sprint("result ", step)}
+				}
+				history = append(history, says("assistant", "Very well."), next)
+			}
+		}
+		if p.freeDraws() != chats {
+			t.Errorf("%d chats made %d draws", chats, p.freeDraws())
+		}
+	})
+}
+
+func TestAChatIsKnownByItsLastAnswerAlone(t *testing.T) {
+	simulateChats(t, 2000, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		answer := func(n int) string { return fmt.Sprint("Thank you for telling me that. Let us go on to question ", n) }
+		f.Engine = func(_ context.Context, q *fabrictest.Question, write fabrictest.Writer) error {
+			return reply(q, write, answer(f.Started()))
+		}
+		p.send(says("user", "I feel dizzy"))
+		for n := 1; n < 6; n++ {
+			p.send(says("assistant", answer(n)), says("user", fmt.Sprint("symptom ", n)))
+		}
+		if p.freeDraws() != 1 {
+			t.Errorf("one chat made %d draws", p.freeDraws())
+		}
+	})
+}
+
+func TestAnAppsOwnGreetingJoinsNoChatsAndPartsNoRetries(t *testing.T) {
+	simulateChats(t, 2000, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		greeting := says("assistant", "Hello! How can I help?")
+		p.send(says("system", "Be kind."), greeting, says("user", "my knee"))
+		p.send(says("system", "Be kind."), greeting, says("user", "my ear"))
+		p.settle()
+		failSeats(f, problem.TooLarge)
+		for _, now := range []string{"10:00", "10:01"} {
+			if err := p.send(says("system", now), greeting, says("user", "my back")); blindlot.CodeOf(err) != blindlot.Unavailable {
+				t.Fatalf("got %v", err)
+			}
+		}
+		if p.freeDraws() != 3 {
+			t.Errorf("three chats made %d draws", p.freeDraws())
+		}
+	})
+}
