@@ -186,6 +186,7 @@ func (s *snapshot) describe(seating draw.Seating, now time.Time) question.View {
 	if seating.Kind != draw.None && v.Fresh && v.Proven {
 		_, allowed := s.Follow(seating.Pick)
 		v.Bars = !allowed
+		v.Restarting = v.Bars && s.drawable.Returning(attest.Seat(seating.Seat), seating.Release)
 	}
 	return v
 }

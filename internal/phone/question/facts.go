@@ -62,6 +62,8 @@ type View struct {
 	Lags bool
 	// Bars says that nothing may be sealed to the question's seat.
 	Bars bool
+	// Restarting says that this is because the seat is out to start a later release, which the question could follow.
+	Restarting bool
 	// Gateway says that the view's gateway key may be used, which can be so when it is no longer Fresh.
 	Gateway bool
 	// Age is the time since the fetch, and Cosigned the time since the cosignatures.

@@ -86,8 +86,10 @@ type seat struct {
 	evictedFor time.Duration // how long after that an answer is given up, if the manifest has the seat out
 	refusers   []string      // the relays that brought the last of them, and are shunned for that alone
 	busySince  time.Time
-	leaving    bool // the question should move, if the budget then still holds reserve
-	reserve    int
+	// restartUntil is how long the question waits for the seat to come back with a later release, once it has begun to.
+	restartUntil time.Time
+	leaving      bool // the question should move, if the budget then still holds reserve
+	reserve      int
 }
 
 // troubled reports whether a gateway has failed to reach the seat, so that a new view may have it out.
@@ -214,6 +216,8 @@ func (m *Machine) planMove(now time.Time, f Facts) Action {
 	case m.attempts == m.call.MaxAttempts && f.View.Bars && !m.seat.held:
 		m.reason.note(Fault{Cause: Seat, Err: ErrBarred})
 		return m.giveUp()
+	case m.awaitRestart(now, f):
+		return m.plan(now, f)
 	case f.View.Bars:
 		return Move{}
 	case m.attempts == m.call.MaxAttempts || m.awaitsEviction(now):

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"slices"
 	"time"
 
 	"larchmere.example/blindlot/internal/verify/attest"
@@ -53,6 +54,14 @@ func (d *Drawable) Seat(seat attest.Seat) (manifest.State, attest.Measurement) {
 // with its seat, for free, now that the seat runs release to.
 func (d *Drawable) Follows(from, to attest.Measurement) bool {
 	return from == to || d.manifest.Approval.Later(from, to)
+}
+
+// Returning reports whether a seat is out for a rollout, and may come back with a release that
+// a question drawn for release from could follow.
+func (d *Drawable) Returning(seat attest.Seat, from attest.Measurement) bool {
+	later := func(to attest.Measurement) bool { return d.manifest.Approval.Later(from, to) }
+	state, _ := d.Seat(seat)
+	return state == manifest.Out && d.manifest.Restarting(seat) && slices.ContainsFunc(d.manifest.Releases, later)
 }
 
 func (d *Drawable) rosterSize() int { return d.manifest.Approval.Roster.Len() }

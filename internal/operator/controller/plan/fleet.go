@@ -289,11 +289,16 @@ func (f *Fleet) Describe(m *manifest.Manifest) {
 		}
 	}
 	m.Seats = make([]manifest.SeatEntry, len(f.Seats))
+	var returning []attest.Seat
 	for i, s := range f.Seats {
-		if s.State != manifest.Out {
+		switch {
+		case s.State != manifest.Out:
 			m.Seats[i] = manifest.SeatEntry{State: s.State, Release: place[s.Release]}
+		case s.Move == restarting && !s.Excused && s.Hold == "":
+			returning = append(returning, attest.Seat(i))
 		}
 	}
+	m.SetRestarting(returning...)
 }
 
 // Recover is the inverse of Describe, given every logged release. A manifest does not say why a

@@ -1,0 +1,19 @@
+# A rollout cost open chats their redraws, and then failed their turns
+
+**Found by** an independent test of the whole system under load, by a model.
+
+**How it showed.** With a model that loads in 40 s, the first seat of an ordinary rollout cost one proxy all four redraws, and six turns failed.
+
+**Cause.** A drain covers draws, and a chat lasts an hour. The manifest showed a planned restart as it shows a lost machine, so a later turn paid to move at once.
+
+**Fix.** The manifest lists the seats that a rollout is restarting, in an extension that older phones skip. A later turn waits for such a seat, for the two minutes that a rollout gives it.
+The mark permits nothing, so a hostile operator gains only a delay, which it could cause anyway. A call with a deadline waits for half of its time, and then pays as before.
+
+**A wrong guess.** The first version had no mark, and took a seat that was out with a later release for a restarting one. A manifest gives no release for a seat that is out.
+
+**Tests.** `TestATurnWaitsForItsSeatsPlannedRestart`, `TestATurnWithADeadlineLeavesASlowRestartInTime` and `plan.TestTheManifestMarksASeatForAllOfItsPlannedRestart`.
+
+**Costs.** Such a turn waits as long as the model takes to load, where it used to be answered at once elsewhere. With no deadline its 30 s begin after that wait.
+If the release never comes up, the turn waits the two minutes and then pays. The manifest grows by at most a bit for each seat during a rollout.
+
+**What is left.** `seat out` names no time of return, so its open chats still pay to move.

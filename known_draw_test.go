@@ -1,0 +1,66 @@
+package blindlot_test
+
+import (
+	"bytes"
+	"crypto/hmac"
+	"crypto/sha256"
+	"fmt"
+	"testing"
+	"time"
+
+	"larchmere.example/blindlot/internal/testkit/fabrictest"
+	"larchmere.example/blindlot/internal/verify/manifest"
+)
+
+// These tests show known issues of the draw, and are expected to fail. journal/bugs says why each is open.
+
+// expectFailure skips a test that shows a known issue. It fails one that no longer does, so that the issue is struck off.
+func expectFailure(t *testing.T, shows bool, format string, args ...any) {
+	t.Helper()
+	if !shows {
+		t.Fatalf("the known issue did not show: "+format, args...)
+	}
+	t.Skipf("expected to fail: "+format, args...)
+}
+
+func TestKnownIssueAVictimAtTheFloorExceedsItsShare(t *testing.T) {
+	const seats, held, questions = 15, 6, 600
+	simulateChats(t, seats, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		f.Engine = fabrictest.Echo
+		f.SetSeats(manifest.Out, 9, 10, 11, 12, 13, 14)
+		read := 0
+		for i := range questions {
+			p.fillWallet()
+			if p.answer(fmt.Sprint(i)).Seat < held {
+				read++
+			}
+		}
+		most := binomialQuantile(questions, float64(held)/seats, 1-1e-4)
+		expectFailure(t, read > most, "%d seats of %d read %d of %d questions, where at most %d is fair", held, seats, read, questions, most)
+	})
+}
+
+func TestKnownIssueADrawnSeatCanBeMovedToALaterRelease(t *testing.T) {
+	simulateChats(t, 20, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		c := p.chat()
+		before := c.mustSay("before")
+		p.settle()
+		restartSeat(f, before.Seat, time.Second)
+		time.Sleep(time.Minute)
+		after := c.mustSay("after")
+		expectFailure(t, after.Measurement != before.Measurement, "the chat went from release %.8s to %.8s, which one seat runs", before.Measurement, after.Measurement)
+	})
+}
+
+func TestKnownIssueTheStateConfirmsAGuessAtARecentQuestion(t *testing.T) {
+	const guess = "Am I pregnant?"
+	simulateChats(t, 20, func(t *testing.T, p *phone, _ *fabrictest.Fabric) {
+		p.chat().mustSay(guess)
+		st := p.state()
+		once := sha256.Sum256([]byte(guess))
+		twice := sha256.Sum256(once[:])
+		mac := hmac.New(sha256.New, st.Draws.Key[:])
+		mac.Write(twice[:])
+		expectFailure(t, bytes.Contains(st.Marshal(), mac.Sum(nil)[:8]), "a copy of the state confirms %q", guess)
+	})
+}
