@@ -51,6 +51,7 @@ type Table[W any] struct {
 	answers map[envelope.Handle]*Answer[W]
 	ended   []*Answer[W] // oldest first
 	used    int
+	early   earlyCancels
 	// finished is when an answer that can be resumed last got its last chunk.
 	finished time.Time
 }
@@ -100,6 +101,9 @@ func (t *Table[W]) obey(r envelope.Resume, now time.Time) (_ *Answer[W], none W,
 	t.expire(now)
 	a := t.answers[r.Handle]
 	switch {
+	case a == nil && r.Kind == envelope.KindCancel:
+		t.early.add(r, now)
+		return nil, none, ErrNotHeld
 	case a == nil || !a.secret.Made(r):
 		return nil, none, ErrNotHeld
 	case r.Counter <= a.counter || a.cancelled:
@@ -161,6 +165,9 @@ func (t *Table[W]) Start(r envelope.Resume, secret envelope.Secret, work W, now 
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.expire(now)
+	if t.early.cover(r, secret) {
+		return nil, none, ErrOld
+	}
 	if old := t.answers[r.Handle]; old != nil && (!old.stopped || old.cancelled || r.Counter <= old.counter) {
 		return t.obey(r, now)
 	}
@@ -192,6 +199,7 @@ func (t *Table[W]) Expire(now time.Time) (used int) {
 }
 
 func (t *Table[W]) expire(now time.Time) {
+	t.early.expire(now)
 	for len(t.ended) > 0 && (t.used > t.limit || now.Sub(t.ended[0].endedAt) >= envelope.Retention) {
 		a := t.ended[0]
 		t.ended[0] = nil
