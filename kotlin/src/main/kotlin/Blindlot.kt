@@ -1,12 +1,12 @@
 package example.larchmere.blindlot
 
 import java.io.File
+import java.util.concurrent.Executors
 import kotlin.time.Duration
 import kotlinx.coroutines.Dispatchers
 import kotlinx.coroutines.Job
 import kotlinx.coroutines.NonCancellable
 import kotlinx.coroutines.SupervisorJob
-import kotlinx.coroutines.asExecutor
 import kotlinx.coroutines.flow.Flow
 import kotlinx.coroutines.flow.flow
 import kotlinx.coroutines.runBlocking
@@ -113,10 +113,13 @@ public class Blindlot private constructor(private val client: mobile.Client, pri
     }
 }
 
+// A step must begin at once, since only the Go side keeps its timeout. Dispatchers.IO has 64 threads, which the app shares.
+private val steps = Executors.newCachedThreadPool { step -> Thread(step, "blindlot").apply { isDaemon = true } }
+
 /** Runs a blocking step of a call on another thread. Cancelling the coroutine cancels the call, which ends the step. */
 private suspend fun <T> Call.await(step: Call.() -> T): T = suspendCancellableCoroutine { caller ->
     caller.invokeOnCancellation { cancel() }
-    Dispatchers.IO.asExecutor().execute { caller.resumeWith(runCatching { typed { step() } }) }
+    steps.execute { caller.resumeWith(runCatching { typed { step() } }) }
 }
 
 private fun bind(messages: List<Message>): Conversation = Conversation().apply {

@@ -3,10 +3,12 @@ package example.larchmere.blindlot
 import java.io.File
 import java.io.IOException
 import java.util.Base64
+import java.util.concurrent.CountDownLatch
 import kotlin.system.exitProcess
 import kotlin.time.Duration.Companion.milliseconds
 import kotlin.time.Duration.Companion.minutes
 import kotlinx.coroutines.CompletableDeferred
+import kotlinx.coroutines.Dispatchers
 import kotlinx.coroutines.async
 import kotlinx.coroutines.awaitAll
 import kotlinx.coroutines.awaitCancellation
@@ -59,6 +61,7 @@ private class Tests(val config: ByteArray, val jwt: String, val dir: File, val s
         test("whole answers") { wholeAnswers(client) }
         test("part of an answer is an error") { parts(client) }
         test("cancelling frees the node") { cancelling(client) }
+        test("timeouts") { timeouts(client) }
         test("accounts") { accounts() }
         test("advice") { advice() }
         test("closing") {
@@ -131,6 +134,21 @@ private class Tests(val config: ByteArray, val jwt: String, val dir: File, val s
         stuckCollector.cancelAndJoin()
         asker.cancelAndJoin()
         awaitOthers(0)
+    }
+
+    private suspend fun timeouts(client: Blindlot) = coroutineScope {
+        // Encoding the question takes longer than this timeout.
+        val large = "endless " + "x".repeat(8 shl 20)
+        same(failure { client.ask(large, 0.milliseconds) }, ErrorCode.UNAVAILABLE)
+
+        // The app's other work holds every thread of Dispatchers.IO until the call has ended.
+        val ended = CountDownLatch(1)
+        repeat(maxOf(64, Runtime.getRuntime().availableProcessors())) { launch(Dispatchers.IO) { ended.await() } }
+        try {
+            same(withTimeout(1.minutes) { failure { client.ask("endless ask", 200.milliseconds) } }, ErrorCode.UNAVAILABLE)
+        } finally {
+            ended.countDown()
+        }
     }
 
     private suspend fun accounts() {
