@@ -32,12 +32,13 @@ func OpenDir(path string) (*Dir, error) {
 	return d, nil
 }
 
-// sweep removes the half-written files of processes that were killed while they saved.
+// sweep removes the half-written files of processes that were killed while they saved. If another process
+// holds the lock, which a paused one can do for any time, that is left to the next that opens the folder.
 func (d *Dir) sweep() error {
-	if err := d.Lock(); err != nil {
+	if locked, err := d.lock.TryLock(); !locked {
 		return err
 	}
-	return errors.Join(durable.Sweep(d.path, StateRecord, installedRecord, EvidenceRecord), d.Unlock())
+	return errors.Join(durable.Sweep(d.path, StateRecord, installedRecord, EvidenceRecord), d.lock.Unlock())
 }
 
 // Lock implements Storage.
