@@ -37,7 +37,7 @@ func (t *Transport) handOver(c *Conn, r *request, resp *http.Response) {
 	if secret == "" {
 		return
 	}
-	ctx, cancel := context.WithCancel(context.WithValue(r.ctx, optionsKey{}, Options{}))
+	ctx, cancel := context.WithCancel(context.WithValue(r.ctx, optionsKey{}, Options{Arrived: r.options.Arrived}))
 	h := &handover{resp: resp, start: resp.Body, cancel: cancel, conn: c, asked: make(chan struct{})}
 	req := &http.Request{
 		Method: http.MethodGet, URL: &url.URL{Scheme: "https", Host: r.URL.Host, Path: handshake.HandoverPath},

@@ -40,6 +40,9 @@ type Options struct {
 	// Dialed is called when a new TCP connection opens. A proxy or VPN close to the phone may have accepted it,
 	// so it shows that the network is up, and not how far away the server is. It must not block.
 	Dialed func()
+	// Arrived is told of the bytes that reach a TCP socket while the response is awaited or read. TLS lets none
+	// of a record be read until it is whole, which takes seconds on a slow link. It must not block.
+	Arrived func(bytes int)
 }
 
 type optionsKey struct{}

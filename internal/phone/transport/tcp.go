@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
+	"sync/atomic"
 )
 
 // A tcpConn is the part of a Conn that speaks HTTP/1.1 over TLS.
@@ -132,6 +133,8 @@ func (n *turn) awaitResponse(ctx context.Context) (*responses, error) {
 			return nil, net.ErrClosed
 		}
 	}
+	options, _ := ctx.Value(optionsKey{}).(Options)
+	n.conn.tcp.corked.arrived.Store(&options.Arrived)
 	return n.conn.tcp.in, <-n.conn.tcp.readable
 }
 
@@ -147,6 +150,7 @@ func (n *turn) release(outcome outcome) {
 	last := c.tcp.last == n
 	if last {
 		c.tcp.last = nil
+		c.tcp.corked.arrived.Store(nil)
 	}
 	switch {
 	case outcome == whole && (!last || c.tcp.in.Buffered() == 0):
@@ -175,6 +179,8 @@ func isDone(done <-chan struct{}) bool {
 type corked struct {
 	net.Conn
 	holding bool // only during the handshake
+	// arrived is Options.Arrived of the request whose response is being read.
+	arrived atomic.Pointer[func(int)]
 
 	mu   sync.Mutex
 	held []byte
@@ -186,7 +192,11 @@ func (c *corked) Read(p []byte) (int, error) {
 			return 0, err
 		}
 	}
-	return c.Conn.Read(p)
+	n, err := c.Conn.Read(p)
+	if arrived := c.arrived.Load(); n > 0 && arrived != nil && *arrived != nil {
+		(*arrived)(n)
+	}
+	return n, err
 }
 
 func (c *corked) Write(p []byte) (int, error) {

@@ -12,6 +12,8 @@ const (
 	// so that a single pause of the link does not slow the next questions' hedges for long.
 	maxJump = 4
 	leeway  = 50 * time.Millisecond
+	// maxTrip is the longest round trip of any link that a question can use.
+	maxTrip = 2 * time.Second
 )
 
 // Trips estimates the time from a request to its server's first sign of life, much as TCP does in RFC 6298.
@@ -30,6 +32,12 @@ type estimate struct {
 // since only the caller knows which requests a server answers at once.
 func (t *Transport) Trips() *Trips { return &t.trips }
 
+// Plausible bounds a measurement by the usual trip at its request's start. All the requests that one pause holds up
+// end together, and would otherwise each raise the bound for the next.
+func Plausible(trip, usual time.Duration) time.Duration {
+	return min(trip, maxJump*usual+leeway, maxTrip)
+}
+
 // Observe takes one measurement.
 func (t *Trips) Observe(trip time.Duration) {
 	t.mu.Lock()
@@ -38,7 +46,7 @@ func (t *Trips) Observe(trip time.Duration) {
 		t.estimate = estimate{measured: true, mean: trip, deviation: trip / 4}
 		return
 	}
-	trip = min(trip, maxJump*t.usual()+leeway)
+	trip = Plausible(trip, t.usual())
 	// A slow spell must be believed sooner than it is forgotten, or each request in it would be hedged.
 	excess := (trip - t.mean).Abs() - t.deviation
 	if excess > 0 {
