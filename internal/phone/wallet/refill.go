@@ -1,8 +1,10 @@
 package wallet
 
 import (
+	"bytes"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,6 +25,8 @@ const (
 	maxSpread = 2 * time.Minute
 	// overloadLasts is how long after meeting overload a phone makes no refill that can wait.
 	overloadLasts = 30 * time.Second
+	// renewEvery is how often refusals may send a phone that holds tokens to an issuer, under one key.
+	renewEvery = time.Hour
 	// backgroundLimit and closeLimit bound a refill that no caller's context does.
 	backgroundLimit = 10 * time.Second
 	closeLimit      = 3 * time.Second
@@ -43,6 +47,11 @@ type Config struct {
 type Refiller struct {
 	Config
 	turn chan struct{} // holds a value while a batch is on its way
+	// unsaved is a batch that the storage would not take. No other is bought until it does. Only the turn's holder uses it.
+	unsaved []device.Token
+	// renewed is when Renew last had a batch, and renewedEpoch that of its key. mu guards both.
+	renewed      time.Time
+	renewedEpoch uint32
 
 	mu        sync.Mutex
 	lastAsked time.Time
@@ -59,6 +68,21 @@ func NewRefiller(c Config) *Refiller { return &Refiller{Config: c, turn: make(ch
 // the account and chooses when to reply, so Await then pauses at random, and the caller must name no seat before
 // it returns. seen says that a gateway has already had the question or its seat.
 func (r *Refiller) Await(ctx context.Context, seen bool) (device.Token, error) {
+	return r.await(ctx, seen, false)
+}
+
+// MayRenew reports whether Renew may be called. A gateway can refuse any token, and must not choose the times of a phone's refills.
+func (r *Refiller) MayRenew() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.renewedEpoch != r.Manifest().Token.Epoch || r.Now().Sub(r.renewed).Abs() >= renewEvery
+}
+
+// Renew is Await for a question to which the wallet has given only dead tokens. It buys a batch like any other
+// and takes one of those. The old tokens stay, since only a gateway's word is against them.
+func (r *Refiller) Renew(ctx context.Context) (device.Token, error) { return r.await(ctx, true, true) }
+
+func (r *Refiller) await(ctx context.Context, seen, renew bool) (device.Token, error) {
 	longest := MaxPause
 	if seen {
 		longest = maxDetour
@@ -66,7 +90,7 @@ func (r *Refiller) Await(ctx context.Context, seen bool) (device.Token, error) {
 			return device.Token{}, err
 		}
 	}
-	t, firstContact, err := r.takeOrFetch(ctx)
+	t, firstContact, err := r.takeOrFetch(ctx, renew)
 	if err == nil && !firstContact {
 		// If ctx ends meanwhile the caller finds that out next, and puts the token back.
 		_ = sleep.For(ctx, rand.N(longest))
@@ -74,32 +98,70 @@ func (r *Refiller) Await(ctx context.Context, seen bool) (device.Token, error) {
 	return t, err
 }
 
-func (r *Refiller) takeOrFetch(ctx context.Context) (t device.Token, firstContact bool, err error) {
+func (r *Refiller) takeOrFetch(ctx context.Context, renew bool) (device.Token, bool, error) {
 	if err := r.takeTurn(ctx); err != nil {
-		return t, false, err
+		return device.Token{}, false, err
 	}
 	defer r.endTurn()
-	var fetched []device.Token
-	for {
-		var need Need
-		var taken bool
+	take := Take
+	if renew {
+		take = TakeNewest
+	}
+	// Another question may have renewed the wallet while this one waited for its turn.
+	for mustBuy := renew && r.MayRenew() && r.unsaved == nil; ; mustBuy = false {
+		var (
+			t                   device.Token
+			batch               int
+			taken, firstContact bool
+		)
 		m := r.Manifest()
-		err := device.Update(ctx, r.Storage, func(st *device.State) error {
-			firstContact = st.Wallet.Used == 0
-			Put(&st.Wallet, fetched...)
-			need = NeedOf(&st.Wallet, m)
-			t, taken = Take(&st.Wallet, m)
-			return nil
+		err := r.save(ctx, func(w *device.Wallet) {
+			firstContact = w.Used == 0
+			if !mustBuy {
+				t, taken = take(w, m)
+			}
+			batch = batchAfter(w.Used)
 		})
-		if err != nil || taken {
-			return t, firstContact, err
-		}
-		need.Reserve = nil // its keys would cost the question a round trip
-		fetched, err = r.issue(ctx, m, need)
 		if err != nil {
-			return t, false, err
+			return device.Token{}, false, err
+		}
+		if taken {
+			return t, firstContact, nil
+		}
+		// The keys of a reserve would cost the question a round trip.
+		r.unsaved, err = r.issue(ctx, m, Need{Now: batch})
+		if err != nil {
+			return device.Token{}, false, err
+		}
+		if mustBuy {
+			r.mu.Lock()
+			r.renewed, r.renewedEpoch = r.Now(), m.Token.Epoch
+			r.mu.Unlock()
 		}
 	}
+}
+
+// save stores any unsaved batch, and a change of the wallet. It needs the turn.
+func (r *Refiller) save(ctx context.Context, change func(*device.Wallet)) error {
+	batch := r.unsaved
+	err := device.Update(ctx, r.Storage, func(st *device.State) error {
+		Put(&st.Wallet, batch...)
+		change(&st.Wallet)
+		return nil
+	})
+	if err == nil || batch != nil && !r.surelyLacks(ctx, batch) {
+		r.unsaved = nil
+	}
+	return err
+}
+
+// surelyLacks reports whether a save that failed has left a batch out of the wallet. One that outlasts its context,
+// or fails only in its last step, may store it, and no token may enter the wallet twice.
+func (r *Refiller) surelyLacks(ctx context.Context, batch []device.Token) bool {
+	st, err := device.Read(ctx, r.Storage)
+	return err == nil && ctx.Err() == nil && !slices.ContainsFunc(st.Wallet.Tokens, func(t device.Token) bool {
+		return slices.ContainsFunc(batch, func(bought device.Token) bool { return bytes.Equal(bought.Bytes, t.Bytes) })
+	})
 }
 
 // Refill fetches tokens now unless the wallet holds a whole batch. That is sooner than the schedule would,
@@ -115,6 +177,12 @@ func (r *Refiller) refill(ctx context.Context, early bool) error {
 }
 
 func (r *Refiller) refillInTurn(ctx context.Context, early bool) error {
+	unchanged := func(*device.Wallet) {}
+	if r.unsaved != nil {
+		if err := r.save(ctx, unchanged); err != nil {
+			return err
+		}
+	}
 	st, err := device.Read(ctx, r.Storage)
 	if err != nil {
 		return err
@@ -128,14 +196,11 @@ func (r *Refiller) refillInTurn(ctx context.Context, early bool) error {
 	if !need.Any() {
 		return nil
 	}
-	tokens, err := r.issue(ctx, m, need)
+	r.unsaved, err = r.issue(ctx, m, need)
 	if err != nil {
 		return err
 	}
-	return device.Update(ctx, r.Storage, func(st *device.State) error {
-		Put(&st.Wallet, tokens...)
-		return nil
-	})
+	return r.save(ctx, unchanged)
 }
 
 // Asked schedules a refill if the wallet needs one. The client calls it once for each question, when that has its

@@ -37,11 +37,25 @@ func Take(w *device.Wallet, m *manifest.Manifest) (device.Token, bool) {
 	if Usable(w, m) == 0 {
 		return device.Token{}, false
 	}
-	t := w.Tokens[0]
-	w.Tokens = w.Tokens[1:]
+	return takeAt(w, 0), true
+}
+
+// TakeNewest is Take for a question whose token was refused. The oldest tokens are the likeliest to be dead:
+// their epoch may be void, or a restored backup may have brought them back.
+func TakeNewest(w *device.Wallet, m *manifest.Manifest) (device.Token, bool) {
+	usable := Usable(w, m)
+	if usable == 0 {
+		return device.Token{}, false
+	}
+	return takeAt(w, usable-1), true
+}
+
+func takeAt(w *device.Wallet, i int) device.Token {
+	t := w.Tokens[i]
+	w.Tokens = slices.Concat(w.Tokens[:i], w.Tokens[i+1:])
 	w.Used = min(w.Used+1, maxUsed)
 	t.Bytes = bytes.Clone(t.Bytes) // or it would keep the whole record alive
-	return t, true
+	return t
 }
 
 // Put adds tokens that have never left the device: new ones, or one that Take gave and no question sent.
