@@ -82,17 +82,29 @@ func TestAnUploadThatTheRelayIsStillReadingIsNotSilence(t *testing.T) {
 }
 
 func TestAHeartbeatDoesNotSpeakForTheSeat(t *testing.T) {
-	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
-		idle := preparedOverLink(p, f)
-		overLink(f, func(req *http.Request) (*http.Response, error) {
-			if req.URL.Host == idle && isMessage(req) {
-				heartbeat(req, 1000)
-			}
-			return nil, nil
+	for name, tc := range map[string]struct {
+		question string
+		limit    time.Duration
+	}{
+		"text":  {"text", 4700 * time.Millisecond},
+		"photo": {photo, 4700 * time.Millisecond},
+		// Nothing tells this relay from a very slow link, until the call's time is nearly over.
+		"a photo that travels in its message": {photo[:60_000], 28 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+				idle := preparedOverLink(p, f)
+				overLink(f, func(req *http.Request) (*http.Response, error) {
+					if req.URL.Host == idle && isMessage(req) {
+						heartbeat(req, 1000)
+					}
+					return nil, nil
+				})
+				within(t, tc.limit, func() { p.answer(tc.question) })
+				p.wantRedraws(0)
+			})
 		})
-		within(t, 4700*time.Millisecond, func() { p.answer("text") })
-		p.wantRedraws(0)
-	})
+	}
 }
 
 func TestALinkThatStallsCostsNoToken(t *testing.T) {

@@ -237,7 +237,7 @@ func TestEmptyBudgetKeepsTryingItsSeat(t *testing.T) {
 }
 
 func TestTokens(t *testing.T) {
-	t.Run("a wallet from a backup is soon used up", func(t *testing.T) {
+	t.Run("a wallet from a backup fails no question", func(t *testing.T) {
 		simulate(t, func(_ *testing.T, p *phone, _ *fabrictest.Fabric) {
 			p.answer("first")
 			backup := p.state().Wallet
@@ -248,11 +248,10 @@ func TestTokens(t *testing.T) {
 			device.Update(context.Background(), p.opts.Storage, func(st *device.State) error { st.Wallet = backup; return nil })
 			p.opts.MaxAttempts = 0
 			p.restart()
-			// No refusal costs a token that has not left, so each question gets through four of them.
-			for range len(backup.Tokens) / 4 {
-				p.fail("restored", blindlot.Unavailable)
+			for range 3 * len(backup.Tokens) {
+				p.answer("restored")
+				time.Sleep(time.Second)
 			}
-			p.answer("restored")
 			p.wantRedraws(0)
 		})
 	})

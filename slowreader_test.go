@@ -26,23 +26,16 @@ func dropUnread(f *fabrictest.Fabric) {
 		}
 		body := resp.Body
 		drop := time.AfterFunc(2*time.Second, func() { body.Close() })
-		resp.Body = struct {
-			io.Reader
-			io.Closer
-		}{readFunc(func(p []byte) (int, error) {
+		replaceBody(resp, readerFunc(func(p []byte) (int, error) {
 			if !drop.Stop() {
 				return 0, syscall.ECONNRESET
 			}
 			defer drop.Reset(2 * time.Second)
 			return body.Read(p)
-		}), body}
+		}))
 		return resp, nil
 	}
 }
-
-type readFunc func([]byte) (int, error)
-
-func (f readFunc) Read(p []byte) (int, error) { return f(p) }
 
 // talk has the model say n numbered pieces of a size, one in each gap. It returns the whole answer.
 func talk(f *fabrictest.Fabric, n, size int, gap time.Duration) []byte {
@@ -72,7 +65,7 @@ func TestAnAppThatReadsSlowlyGetsItsWholeAnswer(t *testing.T) {
 		}
 		defer s.Close()
 		time.Sleep(5 * time.Minute)
-		got, err := io.ReadAll(readFunc(func(p []byte) (int, error) {
+		got, err := io.ReadAll(readerFunc(func(p []byte) (int, error) {
 			time.Sleep(300 * time.Millisecond)
 			return s.Read(p[:min(len(p), 10)])
 		}))

@@ -40,7 +40,8 @@ func (a *answer) isProblem() bool { return a.head().Header.Get("content-type") =
 func (r *run) takeChunks(id question.ID, relay string, chunks []seal.Chunk) {
 	for _, chunk := range chunks {
 		if !r.awaitRoom() {
-			r.machine.Full(time.Now())
+			r.advanced = time.Now()
+			r.machine.Full(r.advanced)
 			return
 		}
 		if !r.sealed.Take(chunk) {
@@ -53,6 +54,10 @@ func (r *run) takeChunks(id question.ID, relay string, chunks []seal.Chunk) {
 		r.attempt.started = true
 		failure := r.answer.take(chunk)
 		r.machine.Chunk(time.Now(), id, r.answer.delivered)
+		if len(chunk.Content) > 0 {
+			r.advanced = time.Now()
+			r.machine.Running()
+		}
 		if failure != nil {
 			r.answer.settled = failure.Cause == question.Final
 			r.fail(id, *failure)

@@ -139,7 +139,7 @@ func (c *Client) begin(ctx context.Context, q Question) (*asking, error) {
 	case c.isClosed():
 		return nil, errorf(Canceled, "the client is closed")
 	case ctx.Err() != nil:
-		return nil, &Error{Canceled, ctx.Err()}
+		return nil, explain(ctx, &Error{Unavailable, ctx.Err()})
 	}
 	cleaned, err := q.clean()
 	if err != nil {
@@ -149,7 +149,7 @@ func (c *Client) begin(ctx context.Context, q Question) (*asking, error) {
 	call := question.Call{MaxAttempts: q.MaxAttempts, Size: len(body), PartSize: min(len(body), envelope.MaxPart)}
 	call.Deadline, _ = ctx.Deadline()
 	call.Admission = c.network.overloadedWithin(admissionLasts)
-	ctx, cancel := context.WithTimeout(ctx, draw.MaxFlight)
+	ctx, cancel := context.WithCancel(ctx)
 
 	a := &asking{run: c.newRun(ctx, call), cleaned: cleaned, cancel: cancel}
 	a.request = cleaned.request

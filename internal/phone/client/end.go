@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"sync/atomic"
@@ -40,6 +41,9 @@ func (a *asking) end(cause error, text string, waited time.Duration) error {
 
 	how, text := a.ending(failure, waited), a.cleaned.said+text
 	a.seating.Sealed = a.machine.Attempts() > 0
+	if errors.Is(cause, StorageFailed) && errors.Is(cause, context.DeadlineExceeded) {
+		a.cancel() // The storage has had all of the call's time, so the app does not wait for it again.
+	}
 	alarm := a.recordEnd(how, text)
 	if how == draw.Answered {
 		a.reopen = c.reopener(a.seating, text)

@@ -59,6 +59,7 @@ type fetch struct {
 	heard    func()
 	received func([]seal.Chunk, *offer)
 	offered  *offer // a view that has yet to be passed on
+	inflow   inflow
 }
 
 // A result is how a fetch ended.
@@ -130,6 +131,7 @@ func (x *fetch) roundTrip(ctx context.Context, header http.Header, body []byte) 
 		Sent:       placed,
 		Heartbeat:  heartbeat,
 		Dialed:     x.dialed,
+		Arrived:    x.inflow.add,
 	}))
 	if err != nil {
 		return nil, err
@@ -311,8 +313,10 @@ func (x *fetch) readReply(body io.Reader, outerLayer *ohttp.ResponseOpener) resu
 		}
 		switch {
 		case len(chunks) > 0:
+			x.inflow.reset()
 			x.pass(chunks)
 		case n > 0:
+			x.inflow.add(n)
 			x.heard()
 		}
 

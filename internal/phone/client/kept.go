@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"context"
 	"maps"
 	"slices"
 	"sync"
@@ -40,6 +41,9 @@ type preparation struct {
 	// admitted closes once there is a recipient, and done once the work is over.
 	admitted, done chan struct{}
 	progress       // kept.mu guards it
+	// stop ends the work. adopted closes once a question counts on the upload, which then lasts as long as that needs it.
+	stop    context.CancelFunc
+	adopted chan struct{}
 }
 
 type progress struct {

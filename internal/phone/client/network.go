@@ -82,8 +82,11 @@ func (n *network) changed() {
 	defer n.mu.Unlock()
 	n.last = ""
 	n.givenTrips.Reset()
-	if given, ok := n.given.(connector); ok {
+	switch given := n.given.(type) {
+	case connector:
 		given.NetworkChanged()
+	case interface{ CloseIdleConnections() }:
+		given.CloseIdleConnections()
 	}
 	if n.own != nil {
 		n.own.NetworkChanged()

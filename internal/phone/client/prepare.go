@@ -128,10 +128,28 @@ func (c *Client) runPreparation(ctx context.Context, tie draw.TieID, pick *draw.
 	if c.inFlight.Load() > 0 || ctx.Err() != nil {
 		return
 	}
-	r := c.newRun(ctx, question.Call{Goal: question.Prepare, PartSize: len(photo), Admission: c.network.overloadedWithin(admissionLasts)})
+	work, stop := context.WithCancel(context.WithoutCancel(ctx))
+	p := &preparation{admitted: make(chan struct{}), done: make(chan struct{}), stop: stop, adopted: make(chan struct{})}
+	r := c.newRun(work, question.Call{Goal: question.Prepare, PartSize: len(photo), Admission: c.network.overloadedWithin(admissionLasts)})
 	r.partSpan = photo
-	r.prepared = &preparation{admitted: make(chan struct{}), done: make(chan struct{})}
-	defer close(r.prepared.done)
+	r.prepared = p
+	go func() {
+		defer close(p.done)
+		defer stop()
+		r.prepare(tie, pick)
+	}()
+	select {
+	case <-p.done:
+	case <-p.adopted:
+	case <-ctx.Done():
+		stop()
+		<-p.done
+	}
+}
+
+// prepare is the work of a preparation.
+func (r *run) prepare(tie draw.TieID, pick *draw.Pick) {
+	c := r.client
 	if r.update(nil) != nil {
 		return
 	}
@@ -140,7 +158,7 @@ func (c *Client) runPreparation(ctx context.Context, tie draw.TieID, pick *draw.
 		r.prepareSeat(*pick, tie != 0)
 	}
 	_ = r.drive()
-	if photo != nil {
+	if r.partSpan != nil {
 		prepared := r.prepared
 		time.AfterFunc(partLife, func() { c.kept.forgetPart(prepared) })
 	}
@@ -155,21 +173,29 @@ func (r *run) prepareSeat(pick draw.Pick, ofChat bool) {
 	r.machine.Seated(question.Seating{Later: ofChat, Part: r.partSpan != nil})
 }
 
-// adoptPreparation takes what Prepare has got for the question's seat. It reports whether
-// that includes a part of this question's body, and whether the seat has stored the part.
-func (r *run) adoptPreparation() (part, stored bool) {
+// adoptPreparation takes what Prepare has got for the question's seat. If that includes
+// a part of this question's body, it says so in s.
+func (r *run) adoptPreparation(s *question.Seating) {
 	p := r.client.kept.look(r.prepared)
 	r.reached = true
 	if p.recipient != nil {
 		r.recipient = p.recipient
 	}
-	if p.part == nil || !bytes.Contains(r.request.Body, p.span) {
-		return false, false
+	if p.part == nil {
+		return
 	}
+	if !bytes.Contains(r.request.Body, p.span) {
+		r.prepared.stop() // Its upload would only take the link from the question's own.
+		return
+	}
+	close(r.prepared.adopted)
+	context.AfterFunc(r.ctx, r.prepared.stop)
 	r.request.Part = p.part
 	r.partSpan = p.span
 	r.joinsUpload = !p.stored
-	return true, p.stored
+	s.Part = true
+	s.PartStored = p.stored
+	s.PartSize = len(p.span)
 }
 
 // joinPreparation lets a request that Prepare has under way stand for the question's first of its kind.
@@ -186,6 +212,7 @@ func (r *run) joinPreparation(ctx context.Context, s question.Send) bool {
 		ready = p.admitted
 	} else {
 		r.joinsUpload = false
+		context.AfterFunc(ctx, p.stop)
 	}
 	r.machine.Sent(s.ID, "", false)
 	go func() {

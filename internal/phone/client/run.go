@@ -17,14 +17,17 @@ import (
 
 // A run is one call on its way to its goal. Only the goroutine in drive uses it, and afterwards the one that ends it.
 type run struct {
-	client  *Client
-	ctx     context.Context
-	goal    question.Goal
-	began   time.Time
-	machine *question.Machine
+	client *Client
+	ctx    context.Context
+	goal   question.Goal
+	began  time.Time
+	// advanced is when the run began, or last had content of its answer or no room for more.
+	advanced time.Time
+	machine  *question.Machine
 
 	reports chan posted
 	open    map[question.ID]context.CancelFunc
+	inflows map[question.ID]*inflow // of those that have a fetch
 	// lastSent closes once the last request but a part has its place on a connection.
 	lastSent chan struct{}
 	relay    string // the last that gave a good reply
@@ -79,25 +82,29 @@ type posted struct {
 func (c *Client) newRun(ctx context.Context, call question.Call) *run {
 	call.Jitter = func(d time.Duration) time.Duration { return rand.N(max(d, 0) + 1) }
 	return &run{
-		client:  c,
-		ctx:     ctx,
-		goal:    call.Goal,
-		began:   time.Now(),
-		machine: question.New(call, time.Now()),
-		reports: make(chan posted, 8),
-		left:    map[uint32]*seal.Question{},
-		open:    map[question.ID]context.CancelFunc{},
+		client:   c,
+		ctx:      ctx,
+		goal:     call.Goal,
+		began:    time.Now(),
+		advanced: time.Now(),
+		machine:  question.New(call, time.Now()),
+		reports:  make(chan posted, 8),
+		left:     map[uint32]*seal.Question{},
+		open:     map[question.ID]context.CancelFunc{},
+		inflows:  map[question.ID]*inflow{},
 
 		clockLeads: map[string]time.Duration{},
 	}
 }
 
-// drive performs the Machine's actions until it is done, or the call's context ends.
+// drive performs the Machine's actions until it is done, or the call's context ends. Whatever its deadline
+// and its node's heartbeats, a run ends once it has not advanced for draw.MaxFlight.
 func (r *run) drive() error {
 	defer r.dropAll()
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
-	for r.ctx.Err() == nil {
+	for r.ctx.Err() == nil && time.Since(r.advanced) < draw.MaxFlight {
+		r.reportInflows()
 		switch action := r.machine.Next(time.Now(), r.facts()).(type) {
 		case question.Draw:
 			r.draw()
@@ -106,7 +113,7 @@ func (r *run) drive() error {
 		case question.Admit:
 			r.admit(action.Bundle)
 		case question.TakeToken:
-			r.takeToken()
+			r.takeToken(action)
 		case question.Seal:
 			r.seal(action)
 		case question.Restart:
@@ -130,6 +137,7 @@ func (r *run) facts() question.Facts {
 	c, snap := r.client, r.snapshot()
 	f := question.Facts{
 		View:         snap.describe(r.seating, c.now()),
+		Relays:       len(snap.root.Relays),
 		Redraws:      r.stored.redraws,
 		EmptyWallet:  r.stored.emptyWallet && r.purse.spare == nil,
 		FirstContact: r.stored.firstContact,
@@ -180,6 +188,7 @@ func (r *run) drop(id question.ID) {
 	if cancel := r.open[id]; cancel != nil {
 		cancel()
 		delete(r.open, id)
+		delete(r.inflows, id)
 	}
 }
 
@@ -223,6 +232,14 @@ func (r *run) settle(action question.Settle) {
 // slowStorage is how long the storage must have held up a call that runs out of time, to be named as the cause.
 const slowStorage = time.Second
 
+// storageContext bounds a wait for the storage by the call's limit. The Machine keeps that, and does not run meanwhile.
+func (r *run) storageContext() (context.Context, context.CancelFunc) {
+	if _, bounded := r.ctx.Deadline(); bounded {
+		return r.ctx, func() {}
+	}
+	return context.WithTimeout(r.ctx, max(time.Until(r.machine.Limit()), slowStorage))
+}
+
 // update changes the device's state under its lock. change, which may be nil, is given the snapshot of that state.
 // A question that will need a token takes one in the same write.
 func (r *run) update(change func(*device.State, *snapshot) error) error {
@@ -230,7 +247,9 @@ func (r *run) update(change func(*device.State, *snapshot) error) error {
 	began := time.Now()
 	var spare *taken
 	r.storing = nil
-	err := device.Update(r.ctx, c.opts.Storage, func(st *device.State) error {
+	ctx, cancel := r.storageContext()
+	defer cancel()
+	err := device.Update(ctx, c.opts.Storage, func(st *device.State) error {
 		snap, err := c.trust.load(st, c.now())
 		if err != nil {
 			return err

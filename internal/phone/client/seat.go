@@ -180,7 +180,7 @@ func (r *run) hold(seating draw.Seating, kind DrawKind) {
 		r.recipient = c.kept.recipient(seating.Tie, seating.Seat)
 	}
 	if r.prepared != nil {
-		s.Part, s.PartStored = r.adoptPreparation()
+		r.adoptPreparation(&s)
 	}
 	if r.recipient != nil {
 		s.Bundle = r.recipient.Bundle()

@@ -10,6 +10,7 @@ import (
 
 	"larchmere.example/blindlot/internal/phone/question"
 	"larchmere.example/blindlot/internal/phone/seal"
+	"larchmere.example/blindlot/internal/phone/transport"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/wire/exchange"
@@ -61,12 +62,14 @@ func (r *run) post(ctx context.Context, id question.ID, deliver func()) {
 
 // listen has a fetch report what it meets on its way.
 func (r *run) listen(ctx context.Context, s question.Send, x *fetch) {
-	began := time.Now()
+	began, trips := time.Now(), r.client.network.trips()
+	usual := trips.Usual()
+	r.inflows[s.ID] = &x.inflow
 	// Only a server that answers at once shows how long a round trip takes.
 	measure := s.Need == question.ViewOnly || s.Need == question.Bundle || s.Need == question.Message && s.Ack && !x.stock
 	heard := func() {
 		if measure {
-			r.client.network.trips().Observe(time.Since(began))
+			trips.Observe(transport.Plausible(time.Since(began), usual))
 			measure = false
 		}
 		r.reached = true // TLS has shown who gives the sign
@@ -144,10 +147,11 @@ func (r *run) toGateway(s question.Send) (*fetch, error) {
 	if snap.drawable != nil {
 		manifest = snap.drawable.Manifest()
 	}
-	key, err := ohttp.ParseKeyConfig(manifest.Gateway.Config)
-	if len(manifest.Gateway.Config) == 0 {
-		return nil, faultError{question.Fault{Cause: question.OldView, Err: errorf(Unavailable, "the manifest has no gateway key yet")}}
+	// Since the Machine looked, another process may have stored a view that this one cannot use.
+	if manifest == nil || len(manifest.Gateway.Config) == 0 {
+		return nil, faultError{question.Fault{Cause: question.OldView, Err: errorf(Unavailable, "no manifest gives a gateway key yet")}}
 	}
+	key, err := ohttp.ParseKeyConfig(manifest.Gateway.Config)
 	if err != nil {
 		return nil, errorf(UpdateApp, "the manifest's gateway key is of an unknown kind")
 	}

@@ -58,8 +58,9 @@ type trust struct {
 	manifest atomic.Pointer[manifest.Manifest]
 	// usualLag is how old cosignatures seem because the phone's clock is ahead, as several servers have agreed.
 	usualLag atomic.Int64
-	// disputed says that the device may hold evidence which a good proof would refute.
-	disputed atomic.Bool
+	// undisputed says that the device was found to hold no evidence which a good proof would refute.
+	undisputed atomic.Bool
+	reviewed   atomic.Pointer[time.Time] // when such proofs were last asked for
 }
 
 func (t *trust) start(shipped *trustroot.Root) {

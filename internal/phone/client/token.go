@@ -29,6 +29,7 @@ type purse struct {
 	spare *taken
 	// wanted says that the next update should take a spare.
 	wanted bool
+	newest bool // the wallet's oldest token has been refused
 	asked  bool // the refiller has been told of the question
 
 	connecting chan struct{}      // if set, closes once the early connection to an issuer is open or has failed
@@ -55,7 +56,11 @@ func (r *run) reviewWallet(st *device.State, snap *snapshot) *taken {
 		return nil
 	}
 	m := snap.verified.Manifest()
-	token, ok := wallet.Take(&st.Wallet, m)
+	take := wallet.Take
+	if r.purse.newest {
+		take = wallet.TakeNewest
+	}
+	token, ok := take(&st.Wallet, m)
 	if !ok {
 		return nil
 	}
@@ -63,8 +68,13 @@ func (r *run) reviewWallet(st *device.State, snap *snapshot) *taken {
 }
 
 // takeToken finds the question a token, from the wallet if it can.
-func (r *run) takeToken() {
+func (r *run) takeToken(action question.TakeToken) {
 	p := &r.purse
+	p.newest = action.Newest
+	if action.FromIssuer && p.spare == nil && r.client.refiller.MayRenew() {
+		r.visitIssuers(r.client.refiller.Renew)
+		return
+	}
 	if p.spare != nil && !r.listed(p.spare) {
 		p.spare = nil
 	}
@@ -80,7 +90,8 @@ func (r *run) takeToken() {
 		return
 	}
 	r.stored.emptyWallet = true
-	r.visitIssuers()
+	seen := r.named && !r.stored.firstContact
+	r.visitIssuers(func(ctx context.Context) (device.Token, error) { return r.client.refiller.Await(ctx, seen) })
 }
 
 // listed reports whether a token that has not left may still do so, under the newest manifest.
@@ -101,13 +112,12 @@ func (r *run) useToken(t *taken) {
 	r.machine.GotToken()
 }
 
-func (r *run) visitIssuers() {
+func (r *run) visitIssuers(await func(context.Context) (device.Token, error)) {
 	c, p := r.client, &r.purse
 	ctx, cancel := context.WithTimeout(r.ctx, issuerLimit)
 	visited := make(chan *taken, 1)
 	p.visited = visited
 	p.wanted = false
-	seen := r.named && !r.stored.firstContact
 	stopped := make(chan struct{})
 	p.cancel = func() {
 		close(stopped)
@@ -123,7 +133,7 @@ func (r *run) visitIssuers() {
 			case <-ctx.Done():
 			}
 		}
-		token, err := c.refiller.Await(ctx, seen)
+		token, err := await(ctx)
 		if err != nil {
 			visited <- nil
 		} else {
@@ -155,7 +165,9 @@ func (r *run) visitEnded(err error) {
 
 // walletNeed returns what the wallet lacks, or nothing if it cannot be read.
 func (r *run) walletNeed() wallet.Need {
-	st, err := device.Read(r.ctx, r.client.opts.Storage)
+	ctx, cancel := r.storageContext()
+	defer cancel()
+	st, err := device.Read(ctx, r.client.opts.Storage)
 	if err != nil {
 		return wallet.Need{}
 	}
@@ -193,7 +205,7 @@ func (e overloadError) Unwrap() error { return e.error }
 
 // askIssuers is the refiller's way to the issuers, with the same hedge and back-off as any other request.
 func (c *Client) askIssuers(ctx context.Context, request wallet.Request) error {
-	r := c.newRun(ctx, question.Call{Goal: question.Issue})
+	r := c.newRun(ctx, question.Call{Goal: question.Issue, Size: len(request.Body)})
 	r.issuerRequest = request
 	if request.Body != nil && c.opts.Transport == nil {
 		// Most devices need no other batch for hours, and their idle connections would fill the issuers.

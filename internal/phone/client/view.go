@@ -1,8 +1,6 @@
 package client
 
 import (
-	"bytes"
-	"encoding/json"
 	"errors"
 	"time"
 
@@ -77,7 +75,7 @@ func (r *run) accept(o offer) error {
 		return err
 	}
 	if refusal == nil {
-		r.dropRefutedEvidence()
+		r.reviewEvidence()
 	}
 	return refusal
 }
@@ -145,34 +143,4 @@ func (r *run) store(st *device.State, last *snapshot, verified *view.Verified, o
 
 func storedTrust(t *trust, memory view.Memory, fetched time.Time) device.Trust {
 	return device.Trust{Fleet: t.shipped.Fleet, Size: memory.Checkpoint().Size, Memory: memory.Marshal(), Fetched: fetched}
-}
-
-// keepEvidence stores the two checkpoints of a refusal that has any. The refusal stands even if that fails.
-func (r *run) keepEvidence(err error) {
-	refusal, ok := errors.AsType[*view.Refusal](err)
-	if !ok || refusal.Conflict == nil {
-		return
-	}
-	piece, _ := json.Marshal(refusal.Conflict) // Strings always encode.
-	_ = device.KeepEvidence(r.ctx, r.client.opts.Storage, piece, refusal.Conflict.Proven)
-	if !refusal.Conflict.Proven {
-		r.client.trust.disputed.Store(true)
-	}
-}
-
-// dropRefutedEvidence forgets a proof that failed, once a good one has led to the same checkpoint.
-func (r *run) dropRefutedEvidence() {
-	trust := &r.client.trust
-	if !trust.disputed.Load() {
-		return
-	}
-	root := []byte(trust.latest.Load().memory.Checkpoint().Root.String())
-	_ = device.DropEvidence(r.ctx, r.client.opts.Storage, func(piece []byte) bool {
-		var conflict view.Conflict
-		refuted := json.Unmarshal(piece, &conflict) == nil && !conflict.Proven && bytes.Contains([]byte(conflict.Offered), root)
-		if refuted {
-			trust.disputed.Store(false)
-		}
-		return refuted
-	})
 }

@@ -16,7 +16,12 @@ type Move struct{ Reserve int }
 type Admit struct{ Bundle []byte }
 
 // TakeToken asks for a token in place of any that the question had. Report GotToken or NoToken, now or later.
-type TakeToken struct{}
+type TakeToken struct {
+	// Newest asks for the wallet's newest, since its oldest has been refused.
+	Newest bool
+	// FromIssuer asks for one from an issuer, since the wallet's have all been refused and this is the last try.
+	FromIssuer bool
+}
 
 // Seal asks to verify the recipient under the present view, and to seal a new envelope to it. Report Sealed.
 type Seal struct {

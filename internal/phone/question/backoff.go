@@ -1,6 +1,7 @@
 package question
 
 import (
+	"slices"
 	"time"
 
 	"larchmere.example/blindlot/internal/wire/envelope"
@@ -38,10 +39,10 @@ const (
 	// fewTries is how many requests may fail a call that no user is waiting for.
 	fewTries = 3
 	// deadFor is how long a seat may be out of reach before an answer that the user is reading counts as lost.
-	// Once the manifest has the seat out, evictedFor to twice that replaces it, so that the user may ask again in good
-	// time. The spread keeps a lost zone's users from all doing so at the same instant.
+	// Once the manifest has the seat out, a random time from evictedFor to that replaces it, so that a lost zone's users
+	// do not all ask again at the same instant. Both outlast a pause of 6 s, and the gateways' return to the node.
 	deadFor    = envelope.ReaderWait
-	evictedFor = 3 * time.Second
+	evictedFor = 6500 * time.Millisecond
 
 	// A question that has not been let in gives up after maxRefusals for overload. The least wait between them
 	// doubles from 1 s to maxLeastWait.
@@ -58,6 +59,7 @@ type backOff struct {
 	until     time.Time // nothing new is sent before
 	progress  time.Time // when the call began, or its last chunk came
 	lasting   time.Time // when the present run of lasting faults began, or zero
+	lastingAs Cause     // that of the last of them
 }
 
 // count notes one more failure in a row.
@@ -68,6 +70,14 @@ func (b *backOff) count(now time.Time, fault Fault) {
 		b.lasting = time.Time{}
 	case b.lasting.IsZero():
 		b.lasting = now
+	}
+	b.lastingAs = fault.Cause
+}
+
+// disprove ends a run of lasting faults, if its cause is one that a request has just shown not to last.
+func (b *backOff) disprove(causes ...Cause) {
+	if slices.Contains(causes, b.lastingAs) {
+		b.lasting = time.Time{}
 	}
 }
 
@@ -196,17 +206,24 @@ func (m *Machine) resumable(now time.Time) bool {
 	return m.seat.held && now.Sub(m.backOff.progress) < envelope.ReaderWait
 }
 
-// limit returns the time after which no request is started.
-func (m *Machine) limit() time.Time {
-	b := &m.backOff
-	short := m.call.Deadline.IsZero() && !m.seat.held || m.reason.Cause == Untrusted
-	limit := m.call.Deadline
-	switch {
-	case m.seat.held && (limit.IsZero() || limit.Sub(b.progress) > envelope.Retention):
-		limit = b.progress.Add(envelope.Retention)
-	case limit.IsZero():
-		limit = b.progress.Add(patience)
+// Limit returns when the call gives up, unless a chunk comes first.
+func (m *Machine) Limit() time.Time {
+	switch deadline, progress := m.call.Deadline, m.backOff.progress; {
+	case m.seat.held && (deadline.IsZero() || deadline.Sub(progress) > envelope.Retention):
+		return progress.Add(envelope.Retention)
+	case deadline.IsZero():
+		return progress.Add(patience)
+	default:
+		return deadline
 	}
+}
+
+// limit returns the time after which no request is started. Lasting faults bring it forward.
+func (m *Machine) limit() time.Time {
+	b, limit := &m.backOff, m.Limit()
+	short := m.call.Deadline.IsZero() && !m.seat.held || m.reason.Cause == Untrusted
+	// The phone is not known to be offline while a request has yet to fail.
+	short = short && (b.lastingAs != Offline || len(m.requests.open) == 0)
 	if end := b.lasting.Add(shortPatience); short && !b.lasting.IsZero() && end.Before(limit) {
 		return end
 	}

@@ -5,53 +5,6 @@ import (
 	"time"
 )
 
-// A Cause says what went wrong, and so what the question does about it.
-type Cause uint8
-
-// The causes. Those from Seat on are about the question's seat or token,
-// and only a refusal inside Oblivious HTTP or the device's own checks may give them.
-const (
-	Final      Cause = iota // nothing that another try could mend
-	Outdated                // the request's end says nothing about the present
-	Offline                 // no reply came, which may be the phone's own loss of signal
-	Path                    // a relay, a gateway or the ledger failed
-	Overloaded              // one of them has no room
-	Untrusted               // the view cannot be trusted
-	OldView                 // the view is older than the gateway's key or the seat's quote
-	Unguarded               // the relay does not vouch for the view, and forwarded nothing
-
-	Seat        // the seat is out of reach, or its bundle is bad
-	Busy        // the seat has no room
-	StaleKey    // the seat has a new key
-	Token       // the token was refused
-	Shard       // the token's shard of the ledger is down, and there are others
-	NotHeld     // the seat does not have the answer
-	PartMissing // the seat has the question, and waits for its part
-	Legacy      // the gateway or the seat speaks only version 1
-	Engine      // the seat opened the question and failed on it
-)
-
-// A Fault is the failure of an action or a request.
-type Fault struct {
-	Cause Cause
-	// Err is what the app is told if the question goes no further.
-	Err error
-	// Lasting says that waiting seldom mends this: there is no signal, or something cannot be trusted.
-	Lasting bool
-	// RetryAfter is how long an overloaded server asked the device to stay away.
-	RetryAfter time.Duration
-	// Reset says that the server had no CPU to name a wait, which only a deep overload causes.
-	Reset bool
-	// Spent says that a gateway may have spent the token before it refused.
-	Spent bool
-	// Expired says that the token's key has ended, which the question's view may not show yet.
-	Expired bool
-	// Behind says that the server's view is cosigned, and older than the device's.
-	Behind bool
-	// Bundle is the seat's new one, for StaleKey.
-	Bundle []byte
-}
-
 const (
 	// A seat is left after this many refusals in a row, each through another relay: one gateway may be cut off from
 	// a healthy seat. One more is needed once the answer has started, since leaving wastes it.
@@ -60,6 +13,8 @@ const (
 	deadMoves = 2
 	// evictionTime is about how long the manifest takes to do that.
 	evictionTime = 3 * time.Second
+	// maxSearch is through how many relays a question looks for an answer that a gateway says is not held.
+	maxSearch = 8
 	// chatWait is how long a later turn bears a busy seat before it pays to move its conversation.
 	chatWait = time.Second
 	// maxRekeys is how often a seat may answer with a new key before it counts as dead.
@@ -119,6 +74,9 @@ func (m *Machine) Failed(now time.Time, f Facts, id ID, fault Fault) {
 	if fault.Spent && m.seat.sealed {
 		m.token = consumed
 	}
+	if id != 0 && fault.Cause >= Seat {
+		m.backOff.disprove(Offline)
+	}
 	if r.need == Part && fault.Cause != Final {
 		m.failPart(now, f, r, fault)
 		return
@@ -142,6 +100,10 @@ func (m *Machine) Failed(now time.Time, f Facts, id ID, fault Fault) {
 		m.failHeld(now, f, r, fault)
 	case PartMissing:
 		m.seat.part.stored = false
+		// A relay that has withheld a message is not passing the part on either.
+		m.drop(func(other *request) bool {
+			return other.need == Part && other.relay != r.relay && m.requests.withheld(other)
+		})
 		m.failPart(now, f, r, fault)
 	case Legacy:
 		m.downgrade(now, f, r, fault)
@@ -181,20 +143,16 @@ func (m *Machine) failSeat(now time.Time, f Facts, r *request, fault Fault) {
 		m.lookUp(now, r.relay)
 		return
 	default:
-		m.noteRefuser(r.relay)
+		m.noteRefuser(now, f, r.relay)
 	}
 	if m.call.Goal == Prepare {
 		m.giveUp()
 		return
 	}
-	if m.seat.strikes == 0 {
-		m.seat.struck = now
-		m.seat.evictedFor = evictedFor + m.call.Jitter(evictedFor)
-	}
 	if m.moves.firstStrike.IsZero() {
 		m.moves.firstStrike = now
 	}
-	m.seat.strikes++
+	m.strike(now)
 
 	needed := deadStrikes
 	if m.seat.held {
@@ -215,6 +173,15 @@ func (m *Machine) failSeat(now time.Time, f Facts, r *request, fault Fault) {
 	}
 }
 
+// strike counts one more refusal in a row that blames the seat.
+func (m *Machine) strike(now time.Time) {
+	if m.seat.strikes == 0 {
+		m.seat.struck = now
+		m.seat.evictedFor = evictedFor + m.call.Jitter(deadFor-evictedFor)
+	}
+	m.seat.strikes++
+}
+
 // lookUp has the seat tried once more through the same relay, this time with a view. If that has the seat out,
 // no other gateway need be asked, and the relays that outlive a zone are spared a handshake for each of its questions.
 func (m *Machine) lookUp(now time.Time, relay string) {
@@ -229,12 +196,14 @@ func (m *Machine) lookUp(now time.Time, relay string) {
 	}
 }
 
-// noteRefuser has the seat tried through another relay than one whose gateway cannot reach it. Only the last few
-// are shunned, so a question that keeps trying its seat goes round connections that it has, and not round the fleet.
-func (m *Machine) noteRefuser(relay string) {
+// noteRefuser has the seat tried through another relay than one whose gateway cannot reach it. While the seat
+// seems dead only the last few are shunned, so that the question goes round connections that it has, and not round
+// the fleet. A seat that the manifest keeps is reached by some gateways, so then the question goes round every relay.
+func (m *Machine) noteRefuser(now time.Time, f Facts, relay string) {
 	m.requests.shun(relay)
 	refusers := slices.DeleteFunc(m.seat.refusers, func(other string) bool { return other == relay })
-	if len(refusers) == deadStrikes {
+	seemsDead := f.View.Bars || now.Sub(m.seat.struck) < evictionTime
+	if len(refusers) >= deadStrikes && seemsDead {
 		m.requests.forgive(refusers[0])
 		refusers = refusers[1:]
 	}
@@ -321,6 +290,9 @@ func (m *Machine) failToken(now time.Time, f Facts, r *request, fault Fault) {
 		return
 	}
 	m.endAttempt()
+	if fault.Cause == Token {
+		m.deadTokens++
+	}
 	if m.tokens > 1 {
 		// Two refusals may be one gateway's fault.
 		m.requests.shun(r.relay)
@@ -328,13 +300,18 @@ func (m *Machine) failToken(now time.Time, f Facts, r *request, fault Fault) {
 }
 
 func (m *Machine) failHeld(now time.Time, f Facts, r *request, fault Fault) {
-	m.seat.strikes++
-	// One gateway's word does not end an answer that the user is reading.
-	if !m.seat.held || m.delivered && m.seat.strikes < deadStrikes {
+	m.strike(now)
+	switch {
+	case !m.seat.held:
 		m.failPath(now, f, r, fault)
-		return
+	case m.delivered && m.seat.strikes < max(deadStrikes, min(f.Relays, maxSearch)):
+		// One gateway's word does not end an answer that the user is reading. One that has just started knows
+		// only the seat's present node, and not the one that has vacated it.
+		m.requests.shun(r.relay)
+		m.reason.note(fault)
+	default:
+		m.lose(fault, false)
 	}
-	m.lose(fault, false)
 }
 
 // failEngine gives one other seat a try. If that fails too, the question is the likely cause.
@@ -357,7 +334,10 @@ func (m *Machine) failPart(now time.Time, f Facts, r *request, fault Fault) {
 		}
 		return
 	}
-	m.seat.part.failures++
+	// The phone's own loss of signal is no reason to give up a part that has been paid for.
+	if !counted || fault.Cause != Offline {
+		m.seat.part.failures++
+	}
 	switch {
 	case !counted:
 		m.dropPart()

@@ -9,7 +9,10 @@
 // docs/protocol/client.md gives the policy in words.
 package question
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // The greatest ages of a view for each use, counted from its fetch.
 const (
@@ -53,6 +56,8 @@ type Machine struct {
 	token    tokenState
 	tokens   int // taken from the wallet
 	attempts int
+	// deadTokens counts those that a gateway has called spent, expired or invalid.
+	deadTokens int
 
 	delivered bool // part of the answer has reached the app, so the question can never start again
 
@@ -84,7 +89,7 @@ type seat struct {
 	strikes    int           // refusals in a row that blame the seat
 	struck     time.Time     // when the first of them came
 	evictedFor time.Duration // how long after that an answer is given up, if the manifest has the seat out
-	refusers   []string      // the relays that brought the last of them, and are shunned for that alone
+	refusers   []string      // the relays that brought them, and are shunned for that alone
 	busySince  time.Time
 	// restartUntil is how long the question waits for the seat to come back with a later release, once it has begun to.
 	restartUntil time.Time
@@ -274,7 +279,8 @@ func (m *Machine) takeToken(now time.Time, f Facts) Action {
 	}
 	m.tokens++
 	m.token = ordered
-	return TakeToken{}
+	last := m.tokens == maxTokens || m.attempts+1 == m.call.MaxAttempts
+	return TakeToken{Newest: m.deadTokens > 0, FromIssuer: m.deadTokens > 0 && last && m.deadTokens >= m.tokens-1}
 }
 
 func (m *Machine) seal(now time.Time, f Facts) Action {
@@ -358,7 +364,11 @@ func (m *Machine) partIsDue(f Facts) bool {
 }
 
 // behindPart reports whether a question's first message may be queued behind its part, and so have had no chance to be heard.
-func (m *Machine) behindPart() bool { return !m.seat.held && m.requests.alive(Part) }
+func (m *Machine) behindPart() bool {
+	return !m.seat.held && slices.ContainsFunc(m.requests.open, func(r *request) bool {
+		return r.need == Part && !r.doubted && !m.requests.withheld(r)
+	})
+}
 
 // recent reports whether the view may be drawn from, and was fetched within the given time.
 func (m *Machine) recent(f Facts, age time.Duration) bool {

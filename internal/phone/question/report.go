@@ -1,6 +1,9 @@
 package question
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // This file holds the reports of things that went well. fault.go has the others.
 
@@ -14,6 +17,8 @@ type Seating struct {
 	Bundle []byte
 	// Part says that a part of the body is to go ahead, or has gone, and PartStored that the seat has it.
 	Part, PartStored bool
+	// PartSize, if it is not zero, is that part's. It replaces the Call's.
+	PartSize int
 }
 
 // Seated reports that the question holds a seat, or a new one. A seat that is claimed with no view
@@ -33,6 +38,7 @@ func (m *Machine) Seated(s Seating) {
 		// The seat was the question's before it asked, so it needs no admission.
 		m.wantView = m.call.NewView || s.Ahead
 	}
+	m.call.PartSize = cmp.Or(s.PartSize, m.call.PartSize)
 	m.seated = true
 	m.later = s.Later
 	m.ahead = s.Ahead
@@ -101,11 +107,22 @@ func (m *Machine) Dialed(now time.Time, id ID) { m.requests.find(id).heard = now
 // Heard reports a sign of life from a request's server: a handshake, a heartbeat or some bytes of the reply.
 func (m *Machine) Heard(now time.Time, id ID) {
 	r := m.requests.find(id)
-	r.heard = now
 	r.acknowledged = true
-	m.requests.linkInDoubt = false
-	m.requests.misjudged = m.requests.misjudged || r.doubted
-	r.doubted = false
+	r.signs++
+	m.requests.hear(r, now)
+	if r.need == Part && now.Sub(r.sent) < transfer(r.size, slowestLink) {
+		m.keepOneUpload(r)
+	}
+}
+
+// Receiving reports how many bytes a request has had since its last chunk, and when the last of them came.
+// On a slow link they arrive for seconds before TLS or a chunk's seal lets any be read.
+func (m *Machine) Receiving(id ID, bytes int, last time.Time) {
+	r := m.requests.find(id)
+	r.arrived = bytes
+	if last.After(r.heard) {
+		m.requests.hear(r, last)
+	}
 }
 
 // Viewed reports that a request has brought a good view. doubtful is as in View, for the best that the device now has.
@@ -115,6 +132,7 @@ func (m *Machine) Viewed(id ID, doubtful bool) {
 	r := m.requests.find(id)
 	r.withView = false
 	m.reason.forget(Untrusted)
+	m.backOff.disprove(Offline, Path, Untrusted)
 	// After a doubtful view, the requests to other servers may yet bring a better one.
 	m.drop(func(other *request) bool {
 		return other.need == ViewOnly && other != r && (!doubtful || other.relay == r.relay)
@@ -131,6 +149,7 @@ func (m *Machine) Viewed(id ID, doubtful bool) {
 func (m *Machine) Replied(now time.Time, id ID, bundle []byte) {
 	r := m.requests.remove(id)
 	m.backOff.overloads = 0
+	m.backOff.disprove(Offline)
 	if r.need == ViewOnly && m.poll.isOpen() {
 		// The question still waits for the other servers. Shunning this one has the next request go round them.
 		m.requests.shun(r.relay)
@@ -179,8 +198,17 @@ func (m *Machine) Chunk(now time.Time, id ID, delivered bool) {
 		m.token = consumed
 	}
 	m.delivered = m.delivered || delivered
+	if delivered {
+		m.Running()
+	}
 	m.backOff = backOff{progress: now}
 	m.reason = reason{}
+}
+
+// Running reports content of the answer, which shows that the node has the whole question.
+func (m *Machine) Running() {
+	m.seat.part.stored = m.seat.part.used
+	m.drop(func(r *request) bool { return r.need == Part })
 }
 
 // Answered reports that the answer is whole.

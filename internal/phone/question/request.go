@@ -32,7 +32,9 @@ type request struct {
 	sent, heard  time.Time
 	answered     time.Time // when its last chunk came, or zero
 	acknowledged bool      // its server has given a sign
+	signs        int
 	doubted      bool
+	arrived      int // bytes since its last chunk, or its start
 	badView      bool
 }
 
@@ -42,6 +44,12 @@ type requests struct {
 	last ID
 	// misjudged says that a doubted request has come back to life. Something is slow, and hedges would add to its load.
 	misjudged bool
+	// longestGap is the longest silence in mid-answer that has so proved to be slowness.
+	longestGap time.Duration
+	// stalled says that a request went silent after its first sign.
+	stalled bool
+	// withholders have sent heartbeats for a message, and nothing from the seat.
+	withholders []string
 	// linkInDoubt says that nothing has been heard or sent since the last doubt, so kept connections may all be dead.
 	linkInDoubt bool
 	silences    int       // requests that were doubted since the last good reply
@@ -73,7 +81,7 @@ func (m *Machine) send(now time.Time, f Facts, s Send) Action {
 	rs.last++
 	s.Ack = (s.Need == Message && !s.Bare && !m.seat.legacy || s.Need == Issuer) && !m.wary(f) && !f.NoAcks
 	r := &request{id: rs.last, need: s.Need, ack: s.Ack, withView: s.WithView, doublings: rs.silences, sent: now, heard: now}
-	if s.Need == Part || s.Need == Message && !s.Bare {
+	if s.Need == Part || s.Need == Issuer || s.Need == Message && !s.Bare {
 		r.size = m.uploadSize(s.Need)
 	}
 	if s.Need == Message {
@@ -85,7 +93,8 @@ func (m *Machine) send(now time.Time, f Facts, s Send) Action {
 	s.Relay = rs.relay
 	s.Avoid = rs.avoid
 	// The loss of one machine has thousands of answers resumed at once, and overloaded relays have no CPU to spare.
-	s.Urgent = m.call.Goal == Answer && !m.delivered && !f.Strained
+	// An urgent request may go over UDP, of which some networks let only a handshake pass.
+	s.Urgent = m.call.Goal == Answer && !m.delivered && !f.Strained && !rs.stalled
 	s.Fresh = rs.linkInDoubt && !f.Strained
 	rs.linkInDoubt = false
 	return s
@@ -111,6 +120,22 @@ func (m *Machine) drop(match func(*request) bool) {
 		m.queue = append(m.queue, Drop{ID: r.id})
 		return true
 	})
+}
+
+// keepOneUpload follows a sign from a copy of the part. Two that are both alive would halve the link for the whole upload,
+// so only the one that has been heard from for longer goes on.
+func (m *Machine) keepOneUpload(heard *request) {
+	best := heard
+	live := func(r *request) bool { return r.need == Part && !r.doubted && !m.requests.withheld(r) }
+	if !live(heard) {
+		return
+	}
+	for _, r := range m.requests.open {
+		if live(r) && r.signs > best.signs {
+			best = r
+		}
+	}
+	m.drop(func(r *request) bool { return live(r) && r != best })
 }
 
 // dropPart gives up the upload that is under way.
@@ -153,6 +178,27 @@ func (rs *requests) bringsView() bool {
 func (rs *requests) trusted(need Need) bool {
 	return slices.ContainsFunc(rs.open, func(r *request) bool {
 		return r.need == need && !r.doubted && (r.acknowledged || !slices.Contains(rs.avoid, r.relay))
+	})
+}
+
+// withheld reports whether a request's relay has kept a message from the seat, for all that the question can tell.
+func (rs *requests) withheld(r *request) bool { return slices.Contains(rs.withholders, r.relay) }
+
+// hear notes a sign of life.
+func (rs *requests) hear(r *request, now time.Time) {
+	if r.doubted && !r.answered.IsZero() {
+		rs.longestGap = max(rs.longestGap, now.Sub(r.heard))
+	}
+	r.heard = now
+	rs.linkInDoubt = false
+	rs.misjudged = rs.misjudged || r.doubted
+	r.doubted = false
+}
+
+// uploading reports whether a relay is taking a body so large that a slow link may need longer than a call's patience.
+func (rs *requests) uploading() bool {
+	return slices.ContainsFunc(rs.open, func(r *request) bool {
+		return r.size > apartSize && r.answered.IsZero() && !r.doubted && (r.acknowledged || r.stock)
 	})
 }
 

@@ -44,11 +44,17 @@ const (
 	// resumes after at most firstResume of silence, and then every nextResume until that time has passed.
 	firstResume = time.Second
 	nextResume  = 500 * time.Millisecond
+	// slowResume replaces firstResume on a link that has shown such gaps and lived.
+	slowResume = 3 * time.Second
 
 	// A relay's heartbeats show only that the relay is alive. They count for relayCredit, and for as long as
 	// the body would take to go up on the slowest link.
 	relayCredit = 2 * time.Second
 	slowestLink = 1536 // bytes a second, which is less than any relay bears
+	// The bytes of a reply count in the same way, up to maxArriving for each chunk.
+	maxArriving = 64 << 10
+	// However slow the link may be, heartbeats leave the last 1/lastShare of a call's time to another relay.
+	lastShare = 8
 	// slowLink is the rate that is assumed for an upload to a relay that gives no heartbeats.
 	slowLink = 32 << 10
 	// uplinkQueue is how much of an earlier copy's upload a hedge's head may have to wait behind.
@@ -59,16 +65,22 @@ const (
 
 	// signingTime is what an issuer may take. Asking a second may cost the account a batch of its quota.
 	signingTime = 200 * time.Millisecond
+	// batchTripBytes is how much of a request for tokens the slowest uplink carries in a round trip, at its slowest.
+	batchTripBytes = tripBytes / 2
 )
 
 // await waits until the first request that is not yet doubted would be.
 func (m *Machine) await(now time.Time, f Facts) Action {
 	var until time.Time
-	if m.token == ordered && m.call.Deadline.IsZero() && !m.seat.held {
+	switch {
+	case !m.call.Deadline.IsZero(): // The driver ends the call.
+	case m.token == ordered && !m.seat.held:
 		until = m.limit()
-		if !now.Before(until) {
-			return m.giveUp()
-		}
+	case !m.requests.uploading():
+		until = m.Limit()
+	}
+	if !until.IsZero() && !now.Before(until) {
+		return m.giveUp()
 	}
 	if due := m.poll.due(); due.After(now) && (until.IsZero() || due.Before(until)) {
 		until = due
@@ -90,7 +102,11 @@ func (m *Machine) due(r *request, f Facts) time.Time {
 	if !r.answered.IsZero() {
 		vouched = r.answered
 	}
-	credit := max(relayCredit<<min(r.doublings, 4), patience) + transfer(r.size, slowestLink)
+	upload := transfer(r.size, slowestLink)
+	if left := m.Limit().Sub(r.sent); r.size <= apartSize && r.answered.IsZero() {
+		upload = max(0, min(upload, left-left/lastShare-relayCredit))
+	}
+	credit := max(relayCredit<<min(r.doublings, 4), patience) + upload + transfer(min(r.arrived, maxArriving), slowestLink)
 	if stalled := vouched.Add(credit); stalled.Before(due) {
 		due = stalled
 	}
@@ -115,11 +131,15 @@ func (m *Machine) patience(r *request, f Facts) time.Duration {
 		margin = max(margin, strainedSlack)
 	}
 	wait := m.gap(r) + margin
+	if r.need == Issuer {
+		// An issuer gives no heartbeats while a batch goes up.
+		wait += f.Trip * time.Duration(r.size/batchTripBytes)
+	}
 
 	resumable := r.need == Message && m.seat.held && !m.seat.legacy
 	switch {
 	case resumable && !r.answered.IsZero():
-		return min(wait, firstResume)
+		return max(min(wait, firstResume), min(2*m.requests.longestGap, slowResume))
 	case resumable && r.sent.Sub(m.backOff.progress) < envelope.ReaderWait && wary:
 		return firstResume
 	case resumable && r.sent.Sub(m.backOff.progress) < envelope.ReaderWait:
@@ -190,14 +210,20 @@ func (m *Machine) doubtSilentRequests(now time.Time, f Facts) {
 			continue
 		}
 		r.doubted = true
+		withheld := r.need == Message && now.Before(r.heard.Add(m.patience(r, f)))
+		if withheld {
+			m.requests.withholders = including(m.requests.withholders, r.relay)
+		}
 		if r.need == Message && m.behindPart() {
 			continue
 		}
+		m.requests.stalled = m.requests.stalled || r.acknowledged
 		m.requests.silences++
+		m.backOff.disprove(Offline) // A phone with no signal fails at once.
 		m.requests.linkInDoubt = true
 		m.requests.shun(r.relay)
 		m.poll.miss(r, false)
-		if r.need == Message && !m.seat.held && now.Before(r.heard.Add(m.patience(r, f))) {
+		if withheld && !m.seat.held {
 			// The relay is alive and the seat says nothing, so a new manifest may have it out.
 			m.wantView = true
 		}

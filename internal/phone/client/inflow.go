@@ -1,0 +1,36 @@
+package client
+
+import (
+	"sync"
+	"time"
+)
+
+// An inflow counts the bytes that have come for a request since its last chunk. Its run looks before it doubts
+// the request, so bytes that are moving are not silence, and wake nobody.
+type inflow struct {
+	mu    sync.Mutex
+	bytes int
+	last  time.Time
+}
+
+func (f *inflow) add(bytes int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.bytes += bytes
+	f.last = time.Now()
+}
+
+func (f *inflow) reset() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.bytes = 0
+}
+
+// reportInflows tells the Machine what its open requests have had.
+func (r *run) reportInflows() {
+	for id, f := range r.inflows {
+		f.mu.Lock()
+		r.machine.Receiving(id, f.bytes, f.last)
+		f.mu.Unlock()
+	}
+}
