@@ -6,7 +6,7 @@
 
 **Cause.** A seat's patience ran from the planner's decision, which platforms learn only once it is cosigned, and it ran on during a download. A seat was restarted after a wait even if its platform lacked the binary. Any seat that ran out of patience counted against the release.
 
-**Fix.** Each restarting seat has a clock that runs only while nothing but the release keeps it from serving. A seat whose download outlasts the wait is called back, serves its old release, and moves when the binary is there. A seat that never launched the release does not count against it.
+**Fix.** Each restarting seat has a clock that runs only while nothing but the release keeps it from serving. A seat whose download outlasts the wait is called back, serves its old release, and moves when the binary is there. A seat that never launched the release does not count against it. A platform says that it is fetching between two tries too, and why the last failed, which `status` shows.
 
 **Test.** `plan.TestAWitnessOutageHaltsNothing`, `TestASlowDownloadAfterARevocationHaltsNothing`, `TestSeatsWithAFullDiskServeOnAndMoveLater`.
 

@@ -18,14 +18,15 @@ func (p *Platform) report(ctx context.Context) {
 func (p *Platform) reportSoon() { nudge(p.changed) }
 
 func (p *Platform) heartbeat() api.Heartbeat {
-	beat, fetching := api.Heartbeat{Zone: p.cfg.Zone}, p.releases.fetching()
+	beat := api.Heartbeat{Zone: p.cfg.Zone}
+	fetching, failure := p.releases.fetching()
 	if _, port, err := net.SplitHostPort(p.cfg.Listen); err == nil {
 		number, _ := strconv.ParseUint(port, 10, 16) // without a number, it offers nothing
 		beat.Port = uint16(number)
 	}
 	for _, s := range p.seats {
 		h := s.health()
-		h.Fetching = fetching
+		h.Fetching, h.FetchError = fetching, shorten(failure)
 		beat.Seats = append(beat.Seats, h)
 	}
 	return beat
@@ -43,9 +44,15 @@ func (p *Platform) obey(ctx context.Context, reply api.Orders) {
 	if reply.Fetch != (attest.Measurement{}) {
 		p.releases.image(ctx, reply.Fetch)
 	}
-	if old := p.orders.Swap(&orders); old == &noOrders || !maps.Equal(*old, orders) {
+	p.releases.forgetFailures(keep)
+	p.orders.Store(&orders)
+	if p.stored == nil || !maps.Equal(p.stored, orders) {
 		p.releases.keepOnly(keep)
 		nudge(p.news)
+		p.stored = orders
 		p.saveOrders(orders)
+	}
+	if len(p.trials) > 0 {
+		p.judgeTrials(p.heartbeat().Seats)
 	}
 }

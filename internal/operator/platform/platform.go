@@ -60,6 +60,11 @@ type Platform struct {
 	orders  atomic.Pointer[map[attest.Seat]attest.Measurement]
 	changed chan struct{} // a node's health changed, so report it now
 	news    chan struct{} // the orders changed or a release came, so steer now
+
+	// stored holds the controller's last orders. trials holds the releases that are on trial, each with the
+	// time since which it has been ready. Only the goroutine that obeys the controller uses them.
+	stored map[attest.Seat]attest.Measurement
+	trials map[attest.Measurement]time.Time
 }
 
 const heartbeatEvery = 500 * time.Millisecond
@@ -130,7 +135,7 @@ func (p *Platform) Serve(ctx context.Context) error {
 
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return p.mirror.Run(ctx) })
-	g.Go(func() error { p.recallOrders(ctx); return nil })
+	g.Go(func() error { p.recallOrders(ctx, p.revoked); return nil })
 	for _, s := range p.seats {
 		g.Go(func() error { s.run(ctx); return nil })
 	}

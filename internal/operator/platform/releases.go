@@ -31,12 +31,14 @@ type releases struct {
 
 	mu     sync.Mutex
 	images map[attest.Measurement]*Image // nil while one is being fetched
+	// failures says why the last try for each wanted release failed.
+	failures map[attest.Measurement]error
 }
 
 func newReleases(cfg Config, controller *api.Client, log *slog.Logger, news, arrived chan<- struct{}) *releases {
 	return &releases{
 		dir: filepath.Join(string(cfg.DataDir), "releases"), zone: cfg.Zone, sending: make(chan struct{}, maxUploads), controller: controller, log: log,
-		news: news, arrived: arrived, images: map[attest.Measurement]*Image{},
+		news: news, arrived: arrived, images: map[attest.Measurement]*Image{}, failures: map[attest.Measurement]error{},
 	}
 }
 
@@ -52,10 +54,21 @@ func (r *releases) image(ctx context.Context, m attest.Measurement) *Image {
 	return image
 }
 
-func (r *releases) fetching() bool {
+// fetching reports whether a wanted release is missing, also between two tries, and why a try failed if one did.
+func (r *releases) fetching() (missing bool, failure string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return slices.Contains(slices.Collect(maps.Values(r.images)), nil)
+	for _, err := range r.failures {
+		return true, err.Error()
+	}
+	return slices.Contains(slices.Collect(maps.Values(r.images)), nil), ""
+}
+
+// forgetFailures forgets those of releases that are not wanted.
+func (r *releases) forgetFailures(wanted map[attest.Measurement]bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	maps.DeleteFunc(r.failures, func(m attest.Measurement, _ error) bool { return !wanted[m] })
 }
 
 func (r *releases) obtain(ctx context.Context, m attest.Measurement) {
@@ -73,7 +86,9 @@ func (r *releases) obtain(ctx context.Context, m attest.Measurement) {
 	defer r.mu.Unlock()
 	if image == nil {
 		delete(r.images, m)
+		r.failures[m] = err
 	} else {
+		delete(r.failures, m)
 		r.images[m] = image
 		nudge(r.arrived)
 	}

@@ -88,7 +88,7 @@ func (s *seat) update(change func(*api.SeatHealth)) {
 	defer s.mu.Unlock()
 	before := s.status
 	change(&s.status)
-	if s.status.Ready != before.Ready || s.status.Crashes != before.Crashes {
+	if s.status.Ready != before.Ready || s.status.Crashes != before.Crashes || s.status.Running != before.Running {
 		s.reportSoon()
 	}
 }
