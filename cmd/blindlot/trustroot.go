@@ -7,13 +7,17 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"sync"
 	"time"
 
 	"larchmere.example/blindlot/internal/audit/monitor"
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/deploy/provision"
+	"larchmere.example/blindlot/internal/operator/controller"
 	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/operator/log"
 	"larchmere.example/blindlot/internal/server/mirror"
+	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
@@ -140,6 +144,25 @@ func signRoot(_ context.Context, args []string) error {
 // and has yet to have its checkpoint cosigned again.
 const rootPatience = 15 * time.Second
 
+// checkReplicas names a log replica whose checkpoints phones would refuse under next. One that
+// is down reads its folder when it starts, and gives way as leader if that does not fit.
+func checkReplicas(ctx context.Context, op *api.Operator, next *trustroot.Root) error {
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	var asking sync.WaitGroup
+	replicas := askAll[log.Status](ctx, &asking, op, mtls.Log, op.Config.Logs)
+	asking.Wait()
+	for _, r := range replicas {
+		if r.Status == nil || r.Status.Signing == nil {
+			continue
+		}
+		if err := controller.CheckSigning(next, *r.Status.Signing); err != nil {
+			return fmt.Errorf("%s: %w. Restart it with its new folder", r.Name, err)
+		}
+	}
+	return nil
+}
+
 func publishRoot(ctx context.Context, op *api.Operator, args []string) error {
 	p, err := trustroot.LoadProposal(args[0])
 	if err != nil {
@@ -154,6 +177,9 @@ func publishRoot(ctx context.Context, op *api.Operator, args []string) error {
 	defer cancel()
 	if err := mirror.AwaitFit(ready, op.Config.Logs, op.Identity, p.Root); err != nil {
 		return fmt.Errorf("nothing was logged, since phones would refuse the log under version %d: %w", p.Root.Version, err)
+	}
+	if err := checkReplicas(ctx, op, p.Root); err != nil {
+		return fmt.Errorf("nothing was logged, since any replica may lead, and version %d does not fit %w", p.Root.Version, err)
 	}
 	if err := op.AmendForRoot(ready, p.Root); err != nil && !errors.Is(err, api.ErrNoOfflineKeys) {
 		return err

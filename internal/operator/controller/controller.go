@@ -14,6 +14,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"larchmere.example/blindlot/internal/operator/log"
 	"larchmere.example/blindlot/internal/server/mtls"
@@ -27,8 +28,10 @@ type controller struct {
 	firstRoot *trustroot.Root
 	keys      *publicKeys
 	binaries  *binaries
-	evictions atomic.Int64
-	leader    atomic.Pointer[leader] // nil unless this replica leads
+	// peerClocks asks the other replicas for the time.
+	peerClocks func(context.Context) []time.Time
+	evictions  atomic.Int64
+	leader     atomic.Pointer[leader] // nil unless this replica leads
 }
 
 // Create makes the data folder of one replica of a new log.
@@ -48,6 +51,11 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 		cfg: cfg, env: env, firstRoot: root,
 		keys:     newPublicKeys(cfg.Controller, id, env.Log),
 		binaries: newBinaries(binariesDir(cfg)),
+	}
+	c.peerClocks = func(ctx context.Context) []time.Time {
+		client := id.HTTPClient(mtls.Log)
+		defer client.CloseIdleConnections()
+		return peerClocks(ctx, cfg, client)
 	}
 	env.Needs("binaries", c.binaries.readiness)
 	c.registerMetrics()

@@ -71,6 +71,7 @@ func (l *leader) run(ctx context.Context) error {
 	}
 	l.watch = newWatch() // nobody could call until now, so the fleet has not been silent
 	l.watch.judge(s)
+	l.term.Require(func(s log.Signing) error { return CheckSigning(l.state.Load().root, s) })
 	l.leader.Store(l)
 	defer l.leader.Store(nil)
 	// This goroutine may be waiting for a disk that hangs, and callers must then look elsewhere.

@@ -18,6 +18,7 @@ import (
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/operator/controller/plan"
+	"larchmere.example/blindlot/internal/operator/log"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
@@ -33,6 +34,7 @@ type memoryTerm struct {
 	state   []byte
 	// replaced says that the other replicas have elected another leader.
 	replaced atomic.Bool
+	required func(log.Signing) error
 }
 
 func (m *memoryTerm) Size() uint64 { m.mu.Lock(); defer m.mu.Unlock(); return uint64(len(m.entries)) }
@@ -41,8 +43,9 @@ func (m *memoryTerm) Entry(i uint64) ([]byte, error) {
 	defer m.mu.Unlock()
 	return m.entries[i], nil
 }
-func (m *memoryTerm) State() []byte        { m.mu.Lock(); defer m.mu.Unlock(); return m.state }
-func (m *memoryTerm) Witnessed() time.Time { return time.Now() }
+func (m *memoryTerm) State() []byte                         { m.mu.Lock(); defer m.mu.Unlock(); return m.state }
+func (m *memoryTerm) Witnessed() time.Time                  { return time.Now() }
+func (m *memoryTerm) Require(check func(log.Signing) error) { m.required = check }
 func (m *memoryTerm) Append(_ context.Context, entries [][]byte, state []byte) error {
 	time.Sleep(20 * time.Millisecond)
 	if m.replaced.Load() {

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"testing"
@@ -68,6 +69,7 @@ func onCalendar(t *testing.T, story func(*calendar)) {
 		c := &calendar{t: t, named: map[uint32]manifest.KeyTag{}}
 		env := serve.Env{Now: func() time.Time { return time.Now().Add(c.clockError) }}
 		c.l = &leader{controller: &controller{keys: memoryKeys(), env: env}, term: trueWitnesses{}}
+		c.l.peerClocks = func(context.Context) []time.Time { return nil }
 		c.l.cfg.Controller.Shards = []uint16{0}
 		var err error
 		if c.m, err = c.l.firstManifest(t.Context(), &trustroot.Root{}); err != nil {

@@ -33,7 +33,7 @@ func (l *leader) now() time.Time {
 	return now
 }
 
-// witnessed is the time by which phones judge promises. An empty log has only the local clock.
+// witnessed is the time by which phones judge promises. Until a checkpoint is cosigned there is only the local clock.
 func (l *leader) witnessed() time.Time {
 	if witnessed := l.term.Witnessed(); !witnessed.IsZero() {
 		return witnessed
@@ -45,7 +45,8 @@ func (l *leader) witnessed() time.Time {
 func (l *leader) firstManifest(ctx context.Context, root *trustroot.Root) (*manifest.Manifest, error) {
 	p := l.cfg.Controller
 	for {
-		m, now, complete := &manifest.Manifest{}, l.now(), true
+		m := &manifest.Manifest{}
+		now, complete := l.firstTime(ctx)
 		for _, kind := range keyKinds {
 			s := p.succession(m, kind)
 			fresh := l.keys.supplies[kind].Fresh(nil, 1+s.depth)

@@ -35,6 +35,10 @@ type Term interface {
 	// cosignatures, or the zero time if there is none.
 	Witnessed() time.Time
 
+	// Require tells the leader how to find out whether readers would accept a replica's checkpoints.
+	// A leader whose own they would refuse gives way to a peer whose they would not.
+	Require(check func(Signing) error)
+
 	// Append adds entries to the log and replaces the state, both or neither.
 	// A checkpoint only ever ends at the last entry of an Append. With no
 	// entries, only the state changes.

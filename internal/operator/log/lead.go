@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"larchmere.example/blindlot/internal/base/sleep"
@@ -17,6 +18,7 @@ type leadership struct {
 	term   uint64
 
 	witnessed chan struct{} // closed once a quorum has cosigned in this term
+	required  atomic.Pointer[func(Signing) error]
 }
 
 func (r *replica) leadWhenElected(ctx context.Context, app App, n *notary) {

@@ -21,6 +21,9 @@ type Status struct {
 	Cosigned   uint64    `json:"cosigned"`             // the checkpoint's size
 	CosignedAt time.Time `json:"cosigned_at,omitzero"` // the time that a quorum vouches for
 
+	// Signing is nil from a replica of the first two releases.
+	Signing *Signing `json:"signing,omitempty"`
+
 	// Witnesses is as the leader last found them. Followers leave it out.
 	Witnesses []WitnessStatus `json:"witnesses,omitempty"`
 }
@@ -37,7 +40,7 @@ func (r *replica) status(n *notary) Status {
 	v := r.view.Load()
 	s := Status{
 		Name: r.cfg.Name, Generation: r.cfg.Generation, Term: v.Term, Leader: r.name(v.Leader),
-		Size: uint64(v.tree.Size()), Cosigned: uint64(v.cosigned), CosignedAt: r.cfg.quorumTime(v.checkpoint),
+		Size: uint64(v.tree.Size()), Cosigned: uint64(v.cosigned), CosignedAt: r.cfg.quorumTime(v.checkpoint), Signing: n.signing(),
 	}
 	if err := r.readiness(); err != nil {
 		s.Problem = err.Error()

@@ -80,7 +80,8 @@ type standing struct {
 	Gateways  int `json:"gateways"`
 	Platforms int `json:"platforms"`
 	// Witnessed says that a quorum of witnesses cosigns for it.
-	Witnessed bool `json:"witnessed"`
+	Witnessed bool     `json:"witnessed"`
+	Signing   *Signing `json:"signing,omitempty"`
 }
 
 func (v *vitals) standing() (s standing) {
@@ -112,6 +113,7 @@ func (r *replica) serveStanding(n *notary) fallible {
 			return err
 		}
 		s := r.vitals.standing()
+		s.Signing = n.signing()
 		if tree := r.tree(); req.URL.Query().Has("witnesses") {
 			ctx, cancel := context.WithTimeout(req.Context(), compareEvery*3/4)
 			defer cancel()
@@ -148,8 +150,15 @@ func (l *leadership) compare(ctx context.Context) {
 		}
 		own := l.vitals.standing()
 		own.Witnessed = len(l.notary.witnesses)-l.notary.failing() >= l.cfg.Quorum
+		misfit := l.misfit(l.notary.signing())
+		if misfit != nil {
+			l.env.Log.Error("phones refuse this replica's checkpoints: restart it with its present folder", "error", misfit)
+		}
 		for _, peer := range l.links {
-			s, err := peer.standing(ctx, !own.Witnessed)
+			s, err := peer.standing(ctx, !own.Witnessed || misfit != nil)
+			if l.misfit(s.Signing) != nil && (misfit == nil || own.Witnessed) {
+				continue
+			}
 			outheard[peer]++
 			// Callers take a while to find a new leader.
 			if err != nil || !s.outhears(own) || time.Since(began) < callerMemory {

@@ -1,0 +1,33 @@
+package log
+
+import "larchmere.example/blindlot/internal/verify/checkpoint"
+
+// Signing says whose signatures a replica's checkpoints would carry if it led. Each replica
+// reads these from its own config when it starts, so they differ while one has missed a restart.
+type Signing struct {
+	// Keys holds the ID of each key that it signs with.
+	Keys      []uint32                `json:"keys"`
+	Witnesses []checkpoint.WitnessKey `json:"witnesses"`
+}
+
+func (n *notary) signing() *Signing {
+	s := &Signing{}
+	for _, signer := range n.signers {
+		s.Keys = append(s.Keys, signer.KeyHash())
+	}
+	for _, w := range n.witnesses {
+		s.Witnesses = append(s.Witnesses, w.key)
+	}
+	return s
+}
+
+func (t *term) Require(check func(Signing) error) { t.required.Store(&check) }
+
+// misfit says why the App's readers would refuse checkpoints that are signed so. It finds
+// nothing wrong with a nil Signing, which is all that a replica of the first two releases gives.
+func (l *leadership) misfit(s *Signing) error {
+	if check := l.required.Load(); check != nil && s != nil {
+		return (*check)(*s)
+	}
+	return nil
+}
