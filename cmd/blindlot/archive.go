@@ -56,5 +56,6 @@ func restoreCommand(ctx context.Context, args []string) error {
 	}
 	fmt.Printf("Restored %d entries, which every witness accepts. Start %s, and the other replicas on empty folders.\n", size, cfg.Name)
 	fmt.Println(`Seats that were out are held out: "blindlot status" lists them, and "blindlot seat in" returns them.`)
+	fmt.Println(`Retire again any that it does not list as retired and should: the log's first two releases did not record those.`)
 	return nil
 }

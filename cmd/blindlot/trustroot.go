@@ -157,7 +157,7 @@ func checkReplicas(ctx context.Context, op *api.Operator, next *trustroot.Root) 
 			continue
 		}
 		if err := controller.CheckSigning(next, *r.Status.Signing); err != nil {
-			return fmt.Errorf("%s: %w. Restart it with its new folder", r.Name, err)
+			return fmt.Errorf("%s: %w. Restart it with a config that fits", r.Name, err)
 		}
 	}
 	return nil

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/operator/controller/api"
-	"larchmere.example/blindlot/internal/operator/controller/plan"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
@@ -99,19 +98,9 @@ func (s *state) checkApprovalUnder(next *trustroot.Root) error {
 // markWithdrawal records in the manifest that it revokes a release or retires a
 // seat, if it does. Relays then stop forwarding under older views.
 func (d *draft) markWithdrawal() {
-	if d.manifest.Withdraws(d.base.manifest) || retired(d.fleet) > retired(d.base.fleet) {
+	if d.manifest.Withdraws(d.base.manifest) || len(d.fleet.Retired()) > len(d.base.fleet.Retired()) {
 		d.manifest.LastWithdrawal = d.logSize + uint64(len(d.entries))
 	}
-}
-
-func retired(f *plan.Fleet) int {
-	n := 0
-	for _, seat := range f.Seats {
-		if seat.Hold == api.Retire {
-			n++
-		}
-	}
-	return n
 }
 
 func (c *controller) registerApprovalMetrics() {

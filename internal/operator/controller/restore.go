@@ -37,24 +37,26 @@ func Restore(ctx context.Context, cfg Config, dir string, env serve.Env) (uint64
 
 // A rebuilder recovers the controller's state from public entries.
 type rebuilder struct {
-	releases []plan.Release
-	last     []byte
+	history plan.History
+	last    []byte
 }
 
 // Visit implements log.Rebuilder.
 func (r *rebuilder) Visit(index uint64, data []byte) {
-	entry, _ := manifest.ParseEntry(data) // only releases matter here, and State checks the last entry
-	if release, ok := entry.(*manifest.Release); ok {
-		r.releases = append(r.releases, plan.Release{Measurement: release.Measurement(), Index: index, Commit: release.Commit})
+	entry, _ := manifest.ParseEntry(data) // only releases and manifests matter here, and State checks the last entry
+	switch entry := entry.(type) {
+	case *manifest.Release:
+		r.history.Release(plan.Release{Measurement: entry.Measurement(), Index: index, Commit: entry.Commit})
+	case *manifest.Manifest:
+		r.history.Manifest(entry)
 	}
 	r.last = data
 }
 
 // State implements log.Rebuilder.
 func (r *rebuilder) State() ([]byte, error) {
-	m, err := manifest.Parse(r.last)
-	if err != nil {
+	if _, err := manifest.Parse(r.last); err != nil {
 		return nil, fmt.Errorf("the archive does not end in a manifest: %w", err)
 	}
-	return json.Marshal(stored{storedVersion, plan.Recover(r.releases, m)})
+	return json.Marshal(stored{storedVersion, r.history.Recover()})
 }

@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/operator/log"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 )
@@ -16,6 +17,9 @@ func TestALeaderRequiresTheSigningOfTheRootInForce(t *testing.T) {
 		keys := []uint32{root.Log.Keys[0].KeyHash()}
 		if required(log.Signing{Keys: []uint32{keys[0] + 1}, Witnesses: root.Witnesses}) == nil {
 			t.Error("a replica with another key may lead")
+		}
+		if required(log.Signing{Keys: keys, Witnesses: root.Witnesses, Recosign: config.Duration(root.ManifestAge())}) == nil {
+			t.Error("a replica whose checkpoints expire before they are cosigned again may lead")
 		}
 		five := log.Signing{Keys: keys, Witnesses: root.Witnesses[2:]}
 		if err := required(five); err != nil {

@@ -1,6 +1,9 @@
 package log
 
-import "larchmere.example/blindlot/internal/verify/checkpoint"
+import (
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/verify/checkpoint"
+)
 
 // Signing says whose signatures a replica's checkpoints would carry if it led. Each replica
 // reads these from its own config when it starts, so they differ while one has missed a restart.
@@ -8,10 +11,12 @@ type Signing struct {
 	// Keys holds the ID of each key that it signs with.
 	Keys      []uint32                `json:"keys"`
 	Witnesses []checkpoint.WitnessKey `json:"witnesses"`
+	// Recosign is how old its checkpoint gets before it is cosigned again.
+	Recosign config.Duration `json:"recosign"`
 }
 
-func (n *notary) signing() *Signing {
-	s := &Signing{}
+func (r *replica) signing(n *notary) *Signing {
+	s := &Signing{Recosign: config.Duration(r.cfg.Recosign.Or(defaultRecosign))}
 	for _, signer := range n.signers {
 		s.Keys = append(s.Keys, signer.KeyHash())
 	}

@@ -40,7 +40,7 @@ func (r *replica) status(n *notary) Status {
 	v := r.view.Load()
 	s := Status{
 		Name: r.cfg.Name, Generation: r.cfg.Generation, Term: v.Term, Leader: r.name(v.Leader),
-		Size: uint64(v.tree.Size()), Cosigned: uint64(v.cosigned), CosignedAt: r.cfg.quorumTime(v.checkpoint), Signing: n.signing(),
+		Size: uint64(v.tree.Size()), Cosigned: uint64(v.cosigned), CosignedAt: r.cfg.quorumTime(v.checkpoint), Signing: r.signing(n),
 	}
 	if err := r.readiness(); err != nil {
 		s.Problem = err.Error()

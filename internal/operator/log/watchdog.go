@@ -113,7 +113,7 @@ func (r *replica) serveStanding(n *notary) fallible {
 			return err
 		}
 		s := r.vitals.standing()
-		s.Signing = n.signing()
+		s.Signing = r.signing(n)
 		if tree := r.tree(); req.URL.Query().Has("witnesses") {
 			ctx, cancel := context.WithTimeout(req.Context(), compareEvery*3/4)
 			defer cancel()
@@ -150,9 +150,9 @@ func (l *leadership) compare(ctx context.Context) {
 		}
 		own := l.vitals.standing()
 		own.Witnessed = len(l.notary.witnesses)-l.notary.failing() >= l.cfg.Quorum
-		misfit := l.misfit(l.notary.signing())
+		misfit := l.misfit(l.signing(l.notary))
 		if misfit != nil {
-			l.env.Log.Error("phones refuse this replica's checkpoints: restart it with its present folder", "error", misfit)
+			l.env.Log.Error("phones refuse this replica's checkpoints: restart it with a config that fits the trust root", "error", misfit)
 		}
 		for _, peer := range l.links {
 			s, err := peer.standing(ctx, !own.Witnessed || misfit != nil)

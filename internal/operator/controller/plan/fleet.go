@@ -288,6 +288,7 @@ func (f *Fleet) Describe(m *manifest.Manifest) {
 			m.Releases = append(m.Releases, r.Measurement)
 		}
 	}
+	m.SetRetired(f.Retired()...)
 	m.Seats = make([]manifest.SeatEntry, len(f.Seats))
 	var returning []attest.Seat
 	for i, s := range f.Seats {
@@ -299,27 +300,4 @@ func (f *Fleet) Describe(m *manifest.Manifest) {
 		}
 	}
 	m.SetRestarting(returning...)
-}
-
-// Recover is the inverse of Describe, given every logged release. A manifest does not say why a
-// seat is out, and it may have been retired, so each such seat is held out.
-func Recover(releases []Release, m *manifest.Manifest) *Fleet {
-	f := &Fleet{Releases: releases, Seats: make([]Seat, len(m.Seats))}
-	serving := make([]int, len(releases)+1) // by ReleaseID
-	for i, r := range releases {
-		f.Releases[i].Revoked = !slices.Contains(m.Releases, r.Measurement)
-	}
-	for i := range f.Seats {
-		if state, release := m.Seat(attest.Seat(i)); state != manifest.Out {
-			f.Seats[i] = Seat{State: state, Release: f.Find(release)}
-			serving[f.Seats[i].Release]++
-		}
-	}
-	f.Current = ReleaseID(slices.Index(serving, slices.Max(serving)))
-	for i, s := range f.Seats {
-		if s.State == manifest.Out {
-			f.Seats[i] = Seat{Release: f.Current, Hold: api.Out}
-		}
-	}
-	return f
 }

@@ -75,11 +75,7 @@ func TestARollbackAfterARestoreLeavesTheBadRelease(t *testing.T) {
 	w := newSlowWorld(t, 10)
 	w.rollout(api.Rollout{Release: releaseB})
 	w.until("most have moved", func() bool { return w.liveOn(releaseB) >= 7 && w.fleet.Count(manifest.Out) == 0 })
-	var m manifest.Manifest
-	w.fleet.Describe(&m)
-	w.fleet = Recover(w.fleet.Releases, &m)
-	w.elect(0)
-	w.run(5 * time.Second)
+	w.restore()
 	w.moveTo(releaseB)
 	w.rollBack()
 	w.await(api.Done)

@@ -60,6 +60,16 @@ func (f *Fleet) newSeat() Seat {
 	return s
 }
 
+// Retired returns the seats that are out for good.
+func (f *Fleet) Retired() (seats []attest.Seat) {
+	for i, s := range f.Seats {
+		if s.Hold == api.Retire {
+			seats = append(seats, attest.Seat(i))
+		}
+	}
+	return seats
+}
+
 // Answering counts the seats in service that phones could draw at once, and get an answer from.
 func (f *Fleet) Answering(picture *health.Picture) (n int) {
 	for i, s := range f.Seats {
