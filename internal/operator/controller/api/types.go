@@ -65,6 +65,8 @@ type SeatHealth struct {
 	Finishing bool `json:"finishing,omitempty"`
 	// Load is the number of questions that the node runs or queues, for each of its slots.
 	Load float64 `json:"load,omitempty"`
+	// Slots is how many it has. It is zero from a platform of the first two releases.
+	Slots int `json:"slots,omitempty"`
 	// Crashes counts the exits in a row of this measurement's node.
 	Crashes int `json:"crashes,omitempty"`
 	// Cause says why the node last ended, until it is ready again. It holds nothing of any question.

@@ -281,7 +281,7 @@ func (p *step) restartTime() time.Duration { return cmp.Or(p.Fleet.Restart, p.Dr
 func (p *step) startDrains(waiters []int) (first holdup) {
 	now, serving := p.budgetIn(0), p.serving()
 	out := now.up.total + now.down.total - serving + p.felled()
-	keep := max(p.Floor+p.reserve(serving+out, len(waiters)), seatsFor(p.picture.Demand, drainLoad))
+	keep := max(p.Floor+p.reserve(serving+out, len(waiters)), p.forLoad(serving+out))
 	if now.proven == 0 && !p.hurried {
 		keep = max(keep, p.unshrunk(serving+out))
 		onTrial := p.onTrial()

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"math"
 	"time"
 
 	"larchmere.example/blindlot/internal/verify/manifest"
@@ -12,6 +13,9 @@ const (
 	reserveShare = 3
 	// A fleet that has already shrunk may still have the inverse of shrunkShare of its seats out.
 	shrunkShare = 10
+	// One question in 32, which is what a phone's budget earns, meets a full node when nodes have chanceMargin
+	// times the root of their slots to spare. That is more than drainLoad leaves only well under manySlots.
+	chanceMargin, manySlots, leastLoad = 1.2, 256, 0.1
 )
 
 // unshrunk returns how many seats stay live until a release is proven, of so many that could be.
@@ -55,6 +59,25 @@ func (p *step) isBehind() bool {
 	seats := p.InService()
 	left := p.count(func(s Seat) bool { return s.Move == waiting })
 	return p.reserve(seats, left) < p.usualReserve(seats)
+}
+
+// forLoad returns how many seats stay live for the load, of so many that could be.
+//
+// Phones draw blindly, so small nodes fill up by chance long before the fleet does, and a question that
+// meets a full one pays to move. A fleet of them is kept emptier, but always lets a few seats out.
+func (p *step) forLoad(seats int) int {
+	var slots, nodes int
+	for _, h := range p.picture.Seats {
+		if h.Up() && h.Slots > 0 {
+			slots, nodes = slots+min(h.Slots, manySlots), nodes+1
+		}
+	}
+	keep := seatsFor(p.picture.Demand, drainLoad)
+	if nodes == 0 {
+		return keep
+	}
+	load := max(1-chanceMargin/math.Sqrt(float64(slots)/float64(nodes)), leastLoad)
+	return max(keep, min(seatsFor(p.picture.Demand, load), seats-seats/shortfallShare))
 }
 
 // canSpare reports whether the floor and the load need no more seats than are serving.

@@ -88,6 +88,7 @@ type world struct {
 	down     time.Duration
 	flaws    map[attest.Measurement]flaw
 	demand   float64 // as a share of the whole fleet's slots
+	slots    int     // of each node, if its platform says
 	deaf     bool    // the leader hears nothing
 	// No manifest is cosigned before witnessesBack. While the leader waits for that, platforms get the orders of logged.
 	witnessesBack time.Time
@@ -239,7 +240,7 @@ func (w *world) talk() {
 		}
 		m.told, m.toldAt = h, w.now
 		if w.fleet.Seats[i].State == manifest.Live {
-			h.Load = load
+			h.Load, h.Slots = load, w.slots
 		}
 		from := health.Platform{Serves: func(s uint32) bool { return s == uint32(i) }}
 		w.table.Heartbeat(w.clock(), from, api.Heartbeat{Zone: "abc"[m.zone : m.zone+1], Seats: []api.SeatHealth{h}})
