@@ -92,7 +92,8 @@ func awaitOut(ctx context.Context, op *api.Operator, seats []attest.Seat) error 
 	err := op.Await(ctx, func(s api.Status) bool {
 		left = slices.DeleteFunc(slices.Clone(seats), func(n attest.Seat) bool { return s.NotLive[n] == api.HeldOut || s.NotLive[n] == api.Retired })
 		returned = slices.DeleteFunc(slices.Clone(left), func(n attest.Seat) bool { return s.Leaving == nil || slices.Contains(s.Leaving, n) })
-		if kept := slices.DeleteFunc(slices.Clone(left), func(n attest.Seat) bool { return s.NotLive[n] != "" }); len(kept) > 0 && len(returned) == 0 && !told {
+		kept := slices.DeleteFunc(slices.Clone(left), func(n attest.Seat) bool { return s.NotLive[n] != "" })
+		if len(kept) > 0 && len(returned) == 0 && s.Live-len(s.Failing) <= s.Floor && !told {
 			fmt.Printf("Seats %s stay live until the floor of %d can spare them.\n", formatSeats(kept), s.Floor)
 			told = true
 		}

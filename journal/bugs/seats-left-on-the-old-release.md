@@ -11,3 +11,6 @@
 **Test.** `plan.TestASeatThatIsAddedJoinsTheRollout`, `TestASeatWhosePlatformIsSilentMovesWhenItReturns`. `TestARolloutThatLeftSeatsBehindStoresNothingMore` shows that the wait costs no writes.
 
 **Cost.** A rollout's phase can go from `done` back to `running`.
+
+**A fault in the first fix.** Once a halted rollout's release was revoked, a failed seat that stayed down was sent back again at every step, which wrote the state ten times a second.
+Reading found it, and the simulation has checked for such writes since.

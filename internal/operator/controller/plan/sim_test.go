@@ -60,6 +60,7 @@ type sim struct {
 	orderedAt time.Time
 	back      attest.Measurement // where a rollback must go, if the schedule makes that plain
 	phase     api.Phase
+	writes    int // steps in a row that changed the stored state
 }
 
 func newSim(t *testing.T, seed uint64) *sim {
@@ -298,11 +299,12 @@ func (s *sim) orderSeats() {
 // pass lets time go by, and checks each step.
 func (s *sim) pass(d time.Duration) {
 	for range d / s.tick {
-		current := s.fleet.Current
+		before := s.fleet.Clone()
 		s.step()
+		s.checkWrites(before)
 		if s.fleet.Rollout != nil && s.fleet.Clock == s.clock().UnixMilli() { // the leader is not waiting for witnesses
 			s.checkBlame()
-			s.checkProgress(current)
+			s.checkProgress(before.Current)
 		}
 	}
 }

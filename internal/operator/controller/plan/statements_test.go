@@ -27,6 +27,17 @@ func (s *sim) checkBlame() {
 	}
 }
 
+// checkWrites fails a planner that would write to the log's disks at every step, with no rollout under way.
+func (s *sim) checkWrites(before *Fleet) {
+	s.writes++
+	if s.fleet.Rollout.running() || s.fleet.Same(before) || !slices.Equal(before.Listed(), s.fleet.Listed()) {
+		s.writes = 0
+	}
+	if s.writes > 100 {
+		s.Fatalf("the state changes at every step")
+	}
+}
+
 // checkProgress holds the planner to what it says of seats, which is the third statement.
 // It is given the fleet's release of before the step.
 func (s *sim) checkProgress(before ReleaseID) {

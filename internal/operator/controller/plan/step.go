@@ -108,7 +108,7 @@ func (p *step) age() {
 func (p *step) withdraw() {
 	if r := p.Rollout; r.active() && !p.Usable(r.Target) {
 		p.halt("its release was withdrawn")
-	} else if r != nil && !p.Usable(r.Target) {
+	} else if r != nil && !p.Usable(r.Target) && p.count(Seat.behind) > 0 {
 		p.dismiss()
 	}
 	for i := range p.Seats {
