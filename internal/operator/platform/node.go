@@ -214,6 +214,7 @@ func (n *node) heard(health launch.Health) {
 			h.Cause = ""
 		}
 		h.Load = float64(health.Busy+health.Queued) / float64(max(health.Slots, 1))
+		h.Slots = health.Slots
 	})
 	if health.Vacated && n.stopping.Load() {
 		n.vacate()

@@ -1,0 +1,17 @@
+# A rollout of small nodes made questions pay to move
+
+**Found by** a review of the system, by a model, and shown on the real programs by an independent test under load.
+
+**How it showed.** On 24 nodes of 4 slots at just over half load, a rollout took the share of questions that paid to move from 4.4% to 8.2%, and in another run from 3.2% to 6.2%.
+
+**Cause.** A rollout drained seats until the rest were 82% full. That suits nodes of 64 slots or more. Phones draw blindly, so small nodes fill by chance far sooner.
+
+**Fix.** Platforms report their nodes' slots, and the load that a rollout may cause is the lesser of 82% and 1 − 1.2/√slots. The constant fits the measured
+[spare capacity](../../docs/operations/deploy.md#spare-capacity) at one move in 32 questions, which is what a phone earns.
+
+**Test.** `plan.TestARolloutLeavesSmallNodesMoreRoom`.
+
+**Cost.** A busy fleet of small nodes rolls out more slowly. A 32nd of the seats, and at least one, may always go, since otherwise a rollback under load could take a day.
+So a fleet that is over that load already still loses a little: a seat cannot restart without leaving the draw.
+
+**Measured.** On a busy shared machine the share went from 1.3% to 2.5% with the rollout, and from 1.7% to 4.3% in a run with no rollout at all. So that load's own drift is larger than what is left, and these runs show no more than that.
