@@ -194,3 +194,27 @@ func TestAnApprovalThatWasNeverVerifiedIsNotRecalled(t *testing.T) {
 		t.Errorf("Recall: %v", err)
 	}
 }
+
+// The newer app keeps only the successors of the root that it shipped with, and two programs may share a folder.
+func TestAnOlderAppFollowsTheRootFromANewerOnesMemory(t *testing.T) {
+	p := newPhone(t)
+	first := p.Root
+	second := p.Succeed(first, func(*trustroot.Root) {})
+	p.Root = second
+	p.accept()
+	p.Succeed(second, func(*trustroot.Root) {})
+	p.accept()
+
+	p.Root = first
+	// Whoever holds the retired keys goes on from the same log, as if there had been no successor.
+	thiefs := p.Log.Fork(p.Log.Size())
+	thiefs.Update(func(m *manifest.Manifest) { m.Roots = nil })
+	if _, err := p.verify(p.from(thiefs)); !errors.Is(err, view.Behind) {
+		t.Errorf("a view under the first root: %v", err)
+	}
+	for _, p.Root = range []*trustroot.Root{first, second, first} {
+		if version := p.accept().Root().Version; version != 3 {
+			t.Errorf("the app of version %d is under %d", p.Root.Version, version)
+		}
+	}
+}

@@ -47,18 +47,27 @@ func (m Memory) Checkpoint() checkpoint.Cosigned { return m.checkpoint }
 // Time returns when the witnesses cosigned that checkpoint.
 func (m Memory) Time() time.Time { return m.seen }
 
-// Root returns the newest trust root that the phone knows.
+// Root returns the newest trust root that the phone can derive from shipped. An app that shipped with a later one
+// may have stored the memory, with too few successors for that. A relay then sends them all.
 func (m Memory) Root(shipped *trustroot.Root) (root *trustroot.Root, err error) {
 	if m.shipped == shipped {
 		return m.root, nil
 	}
 	root = shipped
+	if !m.reaches(shipped) {
+		return root, nil
+	}
 	for _, entry := range lastOf(m.successors, m.rootVersion, shipped.Version) {
 		if root, err = nextRoot(root, entry); err != nil {
 			return nil, err
 		}
 	}
 	return root, nil
+}
+
+// reaches reports whether the successors lead from shipped to the memory's own version.
+func (m Memory) reaches(shipped *trustroot.Root) bool {
+	return uint64(shipped.Version)+uint64(len(m.successors)) >= uint64(m.rootVersion)
 }
 
 // successorsUpTo returns the successors worth keeping under that version, with
@@ -72,8 +81,12 @@ func (m Memory) successorsUpTo(version uint32) [][]byte {
 
 // Path returns the path and query at which a relay serves this phone's next view.
 func (m Memory) Path(shipped *trustroot.Root) string {
+	version := shipped.Version
+	if m.reaches(shipped) {
+		version = max(version, m.rootVersion)
+	}
 	return "/v1/view?size=" + strconv.FormatUint(m.checkpoint.Size, 10) +
-		"&root=" + strconv.FormatUint(uint64(max(m.rootVersion, shipped.Version)), 10)
+		"&root=" + strconv.FormatUint(uint64(version), 10)
 }
 
 // Resume verifies the remembered view again, as of now.

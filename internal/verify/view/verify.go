@@ -155,6 +155,9 @@ func (p *Pending) accept(last Memory, now time.Time) (*Verified, error) {
 func (p *Pending) judge(last Memory, now time.Time) (memory Memory, r *Refusal) {
 	m := p.manifest
 	memory = p.memory
+	if p.root.Version < last.rootVersion {
+		return memory, refuse(Behind, "the manifest is under trust root %d, which %d has replaced", p.root.Version, last.rootVersion)
+	}
 	memory.gateway, r = last.gateway.next("gateway", m.Gateway.Config, m.Gateway.NotBefore, m.Gateway.KeepUntil, last.seen, &p.snapshot)
 	if r != nil {
 		return memory, r
