@@ -26,6 +26,7 @@ type Options struct {
 	// The default is the Config's account_token.
 	AccountToken func(ctx context.Context) (string, error)
 	// Transport carries requests to relays and issuers. To change the default, start from the Config's NewTransport.
+	// If that is given unwrapped, the client follows a later trust root's TLS authorities with a copy of it.
 	Transport http.RoundTripper
 	// Now is the wall clock. The default is [time.Now].
 	Now func() time.Time

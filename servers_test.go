@@ -3,9 +3,14 @@ package blindlot_test
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
+	"crypto/x509"
 	"encoding/json"
+	"encoding/pem"
+	"errors"
 	"fmt"
 	"io"
+	"math/big"
 	"net"
 	"net/http"
 	"strings"
@@ -17,6 +22,7 @@ import (
 
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
+	"larchmere.example/blindlot/internal/verify/trustroot"
 )
 
 // A relay in its default settings may hold a reply back until it is whole.
@@ -121,5 +127,38 @@ func TestAnAppsOwnDialerCarriesItsQuestions(t *testing.T) {
 	p.answer("q")
 	if dials.Load() == 0 {
 		t.Error("the app's dialer was not used")
+	}
+}
+
+func TestAnAppsOwnTransportFollowsTheTrustRootsAuthorities(t *testing.T) {
+	t.Parallel()
+	f := fabrictest.New(4)
+	t.Cleanup(f.Listen().Close)
+	cfg, err := blindlot.ParseConfig(f.Config())
+	if err != nil {
+		t.Fatal(err)
+	}
+	// The successor names only another authority, so a phone that follows it no longer trusts the relay.
+	_, key, _ := ed25519.GenerateKey(nil)
+	template := &x509.Certificate{SerialNumber: big.NewInt(1), IsCA: true, BasicConstraintsValid: true}
+	other, err := x509.CreateCertificate(nil, template, template, key.Public(), key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.Succeed(f.Root, func(next *trustroot.Root) {
+		next.TLSRoots = string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: other}))
+	})
+	own := cfg.NewTransport()
+	defer own.CloseIdleConnections()
+	c, err := blindlot.New(cfg, blindlot.Options{Storage: blindlot.MemoryStorage(), Transport: own})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	if err := c.Refresh(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	if _, ok := errors.AsType[x509.UnknownAuthorityError](c.Refresh(t.Context())); !ok {
+		t.Error("it still trusts the authorities that it shipped with")
 	}
 }
