@@ -205,24 +205,44 @@ func TestADamagedProofDoesNotStayAsEvidence(t *testing.T) {
 	}
 }
 
-func TestABatchOnASlowUplinkIsBoughtOnce(t *testing.T) {
-	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
-		var batches, sharing atomic.Int64
-		f.Intercept = func(req *http.Request) (*http.Response, error) {
-			time.Sleep(500 * time.Millisecond)
-			if req.URL.Path == token.RequestPath {
-				batches.Add(1)
-				sharing.Add(1)
-				defer sharing.Add(-1)
-				for left := req.ContentLength; left > 0 && req.Context().Err() == nil; left -= 500 / sharing.Load() {
-					time.Sleep(100 * time.Millisecond) // 40 kbit/s
+func TestABatchOnASlowLinkIsBoughtOnce(t *testing.T) {
+	for name, tc := range map[string]struct {
+		trip, reply time.Duration
+		rate        int64 // of the uplink, in bytes a second
+	}{
+		"2G":               {500 * time.Millisecond, 0, 5000},
+		"a throttled plan": {150 * time.Millisecond, 6 * time.Second, 4000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+				var batches, sharing atomic.Int64
+				f.Intercept = func(req *http.Request) (*http.Response, error) {
+					time.Sleep(tc.trip)
+					if req.URL.Path != token.RequestPath {
+						return nil, nil
+					}
+					fabrictest.Heartbeat(req) // the handshake
+					batches.Add(1)
+					sharing.Add(1)
+					defer sharing.Add(-1)
+					for left := req.ContentLength; left > 0 && req.Context().Err() == nil; left -= tc.rate / 10 / sharing.Load() {
+						time.Sleep(100 * time.Millisecond)
+					}
+					resp, err := f.Serve(req)
+					if err == nil {
+						body := resp.Body
+						replaceBody(resp, readerFunc(func(p []byte) (int, error) {
+							time.Sleep(tc.reply / 16)
+							return body.Read(p[:min(len(p), 1024)])
+						}))
+					}
+					return resp, err
 				}
-			}
-			return nil, nil
-		}
-		p.change(func(st *device.State) { st.Wallet.Used = 128 })
-		if p.answer("q"); batches.Load() != 1 {
-			t.Errorf("it asked for %d batches", batches.Load())
-		}
-	})
+				p.change(func(st *device.State) { st.Wallet.Used = 128 })
+				if p.answer("q"); batches.Load() != 1 {
+					t.Errorf("it asked for %d batches", batches.Load())
+				}
+			})
+		})
+	}
 }

@@ -200,7 +200,7 @@ func (x *fetch) pass(chunks []seal.Chunk) {
 
 func (x *fetch) readAll(resp *http.Response, limit int) ([]byte, *question.Fault) {
 	content := bytes.NewBuffer(make([]byte, 0, min(max(resp.ContentLength, 0), int64(limit))+bytes.MinRead))
-	if _, err := content.ReadFrom(io.LimitReader(resp.Body, int64(limit)+1)); err != nil {
+	if _, err := content.ReadFrom(io.TeeReader(io.LimitReader(resp.Body, int64(limit)+1), &x.inflow)); err != nil {
 		return nil, new(linkFault(err, x.now()))
 	}
 	if content.Len() > limit {

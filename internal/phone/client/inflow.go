@@ -20,6 +20,12 @@ func (f *inflow) add(bytes int) {
 	f.last = time.Now()
 }
 
+// Write counts p.
+func (f *inflow) Write(p []byte) (int, error) {
+	f.add(len(p))
+	return len(p), nil
+}
+
 func (f *inflow) reset() {
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -12,9 +12,6 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest"
 )
 
-// issuerLimit bounds one visit to the issuers, so that an app's AccountToken that hangs is called again.
-const issuerLimit = 10 * time.Second
-
 // A taken token is out of the wallet.
 type taken struct {
 	device.Token
@@ -114,7 +111,7 @@ func (r *run) useToken(t *taken) {
 
 func (r *run) visitIssuers(await func(context.Context) (device.Token, error)) {
 	c, p := r.client, &r.purse
-	ctx, cancel := context.WithTimeout(r.ctx, issuerLimit)
+	ctx, cancel := context.WithTimeout(r.ctx, wallet.VisitLimit)
 	visited := make(chan *taken, 1)
 	p.visited = visited
 	p.wanted = false

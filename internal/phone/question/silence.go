@@ -67,6 +67,8 @@ const (
 	signingTime = 200 * time.Millisecond
 	// batchTripBytes is how much of a request for tokens the slowest uplink carries in a round trip, at its slowest.
 	batchTripBytes = tripBytes / 2
+	// throttledLink is the rate of a link that is slow whatever its round trip.
+	throttledLink = 3 << 10
 )
 
 // await waits until the first request that is not yet doubted would be.
@@ -132,8 +134,7 @@ func (m *Machine) patience(r *request, f Facts) time.Duration {
 	}
 	wait := m.gap(r) + margin
 	if r.need == Issuer {
-		// An issuer gives no heartbeats while a batch goes up.
-		wait += f.Trip * time.Duration(r.size/batchTripBytes)
+		wait += batchTime(r, f.Trip)
 	}
 
 	resumable := r.need == Message && m.seat.held && !m.seat.legacy
@@ -155,6 +156,16 @@ func (m *Machine) patience(r *request, f Facts) time.Duration {
 	default:
 		return wait
 	}
+}
+
+// batchTime is how long a request for tokens may take to go up. An issuer gives no heartbeats meanwhile, and each copy
+// would cost the account a batch, so one that has given a sign gets the time of a throttled link.
+func batchTime(r *request, trip time.Duration) time.Duration {
+	upload := trip * time.Duration(r.size/batchTripBytes)
+	if r.acknowledged {
+		return max(upload, transfer(r.size, throttledLink))
+	}
+	return upload
 }
 
 // prompt reports whether r's relay gives its first sign as soon as it has the request: a handshake, an ack or the reply.

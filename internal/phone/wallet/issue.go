@@ -147,6 +147,8 @@ func (r *Refiller) account(ctx context.Context) (string, error) {
 		account string
 		err     error
 	}
+	ctx, cancel := context.WithTimeout(ctx, accountLimit)
+	defer cancel()
 	done := make(chan result, 1)
 	go func() {
 		account, err := r.AccountToken(ctx)

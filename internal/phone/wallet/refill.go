@@ -27,9 +27,12 @@ const (
 	overloadLasts = 30 * time.Second
 	// renewEvery is how often refusals may send a phone that holds tokens to an issuer, under one key.
 	renewEvery = time.Hour
-	// backgroundLimit and closeLimit bound a refill that no caller's context does.
-	backgroundLimit = 10 * time.Second
-	closeLimit      = 3 * time.Second
+	// VisitLimit bounds one visit to the issuers. The largest batch takes 10 s of a throttled link.
+	VisitLimit = 25 * time.Second
+	// accountLimit bounds the app's AccountToken, so that one that hangs is called again.
+	accountLimit = 10 * time.Second
+	// closeLimit bounds the refill that Close completes.
+	closeLimit = 3 * time.Second
 )
 
 // Config is what a Refiller works with. All of it is required.
@@ -252,7 +255,7 @@ func (r *Refiller) background() {
 	if values == nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(values, backgroundLimit)
+	ctx, cancel := context.WithTimeout(values, VisitLimit)
 	defer cancel()
 	st, err := device.Read(ctx, r.Storage)
 	if err == nil && r.Now().Sub(st.Overloaded).Abs() < overloadLasts {
