@@ -8,7 +8,7 @@
 
 **Fix.** One question at most is blamed: one with over 32 megapixels, or else the newest. After a kill the platform tells the node, which then blames only such a photo. The kernel's count of kills was not used, since killers in user space do not raise it.
 
-**What is left.** It is still a guess. If a question crashes the server slowly and another arrives meanwhile, the newer is blamed and the cause goes on to a second node. Certainty needs one question at a time before its first token, which would let any slow prompt hold up a whole node. That was not built.
+**What is left.** It is still a guess. If a question crashes the server slowly and another arrives meanwhile, the newer is blamed and the cause goes on to a second node. Certainty needs one question at a time before its first token, which would let any slow prompt hold up a whole node. That was not built. `model.TestKnownIssueASlowCrashIsBlamedOnALaterQuestion` shows it.
 
 **Cost.** One more message from platform to node. A node says that it knows it, and an older one is ended at once, as before.
 

@@ -36,7 +36,7 @@ func (d dialect) translate(r *chat.Request, maxTokens int) (*terms, error) {
 	steps := []func(*chat.Request, *terms) error{refuseNUL, functionsAsTools, narrowTools, oneConstraint, onePenalty, turnPhotos}
 	switch {
 	case d.llama != nil:
-		steps = append(steps, d.llama.messages, d.llama.sampling, d.llama.constraints)
+		steps = append(steps, d.llama.messages, d.llama.sampling, d.llama.constraints, flattenPhotos)
 	case d.vLLM:
 		steps = append(steps, forVLLM)
 	}

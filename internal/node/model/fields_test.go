@@ -8,12 +8,15 @@ import (
 	"image"
 	"image/color"
 	"image/draw"
+	"image/gif"
 	"image/jpeg"
+	"image/png"
 	"math"
 	"os"
 	"path/filepath"
 	"reflect"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -205,6 +208,42 @@ func TestLlamaReadsAllOfAChatOrRefusesIt(t *testing.T) {
 	}
 }
 
+// impressionOf returns how likely the model finds its first word about a picture, which depends on the pixels that it saw.
+func impressionOf(t *testing.T, e *Engine, file []byte) float64 {
+	a, err := put(t, e, chat.Path, withPhoto(file, `"temperature":0,"max_tokens":1,"logprobs":true`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	whole, _ := chat.ParseCompletion(a.Bytes())
+	var first struct{ Logprob float64 }
+	json.Unmarshal(whole.Choices[0].Logprobs.Content[0], &first)
+	return first.Logprob
+}
+
+func TestLlamaSeesAllOfAClearOrAnimatedPictureOrRefusesIt(t *testing.T) {
+	model, projector := tinymodel.Write(t)
+	e := llama(t, "--model", model, "--mmproj", projector)
+	writingOn := func(ground color.Color) float64 {
+		picture := image.NewNRGBA(image.Rect(0, 0, 64, 64))
+		draw.Draw(picture, image.Rect(0, 0, 32, 64), image.Black, image.Point{}, draw.Src)
+		draw.Draw(picture, image.Rect(32, 0, 64, 64), image.NewUniform(ground), image.Point{}, draw.Src)
+		var file bytes.Buffer
+		png.Encode(&file, picture)
+		return impressionOf(t, e, file.Bytes())
+	}
+	if white, black, seen := writingOn(color.White), writingOn(color.Black), writingOn(color.Transparent); math.Abs(seen-white) >= math.Abs(seen-black) {
+		t.Errorf("the model's impression is %v; on white it is %v, and all black %v", seen, white, black)
+	}
+	frame := image.NewPaletted(image.Rect(0, 0, 8, 8), color.Palette{color.Black, color.White})
+	for frames, want := range map[int]error{1: nil, 2: problem.Rejected} {
+		var file bytes.Buffer
+		gif.EncodeAll(&file, &gif.GIF{Image: slices.Repeat([]*image.Paletted{frame}, frames), Delay: make([]int, frames)})
+		if _, err := put(t, e, chat.Path, withPhoto(file.Bytes(), `"max_tokens":1`)); !errors.Is(err, want) {
+			t.Errorf("a GIF of %d frames gave %v", frames, err)
+		}
+	}
+}
+
 func TestLlamaSeesAPortraitUpright(t *testing.T) {
 	model, projector := tinymodel.Write(t)
 	e := llama(t, "--model", model, "--mmproj", projector)
@@ -213,14 +252,7 @@ func TestLlamaSeesAPortraitUpright(t *testing.T) {
 		draw.Draw(picture, white, image.NewUniform(color.White), image.Point{}, draw.Src)
 		var file bytes.Buffer
 		jpeg.Encode(&file, picture, nil)
-		a, err := put(t, e, chat.Path, withPhoto([]byte("\xff\xd8"+exif+file.String()[2:]), `"temperature":0,"max_tokens":1,"logprobs":true`))
-		if err != nil {
-			t.Fatal(err)
-		}
-		whole, _ := chat.ParseCompletion(a.Bytes())
-		var first struct{ Logprob float64 }
-		json.Unmarshal(whole.Choices[0].Logprobs.Content[0], &first)
-		return first.Logprob
+		return impressionOf(t, e, []byte("\xff\xd8"+exif+file.String()[2:]))
 	}
 	const clockwise = "\xff\xe1\x00\x22Exif\x00\x00MM\x00*\x00\x00\x00\x08\x00\x01\x01\x12\x00\x03\x00\x00\x00\x01\x00\x06\x00\x00\x00\x00\x00\x00"
 	left, top := image.Rect(0, 0, 32, 64), image.Rect(0, 0, 64, 32)

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -64,4 +65,26 @@ func TestACrashIsBlamedOnOneQuestionAtMost(t *testing.T) {
 			asking.Wait()
 		})
 	}
+}
+
+// This is expected to fail: the node cannot tell which of several waiting questions has crashed its server.
+// It skips while the fault shows, and fails once it is gone, so that it is then made an ordinary test.
+func TestKnownIssueASlowCrashIsBlamedOnALaterQuestion(t *testing.T) {
+	var innocent error
+	simulate(t, func(t *testing.T, s *standIn) {
+		s.answer = func(_ http.ResponseWriter, r *http.Request, body string) {
+			if strings.Contains(body, "poison") {
+				time.Sleep(2 * time.Second)
+				s.http.Close()
+			}
+			<-r.Context().Done()
+		}
+		go put(t, s.Engine, askPath, "poison")
+		time.Sleep(time.Second)
+		_, innocent = put(t, s.Engine, askPath, "innocent")
+	})
+	if errors.Is(innocent, problem.Rejected) {
+		t.Skip("expected to fail, and did: an innocent question got", innocent)
+	}
+	t.Error("the known issue is gone")
 }

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// maxTurned bounds the pixels of a photo that the node decodes, at up to 8 bytes each. Phones write up to 50 million by default.
+	// maxTurned bounds the pixels of a photo that the node decodes, at up to 12 bytes each. Phones write up to 50 million by default.
 	maxTurned = 64 << 20
 	// turnedQuality loses less than the camera's own JPEG did.
 	turnedQuality = 97
@@ -27,27 +27,75 @@ var turning sync.Mutex
 
 // turnPhotos makes each photo upright. A phone stores a portrait sideways, with a tag that says so, and llama.cpp does not read the tag.
 func turnPhotos(r *chat.Request, _ *terms) error {
+	return eachPhoto(r, func(p *photo.Photo) error {
+		if p.Orientation == photo.Upright {
+			return nil
+		}
+		if err := turn(p); err != nil {
+			return fmt.Errorf("a photo is stored sideways or mirrored, and %w: turn it before sending it", err)
+		}
+		return nil
+	})
+}
+
+func eachPhoto(r *chat.Request, do func(*photo.Photo) error) error {
 	for i, m := range r.Messages {
 		if m.Content == nil {
 			continue
 		}
 		for _, part := range m.Content.Parts {
-			if part.ImageURL == nil || part.ImageURL.URL.Orientation == photo.Upright {
+			if part.ImageURL == nil {
 				continue
 			}
-			if err := turn(&part.ImageURL.URL.Photo); err != nil {
-				return fmt.Errorf("messages[%d]: a photo is stored sideways or mirrored, and %w: turn it before sending it", i, err)
+			if err := do(&part.ImageURL.URL.Photo); err != nil {
+				return fmt.Errorf("messages[%d]: %w", i, err)
 			}
 		}
 	}
 	return nil
 }
 
+// flattenPhotos is for llama.cpp, which reads only a picture's first frame, and none of its transparency.
+// Black writing on a clear ground would reach the model as all black, so a PNG is laid on white.
+func flattenPhotos(r *chat.Request, _ *terms) error {
+	return eachPhoto(r, func(p *photo.Photo) error {
+		const colourTypeAt, hasAlpha = 25, 4
+		switch {
+		case p.Animated:
+			return errors.New("the model would see only the first frame of an animated picture: send each frame as a photo")
+		case p.Type != "image/png" || len(p.Data) <= colourTypeAt || p.Data[colourTypeAt]&hasAlpha == 0 && !bytes.Contains(p.Data, []byte("tRNS")):
+			return nil
+		case p.Pixels > maxTurned:
+			return fmt.Errorf("a PNG of over %d megapixels must have no transparency", maxTurned>>20)
+		}
+		turning.Lock()
+		defer turning.Unlock()
+		stored, err := png.Decode(bytes.NewReader(p.Data))
+		if err != nil {
+			return errors.New("the node cannot decode a PNG that has transparency")
+		}
+		if picture, ok := stored.(interface{ Opaque() bool }); ok && picture.Opaque() {
+			return nil
+		}
+		flat := image.NewRGBA(stored.Bounds())
+		draw.Draw(flat, flat.Rect, image.White, image.Point{}, draw.Src)
+		draw.Draw(flat, flat.Rect, stored, flat.Rect.Min, draw.Over)
+		var out bytes.Buffer
+		err = encodePNG(&out, flat)
+		p.Data = out.Bytes()
+		return err
+	})
+}
+
+var encodePNG = (&png.Encoder{CompressionLevel: png.BestSpeed}).Encode
+
 func turn(p *photo.Photo) error {
-	decode, encode := png.Decode, (&png.Encoder{CompressionLevel: png.BestSpeed}).Encode
+	decode, encode := png.Decode, encodePNG
 	switch {
 	case p.Pixels > maxTurned:
 		return fmt.Errorf("a node turns none of over %d megapixels", maxTurned>>20)
+	case p.Animated:
+		return errors.New("a node turns none that is animated")
 	case p.Type == "image/jpeg":
 		decode = jpeg.Decode
 		encode = func(w io.Writer, m image.Image) error {

@@ -28,7 +28,7 @@ func cleanPNG(data []byte) (Photo, error) {
 			p.Pixels = max(p.Pixels, uint64(binary.BigEndian.Uint32(body))*uint64(binary.BigEndian.Uint32(body[4:])))
 			p.Data = append(p.Data, chunk...)
 		case "PLTE", "IDAT", "tRNS", "gAMA", "cHRM", "sRGB", "cICP", "sBIT", "CgBI", "acTL", "fcTL", "fdAT":
-			p.Data = append(p.Data, chunk...)
+			p.Data, p.Animated = append(p.Data, chunk...), p.Animated || name == "fdAT"
 		case "eXIf":
 			if block := p.orient(body); block != nil {
 				p.Data = appendPNGChunk(p.Data, name, block)
@@ -142,7 +142,7 @@ func cleanGIF(data []byte) (Photo, error) {
 	p.Pixels = uint64(binary.LittleEndian.Uint16(data[6:])) * uint64(binary.LittleEndian.Uint16(data[8:]))
 	at := screenSize + paletteSize(data[10])
 	p.Data = append(make([]byte, 0, len(data)), data[:at]...)
-	for at < len(data) {
+	for frames := 0; at < len(data); {
 		start, keep := at, true
 		switch {
 		case data[at] == trailer:
@@ -152,6 +152,8 @@ func cleanGIF(data []byte) (Photo, error) {
 			keep = data[at+1] == graphicControl
 			at += 2
 		case data[at] == image && at+imageSize < len(data):
+			frames++
+			p.Animated = frames > 1
 			at += imageSize + paletteSize(data[at+imageSize-1]) + 1
 		default:
 			return p, errDamaged

@@ -22,6 +22,8 @@ type Photo struct {
 	Data []byte
 	// Pixels is the size that the picture claims, summed over a TIFF's pages.
 	Pixels uint64
+	// Animated says that a GIF or PNG has frames after its first, which most decoders do not read.
+	Animated bool
 	// Orientation is what a JPEG's, PNG's or WebP's EXIF says, which many decoders do not read.
 	Orientation Orientation
 }

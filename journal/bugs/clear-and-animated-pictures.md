@@ -1,0 +1,13 @@
+# The model saw a clear PNG as black, and one frame of an animation
+
+**Found by** a model, while it looked for other faults of the kind of the sideways photo.
+
+**How it showed.** Black writing on a transparent ground gave the log probability of an all-black picture. A GIF of two frames was answered.
+
+**Cause.** llama.cpp decodes one frame to three channels, and drops the rest.
+
+**Fix.** For llama.cpp the node lays a PNG that is not opaque on white, and rejects an animated GIF or PNG. A GIF's one transparent colour is left as its palette has it.
+
+**Cost.** The node decodes each PNG that has an alpha channel, as most screenshots do.
+
+**Test.** `model.TestLlamaSeesAllOfAClearOrAnimatedPictureOrRefusesIt`.
