@@ -118,11 +118,15 @@ func (l *leader) restate(r *http.Request, times uint8) (struct{}, error) {
 
 func (l *leader) publishRoot(r *http.Request, entry []byte) (logged api.Logged, err error) {
 	err = l.order(r.Context(), func(d *draft) error {
-		for _, index := range d.manifest.Roots {
-			if old, err := l.term.Entry(index); err == nil && bytes.Equal(old, entry) {
-				logged.Index = index
-				return nil
+		for i, index := range d.manifest.Roots {
+			if old, err := l.term.Entry(index); err != nil || !bytes.Equal(old, entry) {
+				continue
 			}
+			if i < len(d.manifest.Roots)-1 {
+				return problem.New(problem.Conflict, "it was logged as entry %d, and version %d is in force since", index, d.root.Version)
+			}
+			logged.Index = index
+			return nil
 		}
 		next, err := d.root.Follow(entry)
 		if err != nil {

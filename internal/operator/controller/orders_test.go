@@ -98,3 +98,25 @@ func TestATrustRootsFloorMustBeMetBySeatsThatAreWell(t *testing.T) {
 		}
 	})
 }
+
+func TestATrustRootThatHasBeenSucceededIsNotSaidToBeInForce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, 9, time.Now)
+		var logged [][]byte
+		for root := b.signers.Root; len(logged) < 2; {
+			root = b.signers.Succeed(root, func(next *trustroot.Root) { next.MinLiveSeats-- })
+			entries, _ := b.signers.Log.Contents()
+			logged = append(logged, entries[len(entries)-2])
+		}
+		publish := func(i int) error {
+			_, err := b.publishRoot(httptest.NewRequest(http.MethodPost, "/", nil), logged[i])
+			return err
+		}
+		if err := errors.Join(publish(0), publish(0), publish(1), publish(1)); err != nil {
+			t.Fatal(err)
+		}
+		if err := publish(0); !errors.Is(err, problem.Conflict) {
+			t.Errorf("got %v", err)
+		}
+	})
+}
