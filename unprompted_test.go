@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"testing"
+	"time"
 
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
@@ -82,6 +83,31 @@ func TestAnAppsOwnGreetingJoinsNoChatsAndPartsNoRetries(t *testing.T) {
 		}
 		if p.freeDraws() != 3 {
 			t.Errorf("three chats made %d draws", p.freeDraws())
+		}
+	})
+}
+
+// The seat never finishes a good answer, and the user leaves the screen a second later.
+func TestASeatThatIsStoppedReadsFewOfAButtonsChats(t *testing.T) {
+	simulateChats(t, 2000, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		f.Engine = func(ctx context.Context, q *fabrictest.Question, write fabrictest.Writer) error {
+			err := sayOK(ctx, q, write)
+			<-ctx.Done()
+			return err
+		}
+		for n := range 12 {
+			p.fillWallet()
+			ctx, cancel := context.WithCancel(t.Context())
+			time.AfterFunc(time.Second, cancel)
+			body, _ := json.Marshal(message{"messages": []message{says("system", fmt.Sprint("results ", n)), says("user", "Explain them")}})
+			req, _ := http.NewRequestWithContext(ctx, http.MethodPost, chat.Path, bytes.NewReader(body))
+			if resp, err := p.RoundTrip(req); err == nil {
+				io.Copy(io.Discard, resp.Body)
+			}
+			p.settle()
+		}
+		if f.Started() > 3 {
+			t.Errorf("one seat read %d chats in a few seconds", f.Started())
 		}
 	})
 }

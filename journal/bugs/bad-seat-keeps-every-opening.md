@@ -17,6 +17,7 @@ and a looser match lets one chat capture another. The rule that serves all three
   anything that an honest node never writes counts as an end. Only the node writes those bytes, and a bad seat gains nothing by ending its own tie.
 - A later turn is recognised by the user's words alone, so the seat has no say in it.
 - A seat can still fail the opening in plain sight. Each different system message then waits twice as long as the last, from the fourth on.
+  At first that counted only failures. An independent test, by a model, found that a seat could say a good answer and never finish it, so that the user left. That counts too (`TestASeatThatIsStoppedReadsFewOfAButtonsChats`).
 
 **Options that were dropped,** on paper:
 

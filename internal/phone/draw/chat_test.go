@@ -168,6 +168,8 @@ func TestAChatIsKnownThoughTheAppEditsItsHistory(t *testing.T) {
 		"notes after":       {"%s\n\nNotes: warfarin.\nMore notes.", "%s"},
 		"notes in its line": {"The patient takes warfarin. %s", "%s"},
 		"a label":           {"Context:\nwarfarin\nQuestion: %s", "%s"},
+		"a template":        {"Context: warfarin\n\nQuestion: %s\nHelpful Answer:", "%s"},
+		"tags":              {"<notes>warfarin</notes>\n<question>\n%s\n</question>", "%s"},
 		"a time added":      {"%s", "[10:32] %s"},
 	} {
 		t.Run(name, func(t *testing.T) {

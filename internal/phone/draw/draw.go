@@ -87,8 +87,8 @@ type Seating struct {
 	Tie TieID
 	// Continues reports that the question is a later turn, whether or not it is also a retry.
 	Continues bool
-	// Sealed is for the caller to set before End, if it has sealed the question to any seat.
-	Sealed bool
+	// Kept is for the caller to set before End, if a seat could have read the question and then left the app waiting.
+	Kept bool
 
 	content Content
 	began   time.Time

@@ -84,7 +84,7 @@ func (s *State) End(q Seating, how Ending, answer string, now time.Time) {
 		question.Expiry = s.latest(now).Add(TieLife)
 	}
 	// Requests that were in flight together count as one, since one outage fails them all.
-	if blamed && q.Sealed && setting != question.Setting && !q.began.Before(question.Ended) {
+	if q.Kept && setting != question.Setting && !q.began.Before(question.Ended) {
 		question.Setting = setting
 		question.Settings = min(question.Settings+1, maxSettings)
 		question.Ended = now

@@ -71,6 +71,15 @@ func TestASeatAttractsNoOtherThread(t *testing.T) {
 		p.turn(t, newChat("Think of a title"), 1, Free, example)
 		p.wantOf(t, greeted().say("my knee").content(), 2, Free)
 	})
+	t.Run("by starting its answer with the app's disclaimer", func(t *testing.T) {
+		const disclaimer = "This is general information and not medical advice, so please always ask your own doctor. "
+		p := newPhone()
+		for seat, answer := range []string{disclaimer + "All is well.", "They look normal.", "They look fine."} {
+			c := newChat("Explain my results")
+			p.turn(t, c, uint32(seat), Free, answer)
+			p.turn(t, c.hear(disclaimer+answer).say(fmt.Sprint("And number ", seat)), uint32(seat), Later, "No.")
+		}
+	})
 	t.Run("by the lines of the app's template", func(t *testing.T) {
 		p := newPhone()
 		dress := func(words string) string {
@@ -99,7 +108,7 @@ func (p *phone) fail(system string) (waited time.Duration) {
 		p.pass(waited)
 		q, _ = p.ask(c.content())
 	}
-	q.Sealed = true
+	q.Kept = true
 	p.end(q, Unanswered)
 	return waited
 }

@@ -111,16 +111,16 @@ func (s *State) noteGreeting(c Content) {
 
 // A likeness says how much a request resembles a chat. Each field counts only among chats that are equal in those before it.
 type likeness struct {
-	turns     int // of the request's that the chat knows
-	exactness int // the sum of their clues, in which an open turn counts as one with the very answer
+	turns int // of the request's that the chat knows
 	// waiting is 1 if the chat's last turn is the request's newest earlier one. A chat that has gone on from there
-	// comes second, so a seat that has once given a common answer to a common opening attracts no later chat.
-	waiting int
-	guesses int // open turns, of which fewer is better
+	// comes second, however exact it is: a seat chooses its answers, and could give the one that other chats will hold.
+	waiting   int
+	exactness int // the sum of their clues, in which an open turn counts as one with the very answer
+	guesses   int // open turns, of which fewer is better
 }
 
 func (a likeness) compare(b likeness) int {
-	return cmp.Or(a.turns-b.turns, a.exactness-b.exactness, a.waiting-b.waiting, b.guesses-a.guesses)
+	return cmp.Or(a.turns-b.turns, a.waiting-b.waiting, a.exactness-b.exactness, b.guesses-a.guesses)
 }
 
 // compare returns how much a request resembles a chat, and whether that is enough for it to continue the chat.

@@ -103,7 +103,7 @@ func sentHashes(text string, user hash) []hash {
 var label = regexp.MustCompile(`^\s*(\[[^]]{0,64}]|[^:]{0,64}:)`)
 
 // maxPieces is the most that pieces returns.
-const maxPieces = 8
+const maxPieces = 10
 
 // pieces returns the stretches of a message that may be the user's own words, if the app has put something
 // before or after them: its first and last lines and paragraphs, and what follows a label such as "Question:".
@@ -122,6 +122,11 @@ func pieces(text string) []string {
 		add(last)
 		add(last[len(label.FindString(last)):])
 	}
+	// A template often ends with a line of its own, such as "Answer:" or a closing tag.
+	above := strings.TrimSpace(text[:max(0, strings.LastIndex(text, "\n"))])
+	above = above[strings.LastIndex(above, "\n")+1:]
+	add(above)
+	add(above[len(label.FindString(above)):])
 	_, rest, _ := strings.Cut(text, "\n\n")
 	add(rest)
 	add(text[strings.LastIndex(text, ". ")+1:])
