@@ -6,8 +6,10 @@
 
 **Cause.** llama.cpp decodes one frame to three channels, and drops the rest.
 
-**Fix.** For llama.cpp the node lays a PNG that is not opaque on white, and rejects an animated GIF or PNG. A GIF's one transparent colour is left as its palette has it.
+**Fix.** For llama.cpp the node lays a picture that is not opaque on a ground, and rejects an animated GIF or PNG.
+
+**A failed first try** used white, and only for PNG. An independent test of it, by a model, showed white writing lost, and GIF and BMP unchanged. The ground is the one of white, black and grey that is near the fewest of the picture's own pixels.
 
 **Cost.** The node decodes each PNG that has an alpha channel, as most screenshots do.
 
-**Test.** `model.TestLlamaSeesAllOfAClearOrAnimatedPictureOrRefusesIt`.
+**Test.** `model.TestLlamaSeesAllOfAClearOrAnimatedPictureOrRefusesIt`, `model.TestWritingOfAnyShadeShowsOnTheGroundThatAClearPictureGets`.

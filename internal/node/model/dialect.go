@@ -33,10 +33,10 @@ func (d dialect) translate(r *chat.Request, maxTokens int) (*terms, error) {
 	// A streamed answer shows whether it makes progress.
 	r.MaxTokens, r.MaxCompletionTokens, r.MinTokens, r.Stream = &t.limit, nil, min(r.MinTokens, t.limit), true
 
-	steps := []func(*chat.Request, *terms) error{refuseNUL, functionsAsTools, narrowTools, oneConstraint, onePenalty, turnPhotos}
+	steps := []func(*chat.Request, *terms) error{refuseNUL, functionsAsTools, narrowTools, oneConstraint, onePenalty}
 	switch {
 	case d.llama != nil:
-		steps = append(steps, d.llama.messages, d.llama.sampling, d.llama.constraints, flattenPhotos)
+		steps = append(steps, d.llama.messages, d.llama.sampling, d.llama.constraints)
 	case d.vLLM:
 		steps = append(steps, forVLLM)
 	}

@@ -28,6 +28,7 @@ type Engine struct {
 	names     []chat.Name // that the server lists
 	maxTokens int
 	dialect   dialect
+	easels    easels
 	cache     *cacheGuard
 	tester    tester
 	tally     tally
@@ -43,7 +44,7 @@ func Connect(ctx context.Context, socket string, slots int, config *launch.Model
 }
 
 func connect(ctx context.Context, slots int, config *launch.Model, dial func(context.Context, string, string) (net.Conn, error)) (*Engine, error) {
-	e := &Engine{maxTokens: config.TokenLimit()}
+	e := &Engine{maxTokens: config.TokenLimit(), easels: newEasels()}
 	e.server.stall = config.StallTime()
 	e.server.transport = &http.Transport{
 		DialContext:         dial,
@@ -102,13 +103,16 @@ func (e *Engine) Answer(ctx context.Context, q *node.Question, a node.Answer) er
 	var err error
 	switch q.Method + " " + q.Path {
 	case "POST /v1/ask":
-		j, err = e.askJob(q.Body, a)
+		j, err = e.askJob(ctx, q.Body, a)
 	case "POST " + chat.Path:
-		j, err = e.chatJob(q.Body, a)
+		j, err = e.chatJob(ctx, q.Body, a)
 	case "POST " + chat.EmbeddingsPath:
 		j, err = e.embeddingsJob(q.Body, a)
 	default:
 		return problem.New(problem.NotFound, "this node serves /v1/ask, %s and %s", chat.Path, chat.EmbeddingsPath)
+	}
+	if ctx.Err() != nil {
+		return ctx.Err()
 	}
 	if err != nil {
 		err = problem.New(problem.Rejected, "%v", err)

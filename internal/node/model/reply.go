@@ -45,31 +45,34 @@ func (e *ending) completion(object string, choices ...chat.Choice) chat.Completi
 	return c
 }
 
-func (e *Engine) askJob(question []byte, a node.Answer) (*job, error) {
+func (e *Engine) askJob(ctx context.Context, question []byte, a node.Answer) (*job, error) {
 	r, err := chat.FromAsk(question)
 	if err != nil {
 		return nil, err
 	}
-	return e.completionJob(r, &textReply{out: a})
+	return e.completionJob(ctx, r, &textReply{out: a})
 }
 
-func (e *Engine) chatJob(body []byte, a node.Answer) (*job, error) {
+func (e *Engine) chatJob(ctx context.Context, body []byte, a node.Answer) (*job, error) {
 	r, err := chat.Parse(body)
 	if err != nil {
 		return nil, err
 	}
 	if r.Stream {
-		return e.completionJob(r, &eventReply{out: a, withUsage: r.StreamOptions.IncludeUsage})
+		return e.completionJob(ctx, r, &eventReply{out: a, withUsage: r.StreamOptions.IncludeUsage})
 	}
-	return e.completionJob(r, &wholeReply{out: a})
+	return e.completionJob(ctx, r, &wholeReply{out: a})
 }
 
-func (e *Engine) completionJob(r *chat.Request, out reply) (*job, error) {
+func (e *Engine) completionJob(ctx context.Context, r *chat.Request, out reply) (*job, error) {
 	_, pixels := r.Media()
 	j := &job{pixels: pixels, constrained: r.Constrained()}
 	r.Model = e.name(r.Model)
 	terms, err := e.dialect.translate(r, e.maxTokens)
 	if err != nil {
+		return nil, err
+	}
+	if err := e.redrawPhotos(ctx, r); err != nil {
 		return nil, err
 	}
 	j.try = func(ctx context.Context) error {

@@ -2,43 +2,37 @@ package model
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"image"
 	"image/draw"
+	"image/gif"
 	"image/jpeg"
 	"image/png"
 	"io"
-	"sync"
 
 	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/photo"
 )
 
 const (
-	// maxTurned bounds the pixels of a photo that the node decodes, at up to 12 bytes each. Phones write up to 50 million by default.
-	maxTurned = 64 << 20
-	// turnedQuality loses less than the camera's own JPEG did.
-	turnedQuality = 97
+	// maxRedrawn bounds the pixels of a photo that the node decodes, at up to 16 bytes each. Phones write up to 50 million by default.
+	maxRedrawn = 64 << 20
+	// maxScans bounds a progressive JPEG. Encoders write about ten, and a scan of a few bytes makes a decoder visit every pixel.
+	maxScans = 24
+	// redrawnQuality loses less than the camera's own JPEG did.
+	redrawnQuality = 97
 )
 
-// turning lets one photo at a time take that memory.
-var turning sync.Mutex
+// easels bound the memory that decoded photos take. Those larger than a phone's usual one have a place of their own, so that they hold up no other.
+type easels struct{ usual, large chan struct{} }
 
-// turnPhotos makes each photo upright. A phone stores a portrait sideways, with a tag that says so, and llama.cpp does not read the tag.
-func turnPhotos(r *chat.Request, _ *terms) error {
-	return eachPhoto(r, func(p *photo.Photo) error {
-		if p.Orientation == photo.Upright {
-			return nil
-		}
-		if err := turn(p); err != nil {
-			return fmt.Errorf("a photo is stored sideways or mirrored, and %w: turn it before sending it", err)
-		}
-		return nil
-	})
-}
+func newEasels() easels { return easels{usual: make(chan struct{}, 2), large: make(chan struct{}, 1)} }
 
-func eachPhoto(r *chat.Request, do func(*photo.Photo) error) error {
+// redrawPhotos makes each photo look to the model as it does to its sender. A phone stores a portrait sideways, with a tag
+// that llama.cpp does not read. Nor does that read transparency, or any frame but the first.
+func (e *Engine) redrawPhotos(ctx context.Context, r *chat.Request) error {
 	for i, m := range r.Messages {
 		if m.Content == nil {
 			continue
@@ -47,7 +41,7 @@ func eachPhoto(r *chat.Request, do func(*photo.Photo) error) error {
 			if part.ImageURL == nil {
 				continue
 			}
-			if err := do(&part.ImageURL.URL.Photo); err != nil {
+			if err := e.easels.redraw(ctx, &part.ImageURL.URL.Photo, e.dialect.llama != nil); err != nil {
 				return fmt.Errorf("messages[%d]: %w", i, err)
 			}
 		}
@@ -55,66 +49,79 @@ func eachPhoto(r *chat.Request, do func(*photo.Photo) error) error {
 	return nil
 }
 
-// flattenPhotos is for llama.cpp, which reads only a picture's first frame, and none of its transparency.
-// Black writing on a clear ground would reach the model as all black, so a PNG is laid on white.
-func flattenPhotos(r *chat.Request, _ *terms) error {
-	return eachPhoto(r, func(p *photo.Photo) error {
-		const colourTypeAt, hasAlpha = 25, 4
-		switch {
-		case p.Animated:
-			return errors.New("the model would see only the first frame of an animated picture: send each frame as a photo")
-		case p.Type != "image/png" || len(p.Data) <= colourTypeAt || p.Data[colourTypeAt]&hasAlpha == 0 && !bytes.Contains(p.Data, []byte("tRNS")):
-			return nil
-		case p.Pixels > maxTurned:
-			return fmt.Errorf("a PNG of over %d megapixels must have no transparency", maxTurned>>20)
-		}
-		turning.Lock()
-		defer turning.Unlock()
-		stored, err := png.Decode(bytes.NewReader(p.Data))
-		if err != nil {
-			return errors.New("the node cannot decode a PNG that has transparency")
-		}
-		if picture, ok := stored.(interface{ Opaque() bool }); ok && picture.Opaque() {
-			return nil
-		}
-		flat := image.NewRGBA(stored.Bounds())
-		draw.Draw(flat, flat.Rect, image.White, image.Point{}, draw.Src)
-		draw.Draw(flat, flat.Rect, stored, flat.Rect.Min, draw.Over)
-		var out bytes.Buffer
-		err = encodePNG(&out, flat)
-		p.Data = out.Bytes()
-		return err
-	})
-}
-
-var encodePNG = (&png.Encoder{CompressionLevel: png.BestSpeed}).Encode
-
-func turn(p *photo.Photo) error {
-	decode, encode := png.Decode, encodePNG
+// redraw turns a photo upright. If flat is set, it also gives it an opaque ground.
+func (e easels) redraw(ctx context.Context, p *photo.Photo, flat bool) error {
+	sideways := p.Orientation != photo.Upright
 	switch {
-	case p.Pixels > maxTurned:
-		return fmt.Errorf("a node turns none of over %d megapixels", maxTurned>>20)
-	case p.Animated:
-		return errors.New("a node turns none that is animated")
-	case p.Type == "image/jpeg":
-		decode = jpeg.Decode
-		encode = func(w io.Writer, m image.Image) error {
-			return jpeg.Encode(w, m, &jpeg.Options{Quality: turnedQuality})
-		}
-	case p.Type != "image/png":
-		return errors.New("a node turns only JPEG and PNG")
+	case p.Animated && (flat || sideways):
+		return errors.New("the model would see only the first frame of an animated picture: send each frame as a photo")
+	case !sideways && (!flat || !mayBeClear(p)):
+		return nil
+	case p.Pixels > maxRedrawn:
+		return fmt.Errorf("a photo of over %d megapixels must be stored upright, with no transparency", maxRedrawn>>20)
+	case p.Type == "image/jpeg" && bytes.Count(p.Data, []byte("\xff\xda")) > maxScans:
+		return fmt.Errorf("a JPEG of over %d scans must be stored upright", maxScans)
 	}
-	turning.Lock()
-	defer turning.Unlock()
-	const endOfJPEG = "\xff\xd9" // which some cameras leave out
-	stored, err := decode(io.MultiReader(bytes.NewReader(p.Data), bytes.NewBufferString(endOfJPEG)))
+	easel := e.usual
+	if p.Pixels > maxRedrawn/4 {
+		easel = e.large
+	}
+	select {
+	case easel <- struct{}{}:
+		defer func() { <-easel }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	stored, err := decode(p, whileWanted{ctx, bytes.NewReader(p.Data)})
 	if err != nil {
-		return errors.New("the node cannot decode it")
+		return errors.New("a photo is stored sideways or has transparency, and the node cannot decode it: send it upright, as a JPEG")
+	}
+	opaque, known := stored.(interface{ Opaque() bool })
+	flat = flat && (!known || !opaque.Opaque())
+	if !sideways && !flat {
+		return nil
+	}
+	picture := upright(stored, p.Orientation)
+	if flat {
+		layOnGround(picture)
 	}
 	var out bytes.Buffer
-	err = encode(&out, upright(stored, p.Orientation))
+	if p.Type == "image/jpeg" {
+		err = jpeg.Encode(&out, picture, &jpeg.Options{Quality: redrawnQuality})
+	} else {
+		p.Type, err = "image/png", (&png.Encoder{CompressionLevel: png.BestSpeed}).Encode(&out, picture)
+	}
 	p.Data, p.Orientation = out.Bytes(), photo.Upright
 	return err
+}
+
+func decode(p *photo.Photo, file io.Reader) (image.Image, error) {
+	switch p.Type {
+	case "image/jpeg":
+		const end = "\xff\xd9" // which some cameras leave out
+		return jpeg.Decode(io.MultiReader(file, bytes.NewBufferString(end)))
+	case "image/png":
+		return png.Decode(file)
+	case "image/gif":
+		return gif.Decode(file)
+	case "image/bmp":
+		return decodeBitmap(p.Data)
+	default:
+		return nil, image.ErrFormat
+	}
+}
+
+// whileWanted stops a decoder once its question has been given up.
+type whileWanted struct {
+	ctx  context.Context
+	file io.Reader
+}
+
+func (w whileWanted) Read(p []byte) (int, error) {
+	if err := w.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return w.file.Read(p)
 }
 
 // upright returns a picture as its orientation says to show it.

@@ -2,7 +2,13 @@ package model
 
 import (
 	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
 	"image"
+	"image/color"
+	"image/gif"
+	"image/jpeg"
 	"image/png"
 	"strings"
 	"testing"
@@ -19,7 +25,7 @@ func TestEachOrientationIsTurnedUpright(t *testing.T) {
 		var file bytes.Buffer
 		png.Encode(&file, &image.Gray{Pix: []byte(strings.Join(lines, "")), Stride: len(lines[0]), Rect: image.Rect(0, 0, len(lines[0]), len(lines))})
 		p := photo.Photo{Type: "image/png", Data: file.Bytes(), Orientation: orientation}
-		if err := turn(&p); err != nil {
+		if err := newEasels().redraw(t.Context(), &p, false); err != nil {
 			t.Fatal(err)
 		}
 		turned, _ := png.Decode(bytes.NewReader(p.Data))
@@ -32,4 +38,70 @@ func TestEachOrientationIsTurnedUpright(t *testing.T) {
 			t.Errorf("orientation %d gave %q", orientation, got)
 		}
 	}
+}
+
+func TestWritingOfAnyShadeShowsOnTheGroundThatAClearPictureGets(t *testing.T) {
+	for _, inks := range [][2]uint8{{0, 0}, {0xff, 0xff}, {0x80, 0x80}, {0, 0xff}} {
+		// The top row has the two inks, and the bottom row is clear.
+		picture := image.NewPaletted(image.Rect(0, 0, 2, 2), color.Palette{color.Transparent, color.Gray{inks[0]}, color.Gray{inks[1]}})
+		picture.Pix[0], picture.Pix[1] = 1, 2
+		var asPNG, asGIF bytes.Buffer
+		png.Encode(&asPNG, picture)
+		gif.Encode(&asGIF, picture, nil)
+		asBMP, _ := binary.Append([]byte("BM"), binary.LittleEndian, []uint32{
+			70, 0, 54, 40, 2, 2, 32<<16 | 1, 0, 0, 0, 0, 0, 0, 0, 0, 0xff000000 + 0x010101*uint32(inks[0]), 0xff000000 + 0x010101*uint32(inks[1]),
+		})
+		for _, file := range [][]byte{asPNG.Bytes(), asGIF.Bytes(), asBMP} {
+			p, cleanErr := photo.Clean(file)
+			err := errors.Join(cleanErr, newEasels().redraw(t.Context(), &p, true))
+			flat, decodeErr := png.Decode(bytes.NewReader(p.Data))
+			if err != nil || decodeErr != nil {
+				t.Fatalf("%q: %v, %v", file[:3], err, decodeErr)
+			}
+			ground := color.NRGBAModel.Convert(flat.At(0, 1)).(color.NRGBA)
+			for x, ink := range inks {
+				seen := color.GrayModel.Convert(flat.At(x, 0)).(color.Gray).Y
+				if seen != ink || ground.A != 0xff || max(ground.R, ink)-min(ground.R, ink) < 100 {
+					t.Errorf("%q: ink %d became %d, on %v", file[:3], ink, seen, ground)
+				}
+			}
+		}
+	}
+}
+
+func TestNoPhotoHoldsUpTheRedrawingOfOthers(t *testing.T) {
+	var file bytes.Buffer
+	jpeg.Encode(&file, image.NewGray(image.Rect(0, 0, 8, 8)), nil)
+	portrait := func(data []byte, pixels uint64) *photo.Photo {
+		return &photo.Photo{Type: "image/jpeg", Data: data, Pixels: pixels, Orientation: 6}
+	}
+	e, whole := newEasels(), file.Bytes()
+	scan := whole[bytes.Index(whole, []byte("\xff\xda")) : len(whole)-2]
+	endless := append(bytes.Clone(whole[:len(whole)-2]), bytes.Repeat(scan, 1000)...)
+	if err := e.redraw(t.Context(), portrait(endless, 64), false); err == nil || !strings.Contains(err.Error(), "scans") {
+		t.Errorf("a JPEG of 1,000 scans gave %v", err)
+	}
+	e.large <- struct{}{}
+	if err := e.redraw(t.Context(), portrait(whole, 12_000_000), false); err != nil {
+		t.Errorf("beside a large photo, a usual one gave %v", err)
+	}
+	gone, leave := context.WithCancel(t.Context())
+	leave()
+	for _, pixels := range []uint64{64, maxRedrawn} {
+		if e.redraw(gone, portrait(whole, pixels), false) == nil {
+			t.Errorf("a photo of %d pixels was redrawn for a phone that had gone", pixels)
+		}
+	}
+}
+
+func FuzzRedraw(f *testing.F) {
+	bitmap, _ := binary.Append([]byte("BM"), binary.LittleEndian, []uint32{
+		74, 0, 70, 56, 1, 1, 32<<16 | 1, 3, 0, 0, 0, 0, 0, 0xff0000, 0xff00, 0xff, 0xff000000, 0x80000000,
+	})
+	f.Add(bitmap)
+	f.Fuzz(func(t *testing.T, file []byte) {
+		if p, err := photo.Clean(file); err == nil && p.Pixels < 1<<16 {
+			newEasels().redraw(t.Context(), &p, true)
+		}
+	})
 }
