@@ -2,6 +2,7 @@ package blindlot_test
 
 import (
 	"net/http"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -104,4 +105,38 @@ func TestQuestionsFlowWithTheLogAndOneRelayDown(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestWhatServersAgreedAboutTheClockOutlivesARestart(t *testing.T) {
+	simulateDefault(t, 20, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		fast := p.opts
+		fast.Now = func() time.Time { return time.Now().Add(3 * time.Minute) }
+		fast.Transport = connectedTo{f, staleRelay}
+		ask := func(question string) error {
+			defer p.settle()
+			_, err := newClient(t, f, fast).Ask(t.Context(), []byte(question))
+			return err
+		}
+		if err := ask("through all relays"); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(5 * time.Minute)
+		p.settle()
+		f.Intercept = func(req *http.Request) (*http.Response, error) {
+			if strings.HasPrefix(req.URL.Host, "relay") && req.URL.Host != staleRelay {
+				return nil, syscall.ECONNREFUSED
+			}
+			return nil, nil
+		}
+		if err := ask("through the last"); err != nil {
+			t.Fatal(err)
+		}
+
+		// Once the clock is right and a view has shown that, the three minutes excuse no old view.
+		time.Sleep(20 * time.Minute)
+		p.settle()
+		revokeUnseen(p, f, func(*http.Request) error { return syscall.ECONNREFUSED })
+		p.restart()
+		p.fail("after", blindlot.StaleLog)
+	})
 }

@@ -31,5 +31,5 @@ then went to the silent one, with a patience that the poll had doubled, and took
 **Tests.** `TestOnlyAnotherServersViewIsASecondOpinion`, `TestQuestionsFlowWithTheLogAndOneRelayDown`, `question/testdata/views.txt` and
 `gateway.TestNoQuestionStartsOnARevokedReleaseOrARetiredSeat`.
 
-**Costs.** While the log has been down for over 30 s, or the phone's clock is that far ahead, a phone needs two of its sources of views in reach.
+**Costs.** While the log has been down for over 30 s, or the phone's clock has newly been set that far ahead, a phone needs two of its sources of views in reach.
 If only two answer and another is silent, a question waits 2 s. No format changed.

@@ -222,6 +222,7 @@ func (r *run) settle(action question.Settle) {
 	// One server's date could make any old view seem usual.
 	if len(r.clockLeads) > 1 {
 		r.client.trust.learnClock(snap, slices.Min(slices.Collect(maps.Values(r.clockLeads))))
+		r.keepClock()
 	}
 	settled := r.client.trust.settle(snap, action.Unconfirmed)
 	if settled.unproven != nil {

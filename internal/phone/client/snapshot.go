@@ -58,6 +58,8 @@ type trust struct {
 	manifest atomic.Pointer[manifest.Manifest]
 	// usualLag is how old cosignatures seem because the phone's clock is ahead, as several servers have agreed.
 	usualLag atomic.Int64
+	// storedLag is the storage's usualLag, or nil until that has been read.
+	storedLag atomic.Pointer[time.Duration]
 	// undisputed says that the device was found to hold no evidence which a good proof would refute.
 	undisputed atomic.Bool
 	reviewed   atomic.Pointer[time.Time] // when such proofs were last asked for

@@ -55,6 +55,7 @@ func (r *run) accept(o offer) error {
 	trust := &r.client.trust
 	var refusal error
 	err := r.update(func(st *device.State, last *snapshot) error {
+		r.recallClock()
 		now := r.client.now()
 		verified, pending, err := r.verifyOffer(last, o, now)
 		refusal = view.BlameClock(err, o.date, now)
@@ -75,6 +76,7 @@ func (r *run) accept(o offer) error {
 		return err
 	}
 	if refusal == nil {
+		r.keepClock()
 		r.reviewEvidence()
 	}
 	return refusal

@@ -1,0 +1,36 @@
+package device
+
+import (
+	"context"
+	"encoding/binary"
+	"hash/crc32"
+	"time"
+)
+
+// clockRecord holds how far the device's clock is ahead: version 1 (1) ‖ seconds (4) ‖ CRC-32 of those (4).
+// Only a device whose clock has been found ahead has one.
+const clockRecord = "clock"
+
+func encodeLead(seconds uint32) []byte {
+	record := binary.BigEndian.AppendUint32([]byte{1}, seconds)
+	return binary.BigEndian.AppendUint32(record, crc32.ChecksumIEEE(record))
+}
+
+// ClockLead returns what SetClockLead stored. A record that is missing, damaged or of a later version gives zero,
+// which only has the servers asked again. The caller holds the lock, as a change does during [Update].
+func ClockLead(s Storage) (time.Duration, error) {
+	record, err := s.Load(clockRecord)
+	if err != nil || len(record) < 5 {
+		return 0, err
+	}
+	seconds := binary.BigEndian.Uint32(record[1:])
+	if string(record) != string(encodeLead(seconds)) {
+		return 0, nil
+	}
+	return time.Duration(seconds) * time.Second, nil
+}
+
+// SetClockLead stores how far several servers have agreed that the device's clock is ahead, in whole seconds.
+func SetClockLead(ctx context.Context, s Storage, lead time.Duration) error {
+	return locked(ctx, s, func() error { return s.Save(clockRecord, encodeLead(uint32(lead/time.Second))) })
+}
