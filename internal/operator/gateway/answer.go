@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	"larchmere.example/blindlot/internal/server/link"
@@ -28,6 +29,38 @@ func refusalDelay(elapsed time.Duration) time.Duration {
 	}
 	last := refusalTimes[len(refusalTimes)-1]
 	return last - elapsed%last
+}
+
+// holdFirst keeps a resumed answer's first bytes until one of the refusalTimes. The node sends them at once,
+// so their time would be the round trip to the seat. A later message that was paid for may have been
+// resumed too, unless its first bytes come so late that they must have waited for the engine.
+func (q *request) holdFirst() {
+	elapsed := time.Since(q.timedFrom)
+	if q.dropping || q.repeated && elapsed <= refusalTimes[1] {
+		q.holdFor(refusalDelay(elapsed))
+	}
+}
+
+// holdFor lets nothing leave for the relay until d has passed.
+func (q *request) holdFor(d time.Duration) {
+	q.embargoed = true
+	time.AfterFunc(d, func() {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.embargoed = false
+		q.sendHeld(nil)
+	})
+}
+
+// hideCut blurs the end of an answer that the phone has resumed elsewhere or cancelled. A relay that carried that
+// message, and kept this stream open, could otherwise time the node by it. No phone waits for this end.
+func (q *request) hideCut() {
+	if q.held == nil {
+		q.held = link.GetBuffer(0)
+	}
+	if !q.embargoed {
+		q.holdFor(rand.N(refusalTimes[len(refusalTimes)-1]))
+	}
 }
 
 // refuse ends the request with err, sealed if the phone could open that.
@@ -89,6 +122,7 @@ func (a *answer) Data(b *link.Batch, p []byte, last bool) {
 	q := (*request)(a)
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	q.leaveWindow()
 	switch {
 	case q.phase == ended || q.answeredWhole || q.broken:
 	case q.isPart:
@@ -108,6 +142,7 @@ func (q *request) pass(b *link.Batch, p []byte, last bool) {
 	if q.sealer == nil {
 		q.sealer, err = q.opener.Response()
 		plain.B = exchange.AppendAnswerHead(plain.B)
+		q.holdFirst()
 	}
 	plain.B = bhttp.AppendContent(plain.B, p, last)
 	waiting := q.held != nil
@@ -142,7 +177,7 @@ func (a *answer) Tick(b *link.Batch, _ time.Time) {
 // sendHeld gives the relay what has been sealed for it.
 func (q *request) sendHeld(b *link.Batch) {
 	held := q.held
-	if held == nil {
+	if held == nil || q.embargoed {
 		return
 	}
 	q.held = nil
@@ -174,6 +209,9 @@ func (a *answer) Closed(b *link.Batch, cause *problem.Error) {
 	case q.phase == ended || q.answeredWhole || q.broken:
 	case cause == link.ErrLost || cause == link.ErrUnread:
 		q.refuse(b, errSeatDown)
+	case q.sent && (errors.Is(cause, problem.Replayed) || errors.Is(cause, problem.NotHeld)):
+		q.hideCut()
+		q.refuse(b, cause)
 	case q.forFormer != nil && q.sealer == nil && errors.Is(cause, problem.NotHeld):
 		q.askFormerNext(b)
 	case q.onlyFormer && errors.Is(cause, problem.NotHeld):

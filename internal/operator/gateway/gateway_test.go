@@ -386,10 +386,11 @@ func TestRefusalsHaveOneSizeAndDoNotTimeTheNode(t *testing.T) {
 func TestRequestsWithoutATokenAreLimitedForEachSeat(t *testing.T) {
 	simulate(t, "", func(w *world) {
 		p := w.phone("q")
-		w.seat.unpaid.AllowN(time.Now(), unpaidRate)
+		w.seat.unpaid.unanswered.Add(maxUnanswered)
 		c := p.send(p.Resume())
 		paid := w.phone("q")
 		answer := paid.ask()
+		w.seat.unpaid.unanswered.Add(-maxUnanswered)
 		p.refused(c, problem.Overloaded)
 		p.refused(p.send(p.Resume()), problem.NotHeld)
 		paid.finish(answer, "1")

@@ -146,7 +146,7 @@ func (q *request) message(b *link.Batch, content []byte) error {
 	case !n.Resumes:
 		return errOldNode
 	}
-	q.resumes = true
+	q.resumes, q.repeated, q.cancels = true, resume.Counter > 1, resume.Kind == envelope.KindCancel
 	if !paying {
 		return q.passResume(b, nil)
 	}
@@ -187,7 +187,7 @@ func (q *request) part(b *link.Batch, content []byte) error {
 		return errSeatDown
 	case n.link.Backlog() > busyNodeBacklog:
 		return errBacklog
-	case !q.seat.unpaid.Allow():
+	case !q.seat.unpaid.parts.Allow():
 		return errUnpaidRate
 	}
 	q.isPart = true
@@ -295,7 +295,7 @@ func (q *request) paid(b *link.Batch, err error) {
 // passResume sends the node the request's resume alone, and drops whatever follows it. If the
 // node holds no answer, the phone is told why the envelope was withheld.
 func (q *request) passResume(b *link.Batch, withheld error) error {
-	if !q.seat.unpaid.Allow() {
+	if !q.admitResume() {
 		return errUnpaidRate
 	}
 	first := q.pending

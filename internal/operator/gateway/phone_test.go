@@ -39,6 +39,7 @@ type call struct {
 }
 
 // post sends a binary HTTP request in a new outer layer, and lets the servers do what takes no time.
+// It also waits for the first bytes of an answer that the node resumed at once.
 func (w *world) post(request []byte, m *seal.Message) *call {
 	outer := must(ohttp.NewRequestSealer(outerKey.Config(), ohttp.Chunked))
 	c := &call{message: m, sentAt: time.Now(), decoder: bhttp.NewResponseDecoder()}
@@ -52,7 +53,19 @@ func (w *world) post(request []byte, m *seal.Message) *call {
 	}
 	c.gateway.Data(nil, nil, true)
 	synctest.Wait()
+	if !w.hasty && c.resumed() {
+		time.Sleep(refusalTimes[0])
+		synctest.Wait()
+	}
 	return c
+}
+
+// resumed reports whether the gateway is holding back the first bytes of a resumed answer.
+func (c *call) resumed() bool {
+	q := c.gateway.(*request)
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.embargoed
 }
 
 func (c *call) Send(_ *link.Batch, p []byte, last bool) bool {

@@ -19,10 +19,13 @@ const (
 	// requests hold beyond that shares maxUnpaid.
 	freeBytes = 64 << 10
 	maxUnpaid = 256 << 20
+	// maxTokenless is how much of that may be in use for a request to get more before it has shown a sound token.
+	maxTokenless = maxUnpaid * 3 / 4
 )
 
 var (
 	errMode     = problem.New(problem.Malformed, "the stream does not start with a mode of Oblivious HTTP")
+	errPadded   = problem.New(problem.Malformed, "the request has not said what it asks within %d KiB", freeBytes>>10)
 	errNoMemory = problem.New(problem.Overloaded, "the gateway has no room for another upload")
 )
 
@@ -53,6 +56,7 @@ type request struct {
 	pending  *link.Buffer   // room for the token's digest, then content not yet forwarded
 	earlier  []*link.Buffer // what came before pending, if much came during the spend
 	received int
+	unjudged int  // how much has been opened without showing what is asked
 	unpaid   int  // this request's share of maxUnpaid
 	opened   bool // some of it has been authenticated, so the phone shares our keys
 	complete bool // the whole request has come
@@ -66,6 +70,9 @@ type request struct {
 	spent     bool                  // a spend was tried
 	due       *manifest.LedgerEpoch // set until the spend has been started
 	resumes   bool                  // the request starts with a resume
+	repeated  bool                  // that resume is not its question's first
+	cancels   bool                  // it asks the node to stop
+	inWindow  bool                  // it counts among the seat's unanswered resumes
 	isPart    bool
 	withheld  error  // why the node got that resume without its envelope
 	forFormer []byte // that resume, until the seat's former node has been asked too
@@ -78,6 +85,7 @@ type request struct {
 	nodeLink      nodeLink
 	sealer        *ohttp.Sealer
 	held          *link.Buffer // sealed for the relay, and waiting for the gateway's tick
+	embargoed     bool         // held waits for a timer, whatever the tick
 	sent          bool         // part of the answer has gone to the relay, or is held for it
 	answeredWhole bool         // the node has sent its last bytes
 	broken        bool         // the answer is cut short after what is held
@@ -139,7 +147,7 @@ func (q *request) charge(n int) error {
 	if q.phase != forwarding && q.received > freeBytes {
 		q.unpaid += n
 		total := q.unpaidBytes.Add(int64(n))
-		if total > maxUnpaid {
+		if total > maxUnpaid || total > maxTokenless && !q.spent {
 			return errNoMemory
 		}
 	}
@@ -222,6 +230,12 @@ func (q *request) open(b *link.Batch, p []byte) {
 	case q.phase == opening && q.decoder.HasHead():
 		q.judge(b)
 	}
+	if q.phase == opening {
+		q.unjudged += len(plain.B)
+		if q.unjudged > freeBytes {
+			q.refuse(b, errPadded)
+		}
+	}
 }
 
 // Drained says that the relay can take more of the answer.
@@ -260,6 +274,7 @@ func (q *request) end(b *link.Batch) {
 		q.held = nil
 	}
 	q.release()
+	q.leaveWindow()
 	q.underWay.Add(-1)
 }
 

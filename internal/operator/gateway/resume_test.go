@@ -256,6 +256,7 @@ func TestResumesAreLimitedInRateAndNeverInNumber(t *testing.T) {
 			}
 			time.Sleep(250 * time.Millisecond)
 		}
+		w.hasty = true
 		for range 10 {
 			p.ask()
 		}

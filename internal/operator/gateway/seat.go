@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/verify/attest"
@@ -25,9 +23,6 @@ const (
 	// connectWait is how long a dial takes at most, unless it hangs.
 	connectWait = 100 * time.Millisecond
 	dialTime    = 2 * time.Second
-	// unpaidRate is how many resumes and parts a second one gateway passes to one node, and how
-	// many at once. That is ten times what the loss of a full node's relay causes.
-	unpaidRate = 2000
 )
 
 var errSeatDown = problem.New(problem.SeatUnavailable, "the gateway cannot reach the seat's node")
@@ -43,7 +38,7 @@ type seat struct {
 	listed atomic.Bool
 	tried  atomic.Bool
 	wanted chan struct{} // hastens the next dial
-	unpaid *rate.Limiter // of the requests that reach the node with no token spent
+	unpaid *unpaidLimits
 
 	mu      sync.Mutex
 	dialled time.Time // when the present attempt to connect began, if there is one

@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/server/mirror"
 	"larchmere.example/blindlot/internal/server/mtls"
@@ -120,7 +118,7 @@ func (s *seats) place(ctx context.Context, addrs map[attest.Seat]string) {
 		}
 		seatCtx, stop := context.WithCancel(ctx)
 		seat := &seat{number: number, addr: addr, stop: stop, wanted: make(chan struct{}, 1)}
-		seat.unpaid = rate.NewLimiter(unpaidRate, unpaidRate)
+		seat.unpaid = newUnpaidLimits()
 		table[number] = seat
 		s.running.Go(func() { seat.keepConnected(seatCtx, s) })
 	}

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/time/rate"
 
 	realnode "larchmere.example/blindlot/internal/node"
 	"larchmere.example/blindlot/internal/operator/signer"
@@ -50,6 +49,8 @@ type world struct {
 	// engine answers each question. The default streams its run's number until it is released.
 	engine  func(context.Context, *realnode.Question, realnode.Answer) error
 	release chan struct{}
+	// hasty says that phones do not wait for a resume's first bytes.
+	hasty bool
 	// distance is the time that a frame takes between the gateway and the node.
 	distance atomic.Int64
 
@@ -73,7 +74,7 @@ func simulate(t *testing.T, config string, story func(*world)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		w := &world{t: t, fleet: viewtest.NewFleet(1, time.Now()), config: config, spent: map[[32]byte]bool{}, release: make(chan struct{})}
-		w.seat = &seat{unpaid: rate.NewLimiter(unpaidRate, unpaidRate)}
+		w.seat = &seat{unpaid: newUnpaidLimits()}
 		w.router = newRouter(w, w, w, prometheus.NewRegistry())
 		w.engine = w.stream
 		w.restartNode()
@@ -86,7 +87,7 @@ func (w *world) windDown() {
 	w.cutLinks()
 	w.stopNode()
 	time.Sleep(time.Minute)
-	if open, requests := w.node.Health().Open, w.router.underWay.Load(); open != 0 || requests != 0 || w.router.unpaidBytes.Load() != 0 {
+	if open, requests := w.node.Health().Open, w.router.underWay.Load(); open != 0 || requests != 0 || w.router.unpaidBytes.Load() != 0 || w.seat.unpaid.unanswered.Load() != 0 {
 		w.t.Errorf("in the end the node has %d open, and the gateway %d", open, requests)
 	}
 }

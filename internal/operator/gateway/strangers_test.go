@@ -1,0 +1,114 @@
+package gateway
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"larchmere.example/blindlot/internal/server/link"
+	"larchmere.example/blindlot/internal/wire/bhttp"
+	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/ohttp"
+	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/stream"
+)
+
+func TestAResumeDoesNotTimeTheNode(t *testing.T) {
+	simulate(t, "", func(w *world) {
+		p := w.phone("q")
+		p.read(p.ask())
+		for _, distance := range []time.Duration{0, 300 * time.Microsecond, 4 * time.Millisecond} {
+			w.distance.Store(int64(distance))
+			for _, kind := range []string{"bare", "with a spent token", "with a new token"} {
+				m := p.Resume()
+				if kind == "with a new token" {
+					p.pay(mint())
+				}
+				if kind != "bare" {
+					m = p.Ask(false)
+				}
+				c := p.send(m)
+				time.Sleep(time.Second)
+				if took := c.arrivals()[0].Sub(c.sentAt); took != refusalTimes[0] || len(c.opened()) == 0 {
+					t.Errorf("at a distance of %v, a resume %s brought %d chunks, the first after %v", distance, kind, len(c.opened()), took)
+				}
+			}
+		}
+	})
+}
+
+func TestTheEndOfAReplacedReaderDoesNotTimeTheNode(t *testing.T) {
+	simulate(t, "", func(w *world) {
+		w.distance.Store(int64(time.Millisecond))
+		p, took := w.phone("q"), map[time.Duration]bool{}
+		kept := p.ask()
+		for range 20 {
+			time.Sleep(time.Second)
+			next := p.ask()
+			for !kept.wasCut() {
+				time.Sleep(time.Millisecond)
+			}
+			took[time.Since(next.sentAt).Truncate(10*time.Millisecond)] = true
+			kept = next
+		}
+		if len(took) < 5 {
+			t.Errorf("the old streams ended after %v", took)
+		}
+	})
+}
+
+func TestAFloodOfResumesShutsOutNoResumeOrPart(t *testing.T) {
+	simulate(t, "", func(w *world) {
+		p := w.phone("q")
+		p.read(p.ask())
+		forged := w.phone("q").Resume().Bytes()
+		for range maxUnanswered + 1 {
+			w.post(forged, nil)
+		}
+		_, part := w.withPhoto()
+		stored, resumed := w.post(part, nil), p.send(p.Resume())
+		if err := stored.refusal(); errors.Is(err, problem.Overloaded) {
+			t.Errorf("a part got %v", err)
+		}
+		p.finish(resumed, "1")
+	})
+}
+
+// begin sends a request but for its end.
+func (w *world) begin(request []byte) *call {
+	outer := must(ohttp.NewRequestSealer(outerKey.Config(), ohttp.Chunked))
+	c := &call{decoder: bhttp.NewResponseDecoder()}
+	c.layers = stream.Chain{outer.Response(), c.decoder}
+	c.gateway = w.router.acceptLink(c)
+	for piece := range slices.Chunk(must(outer.Append([]byte{byte(ohttp.Chunked)}, request, false)), link.MaxFrame) {
+		c.gateway.Data(nil, piece, false)
+	}
+	return c
+}
+
+func TestPaddingHoldsNoRoom(t *testing.T) {
+	simulate(t, "", func(w *world) {
+		c := w.begin(append(exchange.BundleRequest(0), make([]byte, 1<<20)...))
+		defer c.hangUp()
+		if held := w.router.unpaidBytes.Load(); held != 0 || !errors.Is(c.refusal(), problem.Malformed) {
+			t.Errorf("a padded request holds %d bytes, and got %v", held, c.refusal())
+		}
+	})
+}
+
+// A plain request cannot be opened until it is whole, so a stranger can fill the room for those.
+func TestRequestsThatShowNoTokenLeaveRoomForThoseThatDo(t *testing.T) {
+	simulate(t, "", func(w *world) {
+		stranger := &request{router: w.router, phase: opening}
+		for stranger.charge(1<<20) == nil {
+			stranger.received = freeBytes
+		}
+		defer stranger.release()
+		paying := &request{router: w.router, phase: waiting, spent: true}
+		defer paying.release()
+		if err := paying.charge(8 << 20); err != nil {
+			t.Error(err)
+		}
+	})
+}
