@@ -33,7 +33,8 @@ type forward struct {
 	relay  *relay
 	phone  link.Stream
 	bulk   bool
-	bundle bool // it is too small to be a question
+	small  bool // it is too small to be a question
+	bundle bool // it is small and plain. A resume is chunked, and lasts as long as its answer
 
 	mu       sync.Mutex
 	kept     []byte // the mode, then the request so far; nil once it cannot be sent again
@@ -56,7 +57,8 @@ type attempt struct {
 }
 
 func (r *relay) accept(phone link.Stream, mode outer.Mode, size int64) link.Receiver {
-	f := &forward{relay: r, phone: phone, bulk: size > maxKept || size < 0, bundle: 0 <= size && size < maxBundleRequest}
+	f := &forward{relay: r, phone: phone, bulk: size > maxKept || size < 0, small: 0 <= size && size < maxBundleRequest}
+	f.bundle = f.small && mode == outer.Plain
 	f.kept = []byte{byte(mode)} // it grows as bytes come, not on the phone's word
 	return f
 }
@@ -72,7 +74,7 @@ func (f *forward) Data(b *link.Batch, p []byte, last bool) {
 		f.kept = append(f.kept, p...)
 	}
 	switch {
-	case f.current == nil && f.bundle && !f.relay.gate.Continue():
+	case f.current == nil && f.small && !f.relay.gate.Continue():
 		f.fail(b, admit.ErrOverloaded)
 	case f.current == nil:
 		f.gateways = f.relay.gateways.Load()

@@ -113,3 +113,17 @@ func TestOnlySoManyUploadsWaitForAGateway(t *testing.T) {
 		t.Error("uploads that went on or ended kept their places")
 	}
 }
+
+func TestOnlyBundleRequestsMeasureTheQueue(t *testing.T) {
+	for mode, timed := range map[outer.Mode]bool{outer.Plain: true, outer.Chunked: false} {
+		r := &relay{outcomes: outcome.Register(prometheus.NewRegistry(), "relay")}
+		f := r.accept(refusedPhone{cause: make(chan *problem.Error, 1)}, mode, 200).(*forward)
+		f.gateways, f.complete = &gateways{all: []*gateway{refusingGateway(t)}, place: Place{Of: 1}}, true
+		f.mu.Lock()
+		f.try(nil, nil)
+		if f.first.sent.IsZero() == timed {
+			t.Errorf("in mode %d, a small request is timed from %v", mode, f.first.sent)
+		}
+		f.mu.Unlock()
+	}
+}

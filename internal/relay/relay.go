@@ -121,13 +121,17 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	mux := http.NewServeMux()
 	mux.Handle("GET /v1/view", log.Handler())
 	mux.Handle("GET /log/", log.Handler())
-	server := &front.Server{OHTTP: gathered(r.accept), Other: mux, Views: views{log, env.Now}, Gate: r.gate, Host: cfg.host(), TCPOnly: cfg.TCPOnly}
+	server := &front.Server{OHTTP: gathered(r.accept), Other: mux, Views: views{log, env.Now}, Gate: r.gate, TCPOnly: cfg.TCPOnly}
+	server.SetHost(cfg.host())
 	server.Observe(env)
 	keys := tickets.New(env.Now)
 	keys.Configure(public)
 	public.SessionTicketsDisabled = cfg.TCPOnly
 	party := tickets.NewParty(keys, id, cfg.Peers, env)
-	serve.FollowConfig(env, func(next Config) { party.SetPeers(next.Peers) })
+	serve.FollowConfig(env, func(next Config) {
+		server.SetHost(next.host()) // before the keys are shared with any new peer
+		party.SetPeers(next.Peers)
+	})
 	r.observeGateways(env)
 	env.Ready("gateways", func() error {
 		if ctx.Err() != nil {

@@ -241,7 +241,7 @@ func TestAReplayedFirstFlightIsNotForwarded(t *testing.T) {
 	p.sendsEarly(r, 100)
 	p.hangUp(1)
 	r.Stop()
-	again := party.Start(t, func(n *fronttest.Relay) { n.Addr, n.Host = r.Addr, r.Addr })
+	again := party.Start(t, func(n *fronttest.Relay) { n.Addr = r.Addr; n.SetHost(r.Addr) })
 
 	flight := p.sentSoFar()[:4]
 	for _, to := range []*fronttest.Relay{again, peer} {

@@ -10,10 +10,16 @@ import (
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
-const maxHead = 32 << 10
+const (
+	maxHead = 32 << 10
+	// maxFields bounds the map that a head becomes, in which a short field takes twenty times its size.
+	maxFields = 128
+)
 
 var (
-	errHead    = problem.New(problem.Malformed, "the request is not HTTP/1.1, or its head is over %d KiB", maxHead>>10)
+	newline = []byte("\n")
+
+	errHead    = problem.New(problem.Malformed, "the request is not HTTP/1.1, or its head is over %d KiB or %d fields", maxHead>>10, maxFields)
 	errHost    = problem.New(problem.Malformed, "the request needs one valid Host field")
 	errName    = problem.New(problem.Malformed, "a field's name has a space in it")
 	errFraming = problem.New(problem.Malformed, "the request has both Content-Length and Transfer-Encoding")
@@ -24,7 +30,8 @@ var (
 // http.ReadRequest removes.
 type source struct {
 	io.Reader
-	head *link.Buffer
+	head  *link.Buffer
+	lines int // whole ones in head
 }
 
 func (s *source) Read(p []byte) (int, error) {
@@ -32,11 +39,13 @@ func (s *source) Read(p []byte) (int, error) {
 		return s.Reader.Read(p)
 	}
 	room := maxHead - len(s.head.B)
-	if room <= 0 {
+	// The parser reads more only once it has taken every whole line, so these are all the head's own.
+	if room <= 0 || s.lines > maxFields+2 {
 		return 0, errHead
 	}
 	n, err := s.Reader.Read(p[:min(len(p), room)])
 	s.head.B = append(s.head.B, p[:n]...)
+	s.lines += bytes.Count(p[:n], newline)
 	return n, err
 }
 
@@ -47,7 +56,7 @@ func (c *reader) readHead() (*http.Request, *problem.Error) {
 	kept := link.GetBuffer(0)
 	defer kept.Free()
 	kept.B = append(kept.B, buffered...)
-	c.source.head = kept
+	c.source.head, c.source.lines = kept, bytes.Count(buffered, newline)
 	defer func() { c.source.head = nil }()
 
 	// Some clients end a body with a line break that its length leaves out.
@@ -58,16 +67,19 @@ func (c *reader) readHead() (*http.Request, *problem.Error) {
 	if err != nil || req.ProtoMajor != 1 {
 		return nil, errHead
 	}
-	head := kept.B[:len(kept.B)-c.in.Buffered()]
+	head := bytes.ToLower(bytes.TrimSpace(kept.B[:len(kept.B)-c.in.Buffered()]))
+	if bytes.Count(head, newline) > maxFields {
+		return nil, errHead
+	}
 	for name := range req.Header {
 		if strings.Contains(name, " ") {
 			return nil, errName
 		}
 	}
 	switch {
-	case req.ProtoMinor > 0 && req.Host == "", strings.ContainsAny(req.Host, " \t\"#/<>?@\\^`{|}"):
+	case req.ProtoMinor > 0 && (req.Host == "" || !bytes.Contains(head, []byte("\nhost:"))), strings.ContainsAny(req.Host, " \t\"#/<>?@\\^`{|}"):
 		return nil, errHost
-	case len(req.TransferEncoding) > 0 && bytes.Contains(bytes.ToLower(head), []byte("\ncontent-length:")):
+	case len(req.TransferEncoding) > 0 && bytes.Contains(head, []byte("\ncontent-length:")):
 		return nil, errFraming
 	}
 	return req, nil

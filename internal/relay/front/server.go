@@ -31,14 +31,12 @@ type Server struct {
 	Other http.Handler
 	Views Views
 	Gate  Gate
-	// Host, if set, is the name and port by which phones know this relay and no other. A request for another is not
-	// acted on before its handshake is over, since it may have been copied from a first flight to that one.
-	Host string
 	// TCPOnly leaves the UDP port closed.
 	TCPOnly bool
 	// Crowd looks after the TCP connections.
 	Crowd serve.Crowd
 
+	host      atomic.Value // a string
 	writers   writers
 	closer    closer
 	arrivals  arrivals

@@ -80,10 +80,14 @@ func (s *stream) end(*reply) {
 	s.close()
 }
 
+// SetHost gives the name and port by which phones know this relay and no other. A request for another is not
+// acted on before its handshake is over, since it may have been copied from a first flight to that one.
+func (s *Server) SetHost(host string) { s.host.Store(host) }
+
 // trusts lets a request in early data through only if it names this relay. The relay takes a ticket once, but its
 // peers do not know that it has, and whoever copied the first flight cannot finish a handshake.
 func (s *stream) trusts(req *http.Request) bool {
-	host := s.session.server.Host
+	host, _ := s.session.server.host.Load().(string)
 	if host == "" || strings.EqualFold(strings.TrimSuffix(req.Host, ":443"), strings.TrimSuffix(host, ":443")) {
 		return true
 	}

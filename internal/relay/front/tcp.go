@@ -110,7 +110,13 @@ type conn struct {
 	reply    atomic.Pointer[reply] // to the latest request
 }
 
+// Read takes no more of a request from a phone that is behind with what was written to it. crypto/tls answers
+// each key update from inside Read, so the backlog could otherwise grow without end.
 func (c *conn) Read(p []byte) (int, error) {
+	if c.reading.Load() && !awaitRoom(c) {
+		c.abort()
+		return 0, os.ErrDeadlineExceeded
+	}
 	n, err := c.tls.Read(p)
 	c.progress.Add(n)
 	c.gone = errors.Is(err, io.EOF)

@@ -56,18 +56,23 @@ type heldKey struct {
 	key
 	aead cipher.AEAD
 	used map[uint64]struct{} // the start of each ticket's nonce
+	own  bool                // this process made it
 }
 
 // Keys holds one relay's copy of its party's keys. It is safe for concurrent use.
 type Keys struct {
 	now func() time.Time
+	// started is the first whole second of this process. Before a restart, the relay may have taken any earlier ticket.
+	started time.Time
 
 	mu   sync.Mutex
 	held map[period]*heldKey
 }
 
 // New returns Keys that has none yet. Until it has, it issues tickets that no relay takes.
-func New(now func() time.Time) *Keys { return &Keys{now: now, held: map[period]*heldKey{}} }
+func New(now func() time.Time) *Keys {
+	return &Keys{now: now, started: time.Unix(now().Unix()+1, 0), held: map[period]*heldKey{}}
+}
 
 func (k *Keys) wanted(p period) bool {
 	current := periodOf(k.now())
@@ -110,7 +115,7 @@ func (k *Keys) Rotate() (made bool) {
 			secret := make([]byte, secretSize)
 			_, _ = rand.Read(secret) // it never fails
 			k.merge([]key{{Period: p, Made: now.Round(0), Secret: secret}})
-			made = true
+			k.held[p].own, made = true, true
 		}
 	}
 	return made
@@ -141,7 +146,11 @@ func (k *Keys) issue(_ tls.ConnectionState, session *tls.SessionState) ([]byte, 
 		return nil, err
 	}
 	head := binary.BigEndian.AppendUint32([]byte(handshake.TicketPrefix), uint32(held.Period))
-	plain := append(binary.BigEndian.AppendUint64(nil, uint64(now.Unix())), state...)
+	stamp := now.Unix()
+	if !held.own {
+		stamp = max(stamp, k.started.Unix())
+	}
+	plain := append(binary.BigEndian.AppendUint64(nil, uint64(stamp)), state...)
 	return held.aead.Seal(head, nil, plain, nil), nil
 }
 
@@ -160,7 +169,8 @@ func (k *Keys) take(ticket []byte, _ tls.ConnectionState) (*tls.SessionState, er
 		return nil, nil //nolint:nilerr // another party issued it
 	}
 	issued := time.Unix(int64(binary.BigEndian.Uint64(plain)), 0)
-	if k.now().Sub(issued) > handshake.TicketLife || !k.useOnce(held, binary.BigEndian.Uint64(sealed)) {
+	mayBeUsed := !held.own && issued.Before(k.started)
+	if mayBeUsed || k.now().Sub(issued) > handshake.TicketLife || !k.useOnce(held, binary.BigEndian.Uint64(sealed)) {
 		return nil, nil
 	}
 	session, err := tls.ParseSessionState(plain[8:])
@@ -183,9 +193,10 @@ func (k *Keys) useOnce(held *heldKey, id uint64) bool {
 	return true
 }
 
-// Clone returns what a peer would hold after an exchange: the same keys, and no record of used tickets.
+// Clone returns what a peer that has long been running would hold after an exchange: the same keys, and no record of used tickets.
 func (k *Keys) Clone() *Keys {
 	peer := New(k.now)
+	peer.started = time.Time{}
 	peer.exchange(k.exchange(nil))
 	return peer
 }

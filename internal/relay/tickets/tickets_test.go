@@ -107,6 +107,7 @@ func TestRelaysAgreeOnKeysAndOneThatRestartsGetsThem(t *testing.T) {
 	first.Start(t.Context())
 	c.pass(time.Second)
 	second.Start(t.Context())
+	c.pass(time.Second)
 	ticket := issued(t, first.keys)
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
@@ -116,9 +117,20 @@ func TestRelaysAgreeOnKeysAndOneThatRestartsGetsThem(t *testing.T) {
 		t.Error("the relays do not take each other's tickets")
 	}
 
+	taken := issued(t, first.keys)
+	if !takes(first.keys, taken) {
+		t.Error("a relay refused its own ticket")
+	}
 	restarted := party(a, b)
 	restarted.Start(t.Context())
 	exchange(restarted, b) // in case the machine was too busy for Start
+	if takes(restarted.keys, taken) {
+		t.Error("a restarted relay took a ticket again")
+	}
+	if !takes(restarted.keys, issued(t, restarted.keys)) {
+		t.Error("a restarted relay refused its own new ticket")
+	}
+	c.pass(time.Second)
 	if !takes(restarted.keys, issued(t, first.keys)) {
 		t.Error("a restarted relay lost its keys")
 	}

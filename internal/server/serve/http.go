@@ -93,6 +93,13 @@ func on(ctx context.Context, l net.Listener, tlsConfig *tls.Config, streams int,
 	}
 	if crowd != nil {
 		crowd.attend(server)
+		// A connection keeps a buffer the size of its largest frame, even while it is idle.
+		server.HTTP2.MaxReadFrameSize, server.HTTP2.MaxReceiveBufferPerConnection = 16<<10, 256<<10
+	}
+	if crowd != nil && tlsConfig == nil {
+		// Only a ping ends a head that never does, since net/http counts the whole head as one frame. Blindlot's
+		// own phones speak HTTP/1.1 to a relay, so these wake none of them.
+		server.HTTP2.SendPingTimeout, server.HTTP2.PingTimeout = guestTime/2, guestTime/2
 	}
 	failed := make(chan error, 1)
 	go func() {

@@ -69,7 +69,8 @@ type Relay struct {
 // Start runs a relay until the test ends. Each of adjust may change it first.
 func (p *Party) Start(t testing.TB, adjust ...func(*Relay)) *Relay {
 	r := &Relay{Addr: mtlstest.FreeAddr(t), Exchanges: make(chan *Exchange, 64)}
-	r.Server = &front.Server{OHTTP: r.accept, Other: http.HandlerFunc(serveView), Views: r, Gate: r, Host: r.Addr}
+	r.Server = &front.Server{OHTTP: r.accept, Other: http.HandlerFunc(serveView), Views: r, Gate: r}
+	r.Server.SetHost(r.Addr)
 	for _, f := range adjust {
 		f(r)
 	}

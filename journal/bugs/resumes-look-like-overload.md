@@ -1,0 +1,13 @@
+# An idle relay refused phones when resumed answers ended
+
+**Found by** an independent test of the public ports under stress, by a model.
+
+**How it showed.** After a gateway's death and 60 resumes, the queue's delay read 12 s, and a fifth of the requests for a view got 503.
+
+**Cause.** The relay took any request under 512 bytes for a bundle request, and the time until its last byte for queueing. A bare resume is as small, and lasts as long as its answer.
+
+**Fix.** Only small requests in plain mode are timed. Phones fetch bundles in that mode, and resume in the chunked one.
+
+**Test.** `relay.TestOnlyBundleRequestsMeasureTheQueue`.
+
+**Costs, and what is left.** None seen. A client that resumes in plain mode is still timed, which matters only while no bundle is fetched.
