@@ -118,7 +118,7 @@ func (gs *gateways) run(ctx context.Context, g *gateway, index int, id *mtls.Ide
 	dialing, cancel := context.WithTimeout(ctx, dialTime)
 	defer cancel()
 	var err error
-	l.Link, err = link.Dial(dialing, g.Addr, id.ClientConfig(mtls.Peer{Role: mtls.Gateway, Name: g.Name}), link.Options{
+	l.Link, err = link.Dial(dialing, g.Address(), id.ClientConfig(mtls.Peer{Role: mtls.Gateway, Name: g.Name}), link.Options{
 		Watcher: watcher,
 		Echo: func(took time.Duration) {
 			if index > 0 { // a ping may wait behind a photo

@@ -69,13 +69,17 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	}
 	id, log, spender := b.ID, b.Log, b.Ledger
 	defer spender.Close()
-	serve.FollowConfig(env, func(next Config) { spender.Follow(next.Ledger) })
 	held, err := openKeys(cfg, id, log, env)
 	if err != nil {
 		return err
 	}
 	control := api.NewClient(cfg.Mirror.Logs, id)
 	defer control.Close()
+	serve.FollowConfig(env, func(next Config) {
+		spender.Follow(next.Ledger)
+		log.SetLogs(next.Mirror.Logs)
+		control.AddLogs(next.Mirror.Logs)
+	})
 
 	g := &gateway{
 		keys:   held,

@@ -75,7 +75,10 @@ func Run(ctx context.Context, c Config, env serve.Env) error {
 	}
 	id, log, spends := b.ID, b.Log, b.Ledger
 	defer spends.Close()
-	serve.FollowConfig(env, func(next Config) { spends.Follow(next.Ledger) })
+	serve.FollowConfig(env, func(next Config) {
+		spends.Follow(next.Ledger)
+		log.SetLogs(next.Mirror.Logs)
+	})
 
 	ring, err := keys.OpenRing(keys.Token, keys.RingConfig{DataDir: c.DataDir, Seed: c.Seed, ID: id, Manifests: keys.Mirrored(log), Log: env.Log})
 	if err != nil {

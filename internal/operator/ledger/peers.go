@@ -57,6 +57,9 @@ func (s *server) copyFrom(ctx context.Context, peer int) error {
 	for pause, reachable := time.Duration(0), true; sleep.For(ctx, pause) == nil; {
 		progress, err := s.step(ctx, client, peer)
 		s.otherKey[peer].Store(errors.Is(err, errOtherKey))
+		if err == nil || mtls.Disowned(err) {
+			s.disowned[peer].Store(err != nil)
+		}
 		if reachable != (err == nil) && ctx.Err() == nil {
 			reachable = err == nil
 			s.env.Log.Info("peer changed", "peer", endpoint.Name, "reachable", reachable, "error", err)
@@ -71,6 +74,8 @@ func (s *server) copyFrom(ctx context.Context, peer int) error {
 		switch {
 		case superseded:
 			return fmt.Errorf("%s has been replaced: its peers know a higher generation than %d", s.cfg.Name, s.cfg.Generation)
+		case s.disowned[(s.index+1)%core.Replicas].Load() && s.disowned[(s.index+2)%core.Replicas].Load():
+			return fmt.Errorf("%s has been replaced or removed: both of its peers refuse its certificate", s.cfg.Name)
 		case progress == core.Rest && voting:
 			pause = pollInterval
 		case progress == core.Rest:

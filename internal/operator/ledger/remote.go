@@ -67,7 +67,7 @@ func (r *remote) connect(ctx context.Context) error {
 	var ballot core.Ballot
 	dialling, cancel := context.WithTimeout(ctx, voteTimeout)
 	defer cancel()
-	l, err := link.Dial(dialling, r.endpoint.Addr, r.tls, link.Options{Notice: func(b *link.Batch, p []byte) {
+	l, err := link.Dial(dialling, r.endpoint.Address(), r.tls, link.Options{Notice: func(b *link.Batch, p []byte) {
 		if ctx.Err() != nil {
 			return // after a bad ballot, later ones would meet the wrong spends
 		}

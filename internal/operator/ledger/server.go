@@ -40,6 +40,8 @@ type server struct {
 	bulk chan struct{}
 	// otherKey says of each peer that its last reply showed another digest key.
 	otherKey [core.Replicas]atomic.Bool
+	// disowned says of each peer that it has refused this machine's certificate, and has not answered since.
+	disowned [core.Replicas]atomic.Bool
 }
 
 // Run runs a replica until ctx ends. It ends with an error, and must then be
@@ -57,6 +59,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	if err != nil {
 		return err
 	}
+	serve.FollowConfig(env, func(next Config) { log.SetLogs(next.Mirror.Logs) })
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return log.Run(ctx) })
 	g.Go(func() error { return ServeAlone(ctx, cfg, env, Mirrored(log)) })

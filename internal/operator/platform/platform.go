@@ -107,6 +107,10 @@ func Open(cfg Config, env serve.Env) (*Platform, error) {
 	if p.mirror, err = mirror.NewSparing(cfg.Mirror, p.controller.HTTP(), cfg.DataDir, env); err != nil {
 		return nil, err
 	}
+	serve.FollowConfig(env, func(next Config) {
+		p.mirror.SetLogs(next.Mirror.Logs)
+		p.controller.AddLogs(next.Mirror.Logs)
+	})
 	p.releases = newReleases(cfg, p.controller, env.Log, p.news, p.changed)
 	for i, sc := range cfg.Seats {
 		s, err := p.newSeat(sc)

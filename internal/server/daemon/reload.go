@@ -5,11 +5,11 @@ import (
 	"context"
 	"os"
 	"reflect"
+	"slices"
 	"time"
 
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/base/sleep"
-	"larchmere.example/blindlot/internal/server/dial"
 	"larchmere.example/blindlot/internal/server/serve"
 )
 
@@ -36,27 +36,27 @@ func followConfig[C Config](ctx context.Context, file string, current C, env ser
 		}
 		current = next
 		env.Log.Info("the config changed: its peers apply now, and anything else at the next start")
-		dial.Redirect(known.update(endpoints(next)))
+		serve.Redirect(known.update(endpoints(next)))
 		env.Reconfigure(next)
 	}
 }
 
-// An addressBook holds, for every address that a config has given, the peer that last had it.
-type addressBook struct{ names map[string]string }
+// An addressBook holds every peer as any config has named it. An address may pass from one peer to another.
+type addressBook struct{ named map[serve.Endpoint]bool }
 
-// update notes the present peers, and returns where each address that they have left now leads.
-func (b *addressBook) update(peers []serve.Endpoint) map[string]string {
-	if b.names == nil {
-		b.names = map[string]string{}
+// update notes the present peers, and returns the address of each that was named with another.
+func (b *addressBook) update(peers []serve.Endpoint) map[serve.Endpoint]string {
+	if b.named == nil {
+		b.named = map[serve.Endpoint]bool{}
 	}
 	present := map[string]string{}
 	for _, e := range peers {
-		b.names[e.Addr], present[e.Name] = e.Name, e.Addr
+		b.named[e], present[e.Name] = true, e.Addr
 	}
-	moves := map[string]string{}
-	for addr, name := range b.names {
-		if now, listed := present[name]; listed && now != addr {
-			moves[addr] = now
+	moves := map[serve.Endpoint]string{}
+	for e := range b.named {
+		if now, listed := present[e.Name]; listed && now != e.Addr && !slices.Contains(peers, e) {
+			moves[e] = now
 		}
 	}
 	return moves

@@ -1,7 +1,6 @@
 package daemon
 
 import (
-	"maps"
 	"testing"
 
 	"larchmere.example/blindlot/internal/operator/gateway"
@@ -9,23 +8,28 @@ import (
 	"larchmere.example/blindlot/internal/server/serve"
 )
 
+// A server keeps each peer as any of its configs has named it, and must reach it by that.
 func TestMovedPeersAreRedirected(t *testing.T) {
+	defer serve.Redirect(nil)
 	var book addressBook
-	for _, step := range []struct {
-		log, ledger string
-		want        map[string]string
-	}{
-		{"a:1", "b:1", nil},
-		{"a:1", "c:1", map[string]string{"b:1": "c:1"}},
-		{"d:1", "e:1", map[string]string{"a:1": "d:1", "b:1": "e:1", "c:1": "e:1"}},
-		{"a:1", "e:1", map[string]string{"d:1": "a:1", "b:1": "e:1", "c:1": "e:1"}},
+	var kept [2][]serve.Endpoint
+	for _, addrs := range [][2]string{
+		{"a:1", "b:1"}, {"a:1", "c:1"}, {"d:1", "e:1"}, {"a:1", "e:1"},
+		{"b:1", "a:1"}, // each on a host that the other has had
+		{"a:1", "b:1"},
 	} {
 		var c gateway.Config
-		c.Mirror.Logs = []serve.Endpoint{{Name: "log-1", Addr: step.log}}
+		c.Mirror.Logs = []serve.Endpoint{{Name: "log-1", Addr: addrs[0]}}
 		c.Ledger.Shards = make([]ledger.Shard, 1)
-		c.Ledger.Shards[0].Replicas[1] = serve.Endpoint{Name: "ledger-0b", Addr: step.ledger}
-		if got := book.update(endpoints(c)); !maps.Equal(got, step.want) {
-			t.Errorf("got %v, want %v", got, step.want)
+		c.Ledger.Shards[0].Replicas[1] = serve.Endpoint{Name: "ledger-0b", Addr: addrs[1]}
+		kept[0], kept[1] = append(kept[0], c.Mirror.Logs[0]), append(kept[1], c.Ledger.Shards[0].Replicas[1])
+		serve.Redirect(book.update(endpoints(c)))
+		for i, want := range addrs {
+			for _, e := range kept[i] {
+				if got := e.URL("/"); got != "https://"+want+"/" {
+					t.Errorf("%v leads to %s, want %s", e, got, want)
+				}
+			}
 		}
 	}
 }

@@ -3,7 +3,6 @@
 // Servers give up on a dial within a second or two, and a resolver whose first
 // nameserver is silent takes longer than that. So a lookup here outlives the dial
 // that began it, and later dials use the last answer while a new one is fetched.
-// The package also redirects dials to a peer that has moved.
 package dial
 
 import (
@@ -12,7 +11,6 @@ import (
 	"net"
 	"net/netip"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -22,14 +20,7 @@ const (
 	refreshAfter = time.Second
 )
 
-var (
-	names = &resolver{lookup: net.DefaultResolver.LookupNetIP, hosts: map[string]*host{}}
-	moves atomic.Pointer[map[string]string]
-)
-
-// Redirect sends this process's dials of each key to its value, in place of any
-// earlier redirections. TLS still checks who answers.
-func Redirect(addrs map[string]string) { moves.Store(&addrs) }
+var names = &resolver{lookup: net.DefaultResolver.LookupNetIP, hosts: map[string]*host{}}
 
 // Context is TCP in the form that http.Transport takes.
 func Context(ctx context.Context, _, addr string) (net.Conn, error) {
@@ -38,9 +29,6 @@ func Context(ctx context.Context, _, addr string) (net.Conn, error) {
 
 // TCP connects to a host and port with d.
 func TCP(ctx context.Context, d net.Dialer, addr string) (net.Conn, error) {
-	if moved := moves.Load(); moved != nil && (*moved)[addr] != "" {
-		addr = (*moved)[addr]
-	}
 	return names.dial(ctx, d, addr)
 }
 

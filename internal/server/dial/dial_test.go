@@ -71,12 +71,4 @@ func TestEveryAddressIsTriedAndAMovedPeerIsFollowed(t *testing.T) {
 		t.Fatal(err)
 	}
 	conn.Close()
-
-	Redirect(map[string]string{"no port": l.Addr().String()})
-	defer Redirect(nil)
-	conn, err = TCP(t.Context(), d, "no port")
-	if err != nil {
-		t.Fatal(err)
-	}
-	conn.Close()
 }

@@ -59,13 +59,14 @@ func (m *Mirror) fetch(l *lane, t tlog.Tile, sound func([]byte) bool) ([]byte, e
 }
 
 func (m *Mirror) hedge(ctx context.Context, t tlog.Tile, sound func([]byte) bool) ([]byte, error) {
-	results, order := make(chan []byte, len(m.replicas)), rand.Perm(len(m.replicas))
-	for failed := 0; failed < len(m.replicas); {
+	replicas := m.logs.Load().replicas
+	results, order := make(chan []byte, len(replicas)), rand.Perm(len(replicas))
+	for failed := 0; failed < len(replicas); {
 		if len(order) > 0 {
 			go func(replica tiles.Client) {
 				data, _ := sourceAt(ctx, replica)(t) // nil on failure, which follow reports
 				results <- data
-			}(m.replicas[order[0]])
+			}(replicas[order[0]])
 			order = order[1:]
 		}
 		select {

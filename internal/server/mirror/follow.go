@@ -73,8 +73,9 @@ func (m *Mirror) lacksExpected() bool {
 // followSparingly keeps to one replica for as long as that one has a leader.
 func (m *Mirror) followSparingly(ctx context.Context) {
 	var warned time.Time
-	for i, retry := rand.N(len(m.replicas)), retryDelay; ctx.Err() == nil; {
-		replica := m.replicas[i%len(m.replicas)]
+	for i, retry := rand.N(len(m.logs.Load().replicas)), retryDelay; ctx.Err() == nil; {
+		logs := m.logs.Load()
+		replica := logs.replicas[i%len(logs.replicas)]
 		try, cancel := context.WithTimeout(ctx, sparingPatience+retry)
 		_, live, err := m.poll(try, replica, "")
 		cancel()
@@ -93,6 +94,7 @@ func (m *Mirror) followSparingly(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 		case <-m.hurry:
+		case <-logs.replaced:
 		case <-time.After(wait - rand.N(wait/4)):
 		}
 	}
@@ -119,8 +121,9 @@ func (m *Mirror) Refresh(ctx context.Context) error {
 func (m *Mirror) pollAll(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, refreshTime)
 	defer cancel()
-	results := make(chan error, len(m.replicas))
-	for _, replica := range m.replicas {
+	replicas := m.logs.Load().replicas
+	results := make(chan error, len(replicas))
+	for _, replica := range replicas {
 		go func() {
 			_, live, err := m.poll(ctx, replica, "")
 			if err == nil && !live {
@@ -130,7 +133,7 @@ func (m *Mirror) pollAll(ctx context.Context) error {
 		}()
 	}
 	var err error
-	for range m.replicas {
+	for range replicas {
 		if err = <-results; err == nil {
 			break
 		}

@@ -20,7 +20,6 @@ import (
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
-	"larchmere.example/blindlot/internal/verify/tiles"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
 )
@@ -47,11 +46,12 @@ func (c Config) Validate() error {
 
 // A Mirror is one server's copy of the log.
 type Mirror struct {
-	root     *trustroot.Root // as configured
-	replicas []tiles.Client
-	dataDir  string
-	env      serve.Env
-	started  time.Time
+	root    *trustroot.Root // as configured
+	client  *http.Client
+	logs    atomic.Pointer[logList]
+	dataDir string
+	env     serve.Env
+	started time.Time
 	// savedTiles is the number of full tiles that the log had when they were last stored. Only keepSaved changes it.
 	savedTiles uint64
 
@@ -118,10 +118,8 @@ func newMirror(cfg Config, client *http.Client, dataDir config.Path, env serve.E
 	if err != nil {
 		return nil, err
 	}
-	m := &Mirror{root: root, dataDir: string(dataDir), env: env, started: time.Now()}
-	for _, log := range cfg.Logs {
-		m.replicas = append(m.replicas, tiles.Client{HTTP: client, Prefix: log.URL("/log/")})
-	}
+	m := &Mirror{root: root, client: client, dataDir: string(dataDir), env: env, started: time.Now()}
+	m.SetLogs(cfg.Logs)
 	m.forPhones.slots, m.forMonitors.slots = make(chan struct{}, maxFetches), make(chan struct{}, maxFetches)
 	m.tiles.tiles, m.bundles.widest = map[tlog.Hash]heldTile{}, map[int64]bundle{}
 	m.confirmed.Store(-1)
@@ -156,13 +154,11 @@ func (m *Mirror) Run(ctx context.Context) error {
 	if m.hurry != nil {
 		wg.Go(func() { m.followSparingly(ctx) })
 	} else {
-		for _, replica := range m.replicas {
-			wg.Go(func() { m.follow(ctx, replica) })
-		}
+		wg.Go(func() { m.followAll(ctx) })
 	}
 	m.keepSaved(ctx)
 	wg.Wait()
-	m.replicas[0].HTTP.CloseIdleConnections()
+	m.client.CloseIdleConnections()
 	return nil
 }
 

@@ -2,7 +2,9 @@ package mtls
 
 import (
 	"crypto/tls"
+	"errors"
 	"maps"
+	"net"
 	"slices"
 )
 
@@ -34,6 +36,15 @@ func (r Removals) With(more Removals) Removals {
 func (r Removals) Refuse(state *tls.ConnectionState) bool {
 	holder := HolderOf(state.PeerCertificates[0])
 	return holder.Generation < r[holder.Name]
+}
+
+// Disowned reports whether a server that had proved who it is then refused this machine's certificate, as it does
+// one that has been removed. An expired certificate and an unknown authority have other alerts.
+func Disowned(err error) bool {
+	const badCertificate = tls.AlertError(42)
+	alert, ok := errors.AsType[*net.OpError](err)
+	// crypto/tls exports no type for an alert that came over TCP.
+	return ok && alert.Op == "remote error" && alert.Err.Error() == badCertificate.Error()
 }
 
 // Removals returns the machines of a role that the identity's files now list as removed.

@@ -3,6 +3,7 @@
 package serve
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -50,8 +51,16 @@ type Endpoint struct {
 	Addr string `json:"addr"`
 }
 
-// URL returns the address of path at e.
-func (e Endpoint) URL(path string) string { return "https://" + e.Addr + path }
+// Address returns where e is at present. Call it for each dial, since a peer may move while the server runs.
+func (e Endpoint) Address() string {
+	if moved := moves.Load(); moved != nil {
+		return cmp.Or((*moved)[e], e.Addr)
+	}
+	return e.Addr
+}
+
+// URL returns the present address of path at e.
+func (e Endpoint) URL(path string) string { return "https://" + e.Address() + path }
 
 // PublicTLS is a listener for callers that have no certificate.
 type PublicTLS struct {

@@ -1,6 +1,15 @@
 package serve
 
-import "sync"
+import (
+	"sync"
+	"sync/atomic"
+)
+
+var moves atomic.Pointer[map[Endpoint]string]
+
+// Redirect tells this process where each peer that has moved is, in place of what it was told before.
+// TLS still checks who answers.
+func Redirect(moved map[Endpoint]string) { moves.Store(&moved) }
 
 // followers are told of each new config of the running server.
 type followers struct {
@@ -11,7 +20,7 @@ type followers struct {
 
 // FollowConfig calls use with the server's config, of type C, each time that its
 // file changes and is valid. That is how a role learns of added and removed
-// peers. A peer that only moved needs no care: package dial follows it.
+// peers. A peer that only moved needs no care: Endpoint.Address follows it.
 // Calls come one at a time, and must not block.
 func FollowConfig[C any](e Env, use func(C)) {
 	typed := func(next any) {

@@ -17,7 +17,7 @@ const replicaHeader = "Blindlot-Replica"
 // replacement at an address that the caller's config lacks, and a platform that cannot reach it counts as dead.
 func Refer(w http.ResponseWriter, replicas []serve.Endpoint) {
 	for _, r := range replicas {
-		w.Header().Add(replicaHeader, r.Addr+" "+r.Name)
+		w.Header().Add(replicaHeader, r.Address()+" "+r.Name)
 	}
 	problem.Write(w, problem.NotLeader)
 }
@@ -35,13 +35,25 @@ func (r *replicas) all() []serve.Endpoint {
 	return r.list
 }
 
-func (r *replicas) learn(h http.Header) {
+func (r *replicas) add(e serve.Endpoint) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if !slices.ContainsFunc(r.list, func(known serve.Endpoint) bool { return known.Address() == e.Addr }) {
+		r.list = append(r.list, e)
+	}
+}
+
+func (r *replicas) learn(h http.Header) {
 	for _, value := range h.Values(replicaHeader) {
-		addr, name, ok := strings.Cut(value, " ")
-		if ok && !slices.ContainsFunc(r.list, func(e serve.Endpoint) bool { return e.Addr == addr }) {
-			r.list = append(r.list, serve.Endpoint{Name: name, Addr: addr})
+		if addr, name, ok := strings.Cut(value, " "); ok {
+			r.add(serve.Endpoint{Name: name, Addr: addr})
 		}
+	}
+}
+
+// AddLogs has the client look for the leader among these replicas too, such as those of a restored log.
+func (c *Client) AddLogs(logs []serve.Endpoint) {
+	for _, e := range logs {
+		c.known.add(e)
 	}
 }

@@ -1,0 +1,18 @@
+package mirror_test
+
+import (
+	"net/http"
+	"testing"
+)
+
+func TestAMirrorFollowsReplicasThatItDidNotStartWith(t *testing.T) {
+	w := newWorld(t, 10)
+	restored := w.cfg.Logs[1:]
+	w.cfg.Logs = w.cfg.Logs[:1]
+	m, _ := w.start()
+	w.await(m)
+	w.serve(http.NotFoundHandler())
+	m.SetLogs(restored)
+	w.grow(3)
+	w.await(m)
+}
