@@ -70,7 +70,7 @@ type Relay struct {
 func (p *Party) Start(t testing.TB, adjust ...func(*Relay)) *Relay {
 	r := &Relay{Addr: mtlstest.FreeAddr(t), Exchanges: make(chan *Exchange, 64)}
 	r.Server = &front.Server{OHTTP: r.accept, Other: http.HandlerFunc(serveView), Views: r, Gate: r}
-	r.Server.SetHost(r.Addr)
+	r.SetHost(r.Addr)
 	for _, f := range adjust {
 		f(r)
 	}
