@@ -117,6 +117,7 @@ func TestOnlySoManyUploadsWaitForAGateway(t *testing.T) {
 func TestOnlyBundleRequestsMeasureTheQueue(t *testing.T) {
 	for mode, timed := range map[outer.Mode]bool{outer.Plain: true, outer.Chunked: false} {
 		r := &relay{outcomes: outcome.Register(prometheus.NewRegistry(), "relay")}
+		r.resent = r.outcomes.Of("resent")
 		f := r.accept(refusedPhone{cause: make(chan *problem.Error, 1)}, mode, 200).(*forward)
 		f.gateways, f.complete = &gateways{all: []*gateway{refusingGateway(t)}, place: Place{Of: 1}}, true
 		f.mu.Lock()
