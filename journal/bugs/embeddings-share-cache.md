@@ -8,6 +8,8 @@
 
 **Fix.** Embeddings take the server alone, a piece at a time, after a one-token completion has overwritten each slot. A piece is never cancelled, since the server would go on with it after the next overwrite. Timing at the start was rejected as a test, since it fails open on a busy machine: the guard is on for every llama.cpp that embeds and can complete, unless its arguments choose mean or CLS pooling. vLLM gets a `cache_salt`.
 
-**Cost.** On such a server one request for embeddings runs at a time, after one tiny completion for each slot. It waits for open chats, and new chats wait for it, for up to `stall`.
+**Cost.** On such a server one request for embeddings runs at a time, after one tiny completion for each slot. It waits for a moment with no chat, and is `busy` if none comes within `stall`. A chat waits for one piece at most.
 
-**Test.** `model.TestLlamaReusesNoPromptForEmbeddings`, which compares the numbers and needs no clock.
+**A failed first try** served both kinds in order of arrival. An independent test of it, by a model, showed that one small embedding then made every new chat wait for the end of a long answer: 19 s in place of 0.1.
+
+**Test.** `model.TestLlamaReusesNoPromptForEmbeddings`, which compares the numbers and needs no clock, and `model.TestEmbeddingsRunAloneAndDelayAChatByOnePieceAtMost`.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync/atomic"
+	"sync"
 
 	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -19,14 +19,21 @@ import (
 type cacheGuard struct {
 	server      *server
 	serverSlots int
-	// A chat holds one of the places, and embeddings hold all. They are taken in turn, so that nobody starves.
-	turn, places chan struct{}
+	// turn lets one piece of embeddings at a time wait for the server or use it, in their order of arrival.
+	turn chan struct{}
+
+	mu sync.Mutex
+	// chats counts those that run or wait. They come first, and so wait for one piece at most. noChats is closed when the last has left.
+	chats   int
+	noChats chan struct{}
+	// piece is set while one runs, and closed when it has ended.
+	piece chan struct{}
 	// last is the number of the question whose texts alone the slots may hold, or 0.
-	last atomic.Uint64
+	last uint64
 }
 
 // guardLlama returns the guard that a llama.cpp with these arguments needs.
-func guardLlama(ctx context.Context, s *server, args []string, nodeSlots int) (*cacheGuard, error) {
+func guardLlama(ctx context.Context, s *server, args []string) (*cacheGuard, error) {
 	if poolsWholeText(args) {
 		return nil, nil
 	}
@@ -40,7 +47,7 @@ func guardLlama(ctx context.Context, s *server, args []string, nodeSlots int) (*
 	if err := s.fetch(ctx, "/props", nil, &props); err != nil || props.Slots == 0 {
 		return nil, fmt.Errorf("it does not say how many slots it has: %w", faultError)
 	}
-	g := &cacheGuard{server: s, serverSlots: props.Slots, turn: make(chan struct{}, 1), places: make(chan struct{}, nodeSlots)}
+	g := &cacheGuard{server: s, serverSlots: props.Slots, turn: make(chan struct{}, 1)}
 	if err := g.overwrite(ctx); declined(err) {
 		return nil, nil // an encoder, which cannot go on from a prompt and so keeps none
 	} else if err != nil {
@@ -73,41 +80,36 @@ func (g *cacheGuard) overwrite(ctx context.Context) error {
 
 var errTaken = problem.New(problem.Busy, "the model server is taken by other questions")
 
-// take waits for so many places, and returns the function that gives them back.
-func (g *cacheGuard) take(ctx context.Context, places int) (leave func(), err error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, g.server.stall, errTaken)
-	defer cancel()
-	select {
-	case g.turn <- struct{}{}:
-		defer func() { <-g.turn }()
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
-	}
-	held := 0
-	leave = func() {
-		for range held {
-			<-g.places
-		}
-	}
-	for ; held < places; held++ {
-		select {
-		case g.places <- struct{}{}:
-		case <-ctx.Done():
-			leave()
-			return nil, context.Cause(ctx)
-		}
-	}
-	return leave, nil
-}
-
-// enterChat waits until no embeddings are under way.
+// enterChat waits until no piece of embeddings runs, and returns the function that ends the chat's stay.
 func (g *cacheGuard) enterChat(ctx context.Context) (leave func(), err error) {
 	if g == nil {
 		return func() {}, nil
 	}
-	leave, err = g.take(ctx, 1)
-	g.last.Store(0)
-	return leave, err
+	g.mu.Lock()
+	if g.chats == 0 {
+		g.noChats = make(chan struct{})
+	}
+	g.chats, g.last = g.chats+1, 0
+	piece := g.piece
+	g.mu.Unlock()
+	leave = func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.chats, g.last = g.chats-1, 0
+		if g.chats == 0 {
+			close(g.noChats)
+		}
+	}
+	if piece == nil {
+		return leave, nil
+	}
+	select {
+	case <-piece:
+		return leave, nil
+	case <-ctx.Done():
+		leave()
+		return nil, ctx.Err()
+	}
 }
 
 // alone calls embed while the server's slots hold nothing of any other question.
@@ -115,20 +117,51 @@ func (g *cacheGuard) alone(ctx context.Context, question uint64, embed func(cont
 	if g == nil {
 		return embed(ctx)
 	}
-	leave, err := g.take(ctx, cap(g.places))
+	patience, cancel := context.WithTimeoutCause(ctx, g.server.stall, errTaken)
+	defer cancel()
+	select {
+	case g.turn <- struct{}{}:
+		defer func() { <-g.turn }()
+	case <-patience.Done():
+		return context.Cause(patience)
+	}
+	last, err := g.beginPiece(patience)
 	if err != nil {
 		return err
 	}
-	defer leave()
-	if g.last.Swap(0) != question {
-		if err := g.overwrite(ctx); err != nil {
-			return err
+	if last != question {
+		err = g.overwrite(ctx)
+	}
+	if err == nil {
+		// The server goes on with texts whose request was given up, and would put them in slots that had been overwritten.
+		err = embed(context.WithoutCancel(ctx))
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	close(g.piece)
+	g.piece, g.last = nil, 0
+	if err == nil {
+		g.last = question
+	}
+	return err
+}
+
+// beginPiece waits for a moment with no chat, and returns g.last as it was then.
+func (g *cacheGuard) beginPiece(ctx context.Context) (last uint64, err error) {
+	for {
+		g.mu.Lock()
+		free, noChats, last := g.chats == 0, g.noChats, g.last
+		if free {
+			g.piece = make(chan struct{})
+		}
+		g.mu.Unlock()
+		if free {
+			return last, nil
+		}
+		select {
+		case <-noChats:
+		case <-ctx.Done():
+			return 0, context.Cause(ctx)
 		}
 	}
-	// The server goes on with texts whose request was given up, and would put them in slots that had been overwritten.
-	if err := embed(context.WithoutCancel(ctx)); err != nil {
-		return err
-	}
-	g.last.Store(question)
-	return nil
 }

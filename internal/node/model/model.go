@@ -71,7 +71,7 @@ func connect(ctx context.Context, slots int, config *launch.Model, dial func(con
 		if e.dialect.llama, err = learnLlama(ctx, &e.server, models[0]); err != nil {
 			return nil, fmt.Errorf("trying the model's chat template: %w", err)
 		}
-		if e.cache, err = guardLlama(ctx, &e.server, config.Args, slots); err != nil {
+		if e.cache, err = guardLlama(ctx, &e.server, config.Args); err != nil {
 			return nil, fmt.Errorf("keeping the model server from reusing prompts: %w", err)
 		}
 	}

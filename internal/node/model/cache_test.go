@@ -1,0 +1,67 @@
+package model
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+)
+
+func TestEmbeddingsRunAloneAndDelayAChatByOnePieceAtMost(t *testing.T) {
+	const pieceTime = time.Second
+	for seed := range uint64(50) {
+		simulate(t, func(t *testing.T, s *standIn) {
+			var mu sync.Mutex
+			inside, held := 0, uint64(0) // held is the question whose prompt the one slot holds
+			use := func(change func()) {
+				mu.Lock()
+				defer mu.Unlock()
+				change()
+			}
+			s.answer = func(w http.ResponseWriter, _ *http.Request, _ string) {
+				use(func() { held = 0 })
+				w.Write([]byte("{}"))
+			}
+			g, random := &cacheGuard{server: &s.server, serverSlots: 1, turn: make(chan struct{}, 1)}, rand.New(rand.NewPCG(seed, 1))
+			var all sync.WaitGroup
+			for question := uint64(1); question <= 12; question++ {
+				time.Sleep(time.Duration(random.IntN(4000)) * time.Millisecond)
+				length, isChat := time.Duration(random.IntN(9000))*time.Millisecond, random.IntN(2) == 0
+				all.Go(func() {
+					if isChat {
+						asked := time.Now()
+						leave, _ := g.enterChat(t.Context())
+						if waited := time.Since(asked); waited > pieceTime {
+							t.Errorf("seed %d: a chat waited %v", seed, waited)
+						}
+						use(func() { inside, held = inside+1, question })
+						time.Sleep(length)
+						use(func() { inside-- })
+						leave()
+						return
+					}
+					for range 3 {
+						err := g.alone(t.Context(), question, func(context.Context) error {
+							for range 2 {
+								use(func() {
+									if inside > 0 || held != 0 && held != question {
+										t.Errorf("seed %d: question %d met %d chats, and the prompt of %d", seed, question, inside, held)
+									}
+									held = question
+								})
+								time.Sleep(pieceTime / 2)
+							}
+							return nil
+						})
+						if err != nil {
+							t.Errorf("seed %d: %v", seed, err)
+						}
+					}
+				})
+			}
+			all.Wait()
+		})
+	}
+}
