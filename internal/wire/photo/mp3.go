@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"math"
 )
 
 // An MP3 file (ISO/IEC 11172-3 and 13818-3) is a row of frames, each with a header that gives its size. Tags may stand anywhere between them.
@@ -18,7 +19,7 @@ func cleanMP3(data []byte) ([]byte, error) {
 	// A frame that follows a frame or a tag is one. Among other bytes, only a row of frames is no accident.
 	for rest, expected := data, true; len(rest) > 0; {
 		if size := tagSize(rest); size > 0 {
-			rest, expected = rest[size:], true
+			rest, expected = rest[min(size, len(rest)):], true
 			continue
 		}
 		size := frameSize(rest)
@@ -102,7 +103,7 @@ func startsFrames(data []byte) bool {
 	return true
 }
 
-// tagSize returns the size of the ID3 or APE tag that starts data, or 0. A tag that does not give its size at its start is passed over like any stray bytes.
+// tagSize returns the size that the ID3 or APE tag at the start of data claims, or 0. A tag that does not give its size at its start is passed over like any stray bytes.
 func tagSize(data []byte) int {
 	const (
 		id3v1, id3Header, id3HasFooter = 128, 10, 0x10
@@ -123,7 +124,7 @@ func tagSize(data []byte) int {
 	case has(data, 0, "TAG") && (len(data) == id3v1 || len(data) > id3v1 && (isHeader(data[id3v1:]) || has(data, id3v1, "ID3"))):
 		size = id3v1
 	}
-	return int(min(size, uint64(len(data))))
+	return int(min(size, math.MaxInt32))
 }
 
 // firstTag returns where the first mark of a tag stands in a frame, or 0 if none does.

@@ -37,7 +37,9 @@ func cleanWAV(data []byte) ([]byte, error) {
 		}
 		switch rest := data[at+len(body):]; {
 		case len(body) == 0 && !isChunk(rest):
-			body = rest // a recorder writes the size last, and this one never did
+			body = beforeTags(rest) // a recorder writes the size last, and this one never did
+		case uint64(len(body)) < uint64(binary.LittleEndian.Uint32(data[at-4:])):
+			body = beforeTags(body) // one that writes to a pipe claims a size that it will never reach
 		case !endsSamples(rest) && !endsSamples(rest[len(body)%2:]):
 			return nil, errWAV
 		}
@@ -49,6 +51,44 @@ func cleanWAV(data []byte) ([]byte, error) {
 		return clean, nil
 	}
 	return nil, errWAV
+}
+
+// beforeTags returns samples of unknown length without the tags that end their file.
+func beforeTags(samples []byte) []byte {
+	end := len(samples)
+	for _, mark := range []string{"LIST", "cue ", "id3 ", "ID3", "bext", "iXML", "_PMX", "APETAGEX", "TAG"} {
+		for from := 0; from < end; from++ {
+			found := bytes.Index(samples[from:end], []byte(mark))
+			if found < 0 {
+				break
+			}
+			from += found
+			if onlyTags(samples[from:]) {
+				end = from
+			}
+		}
+	}
+	return samples[:end]
+}
+
+// onlyTags reports whether a few whole chunks and tags make up all of rest. Samples may spell a tag's mark by chance, but not its size too.
+func onlyTags(rest []byte) bool {
+	const most = 16
+	for range most {
+		size := tagSize(rest)
+		if isChunk(rest) {
+			size = chunkHead + int(binary.LittleEndian.Uint32(rest[4:]))
+			size += size % 2
+		}
+		if size == 0 || size > len(rest)+1 { // the last chunk may lack its padding
+			return false
+		}
+		if size >= len(rest) {
+			return true
+		}
+		rest = rest[size:]
+	}
+	return false
 }
 
 // endsSamples reports whether what follows a WAV's samples is surely no more of them: padding, a tag or another kind of chunk.
