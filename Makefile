@@ -28,7 +28,7 @@ DRILLS = $(addprefix drill-,sick-machines rollout faults hostile hostile-rules d
 FUZZTIME ?= 1m
 FUZZERS = $(shell grep -r --include='*_test.go' '^func Fuzz' ./*_test.go internal | sed -E 's|^(.*)/[^/]*:func ([A-Za-z0-9]*).*|fuzz/\1/\2|')
 
-.PHONY: build node demo test lint unit e2e e2e-quick e2e-year selftest broken fuzz interop cross drills waits dist images clean
+.PHONY: build node demo test lint unit e2e e2e-quick e2e-year selftest broken known fuzz interop cross drills waits dist images clean
 
 build: node
 	$(BUILD) $(STAMP) -o $(BIN)/ ./cmd/blindlot ./cmd/blindlot-relay
@@ -77,6 +77,10 @@ selftest:
 
 broken:
 	cd drill && go test -count=1 -timeout 60m ./broken
+
+# The scripts of open bugs, which are expected to fail. Needs Linux, root and what .ci/run installs.
+known:
+	go test -count=1 -timeout 30m -parallel 12 -v ./e2e/known -play
 
 # Each takes one core for FUZZTIME. With -j they run side by side.
 fuzz: $(FUZZERS)
