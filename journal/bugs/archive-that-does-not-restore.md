@@ -20,6 +20,9 @@ All four are one mistake: success meant "no error this time", and not "I hold wh
 
 **Found on the way.** A running archive whose folder was deleted went on writing only `head`. An interrupted `--once` exited 0. A rotten binary that no replica listed stayed, and a restore refused it.
 
+**The first fix had a hole.** Each follower took entries and then binaries, under one lock for all. An independent test of the fix, by a model, put one replica behind 4 Mbit/s: a binary came from it,
+every follower waited, and an acknowledged revocation was still missing after 10 s. Entries now have a loop of their own (`TestNoEntryWaitsForABinary`).
+
 **Tests.** `controller.TestOneRunOfTheArchiveTrustsNoReplicaThatIsCutOff`, `TestTheArchiveFollowsItsConfigAndIsReadyOnlyWhileItFollows`; `log.TestAnArchiveTellsAShorterLogFromItsOwn`, `TestAnArchiveMendsItself`.
 
 **Costs.** The archive holds a long poll on each replica in place of one. `--once` reads every tile, and fails while the log has no leader, though it still copies what it can reach.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
 
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/operator/controller/api"
@@ -157,22 +158,42 @@ func (a *archiver) followUntilFailure(ctx context.Context, place int) error {
 	}
 	at, client := op.Config.Logs[place], op.Identity.HTTPClient(mtls.Log)
 	defer client.CloseIdleConnections()
-	var news log.News
-	for {
+	// A binary may take minutes to come, and no entry may wait for it.
+	g, ctx := errgroup.WithContext(ctx)
+	taken := make(chan time.Time, 1) // when the replica was asked for entries that are now held
+	g.Go(func() error {
+		return a.followEntries(ctx, tiles.Client{HTTP: client, Prefix: at.URL("/log/")}, taken)
+	})
+	g.Go(func() error {
+		for asked := range taken {
+			if err := a.copyBinaries(ctx, at, op.Client); err != nil {
+				return err
+			}
+			a.record(place, asked, nil)
+		}
+		return nil
+	})
+	return fmt.Errorf("%s: %w", at.Name, g.Wait())
+}
+
+// followEntries returns only with an error, and then closes taken.
+func (a *archiver) followEntries(ctx context.Context, source tiles.Client, taken chan<- time.Time) (err error) {
+	defer close(taken)
+	for news := (log.News{}); ; {
 		asked := time.Now()
-		if news, err = log.Ask(ctx, tiles.Client{HTTP: client, Prefix: at.URL("/log/")}, news.Tag); err == nil {
-			err = a.take(ctx, news)
+		if news, err = log.Ask(ctx, source, news.Tag); err != nil {
+			return err
 		}
-		if err == nil {
-			err = a.copyBinaries(ctx, at, op.Client)
+		if err := a.take(ctx, news); err != nil {
+			return err
 		}
-		if err == nil && !news.Live {
-			err = errors.New("it hears no leader, or is behind")
+		if !news.Live {
+			return errors.New("it hears no leader, or is behind")
 		}
-		if err != nil {
-			return fmt.Errorf("%s: %w", at.Name, err)
+		select {
+		case taken <- asked:
+		default:
 		}
-		a.record(place, asked, nil)
 	}
 }
 

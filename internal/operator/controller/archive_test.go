@@ -10,14 +10,17 @@ import (
 	"net/http/httptest"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/mod/sumdb/note"
 
 	"larchmere.example/blindlot/internal/base/durable"
 	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/operator/log"
 	"larchmere.example/blindlot/internal/operator/log/merkle"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
@@ -29,6 +32,8 @@ import (
 type frozenReplica struct {
 	size  int
 	stale bool
+	// late shows its entries only from its third answer on.
+	late bool
 }
 
 // serveFrozen starts the replicas under a new authority, and points the desk's config at them.
@@ -51,11 +56,16 @@ func serveFrozen(t *testing.T, desk string, replicas ...frozenReplica) (stop fun
 		must(err)
 		checkpoint, err := note.Sign(&note.Note{Text: string(tree.Head().Text("log.example"))}, signer)
 		must(err)
+		empty, err := note.Sign(&note.Note{Text: string(merkle.Tree{}.Head().Text("log.example"))}, signer)
+		must(err)
+		var answers atomic.Int64
 		name := fmt.Sprint("log-", i)
 		server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			switch {
 			case stopped.Load():
 				w.WriteHeader(http.StatusServiceUnavailable)
+			case replica.late && r.URL.Path == "/log/checkpoint" && answers.Add(1) < 3:
+				w.Write(empty)
 			case r.URL.Path == "/log/checkpoint":
 				if time.Sleep(20 * time.Millisecond); replica.stale {
 					w.Header().Set("Blindlot-Stale", "1")
@@ -84,7 +94,7 @@ func quietEnv() serve.Env {
 
 func TestOneRunOfTheArchiveTrustsNoReplicaThatIsCutOff(t *testing.T) {
 	t.Parallel()
-	desk, cutOff, live := t.TempDir(), frozenReplica{5, true}, frozenReplica{size: 9}
+	desk, cutOff, live := t.TempDir(), frozenReplica{size: 5, stale: true}, frozenReplica{size: 9}
 	serveFrozen(t, desk, cutOff, live, live)
 	if size, err := KeepArchive(t.Context(), desk, t.TempDir(), true, quietEnv()); size != 9 || err != nil {
 		t.Errorf("it holds %d of 9 entries: %v", size, err)
@@ -122,5 +132,30 @@ func TestTheArchiveFollowsItsConfigAndIsReadyOnlyWhileItFollows(t *testing.T) {
 	cancel()
 	if size := <-held; size != 7 {
 		t.Errorf("it holds %d of 7 entries", size)
+	}
+}
+
+func TestNoEntryWaitsForABinary(t *testing.T) {
+	t.Parallel()
+	desk, dir, late := t.TempDir(), t.TempDir(), frozenReplica{size: 4, late: true}
+	serveFrozen(t, desk, late, late, late)
+	archive, err := log.OpenArchive(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	a := &archiver{desk: desk, env: quietEnv(), archive: archive, size: prometheus.NewGauge(prometheus.GaugeOpts{Name: "size"}), binaries: newBinaries(t.TempDir())}
+	a.copying.Lock() // as by a follower whose download crawls
+	ctx, cancel := context.WithCancel(t.Context())
+	var following sync.WaitGroup
+	following.Go(func() { a.follow(ctx, 0) })
+	defer following.Wait()
+	defer a.copying.Unlock()
+	defer cancel()
+	for began := time.Now(); ; time.Sleep(10 * time.Millisecond) {
+		if stored, err := log.OpenArchive(dir); err == nil && stored.Size() == 4 {
+			return
+		} else if time.Since(began) > 30*time.Second {
+			t.Fatal("the entries were not archived:", err)
+		}
 	}
 }
