@@ -24,6 +24,9 @@ From then on a disk that ends in era 0 is discarded at a start, if a quorum of p
 `log.TestADiskFromBeforeARestoreCountsAsEmpty`, `TestADiskFromBeforeAnUnmarkedRestoreCountsAsEmpty`, `TestARestoreThatTheLogHasOutrunErasesNothing` and `TestALogThatRunsIsNotRestored` use real replicas.
 The first version of the first one passed without the fix: it left two replicas their disks, so the old log simply went on. It now empties all three first.
 
+**The first fix had a hole.** An independent test of it, by a model, started such a disk among five while another replica was refilling. Only two reports ended in era 1, so it joined, and a revocation was acknowledged on two sound disks.
+An empty peer now counts toward the quorum (`consensus.TestAnUnmarkedDiskIsDiscardedBesideAnEmptyPeer`). The simulation missed it because it damages one disk at a time.
+
 **Costs.** One election during the upgrade. A restore takes a second longer, so that its time is later than any earlier cosignature. A replica that was off for the whole upgrade copies the log's snapshot again.
 
 **What is left.** A log that `04e153e` restored is protected only once an upgraded replica has joined it and the election has ended.

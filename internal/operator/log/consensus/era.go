@@ -43,20 +43,24 @@ func (c *Core) meetEra(p *peer, h *Hello) bool {
 	return false
 }
 
-// outlived reports whether this replica's log ends in the unmarked era although a majority's do not. Such a log may be
-// from before an unmarked restore. It is safe to discard even if it is not, since each log of that majority holds
-// everything that the unmarked era committed.
+// outlived reports whether this replica's log ends in the unmarked era although a majority's do not, or are empty.
+// Such a log may be from before an unmarked restore. It is safe to discard even if it is not, since any log that ends
+// in a later era holds everything that the unmarked era committed.
 func (c *Core) outlived() bool {
 	if last := c.last(); EraOf(last.Term) != unmarked || !genesis.Before(last) {
 		return false
 	}
-	later := 0
+	var later, empty int
 	for _, p := range c.peers {
-		if p.reported && EraOf(p.last.Term) != unmarked {
+		switch {
+		case !p.reported:
+		case EraOf(p.last.Term) != unmarked:
 			later++
+		case !genesis.Before(p.last):
+			empty++
 		}
 	}
-	return later >= c.quorum()
+	return later > 0 && later+empty >= c.quorum()
 }
 
 // discardDisk starts a new run on an empty disk, which keeps only the promise.
