@@ -6,10 +6,11 @@
 
 **Cause.** Nothing in the state said whether it was the device's latest.
 
-**Fix.** `DirStorage` notes in the state when the inode of its lock file last changed. The client never writes that file, and no copy can set that time. If it differs, the budget is emptied and all else is kept.
+**Fix.** `DirStorage` notes in the state when the inode of its lock file last changed. No copy can set that time. If it differs, the budget is emptied and all else is kept.
 Comparing the state file's own times with the clock was dropped, since a network disk's clock may differ.
+At first this missed [a restore of only the changed files](restore-of-changed-files-refills-budget.md).
 
-**What is left.** A restore that copies only changed files, as `rsync -a` does, leaves the lock file alone and is not noticed: an independent test, by a model, showed that. A reinstall is a new device, and no phone can know otherwise without a server's word. The same holds for a snapshot of the whole disk, for storage that the app supplies, and for a backup made by `04e153e`, once.
+**What is left.** A reinstall is a new device, and no phone can know otherwise without a server's word. The same holds for a snapshot of the whole disk, for storage that the app supplies, and for a whole folder that `04e153e` backed up.
 
 **Test.** `device.TestARestoredBackupKeepsAllButItsBudget`.
 

@@ -57,12 +57,24 @@ func (d *Dir) Unlock() error {
 	return d.lock.Unlock()
 }
 
-// stamp returns a number that changes when the folder is copied or restored: the time at which the inode of its
-// lock file last changed. The client never writes that file, and no backup can carry that time.
-func (d *Dir) stamp() (uint64, error) {
+// stamp returns a number that changes when the folder is copied or restored, and with each call of spend: the time
+// at which the inode of its lock file last changed, which no backup can carry, plus the file's size, since
+// that time is coarse. It also reports whether spend has been called on that file.
+func (d *Dir) stamp() (stamp uint64, spent bool, err error) {
 	var stat unix.Stat_t
-	err := unix.Stat(d.lock.Path(), &stat)
-	return uint64(stat.Ctim.Nano()), err
+	err = unix.Stat(d.lock.Path(), &stat)
+	return uint64(stat.Ctim.Nano()) + uint64(stat.Size), stat.Size > 0, err
+}
+
+// spend changes the stamp for good, by adding a byte to the lock file.
+// So a state that is older than the last redraw is known even if a restore leaves that file alone.
+func (d *Dir) spend() error {
+	f, err := os.OpenFile(d.lock.Path(), os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write([]byte{0})
+	return errors.Join(err, f.Sync(), f.Close())
 }
 
 // Load implements Storage.

@@ -48,3 +48,44 @@ func TestARestoredBackupKeepsAllButItsBudget(t *testing.T) {
 		t.Errorf("it kept %d of what it earned afterwards", st.Draws.Budget)
 	}
 }
+
+func TestARestoreOfTheStateAloneRefillsNoRedraws(t *testing.T) {
+	s, err := OpenDir(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	update := func(change func(*State)) *State {
+		t.Helper()
+		err := Update(t.Context(), s, func(st *State) error {
+			change(st)
+			return nil
+		})
+		st, readErr := Read(t.Context(), s)
+		if err != nil || readErr != nil {
+			t.Fatal(err, readErr)
+		}
+		return st
+	}
+	restore := func(backup *State) int {
+		t.Helper()
+		if err := s.Save(StateRecord, backup.Marshal()); err != nil {
+			t.Fatal(err)
+		}
+		return update(func(*State) {}).Draws.Budget
+	}
+	backup := update(func(*State) {})
+	update(func(st *State) { st.Draws.Budget, st.Draws.Aside = draw.MaxBudget-draw.Unit, 1 })
+	if budget := restore(backup); budget != draw.MaxBudget {
+		t.Errorf("nothing had been spent, and a restore left %d", budget)
+	}
+	if st := update(func(st *State) { st.Draws.Budget -= draw.Unit }); st.Draws.Budget != draw.MaxBudget-draw.Unit {
+		t.Errorf("one redraw left %d", st.Draws.Budget)
+	}
+	if budget := restore(backup); budget != 0 {
+		t.Errorf("a restore gave a budget of %d", budget)
+	}
+	backup.Stamp = 0
+	if budget := restore(backup); budget != 0 {
+		t.Errorf("a restore of an older version's state gave a budget of %d", budget)
+	}
+}

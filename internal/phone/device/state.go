@@ -68,7 +68,7 @@ func NewState() *State {
 }
 
 // Update calls change with the stored state, under the lock, and saves what it changed.
-// If change or the save fails, the stored state is as it was.
+// If change or the save fails, the stored state is as it was, though a Dir that fails to save a redraw loses the others.
 //
 // Update returns when ctx ends, even if the storage hangs. Then change is not running and never will,
 // but a change that it has made may still be saved.
@@ -143,8 +143,14 @@ func update(s Storage, change func(*State) error) error {
 	if err := noteRestore(s, st); err != nil {
 		return &StorageError{err}
 	}
+	had := st.Draws.Funds()
 	if err := change(st); err != nil {
 		return err
+	}
+	if st.Draws.Funds() < had {
+		if err := noteSpending(s, st); err != nil {
+			return &StorageError{err}
+		}
 	}
 	data := changed(st, old)
 	if data == nil {
@@ -167,15 +173,30 @@ func noteRestore(s Storage, st *State) error {
 	if !ok {
 		return nil
 	}
-	stamp, err := dir.stamp()
+	stamp, spent, err := dir.stamp()
 	if err != nil {
 		return err
 	}
-	if st.Stamp != 0 && st.Stamp != stamp {
+	// A state with no stamp is new or of an older version, unless a stamped one has spent redraws here.
+	if st.Stamp != stamp && (st.Stamp != 0 || spent) {
 		st.Draws.Restored()
 	}
 	st.Stamp = stamp
 	return nil
+}
+
+// noteSpending gives st a stamp that no earlier state has. If st is then not saved, the stored state
+// looks restored and loses its redraws, which is the safe side.
+func noteSpending(s Storage, st *State) error {
+	dir, ok := s.(*Dir)
+	if !ok {
+		return nil
+	}
+	err := dir.spend()
+	if err == nil {
+		st.Stamp, _, err = dir.stamp()
+	}
+	return err
 }
 
 var scratch = sync.Pool{New: func() any { return new([]byte) }}

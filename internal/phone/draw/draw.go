@@ -173,6 +173,9 @@ func (s *State) Restored() {
 	s.Aside = 0
 }
 
+// Funds is the budget together with what has been set aside from it. Only a paid move or a restore lowers it.
+func (s *State) Funds() int { return s.Budget + s.Aside*Unit }
+
 // CanMove reports whether the budget would pay for a move and still hold the given number of redraws.
 func (s *State) CanMove(reserve int) bool { return s.Budget >= (1+reserve)*Unit }
 
