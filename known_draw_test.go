@@ -64,3 +64,10 @@ func TestKnownIssueTheStateConfirmsAGuessAtARecentQuestion(t *testing.T) {
 		expectFailure(t, bytes.Contains(st.Marshal(), mac.Sum(nil)[:8]), "a copy of the state confirms %q", guess)
 	})
 }
+
+func TestKnownIssueChatsThatAreAlikeInAllButAnEditedAnswerSwapSeats(t *testing.T) {
+	simulateChats(t, 2000, func(t *testing.T, p *phone, _ *fabrictest.Fabric) {
+		swapped := swappedSeats(p, func(int) string { return "One system message for all." })
+		expectFailure(t, swapped > 0, "%d chats went on at another's seat", swapped)
+	})
+}

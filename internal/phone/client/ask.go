@@ -80,8 +80,8 @@ func (q Question) clean() (cleaned, error) {
 	head := &bhttp.Request{Method: http.MethodPost, Scheme: "https", Authority: "node.invalid", Path: q.Path}
 	body := q.Body
 	var (
-		turns   []draw.Turn
-		setting []byte
+		turns           []draw.Turn
+		setting, system []byte
 	)
 	switch {
 	case q.Chat:
@@ -91,7 +91,7 @@ func (q Question) clean() (cleaned, error) {
 		}
 		head.Path = chat.Path
 		body = request.Encode()
-		setting = request.Setting()
+		setting, system = request.Setting(), request.System()
 		for _, turn := range request.Turns() {
 			turns = append(turns, draw.Turn{User: turn.User, Text: turn.Text, Replied: turn.Followed, Answer: turn.Answer, Unprompted: turn.Unprompted})
 			c.said = turn.Answer
@@ -113,7 +113,7 @@ func (q Question) clean() (cleaned, error) {
 	c.request = seal.Request{Head: head, Body: body}
 	c.chat = len(turns) > 0
 	if c.chat {
-		c.content = draw.Chat(turns, setting)
+		c.content = draw.Chat(turns, setting, system)
 	} else {
 		c.content = draw.Single(head.Path, body)
 	}

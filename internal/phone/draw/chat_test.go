@@ -26,7 +26,7 @@ func (c *chat) hear(answer string) *chat {
 	return c
 }
 
-func (c *chat) content() Content { return Chat(c.turns, []byte(c.system)) }
+func (c *chat) content() Content { return Chat(c.turns, []byte(c.system), []byte(c.system)) }
 
 // turn asks the chat's last turn, expects a seat, and gives the chat a whole answer.
 func (p *phone) turn(t *testing.T, c *chat, seat uint32, kind Kind, answer string) {
@@ -87,8 +87,46 @@ func TestChatsThatOpenAlikeKeepTheirOwnSeats(t *testing.T) {
 	p.turn(t, a.say("the left"), 0, Later, "I see.")
 	p.turn(t, b.say("the left"), 1, Later, "I see.")
 	p.turn(t, a.say("thanks"), 0, Later, "")
-	old := newChat("Hi").hear("An answer that this device never saw.").say("my back").hear("Where?")
-	p.wantOf(t, old.say("so?").content(), 2, Free)
+	p.wantOf(t, newChat("Hi").hear("An answer that this device never saw.").say("so?").content(), 2, Free)
+	old := newChat("Hi").hear("Another that it never saw.").say("my back").hear("Where?")
+	p.wantOf(t, old.say("so?").content(), 3, Free)
+}
+
+func TestSystemMessagesTellApartChatsThatOpenAlike(t *testing.T) {
+	const disclaimer = "This is general information and not medical advice, so please always ask your own doctor. "
+	open := func(system string) *chat { return (&chat{system: system}).say("Explain my results") }
+	for name, edit := range map[string]struct{ first, others, kept string }{
+		"the app keeps a field":             {`{"reply": "Fine."}`, `{"reply": "Fine."}`, "Fine."},
+		"the answers are the same":          {"Fine.", "Fine.", "Fine."},
+		"a seat starts with the disclaimer": {disclaimer + "Well.", "Fine.", disclaimer + "Fine."},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p, answer := newPhone(), edit.first
+			for seat := range uint32(5) {
+				p.turn(t, open(fmt.Sprint("patient ", seat)), seat, Free, answer)
+				answer = edit.others
+			}
+			p.wantOf(t, open("a chat in flight").content(), 5, Free)
+			for _, seat := range []uint32{2, 1, 4, 0, 3} {
+				c := open(fmt.Sprint("patient ", seat)).hear(edit.kept)
+				p.turn(t, c.say(fmt.Sprint("And number ", seat)), seat, Later, "No.")
+			}
+		})
+	}
+	t.Run("but not against a whole answer", func(t *testing.T) {
+		p := newPhone()
+		p.turn(t, open("It is 10:01"), 0, Free, "They look normal.")
+		p.turn(t, open("It is 10:05"), 1, Free, "All is well.")
+		p.turn(t, open("It is 10:05").hear("They look normal.").say("Sure?"), 0, Later, "Yes.")
+	})
+}
+
+func TestASecondTurnMayBeRewordedThoughTheAppEditsAnswers(t *testing.T) {
+	p := newPhone()
+	p.turn(t, newChat("Hi"), 0, Free, `{"reply": "Hello!"}`)
+	p.turn(t, newChat("Hi").hear("Hello!").say("my knee"), 0, Later, `{"reply": "Which one?"}`)
+	p.end(p.wantOf(t, newChat("Hi").hear("Hello!").say("my ear").content(), 0, Later), Unanswered)
+	p.wantOf(t, newChat("Hi").hear("A minute ago: Hello!").say("my left ear").content(), 0, Later)
 }
 
 func TestASeatCannotKeepChatsByBreakingOffTheirOpening(t *testing.T) {

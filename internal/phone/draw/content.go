@@ -29,6 +29,7 @@ type Turn struct {
 type Content struct {
 	users   hash // of all user messages
 	setting hash // of all other messages
+	system  hash // of the system messages, which tell apart chats that open alike
 	chat    bool
 	last    hash   // of the last user message
 	words   []hash // by which that message is known if the app edits it
@@ -43,10 +44,10 @@ func Single(path string, body []byte) Content {
 	return Content{users: hash(h.Sum(nil))}
 }
 
-// Chat describes a chat request by its turns, of which it must have at least one, and by the content of its
-// other messages. Neither those nor the request's options decide its seat, so changing them wins no draw.
-func Chat(turns []Turn, setting []byte) Content {
-	c := Content{chat: true, setting: sha256.Sum256(setting)}
+// Chat describes a chat request by its turns, of which it must have at least one, by the content of its
+// other messages, and by that of the system messages among them. Changing those or the request's options wins no draw.
+func Chat(turns []Turn, setting, system []byte) Content {
+	c := Content{chat: true, setting: sha256.Sum256(setting), system: hashOf(ofSystem, string(system))}
 	users := sha256.New()
 	for i, turn := range turns {
 		c.last = sha256.Sum256(turn.User)
@@ -63,6 +64,16 @@ func Chat(turns []Turn, setting []byte) Content {
 	c.users = hash(users.Sum(nil))
 	c.words = sentHashes(turns[len(turns)-1].Text, c.last)
 	return c
+}
+
+// newest returns the index of the last earlier turn that has an answer, or else of the last.
+func (c Content) newest() int {
+	for i, turn := range slices.Backward(c.earlier) {
+		if turn.replied {
+			return i
+		}
+	}
+	return len(c.earlier) - 1
 }
 
 // A marker makes marks under a device's key.

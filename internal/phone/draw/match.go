@@ -61,6 +61,9 @@ type history struct {
 	newest  int
 	message Mark
 	answers []Mark
+	// passed and kept are the marks that a chat has if it has gone on from that turn, and with that very answer.
+	passed, kept Mark
+	system       Mark
 }
 
 type turnClue struct {
@@ -69,7 +72,7 @@ type turnClue struct {
 }
 
 func (s *State) history(c Content) history {
-	h := history{turns: c.earlier, clues: map[Mark][]turnClue{}, newest: len(c.earlier) - 1}
+	h := history{turns: c.earlier, clues: map[Mark][]turnClue{}, newest: c.newest()}
 	marker := s.marker()
 	for i, turn := range c.earlier {
 		add := func(clue clue, hashes ...hash) {
@@ -83,11 +86,11 @@ func (s *State) history(c Content) history {
 		add(byStart, turn.opening)
 		add(byWords, turn.message)
 		add(byWords, turn.words...)
-		if turn.replied {
-			h.newest = i
-		}
 	}
 	h.message = marker.mark(c.earlier[h.newest].message)
+	h.passed = marker.mark(c.earlier[h.newest].passedHash())
+	h.kept = marker.mark(c.earlier[h.newest].keptHash())
+	h.system = marker.mark(c.system)
 	h.answers = s.marks(c.earlier[h.newest].answers)
 	if c.earlier[h.newest].unprompted && slices.ContainsFunc(h.answers, func(m Mark) bool { return slices.Contains(s.Greetings, m) }) {
 		h.answers = nil
@@ -114,13 +117,17 @@ type likeness struct {
 	turns int // of the request's that the chat knows
 	// waiting is 1 if the chat's last turn is the request's newest earlier one. A chat that has gone on from there
 	// comes second, however exact it is: a seat chooses its answers, and could give the one that other chats will hold.
-	waiting   int
+	waiting int
+	whole   int // turns that it knows with their whole answers
+	// system is 1 if the chat opened with the request's system messages. That counts for less than a whole answer,
+	// since an app may write the time there, and for more than an answer's start, which a seat can guess.
+	system    int
 	exactness int // the sum of their clues, in which an open turn counts as one with the very answer
 	guesses   int // open turns, of which fewer is better
 }
 
 func (a likeness) compare(b likeness) int {
-	return cmp.Or(a.turns-b.turns, a.waiting-b.waiting, a.exactness-b.exactness, b.guesses-a.guesses)
+	return cmp.Or(a.turns-b.turns, a.waiting-b.waiting, a.whole-b.whole, a.system-b.system, a.exactness-b.exactness, b.guesses-a.guesses)
 }
 
 // compare returns how much a request resembles a chat, and whether that is enough for it to continue the chat.
@@ -136,7 +143,8 @@ func (h *history) compare(tie *Tie, clock time.Time) (like likeness, continues b
 		}
 	}
 	var paired, telling bool
-	if len(tie.Marks) > 0 && slices.Contains(h.answers, tie.Answer) {
+	answered := len(tie.Marks) > 0 && slices.Contains(h.answers, tie.Answer)
+	if answered {
 		clues[h.newest] = max(clues[h.newest], byWords)
 		telling = true
 	}
@@ -149,14 +157,33 @@ func (h *history) compare(tie *Tie, clock time.Time) (like likeness, continues b
 		telling = telling || h.turns[i].telling
 		like.turns++
 		like.exactness += int(min(clue, byOpen))
-		if clue == byOpen {
+		switch clue {
+		case byOpen:
 			like.guesses++
+		case byAnswer:
+			like.whole++
 		}
+	}
+	if like.turns == 0 {
+		return like, false
 	}
 	if tie.Last == h.message {
 		like.waiting = 1
 	}
+	if slices.Contains(tie.Marks, h.system) {
+		like.system = 1
+	}
+	wordsAlone := like.turns == 1 && clues[h.newest] == byWords && !answered
+	if wordsAlone && like.waiting == 0 && h.contradicts(tie) {
+		return like, false
+	}
 	return like, paired && !tie.idle(clock) || clues[h.newest] != noClue && (paired || telling)
+}
+
+// contradicts reports whether a chat has gone on from the request's newest earlier turn with another answer in its history.
+// One whose last question has not been answered gets the benefit of the doubt, or failing it could win the servers a draw.
+func (h *history) contradicts(tie *Tie) bool {
+	return len(tie.Questions) == 0 && slices.Contains(tie.Marks, h.passed) && !slices.Contains(tie.Marks, h.kept)
 }
 
 // continuedBy reports whether a question is a later turn of a tie's chat.

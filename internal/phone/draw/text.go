@@ -39,6 +39,9 @@ const (
 	ofText                    // its words
 	ofPiece                   // some of its words
 	ofAnswer                  // an answer alone
+	ofSystem                  // the system messages with which a chat opened
+	ofPassed                  // a user's message from which its chat has gone on
+	ofKept                    // that message with its answer, as the app kept them
 )
 
 func hashOf(kind byte, text string) hash {
@@ -84,6 +87,10 @@ func lookUp(turn Turn, user hash, first bool) earlierTurn {
 	}
 	return t
 }
+
+// passedHash and keptHash cover a turn as it came back in the history of the next one.
+func (t earlierTurn) passedHash() hash { return hashOf(ofPassed, string(t.message[:])) }
+func (t earlierTurn) keptHash() hash   { return hashOf(ofKept, string(t.whole[:])) }
 
 func messageHash(user hash) hash { return hashOf(ofMessage, string(user[:])) }
 

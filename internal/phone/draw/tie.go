@@ -30,7 +30,7 @@ const (
 	firstPause   = 30 * time.Second
 	maxSettings  = freeSettings + 12 // whose pause outlasts the tie
 
-	firstTurnMarks = 2 + maxPieces + len(openings) + 1
+	firstTurnMarks = 2 + maxPieces + len(openings) + 1 + 3 // the last three are those of markOpening
 	// witnessLag is how far the phone's clock may run ahead of the witnesses' and still end ties.
 	witnessLag = time.Minute
 )
@@ -102,6 +102,9 @@ func (s *State) pause(tie *Tie, kind Kind, c Content, now time.Time) time.Durati
 // seat records that a question is in flight under a tie.
 func (s *State) seat(tie *Tie, kind Kind, c Content, now time.Time) Seating {
 	continues := kind == Later || s.continuedBy(tie, c)
+	if c.chat && !tie.Continued {
+		s.markOpening(tie, kind, c)
+	}
 	if kind == Later {
 		// The user has gone on, so the chat's earlier questions are over. A bad seat could otherwise
 		// break off its answer to an opening that all chats share, or never end it, and so keep them all.
@@ -119,6 +122,19 @@ func (s *State) seat(tie *Tie, kind Kind, c Content, now time.Time) Seating {
 		s.forgetIdlestChat()
 	}
 	return q
+}
+
+// markOpening records what tells a chat from others that open with the same words:
+// its system messages, and then its first turn as the app has kept it. No seat has a say in the first.
+func (s *State) markOpening(tie *Tie, kind Kind, c Content) {
+	if kind != Later {
+		tie.mark(len(tie.Marks), s.mark(c.system))
+		return
+	}
+	// A tool's result is a later turn too, but the answer that it belongs to is not whole yet.
+	if turn := c.earlier[c.newest()]; turn.message != messageHash(c.last) {
+		tie.mark(len(tie.Marks), s.mark(turn.passedHash()), s.mark(turn.keptHash()))
+	}
 }
 
 // remember returns a question's tie, which it makes the newest. It puts back the tie or the question

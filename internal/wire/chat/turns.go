@@ -23,15 +23,8 @@ type Turn struct {
 // the system messages stand in for the user in a first turn.
 func (r *Request) Turns() []Turn {
 	var turns []Turn
-	spoken := slices.IndexFunc(r.Messages, func(m Message) bool { return m.Role == User || m.Role == Assistant })
-	if spoken < 0 {
-		spoken = len(r.Messages)
-	}
-	if rest := r.Messages[spoken:]; len(rest) == 0 || rest[0].Role == Assistant {
-		system := []byte("\x00system\x00")
-		for _, m := range r.Messages[:spoken] {
-			system = m.Content.Append(system)
-		}
+	if rest := r.Messages[r.firstSpoken():]; len(rest) == 0 || rest[0].Role == Assistant {
+		system := append([]byte("\x00system\x00"), r.System()...)
 		turns = append(turns, Turn{User: system, Answer: answerIn(rest), Followed: len(rest) > 0, Unprompted: true})
 	}
 	for i, m := range r.Messages {
@@ -41,6 +34,23 @@ func (r *Request) Turns() []Turn {
 		}
 	}
 	return turns
+}
+
+// System returns the content of the messages that come before any of the user's or the assistant's.
+func (r *Request) System() []byte {
+	var system []byte
+	for _, m := range r.Messages[:r.firstSpoken()] {
+		system = m.Content.Append(system)
+	}
+	return system
+}
+
+func (r *Request) firstSpoken() int {
+	i := slices.IndexFunc(r.Messages, func(m Message) bool { return m.Role == User || m.Role == Assistant })
+	if i < 0 {
+		return len(r.Messages)
+	}
+	return i
 }
 
 // answerIn returns the text of the assistant's messages before the first of a user.
