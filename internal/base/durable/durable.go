@@ -14,6 +14,7 @@ import (
 // WriteFile replaces the file at path. After a crash the file is whole, old or
 // new; after a nil return it is new.
 func WriteFile(path string, data []byte, perm fs.FileMode) error {
+	defer watch()()
 	return WriteFrom(path, bytes.NewReader(data), perm)
 }
 
@@ -25,6 +26,7 @@ func WriteFrom(path string, r io.Reader, perm fs.FileMode) error {
 		return err
 	}
 	_, err = io.Copy(f, r)
+	defer watch()() // until here it may have been r that was slow
 	if err = errors.Join(err, f.Chmod(perm), f.Sync(), f.Close()); err == nil {
 		err = os.Rename(f.Name(), path)
 	}
@@ -66,6 +68,7 @@ func SweepTree(dir string) {
 
 // SyncDir makes the creations, renames and removals in dir durable.
 func SyncDir(dir string) error {
+	defer watch()()
 	d, err := os.Open(dir)
 	if err != nil {
 		return err
@@ -75,6 +78,7 @@ func SyncDir(dir string) error {
 
 // MkdirAll durably creates dir and its missing parents, for the owner only.
 func MkdirAll(dir string) error {
+	defer watch()()
 	dir = filepath.Clean(dir)
 	if info, err := os.Stat(dir); err == nil && info.IsDir() {
 		return nil

@@ -1,6 +1,10 @@
 package gateway
 
-import "larchmere.example/blindlot/internal/wire/nodestate"
+import (
+	"fmt"
+
+	"larchmere.example/blindlot/internal/wire/nodestate"
+)
 
 // full returns the share of the nodes in service that refuse new questions.
 func (s *seats) full() float64 {
@@ -14,4 +18,22 @@ func (s *seats) full() float64 {
 		}
 	}
 	return full / max(serving, 1)
+}
+
+// inReach fails while the gateway hears from under half of the listed seats. Relays then prefer any other
+// gateway, but still use this one if all are alike, as they are just after most of the fleet has died.
+func (s *seats) inReach() error {
+	var listed, reached int
+	for _, seat := range *s.table.Load() {
+		if seat.listed.Load() {
+			listed++
+			if seat.connected() != nil || seat.connectedFormer() != nil {
+				reached++
+			}
+		}
+	}
+	if 2*reached < listed {
+		return fmt.Errorf("the gateway reaches %d of the %d listed seats", reached, listed)
+	}
+	return nil
 }

@@ -95,6 +95,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 		return []byte{byte(g.fitness()), byte(hop.FullnessOf(max(g.seats.full(), g.ledger.Full())))}
 	}
 	env.Gauge("blindlot_gateway_requests_open", "Requests under way.", func() float64 { return float64(g.underWay.Load()) })
+	env.Needs("nodes", g.seats.inReach)
 	env.Ready("gateway", g.health)
 
 	mux := http.NewServeMux()
@@ -170,7 +171,7 @@ func (g *gateway) fitness() hop.Fitness {
 		return hop.Unfit
 	case g.ledger.Stalled():
 		return hop.Stalled
-	case g.keys.mirror.Age() > behindAfter:
+	case g.keys.mirror.Age() > behindAfter || g.seats.inReach() != nil:
 		return hop.Behind
 	}
 	return hop.Fit

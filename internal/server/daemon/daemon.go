@@ -31,6 +31,7 @@ func Run[C Config](ctx context.Context, configFile string, now func() time.Time,
 		if err := env.ObserveCertificates(c.Common().TLS, public(c)); err != nil {
 			return fmt.Errorf("%s: %w", configFile, err)
 		}
+		env.Needs("disk", durable.Hung)
 		following, stop := context.WithCancel(ctx)
 		defer stop()
 		go followConfig(following, configFile, c, env)

@@ -11,6 +11,7 @@ const (
 	Unfit Fitness = iota
 	// Behind is one that has lost touch with the log, and may lack a new key. It
 	// is used when no gateway is Fit, as when the log itself is down.
+	// So is one that reaches under half of the listed seats.
 	Behind
 	// Fit is one that is in order.
 	Fit

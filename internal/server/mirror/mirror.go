@@ -126,12 +126,7 @@ func newMirror(cfg Config, client *http.Client, dataDir config.Path, env serve.E
 	m.state.Store(&state{changed: make(chan struct{})})
 	m.load()
 
-	env.Needs("mirror", func() error {
-		if m.Latest() == nil {
-			return errors.New("no checkpoint yet")
-		}
-		return nil
-	})
+	env.Needs("mirror", m.health)
 	env.Gauge("blindlot_mirror_log_size", "Entries under the newest verified checkpoint.", func() float64 {
 		return float64(m.state.Load().edge.Size)
 	})

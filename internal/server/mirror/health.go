@@ -1,0 +1,33 @@
+package mirror
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+// maxUnconfirmed is longer than any election of the log, and than a sparing mirror's wait between two polls.
+const maxUnconfirmed = time.Minute
+
+// health says why no server can work by this copy of the log.
+func (m *Mirror) health() error {
+	s := m.Latest()
+	if s == nil {
+		return errors.New("no checkpoint yet")
+	}
+	age := m.env.Now().Sub(s.Time())
+	// A sparing mirror's view may expire merely because it asks so seldom.
+	if age > s.Root().ManifestAge() && (m.hurry == nil || m.Confirmed() != nil) {
+		return fmt.Errorf("the manifest has expired: it was cosigned %v ago", age.Round(time.Second))
+	}
+	return nil
+}
+
+// Confirmed fails once the mirror has long been out of touch with the log. It is a condition of
+// readiness for roles that must learn of new keys before the manifest expires.
+func (m *Mirror) Confirmed() error {
+	if age := m.Age(); age > maxUnconfirmed {
+		return fmt.Errorf("no live log replica has confirmed the view for %v", age.Round(time.Second))
+	}
+	return nil
+}
