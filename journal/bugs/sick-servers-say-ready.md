@@ -10,4 +10,4 @@
 
 **Test.** `durable.TestAWriteThatHangsIsReportedUntilItEnds`, `mirror.TestAFrozenCopyOfTheLogEndsReadiness` and `gateway.TestAGatewayMustReachHalfOfTheListedSeats`.
 
-**Costs, and what is left.** A disk is found to hang only once something is written to it. While the log is down every gateway is behind, so relays cannot tell the one that reaches no node. **A ledger replica whose disk hangs still freezes whole, with its health port**: it syncs by raw system calls on its only processor.
+**Costs, and what is left.** A disk is found to hang only once something is written to it. While the log is down every gateway is behind, so relays cannot tell the one that reaches no node.

@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"larchmere.example/blindlot/internal/base/durable"
-	"larchmere.example/blindlot/internal/operator/ledger/inline"
 )
 
 // A Disk holds numbered segments.
@@ -79,28 +78,10 @@ func (d Dir) Allocate(segment uint64, size int) (File, error) {
 	return &dirFile{File: f}, nil
 }
 
-// maxInline is the largest write that keeps its thread. Larger ones are copies
-// from a peer, which should go on while the disk works.
-const maxInline = 16 << 10
+// A dirFile blocks in the usual way, so that a disk that hangs stops no other goroutine.
+type dirFile struct{ *os.File }
 
-type dirFile struct {
-	*os.File
-	small bool
-}
-
-func (f *dirFile) WriteAt(p []byte, offset int64) (int, error) {
-	if f.small = len(p) > 0 && len(p) <= maxInline; f.small {
-		return inline.WriteAt(f.File, p, offset)
-	}
-	return f.File.WriteAt(p, offset)
-}
-
-func (f *dirFile) Sync() error {
-	if f.small {
-		return inline.SyncData(f.File)
-	}
-	return f.File.Sync()
-}
+func (f *dirFile) Sync() error { return syncData(f.File) }
 
 // Read implements Disk.
 func (d Dir) Read(segment uint64, offset, n int, buf []byte) ([]byte, error) {
