@@ -14,15 +14,17 @@ func TestAFrozenCopyOfTheLogEndsReadiness(t *testing.T) {
 	m, stop := w.start()
 	w.await(m)
 	stop()
-	cosigned, life := m.Latest().Time(), w.Root.ManifestAge()
+	life := w.Root.ManifestAge()
 
 	for age, want := range map[time.Duration][2]bool{30 * time.Second: {true, true}, life: {true, false}, life + time.Second: {false, false}} {
 		env := serve.NewEnv("relay")
-		env.Now = func() time.Time { return cosigned.Add(age) }
+		now := time.Now()
+		env.Now = func() time.Time { return now }
 		m, err := mirror.New(w.cfg, w.id, config.Path(w.dir), env)
 		if err != nil {
 			t.Fatal(err)
 		}
+		now = m.Latest().Time().Add(age)
 		env.Ready("role", func() error { return nil })
 		if ready, confirmed := env.Readiness(), m.Confirmed(); [2]bool{ready == nil, confirmed == nil} != want {
 			t.Errorf("after %v, readiness says %v, and confirmation %v", age, ready, confirmed)
