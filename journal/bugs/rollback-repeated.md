@@ -12,5 +12,5 @@
 
 **Rejected.** Taking any rollout to an earlier-logged release for a rollback needs no stored mark. But after `rollout C` and `rollout B`, a rollback would then exit 0 on B.
 
-**Cost.** A rollout to an earlier release that `04e153e` stored may or may not be a rollback, so `release rollback` refuses it and asks for the release's name.
+**Cost.** A rollout that `04e153e` stored may or may not be a rollback, so `release rollback` refuses it and asks for the release's name.
 The stored state gains fields and keeps version 1, since a higher one would stop older replicas from leading during an upgrade. `state-v1-terms.json` is their fixture.

@@ -81,7 +81,7 @@ func TestFinishesTheRolloutsOfEarlierReleases(t *testing.T) {
 			now = now.Add(time.Second)
 			fleet.Step(now, allWell(fleet), plan.Limits{Floor: 1, Drain: defaultDrain, Restart: defaultRestart, Prove: defaultDrain / 3})
 		}
-		if p := fleet.Progress(); p.Phase != api.Done || p.Moved != 3 || p.From != fleet.Measurement(1) || fleet.Current != 2 {
+		if p := fleet.Progress(); p.Phase != api.Done || p.Moved != 3 || fleet.Rollout.From != 1 || p.From != fleet.Measurement(0) || fleet.Current != 2 {
 			t.Errorf("%s: %+v", name, p)
 		}
 	}

@@ -49,10 +49,8 @@ func (r *Rollout) turnOf(s Seat) time.Time {
 
 // wayBack returns the release that a rollback goes to, or zero if none is known.
 func (r *Rollout) wayBack() ReleaseID {
-	switch {
-	case r == nil, r.From == r.Target && !r.terms().Back:
-		return 0
-	case r.Terms == nil && r.From > r.Target: // it may be a rollback, and From the release that failed
+	// A rollout with no terms may be a rollback, and From the release that failed.
+	if r == nil || r.Terms == nil || r.From == r.Target && !r.Terms.Back {
 		return 0
 	}
 	return r.From
@@ -83,6 +81,10 @@ func (f *Fleet) StartRollout(order api.Rollout, now time.Time, picture *health.P
 		return nil
 	}
 
+	if !again && latest.active() && latest.terms().Back && f.Usable(latest.Target) {
+		f.adoptIfAhead() // the operator has given up the fleet's release, whatever becomes of this rollout
+	}
+	f.keepLeftBehind(target)
 	f.Rollout = next
 	byZone, mends := map[string][]int{}, false
 	for i := range f.Seats {
@@ -134,6 +136,8 @@ func (f *Fleet) releaseBefore(target ReleaseID) ReleaseID {
 	switch r := f.Rollout; {
 	case r.active() && r.terms().Back:
 		return r.Target // the fleet's release is the one that is being rolled back
+	case r.active() && r.Terms == nil:
+		return 0 // it may be so
 	case f.Current != target:
 		return f.Current
 	case r != nil:
@@ -147,6 +151,17 @@ func (f *Fleet) releaseBefore(target ReleaseID) ReleaseID {
 		}
 	}
 	return ReleaseID(slices.Index(left, slices.Max(left)))
+}
+
+// keepLeftBehind takes the way back from seats that were absent when the others settled on their release,
+// so that a rollout to another target returns them to that release, and not to the one before it.
+func (f *Fleet) keepLeftBehind(target ReleaseID) {
+	for i := range f.Seats {
+		s := &f.Seats[i]
+		if s.Move == restarting && s.Excused && s.Release != target && f.Usable(s.Release) && (f.Rollout.Phase == api.Done || s.Release == f.Current) {
+			s.Was = s.Release
+		}
+	}
 }
 
 // enlist gives a seat its part in a new rollout. With again, the rollout before it had the same target.

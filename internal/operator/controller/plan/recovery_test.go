@@ -64,9 +64,55 @@ func TestARolloutThatOvertakesARollbackIsNotRolledBackToTheBadRelease(t *testing
 func TestAStoredRolloutThatMayBeARollbackHasNoWayBack(t *testing.T) {
 	t.Parallel()
 	w := newSlowWorld(t, 5)
-	w.fleet.Rollout = &Rollout{Target: 1, From: 2, Phase: api.Done}
-	if from := w.fleet.Progress().From; from != (attest.Measurement{}) {
-		t.Errorf("a rollback would go to %s", from)
+	for _, stored := range []Rollout{{Target: 1, From: 2, Phase: api.Done}, {Target: 2, From: 1, Phase: api.Running}} {
+		w.fleet.Rollout = &stored
+		if from := w.fleet.Progress().From; from != (attest.Measurement{}) {
+			t.Errorf("a rollback of %+v would go to %s", stored, from)
+		}
+	}
+	if w.rollout(api.Rollout{Release: releaseC}); w.fleet.Progress().From != (attest.Measurement{}) {
+		t.Errorf("a rollback of the rollout that overtook it would go to %s", w.fleet.Progress().From)
+	}
+}
+
+func TestAnOvertakenRollbackOutlastsHotfixesThatFail(t *testing.T) {
+	t.Parallel()
+	w := newSlowWorld(t, 10)
+	w.fleet.Publish(Release{Measurement: releaseD})
+	w.moveTo(releaseB)
+	w.rollBack()
+	w.until("some are back", func() bool { return w.liveOn(releaseA) > 2 })
+	for _, hotfix := range []attest.Measurement{releaseC, releaseD} {
+		w.flaws[hotfix] = exitsAtStart
+		w.rollout(api.Rollout{Release: hotfix})
+		w.await(api.Halted)
+		w.run(time.Minute)
+	}
+	w.rollBack()
+	w.await(api.Done)
+	w.wantAllOn(releaseA)
+}
+
+func TestASeatThatMissedARolloutNeverServesTheOldRelease(t *testing.T) {
+	t.Parallel()
+	for name, meanwhile := range map[string]func(*world){
+		"nothing": func(*world) {},
+		"a reboot, with a slow download": func(w *world) {
+			w.machines[9] = machine{dead: true, download: 2 * w.limits.Restart, arrives: w.machines[9].arrives, tried: w.machines[9].tried}
+		},
+		"a trial": func(w *world) { w.moveTo(releaseC, 1, 2, 3, 4, 5, 6, 7, 8, 9) },
+	} {
+		w := newSlowWorld(t, 10)
+		m := &w.machines[9]
+		m.dead, m.download = true, 20*time.Second
+		w.run(time.Minute)
+		w.moveTo(releaseB)
+		meanwhile(w)
+		w.run(2 * w.limits.Restart)
+		m.dead = false
+		if w.until("it serves", func() bool { return w.live() == 10 }); m.running != releaseB {
+			t.Errorf("after %s, it serves %.1s", name, m.running[:])
+		}
 	}
 }
 

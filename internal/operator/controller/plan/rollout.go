@@ -113,23 +113,30 @@ func (p *step) pause() {
 func (p *step) finish() {
 	r := p.Rollout
 	r.Phase, r.Reason = api.Done, ""
-	lead := 0 // of the target over the fleet's release, in seats
 	for i := range p.Seats {
 		s := &p.Seats[i]
 		if s.Move == waiting && !p.health(i).Heard && !p.sound(i) {
 			p.restart(i, true)
 		}
 		s.Proving, s.Excused, s.Place = false, true, 0
+	}
+	p.adoptIfAhead()
+}
+
+// adoptIfAhead makes the rollout's release the fleet's, if more seats in service run it or wait for it.
+func (f *Fleet) adoptIfAhead() {
+	lead := 0
+	for i, s := range f.Seats {
 		switch {
-		case !p.inService(i):
-		case s.Release == r.Target || s.Move == waiting:
+		case !f.inService(i):
+		case s.Release == f.Rollout.Target || s.Move == waiting:
 			lead++
-		case s.Release == p.Current:
+		case s.Release == f.Current:
 			lead--
 		}
 	}
 	if lead > 0 {
-		p.Current = r.Target
+		f.Current = f.Rollout.Target
 	}
 }
 

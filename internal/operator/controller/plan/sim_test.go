@@ -23,12 +23,13 @@ var (
 // releaseD is never flawed or revoked.
 var releaseD = attest.Measurement{'D'}
 
-// TestSimulation plays random orders and faults against the planner, and holds it to four statements:
+// TestSimulation plays random orders and faults against the planner, and holds it to five statements:
 //
 //  1. An order that is taken holds with its options, and repeating it changes nothing.
 //  2. A rollout ends, or says what it truly waits for. A sound release brings any fleet back.
 //  3. A rollout that is done names each seat that it has not moved, and those that it left behind follow.
 //  4. Only a seat that ran a release, or vanished when it was given it, counts against it.
+//  5. A seat that missed a finished rollout keeps its release, and a rollback never leads to what it left.
 func TestSimulation(t *testing.T) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+uint64(*schedules); seed++ {
@@ -59,6 +60,9 @@ type sim struct {
 	order     api.Rollout // the latest that was taken
 	orderedAt time.Time
 	back      attest.Measurement // where a rollback must go, if the schedule makes that plain
+	left      attest.Measurement // the release that the latest rollback leaves
+	refuge    attest.Measurement // the target of a rollback that was overtaken, until some rollout is done
+	forgotten bool               // a leader of an earlier release has stored the latest rollout
 	phase     api.Phase
 	writes    int // steps in a row that changed the stored state
 }
@@ -116,7 +120,7 @@ func (s *sim) sicken(what string, change func(*machine)) {
 func (s *sim) act() {
 	on := s.rand.IntN(3) > 0
 	acts := []func(){
-		s.rollOut, s.rollOut, s.rollOut, s.rollBack, s.revoke, s.orderSeats, s.elect,
+		s.rollOut, s.rollOut, s.rollOut, s.rollBack, s.revoke, s.orderSeats, s.elect, s.regret,
 		func() { s.tell("witness outage"); s.witnessesBack = s.now.Add(s.pick(40*time.Second, 3*time.Minute)) },
 		func() {
 			// A platform that falls silent while it loads a release looks like one that the release has hung.
@@ -136,7 +140,7 @@ func (s *sim) act() {
 	}
 	if !s.gentle {
 		acts = append(acts,
-			s.spoil, s.spoil,
+			s.spoil, s.spoil, s.missRollout,
 			func() { s.sicken(fmt.Sprint("dead ", on), func(m *machine) { m.dead = on }) },
 			func() { s.sicken(fmt.Sprint("expired ", on), func(m *machine) { m.expired = on }) },
 			func() { s.sicken(fmt.Sprint("broken ", on), func(m *machine) { m.broken = on }) },
@@ -150,12 +154,17 @@ func (s *sim) act() {
 	acts[s.rand.IntN(len(acts))]()
 }
 
-// elect starts a new leader. The last one may have been of an earlier release, which drops the fields that it does not know.
-func (s *sim) elect() {
-	earlier := s.rand.IntN(4) == 0 && s.fleet.Rollout != nil
+func (s *sim) elect() { s.changeLeader(s.rand.IntN(4) == 0) }
+
+// changeLeader starts a new leader. The last one may have been of an earlier release, which drops the fields that it does not know.
+func (s *sim) changeLeader(earlier bool) {
+	earlier = earlier && s.fleet.Rollout != nil
 	s.tell("election, after an earlier release:", earlier)
 	if earlier {
-		s.fleet.Rollout.Terms, s.back = nil, attest.Measurement{}
+		if s.order.Back && s.rand.IntN(2) == 0 { // it took the order too, as a rollout from the bad release
+			s.fleet.Rollout.From = s.fleet.Find(s.left)
+		}
+		s.fleet.Rollout.Terms, s.back, s.forgotten = nil, attest.Measurement{}, true
 		for i := range s.fleet.Seats {
 			seat := &s.fleet.Seats[i]
 			seat.Able, seat.Slow, seat.Broken = 0, false, false
@@ -199,13 +208,17 @@ func (s *sim) give(order func(*Fleet) error) error {
 	if err := order(again); err != nil || !reflect.DeepEqual(again, draft) {
 		s.Fatalf("repeating the order gave %v and\n%+v %+v, not\n%+v %+v", err, again, again.Rollout, draft, draft.Rollout)
 	}
+	before := s.fleet
 	s.fleet = draft
+	s.checkAbsent(before)
 	return nil
 }
 
 func (s *sim) start(order api.Rollout, first func(*Fleet) error) error {
 	s.tell(fmt.Sprintf("rollout %.1s back %v waves %d over %v except %v", order.Release[:], order.Back, order.Waves, order.Over, order.Except))
+	var overtakes bool
 	err := s.give(func(f *Fleet) error {
+		overtakes = s.fleet.Rollout.active()
 		if err := first(f); err != nil {
 			return err
 		}
@@ -223,9 +236,11 @@ func (s *sim) start(order api.Rollout, first func(*Fleet) error) error {
 		}
 	}
 	if order.Release != s.order.Release {
-		s.orderedAt = s.now
+		s.orderedAt, s.left = s.now, s.order.Release
 	}
+	last := s.order
 	s.order, s.phase = order, api.Running
+	s.expectWayBack(last, overtakes)
 	s.pass(s.tick)
 	return nil
 }
@@ -262,6 +277,9 @@ func (s *sim) rollBack() {
 	}
 	if s.back != (attest.Measurement{}) && p.From != s.back || p.From == p.Release && !p.Back {
 		s.Fatalf("a rollback would go to %.1q, not %.1q", p.From[:], s.back[:])
+	}
+	if s.order.Back && p.From != s.order.Release && p.From != (attest.Measurement{}) {
+		s.Fatalf("a repeated rollback would go on to %.1q", p.From[:])
 	}
 	order := s.options(p.From)
 	order.Back = true
@@ -302,6 +320,7 @@ func (s *sim) pass(d time.Duration) {
 		before := s.fleet.Clone()
 		s.step()
 		s.checkWrites(before)
+		s.checkAbsent(before)
 		if s.fleet.Rollout != nil && s.fleet.Clock == s.clock().UnixMilli() { // the leader is not waiting for witnesses
 			s.checkBlame()
 			s.checkProgress(before.Current)

@@ -50,6 +50,9 @@ func (s *sim) checkProgress(before ReleaseID) {
 	if !ended {
 		return
 	}
+	if f.Current == f.Rollout.Target {
+		s.refuge = attest.Measurement{}
+	}
 	var onTarget, onBefore int
 	for i, seat := range f.Seats {
 		n, m := attest.Seat(i), &s.machines[i]

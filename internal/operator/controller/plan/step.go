@@ -91,6 +91,7 @@ func (p *step) set(s *Seat, state manifest.State) {
 func (p *step) age() {
 	for i := range p.Seats {
 		if p.Seats[i].Move == restarting {
+			p.timeDownload(i)
 			p.timeLaunch(i)
 		}
 		switch s := &p.Seats[i]; {

@@ -40,6 +40,17 @@ func (p *step) launched(i int) bool { return p.health(i).Running == p.Measuremen
 // fetching reports whether the seat's platform is known not to have the new release yet.
 func (p *step) fetching(i int) bool { return p.health(i).Fetching && !p.launched(i) }
 
+// timeDownload starts an absent seat's wait for the binary when its platform returns, so that its absence is not taken for a slow download.
+func (p *step) timeDownload(i int) {
+	switch s := &p.Seats[i]; {
+	case !s.Excused || s.State == manifest.Draining:
+	case !p.health(i).Heard:
+		s.Since = 0
+	case s.Since == 0:
+		s.Since = p.Clock
+	}
+}
+
 // timeLaunch runs a restarting seat's clock only while nothing but the release keeps the seat from serving.
 // It is first called in the step after the order, by when the order is logged and platforms can know of it.
 func (p *step) timeLaunch(i int) {
@@ -146,7 +157,7 @@ func (p *step) follow(i int) {
 	switch s, h := &p.Seats[i], p.health(i); {
 	case s.Move == restarting && p.fetching(i) && (h.Silent || p.since(*s) > p.Limits.Restart):
 		s.Slow, s.Excused = true, true
-		if h.Heard && !s.Broken && p.Usable(s.Was) { // its old node serves meanwhile
+		if h.Heard && h.Ready && !s.Broken && p.Usable(s.Was) { // its old node serves meanwhile
 			s.Release, s.Move, s.Able = s.Was, waiting, 0
 		}
 	case (s.Move == restarting || s.Proving) && h.Silent && (h.Reach == health.Reached || h.Finishing):

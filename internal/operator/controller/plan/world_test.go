@@ -63,6 +63,7 @@ type machine struct {
 	stopsAt    time.Time                        // unless it is zero, its node is finishing them
 	tried      map[attest.Measurement]bool      // the releases that it has launched
 	vanishedAt time.Time                        // when neither platform nor node could last be heard
+	longGoneAt time.Time                        // when it had last been dead for a minute
 }
 
 // A gateway reports the nodes that it reaches.
@@ -196,6 +197,9 @@ func (w *world) runMachine(i int) {
 		m.vanishedAt = w.now
 	}
 	if m.dead {
+		if w.now.Sub(m.silentAt) > time.Minute {
+			m.longGoneAt = w.now
+		}
 		return
 	}
 	m.silentAt = w.now
