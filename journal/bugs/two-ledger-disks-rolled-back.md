@@ -7,6 +7,8 @@
 **Fix.** Ballots carry the replica's mark. Gateways and issuers keep the latest, on disk too, and show it first on every new link. A starting replica that is shown a higher mark than it holds is damaged,
 and the rule for two damaged disks then voids the epochs. Replicas that start together wait for a spender, however long that takes. `docs/protocol/ledger.md` says who must still all forget together.
 
+Spenders that come later count too: see [late-spender-ignored.md](late-spender-ignored.md).
+
 **What no design can close.** If every machine that saw a spend goes back to before it, the fleet is in a state that it really was in, and must act as it would have then. Voiding at every restart of two replicas would close it,
 and would turn each power cut into an outage of up to an hour.
 

@@ -146,7 +146,7 @@ func (c *Client) apply(cfg ClientConfig, seen marksByShard) error {
 	return nil
 }
 
-func (c *Client) connect(listed Shard, seen [core.Replicas]core.Mark) *shard {
+func (c *Client) connect(listed Shard, seen [core.Replicas]core.Sighting) *shard {
 	ctx, stop := context.WithCancel(c.life)
 	s := &shard{stop: stop, regained: make(chan struct{}), lostAt: time.Now().Add(voteTimeout - quorumGrace)}
 	for i, endpoint := range listed.Replicas {
@@ -155,7 +155,7 @@ func (c *Client) connect(listed Shard, seen [core.Replicas]core.Mark) *shard {
 			tls: c.id.ClientConfig(mtls.Peer{Role: mtls.Ledger, Name: endpoint.Name}),
 		}
 		s.remotes[i].tls.NextProtos = []string{markedLink}
-		s.remotes[i].mark.Store(uint64(seen[i]))
+		s.remotes[i].seen = seen[i]
 	}
 	for _, r := range s.remotes {
 		c.wg.Go(func() { r.run(ctx) })

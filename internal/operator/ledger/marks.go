@@ -26,11 +26,11 @@ const (
 	showGrace = 3 * watchInterval
 )
 
-type marksByShard map[uint16][core.Replicas]core.Mark
+type marksByShard map[uint16][core.Replicas]core.Sighting
 
-func (s *shard) marks() (marks [core.Replicas]core.Mark) {
+func (s *shard) marks() (marks [core.Replicas]core.Sighting) {
 	for i, r := range s.remotes {
-		marks[i] = core.Mark(r.mark.Load())
+		marks[i] = r.sighting()
 	}
 	return marks
 }
@@ -71,13 +71,16 @@ func (c *Client) keepMarks(dir string) {
 	}
 }
 
-// vouch ends the replica's wait for spenders, soon after the first has come.
-func (s *server) vouch(ctx context.Context) {
-	select {
-	case <-s.shown:
-		if sleep.For(ctx, showGrace) == nil {
-			s.store.with((*core.Replica).Vouch)
+// afterGrace takes a step after each event, once spenders have had time to reach every replica.
+func (s *server) afterGrace(ctx context.Context, event <-chan struct{}, step func(*core.Replica)) {
+	for {
+		select {
+		case <-event:
+			if sleep.For(ctx, showGrace) == nil {
+				s.store.with(step)
+			}
+		case <-ctx.Done():
+			return
 		}
-	case <-ctx.Done():
 	}
 }

@@ -31,11 +31,11 @@ type remote struct {
 	late    atomic.Bool // it has owed an answer for a watchInterval or more
 	changed func()
 	backlog backlog
-	// mark is from the replica's last ballot as a voter.
-	mark atomic.Uint64
 
 	mu   sync.Mutex
 	link *link.Link
+	// seen is from the replica's last ballot as a voter.
+	seen core.Sighting
 	// waiting holds the spends that were sent on link and have no vote yet.
 	waiting []*attempt
 	// ballots counts ballots, and votes their verdicts.
@@ -79,7 +79,7 @@ func (r *remote) connect(ctx context.Context) error {
 		return err
 	}
 	if l.Speaks(markedLink) {
-		l.Notify(nil, new(core.Mark(r.mark.Load())).Append(nil))
+		l.Notify(nil, new(r.sighting()).Append(nil))
 	}
 	r.mu.Lock()
 	r.link = l
@@ -152,12 +152,12 @@ func (r *remote) receive(b *link.Batch, p []byte, ballot *core.Ballot) error {
 	}
 	decided := r.waiting[:n]
 	r.waiting, r.ballots, r.votes = r.waiting[n:], r.ballots+1, r.votes+n
+	if ballot.Mark != 0 {
+		r.seen = core.Sighting{Run: ballot.Runs[r.index], Mark: ballot.Mark}
+	}
 	r.mu.Unlock()
 	if r.late.Load() {
 		r.late.Store(false)
-	}
-	if ballot.Mark != 0 {
-		r.mark.Store(uint64(ballot.Mark))
 	}
 	r.setVoting(ballot.Voting, nil)
 	for i, a := range decided {
@@ -165,6 +165,12 @@ func (r *remote) receive(b *link.Batch, p []byte, ballot *core.Ballot) error {
 	}
 	clear(decided)
 	return nil
+}
+
+func (r *remote) sighting() core.Sighting {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.seen
 }
 
 func (r *remote) setVoting(voting bool, cause error) {

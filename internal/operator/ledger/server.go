@@ -34,8 +34,8 @@ type server struct {
 	metrics metrics
 	// behind asks for a fresh manifest.
 	behind chan struct{}
-	// shown says that a spender has come.
-	shown chan struct{}
+	// shown says that a spender has come, and recalled that a later one has shown the disk to be old.
+	shown, recalled chan struct{}
 	// bulk says that a large copy is under way.
 	bulk chan struct{}
 	// otherKey says of each peer that its last reply showed another digest key.
@@ -82,7 +82,8 @@ func run(ctx context.Context, cfg Config, env serve.Env, manifests Manifests, al
 	}
 	s := &server{
 		cfg: cfg, env: env, index: cfg.Shard.index(cfg.Name),
-		behind: make(chan struct{}, 1), shown: make(chan struct{}, 1), bulk: make(chan struct{}, 1),
+		behind: make(chan struct{}, 1), bulk: make(chan struct{}, 1),
+		shown: make(chan struct{}, 1), recalled: make(chan struct{}, 1),
 	}
 	if s.id, err = mtls.Load(cfg.TLS); err != nil {
 		return err
@@ -120,7 +121,8 @@ func run(ctx context.Context, cfg Config, env serve.Env, manifests Manifests, al
 	start(func() error { return s.store.freeClosed(ctx) })
 	start(func() error { return s.follow(ctx, manifests) })
 	start(func() error { s.keys.follow(ctx, manifests, env.Log, s.store.pin); return nil })
-	g.Go(func() error { s.vouch(ctx); return nil })
+	g.Go(func() error { s.afterGrace(ctx, s.shown, (*core.Replica).Vouch); return nil })
+	g.Go(func() error { s.afterGrace(ctx, s.recalled, (*core.Replica).Rejoin); return nil })
 	if alone {
 		start(func() error { return s.scaleProcessors(ctx) })
 	}

@@ -106,13 +106,15 @@ func (s *server) vote(b *link.Batch, p *spender, data []byte) (err error) {
 }
 
 func (s *server) show(data []byte) error {
-	var seen core.Mark
+	var seen core.Sighting
 	if err := seen.Parse(data); err != nil {
 		return err
 	}
 	s.store.with(func(r *core.Replica) {
 		was := r.Health()
-		r.Show(seen)
+		if r.Show(seen) {
+			offer(s.recalled, struct{}{})
+		}
 		if was != core.Damaged && r.Health() == core.Damaged {
 			s.env.Log.Warn("the disk is older than a gateway or an issuer has seen it; catching up from both peers")
 		}

@@ -62,7 +62,7 @@ func (r *Replica) Ask(to int) (Request, bool) {
 	switch {
 	case r.voting:
 		req.Step = Copy
-	case p.copied:
+	case p.copied, r.recalled:
 		return req, false
 	case p.next == Announce && !r.both(func(p *peer) bool { return p.heard }):
 		// Both peers store a new generation before either accepts the run. Else
@@ -99,6 +99,10 @@ func (r *Replica) Receive(from int, reply *Reply) Progress {
 	r.merge(reply.Facts)
 	if reply.Generation < r.state.Generations[from] {
 		return Rest
+	}
+	if !r.voting {
+		r.together = r.together || reply.Health != Sound
+		r.sawDamage = r.sawDamage || reply.Health == Damaged
 	}
 	p.asked = req // a new generation resets p
 	if r.backlog >= maxBacklog/2 {
@@ -199,7 +203,7 @@ func (r *Replica) InDoubt() bool {
 }
 
 func (r *Replica) twoDamaged() bool {
-	return r.state.Damaged && !r.both(func(p *peer) bool { return p.health != Damaged })
+	return r.state.Damaged && (r.besideDamage || !r.both(func(p *peer) bool { return p.health != Damaged }))
 }
 
 func (r *Replica) neverVoted() bool { return r.state.Marks == [Replicas]Mark{} }
@@ -228,6 +232,7 @@ func (r *Replica) Settle(issuing uint32, inUse bool) (voided bool) {
 	if voided {
 		raise(r, &r.state.VoidBelow, issuing+1)
 		r.Follow(Floors{Tokens: r.state.VoidBelow}, nil)
+		r.together = false // whatever else was lost is void too
 	}
 	r.startVoting()
 	return voided
@@ -256,6 +261,8 @@ func (r *Replica) startVoting() {
 	// Starting each generation's marks above the last one's keeps a replaced
 	// machine that is still running from making its successor look behind.
 	mark := &r.state.Marks[r.config.Index]
-	raise(r, mark, max(*mark, r.shown, Mark(r.config.Generation)<<48)+1)
+	r.known = max(*mark, r.shown, Mark(r.config.Generation)<<48)
+	raise(r, mark, r.known+1)
+	r.sawDamage = r.sawDamage && !r.state.Damaged
 	r.state.Damaged, r.voting = false, true
 }

@@ -78,16 +78,16 @@ func (v *Ballot) Parse(data []byte) error {
 	return d.end("ballot")
 }
 
-// Append encodes the mark that a spender shows.
-func (m *Mark) Append(b []byte) []byte {
-	return order.AppendUint64(append(b, markedVersion), uint64(*m))
+// Append encodes what a spender shows.
+func (s *Sighting) Append(b []byte) []byte {
+	return order.AppendUint64(order.AppendUint64(append(b, markedVersion), uint64(s.Run)), uint64(s.Mark))
 }
 
-// Parse decodes that into m.
-func (m *Mark) Parse(data []byte) error {
+// Parse decodes that into s.
+func (s *Sighting) Parse(data []byte) error {
 	d := messageOf(markedVersion, data)
-	*m = Mark(d.u64())
-	return d.end("mark")
+	*s = Sighting{RunID(d.u64()), Mark(d.u64())}
+	return d.end("sighting")
 }
 
 // Append encodes the request.

@@ -54,7 +54,7 @@ func FuzzBallot(f *testing.F) { fuzz(f, &Ballot{Runs{1, 2, 3}, true, 0, []Verdic
 
 func FuzzMarkedBallot(f *testing.F) { fuzz(f, &Ballot{Runs{1, 2, 3}, true, 9, []Verdict{Yes}}) }
 
-func FuzzMark(f *testing.F) { fuzz(f, new(Mark(3))) }
+func FuzzSighting(f *testing.F) { fuzz(f, &Sighting{2, 3}) }
 
 func FuzzRequest(f *testing.F) {
 	fuzz(f, &Request{1, Copy, 2, 3, 4, Position{5, 6, 7}, Position{8, 9, 10}})
@@ -69,7 +69,7 @@ func FuzzCommit(f *testing.F) {
 }
 
 func TestUnknownVersion(t *testing.T) {
-	for _, value := range []encoded{&spends{}, &Ballot{}, new(Mark), &Request{}, &Reply{}} {
+	for _, value := range []encoded{&spends{}, &Ballot{}, &Sighting{}, &Request{}, &Reply{}} {
 		data := value.Append(nil)
 		data[0] = markedVersion + 1
 		if err := value.Parse(data); !errors.Is(err, problem.UpdateApp) {

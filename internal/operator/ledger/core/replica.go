@@ -33,8 +33,13 @@ type Replica struct {
 	peers  [Replicas]peer
 	// unused says that the run began on a disk that was created and has never voted. vouched is set by Vouch.
 	unused, vouched bool
-	// shown is the highest mark that spenders have seen and the disk lacks.
-	shown Mark
+	// known is the mark that earlier runs are known to have reached, and shown the highest that spenders have seen beyond it.
+	known, shown Mark
+	// together says that a peer was starting when this run was. recalled holds from Show until Rejoin.
+	together, recalled bool
+	// sawDamage says that a peer was damaged while this run started on a disk that seemed sound. besideDamage says
+	// that the run was then recalled: that peer has refilled from an old disk, though it looks sound by now.
+	sawDamage, besideDamage bool
 	// wouldVoidBelow is the floor that a voiding would have set when the peers were last asked anew, or zero.
 	wouldVoidBelow uint32
 	// heldKeys and loggedKeys have the check value of each digest key, by ID: of the replica's own, and as the log gives it.
@@ -64,6 +69,7 @@ func (r *Replica) Load(e Epoch, set *digestset.Set) { r.sets[e] = set }
 func (r *Replica) Start(s State) {
 	r.state = s
 	r.state.Facts = s.clone()
+	r.known = s.Marks[r.config.Index]
 	r.unused = !s.Damaged && s.Marks[r.config.Index] == 0
 	r.raiseGeneration(r.config.Index, r.config.Generation)
 	r.drop(s.Floors)

@@ -85,7 +85,7 @@ func (r *Replica) Serve(from int, req Request) (*Reply, Ticket) {
 	if req.Generation == r.state.Generations[from] {
 		switch req.Step {
 		case Hello:
-			p.challenge = r.random()
+			p.challenge, r.together = r.random(), r.together || !r.voting
 			reply.Granted, reply.Challenge = true, p.challenge
 		case Announce:
 			if p.challenge != 0 && req.Challenge == p.challenge {

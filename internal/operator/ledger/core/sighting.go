@@ -1,18 +1,42 @@
 package core
 
 // Two disks that go back in time together leave no trace inside the shard if the third replica was not looking.
-// Spenders see every ballot, so they remember each replica's mark, and show it to the replica when it starts.
+// Spenders see every ballot, so they remember each replica's mark, and show it to the replica on every new link.
 
-// Show takes in the mark that a spender last saw. A disk that is behind it is damaged.
-func (r *Replica) Show(seen Mark) {
+// A Sighting is a replica's mark in the last ballot that a spender had of it, and the run that sent that ballot.
+type Sighting struct {
+	Run  RunID `json:"run"`
+	Mark Mark  `json:"mark"`
+}
+
+// Show takes in what a spender last saw. If an earlier run got further than this one knows, the disk is damaged.
+//
+// The first spenders may have known no better, so that can come out at any time. The replica then stops voting, and
+// Show reports that it is recalled. The caller gives the spender time to reach the peers too, and calls Rejoin.
+func (r *Replica) Show(seen Sighting) (recalled bool) {
 	// A disk that has never voted goes by the log, so that a new fleet's ledger can be created again.
-	if r.voting || r.unused || seen <= r.state.Marks[r.config.Index] {
-		return
+	if r.unused || seen.Run == r.Run() || seen.Mark <= r.known {
+		return false
+	}
+	// A replica that started alone has copied two voting peers, and so lacks nothing.
+	if r.voting && !r.together {
+		return false
 	}
 	// The mark itself rises only when the replica votes, or a shard that has lost all its disks would not look new.
-	r.shown = max(r.shown, seen)
+	r.shown = max(r.shown, seen.Mark)
+	recalled = r.together && !r.state.Damaged && (r.voting || r.vouched)
 	r.state.Damaged, r.dirty = true, true
+	if recalled {
+		r.voting, r.recalled, r.besideDamage = false, true, r.sawDamage
+		for i := range r.peers {
+			r.peers[i] = peer{challenge: r.peers[i].challenge}
+		}
+	}
+	return recalled
 }
+
+// Rejoin has a recalled replica go through its start again.
+func (r *Replica) Rejoin() { r.recalled = false }
 
 // Vouch says that the spenders in reach have shown their marks.
 func (r *Replica) Vouch() {

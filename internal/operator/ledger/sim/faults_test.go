@@ -165,7 +165,7 @@ func (w *world) oldDisk(i int) {
 		return
 	}
 	old := pick(w, w.machines[i].snapshots...)
-	d := &damage{evident: old.mark > 0 && w.seen[i] > old.mark && len(w.all()) == core.Replicas}
+	d := &damage{evident: old.mark > 0 && w.seen[i].Mark > old.mark && len(w.all()) == core.Replicas}
 	for _, m := range w.machines {
 		if m.index != i && m.damage == nil && w.replaced[m.index] == nil && m.marks[i] > old.mark {
 			d.witnesses = append(d.witnesses, m)

@@ -79,11 +79,22 @@ func (m *machine) start() {
 	}
 	// Spenders may be long in coming.
 	p.after(1+w.IntN(pick(w, 3, 3, 60, 300)), func() {
-		p.replica.Show(w.seen[m.index])
+		p.show(w.seen[m.index])
 		p.replica.Vouch()
 		p.commit()
 	})
 	p.chores()
+}
+
+// graceTicks outlasts the time between a spender's reaching one replica and the next.
+const graceTicks = 10
+
+func (p *process) show(seen core.Sighting) {
+	if p.replica.Show(seen) {
+		p.w.story("%d: replica %d is recalled", p.w.now, p.index)
+		p.after(graceTicks, p.replica.Rejoin)
+	}
+	p.commit()
 }
 
 // kill ends the process and keeps its unsynced writes. It is restarted later.
@@ -190,7 +201,7 @@ func (p *process) commit() {
 			if voting {
 				p.w.noteDoubt()
 				if p.damage != nil && p.current() {
-					p.w.seen[p.index] = c.Mark // as the next probe finds
+					p.w.seen[p.index] = core.Sighting{Run: p.replica.Run(), Mark: c.Mark} // as the next probe finds
 				}
 				p.damage = nil
 				p.w.founded[p.index] = true
@@ -223,8 +234,8 @@ func (p *process) vote(request []byte, deliver func(core.Ballot)) {
 		var got core.Ballot
 		p.w.must(got.Parse(ballot.Append(nil)))
 		p.w.send(func() {
-			if got.Mark != 0 && p.current() {
-				p.w.seen[p.index] = max(p.w.seen[p.index], got.Mark)
+			if got.Mark > p.w.seen[p.index].Mark && p.current() {
+				p.w.seen[p.index] = core.Sighting{Run: got.Runs[p.index], Mark: got.Mark}
 			}
 			deliver(got)
 		})

@@ -29,7 +29,7 @@ type world struct {
 	key uint64
 
 	// seen is the marks that the spenders remember.
-	seen     [core.Replicas]core.Mark
+	seen     [core.Replicas]core.Sighting
 	spends   []core.Spend
 	echoes   []func()
 	accepted map[uint64]int

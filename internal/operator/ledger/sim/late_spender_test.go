@@ -1,0 +1,73 @@
+package sim
+
+import (
+	"testing"
+
+	"larchmere.example/blindlot/internal/operator/ledger/core"
+)
+
+// lateSpender puts replica 0 back to a snapshot while replica 2 is down, and does to replica 1 what harm says.
+// Spenders that know nothing let the shard vote, and spend new tokens. Only then does one come that knows.
+func (w *world) lateSpender(harm func(m *machine, old *disk)) {
+	run := func(ticks int, each func()) {
+		for range ticks {
+			each()
+			w.tick()
+		}
+	}
+	idle, fresh := func() {}, func() { w.spend(w.newSpend(core.Tokens), -1) }
+	voting := func() {
+		for _, m := range w.machines {
+			for deadline := w.now + 20000; m.process == nil || !m.process.replica.Voting(); w.tick() {
+				if w.now > deadline {
+					w.fail("stuck: replica %d does not vote", m.index)
+					return
+				}
+			}
+		}
+		run(320, idle) // the first spenders have all come
+	}
+	w.begin()
+	voting()
+	w.released = true
+	a, b, c := w.machines[0], w.machines[1], w.machines[2]
+	c.retire()
+	oldA, oldB := a.disk.afterPowerLoss(), b.disk.afterPowerLoss()
+	run(20, fresh)
+	run(200, idle)
+	known := w.seen
+	a.kill()
+	b.kill()
+	a.disk, c.retired, w.seen = oldA, false, [core.Replicas]core.Sighting{}
+	harm(b, oldB)
+	c.start()
+	voting()
+	run(pick(w, 0, 60), fresh) // which takes the marks past those that were lost
+	for i, m := range w.machines {
+		w.after(1+w.IntN(graceTicks-1), func() { m.process.show(known[i]) })
+	}
+	run(graceTicks, idle)
+	w.settle()
+}
+
+func TestALateSpenderStillShowsOldDisks(t *testing.T) {
+	for name, c := range map[string]struct {
+		harm  func(m *machine, old *disk)
+		voids bool
+	}{
+		"two old disks":     {func(m *machine, old *disk) { m.disk = old }, true},
+		"an old, an empty":  {func(m *machine, _ *disk) { m.disk, m.damage = newDisk(m.w.Rand), &damage{evident: true} }, true},
+		"one old disk only": {func(*machine, *disk) {}, false},
+	} {
+		for seed := range uint64(30) {
+			w := newWorld(seed, silent)
+			w.weather.loss, w.twoDamaged, w.doubtful = 0, c.voids, w.issuing+1
+			w.lateSpender(c.harm)
+			w.end()
+			if w.failure != nil || c.voids != (w.voids > 0) {
+				t.Errorf("%s, seed %d: %d voids, %v", name, seed, w.voids, w.failure)
+				break
+			}
+		}
+	}
+}
