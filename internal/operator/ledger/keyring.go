@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +18,9 @@ import (
 
 // rereadEvery is how often a server reads its digest keys' files.
 const rereadEvery = time.Second
+
+// KeyFile is the name that provisioning gives a digest key's file.
+func KeyFile(id uint16) string { return fmt.Sprintf("digest-%d.key", id) }
 
 // digestKeys holds keys by ID. It never changes once it is in use.
 type digestKeys map[uint16]*digestKey
@@ -88,7 +93,7 @@ func (k *keyring) follow(ctx context.Context, manifests Manifests, log *slog.Log
 
 func (k *keyring) reread(open []manifest.LedgerEpoch, adopt func(keyChecks) error) error {
 	held := k.keys()
-	next, failures := readKeys(*k.files.Load())
+	next, failures := readKeys(withUnlisted(*k.files.Load(), open))
 	for _, e := range open {
 		key, err := held.of(e)
 		if err != nil {
@@ -107,6 +112,18 @@ func (k *keyring) reread(open []manifest.LedgerEpoch, adopt func(keyChecks) erro
 	}
 	k.held.Store(&next)
 	return failures
+}
+
+// withUnlisted adds the files of keys that the log binds and the config leaves out, as one made from an old backup does.
+// They lie beside the listed ones, since copying a folder deletes nothing.
+func withUnlisted(files []DigestKey, open []manifest.LedgerEpoch) []DigestKey {
+	for _, e := range open {
+		if e.KeyCheck != 0 && len(files) > 0 && !slices.ContainsFunc(files, func(f DigestKey) bool { return f.ID == e.DigestKey }) {
+			path := filepath.Join(filepath.Dir(string(files[0].File)), KeyFile(e.DigestKey))
+			files = append(slices.Clip(files), DigestKey{ID: e.DigestKey, File: config.Path(path)})
+		}
+	}
+	return files
 }
 
 // covers returns why the ring cannot serve some open epoch. The next epoch is open a day ahead, so that shows in good time.
