@@ -70,7 +70,7 @@ func registerRotation(name, summary string, stage provision.Stage, signing func(
 				if err != nil {
 					return provision.InForce{}, err
 				}
-				return provision.InForce{Root: *s.Root(), Ledger: s.Manifest().Ledger}, nil
+				return provision.InForce{Root: *s.Root(), Ledger: s.Manifest().Ledger, DigestChecks: s.Manifest().DigestChecks()}, nil
 			}}
 			switch {
 			case *key != "":

@@ -3,6 +3,7 @@ package provision
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -34,8 +35,6 @@ func (d digestKeys) Validate() error {
 	return nil
 }
 
-func digestKeyFile(id uint16) string { return fmt.Sprintf("digest-%d.key", id) }
-
 func (j *job) digestKeyIDs() digestKeys {
 	keys, path := digestKeys{Listed: []uint16{0}}, publicFile(Operator, digestKeysFile)
 	if data := j.record(digestKeysFile); data != nil && !j.check(config.Decode(j.folder.Path(path), data, &keys)) {
@@ -58,7 +57,22 @@ func (j *job) keepDigestKeys(keys digestKeys) {
 }
 
 func (j *job) digestCheck(id uint16) manifest.KeyCheck {
-	return ledger.KeyCheck(j.keepSeed(secretFile(Operator, digestKeyFile(id))))
+	return ledger.KeyCheck(j.keepSeed(secretFile(Operator, ledger.KeyFile(id))))
+}
+
+// fleetDigestKeys returns the keys that the log uses or is set to use. A check value is zero if the log has none.
+func (j *job) fleetDigestKeys() manifest.DigestChecks {
+	fleet, logged := j.askFleet(), manifest.DigestChecks{}
+	maps.Copy(logged, fleet.DigestChecks)
+	for _, e := range fleet.Ledger {
+		logged[e.DigestKey] = e.KeyCheck
+	}
+	return logged
+}
+
+// holdsDigestKey reports whether the folder has the very key that the log names.
+func (j *job) holdsDigestKey(id uint16, logged manifest.KeyCheck) bool {
+	return j.existing(secretFile(Operator, ledger.KeyFile(id))) != nil && (logged == 0 || logged == j.digestCheck(id))
 }
 
 func (j *job) introduceDigestKey() {
@@ -69,24 +83,37 @@ func (j *job) introduceDigestKey() {
 	case len(keys.Listed) > 1:
 		j.check(errNotRetired)
 	}
-	// A desk that was restored from an old backup would make a key whose file replaces one that is in use.
-	for _, e := range j.askFleet().Ledger {
-		if e.DigestKey > keys.Current {
-			j.check(fmt.Errorf("the fleet already uses digest key %d, which this folder does not know of: restore a newer backup of secrets and public", e.DigestKey))
+	// A desk that was restored from an old backup would make a key whose file replaces one that the fleet needs.
+	logged := j.fleetDigestKeys()
+	for _, id := range slices.Sorted(maps.Keys(logged)) {
+		if id <= keys.Current {
+			continue
 		}
+		if !j.holdsDigestKey(id, logged[id]) {
+			j.check(fmt.Errorf("the log already names digest key %d, which this folder lacks: restore a newer backup of secrets and public, or copy that key from a gateway's folder to %s. If no machine has it, run \"provision activate\"",
+				id, j.folder.Secret(Operator, ledger.KeyFile(id))))
+		}
+		keys.Listed = append(keys.Listed, id)
 	}
-	keys.Listed = append(keys.Listed, keys.Current+1)
+	if keys.Current == keys.newest() {
+		keys.Listed = append(keys.Listed, keys.Current+1)
+	}
 	j.keepDigestKeys(keys)
 }
 
 func (j *job) activateDigestKey() {
 	keys := j.digestKeyIDs()
-	if len(keys.Listed) == 1 {
+	logged := j.fleetDigestKeys()
+	last := slices.Max(append(slices.Collect(maps.Keys(logged)), keys.newest()))
+	// The log would go on opening epochs under a key that this folder lacks. Only a higher ID ends that.
+	if check, named := logged[last]; named && (last != keys.newest() || !j.holdsDigestKey(last, check)) {
+		keys.Listed = append(slices.DeleteFunc(keys.Listed, func(id uint16) bool { return id == last }), last+1)
+	} else if len(keys.Listed) == 1 {
 		j.check(errNoRotation)
 	}
 	if keys.Current != keys.newest() {
 		keys.Current, keys.Since = keys.newest(), time.Now().UTC().Truncate(time.Second)
-		j.writeJSON(publicFile(Operator, digestKeysFile), keys)
+		j.keepDigestKeys(keys)
 	}
 }
 
@@ -100,8 +127,8 @@ func (j *job) retireDigestKey() {
 		j.keepDigestKeys(keys)
 	}
 	// A run that was cut short may have left the file of a key that is no longer listed.
-	if keys.Current > 0 {
-		old := digestKeyFile(keys.Current - 1)
+	for id := range keys.Current {
+		old := ledger.KeyFile(id)
 		j.remove(secretFile(Operator, old))
 		for _, m := range j.topology.Machines {
 			j.remove(machineFile(m.Name, old))
@@ -123,7 +150,7 @@ func (j *job) checkOldEpochsClosed(keys digestKeys) {
 		if e.DigestKey != keys.Current {
 			j.check(fmt.Errorf("%s epoch %d is open under digest key %d: wait until it has closed", e.Kind, e.Number, e.DigestKey))
 		} else if !e.Admits(j.digestCheck(keys.Current)) {
-			j.check(fmt.Errorf("%s is not the key that the fleet uses: restore the right one", j.folder.Secret(Operator, digestKeyFile(keys.Current))))
+			j.check(fmt.Errorf("%s is not the key that the fleet uses: restore the right one, or run activate again if it is lost", j.folder.Secret(Operator, ledger.KeyFile(keys.Current))))
 		}
 	}
 }

@@ -12,6 +12,8 @@ import (
 type InForce struct {
 	Root   trustroot.Root
 	Ledger []manifest.LedgerEpoch
+	// DigestChecks also has any digest key that the log is set to use, and has opened no epoch under yet.
+	DigestChecks manifest.DigestChecks
 }
 
 // askFleet is for a step that deletes or displaces a key. A folder cannot tell what the fleet uses:

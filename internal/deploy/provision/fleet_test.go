@@ -63,7 +63,7 @@ func TestADigestKeyIsNotDestroyedWhileTheFleetUsesIt(t *testing.T) {
 		f, top := provisioned(t)
 		old := copyOf(t, f)
 		must(t, Advance(f, top, Operator, DigestKey, Introduce, withEpochsUnder(0)))
-		must(t, Advance(f, top, Operator, DigestKey, Activate, Options{}))
+		must(t, Advance(f, top, Operator, DigestKey, Activate, withEpochsUnder(0)))
 		time.Sleep(30 * 24 * time.Hour)
 		another := fleetOf(InForce{Ledger: []manifest.LedgerEpoch{{DigestKey: 1, KeyCheck: 7}}})
 		for text, fleet := range map[string]Options{
@@ -76,16 +76,48 @@ func TestADigestKeyIsNotDestroyedWhileTheFleetUsesIt(t *testing.T) {
 	})
 }
 
+func TestADeskThatLostTheNewDigestKeyHasAWayOn(t *testing.T) {
+	f, top := provisioned(t)
+	recovered, remade, bare := copyOf(t, f), copyOf(t, f), copyOf(t, f)
+	must(t, Advance(f, top, Operator, DigestKey, Introduce, withEpochsUnder(0)))
+	path := f.Secret(Operator, ledger.KeyFile(1))
+	secret, err := config.Secret(path)
+	must(t, err)
+	// The log is set to use the key, and has opened no epoch under it.
+	fleet := fleetOf(InForce{Ledger: []manifest.LedgerEpoch{{}}, DigestChecks: manifest.DigestChecks{1: ledger.KeyCheck(secret)}})
+	activated := func(f Folder) controller.Policy {
+		must(t, Advance(f, top, Operator, DigestKey, Activate, fleet))
+		var log controller.Config
+		must(t, config.Load(f.Config("log-1"), &log))
+		return log.Controller
+	}
+
+	rotate := func() error { return Advance(recovered, top, Operator, DigestKey, Introduce, fleet) }
+	refuses(t, recovered, "copy that key from a gateway", rotate)
+	must(t, os.WriteFile(string(recovered.Secret(Operator, ledger.KeyFile(1))), seedText(secret), 0o600))
+	must(t, rotate())
+	if p := activated(recovered); p.DigestKey != 1 || p.DigestCheck != ledger.KeyCheck(secret) {
+		t.Errorf("with the key back, the log is given key %d, %x", p.DigestKey, p.DigestCheck)
+	}
+
+	must(t, Advance(remade, top, Operator, DigestKey, Introduce, withEpochsUnder(0)))
+	for _, f := range []Folder{remade, remade, bare, bare} {
+		if p := activated(f); p.DigestKey != 2 {
+			t.Errorf("without the key, the log is given key %d", p.DigestKey)
+		}
+	}
+}
+
 func TestTheLogIsGivenTheCheckValueOfTheDigestKeyThatWasPublished(t *testing.T) {
 	f, top := provisioned(t)
 	var log controller.Config
 	must(t, config.Load(f.Config("log-1"), &log))
-	secret, err := config.Secret(config.Path(f.Path(machineFile("gateway-1", digestKeyFile(0)))))
+	secret, err := config.Secret(config.Path(f.Path(machineFile("gateway-1", ledger.KeyFile(0)))))
 	must(t, err)
 	if log.Controller.DigestCheck != ledger.KeyCheck(secret) {
 		t.Errorf("the log has the check value %x", log.Controller.DigestCheck)
 	}
-	must(t, os.WriteFile(string(f.Secret(Operator, digestKeyFile(0))), seedText([32]byte{1}), 0o600))
+	must(t, os.WriteFile(string(f.Secret(Operator, ledger.KeyFile(0))), seedText([32]byte{1}), 0o600))
 	refuses(t, f, "restore the right ones", func() error { return Machines(f, top, Operator, Options{}) })
 }
 

@@ -168,7 +168,7 @@ func (j *job) shard(id uint16) ledger.Shard {
 func (j *job) digestKeys(m topology.Machine) []ledger.DigestKey {
 	var keys []ledger.DigestKey
 	for _, id := range j.digestKeyIDs().Listed {
-		keys = append(keys, ledger.DigestKey{ID: id, File: j.giveSecret(m, digestKeyFile(id))})
+		keys = append(keys, ledger.DigestKey{ID: id, File: j.giveSecret(m, ledger.KeyFile(id))})
 	}
 	return keys
 }

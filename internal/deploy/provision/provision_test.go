@@ -11,6 +11,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/deploy/topology"
+	"larchmere.example/blindlot/internal/operator/ledger"
 	"larchmere.example/blindlot/internal/operator/platform"
 	"larchmere.example/blindlot/internal/server/mtls"
 )
@@ -152,8 +153,8 @@ func TestLostSecretIsNotMadeAnew(t *testing.T) {
 	must(t, All(f, top, Options{}))
 	must(t, os.Remove(string(f.Secret(App, RootKeyFile(1))))) // taken offline, as it should be
 	must(t, All(f, top, Options{}))
-	must(t, os.Remove(string(f.Secret(Operator, digestKeyFile(0)))))
-	if err := All(f, top, Options{}); err == nil || !strings.Contains(err.Error(), digestKeyFile(0)) {
+	must(t, os.Remove(string(f.Secret(Operator, ledger.KeyFile(0)))))
+	if err := All(f, top, Options{}); err == nil || !strings.Contains(err.Error(), ledger.KeyFile(0)) {
 		t.Errorf("with a seed lost: %v", err)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/operator/controller"
 	"larchmere.example/blindlot/internal/operator/issuer/account"
+	"larchmere.example/blindlot/internal/operator/ledger"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
@@ -258,8 +259,8 @@ func TestTheDigestKeyRotatesOnlyAsItsEpochsClose(t *testing.T) {
 			must(t, config.Load(f.Config("log-1"), &log))
 			all := files(t, f)
 			for id := range uint16(2) {
-				listed := bytes.Contains(all[machineFile("gateway-1", configFile)], []byte(digestKeyFile(id)))
-				if kept := all[machineFile("ledger-0a", digestKeyFile(id))] != nil; listed != slices.Contains(held, id) || kept != listed {
+				listed := bytes.Contains(all[machineFile("gateway-1", configFile)], []byte(ledger.KeyFile(id)))
+				if kept := all[machineFile("ledger-0a", ledger.KeyFile(id))] != nil; listed != slices.Contains(held, id) || kept != listed {
 					t.Errorf("at stage %d, key %d is listed: %v, and kept: %v", stage, id, listed, kept)
 				}
 			}

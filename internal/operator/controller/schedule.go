@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -216,19 +217,21 @@ func (p Policy) openEpochs(m *manifest.Manifest, now time.Time) {
 			}
 		}
 	}
+	checks := p.digestChecks(m, open)
 	m.Ledger = open
-	p.bindDigestKeys(m)
+	m.SetDigestChecks(checks)
 }
 
-// bindDigestKeys gives the check value of each key that an open epoch names. One that has been logged stands.
-func (p Policy) bindDigestKeys(m *manifest.Manifest) {
-	logged, checks := m.DigestChecks(), manifest.DigestChecks{}
-	for _, e := range m.Ledger {
-		if check, bound := logged[e.DigestKey]; bound {
-			checks[e.DigestKey] = check
-		} else if e.DigestKey == p.DigestKey && p.DigestCheck != 0 {
-			checks[e.DigestKey] = p.DigestCheck
-		}
+// digestChecks gives the check value of each key that an open epoch names, and of any later key that a leader was set
+// to use, so that provisioning learns of that one before an epoch hangs on it. A value stands once m has an epoch under it.
+func (p Policy) digestChecks(m *manifest.Manifest, open []manifest.LedgerEpoch) manifest.DigestChecks {
+	checks := m.DigestChecks()
+	bound := slices.ContainsFunc(m.Ledger, func(e manifest.LedgerEpoch) bool { return e.DigestKey == p.DigestKey && e.KeyCheck != 0 })
+	if !bound && p.DigestCheck != 0 {
+		checks[p.DigestKey] = p.DigestCheck
 	}
-	m.SetDigestChecks(checks)
+	maps.DeleteFunc(checks, func(id uint16, _ manifest.KeyCheck) bool {
+		return !slices.ContainsFunc(open, func(e manifest.LedgerEpoch) bool { return e.DigestKey <= id })
+	})
+	return checks
 }

@@ -40,6 +40,24 @@ func TestEpochsAreImmutable(t *testing.T) {
 	})
 }
 
+func TestTheNextDigestKeyIsLoggedBeforeAnEpochHangsOnIt(t *testing.T) {
+	m, now := &manifest.Manifest{Token: manifest.TokenKey{Epoch: 1}}, time.Unix(1_800_000_000, 0)
+	for _, step := range []struct {
+		leader Policy
+		want   manifest.KeyCheck
+	}{
+		{Policy{DigestCheck: 70}, 0},
+		{Policy{DigestKey: 1, DigestCheck: 71}, 71},
+		{Policy{DigestCheck: 70}, 71}, // the other replica may lead again
+		{Policy{DigestKey: 1, DigestCheck: 99}, 99},
+	} {
+		step.leader.openEpochs(m, now)
+		if checks := m.DigestChecks(); checks[0] != 70 || checks[1] != step.want {
+			t.Fatalf("under %+v the manifest has %v", step.leader, checks)
+		}
+	}
+}
+
 func TestEpochsStayBoundToOneDigestKeyWhicheverConfigLeads(t *testing.T) {
 	m, now := &manifest.Manifest{Token: manifest.TokenKey{Epoch: 1}}, time.Unix(1_800_000_000, 0)
 	for _, day := range []struct {

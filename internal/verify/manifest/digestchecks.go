@@ -29,7 +29,8 @@ func (c *KeyCheck) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// DigestChecks holds the check value of each digest key, by ID. One never changes while an open epoch names that ID.
+// DigestChecks holds the check value of each digest key, by ID, that an open epoch names or that the log is set to use next.
+// One never changes while an open epoch names that ID.
 type DigestChecks map[uint16]KeyCheck
 
 // DigestChecks returns the check values that the manifest has. Those of earlier releases have none.
