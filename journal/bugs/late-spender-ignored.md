@@ -13,7 +13,9 @@ Spenders show the run with the mark. Without it, new spends would soon carry the
 Recalling a replica that started alone was thought through and dropped: it lacks nothing, and could not vote again while a peer is down.
 
 **What is left.** Tokens can be spent twice through the spenders that know nothing, until one that knows arrives. The evidence is also lost if the replicas restart again before that, with their marks past the lost ones.
+If that spender reaches one old disk over 0.3 s before the other, the first refills and votes, and the voiding waits for the second.
 
-**Tests.** `sim.TestALateSpenderStillShowsOldDisks`: two old disks, an old and an empty one, and one old disk, which must void nothing.
+**Tests.** `sim.TestALateSpenderStillShowsOldDisks`: two old disks, an old and an empty one, and one old disk, which must void nothing. `ledger.TestAGatewayThatKnowsNothingDoesNotOutweighALaterOne` does the first over sockets.
+At seed 5389 the simulation's last check began before any spender had greeted a replica, and met that replica's recall. A real spender greets before it spends, so the check waits for that too.
 
 **Costs.** 8 bytes more at the start of a link. A recalled replica does not vote for 0.3 s and one start.

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"errors"
 	"log/slog"
 	"strings"
 	"testing"
@@ -15,19 +16,52 @@ import (
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
+func (r *rig) openGateway(dataDir config.Path) {
+	env := serve.NewEnv("gateway")
+	env.Log = slog.New(slog.DiscardHandler)
+	var err error
+	r.gateway, err = ledger.OpenClient(r.Client, dataDir, r.party.Identity(mtls.Gateway, "gateway"), env)
+	r.must(err)
+	r.Cleanup(r.gateway.Close)
+}
+
+func TestAGatewayThatKnowsNothingDoesNotOutweighALaterOne(t *testing.T) {
+	r := start(t, 1)
+	knowing := config.Path(t.TempDir())
+	r.gateway.Close()
+	r.openGateway(knowing)
+	r.spend(first, 1)
+	var restores []func()
+	for _, replica := range r.replicas {
+		replica.Stop()
+	}
+	for _, replica := range r.replicas {
+		restores = append(restores, r.copyDisk(replica))
+	}
+	r.restart(r.replicas[:]...)
+	tokens := r.spend(first, 30)
+	r.gateway.Close()
+	for _, restore := range restores {
+		restore()
+	}
+	r.openGateway(config.Path(t.TempDir()))
+	for _, replica := range r.replicas {
+		replica.Start()
+	}
+	r.spend(first, 60) // which takes the marks past those that were lost
+	r.gateway.Close()
+	r.openGateway(knowing)
+	r.eventually("voided the epoch", func() bool { return errors.Is(r.gateway.Spend(r.Context(), first, newToken()), problem.TokenExpired) })
+	r.refuses(r.gateway, first, problem.TokenExpired, tokens...)
+	r.spend(second, 1)
+}
+
 // All three go back, so only the gateway's disk knows of the spends, and the gateway starts last.
 func TestDisksThatGoBackTogetherAcceptNothingTwice(t *testing.T) {
 	r := start(t, 1)
 	a, b, c := r.replicas[0], r.replicas[1], r.replicas[2]
 	dataDir := config.Path(t.TempDir())
-	startGateway := func() {
-		env := serve.NewEnv("gateway")
-		env.Log = slog.New(slog.DiscardHandler)
-		var err error
-		r.gateway, err = ledger.OpenClient(r.Client, dataDir, r.party.Identity(mtls.Gateway, "gateway"), env)
-		r.must(err)
-		r.Cleanup(r.gateway.Close)
-	}
+	startGateway := func() { r.openGateway(dataDir) }
 	r.gateway.Close()
 	startGateway()
 	c.Stop()

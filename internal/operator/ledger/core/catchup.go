@@ -100,10 +100,8 @@ func (r *Replica) Receive(from int, reply *Reply) Progress {
 	if reply.Generation < r.state.Generations[from] {
 		return Rest
 	}
-	if !r.voting {
-		r.together = r.together || reply.Health != Sound
-		r.sawDamage = r.sawDamage || reply.Health == Damaged
-	}
+	r.together = r.together || !r.voting && reply.Health != Sound
+	r.sawDamage = r.sawDamage || reply.Health == Damaged
 	p.asked = req // a new generation resets p
 	if r.backlog >= maxBacklog/2 {
 		return ReceiveLater

@@ -37,7 +37,7 @@ type Replica struct {
 	known, shown Mark
 	// together says that a peer was starting when this run was. recalled holds from Show until Rejoin.
 	together, recalled bool
-	// sawDamage says that a peer was damaged while this run started on a disk that seemed sound. besideDamage says
+	// sawDamage says that a peer was damaged while this run's disk seemed sound. besideDamage says
 	// that the run was then recalled: that peer has refilled from an old disk, though it looks sound by now.
 	sawDamage, besideDamage bool
 	// wouldVoidBelow is the floor that a voiding would have set when the peers were last asked anew, or zero.

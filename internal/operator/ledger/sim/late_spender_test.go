@@ -8,7 +8,7 @@ import (
 
 // lateSpender puts replica 0 back to a snapshot while replica 2 is down, and does to replica 1 what harm says.
 // Spenders that know nothing let the shard vote, and spend new tokens. Only then does one come that knows.
-func (w *world) lateSpender(harm func(m *machine, old *disk)) {
+func (w *world) lateSpender(harm func(m *machine, old *disk), knowsBoth bool) {
 	run := func(ticks int, each func()) {
 		for range ticks {
 			each()
@@ -46,23 +46,30 @@ func (w *world) lateSpender(harm func(m *machine, old *disk)) {
 	for i, m := range w.machines {
 		w.after(1+w.IntN(graceTicks-1), func() { m.process.show(known[i]) })
 	}
+	if !knowsBoth {
+		// Replicas 1 and 2 go on voting, so tokens are safe only once one of them has copied the voiding.
+		known[1] = core.Sighting{}
+		run(5000, idle)
+	}
 	run(graceTicks, idle)
 	w.settle()
 }
 
 func TestALateSpenderStillShowsOldDisks(t *testing.T) {
+	empty := func(m *machine, _ *disk) { m.disk, m.damage = newDisk(m.w.Rand), &damage{evident: true} }
 	for name, c := range map[string]struct {
-		harm  func(m *machine, old *disk)
-		voids bool
+		harm             func(m *machine, old *disk)
+		knowsBoth, voids bool
 	}{
-		"two old disks":     {func(m *machine, old *disk) { m.disk = old }, true},
-		"an old, an empty":  {func(m *machine, _ *disk) { m.disk, m.damage = newDisk(m.w.Rand), &damage{evident: true} }, true},
-		"one old disk only": {func(*machine, *disk) {}, false},
+		"two old disks":             {func(m *machine, old *disk) { m.disk = old }, true, true},
+		"an old and an empty one":   {empty, true, true},
+		"only the old one is shown": {empty, false, true},
+		"one old disk":              {func(*machine, *disk) {}, true, false},
 	} {
 		for seed := range uint64(30) {
 			w := newWorld(seed, silent)
 			w.weather.loss, w.twoDamaged, w.doubtful = 0, c.voids, w.issuing+1
-			w.lateSpender(c.harm)
+			w.lateSpender(c.harm, c.knowsBoth)
 			w.end()
 			if w.failure != nil || c.voids != (w.voids > 0) {
 				t.Errorf("%s, seed %d: %d voids, %v", name, seed, w.voids, w.failure)

@@ -31,6 +31,9 @@ type process struct {
 	replica *core.Replica
 	journal *journal.Journal
 
+	// greeted says that the spenders have shown their marks, which they do before they spend.
+	greeted bool
+
 	committing bool
 	synced     core.Ticket
 	held       []held
@@ -90,6 +93,7 @@ func (m *machine) start() {
 const graceTicks = 10
 
 func (p *process) show(seen core.Sighting) {
+	p.greeted = true
 	if p.replica.Show(seen) {
 		p.w.story("%d: replica %d is recalled", p.w.now, p.index)
 		p.after(graceTicks, p.replica.Rejoin)
