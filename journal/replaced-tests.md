@@ -8,7 +8,7 @@ Functions that tests share, and the drill's own rewritten tests, were not compar
 
 ## Looser, and not justified by the design
 
-The second, third and fourth rows have [since been won back](lost-zone.md#a-silent-relay), and have the release's limits again.
+The second, third and fourth rows have [since been won back](lost-zone.md#a-silent-relay), and have the release's limits again. The fifth has its photo back.
 
 | Test | Was | Is | Verdict |
 |---|---|---|---|
@@ -16,7 +16,7 @@ The second, third and fourth rows have [since been won back](lost-zone.md#a-sile
 | `TestFaultsOfThePathCostNoRedraw`, `TestASilentServerCostsAFewRoundTrips`, `TestARefusalByTheSecondRelayEndsTheWaitForASilentOne` | A paused relay cost a prepared question 6 ms and 3 round trips | 300 ms and 2 round trips | A real loss, from giving up the relay's receipt. A relay that pauses later costs less than it did: 301 ms for 401, and no second token |
 | `TestASilentIssuerCostsAFewRoundTrips` | 7 round trips | 500 ms and 3 round trips | A real loss, though a smaller one: first contact only |
 | `TestBriefOverloadIsWaitedOut`, `TestARefusalDoesNotSpeakForLaterQuestions` | 20 questions made 5 requests of relays that had asked them to wait | 60 | A real loss for a proxy with many questions. One phone is hardly affected |
-| `TestAHeartbeatDoesNotSpeakForTheSeat` | A photo | Text | A relay that only sends heartbeats holds a photo for longer |
+| `TestAHeartbeatDoesNotSpeakForTheSeat` | A photo | Text, and since then a photo again | Restored, at the same limit as text. A relay that only sends heartbeats can still hold a small photo, which travels in its message, for up to 28 s |
 
 ## Looser, and justified
 
@@ -25,7 +25,7 @@ The second, third and fourth rows have [since been won back](lost-zone.md#a-sile
 | `hop.TestASeatThatGoesLiveIsReachedUnasked`, for two tests of arrivals | A request in the gap is refused | The wait showed the relay which seat was asked. Listing only seats that gateways reach closes most of the gap |
 | `draw.TestDrawBound` | 8 + 33n/32, for chats | A retry starts at its question's seat, and a chat is one draw. `TestVictimOfSelectiveFailure` still holds 4 + 33n/32 |
 | `TestNoSignalRaisesNoAlarm`, `TestSameDevicesLiveThroughRolloutsAndZoneLosses`, `TestRoundTripsOfEachKindOfDevice`, `TestOneWriteComesBeforeTheSeatIsNamedAndOneBeforeTheSeal` | Draws ahead, their vetoes and their write are allowed | A phone may now draw ahead of the view |
-| `TestTokens`, `TestRefillOffPeakKeepsQuestionsFromTheIssuer`, `TestWalletIsRefilledAheadOfNeed` | A restored wallet is used up; 5 batches for 4; `Close` may take 250 ms | The issuer must not be able to time a question against an account |
+| `TestTokens`, `TestRefillOffPeakKeepsQuestionsFromTheIssuer`, `TestWalletIsRefilledAheadOfNeed` | A restored wallet was used up (it must since fail no question); 5 batches for 4; `Close` may take 250 ms | The issuer must not be able to time a question against an account |
 | `TestTwoDeadSeatsInARowAreLeftWithoutAPause`, `TestTheLastRedrawsWaitForTheManifestToDropALostZone` | Two quick moves, not three | The measured policy for a lost zone. It keeps one more redraw |
 | `TestFaultsOfTheSeatCostOneRedraw` | The seat hangs at the gateway, not in its engine | A node now sends heartbeats, and ends a hung engine itself |
 | `TestALinkThatTurnsSlowIsDoubtedOnce`, `TestAWrongDoubtCostsNoToken` | Longer delays | They must outlast the new wait, or nothing is doubted |
@@ -59,12 +59,52 @@ Another model compared every test that changed from that commit on, and the scri
 | `ifma.FuzzPower`, and the tests of `mont` | One set for every kernel and lane. A power need only be congruent, and under 720 bits | As strict, for the new contract. The test of every size has shorter exponents, and the signer's tests cover whole ones on each kernel |
 | `admit.TestStrainShowsBeforeAnyRefusalButNotAtOnePause` | Two tests. Strain may come with the first refusals, not before them | Changed on purpose, so that a busy neighbour costs phones no round trip. The new ones pin how long it lasts |
 | `admit.TestAServerShortOfCPUMakesNoMoreHandshakesThanThereIsRoomFor` | It first refuses most of what comes | Changed on purpose: only then are connections reset. The count is the same |
-| `question`'s `dead.txt` | A lost answer ends after 3 to 6 s, for 4, and a view that has the seat out stands for the second refusal | Changed on purpose. Each move is still paid |
+| `question`'s `dead.txt` | A lost answer ended after 3 to 6 s, for 4 (it has since become 6.5 to 8 s), and a view that has the seat out stands for the second refusal | Changed on purpose. Each move is still paid |
 | The drill's `link` | Lower bounds are 0.5 ms less | Justified: a crossing is now rounded to the nearest tick, and is not always late |
-| `TestSuspension` | One redraw if the draw made ahead meets the seat that is out, and none otherwise | Justified, since a veto is a paid move. The count is still exact |
+| `TestSuspension` | One redraw if the draw made ahead meets the seat that is out, and none otherwise | Justified, since a veto is a paid move. The count is still exact. It changed again [after `04e153e`](#changes-after-04e153e) |
 | `TestOnlyADeviceThatRefillsOftenKeepsItsIssuersConnection` | A hedged copy is no second batch | As strict |
 | `monitor.TestThePageFitsAPhoneAndStaysCurrentWithoutReloading` | It waits for each change of the page | Slightly looser: the same five assertions, but not the period of 5 s |
 | `e2e.TestABrokenReleaseHaltsItsRollout` | It needs the cause, and a quiet monitor | Stricter |
+
+## Changes after `04e153e`
+
+An independent review, by a model that had written none of the fixes, compared each test that changed up to `ef16414` with its original. It worked by reading. No workload or existing fixture changed.
+
+It found these looser. They were being restored when this was written, and the review has not checked the repairs.
+
+| Test | What was lost | The repair asked for |
+|---|---|---|
+| `check`, in the world of `plan`'s tests | It excused an undrained restart as soon as a seat had no route | Excuse it only after the rule's 2 minutes |
+| `plan.TestAnyHistory` | A fixed seed played the same 100 histories at each run | Fresh histories |
+| `e2e.TestANodeFrontsAMeasuredModelServer` | Its counts would pass with nothing answered | Pin the number answered |
+| `TestUnknownVersion`, in the ledger's `core` | Three formats were no longer shown to refuse version 2 | Try each format's next version |
+| `model.TestAnAnswerThatIsCutShortOrEmptyIsNeverWhole` | A bare `[DONE]` with no text was no longer tried | Add that case |
+| `gateway.TestRequestsWithoutATokenAreLimitedForEachSeat` | Nothing tested the limits on parts and cancels | Test both |
+| `gateway.TestResumesAreLimitedInRateAndNeverInNumber` | Resumes came every 270 ms | Every 250 ms |
+| The script `chat-without-user-turn-draws-again` | Its workload was changed, though the script was right and [part of the bug is open](bugs/chat-without-user-turn-draws-again.md) | Keep the original as an expected failure. It is in `e2e/known` |
+
+`draw.TestChatsThatOpenAlikeKeepTheirOwnSeats` had lost its last line, which failed when the review ran it. `61d8ded` put it back.
+
+It found these justified, since the old assertion was the bug, or the fix changes the rule.
+
+| Test | Change |
+|---|---|
+| `TestSuspension` | A prepared draw outlasts a sleep. The count is exact, and accepts that a nap can cost a redraw |
+| `TestANodesSealedVerdictIsFinal` | One draw for 13 tries, not 13, and a new one after ten minutes |
+| `TestOverloadAfterTheDrawIsAFailureLikeAnyOther` | `busy` for `steering-suspected`. The alarm is checked in two other ways |
+| `draw.TestAChatIsKnownWhileItsAnswerHasNoRecordedEnd` | Split into an open stream and a dead process. The old case has no right answer |
+| `question`'s `dead.txt` | A lost answer is given up after 6.5 to 8 s, to outlast a pause of 6 s |
+| `account.TestKeysFollowTheProvider` | 503 for 401 while the provider is down, with the same counts of fetches |
+| `tickets`' test that relays agree on keys | A second passes after a relay's start, as the rule needs. It gains a check of a replay |
+| The stand-ins for model servers, and `mobile`'s test | A whole answer needs a finish reason |
+| `controller.TestFinishesTheRolloutsOfEarlierReleases` | A rollout that was ordered under `04e153e` cannot be rolled back |
+| The broken builds "redraws are free" and "the ledger keeps spends only in memory" | The injected bug also removes a new second guard. What must be shown is the same |
+| The ledger's simulation, and `plan.TestSimulation` | More faults and checks, so each seed plays another schedule. The ledger's last check waits until spenders have greeted each replica. No limit was eased |
+| The script `first-release-before-the-ledger` | The late replica also starts if the release is waiting for it. The verdict is the same |
+| The script `provider-keys-stuck-on-a-dead-connection` | No connection stays open to be silenced, so the real guard is `TestKeysAreNotReadOverAConnectionThatMayHaveDied` |
+
+As strict, or stricter: `TestTokens`, `TestAHeartbeatDoesNotSpeakForTheSeat`, `e2e.TestAModelServerIsConfinedAndDiesWhole`, `daemon.TestMovedPeersAreRedirected`, the tests of recordings, the log's simulation and the script `server-home-outlives-platform`.
+The new `TestAnAnswerArrivesInAnyWeather` has no original. Its link model was [softened after 11 of 6,000 calls failed](bugs/one-dead-relay-ends-calls.md), for a reason that the review accepted.
 
 ## The thirty tests of the promises
 

@@ -7,7 +7,7 @@
 **Cause.** The node says `not-held` to a cancel that it does not know, and the phone sent only one.
 
 **Fix.** The node keeps its newest 256 such cancels for 10 s, and checks their proofs when an envelope brings the secret. The question then never starts.
-I first had the phone repeat its cancel for 2 s. That worked, but held up `Close`, sent requests long after a call had ended, and let the model start.
+A first attempt had the phone repeat its cancel for 2 s. That worked, but held up `Close`, sent requests long after a call had ended, and let the model start.
 
 **Tests.** `TestACancelThatOvertakesItsQuestionStillStopsIt`.
 

@@ -13,6 +13,6 @@ The short limit also does not apply while a request is open: a phone with no sig
 **Tests.** `TestOneDeadRelayDoesNotShortenACall`. `TestAnAnswerArrivesInAnyWeather` plays seeded schedules of stalls, losses, resets, slowness and dead relays.
 5,000 pass, and 10 of 1,000 failed before these fixes. Its first version never delivered a connection that was opened while the link lost packets,
 which TCP does. Under that harsher rule, and with two relays of three black holes, 11 of 6,000 calls reached their 30 s, since a silent request is
-waited for up to 8 s. I first blamed the offline clock for those, wrongly.
+waited for up to 8 s. The first guess, that the offline clock caused those, was wrong.
 
 **Cost.** A network on which connections fail only slowly takes 30 s to be called offline, as a silent one does.
