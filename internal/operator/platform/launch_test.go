@@ -45,3 +45,12 @@ func TestANodeGetsEachAuthorityByItself(t *testing.T) {
 		t.Errorf("got %q, %v", got, err)
 	}
 }
+
+func TestEachAuthorityKeepsTheListOfRemovedMachines(t *testing.T) {
+	const cert = "-----BEGIN CERTIFICATE-----\nAQ==\n-----END CERTIFICATE-----\n"
+	removed := string(mtls.Removed{{Role: mtls.Gateway, Name: "old"}: 1}.PEM())
+	got := oneEach([]mtls.Trusted{{Cert: []byte(cert + cert + removed)}})
+	if len(got) != 2 || string(got[0].Cert) != cert+removed || string(got[1].Cert) != cert+removed {
+		t.Errorf("got %q", got)
+	}
+}

@@ -2,6 +2,7 @@ package platform
 
 import (
 	"encoding/pem"
+	"slices"
 
 	"larchmere.example/blindlot/internal/server/mtls"
 )
@@ -15,14 +16,25 @@ func (s *seat) bootTLS() (mtls.Material, error) {
 
 // oneEach gives each certificate an entry of its own. While an authority is being changed its file holds two,
 // and a node of the first release reads only the first of an entry.
+// Each entry keeps the file's other blocks, which list the machines that were removed.
 func oneEach(files []mtls.Trusted) (entries []mtls.Trusted) {
 	for _, file := range files {
+		var certs [][]byte
+		var others []byte
 		block, rest := pem.Decode(file.Cert)
-		if block == nil {
+		for ; block != nil; block, rest = pem.Decode(rest) {
+			if block.Type == "CERTIFICATE" {
+				certs = append(certs, pem.EncodeToMemory(block))
+			} else {
+				others = append(others, pem.EncodeToMemory(block)...)
+			}
+		}
+		if certs == nil {
 			entries = append(entries, file) // the node says what is wrong with it
 		}
-		for ; block != nil; block, rest = pem.Decode(rest) {
-			entries = append(entries, mtls.Trusted{Cert: pem.EncodeToMemory(block), Roles: file.Roles})
+		for _, cert := range certs {
+			// With the rest, a file that was cut short still shows it.
+			entries = append(entries, mtls.Trusted{Cert: slices.Concat(cert, others, rest), Roles: file.Roles})
 		}
 	}
 	return entries
