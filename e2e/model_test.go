@@ -70,10 +70,10 @@ func TestANodeFrontsAMeasuredModelServer(t *testing.T) {
 	for range 16 {
 		must(client.Ask(ctx, []byte("q")))
 	}
-	// The counts move 16 questions at a time, and one of the first 16 was rejected.
+	// The counts move 16 questions at a time, and of the first 16 one was rejected and "cut" failed twice.
 	eventually(t, func() error {
 		release := f.status().Releases[0]
-		return unless(release.Answered+release.Failed == 15 && release.Failed > 0, "status does not show how the model did: %+v", release)
+		return unless(release.Answered == 13 && release.Failed == 2, "status does not show how the model did: %+v", release)
 	})
 
 	// The server says how many answers it is writing.

@@ -150,6 +150,7 @@ func TestAnAnswerThatIsCutShortOrEmptyIsNeverWhole(t *testing.T) {
 		"an error in the stream": {word("You may") + `data: {"error":{"message":"secret"}}` + "\n\n" + done, problem.EngineFailed, problem.EngineFailed, ""},
 		"only reasoning":         {thought + ended("stop") + done, problem.EmptyAnswer, problem.EmptyAnswer, ""},
 		"only white space":       {word(`\n`) + ended("stop") + done, problem.EmptyAnswer, problem.EmptyAnswer, ""},
+		"only the end":           {done, problem.Rejected, problem.Rejected, ""}, // it fails twice, and the test question between is answered
 		"nothing":                {ended("stop") + done, problem.EmptyAnswer, problem.EmptyAnswer, ""},
 	} {
 		simulate(t, func(t *testing.T, s *standIn) {

@@ -393,6 +393,19 @@ func TestRequestsWithoutATokenAreLimitedForEachSeat(t *testing.T) {
 		w.seat.unpaid.unanswered.Add(-maxUnanswered)
 		p.refused(c, problem.Overloaded)
 		p.refused(p.send(p.Resume()), problem.NotHeld)
+
+		_, part := w.withPhoto()
+		w.seat.unpaid.parts.AllowN(time.Now(), unpaidRate)
+		if err := w.post(part, nil).refusal(); !errors.Is(err, problem.Overloaded) {
+			t.Errorf("a part over the limit got %v", err)
+		}
+		if err := w.post(part, nil).refusal(); err != nil {
+			t.Errorf("a later part got %v", err)
+		}
+
+		w.seat.unpaid.cancels.AllowN(time.Now(), unpaidRate)
+		p.refused(p.send(p.Cancel()), problem.Overloaded)
+		p.refused(p.send(p.Cancel()), problem.NotHeld)
 		paid.finish(answer, "1")
 	})
 }

@@ -251,10 +251,11 @@ func TestResumesAreLimitedInRateAndNeverInNumber(t *testing.T) {
 	simulate(t, "", func(w *world) {
 		p := w.phone("q")
 		for range 60 {
-			if c := p.ask(); c.over() || len(c.opened()) == 0 {
+			c := p.ask()
+			if c.over() || len(c.opened()) == 0 {
 				t.Fatalf("message %d got %v", c.message.Counter, c.refusal())
 			}
-			time.Sleep(250 * time.Millisecond)
+			time.Sleep(250*time.Millisecond - time.Since(c.sentAt))
 		}
 		w.hasty = true
 		for range 10 {

@@ -49,7 +49,7 @@ func TestASilentFirstNameserverOnlyDelaysTheFirstDial(t *testing.T) {
 	})
 }
 
-func TestEveryAddressIsTriedAndAMovedPeerIsFollowed(t *testing.T) {
+func TestEveryAddressIsTried(t *testing.T) {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)

@@ -71,7 +71,10 @@ func FuzzCommit(f *testing.F) {
 func TestUnknownVersion(t *testing.T) {
 	for _, value := range []encoded{&spends{}, &Ballot{}, &Sighting{}, &Request{}, &Reply{}} {
 		data := value.Append(nil)
-		data[0] = markedVersion + 1
+		data[0]++
+		if _, ok := value.(*Ballot); ok { // it has both versions
+			data[0] = markedVersion + 1
+		}
 		if err := value.Parse(data); !errors.Is(err, problem.UpdateApp) {
 			t.Errorf("%T: got %v", value, err)
 		}
