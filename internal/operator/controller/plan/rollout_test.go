@@ -2,7 +2,6 @@ package plan
 
 import (
 	"errors"
-	"flag"
 	"fmt"
 	"slices"
 	"strings"
@@ -437,13 +436,8 @@ func TestARolloutSaysWhatHoldsItBack(t *testing.T) {
 }
 
 // After any history of faults and orders, no manifest has broken a rule, and a
-// last rollout brings every seat to one release. -rapid.seed=N plays other histories.
+// last rollout brings every seat to one release.
 func TestAnyHistory(t *testing.T) {
-	if seed := flag.Lookup("rapid.seed").Value; seed.String() == "0" { // which would be a random one
-		if err := seed.Set("1"); err != nil {
-			t.Fatal(err)
-		}
-	}
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		seats := rapid.IntRange(3, 60).Draw(t, "seats")

@@ -64,6 +64,7 @@ type machine struct {
 	tried      map[attest.Measurement]bool      // the releases that it has launched
 	vanishedAt time.Time                        // when neither platform nor node could last be heard
 	longGoneAt time.Time                        // when it had last been dead for a minute
+	reachedAt  time.Time                        // when a gateway last reached its node
 }
 
 // A gateway reports the nodes that it reaches.
@@ -109,6 +110,8 @@ const (
 	tick = 250 * time.Millisecond
 	// noticeTime is how long a gateway takes to notice that a node is silent.
 	noticeTime = 750 * time.Millisecond
+	// unreachedTime is how long no gateway must reach a seat before a rollout may restart it with no drain.
+	unreachedTime = 2 * time.Minute
 )
 
 func newWorld(t failer, seats int) *world {
@@ -169,10 +172,14 @@ func (w *world) serves(m *machine) bool {
 	return !m.dead && !m.expired && w.ready(m) && w.flaws[m.running] != refusesGateways
 }
 
-// routed reports whether some gateway that is alive has a route to the machine. A world with none has gateways that send no reports.
+// hasRoute reports whether some gateway that is alive has a route to the machine.
+func (w *world) hasRoute(m *machine) bool {
+	return slices.ContainsFunc(w.gateways, func(g gateway) bool { return !g.dead && !g.blind[m.zone] })
+}
+
+// routed reports whether phones have a way to the machine. A world with no gateway alive has gateways that send no reports.
 func (w *world) routed(m *machine) bool {
-	return !slices.ContainsFunc(w.gateways, func(g gateway) bool { return !g.dead }) ||
-		slices.ContainsFunc(w.gateways, func(g gateway) bool { return !g.dead && !g.blind[m.zone] })
+	return w.hasRoute(m) || !slices.ContainsFunc(w.gateways, func(g gateway) bool { return !g.dead })
 }
 
 // lacks reports whether a machine has yet to download a release, and begins that.
@@ -290,7 +297,11 @@ func (w *world) check(before *Fleet) {
 	serving, withdrawn, changed := 0, 0, false
 	for i, s := range w.fleet.Seats {
 		was, m := before.Seats[i], &w.machines[i]
-		if !w.serves(m) || !w.routed(m) || m.running != w.fleet.Measurement(was.Release) {
+		if w.serves(m) && w.hasRoute(m) {
+			m.reachedAt = w.now
+		}
+		shunned := !w.routed(m) && w.now.Sub(m.reachedAt) >= unreachedTime
+		if !w.serves(m) || shunned || m.running != w.fleet.Measurement(was.Release) {
 			w.servingSince[i] = w.now
 		}
 		allowed := w.fleet.Usable(was.Release) && w.fleet.InRoster(i)
