@@ -70,7 +70,9 @@ Another model compared every test that changed from that commit on, and the scri
 
 An independent review, by a model that had written none of the fixes, compared each test that changed up to `ef16414` with its original. It worked by reading. No workload or existing fixture changed.
 
-It found these looser. They were being restored when this was written, and the review has not checked the repairs.
+It found these looser, and all were restored. The review has not checked the repairs. Two failed as it had asked for them, and differ:
+the bare `[DONE]` expects `rejected`, since it fails twice while a test question is answered; and `check` counts its 2 minutes from when a gateway last reached the seat,
+after `-rapid.seed=9427017611240554399` showed a seat that was dead for one minute and had no route for the next.
 
 | Test | What was lost | The repair asked for |
 |---|---|---|

@@ -12,6 +12,7 @@ The finders were models, testing the unchanged programs. The [README](../../READ
 - [cancel-overtakes-question](cancel-overtakes-question.md): A cancel that overtook its question was forgotten
 - [chat-meets-many-seats](chat-meets-many-seats.md): One chat could be read by any number of seats
 - [chat-without-user-turn-draws-again](chat-without-user-turn-draws-again.md): A chat in which the model spoke first drew again
+- [chats-that-open-alike-swap-seats](chats-that-open-alike-swap-seats.md): Chats that opened alike went on at each other's seats
 - [clear-and-animated-pictures](clear-and-animated-pictures.md): The model saw a clear PNG as black, and one frame of an animation
 - [crash-restarts-neighbour-seats](crash-restarts-neighbour-seats.md): One node's crash restarted its platform's other seats
 - [cut-answer-passes-for-whole](cut-answer-passes-for-whole.md): A cut answer passed for a whole one
@@ -40,6 +41,7 @@ The finders were models, testing the unchanged programs. The [README](../../READ
 - [heartbeats-hold-a-photo](heartbeats-hold-a-photo.md): A relay that sent only heartbeats held a photo past its deadline
 - [hedges-burn-a-token](hedges-burn-a-token.md): A hedge and its first copy can burn their token
 - [heif-keeps-thumbnail](heif-keeps-thumbnail.md): A HEIF kept its thumbnails and other pictures
+- [hung-ledger-disk-freezes-readyz](hung-ledger-disk-freezes-readyz.md): A hung disk froze a ledger replica's health port
 - [interrupted-rotation-loses-log-key](interrupted-rotation-loses-log-key.md): After an interrupted `provision rotate`, its own advice deleted the log's key
 - [issuer-clock](issuer-clock.md): One issuer's wrong clock signed users out, and spent tomorrow's quota
 - [keep-floor-race](keep-floor-race.md): Two orders with `--keep-floor` took the fleet under its floor
@@ -47,7 +49,9 @@ The finders were models, testing the unchanged programs. The [README](../../READ
 - [last-seat-left-crashing](last-seat-left-crashing.md): The last seat of a rollout was left crashing, and not named
 - [late-answer-frees-retry](late-answer-frees-retry.md): An answer that came just before the app's limit freed its retry
 - [late-replica-voids-new-epoch](late-replica-voids-new-epoch.md): The slower of two damaged replicas voided the new epoch too
+- [late-spender-ignored](late-spender-ignored.md): A gateway that knew nothing vouched for two old ledger disks
 - [ledger-replica-under-a-new-name](ledger-replica-under-a-new-name.md): A ledger replica under a new name never joined, and the next restart stopped its shard
+- [lost-digest-key-bound-for-good](lost-digest-key-bound-for-good.md): A digest key that was lost with the desk stopped all tokens for good
 - [machines-from-wrong-secrets](machines-from-wrong-secrets.md): `provision machines` handed out retired keys
 - [measured-folder-grows](measured-folder-grows.md): Files added to a measured folder were never noticed
 - [megapixels-uncounted](megapixels-uncounted.md): The limit on pixels missed several formats
@@ -60,6 +64,7 @@ The finders were models, testing the unchanged programs. The [README](../../READ
 - [nil-manifest-in-send](nil-manifest-in-send.md): A request could meet no manifest
 - [no-finish-reason](no-finish-reason.md): An answer with no finish reason passed for a finished one
 - [nul-cuts-question](nul-cuts-question.md): A NUL cut a question short
+- [old-desk-unlists-digest-key](old-desk-unlists-digest-key.md): Provisioning from an old backup took away the digest key in use
 - [old-disk-after-restore](old-disk-after-restore.md): A disk from before a restore erased the log
 - [older-config-refuses-for-good](older-config-refuses-for-good.md): An older app refused an honest log for good
 - [one-dead-relay-ends-calls](one-dead-relay-ends-calls.md): One dead relay ended calls after 3 s
@@ -67,6 +72,7 @@ The finders were models, testing the unchanged programs. The [README](../../READ
 - [one-relay-hides-revocation](one-relay-hides-revocation.md): One relay could hide a revocation
 - [only-three-relays](only-three-relays.md): A question that kept its seat went round only three relays
 - [open-chat-draws-again](open-chat-draws-again.md): An open chat lost its seat to other requests, or to a chat that opened alike
+- [overtaken-rollback-returns-to-bad-release](overtaken-rollback-returns-to-bad-release.md): A rollback after two failed hotfixes went to the bad release
 - [own-fault-is-an-outage](own-fault-is-an-outage.md): A question's own fault was reported as an outage
 - [own-transport-misses-new-authority](own-transport-misses-new-authority.md): An app's own transport never learnt of a new TLS authority
 - [padded-requests-shut-out-large-questions](padded-requests-shut-out-large-questions.md): Padded requests shut out large questions
@@ -88,6 +94,7 @@ The finders were models, testing the unchanged programs. The [README](../../READ
 - [replaced-replica-stays](replaced-replica-stays.md): A replaced ledger replica never exited
 - [replay-after-restart](replay-after-restart.md): A restarted relay forwarded a copied first flight
 - [restore-in-outage-drops-configuration](restore-in-outage-drops-configuration.md): A restore during an outage forgot the fleet's release
+- [restore-of-changed-files-refills-budget](restore-of-changed-files-refills-budget.md): A restore of only the changed files refilled the redraws
 - [restore-refills-budget](restore-refills-budget.md): A restored backup refilled the redraws
 - [restore-unretires-seats](restore-unretires-seats.md): A restore forgot which seats were retired
 - [restored-replicas-not-followed](restored-replicas-not-followed.md): No running server followed a log that was restored under new names
@@ -95,6 +102,7 @@ The finders were models, testing the unchanged programs. The [README](../../READ
 - [resumes-look-like-overload](resumes-look-like-overload.md): An idle relay refused phones when resumed answers ended
 - [resumes-starve-a-seat](resumes-starve-a-seat.md): Forged resumes used up a seat's share
 - [retried-verdict-wins-draw](retried-verdict-wins-draw.md): An SDK's retry of a node's verdict won a draw, or crashed another node
+- [returning-seat-serves-old-release](returning-seat-serves-old-release.md): A seat that missed a rollout came back on the old release
 - [reused-host-misroutes-peers](reused-host-misroutes-peers.md): Servers dialled the wrong machine once a host was used again
 - [rollback-after-restore](rollback-after-restore.md): After a restore, a rollback went nowhere
 - [rollback-repeated](rollback-repeated.md): A repeated rollback went forward again
@@ -112,6 +120,7 @@ The finders were models, testing the unchanged programs. The [README](../../READ
 - [server-home-outlives-platform](server-home-outlives-platform.md): A model server's files outlived its killed platform
 - [servers-choose-prepared-draw](servers-choose-prepared-draw.md): Servers could choose which prepared draw was used
 - [short-pause-of-node-breaks-answers](short-pause-of-node-breaks-answers.md): A node that paused for 5.5 s lost its readers
+- [sick-servers-say-ready](sick-servers-say-ready.md): Sick servers said that they were ready
 - [sideways-photo](sideways-photo.md): The model saw a portrait photo sideways
 - [silent-platform-stalls-rollout](silent-platform-stalls-rollout.md): One silent platform stalled a rollout for ever
 - [slow-downlink-loses-answer](slow-downlink-loses-answer.md): A slow downlink was taken for silence
@@ -131,12 +140,14 @@ The finders were models, testing the unchanged programs. The [README](../../READ
 - [stream-cut-at-30-minutes](stream-cut-at-30-minutes.md): A stream with no deadline was cut at 30 minutes
 - [succeeded-root-said-in-force](succeeded-root-said-in-force.md): A trust root that had been succeeded was said to be in force
 - [tls-rotation-strands-old-nodes](tls-rotation-strands-old-nodes.md): A change of TLS authority cut off nodes of the first release
+- [trial-sends-absent-seat-back](trial-sends-absent-seat-back.md): A trial sent an absent seat back to an older release
 - [two-digest-keys](two-digest-keys.md): Two digest keys of one ID accepted a token twice
 - [two-ledger-disks-rolled-back](two-ledger-disks-rolled-back.md): Two ledger disks that went back together accepted tokens twice
 - [udp-blocked-after-handshake](udp-blocked-after-handshake.md): TCP never took over where UDP died after the handshake
 - [unfinished-wav](unfinished-wav.md): An unfinished WAV lost all its sound
 - [unreadable-key-deleted](unreadable-key-deleted.md): A key file that could not be read at the start was deleted
 - [up-marks-production-root](up-marks-production-root.md): A failed `up` marked a production trust root as development
+- [upgraded-rollback-repeated](upgraded-rollback-repeated.md): A rollback that was repeated after an upgrade went to the bad release
 - [valid-requests-refused](valid-requests-refused.md): Valid requests were refused, and a deep schema panicked
 - [victim-held-at-floor](victim-held-at-floor.md): An operator can hold a victim on a manifest at the floor (open)
 - [witness-clocks-stop-the-log](witness-clocks-stop-the-log.md): Witnesses' clocks that kept to the manual stopped the log
