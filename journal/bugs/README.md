@@ -135,6 +135,7 @@ The finders were models, testing the unchanged programs. The [README](../../READ
 - [status-shows-each-outcome](status-shows-each-outcome.md): `status` showed what became of each question
 - [steering-alarm-wrong](steering-alarm-wrong.md): The steering alarm came late for some failures, and accused honest overload
 - [stolen-order-lost-to-the-schedule](stolen-order-lost-to-the-schedule.md): `key rotate --stolen` did nothing if the key rotated while it waited
+- [stopping-relay-keeps-listening](stopping-relay-keeps-listening.md): A stopping relay could go on taking TCP connections
 - [stored-release-at-boot](stored-release-at-boot.md): A platform booted the release that had brought it down
 - [strangers-grow-a-relay](strangers-grow-a-relay.md): Strangers grew a relay past its bounds
 - [stream-cut-at-30-minutes](stream-cut-at-30-minutes.md): A stream with no deadline was cut at 30 minutes

@@ -22,13 +22,13 @@ const (
 )
 
 func (s *Server) serveTCP(ctx context.Context, l net.Listener, config *tls.Config) error {
-	defer context.AfterFunc(ctx, func() { l.Close() })()
 	h2 := sock.NewHandoff(l.Addr())
 	go s.accept(s.Crowd.Limit(l), config, h2)
 	drained := make(chan struct{})
 	go func() {
 		defer close(drained)
 		<-ctx.Done()
+		l.Close()
 		s.drainTCP()
 	}()
 	err := s.Crowd.Serve(ctx, h2, s)
