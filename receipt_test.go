@@ -1,6 +1,7 @@
 package blindlot_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"os"
@@ -10,6 +11,7 @@ import (
 
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
+	"larchmere.example/blindlot/internal/verify/trustroot"
 )
 
 func TestReceipt(t *testing.T) {
@@ -43,6 +45,27 @@ func TestReceipt(t *testing.T) {
 			if err := check(cfg, change); !blindlot.CodeOf(err).Refusal() {
 				t.Errorf("with a changed %s: %v", name, err)
 			}
+		}
+	})
+}
+
+func TestAReceiptCannotNameATrustRootThatWasNeverLogged(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		successor := func(floor int) []byte {
+			f.Succeed(f.Root, func(next *trustroot.Root) { next.MinLiveSeats = floor })
+			entries, _ := f.Log.Contents()
+			return entries[len(entries)-2]
+		}
+		cfg, _ := blindlot.ParseConfig(f.Config())
+		logged := successor(15)
+		r := *p.answer("q").Receipt
+		if err := r.Verify(cfg); err != nil {
+			t.Fatal(err)
+		}
+		// This one is logged too late for the receipt's checkpoint.
+		r.View = bytes.Replace(r.View, logged, successor(14), 1)
+		if err := r.Verify(cfg); !errors.Is(err, blindlot.UntrustedLog) {
+			t.Errorf("got %v", err)
 		}
 	})
 }

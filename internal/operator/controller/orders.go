@@ -142,7 +142,8 @@ func (l *leader) publishRoot(r *http.Request, entry []byte) (logged api.Logged, 
 			return err
 		}
 		logged.Index = d.log(entry)
-		d.root, d.manifest.Roots = next, append(d.manifest.Roots, logged.Index)
+		d.root = next
+		d.manifest.AddRoot(logged.Index, entry)
 		d.lengthenPromises()
 		return nil
 	})

@@ -60,6 +60,7 @@ func loadState(term log.Term, policy Policy, root *trustroot.Root) (*state, erro
 		if s.root, err = s.root.Follow(entry); err != nil {
 			return nil, err
 		}
+		s.manifest.NameRoot(entry) // an earlier release may have logged it
 	}
 	s.fleet, err = parseFleet(term.State())
 	return s, err

@@ -170,7 +170,7 @@ func (f *Fleet) Succeed(prev *trustroot.Root, change func(next *trustroot.Root))
 		s.Sign(prev.Fleet, key)
 	}
 	m := f.Log.Manifest()
-	m.Roots = append(m.Roots, f.Log.Size())
+	m.AddRoot(f.Log.Size(), must(s.Marshal()))
 	m.LastWithdrawal = f.Log.Size() + 1
 	f.Log.Append(s, m)
 	return &next

@@ -27,6 +27,10 @@ func CheckReceipt(shipped *trustroot.Root, stored []byte, seat attest.Seat, bund
 	if err != nil {
 		return attest.Measurement{}, checkpoint.Tree{}, err
 	}
+	// A Memory holds its successors without their proofs, so the manifest's word stands for them.
+	if root := r.view.root; root.Version > shipped.Version && r.view.manifest.NamesOtherRoot(memory.successors[len(memory.successors)-1]) {
+		return attest.Measurement{}, checkpoint.Tree{}, refuse(BadRoot, "trust root %d is not the one that was logged", root.Version)
+	}
 	return r.Measurement(), r.view.checkpoint.Tree, nil
 }
 
