@@ -155,7 +155,7 @@ func summarise(r *monitor.Report) error {
 	if len(r.Alerts) > 0 {
 		return fmt.Errorf("alerts in force: %d", len(r.Alerts))
 	}
-	fmt.Printf("clean: log %s has %d entries and root %s; %d of %d seats are live\n", r.Origin, r.Checkpoint.Size, r.Checkpoint.Root, r.Live, r.Seats)
+	fmt.Printf("clean: no alert in log %s, of %d entries and root %s. %s %s\n", r.Origin, r.Checkpoint.Size, r.Checkpoint.Root, r.Summary.Running, r.Summary.Confirmed)
 	return nil
 }
 

@@ -15,3 +15,10 @@ Refusing at 32 would have been true as well, but a monitor that is cut off durin
 That one passed without the fix at first, since proven evidence is stored newest first and so the fork came first.
 
 **Costs.** `monitor.json` can be about a megabyte larger while the monitor is behind.
+
+## Two more of the kind
+
+An independent test of this fix, by a model, left two leads, and both were real.
+
+- A note that could not be verified was passed over if another piece was `ahead`. It may be the fork, under a key that the monitor has yet to read of. Only a proven fork now outranks that error. `monitor.TestANoteThatCannotBeVerifiedIsNotPassedOver`.
+- A damaged `monitor.json` lost the checkpoints that were ahead, and one that was handed in before the log had been read again was not stored at all. They are also kept in the file `ahead`, where each proves itself. `monitor.TestADamagedStateKeepsTheCheckpointsThatWereAhead`.

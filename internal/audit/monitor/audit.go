@@ -63,9 +63,11 @@ type Release struct {
 	Problem string `json:"problem,omitempty"`
 	// Dropped is set once a manifest has revoked it, whatever later ones say.
 	Dropped bool `json:"dropped,omitempty"`
-	// Serving is set while seats are live or draining on it. ServedFrom is when
-	// the monitor first saw that, and ServedUntil when it last saw that end.
-	Serving     bool      `json:"serving,omitempty"`
+	// Serving is set while seats are live or draining on it. Began bounds the first time that it was so, and Ended the last end of that.
+	Serving bool `json:"serving,omitempty"`
+	Began   Span `json:"began,omitzero"`
+	Ended   Span `json:"ended,omitzero"`
+	// ServedFrom and ServedUntil are when the monitor saw those two.
 	ServedFrom  time.Time `json:"served_from,omitzero"`
 	ServedUntil time.Time `json:"served_until,omitzero"`
 }
@@ -97,6 +99,9 @@ func (a *audit) earliest() time.Time {
 	return t
 }
 
+// logged bounds the time of the entry being read.
+func (a *audit) logged() Span { return Span{a.earliest(), a.now} }
+
 // seen returns the time to put on what the entry being read shows.
 func (a *audit) seen() time.Time {
 	if a.Cosigned.IsZero() {
@@ -106,7 +111,7 @@ func (a *audit) seen() time.Time {
 }
 
 func (a *audit) report(alert bool, kind Kind, format string, args ...any) {
-	f := Finding{Alert: alert, Kind: kind, Text: fmt.Sprintf(format, args...), Time: a.seen(), Entry: a.Next}
+	f := Finding{Alert: alert, Kind: kind, Text: fmt.Sprintf(format, args...), Time: a.seen(), Logged: a.logged(), Entry: a.Next}
 	a.emit(f)
 	// Alerts and notices are bounded apart, so that notices cannot flush out an alert.
 	same := func(e Finding) bool { return e.Alert == alert }
@@ -190,7 +195,8 @@ func (a *audit) readRelease(e *manifest.Release) {
 	if old := a.release(r.Measurement); old == nil {
 		a.Releases = append(a.Releases, r)
 	} else if old.Problem != "" {
-		r.Entry = old.Entry
+		r.Entry, r.Dropped, r.Serving = old.Entry, old.Dropped, old.Serving
+		r.Began, r.Ended, r.ServedFrom, r.ServedUntil = old.Began, old.Ended, old.ServedFrom, old.ServedUntil
 		*old = *r
 	}
 }

@@ -38,11 +38,34 @@ type Finding struct {
 	// Time is when the monitor saw it. Entries carry no time, so for those that
 	// were logged before the monitor's first run it is only a lower bound.
 	Time time.Time `json:"time"`
+	// Logged bounds the time of the entry that it concerns. It is zero for a finding about the present.
+	Logged Span `json:"logged,omitzero"`
 	// Entry is the index of the log entry that it concerns, or of the last one.
 	Entry uint64 `json:"entry"`
 	// Evidence names the file, in the state folder, that proves a fork.
 	Evidence string `json:"evidence,omitempty"`
 }
+
+// A Span holds all that is known of an entry's time, since entries carry none. After is zero if nothing bounds it.
+type Span struct {
+	After time.Time `json:"after,omitzero"`
+	By    time.Time `json:"by,omitzero"`
+}
+
+func (s Span) String() string {
+	switch {
+	case s.After.IsZero():
+		return "at some time before " + stamp(s.By)
+	case s.After.Equal(s.By):
+		return "at " + stamp(s.By)
+	case day(s.After) == day(s.By):
+		return fmt.Sprintf("between %s and %s", s.After.UTC().Format(time.TimeOnly), stamp(s.By))
+	}
+	return fmt.Sprintf("between %s and %s", stamp(s.After), stamp(s.By))
+}
+
+// over reports whether f tells of a dip that has ended. Other alerts about past entries may have left their harm behind.
+func (f Finding) over() bool { return f.Kind == KindFloor && !f.Logged.By.IsZero() }
 
 func (f Finding) String() string {
 	level := "notice"

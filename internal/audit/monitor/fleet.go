@@ -13,14 +13,6 @@ import (
 const (
 	// A fleet has shrunk if it is far under the most live seats in peakDays.
 	peakDays = 7
-	// An eviction takes a live seat out for any other reason than a change of release. The fleet flaps if,
-	// in flapWindow, one seat has seatFlaps of them, or there are fleetFlaps
-	// separate ones and one for each twenty seats.
-	flapWindow = time.Hour
-	seatFlaps  = 4
-	fleetFlaps = 20
-	// maxEvictions bounds the list. A fleet with that many is flapping whatever its size.
-	maxEvictions = manifest.MaxSeats / 20
 	// rolloutQuiet is how long after its last step a rollout explains missing seats.
 	rolloutQuiet = 10 * time.Minute
 	// historyLength is how many manifests the page's chart shows.
@@ -35,7 +27,7 @@ type fleet struct {
 	Peaks map[int64]int `json:"peaks"`
 	// Ran holds for each seat the Entry of the release that it last ran, plus one.
 	Ran []uint64 `json:"ran"`
-	// Evictions are those of the last flapWindow.
+	// Evictions are those that may lie in the last flapWindow.
 	Evictions []eviction `json:"evictions,omitempty"`
 	// Restarting holds the seats that were drained and are now out.
 	Restarting map[attest.Seat]bool `json:"restarting,omitempty"`
@@ -56,17 +48,24 @@ type fleet struct {
 	WasClear bool `json:"was_clear"`
 }
 
-type eviction struct {
-	After time.Time     `json:"after"`
-	Seats []attest.Seat `json:"seats"`
-}
-
 type dip struct {
 	Entry uint64    `json:"entry"`
 	Began time.Time `json:"began,omitzero"`
 	Least int       `json:"least"`
 	// Moved counts the seats that came back on another release.
 	Moved int `json:"moved,omitempty"`
+	// Renewed is when as many seats had last moved as the dip lacks, and Spent is Moved at that time.
+	Renewed time.Time `json:"renewed,omitzero"`
+	Spent   int       `json:"spent,omitempty"`
+}
+
+// renewed returns the time from which a rollout may explain the dip for rolloutQuiet.
+// Drains cost an operator nothing and can be repeated for ever, so only moves put it off.
+func (d *dip) renewed() time.Time {
+	if d.Renewed.IsZero() {
+		return d.Began
+	}
+	return d.Renewed
 }
 
 // A census counts a manifest's seats as phones do.
@@ -103,10 +102,7 @@ func (a *audit) checkSeats(m *manifest.Manifest) {
 		a.report(true, KindBadEntry, "the fleet went from %d seat numbers to %d, though numbers are never reused", len(a.last.Seats), len(m.Seats))
 	}
 	evicted, moved := a.followSeats(m)
-	if earliest := a.earliest(); evicted != nil && a.now.Sub(earliest) < flapWindow {
-		f.forget(a.now)
-		f.Evictions = append(f.Evictions, eviction{earliest, evicted})
-	}
+	f.noteEvictions(evicted, a.logged())
 	c := a.census(m)
 	f.Live = append(f.Live[max(len(f.Live)+1-historyLength, 0):], c.live)
 	if f.Peaks == nil {
@@ -179,17 +175,17 @@ func (a *audit) noteServing(listed []*Release, serving []bool) {
 		i := slices.Index(listed, r)
 		serves := i >= 0 && serving[i]
 		others = others || serves && r.Measurement != a.Fleet.Target
-		if serves && r.ServedFrom.IsZero() {
-			r.ServedFrom = a.seen()
+		if serves && r.Began.By.IsZero() {
+			r.Began, r.ServedFrom = a.logged(), a.now
 		}
 		if r.Serving && !serves {
-			r.ServedUntil = a.seen()
+			r.Ended, r.ServedUntil = a.logged(), a.now
 		}
 		r.Serving = serves
 	}
 	if a.Fleet.Mixed && !others && slices.Contains(serving, true) {
 		a.Fleet.Mixed = false
-		a.report(false, KindRollout, "every seat in service runs release %s", short(a.Fleet.Target))
+		a.report(false, KindRollout, "every listed seat runs release %s", short(a.Fleet.Target))
 	}
 }
 
@@ -209,6 +205,9 @@ func (a *audit) checkDip(c census, moved int) {
 	f.Dip.Least = min(f.Dip.Least, c.live)
 	f.Dip.Moved += moved
 	if low {
+		if f.Dip.Moved-f.Dip.Spent >= enough-c.live {
+			f.Dip.Renewed, f.Dip.Spent = seen, f.Dip.Moved
+		}
 		return
 	}
 	// A rollout explains a dip only if it is moved seats that end it, and not one of them for show.
@@ -217,23 +216,19 @@ func (a *audit) checkDip(c census, moved int) {
 		during = " during a rollout"
 		f.Trial.From = nil // Seats that have explained a dip cannot go back unreported.
 	}
-	a.report(!rollout, KindFloor, "from entry %d, seen at %s, the fleet fell to %d live seats of %d%s, against a floor of %d",
-		f.Dip.Entry, stamp(f.Dip.Began), f.Dip.Least, c.seats, during, c.floor)
+	a.report(!rollout, KindFloor, "from entry %d the fleet fell to %d live seats of %d%s, against a floor of %d; that ended with %d live",
+		f.Dip.Entry, f.Dip.Least, c.seats, during, c.floor, c.live)
 	f.Dip = nil
 }
 
-func (f *fleet) forget(now time.Time) {
-	for len(f.Evictions) > 0 && (now.Sub(f.Evictions[0].After) >= flapWindow || len(f.Evictions) > maxEvictions) {
-		f.Evictions = f.Evictions[1:]
-	}
-}
-
-// redate moves the steps of a rollout that are dated since to now.
+// redate takes a rollout whose last move is dated since for one that has just moved. With no such move, nothing shows a rollout.
 func (f *fleet) redate(since, now time.Time) {
-	for _, t := range []*time.Time{&f.Moved, &f.Drained} {
-		if !t.IsZero() && !t.Before(since) {
-			*t = now
-		}
+	if f.Moved.IsZero() || f.Moved.Before(since) {
+		return
+	}
+	f.Moved = now
+	if f.Dip != nil && !f.Dip.renewed().Before(since) {
+		f.Dip.Renewed = now
 	}
 }
 
@@ -262,29 +257,16 @@ func (a *audit) conditions(now time.Time) (found []Finding) {
 		add(true, KindFloor, "%d of %d seats are live, at the floor of %d, so each gets %.2f times its share of questions",
 			c.live, c.seats, c.floor, float64(c.seats)/float64(c.live))
 	case c.live < manifest.Unshrunk(peak):
-		// A rollout explains only the seats that it has drained.
+		// A rollout explains only the seats that it has drained, and only while it moves enough of them.
 		planned := a.last.Count(manifest.Draining) + len(f.Restarting)
-		add(!f.rollingOut(now) || c.live+planned < manifest.Unshrunk(peak), KindShrinking, "%d seats are live, down from %d", c.live, peak)
+		moving := f.rollingOut(now) && f.Dip != nil && now.Sub(f.Dip.renewed()) < rolloutQuiet
+		add(!moving || c.live+planned < manifest.Unshrunk(peak), KindShrinking, "%d seats are live, down from %d", c.live, peak)
 	}
-	if r := a.rollout(now); r != nil && !f.rollingOut(now) && 2*r.Moved < r.Total {
-		add(true, KindLent, "%d of %d seats run release %s, and no rollout is moving the rest", r.Moved, r.Total, short(r.To))
+	if r := a.rollout(now); r != nil && now.Sub(f.Moved) >= rolloutQuiet && 2*r.Moved < r.Total {
+		add(true, KindLent, "%d of %d seats run release %s, and none has moved for ten minutes", r.Moved, r.Total, short(r.To))
 	}
-
-	f.forget(now)
-	flaps := map[attest.Seat]int{}
-	var flapping []attest.Seat
-	for _, e := range f.Evictions {
-		for _, seat := range e.Seats {
-			flaps[seat]++
-			if flaps[seat] == seatFlaps {
-				flapping = append(flapping, seat)
-			}
-		}
-	}
-	if len(flapping) > 0 {
-		add(true, KindFlapping, "seats evicted %d times or more within an hour: %d, the lowest being seat %d", seatFlaps, len(flapping), slices.Min(flapping))
-	} else if len(f.Evictions) >= max(fleetFlaps, c.seats/20) {
-		add(true, KindFlapping, "seats were evicted on %d separate occasions within an hour", len(f.Evictions))
+	if text := f.flapping(c.seats, now); text != "" {
+		add(true, KindFlapping, "%s", text)
 	}
 	return found
 }

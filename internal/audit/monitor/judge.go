@@ -77,11 +77,13 @@ func (m *Monitor) Submit(pieces ...[]byte) (verdict Verdict, err error) {
 			verdict = v
 		}
 	}
-	if len(m.state.Forks)+len(m.state.Ahead) != before {
-		err = errors.Join(err, m.save())
+	if m.unsaved = m.unsaved || len(m.state.Forks)+len(m.state.Ahead) != before; m.unsaved {
+		saveErr := m.save()
+		m.unsaved, err = saveErr != nil, errors.Join(err, saveErr)
 		m.publish()
 	}
-	if unsigned != nil && verdict != Forked && verdict != Ahead {
+	// A note that cannot be verified may be the fork, under a key that the monitor has yet to read of.
+	if unsigned != nil && verdict != Forked && err == nil {
 		return "", problem.New(problem.Malformed, "%v", unsigned)
 	}
 	return verdict, err

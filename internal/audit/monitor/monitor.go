@@ -57,9 +57,12 @@ type Monitor struct {
 	head    checkpoint.Cosigned // state.Checkpoint, parsed
 	hashes  tiles.Hashes
 	trouble []Finding // of the last Sync
-	// salvaged is the checkpoint that outlived a damaged state, until it has been judged.
-	salvaged  []byte
-	savedTree checkpoint.Tree
+	// salvaged are the checkpoints that outlived a damaged state, until they have been judged.
+	salvaged   [][]byte
+	savedTree  checkpoint.Tree
+	savedAhead string // a digest
+	// unsaved is set while what was handed in may not be on the disk.
+	unsaved bool
 }
 
 // Open returns a monitor whose state is in dir, which is made if it is missing.
@@ -77,7 +80,7 @@ func Open(shipped *trustroot.Root, dir string, opts Options) (*Monitor, error) {
 	if locked, err := m.lock.TryLock(); !locked {
 		return nil, errors.Join(fmt.Errorf("%s is in use by another monitor", dir), err)
 	}
-	if err := errors.Join(durable.Sweep(dir, stateFile, checkpointFile), m.load()); err != nil {
+	if err := errors.Join(durable.Sweep(dir, stateFile, checkpointFile, aheadFile), m.load()); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", filepath.Join(dir, stateFile), err), m.lock.Close())
 	}
 	m.publish()

@@ -430,7 +430,7 @@ func TestItSaysWithinAMinuteThatNothingIsConfirmed(t *testing.T) {
 		m.Sync(t.Context())
 		return m.Report().Summary
 	}
-	if s := summary(); !s.Well || !strings.HasPrefix(s.Running, "Now 16 of 16 machines are in service") {
+	if s := summary(); !s.Well || !strings.HasPrefix(s.Running, "The log lists 16 of 16 machines") {
 		t.Fatalf("%+v", s)
 	}
 	then := w.now()
@@ -528,6 +528,7 @@ func BenchmarkFirstRun(b *testing.B) {
 // The files in testdata are never made again: every release must read them.
 func TestVersion1StateIsStillRead(t *testing.T) { testStillRead(t, "testdata/v1") }
 func TestVersion2StateIsStillRead(t *testing.T) { testStillRead(t, "testdata/v2") }
+func TestVersion3StateIsStillRead(t *testing.T) { testStillRead(t, "testdata/v3") }
 
 func testStillRead(t *testing.T, fixture string) {
 	w := newWorld(t, 1)
@@ -541,6 +542,9 @@ func testStillRead(t *testing.T, fixture string) {
 	e := w.evidence(m.Report())
 	if _, err := e.Check(w.Root); err != nil || m.Report().Live != 10 {
 		t.Fatal(m.Report(), err)
+	}
+	if r := m.Report().Releases[0]; r.Began.By.IsZero() {
+		t.Errorf("the release's service is forgotten: %+v", r)
 	}
 	if verdict, err := m.Submit([]byte(e.Larger)); verdict != monitor.Consistent {
 		t.Errorf("against the stored hashes: %s, %v", verdict, err)

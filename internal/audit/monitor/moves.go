@@ -61,7 +61,7 @@ func (t *trial) isLeftBy(mv move) bool {
 // followTrial begins a trial with a release's first seat, and ends it with the first that a halting rollout would not have moved.
 func (a *audit) followTrial(m *manifest.Manifest, mv move) {
 	t, to := &a.Fleet.Trial, mv.to
-	if to.Entry > t.Entry && to.ServedFrom.IsZero() && approvedLast(m, to.Measurement) {
+	if to.Entry > t.Entry && to.Began.By.IsZero() && approvedLast(m, to.Measurement) {
 		*t = trial{Entry: to.Entry, From: map[attest.Seat]uint64{}}
 	}
 	if to.Entry != t.Entry || t.From == nil {

@@ -88,7 +88,7 @@ func reply(w http.ResponseWriter, contentType string, body []byte, err error) {
 	}
 	w.Header().Set("Content-Type", contentType)
 	w.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'self'; script-src 'self'; connect-src 'self'; frame-ancestors 'none'")
-	w.Header().Set("Cache-Control", "no-cache")
+	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	_, _ = w.Write(body)
 }
@@ -126,10 +126,13 @@ func (p page) Cells() []cell {
 
 func (p page) Out() int { return max(0, p.Seats-p.Live-p.Draining) }
 
-// Cosigners returns how many witnesses cosigned the checkpoint.
-func (p page) Cosigners() int {
-	return count(p.Witnesses, func(w Witness) bool { return !w.Cosigned.IsZero() })
-}
+// Signing reports whether a witness has just cosigned the checkpoint.
+func (p page) Signing(w Witness) bool { return fresh(w.Cosigned, p.Time) }
+
+func (p page) Cosigners() int { return count(p.Witnesses, p.Signing) }
+
+// Confirmed reports whether the figures are those of the present.
+func (p page) Confirmed() bool { return fresh(p.Cosigned, p.Time) }
 
 // The chart's box is 100 by 100, with the whole fleet at the top.
 func (p page) chartY(seats int) float64 {

@@ -99,8 +99,8 @@ func TestThePageShowsARollout(t *testing.T) {
 	}
 	wantCounts(t, w.browse(args...), map[string]int{
 		`: live on `: 1830, `: draining on `: 82, `: out"`: 88, "835 of 2,000 seats moved": 1,
-		">approved<": 2, ">revoked<": 1, `<i class="signed">`: 7, ">All is well:": 1, "<h2>Alerts": 0,
-		w.Release.Measurement().String(): 1, "seats began to move to release": 2, "In service since": 2,
+		">approved<": 2, ">revoked<": 1, `<i class="signed">`: 7, ">The public log shows nothing wrong.": 1, "<h2>Alerts": 0,
+		w.Release.Measurement().String(): 1, "seats began to move to release": 2, "First given to machines": 3, "835 machines<": 1, "995 machines, and 82 draining<": 1,
 	})
 }
 
@@ -128,24 +128,36 @@ const until = async holds => { while (!holds()) await new Promise(wake => setTim
 frame.onload = async () => {
   const page = frame.contentDocument, code = page.querySelector("#releases code"), link = page.querySelector("a");
   note("outside", [...page.querySelectorAll("body *")].filter(e => e.getBoundingClientRect().right > 390).length);
+  const delays = new Set();
+  frame.contentWindow.setTimeout = (then, delay) => { delays.add(delay); return setTimeout(then, 100); };
   link.focus();
   page.getSelection().selectAllChildren(code);
-  const text = id => page.getElementById(id).textContent, running = text("running");
-  await until(() => text("running") !== running);
+  const text = id => page.getElementById(id).textContent;
+  const change = async (id, path) => {
+    const was = text(id);
+    await fetch(path);
+    await until(() => text(id) !== was);
+  };
+  await change("running", "publish");
   note("running", text("running"));
+  note("releases", [...page.querySelectorAll(".count")].map(e => e.textContent));
   note("selected", page.getSelection().toString());
   note("focused", page.activeElement === link);
-  const verdict = text("verdict");
-  await fetch("break");
-  await until(() => text("verdict") !== verdict);
+  page.getSelection().selectAllChildren(page.body);
+  await change("verdict", "shrink");
+  note("alerts", page.querySelectorAll("#alerts li").length);
+  await change("verdict", "break");
   note("verdict", text("verdict"));
+  await change("verdict", "mend");
+  note("every", [...delays]);
+  frame.contentWindow.dispatchEvent(new PageTransitionEvent("pagehide", { persisted: true }));
+  note("left", text("verdict"));
   await fetch("over");
 };
 </script>`
 
 func TestThePageFitsAPhoneAndStaysCurrentWithoutReloading(t *testing.T) {
 	w := newWorld(t, 2000)
-	var loads atomic.Int32
 	var down atomic.Bool
 	over := make(chan struct{})
 	dom := w.browseThrough(func(m *monitor.Monitor) http.Handler {
@@ -163,17 +175,22 @@ func TestThePageFitsAPhoneAndStaysCurrentWithoutReloading(t *testing.T) {
 			case "/over":
 				close(over)
 				return
-			case "/break":
-				down.Store(true)
+			case "/break", "/mend":
+				down.Store(r.URL.Path == "/break")
+				return
+			case "/publish":
+				w.publish(w.NewRelease("second"))
+				w.set(0, 1, manifest.Out, 0)
+				m.Sync(t.Context())
+				return
+			case "/shrink":
+				w.set(0, 500, manifest.Out, 0)
+				m.Sync(t.Context())
 				return
 			case "/monitor/":
 				if down.Load() {
 					http.Error(rw, "the monitor is down", http.StatusBadGateway)
 					return
-				}
-				if loads.Add(1) == 2 {
-					w.set(0, 1, manifest.Out, 0)
-					m.Sync(t.Context())
 				}
 			}
 			reply := httptest.NewRecorder()
@@ -184,8 +201,9 @@ func TestThePageFitsAPhoneAndStaysCurrentWithoutReloading(t *testing.T) {
 		})
 	})
 	wantCounts(t, dom, map[string]int{
-		"outside=0;": 1, "running=Now 1,999 of 2,000 machines": 1, "selected=" + w.Release.Measurement().String() + ";": 1,
+		"outside=0;": 1, "running=The log lists 1,999 of 2,000 machines": 1, "selected=" + w.Release.Measurement().String() + ";": 1,
 		"focused=true;": 1, "verdict=This page cannot reach its monitor": 1,
+		"releases=0 machines,1,999 machines;": 1, "alerts=1;": 1, "every=5000;": 1, "left=This page may be out of date": 1,
 	})
 	if t.Failed() {
 		t.Log(dom)

@@ -8,12 +8,13 @@ import (
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/view"
 )
 
 const (
 	// alertLife is how long a past event counts as an alert.
 	alertLife = time.Hour
-	// unconfirmedAfter is how old the newest cosignatures may be before the monitor stops saying that all is well.
+	// unconfirmedAfter is how old the newest cosignatures may be before the monitor stops vouching for the present.
 	unconfirmedAfter = 45 * time.Second
 )
 
@@ -56,14 +57,15 @@ type ReleaseReport struct {
 	Revoked bool `json:"revoked,omitempty"`
 	// Approved says that the approval in force lists it.
 	Approved bool `json:"approved,omitempty"`
-	// Seats counts those that are live or draining on it.
-	Seats int `json:"seats"`
+	// Seats counts those that are live or draining on it, and Draining the latter.
+	Seats    int `json:"seats"`
+	Draining int `json:"draining,omitempty"`
 }
 
 // A Rollout is inferred from seats that come back on another release.
 type Rollout struct {
 	To attest.Measurement `json:"to"`
-	// Moved seats last ran To, out of the Total that have ever been live.
+	// Moved seats last ran To, out of the Total that have ever been live and may be again.
 	Moved int `json:"moved"`
 	Total int `json:"total"`
 }
@@ -74,8 +76,23 @@ type Witness struct {
 	Cosigned time.Time `json:"cosigned,omitzero"`
 }
 
-// Report returns the outcome of the last Sync or Submit.
-func (m *Monitor) Report() *Report { return m.report.Load() }
+// Report returns the outcome of the last Sync or Submit. Its summary ages even while a Sync hangs.
+func (m *Monitor) Report() *Report {
+	r, now := m.report.Load(), m.opts.Now()
+	if !fresh(r.Cosigned, r.Time) || fresh(r.Cosigned, now) {
+		return r
+	}
+	aged := *r
+	aged.Time = now
+	aged.Summary = aged.summarize()
+	m.report.CompareAndSwap(r, &aged)
+	return &aged
+}
+
+// fresh reports whether a cosignature speaks of the present. One from far ahead shows only that some clock is wrong.
+func fresh(cosigned, now time.Time) bool {
+	return now.Sub(cosigned) <= unconfirmedAfter && cosigned.Sub(now) <= view.ClockSlack
+}
 
 // publish needs mu.
 func (m *Monitor) publish() *Report {
@@ -144,22 +161,28 @@ func (m *Monitor) announce(r *Report) {
 }
 
 func (a *audit) releaseReports() []ReleaseReport {
-	seats := make([]int, len(a.last.Releases))
+	seats, draining := make([]int, len(a.last.Releases)), make([]int, len(a.last.Releases))
 	for _, e := range a.last.Seats {
 		if e.State != manifest.Out {
 			seats[e.Release]++
+		}
+		if e.State == manifest.Draining {
+			draining[e.Release]++
 		}
 	}
 	reports := []ReleaseReport{}
 	for n, r := range slices.Backward(a.Releases) {
 		report := ReleaseReport{Release: *r, Number: n + 1, Revoked: true, Approved: a.last.Approval.Lists(r.Measurement)}
 		if i := slices.Index(a.last.Releases, r.Measurement); i >= 0 {
-			report.Revoked, report.Seats = false, seats[i]
+			report.Revoked, report.Seats, report.Draining = false, seats[i], draining[i]
 		}
 		reports = append(reports, report)
 	}
 	return reports
 }
+
+// Live counts the seats that phones may draw on the release.
+func (r ReleaseReport) Live() int { return r.Seats - r.Draining }
 
 // rollout returns the latest rollout while it is unfinished or recent, unless its release is revoked or another seems to have begun.
 func (a *audit) rollout(now time.Time) *Rollout {
@@ -167,10 +190,17 @@ func (a *audit) rollout(now time.Time) *Rollout {
 	if target == nil || target.Dropped {
 		return nil
 	}
-	r := &Rollout{
-		To:    target.Measurement,
-		Moved: count(a.Fleet.Ran, func(ran uint64) bool { return ran == target.Entry+1 }),
-		Total: count(a.Fleet.Ran, func(ran uint64) bool { return ran != 0 }),
+	r, retired := &Rollout{To: target.Measurement}, a.last.Retired()
+	for i, ran := range a.Fleet.Ran {
+		seat := attest.Seat(i)
+		listed, _ := a.last.Seat(seat)
+		// The operator's word that a seat is gone counts only while the seat is not listed.
+		if ran == 0 || listed == manifest.Out && (retired.Has(seat) || a.last.Approval != nil && !a.last.Approval.Roster.Has(seat)) {
+			continue
+		}
+		if r.Total++; ran == target.Entry+1 {
+			r.Moved++
+		}
 	}
 	mixed := slices.ContainsFunc(a.last.Seats, func(e manifest.SeatEntry) bool {
 		return e.State != manifest.Out && a.last.Releases[e.Release] != r.To

@@ -1,6 +1,8 @@
 package monitor
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -8,6 +10,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"time"
 
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/base/durable"
@@ -16,12 +20,15 @@ import (
 )
 
 const (
-	stateVersion = 2
+	stateVersion = 3
 	stateFile    = "monitor.json"
 	leavesFile   = "leaves"
-	// checkpointFile holds state.Checkpoint again. It is all that a monitor knows and cannot read from the log,
-	// and its signature shows whether it is whole.
+	// checkpointFile holds state.Checkpoint again, and aheadFile the notes of state.Ahead. They are all that a
+	// monitor knows and cannot read from the log, and each one's signature shows whether it is whole.
 	checkpointFile = "checkpoint"
+	aheadFile      = "ahead"
+	// noteEnd parts the notes in aheadFile. No note holds it.
+	noteEnd = '\f'
 )
 
 var errDamaged = errors.New("the state is damaged")
@@ -59,10 +66,33 @@ func parseState(data []byte) (s state, err error) {
 		}
 		return s, nil
 	}
-	if err := json.Unmarshal(file.State, &s); err != nil || s.Version != stateVersion {
+	if err := json.Unmarshal(file.State, &s); err != nil || s.Version < 2 || s.Version > stateVersion {
 		return s, errors.Join(fmt.Errorf("it has version %d, and this program reads up to version %d", s.Version, stateVersion), err)
 	}
 	return s, nil
+}
+
+// migrate brings a state to this version. Before version 3 a time was a lower bound or an upper one,
+// with nothing to say which, so only the last confirmation bounds it.
+func (s *state) migrate(now time.Time) {
+	if a := &s.Audit; s.Version < 3 {
+		known := Span{By: cmp.Or(a.Cosigned, now)}
+		for _, r := range a.Releases {
+			if r.Serving || !r.ServedFrom.IsZero() || !r.ServedUntil.IsZero() || slices.Contains(a.Fleet.Ran, r.Entry+1) {
+				r.Began = known
+			}
+			if !r.ServedUntil.IsZero() {
+				r.Ended = known
+			}
+		}
+		for i := range a.Events {
+			a.Events[i].Logged = known
+		}
+		for i, e := range a.Fleet.Evictions {
+			a.Fleet.Evictions[i].By = e.After
+		}
+	}
+	s.Version = stateVersion
 }
 
 // load reads the folder. A damaged state must accuse nobody, so the monitor then reads the log again.
@@ -80,7 +110,7 @@ func (m *Monitor) load() error {
 	case err != nil:
 		return err
 	}
-	m.state.Version = stateVersion
+	m.state.migrate(m.opts.Now())
 	m.state.Audit.emit = m.opts.Found
 	if err := m.state.Audit.resume(m.shipped); err != nil || m.state.Checkpoint == "" {
 		return err
@@ -99,9 +129,12 @@ func (m *Monitor) load() error {
 	return nil
 }
 
-// salvage takes from the folder what proves itself: the last checkpoint, and evidence of forks.
+// salvage takes from the folder what proves itself: the last checkpoint, those that were ahead, and evidence of forks.
 func (m *Monitor) salvage() {
-	m.salvaged, _ = os.ReadFile(filepath.Join(m.dir, checkpointFile)) // a new monitor has none
+	for _, name := range []string{checkpointFile, aheadFile} {
+		notes, _ := os.ReadFile(filepath.Join(m.dir, name)) // a new monitor has none
+		m.salvaged = slices.AppendSeq(m.salvaged, bytes.FieldsFuncSeq(notes, func(r rune) bool { return r == noteEnd }))
+	}
 	files, _ := os.ReadDir(m.dir)
 	for _, file := range files {
 		var e Evidence
@@ -114,25 +147,47 @@ func (m *Monitor) salvage() {
 	}
 }
 
-// judgeSalvaged holds the salvaged checkpoint against the log, once that has been read again. It needs mu.
+// judgeSalvaged holds the salvaged checkpoints against the log, once that has been read again. It needs mu.
 func (m *Monitor) judgeSalvaged() error {
-	if m.salvaged == nil || m.state.Audit.Cosigned.IsZero() {
+	if m.state.Audit.Cosigned.IsZero() {
 		return nil
 	}
-	c, root, err := m.parseHanded(m.salvaged)
-	m.salvaged = nil
-	if err != nil {
-		return nil //nolint:nilerr // it was damaged too
+	for _, note := range m.salvaged {
+		c, root, damaged := m.parseHanded(note)
+		if damaged != nil {
+			continue
+		}
+		if _, err := m.judge(c, root); err != nil {
+			return err
+		}
 	}
-	_, err = m.judge(c, root)
-	return err
+	m.salvaged = nil
+	return nil
+}
+
+// saveAhead stores the checkpoints that wait to be judged. It needs mu.
+func (m *Monitor) saveAhead() error {
+	notes := slices.Clone(m.salvaged)
+	for _, h := range m.state.Ahead {
+		notes = append(notes, []byte(h.Note))
+	}
+	slices.SortFunc(notes, bytes.Compare)
+	data := bytes.Join(slices.CompactFunc(notes, bytes.Equal), []byte{noteEnd})
+	if sum(data) == m.savedAhead {
+		return nil
+	}
+	if err := durable.WriteFile(filepath.Join(m.dir, aheadFile), data, 0o600); err != nil {
+		return err
+	}
+	m.savedAhead = sum(data)
+	return nil
 }
 
 // save needs mu.
 func (m *Monitor) save() error {
-	// A crash before the salvaged checkpoint is judged must find the state still damaged.
-	if m.salvaged != nil {
-		return nil
+	// A crash before the salvaged checkpoints are judged must find the state still damaged.
+	if err := m.saveAhead(); err != nil || m.salvaged != nil {
+		return err
 	}
 	body, err := json.Marshal(m.state)
 	if err != nil {

@@ -2,66 +2,72 @@ package monitor
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
+
+	"larchmere.example/blindlot/internal/verify/manifest"
 )
 
-// A Summary answers a newcomer's first three questions, each in one sentence.
+// A Summary answers a newcomer's first three questions. It claims only what the log shows,
+// and the log lists a dead seat for as long as the floor needs it.
 type Summary struct {
 	// Well is set only if there is no alert and the witnesses have just confirmed the log.
-	Well      bool   `json:"well"`
+	Well bool `json:"well"`
+	// Wrong is set if an alert is in force, other than for a dip from which the fleet has recovered.
+	Wrong     bool   `json:"wrong"`
 	Verdict   string `json:"verdict"`
 	Running   string `json:"running"`
 	Confirmed string `json:"confirmed"`
 }
 
 func (r *Report) summarize() Summary {
-	if r.Cosigned.IsZero() {
-		s := Summary{Verdict: "The monitor is still reading the log.", Running: "What runs is not known yet.", Confirmed: "Nothing has been confirmed yet."}
-		if len(r.Alerts) > 0 {
-			s.Verdict = alertsInForce(len(r.Alerts))
-		}
-		return s
-	}
-	unconfirmed := r.Time.Sub(r.Cosigned) > unconfirmedAfter
+	confirmed := fresh(r.Cosigned, r.Time)
 	s := Summary{
-		Well:      len(r.Alerts) == 0 && !unconfirmed,
-		Verdict:   "All is well: the public log shows nothing wrong.",
-		Running:   r.running(unconfirmed),
-		Confirmed: fmt.Sprintf("Independent witnesses last confirmed this at %s.", stamp(r.Cosigned)),
+		Well:      len(r.Alerts) == 0 && confirmed,
+		Wrong:     slices.ContainsFunc(r.Alerts, func(f Finding) bool { return !f.over() || r.Live < manifest.Unshrunk(r.Seats) }),
+		Verdict:   "The public log shows nothing wrong.",
+		Running:   r.running(confirmed),
+		Confirmed: fmt.Sprintf("Independent witnesses last confirmed the log at %s.", stamp(r.Cosigned)),
 	}
-	if unconfirmed {
-		s.Verdict = "The monitor cannot tell whether all is well."
+	switch {
+	case r.Cosigned.IsZero():
+		s.Verdict, s.Running, s.Confirmed = "The monitor is still reading the log.", "What runs is not known yet.", "Nothing has been confirmed yet."
+	case !confirmed:
+		s.Verdict = "The monitor cannot tell how things stand now."
 		s.Confirmed = fmt.Sprintf("Nothing has been confirmed since %s.", stamp(r.Cosigned))
+	case len(r.Alerts) > 0:
+		s.Verdict = fmt.Sprintf("Machines were missing, and that is over: %s from the last hour.", thereAre(len(r.Alerts)))
 	}
-	if len(r.Alerts) > 0 {
-		s.Verdict = alertsInForce(len(r.Alerts))
+	if s.Wrong {
+		s.Verdict = fmt.Sprintf("Something is wrong: %s.", thereAre(len(r.Alerts)))
 	}
 	return s
 }
 
-func alertsInForce(n int) string {
-	if n == 1 {
-		return "Something is wrong: there is 1 alert."
+func thereAre(alerts int) string {
+	if alerts == 1 {
+		return "there is 1 alert"
 	}
-	return fmt.Sprintf("Something is wrong: there are %d alerts.", n)
+	return fmt.Sprintf("there are %d alerts", alerts)
 }
 
-func (r *Report) running(past bool) string {
+func (r *Report) running(confirmed bool) string {
 	var names []string
 	for _, release := range r.Releases {
-		if release.Seats > 0 {
+		if release.Live() > 0 {
 			names = append(names, fmt.Sprintf("release %d (%s)", release.Number, short(release.Measurement)))
 		}
 	}
-	lead, verb := "Now", "are"
-	if past {
-		lead, verb = "When last confirmed,", "were"
+	lists := "The log lists"
+	if !confirmed {
+		lists = "When last confirmed, the log listed"
 	}
 	if names == nil {
-		return fmt.Sprintf("%s none of the %s machines %s in service.", lead, number(r.Seats), verb)
+		return fmt.Sprintf("%s none of the %s machines for phones to draw.", lists, number(r.Seats))
 	}
-	return fmt.Sprintf("%s %s of %s machines %s in service, running %s.", lead, number(r.Live), number(r.Seats), verb, strings.Join(names, " and "))
+	return fmt.Sprintf("%s %s of %s machines for phones to draw, on %s. It does not show whether they answer.",
+		lists, number(r.Live), number(r.Seats), strings.Join(names, " and "))
 }
 
 // stamp words a time for people anywhere.
