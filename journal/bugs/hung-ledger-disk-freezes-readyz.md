@@ -8,6 +8,6 @@
 
 **Fix.** The journal uses ordinary calls. A second processor would not do, since the collector stops every goroutine and then waits for the raw call. Nor would leaving the raw calls after a slow write, since the first hang may come with no warning.
 
-**Test.** It was shown on real processes, with a FUSE disk that hangs. The repository has no test of it, since an ordinary file's write cannot be made to hang.
+**Test.** It was shown on real processes, with a FUSE disk that hangs. `ledger.TestAHungDiskLeavesTheHealthPortAnswering` makes the real sync hang in a child process, by a seccomp filter that nobody answers.
 
 **Costs, and what is left.** [An earlier measurement](../ledger-at-size.md) found that raw calls for the write, the sync and the pause saved a quarter of a replica's CPU. The pause keeps its raw call. The cost has not been measured again.

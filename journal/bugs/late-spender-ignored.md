@@ -12,7 +12,7 @@ Spenders show the run with the mark. Without it, new spends would soon carry the
 **Tried and dropped.** A replica that had refilled in this run first ignored late marks. The simulation then accepted a token twice with one old and one empty disk: the refilled replica and the third paired before the old one had voided.
 Recalling a replica that started alone was thought through and dropped: it lacks nothing, and could not vote again while a peer is down.
 
-**What is left.** Tokens can be spent twice through the spenders that know nothing, until one that knows arrives. The evidence is also lost if the replicas restart again before that, with their marks past the lost ones.
+**What is left.** If [enough spenders](two-ledger-disks-rolled-back.md) know nothing, tokens can be spent twice through them until one that knows arrives. The evidence is also lost if the replicas restart again before that, with their marks past the lost ones.
 If that spender reaches one old disk over 0.3 s before the other, the first refills and votes, and the voiding waits for the second.
 
 **Tests.** `sim.TestALateSpenderStillShowsOldDisks`: two old disks, an old and an empty one, and one old disk, which must void nothing. `ledger.TestAGatewayThatKnowsNothingDoesNotOutweighALaterOne` does the first over sockets.

@@ -7,17 +7,23 @@
 **Fix.** Ballots carry the replica's mark. Gateways and issuers keep the latest, on disk too, and show it first on every new link. A starting replica that is shown a higher mark than it holds is damaged,
 and the rule for two damaged disks then voids the epochs. Replicas that start together wait for a spender, however long that takes. `docs/protocol/ledger.md` says who must still all forget together.
 
-Spenders that come later count too: see [late-spender-ignored.md](late-spender-ignored.md).
+Spenders that come later count too: see [late-spender-ignored.md](late-spender-ignored.md). That still let one zone, down since the snapshot, vouch for the old disks and spend until another came.
+So replicas now wait for more spenders than any zone has. The wait has no time limit, since any limit would open the hole again.
 
 **What no design can close.** If every machine that saw a spend goes back to before it, the fleet is in a state that it really was in, and must act as it would have then. Voiding at every restart of two replicas would close it,
 and would turn each power cut into an outage of up to an hour.
 
+Short of that, safety trades against waiting. Only the gateway that accepted a token is sure to know of it, so full safety needs every gateway, and one dead gateway would then keep a shard down after a power cut.
+A shard that goes on with some set of spenders can be fooled by that set. It cannot tell a power cut that only one zone has come back from, from old disks and a zone that was away: whatever waits in the second must wait in the first.
+
 **Tried and dropped.**
 - Spenders showed all three marks, and replicas passed them on. At seed 5217 of the simulation, a shard that had lost all three disks then no longer looked new, voided nothing, and accepted a token twice. A shown mark now only sets the damage.
 - Waiting a fixed time for spenders. It fails in the likeliest case, a whole site that comes back with the ledger first.
-- Storing the marks in the controller. It would add a party that must forget, a second later than the gateways' own disks do, and would make a restart wait for the log.
+- Storing the marks in the controller. It would make a restart wait for the log, and would be as late as the reports that feed it. It would show one more case, a restore of the ledger and of most spenders but not of the log. It was not built.
 
-**Tests.** `ledger.TestDisksThatGoBackTogetherAcceptNothingTwice`, in which only a stopped gateway's disk knows. The simulation rolls back any disks that spenders saw further on, and has two more weakened rules.
+**Tests.** `ledger.TestAZoneThatWasAwayDoesNotVouchAlone`, and `ledger.TestDisksThatGoBackTogetherAcceptNothingTwice`, in which only a stopped gateway's disk knows.
+`ledger.TestKnownIssueAFleetThatForgetsTogetherAcceptsATokenTwice` is expected to fail. The simulation rolls back any disks that spenders saw further on, and has two more weakened rules.
 The drill's broken build that keeps spends only in memory had to stop raising its mark too, or the spenders gave it away.
 
-**Costs.** 8 bytes a ballot, and one small synced write a second on each busy gateway and issuer. A shard with two or three starting replicas votes up to 0.4 s later. A new dialect of the ledger's link, which falls back for earlier releases.
+**Costs.** 8 bytes a ballot, and one small synced write a second on each busy gateway and issuer. A shard with two or three starting replicas votes up to 0.4 s later, and only once spenders of two zones run.
+It calls itself ready while no spender has asked, or an operator who starts role by role would wait for good. A new dialect of the ledger's link, which falls back for earlier releases.

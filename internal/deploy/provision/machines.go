@@ -77,7 +77,9 @@ func (c *certifier) config(m topology.Machine) any {
 			DailyQuota: c.topology.DailyQuota, Mirror: follow, Ledger: c.ledgerClient(m),
 		}
 	case mtls.Ledger:
-		return ledger.Config{Config: base, Shard: c.shard(m.Shard), Generation: m.Generation, DigestKeys: c.digestKeys(m), Mirror: follow}
+		return ledger.Config{
+			Config: base, Shard: c.shard(m.Shard), Generation: m.Generation, Vouchers: c.topology.Vouchers(), DigestKeys: c.digestKeys(m), Mirror: follow,
+		}
 	case mtls.Log:
 		return controller.Config{Config: c.log(m, base), Controller: c.policy(follow.TrustRoot)}
 	default:

@@ -234,6 +234,19 @@ func (t *Topology) Replicas(shard uint16) []Machine {
 	return list
 }
 
+// Vouchers is how many gateways and issuers a shard hears from before it trusts disks that started together:
+// more than any one zone has, or a majority if that is fewer. So a zone that was away does not decide alone.
+func (t *Topology) Vouchers() uint16 {
+	var all, most uint16
+	inZone := map[string]uint16{}
+	for _, m := range slices.Concat(t.With(mtls.Gateway), t.With(mtls.Issuer)) {
+		all++
+		inZone[m.Zone]++
+		most = max(most, inZone[m.Zone])
+	}
+	return min(most, all/2) + 1
+}
+
 // SeatCount is the number of seats that the platforms serve.
 func (t *Topology) SeatCount() (n int) {
 	for _, m := range t.Machines {

@@ -128,3 +128,15 @@ func TestZonesGetEqualSeats(t *testing.T) {
 		}
 	}
 }
+
+func TestNoZoneAloneVouchesForTheLedger(t *testing.T) {
+	for zones, want := range map[string]uint16{"aabbcc": 3, "aabbc": 3, "aabb": 3, "abc": 2, "aa": 2, "aaaaaa": 4, "aaaabbbbcccc": 5} {
+		var fleet Topology
+		for i, zone := range zones {
+			fleet.Machines = append(fleet.Machines, Machine{Role: []mtls.Role{mtls.Gateway, mtls.Issuer}[i%2], Zone: string(zone)})
+		}
+		if got := fleet.Vouchers(); got != want {
+			t.Errorf("%s: got %d, want %d", zones, got, want)
+		}
+	}
+}

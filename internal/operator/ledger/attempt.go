@@ -2,16 +2,11 @@ package ledger
 
 import (
 	"sync"
-	"time"
 
 	"larchmere.example/blindlot/internal/operator/ledger/core"
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
-
-// splitGrace is how long a spend with one yes and one refusal waits for the
-// deciding vote, which may be that of a replica that has just been paused.
-const splitGrace = 20 * time.Millisecond
 
 var (
 	errSpent      = problem.New(problem.TokenSpent, "this token has been used")
@@ -27,24 +22,33 @@ type attempt struct {
 
 	mu    sync.Mutex
 	tally core.Tally
+	// next is the replica to ask once the first has said yes, or nil.
+	next *remote
 	// done is nil once it has been called.
 	done func(*link.Batch, error)
 }
 
+// ask has a replica vote, if only by silence. b is not nil.
+func (a *attempt) ask(b *link.Batch, r *remote) {
+	if !r.ask(b, a) {
+		a.vote(b, r.index, core.Silent, core.Runs{})
+	}
+}
+
+// vote counts a vote. Only a yes can leave an attempt with a next replica undecided, and that comes with a batch.
 func (a *attempt) vote(b *link.Batch, replica int, v core.Verdict, runs core.Runs) {
 	a.mu.Lock()
-	t := &a.tally
-	if t.Add(replica, v, runs); t.Decided() {
+	a.tally.Add(replica, v, runs)
+	next := a.next
+	a.next = nil
+	if a.tally.Decided() {
 		a.endAndUnlock(b)
 		return
 	}
-	if t.Count(core.Yes) > 0 && t.Count(core.Spent)+t.Count(core.Closed) > 0 {
-		time.AfterFunc(splitGrace, func() {
-			a.mu.Lock()
-			a.endAndUnlock(nil)
-		})
-	}
 	a.mu.Unlock()
+	if next != nil {
+		a.ask(b, next)
+	}
 }
 
 // open reports whether the attempt has yet to end.

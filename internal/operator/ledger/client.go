@@ -237,22 +237,29 @@ func (s *shard) ask(b *link.Batch, a *attempt) {
 		b = new(link.Batch)
 		defer b.Flush()
 	}
-	var room [core.Replicas]bool
-	rationed, usable := false, 0
-	for i, r := range s.remotes {
-		if room[i] = r.hasRoom(); !room[i] {
+	usable, rationed := make([]*remote, 0, core.Replicas), false
+	for _, r := range s.remotes {
+		switch {
+		case !r.hasRoom():
 			rationed = true
-		} else if r.voting.Load() {
-			usable++
+		case r.voting.Load():
+			usable = append(usable, r)
+			continue
 		}
+		a.tally.Add(r.index, core.Silent, core.Runs{})
 	}
-	if rationed && usable < 2 {
+	switch {
+	case len(usable) < 2 && rationed:
 		a.done(b, errFull)
-		return
-	}
-	for i, r := range s.remotes {
-		if !room[i] || !r.ask(b, a) {
-			a.vote(b, r.index, core.Silent, core.Runs{})
+	case len(usable) < 2:
+		a.done(b, ErrNotTried)
+	case len(usable) == 2:
+		// Two gateways with copies of one question could each win one of the two votes. So all ask in the same order.
+		a.next = usable[1]
+		a.ask(b, usable[0])
+	default:
+		for _, r := range usable {
+			a.ask(b, r)
 		}
 	}
 }

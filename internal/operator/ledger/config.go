@@ -1,6 +1,6 @@
 // Package ledger says yes to a token at most once.
 //
-// A shard is three replicas with no leader. A Client asks all three at once, each
+// A shard is three replicas with no leader. A Client asks all three at once, or two in turn. Each
 // says yes to a digest once and only after it is on disk, and two yeses accept
 // the spend. A replica sees keyed digests and which gateway or issuer sent them:
 // never a token, an account or a question.
@@ -31,7 +31,9 @@ type Config struct {
 	// Shard lists this replica, by its name, and its two peers.
 	Shard Shard `json:"shard"`
 	// Generation is raised for each machine that replaces this replica.
-	Generation uint16        `json:"generation"`
+	Generation uint16 `json:"generation"`
+	// Vouchers is how many gateways and issuers must have shown their marks before the replica trusts its disk: 1, unless it is set.
+	Vouchers   uint16        `json:"vouchers,omitempty"`
 	DigestKeys []DigestKey   `json:"digest_keys"`
 	Mirror     mirror.Config `json:"mirror"`
 }

@@ -11,19 +11,18 @@ import (
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
-// exchange serves one binary message, of at most limit bytes, with another. It tells the caller its keys.
-func exchange(limit int64, keys func() keyChecks, answer func(context.Context, mtls.Peer, []byte) ([]byte, error)) http.Handler {
+// exchange serves one binary message, of at most limit bytes, with another, to which answer may add header fields.
+func exchange(limit int64, answer func(context.Context, mtls.Peer, []byte, http.Header) ([]byte, error)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, err := readBody(r.Body, r.ContentLength, limit)
 		if err == nil {
-			body, err = answer(r.Context(), mtls.Caller(r), body)
+			body, err = answer(r.Context(), mtls.Caller(r), body, w.Header())
 		}
 		if err != nil {
 			problem.Write(w, err)
 			return
 		}
 		w.Header().Set("Content-Type", "application/octet-stream")
-		w.Header().Set(keysField, keys().String())
 		w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 		_, _ = w.Write(body) // a lost reply is the caller's to notice
 	})

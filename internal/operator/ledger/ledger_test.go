@@ -230,6 +230,22 @@ func TestAStartingReplicaWaitsForBothPeers(t *testing.T) {
 	r.must(r.gateway.Spend(t.Context(), first, token))
 }
 
+func TestReplicasRestartByPlanWhileTheThirdIsDead(t *testing.T) {
+	r := start(t, 1)
+	a, b, c := r.replicas[0], r.replicas[1], r.replicas[2]
+	tokens := r.spend(first, 30)
+	a.Stop()
+	for _, replica := range []*ledgertest.Replica{b, c, b} {
+		replica.Leave()
+		r.restart(replica)
+		tokens = append(tokens, r.spend(first, 5)...)
+	}
+	r.restart(a)
+	c.Stop()
+	r.spend(first, 1)
+	r.refuses(r.gateway, first, problem.TokenSpent, tokens...)
+}
+
 func TestTwoDamagedDisksVoidTheEpoch(t *testing.T) {
 	r := start(t, 1)
 	a, b, c := r.replicas[0], r.replicas[1], r.replicas[2]

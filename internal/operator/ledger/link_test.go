@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"larchmere.example/blindlot/internal/operator/ledger"
 	"larchmere.example/blindlot/internal/operator/ledger/core"
@@ -134,4 +135,93 @@ func TestABadMessageEndsOnlyItsLink(t *testing.T) {
 	}
 	r.replicas[1].Stop()
 	r.spend(first, 1)
+}
+
+// farFrom returns a gateway that reaches some replicas through valves.
+func (r *rig) farFrom(replicas ...int) (gateway *ledger.Client, valves []*valve) {
+	cfg := ledger.ClientConfig{Shards: slices.Clone(r.Client.Shards), DigestKeys: r.Client.DigestKeys}
+	for _, i := range replicas {
+		v := r.valve(cfg.Shards[0].Replicas[i].Addr)
+		cfg.Shards[0].Replicas[i].Addr, valves = v.addr, append(valves, v)
+	}
+	return r.connect(mtls.Gateway, cfg), valves
+}
+
+// race has gateways spend one fresh token, while some valves open late and others later still.
+// It returns how many are told that the token is spent.
+func (r *rig) race(gateways []*ledger.Client, late, later []*valve) (refused int) {
+	for _, r.gateway = range gateways {
+		r.spend(first, 3)
+	}
+	for _, v := range slices.Concat(late, later) {
+		v.Lock()
+	}
+	token, results := newToken(), make(chan error, len(gateways))
+	for _, gateway := range gateways {
+		gateway.Start(nil, first, token, func(_ *link.Batch, err error) { results <- err })
+	}
+	for _, valves := range [][]*valve{late, later} {
+		time.Sleep(100 * time.Millisecond)
+		for _, v := range valves {
+			v.Unlock()
+		}
+	}
+	for range gateways {
+		if errors.Is(<-results, problem.TokenSpent) {
+			refused++
+		}
+	}
+	return refused
+}
+
+// Each gateway is far from another replica, so that without an order each would win one of the two votes.
+func TestOneOfTwoCopiesWinsWhileAReplicaIsDown(t *testing.T) {
+	r := start(t, 1)
+	r.replicas[2].Stop()
+	one, toFirst := r.farFrom(0)
+	other, toSecond := r.farFrom(1)
+	if r.race([]*ledger.Client{one, other}, slices.Concat(toFirst, toSecond), nil) == 2 {
+		t.Error("the token was burnt")
+	}
+}
+
+func TestASplitVoteWaitsForTheThirdReplica(t *testing.T) {
+	r := start(t, 1)
+	one, far := r.farFrom(0, 2)
+	other, farToo := r.farFrom(1, 2)
+	// On a starved machine the gateways may not agree on which replicas vote, so one race that has a winner is enough.
+	for range 5 {
+		if r.race([]*ledger.Client{one, other}, []*valve{far[0], farToo[0]}, []*valve{far[1], farToo[1]}) < 2 {
+			return
+		}
+	}
+	t.Error("every token was burnt")
+}
+
+// journal/bugs/hedges-burn-a-token.md says why this and the next are left.
+func TestKnownIssueASpendThatIsAnsweredVeryLateLosesItsToken(t *testing.T) {
+	r := start(t, 1)
+	r.replicas[2].Stop()
+	gateway, valves := r.farFrom(0)
+	r.gateway = gateway
+	r.eventually("showed the known issue", func() bool {
+		r.spend(first, 1)
+		valves[0].Lock()
+		defer valves[0].Unlock()
+		err := gateway.Spend(t.Context(), first, newToken())
+		return err != nil && !errors.Is(err, ledger.ErrNotTried)
+	})
+	t.Skip("expected to fail: the spend was given up with its token on the way to a replica")
+}
+
+func TestKnownIssueThreeCopiesCanEachWinOneVote(t *testing.T) {
+	r := start(t, 1)
+	var gateways []*ledger.Client
+	var valves []*valve
+	for near := range core.Replicas {
+		gateway, far := r.farFrom((near+1)%core.Replicas, (near+2)%core.Replicas)
+		gateways, valves = append(gateways, gateway), append(valves, far...)
+	}
+	r.eventually("showed the known issue", func() bool { return r.race(gateways, valves, nil) == len(gateways) })
+	t.Skip("expected to fail: three gateways were each told that a fresh token is spent")
 }

@@ -22,7 +22,7 @@ const (
 	marksFile = "ledger-marks"
 	// saveMarksEvery bounds what a spender that crashes forgets.
 	saveMarksEvery = time.Second
-	// showGrace is how long a starting replica waits for other spenders once one has come. Each dials every watchInterval.
+	// showGrace is how long a starting replica waits for other spenders once enough have come. Each dials every watchInterval.
 	showGrace = 3 * watchInterval
 )
 

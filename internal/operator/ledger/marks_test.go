@@ -13,6 +13,7 @@ import (
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/testkit/ledgertest"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -28,26 +29,8 @@ func (r *rig) openGateway(dataDir config.Path) {
 func TestAGatewayThatKnowsNothingDoesNotOutweighALaterOne(t *testing.T) {
 	r := start(t, 1)
 	knowing := config.Path(t.TempDir())
-	r.gateway.Close()
-	r.openGateway(knowing)
-	r.spend(first, 1)
-	var restores []func()
-	for _, replica := range r.replicas {
-		replica.Stop()
-	}
-	for _, replica := range r.replicas {
-		restores = append(restores, r.copyDisk(replica))
-	}
-	r.restart(r.replicas[:]...)
-	tokens := r.spend(first, 30)
-	r.gateway.Close()
-	for _, restore := range restores {
-		restore()
-	}
+	tokens := r.forgetSpends(knowing, 1)
 	r.openGateway(config.Path(t.TempDir()))
-	for _, replica := range r.replicas {
-		replica.Start()
-	}
 	r.spend(first, 60) // which takes the marks past those that were lost
 	r.gateway.Close()
 	r.openGateway(knowing)
@@ -80,14 +63,83 @@ func TestDisksThatGoBackTogetherAcceptNothingTwice(t *testing.T) {
 	}
 	for range 20 {
 		time.Sleep(25 * time.Millisecond)
-		if a.Readiness() == nil || b.Readiness() == nil {
+		if r.votes(a) || r.votes(b) {
 			t.Fatal("a replica votes before it has heard from a spender")
 		}
 	}
-	r.eventually("named what it waits for", func() bool { return strings.Contains(a.Readiness().Error(), "a gateway or an issuer") })
+	a.Await() // as does an operator who starts gateways only once the ledger is ready
+	if r.votes(a) {
+		t.Fatal("a replica votes before it has heard from a spender")
+	}
 	startGateway()
 	r.refuses(r.gateway, first, problem.TokenExpired, tokens...)
 	r.spend(second, 1)
+}
+
+func (r *rig) votes(replica *ledgertest.Replica) bool {
+	endpoint := serve.Endpoint{Name: replica.Config.Name, Addr: replica.Config.Listen}
+	return ledger.AllVote(r.Context(), r.party.Identity(mtls.Operator, "operator"), []serve.Endpoint{endpoint}) == nil
+}
+
+// forgetSpends spends tokens through a gateway with that data folder, stops it, and starts all three replicas on disks from before.
+func (r *rig) forgetSpends(dataDir config.Path, vouchers uint16) (tokens [][32]byte) {
+	r.gateway.Close()
+	r.openGateway(dataDir)
+	r.spend(first, 1)
+	var restores []func()
+	for _, replica := range r.replicas {
+		replica.Stop()
+	}
+	for _, replica := range r.replicas {
+		restores = append(restores, r.copyDisk(replica))
+	}
+	r.restart(r.replicas[:]...)
+	tokens = r.spend(first, 30)
+	r.gateway.Close()
+	for _, restore := range restores {
+		restore()
+	}
+	for _, replica := range r.replicas {
+		replica.Config.Vouchers = vouchers
+		replica.Start()
+	}
+	return tokens
+}
+
+func TestAZoneThatWasAwayDoesNotVouchAlone(t *testing.T) {
+	r := start(t, 1)
+	knowing := config.Path(t.TempDir())
+	tokens := r.forgetSpends(knowing, 3)
+	away := r.connect(mtls.Gateway, r.Client)
+	r.connect(mtls.Gateway, r.Client) // the same machine, which counts once
+	r.connect(mtls.Issuer, r.Client)
+	r.eventually("named what it waits for", func() bool {
+		err := r.replicas[0].Readiness()
+		return r.votes(r.replicas[0]) || err != nil && strings.Contains(err.Error(), "2 of the 3 needed")
+	})
+	for _, token := range tokens {
+		time.Sleep(30 * time.Millisecond)
+		if err := away.Spend(t.Context(), first, token); !errors.Is(err, ledger.ErrNotTried) {
+			t.Fatalf("before a gateway that knows has come: %v", err)
+		}
+	}
+	r.openGateway(knowing)
+	r.refuses(away, first, problem.TokenExpired, tokens...)
+	r.spend(second, 1)
+}
+
+// journal/bugs/two-ledger-disks-rolled-back.md shows that the shard cannot tell this from a power cut.
+func TestKnownIssueAFleetThatForgetsTogetherAcceptsATokenTwice(t *testing.T) {
+	r := start(t, 1)
+	tokens := r.forgetSpends(config.Path(t.TempDir()), 1)
+	r.openGateway(config.Path(t.TempDir()))
+	r.spend(first, 1)
+	for _, token := range tokens {
+		if r.gateway.Spend(t.Context(), first, token) == nil {
+			t.Skip("expected to fail: a token is accepted twice once the replicas and the spenders that vouch for them have all forgotten it")
+		}
+	}
+	t.Fatal("the known issue did not show")
 }
 
 func TestOneReplicaRestartsWithNoSpender(t *testing.T) {

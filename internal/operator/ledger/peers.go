@@ -25,7 +25,7 @@ const (
 	peerTimeout   = 10 * time.Second
 )
 
-func (s *server) servePeer(ctx context.Context, caller mtls.Peer, body []byte) ([]byte, error) {
+func (s *server) servePeer(ctx context.Context, caller mtls.Peer, body []byte, header http.Header) ([]byte, error) {
 	from := s.cfg.Shard.index(caller.Name)
 	if from < 0 || from == s.index {
 		return nil, problem.New(problem.Forbidden, "%s is not a peer of %s", caller.Name, s.cfg.Name)
@@ -42,6 +42,11 @@ func (s *server) servePeer(ctx context.Context, caller mtls.Peer, body []byte) (
 	}
 	if err := s.store.journal.Complete(req, reply); err != nil {
 		return nil, problem.New(problem.LedgerUnavailable, "%v", err)
+	}
+	header.Set(keysField, s.store.pins().String())
+	if reply.Handover {
+		header.Set(handoverField, "1")
+		s.noteHandover(req, reply)
 	}
 	body = reply.Append(nil)
 	s.noteCopy(len(body))
@@ -98,16 +103,8 @@ func (s *server) step(ctx context.Context, client *http.Client, peer int) (core.
 	}
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	header, body, err := post(ctx, client, s.cfg.Shard.Replicas[peer].URL(peerPath), req.Append(nil), core.MaxReplySize)
+	reply, err := s.call(ctx, client, peer, req)
 	if err != nil {
-		return core.Rest, err
-	}
-	if err := s.store.pins().agree(header.Get(keysField)); err != nil {
-		return core.Rest, err
-	}
-	s.noteCopy(len(body))
-	var reply core.Reply
-	if err := reply.Parse(body); err != nil {
 		return core.Rest, err
 	}
 	for {
@@ -115,12 +112,12 @@ func (s *server) step(ctx context.Context, client *http.Client, peer int) (core.
 		s.store.with(func(r *core.Replica) {
 			was := r.Health()
 			wasVoting := r.Voting()
-			progress = r.Receive(peer, &reply)
+			progress = r.Receive(peer, reply)
 			if was != core.Damaged && r.Health() == core.Damaged {
 				s.env.Log.Warn("the disk is older than a peer has seen it; catching up from both peers")
 			}
 			if !wasVoting && r.Voting() {
-				s.env.Log.Info("caught up with both peers; voting")
+				s.env.Log.Info("caught up; voting")
 			}
 		})
 		switch progress {
@@ -134,4 +131,22 @@ func (s *server) step(ctx context.Context, client *http.Client, peer int) (core.
 			return progress, nil
 		}
 	}
+}
+
+// call sends a peer a request, and returns its reply unless it has other digest keys.
+func (s *server) call(ctx context.Context, client *http.Client, peer int, req core.Request) (*core.Reply, error) {
+	header, body, err := post(ctx, client, s.cfg.Shard.Replicas[peer].URL(peerPath), req.Append(nil), core.MaxReplySize)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.store.pins().agree(header.Get(keysField)); err != nil {
+		return nil, err
+	}
+	s.noteCopy(len(body))
+	reply := new(core.Reply)
+	if err := reply.Parse(body); err != nil {
+		return nil, err
+	}
+	reply.Handover = header.Get(handoverField) == "1"
+	return reply, nil
 }

@@ -32,10 +32,15 @@ type server struct {
 	store   *store
 	keys    *keyring
 	metrics metrics
+	loaded  time.Time
 	// behind asks for a fresh manifest.
 	behind chan struct{}
-	// shown says that a spender has come, and recalled that a later one has shown the disk to be old.
-	shown, recalled chan struct{}
+	// vouchers are the spenders that have come, and recalled says that a later one has shown the disk to be old.
+	vouchers vouchers
+	recalled chan struct{}
+	// lastHead is where the heir was first told that the journal ends, and handedOver says that it has been given all up to there.
+	lastHead   atomic.Pointer[core.Position]
+	handedOver chan struct{}
 	// bulk says that a large copy is under way.
 	bulk chan struct{}
 	// otherKey says of each peer that its last reply showed another digest key.
@@ -83,7 +88,8 @@ func run(ctx context.Context, cfg Config, env serve.Env, manifests Manifests, al
 	s := &server{
 		cfg: cfg, env: env, index: cfg.Shard.index(cfg.Name),
 		behind: make(chan struct{}, 1), bulk: make(chan struct{}, 1),
-		shown: make(chan struct{}, 1), recalled: make(chan struct{}, 1),
+		recalled: make(chan struct{}, 1), handedOver: make(chan struct{}, 1),
+		vouchers: vouchers{came: map[mtls.Peer]bool{}, enough: make(chan struct{}, 1)},
 	}
 	if s.id, err = mtls.Load(cfg.TLS); err != nil {
 		return err
@@ -94,7 +100,11 @@ func run(ctx context.Context, cfg Config, env serve.Env, manifests Manifests, al
 	if s.keys, err = openKeyring(cfg.DigestKeys); err != nil {
 		return err
 	}
-	serve.FollowConfig(env, func(next Config) { s.keys.files.Store(&next.DigestKeys) })
+	s.vouchers.require(cfg.Vouchers)
+	serve.FollowConfig(env, func(next Config) {
+		s.keys.files.Store(&next.DigestKeys)
+		s.vouchers.require(next.Vouchers)
+	})
 	began := time.Now()
 	if s.store, err = openStore(cfg, s.keys.keys().checks(), env.Log); err != nil {
 		return err
@@ -102,10 +112,12 @@ func run(ctx context.Context, cfg Config, env serve.Env, manifests Manifests, al
 	defer func() { err = errors.Join(err, s.store.close()) }()
 	env.Log.Info("journal loaded", "took", time.Since(began).String())
 	env.Needs("ledger epochs", func() error { return s.keys.covers(openEpochs(manifests)) })
+	s.loaded = time.Now()
 	s.observe()
 
-	// The disk outlives the listener, whose last requests wait for it.
-	ctx, stop := context.WithCancel(ctx)
+	// The listener outlives the order to stop by a handover, and the disk outlives the listener, whose last requests wait for it.
+	wanted := ctx
+	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	disk, stopDisk := context.WithCancel(context.WithoutCancel(ctx))
 	var g errgroup.Group
@@ -115,13 +127,14 @@ func run(ctx context.Context, cfg Config, env serve.Env, manifests Manifests, al
 			return job()
 		})
 	}
+	start(func() error { s.awaitStop(ctx, wanted); return nil })
 	start(func() error { return s.store.commit(disk) })
 	start(func() error { return s.store.tidy(ctx) })
 	start(func() error { return s.store.scrub(ctx, env.Log) })
 	start(func() error { return s.store.freeClosed(ctx) })
 	start(func() error { return s.follow(ctx, manifests) })
 	start(func() error { s.keys.follow(ctx, manifests, env.Log, s.store.pin); return nil })
-	g.Go(func() error { s.afterGrace(ctx, s.shown, (*core.Replica).Vouch); return nil })
+	g.Go(func() error { s.afterGrace(ctx, s.vouchers.enough, (*core.Replica).Vouch); return nil })
 	g.Go(func() error { s.afterGrace(ctx, s.recalled, (*core.Replica).Rejoin); return nil })
 	if alone {
 		start(func() error { return s.scaleProcessors(ctx) })
@@ -142,7 +155,7 @@ func run(ctx context.Context, cfg Config, env serve.Env, manifests Manifests, al
 
 func (s *server) handler() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("POST "+peerPath, mtls.Allow(exchange(core.MaxRequestSize, s.store.pins, s.servePeer), mtls.Ledger))
+	mux.Handle("POST "+peerPath, mtls.Allow(exchange(core.MaxRequestSize, s.servePeer), mtls.Ledger))
 	mux.Handle("GET "+StatusPath, mtls.Allow(http.HandlerFunc(s.serveStatus), mtls.Operator))
 	return mux
 }

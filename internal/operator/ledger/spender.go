@@ -17,6 +17,7 @@ const maxHeld = 1024
 // A spender is a replica's link from one gateway or issuer.
 type spender struct {
 	link *link.Link
+	peer mtls.Peer
 	kind core.Kind
 	// marked says that the link is a markedLink.
 	marked bool
@@ -45,7 +46,7 @@ func (s *server) serveSpender(ctx context.Context, conn *tls.Conn) {
 		conn.Close()
 		return
 	}
-	p := &spender{kind: kind, marked: conn.ConnectionState().NegotiatedProtocol == markedLink}
+	p := &spender{peer: caller, kind: kind, marked: conn.ConnectionState().NegotiatedProtocol == markedLink}
 	var refused error
 	p.link = link.New(conn, link.Options{Notice: func(b *link.Batch, data []byte) {
 		// Nothing is answered after a message that was not, or votes would meet
@@ -65,7 +66,7 @@ func (s *server) serveSpender(ctx context.Context, conn *tls.Conn) {
 func (s *server) vote(b *link.Batch, p *spender, data []byte) (err error) {
 	if !p.greeted {
 		p.greeted = true
-		offer(s.shown, struct{}{}) // A spender of an earlier release has no marks to wait for.
+		defer s.vouchers.add(p.peer) // A spender of an earlier release has no marks to wait for.
 		if p.marked {
 			return s.show(data)
 		}

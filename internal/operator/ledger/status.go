@@ -6,11 +6,15 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"larchmere.example/blindlot/internal/operator/ledger/core"
 )
+
+// unaskedTime is how long a replica that lacks only the spenders' word waits for the first before it calls itself ready.
+const unaskedTime = 3 * time.Second
 
 // Status is what a replica tells an operator.
 type Status struct {
@@ -75,13 +79,17 @@ func (s *server) ready() error {
 			return fmt.Errorf("%s and this replica have different digest key files", peer.Name)
 		}
 	}
-	var awaitsSpenders bool
-	s.store.with(func(r *core.Replica) { awaitsSpenders = r.AwaitsSpenders() })
+	var awaitsSpenders, awaitsOnlySpenders bool
+	s.store.with(func(r *core.Replica) { awaitsSpenders, awaitsOnlySpenders = r.AwaitsSpenders(), r.AwaitsOnlySpenders() })
+	came, needed := s.vouchers.count()
 	switch {
 	case s.store.hung():
 		return errors.New("a write to the disk has hung")
-	case len(status.WaitingFor) > 0 && awaitsSpenders:
-		return fmt.Errorf("waiting to copy %s, and to hear from a gateway or an issuer", strings.Join(status.WaitingFor, " and "))
+	case awaitsOnlySpenders && came == 0 && time.Since(s.loaded) > unaskedTime:
+		return nil // Whoever starts gateways and issuers only once the ledger is ready would otherwise wait for good.
+	case len(status.WaitingFor) > 0 && awaitsSpenders && came < needed:
+		return fmt.Errorf("waiting to copy %s, and to hear from a gateway or an issuer: %d of the %d needed have come",
+			strings.Join(status.WaitingFor, " and "), came, needed)
 	case len(status.WaitingFor) > 0:
 		return fmt.Errorf("waiting to copy %s", strings.Join(status.WaitingFor, " and "))
 	case !status.Voting:

@@ -62,7 +62,7 @@ type Replica struct {
 
 	t     testing.TB
 	env   serve.Env
-	stop  context.CancelFunc
+	stop  context.CancelCauseFunc
 	ended chan error
 }
 
@@ -107,7 +107,7 @@ func Start(t testing.TB, party *mtlstest.Party, shards int, manifests ledger.Man
 
 // Start starts a stopped replica.
 func (r *Replica) Start() {
-	ctx, stop := context.WithCancel(context.Background())
+	ctx, stop := context.WithCancelCause(context.Background())
 	env, ended := serve.NewEnv(r.Config.Name), make(chan error, 1)
 	env.Log = slog.New(slog.NewTextHandler(r.t.Output(), nil)).With("server", r.Config.Name)
 	r.env, r.stop, r.ended = env, stop, ended
@@ -133,17 +133,22 @@ func (r *Replica) Await() {
 // Wait returns the error with which the replica ends.
 func (r *Replica) Wait() error {
 	err := <-r.ended
-	r.stop()
+	r.stop(nil)
 	r.ended = nil
 	return err
 }
 
-// Stop stops the replica, if it runs.
-func (r *Replica) Stop() {
+// Stop stops the replica, if it runs, with no word to its peers.
+func (r *Replica) Stop() { r.end(ledger.ErrAbrupt) }
+
+// Leave stops the replica by plan, as SIGTERM does.
+func (r *Replica) Leave() { r.end(nil) }
+
+func (r *Replica) end(cause error) {
 	if r.ended == nil {
 		return
 	}
-	r.stop()
+	r.stop(cause)
 	if err := r.Wait(); err != nil {
 		r.t.Errorf("%s: %v", r.Config.Name, err)
 	}

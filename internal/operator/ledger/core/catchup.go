@@ -27,8 +27,14 @@ type peer struct {
 	health Health
 	until  Position
 	heads  []Position
-	// copied says that we hold the peer's journal up to until.
-	copied bool
+	// copied says that we hold the peer's journal up to until. copiedOnce stays set when the peer must be asked anew.
+	copied, copiedOnce bool
+	// heir says that the peer holds all that our last run did.
+	heir bool
+	// passedOver says that we vote without having been announced to the peer, and so do not yet pair with it.
+	passedOver bool
+
+	handover handover
 }
 
 // Health returns what the replica knows of its disk.
@@ -60,13 +66,14 @@ func (r *Replica) Ask(to int) (Request, bool) {
 	p := &r.peers[to]
 	req := Request{ID: r.random(), Step: p.next, Run: r.Run(), Generation: r.config.Generation}
 	switch {
-	case r.voting:
+	case r.voting && !p.passedOver:
 		req.Step = Copy
+	case r.voting:
 	case p.copied, r.recalled:
 		return req, false
-	case p.next == Announce && !r.both(func(p *peer) bool { return p.heard }):
+	case p.next == Announce && !p.heir && !r.both(func(p *peer) bool { return p.heard }):
 		// Both peers store a new generation before either accepts the run. Else
-		// one could lose its disk and take the old machine back unopposed.
+		// one could lose its disk and take the old machine back unopposed. A generation that has an heir has voted.
 		return req, false
 	}
 	req.Challenge, req.From, req.Until = p.answer, r.state.Copied[to], p.until
@@ -115,10 +122,10 @@ func (r *Replica) Receive(from int, reply *Reply) Progress {
 		p.next = Hello
 		return Rest
 	case req.Step == Hello:
-		p.heard, p.next, p.answer = true, Announce, reply.Challenge
+		p.heard, p.next, p.answer, p.heir = true, Announce, reply.Challenge, reply.Handover
 		return AskAgain
 	case req.Step == Announce:
-		r.runs[from] = reply.Run
+		r.runs[from], p.heir, p.passedOver = reply.Run, reply.Handover, false
 		for _, size := range reply.Sizes {
 			if int(size.Held) > 2*r.Held(size.Epoch) {
 				r.set(size.Epoch).Reserve(int(size.Held))
@@ -131,13 +138,15 @@ func (r *Replica) Receive(from int, reply *Reply) Progress {
 		r.state.Copied[from], r.dirty = reply.Next, true
 	}
 	switch {
+	case r.voting && reply.Handover && reply.Run == r.runs[from]:
+		return p.inherit(reply)
 	case r.voting:
 		return p.trail(reply)
 	case reply.Run != p.run:
 		// The peer restarted, perhaps without what we were promised.
 		p.next = Hello
 	case reply.Done:
-		p.copied = true
+		p.copied, p.copiedOnce = true, true
 		r.tryVoting()
 		if !p.copied {
 			return Rest
@@ -246,6 +255,14 @@ func (r *Replica) tryVoting() {
 		}
 	}
 	if r.both(func(p *peer) bool { return p.copied }) && !r.InDoubt() {
+		r.startVoting()
+	} else if r.succeeds() {
+		for i := range r.peers {
+			if p := &r.peers[i]; i != r.config.Index && !p.copied {
+				*p = peer{challenge: p.challenge, passedOver: true}
+			}
+		}
+		r.together = true // so that it heeds the spenders that come later
 		r.startVoting()
 	}
 }

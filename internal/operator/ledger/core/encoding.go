@@ -120,7 +120,7 @@ func (r *Reply) Append(b []byte) []byte {
 // Parse decodes a reply into r.
 func (r *Reply) Parse(data []byte) error {
 	d := message(data)
-	*r = Reply{d.u64(), RunID(d.u64()), d.u16(), Health(d.below(uint8(healths))), d.bool(), d.u64(), d.sizes(),
+	*r = Reply{d.u64(), RunID(d.u64()), d.u16(), Health(d.below(uint8(healths))), d.bool(), d.u64(), d.sizes(), false,
 		Extract{Facts: d.facts(), Head: d.position(), Next: d.position(), Done: d.bool(), Batches: d.batches(nil)}}
 	return d.end("reply")
 }

@@ -61,7 +61,7 @@ func FuzzRequest(f *testing.F) {
 }
 
 func FuzzReply(f *testing.F) {
-	fuzz(f, &Reply{1, 2, 3, Damaged, true, 4, []Size{{Epoch{Quota, 1}, 2}}, Extract{someFacts, Position{5, 6, 7}, someBatches, Position{8, 9, 10}, true}})
+	fuzz(f, &Reply{1, 2, 3, Damaged, true, 4, []Size{{Epoch{Quota, 1}, 2}}, false, Extract{someFacts, Position{5, 6, 7}, someBatches, Position{8, 9, 10}, true}})
 }
 
 func FuzzCommit(f *testing.F) {

@@ -27,8 +27,9 @@ type Replica struct {
 	sets   map[Epoch]*digestset.Set
 	closed []*digestset.Set
 
-	// voting stays false until both peers have been copied in this run.
+	// voting stays false until both peers, or the last run's heir, have been copied in this run.
 	voting bool
+	leave  leave
 	runs   Runs
 	peers  [Replicas]peer
 	// unused says that the run began on a disk that was created and has never voted. vouched is set by Vouch.

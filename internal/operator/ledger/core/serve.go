@@ -52,6 +52,9 @@ type Reply struct {
 	Challenge uint64
 	// Sizes come with a granted announcement, so that the asker can make room once.
 	Sizes []Size
+	// Handover says, with a copy, that the asker is this run's heir, and with another step, that this replica is the heir
+	// of the asker's last run. It travels beside the encoded reply, where earlier releases do not look.
+	Handover bool
 	Extract
 }
 
@@ -104,6 +107,7 @@ func (r *Replica) Serve(from int, req Request) (*Reply, Ticket) {
 			reply.Granted = true
 		}
 	}
+	reply.Handover = reply.Granted && r.handsOver(from, req)
 	return reply, r.ticket()
 }
 

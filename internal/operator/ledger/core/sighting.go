@@ -38,7 +38,7 @@ func (r *Replica) Show(seen Sighting) (recalled bool) {
 // Rejoin has a recalled replica go through its start again.
 func (r *Replica) Rejoin() { r.recalled = false }
 
-// Vouch says that the spenders in reach have shown their marks.
+// Vouch says that enough spenders have shown their marks.
 func (r *Replica) Vouch() {
 	r.vouched = true
 	if !r.voting {
@@ -49,4 +49,9 @@ func (r *Replica) Vouch() {
 // AwaitsSpenders reports whether the replica cannot yet tell that its disk is not old.
 func (r *Replica) AwaitsSpenders() bool {
 	return !r.voting && !r.state.Damaged && !r.vouched && !r.unused
+}
+
+// AwaitsOnlySpenders reports whether both peers have been copied meanwhile.
+func (r *Replica) AwaitsOnlySpenders() bool {
+	return r.AwaitsSpenders() && r.both(func(p *peer) bool { return p.copiedOnce })
 }

@@ -67,6 +67,11 @@ type Position struct {
 	Offset  uint32
 }
 
+// Before reports whether p comes before another position of the same journal.
+func (p Position) Before(other Position) bool {
+	return cmp.Or(cmp.Compare(p.Segment, other.Segment), cmp.Compare(p.Offset, other.Offset)) < 0
+}
+
 // Facts are what replicas pass on to each other. They only grow.
 type Facts struct {
 	Floors Floors

@@ -1,7 +1,6 @@
 package journal
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -17,7 +16,7 @@ func (j *Journal) Complete(req core.Request, reply *core.Reply) error {
 	reply.Extract = core.Extract{Facts: j.state.Facts, Head: j.head}
 	last := j.last().Segment
 	// A repair has moved what the peer was promised, and the peer must copy on to where that is now.
-	if cmp.Or(cmp.Compare(req.Until.Segment, j.mended.Segment), cmp.Compare(req.Until.Offset, j.mended.Offset)) < 0 {
+	if req.Until.Before(j.mended) {
 		req.Until = j.mended
 	}
 	j.mu.Unlock()

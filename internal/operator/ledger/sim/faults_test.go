@@ -10,7 +10,7 @@ import (
 var faults = []func(*world, int){
 	(*world).crash, (*world).powerLoss, (*world).blackout, (*world).failingDisk,
 	(*world).emptyDisk, (*world).oldDisk, (*world).corruptDisk, (*world).replace, (*world).cut, (*world).rotate,
-	(*world).rot, (*world).createAgain, (*world).lateReplica, (*world).twoOldDisks,
+	(*world).rot, (*world).createAgain, (*world).lateReplica, (*world).twoOldDisks, (*world).leave,
 }
 
 type snapshot struct {
@@ -72,6 +72,23 @@ func (w *world) crash(i int) {
 	}
 	w.story("%d: replica %d, generation %d, crashes", w.now, i, m.generation)
 	m.kill()
+}
+
+// leave stops a replica by plan, whether or not its handover ends in time. Its next run often cannot reach the other peer.
+func (w *world) leave(i int) {
+	p := w.machines[i].process
+	if p == nil {
+		return
+	}
+	heir := (i + 1 + w.IntN(2)) % core.Replicas
+	w.story("%d: replica %d leaves all to %d", w.now, i, heir)
+	p.replica.Leave(heir)
+	p.after(1+w.IntN(pick(w, 20, 60)), func() {
+		w.cutUntil[i][pick(w, core.Replicas-i-heir, core.Replicas-i-heir, heir)] = w.now + w.IntN(150)
+		if p.kill(); w.chance(0.3) {
+			w.oldDisk(i)
+		}
+	})
 }
 
 func (w *world) powerLoss(i int) {

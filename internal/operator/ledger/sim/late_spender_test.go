@@ -9,23 +9,12 @@ import (
 // lateSpender puts replica 0 back to a snapshot while replica 2 is down, and does to replica 1 what harm says.
 // Spenders that know nothing let the shard vote, and spend new tokens. Only then does one come that knows.
 func (w *world) lateSpender(harm func(m *machine, old *disk), knowsBoth bool) {
-	run := func(ticks int, each func()) {
-		for range ticks {
-			each()
-			w.tick()
-		}
-	}
 	idle, fresh := func() {}, func() { w.spend(w.newSpend(core.Tokens), -1) }
 	voting := func() {
-		for _, m := range w.machines {
-			for deadline := w.now + 20000; m.process == nil || !m.process.replica.Voting(); w.tick() {
-				if w.now > deadline {
-					w.fail("stuck: replica %d does not vote", m.index)
-					return
-				}
-			}
+		if !w.vote(w.machines[:]...) {
+			w.fail("stuck: the shard does not vote")
 		}
-		run(320, idle) // the first spenders have all come
+		w.pass(320, idle) // the first spenders have all come
 	}
 	w.begin()
 	voting()
@@ -33,8 +22,8 @@ func (w *world) lateSpender(harm func(m *machine, old *disk), knowsBoth bool) {
 	a, b, c := w.machines[0], w.machines[1], w.machines[2]
 	c.retire()
 	oldA, oldB := a.disk.afterPowerLoss(), b.disk.afterPowerLoss()
-	run(20, fresh)
-	run(200, idle)
+	w.pass(20, fresh)
+	w.pass(200, idle)
 	known := w.seen
 	a.kill()
 	b.kill()
@@ -42,16 +31,16 @@ func (w *world) lateSpender(harm func(m *machine, old *disk), knowsBoth bool) {
 	harm(b, oldB)
 	c.start()
 	voting()
-	run(pick(w, 0, 60), fresh) // which takes the marks past those that were lost
+	w.pass(pick(w, 0, 60), fresh) // which takes the marks past those that were lost
 	for i, m := range w.machines {
 		w.after(1+w.IntN(graceTicks-1), func() { m.process.show(known[i]) })
 	}
 	if !knowsBoth {
 		// Replicas 1 and 2 go on voting, so tokens are safe only once one of them has copied the voiding.
 		known[1] = core.Sighting{}
-		run(5000, idle)
+		w.pass(5000, idle)
 	}
-	run(graceTicks, idle)
+	w.pass(graceTicks, idle)
 	w.settle()
 }
 

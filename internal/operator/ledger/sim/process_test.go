@@ -270,22 +270,23 @@ func (p *process) ask(peer int) {
 	request, asker := req.Append(nil), p.machine
 	if req.Step == core.Announce {
 		p.w.echoes = append(p.w.echoes, func() {
-			p.w.sendTo(peer, 0.5, func(server *process) { server.serve(asker.index, request, func([]byte) {}) })
+			p.w.sendTo(peer, 0.5, func(server *process) { server.serve(asker.index, request, func([]byte, bool) {}) })
 		})
 	}
 	p.w.sendTo(peer, p.w.weather.stale, func(server *process) {
-		server.serve(asker.index, request, func(data []byte) {
+		server.serve(asker.index, request, func(data []byte, handover bool) {
 			// Even a later run on the machine may get it.
 			if q := asker.process; q != nil {
 				reply := new(core.Reply)
 				q.w.must(reply.Parse(data))
+				reply.Handover = handover
 				q.receive(peer, reply, q == p && reply.ID == req.ID)
 			}
 		})
 	})
 }
 
-func (p *process) serve(from int, request []byte, deliver func([]byte)) {
+func (p *process) serve(from int, request []byte, deliver func([]byte, bool)) {
 	var req core.Request
 	p.w.must(req.Parse(request))
 	reply, ticket := p.replica.Serve(from, req)
@@ -297,7 +298,7 @@ func (p *process) serve(from int, request []byte, deliver func([]byte)) {
 			return
 		}
 		data := reply.Append(nil)
-		p.w.send(func() { deliver(data) })
+		p.w.send(func() { deliver(data, reply.Handover) })
 	})
 	p.commit()
 }

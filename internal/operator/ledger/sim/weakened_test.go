@@ -45,6 +45,9 @@ var weakenings = []struct{ name, file, old, new, want string }{
 	{"a shard may have another key than the log's", "core/vote.go", "bound && check != logged", "bound && check != logged && false", twice},
 	{"a repair drops what a peer was promised", "journal/extract.go", "req.Until = j.mended", "", ""},
 	{"a repair writes nothing again", "journal/mend.go", "r.Rewrite(&m.rewrite)", "true", ""},
+	{"an heir answers for any later run", "core/handover.go", "return h.successor == 0 || h.successor == req.Run", "return true", twice},
+	{"a run has two heirs", "core/handover.go", "!r.leave.begun || !r.voting || from != r.leave.heir || req.Run == 0 {", "r.leave.run = 0; !r.leave.begun || !r.voting {", twice},
+	{"a run votes after it has left", "core/vote.go", "!r.voting || r.leave.begun ||", "!r.voting ||", twice},
 	{"a torn write is damage", "journal/frame.go", `len(bytes.TrimLeft(tail[start:end], "\x00")) == 0`, "false", falseAlarm},
 }
 
