@@ -1,20 +1,25 @@
 package e2e
 
 import (
+	"bytes"
+	"os"
 	"strings"
 	"testing"
 
 	"larchmere.example/blindlot/internal/server/mtls"
 )
 
-func TestReplacingAPublicMachineSaysThatPhonesMustBeTold(t *testing.T) {
+func TestReplacingAPublicMachineNeverTakesItsAddressFromPhones(t *testing.T) {
 	f := prepareFleet(t, 1)
 	for _, c := range []struct {
 		machine, host string
-		want          bool
+		refused       bool
 	}{{"issuer-1", "127.0.0.2", true}, {"relay-1", "127.0.0.2", true}, {"issuer-2", "", false}, {"gateway-1", "127.0.0.2", false}} {
-		if said := succeed(t, "topology", "replace", "--topology", f.Topology(), "--host", c.host, c.machine); strings.Contains(said, "trust root") != c.want {
-			t.Errorf("%+v: %s", c, said)
+		before, _ := os.ReadFile(f.Topology())
+		r := run("topology", "replace", "--topology", f.Topology(), "--host", c.host, c.machine)
+		after, _ := os.ReadFile(f.Topology())
+		if (r.code != 0) != c.refused || bytes.Equal(before, after) != c.refused || strings.Contains(r.stderr, "public_url") != c.refused {
+			t.Errorf("%+v: exit %d: %s", c, r.code, r.stderr)
 		}
 	}
 }

@@ -28,10 +28,11 @@ func init() {
 		name:    "provision machines",
 		usage:   "--topology F --dir D --party P [--renew]",
 		summary: "Make or update the configs and keys of one party's machines",
-		run: func(_ context.Context, args []string) error {
+		run: func(ctx context.Context, args []string) error {
 			fs := newFlags("provision machines")
 			opts := provisionOptions(fs)
 			return runProvision(fs, args, true, func(f provision.Folder, t *topology.Topology, p provision.Party) error {
+				opts.Fleet = askFleet(ctx, f.FirstRoot())
 				return provision.Machines(f, t, p, *opts)
 			})
 		},
@@ -65,13 +66,7 @@ func registerRotation(name, summary string, stage provision.Stage, signing func(
 		key := fs.String("key", "", "tls for the party's TLS authority, or digest for the ledger's digest `key` (default: the log's or the hardware authority's)")
 		rootFile := fs.String("config", "", "a `file` with a trust root whose relays answer, to ask which keys the fleet uses (default: the first trust root)")
 		return runProvision(fs, args, true, func(f provision.Folder, t *topology.Topology, p provision.Party) error {
-			opts := provision.Options{Note: noteProvision, Fleet: func() (provision.InForce, error) {
-				s, err := newestSnapshot(ctx, cmp.Or(*rootFile, f.FirstRoot()))
-				if err != nil {
-					return provision.InForce{}, err
-				}
-				return provision.InForce{Root: *s.Root(), Ledger: s.Manifest().Ledger, DigestChecks: s.Manifest().DigestChecks()}, nil
-			}}
+			opts := provision.Options{Note: noteProvision, Fleet: askFleet(ctx, cmp.Or(*rootFile, f.FirstRoot()))}
 			switch {
 			case *key != "":
 				return provision.Advance(f, t, p, provision.StagedKey(*key), stage, opts)
@@ -81,6 +76,18 @@ func registerRotation(name, summary string, stage provision.Stage, signing func(
 			return signing(f, t, p, opts)
 		})
 	}})
+}
+
+// askFleet returns a way to ask the relays of the trust root in a file.
+func askFleet(ctx context.Context, rootFile string) func() (provision.InForce, error) {
+	return func() (provision.InForce, error) {
+		s, err := newestSnapshot(ctx, rootFile)
+		if err != nil {
+			return provision.InForce{}, err
+		}
+		m, roots := s.Manifest(), s.Lineage()
+		return provision.InForce{Root: *s.Root(), Earlier: roots[:len(roots)-1], Ledger: m.Ledger, DigestChecks: m.DigestChecks()}, nil
+	}
 }
 
 // retireSigningKey gives the relays time to learn of a trust root that has only just been published.

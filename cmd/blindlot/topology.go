@@ -92,10 +92,6 @@ func runTopologyReplace(_ context.Context, args []string) error {
 	if err != nil {
 		return err
 	}
-	old, err := t.Machine(names[0])
-	if err != nil {
-		return err
-	}
 	if err := t.Replace(names[0], *host); err != nil {
 		return err
 	}
@@ -104,9 +100,5 @@ func runTopologyReplace(_ context.Context, args []string) error {
 	}
 	fmt.Printf("Provision again, and start %s on an empty data folder, without \"create\".\n", names[0])
 	fmt.Println("Then copy every machine's folder to it. Each server follows the move, and refuses the old machine.")
-	if m, _ := t.Machine(old.Name); (m.Role == mtls.Relay || m.Role == mtls.Issuer) && !m.Unlisted && m.URL() != old.URL() {
-		fmt.Printf("Phones still call %s, and will not use the new machine until the app team has provisioned and published a trust root that names it.\n", old.URL())
-		fmt.Printf("To need none, lead that address to the new machine, and give it as its \"public_url\". An app is lost once no relay that it knows answers.\n")
-	}
 	return nil
 }

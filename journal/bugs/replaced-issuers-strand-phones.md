@@ -6,9 +6,9 @@
 
 **Cause.** Phones know issuers and relays from the trust root alone. The procedure lacked the step that keeps the address or publishes the new one.
 
-**Fix.** The manual has that step, and `topology replace` says so whenever a listed machine's address changes.
+**Fix.** `topology replace` refuses to change the address of a relay or an issuer, writes nothing, and gives the two ways that keep phones: lead the old address to the new host, or add a machine and publish it.
+An unlisted one counts too, since older apps know it.
 
-It does not refuse. The old machine is dead, so phones have lost the address whatever the command does, and the trust root that mends that is drafted from the changed topology.
-An operator who ignores the message still strands phones.
+**First attempt.** The command only warned, on the argument that the dead machine's address is lost anyway. But it then looked as if the machine were back, and three such replacements still left phones with no issuer.
 
-**Test.** `e2e.TestReplacingAPublicMachineSaysThatPhonesMustBeTold`.
+**Test.** `e2e.TestReplacingAPublicMachineNeverTakesItsAddressFromPhones`.

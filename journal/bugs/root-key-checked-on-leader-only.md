@@ -13,4 +13,5 @@
 **Rejected.** Ending a replica that does not fit. When the log's key is lost, no replica fits the root in force, and one must lead to log its successor.
 Refusing while a replica is down was rejected too, since a dead machine must not keep a stolen key in force.
 
-**What is left.** A follower that does not fit still says `ready`, and logs an error only when it leads, for about 2 s.
+**The follower still said `ready`.** Only a leader has the root in force at hand. Its watchdog, which already judges each peer every 2 s, now tells the peer, whose `/readyz` gives the reason. The first test above checks that too.
+A leader that does not fit tells nobody, or the loss of the log's key would leave no replica ready to be restarted in turn. A replica that has just started says `ready` until the next round.

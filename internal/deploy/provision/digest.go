@@ -60,11 +60,11 @@ func (j *job) digestCheck(id uint16) manifest.KeyCheck {
 	return ledger.KeyCheck(j.keepSeed(secretFile(Operator, ledger.KeyFile(id))))
 }
 
-// fleetDigestKeys returns the keys that the log uses or is set to use. A check value is zero if the log has none.
-func (j *job) fleetDigestKeys() manifest.DigestChecks {
-	fleet, logged := j.askFleet(), manifest.DigestChecks{}
-	maps.Copy(logged, fleet.DigestChecks)
-	for _, e := range fleet.Ledger {
+// digestKeys returns the keys that the log uses or is set to use. A check value is zero if the log has none.
+func (f InForce) digestKeys() manifest.DigestChecks {
+	logged := manifest.DigestChecks{}
+	maps.Copy(logged, f.DigestChecks)
+	for _, e := range f.Ledger {
 		logged[e.DigestKey] = e.KeyCheck
 	}
 	return logged
@@ -84,7 +84,7 @@ func (j *job) introduceDigestKey() {
 		j.check(errNotRetired)
 	}
 	// A desk that was restored from an old backup would make a key whose file replaces one that the fleet needs.
-	logged := j.fleetDigestKeys()
+	logged := j.askFleet().digestKeys()
 	for _, id := range slices.Sorted(maps.Keys(logged)) {
 		if id <= keys.Current {
 			continue
@@ -103,7 +103,7 @@ func (j *job) introduceDigestKey() {
 
 func (j *job) activateDigestKey() {
 	keys := j.digestKeyIDs()
-	logged := j.fleetDigestKeys()
+	logged := j.askFleet().digestKeys()
 	last := slices.Max(append(slices.Collect(maps.Keys(logged)), keys.newest()))
 	// The log would go on opening epochs under a key that this folder lacks. Only a higher ID ends that.
 	if check, named := logged[last]; named && (last != keys.newest() || !j.holdsDigestKey(last, check)) {

@@ -10,8 +10,10 @@ import (
 
 // InForce is what the running fleet's log says now.
 type InForce struct {
-	Root   trustroot.Root
-	Ledger []manifest.LedgerEpoch
+	Root trustroot.Root
+	// Earlier are the roots before it.
+	Earlier []*trustroot.Root
+	Ledger  []manifest.LedgerEpoch
 	// DigestChecks also has any digest key that the log is set to use, and has opened no epoch under yet.
 	DigestChecks manifest.DigestChecks
 }

@@ -175,3 +175,49 @@ func TestSecretsFromBeforeTheEndOfARotationAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOldBackupHandsOutNoRetiredKey(t *testing.T) {
+	rotations := map[string]func(Folder, Party) error{
+		"signing": func(f Folder, p Party) error {
+			return errors.Join(RotateKey(f, small(), p), RetireKey(f, small(), p, following(t, f)))
+		},
+		"tls": func(f Folder, p Party) (err error) {
+			for _, stage := range []Stage{Introduce, Activate, Retire} {
+				err = errors.Join(err, Advance(f, small(), p, TLSAuthority, stage, Options{}))
+			}
+			return err
+		},
+		"digest": func(f Folder, p Party) error {
+			return errors.Join(Advance(f, small(), p, DigestKey, Introduce, withEpochsUnder(0)), Advance(f, small(), p, DigestKey, Activate, withEpochsUnder(0)))
+		},
+	}
+	start, top := provisioned(t)
+	first, _ := following(t, start).Fleet()
+	for _, c := range []struct {
+		key   string
+		party Party
+	}{{"signing", Operator}, {"signing", Hardware}, {"tls", Operator}, {"tls", Relays}, {"digest", Operator}} {
+		f, old := copyOf(t, start), copyOf(t, start)
+		must(t, rotations[c.key](f, c.party))
+		// A folder that is ahead of the fleet is what a rotation needs.
+		must(t, Machines(f, top, c.party, fleetOf(first)))
+		fleet, _ := following(t, f).Fleet()
+		fleet.Earlier = []*trustroot.Root{&first.Root}
+		if c.key == "digest" {
+			fleet.Ledger = []manifest.LedgerEpoch{{DigestKey: 0}, {DigestKey: 1}}
+		}
+		must(t, Machines(f, top, c.party, fleetOf(fleet)))
+		renewing := fleetOf(fleet)
+		renewing.Renew = true
+		refuses(t, old, "older than the fleet", func() error { return Machines(old, top, c.party, renewing) })
+	}
+}
+
+// journal/bugs/old-desk-unlists-digest-key.md says why the step cannot refuse.
+func TestKnownIssueAnOldBackupPassesWhileNoRelayAnswers(t *testing.T) {
+	f, top := provisioned(t)
+	old := copyOf(t, f)
+	must(t, errors.Join(RotateKey(f, top, Operator), RetireKey(f, top, Operator, following(t, f))))
+	must(t, Machines(old, top, Operator, fleetDown))
+	t.Skip("expected to fail: the log's machines were given a retired key")
+}

@@ -55,7 +55,7 @@ type Options struct {
 	NewTrustRoot bool
 	// Note, if set, is told of anything that needs a person's attention.
 	Note func(string)
-	// Fleet asks the running fleet. Only the steps that could destroy a key call it.
+	// Fleet asks the running fleet. The steps that could destroy a key need its answer, and Machines heeds one.
 	Fleet func() (InForce, error)
 
 	// allParties says that one folder holds every party's secrets.
@@ -70,7 +70,12 @@ func Keys(f Folder, t *topology.Topology, p Party, opts Options) error {
 // Machines writes what a party contributes to the machines' folders.
 // It needs the public files of every party, the app team's trust root among them.
 func Machines(f Folder, t *topology.Topology, p Party, opts Options) error {
-	return run(f, t, p, opts, (*job).machines)
+	return run(f, t, p, opts, func(j *job) {
+		j.machines()
+		if p != App { // whose proposals "trust-root draft" compares with the fleet
+			j.checkNotOutdated()
+		}
+	})
 }
 
 // All does the work of every party in one folder, for development, and marks the trust root so.

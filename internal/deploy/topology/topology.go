@@ -198,7 +198,13 @@ func (t *Topology) Replace(name, host string) error {
 	case m.Role != mtls.Witness:
 		m.Generation++
 	}
+	known := m.URL()
 	m.Host = cmp.Or(host, m.Host)
+	if (m.Role == mtls.Relay || m.Role == mtls.Issuer) && m.URL() != known {
+		return fmt.Errorf(`nothing was changed: phones know %s only as %s, and would lose it.
+Either lead that address to the new host, give it as the machine's "public_url", and run this again.
+Or add the new machine under a name of its own, provision, start it, publish a trust root that names it, and then remove %s`, name, known, name)
+	}
 	t.Machines[slices.IndexFunc(t.Machines, func(m Machine) bool { return m.Name == name })] = m
 	return t.Validate()
 }
