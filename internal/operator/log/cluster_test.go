@@ -150,6 +150,7 @@ type cluster struct {
 }
 
 type process struct {
+	env    serve.Env
 	cancel context.CancelFunc
 	done   chan struct{}
 	err    error
@@ -224,6 +225,7 @@ func (c *cluster) run(cfg Config, index int) *process {
 	if _, quiet := c.t.(*testing.B); quiet {
 		env.Log = slog.New(slog.DiscardHandler)
 	}
+	p.env = env
 	go func() { p.err = Run(ctx, cfg, env, member{c, index}); close(p.done) }()
 	return p
 }

@@ -1,6 +1,11 @@
 package log
 
 import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 )
@@ -33,6 +38,26 @@ func (t *term) Require(check func(Signing) error) { t.required.Store(&check) }
 func (l *leadership) misfit(s *Signing) error {
 	if check := l.required.Load(); check != nil && s != nil {
 		return (*check)(*s)
+	}
+	return nil
+}
+
+// tellMisfit lets a follower know whether it fits the trust root, which only a leader has at hand.
+// Only a leader that fits does so: while none does, replicas must still be restarted one by one.
+func (l *leadership) tellMisfit(ctx context.Context, peer *link, s standing) {
+	var verdict string
+	if err := l.misfit(s.Signing); err != nil {
+		verdict = err.Error()
+	}
+	if verdict != s.Misfit && l.required.Load() != nil {
+		_, _ = peer.do(ctx, http.MethodGet, standingPath+"?misfit="+url.QueryEscape(verdict), nil, 1<<10) // the next round tries again
+	}
+}
+
+// fitness is no part of readiness, since a replica that does not fit still votes, serves and answers its leader.
+func (v *vitals) fitness() error {
+	if misfit := *v.misfit.Load(); misfit != "" {
+		return fmt.Errorf("phones would refuse this replica's checkpoints, since %s: restart it with a config that fits", misfit)
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package log
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -27,6 +28,10 @@ func TestALeaderWithoutTheRequiredKeyGivesWay(t *testing.T) {
 			return nil
 		})
 		return leader == fit
+	})
+	eventually(t, "only the replica that has the key is ready", func() bool {
+		err := c.running[stale].env.Readiness()
+		return err != nil && strings.Contains(err.Error(), "it lacks the new key") && c.running[fit].env.Readiness() == nil
 	})
 	if s := c.status(stale).Signing; len(s.Keys) != 1 || len(s.Witnesses) != 7 {
 		t.Errorf("its status says %+v", s)

@@ -85,6 +85,7 @@ func (r *replica) readiness() error {
 
 // observe registers the replica's readiness and metrics.
 func (r *replica) observe(n *notary) {
+	r.env.Needs("trust root", r.vitals.fitness)
 	r.env.Ready("log", r.readiness)
 	gauge := func(name, help string, value func(*view) float64) {
 		r.env.Gauge("blindlot_log_"+name, help, func() float64 { return value(r.view.Load()) })

@@ -35,6 +35,8 @@ const (
 // vitals say when a replica last did each part of its job. They are read without its loop, which may hang.
 type vitals struct {
 	turned, applied atomic.Pointer[time.Time]
+	// misfit is why the last leader that fitted the trust root found that this replica does not, or empty.
+	misfit atomic.Pointer[string]
 
 	mu      sync.Mutex
 	callers map[mtls.Peer]time.Time // of the App, whether or not this replica led
@@ -44,6 +46,7 @@ func newVitals() *vitals {
 	v := &vitals{callers: map[mtls.Peer]time.Time{}}
 	mark(&v.turned)
 	mark(&v.applied)
+	v.misfit.Store(new(string))
 	return v
 }
 
@@ -82,6 +85,8 @@ type standing struct {
 	// Witnessed says that a quorum of witnesses cosigns for it.
 	Witnessed bool     `json:"witnessed"`
 	Signing   *Signing `json:"signing,omitempty"`
+	// Misfit is what a leader last gave as the query "misfit".
+	Misfit string `json:"misfit,omitempty"`
 }
 
 func (v *vitals) standing() (s standing) {
@@ -113,7 +118,10 @@ func (r *replica) serveStanding(n *notary) fallible {
 			return err
 		}
 		s := r.vitals.standing()
-		s.Signing = r.signing(n)
+		if query := req.URL.Query(); query.Has("misfit") {
+			r.vitals.misfit.Store(new(query.Get("misfit")))
+		}
+		s.Signing, s.Misfit = r.signing(n), *r.vitals.misfit.Load()
 		if tree := r.tree(); req.URL.Query().Has("witnesses") {
 			ctx, cancel := context.WithTimeout(req.Context(), compareEvery*3/4)
 			defer cancel()
@@ -153,9 +161,14 @@ func (l *leadership) compare(ctx context.Context) {
 		misfit := l.misfit(l.signing(l.notary))
 		if misfit != nil {
 			l.env.Log.Error("phones refuse this replica's checkpoints: restart it with a config that fits the trust root", "error", misfit)
+		} else if l.required.Load() != nil {
+			l.vitals.misfit.Store(new(string))
 		}
 		for _, peer := range l.links {
 			s, err := peer.standing(ctx, !own.Witnessed || misfit != nil)
+			if err == nil && misfit == nil {
+				l.tellMisfit(ctx, peer, s)
+			}
 			if l.misfit(s.Signing) != nil && (misfit == nil || own.Witnessed) {
 				continue
 			}
