@@ -114,7 +114,8 @@ func TestThePhoneKeepsToOneNonce(t *testing.T) {
 		p.refused(p.ask(), problem.TokenSpent)
 		p.pay(mint())
 		second := p.ask()
-		if p.read(second) != 1 || p.read(late) != 0 {
+		// The gateway holds the first chunk for a moment, in which the node's pace may make another.
+		if taken := p.read(second); taken == 0 || taken != len(second.opened()) || taken >= len(late.opened()) || p.read(late) != 0 {
 			t.Fatal("the phone took a chunk of another answer than its first")
 		}
 		p.finish(second, "2")
