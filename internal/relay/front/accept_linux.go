@@ -20,7 +20,7 @@ type listener struct {
 	closed atomic.Bool
 }
 
-// gatedListener takes over l. Its connections are dropped once their data has gone unacknowledged for silenceTime.
+// gatedListener takes over l.
 func gatedListener(l *net.TCPListener, gate Gate) (net.Listener, error) {
 	defer l.Close()
 	fd, err := duplicate(l)
@@ -31,7 +31,7 @@ func gatedListener(l *net.TCPListener, gate Gate) (net.Listener, error) {
 	// Connections inherit these options.
 	err = errors.Join(
 		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1),
-		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(silenceTime.Milliseconds())),
+		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(longestSilence.Milliseconds())),
 	)
 	if err != nil {
 		return nil, errors.Join(err, file.Close())

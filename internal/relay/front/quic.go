@@ -21,8 +21,6 @@ import (
 )
 
 const (
-	// sweepEvery is how often the QUIC connections are checked for silence.
-	sweepEvery = 200 * time.Millisecond
 	// quicIdleTime ends a connection on which nothing has come. A phone closes its own sooner.
 	quicIdleTime = 30 * time.Second
 	// lingerTime is how long a stopping relay leaves a quiet connection open, since closing discards what the phone has not read.
@@ -41,8 +39,9 @@ type session struct {
 
 	// Only sweep uses these.
 	received uint64    // packets, at the last sweep
-	unheard  time.Time // when a sweep first saw a write that nothing has followed, if one has
+	heard    time.Time // when one last saw a packet
 	active   time.Time // when one last saw a write or a packet
+	unheard  silence
 }
 
 var errUseTCP = errors.New("the relay has no room for QUIC")
@@ -129,29 +128,27 @@ func (s *Server) openSessions() []*session {
 	return slices.Collect(maps.Keys(s.sessions))
 }
 
-// sweep drops each connection whose phone has sent nothing, not even an acknowledgement, for silenceTime after a write.
+// sweep drops each connection whose phone has gone silent.
 func (s *Server) sweep(now time.Time) {
 	for _, n := range s.openSessions() {
-		if n.silent(now, n.conn.ConnectionStats().PacketsReceived) {
+		if n.silent(now, n.conn.ConnectionStats()) {
 			s.counts.silent.Add(1)
 			go n.close()
 		}
 	}
 }
 
-func (n *session) silent(now time.Time, received uint64) bool {
+func (n *session) silent(now time.Time, stats quic.ConnectionStats) bool {
 	wrote := n.wrote.Swap(false)
-	if wrote || received != n.received {
+	if stats.PacketsReceived != n.received {
+		n.received, n.heard, n.active = stats.PacketsReceived, now, now
+	}
+	if wrote {
 		n.active = now
 	}
-	switch {
-	case received != n.received:
-		n.received = received
-		n.unheard = time.Time{}
-	case wrote && n.unheard.IsZero():
-		n.unheard = now.Add(-sweepEvery)
-	}
-	return !n.unheard.IsZero() && now.Sub(n.unheard) >= silenceTime
+	return n.unheard.sweep(now, wrote, func() (time.Time, time.Duration) {
+		return n.heard.Add(-sweepEvery), max(stats.SmoothedRTT, stats.LatestRTT)
+	})
 }
 
 // awaitHandshake reports whether the handshake succeeds.

@@ -11,7 +11,6 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,10 +18,6 @@ import (
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/wire/handshake"
 )
-
-// silenceTime is how long a phone may acknowledge nothing of what it is sent before its connection is dropped.
-// Its node then knows that the answer has no reader, and the phone resumes it if it returns.
-const silenceTime = 2 * time.Second
 
 // A Server serves one address.
 type Server struct {
@@ -39,6 +34,7 @@ type Server struct {
 	host      atomic.Value // a string
 	writers   writers
 	closer    closer
+	watch     tcpWatch
 	arrivals  arrivals
 	handovers handovers
 	opened    atomic.Int64 // QUIC connections, including those still in their handshakes

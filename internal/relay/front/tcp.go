@@ -22,6 +22,9 @@ const (
 )
 
 func (s *Server) serveTCP(ctx context.Context, l net.Listener, config *tls.Config) error {
+	watching, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	go s.watch.run(watching)
 	h2 := sock.NewHandoff(l.Addr())
 	go s.accept(s.Crowd.Limit(l), config, h2)
 	drained := make(chan struct{})
@@ -55,6 +58,7 @@ func (s *Server) greet(socket admitted, config *tls.Config, h2 *sock.Handoff) {
 	if err != nil {
 		return
 	}
+	s.watch.add(under)
 	c := &conn{tls: tls.Server(under, config), sock: under}
 	c.from.paid.Store(socket.paid)
 	c.reading.Store(true)

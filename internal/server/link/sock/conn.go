@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 )
 
 // A Conn is a TCP connection. Until Detach is called, its writes block as usual.
@@ -22,6 +23,8 @@ type Conn struct {
 	err      error
 	inFlight int          // bytes that the drain goroutine is writing
 	waiting  atomic.Int64 // inFlight, and the backlog behind it
+	wrote    atomic.Bool
+	closed   atomic.Bool
 	corked   bool
 	closing  bool   // close once the backlog is written
 	backlog  []byte // accepted, and not yet given to the kernel
@@ -123,6 +126,7 @@ func (c *Conn) Detach(drained func()) {
 }
 
 func (c *Conn) Write(p []byte) (int, error) {
+	c.wrote.Store(true)
 	c.mu.Lock()
 	if c.drained == nil {
 		defer c.mu.Unlock()
@@ -169,6 +173,7 @@ func (c *Conn) fail(cause error) error {
 	if c.err == nil {
 		c.err = cause
 	}
+	c.closed.Store(true)
 	return c.Conn.Close()
 }
 
@@ -245,6 +250,20 @@ func (c *Conn) Gather(scratch []byte, f func()) []byte {
 
 // Backlog returns how many accepted bytes the kernel has not taken yet.
 func (c *Conn) Backlog() int { return int(c.waiting.Load()) }
+
+// Wrote reports whether there has been a write since its last call.
+func (c *Conn) Wrote() bool { return c.wrote.Swap(false) }
+
+// Hearing returns when the peer's last packet came, and the round trip to it. If the peer has acknowledged
+// everything, or the system does not say, that time is now.
+func (c *Conn) Hearing() (last time.Time, trip time.Duration) {
+	var quiet time.Duration
+	_ = c.raw.Control(func(fd uintptr) { quiet, trip = hearing(fd) }) // fails only if c is closed
+	return time.Now().Add(-quiet), trip
+}
+
+// Closed reports whether the descriptor has been closed.
+func (c *Conn) Closed() bool { return c.closed.Load() }
 
 // Close closes the connection once its backlog is written.
 func (c *Conn) Close() error {

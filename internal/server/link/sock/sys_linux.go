@@ -55,3 +55,11 @@ func tuneListener(fd uintptr, silence time.Duration) error {
 func setResendTime(fd uintptr, d time.Duration) {
 	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(d.Microseconds())) // Linux before 6.15 keeps its default
 }
+
+func hearing(fd uintptr) (quiet, trip time.Duration) {
+	info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil || info.Unacked == 0 && info.Notsent_bytes == 0 {
+		return 0, 0
+	}
+	return time.Duration(min(info.Last_ack_recv, info.Last_data_recv)) * time.Millisecond, time.Duration(info.Rtt) * time.Microsecond
+}

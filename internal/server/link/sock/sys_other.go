@@ -24,3 +24,5 @@ func transfer(op func(int, []byte) (int, error), fd uintptr, p []byte) (int, err
 func tuneListener(uintptr, time.Duration) error { return nil }
 
 func setResendTime(uintptr, time.Duration) {}
+
+func hearing(uintptr) (quiet, trip time.Duration) { return 0, 0 }
