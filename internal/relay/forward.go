@@ -117,7 +117,7 @@ func (f *forward) try(b *link.Batch, cause *problem.Error) {
 	}
 	a.forward = f
 	var refusal *problem.Error
-	a.choice, a.stream, refusal = f.gateways.open(a, f.bulk, avoid)
+	a.choice, a.stream, refusal = f.gateways.open(a, f.bulk, f.small && !f.bundle, avoid)
 	if refusal != nil {
 		f.fail(b, cmp.Or(cause, refusal))
 		return

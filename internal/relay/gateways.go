@@ -58,6 +58,7 @@ type lane struct {
 	*link.Link
 	fitness  atomic.Uint32 // a hop.Fitness
 	fullness atomic.Uint32 // a hop.Fullness
+	reach    atomic.Uint32 // a hop.Reach
 	watched  atomic.Bool   // for a cut-off zone
 }
 
@@ -126,6 +127,9 @@ func (gs *gateways) run(ctx context.Context, g *gateway, index int, id *mtls.Ide
 			}
 		},
 		Notice: func(_ *link.Batch, p []byte) {
+			if len(p) > 2 { // before the fitness, or a gateway that has just started would seem to have no flags
+				l.reach.Store(uint32(p[2]))
+			}
 			if len(p) > 0 {
 				gs.noteFitness(l, hop.Fitness(p[0]))
 			}

@@ -35,6 +35,8 @@ const (
 	unusable standing = iota
 	suspect
 	stalled
+	fewNodes
+	newcomer // for a resume only
 	behind
 	good
 )
@@ -51,10 +53,23 @@ func (g *gateway) standing(l *lane) standing {
 		return suspect
 	case fitness == hop.Stalled:
 		return stalled
+	case l.has(hop.FewNodes):
+		return fewNodes
 	case fitness == hop.Behind:
 		return behind
 	}
 	return good
+}
+
+func (l *lane) has(flag hop.Reach) bool { return hop.Reach(l.reach.Load())&flag != 0 }
+
+// A need says what a request asks of its gateway.
+type need struct {
+	lane       int
+	maxBacklog int
+	// resume says that the request may be for an answer that a vacated node holds.
+	resume bool
+	avoid  *gateway
 }
 
 type choice struct {
@@ -63,9 +78,9 @@ type choice struct {
 }
 
 // pick returns the gateway for a part drawn at random: its home, unless it has spilled to another that is fit.
-func (gs *gateways) pick(index, maxBacklog int, avoid *gateway) (choice, *problem.Error) {
+func (gs *gateways) pick(n need) (choice, *problem.Error) {
 	var room [2][64]choice
-	fit, homes, refusal := gs.survey(room[0][:0], room[1][:0], index, maxBacklog, avoid)
+	fit, homes, refusal := gs.survey(room[0][:0], room[1][:0], n)
 	if refusal != nil {
 		return choice{}, refusal
 	}
@@ -80,17 +95,20 @@ func (gs *gateways) pick(index, maxBacklog int, avoid *gateway) (choice, *proble
 
 // survey appends to all the gateways that stand best, which are the fit ones. Those of the relay's
 // own zone are the homes while at least half of the gateways there are fit, and otherwise all are.
-func (gs *gateways) survey(all, local []choice, index, maxBacklog int, avoid *gateway) (fit, homes []choice, _ *problem.Error) {
+func (gs *gateways) survey(all, local []choice, n need) (fit, homes []choice, _ *problem.Error) {
 	best, refusal := suspect, errNoGateway
 	abroad := false // a gateway in another zone can be heard
 	for _, g := range gs.all {
-		l := g.lanes[index].Load()
+		l := g.lanes[n.lane].Load()
 		standing := g.standing(l)
+		if n.resume && standing > newcomer && l.has(hop.Newcomer) {
+			standing = newcomer
+		}
 		abroad = abroad || !g.local && standing > suspect
 		switch {
-		case standing < best || g == avoid:
+		case standing < best || g == n.avoid:
 			continue
-		case l.Backlog() > maxBacklog:
+		case l.Backlog() > n.maxBacklog:
 			refusal = errOverloaded
 			continue
 		case standing > best:
@@ -117,14 +135,14 @@ func (gs *gateways) survey(all, local []choice, index, maxBacklog int, avoid *ga
 func (gs *gateways) enoughLocal(n int) bool { return n > 0 && 2*n >= gs.local }
 
 // open starts a stream to a gateway other than avoid.
-func (gs *gateways) open(r link.Receiver, bulk bool, avoid *gateway) (choice, link.Stream, *problem.Error) {
+func (gs *gateways) open(r link.Receiver, bulk, resume bool, avoid *gateway) (choice, link.Stream, *problem.Error) {
 	index, maxBacklog := 0, maxBulkBacklog
 	if !bulk {
 		index, maxBacklog = 1+int(gs.turn.Add(1)%(1+gs.moreLanes.Load())), maxTextBacklog
 	}
 	// Another lane will do while this one is being dialled again.
 	for i := range 1 + textLanes {
-		c, refusal := gs.pick((index+i)%(1+textLanes), maxBacklog, avoid)
+		c, refusal := gs.pick(need{lane: (index + i) % (1 + textLanes), maxBacklog: maxBacklog, resume: resume, avoid: avoid})
 		if refusal == errOverloaded {
 			return choice{}, nil, refusal
 		}
@@ -139,7 +157,7 @@ func (gs *gateways) open(r link.Receiver, bulk bool, avoid *gateway) (choice, li
 
 // health says why the relay cannot forward.
 func (gs *gateways) health() error {
-	if _, refusal := gs.pick(1, maxBulkBacklog, nil); refusal != nil {
+	if _, refusal := gs.pick(need{lane: 1, maxBacklog: maxBulkBacklog}); refusal != nil {
 		return refusal
 	}
 	return nil

@@ -34,7 +34,7 @@ func TestOnlyARelayThatIsCutOffRefusesForAStalledGateway(t *testing.T) {
 	gs := &gateways{all: []*gateway{near, far}, local: 1, place: Place{Of: 1}}
 	want := func(when string, g *gateway) {
 		t.Helper()
-		if c, refusal := gs.pick(1, maxTextBacklog, nil); c.gateway != g || (refusal == nil) != (g != nil) {
+		if c, refusal := gs.pick(need{lane: 1, maxBacklog: maxTextBacklog}); c.gateway != g || (refusal == nil) != (g != nil) {
 			t.Errorf("%s: picked the wrong gateway, or refused with %v", when, refusal)
 		}
 	}
@@ -47,4 +47,31 @@ func TestOnlyARelayThatIsCutOffRefusesForAStalledGateway(t *testing.T) {
 	want("the zone is cut off", nil)
 	gs.all = gs.all[:1]
 	want("there is only one zone", near)
+}
+
+func TestGatewaysThatMayLackANodeAreUsedLast(t *testing.T) {
+	near, far := refusingGateway(t), refusingGateway(t)
+	near.local = true
+	gs := &gateways{all: []*gateway{near, far}, local: 1, place: Place{Of: 1}}
+	for name, c := range map[string]struct {
+		fitness          hop.Fitness
+		near, far        hop.Reach
+		question, resume *gateway
+	}{
+		"the near one has just started":       {hop.Fit, hop.Newcomer, 0, near, far},
+		"the same while the log is down":      {hop.Behind, hop.Newcomer, 0, near, far},
+		"both have":                           {hop.Fit, hop.Newcomer, hop.Newcomer, near, near},
+		"it has lost the nodes, with the log": {hop.Behind, hop.FewNodes | hop.Newcomer, hop.Newcomer, far, far},
+		"both have lost the nodes":            {hop.Behind, hop.FewNodes, hop.FewNodes, near, near},
+	} {
+		for g, reach := range map[*gateway]hop.Reach{near: c.near, far: c.far} {
+			g.lanes[1].Load().fitness.Store(uint32(c.fitness))
+			g.lanes[1].Load().reach.Store(uint32(reach))
+		}
+		for resume, want := range map[bool]*gateway{false: c.question, true: c.resume} {
+			if got, _ := gs.pick(need{lane: 1, maxBacklog: maxTextBacklog, resume: resume}); got.gateway != want {
+				t.Errorf("%s: picked the wrong gateway (resume: %v)", name, resume)
+			}
+		}
+	}
 }

@@ -46,7 +46,7 @@ func (gs *gateways) balance(ctx context.Context) {
 }
 
 func (gs *gateways) rebalance(r *rand.Rand, now time.Time) {
-	fit, _, _ := gs.survey(nil, nil, 1, maxTextBacklog, nil)
+	fit, _, _ := gs.survey(nil, nil, need{lane: 1, maxBacklog: maxTextBacklog})
 	for _, c := range fit {
 		c.gateway.fitAt = now
 	}

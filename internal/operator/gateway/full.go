@@ -2,7 +2,9 @@ package gateway
 
 import (
 	"fmt"
+	"time"
 
+	"larchmere.example/blindlot/internal/server/hop"
 	"larchmere.example/blindlot/internal/wire/nodestate"
 )
 
@@ -36,4 +38,20 @@ func (s *seats) inReach() error {
 		return fmt.Errorf("the gateway reaches %d of the %d listed seats", reached, listed)
 	}
 	return nil
+}
+
+// reach returns what relays are told of the gateway's links. It must be called often.
+func (s *seats) reach() (reach hop.Reach) {
+	lost, watcher := s.inReach() != nil, s.watcher.Load()
+	if lost || !s.settled.Load() {
+		s.absent.Store(new(time.Now()))
+	}
+	// The watcher knows before any phone is told that its seat is down, so its next try meets another gateway.
+	if lost || watcher != nil && watcher.CutOff() {
+		reach |= hop.FewNodes
+	}
+	if time.Since(*s.absent.Load()) < nodestate.LateReaderWait {
+		reach |= hop.Newcomer
+	}
+	return reach
 }

@@ -2,8 +2,13 @@ package gateway
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"larchmere.example/blindlot/internal/server/hop"
+	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/wire/nodestate"
 )
 
 func TestAGatewayMustReachHalfOfTheListedSeats(t *testing.T) {
@@ -24,4 +29,29 @@ func TestAGatewayMustReachHalfOfTheListedSeats(t *testing.T) {
 			t.Errorf("%+v: %v", c, err)
 		}
 	}
+}
+
+func TestAGatewayIsANewcomerWhileANodeThatItNeverMetMayHoldAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		all, only, line := newSeats(nil, nil, serve.NewEnv("gateway")), new(seat), new(world)
+		only.listed.Store(true)
+		only.node.Store(&node{link: line})
+		all.table.Store(&map[attest.Seat]*seat{0: only})
+		want := func(after time.Duration, reach hop.Reach) {
+			t.Helper()
+			time.Sleep(after)
+			if got := all.reach(); got != reach {
+				t.Errorf("got %b, want %b", got, reach)
+			}
+		}
+		want(time.Minute, hop.Newcomer)
+		all.settled.Store(true)
+		want(nodestate.LateReaderWait-time.Second, hop.Newcomer)
+		want(time.Second, 0)
+		line.silent = true
+		want(time.Minute, hop.FewNodes|hop.Newcomer)
+		line.silent = false
+		want(time.Second, hop.Newcomer)
+		want(nodestate.LateReaderWait, 0)
+	})
 }

@@ -92,7 +92,8 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 		return err
 	}
 	g.relays.State = func() []byte {
-		return []byte{byte(g.fitness()), byte(hop.FullnessOf(max(g.seats.full(), g.ledger.Full())))}
+		reach := g.seats.reach()
+		return []byte{byte(g.fitness(reach)), byte(hop.FullnessOf(max(g.seats.full(), g.ledger.Full()))), byte(reach)}
 	}
 	env.Gauge("blindlot_gateway_requests_open", "Requests under way.", func() float64 { return float64(g.underWay.Load()) })
 	env.Needs("nodes", g.seats.inReach)
@@ -165,13 +166,13 @@ func (g *gateway) announce(ctx context.Context) {
 	}
 }
 
-func (g *gateway) fitness() hop.Fitness {
+func (g *gateway) fitness(reach hop.Reach) hop.Fitness {
 	switch {
 	case g.health() != nil:
 		return hop.Unfit
 	case g.ledger.Stalled():
 		return hop.Stalled
-	case g.keys.mirror.Age() > behindAfter || g.seats.inReach() != nil:
+	case g.keys.mirror.Age() > behindAfter || reach&hop.FewNodes != 0:
 		return hop.Behind
 	}
 	return hop.Fit

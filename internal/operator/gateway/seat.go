@@ -70,7 +70,7 @@ var nodePatience = link.Patience{
 	Tick:  50 * time.Millisecond,
 	Asked: 150 * time.Millisecond, Open: 350 * time.Millisecond, Idle: 10 * time.Second,
 	Suspect: 200 * time.Millisecond, Abandon: 200 * time.Millisecond, Unanswered: 200 * time.Millisecond, Dead: 2 * time.Second,
-	Stretch: 8, PeerStretch: 2,
+	Stretch: 8, PeerStretch: 2, RollCall: time.Second,
 }
 
 // connected returns the seat's node if the gateway hears from it.
@@ -165,7 +165,7 @@ func (s *seat) connect(ctx context.Context, all *seats) {
 	s.dialled, s.hangUp = time.Now(), cancel
 	s.mu.Unlock()
 	peer := mtls.Peer{Role: mtls.Node, Name: mtls.NodeName(uint32(s.number))}
-	l, err := link.Dial(dialing, s.addr, all.id.ClientConfig(peer), link.Options{Notice: follow, Watcher: all.watcher})
+	l, err := link.Dial(dialing, s.addr, all.id.ClientConfig(peer), link.Options{Notice: follow, Watcher: all.watcher.Load()})
 	cancel()
 	done()
 	if err != nil {

@@ -34,11 +34,13 @@ type seats struct {
 	id      *mtls.Identity
 	log     *mirror.Mirror
 	table   atomic.Pointer[map[attest.Seat]*seat] // replaced, never changed
-	watcher *link.Watcher
+	watcher atomic.Pointer[link.Watcher] // nil until follow has begun
 	dials   chan struct{}
 	moved   chan struct{} // the controller's directory has changed
 	settled atomic.Bool   // each seat that was live at the start has been tried
 	running sync.WaitGroup
+	// absent is when the gateway was last found to be starting, or out of reach of the nodes.
+	absent atomic.Pointer[time.Time]
 
 	// Only follow uses these.
 	noted    *manifest.Manifest
@@ -48,6 +50,7 @@ type seats struct {
 func newSeats(id *mtls.Identity, log *mirror.Mirror, env serve.Env) *seats {
 	s := &seats{id: id, expected: map[attest.Seat]time.Time{}, log: log, dials: make(chan struct{}, maxDials), moved: make(chan struct{}, 1)}
 	s.table.Store(&map[attest.Seat]*seat{})
+	s.absent.Store(new(time.Now()))
 	env.Gauge("blindlot_gateway_seats_connected", "Seats whose node this gateway can reach.", func() (n float64) {
 		for _, seat := range *s.table.Load() {
 			if seat.serving() != nil {
@@ -65,7 +68,7 @@ func (s *seats) get(number attest.Seat) *seat { return (*s.table.Load())[number]
 // follow keeps the table up with the directory and the manifest until ctx ends.
 func (s *seats) follow(ctx context.Context, dir *directory) {
 	defer s.running.Wait()
-	s.watcher = link.Watch(ctx, nodePatience)
+	s.watcher.Store(link.Watch(ctx, nodePatience))
 	started := time.Now()
 	var fetched time.Time
 	var rest time.Duration // spares a controller that has many seats to list

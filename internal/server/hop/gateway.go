@@ -36,3 +36,14 @@ func FullnessOf(share float64) Fullness {
 
 // Share returns a number from 0 to 1.
 func (f Fullness) Share() float64 { return float64(min(f, allFull)) / allFull }
+
+// A Reach follows the Fullness, and holds flags for the nodes that a gateway may not reach. It is 0 if the byte is missing.
+type Reach byte
+
+const (
+	// FewNodes is a gateway that hears from under half of the nodes. It is also Behind, which is all that an older relay reads.
+	FewNodes Reach = 1 << iota
+	// Newcomer is one that has so lately started, or had FewNodes, that a node may have vacated its seat meanwhile and still
+	// hold answers. It has no link to that node.
+	Newcomer
+)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -33,6 +34,10 @@ type Patience struct {
 	// PeerStretch, unless it is 0, is the most that slow peers alone can cause, so that
 	// one of them does not delay the watch on all others. The times start stretched by it.
 	PeerStretch float64
+
+	// RollCall, unless it is 0, has a late answer to one probe bring probes of all the quiet links, at most that often.
+	// The watcher so finds that it is itself cut off before it gives up on any stream.
+	RollCall time.Duration
 }
 
 const (
@@ -40,6 +45,8 @@ const (
 	margin = 6
 	// A delay is forgotten at the rate of 1/e in this time.
 	memory = 10 * time.Second
+	// A probe is overdue after 1/overdueShare of Abandon.
+	overdueShare = 4
 )
 
 // stretchBy returns the factor that a delay calls for.
@@ -61,6 +68,11 @@ type Watcher struct {
 	mu      sync.Mutex
 	links   map[*Link]*silence
 	stretch float64
+	// callDue says that a roll call is wanted, and callIn how soon the next may be.
+	callDue bool
+	callIn  time.Duration
+
+	cutOff atomic.Bool
 }
 
 type silence struct {
@@ -68,6 +80,7 @@ type silence struct {
 	reads      uint64
 	quiet      time.Duration
 	probed     bool
+	called     bool // the probe is a roll call's, and so brings no other
 	unanswered time.Duration
 }
 
@@ -112,6 +125,7 @@ func (w *Watcher) tick(late time.Duration) {
 	}
 	w.stretch = max(w.stretch*(1-float64(w.patience.Tick)/float64(memory)), w.patience.stretchBy(late))
 	p := w.patience.stretched(w.stretch)
+	overdue := 0
 	for l, s := range w.links {
 		if reads := l.reads.Load(); reads != s.reads {
 			w.stretch = max(w.stretch, min(w.patience.stretchBy(s.unanswered), p.PeerStretch))
@@ -124,7 +138,11 @@ func (w *Watcher) tick(late time.Duration) {
 			s.probed = l.probe(&b, &p, s)
 			continue
 		}
+		w.callDue = w.callDue || s.unanswered == 0 && !s.called
 		s.unanswered += p.Tick
+		if s.unanswered >= p.Abandon/overdueShare {
+			overdue++
+		}
 		if s.unanswered >= p.Suspect {
 			l.suspect.Store(true)
 		}
@@ -136,7 +154,29 @@ func (w *Watcher) tick(late time.Duration) {
 			l.sock.Abort()
 		}
 	}
+	w.cutOff.Store(2*overdue > len(w.links))
+	w.callRoll(&b)
 }
+
+// callRoll makes the roll call that is due, if it is time. It needs w.mu.
+func (w *Watcher) callRoll(b *Batch) {
+	w.callIn = max(0, w.callIn-w.patience.Tick)
+	if w.patience.RollCall == 0 || !w.callDue || w.callIn > 0 {
+		return
+	}
+	w.callDue, w.callIn = false, w.patience.RollCall
+	for l, s := range w.links {
+		if !s.probed && s.quiet > 0 {
+			s.probed, s.called = true, true
+			l.mu.Lock()
+			l.putPing()
+			l.release(b)
+		}
+	}
+}
+
+// CutOff reports whether over half of the links are overdue with their answers to probes.
+func (w *Watcher) CutOff() bool { return w.cutOff.Load() }
 
 // Doubt makes the link's watcher probe the peer soon, even if the link is idle.
 func (l *Link) Doubt() {

@@ -6,6 +6,14 @@ import (
 	"time"
 )
 
+// Look makes one tick, for a test whose Watcher has been stopped. It returns the number of links.
+func (w *Watcher) Look() int {
+	w.tick(0)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return len(w.links)
+}
+
 func TestPatienceFollowsTheRecentDelays(t *testing.T) {
 	const ms = time.Millisecond
 	stopped, stop := context.WithCancel(t.Context())
