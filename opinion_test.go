@@ -2,6 +2,7 @@ package blindlot_test
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -74,14 +75,18 @@ func TestOnlyAnotherServersViewIsASecondOpinion(t *testing.T) {
 	}
 }
 
-// Two servers that agree are enough, so questions flow while the log and one relay are down.
-func TestQuestionsFlowWithTheLogAndOneRelayDown(t *testing.T) {
+// Two relays that agree are enough, and so is one with a gateway's word. Questions flow while the log is down and any relay is left.
+func TestQuestionsFlowWithTheLogAndRelaysDown(t *testing.T) {
+	dead := func(*http.Request) (*http.Response, error) { return nil, syscall.ECONNREFUSED }
 	for name, c := range map[string]struct {
-		down  func(*http.Request) (*http.Response, error)
-		limit time.Duration
+		relays []string
+		down   func(*http.Request) (*http.Response, error)
+		limit  time.Duration
 	}{
-		"dead":   {func(*http.Request) (*http.Response, error) { return nil, syscall.ECONNREFUSED }, 0},
-		"silent": {hang, 3 * time.Second},
+		"one dead":   {[]string{staleRelay}, dead, 0},
+		"one silent": {[]string{staleRelay}, hang, 3 * time.Second},
+		"two dead":   {[]string{staleRelay, "relay1.invalid"}, dead, time.Second},
+		"two silent": {[]string{staleRelay, "relay1.invalid"}, hang, 4 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulateDefault(t, 20, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
@@ -90,7 +95,7 @@ func TestQuestionsFlowWithTheLogAndOneRelayDown(t *testing.T) {
 				forge(f, func(q *attest.Quote) { q.Checkpoint = old.Checkpoint })
 				showView(f, old)
 				f.Intercept = func(req *http.Request) (*http.Response, error) {
-					if req.URL.Host == staleRelay {
+					if slices.Contains(c.relays, req.URL.Host) {
 						return c.down(req)
 					}
 					return nil, nil

@@ -52,6 +52,8 @@ func (q *request) judge(b *link.Batch) {
 		act, needs = q.message, envelope.ResumeSize+envelope.HeaderSize
 	case exchange.PartPath:
 		act, needs = q.part, envelope.PartHeaderSize
+	case exchange.LogSizePath:
+		act = q.logSize
 	}
 	switch {
 	case strings.EqualFold(head.Header.Get("expect"), "100-continue"):
@@ -105,6 +107,16 @@ func (q *request) bundle(b *link.Batch, content []byte) error {
 	}
 	q.reply(b, n.bundleReply)
 	q.bundles.Inc()
+	return nil
+}
+
+// logSize gives a phone a second opinion of its view, which its relay cannot forge.
+func (q *request) logSize(b *link.Batch, _ []byte) error {
+	m, size := q.keys.manifest()
+	if m == nil {
+		return errNoView
+	}
+	q.reply(b, exchange.LogSizeReply(size))
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/wire/exchange"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -50,4 +51,14 @@ func TestNoQuestionStartsOnARevokedReleaseOrARetiredSeat(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAGatewayTellsHowMuchOfTheLogItHasSeen(t *testing.T) {
+	simulate(t, "", func(w *world) {
+		w.locked(func() { w.logged, w.logSize = new(manifest.Manifest), 77 })
+		asked, bundle := w.post(exchange.LogSizeRequest(), nil), w.post(exchange.BundleRequest(0), nil)
+		if size, err := exchange.ParseLogSize(asked.content); err != nil || size != 77 || asked.size != bundle.size {
+			t.Errorf("got %d and %v, in %d bytes where a bundle has %d", size, err, asked.size, bundle.size)
+		}
+	})
 }

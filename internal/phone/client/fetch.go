@@ -228,7 +228,7 @@ func (x *fetch) askIssuer(ctx context.Context) result {
 // askGateway sends the inner request in a new outer layer, so that no relay can tell that two are of one question.
 func (x *fetch) askGateway(ctx context.Context) result {
 	mode, header := ohttp.Plain, http.Header{}
-	if x.send.Need != question.Bundle {
+	if x.send.Need != question.Bundle && x.send.Need != question.Opinion {
 		mode = ohttp.Chunked
 		header.Set(outer.IncrementalField, outer.Incremental)
 	}

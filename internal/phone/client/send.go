@@ -105,6 +105,8 @@ func (r *run) newFetch(s question.Send) (*fetch, error) {
 		return r.toViewSource(s)
 	case question.Issuer:
 		return r.toIssuer(s), nil
+	case question.Opinion:
+		return r.forOpinion(s)
 	default:
 		return r.toSeat(s)
 	}
@@ -160,6 +162,21 @@ func (r *run) toGateway(s question.Send) (*fetch, error) {
 	x.stock = r.client.network.isStock(x.server)
 	x.url = trustroot.At(x.server, x.ask.Path())
 	return x, nil
+}
+
+func (r *run) forOpinion(s question.Send) (*fetch, error) {
+	x, err := r.toGateway(s)
+	if err == nil {
+		x.inner = wholeRequest(exchange.LogSizeRequest())
+	}
+	return x, err
+}
+
+// vouches reports whether a gateway's reply says that it has seen no more of the log than the run.
+func (r *run) vouches(content []byte) bool {
+	size, err := exchange.ParseLogSize(content)
+	shown := r.snapshot().drawable
+	return err == nil && shown != nil && size <= shown.Checkpoint().Size
 }
 
 func (r *run) toSeat(s question.Send) (*fetch, error) {
@@ -227,6 +244,9 @@ func (r *run) ended(s question.Send, x *fetch, result result) {
 		if err := x.issuer.Accept(result.content); err != nil {
 			result.fault = new(pathFault(errors.New("the issuer's reply is not valid")))
 		}
+	}
+	if s.Need == question.Opinion && (result.refused || result.fault == nil && !r.vouches(result.content)) {
+		result.fault = new(pathFault(errors.New("the gateway does not vouch for the view")))
 	}
 	if s.Need == question.ViewOnly && result.fault != nil && result.fault.Cause == question.Overloaded {
 		r.client.door.refused(x.server, *result.fault)

@@ -58,6 +58,7 @@ const (
 	Part    // to store a stretch of the body at the seat, ahead of its key
 	Message // to start or resume the answer
 	Issuer  // for tokens or their keys, which goes to an issuer in place of a relay
+	Opinion // a gateway's word that the log is no longer than the view, which fails if it is
 )
 
 // Send asks to start a request. Report Sent at once. Later report Dialed for a new TCP connection, Heard for each sign of life,

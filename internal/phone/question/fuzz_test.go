@@ -129,7 +129,7 @@ func (c *chaos) pass(until time.Time) {
 		c.Heard(c.now, s.ID)
 	case c.chance(2):
 		failures := []string{"offline", "path", "overloaded"}
-		if s.Need != ViewOnly {
+		if s.Need != ViewOnly && s.Need != Opinion {
 			failures = append(failures, "seat", "busy", "old-view", "outdated")
 		}
 		if s.Need == Message {

@@ -6,7 +6,8 @@ import (
 )
 
 // This file decides when a doubtful view is used. Its server may be hiding a revocation, so others are asked,
-// and only a view that another server gives is a second opinion. Silence and failure are none.
+// and only a view that another server gives is a second opinion. Silence and failure are none. If no other server
+// gives one, a gateway is asked inside Oblivious HTTP, where the one relay cannot speak for it.
 
 const (
 	// enoughOpinions is how many servers settle a doubtful view at once, by having no better one.
@@ -14,6 +15,8 @@ const (
 	// leastOpinions do so once the others have all failed, or have had opinionTime to answer.
 	leastOpinions = 2
 	opinionTime   = 2 * time.Second
+	// A gateway is asked only once they have also had gatewayTrips round trips, since it is the operator's.
+	gatewayTrips = 4
 )
 
 // A poll is what servers have said since the question first had a doubtful view. Each list names a server once.
@@ -22,6 +25,9 @@ type poll struct {
 	agreed []string  // gave a view, and no better one
 	failed []string  // ended a request without a view
 	asked  []string  // agreed, failed or went silent
+
+	gatewayAsked  time.Time // when it last was, or zero
+	gatewayAgreed bool
 }
 
 func including(servers []string, server string) []string {
@@ -55,6 +61,8 @@ func (p *poll) follow(now time.Time, v View) {
 	switch {
 	case !v.Doubtful:
 		*p = poll{}
+	case !v.Fresh:
+		p.gatewayAgreed = false // It spoke of that view, and not of the next.
 	case p.isOpen() && p.began.IsZero():
 		p.began = now
 	}
@@ -67,7 +75,7 @@ func (p *poll) settle(now time.Time, f Facts) Action {
 	switch {
 	case !f.View.Fresh || !f.View.Doubtful:
 		return nil
-	case agreed >= enough, agreed >= leastOpinions && othersHadTheirTurn:
+	case agreed >= enough, p.gatewayAgreed, agreed >= leastOpinions && othersHadTheirTurn:
 		return Settle{}
 	case !f.View.Lags && len(p.asked) >= enough:
 		// Any one relay could have shown so young a view as sound, so waiting for the others would protect nobody.
@@ -77,17 +85,49 @@ func (p *poll) settle(now time.Time, f Facts) Action {
 	}
 }
 
-// due returns when the opinions that it has will be enough, or zero if they will not.
-func (p *poll) due() time.Time {
-	if len(p.agreed) < leastOpinions {
+// due returns when the opinions that it has will be enough, or else when to ask for a gateway's. It is zero if there is no poll.
+func (p *poll) due(f Facts) time.Time {
+	switch {
+	case p.began.IsZero():
 		return time.Time{}
+	case len(p.agreed) >= leastOpinions:
+		return p.began.Add(opinionTime)
+	case !p.gatewayAsked.IsZero():
+		return p.gatewayAsked.Add(opinionTime)
+	case len(p.agreed)+len(p.failed) >= f.Sources:
+		return p.began
+	default:
+		return p.began.Add(opinionTime + gatewayTrips*f.Trip)
 	}
-	return p.began.Add(opinionTime)
+}
+
+// wantsGateway reports whether the one server that has given a view needs a gateway to vouch for it.
+func (p *poll) wantsGateway(now time.Time, f Facts) bool {
+	return len(p.agreed) == 1 && f.View.Fresh && f.View.Gateway && !now.Before(p.due(f))
+}
+
+// askGateway goes through the server that has answered, if that is a relay. The requests to the others stay open.
+func (m *Machine) askGateway(now time.Time, f Facts) Action {
+	action := m.send(now, f, Send{Need: Opinion})
+	s, sent := action.(Send)
+	if !sent {
+		return action
+	}
+	m.poll.gatewayAsked = now
+	s.Relay, s.Fresh = m.poll.agreed[0], false
+	return s
+}
+
+// hearGateway takes a gateway's agreement, unless the relay may have held it back while something was revoked.
+func (p *poll) hearGateway(now time.Time, r *request) {
+	if p.isOpen() && now.Sub(r.sent) <= DrawAge {
+		p.gatewayAgreed = true
+	}
 }
 
 // closePoll goes on through the first server that agreed. Those that did were shunned only so that others would be asked.
 func (m *Machine) closePoll() {
-	m.drop(func(r *request) bool { return r.need == ViewOnly })
+	m.drop(func(r *request) bool { return r.need == ViewOnly || r.need == Opinion })
 	for _, server := range slices.Backward(m.poll.agreed) {
 		m.requests.prefer(server)
 	}

@@ -161,6 +161,10 @@ func (m *Machine) plan(now time.Time, f Facts) Action {
 	case settle != nil:
 		m.closePoll()
 		return settle
+	case m.poll.isOpen() && m.requests.alive(Opinion):
+		return m.await(now, f)
+	case m.poll.wantsGateway(now, f):
+		return m.askGateway(now, f)
 	case m.call.Goal == Refresh:
 		return m.planRefresh(now, f)
 	case m.issuerFirst(f):

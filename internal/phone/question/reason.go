@@ -11,7 +11,7 @@ var (
 	ErrSilent  = errors.New("the service went silent")
 	ErrBarred  = errors.New("the question's seat is out of service, and it cannot move")
 	// ErrUnconfirmed says that the only view on offer is doubtful.
-	ErrUnconfirmed = errors.New("one server has an old view of the log, and no other gave its own")
+	ErrUnconfirmed = errors.New("one server has an old view of the log, and no other would vouch for it")
 )
 
 // A reason is the fault that best explains why a question has no answer.

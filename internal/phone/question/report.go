@@ -145,11 +145,15 @@ func (m *Machine) Viewed(id ID, doubtful bool) {
 	m.requests.shun(r.relay)
 }
 
-// Replied reports that a request for a view, a bundle or a part has ended well.
+// Replied reports that a request for a view, an opinion, a bundle or a part has ended well.
 func (m *Machine) Replied(now time.Time, id ID, bundle []byte) {
 	r := m.requests.remove(id)
 	m.backOff.overloads = 0
 	m.backOff.disprove(Offline)
+	if r.need == Opinion {
+		m.poll.hearGateway(now, r)
+		return
+	}
 	if r.need == ViewOnly && m.poll.isOpen() {
 		// The question still waits for the other servers. Shunning this one has the next request go round them.
 		m.requests.shun(r.relay)

@@ -235,7 +235,7 @@ func (w *world) route(s Send) string {
 func (w *world) next() string {
 	switch a := w.Next(w.now, w.present()).(type) {
 	case Send:
-		need := [...]string{ViewOnly: "view", Bundle: "bundle", Part: "part", Message: "message", Issuer: "issuer"}[a.Need]
+		need := [...]string{ViewOnly: "view", Bundle: "bundle", Part: "part", Message: "message", Issuer: "issuer", Opinion: "opinion"}[a.Need]
 		return fmt.Sprintf("send #%d %s via %s", a.ID, need, w.route(a)) + flags(map[string]bool{
 			"+view": a.WithView && a.Need != ViewOnly, "unproven": a.AcceptUnproven, "guard": a.Guard,
 			"bare": a.Bare, "patient": a.Patient, "fresh": a.Fresh,

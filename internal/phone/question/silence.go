@@ -84,7 +84,7 @@ func (m *Machine) await(now time.Time, f Facts) Action {
 	if !until.IsZero() && !now.Before(until) {
 		return m.giveUp()
 	}
-	if due := m.poll.due(); due.After(now) && (until.IsZero() || due.Before(until)) {
+	if due := m.poll.due(f); due.After(now) && (until.IsZero() || due.Before(until)) {
 		until = due
 	}
 	for _, r := range m.requests.open {

@@ -25,6 +25,8 @@ const (
 	MessagePath = "/v2/ask"
 	// PartPath takes a part of a question, ahead of its envelope.
 	PartPath = "/v2/part"
+	// LogSizePath asks how much of the log the gateway has seen.
+	LogSizePath = "/v2/log-size"
 )
 
 // BundleType is the media type of a seat's bundle. With status 200 it answers a
@@ -64,6 +66,22 @@ func ParseSeat(content []byte) (nodeid.Seat, error) {
 		return 0, problem.New(problem.Malformed, "a bundle request holds a seat's number in 4 bytes")
 	}
 	return nodeid.Seat(binary.BigEndian.Uint32(content)), nil
+}
+
+// LogSizeRequest returns the whole request for the size of the gateway's newest checkpoint.
+func LogSizeRequest() []byte { return post(LogSizePath).Append(nil, nil) }
+
+// LogSizeReply returns the whole reply to it.
+func LogSizeReply(size uint64) []byte {
+	return reply(statusOK, "application/octet-stream", false, binary.BigEndian.AppendUint64(nil, size))
+}
+
+// ParseLogSize decodes the content of that reply.
+func ParseLogSize(content []byte) (uint64, error) {
+	if len(content) != 8 {
+		return 0, problem.New(problem.Malformed, "a log's size has 8 bytes")
+	}
+	return binary.BigEndian.Uint64(content), nil
 }
 
 // AskRequest returns the head of a question. Its content is an envelope.
