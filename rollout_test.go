@@ -1,14 +1,22 @@
 package blindlot_test
 
 import (
+	"bytes"
+	"context"
+	"encoding/json"
 	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
 	"larchmere.example/blindlot/internal/phone/client"
+	"larchmere.example/blindlot/internal/phone/proxy"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -38,25 +46,44 @@ func restartSeat(f *fabrictest.Fabric, seat uint32, takes time.Duration) {
 	})
 }
 
+// The proxy's clients bring their own limits. Any other call without a deadline has 30 s.
 func TestATurnWaitsForItsSeatsPlannedRestart(t *testing.T) {
 	for _, tc := range []struct {
+		proxied         bool
 		restart, within time.Duration
 		moves           int
-	}{{3 * time.Second, 5 * time.Second, 0}, {40 * time.Second, 42 * time.Second, 0}, {170 * time.Second, 122 * time.Second, 1}} {
-		t.Run(fmt.Sprint(tc.restart), func(t *testing.T) {
+	}{
+		{true, 3 * time.Second, 5 * time.Second, 0}, {true, 40 * time.Second, 42 * time.Second, 0}, {true, 170 * time.Second, 122 * time.Second, 1},
+		{false, 3 * time.Second, 5 * time.Second, 0}, {false, 18 * time.Second, 20 * time.Second, 0}, {false, 170 * time.Second, 22 * time.Second, 1},
+	} {
+		t.Run(fmt.Sprint(tc.proxied, tc.restart), func(t *testing.T) {
 			simulateChats(t, 20, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
 				c := p.chat()
 				seat := c.mustSay("before").Seat
 				p.settle()
 				restartSeat(f, seat, tc.restart)
+				messages := append(c.messages, says("user", "after"))
 				within(t, tc.within, func() {
-					if err := p.send(append(c.messages, says("user", "after"))...); err != nil {
+					if tc.proxied {
+						p.sendThroughProxy(t, messages)
+					} else if err := p.send(messages...); err != nil {
 						t.Fatal(err)
 					}
 				})
 				p.wantRedraws(tc.moves)
 			})
 		})
+	}
+}
+
+func (p *phone) sendThroughProxy(t *testing.T, messages []message) {
+	p.fillWallet()
+	body, _ := json.Marshal(message{"messages": messages})
+	req, reply := httptest.NewRequest(http.MethodPost, "http://localhost"+chat.Path, bytes.NewReader(body)), httptest.NewRecorder()
+	req = req.WithContext(context.WithValue(t.Context(), http.LocalAddrContextKey, new(net.UnixAddr)))
+	proxy.Handler(p.Client, proxy.Options{}).ServeHTTP(reply, req)
+	if reply.Code != http.StatusOK {
+		t.Fatal(reply.Body)
 	}
 }
 

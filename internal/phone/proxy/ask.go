@@ -30,7 +30,7 @@ func (p *proxy) ask(w http.ResponseWriter, r *http.Request) {
 		fail(out, &blindlot.Error{Code: code, Err: err})
 		return
 	}
-	ctx, delivery := client.WithDelivery(r.Context())
+	ctx, delivery := client.WithDelivery(client.Attended(r.Context()))
 	defer watchDelivery(r, delivery)
 	question := r.Clone(ctx)
 	question.Header, question.Body, question.ContentLength = nil, io.NopCloser(bytes.NewReader(body)), int64(len(body))

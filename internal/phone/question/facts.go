@@ -18,6 +18,9 @@ type Call struct {
 	Goal Goal
 	// Deadline is the caller's, or zero. The driver ends the call then, with the Machine's Reason.
 	Deadline time.Time
+	// Attended says that the caller has a limit which it cannot state, and ends the call itself, as a proxy's clients do.
+	// The wait for a seat's planned restart then does not count against the patience of a call without a deadline.
+	Attended bool
 	// MaxAttempts bounds the envelopes that are sealed. Zero means the default.
 	MaxAttempts int
 	// Size is that of the body, and PartSize that of the stretch of it that could travel ahead, if any.

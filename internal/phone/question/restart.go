@@ -2,27 +2,35 @@ package question
 
 import "time"
 
-// restartLimit is how long a rollout gives a seat to get ready.
-const restartLimit = 2 * time.Minute
+const (
+	// restartLimit is how long a rollout gives a seat to get ready.
+	restartLimit = 2 * time.Minute
+	// moveTime is how much of its patience a call without a deadline keeps for moving.
+	moveTime = 10 * time.Second
+)
 
 // awaitRestart has a chat's turn wait for a seat that is out by plan, and reports whether it does. Moving would cost
-// a redraw, and show the chat to another node. A call with a deadline keeps half of its time for moving after all.
-// One without does not count the wait against its patience.
+// a redraw, and show the chat to another node. A call keeps some of its time for moving after all, unless it is Attended.
 func (m *Machine) awaitRestart(now time.Time, f Facts) bool {
 	if !m.later || !f.View.Restarting || m.seat.held {
 		return false
 	}
 	if m.seat.restartUntil.IsZero() {
 		wait := restartLimit
-		if !m.call.Deadline.IsZero() {
+		switch {
+		case !m.call.Deadline.IsZero():
 			wait = min(wait, m.call.Deadline.Sub(now)/2)
+		case !m.call.Attended:
+			wait = m.Limit().Sub(now) - moveTime
 		}
 		m.seat.restartUntil = now.Add(wait)
 	}
 	if !now.Before(m.seat.restartUntil) {
 		return false
 	}
-	m.backOff.progress = now
+	if m.call.Attended {
+		m.backOff.progress = now
+	}
 	// What the seat refused while it was down says nothing of the node that is starting.
 	m.seat.strikes = 0
 	m.Stuck(now, f)
