@@ -131,6 +131,17 @@ func TestAnAppsOwnDialerCarriesItsQuestions(t *testing.T) {
 }
 
 func TestAnAppsOwnTransportFollowsTheTrustRootsAuthorities(t *testing.T) {
+	type wrapper struct{ http.RoundTripper }
+	for name, give := range map[string]func(*http.Transport) http.RoundTripper{
+		"as it is": func(own *http.Transport) http.RoundTripper { return own },
+		"cloned":   func(own *http.Transport) http.RoundTripper { return own.Clone() },
+		"wrapped":  func(own *http.Transport) http.RoundTripper { return wrapper{own} },
+	} {
+		t.Run(name, func(t *testing.T) { followAuthorities(t, give) })
+	}
+}
+
+func followAuthorities(t *testing.T, give func(*http.Transport) http.RoundTripper) {
 	t.Parallel()
 	f := fabrictest.New(4)
 	t.Cleanup(f.Listen().Close)
@@ -150,7 +161,7 @@ func TestAnAppsOwnTransportFollowsTheTrustRootsAuthorities(t *testing.T) {
 	})
 	own := cfg.NewTransport()
 	defer own.CloseIdleConnections()
-	c, err := blindlot.New(cfg, blindlot.Options{Storage: blindlot.MemoryStorage(), Transport: own})
+	c, err := blindlot.New(cfg, blindlot.Options{Storage: blindlot.MemoryStorage(), Transport: give(own)})
 	if err != nil {
 		t.Fatal(err)
 	}

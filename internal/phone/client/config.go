@@ -46,7 +46,11 @@ func parseConfig(name string, data []byte) (*Config, error) {
 
 // NewTransport returns a transport for an app that must change how the client dials. It sends nothing that tells
 // one device from another. It speaks only TCP, so a new connection takes two round trips more than by default.
-func (c *Config) NewTransport() *http.Transport { return transport.NewStandard(c.tlsRoots()) }
+func (c *Config) NewTransport() *http.Transport {
+	standard := transport.NewStandard(c.tlsRoots())
+	standard.RegisterProtocol("https", handOver{standard})
+	return standard
+}
 
 // Development reports whether the trust root is that of a fleet made for development, where one party holds every key.
 // An app's release build should check that it is not.

@@ -40,10 +40,10 @@ type network struct {
 	givenTrips transport.Trips
 
 	mu         sync.Mutex
-	own        *transport.Transport // nil until it is needed
-	copied     *http.Transport      // nil unless givenUnder has made one
-	ownRoots   string               // the authorities that own or copied trusts
-	last       string               // the relay that last served a request
+	own        *transport.Transport                // nil until it is needed
+	copies     map[*http.Transport]*http.Transport // of the app's
+	ownRoots   string                              // the authorities that own or the copies trust
+	last       string                              // the relay that last served a request
 	lastAt     time.Time
 	stock      map[string]time.Time // when a relay last showed that it is not Blindlot's
 	noAck      time.Time            // when a reply last began without the ack that was asked for
@@ -58,11 +58,11 @@ func (n *network) start(config *Config, given http.RoundTripper, now func() time
 
 // transport returns the transport under a trust root, which may name other authorities than the one before it.
 func (n *network) transport(root *trustroot.Root) http.RoundTripper {
-	n.mu.Lock()
-	defer n.mu.Unlock()
 	if n.given != nil {
 		return n.givenUnder(root)
 	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
 	if n.own != nil && n.ownRoots == root.TLSRoots {
 		return n.own
 	}
@@ -78,36 +78,12 @@ func (n *network) transport(root *trustroot.Root) http.RoundTripper {
 	return n.own
 }
 
-// givenUnder returns the app's transport. If that trusts the shipped authorities, as NewTransport's does,
-// and root names others, it returns a copy that trusts those. It needs n.mu.
-func (n *network) givenUnder(root *trustroot.Root) http.RoundTripper {
-	standard, ok := n.given.(*http.Transport)
-	if !ok || root.TLSRoots == n.config.root.TLSRoots || standard.TLSClientConfig == nil || standard.TLSClientConfig.RootCAs != n.config.tlsRoots() {
-		return n.given
-	}
-	if n.copied == nil || n.ownRoots != root.TLSRoots {
-		n.dropCopy()
-		n.copied = standard.Clone()
-		n.copied.TLSClientConfig.RootCAs = root.CertPool()
-		n.ownRoots = root.TLSRoots
-	}
-	return n.copied
-}
-
-// dropCopy needs n.mu.
-func (n *network) dropCopy() {
-	if n.copied != nil {
-		n.copied.CloseIdleConnections()
-		n.copied = nil
-	}
-}
-
 func (n *network) changed() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.last = ""
 	n.givenTrips.Reset()
-	n.dropCopy()
+	n.dropCopies()
 	switch given := n.given.(type) {
 	case connector:
 		given.NetworkChanged()
@@ -122,7 +98,7 @@ func (n *network) changed() {
 func (n *network) close() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.dropCopy()
+	n.dropCopies()
 	if n.own != nil {
 		n.own.Close()
 		n.own = nil

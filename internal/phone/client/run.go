@@ -82,7 +82,9 @@ type posted struct {
 type attendedKey struct{}
 
 // Attended marks the calls of a caller that has a time limit of its own, which it cannot state. See question.Call.
-func Attended(ctx context.Context) context.Context { return context.WithValue(ctx, attendedKey{}, true) }
+func Attended(ctx context.Context) context.Context {
+	return context.WithValue(ctx, attendedKey{}, true)
+}
 
 func (c *Client) newRun(ctx context.Context, call question.Call) *run {
 	call.Jitter = func(d time.Duration) time.Duration { return rand.N(max(d, 0) + 1) }
