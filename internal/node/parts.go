@@ -1,6 +1,7 @@
 package node
 
 import (
+	"container/list"
 	"context"
 	"crypto/sha256"
 	"hash"
@@ -41,7 +42,7 @@ type parts struct {
 	mu      sync.Mutex
 	used    int
 	byID    map[envelope.PartID]*part
-	uploads []*partUpload // those that hold memory, oldest first
+	uploads list.List // of each *partUpload that holds memory, oldest first
 }
 
 // A part is all that is known of one PartID. It is forgotten once it has no bytes, no
@@ -57,6 +58,7 @@ type part struct {
 // A partUpload is one sending of a part.
 type partUpload struct {
 	store   *parts
+	place   *list.Element // in the store's uploads
 	part    *part
 	left    int
 	digest  hash.Hash
@@ -89,8 +91,7 @@ func (s *parts) drop(u *partUpload) {
 	if u.dropped {
 		return
 	}
-	i := slices.Index(s.uploads, u)
-	s.uploads = slices.Delete(s.uploads, i, i+1)
+	s.uploads.Remove(u.place)
 	s.used -= u.charged
 	u.pieces, u.dropped = nil, true
 	if u.part.whole == u {
@@ -101,11 +102,22 @@ func (s *parts) drop(u *partUpload) {
 	s.update(u.part)
 }
 
+// oldestFirst yields the uploads. The one that it has yielded may be dropped.
+func (s *parts) oldestFirst(yield func(*partUpload) bool) {
+	for place := s.uploads.Front(); place != nil; {
+		u := place.Value.(*partUpload)
+		place = place.Next()
+		if !yield(u) {
+			return
+		}
+	}
+}
+
 // expire drops the parts that have waited too long for their questions.
 func (s *parts) expire(now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, u := range slices.Clone(s.uploads) {
+	for u := range s.oldestFirst {
 		if !u.endedAt.IsZero() && now.Sub(u.endedAt) >= envelope.Retention {
 			s.drop(u)
 		}
@@ -114,12 +126,13 @@ func (s *parts) expire(now time.Time) {
 
 // charge takes n bytes of the budget for u, and reports false if u has to go instead.
 func (s *parts) charge(u *partUpload, n int) bool {
-	for s.used+n > s.limit && !u.dropped {
-		i := slices.IndexFunc(s.uploads, func(old *partUpload) bool { return old.part.waiters == 0 })
-		if i < 0 {
+	for old := range s.oldestFirst {
+		if s.used+n <= s.limit || u.dropped {
 			break
 		}
-		s.drop(s.uploads[i])
+		if old.part.waiters == 0 {
+			s.drop(old)
+		}
 	}
 	if u.dropped || s.used+n > 2*s.limit {
 		return false
@@ -133,7 +146,7 @@ func (s *parts) expect(header envelope.PartHeader) *partUpload {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	u := &partUpload{store: s, part: s.get(header.ID), left: header.Size, digest: sha256.New()}
-	s.uploads = append(s.uploads, u)
+	u.place = s.uploads.PushBack(u)
 	u.part.arriving++
 	s.update(u.part)
 	return u

@@ -5,7 +5,7 @@
 // sizes. It follows RFC 9458 and chunked Oblivious HTTP, and so takes requests
 // from any relay. No question reaches a node before the ledger has accepted its
 // token, and whatever the gateway can tell will fail is refused before the spend.
-// A resume, and a part that nobody can open yet, pass without a token at a limited rate.
+// A resume, and a part that nobody can open yet, pass without a token while the node keeps up with them.
 // All that it stores is a cache.
 package gateway
 

@@ -386,25 +386,27 @@ func TestRefusalsHaveOneSizeAndDoNotTimeTheNode(t *testing.T) {
 func TestRequestsWithoutATokenAreLimitedForEachSeat(t *testing.T) {
 	simulate(t, "", func(w *world) {
 		p := w.phone("q")
-		w.seat.unpaid.unanswered.Add(maxUnanswered)
+		w.seat.unanswered.resumes.Add(maxUnanswered)
 		c := p.send(p.Resume())
 		paid := w.phone("q")
 		answer := paid.ask()
-		w.seat.unpaid.unanswered.Add(-maxUnanswered)
+		w.seat.unanswered.resumes.Add(-maxUnanswered)
 		p.refused(c, problem.Overloaded)
 		p.refused(p.send(p.Resume()), problem.NotHeld)
 
 		_, part := w.withPhoto()
-		w.seat.unpaid.parts.AllowN(time.Now(), unpaidRate)
+		w.seat.unanswered.parts.Add(maxUnanswered)
 		if err := w.post(part, nil).refusal(); !errors.Is(err, problem.Overloaded) {
 			t.Errorf("a part over the limit got %v", err)
 		}
+		w.seat.unanswered.parts.Add(-maxUnanswered)
 		if err := w.post(part, nil).refusal(); err != nil {
 			t.Errorf("a later part got %v", err)
 		}
 
-		w.seat.unpaid.cancels.AllowN(time.Now(), unpaidRate)
+		w.seat.unanswered.cancels.Add(maxUnanswered)
 		p.refused(p.send(p.Cancel()), problem.Overloaded)
+		w.seat.unanswered.cancels.Add(-maxUnanswered)
 		p.refused(p.send(p.Cancel()), problem.NotHeld)
 		paid.finish(answer, "1")
 	})

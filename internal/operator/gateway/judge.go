@@ -31,7 +31,7 @@ var (
 	errExpect     = problem.New(problem.Malformed, "an encapsulated request cannot expect 100-continue")
 	errMismatch   = problem.New(problem.Malformed, "the envelope does not belong to this kind of request, or to its seat")
 	errNoToken    = problem.New(problem.Malformed, "nothing may follow a resume that has no token")
-	errUnpaidRate = problem.New(problem.Overloaded, "the seat is getting too many requests that carry no token")
+	errUnanswered = problem.New(problem.Overloaded, "the node is behind with the requests that carry no token")
 	errBacklog    = problem.New(problem.Busy, "the node is behind with the uploads that it has")
 
 	// errWaiting says that the request will be judged again, once a wait is over.
@@ -199,8 +199,6 @@ func (q *request) part(b *link.Batch, content []byte) error {
 		return errSeatDown
 	case n.link.Backlog() > busyNodeBacklog:
 		return errBacklog
-	case !q.seat.unpaid.parts.Allow():
-		return errUnpaidRate
 	}
 	q.isPart = true
 	clear(q.pending.B[:nodestate.DigestSize])
@@ -307,8 +305,8 @@ func (q *request) paid(b *link.Batch, err error) {
 // passResume sends the node the request's resume alone, and drops whatever follows it. If the
 // node holds no answer, the phone is told why the envelope was withheld.
 func (q *request) passResume(b *link.Batch, withheld error) error {
-	if !q.admitResume() {
-		return errUnpaidRate
+	if !q.enterWindow() {
+		return errUnanswered
 	}
 	first := q.pending
 	if len(q.earlier) > 0 {
@@ -339,6 +337,11 @@ func (q *request) openNode(b *link.Batch) error {
 
 // forward sends the node what has been opened.
 func (q *request) forward(b *link.Batch) {
+	// A part counts only once it is whole, or uploads that never end would fill the window.
+	if q.isPart && q.complete && !q.enterWindow() {
+		q.refuse(b, errUnanswered)
+		return
+	}
 	for _, buf := range q.earlier {
 		if q.node.Send(b, buf.B, false) {
 			q.relay.Hold()

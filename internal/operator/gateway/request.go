@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"larchmere.example/blindlot/internal/server/hop"
@@ -12,15 +13,6 @@ import (
 	"larchmere.example/blindlot/internal/wire/ohttp"
 	"larchmere.example/blindlot/internal/wire/outer"
 	"larchmere.example/blindlot/internal/wire/problem"
-)
-
-const (
-	// A request may hold freeBytes before its token is accepted. All that
-	// requests hold beyond that shares maxUnpaid.
-	freeBytes = 64 << 10
-	maxUnpaid = 256 << 20
-	// maxTokenless is how much of that may be in use for a request to get more before it has shown a sound token.
-	maxTokenless = maxUnpaid * 3 / 4
 )
 
 var (
@@ -57,7 +49,7 @@ type request struct {
 	earlier  []*link.Buffer // what came before pending, if much came during the spend
 	received int
 	unjudged int  // how much has been opened without showing what is asked
-	unpaid   int  // this request's share of maxUnpaid
+	inRoom   bool // it may have a share of the room
 	opened   bool // some of it has been authenticated, so the phone shares our keys
 	complete bool // the whole request has come
 	paused   bool // the relay was told to wait
@@ -72,7 +64,7 @@ type request struct {
 	resumes   bool                  // the request starts with a resume
 	repeated  bool                  // that resume is not its question's first
 	cancels   bool                  // it asks the node to stop
-	inWindow  bool                  // it counts among the seat's unanswered resumes
+	window    *atomic.Int32         // set while it counts among the seat's unanswered
 	isPart    bool
 	withheld  error  // why the node got that resume without its envelope
 	forFormer []byte // that resume, until the seat's former node has been asked too
@@ -145,9 +137,8 @@ func (q *request) charge(n int) error {
 		return hop.ErrTooLarge
 	}
 	if q.phase != forwarding && q.received > freeBytes {
-		q.unpaid += n
-		total := q.unpaidBytes.Add(int64(n))
-		if total > maxUnpaid || total > maxTokenless && !q.spent {
+		q.inRoom = true
+		if !q.room.hold(q) {
 			return errNoMemory
 		}
 	}
@@ -288,8 +279,8 @@ func (q *request) release() {
 		buf.Free()
 	}
 	q.earlier = nil
-	if q.unpaid > 0 {
-		q.unpaidBytes.Add(-int64(q.unpaid))
-		q.unpaid = 0
+	if q.inRoom {
+		q.inRoom = false
+		q.room.leave(q)
 	}
 }

@@ -21,8 +21,8 @@ type router struct {
 	ledger spender
 	wheel  pace.Wheel
 
-	underWay    atomic.Int64
-	unpaidBytes atomic.Int64
+	underWay atomic.Int64
+	room     room
 
 	outcomes                            outcome.Counts
 	answered, bundles, parts, abandoned prometheus.Counter

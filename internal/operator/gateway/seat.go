@@ -38,7 +38,8 @@ type seat struct {
 	listed atomic.Bool
 	tried  atomic.Bool
 	wanted chan struct{} // hastens the next dial
-	unpaid *unpaidLimits
+
+	unanswered unanswered
 
 	mu      sync.Mutex
 	dialled time.Time // when the present attempt to connect began, if there is one

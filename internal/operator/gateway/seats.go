@@ -34,7 +34,7 @@ type seats struct {
 	id      *mtls.Identity
 	log     *mirror.Mirror
 	table   atomic.Pointer[map[attest.Seat]*seat] // replaced, never changed
-	watcher atomic.Pointer[link.Watcher] // nil until follow has begun
+	watcher atomic.Pointer[link.Watcher]          // nil until follow has begun
 	dials   chan struct{}
 	moved   chan struct{} // the controller's directory has changed
 	settled atomic.Bool   // each seat that was live at the start has been tried
@@ -121,7 +121,6 @@ func (s *seats) place(ctx context.Context, addrs map[attest.Seat]string) {
 		}
 		seatCtx, stop := context.WithCancel(ctx)
 		seat := &seat{number: number, addr: addr, stop: stop, wanted: make(chan struct{}, 1)}
-		seat.unpaid = newUnpaidLimits()
 		table[number] = seat
 		s.running.Go(func() { seat.keepConnected(seatCtx, s) })
 	}

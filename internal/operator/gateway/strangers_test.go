@@ -1,11 +1,16 @@
 package gateway
 
 import (
+	"context"
 	"errors"
+	"io"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	realnode "larchmere.example/blindlot/internal/node"
+	"larchmere.example/blindlot/internal/phone/seal"
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/wire/bhttp"
 	"larchmere.example/blindlot/internal/wire/exchange"
@@ -75,6 +80,28 @@ func TestAFloodOfResumesShutsOutNoResumeOrPart(t *testing.T) {
 	})
 }
 
+func TestFloodsOfPartsAndCancelsShutOutNoOther(t *testing.T) {
+	simulate(t, "", func(w *world) {
+		p := w.phone("q")
+		p.read(p.ask())
+		junk := must(io.ReadAll(must(seal.NewPart(0, []byte("junk"))).Reader()))
+		forged := w.phone("q").Cancel().Bytes()
+		for range maxUnanswered + 1 {
+			w.post(forged, nil)
+			w.post(junk, nil)
+		}
+		_, part := w.withPhoto()
+		stored := w.post(part, nil)
+		p.send(p.Cancel())
+		if running := w.busySlots(); running != 0 {
+			t.Error("the cancel did not reach the node")
+		}
+		if err := stored.refusal(); err != nil {
+			t.Errorf("a part got %v", err)
+		}
+	})
+}
+
 // begin sends a request but for its end.
 func (w *world) begin(request []byte) *call {
 	outer := must(ohttp.NewRequestSealer(outerKey.Config(), ohttp.Chunked))
@@ -91,7 +118,7 @@ func TestPaddingHoldsNoRoom(t *testing.T) {
 	simulate(t, "", func(w *world) {
 		c := w.begin(append(exchange.BundleRequest(0), make([]byte, 1<<20)...))
 		defer c.hangUp()
-		if held := w.router.unpaidBytes.Load(); held != 0 || !errors.Is(c.refusal(), problem.Malformed) {
+		if held := w.roomUsed(); held != 0 || !errors.Is(c.refusal(), problem.Malformed) {
 			t.Errorf("a padded request holds %d bytes, and got %v", held, c.refusal())
 		}
 	})
@@ -100,15 +127,52 @@ func TestPaddingHoldsNoRoom(t *testing.T) {
 // A plain request cannot be opened until it is whole, so a stranger can fill the room for those.
 func TestRequestsThatShowNoTokenLeaveRoomForThoseThatDo(t *testing.T) {
 	simulate(t, "", func(w *world) {
-		stranger := &request{router: w.router, phase: opening}
-		for stranger.charge(1<<20) == nil {
-			stranger.received = freeBytes
+		for range maxTokenless >> 20 {
+			stranger := &request{router: w.router, phase: opening}
+			defer stranger.release()
+			if err := stranger.charge(1 << 20); err != nil {
+				t.Fatal(err)
+			}
 		}
-		defer stranger.release()
 		paying := &request{router: w.router, phase: waiting, spent: true}
 		defer paying.release()
 		if err := paying.charge(8 << 20); err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+// upload starts a plain request, and sends all but its last byte.
+func (w *world) upload(request []byte) (c *call, finish func()) {
+	outer := must(ohttp.NewRequestSealer(outerKey.Config(), ohttp.Plain))
+	c = &call{decoder: bhttp.NewResponseDecoder()}
+	c.layers = stream.Chain{outer.Response(), c.decoder}
+	c.gateway = w.router.acceptLink(c)
+	sealed := must(outer.Append([]byte{byte(ohttp.Plain)}, request, true))
+	for piece := range slices.Chunk(sealed[:len(sealed)-1], link.MaxFrame) {
+		c.gateway.Data(nil, piece, false)
+	}
+	return c, func() { c.gateway.Data(nil, sealed[len(sealed)-1:], true) }
+}
+
+func TestPlainUploadsThatNeverEndShutOutNoOther(t *testing.T) {
+	simulate(t, "", func(w *world) {
+		const size = 900 << 10
+		for range maxTokenless/size + 20 {
+			stranger, _ := w.upload(make([]byte, size))
+			defer stranger.hangUp()
+			time.Sleep(10 * time.Millisecond)
+		}
+		w.engine = func(_ context.Context, _ *realnode.Question, a realnode.Answer) error { return a.Finish(nil) }
+		c, finish := w.upload(w.phone(strings.Repeat("q", size-200<<10)).Ask(false).Bytes())
+		time.Sleep(time.Second)
+		finish()
+		time.Sleep(time.Second)
+		if w.inferences() != 1 || c.wasCut() || w.roomUsed() > maxTokenless {
+			t.Errorf("%d questions ran, and the room holds %d bytes", w.inferences(), w.roomUsed())
+		}
+		if open := w.router.underWay.Load(); open > maxTokenless/size {
+			t.Errorf("%d strangers still hold their memory", open)
 		}
 	})
 }

@@ -1,44 +1,35 @@
 package gateway
 
-import (
-	"sync/atomic"
+import "sync/atomic"
 
-	"golang.org/x/time/rate"
-)
+// maxUnanswered is how many whole requests of one kind a gateway lets wait for one node's first word, with no token spent.
+// That is ten times the resumes that the loss of a full node's relay causes. They have no rate: the gateway cannot tell
+// a stranger's from a phone's, so a stranger could use it up. The node keeps parts and cancels in memory of a bounded size,
+// and deals with each for less than the gateway spends to open it, so this bound is reached only when it has fallen behind.
+const maxUnanswered = 2000
 
-const (
-	// unpaidRate is how many parts a second one gateway passes to one node, and how many at once. Cancels have as
-	// many again. The node stores both, so they need a rate.
-	unpaidRate = 2000
-	// maxUnanswered is how many resumes one gateway lets wait for one node. That is ten times what the loss of a full
-	// node's relay causes. Resumes have no rate: only the node can tell a forged one, so a stranger could use it up,
-	// and refusing one costs the node far less than opening it costs the gateway.
-	maxUnanswered = 2000
-)
-
-// unpaidLimits bounds what reaches a seat's node with no token spent. No kind of request takes from another's share.
-type unpaidLimits struct {
-	parts, cancels *rate.Limiter
-	unanswered     atomic.Int32
+// unanswered counts those requests for a seat. No kind takes from another's share.
+type unanswered struct {
+	resumes, parts, cancels atomic.Int32
 }
 
-func newUnpaidLimits() *unpaidLimits {
-	return &unpaidLimits{parts: rate.NewLimiter(unpaidRate, unpaidRate), cancels: rate.NewLimiter(unpaidRate, unpaidRate)}
-}
-
-// admitResume reports whether the request's resume may go to the node without an envelope.
-func (q *request) admitResume() bool {
-	if q.cancels {
-		return q.seat.unpaid.cancels.Allow()
+// enterWindow reports whether a request with no envelope may wait for the node, and counts it until leaveWindow.
+func (q *request) enterWindow() bool {
+	switch {
+	case q.isPart:
+		q.window = &q.seat.unanswered.parts
+	case q.cancels:
+		q.window = &q.seat.unanswered.cancels
+	default:
+		q.window = &q.seat.unanswered.resumes
 	}
-	q.inWindow = true
-	return q.seat.unpaid.unanswered.Add(1) <= maxUnanswered
+	return q.window.Add(1) <= maxUnanswered
 }
 
 // leaveWindow notes that the request no longer waits for the node's first word.
 func (q *request) leaveWindow() {
-	if q.inWindow {
-		q.inWindow = false
-		q.seat.unpaid.unanswered.Add(-1)
+	if q.window != nil {
+		q.window.Add(-1)
+		q.window = nil
 	}
 }

@@ -74,7 +74,7 @@ func simulate(t *testing.T, config string, story func(*world)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		w := &world{t: t, fleet: viewtest.NewFleet(1, time.Now()), config: config, spent: map[[32]byte]bool{}, release: make(chan struct{})}
-		w.seat = &seat{unpaid: newUnpaidLimits()}
+		w.seat = new(seat)
 		w.router = newRouter(w, w, w, prometheus.NewRegistry())
 		w.engine = w.stream
 		w.restartNode()
@@ -87,9 +87,16 @@ func (w *world) windDown() {
 	w.cutLinks()
 	w.stopNode()
 	time.Sleep(time.Minute)
-	if open, requests := w.node.Health().Open, w.router.underWay.Load(); open != 0 || requests != 0 || w.router.unpaidBytes.Load() != 0 || w.seat.unpaid.unanswered.Load() != 0 {
+	waiting := w.seat.unanswered.resumes.Load() | w.seat.unanswered.parts.Load() | w.seat.unanswered.cancels.Load()
+	if open, requests := w.node.Health().Open, w.router.underWay.Load(); open != 0 || requests != 0 || w.roomUsed() != 0 || waiting != 0 {
 		w.t.Errorf("in the end the node has %d open, and the gateway %d", open, requests)
 	}
+}
+
+func (w *world) roomUsed() int {
+	w.router.room.mu.Lock()
+	defer w.router.room.mu.Unlock()
+	return w.router.room.used
 }
 
 func (w *world) restartNode() {
