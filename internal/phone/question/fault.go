@@ -75,7 +75,7 @@ func (m *Machine) Failed(now time.Time, f Facts, id ID, fault Fault) {
 		m.token = consumed
 	}
 	if id != 0 && fault.Cause >= Seat {
-		m.backOff.disprove(Offline)
+		m.backOff.disprove(Offline, OldView)
 	}
 	if r.need == Part && fault.Cause != Final {
 		m.failPart(now, f, r, fault)

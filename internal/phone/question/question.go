@@ -217,6 +217,9 @@ func (m *Machine) planDraw(now time.Time, f Facts) Action {
 }
 
 func (m *Machine) planMove(now time.Time, f Facts) Action {
+	if f.View.Bars {
+		m.catchUp()
+	}
 	switch {
 	case !m.proven(f, DrawAge):
 		return m.fetchView(now, f)

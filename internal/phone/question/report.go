@@ -61,8 +61,17 @@ func (m *Machine) Spaced(now time.Time, wait time.Duration, err error) {
 // Admitted reports that the bundle is good. newKey says that the present envelope, if any, is sealed to another key.
 func (m *Machine) Admitted(newKey bool) {
 	m.seat.admitted = true
+	m.catchUp()
 	if newKey {
 		m.endAttempt()
+	}
+}
+
+// catchUp notes that the view's age is no longer what holds the question back. A newer view alone does not show that.
+func (m *Machine) catchUp() {
+	m.backOff.disprove(OldView)
+	if m.reason.Cause == OldView {
+		m.reason = reason{}
 	}
 }
 

@@ -119,7 +119,7 @@ func faultOf(a args) Fault {
 		panic("no such cause: " + a[0])
 	}
 	return Fault{
-		Cause: cause, Err: errors.New(a[0]), Lasting: cause == Offline || cause == Untrusted,
+		Cause: cause, Err: errors.New(a[0]), Lasting: cause == Offline || cause == Untrusted || cause == OldView,
 		RetryAfter: a.duration("retry-after"), Reset: a.has("reset"), Spent: a.has("spent"), Bundle: []byte("new"),
 	}
 }
