@@ -29,7 +29,7 @@ const (
 	// maxUsed bounds the tickets of one period that a relay takes, and so remembers: 7,000 a second, in about 80 MB.
 	maxUsed = 1 << 22
 
-	// A ticket is the prefix, the period, and then the nonce and the sealed time and session.
+	// A ticket is the prefix, the period, and then the nonce and the sealed time, mark and session.
 	headSize = len(handshake.TicketPrefix) + 4
 )
 
@@ -44,6 +44,14 @@ type key struct {
 	// Made decides between keys that two relays made for one period. The earlier wins.
 	Made   time.Time `json:"made"`
 	Secret []byte    `json:"secret"`
+	// Teller is the last ticket of the relay that tells of the key. An older release gives none.
+	Teller mark `json:"teller,omitzero"`
+}
+
+// A mark names one ticket: the run of the relay that issued it, which is random and never 0, and its number in that run.
+type mark struct {
+	Run    uint64 `json:"run"`
+	Number uint64 `json:"number"`
 }
 
 const secretSize = 32
@@ -57,21 +65,25 @@ type heldKey struct {
 	aead cipher.AEAD
 	used map[uint64]struct{} // the start of each ticket's nonce
 	own  bool                // this process made it
+	// since is the last ticket of each run when used began, or when the relay first heard of that run afterwards. The relay
+	// may have taken any up to it, before a restart or before a wrong clock made it forget the key. No clock decides this.
+	since map[uint64]uint64
 }
 
 // Keys holds one relay's copy of its party's keys. It is safe for concurrent use.
 type Keys struct {
 	now func() time.Time
-	// started is the first whole second of this process. Before a restart, the relay may have taken any earlier ticket.
-	started time.Time
 
 	mu   sync.Mutex
 	held map[period]*heldKey
+	last mark
 }
 
 // New returns Keys that has none yet. Until it has, it issues tickets that no relay takes.
 func New(now func() time.Time) *Keys {
-	return &Keys{now: now, started: time.Unix(now().Unix()+1, 0), held: map[period]*heldKey{}}
+	var run [8]byte
+	_, _ = rand.Read(run[:]) // it never fails
+	return &Keys{now: now, last: mark{Run: binary.BigEndian.Uint64(run[:]) | 1}, held: map[period]*heldKey{}}
 }
 
 func (k *Keys) wanted(p period) bool {
@@ -88,7 +100,7 @@ func (k *Keys) merge(keys []key) {
 		}
 		block, _ := aes.NewCipher(offered.Secret) // its size has been checked
 		aead, _ := cipher.NewGCMWithRandomNonce(block)
-		k.held[offered.Period] = &heldKey{key: offered, aead: aead, used: map[uint64]struct{}{}}
+		k.held[offered.Period] = &heldKey{key: offered, aead: aead, used: map[uint64]struct{}{}, since: map[uint64]uint64{k.last.Run: k.last.Number}}
 	}
 }
 
@@ -97,8 +109,17 @@ func (k *Keys) exchange(theirs []key) (ours []key) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.merge(theirs)
+	for _, told := range theirs {
+		for _, held := range k.held {
+			if _, met := held.since[told.Teller.Run]; !met {
+				held.since[told.Teller.Run] = told.Teller.Number
+			}
+		}
+	}
 	for _, p := range slices.Sorted(maps.Keys(k.held)) {
-		ours = append(ours, k.held[p].key)
+		told := k.held[p].key
+		told.Teller = k.last
+		ours = append(ours, told)
 	}
 	return ours
 }
@@ -146,12 +167,21 @@ func (k *Keys) issue(_ tls.ConnectionState, session *tls.SessionState) ([]byte, 
 		return nil, err
 	}
 	head := binary.BigEndian.AppendUint32([]byte(handshake.TicketPrefix), uint32(held.Period))
-	stamp := now.Unix()
-	if !held.own {
-		stamp = max(stamp, k.started.Unix())
-	}
-	plain := append(binary.BigEndian.AppendUint64(nil, uint64(stamp)), state...)
-	return held.aead.Seal(head, nil, plain, nil), nil
+	plain, err := binary.Append(nil, binary.BigEndian, stamp{now.Unix(), k.nextMark()})
+	return held.aead.Seal(head, nil, append(plain, state...), nil), err
+}
+
+// A stamp comes before a ticket's session.
+type stamp struct {
+	Issued int64
+	Mark   mark
+}
+
+func (k *Keys) nextMark() mark {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.last.Number++
+	return k.last
 }
 
 // take returns a ticket's session, or nil if there must be a full handshake.
@@ -168,14 +198,14 @@ func (k *Keys) take(ticket []byte, _ tls.ConnectionState) (*tls.SessionState, er
 	if err != nil {
 		return nil, nil //nolint:nilerr // another party issued it
 	}
-	issued := time.Unix(int64(binary.BigEndian.Uint64(plain)), 0)
-	mayBeUsed := !held.own && issued.Before(k.started)
-	if mayBeUsed || k.now().Sub(issued) > handshake.TicketLife || !k.useOnce(held, binary.BigEndian.Uint64(sealed)) {
-		return nil, nil
+	var s stamp
+	n, err := binary.Decode(plain, binary.BigEndian, &s)
+	if err != nil || k.now().Sub(time.Unix(s.Issued, 0)) > handshake.TicketLife || !k.useOnce(held, s.Mark, binary.BigEndian.Uint64(sealed)) {
+		return nil, nil //nolint:nilerr // there is a full handshake
 	}
-	session, err := tls.ParseSessionState(plain[8:])
+	session, err := tls.ParseSessionState(plain[n:])
 	if err != nil {
-		return nil, nil //nolint:nilerr // a relay built with another version of Go issued it
+		return nil, nil //nolint:nilerr // a relay of another release, or another version of Go, issued it
 	}
 	handshake.AllowEarlyDataAtRelay(session)
 	return session, nil
@@ -183,9 +213,12 @@ func (k *Keys) take(ticket []byte, _ tls.ConnectionState) (*tls.SessionState, er
 
 // useOnce keeps whoever watches a phone's network from replaying its first flight. If the operator did that, it would
 // see one request arrive twice, and so learn whose it was.
-func (k *Keys) useOnce(held *heldKey, id uint64) bool {
+func (k *Keys) useOnce(held *heldKey, ticket mark, id uint64) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	if since, met := held.since[ticket.Run]; !held.own && (!met || ticket.Number <= since) {
+		return false
+	}
 	if _, used := held.used[id]; used || len(held.used) >= maxUsed {
 		return false
 	}
@@ -196,7 +229,9 @@ func (k *Keys) useOnce(held *heldKey, id uint64) bool {
 // Clone returns what a peer that has long been running would hold after an exchange: the same keys, and no record of used tickets.
 func (k *Keys) Clone() *Keys {
 	peer := New(k.now)
-	peer.started = time.Time{}
 	peer.exchange(k.exchange(nil))
+	for _, held := range peer.held {
+		held.own = true
+	}
 	return peer
 }

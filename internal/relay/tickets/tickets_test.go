@@ -74,6 +74,41 @@ func TestATicketServesOnceAndForHalfAnHour(t *testing.T) {
 	}
 }
 
+func TestNoWrongClockLetsARelayTakeATicketAgain(t *testing.T) {
+	var right, wrong clock
+	right.pass(5 * time.Minute)
+	wrong.pass(5 * time.Minute)
+	peer, relay := New(right.now), New(wrong.now)
+	peer.Rotate()
+	meet := func() { peer.exchange(relay.exchange(peer.exchange(nil))) }
+	for name, forget := range map[string]func(){
+		"an hour ahead for a moment": func() {
+			wrong.pass(time.Hour)
+			relay.Rotate()
+			wrong.pass(-time.Hour)
+			relay.Rotate()
+		},
+		"a restart a minute behind": func() {
+			wrong.pass(-time.Minute)
+			relay = New(wrong.now)
+			wrong.pass(time.Minute)
+		},
+	} {
+		meet()
+		right.pass(2 * time.Second)
+		wrong.pass(2 * time.Second)
+		tickets := [][]byte{issued(t, peer), issued(t, relay)}
+		if !takes(relay, tickets[0]) || !takes(relay, tickets[1]) {
+			t.Fatalf("before %s, a new ticket was refused", name)
+		}
+		forget()
+		meet()
+		if takes(relay, tickets[0]) || takes(relay, tickets[1]) {
+			t.Errorf("after %s, a ticket was taken again", name)
+		}
+	}
+}
+
 func FuzzTake(f *testing.F) {
 	keys := New(new(clock).now)
 	keys.Rotate()
@@ -108,12 +143,11 @@ func TestRelaysAgreeOnKeysAndOneThatRestartsGetsThem(t *testing.T) {
 	c.pass(time.Second)
 	second.Start(t.Context())
 	c.pass(time.Second)
-	ticket := issued(t, first.keys)
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	go serve.HTTP(ctx, b.Addr, second.id.ServerConfig(), second.Handler())
 	exchange(first, b)
-	if !takes(second.keys, ticket) || !takes(first.keys, issued(t, second.keys)) {
+	if !takes(second.keys, issued(t, first.keys)) || !takes(first.keys, issued(t, second.keys)) {
 		t.Error("the relays do not take each other's tickets")
 	}
 
@@ -131,7 +165,7 @@ func TestRelaysAgreeOnKeysAndOneThatRestartsGetsThem(t *testing.T) {
 		t.Error("a restarted relay refused its own new ticket")
 	}
 	c.pass(time.Second)
-	if !takes(restarted.keys, issued(t, first.keys)) {
+	if !takes(restarted.keys, issued(t, second.keys)) {
 		t.Error("a restarted relay lost its keys")
 	}
 
