@@ -96,7 +96,7 @@ func (c *Client) PrepareChat(draft []byte) {
 // Refresh fetches and verifies the newest manifest. Questions do so by themselves.
 func (c *Client) Refresh(ctx context.Context) error { return c.client.Refresh(ctx) }
 
-// Refill fetches now whatever tokens the wallet lacks. The client refills by itself, later.
+// Refill fetches tokens now, unless the wallet holds a whole batch and its reserve for the coming days. The client refills by itself, later.
 // An app that calls Refill from a background job moves that work off peak, and away from the time of any question.
 // While the service is overloaded it fails with [Busy].
 func (c *Client) Refill(ctx context.Context) error { return c.client.Refill(ctx) }

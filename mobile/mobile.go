@@ -75,7 +75,7 @@ func (c *Client) Development() bool { return c.development }
 // NetworkChanged drops idle connections and transport tickets. Call it when the network changes, and when the app wakes.
 func (c *Client) NetworkChanged() { c.client.NetworkChanged() }
 
-// Refill fetches tokens if few are left. Call it from a background job, off peak.
+// Refill fetches tokens unless the wallet holds a whole batch. Call it from a background job, off peak.
 func (c *Client) Refill() error { return c.client.Refill(context.Background()) }
 
 // Evidence returns proof that the log contradicted itself, if this device has seen any.

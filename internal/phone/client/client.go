@@ -162,7 +162,7 @@ func (c *Client) Refresh(ctx context.Context) error {
 	return c.pinned(ctx, func(ctx context.Context) error { return c.refresh(ctx, true) })
 }
 
-// Refill fetches now whatever tokens the wallet lacks.
+// Refill fetches tokens now, unless the wallet holds a whole batch and its reserve for the coming days.
 func (c *Client) Refill(ctx context.Context) error {
 	return c.pinned(ctx, func(ctx context.Context) error {
 		if c.network.overloadedWithin(admissionLasts) {
