@@ -68,7 +68,7 @@ func (q *request) refuse(b *link.Batch, err error) {
 	cause := problem.From(err)
 	q.outcomes.Refused(cause)
 	var n *node
-	if cause.Code == problem.StaleKey {
+	if cause.Code == problem.StaleKey && q.seat != nil { // A repeated word has no seat.
 		n = q.seat.serving()
 	}
 	switch {
@@ -127,6 +127,7 @@ func (a *answer) Data(b *link.Batch, p []byte, last bool) {
 	case q.phase == ended || q.answeredWhole || q.broken:
 	case q.isPart:
 		q.parts.Inc()
+		q.repeats.note(q.name(), "")
 		q.reply(b, exchange.PartReply())
 	default:
 		q.pass(b, p, last)
@@ -217,8 +218,12 @@ func (a *answer) Closed(b *link.Batch, cause *problem.Error) {
 	case q.onlyFormer && errors.Is(cause, problem.NotHeld):
 		q.refuse(b, errSeatDown)
 	case q.withheld != nil && errors.Is(cause, problem.NotHeld):
+		q.repeats.note(q.name(), problem.From(q.withheld).Code)
 		q.refuse(b, q.withheld)
 	default:
+		if q.resumes || q.isPart {
+			q.repeats.note(q.name(), cause.Code)
+		}
 		q.refuse(b, cause)
 	}
 }

@@ -60,7 +60,11 @@ func (q *request) judge(b *link.Batch) {
 		q.refuse(b, errExpect)
 	case act == nil || head.Method != http.MethodPost:
 		q.refuse(b, errNoSuchPath)
-	case q.complete || len(content) >= needs:
+	case !q.complete && len(content) < needs:
+	default:
+		if (head.Path == exchange.MessagePath || head.Path == exchange.PartPath) && q.answerRepeat(b) {
+			return
+		}
 		if err := act(b, content); err != nil && !errors.Is(err, errWaiting) {
 			q.refuse(b, err)
 		}

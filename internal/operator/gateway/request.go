@@ -47,6 +47,8 @@ type request struct {
 	decoder  *bhttp.Decoder
 	pending  *link.Buffer   // room for the token's digest, then content not yet forwarded
 	earlier  []*link.Buffer // what came before pending, if much came during the spend
+	start    [nameSize]byte // of the sealed request
+	named    int            // how much of that has come
 	received int
 	unjudged int  // how much has been opened without showing what is asked
 	inRoom   bool // it may have a share of the room
@@ -110,6 +112,7 @@ func (q *request) Data(b *link.Batch, p []byte, last bool) {
 	if q.phase == ended || (len(p) == 0 && !last) {
 		return
 	}
+	q.nameFrom(p)
 	if err := q.charge(len(p)); err != nil {
 		q.refuse(b, err)
 		return

@@ -16,10 +16,11 @@ import (
 
 // A router is what a gateway's requests share. It opens no socket of its own.
 type router struct {
-	keys   keySource
-	seats  seatSource
-	ledger spender
-	wheel  pace.Wheel
+	keys    keySource
+	seats   seatSource
+	ledger  spender
+	wheel   pace.Wheel
+	repeats repeats
 
 	underWay atomic.Int64
 	room     room

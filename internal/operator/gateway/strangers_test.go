@@ -176,3 +176,60 @@ func TestPlainUploadsThatNeverEndShutOutNoOther(t *testing.T) {
 		}
 	})
 }
+
+// copier returns a function that sends one and the same encapsulated request, and gives the time that its reply took.
+func (w *world) copier(request []byte) func() time.Duration {
+	outer := must(ohttp.NewRequestSealer(outerKey.Config(), ohttp.Chunked))
+	sealed := must(outer.Append([]byte{byte(ohttp.Chunked)}, request, true))
+	return func() time.Duration {
+		c := &call{decoder: bhttp.NewResponseDecoder(), sentAt: time.Now()}
+		c.layers = stream.Chain{outer.Response(), c.decoder}
+		c.gateway = w.router.acceptLink(c)
+		c.gateway.Data(nil, sealed, true)
+		time.Sleep(time.Second)
+		c.hangUp()
+		return c.arrivals()[0].Sub(c.sentAt)
+	}
+}
+
+func TestCopiesOfARequestDoNotShowWhenItsNodeFallsSilent(t *testing.T) {
+	simulate(t, "", func(w *world) {
+		p := w.phone("q")
+		part := must(io.ReadAll(must(seal.NewPart(0, []byte("photo"))).Reader()))
+		requests := [][]byte{p.Ask(false).Bytes(), p.Resume().Bytes(), p.Cancel().Bytes(), part, w.phone("q").Resume().Bytes()}
+		stale := w.phone("q")
+		stale.Ask(false)
+		requests = append(requests, stale.Ask(false).Bytes())
+		for i, request := range requests {
+			if i == len(requests)-1 {
+				w.restartNode()
+			}
+			send := w.copier(request)
+			w.distance.Store(0)
+			send()
+			usual := send()
+			w.distance.Store(int64(150 * time.Millisecond))
+			if took := send(); took != usual {
+				t.Errorf("a copy of request %d took %v, and %v once its node was slow", i, usual, took)
+			}
+		}
+	})
+}
+
+// It is expected to fail: see journal/bugs/relay-times-the-seat.md.
+func TestKnownIssueARelaySeesWhichAnswersEndWithANode(t *testing.T) {
+	shown := false
+	t.Cleanup(func() {
+		if !shown {
+			t.Error("the known issue did not show")
+		}
+	})
+	simulate(t, "", func(w *world) {
+		first, second := w.phone("q").ask(), w.phone("q").ask()
+		time.Sleep(time.Second)
+		w.cutLinks()
+		time.Sleep(refusalTimes[0])
+		shown = first.wasCut() && second.wasCut()
+	})
+	t.Skip("expected to fail: two answers ended at the instant of their node's death, whose seat the next manifest names")
+}

@@ -1,0 +1,75 @@
+package gateway
+
+import (
+	"hash/maphash"
+	"strings"
+	"sync"
+
+	"larchmere.example/blindlot/internal/server/link"
+	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+// A relay can send a phone's request again for as long as the gateway's key lasts. If each copy went to the node, the
+// first late reply would show when that node fell silent, and the next manifest would name its seat. So once a node has
+// given its last word on a request, the gateway repeats that word by itself. A phone seals each of its own tries afresh.
+
+const (
+	// A gateway remembers between one and two times maxRepeats requests, those seen last, in about 40 MB at most.
+	maxRepeats = 1 << 18
+	// maxWord is longer than any code of an honest node.
+	maxWord = 24
+	// nameSize covers the header of Oblivious HTTP and its encapsulated key, which no two requests share.
+	nameSize = 7 + 32
+)
+
+// A name stands for an encapsulated request's first bytes.
+type name uint64
+
+var nameSeed = maphash.MakeSeed()
+
+// repeats holds nodes' last words. That for a stored part is empty.
+type repeats struct {
+	mu           sync.Mutex
+	newer, older map[name]problem.Code
+}
+
+func (r *repeats) note(n name, word problem.Code) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.newer == nil || len(r.newer) >= maxRepeats {
+		r.older, r.newer = r.newer, map[name]problem.Code{}
+	}
+	r.newer[n] = problem.Code(strings.Clone(string(word[:min(len(word), maxWord)])))
+}
+
+func (r *repeats) find(n name) (word problem.Code, found bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if word, found = r.newer[n]; !found {
+		word, found = r.older[n]
+	}
+	return word, found
+}
+
+// nameFrom takes the request's next sealed bytes.
+func (q *request) nameFrom(p []byte) { q.named += copy(q.start[q.named:], p) }
+
+func (q *request) name() name { return name(maphash.Bytes(nameSeed, q.start[:])) }
+
+// answerRepeat ends a request on which a node has had its last word, and reports whether it was one.
+func (q *request) answerRepeat(b *link.Batch) bool {
+	word, found := q.repeats.find(q.name())
+	if !found {
+		return false
+	}
+	q.repeats.note(q.name(), word)
+	q.startTiming()
+	q.spent = true // The first copy may have spent its token.
+	if word == "" {
+		q.reply(b, exchange.PartReply())
+	} else {
+		q.refuse(b, word)
+	}
+	return true
+}
