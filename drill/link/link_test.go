@@ -57,9 +57,12 @@ func pass(t *testing.T, from, to net.Conn, size int) time.Duration {
 	return time.Since(began)
 }
 
+// rounding is how much too soon a round trip may end: each of its crossings is rounded to the nearest grain.
+const rounding = Fine
+
 func atLeast(t *testing.T, what string, got, want time.Duration) {
 	t.Helper()
-	if got < want-Fine { // two crossings may each be half a grain early
+	if got < want {
 		t.Errorf("%s took %v, want at least %v", what, got, want)
 	}
 }
@@ -67,10 +70,10 @@ func atLeast(t *testing.T, what string, got, want time.Duration) {
 func TestTCPPaysForItsHandshakeSlowStartAndRate(t *testing.T) {
 	began := time.Now()
 	phone, server := dial(t, newLink(t, workload.Link{RTTMs: 40}))
-	atLeast(t, "the handshake", time.Since(began), rtt)
+	atLeast(t, "the handshake", time.Since(began), rtt-rounding)
 	// Windows of 10, 20 and 40 segments hold 70, so the last one leaves after three round trips.
-	atLeast(t, "an upload", pass(t, phone, server, 71*segmentBytes), 3*rtt+rtt/2)
-	atLeast(t, "a download", pass(t, server, phone, 11*segmentBytes), rtt+rtt/2)
+	atLeast(t, "an upload", pass(t, phone, server, 71*segmentBytes), 3*rtt+rtt/2-rounding)
+	atLeast(t, "a download", pass(t, server, phone, 11*segmentBytes), rtt+rtt/2-rounding)
 
 	phone, server = dial(t, newLink(t, workload.Link{UpKbitS: new(8000.0)}))
 	atLeast(t, "600 KB at 8 Mbit/s", pass(t, phone, server, 600_000), 600*time.Millisecond)
@@ -128,7 +131,7 @@ func TestAPauseLosesDatagramsAndHoldsTCP(t *testing.T) {
 	if got := string(buf[:must(udp.Read(buf))]); got != "kept" {
 		t.Errorf("the first datagram to come back is %q", got)
 	}
-	atLeast(t, "a datagram's round trip", time.Since(began), rtt)
+	atLeast(t, "a datagram's round trip", time.Since(began), rtt-rounding)
 }
 
 func TestAChangeOfNetwork(t *testing.T) {

@@ -74,6 +74,8 @@ type fabric struct {
 	stopNode    func()
 	stopGateway [2]func()
 	stopRelay   func()
+	// nameRelay changes the "url" in the running relay's config.
+	nameRelay func(url string)
 }
 
 type engineFunc func(context.Context, *node.Question, node.Answer) error
@@ -178,6 +180,11 @@ func newFabric(t testing.TB, nodeConfig string) *fabric {
 	public := serve.PublicTLS{Listen: mtlstest.FreeAddr(t), Cert: f.file(cert), Key: f.file(key)}
 	cfg := relay.Config{Config: common, Public: public, Gateways: throughValves, Mirror: follow}
 	f.stopRelay = f.run(func(ctx context.Context) error { return relay.Run(ctx, cfg, env) })
+	f.nameRelay = func(url string) {
+		next := cfg
+		next.URL = url
+		env.Reconfigure(next)
+	}
 	f.relayURL, f.roots = "https://"+public.Listen, x509.NewCertPool()
 	f.roots.AppendCertsFromPEM(f.party.CertPEM)
 	eventually(t, "the relay was ready", func() bool { return env.Readiness() == nil })

@@ -17,7 +17,6 @@ func TestTheNextNodeServesWhileTheFormerKeepsItsAnswers(t *testing.T) {
 	before := p.recipient()
 	request := seal.Request{Head: &bhttp.Request{Method: http.MethodPost, Path: "/v1/ask"}, Body: []byte("q")}
 	must(q.Seal(before, mint(), request, time.Now()))
-	asked := time.Now()
 	unread := must(p.send(q.Ask(false).Bytes()))
 
 	former := f.node
@@ -28,9 +27,6 @@ func TestTheNextNodeServesWhileTheFormerKeepsItsAnswers(t *testing.T) {
 	f.startNode("")
 	after := p.recipient()
 	again, err := p.send(q.Resume().Bytes())
-	if err != nil && time.Since(asked) >= 10*time.Second {
-		t.Skip("this machine took longer to start a node than the former one waits")
-	}
 	if err != nil || !bytes.Equal(again, unread) || after.KeyID() == before.KeyID() {
 		t.Errorf("resuming at the seat's next node gave %d of %d bytes, %v", len(again), len(unread), err)
 	}

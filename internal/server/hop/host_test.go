@@ -1,0 +1,81 @@
+package hop_test
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"larchmere.example/blindlot/internal/phone/transport"
+	"larchmere.example/blindlot/internal/wire/exchange"
+)
+
+// A deafSocket hears nothing, so its handshake never ends. Nor does that of a copied first flight.
+type deafSocket struct{ net.Conn }
+
+func (d deafSocket) Read(p []byte) (int, error) {
+	for {
+		if _, err := d.Conn.Read(p); err != nil {
+			return 0, err
+		}
+	}
+}
+
+// firstFlight sends a question as early data, and no more, until stop is called.
+func (p *phone) firstFlight() (stop func()) {
+	var deaf atomic.Bool
+	via := transport.New(transport.Config{Roots: p.roots, Dial: func(ctx context.Context, network, addr string) (net.Conn, error) {
+		if deaf.Load() && network == "tcp" {
+			<-ctx.Done()
+		}
+		socket, err := new(net.Dialer).DialContext(ctx, network, addr)
+		if deaf.Load() && err == nil {
+			socket = deafSocket{socket}
+		}
+		return socket, err
+	}})
+	ctx, cancel := context.WithCancel(p.t.Context())
+	view := must(via.RoundTrip(must(http.NewRequestWithContext(ctx, http.MethodGet, p.url+"/v1/view", nil))))
+	io.Copy(io.Discard, view.Body)
+	view.Body.Close()
+	via.Adopt(transport.Kept{Tickets: via.Release().Tickets})
+	deaf.Store(true)
+
+	sealed := p.seal(p.recipient(), mint(), []byte("q")).sealed
+	req := must(http.NewRequestWithContext(ctx, http.MethodPost, p.url+exchange.OHTTPPath, bytes.NewReader(sealed)))
+	req.Header.Set("Content-Type", p.mode.RequestType())
+	var sending sync.WaitGroup
+	sending.Go(func() {
+		if resp, err := via.RoundTrip(transport.With(req, transport.Options{Urgent: true, Fresh: true})); err == nil {
+			resp.Body.Close()
+		}
+	})
+	return func() {
+		cancel()
+		sending.Wait()
+		via.Close()
+	}
+}
+
+func TestARelayThatIsGivenItsURLTrustsOnlyEarlyDataThatNamesIt(t *testing.T) {
+	f := newFabric(t, "")
+	p := f.phone("http1")
+	f.nameRelay("https://peer.invalid")
+	stop := p.firstFlight()
+	time.Sleep(time.Second)
+	stop()
+	if f.calls.Load() != 0 {
+		t.Fatal("it forwarded a first flight that named another relay")
+	}
+	f.nameRelay(f.relayURL)
+	eventually(t, "a first flight that named it was forwarded", func() bool {
+		defer p.firstFlight()()
+		time.Sleep(200 * time.Millisecond)
+		return f.calls.Load() > 0
+	})
+}
