@@ -8,7 +8,7 @@
 
 **Fix.** The device stores it, in a record of its own, and lowers it as soon as a younger view comes.
 
-**What is left.** A phone that has never reached two servers with its fast clock still refuses: it cannot tell that relay from one that hides a revocation.
+**What is left.** A phone that has never reached two servers with its fast clock cannot tell that relay from one that hides a revocation, so it asks a gateway each time.
 After the clock is corrected, one relay can hide a revocation for the stored time longer, until the phone has had one current view.
 
 **Tests.** `TestWhatServersAgreedAboutTheClockOutlivesARestart` and `device.TestVersion1OfTheClockRecordStillOpens`.

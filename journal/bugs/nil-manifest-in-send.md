@@ -7,4 +7,4 @@ call loads it between the machine's plan and the request, the request took its g
 
 **Fix.** The request fails as one under an old view does, so a view is fetched. Settling does nothing.
 
-**Tests.** None: no hook lies between the two reads.
+**Tests.** `client.TestAnActionThatFindsNoManifestAsksForAView` performs those actions on a client with no manifest.

@@ -28,8 +28,15 @@ log than the gateway is never refused, or a gateway that has lost the log would 
 what the node runs. The phone's first version left the agreeing relays shunned after the poll. With the log down and one relay silent, the question
 then went to the silent one, with a patience that the poll had doubled, and took 7 s in place of 2.
 
-**Tests.** `TestOnlyAnotherServersViewIsASecondOpinion`, `TestQuestionsFlowWithTheLogAndOneRelayDown`, `question/testdata/views.txt` and
+**Tests.** `TestOnlyAnotherServersViewIsASecondOpinion`, `TestQuestionsFlowWithTheLogAndRelaysDown`, `question/testdata/views.txt` and
 `gateway.TestNoQuestionStartsOnARevokedReleaseOrARetiredSeat`.
 
-**Costs.** While the log has been down for over 30 s, or the phone's clock has newly been set that far ahead, a phone needs two of its sources of views in reach.
-If only two answer and another is silent, a question waits 2 s. No format changed.
+**The promise that this broke.** A review by a model found that a phone now needed two relays once the log had been down for 30 s, where questions are promised for 10 minutes.
+From one relay's word alone that cannot be mended: an outage of the log and a hidden revocation look the same. But the relay carries sealed requests to gateways, and cannot forge their replies.
+So when no other relay answers, the phone asks a gateway for its log's size, and uses the view if that is no larger. A reply counts only within 5 s, or the relay could keep one from before a revocation.
+Asking an issuer was rejected, since it would time an account against a question. Tests: the two cases with two relays down, and `gateway.TestAGatewayTellsHowMuchOfTheLogItHasSeen`.
+
+**What is left.** A hostile relay with a gateway that is hostile or cut off from the log can hide a revocation from a phone that hears no other relay, until its view expires. That history is the same,
+byte for byte, as one in which the log and the other relays are down, so no client can answer in one and refuse in the other. A gateway of `04e153e` gives no size, and the phone then refuses.
+
+**Costs.** While the log has been down for over 30 s, a question waits 2 s if a relay is silent. If only one answers, it also waits five round trips. Gateways have one more path.

@@ -9,8 +9,11 @@
 **Fix.** If the app's transport is an `http.Transport` that trusts the shipped authorities, the client uses a copy that trusts the successor's. Verifying
 in a callback would also serve a transport that the app has wrapped, but needs `InsecureSkipVerify`, which an app's next change could make real.
 
-**Not fixed:** a wrapped transport keeps the authorities that the app gave it.
+A wrapper hides the transport, so the client cannot copy it. `NewTransport` therefore registers a handler for `https`, which sees each request first. The request's context carries
+the way to the right copy, and without one the handler steps aside.
 
-**Tests.** `TestAnAppsOwnTransportFollowsTheTrustRootsAuthorities`.
+**What is left.** `Clone` drops that handler, so an app that wraps a clone keeps the authorities that it gave it. So does a wrapper that replaces the request's context.
 
-**Cost.** None.
+**Tests.** `TestAnAppsOwnTransportFollowsTheTrustRootsAuthorities`, as it is, cloned and wrapped.
+
+**Cost.** net/http cannot turn on HTTP/2 for a transport with such a handler. `NewTransport` has it off, and relays prefer HTTP/1.1.

@@ -8,6 +8,16 @@
 
 **Fix.** Under a key that it got from a peer, a relay takes no ticket that was issued before its own start. Storing the record was rejected: it would put a write before each first flight, and a trace of each visit on the disk. The `url` follows the config, ahead of the peers.
 
-**Test.** `tickets.TestRelaysAgreeOnKeysAndOneThatRestartsGetsThem`. The change of `url` was found by reading, and has no test of its own.
+**Test.** `tickets.TestRelaysAgreeOnKeysAndOneThatRestartsGetsThem`. `hop.TestARelayThatIsGivenItsURLTrustsOnlyEarlyDataThatNamesIt` shows the change of `url`.
 
-**Costs, and what is left.** After a relay's start, each older ticket that is offered to it costs its phone a full handshake. If the issuing relay's clock is ahead, tickets from that many seconds before the restart can still be used again.
+**Costs, and what is left.** After a relay's start, each older ticket that is offered to it costs its phone a full handshake.
+
+## With a wrong clock
+
+**Found by** a later independent test, by a model. A relay whose clock was an hour ahead for 2 s forgot its keys with their records, and got the keys back from its peers.
+One that restarted a minute behind took older tickets for new ones. Each forwarded a copied flight.
+
+**Fix.** No clock decides it now. A ticket holds its issuer's run and a rising number, and an exchange of keys gives the sender's last. Under a key that it did not make,
+a relay takes only tickets that were numbered after it first heard of their run with that key in hand. `tickets.TestNoWrongClockLetsARelayTakeATicketAgain` shows both cases.
+
+**Costs.** A ticket has 16 bytes more. One from a relay that this one has not met, or of another release, costs a full handshake.

@@ -9,8 +9,14 @@
 **Fix.** For an answer that the app is reading, the phone asks through every relay, up to 8, with no pause. A search of 3 s was tried first, and made
 every real loss of an answer 3 s later to report.
 
-**Not fixed:** a phone whose every relay uses a gateway that started after the node vacated. That needs a way for such a gateway to reach the old node.
+That left a phone whose every relay used a gateway that started after the node vacated. So a gateway now tells relays that it is a newcomer, for the 10 s that a vacated
+node lasts, after its start or after it has been cut off from the nodes. Relays send resumes to the others. If there are no others, the node has no link left, and has ended.
 
-**Tests.** `TestAnAnswerIsSoughtThroughEveryRelay`.
+Three ways for a new gateway to reach the old node were rejected. A second port needs a change to every firewall. Sharing the port stops a rollback to a release that does not share it.
+Asking other gateways needs a new kind of link.
 
-**Cost.** An answer that is really lost costs up to 8 resumes in place of 2.
+**What is left.** A relay that only forwards, or one of an earlier release, reads no such flag. Behind one, the phone's search has to meet an older gateway.
+
+**Tests.** `TestAnAnswerIsSoughtThroughEveryRelay`, `relay.TestGatewaysThatMayLackANodeAreUsedLast` and `gateway.TestAGatewayIsANewcomerWhileANodeThatItNeverMetMayHoldAnswers`.
+
+**Costs.** An answer that is really lost costs up to 8 resumes in place of 2. A gateway gets no resumes for its first 10 s, and its notices have a third byte.

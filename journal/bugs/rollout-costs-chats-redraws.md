@@ -13,7 +13,11 @@ The mark permits nothing, so a hostile operator gains only a delay, which it cou
 
 **Tests.** `TestATurnWaitsForItsSeatsPlannedRestart`, `TestATurnWithADeadlineLeavesASlowRestartInTime` and `plan.TestTheManifestMarksASeatForAllOfItsPlannedRestart`.
 
-**Costs.** Such a turn waits as long as the model takes to load, where it used to be answered at once elsewhere. With no deadline its 30 s begin after that wait.
-If the release never comes up, the turn waits the two minutes and then pays. The manifest grows by at most a bit for each seat during a rollout.
+**Costs.** Such a turn waits as long as the model takes to load, where it used to be answered at once elsewhere.
+If the release never comes up, the turn waits out its time and then pays. The manifest grows by at most a bit for each seat during a rollout.
+
+**The promise that this broke.** A review by a model found that a call with no deadline could now take 150 s, where 30 s is promised. If a model loads for longer than a call may last,
+a turn must be late, fail or move, and each breaks a promise. The library now keeps its 30 s: it waits for 20, and then pays to move, as a call with a deadline does. The proxy keeps the long wait,
+since its clients have limits of their own, which it cannot see, and hang up when those pass.
 
 **What is left.** `seat out` names no time of return, so its open chats still pay to move.

@@ -10,4 +10,4 @@
 
 **Test.** `durable.TestAWriteThatHangsIsReportedUntilItEnds`, `mirror.TestAFrozenCopyOfTheLogEndsReadiness` and `gateway.TestAGatewayMustReachHalfOfTheListedSeats`.
 
-**Costs, and what is left.** A gateway learns that it is cut off only as its links fall silent, and until then a question may still pay for a move: 1 of 1,141 did in one run. A disk is found to hang only once something is written to it. While the log is down every gateway is behind, so relays cannot tell the one that reaches no node.
+**Costs, and what is left.** A disk is found to hang only once something is written to it. [A gateway that has just lost its nodes](gateway-without-nodes.md) needed a second fix.

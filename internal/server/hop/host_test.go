@@ -28,6 +28,7 @@ func (d deafSocket) Read(p []byte) (int, error) {
 
 // firstFlight sends a question as early data, and no more, until stop is called.
 func (p *phone) firstFlight() (stop func()) {
+	sealed := p.seal(p.recipient(), mint(), []byte("q")).sealed
 	var deaf atomic.Bool
 	via := transport.New(transport.Config{Roots: p.roots, Dial: func(ctx context.Context, network, addr string) (net.Conn, error) {
 		if deaf.Load() && network == "tcp" {
@@ -46,7 +47,6 @@ func (p *phone) firstFlight() (stop func()) {
 	via.Adopt(transport.Kept{Tickets: via.Release().Tickets})
 	deaf.Store(true)
 
-	sealed := p.seal(p.recipient(), mint(), []byte("q")).sealed
 	req := must(http.NewRequestWithContext(ctx, http.MethodPost, p.url+exchange.OHTTPPath, bytes.NewReader(sealed)))
 	req.Header.Set("Content-Type", p.mode.RequestType())
 	var sending sync.WaitGroup
