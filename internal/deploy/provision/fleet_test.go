@@ -221,3 +221,21 @@ func TestKnownIssueAnOldBackupPassesWhileNoRelayAnswers(t *testing.T) {
 	must(t, Machines(old, top, Operator, fleetDown))
 	t.Skip("expected to fail: the log's machines were given a retired key")
 }
+
+func TestOldSecretsDoNotUndoAStepOfATLSRotation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, top := provisioned(t)
+		var backups []Folder
+		for _, stage := range []Stage{Introduce, Activate, Retire} {
+			backups = append(backups, copyOf(t, f))
+			time.Sleep(time.Hour)
+			must(t, Advance(f, top, Relays, TLSAuthority, stage, Options{}))
+			for _, backup := range backups {
+				desk := copyOf(t, f)
+				restore(t, desk, backup, "secrets")
+				refuses(t, desk, "are not those behind", func() error { return Advance(desk, top, Relays, TLSAuthority, Retire, Options{}) })
+				refuses(t, desk, "are not those behind", func() error { return Machines(desk, top, Relays, Options{}) })
+			}
+		}
+	})
+}

@@ -3,10 +3,12 @@ package provision
 import (
 	"bytes"
 	"crypto/rand"
+	"crypto/x509"
 	"encoding/pem"
 	"fmt"
 	"os"
 	"slices"
+	"time"
 
 	"golang.org/x/mod/sumdb/note"
 
@@ -158,17 +160,40 @@ func (j *job) keepAuthority() {
 	if pair := j.existing(secretFile(j.party, previous(caFile))); pair != nil {
 		used = append(used, j.authorityCertificate(previous(caFile), pair))
 	}
-	for _, cert := range used {
-		if published := j.existing(publicFile(j.party, caFile)); published != nil && !bytes.Contains(published, cert) {
-			j.check(j.swapped(caFile))
-		}
-	}
 	for _, name := range []string{nextCAFile, previous(caFile)} {
 		if pair := j.existing(secretFile(j.party, name)); pair != nil {
 			current = append(current, j.authorityCertificate(name, pair)...)
 		}
 	}
+	if published := j.existing(publicFile(j.party, caFile)); published != nil && !authoritiesMatch(published, used, current) {
+		j.check(j.swapped(caFile))
+	}
 	j.write(publicFile(j.party, caFile), current)
+}
+
+// authoritiesMatch compares the published authorities, of which the first issues, with those whose secrets are at hand.
+// used are the current one and any previous. Only a retirement, which deletes the secret first, leaves one without its secret.
+func authoritiesMatch(published []byte, used [][]byte, held []byte) bool {
+	if slices.ContainsFunc(used, func(cert []byte) bool { return !bytes.Contains(published, cert) }) {
+		return false
+	}
+	var issuingSince time.Time
+	for block, rest := pem.Decode(published); block != nil; block, rest = pem.Decode(rest) {
+		cert, err := x509.ParseCertificate(block.Bytes)
+		text := pem.EncodeToMemory(block)
+		switch {
+		case err != nil:
+			return false
+		case issuingSince.IsZero():
+			issuingSince = cert.NotBefore
+			if !bytes.Contains(slices.Concat(used...), text) {
+				return false
+			}
+		case !bytes.Contains(held, text) && cert.NotBefore.After(issuingSince):
+			return false
+		}
+	}
+	return true
 }
 
 func (j *job) authorityCertificate(name string, pair []byte) []byte {
