@@ -109,7 +109,26 @@ func TestAFullDiskCostsOneBatch(t *testing.T) {
 	})
 }
 
-// The wallet keeps its tokens whatever a gateway says, and refusals send it to an issuer only once an hour.
+func TestAFullDiskCostsAProgramThatEndsEachTimeNothing(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		storage := p.troubleStorage()
+		p.answer("first")
+		time.Sleep(5 * time.Minute)
+		p.change(func(st *device.State) { st.Wallet.Tokens = nil })
+		state, _ := storage.Load(device.StateRecord)
+		storage.room.Store(int64(len(state)) + 1000)
+		batches := countBatches(f)
+		for range 5 {
+			p.fail("q", blindlot.StorageFailed)
+			p.restart()
+		}
+		if batches.Load() != 0 {
+			t.Errorf("it bought %d batches", batches.Load())
+		}
+	})
+}
+
+// The wallet keeps its tokens whatever a gateway says, and refusals send it to an issuer only once a day, across restarts.
 func TestRefusalsRenewAWalletSeldom(t *testing.T) {
 	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
 		p.answer("first")
@@ -129,6 +148,7 @@ func TestRefusalsRenewAWalletSeldom(t *testing.T) {
 		}
 		for i := range 5 {
 			p.fail(fmt.Sprint(i), blindlot.Unavailable)
+			p.restart()
 		}
 		if left := len(p.state().Wallet.Tokens); batches.Load() != 1 || left != 60+8-5*4 {
 			t.Errorf("it bought %d batches, and has %d tokens", batches.Load(), left)

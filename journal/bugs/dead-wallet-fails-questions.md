@@ -9,9 +9,13 @@
 **Fix.** After a refusal a question takes the newest token. If all have been refused, its last try buys an ordinary batch, with the random pauses of an empty wallet.
 Dropping the wallet was the other choice, and would let a gateway empty it. No token is dropped, so the dead ones go one to a question.
 
-A phone cannot tell a dead wallet from a gateway that lies, so any recovery within one question lets a gateway cause a visit to an issuer. A client
-allows that once an hour under one key. The limit is in memory, so a program that ends after each question has none.
+That first let any gateway cause a visit to an issuer, unnoticed, once an hour and at every run of `blindlot ask`. A review of the promises found it.
+The visit now needs a reason that no gateway gives: the key has changed, or the storage may be a backup, or a question has failed. The limit is stored, and is once a day under one key.
+A folder shows a restore by the inode of a file that each batch rewrites. The stamp that guards the redraws would not do: a gateway can change it, by causing a redraw.
 
-**Tests.** `TestTokens`, whose restored wallet was expected to fail questions and must fail none, and `TestRefusalsRenewAWalletSeldom`.
+**What is left.** An app's own `Storage` shows no restore, so there a dead wallet and a gateway that lies look the same. Either the question fails or the gateway causes a visit.
+It causes the visit, at most once a day under one key (`TestKnownIssueAGatewayCanSendAnAppWithItsOwnStorageToAnIssuer`).
 
-**Cost.** The first question waits up to 4 s more, and later ones a round trip more until the dead tokens are gone.
+**Tests.** `TestTokens`, `TestRefusalsRenewAWalletSeldom`, `TestAGatewayCannotSendAPhoneToAnIssuerUnnoticed`, `TestARestoredFolderFailsNoQuestionAndAnUnseenRestoreOne`.
+
+**Cost.** The first question waits up to 4 s more, and later ones a round trip more until the dead tokens are gone. A folder takes two more small saves for each batch. One whose whole file system went back fails one question.

@@ -8,8 +8,9 @@
 
 **Fix.** The batch stays in memory, and none is bought until it is saved. It is kept only if a read shows that the failed save did not store it, so no token enters the wallet twice.
 
-**Not fixed:** a program that ends after each question, as `blindlot ask` does, still loses one batch each time it runs on a full disk.
+A program that ends after each question, as `blindlot ask` does, still lost a batch at each run. So the wallet is now first saved with blanks of the batch's size, which every release drops as tokens that it cannot read.
+A separate file as the test of room would not do: a folder's state is overwritten in place, and often fits on a disk that takes no new file.
 
-**Tests.** `TestAFullDiskCostsOneBatch`.
+**Tests.** `TestAFullDiskCostsOneBatch`, `TestAFullDiskCostsAProgramThatEndsEachTimeNothing`.
 
-**Cost.** None.
+**Cost.** One more save before each batch.

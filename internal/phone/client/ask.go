@@ -176,7 +176,7 @@ func (c *Client) Ask(ctx context.Context, q Question) (*Answer, error) {
 		return nil, err
 	}
 	a.answer.anyStatus = false
-	err = a.end(a.drive(), "", time.Since(began))
+	err = a.end(a.pursue(), "", time.Since(began))
 	if err != nil {
 		return nil, err
 	}

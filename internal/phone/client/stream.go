@@ -57,7 +57,7 @@ func (c *Client) Stream(ctx context.Context, q Question) (*Stream, error) {
 		s.pieces.put(content)
 	}
 	go func() {
-		s.outcome = a.drive()
+		s.outcome = a.pursue()
 		s.pieces.close()
 		close(s.stopped)
 	}()

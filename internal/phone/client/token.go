@@ -22,12 +22,15 @@ type taken struct {
 // A purse holds a question's tokens.
 type purse struct {
 	token *taken // the one that envelopes are bound to
+	epoch uint32 // of the last such
 	// spare was taken in an earlier write, so that TakeToken needs none of its own.
 	spare *taken
 	// wanted says that the next update should take a spare.
 	wanted bool
 	newest bool // the wallet's oldest token has been refused
 	asked  bool // the refiller has been told of the question
+	// unrenewed says that the last try has a token of the wallet too, though all before it were refused.
+	unrenewed bool
 
 	connecting chan struct{}      // if set, closes once the early connection to an issuer is open or has failed
 	cancel     context.CancelFunc // ends a visit to the issuers
@@ -43,7 +46,7 @@ func hasToken(st *device.State, snap *snapshot) bool {
 func (r *run) reviewWallet(st *device.State, snap *snapshot) *taken {
 	// While the alarm is raised, a failure of the account must not be mistaken for another unanswered draw.
 	r.stored.firstContact = st.Wallet.Used == 0 && !st.Draws.Alarm.Raised()
-	r.stored.emptyWallet = len(st.Wallet.Tokens) == 0
+	r.stored.emptyWallet = wallet.Empty(&st.Wallet)
 	if snap.verified == nil {
 		return nil
 	}
@@ -68,9 +71,14 @@ func (r *run) reviewWallet(st *device.State, snap *snapshot) *taken {
 func (r *run) takeToken(action question.TakeToken) {
 	p := &r.purse
 	p.newest = action.Newest
-	if action.FromIssuer && p.spare == nil && r.client.refiller.MayRenew() {
-		r.visitIssuers(r.client.refiller.Renew)
-		return
+	if action.FromIssuer && p.spare == nil {
+		ctx, cancel := r.storageContext()
+		defer cancel()
+		p.unrenewed = !r.client.refiller.MayRenew(ctx, p.epoch)
+		if !p.unrenewed {
+			r.visitIssuers(r.client.refiller.Renew)
+			return
+		}
 	}
 	if p.spare != nil && !r.listed(p.spare) {
 		p.spare = nil
@@ -100,6 +108,7 @@ func (r *run) listed(t *taken) bool {
 func (r *run) useToken(t *taken) {
 	p := &r.purse
 	p.token = t
+	p.epoch = t.Epoch
 	p.spare = nil
 	p.wanted = false
 	if !p.asked && r.goal == question.Answer {
@@ -158,6 +167,17 @@ func (r *run) visitEnded(err error) {
 		fault.Err = errorf(Unavailable, "a token was refused, and no issuer gave another")
 	}
 	r.machine.NoToken(time.Now(), r.facts(), fault)
+}
+
+// pursue drives a question, and tells the refiller if it fails with every token that it tried.
+func (a *asking) pursue() error {
+	err := a.drive()
+	if err != nil && a.purse.unrenewed && !a.answer.delivered && a.ctx.Err() == nil {
+		ctx, cancel := a.storageContext()
+		defer cancel()
+		a.client.refiller.Failed(ctx)
+	}
+	return err
 }
 
 // walletNeed returns what the wallet lacks, or nothing if it cannot be read.

@@ -38,7 +38,7 @@ func (d *Dir) sweep() error {
 	if locked, err := d.lock.TryLock(); !locked {
 		return err
 	}
-	return errors.Join(durable.Sweep(d.path, StateRecord, installedRecord, EvidenceRecord, clockRecord), d.lock.Unlock())
+	return errors.Join(durable.Sweep(d.path, StateRecord, installedRecord, EvidenceRecord, clockRecord, refillsRecord, batchRecord), d.lock.Unlock())
 }
 
 // Lock implements Storage.

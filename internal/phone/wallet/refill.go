@@ -25,8 +25,6 @@ const (
 	maxSpread = 2 * time.Minute
 	// overloadLasts is how long after meeting overload a phone makes no refill that can wait.
 	overloadLasts = 30 * time.Second
-	// renewEvery is how often refusals may send a phone that holds tokens to an issuer, under one key.
-	renewEvery = time.Hour
 	// VisitLimit bounds one visit to the issuers. The largest batch takes 10 s of a throttled link.
 	VisitLimit = 25 * time.Second
 	// accountLimit bounds the app's AccountToken, so that one that hangs is called again.
@@ -52,12 +50,11 @@ type Refiller struct {
 	turn chan struct{} // holds a value while a batch is on its way
 	// unsaved is a batch that the storage would not take. No other is bought until it does. Only the turn's holder uses it.
 	unsaved []device.Token
-	// renewed is when Renew last had a batch, and renewedEpoch that of its key. mu guards both.
-	renewed      time.Time
-	renewedEpoch uint32
 
 	mu        sync.Mutex
 	lastAsked time.Time
+	asked     int
+	ended     time.Time   // of the first question, or zero
 	timer     *time.Timer // nil unless a refill is scheduled
 	due       time.Time
 	values    context.Context // of the question that scheduled it
@@ -73,17 +70,6 @@ func NewRefiller(c Config) *Refiller { return &Refiller{Config: c, turn: make(ch
 func (r *Refiller) Await(ctx context.Context, seen bool) (device.Token, error) {
 	return r.await(ctx, seen, false)
 }
-
-// MayRenew reports whether Renew may be called. A gateway can refuse any token, and must not choose the times of a phone's refills.
-func (r *Refiller) MayRenew() bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.renewedEpoch != r.Manifest().Token.Epoch || r.Now().Sub(r.renewed).Abs() >= renewEvery
-}
-
-// Renew is Await for a question to which the wallet has given only dead tokens. It buys a batch like any other
-// and takes one of those. The old tokens stay, since only a gateway's word is against them.
-func (r *Refiller) Renew(ctx context.Context) (device.Token, error) { return r.await(ctx, true, true) }
 
 func (r *Refiller) await(ctx context.Context, seen, renew bool) (device.Token, error) {
 	longest := MaxPause
@@ -109,9 +95,11 @@ func (r *Refiller) takeOrFetch(ctx context.Context, renew bool) (device.Token, b
 	take := Take
 	if renew {
 		take = TakeNewest
+		// Another question may have renewed the wallet while this one waited for its turn.
+		known, err := device.ReadRefills(ctx, r.Storage)
+		renew = err == nil && !r.renewedLately(known)
 	}
-	// Another question may have renewed the wallet while this one waited for its turn.
-	for mustBuy := renew && r.MayRenew() && r.unsaved == nil; ; mustBuy = false {
+	for mustBuy := renew && r.unsaved == nil; ; mustBuy = false {
 		var (
 			t                   device.Token
 			batch               int
@@ -132,22 +120,38 @@ func (r *Refiller) takeOrFetch(ctx context.Context, renew bool) (device.Token, b
 			return t, firstContact, nil
 		}
 		// The keys of a reserve would cost the question a round trip.
-		r.unsaved, err = r.issue(ctx, m, Need{Now: batch})
-		if err != nil {
+		if err := r.buy(ctx, m, Need{Now: batch}, mustBuy); err != nil {
 			return device.Token{}, false, err
 		}
-		if mustBuy {
-			r.mu.Lock()
-			r.renewed, r.renewedEpoch = r.Now(), m.Token.Epoch
-			r.mu.Unlock()
-		}
 	}
+}
+
+// buy gets a batch, which is then unsaved. It needs the turn.
+func (r *Refiller) buy(ctx context.Context, m *manifest.Manifest, need Need, renewal bool) error {
+	// A batch that finds the disk full ends with the process. So the wallet is first saved at the size that it will have.
+	err := r.save(ctx, func(w *device.Wallet) { makeRoom(w, m, need) })
+	if err != nil {
+		return err
+	}
+	r.unsaved, err = r.issue(ctx, m, need)
+	if err != nil {
+		_ = r.save(ctx, func(*device.Wallet) {}) // which drops the blanks, as the next question would
+		return err
+	}
+	// The batch matters more than its note, which a full disk may refuse.
+	_ = device.NoteBatch(ctx, r.Storage, func(known *device.Refills) {
+		if renewal {
+			known.Renewed, known.RenewedEpoch = r.Now(), m.Token.Epoch
+		}
+	})
+	return nil
 }
 
 // save stores any unsaved batch, and a change of the wallet. It needs the turn.
 func (r *Refiller) save(ctx context.Context, change func(*device.Wallet)) error {
 	batch := r.unsaved
 	err := device.Update(ctx, r.Storage, func(st *device.State) error {
+		st.Wallet.Tokens = slices.DeleteFunc(st.Wallet.Tokens, isBlank)
 		Put(&st.Wallet, batch...)
 		change(&st.Wallet)
 		return nil
@@ -199,24 +203,48 @@ func (r *Refiller) refillInTurn(ctx context.Context, early bool) error {
 	if !need.Any() {
 		return nil
 	}
-	r.unsaved, err = r.issue(ctx, m, need)
-	if err != nil {
+	if err := r.buy(ctx, m, need, false); err != nil {
 		return err
 	}
 	return r.save(ctx, unchanged)
 }
 
 // Asked schedules a refill if the wallet needs one. The client calls it once for each question, when that has its
-// first token. The time is random, within half of how long the usable tokens would last at the user's pace.
+// first token, with a context that ends with it. The time is random, within half of how long the usable tokens would last at the user's pace.
 // So it follows from the app's calls alone, and says little about when any of them was made.
 func (r *Refiller) Asked(ctx context.Context, need Need) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	gap := min(time.Since(r.lastAsked), maxGap)
 	r.lastAsked = time.Now()
+	r.asked++
+	if r.asked == 1 {
+		context.AfterFunc(ctx, func() {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			r.ended = time.Now()
+		})
+	}
 	if need.Any() {
 		r.values = context.WithoutCancel(ctx)
 		r.schedule(min(time.Duration(need.Usable+1)*gap/2, maxSpread))
+		go r.hurryIfBrief(r.values, r.asked)
+	}
+}
+
+// hurryIfBrief has a program that ends after each question refill as the question starts.
+// Close would do it as the answer ends, at a time that a gateway can choose.
+func (r *Refiller) hurryIfBrief(ctx context.Context, asked int) {
+	ctx, cancel := context.WithTimeout(ctx, closeLimit)
+	defer cancel()
+	if asked > 1 {
+		_ = device.UpdateRefills(ctx, r.Storage, func(known *device.Refills) { known.Brief = false }) // or a later question does it
+		return
+	}
+	if known, err := device.ReadRefills(ctx, r.Storage); err == nil && known.Brief {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.schedule(MaxPause)
 	}
 }
 
@@ -272,6 +300,7 @@ func (r *Refiller) background() {
 func (r *Refiller) Close() {
 	r.mu.Lock()
 	r.closed = true
+	brief := r.asked == 1 && (r.ended.IsZero() || time.Since(r.ended) < time.Second)
 	r.mu.Unlock()
 	values := r.unschedule()
 	scheduled := values != nil
@@ -280,6 +309,9 @@ func (r *Refiller) Close() {
 	}
 	ctx, cancel := context.WithTimeout(values, closeLimit)
 	defer cancel()
+	if brief {
+		_ = device.UpdateRefills(ctx, r.Storage, func(known *device.Refills) { known.Brief = true }) // or the next run does it
+	}
 	if scheduled && sleep.For(ctx, rand.N(MaxPause)) == nil {
 		_ = r.refill(ctx, false) // the next question will find out what is wrong
 	} else if r.takeTurn(ctx) == nil {

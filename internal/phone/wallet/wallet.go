@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"math"
 	"slices"
 
 	"larchmere.example/blindlot/internal/phone/device"
@@ -63,6 +64,25 @@ func Put(w *device.Wallet, tokens ...device.Token) {
 	w.Tokens = append(w.Tokens, tokens...)
 	slices.SortStableFunc(w.Tokens, func(a, b device.Token) int { return cmp.Compare(a.Epoch, b.Epoch) })
 	w.Tokens = w.Tokens[:min(len(w.Tokens), device.MaxTokens)]
+}
+
+// blankEpoch is the epoch of a blank, which is no token.
+const blankEpoch = math.MaxUint32
+
+func isBlank(t device.Token) bool { return t.Epoch == blankEpoch }
+
+// Empty reports whether a wallet holds no token at all. Blanks come last.
+func Empty(w *device.Wallet) bool { return len(w.Tokens) == 0 || isBlank(w.Tokens[0]) }
+
+// makeRoom adds blanks that take the room of the tokens that are needed. Usable drops them, as it does in every release.
+func makeRoom(w *device.Wallet, m *manifest.Manifest, need Need) {
+	count := need.Now
+	for _, n := range need.Reserve {
+		count += n
+	}
+	Usable(w, m)
+	blank := device.Token{Epoch: blankEpoch, Bytes: make([]byte, token.Size), Reserved: true}
+	Put(w, slices.Repeat([]device.Token{blank}, count)...)
 }
 
 // Usable brings a wallet up to date with a verified manifest, and counts the tokens that may leave under it.

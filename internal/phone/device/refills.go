@@ -1,0 +1,102 @@
+package device
+
+import (
+	"context"
+	"encoding/json"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// refillsRecord holds the Refills, as JSON.
+	refillsRecord = "refills"
+	// batchRecord is written anew with each batch, so that a restore from before a batch must replace its file.
+	batchRecord = "batch"
+)
+
+// Refills is what a device remembers of its visits to the issuers. One that is missing or damaged is the zero Refills.
+type Refills struct {
+	// Renewed is when refusals last sent the device to an issuer, and RenewedEpoch that of the key at the time.
+	Renewed      time.Time `json:"renewed,omitzero"`
+	RenewedEpoch uint32    `json:"renewed_epoch,omitempty"`
+	// Failed says that since the last batch a question has failed after its tokens were refused.
+	Failed bool `json:"failed,omitempty"`
+	// Brief says that a client was closed as its only question ended, and that none has asked several since.
+	Brief bool `json:"brief,omitempty"`
+	// Batch is the stamp of the last batch's record.
+	Batch uint64 `json:"batch,omitempty"`
+
+	// Unrestored says that the storage is surely no backup from before its last batch. Only a Dir can tell.
+	Unrestored bool `json:"-"`
+}
+
+// ReadRefills returns the stored Refills.
+func ReadRefills(ctx context.Context, s Storage) (Refills, error) {
+	read := make(chan Refills, 1)
+	err := locked(ctx, s, func() error {
+		r, err := loadRefills(s)
+		read <- r
+		return err
+	})
+	if err != nil {
+		return Refills{}, err
+	}
+	return <-read, nil
+}
+
+// UpdateRefills changes the stored Refills. change may be called after ctx has ended.
+func UpdateRefills(ctx context.Context, s Storage, change func(*Refills)) error {
+	return locked(ctx, s, func() error { return updateRefills(s, change) })
+}
+
+// NoteBatch is UpdateRefills for a device that has just bought a batch.
+func NoteBatch(ctx context.Context, s Storage, change func(*Refills)) error {
+	return locked(ctx, s, func() error {
+		if dir, ok := s.(*Dir); ok {
+			if err := dir.Save(batchRecord, []byte(time.Now().String())); err != nil {
+				return err
+			}
+		}
+		return updateRefills(s, func(r *Refills) {
+			r.Batch, r.Failed = batchStamp(s), false
+			change(r)
+		})
+	})
+}
+
+func updateRefills(s Storage, change func(*Refills)) error {
+	r, err := loadRefills(s)
+	if err != nil {
+		return err
+	}
+	old := r
+	change(&r)
+	if r == old {
+		return nil
+	}
+	data, err := json.Marshal(r)
+	if err != nil {
+		return err
+	}
+	return s.Save(refillsRecord, data)
+}
+
+func loadRefills(s Storage) (r Refills, err error) {
+	data, err := s.Load(refillsRecord)
+	if err != nil || json.Unmarshal(data, &r) != nil {
+		return Refills{}, err
+	}
+	r.Unrestored = r.Batch != 0 && r.Batch == batchStamp(s)
+	return r, nil
+}
+
+// batchStamp returns a number that no copy of a Dir's batchRecord shares, or zero.
+func batchStamp(s Storage) uint64 {
+	var stat unix.Stat_t
+	if dir, ok := s.(*Dir); !ok || unix.Stat(filepath.Join(dir.path, batchRecord), &stat) != nil {
+		return 0
+	}
+	return uint64(stat.Ctim.Nano()) + stat.Ino
+}

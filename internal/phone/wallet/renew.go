@@ -1,0 +1,34 @@
+package wallet
+
+import (
+	"context"
+	"time"
+
+	"larchmere.example/blindlot/internal/phone/device"
+)
+
+// renewEvery is how often refusals may send a phone that holds tokens to an issuer, under one key.
+const renewEvery = 24 * time.Hour
+
+// MayRenew reports whether Renew may be called, after the wallet's newest token, of that epoch, has been refused.
+//
+// A gateway can refuse any token, and must not choose the times of a phone's refills. So the phone needs a reason
+// of its own to doubt its wallet: the token's key has been replaced, the storage may be a backup, or a question has failed.
+func (r *Refiller) MayRenew(ctx context.Context, refused uint32) bool {
+	known, err := device.ReadRefills(ctx, r.Storage)
+	doubted := refused != r.Manifest().Token.Epoch || !known.Unrestored || known.Failed
+	return err == nil && doubted && !r.renewedLately(known)
+}
+
+func (r *Refiller) renewedLately(known device.Refills) bool {
+	return known.RenewedEpoch == r.Manifest().Token.Epoch && r.Now().Sub(known.Renewed).Abs() < renewEvery
+}
+
+// Renew is Await for a question to which the wallet has given only dead tokens. It buys a batch like any other
+// and takes one of those. The old tokens stay, since only a gateway's word is against them.
+func (r *Refiller) Renew(ctx context.Context) (device.Token, error) { return r.await(ctx, true, true) }
+
+// Failed notes that a question has failed for which MayRenew was false. The wallet may be a backup that left no trace.
+func (r *Refiller) Failed(ctx context.Context) {
+	_ = device.UpdateRefills(ctx, r.Storage, func(known *device.Refills) { known.Failed = true }) // or the next failure is noted
+}
