@@ -15,8 +15,8 @@ A fifth run, of `9207f70` on 20 cores with empty caches, passed whole in 8 minut
   a bundle because a pong was late. The first did not recur once patience began stretched, and the second neither.
 - The other failures are [explained below](#starved-on-purpose).
 
-An earlier starved run had two `ledger-unavailable` failures. They did not come back in these runs, nor in 11 more of those two tests beside a running suite, so their cause
-is not known. One candidate is that a ledger client gives up on a replica after a second, even when the shard has no quorum without it.
+An earlier starved run had two `ledger-unavailable` failures. They did not come back in these runs, nor in 11 more of those two tests beside a running suite.
+[A stalled disk reproduces them](bugs/slow-ledger-disks.md).
 
 A test that panics leaves its cluster running.
 
