@@ -9,7 +9,9 @@
 **Fix.** With two replicas to ask, every spender asks them in the same order, and the second only after a yes. A split vote waits for the third like any other. A spend that has only one replica to ask is sent to none.
 The script then showed 0 of 2,907.
 
-**Tests.** `ledger.TestOneOfTwoCopiesWinsWhileAReplicaIsDown`, `ledger.TestASplitVoteWaitsForTheThirdReplica`.
+At first the second replica got no spend if it had been silent for a second, so two slow disks lost the tokens that they had just learnt to keep. It now gets the spend and keeps its link.
+
+**Tests.** `ledger.TestASpendOutwaitsTwoSlowReplicasInTurn`, `ledger.TestOneOfTwoCopiesWinsWhileAReplicaIsDown`, `ledger.TestASplitVoteWaitsForTheThirdReplica`.
 
 **Costs.** While a replica is down or rationed, a spend waits for two syncs in a row. A used token that one replica has yet to copy waits for a paused one, for up to six seconds.
 

@@ -40,7 +40,10 @@ func (a *attempt) vote(b *link.Batch, replica int, v core.Verdict, runs core.Run
 	a.mu.Lock()
 	a.tally.Add(replica, v, runs)
 	next := a.next
-	a.next = nil
+	if next != nil {
+		a.next = nil
+		defer next.nextFor.Add(-1)
+	}
 	if a.tally.Decided() {
 		a.endAndUnlock(b)
 		return

@@ -256,6 +256,7 @@ func (s *shard) ask(b *link.Batch, a *attempt) {
 	case len(usable) == 2:
 		// Two gateways with copies of one question could each win one of the two votes. So all ask in the same order.
 		a.next = usable[1]
+		a.next.nextFor.Add(1)
 		a.ask(b, usable[0])
 	default:
 		for _, r := range usable {

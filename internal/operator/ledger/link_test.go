@@ -225,3 +225,25 @@ func TestKnownIssueThreeCopiesCanEachWinOneVote(t *testing.T) {
 	r.eventually("showed the known issue", func() bool { return r.race(gateways, valves, nil) == len(gateways) })
 	t.Skip("expected to fail: three gateways were each told that a fresh token is spent")
 }
+
+// The second replica falls silent too, and is so when the first says yes.
+func TestASpendOutwaitsTwoSlowReplicasInTurn(t *testing.T) {
+	r := start(t, 1)
+	r.replicas[2].Stop()
+	var valves []*valve
+	r.gateway, valves = r.farFrom(0, 1)
+	for err := ledger.ErrNotTried; errors.Is(err, ledger.ErrNotTried); {
+		r.spend(first, 1)
+		valves[0].Lock()
+		valves[1].Lock()
+		result := make(chan error, 1)
+		r.gateway.Start(nil, first, newToken(), func(_ *link.Batch, err error) { result <- err })
+		time.Sleep(2 * time.Second)
+		valves[0].Unlock()
+		time.Sleep(100 * time.Millisecond)
+		valves[1].Unlock()
+		if err = <-result; err != nil && !errors.Is(err, ledger.ErrNotTried) {
+			t.Fatalf("the token was lost: %v", err)
+		}
+	}
+}

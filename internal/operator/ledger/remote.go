@@ -27,8 +27,10 @@ type remote struct {
 	tls      *tls.Config
 	log      *slog.Logger
 
-	voting  atomic.Bool
-	late    atomic.Bool // it has owed an answer for a watchInterval or more
+	voting atomic.Bool
+	late   atomic.Bool // it has owed an answer for a watchInterval or more
+	// nextFor counts the spends that will come to it once another replica has said yes.
+	nextFor atomic.Int64
 	changed func()
 	backlog backlog
 
@@ -108,7 +110,7 @@ func (r *remote) watch(ctx context.Context, l *link.Link) error {
 			r.backlog.answered(now.votes - before.votes)
 		}
 		r.backlog.tick(waiting, w.late)
-		needed := w.overdue() && slices.ContainsFunc(r.waiting, (*attempt).open)
+		needed := w.overdue() && (r.nextFor.Load() > 0 || slices.ContainsFunc(r.waiting, (*attempt).open))
 		r.mu.Unlock()
 		if probe {
 			l.Notify(nil, core.AppendSpends(nil, r.shard, nil))
@@ -131,7 +133,7 @@ func (r *remote) watch(ctx context.Context, l *link.Link) error {
 func (r *remote) ask(b *link.Batch, a *attempt) (sent bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.link == nil || !r.voting.Load() {
+	if r.link == nil {
 		return false
 	}
 	r.waiting = append(r.waiting, a)

@@ -10,13 +10,14 @@ import (
 )
 
 const (
-	// refillsRecord holds the Refills, as JSON.
-	refillsRecord = "refills"
+	// refillsRecord holds refillsVersion (1), and then the Refills as JSON.
+	refillsRecord  = "refills"
+	refillsVersion = 1
 	// batchRecord is written anew with each batch, so that a restore from before a batch must replace its file.
 	batchRecord = "batch"
 )
 
-// Refills is what a device remembers of its visits to the issuers. One that is missing or damaged is the zero Refills.
+// Refills is what a device remembers of its visits to the issuers. One that is missing, damaged or of a later version is the zero Refills.
 type Refills struct {
 	// Renewed is when refusals last sent the device to an issuer, and RenewedEpoch that of the key at the time.
 	Renewed      time.Time `json:"renewed,omitzero"`
@@ -80,12 +81,12 @@ func updateRefills(s Storage, change func(*Refills)) error {
 	if err != nil {
 		return err
 	}
-	return s.Save(refillsRecord, data)
+	return s.Save(refillsRecord, append([]byte{refillsVersion}, data...))
 }
 
 func loadRefills(s Storage) (r Refills, err error) {
 	data, err := s.Load(refillsRecord)
-	if err != nil || json.Unmarshal(data, &r) != nil {
+	if err != nil || len(data) == 0 || data[0] != refillsVersion || json.Unmarshal(data[1:], &r) != nil {
 		return Refills{}, err
 	}
 	r.Unrestored = r.Batch != 0 && r.Batch == batchStamp(s)
