@@ -35,11 +35,7 @@ func (e *AccountError) Unwrap() error { return e.Err }
 var ErrNoAccount = errors.New("there is no account token")
 
 // issue gets at least one of the tokens that are needed.
-func (r *Refiller) issue(ctx context.Context, m *manifest.Manifest, need Need) ([]device.Token, error) {
-	account, err := r.account(ctx)
-	if err != nil {
-		return nil, err
-	}
+func (r *Refiller) issue(ctx context.Context, m *manifest.Manifest, account string, need Need) ([]device.Token, error) {
 	orders, epochs, err := r.orders(ctx, m, need)
 	if err != nil {
 		return nil, err

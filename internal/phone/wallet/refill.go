@@ -128,12 +128,16 @@ func (r *Refiller) takeOrFetch(ctx context.Context, renew bool) (device.Token, b
 
 // buy gets a batch, which is then unsaved. It needs the turn.
 func (r *Refiller) buy(ctx context.Context, m *manifest.Manifest, need Need, renewal bool) error {
-	// A batch that finds the disk full ends with the process. So the wallet is first saved at the size that it will have.
-	err := r.save(ctx, func(w *device.Wallet) { makeRoom(w, m, need) })
+	account, err := r.account(ctx)
 	if err != nil {
 		return err
 	}
-	r.unsaved, err = r.issue(ctx, m, need)
+	// A batch that finds the disk full ends with the process. So the wallet is first saved at the size that it will have.
+	err = r.save(ctx, func(w *device.Wallet) { makeRoom(w, m, need) })
+	if err != nil {
+		return err
+	}
+	r.unsaved, err = r.issue(ctx, m, account, need)
 	if err != nil {
 		_ = r.save(ctx, func(*device.Wallet) {}) // which drops the blanks, as the next question would
 		return err
