@@ -225,6 +225,26 @@ func TestTCPTakesOverFromQUIC(t *testing.T) {
 	}
 }
 
+// The shipped transport closes only idle connections for a hedge.
+func TestAHedgeLeavesTheFirstRequestItsTCPConnection(t *testing.T) {
+	party := fronttest.NewParty(t)
+	tcpOnly := func(r *fronttest.Relay) { r.TCPOnly = true }
+	first, second := post(party.Start(t, tcpOnly), 100, true), post(party.Start(t, tcpOnly), 100, true)
+	second.Fresh = true
+	tr := newTransport(t, workload.Link{})
+	onLoop(tr, func() {
+		x := tr.Start(first, new(reply))
+		quic := x.conn.(*quicConn)
+		quic.standBy()
+		hedge := tr.Start(second, new(reply))
+		if quic.standby.conn.closed {
+			t.Error("the connection that stands by was closed")
+		}
+		x.Cancel()
+		hedge.Cancel()
+	})
+}
+
 func TestCancellingTellsTheRelay(t *testing.T) {
 	relay := fronttest.NewParty(t).Start(t)
 	for _, urgent := range []bool{false, true} {

@@ -139,6 +139,9 @@ func (t *Transport) Start(r Request, reader Reader) *Exchange {
 func (t *Transport) route(x *Exchange, fresh bool) {
 	if fresh {
 		for _, c := range slices.Clone(t.conns) {
+			if tcp, ok := c.(*tcpConn); ok && tcp.rival != nil {
+				continue // It is in use, though its rival holds the exchange.
+			}
 			if c.base().addr == x.Addr || x.Fresh && len(c.base().exchanges) == 0 {
 				c.base().retired = true
 				rest(c, 0)

@@ -49,7 +49,9 @@ const (
 	maxRefusals  = 7
 	maxLeastWait = 4 * time.Second
 	// It gives up after maxResets too, so within 2 s. Questions that waited out so deep an overload would prolong it.
-	maxResets = 3
+	// The last follows a wait of up to 1.5 s, so a question that is older than slowResets does without it.
+	maxResets  = 3
+	slowResets = 500 * time.Millisecond
 )
 
 type backOff struct {
@@ -111,17 +113,17 @@ func (m *Machine) stayAway(now time.Time, f Facts, wait time.Duration, fault Fau
 	if fault.Reset {
 		m.backOff.resets++
 	}
-	letIn := m.seated && !m.ahead
+	letIn := m.letIn()
 	if n := m.backOff.overloads - 2; n >= 0 && !letIn {
 		// A server that refuses a handshake cannot say how long to wait, so the least wait doubles.
 		asked = max(asked, min(time.Second<<min(n, maxRefusals), maxLeastWait))
 	}
 	room := m.limit().Sub(now) - admitBy
 	switch {
+	case m.backOff.overloads >= maxRefusals && !letIn, fault.Reset && m.shutOut(now):
+		m.giveUp()
 	case m.backOff.overloads == 1:
 		m.sleep(now, f, wait)
-	case (m.backOff.overloads >= maxRefusals || m.backOff.resets >= maxResets) && !letIn:
-		m.giveUp()
 	case asked+tooLate <= room && m.call.Goal == Answer:
 		wait = max(wait, asked+m.call.Jitter(asked/2), crowding(f))
 		m.backOff.until = now.Add(min(wait, room))
@@ -133,6 +135,32 @@ func (m *Machine) stayAway(now time.Time, f Facts, wait time.Duration, fault Fau
 		m.giveUp()
 	}
 }
+
+// countLateReset counts a reset that comes after its request was hedged. In a deep overload most do.
+func (m *Machine) countLateReset(now time.Time, fault Fault) {
+	if !fault.Reset {
+		return
+	}
+	m.reason.note(fault)
+	m.backOff.overloads++
+	m.backOff.resets++
+	if m.shutOut(now) {
+		m.giveUp()
+	}
+}
+
+// shutOut reports whether relays have reset so many connections that the question should end.
+func (m *Machine) shutOut(now time.Time) bool {
+	needed := maxResets
+	if now.Sub(m.backOff.progress) > slowResets {
+		needed--
+	}
+	heard := slices.ContainsFunc(m.requests.open, func(r *request) bool { return r.acknowledged && !r.doubted })
+	return m.backOff.resets >= needed && !m.letIn() && !heard
+}
+
+// letIn reports whether the question is past the relays' admission. One that drew ahead is still at the door.
+func (m *Machine) letIn() bool { return m.seated && !m.ahead }
 
 // waitForSeat sets the wait of a question that would move and cannot.
 func (m *Machine) waitForSeat(now time.Time, f Facts) {

@@ -123,6 +123,7 @@ func (m *Machine) failPath(now time.Time, f Facts, r *request, fault Fault) {
 	}
 	// A request that another has replaced fails when the node lets it go, which is no news.
 	if r.id != 0 && m.requests.alive(r.need) && !r.badView {
+		m.countLateReset(now, fault)
 		return
 	}
 	m.reason.note(fault)

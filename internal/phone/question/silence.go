@@ -238,9 +238,11 @@ func (m *Machine) doubtSilentRequests(now time.Time, f Facts) {
 			// The relay is alive and the seat says nothing, so a new manifest may have it out.
 			m.wantView = true
 		}
-		if r.acknowledged {
+		switch {
+		case m.backOff.overloads > 0 && m.reason.Cause == Overloaded: // Servers that have no room are also slow to say so.
+		case r.acknowledged:
 			m.reason.note(Fault{Cause: Path, Err: ErrSilent})
-		} else {
+		default:
 			m.reason.note(Fault{Cause: Offline, Err: ErrNoReply})
 		}
 	}

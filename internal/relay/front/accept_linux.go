@@ -6,6 +6,7 @@ import (
 	"os"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -47,11 +48,20 @@ func (l *listener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		if paid, ok := l.gate.Connection(); ok {
+		if paid, ok := l.gate.Connection(func() time.Duration { return waited(fd) }); ok {
 			return admitted{socket{os.NewFile(fd, "tcp")}, paid}, nil
 		}
 		_, _, _ = unix.RawSyscall(unix.SYS_CLOSE, fd, 0, 0) // its hello is unread, so the phone gets a reset
 	}
+}
+
+// waited returns the time since a new connection's hello came, or since it was made if none has.
+func waited(fd uintptr) time.Duration {
+	info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return time.Duration(info.Last_data_recv) * time.Millisecond
 }
 
 func (l *listener) accept() (accepted uintptr, err error) {

@@ -2,7 +2,10 @@
 
 package front
 
-import "net"
+import (
+	"net"
+	"time"
+)
 
 type listener struct {
 	*net.TCPListener
@@ -21,7 +24,8 @@ func (l listener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		if paid, ok := l.gate.Connection(); ok {
+		// Only Linux says how long a connection has waited.
+		if paid, ok := l.gate.Connection(func() time.Duration { return 0 }); ok {
 			return admitted{socket, paid}, nil
 		}
 		_ = socket.Close() // its hello is unread, so the phone gets a reset

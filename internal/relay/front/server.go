@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -49,7 +50,7 @@ type Server struct {
 type Gate interface {
 	Strained() bool
 	Swamped() bool
-	Connection() (paid, ok bool)
+	Connection(waited func() time.Duration) (paid, ok bool)
 	Admit(paid bool) (wait int, ok bool)
 }
 

@@ -1,9 +1,9 @@
 // Package admit keeps a server that phones connect to doing useful work when it is offered more than it can carry.
 //
 // A Gate watches how long work waits. While a queue stands, it admits new work only at the rate that keeps
-// the wait short, and refuses the rest with a 503 and a Retry-After. Only a server that is itself short of CPU,
-// and must refuse most of what comes, resets a connection before its handshake. Those would take the CPU that the
-// admitted work needs. A reset names no wait, so it stands for a long one.
+// the wait short, and refuses the rest with a 503 and a Retry-After. Only a server that is itself short of CPU, and must
+// refuse most of what comes or cannot accept it in time, resets a connection before its handshake. Those would take
+// the CPU that the admitted work needs. A reset names no wait, so it stands for a long one.
 // Work that has begun is refused only if that is not enough. At other times a Gate costs an atomic add.
 package admit
 
@@ -28,6 +28,10 @@ const (
 	// works in batches, so a shorter queue would also lower what it can carry.
 	newTarget   = 100 * time.Millisecond
 	begunTarget = 400 * time.Millisecond
+	// staleAfter is the longest that a connection may have waited to be accepted, while new work is held.
+	// Such a wait counts as backlogDelay, which holds new work back and leaves alone what has begun.
+	staleAfter   = 400 * time.Millisecond
+	backlogDelay = 2 * newTarget
 	// The process counts as short of CPU once its own delay reaches starvedDelay, and for starvedTicks afterwards.
 	starvedDelay = newTarget / 2
 	starvedTicks = 10
@@ -52,6 +56,7 @@ type Gate struct {
 	delay        atomic.Int64
 	starved      atomic.Int64 // ticks for which the process still counts as short of CPU
 	strained     atomic.Int64 // likewise
+	backlogged   atomic.Bool  // a stale connection has come in this tick
 	late         int          // ticks with starvedDelay, less those without
 
 	connections, requests, draws prometheus.Counter // refused
@@ -135,6 +140,9 @@ func (g *Gate) Run(ctx context.Context) error {
 
 // step ends a tick, in which work waited so long for this process.
 func (g *Gate) step(own time.Duration) {
+	if g.backlogged.Swap(false) {
+		own = max(own, backlogDelay)
+	}
 	delay := max(own, g.beyond())
 	g.delay.Store(int64(delay))
 	g.fresh.step(delay)
@@ -177,6 +185,13 @@ func (l *lane) take() (wait int, ok bool) {
 	return l.wait(), !l.valve.engaged || l.valve.take()
 }
 
+// refuse counts one that was turned away with no try.
+func (l *lane) refuse() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.valve.refused++
+}
+
 // earn brings the valve's credit up to date.
 func (l *lane) earn() {
 	now := time.Now()
@@ -193,8 +208,15 @@ func (g *Gate) Strained() bool { return g.strained.Load() > 0 }
 func (g *Gate) Swamped() bool { return g.fresh.swamped.Load() && g.starved.Load() > 0 }
 
 // Connection reports whether to make a handshake with a new phone. If that counted as admitting its first piece of
-// new work, paid is true.
-func (g *Gate) Connection() (paid, ok bool) {
+// new work, paid is true. waited returns how long the phone has been in the listener's queue.
+func (g *Gate) Connection(waited func() time.Duration) (paid, ok bool) {
+	if g.fresh.engaged.Load() && waited() > staleAfter {
+		// No handshake is made until the queue is short again. Phones that hear nothing dial again, which keeps it full.
+		g.backlogged.Store(true)
+		g.fresh.refuse()
+		g.connections.Inc()
+		return false, false
+	}
 	if !g.Swamped() {
 		return false, true
 	}

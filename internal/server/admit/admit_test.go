@@ -54,7 +54,7 @@ func TestAGateRefusesRequestsWhileAQueueStands(t *testing.T) {
 		t.Errorf("with a queue, %d were refused", refused)
 	}
 	for range 200 {
-		if paid, ok := r.Connection(); paid || !ok {
+		if paid, ok := r.Connection(after(0)); paid || !ok {
 			t.Fatal("a server with CPU to spare must make the handshake, so that it can say how long to wait")
 		}
 	}
@@ -67,7 +67,7 @@ func TestAGateRefusesRequestsWhileAQueueStands(t *testing.T) {
 func TestAServerShortOfCPUMakesNoMoreHandshakesThanThereIsRoomFor(t *testing.T) {
 	r := newRig()
 	r.run(standing, time.Second, 0)
-	if paid, ok := r.Connection(); paid || !ok {
+	if paid, ok := r.Connection(after(0)); paid || !ok {
 		t.Fatal("while refusals are few, each must get its handshake, so that it can be told how long to wait")
 	}
 	for ticks := range time.Duration(3 * calm) {
@@ -83,7 +83,7 @@ func TestAServerShortOfCPUMakesNoMoreHandshakesThanThereIsRoomFor(t *testing.T) 
 	admitted := 0
 	r.fresh.valve.credit = 3
 	for range 20 {
-		paid, ok := r.Connection()
+		paid, ok := r.Connection(after(0))
 		if !ok {
 			continue
 		}
@@ -102,6 +102,35 @@ func TestAServerShortOfCPUMakesNoMoreHandshakesThanThereIsRoomFor(t *testing.T) 
 	r.run(2*calm, time.Second, 0)
 	if r.Swamped() {
 		t.Error("connections are still reset, long after the last refusal")
+	}
+}
+
+func after(d time.Duration) func() time.Duration { return func() time.Duration { return d } }
+
+func TestAServerThatCannotAcceptInTimeMakesNoHandshakeUntilItCan(t *testing.T) {
+	r := newRig()
+	if _, ok := r.Connection(after(time.Minute)); !ok {
+		t.Fatal("a server that was only paused must take what has waited")
+	}
+	r.run(standing, time.Second, 0)
+	// Resets are quick, so nothing else in the process waits meanwhile.
+	for range 3 * calm {
+		for range 100 {
+			if _, ok := r.Connection(after(time.Second)); ok {
+				t.Fatal("a handshake is made while the listener's queue stands")
+			}
+		}
+		r.run(1, 0, 0)
+	}
+	if !r.Swamped() || r.fresh.valve.rate > leastRate {
+		t.Errorf("the queue would fill again at once: swamped %v, at %.0f a second", r.Swamped(), r.fresh.valve.rate)
+	}
+	if !r.Continue() || r.begun.engaged.Load() {
+		t.Error("work that has begun is held")
+	}
+	r.run(2*calm, 0, 0)
+	if _, ok := r.Connection(after(0)); !ok {
+		t.Error("with the queue gone, a connection is reset")
 	}
 }
 

@@ -126,7 +126,7 @@ func (*Relay) Age() time.Duration { return 2 * time.Second }
 func (r *Relay) Stands(size uint64) bool { return size > r.Withdrawal.Load() }
 
 // Connection implements front.Gate.
-func (*Relay) Connection() (paid, ok bool) { return false, true }
+func (*Relay) Connection(func() time.Duration) (paid, ok bool) { return false, true }
 
 // Swamped implements front.Gate.
 func (*Relay) Swamped() bool { return false }
