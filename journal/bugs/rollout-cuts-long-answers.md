@@ -14,3 +14,6 @@ One hour bounds it all, against an engine or a phone that never ends. A revoked 
 upgrade the log before the platforms. Answers are spared only once both the platform and the running release have the fix.
 
 **Tests.** `node.TestAStoppingNodeFinishesALongAnswer`, `platform.TestAStoppingNodeLastsOnlyWhileItFinishesAnswers`, `plan.TestTheOldNodesLongAnswersDoNotCountAgainstARelease`, `e2e.TestAPlannedStopLetsALongAnswerGoOn`.
+
+**The 30 s of a stop.** The manual had promised both that a server finishes its requests within 30 s of SIGTERM, and that a node which stops by plan finishes its answers. For a platform with an answer that has over 30 s to go, one must give.
+The node cannot outlive its platform, which watches its measured files. A late stop costs time and a cut answer is lost, so the answers win. A platform with no such answer stops as soon as any server, and SIGKILL ends one at once.

@@ -12,7 +12,13 @@ import (
 
 // report sends heartbeats, at once when a node's health changes.
 func (p *Platform) report(ctx context.Context) {
-	p.controller.Beat(ctx, p.heartbeat, p.changed, func(reply api.Orders) { p.obey(ctx, reply) })
+	// Trials are judged at each try, since they must also end while no controller answers.
+	judged := func() api.Heartbeat {
+		beat := p.heartbeat()
+		p.judgeTrials(beat.Seats)
+		return beat
+	}
+	p.controller.Beat(ctx, judged, p.changed, func(reply api.Orders) { p.obey(ctx, reply) })
 }
 
 func (p *Platform) reportSoon() { nudge(p.changed) }
@@ -51,8 +57,5 @@ func (p *Platform) obey(ctx context.Context, reply api.Orders) {
 		nudge(p.news)
 		p.stored = orders
 		p.saveOrders(orders)
-	}
-	if len(p.trials) > 0 {
-		p.judgeTrials(p.heartbeat().Seats)
 	}
 }

@@ -23,9 +23,15 @@ const firstOrdersWait = 5 * time.Second
 
 // recallOrders falls back on the stored orders if the controller gives none in time, and follows them until it does.
 // It leaves out a release that may be what brought the machine down, and one that the log has revoked.
-func (p *Platform) recallOrders(ctx context.Context, revoked func(attest.Measurement) bool) {
+// So it starts nothing until that copy is current.
+func (p *Platform) recallOrders(ctx context.Context, current func() bool, revoked func(attest.Measurement) bool) {
 	if sleep.For(ctx, firstOrdersWait) != nil {
 		return
+	}
+	for !current() {
+		if sleep.For(ctx, time.Second) != nil {
+			return
+		}
 	}
 	var stored map[attest.Seat]attest.Measurement
 	var trials []attest.Measurement
@@ -43,6 +49,12 @@ func (p *Platform) recallOrders(ctx context.Context, revoked func(attest.Measure
 			return
 		}
 	}
+}
+
+// current reports whether a phone would take the platform's copy of the log. A revocation can hide from both for as long.
+func (p *Platform) current() bool {
+	latest := p.mirror.Latest()
+	return latest != nil && latest.CosignedWithin(latest.Root().ManifestAge(), p.env.Now())
 }
 
 // noOrders are a platform's until it has any. They are never changed.

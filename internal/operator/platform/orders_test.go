@@ -1,6 +1,7 @@
 package platform
 
 import (
+	"context"
 	"maps"
 	"testing"
 	"testing/synctest"
@@ -8,6 +9,9 @@ import (
 
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/testkit/mtlstest"
 	"larchmere.example/blindlot/internal/verify/attest"
 )
 
@@ -19,7 +23,7 @@ func TestStoredOrdersCountOnlyIfTheControllerGivesNone(t *testing.T) {
 			p.cfg.DataDir = config.Path(t.TempDir())
 			p.saveOrders(stored)
 			p.orders.Store(&noOrders)
-			go p.recallOrders(t.Context(), noneRevoked)
+			go p.recallOrders(t.Context(), always, noneRevoked)
 			time.Sleep(firstOrdersWait / 2)
 			if early := *p.orders.Load(); len(early) > 0 {
 				t.Errorf("before the controller could answer, it follows %v", early)
@@ -40,9 +44,46 @@ func TestStoredOrdersCountOnlyIfTheControllerGivesNone(t *testing.T) {
 func recall(t *testing.T, p *Platform, revoked func(attest.Measurement) bool) *Platform {
 	booted := &Platform{cfg: p.cfg}
 	booted.orders.Store(&noOrders)
-	go booted.recallOrders(t.Context(), revoked)
+	go booted.recallOrders(t.Context(), always, revoked)
 	time.Sleep(firstOrdersWait + time.Millisecond)
 	return booted
+}
+
+func TestATrialEndsWhileNoControllerAnswers(t *testing.T) {
+	id := mtlstest.New(t).Identity(mtls.Platform, "platform")
+	synctest.Test(t, func(t *testing.T) {
+		orders := map[attest.Seat]attest.Measurement{1: {'B'}}
+		// A port that cannot be parsed fails at once, with no use of the network.
+		p := &Platform{controller: api.NewClient([]serve.Endpoint{{Name: "log", Addr: "127.0.0.1:none"}}, id), releases: &releases{}}
+		p.seats = []*seat{{status: api.SeatHealth{Seat: 1, Running: orders[1], Ready: true}}}
+		p.cfg.DataDir = config.Path(t.TempDir())
+		p.saveOrders(map[attest.Seat]attest.Measurement{1: {'A'}})
+		p.saveOrders(orders)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*stableAfter)
+		defer cancel()
+		p.report(ctx)
+		if got := *recall(t, p, noneRevoked).orders.Load(); !maps.Equal(got, orders) {
+			t.Errorf("after a restart it would run %v", got)
+		}
+	})
+}
+
+func always() bool { return true }
+
+func TestStoredOrdersWaitForACurrentCopyOfTheLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, began := &Platform{}, time.Now()
+		p.cfg.DataDir = config.Path(t.TempDir())
+		p.saveOrders(map[attest.Seat]attest.Measurement{1: {'A'}})
+		p.orders.Store(&noOrders)
+		go p.recallOrders(t.Context(), func() bool { return time.Since(began)/time.Minute == 1 }, noneRevoked)
+		for minute, want := range []int{0, 1, 1} { // what it has started goes on when the copy is old again
+			time.Sleep(time.Minute - time.Millisecond)
+			if got := len(*p.orders.Load()); got != want {
+				t.Errorf("in minute %d it runs %d seats", minute, got)
+			}
+		}
+	})
 }
 
 func noneRevoked(attest.Measurement) bool { return false }
@@ -80,4 +121,19 @@ func TestStoredOrdersEndWithTheirReleasesRevocation(t *testing.T) {
 			t.Errorf("it ran %d seats before the revocation, and %d after", before, after)
 		}
 	})
+}
+
+// A platform that has just been cut off cannot tell that from a log that is down.
+func TestKnownIssueACutOffPlatformStartsAReleaseThatWasJustRevoked(t *testing.T) {
+	started := false
+	synctest.Test(t, func(t *testing.T) {
+		p := &Platform{}
+		p.cfg.DataDir = config.Path(t.TempDir())
+		p.saveOrders(map[attest.Seat]attest.Measurement{1: {'A'}})
+		started = len(*recall(t, p, noneRevoked).orders.Load()) > 0 // its copy of the log is from before the revocation
+	})
+	if !started {
+		t.Fatal("it starts nothing while the log is down")
+	}
+	t.Skip("expected to fail, and did: it starts the release with no word from the log")
 }
