@@ -20,4 +20,6 @@ If the release never comes up, the turn waits out its time and then pays. The ma
 a turn must be late, fail or move, and each breaks a promise. The library now keeps its 30 s: it waits for 20, and then pays to move, as a call with a deadline does. The proxy keeps the long wait,
 since its clients have limits of their own, which it cannot see, and hang up when those pass.
 
-**What is left.** `seat out` names no time of return, so its open chats still pay to move.
+**What cannot be fixed.** Open chats still pay to move after `seat out`, and after a rollback. A chat's seat is then gone for an unknown time, or on older software, so the chat needs a new draw.
+If that were free on the operator's word, the operator could hold out each honest seat that a victim drew until it drew a bad one. Keeping the seat draining until its chats end would take a day, and no server knows of them.
+Having turns wait, as for a restart, would add two minutes to each before it paid all the same. So the bound on steering comes first.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"reflect"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -77,6 +78,12 @@ func (l *leader) run(ctx context.Context) error {
 	// This goroutine may be waiting for a disk that hangs, and callers must then look elsewhere.
 	defer context.AfterFunc(ctx, func() { l.leader.CompareAndSwap(l, nil) })()
 
+	ctx, stop := context.WithCancel(ctx)
+	var vouching sync.WaitGroup
+	defer vouching.Wait()
+	defer stop()
+	vouching.Go(func() { l.vouch(ctx) })
+
 	tick := time.NewTicker(stepEvery)
 	defer tick.Stop()
 	for err == nil {
@@ -90,6 +97,24 @@ func (l *leader) run(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+// vouch reads the log for a way back from a rollout that an earlier release stored. If that fails, the next term tries again.
+func (l *leader) vouch(ctx context.Context) {
+	past, index := l.state.Load().fleet.Precedent()
+	if past == nil {
+		return
+	}
+	for ; index < l.term.Size(); index++ {
+		data, err := l.term.Entry(index)
+		if err != nil || ctx.Err() != nil {
+			return
+		}
+		if m, err := manifest.Parse(data); err == nil {
+			past.Manifest(m)
+		}
+	}
+	_ = l.order(ctx, func(d *draft) error { d.fleet.Vouch(past); return nil })
 }
 
 func (l *leader) step(ctx context.Context) error {

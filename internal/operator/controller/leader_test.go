@@ -76,14 +76,23 @@ func newBench(t testing.TB, seats int, wallClock func() time.Time, changes ...fu
 	for i := range fleet.Seats {
 		fleet.Seats[i].State = manifest.Live
 	}
-	entry, _ := m.Marshal()
+	return benchOn(t, f, fleet, wallClock, m)
+}
+
+// benchOn starts a leader on a stored fleet and a log of manifests.
+func benchOn(t testing.TB, f *viewtest.Fleet, fleet *plan.Fleet, wallClock func() time.Time, logged ...*manifest.Manifest) *bench {
+	var entries [][]byte
+	for _, m := range logged {
+		entry, _ := m.Marshal()
+		entries = append(entries, entry)
+	}
 	state, _ := json.Marshal(stored{storedVersion, fleet})
 	env := serve.NewEnv("log")
 	env.Log, env.Now = slog.New(slog.NewTextHandler(t.Output(), nil)), wallClock
 	c := &controller{cfg: Config{Controller: Policy{Shards: []uint16{0}}}, env: env, firstRoot: f.Root, keys: newPublicKeys(Policy{}, mtlstest.New(t).Identity(mtls.Log, "log"), env.Log)}
 	ctx, cancel := context.WithCancel(context.Background())
 	var leading sync.WaitGroup
-	term := &memoryTerm{entries: [][]byte{entry}, state: state}
+	term := &memoryTerm{entries: entries, state: state}
 	leading.Go(func() { c.Lead(ctx, term) })
 	t.Cleanup(func() {
 		if c.leader.Load() == nil && !term.replaced.Load() {
@@ -95,7 +104,7 @@ func newBench(t testing.TB, seats int, wallClock func() time.Time, changes ...fu
 	for c.leader.Load() == nil {
 		time.Sleep(10 * time.Millisecond)
 	}
-	return &bench{c.leader.Load(), t, m.Releases[0], f}
+	return &bench{c.leader.Load(), t, logged[0].Releases[0], f}
 }
 
 // beat sends a heartbeat for some seats.

@@ -64,6 +64,23 @@ func TestOpensStateWithTheFieldsOfTheThirdRelease(t *testing.T) {
 	}
 }
 
+func TestOpensStateWithDebtsAndAReleaseThatWasGivenUp(t *testing.T) {
+	data, err := os.ReadFile("testdata/state-v1-owed.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	fleet, err := parseFleet(data)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !fleet.Releases[1].GivenUp || fleet.Seats[2].Owed != 1 {
+		t.Errorf("got %+v", fleet)
+	}
+	if again, _ := json.Marshal(stored{storedVersion, fleet}); string(again)+"\n" != string(data) {
+		t.Errorf("it is stored again as %s", again)
+	}
+}
+
 // Both fixtures are from the middle of a rollout, which a new leader must finish.
 func TestFinishesTheRolloutsOfEarlierReleases(t *testing.T) {
 	for _, name := range []string{"testdata/state-v1.json", "testdata/state-v1-proving.json"} {

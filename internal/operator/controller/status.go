@@ -36,6 +36,7 @@ func (l *leader) describe() api.Status {
 	}
 	if status.Rollout != nil {
 		status.Rollout.HeldBack = f.Holdup(l.clock(), picture, limits)
+		status.Rollout.Cramped = f.Cramped(l.clock(), picture, limits)
 	}
 	for i, seat := range f.Seats {
 		h := picture.Seat(i)

@@ -138,7 +138,7 @@ func (c *Client) AwaitRollout(ctx context.Context, order Rollout, show func(Stat
 		}
 		p = *s.Rollout
 		show(s)
-		return p.Phase == Done || p.Phase == Halted
+		return p.Phase == Done || p.Phase == Halted || p.Cramped
 	})
 	switch {
 	case err != nil:
@@ -147,6 +147,8 @@ func (c *Client) AwaitRollout(ctx context.Context, order Rollout, show func(Stat
 		return Progress{}, errors.New("another rollout took this one's place")
 	case p.Phase == Halted:
 		return p, fmt.Errorf("the rollout halted: %s", p.Reason)
+	case p.Cramped:
+		return p, fmt.Errorf(`the rollout cannot finish: %s. It goes on by itself after "blindlot seat in" or "seat add", or once the old release is revoked`, p.HeldBack)
 	}
 	return p, nil
 }

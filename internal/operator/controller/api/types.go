@@ -144,6 +144,8 @@ type Progress struct {
 	Moved   int `json:"moved"`
 	// HeldBack says why seats whose turn has come are not moving.
 	HeldBack string `json:"held_back,omitempty"`
+	// Cramped says that no more will until another seat is in service.
+	Cramped bool `json:"cramped,omitempty"`
 	// Failed seats did not come up on the release. They went back, but for the Stranded, which had no release to go to.
 	Failed   []attest.Seat `json:"failed,omitempty"`
 	Stranded []attest.Seat `json:"stranded,omitempty"`

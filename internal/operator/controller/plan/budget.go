@@ -71,7 +71,7 @@ func (p *step) budgetIn(ahead time.Duration) *budget {
 		// Until some restart has been timed, its length is a guess, so only the first seats' proofs are foreseen.
 		guessed := p.Fleet.Restart == 0 && s.Move == waiting && s.Place >= firstTrials
 		switch {
-		case inFlight && (guessed || back+p.Prove > ahead), s.Proving && !inFlight, s.Move != failed && p.against(i):
+		case inFlight && (guessed || back+p.Prove > ahead), s.Proving && !s.Excused && !inFlight, s.Move != failed && p.against(i):
 			b.unproven++
 		case inFlight || listed && s.Release == p.Rollout.Target && p.health(i).Heard:
 			b.proven++
@@ -179,8 +179,10 @@ func (p *step) moveSeats() holdup {
 	switch {
 	case !p.Rollout.running():
 		return nil
-	case p.picture.Partial || p.picture.Starting:
+	case p.picture.Partial:
 		return unheardFleet
+	case p.picture.Starting:
+		return func() string { return "most of the fleet has just been down" }
 	}
 	if why := p.restartDrained(waiters); why != nil {
 		return why
@@ -239,7 +241,7 @@ func (p *step) reachedOnTarget() (n int) {
 func (p *step) canTry(waiters []int) bool {
 	serving := p.serving()
 	for i, s := range p.Seats {
-		trying := s.Move == waiting && s.State == manifest.Draining || s.Move == restarting && !s.Excused || s.Proving
+		trying := s.Move == waiting && s.State == manifest.Draining || (s.Move == restarting || s.Proving) && !s.Excused
 		if trying && serving >= p.Floor && p.inService(i) && p.health(i).Heard {
 			return true
 		}

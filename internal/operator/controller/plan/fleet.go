@@ -33,6 +33,8 @@ type Release struct {
 	Commit      string             `json:"commit,omitempty"`
 	Revoked     bool               `json:"revoked,omitempty"`
 	Name        string             `json:"name,omitempty"`
+	// GivenUp says that the fleet was ordered back from it, and has not been ordered to it since.
+	GivenUp bool `json:"given_up,omitempty"`
 }
 
 // A Seat is what has been decided about one machine. The keys are short because
@@ -63,6 +65,8 @@ type Seat struct {
 	Slow bool `json:"l,omitempty"`
 	// Able is since when a restarting seat's platform has been able to launch the release, or zero.
 	Able int64 `json:"a,omitempty"`
+	// Owed is the release of a finished rollout that has yet to move the seat. It outlasts that rollout.
+	Owed ReleaseID `json:"o,omitempty"`
 }
 
 // A Fleet is the replicated state that manifests are made from. Replicas of the first release
@@ -148,7 +152,7 @@ func (f *Fleet) Validate() error {
 		return errors.New("the controller's state names a release that it lacks")
 	}
 	for i, s := range f.Seats {
-		if !known(s.Release) || !known(s.Was) || s.Move > failed || (s.Move != staying || s.Proving) && f.Rollout == nil {
+		if !known(s.Release) || !known(s.Was) || !known(s.Owed) || s.Move > failed || (s.Move != staying || s.Proving || s.Owed != 0) && f.Rollout == nil {
 			return fmt.Errorf("the controller's state of seat %d names a release or a rollout that it lacks", i)
 		}
 	}
@@ -262,8 +266,12 @@ func (f *Fleet) Duty(seat attest.Seat) (run, fetch ReleaseID) {
 	if f.Usable(s.Release) {
 		run = s.Release
 	}
-	if s.Move == waiting && (s.State == manifest.Draining || s.Slow) {
+	switch {
+	case s.State != manifest.Draining && !s.Slow:
+	case s.Move == waiting:
 		fetch = f.Rollout.Target
+	case f.catchesUp(s):
+		fetch = s.Owed
 	}
 	return run, fetch
 }
@@ -295,7 +303,8 @@ func (f *Fleet) Describe(m *manifest.Manifest) {
 		switch {
 		case s.State != manifest.Out:
 			m.Seats[i] = manifest.SeatEntry{State: s.State, Release: place[s.Release]}
-		case s.Move == restarting && !s.Excused && s.Hold == "":
+		case s.Hold != "":
+		case s.Move == restarting && !s.Excused, s.Owed != 0 && s.Owed == s.Release && s.Move != restarting:
 			returning = append(returning, attest.Seat(i))
 		}
 	}

@@ -84,6 +84,7 @@ func (f *Fleet) StartRollout(order api.Rollout, now time.Time, picture *health.P
 	if !again && latest.active() && latest.terms().Back && f.Usable(latest.Target) {
 		f.adoptIfAhead() // the operator has given up the fleet's release, whatever becomes of this rollout
 	}
+	f.Releases[target-1].GivenUp = false
 	f.keepLeftBehind(target)
 	f.Rollout = next
 	byZone, mends := map[string][]int{}, false
@@ -97,6 +98,7 @@ func (f *Fleet) StartRollout(order api.Rollout, now time.Time, picture *health.P
 			mends = true
 		}
 	}
+	f.turnFrom(latest)
 	queue := f.interleave(byZone)
 	if len(queue) > 0 && !mends && f.InService() <= limits.Floor {
 		return problem.New(problem.Conflict,
@@ -138,6 +140,8 @@ func (f *Fleet) releaseBefore(target ReleaseID) ReleaseID {
 		return r.Target // the fleet's release is the one that is being rolled back
 	case r.active() && r.Terms == nil:
 		return 0 // it may be so
+	case f.Current != target && f.Releases[f.Current-1].GivenUp:
+		return 0 // its rollback halted, so neither release is known to be good
 	case f.Current != target:
 		return f.Current
 	case r != nil:
@@ -151,6 +155,20 @@ func (f *Fleet) releaseBefore(target ReleaseID) ReleaseID {
 		}
 	}
 	return ReleaseID(slices.Index(left, slices.Max(left)))
+}
+
+// turnFrom settles what a rollout that has just enlisted its seats makes of the release of the one before it.
+func (f *Fleet) turnFrom(latest *Rollout) {
+	switch r := f.Rollout; {
+	case latest == nil || latest.Target == r.Target:
+	case r.Terms.Back && f.leads(r.Target):
+		f.Releases[latest.Target-1].GivenUp = true
+	case !r.Terms.Back && latest.active() && latest.Terms != nil && f.Usable(latest.Target) && f.leads(latest.Target):
+		// A trial has overtaken a rollout that had moved most seats, and leaves them there.
+		if f.Current = latest.Target; r.From != 0 {
+			r.From = latest.Target
+		}
+	}
 }
 
 // keepLeftBehind takes the way back from seats that were absent when the others settled on their release,
@@ -169,6 +187,9 @@ func (p *step) enlist(i int, excepted, again bool) {
 	s, sound := &p.Seats[i], p.sound(i)
 	onTrial := s.Move == restarting || s.Proving
 	s.Place = 0
+	if target := p.Rollout.Target; s.Move == moved && !onTrial || excepted && s.Owed == target || !excepted && s.Release == target && !onTrial {
+		s.Owed = 0
+	}
 	if s.Hold == api.Retire || again && (onTrial || s.Move == moved && sound) {
 		return
 	}
@@ -188,6 +209,9 @@ func (p *step) enlist(i int, excepted, again bool) {
 	case !sound, p.health(i).Running != attest.Measurement{} && !p.launched(i):
 		// It has been given the release, and has yet to serve it.
 		s.Move, s.Was, s.Since, s.Broken = restarting, s.Release, p.now.UnixMilli(), true
+	case p.health(i).Silent && !p.launched(i):
+		// No word of it has reached this leader, so it may not have the release.
+		s.Move, s.Was, s.Since, s.Broken, s.Excused = restarting, s.Release, p.now.UnixMilli(), true, true
 	}
 }
 

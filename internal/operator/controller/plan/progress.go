@@ -54,6 +54,9 @@ func (f *Fleet) Holdup(now time.Time, picture *health.Picture, limits Limits) st
 	if picture.Partial {
 		return unheardFleet()
 	}
+	if f.Cramped(now, picture, limits) {
+		return noSeatToSpare(f.InService())
+	}
 	for _, wait := range []struct {
 		words string
 		holds func(int, Seat, health.Seat) bool
@@ -85,6 +88,25 @@ func (f *Fleet) Holdup(now time.Time, picture *health.Picture, limits Limits) st
 		return why()
 	}
 	return ""
+}
+
+// Cramped reports whether a running rollout has done all that it can until the operator puts another seat into service.
+func (f *Fleet) Cramped(now time.Time, picture *health.Picture, limits Limits) bool {
+	if !f.Rollout.running() || f.InService() > limits.Floor || picture.Partial {
+		return false
+	}
+	p := f.newStep(now, picture, limits)
+	for i, s := range f.Seats {
+		if s.Move == waiting && f.inService(i) && !p.sound(i) && p.health(i).Heard {
+			return false // it needs no drain
+		}
+	}
+	c := p.census()
+	return c.left > 0 && c.inFlight+c.doubtful == 0
+}
+
+func noSeatToSpare(seats int) string {
+	return fmt.Sprintf("all %d seats in service are needed to keep the floor", seats)
 }
 
 func unheardFleet() string { return "the controller has not heard from the whole fleet" }

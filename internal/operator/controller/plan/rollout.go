@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"slices"
 
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/verify/manifest"
@@ -61,7 +62,7 @@ func (s Seat) behind() bool { return s.Move == waiting || s.Move == restarting }
 func (p *step) judgeRollout() {
 	r := p.Rollout
 	switch {
-	case r == nil, r.Phase == api.Done && p.count(Seat.behind) == 0:
+	case r == nil, r.Phase == api.Done && p.count(func(s Seat) bool { return s.behind() || s.Proving }) == 0:
 		return
 	case r.active() && p.outage():
 		p.pause()
@@ -123,21 +124,28 @@ func (p *step) finish() {
 	p.adoptIfAhead()
 }
 
-// adoptIfAhead makes the rollout's release the fleet's, if more seats in service run it or wait for it.
+// adoptIfAhead makes the rollout's release the fleet's, if it leads.
 func (f *Fleet) adoptIfAhead() {
-	lead := 0
+	if f.leads(f.Rollout.Target) {
+		f.Current = f.Rollout.Target
+	}
+}
+
+// leads reports whether more seats in service run a release, or wait for it, than any other.
+func (f *Fleet) leads(id ReleaseID) bool {
+	seats := make([]int, len(f.Releases)+1) // by ReleaseID
 	for i, s := range f.Seats {
 		switch {
 		case !f.inService(i):
-		case s.Release == f.Rollout.Target || s.Move == waiting:
-			lead++
-		case s.Release == f.Current:
-			lead--
+		case s.Move == waiting:
+			seats[f.Rollout.Target]++
+		default:
+			seats[s.Release]++
 		}
 	}
-	if lead > 0 {
-		f.Current = f.Rollout.Target
-	}
+	own := seats[id]
+	seats[id] = 0
+	return own > slices.Max(seats)
 }
 
 // adoptIfOrphaned makes a halted rollout's release the fleet's, if the fleet's own is withdrawn and most seats serve this one.

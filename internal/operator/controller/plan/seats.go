@@ -54,8 +54,11 @@ func (f *Fleet) SetSeats(order api.SeatOrder, picture *health.Picture, floor int
 // newSeat returns a seat that joins the fleet, and any rollout that is under way.
 func (f *Fleet) newSeat() Seat {
 	s := Seat{Release: f.Current}
-	if r := f.Rollout; r.active() && r.Target != f.Current && !slices.Contains(r.terms().Except, attest.Seat(len(f.Seats))) {
+	if r := f.Rollout; r.active() && !slices.Contains(r.terms().Except, attest.Seat(len(f.Seats))) {
 		s.Move, s.Was, s.Excused = waiting, f.Current, true
+		if r.Target == f.Current { // it has the release, and has yet to serve it
+			s.Move, s.Broken = restarting, true
+		}
 	}
 	return s
 }

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"slices"
 	"time"
 
 	"larchmere.example/blindlot/internal/operator/controller/api"
@@ -23,6 +24,11 @@ func (s *sim) regret() {
 		s.finishRollout()
 	}
 	s.rollBack()
+	if !s.gentle && s.order.Back && s.rand.IntN(3) == 0 {
+		s.tell("the earlier release no longer starts")
+		s.flaws[s.order.Release] = exitsAtStart
+		s.finishRollout()
+	}
 	if s.rand.IntN(3) == 0 {
 		s.changeLeader(true)
 		s.rollBack()
@@ -50,11 +56,122 @@ func (s *sim) missRollout() {
 	s.machines[i].dead = false
 }
 
+// vouch lets the log speak for a rollout that has lost its terms.
+func (s *sim) vouch() {
+	past, _ := s.fleet.Precedent()
+	if past == nil {
+		return
+	}
+	for _, m := range s.log {
+		past.Manifest(m)
+	}
+	s.fleet.Vouch(past)
+	if from := s.fleet.Progress().From; s.fleet.Rollout.Terms != nil && s.order.Back {
+		s.Fatalf("a rollback is taken for a rollout from %.1q", from[:])
+	}
+}
+
+// allBut returns every seat but one.
+func (s *sim) allBut(one int) (seats []attest.Seat) {
+	for i := range s.machines {
+		if i != one {
+			seats = append(seats, attest.Seat(i))
+		}
+	}
+	return seats
+}
+
+// try rolls some release out to one seat.
+func (s *sim) try(seat int) {
+	order := api.Rollout{Release: s.someRelease(), Except: s.allBut(seat)}
+	if same := order.Release == s.order.Release; s.start(order, nothing) == nil && !same {
+		s.back = attest.Measurement{}
+	}
+	s.finishRollout()
+}
+
+// overtakeLate orders a trial when a rollout has given every seat its release, and has yet to end.
+func (s *sim) overtakeLate() {
+	s.rollOut()
+	for began := s.now; s.fleet.Rollout.active() && s.fleet.count(Seat.behind) > 0 && s.now.Sub(began) < 15*time.Minute; {
+		s.pass(s.tick)
+	}
+	s.try(s.rand.IntN(len(s.machines)))
+}
+
+// leaveBehind silences a platform for a whole rollout and a trial on another seat.
+func (s *sim) leaveBehind() {
+	i := s.rand.IntN(len(s.machines))
+	s.tell("mute", i)
+	s.machines[i].mute = true
+	s.pass(20 * time.Second)
+	s.rollOut()
+	s.finishRollout()
+	s.try((i + 1) % len(s.machines))
+}
+
+// crowdOut holds out every seat that the floor can spare, during a rollout.
+func (s *sim) crowdOut() {
+	s.rollOut()
+	order := api.SeatOrder{Action: api.Out, Seats: s.allBut(-1)[s.limits.Floor:]}
+	s.tell("seat", order.Action, order.Seats)
+	_ = s.give(func(f *Fleet) error { return f.SetSeats(order, s.picture, s.limits.Floor) })
+}
+
+// A debt is a release that a finished rollout has yet to give a seat, and the one that the seat runs meanwhile.
+type debt struct{ release, runs attest.Measurement }
+
+func (s *sim) noteDebts() {
+	r := s.fleet.Rollout
+	for i, seat := range s.fleet.Seats {
+		switch d, runs := s.owed[i], s.machines[i].running; {
+		case r == nil:
+		case r.Phase == api.Done && seat.Move == waiting && runs == s.fleet.Measurement(seat.Release):
+			s.owed[i] = debt{s.fleet.Measurement(r.Target), runs}
+		case runs != d.runs, !s.fleet.Usable(s.fleet.Find(d.release)), d.release == s.order.Release && (r.Phase == api.Halted || seat.Move == failed):
+			delete(s.owed, i)
+		}
+	}
+}
+
+// forgive drops the debts that the latest order speaks against.
+func (s *sim) forgive() {
+	for i, d := range s.owed {
+		if excepted := slices.Contains(s.order.Except, attest.Seat(i)); s.order.Back || excepted && d.release == s.order.Release || !excepted && d.runs == s.order.Release {
+			delete(s.owed, i)
+		}
+	}
+}
+
+// checkDebts holds the planner to the sixth statement, once the machines are mended.
+func (s *sim) checkDebts() {
+	if len(s.owed) == 0 {
+		return
+	}
+	s.finishRollout()
+	s.pass(time.Duration(3+2*len(s.owed)) * time.Minute)
+	for i, d := range s.owed {
+		if !s.fleet.Rollout.active() && s.liveOn(d.runs) > 0 && s.live() == len(s.machines) && len(s.flaws) == 0 {
+			s.Fatalf("seat %d stays on %.1q, though a rollout of %.1q was done", i, d.runs[:], d.release[:])
+		}
+	}
+}
+
 // expectWayBack notes where a rollback must go after an order. It is given the order before that one, and whether that was under way.
 func (s *sim) expectWayBack(last api.Rollout, overtaken bool) {
+	switch from := s.fleet.Progress().From; {
+	case s.order.Back && s.order.Release != last.Release && s.order.Except == nil:
+		s.givenUp = last.Release
+	case s.order.Release == s.givenUp:
+		s.givenUp = attest.Measurement{}
+	case from == s.givenUp && from != attest.Measurement{}:
+		s.Fatalf("a rollback would go to %.1q, which was rolled back", from[:])
+	}
 	switch {
 	case s.order.Release == last.Release:
 		return
+	case overtaken && !last.Back && s.fleet.Measurement(s.fleet.Current) == last.Release:
+		s.refuge = attest.Measurement{} // the operator's later rollout has moved most seats, and this order leaves them there
 	case overtaken && last.Back && last.Except == nil && s.fleet.InService() == len(s.machines) && !s.forgotten:
 		s.refuge = last.Release
 	}

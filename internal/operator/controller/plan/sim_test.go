@@ -13,6 +13,7 @@ import (
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/manifest"
 )
 
 var (
@@ -23,13 +24,14 @@ var (
 // releaseD is never flawed or revoked.
 var releaseD = attest.Measurement{'D'}
 
-// TestSimulation plays random orders and faults against the planner, and holds it to five statements:
+// TestSimulation plays random orders and faults against the planner, and holds it to six statements:
 //
 //  1. An order that is taken holds with its options, and repeating it changes nothing.
 //  2. A rollout ends, or says what it truly waits for. A sound release brings any fleet back.
 //  3. A rollout that is done names each seat that it has not moved, and those that it left behind follow.
 //  4. Only a seat that ran a release, or vanished when it was given it, counts against it.
 //  5. A seat that missed a finished rollout keeps its release, and a rollback never leads to what it left.
+//  6. A seat that a finished rollout has yet to move gets its release, unless a later order says otherwise.
 func TestSimulation(t *testing.T) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+uint64(*schedules); seed++ {
@@ -42,6 +44,7 @@ func TestSimulation(t *testing.T) {
 			}
 			s.settle()
 			s.heal()
+			s.checkDebts()
 			s.recover()
 		})
 	}
@@ -63,15 +66,19 @@ type sim struct {
 	left      attest.Measurement // the release that the latest rollback leaves
 	refuge    attest.Measurement // the target of a rollback that was overtaken, until some rollout is done
 	forgotten bool               // a leader of an earlier release has stored the latest rollout
+	givenUp   attest.Measurement // the release that the whole fleet was ordered back from
+	owed      map[int]debt       // by seat
+	log       []*manifest.Manifest
 	phase     api.Phase
 	writes    int // steps in a row that changed the stored state
 }
 
 func newSim(t *testing.T, seed uint64) *sim {
-	s := &sim{test: t, rand: rand.New(rand.NewPCG(seed, 0))}
+	s := &sim{test: t, rand: rand.New(rand.NewPCG(seed, 0)), owed: map[int]debt{}}
 	s.world = newSlowWorld(t, 3+s.rand.IntN(18))
 	s.t, s.began = s, s.now
 	s.fleet.Publish(Release{Measurement: releaseD})
+	s.pass(s.tick)
 	s.gentle, s.down, s.demand = s.rand.IntN(3) == 0, s.pick(time.Second, 10*time.Second, 40*time.Second), 0.8*s.rand.Float64()
 	return s
 }
@@ -120,7 +127,7 @@ func (s *sim) sicken(what string, change func(*machine)) {
 func (s *sim) act() {
 	on := s.rand.IntN(3) > 0
 	acts := []func(){
-		s.rollOut, s.rollOut, s.rollOut, s.rollBack, s.revoke, s.orderSeats, s.elect, s.regret,
+		s.rollOut, s.rollOut, s.rollOut, s.rollBack, s.revoke, s.orderSeats, s.elect, s.regret, s.overtakeLate,
 		func() { s.tell("witness outage"); s.witnessesBack = s.now.Add(s.pick(40*time.Second, 3*time.Minute)) },
 		func() {
 			// A platform that falls silent while it loads a release looks like one that the release has hung.
@@ -140,7 +147,7 @@ func (s *sim) act() {
 	}
 	if !s.gentle {
 		acts = append(acts,
-			s.spoil, s.spoil, s.missRollout,
+			s.spoil, s.spoil, s.missRollout, s.leaveBehind, s.crowdOut,
 			func() { s.sicken(fmt.Sprint("dead ", on), func(m *machine) { m.dead = on }) },
 			func() { s.sicken(fmt.Sprint("expired ", on), func(m *machine) { m.expired = on }) },
 			func() { s.sicken(fmt.Sprint("broken ", on), func(m *machine) { m.broken = on }) },
@@ -168,7 +175,14 @@ func (s *sim) changeLeader(earlier bool) {
 		for i := range s.fleet.Seats {
 			seat := &s.fleet.Seats[i]
 			seat.Able, seat.Slow, seat.Broken = 0, false, false
+			seat.Owed = 0
 		}
+		for i := range s.fleet.Releases {
+			s.fleet.Releases[i].GivenUp = false
+		}
+		s.givenUp = attest.Measurement{}
+		clear(s.owed)
+		s.vouch()
 	}
 	s.world.elect(time.Duration(s.rand.IntN(97)-48) * time.Hour)
 }
@@ -178,6 +192,10 @@ func (s *sim) spoil() {
 	release, f := s.someRelease(), flaws[s.rand.IntN(len(flaws))]
 	if s.rand.IntN(2) == 0 {
 		s.sicken(fmt.Sprintf("%.1s exits on", release[:]), func(m *machine) { m.allergy = release })
+		return
+	}
+	if s.rand.IntN(4) == 0 {
+		s.sicken(fmt.Sprintf("%.1s soon exits on", release[:]), func(m *machine) { m.frailty = release })
 		return
 	}
 	s.tell(string(release[:1]), f)
@@ -241,6 +259,7 @@ func (s *sim) start(order api.Rollout, first func(*Fleet) error) error {
 	last := s.order
 	s.order, s.phase = order, api.Running
 	s.expectWayBack(last, overtakes)
+	s.forgive()
 	s.pass(s.tick)
 	return nil
 }
@@ -321,6 +340,11 @@ func (s *sim) pass(d time.Duration) {
 		s.step()
 		s.checkWrites(before)
 		s.checkAbsent(before)
+		s.noteDebts()
+		if !slices.Equal(before.Seats, s.fleet.Seats) || s.log == nil {
+			s.log = append(s.log, new(manifest.Manifest))
+			s.fleet.Describe(s.log[len(s.log)-1])
+		}
 		if s.fleet.Rollout != nil && s.fleet.Clock == s.clock().UnixMilli() { // the leader is not waiting for witnesses
 			s.checkBlame()
 			s.checkProgress(before.Current)

@@ -53,13 +53,13 @@ func (s *sim) checkProgress(before ReleaseID) {
 	if f.Current == f.Rollout.Target {
 		s.refuge = attest.Measurement{}
 	}
-	var onTarget, onBefore int
+	onTarget, others := 0, make([]int, len(f.Releases)+1)
 	for i, seat := range f.Seats {
 		n, m := attest.Seat(i), &s.machines[i]
 		if seat.Release == f.Rollout.Target || slices.Contains(p.Behind, n) {
 			onTarget++
-		} else if seat.Release == before && f.inService(i) {
-			onBefore++
+		} else if f.inService(i) {
+			others[seat.Release]++
 		}
 		switch {
 		case slices.Contains(s.order.Except, n):
@@ -79,7 +79,7 @@ func (s *sim) checkProgress(before ReleaseID) {
 			s.Fatalf("the rollout is done, and neither moved nor names seat %d", i)
 		}
 	}
-	if f.Current != before && onTarget <= onBefore {
+	if f.Current != before && onTarget <= slices.Max(others) {
 		s.Fatalf("a release that few seats run has become the fleet's")
 	}
 }
@@ -103,7 +103,7 @@ func (s *sim) trulyHeldUp() bool {
 	var serving, silent, lacking, lost int
 	for i, seat := range s.fleet.Seats {
 		m := &s.machines[i]
-		if s.serves(m) && s.fleet.inService(i) && m.running == s.fleet.Measurement(seat.Release) && s.fleet.Usable(seat.Release) && s.flaws[m.running] == "" &&
+		if s.serves(m) && s.fleet.inService(i) && m.running == s.fleet.Measurement(seat.Release) && s.fleet.Usable(seat.Release) && s.flaws[m.running] == "" && m.frailty != m.running &&
 			(!m.mute || seat.State != manifest.Out) {
 			serving++
 		} else if s.fleet.inService(i) {
@@ -119,10 +119,14 @@ func (s *sim) trulyHeldUp() bool {
 	switch why := s.holdup() + s.fleet.Rollout.Reason; {
 	case strings.Contains(why, "has been lost"):
 		return 5*lost > s.fleet.InService()
+	case strings.Contains(why, "just been down"):
+		return 2*lost >= s.fleet.Count(manifest.Live)
 	case strings.Contains(why, "not heard"):
 		return 2*silent >= s.fleet.Count(manifest.Live)
-	case strings.Contains(why, "the floor is"):
-		return serving <= s.limits.Floor
+	case strings.Contains(why, "needed to keep the floor"):
+		return s.fleet.InService() <= s.limits.Floor
+	case strings.Contains(why, "the floor is"), strings.Contains(why, "stay live"): // for seats that may return
+		return serving <= s.limits.Floor && (lost > 0 || s.fleet.InService() > s.limits.Floor)
 	case strings.Contains(why, "downloading"):
 		return lacking > 0
 	case strings.Contains(why, "gateways"):
@@ -139,6 +143,7 @@ func (s *sim) heal() {
 	for i := range s.machines {
 		m := &s.machines[i]
 		m.dead, m.mute, m.expired, m.stuck, m.broken, m.full, m.download, m.answers = false, false, false, false, false, false, 0, 0
+		m.frailty = attest.Measurement{}
 		all[i] = attest.Seat(i)
 	}
 	_ = s.give(func(f *Fleet) error {

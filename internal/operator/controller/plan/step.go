@@ -46,6 +46,7 @@ func (f *Fleet) Step(now time.Time, picture *health.Picture, limits Limits) (evi
 	before := slices.Clone(f.Seats)
 	p.withdraw()
 	p.judgeRollout()
+	p.keepDebts()
 	p.callBack()
 	p.evict()
 	urgent := p.live < p.Floor || !slices.Equal(before, f.Seats)
@@ -55,6 +56,7 @@ func (f *Fleet) Step(now time.Time, picture *health.Picture, limits Limits) (evi
 	p.admit()
 	p.evict() // each seat that joins a fleet at its floor frees a dead one
 	p.moveSeats()
+	p.catchUp()
 	if !slices.Equal(before, f.Seats) {
 		f.batched = now
 	}
@@ -200,7 +202,7 @@ func (p *step) callBack() {
 	for i := range p.Seats {
 		switch s := &p.Seats[i]; {
 		case s.State != manifest.Draining || p.sick(i):
-		case s.Hold == "" && (s.Move != waiting || !p.Rollout.running() && !p.drainsOn(*s) || p.unable(i)):
+		case s.Hold == "" && (!p.catchesUp(*s) && (s.Move != waiting || !p.Rollout.running() && !p.drainsOn(*s)) || p.unable(i)):
 			p.set(s, manifest.Live)
 		case s.Hold == "" && p.drained(*s) && p.fetching(i) && p.since(*s) > p.Drain+p.Limits.Restart:
 			s.Slow = true

@@ -81,7 +81,9 @@ func (p *step) arrive(s *Seat) {
 	if !s.Excused {
 		p.Fleet.Restart = (3*cmp.Or(p.Fleet.Restart, took) + took) / 4
 	}
-	s.Move, s.Proving, s.Since, s.Able, s.Slow, s.Broken = moved, !s.Excused, p.Clock, 0, false, false
+	// An excused seat's proof says nothing of the release, but decides whether the seat goes back.
+	s.Proving = !s.Excused || !s.Broken && s.Was != s.Release && s.Hold == ""
+	s.Move, s.Since, s.Able, s.Slow, s.Broken = moved, p.Clock, 0, false, false
 }
 
 // hasProved reports whether a live seat has served the new release for long enough. A new leader has
@@ -107,6 +109,8 @@ func (p *step) against(i int) bool {
 		return true
 	case p.well(i) && h.For >= p.Prove:
 		return false
+	case s.Move == moved && !s.Proving && s.Hold != "": // its machine may be off for maintenance
+		return p.exited(i)
 	}
 	return p.exited(i) || (h.Silent && (h.Reach == health.Lost || h.Missed) || s.Move == moved && h.Down()) && h.For >= p.Prove/2
 }
@@ -132,20 +136,24 @@ func (p *step) hopeless(i int) bool {
 	switch {
 	case s.Move != restarting && s.Move != moved || p.well(i):
 		return false
+	case s.Excused && s.Proving:
+		return h.Heard && (crashing || s.Strikes >= hopelessCrashes || p.overdue(i))
 	case s.Excused: // only if its old release is likely to do better
 		return s.Move == restarting && !s.Broken && h.Heard && (crashing || p.overdue(i) && (!h.Ready || !p.launched(i)))
 	}
-	gaveUp := crashing || s.Proving && s.Strikes >= hopelessCrashes || p.Rollout.Phase == api.Halted
+	// A halt may be weeks old, so one reboot of a seat that has proved the release is no reason.
+	rebooted := s.Move == moved && !s.Proving && !p.exited(i) && h.Returns < hopelessCrashes && (!h.Heard || h.Steady < p.Limits.Restart)
+	gaveUp := crashing || s.Proving && s.Strikes >= hopelessCrashes || p.Rollout.Phase == api.Halted && !rebooted
 	return p.against(i) && gaveUp || p.overdue(i)
 }
 
-// sendBack gives a seat its old release again or, if that is withdrawn, the fleet's.
+// sendBack gives a seat its old release again or, if that is withdrawn or is the one that failed, the fleet's.
 func (p *step) sendBack(s *Seat, as move) {
 	s.Move, s.Proving, s.Able, s.Slow, s.Broken = as, false, 0, false, false
 	if s.State == manifest.Out {
 		s.Since = p.now.UnixMilli()
 	}
-	if p.Usable(s.Was) {
+	if p.Usable(s.Was) && (as != failed || s.Was != s.Release) {
 		s.Release = s.Was
 	} else if p.Usable(p.Current) {
 		s.Release = p.Current
@@ -163,6 +171,8 @@ func (p *step) follow(i int) {
 	case (s.Move == restarting || s.Proving) && h.Silent && (h.Reach == health.Reached || h.Finishing):
 		// It serves and nobody can say what, or it fell silent while its old node still ran.
 		s.Proving, s.Excused = false, true
+	case s.Proving && s.Excused && h.Silent:
+		s.Proving = false
 	case p.hopeless(i):
 		s.Excused = s.Excused || h.Heard && !p.launched(i)
 		p.sendBack(s, failed)
@@ -201,8 +211,8 @@ func (p *step) failing(i int) bool {
 	return p.Seats[i].Move == waiting && h.Heard && h.Down() && (!h.Ready && h.Crashes > 0 || h.Returns >= hopelessCrashes || h.For >= p.Limits.Restart)
 }
 
-// shunned reports whether a seat has long been ready, and no gateway has reached it. It is not judged
-// sick while that is so for most of the fleet, since the gateways may be at fault. So may its release.
+// shunned reports whether a seat's platform is heard, and no gateway has reached the seat for long, be it ready or not.
+// Reach is then unknown only if they miss most of the fleet, since they may be at fault. So may its release.
 func (p *step) shunned(i int) bool {
 	h := p.health(i)
 	return h.Heard && h.Reach == health.Unknown && h.MissedFor >= p.Limits.Restart

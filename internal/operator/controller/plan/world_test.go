@@ -57,6 +57,7 @@ type machine struct {
 	download   time.Duration      // it takes so long to get a release
 	full       bool               // its disk takes no release
 	allergy    attest.Measurement // this release exits on it
+	frailty    attest.Measurement // this release exits on it after serving for 3 s
 	fetch      attest.Measurement
 	arrives    map[attest.Measurement]time.Time // when it has, or will have, each release
 	answers    time.Duration                    // its node needs so long to finish its answers
@@ -230,6 +231,8 @@ func (w *world) runMachine(i int) {
 	case f == hangsMachine && up > -w.down/2, f == hangsAtQuestion && asked:
 		m.dead = true
 	case (f == exitsAtStart || m.broken || m.allergy == m.running && m.allergy != attest.Measurement{}) && up > -w.down/2:
+		m.upAt, m.crashes = w.now.Add(w.down), m.crashes+1
+	case m.frailty == m.running && m.frailty != attest.Measurement{} && up >= 3*time.Second:
 		m.upAt, m.crashes = w.now.Add(w.down), m.crashes+1
 	case f == diesAtQuestion && asked, m.lasts > 0 && up >= m.lasts:
 		m.upAt, m.crashes = w.now.Add(w.down), 1

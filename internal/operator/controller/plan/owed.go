@@ -1,0 +1,48 @@
+package plan
+
+import (
+	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/verify/manifest"
+)
+
+// keepDebts notes the seats that a finished rollout has yet to move, and forgets those that need not move any more.
+func (p *step) keepDebts() {
+	r := p.Rollout
+	for i := range p.Seats {
+		switch s := &p.Seats[i]; {
+		case s.Move == waiting && r.Phase == api.Done:
+			s.Owed = r.Target
+		case s.Owed == 0:
+		case p.Releases[s.Owed-1].GivenUp, s.Owed == r.Target && (r.Phase == api.Halted || s.Move == failed):
+			s.Owed = 0
+		case !p.Usable(s.Owed) && p.Usable(p.Current):
+			s.Owed = p.Current // where the release's other seats have gone
+		case !p.Usable(s.Owed), s.Release == s.Owed && s.State != manifest.Out && !s.behind() && p.well(i):
+			s.Owed = 0
+		}
+	}
+}
+
+// catchesUp reports whether a seat should now get a release that it is owed, since no later rollout has moved it or will.
+func (f *Fleet) catchesUp(s Seat) bool {
+	return s.Owed != 0 && s.Owed != s.Release && (s.Move == staying || s.Move == failed) && !f.Rollout.active()
+}
+
+// catchUp moves those seats. They are few and the release is proven, so they drain one at a time, and halt nothing.
+func (p *step) catchUp() {
+	for i := range p.Seats {
+		switch s, h := &p.Seats[i], p.health(i); {
+		case s.Owed != 0 && s.Owed == s.Release && !s.behind() && h.Heard && !h.Ready && h.Running == p.Measurement(s.Owed) &&
+			(h.Crashes >= hopelessCrashes || h.Steady > p.Limits.Restart):
+			s.Owed = 0
+			p.sendBack(s, s.Move)
+		case !p.catchesUp(*s):
+		case s.State == manifest.Out, p.drained(*s) && !p.fetching(i):
+			p.set(s, manifest.Out)
+			s.Release, s.Was, s.Slow = s.Owed, s.Release, false
+		case s.State == manifest.Live && p.well(i) && !p.unable(i) && p.Count(manifest.Draining) == 0 &&
+			p.serving() > max(p.Floor, seatsFor(p.picture.Demand, callBackLoad)):
+			p.set(s, manifest.Draining)
+		}
+	}
+}

@@ -1,0 +1,123 @@
+package plan
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/verify/attest"
+)
+
+func TestASeatThatWasLeftBehindMovesWhateverRolloutsFollow(t *testing.T) {
+	t.Parallel()
+	trial := func(w *world) { w.moveTo(releaseC, 1, 2, 3, 4, 5, 6, 7, 8, 9) }
+	for name, c := range map[string]struct {
+		then func(*world)
+		want attest.Measurement
+	}{
+		"a trial that excepts it": {trial, releaseB},
+		"a rollout that halts": {func(w *world) {
+			w.flaws[releaseC] = exitsAtStart
+			w.rollout(api.Rollout{Release: releaseC})
+			w.await(api.Halted)
+		}, releaseB},
+		"a trial, and its release fails there": {func(w *world) { trial(w); w.machines[7].allergy = releaseB }, releaseA},
+		"a trial, and its disk is full":        {func(w *world) { trial(w); w.machines[7].full = true }, releaseA},
+		"a rollback that excepts it": {func(w *world) {
+			w.rollout(api.Rollout{Release: releaseA, Back: true, Except: []attest.Seat{7}})
+			w.await(api.Done)
+		}, releaseA},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newSlowWorld(t, 10)
+			w.machines[7].mute = true
+			w.run(20 * time.Second)
+			w.moveTo(releaseB)
+			c.then(w)
+			w.elect(time.Hour)
+			w.machines[7].mute = false
+			w.run(5 * time.Minute)
+			if w.wantLive(10); w.machines[7].running != c.want || w.undrained > 0 {
+				t.Errorf("it runs %.1s, and %d seats left undrained", w.machines[7].running[:], w.undrained)
+			}
+		})
+	}
+}
+
+func TestAnAbsentSeatGoesBackIfTheReleaseEndsSoonAfterEachStart(t *testing.T) {
+	t.Parallel()
+	for _, returnsWhen := range []func(*world) bool{
+		func(w *world) bool { return w.fleet.Progress().Moved > 0 },
+		func(w *world) bool { return !w.fleet.Rollout.active() },
+	} {
+		w := newSlowWorld(t, 10)
+		w.machines[2].dead, w.machines[2].frailty = true, releaseB
+		w.run(20 * time.Second)
+		w.rollout(api.Rollout{Release: releaseB})
+		w.until("its time to return", func() bool { return returnsWhen(w) })
+		w.machines[2].dead = false
+		w.run(3 * time.Minute)
+		w.await(api.Done)
+		if w.wantLive(10); w.machines[2].running != releaseA || !slices.Equal(w.fleet.Progress().Failed, []attest.Seat{2}) {
+			t.Errorf("it runs %.1s, and the rollout is %+v", w.machines[2].running[:], w.fleet.Progress())
+		}
+	}
+}
+
+func TestARolloutSaysWhenOnlyTheOperatorCanMakeRoom(t *testing.T) {
+	t.Parallel()
+	w := newSlowWorld(t, 10)
+	order := func(action api.SeatAction) {
+		if err := w.fleet.SetSeats(api.SeatOrder{Action: action, Seats: []attest.Seat{6, 7, 8, 9}}, w.picture, w.limits.Floor); err != nil {
+			t.Fatal(err)
+		}
+	}
+	cramped := func() bool { return w.fleet.Cramped(w.clock(), w.picture, w.limits) }
+	w.rollout(api.Rollout{Release: releaseB})
+	w.until("some have moved", func() bool { return cramped() || w.fleet.Progress().Moved > 0 })
+	if cramped() {
+		t.Fatal("it has room, and says that it has none")
+	}
+	order(api.Out)
+	w.until("it says so", cramped)
+	order(api.In)
+	w.await(api.Done)
+	w.wantAllOn(releaseB)
+}
+
+func TestMaintenanceSaysNothingOfAProvenRelease(t *testing.T) {
+	t.Parallel()
+	for _, halted := range []bool{true, false} {
+		w := newSlowWorld(t, 20)
+		w.rollout(api.Rollout{Release: releaseB, Over: config.Duration(time.Hour)})
+		w.until("three have moved", func() bool { return w.fleet.Progress().Moved == 3 })
+		var seats []attest.Seat
+		for i, s := range w.fleet.Seats {
+			if s.Move == moved {
+				seats = append(seats, attest.Seat(i))
+			}
+		}
+		reboot := func(seats ...attest.Seat) {
+			for _, dead := range []bool{true, false} {
+				for _, i := range seats {
+					w.machines[i].dead = dead
+				}
+				w.run(30 * time.Second)
+			}
+		}
+		if halted {
+			reboot(seats[:2]...)
+			w.await(api.Halted)
+			seats = seats[2:]
+		} else if err := w.fleet.SetSeats(api.SeatOrder{Action: api.Out, Seats: seats}, w.picture, w.limits.Floor); err != nil {
+			t.Fatal(err)
+		}
+		w.run(time.Minute)
+		reboot(seats...)
+		if p := w.fleet.Progress(); w.machines[seats[0]].running != releaseB || (p.Phase == api.Halted) != halted {
+			t.Errorf("seat %d runs %.1s, and the rollout is %+v", seats[0], w.machines[seats[0]].running[:], p)
+		}
+	}
+}
