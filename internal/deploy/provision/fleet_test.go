@@ -239,3 +239,13 @@ func TestOldSecretsDoNotUndoAStepOfATLSRotation(t *testing.T) {
 		}
 	})
 }
+
+func TestAKilledRunLeavesNoCopyOfAKey(t *testing.T) {
+	f, top := provisioned(t)
+	left := f.Path(secretFile(Operator, "."+previous(LogKeyFile)+".tmp123"))
+	must(t, os.WriteFile(left, []byte("a key"), 0o600))
+	must(t, RotateKey(f, top, Operator))
+	if _, err := os.Stat(left); err == nil {
+		t.Error("the copy is still there")
+	}
+}

@@ -148,6 +148,10 @@ func (j *job) marshal(v any) []byte {
 
 // commit carries out the job, unless it has failed.
 func (j *job) commit() error {
+	if j.err == nil {
+		// A run that was killed in a write has left a copy of a key, which would outlast that key's retirement.
+		durable.SweepTree(j.folder.Path(secretFile(j.party, "")))
+	}
 	j.writeAll(j.keyFiles)
 	j.writeAll(j.otherFiles)
 	var receipts []file
