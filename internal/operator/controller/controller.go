@@ -32,6 +32,23 @@ type controller struct {
 	peerClocks func(context.Context) []time.Time
 	evictions  atomic.Int64
 	leader     atomic.Pointer[leader] // nil unless this replica leads
+	// shards are those of the config as it is now, or nil until that has been read again.
+	shards atomic.Pointer[[]uint16]
+}
+
+// follow takes in the machines of a changed config.
+func (c *controller) follow(next Config) {
+	c.keys.setMachines(next.Controller)
+	c.shards.Store(&next.Controller.Shards)
+}
+
+// policy returns the config's policy, with the shards that it has now.
+func (c *controller) policy() Policy {
+	p := c.cfg.Controller
+	if shards := c.shards.Load(); shards != nil {
+		p.Shards = *shards
+	}
+	return p
 }
 
 // Create makes the data folder of one replica of a new log.
@@ -61,7 +78,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	c.registerMetrics()
 	c.registerApprovalMetrics()
 	c.registerKeyMetrics()
-	serve.FollowConfig(env, func(next Config) { c.keys.setMachines(next.Controller) })
+	serve.FollowConfig(env, c.follow)
 
 	var background sync.WaitGroup
 	defer background.Wait()

@@ -62,7 +62,7 @@ func (l *leader) firstManifest(ctx context.Context, root *trustroot.Root) (*mani
 			s.writeTo(m)
 		}
 		if complete {
-			p.openEpochs(m, now)
+			l.policy().openEpochs(m, now)
 			return m, nil
 		}
 		if sleep.For(ctx, 20*time.Millisecond) != nil {
@@ -109,7 +109,7 @@ func (l *leader) followSchedule(_ context.Context, d *draft) {
 		l.advance(d, &s, false)
 		s.writeTo(d.manifest)
 	}
-	l.cfg.Controller.openEpochs(d.manifest, l.witnessed())
+	l.policy().openEpochs(d.manifest, l.witnessed())
 }
 
 // rotate has a key replaced as soon as its promise allows. It fails with
@@ -131,7 +131,7 @@ func (l *leader) rotate(d *draft, order api.Rotation) (api.Rotated, error) {
 		return api.Rotated{}, problem.New(problem.Unavailable, "most of the machines have not yet stored the next %s keys", order.Kind)
 	}
 	s.writeTo(d.manifest)
-	l.cfg.Controller.openEpochs(d.manifest, l.witnessed())
+	l.policy().openEpochs(d.manifest, l.witnessed())
 	if s.retiring {
 		return api.Rotated{WaitsUntil: s.end()}, nil
 	}

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"pgregory.net/rapid"
@@ -91,4 +92,19 @@ func TestEpochsStayBoundToOneDigestKeyWhicheverConfigLeads(t *testing.T) {
 	if checks := m.DigestChecks(); len(checks) != 1 {
 		t.Errorf("the old key's epochs have closed, and the manifest has %v", checks)
 	}
+}
+
+func TestANewShardNeedsNoRestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, 3, time.Now)
+		b.follow(Config{Controller: Policy{Shards: []uint16{0, 1}}})
+		synctest.Wait()
+		d := b.newDraft(b.state.Load())
+		d.manifest.Ledger = nil
+		b.followSchedule(t.Context(), d)
+		open := d.manifest.Ledger
+		if last := open[len(open)-1]; len(last.Shards) != 2 {
+			t.Errorf("the newest epoch is %+v", last)
+		}
+	})
 }
