@@ -17,3 +17,14 @@ the node's 8 s, and two workloads allow 10 and 11 s for the sum. Retuning the ke
 The script lost 8 of 36 answers before, and 0 of 36 in each of two runs after.
 
 **Costs.** One `getsockopt` every 2 s for each TCP connection that is being written to. A phone that vanishes from a link with a round trip over 333 ms holds its slot for up to 28 s longer.
+
+## Uploads
+
+Eight phones each sent 600 KB at 250 kbit/s, four of them beside another upload that kept the queue full. With a queue of 3 s all were answered.
+With 5 s, two or three of those four ran out their 200 s, both before and after the fix above.
+
+A trace showed one fault. With six requests open the phone dropped the one that had been silent longest, and that was often the upload, since each new resume counted as just heard.
+It now passes over the upload that has given the most signs: `question.TestHedgesDoNotPutOutAnUploadThatItsRelayIsTaking`.
+
+**Not fixed.** Two of the four still failed. A TCP and a TLS handshake take two round trips, so at 5 s they meet the 10 s that the phone allows for them, and most new connections fail.
+A relay also ends an upload that one lost packet holds up for 10 s. Longer limits were not tried: the relay's bound what strangers can hold. `e2e/known/testdata/photo-behind-a-5-s-queue` shows it.

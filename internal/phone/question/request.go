@@ -70,8 +70,8 @@ func (m *Machine) send(now time.Time, f Facts, s Send) Action {
 		return Wait{Until: free}
 	}
 	if len(rs.open) == maxOpen {
-		longest := slices.MinFunc(rs.open, func(a, b *request) int { return a.heard.Compare(b.heard) })
-		m.drop(func(r *request) bool { return r == longest })
+		spare := rs.leastNeeded()
+		m.drop(func(r *request) bool { return r == spare })
 		return nil
 	}
 	if rs.rested.Before(now) {
@@ -98,6 +98,19 @@ func (m *Machine) send(now time.Time, f Facts, s Send) Action {
 	s.Fresh = rs.linkInDoubt && !f.Strained
 	rs.linkInDoubt = false
 	return s
+}
+
+// leastNeeded returns the request that has been silent longest. It passes over the upload that has given the most signs,
+// which would have to start again.
+func (rs *requests) leastNeeded() *request {
+	upload := new(request)
+	for _, r := range rs.open {
+		if r.need == Part && r.signs > upload.signs {
+			upload = r
+		}
+	}
+	others := slices.DeleteFunc(slices.Clone(rs.open), func(r *request) bool { return r == upload })
+	return slices.MinFunc(others, func(a, b *request) int { return a.heard.Compare(b.heard) })
 }
 
 func (m *Machine) uploadSize(need Need) int {
