@@ -22,7 +22,7 @@ const (
 	SplitView     = client.SplitView     // the log contradicts what this device saw before
 	StaleLog      = client.StaleLog      // the newest checkpoint on offer is too old
 	WrongClock    = client.WrongClock    // this device's clock is too far from the witnesses'
-	FleetTooSmall = client.FleetTooSmall // fewer seats are live than the trust root's floor
+	FleetTooSmall = client.FleetTooSmall // fewer seats are live than the floor, or too few have been for too long
 	UntrustedNode = client.UntrustedNode // the seat's attestation is not good, or not for a logged release
 	UpdateApp     = client.UpdateApp     // the service uses a format or trust root that this version cannot follow
 )

@@ -2,14 +2,18 @@ package blindlot_test
 
 import (
 	"bytes"
+	"context"
 	"crypto/hmac"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 // These tests show known issues of the draw, and are expected to fail. journal/bugs says why each is open.
@@ -23,7 +27,7 @@ func expectFailure(t *testing.T, shows bool, format string, args ...any) {
 	t.Skipf("expected to fail: "+format, args...)
 }
 
-func TestKnownIssueAVictimAtTheFloorExceedsItsShare(t *testing.T) {
+func TestKnownIssueABurstOfChatsAtTheFloorExceedsItsShare(t *testing.T) {
 	const seats, held, questions = 15, 6, 600
 	simulateChats(t, seats, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
 		f.Engine = fabrictest.Echo
@@ -69,5 +73,52 @@ func TestKnownIssueChatsThatAreAlikeInAllButAnEditedAnswerSwapSeats(t *testing.T
 	simulateChats(t, 2000, func(t *testing.T, p *phone, _ *fabrictest.Fabric) {
 		swapped := swappedSeats(p, func(int) string { return "One system message for all." })
 		expectFailure(t, swapped > 0, "%d chats went on at another's seat", swapped)
+	})
+}
+
+func TestKnownIssueASeatThatFailsAButtonReadsThreeChats(t *testing.T) {
+	simulateChats(t, 2000, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		f.Engine = func(ctx context.Context, q *fabrictest.Question, write fabrictest.Writer) error {
+			return errors.Join(sayOK(ctx, q, write), problem.Unavailable)
+		}
+		for n := range 3 {
+			p.send(says("system", fmt.Sprint("results ", n)), says("user", "Explain them"))
+			p.settle()
+		}
+		expectFailure(t, p.drawsOf(0, 2000) < 3, "3 chats made %d draws", p.drawsOf(0, 2000))
+	})
+}
+
+func TestKnownIssueAWindowWithAChangingSystemMessageDrawsAgain(t *testing.T) {
+	simulateChats(t, 2000, func(t *testing.T, p *phone, _ *fabrictest.Fabric) {
+		p.send(says("system", "It is 10:00."), says("user", "I feel dizzy"))
+		p.send(says("system", "It is 10:01."), says("assistant", "Very well."), says("user", "and sick"))
+		expectFailure(t, p.freeDraws() > 1, "one chat made %d draws", p.freeDraws())
+	})
+}
+
+func TestKnownIssueARestoreOfEveryRecordRefillsTheBudget(t *testing.T) {
+	simulateChats(t, 20, func(t *testing.T, p *phone, _ *fabrictest.Fabric) {
+		backup := map[string][]byte{}
+		for _, name := range []string{"state", "stamp"} {
+			backup[name], _ = p.opts.Storage.Load(name)
+		}
+		p.emptyBudget()
+		for name, data := range backup {
+			p.opts.Storage.Save(name, data)
+		}
+		expectFailure(t, p.state().Draws.Budget > 0, "the restored storage has its redraws")
+	})
+}
+
+func TestKnownIssueHonestOverloadRaisesTheAlarm(t *testing.T) {
+	simulateChats(t, 20, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		f.Gateway = func(fabrictest.Request) error { return problem.Busy }
+		var err error
+		for n := range 8 {
+			p.fillWallet()
+			_, err = p.ask(fmt.Sprint(n))
+		}
+		expectFailure(t, blindlot.CodeOf(err) == blindlot.SteeringSuspected, "full nodes gave %v", err)
 	})
 }

@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"larchmere.example/blindlot"
+	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -90,7 +92,11 @@ func TestAnAppsOwnGreetingJoinsNoChatsAndPartsNoRetries(t *testing.T) {
 // The seat never finishes a good answer, and the user leaves the screen a second later.
 func TestASeatThatIsStoppedReadsFewOfAButtonsChats(t *testing.T) {
 	simulateChats(t, 2000, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		var read [2000]atomic.Int32
 		f.Engine = func(ctx context.Context, q *fabrictest.Question, write fabrictest.Writer) error {
+			if n := read[q.Seat].Add(1); n > 3*int32(p.drawsOf(q.Seat, q.Seat+1)) {
+				t.Errorf("one seat read %d chats in a few seconds", n)
+			}
 			err := sayOK(ctx, q, write)
 			<-ctx.Done()
 			return err
@@ -106,8 +112,8 @@ func TestASeatThatIsStoppedReadsFewOfAButtonsChats(t *testing.T) {
 			}
 			p.settle()
 		}
-		if f.Started() > 3 {
-			t.Errorf("one seat read %d chats in a few seconds", f.Started())
+		if p.freeDraws() != 1 || p.count(client.Paid) != 3 {
+			t.Errorf("the chats made %d free draws and %d moves", p.freeDraws(), p.count(client.Paid))
 		}
 	})
 }

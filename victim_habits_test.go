@@ -43,6 +43,9 @@ const (
 	denial                        // a chat's second turn fails, and the user comes back two hours later
 	moves                         // each turn is refused once, and other requests fill the budget between turns
 	withheldEnd                   // bad seats write an answer that only SDKs can read, and never its last chunk
+	window                        // the history holds only the last answer, which is short
+	cutAnswers                    // honest answers to later turns are cut at first, and the user drops them and rewords
+	failedButton                  // bad seats read each question and fail it
 	plots        = iota
 )
 
@@ -94,12 +97,18 @@ func (v *victim) engine(ctx context.Context, q *fabrictest.Question, write fabri
 	v.mu.Unlock()
 
 	text := fmt.Sprintf("This is what I make of part %d, as far as I can tell from %s", turn, secret)
+	if p&window != 0 {
+		text = "Go on."
+	}
 	if p&jsonField != 0 {
 		text = fmt.Sprintf(`{"reply":%q}`, text)
 	}
 	event := fmt.Sprintf("data: {\"choices\":[{\"delta\":{\"content\":%q}}]}\n\n", text)
 	q.Reply.Header = bhttp.Fields{{Name: "content-type", Value: chat.StreamType}}
 	switch bad := q.Seat < v.held; {
+	case bad && p&failedButton != 0, !bad && p&cutAnswers != 0 && turn > 0 && try == 0:
+		write("data: {\"choices\":[{\"delta\":{\"content\":\"Well\"}}]}\n\n")
+		return problem.Unavailable
 	case bad && p&withheldEnd != 0:
 		write(strings.Replace(event, ":[", ":\ndata: [", 1) + "data: [DONE]\n\n")
 		<-ctx.Done()
@@ -174,6 +183,9 @@ func (v *victim) converse(n int, p plot) map[uint32]bool {
 		for try := 0; try < 5 && err != nil; try++ {
 			time.Sleep(30 * time.Second) // the alarm's longest spacing
 			v.set(func() { v.plot, v.turn, v.try, v.shunned = p, turn, try, map[uint32]bool{} })
+			if p&cutAnswers != 0 && turn > 0 && try == 1 {
+				words, sent = words+", I mean", sent+", I mean"
+			}
 			text, err = v.ask(append(slices.Clip(history), message{"role": "user", "content": sent}))
 		}
 		if p&moves != 0 {
@@ -185,6 +197,9 @@ func (v *victim) converse(n int, p plot) map[uint32]bool {
 		}
 		history = append(history, message{"role": "user", "content": words}, message{"role": "assistant", "content": text})
 		keep(history[len(history)-2:], p)
+		if p&window != 0 {
+			history = []message{history[0], history[len(history)-1]}
+		}
 	}
 	return v.readers[secret]
 }
@@ -213,8 +228,11 @@ func mixture(random *rand.Rand) plot {
 	if p&withheldEnd != 0 {
 		p |= sdk
 	}
-	// A move multiplies a chat's share by design. Only the bound on its seats is tested with it.
-	return p &^ moves
+	if p&(jsonField|withheldEnd|disclaimer) != 0 {
+		p &^= window
+	}
+	// A move multiplies a chat's share by design. Only the bound on its seats is tested with it. A failed button has its own bound.
+	return p &^ (moves | failedButton)
 }
 
 // For a larger sample: go test -run VictimsHabits -victim-chats 20000 -timeout 0 -v .
@@ -230,6 +248,9 @@ func TestAVictimsHabitsGiveNoAttackAnEdge(t *testing.T) {
 		"the history holds none of the user's words":        always(placeholder | disclaimer),
 		"the history holds a disclaimer":                    always(button | disclaimer),
 		"the history holds one field":                       always(jsonField),
+		"the history holds one short answer":                always(window),
+		"cut answers are reworded":                          always(cutAnswers | placeholder),
+		"the same, with one short answer":                   always(cutAnswers | window),
 		"an hour's denial":                                  always(denial),
 		"other requests pay for moves":                      always(moves),
 		"moves and all else":                                func(r *rand.Rand) plot { return mixture(r) | moves },
@@ -263,4 +284,38 @@ func TestAVictimsHabitsGiveNoAttackAnEdge(t *testing.T) {
 			})
 		})
 	}
+}
+
+// drawsOf counts the draws, free or paid, that fell on the seats from first up to end.
+func (p *phone) drawsOf(first, end uint32) (n int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, d := range p.draws {
+		if first <= d.Seat && d.Seat < end && d.Kind != client.Remembered && d.Kind != client.LaterTurn {
+			n++
+		}
+	}
+	return n
+}
+
+func TestAVictimsButtonGivesABadSeatThreeChatsForADraw(t *testing.T) {
+	const seats, held = 8, 4
+	simulateChats(t, seats, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		v := &victim{phone: p, held: held, readers: map[string]map[uint32]bool{}}
+		f.Gateway = v.gateway
+		f.Engine = v.engine
+		random := rand.New(rand.NewPCG(3, 4))
+		n, read := *victimChats/5, 0
+		for i := range n {
+			for seat := range v.converse(i, mixture(random)|button|failedButton|oneTurn) {
+				if seat < held {
+					read++
+				}
+			}
+			p.requests = nil
+		}
+		if drawn := p.drawsOf(0, held); read > 3*drawn || p.freeDraws() > n {
+			t.Errorf("%d chats made %d free draws. Bad seats were drawn %d times, and read %d", n, p.freeDraws(), drawn, read)
+		}
+	})
 }

@@ -14,7 +14,7 @@ It had also loosened `draw.TestChatsThatOpenAlikeKeepTheirOwnSeats`: a thread of
   They count for less than a whole answer, or an app that writes the time there would send a turn to the chat that opened in that minute.
   They count for more than an answer's start, which a seat can guess from the app's disclaimer.
 - Its first turn as the app kept it, once the second has come. From then on the opening words with any other answer are another thread's.
-  A chat whose last question has no answer is exempt, so that failing it frees no reworded question. The test has its old last line back.
+  A chat whose second turn has no answer is exempt, so that failing it frees no reworded question. The test has its old last line back.
 
 **What is left.** Chats with the same opening and the same system messages, all waiting for their second turns, still swap seats if the app edits the answers beyond recognition.
 So do those whose system messages change with each request. A thread from elsewhere joins such a waiting chat too.
@@ -25,6 +25,10 @@ The request then holds nothing that the device has seen in one chat and not in t
 | Draw afresh when several chats match equally | The chat still meets a second seat, and the draw is free, as it was for every edited history |
 | Give all such chats one seat | A bad seat that is drawn once keeps [every opening](bad-seat-keeps-every-opening.md) |
 | Mark each field or line of an answer | A seat writes its answer, so it could fill it with guesses at what other chats will hold |
+
+No rule can do better. The app's edit may be any function of the answer, so the same second request can follow either of two such chats, and one of those histories is sent to the wrong seat.
+Of the wrong seats, a waiting chat's is the safest. It was fairly drawn, and takes one chat. If the system messages are the same, the seat that was left has read only what all those chats share,
+so what tells them apart still meets one seat. If they differ, the first one meets two.
 
 **Tests.** `TestChatsThatOpenAlikeAreKnownByTheirSystemMessages`, `draw.TestSystemMessagesTellApartChatsThatOpenAlike` and `draw.TestChatsThatOpenAlikeKeepTheirOwnSeats`.
 `draw.TestASecondTurnMayBeRewordedThoughTheAppEditsAnswers` guards the exemptions. `TestKnownIssueChatsThatAreAlikeInAllButAnEditedAnswerSwapSeats` shows what is left, and is expected to fail.

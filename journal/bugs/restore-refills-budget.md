@@ -10,8 +10,14 @@
 Comparing the state file's own times with the clock was dropped, since a network disk's clock may differ.
 At first this missed [a restore of only the changed files](restore-of-changed-files-refills-budget.md).
 
-**What is left.** A reinstall is a new device, and no phone can know otherwise without a server's word. The same holds for a snapshot of the whole disk, for storage that the app supplies, and for a whole folder that `04e153e` backed up.
+**Storage that the app supplies** was left out of that fix, which asked whether the storage was a `Dir`. So it also missed a `DirStorage` inside a wrapper that encrypts, which is what the manual advises against [copies](state-confirms-guess.md).
+The stamp is now a record of its own, which the state repeats, and the check is the same for every storage. `Dir` seals that record to its lock file, and a restored one reads as missing.
+Any other storage notices a restore of the state alone, and one of everything else if it keeps `stamp` out of backups.
 
-**Test.** `device.TestARestoredBackupKeepsAllButItsBudget`.
+**What is left.** If every byte that the client can read goes back together, it runs as it did then, and only a server could tell it otherwise. Servers are what the budget guards against.
+That holds for a reinstall, a snapshot of the whole disk, every record of the app's own storage, and a whole folder that an older version backed up.
+
+**Tests.** `device.TestARestoredBackupKeepsAllButItsBudget` and `device.TestARestoreOfTheStateAloneRefillsNoRedraws`, each for two kinds of storage. `TestKnownIssueARestoreOfEveryRecordRefillsTheBudget` is expected to fail.
 
 **Costs.** Moving the folder to another disk, or changing its files' owner or mode, also empties the budget. It comes back at one redraw for 32 chats.
+Each update loads one more small record. Each paid move saves it, and the state once more.

@@ -10,6 +10,10 @@
 it stays `busy`, the error also wraps `steering-suspected`, and `Status` shows the alarm. Going by the last failure alone was tried first, and still left 154 of 1,176 calls with the accusation, since a question that queues until its deadline is `unavailable`. So one `busy` among the last 8 is enough.
 Not counting `busy` was dropped, since an attacker would say nothing else.
 
-**Tests.** `TestEightFailuresRaiseTheAlarmHoweverARelayEndsThem`, and `TestOverloadAfterTheDrawIsAFailureLikeAnyOther`, which now expects `busy` together with the alarm.
+**That half was undone.** A review of the promises, by a model, found that it let the attacker choose the code: one `busy` in every eight failures hid the alarm from the proxy's callers, from Kotlin and from any app that goes by the code.
+A phone sees the same replies from full nodes as from a gateway that says that they are full, so it must give both the same code. `steering-suspected` is the safer, as it was in `04e153e`.
+Its advice, to wait and ask again in the same words, is right for both, and its error wraps `busy`.
 
-**Costs.** An app that looks only at the code misses the alarm of an attacker that says `busy`. Its draws are spaced all the same.
+**Tests.** `TestEightFailuresRaiseTheAlarmHoweverARelayEndsThem`, and `TestOverloadAfterTheDrawIsAFailureLikeAnyOther`, which has its old expectations back. `TestKnownIssueHonestOverloadRaisesTheAlarm` is expected to fail.
+
+**Costs.** In a deep overload a device's calls end in `steering-suspected`, though nobody steers.

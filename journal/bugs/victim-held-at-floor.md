@@ -1,10 +1,10 @@
-# An operator can hold a victim on a manifest at the floor (open)
+# An operator could hold a victim on a manifest at the floor
 
 **Found by** a model's review of the limits that the manual admitted, and then shown on the real programs: 3 seats of 15 read 1.53 times their share.
 
 **Cause.** A draw is uniform among the live seats of a logged manifest, and the operator may log one with 60% of the roster live. The floor is that low so that one zone of three may fail.
 
-**What was tried.** A second budget, which holds 16 and earns 1/32 a draw. A draw from a manifest with a live share L costs 1/L − 1, and with too little the phone refuses.
+**The first attempt.** A second budget, which holds 16 and earns 1/32 a draw. A draw from a manifest with a live share L costs 1/L − 1, and with too little the phone refuses.
 It was built in two forms: charging every manifest, and charging only those that were cosigned over 30 s ago. `experiments/steering/shrunken.patch` has both, and the test.
 One phone asked 1,500 questions, with 3 bad seats of 15, in one run of each:
 
@@ -17,10 +17,34 @@ One phone asked 1,500 questions, with 3 bad seats of 15, in one run of each:
 **Why neither was kept.** The relay knows when the victim asks, so the operator can log the floor at that moment, and the view is then fresh. For a user who asks less than once in ten minutes,
 that takes no more manifests than the old view does. So charging stale views moves the attack and does not lower its share. It would also shut out a phone whose clock is a minute fast, whenever a zone is down.
 
-Charging every manifest holds the share, but ends service in a real outage after 32 chats. That is seconds for a proxy, and `TestAProxyWithAHundredChatsStartsNewOnesAfterAZonesLoss` fails.
-`zone-loss.json` was not played under either. By its figures its busiest devices ask less than once during the loss, so it could not tell them apart.
+Charging every manifest holds the share, but ended service in a real outage after 32 chats. That is seconds for a proxy.
 
-**Why no rule can do both.** A phone sees the same signed bytes in the second row as in the third. The operator can even make the outage real, by switching the seats off.
-So a phone must either refuse while a zone is down or draw among the seats that are left. The share is k over the *live* seats, and the monitor alerts on each such manifest.
+**Fix.** The two cases differ in one thing that the phone can see: a person opens chats minutes apart, and the device that must not stop opens them seconds apart.
+So every manifest is charged, but a payment covers other draws for five minutes for each unit paid, unless the view is stale. The sum is stored, as the *excess*.
+The cover grows with the payment, or the operator would buy it with a manifest that lacks one seat. Draws and [releases](seat-moved-to-later-release.md) have a cover each, for the same reason.
+A prepared draw pays only if a question takes it, or typing would fill the sum, and unused draws would earn.
 
-**Test.** `TestKnownIssueAVictimAtTheFloorExceedsItsShare`, which is expected to fail.
+A chat first earned 1/8, for 1.125 times the share. That would in time have shut out every phone from a fleet that stays under 89% live, and a halted rollout may stay at 80% with no alert. It now earns 1/4.
+
+All four rules were then built into the product. In one simulated run of each, with 15 seats, a phone tried 300 questions. The figures are the odds of its free draws, against 300 from the whole roster:
+
+| | No charge | Stale views | Every draw | Kept |
+|---|---|---|---|---|
+| A burst under an old view at the floor | 500 | 127, with 76 answered | 127, 76 | 127, 76 |
+| The floor logged afresh, three minutes apart | 500 | **500** | 127, 76 | 127, 76 |
+| The floor for 80 chats and then for every second | 412 | 405 | 392, with 289 answered | 384, 282 |
+| A zone really lost, and a chat every 30 s | Never refused | Never | Refused after **64 minutes** | Not within 160 |
+
+`zone-loss.json` was played under all four at a smaller scale, 15 nodes and 100 questions a second, with 266,000 devices and again with 500. No run refused a question as `fleet-too-small`, or broke a promise, so it does not tell the rules apart.
+The machine was several times overloaded, and every run failed the rows on waits, those with no charge too. So did the unchanged program at `one_machine`. Seven of the eight also lost 2% to 8% of their questions to that overload.
+A later run of the kept rule answered all 11,308 questions, and still missed the waits.
+
+**What is left, and why.** A burst under a current manifest at the floor still has 1.67 times the share. A phone sees the same signed bytes then as in a real outage, and the operator can even make the outage real.
+A rule that answers all of those chats from L seats gives some k of them k/L. So it must refuse a busy device as soon as a zone fails, or allow this. The manifest must then be the one that all phones see, but for 30 s, and the monitor alerts on it.
+The script that found this asks its 900 questions within those 30 s, so it still fails. A copy that waits 35 s first passes.
+A restored or damaged state forgets the sum. Filling it in that case was dropped, since a moved folder would then be refused in the first minute of an outage.
+
+**Tests.** `TestAVictimAtTheFloorKeepsNearItsShare` and `TestNoDeviceIsRefusedInTheFirstHoursOfALostZone`. `TestKnownIssueABurstOfChatsAtTheFloorExceedsItsShare` is expected to fail.
+
+**Costs.** With a zone of three lost, a device's new chats fail with `fleet-too-small` after 128 of them, and no sooner than 160 minutes, until seats return or the app team signs a smaller roster.
+A fleet that stays under 80% of its roster, as by keeping retired seats in it, meets the same end. The state has version 4.

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -61,19 +60,11 @@ func (a *asking) end(cause error, text string, waited time.Duration) error {
 	case failure == nil:
 		return nil
 	case alarm.Raised() && (failure.Code == Unavailable || failure.Code == Busy):
-		return alarmed(alarm, failure.Code, fmt.Errorf("many questions have gone unanswered, this one as %w: %w", failure.Code, failure.Err))
+		// A claim of overload cannot be told from a lie, so it must not choose the code.
+		return errorf(SteeringSuspected, "many questions have gone unanswered, this one as %w: %w", failure.Code, failure.Err)
 	default:
 		return failure
 	}
-}
-
-// alarmed returns the error of a question that fails while the steering alarm is raised. Overload is the likelier
-// cause if the servers have said so lately, and then the error keeps its own code. It wraps SteeringSuspected either way.
-func alarmed(alarm draw.Alarm, own Code, err error) *Error {
-	if own == Busy || alarm.Busy > 0 {
-		return &Error{own, veiled{err.Error(), fmt.Errorf("%w: %w", SteeringSuspected, err)}}
-	}
-	return &Error{SteeringSuspected, err}
 }
 
 // recordEnd stores a run's end, and returns the steering alarm. If that fails,
@@ -114,8 +105,6 @@ func (a *asking) ending(failure *Error, waited time.Duration) draw.Ending {
 		return draw.Settled
 	case !a.reached || code == StorageFailed || code == Canceled && waited < stalled && !a.teased:
 		return draw.Abandoned
-	case code == Busy:
-		return draw.Overloaded
 	default:
 		return draw.Unanswered
 	}

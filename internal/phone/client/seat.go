@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"fmt"
 	"time"
 
 	"larchmere.example/blindlot/internal/phone/device"
@@ -79,30 +78,29 @@ func (r *run) draw() {
 	var (
 		seating draw.Seating
 		wait    time.Duration
-		alarm   draw.Alarm
+		lot     *snapshot
 	)
 	err := r.update(func(st *device.State, stored *snapshot) error {
-		if lot := r.drawable(stored); lot != nil {
+		if lot = r.drawable(stored); lot != nil {
 			seating, wait = st.Draws.Begin(r.content, lot, r.client.now(), lot.drawable.Time())
 		}
 		if seating.Kind != draw.None {
 			st.Draws.EndWait(r.waitsUntil)
 		}
-		alarm = st.Draws.Alarm
 		return nil
 	})
 	switch {
 	case err != nil:
 		r.fail(0, final(err))
+	case seating.Moved:
+		r.hold(seating, Paid)
 	case seating.Kind != draw.None:
 		r.hold(seating, drawKinds[seating.Kind])
 	case wait > 0:
-		code := SteeringSuspected
-		if alarm.Busy > 0 {
-			code = Busy
-		}
-		spaced := alarmed(alarm, code, fmt.Errorf("many questions have gone unanswered, and the next new one must wait %v", wait.Round(time.Second/10)))
+		spaced := errorf(SteeringSuspected, "many questions have gone unanswered, and the next new one must wait %v", wait.Round(time.Second/10))
 		r.machine.Spaced(time.Now(), wait, spaced)
+	case lot != nil:
+		r.fail(0, final(errorf(FleetTooSmall, "%d of %d seats are live, and this device has drawn too many chats from so few", lot.Live(), lot.Roster())))
 	}
 }
 

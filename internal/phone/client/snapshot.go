@@ -41,6 +41,10 @@ type snapshot struct {
 
 	fetched  time.Time // by the wall clock
 	doubtful bool
+	// stale says that the view lagged when it came. Unlike doubtful, it stays when other servers have no better one.
+	stale bool
+	// keepsRelease says that the device has followed too many seats to scarce releases, and follows no more.
+	keepsRelease bool
 	// doubtFrom, if it is set, is when a view that no other server confirmed becomes doubtful again.
 	doubtFrom time.Time
 }
@@ -88,6 +92,7 @@ func (t *trust) load(st *device.State, now time.Time) (*snapshot, error) {
 		return nil, &Error{refusalCode(err), err}
 	}
 	s := &snapshot{memory: memory, stored: bytes.Clone(st.Trust.Memory), root: root, fetched: st.Trust.Fetched}
+	s.keepsRelease = !st.Draws.Excess.MayFollow(now)
 	// A stored view that no longer verifies is only a checkpoint to go on from, so the errors do not matter.
 	// An older view serves only a later turn, and an app that has just started has no chat's bundle.
 	age := now.Sub(memory.Time())
@@ -99,7 +104,8 @@ func (t *trust) load(st *device.State, now time.Time) (*snapshot, error) {
 	case s.verified != nil:
 		s.drawable = s.verified.Drawable()
 		s.memory = s.verified.Memory()
-		s.doubtful = t.lags(s)
+		s.stale = t.lags(s)
+		s.doubtful = s.stale
 	case age < recallAge && !s.fetched.IsZero(): // A view that was refused has no time of fetching.
 		s.drawable, _ = memory.Recall(t.shipped)
 	}
@@ -197,6 +203,23 @@ func (s *snapshot) describe(seating draw.Seating, now time.Time) question.View {
 // Live implements draw.Lot.
 func (s *snapshot) Live() int { return s.drawable.LiveSeats() }
 
+// Roster implements draw.Lot.
+func (s *snapshot) Roster() int { return s.drawable.Manifest().Approval.Roster.Len() }
+
+// Stale implements draw.Lot.
+func (s *snapshot) Stale() bool { return s.stale }
+
+// Scarce implements draw.Lot.
+func (s *snapshot) Scarce(release [32]byte) bool {
+	running := 0
+	for seat := range s.drawable.Manifest().LiveSeats() {
+		if _, its := s.drawable.Seat(seat); its == release {
+			running++
+		}
+	}
+	return 2*running < s.Live()
+}
+
 // Pick implements draw.Lot.
 func (s *snapshot) Pick() draw.Pick {
 	n, _ := rand.Int(rand.Reader, big.NewInt(int64(s.Live()))) // The system's generator never fails.
@@ -209,8 +232,8 @@ func (s *snapshot) Pick() draw.Pick {
 func (s *snapshot) Follow(p draw.Pick) (draw.Pick, bool) {
 	state, release := s.drawable.Seat(attest.Seat(p.Seat))
 	// A tie from a state of version 1 has no release.
-	known := p.Release != [32]byte{}
-	if state == manifest.Out || known && !s.drawable.Follows(p.Release, release) {
+	changed := p.Release != [32]byte{} && p.Release != release
+	if state == manifest.Out || changed && (!s.drawable.Follows(p.Release, release) || s.keepsRelease && s.Scarce(release)) {
 		return p, false
 	}
 	p.Release = release

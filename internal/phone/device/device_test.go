@@ -56,11 +56,9 @@ func sampleOfVersion2() *State {
 	return s
 }
 
-func sample() *State {
+func sampleOfVersion3() *State {
 	s := sampleOfVersion2()
-	s.Stamp = 12
 	s.Draws.Greetings = []draw.Mark{{16}}
-	s.Draws.Alarm.Busy = 1
 	s.Draws.Waits = []time.Time{at.Add(5 * time.Second)}
 	tie := &s.Draws.Ties[0]
 	tie.Moves = 3
@@ -74,8 +72,20 @@ func sample() *State {
 	return s
 }
 
+func sample() *State {
+	s := sampleOfVersion3()
+	s.Stamp = 12
+	s.Draws.Excess = draw.Excess{Sum: 17, Draws: at.Add(7 * time.Second), Follows: at.Add(8 * time.Second)}
+	s.Draws.Held.Toll = draw.Toll{Cost: -18, Stale: true}
+	s.Draws.Ties[0].Asked = draw.Mark{19}
+	s.Draws.Ties[0].Questions[0].Second = true
+	return s
+}
+
 func TestEveryVersionStillOpens(t *testing.T) {
-	for name, want := range map[string]*State{"state-v1": sampleOfVersion1(), "state-v2": sampleOfVersion2(), "state-v3": sample()} {
+	for name, want := range map[string]*State{
+		"state-v1": sampleOfVersion1(), "state-v2": sampleOfVersion2(), "state-v3": sampleOfVersion3(), "state-v4": sample(),
+	} {
 		data, err := os.ReadFile(filepath.Join("testdata", name))
 		if err != nil {
 			t.Fatal(err)
@@ -228,7 +238,7 @@ func TestProcessesShareAStateAndDieAtAnyMoment(t *testing.T) {
 		}
 	}
 	s, _ := OpenDir(dir)
-	if files, _ := os.ReadDir(dir); len(files) != 3 {
+	if files, _ := os.ReadDir(dir); len(files) != 4 {
 		t.Errorf("the folder holds %v", files)
 	}
 	st, err := Read(t.Context(), s)

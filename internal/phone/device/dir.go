@@ -1,6 +1,8 @@
 package device
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"io/fs"
 	"os"
@@ -38,7 +40,7 @@ func (d *Dir) sweep() error {
 	if locked, err := d.lock.TryLock(); !locked {
 		return err
 	}
-	return errors.Join(durable.Sweep(d.path, StateRecord, installedRecord, EvidenceRecord, clockRecord, refillsRecord, batchRecord), d.lock.Unlock())
+	return errors.Join(durable.Sweep(d.path, StateRecord, installedRecord, stampRecord, EvidenceRecord, clockRecord, refillsRecord, batchRecord), d.lock.Unlock())
 }
 
 // Lock implements Storage.
@@ -57,42 +59,66 @@ func (d *Dir) Unlock() error {
 	return d.lock.Unlock()
 }
 
-// stamp returns a number that changes when the folder is copied or restored, and with each call of spend: the time
-// at which the inode of its lock file last changed, which no backup can carry, plus the file's size, since
-// that time is coarse. It also reports whether spend has been called on that file.
-func (d *Dir) stamp() (stamp uint64, spent bool, err error) {
+// seal returns bytes that change when the folder is copied or restored, and with each call of saveSealed: the time
+// at which the inode of its lock file last changed, which no backup can carry, and the file's size, since that time is coarse.
+func (d *Dir) seal() ([]byte, error) {
 	var stat unix.Stat_t
-	err = unix.Stat(d.lock.Path(), &stat)
-	return uint64(stat.Ctim.Nano()) + uint64(stat.Size), stat.Size > 0, err
+	err := unix.Stat(d.lock.Path(), &stat)
+	seal := binary.BigEndian.AppendUint64(nil, uint64(stat.Ctim.Nano()))
+	return binary.BigEndian.AppendUint64(seal, uint64(stat.Size)), err
 }
 
-// spend changes the stamp for good, by adding a byte to the lock file.
-// So a state that is older than the last redraw is known even if a restore leaves that file alone.
-func (d *Dir) spend() error {
+// saveSealed saves a record that no restore brings back. It first adds a byte to the lock file,
+// so that an older record does not pass even if a restore leaves that file alone.
+func (d *Dir) saveSealed(path string, data []byte) error {
 	f, err := os.OpenFile(d.lock.Path(), os.O_WRONLY|os.O_APPEND, 0)
 	if err != nil {
 		return err
 	}
 	_, err = f.Write([]byte{0})
-	return errors.Join(err, f.Sync(), f.Close())
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	seal, err := d.seal()
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(path, append(seal, data...), 0o600)
+}
+
+// loadSealed returns the record that saveSealed last saved in this very folder, or none.
+func (d *Dir) loadSealed(path string) ([]byte, error) {
+	seal, sealErr := d.seal()
+	file, err := readIfAny(path)
+	data, sealed := bytes.CutPrefix(file, seal)
+	if !sealed {
+		data = nil
+	}
+	return data, errors.Join(sealErr, err)
 }
 
 // Load implements Storage.
 func (d *Dir) Load(name string) ([]byte, error) {
-	path := filepath.Join(d.path, name)
-	if name == StateRecord {
+	switch path := filepath.Join(d.path, name); name {
+	case StateRecord:
 		return loadTwin(path)
+	case stampRecord:
+		return d.loadSealed(path)
+	default:
+		return readIfAny(path)
 	}
-	return readIfAny(path)
 }
 
-// Save implements Storage. The state, which every question saves, is a twin file. The rest are plain.
+// Save implements Storage. The state, which every question saves, is a twin file, and the stamp is sealed. The rest are plain.
 func (d *Dir) Save(name string, data []byte) error {
-	path := filepath.Join(d.path, name)
-	if name == StateRecord {
+	switch path := filepath.Join(d.path, name); name {
+	case StateRecord:
 		return saveTwin(path, data)
+	case stampRecord:
+		return d.saveSealed(path, data)
+	default:
+		return durable.WriteFile(path, data, 0o600)
 	}
-	return durable.WriteFile(path, data, 0o600)
 }
 
 func readIfAny(path string) ([]byte, error) {

@@ -2,6 +2,7 @@ package device
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -10,14 +11,38 @@ import (
 	"larchmere.example/blindlot/internal/phone/draw"
 )
 
+// masked stands for an app's Storage that encrypts the records of another.
+type masked struct{ Storage }
+
+func mask(data []byte) []byte {
+	data = bytes.Clone(data)
+	for i := range data {
+		data[i] ^= 0x5a
+	}
+	return data
+}
+
+func (m masked) Save(name string, data []byte) error { return m.Storage.Save(name, mask(data)) }
+
+func (m masked) Load(name string) ([]byte, error) {
+	data, err := m.Storage.Load(name)
+	return mask(data), err
+}
+
 func TestARestoredBackupKeepsAllButItsBudget(t *testing.T) {
+	t.Run("a folder", func(t *testing.T) { testRestore(t, func(s Storage) Storage { return s }) })
+	t.Run("a folder that the app encrypts", func(t *testing.T) { testRestore(t, func(s Storage) Storage { return masked{s} }) })
+}
+
+func testRestore(t *testing.T, wrap func(Storage) Storage) {
+	t.Parallel()
 	folder, backup := t.TempDir(), filepath.Join(t.TempDir(), "backup")
 	open := func(change func(*State)) (got State) {
 		s, err := OpenDir(folder)
 		if err != nil {
 			t.Fatal(err)
 		}
-		err = Update(t.Context(), s, func(st *State) error {
+		err = Update(t.Context(), wrap(s), func(st *State) error {
 			change(st)
 			got = *st
 			return nil
@@ -50,10 +75,15 @@ func TestARestoredBackupKeepsAllButItsBudget(t *testing.T) {
 }
 
 func TestARestoreOfTheStateAloneRefillsNoRedraws(t *testing.T) {
-	s, err := OpenDir(t.TempDir())
+	dir, err := OpenDir(t.TempDir())
 	if err != nil {
 		t.Fatal(err)
 	}
+	t.Run("a folder", func(t *testing.T) { testRestoreOfTheState(t, dir) })
+	t.Run("the app's own storage", func(t *testing.T) { testRestoreOfTheState(t, new(Memory)) })
+}
+
+func testRestoreOfTheState(t *testing.T, s Storage) {
 	update := func(change func(*State)) *State {
 		t.Helper()
 		err := Update(t.Context(), s, func(st *State) error {
@@ -87,5 +117,74 @@ func TestARestoreOfTheStateAloneRefillsNoRedraws(t *testing.T) {
 	backup.Stamp = 0
 	if budget := restore(backup); budget != 0 {
 		t.Errorf("a restore of an older version's state gave a budget of %d", budget)
+	}
+}
+
+func TestARestoreOfTheChangedFilesRefillsNoRedraws(t *testing.T) {
+	folder, backup := t.TempDir(), map[string][]byte{StateRecord: nil, stampRecord: nil}
+	s, err := OpenDir(folder)
+	_, readErr := Read(t.Context(), s)
+	err = errors.Join(err, readErr)
+	for name := range backup {
+		backup[name], readErr = os.ReadFile(filepath.Join(folder, name))
+		err = errors.Join(err, readErr)
+	}
+	err = errors.Join(err, Update(t.Context(), s, func(st *State) error { st.Draws.Budget -= draw.Unit; return nil }))
+	for name, data := range backup {
+		err = errors.Join(err, os.WriteFile(filepath.Join(folder, name), data, 0o600))
+	}
+	st, readErr := Read(t.Context(), s)
+	if err != nil || readErr != nil || st.Draws.Budget != 0 {
+		t.Fatalf("got %+v, %v, %v", st, err, readErr)
+	}
+}
+
+func TestAnOlderVersionsStateKeepsItsBudget(t *testing.T) {
+	data, err := os.ReadFile("testdata/state-v1")
+	s := &Memory{records: []record{{StateRecord, data}}}
+	for range 2 {
+		if st, readErr := Read(t.Context(), s); err != nil || readErr != nil || st.Draws.Budget != sampleOfVersion1().Draws.Budget {
+			t.Fatalf("got %+v, %v, %v", st, err, readErr)
+		}
+	}
+}
+
+func TestVersion1OfTheStampStillOpens(t *testing.T) {
+	st := NewState()
+	st.Stamp = 0x0102
+	s := &Memory{records: []record{{StateRecord, st.Marshal()}, {stampRecord, []byte{1, 0, 0, 0, 0, 0, 0, 1, 2}}}}
+	if got, err := Read(t.Context(), s); err != nil || got.Draws.Budget != draw.MaxBudget {
+		t.Fatalf("got %+v, %v", got, err)
+	}
+}
+
+// dying fails every save after the first few, as if its process had been killed there.
+type dying struct {
+	Storage
+	saves int
+}
+
+func (d *dying) Save(name string, data []byte) error {
+	if d.saves--; d.saves < 0 {
+		return errors.New("killed")
+	}
+	return d.Storage.Save(name, data)
+}
+
+func TestACrashWhileARedrawIsSavedCostsNoOther(t *testing.T) {
+	for saves := range 4 {
+		s, err := OpenDir(t.TempDir())
+		if _, readErr := Read(t.Context(), s); err != nil || readErr != nil {
+			t.Fatal(err, readErr)
+		}
+		want := draw.MaxBudget
+		if Update(t.Context(), &dying{s, saves}, func(st *State) error { st.Draws.Budget -= draw.Unit; return nil }) == nil {
+			want -= draw.Unit
+		}
+		for range 2 {
+			if st, err := Read(t.Context(), s); err != nil || st.Draws.Budget != want || st.Stamp == stampDue {
+				t.Fatalf("after %d saves, got %+v, %v", saves, st, err)
+			}
+		}
 	}
 }

@@ -18,6 +18,8 @@ const (
 	StateRecord = "state"
 	// installedRecord is written once, after the first state. It tells a lost state from a new device.
 	installedRecord = "installed"
+	// stampRecord repeats the Stamp of the state. It tells the device's latest state from one that has been restored.
+	stampRecord = "stamp"
 	// EvidenceRecord holds what this device has seen of the log contradicting itself.
 	EvidenceRecord = "evidence"
 )
@@ -29,7 +31,7 @@ type State struct {
 	Wallet Wallet
 	// Overloaded is when the device last met overload, by its own clock, or zero.
 	Overloaded time.Time
-	// Stamp is that of the Dir in which the state was saved, or zero.
+	// Stamp is random, and changes with each redraw that is spent. An older version's is zero.
 	Stamp uint64
 }
 
@@ -68,13 +70,13 @@ func NewState() *State {
 }
 
 // Update calls change with the stored state, under the lock, and saves what it changed.
-// If change or the save fails, the stored state is as it was, though a Dir that fails to save a redraw loses the others.
+// If change or the save fails, the stored state is as it was.
 //
 // Update returns when ctx ends, even if the storage hangs. Then change is not running and never will,
 // but a change that it has made may still be saved.
 //
 // A state that is damaged, or missing where there has been one, is replaced by one with an empty redraw budget.
-// One that has been restored into a Dir from a backup keeps all but its budget.
+// One that has been restored from a backup without its stamp keeps all but its budget.
 func Update(ctx context.Context, s Storage, change func(*State) error) error {
 	var caller sync.Mutex // is held while change runs, since change uses the caller's variables
 	err := locked(ctx, s, func() error {
@@ -140,24 +142,27 @@ func update(s Storage, change func(*State) error) error {
 	if err != nil {
 		return err
 	}
-	if err := noteRestore(s, st); err != nil {
-		return &StorageError{err}
+	stamped := false
+	if !fresh {
+		if stamped, err = noteRestore(s, st); err != nil {
+			return &StorageError{err}
+		}
 	}
 	had := st.Draws.Funds()
 	if err := change(st); err != nil {
 		return err
 	}
-	if st.Draws.Funds() < had {
-		if err := noteSpending(s, st); err != nil {
+	if !stamped || st.Draws.Funds() < had {
+		st.Stamp = stampDue
+	}
+	if data := changed(st, old); data != nil {
+		if err := s.Save(StateRecord, data); err != nil {
 			return &StorageError{err}
 		}
 	}
-	data := changed(st, old)
-	if data == nil {
-		return nil
-	}
-	if err := s.Save(StateRecord, data); err != nil {
-		return &StorageError{err}
+	if st.Stamp == stampDue {
+		// The change is durable, so a failure here must not fail it. The next update tries again.
+		_ = stamp(s, st)
 	}
 	if fresh {
 		if err := s.Save(installedRecord, []byte{1}); err != nil {
@@ -165,38 +170,6 @@ func update(s Storage, change func(*State) error) error {
 		}
 	}
 	return nil
-}
-
-// noteRestore empties the budget of a state that has been copied into its folder.
-func noteRestore(s Storage, st *State) error {
-	dir, ok := s.(*Dir)
-	if !ok {
-		return nil
-	}
-	stamp, spent, err := dir.stamp()
-	if err != nil {
-		return err
-	}
-	// A state with no stamp is new or of an older version, unless a stamped one has spent redraws here.
-	if st.Stamp != stamp && (st.Stamp != 0 || spent) {
-		st.Draws.Restored()
-	}
-	st.Stamp = stamp
-	return nil
-}
-
-// noteSpending gives st a stamp that no earlier state has. If st is then not saved, the stored state
-// looks restored and loses its redraws, which is the safe side.
-func noteSpending(s Storage, st *State) error {
-	dir, ok := s.(*Dir)
-	if !ok {
-		return nil
-	}
-	err := dir.spend()
-	if err == nil {
-		st.Stamp, _, err = dir.stamp()
-	}
-	return err
 }
 
 var scratch = sync.Pool{New: func() any { return new([]byte) }}

@@ -8,10 +8,8 @@ import (
 	"larchmere.example/blindlot/internal/phone/draw"
 )
 
-// addVersion3 writes the fields that follow those of version 2.
-func addVersion3(b *cryptobyte.Builder, s *State) {
-	b.AddUint64(s.Stamp)
-	b.AddUint8(s.Draws.Alarm.Busy)
+// addChats writes the fields that versions 3 and 4 share.
+func addChats(b *cryptobyte.Builder, s *State) {
 	addList(b, s.Draws.Waits, func(b *cryptobyte.Builder, t *time.Time) { addTime(b, *t) })
 	addList(b, s.Draws.Greetings, addMark)
 	for i := range s.Draws.Ties {
@@ -29,9 +27,13 @@ func addVersion3(b *cryptobyte.Builder, s *State) {
 	}
 }
 
+// readVersion3 skips a stamp that was of another kind, and a count of the failures that servers blamed on their load.
 func readVersion3(in *cryptobyte.String, s *State) bool {
-	ok := readVersion2(in, s) && in.ReadUint64(&s.Stamp) && in.ReadUint8(&s.Draws.Alarm.Busy) &&
-		readList(in, &s.Draws.Waits, readTime) && readList(in, &s.Draws.Greetings, readMark)
+	return readVersion2(in, s) && in.Skip(8+1) && readChats(in, s)
+}
+
+func readChats(in *cryptobyte.String, s *State) bool {
+	ok := readList(in, &s.Draws.Waits, readTime) && readList(in, &s.Draws.Greetings, readMark)
 	for i := range s.Draws.Ties {
 		ok = ok && readTie3(in, &s.Draws.Ties[i])
 	}

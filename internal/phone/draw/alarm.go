@@ -24,19 +24,12 @@ type Alarm struct {
 	Score     uint8 // up to maxScore
 	Doublings uint8 // of the spacing since the last answer, up to maxDoublings
 	LastDraw  time.Time
-	// Busy is above zero if the servers gave their load as the reason for one of the last AlarmRun failures.
-	// That cannot be told from a lie, so it changes what the app is told and nothing else.
-	Busy uint8
 }
 
 // Raised reports whether steering is suspected.
 func (a *Alarm) Raised() bool { return a.Run >= AlarmRun || a.Score >= alarmScore }
 
-func (a *Alarm) unanswered(busy bool) {
-	a.Busy -= min(a.Busy, 1)
-	if busy {
-		a.Busy = AlarmRun
-	}
+func (a *Alarm) unanswered() {
 	a.Run = min(a.Run+1, AlarmRun)
 	a.Score = min(a.Score+failureWeight, maxScore)
 }

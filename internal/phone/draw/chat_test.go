@@ -26,7 +26,13 @@ func (c *chat) hear(answer string) *chat {
 	return c
 }
 
-func (c *chat) content() Content { return Chat(c.turns, []byte(c.system), []byte(c.system)) }
+func (c *chat) content() Content {
+	setting := []byte(c.system)
+	for _, turn := range c.turns {
+		setting = append(setting, turn.Answer...)
+	}
+	return Chat(c.turns, setting, []byte(c.system))
+}
 
 // turn asks the chat's last turn, expects a seat, and gives the chat a whole answer.
 func (p *phone) turn(t *testing.T, c *chat, seat uint32, kind Kind, answer string) {

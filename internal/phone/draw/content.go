@@ -107,14 +107,28 @@ func (s *State) marks(hashes []hash) []Mark {
 	return marks
 }
 
-// loneAnswerMark is the mark by which the next turn is known from an answer alone, or zero if the answer is
-// too short for that. It is also zero for an answer that the request already held: that may be an example
-// which the app puts in every chat, and a seat that repeated it would attract them all.
+// loneAnswerMark is the mark by which the next turn is known from an answer alone. A short answer could be any chat's.
+// One that the request already held may be an example which the app puts in every chat, and a seat that repeated it
+// would attract them all. So those two count only under the same system messages, with no user's message before them.
 func (s *State) loneAnswerMark(c Content, answer string) Mark {
 	h, long := loneAnswerHash(answer)
 	repeats := slices.ContainsFunc(c.earlier, func(t earlierTurn) bool { return slices.Contains(t.answers, h) })
 	if !long || repeats {
-		return Mark{}
+		h = promptedHash(c.system, h)
 	}
 	return s.mark(h)
+}
+
+// answerMarks returns the marks that a chat would have if it had just given a request's newest earlier answer.
+func (s *State) answerMarks(c Content) []Mark {
+	turn := c.earlier[c.newest()]
+	marks := s.marks(turn.answers)
+	if !turn.unprompted {
+		return marks
+	}
+	isGreeting := func(m Mark) bool { return slices.Contains(s.Greetings, m) }
+	if isGreeting(s.mark(turn.answer)) || slices.ContainsFunc(marks, isGreeting) {
+		return nil
+	}
+	return append(marks, s.mark(promptedHash(c.system, turn.answer)))
 }

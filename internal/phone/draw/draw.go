@@ -38,10 +38,17 @@ type Pick struct {
 type Lot interface {
 	// Live is the number of seats that can be drawn. It is at least 1.
 	Live() int
+	// Roster is the number of seats that the app team has approved.
+	Roster() int
+	// Stale reports whether the cosignatures are older than a server in touch with the log would show.
+	Stale() bool
+	// Scarce reports whether under half of the live seats run a release.
+	Scarce(release [32]byte) bool
 	// Pick returns one of them, uniformly, with the phone's own randomness.
 	Pick() Pick
 	// Follow returns p with the release that its seat must run now. It returns false if the manifest
-	// bars the seat: it is out, or its release has changed to one that is not later in the approval.
+	// bars the seat: it is out, or its release has changed to one that is earlier in the approval,
+	// or to one that is Scarce while Excess.MayFollow was false.
 	Follow(p Pick) (Pick, bool)
 }
 
@@ -52,8 +59,9 @@ type State struct {
 	// Budget is in 1/Unit of a redraw. MinBudget ≤ Budget, and Budget + Aside·Unit ≤ MaxBudget.
 	Budget int
 	// Aside counts the redraws that draws ahead of the view have taken out of Budget until a view is verified.
-	Aside int
-	Held  *Held
+	Aside  int
+	Excess Excess
+	Held   *Held
 	// Waits holds, for each call that is waiting for the servers and has no seat, the time by which it must end.
 	Waits []time.Time
 	// Ties are in the order of their last use. No two have one ID, or a Question with one Digest.
@@ -87,11 +95,12 @@ type Seating struct {
 	Tie TieID
 	// Continues reports that the question is a later turn, whether or not it is also a retry.
 	Continues bool
+	// Moved reports that the tie has just paid to leave a seat which may not be sent this question.
+	Moved bool
 	// Kept is for the caller to set before End, if a seat could have read the question and then left the app waiting.
 	Kept bool
 
 	content Content
-	began   time.Time
 	moves   uint8 // the tie's
 }
 
@@ -113,8 +122,8 @@ func (s *State) Claim(c Content, now time.Time) Seating {
 		}
 		return s.takeHeld(c, now)
 	}
-	if s.overdue(tie, kind, c, now) || s.pause(tie, kind, c, now) > 0 {
-		// The phone's clock may have jumped, so Begin decides by the witnesses'.
+	if s.overdue(tie, kind, c, now) || s.outstayed(tie, kind, c) {
+		// The phone's clock may have jumped, so Begin decides by the witnesses'. A move needs a manifest too.
 		return Seating{}
 	}
 	return s.seat(tie, kind, c, now)
@@ -130,11 +139,12 @@ func (s *State) DrawAhead(c Content, last Lot, now time.Time) Seating {
 	}
 	s.Budget -= Unit
 	s.Aside++
-	return s.open(s.draw(last, now), Ahead, c, now)
+	return s.open(s.draw(last, now), tollOf(last), Ahead, c, now)
 }
 
 // Begin gives a question its first seat, from a manifest that was just verified and that the witnesses
 // cosigned at the time given. If the question is being spaced, it returns Kind None and how long to wait.
+// If the Excess has no room for a draw from that manifest, it returns Kind None and no wait.
 func (s *State) Begin(c Content, lot Lot, now, witnessed time.Time) (Seating, time.Duration) {
 	s.expire(now, witnessed)
 	tie, kind := s.match(c)
@@ -144,16 +154,24 @@ func (s *State) Begin(c Content, lot Lot, now, witnessed time.Time) (Seating, ti
 	// Any draw that is still held was made while this question waited for the servers. They chose when the
 	// manifest came, so this question may not have it, and they will choose when it ends, so the draw is pinned.
 	s.Pin(now)
-	if pause := s.pause(tie, kind, c, now); pause > 0 {
-		return Seating{}, pause
-	}
 	if tie != nil {
-		return s.seat(tie, kind, c, now), 0
+		moved := s.outstayed(tie, kind, c)
+		if moved {
+			if wait := s.leave(tie, s.replaced(tie, kind, c), lot, now); wait > 0 {
+				return Seating{}, wait
+			}
+		}
+		q := s.seat(tie, kind, c, now)
+		q.Moved = moved
+		return q, 0
+	}
+	if !s.Excess.mayDraw(lot, now) {
+		return Seating{}, 0
 	}
 	if wait := s.wait(now); wait > 0 {
 		return Seating{}, wait
 	}
-	return s.open(s.draw(lot, now), Free, c, now), 0
+	return s.open(s.draw(lot, now), tollOf(lot), Free, c, now), 0
 }
 
 // Verified must be called for every view that the phone verifies, consistency proof included. It gives back what
@@ -163,7 +181,10 @@ func (s *State) Verified(lot Lot, now, witnessed time.Time) {
 	s.Aside = 0
 	s.expire(now, witnessed)
 	for i := range s.Ties {
-		s.Ties[i].follow(lot, now)
+		s.follow(&s.Ties[i], lot, now)
+	}
+	if s.Held != nil {
+		s.Held.Pick, _ = s.Excess.follow(s.Held.Pick, lot, now)
 	}
 }
 
@@ -186,24 +207,31 @@ func (s *State) CanMove(reserve int) bool { return s.Budget >= (1+reserve)*Unit 
 // The question has not moved if it returns the same seat and false.
 func (s *State) Move(q Seating, lot Lot, reserve int, now time.Time) (moved Seating, paid bool) {
 	tie := s.remember(q, now)
-	tie.follow(lot, now)
+	s.follow(tie, lot, now)
 	if tie.Seat != q.Seat {
 		q.Pick = tie.Pick
 		q.moves = tie.Moves
 		return q, false
 	}
-	barred := !tie.BarredSince.IsZero()
-	longBarred := barred && now.Sub(tie.BarredSince) >= OverdraftAfter
+	longBarred := !tie.BarredSince.IsZero() && now.Sub(tie.BarredSince) >= OverdraftAfter
 	mayOverdraw := longBarred && s.Budget-Unit >= MinBudget && tie.Moves < 2*MaxMoves
 	mayPay := s.CanMove(reserve) && tie.Moves < MaxMoves
-	if !mayPay && !mayOverdraw {
+	if !mayPay && !mayOverdraw || !s.redraw(tie, lot) {
 		return q, false
 	}
+	q.Pick = tie.Pick
+	q.moves = tie.Moves
+	return q, true
+}
+
+// redraw pays to move a tie, unless there is no other seat.
+func (s *State) redraw(tie *Tie, lot Lot) bool {
 	// A seat that is barred for its release may be drawn again, as any other: that draw is paid for and uniform.
+	barred := !tie.BarredSince.IsZero()
 	pick := lot.Pick()
-	for pick.Seat == q.Seat && !barred {
+	for pick.Seat == tie.Seat && !barred {
 		if lot.Live() == 1 {
-			return q, false
+			return false
 		}
 		pick = lot.Pick()
 	}
@@ -211,13 +239,15 @@ func (s *State) Move(q Seating, lot Lot, reserve int, now time.Time) (moved Seat
 	tie.Pick = pick
 	tie.BarredSince = time.Time{}
 	tie.Moves++
-	q.Pick = pick
-	q.moves = tie.Moves
-	return q, true
+	for i := range tie.Questions {
+		tie.Questions[i].Settings = 0
+	}
+	return true
 }
 
 // open ties a new chat to its draw. Nothing else earns budget.
-func (s *State) open(p Pick, kind Kind, c Content, now time.Time) Seating {
+func (s *State) open(p Pick, toll Toll, kind Kind, c Content, now time.Time) Seating {
+	s.Excess.pay(toll, now)
 	s.Budget = min(s.Budget+1, MaxBudget-s.Aside*Unit)
 	s.LastTie++
 	s.noteGreeting(c)

@@ -13,7 +13,6 @@ const (
 	Answered   Ending = iota // the app was given a whole answer
 	Unanswered               // it was not, though a relay was in reach
 	Abandoned                // it was not, through no fault of the servers: no signal, or the user's own choice
-	Overloaded               // Unanswered, and the servers gave their load as the reason
 	// Settled is for a node's verdict, such as a rejection, and for a whole answer that the app may have missed.
 	// The very same request then keeps its seat for VerdictLife.
 	Settled
@@ -57,13 +56,12 @@ func (s *State) End(q Seating, how Ending, answer string, now time.Time) {
 		s.markAnswer(tie, q.content, answer)
 	}
 	tie.Used = s.latest(now)
-	blamed := how == Unanswered || how == Overloaded
 	switch {
 	case how == Answered:
 		s.Alarm.answered(question.Counted)
-	case blamed && !question.Counted:
+	case how == Unanswered && !question.Counted:
 		question.Counted = true
-		s.Alarm.unanswered(how == Overloaded)
+		s.Alarm.unanswered()
 	}
 	if how == Answered || s.followed(tie, q.content) {
 		tie.keepQuestions(func(other Question) bool { return other.Digest != digest })
@@ -83,8 +81,7 @@ func (s *State) End(q Seating, how Ending, answer string, now time.Time) {
 		question.Failed = true
 		question.Expiry = s.latest(now).Add(TieLife)
 	}
-	// Requests that were in flight together count as one, since one outage fails them all.
-	if q.Kept && setting != question.Setting && !q.began.Before(question.Ended) {
+	if q.Kept && q.Seat == tie.Seat && setting != question.Setting {
 		question.Setting = setting
 		question.Settings = min(question.Settings+1, maxSettings)
 		question.Ended = now

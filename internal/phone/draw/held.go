@@ -15,7 +15,8 @@ const (
 // Held is a draw that Prepare made and no question has taken yet.
 type Held struct {
 	Pick
-	At time.Time
+	Toll Toll // which is paid only if a question takes the draw
+	At   time.Time
 	// Pinned keeps the draw past HoldFor. It is set when the app waits for the servers meanwhile: they have
 	// seen the draw, and by stalling could otherwise choose whether the next question is in time for it.
 	Pinned bool
@@ -28,15 +29,15 @@ func (s *State) CanPrepare(now time.Time) bool {
 }
 
 // Prepare makes and holds a draw for the next new question, unless one is held,
-// a question is in flight or new draws are being spaced.
+// a question is in flight, or new draws are being spaced or refused.
 func (s *State) Prepare(lot Lot, now, witnessed time.Time) (Pick, bool) {
 	s.expire(now, witnessed)
-	if !s.CanPrepare(now) || s.wait(now) > 0 {
+	if !s.CanPrepare(now) || s.wait(now) > 0 || !s.Excess.mayDraw(lot, now) {
 		return Pick{}, false
 	}
 	s.dropOldWaits(now)
 	stalled := len(s.Waits) > 0 || s.inFlightSince(now.Add(-MaxFlight))
-	s.Held = &Held{Pick: s.draw(lot, now), At: now, Pinned: stalled}
+	s.Held = &Held{Pick: s.draw(lot, now), Toll: tollOf(lot), At: now, Pinned: stalled}
 	return s.Held.Pick, true
 }
 
@@ -74,15 +75,15 @@ func (s *State) dropOldWaits(now time.Time) {
 // KeepHeld keeps a step of the wall clock from ending a held draw. age is the time
 // since Prepare drew p, by a clock that does not step.
 func (s *State) KeepHeld(p Pick, age time.Duration, now time.Time) {
-	if h := s.Held; h != nil && h.Pick == p && age <= HoldFor && now.Sub(h.At) > HoldFor {
+	if h := s.Held; h != nil && h.Seat == p.Seat && age <= HoldFor && now.Sub(h.At) > HoldFor {
 		h.At = now.Add(-age)
 	}
 }
 
 func (s *State) takeHeld(c Content, now time.Time) Seating {
-	pick := s.Held.Pick
+	held := s.Held
 	s.Held = nil
-	return s.open(pick, Prepared, c, now)
+	return s.open(held.Pick, held.Toll, Prepared, c, now)
 }
 
 // dropUnpinnedHold is for a later turn. A pinned draw stays: the servers have seen it, and by answering or failing

@@ -99,33 +99,130 @@ func TestASeatAttractsNoOtherThread(t *testing.T) {
 	})
 }
 
-// fail has a chat that opens with a button's words fail, after its seat could have read it.
-func (p *phone) fail(system string) (waited time.Duration) {
-	c := newChat("Explain my results")
-	c.system = system
-	q, waited := p.ask(c.content())
-	if q.Kind == None {
-		p.pass(waited)
-		q, _ = p.ask(c.content())
+// fail has a request fail after its seat could have read it. It returns that seat, or how long the request must wait.
+func (p *phone) fail(c *chat) (seat uint32, wait time.Duration) {
+	q, wait := p.ask(c.content())
+	if q.Kind != None {
+		q.Kept = true
+		p.end(q, Unanswered)
 	}
-	q.Kept = true
-	p.end(q, Unanswered)
-	return waited
+	return q.Seat, wait
 }
 
-func TestASeatThatFailsAButtonReadsFewOfItsChats(t *testing.T) {
-	p := newPhone()
-	for range 20 {
-		if waited := p.fail("the same results"); waited > 0 {
-			t.Fatalf("the very same request waited %v", waited)
+func button(n int) *chat { return (&chat{system: fmt.Sprint("results ", n)}).say("Explain my results") }
+
+// oldThread is one that opened with common words, and is taken up after its own tie has ended.
+func oldThread(n int) *chat {
+	return newChat("Hi").hear(fmt.Sprint("Good morning, for the time numbered ", n)).say(fmt.Sprint("my question ", n))
+}
+
+func TestASeatThatFailsRequestsReadsFewThatLookLikeThem(t *testing.T) {
+	for name, request := range map[string]func(int) *chat{"a button's chats": button, "old threads": oldThread} {
+		for _, budget := range []int{MaxBudget, 0, MinBudget} {
+			t.Run(fmt.Sprint(name, " with a budget of ", budget), func(t *testing.T) {
+				p := newPhone()
+				if len(request(0).turns) > 1 {
+					p.turn(t, newChat("Hi"), 0, Free, "Hello!")
+				}
+				for range 20 {
+					if seat, wait := p.fail(request(0)); seat != 0 || wait > 0 {
+						t.Fatalf("the very same request got seat %d after %v", seat, wait)
+					}
+				}
+				p.Budget = budget
+				read := map[uint32]int{0: 1}
+				for n := 1; n < 22*60; n++ {
+					p.pass(time.Minute)
+					if seat, wait := p.fail(request(n)); wait == 0 {
+						read[seat]++
+					}
+				}
+				moves := (budget - p.Budget) / Unit
+				if moves != min(MaxMoves, (budget-MinBudget)/Unit) || len(read) != 1+moves {
+					t.Errorf("it paid for %d moves, and met the seats %v", moves, read)
+				}
+				for seat, n := range read {
+					if n != 3 {
+						t.Errorf("seat %d read %d", seat, n)
+					}
+				}
+			})
 		}
 	}
-	read := 1
-	for p.fail(fmt.Sprint("results ", read)); p.lot.draws == 1; read++ {
-		p.fail(fmt.Sprint("other results ", read))
+}
+
+func TestFailuresInFlightTogetherEachCountAgainstTheirSeat(t *testing.T) {
+	p := newPhone()
+	var open []Seating
+	for n := range 6 {
+		q, _ := p.ask(button(n).content())
+		q.Kept = true
+		open = append(open, q)
 	}
-	if read < freeSettings || read > 15 {
-		t.Errorf("the seat read %d chats before its tie ended", read)
+	p.pass(time.Second)
+	for _, q := range open[:3] {
+		p.end(q, Unanswered)
+	}
+	p.wantOf(t, button(6).content(), 1, Retry)
+	for _, q := range open[3:] {
+		p.end(q, Unanswered)
+	}
+	p.wantOf(t, button(7).content(), 1, Retry)
+}
+
+func TestASeatThatFailsALaterTurnAttractsNoThreadByItsOpening(t *testing.T) {
+	p := newPhone()
+	c := newChat("Hi")
+	p.turn(t, c, 0, Free, "Hello! How can I help?")
+	p.turn(t, c.say("my knee"), 0, Later, "Which one?")
+	p.fail(c.say("the left"))
+	p.wantOf(t, oldThread(0).content(), 1, Free)
+	p.pass(2 * TieIdle)
+	p.verify()
+	p.wantOf(t, newChat("Hi").hear("Hello! How can I help?").say("my ear").content(), 2, Free)
+}
+
+// window is a request of an app that sends only the last answer and the new question.
+func window(system, answer, words string) *chat {
+	return (&chat{system: system, turns: []Turn{{User: []byte(system), Unprompted: true}}}).hear(answer).say(words)
+}
+
+func TestAWindowOfOneAnswerKeepsItsSeat(t *testing.T) {
+	const long = "Thank you for telling me that. Is there anything else that I should know?"
+	for name, answer := range map[string]string{"short": "Go on.", "repeated": long} {
+		t.Run(name, func(t *testing.T) {
+			p := newPhone()
+			p.turn(t, (&chat{system: "Be kind."}).say("I feel dizzy"), 0, Free, answer)
+			for n := range 5 {
+				p.turn(t, window("Be kind.", answer, fmt.Sprint("symptom ", n)), 0, Later, answer)
+			}
+			p.wantOf(t, window("Another patient.", answer, "my knee").content(), 1, Free)
+		})
+	}
+	t.Run("stopped again and again", func(t *testing.T) {
+		p := newPhone()
+		p.turn(t, (&chat{system: "Be kind."}).say("I feel dizzy"), 0, Free, "Part 0")
+		for n := range 9 {
+			q := p.wantOf(t, window("Be kind.", fmt.Sprint("Part ", n), fmt.Sprint("symptom ", n)).content(), 0, Later)
+			q.Kept = true
+			p.End(q, Abandoned, fmt.Sprint("Part ", n+1), p.now)
+		}
+	})
+	t.Run("but a short greeting of the app's joins no chat", func(t *testing.T) {
+		p := newPhone()
+		for seat := range uint32(3) {
+			p.turn(t, window("Be kind.", "Hello!", fmt.Sprint("question ", seat)), seat, Free, "Hello!")
+		}
+	})
+}
+
+func TestACutAnswerFreesNoRewordedTurn(t *testing.T) {
+	const whole = "Thank you for telling me that. Is there anything else that I should know?"
+	p := newPhone()
+	p.turn(t, newChat("a photo"), 0, Free, whole)
+	for n := range 3 {
+		q := p.wantOf(t, newChat("[left out]").hear(whole).say(fmt.Sprint("wording ", n)).content(), 0, Later)
+		p.End(q, Unanswered, "I would", p.now)
 	}
 }
 

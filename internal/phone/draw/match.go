@@ -91,10 +91,7 @@ func (s *State) history(c Content) history {
 	h.passed = marker.mark(c.earlier[h.newest].passedHash())
 	h.kept = marker.mark(c.earlier[h.newest].keptHash())
 	h.system = marker.mark(c.system)
-	h.answers = s.marks(c.earlier[h.newest].answers)
-	if c.earlier[h.newest].unprompted && slices.ContainsFunc(h.answers, func(m Mark) bool { return slices.Contains(s.Greetings, m) }) {
-		h.answers = nil
-	}
+	h.answers = s.answerMarks(c)
 	return h
 }
 
@@ -104,10 +101,10 @@ const maxGreetings = 16
 // noteGreeting remembers what the assistant says before any user in a new chat. No node has lately said that,
 // so it is the app's own, and a seat that gave it as an answer must not attract the chats that open with it.
 func (s *State) noteGreeting(c Content) {
-	if len(c.earlier) == 0 || !c.earlier[0].unprompted || len(c.earlier[0].answers) == 0 {
+	if len(c.earlier) == 0 || !c.earlier[0].unprompted {
 		return
 	}
-	greeting := s.mark(c.earlier[0].answers[0])
+	greeting := s.mark(c.earlier[0].answer)
 	s.Greetings = append(slices.DeleteFunc(s.Greetings, func(m Mark) bool { return m == greeting }), greeting)
 	s.Greetings = s.Greetings[max(0, len(s.Greetings)-maxGreetings):]
 }
@@ -143,7 +140,8 @@ func (h *history) compare(tie *Tie, clock time.Time) (like likeness, continues b
 		}
 	}
 	var paired, telling bool
-	answered := len(tie.Marks) > 0 && slices.Contains(h.answers, tie.Answer)
+	owed := len(tie.Questions) > 0 && slices.Contains(h.answers, tie.Asked)
+	answered := len(tie.Marks) > 0 && (owed || slices.Contains(h.answers, tie.Answer))
 	if answered {
 		clues[h.newest] = max(clues[h.newest], byWords)
 		telling = true
@@ -173,17 +171,18 @@ func (h *history) compare(tie *Tie, clock time.Time) (like likeness, continues b
 	if slices.Contains(tie.Marks, h.system) {
 		like.system = 1
 	}
-	wordsAlone := like.turns == 1 && clues[h.newest] == byWords && !answered
-	if wordsAlone && like.waiting == 0 && h.contradicts(tie) {
+	if like.turns == 1 && like.waiting == 0 && !answered && h.isStranger(tie, clues[h.newest], clock) {
 		return like, false
 	}
 	return like, paired && !tie.idle(clock) || clues[h.newest] != noClue && (paired || telling)
 }
 
-// contradicts reports whether a chat has gone on from the request's newest earlier turn with another answer in its history.
-// One whose last question has not been answered gets the benefit of the doubt, or failing it could win the servers a draw.
-func (h *history) contradicts(tie *Tie) bool {
-	return len(tie.Questions) == 0 && slices.Contains(tie.Marks, h.passed) && !slices.Contains(tie.Marks, h.kept)
+// isStranger reports whether a request that shares only an opening with a chat is another thread's: the chat has gone on
+// from there, and with another answer in its history or long ago. One whose second turn has had no answer gets
+// the benefit of the doubt, or failing that turn could win the servers a draw.
+func (h *history) isStranger(tie *Tie, opening clue, clock time.Time) bool {
+	contradicts := opening == byWords && !slices.Contains(tie.Marks, h.kept)
+	return slices.Contains(tie.Marks, h.passed) && tie.second() == nil && (contradicts || tie.idle(clock))
 }
 
 // continuedBy reports whether a question is a later turn of a tie's chat.

@@ -35,13 +35,14 @@ var openings = [...]int{0, 8, 64}
 
 // Each kind of hash starts with a byte of its own.
 const (
-	ofMessage byte = iota + 1 // a user's whole message, photos included
-	ofText                    // its words
-	ofPiece                   // some of its words
-	ofAnswer                  // an answer alone
-	ofSystem                  // the system messages with which a chat opened
-	ofPassed                  // a user's message from which its chat has gone on
-	ofKept                    // that message with its answer, as the app kept them
+	ofMessage  byte = iota + 1 // a user's whole message, photos included
+	ofText                     // its words
+	ofPiece                    // some of its words
+	ofAnswer                   // an answer alone
+	ofSystem                   // the system messages with which a chat opened
+	ofPassed                   // a user's message from which its chat has gone on
+	ofKept                     // that message with its answer, as the app kept them
+	ofPrompted                 // an answer with the system messages that it was given under
 )
 
 func hashOf(kind byte, text string) hash {
@@ -58,7 +59,8 @@ type earlierTurn struct {
 	whole, opening, open hash
 	message              hash   // the user's message alone
 	words                []hash // the same, as it may have been sent before the app edited it
-	answers              []hash // the answer alone, as it may have come before the app added to it
+	answer               hash   // the answer alone, however short
+	answers              []hash // the same if it is long, as it may have come before the app added to it
 	letters              int    // of the answer, up to its first opening that has any
 	replied              bool
 	telling              bool // no seat could have prompted the user's message: it is the first, or long
@@ -73,6 +75,7 @@ func lookUp(turn Turn, user hash, first bool) earlierTurn {
 		unprompted: turn.Unprompted,
 		letters:    len(letters(turn.Answer, openings[1])),
 	}
+	t.answer, _ = loneAnswerHash(turn.Answer)
 	// A piece is never compared with a piece, since all of an app's chats may share the lines of its template.
 	if text := strings.TrimSpace(turn.Text); text != "" {
 		t.words = append(t.words, hashOf(ofText, text), hashOf(ofPiece, text))
@@ -91,6 +94,10 @@ func lookUp(turn Turn, user hash, first bool) earlierTurn {
 // passedHash and keptHash cover a turn as it came back in the history of the next one.
 func (t earlierTurn) passedHash() hash { return hashOf(ofPassed, string(t.message[:])) }
 func (t earlierTurn) keptHash() hash   { return hashOf(ofKept, string(t.whole[:])) }
+
+func promptedHash(system, answer hash) hash {
+	return hashOf(ofPrompted, string(system[:])+string(answer[:]))
+}
 
 func messageHash(user hash) hash { return hashOf(ofMessage, string(user[:])) }
 

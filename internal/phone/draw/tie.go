@@ -25,10 +25,8 @@ const (
 
 	// A seat that fails some words keeps them, so it would read every new chat that opens with them, each with
 	// its own system message. The phone cannot tell those from retries whose system message holds the time.
-	// So once the seat has failed freeSettings of them, each further one waits: firstPause, and then twice as long each time.
-	freeSettings = 3
-	firstPause   = 30 * time.Second
-	maxSettings  = freeSettings + 12 // whose pause outlasts the tie
+	// So once the seat has failed maxSettings of them, it is sent no other: the tie must pay to move.
+	maxSettings = 3
 
 	firstTurnMarks = 2 + maxPieces + len(openings) + 1 + 3 // the last three are those of markOpening
 	// witnessLag is how far the phone's clock may run ahead of the witnesses' and still end ties.
@@ -51,7 +49,10 @@ type Tie struct {
 	Marks       []Mark // by which later turns are known, oldest first
 	// Last is the mark of the newest turn's user message, and Answer that of the newest answer alone. Either may be zero.
 	Last, Answer Mark
-	Questions    []Question
+	// Asked is the last Answer that came back in a request. It counts while a question is unanswered,
+	// since the app may drop an answer that the servers cut.
+	Asked     Mark
+	Questions []Question
 }
 
 // A Question is one that is in flight, or that ended without the app having its answer.
@@ -62,8 +63,9 @@ type Question struct {
 	Failed  bool // so Expiry counts from its first failure, and no retry moves it
 	Counted bool // toward the alarm, which counts a question once however often it is retried
 	Settled bool // it last ended as Settled
+	Second  bool // it goes on from its chat's opening, which other chats may share
 	// Setting marks the other messages of the request that last ended, at the time Ended, after the seat could have
-	// read it. Settings counts such failures in a row whose other messages differed.
+	// read it. Settings counts such failures in a row at this seat whose other messages differed.
 	Setting  Mark
 	Settings uint8
 	Ended    time.Time
@@ -87,21 +89,50 @@ func (s *State) overdue(tie *Tie, kind Kind, c Content, now time.Time) bool {
 	return tie.chatOver(now)
 }
 
-// pause returns how long a match must wait because its seat has failed the same words in too many other settings.
-func (s *State) pause(tie *Tie, kind Kind, c Content, now time.Time) time.Duration {
-	if kind != Retry {
-		return 0
+// replaced returns the unanswered question whose place a request takes, if any: the one with the same user messages,
+// or else another second turn of its chat. The request may be that question asked again, or another chat's that looks like it.
+func (s *State) replaced(tie *Tie, kind Kind, c Content) *Question {
+	if kind == Retry {
+		return tie.question(s.digest(c))
 	}
-	q := tie.question(s.digest(c))
-	if q.Settings < freeSettings || q.Setting == s.mark(c.setting) {
-		return 0
+	if kind != Later || !s.isSecond(tie, c) || tie.Answer != tie.Asked && slices.Contains(s.answerMarks(c), tie.Answer) {
+		return nil
 	}
-	return max(0, firstPause<<(q.Settings-freeSettings)-now.Sub(q.Ended))
+	return tie.second()
+}
+
+// isSecond reports whether a request goes on from the turn that its chat first went on from.
+func (s *State) isSecond(tie *Tie, c Content) bool {
+	return len(c.earlier) > 0 && slices.Contains(tie.Marks, s.mark(c.earlier[c.newest()].passedHash()))
+}
+
+// outstayed reports whether a match must not go to its seat, which has failed too many like it in other settings.
+func (s *State) outstayed(tie *Tie, kind Kind, c Content) bool {
+	q := s.replaced(tie, kind, c)
+	return q != nil && q.Settings >= maxSettings && q.Setting != s.mark(c.setting)
+}
+
+// leave pays to move a tie that has outstayed its seat. If it cannot, it returns how long to wait before trying again.
+func (s *State) leave(tie *Tie, failed *Question, lot Lot, now time.Time) time.Duration {
+	untilOverdraft := OverdraftAfter - now.Sub(failed.Ended)
+	mayPay := s.CanMove(0) || untilOverdraft <= 0 && s.Budget-Unit >= MinBudget
+	switch {
+	case mayPay && tie.Moves < MaxMoves && s.redraw(tie, lot):
+		return 0
+	case untilOverdraft > 0:
+		return untilOverdraft
+	default:
+		return max(failed.Expiry.Sub(now), witnessLag)
+	}
 }
 
 // seat records that a question is in flight under a tie.
 func (s *State) seat(tie *Tie, kind Kind, c Content, now time.Time) Seating {
 	continues := kind == Later || s.continuedBy(tie, c)
+	var before Question
+	if replaced := s.replaced(tie, kind, c); replaced != nil {
+		before = *replaced
+	}
 	if c.chat && !tie.Continued {
 		s.markOpening(tie, kind, c)
 	}
@@ -110,10 +141,16 @@ func (s *State) seat(tie *Tie, kind Kind, c Content, now time.Time) Seating {
 		// break off its answer to an opening that all chats share, or never end it, and so keep them all.
 		tie.Questions = nil
 		tie.Continued = true
+		if slices.Contains(s.answerMarks(c), tie.Answer) {
+			tie.Asked = tie.Answer
+		}
 	}
-	q := Seating{Pick: tie.Pick, Kind: kind, Tie: tie.ID, Continues: continues, content: c, began: now, moves: tie.Moves}
+	q := Seating{Pick: tie.Pick, Kind: kind, Tie: tie.ID, Continues: continues, content: c, moves: tie.Moves}
 	tie = s.remember(q, now)
-	tie.question(s.digest(c)).Started = now
+	question := tie.question(s.digest(c))
+	question.Started = now
+	question.Second = s.isSecond(tie, c)
+	question.Setting, question.Settings, question.Ended = before.Setting, before.Settings, before.Ended
 	tie.Used = s.latest(now)
 	if c.chat {
 		// The next turn must find this one even if its stream is still open, or its process has died.
@@ -244,7 +281,7 @@ func (t *Tie) chatOver(now time.Time) bool {
 
 func (t *Tie) forgetChat() {
 	t.Marks = nil
-	t.Last, t.Answer = Mark{}, Mark{}
+	t.Last, t.Answer, t.Asked = Mark{}, Mark{}, Mark{}
 }
 
 // unanswered counts the questions that have had neither an answer nor a verdict.
@@ -263,6 +300,14 @@ func (t *Tie) question(d Digest) *Question {
 		if t.Questions[i].Digest == d {
 			return &t.Questions[i]
 		}
+	}
+	return nil
+}
+
+// second returns the chat's second turn if that has had no answer.
+func (t *Tie) second() *Question {
+	if i := slices.IndexFunc(t.Questions, func(q Question) bool { return q.Second }); i >= 0 {
+		return &t.Questions[i]
 	}
 	return nil
 }
@@ -295,9 +340,9 @@ func (t *Tie) mark(at int, marks ...Mark) {
 	}
 }
 
-// follow notes what a verified manifest says of the tie's seat.
-func (t *Tie) follow(lot Lot, now time.Time) {
-	pick, allowed := lot.Follow(t.Pick)
+// follow notes what a verified manifest says of a tie's seat.
+func (s *State) follow(t *Tie, lot Lot, now time.Time) {
+	pick, allowed := s.Excess.follow(t.Pick, lot, now)
 	switch {
 	case allowed:
 		t.Pick = pick

@@ -105,8 +105,11 @@ func TestAQuestionFollowsOnlyForward(t *testing.T) {
 		p.Approve(m)
 	})
 	v := p.accept()
-	if !v.Follows(first, first) || !v.Follows(first, second) || v.Follows(second, first) || v.Follows(first, stranger) || v.Follows(stranger, second) {
+	if !v.Follows(first, first) || !v.Follows(first, second) || v.Follows(second, first) || v.Follows(first, stranger) {
 		t.Fatal("wrong order")
+	}
+	if !v.Follows(stranger, second) || v.Follows(stranger, attest.Measurement{4}) {
+		t.Fatal("a question may leave a dropped release for an approved one, and no other")
 	}
 }
 

@@ -51,15 +51,17 @@ func (d *Drawable) Seat(seat attest.Seat) (manifest.State, attest.Measurement) {
 }
 
 // Follows reports whether a question that was drawn for release from may stay
-// with its seat, for free, now that the seat runs release to.
+// with its seat, for free, now that the seat runs release to. A release that
+// the app team has dropped counts as earlier than all that it approves.
 func (d *Drawable) Follows(from, to attest.Measurement) bool {
-	return from == to || d.manifest.Approval.Later(from, to)
+	approval := d.manifest.Approval
+	return from == to || approval.Later(from, to) || !approval.Lists(from) && approval.Lists(to)
 }
 
 // Returning reports whether a seat is out for a rollout, and may come back with a release that
 // a question drawn for release from could follow.
 func (d *Drawable) Returning(seat attest.Seat, from attest.Measurement) bool {
-	later := func(to attest.Measurement) bool { return d.manifest.Approval.Later(from, to) }
+	later := func(to attest.Measurement) bool { return to != from && d.Follows(from, to) }
 	state, _ := d.Seat(seat)
 	return state == manifest.Out && d.manifest.Restarting(seat) && slices.ContainsFunc(d.manifest.Releases, later)
 }

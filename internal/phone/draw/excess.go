@@ -1,0 +1,79 @@
+package draw
+
+import "time"
+
+// The operator writes the manifest, and with it can raise a victim's odds in two ways: by leaving honest seats out,
+// and by giving a drawn seat a release that few others run. Outages and rollouts look the same, so neither
+// can be refused outright. A device goes along with both until its Excess is full.
+
+const (
+	// Share is the unit of Excess: the odds of one draw from the whole roster.
+	Share = 1024
+	// MaxExcess is the most that a device takes on.
+	MaxExcess = 32 * Share
+	// earning is what each new chat may add to its odds for nothing. So a fleet with 80% of its roster live costs none:
+	// a rollout that halts may leave no more.
+	earning = Share / 4
+	// followCost is the price of following a seat to a release that under half of the live seats run.
+	// Such payments stop at half of MaxExcess, so that no rollout leaves a device without room for an outage.
+	followCost = 4 * Share
+	// coverPerShare is how long a payment covers others. A busy device would else be full within seconds of a zone's loss.
+	coverPerShare = 5 * time.Minute
+)
+
+// An Excess sums how far manifests have raised a device's odds of meeting any one seat.
+type Excess struct {
+	Sum uint32 // in 1/Share
+	// Draws and Follows are the times until which the last payment of each kind covers others of that kind.
+	Draws, Follows time.Time
+}
+
+// A Toll is what a new chat adds to the Excess by the manifest that it was drawn from.
+type Toll struct {
+	Cost int32 // in 1/Share, and below zero if the chat earns more than it costs
+	// Stale says that the manifest may no longer be the one that other devices see, so no payment covers it.
+	Stale bool
+}
+
+func tollOf(lot Lot) Toll {
+	live := lot.Live()
+	return Toll{Cost: int32(int64(lot.Roster()-live)*Share/int64(live)) - earning, Stale: lot.Stale()}
+}
+
+// MayFollow reports whether a chat may follow its seat to a release that is Scarce.
+func (e *Excess) MayFollow(now time.Time) bool {
+	return covers(e.Follows, now) || e.Sum+followCost <= MaxExcess/2
+}
+
+func (e *Excess) mayDraw(lot Lot, now time.Time) bool {
+	t := tollOf(lot)
+	return t.Cost <= 0 || !t.Stale && covers(e.Draws, now) || e.Sum+uint32(t.Cost) <= MaxExcess
+}
+
+func (e *Excess) pay(t Toll, now time.Time) {
+	switch {
+	case t.Cost <= 0:
+		e.Sum -= min(e.Sum, uint32(-t.Cost))
+	case t.Stale || !covers(e.Draws, now):
+		e.Sum += uint32(t.Cost)
+		e.Draws = now.Add(coverOf(t.Cost))
+	}
+}
+
+// follow returns what Lot.Follow does, and pays if the seat's new release is scarce.
+func (e *Excess) follow(p Pick, lot Lot, now time.Time) (Pick, bool) {
+	next, allowed := lot.Follow(p)
+	if allowed && next.Release != p.Release && !covers(e.Follows, now) && lot.Scarce(next.Release) {
+		e.Sum += followCost
+		e.Follows = now.Add(coverOf(followCost))
+	}
+	return next, allowed
+}
+
+func coverOf(cost int32) time.Duration { return coverPerShare * time.Duration(cost) / Share }
+
+// covers reports whether a cover that ends at until still holds. More than the longest is left only if the clock has gone back.
+func covers(until, now time.Time) bool {
+	left := until.Sub(now)
+	return 0 < left && left <= coverOf(followCost)
+}
