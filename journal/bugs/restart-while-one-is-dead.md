@@ -9,7 +9,7 @@
 - A run has one heir. With two, the next run could vote by one, and a later run on an old disk by the other, which would know nothing of the run between.
 - The heir's knowledge is in memory, so no old disk can bring it back.
 - A clean-stop record on the replica's own disk would prove nothing: a snapshot of a stopped machine has it too.
-- The flag is a header field, which earlier releases ignore. With such a peer the stop should take about two seconds, and the start needs both peers as before.
+- The flag is a header field, which earlier releases ignore. With a peer of `04e153e` the stop took 2.5 s, and the start needs both peers as before.
 
 **No fix is possible for a crash.** Call the dead replica A, the crashed one B and the survivor C. B and C see the same in these two histories:
 
