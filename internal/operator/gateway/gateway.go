@@ -172,7 +172,7 @@ func (g *gateway) fitness(reach hop.Reach) hop.Fitness {
 		return hop.Unfit
 	case g.ledger.Stalled():
 		return hop.Stalled
-	case g.keys.mirror.Age() > behindAfter || reach&hop.FewNodes != 0:
+	case g.keys.mirror.Age() > behindAfter || reach&hop.FewNodes != 0 || !g.ledger.Covers(g.keys.current().manifest):
 		return hop.Behind
 	}
 	return hop.Fit

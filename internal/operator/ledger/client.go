@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -181,6 +182,21 @@ func (c *Client) Reachable() bool {
 		}
 	}
 	return false
+}
+
+// Covers reports whether any token of m's open epochs could be spent now: the client has their keys, and each of their shards has two replicas that vote.
+func (c *Client) Covers(m *manifest.Manifest) bool {
+	shards, keys := c.known.Load().shards, c.keys.keys()
+	for _, e := range m.Ledger {
+		if e.Kind != manifest.Tokens {
+			continue
+		}
+		_, err := keys.of(e)
+		if err != nil || slices.ContainsFunc(e.Shards, func(id uint16) bool { return shards[id] == nil || !shards[id].quorum.Load() }) {
+			return false
+		}
+	}
+	return true
 }
 
 // Spend spends the token whose signed content has the given hash. It returns nil

@@ -446,3 +446,16 @@ func TestAClientLearnsOfAShardWithoutARestart(t *testing.T) {
 	r.refuses(r.gateway, added, ledger.ErrNotTried, newToken())
 	r.spend(first, 1)
 }
+
+func TestAClientThatLacksOneShardOrKeyDoesNotCoverTheEpochs(t *testing.T) {
+	r := start(t, 2)
+	both, otherKey := listing(epoch(3, 0, 1)), listing(first)
+	otherKey.Ledger[0].DigestKey = 9
+	r.eventually("covered both shards", func() bool { return r.gateway.Covers(both) })
+	if r.gateway.Covers(listing(epoch(3, 0, 7))) || r.gateway.Covers(otherKey) {
+		t.Error("it covers an epoch whose shard or key its config lacks")
+	}
+	r.Shards[1][0].Stop()
+	r.Shards[1][1].Stop()
+	r.eventually("covered only the other shard", func() bool { return !r.gateway.Covers(both) && r.gateway.Covers(listing(first)) })
+}
