@@ -8,6 +8,8 @@
 
 **Fix.** It must serve for 9 s like any other, and goes back if it does not, unless its old release failed there too. It still counts neither for nor against the release.
 
+**A fault of the first version.** A node that was killed every 4 s on any release was given the new one while it was up between two exits, and so went back, which failed `sick-machines.json`. Its old release now counts as failing then too (`TestASeatWhoseNodeEndsOnAnyReleaseDoesNotGoBack`).
+
 **Test.** `plan.TestAnAbsentSeatGoesBackIfTheReleaseEndsSoonAfterEachStart`. The simulation plays such machines too.
 
 **Cost.** A rollout may end 9 s later.

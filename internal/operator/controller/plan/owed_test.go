@@ -121,3 +121,19 @@ func TestMaintenanceSaysNothingOfAProvenRelease(t *testing.T) {
 		}
 	}
 }
+
+func TestASeatWhoseNodeEndsOnAnyReleaseDoesNotGoBack(t *testing.T) {
+	t.Parallel()
+	w := newSlowWorld(t, 10)
+	m := &w.machines[2]
+	w.down, m.frailty = time.Second, releaseA
+	w.until("it is up between two exits", func() bool { return m.crashes > 2 && w.fleet.Well(w.fleet.Seats[2], w.picture.Seat(2)) })
+	w.rollout(api.Rollout{Release: releaseB})
+	w.until("it has the release", func() bool { return m.running == releaseB })
+	m.frailty = releaseB
+	w.run(40 * time.Second)
+	m.frailty = attest.Measurement{}
+	w.await(api.Done)
+	w.run(2 * time.Minute)
+	w.wantAllOn(releaseB)
+}

@@ -30,7 +30,7 @@ const (
 // restart gives a seat the new release. The seat is out, or sick and held in the manifest by the floor.
 func (p *step) restart(i int, excused bool) {
 	s, h := &p.Seats[i], p.health(i)
-	s.Broken = h.Heard && !h.Ready && (h.Crashes > 1 || h.For >= p.Limits.Restart)
+	s.Broken = h.Heard && (h.Crashes > 1 && (!h.Ready || h.Steady < p.Prove) || !h.Ready && h.For >= p.Limits.Restart)
 	s.Release, s.Move, s.Excused, s.Strikes, s.Since, s.Able = p.Rollout.Target, restarting, excused, 0, p.Clock, 0
 }
 
