@@ -42,6 +42,6 @@ With `--platform-per-seat` and 300 seats, a seat took 10.3 MiB for its platform,
 
 ## Wrong guesses
 
-- The first draft gave the good rollout 130 s, and it took 197. With no fault at all it takes 172: the budget drains eight seats of 30 at a time, for 28 s each. The workload now gives it 210.
+- The first draft gave the good rollout 130 s, and it took 197. With no fault at all it takes 172: the budget drains eight seats of 30 at a time, for 28 s each. The workload then gave it 210. It has its 130 s again, which the present planner meets.
 - A hung machine hung again after its reboot. A platform starts from its stored orders, so it launched the bad release for a moment, and the rig's timer did not notice that the seat had left it.
   A release that hangs a machine before its platform's first heartbeat could still do so at every boot.
