@@ -50,12 +50,15 @@ func restoreCommand(ctx context.Context, args []string) error {
 	if err := config.Load(*file, &cfg); err != nil {
 		return err
 	}
-	size, err := controller.Restore(ctx, cfg, *from, serve.NewEnv(cfg.Name))
+	restored, err := controller.Restore(ctx, cfg, *from, serve.NewEnv(cfg.Name))
 	if err != nil {
 		return err
 	}
-	fmt.Printf("Restored %d entries, which every witness accepts. Start %s, and the other replicas on empty folders.\n", size, cfg.Name)
+	fmt.Printf("Restored %d entries, which every witness accepts. Start %s, and the other replicas on empty folders.\n", restored.Entries, cfg.Name)
 	fmt.Println(`Seats that were out are held out: "blindlot status" lists them, and "blindlot seat in" returns them.`)
 	fmt.Println(`Retire again any that it does not list as retired and should: the log's first two releases did not record those.`)
+	for _, release := range restored.Missing {
+		fmt.Printf("The archive lacks the binary of release %s. No platform can fetch it until you publish that release again.\n", release)
+	}
 	return nil
 }

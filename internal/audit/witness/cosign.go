@@ -2,6 +2,7 @@ package witness
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -16,6 +17,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/parcel"
 )
 
 const (
@@ -52,18 +54,35 @@ func parseRequest(body []byte) (r request, err error) {
 	return r, err
 }
 
-func (w *witness) serveAddCheckpoint(rw http.ResponseWriter, r *http.Request) {
-	status, reply := http.StatusBadRequest, "the request is too large or was cut short\n"
-	if body, err := io.ReadAll(http.MaxBytesReader(rw, r.Body, maxRequestSize)); err == nil {
-		status, reply = w.addCheckpoint(r.Context(), body)
-	}
-	w.requests.WithLabelValues(strconv.Itoa(status)).Inc()
+// An answer is the reply to a request of the log's.
+type answer struct {
+	status int
+	text   string
+	wants  string // a bundle that the witness lacks, with status 200
+}
+
+func (a answer) write(rw http.ResponseWriter) {
+	rw.Header().Set(parcel.WantsHeader, cmp.Or(a.wants, parcel.WantsNone))
 	rw.Header().Set("Content-Type", "text/plain; charset=utf-8")
-	if status == http.StatusConflict {
+	if a.status == http.StatusConflict {
 		rw.Header().Set("Content-Type", "text/x.tlog.size")
 	}
-	rw.WriteHeader(status)
-	_, _ = io.WriteString(rw, reply)
+	rw.WriteHeader(a.status)
+	_, _ = io.WriteString(rw, a.text)
+}
+
+func (w *witness) serveAddCheckpoint(rw http.ResponseWriter, r *http.Request) {
+	a := answer{status: http.StatusBadRequest, text: "the request is too large or was cut short\n"}
+	body, err := io.ReadAll(http.MaxBytesReader(rw, r.Body, maxRequestSize))
+	if err == nil {
+		a.status, a.text = w.addCheckpoint(r.Context(), body)
+	}
+	if a.status == http.StatusOK {
+		cosigned, _ := parseRequest(body) // it has been parsed before
+		a.wants = w.wants(cosigned.note.Size, cosigned.note.Tree)
+	}
+	w.requests.WithLabelValues(strconv.Itoa(a.status)).Inc()
+	a.write(rw)
 }
 
 // signedHead returns h with only the log's signatures. There must be one, and all must be good.
@@ -80,22 +99,30 @@ func (w *witness) signedHead(h head) (head, bool) {
 	return head{h.Tree, h.origin, kept}, err == nil
 }
 
-func (w *witness) addCheckpoint(ctx context.Context, body []byte) (status int, reply string) {
+// admit makes the checks of a request that need no state.
+func (w *witness) admit(body []byte) (r request, next head, a answer) {
 	r, err := parseRequest(body)
 	if err != nil {
-		return http.StatusBadRequest, err.Error() + "\n"
+		return r, next, answer{status: http.StatusBadRequest, text: err.Error() + "\n"}
 	}
 	if r.note.Origin != w.cfg.Origin {
-		return http.StatusNotFound, "unknown log\n"
+		return r, next, answer{status: http.StatusNotFound, text: "unknown log\n"}
 	}
 	next, ok := w.signedHead(head{r.note.Tree, r.note.Origin, r.signed})
 	if !ok {
-		return http.StatusForbidden, "the checkpoint has no signature by a known key of the log, or a bad one\n"
+		return r, next, answer{status: http.StatusForbidden, text: "the checkpoint has no signature by a known key of the log, or a bad one\n"}
 	}
 	if r.oldSize > next.Size {
-		return http.StatusBadRequest, "the old size is larger than the checkpoint\n"
+		return r, next, answer{status: http.StatusBadRequest, text: "the old size is larger than the checkpoint\n"}
 	}
+	return r, next, answer{status: http.StatusOK}
+}
 
+func (w *witness) addCheckpoint(ctx context.Context, body []byte) (status int, reply string) {
+	r, next, a := w.admit(body)
+	if a.status != http.StatusOK {
+		return a.status, a.text
+	}
 	if err := w.cosigning.lock(ctx); err != nil {
 		return http.StatusServiceUnavailable, "the request was given up\n"
 	}
@@ -105,7 +132,7 @@ func (w *witness) addCheckpoint(ctx context.Context, body []byte) (status int, r
 	}
 	// The commit point. If it fails, next stays the head, which is safe wherever it
 	// has been stored, and the next request stores it again.
-	err = w.remember(ctx, next)
+	err := w.remember(ctx, next)
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -121,10 +148,8 @@ func (w *witness) addCheckpoint(ctx context.Context, body []byte) (status int, r
 	return http.StatusOK, string(line)
 }
 
-// advance takes in the request's proof, and returns status 200 once next extends every head.
-func (w *witness) advance(r request, next head) (status int, reply string) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
+// check returns status 200 if the request proves next to extend the first head. The caller holds w.mu.
+func (w *witness) check(r request, next head) (status int, reply string) {
 	if err := w.ready(); err != nil {
 		return http.StatusServiceUnavailable, err.Error() + "\n"
 	}
@@ -139,6 +164,16 @@ func (w *witness) advance(r request, next head) (status int, reply string) {
 	case !next.Extends(old.Tree, r.proof):
 		w.env.Log.Warn("a consistency proof failed", "accepted", string(old.note), "offered", string(next.note))
 		return http.StatusUnprocessableEntity, "the consistency proof does not verify\n"
+	}
+	return http.StatusOK, ""
+}
+
+// advance takes in the request's proof, and returns status 200 once next extends every head.
+func (w *witness) advance(r request, next head) (status int, reply string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if status, reply := w.check(r, next); status != http.StatusOK {
+		return status, reply
 	}
 	// After a start there may be several heads. The protocol carries one proof, so
 	// the log is asked for them one at a time, as if each were the last cosigned.

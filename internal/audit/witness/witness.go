@@ -1,7 +1,8 @@
 // Package witness cosigns a log's checkpoints, as long as each extends the last
 // (C2SP tlog-witness, with Ed25519 cosignatures from C2SP tlog-cosignature).
 //
-// It sees only checkpoints, which are public. It cosigns a checkpoint only once that is
+// It sees only checkpoints and entries, which are public, and keeps the newest entries for a log
+// that loses them. It cosigns a checkpoint only once that is
 // on its own disk and on most of its peers'. It cannot tell whether its disk is old, so at
 // every start it first hears from most of the other witnesses, stores what they say, and
 // cosigns nothing that the log has not proven to extend it all.
@@ -38,6 +39,7 @@ type witness struct {
 	cfg     Config
 	env     serve.Env
 	disk    disk
+	shelf   *shelf
 	client  *http.Client
 	peers   []Peer // without this witness
 	quorums quorums
@@ -144,7 +146,7 @@ func open(cfg Config, env serve.Env) (*witness, error) {
 
 func newWitness(cfg Config, env serve.Env, seed [32]byte, d disk, client *http.Client) *witness {
 	w := &witness{
-		cfg: cfg, env: env, disk: d, client: client, run: rand.Text(), cosigning: newTurn(), writing: newTurn(),
+		cfg: cfg, env: env, disk: d, shelf: newShelf(cfg), client: client, run: rand.Text(), cosigning: newTurn(), writing: newTurn(),
 		signer: checkpoint.NewWitnessSigner(cfg.Name, seed), reporter: sign.NewSigner[reportKind](seed),
 		depositor: sign.NewSigner[depositKind](seed), receipter: sign.NewSigner[receiptKind](seed),
 		requests: prometheus.NewCounterVec(prometheus.CounterOpts{
@@ -201,6 +203,8 @@ func (w *witness) gauge(holds func() bool) func() float64 {
 func (w *witness) handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST /add-checkpoint", w.serveAddCheckpoint)
+	mux.HandleFunc("POST /add-parcel", w.serveAddParcel)
+	mux.HandleFunc("GET /parcel/{index}", w.serveParcel)
 	mux.HandleFunc("POST /deposit", w.serveDeposit)
 	mux.HandleFunc("GET /latest", w.serveLatest)
 	mux.HandleFunc(fmt.Sprintf("GET /%x/checkpoint", sha256.Sum256([]byte(w.cfg.Origin))), w.serveCosigned)

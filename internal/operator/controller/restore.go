@@ -12,34 +12,57 @@ import (
 	"larchmere.example/blindlot/internal/operator/controller/plan"
 	"larchmere.example/blindlot/internal/operator/log"
 	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 )
 
-// Restore fills one replica's empty data folder from the archive in dir, and returns the log's size.
-func Restore(ctx context.Context, cfg Config, dir string, env serve.Env) (uint64, error) {
+// Restored describes a restored log.
+type Restored struct {
+	Entries uint64
+	// Missing lists the releases, not revoked, whose binaries the archive lacks.
+	Missing []attest.Measurement
+}
+
+// Restore fills one replica's empty data folder from the archive in dir, and from the witnesses.
+func Restore(ctx context.Context, cfg Config, dir string, env serve.Env) (r Restored, err error) {
 	archive, err := log.OpenArchive(dir)
 	if err != nil {
-		return 0, err
+		return r, err
 	}
 	from, to := newBinaries(filepath.Join(dir, "binaries")), newBinaries(binariesDir(cfg))
 	for _, d := range from.digests() {
 		f, err := os.Open(from.path(d))
 		if err != nil {
-			return 0, err
+			return r, err
 		}
 		err = errors.Join(to.store(d, api.Checked(f, d)), f.Close())
 		if err != nil {
-			return 0, fmt.Errorf("%s: %w", f.Name(), err)
+			return r, fmt.Errorf("%s: %w", f.Name(), err)
 		}
 	}
-	return archive.Size(), log.Restore(ctx, cfg.Config, env, archive, &rebuilder{})
+	rebuilt := newRebuilder()
+	if r.Entries, err = log.Restore(ctx, cfg.Config, env, archive, rebuilt); err != nil {
+		return r, err
+	}
+	for _, release := range rebuilt.history.Recover().Releases {
+		if !release.Revoked && !to.holds(rebuilt.binaries[release.Measurement]) {
+			r.Missing = append(r.Missing, release.Measurement)
+		}
+	}
+	return r, nil
 }
 
 // A rebuilder recovers the controller's state from public entries.
 type rebuilder struct {
-	history plan.History
-	last    []byte
+	history  plan.History
+	binaries map[attest.Measurement]api.Digest
+	last     []byte
 }
+
+func newRebuilder() *rebuilder { return &rebuilder{binaries: map[attest.Measurement]api.Digest{}} }
+
+// Rebuilder implements log.App.
+func (app) Rebuilder() log.Rebuilder { return newRebuilder() }
 
 // Visit implements log.Rebuilder.
 func (r *rebuilder) Visit(index uint64, data []byte) {
@@ -47,6 +70,7 @@ func (r *rebuilder) Visit(index uint64, data []byte) {
 	switch entry := entry.(type) {
 	case *manifest.Release:
 		r.history.Release(plan.Release{Measurement: entry.Measurement(), Index: index, Commit: entry.Commit})
+		r.binaries[entry.Measurement()] = api.Digest(entry.Binary)
 	case *manifest.Manifest:
 		r.history.Manifest(entry)
 	}
@@ -56,7 +80,7 @@ func (r *rebuilder) Visit(index uint64, data []byte) {
 // State implements log.Rebuilder.
 func (r *rebuilder) State() ([]byte, error) {
 	if _, err := manifest.Parse(r.last); err != nil {
-		return nil, fmt.Errorf("the archive does not end in a manifest: %w", err)
+		return nil, fmt.Errorf("the log does not end in a manifest: %w", err)
 	}
 	return json.Marshal(stored{storedVersion, r.history.Recover()})
 }

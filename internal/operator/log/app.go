@@ -17,6 +17,10 @@ type App interface {
 	// ends with the leadership. Calls never overlap. If Lead returns while the
 	// replica still leads, it is called again.
 	Lead(ctx context.Context, t Term)
+
+	// Rebuilder returns a new Rebuilder. It is used, between calls of Lead, if the
+	// replicas have lost entries, and with them the state that came with those.
+	Rebuilder() Rebuilder
 }
 
 // A Term is one call of Lead's view of the log. It is safe for concurrent use.

@@ -152,22 +152,34 @@ func (a *Archive) headWith(ctx context.Context, store *merkle.Store, news News, 
 // extend grows a tree to size from the bundles that read gives, and passes each new entry to visit.
 func extend(store *merkle.Store, tree merkle.Tree, size uint64, read func(tlog.Tile) ([]byte, error), visit func(uint64, []byte)) (merkle.Tree, error) {
 	for from := uint64(tree.Size()); from < size; from = uint64(tree.Size()) {
-		t := tiles.At(tiles.Entries, from, size)
-		bundle, err := read(t)
+		entries, err := readEntries(read, from, size)
 		if err != nil {
 			return tree, err
 		}
-		entries, err := tiles.ParseBundle(t, bundle)
-		if err != nil {
-			return tree, err
-		}
-		entries = entries[from%tiles.Width:]
-		for i, e := range entries {
-			visit(from+uint64(i), e)
-		}
+		visitAll(visit, from, entries)
 		if tree, err = store.Append(tree, entries); err != nil {
 			return tree, err
 		}
 	}
 	return tree, nil
+}
+
+// readEntries returns the entries from one index to the end of its bundle, in a log of that size.
+func readEntries(read func(tlog.Tile) ([]byte, error), from, size uint64) ([][]byte, error) {
+	t := tiles.At(tiles.Entries, from, size)
+	bundle, err := read(t)
+	if err != nil {
+		return nil, err
+	}
+	entries, err := tiles.ParseBundle(t, bundle)
+	if err != nil {
+		return nil, err
+	}
+	return entries[from%tiles.Width:], nil
+}
+
+func visitAll(visit func(uint64, []byte), from uint64, entries [][]byte) {
+	for i, e := range entries {
+		visit(from+uint64(i), e)
+	}
 }

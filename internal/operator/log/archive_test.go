@@ -37,7 +37,8 @@ func (c *cluster) news(replica int) News {
 func (c *cluster) restore(replica int, dir string) error {
 	a, err := OpenArchive(dir)
 	ok(c.t, err)
-	return Restore(c.t.Context(), c.configs[replica], serve.NewEnv("restore"), a, new(counter))
+	_, err = Restore(c.t.Context(), c.configs[replica], serve.NewEnv("restore"), a, new(counter))
+	return err
 }
 
 func TestALogWhoseDisksAreAllLostIsRestored(t *testing.T) {

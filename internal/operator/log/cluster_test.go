@@ -86,6 +86,10 @@ func (w *mockWitness) set(fault http.HandlerFunc) { w.mu.Lock(); w.fault = fault
 func (w *mockWitness) size() int64                { w.mu.Lock(); defer w.mu.Unlock(); return w.tree.N }
 
 func (w *mockWitness) ServeHTTP(rw http.ResponseWriter, r *http.Request) {
+	if r.URL.Path != "/add-checkpoint" {
+		http.NotFound(rw, r)
+		return
+	}
 	body, _ := io.ReadAll(r.Body)
 	w.mu.Lock()
 	if fault := w.fault; fault != nil {
@@ -204,6 +208,8 @@ type member struct {
 	*cluster
 	index int
 }
+
+func (member) Rebuilder() Rebuilder { return new(counter) }
 
 func (m member) Lead(ctx context.Context, t Term) {
 	m.mu.Lock()

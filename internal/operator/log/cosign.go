@@ -67,9 +67,8 @@ func (l *leadership) cosign(ctx context.Context) {
 		}
 		again, stragglers = time.After(l.cfg.Recosign.Or(defaultRecosign)), nil
 	}
-	witnessed := sync.OnceFunc(func() { close(l.witnessed) })
 	publish := func() {
-		witnessed()
+		l.markWitnessed()
 		// Only a leader on its way out fails to commit, and the next one
 		// cosigns anew.
 		_ = l.commit(ctx, l.term, checkpointCommand(r.note()))

@@ -17,8 +17,9 @@ type leadership struct {
 	notary *notary
 	term   uint64
 
-	witnessed chan struct{} // closed once a quorum has cosigned in this term
-	required  atomic.Pointer[func(Signing) error]
+	witnessed     chan struct{} // closed once a quorum has cosigned in this term
+	markWitnessed func()
+	required      atomic.Pointer[func(Signing) error]
 }
 
 func (r *replica) leadWhenElected(ctx context.Context, app App, n *notary) {
@@ -28,14 +29,10 @@ func (r *replica) leadWhenElected(ctx context.Context, app App, n *notary) {
 			return
 		}
 		l := &leadership{replica: r, notary: n, term: v.Term, witnessed: make(chan struct{})}
+		l.markWitnessed = sync.OnceFunc(func() { close(l.witnessed) })
 		leading, cancel := context.WithCancel(ctx)
 		var wg sync.WaitGroup
-		wg.Go(func() {
-			if l.settle(leading) {
-				wg.Go(func() { l.cosign(leading) })
-				l.host(leading, app)
-			}
-		})
+		wg.Go(func() { l.lead(leading, app) })
 		wg.Go(func() {
 			l.watch(leading)
 			cancel()
@@ -45,6 +42,25 @@ func (r *replica) leadWhenElected(ctx context.Context, app App, n *notary) {
 		wg.Wait()
 		// While the loop hangs, the view still says that this replica leads.
 		_ = r.call(ctx, func() error { return nil })
+	}
+}
+
+// lead hosts the App and keeps the log cosigned. It interrupts both to reclaim entries that the replicas have lost.
+func (l *leadership) lead(ctx context.Context, app App) {
+	for every := reclaimEvery; l.settle(ctx); every = reclaimRetry {
+		hosting, stop := context.WithCancel(ctx)
+		var wg sync.WaitGroup
+		wg.Go(func() { l.cosign(hosting) })
+		wg.Go(func() { l.host(hosting, app) })
+		lost, found := l.awaitLoss(ctx, every)
+		stop()
+		wg.Wait()
+		if !found {
+			return
+		}
+		if err := l.reclaim(ctx, lost, app.Rebuilder()); err != nil && ctx.Err() == nil {
+			l.env.Log.Error("cannot reclaim the entries that the witnesses keep", "error", err)
+		}
 	}
 }
 
@@ -120,7 +136,8 @@ func (t *term) Append(ctx context.Context, entries [][]byte, state []byte) error
 
 func (t *term) append(command []byte, grows bool) error {
 	// If two disks were lost together, the witnesses may know entries that
-	// this tree lacks. They then refuse it, and it never grows into a fork.
+	// this tree lacks. They then refuse it, and it never grows into a fork
+	// while those entries are being reclaimed.
 	if grows && t.Size() > 0 {
 		select {
 		case <-t.witnessed:

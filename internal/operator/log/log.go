@@ -4,7 +4,8 @@
 // leader signs a checkpoint only over entries that a majority holds on disk. A
 // checkpoint is published once a quorum of witnesses has cosigned it, through
 // Raft too, so a replica that serves one has its tiles. An acknowledged entry
-// survives any crashes, and one old, empty or corrupt disk at a time.
+// survives any crashes. If the disks that held it are lost, it is reclaimed
+// from the witnesses, who were given it before they cosigned.
 //
 // It follows c2sp.org/tlog-checkpoint, tlog-tiles and tlog-cosignature, and is
 // a client of c2sp.org/tlog-witness.

@@ -63,7 +63,7 @@ func newNotary(cfg Config, env serve.Env) (*notary, error) {
 		throttled := *n.client
 		throttled.Transport = newThrottle(n.client.Transport, w.RequestsPerDay)
 		n.witnesses = append(n.witnesses, &witness{
-			index: i, url: strings.TrimSuffix(w.URL, "/") + "/add-checkpoint", key: key,
+			index: i, url: strings.TrimSuffix(w.URL, "/"), key: key, limited: w.RequestsPerDay > 0,
 			client: &throttled, log: env.Log.With("witness", key.Name()),
 			status: WitnessStatus{Name: key.Name()},
 		})

@@ -50,6 +50,7 @@ type replica struct {
 	view      atomic.Pointer[view]
 	repairs   atomic.Int64
 	handovers atomic.Int64
+	reclaimed atomic.Int64
 	damaged   atomic.Int64 // tiles that the last scrub could not repair
 }
 

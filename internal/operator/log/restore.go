@@ -27,14 +27,14 @@ type Rebuilder interface {
 	State() ([]byte, error)
 }
 
-// Restore makes the empty data folder of one replica hold the archived log, in a new era. The other replicas then
-// copy it, whatever their folders held. Every witness must first cosign the archive, since a log that
-// went on from less than one of them has seen would be a fork.
-func Restore(ctx context.Context, cfg Config, env serve.Env, a *Archive, app Rebuilder) error {
+// Restore makes the empty data folder of one replica hold the archived log, and any later entries that the witnesses
+// keep, in a new era. It returns their number. The other replicas then copy it, whatever their folders held. Every
+// witness must first cosign the result, since a log that went on from less than one of them has seen would be a fork.
+func Restore(ctx context.Context, cfg Config, env serve.Env, a *Archive, app Rebuilder) (size uint64, err error) {
 	if a.Size() == 0 {
-		return fmt.Errorf("%s holds no archive", a.store.Dir)
+		return 0, fmt.Errorf("%s holds no archive", a.store.Dir)
 	}
-	return withDisk(cfg, func(file *wal.File, disk consensus.Disk) error {
+	err = withDisk(cfg, func(file *wal.File, disk consensus.Disk) error {
 		if disk.Snapshot.GetMetadata().GetIndex() > 0 || len(disk.Entries) > 0 || file.Dropped > 0 {
 			return fmt.Errorf("%s already holds a log replica", cfg.DataDir)
 		}
@@ -51,6 +51,18 @@ func Restore(ctx context.Context, cfg Config, env serve.Env, a *Archive, app Reb
 		if restored.tree, err = extend(store, merkle.Tree{}, a.Size(), read, app.Visit); err != nil {
 			return fmt.Errorf("reading the archive: %w", err)
 		}
+		signed := restored.checkpoint
+		if lost := n.findLoss(ctx, restored.tree); len(lost.entries) > 0 {
+			visitAll(app.Visit, a.Size(), lost.entries)
+			if restored.tree, err = store.Append(restored.tree, lost.entries); err != nil {
+				return err
+			}
+			signed = lost.note
+		}
+		// No signature leaves here unless the log made the same one before, or it could be made into a fork.
+		if !n.hasSigned(signed) {
+			return errors.New("none of this replica's signing keys signed the archive's checkpoint")
+		}
 		if restored.state, err = app.State(); err != nil {
 			return err
 		}
@@ -58,12 +70,14 @@ func Restore(ctx context.Context, cfg Config, env serve.Env, a *Archive, app Reb
 		if err := sleep.For(ctx, time.Second); err != nil {
 			return err
 		}
-		vouched, err := n.vouchFor(ctx, store, restored)
+		vouched, err := n.vouchFor(ctx, store, restored.tree)
 		if err != nil {
 			return err
 		}
-		return file.Write(consensus.Restored(cfg.eraOf(vouched), a.Size(), restored.marshal()))
+		size = uint64(restored.tree.Size())
+		return file.Write(consensus.Restored(cfg.eraOf(vouched), size, restored.marshal()))
 	})
+	return size, err
 }
 
 // checkLogIsDown refuses to restore a log that still has a leader, and whose disks hold more than an archive can.
@@ -88,16 +102,11 @@ func checkLogIsDown(ctx context.Context, cfg Config) error {
 	return g.Wait()
 }
 
-// vouchFor returns m's checkpoint cosigned afresh, if it is one that this log signed, and no witness has seen more.
-func (n *notary) vouchFor(ctx context.Context, store *merkle.Store, m machine) ([]byte, error) {
-	// No signature leaves here unless the log made the same one before, or it could be made into a fork.
-	_, signatures, _ := bytes.Cut(n.sign(m.tree).checkpoint, []byte("\n\n"))
-	if !slices.ContainsFunc(slices.Collect(bytes.Lines(signatures)), func(line []byte) bool { return bytes.Contains(m.checkpoint, line) }) {
-		return nil, errors.New("none of this replica's signing keys signed the archive's checkpoint")
-	}
-	cosigned, refusals := n.tryAll(ctx, store, m.tree)
+// vouchFor returns a tree's checkpoint cosigned afresh, if no witness has seen more.
+func (n *notary) vouchFor(ctx context.Context, store *merkle.Store, tree merkle.Tree) ([]byte, error) {
+	cosigned, refusals := n.tryAll(ctx, store, tree)
 	if len(refusals) > 0 {
-		return nil, fmt.Errorf("every witness must accept the archive's %d entries:\n%w", m.tree.Size(), errors.Join(refusals...))
+		return nil, fmt.Errorf("every witness must accept the archive's %d entries:\n%w", tree.Size(), errors.Join(refusals...))
 	}
 	return cosigned.note(), nil
 }

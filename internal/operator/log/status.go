@@ -114,6 +114,7 @@ func (r *replica) observe(n *notary) {
 	r.env.Metrics.MustRegister(prometheus.NewCounterFunc(
 		prometheus.CounterOpts{Name: "blindlot_log_handovers_total", Help: "Times that this replica asked a better placed peer to lead."},
 		func() float64 { return float64(r.handovers.Load()) }))
+	r.env.Counter("blindlot_log_reclaimed_entries_total", "Entries that the replicas had lost, and that this one took back from the witnesses.", r.reclaimed.Load)
 	gauge("damaged_tiles", "Tiles that the last scrub could not repair.", func(*view) float64 { return float64(r.damaged.Load()) })
 	r.env.Metrics.MustRegister(prometheus.NewCounterFunc(
 		prometheus.CounterOpts{Name: "blindlot_log_repairs_total", Help: "Missing or damaged files that peers have made good."},

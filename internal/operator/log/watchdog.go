@@ -219,7 +219,7 @@ func (n *notary) tryAll(ctx context.Context, store *merkle.Store, tree merkle.Tr
 	for i, w := range n.witnesses {
 		asking.Go(func() {
 			// A client of its own, since this replica may begin to lead meanwhile.
-			once := &witness{index: w.index, url: w.url, key: w.key, client: w.client, log: w.log}
+			once := &witness{index: w.index, url: w.url, key: w.key, limited: w.limited, client: w.client, log: w.log}
 			sigs[i], errs[i] = once.cosign(ctx, store, req)
 		})
 	}

@@ -11,10 +11,13 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"larchmere.example/blindlot/internal/operator/log/merkle"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/parcel"
+	"larchmere.example/blindlot/internal/verify/tiles"
 )
 
 const (
@@ -33,7 +36,12 @@ type witness struct {
 	client *http.Client
 	log    *slog.Logger
 
-	size int64 // of the last checkpoint that it is thought to have cosigned
+	// limited says that it allows only so many requests. It is asked for nothing but cosignatures.
+	limited bool
+
+	size    int64        // of the last checkpoint that it is thought to have cosigned
+	keeps   bool         // its last reply said that it keeps entries
+	claimed atomic.Int64 // the size that it named in its last 409
 
 	mu     sync.Mutex
 	status WitnessStatus
@@ -96,17 +104,18 @@ func (w *witness) lastStatus() WitnessStatus {
 // cosign asks once, and again whenever the witness names another size to prove
 // from. One that has just restarted may name one for each of its peers.
 func (w *witness) cosign(ctx context.Context, store *merkle.Store, req request) (cosignature, error) {
-	status, reply, err := w.post(ctx, store, req)
+	status, reply, err := w.ask(ctx, store, req)
 	for try := 0; try < maxConflicts && err == nil && status == http.StatusConflict; try++ {
 		size, parseErr := strconv.ParseUint(strings.TrimSuffix(string(reply), "\n"), 10, 63)
 		if parseErr != nil || int64(size) == w.size {
 			break
 		}
+		w.claimed.Store(int64(size))
 		if int64(size) > req.tree.Size() {
 			return cosignature{}, fmt.Errorf("it claims to have seen %d entries, and this replica has %d", size, req.tree.Size())
 		}
 		w.size = int64(size)
-		status, reply, err = w.post(ctx, store, req)
+		status, reply, err = w.ask(ctx, store, req)
 	}
 	if err != nil {
 		return cosignature{}, err
@@ -127,25 +136,76 @@ func (w *witness) cosign(ctx context.Context, store *merkle.Store, req request) 
 	return cosignature{}, errors.New("its reply holds no valid cosignature by its key")
 }
 
-func (w *witness) post(ctx context.Context, store *merkle.Store, req request) (status int, reply []byte, err error) {
-	proof, err := store.ProveTree(ctx, req.tree, w.size)
+// ask returns the witness's reply to the checkpoint. One that keeps entries gets them first, so that the log can reclaim
+// all that it has cosigned. It says which it lacks, and its cosignature counts only once it lacks none.
+func (w *witness) ask(ctx context.Context, store *merkle.Store, req request) (status int, reply []byte, err error) {
+	bundles, wants := parcel.Count(uint64(req.tree.Size())), parcel.WantsNone
+	if w.keeps && w.size < req.tree.Size() {
+		wants = fmt.Sprint(bundles - 1)
+	}
+	for range parcel.Wanted + 2 {
+		path, content := "/add-checkpoint", req.forWitnesses
+		if wants != parcel.WantsNone {
+			index, err := strconv.ParseUint(wants, 10, 64)
+			if err != nil || index >= bundles {
+				return 0, nil, fmt.Errorf("it wants the bundle %.20q, of %d", wants, bundles)
+			}
+			path = "/add-parcel"
+			if content, err = req.parcel(ctx, store, index); err != nil {
+				return 0, nil, err
+			}
+		}
+		resp, reply, err := w.post(ctx, store, req.tree, path, content)
+		if err != nil {
+			return 0, nil, err
+		}
+		wants = resp.Header.Get(parcel.WantsHeader)
+		if w.keeps = wants != "" && !w.limited; !w.keeps {
+			wants = parcel.WantsNone
+		}
+		cosigned := resp.StatusCode == http.StatusOK && path == "/add-checkpoint"
+		if resp.StatusCode != http.StatusOK || cosigned && wants == parcel.WantsNone {
+			return resp.StatusCode, reply, nil
+		}
+		if cosigned {
+			w.size = req.tree.Size()
+		}
+	}
+	return 0, nil, errors.New("it keeps wanting more entries")
+}
+
+// parcel returns one bundle of the request's tree, encoded for a witness.
+func (r request) parcel(ctx context.Context, store *merkle.Store, index uint64) (encoded []byte, err error) {
+	p := parcel.Parcel{Note: r.forWitnesses, Index: index}
+	if p.Bundle, err = store.Tile(ctx, r.tree, parcel.Tile(index, uint64(r.tree.Size()))); err != nil {
+		return nil, err
+	}
+	if p.Proof, err = store.ProveEntry(ctx, r.tree, int64(index)*tiles.Width); err != nil {
+		return nil, err
+	}
+	return p.Marshal(), nil
+}
+
+// post sends content after the proof that tree extends the witness's last checkpoint.
+func (w *witness) post(ctx context.Context, store *merkle.Store, tree merkle.Tree, path string, content []byte) (*http.Response, []byte, error) {
+	proof, err := store.ProveTree(ctx, tree, w.size)
 	if err != nil {
-		return 0, nil, err
+		return nil, nil, err
 	}
 	body := fmt.Appendf(nil, "old %d\n", w.size)
 	for _, hash := range proof {
 		body = fmt.Appendln(body, hash)
 	}
-	body = append(append(body, '\n'), req.forWitnesses...)
-	post, err := http.NewRequestWithContext(ctx, http.MethodPost, w.url, bytes.NewReader(body))
+	body = append(append(body, '\n'), content...)
+	post, err := http.NewRequestWithContext(ctx, http.MethodPost, w.url+path, bytes.NewReader(body))
 	if err != nil {
-		return 0, nil, err
+		return nil, nil, err
 	}
 	resp, err := w.client.Do(post)
 	if err != nil {
-		return 0, nil, err
+		return nil, nil, err
 	}
 	defer resp.Body.Close()
-	reply, err = io.ReadAll(io.LimitReader(resp.Body, maxWitnessReply))
-	return resp.StatusCode, reply, err
+	reply, err := io.ReadAll(io.LimitReader(resp.Body, maxWitnessReply))
+	return resp, reply, err
 }

@@ -7,7 +7,6 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -54,10 +53,7 @@ func (s *Store) write(tile tlog.Tile, data []byte) error {
 // Append returns t with more entries, once the tiles that they fill are on disk.
 func (s *Store) Append(t Tree, entries [][]byte) (Tree, error) {
 	var err error
-	t.bundle = slices.Clip(t.bundle)
-	for _, e := range entries {
-		t = t.with(e, func(tile tlog.Tile, data []byte) { err = errors.Join(err, s.write(tile, data)) })
-	}
+	t = t.withAll(entries, func(tile tlog.Tile, data []byte) { err = errors.Join(err, s.write(tile, data)) })
 	return t, err
 }
 
@@ -101,6 +97,11 @@ func (s *Store) ProveTree(ctx context.Context, t Tree, old int64) (tlog.TreeProo
 		return nil, nil
 	}
 	return tlog.ProveTree(t.size, old, hashReader(func(tile tlog.Tile) ([]byte, error) { return s.widest(ctx, t, tile) }))
+}
+
+// ProveEntry returns the proof that t includes an entry.
+func (s *Store) ProveEntry(ctx context.Context, t Tree, index int64) (tlog.RecordProof, error) {
+	return tlog.ProveRecord(t.size, index, hashReader(func(tile tlog.Tile) ([]byte, error) { return s.widest(ctx, t, tile) }))
 }
 
 // Check makes sure that the disk holds a sound copy of a full tile of t.

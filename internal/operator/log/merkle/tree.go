@@ -53,6 +53,17 @@ func (t Tree) Root() tlog.Hash {
 // Head returns what a checkpoint says of the tree.
 func (t Tree) Head() checkpoint.Tree { return checkpoint.Tree{Size: uint64(t.size), Root: t.Root()} }
 
+// With returns t with more entries, and stores nothing.
+func (t Tree) With(entries [][]byte) Tree { return t.withAll(entries, func(tlog.Tile, []byte) {}) }
+
+func (t Tree) withAll(entries [][]byte, filled func(tlog.Tile, []byte)) Tree {
+	t.bundle = slices.Clip(t.bundle)
+	for _, e := range entries {
+		t = t.with(e, filled)
+	}
+	return t
+}
+
 // with returns the tree after one more entry, and passes on each tile that
 // this fills. It appends to the bundle in place, if there is room.
 func (t Tree) with(entry []byte, filled func(tlog.Tile, []byte)) Tree {
