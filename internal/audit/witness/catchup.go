@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"larchmere.example/blindlot/internal/base/sleep"
@@ -83,7 +82,7 @@ func (w *witness) report(full bool) (content []byte, ok bool) {
 // catchUp returns once most of the other witnesses have reported, and what they said is on
 // disk. Whatever this witness or a quorum has cosigned is then among the heads, or a prefix of one.
 func (w *witness) catchUp(ctx context.Context) {
-	reports, ok := w.hearMost(ctx)
+	reports, ok := w.hear(ctx, w.quorums.hear)
 	if !ok {
 		return
 	}
@@ -102,20 +101,19 @@ func (w *witness) catchUp(ctx context.Context) {
 	w.caughtUp = true
 }
 
-func (w *witness) hearMost(ctx context.Context) (heard []report, ok bool) {
+// hear returns the reports of the first so many peers to give one.
+func (w *witness) hear(ctx context.Context, peers int) (heard []report, ok bool) {
 	reports := make(chan report, len(w.peers))
-	var asking sync.WaitGroup
-	defer asking.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	for _, p := range w.peers {
-		asking.Go(func() {
+		go func() {
 			if r, ok := w.keepAsking(ctx, p); ok {
 				reports <- r
 			}
-		})
+		}()
 	}
-	for len(heard) < w.quorums.hear {
+	for len(heard) < peers {
 		select {
 		case r := <-reports:
 			heard = append(heard, r)
@@ -126,8 +124,7 @@ func (w *witness) hearMost(ctx context.Context) (heard []report, ok bool) {
 	return heard, true
 }
 
-// learn adds the reports to the state, and chooses this run's incarnation. It reports
-// whether the witness has a state now.
+// learn adds the reports to the state, and reports whether the witness has a state now.
 func (w *witness) learn(reports []report) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -141,13 +138,8 @@ func (w *witness) learn(reports []report) bool {
 		}
 	}
 	for _, d := range w.state.Deposits {
-		if !w.isOwn(d) {
-			continue
-		}
-		w.incarnation = max(w.incarnation, d.Incarnation+1)
-		// Retiring a stolen key of the log frees a witness that was led onto a false branch.
-		if h, ok := w.signedHead(d.Head); ok {
-			w.addHead(h)
+		if w.isOwn(d) {
+			w.inherit(d)
 		}
 	}
 	if heads := w.state.Heads; len(heads) > 1 && heads[0].Size == 0 {
@@ -160,7 +152,8 @@ func (w *witness) learn(reports []report) bool {
 func (w *witness) keepAsking(ctx context.Context, p Peer) (report, bool) {
 	warned := false
 	for wait := firstRetry; ; wait = min(wait*3/2, latestRetry) {
-		r, err := w.ask(ctx, p)
+		// A slow peer keeps its connection. The call has its own time limit.
+		r, err := w.ask(context.WithoutCancel(ctx), p)
 		if err == nil {
 			return r, true
 		}

@@ -130,9 +130,16 @@ func (w *witness) addCheckpoint(ctx context.Context, body []byte) (status int, r
 	if status, reply := w.advance(r, next); status != http.StatusOK {
 		return status, reply
 	}
-	// The commit point. If it fails, next stays the head, which is safe wherever it
-	// has been stored, and the next request stores it again.
-	err := w.remember(ctx, next)
+	err := w.claim(ctx)
+	if err == nil {
+		// The claim may have brought a head from another machine with this key.
+		if status, reply := w.settled(); status != http.StatusOK {
+			return status, reply
+		}
+		// The commit point. If it fails, next stays the head, which is safe wherever it
+		// has been stored, and the next request stores it again.
+		err = w.remember(ctx, next)
+	}
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -182,6 +189,17 @@ func (w *witness) advance(r request, next head) (status int, reply string) {
 		w.changes++
 		w.addHead(next)
 	}
+	return w.settledLocked()
+}
+
+func (w *witness) settled() (status int, reply string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.settledLocked()
+}
+
+// settledLocked returns status 200 if the witness is bound by one head only.
+func (w *witness) settledLocked() (status int, reply string) {
 	if err := w.ready(); err != nil {
 		return http.StatusServiceUnavailable, err.Error() + "\n"
 	}

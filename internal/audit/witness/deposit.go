@@ -79,17 +79,18 @@ func (w *witness) genuine(d deposit) bool {
 // maxDepositedNote keeps a hostile peer's deposits from swelling honest witnesses' reports.
 const maxDepositedNote = 8 << 10
 
-// keep adds a genuine deposit to the state, unless that has a newer one. The caller holds w.mu.
-func (w *witness) keep(d deposit) {
+// keep adds a genuine deposit to the state, unless that has a newer one, and reports whether it did. The caller holds w.mu.
+func (w *witness) keep(d deposit) bool {
 	switch i := slices.IndexFunc(w.state.Deposits, d.sameSlot); {
 	case i < 0:
 		w.state.Deposits = append(w.state.Deposits, d)
 	case d.newerThan(w.state.Deposits[i]):
 		w.state.Deposits[i] = d
 	default:
-		return
+		return false
 	}
 	w.changes++
+	return true
 }
 
 // A depositRequest is the body of POST /deposit. The reply is a receipt: a signature over
@@ -165,19 +166,16 @@ func (w *witness) depositAt(ctx context.Context, p Peer, d deposit) (run string,
 	return run, nil
 }
 
-// remember returns nil once no loss of this witness's disk can make it forget h. The
-// caller has the turn to cosign.
+// remember returns nil once neither a loss of this witness's disk nor another machine with its key
+// can make it forget h. The caller has the turn to cosign, and has claimed an incarnation.
 func (w *witness) remember(ctx context.Context, h head) error {
-	if !w.claimed {
-		if err := w.spread(ctx, w.newDeposit(head{})); err != nil {
-			return err
-		}
-		w.claimed = true
-	}
 	if w.deposited == h.Tree {
 		return w.flush(ctx)
 	}
-	if err := w.spread(ctx, w.newDeposit(h)); err != nil {
+	if err := w.spread(ctx, w.newDeposit(h), w.quorums.deposit); err != nil {
+		return err
+	}
+	if err := w.checkNewest(ctx); err != nil {
 		return err
 	}
 	w.deposited = h.Tree
@@ -199,19 +197,18 @@ type roundReply struct {
 	err  error
 }
 
-// spread stores d here, and returns nil once enough peers have all held it at one moment.
+// spread stores d here, and returns nil once so many peers have all held it at one moment.
 //
 // One receipt from each does not show that: a peer may give its receipt, lose its disk, and
 // catch up from others that are yet to get d. So spread asks again, and counts the peers
 // that are still in the same run.
-func (w *witness) spread(ctx context.Context, d deposit) error {
+func (w *witness) spread(ctx context.Context, d deposit, needed int) error {
 	w.mu.Lock()
 	w.keep(d)
 	w.mu.Unlock()
 	if err := w.flush(ctx); err != nil {
 		return err
 	}
-	needed := w.quorums.deposit
 	if needed == 0 {
 		return nil
 	}
@@ -271,13 +268,18 @@ func (w *witness) peerIndexes() (indexes []int) {
 	return indexes
 }
 
-// quorums are how many peers a witness must hear from when it starts, and deposit with.
-type quorums struct{ hear, deposit int }
+// quorums count the peers that a witness needs.
+type quorums struct {
+	hear    int // to hear from when it starts, and to leave its claim with
+	deposit int // to deposit a checkpoint with
+	fence   int // to ask for a newer claim after that
+}
 
-// quorumsOf makes the two sets share two peers, since one may be hostile. With the default
+// quorumsOf makes the first set and each other share two peers, since one may be hostile. With the default
 // quorum of cosignatures, a deposit then needs no more witnesses than a checkpoint does.
 func quorumsOf(peers int) quorums {
 	// With an odd number of peers, a start gets the larger share, so that a running witness bears as many failed peers as it can.
 	hear := min(peers, (peers+3)/2)
-	return quorums{hear, min(peers, peers-hear+2)}
+	deposit := min(peers, peers-hear+2)
+	return quorums{hear, deposit, deposit}
 }

@@ -21,8 +21,8 @@ func sound(*witness) {}
 
 // weather cuts some links, and makes others so slow that requests arrive after their senders have restarted.
 func (w *world) weather(random *rand.Rand) {
-	var delays [7][7]time.Duration
-	for from := range delays {
+	var delays [twin + 1][7]time.Duration
+	for from := range w.members {
 		for i, to := range random.Perm(6) {
 			switch bad := i < 3 && random.IntN(5) > 0; {
 			case bad && random.IntN(2) == 0:
@@ -137,8 +137,7 @@ func TestSimulationAllRecoverUnderAnHonestLog(t *testing.T) {
 
 func TestSimulationCatchesWeakerRules(t *testing.T) {
 	for name, weaken := range map[string]func(*witness){
-		"no deposits":       func(w *witness) { w.quorums.deposit = 0 },
-		"hearing one fewer": func(w *witness) { w.quorums.hear-- },
+		"no deposits": func(w *witness) { w.quorums.deposit = 0 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -164,7 +163,8 @@ func only(reach map[int][]int) func(from, to int, _ []byte) (time.Duration, bool
 func TestAHostilePeerCannotBeTheOnlyLink(t *testing.T) {
 	for spared, wantFork := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
-			w := newWorld(t, 0, func(w *witness) { w.quorums.deposit -= spared })
+			w := newWorld(t, 0, func(w *witness) { w.quorums.deposit, w.quorums.fence = 4-spared, 4-spared })
+			w.offer(0, w.trunk) // its claim needs more peers than a weakened deposit
 			w.setRoute(only(map[int][]int{0: {1, 2, hostile}}))
 			w.offer(0, grow(w.trunk.Fork(2), 1))
 			w.setRoute(only(map[int][]int{0: {3, 4, 5, hostile}}))
@@ -173,6 +173,27 @@ func TestAHostilePeerCannotBeTheOnlyLink(t *testing.T) {
 			w.offer(0, grow(w.trunk.Fork(2), 2))
 			if err := w.conflict(); (err != nil) != wantFork {
 				t.Errorf("with %d deposits fewer: %v", spared, err)
+			}
+		})
+	}
+}
+
+// The same, with a start that hears too few. A witness listens twice before it cosigns, so random weather seldom shows this.
+func TestAHostilePeerCannotBeTheOnlyOneHeard(t *testing.T) {
+	for spared, wantFork := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 0, func(w *witness) { w.quorums.hear, w.quorums.fence = 4-spared, 4-spared })
+			w.setRoute(only(map[int][]int{0: {1, 2, 3, hostile}}))
+			w.offer(0, grow(w.trunk.Fork(2), 1))
+			w.setRoute(only(map[int][]int{0: {4, 5, hostile}}))
+			w.restart(0, emptyDisk)
+			time.Sleep(time.Second)
+			w.setRoute(func(from, to int, body []byte) (time.Duration, bool) {
+				return time.Millisecond, to > 3 || len(body) > 0 // deposits arrive everywhere, and reports do not
+			})
+			w.offer(0, grow(w.trunk.Fork(2), 2))
+			if err := w.conflict(); (err != nil) != wantFork {
+				t.Errorf("hearing %d fewer: %v", spared, err)
 			}
 		})
 	}

@@ -9,7 +9,7 @@
 //
 // A witness therefore never cosigns two checkpoints that conflict, even with a hostile log
 // and one hostile peer, provided that only one witness at a time has a damaged disk and
-// has yet to catch up.
+// has yet to catch up. A second machine with its key counts as that damaged disk.
 package witness
 
 import (
@@ -45,6 +45,8 @@ type witness struct {
 	quorums quorums
 	// run identifies this run of the process.
 	run string
+	// step says by how much a new incarnation exceeds the last. A simulation has its own.
+	step func() uint64
 
 	signer    checkpoint.WitnessSigner
 	reporter  sign.Signer[reportKind]
@@ -58,8 +60,9 @@ type witness struct {
 	cosigning turn
 	// claimed says that this run's incarnation is safe with the peers, and deposited which
 	// checkpoint last was.
-	claimed   bool
-	deposited checkpoint.Tree
+	incarnation uint64
+	claimed     bool
+	deposited   checkpoint.Tree
 
 	// writing guards flushed, the count of changes that the disk holds.
 	writing turn
@@ -67,11 +70,9 @@ type witness struct {
 
 	mu sync.Mutex
 	// state has no head while the disk is empty or damaged and nothing has been learnt.
-	state   state
-	changes uint64
-	// incarnation is fixed once the witness has caught up.
-	incarnation uint64
-	caughtUp    bool
+	state    state
+	changes  uint64
+	caughtUp bool
 	// cosigned is the last checkpoint cosigned in this run, as a note.
 	cosigned []byte
 	// stuck is why the last good checkpoint could not be cosigned, or nil.
@@ -146,7 +147,7 @@ func open(cfg Config, env serve.Env) (*witness, error) {
 
 func newWitness(cfg Config, env serve.Env, seed [32]byte, d disk, client *http.Client) *witness {
 	w := &witness{
-		cfg: cfg, env: env, disk: d, shelf: newShelf(cfg), client: client, run: rand.Text(), cosigning: newTurn(), writing: newTurn(),
+		cfg: cfg, env: env, disk: d, shelf: newShelf(cfg), client: client, run: rand.Text(), step: incarnationStep, cosigning: newTurn(), writing: newTurn(),
 		signer: checkpoint.NewWitnessSigner(cfg.Name, seed), reporter: sign.NewSigner[reportKind](seed),
 		depositor: sign.NewSigner[depositKind](seed), receipter: sign.NewSigner[receiptKind](seed),
 		requests: prometheus.NewCounterVec(prometheus.CounterOpts{

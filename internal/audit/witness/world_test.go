@@ -30,6 +30,9 @@ import (
 // hostile is the witness that gives a receipt for every deposit, and always reports an empty log.
 const hostile = 6
 
+// twin is the place of the second machine of witness 0.
+const twin = 7
+
 // A world is the real witnesses' code on a simulated network, disks and clock. It must be
 // made inside a synctest bubble. Each delay is a hash of the seed and the moment, so the
 // order in which goroutines run does not change a schedule.
@@ -41,8 +44,11 @@ type world struct {
 	weaken func(*witness)
 	tasks  sync.WaitGroup
 
-	mu      sync.Mutex
-	members [7]*member
+	mu sync.Mutex
+	// members has an eighth machine, with the key of witness 0, in a world with twins.
+	members []*member
+	// reaches says which of the twins the peers' requests go to.
+	reaches int
 	// route returns how long a request is under way, or false if it is lost.
 	route func(from, to int, body []byte) (time.Duration, bool)
 }
@@ -66,7 +72,7 @@ type member struct {
 func newWorld(t *testing.T, seed uint64, weaken func(*witness)) *world {
 	fleet := viewtest.NewFleet(1, time.Now())
 	fleet.Log.Witnesses = nil
-	w := &world{t: t, seed: seed, trunk: fleet.Log, weaken: weaken, route: promptly}
+	w := &world{t: t, seed: seed, trunk: fleet.Log, weaken: weaken, route: promptly, members: make([]*member, 7)}
 	var peers []Peer
 	for i := range w.members {
 		m := &member{secret: viewtest.Seed(), disks: [][]byte{state{Heads: make([]head, 1)}.encode()}}
@@ -88,6 +94,15 @@ func newWorld(t *testing.T, seed uint64, weaken func(*witness)) *world {
 	})
 	time.Sleep(time.Second)
 	return w
+}
+
+// addTwin starts a second machine with the key of witness 0, on an empty disk.
+func (w *world) addTwin() {
+	w.mu.Lock()
+	w.members = append(w.members, &member{cfg: w.members[0].cfg, secret: w.members[0].secret, disks: [][]byte{nil}})
+	w.members[twin].cfg.DataDir = config.Path(w.t.TempDir())
+	w.mu.Unlock()
+	w.start(twin)
 }
 
 func promptly(int, int, []byte) (time.Duration, bool) { return time.Millisecond, true }
@@ -112,6 +127,7 @@ func (w *world) start(i int) {
 	w.mu.Unlock()
 	env := serve.Env{Now: time.Now, Log: slog.New(slog.DiscardHandler)}
 	running := newWitness(m.cfg, env, m.secret, run, &http.Client{Transport: run})
+	running.step = func() uint64 { return 1 + uint64(w.chance("step", i).Uint32()) }
 	w.weaken(running)
 	running.load()
 	w.mu.Lock()
@@ -159,7 +175,8 @@ func (w *world) offer(i int, log *viewtest.Log) bool {
 		if status == http.StatusOK && ctx.Err() == nil {
 			w.mu.Lock()
 			defer w.mu.Unlock()
-			w.members[i].cosigned = append(w.members[i].cosigned, log)
+			key := w.members[i%twin]
+			key.cosigned = append(key.cosigned, log)
 			return true
 		}
 		if status != http.StatusConflict {
@@ -220,6 +237,9 @@ func (p process) RoundTrip(req *http.Request) (*http.Response, error) {
 	}
 	p.mu.Lock()
 	delay, arrives := p.route(p.index, to, body)
+	if to == 0 {
+		to = p.reaches
+	}
 	p.mu.Unlock()
 	delay += time.Duration(p.chance("jitter", p.index, to).Int64N(int64(time.Millisecond)))
 	replies := make(chan *http.Response, 1)
