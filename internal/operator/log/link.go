@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"strconv"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -43,8 +44,20 @@ func newLink(peer serve.Endpoint, id consensus.ID, self *mtls.Identity, env serv
 	return &link{
 		Endpoint: peer, id: id, log: env.Log.With("peer", peer.Name), pace: pace,
 		bulk: make(chan consensus.Message, 64), control: make(chan consensus.Message, 64),
-		client: &http.Client{Transport: self.Transport(mtls.Peer{Role: mtls.Log, Name: peer.Name})},
+		client: &http.Client{Transport: pacedTransport{self.Transport(mtls.Peer{Role: mtls.Log, Name: peer.Name}), pace}},
 	}
+}
+
+// A pacedTransport tells the peer how long this replica's writes take.
+type pacedTransport struct {
+	*http.Transport
+	pace *pace
+}
+
+func (t pacedTransport) RoundTrip(req *http.Request) (*http.Response, error) {
+	req = req.Clone(req.Context())
+	req.Header.Set(writeHeader, strconv.FormatInt(t.pace.writeTime().Milliseconds(), 10))
+	return t.Transport.RoundTrip(req)
 }
 
 func (l *link) send(m consensus.Message) {
@@ -77,6 +90,7 @@ func (l *link) run(ctx context.Context, lane chan consensus.Message) {
 		}
 		if reachable = err == nil; !reachable {
 			l.client.CloseIdleConnections()
+			l.pace.miss(l.id, time.Now())
 		}
 	}
 }
@@ -100,6 +114,10 @@ func (r *replica) receive(w http.ResponseWriter, req *http.Request) error {
 		return problem.New(problem.Malformed, "the batch is cut short or too large")
 	}
 	from := r.cfg.idOf(mtls.Caller(req).Name)
+	if from != 0 {
+		ms, _ := strconv.ParseUint(req.Header.Get(writeHeader), 10, 32) // a replica that does not say counts as prompt
+		r.pace.hear(from, time.Duration(ms)*time.Millisecond, time.Now())
+	}
 	for batch := cryptobyte.String(body); !batch.Empty(); {
 		var data []byte
 		codec.ReadBlob(&batch, &data) // on failure data is empty, which does not parse

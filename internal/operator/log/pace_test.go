@@ -24,3 +24,30 @@ func TestThePaceFollowsRepeatedDelays(t *testing.T) {
 	}
 	after(2*paceMemory, 0, tick)
 }
+
+func TestThePaceFollowsTheQuickestMajorityOfDisks(t *testing.T) {
+	const slow = 3 * time.Second
+	var p pace
+	now := time.Now()
+	want := func(why string, period time.Duration) {
+		t.Helper()
+		if p.follow(3); p.period() != period {
+			t.Errorf("%s, the period is %v, want %v", why, p.period(), period)
+		}
+	}
+	p.hear(2, slow, now)
+	p.hear(3, 0, now)
+	want("with one slow peer", tick)
+	p.wrote(slow)
+	want("with one slow write of its own besides", tick)
+	p.wrote(slow)
+	want("with two slow disks", slow/ticksPerWrite)
+	p.wrote(time.Millisecond)
+	want("once its own is prompt again", tick)
+	p.miss(3, now.Add(slow))
+	want("while the prompt peer may be busy", tick)
+	p.miss(3, now.Add(time.Minute))
+	want("with the prompt peer dead", slow/ticksPerWrite)
+	p.hear(2, time.Hour, now)
+	want("beside a disk that is as good as dead", slowestWrite/ticksPerWrite)
+}

@@ -109,11 +109,18 @@ func (r *replica) repaired(tile tlog.Tile, err error) {
 }
 
 func (r *replica) loop(ctx context.Context) error {
-	ticker := time.NewTicker(tick)
+	period := tick
+	ticker := time.NewTicker(period)
 	defer ticker.Stop()
 	for {
 		if err := r.drain(); err != nil {
 			return err
+		}
+		r.pace.follow(len(r.cfg.Peers))
+		// A reset puts off the next tick, so only a great change is made between ticks.
+		if next := r.pace.period(); next > 2*period || next < period/2 {
+			period = next
+			ticker.Reset(period)
 		}
 		select {
 		case <-ctx.Done():
@@ -121,9 +128,10 @@ func (r *replica) loop(ctx context.Context) error {
 		case err := <-r.failed:
 			return err
 		case due := <-ticker.C:
-			before := r.pace.period()
-			if r.pace.observe(time.Since(due)); r.pace.period() != before {
-				ticker.Reset(r.pace.period())
+			r.pace.observe(time.Since(due))
+			if next := r.pace.period(); next != period {
+				period = next
+				ticker.Reset(period)
 			}
 			mark(&r.vitals.turned)
 			r.core.Tick()
@@ -169,9 +177,11 @@ func (r *replica) carryOut(out consensus.Output) (err error) {
 	// This is the commit point of a vote or an acknowledgement: peers hear of
 	// nothing that a crash from here on could take back.
 	if out.Write != nil {
+		began := time.Now()
 		if err := r.file.Write(*out.Write); err != nil {
 			return fmt.Errorf("stopping, since a write may or may not be on disk: %w", err)
 		}
+		r.pace.wrote(time.Since(began))
 	}
 	for _, m := range out.Messages {
 		for _, l := range r.links {

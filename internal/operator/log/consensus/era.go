@@ -27,9 +27,15 @@ func SameBeginning(a, b uint64) bool { return EraOf(a).beginning() == EraOf(b).b
 
 // meetEra reports whether a peer's Hello is of this replica's beginning, and so may be heeded. Runs are accepted only by
 // such a Hello, and a run ends when it meets a later era, so no Raft message passes from one beginning to another.
+// A peer that is heeded for its empty disk accepts no run of this era before it has joined the era.
 func (c *Core) meetEra(p *peer, h *Hello) bool {
 	switch theirs := EraOf(h.Term); {
+	case !h.Last.Before(genesis) && !SameBeginning(h.Last.Term, h.Term):
+		// A replica of release 04e153e has taken up a later era's term, and kept its log.
 	case SameBeginning(h.Term, c.promise.Term):
+		return true
+	case h.Term < c.promise.Term && h.Last.Before(genesis):
+		// An empty disk belongs to any era. A replica of release 04e153e learns a term only from peers that heed it.
 		return true
 	case h.Term < c.promise.Term:
 		c.greet(p, 0, false) // tells it of this era
