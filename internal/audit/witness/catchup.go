@@ -82,6 +82,12 @@ func (w *witness) report(full bool) (content []byte, ok bool) {
 // catchUp returns once most of the other witnesses have reported, and what they said is on
 // disk. Whatever this witness or a quorum has cosigned is then among the heads, or a prefix of one.
 func (w *witness) catchUp(ctx context.Context) {
+	w.mu.Lock()
+	done := w.caughtUp
+	w.mu.Unlock()
+	if done {
+		return
+	}
 	reports, ok := w.hear(ctx, w.quorums.hear)
 	if !ok {
 		return
@@ -103,10 +109,10 @@ func (w *witness) catchUp(ctx context.Context) {
 
 // hear returns the reports of the first so many peers to give one.
 func (w *witness) hear(ctx context.Context, peers int) (heard []report, ok bool) {
-	reports := make(chan report, len(w.peers))
+	reports := make(chan report, len(w.peers()))
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for _, p := range w.peers {
+	for _, p := range w.peers() {
 		go func() {
 			if r, ok := w.keepAsking(ctx, p); ok {
 				reports <- r

@@ -71,7 +71,7 @@ func (w *witness) isOwn(d deposit) bool { return d.Witness.Public() == w.signer.
 // genuine reports whether d is signed by this witness or by one of its peers. The key must have
 // its usual name too, since no signature covers that and a long one would swell this witness's reports.
 func (w *witness) genuine(d deposit) bool {
-	known := d.Witness == w.signer.Key() || slices.ContainsFunc(w.peers, func(p Peer) bool { return p.Key == d.Witness })
+	known := d.Witness == w.signer.Key() || slices.ContainsFunc(w.peers(), func(p Peer) bool { return p.Key == d.Witness })
 	return known && len(d.Signature) == len(sign.Signature{}) && len(d.Head.note) <= maxDepositedNote &&
 		sign.Key[depositKind](d.Witness.Public()).Verify(w.cfg.Origin, d.signed(), sign.Signature(d.Signature))
 }
@@ -214,12 +214,13 @@ func (w *witness) spread(ctx context.Context, d deposit, needed int) error {
 	}
 	// Slow peers get the deposit too, and keep their connections. Each call has its own time limit.
 	background := context.WithoutCancel(ctx)
-	replies, pending := make(chan roundReply, len(w.peers)*(len(w.peers)+1)), 0
+	replies, pending := make(chan roundReply, len(w.peers())*(len(w.peers())+1)), 0
 	start := func(r *round, peers []int) {
 		pending += len(peers)
 		for _, i := range peers {
+			p := w.peers()[i]
 			go func() {
-				run, err := w.depositAt(background, w.peers[i], d)
+				run, err := w.depositAt(background, p, d)
 				replies <- roundReply{r, i, run, err}
 			}()
 		}
@@ -246,7 +247,7 @@ func (w *witness) spread(ctx context.Context, d deposit, needed int) error {
 			before, known := reply.runs[reply.peer]
 			switch {
 			case reply.err != nil:
-				failure = fmt.Errorf("%s: %w", w.peers[reply.peer].Key.Name(), reply.err)
+				failure = fmt.Errorf("%s: %w", w.peers()[reply.peer].Key.Name(), reply.err)
 			case known && before == reply.run:
 				reply.confirmed++
 			default:
@@ -262,7 +263,7 @@ func (w *witness) spread(ctx context.Context, d deposit, needed int) error {
 var errRestarted = errors.New("a peer restarted meanwhile")
 
 func (w *witness) peerIndexes() (indexes []int) {
-	for i := range w.peers {
+	for i := range w.peers() {
 		indexes = append(indexes, i)
 	}
 	return indexes

@@ -3,9 +3,11 @@ package witness
 import (
 	"bytes"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
+	"larchmere.example/blindlot/internal/testkit/mtlstest"
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/view"
@@ -137,4 +139,25 @@ func FuzzParseState(f *testing.F) {
 			t.Fatalf("%q is stored as %q: %v", content, s.encode(), err)
 		}
 	})
+}
+
+func TestAWitnessFollowsPeersThatMove(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.want(7, c.Log, everyone...)
+	c.stop(1, 2, 3, 4)
+	c.start(1) // and waits, since it reaches three peers
+	peers := slices.Clone(c.configs[0].Peers)
+	for i := 2; i <= 4; i++ {
+		c.configs[i].Public.Listen = mtlstest.FreeAddr(t)
+		peers[i].URL = "https://" + c.configs[i].Public.Listen
+	}
+	for i := range c.configs {
+		c.configs[i].Peers = peers
+		c.envs[i].Reconfigure(c.configs[i])
+	}
+	c.start(2, 3, 4)
+	c.await(everyone...)
+	grow(c.Log, 1)
+	c.eventually(func() bool { return len(c.cosign(c.Log, everyone...)) == 7 })
 }

@@ -10,8 +10,13 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
+	"sync"
 	"time"
+
+	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/verify/checkpoint"
 )
 
 const (
@@ -20,6 +25,50 @@ const (
 )
 
 var errNotFound = errors.New("404 Not Found")
+
+// A circle is the other witnesses, and the means to call them.
+type circle struct {
+	peers  []Peer
+	client *http.Client
+}
+
+func (w *witness) peers() []Peer { return w.circle.Load().peers }
+
+// meet takes a set of peers, which may include this witness. Nothing may be catching up or cosigning.
+func (w *witness) meet(peers []Peer, client *http.Client) {
+	peers = slices.DeleteFunc(slices.Clone(peers), func(p Peer) bool { return p.Key.Public() == w.signer.Key().Public() })
+	w.circle.Store(&circle{peers, client})
+	// The new ones have yet to be given this run's deposits.
+	w.quorums, w.claimed, w.deposited = quorumsOf(len(peers)), false, checkpoint.Tree{}
+}
+
+// followPeers catches up, and takes each change of the peers until ctx ends. A witness that still waits then asks the new ones.
+func (w *witness) followPeers(ctx context.Context) {
+	start := func() (stop func()) {
+		catching, cancel := context.WithCancel(ctx)
+		var running sync.WaitGroup
+		running.Go(func() { w.catchUp(catching) })
+		return func() { cancel(); running.Wait() }
+	}
+	stop := start()
+	named := func(c Config) serve.Outsiders { return serve.Outsiders{Peers: c.Peers, Roots: c.PeerRoots} }
+	serve.FollowOutsiders(ctx, w.env, w.cfg, named, func(next Config) error {
+		client, err := peerClient(next)
+		if err != nil {
+			return err
+		}
+		if err := w.cosigning.lock(ctx); err != nil {
+			return err
+		}
+		defer w.cosigning.unlock()
+		stop()
+		w.circle.Load().client.CloseIdleConnections()
+		w.meet(next.Peers, client)
+		stop = start()
+		return nil
+	})
+	stop()
+}
 
 // call makes one request to a peer, and returns the body of a reply with status 200.
 func (w *witness) call(ctx context.Context, p Peer, method, path string, body []byte) ([]byte, error) {
@@ -32,7 +81,7 @@ func (w *witness) call(ctx context.Context, p Peer, method, path string, body []
 	// Every call may be repeated. This says so to net/http, which then tries again if the
 	// connection that it kept turns out to be closed.
 	req.Header["Idempotency-Key"] = nil
-	resp, err := w.client.Do(req)
+	resp, err := w.circle.Load().client.Do(req)
 	if err != nil {
 		return nil, err
 	}

@@ -24,6 +24,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
@@ -40,8 +41,7 @@ type witness struct {
 	env     serve.Env
 	disk    disk
 	shelf   *shelf
-	client  *http.Client
-	peers   []Peer // without this witness
+	circle  atomic.Pointer[circle]
 	quorums quorums
 	// run identifies this run of the process.
 	run string
@@ -91,7 +91,7 @@ func Create(cfg Config) error {
 	if err != nil {
 		return err
 	}
-	defer w.client.CloseIdleConnections()
+	defer w.circle.Load().client.CloseIdleConnections()
 	return w.create(context.Background())
 }
 
@@ -99,7 +99,7 @@ func Create(cfg Config) error {
 // others that there has been none. Peers that do not answer may be yet to be created.
 func (w *witness) create(ctx context.Context) error {
 	var asking errgroup.Group
-	for _, p := range w.peers {
+	for _, p := range w.peers() {
 		asking.Go(func() error {
 			r, _ := w.ask(ctx, p)
 			if slices.ContainsFunc(r.Heads, func(h head) bool { return h.Size > 0 }) {
@@ -120,7 +120,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	if err != nil {
 		return err
 	}
-	defer w.client.CloseIdleConnections()
+	defer func() { w.circle.Load().client.CloseIdleConnections() }()
 	tlsConfig, err := cfg.Public.ServerConfig()
 	if err != nil {
 		return err
@@ -128,7 +128,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	w.load()
 	w.observe()
 	g, ctx := errgroup.WithContext(ctx)
-	g.Go(func() error { w.catchUp(ctx); return nil })
+	g.Go(func() error { w.followPeers(ctx); return nil })
 	g.Go(func() error { return serve.Public(ctx, cfg.Public.Listen, tlsConfig, w.handler()) })
 	return g.Wait()
 }
@@ -147,7 +147,7 @@ func open(cfg Config, env serve.Env) (*witness, error) {
 
 func newWitness(cfg Config, env serve.Env, seed [32]byte, d disk, client *http.Client) *witness {
 	w := &witness{
-		cfg: cfg, env: env, disk: d, shelf: newShelf(cfg), client: client, run: rand.Text(), step: incarnationStep, cosigning: newTurn(), writing: newTurn(),
+		cfg: cfg, env: env, disk: d, shelf: newShelf(cfg), run: rand.Text(), step: incarnationStep, cosigning: newTurn(), writing: newTurn(),
 		signer: checkpoint.NewWitnessSigner(cfg.Name, seed), reporter: sign.NewSigner[reportKind](seed),
 		depositor: sign.NewSigner[depositKind](seed), receipter: sign.NewSigner[receiptKind](seed),
 		requests: prometheus.NewCounterVec(prometheus.CounterOpts{
@@ -157,8 +157,7 @@ func newWitness(cfg Config, env serve.Env, seed [32]byte, d disk, client *http.C
 			Name: "blindlot_witness_old_peer_deposits_total", Help: "Deposits that a peer was too old to store.",
 		}),
 	}
-	w.peers = slices.DeleteFunc(slices.Clone(cfg.Peers), func(p Peer) bool { return p.Key.Public() == w.signer.Key().Public() })
-	w.quorums = quorumsOf(len(w.peers))
+	w.meet(cfg.Peers, client)
 	return w
 }
 

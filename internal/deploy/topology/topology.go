@@ -266,6 +266,10 @@ func (t *Topology) Floor() int { return cmp.Or(t.MinLiveSeats, (t.SeatCount()*6+
 
 // Quorum is the number of cosignatures that a checkpoint needs.
 func (t *Topology) Quorum() int {
-	n := len(t.With(mtls.Witness))
-	return cmp.Or(t.WitnessQuorum, min(n, (n+2)/2+1))
+	return cmp.Or(t.WitnessQuorum, leastQuorum(len(t.With(mtls.Witness))))
+}
+
+// leastQuorum bears two bad witnesses, if there are more than two.
+func leastQuorum(witnesses int) int {
+	return min(witnesses, (witnesses+2)/2+1)
 }

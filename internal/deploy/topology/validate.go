@@ -60,8 +60,8 @@ func (t *Topology) Validate() error {
 	}
 	witnesses := len(t.With(mtls.Witness))
 	switch {
-	case t.Quorum() > witnesses || 2*t.Quorum() <= witnesses+1:
-		return fmt.Errorf(`key "witness_quorum": with %d witnesses it must be from %d to %d`, witnesses, (witnesses+1)/2+1, witnesses)
+	case t.Quorum() > witnesses || t.Quorum() < max(2, leastQuorum(witnesses)):
+		return fmt.Errorf(`key "witness_quorum": with %d witnesses it must be from %d to %d`, witnesses, max(2, leastQuorum(witnesses)), witnesses)
 	case t.Floor() < 1 || t.Floor() > len(seats):
 		return fmt.Errorf(`key "min_live_seats": must be from 1 to the number of seats, %d`, len(seats))
 	case t.Accounts != nil && slices.Contains([]string{t.Accounts.Issuer, t.Accounts.JWKSURL}, ""):

@@ -9,6 +9,7 @@ package viewtest
 import (
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"time"
@@ -165,7 +166,7 @@ func (f *Fleet) Succeed(prev *trustroot.Root, change func(next *trustroot.Root))
 	next := *prev
 	next.Version++
 	change(&next)
-	s := must(prev.Draft(&next))
+	s := &manifest.Successor{Root: must(json.Marshal(&next))} // not Draft, which is stricter than phones are
 	for _, key := range f.Offline[:prev.RootThreshold] {
 		s.Sign(prev.Fleet, key)
 	}

@@ -19,6 +19,9 @@ func (r *Root) Draft(next *Root) (*manifest.Successor, error) {
 	if err := errors.Join(next.Validate(), r.CheckSuccessor(next)); err != nil {
 		return nil, err
 	}
+	if err := r.checkMargin(next); err != nil {
+		return nil, err
+	}
 	data, err := json.Marshal(next)
 	return &manifest.Successor{Root: data}, err
 }
@@ -76,14 +79,32 @@ func (r *Root) CheckSuccessor(next *Root) error {
 	}
 	// Phones on the two versions stay on one log only if any quorum of the old
 	// witnesses meets any quorum of the new in more than a hostile one.
+	if r.sharedWitnesses(next) < 2 {
+		return errors.New(`key "witnesses": an old and a new quorum could share fewer than two witnesses; change fewer in each version`)
+	}
+	return nil
+}
+
+// sharedWitnesses returns how many witnesses any quorum of r and any quorum of other have in common.
+func (r *Root) sharedWitnesses(other *Root) int {
 	all := len(r.Witnesses)
-	for _, w := range next.Witnesses {
+	for _, w := range other.Witnesses {
 		if !slices.Contains(r.Witnesses, w) {
 			all++
 		}
 	}
-	if r.WitnessQuorum+next.WitnessQuorum-all < 2 {
-		return errors.New(`key "witnesses": an old and a new quorum could share fewer than two witnesses; change fewer in each version`)
+	return r.WitnessQuorum + other.WitnessQuorum - all
+}
+
+// checkMargin refuses a successor that bears fewer than two bad witnesses, alone or beside r, if r bore them.
+// Phones ask for less, since they must follow every version that an earlier release drafted.
+func (r *Root) checkMargin(next *Root) error {
+	want := min(3, r.sharedWitnesses(r), len(next.Witnesses))
+	if next.sharedWitnesses(next) < want {
+		return fmt.Errorf(`key "witness_quorum": two quorums could share fewer than %d witnesses; raise it`, want)
+	}
+	if r.sharedWitnesses(next) < want {
+		return fmt.Errorf(`key "witnesses": an old and a new quorum could share fewer than %d witnesses; add the new one in one version, and remove the old in the next`, want)
 	}
 	return nil
 }

@@ -29,6 +29,11 @@ func TestUnsafeSuccessorsAreNotDrafted(t *testing.T) {
 	}{
 		{"witness_quorum", func(r *trustroot.Root) { r.WitnessQuorum = 4 }},
 		{"witness_quorum", func(r *trustroot.Root) { r.WitnessQuorum = 8 }},
+		// Each of these two bears one bad witness, where 5 of 7 bore two.
+		{"witness_quorum", func(r *trustroot.Root) { r.Witnesses, r.WitnessQuorum = r.Witnesses[:6], 4 }},
+		{"witnesses", func(r *trustroot.Root) {
+			r.Witnesses = append(r.Witnesses[1:7:7], checkpoint.NewWitnessSigner("new", twin).Key())
+		}},
 		{"witnesses", func(r *trustroot.Root) { r.Witnesses[0], r.Witnesses[1] = newWitness(), newWitness() }},
 		{"witnesses", func(r *trustroot.Root) { // one key under two names
 			r.Witnesses = append(r.Witnesses[:6], checkpoint.NewWitnessSigner("a", twin).Key(), checkpoint.NewWitnessSigner("b", twin).Key())
