@@ -174,6 +174,7 @@ func (r *replica) drain() error {
 }
 
 func (r *replica) carryOut(out consensus.Output) (err error) {
+	r.send(out.Requests)
 	// This is the commit point of a vote or an acknowledgement: peers hear of
 	// nothing that a crash from here on could take back.
 	if out.Write != nil {
@@ -183,13 +184,7 @@ func (r *replica) carryOut(out consensus.Output) (err error) {
 		}
 		r.pace.wrote(time.Since(began))
 	}
-	for _, m := range out.Messages {
-		for _, l := range r.links {
-			if l.id == m.To {
-				l.send(m)
-			}
-		}
-	}
+	r.send(out.Messages)
 	if out.Restore != nil {
 		if r.machine, err = parseMachine(out.Restore.GetData()); err != nil {
 			return fmt.Errorf("the leader's snapshot: %w", err)
@@ -209,6 +204,16 @@ func (r *replica) carryOut(out consensus.Output) (err error) {
 		r.applied = e.GetIndex()
 	}
 	return nil
+}
+
+func (r *replica) send(messages []consensus.Message) {
+	for _, m := range messages {
+		for _, l := range r.links {
+			if l.id == m.To {
+				l.send(m)
+			}
+		}
+	}
 }
 
 // call runs f in the loop and waits for it. An error from f stops the replica.

@@ -92,6 +92,9 @@ type Core struct {
 
 // An Output is work for the caller, to be done in the order of its fields.
 type Output struct {
+	// Requests ask for votes and carry entries. They promise nothing, so peers may write while this replica does.
+	// No answer is heeded before Write is durable.
+	Requests  []Message
 	Write     *Disk        // must be durable before anything below happens
 	Messages  []Message    // may be lost, delayed or repeated
 	Restore   *pb.Snapshot // replaces the state machine
@@ -325,9 +328,15 @@ func (c *Core) Next() (out Output, ok bool) {
 	} else if len(entries) > 0 || c.promise != c.saved {
 		out.Write = &Disk{Promise: c.promise, Entries: entries}
 	}
-	out.Messages = c.outbox
+	for _, m := range c.outbox {
+		if t := m.Raft.GetType(); t == pb.MsgApp || t == pb.MsgVote {
+			out.Requests = append(out.Requests, m)
+		} else {
+			out.Messages = append(out.Messages, m)
+		}
+	}
 	c.outbox, c.saved, c.rewrite = nil, c.promise, false
-	return out, ok || out.Write != nil || len(out.Messages) > 0
+	return out, ok || out.Write != nil || len(out.Requests)+len(out.Messages) > 0
 }
 
 // absorb moves what Raft has ready into memory, the outbox and out.

@@ -323,6 +323,7 @@ func (w *world) drive(m *machine, input func()) {
 			w.observe(m)
 			return
 		}
+		w.post(out.Requests)
 		if w.flaw == sendsThenSyncs {
 			w.post(out.Messages)
 		}
