@@ -164,6 +164,15 @@ func TestALogThatLostEveryDiskIsRestoredFromItsArchive(t *testing.T) {
 		f.kill(p.Name)
 		ok(t, os.RemoveAll(p.DataDir))
 	}
+	// The witnesses supply the entries that an archive lacks, but no binary.
+	ok(t, os.RemoveAll(filepath.Join(old, "binaries")))
+	if out := succeed(t, "log", "restore", "--config", f.Config(logs[0].Name), "--from", old); !strings.Contains(out, "lacks the binary of release "+next) {
+		t.Errorf("an archive that is behind, beside witnesses that keep the rest: %s", out)
+	}
+	ok(t, os.RemoveAll(logs[0].DataDir))
+	for _, p := range f.processes(mtls.Witness) {
+		ok(t, os.RemoveAll(filepath.Join(p.DataDir, "parcels")))
+	}
 	if res := run("log", "restore", "--config", f.Config(logs[0].Name), "--from", old); res.code != 1 || !strings.Contains(res.stderr, "claims to have seen") {
 		t.Errorf("an archive that is behind the witnesses: %+v", res)
 	}

@@ -180,7 +180,7 @@ func (a *archiver) followUntilFailure(ctx context.Context, place int) error {
 func (a *archiver) followEntries(ctx context.Context, source tiles.Client, taken chan<- time.Time) (err error) {
 	defer close(taken)
 	for news := (log.News{}); ; {
-		asked := time.Now()
+		asked, before := time.Now(), news
 		if news, err = log.Ask(ctx, source, news.Tag); err != nil {
 			return err
 		}
@@ -189,6 +189,12 @@ func (a *archiver) followEntries(ctx context.Context, source tiles.Client, taken
 		}
 		if !news.Live {
 			return errors.New("it hears no leader, or is behind")
+		}
+		if news.Pending && before.Pending && news.Tag == before.Tag {
+			return errors.New("it holds entries that no quorum of witnesses has cosigned, and which cannot be archived until then")
+		}
+		if news.Pending {
+			continue // as every entry is for a moment
 		}
 		select {
 		case taken <- asked:

@@ -65,6 +65,8 @@ func (a *Archive) Size() uint64 { return uint64(a.head.tree.Size()) }
 type News struct {
 	// Live is false if the replica hears no leader or is behind, so that the log may have more.
 	Live bool
+	// Pending says that the replica also holds entries which no quorum has cosigned yet.
+	Pending bool
 	// Tag lets the next Ask wait for another checkpoint.
 	Tag string
 
@@ -83,7 +85,7 @@ func Ask(ctx context.Context, source tiles.Client, tag string) (News, error) {
 	if err != nil {
 		return News{}, err
 	}
-	return News{Live: header.Get(staleHeader) == "", Tag: header.Get("ETag"), source: source, note: note, tree: c.Tree}, nil
+	return News{Live: header.Get(staleHeader) == "", Pending: header.Get(pendingHeader) != "", Tag: header.Get("ETag"), source: source, note: note, tree: c.Tree}, nil
 }
 
 // Take returns nil once the archive holds all that a checkpoint covers, and would restore. It reads every file back at

@@ -140,3 +140,17 @@ func TestAReplicaWithNoLeaderIsNoProofOfAWholeArchive(t *testing.T) {
 	c.stop(1, 2)
 	eventually(t, "its news is stale", func() bool { return !c.news(0).Live })
 }
+
+func TestAReplicaWithUncosignedEntriesIsNoProofOfAWholeArchive(t *testing.T) {
+	c := startCluster(t)
+	c.add(1)
+	c.audit(0)
+	for _, w := range c.witnesses[:3] {
+		w.set(refuse)
+	}
+	term, _ := c.lead()
+	go term.Append(t.Context(), [][]byte{[]byte("pending")}, nil)
+	eventually(t, "its news says that entries are pending", func() bool { return c.news(0).Pending })
+	c.witnesses[0].set(nil)
+	eventually(t, "none is pending", func() bool { return !c.news(0).Pending })
+}

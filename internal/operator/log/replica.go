@@ -77,6 +77,9 @@ func newReplica(cfg Config, env serve.Env, id *mtls.Identity, file *wal.File, di
 		env.Log.Warn("the Raft file ends in a torn or corrupt record; peers will supply the rest", "bytes", file.Dropped)
 		r.repairs.Add(1)
 	}
+	if file.OfThree {
+		env.Log.Warn("this disk is from a log of three replicas, and counts as empty: only a restore makes that a log of five")
+	}
 	var err error
 	if r.machine, err = parseMachine(disk.Snapshot.GetData()); err != nil {
 		return nil, fmt.Errorf("snapshot in %s: %w", cfg.DataDir, err)

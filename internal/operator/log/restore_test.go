@@ -2,6 +2,7 @@ package log
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -120,4 +121,40 @@ func TestARestoreThatTheLogHasOutrunErasesNothing(t *testing.T) {
 	if status, _, _ := c.get(0, "/log/checkpoint"); status != http.StatusServiceUnavailable {
 		t.Errorf("the restored replica answers %d", status)
 	}
+}
+
+func TestADiskOfThreeCountsAsEmptyAmongFive(t *testing.T) {
+	t.Parallel()
+	c, archive := newClusterOf(t, 5), t.TempDir()
+	five := slices.Clone(c.configs)
+	useThree := func() {
+		for i := range 3 {
+			c.configs[i].Peers = five[i].Peers[:3]
+		}
+	}
+	useThree()
+	for i := range 5 {
+		if c.wipe(i); i < 3 {
+			ok(t, Create(c.configs[i]))
+		}
+	}
+	c.start(0, 1, 2)
+	c.add(3)
+	c.stop(0, 1, 2)
+
+	// Five configs and no restore are a mistake, which loses nothing.
+	copy(c.configs, five)
+	c.start(0, 1, 2, 3, 4)
+	eventually(t, "it finds no log", func() bool { return strings.Contains(c.status(0).Problem, "the data folder is empty") })
+	c.stop(0, 1, 2, 3, 4)
+	useThree()
+	c.start(0, 1, 2)
+	c.pull(archive)
+	c.stop(0, 1, 2)
+
+	copy(c.configs, five)
+	ok(t, c.restore(4, archive))
+	c.start(0, 1, 2, 3, 4)
+	c.add(1)
+	c.audit(0, 1, 2, 3, 4)
 }

@@ -20,6 +20,8 @@ import (
 const (
 	longPoll    = time.Second
 	staleHeader = "Blindlot-Stale"
+	// pendingHeader is set while the replica holds entries beyond its checkpoint.
+	pendingHeader = "Blindlot-Pending"
 )
 
 // handler returns the replica's HTTP interface. Its requests end with ctx.
@@ -73,6 +75,9 @@ func (r *replica) serveCheckpoint(w http.ResponseWriter, req *http.Request) erro
 		return problem.New(problem.Unavailable, "the log has no cosigned checkpoint yet")
 	case v.Leader == 0 || r.sickness() != nil:
 		w.Header().Set(staleHeader, "1")
+	}
+	if v.tree.Size() > v.cosigned {
+		w.Header().Set(pendingHeader, "1")
 	}
 	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
 	w.Header().Set("Cache-Control", "no-store")

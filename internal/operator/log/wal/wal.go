@@ -35,6 +35,9 @@ type File struct {
 	Grown int
 	// Dropped is the number of bytes that Open could not use.
 	Dropped int
+	// OfThree says that five replicas have opened the file of a log of three. It counts as empty, and
+	// stays as it is until a log of five fills it, so that a mistake in the config destroys nothing.
+	OfThree bool
 }
 
 // Open reads the file at path, which must belong to owner. A missing file is
@@ -44,6 +47,11 @@ func Open(path, owner string, replicas int) (*File, consensus.Disk, error) {
 	data, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, consensus.Disk{}, err
+	}
+	header, _, _ := cutRecord(data)
+	if replicas > consensus.FewestReplicas && bytes.Equal(header, append([]byte{versionFor(consensus.FewestReplicas)}, owner...)) {
+		w.OfThree = true
+		return w, consensus.Disk{}, nil
 	}
 	disk, sound, err := w.replay(data)
 	if err != nil {
@@ -95,8 +103,11 @@ func (w *File) replay(data []byte) (disk consensus.Disk, sound int, err error) {
 // Write makes a change durable. After an error the file's content is unknown,
 // and the process must stop.
 func (w *File) Write(change consensus.Disk) error {
+	if w.OfThree && change.Snapshot.GetMetadata().GetIndex() == 0 && len(change.Entries) == 0 {
+		return nil // only a promise, which an empty disk may lose as long as it has not caught up
+	}
 	if change.Snapshot != nil {
-		w.Grown = 0
+		w.Grown, w.OfThree = 0, false
 		return w.replace(appendRecord(appendRecord(nil, w.header), marshalChange(change, w.replicas)))
 	}
 	n, err := w.f.Write(appendRecord(nil, marshalChange(change, w.replicas)))
