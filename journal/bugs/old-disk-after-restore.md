@@ -30,3 +30,15 @@ An empty peer now counts toward the quorum (`consensus.TestAnUnmarkedDiskIsDisca
 **Costs.** One election during the upgrade. A restore takes a second longer, so that its time is later than any earlier cosignature. A replica that was off for the whole upgrade copies the log's snapshot again.
 
 **What is left.** A log that `04e153e` restored is protected only once an upgraded replica has joined it and the election has ended.
+
+## Three more cases
+
+Independent tests of the fix, by a model, left two leads and one find.
+
+**A restore beside two replicas that are alive and cut off.** At the heal their leader can have a longer tree cosigned, and then give up its disk. The restored log was then refused by the witnesses for good. It now [reclaims](two-log-disks.md) those entries:
+`log.TestAnEntryThatIsCosignedAfterARestoreIsKept`, which plays the old leader's part by hand. Among five, an old leader that stays paused until the restored log has been cosigned can still strand witnesses that the new leader's first entry has not reached.
+
+**An empty replica of `04e153e` never learnt the era.** It takes a term only from a peer that has accepted its run, and a restored peer accepted no run of an earlier era. An empty disk is now heeded in any era.
+That lets the era's term spread among old replicas, so one that shows the new term over an earlier era's log is ignored. `consensus.TestAnEmptyReplicaThatKnowsNoErasIsToldTheTerm`.
+
+**A disk of three could not return among five** (`old-disk-stops-replica-of-five`), since its file has another version. It now counts as empty, and is left untouched until a leader fills it, so that five configs without a restore destroy nothing. `log.TestADiskOfThreeCountsAsEmptyAmongFive`.

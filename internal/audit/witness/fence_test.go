@@ -116,3 +116,24 @@ func TestTwinsBothFollowAnHonestLog(t *testing.T) {
 		}
 	})
 }
+
+// Each witness does just what C2SP asks of it, and no later checkpoint can extend both branches.
+func TestKnownIssueAThiefOfTheLogsKeyStrandsTheWitnesses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 0, sound)
+		stolen, honest := grow(w.trunk.Fork(2), 1), grow(w.trunk.Fork(2), 2)
+		cosigners := 0
+		for i := range 7 {
+			if i < 3 {
+				w.offer(i, stolen)
+			}
+			if w.offer(i, honest) {
+				cosigners++
+			}
+		}
+		if cosigners >= 5 {
+			t.Fatal("the known issue did not show: a quorum cosigns the true log")
+		}
+		t.Skip("expected to fail: a thief of the log's key has left too few witnesses on the true branch")
+	})
+}
