@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -211,8 +212,15 @@ func (w *witness) parseReport(from checkpoint.WitnessKey, nonce string, reply []
 			return report{}, errors.New("the peer's checkpoint is not signed by a known key of the log")
 		}
 	}
-	r.Heads, r.Deposits = signed, slices.DeleteFunc(r.Deposits, func(d deposit) bool { return !w.genuine(d) })
+	r.Heads, r.Deposits = signed, slices.DeleteFunc(r.Deposits, func(d deposit) bool { return !w.has(d) && !w.genuine(d) })
 	return r, nil
+}
+
+// has reports whether the state holds this very deposit, which then needs no second check. Most that are reported are such.
+func (w *witness) has(d deposit) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.ContainsFunc(w.state.Deposits, func(own deposit) bool { return reflect.DeepEqual(own, d) })
 }
 
 // maxReportedDeposits leaves room for the deposits of witnesses that have been replaced.

@@ -277,3 +277,64 @@ func TestAWitnessCosignsBesidePeersOfTheFirstRelease(t *testing.T) {
 		}
 	})
 }
+
+func TestABadDiskNeverLeadsToAFork(t *testing.T) {
+	for name, damage := range map[string]func(now, old []byte) []byte{
+		"empty": func(_, _ []byte) []byte { return nil },
+		"old":   func(_, old []byte) []byte { return old },
+		"flipped": func(now, _ []byte) []byte {
+			now = bytes.Clone(now)
+			now[110] ^= 1
+			return now
+		},
+		"torn": func(now, _ []byte) []byte { return now[:91] },
+	} {
+		for scope, others := range map[string][]int{"alone": nil, "with the whole cluster": everyone[1:]} {
+			// restart damages the disk of witness 0, which once held old.
+			restart := func(w *world, old []byte) {
+				for _, i := range others {
+					w.crash(i)
+				}
+				w.restart(0, func(disks [][]byte) []byte { return damage(sameDisk(disks), old) })
+				for _, i := range others {
+					w.start(i)
+				}
+				time.Sleep(time.Second)
+				if !w.caughtUp(0) {
+					w.t.Fatal("it has not caught up")
+				}
+			}
+			t.Run(name+" "+scope, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					w := newWorld(t, 0, sound)
+					w.want(7, w.trunk, everyone...)
+					old, _ := process{world: w}.read()
+					// The peers are left at three sizes, and only a bare quorum has the last.
+					w.want(1, grow(w.trunk, 1), 5)
+					w.want(5, grow(w.trunk, 2), 0, 1, 2, 3, 4)
+					restart(w, old)
+					w.want(0, w.trunk.Fork(2), 0)
+					w.want(7, grow(w.trunk.Fork(5), 1), everyone...)
+				})
+			})
+			t.Run(name+" "+scope+", offered a fork", func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					w := newWorld(t, 0, sound)
+					old, _ := process{world: w}.read()
+					w.want(5, grow(w.trunk, 3), 0, 1, 2, 3, 4)
+					restart(w, old)
+					w.want(0, grow(w.trunk.Fork(3), 9), 0)
+					w.want(1, grow(w.trunk, 1), 0)
+				})
+			})
+		}
+	}
+}
+
+func (w *world) want(n int, log *viewtest.Log, members ...int) {
+	w.t.Helper()
+	cosigners := slices.DeleteFunc(slices.Clone(members), func(i int) bool { return !w.offer(i, log) })
+	if len(cosigners) != n {
+		w.t.Fatalf("witnesses %v of %v cosigned size %d, want %d of them", cosigners, members, log.Size(), n)
+	}
+}

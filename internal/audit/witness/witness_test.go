@@ -129,49 +129,6 @@ func TestRacingForksGetOneCosignature(t *testing.T) {
 	}
 }
 
-func TestABadDiskNeverLeadsToAFork(t *testing.T) {
-	for name, damage := range map[string]func(path string, old []byte){
-		"empty": func(path string, _ []byte) { os.Remove(path) },
-		"old":   func(path string, old []byte) { os.WriteFile(path, old, 0o600) },
-		"flipped": func(path string, _ []byte) {
-			data, _ := os.ReadFile(path)
-			data[110] ^= 1
-			os.WriteFile(path, data, 0o600)
-		},
-		"torn": func(path string, _ []byte) { os.Truncate(path, 91) },
-	} {
-		for scope, restarted := range map[string][]int{"alone": {0}, "with the whole cluster": everyone} {
-			t.Run(name+" "+scope, func(t *testing.T) {
-				t.Parallel()
-				c := newCluster(t)
-				c.want(7, c.Log, everyone...)
-				old, _ := os.ReadFile(statePath(c.configs[0]))
-				// The peers are left at three sizes, and only a bare quorum has the last.
-				c.want(1, grow(c.Log, 1), 5)
-				c.want(5, grow(c.Log, 2), 0, 1, 2, 3, 4)
-				c.stop(restarted...)
-				damage(statePath(c.configs[0]), old)
-				c.start(restarted...)
-				c.await(everyone...)
-				c.want(0, c.Log.Fork(2), 0)
-				c.want(7, grow(c.Log.Fork(5), 1), everyone...)
-			})
-			t.Run(name+" "+scope+", offered a fork", func(t *testing.T) {
-				t.Parallel()
-				c := newCluster(t)
-				old, _ := os.ReadFile(statePath(c.configs[0]))
-				c.want(5, grow(c.Log, 3), 0, 1, 2, 3, 4)
-				c.stop(restarted...)
-				damage(statePath(c.configs[0]), old)
-				c.start(restarted...)
-				c.await(everyone...)
-				c.want(0, grow(c.Log.Fork(3), 9), 0)
-				c.want(1, grow(c.Log, 1), 0)
-			})
-		}
-	}
-}
-
 func TestTheLogAloneCannotStartAWitness(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
