@@ -14,6 +14,8 @@ at the lowest priority, with 2 and 32 processors and up to twelve at once. The c
 
 Two more failed once each, with several busy threads to a core: `TestPhonesThatLeaveSpoilNoOtherAnswer` and `TestABadDiskNeverLeadsToAFork`.
 Each runs real servers that give up on a peer after 0.2 to 2 s. Starvation is the likely cause and was not proven.
+It later was for the witnesses' test. With three copies on one busy core, deposits timed out, and the test took the 503 for a refusal, where a log asks again. No witness cosigned a fork.
+It now runs on the simulated clock, with the same cases and one hostile peer more.
 `TestATicketFromTCPCarriesEarlyData` failed once by a bug that `b8cff9f` fixed. It still failed one run of two when its first datagram was held for 300 ms on purpose.
 Their limits are the product's, so they stay, and `make unit` tests those three packages one at a time. A simulated network under `synctest` would remove the kind.
 
