@@ -42,7 +42,7 @@ func TestGuide(t *testing.T) {
 		s.restart(slices.DeleteFunc(slices.Clone(s.topology.Machines), func(m topology.Machine) bool { return m.Role == mtls.Platform })...)
 	})
 	s.whileAsking("replace a ledger replica", func() { s.replace("ledger-0b") })
-	s.whileAsking("replace a witness", func() { s.replace("witness-3", mtls.Log, mtls.Witness) })
+	s.whileAsking("replace a witness", func() { s.replace("witness-3") })
 	s.whileAsking("add seats", func() {
 		m := s.add(topology.Machine{Name: "platform-new", Role: mtls.Platform, Seats: topology.Seats{6, 7}})
 		s.provision("machines")
@@ -123,8 +123,8 @@ func (s *site) renew() {
 	})
 }
 
-// replace kills a machine, starts its successor at another address, and restarts those that must learn of it.
-func (s *site) replace(name string, restart ...mtls.Role) {
+// replace kills a machine, and starts its successor at another address.
+func (s *site) replace(name string) {
 	s.servers.Kill(name)
 	s.blindlot("topology", "replace", "--topology", s.path("topology.json"), name)
 	var err error
@@ -141,13 +141,6 @@ func (s *site) replace(name string, restart ...mtls.Role) {
 		}
 	}
 	s.start(*m)
-	if m.Role != mtls.Log {
-		s.awaitReady(*m)
-	}
-	for _, role := range restart {
-		others := slices.DeleteFunc(s.topology.With(role), func(other topology.Machine) bool { return other.Name == name })
-		s.restart(others...)
-	}
 	s.awaitReady(*m)
 }
 

@@ -7,6 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -158,6 +159,11 @@ func checkReplicas(ctx context.Context, op *api.Operator, next *trustroot.Root) 
 		}
 		if err := controller.CheckSigning(next, *r.Status.Signing); err != nil {
 			return fmt.Errorf("%s: %w. Restart it with a config that fits", r.Name, err)
+		}
+		for _, w := range next.Witnesses {
+			if !slices.Contains(r.Status.Signing.Witnesses, w) {
+				return fmt.Errorf("%s does not ask the witness %s. Give it a config that does", r.Name, w.Name())
+			}
 		}
 	}
 	return nil

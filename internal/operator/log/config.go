@@ -47,6 +47,9 @@ type Config struct {
 	Recosign config.Duration `json:"recosign,omitempty"`
 }
 
+// LogConfig returns c, also out of a larger config that embeds it.
+func (c Config) LogConfig() Config { return c }
+
 // A Witness is a server that speaks c2sp.org/tlog-witness.
 type Witness struct {
 	URL string `json:"url"` // the prefix before /add-checkpoint

@@ -87,7 +87,7 @@ func (l *leadership) cosign(ctx context.Context) {
 		case <-again:
 			if r.published > 0 {
 				r = round{request: r.request}
-			} else if len(r.sigs) >= l.cfg.Quorum {
+			} else if len(r.sigs) >= l.notary.quorum && !r.hasQuorum(l.notary.quorum) {
 				l.env.Log.Error("no checkpoint is published, since no quorum of witnesses agrees on the time", "newest", r.sigs[0].time, "oldest", r.sigs[len(r.sigs)-1].time)
 			}
 			ask()
@@ -97,7 +97,7 @@ func (l *leadership) cosign(ctx context.Context) {
 			}
 		case c := <-answers:
 			switch {
-			case !r.add(c) || !r.hasQuorum(l.cfg.Quorum):
+			case !r.add(c) || !r.agree(l.enough):
 			case len(r.sigs) == len(desks):
 				publish()
 			case r.published == 0:
@@ -132,8 +132,19 @@ func (r *round) add(c cosignature) bool {
 // hasQuorum reports whether enough witnesses agree on the time. The log's own
 // clock has no say, since it may be the wrong one.
 func (r *round) hasQuorum(quorum int) bool {
-	for i := quorum - 1; i < len(r.sigs); i++ {
-		if r.sigs[i-quorum+1].time.Sub(r.sigs[i].time) <= clockAgreement {
+	return r.agree(func(witnesses []int) bool { return len(witnesses) >= quorum })
+}
+
+// agree is hasQuorum for any rule of which witnesses are enough.
+func (r *round) agree(enough func(witnesses []int) bool) bool {
+	for i, newest := range r.sigs {
+		var agreeing []int
+		for _, c := range r.sigs[i:] {
+			if newest.time.Sub(c.time) <= clockAgreement {
+				agreeing = append(agreeing, c.witness)
+			}
+		}
+		if enough(agreeing) {
 			return true
 		}
 	}

@@ -11,7 +11,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/log/merkle"
 )
 
-// A leadership is one Raft term in which this replica leads.
+// A leadership is one Raft term in which this replica leads, for as long as its witnesses stay the same.
 type leadership struct {
 	*replica
 	notary *notary
@@ -22,13 +22,13 @@ type leadership struct {
 	required      atomic.Pointer[func(Signing) error]
 }
 
-func (r *replica) leadWhenElected(ctx context.Context, app App, n *notary) {
+func (r *replica) leadWhenElected(ctx context.Context, app App) {
 	for ctx.Err() == nil {
 		v, err := r.await(ctx, func(v *view) bool { return v.Leader == r.id })
 		if err != nil {
 			return
 		}
-		l := &leadership{replica: r, notary: n, term: v.Term, witnessed: make(chan struct{})}
+		l := &leadership{replica: r, notary: r.latest.Load(), term: v.Term, witnessed: make(chan struct{})}
 		l.markWitnessed = sync.OnceFunc(func() { close(l.witnessed) })
 		leading, cancel := context.WithCancel(ctx)
 		var wg sync.WaitGroup

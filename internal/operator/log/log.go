@@ -55,19 +55,20 @@ func Run(ctx context.Context, cfg Config, env serve.Env, app App) error {
 		if err != nil {
 			return err
 		}
-		defer notary.client.CloseIdleConnections()
 		r, err := newReplica(cfg, env, id, file, disk)
 		if err != nil {
 			return err
 		}
-		r.observe(notary)
+		r.latest.Store(notary)
+		defer func() { r.latest.Load().client.CloseIdleConnections() }()
+		r.observe()
 
 		// The replica outlives ctx by as long as the handover takes.
 		g, running := errgroup.WithContext(context.WithoutCancel(ctx))
 		spawn := func(f func(context.Context)) { g.Go(func() error { f(running); return nil }) }
 		g.Go(func() error { return r.loop(running) })
 		g.Go(func() error {
-			return serve.HTTP(running, cfg.Listen, paceHandshakes(id.ServerConfig()), r.handler(running, app, notary))
+			return serve.HTTP(running, cfg.Listen, paceHandshakes(id.ServerConfig()), r.handler(running, app))
 		})
 		for _, l := range r.links {
 			spawn(func(ctx context.Context) { l.run(ctx, l.bulk) })
@@ -75,7 +76,8 @@ func Run(ctx context.Context, cfg Config, env serve.Env, app App) error {
 		}
 		spawn(r.installSnapshots)
 		spawn(r.scrub)
-		spawn(func(ctx context.Context) { r.leadWhenElected(ctx, app, notary) })
+		spawn(func(ctx context.Context) { r.leadWhenElected(ctx, app) })
+		spawn(r.followWitnesses)
 		g.Go(func() error {
 			select {
 			case <-ctx.Done():

@@ -1,6 +1,7 @@
 package log
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
@@ -25,16 +26,38 @@ type notary struct {
 	// allSigners also has the keys that only witnesses know.
 	allSigners []note.Signer
 	witnesses  []*witness
+	quorum     int
 	client     *http.Client
 }
 
 func newNotary(cfg Config, env serve.Env) (*notary, error) {
-	n := &notary{origin: cfg.Origin}
-	var err error
-	if n.signers, err = readSigners(cfg.SigningKeys, cfg.Origin); err != nil {
+	signers, err := readSigners(cfg.SigningKeys, cfg.Origin)
+	if err != nil {
 		return nil, fmt.Errorf("signing_keys: %w", err)
 	}
-	if n.allSigners, err = readSigners(slices.Concat(cfg.SigningKeys, cfg.WitnessOnlyKeys), cfg.Origin); err != nil {
+	return (&notary{origin: cfg.Origin, signers: signers}).with(cfg, env)
+}
+
+// followWitnesses takes each change of the witnesses and their quorum, until ctx ends. The log's own keys change only at a start.
+func (r *replica) followWitnesses(ctx context.Context) {
+	type embedding interface{ LogConfig() Config }
+	named := func(e embedding) serve.Outsiders {
+		c := e.LogConfig()
+		return serve.Outsiders{Peers: []any{c.Witnesses, c.Quorum}, Roots: c.WitnessRoots}
+	}
+	serve.FollowOutsiders(ctx, r.env, embedding(r.cfg), named, func(next embedding) error {
+		n, err := r.latest.Load().with(next.LogConfig(), r.env)
+		if err == nil {
+			r.latest.Swap(n).client.CloseIdleConnections()
+		}
+		return err
+	})
+}
+
+// with returns a notary that has n's signing keys, and the witnesses of cfg.
+func (n *notary) with(cfg Config, env serve.Env) (_ *notary, err error) {
+	n = &notary{origin: n.origin, signers: n.signers, quorum: cfg.Quorum}
+	if n.allSigners, err = readSigners(cfg.WitnessOnlyKeys, n.origin, n.signers...); err != nil {
 		return nil, fmt.Errorf("witness_only_keys: %w", err)
 	}
 
@@ -71,8 +94,9 @@ func newNotary(cfg Config, env serve.Env) (*notary, error) {
 	return n, nil
 }
 
-// readSigners returns each key once, however many of the files hold it.
-func readSigners(paths []config.Path, origin string) (signers []note.Signer, err error) {
+// readSigners returns each key once, however many of the files hold it, after those that are known.
+func readSigners(paths []config.Path, origin string, known ...note.Signer) ([]note.Signer, error) {
+	signers := slices.Clone(known)
 	for _, path := range paths {
 		signer, err := readSigner(path)
 		if err != nil {

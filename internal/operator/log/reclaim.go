@@ -99,7 +99,7 @@ func (l *leadership) awaitLoss(ctx context.Context, every time.Duration) (loss, 
 			witnessed = nil
 		case <-again:
 			tree := l.tree()
-			if len(l.notary.witnesses)-l.notary.ahead(tree.Size()) >= l.cfg.Quorum {
+			if len(l.notary.witnesses)-l.notary.ahead(tree.Size()) >= l.notary.quorum {
 				continue
 			}
 			if lost := l.notary.findLoss(ctx, tree); len(lost.entries) > 0 {

@@ -36,6 +36,8 @@ type replica struct {
 	store  *merkle.Store
 	pace   pace
 	vitals *vitals
+	// latest is the notary with the witnesses that the config names now.
+	latest atomic.Pointer[notary]
 
 	// Only loop touches these.
 	core       *consensus.Core

@@ -25,7 +25,7 @@ const (
 )
 
 // handler returns the replica's HTTP interface. Its requests end with ctx.
-func (r *replica) handler(ctx context.Context, app App, n *notary) http.Handler {
+func (r *replica) handler(ctx context.Context, app App) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /log/checkpoint", fallible(r.serveCheckpoint))
 	mux.Handle("GET /log/tile/", fallible(r.serveTile))
@@ -34,9 +34,9 @@ func (r *replica) handler(ctx context.Context, app App, n *notary) http.Handler 
 	mux.Handle("GET "+peerTiles+"tile/", mtls.Allow(fallible(r.serveCopy), mtls.Log))
 	mux.Handle("GET /v1/status", mtls.Allow(fallible(func(w http.ResponseWriter, _ *http.Request) error {
 		w.Header().Set("Content-Type", "application/json")
-		return json.NewEncoder(w).Encode(r.status(n))
+		return json.NewEncoder(w).Encode(r.status(r.latest.Load()))
 	}), mtls.Operator))
-	mux.Handle("GET "+standingPath, mtls.Allow(r.serveStanding(n), mtls.Log))
+	mux.Handle("GET "+standingPath, mtls.Allow(fallible(r.serveStanding), mtls.Log))
 	mux.Handle("/v1/control/", r.vitals.countCallers(app))
 	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		reqCtx, cancel := context.WithCancel(req.Context())

@@ -5,13 +5,14 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 )
 
 // Signing says whose signatures a replica's checkpoints would carry if it led. Each replica
-// reads these from its own config when it starts, so they differ while one has missed a restart.
+// reads these from its own config, so they differ while one has missed a copy of that, or a restart.
 type Signing struct {
 	// Keys holds the ID of each key that it signs with.
 	Keys      []uint32                `json:"keys"`
@@ -40,6 +41,28 @@ func (l *leadership) misfit(s *Signing) error {
 		return (*check)(*s)
 	}
 	return nil
+}
+
+// enough reports whether these of the replica's witnesses make a quorum, both by its config and for the App's readers.
+// The two differ while a witness is being replaced.
+func (l *leadership) enough(witnesses []int) bool {
+	return len(witnesses) >= l.notary.quorum && l.suffice(l.signing(l.notary), witnesses)
+}
+
+// suffice reports whether readers would take the cosignatures of these of s's witnesses. It is true if they would refuse
+// s anyway, since a replica that does not fit must still be able to log a trust root that it does.
+func (l *leadership) suffice(s *Signing, witnesses []int) bool {
+	if s == nil || l.misfit(s) != nil {
+		return true
+	}
+	only := *s
+	only.Witnesses = nil
+	for i, w := range s.Witnesses {
+		if slices.Contains(witnesses, i) {
+			only.Witnesses = append(only.Witnesses, w)
+		}
+	}
+	return l.misfit(&only) == nil
 }
 
 // tellMisfit lets a follower know whether it fits the trust root, which only a leader has at hand.

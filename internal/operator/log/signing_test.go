@@ -37,3 +37,52 @@ func TestALeaderWithoutTheRequiredKeyGivesWay(t *testing.T) {
 		t.Errorf("its status says %+v", s)
 	}
 }
+
+// Phones need six of eight witnesses, and two of the first seven are down. Only one replica is told of the eighth, while it runs.
+func TestNothingIsAcknowledgedWithoutTheReadersQuorum(t *testing.T) {
+	c := startCluster(t)
+	c.add(1)
+	c.witnesses = append(c.witnesses, newMockWitness(t, "witness.example/7"))
+	sixOfEight := func(s Signing) error {
+		if len(s.Witnesses) < 6 {
+			return errors.New("too few witnesses")
+		}
+		return nil
+	}
+	term, leader := c.lead()
+	term.Require(sixOfEight)
+	c.witnesses[0].set(refuse)
+	c.witnesses[1].set(refuse)
+	c.acked = append(c.acked, []byte("entry"))
+	done := make(chan error, 1)
+	go func() { done <- term.Append(t.Context(), c.acked[1:], nil) }()
+	eventually(t, "five have cosigned", func() bool {
+		return !slices.ContainsFunc(c.witnesses[2:7], func(w *mockWitness) bool { return w.size() != 2 })
+	})
+	told := (leader + 2) % 3
+	next := c.configs[told]
+	next.Witnesses, next.Quorum = append(slices.Clone(next.Witnesses), c.witnesses[7].Witness), 6
+	c.running[told].env.Reconfigure(next)
+	if err := <-done; err == nil {
+		t.Fatal("five cosignatures acknowledged the entry")
+	}
+	c.audit(0, 1, 2)
+	eventually(t, "the eighth has cosigned", func() bool { return c.witnesses[7].size() == 2 })
+}
+
+func TestALeaderFollowsAWitnessThatMoves(t *testing.T) {
+	c := startCluster(t)
+	c.add(1)
+	moved := newMockWitness(t, "moved")
+	for _, w := range c.witnesses[:3] {
+		w.set(refuse)
+	}
+	moved.signer = c.witnesses[0].signer
+	for i, next := range c.configs {
+		next.Witnesses = slices.Clone(next.Witnesses)
+		next.Witnesses[0].URL = moved.URL
+		c.running[i].env.Reconfigure(next)
+	}
+	c.add(1)
+	c.audit(0, 1, 2)
+}

@@ -59,8 +59,8 @@ func (r *replica) status(n *notary) Status {
 
 // quorumTime returns the time that a quorum of witnesses vouches for in a checkpoint, or zero.
 func (c Config) quorumTime(note []byte) time.Time {
-	if times := timestamps(note); len(times) >= c.Quorum {
-		return times[c.Quorum-1]
+	if times := timestamps(note); len(times) > 0 {
+		return times[min(c.Quorum, len(times))-1] // the quorum may have changed since the replica started
 	}
 	return time.Time{}
 }
@@ -84,7 +84,7 @@ func (r *replica) readiness() error {
 }
 
 // observe registers the replica's readiness and metrics.
-func (r *replica) observe(n *notary) {
+func (r *replica) observe() {
 	r.env.Needs("trust root", r.vitals.fitness)
 	r.env.Ready("log", r.readiness)
 	gauge := func(name, help string, value func(*view) float64) {
@@ -106,7 +106,7 @@ func (r *replica) observe(n *notary) {
 		if v.Leader != r.id {
 			return 0
 		}
-		return float64(n.failing())
+		return float64(r.latest.Load().failing())
 	})
 	gauge("idle_seconds", "Time since this replica applied anything. A leader commits every few seconds.", func(*view) float64 {
 		return time.Since(*r.vitals.applied.Load()).Seconds()

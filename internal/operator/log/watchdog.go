@@ -85,6 +85,8 @@ type standing struct {
 	// Witnessed says that a quorum of witnesses cosigns for it.
 	Witnessed bool     `json:"witnessed"`
 	Signing   *Signing `json:"signing,omitempty"`
+	// Cosigners gives their places in Signing. Earlier releases leave it out.
+	Cosigners []int `json:"cosigners,omitempty"`
 	// Misfit is what a leader last gave as the query "misfit".
 	Misfit string `json:"misfit,omitempty"`
 }
@@ -112,37 +114,38 @@ func (s standing) outhears(other standing) bool {
 
 // serveStanding answers a leader's watchdog. With the query "witnesses" it has the witnesses cosign
 // what this replica has applied, since nothing less shows that they would.
-func (r *replica) serveStanding(n *notary) fallible {
-	return func(w http.ResponseWriter, req *http.Request) error {
-		if err := r.readiness(); err != nil {
-			return err
-		}
-		s := r.vitals.standing()
-		if query := req.URL.Query(); query.Has("misfit") {
-			r.vitals.misfit.Store(new(query.Get("misfit")))
-		}
-		s.Signing, s.Misfit = r.signing(n), *r.vitals.misfit.Load()
-		if tree := r.tree(); req.URL.Query().Has("witnesses") {
-			ctx, cancel := context.WithTimeout(req.Context(), compareEvery*3/4)
-			defer cancel()
-			if s.Witnessed = tree.Size() == 0; !s.Witnessed {
-				tried, _ := n.tryAll(ctx, r.store, tree)
-				s.Witnessed = len(tried.sigs) >= r.cfg.Quorum
+func (r *replica) serveStanding(w http.ResponseWriter, req *http.Request) error {
+	if err := r.readiness(); err != nil {
+		return err
+	}
+	s, n := r.vitals.standing(), r.latest.Load()
+	if query := req.URL.Query(); query.Has("misfit") {
+		r.vitals.misfit.Store(new(query.Get("misfit")))
+	}
+	s.Signing, s.Misfit = r.signing(n), *r.vitals.misfit.Load()
+	if tree := r.tree(); req.URL.Query().Has("witnesses") {
+		ctx, cancel := context.WithTimeout(req.Context(), compareEvery*3/4)
+		defer cancel()
+		if s.Witnessed = tree.Size() == 0; !s.Witnessed {
+			tried, _ := n.tryAll(ctx, r.store, tree)
+			s.Witnessed = len(tried.sigs) >= n.quorum
+			for _, c := range tried.sigs {
+				s.Cosigners = append(s.Cosigners, c.witness)
 			}
 		}
-		return json.NewEncoder(w).Encode(s)
 	}
+	return json.NewEncoder(w).Encode(s)
 }
 
 // watch is a leader's one watchdog. It hands the lead to a peer that can do the job better, and
-// returns if the disk hangs, which peers notice by themselves.
+// returns if the disk hangs, which peers notice by themselves, or if the witnesses change.
 func (l *leadership) watch(ctx context.Context) {
 	var comparing sync.WaitGroup
 	defer comparing.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	comparing.Go(func() { l.compare(ctx) })
-	for sleep.For(ctx, watchEvery) == nil {
+	for sleep.For(ctx, watchEvery) == nil && l.latest.Load() == l.notary {
 		if l.hung() {
 			l.env.Log.Error("the disk hangs, so this replica stops leading")
 			return
@@ -157,7 +160,7 @@ func (l *leadership) compare(ctx context.Context) {
 			_ = l.commit(ctx, l.term, nil) // it fails only when the leadership ends
 		}
 		own := l.vitals.standing()
-		own.Witnessed = len(l.notary.witnesses)-l.notary.failing() >= l.cfg.Quorum
+		own.Witnessed = l.enough(l.notary.answering())
 		misfit := l.misfit(l.signing(l.notary))
 		if misfit != nil {
 			l.env.Log.Error("phones refuse this replica's checkpoints: restart it with a config that fits the trust root", "error", misfit)
@@ -180,7 +183,7 @@ func (l *leadership) compare(ctx context.Context) {
 			if own.Witnessed && outheard[peer] >= outheardRounds {
 				s, _ = peer.standing(ctx, true) // no answer leaves it unwitnessed
 			}
-			if s.Witnessed {
+			if s.Witnessed && (s.Cosigners == nil || l.suffice(s.Signing, s.Cosigners)) {
 				l.env.Log.Warn("a peer can lead better", "peer", peer.Name, "its", s, "own", own)
 				l.handovers.Add(1)
 				_ = l.call(ctx, func() error { l.core.HandOver(peer.id); return nil }) // as above
@@ -195,22 +198,24 @@ func (l *link) standing(ctx context.Context, witnesses bool) (s standing, err er
 	if witnesses {
 		path += "?witnesses"
 	}
-	reply, err := l.do(ctx, http.MethodGet, path, nil, 1<<10)
+	reply, err := l.do(ctx, http.MethodGet, path, nil, 8<<10)
 	if err == nil {
 		err = json.Unmarshal(reply, &s)
 	}
 	return s, err
 }
 
-// failing counts the witnesses whose last answer to this leader was no cosignature.
-func (n *notary) failing() (count int) {
-	for _, w := range n.witnesses {
-		if w.lastStatus().Error != "" {
-			count++
+// answering returns the witnesses whose last answer to this leader was a cosignature, or that it has yet to hear from.
+func (n *notary) answering() (witnesses []int) {
+	for i, w := range n.witnesses {
+		if w.lastStatus().Error == "" {
+			witnesses = append(witnesses, i)
 		}
 	}
-	return count
+	return witnesses
 }
+
+func (n *notary) failing() int { return len(n.witnesses) - len(n.answering()) }
 
 // tryAll asks each witness once to cosign a committed tree, and returns the cosignatures and the refusals.
 func (n *notary) tryAll(ctx context.Context, store *merkle.Store, tree merkle.Tree) (r round, refusals []error) {

@@ -53,11 +53,12 @@ func (e Env) ObserveCertificates(inner mtls.Files, public PublicTLS) error {
 
 // ObservePeerCertificates returns t with a metric that says when the certificate of each server
 // that it calls runs out. It is for another party's servers, whose own metrics are out of sight.
-// Call it once for an Env.
+// A second call for an Env replaces the metric of the first.
 func (e Env) ObservePeerCertificates(t *http.Transport) http.RoundTripper {
 	expiry := prometheus.NewGaugeVec(prometheus.GaugeOpts{
 		Name: "blindlot_peer_certificate_expiry_timestamp_seconds", Help: "When the certificate of another party's server runs out.",
 	}, []string{"peer"})
+	e.Metrics.Unregister(expiry)
 	e.Metrics.MustRegister(expiry)
 	return &peerObserver{Transport: t, expiry: expiry}
 }
