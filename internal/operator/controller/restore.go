@@ -70,7 +70,7 @@ func (r *rebuilder) Visit(index uint64, data []byte) {
 	switch entry := entry.(type) {
 	case *manifest.Release:
 		r.history.Release(plan.Release{Measurement: entry.Measurement(), Index: index, Commit: entry.Commit})
-		r.binaries[entry.Measurement()] = api.Digest(entry.Binary)
+		r.binaries[entry.Measurement()] = entry.Binary
 	case *manifest.Manifest:
 		r.history.Manifest(entry)
 	}

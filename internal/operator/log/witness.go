@@ -155,17 +155,17 @@ func (w *witness) ask(ctx context.Context, store *merkle.Store, req request) (st
 				return 0, nil, err
 			}
 		}
-		resp, reply, err := w.post(ctx, store, req.tree, path, content)
+		got, err := w.post(ctx, store, req.tree, path, content)
 		if err != nil {
 			return 0, nil, err
 		}
-		wants = resp.Header.Get(parcel.WantsHeader)
+		wants = got.wants
 		if w.keeps = wants != "" && !w.limited; !w.keeps {
 			wants = parcel.WantsNone
 		}
-		cosigned := resp.StatusCode == http.StatusOK && path == "/add-checkpoint"
-		if resp.StatusCode != http.StatusOK || cosigned && wants == parcel.WantsNone {
-			return resp.StatusCode, reply, nil
+		cosigned := got.status == http.StatusOK && path == "/add-checkpoint"
+		if got.status != http.StatusOK || cosigned && wants == parcel.WantsNone {
+			return got.status, got.body, nil
 		}
 		if cosigned {
 			w.size = req.tree.Size()
@@ -186,11 +186,17 @@ func (r request) parcel(ctx context.Context, store *merkle.Store, index uint64) 
 	return p.Marshal(), nil
 }
 
+type witnessReply struct {
+	status int
+	wants  string
+	body   []byte
+}
+
 // post sends content after the proof that tree extends the witness's last checkpoint.
-func (w *witness) post(ctx context.Context, store *merkle.Store, tree merkle.Tree, path string, content []byte) (*http.Response, []byte, error) {
+func (w *witness) post(ctx context.Context, store *merkle.Store, tree merkle.Tree, path string, content []byte) (witnessReply, error) {
 	proof, err := store.ProveTree(ctx, tree, w.size)
 	if err != nil {
-		return nil, nil, err
+		return witnessReply{}, err
 	}
 	body := fmt.Appendf(nil, "old %d\n", w.size)
 	for _, hash := range proof {
@@ -199,13 +205,13 @@ func (w *witness) post(ctx context.Context, store *merkle.Store, tree merkle.Tre
 	body = append(append(body, '\n'), content...)
 	post, err := http.NewRequestWithContext(ctx, http.MethodPost, w.url+path, bytes.NewReader(body))
 	if err != nil {
-		return nil, nil, err
+		return witnessReply{}, err
 	}
 	resp, err := w.client.Do(post)
 	if err != nil {
-		return nil, nil, err
+		return witnessReply{}, err
 	}
 	defer resp.Body.Close()
 	reply, err := io.ReadAll(io.LimitReader(resp.Body, maxWitnessReply))
-	return resp, reply, err
+	return witnessReply{resp.StatusCode, resp.Header.Get(parcel.WantsHeader), reply}, err
 }

@@ -20,16 +20,21 @@ const (
 	version  = 1
 	maxProof = 64
 
-	// MaxLabelSize bounds all that comes before the bundle, and MaxSize a whole parcel.
+	// MaxLabelSize bounds all that comes before the bundle.
 	MaxLabelSize = 1 + 4 + checkpoint.MaxNoteSize + 8 + 1 + maxProof*tlog.HashSize
-	MaxSize      = MaxLabelSize + tiles.MaxBundleSize
+	// MaxSize bounds a whole parcel.
+	MaxSize = MaxLabelSize + tiles.MaxBundleSize
 
-	// Kept is how many of the newest bundles a witness keeps, and Wanted how many of them it asks for if it lacks them.
-	Kept, Wanted = 256, 16
+	// Kept is how many of the newest bundles a witness keeps.
+	Kept = 256
+	// Wanted is how many of those it asks for if it lacks them.
+	Wanted = 16
 
-	// WantsHeader, in a witness's reply, gives the index of a bundle that it lacks, or WantsNone.
+	// WantsHeader, in a witness's reply, gives the index of a bundle that it lacks.
 	// Other software leaves it out, and is sent no parcel.
-	WantsHeader, WantsNone = "Blindlot-Wants", "none"
+	WantsHeader = "Blindlot-Wants"
+	// WantsNone is that header's value if the witness lacks none.
+	WantsNone = "none"
 )
 
 // A Parcel is a bundle at the greatest width that it has under a checkpoint.
