@@ -10,6 +10,7 @@
 - Incarnations now rise by a random step. Two machines that had heard the same would otherwise make the very same claim, and each take it for its own.
 - The overtaken machine claims again and does not stop. Otherwise a twin that ran for a minute, or a dead run's late claim, would take a witness out until somebody noticed.
 - With an odd number of peers, two deposits share only one peer, who may be hostile. So a claim goes to the larger quorum, that of a start.
+- The first version claimed at the first cosignature. With five peers, a witness that had just started then said `ready` and could not cosign once two were down. `interop.TestLitewitnessCosignsTheLog` caught that, and the claim is now part of the start.
 
 **Tests.** `witness.TestSimulationTwinsDoNotContradictEachOther`. With either read taken away it fails within six schedules (`TestSimulationCatchesWeakerFences`). `TestAHostilePeerCannotHideATwin` shows that no peer can be spared.
 The second read hid an older weakened rule: "hearing one fewer" was caught in 1 schedule of 600, and no longer within the test's 200. `TestAHostilePeerCannotBeTheOnlyOneHeard` now builds that case by hand.

@@ -31,6 +31,7 @@ const (
 	fullReport  = "v" // which rand.Text never gives
 	firstRetry  = 25 * time.Millisecond
 	latestRetry = time.Second
+	claimRetry  = 500 * time.Millisecond
 	// maxReportedHeads bounds the proofs that one peer can make a witness ask of the log.
 	maxReportedHeads = 8
 )
@@ -80,8 +81,8 @@ func (w *witness) report(full bool) (content []byte, ok bool) {
 	return content, err == nil
 }
 
-// catchUp returns once most of the other witnesses have reported, and what they said is on
-// disk. Whatever this witness or a quorum has cosigned is then among the heads, or a prefix of one.
+// catchUp returns once most of the other witnesses have reported, what they said is on
+// disk, and this run has claimed its key. Whatever this witness or a quorum has cosigned is then among the heads, or a prefix of one.
 func (w *witness) catchUp(ctx context.Context) {
 	w.mu.Lock()
 	done := w.caughtUp
@@ -102,6 +103,13 @@ func (w *witness) catchUp(ctx context.Context) {
 		if sleep.For(ctx, latestRetry) != nil {
 			return
 		}
+	}
+	// A claim needs as many peers as a start does, which may be more than a running witness needs.
+	for err := w.claim(ctx); err != nil; err = w.claim(ctx) {
+		if sleep.For(ctx, claimRetry) != nil {
+			return
+		}
+		w.env.Log.Warn("cannot claim this witness's key yet", "error", err)
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()

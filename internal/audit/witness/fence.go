@@ -21,7 +21,7 @@ var errOvertaken = errors.New("another machine runs with this witness's key, or 
 func incarnationStep() uint64 { return 1 + uint64(rand.Uint32()) }
 
 // claim makes this run the newest with its key, and adds to the heads whatever an earlier one may have cosigned.
-// The caller has the turn to cosign.
+// The caller has the turn to cosign, or the witness is not ready yet.
 func (w *witness) claim(ctx context.Context) error {
 	if w.claimed {
 		return nil

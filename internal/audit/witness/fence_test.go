@@ -137,3 +137,13 @@ func TestKnownIssueAThiefOfTheLogsKeyStrandsTheWitnesses(t *testing.T) {
 		t.Skip("expected to fail: a thief of the log's key has left too few witnesses on the true branch")
 	})
 }
+
+// Beside one witness on other software, each of ours has five peers. It needs four of them to start, and three from then on.
+func TestAWitnessThatIsReadyNeedsNoMorePeersThanADepositDoes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 0, func(w *witness) { w.meet(w.cfg.Peers[:hostile], w.circle.Load().client) })
+		w.crash(4)
+		w.crash(5)
+		w.want(4, w.trunk, 0, 1, 2, 3)
+	})
+}
