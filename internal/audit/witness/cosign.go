@@ -130,15 +130,21 @@ func (w *witness) addCheckpoint(ctx context.Context, body []byte) (status int, r
 	if status, reply := w.advance(r, next); status != http.StatusOK {
 		return status, reply
 	}
-	err := w.claim(ctx)
-	if err == nil {
+	var err error
+	for range 2 { // a run that was overtaken claims again at once
+		if err = w.claim(ctx); err != nil {
+			break
+		}
 		// The claim may have brought a head from another machine with this key.
 		if status, reply := w.settled(); status != http.StatusOK {
 			return status, reply
 		}
 		// The commit point. If it fails, next stays the head, which is safe wherever it
 		// has been stored, and the next request stores it again.
-		err = w.remember(ctx, next)
+		if err = w.remember(ctx, next); !errors.Is(err, errOvertaken) {
+			break
+		}
+		w.env.Log.Warn("claiming the key back", "error", err)
 	}
 
 	w.mu.Lock()

@@ -110,8 +110,8 @@ func TestTwinsBothFollowAnHonestLog(t *testing.T) {
 		log := w.trunk
 		for _, i := range []int{0, twin, 0, 0, twin, 0} {
 			log = grow(log.Fork(log.Size()), 1)
-			if first := w.offer(i, log); !first && !w.offer(i, log) {
-				t.Errorf("machine %d does not cosign %d entries when it is asked again", i, log.Size())
+			if !w.offer(i, log) {
+				t.Errorf("machine %d does not cosign %d entries", i, log.Size())
 			}
 		}
 	})
