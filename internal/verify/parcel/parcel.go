@@ -30,7 +30,7 @@ const (
 	// Wanted is how many of those it asks for if it lacks them.
 	Wanted = 16
 
-	// WantsHeader, in a witness's reply, gives the index of a bundle that it lacks.
+	// WantsHeader in a witness's reply gives the index of a bundle that it lacks.
 	// Other software leaves it out, and is sent no parcel.
 	WantsHeader = "Blindlot-Wants"
 	// WantsNone is that header's value if the witness lacks none.
