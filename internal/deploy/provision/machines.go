@@ -155,7 +155,7 @@ func (j *job) policy(trustRoot config.Path) controller.Policy {
 		TrustRoot: trustRoot, Seats: int(seats), Gateways: t.Endpoints(mtls.Gateway), Issuers: t.Endpoints(mtls.Issuer),
 		Shards: chosen.Shards, DigestKey: digestKey, DigestCheck: j.digestCheck(digestKey),
 		GatewayKeyLife: chosen.GatewayKeyLife, TokenKeyLife: chosen.TokenKeyLife,
-		FirstKeysAge: chosen.FirstKeysAge, Drain: chosen.Drain, Restart: chosen.Restart,
+		FirstKeysAge: chosen.FirstKeysAge, Drain: chosen.Drain, Restart: chosen.Restart, Prove: chosen.Prove,
 	}
 }
 

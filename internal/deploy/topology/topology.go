@@ -50,6 +50,7 @@ type Controller struct {
 	FirstKeysAge   config.Duration `json:"first_keys_age,omitempty"`
 	Drain          config.Duration `json:"drain,omitempty"`
 	Restart        config.Duration `json:"restart,omitempty"`
+	Prove          config.Duration `json:"prove,omitempty"`
 	// Shards get the ledger epochs that open from now on: all of them, unless it is set.
 	// Leave a new shard out until every gateway and issuer knows it.
 	Shards []uint16 `json:"shards,omitempty"`
