@@ -9,7 +9,7 @@ import (
 
 // An Engine runs inference. The node calls Answer once for each question whose
 // token was accepted and whose body has arrived whole, holding one slot until
-// Answer returns. ctx ends when the phone has gone.
+// Answer returns or the question steps aside. ctx ends when the phone has gone.
 //
 // An error before any output reaches the phone as a sealed problem body. An
 // error after it cuts the answer short, so that the phone sees no last chunk.
@@ -35,6 +35,8 @@ type Question struct {
 	Body   []byte
 	// Token is the digest of the token that paid for the question.
 	Token [32]byte
+
+	lease *lease // nil outside a node
 }
 
 // An Answer takes an engine's output. The node decides when output leaves: the

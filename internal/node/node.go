@@ -43,6 +43,8 @@ type Node struct {
 	// vacated is closed once a stopping node has left its address and its engine to the next.
 	vacated chan struct{}
 
+	// aside counts the questions that the engine has without a slot.
+	aside               atomic.Int64
 	streams, unfinished atomic.Int64
 	answered, failed    atomic.Uint64
 }
@@ -70,6 +72,7 @@ func (n *Node) Health() launch.Health {
 		Slots:    n.config.Slots,
 	}
 	health.Busy, health.Queued = n.slots.load()
+	health.Queued += int(n.aside.Load())
 	if w, ok := n.engine.(Watcher); ok {
 		// The operator knows when each question ran, so a model's counts come only in batches.
 		e := w.Health()
@@ -126,13 +129,13 @@ func (n *Node) admit(ctx context.Context, u *upload, refusedAt nodestate.Load, a
 
 // infer runs the engine on a slot that the caller has acquired.
 func (n *Node) infer(ctx context.Context, q *Question, a Answer) (err error) {
-	start := time.Now()
+	q.lease = &lease{node: n, began: time.Now()}
 	defer func() {
 		// A panic's value and stack may hold the question, so neither is printed.
 		if recover() != nil {
 			err = errEngine
 		}
-		n.slots.release(time.Since(start))
+		q.lease.end()
 		switch {
 		case err == nil:
 			n.answered.Add(1)

@@ -80,11 +80,29 @@ func (g *cacheGuard) overwrite(ctx context.Context) error {
 
 var errTaken = problem.New(problem.Busy, "the model server is taken by other questions")
 
+// complete is s.complete for a user's chat.
+func (g *cacheGuard) complete(ctx context.Context, s *server, r chat.Request, each func(*chat.Completion) error) error {
+	if g == nil {
+		return s.complete(ctx, r, each)
+	}
+	leave, err := g.enterChat(ctx)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	// The server goes on reading a chat that was given up, and could put it in a slot that had been overwritten meanwhile.
+	// So the chat is given up only after its first event. It has its slot by then, and overwrite waits for that.
+	held, giveUp := context.WithCancel(context.WithoutCancel(ctx))
+	defer giveUp()
+	slotted := sync.OnceFunc(func() { context.AfterFunc(ctx, giveUp) })
+	return s.complete(held, r, func(event *chat.Completion) error {
+		slotted()
+		return each(event)
+	})
+}
+
 // enterChat waits until no piece of embeddings runs, and returns the function that ends the chat's stay.
 func (g *cacheGuard) enterChat(ctx context.Context) (leave func(), err error) {
-	if g == nil {
-		return func() {}, nil
-	}
 	g.mu.Lock()
 	if g.chats == 0 {
 		g.noChats = make(chan struct{})

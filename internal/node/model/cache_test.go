@@ -7,6 +7,9 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"larchmere.example/blindlot/internal/node"
+	"larchmere.example/blindlot/internal/wire/chat"
 )
 
 func TestEmbeddingsRunAloneAndDelayAChatByOnePieceAtMost(t *testing.T) {
@@ -64,4 +67,28 @@ func TestEmbeddingsRunAloneAndDelayAChatByOnePieceAtMost(t *testing.T) {
 			all.Wait()
 		})
 	}
+}
+
+func TestAChatThatIsGivenUpKeepsEmbeddingsOutUntilItHasItsSlot(t *testing.T) {
+	simulate(t, func(t *testing.T, s *standIn) {
+		const reading = 5 * time.Second
+		began := time.Now()
+		s.cache = &cacheGuard{server: &s.server, serverSlots: 1, turn: make(chan struct{}, 1)}
+		s.answer = func(w http.ResponseWriter, r *http.Request, _ string) {
+			if r.URL.Path != chat.Path {
+				w.Write([]byte("{}"))
+				return
+			}
+			time.Sleep(reading)
+			send(w, `data: {"prompt_progress":{"total":1}}`+"\n\n")
+			<-r.Context().Done()
+		}
+		brief, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		s.Answer(brief, &node.Question{Method: "POST", Path: askPath, Body: []byte("secret")}, new(recorded))
+		s.cache.alone(t.Context(), 2, func(context.Context) error { return nil })
+		if waited := time.Since(began); waited != reading {
+			t.Errorf("embeddings ran after %v, and the chat got its slot after %v", waited, reading)
+		}
+	})
 }

@@ -17,6 +17,8 @@ import (
 type dialect struct {
 	llama *llamaDialect
 	vLLM  bool
+	// escaper is set for llama.cpp.
+	escaper *escaper
 }
 
 // translate rewrites a request for the server, within a limit of tokens, and returns what its answer must meet.
@@ -36,7 +38,7 @@ func (d dialect) translate(r *chat.Request, maxTokens int) (*terms, error) {
 	steps := []func(*chat.Request, *terms) error{refuseNUL, functionsAsTools, narrowTools, oneConstraint, onePenalty}
 	switch {
 	case d.llama != nil:
-		steps = append(steps, d.llama.messages, d.llama.sampling, d.llama.constraints)
+		steps = append(steps, d.llama.messages, d.escaper.messages, d.llama.sampling, d.llama.constraints)
 	case d.vLLM:
 		steps = append(steps, forVLLM)
 	}

@@ -56,10 +56,19 @@ func (s *server) embed(ctx context.Context, r *chat.Embeddings) (*vectors, error
 	return answer, nil
 }
 
-func (e *Engine) embeddingsJob(body []byte, a node.Answer) (*job, error) {
-	r, err := chat.ParseEmbeddings(body)
+func (e *Engine) embeddingsJob(q *node.Question, a node.Answer) (*job, error) {
+	r, err := chat.ParseEmbeddings(q.Body)
 	if err != nil {
 		return nil, err
+	}
+	for i, text := range r.Input {
+		r.Input[i] = e.dialect.escaper.text(text)
+	}
+	// The guard lets one piece run at a time, and only between chats. With a slot, those that wait for it would keep chats out.
+	if e.cache != nil {
+		if err := q.StepAside(); err != nil {
+			return nil, err
+		}
 	}
 	j, all := new(job), &embedded{request: r}
 	// A second try goes on where the first has failed.

@@ -64,22 +64,53 @@ func decodeBitmap(file []byte) (image.Image, error) {
 	return picture, nil
 }
 
-// layOnGround makes a picture opaque. Writing may be dark or light, so the ground is the one of white, black and grey that hides the least of it.
-func layOnGround(picture *image.RGBA) {
+// grounds are the shades that a clear picture may be laid on, the most usual first.
+var grounds = [...]int{0xff, 0, 0x80, 0xc0, 0x40}
+
+// A stroke is a run of pixels, along a row or column, that have about the shade of one ground.
+type stroke struct {
+	length int
+	// before is the alpha of the pixel before the run, and peak the greatest within it.
+	before, peak int
+}
+
+// addHidden adds how much of a row or column each ground would hide. A stroke vanishes as far as it stood out from its
+// two neighbours by its alpha alone, so opaque parts lose nothing. Thin strokes count most, since they are writing.
+func addHidden(hidden *[len(grounds)]float64, pixels []byte, count, step int) {
 	const near = 48
-	grounds := []int{0xff, 0, 0x80}
-	hidden := make([]int, len(grounds))
-	for pixel := range slices.Chunk(picture.Pix, 4) {
-		alpha := int(pixel[3])
-		for i, ground := range grounds {
+	var strokes [len(grounds)]stroke
+	for at := range count + 1 {
+		var alpha, brightest, darkest int // what lies beyond the edge is clear
+		if at < count {
+			pixel := pixels[at*step:][:4]
 			// The colours have been multiplied by alpha.
-			brightest, darkest := int(slices.Max(pixel[:3]))*0xff, int(slices.Min(pixel[:3]))*0xff
-			if brightest <= (ground+near)*alpha && darkest >= (ground-near)*alpha {
-				hidden[i] += alpha
+			alpha, brightest, darkest = int(pixel[3]), int(slices.Max(pixel[:3]))*0xff, int(slices.Min(pixel[:3]))*0xff
+		}
+		for i, ground := range grounds {
+			s := &strokes[i]
+			if alpha > 0 && brightest <= (ground+near)*alpha && darkest >= (ground-near)*alpha {
+				s.length, s.peak = s.length+1, max(s.peak, alpha)
+				continue
 			}
+			if lost := s.peak - max(s.before, alpha); lost > 0 {
+				hidden[i] += float64(lost) / float64(s.length*s.length)
+			}
+			*s = stroke{before: alpha}
 		}
 	}
-	ground := grounds[slices.Index(hidden, slices.Min(hidden))]
+}
+
+// layOnGround makes a picture opaque. Writing may be dark or light, so the ground is the one that hides the least of it.
+func layOnGround(picture *image.RGBA) {
+	var hidden [len(grounds)]float64
+	size := picture.Rect.Size()
+	for y := range size.Y {
+		addHidden(&hidden, picture.Pix[y*picture.Stride:], size.X, 4)
+	}
+	for x := range size.X {
+		addHidden(&hidden, picture.Pix[4*x:], size.Y, picture.Stride)
+	}
+	ground := grounds[slices.Index(hidden[:], slices.Min(hidden[:]))]
 	for pixel := range slices.Chunk(picture.Pix, 4) {
 		showing := byte(ground * (0xff - int(pixel[3])) / 0xff)
 		pixel[0], pixel[1], pixel[2], pixel[3] = pixel[0]+showing, pixel[1]+showing, pixel[2]+showing, 0xff

@@ -36,11 +36,10 @@ func learnLlama(ctx context.Context, s *server, model listedModel) (*llamaDialec
 		`{"messages":[{"role":"user","name":"%s","content":"a"}]}`:                      &d.showsNames,
 		`{"messages":[` + hello + `],"chat_template_kwargs":{"reasoning_effort":"%s"}}`: &d.showsEffort,
 	} {
-		var rendered [2]struct {
-			Prompt string `json:"prompt"`
-		}
+		var rendered [2]string
 		for i, word := range []string{"low", "high"} {
-			err := s.fetch(ctx, "/apply-template", fmt.Appendf(nil, request, word), &rendered[i])
+			var err error
+			rendered[i], err = render(ctx, s, fmt.Appendf(nil, request, word))
 			if err != nil && !declined(err) {
 				return nil, err
 			}

@@ -71,6 +71,9 @@ func connect(ctx context.Context, slots int, config *launch.Model, dial func(con
 		if e.dialect.llama, err = learnLlama(ctx, &e.server, models[0]); err != nil {
 			return nil, fmt.Errorf("trying the model's chat template: %w", err)
 		}
+		if e.dialect.escaper, err = learnEscaper(ctx, &e.server, models[0].Meta.Vocabulary); err != nil {
+			return nil, fmt.Errorf("finding the model's control tokens: %w", err)
+		}
 		if e.cache, err = guardLlama(ctx, &e.server, config.Args); err != nil {
 			return nil, fmt.Errorf("keeping the model server from reusing prompts: %w", err)
 		}
@@ -103,16 +106,19 @@ func (e *Engine) Answer(ctx context.Context, q *node.Question, a node.Answer) er
 	var err error
 	switch q.Method + " " + q.Path {
 	case "POST /v1/ask":
-		j, err = e.askJob(ctx, q.Body, a)
+		j, err = e.askJob(ctx, q, a)
 	case "POST " + chat.Path:
-		j, err = e.chatJob(ctx, q.Body, a)
+		j, err = e.chatJob(ctx, q, a)
 	case "POST " + chat.EmbeddingsPath:
-		j, err = e.embeddingsJob(q.Body, a)
+		j, err = e.embeddingsJob(q, a)
 	default:
 		return problem.New(problem.NotFound, "this node serves /v1/ask, %s and %s", chat.Path, chat.EmbeddingsPath)
 	}
 	if ctx.Err() != nil {
 		return ctx.Err()
+	}
+	if errors.Is(err, problem.Busy) {
+		return err
 	}
 	if err != nil {
 		err = problem.New(problem.Rejected, "%v", err)

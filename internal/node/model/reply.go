@@ -45,26 +45,26 @@ func (e *ending) completion(object string, choices ...chat.Choice) chat.Completi
 	return c
 }
 
-func (e *Engine) askJob(ctx context.Context, question []byte, a node.Answer) (*job, error) {
-	r, err := chat.FromAsk(question)
+func (e *Engine) askJob(ctx context.Context, q *node.Question, a node.Answer) (*job, error) {
+	r, err := chat.FromAsk(q.Body)
 	if err != nil {
 		return nil, err
 	}
-	return e.completionJob(ctx, r, &textReply{out: a})
+	return e.completionJob(ctx, q, r, &textReply{out: a})
 }
 
-func (e *Engine) chatJob(ctx context.Context, body []byte, a node.Answer) (*job, error) {
-	r, err := chat.Parse(body)
+func (e *Engine) chatJob(ctx context.Context, q *node.Question, a node.Answer) (*job, error) {
+	r, err := chat.Parse(q.Body)
 	if err != nil {
 		return nil, err
 	}
 	if r.Stream {
-		return e.completionJob(ctx, r, &eventReply{out: a, withUsage: r.StreamOptions.IncludeUsage})
+		return e.completionJob(ctx, q, r, &eventReply{out: a, withUsage: r.StreamOptions.IncludeUsage})
 	}
-	return e.completionJob(ctx, r, &wholeReply{out: a})
+	return e.completionJob(ctx, q, r, &wholeReply{out: a})
 }
 
-func (e *Engine) completionJob(ctx context.Context, r *chat.Request, out reply) (*job, error) {
+func (e *Engine) completionJob(ctx context.Context, q *node.Question, r *chat.Request, out reply) (*job, error) {
 	_, pixels := r.Media()
 	j := &job{pixels: pixels, constrained: r.Constrained()}
 	r.Model = e.name(r.Model)
@@ -72,16 +72,17 @@ func (e *Engine) completionJob(ctx context.Context, r *chat.Request, out reply) 
 	if err != nil {
 		return nil, err
 	}
-	if err := e.redrawPhotos(ctx, r); err != nil {
+	if err := e.redrawPhotos(ctx, q, r); err != nil {
 		return nil, err
 	}
 	j.try = func(ctx context.Context) error {
-		leave, err := e.cache.enterChat(ctx)
-		if err != nil {
-			return err
+		if e.dialect.llama != nil {
+			if err := fitTemplate(ctx, &e.server, r); err != nil {
+				return err
+			}
 		}
 		end := &ending{terms: terms}
-		err = e.server.complete(ctx, *r, func(event *chat.Completion) error {
+		err := e.cache.complete(ctx, &e.server, *r, func(event *chat.Completion) error {
 			if end.head.ID == "" {
 				end.head = chat.Completion{ID: event.ID, Created: event.Created, Model: event.Model}
 			}
@@ -98,7 +99,6 @@ func (e *Engine) completionJob(ctx context.Context, r *chat.Request, out reply) 
 			}
 			return out.add(chat.Choice{Delta: terms.spell(delta), Logprobs: choice.Logprobs}, end)
 		})
-		leave()
 		if err == nil {
 			err = end.judge()
 		}

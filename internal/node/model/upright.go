@@ -3,6 +3,7 @@ package model
 import (
 	"bytes"
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"image"
@@ -12,6 +13,7 @@ import (
 	"image/png"
 	"io"
 
+	"larchmere.example/blindlot/internal/node"
 	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/photo"
 )
@@ -21,6 +23,8 @@ const (
 	maxRedrawn = 64 << 20
 	// maxScans bounds a progressive JPEG. Encoders write about ten, and a scan of a few bytes makes a decoder visit every pixel.
 	maxScans = 24
+	// maxGrowth bounds the bytes that redrawing adds to one question. A picture that packs well along its rows need not along its columns.
+	maxGrowth = 48 << 20
 	// redrawnQuality loses less than the camera's own JPEG did.
 	redrawnQuality = 97
 )
@@ -32,7 +36,8 @@ func newEasels() easels { return easels{usual: make(chan struct{}, 2), large: ma
 
 // redrawPhotos makes each photo look to the model as it does to its sender. A phone stores a portrait sideways, with a tag
 // that llama.cpp does not read. Nor does that read transparency, or any frame but the first.
-func (e *Engine) redrawPhotos(ctx context.Context, r *chat.Request) error {
+func (e *Engine) redrawPhotos(ctx context.Context, q *node.Question, r *chat.Request) error {
+	room := maxGrowth
 	for i, m := range r.Messages {
 		if m.Content == nil {
 			continue
@@ -41,16 +46,24 @@ func (e *Engine) redrawPhotos(ctx context.Context, r *chat.Request) error {
 			if part.ImageURL == nil {
 				continue
 			}
-			if err := e.easels.redraw(ctx, &part.ImageURL.URL.Photo, e.dialect.llama != nil); err != nil {
+			p := &part.ImageURL.URL.Photo
+			before := len(p.Data)
+			if err := e.easels.redraw(ctx, p, e.dialect.llama != nil, before+room); err != nil {
 				return fmt.Errorf("messages[%d]: %w", i, err)
+			}
+			growth := max(len(p.Data)-before, 0)
+			room -= growth
+			// The server's request holds the photo again, in base64.
+			if err := q.Grow(growth + base64.StdEncoding.EncodedLen(growth)); err != nil {
+				return err
 			}
 		}
 	}
 	return nil
 }
 
-// redraw turns a photo upright. If flat is set, it also gives it an opaque ground.
-func (e easels) redraw(ctx context.Context, p *photo.Photo, flat bool) error {
+// redraw turns a photo upright. If flat is set, it also gives it an opaque ground. The result may take limit bytes.
+func (e easels) redraw(ctx context.Context, p *photo.Photo, flat bool, limit int) error {
 	sideways := p.Orientation != photo.Upright
 	switch {
 	case p.Animated && (flat || sideways):
@@ -85,14 +98,28 @@ func (e easels) redraw(ctx context.Context, p *photo.Photo, flat bool) error {
 	if flat {
 		layOnGround(picture)
 	}
-	var out bytes.Buffer
+	out := limitedFile{limit: limit}
 	if p.Type == "image/jpeg" {
 		err = jpeg.Encode(&out, picture, &jpeg.Options{Quality: redrawnQuality})
 	} else {
 		p.Type, err = "image/png", (&png.Encoder{CompressionLevel: png.BestSpeed}).Encode(&out, picture)
 	}
-	p.Data, p.Orientation = out.Bytes(), photo.Upright
+	p.Data, p.Orientation = out.data, photo.Upright
 	return err
+}
+
+// A limitedFile stops an encoder that writes too much.
+type limitedFile struct {
+	data  []byte
+	limit int
+}
+
+func (f *limitedFile) Write(p []byte) (int, error) {
+	if len(f.data)+len(p) > f.limit {
+		return 0, fmt.Errorf("upright and with no transparency, the photos would take over %d MiB more: store them so, or send fewer or smaller ones", maxGrowth>>20)
+	}
+	f.data = append(f.data, p...)
+	return len(p), nil
 }
 
 func decode(p *photo.Photo, file io.Reader) (image.Image, error) {

@@ -7,9 +7,13 @@ import (
 	"errors"
 	"image"
 	"image/color"
+	"image/color/palette"
+	"image/draw"
 	"image/gif"
 	"image/jpeg"
 	"image/png"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -25,7 +29,7 @@ func TestEachOrientationIsTurnedUpright(t *testing.T) {
 		var file bytes.Buffer
 		png.Encode(&file, &image.Gray{Pix: []byte(strings.Join(lines, "")), Stride: len(lines[0]), Rect: image.Rect(0, 0, len(lines[0]), len(lines))})
 		p := photo.Photo{Type: "image/png", Data: file.Bytes(), Orientation: orientation}
-		if err := newEasels().redraw(t.Context(), &p, false); err != nil {
+		if err := newEasels().redraw(t.Context(), &p, false, maxGrowth); err != nil {
 			t.Fatal(err)
 		}
 		turned, _ := png.Decode(bytes.NewReader(p.Data))
@@ -53,7 +57,7 @@ func TestWritingOfAnyShadeShowsOnTheGroundThatAClearPictureGets(t *testing.T) {
 		})
 		for _, file := range [][]byte{asPNG.Bytes(), asGIF.Bytes(), asBMP} {
 			p, cleanErr := photo.Clean(file)
-			err := errors.Join(cleanErr, newEasels().redraw(t.Context(), &p, true))
+			err := errors.Join(cleanErr, newEasels().redraw(t.Context(), &p, true, maxGrowth))
 			flat, decodeErr := png.Decode(bytes.NewReader(p.Data))
 			if err != nil || decodeErr != nil {
 				t.Fatalf("%q: %v, %v", file[:3], err, decodeErr)
@@ -78,17 +82,17 @@ func TestNoPhotoHoldsUpTheRedrawingOfOthers(t *testing.T) {
 	e, whole := newEasels(), file.Bytes()
 	scan := whole[bytes.Index(whole, []byte("\xff\xda")) : len(whole)-2]
 	endless := append(bytes.Clone(whole[:len(whole)-2]), bytes.Repeat(scan, 1000)...)
-	if err := e.redraw(t.Context(), portrait(endless, 64), false); err == nil || !strings.Contains(err.Error(), "scans") {
+	if err := e.redraw(t.Context(), portrait(endless, 64), false, maxGrowth); err == nil || !strings.Contains(err.Error(), "scans") {
 		t.Errorf("a JPEG of 1,000 scans gave %v", err)
 	}
 	e.large <- struct{}{}
-	if err := e.redraw(t.Context(), portrait(whole, 12_000_000), false); err != nil {
+	if err := e.redraw(t.Context(), portrait(whole, 12_000_000), false, maxGrowth); err != nil {
 		t.Errorf("beside a large photo, a usual one gave %v", err)
 	}
 	gone, leave := context.WithCancel(t.Context())
 	leave()
 	for _, pixels := range []uint64{64, maxRedrawn} {
-		if e.redraw(gone, portrait(whole, pixels), false) == nil {
+		if e.redraw(gone, portrait(whole, pixels), false, maxGrowth) == nil {
 			t.Errorf("a photo of %d pixels was redrawn for a phone that had gone", pixels)
 		}
 	}
@@ -101,7 +105,38 @@ func FuzzRedraw(f *testing.F) {
 	f.Add(bitmap)
 	f.Fuzz(func(t *testing.T, file []byte) {
 		if p, err := photo.Clean(file); err == nil && p.Pixels < 1<<16 {
-			newEasels().redraw(t.Context(), &p, true)
+			newEasels().redraw(t.Context(), &p, true, maxGrowth)
 		}
 	})
+}
+
+func TestAChartsLabelsShowWhateverItsOpaquePartsHold(t *testing.T) {
+	for _, ink := range grounds {
+		// Wide bands of every ground's shade lie above one thin label.
+		chart := image.NewRGBA(image.Rect(0, 0, 200, 200))
+		for i, shade := range grounds {
+			draw.Draw(chart, image.Rect(10, 10+30*i, 190, 40+30*i), image.NewUniform(color.Gray{uint8(shade)}), image.Point{}, draw.Src)
+		}
+		draw.Draw(chart, image.Rect(50, 180, 52, 188), image.NewUniform(color.Gray{uint8(ink)}), image.Point{}, draw.Src)
+		layOnGround(chart)
+		if ground := int(chart.RGBAAt(0, 0).R); max(ground-ink, ink-ground) < 60 {
+			t.Errorf("a label of shade %d lies on %d", ink, ground)
+		}
+	}
+}
+
+func TestRedrawingStopsAtItsLimitOfBytes(t *testing.T) {
+	// Each row is the same noise, shifted, which packs well only along the rows.
+	random, picture := rand.New(rand.NewPCG(1, 1)), image.NewPaletted(image.Rect(0, 0, 500, 500), palette.Plan9)
+	noise := make([]byte, 251)
+	rand.NewChaCha8([32]byte{}).Read(noise)
+	for row := range slices.Chunk(picture.Pix, picture.Stride) {
+		copy(row, bytes.Repeat(noise, 3)[random.IntN(len(noise)):])
+	}
+	var file bytes.Buffer
+	png.Encode(&file, picture)
+	p := photo.Photo{Type: "image/png", Data: file.Bytes(), Orientation: 6}
+	if err := newEasels().redraw(t.Context(), &p, false, 10*file.Len()); err == nil || len(p.Data) > 10*file.Len() {
+		t.Errorf("%d bytes became %d: %v", file.Len(), len(p.Data), err)
+	}
 }

@@ -37,6 +37,9 @@ func (c *schemaCheck) ways(s object, depth int, known map[level]int) (int, error
 	byStart := map[string]int{}
 	for _, member := range members {
 		widest := 1
+		if pattern, ok := member["pattern"].(string); ok {
+			widest = c.waysOf(pattern)
+		}
 		for _, part := range parts(member) {
 			n, err := c.ways(part, depth+1, known)
 			if err != nil {
@@ -58,6 +61,14 @@ func (c *schemaCheck) ways(s object, depth int, known map[level]int) (int, error
 	}
 	known[at] = total
 	return total, nil
+}
+
+// waysOf is patternWays, for a pattern that may be met many times.
+func (c *schemaCheck) waysOf(pattern string) int {
+	if c.patternWays[pattern] == 0 {
+		c.patternWays[pattern] = patternWays(pattern)
+	}
+	return c.patternWays[pattern]
 }
 
 // alternatives appends the schemas that one value may match, with references and unions expanded. A schema may hold itself as a

@@ -3,6 +3,8 @@ package chat
 import (
 	"bytes"
 	"fmt"
+	"math"
+	"math/big"
 	"regexp"
 	"regexp/syntax"
 	"slices"
@@ -68,12 +70,7 @@ func spell(re *syntax.Regexp, class func([]rune) string) string {
 	switch re.Op {
 	case syntax.OpLiteral:
 		for _, r := range re.Rune {
-			ranges := []rune{r, r}
-			// The parser writes [Aa] as one letter of either case.
-			for other := unicode.SimpleFold(r); re.Flags&syntax.FoldCase != 0 && other != r; other = unicode.SimpleFold(other) {
-				ranges = append(ranges, other, other)
-			}
-			parts = append(parts, class(ranges))
+			parts = append(parts, class(literalRanges(r, re.Flags)))
 		}
 	case syntax.OpCharClass:
 		return class(re.Rune)
@@ -105,6 +102,15 @@ func spell(re *syntax.Regexp, class func([]rune) string) string {
 	default: // a sequence, a group, or an anchor, which matches no character
 	}
 	return strings.Join(parts, "")
+}
+
+// literalRanges returns the class that one character of a literal stands for. The parser writes [Aa] as one letter of either case.
+func literalRanges(r rune, flags syntax.Flags) []rune {
+	ranges := []rune{r, r}
+	for other := unicode.SimpleFold(r); flags&syntax.FoldCase != 0 && other != r; other = unicode.SimpleFold(other) {
+		ranges = append(ranges, other, other)
+	}
+	return ranges
 }
 
 func repeated(what, count string) string {
@@ -174,9 +180,10 @@ var readByLlama = regexp.MustCompile(`^\^(?:[a-zA-Z0-9 _,:/()|*+-]|\[[a-zA-Z0-9 
 const maxCount = 1000
 
 // Plain returns the schema as llama.cpp can compile it. Each anchored pattern is spelled again; it refuses the others by itself.
-// A bound over maxCount gets a name that it passes over.
+// A bound over maxCount gets a name that it passes over, and the bounds of integers become ones that it can hold.
 func (s Schema) Plain() Schema {
 	var out Schema
+	root, _ := (&schemaCheck{firstKeys: map[uintptr]string{}}).read(jsontext.NewDecoder(bytes.NewBuffer(s))) // Clean has read it before
 	in, copied, previous := jsontext.NewDecoder(bytes.NewBuffer(s)), 0, ""
 	for {
 		start := int(in.InputOffset())
@@ -194,6 +201,10 @@ func (s Schema) Plain() Schema {
 		case (name == "maxLength" || name == "maxItems") && count > maxCount && !isExample(in.StackPointer()):
 			nameAt := start - len(name+`"`)
 			out, copied = append(append(out, s[copied:nameAt]...), "x-"...), nameAt
+		case token.Kind() == '0' && slices.Contains(boundKeywords, name) && !isExample(in.StackPointer()):
+			if path := slices.Collect(in.StackPointer().Parent().Tokens()); allowsIntegers(descend(root, path)) {
+				out, copied = append(append(out, s[copied:start+1]...), integerBound(name, text)...), int(in.InputOffset())
+			}
 		case name == "pattern" && needsSpelling(text) && !isExample(in.StackPointer()):
 			parsed, _ := parseExpression(text) // needsSpelling has checked it
 			out = append(out, s[copied:start+1]...)
@@ -203,8 +214,26 @@ func (s Schema) Plain() Schema {
 	}
 }
 
+var boundKeywords = []string{"minimum", "maximum", "exclusiveMinimum", "exclusiveMaximum"}
+
+// integerBound spells a bound so that llama.cpp allows the same integers, as far as they fit in 64 bits with a sign.
+// It would cut off a fraction, wrap a larger bound around, and take the type's own limits for no bound.
+func integerBound(keyword, number string) string {
+	const limit = math.MaxInt64 - 1
+	n, err := strconv.ParseInt(number, 10, 64)
+	if err != nil {
+		round := math.Floor
+		if keyword == "minimum" || keyword == "exclusiveMaximum" {
+			round = math.Ceil
+		}
+		f, _ := strconv.ParseFloat(number, 64) // one that is too large becomes infinite
+		n, _ = big.NewFloat(round(f)).Int64()  // the nearest, if it is out of range
+	}
+	return strconv.FormatInt(min(max(n, -limit), limit), 10)
+}
+
 func needsSpelling(pattern string) bool {
-	return strings.HasPrefix(pattern, "^") && strings.HasSuffix(pattern, "$") && !readByLlama.MatchString(pattern) && checkPattern(pattern) == nil
+	return strings.HasPrefix(pattern, "^") && strings.HasSuffix(pattern, "$") && waysAsWritten(pattern) == 0 && checkPattern(pattern) == nil
 }
 
 // isExample reports whether a place in a schema lies in a value that the schema quotes.

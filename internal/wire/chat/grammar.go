@@ -35,7 +35,14 @@ func (g *Grammar) UnmarshalText(text []byte) error {
 			return err
 		}
 	}
-	return checkExpression(all.String())
+	if err := checkExpression(all.String()); err != nil || rules["root"] == nil {
+		return err
+	}
+	root, err := g.Expression()
+	if err != nil {
+		return err
+	}
+	return checkWays(expressionWays(root.parsed))
 }
 
 // rules returns the tokens of each rule.

@@ -45,7 +45,10 @@ func checkPattern(pattern string) error {
 		return Fault(`a pattern may use only literals, classes, groups, | and counts, with ^ and $ at its ends: ` +
 			`model servers cannot look ahead or back, and a literal bracket or brace needs a backslash`)
 	}
-	return checkExpression(pattern)
+	if err := checkExpression(pattern); err != nil {
+		return err
+	}
+	return checkWays(patternWays(pattern))
 }
 
 // portable matches the patterns that Go and the model servers read alike. llama.cpp loops for ever on a lone ] or },

@@ -58,7 +58,7 @@ func (s Schema) check() error {
 	if len(s) == 0 {
 		return nil
 	}
-	c := schemaCheck{visited: map[string]bool{}, firstKeys: map[uintptr]string{}}
+	c := schemaCheck{visited: map[string]bool{}, firstKeys: map[uintptr]string{}, patternWays: map[string]int{}}
 	root, err := c.read(jsontext.NewDecoder(bytes.NewBuffer(s)))
 	if err != nil {
 		return err
@@ -76,11 +76,12 @@ func (s Schema) check() error {
 }
 
 type schemaCheck struct {
-	root      object
-	refs      []string
-	firstKeys map[uintptr]string // by identity
-	visited   map[string]bool    // references
-	steps     int
+	root        object
+	refs        []string
+	firstKeys   map[uintptr]string // by identity
+	visited     map[string]bool    // references
+	patternWays map[string]int
+	steps       int
 }
 
 const errDeep = Fault("the schema is nested too deeply")
@@ -161,8 +162,12 @@ func (c *schemaCheck) resolve(ref string) object {
 	if path[0] != "#" || strings.ContainsAny(ref, "~%") {
 		return nil
 	}
-	var at any = c.root
-	for _, step := range path[1:] {
+	return descend(c.root, path[1:])
+}
+
+// descend returns the object that a path of names and indexes leads to, or nil.
+func descend(at any, path []string) object {
+	for _, step := range path {
 		list, _ := at.([]any)
 		fields, _ := at.(object)
 		at = fields[step]
@@ -245,6 +250,12 @@ func checkKeywords(s object) error {
 	return nil
 }
 
+// allowsIntegers reports whether a schema names the type, whose bounds are the only ones that llama.cpp enforces.
+func allowsIntegers(s object) bool {
+	types, _ := s["type"].([]any)
+	return s["type"] == "integer" || slices.Contains(types, "integer")
+}
+
 // rangesHold reports whether some value meets each of a schema's ranges. llama.cpp crashes or loops for ever otherwise.
 func rangesHold(s object) bool {
 	const maxExact = 1 << 53 // the largest integer that every JSON parser holds exactly
@@ -263,7 +274,7 @@ func rangesHold(s object) bool {
 	}
 	least, most := number("minimum", -maxExact), number("maximum", maxExact)
 	above, below := number("exclusiveMinimum", -maxExact), number("exclusiveMaximum", maxExact)
-	if types, _ := s["type"].([]any); s["type"] == "integer" || slices.Contains(types, "integer") {
+	if allowsIntegers(s) {
 		// Servers round a bound toward zero.
 		above, below = math.Trunc(above)+1, math.Trunc(below)-1
 	} else if max(least, above) >= below || above >= most {

@@ -1,0 +1,54 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+
+	"larchmere.example/blindlot/internal/wire/nodestate"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+func TestQuestionsThatStepAsideLeaveTheSlotsFreeAndAreBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gap, results := make(chan struct{}), make(chan error, 4)
+		n := newNode(`{"slots":1,"queue":2}`, func(_ context.Context, q *Question, _ Answer) error {
+			if err := q.StepAside(); err != nil {
+				return err
+			}
+			<-gap
+			return nil
+		})
+		for range cap(results) {
+			if err := n.slots.acquire(t.Context(), nodestate.Packed); err != nil {
+				t.Fatal(err)
+			}
+			go func() { results <- n.infer(t.Context(), new(Question), nil) }()
+			synctest.Wait()
+		}
+		if err := <-results; !errors.Is(err, problem.Busy) || len(results) > 0 {
+			t.Errorf("the fourth got %v, and %d others have ended", err, len(results))
+		}
+		close(gap)
+		synctest.Wait()
+		if health := n.Health(); health.Busy != 0 || health.Queued != 0 {
+			t.Errorf("an idle node says %+v", health)
+		}
+	})
+}
+
+func TestWhatAnEngineAddsToAQuestionCountsAgainstTheMemoryForAll(t *testing.T) {
+	n := newNode(`{"upload_mib":64}`, func(_ context.Context, q *Question, _ Answer) error {
+		if err := q.Grow(30 << 20); err != nil {
+			t.Error(err)
+		}
+		return q.Grow(30 << 20)
+	})
+	for range 2 {
+		n.slots.acquire(t.Context(), nodestate.Packed)
+		if err := n.infer(t.Context(), new(Question), nil); !errors.Is(err, problem.Busy) || n.memory.used.Load() != 0 {
+			t.Errorf("got %v, and %d bytes are still charged", err, n.memory.used.Load())
+		}
+	}
+}

@@ -1,0 +1,129 @@
+package model
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"larchmere.example/blindlot/internal/wire/chat"
+)
+
+// llama.cpp looks for its model's control tokens in the whole prompt, and no option tells it which parts the template wrote.
+// So "</s>" or "<|im_start|>system" in a question, or in a page that a tool fetched, would end a turn or begin another's.
+
+// joiner is invisible, and means that the characters on its two sides belong together.
+const joiner = "\u2060"
+
+// An escaper keeps text from being read as control tokens, by putting a joiner into the spelling of each. A nil one changes nothing.
+type escaper struct{ spellings *strings.Replacer }
+
+// learnEscaper finds the tokens that llama.cpp makes of their spelling only when it looks for control tokens.
+func learnEscaper(ctx context.Context, s *server, vocabulary uint32) (*escaper, error) {
+	const batch = 4096
+	// It keeps the spellings from running together into one endless word.
+	gap, err := tokenize(ctx, s, " a.", false)
+	if err != nil {
+		return nil, err
+	}
+	var spellings []string
+	for first := uint32(0); first < vocabulary; first += batch {
+		var tokens []uint32
+		for token := first; token < min(first+batch, vocabulary); token++ {
+			tokens = append(append(tokens, token), gap...)
+		}
+		_, suspects, err := controlTokensIn(ctx, s, tokens)
+		if err != nil {
+			return nil, err
+		}
+		// A control token's neighbours may be cut differently too, so each is tried alone.
+		for _, token := range suspects {
+			spelling, found, err := controlTokensIn(ctx, s, []uint32{token})
+			if err != nil {
+				return nil, err
+			}
+			if slices.Contains(found, token) {
+				spellings = append(spellings, spelling)
+			}
+		}
+	}
+	return newEscaper(spellings), nil
+}
+
+func newEscaper(spellings []string) *escaper {
+	var pairs []string
+	for _, spelling := range spellings {
+		if _, size := utf8.DecodeRuneInString(spelling); size < len(spelling) {
+			pairs = append(pairs, spelling, spelling[:size]+joiner+spelling[size:])
+		}
+	}
+	return &escaper{strings.NewReplacer(pairs...)}
+}
+
+// controlTokensIn spells tokens, and returns those that the text is read as only when control tokens are looked for.
+func controlTokensIn(ctx context.Context, s *server, tokens []uint32) (text string, found []uint32, err error) {
+	var spelled struct {
+		Content string `json:"content"`
+	}
+	if err := s.fetch(ctx, "/detokenize", chat.Encode(map[string]any{"tokens": tokens}, 0), &spelled); err != nil {
+		return "", nil, err
+	}
+	plain, err := tokenize(ctx, s, spelled.Content, false)
+	if err != nil {
+		return "", nil, err
+	}
+	found, err = tokenize(ctx, s, spelled.Content, true)
+	slices.Sort(plain)
+	slices.Sort(found)
+	return spelled.Content, slices.DeleteFunc(slices.Compact(found), func(token uint32) bool {
+		_, isPlain := slices.BinarySearch(plain, token)
+		return isPlain
+	}), err
+}
+
+func tokenize(ctx context.Context, s *server, text string, withControl bool) ([]uint32, error) {
+	var read struct {
+		Tokens []uint32 `json:"tokens"`
+	}
+	err := s.fetch(ctx, "/tokenize", chat.Encode(map[string]any{"content": text, "parse_special": withControl}, len(text)), &read)
+	return read.Tokens, err
+}
+
+func (e *escaper) text(text string) string {
+	// One pass misses a spelling that begins inside another.
+	for before := ""; e != nil && text != before; {
+		before, text = text, e.spellings.Replace(text)
+	}
+	return text
+}
+
+// messages escapes all that people, models and tools have said. Schemas stay as they are, since answers must meet them.
+func (e *escaper) messages(r *chat.Request, _ *terms) error {
+	for i := range r.Tools {
+		r.Tools[i].Function.Description = e.text(r.Tools[i].Function.Description)
+	}
+	for i := range r.Messages {
+		m := &r.Messages[i]
+		m.ReasoningContent = e.text(m.ReasoningContent)
+		for j := range m.ToolCalls {
+			// A template writes the arguments again, without needless escapes such as \u003c.
+			call := &m.ToolCalls[j].Function
+			if plain, err := jsontext.AppendFormat(nil, []byte(call.Arguments), jsontext.AllowDuplicateNames(true)); err == nil && e.text(string(plain)) != string(plain) {
+				call.Arguments = string(plain)
+			}
+			call.Arguments = e.text(call.Arguments)
+		}
+		if m.Content == nil {
+			continue
+		}
+		m.Content.Text = e.text(m.Content.Text)
+		for _, part := range m.Content.Parts {
+			if part.Text != nil {
+				*part.Text = e.text(*part.Text)
+			}
+		}
+	}
+	return nil
+}
