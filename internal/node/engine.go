@@ -23,8 +23,8 @@ type Watcher interface {
 	// once the engine answers nothing, and the node must then exit.
 	Watch(ctx context.Context) error
 	Health() launch.EngineHealth
-	// ServerKilled says that the model server did not crash, but was killed.
-	ServerKilled()
+	// ServerKilled says that the model server did not crash, but was killed, and whether the kernel did so for lack of memory.
+	ServerKilled(forMemory bool)
 }
 
 // A Question is an opened request. It is valid only until Answer returns.

@@ -71,10 +71,7 @@ func run(newEngine func(Config, launch.Boot) (Engine, error)) error {
 		_ = host.Report() // If the platform has gone, host.Serve says so.
 	}()
 	if w, ok := engine.(Watcher); ok {
-		go func() {
-			<-host.ServerKilled()
-			w.ServerKilled()
-		}()
+		go func() { w.ServerKilled(<-host.ServerKilled()) }()
 		go func() {
 			// The platform ends the model server of a node that has vacated its seat.
 			if err := w.Watch(seated); !n.hasVacated() {

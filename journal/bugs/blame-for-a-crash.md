@@ -8,8 +8,13 @@
 
 **Fix.** One question at most is blamed: one with over 32 megapixels, or else the newest. After a kill the platform tells the node, which then blames only such a photo. The kernel's count of kills was not used, since killers in user space do not raise it.
 
-**What is left.** It is still a guess. If a question crashes the server slowly and another arrives meanwhile, the newer is blamed and the cause goes on to a second node. Certainty needs one question at a time before its first token, which would let any slow prompt hold up a whole node. That was not built. `model.TestKnownIssueASlowCrashIsBlamedOnALaterQuestion` shows it.
+That weakened the promise that such a question ends no second node: after a slow crash the newest question was blamed, and the cause went on. So did the lighter of two heavy photos, and a usual photo on a server with little memory.
+
+**Second fix.** The newest question alone is blamed only if the crash came within 250 ms of it. Otherwise every question that the server may still have been reading is held back, with an error that says that it may well be sound. Asking again costs little, while a second crash costs every open answer on that node. All heavy photos are held back. If the kernel's count of kills for memory has just risen, so is a photo of any size; a killer in user space still gets the rule of 32 megapixels. That count was tested from a file, and not with a real kill.
+
+**What is left.** A sound question that waits beside a slow crash gets a final `rejected`, which `model.TestKnownIssueASlowCrashIsBlamedOnALaterQuestion` shows. And a slow crash that falls within 250 ms of an arrival lets its cause go on.
+The node sees the same events whichever waiting question was the cause, so it must either hold back a sound one or pass on a bad one. Certainty needs one question at a time before its first token, which would let any slow prompt hold up a whole node. That was not built.
 
 **Cost.** One more message from platform to node. A node says that it knows it, and an older one is ended at once, as before.
 
-**Test.** `model.TestACrashIsBlamedOnOneQuestionAtMost`.
+**Test.** `model.TestACrashIsBlamedOnOneQuestionAtMost`, `model.TestEveryQuestionThatMayHaveEndedTheServerGoesToNoSecondNode`, `platform.TestOnlyAFreshKillIsPutDownToMemory`.

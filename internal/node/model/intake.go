@@ -1,7 +1,6 @@
 package model
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -11,7 +10,14 @@ import (
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
-var errCrashed = problem.New(problem.Rejected, "the model server crashed while it read this question, which must not be sent again")
+var (
+	errCrashed = problem.New(problem.Rejected, "the model server crashed while it read this question, which must not be sent again")
+	errSuspect = problem.New(problem.Rejected,
+		"the model server crashed while it read several questions, so none was sent on to another node: this one may well be sound, and can be asked again")
+)
+
+// quickCrash is how soon after a question's arrival a crash is put down to that one alone.
+const quickCrash = 250 * time.Millisecond
 
 // deathNotice is how long the platform takes to tell or end a node whose server was killed from outside.
 const deathNotice = 250 * time.Millisecond
@@ -19,19 +25,19 @@ const deathNotice = 250 * time.Millisecond
 // heavyPixels is more than a phone's usual photo has. Decoding so many takes memory that a server may not have.
 const heavyPixels = 32 << 20
 
-// The intake holds the questions that the server has been sent and has not begun to answer. When the server crashes, it blames
-// one of them, so that this one ends no second node and the rest go on to other seats.
+// The intake holds the questions that the server has been sent and has not begun to answer. When the server crashes, it holds back
+// those that may be the cause, so that they end no second node, with all its open answers. The rest go on to other seats.
 type intake struct {
 	mu   sync.Mutex
 	sent uint64
 	jobs []*job // oldest first
 	// begun is the number of the latest question whose answer has begun.
 	begun uint64
-	// killed says that the server got SIGKILL, from a person or for lack of memory.
-	killed bool
-	// judged is set by the first question to see the crash, and culprit may stay nil.
-	judged  bool
-	culprit *job
+	// killed says that the server got SIGKILL, from a person or for lack of memory. forMemory says that the kernel is known to have sent it.
+	killed, forMemory bool
+	// judged is set by the first question to see the crash, and suspects may stay empty.
+	judged   bool
+	suspects []*job
 }
 
 func (in *intake) enter(j *job) {
@@ -41,42 +47,55 @@ func (in *intake) enter(j *job) {
 	j.number, j.sentAt, in.jobs = in.sent, time.Now(), append(in.jobs, j)
 }
 
-// leave takes a job out, if it is in. If the server has crashed under it, leave reports whether it is to blame.
-func (in *intake) leave(j *job, crashed bool) (blamed bool) {
+// leave takes a job out, if it is in. If the server has crashed under it, and it may be the cause, leave returns its final error.
+func (in *intake) leave(j *job, crashed bool) error {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if crashed && !in.judged {
-		in.judged, in.culprit = true, in.suspect(j.endedAt)
+		in.judged, in.suspects = true, in.suspect(j.endedAt)
 	}
 	if j.firstToken > 0 {
 		in.begun = max(in.begun, j.number)
 	}
 	in.jobs = slices.DeleteFunc(in.jobs, func(other *job) bool { return other == j })
-	return crashed && in.culprit == j
+	switch {
+	case !crashed || !slices.Contains(in.suspects, j):
+		return nil
+	case len(in.suspects) == 1:
+		return errCrashed
+	default:
+		return errSuspect
+	}
 }
 
-// suspect returns the question with heavy photos, which kill a server slowly. Other causes crash it as soon as it reads them,
-// so failing that it returns the newest, unless the server was killed, or that is plain text and a later question has got through.
-// A question that was sent after the server had ended does not count.
-func (in *intake) suspect(crashedAt time.Time) *job {
-	jobs := slices.DeleteFunc(slices.Clone(in.jobs), func(j *job) bool { return j.sentAt.After(crashedAt) })
-	heaviest := slices.MaxFunc(jobs, func(a, b *job) int { return cmp.Compare(a.pixels, b.pixels) })
-	newest := jobs[len(jobs)-1]
+// suspect returns the questions that may have ended the server. One that was sent after that does not count.
+func (in *intake) suspect(crashedAt time.Time) []*job {
+	those := func(keep func(*job) bool) []*job {
+		return slices.DeleteFunc(slices.Clone(in.jobs), func(j *job) bool { return j.sentAt.After(crashedAt) || !keep(j) })
+	}
+	heavy := those(func(j *job) bool { return j.pixels >= heavyPixels })
+	// The server has read any plain text that a later question has overtaken.
+	unread := those(func(j *job) bool { return j.number > in.begun || j.pixels > 0 || j.constrained })
+	fresh := those(func(j *job) bool { return slices.Contains(unread, j) && crashedAt.Sub(j.sentAt) <= quickCrash })
 	switch {
-	case heaviest.pixels >= heavyPixels:
-		return heaviest
-	case !in.killed && (newest.number > in.begun || newest.pixels > 0 || newest.constrained):
-		return newest
-	default:
+	case len(heavy) > 0:
+		return heavy
+	case in.forMemory:
+		return those(func(j *job) bool { return j.pixels > 0 })
+	case in.killed:
 		return nil
+	case len(fresh) > 0:
+		return fresh[len(fresh)-1:]
+	default:
+		return unread
 	}
 }
 
 // ServerKilled implements node.Watcher.
-func (e *Engine) ServerKilled() {
+func (e *Engine) ServerKilled(forMemory bool) {
 	e.intake.mu.Lock()
 	defer e.intake.mu.Unlock()
-	e.intake.killed = true
+	e.intake.killed, e.intake.forMemory = true, forMemory
 }
 
 // crashed reports whether a server that dropped a connection has ended.

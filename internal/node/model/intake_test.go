@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 	"sync"
@@ -59,7 +60,7 @@ func TestACrashIsBlamedOnOneQuestionAtMost(t *testing.T) {
 			s.http.Close()
 			time.Sleep(time.Millisecond)
 			if c.killed {
-				s.ServerKilled()
+				s.ServerKilled(false)
 			}
 			ask(len(c.waiting), heavy) // it comes too late to be the cause
 			asking.Wait()
@@ -67,7 +68,38 @@ func TestACrashIsBlamedOnOneQuestionAtMost(t *testing.T) {
 	}
 }
 
-// This is expected to fail: the node cannot tell which of several waiting questions has crashed its server.
+func TestEveryQuestionThatMayHaveEndedTheServerGoesToNoSecondNode(t *testing.T) {
+	text, photo, heavy := chatOf("q", `"n":1`), claiming(3000), claiming(9000)
+	for name, c := range map[string]struct {
+		waiting   []string // a second apart
+		forMemory bool
+		want      []error
+	}{
+		"a slow crash":               {[]string{photo, text}, false, []error{errSuspect, errSuspect}},
+		"two heavy photos":           {[]string{heavy, claiming(10000), text}, false, []error{errSuspect, errSuspect, errFailed}},
+		"a usual photo fills memory": {[]string{photo, text}, true, []error{errCrashed, errFailed}},
+	} {
+		simulate(t, func(t *testing.T, s *standIn) {
+			s.answer = func(_ http.ResponseWriter, r *http.Request, _ string) { <-r.Context().Done() }
+			var asking sync.WaitGroup
+			for i, body := range c.waiting {
+				asking.Go(func() {
+					if _, err := put(t, s.Engine, chat.Path, body); fmt.Sprint(err) != c.want[i].Error() {
+						t.Errorf("%s: question %d got %v", name, i, err)
+					}
+				})
+				time.Sleep(time.Second)
+			}
+			s.http.Close()
+			if c.forMemory {
+				s.ServerKilled(true)
+			}
+			asking.Wait()
+		})
+	}
+}
+
+// This is expected to fail: the node cannot tell which of several waiting questions has crashed its server, so it holds back all.
 // It skips while the fault shows, and fails once it is gone, so that it is then made an ordinary test.
 func TestKnownIssueASlowCrashIsBlamedOnALaterQuestion(t *testing.T) {
 	var innocent error

@@ -168,12 +168,12 @@ func (e *Engine) run(ctx context.Context, j *job) error {
 		j.endedAt = time.Now()
 		fault, ok := errors.AsType[serverFault](err)
 		crashed := fault == faultBrokeOff && j.firstToken == 0 && ctx.Err() == nil && e.crashed(ctx)
-		blamed := e.intake.leave(j, crashed)
+		blame := e.intake.leave(j, crashed)
 		switch {
 		case !ok || ctx.Err() != nil:
 			return err
-		case blamed:
-			return errCrashed
+		case blame != nil:
+			return blame
 		case crashed:
 			return errFailed
 		case j.firstToken > 0 && fault == faultError && j.constrained:
@@ -199,6 +199,6 @@ func (e *Engine) run(ctx context.Context, j *job) error {
 func (e *Engine) progressed(j *job) {
 	if j.firstToken == 0 {
 		j.firstToken = max(time.Since(j.began), 1)
-		e.intake.leave(j, false)
+		_ = e.intake.leave(j, false) // only a crash blames it
 	}
 }

@@ -25,6 +25,8 @@ const (
 	maxScans = 24
 	// maxGrowth bounds the bytes that redrawing adds to one question. A picture that packs well along its rows need not along its columns.
 	maxGrowth = 48 << 20
+	// jpegEnd is the marker that some cameras leave out.
+	jpegEnd = "\xff\xd9"
 	// redrawnQuality loses less than the camera's own JPEG did.
 	redrawnQuality = 97
 )
@@ -65,15 +67,17 @@ func (e *Engine) redrawPhotos(ctx context.Context, q *node.Question, r *chat.Req
 // redraw turns a photo upright. If flat is set, it also gives it an opaque ground. The result may take limit bytes.
 func (e easels) redraw(ctx context.Context, p *photo.Photo, flat bool, limit int) error {
 	sideways := p.Orientation != photo.Upright
+	// llama.cpp makes up the rest of a JPEG that is cut short. Only decoding tells one from a whole one with no end marker.
+	mayBeCut := flat && p.Type == "image/jpeg" && !bytes.HasSuffix(p.Data, []byte(jpegEnd))
 	switch {
 	case p.Animated && (flat || sideways):
 		return errors.New("the model would see only the first frame of an animated picture: send each frame as a photo")
-	case !sideways && (!flat || !mayBeClear(p)):
+	case !sideways && !mayBeCut && (!flat || !mayBeClear(p)):
 		return nil
 	case p.Pixels > maxRedrawn:
-		return fmt.Errorf("a photo of over %d megapixels must be stored upright, with no transparency", maxRedrawn>>20)
+		return fmt.Errorf("a photo of over %d megapixels must be whole and stored upright, with no transparency", maxRedrawn>>20)
 	case p.Type == "image/jpeg" && bytes.Count(p.Data, []byte("\xff\xda")) > maxScans:
-		return fmt.Errorf("a JPEG of over %d scans must be stored upright", maxScans)
+		return fmt.Errorf("a JPEG of over %d scans must be whole and stored upright", maxScans)
 	}
 	easel := e.usual
 	if p.Pixels > maxRedrawn/4 {
@@ -87,7 +91,7 @@ func (e easels) redraw(ctx context.Context, p *photo.Photo, flat bool, limit int
 	}
 	stored, err := decode(p, whileWanted{ctx, bytes.NewReader(p.Data)})
 	if err != nil {
-		return errors.New("a photo is stored sideways or has transparency, and the node cannot decode it: send it upright, as a JPEG")
+		return errors.New("a photo is cut short, or is sideways or clear in a form that the node cannot decode: send it whole and upright, as a JPEG")
 	}
 	opaque, known := stored.(interface{ Opaque() bool })
 	flat = flat && (!known || !opaque.Opaque())
@@ -125,8 +129,7 @@ func (f *limitedFile) Write(p []byte) (int, error) {
 func decode(p *photo.Photo, file io.Reader) (image.Image, error) {
 	switch p.Type {
 	case "image/jpeg":
-		const end = "\xff\xd9" // which some cameras leave out
-		return jpeg.Decode(io.MultiReader(file, bytes.NewBufferString(end)))
+		return jpeg.Decode(io.MultiReader(file, bytes.NewBufferString(jpegEnd)))
 	case "image/png":
 		return png.Decode(file)
 	case "image/gif":

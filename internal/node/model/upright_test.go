@@ -112,15 +112,30 @@ func FuzzRedraw(f *testing.F) {
 
 func TestAChartsLabelsShowWhateverItsOpaquePartsHold(t *testing.T) {
 	for _, ink := range grounds {
-		// Wide bands of every ground's shade lie above one thin label.
+		// Wide bands of every other ground's shade lie above one thin label.
 		chart := image.NewRGBA(image.Rect(0, 0, 200, 200))
 		for i, shade := range grounds {
-			draw.Draw(chart, image.Rect(10, 10+30*i, 190, 40+30*i), image.NewUniform(color.Gray{uint8(shade)}), image.Point{}, draw.Src)
+			if shade != ink {
+				draw.Draw(chart, image.Rect(10, 10+30*i, 190, 40+30*i), image.NewUniform(color.Gray{uint8(shade)}), image.Point{}, draw.Src)
+			}
 		}
 		draw.Draw(chart, image.Rect(50, 180, 52, 188), image.NewUniform(color.Gray{uint8(ink)}), image.Point{}, draw.Src)
 		layOnGround(chart)
 		if ground := int(chart.RGBAAt(0, 0).R); max(ground-ink, ink-ground) < 60 {
 			t.Errorf("a label of shade %d lies on %d", ink, ground)
+		}
+	}
+}
+
+func TestAJPEGWithNoEndMarkerPassesOnlyIfItIsWhole(t *testing.T) {
+	picture := image.NewGray(image.Rect(0, 0, 64, 64))
+	rand.NewChaCha8([32]byte{}).Read(picture.Pix)
+	var file bytes.Buffer
+	jpeg.Encode(&file, picture, nil)
+	for _, lost := range []int{2, 100, file.Len() / 2} {
+		p, err := photo.Clean(file.Bytes()[:file.Len()-lost])
+		if err = errors.Join(err, newEasels().redraw(t.Context(), &p, true, maxGrowth)); (err == nil) != (lost == 2) {
+			t.Errorf("without its last %d bytes: %v", lost, err)
 		}
 	}
 }

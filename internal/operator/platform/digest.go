@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"fmt"
+	"hash/maphash"
 	"io"
 	"io/fs"
 	"os"
@@ -91,7 +92,7 @@ func digestFile(path string) (string, error) {
 	return hex.EncodeToString(hash.Sum(nil)), err
 }
 
-// fileStates remember how measured paths looked, so that a later change is noticed without reading them all again.
+// fileStates remember how measured paths looked, so that a later change is noticed without reading a disk's files again.
 type fileStates map[string]fileState
 
 // A fileState describes what a path leads to, and is zero if it leads nowhere. A folder's times move when an entry is added,
@@ -100,6 +101,8 @@ type fileState struct {
 	device, inode     uint64
 	size              int64
 	modified, changed unix.Timespec
+	// content is the fingerprint of a file whose times do not show a write through a shared memory mapping.
+	content uint64
 }
 
 func stateOf(path string) fileState {
@@ -107,7 +110,29 @@ func stateOf(path string) fileState {
 	if unix.Stat(path, &s) != nil {
 		return fileState{}
 	}
-	return fileState{uint64(s.Dev), s.Ino, s.Size, s.Mtim, s.Ctim} //nolint:unconvert // Dev is narrower on macOS
+	state := fileState{device: uint64(s.Dev), inode: s.Ino, size: s.Size, modified: s.Mtim, changed: s.Ctim} //nolint:unconvert // Dev is narrower on macOS
+	if s.Mode&unix.S_IFMT == unix.S_IFREG && !datesMappedWrites(path) {
+		state.content = fingerprint(path)
+	}
+	return state
+}
+
+// fingerprintSeed is the platform's secret, so that no edit can be made to keep a fingerprint.
+var fingerprintSeed = maphash.MakeSeed()
+
+// fingerprint is several times as fast as a digest. It returns 0 for a file that cannot be read.
+func fingerprint(path string) uint64 {
+	f, err := os.Open(path)
+	if err != nil {
+		return 0
+	}
+	defer f.Close()
+	var hash maphash.Hash
+	hash.SetSeed(fingerprintSeed)
+	if _, err := io.Copy(&hash, f); err != nil {
+		return 0
+	}
+	return hash.Sum64()
 }
 
 // note keeps the first state that it sees of a path, since a release may list a file and its folder too.

@@ -27,6 +27,7 @@ type modelServer struct {
 	// dir is in memory. It holds the socket, and is the home of a server that is not confined.
 	dir, socket string
 	files       fileStates
+	memory      memoryWatch
 	output      earlyOutput
 	exited      chan struct{}
 	exit        sandbox.Exit // set before exited is closed

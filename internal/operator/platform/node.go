@@ -246,6 +246,9 @@ func (n *node) watch(ctx context.Context, image *Image, measurement attest.Measu
 			if err := n.checkFiles(); err != nil {
 				return err
 			}
+			if n.model.process != nil {
+				n.model.memory.look(kernelCounts)
+			}
 			poll.Reset(n.poll())
 		}
 	}
@@ -305,7 +308,7 @@ func (n *node) outlive() error {
 	n.stopping.Store(true)
 	n.update(func(h *api.SeatHealth) { h.Ready = false })
 	if n.model.killed() && n.hearsOfKills.Load() {
-		_ = n.guest.ServerKilled() // a node that has gone shows as exited
+		_ = n.guest.ServerKilled(n.model.memory.look(kernelCounts)) // a node that has gone shows as exited
 	}
 	if n.started.Load() && (!n.model.killed() || n.hearsOfKills.Load()) {
 		select {

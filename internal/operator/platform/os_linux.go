@@ -10,6 +10,28 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// datesMappedWrites sees to it that the next write to a file through a shared mapping moves its times, and reports whether it could.
+// Linux dates only the write that makes a clean page dirty. So this cleans every page, which a file system in memory never does.
+func datesMappedWrites(path string) bool {
+	f, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	var system unix.Statfs_t
+	if unix.Fstatfs(int(f.Fd()), &system) != nil {
+		return false
+	}
+	switch uint32(system.Type) { //nolint:gosec // the magic numbers have 32 bits
+	case unix.TMPFS_MAGIC, unix.RAMFS_MAGIC, unix.HUGETLBFS_MAGIC:
+		return false
+	case unix.OVERLAYFS_SUPER_MAGIC: // which passes only a full sync on to the file below
+		return unix.Fdatasync(int(f.Fd())) == nil
+	default: // unlike a full sync, this costs nothing for a clean file
+		return unix.SyncFileRange(int(f.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT) == nil
+	}
+}
+
 // frozen is a sealed memory file, which not even root can change.
 type frozen struct{ file *os.File }
 

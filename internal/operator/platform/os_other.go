@@ -11,6 +11,9 @@ import (
 	"larchmere.example/blindlot/internal/base/durable"
 )
 
+// datesMappedWrites trusts a file's times, since only development fleets run here.
+func datesMappedWrites(string) bool { return true }
+
 // frozen is a read-only file in a private folder.
 type frozen struct {
 	dir  string

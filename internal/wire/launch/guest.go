@@ -23,8 +23,10 @@ func (g *Guest) Poll(requote bool) error { return g.conn.send(message{Poll: true
 // Renew hands the node a renewed certificate.
 func (g *Guest) Renew(m mtls.Material) error { return g.conn.send(message{Renew: &m}) }
 
-// ServerKilled tells the node that its model server did not crash, but was killed.
-func (g *Guest) ServerKilled() error { return g.conn.send(message{Killed: true}) }
+// ServerKilled tells the node that its model server did not crash, but was killed, and whether for lack of memory.
+func (g *Guest) ServerKilled(forMemory bool) error {
+	return g.conn.send(message{Killed: true, ForMemory: forMemory})
+}
 
 // Serve handles the node's messages until it exits or breaks the protocol.
 func (g *Guest) Serve(quote func(key []byte) ([]byte, error), health func(Health)) error {

@@ -21,7 +21,7 @@ type Host struct {
 	health  atomic.Pointer[func() Health]
 	gone    chan struct{}
 	requote chan struct{}
-	killed  chan struct{}
+	killed  chan bool
 
 	quoting sync.Mutex
 	lastID  uint64
@@ -34,7 +34,7 @@ var ErrGone = errors.New("the platform is gone")
 // Attach reads the Boot message. Until Serve is called, polls are answered with
 // "not ready".
 func Attach(in io.Reader, out io.Writer) (*Host, error) {
-	h := &Host{conn: newConn(in, out), gone: make(chan struct{}), requote: make(chan struct{}, 1), killed: make(chan struct{}, 1), quotes: make(chan quoted, 8)}
+	h := &Host{conn: newConn(in, out), gone: make(chan struct{}), requote: make(chan struct{}, 1), killed: make(chan bool, 1), quotes: make(chan quoted, 8)}
 	m, err := h.conn.receive()
 	if err != nil || m.Boot == nil {
 		return nil, errors.New("no boot message on standard input: a node is launched by its platform")
@@ -63,7 +63,7 @@ func (h *Host) listen() {
 			default: // only replies that nobody waits for can pile up
 			}
 		case m.Killed && len(h.killed) == 0:
-			h.killed <- struct{}{}
+			h.killed <- m.ForMemory
 		case m.Renew != nil:
 			// A renewal caught halfway fails here, and the next one succeeds.
 			_ = h.Identity.Renew(*m.Renew)
@@ -98,8 +98,8 @@ func (h *Host) Serve(ctx context.Context, health func() Health) error {
 // Requote delivers a value when the node should call Quote again ahead of time.
 func (h *Host) Requote() <-chan struct{} { return h.requote }
 
-// ServerKilled delivers a value once the platform has said that the model server was killed.
-func (h *Host) ServerKilled() <-chan struct{} { return h.killed }
+// ServerKilled delivers a value once the platform has said that the model server was killed: true if for lack of memory.
+func (h *Host) ServerKilled() <-chan bool { return h.killed }
 
 // Quote returns the seat's bundle for an HPKE public key. It waits while the
 // platform has no recent checkpoint to quote.

@@ -82,6 +82,8 @@ type message struct {
 	Quoted  *quoted        `json:"quoted,omitempty"`
 	Renew   *mtls.Material `json:"renew,omitempty"`
 	Killed  bool           `json:"killed,omitempty"`
+	// ForMemory says, with Killed, that the kernel had run out of memory.
+	ForMemory bool `json:"for_memory,omitempty"`
 	// From the node.
 	Health *Health       `json:"health,omitempty"`
 	Quote  *quoteRequest `json:"quote,omitempty"`

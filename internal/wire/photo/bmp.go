@@ -1,13 +1,27 @@
 package photo
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"slices"
+)
+
+const fileHead, coreSize, infoSize = 14, 12, 40
+
+// isBMP tells a bitmap by its reserved bytes or, since some programs write there, by the size of its header.
+func isBMP(data []byte) bool {
+	return has(data, 0, "BM") && (has(data, 6, "\x00\x00\x00\x00") ||
+		has(data, fileHead+1, "\x00\x00\x00") && slices.Contains([]byte{coreSize, infoSize, 52, 56, 64, 108, 124}, data[fileHead]))
+}
 
 // cleanBMP keeps a bitmap's header, colours and rows. A colour profile, which may name a file, and whatever else lies between or after them goes.
 func cleanBMP(data []byte) (Photo, error) {
 	const (
-		fileHead, infoSize, profileAt = 14, 40, 108
-		rle8, rle4, masked            = 1, 2, 3
+		profileAt          = 108
+		rle8, rle4, masked = 1, 2, 3
 	)
+	if has(data, fileHead, "\x0c\x00\x00\x00") {
+		data = widenCore(data)
+	}
 	if len(data) < fileHead+infoSize {
 		return Photo{}, errDamaged
 	}
@@ -18,9 +32,10 @@ func cleanBMP(data []byte) (Photo, error) {
 	if headSize < infoSize || headSize > profileAt+16 || compression > masked || depth > 32 || width > 1<<24 {
 		return Photo{}, errDamaged
 	}
-	size := (width*depth + 31) / 32 * 4 * rows
+	stride := (width*depth + 31) / 32 * 4
+	size, padding := stride*rows, stride-(width*depth+7)/8
 	if compression == rle8 || compression == rle4 {
-		size = number(34)
+		size, padding = number(34), 0
 	}
 	coloursEnd := fileHead + headSize
 	if depth <= 8 {
@@ -29,10 +44,34 @@ func cleanBMP(data []byte) (Photo, error) {
 		coloursEnd += 12
 	}
 	out := newBlank(data)
-	if size == 0 || rowsAt < fileHead+headSize || !out.keep(0, min(coloursEnd, rowsAt)) || !out.keep(rowsAt, size) {
+	if size == 0 || rowsAt < fileHead+headSize || !out.keep(0, min(coloursEnd, rowsAt)) || !out.keep(rowsAt, size-padding) {
 		return Photo{}, errDamaged
 	}
+	clear(out.data[6:10]) // the reserved bytes
 	clear(out.data[fileHead+min(profileAt, headSize) : fileHead+headSize])
 	binary.LittleEndian.PutUint32(out.data[2:], uint32(rowsAt+size))
-	return Photo{Type: "image/bmp", Data: out.data[:rowsAt+size], Pixels: width * rows}, nil
+	// Some programs leave out the last row's padding.
+	return Photo{Type: "image/bmp", Data: append(out.data[:rowsAt+size-padding], make([]byte, padding)...), Pixels: width * rows}, nil
+}
+
+// widenCore rewrites a bitmap with OS/2's short header, and three bytes for each colour, in the usual form. It returns nil for a damaged one.
+func widenCore(data []byte) []byte {
+	const coloursAt = fileHead + coreSize
+	if len(data) < coloursAt {
+		return nil
+	}
+	short := func(at int) uint32 { return uint32(binary.LittleEndian.Uint16(data[at:])) }
+	rowsAt, depth, count := binary.LittleEndian.Uint32(data[10:]), short(24), uint32(0)
+	if rowsAt < coloursAt || uint64(rowsAt) > uint64(len(data)) {
+		return nil
+	}
+	if depth <= 8 {
+		count = min(1<<depth, (rowsAt-coloursAt)/3)
+	}
+	head := []uint32{0, 0, fileHead + infoSize + 4*count, infoSize, short(18), short(20), depth<<16 | 1, 0, 0, 0, 0, count, 0}
+	out, _ := binary.Append([]byte("BM"), binary.LittleEndian, head) // numbers always encode
+	for colour := range slices.Chunk(data[coloursAt:][:3*count], 3) {
+		out = append(append(out, colour...), 0)
+	}
+	return append(out, data[rowsAt:]...)
 }

@@ -105,3 +105,75 @@ func TestDocumentsAndOtherMediaAreRefused(t *testing.T) {
 		t.Errorf("a bitmap became %q, %v", p.Data, err)
 	}
 }
+
+func TestATIFFLosesItsPreviews(t *testing.T) {
+	// directory spells fields of one number each.
+	directory := func(next int, fields ...int) string {
+		table := le32(len(fields) / 2)[:2]
+		for field := range slices.Chunk(fields, 2) {
+			table += le32(field[0])[:2] + "\x04\x00" + le32(1) + le32(field[1])
+		}
+		return table + le32(next)
+	}
+	const head, pixels, firstAt = "II*\x00\x14\x00\x00\x00", "SECRETpixels", 20
+	preview, main := []int{254, 1, 256, 2, 257, 3, 273, 8, 279, 6}, []int{254, 0, 256, 6, 257, 1, 273, 14, 279, 6}
+	for name, c := range map[string]struct {
+		directories string
+		orientation Orientation
+	}{
+		"after the picture":  {directory(firstAt+66, main...) + directory(0, preview...), Upright},
+		"before the picture": {directory(firstAt+66, preview...) + directory(0, main...), Upright},
+		"as in a DNG":        {directory(0, append(preview, 274, 6, 330, firstAt+90)...) + directory(0, main...), 6},
+	} {
+		p, err := Clean([]byte(head + pixels + c.directories))
+		again, _ := Clean(p.Data)
+		if err != nil || bytes.Contains(p.Data, []byte("SECRET")) || !bytes.Equal(again.Data, p.Data) {
+			t.Fatalf("%s: got %q, %v", name, p.Data, err)
+		}
+		file, first, _ := openTIFF(p.Data)
+		entries, next := file.directory(first)
+		if at := file.field(entries, tagStrips); next != 0 || !has(p.Data, int(at[0]), "pixels") || orientationIn(p.Data) != c.orientation {
+			t.Errorf("%s: a decoder would not find the picture as it was: %q", name, p.Data)
+		}
+	}
+}
+
+func TestAnAnimatedAVIFIsRefusedAndAStillOneNamesNoSequence(t *testing.T) {
+	const majorAt, otherAt = 8, 24
+	branded := func(at int) []byte {
+		file := load(t, "avif")
+		copy(file[at:], "avis")
+		return file
+	}
+	if _, err := Clean(branded(majorAt)); !errors.Is(err, errSequence) {
+		t.Errorf("an animation gave %v", err)
+	}
+	if p, err := Clean(branded(otherAt)); err != nil || bytes.Contains(p.Data, []byte("avis")) {
+		t.Errorf("a still picture gave %.40q, %v", p.Data, err)
+	}
+}
+
+const shortBitmap = "BM\x1e\x00\x00\x00\x00\x00\x00\x00\x1a\x00\x00\x00\x0c\x00\x00\x00\x01\x00\x01\x00\x01\x00\x18\x00\xff\xff\xff\x00"
+
+func TestFilesThatDecodersReadAreNotRefused(t *testing.T) {
+	const picture = "\xff\xd8\xff\xda\x00\x02scan"
+	for name, c := range map[string][2]string{
+		"OS/2's bitmap":                     {shortBitmap, bitmap},
+		"a bitmap with its reserved bytes":  {bitmap[:6] + "MINE" + bitmap[10:], bitmap},
+		"a bitmap with no last padding":     {bitmap[:len(bitmap)-1], bitmap},
+		"a JPEG with a lone marker":         {"\xff\xd8\xff\x01" + picture[2:], picture},
+		"a JPEG that ends in padding":       {picture + "\xff", picture},
+		"a JPEG with no end before another": {picture + "\xff\xd8SECRET", picture},
+	} {
+		if p, err := Clean([]byte(c[0])); err != nil || string(p.Data) != c[1] {
+			t.Errorf("%s: got %q, %v", name, p.Data, err)
+		}
+	}
+	random := rand.New(rand.NewPCG(1, 1))
+	sound := string(frames(random, 5))
+	for _, lead := range []string{strings.Repeat("\x00", 5000), "the rest of a frame", "\x00" + aTag(random, 0)} {
+		if got, _, err := CleanRecording([]byte(lead + sound)); err != nil || string(got) != sound {
+			t.Errorf("an MP3 after %.20q: got %d of %d bytes, %v", lead, len(got), len(sound), err)
+		}
+	}
+}

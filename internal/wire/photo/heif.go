@@ -20,7 +20,8 @@ type box struct {
 const maxBoxes = 1 << 16
 
 var (
-	pictureItems = []string{"hvc1", "av01", "avc1", "vvc1", "grid", "iovl", "iden", "tmap"}
+	sequenceBrands = []string{"avis", "msf1", "hevc", "hevx"}
+	pictureItems   = []string{"hvc1", "av01", "avc1", "vvc1", "grid", "iovl", "iden", "tmap"}
 	// pictureProperties say how to decode and show a picture. Others hold captions, times and a camera's calibration.
 	pictureProperties = []string{
 		"hvcC", "av1C", "avcC", "vvcC", "ispe", "pixi", "colr", "pasp", "clap", "irot", "imir", "rloc",
@@ -67,6 +68,8 @@ func cleanHEIF(data []byte) (Photo, error) {
 	}
 	p := Photo{Type: "image/heic"}
 	switch brands := data[top[0].body:top[0].end]; {
+	case slices.ContainsFunc(sequenceBrands, func(brand string) bool { return has(brands, 0, brand) }):
+		return p, errSequence
 	case bytes.Contains(brands, []byte("avif")):
 		p.Type = "image/avif"
 	case !bytes.Contains(brands, []byte("mif1")) && !bytes.Contains(brands, []byte("heic")):
@@ -77,6 +80,12 @@ func cleanHEIF(data []byte) (Photo, error) {
 		switch b.name {
 		case "ftyp":
 			h.keep(b.start, b.end-b.start)
+			// A still picture may come with a sequence, which goes. A decoder must not be told to look for it.
+			for brand := range slices.Chunk(h.data[b.body:b.end], 4) {
+				if slices.Contains(sequenceBrands, string(brand)) {
+					copy(brand, "mif1")
+				}
+			}
 		case "mdat":
 			h.keepHeader(b)
 		case "meta":

@@ -7,6 +7,7 @@ import (
 
 // JPEG's markers, from ITU-T T.81, table B.1.
 const (
+	markerPrivate    = 0x01
 	markerFirstFrame = 0xc0
 	markerHuffman    = 0xc4
 	markerReserved   = 0xc8
@@ -30,11 +31,16 @@ func cleanJPEG(data []byte) (Photo, error) {
 		// Decoders skip stray bytes between segments, and so does this.
 		rest = rest[nextMarker(rest):]
 		switch {
+		case scanned && (len(rest) == 0 || rest[1] == markerStart):
+			return p, nil // some cameras leave out the end marker, also before a second picture
 		case len(rest) == 0, !scanned && rest[1] == markerEnd, rest[1] == markerStart:
 			return p, errDamaged
 		case rest[1] == markerEnd:
 			p.Data = append(p.Data, 0xff, markerEnd)
 			return p, nil
+		case rest[1] == markerPrivate: // it has no segment
+			rest = rest[2:]
+			continue
 		case len(rest) < 4:
 			return p, errDamaged
 		}
@@ -53,9 +59,6 @@ func cleanJPEG(data []byte) (Photo, error) {
 			}
 			p.Data = append(append(p.Data, segment...), coded...)
 			rest, scanned = rest[len(coded):], true
-			if len(rest) == 0 {
-				return p, nil // some cameras leave out the end marker
-			}
 		case marker == markerJFIF && has(body, 0, "JFIF\x00") && len(body) >= 14:
 			p.Data = appendSegment(p.Data, marker, body[:12], []byte{0, 0}) // with no thumbnail
 		case marker == markerAdobe && has(body, 0, "Adobe") && len(body) >= 12:

@@ -11,7 +11,7 @@ import (
 
 // cleanMP3 copies the frames, and nothing else.
 func cleanMP3(data []byte) ([]byte, error) {
-	if frameSize(data) == 0 && tagSize(data) == 0 {
+	if frameSize(data) == 0 && tagSize(data) == 0 && !startsLate(data) {
 		return nil, errRecording
 	}
 	clean := make([]byte, 0, len(data))
@@ -101,6 +101,19 @@ func startsFrames(data []byte) bool {
 		rest = rest[min(size, len(rest)):]
 	}
 	return true
+}
+
+// startsLate reports whether frames or a tag follow some padding, the rest of a frame that was cut, or a RIFF header.
+// Other containers, such as a video's, hold their sound further in.
+func startsLate(data []byte) bool {
+	const longestFrame = 2881
+	data = bytes.TrimLeft(data, "\x00")
+	for at := range min(len(data), longestFrame) {
+		if startsFrames(data[at:]) {
+			return !has(data, 4, "ftyp") && !has(data, 0, "\x1a\x45\xdf\xa3") && !has(data, 8, "AVI ")
+		}
+	}
+	return tagSize(data) > 0
 }
 
 // tagSize returns the size that the ID3 or APE tag at the start of data claims, or 0. A tag that does not give its size at its start is passed over like any stray bytes.

@@ -38,8 +38,9 @@ const Upright Orientation = 0
 var ErrNotPhoto = errors.New("it is not a photo")
 
 var (
-	errDamaged = errors.New("it is damaged or cut short")
-	errVideo   = errors.New("a video or recording cannot be sent, since its metadata cannot be removed")
+	errDamaged  = errors.New("it is damaged or cut short")
+	errSequence = errors.New("an animated AVIF or HEIF cannot be sent, since it is stored as a video: send each frame as a photo")
+	errVideo    = errors.New("a video or recording cannot be sent, since its metadata cannot be removed")
 )
 
 // IsText reports whether data is UTF-8 with no NUL. No photo is, while some text starts like a photo: "BMI", "GIF89a".
@@ -64,7 +65,7 @@ func Clean(data []byte) (Photo, error) {
 		p, err = cleanTIFF(data)
 	case has(data, 4, "ftyp"):
 		p, err = cleanHEIF(data)
-	case has(data, 0, "BM") && has(data, 6, "\x00\x00\x00\x00"):
+	case isBMP(data):
 		p, err = cleanBMP(data)
 	default:
 		return p, cmp.Or(refuseForeign(data, false), ErrNotPhoto)

@@ -118,6 +118,7 @@ func FuzzClean(f *testing.F) {
 		f.Add(load(f, extension))
 	}
 	f.Add([]byte(bitmap))
+	f.Add([]byte(shortBitmap))
 	f.Add(oldJPEGScan("SECRET"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		once, err := Clean(data)

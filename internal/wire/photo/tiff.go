@@ -1,6 +1,7 @@
 package photo
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -24,6 +25,7 @@ const (
 	entrySize      = 12
 	maxDirectories = 64
 
+	tagPurpose, tagOldPurpose        = 254, 255
 	tagWidth, tagHeight              = 256, 257
 	tagCompression                   = 259
 	tagStrips, tagStripSizes         = 273, 279
@@ -39,12 +41,15 @@ var kindSizes = [...]uint64{0, 1, 1, 2, 4, 8, 1, 1, 2, 4, 8, 4, 8, 4}
 
 // pictureTags are the fields of TIFF 6.0 and DNG 1.7 that say how to draw the picture.
 var pictureTags = []uint16{
-	254, 256, 257, 258, 259, 262, 266, 273, 274, 277, 278, 279, 280, 281, 282, 283, 284, 292, 293, 296, 317, 320, 322, 323, 324, 325,
-	330, 332, 334, 336, 338, 339, 340, 341, 347, 512, 513, 514, 515, 517, 518, 519, 520, 521,
+	254, 255, 256, 257, 258, 259, 262, 266, 273, 274, 277, 278, 279, 280, 281, 282, 283, 284, 292, 293, 296, 317, 320, 322, 323, 324, 325,
+	332, 334, 336, 338, 339, 340, 341, 347, 512, 513, 514, 515, 517, 518, 519, 520, 521,
 	529, 530, 531, 532, 33421, 33422,
 	50706, 50707, 50710, 50711, 50712, 50713, 50714, 50715, 50716, 50717, 50718, 50719, 50720, 50721, 50722, 50727, 50728, 50729,
 	50730, 50778, 50779, 50829, 50830, 50964, 50965, 51008, 51009, 51022,
 }
+
+// wholeDNGTags are those of them that DNG keeps in its first directory, whichever one has the main picture.
+var wholeDNGTags = []uint16{50706, 50707, 50721, 50722, 50727, 50728, 50729, 50730, 50778, 50779, 50964, 50965}
 
 func openTIFF(data []byte) (file tiff, firstDirectory uint32, ok bool) {
 	switch {
@@ -104,38 +109,90 @@ func (t tiff) numbers(e entry) []uint32 {
 	return numbers
 }
 
-// cleanTIFF copies the picture's fields and pixels into a blank file, each to the offset that it had.
-func cleanTIFF(data []byte) (Photo, error) {
-	file, first, ok := openTIFF(data)
-	if !ok {
-		return Photo{}, errDamaged
+// A page is one directory of a TIFF file, with the fields that draw its picture.
+type page struct {
+	at      uint32
+	entries []entry
+	// inherited are those of the directory that lists this one as a part of itself.
+	inherited []entry
+}
+
+func (t tiff) field(entries []entry, tag uint16) []uint32 {
+	if at := slices.IndexFunc(entries, func(e entry) bool { return e.tag == tag }); at >= 0 {
+		return t.numbers(entries[at])
 	}
-	p := Photo{Type: "image/tiff"}
-	out := newBlank(data)
-	out.keep(0, 8)
-	queue, pictured := []uint32{first}, false
-	for i := 0; i < len(queue); i++ {
-		at := queue[i]
-		entries, next := file.directory(at)
+	return nil
+}
+
+// pages returns every directory of the file, or nil if one is damaged.
+func (t tiff) pages(first uint32) []page {
+	pages := []page{{at: first}}
+	for i := 0; i < len(pages); i++ {
+		entries, next := t.directory(pages[i].at)
+		parts := t.field(entries, tagSubdirectories)
 		// Under any other compression, these two fields point to a thumbnail.
-		oldJPEG := slices.ContainsFunc(entries, func(e entry) bool { return e.tag == tagCompression && slices.Equal(file.numbers(e), []uint32{6}) })
+		oldJPEG := slices.Equal(t.field(entries, tagCompression), []uint32{6})
 		entries = slices.DeleteFunc(entries, func(e entry) bool {
 			return !slices.Contains(pictureTags, e.tag) || !oldJPEG && (e.tag == tagJPEG || e.tag == tagJPEGSize)
 		})
-		if len(entries) == 0 || len(entries) > len(pictureTags) || len(queue) > maxDirectories {
-			return p, errDamaged
+		if len(entries) == 0 || len(entries) > len(pictureTags) || len(pages)+len(parts) > maxDirectories {
+			return nil
 		}
+		pages[i].entries = entries
+		// A DNG's first directory is a thumbnail, but holds the orientation and the colours of the picture below it.
+		shared := slices.DeleteFunc(slices.Clone(entries), func(e entry) bool { return e.tag != tagOrientation && !slices.Contains(wholeDNGTags, e.tag) })
+		for _, at := range parts {
+			pages = append(pages, page{at: at, inherited: shared})
+		}
+		if next != 0 {
+			pages = append(pages, page{at: next})
+		}
+	}
+	return pages
+}
+
+// isExtra reports whether a directory holds a thumbnail, a preview, a depth map or the like, and not a page or its transparency.
+func (t tiff) isExtra(p page) bool {
+	const ofMany, transparency, oldReduced = 2, 4, 2
+	return t.field(p.entries, tagWidth) == nil || slices.Equal(t.field(p.entries, tagOldPurpose), []uint32{oldReduced}) ||
+		slices.ContainsFunc(t.field(p.entries, tagPurpose), func(flags uint32) bool { return flags&^(ofMany|transparency) != 0 })
+}
+
+// cleanTIFF copies the pages' fields and pixels into a blank file, each to the offset that it had, and links the pages in one row.
+func cleanTIFF(data []byte) (Photo, error) {
+	file, first, ok := openTIFF(data)
+	all := file.pages(first)
+	if !ok || all == nil {
+		return Photo{}, errDamaged
+	}
+	pages := slices.DeleteFunc(slices.Clone(all), file.isExtra)
+	if len(pages) == 0 { // the sender has chosen a preview
+		pages = all[:1]
+	}
+	p := Photo{Type: "image/tiff"}
+	out := newBlank(data)
+	out.keep(0, 4)
+	link, pictured := uint32(4), false
+	for i, page := range pages {
+		entries, at := page.entries, page.at
+		if i == 0 && len(page.inherited) > 0 {
+			entries = slices.Concat(entries, page.inherited)
+			slices.SortStableFunc(entries, func(a, b entry) int { return cmp.Compare(a.tag, b.tag) })
+			entries = slices.CompactFunc(entries, func(a, b entry) bool { return a.tag == b.tag })
+			at = uint32(len(data) + len(data)%2) // its table has grown, so it goes to the end
+			out.data = append(out.data, make([]byte, len(data)%2+2+len(entries)*entrySize+4)...)
+		}
+		file.order.PutUint32(out.data[link:], at)
+		file.order.PutUint16(out.data[at:], uint16(len(entries)))
+		link = at + 2
 		numbers := map[uint16][]uint32{}
-		table := out.data[at:]
-		file.order.PutUint16(table, uint16(len(entries)))
-		for j, e := range entries {
-			copy(table[2+j*entrySize:], e.raw)
-			if !out.keep(uint64(e.offset), uint64(len(e.value))) {
+		for _, e := range entries {
+			link += uint32(copy(out.data[link:], e.raw))
+			if e.offset != 0 && !out.keep(uint64(e.offset), uint64(len(e.value))) {
 				return p, errDamaged
 			}
 			numbers[e.tag] = file.numbers(e)
 		}
-		file.order.PutUint32(table[2+len(entries)*entrySize:], next)
 		pieces := slices.Concat(numbers[tagStrips], numbers[tagTiles], numbers[tagJPEG])
 		sizes := slices.Concat(numbers[tagStripSizes], numbers[tagTileSizes], numbers[tagJPEGSize])
 		if !keepPixels(out, pieces, sizes) || !keepTables(out, numbers) {
@@ -144,10 +201,6 @@ func cleanTIFF(data []byte) (Photo, error) {
 		pictured = pictured || len(pieces) > 0
 		if width, height := numbers[tagWidth], numbers[tagHeight]; len(width) == 1 && len(height) == 1 {
 			p.Pixels += min(uint64(width[0])*uint64(height[0]), math.MaxUint64/(2*maxDirectories))
-		}
-		queue = append(queue, numbers[tagSubdirectories]...)
-		if next != 0 {
-			queue = append(queue, next)
 		}
 	}
 	if !pictured {
