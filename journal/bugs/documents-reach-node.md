@@ -8,6 +8,6 @@
 
 **Fix.** An image must be in a format that the phone rebuilds, and BMP is rebuilt too. `Ask` refuses the documents, archives and media that it knows by their marks.
 
-**What is left.** `Ask` still sends bytes of no known format, which the built-in engine's users rely on. The phone cannot tell which engine a release has.
+**What is left.** `Ask` still sends bytes of no known format, which the built-in engine's users rely on. The phone cannot tell which engine a release has. Refusing all such bytes would break those users, and a flag on the release would be a new feature. `chat.TestKnownIssueAskSendsAFileOfNoKnownFormat` shows it.
 
 **Test.** `photo.TestDocumentsAndOtherMediaAreRefused`, `chat.TestRefusalsNameTheFieldAndQuoteNothing`.

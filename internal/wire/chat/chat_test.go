@@ -293,3 +293,12 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+// This is expected to fail: the phone cannot tell a file of an unknown format from the bytes that the built-in engine takes.
+// It skips while the fault shows, and fails once it is gone, so that it is then made an ordinary test.
+func TestKnownIssueAskSendsAFileOfNoKnownFormat(t *testing.T) {
+	if sent, _ := ScrubAsk([]byte("\x89SCAN\x00\x01author=SECRET")); strings.Contains(string(sent), "SECRET") {
+		t.Skip("expected to fail, and did: the file's metadata would be sent")
+	}
+	t.Error("the known issue is gone")
+}
