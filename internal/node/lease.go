@@ -1,10 +1,13 @@
 package node
 
 import (
+	"errors"
 	"time"
 
 	"larchmere.example/blindlot/internal/wire/nodestate"
 )
+
+var errNeverFits = errors.New("the question would take more memory than a node has for one: send fewer or smaller photos")
 
 // A lease is what one question holds of its node while the engine has it.
 type lease struct {
@@ -32,13 +35,17 @@ func (q *Question) StepAside() error {
 	return nil
 }
 
-// Grow counts size more bytes against the node's memory for questions, until Answer returns. It fails with a busy error if they do not fit.
+// Grow counts size more bytes against the node's memory for questions, until Answer returns.
+// It fails with a busy error if they do not fit now, and with another if they never would, on any node of the release.
 func (q *Question) Grow(size int) error {
 	l := q.lease
 	if l == nil {
 		return nil
 	}
 	from := len(q.Body) + l.charged
+	if int64(from+size) > l.node.memory.limitFor(from+size) {
+		return errNeverFits
+	}
 	if !l.node.memory.grow(from, from+size) {
 		return errNoMemory
 	}

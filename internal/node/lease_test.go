@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -40,15 +41,14 @@ func TestQuestionsThatStepAsideLeaveTheSlotsFreeAndAreBounded(t *testing.T) {
 
 func TestWhatAnEngineAddsToAQuestionCountsAgainstTheMemoryForAll(t *testing.T) {
 	n := newNode(`{"upload_mib":64}`, func(_ context.Context, q *Question, _ Answer) error {
-		if err := q.Grow(30 << 20); err != nil {
-			t.Error(err)
-		}
-		return q.Grow(30 << 20)
+		return errors.Join(q.Grow(15<<20), q.Grow(len(q.Path)<<20))
 	})
-	for range 2 {
+	const others = 10 << 20
+	n.memory.grow(0, others)
+	for mib, want := range map[int]error{10: nil, 20: problem.Busy, 30: errNeverFits} {
 		n.slots.acquire(t.Context(), nodestate.Packed)
-		if err := n.infer(t.Context(), new(Question), nil); !errors.Is(err, problem.Busy) || n.memory.used.Load() != 0 {
-			t.Errorf("got %v, and %d bytes are still charged", err, n.memory.used.Load())
+		if err := n.infer(t.Context(), &Question{Path: strings.Repeat("a", mib)}, nil); !errors.Is(err, want) || n.memory.used.Load() != others {
+			t.Errorf("%d MiB more gave %v, and %d bytes stay charged", mib, err, n.memory.used.Load())
 		}
 	}
 }

@@ -142,17 +142,23 @@ type budget struct {
 
 // grow charges for a question's buffer going from one size to another.
 func (b *budget) grow(from, to int) bool {
-	limit := b.limit
-	if to > photoSize {
-		limit = limit / 8 * 5
-	} else if to > textSize {
-		limit = limit / 8 * 7
-	}
-	if b.used.Add(int64(to-from)) > limit {
+	if b.used.Add(int64(to-from)) > b.limitFor(to) {
 		b.free(to - from)
 		return false
 	}
 	return true
+}
+
+// limitFor returns how much of the budget may be in use with a question of that size.
+func (b *budget) limitFor(size int) int64 {
+	switch {
+	case size > photoSize:
+		return b.limit / 8 * 5
+	case size > textSize:
+		return b.limit / 8 * 7
+	default:
+		return b.limit
+	}
 }
 
 func (b *budget) free(size int) { b.used.Add(-int64(size)) }

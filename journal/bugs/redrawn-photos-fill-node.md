@@ -6,7 +6,7 @@
 
 **Cause.** Only the decoding was bounded. What was encoded had no limit, and was charged to no budget.
 
-**Fix.** The encoder stops once a question's photos have grown by 48 MiB, and the question is rejected. Less is charged to `upload_mib`, with its copy in base64, and the question is `busy` if that is full.
+**Fix.** The encoder stops once a question's photos have grown by 48 MiB, and the question is rejected. Less is charged to `upload_mib`, with its copy in base64, and the question is `busy` if that is full, or rejected if it could never fit.
 
 **Cost.** An album of many large portraits that were packed hard must be stored upright.
 

@@ -19,7 +19,8 @@ import (
 type llamaDialect struct {
 	vocabulary uint32 // how many tokens the model has, or 0 if the server does not say
 	// These say what the model's chat template puts into the prompt. It leaves out the rest in silence.
-	showsTools, showsCalls, showsNames, showsEffort bool
+	showsTools, showsCalls, showsEffort   bool
+	showsUsersNames, showsAssistantsNames bool
 }
 
 // learnLlama finds out what the chat template shows, by having the server render pairs of chats that differ in one thing.
@@ -32,9 +33,10 @@ func learnLlama(ctx context.Context, s *server, model listedModel) (*llamaDialec
 	d := &llamaDialect{vocabulary: model.Meta.Vocabulary}
 	for request, shows := range map[string]*bool{
 		`{"messages":[` + hello + `],"tools":[{"type":"function","function":{"name":"%s","description":"a","parameters":{"type":"object","properties":{}}}}]}`: &d.showsTools,
-		`{"messages":[` + hello + `,` + called + `]}`:                                   &d.showsCalls,
-		`{"messages":[{"role":"user","name":"%s","content":"a"}]}`:                      &d.showsNames,
-		`{"messages":[` + hello + `],"chat_template_kwargs":{"reasoning_effort":"%s"}}`: &d.showsEffort,
+		`{"messages":[` + hello + `,` + called + `]}`:                                               &d.showsCalls,
+		`{"messages":[{"role":"user","name":"%s","content":"a"}]}`:                                  &d.showsUsersNames,
+		`{"messages":[` + hello + `,{"role":"assistant","name":"%s","content":"a"},` + hello + `]}`: &d.showsAssistantsNames,
+		`{"messages":[` + hello + `],"chat_template_kwargs":{"reasoning_effort":"%s"}}`:             &d.showsEffort,
 	} {
 		var rendered [2]string
 		for i, word := range []string{"low", "high"} {
@@ -62,7 +64,7 @@ func (d *llamaDialect) messages(r *chat.Request, _ *terms) error {
 			return fmt.Errorf("messages[%d]: this model's chat template has no place for calls of tools", i)
 		}
 		// Most templates leave names out, which would merge the speakers.
-		if m.Name == "" || d.showsNames || m.Role == chat.ToolRole || m.Content == nil {
+		if m.Name == "" || d.showsName(m.Role) || m.Role == chat.ToolRole || m.Content == nil {
 			continue
 		}
 		label := string(m.Name) + ": "
@@ -73,6 +75,11 @@ func (d *llamaDialect) messages(r *chat.Request, _ *terms) error {
 		}
 	}
 	return nil
+}
+
+// showsName reports whether a speaker needs no label. One with a system's or developer's role always does, since such messages may be joined.
+func (d *llamaDialect) showsName(role string) bool {
+	return role == chat.User && d.showsUsersNames || role == chat.Assistant && d.showsAssistantsNames
 }
 
 func mayCall(r *chat.Request) bool {

@@ -13,10 +13,10 @@ import (
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
-// It shows a system message only at the start, and of a message with calls only the first call.
+// It shows a system message only at the start, and of a message with calls only the first call. It shows only users' names.
 const narrowTemplate = `{%- for m in messages %}
 {%- if m.tool_calls %}[call {{ m.tool_calls[0].function.name }}]{{ m.tool_calls[0].function.arguments | tojson }}
-{%- elif m.role != 'system' or loop.first %}[{{ m.role }}]{{ m.content }}{% endif %}
+{%- elif m.role != 'system' or loop.first %}[{{ m.role }}{{ m.name if m.name and m.role == 'user' }}]{{ m.content }}{% endif %}
 {%- endfor %}{% if add_generation_prompt %}[assistant]{% endif %}`
 
 func TestLlamaReadsEveryTextAsTextOrRefusesTheChat(t *testing.T) {
@@ -61,6 +61,11 @@ func TestLlamaReadsEveryTextAsTextOrRefusesTheChat(t *testing.T) {
 				t.Errorf("%s: %q adds %d tokens, not %d: %v", name, text, long-short, want, err)
 			}
 		}
+	}
+	answers := chatWith(question, say("assistant", "a"), question, `{"role":"assistant","name":"§","content":"b"}`, question)
+	one, _ := read(chat.Path, answers, "")
+	if two, err := read(chat.Path, answers, "nurse"); two-one != 2*len("assistant_1: ") {
+		t.Errorf("two assistants take %d tokens and one %d: %v", two, one, err)
 	}
 	late := chatWith(question, say("assistant", "a"), say("system", "§"), question)
 	if _, err := read(chat.Path, late, "a"); !errors.Is(err, problem.Rejected) || !strings.Contains(err.Error(), "messages[2]") {

@@ -42,9 +42,7 @@ type node struct {
 	// vacated is closed once the node has exited, or said that it no longer needs its address or its model server.
 	vacated chan struct{}
 	model   *modelServer
-	// filesChecked is when the model's files were last looked at.
-	filesChecked time.Time
-	// unquoted tells why the node will get no quote.
+	// unquoted tells why the node will get no more quotes.
 	unquoted chan error
 	// counts are the engine's, as last heard.
 	counts launch.EngineHealth
@@ -92,6 +90,7 @@ func (s *seat) runNode(ctx context.Context, image *Image) error {
 	if err := n.start(ctx, program, measurement); err != nil {
 		return err
 	}
+	go n.watchFiles()
 	err = n.watch(ctx, image, measurement)
 	n.stop(measurement)
 	return err
@@ -243,9 +242,6 @@ func (n *node) watch(ctx context.Context, image *Image, measurement attest.Measu
 				renewed = time.Now()
 				n.renewTLS()
 			}
-			if err := n.checkFiles(); err != nil {
-				return err
-			}
 			if n.model.process != nil {
 				n.model.memory.look(kernelCounts)
 			}
@@ -262,17 +258,26 @@ func (s *seat) stillWants(image *Image, measurement attest.Measurement) bool {
 		wanted != nil && wanted.Binary == image.Binary && bytes.Equal(wanted.Config, image.Config) && measurement == (*s.orders.Load())[s.number]
 }
 
-// checkFiles ends the node if its model's files have changed. It looks at them only if that is due.
-func (n *node) checkFiles() error {
-	if time.Since(n.filesChecked) < checkFilesEvery {
-		return nil
+// watchFiles ends the node if its model's files change while it needs them. A check may take seconds,
+// so it runs beside the node's watch, which must tell the node at once when its server was killed.
+func (n *node) watchFiles() {
+	ticker := time.NewTicker(checkFilesEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-n.vacated:
+			return
+		case <-ticker.C:
+		}
+		if err := n.model.files.check(); err != nil {
+			select {
+			case n.unquoted <- err:
+			default:
+			}
+			n.process.Kill()
+			return
+		}
 	}
-	n.filesChecked = time.Now()
-	err := n.model.files.check()
-	if err != nil {
-		n.process.Kill()
-	}
-	return err
 }
 
 // renewTLS passes on the node's certificate and authorities, if their files have changed.

@@ -44,7 +44,6 @@ func (n *node) awaitVacancy(release attest.Measurement) {
 		if stay.round(finishing) {
 			n.process.Kill()
 		}
-		_ = n.checkFiles() // if it ends the node, the next launch says why
 		n.poll()
 	}
 }
