@@ -127,7 +127,7 @@ func (a *answer) Data(b *link.Batch, p []byte, last bool) {
 	case q.phase == ended || q.answeredWhole || q.broken:
 	case q.isPart:
 		q.parts.Inc()
-		q.repeats.note(q.name(), "")
+		q.repeats.note(q.name, "")
 		q.reply(b, exchange.PartReply())
 	default:
 		q.pass(b, p, last)
@@ -218,11 +218,11 @@ func (a *answer) Closed(b *link.Batch, cause *problem.Error) {
 	case q.onlyFormer && errors.Is(cause, problem.NotHeld):
 		q.refuse(b, errSeatDown)
 	case q.withheld != nil && errors.Is(cause, problem.NotHeld):
-		q.repeats.note(q.name(), problem.From(q.withheld).Code)
+		q.repeats.note(q.name, problem.From(q.withheld).Code)
 		q.refuse(b, q.withheld)
 	default:
 		if q.resumes || q.isPart {
-			q.repeats.note(q.name(), cause.Code)
+			q.repeats.note(q.name, cause.Code)
 		}
 		q.refuse(b, cause)
 	}

@@ -62,7 +62,7 @@ func (q *request) judge(b *link.Batch) {
 		q.refuse(b, errNoSuchPath)
 	case !q.complete && len(content) < needs:
 	default:
-		if (head.Path == exchange.MessagePath || head.Path == exchange.PartPath) && q.answerRepeat(b) {
+		if (head.Path == exchange.MessagePath || head.Path == exchange.PartPath) && q.answerRepeat(b, content[:min(len(content), needs)]) {
 			return
 		}
 		if err := act(b, content); err != nil && !errors.Is(err, errWaiting) {

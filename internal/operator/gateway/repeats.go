@@ -19,11 +19,11 @@ const (
 	maxRepeats = 1 << 18
 	// maxWord is longer than any code of an honest node.
 	maxWord = 24
-	// nameSize covers the header of Oblivious HTTP and its encapsulated key, which no two requests share.
+	// nameSize covers the header of Oblivious HTTP and its encapsulated key.
 	nameSize = 7 + 32
 )
 
-// A name stands for an encapsulated request's first bytes.
+// A name stands for the first bytes of a request, both sealed and opened. A client may use one encapsulated key for many requests.
 type name uint64
 
 var nameSeed = maphash.MakeSeed()
@@ -55,15 +55,23 @@ func (r *repeats) find(n name) (word problem.Code, found bool) {
 // nameFrom takes the request's next sealed bytes.
 func (q *request) nameFrom(p []byte) { q.named += copy(q.start[q.named:], p) }
 
-func (q *request) name() name { return name(maphash.Bytes(nameSeed, q.start[:])) }
+// nameWith takes the start of its content, which no relay can change.
+func (q *request) nameWith(header []byte) {
+	var h maphash.Hash
+	h.SetSeed(nameSeed)
+	_, _ = h.Write(q.start[:]) // It never fails.
+	_, _ = h.Write(header)
+	q.name = name(h.Sum64())
+}
 
 // answerRepeat ends a request on which a node has had its last word, and reports whether it was one.
-func (q *request) answerRepeat(b *link.Batch) bool {
-	word, found := q.repeats.find(q.name())
+func (q *request) answerRepeat(b *link.Batch, header []byte) bool {
+	q.nameWith(header)
+	word, found := q.repeats.find(q.name)
 	if !found {
 		return false
 	}
-	q.repeats.note(q.name(), word)
+	q.repeats.note(q.name, word)
 	q.startTiming()
 	q.spent = true // The first copy may have spent its token.
 	if word == "" {

@@ -49,6 +49,7 @@ type request struct {
 	earlier  []*link.Buffer // what came before pending, if much came during the spend
 	start    [nameSize]byte // of the sealed request
 	named    int            // how much of that has come
+	name     name           // set once it is known to be a message or a part
 	received int
 	unjudged int  // how much has been opened without showing what is asked
 	inRoom   bool // it may have a share of the room

@@ -233,3 +233,22 @@ func TestKnownIssueARelaySeesWhichAnswersEndWithANode(t *testing.T) {
 	})
 	t.Skip("expected to fail: two answers ended at the instant of their node's death, whose seat the next manifest names")
 }
+
+func TestRequestsThatShareAnEncapsulatedKeyAreNotCopies(t *testing.T) {
+	var r router
+	seen := func(header string) (*request, bool) {
+		q := &request{router: &r}
+		q.nameFrom(make([]byte, nameSize))
+		q.nameWith([]byte(header))
+		_, found := r.repeats.find(q.name)
+		return q, found
+	}
+	first, _ := seen("one part")
+	r.repeats.note(first.name, "")
+	if _, found := seen("one part"); !found {
+		t.Error("a copy is not known")
+	}
+	if _, found := seen("another part"); found {
+		t.Error("another part counts as stored")
+	}
+}
