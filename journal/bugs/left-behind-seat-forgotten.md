@@ -13,5 +13,6 @@
 **Tests.** The sixth statement of `plan.TestSimulation`, and `TestASeatThatWasLeftBehindMovesWhateverRolloutsFollow`.
 
 **Also.** The longer simulation found a rollout that was done and did not name a dead seat, which an earlier order had given the release before a change of leader. Nor did it name a new seat, if its release was already the fleet's. Both are now listed as behind.
+Seed 3895 showed a third: a new leader that had heard nobody took a seat's stored release for the one that it ran. It now waits for the word of each such seat (`TestAnOrderToANewLeaderNamesASeatThatIgnoresItsRelease`).
 
 **What is left.** A leader of an earlier release drops the debt.

@@ -209,7 +209,7 @@ func (p *step) enlist(i int, excepted, again bool) {
 	case !sound, p.health(i).Running != attest.Measurement{} && !p.launched(i):
 		// It has been given the release, and has yet to serve it.
 		s.Move, s.Was, s.Since, s.Broken = restarting, s.Release, p.now.UnixMilli(), true
-	case p.health(i).Silent && !p.launched(i):
+	case !p.launched(i):
 		// No word of it has reached this leader, so it may not have the release.
 		s.Move, s.Was, s.Since, s.Broken, s.Excused = restarting, s.Release, p.now.UnixMilli(), true, true
 	}

@@ -46,6 +46,17 @@ func TestASeatThatWasLeftBehindMovesWhateverRolloutsFollow(t *testing.T) {
 	}
 }
 
+func TestAnOrderToANewLeaderNamesASeatThatIgnoresItsRelease(t *testing.T) {
+	t.Parallel()
+	w := newSlowWorld(t, 5)
+	w.machines[4].running, w.machines[4].stuck = releaseB, true
+	w.elect(0)
+	w.moveTo(releaseA)
+	if p := w.fleet.Progress(); !slices.Equal(p.Behind, []attest.Seat{4}) {
+		t.Errorf("the rollout is %+v", p)
+	}
+}
+
 func TestAnAbsentSeatGoesBackIfTheReleaseEndsSoonAfterEachStart(t *testing.T) {
 	t.Parallel()
 	for _, returnsWhen := range []func(*world) bool{
