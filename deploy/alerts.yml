@@ -65,6 +65,13 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations: {summary: "The fleet is at or near its floor."}
+      - alert: FleetUnderRoster
+        # Short recoveries do not restart the count, since they do not empty a phone's excess either.
+        expr: >-
+          5 * max(blindlot_controller_live_seats) < 4 * max(blindlot_controller_approval_seats)
+          and count_over_time((5 * max(blindlot_controller_live_seats) < 4 * max(blindlot_controller_approval_seats))[2h:1m]) > 60
+        labels: {severity: page}
+        annotations: {summary: "Under 80% of the roster has been live for an hour. After 160 minutes, busy phones refuse new chats."}
       - alert: RolloutHalted
         expr: "blindlot_controller_rollout_halted == 1"
         labels: {severity: ticket}

@@ -10,6 +10,7 @@ tests:
       - {series: blindlot_controller_absent_seats, values: "0x60"}
       - {series: blindlot_controller_seats, values: "8x60"}
       - {series: blindlot_controller_live_seats, values: "6x60"}
+      - {series: blindlot_controller_approval_seats, values: "8x60"}
       - {series: blindlot_controller_floor_seats, values: "5x60"}
       - {series: blindlot_controller_failing_seats, values: "0x60"}
       - {series: blindlot_controller_load_percent, values: "70x60"}
@@ -30,6 +31,20 @@ tests:
       - {eval_time: 55m, alertname: FleetTooFull}
       - {eval_time: 55m, alertname: RolloutStalled}
       - {eval_time: 55m, alertname: FleetNearFloor}
+      - {eval_time: 55m, alertname: FleetUnderRoster}
+  - name: FleetUnderRoster outlasts a short recovery and a change of leader, and ends at 80%
+    interval: 1m
+    input_series:
+      - {series: 'blindlot_controller_live_seats{instance="a"}', values: "15x29 20x4 0x60"}
+      - {series: 'blindlot_controller_approval_seats{instance="a"}', values: "20x34 0x60"}
+      - {series: 'blindlot_controller_live_seats{instance="b"}', values: "0x34 15x44 16x15"}
+      - {series: 'blindlot_controller_approval_seats{instance="b"}', values: "0x34 20x60"}
+    alert_rule_test:
+      - {eval_time: 60m, alertname: FleetUnderRoster}
+      - eval_time: 70m
+        alertname: FleetUnderRoster
+        exp_alerts: [{exp_labels: {severity: page}, exp_annotations: {summary: "Under 80% of the roster has been live for an hour. After 160 minutes, busy phones refuse new chats."}}]
+      - {eval_time: 85m, alertname: FleetUnderRoster}
   - name: NoController
     interval: 1m
     input_series:
