@@ -135,6 +135,7 @@ func TestRefusalsRenewAWalletSeldom(t *testing.T) {
 		time.Sleep(5 * time.Minute)
 		p.fillWallet()
 		p.change(func(st *device.State) {
+			st.Wallet.Used = 128 // so that no ordinary refill falls due, before the renewal or after it
 			for range 4 {
 				st.Wallet.Tokens = append(st.Wallet.Tokens, st.Wallet.Tokens[:12]...)
 			}
@@ -150,7 +151,7 @@ func TestRefusalsRenewAWalletSeldom(t *testing.T) {
 			p.fail(fmt.Sprint(i), blindlot.Unavailable)
 			p.restart()
 		}
-		if left := len(p.state().Wallet.Tokens); batches.Load() != 1 || left != 60+8-5*4 {
+		if left := len(p.state().Wallet.Tokens); batches.Load() != 1 || left != 60+64-5*4 {
 			t.Errorf("it bought %d batches, and has %d tokens", batches.Load(), left)
 		}
 	})

@@ -1,6 +1,7 @@
 package blindlot_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -84,6 +85,44 @@ func TestARestoredFolderFailsNoQuestionAndAnUnseenRestoreOne(t *testing.T) {
 			for range 10 {
 				p.answer("restored")
 			}
+		}
+		t.Run(name, func(t *testing.T) { simulate(t, restore) })
+	}
+}
+
+func TestARestoreOfMoreThanABatchFailsNoQuestion(t *testing.T) {
+	for name, c := range map[string]struct {
+		unspent int
+		issue   time.Duration
+	}{
+		"all of it spent":        {},
+		"most of it spent":       {unspent: 10},
+		"an issuer that is slow": {issue: 8 * time.Second},
+	} {
+		restore := func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+			dir, backup := p.withFullWallet(t), t.TempDir()
+			ask := func(what string, n int) {
+				for i := range n {
+					p.answer(fmt.Sprint(what, i))
+					time.Sleep(100 * time.Millisecond)
+				}
+			}
+			status, _ := p.Status()
+			ask("first", status.Tokens-63)
+			if err := errors.Join(p.Refill(t.Context()), os.CopyFS(backup, os.DirFS(dir))); err != nil {
+				t.Fatal(err)
+			}
+			ask("lost", 127-c.unspent)
+			time.Sleep(5 * time.Minute)
+			p.useFolder(t, backup)
+			ask("restored", 1)
+			f.Intercept = func(req *http.Request) (*http.Response, error) {
+				if req.URL.Path == token.RequestPath {
+					time.Sleep(c.issue)
+				}
+				return nil, nil
+			}
+			ask("later", 100)
 		}
 		t.Run(name, func(t *testing.T) { simulate(t, restore) })
 	}

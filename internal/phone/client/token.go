@@ -21,8 +21,8 @@ type taken struct {
 
 // A purse holds a question's tokens.
 type purse struct {
-	token *taken // the one that envelopes are bound to
-	epoch uint32 // of the last such
+	token *taken       // the one that envelopes are bound to
+	last  device.Token // the latest such
 	// spare was taken in an earlier write, so that TakeToken needs none of its own.
 	spare *taken
 	// wanted says that the next update should take a spare.
@@ -74,7 +74,7 @@ func (r *run) takeToken(action question.TakeToken) {
 	if action.FromIssuer && p.spare == nil {
 		ctx, cancel := r.storageContext()
 		defer cancel()
-		p.unrenewed = !r.client.refiller.MayRenew(ctx, p.epoch)
+		p.unrenewed = !r.client.refiller.MayRenew(ctx, p.last)
 		if !p.unrenewed {
 			r.visitIssuers(r.client.refiller.Renew)
 			return
@@ -108,7 +108,7 @@ func (r *run) listed(t *taken) bool {
 func (r *run) useToken(t *taken) {
 	p := &r.purse
 	p.token = t
-	p.epoch = t.Epoch
+	p.last = t.Token
 	p.spare = nil
 	p.wanted = false
 	if !p.asked && r.goal == question.Answer {

@@ -75,6 +75,7 @@ func sampleOfVersion3() *State {
 func sample() *State {
 	s := sampleOfVersion3()
 	s.Stamp = 12
+	s.Wallet.Tokens[0].Doubted = true
 	s.Draws.Excess = draw.Excess{Sum: 17, Draws: at.Add(7 * time.Second), Follows: at.Add(8 * time.Second)}
 	s.Draws.Held.Toll = draw.Toll{Cost: -18, Stale: true}
 	s.Draws.Ties[0].Asked = draw.Mark{19}

@@ -154,15 +154,31 @@ func readQuestion(in *cryptobyte.String, q *draw.Question) bool {
 		readBool(in, &q.Failed) && readBool(in, &q.Counted)
 }
 
+// The flags of a token.
+const (
+	reservedFlag = 1 << iota
+	doubtedFlag  // from version 4
+)
+
 func addToken(b *cryptobyte.Builder, t *Token) {
 	b.AddUint32(t.Epoch)
 	b.AddUint32(uint32(len(t.Bytes)))
 	b.AddBytes(t.Bytes)
-	addBool(b, t.Reserved)
+	var flags uint8
+	if t.Reserved {
+		flags |= reservedFlag
+	}
+	if t.Doubted {
+		flags |= doubtedFlag
+	}
+	b.AddUint8(flags)
 }
 
 func readToken(in *cryptobyte.String, t *Token) bool {
-	return in.ReadUint32(&t.Epoch) && codec.ReadBlob(in, &t.Bytes) && readBool(in, &t.Reserved)
+	var flags uint8
+	ok := in.ReadUint32(&t.Epoch) && codec.ReadBlob(in, &t.Bytes) && in.ReadUint8(&flags)
+	t.Reserved, t.Doubted = flags&reservedFlag != 0, flags&doubtedFlag != 0
+	return ok && flags <= reservedFlag|doubtedFlag
 }
 
 func addList[T any](b *cryptobyte.Builder, items []T, add func(*cryptobyte.Builder, *T)) {

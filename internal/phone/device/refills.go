@@ -33,6 +33,9 @@ type Refills struct {
 	Unrestored bool `json:"-"`
 }
 
+// Restored reports whether the storage shows that it has been restored or copied since its last batch.
+func (r Refills) Restored() bool { return r.Batch != 0 && !r.Unrestored }
+
 // ReadRefills returns the stored Refills.
 func ReadRefills(ctx context.Context, s Storage) (Refills, error) {
 	read := make(chan Refills, 1)

@@ -60,6 +60,8 @@ type Token struct {
 	Bytes []byte
 	// Reserved is set until this device has seen that key be the manifest's one key to issue under.
 	Reserved bool
+	// Doubted is set if the wallet held the token when the device had a reason to think it dead.
+	Doubted bool
 }
 
 // NewState returns the state of a device that has just been installed.

@@ -132,8 +132,14 @@ func (r *Refiller) buy(ctx context.Context, m *manifest.Manifest, need Need, ren
 	if err != nil {
 		return err
 	}
-	// A batch that finds the disk full ends with the process. So the wallet is first saved at the size that it will have.
-	err = r.save(ctx, func(w *device.Wallet) { makeRoom(w, m, need) })
+	known, _ := device.ReadRefills(ctx, r.Storage) // the batch matters more than a sign of a restore
+	err = r.save(ctx, func(w *device.Wallet) {
+		if renewal || known.Restored() { // the batch's note will end that sign of a restore
+			doubt(w, m)
+		}
+		// A batch that finds the disk full ends with the process. So the wallet is first saved at the size that it will have.
+		makeRoom(w, m, need)
+	})
 	if err != nil {
 		return err
 	}
@@ -201,7 +207,7 @@ func (r *Refiller) refillInTurn(ctx context.Context, early bool) error {
 	m := r.Manifest()
 	need := NeedOf(&st.Wallet, m)
 	// The batch may grow with the next few questions.
-	if early && need.Usable < batchAfter(st.Wallet.Used+firstBatch) {
+	if early && need.Trusted < batchAfter(st.Wallet.Used+firstBatch) {
 		need.Now = batchAfter(st.Wallet.Used)
 	}
 	if !need.Any() {
@@ -214,7 +220,7 @@ func (r *Refiller) refillInTurn(ctx context.Context, early bool) error {
 }
 
 // Asked schedules a refill if the wallet needs one. The client calls it once for each question, when that has its
-// first token, with a context that ends with it. The time is random, within half of how long the usable tokens would last at the user's pace.
+// first token, with a context that ends with it. The time is random, within half of how long the trusted tokens would last at the user's pace.
 // So it follows from the app's calls alone, and says little about when any of them was made.
 func (r *Refiller) Asked(ctx context.Context, need Need) {
 	r.mu.Lock()
@@ -231,7 +237,7 @@ func (r *Refiller) Asked(ctx context.Context, need Need) {
 	}
 	if need.Any() {
 		r.values = context.WithoutCancel(ctx)
-		r.schedule(min(time.Duration(need.Usable+1)*gap/2, maxSpread))
+		r.schedule(min(time.Duration(need.Trusted+1)*gap/2, maxSpread))
 		go r.hurryIfBrief(r.values, r.asked)
 	}
 }

@@ -85,6 +85,13 @@ func makeRoom(w *device.Wallet, m *manifest.Manifest, need Need) {
 	Put(w, slices.Repeat([]device.Token{blank}, count)...)
 }
 
+// doubt marks the tokens that may leave now. They still go first, but no refill waits for them to be used.
+func doubt(w *device.Wallet, m *manifest.Manifest) {
+	for i := range Usable(w, m) {
+		w.Tokens[i].Doubted = true
+	}
+}
+
 // Usable brings a wallet up to date with a verified manifest, and counts the tokens that may leave under it.
 // They are the wallet's first.
 func Usable(w *device.Wallet, m *manifest.Manifest) int {
@@ -124,6 +131,7 @@ func keyID(key manifest.TokenKey) token.KeyID { return sha256.Sum256(key.Key) }
 // A Need is what a wallet lacks.
 type Need struct {
 	Usable  int            // tokens that it has for now
+	Trusted int            // those of them that it does not doubt
 	Now     int            // tokens that it wants under the manifest's one key
 	Reserve map[uint32]int // tokens that it wants under each coming epoch's key
 }
@@ -138,8 +146,13 @@ func batchAfter(used uint16) int { return min(firstBatch*(1+int(used)/16), maxBa
 // It wants a batch once half of one is left, and the batch grows with use.
 func NeedOf(w *device.Wallet, m *manifest.Manifest) Need {
 	need := Need{Usable: Usable(w, m), Reserve: map[uint32]int{}}
+	for _, t := range w.Tokens[:need.Usable] {
+		if !t.Doubted {
+			need.Trusted++
+		}
+	}
 	batch := batchAfter(w.Used)
-	if need.Usable <= batch/2 {
+	if need.Trusted <= batch/2 {
 		need.Now = batch
 	}
 	held := map[uint32]int{}

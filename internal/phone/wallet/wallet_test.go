@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/rsa"
 	"errors"
+	"os"
 	"slices"
 	"sync"
 	"testing"
@@ -166,6 +167,27 @@ func TestASteadyUserNeverWaitsForTheIssuer(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARestoredFolderDoubtsItsTokensThoughItBuysOnlyAReserve(t *testing.T) {
+	run(t, func(p *phone) {
+		ctx, dir, backup := p.t.Context(), p.t.TempDir(), p.t.TempDir()
+		p.Storage = must(device.OpenDir(dir))
+		err := errors.Join(
+			device.Update(ctx, p.Storage, func(st *device.State) error { st.Wallet.Used = maxUsed; return nil }),
+			p.Refill(ctx), os.CopyFS(backup, os.DirFS(dir)))
+		if err != nil {
+			p.t.Fatal(err)
+		}
+		p.change(func() { p.manifest = manifestOf(2) })
+		for folder, wantBatch := range map[string]bool{dir: false, backup: true} {
+			p.Storage = must(device.OpenDir(folder))
+			err := p.Refill(ctx)
+			if need := NeedOf(&must(device.Read(ctx, p.Storage)).Wallet, p.current()); err != nil || need.Usable < maxBatch || (need.Now > 0) != wantBatch {
+				p.t.Errorf("restored: %v, and it needs %+v: %v", wantBatch, need, err)
+			}
+		}
+	})
 }
 
 func TestAStarvedWalletDoesNotTimeTheQuestion(t *testing.T) {
