@@ -194,8 +194,8 @@ func (p *step) moveSeats() holdup {
 func (p *step) restartIdle(waiters []int) {
 	b, running := p.budgetIn(0), p.Rollout.running()
 	// Sick seats are poor judges of a release, so they wait until a sound one has proved it. If no sound
-	// one can try it, they are the fleet's only way up.
-	stuck := !running || !p.canTry(waiters)
+	// one can try it, or a pause would end each one's drain, they are the fleet's only way up.
+	stuck := !running || !p.canTry(waiters) || p.relapses()
 	spared, restarts, mayRestart := p.canSpare(), 0, firstTrials+trialsPerProof*p.reachedOnTarget()
 	for i, s := range p.Seats {
 		if s.Move == restarting && p.awaited(i) {

@@ -13,6 +13,10 @@ func (p *step) keepDebts() {
 		case s.Move == waiting && r.Phase == api.Done:
 			s.Owed = r.Target
 		case s.Owed == 0:
+		case s.Move == restarting && r.Phase == api.Done: // a later release takes the place of the one that it was owed
+			s.Owed = r.Target
+		case s.Move == moved && s.Release != s.Owed:
+			s.Owed = 0
 		case p.Releases[s.Owed-1].GivenUp, s.Owed == r.Target && (r.Phase == api.Halted || s.Move == failed):
 			s.Owed = 0
 		case !p.Usable(s.Owed) && p.Usable(p.Current):

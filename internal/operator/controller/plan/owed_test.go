@@ -46,6 +46,33 @@ func TestASeatThatWasLeftBehindMovesWhateverRolloutsFollow(t *testing.T) {
 	}
 }
 
+func TestALaterRolloutTakesThePlaceOfADebt(t *testing.T) {
+	t.Parallel()
+	for name, returnsFirst := range map[string]bool{"the seat is away at the trial": false, "it is proving the release": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newSlowWorld(t, 10)
+			w.fleet.Publish(Release{Measurement: releaseD})
+			m := &w.machines[7]
+			m.mute = true
+			w.run(20 * time.Second)
+			w.moveTo(releaseB)
+			m.dead, m.mute = true, false
+			w.run(20 * time.Second)
+			w.moveTo(releaseC)
+			if returnsFirst {
+				m.dead = false
+				w.until("it is back", func() bool { return w.fleet.Seats[7].Proving })
+			}
+			w.moveTo(releaseD, 1, 2, 3, 4, 5, 6, 7, 8, 9)
+			m.dead = false
+			w.run(5 * time.Minute)
+			if w.wantLive(10); m.running != releaseC {
+				t.Errorf("it runs %.1s", m.running[:])
+			}
+		})
+	}
+}
+
 func TestAnOrderToANewLeaderNamesASeatThatIgnoresItsRelease(t *testing.T) {
 	t.Parallel()
 	w := newSlowWorld(t, 5)

@@ -10,11 +10,19 @@ import (
 
 // outage reports whether the fleet has lost so many seats since the rollout began, for reasons
 // that neither the old release nor the new explains, that no more should leave and none should be judged.
-func (p *step) outage() bool {
+func (p *step) outage() bool { return p.lostBut(p.failing) }
+
+// relapses reports whether there is an outage whenever the platforms that keep falling silent do so again.
+func (p *step) relapses() bool {
+	return p.lostBut(func(i int) bool { return p.failing(i) && p.health(i).Returns < hopelessCrashes })
+}
+
+// lostBut reports whether over a fifth of the fleet has been lost, apart from seats whose loss is explained.
+func (p *step) lostBut(explained func(int) bool) bool {
 	lost := 0
 	for i, s := range p.Seats {
 		if (!s.Excused || s.Move == moved) && !s.Proving && s.Move != restarting && s.Move != failed && p.inService(i) && p.Usable(s.Release) &&
-			p.sick(i) && !p.exited(i) && !p.failing(i) {
+			p.sick(i) && !p.exited(i) && !explained(i) {
 			lost++
 		}
 	}

@@ -34,7 +34,11 @@ var releaseD = attest.Measurement{'D'}
 //  6. A seat that a finished rollout has yet to move gets its release, unless a later order says otherwise.
 func TestSimulation(t *testing.T) {
 	t.Parallel()
-	for seed := *firstSeed; seed < *firstSeed+uint64(*schedules); seed++ {
+	seeds := []uint64{3171, 3895, 5748} // each has shown a bug that no earlier one does
+	for seed := range uint64(*schedules) {
+		seeds = append(seeds, *firstSeed+seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			s := newSim(t, seed)

@@ -50,7 +50,7 @@ func (f *Fleet) Vouch(p *Precedent) {
 	newcomers := 0
 	for i, s := range f.Seats {
 		switch seat := attest.Seat(i); {
-		case s.Move == staying && s.Release == r.Target:
+		case s.Release == r.Target && (s.Move == staying || s.Was == r.Target):
 			newcomers--
 		case s.Move == staying:
 			terms.Except = append(terms.Except, seat)
