@@ -34,6 +34,12 @@ func (p *phone) tryToDraw(n int) float64 {
 	return 0
 }
 
+// stopTheLog has every server show the present view from now on.
+func stopTheLog(f *fabrictest.Fabric) {
+	then := time.Now()
+	f.Views = func(_ string, size uint64) ([]byte, int) { return f.Log.View(size, 1, then).Marshal(), 0 }
+}
+
 func TestAVictimAtTheFloorKeepsNearItsShare(t *testing.T) {
 	const questions = 300
 	atFloor := func(f *fabrictest.Fabric, floor bool) {
@@ -44,13 +50,10 @@ func TestAVictimAtTheFloorKeepsNearItsShare(t *testing.T) {
 		f.SetSeats(state, aboveTheFloor...)
 	}
 	for name, before := range map[string]func(p *phone, f *fabrictest.Fabric, n int, refused bool){
-		"a burst under an old view": func(_ *phone, f *fabrictest.Fabric, n int, _ bool) {
-			if n == 0 {
-				atFloor(f, true)
-				then := time.Now()
-				f.Views = func(_ string, size uint64) ([]byte, int) { return f.Log.View(size, 1, then).Marshal(), 0 }
-				time.Sleep(time.Minute)
-			}
+		"it is held on old views": func(_ *phone, f *fabrictest.Fabric, _ int, _ bool) {
+			atFloor(f, true)
+			stopTheLog(f)
+			time.Sleep(3 * time.Minute)
 		},
 		"the floor is logged whenever it will be taken": func(_ *phone, f *fabrictest.Fabric, n int, refused bool) {
 			time.Sleep(3 * time.Minute)
@@ -108,6 +111,19 @@ func TestNoDeviceIsRefusedInTheFirstHoursOfALostZone(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestABusyDeviceGoesOnWhenTheLogPausesInALostZone(t *testing.T) {
+	simulateChats(t, 15, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		f.Engine = fabrictest.Echo
+		f.SetSeats(manifest.Out, oneZone...)
+		stopTheLog(f)
+		for n := range 200 {
+			if time.Sleep(time.Second); p.tryToDraw(n) == 0 {
+				t.Fatalf("question %d was refused", n)
+			}
+		}
+	})
 }
 
 func TestFewChatsFollowTheirSeatsToAReleaseThatNoOtherRuns(t *testing.T) {

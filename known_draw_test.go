@@ -32,6 +32,8 @@ func TestKnownIssueABurstOfChatsAtTheFloorExceedsItsShare(t *testing.T) {
 	simulateChats(t, seats, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
 		f.Engine = fabrictest.Echo
 		f.SetSeats(manifest.Out, 9, 10, 11, 12, 13, 14)
+		stopTheLog(f)
+		time.Sleep(time.Minute)
 		read := 0
 		for i := range questions {
 			p.fillWallet()

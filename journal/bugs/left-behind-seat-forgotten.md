@@ -15,4 +15,7 @@
 **Also.** The longer simulation found a rollout that was done and did not name a dead seat, which an earlier order had given the release before a change of leader. Nor did it name a new seat, if its release was already the fleet's. Both are now listed as behind.
 Seed 3895 showed a third: a new leader that had heard nobody took a seat's stored release for the one that it ran. It now waits for the word of each such seat (`TestAnOrderToANewLeaderNamesASeatThatIgnoresItsRelease`).
 
+**A regression.** An independent test of this fix, by a model, found that the debt outlived a later rollout. A seat that was owed B, was off while the fleet moved to C, and was excepted from a trial came back on B.
+Only a seat that still waited had its debt replaced. Now one that a finished rollout has given its release does too, and one that has come up on a later release owes nothing (`TestALaterRolloutTakesThePlaceOfADebt`).
+
 **What is left.** A leader of an earlier release drops the debt.

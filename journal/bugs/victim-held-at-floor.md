@@ -20,7 +20,7 @@ that takes no more manifests than the old view does. So charging stale views mov
 Charging every manifest holds the share, but ended service in a real outage after 32 chats. That is seconds for a proxy.
 
 **Fix.** The two cases differ in one thing that the phone can see: a person opens chats minutes apart, and the device that must not stop opens them seconds apart.
-So every manifest is charged, but a payment covers other draws for five minutes for each unit paid, unless the view is stale. The sum is stored, as the *excess*.
+So every manifest is charged, but a payment covers other draws for five minutes for each unit paid. The sum is stored, as the *excess*.
 The cover grows with the payment, or the operator would buy it with a manifest that lacks one seat. Draws and [releases](seat-moved-to-later-release.md) have a cover each, for the same reason.
 A prepared draw pays only if a question takes it, or typing would fill the sum, and unused draws would earn.
 
@@ -28,7 +28,7 @@ A chat first earned 1/8, for 1.125 times the share. That would in time have shut
 
 All four rules were then built into the product. In one simulated run of each, with 15 seats, a phone tried 300 questions. The figures are the odds of its free draws, against 300 from the whole roster:
 
-| | No charge | Stale views | Every draw | Kept |
+| | No charge | Stale views | Every draw | Covered, unless stale |
 |---|---|---|---|---|
 | A burst under an old view at the floor | 500 | 127, with 76 answered | 127, 76 | 127, 76 |
 | The floor logged afresh, three minutes apart | 500 | **500** | 127, 76 | 127, 76 |
@@ -37,14 +37,19 @@ All four rules were then built into the product. In one simulated run of each, w
 
 `zone-loss.json` was played under all four at a smaller scale, 15 nodes and 100 questions a second, with 266,000 devices and again with 500. No run refused a question as `fleet-too-small`, or broke a promise, so it does not tell the rules apart.
 The machine was several times overloaded, and every run failed the rows on waits, those with no charge too. So did the unchanged program at `one_machine`. Seven of the eight also lost 2% to 8% of their questions to that overload.
-A later run of the kept rule answered all 11,308 questions, and still missed the waits.
+A later run of the last rule answered all 11,308 questions, and still missed the waits.
 
-**What is left, and why.** A burst under a current manifest at the floor still has 1.67 times the share. A phone sees the same signed bytes then as in a real outage, and the operator can even make the outage real.
-A rule that answers all of those chats from L seats gives some k of them k/L. So it must refuse a busy device as soon as a zone fails, or allow this. The manifest must then be the one that all phones see, but for 30 s, and the monitor alerts on it.
-The script that found this asks its 900 questions within those 30 s, so it still fails. A copy that waits 35 s first passes.
+**The exception for stale views was undone.** An independent test of the phone, by a model, broke it from both sides. With a zone lost, a pause of 50 s in the log had a proxy refuse 73 of 200 chats, and all of them afterwards, against promise L8.
+And relays that set their `Date` back made the old view seem current, so that 900 of 900 questions were drawn from it. The rule thus charged honest outages and no attacker.
+Neither half can be mended alone. Servers that hide a newer manifest send the same bytes as servers whose log is down, so a phone must answer both or refuse both.
+A refund once the log shows that nothing was hidden would still refuse during the pause. Ignoring `Date` would refuse a device with a fast clock whenever a zone is lost.
+
+**What is left, and why.** A burst under a manifest at the floor still has 1.67 times the share. A phone sees the same signed bytes then as in a real outage, and the operator can even make the outage real.
+A rule that answers all of those chats from L seats gives some k of them k/L. So it must refuse a busy device as soon as a zone fails, or allow this. One logged manifest serves for ten minutes, and the monitor alerts on it.
+The script that found this asks its 900 questions in one burst, so it still fails.
 A restored or damaged state forgets the sum. Filling it in that case was dropped, since a moved folder would then be refused in the first minute of an outage.
 
-**Tests.** `TestAVictimAtTheFloorKeepsNearItsShare` and `TestNoDeviceIsRefusedInTheFirstHoursOfALostZone`. `TestKnownIssueABurstOfChatsAtTheFloorExceedsItsShare` is expected to fail.
+**Tests.** `TestAVictimAtTheFloorKeepsNearItsShare`, `TestNoDeviceIsRefusedInTheFirstHoursOfALostZone` and `TestABusyDeviceGoesOnWhenTheLogPausesInALostZone`. `TestKnownIssueABurstOfChatsAtTheFloorExceedsItsShare` is expected to fail.
 
 **Costs.** With a zone of three lost, a device's new chats fail with `fleet-too-small` after 128 of them, and no sooner than 160 minutes, until seats return or the app team signs a smaller roster.
 A fleet that stays under 80% of its roster, as by keeping retired seats in it, meets the same end. The state has version 4.

@@ -41,8 +41,6 @@ type snapshot struct {
 
 	fetched  time.Time // by the wall clock
 	doubtful bool
-	// stale says that the view lagged when it came. Unlike doubtful, it stays when other servers have no better one.
-	stale bool
 	// keepsRelease says that the device has followed too many seats to scarce releases, and follows no more.
 	keepsRelease bool
 	// doubtFrom, if it is set, is when a view that no other server confirmed becomes doubtful again.
@@ -104,8 +102,7 @@ func (t *trust) load(st *device.State, now time.Time) (*snapshot, error) {
 	case s.verified != nil:
 		s.drawable = s.verified.Drawable()
 		s.memory = s.verified.Memory()
-		s.stale = t.lags(s)
-		s.doubtful = s.stale
+		s.doubtful = t.lags(s)
 	case age < recallAge && !s.fetched.IsZero(): // A view that was refused has no time of fetching.
 		s.drawable, _ = memory.Recall(t.shipped)
 	}
@@ -205,9 +202,6 @@ func (s *snapshot) Live() int { return s.drawable.LiveSeats() }
 
 // Roster implements draw.Lot.
 func (s *snapshot) Roster() int { return s.drawable.Manifest().Approval.Roster.Len() }
-
-// Stale implements draw.Lot.
-func (s *snapshot) Stale() bool { return s.stale }
 
 // Scarce implements draw.Lot.
 func (s *snapshot) Scarce(release [32]byte) bool {

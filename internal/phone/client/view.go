@@ -66,8 +66,7 @@ func (r *run) accept(o offer) error {
 			r.unproven = nil
 		case pending != nil:
 			r.unproven = &snapshot{memory: last.memory, root: pending.Root(), drawable: pending.Drawable(), unproven: pending, fetched: now}
-			r.unproven.stale = trust.lags(r.unproven)
-			r.unproven.doubtful = o.age > staleAge || r.unproven.stale
+			r.unproven.doubtful = o.age > staleAge || trust.lags(r.unproven)
 		case verified != nil:
 			r.store(st, last, verified, o, now)
 		}
@@ -129,8 +128,7 @@ func (r *run) store(st *device.State, last *snapshot, verified *view.Verified, o
 		verified = last.verified
 	}
 	s := &snapshot{memory: verified.Memory(), root: verified.Root(), drawable: verified.Drawable(), verified: verified, fetched: now}
-	s.stale = trust.lags(s)
-	s.doubtful = o.age > staleAge || s.stale
+	s.doubtful = o.age > staleAge || trust.lags(s)
 	s.keepsRelease = !st.Draws.Excess.MayFollow(now)
 	if s.lag() < time.Duration(trust.usualLag.Load()) {
 		trust.usualLag.Store(int64(max(s.lag(), 0)))

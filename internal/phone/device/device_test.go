@@ -77,7 +77,7 @@ func sample() *State {
 	s.Stamp = 12
 	s.Wallet.Tokens[0].Doubted = true
 	s.Draws.Excess = draw.Excess{Sum: 17, Draws: at.Add(7 * time.Second), Follows: at.Add(8 * time.Second)}
-	s.Draws.Held.Toll = draw.Toll{Cost: -18, Stale: true}
+	s.Draws.Held.Toll = -18
 	s.Draws.Ties[0].Asked = draw.Mark{19}
 	s.Draws.Ties[0].Questions[0].Second = true
 	return s

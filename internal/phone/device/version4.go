@@ -1,6 +1,10 @@
 package device
 
-import "golang.org/x/crypto/cryptobyte"
+import (
+	"golang.org/x/crypto/cryptobyte"
+
+	"larchmere.example/blindlot/internal/phone/draw"
+)
 
 // addVersion4 writes the fields that follow those of version 2.
 func addVersion4(b *cryptobyte.Builder, s *State) {
@@ -11,8 +15,7 @@ func addVersion4(b *cryptobyte.Builder, s *State) {
 	addTime(b, d.Excess.Draws)
 	addTime(b, d.Excess.Follows)
 	if d.Held != nil {
-		b.AddUint32(uint32(d.Held.Toll.Cost))
-		addBool(b, d.Held.Toll.Stale)
+		b.AddUint32(uint32(d.Held.Toll))
 	}
 	for i := range d.Ties {
 		addMark(b, &d.Ties[i].Asked)
@@ -28,8 +31,8 @@ func readVersion4(in *cryptobyte.String, s *State) bool {
 		in.ReadUint32(&d.Excess.Sum) && readTime(in, &d.Excess.Draws) && readTime(in, &d.Excess.Follows)
 	if d.Held != nil {
 		var cost uint32
-		ok = ok && in.ReadUint32(&cost) && readBool(in, &d.Held.Toll.Stale)
-		d.Held.Toll.Cost = int32(cost)
+		ok = ok && in.ReadUint32(&cost)
+		d.Held.Toll = draw.Toll(cost)
 	}
 	for i := range d.Ties {
 		tie := &d.Ties[i]

@@ -40,8 +40,6 @@ type Lot interface {
 	Live() int
 	// Roster is the number of seats that the app team has approved.
 	Roster() int
-	// Stale reports whether the cosignatures are older than a server in touch with the log would show.
-	Stale() bool
 	// Scarce reports whether under half of the live seats run a release.
 	Scarce(release [32]byte) bool
 	// Pick returns one of them, uniformly, with the phone's own randomness.

@@ -18,8 +18,6 @@ func (*counting) Live() int { return 1 << 30 }
 
 func (c *counting) Roster() int { return c.Live() }
 
-func (*counting) Stale() bool { return false }
-
 func (*counting) Scarce([32]byte) bool { return false }
 
 func (c *counting) Pick() Pick {

@@ -29,15 +29,14 @@ type Excess struct {
 }
 
 // A Toll is what a new chat adds to the Excess by the manifest that it was drawn from.
-type Toll struct {
-	Cost int32 // in 1/Share, and below zero if the chat earns more than it costs
-	// Stale says that the manifest may no longer be the one that other devices see, so no payment covers it.
-	Stale bool
-}
+// It is in 1/Share, and below zero if the chat earns more than it costs.
+//
+// An old view costs no more than a current one: it is all that honest servers have while the log is down.
+type Toll int32
 
 func tollOf(lot Lot) Toll {
 	live := lot.Live()
-	return Toll{Cost: int32(int64(lot.Roster()-live)*Share/int64(live)) - earning, Stale: lot.Stale()}
+	return Toll(int64(lot.Roster()-live)*Share/int64(live)) - earning
 }
 
 // MayFollow reports whether a chat may follow its seat to a release that is Scarce.
@@ -47,16 +46,16 @@ func (e *Excess) MayFollow(now time.Time) bool {
 
 func (e *Excess) mayDraw(lot Lot, now time.Time) bool {
 	t := tollOf(lot)
-	return t.Cost <= 0 || !t.Stale && covers(e.Draws, now) || e.Sum+uint32(t.Cost) <= MaxExcess
+	return t <= 0 || covers(e.Draws, now) || e.Sum+uint32(t) <= MaxExcess
 }
 
 func (e *Excess) pay(t Toll, now time.Time) {
 	switch {
-	case t.Cost <= 0:
-		e.Sum -= min(e.Sum, uint32(-t.Cost))
-	case t.Stale || !covers(e.Draws, now):
-		e.Sum += uint32(t.Cost)
-		e.Draws = now.Add(coverOf(t.Cost))
+	case t <= 0:
+		e.Sum -= min(e.Sum, uint32(-t))
+	case !covers(e.Draws, now):
+		e.Sum += uint32(t)
+		e.Draws = now.Add(coverOf(t))
 	}
 }
 
@@ -70,7 +69,7 @@ func (e *Excess) follow(p Pick, lot Lot, now time.Time) (Pick, bool) {
 	return next, allowed
 }
 
-func coverOf(cost int32) time.Duration { return coverPerShare * time.Duration(cost) / Share }
+func coverOf(cost Toll) time.Duration { return coverPerShare * time.Duration(cost) / Share }
 
 // covers reports whether a cover that ends at until still holds. More than the longest is left only if the clock has gone back.
 func covers(until, now time.Time) bool {
