@@ -10,4 +10,10 @@
 
 **Rejected.** Halting would undo a rollout for a short `seat out`. Calling it done would exit 0 with most seats unmoved.
 
+**A regression.** A later independent test, by a model, held out the last seat while it drained. The command exited 1, and the rollout was done a second later.
+A seat that is held out needs none to stand in for it, so a rollout is not cramped while one has yet to move (`TestARolloutIsNotCrampedByASeatThatIsHeldOut`).
+
+**Also.** A review, by a model, found that the simulation took "most of the fleet has just been down" for a final reason. Without that excuse, seed 638 gave it for three hours,
+since nodes that exit every few seconds counted as well between exits. They no longer do, and the rollout says how few are well.
+
 **Tests.** The second statement of `plan.TestSimulation`, and `TestARolloutSaysWhenOnlyTheOperatorCanMakeRoom`.

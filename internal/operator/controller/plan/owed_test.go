@@ -73,6 +73,25 @@ func TestALaterRolloutTakesThePlaceOfADebt(t *testing.T) {
 	}
 }
 
+func TestARolloutIsNotCrampedByASeatThatIsHeldOut(t *testing.T) {
+	t.Parallel()
+	for _, now := range []bool{false, true} {
+		w := newWorld(t, 4)
+		w.rollout(api.Rollout{Release: releaseB})
+		w.until("the last seat drains", func() bool { return w.fleet.Progress().Moved == 3 && w.fleet.Progress().Draining == 1 })
+		last := slices.IndexFunc(w.fleet.Seats, Seat.behind)
+		if err := w.fleet.SetSeats(api.SeatOrder{Action: api.Out, Seats: []attest.Seat{attest.Seat(last)}, Now: now}, w.picture, w.limits.Floor); err != nil {
+			t.Fatal(err)
+		}
+		w.until("it is done", func() bool {
+			if w.fleet.Cramped(w.clock(), w.picture, w.limits) {
+				t.Fatalf("it is said to be unable to finish: %+v", w.fleet.Progress())
+			}
+			return w.fleet.Rollout.Phase == api.Done
+		})
+	}
+}
+
 func TestAnOrderToANewLeaderNamesASeatThatIgnoresItsRelease(t *testing.T) {
 	t.Parallel()
 	w := newSlowWorld(t, 5)

@@ -97,8 +97,8 @@ func (f *Fleet) Cramped(now time.Time, picture *health.Picture, limits Limits) b
 	}
 	p := f.newStep(now, picture, limits)
 	for i, s := range f.Seats {
-		if s.Move == waiting && f.inService(i) && !p.sound(i) && p.health(i).Heard {
-			return false // it needs no drain
+		if s.Move == waiting && p.health(i).Heard && (!f.inService(i) || !p.sound(i)) && !p.unable(i) {
+			return false // it needs no seat to stand in for it
 		}
 	}
 	c := p.census()

@@ -77,7 +77,9 @@ func (f *Fleet) Retired() (seats []attest.Seat) {
 func (f *Fleet) Answering(picture *health.Picture) (n int) {
 	for i, s := range f.Seats {
 		h := picture.Seat(i)
-		flaps := s.Strikes >= hopelessCrashes && h.For < s.Backoff()
+		// The floor may keep a seat from being evicted, so its exits count too.
+		flaps := s.Strikes >= hopelessCrashes && h.For < s.Backoff() ||
+			h.Crashes >= hopelessCrashes && h.Steady < Seat{Strikes: hopelessCrashes}.Backoff()
 		if f.inService(i) && !flaps && (f.Well(s, h) || s.State != manifest.Out && !f.Sick(s, h)) {
 			n++
 		}

@@ -170,7 +170,7 @@ func (s *sim) expectWayBack(last api.Rollout, overtaken bool) {
 	switch {
 	case s.order.Release == last.Release:
 		return
-	case overtaken && !last.Back && s.fleet.Measurement(s.fleet.Current) == last.Release:
+	case overtaken && !last.Back && s.order.Except != nil && s.mostSeatsHave(last.Release):
 		s.refuge = attest.Measurement{} // the operator's later rollout has moved most seats, and this order leaves them there
 	case overtaken && last.Back && last.Except == nil && s.fleet.InService() == len(s.machines) && !s.forgotten:
 		s.refuge = last.Release
@@ -193,4 +193,20 @@ func (s *sim) checkAbsent(before *Fleet) {
 			s.Fatalf("seat %d missed a rollout, and may come back on the release before it", i)
 		}
 	}
+}
+
+// mostSeatsHave reports whether more seats in service have been given the release than any other.
+func (s *sim) mostSeatsHave(release attest.Measurement) bool {
+	given := map[attest.Measurement]int{}
+	for i, seat := range s.fleet.Seats {
+		if s.fleet.inService(i) {
+			given[s.fleet.Measurement(seat.Release)]++
+		}
+	}
+	for other, n := range given {
+		if other != release && n >= given[release] {
+			return false
+		}
+	}
+	return true
 }

@@ -119,13 +119,11 @@ func (s *sim) trulyHeldUp() bool {
 	switch why := s.holdup() + s.fleet.Rollout.Reason; {
 	case strings.Contains(why, "has been lost"):
 		return 5*lost > s.fleet.InService()
-	case strings.Contains(why, "just been down"):
-		return 2*lost >= s.fleet.Count(manifest.Live)
 	case strings.Contains(why, "not heard"):
 		return 2*silent >= s.fleet.Count(manifest.Live)
 	case strings.Contains(why, "needed to keep the floor"):
 		return s.fleet.InService() <= s.limits.Floor
-	case strings.Contains(why, "the floor is"), strings.Contains(why, "stay live"): // for seats that may return
+	case strings.Contains(why, "the floor is"): // for seats that may return
 		return serving <= s.limits.Floor && (lost > 0 || s.fleet.InService() > s.limits.Floor)
 	case strings.Contains(why, "downloading"):
 		return lacking > 0
