@@ -184,7 +184,7 @@ func (a *audit) releaseReports() []ReleaseReport {
 // Live counts the seats that phones may draw on the release.
 func (r ReleaseReport) Live() int { return r.Seats - r.Draining }
 
-// rollout returns the latest rollout while it is unfinished or recent, unless its release is revoked or another seems to have begun.
+// rollout returns the latest rollout while it is unfinished or recent, unless its release is revoked, its seats are gone, or another seems to have begun.
 func (a *audit) rollout(now time.Time) *Rollout {
 	target := a.release(a.Fleet.Target)
 	if target == nil || target.Dropped {
@@ -205,7 +205,7 @@ func (a *audit) rollout(now time.Time) *Rollout {
 	mixed := slices.ContainsFunc(a.last.Seats, func(e manifest.SeatEntry) bool {
 		return e.State != manifest.Out && a.last.Releases[e.Release] != r.To
 	})
-	if !mixed && (now.Sub(a.Fleet.Moved) >= rolloutQuiet || a.last.Count(manifest.Draining) > 0 || len(a.Fleet.Restarting) > 0 && r.Moved == r.Total) {
+	if r.Moved == 0 || !mixed && (now.Sub(a.Fleet.Moved) >= rolloutQuiet || a.last.Count(manifest.Draining) > 0 || len(a.Fleet.Restarting) > 0 && r.Moved == r.Total) {
 		return nil
 	}
 	return r

@@ -199,6 +199,18 @@ func TestThePageGivesTimesAsBounds(t *testing.T) {
 	})
 }
 
+func TestATrialEndsWhenItsOnlySeatIsRetired(t *testing.T) {
+	w := newWorld(t, 12)
+	w.publish(w.NewRelease("second"))
+	w.wave(0, 1, 0, 1)
+	w.once()
+	w.set(0, 1, manifest.Out, 0)
+	w.wait(11 * time.Minute)
+	w.wantAlerts(w.once(), monitor.KindLent)
+	w.Log.Update(func(m *manifest.Manifest) { m.SetRetired(attest.Seat(0)) })
+	w.wantAlerts(w.once())
+}
+
 func TestRetiredSeatsAreNoPartOfARollout(t *testing.T) {
 	w := newWorld(t, 12)
 	w.publish(w.NewRelease("second"))
