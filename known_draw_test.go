@@ -91,6 +91,23 @@ func TestKnownIssueASeatThatFailsAButtonReadsThreeChats(t *testing.T) {
 	})
 }
 
+func TestKnownIssueAButtonThatIsAlwaysStoppedIsRefusedForADay(t *testing.T) {
+	simulateChats(t, 20, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		f.Engine = func(ctx context.Context, q *fabrictest.Question, write fabrictest.Writer) error {
+			err := sayOK(ctx, q, write)
+			<-ctx.Done()
+			return err
+		}
+		for n := range 15 {
+			p.pressAndStop(n)
+		}
+		f.Engine = sayOK
+		time.Sleep(time.Hour)
+		err := p.send(says("system", "new results"), says("user", "Explain them"))
+		expectFailure(t, blindlot.CodeOf(err) == blindlot.SteeringSuspected, "an hour after 15 stops, the button gets %v", err)
+	})
+}
+
 func TestKnownIssueAWindowWithAChangingSystemMessageDrawsAgain(t *testing.T) {
 	simulateChats(t, 2000, func(t *testing.T, p *phone, _ *fabrictest.Fabric) {
 		p.send(says("system", "It is 10:00."), says("user", "I feel dizzy"))

@@ -90,6 +90,19 @@ func TestAnAppsOwnGreetingJoinsNoChatsAndPartsNoRetries(t *testing.T) {
 }
 
 // The seat never finishes a good answer, and the user leaves the screen a second later.
+// pressAndStop asks a button's words under the nth system message, and stops the answer after a second.
+func (p *phone) pressAndStop(n int) {
+	p.fillWallet()
+	ctx, cancel := context.WithCancel(p.t.Context())
+	time.AfterFunc(time.Second, cancel)
+	body, _ := json.Marshal(message{"messages": []message{says("system", fmt.Sprint("results ", n)), says("user", "Explain them")}})
+	req, _ := http.NewRequestWithContext(ctx, http.MethodPost, chat.Path, bytes.NewReader(body))
+	if resp, err := p.RoundTrip(req); err == nil {
+		io.Copy(io.Discard, resp.Body)
+	}
+	p.settle()
+}
+
 func TestASeatThatIsStoppedReadsFewOfAButtonsChats(t *testing.T) {
 	simulateChats(t, 2000, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
 		var read [2000]atomic.Int32
@@ -102,15 +115,7 @@ func TestASeatThatIsStoppedReadsFewOfAButtonsChats(t *testing.T) {
 			return err
 		}
 		for n := range 12 {
-			p.fillWallet()
-			ctx, cancel := context.WithCancel(t.Context())
-			time.AfterFunc(time.Second, cancel)
-			body, _ := json.Marshal(message{"messages": []message{says("system", fmt.Sprint("results ", n)), says("user", "Explain them")}})
-			req, _ := http.NewRequestWithContext(ctx, http.MethodPost, chat.Path, bytes.NewReader(body))
-			if resp, err := p.RoundTrip(req); err == nil {
-				io.Copy(io.Discard, resp.Body)
-			}
-			p.settle()
+			p.pressAndStop(n)
 		}
 		if p.freeDraws() != 1 || p.count(client.Paid) != 3 {
 			t.Errorf("the chats made %d free draws and %d moves", p.freeDraws(), p.count(client.Paid))

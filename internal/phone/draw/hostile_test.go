@@ -151,6 +151,22 @@ func TestASeatThatFailsRequestsReadsFewThatLookLikeThem(t *testing.T) {
 	}
 }
 
+func TestARequestThatMayNotGoToItsSeatIsToldItsTrueWait(t *testing.T) {
+	for _, budget := range []int{MaxBudget, 0, MinBudget} {
+		p := newPhone()
+		p.Budget = budget
+		var wait time.Duration
+		for n := 0; wait == 0; n++ {
+			p.pass(time.Second)
+			_, wait = p.fail(button(n))
+		}
+		p.pass(wait + time.Second)
+		if _, more := p.fail(button(1000)); more > 0 {
+			t.Errorf("with a budget of %d, it was told to wait %v, and then %v", budget, wait, more)
+		}
+	}
+}
+
 func TestFailuresInFlightTogetherEachCountAgainstTheirSeat(t *testing.T) {
 	p := newPhone()
 	var open []Seating

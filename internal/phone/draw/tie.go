@@ -115,11 +115,11 @@ func (s *State) outstayed(tie *Tie, kind Kind, c Content) bool {
 // leave pays to move a tie that has outstayed its seat. If it cannot, it returns how long to wait before trying again.
 func (s *State) leave(tie *Tie, failed *Question, lot Lot, now time.Time) time.Duration {
 	untilOverdraft := OverdraftAfter - now.Sub(failed.Ended)
-	mayPay := s.CanMove(0) || untilOverdraft <= 0 && s.Budget-Unit >= MinBudget
+	mayMove := tie.Moves < MaxMoves && s.Budget-Unit >= MinBudget
 	switch {
-	case mayPay && tie.Moves < MaxMoves && s.redraw(tie, lot):
+	case mayMove && (s.CanMove(0) || untilOverdraft <= 0) && s.redraw(tie, lot):
 		return 0
-	case untilOverdraft > 0:
+	case mayMove && untilOverdraft > 0:
 		return untilOverdraft
 	default:
 		return max(failed.Expiry.Sub(now), witnessLag)
