@@ -41,23 +41,46 @@ func TestSimulation(t *testing.T) {
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			s := newSim(t, seed)
-			for range 5 + s.rand.IntN(25) {
-				s.act()
-				s.pass(s.pick(0, time.Second, 5*time.Second, 20*time.Second, 40*time.Second, 3*time.Minute))
-			}
-			s.settle()
-			s.heal()
-			s.checkDebts()
-			s.recover()
+			newSim(t, seed).play()
 		})
 	}
+}
+
+// An expectedFailure skips its test at the first failure.
+type expectedFailure struct{ *testing.T }
+
+func (e expectedFailure) Fatalf(format string, args ...any) {
+	e.Skipf("expected to fail: "+format, args...)
+}
+
+// journal/bugs/two-schedules-still-fail.md says what these show.
+func TestKnownIssueTwoSchedulesFail(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{9467, 9509} {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			s := newSim(t, seed)
+			s.test = expectedFailure{t}
+			s.play()
+			t.Error("it passes, so move it to TestSimulation")
+		})
+	}
+}
+
+func (s *sim) play() {
+	for range 5 + s.rand.IntN(25) {
+		s.act()
+		s.pass(s.pick(0, time.Second, 5*time.Second, 20*time.Second, 40*time.Second, 3*time.Minute))
+	}
+	s.settle()
+	s.heal()
+	s.checkDebts()
+	s.recover()
 }
 
 // A sim is a world with an operator, and with bad luck.
 type sim struct {
 	*world
-	test *testing.T
+	test failer
 	rand *rand.Rand
 	// gentle schedules have no fault that a release could be blamed for.
 	gentle bool
