@@ -108,6 +108,49 @@ It found these justified, since the old assertion was the bug, or the fix change
 As strict, or stricter: `TestTokens`, `TestAHeartbeatDoesNotSpeakForTheSeat`, `e2e.TestAModelServerIsConfinedAndDiesWhole`, `daemon.TestMovedPeersAreRedirected`, the tests of recordings, the log's simulation and the script `server-home-outlives-platform`.
 The new `TestAnAnswerArrivesInAnyWeather` has no original. Its link model was [softened after 11 of 6,000 calls failed](bugs/one-dead-relay-ends-calls.md), for a reason that the review accepted.
 
+## Changes after `9d870d3`
+
+An independent review, by a model that had written none of the fixes, compared each test that changed up to `0a1acd3` with its original. It also found the two repairs above sound.
+Of the four that it found looser, those of the tickets and the planner have its repairs. Those of the witnesses and of the ledger's readiness are not repaired.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `tickets.TestRelaysAgreeOnKeys…` | Tickets from before two relays met no longer serve | Justified: only the clock told them from used ones. But it lost its check that the earlier key wins |
+| `witness.TestSimulationCatchesWeakerRules` | "hearing one fewer" became a hand-built case | Looser |
+| `plan.TestSimulation`, its excuses | `refuge` ends sooner, and two more reasons are final | Looser |
+| `plan.TestSimulation`, the rest | New acts, a flaw and a sixth statement. Seeds give other schedules | Stricter. The old version passes 199 of its 200 seeds on the new planner. Seed 30 meets a new reason, which is true |
+| `ledger.TestDisksThatGoBackTogether…` | It asks for votes, and expects a waiting replica to be ready | As strict on votes. Looser on readiness |
+| The ledger's simulation | One more fault. The last check waits until all three pair | Justified: the same spends must then succeed. All 28 weakened rules are caught, one at seed 4,791 in place of 320 |
+| `ledgertest.Stop` | It is an abrupt stop | As strict: it leaves no heir, as before |
+| `witness.TestABadDiskNeverLeadsToAFork` | It runs on a simulated clock, with a hostile peer | As strict: the same 16 cases and counts. Other tests use real files that are old or missing |
+| `witness.TestAHostilePeerCannotBeTheOnlyLink` | One cosignature first. The weakening covers the fence | As strict: the sound rule holds, and the weak one forks |
+| `e2e.TestALogThatLostEveryDisk…` | A stale archive restores with the witnesses' entries | Stricter. The old refusal is still checked |
+| `e2e.TestReplacingAPublicMachine…` | It needs a refusal in place of a warning | Stricter |
+| `deploy.TestGuide` | A witness is replaced with no restarts | Stricter |
+| `gateway.TestThePhoneKeepsToOneNonce` | All of the second call's chunks, in place of exactly one | Justified: the count hung on the node's pace. It still takes none of the late call's |
+| `gateway.TestRequestsWithoutATokenAreLimited…`, `TestRequestsThatShowNoToken…` | They fill the new limits | As strict |
+| `TestATurnWaitsForItsSeatsPlannedRestart` | The old cases go through the proxy. The library gets 30 s | Justified: the old wait broke the promise of 30 s |
+| `TestQuestionsFlowWithTheLogAndRelaysDown` | Two more cases | Stricter. The old limits stand |
+| `TestOverloadAfterTheDrawIsAFailureLikeAnyOther` | It has the codes of `04e153e` again | Restored |
+| `draw.TestASeatThatFailsRequestsReadsFew…` | A seat reads 3 chats, in place of up to 15 | Stricter |
+| `TestASeatThatIsStoppedReadsFewOfAButtonsChats` | 3 chats for each seat, in place of 3 in all | Justified: the tie now pays to move. The moves are counted exactly |
+| `TestAVictimsHabitsGiveNoAttackAnEdge` | Three more habits, so other mixtures | As strict. The old mixtures pass too |
+| `view.TestAQuestionFollowsOnlyForward` | A dropped release may be left | Justified: the old assertion was the bug |
+| `TestRefusalsRenewAWalletSeldom` | It restarts between questions | Stricter |
+| The monitor's tests | New words. The page's timer is checked for 5 s, and then sped up | Stricter: the period is pinned again |
+| `device`'s tests, `draw`'s `chat.content`, `question`'s scripts | They follow the new state and the real client | As strict. Version 3's stamp and busy count are no longer read |
+| `hop`'s `vacate_test.go`, the drill's `link` | No skip, and less slack | Stricter |
+| `viewtest.Fleet.Succeed` | It does not go through `Draft` | As strict: phones meet more roots, and `Draft` has its own test |
+| `sick-machines.json` | 130 s for the good rollout | Restored: it is the file of `f20806a`, byte for byte |
+| The drill's light phone | A hedge leaves a standby connection open | Justified: so does the shipped transport |
+| 14 scripts of `e2e/known` | Removed with their fixes | Justified. `gateway-without-nodes-stays-in-use` also passed before its fix, so only a Go test shows that fix |
+| The script `replaced-issuers-strand-phones` | It follows the refusal's advice. A warning no longer passes | Stricter |
+| The script `waiting-embeddings-block-chats` | Signals slow the model, since its pattern is now refused | As strict: the same verdict and limits |
+| Other tests | New signatures, or more cases | As strict |
+
+Nobody has checked these later changes. `TestRefusalsRenewAWalletSeldom` uses batches of 64 for 8, since an ordinary refill fell due in 6 of 25 runs. `TestAVictimAtTheFloor…` is looser: its burst under an old view
+moved to the known issue's test when that rule was undone. The fixture `state-v4`, which no release had written, was made again. The broken build "a node never gets its slots back" has the same bug at another line.
+
 ## The thirty tests of the promises
 
 "Same" means the same attack and limit under the same name. None is missing.

@@ -181,7 +181,7 @@ var serviceScenes = []scene{
 			{{
 				name:  "a node never gets its slots back",
 				shows: shows(missed(workload.ErrorShare), missed(workload.AttemptsPerQuestion), missed(workload.GoodputOverCapacity), missed(workload.RefusalP99)),
-				file:  nodeFile, sound: "n.slots.release(time.Since(start))", broken: "_ = start; for range 7 { go n.slots.acquire(context.Background(), nodestate.Full) }",
+				file:  nodeFile, sound: "q.lease.end()", broken: "n.memory.free(q.lease.charged); for range 7 { go n.slots.acquire(context.Background(), nodestate.Full) }",
 			}},
 		},
 	},

@@ -16,12 +16,6 @@ var play = flag.Bool("play", false, "run the scripts, which need Linux, root and
 
 const scriptTime = 5 * time.Minute
 
-// byHand names the scripts that cannot run beside the others, and says why.
-var byHand = map[string]string{
-	"monitor-blind-to-held-fleet": "it takes twelve minutes",
-	"overload-hangs":              "it needs a quiet machine",
-}
-
 // Some bugs show only by chance, so a script that passes is reported and fails nothing.
 func TestKnownIssues(t *testing.T) {
 	files, err := os.ReadDir("testdata")
@@ -33,9 +27,6 @@ func TestKnownIssues(t *testing.T) {
 			continue
 		}
 		t.Run(file.Name(), func(t *testing.T) {
-			if why, ok := byHand[file.Name()]; ok {
-				t.Skip("expected to fail, and run by hand: " + why)
-			}
 			if !*play {
 				t.Skip(`expected to fail: "make known" runs it`)
 			}

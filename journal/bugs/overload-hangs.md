@@ -29,6 +29,8 @@ Each row is one run, with the drill on 12 cores at a high priority, and the mach
 
 **What is left.** Relays that have no CPU even to reset cannot refuse within 2 s. On the busy machine that was so while one of the three was down, and for some seconds afterwards nothing was answered.
 
-**Cost.** A question that meets two slow resets fails, where a third relay might have answered.
+On an idle machine, 18 to 27 of 118,000 questions were left in three runs, against 22,460 to 30,168.
+
+**Cost.** A question that meets two slow resets fails, where a third relay might have answered. [That has been shown](two-resets-end-a-question.md).
 
 **Tests.** `admit.TestAServerThatCannotAcceptInTimeMakesNoHandshakeUntilItCan`, `front.TestTheGateLearnsHowLongAConnectionHasWaited`, the last three scripts of `question`'s `overload.txt`, and `lean.TestAHedgeLeavesTheFirstRequestItsTCPConnection`.

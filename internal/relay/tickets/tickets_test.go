@@ -143,6 +143,7 @@ func TestRelaysAgreeOnKeysAndOneThatRestartsGetsThem(t *testing.T) {
 	c.pass(time.Second)
 	second.Start(t.Context())
 	c.pass(time.Second)
+	early := issued(t, first.keys)
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	go serve.HTTP(ctx, b.Addr, second.id.ServerConfig(), second.Handler())
@@ -151,7 +152,11 @@ func TestRelaysAgreeOnKeysAndOneThatRestartsGetsThem(t *testing.T) {
 		t.Error("the relays do not take each other's tickets")
 	}
 
-	taken := issued(t, first.keys)
+	if takes(second.keys, early) || !takes(first.keys, early) {
+		t.Error("a ticket from before they met must serve at the relay that made the first key, and only there")
+	}
+
+	kept, taken := issued(t, first.keys), issued(t, first.keys)
 	if !takes(first.keys, taken) {
 		t.Error("a relay refused its own ticket")
 	}
@@ -165,7 +170,7 @@ func TestRelaysAgreeOnKeysAndOneThatRestartsGetsThem(t *testing.T) {
 		t.Error("a restarted relay refused its own new ticket")
 	}
 	c.pass(time.Second)
-	if !takes(restarted.keys, issued(t, second.keys)) {
+	if !takes(restarted.keys, issued(t, second.keys)) || !takes(second.keys, kept) || !takes(second.keys, issued(t, restarted.keys)) {
 		t.Error("a restarted relay lost its keys")
 	}
 

@@ -151,6 +151,7 @@ func TestRefusalsNameTheFieldAndQuoteNothing(t *testing.T) {
 		with(`"grammar":"root ::= \"\\x00\""`):                                                             "no model can write",
 		with(`"ignore_eos":true,"json_schema":{}`):                                                         "ignore_eos",
 		withSchema(`{"type":"integer","minimum":9223372036854775807}`):                                     "range of numbers",
+		withSchema(`{"type":"integer","minimum":2.5,"maximum":2.9}`):                                       "is empty",
 		withSchema(`{"type":"integer","exclusiveMinimum":0,"exclusiveMaximum":1}`):                         "is empty",
 		withSchema(`{"type":"array","minItems":6,"maxItems":5}`):                                           "is empty",
 		withSchema(`{"type":"string","minLength":5,"maxLength":true}`):                                     "out of bounds",

@@ -277,6 +277,7 @@ func rangesHold(s object) bool {
 	if allowsIntegers(s) {
 		// Servers round a bound toward zero.
 		above, below = math.Trunc(above)+1, math.Trunc(below)-1
+		least, most = math.Ceil(least), math.Floor(most) // as integerBound does
 	} else if max(least, above) >= below || above >= most {
 		return false
 	}
