@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -163,6 +164,9 @@ func TestEachBugIsCaught(t *testing.T) {
 				if status != 1 || r.Passed {
 					t.Errorf("the exit status is %d, and passed is %t", status, r.Passed)
 				}
+				// A bug that shows only a few times will one day not show at all.
+				maps.DeleteFunc(r.Promises, func(_ string, violations int) bool { return violations == 0 })
+				t.Logf("violations: %v", r.Promises)
 				for _, b := range bugs {
 					b.mustShowIn(t, complaints(r))
 				}

@@ -96,8 +96,9 @@ var faultScenes = []scene{
 		},
 	},
 	{
-		name:   "unlogged nodes",
-		fields: `"events": [{"at_s": 1, "do": "unlogged_nodes", "share": 0.3}]`,
+		name: "unlogged nodes",
+		// A running log takes such seats out within moments, perhaps before any phone has drawn one.
+		fields: `"events": [{"at_s": 0, "do": "pause", "duty": "log", "pick": "all"}, {"at_s": 1, "do": "unlogged_nodes", "share": 0.3}]`,
 		builds: []build{{{
 			name: "the phone ignores the measurement", shows: shows(breaks(check.UnverifiedSeals, "whose release")),
 			file: "internal/verify/view/recipient.go", sound: "case release != r.quote.Measurement:", broken: "case false:",
