@@ -92,12 +92,14 @@ func TestARestoredFolderFailsNoQuestionAndAnUnseenRestoreOne(t *testing.T) {
 
 func TestARestoreOfMoreThanABatchFailsNoQuestion(t *testing.T) {
 	for name, c := range map[string]struct {
-		unspent int
-		issue   time.Duration
+		unspent  int
+		issue    time.Duration
+		restarts bool
 	}{
 		"all of it spent":        {},
 		"most of it spent":       {unspent: 10},
 		"an issuer that is slow": {issue: 8 * time.Second},
+		"an app that restarts":   {restarts: true},
 	} {
 		restore := func(t *testing.T, p *phone, f *fabrictest.Fabric) {
 			dir, backup := p.withFullWallet(t), t.TempDir()
@@ -122,7 +124,12 @@ func TestARestoreOfMoreThanABatchFailsNoQuestion(t *testing.T) {
 				}
 				return nil, nil
 			}
-			ask("later", 100)
+			for round := range 10 {
+				ask(fmt.Sprint("later", round, "-"), 10)
+				if c.restarts {
+					p.useFolder(t, backup)
+				}
+			}
 		}
 		t.Run(name, func(t *testing.T) { simulate(t, restore) })
 	}

@@ -1,9 +1,12 @@
 # A restored wallet fails questions across restarts
 
-**Found by** an independent test of the fixes to the ledger, by a model. **No fix has been tried.** `e2e/known/testdata/restored-wallet-fails-across-restarts` shows it.
+**Found by** an independent test of the fixes to the ledger, by a model.
 
 **How it showed.** 8 of 100 questions failed, and none with `9d870d3`.
 
 **Cause.** Renewal is limited to once a day, and the dead tokens counted as usable.
 
-**What to try.** Run the script again. Refills now leave out doubted tokens, which may have ended this, but that was not tried.
+**Fix.** It is the fault of [the second find about dead wallets](dead-wallet-fails-questions.md), whose fix landed after the finder's run: the wallet stores which tokens it doubts, and refills as if it lacked them.
+The finder's script now has 0 of 100 questions fail, in two runs.
+
+**Test.** `TestARestoreOfMoreThanABatchFailsNoQuestion`, which gained a case in which the app restarts every ten questions.

@@ -8,7 +8,7 @@
 and the rule for two damaged disks then voids the epochs. Replicas that start together wait for a spender, however long that takes. `docs/protocol/ledger.md` says who must still all forget together.
 
 Spenders that come later count too: see [late-spender-ignored.md](late-spender-ignored.md). That still let one zone, down since the snapshot, vouch for the old disks and spend until another came.
-So replicas now wait for more spenders than any zone has. On real processes that case went from 100 of 100 tokens accepted twice to none. The wait has no time limit, since any limit would open the hole again.
+So replicas now wait for [spenders of two zones](cold-start-waits-for-third-spender.md). On real processes that case went from 100 of 100 tokens accepted twice to none. The wait has no time limit, since any limit would open the hole again.
 
 **What no design can close.** If every machine that saw a spend goes back to before it, the fleet is in a state that it really was in, and must act as it would have then. Voiding at every restart of two replicas would close it,
 and would turn each power cut into an outage of up to an hour.
@@ -26,4 +26,4 @@ A shard that goes on with some set of spenders can be fooled by that set. It can
 The drill's broken build that keeps spends only in memory had to stop raising its mark too, or the spenders gave it away.
 
 **Costs.** 8 bytes a ballot, and one small synced write a second on each busy gateway and issuer. A shard with two or three starting replicas votes up to 0.4 s later, and only once spenders of two zones run.
-It calls itself ready while no spender has asked, or an operator who starts role by role would wait for good. A new dialect of the ledger's link, which falls back for earlier releases.
+A new dialect of the ledger's link, which falls back for earlier releases.

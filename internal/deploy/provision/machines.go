@@ -77,8 +77,10 @@ func (c *certifier) config(m topology.Machine) any {
 			DailyQuota: c.topology.DailyQuota, Mirror: follow, Ledger: c.ledgerClient(m),
 		}
 	case mtls.Ledger:
+		spenders := c.topology.SpenderZones()
 		return ledger.Config{
-			Config: base, Shard: c.shard(m.Shard), Generation: m.Generation, Vouchers: c.topology.Vouchers(), DigestKeys: c.digestKeys(m), Mirror: follow,
+			Config: base, Shard: c.shard(m.Shard), Generation: m.Generation, DigestKeys: c.digestKeys(m), Mirror: follow,
+			SpenderZones: spenders, Vouchers: uint16(len(spenders)/2 + 1),
 		}
 	case mtls.Log:
 		return controller.Config{Config: c.log(m, base), Controller: c.policy(follow.TrustRoot)}

@@ -46,8 +46,14 @@ func Standard(fleet string, size Size) *Topology {
 	add(mtls.Ledger, 3*or(size.Shards, 2), func(m *Machine, i int) {
 		m.Name, m.Shard = fmt.Sprintf("ledger-%d%c", i/3, 'a'+i%3), uint16(i/3)
 	})
-	add(mtls.Issuer, or(size.Issuers, max(3, zones)), nil)
-	add(mtls.Gateway, or(size.Gateways, max(3, zones)), nil)
+	issuers, gateways := or(size.Issuers, max(3, zones)), or(size.Gateways, max(3, zones))
+	add(mtls.Issuer, issuers, func(m *Machine, i int) {
+		// A ledger replica that restarts while a zone is lost needs gateways or issuers in two others.
+		if issuers == 2 && gateways == 2 {
+			m.Zone = ZoneName((i+1)%zones + 1)
+		}
+	})
+	add(mtls.Gateway, gateways, nil)
 	add(mtls.Relay, or(size.Relays, max(3, zones)), nil)
 
 	platforms, seat := min(size.Seats, or(size.Platforms, max(zones, maxPlatforms/zones*zones))), uint32(0)

@@ -241,17 +241,13 @@ func (t *Topology) Replicas(shard uint16) []Machine {
 	return list
 }
 
-// Vouchers is how many gateways and issuers a shard hears from before it trusts disks that started together:
-// more than any one zone has, or a majority if that is fewer. So a zone that was away does not decide alone.
-func (t *Topology) Vouchers() uint16 {
-	var all, most uint16
-	inZone := map[string]uint16{}
+// SpenderZones returns the zone of each gateway and issuer, by name.
+func (t *Topology) SpenderZones() map[string]string {
+	zones := map[string]string{}
 	for _, m := range slices.Concat(t.With(mtls.Gateway), t.With(mtls.Issuer)) {
-		all++
-		inZone[m.Zone]++
-		most = max(most, inZone[m.Zone])
+		zones[m.Name] = m.Zone
 	}
-	return min(most, all/2) + 1
+	return zones
 }
 
 // SeatCount is the number of seats that the platforms serve.

@@ -2,6 +2,7 @@ package topology
 
 import (
 	"encoding/json"
+	"maps"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -133,14 +134,13 @@ func TestZonesGetEqualSeats(t *testing.T) {
 	}
 }
 
-func TestNoZoneAloneVouchesForTheLedger(t *testing.T) {
-	for zones, want := range map[string]uint16{"aabbcc": 3, "aabbc": 3, "aabb": 3, "abc": 2, "aa": 2, "aaaaaa": 4, "aaaabbbbcccc": 5} {
-		var fleet Topology
-		for i, zone := range zones {
-			fleet.Machines = append(fleet.Machines, Machine{Role: []mtls.Role{mtls.Gateway, mtls.Issuer}[i%2], Zone: string(zone)})
-		}
-		if got := fleet.Vouchers(); got != want {
-			t.Errorf("%s: got %d, want %d", zones, got, want)
+func TestAStandardFleetThatLosesAZoneHasSpendersInTwoOthers(t *testing.T) {
+	for gateways := 2; gateways <= 5; gateways++ {
+		for issuers := 2; issuers <= 5; issuers++ {
+			spenders := Standard("f", Size{Seats: 3, Gateways: gateways, Issuers: issuers}).SpenderZones()
+			if zones := slices.Compact(slices.Sorted(maps.Values(spenders))); len(spenders) != gateways+issuers || len(zones) != 3 {
+				t.Errorf("%d gateways and %d issuers: %v", gateways, issuers, spenders)
+			}
 		}
 	}
 }

@@ -50,13 +50,20 @@ func TestRequestsThatComeTogetherLeaveLessThanASlot(t *testing.T) {
 	})
 }
 
+// Two replicas are asked in turn, and each may first finish another commit.
+func TestARequestOutwaitsTwoSlowDisks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { takeAll(t, newQuota(&slowLedger{delay: 4 * 2 * time.Second}, 256), 8) })
+}
+
 func TestAYesThatComesTooLateIsKeptAsCredit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q := newQuota(&slowLedger{delay: 2 * ledgerPatience}, 256)
-		if _, err := q.take(t.Context(), someDay, ada, 256); !errors.Is(err, problem.LedgerUnavailable) {
+		q := newQuota(&slowLedger{delay: 2 * requestTimeout}, 256)
+		request, cancel := context.WithTimeout(t.Context(), requestTimeout)
+		defer cancel()
+		if _, err := q.take(request, someDay, ada, 256); !errors.Is(err, problem.LedgerUnavailable) {
 			t.Errorf("got %v", err)
 		}
-		time.Sleep(2 * ledgerPatience)
+		time.Sleep(2 * requestTimeout)
 		takeAll(t, q, 256)
 	})
 }

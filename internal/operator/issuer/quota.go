@@ -11,7 +11,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"larchmere.example/blindlot/internal/operator/issuer/account"
 	"larchmere.example/blindlot/internal/operator/ledger"
@@ -29,8 +28,6 @@ const (
 	maxMisses = 128
 	// maxTallies bounds each of the two generations of remembered accounts.
 	maxTallies = 1 << 17
-	// ledgerPatience is how long a request waits for a spend. A later yes still goes to the account's credit.
-	ledgerPatience = 2 * time.Second
 )
 
 // A spender is the ledger.
@@ -209,7 +206,8 @@ func (q *quota) take(ctx context.Context, epoch manifest.LedgerEpoch, a account.
 	return 0, errSearching
 }
 
-// await lets go of the tally until a spend has ended, and reports whether one did in time.
+// await lets go of the tally until a spend has ended, and reports whether one did before ctx.
+// The ledger's client decides how long a spend may take. A yes that outlasts ctx still goes to the account's credit.
 func (t *tally) await(ctx context.Context) bool {
 	settled := t.settled
 	t.mu.Unlock()
@@ -217,10 +215,9 @@ func (t *tally) await(ctx context.Context) bool {
 	select {
 	case <-settled:
 		return true
-	case <-time.After(ledgerPatience):
 	case <-ctx.Done():
+		return false
 	}
-	return false
 }
 
 // buy spends slots, and adds those that it wins to the tally's credit.

@@ -32,10 +32,12 @@ type Config struct {
 	Shard Shard `json:"shard"`
 	// Generation is raised for each machine that replaces this replica.
 	Generation uint16 `json:"generation"`
-	// Vouchers is how many gateways and issuers must have shown their marks before the replica trusts its disk: 1, unless it is set.
-	Vouchers   uint16        `json:"vouchers,omitempty"`
-	DigestKeys []DigestKey   `json:"digest_keys"`
-	Mirror     mirror.Config `json:"mirror"`
+	// SpenderZones has the zone of each gateway and issuer, by name. The replica trusts its disk once those of two zones
+	// have shown their marks, or once any Vouchers of them have: 1, unless it is set.
+	SpenderZones map[string]string `json:"spender_zones,omitempty"`
+	Vouchers     uint16            `json:"vouchers,omitempty"`
+	DigestKeys   []DigestKey       `json:"digest_keys"`
+	Mirror       mirror.Config     `json:"mirror"`
 }
 
 // ClientConfig is the "ledger" section of a gateway's or an issuer's config.

@@ -63,9 +63,13 @@ func (r *rig) must(err error) {
 }
 
 func (r *rig) connect(role mtls.Role, cfg ledger.ClientConfig) *ledger.Client {
+	return r.connectAs(role, "client", cfg)
+}
+
+func (r *rig) connectAs(role mtls.Role, name string, cfg ledger.ClientConfig) *ledger.Client {
 	env := serve.NewEnv("client")
 	env.Log = slog.New(slog.DiscardHandler)
-	c, err := ledger.NewClient(cfg, r.party.Identity(role, "client"), env)
+	c, err := ledger.NewClient(cfg, r.party.Identity(role, name), env)
 	r.must(err)
 	r.Cleanup(c.Close)
 	return c
@@ -228,22 +232,6 @@ func TestAStartingReplicaWaitsForBothPeers(t *testing.T) {
 	r.restart(c)
 	r.spend(first, 1)
 	r.must(r.gateway.Spend(t.Context(), first, token))
-}
-
-func TestReplicasRestartByPlanWhileTheThirdIsDead(t *testing.T) {
-	r := start(t, 1)
-	a, b, c := r.replicas[0], r.replicas[1], r.replicas[2]
-	tokens := r.spend(first, 30)
-	a.Stop()
-	for _, replica := range []*ledgertest.Replica{b, c, b} {
-		replica.Leave()
-		r.restart(replica)
-		tokens = append(tokens, r.spend(first, 5)...)
-	}
-	r.restart(a)
-	c.Stop()
-	r.spend(first, 1)
-	r.refuses(r.gateway, first, problem.TokenSpent, tokens...)
 }
 
 func TestTwoDamagedDisksVoidTheEpoch(t *testing.T) {

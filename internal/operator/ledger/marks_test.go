@@ -29,7 +29,7 @@ func (r *rig) openGateway(dataDir config.Path) {
 func TestAGatewayThatKnowsNothingDoesNotOutweighALaterOne(t *testing.T) {
 	r := start(t, 1)
 	knowing := config.Path(t.TempDir())
-	tokens := r.forgetSpends(knowing, 1)
+	tokens := r.forgetSpends(knowing)
 	r.openGateway(config.Path(t.TempDir()))
 	r.spend(first, 60) // which takes the marks past those that were lost
 	r.gateway.Close()
@@ -63,14 +63,11 @@ func TestDisksThatGoBackTogetherAcceptNothingTwice(t *testing.T) {
 	}
 	for range 20 {
 		time.Sleep(25 * time.Millisecond)
-		if r.votes(a) || r.votes(b) {
-			t.Fatal("a replica votes before it has heard from a spender")
+		if r.votes(a) || r.votes(b) || a.Readiness() == nil || b.Readiness() == nil {
+			t.Fatal("a replica votes, or is ready, before it has heard from a spender")
 		}
 	}
-	a.Await() // as does an operator who starts gateways only once the ledger is ready
-	if r.votes(a) {
-		t.Fatal("a replica votes before it has heard from a spender")
-	}
+	r.awaitUnready(a, "waiting to hear from 1 of the gateways and issuers: none has come")
 	startGateway()
 	r.refuses(r.gateway, first, problem.TokenExpired, tokens...)
 	r.spend(second, 1)
@@ -81,8 +78,31 @@ func (r *rig) votes(replica *ledgertest.Replica) bool {
 	return ledger.AllVote(r.Context(), r.party.Identity(mtls.Operator, "operator"), []serve.Endpoint{endpoint}) == nil
 }
 
+// awaitUnready returns once a replica gives a reason that ends as given. It must not be ready before that.
+func (r *rig) awaitUnready(replica *ledgertest.Replica, reason string) {
+	r.Helper()
+	r.eventually("said "+reason, func() bool {
+		err := replica.Readiness()
+		if err == nil {
+			r.Fatalf("%s is ready", replica.Config.Name)
+		}
+		return strings.HasSuffix(err.Error(), reason)
+	})
+}
+
+// inZones tells the replicas, from their next start, of a fleet whose spenders are named for their zones.
+func (r *rig) inZones(spenders ...string) {
+	zones := map[string]string{}
+	for _, name := range spenders {
+		zones[name] = name[:1]
+	}
+	for _, replica := range r.replicas {
+		replica.Config.SpenderZones, replica.Config.Vouchers = zones, uint16(len(spenders)/2+1)
+	}
+}
+
 // forgetSpends spends tokens through a gateway with that data folder, stops it, and starts all three replicas on disks from before.
-func (r *rig) forgetSpends(dataDir config.Path, vouchers uint16) (tokens [][32]byte) {
+func (r *rig) forgetSpends(dataDir config.Path, spenders ...string) (tokens [][32]byte) {
 	r.gateway.Close()
 	r.openGateway(dataDir)
 	r.spend(first, 1)
@@ -99,8 +119,8 @@ func (r *rig) forgetSpends(dataDir config.Path, vouchers uint16) (tokens [][32]b
 	for _, restore := range restores {
 		restore()
 	}
+	r.inZones(spenders...)
 	for _, replica := range r.replicas {
-		replica.Config.Vouchers = vouchers
 		replica.Start()
 	}
 	return tokens
@@ -109,14 +129,11 @@ func (r *rig) forgetSpends(dataDir config.Path, vouchers uint16) (tokens [][32]b
 func TestAZoneThatWasAwayDoesNotVouchAlone(t *testing.T) {
 	r := start(t, 1)
 	knowing := config.Path(t.TempDir())
-	tokens := r.forgetSpends(knowing, 3)
-	away := r.connect(mtls.Gateway, r.Client)
-	r.connect(mtls.Gateway, r.Client) // the same machine, which counts once
-	r.connect(mtls.Issuer, r.Client)
-	r.eventually("named what it waits for", func() bool {
-		err := r.replicas[0].Readiness()
-		return r.votes(r.replicas[0]) || err != nil && strings.Contains(err.Error(), "2 of the 3 needed")
-	})
+	tokens := r.forgetSpends(knowing, "a1", "a2", "b1", "b2", "gateway")
+	away := r.connectAs(mtls.Gateway, "a1", r.Client)
+	r.connectAs(mtls.Gateway, "a1", r.Client) // the same machine, which counts once
+	r.connectAs(mtls.Issuer, "a2", r.Client)
+	r.awaitUnready(r.replicas[0], "of each of two zones, or from 3 of the gateways and issuers: so far only a1, a2")
 	for _, token := range tokens {
 		time.Sleep(30 * time.Millisecond)
 		if err := away.Spend(t.Context(), first, token); !errors.Is(err, ledger.ErrNotTried) {
@@ -128,10 +145,33 @@ func TestAZoneThatWasAwayDoesNotVouchAlone(t *testing.T) {
 	r.spend(second, 1)
 }
 
+func TestAColdStartNeedsSpendersOfTwoZonesOrMost(t *testing.T) {
+	for name, c := range map[string]struct{ fleet, running []string }{
+		"two zones":  {[]string{"a1", "a2", "a3", "a4", "b1", "b2", "c1", "c2"}, []string{"b1", "c1"}},
+		"a majority": {[]string{"a1", "a2", "a3", "b1"}, []string{"a1", "a2", "a3"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := start(t, 1)
+			tokens := r.spend(first, 5)
+			r.gateway.Close()
+			for _, replica := range r.replicas {
+				replica.Stop()
+			}
+			r.inZones(c.fleet...)
+			for _, spender := range c.running {
+				r.gateway = r.connectAs(mtls.Gateway, spender, r.Client)
+			}
+			r.restart(r.replicas[:]...)
+			r.refuses(r.gateway, first, problem.TokenSpent, tokens...)
+			r.spend(first, 1)
+		})
+	}
+}
+
 // journal/bugs/two-ledger-disks-rolled-back.md shows that the shard cannot tell this from a power cut.
 func TestKnownIssueAFleetThatForgetsTogetherAcceptsATokenTwice(t *testing.T) {
 	r := start(t, 1)
-	tokens := r.forgetSpends(config.Path(t.TempDir()), 1)
+	tokens := r.forgetSpends(config.Path(t.TempDir()))
 	r.openGateway(config.Path(t.TempDir()))
 	r.spend(first, 1)
 	for _, token := range tokens {

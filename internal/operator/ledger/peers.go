@@ -46,7 +46,6 @@ func (s *server) servePeer(ctx context.Context, caller mtls.Peer, body []byte, h
 	header.Set(keysField, s.store.pins().String())
 	if reply.Handover {
 		header.Set(handoverField, "1")
-		s.noteHandover(req, reply)
 	}
 	body = reply.Append(nil)
 	s.noteCopy(len(body))

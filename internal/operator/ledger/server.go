@@ -32,15 +32,11 @@ type server struct {
 	store   *store
 	keys    *keyring
 	metrics metrics
-	loaded  time.Time
 	// behind asks for a fresh manifest.
 	behind chan struct{}
 	// vouchers are the spenders that have come, and recalled says that a later one has shown the disk to be old.
 	vouchers vouchers
 	recalled chan struct{}
-	// lastHead is where the heir was first told that the journal ends, and handedOver says that it has been given all up to there.
-	lastHead   atomic.Pointer[core.Position]
-	handedOver chan struct{}
 	// bulk says that a large copy is under way.
 	bulk chan struct{}
 	// otherKey says of each peer that its last reply showed another digest key.
@@ -88,8 +84,8 @@ func run(ctx context.Context, cfg Config, env serve.Env, manifests Manifests, al
 	s := &server{
 		cfg: cfg, env: env, index: cfg.Shard.index(cfg.Name),
 		behind: make(chan struct{}, 1), bulk: make(chan struct{}, 1),
-		recalled: make(chan struct{}, 1), handedOver: make(chan struct{}, 1),
-		vouchers: vouchers{came: map[mtls.Peer]bool{}, enough: make(chan struct{}, 1)},
+		recalled: make(chan struct{}, 1),
+		vouchers: vouchers{came: map[string]bool{}, enough: make(chan struct{}, 1)},
 	}
 	if s.id, err = mtls.Load(cfg.TLS); err != nil {
 		return err
@@ -100,10 +96,10 @@ func run(ctx context.Context, cfg Config, env serve.Env, manifests Manifests, al
 	if s.keys, err = openKeyring(cfg.DigestKeys); err != nil {
 		return err
 	}
-	s.vouchers.require(cfg.Vouchers)
+	s.vouchers.require(cfg)
 	serve.FollowConfig(env, func(next Config) {
 		s.keys.files.Store(&next.DigestKeys)
-		s.vouchers.require(next.Vouchers)
+		s.vouchers.require(next)
 	})
 	began := time.Now()
 	if s.store, err = openStore(cfg, s.keys.keys().checks(), env.Log); err != nil {
@@ -112,7 +108,6 @@ func run(ctx context.Context, cfg Config, env serve.Env, manifests Manifests, al
 	defer func() { err = errors.Join(err, s.store.close()) }()
 	env.Log.Info("journal loaded", "took", time.Since(began).String())
 	env.Needs("ledger epochs", func() error { return s.keys.covers(openEpochs(manifests)) })
-	s.loaded = time.Now()
 	s.observe()
 
 	// The listener outlives the order to stop by a handover, and the disk outlives the listener, whose last requests wait for it.

@@ -66,7 +66,7 @@ func (s *server) serveSpender(ctx context.Context, conn *tls.Conn) {
 func (s *server) vote(b *link.Batch, p *spender, data []byte) (err error) {
 	if !p.greeted {
 		p.greeted = true
-		defer s.vouchers.add(p.peer) // A spender of an earlier release has no marks to wait for.
+		defer s.vouchers.add(p.peer.Name) // A spender of an earlier release has no marks to wait for.
 		if p.marked {
 			return s.show(data)
 		}

@@ -6,15 +6,11 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"larchmere.example/blindlot/internal/operator/ledger/core"
 )
-
-// unaskedTime is how long a replica that lacks only the spenders' word waits for the first before it calls itself ready.
-const unaskedTime = 3 * time.Second
 
 // Status is what a replica tells an operator.
 type Status struct {
@@ -81,15 +77,14 @@ func (s *server) ready() error {
 	}
 	var awaitsSpenders, awaitsOnlySpenders bool
 	s.store.with(func(r *core.Replica) { awaitsSpenders, awaitsOnlySpenders = r.AwaitsSpenders(), r.AwaitsOnlySpenders() })
-	came, needed := s.vouchers.count()
+	lacking := s.vouchers.lacking()
 	switch {
 	case s.store.hung():
 		return errors.New("a write to the disk has hung")
-	case awaitsOnlySpenders && came == 0 && time.Since(s.loaded) > unaskedTime:
-		return nil // Whoever starts gateways and issuers only once the ledger is ready would otherwise wait for good.
-	case len(status.WaitingFor) > 0 && awaitsSpenders && came < needed:
-		return fmt.Errorf("waiting to copy %s, and to hear from a gateway or an issuer: %d of the %d needed have come",
-			strings.Join(status.WaitingFor, " and "), came, needed)
+	case awaitsOnlySpenders && lacking != "":
+		return fmt.Errorf("waiting to hear from %s", lacking)
+	case len(status.WaitingFor) > 0 && awaitsSpenders && lacking != "":
+		return fmt.Errorf("waiting to copy %s, and to hear from %s", strings.Join(status.WaitingFor, " and "), lacking)
 	case len(status.WaitingFor) > 0:
 		return fmt.Errorf("waiting to copy %s", strings.Join(status.WaitingFor, " and "))
 	case !status.Voting:

@@ -69,11 +69,12 @@ func (r *Replica) Ask(to int) (Request, bool) {
 	case r.voting && !p.passedOver:
 		req.Step = Copy
 	case r.voting:
-	case p.copied, r.recalled:
+	case p.copied, r.recalled, r.withdrawn:
 		return req, false
-	case p.next == Announce && !p.heir && !r.both(func(p *peer) bool { return p.heard }):
+	case p.next == Announce && (!p.heir || !r.vouched) && !r.both(func(p *peer) bool { return p.heard }):
 		// Both peers store a new generation before either accepts the run. Else
 		// one could lose its disk and take the old machine back unopposed. A generation that has an heir has voted.
+		// The announcement uses the heir up, so it waits until the spenders have come.
 		return req, false
 	}
 	req.Challenge, req.From, req.Until = p.answer, r.state.Copied[to], p.until
@@ -270,7 +271,7 @@ func (r *Replica) tryVoting() {
 // startVoting need not wait for the disk: every vote waits for a commit that
 // comes after the copies.
 func (r *Replica) startVoting() {
-	if r.Superseded() {
+	if r.Superseded() || r.withdrawn {
 		return
 	}
 	// Starting each generation's marks above the last one's keeps a replaced
@@ -279,5 +280,5 @@ func (r *Replica) startVoting() {
 	r.known = max(*mark, r.shown, Mark(r.config.Generation)<<48)
 	raise(r, mark, r.known+1)
 	r.sawDamage = r.sawDamage && !r.state.Damaged
-	r.state.Damaged, r.voting = false, true
+	r.state.Damaged, r.voting, r.voted = false, true, true
 }

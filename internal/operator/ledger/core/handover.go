@@ -6,13 +6,14 @@ package core
 //
 // The heir learns of any such run, since a run votes only after it has announced itself to both peers, or to the heir
 // of the run before. That is why a run has one heir at most, and the heir answers for it to one later run only.
+// If that run withdraws, it has not voted and never will, and the heir answers to the next.
 
 // A handover is what an heir knows of a peer's run that is leaving or has left. It is never stored.
 type handover struct {
-	// left is that run, and whole says that its journal has been copied to the end.
+	// left is that run, and whole says that its journal has been copied to the end, and that no other run than successor can have voted since.
 	left  RunID
 	whole bool
-	// successor is the first run to announce itself afterwards.
+	// successor is the run that has announced itself afterwards, and has not withdrawn.
 	successor RunID
 }
 
@@ -31,6 +32,12 @@ func (r *Replica) Leave(heir int) {
 	}
 }
 
+// Withdraw ends a run that has never voted, and returns the request that tells a peer so. It does nothing to any other run.
+func (r *Replica) Withdraw() (Request, bool) {
+	r.withdrawn = !r.voted
+	return Request{Step: Withdraw, Run: r.Run(), Generation: r.config.Generation}, r.withdrawn
+}
+
 // handsOver returns the Handover of the reply to a request that was granted.
 func (r *Replica) handsOver(from int, req Request) bool {
 	if req.Step == Copy {
@@ -46,10 +53,15 @@ func (r *Replica) handsOver(from int, req Request) bool {
 	if !h.whole {
 		return false
 	}
-	if req.Step == Announce && h.successor == 0 {
+	switch {
+	case req.Step == Announce && h.successor == 0:
 		h.successor = req.Run
+	case req.Step == Announce && h.successor != req.Run:
+		*h = handover{} // that run may vote, whatever the successor says later
+	case req.Step == Withdraw && h.successor == req.Run:
+		h.successor = 0
 	}
-	return h.successor == 0 || h.successor == req.Run
+	return h.whole && (h.successor == 0 || h.successor == req.Run)
 }
 
 // inherit is trail for a peer that is leaving, and whose head therefore covers its last yes.

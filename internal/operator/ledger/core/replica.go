@@ -29,9 +29,11 @@ type Replica struct {
 
 	// voting stays false until both peers, or the last run's heir, have been copied in this run.
 	voting bool
-	leave  leave
-	runs   Runs
-	peers  [Replicas]peer
+	// voted stays set once the run has voted. withdrawn says that it has not, and never will.
+	voted, withdrawn bool
+	leave            leave
+	runs             Runs
+	peers            [Replicas]peer
 	// unused says that the run began on a disk that was created and has never voted. vouched is set by Vouch.
 	unused, vouched bool
 	// known is the mark that earlier runs are known to have reached, and shown the highest that spenders have seen beyond it.

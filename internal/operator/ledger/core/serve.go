@@ -3,7 +3,7 @@ package core
 // A Step is what a replica asks of a peer.
 type Step uint8
 
-// The steps of a start, in order. A voting replica goes on with Copy.
+// The steps of a start, in order. A voting replica goes on with Copy, and one that stops before it votes ends with Withdraw.
 const (
 	// Hello stores the asker's generation, and gets a challenge.
 	Hello Step = iota
@@ -12,6 +12,8 @@ const (
 	Announce
 	// Copy gets part of the peer's journal.
 	Copy
+	// Withdraw says that the asker's run has never voted and never will.
+	Withdraw
 	steps
 )
 
@@ -105,6 +107,8 @@ func (r *Replica) Serve(from int, req Request) (*Reply, Ticket) {
 			}
 		case Copy:
 			reply.Granted = true
+		case Withdraw:
+			p.challenge, reply.Granted = 0, true // an announcement that is still on its way must not count
 		}
 	}
 	reply.Handover = reply.Granted && r.handsOver(from, req)

@@ -51,7 +51,7 @@ func (r *Replica) AwaitsSpenders() bool {
 	return !r.voting && !r.state.Damaged && !r.vouched && !r.unused
 }
 
-// AwaitsOnlySpenders reports whether both peers have been copied meanwhile.
+// AwaitsOnlySpenders reports whether both peers have been copied meanwhile, or the last run's heir has been found.
 func (r *Replica) AwaitsOnlySpenders() bool {
-	return r.AwaitsSpenders() && r.both(func(p *peer) bool { return p.copiedOnce })
+	return r.AwaitsSpenders() && (r.both(func(p *peer) bool { return p.copiedOnce }) || !r.both(func(p *peer) bool { return !p.heir }))
 }

@@ -81,6 +81,7 @@ func (w *world) leave(i int) {
 		return
 	}
 	heir := (i + 1 + w.IntN(2)) % core.Replicas
+	p.withdraw()
 	w.story("%d: replica %d leaves all to %d", w.now, i, heir)
 	p.replica.Leave(heir)
 	p.after(1+w.IntN(pick(w, 20, 60)), func() {

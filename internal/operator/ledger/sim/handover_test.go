@@ -65,6 +65,34 @@ func TestTwoReplicasRestartInTurnWhileTheThirdIsDead(t *testing.T) {
 	}
 }
 
+// The restarted replica is stopped by plan again, at each moment of its start.
+func TestAStopAtAnyMomentOfAStartKeepsTheHeir(t *testing.T) {
+	for seed := range uint64(20) {
+		w := withOneDead(t, seed)
+		w.weather.late, w.weather.poll = 0, 4
+		w.pass(500, func() {})
+		m := w.machines[1]
+		for ticks := 0; ticks < 100; ticks += 1 + ticks/10 {
+			if m.process.replica.Voting() {
+				m.process.replica.Leave(2)
+			}
+			m.process.withdraw()
+			w.pass(1000, func() {})
+			m.kill()
+			m.start()
+			w.pass(ticks, func() {})
+		}
+		if !w.vote(m) {
+			t.Fatalf("seed %d: the replica does not vote again", seed)
+		}
+		w.machines[0].retired = false
+		w.machines[0].start()
+		if w.settle(); w.failure != nil {
+			t.Fatalf("seed %d: %v", seed, w.failure)
+		}
+	}
+}
+
 func TestHandoversAmongFaults(t *testing.T) {
 	for seed := range *schedules / 2 {
 		w := newWorld(seed, silent)
@@ -90,7 +118,7 @@ func TestKnownIssueACrashWhileOneReplicaIsDeadStopsTheShard(t *testing.T) {
 // on its disk of the handover, and reaches only replica 2. No spender remembers a thing.
 func TestSchedulesThatLeaveAnHeirBehind(t *testing.T) {
 	const never = 1 << 30
-	for seed := range uint64(24) {
+	for seed := range uint64(48) {
 		w := newWorld(seed, silent)
 		w.weather.loss, w.weather.poll = 0, 4
 		w.begin()
@@ -107,12 +135,24 @@ func TestSchedulesThatLeaveAnHeirBehind(t *testing.T) {
 		old := m.disk.afterPowerLoss()
 		w.cutUntil[2] = [core.Replicas]int{never, never}
 		w.pass(200, func() {})
-		switch seed % 3 { // In the third case the run that has left is asked to vote.
+		var late core.Request
+		switch seed % 6 { // In the last case the run that has left is asked to vote.
 		case 0:
 			restart()
 		case 1:
 			w.cutUntil[1][2] = never
 			restart()
+		case 2: // A run that votes tries to withdraw.
+			restart()
+			m.process.withdraw()
+		case 3: // A run withdraws while its last copies are on their way.
+			late = w.withdrawOnceAnnounced(m)
+			w.machines[2].process.replica.Serve(1, late)
+			w.pass(3000, func() { w.seen = [core.Replicas]core.Sighting{} })
+		case 4: // A withdrawal comes after the next run has voted.
+			late = w.withdrawOnceAnnounced(m)
+			restart()
+			w.machines[2].process.replica.Serve(1, late)
 		}
 		w.pass(20, func() { w.spend(w.newSpend(core.Tokens), 2) })
 		w.pass(300, func() {})
@@ -127,4 +167,23 @@ func TestSchedulesThatLeaveAnHeirBehind(t *testing.T) {
 			t.Fatalf("seed %d: %v", seed, w.failure)
 		}
 	}
+}
+
+// withdrawOnceAnnounced restarts a machine, and returns its withdrawal soon after replica 2 has taken its announcement,
+// or a request that changes nothing if it votes by then.
+func (w *world) withdrawOnceAnnounced(m *machine) core.Request {
+	m.kill()
+	m.start()
+	for ballot := new(core.Ballot); ballot.Runs[m.index] != m.process.replica.Run(); {
+		w.tick()
+		w.machines[2].process.replica.Vote(nil, ballot)
+	}
+	for n := w.IntN(8); n > 0 && !m.process.replica.Voting(); n-- {
+		w.tick()
+	}
+	req, ok := m.process.replica.Withdraw()
+	if !ok {
+		req.Step = core.Copy
+	}
+	return req
 }

@@ -286,6 +286,17 @@ func (p *process) ask(peer int) {
 	})
 }
 
+// withdraw tells both peers, if the run has never voted, that it never will.
+func (p *process) withdraw() {
+	req, ok := p.replica.Withdraw()
+	for peer := range core.Replicas {
+		if ok && peer != p.index && p.w.now >= p.w.cutUntil[p.index][peer] {
+			p.w.story("%d: replica %d withdraws from %d", p.w.now, p.index, peer)
+			p.w.sendTo(peer, p.w.weather.stale, func(server *process) { server.serve(p.index, req.Append(nil), func([]byte, bool) {}) })
+		}
+	}
+}
+
 func (p *process) serve(from int, request []byte, deliver func([]byte, bool)) {
 	var req core.Request
 	p.w.must(req.Parse(request))
