@@ -31,6 +31,6 @@ Each row is one run, with the drill on 12 cores at a high priority, and the mach
 
 On an idle machine, 18 to 27 of 118,000 questions were left in three runs, against 22,460 to 30,168.
 
-**Cost.** A question that meets two slow resets fails, where a third relay might have answered. [That has been shown](two-resets-end-a-question.md).
+**Cost.** A question that met two slow resets failed, where a third relay might have answered. That rule [has since been replaced](two-resets-end-a-question.md).
 
 **Tests.** `admit.TestAServerThatCannotAcceptInTimeMakesNoHandshakeUntilItCan`, `front.TestTheGateLearnsHowLongAConnectionHasWaited`, the last three scripts of `question`'s `overload.txt`, and `lean.TestAHedgeLeavesTheFirstRequestItsTCPConnection`.

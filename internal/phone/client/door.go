@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"maps"
 	"sync"
 	"time"
 
@@ -25,12 +26,20 @@ type door struct {
 	// knock is the request that is under way, if any.
 	knock *knock
 
-	// refusal is the last for overload, from refuser. Once another server has refused too, with no good reply
-	// between the two, each refusal speaks for all servers.
-	refusal   question.Fault
-	refusedAt time.Time
-	refuser   string
-	general   bool
+	// refusals holds each server's last for overload, since the last good reply.
+	refusals map[string]doorRefusal
+	// general speaks for all servers. It is the last that named a wait, once two servers have refused.
+	general doorRefusal
+}
+
+type doorRefusal struct {
+	question.Fault
+	at time.Time
+}
+
+// stands reports whether the refusal still speaks for a call that began at the given time.
+func (r doorRefusal) stands(began time.Time) bool {
+	return time.Since(r.at) < min(r.RetryAfter/2, longestHold) && began.Sub(r.at) < newHold
 }
 
 // A knock is one request for a view.
@@ -41,13 +50,15 @@ type knock struct {
 
 // enter returns the refusal that stands for a request to a server, by a call that began at the given time.
 // Failing that, it returns the request under way, which is the caller's own to make if mine is set.
-func (d *door) enter(server string, began time.Time) (refusal *question.Fault, k *knock, mine bool) {
+// A hedge takes no other call's reset: it must see for itself how long one takes, to judge the silence before it.
+func (d *door) enter(server string, began time.Time, hedge bool) (refusal *question.Fault, k *knock, mine bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	recent := time.Since(d.refusedAt) < min(d.refusal.RetryAfter/2, longestHold) && began.Sub(d.refusedAt) < newHold
-	switch {
-	case recent && (d.general || server == d.refuser):
-		return new(d.refusal), nil, false
+	switch own := d.refusals[server]; {
+	case d.general.stands(began):
+		return new(d.general.Fault), nil, false
+	case own.stands(began) && (!own.Reset || !hedge):
+		return &own.Fault, nil, false
 	case d.knock != nil:
 		return nil, d.knock, false
 	}
@@ -67,19 +78,23 @@ func (d *door) leave(k *knock) {
 func (d *door) refused(server string, fault question.Fault) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	follows := d.refuser != "" && time.Since(d.refusedAt) < strainLasts
-	d.general = follows && (d.general || d.refuser != server)
-	d.refusal = fault
-	d.refusedAt = time.Now()
-	d.refuser = server
+	maps.DeleteFunc(d.refusals, func(_ string, r doorRefusal) bool { return time.Since(r.at) >= strainLasts })
+	if d.refusals == nil {
+		d.refusals = map[string]doorRefusal{}
+	}
+	d.refusals[server] = doorRefusal{fault, time.Now()}
+	// A reset may be that of a dead relay's balancer, so it says nothing of other servers.
+	if len(d.refusals) > 1 && !fault.Reset {
+		d.general = d.refusals[server]
+	}
 }
 
 // open forgets the refusals, since a server has given a good reply.
 func (d *door) open() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.refusal = question.Fault{}
-	d.refuser = ""
+	clear(d.refusals)
+	d.general = doorRefusal{}
 }
 
 // shareView lets another call's request stand for this one, and reports whether it does.
@@ -89,7 +104,8 @@ func (r *run) shareView(ctx context.Context, s question.Send, server string) boo
 		return false // Each server must give its own opinion.
 	}
 	door := &r.client.door
-	refusal, k, mine := door.enter(server, r.began)
+	hedge := len(r.open) > 1
+	refusal, k, mine := door.enter(server, r.began, hedge)
 	switch {
 	case refusal != nil:
 		r.fail(s.ID, *refusal)
@@ -97,7 +113,7 @@ func (r *run) shareView(ctx context.Context, s question.Send, server string) boo
 	case mine:
 		context.AfterFunc(ctx, func() { door.leave(k) })
 		return false
-	case len(r.open) > 1, r.waitedAtDoor && door.isOpen():
+	case hedge, r.waitedAtDoor && door.isOpen():
 		// A hedge waits for nobody, and nor does a call for which another's view was not enough.
 		return false
 	}
@@ -117,5 +133,5 @@ func (r *run) shareView(ctx context.Context, s question.Send, server string) boo
 func (d *door) isOpen() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.refuser == ""
+	return len(d.refusals) == 0
 }

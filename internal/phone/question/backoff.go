@@ -28,9 +28,6 @@ const (
 	crowdPause  = 250 * time.Millisecond
 	// tooLate is too little time to be worth halving for one more try.
 	tooLate = 500 * time.Millisecond
-	// admitBy is the time that a question needs once overloaded relays let it in. One that drew a seat with less
-	// to go would waste their work, and count toward the steering alarm.
-	admitBy = 3 * time.Second
 
 	// patience is how long a call without a deadline goes on trying, after its start or its last chunk.
 	patience = 30 * time.Second
@@ -43,25 +40,18 @@ const (
 	// do not all ask again at the same instant. Both outlast a pause of 6 s, and the gateways' return to the node.
 	deadFor    = envelope.ReaderWait
 	evictedFor = 6500 * time.Millisecond
-
-	// A question that has not been let in gives up after maxRefusals for overload. The least wait between them
-	// doubles from 1 s to maxLeastWait.
-	maxRefusals  = 7
-	maxLeastWait = 4 * time.Second
-	// It gives up after maxResets too, so within 2 s. Questions that waited out so deep an overload would prolong it.
-	// The last follows a wait of up to 1.5 s, so a question that is older than slowResets does without it.
-	maxResets  = 3
-	slowResets = 500 * time.Millisecond
 )
 
 type backOff struct {
 	failures  int // in a row, at this seat
 	overloads int
-	resets    int       // among those
 	until     time.Time // nothing new is sent before
 	progress  time.Time // when the call began, or its last chunk came
 	lasting   time.Time // when the present run of lasting faults began, or zero
 	lastingAs Cause     // that of the last of them
+
+	resets       []*request // those whose connections were reset
+	slowestReset time.Duration
 }
 
 // count notes one more failure in a row.
@@ -105,62 +95,6 @@ func (m *Machine) pause(now time.Time, f Facts, fault Fault) {
 		m.sleep(now, f, wait)
 	}
 }
-
-// stayAway obeys Retry-After, but for a question's first: the next relay may have room.
-func (m *Machine) stayAway(now time.Time, f Facts, wait time.Duration, fault Fault) {
-	asked := fault.RetryAfter
-	m.backOff.overloads++
-	if fault.Reset {
-		m.backOff.resets++
-	}
-	letIn := m.letIn()
-	if n := m.backOff.overloads - 2; n >= 0 && !letIn {
-		// A server that refuses a handshake cannot say how long to wait, so the least wait doubles.
-		asked = max(asked, min(time.Second<<min(n, maxRefusals), maxLeastWait))
-	}
-	room := m.limit().Sub(now) - admitBy
-	switch {
-	case m.backOff.overloads >= maxRefusals && !letIn, fault.Reset && m.shutOut(now):
-		m.giveUp()
-	case m.backOff.overloads == 1:
-		m.sleep(now, f, wait)
-	case asked+tooLate <= room && m.call.Goal == Answer:
-		wait = max(wait, asked+m.call.Jitter(asked/2), crowding(f))
-		m.backOff.until = now.Add(min(wait, room))
-	case letIn && m.call.Goal == Answer:
-		// The question was let in, so it goes on trying. One that drew ahead is still at the door. It keeps its seat
-		// for a retry and counts toward the alarm, so ending it gains the servers nothing.
-		m.sleep(now, f, max(wait, asked))
-	default:
-		m.giveUp()
-	}
-}
-
-// countLateReset counts a reset that comes after its request was hedged. In a deep overload most do.
-func (m *Machine) countLateReset(now time.Time, fault Fault) {
-	if !fault.Reset {
-		return
-	}
-	m.reason.note(fault)
-	m.backOff.overloads++
-	m.backOff.resets++
-	if m.shutOut(now) {
-		m.giveUp()
-	}
-}
-
-// shutOut reports whether relays have reset so many connections that the question should end.
-func (m *Machine) shutOut(now time.Time) bool {
-	needed := maxResets
-	if now.Sub(m.backOff.progress) > slowResets {
-		needed--
-	}
-	heard := slices.ContainsFunc(m.requests.open, func(r *request) bool { return r.acknowledged && !r.doubted })
-	return m.backOff.resets >= needed && !m.letIn() && !heard
-}
-
-// letIn reports whether the question is past the relays' admission. One that drew ahead is still at the door.
-func (m *Machine) letIn() bool { return m.seated && !m.ahead }
 
 // waitForSeat sets the wait of a question that would move and cannot.
 func (m *Machine) waitForSeat(now time.Time, f Facts) {

@@ -37,7 +37,7 @@ type Fault struct {
 	Lasting bool
 	// RetryAfter is how long an overloaded server asked the device to stay away.
 	RetryAfter time.Duration
-	// Reset says that the server had no CPU to name a wait, which only a deep overload causes.
+	// Reset says that the connection was reset before its handshake: by a relay in a deep overload, or a dead one's balancer.
 	Reset bool
 	// Spent says that a gateway may have spent the token before it refused.
 	Spent bool

@@ -122,12 +122,19 @@ func (m *Machine) failPath(now time.Time, f Facts, r *request, fault Fault) {
 		m.wantView = true
 	}
 	// A request that another has replaced fails when the node lets it go, which is no news.
-	if r.id != 0 && m.requests.alive(r.need) && !r.badView {
-		m.countLateReset(now, fault)
+	replaced := r.id != 0 && m.requests.alive(r.need) && !r.badView
+	if replaced && !fault.Reset {
 		return
 	}
 	m.reason.note(fault)
-	m.pause(now, f, fault)
+	switch {
+	case fault.Reset && m.countReset(now, f, r):
+		m.giveUp()
+	case replaced:
+		m.backOff.overloads++
+	default:
+		m.pause(now, f, fault)
+	}
 }
 
 func (m *Machine) failSeat(now time.Time, f Facts, r *request, fault Fault) {

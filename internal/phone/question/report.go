@@ -158,6 +158,9 @@ func (m *Machine) Viewed(id ID, doubtful bool) {
 func (m *Machine) Replied(now time.Time, id ID, bundle []byte) {
 	r := m.requests.remove(id)
 	m.backOff.overloads = 0
+	if m.reason.Reset {
+		m.backOff.until = now // It was only a guess that all relays are overloaded.
+	}
 	m.backOff.disprove(Offline)
 	if r.need == Opinion {
 		m.poll.hearGateway(now, r)

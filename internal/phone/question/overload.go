@@ -1,0 +1,82 @@
+package question
+
+import (
+	"slices"
+	"time"
+)
+
+// This file holds what a question does when servers say that they have no room.
+
+const (
+	// admitBy is the time that a question needs once overloaded relays let it in. One that drew a seat with less
+	// to go would waste their work, and count toward the steering alarm.
+	admitBy = 3 * time.Second
+
+	// A question that has not been let in gives up after maxRefusals for overload. The least wait between them
+	// doubles from 1 s to maxLeastWait.
+	maxRefusals  = 7
+	maxLeastWait = 4 * time.Second
+	// It gives up after maxResets too, so within 2 s. Questions that waited out so deep an overload would prolong it.
+	maxResets = 3
+	// A reset takes two round trips, and a reply on a new connection three. So a relay that has been silent
+	// for replyFactor times as long as another took to reset is not just far away.
+	replyFactor = 3
+)
+
+// countReset takes the reset of r's connection, whether or not r has been hedged since.
+// It reports whether that ends the question.
+func (m *Machine) countReset(now time.Time, f Facts, r *request) bool {
+	m.backOff.resets = append(m.backOff.resets, r)
+	m.backOff.slowestReset = max(m.backOff.slowestReset, now.Sub(r.sent))
+	// The requests for each need go round the relays by themselves.
+	round := slices.DeleteFunc(slices.Clone(m.backOff.resets), func(other *request) bool { return other.need != r.need })
+	return len(round) >= maxResets && !m.letIn() && !m.someRelayMayWork(now, f)
+}
+
+// someRelayMayWork reports whether the resets may be those of dead relays' balancers, and not of a fleet in overload.
+// That is so if a relay has given the device a view during the call, is answering, or has yet to have its say.
+func (m *Machine) someRelayMayWork(now time.Time, f Facts) bool {
+	if f.View.Fresh && 0 <= f.View.Age && f.View.Age < now.Sub(m.backOff.progress) {
+		return true
+	}
+	resets := m.backOff.resets
+	hearing := replyFactor * m.backOff.slowestReset
+	return slices.ContainsFunc(m.requests.open, func(r *request) bool {
+		hasReset := slices.ContainsFunc(resets, func(other *request) bool { return other.relay == r.relay })
+		return (r.acknowledged || !hasReset) && (!r.doubted || now.Sub(r.sent) < hearing)
+	})
+}
+
+// stayAway obeys Retry-After, but for a question's first: the next relay may have room.
+func (m *Machine) stayAway(now time.Time, f Facts, wait time.Duration, fault Fault) {
+	asked := fault.RetryAfter
+	m.backOff.overloads++
+	letIn := m.letIn()
+	if n := m.backOff.overloads - 2; n >= 0 && !letIn {
+		// A server that refuses a handshake cannot say how long to wait, so the least wait doubles.
+		asked = max(asked, min(time.Second<<min(n, maxRefusals), maxLeastWait))
+	}
+	room := m.limit().Sub(now) - admitBy
+	switch {
+	case m.backOff.overloads >= maxRefusals && !letIn:
+		m.giveUp()
+	case m.backOff.overloads == 1:
+		m.sleep(now, f, wait)
+	case m.backOff.overloads == 2 && fault.Reset:
+		// A reset names no wait. So the time that the call has taken counts toward this one, which yields to the deadline.
+		rest := asked + m.call.Jitter(asked/2) - now.Sub(m.backOff.progress)
+		m.sleep(now, f, max(wait, min(rest, room)))
+	case asked+tooLate <= room && m.call.Goal == Answer:
+		wait = max(wait, asked+m.call.Jitter(asked/2), crowding(f))
+		m.backOff.until = now.Add(min(wait, room))
+	case letIn && m.call.Goal == Answer, fault.Reset && m.someRelayMayWork(now, f):
+		// A question that was let in goes on trying. One that drew ahead is still at the door. It keeps its seat
+		// for a retry and counts toward the alarm, so ending it gains the servers nothing.
+		m.sleep(now, f, max(wait, asked))
+	default:
+		m.giveUp()
+	}
+}
+
+// letIn reports whether the question is past the relays' admission. One that drew ahead is still at the door.
+func (m *Machine) letIn() bool { return m.seated && !m.ahead }
