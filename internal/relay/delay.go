@@ -5,8 +5,12 @@ import (
 	"time"
 )
 
-// maxBundleRequest is more than a bundle request's size, and less than any question's.
-const maxBundleRequest = 512
+const (
+	// leastResume is the size of plain Oblivious HTTP around a resume alone. A bundle request is smaller, unless it is padded.
+	leastResume = 7 + 32 + 63 + 16
+	// leastQuestion is more than a resume's size, and less than any question's.
+	leastQuestion = 512
+)
 
 // A queueing measures how long requests wait on the way to the gateways and back. A gateway answers
 // a bundle request as soon as it reads it, so all that one takes beyond the shortest trip is waiting.

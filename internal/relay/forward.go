@@ -34,7 +34,7 @@ type forward struct {
 	phone  link.Stream
 	bulk   bool
 	small  bool // it is too small to be a question
-	bundle bool // it is small and plain. A resume is chunked, and lasts as long as its answer
+	bundle bool // it is too small to be a resume, which lasts as long as its answer
 
 	mu       sync.Mutex
 	kept     []byte // the mode, then the request so far; nil once it cannot be sent again
@@ -57,8 +57,8 @@ type attempt struct {
 }
 
 func (r *relay) accept(phone link.Stream, mode outer.Mode, size int64) link.Receiver {
-	f := &forward{relay: r, phone: phone, bulk: size > maxKept || size < 0, small: 0 <= size && size < maxBundleRequest}
-	f.bundle = f.small && mode == outer.Plain
+	f := &forward{relay: r, phone: phone, bulk: size > maxKept || size < 0, small: 0 <= size && size < leastQuestion}
+	f.bundle = f.small && size < leastResume
 	f.kept = []byte{byte(mode)} // it grows as bytes come, not on the phone's word
 	return f
 }

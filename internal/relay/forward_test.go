@@ -14,6 +14,10 @@ import (
 	"larchmere.example/blindlot/internal/server/link/sock"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
+	"larchmere.example/blindlot/internal/wire/bhttp"
+	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/ohttp"
 	"larchmere.example/blindlot/internal/wire/outer"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -115,15 +119,36 @@ func TestOnlySoManyUploadsWaitForAGateway(t *testing.T) {
 }
 
 func TestOnlyBundleRequestsMeasureTheQueue(t *testing.T) {
-	for mode, timed := range map[outer.Mode]bool{outer.Plain: true, outer.Chunked: false} {
+	key, err := ohttp.DeriveKey([32]byte{}, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	resume := (&bhttp.Request{Method: "POST", Path: exchange.MessagePath}).Append(nil, make([]byte, envelope.ResumeSize))
+	for name, c := range map[string]struct {
+		mode  ohttp.Mode
+		inner []byte
+		timed bool
+	}{
+		"a bundle request": {ohttp.Plain, exchange.BundleRequest(1), true},
+		"a plain resume":   {ohttp.Plain, resume, false},
+		"a chunked resume": {ohttp.Chunked, resume, false},
+	} {
+		sealer, err := ohttp.NewRequestSealer(key.Config(), c.mode)
+		if err != nil {
+			t.Fatal(err)
+		}
+		sealed, err := sealer.Append(nil, c.inner, true)
+		if err != nil {
+			t.Fatal(err)
+		}
 		r := &relay{outcomes: outcome.Register(prometheus.NewRegistry(), "relay")}
 		r.resent = r.outcomes.Of("resent")
-		f := r.accept(refusedPhone{cause: make(chan *problem.Error, 1)}, mode, 200).(*forward)
+		f := r.accept(refusedPhone{cause: make(chan *problem.Error, 1)}, c.mode, int64(len(sealed))).(*forward)
 		f.gateways, f.complete = &gateways{all: []*gateway{refusingGateway(t)}, place: Place{Of: 1}}, true
 		f.mu.Lock()
 		f.try(nil, nil)
-		if f.first.sent.IsZero() == timed {
-			t.Errorf("in mode %d, a small request is timed from %v", mode, f.first.sent)
+		if f.first.sent.IsZero() == c.timed {
+			t.Errorf("%s is timed from %v", name, f.first.sent)
 		}
 		f.mu.Unlock()
 	}

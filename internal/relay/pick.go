@@ -37,6 +37,7 @@ const (
 	stalled
 	fewNodes
 	newcomer // for a resume only
+	fewShards
 	behind
 	good
 )
@@ -55,6 +56,8 @@ func (g *gateway) standing(l *lane) standing {
 		return stalled
 	case l.has(hop.FewNodes):
 		return fewNodes
+	case l.has(hop.FewShards):
+		return fewShards
 	case fitness == hop.Behind:
 		return behind
 	}

@@ -73,7 +73,7 @@ func TestAChangedListOfGatewaysBreaksNoAnswer(t *testing.T) {
 	phone := answeredPhone{refusedPhone{cause: make(chan *problem.Error, 2)}, make(chan string, 4)}
 	ask := func(g testGateway) link.Stream {
 		r.gateways.Load().await(ctx, time.Minute)
-		r.accept(phone, outer.Chunked, maxBundleRequest).Data(nil, []byte("question"), true)
+		r.accept(phone, outer.Chunked, leastQuestion).Data(nil, []byte("question"), true)
 		return <-g.streams
 	}
 	send := func(s link.Stream, text string, last bool) {

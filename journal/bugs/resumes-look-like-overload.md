@@ -10,4 +10,4 @@
 
 **Test.** `relay.TestOnlyBundleRequestsMeasureTheQueue`.
 
-**Costs, and what is left.** None seen. A client that resumes in plain mode is still timed, which matters only while no bundle is fetched.
+**Costs, and what is left.** None seen. A client that resumed in plain mode was [still timed](plain-resume-looks-like-overload.md).

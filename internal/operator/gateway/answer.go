@@ -99,20 +99,37 @@ func (q *request) reply(b *link.Batch, message []byte) bool {
 	if err != nil {
 		return false
 	}
+	if q.isPart && !q.complete {
+		q.owe(b, out)
+	} else {
+		q.sendReply(b, out)
+	}
+	return true
+}
+
+// owe keeps a part's reply until its upload has ended. A relay that sent half of a copy would
+// otherwise learn from a reply that the seat is down, and from silence that it is up.
+func (q *request) owe(b *link.Batch, reply *link.Buffer) {
+	q.owed = reply
+	for range q.holds.Swap(0) {
+		q.relay.Release(b)
+	}
+}
+
+func (q *request) sendReply(b *link.Batch, out *link.Buffer) {
 	send := func(b *link.Batch) {
 		q.relay.Send(b, out.B, true)
 		out.Free()
 	}
 	if q.timedFrom.IsZero() {
 		send(b)
-		return true
+		return
 	}
 	q.underWay.Add(1)
 	time.AfterFunc(refusalDelay(time.Since(q.timedFrom)), func() {
 		send(nil)
 		q.underWay.Add(-1)
 	})
-	return true
 }
 
 // An answer is a request, as the link.Receiver of what the node sends.
@@ -200,7 +217,10 @@ func (q *request) cut(b *link.Batch) {
 }
 
 // Drained says that the node can take more of the question.
-func (a *answer) Drained(b *link.Batch) { a.relay.Release(b) }
+func (a *answer) Drained(b *link.Batch) {
+	a.holds.Add(-1)
+	a.relay.Release(b)
+}
 
 func (a *answer) Closed(b *link.Batch, cause *problem.Error) {
 	q := (*request)(a)

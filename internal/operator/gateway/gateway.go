@@ -92,7 +92,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 		return err
 	}
 	g.relays.State = func() []byte {
-		reach := g.seats.reach()
+		reach := g.reach()
 		return []byte{byte(g.fitness(reach)), byte(hop.FullnessOf(max(g.seats.full(), g.ledger.Full()))), byte(reach)}
 	}
 	env.Gauge("blindlot_gateway_requests_open", "Requests under way.", func() float64 { return float64(g.underWay.Load()) })
@@ -166,13 +166,21 @@ func (g *gateway) announce(ctx context.Context) {
 	}
 }
 
+func (g *gateway) reach() hop.Reach {
+	reach := g.seats.reach()
+	if keys := g.keys.current(); keys != nil && !g.ledger.Covers(keys.manifest) {
+		reach |= hop.FewShards
+	}
+	return reach
+}
+
 func (g *gateway) fitness(reach hop.Reach) hop.Fitness {
 	switch {
 	case g.health() != nil:
 		return hop.Unfit
 	case g.ledger.Stalled():
 		return hop.Stalled
-	case g.keys.mirror.Age() > behindAfter || reach&hop.FewNodes != 0 || !g.ledger.Covers(g.keys.current().manifest):
+	case g.keys.mirror.Age() > behindAfter || reach&(hop.FewNodes|hop.FewShards) != 0:
 		return hop.Behind
 	}
 	return hop.Fit

@@ -32,6 +32,7 @@ var (
 	errMismatch   = problem.New(problem.Malformed, "the envelope does not belong to this kind of request, or to its seat")
 	errNoToken    = problem.New(problem.Malformed, "nothing may follow a resume that has no token")
 	errUnanswered = problem.New(problem.Overloaded, "the node is behind with the requests that carry no token")
+	errCopies     = problem.New(problem.Unavailable, "the same sealed request has come too often")
 	errBacklog    = problem.New(problem.Busy, "the node is behind with the uploads that it has")
 
 	// errWaiting says that the request will be judged again, once a wait is over.
@@ -62,7 +63,8 @@ func (q *request) judge(b *link.Batch) {
 		q.refuse(b, errNoSuchPath)
 	case !q.complete && len(content) < needs:
 	default:
-		if (head.Path == exchange.MessagePath || head.Path == exchange.PartPath) && q.answerRepeat(b, content[:min(len(content), needs)]) {
+		q.isPart = head.Path == exchange.PartPath
+		if (head.Path == exchange.MessagePath || q.isPart) && q.answerRepeat(b, content[:min(len(content), needs)]) {
 			return
 		}
 		if err := act(b, content); err != nil && !errors.Is(err, errWaiting) {
@@ -193,6 +195,9 @@ func (q *request) part(b *link.Batch, content []byte) error {
 		return err
 	}
 	q.startTiming()
+	if !q.repeats.admitCopy(q.name) {
+		return errCopies
+	}
 	n, err := q.reach(header.Seat)
 	switch {
 	case err != nil:
@@ -204,7 +209,6 @@ func (q *request) part(b *link.Batch, content []byte) error {
 	case n.link.Backlog() > busyNodeBacklog:
 		return errBacklog
 	}
-	q.isPart = true
 	clear(q.pending.B[:nodestate.DigestSize])
 	return q.openNode(b)
 }
@@ -339,6 +343,12 @@ func (q *request) openNode(b *link.Batch) error {
 	return nil
 }
 
+// holdUpload stops the relay until the node has caught up.
+func (q *request) holdUpload() {
+	q.holds.Add(1)
+	q.relay.Hold()
+}
+
 // forward sends the node what has been opened.
 func (q *request) forward(b *link.Batch) {
 	// A part counts only once it is whole, or uploads that never end would fill the window.
@@ -348,11 +358,11 @@ func (q *request) forward(b *link.Batch) {
 	}
 	for _, buf := range q.earlier {
 		if q.node.Send(b, buf.B, false) {
-			q.relay.Hold()
+			q.holdUpload()
 		}
 	}
 	if (len(q.pending.B) > 0 || q.complete) && q.node.Send(b, q.pending.B, q.complete) {
-		q.relay.Hold()
+		q.holdUpload()
 	}
 	q.release()
 	if q.complete {

@@ -15,8 +15,11 @@ import (
 // given its last word on a request, the gateway repeats that word by itself. A phone seals each of its own tries afresh.
 
 const (
-	// A gateway remembers between one and two times maxRepeats requests, those seen last, in about 40 MB at most.
+	// A gateway remembers between one and two times maxRepeats requests, those seen last, in about 50 MB at most.
 	maxRepeats = 1 << 18
+	// maxCopies of a part go to its node. One that is left unfinished gets no word, and its flow control shows whether the
+	// node is reading. An honest transport or relay sends a request again only when a connection fails.
+	maxCopies = 4
 	// maxWord is longer than any code of an honest node.
 	maxWord = 24
 	// nameSize covers the header of Oblivious HTTP and its encapsulated key.
@@ -28,28 +31,54 @@ type name uint64
 
 var nameSeed = maphash.MakeSeed()
 
-// repeats holds nodes' last words. That for a stored part is empty.
+// repeats holds what is known of the requests that have been seen.
 type repeats struct {
 	mu           sync.Mutex
-	newer, older map[name]problem.Code
+	newer, older map[name]seen
+}
+
+type seen struct {
+	word   problem.Code // the node's last, which is empty for a stored part
+	said   bool
+	copies uint8 // of a part, before that
 }
 
 func (r *repeats) note(n name, word problem.Code) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.newer == nil || len(r.newer) >= maxRepeats {
-		r.older, r.newer = r.newer, map[name]problem.Code{}
-	}
-	r.newer[n] = problem.Code(strings.Clone(string(word[:min(len(word), maxWord)])))
+	r.put(n, seen{word: problem.Code(strings.Clone(string(word[:min(len(word), maxWord)]))), said: true})
 }
 
 func (r *repeats) find(n name) (word problem.Code, found bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if word, found = r.newer[n]; !found {
-		word, found = r.older[n]
+	s := r.get(n)
+	return s.word, s.said
+}
+
+// admitCopy counts one more copy of a part, and reports whether it may go to the node.
+func (r *repeats) admitCopy(n name) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s := r.get(n)
+	s.copies = min(s.copies, maxCopies) + 1
+	r.put(n, s)
+	return s.copies <= maxCopies
+}
+
+// get and put need r.mu.
+func (r *repeats) get(n name) seen {
+	if s, found := r.newer[n]; found {
+		return s
 	}
-	return word, found
+	return r.older[n]
+}
+
+func (r *repeats) put(n name, s seen) {
+	if r.newer == nil || len(r.newer) >= maxRepeats {
+		r.older, r.newer = r.newer, map[name]seen{}
+	}
+	r.newer[n] = s
 }
 
 // nameFrom takes the request's next sealed bytes.

@@ -75,6 +75,8 @@ type request struct {
 	onlyFormer bool
 	timedFrom  time.Time // when the request named its seat, if a refusal is to be held
 
+	holds         atomic.Int32 // on the relay's stream, which the node's has yet to release
+	owed          *link.Buffer // a part's reply, until its upload has ended
 	seat          *seat
 	node          link.Stream
 	nodeLink      nodeLink
@@ -103,6 +105,11 @@ func (q *request) Data(b *link.Batch, p []byte, last bool) {
 		return
 	}
 	q.complete = last
+	if last && q.owed != nil {
+		q.timedFrom = time.Now()
+		q.sendReply(b, q.owed)
+		q.owed = nil
+	}
 	if q.phase == awaitMode {
 		if len(p) == 0 || p[0] > byte(ohttp.Chunked) {
 			q.refuse(b, errMode)

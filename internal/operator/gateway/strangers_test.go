@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	realnode "larchmere.example/blindlot/internal/node"
@@ -212,6 +213,65 @@ func TestCopiesOfARequestDoNotShowWhenItsNodeFallsSilent(t *testing.T) {
 			if took := send(); took != usual {
 				t.Errorf("a copy of request %d took %v, and %v once its node was slow", i, usual, took)
 			}
+		}
+	})
+}
+
+func sealedPart() (outer *ohttp.RequestSealer, sealed []byte) {
+	part := must(io.ReadAll(must(seal.NewPart(0, make([]byte, 100<<10))).Reader()))
+	outer = must(ohttp.NewRequestSealer(outerKey.Config(), ohttp.Chunked))
+	return outer, must(outer.Append([]byte{byte(ohttp.Chunked)}, part, true))
+}
+
+// halfPart sends the first half of a part, and returns the call and the rest.
+func (w *world) halfPart(outer *ohttp.RequestSealer, sealed []byte) (c *call, rest []byte) {
+	c = &call{decoder: bhttp.NewResponseDecoder()}
+	c.layers = stream.Chain{outer.Response(), c.decoder}
+	c.gateway = w.router.acceptLink(c)
+	c.gateway.Data(nil, sealed[:len(sealed)/2], false)
+	synctest.Wait()
+	return c, sealed[len(sealed)/2:]
+}
+
+func TestHalfOfAPartShowsNothingOfItsNode(t *testing.T) {
+	for name, fault := range map[string]struct{ before, after func(*world) }{
+		"up":            {},
+		"silent before": {before: func(w *world) { w.silent = true }},
+		"dead after":    {after: (*world).cutLinks},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, "", func(w *world) {
+				outer, sealed := sealedPart()
+				if fault.before != nil {
+					fault.before(w)
+				}
+				for n := range 2 * maxCopies {
+					c, rest := w.halfPart(outer, sealed)
+					if n == 0 && fault.after != nil {
+						fault.after(w)
+					}
+					time.Sleep(time.Minute)
+					ended := time.Now()
+					c.gateway.Data(nil, rest, true)
+					time.Sleep(time.Second)
+					if got := c.arrivals(); len(got) != 1 || got[0].Sub(ended) != refusalTimes[0] {
+						t.Errorf("copy %d ended at %v, and replies came at %v", n, ended, got)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestOnlyAFewCopiesOfAnUnfinishedPartReachTheNode(t *testing.T) {
+	simulate(t, "", func(w *world) {
+		outer, sealed := sealedPart()
+		for range 2 * maxCopies {
+			c, _ := w.halfPart(outer, sealed)
+			c.hangUp()
+		}
+		if len(w.pipes) != maxCopies {
+			t.Errorf("%d copies reached the node, want %d", len(w.pipes), maxCopies)
 		}
 	})
 }

@@ -37,7 +37,7 @@ func FullnessOf(share float64) Fullness {
 // Share returns a number from 0 to 1.
 func (f Fullness) Share() float64 { return float64(min(f, allFull)) / allFull }
 
-// A Reach follows the Fullness, and holds flags for the nodes that a gateway may not reach. It is 0 if the byte is missing.
+// A Reach follows the Fullness, and holds flags for what a gateway may not reach. It is 0 if the byte is missing.
 type Reach byte
 
 const (
@@ -46,4 +46,6 @@ const (
 	// Newcomer is one that has so lately started, or had FewNodes, that a node may have vacated its seat meanwhile and still
 	// hold answers. It has no link to that node.
 	Newcomer
+	// FewShards is one that cannot spend the tokens of some shard or open epoch. It is also Behind.
+	FewShards
 )
