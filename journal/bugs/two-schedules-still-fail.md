@@ -1,11 +1,35 @@
-# Two of the planner's first 10,000 schedules still fail
+# A rollback refused after a revocation, and a rollout waited for a seat that was held out
 
-**Found by** the planner's simulation, at the end of a run of 10,000 schedules. There was no time to mend them.
+**Found by** the planner's simulation, as the last two failures in 10,000 schedules.
 
-**Seed 9467.** A rollback from B is overtaken by a trial, and then by a new rollout of B, which is revoked. The next rollout takes B for its way back, so `release rollback` would refuse in place of going to A.
-`releaseBefore` returns the fleet's release even if that is revoked. Why B was still the fleet's was not examined.
+## Seed 9467
 
-**Seed 9509.** On three seats, one is excepted, one has moved, and one is held out with a full disk. The rollout waits for that download, and says so. It also blames the floor, which holds nothing up.
-`census` counts a seat that is held out as slow, and `withFloor` speaks though no seat is sick.
+**How it showed.** The fleet ran A and then B. B was revoked, and a rollout of C began. `release rollback` answered that B was revoked, though A was sound.
+The schedule got there by a rollback that failed, but plain use does too: roll out B, roll out C, revoke B.
 
-**Test.** `plan.TestKnownIssueTwoSchedulesFail` is expected to fail.
+**Cause.** The controller remembered one step of the fleet's past, and fixed the way back when the rollout was ordered.
+
+**Fix.** Each release notes the earlier one whose place it took as the fleet's. The way back is worked out when it is asked for, and passes over releases that are withdrawn.
+It stops at the rollout's own target, and at a release that was given up.
+
+Only steps to a later release are noted. A fleet that goes from B to A, by either command, may be fleeing B, so revoking A must not lead there. That also keeps the chain free of loops, whatever an older leader has dropped from it.
+
+**Rejected,** on paper:
+
+| Option | Why not |
+|---|---|
+| The newest release in force | It may never have run, or have halted in its trial |
+| Go on when a rollback's own release is revoked | Repeating an order would then do something new. The command refuses, and says to name a release |
+
+**What is left.** A state that an earlier release stored has no such notes, so the chain starts at the upgrade.
+
+## Seed 9509
+
+**How it showed.** On three seats, one was excepted, one had moved, and one was held out with a full disk. The rollout waited for that download for good, and also blamed the floor.
+
+**Cause.** A rollout waits while slow downloads are as many as the seats that have moved, and that count took in seats which are held out. The floor was named whenever no seat was spare, though none was sick.
+
+**Fix.** Only seats in service count. A trial whose only seats are held out still waits, since halting would blame the release for a download. The floor is named only if some seat in service is unwell.
+
+**Tests.** `plan.TestARollbackPassesOverWithdrawnReleases` and `TestOnlyATrialWaitsForTheDownloadOfASeatThatIsHeldOut`. `TestSimulation` always plays both seeds.
+It used to demand that a rollback name the release before even once that was revoked. It now demands none, or an earlier one that was the fleet's, is in force and was not given up.

@@ -65,19 +65,21 @@ func TestOpensStateWithTheFieldsOfTheThirdRelease(t *testing.T) {
 }
 
 func TestOpensStateWithDebtsAndAReleaseThatWasGivenUp(t *testing.T) {
-	data, err := os.ReadFile("testdata/state-v1-owed.json")
-	if err != nil {
-		t.Fatal(err)
-	}
-	fleet, err := parseFleet(data)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if !fleet.Releases[1].GivenUp || fleet.Seats[2].Owed != 1 {
-		t.Errorf("got %+v", fleet)
-	}
-	if again, _ := json.Marshal(stored{storedVersion, fleet}); string(again)+"\n" != string(data) {
-		t.Errorf("it is stored again as %s", again)
+	for name, later := range map[string]bool{"state-v1-owed.json": false, "state-v1-before.json": true} {
+		data, err := os.ReadFile("testdata/" + name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		fleet, err := parseFleet(data)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if !fleet.Releases[1].GivenUp || fleet.Seats[2].Owed != 1 || (fleet.Releases[1].Before == 1) != later || fleet.Seats[3].Expected != later {
+			t.Errorf("%s gave %+v", name, fleet)
+		}
+		if again, _ := json.Marshal(stored{storedVersion, fleet}); string(again)+"\n" != string(data) {
+			t.Errorf("%s is stored again as %s", name, again)
+		}
 	}
 }
 

@@ -35,6 +35,8 @@ type Release struct {
 	Name        string             `json:"name,omitempty"`
 	// GivenUp says that the fleet was ordered back from it, and has not been ordered to it since.
 	GivenUp bool `json:"given_up,omitempty"`
+	// Before is the newest of the earlier releases whose place it has taken as the fleet's, or zero.
+	Before ReleaseID `json:"before,omitempty"`
 }
 
 // A Seat is what has been decided about one machine. The keys are short because
@@ -67,6 +69,8 @@ type Seat struct {
 	Able int64 `json:"a,omitempty"`
 	// Owed is the release of a finished rollout that has yet to move the seat. It outlasts that rollout.
 	Owed ReleaseID `json:"o,omitempty"`
+	// Expected says that the seat has drained to get that release, and should soon serve it.
+	Expected bool `json:"e,omitempty"`
 }
 
 // A Fleet is the replicated state that manifests are made from. Replicas of the first release
@@ -150,6 +154,11 @@ func (f *Fleet) Validate() error {
 	known := func(id ReleaseID) bool { return id >= 0 && int(id) <= len(f.Releases) }
 	if r := f.Rollout; !known(f.Current) || r != nil && (r.Target == 0 || !known(r.Target) || !known(r.From)) {
 		return errors.New("the controller's state names a release that it lacks")
+	}
+	for i, r := range f.Releases {
+		if r.Before < 0 || int(r.Before) > i {
+			return fmt.Errorf("the controller's state has release %d follow one that is not earlier", i+1)
+		}
 	}
 	for i, s := range f.Seats {
 		if !known(s.Release) || !known(s.Was) || !known(s.Owed) || s.Move > failed || (s.Move != staying || s.Proving || s.Owed != 0) && f.Rollout == nil {
@@ -304,7 +313,7 @@ func (f *Fleet) Describe(m *manifest.Manifest) {
 		case s.State != manifest.Out:
 			m.Seats[i] = manifest.SeatEntry{State: s.State, Release: place[s.Release]}
 		case s.Hold != "":
-		case s.Move == restarting && !s.Excused, s.Owed != 0 && s.Owed == s.Release && s.Move != restarting:
+		case s.Move == restarting && !s.Excused, s.Expected:
 			returning = append(returning, attest.Seat(i))
 		}
 	}

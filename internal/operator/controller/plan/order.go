@@ -47,15 +47,6 @@ func (r *Rollout) turnOf(s Seat) time.Time {
 	return time.UnixMilli(r.Began).Add(time.Duration(s.Place) * r.Period)
 }
 
-// wayBack returns the release that a rollback goes to, or zero if none is known.
-func (r *Rollout) wayBack() ReleaseID {
-	// A rollout with no terms may be a rollback, and From the release that failed.
-	if r == nil || r.Terms == nil || r.From == r.Target && !r.Terms.Back {
-		return 0
-	}
-	return r.From
-}
-
 // StartRollout plans a rollout in place of any other. Repeating the order for one that is under
 // way changes nothing. After an error, discard f.
 func (f *Fleet) StartRollout(order api.Rollout, now time.Time, picture *health.Picture, limits Limits) error {
@@ -73,7 +64,7 @@ func (f *Fleet) StartRollout(order api.Rollout, now time.Time, picture *health.P
 	case order.Back:
 		next.From = target
 	case again:
-		next.From, next.Terms.Back = latest.wayBack(), latest.terms().Back
+		next.From, next.Terms.Back = latest.origin(), latest.terms().Back
 	default:
 		next.From = f.releaseBefore(target)
 	}
@@ -119,10 +110,10 @@ func (f *Fleet) checkOrder(order api.Rollout, target ReleaseID) error {
 	switch {
 	case target == 0:
 		return notLogged(order.Release)
-	case order.Back && target != f.Rollout.wayBack():
-		return problem.New(problem.Conflict, "another rollout was ordered meanwhile, and %s is not the release before it", order.Release)
+	case order.Back && target != f.wayBack():
+		return problem.New(problem.Conflict, "another order was given meanwhile, and %s is no longer the release to go back to", order.Release)
 	case f.Releases[target-1].Revoked:
-		return problem.New(problem.Conflict, "release %s is revoked", order.Release)
+		return problem.New(problem.Conflict, `release %s is revoked: name another with "blindlot release rollout"`, order.Release)
 	case !f.Usable(target):
 		return problem.New(problem.Forbidden, `approval %d does not list release %s: the app team adds it with "blindlot approval draft"`, f.Approval.Serial, order.Release)
 	case order.Waves < 0:
@@ -131,44 +122,6 @@ func (f *Fleet) checkOrder(order api.Rollout, target ReleaseID) error {
 		return problem.New(problem.Malformed, "a rollout cannot take %v", time.Duration(order.Over))
 	}
 	return nil
-}
-
-// releaseBefore returns the release that a new rollout to target takes the fleet from, or zero.
-func (f *Fleet) releaseBefore(target ReleaseID) ReleaseID {
-	switch r := f.Rollout; {
-	case r.active() && r.terms().Back:
-		return r.Target // the fleet's release is the one that is being rolled back
-	case r.active() && r.Terms == nil:
-		return 0 // it may be so
-	case f.Current != target && f.Releases[f.Current-1].GivenUp:
-		return 0 // its rollback halted, so neither release is known to be good
-	case f.Current != target:
-		return f.Current
-	case r != nil:
-		return 0
-	}
-	// A restore has forgotten a rollout that had moved most seats. The others tell where it began.
-	left := make([]int, target) // by ReleaseID, of the earlier releases
-	for _, s := range f.Seats {
-		if s.Release != 0 && s.Release < target {
-			left[s.Release]++
-		}
-	}
-	return ReleaseID(slices.Index(left, slices.Max(left)))
-}
-
-// turnFrom settles what a rollout that has just enlisted its seats makes of the release of the one before it.
-func (f *Fleet) turnFrom(latest *Rollout) {
-	switch r := f.Rollout; {
-	case latest == nil || latest.Target == r.Target:
-	case r.Terms.Back && f.leads(r.Target):
-		f.Releases[latest.Target-1].GivenUp = true
-	case !r.Terms.Back && latest.active() && latest.Terms != nil && f.Usable(latest.Target) && f.leads(latest.Target):
-		// A trial has overtaken a rollout that had moved most seats, and leaves them there.
-		if f.Current = latest.Target; r.From != 0 {
-			r.From = latest.Target
-		}
-	}
 }
 
 // keepLeftBehind takes the way back from seats that were absent when the others settled on their release,

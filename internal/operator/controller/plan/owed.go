@@ -21,9 +21,24 @@ func (p *step) keepDebts() {
 			s.Owed = 0
 		case !p.Usable(s.Owed) && p.Usable(p.Current):
 			s.Owed = p.Current // where the release's other seats have gone
-		case !p.Usable(s.Owed), s.Release == s.Owed && s.State != manifest.Out && !s.behind() && p.well(i):
+		case !p.Usable(s.Owed), s.triesOwed() && s.State != manifest.Out && p.well(i) && p.health(i).For >= p.Prove:
 			s.Owed = 0
 		}
+		p.expect(i)
+	}
+}
+
+// triesOwed reports whether a seat has been given the release that it is owed, and no rollout watches how it fares.
+func (s Seat) triesOwed() bool { return s.Owed != 0 && s.Owed == s.Release && !s.behind() }
+
+// expect keeps a seat Expected until it is back, has fallen silent, or has had the time of a restart.
+func (p *step) expect(i int) {
+	switch s, h := &p.Seats[i], p.health(i); {
+	case !s.Expected:
+	case !s.triesOwed() || s.State != manifest.Out || h.Silent:
+		s.Expected = false
+	case p.since(*s) > p.Limits.Restart && !p.picture.Partial && (!h.Heard || !h.Finishing && h.Steady > p.Limits.Restart):
+		s.Expected = false
 	}
 }
 
@@ -36,14 +51,18 @@ func (f *Fleet) catchesUp(s Seat) bool {
 func (p *step) catchUp() {
 	for i := range p.Seats {
 		switch s, h := &p.Seats[i], p.health(i); {
-		case s.Owed != 0 && s.Owed == s.Release && !s.behind() && h.Heard && !h.Ready && h.Running == p.Measurement(s.Owed) &&
+		case s.triesOwed() && h.Heard && !h.Ready && h.Running == p.Measurement(s.Owed) &&
 			(h.Crashes >= hopelessCrashes || h.Steady > p.Limits.Restart):
-			s.Owed = 0
+			s.Owed, s.Expected = 0, false
+			if s.Move == moved {
+				s.Move = failed
+			}
 			p.sendBack(s, s.Move)
 		case !p.catchesUp(*s):
 		case s.State == manifest.Out, p.drained(*s) && !p.fetching(i):
+			s.Expected = s.State != manifest.Out
 			p.set(s, manifest.Out)
-			s.Release, s.Was, s.Slow = s.Owed, s.Release, false
+			s.Release, s.Was, s.Slow, s.Since = s.Owed, s.Release, false, p.Clock
 		case s.State == manifest.Live && p.well(i) && !p.unable(i) && p.Count(manifest.Draining) == 0 &&
 			p.serving() > max(p.Floor, seatsFor(p.picture.Demand, callBackLoad)):
 			p.set(s, manifest.Draining)

@@ -8,6 +8,7 @@ import (
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/manifest"
 )
 
 func TestASeatThatWasLeftBehindMovesWhateverRolloutsFollow(t *testing.T) {
@@ -193,4 +194,73 @@ func TestASeatWhoseNodeEndsOnAnyReleaseDoesNotGoBack(t *testing.T) {
 	w.await(api.Done)
 	w.run(2 * time.Minute)
 	w.wantAllOn(releaseB)
+}
+
+// leftBehind returns a fleet on B whose seat 7 is silent and is owed that release, and which has tried C on seat 0 since.
+func leftBehind(t *testing.T) *world {
+	w := newSlowWorld(t, 10)
+	w.machines[7].mute = true
+	w.run(20 * time.Second)
+	w.moveTo(releaseB)
+	w.moveTo(releaseC, 1, 2, 3, 4, 5, 6, 7, 8, 9)
+	return w
+}
+
+func TestASeatThatCatchesUpGoesBackUnlessItProvesTheRelease(t *testing.T) {
+	t.Parallel()
+	for name, spoil := range map[string]func(*world){
+		"it soon exits": func(w *world) { w.machines[7].frailty = releaseB },
+		"it freezes": func(w *world) {
+			w.until("it serves the release", func() bool { return w.machines[7].running == releaseB && w.live() == 10 })
+			w.machines[7].upAt = w.now.Add(time.Hour)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := leftBehind(t)
+			w.machines[7].mute = false
+			spoil(w)
+			w.run(10 * time.Minute)
+			if w.wantLive(10); w.machines[7].running != releaseA {
+				t.Errorf("it runs %.1s", w.machines[7].running[:])
+			}
+		})
+	}
+}
+
+// Chats wait for a marked seat, so only one that is expected back may have the mark.
+func TestASeatThatCatchesUpIsMarkedOnlyWhileItIsExpectedBack(t *testing.T) {
+	t.Parallel()
+	marked := func(w *world) bool {
+		var m manifest.Manifest
+		w.fleet.Describe(&m)
+		return m.Restarting(7)
+	}
+	out := func(w *world) bool { return w.fleet.Seats[7].State == manifest.Out }
+	t.Run("it restarts", func(t *testing.T) {
+		w := leftBehind(t)
+		w.machines[7].mute, w.machines[7].answers = false, 5*time.Minute
+		w.until("it is back", func() bool {
+			if marked(w) != out(w) {
+				t.Fatalf("it is %+v", w.fleet.Seats[7])
+			}
+			return w.liveOn(releaseB) == 9
+		})
+	})
+	for name, fault := range map[string]func(*world){
+		"it dies before its turn": func(w *world) { w.machines[7].dead = true },
+		"it dies as it restarts": func(w *world) {
+			w.until("it is out", func() bool { return out(w) })
+			w.machines[7].dead = true
+		},
+		"its platform ignores the order": func(w *world) { w.machines[7].stuck = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := leftBehind(t)
+			w.machines[7].mute = false
+			fault(w)
+			if w.run(4 * time.Minute); marked(w) {
+				t.Errorf("it is marked, and is %+v", w.fleet.Seats[7])
+			}
+		})
+	}
 }

@@ -17,7 +17,7 @@ func (f *Fleet) Progress() *api.Progress {
 		return nil
 	}
 	p := &api.Progress{
-		Release: f.Measurement(r.Target), From: f.Measurement(r.wayBack()), Back: r.terms().Back, Except: r.terms().Except,
+		Release: f.Measurement(r.Target), From: f.Measurement(f.wayBack()), Back: r.terms().Back, Except: r.terms().Except,
 		Phase: r.Phase, Reason: r.Reason, Started: r.Start,
 	}
 	for i, s := range f.Seats {
@@ -114,7 +114,7 @@ func unheardFleet() string { return "the controller has not heard from the whole
 // withFloor adds to a reason that sick or absent seats leave none to spare, if they do.
 func (p *step) withFloor(reason string) string {
 	left := p.available(p.picture)
-	if left > p.Floor {
+	if left > p.Floor || left == p.InService() {
 		return reason
 	}
 	if reason != "" {

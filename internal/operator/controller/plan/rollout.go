@@ -35,8 +35,8 @@ type census struct {
 	good, bad, doubtful int
 	// left seats have yet to take their turn, and those inFlight are taking it.
 	left, inFlight int
-	// slow seats have been passed over, because their platforms are still downloading.
-	slow int
+	// slow seats have been passed over, because their platforms are still downloading. Of those, wanted are in service.
+	slow, wanted int
 }
 
 func (c census) busy() bool { return c.left+c.inFlight+c.doubtful > 0 }
@@ -51,6 +51,9 @@ func (p *step) census() (c census) {
 			}
 		case s.behind() && s.Slow && h.Heard && p.fetching(i):
 			c.slow++
+			if p.inService(i) {
+				c.wanted++
+			}
 		case s.Move == waiting && s.State != manifest.Draining && !p.unable(i):
 			c.left++
 		case s.Move == waiting && s.State == manifest.Draining, s.Proving && p.inService(i), s.Move == restarting && p.awaited(i):
@@ -94,7 +97,7 @@ func (p *step) judgeRollout() {
 	case r.Phase == api.Done && (!c.busy() || p.picture.Partial || p.picture.Starting):
 	case c.damning(p.serving() <= p.Floor):
 		p.halt(fmt.Sprintf("the release failed on %d of the %d seats that tried it%s", c.bad, c.bad+c.good, cause))
-	case c.busy() || c.slow > 0 && c.slow >= c.good || p.picture.Partial:
+	case c.busy() || c.slow > 0 && c.wanted >= c.good || p.picture.Partial:
 		r.Phase, r.Reason = api.Running, ""
 	case c.good == 0:
 		p.halt("no seat came up on the release")
@@ -135,7 +138,7 @@ func (p *step) finish() {
 // adoptIfAhead makes the rollout's release the fleet's, if it leads.
 func (f *Fleet) adoptIfAhead() {
 	if f.leads(f.Rollout.Target) {
-		f.Current = f.Rollout.Target
+		f.adopt(f.Rollout)
 	}
 }
 
@@ -168,7 +171,7 @@ func (p *step) adoptIfOrphaned() {
 		}
 	}
 	if 2*serving > p.InService() {
-		p.Current = p.Rollout.Target
+		p.adopt(p.Rollout)
 	}
 }
 

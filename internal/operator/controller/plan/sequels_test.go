@@ -181,6 +181,13 @@ func (s *sim) expectWayBack(last api.Rollout, overtaken bool) {
 	}
 }
 
+// checkWayPast is given where a rollback would go in place of a revoked release.
+func (s *sim) checkWayPast(revoked, to ReleaseID) {
+	if m := s.fleet.Measurement(to); to != 0 && (to > revoked || !s.adopted[to] || !s.fleet.Usable(to) || m == s.givenUp || m == s.order.Release) {
+		s.Fatalf("a rollback would go to %.1q, in place of a revoked release", m[:])
+	}
+}
+
 // checkAbsent holds the planner to the fifth statement. It is given the fleet of before a step or an order.
 func (s *sim) checkAbsent(before *Fleet) {
 	if before.Rollout == nil || before.Rollout.Phase != api.Done || !s.fleet.Usable(before.Rollout.Target) || s.fleet.Rollout.Phase == api.Halted {

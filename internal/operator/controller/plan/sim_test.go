@@ -30,11 +30,11 @@ var releaseD = attest.Measurement{'D'}
 //  2. A rollout ends, or says what it truly waits for. A sound release brings any fleet back.
 //  3. A rollout that is done names each seat that it has not moved, and those that it left behind follow.
 //  4. Only a seat that ran a release, or vanished when it was given it, counts against it.
-//  5. A seat that missed a finished rollout keeps its release, and a rollback never leads to what it left.
+//  5. A seat that missed a finished rollout keeps its release, and a rollback never leads to what it left, or to what is revoked.
 //  6. A seat that a finished rollout has yet to move gets its release, unless a later order says otherwise.
 func TestSimulation(t *testing.T) {
 	t.Parallel()
-	seeds := []uint64{638, 3171, 3895, 5748} // each has shown a bug that no earlier one does
+	seeds := []uint64{638, 3171, 3895, 5748, 9467, 9509} // each has shown a bug that no earlier one does
 	for seed := range uint64(*schedules) {
 		seeds = append(seeds, *firstSeed+seed)
 	}
@@ -42,26 +42,6 @@ func TestSimulation(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			newSim(t, seed).play()
-		})
-	}
-}
-
-// An expectedFailure skips its test at the first failure.
-type expectedFailure struct{ *testing.T }
-
-func (e expectedFailure) Fatalf(format string, args ...any) {
-	e.Skipf("expected to fail: "+format, args...)
-}
-
-// journal/bugs/two-schedules-still-fail.md says what these show.
-func TestKnownIssueTwoSchedulesFail(t *testing.T) {
-	t.Parallel()
-	for _, seed := range []uint64{9467, 9509} {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			s := newSim(t, seed)
-			s.test = expectedFailure{t}
-			s.play()
-			t.Error("it passes, so move it to TestSimulation")
 		})
 	}
 }
@@ -95,13 +75,14 @@ type sim struct {
 	forgotten bool               // a leader of an earlier release has stored the latest rollout
 	givenUp   attest.Measurement // the release that the whole fleet was ordered back from
 	owed      map[int]debt       // by seat
+	adopted   map[ReleaseID]bool // the releases that have been the fleet's
 	log       []*manifest.Manifest
 	phase     api.Phase
 	writes    int // steps in a row that changed the stored state
 }
 
 func newSim(t *testing.T, seed uint64) *sim {
-	s := &sim{test: t, rand: rand.New(rand.NewPCG(seed, 0)), owed: map[int]debt{}}
+	s := &sim{test: t, rand: rand.New(rand.NewPCG(seed, 0)), owed: map[int]debt{}, adopted: map[ReleaseID]bool{}}
 	s.world = newSlowWorld(t, 3+s.rand.IntN(18))
 	s.t, s.began = s, s.now
 	s.fleet.Publish(Release{Measurement: releaseD})
@@ -202,10 +183,10 @@ func (s *sim) changeLeader(earlier bool) {
 		for i := range s.fleet.Seats {
 			seat := &s.fleet.Seats[i]
 			seat.Able, seat.Slow, seat.Broken = 0, false, false
-			seat.Owed = 0
+			seat.Owed, seat.Expected = 0, false
 		}
 		for i := range s.fleet.Releases {
-			s.fleet.Releases[i].GivenUp = false
+			s.fleet.Releases[i].GivenUp, s.fleet.Releases[i].Before = false, 0
 		}
 		s.givenUp = attest.Measurement{}
 		clear(s.owed)
@@ -321,7 +302,9 @@ func (s *sim) rollBack() {
 	if p == nil {
 		return
 	}
-	if s.back != (attest.Measurement{}) && p.From != s.back || p.From == p.Release && !p.Back {
+	if back := s.fleet.Find(s.back); back != 0 && !s.fleet.Usable(back) && !p.Back {
+		s.checkWayPast(back, s.fleet.Find(p.From))
+	} else if back != 0 && p.From != s.back || p.From == p.Release && !p.Back {
 		s.Fatalf("a rollback would go to %.1q, not %.1q", p.From[:], s.back[:])
 	}
 	if s.order.Back && p.From != s.order.Release && p.From != (attest.Measurement{}) {
@@ -364,6 +347,7 @@ func (s *sim) orderSeats() {
 func (s *sim) pass(d time.Duration) {
 	for range d / s.tick {
 		before := s.fleet.Clone()
+		s.adopted[before.Current] = true
 		s.step()
 		s.checkWrites(before)
 		s.checkAbsent(before)

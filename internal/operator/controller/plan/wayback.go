@@ -1,0 +1,78 @@
+package plan
+
+import "slices"
+
+// wayBack returns the release that a rollback goes to, or zero if none is known. That is the one which the latest
+// rollout came from or, if that is withdrawn, the last that the fleet ran before it and may still run.
+func (f *Fleet) wayBack() ReleaseID {
+	r := f.Rollout
+	from := r.origin()
+	if from == 0 || from == r.Target || f.Usable(from) {
+		return from
+	}
+	for id := f.Releases[from-1].Before; id != 0 && id != r.Target && !f.Releases[id-1].GivenUp; id = f.Releases[id-1].Before {
+		if f.Usable(id) {
+			return id
+		}
+	}
+	if f.Releases[from-1].Revoked {
+		return 0
+	}
+	return from // the app team can approve it again
+}
+
+// origin returns the release that a rollout is known to have come from, or zero. A rollback's is its own target.
+func (r *Rollout) origin() ReleaseID {
+	// A rollout with no terms may be a rollback, and From the release that failed.
+	if r == nil || r.Terms == nil || r.From == r.Target && !r.Terms.Back {
+		return 0
+	}
+	return r.From
+}
+
+// adopt makes a rollout's release the fleet's.
+func (f *Fleet) adopt(r *Rollout) {
+	// A fleet that goes back, by any command, may be fleeing the release that it has.
+	if next := &f.Releases[r.Target-1]; r.Terms != nil && !r.Terms.Back && f.Current < r.Target {
+		next.Before = max(next.Before, f.Current)
+	}
+	f.Current = r.Target
+}
+
+// releaseBefore returns the release that a new rollout to target takes the fleet from, or zero.
+func (f *Fleet) releaseBefore(target ReleaseID) ReleaseID {
+	switch r := f.Rollout; {
+	case r.active() && r.terms().Back:
+		return r.Target // the fleet's release is the one that is being rolled back
+	case r.active() && r.Terms == nil:
+		return 0 // it may be so
+	case f.Current != target && f.Releases[f.Current-1].GivenUp:
+		return 0 // its rollback halted, so neither release is known to be good
+	case f.Current != target:
+		return f.Current
+	case r != nil:
+		return 0
+	}
+	// A restore has forgotten a rollout that had moved most seats. The others tell where it began.
+	left := make([]int, target) // by ReleaseID, of the earlier releases
+	for _, s := range f.Seats {
+		if s.Release != 0 && s.Release < target {
+			left[s.Release]++
+		}
+	}
+	return ReleaseID(slices.Index(left, slices.Max(left)))
+}
+
+// turnFrom settles what a rollout that has just enlisted its seats makes of the release of the one before it.
+func (f *Fleet) turnFrom(latest *Rollout) {
+	switch r := f.Rollout; {
+	case latest == nil || latest.Target == r.Target:
+	case r.Terms.Back && f.leads(r.Target):
+		f.Releases[latest.Target-1].GivenUp = true
+	case !r.Terms.Back && latest.active() && latest.Terms != nil && f.Usable(latest.Target) && f.leads(latest.Target):
+		// A trial has overtaken a rollout that had moved most seats, and leaves them there.
+		if f.adopt(latest); r.From != 0 {
+			r.From = latest.Target
+		}
+	}
+}
