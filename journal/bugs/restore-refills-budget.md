@@ -14,8 +14,12 @@ At first this missed [a restore of only the changed files](restore-of-changed-fi
 The stamp is now a record of its own, which the state repeats, and the check is the same for every storage. `Dir` seals that record to its lock file, and a restored one reads as missing.
 Any other storage notices a restore of the state alone, and one of everything else if it keeps `stamp` out of backups.
 
+**States of older versions.** An independent test of the phone, by a model, read that the new record had dropped two checks. A folder of version 3 was no longer held to its own stamp, and any older state passed once a restore had removed `stamp`.
+A test showed both. Such a state now keeps its redraws only if its old stamp fits the lock file or, having none, if that file is empty (`device.TestAnOlderVersionsFolderKeepsItsBudgetUnlessItIsRestored`).
+A whole folder of version 1 or 2 is the same bytes when it is restored as when it is upgraded, and emptying every upgraded device's budget would fail more questions than it guards.
+
 **What is left.** If every byte that the client can read goes back together, it runs as it did then, and only a server could tell it otherwise. Servers are what the budget guards against.
-That holds for a reinstall, a snapshot of the whole disk, every record of the app's own storage, and a whole folder that an older version backed up.
+That holds for a reinstall, a snapshot of the whole disk, every record of the app's own storage, and a whole folder of version 1 or 2.
 
 **Tests.** `device.TestARestoredBackupKeepsAllButItsBudget` and `device.TestARestoreOfTheStateAloneRefillsNoRedraws`, each for two kinds of storage. `TestKnownIssueARestoreOfEveryRecordRefillsTheBudget` is expected to fail.
 

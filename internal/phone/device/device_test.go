@@ -58,6 +58,7 @@ func sampleOfVersion2() *State {
 
 func sampleOfVersion3() *State {
 	s := sampleOfVersion2()
+	s.Stamp = 12
 	s.Draws.Greetings = []draw.Mark{{16}}
 	s.Draws.Waits = []time.Time{at.Add(5 * time.Second)}
 	tie := &s.Draws.Ties[0]
@@ -74,7 +75,6 @@ func sampleOfVersion3() *State {
 
 func sample() *State {
 	s := sampleOfVersion3()
-	s.Stamp = 12
 	s.Wallet.Tokens[0].Doubted = true
 	s.Draws.Excess = draw.Excess{Sum: 17, Draws: at.Add(7 * time.Second), Follows: at.Add(8 * time.Second)}
 	s.Draws.Held.Toll = -18

@@ -68,6 +68,13 @@ func (d *Dir) seal() ([]byte, error) {
 	return binary.BigEndian.AppendUint64(seal, uint64(stat.Size)), err
 }
 
+// oldStamp returns the seal as a state of version 3 holds it, and whether any version that stamps states has added to the lock file.
+func (d *Dir) oldStamp() (stamp uint64, grown bool, err error) {
+	seal, err := d.seal()
+	changed, size := binary.BigEndian.Uint64(seal), binary.BigEndian.Uint64(seal[8:])
+	return changed + size, size > 0, err
+}
+
 // saveSealed saves a record that no restore brings back. It first adds a byte to the lock file,
 // so that an older record does not pass even if a restore leaves that file alone.
 func (d *Dir) saveSealed(path string, data []byte) error {

@@ -2,11 +2,15 @@ package device
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"larchmere.example/blindlot/internal/phone/draw"
 )
@@ -145,6 +149,53 @@ func TestAnOlderVersionsStateKeepsItsBudget(t *testing.T) {
 	for range 2 {
 		if st, readErr := Read(t.Context(), s); err != nil || readErr != nil || st.Draws.Budget != sampleOfVersion1().Draws.Budget {
 			t.Fatalf("got %+v, %v, %v", st, err, readErr)
+		}
+	}
+}
+
+// version3 returns the record of a new device as version 3 stamped it in a folder.
+func version3(t *testing.T, folder string) []byte {
+	var lock unix.Stat_t
+	if err := unix.Stat(filepath.Join(folder, "lock"), &lock); err != nil {
+		t.Fatal(err)
+	}
+	const sinceVersion2 = 2*4 + 8 + 4 + 2*8 + crc32.Size // two empty lists, the stamp and the excess
+	data := NewState().Marshal()
+	data[0] = 3
+	data = binary.BigEndian.AppendUint64(data[:len(data)-sinceVersion2], uint64(lock.Ctim.Nano()+lock.Size))
+	return sealed(append(data, make([]byte, 1+2*4)...))
+}
+
+func TestAnOlderVersionsFolderKeepsItsBudgetUnlessItIsRestored(t *testing.T) {
+	version1, err := os.ReadFile("testdata/state-v1")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, c := range map[string]struct {
+		version3, spentSince bool
+		want                 int
+	}{
+		"version 1":           {false, false, sampleOfVersion1().Draws.Budget},
+		"version 3":           {true, false, draw.MaxBudget},
+		"version 1, restored": {false, true, 0},
+		"version 3, restored": {true, true, 0},
+	} {
+		folder, state := t.TempDir(), version1
+		s, err := OpenDir(folder)
+		if c.version3 {
+			state = version3(t, folder)
+		}
+		if err := errors.Join(err, s.Save(StateRecord, state)); err != nil {
+			t.Fatal(err)
+		}
+		if c.spentSince {
+			err = Update(t.Context(), s, func(st *State) error { st.Draws.Budget = 0; return nil })
+			err = errors.Join(err, os.Remove(filepath.Join(folder, stampRecord)), s.Save(StateRecord, state))
+		}
+		for range 2 {
+			if st, readErr := Read(t.Context(), s); err != nil || readErr != nil || st.Draws.Budget != c.want {
+				t.Errorf("%s: got %+v, %v, %v", name, st, err, readErr)
+			}
 		}
 	}
 }

@@ -22,11 +22,26 @@ func noteRestore(s Storage, st *State) (stamped bool, err error) {
 		return false, err
 	}
 	stamped = bytes.Equal(record, stampOf(st))
-	// A state of an older version has no stamp, and nor has its storage until this version has used it.
-	if upgraded := st.Stamp == 0 && len(record) == 0; !stamped && !upgraded && st.Stamp != stampDue {
+	latest := stamped || st.Stamp == stampDue
+	if !latest && len(record) == 0 {
+		if latest, err = leftByOlderVersion(s, st); err != nil {
+			return false, err
+		}
+	}
+	if !latest {
 		st.Draws.Restored()
 	}
 	return stamped, nil
+}
+
+// leftByOlderVersion reports whether st may be the last that an older version saved in a storage that has no stamp record.
+func leftByOlderVersion(s Storage, st *State) (bool, error) {
+	dir, ok := s.(*Dir)
+	if !ok {
+		return st.Stamp == 0, nil
+	}
+	stamp, grown, err := dir.oldStamp()
+	return st.Stamp == stamp || st.Stamp == 0 && !grown, err
 }
 
 // stamp gives st and its storage a stamp that no earlier state has.

@@ -31,7 +31,7 @@ type State struct {
 	Wallet Wallet
 	// Overloaded is when the device last met overload, by its own clock, or zero.
 	Overloaded time.Time
-	// Stamp is random, and changes with each redraw that is spent. An older version's is zero.
+	// Stamp is random, and changes with each redraw that is spent. An older version's is zero, or its Dir's oldStamp.
 	Stamp uint64
 }
 

@@ -27,9 +27,9 @@ func addChats(b *cryptobyte.Builder, s *State) {
 	}
 }
 
-// readVersion3 skips a stamp that was of another kind, and a count of the failures that servers blamed on their load.
+// readVersion3 skips a count of the failures that servers blamed on their load.
 func readVersion3(in *cryptobyte.String, s *State) bool {
-	return readVersion2(in, s) && in.Skip(8+1) && readChats(in, s)
+	return readVersion2(in, s) && in.ReadUint64(&s.Stamp) && in.Skip(1) && readChats(in, s)
 }
 
 func readChats(in *cryptobyte.String, s *State) bool {
