@@ -91,20 +91,19 @@ func TestKnownIssueASeatThatFailsAButtonReadsThreeChats(t *testing.T) {
 	})
 }
 
-func TestKnownIssueAButtonThatIsAlwaysStoppedIsRefusedForADay(t *testing.T) {
+func TestKnownIssueAButtonThatKeepsFailingIsRefusedForADay(t *testing.T) {
 	simulateChats(t, 20, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
 		f.Engine = func(ctx context.Context, q *fabrictest.Question, write fabrictest.Writer) error {
-			err := sayOK(ctx, q, write)
-			<-ctx.Done()
-			return err
+			return errors.Join(sayOK(ctx, q, write), problem.Unavailable)
 		}
 		for n := range 15 {
-			p.pressAndStop(n)
+			p.send(says("system", fmt.Sprint("results ", n)), says("user", "Explain them"))
+			p.settle()
 		}
 		f.Engine = sayOK
 		time.Sleep(time.Hour)
 		err := p.send(says("system", "new results"), says("user", "Explain them"))
-		expectFailure(t, blindlot.CodeOf(err) == blindlot.SteeringSuspected, "an hour after 15 stops, the button gets %v", err)
+		expectFailure(t, blindlot.CodeOf(err) == blindlot.SteeringSuspected, "an hour after 15 failures, the button gets %v", err)
 	})
 }
 

@@ -122,3 +122,30 @@ func TestASeatThatIsStoppedReadsFewOfAButtonsChats(t *testing.T) {
 		}
 	})
 }
+
+func TestAButtonThatIsAlwaysStoppedWorksAgainAfterTenMinutes(t *testing.T) {
+	for name, speaks := range map[string]bool{"in mid-answer": true, "before its first word": false} {
+		t.Run(name, func(t *testing.T) {
+			simulateChats(t, 20, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+				f.Engine = func(ctx context.Context, q *fabrictest.Question, write fabrictest.Writer) (err error) {
+					if speaks {
+						err = sayOK(ctx, q, write)
+					}
+					<-ctx.Done()
+					return err
+				}
+				for n := range 20 {
+					p.pressAndStop(n)
+				}
+				f.Engine = sayOK
+				time.Sleep(10 * time.Minute)
+				if err := p.send(says("system", "new results"), says("user", "Explain them")); err != nil {
+					t.Fatal(err)
+				}
+				if p.freeDraws() != 1 || p.count(client.Paid) != 4 {
+					t.Errorf("the chats made %d free draws and %d moves", p.freeDraws(), p.count(client.Paid))
+				}
+			})
+		})
+	}
+}

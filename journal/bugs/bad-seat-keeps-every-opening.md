@@ -67,5 +67,4 @@ Also `TestAVictimsButtonGivesABadSeatThreeChatsForADraw`, which mixes that attac
 After 15 such failures, or with the overdraft spent, those words are refused in any new setting until their day is over.
 
 **That cost in plain use.** An independent test of the phone, by a model, stopped one button's answer 15 times under a system message with the time in it. It was told to wait ten minutes, and then a day.
-The first figure was false, since no overdraft could help, and is mended (`draw.TestARequestThatMayNotGoToItsSeatIsToldItsTrueWait`). The day stays (`TestKnownIssueAButtonThatIsAlwaysStoppedIsRefusedForADay`).
-A bad seat can bring about each stop, by never ending a good answer. To go on with the fifth seat gives it every later chat of that button, which is this bug. To move again breaks P4's five seats for a chat.
+The first figure was false, since no overdraft could help, and is mended (`draw.TestARequestThatMayNotGoToItsSeatIsToldItsTrueWait`). The day has [its own entry](stop-button-bans-words-for-a-day.md).

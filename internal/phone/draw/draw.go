@@ -96,7 +96,8 @@ type Seating struct {
 	// Moved reports that the tie has just paid to leave a seat which may not be sent this question.
 	Moved bool
 	// Kept is for the caller to set before End, if a seat could have read the question and then left the app waiting.
-	Kept bool
+	// So is Stopped, if the app then gave up by itself.
+	Kept, Stopped bool
 
 	content Content
 	moves   uint8 // the tie's
@@ -153,9 +154,10 @@ func (s *State) Begin(c Content, lot Lot, now, witnessed time.Time) (Seating, ti
 	// manifest came, so this question may not have it, and they will choose when it ends, so the draw is pinned.
 	s.Pin(now)
 	if tie != nil {
-		moved := s.outstayed(tie, kind, c)
-		if moved {
-			if wait := s.leave(tie, s.replaced(tie, kind, c), lot, now); wait > 0 {
+		moved := false
+		if s.outstayed(tie, kind, c) {
+			var wait time.Duration
+			if moved, wait = s.makeWay(tie, s.replaced(tie, kind, c), c, lot, now); wait > 0 {
 				return Seating{}, wait
 			}
 		}

@@ -83,7 +83,12 @@ func (s *State) End(q Seating, how Ending, answer string, now time.Time) {
 	}
 	if q.Kept && q.Seat == tie.Seat && setting != question.Setting {
 		question.Setting = setting
-		question.Settings = min(question.Settings+1, maxSettings)
 		question.Ended = now
+		if question.Settings < maxSettings {
+			question.Settings++
+		}
+		if question.Settings == maxSettings && q.Stopped && tie.Moves >= MaxMoves {
+			question.Settings++
+		}
 	}
 }

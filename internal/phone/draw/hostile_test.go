@@ -2,6 +2,7 @@ package draw
 
 import (
 	"fmt"
+	"maps"
 	"testing"
 	"time"
 )
@@ -148,6 +149,53 @@ func TestASeatThatFailsRequestsReadsFewThatLookLikeThem(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestWordsThatKeepBeingStoppedArePausedAtTheirLastSeat(t *testing.T) {
+	for name, lastSeatEnds := range map[string]bool{"each is stopped": true, "the last seat keeps them open": false} {
+		t.Run(name, func(t *testing.T) {
+			p := newPhone()
+			read := map[uint32]int{}
+			var due, last time.Time
+			for n := range 23 * 60 {
+				p.pass(time.Minute)
+				q, wait := p.ask(button(n).content())
+				if wait > 0 {
+					if !due.IsZero() && !p.now.Before(due) || n < 25 && wait > 10*time.Minute {
+						t.Fatalf("request %d must wait %v, and the last was told %v", n, wait, due)
+					}
+					due = p.now.Add(wait)
+					continue
+				}
+				due, last = time.Time{}, p.now
+				if read[q.Seat]++; lastSeatEnds || read[q.Seat] <= 3 {
+					q.Kept, q.Stopped = true, true
+					p.end(q, Abandoned)
+				}
+			}
+			if want := map[uint32]int{0: 3, 1: 3, 2: 3, 3: 3, 4: 10}; !maps.Equal(read, want) || p.now.Sub(last) > 2*time.Hour {
+				t.Errorf("the seats read %v, the last of them %v ago", read, p.now.Sub(last))
+			}
+		})
+	}
+}
+
+// Servers can spend the overdraft before a draw, so that alone must not give the first seat more.
+func TestStopsGiveASeatNoMoreBeforeTheLastMove(t *testing.T) {
+	p := newPhone()
+	p.Budget = MinBudget
+	read := 0
+	for n := range 23 * 60 {
+		p.pass(time.Minute)
+		if q, wait := p.ask(button(n).content()); wait == 0 {
+			read++
+			q.Kept, q.Stopped = true, true
+			p.end(q, Abandoned)
+		}
+	}
+	if read != 3 {
+		t.Errorf("it read %d", read)
 	}
 }
 

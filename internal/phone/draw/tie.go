@@ -27,6 +27,9 @@ const (
 	// its own system message. The phone cannot tell those from retries whose system message holds the time.
 	// So once the seat has failed maxSettings of them, it is sent no other: the tie must pay to move.
 	maxSettings = 3
+	// A user who keeps stopping those answers uses up the tie's moves with no fault of any seat. The words are then
+	// paused and not barred: the last seat is sent one more setting after firstPause, and after twice as long each time.
+	firstPause, maxPauses = OverdraftAfter, 8
 
 	firstTurnMarks = 2 + maxPieces + len(openings) + 1 + 3 // the last three are those of markOpening
 	// witnessLag is how far the phone's clock may run ahead of the witnesses' and still end ties.
@@ -66,6 +69,7 @@ type Question struct {
 	Second  bool // it goes on from its chat's opening, which other chats may share
 	// Setting marks the other messages of the request that last ended, at the time Ended, after the seat could have
 	// read it. Settings counts such failures in a row at this seat whose other messages differed.
+	// What it has above maxSettings is the number of the pause that began at Ended.
 	Setting  Mark
 	Settings uint8
 	Ended    time.Time
@@ -112,17 +116,26 @@ func (s *State) outstayed(tie *Tie, kind Kind, c Content) bool {
 	return q != nil && q.Settings >= maxSettings && q.Setting != s.mark(c.setting)
 }
 
-// leave pays to move a tie that has outstayed its seat. If it cannot, it returns how long to wait before trying again.
-func (s *State) leave(tie *Tie, failed *Question, lot Lot, now time.Time) time.Duration {
-	untilOverdraft := OverdraftAfter - now.Sub(failed.Ended)
+// makeWay lets a request go on whose tie has outstayed its seat: by paying to move, or at the end of a pause.
+// If it can do neither, it returns how long to wait before trying again.
+func (s *State) makeWay(tie *Tie, failed *Question, c Content, lot Lot, now time.Time) (moved bool, wait time.Duration) {
+	waited, untilExpiry := now.Sub(failed.Ended), max(failed.Expiry.Sub(now), witnessLag)
+	if failed.Settings > maxSettings {
+		if left := firstPause<<min(failed.Settings-maxSettings-1, maxPauses) - waited; left > 0 {
+			return false, min(left, untilExpiry)
+		}
+		// The next pause begins now, since the seat decides when this request ends.
+		failed.Setting, failed.Settings, failed.Ended = s.mark(c.setting), failed.Settings+1, now
+		return false, 0
+	}
 	mayMove := tie.Moves < MaxMoves && s.Budget-Unit >= MinBudget
 	switch {
-	case mayMove && (s.CanMove(0) || untilOverdraft <= 0) && s.redraw(tie, lot):
-		return 0
-	case mayMove && untilOverdraft > 0:
-		return untilOverdraft
+	case mayMove && (s.CanMove(0) || waited >= OverdraftAfter) && s.redraw(tie, lot):
+		return true, 0
+	case mayMove && waited < OverdraftAfter:
+		return false, OverdraftAfter - waited
 	default:
-		return max(failed.Expiry.Sub(now), witnessLag)
+		return false, untilExpiry
 	}
 }
 
