@@ -46,6 +46,8 @@ A refund once the log shows that nothing was hidden would still refuse during th
 
 **What is left, and why.** A burst under a manifest at the floor still has 1.67 times the share. A phone sees the same signed bytes then as in a real outage, and the operator can even make the outage real.
 A rule that answers all of those chats from L seats gives some k of them k/L. So it must refuse a busy device as soon as a zone fails, or allow this. One logged manifest serves for ten minutes, and the monitor alerts on it.
+Two more rules were weighed, and not built, since that argument covers them. Drawing from the whole roster and paying to leave a seat that is out empties the budget within about 13 chats of a zone's loss.
+Covering payments only down to two thirds of the roster would leave 1.5 times the share, and refuse a busy device when the largest of uneven zones fails, or one more seat with it, which the floor exists to allow.
 The script that found this asks its 900 questions in one burst, so it still fails.
 A restored or damaged state forgets the sum. Filling it in that case was dropped, since a moved folder would then be refused in the first minute of an outage.
 
