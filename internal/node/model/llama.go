@@ -145,11 +145,11 @@ func (d *llamaDialect) constraints(r *chat.Request, t *terms) error {
 		if f.Strict != nil && *f.Strict {
 			t.arguments[string(f.Name)] = f.Parameters
 		}
-		f.Parameters = f.Parameters.Plain()
+		f.Parameters = f.Parameters.Plain(true)
 	}
 	if format := r.ResponseFormat; format != nil {
 		named := cmp.Or(format.JSONSchema, &chat.NamedSchema{Schema: chat.Schema(anyObject)})
-		t.schema, named.Schema = named.Schema, named.Schema.Plain()
+		t.schema, named.Schema = named.Schema, named.Schema.Plain(false)
 		if string(t.schema) == "{}" {
 			named.Schema = chat.Schema(anyValue)
 		}

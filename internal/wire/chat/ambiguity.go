@@ -1,166 +1,112 @@
 package chat
 
-import (
-	"fmt"
-	"slices"
-)
+import "slices"
 
 // llama.cpp follows every way in which the answer so far could match the schema, and all answers wait while it does.
-// Where a union's members start alike and hold such a union again, the ways double at each level of the answer.
+// Each value of an "enum" is a way, and each optional property. Those of a union's members add up, for as long as the members
+// have read the same names and tags. Where such members hold the union again, the ways multiply at each level of the answer.
 const (
-	maxAlternatives = 1024 // for one value
-	maxWays         = 4096 // at one point of an answer
-	// answerDepth is how many levels of an answer are considered. Ways that double pass the limit well within it.
-	answerDepth = 24
+	// answerDepth is how many levels of an answer are considered, where the ways grow with each.
+	answerDepth = 128
+	// maxCountSteps bounds the work of counting.
+	maxCountSteps = 1 << 22
 )
 
-// A level names one schema at one depth of the answer.
-type level struct {
-	schema uintptr
-	depth  int
+const errTooManyWays = Fault(`the schema can be matched in too many ways: give the members of each union a required first property with a "const", ` +
+	`and shorten a long "enum" that holds numbers, belongs to a tool or stands in a schema with "allOf"`)
+
+// A value is a place in the answer, which one of its members must match.
+type value struct {
+	members []*member
+	// ways is the most that there are at any point within it, for the levels that have been counted.
+	ways int
 }
 
-// ways returns at most how many ways there are to match the start of a value.
-func (c *schemaCheck) ways(s object, depth int, known map[level]int) (int, error) {
-	at := level{identity(s), depth}
-	if err := c.step(); err != nil {
-		return 0, err
-	}
-	if depth == answerDepth || known[at] > 0 {
-		return max(known[at], 1), nil
-	}
-	members, err := c.alternatives(nil, s, nil, 0)
-	if err != nil {
-		return 0, err
-	}
-	// Members that part company before their first nested value do not add up.
-	byStart := map[string]int{}
-	for _, member := range members {
-		widest := 1
-		if pattern, ok := member["pattern"].(string); ok {
-			widest = c.waysOf(pattern)
+// A member is a schema that is no union.
+type member struct {
+	// opening is its ways before its first property or item, or all of them if it has none. names is those where a property's name comes.
+	opening, names int
+	// tags holds the first property and each value that it may have, if it is required and they are few. Otherwise it holds noTag.
+	tags       []string
+	properties map[string]*value
+	// others are the values of the properties that it does not name, and items those of its items.
+	others, items []*value
+}
+
+const noTag = ""
+
+// checkWays fails if some answer can be matched in over maxWays ways.
+func (c *schemaCheck) checkWays() error {
+	g := valueGraph{schemaCheck: c, known: map[uintptr]*value{}, members: map[uintptr]*member{}, anything: &value{ways: anyWays}}
+	g.valueOf(c.root)
+	for i := 0; i < len(g.schemas); i++ {
+		if err := g.fill(g.schemas[i]); err != nil {
+			return err
 		}
-		for _, part := range parts(member) {
-			n, err := c.ways(part, depth+1, known)
-			if err != nil {
-				return 0, err
+	}
+	// Each round counts at least one more level. Parts were found after what holds them, so most schemas need two.
+	for round, grown := 0, true; grown && round < answerDepth; round++ {
+		grown = false
+		for _, s := range slices.Backward(g.schemas) {
+			v := g.known[identity(s)]
+			ways := v.count(&g.work)
+			if ways > maxWays {
+				return errTooManyWays
+			} else if g.work > maxCountSteps {
+				return errIntricate
 			}
-			widest = max(widest, n)
+			grown, v.ways = grown || ways > v.ways, ways
 		}
-		byStart[c.start(member)] += widest
 	}
-	total := 1
-	for start, n := range byStart {
-		if start != anyObject && start != array && start != scalar {
-			n += byStart[anyObject]
-		}
-		total = max(total, n)
-	}
-	if total > maxWays {
-		return 0, Fault(`the schema can be matched in too many ways: give the members of each union a required first property with a "const"`)
-	}
-	known[at] = total
-	return total, nil
+	return nil
 }
 
-// waysOf is patternWays, for a pattern that may be met many times.
-func (c *schemaCheck) waysOf(pattern string) int {
-	if c.patternWays[pattern] == 0 {
-		c.patternWays[pattern] = patternWays(pattern)
+// count returns a value's ways from those of its parts, and adds the steps that that took to work.
+func (v *value) count(work *int) int {
+	// A path is where an object has got to: its tag, and the property that it is in, or none between two.
+	type path struct {
+		tag, name string
+		between   bool
 	}
-	return c.patternWays[pattern]
-}
-
-// alternatives appends the schemas that one value may match, with references and unions expanded. A schema may hold itself as a
-// property or an item, as a tree does, but one that leads back to itself for the same value means nothing.
-func (c *schemaCheck) alternatives(list []object, s object, following []string, depth int) ([]object, error) {
-	err := c.step()
-	switch {
-	case err != nil:
-		return nil, err
-	case depth > maxSchemaDepth:
-		return nil, errDeep
-	case len(list) > maxAlternatives:
-		return nil, Fault("the schema allows too many alternatives for one value")
-	}
-	before := len(list)
-	if ref, ok := s["$ref"].(string); ok {
-		if slices.Contains(following, ref) {
-			return nil, Fault(`a "$ref" leads back to itself`)
-		}
-		if list, err = c.alternatives(list, c.resolve(ref), append(following, ref), depth+1); err != nil {
-			return nil, err
-		}
-	}
-	for _, keyword := range unionKeywords {
-		for _, member := range children(s[keyword]) {
-			fields, _ := member.(object)
-			if list, err = c.alternatives(list, fields, following, depth+1); err != nil {
-				return nil, err
+	var opening, items int
+	others := map[string]int{} // by tag, in a property of any name
+	named := map[path]int{}    // beyond others
+	for _, m := range v.members {
+		opening, items = opening+m.opening, items+widest(m.items)
+		other := widest(m.others)
+		for _, tag := range m.tags {
+			others[tag] += other
+			named[path{tag: tag, between: true}] += max(m.names-other, 0)
+			for name, property := range m.properties {
+				named[path{tag: tag, name: name}] += max(property.ways-other, 0)
 			}
 		}
+		*work += 1 + len(m.items) + len(m.tags)*len(m.properties)
+		if *work > maxCountSteps {
+			break
+		}
 	}
-	// A list of types is a union too, whose members share the other keywords.
-	types, _ := s["type"].([]any)
-	if repeats(types) {
-		return nil, Fault(`a "type" is listed twice`)
+	// Members with no tag go along with those of any one tag.
+	untagged, tagged := others[noTag], 0
+	delete(others, noTag)
+	for _, ways := range others {
+		tagged = max(tagged, ways)
 	}
-	if len(list) == before || len(parts(s)) > 0 {
-		list = append(list, s)
+	most := max(opening, items)
+	for at, ways := range named {
+		if at.tag == noTag {
+			ways += tagged
+		} else {
+			ways += others[at.tag] + named[path{noTag, at.name, at.between}]
+		}
+		most = max(most, untagged+ways)
 	}
-	return list, nil
+	return most
 }
 
-func repeats(values []any) bool {
-	seen := map[string]bool{}
+func widest(values []*value) (ways int) {
 	for _, v := range values {
-		seen[fmt.Sprint(v)] = true
+		ways = max(ways, v.ways)
 	}
-	return len(seen) < len(values)
-}
-
-// parts returns the schemas of a value's properties and items.
-func parts(s object) []object {
-	var list []object
-	for _, v := range slices.Concat(children(s["properties"]), children(s["prefixItems"]), []any{s["additionalProperties"], s["items"]}) {
-		tuple, _ := v.([]any)
-		for _, item := range append(tuple, v) {
-			if part, ok := item.(object); ok {
-				list = append(list, part)
-			}
-		}
-	}
-	return list
-}
-
-// How values start, apart from objects that start with a known tag.
-const (
-	scalar    = ""
-	array     = "["
-	anyObject = "{"
-)
-
-// start says how the values of a schema start. An object has a tag if its first property is required and constant.
-func (c *schemaCheck) start(s object) string {
-	isArray := s["items"] != nil || s["prefixItems"] != nil
-	properties, _ := s["properties"].(object)
-	switch {
-	case len(parts(s)) == 0:
-		return scalar
-	case isArray && (properties != nil || s["additionalProperties"] != nil):
-		return anyObject
-	case isArray:
-		return array
-	}
-	first := c.firstKeys[identity(properties)]
-	required, _ := s["required"].([]any)
-	tag, _ := properties[first].(object)
-	values, _ := tag["enum"].([]any)
-	if value, ok := tag["const"]; ok {
-		values = []any{value}
-	}
-	if len(values) != 1 || branches(tag) || !slices.Contains(required, any(first)) {
-		return anyObject
-	}
-	return fmt.Sprintf("{%q:%v", first, values[0])
+	return ways
 }

@@ -1,18 +1,13 @@
 package chat
 
 import (
-	"bytes"
 	"fmt"
-	"math"
-	"math/big"
 	"regexp"
 	"regexp/syntax"
 	"slices"
 	"strconv"
 	"strings"
 	"unicode"
-
-	"github.com/go-json-experiment/json/jsontext"
 )
 
 // llama.cpp knows few escapes, and not \d or \-. If a pattern or grammar has another, it answers with no constraint at all.
@@ -59,49 +54,75 @@ func (e *Expression) Whole() (*regexp.Regexp, error) {
 }
 
 // Grammar returns the expression in plain GBNF.
-func (e *Expression) Grammar() Grammar { return Grammar(`root ::= "" ` + spell(e.parsed, spellClass)) }
+func (e *Expression) Grammar() Grammar {
+	var rules []string
+	root := spelling{class: spellClass, repeated: func(group string) string {
+		name := "r" + strconv.Itoa(len(rules))
+		rules = append(rules, "\n"+name+" ::= "+group)
+		return " " + name
+	}}.spell(asTree(e.parsed))
+	return Grammar(`root ::= "" ` + root + strings.Join(rules, ""))
+}
 
-// spell writes an expression, or nothing if it matches only the empty text. class spells the pairs of a class's ranges.
-func spell(re *syntax.Regexp, class func([]rune) string) string {
+// A spelling writes trees as grammars or as a schema's patterns.
+type spelling struct {
+	// class spells the pairs of a class's ranges.
+	class func([]rune) string
+	// repeated returns what stands for a group before its count. llama.cpp drops a grammar in which that count, times the groups
+	// and counts within, comes to 2,000. It does not look into a rule, and makes one of a pattern's group whose count is in braces.
+	repeated func(group string) string
+}
+
+// spell writes a tree, or nothing if it matches only the empty text.
+func (s spelling) spell(re *syntax.Regexp) string {
 	var parts []string
 	for _, sub := range re.Sub {
-		parts = append(parts, spell(sub, class))
+		parts = append(parts, s.spell(sub))
 	}
 	switch re.Op {
-	case syntax.OpLiteral:
-		for _, r := range re.Rune {
-			parts = append(parts, class(literalRanges(r, re.Flags)))
-		}
-	case syntax.OpCharClass:
-		return class(re.Rune)
-	case syntax.OpAnyChar:
-		return class([]rune{0, unicode.MaxRune})
-	case syntax.OpAnyCharNotNL:
-		return class([]rune{0, '\n' - 1, '\n' + 1, unicode.MaxRune})
+	case syntax.OpCharClass, syntax.OpAnyChar, syntax.OpAnyCharNotNL:
+		return s.class(rangesOf(re))
 	case syntax.OpAlternate:
-		optional := slices.Contains(parts, "")
-		either := strings.Join(slices.DeleteFunc(parts, func(part string) bool { return part == "" }), "|")
-		if optional {
-			return repeated(either, "?")
+		least := 1
+		if slices.Contains(parts, "") {
+			least = 0
 		}
-		return repeated(either, "")
-	case syntax.OpQuest:
-		return repeated(parts[0], "?")
-	case syntax.OpStar:
-		return repeated(parts[0], "*")
-	case syntax.OpPlus:
-		return repeated(parts[0], "+")
-	case syntax.OpRepeat:
-		if re.Max < 0 {
-			return repeated(parts[0], fmt.Sprintf("{%d,}", re.Min))
-		}
-		if re.Max == 0 {
-			return ""
-		}
-		return repeated(parts[0], fmt.Sprintf("{%d,%d}", re.Min, re.Max))
-	default: // a sequence, a group, or an anchor, which matches no character
+		return s.counted(strings.Join(slices.DeleteFunc(parts, func(part string) bool { return part == "" }), "|"), least, 1)
+	case syntax.OpQuest, syntax.OpStar, syntax.OpPlus, syntax.OpRepeat:
+		least, most := countsOf(re)
+		return s.counted(parts[0], least, most)
+	default: // a sequence
+		return strings.Join(parts, "")
 	}
-	return strings.Join(parts, "")
+}
+
+// counted spells least to most copies, where -1 is any number.
+func (s spelling) counted(what string, least, most int) string {
+	switch {
+	case what == "" || most == 0:
+		return ""
+	case what[0] == '[' && strings.IndexByte(what, ']') == len(what)-1:
+	case least == 1 && most == 1:
+		return "(" + what + ")"
+	default:
+		what = s.repeated("(" + what + ")")
+	}
+	if most < 0 {
+		return fmt.Sprintf("%s{%d,}", what, least)
+	}
+	return fmt.Sprintf("%s{%d,%d}", what, least, most)
+}
+
+// rangesOf returns the class of an expression that matches one character.
+func rangesOf(re *syntax.Regexp) []rune {
+	switch re.Op {
+	case syntax.OpAnyChar:
+		return []rune{0, unicode.MaxRune}
+	case syntax.OpAnyCharNotNL:
+		return []rune{0, '\n' - 1, '\n' + 1, unicode.MaxRune}
+	default:
+		return re.Rune
+	}
 }
 
 // literalRanges returns the class that one character of a literal stands for. The parser writes [Aa] as one letter of either case.
@@ -111,17 +132,6 @@ func literalRanges(r rune, flags syntax.Flags) []rune {
 		ranges = append(ranges, other, other)
 	}
 	return ranges
-}
-
-func repeated(what, count string) string {
-	switch {
-	case what == "":
-		return ""
-	case what[0] == '[' && strings.IndexByte(what, ']') == len(what)-1:
-		return what + count
-	default:
-		return "(" + what + ")" + count
-	}
 }
 
 func spellClass(ranges []rune) string {
@@ -171,79 +181,4 @@ func spellClassInJSON(ranges []rune) string {
 	default: // another control character
 		return backslash + "[u][0][0]" + fmt.Sprintf("[%x][%x]", ranges[0]>>4, ranges[0]&15)
 	}
-}
-
-// readByLlama matches the patterns that llama.cpp compiles as they are meant, and so need no other spelling. A tool's are shown to the model.
-var readByLlama = regexp.MustCompile(`^\^(?:[a-zA-Z0-9 _,:/()|*+-]|\[[a-zA-Z0-9 _-]+\]|\{\d+(?:,\d*)?\})*\$$`)
-
-// maxCount is under the count of repeats from which llama.cpp drops the whole schema.
-const maxCount = 1000
-
-// Plain returns the schema as llama.cpp can compile it. Each anchored pattern is spelled again; it refuses the others by itself.
-// A bound over maxCount gets a name that it passes over, and the bounds of integers become ones that it can hold.
-func (s Schema) Plain() Schema {
-	var out Schema
-	root, _ := (&schemaCheck{firstKeys: map[uintptr]string{}}).read(jsontext.NewDecoder(bytes.NewBuffer(s))) // Clean has read it before
-	in, copied, previous := jsontext.NewDecoder(bytes.NewBuffer(s)), 0, ""
-	for {
-		start := int(in.InputOffset())
-		token, err := in.ReadToken()
-		if err != nil { // the end, since a Schema is compact JSON
-			return append(out, s[copied:]...)
-		}
-		name, text := previous, token.String()
-		previous = text
-		if s[start] != ':' {
-			continue
-		}
-		count, _ := strconv.ParseFloat(text, 64) // what is no number counts as 0
-		switch {
-		case (name == "maxLength" || name == "maxItems") && count > maxCount && !isExample(in.StackPointer()):
-			nameAt := start - len(name+`"`)
-			out, copied = append(append(out, s[copied:nameAt]...), "x-"...), nameAt
-		case token.Kind() == '0' && slices.Contains(boundKeywords, name) && !isExample(in.StackPointer()):
-			if path := slices.Collect(in.StackPointer().Parent().Tokens()); allowsIntegers(descend(root, path)) {
-				out, copied = append(append(out, s[copied:start+1]...), integerBound(name, text)...), int(in.InputOffset())
-			}
-		case name == "pattern" && needsSpelling(text) && !isExample(in.StackPointer()):
-			parsed, _ := parseExpression(text) // needsSpelling has checked it
-			out = append(out, s[copied:start+1]...)
-			out, _ = jsontext.AppendQuote(out, "^"+spell(parsed, spellClassInJSON)+"$") // it is ASCII
-			copied = int(in.InputOffset())
-		}
-	}
-}
-
-var boundKeywords = []string{"minimum", "maximum", "exclusiveMinimum", "exclusiveMaximum"}
-
-// integerBound spells a bound so that llama.cpp allows the same integers, as far as they fit in 64 bits with a sign.
-// It would cut off a fraction, wrap a larger bound around, and take the type's own limits for no bound.
-func integerBound(keyword, number string) string {
-	const limit = math.MaxInt64 - 1
-	n, err := strconv.ParseInt(number, 10, 64)
-	if err != nil {
-		round := math.Floor
-		if keyword == "minimum" || keyword == "exclusiveMaximum" {
-			round = math.Ceil
-		}
-		f, _ := strconv.ParseFloat(number, 64) // one that is too large becomes infinite
-		n, _ = big.NewFloat(round(f)).Int64()  // the nearest, if it is out of range
-	}
-	return strconv.FormatInt(min(max(n, -limit), limit), 10)
-}
-
-func needsSpelling(pattern string) bool {
-	return strings.HasPrefix(pattern, "^") && strings.HasSuffix(pattern, "$") && waysAsWritten(pattern) == 0 && checkPattern(pattern) == nil
-}
-
-// isExample reports whether a place in a schema lies in a value that the schema quotes.
-func isExample(at jsontext.Pointer) bool {
-	isName := false
-	for step := range at.Tokens() {
-		if !isName && (step == "const" || step == "enum" || step == "default" || step == "examples") {
-			return true
-		}
-		isName = !isName && (slices.Contains(namedKeywords, step) || step == "$defs" || step == "definitions")
-	}
-	return false
 }

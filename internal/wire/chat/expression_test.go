@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"math/rand/v2"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -31,6 +32,17 @@ func matcher(t *testing.T, pattern string) *regexp.Regexp {
 	return whole
 }
 
+// asPattern puts each rule of a plain grammar where it is used.
+func asPattern(g Grammar) string {
+	rules := strings.Split(strings.TrimPrefix(string(g), `root ::= "" `), "\n")
+	pattern := rules[0]
+	for _, rule := range slices.Backward(rules[1:]) {
+		name, group, _ := strings.Cut(rule, " ::= ")
+		pattern = strings.Replace(pattern, " "+name+"{", group+"{", 1)
+	}
+	return pattern
+}
+
 func TestAPatternMeansTheSameInItsPlainSpellings(t *testing.T) {
 	letters := []rune("aAB1 .-\"\\é\n")
 	for seed := range uint64(300) {
@@ -42,8 +54,8 @@ func TestAPatternMeansTheSameInItsPlainSpellings(t *testing.T) {
 		e, _ := Pattern(pattern).Expression()
 		schema, _ := json.Marshal(map[string]string{"pattern": pattern})
 		var plain struct{ Pattern string }
-		json.Unmarshal(Schema(schema).Plain(), &plain)
-		meant, asGrammar, inJSON := matcher(t, pattern), matcher(t, strings.TrimPrefix(string(e.Grammar()), `root ::= "" `)), matcher(t, plain.Pattern)
+		json.Unmarshal(Schema(schema).Plain(false), &plain)
+		meant, asGrammar, inJSON := matcher(t, pattern), matcher(t, asPattern(e.Grammar())), matcher(t, plain.Pattern)
 		for range 300 {
 			var text string
 			for range random.IntN(5) {
@@ -59,7 +71,7 @@ func TestAPatternMeansTheSameInItsPlainSpellings(t *testing.T) {
 
 func TestOnlyASchemasOwnPatternsAreSpelledAgain(t *testing.T) {
 	const schema = `{"const":{"pattern":"^\\d$"},"enum":["pattern","^\\d$"],"properties":{"default":{"pattern":"%s"},"pattern":{"pattern":"^[a-c]+$"}}}`
-	if got := Schema(strings.Replace(schema, "%s", `^\\d$`, 1)).Plain(); string(got) != strings.Replace(schema, "%s", "^[0-9]$", 1) {
+	if got := Schema(strings.Replace(schema, "%s", `^\\d$`, 1)).Plain(false); string(got) != strings.Replace(schema, "%s", "^[0-9]$", 1) {
 		t.Errorf("got %s", got)
 	}
 }
@@ -89,11 +101,11 @@ func FuzzSchema(f *testing.F) {
 	f.Add([]byte(`{"properties":{"a":{"pattern":"^\\d+$"},"b":{"items":{"$ref":"#"},"uniqueItems":true}},"not":{"enum":[1]}}`), `{"a":"1","b":[{}]}`)
 	f.Fuzz(func(t *testing.T, data []byte, text string) {
 		var s Schema
-		if Decode(data, &s) != nil || s.check() != nil || len(s) == 0 {
+		if Decode(data, &s) != nil || s.check(false) != nil || len(s) == 0 {
 			return
 		}
 		s.Admits(text)
-		if plain := s.Plain(); !json.Valid(plain) {
+		if plain := s.Plain(false); !json.Valid(plain) {
 			t.Fatalf("%s became %s", s, plain)
 		}
 	})

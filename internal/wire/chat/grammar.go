@@ -42,7 +42,7 @@ func (g *Grammar) UnmarshalText(text []byte) error {
 	if err != nil {
 		return err
 	}
-	return checkWays(expressionWays(root.parsed))
+	return checkWays(expressionWays(asTree(root.parsed)))
 }
 
 // rules returns the tokens of each rule.

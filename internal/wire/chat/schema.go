@@ -54,11 +54,12 @@ func (s Schema) MarshalJSON() ([]byte, error) { return s, nil }
 
 type object = map[string]any
 
-func (s Schema) check() error {
+// check takes shown as Plain does.
+func (s Schema) check(shown bool) error {
 	if len(s) == 0 {
 		return nil
 	}
-	c := schemaCheck{visited: map[string]bool{}, firstKeys: map[uintptr]string{}, patternWays: map[string]int{}}
+	c := schemaCheck{visited: map[string]bool{}, firstKeys: map[uintptr]string{}, patternWays: map[string]int{}, trees: s.takesTrees(shown)}
 	root, err := c.read(jsontext.NewDecoder(bytes.NewBuffer(s)))
 	if err != nil {
 		return err
@@ -71,8 +72,11 @@ func (s Schema) check() error {
 	if err := c.schema(c.root, 0); err != nil {
 		return err
 	}
-	_, err = c.ways(c.root, 0, map[level]int{})
-	return err
+	// Plain leaves examples as they are, so the server would get something other than what is counted.
+	if slices.ContainsFunc(c.refs, func(ref string) bool { return c.visited[ref] && isExample(jsontext.Pointer(ref[1:])) }) {
+		return Fault(`a "$ref" must point to a schema, and not into a "const", "enum", "default" or "examples"`)
+	}
+	return c.checkWays()
 }
 
 type schemaCheck struct {
@@ -81,16 +85,20 @@ type schemaCheck struct {
 	firstKeys   map[uintptr]string // by identity
 	visited     map[string]bool    // references
 	patternWays map[string]int
+	trees       bool // the server gets long lists of words as trees
 	steps       int
 }
 
-const errDeep = Fault("the schema is nested too deeply")
+const (
+	errDeep      = Fault("the schema is nested too deeply")
+	errIntricate = Fault("the schema is too intricate")
+)
 
 // step bounds the work of the checks themselves.
 func (c *schemaCheck) step() error {
 	c.steps++
 	if c.steps > 1<<18 {
-		return Fault("the schema is too intricate")
+		return errIntricate
 	}
 	return nil
 }

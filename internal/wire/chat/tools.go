@@ -120,28 +120,29 @@ func (r *Request) checkConstraints() error {
 	type field struct {
 		name   string
 		schema Schema
+		shown  bool // to the model
 	}
-	fields := []field{{"json_schema", r.JSONSchema}}
+	fields := []field{{"json_schema", r.JSONSchema, false}}
 	for i, tool := range r.Tools {
-		fields = append(fields, field{fmt.Sprintf("tools[%d]", i), tool.Function.Parameters})
+		fields = append(fields, field{fmt.Sprintf("tools[%d]", i), tool.Function.Parameters, true})
 	}
 	for i, function := range r.Functions {
-		fields = append(fields, field{fmt.Sprintf("functions[%d]", i), function.Parameters})
+		fields = append(fields, field{fmt.Sprintf("functions[%d]", i), function.Parameters, true})
 	}
 	if format := r.ResponseFormat; format != nil {
 		if format.Type != "text" && format.Type != "json_object" && format.Type != "json_schema" {
 			return Fault(`response_format: its "type" must be text, json_object or json_schema`)
 		}
-		fields = append(fields, field{"response_format", format.Schema})
+		fields = append(fields, field{"response_format", format.Schema, false})
 		if format.JSONSchema != nil {
-			fields = append(fields, field{"response_format", format.JSONSchema.Schema})
+			fields = append(fields, field{"response_format", format.JSONSchema.Schema, false})
 		}
 	}
 	if outputs := r.StructuredOutputs; outputs != nil {
 		if len(outputs.Other) > 0 {
 			return Fault(`structured_outputs: it may hold only "json", "json_object", "regex", "choice" and "grammar"`)
 		}
-		fields = append(fields, field{"structured_outputs", outputs.JSON})
+		fields = append(fields, field{"structured_outputs", outputs.JSON, false})
 	}
 	size := 0
 	for _, f := range fields {
@@ -149,7 +150,7 @@ func (r *Request) checkConstraints() error {
 		if size > maxSchemas {
 			return fmt.Errorf("a request's schemas may take %d KiB in all", maxSchemas>>10)
 		}
-		if err := f.schema.check(); err != nil {
+		if err := f.schema.check(f.shown); err != nil {
 			return fmt.Errorf("%s: %w", f.name, err)
 		}
 	}

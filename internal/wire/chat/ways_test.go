@@ -3,8 +3,10 @@ package chat
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"regexp/syntax"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -22,6 +24,16 @@ func TestOnlyExpressionsThatWouldHoldUpAServerAreRefused(t *testing.T) {
 	var codes, words []string
 	for i := range 400 {
 		codes, words = append(codes, fmt.Sprintf("A%03d", i)), append(words, string([]rune{0x4e00 + rune(i), '痛'}))
+	}
+	drugs := func(count int) string { // not sorted, and some are the start of others
+		var list []string
+		for i := range count {
+			list = append(list, fmt.Sprintf(`"%c%cmo%c"`, 'a'+i%26, 'a'+i/2%23, 'a'+i%7))
+			if i%10 == 0 {
+				list = append(list, list[len(list)-1][:6]+`, oral"`)
+			}
+		}
+		return "\ndrug ::= " + strings.Join(list, " | ")
 	}
 	for i, c := range []struct {
 		fields any
@@ -42,6 +54,11 @@ func TestOnlyExpressionsThatWouldHoldUpAServerAreRefused(t *testing.T) {
 		{regex(`[^@]{1,64}@.{1,255}\.[a-z]{2,63}`), true},
 		{grammar(`root ::= "{" ` + strings.Repeat(`s ":" ws s "," ws `, 30) + `"}"` + "\n" + `s ::= "\"" [^"]{0,500} "\""` + "\nws ::= [ \\n]{0,20}"), true},
 		{grammar(`root ::= "` + strings.Join(words, `" | "`) + `"`), true},
+		{grammar(`root ::= "` + strings.Repeat("ab", 7000) + `"`), true},
+		{grammar(`root ::= drug` + drugs(1200)), true},
+		{grammar(`root ::= drug (", " drug){0,9}` + drugs(1200)), true},
+		{grammar(`root ::= (drug " "?)+ [0-9]+ " mg"` + drugs(1200)), true},
+		{grammar(`root ::= drug` + strings.ReplaceAll(drugs(500), ` "`, ` " "? "`)), true},
 	} {
 		fields, _ := json.Marshal(c.fields)
 		_, err := Parse([]byte(`{"messages":[{"role":"user","content":"a"}],` + string(fields[1:])))
@@ -50,8 +67,84 @@ func TestOnlyExpressionsThatWouldHoldUpAServerAreRefused(t *testing.T) {
 		}
 	}
 	repeats := `{"pattern":"^(` + strings.Repeat("a|", 900) + `a){1000}$"}`
-	if plain := Schema(repeats).Plain(); len(plain) > 100 {
+	if plain := Schema(repeats).Plain(false); len(plain) > 100 {
 		t.Errorf("the server would follow each of 900 equal alternatives: %.80s", plain)
+	}
+}
+
+func TestOnlySchemasThatWouldHoldUpAServerAreRefused(t *testing.T) {
+	list := func(count int, item string) string {
+		items := make([]string, count)
+		for i := range items {
+			items[i] = strings.ReplaceAll(item, "§", fmt.Sprint(i))
+		}
+		return strings.Join(items, ",")
+	}
+	lists := func(count int, item string) string {
+		return `{"$defs":{"a":` + item + `},"anyOf":[` + list(count, `{"items":{"$ref":"#/$defs/a"},"maxItems":1§}`) + `]}`
+	}
+	codes := func(count int) string {
+		return `{"type":["string","null"],"enum":[null,` + list(count, `"code-§"`) + `]}`
+	}
+	var chinese []string
+	for i := range rune(9000) {
+		chinese = append(chinese, `"`+string([]rune{0x4e00 + i%1500, 0x4e00 + i, '痛'})+`"`)
+	}
+	tagged := func(count int, more string) string {
+		return `{"anyOf":[` + list(count, `{"required":["t"],"properties":{"t":{"enum":["a§","b§"]},"c":{"items":{"$ref":"#"}}}`+more+`}`) + `]}`
+	}
+	for name, c := range map[string]struct {
+		schema           string
+		asAnswer, asTool bool
+	}{
+		"1,000 codes":                    {codes(1000), true, true},
+		"15,000 codes":                   {codes(15000), true, false},
+		"9,000 words in Chinese":         {`{"enum":[` + strings.Join(chinese, ",") + `]}`, true, false},
+		"lists of codes":                 {lists(40, codes(5000)), true, false},
+		"lists of numbers":               {lists(40, `{"enum":[`+list(5000, "§")+`]}`), false, false},
+		"lists of codes under allOf":     {lists(40, `{"allOf":[`+codes(5000)+`]}`), false, false},
+		"lists of optional properties":   {lists(400, `{"properties":{`+list(500, `"p§":{}`)+`}}`), false, false},
+		"lists of a tagged union":        {lists(100, `{"anyOf":[`+list(1000, `{"required":["t"],"properties":{"t":{"const":§}}}`)+`]}`), false, false},
+		"lists of wide ranges":           {lists(1000, `{"type":"integer","minimum":-123456789012345,"maximum":987654321098765}`), false, false},
+		"doubling at every third level":  {`{"anyOf":[` + list(2, `{"items":{"items":{"items":{"$ref":"#"}}},"maxItems":1§}`) + `]}`, false, false},
+		"a union that lies deep":         {strings.Repeat(`{"items":`, 30) + `{"anyOf":[` + list(9, `{"enum":[`+list(1000, "§")+`]}`) + `]}` + strings.Repeat("}", 30), false, false},
+		"a tagged tree":                  {tagged(200, ""), true, true},
+		"a tagged tree that allows more": {tagged(200, `,"additionalProperties":true`), true, true},
+		"a tree with a name for each":    {`{"anyOf":[` + list(20, `{"properties":{"p§":{"$ref":"#"}}}`) + `]}`, true, true},
+		"a code under a name for each":   {`{"$defs":{"a":` + codes(500) + `},"anyOf":[` + list(50, `{"properties":{"p§":{"$ref":"#/$defs/a"}}}`) + `]}`, true, true},
+		"any JSON":                       {`{"anyOf":[{"type":["string","number","object"]},{"items":{"$ref":"#"}},{"additionalProperties":{"$ref":"#"}}]}`, true, true},
+		"1,000 constants with titles":    {`{"oneOf":[` + list(1000, `{"const":"c§","title":"a"}`) + `]}`, true, true},
+	} {
+		for body, passes := range map[string]bool{
+			withSchema(c.schema): c.asAnswer,
+			with(`"tools":[{"type":"function","function":{"name":"f","parameters":` + c.schema + `}}]`): c.asTool,
+		} {
+			if _, err := Parse([]byte(body)); (err == nil) != passes || err != nil && !strings.Contains(err.Error(), "too many ways") {
+				t.Errorf("%s, in %.70s: %v", name, body, err)
+			}
+		}
+	}
+}
+
+func TestATreeMatchesJustItsWords(t *testing.T) {
+	letters := []rune("ab\"\\\n\x01é😀")
+	for seed := range uint64(100) {
+		random := rand.New(rand.NewPCG(seed, 3))
+		words := make([]string, 120)
+		for i := range words {
+			for range random.IntN(4) {
+				words[i] += string(letters[random.IntN(len(letters))])
+			}
+		}
+		schema, _ := json.Marshal(map[string]any{"enum": words[:40]})
+		var plain struct{ AnyOf []struct{ Pattern string } }
+		json.Unmarshal(Schema(schema).Plain(false), &plain)
+		tree := matcher(t, plain.AnyOf[0].Pattern)
+		for _, word := range words {
+			if quoted, _ := json.Marshal(word); tree.Match(quoted[1:len(quoted)-1]) != slices.Contains(words[:40], word) {
+				t.Fatalf("%s and %s differ on %q", schema, tree, word)
+			}
+		}
 	}
 }
 
@@ -65,6 +158,9 @@ func TestAShapeBoundsThePlacesThatATextReaches(t *testing.T) {
 			continue
 		}
 		parsed, _ := parseExpression(pattern)
+		if seed%2 == 0 {
+			parsed = asTree(parsed)
+		}
 		s := shapeOf(parsed)
 		machine, _ := syntax.Compile(parsed.Simplify())
 		var follow func(at uint32, places map[uint32]bool)
@@ -81,17 +177,20 @@ func TestAShapeBoundsThePlacesThatATextReaches(t *testing.T) {
 			}
 		}
 		for range 30 {
-			for live := []uint32{uint32(machine.Start)}; len(live) > 0; {
-				next := map[uint32]bool{}
+			for live, bound := []uint32{uint32(machine.Start)}, s.starts; len(live) > 0; bound = s.moves {
+				next, moves := map[uint32]bool{}, 0
 				for _, at := range live {
-					follow(at, next)
+					own := map[uint32]bool{}
+					follow(at, own)
+					maps.Copy(next, own)
+					moves += len(own)
 				}
-				if float64(len(live)) > max(s.live, 1) || float64(len(next)) > float64(len(live))*s.fan {
-					t.Fatalf("%s: %d places lead to %d, but the bounds are %v and %v each", pattern, len(live), len(next), s.live, s.fan)
+				if float64(len(live)) > max(s.live, 1) || float64(moves) > bound {
+					t.Fatalf("%s: %d places make %d moves, but the bounds are %v and %v", pattern, len(live), moves, s.live, bound)
 				}
 				letter := letters[random.IntN(len(letters))]
 				live = nil
-				for at := range next {
+				for _, at := range slices.Sorted(maps.Keys(next)) {
 					if step := machine.Inst[at]; step.MatchRune(letter) {
 						live = append(live, step.Out)
 					}
