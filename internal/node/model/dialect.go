@@ -42,7 +42,7 @@ func (d dialect) translate(r *chat.Request, maxTokens int) (*terms, error) {
 	case d.vLLM:
 		steps = append(steps, forVLLM)
 	}
-	for _, step := range steps {
+	for _, step := range append(steps, pairResults) {
 		if err := step(r, t); err != nil {
 			return nil, err
 		}

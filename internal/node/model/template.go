@@ -3,6 +3,7 @@ package model
 import (
 	"context"
 	"crypto/rand"
+	"reflect"
 	"regexp"
 	"slices"
 	"strconv"
@@ -19,66 +20,99 @@ func fitTemplate(ctx context.Context, s *server, r *chat.Request) error {
 	if len(r.Messages) == 1 && r.Messages[0].Role == chat.User && len(r.Messages[0].Content.Parts) == 0 {
 		return nil // as the test question is
 	}
-	fitted := *r
-	first := showsAll(ctx, s, &fitted)
-	err := first
-	for _, rearrange := range []func([]chat.Message) []chat.Message{joinInstructions, oneCallAtATime, wordsBeforeCalls} {
-		if !declined(err) {
+	first, err := outlineOf(ctx, s, r, r.Messages)
+	if err != nil {
+		return err
+	}
+	best := first
+	for _, rearrange := range rearrangements {
+		if best.trouble == nil {
 			break
 		}
-		if messages := rearrange(fitted.Messages); len(messages) != len(fitted.Messages) {
-			fitted.Messages = messages
-			err = showsAll(ctx, s, &fitted)
+		messages := rearrange(best)
+		if reflect.DeepEqual(messages, best.messages) {
+			continue
+		}
+		next, err := outlineOf(ctx, s, r, messages)
+		if err != nil {
+			return err
+		}
+		// A template that fails may need several changes before it shows anything.
+		if best.failed || !next.failed && next.missing < best.missing {
+			best = next
 		}
 	}
-	if declined(err) {
-		return first // which counts the messages as the app does
+	if best.trouble != nil {
+		return first.trouble // which counts the messages as the app does
 	}
-	r.Messages = fitted.Messages
-	return err
+	r.Messages = best.messages
+	return nil
 }
 
-// showsAll renders a chat with a mark in place of each text, photo, recording and call, and fails if one is missing.
+// An outline is what a template shows of some messages.
+type outline struct {
+	messages []chat.Message
+	// trouble is nil if it shows all. failed says that it shows nothing, and gives an error.
+	trouble error
+	failed  bool
+	// missing counts the texts, photos, recordings and calls that it leaves out, and muted holds the messages that lose more than calls.
+	missing int
+	muted   map[int]bool
+}
+
+// outlineOf renders messages with a mark in place of each text, photo, recording and call.
 // Earlier reasoning has none, since models are trained to go on without it.
-func showsAll(ctx context.Context, s *server, r *chat.Request) error {
+func outlineOf(ctx context.Context, s *server, r *chat.Request, messages []chat.Message) (*outline, error) {
+	type owner struct {
+		message int
+		isCall  bool
+	}
+	var owners []owner // of each mark
 	prefix := rand.Text()[:12]
-	var owners []int // for each mark, its message
-	outline := chat.Request{Tools: r.Tools, ToolChoice: r.ToolChoice, ChatTemplateKwargs: r.ChatTemplateKwargs}
-	for i, m := range r.Messages {
-		mark := func() string {
-			owners = append(owners, i)
+	marked := chat.Request{Tools: r.Tools, ToolChoice: r.ToolChoice, ChatTemplateKwargs: r.ChatTemplateKwargs}
+	for i, m := range messages {
+		mark := func(isCall bool) string {
+			owners = append(owners, owner{i, isCall})
 			return prefix + strconv.Itoa(len(owners)-1) + "X"
 		}
 		if says(m) {
-			marked := new(chat.Content)
-			for range m.Content.Parts {
-				marked.Parts = append(marked.Parts, chat.Part{Type: chat.TextPart, Text: new(mark())})
+			parts := slices.Clone(m.Content.Parts)
+			for j, part := range parts {
+				if !isBlank(part) {
+					parts[j] = chat.Part{Type: chat.TextPart, Text: new(mark(false))}
+				}
 			}
-			if len(marked.Parts) == 0 {
-				marked.Text = mark()
+			m.Content = &chat.Content{Parts: parts}
+			if len(parts) == 0 {
+				m.Content.Text = mark(false)
 			}
-			m.Content = marked
 		}
 		m.ToolCalls = slices.Clone(m.ToolCalls)
 		for j := range m.ToolCalls {
-			m.ToolCalls[j].Function.Arguments = `{"a":"` + mark() + `"}`
+			m.ToolCalls[j].Function.Arguments = `{"a":"` + mark(true) + `"}`
 		}
-		outline.Messages = append(outline.Messages, m)
+		marked.Messages = append(marked.Messages, m)
 	}
-	prompt, err := render(ctx, s, outline.Encode())
-	if err != nil {
-		return err
+	prompt, err := render(ctx, s, marked.Encode())
+	if err != nil && !declined(err) {
+		return nil, err
 	}
 	shown := map[string]bool{}
 	for _, match := range regexp.MustCompile(prefix+`(\d+)X`).FindAllStringSubmatch(prompt, -1) {
 		shown[match[1]] = true
 	}
-	for mark, i := range owners {
-		if !shown[strconv.Itoa(mark)] {
-			return problem.New(problem.Rejected, "messages[%d]: this model's chat template would leave out some of a %s message in this place", i, r.Messages[i].Role)
+	o := &outline{messages: messages, trouble: err, failed: err != nil, muted: map[int]bool{}}
+	for mark, owner := range owners {
+		if shown[strconv.Itoa(mark)] {
+			continue
+		}
+		i := owner.message
+		o.missing, o.muted[i] = o.missing+1, o.muted[i] || !owner.isCall
+		if o.trouble == nil {
+			o.trouble = problem.New(problem.Rejected, "messages[%d]: this model's chat template would leave out some of a %s message in this place", i, messages[i].Role)
 		}
 	}
-	return nil
+	return o, nil
 }
 
 // render returns the prompt that llama.cpp makes of a request.
@@ -88,65 +122,4 @@ func render(ctx context.Context, s *server, request []byte) (string, error) {
 	}
 	err := s.fetch(ctx, "/apply-template", request, &rendered)
 	return rendered.Prompt, err
-}
-
-func says(m chat.Message) bool {
-	return m.Content != nil && (m.Content.Text != "" || len(m.Content.Parts) > 0)
-}
-
-// joinInstructions makes one message of the system and developer messages that open a chat. A later one stays, since its place is part of its meaning.
-func joinInstructions(messages []chat.Message) []chat.Message {
-	count := 0
-	for count < len(messages) && (messages[count].Role == chat.System || messages[count].Role == chat.Developer) {
-		count++
-	}
-	if count < 2 {
-		return messages
-	}
-	joined := chat.Message{Role: messages[0].Role, Content: new(chat.Content)}
-	for _, m := range messages[:count] {
-		parts := m.Content.Parts
-		if len(parts) == 0 {
-			parts = []chat.Part{{Type: chat.TextPart, Text: new(m.Content.Text + "\n")}}
-		}
-		joined.Content.Parts = append(joined.Content.Parts, parts...)
-	}
-	return append([]chat.Message{joined}, messages[count:]...)
-}
-
-// oneCallAtATime gives each call a message of its own, which its results follow.
-func oneCallAtATime(messages []chat.Message) []chat.Message {
-	var out []chat.Message
-	for len(messages) > 0 {
-		end := 1
-		for end < len(messages) && messages[end].Role == chat.ToolRole {
-			end++
-		}
-		m, results := messages[0], slices.Clone(messages[1:end])
-		messages = messages[end:]
-		for len(m.ToolCalls) > 1 {
-			one := m
-			one.ToolCalls, m = m.ToolCalls[:1], chat.Message{Role: m.Role, ToolCalls: m.ToolCalls[1:]}
-			out = append(out, one)
-			if at := slices.IndexFunc(results, func(r chat.Message) bool { return r.ToolCallID == one.ToolCalls[0].ID }); at >= 0 {
-				out = append(out, results[at])
-				results = slices.Delete(results, at, at+1)
-			}
-		}
-		out = append(append(out, m), results...)
-	}
-	return out
-}
-
-// wordsBeforeCalls parts what a message says from its calls.
-func wordsBeforeCalls(messages []chat.Message) []chat.Message {
-	var out []chat.Message
-	for _, m := range messages {
-		if says(m) && len(m.ToolCalls) > 0 {
-			out = append(out, chat.Message{Role: m.Role, Name: m.Name, Content: m.Content})
-			m.Content = nil
-		}
-		out = append(out, m)
-	}
-	return out
 }

@@ -73,17 +73,106 @@ func TestLlamaReadsEveryTextAsTextOrRefusesTheChat(t *testing.T) {
 	}
 }
 
-func TestEachResultFollowsItsOwnCall(t *testing.T) {
-	result := func(id string) chat.Message { return chat.Message{Role: chat.ToolRole, ToolCallID: id} }
-	got := ""
-	for _, m := range oneCallAtATime([]chat.Message{{ToolCalls: []chat.ToolCall{{ID: "a"}, {ID: "b"}, {ID: "c"}}}, result("c"), result("a"), result("b")}) {
-		for _, call := range m.ToolCalls {
-			got += strings.ToUpper(call.ID)
+// chatOfWords reads a chat in short: each word is a message, of a role's first letter, what it says, and after a colon its calls' IDs or its own.
+func chatOfWords(words string) (messages []chat.Message) {
+	roles := map[byte]string{'s': chat.System, 'u': chat.User, 'a': chat.Assistant, 't': chat.ToolRole}
+	for word := range strings.FieldsSeq(words) {
+		text, ids, _ := strings.Cut(word[1:], ":")
+		m := chat.Message{Role: roles[word[0]], Content: &chat.Content{Text: strings.ReplaceAll(text, "_", "\n")}}
+		if m.Role == chat.ToolRole {
+			m.ToolCallID, ids = ids, ""
 		}
-		got += m.ToolCallID
+		for _, id := range ids {
+			m.ToolCalls = append(m.ToolCalls, chat.ToolCall{ID: string(id), Type: "function", Function: chat.FunctionCall{Name: "f", Arguments: "{}"}})
+		}
+		messages = append(messages, m)
 	}
-	if got != "AaBbCc" {
+	return messages
+}
+
+func wordsOfChat(messages []chat.Message) string {
+	var words []string
+	for _, m := range messages {
+		word := m.Role[:1]
+		if m.Content != nil {
+			word += strings.ReplaceAll(m.Content.Text, "\n", "_")
+		}
+		word += ":" + m.ToolCallID
+		for _, call := range m.ToolCalls {
+			word += call.ID
+		}
+		words = append(words, strings.TrimSuffix(word, ":"))
+	}
+	return strings.Join(words, " ")
+}
+
+func TestAResultsPlaceSaysWhichCallItAnswers(t *testing.T) {
+	for given, want := range map[string]string{
+		"u a:xyz t3:z t1:x t2:y":           "u a:xyz t1:x t2:y t3:z",
+		"u a:xy t2:y":                      "u a:yx t2:y",
+		"u a:xy t1:x t2:y t3:x":            "u a:xy t1_3:x t2:y",
+		"u a:x a:y t2:y t1:x":              "u a:xy t1:x t2:y",
+		"u aW:x a:y t1:x":                  "u aW a:xy t1:x",
+		"u a:xy t2:y aW u t1:x":            "u a:y t2:y aW u a:x t1:x",
+		"u a:x t1:x a:y t3:x t2:y":         "u a:x t1:x a:xy t3:x t2:y",
+		"u a:xy t1:x t2:y a:yx t4:x t3:y":  "u a:xy t1:x t2:y a:yx t3:y t4:x",
+		"u a:x u a:xx t1:x t2:x":           "u a:x u a:xx t1:x t2:x",
+		"u a:xyz t3:z t1 t2":               "u a:xyz t1 t2 t3:z",
+		"t0:w u a:x t0:v t1:x aW u a aW u": "t0:w u a:x t1:x t0:v aW u a aW u",
+	} {
+		r := &chat.Request{Messages: chatOfWords(given)}
+		if _, err := (dialect{}).translate(r, 1); err != nil || wordsOfChat(r.Messages) != want {
+			t.Errorf("%s became %s, not %s: %v", given, wordsOfChat(r.Messages), want, err)
+		}
+	}
+}
+
+func TestEachResultFollowsItsOwnCall(t *testing.T) {
+	r := &chat.Request{Messages: chatOfWords("a:abc t:c t:a t:b")}
+	pairResults(r, nil)
+	if got := wordsOfChat(oneCallAtATime(&outline{messages: r.Messages})); got != "a:a t:a a:b t:b a:c t:c" {
 		t.Errorf("got %s", got)
+	}
+}
+
+// Roles must alternate, apart from calls and results. It shows no words beside a call, and a system message only before a last message that is a user's.
+const alternatingTemplate = `{%- set sys = messages[0].role == "system" %}{%- set ns = namespace(user=true) %}
+{%- for m in (messages[1:] if sys else messages) %}
+{%- if m.tool_calls %}{%- for call in m.tool_calls %}[call]{{ call.function | tojson }}{%- endfor %}
+{%- elif m.role == "tool" %}[result]{{ m.content }}
+{%- elif (m.role == "user") != ns.user %}{{ raise_exception("roles must alternate") }}
+{%- else %}{%- set ns.user = not ns.user %}[{{ m.role }}]{{ messages[0].content if sys and loop.last and m.role == "user" }}{{ m.content }}{%- endif %}
+{%- endfor %}`
+
+// It shows the words beside a call as thoughts, and so only until an answer follows.
+const forgetfulTemplate = `{%- set ns = namespace(answer=-1) %}
+{%- for m in messages %}{%- if m.role == "assistant" and not m.tool_calls %}{%- set ns.answer = loop.index %}{%- endif %}{%- endfor %}
+{%- for m in messages %}[{{ m.role }}]{{ m.content if not m.tool_calls or loop.index > ns.answer }}
+{%- for call in m.tool_calls or [] %}[call]{{ call.function | tojson }}{%- endfor %}
+{%- endfor %}{% if add_generation_prompt %}[assistant]{% endif %}`
+
+func TestARoundOfToolsIsChangedOnlyAsFarAsItsTemplateNeeds(t *testing.T) {
+	model, _ := tinymodel.Write(t)
+	for text, chats := range map[string]map[string]string{
+		alternatingTemplate: {
+			"sS uQ a:xy t1:x t2:y":                     "uS_Q a:xy t1:x t2:y",
+			"sS sT uQ aW:x t1:x":                       "uS_T_Q aW a:x t1:x",
+			"sS uQ aW:x t1:x aA uR":                    "sS uQ a:x t1:x aW_A uR",
+			"uQ a__:x t1:x aA uR":                      "uQ a__:x t1:x aA uR",
+			"uQ aW:x t1:x aV:y t2:y":                   "uQ aW_V a:x t1:x a:y t2:y",
+			"sS uQ aW:x t1:x aA uR aV:y t2:y aU:z t:z": "uS_Q a:x t1:x aW_A uR aV_U a:y t2:y a:z t:z",
+		},
+		forgetfulTemplate: {"sS sT uQ aW:x t1:x aA uR aV:yz t2:y t3:z": "sS sT uQ aW a:x t1:x aA uR aV:yz t2:y t3:z"},
+	} {
+		template := filepath.Join(t.TempDir(), "chat.jinja")
+		os.WriteFile(template, []byte(text), 0o600)
+		e := llama(t, "--model", model, "--chat-template-file", template)
+		for given, want := range chats {
+			r := &chat.Request{Messages: chatOfWords(given)}
+			if err := fitTemplate(t.Context(), &e.server, r); err != nil || wordsOfChat(r.Messages) != want {
+				t.Errorf("%s became %s, not %s: %v", given, wordsOfChat(r.Messages), want, err)
+			}
+		}
 	}
 }
 
