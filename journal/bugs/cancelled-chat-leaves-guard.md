@@ -8,6 +8,6 @@
 
 **Fix.** On a guarded server a chat is given up only after its first event. It has its slot by then, and overwriting waits for a slot that is at work.
 
-**Cost.** Such a chat holds its slot until that event, or for its whole answer if that is not streamed.
+**Cost.** Such a chat holds its slot until that event. One that is not streamed held it for its whole answer, until [a later fix](gone-phone-keeps-slot.md).
 
 **Test.** `model.TestAChatThatIsGivenUpKeepsEmbeddingsOutUntilItHasItsSlot`.

@@ -91,11 +91,12 @@ func (g *cacheGuard) complete(ctx context.Context, s *server, r chat.Request, ea
 	}
 	defer leave()
 	// The server goes on reading a chat that was given up, and could put it in a slot that had been overwritten meanwhile.
-	// So the chat is given up only after its first event. It has its slot by then, and overwrite waits for that.
+	// So the node only stops writing, which the server takes for a hang-up, and stays until the server answers or hangs up too.
+	// After an event it need not stay: the chat has its slot by then, and overwrite waits for that.
 	held, giveUp := context.WithCancel(context.WithoutCancel(ctx))
 	defer giveUp()
 	slotted := sync.OnceFunc(func() { context.AfterFunc(ctx, giveUp) })
-	return s.complete(held, r, func(event *chat.Completion) error {
+	return s.complete(stopWritingAfter(ctx, held), r, func(event *chat.Completion) error {
 		slotted()
 		return each(event)
 	})

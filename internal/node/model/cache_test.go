@@ -92,3 +92,24 @@ func TestAChatThatIsGivenUpKeepsEmbeddingsOutUntilItHasItsSlot(t *testing.T) {
 		}
 	})
 }
+
+// A chat that is not streamed has no event before its end.
+func TestAChatThatIsGivenUpEndsAsSoonAsTheServerLetsItGo(t *testing.T) {
+	for _, reading := range []time.Duration{0, 5 * time.Second} {
+		simulate(t, func(t *testing.T, s *standIn) {
+			const stay = time.Second
+			began := time.Now()
+			s.cache = &cacheGuard{server: &s.server, serverSlots: 1, turn: make(chan struct{}, 1)}
+			s.answer = func(_ http.ResponseWriter, r *http.Request, _ string) {
+				time.Sleep(reading)
+				<-r.Context().Done()
+			}
+			brief, cancel := context.WithTimeout(t.Context(), stay)
+			defer cancel()
+			s.Answer(brief, &node.Question{Method: "POST", Path: askPath, Body: []byte("secret")}, new(recorded))
+			if took := time.Since(began); took != max(stay, reading) {
+				t.Errorf("the phone left after %v and the server read for %v, but the chat kept its slot for %v", stay, reading, took)
+			}
+		})
+	}
+}

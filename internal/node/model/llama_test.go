@@ -10,6 +10,7 @@ import (
 	"image/jpeg"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -33,7 +34,7 @@ func llama(t *testing.T, args ...string) *Engine {
 		cancel()
 	}()
 	t.Cleanup(func() { server.Process.Kill() })
-	e, err := Connect(ctx, socket, 2, &launch.Model{Args: args})
+	e, err := Connect(ctx, socket, &launch.Model{Args: args})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -98,6 +99,40 @@ func TestNoQuestionEndsLlama(t *testing.T) {
 		if _, err := put(t, e, chat.Path, grammar(`root ::= ("yes" | "no") [.!]{1,2}`)); err != nil {
 			t.Fatalf("after %s: %v", name, err)
 		}
+	}
+}
+
+func TestLlamaPicksFromALongList(t *testing.T) {
+	model, _ := tinymodel.Write(t)
+	e := llama(t, "--model", model)
+	var codes []any
+	for i := range 5000 {
+		codes = append(codes, fmt.Sprintf(`é"\-%d`, i))
+	}
+	list, _ := json.Marshal(codes)
+	lists := strings.Repeat(`{"type":"array","items":{"$ref":"#/$defs/code"},"minItems":1,"maxItems":1},`, 40)
+	schema := `{"$defs":{"code":{"type":"string","enum":` + string(list) + `}},"anyOf":[` + strings.TrimSuffix(lists, ",") + `]}`
+	// White space is ruled out, so that the answer ends within the limit.
+	a, err := put(t, e, chat.Path, strings.Replace(withSchema(schema), "{", `{"temperature":0,"logit_bias":{"12":-100,"13":-100,"16":-100,"35":-100,"259":-100},`, 1))
+	if err != nil {
+		t.Fatal(err)
+	}
+	whole, _ := chat.ParseCompletion(a.Bytes())
+	if text := output(whole).Text(); !chat.Schema(schema).Admits(text) {
+		t.Errorf("got %q", text)
+	}
+
+	var words []string
+	for i := range 900 {
+		words = append(words, fmt.Sprintf(`"%dx"`, i*7%900))
+	}
+	grammar, _ := json.Marshal(`root ::= word ("," word){99}` + "\nword ::= " + strings.Join(words, "|"))
+	if a, err = put(t, e, chat.Path, chatOf("q", `"grammar":`+string(grammar))); err != nil {
+		t.Fatal(err)
+	}
+	whole, _ = chat.ParseCompletion(a.Bytes())
+	if text := output(whole).Text(); !regexp.MustCompile(`^(\d+x,)+\d*x?$`).MatchString(text) {
+		t.Errorf("the server dropped a grammar that repeats a long list: %q", text)
 	}
 }
 

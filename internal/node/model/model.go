@@ -37,21 +37,21 @@ type Engine struct {
 
 // Connect waits until the server at socket lists its models, which may be
 // minutes after its launch, and then until it has answered a test question.
-func Connect(ctx context.Context, socket string, slots int, config *launch.Model) (*Engine, error) {
-	return connect(ctx, slots, config, func(ctx context.Context, _, _ string) (net.Conn, error) {
+func Connect(ctx context.Context, socket string, config *launch.Model) (*Engine, error) {
+	return connect(ctx, config, func(ctx context.Context, _, _ string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, "unix", socket)
 	})
 }
 
-func connect(ctx context.Context, slots int, config *launch.Model, dial func(context.Context, string, string) (net.Conn, error)) (*Engine, error) {
+func connect(ctx context.Context, config *launch.Model, dial func(context.Context, string, string) (net.Conn, error)) (*Engine, error) {
 	e := &Engine{maxTokens: config.TokenLimit(), easels: newEasels()}
 	e.server.stall = config.StallTime()
 	e.server.transport = &http.Transport{
-		DialContext:         dial,
-		DisableCompression:  true,
-		MaxIdleConnsPerHost: slots,
-		// Shorter than the servers' own limit, so that none closes a connection in use.
-		IdleConnTimeout: 2 * time.Second,
+		DialContext:        dial,
+		DisableCompression: true,
+		// llama.cpp hangs up unannounced after a streamed answer, which would fail a request that had just taken that connection.
+		// And stopWritingAfter must reach no other call.
+		DisableKeepAlives: true,
 	}
 	models, err := e.server.awaitModels(ctx)
 	if err != nil {

@@ -78,19 +78,35 @@ func (s *standIn) Accept() (net.Conn, error) {
 func (s *standIn) Close() error   { s.once.Do(func() { close(s.closed) }); return nil }
 func (s *standIn) Addr() net.Addr { return &net.UnixAddr{} }
 
+// A socket has a pipe for each direction, so that one can be closed alone.
+type socket struct {
+	net.Conn
+	out net.Conn
+}
+
+func (s socket) Write(p []byte) (int, error) { return s.out.Write(p) }
+func (s socket) CloseWrite() error           { return s.out.Close() }
+func (s socket) Close() error                { return errors.Join(s.out.Close(), s.Conn.Close()) }
+
 func (s *standIn) dial(context.Context, string, string) (net.Conn, error) {
-	near, far := net.Pipe()
+	nearIn, farOut := net.Pipe()
+	farIn, nearOut := net.Pipe()
 	select {
-	case s.conns <- far:
-		return near, nil
+	case s.conns <- socket{farIn, farOut}:
+		return socket{nearIn, nearOut}, nil
 	case <-s.closed:
 		return nil, &net.OpError{Op: "dial", Err: net.ErrClosed}
 	}
 }
 
+// usedKey holds whether a connection has had a request.
+type usedKey struct{}
+
 func (s *standIn) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	body, _ := io.ReadAll(r.Body)
 	switch {
+	case r.Context().Value(usedKey{}).(*atomic.Bool).Swap(true):
+		panic(http.ErrAbortHandler) // llama.cpp hangs up after a streamed answer, without having said that it would
 	case r.Method == http.MethodGet:
 		io.WriteString(w, `{"data":[{"id":"clinic"},{"id":"adapter"}]}`)
 	case bytes.Contains(body, []byte(testQuestion)) && !s.sick.Load():
@@ -103,6 +119,9 @@ func (s *standIn) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func newStandIn(t *testing.T) *standIn {
 	s := &standIn{conns: make(chan net.Conn), closed: make(chan struct{}), died: make(chan error, 1)}
 	s.http.Handler = s
+	s.http.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
+		return context.WithValue(ctx, usedKey{}, new(atomic.Bool))
+	}
 	go s.http.Serve(s)
 	t.Cleanup(func() {
 		s.http.Close()
@@ -115,7 +134,7 @@ func simulate(t *testing.T, test func(*testing.T, *standIn)) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newStandIn(t)
 		var err error
-		if s.Engine, err = connect(t.Context(), 4, &launch.Model{Args: []string{"--n-predict", "64"}}, s.dial); err != nil {
+		if s.Engine, err = connect(t.Context(), &launch.Model{Args: []string{"--n-predict", "64"}}, s.dial); err != nil {
 			t.Fatal(err)
 		}
 		go func() { s.died <- s.Watch(t.Context()) }()
@@ -298,7 +317,7 @@ func TestAServerThatAnswersNothingIsFoundOut(t *testing.T) {
 				if err := <-s.died; time.Since(start) > 4*time.Minute || s.Health().FailedTests == 0 {
 					t.Errorf("%s: after %v: %v", name, time.Since(start), err)
 				}
-				if _, err := connect(t.Context(), 1, &launch.Model{}, s.dial); err == nil {
+				if _, err := connect(t.Context(), &launch.Model{}, s.dial); err == nil {
 					t.Errorf("%s: a node starts in front of it", name)
 				}
 			})
@@ -314,7 +333,7 @@ func TestANodeDoesNotStartOnAServerThatCachesPrompts(t *testing.T) {
 			fmt.Fprintf(w, word("a")+ended("length")+`data: {"usage":{"prompt_tokens_details":{"cached_tokens":%d}}}`+"\n\n"+done, cached)
 			cached = 16
 		}
-		if _, err := connect(t.Context(), 1, &launch.Model{}, s.dial); !errors.Is(err, errCached) {
+		if _, err := connect(t.Context(), &launch.Model{}, s.dial); !errors.Is(err, errCached) {
 			t.Error(err)
 		}
 	})

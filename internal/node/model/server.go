@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -80,6 +81,16 @@ func (s *server) call(ctx context.Context, path string, body []byte) (*call, err
 		return nil, err
 	}
 	return c, nil
+}
+
+// stopWritingAfter returns a context for a call whose connection is closed for writing once gone has ended.
+func stopWritingAfter(gone, ctx context.Context) context.Context {
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+		conn := got.Conn.(interface{ CloseWrite() error }) // it is a Unix socket
+
+		stop := context.AfterFunc(gone, func() { _ = conn.CloseWrite() }) // which fails only if it is closed already
+		context.AfterFunc(ctx, func() { stop() })
+	}})
 }
 
 func (c *call) end() {
