@@ -160,6 +160,9 @@ func TestALogThatLostEveryDiskIsRestoredFromItsArchive(t *testing.T) {
 		return unless(strings.Contains(out, fmt.Sprint(size, " entries")), "%s", out)
 	})
 	logs := f.processes(mtls.Log)
+	if res := run("log", "restore", "--config", f.Config(logs[0].Name), "--from", archive); res.code != 1 || !strings.Contains(res.stderr, "in use by another process") {
+		t.Errorf("a restore must not even open the folder of a replica that runs: %+v", res)
+	}
 	for _, p := range logs {
 		f.kill(p.Name)
 		ok(t, os.RemoveAll(p.DataDir))

@@ -13,7 +13,9 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
@@ -84,6 +86,67 @@ func TestPiecesHoldWholeCharactersAndCancelEndsThem(t *testing.T) {
 	}))
 	if err == nil || ErrorCode(err.Error()) != "canceled" || !slices.Equal(pieces, []string{"a", "😷"}) {
 		t.Fatalf("got %q, %v", pieces, err)
+	}
+}
+
+// A slowDeadline passes when it is told to, and reaches those who watch it last first, with a pause after each.
+type slowDeadline struct {
+	context.Context
+	done chan struct{}
+
+	mu       sync.Mutex
+	watchers []func()
+}
+
+func (d *slowDeadline) Done() <-chan struct{} { return d.done }
+
+func (d *slowDeadline) Err() error {
+	select {
+	case <-d.done:
+		return context.DeadlineExceeded
+	default:
+		return nil
+	}
+}
+
+func (d *slowDeadline) AfterFunc(f func()) (stop func() bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.watchers = append(d.watchers, f)
+	return func() bool { return false }
+}
+
+func (d *slowDeadline) pass() {
+	close(d.done)
+	d.mu.Lock()
+	watchers := slices.Clone(d.watchers)
+	d.mu.Unlock()
+	for _, tell := range slices.Backward(watchers) {
+		tell()
+		time.Sleep(50 * time.Millisecond)
+	}
+}
+
+// Kotlin takes "canceled" for a closed client, which ends the app.
+func TestATimeoutInMidAnswerIsNoCancellation(t *testing.T) {
+	f := fabrictest.New(4)
+	f.Engine = func(ctx context.Context, _ *fabrictest.Question, write fabrictest.Writer) error {
+		write("a")
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	call, deadline := start(t, f, nil).NewCall(0), &slowDeadline{Context: context.Background(), done: make(chan struct{})}
+	call.ctx = deadline
+	reply, err := call.Open([]byte("q"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	deadline.pass()
+	for err == nil {
+		_, err = reply.Next()
+	}
+	if ErrorCode(err.Error()) != "interrupted" {
+		t.Error(err)
 	}
 }
 

@@ -48,8 +48,8 @@ func (c *Call) OpenChat(conversation *Conversation) (*Reply, error) {
 	return c.newReply(stream, events.next)
 }
 
+// newReply never closes the stream, which ends with the call's context. Closing it would make a timeout a cancellation.
 func (c *Call) newReply(stream *blindlot.Stream, next func() (string, error)) (*Reply, error) {
-	context.AfterFunc(c.ctx, func() { _ = stream.Close() })
 	verified, err := newAnswer(nil, http.StatusOK, stream.Details)
 	if err != nil {
 		c.cancel()

@@ -7,9 +7,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/operator/controller"
 	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/server/daemon"
 	"larchmere.example/blindlot/internal/server/serve"
 )
 
@@ -46,11 +46,11 @@ func restoreCommand(ctx context.Context, args []string) error {
 	if err := parseOnlyFlags(fs, args, "config", "from"); err != nil {
 		return err
 	}
-	var cfg controller.Config
-	if err := config.Load(*file, &cfg); err != nil {
-		return err
-	}
-	restored, err := controller.Restore(ctx, cfg, *from, serve.NewEnv(cfg.Name))
+	return daemon.WithConfig(*file, func(cfg controller.Config) error { return restore(ctx, cfg, *from) })
+}
+
+func restore(ctx context.Context, cfg controller.Config, archive string) error {
+	restored, err := controller.Restore(ctx, cfg, archive, serve.NewEnv(cfg.Name))
 	if err != nil {
 		return err
 	}

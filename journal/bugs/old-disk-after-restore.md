@@ -42,3 +42,5 @@ Independent tests of the fix, by a model, left two leads and one find.
 That lets the era's term spread among old replicas, so one that shows the new term over an earlier era's log is ignored. `consensus.TestAnEmptyReplicaThatKnowsNoErasIsToldTheTerm`.
 
 **A disk of three could not return among five** (`old-disk-stops-replica-of-five`), since its file has another version. It now counts as empty, and is left untouched until a leader fills it, so that five configs without a restore destroy nothing. `log.TestADiskOfThreeCountsAsEmptyAmongFive`.
+That fix missed its mirror image, which an independent test of the operator's tools, by a model, found (`old-disk-stops-log-of-three`): after a restore from five replicas into three, a returning disk exited at every start, and the others waited for it.
+A file of either size now counts as empty in the other. `log.TestADiskOfFiveCountsAsEmptyAmongThree`.

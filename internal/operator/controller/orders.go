@@ -132,6 +132,9 @@ func (l *leader) publishRoot(r *http.Request, entry []byte) (logged api.Logged, 
 		if err != nil {
 			return problem.New(problem.Forbidden, "%v", err)
 		}
+		if err := next.CheckViews(); err != nil {
+			return problem.New(problem.Conflict, "%v", err)
+		}
 		if inService := d.fleet.InService(); next.MinLiveSeats > inService {
 			return problem.New(problem.Conflict, "its floor of %d is over the %d seats in service", next.MinLiveSeats, inService)
 		}

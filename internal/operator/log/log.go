@@ -33,7 +33,7 @@ func Create(cfg Config) error {
 		return fmt.Errorf("%s is a replacement, and would forget logged entries if it were created: start it on an empty folder", cfg.Name)
 	}
 	return withDisk(cfg, func(file *wal.File, disk consensus.Disk) error {
-		if disk.Snapshot != nil || file.Dropped > 0 || file.OfThree {
+		if disk.Snapshot != nil || file.Dropped > 0 || file.OtherSize {
 			return fmt.Errorf("%s already holds a log replica", cfg.DataDir)
 		}
 		return file.Write(consensus.Genesis())

@@ -79,8 +79,8 @@ func newReplica(cfg Config, env serve.Env, id *mtls.Identity, file *wal.File, di
 		env.Log.Warn("the Raft file ends in a torn or corrupt record; peers will supply the rest", "bytes", file.Dropped)
 		r.repairs.Add(1)
 	}
-	if file.OfThree {
-		env.Log.Warn("this disk is from a log of three replicas, and counts as empty: only a restore makes that a log of five")
+	if file.OtherSize {
+		env.Log.Warn("this disk is from a log with another number of replicas, and counts as empty: only a restore changes their number")
 	}
 	var err error
 	if r.machine, err = parseMachine(disk.Snapshot.GetData()); err != nil {

@@ -35,7 +35,7 @@ func Restore(ctx context.Context, cfg Config, env serve.Env, a *Archive, app Reb
 		return 0, fmt.Errorf("%s holds no archive", a.store.Dir)
 	}
 	err = withDisk(cfg, func(file *wal.File, disk consensus.Disk) error {
-		if disk.Snapshot.GetMetadata().GetIndex() > 0 || len(disk.Entries) > 0 || file.Dropped > 0 || file.OfThree {
+		if disk.Snapshot.GetMetadata().GetIndex() > 0 || len(disk.Entries) > 0 || file.Dropped > 0 || file.OtherSize {
 			return fmt.Errorf("%s already holds a log replica", cfg.DataDir)
 		}
 		if err := checkLogIsDown(ctx, cfg); err != nil {

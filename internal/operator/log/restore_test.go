@@ -158,3 +158,21 @@ func TestADiskOfThreeCountsAsEmptyAmongFive(t *testing.T) {
 	c.add(1)
 	c.audit(0, 1, 2, 3, 4)
 }
+
+func TestADiskOfFiveCountsAsEmptyAmongThree(t *testing.T) {
+	t.Parallel()
+	c, archive := newClusterOf(t, 5), t.TempDir()
+	c.start(0, 1, 2, 3, 4)
+	c.add(3)
+	c.pull(archive)
+	c.stop(0, 1, 2, 3, 4)
+
+	for i := range 3 {
+		c.configs[i].Peers = c.configs[i].Peers[:3]
+	}
+	c.wipe(0)
+	ok(t, c.restore(0, archive))
+	c.start(0, 1, 2)
+	c.add(1)
+	c.audit(0, 1, 2)
+}

@@ -125,11 +125,10 @@ func (r *run) to(servers []string, s question.Send, snap *snapshot) *fetch {
 
 func (r *run) toViewSource(s question.Send) (*fetch, error) {
 	snap := r.snapshot()
-	sources := snap.root.ViewSources()
-	if len(sources) == 0 {
-		return nil, errorf(InvalidConfig, `every relay's URL has a path, so the trust root must list "views" among its extensions`)
+	if err := snap.root.CheckViews(); err != nil {
+		return nil, &Error{InvalidConfig, err}
 	}
-	x := r.to(sources, s, snap)
+	x := r.to(snap.root.ViewSources(), s, snap)
 	x.url = trustroot.At(x.server, viewPath)
 	return x, nil
 }

@@ -16,7 +16,7 @@ import (
 
 // Draft returns next as an unsigned successor of r.
 func (r *Root) Draft(next *Root) (*manifest.Successor, error) {
-	if err := errors.Join(next.Validate(), r.CheckSuccessor(next)); err != nil {
+	if err := errors.Join(next.Validate(), next.CheckViews(), r.CheckSuccessor(next)); err != nil {
 		return nil, err
 	}
 	if err := r.checkMargin(next); err != nil {

@@ -41,6 +41,7 @@ func TestUnsafeSuccessorsAreNotDrafted(t *testing.T) {
 		}},
 		{"min_live_seats", func(r *trustroot.Root) { r.MinLiveSeats = 0 }},
 		{"relays", func(r *trustroot.Root) { r.Relays = []string{"http://relay.invalid"} }},
+		{"extensions.views", func(r *trustroot.Root) { r.Relays = []string{"https://relay.invalid/only/forwards"} }},
 		{"tls_roots", func(r *trustroot.Root) { r.TLSRoots = "no PEM" }},
 		{"root_threshold", func(r *trustroot.Root) { r.RootThreshold = 0 }},
 		{"root_keys", func(r *trustroot.Root) { r.RootKeys = []manifest.OfflineKey{r.RootKeys[0], r.RootKeys[0]} }},
@@ -59,7 +60,7 @@ func TestUnsafeSuccessorsAreNotDrafted(t *testing.T) {
 func TestAProposalGathersSignaturesOnDisk(t *testing.T) {
 	f := viewtest.NewFleet(5, time.Now())
 	next := *f.Root
-	next.Version, next.Relays = 2, []string{"https://relay.invalid/a&b<c>"}
+	next.Version, next.Relays = 2, []string{"https://relay.invalid/a&b<c>", "https://full.invalid"}
 	s, err := f.Root.Draft(&next)
 	if err != nil {
 		t.Fatal(err)

@@ -1,6 +1,7 @@
 package trustroot
 
 import (
+	"errors"
 	"slices"
 	"strings"
 )
@@ -25,6 +26,15 @@ func (r *Root) ViewSources() []string {
 		return urls
 	}
 	return r.FullRelays()
+}
+
+// CheckViews refuses a root under which a phone could get no view, and so no later root either.
+// It is no part of Validate, since servers must follow every version that an earlier release logged.
+func (r *Root) CheckViews() error {
+	if len(r.ViewSources()) == 0 {
+		return errors.New(`key "extensions.views": want one or more https URLs, since every relay's URL has a path`)
+	}
+	return nil
 }
 
 // FullRelays returns the relays that serve views and the log, and do not only forward.

@@ -16,12 +16,12 @@ import (
 	"larchmere.example/blindlot/internal/operator/log/consensus"
 )
 
-// versionFor returns the format of a log's files. That of five replicas has room for their generations.
-func versionFor(replicas int) byte {
+// headerFor returns a file's format version and its owner. The format of five replicas has room for their generations.
+func headerFor(replicas int, owner string) []byte {
 	if replicas > consensus.FewestReplicas {
-		return 2
+		return append([]byte{2}, owner...)
 	}
-	return 1
+	return append([]byte{1}, owner...)
 }
 
 // A File is an open write-ahead log.
@@ -35,22 +35,22 @@ type File struct {
 	Grown int
 	// Dropped is the number of bytes that Open could not use.
 	Dropped int
-	// OfThree says that five replicas have opened the file of a log of three. It counts as empty, and
-	// stays as it is until a log of five fills it, so that a mistake in the config destroys nothing.
-	OfThree bool
+	// OtherSize says that the file is from a log with another number of replicas. It counts as empty, and
+	// stays as it is until a log of this size fills it, so that a mistake in the config destroys nothing.
+	OtherSize bool
 }
 
 // Open reads the file at path, which must belong to owner. A missing file is
 // an empty disk. A damaged one is copied to path.damaged and then cut short.
 func Open(path, owner string, replicas int) (*File, consensus.Disk, error) {
-	w := &File{path: path, header: append([]byte{versionFor(replicas)}, owner...), replicas: replicas}
+	w := &File{path: path, header: headerFor(replicas, owner), replicas: replicas}
 	data, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, consensus.Disk{}, err
 	}
 	header, _, _ := cutRecord(data)
-	if replicas > consensus.FewestReplicas && bytes.Equal(header, append([]byte{versionFor(consensus.FewestReplicas)}, owner...)) {
-		w.OfThree = true
+	if other := consensus.FewestReplicas + consensus.MostReplicas - replicas; bytes.Equal(header, headerFor(other, owner)) {
+		w.OtherSize = true
 		return w, consensus.Disk{}, nil
 	}
 	disk, sound, err := w.replay(data)
@@ -77,7 +77,7 @@ func (w *File) replay(data []byte) (disk consensus.Disk, sound int, err error) {
 	case !ok:
 		return disk, 0, nil
 	case len(header) == 0 || header[0] != w.header[0]:
-		return disk, 0, fmt.Errorf("is not of format version %d: a newer release wrote it, or a log with other than %d replicas", w.header[0], w.replicas)
+		return disk, 0, fmt.Errorf("is not of format version %d: a newer release wrote it, or another replica", w.header[0])
 	case !bytes.Equal(header, w.header):
 		return disk, 0, fmt.Errorf("belongs to %q, not to %q", header[1:], w.header[1:])
 	}
@@ -103,11 +103,11 @@ func (w *File) replay(data []byte) (disk consensus.Disk, sound int, err error) {
 // Write makes a change durable. After an error the file's content is unknown,
 // and the process must stop.
 func (w *File) Write(change consensus.Disk) error {
-	if w.OfThree && change.Snapshot.GetMetadata().GetIndex() == 0 && len(change.Entries) == 0 {
+	if w.OtherSize && change.Snapshot.GetMetadata().GetIndex() == 0 && len(change.Entries) == 0 {
 		return nil // only a promise, which an empty disk may lose as long as it has not caught up
 	}
 	if change.Snapshot != nil {
-		w.Grown, w.OfThree = 0, false
+		w.Grown, w.OtherSize = 0, false
 		return w.replace(appendRecord(appendRecord(nil, w.header), marshalChange(change, w.replicas)))
 	}
 	n, err := w.f.Write(appendRecord(nil, marshalChange(change, w.replicas)))

@@ -81,7 +81,7 @@ func TestWritesFollowATornRecord(t *testing.T) {
 }
 
 func TestAForeignOrNewerFileIsRefusedAndKept(t *testing.T) {
-	for want, header := range map[string]string{"belongs to": "\x01another", "newer release": "\x02owner"} {
+	for want, header := range map[string]string{"belongs to": "\x01another", "newer release": "\x03owner"} {
 		path, file := filepath.Join(t.TempDir(), "raft"), appendRecord(nil, []byte(header))
 		os.WriteFile(path, file, 0o600)
 		_, _, err := Open(path, "owner", 3)
@@ -130,7 +130,12 @@ func TestFiveReplicasKeepAllGenerations(t *testing.T) {
 	if err != nil || got.Promise != want.Promise || w.Close() != nil {
 		t.Errorf("got %+v, %v", got.Promise, err)
 	}
-	if _, _, err := Open(path, "owner", 3); err == nil {
-		t.Error("a log of three replicas opened it")
+	// A log of three takes nothing from the file, and its promises do not spoil it.
+	w, got, err = Open(path, "owner", 3)
+	if err != nil || !w.OtherSize || got.Snapshot != nil || w.Write(consensus.Disk{}) != nil || w.Close() != nil {
+		t.Errorf("a log of three replicas got %+v, %v", got, err)
+	}
+	if w, got, err = Open(path, "owner", 5); err != nil || got.Promise != want.Promise || w.Close() != nil {
+		t.Errorf("afterwards got %+v, %v", got.Promise, err)
 	}
 }
