@@ -68,7 +68,6 @@ func (l *leadership) cosign(ctx context.Context) {
 		again, stragglers = time.After(l.cfg.Recosign.Or(defaultRecosign)), nil
 	}
 	publish := func() {
-		l.markWitnessed()
 		// Only a leader on its way out fails to commit, and the next one
 		// cosigns anew.
 		_ = l.commit(ctx, l.term, checkpointCommand(r.note()))

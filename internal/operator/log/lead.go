@@ -17,9 +17,7 @@ type leadership struct {
 	notary *notary
 	term   uint64
 
-	witnessed     chan struct{} // closed once a quorum has cosigned in this term
-	markWitnessed func()
-	required      atomic.Pointer[func(Signing) error]
+	required atomic.Pointer[func(Signing) error]
 }
 
 func (r *replica) leadWhenElected(ctx context.Context, app App) {
@@ -28,8 +26,7 @@ func (r *replica) leadWhenElected(ctx context.Context, app App) {
 		if err != nil {
 			return
 		}
-		l := &leadership{replica: r, notary: r.latest.Load(), term: v.Term, witnessed: make(chan struct{})}
-		l.markWitnessed = sync.OnceFunc(func() { close(l.witnessed) })
+		l := &leadership{replica: r, notary: r.latest.Load(), term: v.Term}
 		leading, cancel := context.WithCancel(ctx)
 		var wg sync.WaitGroup
 		wg.Go(func() { l.lead(leading, app) })
@@ -45,23 +42,16 @@ func (r *replica) leadWhenElected(ctx context.Context, app App) {
 	}
 }
 
-// lead hosts the App and keeps the log cosigned. It interrupts both to reclaim entries that the replicas have lost.
+// lead hosts the App and keeps the log cosigned, once the witnesses have shown that the replicas lack nothing.
 func (l *leadership) lead(ctx context.Context, app App) {
-	for every := reclaimEvery; l.settle(ctx); every = reclaimRetry {
-		hosting, stop := context.WithCancel(ctx)
-		var wg sync.WaitGroup
-		wg.Go(func() { l.cosign(hosting) })
-		wg.Go(func() { l.host(hosting, app) })
-		lost, found := l.awaitLoss(ctx, every)
-		stop()
-		wg.Wait()
-		if !found {
-			return
-		}
-		if err := l.reclaim(ctx, lost, app.Rebuilder()); err != nil && ctx.Err() == nil {
-			l.env.Log.Error("cannot reclaim the entries that the witnesses keep", "error", err)
-		}
+	reclaim := func(s survey) bool { return l.reclaim(ctx, s, app) }
+	if !l.settle(ctx) || !l.notary.clears(ctx, l.store, l.view.Load().machine, reclaim) {
+		return
 	}
+	var cosigning sync.WaitGroup
+	cosigning.Go(func() { l.cosign(ctx) })
+	l.host(ctx, app)
+	cosigning.Wait()
 }
 
 // settle waits until all that was ever proposed is applied or lost for good.
@@ -126,7 +116,7 @@ func (t *term) Append(ctx context.Context, entries [][]byte, state []byte) error
 	// An Append that fails leaves the log in doubt, so it ends the term.
 	defer context.AfterFunc(ctx, t.end)()
 	if err = ctx.Err(); err == nil {
-		err = t.append(command, len(entries) > 0)
+		err = t.append(command)
 	}
 	if err != nil {
 		t.end()
@@ -134,17 +124,7 @@ func (t *term) Append(ctx context.Context, entries [][]byte, state []byte) error
 	return err
 }
 
-func (t *term) append(command []byte, grows bool) error {
-	// If two disks were lost together, the witnesses may know entries that
-	// this tree lacks. They then refuse it, and it never grows into a fork
-	// while those entries are being reclaimed.
-	if grows && t.Size() > 0 {
-		select {
-		case <-t.witnessed:
-		case <-t.ctx.Done():
-			return t.ctx.Err()
-		}
-	}
+func (t *term) append(command []byte) error {
 	if err := t.commit(t.ctx, t.term, command); err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"os"
 	"slices"
@@ -94,6 +95,16 @@ func (n *notary) with(cfg Config, env serve.Env) (_ *notary, err error) {
 	return n, nil
 }
 
+// apart returns n with quiet clients of its own, for use beside a leadership.
+func (n *notary) apart() *notary {
+	other := *n
+	other.witnesses = nil
+	for _, w := range n.witnesses {
+		other.witnesses = append(other.witnesses, &witness{index: w.index, url: w.url, key: w.key, limited: w.limited, client: w.client, log: slog.New(slog.DiscardHandler)})
+	}
+	return &other
+}
+
 // readSigners returns each key once, however many of the files hold it, after those that are known.
 func readSigners(paths []config.Path, origin string, known ...note.Signer) ([]note.Signer, error) {
 	signers := slices.Clone(known)
@@ -123,7 +134,7 @@ func readSigner(path config.Path) (note.Signer, error) {
 	return note.NewSigner(strings.TrimSpace(string(data)))
 }
 
-// sign signs a tree, all of whose entries must be committed.
+// sign signs a tree, all of whose entries must be committed. One that is not the published tree needs the consent of clears.
 func (n *notary) sign(tree merkle.Tree) request {
 	text := string(tree.Head().Text(n.origin))
 	return request{tree: tree, text: text, checkpoint: signNote(text, n.signers), forWitnesses: signNote(text, n.allSigners)}

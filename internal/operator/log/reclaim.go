@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"iter"
+	"net/http"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -18,9 +20,6 @@ import (
 
 // A witness that runs this software gets the entries before it cosigns them. So what the log's own disks
 // lose can be reclaimed from the witnesses, by a leader or by a restore.
-
-// A leader that no quorum has cosigned for looks for lost entries every reclaimEvery, or after a failure every reclaimRetry.
-const reclaimEvery, reclaimRetry = 500 * time.Millisecond, 10 * time.Second
 
 // A loss is the entries that follow a tree, and that the log once signed.
 type loss struct {
@@ -61,17 +60,38 @@ func (n *notary) parcels(ctx context.Context, index uint64) []parcel.Parcel {
 	found := make([]parcel.Parcel, len(n.witnesses))
 	var asking sync.WaitGroup
 	for i, w := range n.witnesses {
-		if w.limited {
-			continue
+		if !w.limited {
+			asking.Go(func() { found[i], _ = n.parcelAt(ctx, w, index) }) // any other witness will do
 		}
-		asking.Go(func() {
-			source := tiles.Client{HTTP: n.client, Prefix: w.url + "/parcel/"}
-			_, data, _ := source.Get(ctx, fmt.Sprint(index), parcel.MaxSize) // any other witness will do
-			found[i], _ = parcel.Parse(data)
-		})
 	}
 	asking.Wait()
-	return slices.DeleteFunc(found, func(p parcel.Parcel) bool { return p.Checkpoint == nil || p.Index != index })
+	return slices.DeleteFunc(found, func(p parcel.Parcel) bool { return p.Checkpoint == nil })
+}
+
+// parcelAt returns a witness's parcel of one bundle, unchecked.
+func (n *notary) parcelAt(ctx context.Context, w *witness, index uint64) (parcel.Parcel, error) {
+	data, err := n.fetch(ctx, w, fmt.Sprint("/parcel/", index), parcel.MaxSize)
+	if p, bad := parcel.Parse(data); bad == nil && p.Index == index {
+		return p, nil
+	}
+	return parcel.Parcel{}, err
+}
+
+// fetch returns nothing if a witness does not serve path, and an error only if it gives no whole reply.
+func (n *notary) fetch(ctx context.Context, w *witness, path string, limit int64) ([]byte, error) {
+	get, err := http.NewRequestWithContext(ctx, http.MethodGet, w.url+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	resp, err := n.client.Do(get)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		return nil, nil
+	}
+	return io.ReadAll(io.LimitReader(resp.Body, limit))
 }
 
 // hasSigned reports whether one of the log's present keys signed a note. The signatures that it makes to compare go nowhere.
@@ -84,50 +104,45 @@ func (n *notary) hasSigned(note []byte) bool {
 	return slices.ContainsFunc(slices.Collect(bytes.Lines(own)), func(line []byte) bool { return bytes.Contains(signatures, line) })
 }
 
-// awaitLoss returns entries that this replica lacks, if so many witnesses have seen them that no quorum would
-// cosign its tree. Once a quorum has, nothing is missing, and it only waits for ctx to end.
-func (l *leadership) awaitLoss(ctx context.Context, every time.Duration) (loss, bool) {
-	for warned, witnessed := false, l.witnessed; ; {
-		var again <-chan time.Time
-		if witnessed != nil {
-			again = time.After(every)
+// losses yields the logs that a survey suggests in place of its own tree: first one that continues it, and then one that parts from it.
+func (s survey) losses(ctx context.Context) iter.Seq[loss] {
+	return func(yield func(loss) bool) {
+		if lost := s.notary.findLoss(ctx, s.tree); len(lost.entries) > 0 && !yield(lost) {
+			return
 		}
-		select {
-		case <-ctx.Done():
-			return loss{}, false
-		case <-witnessed:
-			witnessed = nil
-		case <-again:
-			tree := l.tree()
-			if len(l.notary.witnesses)-l.notary.ahead(tree.Size()) >= l.notary.quorum {
-				continue
-			}
-			if lost := l.notary.findLoss(ctx, tree); len(lost.entries) > 0 {
-				return lost, true
-			}
-			if !warned && ctx.Err() == nil {
-				l.env.Log.Error("the witnesses have seen more entries than this replica has, and none in reach can supply them", "size", tree.Size())
-				warned = true
-			}
+		// Entries beyond the published checkpoint may be a tail that the lost disks had overwritten.
+		if s.published.Size() == s.tree.Size() || s.count(parts, claimsMore) <= s.count(shares) {
+			return
+		}
+		others := *s.notary
+		others.witnesses = slices.DeleteFunc(slices.Clone(others.witnesses), func(w *witness) bool { return slices.Contains(agreeing, s.stances[w.index]) })
+		lost := others.findLoss(ctx, s.published)
+		if ours, err := s.holds(ctx, s.published.With(lost.entries).Head()); err == nil && !ours {
+			yield(lost)
 		}
 	}
 }
 
-// ahead counts the witnesses that last claimed to have seen more entries than size.
-func (n *notary) ahead(size int64) (count int) {
-	for _, w := range n.witnesses {
-		if w.claimed.Load() > size {
-			count++
+// reclaim reports whether the log has begun anew, with entries that the replicas had lost.
+func (l *leadership) reclaim(ctx context.Context, s survey, app App) bool {
+	err := errors.New("none in reach can supply them")
+	for lost := range s.losses(ctx) {
+		if err = l.refound(ctx, lost, app.Rebuilder()); err == nil {
+			l.reclaimed.Add(int64(len(lost.entries)))
+			l.env.Log.Error("the replicas had lost entries, which the witnesses supplied: go on as after a restore",
+				"from", lost.after.Size(), "entries", len(lost.entries), "discarded", s.tree.Size()-lost.after.Size())
+			return true
 		}
 	}
-	return count
+	if ctx.Err() == nil {
+		l.env.Log.Error("witnesses have seen entries that this replica lacks, and it cannot take them back", "size", s.tree.Size(), "error", err)
+	}
+	return false
 }
 
-// reclaim commits lost entries again, with the App's state as they imply it. The App must not be leading.
-func (l *leadership) reclaim(ctx context.Context, lost loss, app Rebuilder) error {
-	if !l.settle(ctx) || l.tree().Head() != lost.after.Head() {
-		return errors.New("the log went on meanwhile")
-	}
+// refound opens an era with the lost entries, and with the App's state as they imply it. The lost disks have used Raft
+// terms that no replica knows of, so the old era cannot go on.
+func (l *leadership) refound(ctx context.Context, lost loss, app Rebuilder) (err error) {
 	size := uint64(lost.after.Size())
 	read := func(t tlog.Tile) ([]byte, error) { return l.store.Tile(ctx, lost.after, t) }
 	for from := uint64(0); from < size; from += tiles.Width {
@@ -138,23 +153,27 @@ func (l *leadership) reclaim(ctx context.Context, lost loss, app Rebuilder) erro
 		visitAll(app.Visit, from, entries)
 	}
 	visitAll(app.Visit, size, lost.entries)
-	state, err := app.State()
-	if err != nil {
+	m := l.view.Load().machine
+	if m.state, err = app.State(); err != nil {
 		return err
 	}
-	// The last command is the fullest, so that a leader that stops halfway leaves a tree which the witnesses still refuse.
-	for entries := lost.entries; len(entries) > 0; {
-		n := (len(entries)-1)%MaxEntries + 1
-		command, err := l.view.Load().appendCommand(entries[:n], state)
-		if err == nil {
-			err = l.commit(ctx, l.term, command)
-		}
-		if err != nil {
-			return err
-		}
-		entries = entries[n:]
+	if m.tree, err = l.store.Append(lost.after, lost.entries); err != nil {
+		return err
 	}
-	l.reclaimed.Add(int64(len(lost.entries)))
-	l.env.Log.Error("the replicas had lost entries, which the witnesses supplied: go on as after a restore", "from", size, "entries", len(lost.entries))
-	return nil
+	vouched, refusals := l.notary.tryAll(ctx, l.store, m.tree)
+	if !vouched.hasQuorum(l.notary.quorum) {
+		return errors.Join(append(refusals, errors.New("no quorum cosigns them"))...)
+	}
+	// To a leader that has been replaced, its successor's entries look lost too.
+	if err := l.commit(ctx, l.term, nil); err != nil {
+		return err
+	}
+	stopped := l.call(ctx, func() error {
+		// A reader of a discarded tail may have mended a tile back.
+		if _, err = l.store.Append(lost.after, lost.entries); err == nil {
+			err = l.core.Refound(l.term, l.cfg.eraOf(vouched.note()), uint64(m.tree.Size()), m.marshal())
+		}
+		return nil
+	})
+	return errors.Join(stopped, err)
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -105,6 +106,23 @@ func TestEmptyFoldersAreNoNewLog(t *testing.T) {
 	}
 }
 
+// wantStopped checks that the leader says why it does not go on, and that no App is there to add to the log.
+func (c *cluster) wantStopped(size uint64, why string) {
+	c.t.Helper()
+	eventually(c.t, "the leader reports it", func() bool {
+		return slices.ContainsFunc([]int{0, 1, 2}, func(i int) bool {
+			s := c.status(i)
+			return s.Size == size && len(s.Witnesses) > 0 && strings.Contains(s.Witnesses[0].Error, why)
+		})
+	})
+	time.Sleep(500 * time.Millisecond)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.term != nil {
+		c.t.Errorf("the App leads, with %d entries", c.term.Size())
+	}
+}
+
 // This is beyond what the replicas can repair, but the key must sign no fork.
 func TestThreeOldDisksStopTheLog(t *testing.T) {
 	c := startCluster(t)
@@ -129,16 +147,7 @@ func TestThreeOldDisksStopTheLog(t *testing.T) {
 		restore()
 	}
 	c.start(0, 1, 2)
-	term, leader := c.lead()
-	go term.Append(t.Context(), [][]byte{[]byte("fork")}, nil)
-	eventually(t, "the leader reports it", func() bool {
-		w := c.status(leader).Witnesses
-		return len(w) > 0 && strings.Contains(w[0].Error, "seen 6 entries")
-	})
-	time.Sleep(500 * time.Millisecond)
-	if term.Size() != 5 {
-		t.Errorf("the log grew to %d", term.Size())
-	}
+	c.wantStopped(5, "seen 6 entries")
 
 	// One good copy brings it back.
 	c.stop(0, 1, 2)

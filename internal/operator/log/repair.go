@@ -2,6 +2,7 @@ package log
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"net/http"
 	"slices"
@@ -96,11 +97,11 @@ func (r *replica) scrub(ctx context.Context) {
 	for ; err == nil; v, err = r.view.Load(), ctx.Err() {
 		var damaged int64
 		for tile := range v.tree.FullTilesSince(merkle.Tree{}) {
-			err := r.store.Check(ctx, v.tree, tile)
+			err := r.store.Check(ctx, r.tree(), tile) // a new era may have replaced the newest
 			if sleep.For(ctx, scrubPause) != nil {
 				return
 			}
-			if err != nil {
+			if err != nil && !errors.Is(err, merkle.ErrNoTile) {
 				r.env.Log.Error("a tile is damaged", "error", err)
 				damaged++
 			}

@@ -123,11 +123,12 @@ func (r *replica) serveStanding(w http.ResponseWriter, req *http.Request) error 
 		r.vitals.misfit.Store(new(query.Get("misfit")))
 	}
 	s.Signing, s.Misfit = r.signing(n), *r.vitals.misfit.Load()
-	if tree := r.tree(); req.URL.Query().Has("witnesses") {
+	if m := r.view.Load().machine; req.URL.Query().Has("witnesses") {
 		ctx, cancel := context.WithTimeout(req.Context(), compareEvery*3/4)
 		defer cancel()
-		if s.Witnessed = tree.Size() == 0; !s.Witnessed {
-			tried, _ := n.tryAll(ctx, r.store, tree)
+		s.Witnessed = m.tree.Size() == 0
+		if !s.Witnessed && (m.cosigned == m.tree.Size() || n.apart().clears(ctx, r.store, m, func(survey) bool { return true })) {
+			tried, _ := n.tryAll(ctx, r.store, m.tree)
 			s.Witnessed = len(tried.sigs) >= n.quorum
 			for _, c := range tried.sigs {
 				s.Cosigners = append(s.Cosigners, c.witness)
@@ -221,12 +222,8 @@ func (n *notary) failing() int { return len(n.witnesses) - len(n.answering()) }
 func (n *notary) tryAll(ctx context.Context, store *merkle.Store, tree merkle.Tree) (r round, refusals []error) {
 	req, sigs, errs := n.sign(tree), make([]cosignature, len(n.witnesses)), make([]error, len(n.witnesses))
 	var asking sync.WaitGroup
-	for i, w := range n.witnesses {
-		asking.Go(func() {
-			// A client of its own, since this replica may begin to lead meanwhile.
-			once := &witness{index: w.index, url: w.url, key: w.key, limited: w.limited, client: w.client, log: w.log}
-			sigs[i], errs[i] = once.cosign(ctx, store, req)
-		})
+	for i, w := range n.apart().witnesses {
+		asking.Go(func() { sigs[i], errs[i] = w.cosign(ctx, store, req) })
 	}
 	asking.Wait()
 	r.request = req

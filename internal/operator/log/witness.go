@@ -11,7 +11,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"larchmere.example/blindlot/internal/operator/log/merkle"
@@ -39,9 +38,8 @@ type witness struct {
 	// limited says that it allows only so many requests. It is asked for nothing but cosignatures.
 	limited bool
 
-	size    int64        // of the last checkpoint that it is thought to have cosigned
-	keeps   bool         // its last reply said that it keeps entries
-	claimed atomic.Int64 // the size that it named in its last 409
+	size  int64 // of the last checkpoint that it is thought to have cosigned
+	keeps bool  // its last reply said that it keeps entries
 
 	mu     sync.Mutex
 	status WitnessStatus
@@ -101,18 +99,30 @@ func (w *witness) lastStatus() WitnessStatus {
 	return w.status
 }
 
+// seenMore is the refusal of a witness that has seen a larger tree.
+type seenMore struct{ atLeast int64 }
+
+func (e *seenMore) Error() string {
+	return fmt.Sprintf("it claims to have seen %d entries or more", e.atLeast)
+}
+
 // cosign asks once, and again whenever the witness names another size to prove
 // from. One that has just restarted may name one for each of its peers.
 func (w *witness) cosign(ctx context.Context, store *merkle.Store, req request) (cosignature, error) {
 	status, reply, err := w.ask(ctx, store, req)
 	for try := 0; try < maxConflicts && err == nil && status == http.StatusConflict; try++ {
 		size, parseErr := strconv.ParseUint(strings.TrimSuffix(string(reply), "\n"), 10, 63)
-		if parseErr != nil || int64(size) == w.size {
+		if parseErr != nil {
 			break
 		}
-		w.claimed.Store(int64(size))
 		if int64(size) > req.tree.Size() {
-			return cosignature{}, fmt.Errorf("it claims to have seen %d entries, and this replica has %d", size, req.tree.Size())
+			return cosignature{}, &seenMore{int64(size)}
+		}
+		if int64(size) == w.size {
+			if w.size == req.tree.Size() { // it has restarted, and names only the least of the checkpoints that bind it
+				return cosignature{}, &seenMore{w.size + 1}
+			}
+			break
 		}
 		w.size = int64(size)
 		status, reply, err = w.ask(ctx, store, req)

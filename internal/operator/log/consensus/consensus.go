@@ -1,8 +1,8 @@
 // Package consensus orders the log's commands among three or five replicas. It is
 // etcd Raft, made safe for a replica that returns with an old or empty disk.
 //
-// It has no I/O and no clock. After each call of Tick, Step, Propose, Compact
-// or Resign, the caller must carry out every Output that Next returns.
+// It has no I/O and no clock. After each call of Tick, Step, Propose, Compact,
+// Refound or Resign, the caller must carry out every Output that Next returns.
 //
 // Raft assumes that a disk never forgets. A replica cannot tell whether its
 // disk did, so at every start it picks a new run ID and:
@@ -18,7 +18,8 @@
 // has accepted, and counts only together with those very runs.
 //
 // No committed entry is lost as long as no second disk is damaged before the
-// first replica has caught up. A disk from before a restore counts as empty: see Era.
+// first replica has caught up. A disk from before a restore counts as empty: see Era. If most disks
+// are lost, the log goes on from those that are left, and a lost one that turns up cannot harm it: see loss.go.
 package consensus
 
 import (
@@ -85,9 +86,9 @@ type Core struct {
 
 	outdated ID // the last peer that was heard from a restore that this log has outrun
 
-	rewrite   bool // the next Output replaces the whole disk
-	discarded bool // and empties the state machine
-	outbox    []Message
+	rewrite bool         // the next Output replaces the whole disk
+	restart *pb.Snapshot // and the state machine, with this
+	outbox  []Message
 }
 
 // An Output is work for the caller, to be done in the order of its fields.
@@ -148,6 +149,9 @@ func (c *Core) start() {
 	}
 	if !c.last().Before(genesis) {
 		c.promise.Term = max(c.promise.Term, firstEra.firstTerm())
+	}
+	if c.sharesLoss() {
+		c.promise.Term += lostTerms
 	}
 	c.promise.Vote = c.cfg.ID
 	must(c.storage.SetHardState(&pb.HardState{
@@ -238,6 +242,10 @@ func (c *Core) Step(m Message) error {
 }
 
 func (c *Core) stepRaft(m *pb.Message) {
+	if c.contradicts(m) {
+		c.discardDisk()
+		return
+	}
 	if !c.caughtUp {
 		switch m.GetType() {
 		case pb.MsgTimeoutNow:
@@ -310,9 +318,7 @@ func (c *Core) HandOver(to ID) {
 // it before it calls any method again.
 func (c *Core) Next() (out Output, ok bool) {
 	var entries []*pb.Entry
-	if c.discarded {
-		out.Restore, c.discarded = NewSnapshot(Position{}, nil), false
-	}
+	out.Restore, c.restart = c.restart, nil
 	if ok = c.node != nil && c.node.HasReady(); ok {
 		rd := c.node.Ready()
 		c.absorb(rd, &out)

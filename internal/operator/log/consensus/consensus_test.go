@@ -39,7 +39,7 @@ func sweep(first, count uint64, replicas int, f flaw, p plot, outcome func(seed 
 //
 //	go test ./internal/operator/log/consensus -run Simulation -v -schedules 100000 -timeout 1h
 func TestSimulation(t *testing.T) {
-	for _, p := range []plot{oneLife, restoredAgain, restoredUnmarked} {
+	for _, p := range []plot{oneLife, restoredAgain, restoredUnmarked, mostDisksLost, reclaimed} {
 		t.Run("three"+string(p), func(t *testing.T) { testSimulation(t, FewestReplicas, p) })
 		t.Run("five"+string(p), func(t *testing.T) { testSimulation(t, MostReplicas, p) })
 	}
@@ -53,20 +53,20 @@ func testSimulation(t *testing.T, replicas int, p plot) {
 		}
 		sum = stats{
 			sum.Steps + s.Steps, sum.Commits + s.Commits, sum.Elections + s.Elections, sum.Crashes + s.Crashes,
-			sum.Damaged + s.Damaged, sum.Replaced + s.Replaced, sum.Snapshots + s.Snapshots, sum.Restores + s.Restores, sum.Foreign + s.Foreign,
+			sum.Damaged + s.Damaged, sum.Replaced + s.Replaced, sum.Snapshots + s.Snapshots, sum.Restores + s.Restores, sum.Losses + s.Losses, sum.Foreign + s.Foreign,
 		}
 	})
 	t.Logf("%d schedules: %+v", *schedules, sum)
-	missesPlot := p != oneLife && sum.Foreign == 0
-	if *schedules >= 100 && (missesPlot || min(sum.Commits, sum.Elections, sum.Damaged, sum.Replaced, sum.Snapshots) == 0) {
+	missesPlot := p != oneLife && sum.Foreign == 0 || p.losesDisks() == (sum.Losses == 0) || p == reclaimed && sum.Restores == 0
+	if *schedules >= 100 && (missesPlot || min(sum.Commits, sum.Elections, sum.Damaged, sum.Replaced+sum.Losses, sum.Snapshots) == 0) {
 		t.Error("the schedules miss a kind of event")
 	}
 }
 
 // With -rates, this reports how often each flaw is caught.
 func TestEachPartOfTheRuleIsNeeded(t *testing.T) {
-	for _, f := range []flaw{trustsOwnDisk, ignoresTerm, ignoresLast, asksOnePeer, reusesRun, noGenerations, sendsThenSyncs, pairsNoRuns, restoresInOneEra, keepsUnmarked} {
-		p := map[flaw]plot{restoresInOneEra: restoredAgain, keepsUnmarked: restoredUnmarked}[f]
+	for _, f := range []flaw{trustsOwnDisk, ignoresTerm, ignoresLast, asksOnePeer, reusesRun, noGenerations, sendsThenSyncs, pairsNoRuns, restoresInOneEra, keepsUnmarked, skipsNoTerms, keepsLostCommits} {
+		p := map[flaw]plot{restoresInOneEra: restoredAgain, keepsUnmarked: restoredUnmarked, skipsNoTerms: mostDisksLost, keepsLostCommits: mostDisksLost}[f]
 		replicas := FewestReplicas
 		if f == pairsNoRuns {
 			replicas = MostReplicas

@@ -1,8 +1,10 @@
 package consensus
 
+import pb "go.etcd.io/raft/v3/raftpb"
+
 // An Era is one life of the cluster, and the upper half of each of its terms. Raft takes two entries with the
 // same term and index for the same entry, which is true only among logs that grew from one beginning. A restore is a
-// new beginning, so it opens an era, and a disk of an earlier era counts as empty.
+// new beginning, and so is Refound. Each opens an era, and a disk of an earlier era counts as empty.
 //
 // The era of a restore is the time at which the witnesses vouched for it, in Unix seconds.
 type Era uint32
@@ -70,9 +72,12 @@ func (c *Core) outlived() bool {
 }
 
 // discardDisk starts a new run on an empty disk, which keeps only the promise.
-func (c *Core) discardDisk() {
+func (c *Core) discardDisk() { c.rerun(NewSnapshot(Position{}, nil)) }
+
+// rerun starts a new run on a disk that holds only the promise and a snapshot.
+func (c *Core) rerun(snapshot *pb.Snapshot) {
 	cfg := c.cfg
 	cfg.Run = cfg.Rand.Uint64() | 1
-	*c = *newRun(cfg, Disk{Promise: c.promise})
-	c.discarded = true
+	*c = *newRun(cfg, Disk{Promise: c.promise, Snapshot: snapshot})
+	c.rewrite, c.restart = true, snapshot
 }

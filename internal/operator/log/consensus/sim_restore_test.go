@@ -14,6 +14,8 @@ const (
 	oneLife          plot = ""
 	restoredAgain    plot = ", restored"
 	restoredUnmarked plot = ", after an unmarked restore"
+	mostDisksLost    plot = ", most disks lost"
+	reclaimed        plot = ", most disks lost and entries reclaimed"
 )
 
 // restores is the part of a world that knows of the cluster's earlier lives.
@@ -32,6 +34,11 @@ func (w *world) stage(p plot) {
 	case oneLife:
 	case restoredAgain:
 		w.every(120*tick, w.restoreCluster)
+	case mostDisksLost:
+		w.every(60*tick, w.loseMostDisks)
+	case reclaimed:
+		w.every(60*tick, w.loseMostDisks)
+		w.every(10*tick, w.reclaim)
 	case restoredUnmarked:
 		w.history = make([]uint64, 2+w.rand.IntN(20))
 		at := Position{Term: 2, Index: uint64(len(w.history) - 1)}
@@ -103,10 +110,9 @@ func (w *world) maybeForeign(m *machine) {
 
 // load starts a machine's state from its snapshot. One from another life counts against it only once it is used.
 func (w *world) load(m *machine) {
-	index, state := m.disk.Snapshot.GetMetadata().GetIndex(), m.disk.Snapshot.GetData()
-	if w.plot == oneLife {
-		w.restore(m, index, state)
-	} else if m.applied, m.state = index, number(state); !w.onHistory(m) {
+	if s := m.disk.Snapshot; w.plot == oneLife {
+		w.restore(m, s)
+	} else if m.applied, m.state = s.GetMetadata().GetIndex(), number(s.GetData()); !w.onHistory(m) {
 		w.stats.Foreign++
 	}
 }
@@ -121,6 +127,10 @@ func (w *world) outlived(m *machine) bool {
 }
 
 func (w *world) observeRefill(m *machine, s Status) {
+	if m.core.applied.Term < w.since {
+		w.observeLeftover(m, s)
+		return
+	}
 	if w.plot != oneLife && s.Current && !w.onHistory(m) {
 		panic(fmt.Sprintf("replica %d serves a state from another life", m.id))
 	}

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 
 	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 // A flaw takes one part of the recovery rule away, from outside the core, to
@@ -27,6 +28,8 @@ const (
 	sendsThenSyncs   flaw = "messages leave before the write is durable"
 	restoresInOneEra flaw = "a restore opens no era"
 	keepsUnmarked    flaw = "a disk of the unmarked era is kept"
+	skipsNoTerms     flaw = "empty disks skip no terms"
+	keepsLostCommits flaw = "a replica keeps commits that its leader lacks"
 )
 
 // A world is three or five machines and a network, driven by one seed. Time is in
@@ -48,6 +51,7 @@ type world struct {
 	damaged  *machine   // its disk went back, and it has not caught up yet
 
 	restores // of the whole cluster, in some schedules
+	losses   // of most disks, in others
 
 	// What must hold.
 	history []uint64      // the state after each committed index
@@ -55,7 +59,7 @@ type world struct {
 	stats   stats
 }
 
-type stats struct{ Steps, Commits, Elections, Crashes, Damaged, Replaced, Snapshots, Restores, Foreign int }
+type stats struct{ Steps, Commits, Elections, Crashes, Damaged, Replaced, Snapshots, Restores, Losses, Foreign int }
 
 // A machine is a disk, and perhaps a running core with its state machine.
 type machine struct {
@@ -135,7 +139,7 @@ func simulate(seed uint64, replicas int, f flaw, p plot) (s stats, err error) {
 	goal := uint64(len(w.history))
 	if !w.runUntil(w.now+400*tick, func() bool {
 		for _, m := range w.machines[1:] {
-			if m.core == nil || w.outlived(m) || m.applied < goal || !m.core.Status().Current {
+			if m.core == nil || w.outlived(m) || m.applied < goal || m.core.applied.Term < w.since || !m.core.Status().Current {
 				return false
 			}
 		}
@@ -254,7 +258,8 @@ func (w *world) crash(m *machine) {
 // replace provisions a new machine. The old one may keep running, and may
 // keep getting messages.
 func (w *world) replace(old *machine) {
-	if !w.mayDamage(old) {
+	// After a loss of most disks, none that is left need know that a machine was replaced.
+	if !w.mayDamage(old) || w.plot.losesDisks() {
 		return
 	}
 	m := &machine{id: old.id, generation: old.generation + 1}
@@ -334,6 +339,7 @@ func (w *world) drive(m *machine, input func()) {
 				m.disk, err = m.disk.With(*out.Write)
 				must(err)
 				m.past = append(m.past, m.disk)
+				w.observeEra(m.disk)
 			}
 			if fails {
 				w.crash(m)
@@ -393,6 +399,7 @@ func (w *world) deliver(wire []byte) {
 		if w.flaw == pairsNoRuns {
 			msg.Runs = nil
 		}
+		defer w.hideLoss(m, msg)()
 		if err := m.core.Step(msg); err != nil {
 			if m == w.machines[m.id] {
 				panic("the newest machine was told that it is replaced")
@@ -410,13 +417,17 @@ func (w *world) apply(m *machine, out Output) {
 	}
 	if out.Restore != nil {
 		w.stats.Snapshots++
-		w.restore(m, out.Restore.GetMetadata().GetIndex(), out.Restore.GetData())
+		w.restore(m, out.Restore)
 	}
 	for _, e := range out.Committed {
 		if m.applied++; e.GetIndex() != m.applied {
 			panic("entries were applied out of order")
 		}
 		m.state = (m.state+e.GetTerm())*0x9e3779b97f4a7c15 + number(e.GetData())
+		if e.GetTerm() < w.since {
+			continue
+		}
+		w.resume(m)
 		if m.applied == uint64(len(w.history)) {
 			w.history = append(w.history, m.state)
 			w.stats.Commits++
@@ -427,8 +438,9 @@ func (w *world) apply(m *machine, out Output) {
 	}
 }
 
-func (w *world) restore(m *machine, index uint64, state []byte) {
-	if m.applied, m.state = index, number(state); w.history[index] != m.state {
+func (w *world) restore(m *machine, s *pb.Snapshot) {
+	at := PositionOf(s.GetMetadata())
+	if m.applied, m.state = at.Index, number(s.GetData()); at.Term >= w.since && w.history[at.Index] != m.state {
 		panic("a snapshot differs from the history")
 	}
 }
@@ -446,7 +458,7 @@ func (w *world) observe(m *machine) {
 	if m == w.damaged && s.CaughtUp {
 		w.damaged = nil
 	}
-	if s.Leader != m.id {
+	if s.Leader != m.id || s.Term < w.since {
 		return
 	}
 	if other, known := w.leaders[s.Term]; !known {

@@ -91,6 +91,27 @@ func (s *Store) Entry(ctx context.Context, t Tree, index uint64) ([]byte, error)
 	return entries[tile.W-1], nil
 }
 
+// Prefix returns the tree of t's first size entries.
+func (s *Store) Prefix(ctx context.Context, t Tree, size int64) (prefix Tree, err error) {
+	switch {
+	case size == t.size:
+		return t, nil
+	case size < 0 || size > t.size:
+		return Tree{}, ErrNoTile
+	}
+	prefix.size = size
+	for level := tiles.Entries; level < levels && err == nil; level++ {
+		tile, partial := tiles.Full(level, prefix.fullTiles(level)), &prefix.bundle
+		if level != tiles.Entries {
+			partial = &prefix.hashes[level]
+		}
+		if tile.W = int(prefix.count(level) % tiles.Width); tile.W > 0 {
+			*partial, err = s.Tile(ctx, t, tile)
+		}
+	}
+	return prefix, err
+}
+
 // ProveTree returns the proof that t extends its first old entries.
 func (s *Store) ProveTree(ctx context.Context, t Tree, old int64) (tlog.TreeProof, error) {
 	if old == 0 {

@@ -1,0 +1,92 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+)
+
+// losses is the part of a world in which a majority's disks are lost together. The log goes on from any disk that is
+// left, with whatever tail that has. The lost ones turn up again, as the old disks of any crash do.
+type losses struct {
+	// since is above every term that was used before the last loss. The history begins anew with the first commit from there on.
+	since uint64
+	// adrift says that this commit has yet to come.
+	adrift bool
+	// witnessed is the state that the lost disks had reached, until a leader has reclaimed it.
+	witnessed []byte
+}
+
+func (p plot) losesDisks() bool { return p == mostDisksLost || p == reclaimed }
+
+func (w *world) loseMostDisks() {
+	if w.calm || len(w.refilling) > 0 || w.damaged != nil {
+		return
+	}
+	w.stats.Losses++
+	for _, m := range w.machines[1:] {
+		w.since = max(w.since, m.disk.Term+1)
+	}
+	w.adrift, w.witnessed = true, binary.BigEndian.AppendUint64(nil, w.history[len(w.history)-1])
+	w.beginRefill()
+	// Those that lag are the likeliest to be left.
+	lost := slices.Clone(w.machines[1:])
+	w.rand.Shuffle(len(lost), func(i, j int) { lost[i], lost[j] = lost[j], lost[i] })
+	if w.chance(0.7) {
+		slices.SortStableFunc(lost, func(a, b *machine) int { return int(b.applied) - int(a.applied) })
+	}
+	for _, m := range lost[:w.replicas/2+1] {
+		w.crash(m)
+		m.disk = Disk{}
+	}
+}
+
+// resume begins the history anew at a machine's last entry, if that is the first commit since a loss.
+func (w *world) resume(m *machine) {
+	if w.adrift {
+		w.adrift, w.history = false, make([]uint64, m.applied)
+	}
+}
+
+// reclaim has any leader find entries at the witnesses that its log lacks.
+func (w *world) reclaim() {
+	for _, m := range w.running(0) {
+		if s := m.core.Status(); w.calm || w.witnessed == nil || w.outlived(m) || m.core.applied.Term != s.Term || s.Term < w.since {
+			continue
+		}
+		w.drive(m, func() { _ = m.core.Refound(m.core.Status().Term, w.era, w.rand.Uint64N(m.applied+5), w.witnessed) })
+	}
+}
+
+// observeEra begins a life when a disk comes to hold its first snapshot.
+func (w *world) observeEra(d Disk) {
+	at := PositionOf(d.Snapshot.GetMetadata())
+	if w.plot != reclaimed || EraOf(at.Term) <= w.era.beginning() {
+		return
+	}
+	w.stats.Restores++
+	w.era, w.since, w.witnessed = EraOf(at.Term), 0, nil
+	w.history = append(make([]uint64, at.Index), number(d.Snapshot.GetData()))
+	w.beginRefill()
+}
+
+// observeLeftover checks a machine that has applied nothing since the last loss. Once all have caught up, only an old disk is such.
+func (w *world) observeLeftover(m *machine, s Status) {
+	if m == w.damaged && s.Current {
+		panic(fmt.Sprintf("replica %d serves a state from before the loss", m.id))
+	}
+}
+
+// hideLoss plays the flaws of these plots while a machine takes one message, and returns how to end that.
+func (w *world) hideLoss(m *machine, msg Message) (undo func()) {
+	c := m.core
+	switch {
+	case w.flaw == skipsNoTerms && msg.Hello != nil && msg.Hello.Last.Before(genesis):
+		msg.Hello.Last = genesis
+	case w.flaw == keepsLostCommits && msg.Raft != nil && c.contradicts(msg.Raft):
+		applied := c.applied
+		c.applied = Position{}
+		return func() { c.applied = applied }
+	}
+	return func() {}
+}
