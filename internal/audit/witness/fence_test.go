@@ -50,38 +50,13 @@ func playTwins(t *testing.T, seed uint64, weaken func(*witness)) (cosignatures i
 	return cosignatures, err
 }
 
-func TestSimulationTwinsDoNotContradictEachOther(t *testing.T) {
-	t.Parallel()
-	total := 0
-	for seed := *firstSeed; seed < *firstSeed+*schedules; seed++ {
-		cosignatures, err := playTwins(t, seed, sound)
-		if err != nil {
-			t.Fatalf("seed %d: %v", seed, err)
-		}
-		total += cosignatures
-	}
-	t.Logf("%d cosignatures in %d schedules", total, *schedules)
-	if *schedules >= 10 && total < int(*schedules) {
-		t.Error("too few cosignatures were at stake")
-	}
-}
+func TestSimulationTwinsDoNotContradictEachOther(t *testing.T) { game(playTwins).wantNoFault(t) }
 
 func TestSimulationCatchesWeakerFences(t *testing.T) {
-	for name, weaken := range map[string]func(*witness){
+	game(playTwins).wantEachCaught(t, map[string]func(*witness){
 		"no look for a newer claim": func(w *witness) { w.quorums.fence = 0 },
 		"a claim hears nobody":      func(w *witness) { w.step = func() uint64 { w.quorums.hear = 0; return 1 } },
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			for seed := range uint64(200) {
-				if _, err := playTwins(t, seed, weaken); err != nil {
-					t.Logf("seed %d: %v", seed, err)
-					return
-				}
-			}
-			t.Error("no schedule finds a fault")
-		})
-	}
+	})
 }
 
 // The peers that hold the twin's claim, and those that the first machine asks, have only the hostile one in common.

@@ -30,16 +30,31 @@ var errNotFound = errors.New("404 Not Found")
 type circle struct {
 	peers  []Peer
 	client *http.Client
+	// former were peers before the last removal. They may still leave deposits, since the log needs
+	// their cosignatures until the trust root drops them too. Nothing is asked of them.
+	former []Peer
 }
 
 func (w *witness) peers() []Peer { return w.circle.Load().peers }
 
+func hasKey(peers []Peer, key checkpoint.WitnessKey) bool {
+	return slices.ContainsFunc(peers, func(p Peer) bool { return p.Key == key })
+}
+
 // meet takes a set of peers, which may include this witness. Nothing may be catching up or cosigning.
 func (w *witness) meet(peers []Peer, client *http.Client) {
 	peers = slices.DeleteFunc(slices.Clone(peers), func(p Peer) bool { return p.Key.Public() == w.signer.Key().Public() })
-	w.circle.Store(&circle{peers, client})
-	// The new ones have yet to be given this run's deposits.
-	w.quorums, w.claimed, w.deposited = quorumsOf(len(peers)), false, checkpoint.Tree{}
+	next := &circle{peers: peers, client: client}
+	if last := w.circle.Load(); last != nil {
+		next.former = slices.DeleteFunc(slices.Clone(last.peers), func(p Peer) bool { return hasKey(peers, p.Key) })
+		if len(next.former) == 0 {
+			next.former = last.former
+		}
+	}
+	w.circle.Store(next)
+	// The new ones have yet to be given this run's deposit. That carries its incarnation, so the claim stands:
+	// another would need more peers than a running witness does.
+	w.quorums, w.deposited = quorumsOf(len(peers)), checkpoint.Tree{}
 }
 
 // followPeers catches up, and takes each change of the peers until ctx ends. A witness that still waits then asks the new ones.

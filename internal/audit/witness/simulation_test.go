@@ -110,11 +110,18 @@ func (w *world) wantAllToCosign(log *viewtest.Log) {
 	}
 }
 
-func TestSimulationNoWitnessContradictsItself(t *testing.T) {
+// A game plays one schedule.
+type game func(t *testing.T, seed uint64, weaken func(*witness)) (cosignatures int, err error)
+
+func playForks(t *testing.T, seed uint64, weaken func(*witness)) (int, error) {
+	return play(t, seed, true, weaken)
+}
+
+func (g game) wantNoFault(t *testing.T) {
 	t.Parallel()
 	total := 0
 	for seed := *firstSeed; seed < *firstSeed+*schedules; seed++ {
-		cosignatures, err := play(t, seed, true, sound)
+		cosignatures, err := g(t, seed, sound)
 		if err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
@@ -126,6 +133,23 @@ func TestSimulationNoWitnessContradictsItself(t *testing.T) {
 	}
 }
 
+func (g game) wantEachCaught(t *testing.T, weakenings map[string]func(*witness)) {
+	for name, weaken := range weakenings {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(200) {
+				if _, err := g(t, seed, weaken); err != nil {
+					t.Logf("seed %d: %v", seed, err)
+					return
+				}
+			}
+			t.Error("no schedule finds a fault")
+		})
+	}
+}
+
+func TestSimulationNoWitnessContradictsItself(t *testing.T) { game(playForks).wantNoFault(t) }
+
 func TestSimulationAllRecoverUnderAnHonestLog(t *testing.T) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+max(1, *schedules/4); seed++ {
@@ -136,20 +160,10 @@ func TestSimulationAllRecoverUnderAnHonestLog(t *testing.T) {
 }
 
 func TestSimulationCatchesWeakerRules(t *testing.T) {
-	for name, weaken := range map[string]func(*witness){
-		"no deposits": func(w *witness) { w.quorums.deposit = 0 },
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			for seed := range uint64(200) {
-				if _, err := play(t, seed, true, weaken); err != nil {
-					t.Logf("seed %d: %v", seed, err)
-					return
-				}
-			}
-			t.Error("no schedule finds a fault")
-		})
-	}
+	game(playForks).wantEachCaught(t, map[string]func(*witness){
+		"no deposits":       func(w *witness) { w.quorums.deposit = 0 },
+		"hearing one fewer": func(w *witness) { w.quorums.hear--; w.quorums.fence-- },
+	})
 }
 
 // only lets each witness that it lists reach just the peers given.

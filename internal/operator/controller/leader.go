@@ -13,7 +13,9 @@ import (
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/operator/controller/plan"
 	"larchmere.example/blindlot/internal/operator/log"
+	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -28,10 +30,12 @@ type app struct {
 // A leader is the controller during one term. One goroutine changes its state.
 type leader struct {
 	*controller
-	term   log.Term
-	watch  *watch
-	began  time.Time
-	state  atomic.Pointer[state] // the last one committed; never changed in place
+	term  log.Term
+	watch *watch
+	began time.Time
+	state atomic.Pointer[state] // the last one committed; never changed in place
+	// root is the one that phones will hold once they have the last entry, which may still wait for witnesses.
+	root   atomic.Pointer[trustroot.Root]
 	orders chan order
 	done   chan struct{}
 }
@@ -72,7 +76,10 @@ func (l *leader) run(ctx context.Context) error {
 	}
 	l.watch = newWatch() // nobody could call until now, so the fleet has not been silent
 	l.watch.judge(s)
-	l.term.Require(func(s log.Signing) error { return CheckSigning(l.state.Load().root, s) })
+	l.term.Require(log.Readers{
+		Check:     func(s log.Signing) error { return CheckSigning(l.root.Load(), s) },
+		Witnesses: func() []checkpoint.WitnessKey { return l.root.Load().Witnesses },
+	})
 	l.leader.Store(l)
 	defer l.leader.Store(nil)
 	// This goroutine may be waiting for a disk that hangs, and callers must then look elsewhere.
@@ -187,6 +194,7 @@ func (l *leader) commit(ctx context.Context, d *draft, logManifest bool) error {
 	if err := d.encode(); err != nil {
 		return err
 	}
+	l.root.Store(d.root)
 	entries := d.entries
 	if logManifest || len(entries) > 0 || !bytes.Equal(d.encoded.manifest, before.manifest) {
 		entries = append(entries, d.encoded.manifest)

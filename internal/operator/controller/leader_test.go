@@ -43,9 +43,9 @@ func (m *memoryTerm) Entry(i uint64) ([]byte, error) {
 	defer m.mu.Unlock()
 	return m.entries[i], nil
 }
-func (m *memoryTerm) State() []byte                         { m.mu.Lock(); defer m.mu.Unlock(); return m.state }
-func (m *memoryTerm) Witnessed() time.Time                  { return time.Now() }
-func (m *memoryTerm) Require(check func(log.Signing) error) { m.required = check }
+func (m *memoryTerm) State() []byte         { m.mu.Lock(); defer m.mu.Unlock(); return m.state }
+func (m *memoryTerm) Witnessed() time.Time  { return time.Now() }
+func (m *memoryTerm) Require(r log.Readers) { m.required = r.Check }
 func (m *memoryTerm) Append(_ context.Context, entries [][]byte, state []byte) error {
 	time.Sleep(20 * time.Millisecond)
 	if m.replaced.Load() {

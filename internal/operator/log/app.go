@@ -4,6 +4,8 @@ import (
 	"context"
 	"net/http"
 	"time"
+
+	"larchmere.example/blindlot/internal/verify/checkpoint"
 )
 
 // An App decides what goes into the log. It runs inside every replica, and
@@ -41,7 +43,7 @@ type Term interface {
 
 	// Require tells the leader how to find out whether readers would accept a replica's checkpoints.
 	// A leader whose own they would refuse gives way to a peer whose they would not.
-	Require(check func(Signing) error)
+	Require(Readers)
 
 	// Append adds entries to the log and replaces the state, both or neither.
 	// A checkpoint only ever ends at the last entry of an Append. With no
@@ -51,6 +53,14 @@ type Term interface {
 	// if there are entries, the witness quorum has cosigned them. After an
 	// error the outcome is unknown, and the App must return from Lead.
 	Append(ctx context.Context, entries [][]byte, state []byte) error
+}
+
+// Readers are those whom the App writes for. What they ask for may change at any time.
+type Readers struct {
+	// Check says why they would refuse checkpoints that are signed so.
+	Check func(Signing) error
+	// Witnesses returns those whose cosignatures they count.
+	Witnesses func() []checkpoint.WitnessKey
 }
 
 // Limits on one Append.

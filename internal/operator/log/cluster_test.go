@@ -147,6 +147,7 @@ type cluster struct {
 	witnesses []*mockWitness
 	logKey    note.Verifier
 	acked     [][]byte // the entries that the log must hold
+	readers   *Readers // if any
 
 	mu     sync.Mutex
 	term   Term
@@ -212,6 +213,9 @@ type member struct {
 func (member) Rebuilder() Rebuilder { return new(counter) }
 
 func (m member) Lead(ctx context.Context, t Term) {
+	if m.readers != nil {
+		t.Require(*m.readers)
+	}
 	m.mu.Lock()
 	m.term, m.leader = t, m.index
 	m.mu.Unlock()

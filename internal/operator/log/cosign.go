@@ -53,7 +53,7 @@ func (l *leadership) cosign(ctx context.Context) {
 	defer wg.Wait()
 	answers := make(chan cosignature)
 	var desks []chan request
-	for _, w := range l.notary.witnesses {
+	for _, w := range l.notary.all() {
 		desk := make(chan request, 1)
 		desks = append(desks, desk)
 		wg.Go(func() { w.serve(ctx, l.store, desk, answers) })
@@ -61,7 +61,9 @@ func (l *leadership) cosign(ctx context.Context) {
 
 	var r round
 	var again, stragglers <-chan time.Time
+	var asked int
 	ask := func() {
+		asked = l.dismiss()
 		for _, desk := range desks {
 			replace(desk, r.request)
 		}
@@ -97,7 +99,7 @@ func (l *leadership) cosign(ctx context.Context) {
 		case c := <-answers:
 			switch {
 			case !r.add(c) || !r.agree(l.enough):
-			case len(r.sigs) == len(desks):
+			case len(r.sigs) >= asked:
 				publish()
 			case r.published == 0:
 				publish()

@@ -17,7 +17,7 @@ type leadership struct {
 	notary *notary
 	term   uint64
 
-	required atomic.Pointer[func(Signing) error]
+	required atomic.Pointer[Readers]
 }
 
 func (r *replica) leadWhenElected(ctx context.Context, app App) {

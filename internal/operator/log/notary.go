@@ -27,8 +27,11 @@ type notary struct {
 	// allSigners also has the keys that only witnesses know.
 	allSigners []note.Signer
 	witnesses  []*witness
-	quorum     int
-	client     *http.Client
+	// former are witnesses that the config named earlier in this run. They are no part of quorum, and are asked
+	// for as long as readers count them, since a config changes before the trust root does.
+	former []*witness
+	quorum int
+	client *http.Client
 }
 
 func newNotary(cfg Config, env serve.Env) (*notary, error) {
@@ -57,6 +60,7 @@ func (r *replica) followWitnesses(ctx context.Context) {
 
 // with returns a notary that has n's signing keys, and the witnesses of cfg.
 func (n *notary) with(cfg Config, env serve.Env) (_ *notary, err error) {
+	earlier := n.all()
 	n = &notary{origin: n.origin, signers: n.signers, quorum: cfg.Quorum}
 	if n.allSigners, err = readSigners(cfg.WitnessOnlyKeys, n.origin, n.signers...); err != nil {
 		return nil, fmt.Errorf("witness_only_keys: %w", err)
@@ -92,16 +96,31 @@ func (n *notary) with(cfg Config, env serve.Env) (_ *notary, err error) {
 			status: WitnessStatus{Name: key.Name()},
 		})
 	}
+	for _, w := range earlier {
+		replaces := func(now *witness) bool { return now.key == w.key || now.url == w.url }
+		if index := len(n.all()); index < checkpoint.MaxSignatures && !slices.ContainsFunc(n.witnesses, replaces) {
+			n.former = append(n.former, w.again(index, w.log))
+		}
+	}
 	return n, nil
+}
+
+// all returns the witnesses and then the former ones, each at its index.
+func (n *notary) all() []*witness { return slices.Concat(n.witnesses, n.former) }
+
+// isQuorum reports whether the witnesses at these indexes include the config's quorum.
+func (n *notary) isQuorum(indexes []int) bool {
+	return len(slices.DeleteFunc(slices.Clone(indexes), func(i int) bool { return i >= len(n.witnesses) })) >= n.quorum
 }
 
 // apart returns n with quiet clients of its own, for use beside a leadership.
 func (n *notary) apart() *notary {
 	other := *n
-	other.witnesses = nil
-	for _, w := range n.witnesses {
-		other.witnesses = append(other.witnesses, &witness{index: w.index, url: w.url, key: w.key, limited: w.limited, client: w.client, log: slog.New(slog.DiscardHandler)})
+	all := n.all()
+	for i, w := range all {
+		all[i] = w.again(i, slog.New(slog.DiscardHandler))
 	}
+	other.witnesses, other.former = all[:len(n.witnesses)], all[len(n.witnesses):]
 	return &other
 }
 

@@ -161,7 +161,7 @@ func (l *leadership) refound(ctx context.Context, lost loss, app Rebuilder) (err
 		return err
 	}
 	vouched, refusals := l.notary.tryAll(ctx, l.store, m.tree)
-	if !vouched.hasQuorum(l.notary.quorum) {
+	if !vouched.agree(l.notary.isQuorum) {
 		return errors.Join(append(refusals, errors.New("no quorum cosigns them"))...)
 	}
 	// To a leader that has been replaced, its successor's entries look lost too.

@@ -9,16 +9,19 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/mod/sumdb/note"
 
 	ours "larchmere.example/blindlot/internal/audit/witness"
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/deploy/authority"
+	"larchmere.example/blindlot/internal/operator/log/consensus"
 	"larchmere.example/blindlot/internal/operator/log/merkle"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
@@ -91,15 +94,64 @@ func TestEntriesThatTwoDisksLoseComeBackFromTheWitnesses(t *testing.T) {
 	c, _ := startWithKeepers(t)
 	c.add(3)
 	for _, lost := range []int{1, 251, 600} { // within a bundle, to its end, and over several
-		c.audit(0, 1, 2)
-		c.stop(2)
-		c.add(lost)
-		c.stop(0, 1)
-		c.wipe(0)
-		c.wipe(1)
-		c.start(0, 1, 2)
+		c.loseTwoDisks(lost, 0)
 		c.wantAllKept()
 	}
+}
+
+// addTail gives a stopped replica entries that no other has, as a leader that was cut off has them.
+func (c *cluster) addTail(replica, entries int) {
+	command, err := machine{}.appendCommand(slices.Repeat([][]byte{[]byte("never committed")}, entries), []byte("its state"))
+	ok(c.t, err)
+	c.rewrite(replica, func(d *consensus.Disk) {
+		last := consensus.PositionOf(d.Snapshot.GetMetadata())
+		if len(d.Entries) > 0 {
+			last = consensus.PositionOf(d.Entries[len(d.Entries)-1])
+		}
+		d.Entries = append(d.Entries, &pb.Entry{Term: new(last.Term), Index: new(last.Index + 1), Data: command})
+	})
+}
+
+// loseTwoDisks has replicas 0 and 1 acknowledge entries and lose them. It returns how to give replica 0 its disk back.
+func (c *cluster) loseTwoDisks(lost, tail int) (putBack func()) {
+	c.audit(0, 1, 2)
+	c.stop(2)
+	c.add(lost)
+	c.audit(0)
+	c.stop(0, 1)
+	if tail > 0 {
+		c.addTail(2, tail)
+	}
+	putBack = c.backup(0)
+	c.wipe(0)
+	c.wipe(1)
+	c.start(0, 1, 2)
+	return putBack
+}
+
+// The two witnesses that know only C2SP fail the test if they are shown a fork.
+func TestATailThatTheLostDisksOverwroteIsNeverSigned(t *testing.T) {
+	c, _ := startWithKeepers(t)
+	c.add(250)
+	for _, sizes := range [][2]int{{1, 10}, {2, 2}, {9, 8}} { // the tail is longer and fills a bundle, is as long, and is shorter
+		c.loseTwoDisks(sizes[0], sizes[1])
+		c.wantAllKept()
+	}
+}
+
+func TestALostDiskThatTurnsUpAfterAReclaimCountsAsEmpty(t *testing.T) {
+	c, _ := startWithKeepers(t)
+	c.add(3)
+	putBack := c.loseTwoDisks(2, 0)
+	c.wantAllKept()
+	c.stop(0, 1, 2)
+	putBack()
+	c.rewrite(0, func(d *consensus.Disk) { // as after many more elections
+		d.Term += 1 << 20
+		d.Entries = append(d.Entries, &pb.Entry{Term: new(d.Term), Index: new(d.Entries[len(d.Entries)-1].GetIndex() + 1)})
+	})
+	c.start(0, 1, 2)
+	c.wantAllKept()
 }
 
 func TestARestoreTakesFromTheWitnessesWhatTheArchiveLacks(t *testing.T) {

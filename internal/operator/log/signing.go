@@ -26,19 +26,31 @@ func (r *replica) signing(n *notary) *Signing {
 	for _, signer := range n.signers {
 		s.Keys = append(s.Keys, signer.KeyHash())
 	}
-	for _, w := range n.witnesses {
+	for _, w := range n.all() {
 		s.Witnesses = append(s.Witnesses, w.key)
 	}
 	return s
 }
 
-func (t *term) Require(check func(Signing) error) { t.required.Store(&check) }
+func (t *term) Require(r Readers) { t.required.Store(&r) }
+
+// dismiss marks the former witnesses that readers do not count, and returns how many witnesses are left to ask.
+func (l *leadership) dismiss() (left int) {
+	left, readers := len(l.notary.witnesses), l.required.Load()
+	for _, w := range l.notary.former {
+		counted := readers == nil || slices.Contains(readers.Witnesses(), w.key)
+		if w.dismissed.Store(!counted); counted {
+			left++
+		}
+	}
+	return left
+}
 
 // misfit says why the App's readers would refuse checkpoints that are signed so. It finds
 // nothing wrong with a nil Signing, which is all that a replica of the first two releases gives.
 func (l *leadership) misfit(s *Signing) error {
-	if check := l.required.Load(); check != nil && s != nil {
-		return (*check)(*s)
+	if readers := l.required.Load(); readers != nil && s != nil {
+		return readers.Check(*s)
 	}
 	return nil
 }
@@ -46,7 +58,7 @@ func (l *leadership) misfit(s *Signing) error {
 // enough reports whether these of the replica's witnesses make a quorum, both by its config and for the App's readers.
 // The two differ while a witness is being replaced.
 func (l *leadership) enough(witnesses []int) bool {
-	return len(witnesses) >= l.notary.quorum && l.suffice(l.signing(l.notary), witnesses)
+	return l.notary.isQuorum(witnesses) && l.suffice(l.signing(l.notary), witnesses)
 }
 
 // suffice reports whether readers would take the cosignatures of these of s's witnesses. It is true if they would refuse

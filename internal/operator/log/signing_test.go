@@ -4,7 +4,10 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+
+	"larchmere.example/blindlot/internal/verify/checkpoint"
 )
 
 // One replica alone has been restarted with the new key, which phones have come to need.
@@ -21,12 +24,12 @@ func TestALeaderWithoutTheRequiredKeyGivesWay(t *testing.T) {
 	c.start(fit)
 	eventually(t, "the replica that has the key leads", func() bool {
 		term, leader := c.lead()
-		term.Require(func(s Signing) error {
+		term.Require(Readers{Check: func(s Signing) error {
 			if !slices.Contains(s.Keys, newKey.KeyHash()) {
 				return errors.New("it lacks the new key")
 			}
 			return nil
-		})
+		}})
 		return leader == fit
 	})
 	eventually(t, "only the replica that has the key is ready", func() bool {
@@ -50,7 +53,7 @@ func TestNothingIsAcknowledgedWithoutTheReadersQuorum(t *testing.T) {
 		return nil
 	}
 	term, leader := c.lead()
-	term.Require(sixOfEight)
+	term.Require(Readers{Check: sixOfEight})
 	c.witnesses[0].set(refuse)
 	c.witnesses[1].set(refuse)
 	c.acked = append(c.acked, []byte("entry"))
@@ -85,4 +88,56 @@ func TestALeaderFollowsAWitnessThatMoves(t *testing.T) {
 	}
 	c.add(1)
 	c.audit(0, 1, 2)
+}
+
+// Phones need six of eight witnesses, and two are down. The config drops a third before the trust root does.
+func TestARemovedWitnessIsAskedUntilReadersDropIt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	seven := slices.Clone(c.configs)
+	old := newMockWitness(t, "witness.example/old")
+	c.witnesses = append(c.witnesses, old)
+	var oldKey checkpoint.WitnessKey
+	ok(t, oldKey.UnmarshalText([]byte(old.Key)))
+	var dropped atomic.Bool
+	c.readers = &Readers{
+		Check: func(s Signing) error {
+			if len(s.Witnesses) < 6 && !dropped.Load() {
+				return errors.New("too few witnesses")
+			}
+			return nil
+		},
+		Witnesses: func() []checkpoint.WitnessKey {
+			if dropped.Load() {
+				return nil
+			}
+			return []checkpoint.WitnessKey{oldKey}
+		},
+	}
+	for i := range c.configs {
+		c.configs[i].Witnesses, c.configs[i].Quorum = append([]Witness{old.Witness}, seven[i].Witnesses...), 6
+	}
+	c.witnesses[0].set(refuse)
+	c.witnesses[1].set(refuse)
+	c.start(0, 1, 2)
+	c.add(1)
+	c.audit(0, 1, 2)
+	for i, p := range c.running {
+		p.env.Reconfigure(seven[i])
+	}
+	eventually(t, "the App leads with the seven", func() bool {
+		lead, _ := c.lead()
+		return len(lead.(*term).notary.witnesses) == 7
+	})
+	c.add(1)
+	if old.size() != 2 {
+		t.Errorf("an entry was acknowledged while the old witness had %d", old.size())
+	}
+
+	dropped.Store(true)
+	c.add(1)
+	c.audit(0, 1, 2)
+	if lead, _ := c.lead(); lead.(*term).dismiss() != 7 {
+		t.Error("the old witness is still asked")
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -129,10 +130,10 @@ func (r *replica) serveStanding(w http.ResponseWriter, req *http.Request) error 
 		s.Witnessed = m.tree.Size() == 0
 		if !s.Witnessed && (m.cosigned == m.tree.Size() || n.apart().clears(ctx, r.store, m, func(survey) bool { return true })) {
 			tried, _ := n.tryAll(ctx, r.store, m.tree)
-			s.Witnessed = len(tried.sigs) >= n.quorum
 			for _, c := range tried.sigs {
 				s.Cosigners = append(s.Cosigners, c.witness)
 			}
+			s.Witnessed = n.isQuorum(s.Cosigners)
 		}
 	}
 	return json.NewEncoder(w).Encode(s)
@@ -208,7 +209,7 @@ func (l *link) standing(ctx context.Context, witnesses bool) (s standing, err er
 
 // answering returns the witnesses whose last answer to this leader was a cosignature, or that it has yet to hear from.
 func (n *notary) answering() (witnesses []int) {
-	for i, w := range n.witnesses {
+	for i, w := range n.all() {
 		if w.lastStatus().Error == "" {
 			witnesses = append(witnesses, i)
 		}
@@ -216,20 +217,23 @@ func (n *notary) answering() (witnesses []int) {
 	return witnesses
 }
 
-func (n *notary) failing() int { return len(n.witnesses) - len(n.answering()) }
+func (n *notary) failing() int {
+	return len(slices.DeleteFunc(slices.Clone(n.witnesses), func(w *witness) bool { return w.lastStatus().Error == "" }))
+}
 
 // tryAll asks each witness once to cosign a committed tree, and returns the cosignatures and the refusals.
 func (n *notary) tryAll(ctx context.Context, store *merkle.Store, tree merkle.Tree) (r round, refusals []error) {
-	req, sigs, errs := n.sign(tree), make([]cosignature, len(n.witnesses)), make([]error, len(n.witnesses))
+	all := n.apart().all()
+	req, sigs, errs := n.sign(tree), make([]cosignature, len(all)), make([]error, len(all))
 	var asking sync.WaitGroup
-	for i, w := range n.apart().witnesses {
+	for i, w := range all {
 		asking.Go(func() { sigs[i], errs[i] = w.cosign(ctx, store, req) })
 	}
 	asking.Wait()
 	r.request = req
 	for i, err := range errs {
 		if err != nil {
-			refusals = append(refusals, fmt.Errorf("%s: %w", n.witnesses[i].key.Name(), err))
+			refusals = append(refusals, fmt.Errorf("%s: %w", all[i].key.Name(), err))
 		} else {
 			r.add(sigs[i])
 		}

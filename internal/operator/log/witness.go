@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"larchmere.example/blindlot/internal/operator/log/merkle"
@@ -38,11 +39,19 @@ type witness struct {
 	// limited says that it allows only so many requests. It is asked for nothing but cosignatures.
 	limited bool
 
+	// dismissed says that it is a former witness whom readers no longer count.
+	dismissed atomic.Bool
+
 	size  int64 // of the last checkpoint that it is thought to have cosigned
 	keeps bool  // its last reply said that it keeps entries
 
 	mu     sync.Mutex
 	status WitnessStatus
+}
+
+// again returns a new client of the same server, which has that index and log.
+func (w *witness) again(index int, log *slog.Logger) *witness {
+	return &witness{index: index, url: w.url, key: w.key, limited: w.limited, client: w.client, log: log}
 }
 
 // serve gets the newest request at the desk cosigned, however long it takes.
@@ -55,6 +64,9 @@ func (w *witness) serve(ctx context.Context, store *merkle.Store, desk <-chan re
 			return
 		case req = <-desk:
 		case <-retry:
+		}
+		if w.dismissed.Load() {
+			continue
 		}
 		c, err := w.cosign(ctx, store, req)
 		if ctx.Err() != nil {

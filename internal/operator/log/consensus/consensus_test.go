@@ -73,14 +73,15 @@ func TestEachPartOfTheRuleIsNeeded(t *testing.T) {
 		}
 		const limit = 5000
 		batch := uint64(32)
-		if f == keepsUnmarked {
+		if f == keepsUnmarked || f == keepsLostCommits {
 			batch = 2 // some of its schedules end only as a storm, after a minute
 		}
 		var tried, caught uint64
 		var example error
 		for ; tried < *rates || caught == 0 && tried < limit; tried += batch {
 			sweep(tried, batch, replicas, f, p, func(_ uint64, _ stats, err error) {
-				if err != nil && !strings.Contains(err.Error(), storm) {
+				// A leader that takes a replica's lost commits for its own sends it the next entry without end.
+				if err != nil && (f == keepsLostCommits || !strings.Contains(err.Error(), storm)) {
 					caught, example = caught+1, err
 				}
 			})

@@ -19,25 +19,51 @@ type losses struct {
 
 func (p plot) losesDisks() bool { return p == mostDisksLost || p == reclaimed }
 
+// loseMostDisks leaves one machine behind for a while, and then empties a majority of the others. Of five, the one that has seen more is then cut off.
 func (w *world) loseMostDisks() {
-	if w.calm || len(w.refilling) > 0 || w.damaged != nil {
+	order := slices.Clone(w.machines[1:])
+	w.rand.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
+	lost, left := order[:w.replicas/2+1], order[w.replicas/2+1:]
+	isolate := func(m *machine) {
+		w.cut = [MostReplicas + 1][MostReplicas + 1]bool{}
+		for _, other := range order {
+			w.cut[m.id][other.id], w.cut[other.id][m.id] = true, true
+		}
+	}
+	may := func() bool { return !w.calm && len(w.refilling) == 0 && w.damaged == nil }
+	if !may() {
 		return
 	}
-	w.stats.Losses++
-	for _, m := range w.machines[1:] {
-		w.since = max(w.since, m.disk.Term+1)
-	}
-	w.adrift, w.witnessed = true, binary.BigEndian.AppendUint64(nil, w.history[len(w.history)-1])
-	w.beginRefill()
-	// Those that lag are the likeliest to be left.
-	lost := slices.Clone(w.machines[1:])
-	w.rand.Shuffle(len(lost), func(i, j int) { lost[i], lost[j] = lost[j], lost[i] })
-	if w.chance(0.7) {
-		slices.SortStableFunc(lost, func(a, b *machine) int { return int(b.applied) - int(a.applied) })
-	}
-	for _, m := range lost[:w.replicas/2+1] {
-		w.crash(m)
-		m.disk = Disk{}
+	isolate(left[0])
+	w.after(w.rand.IntN(50*tick), func() {
+		for _, m := range lost {
+			if w.chance(0.5) {
+				w.drive(m, func() { m.core.Compact(binary.BigEndian.AppendUint64(nil, m.state)) })
+			}
+		}
+		if !may() {
+			return
+		}
+		w.stats.Losses++
+		for _, m := range order {
+			w.since = max(w.since, m.disk.Term+1)
+		}
+		w.adrift, w.witnessed = true, binary.BigEndian.AppendUint64(nil, w.history[len(w.history)-1])
+		w.beginRefill()
+		for _, m := range lost {
+			w.crash(m)
+			m.lost, m.disk = m.disk, Disk{}
+		}
+		if w.cut = ([MostReplicas + 1][MostReplicas + 1]bool{}); len(left) > 1 && w.chance(0.5) {
+			isolate(left[1])
+		}
+	})
+}
+
+// maybeLost may give a damaged machine the very disk that it lost.
+func (w *world) maybeLost(m *machine) {
+	if m.lost.Snapshot != nil && w.chance(0.5) {
+		m.disk = m.lost
 	}
 }
 

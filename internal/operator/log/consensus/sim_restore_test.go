@@ -35,9 +35,9 @@ func (w *world) stage(p plot) {
 	case restoredAgain:
 		w.every(120*tick, w.restoreCluster)
 	case mostDisksLost:
-		w.every(60*tick, w.loseMostDisks)
+		w.every(30*tick, w.loseMostDisks)
 	case reclaimed:
-		w.every(60*tick, w.loseMostDisks)
+		w.every(30*tick, w.loseMostDisks)
 		w.every(10*tick, w.reclaim)
 	case restoredUnmarked:
 		w.history = make([]uint64, 2+w.rand.IntN(20))

@@ -67,6 +67,7 @@ type machine struct {
 	generation uint64
 	disk       Disk
 	past       []Disk // everything that the disk has held
+	lost       Disk   // what it held when most disks were lost
 
 	core        *Core
 	pausedUntil int
@@ -249,6 +250,7 @@ func (w *world) crash(m *machine) {
 			m.disk = m.past[len(m.past)-back]
 		}
 		w.maybeForeign(m)
+		w.maybeLost(m)
 		w.damaged = m
 		w.stats.Damaged++
 	}
