@@ -7,6 +7,6 @@
 Refusing to cosign without the entries was weighed. It does not stop that split, since the thief can hand over the entries of both branches. It would also refuse logs of `04e153e` in an upgrade, and witnesses that run other software cannot do it.
 
 **What changed.** If the thief gives the witnesses its entries, and the branch ends in a manifest, the log's next leader takes them in as it would its own lost ones. That is the only way on if phones have seen them. It also means that a thief can get entries into the running log, where before it could only stop it.
-Phones' promises hold against a hostile log, so that gains it no question. A leader reclaims only if no quorum has cosigned in its term and none can, and only under a present key, so retiring the key shuts the thief out.
+Phones' promises hold against a hostile log, so that gains it no question. A leader reclaims only when it is elected, and only under a present key, so retiring the key shuts the thief out.
 
 If no quorum cosigned the false branch, the cure in `docs/operations/witness.md` frees the witnesses (`TestRetiringTheLogsKeyFreesAWitnessFromAFalseBranch`).

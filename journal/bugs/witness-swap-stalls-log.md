@@ -1,9 +1,16 @@
 # Replacing a witness stops the log while two others are down
 
-**Found by** an independent test of the fixes to the log, by a model. **No fix has been tried.** `e2e/known/testdata/witness-swap-stalls-log` shows it.
+**Found by** an independent test of the fixes to the log, by a model.
 
 **How it showed.** `trust-root publish` hung, and phones got `stale-log`. `9d870d3` was not affected.
 
 **Cause.** Replicas now drop the old witness as soon as their folder comes, and still need the old root's six.
 
-**What to try.** Go on asking a removed witness until the root in force drops it.
+The tester's sketch was not enough: the other witnesses drop it as a peer at the same moment, and refuse its deposits, so it could not have cosigned.
+
+**Fix.** A replica keeps a removed witness as a former one, which is no part of its own quorum, and asks it while the trust root names it. A witness takes the deposits of the peers that it last removed.
+And the checkpoint that logs a trust root is held to that root, which is the one that phones will hold it to, and no longer to the one before.
+
+**Tests.** `log.TestARemovedWitnessIsAskedUntilReadersDropIt` and `witness.TestARemovedPeerCanStillCosign`.
+
+**What is left.** Both remember only until they restart. A former peer that was stored could never be locked out.

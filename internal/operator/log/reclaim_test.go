@@ -144,6 +144,9 @@ func TestALostDiskThatTurnsUpAfterAReclaimCountsAsEmpty(t *testing.T) {
 	c.add(3)
 	putBack := c.loseTwoDisks(2, 0)
 	c.wantAllKept()
+	c.compact() // so that no replica can take back what it has applied
+	c.add(1)
+	c.audit(0, 1, 2)
 	c.stop(0, 1, 2)
 	putBack()
 	c.rewrite(0, func(d *consensus.Disk) { // as after many more elections

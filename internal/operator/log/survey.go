@@ -21,11 +21,15 @@ import (
 // While witnesses have seen what a replica lacks, it looks for that after a wait that doubles.
 const firstReclaim, longestReclaim = 500 * time.Millisecond, 10 * time.Second
 
+// surveyStragglers is how long the other witnesses are waited for once a quorum agrees. One that hangs adds it to each election.
+const surveyStragglers = 500 * time.Millisecond
+
 // A stance says how what a witness has seen lies to a replica's tree.
 type stance int
 
 const (
-	silent     stance = iota
+	pending    stance = iota
+	silent            // it has failed to answer
 	level             // it has seen nothing beyond the published checkpoint
 	shares            // it shows a later checkpoint of this tree
 	unproven          // it has seen more, which it does not show, and which would fit into this tree
@@ -82,14 +86,20 @@ func (n *notary) clears(ctx context.Context, store *merkle.Store, m machine, rec
 	}
 	wait := firstReclaim
 	again := time.After(wait)
-	for s.count(agreeing...) < n.quorum {
+	var stragglers <-chan time.Time
+	for late := false; s.count(agreeing...) < n.quorum || s.count(pending) > 0 && !late; {
+		if stragglers == nil && s.count(agreeing...) >= n.quorum {
+			stragglers = time.After(surveyStragglers)
+		}
 		select {
 		case <-ctx.Done():
 			return false
+		case <-stragglers:
+			late = true
 		case a := <-answers:
 			s.stances[a.witness] = a.stance
 		case <-again:
-			if s.count(parts, claimsMore) > 0 {
+			if stragglers == nil && s.count(parts, claimsMore) > 0 {
 				if reclaim(s) {
 					return false
 				}
