@@ -11,6 +11,7 @@ import (
 
 	"larchmere.example/blindlot/internal/deploy/provision"
 	"larchmere.example/blindlot/internal/deploy/topology"
+	"larchmere.example/blindlot/internal/verify/trustroot"
 )
 
 func init() {
@@ -26,21 +27,22 @@ func init() {
 	})
 	register(command{
 		name:    "provision machines",
-		usage:   "--topology F --dir D --party P [--renew]",
+		usage:   "--topology F --dir D --party P [--renew] [--config C]",
 		summary: "Make or update the configs and keys of one party's machines",
 		run: func(ctx context.Context, args []string) error {
 			fs := newFlags("provision machines")
-			opts := provisionOptions(fs)
+			opts, rootFile := provisionOptions(fs), fleetFlag(fs)
 			return runProvision(fs, args, true, func(f provision.Folder, t *topology.Topology, p provision.Party) error {
-				opts.Fleet = askFleet(ctx, f.FirstRoot())
+				fleet, err := askFleet(ctx, f, *rootFile)
+				if err != nil {
+					return err
+				}
+				opts.Fleet = fleet
 				return provision.Machines(f, t, p, *opts)
 			})
 		},
 	})
-	registerRotation("provision rotate", "Make a party's next key, and keep the old one beside it", provision.Introduce,
-		func(f provision.Folder, t *topology.Topology, p provision.Party, _ provision.Options) error {
-			return provision.RotateKey(f, t, p)
-		})
+	registerRotation("provision rotate", "Make a party's next key, and keep the old one beside it", provision.Introduce, provision.RotateKey)
 	registerRotation("provision activate", "Put a new TLS authority or digest key to use, once every server has it", provision.Activate, nil)
 	registerRotation("provision retire", "Delete the old key that a rotation kept", provision.Retire, retireSigningKey)
 	register(command{
@@ -64,10 +66,13 @@ func registerRotation(name, summary string, stage provision.Stage, signing func(
 	register(command{name: name, usage: usage, summary: summary, run: func(ctx context.Context, args []string) error {
 		fs := newFlags(name)
 		key := fs.String("key", "", "tls for the party's TLS authority, or digest for the ledger's digest `key` (default: the log's or the hardware authority's)")
-		rootFile := fs.String("config", "", "a `file` with a trust root whose relays answer, to ask which keys the fleet uses (default: the first trust root)")
+		rootFile := fleetFlag(fs)
 		return runProvision(fs, args, true, func(f provision.Folder, t *topology.Topology, p provision.Party) error {
-			opts := provision.Options{Note: noteProvision, Fleet: askFleet(ctx, cmp.Or(*rootFile, f.FirstRoot()))}
+			fleet, err := askFleet(ctx, f, *rootFile)
+			opts := provision.Options{Note: noteProvision, Fleet: fleet}
 			switch {
+			case err != nil:
+				return err
 			case *key != "":
 				return provision.Advance(f, t, p, provision.StagedKey(*key), stage, opts)
 			case signing == nil:
@@ -78,16 +83,26 @@ func registerRotation(name, summary string, stage provision.Stage, signing func(
 	}})
 }
 
-// askFleet returns a way to ask the relays of the trust root in a file.
-func askFleet(ctx context.Context, rootFile string) func() (provision.InForce, error) {
+func fleetFlag(fs *flag.FlagSet) *string {
+	return fs.String("config", "", "a `file` with a trust root whose relays answer, to ask which keys the fleet uses (default: the first trust root)")
+}
+
+// askFleet returns a way to ask the relays of the trust root in a file, or of the folder's first.
+// A file that cannot be read is an error, and does not pass for a fleet that is down.
+func askFleet(ctx context.Context, f provision.Folder, rootFile string) (func() (provision.InForce, error), error) {
+	if rootFile != "" {
+		if _, err := trustroot.Load(rootFile); err != nil {
+			return nil, err
+		}
+	}
 	return func() (provision.InForce, error) {
-		s, err := newestSnapshot(ctx, rootFile)
+		s, err := newestSnapshot(ctx, cmp.Or(rootFile, f.FirstRoot()))
 		if err != nil {
 			return provision.InForce{}, err
 		}
 		m, roots := s.Manifest(), s.Lineage()
 		return provision.InForce{Root: *s.Root(), Earlier: roots[:len(roots)-1], Ledger: m.Ledger, DigestChecks: m.DigestChecks()}, nil
-	}
+	}, nil
 }
 
 // retireSigningKey gives the relays time to learn of a trust root that has only just been published.

@@ -127,14 +127,14 @@ func TestASigningKeyIsRetiredOnlyOnceTheFleetHasItsSuccessor(t *testing.T) {
 		first, err := trustroot.Load(f.FirstRoot())
 		must(t, err)
 		before := copyOf(t, f)
-		must(t, RotateKey(f, top, p))
-		refuses(t, f, "finish that rotation", func() error { return RotateKey(f, top, p) })
+		must(t, RotateKey(f, top, p, Options{}))
+		refuses(t, f, "finish that rotation", func() error { return RotateKey(f, top, p, Options{}) })
 
 		// This is what a run leaves that is killed before it has published the new key.
 		restore(t, f, before, "public")
 		made := files(t, Folder(f.Path("secrets")))
 		refuses(t, f, "cut short", func() error { return RetireKey(f, top, p, fleetOf(InForce{Root: *first})) })
-		must(t, RotateKey(f, top, p))
+		must(t, RotateKey(f, top, p, Options{}))
 		if paths := changed(made, files(t, Folder(f.Path("secrets")))); paths != nil {
 			t.Errorf("the second run changed %v", paths)
 		}
@@ -153,7 +153,7 @@ func TestASigningKeyIsRetiredOnlyOnceTheFleetHasItsSuccessor(t *testing.T) {
 func TestSecretsFromBeforeTheEndOfARotationAreRefused(t *testing.T) {
 	signing := func(p Party) []func(Folder) error {
 		return []func(Folder) error{
-			func(f Folder) error { return RotateKey(f, small(), p) },
+			func(f Folder) error { return RotateKey(f, small(), p, Options{}) },
 			func(f Folder) error { return RetireKey(f, small(), p, following(t, f)) },
 		}
 	}
@@ -179,7 +179,7 @@ func TestSecretsFromBeforeTheEndOfARotationAreRefused(t *testing.T) {
 func TestAnOldBackupHandsOutNoRetiredKey(t *testing.T) {
 	rotations := map[string]func(Folder, Party) error{
 		"signing": func(f Folder, p Party) error {
-			return errors.Join(RotateKey(f, small(), p), RetireKey(f, small(), p, following(t, f)))
+			return errors.Join(RotateKey(f, small(), p, Options{}), RetireKey(f, small(), p, following(t, f)))
 		},
 		"tls": func(f Folder, p Party) (err error) {
 			for _, stage := range []Stage{Introduce, Activate, Retire} {
@@ -210,14 +210,48 @@ func TestAnOldBackupHandsOutNoRetiredKey(t *testing.T) {
 		renewing := fleetOf(fleet)
 		renewing.Renew = true
 		refuses(t, old, "older than the fleet", func() error { return Machines(old, top, c.party, renewing) })
+
+		// Nor does it begin or end a rotation. One of the digest key is how a folder that lacks that key is mended.
+		if _, signs := rotatingKeys[c.party]; signs {
+			refuses(t, old, "older than the fleet", func() error { return RotateKey(old, top, c.party, renewing) })
+			refuses(t, old, "older than the fleet", func() error { return RetireKey(old, top, c.party, renewing) })
+		}
+		if c.party != Hardware {
+			for _, stage := range []Stage{Introduce, Retire} {
+				refuses(t, old, "older than the fleet", func() error { return Advance(old, top, c.party, TLSAuthority, stage, renewing) })
+			}
+		}
+		if c.party == Operator && c.key != "digest" {
+			refuses(t, old, "older than the fleet", func() error { return Advance(old, top, Operator, DigestKey, Introduce, renewing) })
+		}
+		if c.key == "tls" {
+			other := map[Party]Party{Operator: Relays, Relays: Operator}[c.party]
+			refuses(t, old, "older than the fleet", func() error { return Machines(old, top, other, renewing) })
+		}
+		if c.key == "signing" { // A rotation while no relay answers hides the retired key behind a new one.
+			must(t, RotateKey(old, top, c.party, fleetDown))
+			refuses(t, old, "older than the fleet", func() error { return Machines(old, top, c.party, renewing) })
+		}
 	}
+}
+
+func TestABackupFromInsideARotationTrustsNoRetiredAuthority(t *testing.T) {
+	f, top := provisioned(t)
+	first, _ := following(t, f).Fleet()
+	must(t, errors.Join(Advance(f, top, Relays, TLSAuthority, Introduce, fleetOf(first)), Advance(f, top, Relays, TLSAuthority, Activate, fleetOf(first))))
+	old := copyOf(t, f)
+	must(t, Advance(f, top, Relays, TLSAuthority, Retire, fleetOf(first)))
+	fleet, _ := following(t, f).Fleet()
+	fleet.Earlier = []*trustroot.Root{&first.Root}
+	refuses(t, old, "provision retire --key tls", func() error { return Machines(old, top, Relays, fleetOf(fleet)) })
+	must(t, errors.Join(Advance(old, top, Relays, TLSAuthority, Retire, fleetOf(fleet)), Machines(old, top, Relays, fleetOf(fleet))))
 }
 
 // journal/bugs/old-desk-unlists-digest-key.md says why the step cannot refuse.
 func TestKnownIssueAnOldBackupPassesWhileNoRelayAnswers(t *testing.T) {
 	f, top := provisioned(t)
 	old := copyOf(t, f)
-	must(t, errors.Join(RotateKey(f, top, Operator), RetireKey(f, top, Operator, following(t, f))))
+	must(t, errors.Join(RotateKey(f, top, Operator, Options{}), RetireKey(f, top, Operator, following(t, f))))
 	must(t, Machines(old, top, Operator, fleetDown))
 	t.Skip("expected to fail: the log's machines were given a retired key")
 }
@@ -244,7 +278,7 @@ func TestAKilledRunLeavesNoCopyOfAKey(t *testing.T) {
 	f, top := provisioned(t)
 	left := f.Path(secretFile(Operator, "."+previous(LogKeyFile)+".tmp123"))
 	must(t, os.WriteFile(left, []byte("a key"), 0o600))
-	must(t, RotateKey(f, top, Operator))
+	must(t, RotateKey(f, top, Operator, Options{}))
 	if _, err := os.Stat(left); err == nil {
 		t.Error("the copy is still there")
 	}

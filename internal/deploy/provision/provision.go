@@ -55,7 +55,7 @@ type Options struct {
 	NewTrustRoot bool
 	// Note, if set, is told of anything that needs a person's attention.
 	Note func(string)
-	// Fleet asks the running fleet. The steps that could destroy a key need its answer, and Machines heeds one.
+	// Fleet asks the running fleet. The steps that could destroy a key need its answer, and the others that write machines' folders or rotate a key heed one.
 	Fleet func() (InForce, error)
 
 	// allParties says that one folder holds every party's secrets.
@@ -73,7 +73,7 @@ func Machines(f Folder, t *topology.Topology, p Party, opts Options) error {
 	return run(f, t, p, opts, func(j *job) {
 		j.machines()
 		if p != App { // whose proposals "trust-root draft" compares with the fleet
-			j.checkNotOutdated()
+			j.checkNotOutdated("")
 		}
 	})
 }

@@ -51,6 +51,9 @@ func (j *job) updateRegister() register {
 		}
 		key := registerKey(m.Role, m.Name)
 		entry := r[key]
+		if m.Generation < entry.Replaced {
+			j.check(fmt.Errorf(`nothing was changed, since the topology is older than the last "topology replace" of %s. Use the newest, in which it has "generation": %d`, m.Name, entry.Replaced))
+		}
 		// A machine that was replaced before it was registered has the generation of its predecessor.
 		if m.Generation > 0 && entry.Generation == 0 {
 			entry.Generation, entry.Replaced = 1, m.Generation

@@ -46,6 +46,16 @@ func TestAReplacedMachineIsRefusedWhateverCameBefore(t *testing.T) {
 	}
 }
 
+func TestATopologyFromBeforeAReplacementIsRefused(t *testing.T) {
+	for name, p := range map[string]Party{"ledger-0b": Operator, "relay-1": Relays} {
+		f, top := provisioned(t)
+		must(t, top.Replace(name, ""))
+		must(t, All(f, top, Options{}))
+		refuses(t, f, `"generation": 1`, func() error { return Keys(f, small(), p, Options{}) })
+		refuses(t, f, `"generation": 1`, func() error { return Machines(f, small(), p, Options{}) })
+	}
+}
+
 func TestALedgerReplicaCannotTakeANewName(t *testing.T) {
 	f, top := provisioned(t)
 	top.Machines[slices.IndexFunc(top.Machines, func(m topology.Machine) bool { return m.Name == "ledger-0a" })].Name = "ledger-0d"

@@ -33,13 +33,13 @@ func rotatingKey(p Party) (string, error) {
 
 // RotateKey gives the log, or the hardware authority, a new key. Until RetireKey,
 // the log signs with both, and a proposed trust root names both authorities.
-func RotateKey(f Folder, t *topology.Topology, p Party) error {
+func RotateKey(f Folder, t *topology.Topology, p Party, opts Options) error {
 	name, err := rotatingKey(p)
 	if err != nil {
 		return err
 	}
 	// The key that is kept must be the one that was published.
-	if err := run(f, t, p, Options{}, (*job).checkSecrets); err != nil {
+	if err := run(f, t, p, opts, (*job).checkFolder); err != nil {
 		return err
 	}
 	err = run(f, t, p, Options{}, func(j *job) {
@@ -72,6 +72,12 @@ func RotateKey(f Folder, t *topology.Topology, p Party) error {
 	return Keys(f, t, p, Options{})
 }
 
+// checkFolder refuses a folder that disagrees with itself, or is older than the fleet.
+func (j *job) checkFolder() {
+	j.checkSecrets()
+	j.checkNotOutdated("")
+}
+
 // logKeyFor names the copy of the log's key that is kept for a witness that runs other software.
 func logKeyFor(w topology.Machine) string { return "for-" + w.Name + "-" + LogKeyFile }
 
@@ -89,7 +95,7 @@ func RetireKey(f Folder, t *topology.Topology, p Party, opts Options) error {
 	if err != nil {
 		return err
 	}
-	steps := []func(*job){(*job).checkSecrets, (*job).checkNewKeyInForce}
+	steps := []func(*job){(*job).checkFolder, (*job).checkNewKeyInForce}
 	if p == Hardware {
 		steps = append(steps, (*job).machines) // only the old key tells which certificates to make again
 	}

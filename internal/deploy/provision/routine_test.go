@@ -216,6 +216,7 @@ func TestRemovedAndReplacedMachinesAreRefused(t *testing.T) {
 		}
 		check("gateway-2", "issuer-1", "relay-1")
 		top.Machines = all
+		must(t, top.Replace("gateway-2", "")) // which gives it the generation that it has
 		must(t, All(f, top, Options{}))
 		check(append(gone, "gateway-2")...)
 	})

@@ -39,7 +39,11 @@ func Advance(f Folder, t *topology.Topology, p Party, key StagedKey, stage Stage
 	default:
 		return fmt.Errorf("the party %q has no %q key", p, key)
 	}
-	for _, step := range []func(*job){(*job).checkSecrets, steps[stage], (*job).keys, (*job).machines} {
+	advance := func(j *job) {
+		steps[stage](j)
+		j.checkNotOutdated(key)
+	}
+	for _, step := range []func(*job){(*job).checkSecrets, advance, (*job).keys, (*job).machines} {
 		if err := run(f, t, p, opts, step); err != nil {
 			return err
 		}

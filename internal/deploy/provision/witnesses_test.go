@@ -19,7 +19,7 @@ func TestAWitnessOnOtherSoftwareKeepsTheLogsFirstKey(t *testing.T) {
 	must(t, err)
 	top.Machines[slices.IndexFunc(top.Machines, func(m topology.Machine) bool { return m.Name == "witness-7" })].OtherSoftware = true
 	for range 2 {
-		must(t, RotateKey(f, top, Operator))
+		must(t, RotateKey(f, top, Operator, Options{}))
 		must(t, RetireKey(f, top, Operator, following(t, f)))
 		must(t, All(f, top, Options{}))
 	}
