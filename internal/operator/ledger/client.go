@@ -152,7 +152,7 @@ func (c *Client) connect(listed Shard, seen [core.Replicas]core.Sighting) *shard
 	s := &shard{stop: stop, regained: make(chan struct{}), lostAt: time.Now().Add(voteTimeout - quorumGrace)}
 	for i, endpoint := range listed.Replicas {
 		s.remotes[i] = &remote{
-			shard: listed.ID, index: i, endpoint: endpoint, log: c.log, changed: s.recount,
+			shard: listed.ID, index: i, endpoint: endpoint, log: c.log, changed: s.recount, marks: s.marks,
 			tls: c.id.ClientConfig(mtls.Peer{Role: mtls.Ledger, Name: endpoint.Name}),
 		}
 		s.remotes[i].tls.NextProtos = []string{markedLink}

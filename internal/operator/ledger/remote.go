@@ -32,6 +32,8 @@ type remote struct {
 	// nextFor counts the spends that will come to it once another replica has said yes.
 	nextFor atomic.Int64
 	changed func()
+	// marks returns the sightings of the whole shard.
+	marks   func() [core.Replicas]core.Sighting
 	backlog backlog
 
 	mu   sync.Mutex
@@ -81,7 +83,7 @@ func (r *remote) connect(ctx context.Context) error {
 		return err
 	}
 	if l.Speaks(markedLink) {
-		l.Notify(nil, new(r.sighting()).Append(nil))
+		l.Notify(nil, new(core.ShowingTo(r.index, r.marks())).Append(nil))
 	}
 	r.mu.Lock()
 	r.link = l

@@ -107,7 +107,7 @@ func (s *server) vote(b *link.Batch, p *spender, data []byte) (err error) {
 }
 
 func (s *server) show(data []byte) error {
-	var seen core.Sighting
+	var seen core.Showing
 	if err := seen.Parse(data); err != nil {
 		return err
 	}

@@ -277,7 +277,7 @@ func (r *Replica) startVoting() {
 	// Starting each generation's marks above the last one's keeps a replaced
 	// machine that is still running from making its successor look behind.
 	mark := &r.state.Marks[r.config.Index]
-	r.known = max(*mark, r.shown, Mark(r.config.Generation)<<48)
+	r.known = max(*mark, r.shown, Mark(r.config.Generation)<<generationShift)
 	raise(r, mark, r.known+1)
 	r.sawDamage = r.sawDamage && !r.state.Damaged
 	r.state.Damaged, r.voting, r.voted = false, true, true

@@ -9,8 +9,8 @@ import (
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
-// A version leads every message. Those that hold marks for spenders have markedVersion. The journal has a version of its own.
-const version, markedVersion = 1, 2
+// A version leads every message. A ballot with a mark and a Showing each have their own, as the journal has.
+const version, markedVersion, showingVersion = 1, 2, 3
 
 // MaxSpends is the most spends in one message.
 const MaxSpends = 1024
@@ -79,15 +79,19 @@ func (v *Ballot) Parse(data []byte) error {
 }
 
 // Append encodes what a spender shows.
-func (s *Sighting) Append(b []byte) []byte {
-	return order.AppendUint64(order.AppendUint64(append(b, markedVersion), uint64(s.Run)), uint64(s.Mark))
+func (s *Showing) Append(b []byte) []byte {
+	b = order.AppendUint64(order.AppendUint64(append(b, showingVersion), uint64(s.Run)), uint64(s.Mark))
+	for _, generation := range s.Generations {
+		b = order.AppendUint16(b, generation)
+	}
+	return b
 }
 
 // Parse decodes that into s.
-func (s *Sighting) Parse(data []byte) error {
-	d := messageOf(markedVersion, data)
-	*s = Sighting{RunID(d.u64()), Mark(d.u64())}
-	return d.end("sighting")
+func (s *Showing) Parse(data []byte) error {
+	d := messageOf(showingVersion, data)
+	*s = Showing{Sighting{RunID(d.u64()), Mark(d.u64())}, [Replicas]uint16{d.u16(), d.u16(), d.u16()}}
+	return d.end("showing")
 }
 
 // Append encodes the request.

@@ -54,7 +54,7 @@ func FuzzBallot(f *testing.F) { fuzz(f, &Ballot{Runs{1, 2, 3}, true, 0, []Verdic
 
 func FuzzMarkedBallot(f *testing.F) { fuzz(f, &Ballot{Runs{1, 2, 3}, true, 9, []Verdict{Yes}}) }
 
-func FuzzSighting(f *testing.F) { fuzz(f, &Sighting{2, 3}) }
+func FuzzShowing(f *testing.F) { fuzz(f, &Showing{Sighting{2, 3}, [Replicas]uint16{4, 5, 6}}) }
 
 func FuzzRequest(f *testing.F) {
 	fuzz(f, &Request{1, Copy, 2, 3, 4, Position{5, 6, 7}, Position{8, 9, 10}})
@@ -69,7 +69,7 @@ func FuzzCommit(f *testing.F) {
 }
 
 func TestUnknownVersion(t *testing.T) {
-	for _, value := range []encoded{&spends{}, &Ballot{}, &Sighting{}, &Request{}, &Reply{}} {
+	for _, value := range []encoded{&spends{}, &Ballot{}, &Showing{}, &Request{}, &Reply{}} {
 		data := value.Append(nil)
 		data[0]++
 		if _, ok := value.(*Ballot); ok { // it has both versions

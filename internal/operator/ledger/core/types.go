@@ -59,6 +59,9 @@ type RunID uint64
 // with a lower mark than a peer has heard of has therefore gone back in time.
 type Mark uint64
 
+// generationShift is where a mark has the generation of the machine that made it.
+const generationShift = 48
+
 // A Position is a place between two commits in a replica's journal. A segment is
 // written by one run only, so a position stands for one exact history.
 type Position struct {

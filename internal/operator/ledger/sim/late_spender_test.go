@@ -32,8 +32,8 @@ func (w *world) lateSpender(harm func(m *machine, old *disk), knowsBoth bool) {
 	c.start()
 	voting()
 	w.pass(pick(w, 0, 60), fresh) // which takes the marks past those that were lost
-	for i, m := range w.machines {
-		w.after(1+w.IntN(graceTicks-1), func() { m.process.show(known[i]) })
+	for _, m := range w.machines {
+		w.after(1+w.IntN(graceTicks-1), func() { m.process.show(known) })
 	}
 	if !knowsBoth {
 		// Replicas 1 and 2 go on voting, so tokens are safe only once one of them has copied the voiding.

@@ -82,7 +82,7 @@ func (m *machine) start() {
 	}
 	// Spenders may be long in coming.
 	p.after(1+w.IntN(pick(w, 3, 3, 60, 300)), func() {
-		p.show(w.seen[m.index])
+		p.show(w.seen)
 		p.replica.Vouch()
 		p.commit()
 	})
@@ -92,9 +92,9 @@ func (m *machine) start() {
 // graceTicks outlasts the time between a spender's reaching one replica and the next.
 const graceTicks = 10
 
-func (p *process) show(seen core.Sighting) {
+func (p *process) show(seen [core.Replicas]core.Sighting) {
 	p.greeted = true
-	if p.replica.Show(seen) {
+	if p.replica.Show(core.ShowingTo(p.index, seen)) {
 		p.w.story("%d: replica %d is recalled", p.w.now, p.index)
 		p.after(graceTicks, p.replica.Rejoin)
 	}

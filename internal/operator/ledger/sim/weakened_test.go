@@ -49,6 +49,8 @@ var weakenings = []struct{ name, file, old, new, want string }{
 	{"a run that has voted may withdraw", "core/handover.go", "r.withdrawn = !r.voted", "r.withdrawn = true", twice},
 	{"a run votes after it has withdrawn", "core/catchup.go", "r.Superseded() || r.withdrawn", "r.Superseded()", twice},
 	{"a late withdrawal revives an heir", "core/handover.go", "*h = handover{} ", "", twice},
+	{"a generation that spenders saw is ignored", "core/sighting.go", "generation > r.state.Generations[i]", "generation > 9", twice},
+	{"a replaced machine stays an heir", "core/sighting.go", "r.peers[i].handover.whole = false", "", twice},
 	{"a run has two heirs", "core/handover.go", "!r.leave.begun || !r.voting || from != r.leave.heir || req.Run == 0 {", "r.leave.run = 0; !r.leave.begun || !r.voting {", twice},
 	{"a run votes after it has left", "core/vote.go", "!r.voting || r.leave.begun ||", "!r.voting ||", twice},
 	{"a torn write is damage", "journal/frame.go", `len(bytes.TrimLeft(tail[start:end], "\x00")) == 0`, "false", falseAlarm},
