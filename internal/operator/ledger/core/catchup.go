@@ -172,7 +172,9 @@ func (p *peer) trail(reply *Reply) Progress {
 
 func (r *Replica) merge(f Facts) {
 	r.Follow(f.Floors, f.Open)
-	raise(r, &r.state.VoidBelow, f.VoidBelow)
+	if raise(r, &r.state.VoidBelow, f.VoidBelow) && r.voting {
+		raise(r, &r.state.Marks[r.config.Index], r.leastMark()+1)
+	}
 	for i := range Replicas {
 		r.raiseGeneration(i, f.Generations[i])
 		if raise(r, &r.state.Marks[i], f.Marks[i]) && i == r.config.Index && !r.voting {
@@ -274,11 +276,17 @@ func (r *Replica) startVoting() {
 	if r.Superseded() || r.withdrawn {
 		return
 	}
-	// Starting each generation's marks above the last one's keeps a replaced
-	// machine that is still running from making its successor look behind.
 	mark := &r.state.Marks[r.config.Index]
-	r.known = max(*mark, r.shown, Mark(r.config.Generation)<<generationShift)
+	r.known = max(*mark, r.shown, r.leastMark())
 	raise(r, mark, r.known+1)
 	r.sawDamage = r.sawDamage && !r.state.Damaged
 	r.state.Damaged, r.voting, r.voted = false, true, true
+}
+
+// leastMark is above the marks of earlier generations, so that a replaced machine that still runs does not make its successor look behind.
+// It is also above those from before the last voiding, which a spender that was away may remember of disks that no longer matter.
+// That leaves 2³² marks for each token epoch, far more than a replica can hold spends.
+func (r *Replica) leastMark() Mark {
+	const lastFloor = 1<<(generationShift-32) - 1<<10 // which leaves room for all later marks
+	return Mark(r.config.Generation)<<generationShift | Mark(min(r.state.VoidBelow, lastFloor))<<32
 }

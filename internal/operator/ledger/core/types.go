@@ -55,7 +55,7 @@ type Terms struct {
 type RunID uint64
 
 // A Mark says how far a replica's disk has come. It rises with every yes and
-// every completed start, and is told to others only once it is durable. A disk
+// every completed start and voiding, and is told to others only once it is durable. A disk
 // with a lower mark than a peer has heard of has therefore gone back in time.
 type Mark uint64
 

@@ -67,3 +67,48 @@ func TestALateSpenderStillShowsOldDisks(t *testing.T) {
 		}
 	}
 }
+
+// The spender that was away saw more of the lost disks than any other did.
+func TestSchedulesInWhichASpenderMissesAShardsNewStart(t *testing.T) {
+	for seed := range uint64(40) {
+		w := newWorld(seed, silent)
+		w.weather.loss, w.twoDamaged = 0, true
+		idle, fresh := func() {}, func() { w.spend(w.newSpend(core.Tokens), -1) }
+		restart := func(harm func(*machine)) {
+			for _, m := range w.machines {
+				m.kill()
+				harm(m)
+			}
+			w.vote(w.machines[:]...)
+			w.pass(1000, idle)
+		}
+		w.begin()
+		restart(func(*machine) {})
+		w.released = true
+		w.pass(50, fresh)
+		w.pass(300, idle)
+		others := w.seen
+		w.pass(50, fresh)
+		w.pass(300, idle)
+		away := w.seen
+		for _, m := range w.machines {
+			m.kill()
+		}
+		w.pass(1, func() { w.seen = others })
+		restart(func(m *machine) {
+			if m.disk, m.damage = newDisk(w.Rand), (&damage{evident: true}); seed%2 == 0 {
+				m.create()
+			}
+		})
+		voids := w.voids
+		w.issuing++
+		restart(func(*machine) {})
+		for _, m := range w.machines {
+			m.process.show(away)
+		}
+		w.pass(2000, idle)
+		if w.end(); voids == 0 || w.voids != voids || w.failure != nil {
+			t.Fatalf("seed %d: %d voids and then %d: %v", seed, voids, w.voids, w.failure)
+		}
+	}
+}
