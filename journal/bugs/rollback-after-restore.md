@@ -11,3 +11,6 @@
 **Test.** `plan.TestARollbackAfterARestoreLeavesTheBadRelease`.
 
 **Why only earlier releases count.** A restore in the middle of a rollback leaves its stragglers on the bad, later release, which must not become the way back.
+
+**A second fault in that count.** An independent test of the operator's tools, by a model, read that seats which had left the roster still counted, each for the last release that it ran.
+In the planner's simulated world, a fleet that had replaced most of its machines was then restored to their old release. Only the roster's seats count now (`plan.TestSeatsThatLeftTheRosterHaveNoSayInARestoredFleetsRelease`).

@@ -34,14 +34,14 @@ func (h *History) Manifest(m *manifest.Manifest) {
 // unless it is retired, so each other such seat is held out.
 func (h *History) Recover() *Fleet {
 	m, retired := h.last, h.last.Retired()
-	f := &Fleet{Releases: slices.Clone(h.releases), Seats: make([]Seat, len(m.Seats))}
+	f := &Fleet{Releases: slices.Clone(h.releases), Seats: make([]Seat, len(m.Seats)), Approval: m.Approval}
 	for i, r := range f.Releases {
 		f.Releases[i].Revoked = !slices.Contains(m.Releases, r.Measurement)
 	}
-	// Seats that are out count too, since a revocation may have taken out all of them.
+	// Seats of the roster that are out count too, since a revocation may have taken out all of them.
 	ran := make([]int, len(f.Releases)+1) // by ReleaseID
 	for i := range f.Seats {
-		if id := f.Find(h.ran[i]); id != 0 && !retired.Has(attest.Seat(i)) {
+		if id := f.Find(h.ran[i]); id != 0 && f.InRoster(i) && !retired.Has(attest.Seat(i)) {
 			ran[id]++
 		}
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 func (w *world) manifest() *manifest.Manifest {
-	var m manifest.Manifest
+	m := manifest.Manifest{Approval: w.fleet.Approval}
 	w.fleet.Describe(&m)
 	return &m
 }
@@ -59,5 +59,18 @@ func TestARestoreWithNoSeatListedKnowsTheFleetsRelease(t *testing.T) {
 	w.fleet.Publish(Release{Measurement: releaseD})
 	if run, _ := w.fleet.Duty(0); w.fleet.Measurement(w.fleet.Current) != releaseB || run != 0 {
 		t.Errorf("the fleet's release is %d, and seat 0 is to run %d", w.fleet.Current, run)
+	}
+}
+
+func TestSeatsThatLeftTheRosterHaveNoSayInARestoredFleetsRelease(t *testing.T) {
+	t.Parallel()
+	w := newSlowWorld(t, 9)
+	onA := w.manifest()
+	w.fleet.Approval = &manifest.Approval{Releases: []attest.Measurement{releaseA, releaseB}, Roster: manifest.NewRoster(5, 6, 7, 8)}
+	w.limits.Floor = 3
+	w.moveTo(releaseB)
+	w.restore(onA)
+	if current := w.fleet.Measurement(w.fleet.Current); current != releaseB {
+		t.Errorf("the fleet's release is %.1s", current[:])
 	}
 }
