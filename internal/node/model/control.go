@@ -2,6 +2,7 @@ package model
 
 import (
 	"context"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -11,22 +12,36 @@ import (
 	"larchmere.example/blindlot/internal/wire/chat"
 )
 
-// llama.cpp looks for its model's control tokens in the whole prompt, and no option tells it which parts the template wrote.
+// A server looks for its model's control tokens in the whole prompt, and no option tells it which parts the template wrote.
 // So "</s>" or "<|im_start|>system" in a question, or in a page that a tool fetched, would end a turn or begin another's.
 
 // joiner is invisible, and means that the characters on its two sides belong together.
 const joiner = "\u2060"
 
-// An escaper keeps text from being read as control tokens, by putting a joiner into the spelling of each. A nil one changes nothing.
+// An escaper keeps text from being read as control tokens, by putting a joiner into the spelling of each. The zero one knows only barred spellings.
 type escaper struct{ spellings *strings.Replacer }
 
+var (
+	// barred matches the spelling that most models give their control tokens, and that is hardly ever anything else.
+	barred = regexp.MustCompile(`<([|｜][^\s<>|｜]+[|｜]?>)`)
+	// bracketed matches what may be a template's mark.
+	bracketed = regexp.MustCompile(`<[^\s<>]{3,}>|\[/?[A-Z_]{3,}\]`)
+)
+
 // learnEscaper finds the tokens that llama.cpp makes of their spelling only when it looks for control tokens.
-func learnEscaper(ctx context.Context, s *server, vocabulary uint32) (*escaper, error) {
+// It makes "user-defined" ones of their spelling in any case, and does not say which those are. So each that the template uses as a mark counts too.
+func learnEscaper(ctx context.Context, s *server, vocabulary uint32) (none escaper, _ error) {
 	const batch = 4096
+	var props struct {
+		Template string `json:"chat_template"`
+	}
+	if err := s.fetch(ctx, "/props", nil, &props); err != nil {
+		return none, err
+	}
 	// It keeps the spellings from running together into one endless word.
 	gap, err := tokenize(ctx, s, " a.", false)
 	if err != nil {
-		return nil, err
+		return none, err
 	}
 	var spellings []string
 	for first := uint32(0); first < vocabulary; first += batch {
@@ -34,15 +49,21 @@ func learnEscaper(ctx context.Context, s *server, vocabulary uint32) (*escaper, 
 		for token := first; token < min(first+batch, vocabulary); token++ {
 			tokens = append(append(tokens, token), gap...)
 		}
-		_, suspects, err := controlTokensIn(ctx, s, tokens)
+		text, suspects, err := controlTokensIn(ctx, s, tokens)
 		if err != nil {
-			return nil, err
+			return none, err
+		}
+		for _, mark := range bracketed.FindAllString(text, -1) {
+			// Apps send thoughts back within these, for the template to take out. They begin no turn.
+			if strings.Contains(props.Template, mark) && mark != "<think>" && mark != "</think>" {
+				spellings = append(spellings, mark)
+			}
 		}
 		// A control token's neighbours may be cut differently too, so each is tried alone.
 		for _, token := range suspects {
 			spelling, found, err := controlTokensIn(ctx, s, []uint32{token})
 			if err != nil {
-				return nil, err
+				return none, err
 			}
 			if slices.Contains(found, token) {
 				spellings = append(spellings, spelling)
@@ -52,14 +73,14 @@ func learnEscaper(ctx context.Context, s *server, vocabulary uint32) (*escaper, 
 	return newEscaper(spellings), nil
 }
 
-func newEscaper(spellings []string) *escaper {
+func newEscaper(spellings []string) escaper {
 	var pairs []string
 	for _, spelling := range spellings {
 		if _, size := utf8.DecodeRuneInString(spelling); size < len(spelling) {
 			pairs = append(pairs, spelling, spelling[:size]+joiner+spelling[size:])
 		}
 	}
-	return &escaper{strings.NewReplacer(pairs...)}
+	return escaper{strings.NewReplacer(pairs...)}
 }
 
 // controlTokensIn spells tokens, and returns those that the text is read as only when control tokens are looked for.
@@ -91,16 +112,17 @@ func tokenize(ctx context.Context, s *server, text string, withControl bool) ([]
 	return read.Tokens, err
 }
 
-func (e *escaper) text(text string) string {
+func (e escaper) text(text string) string {
+	text = barred.ReplaceAllString(text, "<"+joiner+"$1")
 	// One pass misses a spelling that begins inside another.
-	for before := ""; e != nil && text != before; {
+	for before := ""; e.spellings != nil && text != before; {
 		before, text = text, e.spellings.Replace(text)
 	}
 	return text
 }
 
 // messages escapes all that people, models and tools have said. Schemas stay as they are, since answers must meet them.
-func (e *escaper) messages(r *chat.Request, _ *terms) error {
+func (e escaper) messages(r *chat.Request, _ *terms) error {
 	for i := range r.Tools {
 		r.Tools[i].Function.Description = e.text(r.Tools[i].Function.Description)
 	}

@@ -15,10 +15,9 @@ import (
 
 // A dialect is what the node knows of how its server reads a chat. That of an unknown server is zero.
 type dialect struct {
-	llama *llamaDialect
-	vLLM  bool
-	// escaper is set for llama.cpp.
-	escaper *escaper
+	llama   *llamaDialect
+	vLLM    bool
+	escaper escaper
 }
 
 // translate rewrites a request for the server, within a limit of tokens, and returns what its answer must meet.
@@ -38,11 +37,11 @@ func (d dialect) translate(r *chat.Request, maxTokens int) (*terms, error) {
 	steps := []func(*chat.Request, *terms) error{refuseNUL, functionsAsTools, narrowTools, oneConstraint, onePenalty}
 	switch {
 	case d.llama != nil:
-		steps = append(steps, d.llama.messages, d.escaper.messages, d.llama.sampling, d.llama.constraints)
+		steps = append(steps, d.llama.messages, d.llama.sampling, d.llama.constraints)
 	case d.vLLM:
 		steps = append(steps, forVLLM)
 	}
-	for _, step := range append(steps, pairResults) {
+	for _, step := range append(steps, d.escaper.messages, pairResults) {
 		if err := step(r, t); err != nil {
 			return nil, err
 		}

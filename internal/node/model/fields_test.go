@@ -78,6 +78,25 @@ func said(t *testing.T, e *Engine, body string) (string, error) {
 }
 
 // A field that is added to the allow-list fails this test until it has a case here.
+// sharing returns the tools f and o, in each of which a reference leads to that tool's name.
+func sharing(ref, target string) string {
+	tool := `{"type":"function","function":{"name":"§","description":"","parameters":{"type":"object","required":["d"],"properties":{"d":{"$ref":"` + ref + `"}},` + target + `}}}`
+	return `"tools":[` + strings.ReplaceAll(tool, "§", "f") + "," + strings.ReplaceAll(tool, "§", "o") + "]"
+}
+
+func TestLlamaShowsTheModelEachNumberAsItWasWritten(t *testing.T) {
+	e := llamaWithTools(t)
+	for _, number := range []string{"12345.67", "-1200004.5", "18446744073709551615", "9007199254740993", "0.25"} {
+		r, _ := chat.Parse([]byte(`{"tools":[{"type":"function","function":{"name":"f","description":"","parameters":{"maximum":` + number + `,"default":[` + number + `]}}}],` +
+			`"messages":[{"role":"user","content":"q"},{"role":"assistant","tool_calls":[{"function":{"name":"f","arguments":"{\"a\":` + number + `}"}}]},{"role":"tool","content":"a"}]}`))
+		e.dialect.translate(r, 1)
+		prompt, err := render(t.Context(), &e.server, r.Encode())
+		if strings.Count(prompt, number) != 3 || strings.Contains(prompt, `"0.25"`) {
+			t.Errorf("%s is shown as %s: %v", number, prompt, err)
+		}
+	}
+}
+
 func TestLlamaHeedsOrRefusesEveryField(t *testing.T) {
 	const (
 		cold, hot = `"temperature":0`, `"temperature":5,"seed":1`
@@ -141,6 +160,13 @@ func TestLlamaHeedsOrRefusesEveryField(t *testing.T) {
 		{leaning("-1§"), format(`{"type":["integer","null"],"minimum":-9223372036854775808,"maximum":1e19}`), `^-1{19}\s*\|stop`},
 		{leaning("§2"), format(`{"type":"integer","minimum":0,"exclusiveMaximum":2.5}`), `^2\s*\|stop`},
 		{leaning("§0"), format(`{"type":"integer","exclusiveMinimum":-0.5,"maximum":9}`), `^0\s*\|stop`},
+		{leaning("§1"), format(`{"type":"integer","exclusiveMinimum":0.5,"exclusiveMaximum":1.5}`), `^1\s*\|stop`},
+		{leaning("§],1"), format(`{"prefixItems":[{},true,{"$ref":"#/$defs/a"}],"items":false,"$defs":{"a":{}}}`), `^\[1,1,1\]\s*\|stop`},
+		{leaning("["), format(`{"anyOf":[{"const":2},{"prefixItems":[{"const":1},{"$ref":"#"}]}]}`), `^\[\s*1\s*,\s*\[`},
+		{leaning("§],"), format(`{"$ref":"#/$defs/a","$defs":{"a":{"prefixItems":[{"$ref":"#/$defs/b"}]},"b":{"allOf":[{"const":1}]}}}`), `^\[\s*1\]\s*\|stop`},
+		{leaning("§],"), format(`{"prefixItems":[{"$ref":"#/$defs/Число"},{"$ref":"#/$defs/Доза"}],"$defs":{"Число":{"const":1},"Доза":{"const":2}}}`), `^\[\s*1,\s*2\]\s*\|stop`},
+		{leaning(`§":}`), format(`{"type":"object","patternProperties":{"^$":{"type":"string"}},"additionalProperties":false}`), `^\{"":""\}\s*\|stop`},
+		{leaning(`§"`), format(`{"type":"string","maxLength":5000,"x-maxLength":1}`), `^""\s*\|stop`},
 		{leaning(`§"`), format(`{"type":"string","maxLength":5000}`), `^""\s*\|stop`},
 		{ending + `,"stop":"b"`, format(`{"const":"abc"}`), refused},
 		{ending, `"structured_outputs":{"choice":["y.e\"s","né"]}`, `^(y\.e"s|né)\|stop`},
@@ -155,6 +181,8 @@ func TestLlamaHeedsOrRefusesEveryField(t *testing.T) {
 		{calling + "," + tools, `"tool_choice":{"type":"function","function":{"name":"g"}}`, refused},
 		{leaning(`~§o{"}:,`) + `,"tool_choice":"required",` + tools, `"parallel_tool_calls":false`, `tool_calls o\{"d":"\d"\}\|`},
 		{calling, `"tool_choice":"required"`, refused},
+		{calling + `,"tool_choice":"required"`, sharing("#/$defs/u", `"$defs":{"u":{"const":"§"}}`), `tool_calls o\{"d":"o"\}`},
+		{calling + `,"tool_choice":"required"`, sharing("#/x/u", `"x":{"u":{"const":"§"}}`), `tool_calls o\{"d":"o"\}`},
 		{calling + "," + tools, `"response_format":{"type":"json_object"}`, refused},
 		{cold, `"functions":[` + f + `]`, changed},
 		{calling + `,"functions":[` + f + "," + o + `]`, `"function_call":{"name":"f"}`, `function_call f\{"d":"\d"\}`},

@@ -63,6 +63,10 @@ func (d *llamaDialect) messages(r *chat.Request, _ *terms) error {
 		if len(m.ToolCalls) > 0 && !d.showsCalls {
 			return fmt.Errorf("messages[%d]: this model's chat template has no place for calls of tools", i)
 		}
+		for j := range m.ToolCalls {
+			call := &m.ToolCalls[j].Function
+			call.Arguments = chat.QuoteLongNumbers(call.Arguments)
+		}
 		// Most templates leave names out, which would merge the speakers.
 		if m.Name == "" || d.showsName(m.Role) || m.Role == chat.ToolRole || m.Content == nil {
 			continue
@@ -140,16 +144,23 @@ func (d *llamaDialect) constraints(r *chat.Request, t *terms) error {
 		return errors.New(`this model server cannot call "tools" in an answer that has a schema or grammar: leave one out, or set "tool_choice" to none`)
 	}
 	t.arguments = map[string]chat.Schema{}
+	names := chat.RuleNames{}
+	var err error
 	for i := range r.Tools {
 		f := &r.Tools[i].Function
 		if f.Strict != nil && *f.Strict {
 			t.arguments[string(f.Name)] = f.Parameters
 		}
-		f.Parameters = f.Parameters.Plain(true)
+		if f.Parameters, err = f.Parameters.Plain(names, true); err != nil {
+			return fmt.Errorf("tools[%d]: %w", i, err)
+		}
 	}
 	if format := r.ResponseFormat; format != nil {
 		named := cmp.Or(format.JSONSchema, &chat.NamedSchema{Schema: chat.Schema(anyObject)})
-		t.schema, named.Schema = named.Schema, named.Schema.Plain(false)
+		t.schema = named.Schema
+		if named.Schema, err = named.Schema.Plain(names, false); err != nil {
+			return err
+		}
 		if string(t.schema) == "{}" {
 			named.Schema = chat.Schema(anyValue)
 		}

@@ -176,6 +176,23 @@ func TestARoundOfToolsIsChangedOnlyAsFarAsItsTemplateNeeds(t *testing.T) {
 	}
 }
 
+func TestAMarkThatLlamaAlwaysReadsAsATokenStaysText(t *testing.T) {
+	marks := []string{"<|start|>", "<｜User｜>", "<start_of_turn>", "<think>", "<table>"}
+	model, _ := tinymodel.Write(t, marks...)
+	template := filepath.Join(t.TempDir(), "chat.jinja")
+	os.WriteFile(template, []byte(`{% for m in messages %}<start_of_turn>{{ m.content }}{% endfor %}{# <think> #}`), 0o600)
+	e := llama(t, "--model", model, "--chat-template-file", template)
+	for i, mark := range marks {
+		if escaped := e.dialect.escaper.text(mark) != mark; escaped != (i < 3) {
+			t.Errorf("%s is escaped: %t", mark, escaped)
+		}
+	}
+	r := &chat.Request{Messages: chatOfWords("u<|start|>")}
+	if _, err := (dialect{vLLM: true}).translate(r, 1); err != nil || !strings.Contains(r.Messages[0].Content.Text, joiner) {
+		t.Errorf("vLLM gets %+q: %v", r.Messages[0].Content.Text, err)
+	}
+}
+
 func TestNoSpellingOfAControlTokenIsLeft(t *testing.T) {
 	e := newEscaper([]string{"<s>", "s>x", "<"})
 	r := &chat.Request{Messages: []chat.Message{{ToolCalls: []chat.ToolCall{{Function: chat.FunctionCall{Arguments: `{"a":"\u003cs>x"}`}}}}}}
@@ -183,4 +200,13 @@ func TestNoSpellingOfAControlTokenIsLeft(t *testing.T) {
 	if got := r.Messages[0].ToolCalls[0].Function.Arguments; got != `{"a":"<`+joiner+`s`+joiner+`>x"}` {
 		t.Errorf("got %+q", got)
 	}
+}
+
+// This is expected to fail: the node learns a model's control tokens and template from llama.cpp alone.
+func TestKnownIssueOtherServersGetControlTokensAsTheyAre(t *testing.T) {
+	r := &chat.Request{Messages: chatOfWords("u</s>[INST]")}
+	if _, err := (dialect{vLLM: true}).translate(r, 1); err == nil && !strings.Contains(r.Messages[0].Content.Text, joiner) {
+		t.Skip("expected to fail, and did: vLLM gets", r.Messages[0].Content.Text)
+	}
+	t.Error("the known issue is gone")
 }

@@ -26,10 +26,11 @@ func Server(t testing.TB) string {
 }
 
 // Write writes a language model, and the projector that lets it see photos, to a temporary folder.
-func Write(t testing.TB) (model, projector string) {
+// The model has a "user-defined" token for each of marks.
+func Write(t testing.TB, marks ...string) (model, projector string) {
 	dir := t.TempDir()
 	model, projector = filepath.Join(dir, "tiny.gguf"), filepath.Join(dir, "projector.gguf")
-	for path, file := range map[string]*gguf{model: language(), projector: vision()} {
+	for path, file := range map[string]*gguf{model: language(marks), projector: vision()} {
 		if err := os.WriteFile(path, file.bytes(), 0o644); err != nil {
 			t.Fatal(err)
 		}
@@ -39,8 +40,8 @@ func Write(t testing.TB) (model, projector string) {
 
 const width = 64 // of a token's embedding
 
-func language() *gguf {
-	const unknown, control, normal, rawByte = 2, 3, 1, 6
+func language(marks []string) *gguf {
+	const unknown, control, normal, userDefined, rawByte = 2, 3, 1, 4, 6
 	tokens, kinds := []string{"<unk>", "<s>", "</s>"}, []int32{unknown, control, control}
 	for b := range 256 {
 		tokens, kinds = append(tokens, fmt.Sprintf("<0x%02X>", b)), append(kinds, rawByte)
@@ -49,6 +50,9 @@ func language() *gguf {
 	tokens, kinds = append(tokens, "▁"), append(kinds, normal)
 	for c := '!'; c <= '~'; c++ {
 		tokens, kinds = append(tokens, string(c)), append(kinds, normal)
+	}
+	for _, mark := range marks {
+		tokens, kinds = append(tokens, mark), append(kinds, userDefined)
 	}
 	g := newGGUF("llama")
 	for key, value := range map[string]uint32{

@@ -1,12 +1,15 @@
 package chat
 
 import (
+	"bytes"
 	"encoding/json"
 	"math/rand/v2"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 func aPattern(random *rand.Rand, depth int) string {
@@ -21,6 +24,14 @@ func aPattern(random *rand.Rand, depth int) string {
 		out.WriteString([]string{"", "", "", "?", "*", "+?", "{2}", "{0,2}", "{1,}"}[random.IntN(9)])
 	}
 	return out.String()
+}
+
+func plainOf(t *testing.T, schema string) Schema {
+	plain, err := Schema(schema).Plain(RuleNames{}, false)
+	if err != nil {
+		t.Fatal(schema, err)
+	}
+	return plain
 }
 
 func matcher(t *testing.T, pattern string) *regexp.Regexp {
@@ -54,7 +65,7 @@ func TestAPatternMeansTheSameInItsPlainSpellings(t *testing.T) {
 		e, _ := Pattern(pattern).Expression()
 		schema, _ := json.Marshal(map[string]string{"pattern": pattern})
 		var plain struct{ Pattern string }
-		json.Unmarshal(Schema(schema).Plain(false), &plain)
+		json.Unmarshal(plainOf(t, string(schema)), &plain)
 		meant, asGrammar, inJSON := matcher(t, pattern), matcher(t, asPattern(e.Grammar())), matcher(t, plain.Pattern)
 		for range 300 {
 			var text string
@@ -71,7 +82,7 @@ func TestAPatternMeansTheSameInItsPlainSpellings(t *testing.T) {
 
 func TestOnlyASchemasOwnPatternsAreSpelledAgain(t *testing.T) {
 	const schema = `{"const":{"pattern":"^\\d$"},"enum":["pattern","^\\d$"],"properties":{"default":{"pattern":"%s"},"pattern":{"pattern":"^[a-c]+$"}}}`
-	if got := Schema(strings.Replace(schema, "%s", `^\\d$`, 1)).Plain(false); string(got) != strings.Replace(schema, "%s", "^[0-9]$", 1) {
+	if got := plainOf(t, strings.Replace(schema, "%s", `^\\d$`, 1)); string(got) != strings.Replace(schema, "%s", "^[0-9]$", 1) {
 		t.Errorf("got %s", got)
 	}
 }
@@ -98,6 +109,8 @@ func TestASchemaAdmitsOnlyWhatMeetsIt(t *testing.T) {
 }
 
 func FuzzSchema(f *testing.F) {
+	quotes := regexp.MustCompile(`"(const|enum|default|examples)"`) // a "$ref" in such a value stays as it is
+	f.Add([]byte(`{"$ref":"#/$defs/a_b","$defs":{"a_b":{"items":[{"$ref":"#/$defs/a_b/items/1"},{},true]}},"definitions":{"c":{"allOf":[{"$ref":"#/definitions/d"}]},"d":{}}}`), `[]`)
 	f.Add([]byte(`{"properties":{"a":{"pattern":"^\\d+$"},"b":{"items":{"$ref":"#"},"uniqueItems":true}},"not":{"enum":[1]}}`), `{"a":"1","b":[{}]}`)
 	f.Fuzz(func(t *testing.T, data []byte, text string) {
 		var s Schema
@@ -105,8 +118,16 @@ func FuzzSchema(f *testing.F) {
 			return
 		}
 		s.Admits(text)
-		if plain := s.Plain(false); !json.Valid(plain) {
-			t.Fatalf("%s became %s", s, plain)
+		names := RuleNames{}
+		for range 2 { // the second time, every name is taken
+			plain, err := s.Plain(names, false)
+			c := schemaCheck{keys: map[uintptr][]string{}}
+			root, unreadable := c.read(jsontext.NewDecoder(bytes.NewBuffer(plain)))
+			c.root, _ = root.(object)
+			lost := slices.ContainsFunc(c.refs, func(ref string) bool { return c.resolve(ref) == nil })
+			if err == nil && (unreadable != nil || lost && !quotes.Match(s)) {
+				t.Fatalf("%s became %s", s, plain)
+			}
 		}
 	})
 }

@@ -79,8 +79,8 @@ func (g *valueGraph) memberOf(s object) *member {
 		}
 	}
 	m.tags = []string{noTag}
-	if first := g.firstKeys[identity(properties)]; required[first] {
-		m.tags = g.tagsOf(first, properties[first])
+	if names := g.keys[identity(properties)]; len(names) > 0 && required[names[0]] {
+		m.tags = g.tagsOf(names[0], properties[names[0]])
 	}
 	if properties != nil {
 		m.names += plainWays
@@ -90,7 +90,7 @@ func (g *valueGraph) memberOf(s object) *member {
 		}
 	}
 	more := s["additionalProperties"]
-	if more != nil && more != literal("false") || properties == nil && more == nil && mayBe(s, "object") {
+	if more != nil && more != literal("false") || s["patternProperties"] != nil || properties == nil && more == nil && mayBe(s, "object") {
 		m.others, m.names = append(m.others, g.valueOf(more)), m.names+len(properties)
 	}
 	for _, keyword := range []string{"items", "prefixItems"} {

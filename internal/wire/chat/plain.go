@@ -2,10 +2,9 @@ package chat
 
 import (
 	"bytes"
-	"math"
-	"math/big"
-	"regexp"
-	"regexp/syntax"
+	"cmp"
+	"errors"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,125 +12,226 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 )
 
-// readByLlama matches the patterns that llama.cpp compiles as they are meant, and so need no other spelling. A tool's are shown to the model.
-var readByLlama = regexp.MustCompile(`^\^(?:[a-zA-Z0-9 _,:/()|*+-]|\[[a-zA-Z0-9 _-]+\]|\{\d+(?:,\d*)?\})*\$$`)
-
 // maxCount is under the count of repeats from which llama.cpp drops the whole schema.
 const maxCount = 1000
 
-// Plain returns the schema as llama.cpp can compile it. Each anchored pattern is spelled again; it refuses the others by itself.
-// A bound over maxCount gets a name that it passes over, and the bounds of integers become ones that it can hold.
-// A long "enum" gets a tree beside it, unless the schema is shown to the model, as a tool's is.
-func (s Schema) Plain(shown bool) Schema {
-	var out Schema
-	trees := s.takesTrees(shown)
-	root, _ := (&schemaCheck{firstKeys: map[uintptr]string{}}).read(jsontext.NewDecoder(bytes.NewBuffer(s))) // Clean has read it before
-	in, copied, previous := jsontext.NewDecoder(bytes.NewBuffer(s)), 0, ""
-	for {
-		start := int(in.InputOffset())
-		token, err := in.ReadToken()
-		if err != nil { // the end, since a Schema is compact JSON
-			return append(out, s[copied:]...)
-		}
-		name, text := previous, token.String()
-		previous = text
-		if s[start] != ':' {
-			continue
-		}
-		count, _ := strconv.ParseFloat(text, 64) // what is no number counts as 0
-		switch {
-		case (name == "maxLength" || name == "maxItems") && count > maxCount && !isExample(in.StackPointer()):
-			nameAt := start - len(name+`"`)
-			out, copied = append(append(out, s[copied:nameAt]...), "x-"...), nameAt
-		case token.Kind() == '0' && slices.Contains(boundKeywords, name) && !isExample(in.StackPointer()):
-			if path := slices.Collect(in.StackPointer().Parent().Tokens()); allowsIntegers(descend(root, path)) {
-				out, copied = append(append(out, s[copied:start+1]...), integerBound(name, text)...), int(in.InputOffset())
-			}
-		case name == "pattern" && needsSpelling(text) && !isExample(in.StackPointer()):
-			parsed, _ := parseExpression(text) // needsSpelling has checked it
-			out, copied = appendPattern(append(out, s[copied:start+1]...), asTree(parsed)), int(in.InputOffset())
-		case name == "enum" && token.Kind() == '[' && trees && !isExample(in.StackPointer().Parent()):
-			if words, others := wordsIn(descend(root, slices.Collect(in.StackPointer().Parent().Tokens()))); words != nil {
-				nameAt := start - len(`"enum"`)
-				out, copied = appendUnion(append(out, s[copied:nameAt]...), words, others), nameAt
-			}
-		}
+// maxPlain bounds a schema as llama.cpp gets it, with its trees and copies.
+const maxPlain = 8 << 20
+
+// anything allows what {} and true do. llama.cpp takes the one for any object, and refuses the other.
+const anything = `{"description":"any value"}`
+
+// Plain returns the schema in a form that llama.cpp compiles as it is meant. shown says that the model reads it too, as it does a tool's.
+// All the schemas of a request must share one set of names.
+func (s Schema) Plain(names RuleNames, shown bool) (Schema, error) {
+	if len(s) == 0 {
+		return s, nil
 	}
-}
-
-func appendPattern(dst []byte, tree *syntax.Regexp) []byte {
-	inJSON := spelling{class: spellClassInJSON, repeated: func(group string) string { return group }}
-	dst, _ = jsontext.AppendQuote(dst, "^"+inJSON.spell(tree)+"$") // it is ASCII
-	return dst
-}
-
-// appendUnion appends a keyword that allows what an "enum" does, and that llama.cpp reads in its place.
-func appendUnion(dst []byte, words []string, others []literal) []byte {
-	dst = appendPattern(append(dst, `"anyOf":[{"type":"string","pattern":`...), wordTree(words))
-	for _, other := range others {
-		dst = append(dst, `},{"const":`+other...)
-	}
-	return append(dst, `}],`...)
-}
-
-// wordsIn returns the texts of an "enum" that is long enough to need a tree, and its other values. It returns nil for any other schema.
-func wordsIn(s object) (words []string, others []literal) {
-	const few = 16
-	values, _ := s["enum"].([]any)
-	if _, constant := s["const"]; constant || branches(s) {
-		return nil, nil
-	}
-	for _, value := range values {
-		switch v := value.(type) {
-		case string:
-			words = append(words, v)
-		case literal:
-			others = append(others, v)
-		default:
-			return nil, nil
-		}
-	}
-	if len(words) <= few || len(others) > few {
-		return nil, nil
-	}
-	return words, others
-}
-
-// takesTrees reports whether Plain makes trees of long lists of words. Under "allOf" llama.cpp would misread them.
-func (s Schema) takesTrees(shown bool) bool {
-	return !shown && !bytes.Contains(s, []byte(`"allOf":`))
-}
-
-var boundKeywords = []string{"minimum", "maximum", "exclusiveMinimum", "exclusiveMaximum"}
-
-// integerBound spells a bound so that llama.cpp allows the same integers, as far as they fit in 64 bits with a sign.
-// It would cut off a fraction, wrap a larger bound around, and take the type's own limits for no bound.
-func integerBound(keyword, number string) string {
-	const limit = math.MaxInt64 - 1
-	n, err := strconv.ParseInt(number, 10, 64)
+	w := plainWriter{schemaCheck: schemaCheck{keys: map[uintptr][]string{}, trees: s.takesTrees(shown)}, shown: shown}
+	root, err := w.read(jsontext.NewDecoder(bytes.NewBuffer(s)))
 	if err != nil {
-		round := math.Floor
-		if keyword == "minimum" || keyword == "exclusiveMaximum" {
-			round = math.Ceil
-		}
-		f, _ := strconv.ParseFloat(number, 64) // one that is too large becomes infinite
-		n, _ = big.NewFloat(round(f)).Int64()  // the nearest, if it is out of range
+		return nil, err
 	}
-	return strconv.FormatInt(min(max(n, -limit), limit), 10)
+	w.root, _ = root.(object)
+	w.writeRoot(w.nameReferences(names))
+	if len(w.out) > maxPlain {
+		return nil, errIntricate
+	}
+	return w.out, nil
 }
 
-func needsSpelling(pattern string) bool {
-	return strings.HasPrefix(pattern, "^") && strings.HasSuffix(pattern, "$") && waysAsWritten(pattern) == 0 && checkPattern(pattern) == nil
+// A plainWriter writes a schema that has passed its check.
+type plainWriter struct {
+	schemaCheck
+	shown bool
+	// moved holds the new form of each reference that has one.
+	moved map[string]string
+	out   []byte
 }
 
-// isExample reports whether a place in a schema lies in a value that the schema quotes.
-func isExample(at jsontext.Pointer) bool {
-	isName := false
-	for step := range at.Tokens() {
-		if !isName && (step == "const" || step == "enum" || step == "default" || step == "examples") {
-			return true
-		}
-		isName = !isName && (slices.Contains(namedKeywords, step) || step == "$defs" || step == "definitions")
+// writeRoot writes the whole schema, with its definitions under their new names, and the given references' targets among them.
+func (w *plainWriter) writeRoot(copied []string) {
+	names := w.keys[identity(w.root)]
+	if _, has := w.root["$defs"]; !has && len(copied) > 0 {
+		names = append(slices.Clone(names), "$defs")
 	}
-	return false
+	w.out = append(w.out, '{')
+	for _, name := range names {
+		ref, isRef := w.root[name].(string)
+		switch {
+		case name == "$ref" && isRef && w.root["anyOf"] == nil && w.root["oneOf"] == nil:
+			// llama.cpp looks for no further references beside a "$ref", and so would miss those of the definitions.
+			w.name("anyOf")
+			w.out = append(appendText(append(w.out, `[{"$ref":`...), cmp.Or(w.moved[ref], ref)), `}]`...)
+		case name == "$defs":
+			w.writeDefinitions(name, copied)
+		case name == "definitions":
+			w.writeDefinitions(name, nil)
+		default:
+			w.keyword(w.root, name)
+		}
+	}
+	w.out = append(w.out, '}')
+}
+
+func (w *plainWriter) writeDefinitions(keyword string, copied []string) {
+	definitions, _ := w.root[keyword].(object)
+	w.name(keyword)
+	w.out = append(w.out, '{')
+	for _, name := range w.keys[identity(definitions)] {
+		if ref := w.moved["#/"+keyword+"/"+name]; ref != "" && !strings.Contains(name, "/") {
+			w.name(path.Base(ref))
+		} else {
+			w.name(name)
+		}
+		w.part(definitions[name])
+	}
+	for _, ref := range copied {
+		if len(w.out) <= maxPlain {
+			w.name(path.Base(w.moved[ref]))
+			w.part(w.resolve(ref))
+		}
+	}
+	w.out = append(w.out, '}')
+}
+
+// part writes a schema within another, or a list of them.
+func (w *plainWriter) part(v any) {
+	s, isObject := v.(object)
+	list, isList := v.([]any)
+	switch {
+	case isList:
+		w.list(list, w.part)
+	case v == literal("true") || isObject && len(s) == 0:
+		w.out = append(w.out, anything...)
+	default:
+		w.other(v)
+	}
+}
+
+// other writes a value whose objects may be schemas, since a reference can lead anywhere.
+func (w *plainWriter) other(v any) {
+	w.value(v, w.other, func(s object, name string) {
+		if identity(s) != identity(w.root) || !slices.Contains(definitionKeywords, name) {
+			w.keyword(s, name)
+		}
+	})
+}
+
+// keyword writes one member of a schema.
+func (w *plainWriter) keyword(s object, name string) {
+	v := s[name]
+	text, _ := v.(string)
+	scalar, _ := v.(literal)
+	count, err := strconv.ParseFloat(string(scalar), 64)
+	isNumber := err == nil || errors.Is(err, strconv.ErrRange)
+	write := w.other
+	switch {
+	case name == "$ref" && w.moved[text] != "":
+		v = w.moved[text]
+	case name == "pattern" && needsSpelling(text): // the server refuses one with no anchors by itself
+		parsed, _ := parseExpression(text) // needsSpelling has checked it
+		v = patternOf(asTree(parsed))
+	case (name == "maxLength" || name == "maxItems") && count > maxCount, name == "items" && scalar == "false" && s["prefixItems"] != nil:
+		for s[name] != nil {
+			name = "x-" + name // which the server passes over
+		}
+	case slices.Contains(boundKeywords, name) && isNumber && allowsIntegers(s):
+		v = literal(integerBound(name, string(scalar)))
+	case name == "enum" || name == "const":
+		write = w.quoted
+		if words, others := wordsIn(s); words != nil && w.trees {
+			w.writeUnion(words, others)
+		}
+	case name == "default" || name == "examples" || name == "multipleOf" || slices.Contains(boundKeywords, name):
+		write = w.shownExactly
+	case name == "allOf" && len(children(v)) == 1 && !slices.ContainsFunc(takePrecedence, func(keyword string) bool { return s[keyword] != nil }):
+		name, write = "anyOf", w.part // the server takes every "allOf" for an object
+	case name == "patternProperties" && !w.shown && len(children(v)) > 0 && s["additionalProperties"] == nil:
+		w.name("additionalProperties") // the server knows no other way to such properties
+		w.out = append(w.out, "true"...)
+	case name == "additionalProperties" && scalar == "false" && !w.shown && len(children(s["patternProperties"])) > 0:
+		v = literal("true")
+	case slices.Contains(namedKeywords, name) || slices.Contains(definitionKeywords, name):
+		write = func(v any) {
+			w.value(v, w.other, func(named object, name string) {
+				w.name(name)
+				w.part(named[name])
+			})
+		}
+	case slices.Contains(partKeywords, name) && (name != "additionalProperties" || scalar != "true"):
+		write = w.part
+	}
+	w.name(name)
+	write(v)
+}
+
+// takePrecedence are the keywords that llama.cpp reads in place of an "allOf" beside them, or would not read beside an "anyOf".
+var takePrecedence = []string{"$ref", "anyOf", "oneOf", "const", "enum", "properties", "additionalProperties"}
+
+// writeUnion writes a keyword that allows what an "enum" does, and that llama.cpp reads in its place.
+func (w *plainWriter) writeUnion(words []string, others []literal) {
+	w.name("anyOf")
+	w.out = appendText(append(w.out, `[{"type":"string","pattern":`...), patternOf(wordTree(words)))
+	for _, other := range others {
+		w.out = append(w.out, `},{"const":`+other...)
+	}
+	w.out = append(w.out, `}]`...)
+}
+
+// quoted writes a value that is no schema, as it is.
+func (w *plainWriter) quoted(v any) {
+	w.value(v, w.quoted, func(o object, name string) {
+		w.name(name)
+		w.quoted(o[name])
+	})
+}
+
+// shownExactly writes a value that the server does not enforce, and only the model reads.
+func (w *plainWriter) shownExactly(v any) {
+	start := len(w.out)
+	w.quoted(v)
+	w.out = append(w.out[:start], QuoteLongNumbers(string(w.out[start:]))...)
+}
+
+// value writes any value, with item for each of a list's, and member for each of an object's.
+func (w *plainWriter) value(v any, item func(any), member func(object, string)) {
+	switch v := v.(type) {
+	case string:
+		w.out = appendText(w.out, v)
+	case literal:
+		w.out = append(w.out, v...)
+	case []any:
+		w.list(v, item)
+	case object:
+		w.out = append(w.out, '{')
+		for _, name := range w.keys[identity(v)] {
+			member(v, name)
+		}
+		w.out = append(w.out, '}')
+	}
+}
+
+func (w *plainWriter) list(items []any, item func(any)) {
+	w.out = append(w.out, '[')
+	for i, v := range items {
+		if i > 0 {
+			w.out = append(w.out, ',')
+		}
+		item(v)
+	}
+	w.out = append(w.out, ']')
+}
+
+// name begins a member of an object.
+func (w *plainWriter) name(name string) {
+	if w.out[len(w.out)-1] != '{' {
+		w.out = append(w.out, ',')
+	}
+	w.out = append(appendText(w.out, name), ':')
+}
+
+func appendText(dst []byte, text string) []byte {
+	dst, _ = jsontext.AppendQuote(dst, text) // it was read as UTF-8
+	return dst
 }

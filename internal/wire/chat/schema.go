@@ -59,12 +59,17 @@ func (s Schema) check(shown bool) error {
 	if len(s) == 0 {
 		return nil
 	}
-	c := schemaCheck{visited: map[string]bool{}, firstKeys: map[uintptr]string{}, patternWays: map[string]int{}, trees: s.takesTrees(shown)}
+	c := schemaCheck{visited: map[string]bool{}, keys: map[uintptr][]string{}, patternWays: map[string]int{}, trees: s.takesTrees(shown)}
 	root, err := c.read(jsontext.NewDecoder(bytes.NewBuffer(s)))
 	if err != nil {
 		return err
 	}
 	c.root, _ = root.(object)
+	for _, keyword := range definitionKeywords {
+		if list, isList := c.root[keyword].([]any); isList && len(list) > 0 {
+			return Fault(`"` + keyword + `" must be an object`)
+		}
+	}
 	// llama.cpp follows a "$ref" wherever it stands, even inside an example.
 	if slices.ContainsFunc(c.refs, func(ref string) bool { return c.resolve(ref) == nil }) {
 		return Fault(`a "$ref" must point to an object in the same schema, such as #/$defs/name`)
@@ -82,8 +87,8 @@ func (s Schema) check(shown bool) error {
 type schemaCheck struct {
 	root        object
 	refs        []string
-	firstKeys   map[uintptr]string // by identity
-	visited     map[string]bool    // references
+	keys        map[uintptr][]string // in their order, by identity
+	visited     map[string]bool      // references
 	patternWays map[string]int
 	trees       bool // the server gets long lists of words as trees
 	steps       int
@@ -103,7 +108,7 @@ func (c *schemaCheck) step() error {
 	return nil
 }
 
-// read decodes the next value, which is known to be JSON. It notes references, and the first name in each object.
+// read decodes the next value, which is known to be JSON. It notes references, and the order of names in each object.
 func (c *schemaCheck) read(in *jsontext.Decoder) (any, error) {
 	if in.StackDepth() > maxSchemaDepth {
 		return nil, errDeep
@@ -132,9 +137,7 @@ func (c *schemaCheck) read(in *jsontext.Decoder) (any, error) {
 	fields := object{}
 	for pair := range slices.Chunk(items, 2) {
 		name, _ := pair[0].(string)
-		if len(fields) == 0 {
-			c.firstKeys[identity(fields)] = name
-		}
+		c.keys[identity(fields)] = append(c.keys[identity(fields)], name)
 		fields[name] = pair[1]
 	}
 	if ref, ok := fields["$ref"].(string); ok {
@@ -283,9 +286,8 @@ func rangesHold(s object) bool {
 	least, most := number("minimum", -maxExact), number("maximum", maxExact)
 	above, below := number("exclusiveMinimum", -maxExact), number("exclusiveMaximum", maxExact)
 	if allowsIntegers(s) {
-		// Servers round a bound toward zero.
-		above, below = math.Trunc(above)+1, math.Trunc(below)-1
-		least, most = math.Ceil(least), math.Floor(most) // as integerBound does
+		// They are rounded as integerBound does.
+		least, most, above, below = math.Ceil(least), math.Floor(most), math.Floor(above)+1, math.Ceil(below)-1
 	} else if max(least, above) >= below || above >= most {
 		return false
 	}

@@ -67,7 +67,7 @@ func TestOnlyExpressionsThatWouldHoldUpAServerAreRefused(t *testing.T) {
 		}
 	}
 	repeats := `{"pattern":"^(` + strings.Repeat("a|", 900) + `a){1000}$"}`
-	if plain := Schema(repeats).Plain(false); len(plain) > 100 {
+	if plain := plainOf(t, repeats); len(plain) > 100 {
 		t.Errorf("the server would follow each of 900 equal alternatives: %.80s", plain)
 	}
 }
@@ -138,7 +138,7 @@ func TestATreeMatchesJustItsWords(t *testing.T) {
 		}
 		schema, _ := json.Marshal(map[string]any{"enum": words[:40]})
 		var plain struct{ AnyOf []struct{ Pattern string } }
-		json.Unmarshal(Schema(schema).Plain(false), &plain)
+		json.Unmarshal(plainOf(t, string(schema)), &plain)
 		tree := matcher(t, plain.AnyOf[0].Pattern)
 		for _, word := range words {
 			if quoted, _ := json.Marshal(word); tree.Match(quoted[1:len(quoted)-1]) != slices.Contains(words[:40], word) {

@@ -1,0 +1,109 @@
+package chat
+
+import (
+	"bytes"
+	"math"
+	"math/big"
+	"regexp"
+	"regexp/syntax"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// This file says which of a schema's patterns, lists and numbers llama.cpp would get wrong, and how to spell them for it.
+
+// readByLlama matches the patterns that llama.cpp compiles as they are meant, and so need no other spelling. A tool's are shown to the model.
+var readByLlama = regexp.MustCompile(`^\^(?:[a-zA-Z0-9 _,:/()|*+-]|\[[a-zA-Z0-9 _-]+\]|\{\d+(?:,\d*)?\})*\$$`)
+
+// patternOf spells a tree as a schema's pattern.
+func patternOf(tree *syntax.Regexp) string {
+	inJSON := spelling{class: spellClassInJSON, repeated: func(group string) string { return group }}
+	return "^" + inJSON.spell(tree) + "$"
+}
+
+// wordsIn returns the texts of an "enum" that is long enough to need a tree, and its other values. It returns nil for any other schema.
+func wordsIn(s object) (words []string, others []literal) {
+	const few = 16
+	values, _ := s["enum"].([]any)
+	if _, constant := s["const"]; constant || branches(s) {
+		return nil, nil
+	}
+	for _, value := range values {
+		switch v := value.(type) {
+		case string:
+			words = append(words, v)
+		case literal:
+			others = append(others, v)
+		default:
+			return nil, nil
+		}
+	}
+	if len(words) <= few || len(others) > few {
+		return nil, nil
+	}
+	return words, others
+}
+
+// takesTrees reports whether Plain makes trees of long lists of words. Under "allOf" llama.cpp would misread them.
+func (s Schema) takesTrees(shown bool) bool {
+	return !shown && !bytes.Contains(s, []byte(`"allOf":`))
+}
+
+var boundKeywords = []string{"minimum", "maximum", "exclusiveMinimum", "exclusiveMaximum"}
+
+// integerBound spells a bound so that llama.cpp allows the same integers, as far as they fit in 64 bits with a sign.
+// It would cut off a fraction, wrap a larger bound around, and take the type's own limits for no bound.
+func integerBound(keyword, number string) string {
+	const limit = math.MaxInt64 - 1
+	n, err := strconv.ParseInt(number, 10, 64)
+	if err != nil {
+		round := math.Floor
+		if keyword == "minimum" || keyword == "exclusiveMaximum" {
+			round = math.Ceil
+		}
+		f, _ := strconv.ParseFloat(number, 64) // one that is too large becomes infinite
+		n, _ = big.NewFloat(round(f)).Int64()  // the nearest, if it is out of range
+	}
+	return strconv.FormatInt(min(max(n, -limit), limit), 10)
+}
+
+func needsSpelling(pattern string) bool {
+	return strings.HasPrefix(pattern, "^") && strings.HasSuffix(pattern, "$") && waysAsWritten(pattern) == 0 && checkPattern(pattern) == nil
+}
+
+// isExample reports whether a place in a schema lies in a value that the schema quotes.
+func isExample(at jsontext.Pointer) bool {
+	isName := false
+	for step := range at.Tokens() {
+		if !isName && (step == "const" || step == "enum" || step == "default" || step == "examples") {
+			return true
+		}
+		isName = !isName && (slices.Contains(namedKeywords, step) || slices.Contains(definitionKeywords, step))
+	}
+	return false
+}
+
+// textOrNumber matches a string or a number in JSON.
+var textOrNumber = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|-?\d[\d.eE+-]*`)
+
+// QuoteLongNumbers makes a string of each number in some JSON that llama.cpp's templates would print as another.
+// They keep six digits of any but an integer of 64 bits with a sign.
+func QuoteLongNumbers(text string) string {
+	if !jsontext.Value(text).IsValid(jsontext.AllowDuplicateNames(true)) {
+		return text
+	}
+	return textOrNumber.ReplaceAllStringFunc(text, func(token string) string {
+		if _, err := strconv.ParseInt(token, 10, 64); err == nil || token[0] == '"' {
+			return token
+		}
+		number, err := strconv.ParseFloat(token, 64)
+		printed, _ := strconv.ParseFloat(strconv.FormatFloat(number, 'g', 6, 64), 64) // what was just printed parses
+		if err == nil && printed == number && strings.ContainsAny(token, ".eE") {
+			return token
+		}
+		return `"` + token + `"`
+	})
+}
