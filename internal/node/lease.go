@@ -39,7 +39,7 @@ func (q *Question) StepAside() error {
 // It fails with a busy error if they do not fit now, and with another if they never would, on any node of the release.
 func (q *Question) Grow(size int) error {
 	l := q.lease
-	if l == nil {
+	if l == nil || size == 0 {
 		return nil
 	}
 	from := len(q.Body) + l.charged

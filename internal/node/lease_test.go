@@ -52,3 +52,12 @@ func TestWhatAnEngineAddsToAQuestionCountsAgainstTheMemoryForAll(t *testing.T) {
 		}
 	}
 }
+
+func TestAQuestionThatDoesNotGrowIsNeverRefusedForIt(t *testing.T) {
+	n := newNode(`{"upload_mib":64}`, func(_ context.Context, q *Question, _ Answer) error { return q.Grow(0) })
+	n.memory.used.Store(60 << 20) // smaller questions have come since this one
+	n.slots.acquire(t.Context(), nodestate.Packed)
+	if err := n.infer(t.Context(), &Question{Body: make([]byte, 1<<20)}, nil); err != nil {
+		t.Error(err)
+	}
+}

@@ -132,3 +132,26 @@ func TestALargeAnswerCannotBeFetchedOverAndOver(t *testing.T) {
 		t.Errorf("it was sent %d times in 20 s", obeyed)
 	}
 }
+
+func TestACancelThatComesFirstOutlastsThousandsOfStrangers(t *testing.T) {
+	table, q := NewTable[int](1<<20), &question{secret: envelope.NewSecret()}
+	first, cancel := q.resume(0), q.resume(0)
+	cancel.Kind = envelope.KindCancel
+	cancel.Proof = q.secret.Proof(cancel)
+	table.Obey(cancel, epoch)
+	flood := func(count int) {
+		for i := range count {
+			table.Obey(envelope.Resume{Kind: envelope.KindCancel, Handle: envelope.Handle{byte(i), byte(i >> 8)}}, epoch)
+		}
+	}
+	flood(60_000)
+	if _, _, err := table.Start(first, q.secret, 1, epoch); !errors.Is(err, ErrOld) {
+		t.Errorf("the cancelled question started: %v", err)
+	}
+	if flood(maxEarlyCancels); len(table.early.queue) > maxEarlyCancels {
+		t.Errorf("%d cancels are kept", len(table.early.queue))
+	}
+	if table.Expire(epoch.Add(earlyCancelLasts)); len(table.early.queue)+len(table.early.counts) > 0 {
+		t.Errorf("%d cancels of %d handles outlast their time", len(table.early.queue), len(table.early.counts))
+	}
+}

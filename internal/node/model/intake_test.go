@@ -120,3 +120,24 @@ func TestKnownIssueASlowCrashIsBlamedOnALaterQuestion(t *testing.T) {
 	}
 	t.Error("the known issue is gone")
 }
+
+// This is expected to fail too: a crash just after a question's arrival is put down to that one.
+func TestKnownIssueASlowCrashJustAfterAnArrivalLetsItsCauseGoOn(t *testing.T) {
+	var cause error
+	simulate(t, func(t *testing.T, s *standIn) {
+		const reading = 2 * time.Second
+		s.answer = func(_ http.ResponseWriter, r *http.Request, body string) {
+			if strings.Contains(body, "poison") {
+				time.Sleep(reading)
+				s.http.Close()
+			}
+			<-r.Context().Done()
+		}
+		time.AfterFunc(reading-quickCrash/2, func() { put(t, s.Engine, askPath, "innocent") })
+		_, cause = put(t, s.Engine, askPath, "poison")
+	})
+	if !errors.Is(cause, problem.Rejected) {
+		t.Skip("expected to fail, and did: the cause got", cause)
+	}
+	t.Error("the known issue is gone")
+}
