@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -112,4 +113,31 @@ func TestAChatThatIsGivenUpEndsAsSoonAsTheServerLetsItGo(t *testing.T) {
 			}
 		})
 	}
+}
+
+// This is expected to fail. The stand-in does as llama.cpp was seen to, while it streams another answer: it notices a hang-up only in a stream.
+func TestKnownIssueAChatThatIsNotStreamedOutlastsItsPhone(t *testing.T) {
+	var worked time.Duration
+	simulate(t, func(t *testing.T, s *standIn) {
+		s.dialect.llama = &llamaDialect{showsTools: true}
+		ended := make(chan time.Duration)
+		s.answer = func(_ http.ResponseWriter, r *http.Request, body string) {
+			began := time.Now()
+			if strings.Contains(body, `"stream":true`) {
+				<-r.Context().Done()
+			} else {
+				time.Sleep(time.Minute)
+			}
+			ended <- time.Since(began)
+		}
+		brief, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		body := chatOf("q", `"logprobs":true,"tools":[{"type":"function","function":{"name":"f"}}]`)
+		s.Answer(brief, &node.Question{Method: "POST", Path: chat.Path, Body: []byte(body)}, new(recorded))
+		worked = <-ended
+	})
+	if worked > time.Second {
+		t.Skip("expected to fail, and did: the server worked for", worked)
+	}
+	t.Error("the known issue is gone")
 }
