@@ -26,7 +26,8 @@ type Options struct {
 	// The default is the Config's account_token.
 	AccountToken func(ctx context.Context) (string, error)
 	// Transport carries requests to relays and issuers. To change the default, start from the Config's NewTransport.
-	// The client follows a later trust root's TLS authorities with a copy of that. A wrapper must pass on each request's context.
+	// The client follows a later trust root's TLS authorities with a copy of that. A wrapper must pass on each request's context,
+	// and hold that very transport and not a Clone.
 	Transport http.RoundTripper
 	// Now is the wall clock. The default is [time.Now].
 	Now func() time.Time

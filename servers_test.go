@@ -137,11 +137,21 @@ func TestAnAppsOwnTransportFollowsTheTrustRootsAuthorities(t *testing.T) {
 		"cloned":   func(own *http.Transport) http.RoundTripper { return own.Clone() },
 		"wrapped":  func(own *http.Transport) http.RoundTripper { return wrapper{own} },
 	} {
-		t.Run(name, func(t *testing.T) { followAuthorities(t, give) })
+		t.Run(name, func(t *testing.T) {
+			if !followsAuthorities(t, give) {
+				t.Error("it still trusts the authorities that it shipped with")
+			}
+		})
 	}
 }
 
-func followAuthorities(t *testing.T, give func(*http.Transport) http.RoundTripper) {
+// It is expected to fail: see journal/bugs/own-transport-misses-new-authority.md.
+func TestKnownIssueAWrappedCloneOfTheTransportMissesANewAuthority(t *testing.T) {
+	follows := followsAuthorities(t, func(own *http.Transport) http.RoundTripper { return struct{ http.RoundTripper }{own.Clone()} })
+	expectFailure(t, !follows, "it follows the successor's authorities: %v", follows)
+}
+
+func followsAuthorities(t *testing.T, give func(*http.Transport) http.RoundTripper) bool {
 	t.Parallel()
 	f := fabrictest.New(4)
 	t.Cleanup(f.Listen().Close)
@@ -169,7 +179,6 @@ func followAuthorities(t *testing.T, give func(*http.Transport) http.RoundTrippe
 	if err := c.Refresh(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	if _, ok := errors.AsType[x509.UnknownAuthorityError](c.Refresh(t.Context())); !ok {
-		t.Error("it still trusts the authorities that it shipped with")
-	}
+	_, distrusts := errors.AsType[x509.UnknownAuthorityError](c.Refresh(t.Context()))
+	return distrusts
 }

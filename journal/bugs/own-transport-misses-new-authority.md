@@ -13,6 +13,8 @@ A wrapper hides the transport, so the client cannot copy it. `NewTransport` ther
 the way to the right copy, and without one the handler steps aside.
 
 **What is left.** `Clone` drops that handler, so an app that wraps a clone keeps the authorities that it gave it. So does a wrapper that replaces the request's context.
+`TestKnownIssueAWrappedCloneOfTheTransportMissesANewAuthority` shows it. We went through all that `Clone` keeps, and found no safe way. The pool of authorities is shared, but cannot be changed during a handshake.
+`Proxy` and `DialContext` are what the app came to replace, and `DialTLSContext` would pass over them. A callback that verifies would ignore an app's own `RootCAs`, and be lost to one that sets its own.
 
 **Tests.** `TestAnAppsOwnTransportFollowsTheTrustRootsAuthorities`, as it is, cloned and wrapped.
 

@@ -27,6 +27,7 @@ type directory struct {
 	control *api.Client
 	log     *slog.Logger
 	stored  storedDirectory
+	unsaved chan []byte // the newest content for the file, which waits for keepSaved
 }
 
 type storedDirectory struct {
@@ -35,7 +36,7 @@ type storedDirectory struct {
 }
 
 func newDirectory(dir config.Path, control *api.Client, log *slog.Logger) *directory {
-	d := &directory{path: filepath.Join(string(dir), "directory.json"), control: control, log: log}
+	d := &directory{path: filepath.Join(string(dir), "directory.json"), control: control, log: log, unsaved: make(chan []byte, 1)}
 	data, err := os.ReadFile(d.path)
 	if err == nil {
 		err = json.Unmarshal(data, &d.stored)
@@ -57,6 +58,10 @@ func (d *directory) fetch(ctx context.Context) {
 	if err != nil {
 		return // the mirror reports a log that is down
 	}
+	d.learn(places)
+}
+
+func (d *directory) learn(places []api.Place) {
 	changed := false
 	for _, p := range places {
 		if p.Addr != "" && d.stored.Addrs[p.Seat] != p.Addr {
@@ -66,11 +71,21 @@ func (d *directory) fetch(ctx context.Context) {
 	if !changed {
 		return
 	}
-	data, err := json.Marshal(d.stored)
-	if err == nil {
-		err = economy.Blocking(func() error { return durable.WriteFile(d.path, data, 0o600) })
+	data, _ := json.Marshal(d.stored) // Numbers and strings always encode.
+	select {
+	case <-d.unsaved:
+	default:
 	}
-	if err != nil {
-		d.log.Warn("the directory was not stored", "error", err)
+	d.unsaved <- data
+}
+
+// keepSaved writes the copy until close is called. A disk that hangs thus keeps no seat out of reach.
+func (d *directory) keepSaved() {
+	for data := range d.unsaved {
+		if err := economy.Blocking(func() error { return durable.WriteFile(d.path, data, 0o600) }); err != nil {
+			d.log.Warn("the directory was not stored", "error", err)
+		}
 	}
 }
+
+func (d *directory) close() { close(d.unsaved) }

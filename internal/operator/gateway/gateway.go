@@ -110,8 +110,11 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	group, serving := errgroup.WithContext(ctx)
 	group.Go(func() error { return log.Run(background) })
 	group.Go(func() error { held.ring.Run(background); return nil })
+	addresses := newDirectory(cfg.DataDir, control, env.Log)
+	group.Go(func() error { addresses.keepSaved(); return nil })
 	group.Go(func() error {
-		g.seats.follow(background, newDirectory(cfg.DataDir, control, env.Log))
+		defer addresses.close()
+		g.seats.follow(background, addresses)
 		return nil
 	})
 	group.Go(func() error {

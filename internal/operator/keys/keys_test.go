@@ -215,6 +215,19 @@ func TestAMachineIsUnreadyUntilAPeerGivesItTheKey(t *testing.T) {
 	}
 }
 
+func TestAMachineWhoseDiskHangsStillGetsNewKeys(t *testing.T) {
+	s := newSite(t, "abc")
+	s.start(0, 1, 2)
+	hung := s.machines[2].ring
+	s.eventually("the machine knows its peers", func() bool { return hung.peers.all() != nil })
+	hung.folder.writing <- struct{}{} // as a write that never returns
+	var listed []Name
+	for range 3 {
+		listed = s.publish(s.fresh(listed, 1)...)
+		s.eventually("it followed the manifest", func() bool { return hung.followed.Load().inUse == listed[0] && hung.Ready() })
+	}
+}
+
 func TestDamageIsMended(t *testing.T) {
 	s := newSite(t, "ab")
 	s.start(0, 1)

@@ -152,25 +152,40 @@ func (r *Ring[K]) Run(ctx context.Context) {
 	defer r.peers.client.CloseIdleConnections()
 	retry := time.NewTicker(retryEvery)
 	defer retry.Stop()
-	var stored *Set[K]
+	// The disk has a goroutine of its own, so that a machine whose disk hangs still gets new keys.
+	looked := make(chan struct{}, 1)
+	var storing sync.WaitGroup
+	defer storing.Wait()
+	defer close(looked)
+	storing.Go(func() { r.keepStored(ctx, looked) })
 	for {
 		m, changed := r.manifests()
 		if m != nil {
 			r.follow(ctx, m)
 		}
-		if set := r.Keys(); set != stored {
-			if _, err := r.store(ctx); err == nil {
-				stored = set
-			} else if ctx.Err() == nil {
-				r.log.Error("cannot store or erase keys", "error", err)
-			}
-		}
+		nudge(looked)
 		select {
 		case <-changed:
 		case <-r.wake:
 		case <-retry.C:
 		case <-ctx.Done():
 			return
+		}
+	}
+}
+
+// keepStored brings the folder up to date after each look for keys.
+func (r *Ring[K]) keepStored(ctx context.Context, looked <-chan struct{}) {
+	var stored *Set[K]
+	for range looked {
+		set := r.Keys()
+		if set == stored {
+			continue
+		}
+		if _, err := r.store(ctx); err == nil {
+			stored = set
+		} else if ctx.Err() == nil {
+			r.log.Error("cannot store or erase keys", "error", err)
 		}
 	}
 }

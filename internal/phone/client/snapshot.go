@@ -178,6 +178,7 @@ func (s *snapshot) describe(seating draw.Seating, now time.Time) question.View {
 		return question.View{}
 	}
 	v := question.View{
+		Size:     s.drawable.Checkpoint().Size,
 		Proven:   s.verified != nil,
 		Doubtful: s.doubted(now),
 		Age:      now.Sub(s.fetched),

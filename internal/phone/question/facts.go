@@ -69,6 +69,8 @@ type View struct {
 	Restarting bool
 	// Gateway says that the view's gateway key may be used, which can be so when it is no longer Fresh.
 	Gateway bool
+	// Size is that of its checkpoint.
+	Size uint64
 	// Age is the time since the fetch, and Cosigned the time since the cosignatures.
 	Age, Cosigned time.Duration
 }

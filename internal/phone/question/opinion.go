@@ -26,8 +26,10 @@ type poll struct {
 	failed []string  // ended a request without a view
 	asked  []string  // agreed, failed or went silent
 
+	size uint64 // of the largest checkpoint that the question has had meanwhile
+
 	gatewayAsked  time.Time // when it last was, or zero
-	gatewayAgreed bool
+	gatewayAgreed time.Time // when the request that it agreed to was sent, or zero
 }
 
 func including(servers []string, server string) []string {
@@ -57,14 +59,16 @@ func (p *poll) miss(r *request, ended bool) {
 }
 
 // follow ends the poll if another call has brought a sound view, and otherwise starts its clock.
+// A view that had no proof can give way to an older one, of which nobody has then spoken.
 func (p *poll) follow(now time.Time, v View) {
 	switch {
-	case !v.Doubtful:
+	case !v.Doubtful, v.Size < p.size:
 		*p = poll{}
-	case !v.Fresh:
-		p.gatewayAgreed = false // It spoke of that view, and not of the next.
-	case p.isOpen() && p.began.IsZero():
+	case v.Fresh && p.isOpen() && p.began.IsZero():
 		p.began = now
+	}
+	if p.isOpen() {
+		p.size = v.Size
 	}
 }
 
@@ -72,10 +76,12 @@ func (p *poll) follow(now time.Time, v View) {
 func (p *poll) settle(now time.Time, f Facts) Action {
 	agreed, enough := len(p.agreed), min(enoughOpinions, f.Sources)
 	othersHadTheirTurn := agreed+len(p.failed) >= f.Sources || now.Sub(p.began) >= opinionTime
+	// A relay may hold a gateway's word back, or the question up, while something is revoked.
+	vouched := now.Sub(p.gatewayAgreed) <= DrawAge
 	switch {
 	case !f.View.Fresh || !f.View.Doubtful:
 		return nil
-	case agreed >= enough, p.gatewayAgreed, agreed >= leastOpinions && othersHadTheirTurn:
+	case agreed >= enough, vouched, agreed >= leastOpinions && othersHadTheirTurn:
 		return Settle{}
 	case !f.View.Lags && len(p.asked) >= enough:
 		// Any one relay could have shown so young a view as sound, so waiting for the others would protect nobody.
@@ -118,10 +124,10 @@ func (m *Machine) askGateway(now time.Time, f Facts) Action {
 	return s
 }
 
-// hearGateway takes a gateway's agreement, unless the relay may have held it back while something was revoked.
-func (p *poll) hearGateway(now time.Time, r *request) {
-	if p.isOpen() && now.Sub(r.sent) <= DrawAge {
-		p.gatewayAgreed = true
+// hearGateway takes a gateway's agreement.
+func (p *poll) hearGateway(r *request) {
+	if p.isOpen() && r.sent.After(p.gatewayAgreed) {
+		p.gatewayAgreed = r.sent
 	}
 }
 

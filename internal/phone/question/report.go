@@ -163,7 +163,7 @@ func (m *Machine) Replied(now time.Time, id ID, bundle []byte) {
 	}
 	m.backOff.disprove(Offline)
 	if r.need == Opinion {
-		m.poll.hearGateway(now, r)
+		m.poll.hearGateway(r)
 		return
 	}
 	if r.need == ViewOnly && m.poll.isOpen() {

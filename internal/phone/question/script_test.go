@@ -127,6 +127,7 @@ func faultOf(a args) Fault {
 func (w *world) setView(a args) {
 	w.facts.View = View{Fresh: !a.has("expired"), Proven: !a.has("unproven"), Doubtful: a.has("doubtful"), Bars: a.has("bars"), Gateway: true}
 	w.facts.View.Lags = a.has("lags")
+	w.facts.View.Size = uint64(a.number("entries"))
 	w.fetched = w.now.Add(-a.duration("age"))
 	w.cosigned = w.fetched
 }

@@ -8,6 +8,7 @@ package front
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -39,6 +40,7 @@ type Server struct {
 	arrivals  arrivals
 	handovers handovers
 	opened    atomic.Int64 // QUIC connections, including those still in their handshakes
+	listening atomic.Bool
 	draining  atomic.Bool
 	counts    struct{ full, early, handedOver, refused, silent atomic.Int64 }
 
@@ -73,13 +75,20 @@ func (s *Server) Serve(ctx context.Context, addr string, config *tls.Config) err
 		defer udp.Close()
 		group.Go(func() error { return s.serveQUIC(ctx, udp, config) })
 	}
+	s.listening.Store(true)
 	group.Go(func() error { return s.serveTCP(ctx, tcp, config) })
 	context.AfterFunc(ctx, func() { s.draining.Store(true) })
 	return group.Wait()
 }
 
-// Observe adds the server's metrics to env.
+// Observe adds the server's metrics to env, and the condition that its ports are open.
 func (s *Server) Observe(env serve.Env) {
+	env.Needs("public port", func() error {
+		if !s.listening.Load() {
+			return errors.New("it is not open yet")
+		}
+		return nil
+	})
 	s.Crowd.Observe(env)
 	env.Gauge("blindlot_relay_connections", "Open connections from phones.", func() float64 {
 		return float64(s.Crowd.Len() + len(s.openSessions()))

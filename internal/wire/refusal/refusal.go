@@ -59,13 +59,14 @@ type Patient struct{ *http.Transport }
 
 // RoundTrip implements http.RoundTripper.
 func (p Patient) RoundTrip(req *http.Request) (*http.Response, error) {
+	hasBody := req.Body != nil && req.Body != http.NoBody
 	for {
 		resp, cause := p.Transport.RoundTrip(req)
 		refused := errors.Is(cause, syscall.ECONNRESET)
 		if cause == nil {
 			_, refused = Wait(resp)
 		}
-		if !refused || req.Body != nil && req.GetBody == nil {
+		if !refused || hasBody && req.GetBody == nil {
 			return resp, cause
 		}
 		if cause == nil {
@@ -74,7 +75,7 @@ func (p Patient) RoundTrip(req *http.Request) (*http.Response, error) {
 		}
 		err := sleep.For(req.Context(), 50*time.Millisecond+rand.N(200*time.Millisecond))
 		req = req.Clone(req.Context())
-		if err == nil && req.Body != nil {
+		if err == nil && hasBody {
 			req.Body, err = req.GetBody()
 		}
 		if err != nil {

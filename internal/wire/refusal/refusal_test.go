@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
@@ -43,6 +44,20 @@ func TestAPatientCallerGetsPastBothKindsOfRefusal(t *testing.T) {
 	defer resp.Body.Close()
 	if got, _ := io.ReadAll(resp.Body); string(got) != "body" || requests.Load() != 2 {
 		t.Fatalf("got %q after %d requests", got, requests.Load())
+	}
+}
+
+func TestAPatientCallerRepeatsARequestWhoseBodyIsEmpty(t *testing.T) {
+	var requests atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if requests.Add(1) == 1 {
+			refusal.Write(w, 1)
+		}
+	}))
+	defer server.Close()
+	client := &http.Client{Transport: refusal.Patient{Transport: server.Client().Transport.(*http.Transport)}}
+	if _, err := serve.Get(t.Context(), client, server.URL); err != nil {
+		t.Error(err)
 	}
 }
 
