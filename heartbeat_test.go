@@ -1,7 +1,9 @@
 package blindlot_test
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"net"
 	"net/http"
 	"strings"
@@ -138,6 +140,59 @@ func TestARelayWithoutHeartbeatsIsKept(t *testing.T) {
 		}
 		if a, paths := p.answer("during"), p.paths(); a.Attempts != 1 || len(paths) != 1 {
 			t.Errorf("made %d attempts, and requested %v", a.Attempts, paths)
+		}
+	})
+}
+
+// preparedAtStockRelay has the phone draw ahead once, which shows it that its relay sends no view beside a reply.
+func preparedAtStockRelay(p *phone, f *fabrictest.Fabric) {
+	f.Stock = true
+	p.answer("first")
+	time.Sleep(10 * time.Second)
+	preparedOverLink(p, f)
+}
+
+func TestAPhotoThatIsStuckBehindAStockRelayGoesAnotherWay(t *testing.T) {
+	for name, messageToo := range map[string]bool{"alone": false, "with its message": true} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+				preparedAtStockRelay(p, f)
+				var partStuck, messageStuck atomic.Bool
+				overLink(f, func(req *http.Request) (*http.Response, error) {
+					isPart := req.ContentLength > 100_000
+					if isPart && !partStuck.Swap(true) || !isPart && messageToo && isMessage(req) && !messageStuck.Swap(true) {
+						_, _ = io.Copy(io.Discard, req.Body)
+						return hang(req)
+					}
+					return nil, nil
+				})
+				within(t, 10*time.Second, func() { p.answer(photo) })
+				if f.Spent() != 3 {
+					t.Errorf("three questions spent %d tokens", f.Spent())
+				}
+			})
+		})
+	}
+}
+
+// The node says all along that the part is missing.
+func TestASlowUploadToARelayThatBuffersItIsSentOnce(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		preparedAtStockRelay(p, f)
+		var uploads atomic.Int32
+		overLink(f, func(req *http.Request) (*http.Response, error) {
+			if req.ContentLength > 100_000 {
+				uploads.Add(1)
+				var body bytes.Buffer
+				for err := error(nil); err == nil; time.Sleep(2 * time.Second) {
+					_, err = io.CopyN(&body, req.Body, 100_000)
+				}
+				req.Body = io.NopCloser(&body)
+			}
+			return nil, nil
+		})
+		if p.answer(photo); uploads.Load() != 1 {
+			t.Errorf("it made %d uploads", uploads.Load())
 		}
 	})
 }

@@ -1,9 +1,11 @@
 package blindlot_test
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -110,6 +112,52 @@ func TestQuestionsFlowWithTheLogAndRelaysDown(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOneRelayCannotHideARevocationFromAWrongClock(t *testing.T) {
+	for name, c := range map[string]struct{ before, after, hidden time.Duration }{
+		"slow":                            {-110 * time.Second, -110 * time.Second, 0},
+		"once fast":                       {8 * time.Minute, 0, 30 * time.Second},
+		"once fast, by as much as it hid": {8 * time.Minute, 0, 8*time.Minute - 15*time.Second},
+	} {
+		for _, restarts := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", restarts: ", restarts), func(t *testing.T) {
+				simulateDefault(t, 20, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+					var offset atomic.Int64
+					offset.Store(int64(c.before))
+					p.opts.Now = func() time.Time { return time.Now().Add(time.Duration(offset.Load())) }
+					revokeUnseen(p, f, func(*http.Request) error { return nil })
+					offset.Store(int64(c.after))
+					time.Sleep(c.hidden + time.Second)
+					if restarts {
+						p.restart()
+					}
+					if _, err := p.ask("after"); err == nil || len(p.seals) != 1 {
+						t.Fatal("it sealed to a revoked release")
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestAClockThatWasSlowIsBelievedAgainOnceItIsRight(t *testing.T) {
+	simulateDefault(t, 20, func(t *testing.T, p *phone, _ *fabrictest.Fabric) {
+		p.opts.Now = func() time.Time { return time.Now().Add(-110 * time.Second) }
+		p.restart()
+		p.answer("slow")
+		p.opts.Now = nil
+		for i := range 2 {
+			p.restart()
+			p.paths()
+			if err := p.Refresh(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+			if asked := p.paths(); i > 0 && len(asked) != 1 {
+				t.Errorf("it still asks %v", asked)
+			}
+		}
+	})
 }
 
 func TestWhatServersAgreedAboutTheClockOutlivesARestart(t *testing.T) {

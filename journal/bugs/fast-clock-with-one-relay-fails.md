@@ -9,8 +9,8 @@
 **Fix.** The device stores it, in a record of its own, and lowers it as soon as a younger view comes.
 
 **What is left.** A phone that has never reached two servers with its fast clock cannot tell that relay from one that hides a revocation, so it asks a gateway each time.
-After the clock is corrected, one relay can hide a revocation for the stored time longer, until the phone has had one current view.
+The stored lead [let one relay hide a revocation](one-relay-hides-revocation.md#wrong-clocks-and-a-single-source), and is now at most 30 s.
 
-**Tests.** `TestWhatServersAgreedAboutTheClockOutlivesARestart` and `device.TestVersion1OfTheClockRecordStillOpens`.
+**Tests.** `TestWhatServersAgreedAboutTheClockOutlivesARestart` and `device.TestEachVersionOfTheClockRecordStillOpens`.
 
 **Cost.** One more read of the storage in a client's life, and a new record, which older releases ignore.

@@ -75,7 +75,7 @@ func New(cfg *Config, opts Options) (*Client, error) {
 	}
 	c := &Client{config: cfg, opts: opts}
 	c.network.start(cfg, opts.Transport, c.now)
-	c.trust.start(cfg.root)
+	c.trust.start(cfg.root, c.now)
 	c.refiller = wallet.NewRefiller(wallet.Config{
 		Storage:      opts.Storage,
 		AccountToken: opts.AccountToken,

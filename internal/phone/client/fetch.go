@@ -60,6 +60,7 @@ type fetch struct {
 	received func([]seal.Chunk, *offer)
 	offered  *offer // a view that has yet to be passed on
 	inflow   inflow
+	taken    inflow // by the transport, of a part for a stock relay
 }
 
 // A result is how a fetch ended.
@@ -102,6 +103,10 @@ func (x *fetch) roundTrip(ctx context.Context, header http.Header, body []byte) 
 	req, err := http.NewRequestWithContext(ctx, method, x.url, content)
 	if err != nil {
 		return nil, err
+	}
+	if x.stock && x.send.Need == question.Part {
+		req.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(io.TeeReader(bytes.NewReader(body), &x.taken)), nil }
+		req.Body, _ = req.GetBody()
 	}
 	req.Header = header
 	header.Set("User-Agent", transport.UserAgent)

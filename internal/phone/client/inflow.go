@@ -32,11 +32,18 @@ func (f *inflow) reset() {
 	f.bytes = 0
 }
 
-// reportInflows tells the Machine what its open requests have had.
+func (f *inflow) read() (bytes int, last time.Time) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.bytes, f.last
+}
+
+// reportInflows tells the Machine what its open requests have had, and what their transport has taken.
 func (r *run) reportInflows() {
-	for id, f := range r.inflows {
-		f.mu.Lock()
-		r.machine.Receiving(id, f.bytes, f.last)
-		f.mu.Unlock()
+	for id, x := range r.fetches {
+		bytes, arrived := x.inflow.read()
+		r.machine.Receiving(id, bytes, arrived)
+		_, taken := x.taken.read()
+		r.machine.Sending(id, taken)
 	}
 }

@@ -27,7 +27,7 @@ type run struct {
 
 	reports chan posted
 	open    map[question.ID]context.CancelFunc
-	inflows map[question.ID]*inflow // of those that have a fetch
+	fetches map[question.ID]*fetch // of those that have one
 	// lastSent closes once the last request but a part has its place on a connection.
 	lastSent chan struct{}
 	relay    string // the last that gave a good reply
@@ -99,7 +99,7 @@ func (c *Client) newRun(ctx context.Context, call question.Call) *run {
 		reports:  make(chan posted, 8),
 		left:     map[uint32]*seal.Question{},
 		open:     map[question.ID]context.CancelFunc{},
-		inflows:  map[question.ID]*inflow{},
+		fetches:  map[question.ID]*fetch{},
 
 		clockLeads: map[string]time.Duration{},
 	}
@@ -154,9 +154,10 @@ func (r *run) facts() question.Facts {
 		Strained:     c.network.overloadedWithin(strainLasts),
 		Waiting:      int(c.waiting.Load()),
 	}
+	f.View.Cosigned -= min(c.trust.clock.lead(), 0)
 	if f.View.Doubtful {
 		f.View.Lags = c.now().After(c.trust.lagsFrom(snap))
-		f.Sources = len(snap.root.ViewSources())
+		f.Sources = snap.root.ViewSources()
 	}
 	return f
 }
@@ -196,7 +197,7 @@ func (r *run) drop(id question.ID) {
 	if cancel := r.open[id]; cancel != nil {
 		cancel()
 		delete(r.open, id)
-		delete(r.inflows, id)
+		delete(r.fetches, id)
 	}
 }
 
@@ -227,9 +228,12 @@ func (r *run) settle(action question.Settle) {
 	if snap.drawable == nil {
 		return // Another process has just stored a view that cannot be used.
 	}
-	// One server's date could make any old view seem usual.
-	if len(r.clockLeads) > 1 {
-		r.client.trust.learnClock(snap, slices.Min(slices.Collect(maps.Values(r.clockLeads))))
+	if leads := slices.Collect(maps.Values(r.clockLeads)); len(leads) > 0 {
+		if len(leads) == 1 {
+			// One server's date could make any old view seem usual. It can only show that the clock is no longer behind.
+			leads = append(leads, 0)
+		}
+		r.client.trust.learnClock(snap, slices.Min(leads))
 		r.keepClock()
 	}
 	settled := r.client.trust.settle(snap, action.Unconfirmed)

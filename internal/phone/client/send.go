@@ -64,7 +64,7 @@ func (r *run) post(ctx context.Context, id question.ID, deliver func()) {
 func (r *run) listen(ctx context.Context, s question.Send, x *fetch) {
 	began, trips := time.Now(), r.client.network.trips()
 	usual := trips.Usual()
-	r.inflows[s.ID] = &x.inflow
+	r.fetches[s.ID] = x
 	// Only a server that answers at once shows how long a round trip takes.
 	measure := s.Need == question.ViewOnly || s.Need == question.Bundle || s.Need == question.Message && s.Ack && !x.stock
 	heard := func() {

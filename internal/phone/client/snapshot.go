@@ -58,16 +58,14 @@ type trust struct {
 	latest  atomic.Pointer[snapshot]
 	// manifest is that of the last snapshot that was verified.
 	manifest atomic.Pointer[manifest.Manifest]
-	// usualLag is how old cosignatures seem because the phone's clock is ahead, as several servers have agreed.
-	usualLag atomic.Int64
-	// storedLag is the storage's usualLag, or nil until that has been read.
-	storedLag atomic.Pointer[time.Duration]
+	clock    clock
 	// undisputed says that the device was found to hold no evidence which a good proof would refute.
 	undisputed atomic.Bool
 	reviewed   atomic.Pointer[time.Time] // when such proofs were last asked for
 }
 
-func (t *trust) start(shipped *trustroot.Root) {
+func (t *trust) start(shipped *trustroot.Root, now func() time.Time) {
+	t.clock.now = now
 	t.shipped = shipped
 	t.latest.Store(&snapshot{root: shipped})
 }
@@ -137,14 +135,14 @@ func (t *trust) lags(s *snapshot) bool { return s.fetched.After(t.lagsFrom(s)) }
 
 // lagsFrom returns when a view's cosignatures become that old.
 func (t *trust) lagsFrom(s *snapshot) time.Time {
-	return s.drawable.Time().Add(time.Duration(t.usualLag.Load()) + staleLag)
+	return s.drawable.Time().Add(t.clock.lead() + staleLag)
 }
 
 // learnClock makes as much of a view's lag usual as the servers' clocks explain. The rest is an outage of the log,
 // after which one relay's old view must be doubted again.
 func (t *trust) learnClock(s *snapshot, clockAhead time.Duration) {
 	if t.lags(s) {
-		t.usualLag.Store(int64(max(min(s.lag(), clockAhead), 0)))
+		t.clock.raise(min(s.lag(), clockAhead))
 	}
 }
 

@@ -42,7 +42,7 @@ func (r *run) takeOffer(id question.ID, o offer) {
 	case err == nil:
 		r.reached = true
 		if !o.date.IsZero() {
-			r.clockLeads[o.source] = r.client.now().Sub(o.date)
+			r.clockLeads[question.Host(o.source)] = r.client.now().Sub(o.date)
 		}
 		r.machine.Viewed(id, r.snapshot().doubted(r.client.now()))
 	case !errors.Is(err, errOvertaken):
@@ -55,7 +55,7 @@ func (r *run) accept(o offer) error {
 	trust := &r.client.trust
 	var refusal error
 	err := r.update(func(st *device.State, last *snapshot) error {
-		r.recallClock()
+		trust.clock.recall(r.client.opts.Storage)
 		now := r.client.now()
 		verified, pending, err := r.verifyOffer(last, o, now)
 		refusal = view.BlameClock(err, o.date, now)
@@ -130,9 +130,7 @@ func (r *run) store(st *device.State, last *snapshot, verified *view.Verified, o
 	s := &snapshot{memory: verified.Memory(), root: verified.Root(), drawable: verified.Drawable(), verified: verified, fetched: now}
 	s.doubtful = o.age > staleAge || trust.lags(s)
 	s.keepsRelease = !st.Draws.Excess.MayFollow(now)
-	if s.lag() < time.Duration(trust.usualLag.Load()) {
-		trust.usualLag.Store(int64(max(s.lag(), 0)))
-	}
+	trust.clock.lower(s.lag())
 	r.unproven = nil
 	if same && s.doubtful && last.recent(now) {
 		st.Draws.Verified(last, now, last.drawable.Time())

@@ -7,12 +7,15 @@ import (
 	"time"
 )
 
-// clockRecord holds how far the device's clock is ahead: version 1 (1) ‖ seconds (4) ‖ CRC-32 of those (4).
-// Only a device whose clock has been found ahead has one.
-const clockRecord = "clock"
+// clockRecord holds how far the device's clock is ahead: version 2 (1) ‖ signed seconds (4) ‖ CRC-32 of those (4).
+// Version 1 is the same, and never negative. Only a device whose clock has been found wrong has one.
+const (
+	clockRecord  = "clock"
+	clockVersion = 2
+)
 
-func encodeLead(seconds uint32) []byte {
-	record := binary.BigEndian.AppendUint32([]byte{1}, seconds)
+func encodeLead(version byte, seconds int32) []byte {
+	record := binary.BigEndian.AppendUint32([]byte{version}, uint32(seconds))
 	return binary.BigEndian.AppendUint32(record, crc32.ChecksumIEEE(record))
 }
 
@@ -23,14 +26,14 @@ func ClockLead(s Storage) (time.Duration, error) {
 	if err != nil || len(record) < 5 {
 		return 0, err
 	}
-	seconds := binary.BigEndian.Uint32(record[1:])
-	if string(record) != string(encodeLead(seconds)) {
+	version, seconds := record[0], int32(binary.BigEndian.Uint32(record[1:]))
+	if version > clockVersion || string(record) != string(encodeLead(version, seconds)) {
 		return 0, nil
 	}
 	return time.Duration(seconds) * time.Second, nil
 }
 
-// SetClockLead stores how far several servers have agreed that the device's clock is ahead, in whole seconds.
+// SetClockLead stores how far the device's clock is ahead, in whole seconds.
 func SetClockLead(ctx context.Context, s Storage, lead time.Duration) error {
-	return locked(ctx, s, func() error { return s.Save(clockRecord, encodeLead(uint32(lead/time.Second))) })
+	return locked(ctx, s, func() error { return s.Save(clockRecord, encodeLead(clockVersion, int32(lead/time.Second))) })
 }

@@ -5,8 +5,12 @@ import (
 	"time"
 )
 
-func TestVersion1OfTheClockRecordStillOpens(t *testing.T) {
-	const fixture = "\x01\x00\x00\x00\x2d\xbe\x9d\x82\xd8"
+func TestEachVersionOfTheClockRecordStillOpens(t *testing.T) {
+	openClockRecord(t, "\x01\x00\x00\x00\x2d\xbe\x9d\x82\xd8", 45*time.Second)
+	openClockRecord(t, "\x02\xff\xff\xff\x92\x51\x5a\x99\x7b", -110*time.Second)
+}
+
+func openClockRecord(t *testing.T, fixture string, want time.Duration) {
 	read := func(record []byte) time.Duration {
 		s := new(Memory)
 		_ = s.Save(clockRecord, record)
@@ -16,7 +20,7 @@ func TestVersion1OfTheClockRecordStillOpens(t *testing.T) {
 		}
 		return lead
 	}
-	if lead := read([]byte(fixture)); lead != 45*time.Second {
+	if lead := read([]byte(fixture)); lead != want {
 		t.Errorf("got %v", lead)
 	}
 	for i := range len(fixture) {

@@ -36,8 +36,10 @@ type Call struct {
 // Facts are what the device knows at one moment. Other questions change them too.
 type Facts struct {
 	View View
-	// Sources is the number of servers that give views, and Relays that of the relays.
-	Sources, Relays int
+	// Sources are the servers that may be asked for a view. They are needed only while it is doubtful.
+	Sources []string
+	// Relays is the number of the relays.
+	Relays int
 	// Redraws is the number of moves that the budget would pay for.
 	Redraws int
 	// EmptyWallet says that a token would have to come from an issuer. FirstContact says that the device has never

@@ -100,6 +100,11 @@ func (m *Machine) Failed(now time.Time, f Facts, id ID, fault Fault) {
 		m.failHeld(now, f, r, fault)
 	case PartMissing:
 		m.seat.part.stored = false
+		for _, other := range m.requests.open {
+			if other.need == Part {
+				other.missed = now
+			}
+		}
 		// A relay that has withheld a message is not passing the part on either.
 		m.drop(func(other *request) bool {
 			return other.need == Part && other.relay != r.relay && m.requests.withheld(other)

@@ -2,6 +2,7 @@ package question
 
 import (
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -39,6 +40,28 @@ func including(servers []string, server string) []string {
 	return append(servers, server)
 }
 
+// Host returns what tells one server from another. A relay may be listed again, with a path, as a source of views.
+func Host(server string) string {
+	host, _, _ := strings.Cut(strings.TrimPrefix(server, "https://"), "/")
+	return host
+}
+
+// count returns the number of different servers in some lists.
+func count(lists ...[]string) int {
+	hosts := slices.Concat(lists...)
+	for i, server := range hosts {
+		hosts[i] = Host(server)
+	}
+	slices.Sort(hosts)
+	return len(slices.Compact(hosts))
+}
+
+// voters returns how many servers could give an opinion. A relay that is no source gives one beside its reply.
+func (p *poll) voters(f Facts) int { return count(f.Sources, p.agreed) }
+
+// allSpoke reports whether each of them has given a view or failed to.
+func (p *poll) allSpoke(f Facts) bool { return count(p.agreed, p.failed) >= p.voters(f) }
+
 func (p *poll) isOpen() bool { return len(p.agreed) > 0 }
 
 func (p *poll) agree(server string) {
@@ -74,16 +97,17 @@ func (p *poll) follow(now time.Time, v View) {
 
 // settle returns the action that accepts the doubtful view, or nil if more must be heard.
 func (p *poll) settle(now time.Time, f Facts) Action {
-	agreed, enough := len(p.agreed), min(enoughOpinions, f.Sources)
-	othersHadTheirTurn := agreed+len(p.failed) >= f.Sources || now.Sub(p.began) >= opinionTime
+	if !f.View.Fresh || !f.View.Doubtful {
+		return nil
+	}
+	agreed, enough := count(p.agreed), min(enoughOpinions, p.voters(f))
+	othersHadTheirTurn := p.allSpoke(f) || now.Sub(p.began) >= opinionTime
 	// A relay may hold a gateway's word back, or the question up, while something is revoked.
 	vouched := now.Sub(p.gatewayAgreed) <= DrawAge
 	switch {
-	case !f.View.Fresh || !f.View.Doubtful:
-		return nil
 	case agreed >= enough, vouched, agreed >= leastOpinions && othersHadTheirTurn:
 		return Settle{}
-	case !f.View.Lags && len(p.asked) >= enough:
+	case !f.View.Lags && count(p.asked) >= enough:
 		// Any one relay could have shown so young a view as sound, so waiting for the others would protect nobody.
 		return Settle{Unconfirmed: true}
 	default:
@@ -96,11 +120,11 @@ func (p *poll) due(f Facts) time.Time {
 	switch {
 	case p.began.IsZero():
 		return time.Time{}
-	case len(p.agreed) >= leastOpinions:
+	case count(p.agreed) >= leastOpinions:
 		return p.began.Add(opinionTime)
 	case !p.gatewayAsked.IsZero():
 		return p.gatewayAsked.Add(opinionTime)
-	case len(p.agreed)+len(p.failed) >= f.Sources:
+	case p.allSpoke(f):
 		return p.began
 	default:
 		return p.began.Add(opinionTime + gatewayTrips*f.Trip)
@@ -109,7 +133,7 @@ func (p *poll) due(f Facts) time.Time {
 
 // wantsGateway reports whether the one server that has given a view needs a gateway to vouch for it.
 func (p *poll) wantsGateway(now time.Time, f Facts) bool {
-	return len(p.agreed) == 1 && f.View.Fresh && f.View.Gateway && !now.Before(p.due(f))
+	return count(p.agreed) == 1 && f.View.Fresh && f.View.Gateway && !now.Before(p.due(f))
 }
 
 // askGateway goes through the server that has answered, if that is a relay. The requests to the others stay open.

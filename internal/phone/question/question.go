@@ -371,9 +371,10 @@ func (m *Machine) partIsDue(f Facts) bool {
 }
 
 // behindPart reports whether a question's first message may be queued behind its part, and so have had no chance to be heard.
+// At a stock relay the message is first tried a few times, since only a message that gets through can show that it is stuck.
 func (m *Machine) behindPart() bool {
 	return !m.seat.held && slices.ContainsFunc(m.requests.open, func(r *request) bool {
-		return r.need == Part && !r.doubted && !m.requests.withheld(r)
+		return r.need == Part && !r.doubted && !m.requests.withheld(r) && (!r.stock || m.requests.silences > stockHedges)
 	})
 }
 

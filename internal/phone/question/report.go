@@ -134,6 +134,13 @@ func (m *Machine) Receiving(id ID, bytes int, last time.Time) {
 	}
 }
 
+// Sending reports when the transport last took some of a request's body.
+func (m *Machine) Sending(id ID, last time.Time) {
+	if r := m.requests.find(id); last.After(r.moved) {
+		r.moved = last
+	}
+}
+
 // Viewed reports that a request has brought a good view. doubtful is as in View, for the best that the device now has.
 func (m *Machine) Viewed(id ID, doubtful bool) {
 	m.wantView = false

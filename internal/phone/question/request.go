@@ -36,6 +36,8 @@ type request struct {
 	doubted      bool
 	arrived      int // bytes since its last chunk, or its start
 	badView      bool
+	// moved is when the transport last took some of a part's bytes, and missed when the node last said that none is arriving.
+	moved, missed time.Time
 }
 
 // requests are a question's open requests, oldest first, and what it has learnt of the relays.
@@ -80,7 +82,7 @@ func (m *Machine) send(now time.Time, f Facts, s Send) Action {
 	rs.rested = rs.rested.Add(burstGap)
 	rs.last++
 	s.Ack = (s.Need == Message && !s.Bare && !m.seat.legacy || s.Need == Issuer) && !m.wary(f) && !f.NoAcks
-	r := &request{id: rs.last, need: s.Need, ack: s.Ack, withView: s.WithView, doublings: rs.silences, sent: now, heard: now}
+	r := &request{id: rs.last, need: s.Need, ack: s.Ack, withView: s.WithView, doublings: rs.silences, sent: now, heard: now, moved: now}
 	if s.Need == Part || s.Need == Issuer || s.Need == Message && !s.Bare {
 		r.size = m.uploadSize(s.Need)
 	}

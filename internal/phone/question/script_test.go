@@ -85,7 +85,7 @@ func (a args) id() ID {
 }
 
 func newWorld(a args) *world {
-	w := &world{now: time.Unix(1e9, 0), facts: Facts{Sources: 3, Redraws: 4, Trip: 60 * time.Millisecond}, stock: a.has("stock")}
+	w := &world{now: time.Unix(1e9, 0), facts: Facts{Sources: []string{"A", "B", "C"}, Redraws: 4, Trip: 60 * time.Millisecond}, stock: a.has("stock")}
 	call := Call{
 		MaxAttempts: a.number("attempts"), Size: a.number("size"), PartSize: a.number("size"),
 		Jitter: func(d time.Duration) time.Duration { return d / 2 },
@@ -139,6 +139,8 @@ func (w *world) report(verb string, a args) {
 		w.now = w.now.Add(d)
 	case "view":
 		w.setView(a)
+	case "sources":
+		w.facts.Sources = a
 	case "redraws":
 		w.facts.Redraws, _ = strconv.Atoi(a[0])
 	case "wallet":

@@ -57,6 +57,10 @@ const (
 	lastShare = 8
 	// slowLink is the rate that is assumed for an upload to a relay that gives no heartbeats.
 	slowLink = 32 << 10
+	// uploadHalt is how long the transport may take no more of such an upload, beside the time that it has taken so far.
+	uploadHalt = 4 * time.Second
+	// stockHedges is how many silences of a message its part at such a relay does not excuse.
+	stockHedges = 4
 	// uplinkQueue is how much of an earlier copy's upload a hedge's head may have to wait behind.
 	uplinkQueue = 32 << 10
 	// legacyGap is the longest that a node of version 1 leaves a reader without a chunk, with room to spare.
@@ -111,6 +115,10 @@ func (m *Machine) due(r *request, f Facts) time.Time {
 	credit := max(relayCredit<<min(r.doublings, 4), patience) + upload + transfer(min(r.arrived, maxArriving), slowestLink)
 	if stalled := vouched.Add(credit); stalled.Before(due) {
 		due = stalled
+	}
+	// A stock relay gives no sign of an upload, and may keep it until it is whole. So it takes both the node's word and a halt.
+	if halted := r.moved.Add(uploadHalt + r.moved.Sub(r.sent)); r.stock && r.missed.After(halted) && halted.Before(due) {
+		due = halted
 	}
 	if due.Before(m.requests.grace) {
 		return m.requests.grace
