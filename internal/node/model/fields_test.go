@@ -97,6 +97,14 @@ func TestLlamaShowsTheModelEachNumberAsItWasWritten(t *testing.T) {
 	}
 }
 
+// A model can end a call with no arguments at all, and its app sends that back.
+func TestLlamaReadsAnEarlierCallWithNoArguments(t *testing.T) {
+	const called = `{"role":"assistant","tool_calls":[{"id":"a","function":{"name":"f","arguments":""}}]},{"role":"tool","tool_call_id":"a","content":"b"}`
+	if _, err := put(t, llamaWithTools(t), chat.Path, `{"max_tokens":1,"messages":[{"role":"user","content":"q"},`+called+`]}`); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestLlamaHeedsOrRefusesEveryField(t *testing.T) {
 	const (
 		cold, hot = `"temperature":0`, `"temperature":5,"seed":1`

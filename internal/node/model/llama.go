@@ -66,6 +66,9 @@ func (d *llamaDialect) messages(r *chat.Request, _ *terms) error {
 		for j := range m.ToolCalls {
 			call := &m.ToolCalls[j].Function
 			call.Arguments = chat.QuoteLongNumbers(call.Arguments)
+			if strings.TrimSpace(call.Arguments) == "" { // which the server cannot parse
+				call.Arguments = "{}"
+			}
 		}
 		// Most templates leave names out, which would merge the speakers.
 		if m.Name == "" || d.showsName(m.Role) || m.Role == chat.ToolRole || m.Content == nil {
