@@ -26,7 +26,10 @@ func (w *witness) claim(ctx context.Context) error {
 	if w.claimed {
 		return nil
 	}
-	w.incarnation = w.highestIncarnation() + w.step()
+	// A claim that is tried again keeps its incarnation, so that slow peers' writes of it count.
+	if highest := w.highestIncarnation(); w.incarnation == 0 || highest > w.incarnation {
+		w.incarnation = highest + w.step()
+	}
 	if err := w.spread(ctx, w.newDeposit(head{}), w.quorums.hear); err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package witness
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -19,7 +20,7 @@ import (
 )
 
 const (
-	// At most maxUploads parcels are in memory at once, each for at most uploadTime.
+	// At most maxUploads parcels are in memory at once, each for uploadTime and the travel time of what has come.
 	maxUploads = 4
 	uploadTime = 10 * time.Second
 )
@@ -34,6 +35,8 @@ type shelf struct {
 	mu sync.Mutex
 	// under holds the checkpoint of each file that this run has read or written. It is zero if the file is missing or damaged.
 	under map[uint64]checkpoint.Tree
+	// failure is that of the last write, or nil.
+	failure error
 }
 
 func newShelf(cfg Config) *shelf {
@@ -45,14 +48,20 @@ func newShelf(cfg Config) *shelf {
 
 func (s *shelf) path(index uint64) string { return filepath.Join(s.dir, strconv.FormatUint(index, 10)) }
 
+// read returns a bundle's parcel unchecked, or the zero Parcel.
+func (s *shelf) read(index uint64) parcel.Parcel {
+	data, _ := os.ReadFile(s.path(index)) // the log sends again what cannot be read
+	p, _ := parcel.Parse(data)
+	return p
+}
+
 // stored returns a bundle's parcel, if it is sound and signed by a present key of the log.
 func (w *witness) stored(index uint64) (parcel.Parcel, bool) {
-	data, _ := os.ReadFile(w.shelf.path(index)) // the log sends again what cannot be read
-	p, err := parcel.Parse(data)
-	if err != nil || p.Index != index {
+	p := w.shelf.read(index)
+	if p.Checkpoint == nil || p.Index != index {
 		return p, false
 	}
-	_, err = p.Entries()
+	_, err := p.Entries()
 	_, signed := w.signedHead(head{p.Checkpoint.Tree, p.Checkpoint.Origin, p.Note})
 	return p, err == nil && signed
 }
@@ -86,9 +95,16 @@ func (w *witness) wants(headSize uint64, next checkpoint.Tree) string {
 
 // serveAddParcel takes a request to cosign that has a parcel in place of the note. It cosigns nothing.
 func (w *witness) serveAddParcel(rw http.ResponseWriter, req *http.Request) {
-	_ = http.NewResponseController(rw).SetReadDeadline(time.Now().Add(uploadTime)) // every real connection has deadlines
-	body := http.MaxBytesReader(rw, req.Body, maxRequestSize+parcel.MaxSize)
+	began := time.Now()
+	allow := func(more time.Duration) {
+		_ = http.NewResponseController(rw).SetReadDeadline(began.Add(uploadTime + more)) // every real connection has deadlines
+	}
+	allow(0)
+	body := parcel.Paced(http.MaxBytesReader(rw, req.Body, maxRequestSize+parcel.MaxSize), allow)
 	answer := w.addParcel(req, body)
+	if answer.status != http.StatusOK { // the log then asks for no cosignature
+		w.requests.WithLabelValues(strconv.Itoa(answer.status)).Inc()
+	}
 	_, _ = io.Copy(io.Discard, body) // so that the connection can be used again
 	answer.write(rw)
 }
@@ -111,12 +127,30 @@ func (w *witness) addParcel(req *http.Request, body io.Reader) answer {
 	}
 	// Anyone can repeat a published checkpoint. Nothing more is read unless it brings something that is wanted.
 	if p.Index+parcel.Wanted >= parcel.Count(next.Size) && !w.holds(p.Index, r.oldSize, next.Tree) {
-		if err := w.shelve(req, p, body); err != nil {
+		if err := w.shelve(req, p, body); err != nil && !errors.Is(err, errNoBeginning) {
 			w.env.Log.Warn("cannot keep the log's entries", "bundle", p.Index, "error", err)
 			return answer{status: http.StatusServiceUnavailable, text: "the parcel is unsound, or could not be stored\n"}
 		}
 	}
 	return answer{status: http.StatusOK, wants: w.wants(r.oldSize, next.Tree)}
+}
+
+var errNoBeginning = errors.New("the bundle's first entries were left out, and are not on the shelf")
+
+// complete puts before a parcel's entries those that were left out, as the shelf has them, and checks them all.
+func (s *shelf) complete(p *parcel.Parcel) error {
+	sent, err := tiles.SplitBundle(p.Bundle)
+	omitted := parcel.Tile(p.Index, p.Checkpoint.Size).W - len(sent)
+	if err != nil || omitted <= 0 {
+		_, err = p.Entries()
+		return err
+	}
+	held, _ := tiles.SplitBundle(s.read(p.Index).Bundle) // whatever is amiss fails below
+	p.Bundle = slices.Concat(tiles.Bundle(held[:min(omitted, len(held))]), p.Bundle)
+	if _, err := p.Entries(); err != nil {
+		return errNoBeginning
+	}
+	return nil
 }
 
 // shelve reads the rest of p's bundle, and returns nil once the disk holds its entries.
@@ -133,7 +167,7 @@ func (w *witness) shelve(req *http.Request, p parcel.Parcel, rest io.Reader) err
 		return err
 	}
 	p.Bundle = slices.Concat(p.Bundle, more)
-	if _, err := p.Entries(); err != nil {
+	if err := s.complete(&p); err != nil {
 		return err
 	}
 	if err := s.storing.lock(req.Context()); err != nil {
@@ -146,6 +180,14 @@ func (w *witness) shelve(req *http.Request, p parcel.Parcel, rest io.Reader) err
 		s.note(p.Index, p.Checkpoint.Tree)
 		return nil
 	}
+	err = s.write(p)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.failure = err
+	return err
+}
+
+func (s *shelf) write(p parcel.Parcel) error {
 	if err := durable.MkdirAll(s.dir); err != nil {
 		return err
 	}
@@ -154,6 +196,15 @@ func (w *witness) shelve(req *http.Request, p parcel.Parcel, rest io.Reader) err
 	}
 	s.note(p.Index, p.Checkpoint.Tree)
 	return s.prune(p.Index)
+}
+
+func (s *shelf) readiness() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.failure != nil {
+		return fmt.Errorf("cannot keep the log's entries: %w", s.failure)
+	}
+	return nil
 }
 
 func (s *shelf) note(index uint64, under checkpoint.Tree) {

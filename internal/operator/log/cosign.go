@@ -25,6 +25,7 @@ const (
 // A request asks a witness to cosign a tree.
 type request struct {
 	tree       merkle.Tree
+	published  uint64 // how many of its entries an earlier quorum has cosigned
 	text       string // the checkpoint's body
 	checkpoint []byte // the same, signed by the log
 	// forWitnesses is checkpoint with the signatures of the keys that only witnesses know.
@@ -42,8 +43,8 @@ type cosignature struct {
 // A round gathers the cosignatures for one checkpoint.
 type round struct {
 	request
-	sigs      []cosignature
-	published int // how many of them are in the log's checkpoint
+	sigs     []cosignature
+	included int // how many of them are in the log's checkpoint
 }
 
 // cosign keeps the newest tree cosigned and fresh. Each witness has its own
@@ -73,12 +74,12 @@ func (l *leadership) cosign(ctx context.Context) {
 		// Only a leader on its way out fails to commit, and the next one
 		// cosigns anew.
 		_ = l.commit(ctx, l.term, checkpointCommand(r.note()))
-		r.published, stragglers = len(r.sigs), nil
+		r.included, stragglers = len(r.sigs), nil
 	}
 	for {
 		v := l.view.Load()
 		if v.tree.Size() != r.tree.Size() {
-			r = round{request: l.notary.sign(v.tree)}
+			r = round{request: l.notary.sign(v.tree, v.cosigned)}
 			ask()
 		}
 		select {
@@ -86,14 +87,15 @@ func (l *leadership) cosign(ctx context.Context) {
 			return
 		case <-v.changed:
 		case <-again:
-			if r.published > 0 {
+			if r.included > 0 {
 				r = round{request: r.request}
+				r.published = uint64(r.tree.Size())
 			} else if len(r.sigs) >= l.notary.quorum && !r.hasQuorum(l.notary.quorum) {
 				l.env.Log.Error("no checkpoint is published, since no quorum of witnesses agrees on the time", "newest", r.sigs[0].time, "oldest", r.sigs[len(r.sigs)-1].time)
 			}
 			ask()
 		case <-stragglers:
-			if len(r.sigs) > r.published {
+			if len(r.sigs) > r.included {
 				publish()
 			}
 		case c := <-answers:
@@ -101,7 +103,7 @@ func (l *leadership) cosign(ctx context.Context) {
 			case !r.add(c) || !r.agree(l.enough):
 			case len(r.sigs) >= asked:
 				publish()
-			case r.published == 0:
+			case r.included == 0:
 				publish()
 				stragglers = time.After(stragglerWait)
 			}

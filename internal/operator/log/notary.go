@@ -80,7 +80,6 @@ func (n *notary) with(cfg Config, env serve.Env) (_ *notary, err error) {
 	// A witness is another party, and may not redirect us into our own network.
 	n.client = &http.Client{
 		Transport:     env.ObservePeerCertificates(&http.Transport{TLSClientConfig: tlsConfig, DialContext: dial.Context}),
-		Timeout:       witnessTimeout,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 	for i, w := range cfg.Witnesses {
@@ -89,10 +88,10 @@ func (n *notary) with(cfg Config, env serve.Env) (_ *notary, err error) {
 			return nil, fmt.Errorf("witnesses: %w", err)
 		}
 		throttled := *n.client
-		throttled.Transport = newThrottle(n.client.Transport, w.RequestsPerDay)
+		throttled.Transport, throttled.Timeout = newThrottle(n.client.Transport, w.RequestsPerDay), witnessTimeout
 		n.witnesses = append(n.witnesses, &witness{
 			index: i, url: strings.TrimSuffix(w.URL, "/"), key: key, limited: w.RequestsPerDay > 0,
-			client: &throttled, log: env.Log.With("witness", key.Name()),
+			client: &throttled, direct: n.client, log: env.Log.With("witness", key.Name()),
 			status: WitnessStatus{Name: key.Name()},
 		})
 	}
@@ -154,9 +153,9 @@ func readSigner(path config.Path) (note.Signer, error) {
 }
 
 // sign signs a tree, all of whose entries must be committed. One that is not the published tree needs the consent of clears.
-func (n *notary) sign(tree merkle.Tree) request {
+func (n *notary) sign(tree merkle.Tree, published int64) request {
 	text := string(tree.Head().Text(n.origin))
-	return request{tree: tree, text: text, checkpoint: signNote(text, n.signers), forWitnesses: signNote(text, n.allSigners)}
+	return request{tree: tree, published: uint64(published), text: text, checkpoint: signNote(text, n.signers), forWitnesses: signNote(text, n.allSigners)}
 }
 
 func signNote(text string, signers []note.Signer) []byte {

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -29,26 +30,35 @@ type loss struct {
 }
 
 // findLoss returns all that the witnesses can prove to follow a tree. It trusts none of them.
-func (n *notary) findLoss(ctx context.Context, tree merkle.Tree) loss {
+//
+// Bundles in the middle may be under a key that the log has since retired. The checkpoint at the end proves them too,
+// but anybody can make such bundles up, so they are followed only below the size upTo.
+func (n *notary) findLoss(ctx context.Context, tree merkle.Tree, upTo uint64) loss {
 	found := loss{after: tree}
 	for entries := [][]byte(nil); ; {
 		held := int(tree.Size() % tiles.Width)
-		var filling [][]byte // what fills the bundle, under the largest checkpoint
+		var filling [][]byte // what fills the bundle: under the largest checkpoint that is signed, or else as most witnesses have it
 		var largest uint64
+		anySigned, votes, most := false, map[tlog.Hash]int{}, 0
 		for _, p := range n.parcels(ctx, uint64(tree.Size())/tiles.Width) {
 			all, err := p.Entries()
-			if err != nil || !n.hasSigned(p.Note) || len(all) <= held {
+			if err != nil || len(all) <= held {
 				continue
 			}
-			more := all[held:]
-			if len(entries)+len(more) > len(found.entries) && tree.With(more).Head() == p.Checkpoint.Tree {
+			more, full, signed := all[held:], len(all) == tiles.Width, n.hasSigned(p.Note)
+			head := tree.With(more).Head()
+			if signed && len(entries)+len(more) > len(found.entries) && head == p.Checkpoint.Tree {
 				found.entries, found.note = slices.Concat(entries, more), p.Note
 			}
-			if len(all) == tiles.Width && p.Checkpoint.Size > largest {
+			switch votes[head.Root]++; {
+			case signed && full && p.Checkpoint.Size > largest:
 				filling, largest = more, p.Checkpoint.Size
+			case !signed && full && largest == 0 && votes[head.Root] > most && head.Size < upTo:
+				filling, most = more, votes[head.Root]
 			}
+			anySigned = anySigned || signed
 		}
-		if filling == nil {
+		if filling == nil || anySigned && largest == 0 {
 			return found
 		}
 		tree, entries = tree.With(filling), append(entries, filling...)
@@ -61,7 +71,7 @@ func (n *notary) parcels(ctx context.Context, index uint64) []parcel.Parcel {
 	var asking sync.WaitGroup
 	for i, w := range n.witnesses {
 		if !w.limited {
-			asking.Go(func() { found[i], _ = n.parcelAt(ctx, w, index) }) // any other witness will do
+			asking.Go(func() { found[i], _ = w.parcelAt(ctx, index) }) // any other witness will do
 		}
 	}
 	asking.Wait()
@@ -69,8 +79,8 @@ func (n *notary) parcels(ctx context.Context, index uint64) []parcel.Parcel {
 }
 
 // parcelAt returns a witness's parcel of one bundle, unchecked.
-func (n *notary) parcelAt(ctx context.Context, w *witness, index uint64) (parcel.Parcel, error) {
-	data, err := n.fetch(ctx, w, fmt.Sprint("/parcel/", index), parcel.MaxSize)
+func (w *witness) parcelAt(ctx context.Context, index uint64) (parcel.Parcel, error) {
+	data, err := w.fetch(ctx, fmt.Sprint("/parcel/", index), parcel.MaxSize)
 	if p, bad := parcel.Parse(data); bad == nil && p.Index == index {
 		return p, nil
 	}
@@ -78,12 +88,16 @@ func (n *notary) parcelAt(ctx context.Context, w *witness, index uint64) (parcel
 }
 
 // fetch returns nothing if a witness does not serve path, and an error only if it gives no whole reply.
-func (n *notary) fetch(ctx context.Context, w *witness, path string, limit int64) ([]byte, error) {
+func (w *witness) fetch(ctx context.Context, path string, limit int64) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	began, deadline := time.Now(), time.AfterFunc(witnessTimeout, cancel)
+	defer deadline.Stop()
 	get, err := http.NewRequestWithContext(ctx, http.MethodGet, w.url+path, nil)
 	if err != nil {
 		return nil, err
 	}
-	resp, err := n.client.Do(get)
+	resp, err := w.direct.Do(get)
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +105,9 @@ func (n *notary) fetch(ctx context.Context, w *witness, path string, limit int64
 	if resp.StatusCode != http.StatusOK {
 		return nil, nil
 	}
-	return io.ReadAll(io.LimitReader(resp.Body, limit))
+	return io.ReadAll(parcel.Paced(io.LimitReader(resp.Body, limit), func(earned time.Duration) {
+		deadline.Reset(witnessTimeout + earned - time.Since(began))
+	}))
 }
 
 // hasSigned reports whether one of the log's present keys signed a note. The signatures that it makes to compare go nowhere.
@@ -107,7 +123,7 @@ func (n *notary) hasSigned(note []byte) bool {
 // losses yields the logs that a survey suggests in place of its own tree: first one that continues it, and then one that parts from it.
 func (s survey) losses(ctx context.Context) iter.Seq[loss] {
 	return func(yield func(loss) bool) {
-		if lost := s.notary.findLoss(ctx, s.tree); len(lost.entries) > 0 && !yield(lost) {
+		if lost := s.notary.findLoss(ctx, s.tree, s.largest.Load()); len(lost.entries) > 0 && !yield(lost) {
 			return
 		}
 		// Entries beyond the published checkpoint may be a tail that the lost disks had overwritten.
@@ -116,7 +132,7 @@ func (s survey) losses(ctx context.Context) iter.Seq[loss] {
 		}
 		others := *s.notary
 		others.witnesses = slices.DeleteFunc(slices.Clone(others.witnesses), func(w *witness) bool { return slices.Contains(agreeing, s.stances[w.index]) })
-		lost := others.findLoss(ctx, s.published)
+		lost := others.findLoss(ctx, s.published, s.largest.Load())
 		if ours, err := s.holds(ctx, s.published.With(lost.entries).Head()); err == nil && !ours {
 			yield(lost)
 		}
@@ -160,7 +176,7 @@ func (l *leadership) refound(ctx context.Context, lost loss, app Rebuilder) (err
 	if m.tree, err = l.store.Append(lost.after, lost.entries); err != nil {
 		return err
 	}
-	vouched, refusals := l.notary.tryAll(ctx, l.store, m.tree)
+	vouched, refusals := l.notary.tryAll(ctx, l.store, l.notary.sign(m.tree, m.tree.Size()))
 	if !vouched.agree(l.notary.isQuorum) {
 		return errors.Join(append(refusals, errors.New("no quorum cosigns them"))...)
 	}

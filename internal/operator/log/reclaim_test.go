@@ -28,6 +28,7 @@ import (
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/parcel"
+	"larchmere.example/blindlot/internal/verify/tiles"
 )
 
 // startWithKeepers starts a log whose first five witnesses run this project's software, and returns their data folders.
@@ -188,7 +189,7 @@ func TestAnEntryThatIsCosignedAfterARestoreIsKept(t *testing.T) {
 	ok(t, err)
 	defer n.client.CloseIdleConnections()
 	c.acked = append(c.acked, []byte("committed while cut off"))
-	_, refusals := n.tryAll(t.Context(), loneStore(t.TempDir()), merkle.Tree{}.With(c.acked))
+	_, refusals := n.tryAll(t.Context(), loneStore(t.TempDir()), n.sign(merkle.Tree{}.With(c.acked), 0))
 	if len(refusals) > 0 {
 		t.Fatal(refusals)
 	}
@@ -231,19 +232,19 @@ func TestOnlyEntriesThatTheLogSignedAreReclaimed(t *testing.T) {
 			entries = append(entries, []byte(word))
 		}
 		forger := &notary{origin: testOrigin, signers: signers, allSigners: signers}
-		data, err := forger.sign(merkle.Tree{}.With(entries)).parcel(t.Context(), loneStore(t.TempDir()), 0)
+		data, err := forger.sign(merkle.Tree{}.With(entries), 0).parcel(t.Context(), loneStore(t.TempDir()), 0, 0)
 		ok(t, err)
 		return data
 	}
 	swapped := offer(own, "a b c d")
 	swapped[len(swapped)-1] ^= 1
-	n := &notary{origin: testOrigin, signers: own, allSigners: append(retired, own...), client: http.DefaultClient}
+	n := &notary{origin: testOrigin, signers: own, allSigners: append(retired, own...)}
 	for _, data := range [][]byte{offer(retired, "a b x y"), offer(own, "z b c d"), swapped, offer(own, "a b c"), offer(own, "a b"), nil} {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(data) }))
 		defer server.Close()
-		n.witnesses = append(n.witnesses, &witness{url: server.URL})
+		n.witnesses = append(n.witnesses, &witness{url: server.URL, direct: http.DefaultClient})
 	}
-	lost := n.findLoss(t.Context(), merkle.Tree{}.With([][]byte{[]byte("a")}))
+	lost := n.findLoss(t.Context(), merkle.Tree{}.With([][]byte{[]byte("a")}), 1000)
 	if got := fmt.Sprintf("%s", lost.entries); got != "[b c]" {
 		t.Errorf("it reclaims %s", got)
 	}
@@ -259,7 +260,7 @@ func TestAParcelProvesItsBundleAtEverySize(t *testing.T) {
 		tree, err = store.Append(tree, [][]byte{fmt.Append(nil, size)})
 		ok(t, err)
 		for index := range parcel.Count(size + 1) {
-			data, err := n.sign(tree).parcel(t.Context(), store, index)
+			data, err := n.sign(tree, 0).parcel(t.Context(), store, index, index*tiles.Width)
 			ok(t, err)
 			p, err := parcel.Parse(data)
 			ok(t, err)

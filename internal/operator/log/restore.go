@@ -17,6 +17,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/log/wal"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/verify/parcel"
 	"larchmere.example/blindlot/internal/verify/tiles"
 )
 
@@ -52,7 +53,7 @@ func Restore(ctx context.Context, cfg Config, env serve.Env, a *Archive, app Reb
 			return fmt.Errorf("reading the archive: %w", err)
 		}
 		signed := restored.checkpoint
-		if lost := n.findLoss(ctx, restored.tree); len(lost.entries) > 0 {
+		if lost := n.findLoss(ctx, restored.tree, a.Size()+parcel.Kept*tiles.Width); len(lost.entries) > 0 {
 			visitAll(app.Visit, a.Size(), lost.entries)
 			if restored.tree, err = store.Append(restored.tree, lost.entries); err != nil {
 				return err
@@ -104,7 +105,7 @@ func checkLogIsDown(ctx context.Context, cfg Config) error {
 
 // vouchFor returns a tree's checkpoint cosigned afresh, if no witness has seen more.
 func (n *notary) vouchFor(ctx context.Context, store *merkle.Store, tree merkle.Tree) ([]byte, error) {
-	cosigned, refusals := n.tryAll(ctx, store, tree)
+	cosigned, refusals := n.tryAll(ctx, store, n.sign(tree, tree.Size()))
 	if len(refusals) > 0 {
 		return nil, fmt.Errorf("every witness must accept the archive's %d entries:\n%w", tree.Size(), errors.Join(refusals...))
 	}

@@ -34,6 +34,8 @@ type WitnessStatus struct {
 	Size  uint64    `json:"size"`
 	Time  time.Time `json:"time,omitzero"`
 	Error string    `json:"error,omitempty"`
+	// KeepsNothing says why a witness that would keep entries gets none.
+	KeepsNothing string `json:"keeps_nothing,omitempty"`
 }
 
 func (r *replica) status(n *notary) Status {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"larchmere.example/blindlot/internal/base/sleep"
@@ -45,6 +46,8 @@ type survey struct {
 	store           *merkle.Store
 	tree, published merkle.Tree
 	stances         []stance // by witness
+	// largest is the size of the largest checkpoint of the log's that any witness has shown.
+	largest *atomic.Uint64
 }
 
 func (s survey) count(of ...stance) (n int) {
@@ -69,7 +72,7 @@ func (n *notary) clears(ctx context.Context, store *merkle.Store, m machine, rec
 		witness int
 		stance  stance
 	}
-	s, answers := survey{n, store, m.tree, published, make([]stance, len(n.witnesses))}, make(chan answer)
+	s, answers := survey{n, store, m.tree, published, make([]stance, len(n.witnesses)), new(atomic.Uint64)}, make(chan answer)
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -141,7 +144,7 @@ func (s survey) keepAsking(ctx context.Context, w *witness, tell func(stance)) {
 func (s survey) ask(ctx context.Context, w *witness) (stance, error) {
 	more := &seenMore{}
 	if s.published.Size() > 0 {
-		c, err := w.cosign(ctx, s.store, s.notary.sign(s.published))
+		c, err := w.cosign(ctx, s.store, s.notary.sign(s.published, s.published.Size()))
 		if err == nil {
 			w.record(c, nil)
 			return level, nil
@@ -153,6 +156,9 @@ func (s survey) ask(ctx context.Context, w *witness) (stance, error) {
 	shown, err := s.shownBy(ctx, w, uint64(more.atLeast))
 	if err != nil {
 		return silent, err
+	}
+	for was := s.largest.Load(); was < shown.Size && !s.largest.CompareAndSwap(was, shown.Size); {
+		was = s.largest.Load()
 	}
 	switch ours, err := s.holds(ctx, shown); {
 	case err != nil:
@@ -177,13 +183,13 @@ func (s survey) shownBy(ctx context.Context, w *witness, atLeast uint64) (larges
 			largest = c.Tree
 		}
 	}
-	note, err := s.notary.fetch(ctx, w, fmt.Sprintf("/%x/checkpoint", sha256.Sum256([]byte(s.notary.origin))), checkpoint.MaxNoteSize)
+	note, err := w.fetch(ctx, fmt.Sprintf("/%x/checkpoint", sha256.Sum256([]byte(s.notary.origin))), checkpoint.MaxNoteSize)
 	if take(note); err != nil || largest.Size >= max(atLeast, 1) {
 		return largest, err
 	}
 	// One that has restarted has only its parcels to show.
 	for index := (max(atLeast, 1) - 1) / tiles.Width; ; index++ {
-		p, err := s.notary.parcelAt(ctx, w, index)
+		p, err := w.parcelAt(ctx, index)
 		if take(p.Note); err != nil || largest.Size < (index+1)*tiles.Width || largest.Size > uint64(s.tree.Size()) {
 			return largest, err
 		}

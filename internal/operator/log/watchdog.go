@@ -129,7 +129,7 @@ func (r *replica) serveStanding(w http.ResponseWriter, req *http.Request) error 
 		defer cancel()
 		s.Witnessed = m.tree.Size() == 0
 		if !s.Witnessed && (m.cosigned == m.tree.Size() || n.apart().clears(ctx, r.store, m, func(survey) bool { return true })) {
-			tried, _ := n.tryAll(ctx, r.store, m.tree)
+			tried, _ := n.tryAll(ctx, r.store, n.sign(m.tree, m.cosigned))
 			for _, c := range tried.sigs {
 				s.Cosigners = append(s.Cosigners, c.witness)
 			}
@@ -222,9 +222,9 @@ func (n *notary) failing() int {
 }
 
 // tryAll asks each witness once to cosign a committed tree, and returns the cosignatures and the refusals.
-func (n *notary) tryAll(ctx context.Context, store *merkle.Store, tree merkle.Tree) (r round, refusals []error) {
+func (n *notary) tryAll(ctx context.Context, store *merkle.Store, req request) (r round, refusals []error) {
 	all := n.apart().all()
-	req, sigs, errs := n.sign(tree), make([]cosignature, len(all)), make([]error, len(all))
+	sigs, errs := make([]cosignature, len(all)), make([]error, len(all))
 	var asking sync.WaitGroup
 	for i, w := range all {
 		asking.Go(func() { sigs[i], errs[i] = w.cosign(ctx, store, req) })

@@ -17,7 +17,6 @@ import (
 	"larchmere.example/blindlot/internal/operator/log/merkle"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/parcel"
-	"larchmere.example/blindlot/internal/verify/tiles"
 )
 
 const (
@@ -34,6 +33,8 @@ type witness struct {
 	url    string
 	key    checkpoint.WitnessKey
 	client *http.Client
+	// direct is client without the throttle and the time limit.
+	direct *http.Client
 	log    *slog.Logger
 
 	// limited says that it allows only so many requests. It is asked for nothing but cosignatures.
@@ -43,7 +44,7 @@ type witness struct {
 	dismissed atomic.Bool
 
 	size  int64 // of the last checkpoint that it is thought to have cosigned
-	keeps bool  // its last reply said that it keeps entries
+	shelf shelf
 
 	mu     sync.Mutex
 	status WitnessStatus
@@ -51,7 +52,7 @@ type witness struct {
 
 // again returns a new client of the same server, which has that index and log.
 func (w *witness) again(index int, log *slog.Logger) *witness {
-	return &witness{index: index, url: w.url, key: w.key, limited: w.limited, client: w.client, log: log}
+	return &witness{index: index, url: w.url, key: w.key, limited: w.limited, client: w.client, direct: w.direct, log: log}
 }
 
 // serve gets the newest request at the desk cosigned, however long it takes.
@@ -86,6 +87,7 @@ func (w *witness) serve(ctx context.Context, store *merkle.Store, desk <-chan re
 		case answers <- c:
 		case <-ctx.Done():
 		}
+		w.backfill(ctx, store, req, func() bool { return len(desk) == 0 })
 	}
 }
 
@@ -102,7 +104,7 @@ func (w *witness) record(c cosignature, err error) {
 	if w.status.Error != "" {
 		w.log.Info("witness cosigns again")
 	}
-	w.status = WitnessStatus{Name: w.status.Name, Size: uint64(c.size), Time: c.time}
+	w.status = WitnessStatus{Name: w.status.Name, Size: uint64(c.size), Time: c.time, KeepsNothing: w.shelf.barred}
 }
 
 func (w *witness) lastStatus() WitnessStatus {
@@ -158,56 +160,6 @@ func (w *witness) cosign(ctx context.Context, store *merkle.Store, req request) 
 	return cosignature{}, errors.New("its reply holds no valid cosignature by its key")
 }
 
-// ask returns the witness's reply to the checkpoint. One that keeps entries gets them first, so that the log can reclaim
-// all that it has cosigned. It says which it lacks, and its cosignature counts only once it lacks none.
-func (w *witness) ask(ctx context.Context, store *merkle.Store, req request) (status int, reply []byte, err error) {
-	bundles, wants := parcel.Count(uint64(req.tree.Size())), parcel.WantsNone
-	if w.keeps && w.size < req.tree.Size() {
-		wants = fmt.Sprint(bundles - 1)
-	}
-	for range parcel.Wanted + 2 {
-		path, content := "/add-checkpoint", req.forWitnesses
-		if wants != parcel.WantsNone {
-			index, err := strconv.ParseUint(wants, 10, 64)
-			if err != nil || index >= bundles {
-				return 0, nil, fmt.Errorf("it wants the bundle %.20q, of %d", wants, bundles)
-			}
-			path = "/add-parcel"
-			if content, err = req.parcel(ctx, store, index); err != nil {
-				return 0, nil, err
-			}
-		}
-		got, err := w.post(ctx, store, req.tree, path, content)
-		if err != nil {
-			return 0, nil, err
-		}
-		wants = got.wants
-		if w.keeps = wants != "" && !w.limited; !w.keeps {
-			wants = parcel.WantsNone
-		}
-		cosigned := got.status == http.StatusOK && path == "/add-checkpoint"
-		if got.status != http.StatusOK || cosigned && wants == parcel.WantsNone {
-			return got.status, got.body, nil
-		}
-		if cosigned {
-			w.size = req.tree.Size()
-		}
-	}
-	return 0, nil, errors.New("it keeps wanting more entries")
-}
-
-// parcel returns one bundle of the request's tree, encoded for a witness.
-func (r request) parcel(ctx context.Context, store *merkle.Store, index uint64) (encoded []byte, err error) {
-	p := parcel.Parcel{Note: r.forWitnesses, Index: index}
-	if p.Bundle, err = store.Tile(ctx, r.tree, parcel.Tile(index, uint64(r.tree.Size()))); err != nil {
-		return nil, err
-	}
-	if p.Proof, err = store.ProveEntry(ctx, r.tree, int64(index)*tiles.Width); err != nil {
-		return nil, err
-	}
-	return p.Marshal(), nil
-}
-
 type witnessReply struct {
 	status int
 	wants  string
@@ -215,7 +167,7 @@ type witnessReply struct {
 }
 
 // post sends content after the proof that tree extends the witness's last checkpoint.
-func (w *witness) post(ctx context.Context, store *merkle.Store, tree merkle.Tree, path string, content []byte) (witnessReply, error) {
+func (w *witness) post(ctx context.Context, client *http.Client, store *merkle.Store, tree merkle.Tree, path string, content []byte) (witnessReply, error) {
 	proof, err := store.ProveTree(ctx, tree, w.size)
 	if err != nil {
 		return witnessReply{}, err
@@ -229,7 +181,7 @@ func (w *witness) post(ctx context.Context, store *merkle.Store, tree merkle.Tre
 	if err != nil {
 		return witnessReply{}, err
 	}
-	resp, err := w.client.Do(post)
+	resp, err := client.Do(post)
 	if err != nil {
 		return witnessReply{}, err
 	}

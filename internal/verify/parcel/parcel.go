@@ -6,7 +6,9 @@ package parcel
 
 import (
 	"errors"
+	"io"
 	"math/bits"
+	"time"
 
 	"golang.org/x/crypto/cryptobyte"
 	"golang.org/x/mod/sumdb/tlog"
@@ -36,6 +38,28 @@ const (
 	// WantsNone is that header's value if the witness lacks none.
 	WantsNone = "none"
 )
+
+// slowestLink is the rate, in bytes a second, down to which a link carries parcels.
+const slowestLink = 8 << 10
+
+// TravelTime is how long so many bytes of a parcel may be under way.
+func TravelTime(bytes int) time.Duration { return time.Duration(bytes) * time.Second / slowestLink }
+
+// Paced returns r, and tells after each read how much TravelTime its bytes have earned so far.
+func Paced(r io.Reader, earned func(time.Duration)) io.Reader {
+	return io.TeeReader(r, &odometer{earned: earned})
+}
+
+type odometer struct {
+	bytes  int
+	earned func(time.Duration)
+}
+
+func (o *odometer) Write(p []byte) (int, error) {
+	o.bytes += len(p)
+	o.earned(TravelTime(o.bytes))
+	return len(p), nil
+}
 
 // A Parcel is a bundle at the greatest width that it has under a checkpoint.
 type Parcel struct {
