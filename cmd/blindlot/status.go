@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -135,6 +136,9 @@ func printFleet(w io.Writer, f *api.Status) {
 		} else if r.Unapproved {
 			state = "not approved"
 		}
+		if r.LostBinary != "" {
+			state += "; no log replica in reach has its binary: publish it again"
+		}
 		fmt.Fprintf(w, "  %s\tentry %d\tcommit %.12q\t%s\t%s\n", r.Measurement, r.Index, r.Commit, state, r.Name)
 	}
 	if f.Rollout != nil {
@@ -173,7 +177,7 @@ func printServers(w io.Writer, s clusterStatus) {
 	})
 	fmt.Fprintln(w, "\nWitnesses")
 	for _, witness := range s.Witnesses {
-		fmt.Fprintf(w, "  %s\tcosigned %d entries, %s\t%s\n", witness.Name, witness.Size, ago(witness.Time), witness.Error)
+		fmt.Fprintf(w, "  %s\tcosigned %d entries, %s\t%s\n", witness.Name, witness.Size, ago(witness.Time), cmp.Or(witness.Error, witness.KeepsNothing))
 	}
 	printGroup(w, "\nLedger", s.Ledger, func(r *ledger.Status) string {
 		state := "voting"

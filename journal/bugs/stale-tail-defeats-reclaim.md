@@ -22,4 +22,4 @@ Two more of the kind were found by reading, and are closed by the same rule.
 
 **Costs.** One more round trip to the witnesses at each election, and two with a tail. A witness that hangs adds half a second.
 
-**What is left.** Other witness software tells only a size. If a whole quorum runs it, a tail that is at least as long as the lost entries is still signed. No fix is possible but to stop after every crash that leaves a tail.
+**What is left.** Other witness software tells only a size. If a whole quorum runs it, a tail that is at least as long as the lost entries is still signed: `log.TestKnownIssueATailIsSignedIfNoWitnessShowsWhatWasLost`. No fix is possible but to stop after every crash that leaves a tail.

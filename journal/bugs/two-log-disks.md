@@ -27,5 +27,5 @@
 **Tests.** `log.TestEntriesThatTwoDisksLoseComeBackFromTheWitnesses`, `TestARestoreTakesFromTheWitnessesWhatTheArchiveLacks`, `TestAWitnessThatLacksEntriesIsSentThemAgain`, `TestOnlyEntriesThatTheLogSignedAreReclaimed`, `TestAReplicaWithUncosignedEntriesIsNoProofOfAWholeArchive` and the witnesses' `shelf_test.go`.
 The consensus simulation has no witnesses, so these run real replicas beside five real witnesses and two that know only C2SP.
 
-**Costs.** Each append takes one more round trip and two more syncs at each witness, and sends it the last bundle, about 250 KB on average at 2,000 seats by calculation. A witness stores about 130 MB.
+**Costs.** Each append takes one more round trip and two more syncs at each witness, and at first [sent it the whole last bundle](slow-link-to-witnesses-stops-log.md). A witness stores about 130 MB.
 A thief of the log's key gains something: see [stolen-log-key-strands-witnesses.md](stolen-log-key-strands-witnesses.md).

@@ -122,3 +122,20 @@ func TestAWitnessThatIsReadyNeedsNoMorePeersThanADepositDoes(t *testing.T) {
 		w.want(4, w.trunk, 0, 1, 2, 3)
 	})
 }
+
+// Each of their writes outlasts a call. The witness needs one of the three for its claim.
+func TestAWitnessStartsBesideThreeSlowDisks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 0, sound)
+		w.mu.Lock()
+		for _, m := range w.members[1:4] {
+			m.sync = callTimeout + 400*time.Millisecond
+		}
+		w.mu.Unlock()
+		w.restart(0, sameDisk)
+		time.Sleep(10 * time.Second)
+		if !w.caughtUp(0) {
+			t.Error("it has not claimed its key")
+		}
+	})
+}

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/parcel"
 	"larchmere.example/blindlot/internal/verify/tiles"
@@ -90,4 +91,46 @@ func TestTheShelfDoesNotGrowWithTheLog(t *testing.T) {
 	if files, _ := os.ReadDir(s.dir); err != nil || len(files) != parcel.Kept {
 		t.Errorf("%d files stay: %v", len(files), err)
 	}
+}
+
+func TestAWitnessCompletesABundleFromItsShelf(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 0, sound)
+		next := grow(w.trunk.Fork(2), 1)
+		entries, _ := next.Contents()
+		rest := parcelOf(next, 0)
+		rest.Bundle = tiles.Bundle(entries[2:])
+		w.wantParcelReply("200 0", next, 0, rest)
+		w.wantParcelReply("200 none", w.trunk, 0, parcelOf(w.trunk, 0))
+		w.wantParcelReply("200 none", next, 0, rest)
+		running, _ := w.find(0)
+		if kept, ok := running.stored(0); !ok || !bytes.Equal(kept.Bundle, parcelOf(next, 0).Bundle) {
+			t.Error("the shelf lacks the whole bundle")
+		}
+	})
+}
+
+func TestAWitnessThatCannotKeepEntriesIsNotReady(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 0, sound)
+		running, _ := w.find(0)
+		running.env = serve.NewEnv("witness")
+		running.observe()
+		wantReady := func(want bool) {
+			t.Helper()
+			if err := running.env.Readiness(); (err == nil) != want {
+				t.Errorf("its readiness is %v", err)
+			}
+		}
+		unsound := parcelOf(w.trunk, 0)
+		unsound.Bundle[10] ^= 1
+		w.wantParcelReply("503 none", w.trunk, 0, unsound) // which anybody can send
+		wantReady(true)
+		os.WriteFile(running.shelf.dir, nil, 0o600)
+		w.wantParcelReply("503 none", w.trunk, 0, parcelOf(w.trunk, 0))
+		wantReady(false)
+		os.Remove(running.shelf.dir)
+		w.wantParcelReply("200 none", w.trunk, 0, parcelOf(w.trunk, 0))
+		wantReady(true)
+	})
 }

@@ -182,7 +182,7 @@ func (w *witness) observe() {
 	w.env.Metrics.MustRegister(w.requests, w.unprotected)
 	w.env.Gauge("blindlot_witness_halted", "1 if the witness met conflicting checkpoints and has stopped.", w.gauge(func() bool { return w.halted }))
 	w.env.Gauge("blindlot_witness_caught_up", "1 once the witness has heard from most of its peers.", w.gauge(func() bool { return w.caughtUp }))
-	w.env.Ready("entries", w.shelf.readiness)
+	w.env.Needs("entries", w.shelf.readiness)
 	w.env.Ready("witness", func() error {
 		w.mu.Lock()
 		defer w.mu.Unlock()

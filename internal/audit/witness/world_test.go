@@ -60,6 +60,8 @@ type member struct {
 	disks [][]byte
 	// cosigned is every log that it has cosigned.
 	cosigned []*viewtest.Log
+	// sync is the least time that a write takes.
+	sync time.Duration
 	// firstRelease makes it answer peers as that release did.
 	firstRelease bool
 
@@ -219,7 +221,10 @@ func (p process) read() ([]byte, error) {
 }
 
 func (p process) write(data []byte) error {
-	_ = sleep.For(p.ctx, time.Duration(p.chance("write", p.index).Int64N(int64(5*time.Millisecond))))
+	p.mu.Lock()
+	least := p.members[p.index].sync
+	p.mu.Unlock()
+	_ = sleep.For(p.ctx, least+time.Duration(p.chance("write", p.index).Int64N(int64(5*time.Millisecond))))
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.ctx.Err() == nil {

@@ -70,7 +70,11 @@ func KeepArchive(ctx context.Context, desk, dir string, once bool, env serve.Env
 	if once {
 		err = a.awaitCaughtUp(ctx)
 	} else {
-		<-ctx.Done()
+		for sleep.For(ctx, archiveFresh) == nil {
+			if err := a.giveBack(ctx); err != nil && ctx.Err() == nil {
+				env.Log.Warn("cannot give the replicas back the binaries that they have lost", "error", err)
+			}
+		}
 	}
 	stop()
 	followers.Wait()

@@ -11,8 +11,10 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/operator/controller/plan"
 	"larchmere.example/blindlot/internal/operator/log"
+	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
@@ -35,7 +37,9 @@ type leader struct {
 	began time.Time
 	state atomic.Pointer[state] // the last one committed; never changed in place
 	// root is the one that phones will hold once they have the last entry, which may still wait for witnesses.
-	root   atomic.Pointer[trustroot.Root]
+	root atomic.Pointer[trustroot.Root]
+	// lost holds the digest of each release's binary that no replica in reach has.
+	lost   atomic.Pointer[map[attest.Measurement]api.Digest]
 	orders chan order
 	done   chan struct{}
 }
@@ -86,10 +90,11 @@ func (l *leader) run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { l.leader.CompareAndSwap(l, nil) })()
 
 	ctx, stop := context.WithCancel(ctx)
-	var vouching sync.WaitGroup
-	defer vouching.Wait()
+	var aside sync.WaitGroup
+	defer aside.Wait()
 	defer stop()
-	vouching.Go(func() { l.vouch(ctx) })
+	aside.Go(func() { l.vouch(ctx) })
+	aside.Go(func() { l.watchLost(ctx) })
 
 	tick := time.NewTicker(stepEvery)
 	defer tick.Stop()

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"cmp"
+	"encoding/hex"
 	"net/http"
 	"slices"
 
@@ -33,6 +34,11 @@ func (l *leader) describe() api.Status {
 			Measurement: r.Measurement, Name: r.Name, Index: r.Index, Commit: r.Commit,
 			Revoked: r.Revoked, Unapproved: !r.Revoked && !f.Usable(plan.ReleaseID(i+1)),
 		})
+		if lost := l.lost.Load(); lost != nil && !r.Revoked {
+			if d, is := (*lost)[r.Measurement]; is {
+				status.Releases[i].LostBinary = hex.EncodeToString(d[:])
+			}
+		}
 	}
 	if status.Rollout != nil {
 		status.Rollout.HeldBack = f.Holdup(l.clock(), picture, limits)

@@ -61,6 +61,8 @@ type mockWitness struct {
 	fault    http.HandlerFunc    // replaces the honest answer
 	signed   map[int64]tlog.Hash // every checkpoint that the log showed it
 	conflict bool                // two of those differed at one size
+	// expectsFork is set by a test of a known issue.
+	expectsFork bool
 }
 
 func newMockWitness(t testing.TB, name string) *mockWitness {
@@ -75,7 +77,7 @@ func newMockWitness(t testing.TB, name string) *mockWitness {
 	w.URL = server.URL
 	t.Cleanup(func() {
 		server.Close()
-		if w.conflict {
+		if w.conflict && !w.expectsFork {
 			t.Errorf("%s was shown a fork", name)
 		}
 	})

@@ -107,7 +107,7 @@ func (w *witness) sendParcel(ctx context.Context, store *merkle.Store, req reque
 		if w.shelf.barred == "" {
 			w.log.Warn("the witness keeps no entries, since what stands in front of it refuses /add-parcel", "status", got.status)
 		}
-		w.shelf.barred, w.shelf.barredAt = fmt.Sprint("/add-parcel gets status ", got.status), time.Now()
+		w.shelf.barred, w.shelf.barredAt = fmt.Sprint("it keeps no entries, since /add-parcel gets status ", got.status), time.Now()
 		return witnessReply{status: http.StatusOK}, nil
 	case refused:
 		w.shelf.wants = "" // so that the next refusal is the checkpoint's, and is heeded by the throttle

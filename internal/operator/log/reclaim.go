@@ -9,7 +9,6 @@ import (
 	"iter"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -65,17 +64,29 @@ func (n *notary) findLoss(ctx context.Context, tree merkle.Tree, upTo uint64) lo
 	}
 }
 
-// parcels returns each witness's parcel of one bundle, unchecked.
-func (n *notary) parcels(ctx context.Context, index uint64) []parcel.Parcel {
-	found := make([]parcel.Parcel, len(n.witnesses))
-	var asking sync.WaitGroup
-	for i, w := range n.witnesses {
-		if !w.limited {
-			asking.Go(func() { found[i], _ = w.parcelAt(ctx, index) }) // any other witness will do
+// parcels returns each witness's parcel of one bundle, unchecked. Once a quorum has answered, the rest get no time for a slow link.
+func (n *notary) parcels(ctx context.Context, index uint64) (found []parcel.Parcel) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers := make(chan parcel.Parcel)
+	for _, w := range n.witnesses {
+		go func() {
+			var p parcel.Parcel
+			if !w.limited {
+				p, _ = w.parcelAt(ctx, index) // any other witness will do
+			}
+			answers <- p
+		}()
+	}
+	for answered := range n.witnesses {
+		if answered == n.quorum {
+			defer time.AfterFunc(witnessTimeout, cancel).Stop()
+		}
+		if p := <-answers; p.Checkpoint != nil {
+			found = append(found, p)
 		}
 	}
-	asking.Wait()
-	return slices.DeleteFunc(found, func(p parcel.Parcel) bool { return p.Checkpoint == nil })
+	return found
 }
 
 // parcelAt returns a witness's parcel of one bundle, unchecked.

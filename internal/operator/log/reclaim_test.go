@@ -1,12 +1,17 @@
 package log
 
 import (
+	"bytes"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/hex"
 	"fmt"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -33,7 +38,8 @@ import (
 
 // startWithKeepers starts a log whose first five witnesses run this project's software, and returns their data folders.
 // The other two know only C2SP.
-func startWithKeepers(t *testing.T) (c *cluster, dirs []string) {
+// Each request of the log's to one of the five passes through front, if there is one.
+func startWithKeepers(t *testing.T, front ...func(keeper int, next http.Handler) http.Handler) (c *cluster, dirs []string) {
 	t.Parallel()
 	c = newCluster(t)
 	write := func(data []byte) config.Path {
@@ -68,6 +74,16 @@ func startWithKeepers(t *testing.T) (c *cluster, dirs []string) {
 		})
 		eventually(t, "the witness is ready", func() bool { return env.Readiness() == nil })
 		mock.Witness = Witness{URL: "https://" + cfg.Public.Listen, Key: checkpoint.NewWitnessSigner(cfg.Name, seed).Key().String()}
+		for _, front := range front {
+			proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "https", Host: cfg.Public.Listen})
+			roots := x509.NewCertPool()
+			roots.AppendCertsFromPEM(ca.CertPEM)
+			proxy.Transport = &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}
+			proxy.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
+			server := httptest.NewServer(front(i, proxy))
+			t.Cleanup(server.Close)
+			mock.URL = server.URL
+		}
 		c.configs[0].Witnesses[i] = mock.Witness // which every config shares
 		dirs = append(dirs, string(cfg.DataDir))
 	}
@@ -217,44 +233,71 @@ func TestAWitnessThatLacksEntriesIsSentThemAgain(t *testing.T) {
 	}
 }
 
+func newSigners(t *testing.T) []note.Signer {
+	paths, _ := newSigningKey(t)
+	signers, err := readSigners(paths, testOrigin)
+	ok(t, err)
+	return signers
+}
+
+// parcelsOf returns the parcels of a log of these words.
+func parcelsOf(t *testing.T, signers []note.Signer, words string) (parcels [][]byte) {
+	store := loneStore(t.TempDir())
+	tree, err := store.Append(merkle.Tree{}, bytes.Fields([]byte(words)))
+	ok(t, err)
+	req := (&notary{origin: testOrigin, signers: signers, allSigners: signers}).sign(tree, 0)
+	for index := range parcel.Count(uint64(tree.Size())) {
+		data, err := req.parcel(t.Context(), store, index, index*tiles.Width)
+		ok(t, err)
+		parcels = append(parcels, data)
+	}
+	return parcels
+}
+
+// reclaimAfterA returns what follows the entry "a", by witnesses that have these parcels.
+func reclaimAfterA(t *testing.T, n *notary, upTo uint64, shelves ...[][]byte) [][]byte {
+	n.witnesses, n.quorum = nil, len(shelves)
+	for _, parcels := range shelves {
+		mux := http.NewServeMux()
+		for index, data := range parcels {
+			mux.HandleFunc(fmt.Sprint("/parcel/", index), func(w http.ResponseWriter, _ *http.Request) { w.Write(data) })
+		}
+		server := httptest.NewServer(mux)
+		defer server.Close()
+		n.witnesses = append(n.witnesses, &witness{url: server.URL, direct: server.Client()})
+	}
+	return n.findLoss(t.Context(), merkle.Tree{}.With([][]byte{[]byte("a")}), upTo).entries
+}
+
 func TestOnlyEntriesThatTheLogSignedAreReclaimed(t *testing.T) {
 	t.Parallel()
-	signers := func() []note.Signer {
-		paths, _ := newSigningKey(t)
-		signers, err := readSigners(paths, testOrigin)
-		ok(t, err)
-		return signers
-	}
-	own, retired := signers(), signers()
-	offer := func(signers []note.Signer, text string) []byte {
-		var entries [][]byte
-		for _, word := range strings.Fields(text) {
-			entries = append(entries, []byte(word))
-		}
-		forger := &notary{origin: testOrigin, signers: signers, allSigners: signers}
-		data, err := forger.sign(merkle.Tree{}.With(entries), 0).parcel(t.Context(), loneStore(t.TempDir()), 0, 0)
-		ok(t, err)
-		return data
-	}
-	swapped := offer(own, "a b c d")
-	swapped[len(swapped)-1] ^= 1
+	own, retired := newSigners(t), newSigners(t)
+	swapped := parcelsOf(t, own, "a b c d")
+	swapped[0][len(swapped[0])-1] ^= 1
 	n := &notary{origin: testOrigin, signers: own, allSigners: append(retired, own...)}
-	for _, data := range [][]byte{offer(retired, "a b x y"), offer(own, "z b c d"), swapped, offer(own, "a b c"), offer(own, "a b"), nil} {
-		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(data) }))
-		defer server.Close()
-		n.witnesses = append(n.witnesses, &witness{url: server.URL, direct: http.DefaultClient})
-	}
-	lost := n.findLoss(t.Context(), merkle.Tree{}.With([][]byte{[]byte("a")}), 1000)
-	if got := fmt.Sprintf("%s", lost.entries); got != "[b c]" {
+	lost := reclaimAfterA(t, n, 1000, parcelsOf(t, retired, "a b x y"), parcelsOf(t, own, "z b c d"), swapped, parcelsOf(t, own, "a b c"), parcelsOf(t, own, "a b"), nil)
+	if got := fmt.Sprintf("%s", lost); got != "[b c]" {
 		t.Errorf("it reclaims %s", got)
+	}
+}
+
+func TestBundlesUnderARetiredKeyAreReclaimedIfAPresentOneEndsThem(t *testing.T) {
+	t.Parallel()
+	own, retired, words := newSigners(t), newSigners(t), "a"+strings.Repeat(" b", 600)
+	n, old := &notary{origin: testOrigin, signers: own}, parcelsOf(t, retired, words)
+	kept, forged := append(old[:2:2], parcelsOf(t, own, words)[2]), parcelsOf(t, retired, "a"+strings.Repeat(" x", 800))
+	if lost := reclaimAfterA(t, n, 1000, forged, kept, kept); len(lost) != 600 {
+		t.Errorf("it reclaims %d entries", len(lost))
+	}
+	if lost := reclaimAfterA(t, n, 1000, forged, old); len(lost) != 0 {
+		t.Errorf("it reclaims %d entries that no present key has signed", len(lost))
 	}
 }
 
 func TestAParcelProvesItsBundleAtEverySize(t *testing.T) {
 	t.Parallel()
-	paths, _ := newSigningKey(t)
-	signers, err := readSigners(paths, testOrigin)
-	ok(t, err)
+	signers := newSigners(t)
+	var err error
 	n, store, tree := &notary{origin: testOrigin, signers: signers, allSigners: signers}, loneStore(t.TempDir()), merkle.Tree{}
 	for size := range uint64(800) {
 		tree, err = store.Append(tree, [][]byte{fmt.Append(nil, size)})
@@ -272,4 +315,20 @@ func TestAParcelProvesItsBundleAtEverySize(t *testing.T) {
 			}
 		}
 	}
+}
+
+// No witness here keeps entries or shows its checkpoint, so the tail looks like that of any crash.
+func TestKnownIssueATailIsSignedIfNoWitnessShowsWhatWasLost(t *testing.T) {
+	c := startCluster(t)
+	c.add(1)
+	c.loseTwoDisks(1, 1)
+	eventually(t, "the known issue shows: a witness is shown a fork", func() bool {
+		return slices.ContainsFunc(c.witnesses, func(w *mockWitness) bool { w.mu.Lock(); defer w.mu.Unlock(); return w.conflict })
+	})
+	for _, w := range c.witnesses {
+		w.mu.Lock()
+		w.expectsFork = true
+		w.mu.Unlock()
+	}
+	t.Skip("expected to fail: an acknowledged entry is lost, and the log has signed another in its place")
 }

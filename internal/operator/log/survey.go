@@ -117,7 +117,6 @@ func (n *notary) clears(ctx context.Context, store *merkle.Store, m machine, rec
 
 // keepAsking tells of a witness's stance until it agrees.
 func (s survey) keepAsking(ctx context.Context, w *witness, tell func(stance)) {
-	w.size = 0 // it may be of another era
 	for wait := minWitnessRetry; ; {
 		found, err := s.ask(ctx, w)
 		if ctx.Err() != nil {
@@ -143,6 +142,9 @@ func (s survey) keepAsking(ctx context.Context, w *witness, tell func(stance)) {
 // ask returns a witness's stance, and an error unless it agrees.
 func (s survey) ask(ctx context.Context, w *witness) (stance, error) {
 	more := &seenMore{}
+	if w.size > s.published.Size() {
+		w.size = 0 // no proof leads from there, which may even be of another era
+	}
 	if s.published.Size() > 0 {
 		c, err := w.cosign(ctx, s.store, s.notary.sign(s.published, s.published.Size()))
 		if err == nil {
@@ -152,6 +154,9 @@ func (s survey) ask(ctx context.Context, w *witness) (stance, error) {
 		if !errors.As(err, &more) {
 			return silent, err
 		}
+	}
+	if more.atLeast <= s.tree.Size() {
+		w.size = more.atLeast // so that it is not sent entries that it has
 	}
 	shown, err := s.shownBy(ctx, w, uint64(more.atLeast))
 	if err != nil {

@@ -43,7 +43,7 @@ func (o *Operator) Publish(ctx context.Context, binary, nodeConfig []byte, commi
 	if err != nil {
 		return attest.Measurement{}, Logged{}, err
 	}
-	if err := o.putBinary(ctx, release.Binary, binary); err != nil {
+	if err := o.PutBinary(ctx, release.Binary, binary); err != nil {
 		return attest.Measurement{}, Logged{}, err
 	}
 	logged, err := call[Logged](ctx, o.Client, "publish", entry, orderPatience)
@@ -76,7 +76,8 @@ func sourceCommit(binary []byte) string {
 	return "unknown"
 }
 
-func (c *Client) putBinary(ctx context.Context, digest Digest, binary []byte) error {
+// PutBinary stores a node binary on a majority of the log's replicas.
+func (c *Client) PutBinary(ctx context.Context, digest Digest, binary []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, transferPatience)
 	defer cancel()
 	results := make(chan error, len(c.logs))

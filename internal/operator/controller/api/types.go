@@ -214,6 +214,8 @@ type Release struct {
 	Commit     string `json:"commit,omitempty"`
 	Revoked    bool   `json:"revoked,omitempty"`
 	Unapproved bool   `json:"unapproved,omitempty"`
+	// LostBinary is the SHA-256 of its binary in hex, if no log replica in reach holds that.
+	LostBinary string `json:"lost_binary,omitempty"`
 	// Seats counts the seats that are assigned to it, and Live those of them
 	// that phones draw.
 	Seats int `json:"seats"`

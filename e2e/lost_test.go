@@ -1,0 +1,43 @@
+package e2e
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/server/mtls"
+)
+
+func TestABinaryThatTwoDisksLoseIsNamedAndComesBackFromTheArchive(t *testing.T) {
+	takeTurn(t)
+	f, archive := startFleet(t, 3), t.TempDir()
+	logs := f.processes(mtls.Log)
+	f.kill(logs[2].Name)
+	binary := filepath.Join(t.TempDir(), "node")
+	ok(t, os.WriteFile(binary, []byte("another binary"), 0o600))
+	succeed(t, "release", "publish", "--dir", f.dir, "--binary", binary)
+	succeed(t, "log", "archive", "--dir", f.dir, "--once", archive)
+	for _, p := range logs[:2] {
+		f.kill(p.Name)
+		ok(t, os.RemoveAll(p.DataDir))
+	}
+	f.restart(logs[0].Name, logs[1].Name, logs[2].Name)
+	eventually(t, func() error {
+		out := run("status", "--dir", f.dir).stdout
+		return unless(strings.Count(out, "no log replica in reach has its binary") == 1, "%s", out)
+	})
+
+	spawn(t, command(context.Background(), "log", "archive", "--dir", f.dir, archive), filepath.Join(t.TempDir(), "archive.txt"))
+	eventually(t, func() error {
+		releases := f.status().Releases
+		return unless(len(releases) == 2 && !slices.ContainsFunc(releases, func(r api.Release) bool { return r.LostBinary != "" }), "%+v", releases)
+	})
+	eventually(t, func() error {
+		files, err := os.ReadDir(filepath.Join(logs[2].DataDir, "binaries"))
+		return unless(len(files) == 2, "%v, %v", files, err)
+	})
+}
