@@ -174,11 +174,17 @@ func TestALostDiskThatTurnsUpAfterAReclaimCountsAsEmpty(t *testing.T) {
 	c.wantAllKept()
 }
 
-func TestARestoreTakesFromTheWitnessesWhatTheArchiveLacks(t *testing.T) {
-	c, _ := startWithKeepers(t)
-	archive := t.TempDir()
-	c.add(200)
+// startArchived is startWithKeepers for a log of so many entries, which are archived.
+func startArchived(t *testing.T, entries int) (c *cluster, archive string) {
+	c, _ = startWithKeepers(t)
+	archive = t.TempDir()
+	c.add(entries)
 	c.pull(archive)
+	return c, archive
+}
+
+func TestARestoreTakesFromTheWitnessesWhatTheArchiveLacks(t *testing.T) {
+	c, archive := startArchived(t, 200)
 	c.add(100)
 	c.stop(0, 1, 2)
 	for i := range 3 {
@@ -192,10 +198,7 @@ func TestARestoreTakesFromTheWitnessesWhatTheArchiveLacks(t *testing.T) {
 // Two replicas are cut off with an entry that is committed and not cosigned, and the third is restored without it. At the
 // heal they reach the witnesses first, who cosign it, and then the restored replica, and give up their disks.
 func TestAnEntryThatIsCosignedAfterARestoreIsKept(t *testing.T) {
-	c, _ := startWithKeepers(t)
-	archive := t.TempDir()
-	c.add(3)
-	c.pull(archive)
+	c, archive := startArchived(t, 3)
 	c.audit(0, 1, 2)
 	c.stop(0, 1, 2)
 	c.wipe(0)
