@@ -37,7 +37,7 @@ func (s Schema) Plain(names RuleNames, shown bool) (Schema, error) {
 	if len(w.out) > maxPlain {
 		return nil, errIntricate
 	}
-	return w.out, nil
+	return w.out, w.err
 }
 
 // A plainWriter writes a schema that has passed its check.
@@ -47,6 +47,7 @@ type plainWriter struct {
 	// moved holds the new form of each reference that has one.
 	moved map[string]string
 	out   []byte
+	err   error
 }
 
 // writeRoot writes the whole schema, with its definitions under their new names, and the given references' targets among them.
@@ -145,12 +146,18 @@ func (w *plainWriter) keyword(s object, name string) {
 		}
 	case name == "default" || name == "examples" || name == "multipleOf" || slices.Contains(boundKeywords, name):
 		write = w.shownExactly
-	case name == "allOf" && len(children(v)) == 1 && !slices.ContainsFunc(takePrecedence, func(keyword string) bool { return s[keyword] != nil }):
-		name, write = "anyOf", w.part // the server takes every "allOf" for an object
-	case name == "patternProperties" && !w.shown && len(children(v)) > 0 && s["additionalProperties"] == nil:
+	case name == "allOf" && len(children(v)) == 1 && !slices.ContainsFunc(w.keys[identity(s)], hiddenByUnion):
+		name, write = "anyOf", w.part // the server takes an "allOf" with no type for an object
+	case name == "additionalProperties" && scalar != "false" && !canBeOpen(s):
+		// Without the keyword the schema allows the same, and the server writes only the properties that it names.
+		if fields, _ := v.(object); len(fields) > 0 {
+			w.err = errCannotBeOpen
+		}
+		return
+	case name == "patternProperties" && w.opensForPatterns(s) && s["additionalProperties"] == nil:
 		w.name("additionalProperties") // the server knows no other way to such properties
 		w.out = append(w.out, "true"...)
-	case name == "additionalProperties" && scalar == "false" && !w.shown && len(children(s["patternProperties"])) > 0:
+	case name == "additionalProperties" && scalar == "false" && w.opensForPatterns(s):
 		v = literal("true")
 	case slices.Contains(namedKeywords, name) || slices.Contains(definitionKeywords, name):
 		write = func(v any) {
@@ -166,8 +173,17 @@ func (w *plainWriter) keyword(s object, name string) {
 	write(v)
 }
 
-// takePrecedence are the keywords that llama.cpp reads in place of an "allOf" beside them, or would not read beside an "anyOf".
-var takePrecedence = []string{"$ref", "anyOf", "oneOf", "const", "enum", "properties", "additionalProperties"}
+// opensForPatterns reports whether the server is to allow an object any further property, for the node to check against its patterns.
+func (w *plainWriter) opensForPatterns(s object) bool {
+	return !w.shown && len(children(s["patternProperties"])) > 0 && canBeOpen(s)
+}
+
+// enforced are the keywords that llama.cpp heeds.
+var enforced = slices.Concat(boundKeywords, partsOfValues, strings.Fields(
+	`$ref anyOf oneOf const enum type required pattern format minLength maxLength minItems maxItems`))
+
+// hiddenByUnion reports whether an "anyOf" beside a keyword would take its place.
+func hiddenByUnion(keyword string) bool { return slices.Contains(enforced, keyword) }
 
 // writeUnion writes a keyword that allows what an "enum" does, and that llama.cpp reads in its place.
 func (w *plainWriter) writeUnion(words []string, others []literal) {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
@@ -45,6 +46,26 @@ func wordsIn(s object) (words []string, others []literal) {
 		return nil, nil
 	}
 	return words, others
+}
+
+const errCannotBeOpen = Fault(`this model server cannot follow a schema for "additionalProperties" beside names ` +
+	`that hold \, ], ^ or letters beyond ASCII, or about 1,000 letters in all: rename them, or give the further properties an object of their own`)
+
+// canBeOpen reports whether llama.cpp can allow an object other properties than it names. It spells "any other name" as a tree of
+// the names' bytes, with no escapes, and drops the whole schema if that does not parse or has 1,000 branches.
+func canBeOpen(s object) bool {
+	const maxBranches = 990
+	properties, _ := s["properties"].(object)
+	starts := map[string]bool{}
+	for name := range properties {
+		for i := range len(name) {
+			starts[name[:i+1]] = true
+			if name[i] > unicode.MaxASCII || strings.Contains(`\]^`, name[i:i+1]) || len(starts) > maxBranches {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // takesTrees reports whether Plain makes trees of long lists of words. Under "allOf" llama.cpp would misread them.
