@@ -91,6 +91,7 @@ func TestNoQuestionEndsLlama(t *testing.T) {
 		"a look-ahead":                {chat.Path, withSchema(`{"type":"string","pattern":"^(?!a).*$"}`)},
 		"a circular reference":        {chat.Path, withSchema(`{"$ref":"#/$defs/a","$defs":{"a":{"allOf":[{"$ref":"#/$defs/a"}]}}}`)},
 		"a deep grammar":              {chat.Path, grammar("root ::= " + strings.Repeat("(", 8000) + `"a"` + strings.Repeat(")", 8000))},
+		"a long name":                 {chat.Path, withSchema(`{"properties":{"` + strings.Repeat("_", 200_000) + `":{"const":1}}}`)},
 		"four answers":                {chat.Path, chatOf("q", `"n":4`)},
 	} {
 		if _, err := put(t, e, q[0], q[1]); !errors.Is(err, problem.Rejected) || errors.Is(err, errCrashed) {

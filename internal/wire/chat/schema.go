@@ -14,9 +14,10 @@ import (
 // A model server compiles schemas, patterns and grammars with recursive code that trusts its input. One that is
 // circular, very deep or very large ends the server, and with it other people's answers. So each is checked here first.
 const (
-	maxSchemas     = 256 << 10 // bytes in one request
-	maxSchemaDepth = 64        // of JSON values, and of references followed
-	maxProperties  = 512
+	maxSchemas      = 256 << 10 // bytes in one request
+	maxSchemaDepth  = 64        // of JSON values, and of references followed
+	maxProperties   = 512
+	maxPropertyName = 2 << 10
 )
 
 // A Schema is a JSON Schema, in the app's own order.
@@ -240,6 +241,12 @@ func (c *schemaCheck) schema(v any, depth int) error {
 func checkKeywords(s object) error {
 	if len(children(s["properties"])) > maxProperties {
 		return Fault("an object in the schema has too many properties")
+	}
+	properties, _ := s["properties"].(object)
+	for name := range properties {
+		if len(name) > maxPropertyName {
+			return Fault("a property's name in the schema is over 2 KiB long")
+		}
 	}
 	if !rangesHold(s) {
 		return Fault("a range of numbers, lengths or counts in the schema is empty or out of bounds")
