@@ -82,7 +82,8 @@ func (w *witness) report(full bool) (content []byte, ok bool) {
 }
 
 // catchUp returns once most of the other witnesses have reported, what they said is on
-// disk, and this run has claimed its key. Whatever this witness or a quorum has cosigned is then among the heads, or a prefix of one.
+// disk, and this run has claimed its key. Whatever this witness has cosigned is then among the heads, or a prefix of one.
+// So is what a quorum has, unless this witness is bound by a larger checkpoint.
 func (w *witness) catchUp(ctx context.Context) {
 	w.mu.Lock()
 	done := w.caughtUp
@@ -145,16 +146,23 @@ func (w *witness) learn(reports []report) bool {
 	defer w.mu.Unlock()
 	w.state.Rejoining = w.state.Rejoining || len(w.state.Heads) == 0
 	for _, r := range reports {
-		for _, h := range r.Heads {
-			w.addHead(h)
-		}
 		for _, d := range r.Deposits {
 			w.keep(d)
 		}
 	}
+	var own uint64
 	for _, d := range w.state.Deposits {
 		if w.isOwn(d) {
-			w.inherit(d)
+			own = max(own, w.inherit(d).Size)
+		}
+	}
+	// A head that is smaller than one of its own is a prefix of that, or of a branch that it can never cosign anyway.
+	// So a peer on a dead branch does not take this witness there.
+	for _, r := range reports {
+		for _, h := range r.Heads {
+			if h.Size >= own {
+				w.addHead(h)
+			}
 		}
 	}
 	if heads := w.state.Heads; len(heads) > 1 && heads[0].Size == 0 {

@@ -72,12 +72,15 @@ func (w *witness) hearOfOwnKey(ctx context.Context, peers int) error {
 	return nil
 }
 
-// inherit binds this run by one of its key's deposits. The caller holds w.mu.
-func (w *witness) inherit(d deposit) {
+// inherit binds this run by one of its key's deposits, and returns the head that now binds it, if any. The caller holds w.mu.
+func (w *witness) inherit(d deposit) head {
 	// Retiring a stolen key of the log frees a witness that was led onto a false branch.
-	if h, ok := w.signedHead(d.Head); ok {
-		w.addHead(h)
+	h, ok := w.signedHead(d.Head)
+	if !ok {
+		return head{}
 	}
+	w.addHead(h)
+	return h
 }
 
 func (w *witness) highestIncarnation() (highest uint64) {

@@ -56,3 +56,19 @@ func TestARemovedPeerCanStillCosign(t *testing.T) {
 		w.want(0, grow(w.trunk, 1), 0)
 	})
 }
+
+// Two witnesses cosigned entries that the log then lost. The others have gone on past them, and must hear them to start.
+func TestPeersOnADeadBranchStrandNoWitnessThatRestarts(t *testing.T) {
+	for _, disk := range []func([][]byte) []byte{sameDisk, emptyDisk} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 0, sound)
+			w.want(2, grow(w.trunk.Fork(2), 1), 1, 2)
+			log := grow(w.trunk.Fork(2), 2)
+			w.want(4, log, 0, 3, 4, 5)
+			w.setRoute(only(map[int][]int{0: {1, 2, 3, 4}}))
+			w.restart(0, disk)
+			time.Sleep(time.Second)
+			w.want(1, grow(log.Fork(4), 1), 0)
+		})
+	}
+}

@@ -335,3 +335,15 @@ func TestKnownIssueATailIsSignedIfNoWitnessShowsWhatWasLost(t *testing.T) {
 	}
 	t.Skip("expected to fail: an acknowledged entry is lost, and the log has signed another in its place")
 }
+
+func TestALogThatIsCreatedAgainByMistakeSignsNoFork(t *testing.T) {
+	c, _ := startWithKeepers(t)
+	c.add(3)
+	c.stop(0, 1, 2)
+	for i, cfg := range c.configs {
+		c.wipe(i)
+		ok(t, Create(cfg))
+	}
+	c.start(0, 1, 2)
+	c.wantAllKept()
+}

@@ -76,7 +76,7 @@ func (r *replica) readiness() error {
 		}
 		return fmt.Errorf("waiting to hear from %s", strings.Join(names, " and "))
 	case !v.Current && v.applied == 0 && v.Leader == 0:
-		return errors.New("the data folder is empty and no replica leads: a new log must be created first")
+		return errors.New("the data folder is empty and no replica leads: restore the log, unless it is new and must be created first")
 	case !v.Current:
 		return errors.New("catching up")
 	case v.Leader == 0:
