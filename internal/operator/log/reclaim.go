@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/operator/log/merkle"
 	"larchmere.example/blindlot/internal/verify/parcel"
 	"larchmere.example/blindlot/internal/verify/tiles"
@@ -150,16 +151,30 @@ func (s survey) losses(ctx context.Context) iter.Seq[loss] {
 	}
 }
 
-// reclaim reports whether the log has begun anew, with entries that the replicas had lost.
+// reclaim reports whether it has found entries that the replicas had lost. If so, the log has begun anew with them, or ctx has ended.
 func (l *leadership) reclaim(ctx context.Context, s survey, app App) bool {
 	err := errors.New("none in reach can supply them")
 	for lost := range s.losses(ctx) {
-		if err = l.refound(ctx, lost, app.Rebuilder()); err == nil {
-			l.reclaimed.Add(int64(len(lost.entries)))
-			l.env.Log.Error("the replicas had lost entries, which the witnesses supplied: go on as after a restore",
-				"from", lost.after.Size(), "entries", len(lost.entries), "discarded", s.tree.Size()-lost.after.Size())
-			return true
+		var state []byte
+		if state, err = l.rebuild(ctx, lost, app.Rebuilder()); err != nil {
+			continue
 		}
+		// There is no way back: a witness that is offered the entries may be bound by them, whatever it answers.
+		for wait := firstReclaim; ; wait = min(2*wait, longestReclaim) {
+			if err = l.refound(ctx, lost, state); err == nil {
+				break
+			}
+			if ctx.Err() == nil {
+				l.env.Log.Error("the replicas have lost entries, which the witnesses supplied, and the log cannot go on from them yet", "error", err)
+			}
+			if sleep.For(ctx, wait) != nil {
+				return true
+			}
+		}
+		l.reclaimed.Add(int64(len(lost.entries)))
+		l.env.Log.Error("the replicas had lost entries, which the witnesses supplied: go on as after a restore",
+			"from", lost.after.Size(), "entries", len(lost.entries), "discarded", s.tree.Size()-lost.after.Size())
+		return true
 	}
 	if ctx.Err() == nil {
 		l.env.Log.Error("witnesses have seen entries that this replica lacks, and it cannot take them back", "size", s.tree.Size(), "error", err)
@@ -167,27 +182,29 @@ func (l *leadership) reclaim(ctx context.Context, s survey, app App) bool {
 	return false
 }
 
-// refound opens an era with the lost entries, and with the App's state as they imply it. The lost disks have used Raft
-// terms that no replica knows of, so the old era cannot go on.
-func (l *leadership) refound(ctx context.Context, lost loss, app Rebuilder) (err error) {
+// rebuild returns the App's state as the log implies it, with the lost entries.
+func (l *leadership) rebuild(ctx context.Context, lost loss, app Rebuilder) ([]byte, error) {
 	size := uint64(lost.after.Size())
 	read := func(t tlog.Tile) ([]byte, error) { return l.store.Tile(ctx, lost.after, t) }
 	for from := uint64(0); from < size; from += tiles.Width {
 		entries, err := readEntries(read, from, size)
 		if err = errors.Join(err, ctx.Err()); err != nil {
-			return err
+			return nil, err
 		}
 		visitAll(app.Visit, from, entries)
 	}
 	visitAll(app.Visit, size, lost.entries)
+	return app.State()
+}
+
+// refound opens an era with the lost entries. The lost disks have used Raft terms that no replica knows of, so the old era cannot go on.
+func (l *leadership) refound(ctx context.Context, lost loss, state []byte) (err error) {
 	m := l.view.Load().machine
-	if m.state, err = app.State(); err != nil {
-		return err
-	}
+	m.state = state
 	if m.tree, err = l.store.Append(lost.after, lost.entries); err != nil {
 		return err
 	}
-	vouched, refusals := l.notary.tryAll(ctx, l.store, l.notary.sign(m.tree, m.tree.Size()))
+	vouched, refusals := l.notary.tryAll(ctx, l.store, l.notary.sign(m.tree, m.cosigned))
 	if !vouched.agree(l.notary.isQuorum) {
 		return errors.Join(append(refusals, errors.New("no quorum cosigns them"))...)
 	}

@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"encoding/hex"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -17,6 +18,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -345,5 +347,47 @@ func TestALogThatIsCreatedAgainByMistakeSignsNoFork(t *testing.T) {
 		ok(t, Create(cfg))
 	}
 	c.start(0, 1, 2)
+	c.wantAllKept()
+}
+
+// Only two witnesses have the lost entry. The other five agree with the survivor, and three of them then refuse the entry for a while.
+func TestAReclaimThatFailsIsTriedAgain(t *testing.T) {
+	var refusing atomic.Bool
+	var refused atomic.Int64
+	c, _ := startWithKeepers(t, func(keeper int, next http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			body, _ := io.ReadAll(r.Body)
+			r.Body = io.NopCloser(bytes.NewReader(body))
+			if keeper >= 2 && refusing.Load() && bytes.Contains(body, []byte(testOrigin+"\n2\n")) {
+				refused.Add(1)
+				refuse(w, r)
+				return
+			}
+			next.ServeHTTP(w, r)
+		})
+	})
+	c.add(1)
+	c.audit(0, 1, 2)
+	c.stop(0, 1, 2)
+	n, err := newNotary(c.configs[0], serve.NewEnv("lost"))
+	ok(t, err)
+	defer n.client.CloseIdleConnections()
+	n.witnesses, c.acked = n.witnesses[:2], append(c.acked, []byte("lost"))
+	eventually(t, "two witnesses have cosigned it", func() bool {
+		_, refusals := n.tryAll(t.Context(), loneStore(t.TempDir()), n.sign(merkle.Tree{}.With(c.acked), 1))
+		return len(refusals) == 0
+	})
+
+	// The survey has its quorum only once these two answer, which they do after the leader has seen the loss.
+	c.witnesses[5].set(refuse)
+	c.witnesses[6].set(refuse)
+	refusing.Store(true)
+	c.start(0, 1, 2)
+	eventually(t, "the leader has offered the entry", func() bool { return refused.Load() >= 3 })
+	c.witnesses[5].set(nil)
+	c.witnesses[6].set(nil)
+	eventually(t, "it has offered it twice more", func() bool { return refused.Load() >= 9 })
+	c.wantStopped(1, "")
+	refusing.Store(false)
 	c.wantAllKept()
 }

@@ -15,6 +15,7 @@ import (
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/operator/log/merkle"
 	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/verify/parcel"
 )
 
 const (
@@ -227,6 +228,7 @@ func (n *notary) tryAll(ctx context.Context, store *merkle.Store, req request) (
 	sigs, errs := make([]cosignature, len(all)), make([]error, len(all))
 	var asking sync.WaitGroup
 	for i, w := range all {
+		w.shelf.wants = parcel.WantsNone // until it shows otherwise, so that no keeper is bound by entries that it lacks
 		asking.Go(func() { sigs[i], errs[i] = w.cosign(ctx, store, req) })
 	}
 	asking.Wait()
