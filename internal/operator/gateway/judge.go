@@ -62,6 +62,8 @@ func (q *request) judge(b *link.Batch) {
 	case act == nil || head.Method != http.MethodPost:
 		q.refuse(b, errNoSuchPath)
 	case !q.complete && len(content) < needs:
+	case !q.complete && head.Path == exchange.MessagePath && q.received <= freeBytes:
+		// An upload that is cut short after the spend has cost its token. So one that needs no room is first taken whole.
 	default:
 		q.isPart = head.Path == exchange.PartPath
 		if (head.Path == exchange.MessagePath || q.isPart) && q.answerRepeat(b, content[:min(len(content), needs)]) {

@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/wire/ohttp"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -32,6 +34,18 @@ func TestARelayThatGoesDuringTheSpendCostsNoToken(t *testing.T) {
 	simulate(t, "", func(w *world) {
 		p := w.phone("q")
 		loseRelayInSpend(w, p)
+		p.finish(p.ask(), "1")
+		w.expectInferences(1)
+	})
+}
+
+// A phone's transport cuts an upload when TCP takes over from QUIC, and so does a relay that dies.
+func TestAnUploadThatIsCutShortCostsNoToken(t *testing.T) {
+	simulate(t, "", func(w *world) {
+		p := w.phone(strings.Repeat("q", 40<<10))
+		outer := must(ohttp.NewRequestSealer(outerKey.Config(), ohttp.Chunked))
+		c, _ := w.halfPart(outer, must(outer.Append([]byte{byte(ohttp.Chunked)}, p.Ask(false).Bytes(), true)))
+		c.hangUp()
 		p.finish(p.ask(), "1")
 		w.expectInferences(1)
 	})

@@ -61,6 +61,8 @@ type fetch struct {
 	offered  *offer // a view that has yet to be passed on
 	inflow   inflow
 	taken    inflow // by the transport, of a part for a stock relay
+	// repeated says that the transport has sent the request more than once.
+	repeated atomic.Bool
 }
 
 // A result is how a fetch ended.
@@ -134,6 +136,7 @@ func (x *fetch) roundTrip(ctx context.Context, header http.Header, body []byte) 
 		AcceptPush: x.send.AcceptUnproven,
 		ReplySize:  x.replySize(),
 		Sent:       placed,
+		Repeated:   func() { x.repeated.Store(true) },
 		Heartbeat:  heartbeat,
 		Dialed:     x.dialed,
 		Arrived:    x.inflow.add,

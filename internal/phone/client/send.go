@@ -251,6 +251,7 @@ func (r *run) ended(s question.Send, x *fetch, result result) {
 		r.client.door.refused(x.server, *result.fault)
 	}
 	if result.fault != nil {
+		result.fault.Repeated = x.repeated.Load()
 		r.fail(s.ID, r.judge(x.message, result))
 		return
 	}

@@ -41,6 +41,8 @@ type Fault struct {
 	Reset bool
 	// Spent says that a gateway may have spent the token before it refused.
 	Spent bool
+	// Repeated says that the transport sent the request twice, and that this is the fault of the second copy.
+	Repeated bool
 	// Expired says that the token's key has ended, which the question's view may not show yet.
 	Expired bool
 	// Behind says that the server's view is cosigned, and older than the device's.

@@ -17,6 +17,8 @@ const (
 	maxSearch = 8
 	// chatWait is how long a later turn bears a busy seat before it pays to move its conversation.
 	chatWait = time.Second
+	// doubledTime is how long a copy that has won the token may take to reach the node.
+	doubledTime = 2 * time.Second
 	// maxRekeys is how often a seat may answer with a new key before it counts as dead.
 	maxRekeys = 2
 	// maxPartFailures is how often a part that an envelope counts on may fail before the body goes whole.
@@ -300,6 +302,14 @@ func (m *Machine) failToken(now time.Time, f Facts, r *request, fault Fault) {
 		// copy like any other request, and once it has ended or gone silent asks with the same token once more.
 		m.seat.raced = true
 		m.requests.revive(now, Message)
+		return
+	}
+	if fault.Repeated && m.seat.doubled.IsZero() {
+		m.seat.doubled = now
+	}
+	if waited := now.Sub(m.seat.doubled); fault.Cause == Token && !fault.Expired && waited < doubledTime {
+		// The same holds for a copy that the transport gave up. No reply to that will come, so the question asks until the node has it.
+		m.backOff.until = now.Add(min(max(waited, slack), nextResume))
 		return
 	}
 	m.endAttempt()

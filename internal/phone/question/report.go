@@ -92,6 +92,7 @@ func (m *Machine) endAttempt() {
 	m.seat.sealed = false
 	m.seat.checked = false
 	m.seat.raced = false
+	m.seat.doubled = time.Time{}
 	if m.token == consumed {
 		m.token = noToken
 	}

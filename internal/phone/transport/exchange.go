@@ -113,7 +113,9 @@ func (r *request) exchange(ch channel) (*http.Response, error) {
 		}
 	}
 	x.watch()
-	r.left.Store(true)
+	if r.left.Swap(true) && r.options.Repeated != nil {
+		r.options.Repeated()
+	}
 	// A server may answer a request that it will not read, so a long one is written on the side.
 	if r.small() {
 		x.write()

@@ -34,6 +34,8 @@ type Options struct {
 
 	// Sent is called once the request has its place on a connection, ahead of any that is made later.
 	Sent func()
+	// Repeated is called when the request is sent again on another connection. The server may be working on the earlier copy. It must not block.
+	Repeated func()
 	// Heartbeat is called for each sign of life from the server before its response: a handshake, and from a
 	// Blindlot relay an interim response every [outer.HeartbeatEvery], during the upload too. It must not block.
 	Heartbeat func()

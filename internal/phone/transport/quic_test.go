@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -148,6 +149,27 @@ func TestADeadRelayFailsAtOnceAndNothingHasLeft(t *testing.T) {
 			t.Errorf("with %+v: %v", o, got.err)
 		}
 	}
+}
+
+func TestTheCallerLearnsThatTCPRepeatsEarlyData(t *testing.T) {
+	t.Parallel()
+	party := fronttest.NewParty(t)
+	r := party.Start(t)
+	r.Echo(t)
+	repeats := func(o Options) bool {
+		p, question := newPhone(t, party), random(100)
+		p.getTicket(r)
+		p.deaf.Store(true)
+		var repeated atomic.Bool
+		o.Repeated = func() { repeated.Store(true) }
+		p.try(post(t.Context(), r.URL(outer.Path), bytes.NewReader(question), o)).want(t, question)
+		return repeated.Load()
+	}
+	if repeats(Options{}) {
+		t.Error("a request over TCP alone counts as repeated")
+	}
+	// On a starved machine TCP can be ready before any early data has left.
+	eventually(t, func() bool { return repeats(urgent) })
 }
 
 func TestEarlyDataMayHaveLeft(t *testing.T) {
