@@ -204,7 +204,7 @@ func (l *leadership) refound(ctx context.Context, lost loss, state []byte) (err 
 	if m.tree, err = l.store.Append(lost.after, lost.entries); err != nil {
 		return err
 	}
-	vouched, refusals := l.notary.tryAll(ctx, l.store, l.notary.sign(m.tree, m.cosigned))
+	vouched, refusals := l.notary.apart().tryAll(ctx, l.store, l.notary.sign(m.tree, m.cosigned))
 	if !vouched.agree(l.notary.isQuorum) {
 		return errors.Join(append(refusals, errors.New("no quorum cosigns them"))...)
 	}

@@ -36,6 +36,7 @@ type replica struct {
 	store  *merkle.Store
 	pace   pace
 	vitals *vitals
+	trials trials
 	// latest is the notary with the witnesses that the config names now.
 	latest atomic.Pointer[notary]
 

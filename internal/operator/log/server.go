@@ -36,7 +36,9 @@ func (r *replica) handler(ctx context.Context, app App) http.Handler {
 		w.Header().Set("Content-Type", "application/json")
 		return json.NewEncoder(w).Encode(r.status(r.latest.Load()))
 	}), mtls.Operator))
-	mux.Handle("GET "+standingPath, mtls.Allow(fallible(r.serveStanding), mtls.Log))
+	mux.Handle("GET "+standingPath, mtls.Allow(fallible(func(w http.ResponseWriter, req *http.Request) error {
+		return r.serveStanding(ctx, w, req)
+	}), mtls.Log))
 	mux.Handle("/v1/control/", r.vitals.countCallers(app))
 	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		reqCtx, cancel := context.WithCancel(req.Context())

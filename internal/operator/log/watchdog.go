@@ -13,9 +13,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/base/sleep"
-	"larchmere.example/blindlot/internal/operator/log/merkle"
 	"larchmere.example/blindlot/internal/server/mtls"
-	"larchmere.example/blindlot/internal/verify/parcel"
 )
 
 const (
@@ -116,7 +114,7 @@ func (s standing) outhears(other standing) bool {
 
 // serveStanding answers a leader's watchdog. With the query "witnesses" it has the witnesses cosign
 // what this replica has applied, since nothing less shows that they would.
-func (r *replica) serveStanding(w http.ResponseWriter, req *http.Request) error {
+func (r *replica) serveStanding(running context.Context, w http.ResponseWriter, req *http.Request) error {
 	if err := r.readiness(); err != nil {
 		return err
 	}
@@ -126,14 +124,8 @@ func (r *replica) serveStanding(w http.ResponseWriter, req *http.Request) error 
 	}
 	s.Signing, s.Misfit = r.signing(n), *r.vitals.misfit.Load()
 	if m := r.view.Load().machine; req.URL.Query().Has("witnesses") {
-		ctx, cancel := context.WithTimeout(req.Context(), compareEvery*3/4)
-		defer cancel()
-		s.Witnessed = m.tree.Size() == 0
-		if !s.Witnessed && (m.cosigned == m.tree.Size() || n.apart().clears(ctx, r.store, m, func(survey) bool { return true })) {
-			tried, _ := n.tryAll(ctx, r.store, n.sign(m.tree, m.cosigned))
-			for _, c := range tried.sigs {
-				s.Cosigners = append(s.Cosigners, c.witness)
-			}
+		if s.Witnessed = m.tree.Size() == 0; !s.Witnessed {
+			s.Cosigners = r.trials.cosigners(running, n, r.store, m)
 			s.Witnessed = n.isQuorum(s.Cosigners)
 		}
 	}
@@ -220,25 +212,4 @@ func (n *notary) answering() (witnesses []int) {
 
 func (n *notary) failing() int {
 	return len(slices.DeleteFunc(slices.Clone(n.witnesses), func(w *witness) bool { return w.lastStatus().Error == "" }))
-}
-
-// tryAll asks each witness once to cosign a committed tree, and returns the cosignatures and the refusals.
-func (n *notary) tryAll(ctx context.Context, store *merkle.Store, req request) (r round, refusals []error) {
-	all := n.apart().all()
-	sigs, errs := make([]cosignature, len(all)), make([]error, len(all))
-	var asking sync.WaitGroup
-	for i, w := range all {
-		w.shelf.wants = parcel.WantsNone // until it shows otherwise, so that no keeper is bound by entries that it lacks
-		asking.Go(func() { sigs[i], errs[i] = w.cosign(ctx, store, req) })
-	}
-	asking.Wait()
-	r.request = req
-	for i, err := range errs {
-		if err != nil {
-			refusals = append(refusals, fmt.Errorf("%s: %w", all[i].key.Name(), err))
-		} else {
-			r.add(sigs[i])
-		}
-	}
-	return r, refusals
 }

@@ -19,7 +19,14 @@ import (
 )
 
 // Only the leader loses its way to the witnesses (a route, DNS, a firewall). Its two peers reach all seven.
-func TestALeaderWithoutWitnessesGivesWay(t *testing.T) {
+func TestALeaderWithoutWitnessesGivesWay(t *testing.T) { testGivingWay(t, 0) }
+
+// Their survey and their cosignatures together take longer than a leader waits for its peer.
+func TestALeaderGivesWayThoughTheWitnessesAreFar(t *testing.T) {
+	testGivingWay(t, 400*time.Millisecond)
+}
+
+func testGivingWay(t *testing.T, roundTrip time.Duration) {
 	t.Parallel()
 	c := newCluster(t)
 	var cut [3]atomic.Bool
@@ -30,6 +37,7 @@ func TestALeaderWithoutWitnessesGivesWay(t *testing.T) {
 				if cut[i].Load() {
 					panic(http.ErrAbortHandler)
 				}
+				time.Sleep(roundTrip)
 				w.ServeHTTP(rw, r)
 			}))
 			t.Cleanup(s.Close)
