@@ -1,10 +1,12 @@
 package blindlot_test
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -157,6 +159,58 @@ func TestAClockThatWasSlowIsBelievedAgainOnceItIsRight(t *testing.T) {
 				t.Errorf("it still asks %v", asked)
 			}
 		}
+	})
+}
+
+func TestCallsThatDoubtOneViewAllGoOnOnceItIsSettled(t *testing.T) {
+	simulateDefault(t, 20, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		f.NoLedger = true
+		p.opts.Now = func() time.Time { return time.Now().Add(90 * time.Second) }
+		p.opts.Transport = connectedTo{f, staleRelay}
+		const trip = time.Millisecond
+		f.Intercept = func(req *http.Request) (*http.Response, error) {
+			if strings.HasPrefix(req.URL.Host, "relay") && req.URL.Host != staleRelay {
+				return hang(req)
+			}
+			return nil, sleep.For(req.Context(), trip)
+		}
+		for round := range 10 {
+			p.fillWallet()
+			p.restart()
+			var asking sync.WaitGroup
+			for i := range 4 {
+				asking.Go(func() {
+					time.Sleep(time.Duration(i*round) * 7 * trip)
+					ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
+					defer cancel()
+					if _, err := p.Ask(ctx, fmt.Append(nil, "question ", round, i)); err != nil {
+						t.Errorf("round %d, call %d: %v", round, i, err)
+					}
+				})
+			}
+			asking.Wait()
+			time.Sleep(2 * time.Hour)
+		}
+	})
+}
+
+// It is expected to fail: see journal/bugs/one-relay-hides-revocation.md.
+func TestKnownIssueAFastClockNeedsTwoRelaysBeforeOldGateways(t *testing.T) {
+	simulateDefault(t, 20, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		f.Legacy = true
+		p.opts.Now = func() time.Time { return time.Now().Add(90 * time.Second) }
+		p.restart()
+		p.answer("through all relays")
+		time.Sleep(time.Minute)
+		p.restart()
+		f.Intercept = func(req *http.Request) (*http.Response, error) {
+			if strings.HasPrefix(req.URL.Host, "relay") && req.URL.Host != staleRelay {
+				return nil, syscall.ECONNREFUSED
+			}
+			return nil, nil
+		}
+		_, err := p.ask("through the last")
+		expectFailure(t, blindlot.CodeOf(err) == blindlot.StaleLog, "the question ended in %v", err)
 	})
 }
 

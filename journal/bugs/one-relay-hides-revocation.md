@@ -56,3 +56,10 @@ And with one URL under `views`, one opinion was enough, even if it came from a r
 
 **Costs, and what is left.** A phone whose clock is a minute or more fast asks three relays after each start or sleep, and needs a gateway's word if only one answers. The `clock` record has a version 2.
 A clock that is set back is trusted until a current view shows it, and a corrected one gives a relay 30 s more.
+
+**What that fix broke.** An independent test of it, by a model, paused two relays under phones that were 90 s fast and asked four questions at once. 31 of 48 failed.
+Such phones now poll after each start, which exposed an older fault: when one call settled the view, the others forgot their polls and left the good relay shunned. They now close them as the first does.
+`TestCallsThatDoubtOneViewAllGoOnOnceItIsSettled` and a story in `views.txt` show it.
+
+The same test found that such a phone is refused if one relay is in reach and the gateways are of `04e153e`, which give no opinion. So is one whose slow clock has been set right.
+What it sees is the same as when that relay hides a revocation, so this stays: `TestKnownIssueAFastClockNeedsTwoRelaysBeforeOldGateways`.

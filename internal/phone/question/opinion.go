@@ -81,10 +81,13 @@ func (p *poll) miss(r *request, ended bool) {
 	}
 }
 
-// follow ends the poll if another call has brought a sound view, and otherwise starts its clock.
+// followPoll ends the poll if another call has brought a sound view or settled this one, and otherwise starts its clock.
 // A view that had no proof can give way to an older one, of which nobody has then spoken.
-func (p *poll) follow(now time.Time, v View) {
+func (m *Machine) followPoll(now time.Time, v View) {
+	p := &m.poll
 	switch {
+	case !v.Doubtful && p.isOpen():
+		m.closePoll()
 	case !v.Doubtful, v.Size < p.size:
 		*p = poll{}
 	case v.Fresh && p.isOpen() && p.began.IsZero():

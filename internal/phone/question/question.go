@@ -131,7 +131,7 @@ func New(call Call, now time.Time) *Machine {
 // Next returns what the driver must do now.
 func (m *Machine) Next(now time.Time, f Facts) Action {
 	if !m.over {
-		m.poll.follow(now, f.View)
+		m.followPoll(now, f.View)
 		m.doubtSilentRequests(now, f)
 	}
 	if len(m.queue) == 0 {
