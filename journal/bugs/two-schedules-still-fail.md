@@ -33,3 +33,15 @@ Only steps to a later release are noted. A fleet that goes from B to A, by eithe
 
 **Tests.** `plan.TestARollbackPassesOverWithdrawnReleases` and `TestOnlyATrialWaitsForTheDownloadOfASeatThatIsHeldOut`. `TestSimulation` always plays both seeds.
 It used to demand that a rollback name the release before even once that was revoked. It now demands none, or an earlier one that was the fleet's, is in force and was not given up.
+
+## Beyond the first 10,000
+
+With those passing, schedules 10,001 to 15,000 were played, and three failed.
+
+| Seed | What happened | Outcome |
+|---|---|---|
+| 14059 | A platform fell silent during an election, while its old node finished answers. Only the last leader had heard that, so the new one counted the seat against a sound release | The seat's stored state says so now |
+| 11703 | A leader of an earlier release dropped a rollback's terms, and the order was repeated as a rollout. The next rollout took the bad release for its way back | A rollout that overtakes one of unknown origin has none either |
+| 13650 | A rollback ended with every seat excepted, and its release was revoked. After the next rollout the controller named no way back | Left. One of the simulation's checks demands the release that was given up there, and another forbids it. The controller refuses, and says to name a release |
+
+`TestSimulation` always plays the first two.

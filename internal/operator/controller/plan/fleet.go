@@ -67,6 +67,8 @@ type Seat struct {
 	Slow bool `json:"l,omitempty"`
 	// Able is since when a restarting seat's platform has been able to launch the release, or zero.
 	Able int64 `json:"a,omitempty"`
+	// Finishing says that, by its platform's last word to any leader, a restarting seat's old node still ran.
+	Finishing bool `json:"f,omitempty"`
 	// Owed is the release of a finished rollout that has yet to move the seat. It outlasts that rollout.
 	Owed ReleaseID `json:"o,omitempty"`
 	// Expected says that the seat has drained to get that release, and should soon serve it.

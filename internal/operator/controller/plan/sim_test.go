@@ -34,7 +34,7 @@ var releaseD = attest.Measurement{'D'}
 //  6. A seat that a finished rollout has yet to move gets its release, unless a later order says otherwise.
 func TestSimulation(t *testing.T) {
 	t.Parallel()
-	seeds := []uint64{638, 3171, 3895, 5748, 9467, 9509} // each has shown a bug that no earlier one does
+	seeds := []uint64{638, 3171, 3895, 5748, 9467, 9509, 11703, 14059} // each has shown a bug that no earlier one does
 	for seed := range uint64(*schedules) {
 		seeds = append(seeds, *firstSeed+seed)
 	}
@@ -183,7 +183,7 @@ func (s *sim) changeLeader(earlier bool) {
 		for i := range s.fleet.Seats {
 			seat := &s.fleet.Seats[i]
 			seat.Able, seat.Slow, seat.Broken = 0, false, false
-			seat.Owed, seat.Expected = 0, false
+			seat.Owed, seat.Expected, seat.Finishing = 0, false, false
 		}
 		for i := range s.fleet.Releases {
 			s.fleet.Releases[i].GivenUp, s.fleet.Releases[i].Before = false, 0

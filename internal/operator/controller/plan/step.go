@@ -92,6 +92,9 @@ func (p *step) set(s *Seat, state manifest.State) {
 // known to be public, and forgives evictions.
 func (p *step) age() {
 	for i := range p.Seats {
+		if s, h := &p.Seats[i], p.health(i); h.Heard || s.Move != restarting {
+			s.Finishing = s.Move == restarting && h.Finishing
+		}
 		if p.Seats[i].Move == restarting {
 			p.timeDownload(i)
 			p.timeLaunch(i)

@@ -168,7 +168,7 @@ func (p *step) follow(i int) {
 		if h.Heard && h.Ready && !s.Broken && p.Usable(s.Was) { // its old node serves meanwhile
 			s.Release, s.Move, s.Able = s.Was, waiting, 0
 		}
-	case (s.Move == restarting || s.Proving) && h.Silent && (h.Reach == health.Reached || h.Finishing):
+	case (s.Move == restarting || s.Proving) && h.Silent && (h.Reach == health.Reached || h.Finishing || s.Finishing):
 		// It serves and nobody can say what, or it fell silent while its old node still ran.
 		s.Proving, s.Excused = false, true
 	case s.Proving && s.Excused && h.Silent:

@@ -44,8 +44,8 @@ func (f *Fleet) releaseBefore(target ReleaseID) ReleaseID {
 	switch r := f.Rollout; {
 	case r.active() && r.terms().Back:
 		return r.Target // the fleet's release is the one that is being rolled back
-	case r.active() && r.Terms == nil:
-		return 0 // it may be so
+	case r.active() && (r.Terms == nil || r.From == 0 && r.Target != f.Current):
+		return 0 // it may be so, also if the order was repeated since
 	case f.Current != target && f.Releases[f.Current-1].GivenUp:
 		return 0 // its rollback halted, so neither release is known to be good
 	case f.Current != target:
