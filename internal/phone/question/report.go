@@ -85,6 +85,11 @@ func (m *Machine) Sealed() {
 	}
 	m.seat.sealed = true
 	m.seat.checked = true
+	// A bundle that was refused before this one no longer shortens the wait, or explains a failure.
+	m.backOff.disprove(Seat)
+	if m.reason.Cause == Seat && m.reason.Lasting {
+		m.reason = reason{}
+	}
 }
 
 // endAttempt makes the next message need a new envelope, and a new token unless the present one is unspent.
