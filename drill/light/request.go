@@ -102,6 +102,8 @@ func (r *request) encapsulate(out *lean.Request, relay string, ask joint.Ask) (e
 	switch {
 	case r.Need == question.Bundle:
 		mode, inner = ohttp.Plain, exchange.BundleRequest(c.tie.seat)
+	case r.Need == question.Opinion:
+		mode, inner = ohttp.Plain, exchange.LogSizeRequest()
 	case r.Need == question.Part:
 		inner = c.makePart().Bytes()
 	case r.Bare:
@@ -278,12 +280,20 @@ func (r *request) end() {
 		c.fail(r.ID, client.RelayFault(r.refusal))
 	case r.viewToCome || r.answer != nil: // the last chunk would have ended the call, if it were this answer's
 		c.fail(r.ID, fault(question.Path, client.Unavailable, errDamaged))
+	case r.Need == question.Opinion && !r.vouches():
+		c.fail(r.ID, fault(question.Path, client.Unavailable, errors.New("the gateway does not vouch for the view")))
 	case r.Need == question.ViewOnly || r.gateway.Response.Status == http.StatusOK:
 		c.drop(r.ID)
 		c.machine.Replied(time.Now(), r.ID, r.content)
 	default:
 		c.fail(r.ID, r.judge(&r.gateway.Response))
 	}
+}
+
+// vouches reports whether a gateway has replied that it has seen no more of the log than the phone.
+func (r *request) vouches() bool {
+	size, err := exchange.ParseLogSize(r.content)
+	return r.gateway.Response.Status == http.StatusOK && err == nil && size <= r.call.Size
 }
 
 // judge returns a gateway's refusal as far as it is to be believed.
