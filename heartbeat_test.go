@@ -175,6 +175,32 @@ func TestAPhotoThatIsStuckBehindAStockRelayGoesAnotherWay(t *testing.T) {
 	}
 }
 
+func TestAPreparedPhotoThatIsStuckBehindAStockRelayGoesAnotherWay(t *testing.T) {
+	simulateChats(t, 20, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		f.Stock = true
+		p.chat().mustSay("first")
+		time.Sleep(10 * time.Second)
+		p.chat().mustSay("after a draw ahead")
+		p.settle()
+		var uploads atomic.Int32
+		overLink(f, func(req *http.Request) (*http.Response, error) {
+			if req.ContentLength > 100_000 && uploads.Add(1) == 1 {
+				_, _ = io.Copy(io.Discard, req.Body)
+				return hang(req)
+			}
+			return nil, nil
+		})
+		content := []message{{"type": "image_url", "image_url": message{"url": "data:image/png;base64," + noisyPNG(300)}}, {"type": "text", "text": "What?"}}
+		c := p.chat()
+		p.PrepareChat(c.request(content))
+		time.Sleep(time.Second)
+		if uploads.Load() != 1 {
+			t.Fatal("the photo was not sent ahead")
+		}
+		within(t, 10*time.Second, func() { c.mustSay(content) })
+	})
+}
+
 // The node says all along that the part is missing.
 func TestASlowUploadToARelayThatBuffersItIsSentOnce(t *testing.T) {
 	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {

@@ -52,7 +52,7 @@ And with one URL under `views`, one opinion was enough, even if it came from a r
 
 **Rejected.** Dropping a lead when a much younger view comes: the relay chooses the view's age, and would match the lead. Storing none: every phone that is 20 s fast would often ask three relays as its app starts.
 
-**Tests.** `TestOneRelayCannotHideARevocationFromAWrongClock`, `TestAClockThatWasSlowIsBelievedAgainOnceItIsRight`, and two stories in `views.txt`.
+**Tests.** `TestOneRelayCannotHideARevocationFromAWrongClock`, `TestAClockThatWasSlowIsBelievedAgainOnceItIsRight`, and `question.TestWhoseOpinionsSettleAView`.
 
 **Costs, and what is left.** A phone whose clock is a minute or more fast asks three relays after each start or sleep, and needs a gateway's word if only one answers. The `clock` record has a version 2.
 A clock that is set back is trusted until a current view shows it, and a corrected one gives a relay 30 s more.
@@ -63,3 +63,5 @@ Such phones now poll after each start, which exposed an older fault: when one ca
 
 The same test found that such a phone is refused if one relay is in reach and the gateways are of `04e153e`, which give no opinion. So is one whose slow clock has been set right.
 What it sees is the same as when that relay hides a revocation, so this stays: `TestKnownIssueAFastClockNeedsTwoRelaysBeforeOldGateways`.
+
+It also found that counting by host let one of two sources on a host pass for all: 11 of 20 phones used its old view. "All" now means every URL. `question.TestWhoseOpinionsSettleAView` has the cases.

@@ -12,3 +12,6 @@ The part excuses its message only after that has been tried a few times.
 **Tests.** `TestAPhotoThatIsStuckBehindAStockRelayGoesAnotherWay` and `TestASlowUploadToARelayThatBuffersItIsSentOnce`.
 
 **Cost.** Behind a long upload to a stock relay, up to five more copies of the small message.
+
+An independent test of that fix, by a model, found that it missed a photo which `PrepareChat` had sent: 3 and 4 of 24 failed. The question's stand-in for that upload gave signs of its own.
+At a stock relay it now has the real upload's progress, and no signs. `TestAPreparedPhotoThatIsStuckBehindAStockRelayGoesAnotherWay` shows it.

@@ -53,6 +53,7 @@ type progress struct {
 	part      *seal.Part
 	span      []byte // the part's content
 	stored    bool
+	upload    *fetch // the part's newest
 }
 
 func (k *kept) slot(tie draw.TieID) **preparation {
@@ -122,9 +123,10 @@ func (k *kept) admitted(p *preparation, recipient *view.Recipient, now time.Time
 	}
 }
 
-func (k *kept) uploading(p *preparation, part *seal.Part, span []byte) {
+func (k *kept) uploading(p *preparation, part *seal.Part, span []byte, upload *fetch) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	p.upload = upload
 	p.part = part
 	p.span = span
 }
@@ -140,6 +142,7 @@ func (k *kept) forgetPart(p *preparation) {
 	defer k.mu.Unlock()
 	p.part = nil
 	p.span = nil
+	p.upload = nil
 }
 
 // lacksPart reports whether there is a photo that has not been sent to a seat.

@@ -214,7 +214,15 @@ func (r *run) joinPreparation(ctx context.Context, s question.Send) bool {
 		r.joinsUpload = false
 		context.AfterFunc(ctx, p.stop)
 	}
-	r.machine.Sent(s.ID, "", false)
+	// The preparation watches its own upload. But a stock relay gives it no sign, and only the question hears the node.
+	watched := joinsUpload
+	if upload := r.client.kept.look(p).upload; joinsUpload && upload != nil && upload.stock {
+		watched = false
+		r.fetches[s.ID] = upload
+		r.machine.Sent(s.ID, upload.server, true)
+	} else {
+		r.machine.Sent(s.ID, "", false)
+	}
 	go func() {
 		for waiting := true; waiting; {
 			select {
@@ -225,8 +233,7 @@ func (r *run) joinPreparation(ctx context.Context, s question.Send) bool {
 			case <-ctx.Done():
 				return
 			case <-time.After(outer.HeartbeatEvery / 2):
-				if joinsUpload {
-					// The preparation watches its own upload.
+				if watched {
 					r.post(ctx, s.ID, func() { r.machine.Heard(time.Now(), s.ID) })
 				}
 			}

@@ -194,7 +194,7 @@ func (r *run) toSeat(s question.Send) (*fetch, error) {
 	case question.Part:
 		r.makePart()
 		if r.goal == question.Prepare {
-			r.client.kept.uploading(r.prepared, r.request.Part, r.partSpan)
+			r.client.kept.uploading(r.prepared, r.request.Part, r.partSpan, x)
 		}
 		x.inner = r.request.Part
 	default:

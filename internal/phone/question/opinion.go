@@ -46,21 +46,28 @@ func Host(server string) string {
 	return host
 }
 
-// count returns the number of different servers in some lists.
-func count(lists ...[]string) int {
-	hosts := slices.Concat(lists...)
-	for i, server := range hosts {
+// count returns the number of different servers in a list.
+func count(servers []string) int {
+	hosts := make([]string, len(servers))
+	for i, server := range servers {
 		hosts[i] = Host(server)
 	}
 	slices.Sort(hosts)
 	return len(slices.Compact(hosts))
 }
 
-// voters returns how many servers could give an opinion. A relay that is no source gives one beside its reply.
-func (p *poll) voters(f Facts) int { return count(f.Sources, p.agreed) }
+// coverSources reports whether every source of views is among some servers. Two on one host may stand before
+// different relays, and a relay that is no source gives a view beside its reply, so no count would show that.
+func coverSources(f Facts, servers []string) bool {
+	return !slices.ContainsFunc(f.Sources, func(source string) bool { return !slices.Contains(servers, source) })
+}
 
-// allSpoke reports whether each of them has given a view or failed to.
-func (p *poll) allSpoke(f Facts) bool { return count(p.agreed, p.failed) >= p.voters(f) }
+func enough(f Facts, servers []string) bool {
+	return count(servers) >= enoughOpinions || coverSources(f, servers)
+}
+
+// allSpoke reports whether each source has given a view or failed to.
+func (p *poll) allSpoke(f Facts) bool { return coverSources(f, slices.Concat(p.agreed, p.failed)) }
 
 func (p *poll) isOpen() bool { return len(p.agreed) > 0 }
 
@@ -103,14 +110,13 @@ func (p *poll) settle(now time.Time, f Facts) Action {
 	if !f.View.Fresh || !f.View.Doubtful {
 		return nil
 	}
-	agreed, enough := count(p.agreed), min(enoughOpinions, p.voters(f))
 	othersHadTheirTurn := p.allSpoke(f) || now.Sub(p.began) >= opinionTime
 	// A relay may hold a gateway's word back, or the question up, while something is revoked.
 	vouched := now.Sub(p.gatewayAgreed) <= DrawAge
 	switch {
-	case agreed >= enough, vouched, agreed >= leastOpinions && othersHadTheirTurn:
+	case enough(f, p.agreed), vouched, count(p.agreed) >= leastOpinions && othersHadTheirTurn:
 		return Settle{}
-	case !f.View.Lags && count(p.asked) >= enough:
+	case !f.View.Lags && enough(f, p.asked):
 		// Any one relay could have shown so young a view as sound, so waiting for the others would protect nobody.
 		return Settle{Unconfirmed: true}
 	default:

@@ -139,8 +139,6 @@ func (w *world) report(verb string, a args) {
 		w.now = w.now.Add(d)
 	case "view":
 		w.setView(a)
-	case "sources":
-		w.facts.Sources = a
 	case "redraws":
 		w.facts.Redraws, _ = strconv.Atoi(a[0])
 	case "wallet":
