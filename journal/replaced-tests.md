@@ -83,7 +83,7 @@ after `-rapid.seed=9427017611240554399` showed a seat that was dead for one minu
 | `model.TestAnAnswerThatIsCutShortOrEmptyIsNeverWhole` | A bare `[DONE]` with no text was no longer tried | Add that case |
 | `gateway.TestRequestsWithoutATokenAreLimitedForEachSeat` | Nothing tested the limits on parts and cancels | Test both |
 | `gateway.TestResumesAreLimitedInRateAndNeverInNumber` | Resumes came every 270 ms | Every 250 ms |
-| The script `chat-without-user-turn-draws-again` | Its workload was changed, though the script was right and [part of the bug is open](bugs/chat-without-user-turn-draws-again.md) | Keep the original as an expected failure. It is in `e2e/known` |
+| The script `chat-without-user-turn-draws-again` | Its workload was changed, though the script was right and [part of the bug is open](bugs/chat-without-user-turn-draws-again.md) | Keep the original as an expected failure. It has since gone with a fix, and a Go test shows what is left |
 
 `draw.TestChatsThatOpenAlikeKeepTheirOwnSeats` had lost its last line, which failed when the review ran it. `61d8ded` put it back.
 
@@ -111,15 +111,15 @@ The new `TestAnAnswerArrivesInAnyWeather` has no original. Its link model was [s
 ## Changes after `9d870d3`
 
 An independent review, by a model that had written none of the fixes, compared each test that changed up to `0a1acd3` with its original. It also found the two repairs above sound.
-Of the four that it found looser, those of the tickets and the planner have its repairs. Those of the witnesses and of the ledger's readiness are not repaired.
+The four that it found looser have all [since been repaired](#changes-after-0a1acd3).
 
 | Test | Change | Verdict |
 |---|---|---|
-| `tickets.TestRelaysAgreeOnKeys…` | Tickets from before two relays met no longer serve | Justified: only the clock told them from used ones. But it lost its check that the earlier key wins |
-| `witness.TestSimulationCatchesWeakerRules` | "hearing one fewer" became a hand-built case | Looser |
-| `plan.TestSimulation`, its excuses | `refuge` ends sooner, and two more reasons are final | Looser |
+| `tickets.TestRelaysAgreeOnKeys…` | Tickets from before two relays met no longer serve | Justified: only the clock told them from used ones. It lost its check that the earlier key wins, which is back |
+| `witness.TestSimulationCatchesWeakerRules` | "hearing one fewer" became a hand-built case | Looser, and since repaired |
+| `plan.TestSimulation`, its excuses | `refuge` ends sooner, and two more reasons are final | Looser, and since repaired |
 | `plan.TestSimulation`, the rest | New acts, a flaw and a sixth statement. Seeds give other schedules | Stricter. The old version passes 199 of its 200 seeds on the new planner. Seed 30 meets a new reason, which is true |
-| `ledger.TestDisksThatGoBackTogether…` | It asks for votes, and expects a waiting replica to be ready | As strict on votes. Looser on readiness |
+| `ledger.TestDisksThatGoBackTogether…` | It asks for votes, and expects a waiting replica to be ready | As strict on votes. Looser on readiness, and since repaired |
 | The ledger's simulation | One more fault. The last check waits until all three pair | Justified: the same spends must then succeed. All 28 weakened rules are caught, one at seed 4,791 in place of 320 |
 | `ledgertest.Stop` | It is an abrupt stop | As strict: it leaves no heir, as before |
 | `witness.TestABadDiskNeverLeadsToAFork` | It runs on a simulated clock, with a hostile peer | As strict: the same 16 cases and counts. Other tests use real files that are old or missing |
@@ -138,7 +138,7 @@ Of the four that it found looser, those of the tickets and the planner have its 
 | `view.TestAQuestionFollowsOnlyForward` | A dropped release may be left | Justified: the old assertion was the bug |
 | `TestRefusalsRenewAWalletSeldom` | It restarts between questions | Stricter |
 | The monitor's tests | New words. The page's timer is checked for 5 s, and then sped up | Stricter: the period is pinned again |
-| `device`'s tests, `draw`'s `chat.content`, `question`'s scripts | They follow the new state and the real client | As strict. Version 3's stamp and busy count are no longer read |
+| `device`'s tests, `draw`'s `chat.content`, `question`'s scripts | They follow the new state and the real client | As strict. Version 3's busy count is no longer read. Its stamp was not either, and now is again |
 | `hop`'s `vacate_test.go`, the drill's `link` | No skip, and less slack | Stricter |
 | `viewtest.Fleet.Succeed` | It does not go through `Draft` | As strict: phones meet more roots, and `Draft` has its own test |
 | `sick-machines.json` | 130 s for the good rollout | Restored: it is the file of `f20806a`, byte for byte |
@@ -148,8 +148,48 @@ Of the four that it found looser, those of the tickets and the planner have its 
 | The script `waiting-embeddings-block-chats` | Signals slow the model, since its pattern is now refused | As strict: the same verdict and limits |
 | Other tests | New signatures, or more cases | As strict |
 
-Nobody has checked these later changes. `TestRefusalsRenewAWalletSeldom` uses batches of 64 for 8, since an ordinary refill fell due in 6 of 25 runs. `TestAVictimAtTheFloor…` is looser: its burst under an old view
-moved to the known issue's test when that rule was undone. The fixture `state-v4`, which no release had written, was made again. The broken build "a node never gets its slots back" has the same bug at another line.
+## Changes after `0a1acd3`
+
+A model that had written none of the fixes compared each test that changed up to `4a0a84f` with its original. It worked mostly by reading, and ran the original where a row says so. No file in `workloads` changed.
+
+Three are looser, and are not repaired.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestAVictimAtTheFloor…` | Under an old view its chats come three minutes apart, not in a burst | Looser: the [rule that bounded the burst](bugs/victim-held-at-floor.md) was undone. The burst moved to the known issue's test, which no longer tries a current view |
+| `TestRefusalsRenewAWalletSeldom` | Batches of 64, for 8 | Looser: its workload changed when a [fix](bugs/dead-wallet-fails-questions.md) made it fail. The original passed 100 runs of 100 at `0a1acd3`, and now fails 31 with a second batch, an ordinary refill that refusals bring on. Nothing bounds the visits with batches of 8 |
+| The script `overload-hangs` | Removed with its fix | Looser: no workload has its limit of 1 hung question in 200. The fix [meets it](../docs/performance.md), and Go tests hold its parts |
+
+The rest lose nothing, or follow a rule that changed.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `witness.TestSimulationCatchesWeakerRules` | "hearing one fewer" is back, and weakens the fence too | Restored: seed 1 catches it |
+| `ledger.TestDisksThatGoBackTogether…`, `TestAZoneThatWasAway…` | A waiting replica must be unready, and say why | Restored, and stricter |
+| `tickets.TestRelaysAgreeOnKeys…` | It checks that the earlier key wins | Restored |
+| `plan.TestSimulation`, its excuses | Two reasons are no longer final, and `refuge` ends only if the order leaves most seats where they are | Repaired. Eight seeds that found bugs now always run |
+| `plan.TestSimulation`, its rollback | If the release before is revoked, it accepts an earlier sound one, or none | Justified: the old assertion was the bug. "None" still passes, so `TestARollbackPassesOverWithdrawnReleases` is the guard |
+| The broken build "the phone ignores the measurement" | Its scene pauses the log | Justified: a running log could take the seats out before a phone drew one. The bug and the verdict are the same. Three workloads have the event too |
+| The broken build "a node never gets its slots back" | The same bug at another line | As strict |
+| `consensus.TestEachPartOfTheRuleIsNeeded` | Two more flaws. For one, a storm of messages counts as caught | As strict for the old flaws. Justified for the new one, since a storm fails the sound rule too |
+| `consensus.TestSimulation` | Two more plots, which replace no machine | Stricter. The old plots keep their checks |
+| `log.TestThreeOldDisksStopTheLog` | No App may lead, where an append had to fail | As strict: the same size and error |
+| `wal.TestFiveReplicasKeepAllGenerations`, `TestAForeignOrNewerFile…` | A log of three opens the file of five as empty. The newer version is 3 | Justified: a restore may now go from five to three. The file must stay whole |
+| The ledger's simulation | A run that leaves also withdraws, so seeds give other schedules. Six more weakened rules, and six cases of an heir for three | Stricter |
+| `topology.TestNoZoneAloneVouchesForTheLedger` | Removed with its function | Justified: replicas now count zones, and two of the ledger's tests check that |
+| `issuer.TestAYesThatComesTooLate…` | The request ends after its own 10 s, not the ledger's 2 s | Justified: that limit was the bug. The same assertions |
+| `provision.TestRemovedAndReplacedMachines…` | Its topology keeps the machine's generation | Justified: an older one is now refused. The same assertions |
+| `question`'s `overload.txt` | The third reset ends a question, not the second slow one | Justified: the old rule [failed questions beside a working relay](bugs/two-resets-end-a-question.md) |
+| `relay.TestOnlyBundleRequestsMeasureTheQueue` | Real sealed requests, and a plain resume | Stricter |
+| `node.TestWhatAnEngineAddsToAQuestion…` | A question that can never fit is no longer `busy` | Justified. One that only lacks room still is |
+| `chat.TestAShapeBoundsThePlaces…` | It bounds the sum of moves. Half of its seeds use trees | As strict, for the new count |
+| `model.TestAChartsLabelsShow…` | No band has the label's own shade | As strict: the original passes too |
+| `model`'s stand-in server | It hangs up on a second request of one connection | Stricter |
+| `trustroot.TestAProposalGathersSignaturesOnDisk` | Its root gains a relay that serves views | Justified: one with none is now refused, which another case checks |
+| The fixture `state-v4` | Made again, with a changed format | Justified only because no release had written it. Version 3's fixture is untouched, and its stamp is checked again |
+| The script `mapped-write-changes-weights` | Removed with its fix | Justified: `platform` has a test of a mapped write |
+| 18 scripts and two `TestKnownIssue…` tests that came after `0a1acd3` | Removed with their fixes | The two are now ordinary tests. The review did not run the scripts again |
+| Other tests | New signatures, shared set-up, or more cases | As strict |
 
 ## The thirty tests of the promises
 
