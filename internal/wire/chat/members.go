@@ -79,7 +79,7 @@ func (g *valueGraph) memberOf(s object) *member {
 		}
 	}
 	m.tags = []string{noTag}
-	if names := g.keys[identity(properties)]; len(names) > 0 && required[names[0]] {
+	if names := g.keys[identity(properties)]; len(names) > 0 && required[names[0]] && !g.merged[identity(s)] {
 		m.tags = g.tagsOf(names[0], properties[names[0]])
 	}
 	if properties != nil {
@@ -161,7 +161,8 @@ func (g *valueGraph) tagsOf(name string, property any) []string {
 		s = g.resolve(ref)
 	}
 	values := choicesOf(s)
-	if len(values) == 0 || len(values) > maxTagValues || branches(s) {
+	// Of "const" and "enum" together, the server reads either, by where they stand.
+	if len(values) == 0 || len(values) > maxTagValues || branches(s) || s["const"] != nil && s["enum"] != nil {
 		return []string{noTag}
 	}
 	var tags []string

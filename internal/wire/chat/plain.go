@@ -27,14 +27,14 @@ func (s Schema) Plain(names RuleNames, shown bool) (Schema, error) {
 	if len(s) == 0 {
 		return s, nil
 	}
-	w := plainWriter{schemaCheck: schemaCheck{keys: map[uintptr][]string{}, trees: s.takesTrees(shown)}, shown: shown}
+	w := plainWriter{schemaCheck: schemaCheck{keys: map[uintptr][]string{}, trees: s.takesTrees(shown)}, shown: shown, merging: map[uintptr]bool{}}
 	root, err := w.read(jsontext.NewDecoder(bytes.NewBuffer(s)))
 	if err != nil {
 		return nil, err
 	}
 	w.root, _ = root.(object)
 	w.writeRoot(w.nameReferences(names))
-	if len(w.out) > maxPlain {
+	if len(w.out) > maxPlain || w.step() != nil {
 		return nil, errIntricate
 	}
 	return w.out, w.err
@@ -46,8 +46,10 @@ type plainWriter struct {
 	shown bool
 	// moved holds the new form of each reference that has one.
 	moved map[string]string
-	out   []byte
-	err   error
+	// merging holds the schemas whose merges are being written.
+	merging map[uintptr]bool
+	out     []byte
+	err     error
 }
 
 // writeRoot writes the whole schema, with its definitions under their new names, and the given references' targets among them.
@@ -128,6 +130,8 @@ func (w *plainWriter) keyword(s object, name string) {
 	isNumber := err == nil || errors.Is(err, strconv.ErrRange)
 	write := w.other
 	switch {
+	case slices.Contains(mergedKeywords, name) && w.writeMerge(s, name):
+		return
 	case name == "$ref" && w.moved[text] != "":
 		v = w.moved[text]
 	case name == "pattern" && needsSpelling(text): // the server refuses one with no anchors by itself
@@ -146,7 +150,7 @@ func (w *plainWriter) keyword(s object, name string) {
 		}
 	case name == "default" || name == "examples" || name == "multipleOf" || slices.Contains(boundKeywords, name):
 		write = w.shownExactly
-	case name == "allOf" && len(children(v)) == 1 && !slices.ContainsFunc(w.keys[identity(s)], hiddenByUnion):
+	case name == "allOf" && w.wraps(s):
 		name, write = "anyOf", w.part // the server takes an "allOf" with no type for an object
 	case name == "additionalProperties" && scalar != "false" && !canBeOpen(s):
 		// Without the keyword the schema allows the same, and the server writes only the properties that it names.
@@ -171,6 +175,39 @@ func (w *plainWriter) keyword(s object, name string) {
 	}
 	w.name(name)
 	write(v)
+}
+
+// mergedKeywords are those for which a merge stands.
+var mergedKeywords = []string{"allOf", "properties", "required", "additionalProperties", "patternProperties"}
+
+// writeMerge reports whether a schema has a merge, and writes that in place of the "allOf".
+// Within its own merge it writes nothing, which allows any object. llama.cpp would follow that "allOf" until it crashed.
+func (w *plainWriter) writeMerge(s object, keyword string) bool {
+	if s["allOf"] == nil || len(w.out) > maxPlain || w.step() != nil {
+		return false
+	}
+	m := w.mergeOf(s)
+	if m == nil || keyword != "allOf" || w.merging[identity(s)] {
+		return m != nil
+	}
+	w.merging[identity(s)] = true
+	defer delete(w.merging, identity(s))
+	w.name("properties")
+	w.out = append(w.out, '{')
+	for _, name := range m.names {
+		w.name(name)
+		if schemas := m.schemas[name]; len(schemas) == 1 {
+			w.part(schemas[0])
+		} else {
+			w.out = append(w.out, `{"anyOf":`...)
+			w.list(schemas, w.part)
+			w.out = append(w.out, '}')
+		}
+	}
+	w.out = append(w.out, '}')
+	w.name("required")
+	w.list(m.required, w.quoted)
+	return true
 }
 
 // opensForPatterns reports whether the server is to allow an object any further property, for the node to check against its patterns.

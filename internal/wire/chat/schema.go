@@ -60,7 +60,7 @@ func (s Schema) check(shown bool) error {
 	if len(s) == 0 {
 		return nil
 	}
-	c := schemaCheck{visited: map[string]bool{}, keys: map[uintptr][]string{}, patternWays: map[string]int{}, trees: s.takesTrees(shown)}
+	c := schemaCheck{visited: map[string]bool{}, keys: map[uintptr][]string{}, patternWays: map[string]int{}, merged: map[uintptr]bool{}, trees: s.takesTrees(shown)}
 	root, err := c.read(jsontext.NewDecoder(bytes.NewBuffer(s)))
 	if err != nil {
 		return err
@@ -91,13 +91,15 @@ type schemaCheck struct {
 	keys        map[uintptr][]string // in their order, by identity
 	visited     map[string]bool      // references
 	patternWays map[string]int
-	trees       bool // the server gets long lists of words as trees
+	merged      map[uintptr]bool // the members of unions that a merge runs together, so that no tag keeps them apart
+	trees       bool             // the server gets long lists of words as trees
 	steps       int
 }
 
 const (
-	errDeep      = Fault("the schema is nested too deeply")
-	errIntricate = Fault("the schema is too intricate")
+	errDeep           = Fault("the schema is nested too deeply")
+	errManyProperties = Fault("an object in the schema has too many properties")
+	errIntricate      = Fault("the schema is too intricate")
 )
 
 // step bounds the work of the checks themselves.
@@ -214,6 +216,14 @@ func (c *schemaCheck) schema(v any, depth int) error {
 	if err := checkKeywords(s); err != nil {
 		return err
 	}
+	if m := c.mergeOf(s); m != nil {
+		if len(m.names) > maxProperties {
+			return errManyProperties
+		}
+		for _, choice := range m.choices {
+			c.merged[identity(choice)] = true
+		}
+	}
 	var next []any
 	if ref, ok := s["$ref"].(string); ok && !c.visited[ref] {
 		c.visited[ref] = true
@@ -240,7 +250,7 @@ func (c *schemaCheck) schema(v any, depth int) error {
 // checkKeywords checks the keywords of one schema that hold no other.
 func checkKeywords(s object) error {
 	if len(children(s["properties"])) > maxProperties {
-		return Fault("an object in the schema has too many properties")
+		return errManyProperties
 	}
 	properties, _ := s["properties"].(object)
 	for name := range properties {

@@ -108,6 +108,8 @@ func TestOnlySchemasThatWouldHoldUpAServerAreRefused(t *testing.T) {
 		"lists of wide ranges":           {lists(1000, `{"type":"integer","minimum":-123456789012345,"maximum":987654321098765}`), false, false},
 		"doubling at every third level":  {`{"anyOf":[` + list(2, `{"items":{"items":{"items":{"$ref":"#"}}},"maxItems":1§}`) + `]}`, false, false},
 		"a union that lies deep":         {strings.Repeat(`{"items":`, 30) + `{"anyOf":[` + list(9, `{"enum":[`+list(1000, "§")+`]}`) + `]}` + strings.Repeat("}", 30), false, false},
+		"tags that only seem to differ":  {`{"anyOf":[` + list(2, `{"required":["t"],"properties":{"t":{"const":"a","enum":["§"]},"c":{"$ref":"#"}}}`) + `]}`, false, false},
+		"tags that a merge undoes":       {`{"allOf":[{"properties":{"a":{}}},` + tagged(2, "") + `]}`, false, false},
 		"a tagged tree":                  {tagged(200, ""), true, true},
 		"a tagged tree that allows more": {tagged(200, `,"additionalProperties":true`), true, true},
 		"a tree with a name for each":    {`{"anyOf":[` + list(20, `{"properties":{"p§":{"$ref":"#"}}}`) + `]}`, true, true},
