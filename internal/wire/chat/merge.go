@@ -46,7 +46,7 @@ func (c *schemaCheck) mergeOf(s object) *merge {
 			direct = append(direct, part)
 		}
 	}
-	collect(s, false)
+	collect(s, false) // which puts s last
 	c.steps += len(seen)
 
 	// A later member narrows an earlier one's property. One that must hold anyway needs no choices.
@@ -70,7 +70,8 @@ func (c *schemaCheck) mergeOf(s object) *merge {
 		required, _ := part["required"].([]any)
 		m.required, c.steps = append(m.required, required...), c.steps+len(required)
 	}
-	if len(m.names) == 0 {
+	// The server passes over an "allOf" beside properties, and nothing is lost by that if it names none.
+	if !slices.ContainsFunc(slices.Concat(direct[:len(direct)-1], m.choices), func(part object) bool { return len(children(part["properties"])) > 0 }) {
 		return nil
 	}
 	return m

@@ -138,9 +138,7 @@ func (w *plainWriter) keyword(s object, name string) {
 		parsed, _ := parseExpression(text) // needsSpelling has checked it
 		v = patternOf(asTree(parsed))
 	case (name == "maxLength" || name == "maxItems") && count > maxCount, name == "items" && scalar == "false" && s["prefixItems"] != nil:
-		for s[name] != nil {
-			name = "x-" + name // which the server passes over
-		}
+		name = passedOver(s, name)
 	case slices.Contains(boundKeywords, name) && isNumber && allowsIntegers(s):
 		v = literal(integerBound(name, string(scalar)))
 	case name == "enum" || name == "const":
@@ -207,7 +205,19 @@ func (w *plainWriter) writeMerge(s object, keyword string) bool {
 	w.out = append(w.out, '}')
 	w.name("required")
 	w.list(m.required, w.quoted)
+	if w.shown { // the model still reads what the merge leaves out
+		w.name(passedOver(s, keyword))
+		w.part(s[keyword])
+	}
 	return true
+}
+
+// passedOver returns a free name for one of a schema's keywords, which the server does not know.
+func passedOver(s object, name string) string {
+	for s[name] != nil {
+		name = "x-" + name
+	}
+	return name
 }
 
 // opensForPatterns reports whether the server is to allow an object any further property, for the node to check against its patterns.
