@@ -174,7 +174,8 @@ func TestSchedulesThatLeaveAnHeirBehind(t *testing.T) {
 func (w *world) withdrawOnceAnnounced(m *machine) core.Request {
 	m.kill()
 	m.start()
-	for ballot := new(core.Ballot); ballot.Runs[m.index] != m.process.replica.Run(); {
+	// Under a weakened rule the announcement may never come.
+	for ballot, deadline := new(core.Ballot), w.now+20000; ballot.Runs[m.index] != m.process.replica.Run() && w.now < deadline; {
 		w.tick()
 		w.machines[2].process.replica.Vote(nil, ballot)
 	}
