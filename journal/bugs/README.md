@@ -4,6 +4,7 @@ One entry for each fault: who found it, how it showed, its cause, the fix or the
 The finders were models, testing the unchanged programs. The [README](../../README.md#known-issues) lists what is still open.
 
 - [absent-phone-stalls-relays](absent-phone-stalls-relays.md): One long-absent phone stopped every other
+- [allof-forces-the-answer](allof-forces-the-answer.md): An `allOf` of several objects forced another answer than the model's
 - [any-value-becomes-object](any-value-becomes-object.md): A value of any type could only be an object
 - [archive-that-does-not-restore](archive-that-does-not-restore.md): The archive reported success, and did not restore
 - [attacker-refused-its-view](attacker-refused-its-view.md): The drill's attacker gave up at a relay's first refusal
@@ -144,6 +145,7 @@ The finders were models, testing the unchanged programs. The [README](../../READ
 - [receipt-with-unlogged-root](receipt-with-unlogged-root.md): A receipt could name a trust root that was never logged
 - [recovery-deadlocks](recovery-deadlocks.md): The rollout that should end an outage never started
 - [redrawn-photos-fill-node](redrawn-photos-fill-node.md): A question of 1.4 MiB took 3.6 GB of its node
+- [refusals-bring-on-a-refill](refusals-bring-on-a-refill.md): Refusals bring on a light user's next refill
 - [refused-restore-unlinks-raft-file](refused-restore-unlinks-raft-file.md): A refused restore took a running replica's Raft file from under it
 - [relay-authority-locks-out-app-team](relay-authority-locks-out-app-team.md): A new TLS authority for the relays locked the app team out
 - [relay-ready-before-its-port](relay-ready-before-its-port.md): A relay said `ready` before its port was open
@@ -222,6 +224,7 @@ The finders were models, testing the unchanged programs. The [README](../../READ
 - [strangers-grow-a-relay](strangers-grow-a-relay.md): Strangers grew a relay past its bounds
 - [stream-cut-at-30-minutes](stream-cut-at-30-minutes.md): A stream with no deadline was cut at 30 minutes
 - [succeeded-root-said-in-force](succeeded-root-said-in-force.md): A trust root that had been succeeded was said to be in force
+- [tags-that-keep-nothing-apart](tags-that-keep-nothing-apart.md): Two kinds of tag kept nothing apart, and a union ended a node
 - [template-drops-messages](template-drops-messages.md): The model never saw a second system message
 - [tiff-keeps-previews](tiff-keeps-previews.md): A TIFF or DNG kept its previews
 - [timing-ties-an-account](timing-ties-an-account.md): Timing tied an account to a question
