@@ -14,6 +14,9 @@ It stops at the rollout's own target, and at a release that was given up.
 
 Only steps to a later release are noted. A fleet that goes from B to A, by either command, may be fleeing B, so revoking A must not lead there. That also keeps the chain free of loops, whatever an older leader has dropped from it.
 
+At first a release kept the newest that it had ever replaced. An independent test of this fix, by a model, went back from C by way of B to A, and on to C and D. With C revoked, a rollback then reached B.
+A step back now also takes the releases that it passes out of every note.
+
 **Rejected,** on paper:
 
 | Option | Why not |

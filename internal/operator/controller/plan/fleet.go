@@ -35,7 +35,7 @@ type Release struct {
 	Name        string             `json:"name,omitempty"`
 	// GivenUp says that the fleet was ordered back from it, and has not been ordered to it since.
 	GivenUp bool `json:"given_up,omitempty"`
-	// Before is the newest of the earlier releases whose place it has taken as the fleet's, or zero.
+	// Before is the earlier release whose place it last took as the fleet's, or one that the fleet has since gone back to, or zero.
 	Before ReleaseID `json:"before,omitempty"`
 }
 

@@ -237,3 +237,17 @@ func TestSeatOutNowSkipsADrainThatHasBegun(t *testing.T) {
 		t.Errorf("%+v", w.fleet.Seats)
 	}
 }
+
+func TestAReleaseThatHangsMachinesHaltsThoughGatewaysNoticeLate(t *testing.T) {
+	t.Parallel()
+	for _, lag := range []time.Duration{0, 2 * time.Second, 4 * time.Second} {
+		w := newWorld(t, 30)
+		w.moveTo(releaseB)
+		w.flaws[releaseC], w.lag = hangsAtQuestion, lag
+		w.rollout(api.Rollout{Release: releaseC})
+		w.until("it ends", func() bool { return !w.fleet.Rollout.active() || len(w.tried) > firstTrials })
+		if w.fleet.Rollout.Phase != api.Halted {
+			t.Errorf("with a lag of %v it reached %d seats, and is %s", lag, len(w.tried), w.fleet.Rollout.Phase)
+		}
+	}
+}

@@ -168,8 +168,9 @@ func (p *step) follow(i int) {
 		if h.Heard && h.Ready && !s.Broken && p.Usable(s.Was) { // its old node serves meanwhile
 			s.Release, s.Move, s.Able = s.Was, waiting, 0
 		}
-	case (s.Move == restarting || s.Proving) && h.Silent && (h.Reach == health.Reached || h.Finishing || s.Finishing):
+	case (s.Move == restarting || s.Proving) && h.Silent && (h.Reach == health.Reached && h.For >= p.Prove/2 || h.Finishing || s.Finishing):
 		// It serves and nobody can say what, or it fell silent while its old node still ran.
+		// Gateways may notice a hung machine later than the controller does, so their word counts only once it has lasted.
 		s.Proving, s.Excused = false, true
 	case s.Proving && s.Excused && h.Silent:
 		s.Proving = false

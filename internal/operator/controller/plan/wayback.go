@@ -32,9 +32,14 @@ func (r *Rollout) origin() ReleaseID {
 
 // adopt makes a rollout's release the fleet's.
 func (f *Fleet) adopt(r *Rollout) {
-	// A fleet that goes back, by any command, may be fleeing the release that it has.
-	if next := &f.Releases[r.Target-1]; r.Terms != nil && !r.Terms.Back && f.Current < r.Target {
-		next.Before = max(next.Before, f.Current)
+	// A fleet that goes back, by any command, may be fleeing any release that it passes.
+	switch {
+	case r.Target < f.Current:
+		for i := range f.Releases {
+			f.Releases[i].Before = min(f.Releases[i].Before, r.Target)
+		}
+	case r.Target > f.Current && r.Terms != nil && !r.Terms.Back:
+		f.Releases[r.Target-1].Before = f.Current
 	}
 	f.Current = r.Target
 }

@@ -44,6 +44,14 @@ func TestARollbackPassesOverWithdrawnReleases(t *testing.T) {
 			back(w, api.Done)
 			to(releaseC, releaseD)(w)
 		}, []attest.Measurement{releaseC}, releaseA},
+		"not to one that was left after a rollback to it": {func(w *world) {
+			to(releaseB, releaseC)(w)
+			back(w, api.Done)
+			to(releaseA, releaseC, releaseD)(w)
+		}, []attest.Measurement{releaseC}, releaseA},
+		"nor from a release that the fleet has come down to": {func(w *world) {
+			to(releaseB, releaseC, releaseA, releaseD, releaseC, releaseD)(w)
+		}, []attest.Measurement{releaseC}, releaseA},
 		"not past a rollback that halted": {func(w *world) {
 			w.moveTo(releaseB)
 			w.flaws[releaseA] = exitsAtStart

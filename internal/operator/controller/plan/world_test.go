@@ -90,9 +90,10 @@ type world struct {
 	gateways []gateway
 	down     time.Duration
 	flaws    map[attest.Measurement]flaw
-	demand   float64 // as a share of the whole fleet's slots
-	slots    int     // of each node, if its platform says
-	deaf     bool    // the leader hears nothing
+	demand   float64       // as a share of the whole fleet's slots
+	slots    int           // of each node, if its platform says
+	lag      time.Duration // starved gateways take so much longer to notice a silent node
+	deaf     bool          // the leader hears nothing
 	// No manifest is cosigned before witnessesBack. While the leader waits for that, platforms get the orders of logged.
 	witnessesBack time.Time
 	logged        *Fleet
@@ -263,7 +264,7 @@ func (w *world) talk() {
 		var reached []attest.Seat
 		for i := range w.machines {
 			m := w.machines[i]
-			m.dead = m.dead && w.now.Sub(m.silentAt) >= noticeTime
+			m.dead = m.dead && w.now.Sub(m.silentAt) >= noticeTime+w.lag
 			if w.serves(&m) && !gw.blind[m.zone] {
 				reached = append(reached, attest.Seat(i))
 			}
