@@ -81,7 +81,7 @@ func TestWeakenedRulesAreCaught(t *testing.T) {
 			os.WriteFile(overlay, replace, 0o600)
 			out, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-timeout=0",
 				"-run", "TestSchedules", ".", "-schedules", flag.Lookup("schedules").Value.String(), "-until", w.want).CombinedOutput()
-			caught := regexp.MustCompile(`seed \d+: .*`).Find(out)
+			caught := regexp.MustCompile(`seed \d+: .*` + w.want + `.*`).Find(out)
 			if caught == nil {
 				t.Fatalf("not caught:\n%s", out)
 			}
