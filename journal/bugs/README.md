@@ -61,6 +61,7 @@ The finders were models, testing the unchanged programs. The [README](../../READ
 - [ground-hides-labels](ground-hides-labels.md): The node painted a chart's labels out
 - [half-a-part-watches-the-node](half-a-part-watches-the-node.md): A relay watches a node with half of an upload
 - [halted-rollback-returns-to-bad-release](halted-rollback-returns-to-bad-release.md): After a rollback that halted, the next rollback went to the bad release
+- [hang-excused-by-late-gateways](hang-excused-by-late-gateways.md): A release that hung its machines spread when gateways noticed late
 - [hanging-machines-pause-their-cure](hanging-machines-pause-their-cure.md): Machines that a release kept hanging paused the rollout that would mend them
 - [harmony-tokens-pass-unescaped](harmony-tokens-pass-unescaped.md): With gpt-oss's tokens, a user's text could forge a system turn
 - [heartbeats-hold-a-photo](heartbeats-hold-a-photo.md): A relay that sent only heartbeats held a photo past its deadline
