@@ -29,3 +29,11 @@ Their limits are the product's, so they stay, and `make unit` tests those three 
 Run one after another, CI took about 27 minutes on 32 cores. The 400 simulated days wait for seven minutes and use under one core, so they now run
 in the background. The outside peers run beside the unit tests, and the drill's own command beside the drills. The broken builds stay alone: they compile
 all the time, and a drill that lacks CPU sheds the questions that would show a bug. A failed stage no longer hides the later ones.
+
+## A broken build that was not always caught
+
+CI once failed because the drill passed a phone that ignores measurements. The scene swapped three nodes for unlogged ones, and the log took their seats out within moments.
+So the bug showed only if a phone drew one in between: 2 to 8 times in six runs, and that once not at all. With the log paused it shows about 100 times.
+Each broken build now logs how often it was seen. The other small counts are one for each targeted device or each round of an attack, and are no races.
+
+`ledger.TestRunsThatNeverVoteLeaveTheHeirToTheNext` failed 1 run of 95, when its whole process stood still for 5 s on a starved machine. A stopping replica asks each peer only once, so a lost connection costs it its heir. That is not mended.
