@@ -1,6 +1,6 @@
 # An `allOf` of several objects forced another answer than the model's
 
-**Found by** an independent test of the fixes to nodes, by a model.
+**Found by** an independent test of the fixes to nodes, by a model. Script: `allof-forces-the-answer`.
 
 **How it showed.** Under `allOf: [Base, {anyOf: [allergy, none]}]` the model could write only `"kind":"none"`. Under inheritance it had to invent an optional dose. Both met the schema.
 

@@ -1,6 +1,6 @@
 # A value of any type could only be an object
 
-**Found by** an independent test of the clients and connectors, by a model.
+**Found by** an independent test of the clients and connectors, by a model. Script: `any-value-becomes-object`.
 
 **How it showed.** Where a schema had `{}`, a model that wanted to write 1111 answered `{}`, which met the schema.
 

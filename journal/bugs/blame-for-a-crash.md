@@ -1,16 +1,16 @@
-# A crash was blamed on innocent questions, and a photo that took all the memory on none
+# A crash was blamed on innocent questions
 
-**Found by** an independent test of the node and its connectors, by a model; the first half was a known limit.
+**Found by** an independent test of the node and its connectors, by a model. It was a known limit. Script: `known-j7-innocent-rejected`.
 
-**How it showed.** Three waiting photos were told that they had crashed the server, when a text had. And a photo of 200 megapixels ended four nodes in turn.
+**How it showed.** Three waiting photos were told that they had crashed the server, when a text had.
 
-**Cause.** Every waiting question with media or a schema was blamed. But SIGKILL, which is also the answer to too much memory, counted as from outside, and the node was ended before it could blame any.
+**Cause.** Every waiting question with media or a schema was blamed.
 
-**Fix.** One question at most is blamed: one with over 32 megapixels, or else the newest. After a kill the platform tells the node, which then blames only such a photo. The kernel's count of kills was not used, since killers in user space do not raise it.
+**Fix.** One question at most is blamed: one with over 32 megapixels, or else the newest.
 
-That weakened the promise that such a question ends no second node: after a slow crash the newest question was blamed, and the cause went on. So did the lighter of two heavy photos, and a usual photo on a server with little memory.
+That weakened the promise that such a question ends no second node: after a slow crash the newest question was blamed, and the cause went on.
 
-**Second fix.** The newest question alone is blamed only if the crash came within 250 ms of it. Otherwise every question that the server may still have been reading is held back, with an error that says that it may well be sound. Asking again costs little, while a second crash costs every open answer on that node. All heavy photos are held back. If the kernel's count of kills for memory has just risen, so is a photo of any size; a killer in user space still gets the rule of 32 megapixels. That count was tested from a file, and not with a real kill.
+**Second fix.** The newest question alone is blamed only if the crash came within 250 ms of it. Otherwise every question that the server may still have been reading is held back, with an error that says that it may well be sound. Asking again costs little, while a second crash costs every open answer on that node.
 
 **What is left.** A sound question that waits beside a slow crash gets a final `rejected`, which `model.TestKnownIssueASlowCrashIsBlamedOnALaterQuestion` shows. And a slow crash that falls within 250 ms of an arrival lets its cause go on, as `model.TestKnownIssueASlowCrashJustAfterAnArrivalLetsItsCauseGoOn` shows.
 
@@ -26,6 +26,6 @@ That weakened the promise that such a question ends no second node: after a slow
 So any one phone could hold up a node for all of `stall`, with no crash at all. And a sound question that is in the gate would still be blamed when an answer that has begun crashes the server, as [the latest real crash](rounded-bounds-crash-server.md) did. The gate was not kept.
 Dropping the rule of 250 ms would keep every cause from a second node, but reject all that wait at any crash, which is the first bug again.
 
-**Cost.** One more message from platform to node. A node says that it knows it, and an older one is ended at once, as before.
+**Test.** `model.TestACrashIsBlamedOnOneQuestionAtMost`, `model.TestEveryQuestionThatMayHaveEndedTheServerGoesToNoSecondNode`.
 
-**Test.** `model.TestACrashIsBlamedOnOneQuestionAtMost`, `model.TestEveryQuestionThatMayHaveEndedTheServerGoesToNoSecondNode`, `platform.TestOnlyAFreshKillIsPutDownToMemory`.
+**See also** [out-of-memory-ends-many-nodes](out-of-memory-ends-many-nodes.md).

@@ -1,6 +1,6 @@
 # A cancel that overtook its question was forgotten
 
-**Found by** an independent test of the phone's side, by a model.
+**Found by** an independent test of the phone's side, by a model. Script: `cancel-overtakes-question`.
 
 **How it showed.** With the ledger paused for 0.3 s, 10 of 10 cancelled questions still ran 2 s later.
 
@@ -11,4 +11,4 @@ A first attempt had the phone repeat its cancel for 2 s. That worked, but held u
 
 **Tests.** `TestACancelThatOvertakesItsQuestionStillStopsIt`.
 
-**Cost.** The first limit was 256, which a stranger could fill while the ledger was slow: `held.TestACancelThatComesFirstOutlastsThousandsOfStrangers`. Now a flood takes about 8 MiB, and must bring one node 65,536 cancels while the question waits to push out a true one, whose answer then stops after 8 s with no reader. No bound can rule that out, since nothing tells a true cancel from a false one until the envelope comes.
+**See also** [strangers-push-out-early-cancel](strangers-push-out-early-cancel.md).

@@ -1,6 +1,6 @@
 # Dropping the old release after a rollout barred open chats from their seats
 
-**Found by** an independent check of clients' records under load, by a model.
+**Found by** an independent check of clients' records under load, by a model. Script: `cleanup-after-rollout-bars-chats`.
 
 **How it showed.** A rollout ended, and the old release was revoked and dropped from the approval, as the manual advises. Of 12 open chats, 4 paid to move and 8 failed, with every seat live.
 

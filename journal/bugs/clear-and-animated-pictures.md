@@ -8,8 +8,8 @@
 
 **Fix.** For llama.cpp the node lays a picture that is not opaque on a ground, and rejects an animated GIF or PNG.
 
-**A failed first try** used white, and only for PNG. An independent test of it, by a model, showed white writing lost, and GIF and BMP unchanged. The ground is the one of white, black and grey that is near the fewest of the picture's own pixels.
-
 **Cost.** The node decodes each PNG that has an alpha channel, as most screenshots do.
 
-**Test.** `model.TestLlamaSeesAllOfAClearOrAnimatedPictureOrRefusesIt`, `model.TestWritingOfAnyShadeShowsOnTheGroundThatAClearPictureGets`.
+**Test.** `model.TestLlamaSeesAllOfAClearOrAnimatedPictureOrRefusesIt`.
+
+**See also** [white-ground-hides-writing](white-ground-hides-writing.md).

@@ -1,6 +1,6 @@
 # A cold start waits for a third spender
 
-**Found by** an independent test of the fixes to the ledger, by a model.
+**Found by** an independent test of the fixes to the ledger, by a model. Script: `cold-start-waits-for-third-spender`.
 
 **How it showed.** With a gateway and an issuer of two zones up, 0 of 40 tokens were accepted, and the replicas said `ready` at first. `9d870d3` accepted 40.
 
@@ -11,9 +11,8 @@ The finder's script then had 40 of 40 tokens accepted.
 
 **Weighed and dropped.** Zones alone: with nearly all spenders in one zone, the one gateway elsewhere would be a single point of failure. A zone in the spender's own greeting: it needs a new message, and the replica would not know how many zones there are.
 
-**A replica that could not vote said `ready`**, as a review of the fixes, by a model, pointed out. It did so after 3 s with no spender, for the sake of operators who start role by role, and the test's assertion had been reversed to suit. That broke the meaning of `/readyz`.
-The excuse is gone, and the assertion is back. No tool of the project waits for the ledger before it starts gateways, and a new shard needs no spender. The manual says to start all three roles before waiting.
-
 **Tests.** `ledger.TestAColdStartNeedsSpendersOfTwoZonesOrMost`, `ledger.TestAZoneThatWasAwayDoesNotVouchAlone`, `ledger.TestDisksThatGoBackTogetherAcceptNothingTwice`.
 
 **Costs.** In the standard fleet two spenders that have forgotten can vouch for old disks, where it took three. They are still of two zones.
+
+**See also** [voteless-replica-says-ready](voteless-replica-says-ready.md).

@@ -1,6 +1,6 @@
 # A cut answer passed for a whole one
 
-**Found by** an independent test of the phone's side, by a model.
+**Found by** an independent test of the phone's side, by a model. Script: `cut-answer-passes-for-whole`.
 
 **How it showed.** In mid-answer the relays became a balancer with no backend, which accepts each connection and closes it.
 `blindlot ask` at a terminal showed 8 of 60 words and exited 0. The proxy ended its event stream cleanly, and in an app
@@ -13,10 +13,8 @@ tested with `errors.Is`. The mobile binding knew of the trap, and avoided it onl
 The find proposed to mend `linkFault`. That would have left an `io.EOF` from the app's own `Storage` or `AccountToken`, and any
 place that makes an `Error` later. Every interface reads the same `Stream`, so none needs a check of its own.
 
-The binding, and so Kotlin, had a second way to the same end: it took `[DONE]` for a finished chat even if no event had given
-a `finish_reason`. That is `interrupted` too.
-
-**Tests.** `TestAnAnswerThatIsCutIsNeverTakenForItsEnd` and `TestNoErrorOfTheAppsOwnBecomesAnEnd` in the root package. In `mobile`,
-the table of a chat's endings expected success for a bare `[DONE]`, and expects `interrupted`.
+**Tests.** `TestAnAnswerThatIsCutIsNeverTakenForItsEnd` and `TestNoErrorOfTheAppsOwnBecomesAnEnd` in the root package.
 
 **Cost.** None.
+
+**See also** [binding-takes-done-for-finish](binding-takes-done-for-finish.md).

@@ -1,6 +1,6 @@
 # A cut tool call passed for a finished one
 
-**Found by** an independent test that replayed public reports about model servers, by a model.
+**Found by** an independent test that replayed public reports about model servers, by a model. Script: `cut-tool-call`.
 
 **How it showed.** The limit of tokens cut `{"mg":100}` to `{"mg":10`, and the answer ended as finished in a chat, a stream and a Response.
 

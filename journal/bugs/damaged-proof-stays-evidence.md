@@ -1,6 +1,6 @@
 # A damaged proof stayed as evidence against an honest log
 
-**Found by** two independent tests of the phone, by a model.
+**Found by** two independent tests of the phone, by a model. Scripts: `damaged-proof-stays-evidence`, `refuted-evidence-stays`.
 
 **How it showed.** `Status().Evidence` stayed set after a good proof, if the app had restarted in between.
 

@@ -1,6 +1,6 @@
 # A digest key that came after its config was never read
 
-**Found by** two independent tests, of the ledger and of the operator's tools, each by a model.
+**Found by** two independent tests, of the ledger and of the operator's tools, each by a model. Script: `digest-key-copied-late`.
 
 **How it showed.** `rsync` sends `config.json` before `digest-1.key`. A gateway that looked in between logged one error and stayed `ready`. Two days later it refused every token.
 

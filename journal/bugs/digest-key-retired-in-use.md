@@ -1,6 +1,6 @@
 # The manual's steps deleted the digest key that was in use
 
-**Found by** an independent test of the ledger, by a model.
+**Found by** an independent test of the ledger, by a model. Script: `digest-key-retired-while-in-use`.
 
 **How it showed.** Step 2 did not say to copy the log's folders, so new epochs kept the old key. Four days later `provision retire` deleted it, and 60 of 60 tokens were refused.
 

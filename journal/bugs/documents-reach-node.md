@@ -1,6 +1,6 @@
 # Documents and unknown files reached the node whole
 
-**Found by** the project's own list of known limits; an independent test, by a model, showed it on the real programs.
+**Found by** the project's own list of known limits; an independent test, by a model, showed it on the real programs. Script: `known-d1-documents-reach-node`.
 
 **How it showed.** A PDF, a BigTIFF, a tagged MP3 and a BMP with a JPEG appended arrived byte for byte, by `ask` and as images.
 

@@ -1,6 +1,6 @@
 # Numbers in earlier calls reached the model rounded
 
-**Found by** an independent test of the clients and connectors, by a model.
+**Found by** an independent test of the clients and connectors, by a model. Script: `earlier-calls-numbers-rounded`.
 
 **How it showed.** The model read its own call of 12345.67 as 12345.7, and 2^64-1 as -1.
 

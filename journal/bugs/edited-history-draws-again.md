@@ -1,6 +1,6 @@
 # A chat whose history the app edited drew again at every turn
 
-**Found by** an independent test of the phone's side, by a model.
+**Found by** an independent test of the phone's side, by a model. Script: `edited-history-draws-again`.
 
 **How it showed.** With notes before the newest question only, a photo left out of the history, one field of a JSON answer kept, or a disclaimer before it, a chat of 20 turns met 9 or 10 seats of 12. No fault was needed.
 
@@ -18,10 +18,6 @@ Each looser mark is a way for a bad seat to attract chats that are not its own, 
 
 The test of the first guard also failed for the old marks: with an answer of under 8 letters, the message alone had counted as a pair.
 
-An independent test of this fix, by a model, found two holes. Words in the middle of a template, above a last line such as `Answer:`, were in no piece, so that line is marked too.
-And a seat that began its answer with the app's disclaimer was the most exact match for every chat that opened alike. A chat that is waiting at that turn therefore comes before a more exact one that has gone on,
-so such a seat gains at most one chat for each of its own that has no second turn. The price is that an edit of a chat's second turn goes to another chat with the same opening, if one is waiting there.
-
 **Dropped,** on paper: fingerprints of every few words. They cost several times the storage, and a model's stock phrases would match every chat.
 
 **What is left.** An app that replaces both the user's words and the answer, as with a summary, leaves nothing to recognise.
@@ -29,3 +25,5 @@ so such a seat gains at most one chat for each of its own that has no second tur
 **Tests.** `TestAVictimsHabitsGiveNoAttackAnEdge`, `draw.TestAChatIsKnownThoughTheAppEditsItsHistory` and `draw.TestASeatAttractsNoOtherThread`.
 
 **Costs.** A turn stores 6 to 16 marks of 8 bytes, in place of 4.
+
+**See also** [words-inside-a-template-draw-again](words-inside-a-template-draw-again.md), [disclaimer-attracts-chats](disclaimer-attracts-chats.md).

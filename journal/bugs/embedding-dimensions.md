@@ -1,6 +1,6 @@
 # `dimensions` was ignored
 
-**Found by** an independent test that replayed public reports about model servers, by a model.
+**Found by** an independent test that replayed public reports about model servers, by a model. Script: `embedding-dimensions`.
 
 **How it showed.** A request for 16 dimensions got 64. A server that ignored base64 gave the Node SDK vectors of zeros.
 

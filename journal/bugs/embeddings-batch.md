@@ -1,6 +1,6 @@
 # One batch of embeddings ended two nodes
 
-**Found by** an independent test of the node and its connectors, by a model.
+**Found by** an independent test of the node and its connectors, by a model. Script: `embeddings-batch-ends-nodes`.
 
 **How it showed.** 1,000 texts took longer than `stall`. The request was given up, the test question waited behind it, and the node ended. The phone took it to a second.
 

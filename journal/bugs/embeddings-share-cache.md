@@ -1,6 +1,6 @@
 # One phone could confirm a guess at another's question through embeddings
 
-**Found by** an independent test of the node and its connectors, by a model.
+**Found by** an independent test of the node and its connectors, by a model. Script: `embeddings-share-cache`.
 
 **How it showed.** On a decoder that pools by its last token, a right guess was embedded in 34 ms and a wrong one in 617 ms. The numbers differ too, in the third digit, so hiding the time would not do.
 
@@ -10,6 +10,6 @@
 
 **Cost.** On such a server one request for embeddings runs at a time, after one tiny completion for each slot. It waits for a moment with no chat, and is `busy` if none comes within `stall`. A chat waits for one piece at most.
 
-**A failed first try** served both kinds in order of arrival. An independent test of it, by a model, showed that one small embedding then made every new chat wait for the end of a long answer: 19 s in place of 0.1.
+**Test.** `model.TestLlamaReusesNoPromptForEmbeddings`, which compares the numbers and needs no clock.
 
-**Test.** `model.TestLlamaReusesNoPromptForEmbeddings`, which compares the numbers and needs no clock, and `model.TestEmbeddingsRunAloneAndDelayAChatByOnePieceAtMost`.
+**See also** [embedding-holds-up-chats](embedding-holds-up-chats.md).

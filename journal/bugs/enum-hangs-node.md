@@ -1,6 +1,6 @@
 # A large enum in a union hangs a node
 
-**Found by** an independent test of the fixes to nodes, by a model.
+**Found by** an independent test of the fixes to nodes, by a model. Script: `enum-hangs-node`.
 
 **How it showed.** A union of 40 arrays over one `enum` of 5,000 codes ended the node, and cut a neighbour's answer.
 

@@ -1,6 +1,6 @@
 # Seats that failed a hotfix stayed on it
 
-**Found by** an independent test of the log and the controller, by a model.
+**Found by** an independent test of the log and the controller, by a model. Script: `failed-seats-not-sent-back`.
 
 **How it showed.** After `revoke B --then C`, three seats exited in a loop on C, and were said to have gone back. The rest of the fleet ran A.
 

@@ -1,6 +1,6 @@
 # A new leader held old exits against a sound release
 
-**Found by** an independent test of the log and the controller, by a model.
+**Found by** an independent test of the log and the controller, by a model. Script: `failover-halts-rollout`.
 
 **How it showed.** Two moved nodes had each exited once, and been well for long. A second after the leader was killed, the rollout halted.
 

@@ -1,6 +1,6 @@
 # Far witnesses kept a leader that could not reach them from handing over
 
-**Found by** an independent test of the fixes to the log, by a model. A regression from [the survey](stale-tail-defeats-reclaim.md), found before any release had it.
+**Found by** an independent test of the fixes to the log, by a model. A regression from [the survey](stale-tail-defeats-reclaim.md), found before any release had it. Script: `far-witnesses-prevent-handover`.
 
 **How it showed.** With 0.25 s of round trip, one witness silent and the leader cut off from all, no order passed in 60 s.
 

@@ -9,7 +9,7 @@
 **Fix.** The device stores it, in a record of its own, and lowers it as soon as a younger view comes.
 
 **What is left.** A phone that has never reached two servers with its fast clock cannot tell that relay from one that hides a revocation, so it asks a gateway each time.
-The stored lead [let one relay hide a revocation](one-relay-hides-revocation.md#wrong-clocks-and-a-single-source), and is now at most 30 s.
+The stored lead [let one relay hide a revocation](one-relay-hides-revocation-again.md), and is now at most 30 s.
 
 **Tests.** `TestWhatServersAgreedAboutTheClockOutlivesARestart` and `device.TestEachVersionOfTheClockRecordStillOpens`.
 

@@ -1,6 +1,6 @@
 # A file that changed during a launch was served under the approved measurement
 
-**Found by** an independent test of the node and its connectors, by a model.
+**Found by** an independent test of the node and its connectors, by a model. Script: `file-changes-during-launch`.
 
 **How it showed.** A chat template was written while the platform was still hashing the weights. The server loaded the changed file, and answered from it for good, with the approved measurement in each receipt.
 

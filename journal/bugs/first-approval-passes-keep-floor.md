@@ -1,6 +1,6 @@
 # A first approval went under the floor with `--keep-floor`
 
-**Found by** an independent test of the operator's tools, by a model.
+**Found by** an independent test of the operator's tools, by a model. Script: `first-approval-passes-keep-floor`.
 
 **How it showed.** The first approval of an upgraded fleet named its retired seats too. The command exited 0 with 5 seats live under a floor of 6.
 

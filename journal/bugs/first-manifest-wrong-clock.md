@@ -1,6 +1,6 @@
 # One wrong clock dated a new fleet's keys days ahead
 
-**Found by** a review of the system, by a model, and shown on the real programs by an independent test.
+**Found by** a review of the system, by a model, and shown on the real programs by an independent test. Script: `known-J27-first-manifest-wrong-clock`.
 
 **How it showed.** The first leader's clock was three days ahead. The first token key could not be rotated for 73 hours, and quota was dated three days ahead.
 

@@ -1,6 +1,6 @@
 # A new fleet voided its first epoch if a ledger replica started late
 
-**Found by** an independent test of the ledger, by a model.
+**Found by** an independent test of the ledger, by a model. Script: `first-release-before-the-ledger`.
 
 **How it showed.** By the deployment guide, with one replica started after `release publish`: 60 of 60 tokens got `token-expired`, for an hour at least.
 

@@ -1,6 +1,6 @@
 # A paused process that shared the folder hung the others
 
-**Found by** an independent test of the phone's side, by a model.
+**Found by** an independent test of the phone's side, by a model. Script: `frozen-neighbour-hangs-ask`.
 
 **How it showed.** `Ask` with no deadline had not returned after 60 s, and `blindlot ask --timeout 3s` ignored its timeout and Ctrl-C.
 

@@ -1,6 +1,6 @@
 # A witness with a full disk said ready
 
-**Found by** two independent tests of the log, by a model: one read it in the code, and one showed it. A regression from [keeping entries at the witnesses](two-log-disks.md).
+**Found by** two independent tests of the log, by a model: one read it in the code, and one showed it. A regression from [keeping entries at the witnesses](two-log-disks.md). Script: `full-witness-stays-ready`.
 
 **How it showed.** With three full disks no order passed, and all three said `ready` and counted no 503.
 

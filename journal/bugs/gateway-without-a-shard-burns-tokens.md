@@ -1,6 +1,6 @@
 # A gateway that had lost one shard stayed in use, and cost tokens
 
-**Found by** an independent check of clients' records under faults, by a model.
+**Found by** an independent check of clients' records under faults, by a model. Script: `gateway-without-a-shard-burns-tokens`.
 
 **How it showed.** One gateway of three was cut off from one of two shards. 625 questions lost 73 tokens, since a phone takes such a refusal for the shard's own outage and tries another token.
 

@@ -1,6 +1,6 @@
 # A gateway that had just lost its nodes cost redraws
 
-**Found by** an independent test of a running fleet, by a model. It is what [the first fix](sick-servers-say-ready.md) left.
+**Found by** an independent test of a running fleet, by a model. It is what [the first fix](gateway-without-nodes-stays-in-use.md) left.
 
 **How it showed.** One gateway was cut off from every platform, and two relays used it. One question of 1,141 paid to move from a healthy seat. It depends on chance: another run had none.
 

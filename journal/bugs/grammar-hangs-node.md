@@ -1,6 +1,6 @@
 # One short grammar ended a node
 
-**Found by** an independent test of the clients and nodes, by a model.
+**Found by** an independent test of the clients and nodes, by a model. Script: `grammar-hangs-node`.
 
 **How it showed.** A grammar of 510 bytes, for 14,000 optional letters, held llama.cpp's one thread until the node failed its test question. `.?` 1,000 times took 2 s a token, for every answer on the node.
 

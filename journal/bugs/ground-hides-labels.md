@@ -1,6 +1,6 @@
 # The node painted a chart's labels out
 
-**Found by** an independent test of the clients and nodes, by a model.
+**Found by** an independent test of the clients and nodes, by a model. Script: `black-ground-hides-labels`.
 
 **How it showed.** Two charts with black labels on a transparent margin, which differed only in the labels, gave the same probabilities. The fix of [clear pictures](clear-and-animated-pictures.md) had brought this in.
 

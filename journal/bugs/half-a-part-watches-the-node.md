@@ -1,6 +1,6 @@
 # A relay watches a node with half of an upload
 
-**Found by** an independent test of the fixes to relays, by a model.
+**Found by** an independent test of the fixes to relays, by a model. Script: `half-a-part-watches-the-node`.
 
 **How it showed.** A relay sent the first half of a phone's part again and again. No reply came until the node died. It picked out both phones of that seat, and none of ten others.
 

@@ -9,6 +9,6 @@
 **Fix.** Sick seats get the release at once if the ones that keep falling silent would pause the rollout again, as they already did when no sound seat could be spared.
 Not counting them as lost was the other choice, and would have let a rollout drain seats while a zone's network flaps.
 
-**Also.** Seed 3171 showed a fault in that day's fix for [seed 3895](left-behind-seat-forgotten.md): seats that already had a rollback's release no longer spoke against taking it for a first rollout.
+**Also.** Seed 3171 showed a fault in that day's fix for [seed 3895](done-rollout-names-no-dead-seat.md): seats that already had a rollback's release no longer spoke against taking it for a first rollout.
 
 **Test.** `plan.TestSimulation` always plays these seeds.

@@ -1,6 +1,6 @@
 # With gpt-oss's tokens, a user's text could forge a system turn
 
-**Found by** an independent test of the clients and connectors, by a model.
+**Found by** an independent test of the clients and connectors, by a model. Script: `harmony-tokens-pass-unescaped`.
 
 **How it showed.** On the tiny model with those tokens added, five of seven passed as themselves, among them `<|start|>` and `<|message|>`.
 
@@ -8,6 +8,6 @@
 
 **Fix.** The server does not say which tokens are of that kind. So the node escapes every spelling like `<|end|>`, and each token in brackets that the chat template's text holds. Escaping every token in brackets was not chosen, since some vocabularies have HTML's tags. `<think>` and `</think>` stay, for apps send earlier thoughts back within them.
 
-**vLLM.** The first rule needs no knowledge of the model, and so holds for every server. vLLM gets no other escaping, and no check of its template. conda-forge had no build of it for a CPU, and code that was never run could keep every node from starting.
+**Test.** `model.TestAMarkThatLlamaAlwaysReadsAsATokenStaysText`.
 
-**Test.** `model.TestAMarkThatLlamaAlwaysReadsAsATokenStaysText`. `model.TestKnownIssueOtherServersGetControlTokensAsTheyAre` is expected to fail.
+**See also** [other-servers-go-unchecked](other-servers-go-unchecked.md).

@@ -1,6 +1,6 @@
 # A relay that sent only heartbeats held a photo past its deadline
 
-**Found by** a review of the design, and then shown on real processes, by a model.
+**Found by** a review of the design, and then shown on real processes, by a model. Script: `known-J30-heartbeats-hold-photo`.
 
 **How it showed.** 11 of 24 questions with a photo of 100 KB failed beside a healthy relay, and a call with no deadline took 67 s.
 

@@ -1,6 +1,6 @@
 # A hedge and its first copy burned their token
 
-**Found by** a review of the design, and then shown on real processes, by a model.
+**Found by** a review of the design, and then shown on real processes, by a model. Script: `known-j18-hedges-burn-a-token`.
 
 **How it showed.** With one replica of each shard down and relays stalling, 2 of 2,727 questions with `MaxAttempts` 1 ended with their token spent and no answer.
 
@@ -9,9 +9,7 @@
 **Fix.** With two replicas to ask, every spender asks them in the same order, and the second only after a yes. A split vote waits for the third like any other. A spend that has only one replica to ask is sent to none.
 The script then showed 0 of 2,907.
 
-At first the second replica got no spend if it had been silent for a second, so two slow disks lost the tokens that they had just learnt to keep. It now gets the spend and keeps its link.
-
-**Tests.** `ledger.TestASpendOutwaitsTwoSlowReplicasInTurn`, `ledger.TestOneOfTwoCopiesWinsWhileAReplicaIsDown`, `ledger.TestASplitVoteWaitsForTheThirdReplica`.
+**Tests.** `ledger.TestOneOfTwoCopiesWinsWhileAReplicaIsDown`, `ledger.TestASplitVoteWaitsForTheThirdReplica`.
 
 **Costs.** While a replica is down or rationed, a spend waits for two syncs in a row. A used token that one replica has yet to copy waits for a paused one, for up to six seconds.
 
@@ -20,3 +18,5 @@ At first the second replica got no spend if it had been silent for a second, so 
 - Three copies can each win one vote. So can two, in the second before a silent replica is noticed, if it stays silent for six. An order at all times would end that. It would also make every spend wait for the first replica, so that one pause stalls the shard, which is what having no leader avoids.
 - A spend that is answered over six seconds late. A spender cannot tell a replica that has stored a spend from one that never got it, and must end the spend some time, so any limit has this case beyond it.
   Asking again cannot help: the retry may come through another gateway, and a replica that said yes to both would let the token be accepted twice.
+
+**See also** [silent-second-replica-gets-no-spend](silent-second-replica-gets-no-spend.md).

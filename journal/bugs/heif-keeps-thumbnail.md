@@ -1,6 +1,6 @@
 # A HEIF kept its thumbnails and other pictures
 
-**Found by** an independent test of the node and its connectors, by a model.
+**Found by** an independent test of the node and its connectors, by a model. Script: `heif-keeps-thumbnail`.
 
 **How it showed.** A HEIC's thumbnail, depth map, gain map and burst reached the node.
 

@@ -1,6 +1,6 @@
 # A hung disk froze a ledger replica's health port
 
-**Found by** an independent test of the ledger, by a model.
+**Found by** an independent test of the ledger, by a model. Script: `hung-ledger-disk-freezes-readyz`.
 
 **How it showed.** With its disk hung, a replica answered none of 20 probes of `/readyz`, nor `/healthz` or `/metrics`, and so looked like a dead machine.
 

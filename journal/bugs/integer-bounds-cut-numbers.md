@@ -1,6 +1,6 @@
 # A 64-bit bound made every integer one digit
 
-**Found by** an independent test of the clients and nodes, by a model.
+**Found by** an independent test of the clients and nodes, by a model. Script: `uint64-bound-cuts-number`.
 
 **How it showed.** Under `"maximum": 18446744073709551615` a model that wanted to write 16 digits answered `1`, which meets the schema. The signed type's own bounds got status 400.
 

@@ -1,6 +1,6 @@
 # After an interrupted `provision rotate`, its own advice deleted the log's key
 
-**Found by** an independent test of the operator's tools, by a model.
+**Found by** an independent test of the operator's tools, by a model. Script: `interrupted-rotate-loses-key`.
 
 **How it showed.** Killed between writing the new key and publishing it, the command refused to run again and pointed to `provision retire`. That deleted the key in force, and only then failed.
 

@@ -1,6 +1,6 @@
 # Two orders with `--keep-floor` took the fleet under its floor
 
-**Found by** an independent test of the log and the controller, by a model.
+**Found by** an independent test of the log and the controller, by a model. Script: `keep-floor-race`.
 
 **How it showed.** Two `seat retire --keep-floor` overlapped. Both exited 0, and four seats were left for good under a floor of six.
 

@@ -1,6 +1,6 @@
 # A rotation of the log's key voided the entries that witnesses keep
 
-**Found by** an independent test of the operator's tools, by a model.
+**Found by** an independent test of the operator's tools, by a model. Script: `key-rotation-voids-kept-entries`.
 
 **How it showed.** With an archive 4,600 entries behind and the key rotated since, `log restore` refused, though all seven witnesses held every entry.
 

@@ -1,6 +1,6 @@
 # A timeout in mid-answer could still crash a Kotlin app
 
-**Found by** an independent test of the clients, by a model.
+**Found by** an independent test of the clients, by a model. Script: `kotlin-timeout-in-mid-answer-crashes-app`.
 
 **How it showed.** Of 1,600 calls whose timeout passed while the answer streamed, 4 or 5 threw `IllegalStateException: the client is closed`. The manual's sample catches only `BlindlotException`.
 

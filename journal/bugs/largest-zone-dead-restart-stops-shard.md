@@ -1,6 +1,6 @@
 # A planned restart stops a shard once the largest zone is dead
 
-**Found by** an independent test of the fixes to the ledger, by a model.
+**Found by** an independent test of the fixes to the ledger, by a model. Script: `largest-zone-dead-restart-stops-shard`.
 
 **How it showed.** With four gateways and four issuers, five were needed and four were left.
 

@@ -1,6 +1,6 @@
 # The last seat of a rollout was left crashing, and not named
 
-**Found by** an independent test of the log and the controller, by a model.
+**Found by** an independent test of the log and the controller, by a model. Script: `last-seat-left-crashing`.
 
 **How it showed.** The release did not start on the last machine. The rollout said "done: 5 moved, 0 failed", and the seat exited in a loop.
 

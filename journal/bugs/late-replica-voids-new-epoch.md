@@ -1,6 +1,6 @@
 # The slower of two damaged replicas voided the new epoch too
 
-**Found by** an independent test of the ledger, by a model.
+**Found by** an independent test of the ledger, by a model. Script: `late-replica-voids-the-new-epoch`.
 
 **How it showed.** Two disks were lost, and one of those replicas could not reach the log. The other voided epoch 1, the operator rotated, and epoch 2 worked. When the link healed, the late replica voided epoch 2.
 

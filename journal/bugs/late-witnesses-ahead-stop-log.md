@@ -1,6 +1,6 @@
 # Two witnesses on a dead branch stranded each one that restarted
 
-**Found by** an independent test of the fixes to the log, by a model.
+**Found by** an independent test of the fixes to the log, by a model. Script: `late-witnesses-ahead-stop-log`.
 
 **How it showed.** Two witnesses cosigned an entry and went down, and the two log disks that held it were lost. The log went on without them. After three other witnesses had restarted no order passed, and all seven said `ready`.
 

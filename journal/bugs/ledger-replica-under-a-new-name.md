@@ -1,6 +1,6 @@
 # A ledger replica under a new name never joined, and the next restart stopped its shard
 
-**Found by** an independent test of the ledger, by a model.
+**Found by** an independent test of the ledger, by a model. Script: `ledger-replica-under-a-new-name`.
 
 **How it showed.** By "Remove a machine", `ledger-0a` was deleted and `ledger-0d` added. Provisioning exited 0. `ledger-0b` then refused its own disk at its next start.
 

@@ -1,6 +1,6 @@
 # `lent-seat` stayed in force after a trial's only seat was retired
 
-**Found by** an independent test of the monitor, by a model.
+**Found by** an independent test of the monitor, by a model. Script: `lent-alert-outlives-retired-trial`.
 
 **How it showed.** A release is tried on one seat of six, which is then retired. The monitor alerts that "0 of 5 seats run" it, and a rollback does not end that, since no seat moves.
 

@@ -1,6 +1,6 @@
 # With one of three log replicas dead, a restart of a second stops the log
 
-**Found by** the project's own design, which admitted it. A model's script shows it on real processes. **It is open, since no fix is safe.**
+**Found by** the project's own design, which admitted it. A model's script shows it on real processes. **It is open, since no fix is safe.** Scripts: `known-J5-log-restart-with-one-down`, `known-j5-restart-with-one-down`.
 
 Call the dead replica A, the restarting one B, and the survivor C.
 

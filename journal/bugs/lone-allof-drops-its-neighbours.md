@@ -1,6 +1,6 @@
 # An `allOf` with one member dropped the type and range beside it
 
-**Found by** an independent test of the fixes to nodes, by a model. It came from [a fix](any-value-becomes-object.md), and was in no release.
+**Found by** an independent test of the fixes to nodes, by a model. It came from [a fix](any-value-becomes-object.md), and was in no release. Script: `lone-allof-drops-its-neighbours`.
 
 **How it showed.** A dose from 1 to 5, with `"allOf": [{"not": …}]`, was called with 1111111111111111.
 

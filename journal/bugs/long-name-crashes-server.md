@@ -1,6 +1,6 @@
 # One long name of a property crashed the model server
 
-**Found by** an independent test of the fixes to nodes, by a model.
+**Found by** an independent test of the fixes to nodes, by a model. Script: `long-name-crashes-server`.
 
 **How it showed.** An open object with a name of 100,000 letters ended a node.
 

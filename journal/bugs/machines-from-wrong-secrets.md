@@ -1,6 +1,6 @@
 # `provision machines` handed out retired keys
 
-**Found by** an independent test of the operator's tools, by a model.
+**Found by** an independent test of the operator's tools, by a model. Script: `provision-machines-takes-wrong-secrets`.
 
 **How it showed.** A desk was restored with secrets from before a rotation and the newest public files. The monthly run exited 0, issued certificates under the retired authority, and gave the log its retired key.
 

@@ -1,6 +1,6 @@
 # After a halted rollback, maintenance put a seat back on the bad release
 
-**Found by** an independent test of the operator's tools, by a model.
+**Found by** an independent test of the operator's tools, by a model. Script: `maintenance-undoes-halted-rollback`.
 
 **How it showed.** A rollback from B to A halted. Later a seat that had proved A was held out, rebooted and returned, and served B.
 

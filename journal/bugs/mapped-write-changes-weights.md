@@ -1,6 +1,6 @@
 # Weights that were written through a mapping were served under the approved measurement
 
-**Found by** an independent test of the fix for [files that change](file-changes-during-launch.md), by a model.
+**Found by** an independent test of the fix for [files that change](file-changes-during-launch.md), by a model. Script: `mapped-write-changes-weights`.
 
 **How it showed.** A tool edited the weights on a tmpfs in place. 75 s later the node gave other answers under the same measurement.
 

@@ -1,6 +1,6 @@
 # Files added to a measured folder were never noticed
 
-**Found by** an independent test of the node and its connectors, by a model.
+**Found by** an independent test of the node and its connectors, by a model. Script: `measured-folder-grows`.
 
 **How it showed.** A file was added to a listed folder, and a link there pointed at it. The server read it at once, and still answered under the approved measurement 80 s later.
 

@@ -1,6 +1,6 @@
 # The limit on pixels missed several formats
 
-**Found by** an independent test of the node and its connectors, by a model.
+**Found by** an independent test of the node and its connectors, by a model. Script: `megapixels-uncounted`.
 
 **How it showed.** 64 WebP, HEIF or AVIF pictures of 16,000 by 16,000, or a TIFF of 60 such pages, reached the model server.
 

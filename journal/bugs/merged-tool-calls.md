@@ -1,6 +1,6 @@
 # Two tool calls were merged into one
 
-**Found by** an independent test that replayed public reports about model servers, by a model.
+**Found by** an independent test that replayed public reports about model servers, by a model. Script: `merged-tool-calls`.
 
 **How it showed.** A server gave two calls their own IDs and the same index, or none. The app got one finished call with both argument objects joined.
 

@@ -1,6 +1,6 @@
 # The monitor excused a fleet that was held at 70%, for as long as the operator liked
 
-**Found by** an independent test of the log and the monitor, by a model.
+**Found by** an independent test of the log and the monitor, by a model. Script: `monitor-blind-to-held-fleet`.
 
 **How it showed.** Six seats of twenty were held out, and every four minutes another began a drain that was called back. There was no alert in 11 minutes.
 

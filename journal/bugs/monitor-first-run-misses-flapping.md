@@ -1,6 +1,6 @@
 # A new monitor missed a flapping seat
 
-**Found by** an independent test of the log and the monitor, by a model.
+**Found by** an independent test of the log and the monitor, by a model. Script: `monitor-first-run-misses-flapping`.
 
 **How it showed.** One seat was evicted five times in two minutes, on a fleet whose keys were two hours old. A monitor that had run before alerted, and a new one said "clean".
 

@@ -1,6 +1,6 @@
 # A named speaker was merged with unnamed ones
 
-**Found by** an independent test of the node and its connectors, by a model.
+**Found by** an independent test of the node and its connectors, by a model. Script: `named-speaker-merged`.
 
 **How it showed.** The patient's messages had no name and the doctor's had one. The model saw one speaker.
 

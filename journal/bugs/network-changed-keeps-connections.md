@@ -1,6 +1,6 @@
 # `NetworkChanged` did nothing for an app's own transport
 
-**Found by** an independent test of the phone's side, by a model.
+**Found by** an independent test of the phone's side, by a model. Script: `network-changed-keeps-connections`.
 
 **How it showed.** With `Config.NewTransport`, 2 of 2 idle connections stayed open, and carried the next question.
 

@@ -1,6 +1,6 @@
 # A new peer stops the witnesses while two are dead
 
-**Found by** an independent test of the fixes to the log, by a model.
+**Found by** an independent test of the fixes to the log, by a model. Script: `new-peer-stops-witnesses`.
 
 **How it showed.** The five that were left stopped cosigning once their configs named a new peer.
 

@@ -1,6 +1,6 @@
 # An answer with no finish reason passed for a finished one
 
-**Found by** the project's own list of known limits; an independent test, by a model, showed it on the real programs.
+**Found by** the project's own list of known limits; an independent test, by a model, showed it on the real programs. Script: `known-d21-no-finish-reason`.
 
 **How it showed.** A stream that ended in `[DONE]` with no reason was whole for `ask`, a chat, a stream and a Response.
 

@@ -1,6 +1,6 @@
 # A NUL cut a question short
 
-**Found by** an independent test that replayed public reports about model servers, by a model.
+**Found by** an independent test that replayed public reports about model servers, by a model. Script: `nul-cuts-question`.
 
 **How it showed.** With a projector loaded, llama.cpp read 59 of 194 tokens of a chat that held U+0000, and answered as if that were all.
 

@@ -1,6 +1,6 @@
 # A rotation from an old backup put retired keys back to use
 
-**Found by** an independent test of the operator's tools, by a model.
+**Found by** an independent test of the operator's tools, by a model. Scripts: `old-desk-rotates-the-digest-key`, `old-desk-rotates-the-log-key`.
 
 **How it showed.** A desk was restored from a backup older than a finished rotation, and `provision machines` refused it. But `provision rotate --key digest` rewrote every folder under the retired TLS authority, and phones got no tokens.
 `provision rotate` published the retired log key as the previous one. Every party's `provision machines` then passed, and three restarted witnesses stopped the log.

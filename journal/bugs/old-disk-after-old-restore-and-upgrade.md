@@ -1,6 +1,6 @@
 # A replica that missed an old restore, and ran its old program once, exits at every start
 
-**Found by** an independent test of the operator's tools, by a model. **Still open, and no fix was built.** `e2e/known/testdata/old-disk-after-old-restore-and-upgrade` shows it.
+**Found by** an independent test of the operator's tools, by a model. **Still open, and no fix was built.** `e2e/known/testdata/old-disk-after-old-restore-and-upgrade` shows it. Script: `old-disk-after-old-restore-and-upgrade`.
 
 **How it showed.** Nothing was lost. Also once upgraded, the replica exited with "this replica's tree is not the one that the witnesses cosigned: empty its data folder", which cures it.
 

@@ -1,6 +1,6 @@
 # An earlier disk stops the log after a reclaim
 
-**Found by** an independent test of the fixes to the log, by a model.
+**Found by** an independent test of the fixes to the log, by a model. Script: `old-disk-after-reclaim`.
 
 **How it showed.** After entries had come back from the witnesses, one replica started on its earlier disk. It led for good while catching up, or said `ready` with 10 of 13 entries.
 

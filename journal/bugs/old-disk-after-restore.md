@@ -1,6 +1,6 @@
 # A disk from before a restore erased the log
 
-**Found by** an independent test of the operator's tools, by a model.
+**Found by** an independent test of the operator's tools, by a model. Scripts: `old-disk-after-restore-loses-entries`, `replica-off-during-restore-loses-entries`, `old-disk-after-restore-undoes-revocation`.
 
 **How it showed.** After `log restore`, one replica started on a disk from before it: a backup, or among five just a machine that had been off. It was elected, and
 all replicas went back from 16 entries to 11. With a younger log, the sound replicas applied its entries on top of their own, and a revoked release answered 30 questions of 30.
@@ -24,23 +24,8 @@ From then on a disk that ends in era 0 is discarded at a start, if a quorum of p
 `log.TestADiskFromBeforeARestoreCountsAsEmpty`, `TestADiskFromBeforeAnUnmarkedRestoreCountsAsEmpty`, `TestARestoreThatTheLogHasOutrunErasesNothing` and `TestALogThatRunsIsNotRestored` use real replicas.
 The first version of the first one passed without the fix: it left two replicas their disks, so the old log simply went on. It now empties all three first.
 
-**The first fix had a hole.** An independent test of it, by a model, started such a disk among five while another replica was refilling. Only two reports ended in era 1, so it joined, and a revocation was acknowledged on two sound disks.
-An empty peer now counts toward the quorum (`consensus.TestAnUnmarkedDiskIsDiscardedBesideAnEmptyPeer`). The simulation missed it because it damages one disk at a time.
-
 **Costs.** One election during the upgrade. A restore takes a second longer, so that its time is later than any earlier cosignature. A replica that was off for the whole upgrade copies the log's snapshot again.
 
 **What is left.** A log that `04e153e` restored is protected only once an upgraded replica has joined it and the election has ended.
 
-## Three more cases
-
-Independent tests of the fix, by a model, left two leads and one find.
-
-**A restore beside two replicas that are alive and cut off.** At the heal their leader can have a longer tree cosigned, and then give up its disk. The restored log was then refused by the witnesses for good. It now [reclaims](two-log-disks.md) those entries:
-`log.TestAnEntryThatIsCosignedAfterARestoreIsKept`, which plays the old leader's part by hand. Among five, an old leader that stays paused until the restored log has been cosigned can still strand witnesses that the new leader's first entry has not reached.
-
-**An empty replica of `04e153e` never learnt the era.** It takes a term only from a peer that has accepted its run, and a restored peer accepted no run of an earlier era. An empty disk is now heeded in any era.
-That lets the era's term spread among old replicas, so one that shows the new term over an earlier era's log is ignored. `consensus.TestAnEmptyReplicaThatKnowsNoErasIsToldTheTerm`.
-
-**A disk of three could not return among five** (`old-disk-stops-replica-of-five`), since its file has another version. It now counts as empty, and is left untouched until a leader fills it, so that five configs without a restore destroy nothing. `log.TestADiskOfThreeCountsAsEmptyAmongFive`.
-That fix missed its mirror image, which an independent test of the operator's tools, by a model, found (`old-disk-stops-log-of-three`): after a restore from five replicas into three, a returning disk exited at every start, and the others waited for it.
-A file of either size now counts as empty in the other. `log.TestADiskOfFiveCountsAsEmptyAmongThree`.
+**See also** [unmarked-disk-joins-beside-empty-peer](unmarked-disk-joins-beside-empty-peer.md), [restore-beside-cut-off-replicas](restore-beside-cut-off-replicas.md), [old-empty-replicas-after-restore](old-empty-replicas-after-restore.md), [old-disk-stops-replica-of-five](old-disk-stops-replica-of-five.md), [old-disk-stops-log-of-three](old-disk-stops-log-of-three.md).

@@ -1,6 +1,6 @@
 # Old secrets undid a TLS rotation
 
-**Found by** an independent test of the operator's tools, by a model.
+**Found by** an independent test of the operator's tools, by a model. Script: `old-secrets-undo-tls-rotation`.
 
 **How it showed.** After `rotate` and `activate`, the desk was restored with its secrets from before and the newest public files. `provision retire` exited 0, and retired the new authority.
 

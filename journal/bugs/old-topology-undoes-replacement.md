@@ -1,6 +1,6 @@
 # An older topology undid a replacement
 
-**Found by** an independent test of the operator's tools, by a model.
+**Found by** an independent test of the operator's tools, by a model. Script: `old-topology-undoes-replacement`.
 
 **How it showed.** `provision machines` ran with the topology of before a ledger replica's replacement, and said nothing. At its next restart the replica exited with "has been replaced".
 

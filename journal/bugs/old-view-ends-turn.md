@@ -1,6 +1,6 @@
 # A turn gave up after 3 s because its view had once been too old
 
-**Found by** an independent check of clients' records under faults, by a model.
+**Found by** an independent check of clients' records under faults, by a model. Script: `old-view-ends-turn-in-3s`.
 
 **How it showed.** A chat's platform restarted, on a device with no redraw left. Three turns of four failed after 3.2 s as `stale-log`, with every relay and the log well.
 

@@ -1,6 +1,6 @@
 # One dead relay ended calls after 3 s
 
-**Found by** an independent test of the whole system under faults, by a model.
+**Found by** an independent test of the whole system under faults, by a model. Script: `one-dead-relay-ends-calls-in-3s`.
 
 **How it showed.** With one relay of three stopped, a third of the calls with no deadline failed at exactly 3.0 s, if issuers paused or a round trip took 1 s.
 

@@ -1,6 +1,6 @@
 # One pause made a phone wait 10 s on a silent relay
 
-**Found by** an independent test of the whole system under faults, by a model.
+**Found by** an independent test of the whole system under faults, by a model. Scripts: `one-pause-blinds-the-hedge`, `first-trip-disables-hedge`.
 
 **How it showed.** After a stall of 5.5 s, or a suspension during the first request, a question waited up to 11 s on a silent relay beside two good ones.
 

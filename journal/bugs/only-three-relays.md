@@ -1,6 +1,6 @@
 # A question that kept its seat went round only three relays
 
-**Found by** a review of the design, and then shown on real processes, by a model.
+**Found by** a review of the design, and then shown on real processes, by a model. Scripts: `known-J15-only-three-relays`, `known-j15-three-relays`.
 
 **How it showed.** 9 of 16 later turns with no redraw failed at their deadline, though one of six relays reached their seat.
 

@@ -1,6 +1,6 @@
 # llama.cpp dropped the schema of an open object with some names
 
-**Found by** an independent test of the fixes to nodes, by a model. [A fix](any-value-becomes-object.md) had spread it from `additionalProperties` to `patternProperties`.
+**Found by** an independent test of the fixes to nodes, by a model. [A fix](any-value-becomes-object.md) had spread it from `additionalProperties` to `patternProperties`. Script: `open-object-drops-schema`.
 
 **How it showed.** With names such as `µg` and `mg`, or `dose[mg]`, no grammar was in force, and a valid request ended as `empty-answer` or `rejected`.
 

@@ -1,6 +1,6 @@
 # A question's own fault was reported as an outage
 
-**Found by** an independent test of the node and its connectors, by a model.
+**Found by** an independent test of the node and its connectors, by a model. Script: `own-fault-goes-round-the-fleet`.
 
 **How it showed.** A schema with an empty `enum` failed on two nodes, and ended as `unavailable`.
 

@@ -1,6 +1,6 @@
 # Two seconds offline ended the answer to a photo
 
-**Found by** an independent test of the phone's side, by a model.
+**Found by** an independent test of the phone's side, by a model. Script: `photo-answer-dies-in-short-outage`.
 
 **How it showed.** 4 of 10 answers broke, if the outage came before the gateway had acknowledged the upload.
 

@@ -1,6 +1,6 @@
 # Behind a bought relay, one paused gateway failed photos
 
-**Found by** an independent test of the clients, by a model.
+**Found by** an independent test of the clients, by a model. Script: `paused-gateway-holds-photo-behind-bought-relay`.
 
 **How it showed.** With one gateway of three paused, 3 to 5 of 24 photos of 1.2 MB failed at their deadline of 30 s. The rest took under 2 s.
 
@@ -13,5 +13,4 @@ The part excuses its message only after that has been tried a few times.
 
 **Cost.** Behind a long upload to a stock relay, up to five more copies of the small message.
 
-An independent test of that fix, by a model, found that it missed a photo which `PrepareChat` had sent: 3 and 4 of 24 failed. The question's stand-in for that upload gave signs of its own.
-At a stock relay it now has the real upload's progress, and no signs. `TestAPreparedPhotoThatIsStuckBehindAStockRelayGoesAnotherWay` shows it.
+**See also** [prepared-photo-held-behind-bought-relay](prepared-photo-held-behind-bought-relay.md).

@@ -1,6 +1,6 @@
 # Resumes in plain mode look like overload
 
-**Found by** an independent test of the fixes to relays, by a model.
+**Found by** an independent test of the fixes to relays, by a model. Script: `plain-resume-looks-like-overload`.
 
 **How it showed.** Eight such resumes had an idle relay refuse 61 and 64 of 1,600 views.
 

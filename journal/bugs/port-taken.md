@@ -1,6 +1,6 @@
 # Another local user takes the proxy's port while it is down
 
-**Found by** an independent review of the manual's limits, by a model. **It is not fixed, and no fix keeps a stock SDK working.**
+**Found by** an independent review of the manual's limits, by a model. **It is not fixed, and no fix keeps a stock SDK working.** Script: `known-d2-port-taken`.
 
 **How it showed.** The proxy stopped, user 65534 listened at 127.0.0.1:8080, and the owner's program sent it a question and `proxy.key`.
 `e2e/known/testdata/port-taken` shows it. With `--listen unix:PATH` the other user cannot listen.

@@ -1,6 +1,6 @@
 # A message that went over both QUIC and TCP burned its token
 
-**Found by** a model, in the script for [hedges that burn a token](hedges-burn-a-token.md). That and its control had failed on busy machines, which had been put down to the load.
+**Found by** a model, in the script for [hedges that burn a token](hedges-burn-a-token.md). That and its control had failed on busy machines, which had been put down to the load. Script: `known-j18-hedges-burn-a-token`.
 
 **How it showed.** With one ledger replica of each shard down, and relays that stalled for 0.2 s or were starved, 1 to 5 of about 2,700 questions with `MaxAttempts` 1 ended with their token spent and no answer, in each of four runs. With more attempts such a question takes a second token.
 

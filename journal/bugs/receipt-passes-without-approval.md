@@ -1,6 +1,6 @@
 # One byte of a receipt switched off the check of its approval
 
-**Found by** an independent test of the phone's guards, by a model.
+**Found by** an independent test of the phone's guards, by a model. Script: `receipt-passes-without-approval`.
 
 **How it showed.** A receipt whose approval the trust root refuses made `blindlot verify` exit 3. With its view's first byte
 set to 1, and the last four dropped, it said `verified`.

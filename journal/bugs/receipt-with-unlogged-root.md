@@ -1,6 +1,6 @@
 # A receipt could name a trust root that was never logged
 
-**Found by** an independent test of the trust root's successors, by a model.
+**Found by** an independent test of the trust root's successors, by a model. Script: `receipt-with-unlogged-root`.
 
 **How it showed.** The app team signed a version 2 that trusted another hardware authority, and logged a harmless one. A receipt with the first in place
 of the second, and a made-up machine, passed `blindlot verify`.

@@ -1,6 +1,6 @@
 # The rollout that should end an outage never started
 
-**Found by** an independent test of the log and the controller, by a model.
+**Found by** an independent test of the log and the controller, by a model. Scripts: `recovery-rollout-deadlocks`, `rollback-deadlocks`.
 
 **How it showed.** With the fleet down and one seat still on a revoked release, a sound release left 0 of 10 seats live for good. With 5 of 10 seats failing on B, a rollback moved none.
 

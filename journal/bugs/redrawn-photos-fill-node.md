@@ -1,6 +1,6 @@
 # A question of 1.4 MiB took 3.6 GB of its node
 
-**Found by** an independent test of the clients and nodes, by a model.
+**Found by** an independent test of the clients and nodes, by a model. Script: `sideways-png-fills-node`.
 
 **How it showed.** Four sideways PNGs that pack well only along their rows became 977 MiB for the server. The fix of [sideways photos](sideways-photo.md) had brought this in.
 

@@ -1,6 +1,6 @@
 # A refused restore took a running replica's Raft file from under it
 
-**Found by** an independent test of the log under faults, by a model.
+**Found by** an independent test of the log under faults, by a model. Script: `refused-restore-unlinks-raft-file`.
 
 **How it showed.** `log restore` was run on replicas that were still running, and refused: "already holds a log replica". Each then said `ready` and acknowledged orders into a deleted file.
 A plain crash of the three lost four acknowledged entries from every disk. The witnesses gave those back, but an acknowledged rollout was gone.

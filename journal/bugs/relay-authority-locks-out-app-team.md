@@ -1,6 +1,6 @@
 # A new TLS authority for the relays locked the app team out
 
-**Found by** an independent test of the operator's tools, by a model.
+**Found by** an independent test of the operator's tools, by a model. Script: `relay-authority-locks-out-app-team`.
 
 **How it showed.** After `provision activate`, `trust-root draft`, `trust-root show` and `approval draft` failed on the relays' certificates. The old authority could not be dropped, nor the approval renewed.
 

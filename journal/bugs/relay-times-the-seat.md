@@ -1,6 +1,6 @@
 # A relay named the seat by timing a resume
 
-**Found by** an independent test of the public ports under stress, by a model.
+**Found by** an independent test of the public ports under stress, by a model. Script: `relay-times-the-seat`.
 
 **How it showed.** With four seats 0.5 ms apart, a relay that ended a response and timed the first byte of the resume named the seat of 52 to 60 of 60 answers.
 
@@ -12,22 +12,6 @@
 
 **Costs, and what is left.** A resume's first chunk comes up to 20 ms later, and the first output for a question's later paid message up to 100 ms. Not examined: whether the credit of a large upload shows the distance to the node.
 
-## Watching a node with copies
-
-**Found by** a model's reading of the threat model's limits.
-
-**Cause.** A relay can send a phone's request again for as long as the gateway's key lasts, and each copy went to the node. The first refusal that took 400 ms in place of 20 showed when that node fell silent,
-and the next manifest named its seat.
-
-**Fix.** Once a node has had its last word on an encapsulated request, the gateway repeats that word by itself. Remembering every request for a key's life would take gigabytes. Remembering only
-those that a node has refused, and parts, takes little, and each copy renews its entry. `gateway.TestCopiesOfARequestDoNotShowWhenItsNodeFallsSilent` shows it.
-
-**Costs.** Up to about 40 MB in a gateway under a flood, and one look-up for each message. A relay still gets one sample from each gateway, and another for each 262,144 forged requests that it sends there.
-
-## What cannot be fixed
-
-An answer stops when its node dies, and the relay carries that answer. The manifest must name a dead seat within seconds, or phones would pay for draws of it. So a relay can tie the answers that end
-together to that seat. A gateway could send cover chunks for a while, but the phone must then ask again, and a delay long enough to hide among other seats' deaths is hours.
-What the relay learns is a seat that no longer serves the chat. `gateway.TestKnownIssueARelaySeesWhichAnswersEndWithANode` shows it.
-
 The time of an answer's first output holds the distance to the node, beside the ledger's time and the model's. A relay gets it once for each question. Rounding it up would delay every answer, and was not tried.
+
+**See also** [relay-sees-answers-end-with-node](relay-sees-answers-end-with-node.md), [relay-watches-node-with-copies](relay-watches-node-with-copies.md).

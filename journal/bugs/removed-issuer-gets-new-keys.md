@@ -1,6 +1,6 @@
 # A removed issuer was given the keys that replaced the stolen ones
 
-**Found by** an independent test of the ledger, by a model.
+**Found by** an independent test of the ledger, by a model. Script: `removed-issuer-gets-the-new-keys`.
 
 **How it showed.** The machine was removed, the folders were copied, and `key rotate --stolen token` followed at once. The stolen machine fetched 14 of the 14 new keys.
 

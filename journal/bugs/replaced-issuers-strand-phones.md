@@ -1,6 +1,6 @@
 # Replacing issuers by the manual left phones with none
 
-**Found by** an independent test of the operator's tools, by a model.
+**Found by** an independent test of the operator's tools, by a model. Script: `replaced-issuers-strand-phones`.
 
 **How it showed.** Each of three issuers was replaced onto another host. Every server was ready, and no phone got tokens.
 

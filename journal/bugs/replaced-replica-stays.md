@@ -1,6 +1,6 @@
 # A replaced ledger replica never exited
 
-**Found by** an independent test of the ledger, by a model.
+**Found by** an independent test of the ledger, by a model. Script: `replaced-replica-stays`.
 
 **How it showed.** The old machine came back, ran for good, and dialled both peers 40 times a second. It was refused, so no token was at risk.
 

@@ -13,7 +13,8 @@ The size is part of the stamp because two changes within one tick of the file sy
 Changing the lock file at every save was dropped, on paper. It costs each question a sync, and any kill between the two writes would empty the budget.
 A state that is older than no redraw holds no more budget than the newest, so there is nothing to notice.
 
-**Test.** `device.TestARestoreOfTheStateAloneRefillsNoRedraws`, and since the stamp became [a record](restore-refills-budget.md), `device.TestARestoreOfTheChangedFilesRefillsNoRedraws`.
+**Test.** `device.TestARestoreOfTheStateAloneRefillsNoRedraws`, and since the stamp became [a record](own-storage-hides-restore.md), `device.TestARestoreOfTheChangedFilesRefillsNoRedraws`.
 
-**Costs.** One more sync and one byte for each paid move. At first a process that died between the two writes lost its other redraws, which broke the promise of an atomic save.
-Now the state is saved first, with a mark that its stamp is due (`device.TestACrashWhileARedrawIsSavedCostsNoOther`). A backup that is made in that moment passes for current.
+**Costs.** One more sync and one byte for each paid move.
+
+**See also** [crash-in-redraw-empties-budget](crash-in-redraw-empties-budget.md).

@@ -1,6 +1,6 @@
 # A gateway that had just started ended an answer that a vacated node held
 
-**Found by** a review of the design, and then shown on real processes, by a model.
+**Found by** a review of the design, and then shown on real processes, by a model. Scripts: `resume-through-new-gateway`, `known-j11-resume-after-vacating`, `known-j11-resume-through-new-gateway`.
 
 **How it showed.** With two gateways of three restarted while a node had vacated its seat, up to 3 of 23 answers ended in `not-held`.
 

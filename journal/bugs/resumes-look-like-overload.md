@@ -1,6 +1,6 @@
 # An idle relay refused phones when resumed answers ended
 
-**Found by** an independent test of the public ports under stress, by a model.
+**Found by** an independent test of the public ports under stress, by a model. Script: `resumes-look-like-overload`.
 
 **How it showed.** After a gateway's death and 60 resumes, the queue's delay read 12 s, and a fifth of the requests for a view got 503.
 

@@ -1,6 +1,6 @@
 # Forged resumes used up a seat's share
 
-**Found by** a reading of the design, and then shown on real processes by an independent test of the public ports under stress, by a model.
+**Found by** a reading of the design, and then shown on real processes by an independent test of the public ports under stress, by a model. Script: `known-j14-resumes-starve-a-seat`.
 
 **How it showed.** One sealed resume, sent 5,000 times a second with no account, got 66 of 100 sound parts for that seat refused as `overloaded`.
 
@@ -8,10 +8,8 @@
 
 **Fix.** Resumes have no rate, but a bound on how many wait for the node's first word. A node refuses a forged one for far less than the gateway spends to open it, so that bound is reached only when the node has fallen behind. Parts and cancels, which the node stores, each have a rate of their own. A limit for each handle was rejected, since a stranger can make up handles.
 
-That left the rates of parts and cancels, which a flood of their own kind could use up. They now have the same bound as resumes, and no rate: the node keeps both in memory of a fixed size anyway.
-A part counts only once it is whole, or uploads that never end would fill the bound. The node's list of parts took time in proportion to its length, and no longer does.
+**Tests.** `gateway.TestAFloodOfResumesShutsOutNoResumeOrPart`.
 
-**Tests.** `gateway.TestAFloodOfResumesShutsOutNoResumeOrPart` and `TestFloodsOfPartsAndCancelsShutOutNoOther`.
+**Costs, and what is left.** A node can be sent as many forged requests as the gateways can open.
 
-**Costs, and what is left.** A node can be sent as many forged requests as the gateways can open. A flood can put out a stored part, which its phone then sends again,
-or a cancel that has overtaken its question, which then runs for 8 s.
+**See also** [floods-starve-parts-and-cancels](floods-starve-parts-and-cancels.md).

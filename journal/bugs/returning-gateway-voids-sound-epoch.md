@@ -1,6 +1,6 @@
 # A gateway that had missed a shard's new start voided a sound epoch
 
-**Found by** an independent test of the fleet under faults, by a model.
+**Found by** an independent test of the fleet under faults, by a model. Script: `returning-gateway-voids-sound-epoch`.
 
 **How it showed.** A gateway was off while a shard lost all its disks, was created again and voided its epoch. Later the replicas restarted together, and the gateway returned. All three voided again, and 40 of 40 fresh tokens were lost.
 
@@ -15,5 +15,4 @@ The floor is known to all three, whatever the spenders remember.
 
 **Test.** `sim.TestSchedulesInWhichASpenderMissesAShardsNewStart`.
 
-**A lead of the same test.** A bad sector in `digest-keys` stopped a replica at every start, though one in the journal needs only a restart. That file now counts as missing then, as it does with a wrong checksum.
-`ledger.TestABadSectorInTheRecordOfKeysNeedsOnlyARestart` shows it.
+**See also** [bad-sector-in-digest-keys](bad-sector-in-digest-keys.md).

@@ -1,6 +1,6 @@
 # A seat that was away at a rollout's start was left crashing on the release
 
-**Found by** an independent test of the operator's tools, by a model.
+**Found by** an independent test of the operator's tools, by a model. Script: `returning-seat-left-crashing`.
 
 **How it showed.** On one machine the new node ended 3 s after each start. That machine was rebooting when the rollout was ordered. The command exited 0 and did not name the seat, which never went back.
 
@@ -8,8 +8,8 @@
 
 **Fix.** It must serve for 9 s like any other, and goes back if it does not, unless its old release failed there too. It still counts neither for nor against the release.
 
-**A fault of the first version.** A node that was killed every 4 s on any release was given the new one while it was up between two exits, and so went back, which failed `sick-machines.json`. Its old release now counts as failing then too (`TestASeatWhoseNodeEndsOnAnyReleaseDoesNotGoBack`).
-
 **Test.** `plan.TestAnAbsentSeatGoesBackIfTheReleaseEndsSoonAfterEachStart`. The simulation plays such machines too.
 
 **Cost.** A rollout may end 9 s later.
+
+**See also** [seat-that-always-fails-goes-back](seat-that-always-fails-goes-back.md).

@@ -1,6 +1,6 @@
 # Servers dialled the wrong machine once a host was used again
 
-**Found by** independent tests of the ledger and of the operator's tools, by models.
+**Found by** independent tests of the ledger and of the operator's tools, by models. Script: `reused-host-misroutes-peers`.
 
 **How it showed.** After two replacements, the second onto the first's mended host, no gateway reached `ledger-0b` again, and a restarted `log-2` never became ready. The loss of one more replica stopped all questions.
 

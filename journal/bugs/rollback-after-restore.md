@@ -1,6 +1,6 @@
 # After a restore, a rollback went nowhere
 
-**Found by** an independent test of the operator's tools, by a model.
+**Found by** an independent test of the operator's tools, by a model. Script: `rollback-after-restore-does-nothing`.
 
 **How it showed.** The log was restored when most seats had moved from A to B, and the rollout was ordered again. `release rollback` then said "done: 0 moved", and B answered 12 of 12 questions.
 
@@ -12,5 +12,4 @@
 
 **Why only earlier releases count.** A restore in the middle of a rollback leaves its stragglers on the bad, later release, which must not become the way back.
 
-**A second fault in that count.** An independent test of the operator's tools, by a model, read that seats which had left the roster still counted, each for the last release that it ran.
-In the planner's simulated world, a fleet that had replaced most of its machines was then restored to their old release. Only the roster's seats count now (`plan.TestSeatsThatLeftTheRosterHaveNoSayInARestoredFleetsRelease`).
+**See also** [departed-seats-pick-restored-release](departed-seats-pick-restored-release.md).

@@ -1,6 +1,6 @@
 # A repeated rollback went forward again
 
-**Found by** an independent test of the log and the controller, by a model, and again by an independent test of the operator's tools, by a model.
+**Found by** an independent test of the log and the controller, by a model, and again by an independent test of the operator's tools, by a model. Script: `rollback-repeated`.
 
 **How it showed.** An interrupted `release rollback` said that the same command follows it again. That command ordered a rollout of the bad release, and exited 0 with 6 of 6 seats on it.
 

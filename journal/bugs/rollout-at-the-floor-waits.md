@@ -1,6 +1,6 @@
 # With exactly the floor's seats in service, `release rollout` waited for good
 
-**Found by** an independent test of the fixes to rollouts, by a model.
+**Found by** an independent test of the fixes to rollouts, by a model. Script: `left-behind-then-excepted`.
 
 **How it showed.** A rollout is refused at its start if no seat can be spared. It gets there all the same if seats are held out later, or if it was let in to mend sick ones. It then said that too few seats were well, as if they would recover. The simulation showed it in 3 of 400 schedules, once it no longer took that for a true reason.
 
@@ -10,10 +10,6 @@
 
 **Rejected.** Halting would undo a rollout for a short `seat out`. Calling it done would exit 0 with most seats unmoved.
 
-**A regression.** A later independent test, by a model, held out the last seat while it drained. The command exited 1, and the rollout was done a second later.
-A seat that is held out needs none to stand in for it, so a rollout is not cramped while one has yet to move (`TestARolloutIsNotCrampedByASeatThatIsHeldOut`).
-
-**Also.** A review, by a model, found that the simulation took "most of the fleet has just been down" for a final reason. Without that excuse, seed 638 gave it for three hours,
-since nodes that exit every few seconds counted as well between exits. They no longer do, and the rollout says how few are well.
-
 **Tests.** The second statement of `plan.TestSimulation`, and `TestARolloutSaysWhenOnlyTheOperatorCanMakeRoom`.
+
+**See also** [last-seat-out-fails-rollout](last-seat-out-fails-rollout.md), [crashing-nodes-count-as-well](crashing-nodes-count-as-well.md).

@@ -1,6 +1,6 @@
 # A rollout cost open chats their redraws, and then failed their turns
 
-**Found by** an independent test of the whole system under load, by a model.
+**Found by** an independent test of the whole system under load, by a model. Script: `rollout-costs-chats-redraws`.
 
 **How it showed.** With a model that loads in 40 s, the first seat of an ordinary rollout cost one proxy all four redraws, and six turns failed.
 
@@ -16,10 +16,8 @@ The mark permits nothing, so a hostile operator gains only a delay, which it cou
 **Costs.** Such a turn waits as long as the model takes to load, where it used to be answered at once elsewhere.
 If the release never comes up, the turn waits out its time and then pays. The manifest grows by at most a bit for each seat during a rollout.
 
-**The promise that this broke.** A review by a model found that a call with no deadline could now take 150 s, where 30 s is promised. If a model loads for longer than a call may last,
-a turn must be late, fail or move, and each breaks a promise. The library now keeps its 30 s: it waits for 20, and then pays to move, as a call with a deadline does. The proxy keeps the long wait,
-since its clients have limits of their own, which it cannot see, and hang up when those pass.
-
 **What cannot be fixed.** Open chats still pay to move after `seat out`, and after a rollback. A chat's seat is then gone for an unknown time, or on older software, so the chat needs a new draw.
 If that were free on the operator's word, the operator could hold out each honest seat that a victim drew until it drew a bad one. Keeping the seat draining until its chats end would take a day, and no server knows of them.
 Having turns wait, as for a restart, would add two minutes to each before it paid all the same. So the bound on steering comes first.
+
+**See also** [restart-outlasts-30-seconds](restart-outlasts-30-seconds.md).

@@ -1,6 +1,6 @@
 # A rollout cut every answer that had over a minute to go
 
-**Found by** two independent tests, by models: one of clients' records, and one of the node.
+**Found by** two independent tests, by models: one of clients' records, and one of the node. Scripts: `rollout-cuts-long-answers`, `rollout-cuts-long-answer`.
 
 **How it showed.** Answers of 900 words at ten a second ended as `interrupted` near word 600, on each seat that a plain rollout moved. The rollout reported success.
 

@@ -1,6 +1,6 @@
 # A rollout of small nodes made questions pay to move
 
-**Found by** a review of the system, by a model, and shown on the real programs by an independent test under load.
+**Found by** a review of the system, by a model, and shown on the real programs by an independent test under load. Script: `known-j28-rollout-costs-redraws`.
 
 **How it showed.** On 24 nodes of 4 slots at just over half load, a rollout took the share of questions that paid to move from 4.4% to 8.2%, and in another run from 3.2% to 6.2%.
 

@@ -1,6 +1,6 @@
 # A second order for the same release lost its options
 
-**Found by** an independent test of the log and the controller, by a model.
+**Found by** an independent test of the log and the controller, by a model. Script: `rollout-options-ignored`.
 
 **How it showed.** While `rollout B` ran, `rollout B --except 5` exited 0 and moved seat 5. The other way round, `rollout C` said "done" with half of the fleet on the old release.
 

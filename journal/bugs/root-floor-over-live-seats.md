@@ -1,6 +1,6 @@
 # A trust root was logged with a floor over the live seats
 
-**Found by** an independent test of the operator's tools, by a model.
+**Found by** an independent test of the operator's tools, by a model. Script: `root-floor-over-live-seats`.
 
 **How it showed.** With 7 of 9 seats live, `trust-root publish` logged a floor of 8, and every question failed.
 

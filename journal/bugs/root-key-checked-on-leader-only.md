@@ -1,6 +1,6 @@
 # A trust root fitted the leader, and not the next one
 
-**Found by** an independent test of the operator's tools, by a model.
+**Found by** an independent test of the operator's tools, by a model. Script: `root-key-checked-on-leader-only`.
 
 **How it showed.** One follower missed its restart in a rotation of the log's key. `trust-root publish` exited 0. After the next election every server said `ready`, and phones refused every question.
 

@@ -1,6 +1,6 @@
 # One trust root with no source of views ended installed apps for good
 
-**Found by** an independent test of the clients, by a model.
+**Found by** an independent test of the clients, by a model. Script: `root-without-views-ends-phones`.
 
 **How it showed.** A successor named only a bought relay, and left out `extensions.views`. `draft`, `sign` and `publish` exited 0, and each phone's first question was answered, so a quick trial passed.
 After that 4 of 4 phones said `invalid-config`, also once a mended version had been logged.

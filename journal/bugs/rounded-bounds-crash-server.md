@@ -1,6 +1,6 @@
 # An empty range of integers crashed model servers
 
-**Found by** an independent test of the fixes to nodes, by a model.
+**Found by** an independent test of the fixes to nodes, by a model. Script: `rounded-bounds-crash-server`.
 
 **How it showed.** One question with an integer from 2.5 to 2.9 killed two of three llama.cpp servers.
 

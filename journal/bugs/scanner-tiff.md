@@ -1,6 +1,6 @@
 # A scanner's TIFF lost its picture
 
-**Found by** an independent test of the node and its connectors, by a model.
+**Found by** an independent test of the node and its connectors, by a model. Script: `scanner-tiff-loses-picture`.
 
 **How it showed.** A TIFF in TIFF 6.0's own JPEG compression reached the model with zeros for its tables. A fax lost its resolution.
 

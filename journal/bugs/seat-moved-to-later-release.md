@@ -1,6 +1,6 @@
 # The operator could move every chat's seat to a later approved release
 
-**Found by** a model's review of the limits that the manual admitted, and then shown on the real programs.
+**Found by** a model's review of the limits that the manual admitted, and then shown on the real programs. Script: `known-J25-seat-moved-to-later-release`.
 
 **How it showed.** With two releases approved, the operator rolled the second out to one chat's seat alone. The next turn was sealed to it, and no redraw was spent.
 

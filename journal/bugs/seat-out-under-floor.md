@@ -1,6 +1,6 @@
 # `seat out` neither refused nor returned
 
-**Found by** an independent test of the log and the controller, by a model.
+**Found by** an independent test of the log and the controller, by a model. Script: `seat-out-under-floor`.
 
 **How it showed.** With three seats of ten dead, `seat out 1,2` said that phones now refuse every question, which was false, and waited with no end.
 

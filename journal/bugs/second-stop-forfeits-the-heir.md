@@ -1,6 +1,6 @@
 # A second planned stop forfeits the heir
 
-**Found by** an independent test of the fixes to the ledger, by a model.
+**Found by** an independent test of the fixes to the ledger, by a model. Script: `second-stop-forfeits-the-heir`.
 
 **How it showed.** Beside a dead replica, a second SIGTERM before the restarted one voted stopped the shard.
 
@@ -12,10 +12,9 @@
 A run also announces itself to an heir only once the spenders have come, so that even a crash during that long wait costs nothing. That alone was the finder's proposal, and left the time of the copy open.
 An announcement by a second run ends the inheritance for good, or a late withdrawal by the first would bring it back after the second had voted.
 
-**Two leads of the same test.** A replica logged "handed over" once it had served the last copy, even to a peer of `04e153e`, which copies and cannot inherit. It now asks the heir what its next run will ask, and otherwise warns after 10 s.
-It also gave up without a word if its only live peer took over 2 s to answer. That limit now holds only once the other peer has answered.
-
 **Tests.** `sim.TestAStopAtAnyMomentOfAStartKeepsTheHeir`, `ledger.TestRunsThatNeverVoteLeaveTheHeirToTheNext`. `sim.TestSchedulesThatLeaveAnHeirBehind` catches three more weakened rules.
 It missed "a run votes after it has withdrawn" until the withdrawal came at a random moment, since that needs the last copy to be on its way.
 
 **Costs.** A replica that stops before it votes waits up to 2 s for a silent peer. One whose peers are both silent, or whose only peer is of `04e153e`, takes 10 s to stop.
+
+**See also** [handover-claimed-falsely](handover-claimed-falsely.md).

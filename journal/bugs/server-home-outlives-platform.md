@@ -1,6 +1,6 @@
 # A model server's files outlived its killed platform
 
-**Found by** an independent test of the node and its connectors, by a model.
+**Found by** an independent test of the node and its connectors, by a model. Scripts: `server-home-outlives-platform`, `server-home-outlives-platform-adapted`.
 
 **How it showed.** A request that the server had spooled to `$TMPDIR` stayed in `/dev/shm`.
 

@@ -1,6 +1,6 @@
 # Without the log, relays return to a gateway that lacks a shard
 
-**Found by** an independent test of the fixes to relays, by a model.
+**Found by** an independent test of the fixes to relays, by a model. Script: `shardless-gateway-returns-without-the-log`.
 
 **How it showed.** 534 questions lost 87 tokens. Either fault alone lost none.
 

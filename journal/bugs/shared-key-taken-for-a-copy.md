@@ -1,6 +1,6 @@
 # A gateway took different requests for copies of one
 
-**Found by** a timed run of the overload workloads with light phones, by a model. The [fix for a relay's repeats](relay-times-the-seat.md) caused it, and it was never released.
+**Found by** a timed run of the overload workloads with light phones, by a model. The [fix for a relay's repeats](relay-watches-node-with-copies.md) caused it, and it was never released.
 
 **How it showed.** With `--probes 0.1`, 90% of questions failed at any load, most as `part-missing`. The drills that had checked that fix use only real clients.
 

@@ -1,6 +1,6 @@
 # A node that paused for 5.5 s lost its readers
 
-**Found by** an independent test of the whole system under faults, by a model.
+**Found by** an independent test of the whole system under faults, by a model. Script: `short-pause-of-node-breaks-answers`.
 
 **How it showed.** 21 of 50 streams on a paused machine ended in `interrupted`, though their nodes went on.
 

@@ -1,6 +1,6 @@
 # The model saw a portrait photo sideways
 
-**Found by** an independent test that replayed public reports about model servers, by a model.
+**Found by** an independent test that replayed public reports about model servers, by a model. Script: `sideways-photo`.
 
 **How it showed.** A JPEG with orientation 6 gave exactly the sideways picture's log probability.
 

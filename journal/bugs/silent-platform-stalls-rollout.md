@@ -1,6 +1,6 @@
 # One silent platform stalled a rollout for ever
 
-**Found by** an independent test of the log and the controller, by a model.
+**Found by** an independent test of the log and the controller, by a model. Script: `silent-platform-stalls-rollout`.
 
 **How it showed.** A platform was paused while its seat drained. After 180 s no seat of six had moved, and `held back:` blamed the load.
 

@@ -1,6 +1,6 @@
 # A slow downlink was taken for silence
 
-**Found by** an independent test of the phone's side, by a model.
+**Found by** an independent test of the phone's side, by a model. Script: `slow-downlink-loses-answer`.
 
 **How it showed.** At 64 kbit/s an answer of 360 KB ended in `interrupted: not-held`, after twice its bytes had been fetched.
 

@@ -1,6 +1,6 @@
 # Slow ledger disks were taken for dead, and burned tokens
 
-**Found by** the project's own fault runs. A model's script showed it again: with syncs of 0.7 s, 526 of 2,000 tokens were lost.
+**Found by** the project's own fault runs. A model's script showed it again: with syncs of 0.7 s, 526 of 2,000 tokens were lost. Scripts: `known-J10-slow-disks-lose-tokens`, `known-j10-slow-ledger`.
 
 **Cause.** A spender dropped a link after a second of silence or two of lateness, and with it the votes that were on their way. The replicas had stored those spends.
 

@@ -1,6 +1,6 @@
 # A slow link to three witnesses stopped the log
 
-**Found by** an independent test of the log under faults, by a model. A regression from [keeping entries at the witnesses](two-log-disks.md).
+**Found by** an independent test of the log under faults, by a model. A regression from [keeping entries at the witnesses](two-log-disks.md). Script: `slow-link-to-witnesses-stops-log`.
 
 **How it showed.** With 256 kbit/s to three witnesses and 235 entries, nothing was cosigned in 50 s, and phones got `stale-log`.
 

@@ -1,6 +1,6 @@
 # With syncs of 3 s the log elected nobody
 
-**Found by** the project's own fault runs. A model's scripts showed it on real processes.
+**Found by** the project's own fault runs. A model's scripts showed it on real processes. Scripts: `known-J26-slow-log-disks`, `known-j26-slow-log-disks`.
 
 **Cause.** Time-outs stretched at most five-fold, so a candidate waited 2 to 3.5 s. A vote took 6 s: the candidate's sync, and then the voter's.
 

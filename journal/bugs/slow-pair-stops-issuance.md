@@ -1,6 +1,6 @@
 # Two slow disks beside a dead replica stop issuance
 
-**Found by** an independent test of the fixes to the ledger, by a model.
+**Found by** an independent test of the fixes to the ledger, by a model. Script: `slow-pair-stops-issuance`.
 
 **How it showed.** At 0.8 s a sync, 8 to 10 of 10 requests for tokens got 503, against 0 or 1 with `9d870d3`. Phones' retries succeeded.
 

@@ -1,6 +1,6 @@
 # An app that read slowly lost its answer
 
-**Found by** an independent test of the phone's side, by a model.
+**Found by** an independent test of the phone's side, by a model. Script: `slow-reader-loses-answer`.
 
 **How it showed.** With no fault, an app that took 15 words a second of a model's 60 got 1,920 of 3,000 words, and then
 `interrupted: not-held`.

@@ -1,6 +1,6 @@
 # Three slow disks kept every restarted witness out
 
-**Found by** an independent test of the log under faults, by a model. A regression from the [fence against twins](twin-witness.md).
+**Found by** an independent test of the log under faults, by a model. A regression from the [fence against twins](twin-witness.md). Script: `slow-witness-disks-stop-log`.
 
 **How it showed.** Three witnesses took 1.2 s for a sync. Three sound ones were restarted and never came back, so the log stopped.
 

@@ -1,6 +1,6 @@
 # A replaced leader acknowledged orders and dropped them
 
-**Found by** an independent test of the log and the controller, by a model.
+**Found by** an independent test of the log and the controller, by a model. Script: `stale-leader-acknowledges`.
 
 **How it showed.** A leader was paused and cut off, and its peers took other orders. For 2 s after it woke, it acknowledged `seat in 3` and `seat out 4`, and the second printed "Seats 4 are out" of a live seat. 12 of 12 such orders were lost.
 

@@ -1,6 +1,6 @@
 # A body that never came, or a response that was never read, held a descriptor for good
 
-**Found by** an independent test of the public ports, by a model.
+**Found by** an independent test of the public ports, by a model. Scripts: `missing-body-holds-descriptor`, `overload-leaks-issuer-descriptors`, `unread-responses-hold-descriptors`, `unread-responses-stop-witnesses`.
 
 **How it showed.** 520 HTTP/2 clients that granted no window shut issuers and a relay to every new phone, and at three witnesses stopped all cosignatures. So did heads with a `Content-Length` and no body.
 It also took no attacker: 97 of 100 phones that lost their signal during an issuer's overload were still connected 35 s later. `/readyz` said `ready` throughout.

@@ -1,6 +1,6 @@
 # A copy of the device's state confirms a guess at a recent question (open)
 
-**Found by** a model's review of the limits that the manual admitted, and then shown on the real programs: the folder confirmed "Am I pregnant?" after the app had closed.
+**Found by** a model's review of the limits that the manual admitted, and then shown on the real programs: the folder confirmed "Am I pregnant?" after the app had closed. Script: `known-D3-state-confirms-guess`.
 
 **Cause.** The key of the marks lies beside them.
 

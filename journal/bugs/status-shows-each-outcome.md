@@ -1,6 +1,6 @@
 # `status` showed what became of each question
 
-**Found by** an independent test of the node and its connectors, by a model.
+**Found by** an independent test of the node and its connectors, by a model. Script: `status-shows-each-outcome`.
 
 **How it showed.** The operator told answered from refused for 9 or 10 questions of 10.
 

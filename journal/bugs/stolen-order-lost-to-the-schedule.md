@@ -1,6 +1,6 @@
 # `key rotate --stolen` did nothing if the key rotated while it waited
 
-**Found by** an independent test of the ledger, by a model.
+**Found by** an independent test of the ledger, by a model. Script: `stolen-ignored-when-key-is-due`.
 
 **How it showed.** With the token key overdue, the command printed "The next token key is in use" and exited 0. That key and 13 of the 14 coming ones were on the stolen disk.
 

@@ -1,6 +1,6 @@
 # Words whose answer was stopped 15 times were refused for a day
 
-**Found by** an independent test of the phone, by a model. It was a regression from [the limit of three chats for a seat](bad-seat-keeps-every-opening.md#from-14-chats-to-3).
+**Found by** an independent test of the phone, by a model. It was a regression from [the limit of three chats for a seat](seat-fails-button-and-reads-it.md). Script: `stop-button-bans-words-for-a-day`.
 
 **How it showed.** An app's system message held the time. Its user pressed one button and stopped the answer, 15 times, in a healthy fleet. The button then got `steering-suspected` for a day.
 

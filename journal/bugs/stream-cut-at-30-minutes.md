@@ -1,6 +1,6 @@
 # A stream with no deadline was cut at 30 minutes
 
-**Found by** an independent test of the phone's side, by a model.
+**Found by** an independent test of the phone's side, by a model. Script: `stream-cut-at-30-minutes`.
 
 **How it showed.** `interrupted: context deadline exceeded` after 1,800 of 1,830 words.
 

@@ -1,6 +1,6 @@
 # The model never saw a second system message
 
-**Found by** an independent test of the clients and nodes, by a model.
+**Found by** an independent test of the clients and nodes, by a model. Script: `template-drops-later-system-message`.
 
 **How it showed.** With a template that treats roles as gpt-oss's does, "this patient is allergic to penicillin" in a second system message did not reach the prompt, and the chat was answered with status 200. Nor did the second of two calls.
 

@@ -10,6 +10,4 @@
 
 **Test.** `platform.TestANodeGetsEachAuthorityByItself`.
 
-**The first fix broke more than it mended.** It made an entry of every PEM block, also of the list of removed machines. So once any machine had been replaced, no node could start.
-Its own test and script had no such list, and nor had the tests that were picked to run with it. `deploy.TestGuide` failed in the first full run of CI, 4 times of 4.
-Each entry now keeps that list (`platform.TestEachAuthorityKeepsTheListOfRemovedMachines`).
+**See also** [split-authorities-stop-nodes](split-authorities-stop-nodes.md).

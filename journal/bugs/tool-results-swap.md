@@ -1,6 +1,6 @@
 # Tool results out of order swap their facts
 
-**Found by** an independent test of the fixes to nodes, by a model.
+**Found by** an independent test of the fixes to nodes, by a model. Script: `tool-results-swap`.
 
 **How it showed.** Under a template that shows no IDs, two drugs' doses were swapped, and the answer had status 200.
 

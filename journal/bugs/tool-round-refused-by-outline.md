@@ -1,6 +1,6 @@
 # Some templates refuse a plain round of tools
 
-**Found by** an independent test of the fixes to nodes, by a model.
+**Found by** an independent test of the fixes to nodes, by a model. Script: `tool-round-refused-by-outline`.
 
 **How it showed.** Under Mistral Nemo's rules, a round of tools with a system message was `rejected`. Earlier it was answered without that text.
 

@@ -1,6 +1,6 @@
 # A call was forced into another tool's schema
 
-**Found by** an independent test of the clients and connectors, by a model.
+**Found by** an independent test of the clients and connectors, by a model. Script: `tools-share-definitions`.
 
 **How it showed.** Two tools each defined `Unit`, and syrup was ordered in mg. With definitions named in Cyrillic, a dose of 1111 became 1. Both answers had status 200.
 

@@ -1,6 +1,6 @@
 # Two machines with one witness's key cosigned two branches
 
-**Found by** the project's own manual, which told the operator to make sure that the old machine is off. A model's script showed it on real processes.
+**Found by** the project's own manual, which told the operator to make sure that the old machine is off. A model's script showed it on real processes. Script: `known-J13-twin-witness`.
 
 **Cause.** A witness learnt of its key's earlier deposits once, at its start. Peers kept what either machine deposited later, and neither looked again.
 

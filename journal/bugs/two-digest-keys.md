@@ -1,6 +1,6 @@
 # Two digest keys of one ID accepted a token twice
 
-**Found by** an independent test of the ledger, by a model.
+**Found by** an independent test of the ledger, by a model. Script: `two-digest-keys-accept-a-token-twice`.
 
 **How it showed.** Step 1 of the digest key's rotation had reached one shard and one gateway when the desk was lost. From its backup the step made another key 1.
 All machines then had the same files and said `ready`, and 46 of 200 tokens were accepted twice.

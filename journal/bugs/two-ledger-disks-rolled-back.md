@@ -1,14 +1,13 @@
 # Two ledger disks that went back together accepted tokens twice
 
-**Found by** the project's own design, which admitted it as a limit. A model's script showed it on real processes: 100 of 100 tokens, with nothing voided.
+**Found by** the project's own design, which admitted it as a limit. A model's script showed it on real processes: 100 of 100 tokens, with nothing voided. Script: `known-D14-two-disks-rolled-back`.
 
 **Cause.** All evidence of a shard's progress lay inside the shard. With the third replica down since the snapshot, nobody knew that the two disks had been further on.
 
 **Fix.** Ballots carry the replica's mark. Gateways and issuers keep the latest, on disk too, and show it first on every new link. A starting replica that is shown a higher mark than it holds is damaged,
 and the rule for two damaged disks then voids the epochs. Replicas that start together wait for a spender, however long that takes. `docs/protocol/ledger.md` says who must still all forget together.
 
-Spenders that come later count too: see [late-spender-ignored.md](late-spender-ignored.md). That still let one zone, down since the snapshot, vouch for the old disks and spend until another came.
-So replicas now wait for [spenders of two zones](cold-start-waits-for-third-spender.md). On real processes that case went from 100 of 100 tokens accepted twice to none. The wait has no time limit, since any limit would open the hole again.
+Spenders that come later count too: see [late-spender-ignored.md](late-spender-ignored.md).
 
 **What no design can close.** If every machine that saw a spend goes back to before it, the fleet is in a state that it really was in, and must act as it would have then. Voiding at every restart of two replicas would close it,
 and would turn each power cut into an outage of up to an hour.
@@ -21,9 +20,11 @@ A shard that goes on with some set of spenders can be fooled by that set. It can
 - Waiting a fixed time for spenders. It fails in the likeliest case, a whole site that comes back with the ledger first.
 - Storing the marks in the controller. It would make a restart wait for the log, and would be as late as the reports that feed it. It would show one more case, a restore of the ledger and of most spenders but not of the log. It was not built.
 
-**Tests.** `ledger.TestAZoneThatWasAwayDoesNotVouchAlone`, and `ledger.TestDisksThatGoBackTogetherAcceptNothingTwice`, in which only a stopped gateway's disk knows.
+**Tests.** `ledger.TestDisksThatGoBackTogetherAcceptNothingTwice`, in which only a stopped gateway's disk knows.
 `ledger.TestKnownIssueAFleetThatForgetsTogetherAcceptsATokenTwice` is expected to fail. The simulation rolls back any disks that spenders saw further on, and has two more weakened rules.
 The drill's broken build that keeps spends only in memory had to stop raising its mark too, or the spenders gave it away.
 
 **Costs.** 8 bytes a ballot, and one small synced write a second on each busy gateway and issuer. A shard with two or three starting replicas votes up to 0.4 s later, and only once spenders of two zones run.
 A new dialect of the ledger's link, which falls back for earlier releases.
+
+**See also** [away-zone-vouches-for-old-disks](away-zone-vouches-for-old-disks.md).

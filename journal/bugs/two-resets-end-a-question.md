@@ -1,6 +1,6 @@
 # Two resets end a question beside an idle relay
 
-**Found by** an independent test of the fixes to relays, by a model.
+**Found by** an independent test of the fixes to relays, by a model. Script: `two-resets-end-a-question`.
 
 **How it showed.** With two of three relays down behind balancers that reset, and a trip of 0.2 to 0.4 s, 13 of 80 questions failed as `busy` in about 1 s. `9d870d3` failed none.
 

@@ -1,6 +1,6 @@
 # TCP never took over where UDP died after the handshake
 
-**Found by** an independent test of the phone's side, by a model.
+**Found by** an independent test of the phone's side, by a model. Script: `udp-blocked-after-handshake`.
 
 **How it showed.** Behind a firewall that passes the first 16 packets of a UDP flow, every question with a photo failed, after 39 s.
 

@@ -1,6 +1,6 @@
 # A failed `up` marked a production trust root as development
 
-**Found by** an independent test of the operator's tools, by a model.
+**Found by** an independent test of the operator's tools, by a model. Script: `up-marks-production-root`.
 
 **How it showed.** `blindlot up --dir D`, by mistake in the app team's folder, exited 1. It had already marked `device.json` and the first trust root, and the next monthly run spread the mark, which waives confinement.
 

@@ -10,12 +10,6 @@
 
 **Test.** `plan.TestAStoredRolloutThatMayBeARollbackHasNoWayBack`. In `plan.TestSimulation`, a leader of an earlier release had only dropped new fields. It also stores a rollback in its own way. `controller.TestFinishesTheRolloutsOfEarlierReleases` had expected a way back, and expects none.
 
-**Cost.** The last rollout before an upgrade is undone with `release rollout`, and not with `release rollback`.
+**Cost.** The last rollout before an upgrade could not be rolled back, until a later fix.
 
-## The way back is restored
-
-A review, by a model, counted that cost as a broken promise. The stored state cannot tell a rollout from a rollback, but the log can: a rollback returns seats to a release that they have left.
-A new leader reads the manifests since the rollout's release was logged. If its seats came from the earlier release, and none had left the new one before, the rollout gets its way back.
-Otherwise the command refuses as before: so it does for a second try at a release that seats had gone back from.
-
-`controller.TestTheLogShowsWhetherAnEarlierReleasesRolloutCanBeRolledBack` shows it, and the simulation checks that no rollback is taken for a rollout.
+**See also** [no-rollback-after-upgrade](no-rollback-after-upgrade.md).

@@ -1,6 +1,6 @@
 # Upgraded witnesses behind proxies stopped the log
 
-**Found by** an independent test of the operator's tools, by a model. A regression from [keeping entries at the witnesses](two-log-disks.md).
+**Found by** an independent test of the operator's tools, by a model. A regression from [keeping entries at the witnesses](two-log-disks.md). Scripts: `upgraded-witness-behind-proxy-stops-log`, `witness-behind-closing-proxy-stops-log`.
 
 **How it showed.** Three witnesses stood behind nginx, which passed only the paths of `04e153e`. Once they were upgraded their cosignatures were dropped, and phones got `stale-log`. All said `ready`.
 

@@ -1,11 +1,13 @@
-# Valid requests were refused, and a deep schema panicked
+# A nullable range was refused as empty
 
-**Found by** an independent test that replayed public reports about model servers, by a model; the panic by an independent test of the node and its connectors, by a model.
+**Found by** an independent test that replayed public reports about model servers, by a model. Script: `nullable-range`.
 
-**How it showed.** A nullable number between 0 and 1 was an "empty range". A chat with tools and `logprobs` got 400. A tool nested exactly 9,997 deep panicked `RoundTrip`.
+**How it showed.** A nullable number between 0 and 1 was an "empty range".
 
-**Cause.** Every type but the string `number` was taken for an integer. The node always streamed, and llama.cpp refuses that pair in a stream. The Responses API encoded a schema one level deeper before any check.
+**Cause.** Every type but the string `number` was taken for an integer.
 
-**Fix.** Only integers get integer bounds. That pair is not streamed from llama.cpp. A schema's depth is bounded as it is read.
+**Fix.** Only integers get integer bounds.
 
-**Test.** `chat.TestOrdinarySchemasPass`, `model.TestLlamaHeedsOrRefusesEveryField`, `openai.TestNoSchemaIsTooDeepToRefuse`.
+**Test.** `chat.TestOrdinarySchemasPass`.
+
+**See also** [whole-logprobs-with-tools](whole-logprobs-with-tools.md), [deep-schema-panics](deep-schema-panics.md).

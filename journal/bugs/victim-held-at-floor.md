@@ -1,6 +1,6 @@
 # An operator could hold a victim on a manifest at the floor
 
-**Found by** a model's review of the limits that the manual admitted, and then shown on the real programs: 3 seats of 15 read 1.53 times their share.
+**Found by** a model's review of the limits that the manual admitted, and then shown on the real programs: 3 seats of 15 read 1.53 times their share. Script: `known-D7-victim-held-at-floor`.
 
 **Cause.** A draw is uniform among the live seats of a logged manifest, and the operator may log one with 60% of the roster live. The floor is that low so that one zone of three may fail.
 
@@ -39,10 +39,7 @@ All four rules were then built into the product. In one simulated run of each, w
 The machine was several times overloaded, and every run failed the rows on waits, those with no charge too. So did the unchanged program at `one_machine`. Seven of the eight also lost 2% to 8% of their questions to that overload.
 A later run of the last rule answered all 11,308 questions, and still missed the waits.
 
-**The exception for stale views was undone.** An independent test of the phone, by a model, broke it from both sides. With a zone lost, a pause of 50 s in the log had a proxy refuse 73 of 200 chats, and all of them afterwards, against promise L8.
-And relays that set their `Date` back made the old view seem current, so that 900 of 900 questions were drawn from it. The rule thus charged honest outages and no attacker.
-Neither half can be mended alone. Servers that hide a newer manifest send the same bytes as servers whose log is down, so a phone must answer both or refuse both.
-A refund once the log shows that nothing was hidden would still refuse during the pause. Ignoring `Date` would refuse a device with a fast clock whenever a zone is lost.
+**The exception for stale views was undone,** since it [stopped honest devices](log-pause-in-zone-outage-ends-proxy.md) and [no attacker](false-date-holds-victim-at-floor.md).
 
 **What is left, and why.** A burst under a manifest at the floor still has 1.67 times the share. A phone sees the same signed bytes then as in a real outage, and the operator can even make the outage real.
 A rule that answers all of those chats from L seats gives some k of them k/L. So it must refuse a busy device as soon as a zone fails, or allow this. One logged manifest serves for ten minutes, and the monitor alerts on it.
@@ -55,3 +52,5 @@ A restored or damaged state forgets the sum. Filling it in that case was dropped
 
 **Costs.** With a zone of three lost, a device's new chats fail with `fleet-too-small` after 128 of them, and no sooner than 160 minutes, until seats return or the app team signs a smaller roster.
 A fleet that stays under 80% of its roster, as by keeping retired seats in it, meets the same end. The state has version 4.
+
+**See also** [false-date-holds-victim-at-floor](false-date-holds-victim-at-floor.md), [log-pause-in-zone-outage-ends-proxy](log-pause-in-zone-outage-ends-proxy.md).

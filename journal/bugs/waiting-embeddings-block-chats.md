@@ -1,6 +1,6 @@
 # Embeddings that waited took every slot
 
-**Found by** an independent test of the clients and nodes, by a model.
+**Found by** an independent test of the clients and nodes, by a model. Scripts: `waiting-embeddings-block-chats`, `waiting-embeddings-block-chats-adapted`.
 
 **How it showed.** Beside one long answer and three small requests for embeddings, a chat of two tokens took 33 s, with three of the server's four slots idle. The fix of [the shared cache](embeddings-share-cache.md) had brought this in.
 

@@ -1,6 +1,6 @@
 # Replacing a witness stops the log while two others are down
 
-**Found by** an independent test of the fixes to the log, by a model.
+**Found by** an independent test of the fixes to the log, by a model. Script: `witness-swap-stalls-log`.
 
 **How it showed.** `trust-root publish` hung, and phones got `stale-log`. `9d870d3` was not affected.
 

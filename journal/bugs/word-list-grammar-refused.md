@@ -1,6 +1,6 @@
 # A grammar that lists words is refused
 
-**Found by** an independent test of the fixes to nodes, by a model.
+**Found by** an independent test of the fixes to nodes, by a model. Script: `word-list-grammar-refused`.
 
 **How it showed.** One of 180 drug names was `rejected`, where `9d870d3` answered in 0.08 s.
 

@@ -1,6 +1,6 @@
 # With a zone and the log cut off, questions wait for dead seats
 
-**Found by** a reading of the design, and then shown on real processes by an independent test under faults, by a model. **It cannot be fixed while the fair share holds.**
+**Found by** a reading of the design, and then shown on real processes by an independent test under faults, by a model. **It cannot be fixed while the fair share holds.** Scripts: `zone-cut-without-log`, `known-j16-zone-cut-without-log`.
 
 **How it shows.** A zone is cut off with three witnesses, so no manifest can drop its third of the seats. Of 344 questions from 30 phones, 44 failed at their deadline.
 

@@ -1,0 +1,13 @@
+# A tagged union under an `allOf` ended a node
+
+**Found by** an independent test of the fixes to nodes, by a model. Script: `union-under-allof-hangs-node`.
+
+**How it showed.** A union that holds itself passed the count of ways, and ended the node when its answer nested deeply.
+
+**Cause.** Under an `allOf` the members' properties are [merged](allof-forces-the-answer.md), so that their tags part nothing.
+
+**Fix.** They count as no tags.
+
+**Cost.** A union under an `allOf`, with two members that hold it under one name, is refused.
+
+**Test.** A case in `chat.TestOnlySchemasThatWouldHoldUpAServerAreRefused`.
