@@ -36,4 +36,4 @@ CI once failed because the drill passed a phone that ignores measurements. The s
 So the bug showed only if a phone drew one in between: 2 to 8 times in six runs, and that once not at all. With the log paused it shows about 100 times.
 Each broken build now logs how often it was seen. The other small counts are one for each targeted device or each round of an attack, and are no races.
 
-`ledger.TestRunsThatNeverVoteLeaveTheHeirToTheNext` failed 1 run of 95, when its whole process stood still for 5 s on a starved machine. A stopping replica asks each peer only once, so a lost connection costs it its heir. That is not mended.
+`ledger.TestRunsThatNeverVoteLeaveTheHeirToTheNext` failed 1 run of 95, when its whole process stood still for 5 s on a starved machine. A stopping replica asked each peer only once, so [a lost connection cost it its heir](bugs/lost-connection-forfeits-the-heir.md).

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"syscall"
 	"time"
 
 	"larchmere.example/blindlot/internal/base/sleep"
@@ -51,11 +52,19 @@ func (s *server) peers() [2]int {
 
 // withdraw tells the peers that this run never voted, so that the last run's heir answers to the next.
 func (s *server) withdraw(ctx context.Context, req core.Request) {
-	ctx, cancel := context.WithTimeout(ctx, silentTime)
-	defer cancel()
 	var wg sync.WaitGroup
 	for _, peer := range s.peers() {
-		wg.Go(func() { _, _ = s.callOnce(ctx, peer, req) }) // a peer that does not hear takes the stop for a crash
+		limit := silentTime
+		s.store.with(func(r *core.Replica) {
+			if r.IsHeir(peer) {
+				limit = handoverLimit
+			}
+		})
+		wg.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, limit)
+			defer cancel()
+			_, _ = s.insist(ctx, peer, req) // a peer that does not hear takes the stop for a crash
+		})
 	}
 	wg.Wait()
 }
@@ -78,7 +87,7 @@ func (s *server) handOver(ctx context.Context) {
 	for err == nil && sleep.For(ctx, pollInterval) == nil {
 		// The heir is asked what the next run will ask. Only its own word counts, since a peer of an earlier release copies and cannot inherit.
 		var reply *core.Reply
-		reply, err = s.callOnce(ctx, heir, core.Request{Step: core.Hello, Generation: s.cfg.Generation})
+		reply, err = s.insist(ctx, heir, core.Request{Step: core.Hello, Generation: s.cfg.Generation})
 		if err == nil && reply.Handover {
 			s.env.Log.Info("handed over to the only peer that votes", "peer", name)
 			return
@@ -96,7 +105,7 @@ func (s *server) soundPeers(ctx context.Context) (sound []int) {
 	enough := time.Now().Add(silentTime)
 	for _, peer := range s.peers() {
 		wg.Go(func() {
-			reply, err := s.callOnce(ctx, peer, core.Request{Step: core.Copy, Generation: s.cfg.Generation})
+			reply, err := s.insist(ctx, peer, core.Request{Step: core.Copy, Generation: s.cfg.Generation})
 			if err == nil && reply.Health == core.Sound {
 				mu.Lock()
 				defer mu.Unlock()
@@ -109,9 +118,14 @@ func (s *server) soundPeers(ctx context.Context) (sound []int) {
 	return sound
 }
 
-// callOnce is call on a connection of its own.
-func (s *server) callOnce(ctx context.Context, peer int, req core.Request) (*core.Reply, error) {
+// insist repeats a call, on a connection of its own, until the peer answers, nothing listens at its address, or ctx ends.
+func (s *server) insist(ctx context.Context, peer int, req core.Request) (*core.Reply, error) {
 	client := replicaClient(s.id, s.cfg.Shard.Replicas[peer])
 	defer client.CloseIdleConnections()
-	return s.call(ctx, client, peer, req)
+	for {
+		reply, err := s.call(ctx, client, peer, req)
+		if err == nil || errors.Is(err, syscall.ECONNREFUSED) || sleep.For(ctx, pollInterval) != nil {
+			return reply, err
+		}
+	}
 }

@@ -2,10 +2,10 @@ package ledger_test
 
 import (
 	"testing"
+	"time"
 
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/testkit/ledgertest"
-	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 func TestReplicasRestartByPlanWhileTheThirdIsDead(t *testing.T) {
@@ -20,8 +20,7 @@ func TestReplicasRestartByPlanWhileTheThirdIsDead(t *testing.T) {
 	}
 	r.restart(a)
 	c.Stop()
-	r.spend(first, 1)
-	r.refuses(r.gateway, first, problem.TokenSpent, tokens...)
+	r.remembers(tokens)
 }
 
 func TestRunsThatNeverVoteLeaveTheHeirToTheNext(t *testing.T) {
@@ -47,6 +46,30 @@ func TestRunsThatNeverVoteLeaveTheHeirToTheNext(t *testing.T) {
 	b.Config.DataDir = own
 
 	r.restart(b)
-	r.spend(first, 1)
-	r.refuses(r.gateway, first, problem.TokenSpent, tokens...)
+	r.remembers(tokens)
+}
+
+func TestAStopOutlastsABadLinkToTheHeir(t *testing.T) {
+	r := start(t, 1)
+	a, b, c := r.replicas[0], r.replicas[1], r.replicas[2]
+	way := r.valve(c.Config.Listen)
+	b.Config.Shard.Replicas[2].Addr = way.addr
+	r.restart(b)
+	tokens := r.spend(first, 30)
+	a.Stop()
+	way.broken.Store(2)
+	b.Leave()
+
+	// A run on the wrong folder takes the heir, and must give it back over a link that stands still for a while.
+	own := b.Config.DataDir
+	b.Config.DataDir += "-empty"
+	b.Start()
+	r.awaitUnready(b, "waiting to copy "+a.Config.Name)
+	way.Lock()
+	time.AfterFunc(3500*time.Millisecond, way.Unlock)
+	b.Leave()
+	b.Config.DataDir = own
+
+	r.restart(b)
+	r.remembers(tokens)
 }

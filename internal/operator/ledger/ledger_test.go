@@ -120,6 +120,13 @@ func (r *rig) refuses(c *ledger.Client, e manifest.LedgerEpoch, want error, toke
 	}
 }
 
+// remembers checks that the shard accepts a new token, and none of these.
+func (r *rig) remembers(tokens [][32]byte) {
+	r.Helper()
+	r.spend(first, 1)
+	r.refuses(r.gateway, first, problem.TokenSpent, tokens...)
+}
+
 func (r *rig) restart(replicas ...*ledgertest.Replica) {
 	for _, replica := range replicas {
 		replica.Stop()
@@ -211,8 +218,7 @@ func TestABadDiskForgetsNothing(t *testing.T) {
 			harm()
 			r.restart(a, b, c)
 			b.Stop()
-			r.spend(first, 1)
-			r.refuses(r.gateway, first, problem.TokenSpent, tokens...)
+			r.remembers(tokens)
 		})
 	}
 }
@@ -385,8 +391,7 @@ func TestADamagedRecordOfKeysIsNotTakenForAChangedKey(t *testing.T) {
 	r.must(os.WriteFile(paths[0], record, 0o600))
 	r.restart(a)
 	r.replicas[1].Stop()
-	r.spend(first, 1)
-	r.refuses(r.gateway, first, problem.TokenSpent, tokens...)
+	r.remembers(tokens)
 }
 
 func TestCreatingALiveShardAgainAcceptsNothingTwice(t *testing.T) {
@@ -417,8 +422,7 @@ func TestAFlippedBitAndThenANewDiskLoseNoToken(t *testing.T) {
 	r.restart(b, c)
 	r.restart(a)
 	a.Stop()
-	r.spend(first, 1)
-	r.refuses(r.gateway, first, problem.TokenSpent, tokens...)
+	r.remembers(tokens)
 }
 
 func TestAClientLearnsOfAShardWithoutARestart(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,6 +22,8 @@ import (
 type valve struct {
 	sync.RWMutex
 	addr string
+	// broken is how many of the next connections it ends at once.
+	broken atomic.Int32
 }
 
 type valved struct {
@@ -41,7 +44,9 @@ func (r *rig) valve(target string) *valve {
 	v := &valve{addr: l.Addr().String()}
 	go func() {
 		for in, err := l.Accept(); err == nil; in, err = l.Accept() {
-			if out, err := net.Dial("tcp", target); err == nil {
+			if v.broken.Add(-1) >= 0 {
+				in.Close()
+			} else if out, err := net.Dial("tcp", target); err == nil {
 				go func() { io.Copy(valved{v, out}, in); out.Close() }()
 				go func() { io.Copy(valved{v, in}, out); in.Close() }()
 			}
@@ -69,8 +74,7 @@ func TestPausedReplicas(t *testing.T) {
 	}
 	r.eventually("became unreachable", func() bool { return !r.gateway.Reachable() })
 	valves[0].Unlock()
-	r.spend(first, 1)
-	r.refuses(r.gateway, first, problem.TokenSpent, tokens...)
+	r.remembers(tokens)
 	valves[1].Unlock()
 }
 

@@ -38,6 +38,9 @@ func (r *Replica) Withdraw() (Request, bool) {
 	return Request{Step: Withdraw, Run: r.Run(), Generation: r.config.Generation}, r.withdrawn
 }
 
+// IsHeir reports whether peer i has said that it is the heir of this replica's last run.
+func (r *Replica) IsHeir(i int) bool { return r.peers[i].heir }
+
 // handsOver returns the Handover of the reply to a request that was granted.
 func (r *Replica) handsOver(from int, req Request) bool {
 	if req.Step == Copy {
