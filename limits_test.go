@@ -130,59 +130,43 @@ func TestAFullDiskCostsAProgramThatEndsEachTimeNothing(t *testing.T) {
 
 // The wallet keeps its tokens whatever a gateway says, and refusals send it to an issuer only once a day, across restarts.
 func TestRefusalsRenewAWalletSeldom(t *testing.T) {
-	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
-		const used = 128 // so that no ordinary refill falls due, before the renewal or after it
-		if batches, left := refuseFiveQuestions(p, f, used); batches != 1 || left != 60+64-5*4 {
-			t.Errorf("it bought %d batches, and has %d tokens", batches, left)
-		}
-	})
-}
-
-// A light user's renewal is so small that more refusals use it up. The refill then comes at a random time, in about a third of the runs within these questions.
-func TestKnownIssueRefusalsSendALightUserToAnIssuerAgain(t *testing.T) {
-	var again atomic.Bool
-	t.Run("phones", func(t *testing.T) {
-		for i := range 60 {
-			t.Run(fmt.Sprint(i), func(t *testing.T) {
-				simulate(t, func(_ *testing.T, p *phone, f *fabrictest.Fabric) {
-					if !again.Load() {
-						if batches, _ := refuseFiveQuestions(p, f, 0); batches > 1 {
-							again.Store(true)
-						}
-					}
-				})
+	for name, user := range map[string]struct {
+		used  uint16
+		batch int
+		pause time.Duration
+	}{
+		"a light user": {batch: 8},
+		"a light user whose app runs until any refill is due": {batch: 8, pause: 5 * time.Minute},
+		"a heavy user": {used: 128, batch: 64},
+	} {
+		refuse := func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+			p.answer("first")
+			time.Sleep(5 * time.Minute)
+			p.fillWallet()
+			p.change(func(st *device.State) {
+				st.Wallet.Used += user.used
+				for range 4 {
+					st.Wallet.Tokens = append(st.Wallet.Tokens, st.Wallet.Tokens[:12]...)
+				}
 			})
+			batches := countBatches(f)
+			f.Gateway = func(r fabrictest.Request) error {
+				if r.Sealed {
+					return problem.TokenExpired
+				}
+				return nil
+			}
+			for i := range 5 {
+				p.fail(fmt.Sprint(i), blindlot.Unavailable)
+				time.Sleep(user.pause)
+				p.restart()
+			}
+			if left := len(p.state().Wallet.Tokens); batches.Load() != 1 || left != 60+user.batch-5*4 {
+				t.Errorf("it bought %d batches, and has %d tokens", batches.Load(), left)
+			}
 		}
-	})
-	if again.Load() {
-		t.Skip("expected to fail, and did: a phone with 60 tokens bought a second batch")
+		t.Run(name, func(t *testing.T) { simulate(t, refuse) })
 	}
-	t.Error("the known issue is gone")
-}
-
-// refuseFiveQuestions has a gateway refuse each token of a phone that holds 60, and has used so many more than its first question's.
-func refuseFiveQuestions(p *phone, f *fabrictest.Fabric, used uint16) (batches, left int) {
-	p.answer("first")
-	time.Sleep(5 * time.Minute)
-	p.fillWallet()
-	p.change(func(st *device.State) {
-		st.Wallet.Used += used
-		for range 4 {
-			st.Wallet.Tokens = append(st.Wallet.Tokens, st.Wallet.Tokens[:12]...)
-		}
-	})
-	bought := countBatches(f)
-	f.Gateway = func(r fabrictest.Request) error {
-		if r.Sealed {
-			return problem.TokenExpired
-		}
-		return nil
-	}
-	for i := range 5 {
-		p.fail(fmt.Sprint(i), blindlot.Unavailable)
-		p.restart()
-	}
-	return int(bought.Load()), len(p.state().Wallet.Tokens)
 }
 
 func TestACancelThatOvertakesItsQuestionStillStopsIt(t *testing.T) {

@@ -95,11 +95,14 @@ func TestARestoreOfMoreThanABatchFailsNoQuestion(t *testing.T) {
 		unspent  int
 		issue    time.Duration
 		restarts bool
+		// refused is how many tokens of one question are refused, whether or not they are good.
+		refused int
 	}{
 		"all of it spent":        {},
 		"most of it spent":       {unspent: 10},
 		"an issuer that is slow": {issue: 8 * time.Second},
 		"an app that restarts":   {restarts: true},
+		"a fresh token is lost":  {refused: 2},
 	} {
 		restore := func(t *testing.T, p *phone, f *fabrictest.Fabric) {
 			dir, backup := p.withFullWallet(t), t.TempDir()
@@ -118,6 +121,7 @@ func TestARestoreOfMoreThanABatchFailsNoQuestion(t *testing.T) {
 			time.Sleep(5 * time.Minute)
 			p.useFolder(t, backup)
 			ask("restored", 1)
+			refuseTokens(f, c.refused)
 			f.Intercept = func(req *http.Request) (*http.Response, error) {
 				if req.URL.Path == token.RequestPath {
 					time.Sleep(c.issue)

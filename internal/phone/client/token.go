@@ -56,6 +56,9 @@ func (r *run) reviewWallet(st *device.State, snap *snapshot) *taken {
 		return nil
 	}
 	m := snap.verified.Manifest()
+	if r.purse.unrenewed { // the token that was refused last was not a doubted one
+		wallet.Trust(&st.Wallet)
+	}
 	take := wallet.Take
 	if r.purse.newest {
 		take = wallet.TakeNewest

@@ -92,6 +92,13 @@ func doubt(w *device.Wallet, m *manifest.Manifest) {
 	}
 }
 
+// Trust ends all doubt. It is for a question whose tokens are refused whether they are old or new, which says nothing against the old.
+func Trust(w *device.Wallet) {
+	for i := range w.Tokens {
+		w.Tokens[i].Doubted = false
+	}
+}
+
 // Usable brings a wallet up to date with a verified manifest, and counts the tokens that may leave under it.
 // They are the wallet's first.
 func Usable(w *device.Wallet, m *manifest.Manifest) int {
