@@ -10,4 +10,4 @@
 
 **Test.** `issuer.TestAYesThatComesTooLateIsKeptAsCredit`.
 
-**What is left.** A pause of over six seconds loses the slots under way.
+**What is left.** A [pause of over six seconds](long-pause-costs-a-batch.md) loses the slots under way.

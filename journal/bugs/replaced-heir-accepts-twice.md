@@ -12,7 +12,19 @@ The review took it that spenders had to forget, and in that case none has to.
 A spender that reaches the old C first forgets the new machine at C's next ballot. So C drops its inheritance when it is shown a higher generation than its own.
 The manual now has every folder copied after each replacement. B and the spenders then refuse the old certificate, whatever their data disks hold.
 
-**What is left.** The folders are not copied, or go back too, and spenders of two zones never saw the new machine or have forgotten it. B, C and those spenders then see just what they would after a planned restart beside a dead A, in which B must vote. Only giving up the handover closes that.
+**What is left.** The folders are not copied, or go back too, and spenders of two zones never saw the new machine or have forgotten it.
+
+**No fix is possible** that keeps these three: a planned restart works beside a dead replica; a dead machine can be replaced; no clock matters to safety. Take two histories, which are the same until B has stopped and left C as its heir:
+
+1. A stays dead. B starts, and reaches C and the spenders S of two zones. By the first rule it votes with C.
+2. C and S are cut off. A returns, B starts, and C is replaced. Nobody can tell C from a dead machine, so by the second rule the new one votes, with no word to C or S. Other spenders get a token accepted, by B and the new machine.
+   B's machine is put back to the moment of its stop. It starts, and reaches only C and S.
+
+From that start on, B, C and S hold the same state and get the same messages in both, and by the third rule the time between tells them nothing. So they vote in the second too, and accept the token again.
+Asking more machines, such as the log, only adds them to S: any that the first history can do without may have been cut off in the second.
+
+Giving up the first rule is undoing the handover. That was weighed again, and the old bug is worse: every planned restart beside a dead replica stopped the shard until that one was back.
+This one needs a replaced heir that is left running, a step of the manual left out, an old disk and two cuts at once.
 
 **Weighed and dropped.**
 

@@ -11,7 +11,7 @@
 **Tried and dropped.** Lifting a mark far past any that a spender shows and the replica dismisses. At seed 3 of the new test one replica was shown none, and another had not voided itself, so both stayed low and voided later.
 The floor is known to all three, whatever the spenders remember.
 
-**What is left.** A shard that loses its disks twice within one token epoch can still be voided once more by a gateway that was off in between. So can any after 64,512 token keys.
+**What is left.** A shard that loses its disks twice within one token epoch can still be [voided once more](shard-voided-once-more.md) by a gateway that was off in between. So can any after 64,512 token keys.
 
 **Test.** `sim.TestSchedulesInWhichASpenderMissesAShardsNewStart`.
 

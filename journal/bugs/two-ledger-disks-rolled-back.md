@@ -15,6 +15,14 @@ and would turn each power cut into an outage of up to an hour.
 Short of that, safety trades against waiting. Only the gateway that accepted a token is sure to know of it, so full safety needs every gateway, and one dead gateway would then keep a shard down after a power cut.
 A shard that goes on with some set of spenders can be fooled by that set. It cannot tell a power cut that only one zone has come back from, from old disks and a zone that was away: whatever waits in the second must wait in the first.
 
+So **no fix is possible** while a shard survives a power cut with one gateway dead. Let S be the machines that come back, and G the dead gateway:
+
+1. At a time T all lose power. S comes back, and the shard votes. A fresh token is accepted.
+2. At T all but G and two replicas are cut off, and G gets that token accepted. Then G dies and the rest lose power. The two replicas come back on disks of T.
+
+S has the same disks and gets the same messages in both, so it accepts the token in both. A clock shows only a longer power cut. Any further party that is asked, such as the controller, is one more member of S.
+A spend that waited for more machines would only raise the number of old disks in the second history, and the promise already ends at one.
+
 **Tried and dropped.**
 - Spenders showed all three marks, and replicas passed them on. At seed 5217 of the simulation, a shard that had lost all three disks then no longer looked new, voided nothing, and accepted a token twice. A shown mark now only sets the damage.
 - Waiting a fixed time for spenders. It fails in the likeliest case, a whole site that comes back with the ledger first.

@@ -42,13 +42,28 @@ func TestARelayThatGoesDuringTheSpendCostsNoToken(t *testing.T) {
 // A phone's transport cuts an upload when TCP takes over from QUIC, and so does a relay that dies.
 func TestAnUploadThatIsCutShortCostsNoToken(t *testing.T) {
 	simulate(t, "", func(w *world) {
-		p := w.phone(strings.Repeat("q", 40<<10))
-		outer := must(ohttp.NewRequestSealer(outerKey.Config(), ohttp.Chunked))
-		c, _ := w.halfPart(outer, must(outer.Append([]byte{byte(ohttp.Chunked)}, p.Ask(false).Bytes(), true)))
-		c.hangUp()
+		p := cutUpload(w, 40<<10)
 		p.finish(p.ask(), "1")
 		w.expectInferences(1)
 	})
+}
+
+// journal/bugs/quic-and-tcp-burn-a-token.md says why this is left.
+func TestKnownIssueAnUploadThatIsCutAfter64KiBCostsItsToken(t *testing.T) {
+	simulate(t, "", func(w *world) {
+		p := cutUpload(w, 200<<10)
+		p.refused(p.ask(), problem.TokenSpent)
+	})
+	t.Skip("expected to fail: the question's next copy finds its token spent")
+}
+
+// cutUpload sends half of a question of that size, and hangs up.
+func cutUpload(w *world, size int) *phone {
+	p := w.phone(strings.Repeat("q", size))
+	outer := must(ohttp.NewRequestSealer(outerKey.Config(), ohttp.Chunked))
+	c, _ := w.halfPart(outer, must(outer.Append([]byte{byte(ohttp.Chunked)}, p.Ask(false).Bytes(), true)))
+	c.hangUp()
+	return p
 }
 
 func TestARefusedSpendStartsNothingAfterItsRelayHasGone(t *testing.T) {

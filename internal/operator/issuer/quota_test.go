@@ -150,6 +150,19 @@ func TestASlowLedgerDoesNotBurnTheDay(t *testing.T) {
 	}
 }
 
+// journal/bugs/long-pause-costs-a-batch.md says why this is left.
+func TestKnownIssueASpendThatIsGivenUpCostsItsRequestsQuota(t *testing.T) {
+	l := &lateLedger{slow: true}
+	q := newQuota(l, DefaultDailyQuota)
+	got, _ := q.take(t.Context(), someDay, ada, 256)
+	l.slow = false
+	lost := DefaultDailyQuota - got - drain(t, slots, q)
+	if lost < slotSize || lost > 256 {
+		t.Fatalf("the known issue did not show as it is known: %d tokens were lost", lost)
+	}
+	t.Skipf("expected to fail: a refused request cost its account %d tokens", lost)
+}
+
 func TestAChangeOfClassGivesAtMostTheLargerQuota(t *testing.T) {
 	q, total := newQuota(new(memoryLedger), 32), 0
 	for _, c := range []struct {

@@ -182,6 +182,38 @@ func TestKnownIssueAFleetThatForgetsTogetherAcceptsATokenTwice(t *testing.T) {
 	t.Fatal("the known issue did not show")
 }
 
+// journal/bugs/damaged-disks-renew-a-quota.md says why this is left.
+func TestKnownIssueTwoDamagedDisksRenewAQuota(t *testing.T) {
+	r := start(t, 1)
+	r.gateway = r.connect(mtls.Issuer, r.Client)
+	r.replicas[2].Stop()
+	slot := r.spend(today, 1)[0]
+	r.wipe(r.replicas[0])
+	r.wipe(r.replicas[1])
+	r.restart(r.replicas[:]...)
+	r.eventually("showed the known issue", func() bool { return r.gateway.Spend(t.Context(), today, slot) == nil })
+	t.Skip("expected to fail: a slot of an account's quota was given twice")
+}
+
+// journal/bugs/spenders-in-two-zones.md shows that the shard cannot tell this from old disks and a zone that was away.
+func TestKnownIssueTheSmallerOfTwoZonesCannotRestartTheLedger(t *testing.T) {
+	r := start(t, 1)
+	r.spend(first, 1)
+	r.gateway.Close()
+	r.inZones("a1", "a2", "b1")
+	r.connectAs(mtls.Gateway, "b1", r.Client)
+	for _, replica := range r.replicas {
+		replica.Stop()
+	}
+	for _, replica := range r.replicas {
+		replica.Start()
+	}
+	r.awaitUnready(r.replicas[0], "so far only b1")
+	time.Sleep(time.Second) // which is longer than a replica waits once it has enough
+	r.awaitUnready(r.replicas[0], "so far only b1")
+	t.Skip("expected to fail: three sound replicas do not vote")
+}
+
 func TestOneReplicaRestartsWithNoSpender(t *testing.T) {
 	r := start(t, 1)
 	r.spend(first, 3)

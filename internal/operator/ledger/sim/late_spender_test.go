@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 
 	"larchmere.example/blindlot/internal/operator/ledger/core"
@@ -68,29 +69,33 @@ func TestALateSpenderStillShowsOldDisks(t *testing.T) {
 	}
 }
 
-// The spender that was away saw more of the lost disks than any other did.
-func TestSchedulesInWhichASpenderMissesAShardsNewStart(t *testing.T) {
-	for seed := range uint64(40) {
-		w := newWorld(seed, silent)
-		w.weather.loss, w.twoDamaged = 0, true
-		idle, fresh := func() {}, func() { w.spend(w.newSpend(core.Tokens), -1) }
-		restart := func(harm func(*machine)) {
-			for _, m := range w.machines {
-				m.kill()
-				harm(m)
-			}
-			w.vote(w.machines[:]...)
-			w.pass(1000, idle)
+// missedNewStart has a shard lose all its disks so many times in one token epoch, and a spender go away before the last.
+// That spender saw more of the lost disks than any other did. It returns in the next epoch, after a power cut, and must void nothing.
+func missedNewStart(seed uint64, losses int) (voidsAgain int, err error) {
+	w := newWorld(seed, silent)
+	w.weather.loss, w.twoDamaged = 0, true
+	idle, kind := func() {}, core.Tokens
+	fresh := func() { w.spend(w.newSpend(kind), -1) }
+	restart := func(harm func(*machine)) {
+		for _, m := range w.machines {
+			m.kill()
+			harm(m)
 		}
-		w.begin()
-		restart(func(*machine) {})
-		w.released = true
+		w.vote(w.machines[:]...)
+		w.pass(1000, idle)
+	}
+	w.begin()
+	defer w.end()
+	restart(func(*machine) {})
+	w.released = true
+	var away [core.Replicas]core.Sighting
+	for range losses {
 		w.pass(50, fresh)
 		w.pass(300, idle)
 		others := w.seen
 		w.pass(50, fresh)
 		w.pass(300, idle)
-		away := w.seen
+		away = w.seen
 		for _, m := range w.machines {
 			m.kill()
 		}
@@ -100,15 +105,34 @@ func TestSchedulesInWhichASpenderMissesAShardsNewStart(t *testing.T) {
 				m.create()
 			}
 		})
-		voids := w.voids
-		w.issuing++
-		restart(func(*machine) {})
-		for _, m := range w.machines {
-			m.process.show(away)
-		}
-		w.pass(2000, idle)
-		if w.end(); voids == 0 || w.voids != voids || w.failure != nil {
-			t.Fatalf("seed %d: %d voids and then %d: %v", seed, voids, w.voids, w.failure)
+		kind = core.Quota // the tokens are void
+	}
+	voids := w.voids
+	if voids == 0 {
+		w.fail("the lost disks voided nothing")
+	}
+	w.issuing++
+	restart(func(*machine) {})
+	for _, m := range w.machines {
+		m.process.show(away)
+	}
+	w.pass(2000, idle)
+	return w.voids - voids, w.failure
+}
+
+func TestSchedulesInWhichASpenderMissesAShardsNewStart(t *testing.T) {
+	for seed := range uint64(40) {
+		if voids, err := missedNewStart(seed, 1); voids != 0 || err != nil {
+			t.Fatalf("seed %d: %d more voids: %v", seed, voids, err)
 		}
 	}
+}
+
+// journal/bugs/shard-voided-once-more.md says why this is left.
+func TestKnownIssueAShardThatLosesItsDisksTwiceInAnEpochIsVoidedOnceMore(t *testing.T) {
+	_, err := missedNewStart(1, 2)
+	if err == nil || !strings.Contains(err.Error(), "false alarm") {
+		t.Fatalf("the known issue did not show: %v", err)
+	}
+	t.Skip("expected to fail: ", err)
 }
