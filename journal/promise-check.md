@@ -99,6 +99,19 @@ None is left out.
   The judge verifies no signature and reads no process's memory. Its faults run on one machine, and in the drill the phones' machines never failed.
 - The upgrade ran on a development fleet, where `release` signs the second approval by itself, and no key rotated during it.
 
+## Later checks
+
+Since `04e153e`, models that wrote none of the product have read the code behind each promise and tried to break it. They did, many times: [bugs/](bugs/README.md) has each case.
+They also recorded what clients sent and got back under random faults, on one machine, and judged that with checkers of their own. Those scripts are not in this repository.
+
+| Commit | Calls | Faults | Result |
+|---|---|---|---|
+| `9d870d3` | 68,000, in seven runs | Among them wrong clocks, lost unsynced writes, and six minutes without the log | No wrong answer, token accepted twice, fork or lost entry. The 348 calls that failed in repeated blackouts were not traced one by one |
+| `b4db999` | 22,374, in three runs | 223 | The same. In one run on starved cores 329 calls failed, and not all were traced |
+| `65a7568` | 4,931, in one run | 59 | No rule of the checkers was broken. 11 calls failed |
+
+Random faults found few of the bugs. These runs had no hostile server, so they say nothing of steering.
+
 ## The fourth check
 
 It ran on `e9eb890`, after approvals, chats that keep their seat, resuming, QUIC, random keys, a new controller and confinement. It brought the judge and `hosts-chats.json`,

@@ -6,7 +6,7 @@
 
 **Cause.** Replicas now drop the old witness as soon as their folder comes, and still need the old root's six.
 
-The tester's sketch was not enough: the other witnesses drop it as a peer at the same moment, and refuse its deposits, so it could not have cosigned.
+Asking the old witness for longer was not enough: the other witnesses drop it as a peer at the same moment, and refuse its deposits, so it could not have cosigned.
 
 **Fix.** A replica keeps a removed witness as a former one, which is no part of its own quorum, and asks it while the trust root names it. A witness takes the deposits of the peers that it last removed.
 And the checkpoint that logs a trust root is held to that root, which is the one that phones will hold it to, and no longer to the one before.
