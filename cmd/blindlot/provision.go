@@ -11,6 +11,9 @@ import (
 
 	"larchmere.example/blindlot/internal/deploy/provision"
 	"larchmere.example/blindlot/internal/deploy/topology"
+	"larchmere.example/blindlot/internal/operator/ledger"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 )
 
@@ -37,7 +40,7 @@ func init() {
 				if err != nil {
 					return err
 				}
-				opts.Fleet = fleet
+				opts.Fleet, opts.Removed = fleet, askLedger(ctx)
 				return provision.Machines(f, t, p, *opts)
 			})
 		},
@@ -69,7 +72,7 @@ func registerRotation(name, summary string, stage provision.Stage, signing func(
 		rootFile := fleetFlag(fs)
 		return runProvision(fs, args, true, func(f provision.Folder, t *topology.Topology, p provision.Party) error {
 			fleet, err := askFleet(ctx, f, *rootFile)
-			opts := provision.Options{Note: noteProvision, Fleet: fleet}
+			opts := provision.Options{Note: noteProvision, Fleet: fleet, Removed: askLedger(ctx)}
 			switch {
 			case err != nil:
 				return err
@@ -103,6 +106,20 @@ func askFleet(ctx context.Context, f provision.Folder, rootFile string) (func() 
 		m, roots := s.Manifest(), s.Lineage()
 		return provision.InForce{Root: *s.Root(), Earlier: roots[:len(roots)-1], Ledger: m.Ledger, DigestChecks: m.DigestChecks()}, nil
 	}, nil
+}
+
+// askLedger returns a way to ask ledger replicas which machines they refuse.
+func askLedger(ctx context.Context) func(mtls.Files, []serve.Endpoint) (mtls.Removed, error) {
+	const patience = 3 * time.Second
+	return func(files mtls.Files, replicas []serve.Endpoint) (mtls.Removed, error) {
+		id, err := mtls.Load(files)
+		if err != nil {
+			return nil, err
+		}
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		return ledger.Removed(ctx, id, replicas)
+	}
 }
 
 // retireSigningKey gives the relays time to learn of a trust root that has only just been published.

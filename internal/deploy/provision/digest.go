@@ -77,10 +77,7 @@ func (j *job) holdsDigestKey(id uint16, logged manifest.KeyCheck) bool {
 
 func (j *job) introduceDigestKey() {
 	keys := j.digestKeyIDs()
-	switch {
-	case keys.Current != keys.newest():
-		return
-	case len(keys.Listed) > 1:
+	if keys.Current == keys.newest() && len(keys.Listed) > 1 {
 		j.check(errNotRetired)
 	}
 	// A desk that was restored from an old backup would make a key whose file replaces one that the fleet needs.
@@ -93,7 +90,9 @@ func (j *job) introduceDigestKey() {
 			j.check(fmt.Errorf("the log already names digest key %d, which this folder lacks: restore a newer backup of secrets and public, or copy that key from a gateway's folder to %s. If no machine has it, run \"provision activate\"",
 				id, j.folder.Secret(Operator, ledger.KeyFile(id))))
 		}
-		keys.Listed = append(keys.Listed, id)
+		if !slices.Contains(keys.Listed, id) {
+			keys.Listed = append(keys.Listed, id)
+		}
 	}
 	if keys.Current == keys.newest() {
 		keys.Listed = append(keys.Listed, keys.Current+1)

@@ -63,6 +63,8 @@ func TestADigestKeyIsNotDestroyedWhileTheFleetUsesIt(t *testing.T) {
 		f, top := provisioned(t)
 		old := copyOf(t, f)
 		must(t, Advance(f, top, Operator, DigestKey, Introduce, withEpochsUnder(0)))
+		refuses(t, f, "restore a newer backup", func() error { return Advance(f, top, Operator, DigestKey, Introduce, withEpochsUnder(1, 2)) })
+		must(t, Advance(f, top, Operator, DigestKey, Introduce, withEpochsUnder(0, 1)))
 		must(t, Advance(f, top, Operator, DigestKey, Activate, withEpochsUnder(0)))
 		time.Sleep(30 * 24 * time.Hour)
 		another := fleetOf(InForce{Ledger: []manifest.LedgerEpoch{{DigestKey: 1, KeyCheck: 7}}})
@@ -221,6 +223,9 @@ func TestAnOldBackupHandsOutNoRetiredKey(t *testing.T) {
 				refuses(t, old, "older than the fleet", func() error { return Advance(old, top, c.party, TLSAuthority, stage, renewing) })
 			}
 		}
+		if c.party == Operator {
+			refuses(t, old, "older than the fleet", func() error { return Advance(old, top, Operator, DigestKey, Retire, renewing) })
+		}
 		if c.party == Operator && c.key != "digest" {
 			refuses(t, old, "older than the fleet", func() error { return Advance(old, top, Operator, DigestKey, Introduce, renewing) })
 		}
@@ -244,6 +249,8 @@ func TestABackupFromInsideARotationTrustsNoRetiredAuthority(t *testing.T) {
 	fleet, _ := following(t, f).Fleet()
 	fleet.Earlier = []*trustroot.Root{&first.Root}
 	refuses(t, old, "provision retire --key tls", func() error { return Machines(old, top, Relays, fleetOf(fleet)) })
+	refuses(t, old, "provision retire --key tls", func() error { return Advance(old, top, Relays, TLSAuthority, Activate, fleetOf(fleet)) })
+	refuses(t, old, "older than the fleet", func() error { return Machines(old, top, Operator, fleetOf(fleet)) })
 	must(t, errors.Join(Advance(old, top, Relays, TLSAuthority, Retire, fleetOf(fleet)), Machines(old, top, Relays, fleetOf(fleet))))
 }
 

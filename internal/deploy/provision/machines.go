@@ -214,10 +214,13 @@ func (c *certifier) platformSeats(m topology.Machine) (seats []platform.SeatConf
 	return seats
 }
 
+// operatorCertFile is the secret with which the operator's commands call the servers.
+const operatorCertFile = "operator.pem"
+
 // operator writes the config of the operator's commands. Only a folder that also holds the
 // approver's key can publish.
 func (c *certifier) operator() {
-	pair := secretFile(Operator, "operator.pem")
+	pair := secretFile(Operator, operatorCertFile)
 	c.certifyPeer(pair, mtls.Holder{Peer: mtls.Peer{Role: mtls.Operator, Name: "operator"}})
 	removed := c.register.removed()
 	c.writeJSON(api.OperatorFile, api.OperatorConfig{

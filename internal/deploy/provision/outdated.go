@@ -15,9 +15,8 @@ const restoreNewer = "nothing was changed, since this folder is older than the f
 // checkNotOutdated refuses a folder whose secrets and public files agree with each other, and are both from before the end of a rotation.
 // Only the fleet can show that. It may not have started yet, or may have stopped for want of new certificates, so the step goes on without it.
 //
-// rotating is the key whose rotation the step takes further, if any. Those steps are how a folder that lacks
-// the digest key, or that still has a previous TLS authority, is mended.
-func (j *job) checkNotOutdated(rotating StagedKey) {
+// mends is the key, if any, for which the step is itself the cure: a digest key that the folder lacks, or a previous TLS authority that it still has.
+func (j *job) checkNotOutdated(mends StagedKey) {
 	if j.opts.Fleet == nil || j.err != nil || j.existing(publicFile(App, trustRootFile)) == nil {
 		return
 	}
@@ -30,20 +29,66 @@ func (j *job) checkNotOutdated(rotating StagedKey) {
 	if err := trustroot.CheckNoneRestored(lineage, j.keysInUse(&fleet.Root)); err != nil {
 		j.check(fmt.Errorf("%s: %w", restoreNewer, err))
 	}
-	if rotating != TLSAuthority && j.isInTLSRoots(j.party) && j.hasPrevious(caFile) {
+	if mends != TLSAuthority && j.isInTLSRoots(j.party) && j.hasPrevious(caFile) {
 		kept := &trustroot.Root{TLSRoots: string(j.authorityCertificate(previous(caFile), j.secret(previous(caFile))))}
 		if err := trustroot.CheckNoneRestored(lineage, kept); err != nil {
 			j.check(fmt.Errorf(`%s, or run "provision retire --key tls" again: %w`, restoreNewer, err))
 		}
 	}
+	j.checkWitnesses(lineage)
+	j.checkRemovals()
 	logged := fleet.digestKeys()
-	if j.party != Operator || rotating == DigestKey || len(logged) == 0 {
+	if j.party != Operator || mends == DigestKey || len(logged) == 0 {
 		return
 	}
 	// An older key that the folder lacks was lost, and has been given a successor.
 	id, keys := slices.Max(slices.Collect(maps.Keys(logged))), j.digestKeyIDs()
 	if id > keys.Current || id == keys.Current && !j.holdsDigestKey(id, logged[id]) {
 		j.check(fmt.Errorf(`%s: the log uses another digest key, number %d. With no newer backup, follow "The ledger's digest key" in docs/operations/trust-root.md`, restoreNewer, id))
+	}
+}
+
+// checkWitnesses refuses a topology that has a removed witness in place of one that is in force. One that only adds it may mean to bring it back.
+func (j *job) checkWitnesses(lineage []*trustroot.Root) {
+	if j.party == App || j.party == Hardware || j.party == Relays {
+		return
+	}
+	var listed trustroot.Root
+	for _, w := range j.topology.With(mtls.Witness) {
+		if j.existing(publicFile(partyOf(w), keysFile)) != nil { // a new one may have made none yet
+			listed.Witnesses = append(listed.Witnesses, j.publicKeys(partyOf(w)).Witness)
+		}
+	}
+	restored := trustroot.CheckNoneRestored(lineage, &listed)
+	if restored == nil {
+		return
+	}
+	for _, key := range lineage[len(lineage)-1].Witnesses {
+		if !slices.Contains(listed.Witnesses, key) {
+			j.check(fmt.Errorf("nothing was changed, since the topology is older than the fleet, and lacks the witness %s. Use the newest, and the newest public from each party: %w", key, restored))
+		}
+	}
+	j.note(fmt.Sprintf("make sure that the topology is the newest: %v", restored))
+}
+
+// checkRemovals refuses a folder that would let one of the operator's removed or replaced machines back in.
+// A view names no machine, so it asks the ledger's replicas whom they refuse.
+func (j *job) checkRemovals() {
+	if j.party != Operator || j.opts.Removed == nil {
+		return
+	}
+	files := fabricFiles(string(j.folder.Secret(Operator, operatorCertFile)), j.folder.Path(publicFile(Operator, caFile)), j.folder.Path(publicFile(Relays, caFile)))
+	refused, err := j.opts.Removed(files, j.topology.Endpoints(mtls.Ledger))
+	if err != nil {
+		j.note(fmt.Sprintf("no ledger replica says which machines were removed (%v). If this folder is a backup, make sure that it is the newest", err))
+		return
+	}
+	_, r := j.registers()
+	for peer, least := range refused {
+		if partyOf(topology.Machine{Role: peer.Role}) == Operator && r[registerKey(peer.Role, peer.Name)].Generation < least {
+			j.check(fmt.Errorf("%s, and the newest topology: %s has been removed or replaced since, and has the generation %d in the newest %s",
+				restoreNewer, peer.Name, least, publicFile(Operator, registerFile)))
+		}
 	}
 }
 
@@ -58,8 +103,12 @@ func (j *job) keysInUse(inForce *trustroot.Root) *trustroot.Root {
 		root.HardwareAuthorities = reliedOn(j.publicKeys(Hardware).authorities(), inForce.HardwareAuthorities)
 	}
 	for _, p := range []Party{Operator, Relays} {
-		if (j.party == Operator || j.party == Relays) && j.isInTLSRoots(p) {
+		switch {
+		case j.party != Operator && j.party != Relays, !j.isInTLSRoots(p):
+		case p == j.party:
 			root.TLSRoots += string(j.authorityCertificate(caFile, j.public(p, caFile))) // the first one issues
+		default:
+			root.TLSRoots += string(j.public(p, caFile))
 		}
 	}
 	return &root

@@ -14,6 +14,7 @@ import (
 
 	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/serve"
 )
 
 // A Party keeps its own secrets. Each witness is a party too, with its machine's name.
@@ -57,6 +58,8 @@ type Options struct {
 	Note func(string)
 	// Fleet asks the running fleet. The steps that could destroy a key need its answer, and the others that write machines' folders or rotate a key heed one.
 	Fleet func() (InForce, error)
+	// Removed, if set, asks ledger replicas which machines they refuse. The operator's steps heed the answer if Fleet has given one.
+	Removed func(mtls.Files, []serve.Endpoint) (mtls.Removed, error)
 
 	// allParties says that one folder holds every party's secrets.
 	allParties bool

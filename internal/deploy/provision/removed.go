@@ -34,16 +34,16 @@ func (r registration) removed() bool { return !r.RemovedUntil.IsZero() }
 
 func registerKey(role mtls.Role, name string) string { return string(role) + "/" + name }
 
-// updateRegister brings the party's register in line with the topology.
-func (j *job) updateRegister() register {
-	r := j.decodeRegister(j.party, j.record(registerFile))
+// registers returns the party's register as it is, and as the topology makes it.
+func (j *job) registers() (before, r register) {
+	r = j.decodeRegister(j.party, j.record(registerFile))
 	if len(r) == 0 {
 		r = j.registerOfFolders()
 	}
 	if j.party == Operator {
 		j.checkReplicaNames(r)
 	}
-	before := maps.Clone(r)
+	before = maps.Clone(r)
 	j.applyTopology(j.party, r)
 	for _, m := range j.topology.Machines {
 		if partyOf(m) != j.party {
@@ -60,6 +60,12 @@ func (j *job) updateRegister() register {
 		}
 		r[key] = entry
 	}
+	return before, r
+}
+
+// updateRegister brings the party's register in line with the topology.
+func (j *job) updateRegister() register {
+	before, r := j.registers()
 	for _, key := range slices.Sorted(maps.Keys(r)) {
 		_, name, _ := strings.Cut(key, "/")
 		switch was, is := before[key].removed(), r[key].removed(); {

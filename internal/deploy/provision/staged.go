@@ -41,7 +41,11 @@ func Advance(f Folder, t *topology.Topology, p Party, key StagedKey, stage Stage
 	}
 	advance := func(j *job) {
 		steps[stage](j)
-		j.checkNotOutdated(key)
+		if key == TLSAuthority && stage == Retire || key == DigestKey && stage != Retire {
+			j.checkNotOutdated(key)
+		} else {
+			j.checkNotOutdated("")
+		}
 	}
 	for _, step := range []func(*job){(*job).checkSecrets, advance, (*job).keys, (*job).machines} {
 		if err := run(f, t, p, opts, step); err != nil {

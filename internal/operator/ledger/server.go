@@ -152,5 +152,6 @@ func (s *server) handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("POST "+peerPath, mtls.Allow(exchange(core.MaxRequestSize, s.servePeer), mtls.Ledger))
 	mux.Handle("GET "+StatusPath, mtls.Allow(http.HandlerFunc(s.serveStatus), mtls.Operator))
+	mux.Handle("GET "+removedPath, mtls.Allow(http.HandlerFunc(s.serveRemoved), mtls.Operator))
 	return mux
 }

@@ -1,0 +1,104 @@
+package provision
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"testing"
+
+	"larchmere.example/blindlot/internal/deploy/topology"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/verify/trustroot"
+)
+
+// without returns the small topology, less one machine.
+func without(name string) *topology.Topology {
+	top := small()
+	top.Machines = slices.DeleteFunc(top.Machines, func(m topology.Machine) bool { return m.Name == name })
+	return top
+}
+
+func TestATopologyFromBeforeAChangeOfWitnessesIsRefused(t *testing.T) {
+	f, both := provisioned(t)
+	before, after := without("witness-7"), without("witness-1")
+	fleetWith := func(tops ...*topology.Topology) Options {
+		var roots []*trustroot.Root
+		for _, top := range tops {
+			roots = append(roots, (&job{folder: f, topology: top}).wantedRoot())
+		}
+		return fleetOf(InForce{Root: *roots[len(roots)-1], Earlier: roots[:len(roots)-1]})
+	}
+	for _, p := range []Party{Operator, "witness-2"} {
+		must(t, Machines(f, both, p, fleetWith(before)))
+		must(t, Machines(f, after, p, fleetWith(before, both)))
+		done := fleetWith(before, both, after)
+		must(t, Machines(f, after, p, done))
+		refuses(t, f, "older than the fleet", func() error { return Machines(f, before, p, done) })
+
+		// A witness must be in the log's config before a trust root can bring it back.
+		var notes []string
+		done.Note = func(text string) { notes = append(notes, text) }
+		if must(t, Machines(f, both, p, done)); len(notes) != 1 {
+			t.Errorf("a witness came back with the notes %q", notes)
+		}
+	}
+}
+
+func TestARotationDoesNotWaitForANewWitnessesKeys(t *testing.T) {
+	f, top := provisioned(t)
+	fleet := following(t, f)
+	must(t, os.RemoveAll(f.Path(publicFile("witness-7", ""))))
+	must(t, RotateKey(f, top, Operator, fleet))
+}
+
+// askingLedger returns f's fleet, whose ledger refuses what a replica with its folder from f does.
+func askingLedger(t *testing.T, f Folder) Options {
+	opts, replica := following(t, f), identity(t, f, "ledger-0a")
+	opts.Removed = func(files mtls.Files, _ []serve.Endpoint) (mtls.Removed, error) {
+		removed := mtls.Removed{}
+		for _, role := range []mtls.Role{mtls.Gateway, mtls.Ledger, mtls.Relay} {
+			for name, least := range replica.Removals(role) {
+				removed[mtls.Peer{Role: role, Name: name}] = least
+			}
+		}
+		_, err := files.Read()
+		return removed, err
+	}
+	return opts
+}
+
+func TestAWholeBackupFromBeforeARemovalOrAReplacementIsRefused(t *testing.T) {
+	replaced := small()
+	must(t, replaced.Replace("ledger-0b", ""))
+	for name, newest := range map[string]*topology.Topology{"gateway-3": without("gateway-3"), "ledger-0b": replaced} {
+		f, top := provisioned(t)
+		old := copyOf(t, f)
+		must(t, Machines(f, newest, Operator, askingLedger(t, f)))
+		fleet := askingLedger(t, f)
+		must(t, Machines(f, newest, Operator, fleet))
+		refuses(t, old, name+" has been removed or replaced", func() error { return Machines(old, top, Operator, fleet) })
+		refuses(t, old, name+" has been removed or replaced", func() error { return Advance(old, top, Operator, TLSAuthority, Introduce, fleet) })
+		must(t, Machines(old, newest, Operator, fleet))
+	}
+}
+
+func TestARemovedMachineMayComeBackAndASilentLedgerStopsNothing(t *testing.T) {
+	f, top := provisioned(t)
+	must(t, Machines(f, without("gateway-3"), Operator, Options{}))
+	fleet := askingLedger(t, f)
+	must(t, Machines(f, top, Operator, fleet))
+	fleet.Removed = func(mtls.Files, []serve.Endpoint) (mtls.Removed, error) { return nil, errors.New("no answer") }
+	must(t, Machines(f, top, Operator, fleet))
+}
+
+// journal/bugs/old-desk-undoes-removal.md says why this is left.
+func TestKnownIssueAWholeBackupUndoesARelaysReplacement(t *testing.T) {
+	f, top := provisioned(t)
+	old, newest := copyOf(t, f), small()
+	must(t, newest.Replace("relay-1", ""))
+	must(t, All(f, newest, Options{}))
+	fleet := askingLedger(t, f)
+	must(t, errors.Join(Machines(old, top, Relays, fleet), Machines(old, top, Operator, fleet)))
+	t.Skip("expected to fail: the servers' folders admit the replaced relay again")
+}
