@@ -12,4 +12,6 @@
 
 **Cost.** A model can mix a union's members. Such an answer or `strict` call is `rejected`, and another call passes as it is.
 
+This merge has since been [replaced](allof-makes-any-value-an-object.md).
+
 **Test.** Cases in `model.TestLlamaHeedsOrRefusesEveryField`.

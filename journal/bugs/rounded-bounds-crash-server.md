@@ -6,7 +6,7 @@
 
 **Cause.** The [fix for integer bounds](integer-bounds-cut-numbers.md) rounds them inward, to 3 and 2, and the check for an empty range compared them unrounded.
 
-**Fix.** The check rounds in the same way. A schema that also allows other numbers in such a range is refused too.
+**Fix.** The check rounds in the same way. A schema that also allows other numbers in such a range was [refused too](integer-or-number-refused.md).
 Exclusive bounds were still rounded the old way, so that an integer between 0.5 and 1.5 was refused. They now follow the same rule.
 
 **Test.** A case among the refused requests in `chat`'s `chat_test.go`, which fails without the rounding, and one in `model.TestLlamaHeedsOrRefusesEveryField`.

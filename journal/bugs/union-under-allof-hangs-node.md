@@ -8,6 +8,6 @@
 
 **Fix.** They count as no tags.
 
-**Cost.** A union under an `allOf`, with two members that hold it under one name, is refused.
+**Cost.** A union under an `allOf`, with two members that hold it under one name, was refused. Since [flattening](allof-makes-any-value-an-object.md) it passes if its tag comes first.
 
 **Test.** A case in `chat.TestOnlySchemasThatWouldHoldUpAServerAreRefused`.

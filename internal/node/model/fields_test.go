@@ -77,7 +77,6 @@ func said(t *testing.T, e *Engine, body string) (string, error) {
 	return fmt.Sprintf("%s|%s|%d read|%d probabilities", output(whole).Text(), asAnSDK(a.String()), whole.Usage.PromptTokens, logprobs), nil
 }
 
-// A field that is added to the allow-list fails this test until it has a case here.
 // sharing returns the tools f and o, in each of which a reference leads to that tool's name.
 func sharing(ref, target string) string {
 	tool := `{"type":"function","function":{"name":"§","description":"","parameters":{"type":"object","required":["d"],"properties":{"d":{"$ref":"` + ref + `"}},` + target + `}}}`
@@ -105,6 +104,7 @@ func TestLlamaReadsAnEarlierCallWithNoArguments(t *testing.T) {
 	}
 }
 
+// A field that is added to the allow-list fails this test until it has a case here.
 func TestLlamaHeedsOrRefusesEveryField(t *testing.T) {
 	const (
 		cold, hot = `"temperature":0`, `"temperature":5,"seed":1`
@@ -184,6 +184,11 @@ func TestLlamaHeedsOrRefusesEveryField(t *testing.T) {
 		{leaning("§}"), format(`{"allOf":[{"$ref":"#/$defs/a"},{"properties":{"c":{"allOf":[{"$ref":"#"},{}]}}}],"$defs":{"a":{"required":["a"],"properties":{"a":{"const":1},"b":{}}}}}`), `^\{\s*"a"\s*:\s*1\s*\}\s*\|stop`},
 		{leaning(`§"1}`), format(`{"allOf":[{"required":["k"]},{"oneOf":[{"properties":{"k":{"const":1}}},{"properties":{"k":{"const":2}}}]}]}`), `^\{\s*"k"\s*:\s*1\s*\}\s*\|stop`},
 		{leaning("§}{"), format(`{"type":["object","null"],"properties":{"b":{"const":1}},"allOf":[{"required":["a"],"properties":{"a":{"const":1}}}]}`), `^\{\s*"a"\s*:\s*1\s*\}\s*\|stop`},
+		{leaning("§1"), format(`{"allOf":[{"$ref":"#/$defs/a"},{"description":"d"}],"$defs":{"a":{"type":"integer"}}}`), `^1\s*\|stop`},
+		{leaning("§,}"), format(`{"allOf":[{"properties":{"a":{"const":1}}},{"required":["a"],"properties":{"a":{"description":"d"}}}]}`), `^\{\s*"a"\s*:\s*1\s*\}\s*\|stop`},
+		{leaning(`§"a,}`), format(`{"properties":{"a":{"const":1}},"oneOf":[{"required":["b"],"properties":{"b":{"const":2}}},{"required":["c"],"properties":{"c":{"const":2}}}]}`), `"a"\s*:\s*1.*\|stop`},
+		{leaning("§"), format(`{"type":["integer","number"],"minimum":0.25,"maximum":0.75,"const":0.5}`), `^0\.5\s*\|stop`},
+		{leaning("§7"), format(`{"type":["integer","number"],"minimum":2.5,"maximum":2.9}`), refused},
 		{leaning(`§"`), format(`{"type":"string","maxLength":5000}`), `^""\s*\|stop`},
 		{ending + `,"stop":"b"`, format(`{"const":"abc"}`), refused},
 		{ending, `"structured_outputs":{"choice":["y.e\"s","né"]}`, `^(y\.e"s|né)\|stop`},

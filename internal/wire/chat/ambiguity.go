@@ -13,7 +13,7 @@ const (
 )
 
 const errTooManyWays = Fault(`the schema can be matched in too many ways: give the members of each union a required first property with a "const", ` +
-	`and shorten a long "enum" that holds numbers, belongs to a tool or stands in a schema with "allOf"`)
+	`and shorten a long "enum" that holds numbers or belongs to a tool`)
 
 // A value is a place in the answer, which one of its members must match.
 type value struct {

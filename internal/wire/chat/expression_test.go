@@ -87,19 +87,6 @@ func TestOnlyASchemasOwnPatternsAreSpelledAgain(t *testing.T) {
 	}
 }
 
-func TestAMergeHidesNothingFromTheModel(t *testing.T) {
-	const alone = `{"properties":{"a":{"const":1}},"additionalProperties":true,"allOf":[{"not":{"const":2}}]}`
-	const members = `[{"properties":{"a":{"const":1}}},{"not":{"const":2}}]`
-	for schema, want := range map[string]string{
-		alone:                       alone,
-		`{"allOf":` + members + `}`: `{"properties":{"a":{"const":1}},"required":[],"x-allOf":` + members + `}`,
-	} {
-		if got, err := Schema(schema).Plain(RuleNames{}, true); string(got) != want {
-			t.Errorf("%s became %s: %v", schema, got, err)
-		}
-	}
-}
-
 func TestASchemaAdmitsOnlyWhatMeetsIt(t *testing.T) {
 	for schema, texts := range map[string][]string{ // the first is admitted
 		`{}`: {`[1] `, `[1`, `1 2`},

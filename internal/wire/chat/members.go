@@ -79,7 +79,7 @@ func (g *valueGraph) memberOf(s object) *member {
 		}
 	}
 	m.tags = []string{noTag}
-	if names := g.keys[identity(properties)]; len(names) > 0 && required[names[0]] && !g.merged[identity(s)] {
+	if names := g.keys[identity(properties)]; len(names) > 0 && required[names[0]] {
 		m.tags = g.tagsOf(names[0], properties[names[0]])
 	}
 	if properties != nil {
@@ -168,16 +168,10 @@ func (g *valueGraph) tagsOf(name string, property any) []string {
 	var tags []string
 	for _, v := range values {
 		// The server spells numbers and objects again, so two that differ here may not differ there.
-		text, isText := v.(string)
-		if other, ok := v.(literal); ok {
-			if number, err := strconv.ParseFloat(string(other), 64); err == nil {
-				other = literal(fmt.Sprint(number))
-			}
-			text = string(other)
-		} else if !isText {
+		if scalarKey(v) == "" {
 			return []string{noTag}
 		}
-		tags = append(tags, strconv.Quote(name)+text)
+		tags = append(tags, strconv.Quote(name)+scalarKey(v))
 	}
 	return tags
 }
@@ -200,12 +194,12 @@ func (c *schemaCheck) alternatives(list []object, s object, following []string, 
 	case depth > maxSchemaDepth:
 		return nil, errDeep
 	case len(list) > maxAlternatives:
-		return nil, Fault("the schema allows too many alternatives for one value")
+		return nil, errManyChoices
 	}
 	before := len(list)
 	if ref, ok := s["$ref"].(string); ok {
 		if slices.Contains(following, ref) {
-			return nil, Fault(`a "$ref" leads back to itself`)
+			return nil, errCircular
 		}
 		if list, err = c.alternatives(list, c.resolve(ref), append(following, ref), depth+1); err != nil {
 			return nil, err

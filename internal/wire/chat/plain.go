@@ -1,7 +1,6 @@
 package chat
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"path"
@@ -27,14 +26,13 @@ func (s Schema) Plain(names RuleNames, shown bool) (Schema, error) {
 	if len(s) == 0 {
 		return s, nil
 	}
-	w := plainWriter{schemaCheck: schemaCheck{keys: map[uintptr][]string{}, trees: s.takesTrees(shown)}, shown: shown, merging: map[uintptr]bool{}}
-	root, err := w.read(jsontext.NewDecoder(bytes.NewBuffer(s)))
+	c, err := s.flat(shown)
 	if err != nil {
 		return nil, err
 	}
-	w.root, _ = root.(object)
+	w := plainWriter{schemaCheck: *c, shown: shown}
 	w.writeRoot(w.nameReferences(names))
-	if len(w.out) > maxPlain || w.step() != nil {
+	if len(w.out) > maxPlain {
 		return nil, errIntricate
 	}
 	return w.out, w.err
@@ -46,10 +44,8 @@ type plainWriter struct {
 	shown bool
 	// moved holds the new form of each reference that has one.
 	moved map[string]string
-	// merging holds the schemas whose merges are being written.
-	merging map[uintptr]bool
-	out     []byte
-	err     error
+	out   []byte
+	err   error
 }
 
 // writeRoot writes the whole schema, with its definitions under their new names, and the given references' targets among them.
@@ -130,8 +126,6 @@ func (w *plainWriter) keyword(s object, name string) {
 	isNumber := err == nil || errors.Is(err, strconv.ErrRange)
 	write := w.other
 	switch {
-	case slices.Contains(mergedKeywords, name) && w.writeMerge(s, name):
-		return
 	case name == "$ref" && w.moved[text] != "":
 		v = w.moved[text]
 	case name == "pattern" && needsSpelling(text): // the server refuses one with no anchors by itself
@@ -141,6 +135,8 @@ func (w *plainWriter) keyword(s object, name string) {
 		name = passedOver(s, name)
 	case slices.Contains(boundKeywords, name) && isNumber && allowsIntegers(s):
 		v = literal(integerBound(name, string(scalar)))
+	case name == "type" && !allowsIntegers(s) && slices.Contains(children(v), "integer"):
+		v = slices.DeleteFunc(slices.Clone(children(v)), func(kind any) bool { return kind == "integer" }) // "number" covers it
 	case name == "enum" || name == "const":
 		write = w.quoted
 		if words, others := wordsIn(s); words != nil && w.trees {
@@ -148,8 +144,6 @@ func (w *plainWriter) keyword(s object, name string) {
 		}
 	case name == "default" || name == "examples" || name == "multipleOf" || slices.Contains(boundKeywords, name):
 		write = w.shownExactly
-	case name == "allOf" && w.wraps(s):
-		name, write = "anyOf", w.part // the server takes an "allOf" with no type for an object
 	case name == "additionalProperties" && scalar != "false" && !canBeOpen(s):
 		// Without the keyword the schema allows the same, and the server writes only the properties that it names.
 		if fields, _ := v.(object); len(fields) > 0 {
@@ -175,43 +169,6 @@ func (w *plainWriter) keyword(s object, name string) {
 	write(v)
 }
 
-// mergedKeywords are those for which a merge stands.
-var mergedKeywords = []string{"allOf", "properties", "required", "additionalProperties", "patternProperties"}
-
-// writeMerge reports whether a schema has a merge, and writes that in place of the "allOf".
-// Within its own merge it writes nothing, which allows any object. llama.cpp would follow that "allOf" until it crashed.
-func (w *plainWriter) writeMerge(s object, keyword string) bool {
-	if s["allOf"] == nil || len(w.out) > maxPlain || w.step() != nil {
-		return false
-	}
-	m := w.mergeOf(s)
-	if m == nil || keyword != "allOf" || w.merging[identity(s)] {
-		return m != nil
-	}
-	w.merging[identity(s)] = true
-	defer delete(w.merging, identity(s))
-	w.name("properties")
-	w.out = append(w.out, '{')
-	for _, name := range m.names {
-		w.name(name)
-		if schemas := m.schemas[name]; len(schemas) == 1 {
-			w.part(schemas[0])
-		} else {
-			w.out = append(w.out, `{"anyOf":`...)
-			w.list(schemas, w.part)
-			w.out = append(w.out, '}')
-		}
-	}
-	w.out = append(w.out, '}')
-	w.name("required")
-	w.list(m.required, w.quoted)
-	if w.shown { // the model still reads what the merge leaves out
-		w.name(passedOver(s, keyword))
-		w.part(s[keyword])
-	}
-	return true
-}
-
 // passedOver returns a free name for one of a schema's keywords, which the server does not know.
 func passedOver(s object, name string) string {
 	for s[name] != nil {
@@ -224,13 +181,6 @@ func passedOver(s object, name string) string {
 func (w *plainWriter) opensForPatterns(s object) bool {
 	return !w.shown && len(children(s["patternProperties"])) > 0 && canBeOpen(s)
 }
-
-// enforced are the keywords that llama.cpp heeds.
-var enforced = slices.Concat(boundKeywords, partsOfValues, strings.Fields(
-	`$ref anyOf oneOf const enum type required pattern format minLength maxLength minItems maxItems`))
-
-// hiddenByUnion reports whether an "anyOf" beside a keyword would take its place.
-func hiddenByUnion(keyword string) bool { return slices.Contains(enforced, keyword) }
 
 // writeUnion writes a keyword that allows what an "enum" does, and that llama.cpp reads in its place.
 func (w *plainWriter) writeUnion(words []string, others []literal) {

@@ -32,7 +32,7 @@ func (w *plainWriter) nameReferences(taken RuleNames) (copied []string) {
 		inDefinitions := len(steps) > 2 && slices.Contains(definitionKeywords, steps[1])
 		isDefinition := inDefinitions && len(steps) == 3
 		// Plain may rename a step of the path.
-		lost := slices.Contains(steps, "allOf") || inDefinitions && w.moved[strings.Join(steps[:3], "/")] != ""
+		lost := inDefinitions && w.moved[strings.Join(steps[:3], "/")] != ""
 		if rule := strings.Replace(ref, "$", "", 1); plainPath.MatchString(ref) && !taken[rule] && !lost {
 			taken[rule] = true
 			continue

@@ -1,7 +1,6 @@
 package chat
 
 import (
-	"bytes"
 	"math"
 	"math/big"
 	"regexp"
@@ -68,12 +67,11 @@ func canBeOpen(s object) bool {
 	return true
 }
 
-// takesTrees reports whether Plain makes trees of long lists of words. Under "allOf" llama.cpp would misread them.
-func (s Schema) takesTrees(shown bool) bool {
-	return !shown && !bytes.Contains(s, []byte(`"allOf":`))
-}
-
-var boundKeywords = []string{"minimum", "maximum", "exclusiveMinimum", "exclusiveMaximum"}
+var (
+	boundKeywords   = []string{"minimum", "maximum", "exclusiveMinimum", "exclusiveMaximum"}
+	countKeywords   = []string{"minLength", "maxLength", "minItems", "maxItems"}
+	exampleKeywords = []string{"const", "enum", "default", "examples"}
+)
 
 // integerBound spells a bound so that llama.cpp allows the same integers, as far as they fit in 64 bits with a sign.
 // It would cut off a fraction, wrap a larger bound around, and take the type's own limits for no bound.
@@ -99,7 +97,7 @@ func needsSpelling(pattern string) bool {
 func isExample(at jsontext.Pointer) bool {
 	isName := false
 	for step := range at.Tokens() {
-		if !isName && (step == "const" || step == "enum" || step == "default" || step == "examples") {
+		if !isName && slices.Contains(exampleKeywords, step) {
 			return true
 		}
 		isName = !isName && (slices.Contains(namedKeywords, step) || slices.Contains(definitionKeywords, step))

@@ -60,7 +60,33 @@ func (s Schema) check(shown bool) error {
 	if len(s) == 0 {
 		return nil
 	}
-	c := schemaCheck{visited: map[string]bool{}, keys: map[uintptr][]string{}, patternWays: map[string]int{}, merged: map[uintptr]bool{}, trees: s.takesTrees(shown)}
+	c, err := s.flat(shown)
+	if err != nil {
+		return err
+	}
+	return c.checkWays()
+}
+
+// flat reads and checks a schema, and returns it in the form that is compiled.
+func (s Schema) flat(shown bool) (*schemaCheck, error) {
+	c := newSchemaCheck(shown)
+	if err := c.readRoot(s); err != nil || !c.joint {
+		return c, err
+	}
+	s, err := c.flatten(shown)
+	if err != nil {
+		return nil, err
+	}
+	c = newSchemaCheck(shown)
+	return c, c.readRoot(s)
+}
+
+func newSchemaCheck(shown bool) *schemaCheck {
+	return &schemaCheck{visited: map[string]bool{}, keys: map[uintptr][]string{}, patternWays: map[string]int{}, trees: !shown}
+}
+
+// readRoot reads a whole schema, and checks all but its ways.
+func (c *schemaCheck) readRoot(s Schema) error {
 	root, err := c.read(jsontext.NewDecoder(bytes.NewBuffer(s)))
 	if err != nil {
 		return err
@@ -82,7 +108,7 @@ func (s Schema) check(shown bool) error {
 	if slices.ContainsFunc(c.refs, func(ref string) bool { return c.visited[ref] && isExample(jsontext.Pointer(ref[1:])) }) {
 		return Fault(`a "$ref" must point to a schema, and not into a "const", "enum", "default" or "examples"`)
 	}
-	return c.checkWays()
+	return nil
 }
 
 type schemaCheck struct {
@@ -91,8 +117,8 @@ type schemaCheck struct {
 	keys        map[uintptr][]string // in their order, by identity
 	visited     map[string]bool      // references
 	patternWays map[string]int
-	merged      map[uintptr]bool // the members of unions that a merge runs together, so that no tag keeps them apart
-	trees       bool             // the server gets long lists of words as trees
+	joint       bool // some schema needs flattening
+	trees       bool // the server gets long lists of words as trees
 	steps       int
 }
 
@@ -216,14 +242,7 @@ func (c *schemaCheck) schema(v any, depth int) error {
 	if err := checkKeywords(s); err != nil {
 		return err
 	}
-	if m := c.mergeOf(s); m != nil {
-		if len(m.names) > maxProperties {
-			return errManyProperties
-		}
-		for _, choice := range m.choices {
-			c.merged[identity(choice)] = true
-		}
-	}
+	c.joint = c.joint || isJoint(s)
 	var next []any
 	if ref, ok := s["$ref"].(string); ok && !c.visited[ref] {
 		c.visited[ref] = true
@@ -249,6 +268,18 @@ func (c *schemaCheck) schema(v any, depth int) error {
 
 // checkKeywords checks the keywords of one schema that hold no other.
 func checkKeywords(s object) error {
+	// llama.cpp would take an object's values for a list, and the reverse, where no check or count looks for them.
+	for _, keyword := range []string{"allOf", "anyOf", "oneOf", "enum", "required", "type"} {
+		if given, _ := s[keyword].(object); len(given) > 0 {
+			return Fault(`"` + keyword + `" must be a list`)
+		}
+	}
+	if given, _ := s["properties"].([]any); len(given) > 0 {
+		return Fault(`"properties" must be an object`)
+	}
+	if slices.ContainsFunc(children(s["type"]), isList) {
+		return Fault(`"type" must list the names of types`)
+	}
 	if len(children(s["properties"])) > maxProperties {
 		return errManyProperties
 	}
@@ -278,10 +309,10 @@ func checkKeywords(s object) error {
 	return nil
 }
 
-// allowsIntegers reports whether a schema names the type, whose bounds are the only ones that llama.cpp enforces.
+// allowsIntegers reports whether a schema allows only whole numbers, whose bounds are the only ones that llama.cpp enforces.
 func allowsIntegers(s object) bool {
 	types, _ := s["type"].([]any)
-	return s["type"] == "integer" || slices.Contains(types, "integer")
+	return s["type"] == "integer" || slices.Contains(types, "integer") && !slices.Contains(types, "number")
 }
 
 // rangesHold reports whether some value meets each of a schema's ranges. llama.cpp crashes or loops for ever otherwise.
@@ -295,7 +326,7 @@ func rangesHold(s object) bool {
 		}
 		return n
 	}
-	for _, keyword := range []string{"minLength", "maxLength", "minItems", "maxItems"} {
+	for _, keyword := range countKeywords {
 		if n := number(keyword, -1); s[keyword] != nil && s[keyword] != literal("null") && (n < 0 || n > math.MaxInt32) {
 			return false
 		}
