@@ -81,7 +81,7 @@ func (r *Rig) crashOnce(ctx context.Context, targets []target) error {
 	})
 }
 
-// HangOn makes each machine hang, with all its nodes, soon after it has launched a node with the
+// HangOn makes each machine hang, with all its nodes, soon after it is told to launch a node with the
 // given configuration. reboot starts the machines that are hanging again.
 func (r *Rig) HangOn(config []byte) (reboot func() error, err error) {
 	for _, m := range r.topology.With(mtls.Platform) {

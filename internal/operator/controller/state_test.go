@@ -83,6 +83,17 @@ func TestOpensStateWithDebtsAndAReleaseThatWasGivenUp(t *testing.T) {
 	}
 }
 
+func TestOpensStateWithASeatThatIsUnheard(t *testing.T) {
+	data, err := os.ReadFile("testdata/state-v1-unheard.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	fleet, err := parseFleet(data)
+	if err != nil || !fleet.Seats[1].Unheard {
+		t.Fatalf("got %+v, %v", fleet, err)
+	}
+}
+
 // Both fixtures are from the middle of a rollout, which a new leader must finish.
 func TestFinishesTheRolloutsOfEarlierReleases(t *testing.T) {
 	for _, name := range []string{"testdata/state-v1.json", "testdata/state-v1-proving.json"} {

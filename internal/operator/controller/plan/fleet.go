@@ -69,6 +69,8 @@ type Seat struct {
 	Able int64 `json:"a,omitempty"`
 	// Finishing says that, by its platform's last word to any leader, a restarting seat's old node still ran.
 	Finishing bool `json:"f,omitempty"`
+	// Unheard says that the seat was excused only because its platform fell silent, which it still is.
+	Unheard bool `json:"u,omitempty"`
 	// Owed is the release of a finished rollout that has yet to move the seat. It outlasts that rollout.
 	Owed ReleaseID `json:"o,omitempty"`
 	// Expected says that the seat has drained to get that release, and should soon serve it.
@@ -163,7 +165,7 @@ func (f *Fleet) Validate() error {
 		}
 	}
 	for i, s := range f.Seats {
-		if !known(s.Release) || !known(s.Was) || !known(s.Owed) || s.Move > failed || (s.Move != staying || s.Proving || s.Owed != 0) && f.Rollout == nil {
+		if !known(s.Release) || !known(s.Was) || !known(s.Owed) || s.Move > failed || (s.Move != staying || s.Proving || s.Unheard || s.Owed != 0) && f.Rollout == nil {
 			return fmt.Errorf("the controller's state of seat %d names a release or a rollout that it lacks", i)
 		}
 	}

@@ -139,7 +139,7 @@ func (f *Fleet) keepLeftBehind(target ReleaseID) {
 func (p *step) enlist(i int, excepted, again bool) {
 	s, sound := &p.Seats[i], p.sound(i)
 	onTrial := s.Move == restarting || s.Proving
-	s.Place = 0
+	s.Place, s.Unheard = 0, false
 	if target := p.Rollout.Target; s.Move == moved && !onTrial || excepted && s.Owed == target || !excepted && s.Release == target && !onTrial {
 		s.Owed = 0
 	}

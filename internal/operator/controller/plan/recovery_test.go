@@ -251,3 +251,47 @@ func TestAReleaseThatHangsMachinesHaltsThoughGatewaysNoticeLate(t *testing.T) {
 		}
 	}
 }
+
+// The machine hangs 4 s after its order, whether its old node has finished by then or not.
+func TestARolloutThatLosesMachinesHaltsWheneverTheyHang(t *testing.T) {
+	t.Parallel()
+	for slow := range 1 << firstTrials {
+		for _, lag := range []time.Duration{0, 4 * time.Second, 8 * time.Second} {
+			for _, elects := range []bool{false, true} {
+				w := newWorld(t, 30)
+				w.down, w.lag, w.flaws[releaseB] = time.Second, lag, hangsAtOrder
+				for i := range w.machines {
+					if slow>>(i%firstTrials)&1 == 1 {
+						w.machines[i].answers = 15 * time.Second
+					}
+				}
+				w.rollout(api.Rollout{Release: releaseB, Waves: 3, Over: config.Duration(10 * time.Second)})
+				w.until("a machine hangs", func() bool { return slices.ContainsFunc(w.machines, func(m machine) bool { return m.dead }) })
+				if w.run(3 * time.Second); elects {
+					w.elect(time.Hour)
+				}
+				w.run(15 * time.Second)
+				most := firstTrials + 1
+				if lag > w.limits.Prove/2 { // each passes for a seat whose platform alone is silent, until gateways notice
+					most = 2 * firstTrials
+				}
+				if p := w.fleet.Progress(); p.Phase != api.Halted || len(w.tried) > most || w.fleet.count(func(s Seat) bool { return s.Release != 1 && s.State == manifest.Out }) > 0 {
+					t.Errorf("long answers on seats %03b, lag %v, election %v: it reached %d seats, and is %s", slow, lag, elects, len(w.tried), p.Phase)
+				}
+			}
+		}
+	}
+}
+
+func TestOnePlatformThatFallsSilentWhileItsNodeFinishesHaltsNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 30)
+	w.machines[0].answers = 3 * time.Minute
+	w.rollout(api.Rollout{Release: releaseB})
+	w.until("it finishes its answers", func() bool { return w.picture.Seat(0).Finishing })
+	w.machines[0].mute = true
+	w.await(api.Done)
+	w.machines[0].mute = false
+	w.run(4 * time.Minute)
+	w.wantAllOn(releaseB)
+}

@@ -33,6 +33,8 @@ func (p *step) lostBut(explained func(int) bool) bool {
 type census struct {
 	// good seats serve the release, and bad ones count against it. Doubtful ones are the bad that may yet recover or go back.
 	good, bad, doubtful int
+	// vanished seats were given the release, and their machines have gone before anything was learnt of it.
+	vanished int
 	// left seats have yet to take their turn, and those inFlight are taking it.
 	left, inFlight int
 	// slow seats have been passed over, because their platforms are still downloading. Of those, wanted are in service.
@@ -49,6 +51,8 @@ func (p *step) census() (c census) {
 			if h.Heard && (s.Move == restarting || s.Proving) {
 				c.doubtful++
 			}
+		case p.vanished(i):
+			c.vanished++
 		case s.behind() && s.Slow && h.Heard && p.fetching(i):
 			c.slow++
 			if p.inService(i) {
@@ -97,6 +101,8 @@ func (p *step) judgeRollout() {
 	case r.Phase == api.Done && (!c.busy() || p.picture.Partial || p.picture.Starting):
 	case c.damning(p.serving() <= p.Floor):
 		p.halt(fmt.Sprintf("the release failed on %d of the %d seats that tried it%s", c.bad, c.bad+c.good, cause))
+	case tooMany(c.bad+c.vanished, c.good):
+		p.halt(fmt.Sprintf("%d of the %d seats that were given the release have been lost%s", c.bad+c.vanished, c.bad+c.vanished+c.good, cause))
 	case c.busy() || c.slow > 0 && c.wanted >= c.good || p.picture.Partial:
 		r.Phase, r.Reason = api.Running, ""
 	case c.good == 0:
@@ -108,14 +114,17 @@ func (p *step) judgeRollout() {
 
 // damning reports whether the release has failed too often to go on. One failure is enough only if no other seat can try.
 func (c census) damning(atFloor bool) bool {
-	return 3*c.bad > c.good && (c.bad > 1 || c.good+c.inFlight == 0 && (c.left == 0 || atFloor))
+	return tooMany(c.bad, c.good) || c.bad > 0 && c.good+c.inFlight == 0 && (c.left == 0 || atFloor)
 }
+
+// tooMany reports whether two or more seats are lost, and over a quarter of those that tried.
+func tooMany(lost, good int) bool { return lost > 1 && 3*lost > good }
 
 func (p *step) pause() {
 	p.Rollout.Phase, p.Rollout.Reason = api.Paused, "over a fifth of the fleet has been lost"
 	for i := range p.Seats {
 		if s := &p.Seats[i]; s.Move == moved && p.sick(i) && !p.exited(i) || s.Move == restarting && p.health(i).Silent {
-			s.Excused, s.Proving = true, false
+			s.Excused, s.Proving, s.Unheard = true, false, false
 		}
 	}
 }
@@ -130,7 +139,7 @@ func (p *step) finish() {
 		if s.Move == waiting && !p.health(i).Heard && !p.sound(i) {
 			p.restart(i, true)
 		}
-		s.Proving, s.Excused, s.Place = false, true, 0
+		s.Proving, s.Excused, s.Unheard, s.Place = false, true, false, 0
 	}
 	p.adoptIfAhead()
 }

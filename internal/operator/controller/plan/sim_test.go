@@ -183,7 +183,7 @@ func (s *sim) changeLeader(earlier bool) {
 		for i := range s.fleet.Seats {
 			seat := &s.fleet.Seats[i]
 			seat.Able, seat.Slow, seat.Broken = 0, false, false
-			seat.Owed, seat.Expected, seat.Finishing = 0, false, false
+			seat.Owed, seat.Expected, seat.Finishing, seat.Unheard = 0, false, false, false
 		}
 		for i := range s.fleet.Releases {
 			s.fleet.Releases[i].GivenUp, s.fleet.Releases[i].Before = false, 0

@@ -45,6 +45,10 @@ func (s *sim) checkProgress(before ReleaseID) {
 	ended := p.Phase == api.Done && s.phase != api.Done
 	if p.Phase != s.phase {
 		s.tell(p.Phase, p.Reason)
+		vanished := func(m machine) bool { return m.vanishedAt.After(s.orderedAt) }
+		if p.Phase == api.Halted && strings.Contains(p.Reason, "were given") && !slices.ContainsFunc(s.machines, vanished) {
+			s.Fatalf("seats are said to be lost, and no machine has vanished")
+		}
 		s.phase = p.Phase
 	}
 	if !ended {

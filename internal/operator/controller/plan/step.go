@@ -92,14 +92,16 @@ func (p *step) set(s *Seat, state manifest.State) {
 // known to be public, and forgives evictions.
 func (p *step) age() {
 	for i := range p.Seats {
-		if s, h := &p.Seats[i], p.health(i); h.Heard || s.Move != restarting {
+		s, h := &p.Seats[i], p.health(i)
+		if h.Heard || s.Move != restarting {
 			s.Finishing = s.Move == restarting && h.Finishing
 		}
-		if p.Seats[i].Move == restarting {
+		s.Unheard = s.Unheard && (h.Silent || !h.Heard)
+		if s.Move == restarting {
 			p.timeDownload(i)
 			p.timeLaunch(i)
 		}
-		switch s := &p.Seats[i]; {
+		switch {
 		case s.State == manifest.Draining && s.Since == 0:
 			s.Since = p.Clock
 		case s.State == manifest.Live && s.Strikes > 0 && p.since(*s) >= forgiveAfter:

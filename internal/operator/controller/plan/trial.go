@@ -115,6 +115,13 @@ func (p *step) against(i int) bool {
 	return p.exited(i) || (h.Silent && (h.Reach == health.Lost || h.Missed) || s.Move == moved && h.Down()) && h.For >= p.Prove/2
 }
 
+// vanished reports whether a machine that was sound when it was given the release has gone, too early or too
+// quietly to count against it. A rollout must not go on losing machines that way either.
+func (p *step) vanished(i int) bool {
+	s, h := p.Seats[i], p.health(i)
+	return s.Unheard && p.inService(i) && h.Silent && (h.Reach == health.Lost || h.Missed)
+}
+
 // overdue reports whether a seat has had all the time that it gets to come up on the new release.
 func (p *step) overdue(i int) bool {
 	switch s, h := p.Seats[i], p.health(i); {
@@ -149,7 +156,7 @@ func (p *step) hopeless(i int) bool {
 
 // sendBack gives a seat its old release again or, if that is withdrawn or is the one that failed, the fleet's.
 func (p *step) sendBack(s *Seat, as move) {
-	s.Move, s.Proving, s.Able, s.Slow, s.Broken = as, false, 0, false, false
+	s.Move, s.Proving, s.Able, s.Slow, s.Broken, s.Unheard = as, false, 0, false, false, false
 	if s.State == manifest.Out {
 		s.Since = p.now.UnixMilli()
 	}
@@ -163,6 +170,8 @@ func (p *step) sendBack(s *Seat, as move) {
 // follow moves one seat on through its trial of the new release.
 func (p *step) follow(i int) {
 	switch s, h := &p.Seats[i], p.health(i); {
+	case p.Rollout.Phase == api.Halted && p.vanished(i):
+		p.sendBack(s, staying)
 	case s.Move == restarting && p.fetching(i) && (h.Silent || p.since(*s) > p.Limits.Restart):
 		s.Slow, s.Excused = true, true
 		if h.Heard && h.Ready && !s.Broken && p.Usable(s.Was) { // its old node serves meanwhile
@@ -171,6 +180,7 @@ func (p *step) follow(i int) {
 	case (s.Move == restarting || s.Proving) && h.Silent && (h.Reach == health.Reached && h.For >= p.Prove/2 || h.Finishing || s.Finishing):
 		// It serves and nobody can say what, or it fell silent while its old node still ran.
 		// Gateways may notice a hung machine later than the controller does, so their word counts only once it has lasted.
+		s.Unheard = s.Unheard || !s.Excused
 		s.Proving, s.Excused = false, true
 	case s.Proving && s.Excused && h.Silent:
 		s.Proving = false

@@ -32,6 +32,8 @@ const (
 	hangsAtQuestion flaw = "hangs its machine at its first question"
 	refusesGateways flaw = "lets no gateway connect"
 	freezesSoon     flaw = "freezes after five seconds"
+	// hangsAtOrder is not among flaws, where it would change every seed's schedule.
+	hangsAtOrder flaw = "hangs its machine 4 s after it is ordered"
 )
 
 var flaws = []flaw{exitsAtStart, neverReady, hangsMachine, diesAtQuestion, hangsAtQuestion, refusesGateways, freezesSoon}
@@ -44,6 +46,7 @@ type machine struct {
 	crashes          int
 	told             api.SeatHealth // its last heartbeat
 	toldAt, silentAt time.Time
+	orderedAt        time.Time // when it was ordered a release that hangsAtOrder
 
 	dead      bool          // nobody hears it
 	mute      bool          // the controller does not hear it
@@ -212,6 +215,14 @@ func (w *world) runMachine(i int) {
 		return
 	}
 	m.silentAt = w.now
+	if w.flaws[m.ordered] == hangsAtOrder {
+		w.tried[i] = true
+		if m.dead = w.now.Sub(m.orderedAt) >= 4*time.Second; m.dead {
+			return
+		}
+	} else {
+		m.orderedAt = w.now
+	}
 	changes := m.running != m.ordered && !w.lacks(m, m.ordered) && (!m.stuck && !w.now.Before(m.fetchedAt) || m.running == attest.Measurement{})
 	if changes && w.ready(m) {
 		m.stopsAt = w.now.Add(max(m.answers, m.finishAt.Sub(w.now)))
