@@ -4,4 +4,8 @@
 
 **How it showed.** A rollback ended with every seat excepted, and its release was revoked. After the next rollout the controller named no way back.
 
-**Not fixed.** One of the simulation's checks demands the release that was given up there, and another forbids it. The controller refuses, and says to name a release.
+**Cause.** The simulation was wrong. One check demanded the release that every seat ran, and another forbade it, since the operator had ordered the fleet back from it.
+
+**Fix.** The second is a statement of the manual, and the safe one: the controller refuses, and says to name a release. The first check now leaves that case to it. The planner is unchanged.
+
+**Test.** `plan.TestSimulation` always plays the seed. Its other seeds are fixed too, so it cannot fail by chance.
