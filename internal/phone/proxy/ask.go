@@ -30,6 +30,7 @@ func (p *proxy) ask(w http.ResponseWriter, r *http.Request) {
 		fail(out, &blindlot.Error{Code: code, Err: err})
 		return
 	}
+	takeTurn(r, body)
 	ctx, delivery := client.WithDelivery(client.Attended(r.Context()))
 	defer watchDelivery(r, delivery)
 	question := r.Clone(ctx)

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -39,25 +40,35 @@ func watchDelivery(r *http.Request, d *client.Delivery) {
 	}
 }
 
-type callers struct{ net.Listener }
+type callers struct {
+	net.Listener
+	exchanges *exchanges
+}
+
+func newCallers(l net.Listener) callers {
+	return callers{l, &exchanges{byBody: map[uint64]map[*exchange]bool{}}}
+}
 
 func (l callers) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	return &caller{socket: conn.(socket)}, nil
+	return &caller{socket: conn.(socket), exchanges: l.exchanges}, nil
 }
 
 // A socket is a connection of TCP or of a Unix socket.
 type socket interface {
 	net.Conn
+	syscall.Conn
 	CloseWrite() error
 }
 
 // A caller is a connection to the proxy.
 type caller struct {
 	socket
+	exchanges *exchanges
+	exchange  atomic.Pointer[exchange]
 
 	mu       sync.Mutex
 	last     *client.Delivery // of the last answer, until another request shows that it was read
@@ -69,8 +80,9 @@ func (c *caller) Read(p []byte) (int, error) {
 	n, err := c.socket.Read(p)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if n > 0 {
+	if n > 0 && c.last != nil {
 		c.last = nil
+		c.settle()
 	}
 	c.reset = c.reset || isReset(err)
 	return n, err
@@ -104,12 +116,14 @@ func (c *caller) Close() error {
 		go c.linger(last, until)
 		return nil
 	}
+	c.settle()
 	return c.socket.Close()
 }
 
 // linger closes the connection once the caller has.
 func (c *caller) linger(last *client.Delivery, until time.Time) {
 	defer c.socket.Close()
+	defer c.settle()
 	err := errors.Join(c.CloseWrite(), c.SetReadDeadline(until))
 	if err == nil {
 		_, err = c.socket.Read(make([]byte, 1))

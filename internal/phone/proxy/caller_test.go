@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -29,37 +30,16 @@ func TestAnAnswerThatIsLeftUnreadKeepsItsSeat(t *testing.T) {
 	defer os.RemoveAll(dir)
 	for network, addr := range map[string]string{"tcp": "127.0.0.1:0", "unix": unixPrefix + filepath.Join(dir, "s")} {
 		t.Run(network, func(t *testing.T) {
-			f, storage := fabrictest.New(20), blindlot.MemoryStorage()
-			defer f.Close()
-			cfg, _ := blindlot.ParseConfig(f.Config())
-			c, err := blindlot.New(cfg, blindlot.Options{Storage: storage, Transport: f})
-			if err != nil {
-				t.Fatal(err)
-			}
-			defer c.Close()
-			l, _, err := Listen(t.Context(), addr)
-			if err != nil {
-				t.Fatal(err)
-			}
-			server, closed := NewServer(Handler(c, Options{Key: key})), make(chan struct{}, 1)
-			server.ConnState = func(_ net.Conn, state http.ConnState) {
+			storage, closed := blindlot.MemoryStorage(), make(chan struct{}, 1)
+			l := serveCallers(t, addr, storage, func(state http.ConnState) {
 				if state == http.StateClosed {
 					closed <- struct{}{}
 				}
-			}
-			go server.Serve(l)
-			defer server.Close()
+			})
 
 			// ask returns how many questions are tied to a seat once the proxy has seen its caller go.
 			ask := func(words string, read func(net.Conn)) (tied int) {
-				conn, err := net.Dial(network, l.Addr().String())
-				if err != nil {
-					t.Fatal(err)
-				}
-				body := fmt.Sprintf(`{"messages":[{"role":"user","content":%q}]}`, words)
-				req, _ := http.NewRequest(http.MethodPost, "http://localhost/v1/chat/completions", strings.NewReader(body))
-				req.Header.Set("Authorization", "Bearer "+key)
-				req.Write(conn)
+				conn := send(t, l, words)
 				read(conn)
 				conn.Close()
 				<-closed
@@ -86,4 +66,81 @@ func TestAnAnswerThatIsLeftUnreadKeepsItsSeat(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARetryThatComesBeforeTheProxyHasSeenItsCallerGoKeepsItsSeat(t *testing.T) {
+	storage := blindlot.MemoryStorage()
+	var held atomic.Bool
+	written := make(chan struct{})
+	l := serveCallers(t, "127.0.0.1:0", storage, func(state http.ConnState) {
+		if state == http.StateIdle && !held.Swap(true) {
+			close(written)
+			time.Sleep(200 * time.Millisecond)
+		}
+	})
+	first := send(t, l, "hello")
+	<-written
+	first.Read(make([]byte, 1))
+	first.Close()
+	retry := send(t, l, "hello")
+	defer retry.Close()
+	if resp, err := http.ReadResponse(bufio.NewReader(retry), nil); err != nil || resp.StatusCode != http.StatusOK {
+		t.Fatalf("got %v, %v", resp, err)
+	}
+	if st, err := device.Read(t.Context(), storage); err != nil || st.Draws.LastTie != 1 {
+		t.Errorf("the retry made a new draw: %v", err)
+	}
+}
+
+func TestAnsweredRequestsOnOpenConnectionsHoldUpNoOther(t *testing.T) {
+	storage := blindlot.MemoryStorage()
+	l := serveCallers(t, "127.0.0.1:0", storage, func(http.ConnState) {})
+	const requests = 10
+	began := time.Now()
+	for range requests {
+		conn := send(t, l, "hello")
+		defer conn.Close()
+		resp, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		if err != nil || resp.StatusCode != http.StatusOK {
+			t.Fatalf("got %v, %v", resp, err)
+		}
+		io.Copy(io.Discard, resp.Body)
+	}
+	if st, err := device.Read(t.Context(), storage); err != nil || st.Draws.LastTie != requests || time.Since(began) >= (requests-1)*settleLimit {
+		t.Errorf("they did not each draw at once: %v", err)
+	}
+}
+
+// serveCallers runs a proxy until the test ends, and tells changed of its connections.
+func serveCallers(t *testing.T, addr string, storage blindlot.Storage, changed func(http.ConnState)) net.Listener {
+	f := fabrictest.New(20)
+	t.Cleanup(f.Close)
+	cfg, _ := blindlot.ParseConfig(f.Config())
+	c, err := blindlot.New(cfg, blindlot.Options{Storage: storage, Transport: f})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { c.Close() })
+	l, _, err := Listen(t.Context(), addr)
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := NewServer(Handler(c, Options{Key: key}))
+	server.ConnState = func(_ net.Conn, state http.ConnState) { changed(state) }
+	go server.Serve(l)
+	t.Cleanup(func() { server.Close() })
+	return l
+}
+
+// send asks a question on a new connection.
+func send(t *testing.T, l net.Listener, words string) net.Conn {
+	conn, err := net.Dial(l.Addr().Network(), l.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	body := fmt.Sprintf(`{"messages":[{"role":"user","content":%q}]}`, words)
+	req, _ := http.NewRequest(http.MethodPost, "http://localhost/v1/chat/completions", strings.NewReader(body))
+	req.Header.Set("Authorization", "Bearer "+key)
+	req.Write(conn)
+	return conn
 }

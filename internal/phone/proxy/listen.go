@@ -24,7 +24,7 @@ func Listen(ctx context.Context, addr string) (net.Listener, string, error) {
 		if err != nil {
 			return nil, "", err
 		}
-		return callers{l}, "http://" + l.Addr().String() + "/v1", nil
+		return newCallers(l), "http://" + l.Addr().String() + "/v1", nil
 	}
 	removeDeadSocket(ctx, path)
 	// The file must be private from its first moment.
@@ -33,7 +33,7 @@ func Listen(ctx context.Context, addr string) (net.Listener, string, error) {
 	if err != nil {
 		return nil, "", err
 	}
-	return callers{l}, "http://localhost/v1 through " + addr, nil
+	return newCallers(l), "http://localhost/v1 through " + addr, nil
 }
 
 // removeDeadSocket removes the file that a proxy leaves when it is killed.
