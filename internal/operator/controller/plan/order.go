@@ -72,7 +72,7 @@ func (f *Fleet) StartRollout(order api.Rollout, now time.Time, picture *health.P
 		return nil
 	}
 
-	if !again && latest.active() && latest.terms().Back && f.Usable(latest.Target) {
+	if !again && f.retreating() && f.Usable(latest.Target) {
 		f.adoptIfAhead() // the operator has given up the fleet's release, whatever becomes of this rollout
 	}
 	f.Releases[target-1].GivenUp = false

@@ -38,16 +38,37 @@ func (f *Fleet) adopt(r *Rollout) {
 		for i := range f.Releases {
 			f.Releases[i].Before = min(f.Releases[i].Before, r.Target)
 		}
-	case r.Target > f.Current && r.Terms != nil && !r.Terms.Back:
+	case r.Target == f.Current, f.Releases[r.Target-1].Before == f.Current:
+	case slices.ContainsFunc(f.Releases[r.Target-1:], func(r Release) bool { return r.Before != 0 }):
+		// Releases need not run in the order of their publishing, so a step up to where the fleet has been may be a flight too.
+		for i, release := range f.Releases {
+			if release.Before == f.Current {
+				f.Releases[i].Before = f.Releases[f.Current-1].Before
+			}
+		}
+	case r.Terms != nil && !r.Terms.Back:
 		f.Releases[r.Target-1].Before = f.Current
 	}
 	f.Current = r.Target
 }
 
+// retreating reports whether a rollback is under way, or a rollout that takes most seats back to a release that the fleet came by.
+func (f *Fleet) retreating() bool {
+	r := f.Rollout
+	if !r.active() || r.Terms == nil {
+		return false
+	}
+	id := f.Current
+	for id > r.Target {
+		id = f.Releases[id-1].Before
+	}
+	return r.Terms.Back || id == r.Target && id != f.Current && f.leads(id)
+}
+
 // releaseBefore returns the release that a new rollout to target takes the fleet from, or zero.
 func (f *Fleet) releaseBefore(target ReleaseID) ReleaseID {
 	switch r := f.Rollout; {
-	case r.active() && r.terms().Back:
+	case f.retreating():
 		return r.Target // the fleet's release is the one that is being rolled back
 	case r.active() && (r.Terms == nil || r.From == 0 && r.Target != f.Current):
 		return 0 // it may be so, also if the order was repeated since

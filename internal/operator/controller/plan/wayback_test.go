@@ -22,6 +22,12 @@ func TestARollbackPassesOverWithdrawnReleases(t *testing.T) {
 		w.rollout(api.Rollout{Release: w.fleet.Progress().From, Back: true})
 		w.await(want)
 	}
+	retreat := func(w *world) {
+		w.moveTo(releaseB)
+		w.rollout(api.Rollout{Release: releaseA})
+		w.until("one seat is left", func() bool { return w.liveOn(releaseA) == 5 })
+	}
+	releaseE := attest.Measurement{'E'}
 	for name, c := range map[string]struct {
 		history func(*world)
 		revoked []attest.Measurement
@@ -52,6 +58,23 @@ func TestARollbackPassesOverWithdrawnReleases(t *testing.T) {
 		"nor from a release that the fleet has come down to": {func(w *world) {
 			to(releaseB, releaseC, releaseA, releaseD, releaseC, releaseD)(w)
 		}, []attest.Measurement{releaseC}, releaseA},
+		"not to one that was left for a release that was published later": {to(releaseC, releaseB, releaseC, releaseD), []attest.Measurement{releaseC}, releaseA},
+		"nor from one that the fleet first came down to":                  {to(releaseD, releaseC, releaseB, releaseC, releaseD), []attest.Measurement{releaseC}, none},
+		"nor by an older note":                          {to(releaseC, releaseB, releaseD, releaseB, releaseC, releaseD, releaseE), []attest.Measurement{releaseD}, releaseC},
+		"to one that the fleet went forward from again": {to(releaseB, releaseC, releaseB, releaseC, releaseD), []attest.Measurement{releaseC}, releaseB},
+		"not to one that was being left by name": {func(w *world) {
+			retreat(w)
+			w.moveTo(releaseC)
+		}, nil, releaseA},
+		"nor later": {func(w *world) {
+			retreat(w)
+			to(releaseC, releaseD)(w)
+		}, []attest.Measurement{releaseC}, releaseA},
+		"a trial of an earlier release leaves nothing": {func(w *world) {
+			w.moveTo(releaseB)
+			w.rollout(api.Rollout{Release: releaseA, Except: []attest.Seat{1, 2, 3, 4, 5}})
+			w.moveTo(releaseC)
+		}, nil, releaseB},
 		"not past a rollback that halted": {func(w *world) {
 			w.moveTo(releaseB)
 			w.flaws[releaseA] = exitsAtStart
@@ -62,6 +85,7 @@ func TestARollbackPassesOverWithdrawnReleases(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newSlowWorld(t, 6)
 			w.fleet.Publish(Release{Measurement: releaseD})
+			w.fleet.Publish(Release{Measurement: releaseE})
 			c.history(w)
 			for _, m := range c.revoked {
 				if err := w.fleet.Revoke(m); err != nil {
