@@ -40,8 +40,26 @@ func stopTheLog(f *fabrictest.Fabric) {
 	f.Views = func(_ string, size uint64) ([]byte, int) { return f.Log.View(size, 1, then).Marshal(), 0 }
 }
 
-func TestAVictimAtTheFloorKeepsNearItsShare(t *testing.T) {
+// victimKeepsItsShare opens 300 chats, and lets the servers act before each. They are told whether the last was refused.
+func victimKeepsItsShare(p *phone, f *fabrictest.Fabric, before func(p *phone, f *fabrictest.Fabric, n int, refused bool)) error {
 	const questions = 300
+	f.Engine = fabrictest.Echo
+	odds, answered, refused := 0.0, 0, false
+	for n := range questions {
+		before(p, f, n, refused)
+		its := p.tryToDraw(n)
+		if refused = its == 0; !refused {
+			odds += its
+			answered++
+		}
+	}
+	if most := 32 + float64(answered)*5/4; odds > most+1 || answered < 76 {
+		return fmt.Errorf("%d of %d questions were answered, at odds of %.0f draws; want at least 76, at odds of at most %.0f", answered, questions, odds, most)
+	}
+	return nil
+}
+
+func TestAVictimAtTheFloorKeepsNearItsShare(t *testing.T) {
 	atFloor := func(f *fabrictest.Fabric, floor bool) {
 		state := manifest.Live
 		if floor {
@@ -67,19 +85,8 @@ func TestAVictimAtTheFloorKeepsNearItsShare(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulateChats(t, 15, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
-				f.Engine = fabrictest.Echo
-				odds, answered, refused := 0.0, 0, false
-				for n := range questions {
-					before(p, f, n, refused)
-					its := p.tryToDraw(n)
-					if refused = its == 0; !refused {
-						odds += its
-						answered++
-					}
-				}
-				t.Logf("%d of %d questions were answered, at odds of %.0f draws", answered, questions, odds)
-				if most := 32 + float64(answered)*5/4; odds > most+1 || answered < 76 {
-					t.Errorf("want at least 76 answered, at odds of at most %.0f", most)
+				if err := victimKeepsItsShare(p, f, before); err != nil {
+					t.Error(err)
 				}
 			})
 		})

@@ -27,23 +27,21 @@ func expectFailure(t *testing.T, shows bool, format string, args ...any) {
 	t.Skipf("expected to fail: "+format, args...)
 }
 
+// The bound is that of TestAVictimAtTheFloorKeepsNearItsShare, whose chats come minutes apart.
 func TestKnownIssueABurstOfChatsAtTheFloorExceedsItsShare(t *testing.T) {
-	const seats, held, questions = 15, 6, 600
-	simulateChats(t, seats, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
-		f.Engine = fabrictest.Echo
-		f.SetSeats(manifest.Out, 9, 10, 11, 12, 13, 14)
-		stopTheLog(f)
-		time.Sleep(time.Minute)
-		read := 0
-		for i := range questions {
-			p.fillWallet()
-			if p.answer(fmt.Sprint(i)).Seat < held {
-				read++
-			}
-		}
-		most := binomialQuantile(questions, float64(held)/seats, 1-1e-4)
-		expectFailure(t, read > most, "%d seats of %d read %d of %d questions, where at most %d is fair", held, seats, read, questions, most)
-	})
+	for name, old := range map[string]bool{"under an old view": true, "under a current view": false} {
+		t.Run(name, func(t *testing.T) {
+			simulateChats(t, 15, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+				f.SetSeats(manifest.Out, aboveTheFloor...)
+				if old {
+					stopTheLog(f)
+					time.Sleep(time.Minute)
+				}
+				err := victimKeepsItsShare(p, f, func(*phone, *fabrictest.Fabric, int, bool) {})
+				expectFailure(t, err != nil, "%v", err)
+			})
+		})
+	}
 }
 
 func TestKnownIssueADrawnSeatCanBeMovedToALaterRelease(t *testing.T) {

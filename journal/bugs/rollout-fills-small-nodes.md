@@ -15,3 +15,7 @@
 So a fleet that is over that load already still loses a little: a seat cannot restart without leaving the draw.
 
 **Measured.** On a busy shared machine the share went from 1.3% to 2.5% with the rollout, and from 1.7% to 4.3% in a run with no rollout at all. So that load's own drift is larger than what is left, and these runs show no more than that.
+
+**Why the rest cannot be fixed.** A seat cannot restart without leaving the draw, so the script's 24 nodes go from 55.0% to 57.4% full, and more questions meet a full one. Nothing smaller than one seat can go.
+Waiting for a lower load would let a busy fleet keep a bad release, and making those moves free would let servers steer by saying `busy`.
+`plan.TestKnownIssueARolloutAddsToTheLoadOfSmallNodesThatAreTooFull` is expected to fail.

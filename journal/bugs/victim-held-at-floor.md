@@ -48,7 +48,7 @@ Covering payments only down to two thirds of the roster would leave 1.5 times th
 The script that found this asks its 900 questions in one burst, so it still fails.
 A restored or damaged state forgets the sum. Filling it in that case was dropped, since a moved folder would then be refused in the first minute of an outage.
 
-**Tests.** `TestAVictimAtTheFloorKeepsNearItsShare`, `TestNoDeviceIsRefusedInTheFirstHoursOfALostZone` and `TestABusyDeviceGoesOnWhenTheLogPausesInALostZone`. `TestKnownIssueABurstOfChatsAtTheFloorExceedsItsShare` is expected to fail.
+**Tests.** `TestAVictimAtTheFloorKeepsNearItsShare`, `TestNoDeviceIsRefusedInTheFirstHoursOfALostZone` and `TestABusyDeviceGoesOnWhenTheLogPausesInALostZone`. `TestKnownIssueABurstOfChatsAtTheFloorExceedsItsShare` holds a burst to the first one's bound, under an old view and a current one, and is expected to fail: 300 chats have the odds of 500 draws, where 407 are allowed.
 
 **Costs.** With a zone of three lost, a device's new chats fail with `fleet-too-small` after 128 of them, and no sooner than 160 minutes, until seats return or the app team signs a smaller roster.
 A fleet that stays under 80% of its roster, as by keeping retired seats in it, meets the same end. The state has version 4.

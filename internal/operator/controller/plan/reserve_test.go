@@ -21,3 +21,16 @@ func TestARolloutLeavesSmallNodesMoreRoom(t *testing.T) {
 		})
 	}
 }
+
+// A question that draws a full node pays to move, so any rise in these nodes' load costs redraws.
+func TestKnownIssueARolloutAddsToTheLoadOfSmallNodesThatAreTooFull(t *testing.T) {
+	t.Parallel()
+	const seats = 24
+	w := newSlowWorld(t, seats)
+	w.demand, w.slots = 0.55, 4
+	w.run(30 * time.Second)
+	if w.moveTo(releaseB); w.leastLive == seats {
+		t.Fatal("the known issue did not show")
+	}
+	t.Skipf("expected to fail: the rollout took the load from %.1f%% to %.1f%%", 100*w.demand, 100*w.demand*seats/float64(w.leastLive))
+}
