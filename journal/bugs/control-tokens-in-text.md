@@ -8,6 +8,6 @@
 
 **Fix.** At its start the node has the server spell its whole vocabulary, and finds the tokens that are read back only when control tokens are looked for. It puts a word joiner (U+2060) into each such spelling in a request's texts. Rejecting was not chosen, since `<s>` is also HTML.
 
-**What is left.** The model reads the joiner, and may repeat it. Schemas are unchanged, since answers must meet them. Only the tiny model's vocabulary has been run, and other servers get [only a part of this](harmony-tokens-pass-unescaped.md).
+**What is left.** The model reads the joiner, and may repeat it. Schemas are unchanged, since answers must meet them. Only the tiny model's vocabulary has been run, and other servers get [only a part of this](other-servers-read-control-tokens.md).
 
 **Test.** `model.TestLlamaReadsEveryTextAsTextOrRefusesTheChat`, `model.TestNoSpellingOfAControlTokenIsLeft`.

@@ -10,4 +10,4 @@
 
 **Test.** `model.TestAMarkThatLlamaAlwaysReadsAsATokenStaysText`.
 
-**See also** [other-servers-go-unchecked](other-servers-go-unchecked.md).
+**See also** [other-servers-read-control-tokens](other-servers-read-control-tokens.md).

@@ -8,6 +8,6 @@
 
 **Fix.** For each chat the server renders an outline, with a random mark for every text, photo, recording and call. If one is missing, or the template refuses, the node joins the opening system messages, gives each call its own message with its result after it, and parts words from calls, until all show. Otherwise it rejects the chat and names the message. A system message in mid-chat is not moved, since its place is part of its meaning. Names are probed for users and assistants apart.
 
-**Cost.** One more request on the server's socket for every chat but a lone question, and up to four. Earlier reasoning is not checked: templates drop it on purpose. vLLM's templates are not checked, as it has not been run.
+**Cost.** One more request on the server's socket for every chat but a lone question, and up to four. Earlier reasoning is not checked: templates drop it on purpose. Other servers' templates were [checked later](other-servers-go-unchecked.md).
 
 **Test.** `model.TestLlamaReadsEveryTextAsTextOrRefusesTheChat`, `model.TestEachResultFollowsItsOwnCall`.

@@ -119,7 +119,7 @@ func TestAChatThatIsGivenUpEndsAsSoonAsTheServerLetsItGo(t *testing.T) {
 func TestKnownIssueAChatThatIsNotStreamedOutlastsItsPhone(t *testing.T) {
 	var worked time.Duration
 	simulate(t, func(t *testing.T, s *standIn) {
-		s.dialect.llama = &llamaDialect{showsTools: true}
+		s.dialect.llama = &llamaDialect{}
 		ended := make(chan time.Duration)
 		s.answer = func(_ http.ResponseWriter, r *http.Request, body string) {
 			began := time.Now()

@@ -2,6 +2,7 @@ package model
 
 import (
 	"context"
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -28,6 +29,39 @@ var (
 	bracketed = regexp.MustCompile(`<[^\s<>]{3,}>|\[/?[A-Z_]{3,}\]`)
 )
 
+// usualSpellings are those of common models' control tokens that are not barred, for servers that do not tell theirs.
+var usualSpellings = strings.Fields(`<s> </s> <bos> <eos> <sop> <eop> <start_of_turn> <end_of_turn> <start_of_image> <end_of_image> <<SYS>> <</SYS>>
+	[INST] [/INST] [SYSTEM_PROMPT] [/SYSTEM_PROMPT] [AVAILABLE_TOOLS] [/AVAILABLE_TOOLS] [TOOL_CALLS] [TOOL_RESULTS] [/TOOL_RESULTS]
+	[TOOL_CONTENT] [CALL_ID] [ARGS] [IMG] [gMASK] [CLS] [SEP] [MASK]`)
+
+// marksIn returns what may be a template's marks. Apps send thoughts back within two, for the template to take out, and those begin no turn.
+func marksIn(text string) []string {
+	return slices.DeleteFunc(bracketed.FindAllString(text, -1), func(mark string) bool { return mark == "<think>" || mark == "</think>" })
+}
+
+// learnMarks finds the marks that vLLM's template writes in chats with every role.
+func learnMarks(ctx context.Context, s *server, model chat.Name) (marks []string, _ error) {
+	for _, request := range []string{`{"messages":[{"role":"system","content":"%s"},` + hello + `]}`, chatOfAssistant, chatOfTools, chatOfCall} {
+		var read struct {
+			Tokens []uint32 `json:"tokens"`
+			Prompt string   `json:"prompt"`
+		}
+		r := chat.Request{Model: model}
+		err := chat.Decode(fmt.Appendf(nil, request, "a"), &r)
+		if err == nil {
+			err = s.fetch(ctx, "/tokenize", r.Encode(), &read)
+		}
+		if err == nil {
+			err = s.fetch(ctx, "/detokenize", chat.Encode(map[string]any{"model": model, "tokens": read.Tokens}, 0), &read)
+		}
+		if err != nil && !declined(err) {
+			return nil, err
+		}
+		marks = append(marks, marksIn(read.Prompt)...)
+	}
+	return marks, nil
+}
+
 // learnEscaper finds the tokens that llama.cpp makes of their spelling only when it looks for control tokens.
 // It makes "user-defined" ones of their spelling in any case, and does not say which those are. So each that the template uses as a mark counts too.
 func learnEscaper(ctx context.Context, s *server, vocabulary uint32) (none escaper, _ error) {
@@ -53,9 +87,8 @@ func learnEscaper(ctx context.Context, s *server, vocabulary uint32) (none escap
 		if err != nil {
 			return none, err
 		}
-		for _, mark := range bracketed.FindAllString(text, -1) {
-			// Apps send thoughts back within these, for the template to take out. They begin no turn.
-			if strings.Contains(props.Template, mark) && mark != "<think>" && mark != "</think>" {
+		for _, mark := range marksIn(text) {
+			if strings.Contains(props.Template, mark) {
 				spellings = append(spellings, mark)
 			}
 		}

@@ -2,6 +2,7 @@ package model
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,11 +14,40 @@ import (
 // Servers pass over a field that they do not know, and answer as if it had not been there. So the node rewrites
 // each request into the fields that its server reads, and refuses one that asks for what the server cannot do.
 
-// A dialect is what the node knows of how its server reads a chat. That of an unknown server is zero.
+// A dialect is what the node knows of how its server reads a chat.
 type dialect struct {
-	llama   *llamaDialect
-	vLLM    bool
-	escaper escaper
+	llama    *llamaDialect
+	vLLM     bool
+	escaper  escaper
+	template *template // nil for a server that tells nothing of its prompts
+}
+
+// learnDialect asks a server, whose first model is given, all that the node must know of it.
+func learnDialect(ctx context.Context, s *server, model listedModel) (d dialect, err error) {
+	d.vLLM = model.OwnedBy == "vllm"
+	var prompts promptReader = renderer{s}
+	if model.OwnedBy == "llamacpp" {
+		if d.escaper, err = learnEscaper(ctx, s, model.Meta.Vocabulary); err != nil {
+			return d, fmt.Errorf("finding the model's control tokens: %w", err)
+		}
+		d.llama, err = learnLlama(ctx, s, model)
+	} else {
+		var marks []string
+		if d.vLLM {
+			if marks, err = learnMarks(ctx, s, model.ID); err != nil {
+				return d, fmt.Errorf("finding the model's control tokens: %w", err)
+			}
+		}
+		d.escaper = newEscaper(append(marks, usualSpellings...))
+		prompts, err = learnCounter(ctx, s, model.ID)
+	}
+	if err == nil && prompts != nil {
+		d.template, err = learnTemplate(ctx, prompts)
+	}
+	if err != nil {
+		return d, fmt.Errorf("trying the model's chat template: %w", err)
+	}
+	return d, nil
 }
 
 // translate rewrites a request for the server, within a limit of tokens, and returns what its answer must meet.
@@ -35,9 +65,12 @@ func (d dialect) translate(r *chat.Request, maxTokens int) (*terms, error) {
 	r.MaxTokens, r.MaxCompletionTokens, r.MinTokens, r.Stream = &t.limit, nil, min(r.MinTokens, t.limit), true
 
 	steps := []func(*chat.Request, *terms) error{refuseNUL, functionsAsTools, narrowTools, oneConstraint, onePenalty}
+	if d.template != nil {
+		steps = append(steps, d.template.messages)
+	}
 	switch {
 	case d.llama != nil:
-		steps = append(steps, d.llama.messages, d.llama.sampling, d.llama.constraints)
+		steps = append(steps, d.llama.earlierCalls, d.llama.sampling, d.llama.constraints)
 	case d.vLLM:
 		steps = append(steps, forVLLM)
 	}

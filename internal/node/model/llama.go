@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -17,52 +16,29 @@ import (
 
 // A llamaDialect rewrites requests for llama.cpp. Its tests run each field of the allow-list against the real server.
 type llamaDialect struct {
-	vocabulary uint32 // how many tokens the model has, or 0 if the server does not say
-	// These say what the model's chat template puts into the prompt. It leaves out the rest in silence.
-	showsTools, showsCalls, showsEffort   bool
-	showsUsersNames, showsAssistantsNames bool
+	vocabulary  uint32 // how many tokens the model has, or 0 if the server does not say
+	showsEffort bool   // in the chat template
 }
 
-// learnLlama finds out what the chat template shows, by having the server render pairs of chats that differ in one thing.
+// learnLlama has the server render two chats that differ in their effort.
 func learnLlama(ctx context.Context, s *server, model listedModel) (*llamaDialect, error) {
-	const (
-		hello  = `{"role":"user","content":"a"}`
-		called = `{"role":"assistant","content":"","tool_calls":[{"id":"call00001","type":"function","function":{"name":"%s","arguments":"{}"}}]},` +
-			`{"role":"tool","tool_call_id":"call00001","content":"b"}`
-	)
-	d := &llamaDialect{vocabulary: model.Meta.Vocabulary}
-	for request, shows := range map[string]*bool{
-		`{"messages":[` + hello + `],"tools":[{"type":"function","function":{"name":"%s","description":"a","parameters":{"type":"object","properties":{}}}}]}`: &d.showsTools,
-		`{"messages":[` + hello + `,` + called + `]}`:                                               &d.showsCalls,
-		`{"messages":[{"role":"user","name":"%s","content":"a"}]}`:                                  &d.showsUsersNames,
-		`{"messages":[` + hello + `,{"role":"assistant","name":"%s","content":"a"},` + hello + `]}`: &d.showsAssistantsNames,
-		`{"messages":[` + hello + `],"chat_template_kwargs":{"reasoning_effort":"%s"}}`:             &d.showsEffort,
-	} {
-		var rendered [2]string
-		for i, word := range []string{"low", "high"} {
-			var err error
-			rendered[i], err = render(ctx, s, fmt.Appendf(nil, request, word))
-			if err != nil && !declined(err) {
-				return nil, err
-			}
+	var rendered [2]string
+	for i, effort := range []string{"low", "high"} {
+		var err error
+		rendered[i], err = render(ctx, s, fmt.Appendf(nil, `{"messages":[`+hello+`],"chat_template_kwargs":{"reasoning_effort":"%s"}}`, effort))
+		if err != nil && !declined(err) {
+			return nil, err
 		}
-		*shows = rendered[0] != rendered[1]
 	}
-	return d, nil
+	return &llamaDialect{vocabulary: model.Meta.Vocabulary, showsEffort: rendered[0] != rendered[1]}, nil
 }
 
 // declined reports whether the server has answered a request with an error.
 func declined(err error) bool { return errors.Is(err, faultError) || errors.Is(err, problem.Rejected) }
 
-func (d *llamaDialect) messages(r *chat.Request, _ *terms) error {
-	if len(r.Tools) > 0 && !d.showsTools && mayCall(r) {
-		return errors.New(`this model's chat template has no place for "tools"`)
-	}
-	for i := range r.Messages {
-		m := &r.Messages[i]
-		if len(m.ToolCalls) > 0 && !d.showsCalls {
-			return fmt.Errorf("messages[%d]: this model's chat template has no place for calls of tools", i)
-		}
+// earlierCalls writes their arguments so that the server shows them as they were.
+func (*llamaDialect) earlierCalls(r *chat.Request, _ *terms) error {
+	for _, m := range r.Messages {
 		for j := range m.ToolCalls {
 			call := &m.ToolCalls[j].Function
 			call.Arguments = chat.QuoteLongNumbers(call.Arguments)
@@ -70,23 +46,8 @@ func (d *llamaDialect) messages(r *chat.Request, _ *terms) error {
 				call.Arguments = "{}"
 			}
 		}
-		// Most templates leave names out, which would merge the speakers.
-		if m.Name == "" || d.showsName(m.Role) || m.Role == chat.ToolRole || m.Content == nil {
-			continue
-		}
-		label := string(m.Name) + ": "
-		if len(m.Content.Parts) > 0 {
-			m.Content.Parts = slices.Insert(m.Content.Parts, 0, chat.Part{Type: chat.TextPart, Text: &label})
-		} else {
-			m.Content.Text = label + m.Content.Text
-		}
 	}
 	return nil
-}
-
-// showsName reports whether a speaker needs no label. One with a system's or developer's role always does, since such messages may be joined.
-func (d *llamaDialect) showsName(role string) bool {
-	return role == chat.User && d.showsUsersNames || role == chat.Assistant && d.showsAssistantsNames
 }
 
 func mayCall(r *chat.Request) bool {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"image"
 	"image/jpeg"
+	"net"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -40,6 +41,29 @@ func llama(t *testing.T, args ...string) *Engine {
 	}
 	go e.Watch(t.Context())
 	return e
+}
+
+// unnamed puts an engine before the same server, and hides from it which kind that is.
+func unnamed(t *testing.T, known *Engine) *Engine {
+	dial := known.server.transport.DialContext
+	e, err := connect(t.Context(), &launch.Model{}, func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		return unnamedConn{conn}, err
+	})
+	if err != nil || e.dialect.llama != nil {
+		t.Fatal("the engine knows the server, or: ", err)
+	}
+	go e.Watch(t.Context())
+	return e
+}
+
+type unnamedConn struct{ net.Conn }
+
+// Read gets the owner's name in one piece, since the server writes its short list of models at once.
+func (c unnamedConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	copy(p, bytes.ReplaceAll(p[:n], []byte(`"llamacpp"`), []byte(`"somebody"`)))
+	return n, err
 }
 
 func aPhoto() string {

@@ -63,17 +63,14 @@ func connect(ctx context.Context, config *launch.Model, dial func(context.Contex
 	if err := e.tester.start(ctx, &e.server, e.name("")); err != nil {
 		return nil, fmt.Errorf("the model server lists its models, but %w", err)
 	}
-	switch {
-	case len(models) == 0:
-	case models[0].OwnedBy == "vllm":
-		e.dialect.vLLM = true
-	case models[0].OwnedBy == "llamacpp":
-		if e.dialect.llama, err = learnLlama(ctx, &e.server, models[0]); err != nil {
-			return nil, fmt.Errorf("trying the model's chat template: %w", err)
-		}
-		if e.dialect.escaper, err = learnEscaper(ctx, &e.server, models[0].Meta.Vocabulary); err != nil {
-			return nil, fmt.Errorf("finding the model's control tokens: %w", err)
-		}
+	var first listedModel
+	if len(models) > 0 {
+		first = models[0]
+	}
+	if e.dialect, err = learnDialect(ctx, &e.server, first); err != nil {
+		return nil, err
+	}
+	if e.dialect.llama != nil {
 		if e.cache, err = guardLlama(ctx, &e.server, config.Args); err != nil {
 			return nil, fmt.Errorf("keeping the model server from reusing prompts: %w", err)
 		}

@@ -76,8 +76,8 @@ func (e *Engine) completionJob(ctx context.Context, q *node.Question, r *chat.Re
 		return nil, err
 	}
 	j.try = func(ctx context.Context) error {
-		if e.dialect.llama != nil {
-			if err := fitTemplate(ctx, &e.server, r); err != nil {
+		if e.dialect.template != nil {
+			if err := e.dialect.template.fit(ctx, r); err != nil {
 				return err
 			}
 		}

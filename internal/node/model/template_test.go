@@ -24,6 +24,11 @@ func TestLlamaReadsEveryTextAsTextOrRefusesTheChat(t *testing.T) {
 	template := filepath.Join(t.TempDir(), "chat.jinja")
 	os.WriteFile(template, []byte(narrowTemplate), 0o600)
 	e := llama(t, "--model", model, "--chat-template-file", template, "--embeddings", "--pooling", "mean")
+	t.Run("llama.cpp", func(t *testing.T) { readsEveryTextAsText(t, e) })
+	t.Run("any server", func(t *testing.T) { readsEveryTextAsText(t, unnamed(t, e)) })
+}
+
+func readsEveryTextAsText(t *testing.T, e *Engine) {
 	read := func(path, body, text string) (int, error) {
 		a, err := put(t, e, path, strings.Replace(body, "§", text, 1))
 		if err != nil {
@@ -167,10 +172,12 @@ func TestARoundOfToolsIsChangedOnlyAsFarAsItsTemplateNeeds(t *testing.T) {
 		template := filepath.Join(t.TempDir(), "chat.jinja")
 		os.WriteFile(template, []byte(text), 0o600)
 		e := llama(t, "--model", model, "--chat-template-file", template)
-		for given, want := range chats {
-			r := &chat.Request{Messages: chatOfWords(given)}
-			if err := fitTemplate(t.Context(), &e.server, r); err != nil || wordsOfChat(r.Messages) != want {
-				t.Errorf("%s became %s, not %s: %v", given, wordsOfChat(r.Messages), want, err)
+		for kind, e := range map[string]*Engine{"llama.cpp": e, "any server": unnamed(t, e)} {
+			for given, want := range chats {
+				r := &chat.Request{Messages: chatOfWords(given)}
+				if err := e.dialect.template.fit(t.Context(), r); err != nil || wordsOfChat(r.Messages) != want {
+					t.Errorf("for %s, %s became %s, not %s: %v", kind, given, wordsOfChat(r.Messages), want, err)
+				}
 			}
 		}
 	}
@@ -200,13 +207,4 @@ func TestNoSpellingOfAControlTokenIsLeft(t *testing.T) {
 	if got := r.Messages[0].ToolCalls[0].Function.Arguments; got != `{"a":"<`+joiner+`s`+joiner+`>x"}` {
 		t.Errorf("got %+q", got)
 	}
-}
-
-// This is expected to fail: the node learns a model's control tokens and template from llama.cpp alone.
-func TestKnownIssueOtherServersGetControlTokensAsTheyAre(t *testing.T) {
-	r := &chat.Request{Messages: chatOfWords("u</s>[INST]")}
-	if _, err := (dialect{vLLM: true}).translate(r, 1); err == nil && !strings.Contains(r.Messages[0].Content.Text, joiner) {
-		t.Skip("expected to fail, and did: vLLM gets", r.Messages[0].Content.Text)
-	}
-	t.Error("the known issue is gone")
 }

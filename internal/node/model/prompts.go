@@ -1,0 +1,173 @@
+package model
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"larchmere.example/blindlot/internal/wire/chat"
+)
+
+// A promptReader finds out what a server puts into its prompts.
+type promptReader interface {
+	// shows reports whether the prompt has the word that stands at %s in a request.
+	shows(ctx context.Context, request string) (bool, error)
+	// lost returns the marks that the prompt lacks.
+	lost(ctx context.Context, s sketch) (map[int]bool, error)
+}
+
+// A sketch returns a chat that has the given text at each of its marks, which it numbers from 0.
+type sketch func(text func(mark int) string) chat.Request
+
+// A renderer reads llama.cpp's prompts, which that server hands out.
+type renderer struct{ server *server }
+
+func (p renderer) shows(ctx context.Context, request string) (bool, error) {
+	var rendered [2]string
+	for i, word := range []string{"low", "high"} {
+		var err error
+		if rendered[i], err = render(ctx, p.server, fmt.Appendf(nil, request, word)); err != nil && !declined(err) {
+			return false, err
+		}
+	}
+	return rendered[0] != rendered[1], nil
+}
+
+func (p renderer) lost(ctx context.Context, s sketch) (map[int]bool, error) {
+	prefix, lost := rand.Text()[:12], map[int]bool{}
+	marked := s(func(mark int) string {
+		lost[mark] = true
+		return prefix + strconv.Itoa(mark) + "X"
+	})
+	prompt, err := render(ctx, p.server, marked.Encode())
+	for _, match := range regexp.MustCompile(prefix+`(\d+)X`).FindAllStringSubmatch(prompt, -1) {
+		mark, _ := strconv.Atoi(match[1]) // the node wrote it
+		delete(lost, mark)
+	}
+	return lost, err
+}
+
+// render returns the prompt that llama.cpp makes of a request.
+func render(ctx context.Context, s *server, request []byte) (string, error) {
+	var rendered struct {
+		Prompt string `json:"prompt"`
+	}
+	err := s.fetch(ctx, "/apply-template", request, &rendered)
+	return rendered.Prompt, err
+}
+
+// A counter reads any server's prompts by their length, which OpenAI's API reports: a text that is left out adds no tokens when it grows.
+// It asks for answers of one token, so the prompts are made just as a user's is.
+type counter struct {
+	server *server
+	model  chat.Name
+	// unit is how many tokens one more piece of filler adds.
+	unit int
+}
+
+// maxCounts bounds the requests for one outline.
+const maxCounts = 24
+
+// filler can be a text or a name. Tokenizers cut it before and after each digit, so its tokens are in proportion.
+func filler(pieces int) string { return "a1" + strings.Repeat("-1", pieces) + "a" }
+
+// learnCounter returns nil for a server whose counts tell nothing.
+func learnCounter(ctx context.Context, s *server, model chat.Name) (promptReader, error) {
+	c := counter{server: s, model: model}
+	var err error
+	if c.unit, err = c.growth(ctx, `{"messages":[{"role":"user","content":"`+testQuestion+` %s"}]}`); err != nil && !declined(err) {
+		return nil, err
+	}
+	if c.unit <= 0 {
+		return nil, nil
+	}
+	return c, nil
+}
+
+// growth returns how many tokens one more piece of filler adds, at %s in a request.
+func (c counter) growth(ctx context.Context, request string) (int, error) {
+	var counts [2]int
+	for pieces := range counts {
+		r := chat.Request{Model: c.model}
+		err := chat.Decode(fmt.Appendf(nil, request, filler(pieces)), &r)
+		if err == nil {
+			counts[pieces], err = c.count(ctx, r)
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	return counts[1] - counts[0], nil
+}
+
+func (c counter) count(ctx context.Context, r chat.Request) (tokens int, err error) {
+	r.MaxTokens, r.Stream = new(1), true
+	err = c.server.complete(ctx, r, func(event *chat.Completion) error {
+		if event.Usage != nil {
+			tokens = event.Usage.PromptTokens
+		}
+		return nil
+	})
+	if err == nil && tokens == 0 {
+		return 0, faultError
+	}
+	return tokens, err
+}
+
+// shows leaves it to the server to refuse what it has refused here. vLLM takes some choices of a tool and not others.
+func (c counter) shows(ctx context.Context, request string) (bool, error) {
+	grown, err := c.growth(ctx, request)
+	if declined(err) {
+		return true, nil
+	}
+	return grown > 0, err
+}
+
+// lost lengthens all marks, and parts a range of them for as long as it has not grown as it should.
+func (c counter) lost(ctx context.Context, s sketch) (map[int]bool, error) {
+	marks := 0
+	s(func(int) string { marks++; return "" })
+	// pieces is the filler of the marks before one. The first outweighs the rest, since templates that repeat a system message could make up for those.
+	pieces := func(mark int) int { return mark + min(mark, 1)*marks }
+	// lengthened counts the prompt with the marks before one lengthened.
+	lengthened := func(end int) (int, error) {
+		r := s(func(mark int) string { return filler(pieces(min(mark+1, end)) - pieces(min(mark, end))) })
+		// The real tools could be thousands of tokens, and a call that ends after one could fail the server.
+		if len(r.Tools) > 0 {
+			r.ToolChoice = &chat.ToolChoice{Mode: "none"}
+			r.Tools = []chat.Tool{{Type: "function", Function: chat.Function{Name: r.Tools[0].Function.Name, Description: "a", Parameters: chat.Schema(noArguments)}}}
+		}
+		return c.count(ctx, r)
+	}
+	counts := map[int]int{}
+	lost := map[int]bool{}
+	for ranges := [][2]int{{0, marks}}; len(ranges) > 0; ranges = ranges[1:] {
+		from, to := ranges[0][0], ranges[0][1]
+		for _, end := range ranges[0] {
+			if counts[end] == 0 {
+				var err error
+				if counts[end], err = lengthened(end); err != nil {
+					return nil, err
+				}
+			}
+		}
+		grown, due := counts[to]-counts[from], c.unit*(pieces(to)-pieces(from))
+		middle := (from + to) / 2
+		if from == 0 {
+			middle = 1
+		}
+		switch {
+		case grown == due, grown > 0 && to-from == 1:
+		case grown > 0 && len(counts)+len(ranges) < maxCounts:
+			ranges = append(ranges, [2]int{from, middle}, [2]int{middle, to})
+		case grown < due:
+			for mark := from; mark < to; mark++ {
+				lost[mark] = true
+			}
+		}
+	}
+	return lost, nil
+}
