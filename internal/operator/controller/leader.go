@@ -202,6 +202,9 @@ func (l *leader) commit(ctx context.Context, d *draft, logManifest bool) error {
 	l.root.Store(d.root)
 	entries := d.entries
 	if logManifest || len(entries) > 0 || !bytes.Equal(d.encoded.manifest, before.manifest) {
+		if err := d.stamp(); err != nil {
+			return err
+		}
 		entries = append(entries, d.encoded.manifest)
 	}
 	if d.ordered || len(entries) > 0 || !bytes.Equal(d.encoded.fleet, before.fleet) {

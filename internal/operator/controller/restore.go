@@ -72,7 +72,7 @@ func (r *rebuilder) Visit(index uint64, data []byte) {
 		r.history.Release(plan.Release{Measurement: entry.Measurement(), Index: index, Commit: entry.Commit})
 		r.binaries[entry.Measurement()] = entry.Binary
 	case *manifest.Manifest:
-		r.history.Manifest(entry)
+		r.history.Manifest(index, entry)
 	}
 	r.last = data
 }

@@ -105,3 +105,12 @@ func (d *draft) encode() (err error) {
 	d.encoded.manifest, err = d.manifest.Marshal()
 	return err
 }
+
+// stamp gives the orders of an encoded manifest the index that it is about to get.
+func (d *draft) stamp() (err error) {
+	orders := d.manifest.Orders()
+	orders.At = d.logSize + uint64(len(d.entries))
+	d.manifest.SetOrders(orders)
+	d.encoded.manifest, err = d.manifest.Marshal()
+	return err
+}

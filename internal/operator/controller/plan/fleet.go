@@ -299,7 +299,7 @@ func (f *Fleet) Sick(s Seat, h health.Seat) bool {
 	return h.Down() || !f.Usable(s.Release) || h.Heard && h.Running != f.Measurement(s.Release)
 }
 
-// Describe writes the releases and seats into a manifest.
+// Describe writes the releases, the seats and the unfinished orders into a manifest.
 func (f *Fleet) Describe(m *manifest.Manifest) {
 	place := make([]uint8, len(f.Releases)+1) // in m.Releases, by ReleaseID
 	m.Releases = nil
@@ -322,4 +322,5 @@ func (f *Fleet) Describe(m *manifest.Manifest) {
 		}
 	}
 	m.SetRestarting(returning...)
+	f.describeOrders(m)
 }

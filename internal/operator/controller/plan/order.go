@@ -54,10 +54,9 @@ func (f *Fleet) StartRollout(order api.Rollout, now time.Time, picture *health.P
 	if err := f.checkOrder(order, target); err != nil {
 		return err
 	}
-	except := manifest.NewRoster(order.Except...)
 	next := &Rollout{
 		Target: target, Start: now, Began: now.UnixMilli(), Over: time.Duration(order.Over), Phase: api.Running,
-		Terms: &Terms{Back: order.Back, Waves: order.Waves, Except: except.Seats()},
+		Terms: &Terms{Back: order.Back, Waves: order.Waves, Except: manifest.NewRoster(order.Except...).Seats()},
 	}
 	again := latest != nil && latest.Target == target
 	switch {
@@ -77,33 +76,39 @@ func (f *Fleet) StartRollout(order api.Rollout, now time.Time, picture *health.P
 	}
 	f.Releases[target-1].GivenUp = false
 	f.keepLeftBehind(target)
-	f.Rollout = next
-	byZone, mends := map[string][]int{}, false
-	for i := range f.Seats {
-		p.enlist(i, except.Has(attest.Seat(i)), again)
-		switch {
-		case f.Seats[i].Move != waiting:
-		case p.sound(i):
-			byZone[p.health(i).Zone] = append(byZone[p.health(i).Zone], i)
-		case f.inService(i) && p.health(i).Heard:
-			mends = true
-		}
-	}
+	queued, mends := p.begin(next, again)
 	f.turnFrom(latest)
-	queue := f.interleave(byZone)
-	if len(queue) > 0 && !mends && f.InService() <= limits.Floor {
+	if queued > 0 && !mends && f.InService() <= limits.Floor {
 		return problem.New(problem.Conflict,
 			"all %d seats are needed to keep the floor; add a seat, or revoke the running release first", f.InService())
 	}
-	for place, i := range queue {
-		f.Seats[i].Place = place
-	}
 	// The last seat's turn comes early enough to drain, and twice as long again to restart.
-	next.Period = max(0, next.Over-3*limits.Drain) / time.Duration(max(1, len(queue)-1))
-	if order.Waves > 0 {
-		next.Most = 1 + (len(f.Seats)-1)/order.Waves
-	}
+	next.Period = max(0, next.Over-3*limits.Drain) / time.Duration(max(1, queued-1))
 	return nil
+}
+
+// begin makes r the latest rollout. It returns how many sound seats wait for their turn, and whether a sick one in service does.
+func (p *step) begin(r *Rollout, again bool) (queued int, mends bool) {
+	p.Rollout = r
+	except, byZone := manifest.NewRoster(r.Terms.Except...), map[string][]int{}
+	for i := range p.Seats {
+		p.enlist(i, except.Has(attest.Seat(i)), again)
+		switch {
+		case p.Seats[i].Move != waiting:
+		case p.sound(i):
+			byZone[p.health(i).Zone] = append(byZone[p.health(i).Zone], i)
+		case p.inService(i) && p.health(i).Heard:
+			mends = true
+		}
+	}
+	queue := p.interleave(byZone)
+	for place, i := range queue {
+		p.Seats[i].Place = place
+	}
+	if r.Terms.Waves > 0 {
+		r.Most = 1 + (len(p.Seats)-1)/r.Terms.Waves
+	}
+	return len(queue), mends
 }
 
 func (f *Fleet) checkOrder(order api.Rollout, target ReleaseID) error {

@@ -1,9 +1,12 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/operator/controller/health"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 )
@@ -12,6 +15,8 @@ import (
 type History struct {
 	releases []Release
 	last     *manifest.Manifest
+	// orders are those of the last manifest, if its own controller wrote them.
+	orders manifest.Orders
 	// ran holds the release that each seat was last listed with, or zero.
 	ran []attest.Measurement
 }
@@ -19,9 +24,11 @@ type History struct {
 // Release notes a logged release.
 func (h *History) Release(r Release) { h.releases = append(h.releases, r) }
 
-// Manifest notes a logged manifest.
-func (h *History) Manifest(m *manifest.Manifest) {
-	h.last = m
+// Manifest notes the manifest at an index of the log.
+func (h *History) Manifest(index uint64, m *manifest.Manifest) {
+	if h.last, h.orders = m, m.Orders(); h.orders.At != index {
+		h.orders = manifest.Orders{}
+	}
 	h.ran = append(h.ran, make([]attest.Measurement, max(0, len(m.Seats)-len(h.ran)))...)
 	for i := range m.Seats {
 		if state, release := m.Seat(attest.Seat(i)); state != manifest.Out {
@@ -48,8 +55,18 @@ func (h *History) Recover() *Fleet {
 	if len(f.Releases) > 0 {
 		f.Current = ReleaseID(1 + slices.Index(ran[1:], slices.Max(ran)))
 	}
+	id := func(place uint8) ReleaseID {
+		if place == 0 {
+			return 0
+		}
+		return f.Find(m.Releases[place-1])
+	}
+	order := h.orders.Rollout
+	f.Current = cmp.Or(id(order.Current), f.Current)
 	for i := range f.Seats {
 		switch state, release := m.Seat(attest.Seat(i)); {
+		case state != manifest.Out && h.orders.Leaving.Has(attest.Seat(i)):
+			f.Seats[i] = Seat{State: state, Release: f.Find(release), Hold: api.Out}
 		case state != manifest.Out:
 			f.Seats[i] = Seat{State: state, Release: f.Find(release)}
 		case retired.Has(attest.Seat(i)):
@@ -58,5 +75,34 @@ func (h *History) Recover() *Fleet {
 			f.Seats[i] = Seat{Release: f.Current, Hold: api.Out}
 		}
 	}
+	if target := id(order.Target); target != 0 {
+		// It goes on as if it were ordered of a leader that has yet to hear from the fleet, at the pace that it had.
+		start := time.Unix(0, order.Start)
+		f.Clock = start.UnixMilli()
+		f.newStep(start, new(health.Picture), Limits{}).begin(&Rollout{
+			Target: target, From: id(order.From), Start: start, Began: f.Clock, Period: order.Period, Over: order.Over, Phase: api.Running,
+			Terms: &Terms{Back: order.Back, Waves: int(order.Waves), Except: order.Except.Seats()},
+		}, false)
+	}
 	return f
+}
+
+// describeOrders writes into a manifest what Recover cannot tell from its seats. It leaves At as it is.
+func (f *Fleet) describeOrders(m *manifest.Manifest) {
+	var leaving []attest.Seat
+	for i, s := range f.Seats {
+		if s.Hold != "" && s.State != manifest.Out {
+			leaving = append(leaving, attest.Seat(i))
+		}
+	}
+	orders := manifest.Orders{At: m.Orders().At, Leaving: manifest.NewRoster(leaving...)}
+	// A rollout with no terms may have left seats out, and does not say which.
+	if r := f.Rollout; r.active() && r.Terms != nil {
+		place := func(id ReleaseID) uint8 { return uint8(1 + slices.Index(m.Releases, f.Measurement(id))) }
+		orders.Rollout = manifest.RolloutOrder{
+			Target: place(r.Target), From: place(f.wayBack()), Current: place(f.Current), Back: r.Terms.Back, Start: r.Start.UnixNano(),
+			Over: r.Over, Period: r.Period, Waves: uint64(r.Terms.Waves), Except: manifest.NewRoster(r.Terms.Except...),
+		}
+	}
+	m.SetOrders(orders)
 }

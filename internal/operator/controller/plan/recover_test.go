@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
@@ -24,7 +25,7 @@ func (w *world) restore(earlier ...*manifest.Manifest) {
 		h.Release(Release{Measurement: r.Measurement})
 	}
 	for _, m := range append(earlier, w.manifest()) {
-		h.Manifest(m)
+		h.Manifest(0, m)
 	}
 	w.fleet = h.Recover()
 	w.elect(0)
@@ -73,4 +74,74 @@ func TestSeatsThatLeftTheRosterHaveNoSayInARestoredFleetsRelease(t *testing.T) {
 	if current := w.fleet.Measurement(w.fleet.Current); current != releaseB {
 		t.Errorf("the fleet's release is %.1s", current[:])
 	}
+}
+
+// restoreAndReturn restores the fleet, and puts back the seats that this holds out, as the manual says.
+func (w *world) restoreAndReturn() {
+	w.restore()
+	for i, s := range w.fleet.Seats {
+		if s.Hold == api.Out {
+			if err := w.orderSeat(api.In, attest.Seat(i)); err != nil {
+				w.t.Fatalf("%v", err)
+			}
+		}
+	}
+}
+
+func TestARolloutOutlivesARestoreAtAnyMoment(t *testing.T) {
+	t.Parallel()
+	order := api.Rollout{Release: releaseB, Waves: 5, Over: config.Duration(20 * time.Minute), Except: []attest.Seat{2}}
+	for after := time.Duration(0); after < 17*time.Minute; after += 97 * time.Second {
+		w := newSlowWorld(t, 10)
+		w.rollout(order)
+		w.run(after)
+		was := *w.fleet.Rollout
+		w.restoreAndReturn()
+		r := w.fleet.Rollout
+		if r == nil || !r.Start.Equal(was.Start) || r.Period != was.Period || r.Most != was.Most || r.Over != was.Over {
+			t.Fatalf("after %v, %+v became %+v", after, was, r)
+		}
+		if w.await(api.Done); w.liveOn(releaseB) != 9 || w.machines[2].running != releaseA || w.undrained > 0 {
+			t.Fatalf("after %v, %d seats have moved, %d with no drain", after, w.liveOn(releaseB), w.undrained)
+		}
+		w.rollBack()
+		w.run(after / 8)
+		w.restoreAndReturn()
+		w.until("all are back", func() bool { return w.liveOn(releaseA) == 10 })
+	}
+}
+
+func TestARestoreSpreadsNoBadRelease(t *testing.T) {
+	t.Parallel()
+	for _, flaw := range flaws {
+		for after := time.Duration(0); after < time.Minute; after += 13 * time.Second {
+			w := newSlowWorld(t, 30)
+			w.flaws[releaseB] = flaw
+			w.rollout(api.Rollout{Release: releaseB})
+			w.run(after)
+			halted := !w.fleet.Rollout.active()
+			w.restore()
+			if halted != (w.fleet.Rollout == nil) {
+				t.Fatalf("after %v, halted is %v, and the restore gave %+v", after, halted, w.fleet.Rollout)
+			}
+			if !halted {
+				w.await(api.Halted)
+			}
+			if len(w.tried) > 2*firstTrials { // a restore forgets a trial that has no verdict yet
+				t.Errorf("after %v, %d seats tried a release that %s", after, len(w.tried), flaw)
+			}
+		}
+	}
+}
+
+func TestASeatThatIsLeavingStillLeavesAfterARestore(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 6)
+	if err := w.fleet.SetSeats(api.SeatOrder{Action: api.Out, Seats: []attest.Seat{4}}, w.picture, w.limits.Floor); err != nil {
+		t.Fatal(err)
+	}
+	w.run(time.Second)
+	w.restore()
+	w.run(time.Minute)
+	w.wantLive(5)
 }

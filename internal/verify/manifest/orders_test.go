@@ -1,0 +1,34 @@
+package manifest
+
+import (
+	"encoding/hex"
+	"testing"
+	"time"
+
+	"larchmere.example/blindlot/internal/verify/attest"
+)
+
+func TestOrdersKeepTheirEncoding(t *testing.T) {
+	const first = "0000000000000007" + "00020110" + "02010100" + "0000000000000009" + "0000000df8475800" + "000000003b9aca00" + "0000000000000003" + "00020104"
+	want := Orders{At: 7, Leaving: NewRoster(4), Rollout: RolloutOrder{
+		Target: 2, From: 1, Current: 1, Start: 9, Over: time.Minute, Period: time.Second, Waves: 3, Except: NewRoster(2),
+	}}
+	m := &Manifest{Releases: make([]attest.Measurement, 2)}
+	m.SetOrders(want)
+	value := m.Extension(extensionOrders)
+	if got := hex.EncodeToString(value); got != first || m.Orders() != want {
+		t.Fatalf("they are encoded as %s, and read as %+v", got, m.Orders())
+	}
+	for n := range value {
+		if m.SetExtension(extensionOrders, value[:n]); m.Orders().Rollout.Target != 0 {
+			t.Errorf("%d bytes make a rollout", n)
+		}
+	}
+	m.SetOrders(want)
+	if m.Releases = m.Releases[:1]; m.Orders() != (Orders{}) {
+		t.Error("a rollout to a release that is not listed is taken")
+	}
+	if m.SetOrders(Orders{At: 8}); len(m.Extensions) > 0 {
+		t.Error("no orders take room")
+	}
+}
