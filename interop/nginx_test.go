@@ -71,10 +71,29 @@ func TestNginxAsTheRelay(t *testing.T) {
 	testOutsider(t, relay)
 }
 
+// nginxBefore starts nginx as the relay of a mock gateway.
+func nginxBefore(t *testing.T, serve http.HandlerFunc) (relay string, client *http.Client) {
+	c, gateway := runningCluster(t), httptest.NewUnstartedServer(serve)
+	pair := filepath.Join(c.machineDir("gateway"), "tls.pem")
+	gateway.TLS = &tls.Config{Certificates: []tls.Certificate{must(tls.LoadX509KeyPair(pair, pair))}, ClientAuth: tls.RequireAnyClientCert}
+	gateway.StartTLS()
+	t.Cleanup(gateway.Close)
+	return startNginx(t, c, gateway.Listener.Addr().String()), c.httpClient(t)
+}
+
+func TestKnownIssueNginxShowsAGatewayThePhonesTreeSize(t *testing.T) {
+	relay, client := nginxBefore(t, func(w http.ResponseWriter, r *http.Request) { io.WriteString(w, r.URL.RawQuery) })
+	resp := must(client.Get(relay + "/v1/view?size=4711&root=1"))
+	defer resp.Body.Close()
+	if seen := string(must(io.ReadAll(resp.Body))); !strings.Contains(seen, "4711") {
+		t.Fatalf("the gateway saw %q: make this an ordinary test", seen)
+	}
+	t.Skip("expected to fail: nginx holds no hashes, and must ask for the proof from that size")
+}
+
 func TestNginxPassesOnNothingOfThePhone(t *testing.T) {
-	c := runningCluster(t)
 	release := make(chan struct{})
-	gateway := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	relay, client := nginxBefore(t, func(w http.ResponseWriter, r *http.Request) {
 		io.Copy(io.Discard, r.Body)
 		r.Header.Del("Content-Length")
 		fmt.Fprintln(w, r.Host, r.URL, slices.Sorted(maps.Keys(r.Header)), r.Header.Get("Content-Type"))
@@ -82,13 +101,8 @@ func TestNginxPassesOnNothingOfThePhone(t *testing.T) {
 			w.(http.Flusher).Flush()
 			<-release // so that the test hangs if nginx holds chunks back
 		}
-	}))
-	pair := filepath.Join(c.machineDir("gateway"), "tls.pem")
-	gateway.TLS = &tls.Config{Certificates: []tls.Certificate{must(tls.LoadX509KeyPair(pair, pair))}, ClientAuth: tls.RequireAnyClientCert}
-	gateway.StartTLS()
-	defer gateway.Close()
+	})
 	defer close(release)
-	relay, client := startNginx(t, c, gateway.Listener.Addr().String()), c.httpClient(t)
 
 	for _, call := range []struct{ method, target, mediaType, want string }{
 		{http.MethodPost, exchange.OHTTPPath + "?user=ada", ohttp.Chunked.RequestType(), "/v1/ohttp [Content-Type] message/ohttp-chunked-req"},

@@ -21,6 +21,6 @@ A restarted witness that has heard a lagging peer names only the least of its he
 
 **Costs.** One more round trip to the witnesses at each election, and two with a tail. A witness that hangs adds half a second.
 
-**What is left.** Other witness software tells only a size. If a whole quorum runs it, a tail that is at least as long as the lost entries is still signed: `log.TestKnownIssueATailIsSignedIfNoWitnessShowsWhatWasLost`. No fix is possible but to stop after every crash that leaves a tail.
+**What is left.** Other witness software tells only a size. If a whole quorum runs it, a tail that is at least as long as the lost entries is still signed: [fork-signed-before-blind-witnesses](fork-signed-before-blind-witnesses.md).
 
 **See also** [two-witnesses-ahead-fork-log](two-witnesses-ahead-fork-log.md).

@@ -3,7 +3,7 @@
 **Found by** an independent comparison of the design with the threat model, by a model. **It is not fixed. The argument below says that it conflicts with another promise.**
 
 **How it showed.** The design says that no tree size reaches the operator. A phone that is over 65,536 entries behind makes its relay fetch the one tile in which
-that phone's last checkpoint ended. `mirror.TestKnownIssueAPhoneFarBehindShowsTheLogItsTile` shows it. With stock nginx as the relay, a gateway gets the whole query for a view.
+that phone's last checkpoint ended. `mirror.TestKnownIssueAPhoneFarBehindShowsTheLogItsTile` shows it. With stock nginx as the relay, a gateway gets the whole query for a view: `interop.TestKnownIssueNginxShowsAGatewayThePhonesTreeSize`.
 
 **Cause.** A phone checks that the new tree extends its old one. For an odd size N, that proof holds the hash of entry N. So a server that can answer every N from what it holds
 must hold a hash for every second entry, which is 16 MB for each year of the log. But no server except the log may grow with the log's age. A server that holds less must ask, and nginx holds nothing.

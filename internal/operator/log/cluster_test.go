@@ -61,7 +61,7 @@ type mockWitness struct {
 	fault    http.HandlerFunc    // replaces the honest answer
 	signed   map[int64]tlog.Hash // every checkpoint that the log showed it
 	conflict bool                // two of those differed at one size
-	// expectsFork is set by a test of a known issue.
+	// expectsFork is set by a test in which the log signs one.
 	expectsFork bool
 }
 

@@ -2,7 +2,6 @@ package log
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"time"
 
@@ -79,6 +78,13 @@ func (m machine) apply(store *merkle.Store, command cryptobyte.String) (machine,
 	return m, errFormat
 }
 
+// otherTree is the error of a machine that meets a checkpoint which is not of its tree.
+type otherTree struct{ cosigned checkpoint.Tree }
+
+func (*otherTree) Error() string {
+	return "this replica's tree is not the one that the witnesses cosigned, and most replicas do not show that theirs is"
+}
+
 // publish makes a note the checkpoint, unless entries have overtaken it.
 func (m machine) publish(note []byte) (machine, error) {
 	switch c, err := checkpoint.ParseNote(note); {
@@ -87,7 +93,7 @@ func (m machine) publish(note []byte) (machine, error) {
 	case c.Size < uint64(m.tree.Size()):
 		return m, nil
 	case c.Tree != m.tree.Head():
-		return m, errors.New("this replica's tree is not the one that the witnesses cosigned: empty its data folder")
+		return m, &otherTree{c.Tree}
 	}
 	m.checkpoint, m.cosigned = note, m.tree.Size()
 	return m, nil

@@ -40,7 +40,7 @@ func (n *notary) findLoss(ctx context.Context, tree merkle.Tree, upTo uint64) lo
 		var filling [][]byte // what fills the bundle: under the largest checkpoint that is signed, or else as most witnesses have it
 		var largest uint64
 		anySigned, votes, most := false, map[tlog.Hash]int{}, 0
-		for _, p := range n.parcels(ctx, uint64(tree.Size())/tiles.Width) {
+		for _, p := range n.parcels(ctx, uint64(tree.Size()), upTo) {
 			all, err := p.Entries()
 			if err != nil || len(all) <= held {
 				continue
@@ -65,11 +65,12 @@ func (n *notary) findLoss(ctx context.Context, tree merkle.Tree, upTo uint64) lo
 	}
 }
 
-// parcels returns each witness's parcel of one bundle, unchecked. Once a quorum has answered, the rest get no time for a slow link.
-func (n *notary) parcels(ctx context.Context, index uint64) (found []parcel.Parcel) {
+// parcels returns each witness's parcel of the bundle that holds an entry, unchecked. Once a quorum has answered,
+// the rest get no time for a slow link, unless they alone may have entries below upTo.
+func (n *notary) parcels(ctx context.Context, entry, upTo uint64) (found []parcel.Parcel) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	answers := make(chan parcel.Parcel)
+	index, answers := entry/tiles.Width, make(chan parcel.Parcel)
 	for _, w := range n.witnesses {
 		go func() {
 			var p parcel.Parcel
@@ -79,12 +80,13 @@ func (n *notary) parcels(ctx context.Context, index uint64) (found []parcel.Parc
 			answers <- p
 		}()
 	}
+	reached := entry
 	for answered := range n.witnesses {
-		if answered == n.quorum {
+		if answered >= n.quorum && reached >= min(upTo, (index+1)*tiles.Width) {
 			defer time.AfterFunc(witnessTimeout, cancel).Stop()
 		}
 		if p := <-answers; p.Checkpoint != nil {
-			found = append(found, p)
+			found, reached = append(found, p), max(reached, p.Checkpoint.Size)
 		}
 	}
 	return found
@@ -154,15 +156,19 @@ func (s survey) losses(ctx context.Context) iter.Seq[loss] {
 // reclaim reports whether it has found entries that the replicas had lost. If so, the log has begun anew with them, or ctx has ended.
 func (l *leadership) reclaim(ctx context.Context, s survey, app App) bool {
 	err := errors.New("none in reach can supply them")
+branches:
 	for lost := range s.losses(ctx) {
 		var state []byte
 		if state, err = l.rebuild(ctx, lost, app.Rebuilder()); err != nil {
 			continue
 		}
-		// There is no way back: a witness that is offered the entries may be bound by them, whatever it answers.
+		// A witness that is offered the entries may be bound by them, whatever it answers. So there is no way back while they can get a quorum.
 		for wait := firstReclaim; ; wait = min(2*wait, longestReclaim) {
 			if err = l.refound(ctx, lost, state); err == nil {
 				break
+			}
+			if errors.Is(err, errDeadBranch) {
+				continue branches
 			}
 			if ctx.Err() == nil {
 				l.env.Log.Error("the replicas have lost entries, which the witnesses supplied, and the log cannot go on from them yet", "error", err)
@@ -197,6 +203,8 @@ func (l *leadership) rebuild(ctx context.Context, lost loss, app Rebuilder) ([]b
 	return app.State()
 }
 
+var errDeadBranch = errors.New("too many witnesses are on another branch for a quorum ever to cosign them")
+
 // refound opens an era with the lost entries. The lost disks have used Raft terms that no replica knows of, so the old era cannot go on.
 func (l *leadership) refound(ctx context.Context, lost loss, state []byte) (err error) {
 	m := l.view.Load().machine
@@ -206,7 +214,16 @@ func (l *leadership) refound(ctx context.Context, lost loss, state []byte) (err 
 	}
 	vouched, refusals := l.notary.apart().tryAll(ctx, l.store, l.notary.sign(m.tree, m.cosigned))
 	if !vouched.agree(l.notary.isQuorum) {
-		return errors.Join(append(refusals, errors.New("no quorum cosigns them"))...)
+		why, elsewhere := errors.New("no quorum cosigns them"), 0
+		for _, refusal := range refusals {
+			if errors.Is(refusal, errOtherBranch) {
+				elsewhere++
+			}
+		}
+		if len(l.notary.all())-elsewhere < l.notary.quorum {
+			why = errDeadBranch
+		}
+		return errors.Join(append(refusals, why)...)
 	}
 	// To a leader that has been replaced, its successor's entries look lost too.
 	if err := l.commit(ctx, l.term, nil); err != nil {

@@ -330,11 +330,7 @@ func TestKnownIssueATailIsSignedIfNoWitnessShowsWhatWasLost(t *testing.T) {
 	eventually(t, "the known issue shows: a witness is shown a fork", func() bool {
 		return slices.ContainsFunc(c.witnesses, func(w *mockWitness) bool { w.mu.Lock(); defer w.mu.Unlock(); return w.conflict })
 	})
-	for _, w := range c.witnesses {
-		w.mu.Lock()
-		w.expectsFork = true
-		w.mu.Unlock()
-	}
+	c.expectFork()
 	t.Skip("expected to fail: an acknowledged entry is lost, and the log has signed another in its place")
 }
 
@@ -369,14 +365,8 @@ func TestAReclaimThatFailsIsTriedAgain(t *testing.T) {
 	c.add(1)
 	c.audit(0, 1, 2)
 	c.stop(0, 1, 2)
-	n, err := newNotary(c.configs[0], serve.NewEnv("lost"))
-	ok(t, err)
-	defer n.client.CloseIdleConnections()
-	n.witnesses, c.acked = n.witnesses[:2], append(c.acked, []byte("lost"))
-	eventually(t, "two witnesses have cosigned it", func() bool {
-		_, refusals := n.tryAll(t.Context(), loneStore(t.TempDir()), n.sign(merkle.Tree{}.With(c.acked), 1))
-		return len(refusals) == 0
-	})
+	c.cosignAside("lost", 0, 2)
+	c.acked = append(c.acked, []byte("lost"))
 
 	// The survey has its quorum only once these two answer, which they do after the leader has seen the loss.
 	c.witnesses[5].set(refuse)
@@ -390,4 +380,22 @@ func TestAReclaimThatFailsIsTriedAgain(t *testing.T) {
 	c.wantStopped(1, "")
 	refusing.Store(false)
 	c.wantAllKept()
+}
+
+// A quorum answers at once that it keeps nothing.
+func TestTheOnlyKeeperIsGivenTimeForItsSlowLink(t *testing.T) {
+	t.Parallel()
+	signers := newSigners(t)
+	data := parcelsOf(t, signers, "a"+strings.Repeat(" "+strings.Repeat("b", 60_000), 20))[0]
+	slow := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Write(data[:len(data)-1])
+		w.(http.Flusher).Flush()
+		time.Sleep(witnessTimeout + time.Second)
+		w.Write(data[len(data)-1:])
+	}))
+	defer slow.Close()
+	n := &notary{origin: testOrigin, signers: signers, quorum: 2, witnesses: []*witness{{limited: true}, {limited: true}, {url: slow.URL, direct: slow.Client()}}}
+	if lost := n.findLoss(t.Context(), merkle.Tree{}.With([][]byte{[]byte("a")}), 21); len(lost.entries) != 20 {
+		t.Errorf("it reclaims %d entries", len(lost.entries))
+	}
 }

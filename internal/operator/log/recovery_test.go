@@ -268,3 +268,57 @@ func TestRewrittenStateDoesNotGrowTheDisk(t *testing.T) {
 		t.Errorf("the Raft file has %d bytes", info.Size())
 	}
 }
+
+// changeEntries makes a stopped replica's file hold other entries than those that it was sent.
+func (c *cluster) changeEntries(replica int) {
+	c.rewrite(replica, func(d *consensus.Disk) {
+		for _, e := range d.Entries {
+			e.Data = bytes.ReplaceAll(e.GetData(), c.acked[0], bytes.ToLower(c.acked[0]))
+		}
+	})
+}
+
+// So ends a disk on which release 04e153e has joined two lives of the log.
+func TestAReplicaWithAnotherTreeRefills(t *testing.T) {
+	c := startCluster(t)
+	c.add(300)
+	c.audit(0, 1, 2)
+	c.stop(2)
+	c.changeEntries(2)
+	c.start(2)
+	c.audit(0, 1, 2)
+	c.stop(0)
+	c.add(1)
+	c.audit(1, 2)
+}
+
+func TestReplicasThatAllHaveAnotherTreeKeepTheirDisks(t *testing.T) {
+	c := startCluster(t)
+	c.add(3)
+	c.audit(0, 1, 2)
+	c.stop(0, 1, 2)
+	for i := range 3 {
+		c.changeEntries(i)
+	}
+	c.start(0, 1, 2)
+	eventually(t, "a replica stops", func() bool {
+		return slices.ContainsFunc(c.running, func(p *process) bool {
+			select {
+			case <-p.done:
+				return true
+			default:
+				return false
+			}
+		})
+	})
+	for i, p := range c.running {
+		p.cancel()
+		<-p.done
+		c.running[i] = nil
+		c.rewrite(i, func(d *consensus.Disk) {
+			if len(d.Entries) == 0 {
+				t.Errorf("replica %d has given up its disk", i)
+			}
+		})
+	}
+}

@@ -6,6 +6,8 @@ import (
 	"iter"
 	"net/http"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -14,6 +16,7 @@ import (
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/operator/log/consensus"
 	"larchmere.example/blindlot/internal/operator/log/merkle"
+	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/tiles"
 )
 
@@ -39,6 +42,34 @@ func (r *replica) copies(ctx context.Context, tile tlog.Tile) iter.Seq[[]byte] {
 			}
 		}
 	}
+}
+
+// peersHave reports whether a majority of the replicas, without this one, soon serve that checkpoint or a later one.
+// Only then may this replica give up its disk: a bad command would otherwise empty every replica that it reaches.
+func (r *replica) peersHave(ctx context.Context, cosigned checkpoint.Tree) bool {
+	ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
+	defer cancel()
+	var have atomic.Int64
+	var asking sync.WaitGroup
+	majority := int64(len(r.cfg.Peers)/2 + 1)
+	for _, l := range r.links {
+		asking.Go(func() {
+			for {
+				news, _ := Ask(ctx, tiles.Client{HTTP: l.client, Prefix: l.URL("/log/")}, "") // it is asked again
+				if news.Live && (news.tree == cosigned || news.tree.Size > cosigned.Size) {
+					break
+				}
+				if sleep.For(ctx, tick) != nil {
+					return
+				}
+			}
+			if have.Add(1) == majority {
+				cancel()
+			}
+		})
+	}
+	asking.Wait()
+	return have.Load() >= majority
 }
 
 // installSnapshots lets the core see a snapshot only once the full tiles under

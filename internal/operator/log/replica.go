@@ -2,6 +2,7 @@ package log
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -119,7 +120,12 @@ func (r *replica) loop(ctx context.Context) error {
 	ticker := time.NewTicker(period)
 	defer ticker.Stop()
 	for {
-		if err := r.drain(); err != nil {
+		err := r.drain()
+		if other, ok := errors.AsType[*otherTree](err); ok && r.peersHave(ctx, other.cosigned) {
+			r.env.Log.Error("this replica's tree is not the one that the witnesses cosigned, so its disk counts as empty")
+			r.core.Discard()
+			continue
+		} else if err != nil {
 			return err
 		}
 		r.pace.follow(len(r.cfg.Peers))

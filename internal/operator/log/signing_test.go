@@ -1,11 +1,13 @@
 package log
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 )
@@ -91,15 +93,14 @@ func TestALeaderFollowsAWitnessThatMoves(t *testing.T) {
 }
 
 // Phones need six of eight witnesses, and two are down. The config drops a third before the trust root does.
-func TestARemovedWitnessIsAskedUntilReadersDropIt(t *testing.T) {
+func startWithAnOldWitness(t *testing.T) (c *cluster, seven []Config, old *mockWitness, dropped *atomic.Bool) {
 	t.Parallel()
-	c := newCluster(t)
-	seven := slices.Clone(c.configs)
-	old := newMockWitness(t, "witness.example/old")
+	c = newCluster(t)
+	seven, dropped = slices.Clone(c.configs), new(atomic.Bool)
+	old = newMockWitness(t, "witness.example/old")
 	c.witnesses = append(c.witnesses, old)
 	var oldKey checkpoint.WitnessKey
 	ok(t, oldKey.UnmarshalText([]byte(old.Key)))
-	var dropped atomic.Bool
 	c.readers = &Readers{
 		Check: func(s Signing) error {
 			if len(s.Witnesses) < 6 && !dropped.Load() {
@@ -122,6 +123,11 @@ func TestARemovedWitnessIsAskedUntilReadersDropIt(t *testing.T) {
 	c.start(0, 1, 2)
 	c.add(1)
 	c.audit(0, 1, 2)
+	return c, seven, old, dropped
+}
+
+func TestARemovedWitnessIsAskedUntilReadersDropIt(t *testing.T) {
+	c, seven, old, dropped := startWithAnOldWitness(t)
 	for i, p := range c.running {
 		p.env.Reconfigure(seven[i])
 	}
@@ -140,4 +146,18 @@ func TestARemovedWitnessIsAskedUntilReadersDropIt(t *testing.T) {
 	if lead, _ := c.lead(); lead.(*term).dismiss() != 7 {
 		t.Error("the old witness is still asked")
 	}
+}
+
+func TestKnownIssueARestartForgetsAWitnessThatReadersStillNeed(t *testing.T) {
+	c, seven, _, _ := startWithAnOldWitness(t)
+	c.stop(0, 1, 2)
+	c.configs = seven
+	c.start(0, 1, 2)
+	lead, _ := c.lead()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if lead.Append(ctx, [][]byte{[]byte("the root that drops it")}, nil) == nil {
+		t.Fatal("the log goes on: make this an ordinary test")
+	}
+	t.Skip("expected to fail: six witnesses are up, readers need six, and the log asks only five of them")
 }

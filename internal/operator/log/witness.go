@@ -113,6 +113,9 @@ func (w *witness) lastStatus() WitnessStatus {
 	return w.status
 }
 
+// errOtherBranch is the refusal of a witness that has cosigned what the tree does not extend.
+var errOtherBranch = errors.New("status 422")
+
 // seenMore is the refusal of a witness that has seen a larger tree.
 type seenMore struct{ atLeast int64 }
 
@@ -143,6 +146,9 @@ func (w *witness) cosign(ctx context.Context, store *merkle.Store, req request) 
 	}
 	if err != nil {
 		return cosignature{}, err
+	}
+	if status == http.StatusUnprocessableEntity {
+		return cosignature{}, fmt.Errorf("%w: %.200q", errOtherBranch, reply)
 	}
 	if status != http.StatusOK {
 		return cosignature{}, fmt.Errorf("status %d: %.200q", status, reply)

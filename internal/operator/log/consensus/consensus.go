@@ -2,7 +2,7 @@
 // etcd Raft, made safe for a replica that returns with an old or empty disk.
 //
 // It has no I/O and no clock. After each call of Tick, Step, Propose, Compact,
-// Refound or Resign, the caller must carry out every Output that Next returns.
+// Refound, Discard or Resign, the caller must carry out every Output that Next returns.
 //
 // Raft assumes that a disk never forgets. A replica cannot tell whether its
 // disk did, so at every start it picks a new run ID and:
@@ -243,7 +243,7 @@ func (c *Core) Step(m Message) error {
 
 func (c *Core) stepRaft(m *pb.Message) {
 	if c.contradicts(m) {
-		c.discardDisk()
+		c.Discard()
 		return
 	}
 	if !c.caughtUp {

@@ -46,7 +46,7 @@ func (c *Core) meetEra(p *peer, h *Hello) bool {
 		c.outdated = p.id
 	default:
 		c.promise.Term, c.promise.Vote = theirs.firstTerm(), 0
-		c.discardDisk()
+		c.Discard()
 	}
 	return false
 }
@@ -71,8 +71,8 @@ func (c *Core) outlived() bool {
 	return later > 0 && later+empty >= c.quorum()
 }
 
-// discardDisk starts a new run on an empty disk, which keeps only the promise.
-func (c *Core) discardDisk() { c.rerun(NewSnapshot(Position{}, nil)) }
+// Discard starts a new run on an empty disk, which keeps only the promise. The last Output need not have been applied.
+func (c *Core) Discard() { c.rerun(NewSnapshot(Position{}, nil)) }
 
 // rerun starts a new run on a disk that holds only the promise and a snapshot.
 func (c *Core) rerun(snapshot *pb.Snapshot) {

@@ -113,7 +113,7 @@ func (c *Core) stepHello(p *peer, m Message) error {
 	}
 	if c.node == nil && len(c.peers)-len(c.Status().Awaited) >= c.quorum() {
 		if c.outlived() {
-			c.discardDisk()
+			c.Discard()
 			return nil
 		}
 		c.start()
