@@ -6,6 +6,6 @@
 
 **Cause.** The model was shown the original beside the merge, and the original's inner levels were merged again.
 
-**Fix.** [Flattening](allof-makes-any-value-an-object.md) keeps every keyword in the merge, so no original is needed. A long part that is needed twice becomes a definition. The five levels take 814 tokens of one letter, against 659 with no `allOf`.
+**Fix.** [Flattening](allof-makes-any-value-an-object.md) keeps every keyword in the merge, so no original is needed. A long part that is needed twice becomes a definition. The five levels take 659 tokens of one letter, as many as with no `allOf`.
 
 **Test.** `chat.TestNestedMergesStaySmall`.

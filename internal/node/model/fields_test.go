@@ -187,6 +187,8 @@ func TestLlamaHeedsOrRefusesEveryField(t *testing.T) {
 		{leaning("§1"), format(`{"allOf":[{"$ref":"#/$defs/a"},{"description":"d"}],"$defs":{"a":{"type":"integer"}}}`), `^1\s*\|stop`},
 		{leaning("§,}"), format(`{"allOf":[{"properties":{"a":{"const":1}}},{"required":["a"],"properties":{"a":{"description":"d"}}}]}`), `^\{\s*"a"\s*:\s*1\s*\}\s*\|stop`},
 		{leaning(`§"a,}`), format(`{"properties":{"a":{"const":1}},"oneOf":[{"required":["b"],"properties":{"b":{"const":2}}},{"required":["c"],"properties":{"c":{"const":2}}}]}`), `"a"\s*:\s*1.*\|stop`},
+		{leaning("§}1"), format(`{"properties":{"a":{"const":1}},"required":["b"]}`), `^\{\s*"b"\s*:\s*1\s*\}\s*\|stop`},
+		{leaning(`§,}1`), format(`{"properties":{"a":{"const":1}},"allOf":[{"if":{"required":["a"]},"then":{"properties":{"b":{"type":"integer"}}}}],"required":["a"]}`), `"b"\s*:\s*1\s*\}\s*\|stop`},
 		{leaning("§"), format(`{"type":["integer","number"],"minimum":0.25,"maximum":0.75,"const":0.5}`), `^0\.5\s*\|stop`},
 		{leaning("§7"), format(`{"type":["integer","number"],"minimum":2.5,"maximum":2.9}`), refused},
 		{leaning(`§"`), format(`{"type":"string","maxLength":5000}`), `^""\s*\|stop`},

@@ -50,7 +50,9 @@ func leadsOn(s object, keyword string) bool {
 }
 
 // isJoint reports whether a schema needs flattening.
-func isJoint(s object) bool { return s["allOf"] != nil || tangled(s) }
+func (c *schemaCheck) isJoint(s object) bool {
+	return s["allOf"] != nil || tangled(s) || len(c.unlisted([]object{s})) > 0
+}
 
 // A flattener writes schemas that have passed their check. It knows a set of them, which all hold for one value, by a key.
 type flattener struct {
@@ -68,7 +70,7 @@ type flattener struct {
 func (c *schemaCheck) flatten(shown bool) (Schema, error) {
 	f := flattener{schemaCheck: schemaCheck{root: c.root, keys: c.keys}, texts: map[string]string{}, names: map[string]string{}, taken: map[string]bool{}, shown: shown}
 	// Some templates, and llama.cpp's grammars for their calls, read only the properties at a tool's root.
-	isTool := shown && isJoint(f.root)
+	isTool := shown && f.isJoint(f.root)
 	var root fields
 	for range 2 { // the first round shows which parts are needed again
 		clear(f.texts)

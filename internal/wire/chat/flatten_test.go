@@ -128,11 +128,12 @@ func TestWhatIsCompiledAllowsTheValuesThatTheSchemaDoes(t *testing.T) {
 
 func TestAMergeHidesNothingFromTheModel(t *testing.T) {
 	for schema, want := range map[string]string{
-		`{"properties":{"a":{"const":1}},"additionalProperties":true,"allOf":[{"not":{"const":2}}]}`: `{"properties":{"a":{"const":1}},"additionalProperties":true,"not":{"const":2}}`,
-		`{"allOf":[{"title":"a","pattern":"^a$"},{"title":"b","minLength":1,"pattern":"^b$"}]}`:      `{"pattern":"^a$","title":"a","minLength":1,"x-allOf":[{"title":"b","pattern":"^b$"}]}`,
-		`{"allOf":[{"required":[]},{"required":["a"]}]}`:                                             `{"required":["a"]}`,
-		`{"properties":{"a":{"const":1}},"oneOf":[{"required":["a"]},{"required":["b"]}]}`:           `{"properties":{"a":{"const":1}},"x-oneOf":[{"required":["a"]},{"required":["b"]}]}`,
-		`{"allOf":[{"const":"x"},{"enum":["x","y"]}]}`:                                               `{"const":"x"}`,
+		`{"properties":{"a":{"const":1}},"additionalProperties":true,"allOf":[{"not":{"const":2}}]}`:                 `{"properties":{"a":{"const":1}},"additionalProperties":true,"not":{"const":2}}`,
+		`{"allOf":[{"title":"a","pattern":"^a$"},{"title":"b","minLength":1,"pattern":"^b$"}]}`:                      `{"pattern":"^a$","title":"a","minLength":1,"x-allOf":[{"title":"b","pattern":"^b$"}]}`,
+		`{"allOf":[{"required":[]},{"required":["a"]}]}`:                                                             `{"required":["a"]}`,
+		`{"properties":{"a":{"const":1}},"oneOf":[{"required":["a"]},{"required":["b"]}]}`:                           `{"properties":{"a":{"const":1}},"x-oneOf":[{"required":["a"]},{"required":["b"]}]}`,
+		`{"allOf":[{"const":"x"},{"enum":["x","y"]}]}`:                                                               `{"const":"x"}`,
+		`{"properties":{},"else":{"$ref":"#/$defs/a"},"$defs":{"a":{"required":["b"],"then":{"$ref":"#/$defs/a"}}}}`: `{"properties":{"b":` + anything + `},"else":{"$ref":"#/$defs/a"},"$defs":{"a":{"required":["b"],"then":{"$ref":"#/$defs/a"}}}}`,
 		// A template may read only the properties at the root.
 		`{"type":"object","properties":{"a":{"const":1}},"anyOf":[{"required":["a"]},{"minLength":1}]}`: `{"type":"object","properties":{"a":{"const":1}},"required":[],` +
 			`"anyOf":[{"type":"object","properties":{"a":{"const":1}},"required":["a"]},{"type":"object","properties":{"a":{"const":1}},"minLength":1}]}`,

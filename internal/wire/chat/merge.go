@@ -23,6 +23,9 @@ func (f *flattener) merge(parts []object, opened bool) (fields, bool) {
 	}
 	types, typed := typesIn(parts)
 	properties, objectFits := f.mergeNamed(parts, "properties")
+	for _, name := range f.unlisted(parts) {
+		properties = append(properties, field{name, "true"})
+	}
 	if !objectFits { // with no type, the server writes only objects for a schema with properties
 		types, typed = slices.DeleteFunc(types, func(name any) bool { return name == "object" }), true
 	}
@@ -96,6 +99,58 @@ func (f *flattener) merge(parts []object, opened bool) (fields, bool) {
 func isList(v any) bool {
 	_, ok := v.([]any)
 	return ok
+}
+
+// unlisted returns the properties that parts require, or name under a condition, and that the server could not write:
+// it writes only those under "properties", unless the object says whether it has others.
+func (c *schemaCheck) unlisted(parts []object) (names []string) {
+	if givenIn(parts, "properties") == nil || givenIn(parts, "additionalProperties") != nil || givenIn(parts, "patternProperties") != nil {
+		return nil
+	}
+	seen := map[uintptr]bool{}
+	var conditional []object
+	var collect func(schemas ...any)
+	conditions := func(s object) {
+		dependent, _ := s["dependentSchemas"].(object)
+		collect(s["then"], s["else"])
+		for _, name := range c.keys[identity(dependent)] {
+			collect(dependent[name])
+		}
+	}
+	collect = func(schemas ...any) {
+		for _, schema := range schemas {
+			s, _ := schema.(object)
+			if s == nil || seen[identity(s)] || c.step() != nil {
+				continue
+			}
+			seen[identity(s)], conditional = true, append(conditional, s)
+			if ref, ok := s["$ref"].(string); ok {
+				collect(c.resolve(ref))
+			}
+			for _, keyword := range unionKeywords {
+				members, _ := s[keyword].([]any)
+				collect(members...)
+			}
+			conditions(s)
+		}
+	}
+	for _, part := range parts {
+		conditions(part)
+	}
+	all := slices.Concat(parts, conditional)
+	names = c.namesIn(all, "properties")
+	listed, known := len(c.namesIn(parts, "properties")), map[any]bool{}
+	for _, name := range names {
+		known[name] = true
+	}
+	required := requiredIn(all)
+	c.steps += len(required)
+	for _, name := range required {
+		if !known[name] {
+			names = append(names, name.(string))
+		}
+	}
+	return names[listed:]
 }
 
 // mergeNamed merges the schemas of each name, and leaves out those that nothing meets. It reports whether no required property is among them.
@@ -180,12 +235,12 @@ func namedIn(parts []object, keyword, name string) (schemas []any) {
 }
 
 // namesIn returns the names that parts have under a keyword, in order.
-func (f *flattener) namesIn(parts []object, keyword string) (names []string) {
+func (c *schemaCheck) namesIn(parts []object, keyword string) (names []string) {
 	seen := map[string]bool{}
 	for _, given := range givenIn(parts, keyword) {
 		named, _ := given.(object)
-		f.spend(len(named))
-		for _, name := range f.keys[identity(named)] {
+		c.steps += len(named)
+		for _, name := range c.keys[identity(named)] {
 			if !seen[name] {
 				names, seen[name] = append(names, name), true
 			}

@@ -242,7 +242,7 @@ func (c *schemaCheck) schema(v any, depth int) error {
 	if err := checkKeywords(s); err != nil {
 		return err
 	}
-	c.joint = c.joint || isJoint(s)
+	c.joint = c.joint || c.isJoint(s)
 	var next []any
 	if ref, ok := s["$ref"].(string); ok && !c.visited[ref] {
 		c.visited[ref] = true
