@@ -143,6 +143,22 @@ func TestOneRelayCannotHideARevocationFromAWrongClock(t *testing.T) {
 	}
 }
 
+func TestARestartDoesNotClearAViewThatASlowClockDoubted(t *testing.T) {
+	simulateDefault(t, 20, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		p.opts.Now = func() time.Time { return time.Now().Add(-110 * time.Second) }
+		revokeUnseen(p, f, func(*http.Request) error { return syscall.ECONNREFUSED })
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if p.Refresh(ctx) == nil {
+			t.Fatal("the old view was not doubted")
+		}
+		p.restart()
+		if _, err := p.ask("after"); err == nil || len(p.seals) != 1 {
+			t.Fatal("it sealed to a revoked release")
+		}
+	})
+}
+
 func TestAClockThatWasSlowIsBelievedAgainOnceItIsRight(t *testing.T) {
 	simulateDefault(t, 20, func(t *testing.T, p *phone, _ *fabrictest.Fabric) {
 		p.opts.Now = func() time.Time { return time.Now().Add(-110 * time.Second) }
@@ -194,7 +210,7 @@ func TestCallsThatDoubtOneViewAllGoOnOnceItIsSettled(t *testing.T) {
 	})
 }
 
-// It is expected to fail: see journal/bugs/one-relay-hides-revocation.md.
+// It is expected to fail: see journal/bugs/fast-clock-refused-by-old-gateways.md.
 func TestKnownIssueAFastClockNeedsTwoRelaysBeforeOldGateways(t *testing.T) {
 	simulateDefault(t, 20, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
 		f.Legacy = true

@@ -263,6 +263,7 @@ func (r *run) update(change func(*device.State, *snapshot) error) error {
 	ctx, cancel := r.storageContext()
 	defer cancel()
 	err := device.Update(ctx, c.opts.Storage, func(st *device.State) error {
+		c.trust.clock.recall(c.opts.Storage)
 		snap, err := c.trust.load(st, c.now())
 		if err != nil {
 			return err

@@ -55,7 +55,6 @@ func (r *run) accept(o offer) error {
 	trust := &r.client.trust
 	var refusal error
 	err := r.update(func(st *device.State, last *snapshot) error {
-		trust.clock.recall(r.client.opts.Storage)
 		now := r.client.now()
 		verified, pending, err := r.verifyOffer(last, o, now)
 		refusal = view.BlameClock(err, o.date, now)
