@@ -9,4 +9,4 @@ It takes one relay with a stale view, and others that neither answer nor fail fo
 
 **Fix.** The light phone sends that request, and judges the reply as the client does.
 
-**Test.** The workload itself, with `--probes 0.1`. Before the fix it crashed in one of two runs on a busy machine, and after it in neither of two, which proves little. A short one, with the log paused and two relays dead, did not bring the request about: dead relays fail at once, which settles the view.
+**Tests.** `light.TestAPhoneThatHasSealedNothingAsksForAGatewaysOpinion`, which meets the same nil pointer without the fix. And the workload itself, with `--probes 0.1`. Before the fix it crashed in one of two runs on a busy machine, and after it in neither of two, which proves little. A short one, with the log paused and two relays dead, did not bring the request about: dead relays fail at once, which settles the view.
