@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"net/http"
 	"os"
 	"path/filepath"
 	"runtime/pprof"
@@ -21,7 +22,9 @@ import (
 	"larchmere.example/blindlot/drill/workload"
 	"larchmere.example/blindlot/internal/deploy/provision"
 	"larchmere.example/blindlot/internal/operator/signer"
+	"larchmere.example/blindlot/internal/phone/transport"
 	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/wire/refusal"
 	"larchmere.example/blindlot/internal/wire/token"
 )
 
@@ -141,8 +144,14 @@ func (s *share) playLoad(ctx context.Context) error {
 // arm returns the adversary of this share's targeted devices.
 func (s *share) arm() (*hostile.Adversary, error) {
 	client := newLogClient(s.root)
+	// HTTP/1.1 would close a connection with each request that a target gives up.
+	kept := transport.NewStandard(s.root.CertPool())
+	kept.Protocols = new(http.Protocols)
+	kept.Protocols.SetHTTP2(true)
+	kept.TLSClientConfig.NextProtos, kept.IdleConnTimeout = []string{"h2"}, 0
 	return hostile.New(hostile.Options{
 		Plan: s.plan, ShareIndex: s.Index, Start: s.Clock.Start, History: s.history, Folder: s.folder, Root: s.root, HTTP: client,
+		Kept: &http.Client{Transport: refusal.Patient{Transport: kept}, Timeout: client.Timeout},
 		ReadLog: func(ctx context.Context) ([][]byte, error) {
 			_, entries, err := s.fetchLog(ctx, client)
 			return entries, err

@@ -39,6 +39,8 @@ type Options struct {
 	// HTTP reaches the relays, and ReadLog returns every entry of the real log.
 	HTTP    *http.Client
 	ReadLog func(context.Context) ([][]byte, error)
+	// Kept reaches the relays too, over connections that outlast a cancelled request.
+	Kept *http.Client
 }
 
 // An Adversary plays a workload's misbehave events.
@@ -105,6 +107,7 @@ func (a *Adversary) Run(ctx context.Context) {
 	if seen := a.latest.Load(); seen != nil {
 		a.gatewayKey(uint8(seen.log.Manifest().Gateway.Epoch)) // so that no target waits for it
 	}
+	attacks.Go(func() { a.connect(ctx) })
 	for i, k := range a.attacks {
 		if k != nil {
 			attacks.Go(func() { k.run(ctx, i) })

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"larchmere.example/blindlot/internal/phone/client"
+	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/wire/exchange"
 	"larchmere.example/blindlot/internal/wire/refusal"
@@ -48,22 +50,42 @@ func (u usher) RoundTrip(req *http.Request) (*http.Response, error) {
 		req = withBody(req, body)
 	}
 	resp, err := u.honest.RoundTrip(req)
-	if err != nil {
-		return nil, err
+	if !turnedAway(resp, err) {
+		return resp, err
 	}
-	if _, refused := refusal.Wait(resp); !refused {
-		return resp, nil
+	var seen []byte
+	if isView {
+		if seen = u.lastView(req); seen == nil {
+			return resp, err
+		}
+	}
+	if err == nil {
+		_ = resp.Body.Close()
 	}
 	if isView {
-		return u.viewInsteadOf(resp, req), nil
+		return respond(req, http.StatusOK, view.ContentType, seen), nil
 	}
-	_ = resp.Body.Close()
-	// The adversary's own connections are open already, and it keeps asking for more.
-	return u.HTTP.Transport.RoundTrip(withBody(req, body))
+	return u.Kept.Transport.RoundTrip(withBody(req, body))
 }
 
-// viewInsteadOf returns the real log as the adversary last saw it, unless the target has seen more.
-func (u usher) viewInsteadOf(refused *http.Response, req *http.Request) *http.Response {
+// connect opens the ushers' connections, before an overload would have them reset.
+func (a *Adversary) connect(ctx context.Context) {
+	for _, relay := range a.Root.Relays {
+		_, _ = serve.Get(ctx, a.Kept, relay+view.Memory{}.Path(a.Root)) // an usher dials again
+	}
+}
+
+// turnedAway reports a refusal for overload. In a deep one, that is a reset.
+func turnedAway(resp *http.Response, err error) bool {
+	if err != nil {
+		return client.LinkFault(err, time.Now()).Reset
+	}
+	_, refused := refusal.Wait(resp)
+	return refused
+}
+
+// lastView returns the real log as the adversary last saw it, or nil if the target has seen more.
+func (u usher) lastView(req *http.Request) []byte {
 	if !u.looking.Swap(true) {
 		go func() {
 			ctx, cancel := context.WithTimeout(context.Background(), lookTime)
@@ -75,8 +97,7 @@ func (u usher) viewInsteadOf(refused *http.Response, req *http.Request) *http.Re
 	size, _ := strconv.ParseUint(req.URL.Query().Get("size"), 10, 64)
 	seen := u.latest.Load()
 	if seen == nil || size > seen.cosigned.Size {
-		return refused
+		return nil
 	}
-	_ = refused.Body.Close()
-	return respond(req, http.StatusOK, view.ContentType, seen.genuine(size).Marshal())
+	return seen.genuine(size).Marshal()
 }

@@ -2,9 +2,11 @@ package hostile
 
 import (
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -23,18 +25,24 @@ func (h handled) RoundTrip(req *http.Request) (*http.Response, error) {
 	return w.Result(), nil
 }
 
+type resetting struct{}
+
+func (resetting) RoundTrip(*http.Request) (*http.Response, error) {
+	return nil, &net.OpError{Op: "dial", Err: syscall.ECONNRESET}
+}
+
 func TestHalfOfTheTargetsGetPastAnOverloadedRelay(t *testing.T) {
 	fleet := viewtest.NewFleet(3, time.Now())
 	overloaded := handled(func(w http.ResponseWriter, _ *http.Request) { refusal.Write(w, refusal.MaxWait) })
 	echo := handled(func(w http.ResponseWriter, r *http.Request) { io.Copy(w, r.Body) })
-	k := &attack{Adversary: &Adversary{Options: Options{Start: time.Now(), HTTP: &http.Client{Transport: echo}}}}
+	k := &attack{Adversary: &Adversary{Options: Options{Start: time.Now(), Kept: &http.Client{Transport: echo}}}}
 	k.looking.Store(true)
 	k.latest.Store(&sighting{fleet.Log, fleet.Log.Checkpoint(time.Now())})
 	if !k.ushers(7) || k.ushers(9) || !k.ushers(11) || !k.ushers(7) {
 		t.Error("want every other target, whatever their numbers")
 	}
-	send := func(method, path string) (int, []byte) {
-		resp, err := usher{k, overloaded}.RoundTrip(httptest.NewRequest(method, path, strings.NewReader("sealed")))
+	send := func(relay http.RoundTripper, method, path string) (int, []byte) {
+		resp, err := usher{k, relay}.RoundTrip(httptest.NewRequest(method, path, strings.NewReader("sealed")))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -43,15 +51,17 @@ func TestHalfOfTheTargetsGetPastAnOverloadedRelay(t *testing.T) {
 		return resp.StatusCode, body
 	}
 
-	_, data := send(http.MethodGet, view.Memory{}.Path(fleet.Root))
-	if _, err := view.Verify(fleet.Root, view.Memory{}, data, time.Now()); err != nil {
-		t.Errorf("the view: %v", err)
-	}
-	if _, body := send(http.MethodPost, exchange.OHTTPPath); string(body) != "sealed" {
-		t.Errorf("the gateway got %q", body)
+	for _, relay := range []http.RoundTripper{overloaded, resetting{}} {
+		_, data := send(relay, http.MethodGet, view.Memory{}.Path(fleet.Root))
+		if _, err := view.Verify(fleet.Root, view.Memory{}, data, time.Now()); err != nil {
+			t.Errorf("the view: %v", err)
+		}
+		if _, body := send(relay, http.MethodPost, exchange.OHTTPPath); string(body) != "sealed" {
+			t.Errorf("the gateway got %q", body)
+		}
 	}
 	k.Event = workload.Event{AtS: 3600}
-	if status, _ := send(http.MethodPost, exchange.OHTTPPath); status != http.StatusServiceUnavailable {
+	if status, _ := send(overloaded, http.MethodPost, exchange.OHTTPPath); status != http.StatusServiceUnavailable {
 		t.Errorf("before the attack, a refusal became %d", status)
 	}
 }
