@@ -72,7 +72,7 @@ public class Blindlot private constructor(private val client: mobile.Client, pri
     public suspend fun complete(request: String, timeout: Duration? = null): Answer =
         newCall(timeout).await { answerOf(chat(request.encodeToByteArray(), null)) }
 
-    /** Fetches tokens if few are left. Call it from a background job, off peak. */
+    /** Fetches tokens unless the wallet holds a whole batch. Call it from a background job, off peak. */
     public suspend fun refill(): Unit = newCall(null).await { refill() }
 
     /** Call this when the network changes and when the app wakes. Answers that are under way go on. */
