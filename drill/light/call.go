@@ -153,7 +153,8 @@ func (c *call) newest() *view.Verified {
 func (c *call) facts() question.Facts {
 	now := time.Now()
 	f := question.Facts{
-		Sources: c.fleet.Root.Relays, Redraws: redraws - c.moves, Trip: c.trips.Usual(), Strained: now.Sub(c.overloaded) < strainLasts,
+		Sources: c.fleet.Root.Relays, Relays: len(c.fleet.Root.Relays), Redraws: redraws - c.moves,
+		Trip: c.trips.Usual(), Strained: now.Sub(c.overloaded) < strainLasts,
 		FirstContact: c.FirstContact, EmptyWallet: c.goal != question.Refresh && !c.delivered && !c.fleet.App.HasToken(c.ctx),
 	}
 	v := c.newest()

@@ -127,6 +127,8 @@ func (c *chaos) pass(until time.Time) {
 	switch {
 	case c.chance(5):
 		c.Heard(c.now, s.ID)
+	case c.chance(5):
+		c.Dialed(c.now, s.ID)
 	case c.chance(2):
 		failures := []string{"offline", "path", "overloaded"}
 		if s.Need != ViewOnly && s.Need != Opinion {

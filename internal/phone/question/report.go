@@ -117,7 +117,10 @@ func (m *Machine) Sent(id ID, relay string, stock bool) {
 
 // Dialed reports that a request's connection has been accepted. Its handshake takes another round trip, but the kernel
 // of a paused server accepts too, so this is no sign of life.
-func (m *Machine) Dialed(now time.Time, id ID) { m.requests.find(id).heard = now }
+func (m *Machine) Dialed(now time.Time, id ID) {
+	r := m.requests.find(id)
+	r.heard, r.accepted = now, true
+}
 
 // Heard reports a sign of life from a request's server: a handshake, a heartbeat or some bytes of the reply.
 func (m *Machine) Heard(now time.Time, id ID) {

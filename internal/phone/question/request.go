@@ -31,6 +31,7 @@ type request struct {
 
 	sent, heard  time.Time
 	answered     time.Time // when its last chunk came, or zero
+	accepted     bool      // its server's kernel has taken a new connection for it
 	acknowledged bool      // its server has given a sign
 	signs        int
 	doubted      bool
@@ -66,6 +67,9 @@ type requests struct {
 func (m *Machine) send(now time.Time, f Facts, s Send) Action {
 	if m.outOfPatience(now) {
 		return m.giveUp()
+	}
+	if until := m.queuedUntil(now, f); now.Before(until) {
+		return Wait{Until: until}
 	}
 	rs := &m.requests
 	if free := rs.rested.Add(-burst * burstGap); now.Before(free) {

@@ -173,6 +173,8 @@ func (w *world) report(verb string, a args) {
 
 func (w *world) reportRequest(verb string, a args) {
 	switch verb {
+	case "dialed":
+		w.Dialed(w.now, a.id())
 	case "heard":
 		w.Heard(w.now, a.id())
 	case "viewed":
