@@ -166,6 +166,9 @@ func (a *answer) Tick(b *link.Batch, at time.Time) {
 		return
 	}
 	now := time.Now()
+	if a.awaitsPart && !a.lacksPart {
+		a.leftAt = now // The upload shows that the phone is there, and may leave its link no room for a resume.
+	}
 	if a.reader == nil && now.Sub(a.leftAt) >= envelope.ReaderWait {
 		a.stop(b, held.ErrNotHeld)
 		return

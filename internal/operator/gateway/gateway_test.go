@@ -15,6 +15,7 @@ import (
 	"larchmere.example/blindlot/internal/server/pace"
 	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/ohttp"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -270,6 +271,35 @@ func TestAMissingPartCostsNoToken(t *testing.T) {
 			t.Errorf("%d tokens were spent", w.spends)
 		}
 	})
+}
+
+// On a slow uplink a part leaves no room for the resume that would make its phone the reader again.
+func TestAQuestionNeedsNoReaderWhileItsPartArrives(t *testing.T) {
+	for name, ends := range map[string]bool{"it ends": true, "it is cut": false} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, "", func(w *world) {
+				p, part := w.withPhoto()
+				first := p.ask()
+				time.Sleep(2 * time.Second)
+				p.read(first)
+				outer := must(ohttp.NewRequestSealer(outerKey.Config(), ohttp.Chunked))
+				upload, rest := w.halfPart(outer, must(outer.Append([]byte{byte(ohttp.Chunked)}, part, true)))
+				for ; len(rest) > 20_000; rest = rest[20_000:] {
+					time.Sleep(3 * time.Second)
+					upload.gateway.Data(nil, rest[:20_000], false)
+				}
+				if !ends {
+					upload.hangUp()
+					time.Sleep(envelope.ReaderWait + 2*time.Second)
+					p.refused(p.send(p.Resume()), problem.NotHeld)
+					return
+				}
+				upload.gateway.Data(nil, rest, true)
+				time.Sleep(time.Second)
+				p.expectEcho(p.send(p.Resume()))
+			})
+		})
+	}
 }
 
 func TestAQuestionSentWholeInPlaceOfItsPartRunsOnce(t *testing.T) {
