@@ -46,6 +46,9 @@ const (
 	nextResume  = 500 * time.Millisecond
 	// slowResume replaces firstResume on a link that has shown such gaps and lived.
 	slowResume = 3 * time.Second
+	// slowHandshake replaces nextResume while the link is choked, until longestPause has passed.
+	slowHandshake = 2 * time.Second
+	longestPause  = 6 * time.Second
 
 	// A relay's heartbeats show only that the relay is alive. They count for relayCredit, and for as long as
 	// the body would take to go up on the slowest link.
@@ -150,9 +153,9 @@ func (m *Machine) patience(r *request, f Facts) time.Duration {
 	case resumable && !r.answered.IsZero():
 		return max(min(wait, firstResume), min(2*m.requests.longestGap, slowResume))
 	case resumable && r.sent.Sub(m.backOff.progress) < envelope.ReaderWait && wary:
-		return firstResume
+		return max(firstResume, m.handshakeTime(r))
 	case resumable && r.sent.Sub(m.backOff.progress) < envelope.ReaderWait:
-		return nextResume
+		return max(nextResume, m.handshakeTime(r))
 	}
 	wait = min(wait<<min(r.doublings, 8), max(wait, maxPatience))
 	switch {
@@ -164,6 +167,21 @@ func (m *Machine) patience(r *request, f Facts) time.Duration {
 	default:
 		return wait
 	}
+}
+
+// handshakeTime returns how long a resume is left to itself on a link that makes connections and no handshakes. That is
+// up but slow, and more connections would choke it. A proxy near the phone looks the same during a pause, so this ends with one.
+func (m *Machine) handshakeTime(r *request) time.Duration {
+	waiting := 0
+	for _, other := range m.requests.open {
+		if other.need == Message && other.accepted && !other.acknowledged {
+			waiting++
+		}
+	}
+	if waiting < 2 {
+		return 0
+	}
+	return min(slowHandshake, m.backOff.progress.Add(longestPause).Sub(r.heard))
 }
 
 // batchTime is how long a request for tokens may take to go up. An issuer gives no heartbeats meanwhile, and each copy
