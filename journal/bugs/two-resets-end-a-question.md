@@ -20,4 +20,4 @@ The script that found it failed 0 of 80 questions, with three relays and with tw
 
 **Costs, and what is left.** A question in a deep overload dials three times in place of two, and a silent relay adds about 1.2 s to its refusal.
 In three quiet runs of `faults-in-overload.json` the fleet answered 11,256 to 12,041 questions, against 12,752 to 13,362 before: about 12% fewer. Some 57 to 80 of 118,000 hung, against 23 to 186.
-Three different relays that reset end a question though a fourth works. The phone cannot tell that from overload.
+The third dial also [kept relays behind](hedges-keep-relays-behind.md) once they had fallen so. Three different relays that reset end a question though a fourth works. The phone cannot tell that from overload.
