@@ -117,7 +117,8 @@ func (w *witness) serveDeposit(rw http.ResponseWriter, r *http.Request) {
 		http.Error(rw, "that is not a deposit", http.StatusBadRequest)
 		return
 	}
-	if !w.genuine(request.Deposit) {
+	// A deposit of its own key must bind this run, so it is taken only from a report.
+	if !w.genuine(request.Deposit) || w.isOwn(request.Deposit) {
 		http.Error(rw, "the deposit is not signed by a peer of this witness", http.StatusForbidden)
 		return
 	}

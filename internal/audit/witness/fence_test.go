@@ -1,7 +1,12 @@
 package witness
 
 import (
+	"bytes"
+	"encoding/json"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -75,6 +80,29 @@ func TestAHostilePeerCannotHideATwin(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestATwinsDepositThatIsPassedOnStillBinds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 0, sound)
+		w.offer(0, w.trunk)
+		w.addTwin()
+		time.Sleep(time.Second)
+		if !w.offer(twin, grow(w.trunk.Fork(2), 1)) {
+			t.Fatal("the twin does not cosign")
+		}
+		time.Sleep(time.Second)
+		first, _ := w.find(0)
+		second, _ := w.find(twin)
+		for _, d := range second.state.Deposits {
+			body, _ := json.Marshal(depositRequest{strings.Repeat("n", nonceSize), d})
+			first.serveDeposit(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/deposit", bytes.NewReader(body)))
+		}
+		w.offer(0, grow(w.trunk.Fork(2), 2))
+		if err := w.conflict(); err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 func TestTwinsBothFollowAnHonestLog(t *testing.T) {

@@ -1,9 +1,11 @@
 package log
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"larchmere.example/blindlot/internal/operator/log/merkle"
@@ -11,7 +13,7 @@ import (
 )
 
 const (
-	// A follower answers its leader after trialWait, and gives the witnesses a little less to cosign.
+	// A follower answers its leader after trialWait, and a trial that has its quorum waits a little less for the other witnesses.
 	trialWait = compareEvery * 3 / 4
 	trialTime = trialWait - 100*time.Millisecond
 	// trialLife is the age beyond which a trial's result is not used.
@@ -24,6 +26,8 @@ type trials struct {
 	mu     sync.Mutex
 	began  time.Time
 	result chan []int // of the last trial, or nil once that has been used
+	// under is the checkpoint that was published when it began. A newer one shows that the leader has fared as well since.
+	under []byte
 }
 
 // cosigners returns the indexes of the witnesses that have just cosigned for this replica, or nil if that is not known yet.
@@ -32,9 +36,9 @@ func (t *trials) cosigners(running context.Context, n *notary, store *merkle.Sto
 		return nil
 	}
 	defer t.mu.Unlock()
-	if t.result == nil || time.Since(t.began) > trialLife {
+	if t.result == nil || time.Since(t.began) > trialLife || !bytes.Equal(t.under, m.checkpoint) {
 		result := make(chan []int, 1)
-		t.began, t.result = time.Now(), result
+		t.began, t.result, t.under = time.Now(), result, m.checkpoint
 		go func() { result <- n.apart().try(running, store, m) }()
 	}
 	select {
@@ -52,9 +56,10 @@ func (n *notary) try(ctx context.Context, store *merkle.Store, m machine) (cosig
 	if m.cosigned < m.tree.Size() && !n.clears(surveying, store, m, func(survey) bool { return true }) {
 		return nil
 	}
-	asking, cancel := context.WithTimeout(ctx, trialTime)
+	asking, cancel := context.WithTimeout(ctx, witnessTimeout)
 	defer cancel()
-	tried, _ := n.tryAll(asking, store, n.sign(m.tree, m.cosigned))
+	due := time.Now().Add(trialTime)
+	tried, _ := n.tryAllWith(asking, store, n.sign(m.tree, m.cosigned), func() { time.AfterFunc(max(time.Until(due), surveyStragglers), cancel) })
 	for _, c := range tried.sigs {
 		cosigners = append(cosigners, c.witness)
 	}
@@ -62,7 +67,13 @@ func (n *notary) try(ctx context.Context, store *merkle.Store, m machine) (cosig
 }
 
 // tryAll asks each witness once to cosign a committed tree, and returns the cosignatures and the refusals. No leadership may be using n.
-func (n *notary) tryAll(ctx context.Context, store *merkle.Store, req request) (r round, refusals []error) {
+func (n *notary) tryAll(ctx context.Context, store *merkle.Store, req request) (round, []error) {
+	return n.tryAllWith(ctx, store, req, func() {})
+}
+
+// tryAllWith also calls quorate, as soon as a quorum's number have cosigned.
+func (n *notary) tryAllWith(ctx context.Context, store *merkle.Store, req request, quorate func()) (r round, refusals []error) {
+	var signed atomic.Int64
 	all := n.all()
 	sigs, errs := make([]cosignature, len(all)), make([]error, len(all))
 	var asking sync.WaitGroup
@@ -70,7 +81,11 @@ func (n *notary) tryAll(ctx context.Context, store *merkle.Store, req request) (
 		if w.size == 0 { // it counts as a keeper until it shows otherwise, so that none is bound by entries that it lacks
 			w.shelf.wants = parcel.WantsNone
 		}
-		asking.Go(func() { sigs[i], errs[i] = w.cosign(ctx, store, req) })
+		asking.Go(func() {
+			if sigs[i], errs[i] = w.cosign(ctx, store, req); errs[i] == nil && signed.Add(1) == int64(n.quorum) {
+				quorate()
+			}
+		})
 	}
 	asking.Wait()
 	r.request = req

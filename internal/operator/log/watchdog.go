@@ -1,6 +1,7 @@
 package log
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -154,7 +155,7 @@ func (l *leadership) compare(ctx context.Context) {
 		if time.Since(*l.vitals.applied.Load()) > idleCommit {
 			_ = l.commit(ctx, l.term, nil) // it fails only when the leadership ends
 		}
-		own := l.vitals.standing()
+		own, published := l.vitals.standing(), l.view.Load().checkpoint
 		own.Witnessed = l.enough(l.notary.answering())
 		misfit := l.misfit(l.signing(l.notary))
 		if misfit != nil {
@@ -179,6 +180,9 @@ func (l *leadership) compare(ctx context.Context) {
 				s, _ = peer.standing(ctx, true) // no answer leaves it unwitnessed
 			}
 			if s.Witnessed && (s.Cosigners == nil || l.suffice(s.Signing, s.Cosigners)) {
+				if misfit == nil && !own.Witnessed && l.recovers(ctx, published) {
+					break
+				}
 				l.env.Log.Warn("a peer can lead better", "peer", peer.Name, "its", s, "own", own)
 				l.handovers.Add(1)
 				_ = l.call(ctx, func() error { l.core.HandOver(peer.id); return nil }) // as above
@@ -186,6 +190,14 @@ func (l *leadership) compare(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// recovers reports whether the witnesses, who have just cosigned for a peer, do so for this leader at its next try. They were then only slow.
+func (l *leadership) recovers(ctx context.Context, published []byte) bool {
+	ctx, cancel := context.WithTimeout(ctx, 2*maxWitnessRetry)
+	defer cancel()
+	_, err := l.await(ctx, func(v *view) bool { return !bytes.Equal(v.checkpoint, published) })
+	return err == nil || l.enough(l.notary.answering())
 }
 
 func (l *link) standing(ctx context.Context, witnesses bool) (s standing, err error) {

@@ -1,7 +1,9 @@
 package log
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -26,18 +28,43 @@ func TestALeaderGivesWayThoughTheWitnessesAreFar(t *testing.T) {
 	testGivingWay(t, 400*time.Millisecond)
 }
 
+// Even one cosignature takes longer than that, and the log has no tail.
+func TestAnIdleLeaderGivesWayThoughTheWitnessesAreFar(t *testing.T) {
+	c, cut := startFarFromWitnesses(t, 800*time.Millisecond)
+	c.audit(0, 1, 2)
+	_, leader := c.lead()
+	cut[leader].Store(true)
+	eventually(t, "another replica leads", func() bool { _, now := c.lead(); return now != leader })
+}
+
 func testGivingWay(t *testing.T, roundTrip time.Duration) {
+	c, cut := startFarFromWitnesses(t, roundTrip)
+	_, leader := c.lead()
+	cut[leader].Store(true)
+	c.add(1)
+	c.audit(0, 1, 2)
+}
+
+// startFarFromWitnesses starts a log of one entry, each of whose replicas can be cut off from the witnesses.
+func startFarFromWitnesses(t *testing.T, roundTrip time.Duration) (*cluster, *[3]atomic.Bool) {
+	var cut [3]atomic.Bool
+	return startBehind(t, func(_ *cluster, replica int, _ *http.Request) {
+		if cut[replica].Load() {
+			panic(http.ErrAbortHandler)
+		}
+		time.Sleep(roundTrip)
+	}), &cut
+}
+
+// startBehind starts a log of one entry, and calls front before each request of a replica's to a witness.
+func startBehind(t *testing.T, front func(c *cluster, replica int, r *http.Request)) *cluster {
 	t.Parallel()
 	c := newCluster(t)
-	var cut [3]atomic.Bool
 	for i := range c.configs {
 		c.configs[i].Witnesses = slices.Clone(c.configs[i].Witnesses)
 		for j, w := range c.witnesses {
 			s := httptest.NewServer(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
-				if cut[i].Load() {
-					panic(http.ErrAbortHandler)
-				}
-				time.Sleep(roundTrip)
+				front(c, i, r)
 				w.ServeHTTP(rw, r)
 			}))
 			t.Cleanup(s.Close)
@@ -46,10 +73,40 @@ func testGivingWay(t *testing.T, roundTrip time.Duration) {
 	}
 	c.start(0, 1, 2)
 	c.add(1)
-	_, leader := c.lead()
-	cut[leader].Store(true)
-	c.add(1)
+	return c
+}
+
+// The witnesses' disks are slow: they fail the leader until a follower asks too, and then cosign for both.
+func TestALeaderKeepsTheLeadOverWitnessesThatAreOnlySlow(t *testing.T) {
+	var slow, tried atomic.Bool
+	c := startBehind(t, func(c *cluster, replica int, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		if !slow.Load() {
+			return
+		}
+		if s := c.status(replica); s.Leader == s.Name {
+			if !tried.Load() {
+				panic(http.ErrAbortHandler)
+			}
+			return
+		}
+		for tried.Store(true); c.status(replica).Cosigned < 2 && sleep.For(r.Context(), 20*time.Millisecond) == nil; {
+		}
+	})
 	c.audit(0, 1, 2)
+	slow.Store(true)
+	c.add(1)
+	time.Sleep(trialWait)
+	for i, p := range c.running {
+		families, err := p.env.Metrics.Gather()
+		ok(t, err)
+		for _, f := range families {
+			if f.GetName() == "blindlot_log_handovers_total" && f.Metric[0].GetCounter().GetValue() > 0 {
+				t.Errorf("replica %d has handed over", i)
+			}
+		}
+	}
 }
 
 func TestNoPeerCanDoBetterWhileTheWitnessesAreDown(t *testing.T) {
