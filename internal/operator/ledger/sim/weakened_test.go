@@ -79,13 +79,17 @@ func TestWeakenedRulesAreCaught(t *testing.T) {
 			replace, _ := json.Marshal(map[string]any{"Replace": map[string]string{path: edited}})
 			os.WriteFile(edited, []byte(strings.Replace(string(source), w.old, w.new, 1)), 0o600)
 			os.WriteFile(overlay, replace, 0o600)
-			out, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-timeout=0",
-				"-run", "TestSchedules", ".", "-schedules", flag.Lookup("schedules").Value.String(), "-until", w.want).CombinedOutput()
-			caught := regexp.MustCompile(`seed \d+: .*` + w.want + `.*`).Find(out)
-			if caught == nil {
-				t.Fatalf("not caught:\n%s", out)
+			var out []byte
+			// The scripted schedules go first: a rule that only they catch would sit through all the random ones.
+			for _, tests := range []string{"TestSchedules.", "TestSchedules$"} {
+				out, _ = exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-timeout=0",
+					"-run", tests, ".", "-schedules", flag.Lookup("schedules").Value.String(), "-until", w.want).CombinedOutput()
+				if caught := regexp.MustCompile(`seed \d+: .*` + w.want + `.*`).Find(out); caught != nil {
+					t.Logf("%s", caught)
+					return
+				}
 			}
-			t.Logf("%s", caught)
+			t.Fatalf("not caught:\n%s", out)
 		})
 	}
 }
