@@ -20,6 +20,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/go-jose/go-jose/v4"
@@ -79,6 +80,7 @@ func TestVerify(t *testing.T) {
 		"unsigned":            base64.RawURLEncoding.EncodeToString([]byte(`{"alg":"none"}`)) + "." + payload + ".",
 		"another's signature": strings.Split(bob, ".")[0] + "." + payload + "." + strings.Split(bob, ".")[2],
 	} {
+		v.started = time.Time{} // so that it waits for no read
 		if _, err := v.Verify(t.Context(), bad, now); !errors.Is(err, problem.Unauthorized) {
 			t.Errorf("%s: %v", name, err)
 		}
@@ -123,6 +125,7 @@ func FuzzVerify(f *testing.F) {
 	v := must(fromFile(f, string(must(m.JWKS()))))
 	f.Add(must(m.Mint("ada", now)))
 	f.Fuzz(func(t *testing.T, raw string) {
+		v.started = time.Time{}
 		if id, err := v.Verify(t.Context(), raw, now); id.ID != "ada" && !errors.Is(err, problem.Unauthorized) {
 			t.Fatalf("%q vouches for %v, %v", raw, id, err)
 		}
@@ -188,20 +191,73 @@ func TestKeysFollowTheProvider(t *testing.T) {
 	expect(first, problem.Unavailable, 1)
 	later(first)
 	expect(first, nil, 2)
-	expect(second, problem.Unauthorized, 2)
+	later(first)
+	expect(second, problem.Unauthorized, 3)
 	read := v.loaded.Load()
 	later(nil)
-	expect(second, problem.Unavailable, 3)
-	expect(first, nil, 3)
+	expect(second, problem.Unavailable, 4)
+	expect(first, nil, 4)
 	if v.loaded.Load() != read {
 		t.Error("a failed read made the keys look fresh")
 	}
 	later(second)
-	expect(second, nil, 4)
+	expect(second, nil, 5)
 	if v.loaded.Load() == read {
 		t.Error("a good read left the keys looking old")
 	}
-	expect(first, problem.Unauthorized, 4)
+	later(second)
+	expect(first, problem.Unauthorized, 6)
+}
+
+// A provider serves a minter's keys, and counts the reads.
+type provider struct {
+	minter atomic.Pointer[Minter]
+	reads  atomic.Int32
+}
+
+func (p *provider) RoundTrip(*http.Request) (*http.Response, error) {
+	p.reads.Add(1)
+	w := httptest.NewRecorder()
+	w.Write(must(p.minter.Load().JWKS()))
+	return w.Result(), nil
+}
+
+func TestAKeyThatChangesJustAfterAReadSignsNobodyOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second, third := NewMinter([32]byte{1}), NewMinter([32]byte{2}), NewMinter([32]byte{3})
+		second.key.KeyID, third.key.KeyID = "second", "second"
+		var p provider
+		p.minter.Store(first)
+		v := must(NewVerifier(Config{Issuer: DevelopmentIssuer, Rules: Rules{Audience: DevelopmentAudience}, JWKSURL: "https://id.test"}, quiet))
+		v.client.Transport = &p
+		go v.Run(t.Context())
+		expect := func(m *Minter, want error) {
+			if _, err := v.Verify(t.Context(), must(m.Mint("ada", now)), now); !errors.Is(err, want) {
+				t.Errorf("key %s: got %v, want %v", m.key.KeyID, err, want)
+			}
+		}
+		time.Sleep(time.Second)
+		p.minter.Store(second)
+		expect(second, nil)
+
+		// A known key ID waits for no read, and still brings one on.
+		time.Sleep(time.Second)
+		p.minter.Store(third)
+		expect(third, problem.Unauthorized)
+		time.Sleep(minRefreshGap)
+		expect(second, problem.Unauthorized)
+
+		began, before := time.Now(), p.reads.Load()
+		var flood sync.WaitGroup
+		for range 200 {
+			flood.Go(func() { expect(first, problem.Unauthorized) })
+			time.Sleep(100 * time.Millisecond)
+		}
+		flood.Wait()
+		if reads, took := p.reads.Load()-before, time.Since(began); reads > 5 || took > 20*time.Second+minRefreshGap {
+			t.Errorf("20 s of unknown key IDs took %v and %d reads", took, reads)
+		}
+	})
 }
 
 func BenchmarkVerify(b *testing.B) {

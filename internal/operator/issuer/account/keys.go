@@ -39,6 +39,8 @@ type Verifier struct {
 	keys   atomic.Pointer[[]jose.JSONWebKey]
 	// loaded is when the keys were last read, or else when the Verifier was made.
 	loaded atomic.Pointer[time.Time]
+	// wanted has Run read the keys as soon as it may.
+	wanted chan struct{}
 
 	mu      sync.Mutex
 	started time.Time // of the last refresh
@@ -60,7 +62,7 @@ func NewVerifier(c Config, log *slog.Logger) (*Verifier, error) {
 	if len(c.Algorithms) == 0 {
 		c.Algorithms = asymmetric
 	}
-	v := &Verifier{config: c, log: log, client: &http.Client{
+	v := &Verifier{config: c, log: log, wanted: make(chan struct{}, 1), client: &http.Client{
 		Timeout: fetchTimeout,
 		// Reads are rare, and a connection that has gone silent would fail them all.
 		Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true},
@@ -87,8 +89,20 @@ func (v *Verifier) Run(ctx context.Context) {
 		if v.refresh(ctx, min(wait, minRefreshGap)) != nil {
 			wait = min(wait, minRefreshGap)
 		}
-		_ = sleep.For(ctx, wait)
+		select {
+		case <-v.wanted:
+			_ = sleep.For(ctx, min(wait, v.untilNextRead()))
+		case <-time.After(wait):
+		case <-ctx.Done():
+		}
 	}
+}
+
+// untilNextRead returns how long it is until a JWT may cause another read.
+func (v *Verifier) untilNextRead() time.Duration {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return time.Until(v.started.Add(minRefreshGap))
 }
 
 // Ready fails until the keys have been read once.
@@ -126,14 +140,24 @@ func (v *Verifier) refresh(ctx context.Context, gap time.Duration) error {
 }
 
 // authenticate returns nil if one of the provider's keys passes the test. If none of those at hand does, the provider
-// may have a new one, so the token counts as forged only if the latest try at its keys succeeded.
+// may have a new one, so the token counts as forged only if the latest try at its keys succeeded. Unless the token names a key
+// at hand, that try must also have begun after it came.
 func (v *Verifier) authenticate(ctx context.Context, header jose.Header, signed func(jose.JSONWebKey) bool) error {
 	if slices.ContainsFunc(v.matching(header), signed) {
 		return nil
 	}
+	if wait := v.untilNextRead(); wait > 0 {
+		select {
+		case v.wanted <- struct{}{}:
+		default:
+		}
+		if header.KeyID == "" || len(v.matching(header)) == 0 {
+			_ = sleep.For(ctx, wait)
+		}
+	}
 	err := v.refresh(ctx, minRefreshGap)
 	switch {
-	case err != nil:
+	case err != nil || ctx.Err() != nil:
 		return problem.New(problem.Unavailable, "the identity provider's keys cannot be read")
 	case slices.ContainsFunc(v.matching(header), signed):
 		return nil
