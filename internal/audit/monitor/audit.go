@@ -167,7 +167,7 @@ func (a *audit) finish() {
 				a.Events[i].Time = a.now
 			}
 		}
-		a.Fleet.redate(since, a.now)
+		a.Fleet.redate(a.last, since, a.now)
 	}
 	a.Cosigned = a.now
 }

@@ -222,14 +222,24 @@ func (a *audit) checkDip(c census, moved int) {
 }
 
 // redate takes a rollout whose last move is dated since for one that has just moved. With no such move, nothing shows a rollout.
-func (f *fleet) redate(since, now time.Time) {
+func (f *fleet) redate(last *manifest.Manifest, since, now time.Time) {
 	if f.Moved.IsZero() || f.Moved.Before(since) {
 		return
 	}
 	f.Moved = now
-	if f.Dip != nil && !f.Dip.renewed().Before(since) {
+	if f.Dip != nil && !f.Dip.renewed().Before(since) && f.dipIsARollouts(last) {
 		f.Dip.Renewed = now
 	}
+}
+
+// dipIsARollouts reports whether a rollout still goes on in the dip. Seats that are held out after one are neither draining nor marked.
+func (f *fleet) dipIsARollouts(last *manifest.Manifest) bool {
+	for seat := range f.Restarting {
+		if last.Restarting(seat) {
+			return true
+		}
+	}
+	return last.Count(manifest.Draining) > 0 || f.Mixed && f.Dip.Moved > 0
 }
 
 func (f *fleet) rollingOut(now time.Time) bool {

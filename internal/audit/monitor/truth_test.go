@@ -59,6 +59,41 @@ func TestANewMonitorExcusesNoDipWithoutAMove(t *testing.T) {
 	w.wantAlerts(w.once(), monitor.KindShrinking)
 }
 
+func TestANewMonitorExcusesADipOnlyWhileARolloutGoesOn(t *testing.T) {
+	drain := func(w *world) { w.set(70, 100, manifest.Draining, 0) }
+	out := func(w *world) {
+		drain(w)
+		w.set(70, 100, manifest.Out, 0)
+	}
+	for name, c := range map[string]struct {
+		moved int
+		then  func(*world)
+		want  []monitor.Kind
+	}{
+		"held out after a rollout": {100, func(w *world) {
+			w.set(70, 100, manifest.Draining, 1)
+			w.set(70, 100, manifest.Out, 0)
+		}, []monitor.Kind{monitor.KindShrinking}},
+		"held out after a trial": {10, out, []monitor.Kind{monitor.KindShrinking}},
+		"draining":               {70, drain, nil},
+		"the last seats restart": {70, func(w *world) {
+			out(w)
+			w.Log.Update(func(m *manifest.Manifest) { m.SetRestarting(70, 99) })
+		}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 100)
+			w.publish(w.NewRelease("second"))
+			for first := 0; first < c.moved; first += 10 {
+				w.wave(first, first+10, 0, 1)
+			}
+			c.then(w)
+			w.wait(3 * time.Hour)
+			w.wantAlerts(w.once(), c.want...)
+		})
+	}
+}
+
 func TestALongRolloutExplainsItsDip(t *testing.T) {
 	w := newWorld(t, 200)
 	w.publish(w.NewRelease("second"))
