@@ -6,8 +6,11 @@
 
 **Cause.** Only an overtaken `release rollback` made its release the fleet's. So C was noted as coming from B.
 
-**Fix.** So does an overtaken rollout that takes most seats to a release which the fleet came by. A trial of such a release does not.
+**Fix.** So does an overtaken rollout that has brought most seats to a release which the fleet came by. A trial of such a release does not.
 
-**Test.** Three cases of `plan.TestARollbackPassesOverWithdrawnReleases`.
+**A first version** counted the seats that waited for that release too. It passed the 200 schedules of `make unit`, and failed 40 of about 8,000: an order that had moved no seat, or had halted twice, became the way back.
+In eight of those most seats did serve the earlier release, and the simulation's check demanded this very bug. It now excepts that case.
+
+**Test.** Four cases of `plan.TestARollbackPassesOverWithdrawnReleases`, and seed 368 of `TestSimulation`.
 
 **What is left.** The controller knows only the steps that the fleet has taken since its upgrade from `04e153e`, or its last restore.

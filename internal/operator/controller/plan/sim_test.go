@@ -34,7 +34,7 @@ var releaseD = attest.Measurement{'D'}
 //  6. A seat that a finished rollout has yet to move gets its release, unless a later order says otherwise.
 func TestSimulation(t *testing.T) {
 	t.Parallel()
-	seeds := []uint64{638, 3171, 3895, 5748, 9467, 9509, 11703, 13650, 14059} // each has shown a bug that no earlier one does
+	seeds := []uint64{368, 638, 3171, 3895, 5748, 9467, 9509, 11703, 13650, 14059} // each has shown a bug that no earlier one does
 	for seed := range uint64(*schedules) {
 		seeds = append(seeds, *firstSeed+seed)
 	}

@@ -1,6 +1,10 @@
 package plan
 
-import "slices"
+import (
+	"slices"
+
+	"larchmere.example/blindlot/internal/verify/manifest"
+)
 
 // wayBack returns the release that a rollback goes to, or zero if none is known. That is the one which the latest
 // rollout came from or, if that is withdrawn, the last that the fleet ran before it and may still run.
@@ -52,7 +56,7 @@ func (f *Fleet) adopt(r *Rollout) {
 	f.Current = r.Target
 }
 
-// retreating reports whether a rollback is under way, or a rollout that takes most seats back to a release that the fleet came by.
+// retreating reports whether a rollback is under way, or a rollout that has brought most seats back to a release that the fleet came by.
 func (f *Fleet) retreating() bool {
 	r := f.Rollout
 	if !r.active() || r.Terms == nil {
@@ -62,7 +66,8 @@ func (f *Fleet) retreating() bool {
 	for id > r.Target {
 		id = f.Releases[id-1].Before
 	}
-	return r.Terms.Back || id == r.Target && id != f.Current && f.leads(id)
+	back := f.count(func(s Seat) bool { return s.Release == id && s.State == manifest.Live && !s.Proving })
+	return r.Terms.Back || id == r.Target && id != f.Current && 2*back > f.InService()
 }
 
 // releaseBefore returns the release that a new rollout to target takes the fleet from, or zero.

@@ -70,6 +70,11 @@ func TestARollbackPassesOverWithdrawnReleases(t *testing.T) {
 			retreat(w)
 			to(releaseC, releaseD)(w)
 		}, []attest.Measurement{releaseC}, releaseA},
+		"not to an earlier release that few seats have reached": {func(w *world) {
+			w.moveTo(releaseB)
+			w.rollout(api.Rollout{Release: releaseA})
+			w.moveTo(releaseC)
+		}, nil, releaseB},
 		"a trial of an earlier release leaves nothing": {func(w *world) {
 			w.moveTo(releaseB)
 			w.rollout(api.Rollout{Release: releaseA, Except: []attest.Seat{1, 2, 3, 4, 5}})
