@@ -45,12 +45,22 @@ func (h *History) Recover() *Fleet {
 	for i, r := range f.Releases {
 		f.Releases[i].Revoked = !slices.Contains(m.Releases, r.Measurement)
 	}
-	// Seats of the roster that are out count too, since a revocation may have taken out all of them.
-	ran := make([]int, len(f.Releases)+1) // by ReleaseID
+	ran, listed := make([]int, len(f.Releases)+1), make([]int, len(f.Releases)+1) // by ReleaseID
+	lead := 0                                                                     // of the seats that are listed over those that are out
 	for i := range f.Seats {
 		if id := f.Find(h.ran[i]); id != 0 && f.InRoster(i) && !retired.Has(attest.Seat(i)) {
 			ran[id]++
+			if state, _ := m.Seat(attest.Seat(i)); state == manifest.Out {
+				lead--
+			} else {
+				listed[id]++
+				lead++
+			}
 		}
+	}
+	// A seat may have been out since many releases ago. Those count only if a revocation has taken out most of the fleet.
+	if lead > 0 {
+		ran = listed
 	}
 	if len(f.Releases) > 0 {
 		f.Current = ReleaseID(1 + slices.Index(ran[1:], slices.Max(ran)))

@@ -145,3 +145,21 @@ func TestASeatThatIsLeavingStillLeavesAfterARestore(t *testing.T) {
 	w.run(time.Minute)
 	w.wantLive(5)
 }
+
+func TestSeatsThatHaveLongBeenOutDoNotOutvoteTheListed(t *testing.T) {
+	t.Parallel()
+	w := newSlowWorld(t, 20)
+	onA := w.manifest()
+	out := []attest.Seat{13, 14, 15, 16, 17, 18, 19}
+	if err := w.fleet.SetSeats(api.SeatOrder{Action: api.Out, Seats: out, Now: true}, w.picture, w.limits.Floor); err != nil {
+		t.Fatal(err)
+	}
+	w.rollout(api.Rollout{Release: releaseB})
+	w.await(api.Done)
+	w.rollout(api.Rollout{Release: releaseC, Except: append(out, 6, 7, 8, 9, 10, 11, 12)})
+	w.await(api.Done)
+	w.restore(onA)
+	if current := w.fleet.Measurement(w.fleet.Current); current != releaseB {
+		t.Errorf("the fleet's release is %.1s", current[:])
+	}
+}
