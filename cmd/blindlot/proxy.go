@@ -52,16 +52,5 @@ func runProxy(ctx context.Context, args []string) error {
 		fmt.Fprintln(os.Stderr, "Its API key is in", filepath.Join(device.state, proxy.KeyFile))
 	}
 
-	server := proxy.NewServer(proxy.Handler(client, proxy.Options{Key: key, Account: account}))
-	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(listener) }()
-	select {
-	case err := <-failed:
-		return err
-	case <-ctx.Done():
-		drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), 10*time.Second)
-		defer cancel()
-		_ = server.Shutdown(drain) // answers still open by then are cut
-		return server.Close()
-	}
+	return proxy.Serve(ctx, listener, proxy.Handler(client, proxy.Options{Key: key, Account: account}), 10*time.Second)
 }

@@ -94,6 +94,7 @@ func fail(out *events, err error) {
 		}
 	}
 	// The client has already tried for as long as is useful. An SDK that retries anyway wins no new draw.
-	out.setHeader("X-Should-Retry", strconv.FormatBool(code == blindlot.Interrupted))
+	// A caller that is still there sees "canceled" only when the proxy stops.
+	out.setHeader("X-Should-Retry", strconv.FormatBool(code == blindlot.Interrupted || code == blindlot.Canceled))
 	out.end(status, openai.ErrorBody(string(code), err.Error()))
 }
