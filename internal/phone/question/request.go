@@ -49,7 +49,7 @@ type requests struct {
 	misjudged bool
 	// longestGap is the longest silence in mid-answer that has so proved to be slowness.
 	longestGap time.Duration
-	// stalled says that a request went silent after its first sign.
+	// stalled says that a request went silent after its first sign, or its path failed between that and its first chunk.
 	stalled bool
 	// withholders have sent heartbeats for a message, and nothing from the seat.
 	withholders []string

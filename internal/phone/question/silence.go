@@ -251,10 +251,10 @@ func (m *Machine) doubtSilentRequests(now time.Time, f Facts) {
 		if withheld {
 			m.requests.withholders = including(m.requests.withholders, r.relay)
 		}
+		m.requests.stalled = m.requests.stalled || r.acknowledged
 		if r.need == Message && m.behindPart() {
 			continue
 		}
-		m.requests.stalled = m.requests.stalled || r.acknowledged
 		m.requests.silences++
 		m.backOff.disprove(Offline) // A phone with no signal fails at once.
 		m.requests.linkInDoubt = true
