@@ -13,13 +13,13 @@ import (
 	"larchmere.example/blindlot/internal/server/serve"
 )
 
-// cosignAside has some witnesses cosign the acknowledged entries and one more, as a leader that then dies does.
+// cosignAside has some witnesses cosign the acknowledged entries and more, which commas part, as a leader that then dies does.
 func (c *cluster) cosignAside(entry string, from, to int) {
 	n, err := newNotary(c.configs[0], serve.NewEnv("dead"))
 	ok(c.t, err)
 	defer n.client.CloseIdleConnections()
 	n.witnesses = n.witnesses[from:to]
-	req := n.sign(merkle.Tree{}.With(append(slices.Clone(c.acked), []byte(entry))), int64(len(c.acked)))
+	req := n.sign(merkle.Tree{}.With(append(slices.Clone(c.acked), bytes.Split([]byte(entry), []byte(", "))...)), int64(len(c.acked)))
 	eventually(c.t, "they have cosigned "+entry, func() bool {
 		_, refusals := n.tryAll(c.t.Context(), loneStore(c.t.TempDir()), req)
 		return errors.Join(refusals...) == nil
@@ -68,6 +68,19 @@ func TestABranchThatCanGetNoQuorumIsGivenUp(t *testing.T) {
 	eventually(t, "the leader has offered the dead branch", offered.Load)
 	c.witnesses[6].set(nil)
 	c.audit(0, 1, 2)
+}
+
+func TestALongerDeadBranchHidesNoEntryThatAQuorumKeeps(t *testing.T) {
+	c, _ := startWithKeepers(t)
+	c.expectFork()
+	c.add(1)
+	c.audit(0, 1, 2)
+	c.stop(0, 1, 2)
+	c.cosignAside("dead, and longer", 0, 2)
+	c.cosignAside("kept", 2, 7)
+	c.acked = append(c.acked, []byte("kept"))
+	c.start(0, 1, 2)
+	c.wantAllKept()
 }
 
 // The survivor holds the same bytes, and the witnesses give the same answers, as in

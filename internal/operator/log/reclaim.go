@@ -134,6 +134,13 @@ func (n *notary) hasSigned(note []byte) bool {
 	return slices.ContainsFunc(slices.Collect(bytes.Lines(own)), func(line []byte) bool { return bytes.Contains(signatures, line) })
 }
 
+// only returns n with some of its witnesses.
+func (n *notary) only(keep func(*witness) bool) *notary {
+	some := *n
+	some.witnesses = slices.DeleteFunc(slices.Clone(n.witnesses), func(w *witness) bool { return !keep(w) })
+	return &some
+}
+
 // losses yields the logs that a survey suggests in place of its own tree: first one that continues it, and then one that parts from it.
 func (s survey) losses(ctx context.Context) iter.Seq[loss] {
 	return func(yield func(loss) bool) {
@@ -144,8 +151,7 @@ func (s survey) losses(ctx context.Context) iter.Seq[loss] {
 		if s.published.Size() == s.tree.Size() || s.count(parts, claimsMore) <= s.count(shares) {
 			return
 		}
-		others := *s.notary
-		others.witnesses = slices.DeleteFunc(slices.Clone(others.witnesses), func(w *witness) bool { return slices.Contains(agreeing, s.stances[w.index]) })
+		others := s.notary.only(func(w *witness) bool { return !slices.Contains(agreeing, s.stances[w.index]) })
 		lost := others.findLoss(ctx, s.published, s.largest.Load())
 		if ours, err := s.holds(ctx, s.published.With(lost.entries).Head()); err == nil && !ours {
 			yield(lost)
@@ -167,7 +173,13 @@ branches:
 			if err = l.refound(ctx, lost, state); err == nil {
 				break
 			}
-			if errors.Is(err, errDeadBranch) {
+			if dead, ok := errors.AsType[deadBranch](err); ok {
+				// Being longer, it may have hidden the branch of those that refuse it.
+				rest := s
+				rest.notary = s.notary.only(func(w *witness) bool { return slices.Contains(dead, w.index) })
+				if len(rest.notary.witnesses) < len(s.notary.witnesses) && l.reclaim(ctx, rest, app) {
+					return true
+				}
 				continue branches
 			}
 			if ctx.Err() == nil {
@@ -203,7 +215,12 @@ func (l *leadership) rebuild(ctx context.Context, lost loss, app Rebuilder) ([]b
 	return app.State()
 }
 
-var errDeadBranch = errors.New("too many witnesses are on another branch for a quorum ever to cosign them")
+// A deadBranch lists the witnesses that are on another branch, and are too many for a quorum to be left.
+type deadBranch []int
+
+func (deadBranch) Error() string {
+	return "too many witnesses are on another branch for a quorum ever to cosign them"
+}
 
 // refound opens an era with the lost entries. The lost disks have used Raft terms that no replica knows of, so the old era cannot go on.
 func (l *leadership) refound(ctx context.Context, lost loss, state []byte) (err error) {
@@ -214,14 +231,14 @@ func (l *leadership) refound(ctx context.Context, lost loss, state []byte) (err 
 	}
 	vouched, refusals := l.notary.apart().tryAll(ctx, l.store, l.notary.sign(m.tree, m.cosigned))
 	if !vouched.agree(l.notary.isQuorum) {
-		why, elsewhere := errors.New("no quorum cosigns them"), 0
+		why, elsewhere := errors.New("no quorum cosigns them"), deadBranch{}
 		for _, refusal := range refusals {
-			if errors.Is(refusal, errOtherBranch) {
-				elsewhere++
+			if other, ok := errors.AsType[*otherBranch](refusal); ok {
+				elsewhere = append(elsewhere, other.witness)
 			}
 		}
-		if len(l.notary.all())-elsewhere < l.notary.quorum {
-			why = errDeadBranch
+		if len(l.notary.all())-len(elsewhere) < l.notary.quorum {
+			why = elsewhere
 		}
 		return errors.Join(append(refusals, why)...)
 	}

@@ -113,8 +113,13 @@ func (w *witness) lastStatus() WitnessStatus {
 	return w.status
 }
 
-// errOtherBranch is the refusal of a witness that has cosigned what the tree does not extend.
-var errOtherBranch = errors.New("status 422")
+// otherBranch is the refusal of a witness that has cosigned what the tree does not extend.
+type otherBranch struct {
+	witness int
+	reply   []byte
+}
+
+func (e *otherBranch) Error() string { return fmt.Sprintf("status 422: %.200q", e.reply) }
 
 // seenMore is the refusal of a witness that has seen a larger tree.
 type seenMore struct{ atLeast int64 }
@@ -148,7 +153,7 @@ func (w *witness) cosign(ctx context.Context, store *merkle.Store, req request) 
 		return cosignature{}, err
 	}
 	if status == http.StatusUnprocessableEntity {
-		return cosignature{}, fmt.Errorf("%w: %.200q", errOtherBranch, reply)
+		return cosignature{}, &otherBranch{w.index, reply}
 	}
 	if status != http.StatusOK {
 		return cosignature{}, fmt.Errorf("status %d: %.200q", status, reply)

@@ -24,11 +24,10 @@ type Orders struct {
 
 // A RolloutOrder is a rollout that runs or is paused.
 type RolloutOrder struct {
-	// Target, From and Current count from 1 among the manifest's releases, and 0 is none. From is where a rollback goes,
-	// and Current is the fleet's release.
-	Target, From, Current uint8
-	Back                  bool
-	Start                 int64 // in Unix nanoseconds
+	// Target and From count from 1 among the manifest's releases. From is where a rollback goes, or 0.
+	Target, From uint8
+	Back         bool
+	Start        int64 // in Unix nanoseconds
 	// Over is the time that it was given, and Period the least between two seats' turns.
 	Over, Period time.Duration
 	Waves        uint64
@@ -53,9 +52,9 @@ func (m *Manifest) Orders() (o Orders) {
 	}
 	var back uint8
 	var start, over, period uint64
-	if !s.ReadUint8(&r.Target) || !s.ReadUint8(&r.From) || !s.ReadUint8(&r.Current) || !s.ReadUint8(&back) ||
+	if !s.ReadUint8(&r.Target) || !s.ReadUint8(&r.From) || !s.ReadUint8(&back) ||
 		!s.ReadUint64(&start) || !s.ReadUint64(&over) || !s.ReadUint64(&period) || !s.ReadUint64(&r.Waves) || !roster(&r.Except) || !s.Empty() ||
-		r.Target == 0 || int(max(r.Target, r.From, r.Current)) > len(m.Releases) || back > 1 || int64(over|period|r.Waves) < 0 {
+		r.Target == 0 || int(max(r.Target, r.From)) > len(m.Releases) || back > 1 || int64(over|period|r.Waves) < 0 {
 		return Orders{}
 	}
 	r.Back, r.Start, r.Over, r.Period = back == 1, int64(start), time.Duration(over), time.Duration(period)
@@ -76,7 +75,7 @@ func (m *Manifest) SetOrders(o Orders) {
 		if r.Back {
 			back = 1
 		}
-		b.AddBytes([]byte{r.Target, r.From, r.Current, back})
+		b.AddBytes([]byte{r.Target, r.From, back})
 		for _, n := range []uint64{uint64(r.Start), uint64(r.Over), uint64(r.Period), r.Waves} {
 			b.AddUint64(n)
 		}

@@ -9,9 +9,9 @@ import (
 )
 
 func TestOrdersKeepTheirEncoding(t *testing.T) {
-	const first = "0000000000000007" + "00020110" + "02010100" + "0000000000000009" + "0000000df8475800" + "000000003b9aca00" + "0000000000000003" + "00020104"
+	const first = "0000000000000007" + "00020110" + "020100" + "0000000000000009" + "0000000df8475800" + "000000003b9aca00" + "0000000000000003" + "00020104"
 	want := Orders{At: 7, Leaving: NewRoster(4), Rollout: RolloutOrder{
-		Target: 2, From: 1, Current: 1, Start: 9, Over: time.Minute, Period: time.Second, Waves: 3, Except: NewRoster(2),
+		Target: 2, From: 1, Start: 9, Over: time.Minute, Period: time.Second, Waves: 3, Except: NewRoster(2),
 	}}
 	m := &Manifest{Releases: make([]attest.Measurement, 2)}
 	m.SetOrders(want)

@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -19,6 +18,9 @@ type History struct {
 	orders manifest.Orders
 	// ran holds the release that each seat was last listed with, or zero.
 	ran []attest.Measurement
+	// was holds the release that each seat left for target, which is that of the rollout under way.
+	was    map[int]attest.Measurement
+	target attest.Measurement
 }
 
 // Release notes a logged release.
@@ -29,9 +31,19 @@ func (h *History) Manifest(index uint64, m *manifest.Manifest) {
 	if h.last, h.orders = m, m.Orders(); h.orders.At != index {
 		h.orders = manifest.Orders{}
 	}
+	var target attest.Measurement
+	if place := h.orders.Rollout.Target; place != 0 {
+		target = m.Releases[place-1]
+	}
+	if h.was == nil || target != h.target {
+		h.target, h.was = target, map[int]attest.Measurement{}
+	}
 	h.ran = append(h.ran, make([]attest.Measurement, max(0, len(m.Seats)-len(h.ran)))...)
 	for i := range m.Seats {
 		if state, release := m.Seat(attest.Seat(i)); state != manifest.Out {
+			if release == target && h.ran[i] != target {
+				h.was[i] = h.ran[i]
+			}
 			h.ran[i] = release
 		}
 	}
@@ -72,7 +84,6 @@ func (h *History) Recover() *Fleet {
 		return f.Find(m.Releases[place-1])
 	}
 	order := h.orders.Rollout
-	f.Current = cmp.Or(id(order.Current), f.Current)
 	for i := range f.Seats {
 		switch state, release := m.Seat(attest.Seat(i)); {
 		case state != manifest.Out && h.orders.Leaving.Has(attest.Seat(i)):
@@ -93,6 +104,12 @@ func (h *History) Recover() *Fleet {
 			Target: target, From: id(order.From), Start: start, Began: f.Clock, Period: order.Period, Over: order.Over, Phase: api.Running,
 			Terms: &Terms{Back: order.Back, Waves: int(order.Waves), Except: order.Except.Seats()},
 		}, false)
+		// The seats that it has moved still count against the release if they fail, and then go back.
+		for i, was := range h.was {
+			if i < len(f.Seats) && f.Seats[i].State != manifest.Out && f.Seats[i].Release == target {
+				f.Seats[i] = Seat{State: f.Seats[i].State, Hold: f.Seats[i].Hold, Release: target, Move: moved, Was: f.Find(was)}
+			}
+		}
 	}
 	return f
 }
@@ -110,7 +127,7 @@ func (f *Fleet) describeOrders(m *manifest.Manifest) {
 	if r := f.Rollout; r.active() && r.Terms != nil {
 		place := func(id ReleaseID) uint8 { return uint8(1 + slices.Index(m.Releases, f.Measurement(id))) }
 		orders.Rollout = manifest.RolloutOrder{
-			Target: place(r.Target), From: place(f.wayBack()), Current: place(f.Current), Back: r.Terms.Back, Start: r.Start.UnixNano(),
+			Target: place(r.Target), From: place(f.wayBack()), Back: r.Terms.Back, Start: r.Start.UnixNano(),
 			Over: r.Over, Period: r.Period, Waves: uint64(r.Terms.Waves), Except: manifest.NewRoster(r.Terms.Except...),
 		}
 	}

@@ -77,8 +77,8 @@ func TestSeatsThatLeftTheRosterHaveNoSayInARestoredFleetsRelease(t *testing.T) {
 }
 
 // restoreAndReturn restores the fleet, and puts back the seats that this holds out, as the manual says.
-func (w *world) restoreAndReturn() {
-	w.restore()
+func (w *world) restoreAndReturn(earlier ...*manifest.Manifest) {
+	w.restore(earlier...)
 	for i, s := range w.fleet.Seats {
 		if s.Hold == api.Out {
 			if err := w.orderSeat(api.In, attest.Seat(i)); err != nil {
@@ -94,9 +94,10 @@ func TestARolloutOutlivesARestoreAtAnyMoment(t *testing.T) {
 	for after := time.Duration(0); after < 17*time.Minute; after += 97 * time.Second {
 		w := newSlowWorld(t, 10)
 		w.rollout(order)
+		began := w.manifest()
 		w.run(after)
 		was := *w.fleet.Rollout
-		w.restoreAndReturn()
+		w.restoreAndReturn(began)
 		r := w.fleet.Rollout
 		if r == nil || !r.Start.Equal(was.Start) || r.Period != was.Period || r.Most != was.Most || r.Over != was.Over {
 			t.Fatalf("after %v, %+v became %+v", after, was, r)
@@ -118,9 +119,10 @@ func TestARestoreSpreadsNoBadRelease(t *testing.T) {
 			w := newSlowWorld(t, 30)
 			w.flaws[releaseB] = flaw
 			w.rollout(api.Rollout{Release: releaseB})
+			began := w.manifest()
 			w.run(after)
 			halted := !w.fleet.Rollout.active()
-			w.restore()
+			w.restore(began)
 			if halted != (w.fleet.Rollout == nil) {
 				t.Fatalf("after %v, halted is %v, and the restore gave %+v", after, halted, w.fleet.Rollout)
 			}
@@ -161,5 +163,30 @@ func TestSeatsThatHaveLongBeenOutDoNotOutvoteTheListed(t *testing.T) {
 	w.restore(onA)
 	if current := w.fleet.Measurement(w.fleet.Current); current != releaseB {
 		t.Errorf("the fleet's release is %.1s", current[:])
+	}
+}
+
+func TestSeatsThatMovedBeforeARestoreStillHaltTheRolloutAndGoBack(t *testing.T) {
+	t.Parallel()
+	w := newSlowWorld(t, 9)
+	w.rollout(api.Rollout{Release: releaseB, Over: config.Duration(time.Hour)})
+	began := w.manifest()
+	w.until("three have moved", func() bool { return w.fleet.Progress().Moved == 3 })
+	w.restore(began)
+	w.flaws[releaseB] = diesAtQuestion
+	w.await(api.Halted)
+	w.until("all are back", func() bool { return w.liveOn(releaseA) == 9 })
+}
+
+func TestARetreatThatIsRestoredStillLeavesTheBadRelease(t *testing.T) {
+	t.Parallel()
+	w := newSlowWorld(t, 6)
+	w.moveTo(releaseB)
+	w.rollout(api.Rollout{Release: releaseA, Over: config.Duration(time.Hour)})
+	w.until("four are back", func() bool { return w.fleet.Progress().Moved == 4 })
+	w.restore()
+	w.moveTo(releaseC)
+	if back := w.fleet.Progress().From; back != releaseA {
+		t.Errorf("a rollback would go to %.1s", back[:])
 	}
 }
