@@ -10,7 +10,7 @@
 
 **Weighed and dropped.** A 503 in between: with stale JWTs coming steadily, hardly any would ever get its 401.
 
-**What is left.** A provider that gives a new key the ID of an old one can still have a good JWT refused for up to 5 s after a read. Waiting then too would hold up every forged JWT.
+**What is left.** A provider that gives a new key the ID of an old one can still have a good JWT refused for up to 5 s after a read (`account.TestKnownIssueANewKeyUnderAnOldIDIsRefusedJustAfterARead`). Waiting then too would hold up every forged JWT.
 
 **Test.** `account.TestAKeyThatChangesJustAfterAReadSignsNobodyOut`. It took over the bound on reads from `TestKeysFollowTheProvider`, which had required the early 401.
 

@@ -260,6 +260,19 @@ func TestAKeyThatChangesJustAfterAReadSignsNobodyOut(t *testing.T) {
 	})
 }
 
+// journal/bugs/new-provider-key-signs-out.md says why this is left.
+func TestKnownIssueANewKeyUnderAnOldIDIsRefusedJustAfterARead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v, next := must(fromFile(t, string(must(NewMinter([32]byte{1}).JWKS())))), NewMinter([32]byte{2})
+		must(0, v.refresh(t.Context(), 0))
+		must(0, os.WriteFile(string(v.config.JWKSFile), must(next.JWKS()), 0o600))
+		if _, err := v.Verify(t.Context(), must(next.Mint("ada", now)), now); !errors.Is(err, problem.Unauthorized) {
+			t.Fatalf("the known issue did not show: %v", err)
+		}
+	})
+	t.Skip("expected to fail: a good JWT is called unauthorized")
+}
+
 func BenchmarkVerify(b *testing.B) {
 	m := NewMinter([32]byte{1})
 	v, raw := must(fromFile(b, string(must(m.JWKS())))), must(m.Mint("ada", now))
