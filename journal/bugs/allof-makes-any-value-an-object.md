@@ -14,6 +14,6 @@ That flat schema is checked again, counted, and given to the server. No `allOf` 
 Multiplying out "one of these properties is required" made a tool of 2.8 KB one of 51 KB, so in a tool such a union is only shown.
 
 **Costs.** A union's common properties appear, and count as ways, once for each member. A tool's root lists all properties once more, since some templates read nothing else.
-Of the values that 20,000 random schemas forbid, 1.2% were left to the answer's check, and none that they allow was shut out. 700 such schemas, as answers and as tools, crashed no llama.cpp.
+Of the values that 20,000 random schemas forbid, 1.9% were left to the answer's check, and none that they allow was shut out. 700 such schemas, as answers and as tools, crashed no llama.cpp.
 
 **Test.** `chat.TestWhatIsCompiledAllowsTheValuesThatTheSchemaDoes`, and a case in `model.TestLlamaHeedsOrRefusesEveryField`.

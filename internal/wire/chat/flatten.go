@@ -3,6 +3,7 @@ package chat
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"path"
 	"slices"
 	"strconv"
@@ -21,6 +22,8 @@ const (
 	nothing = "false"
 	// longSchema is the length from which a schema that is needed again becomes a definition.
 	longSchema = 200
+	// maxProduct bounds the members that unions beside each other come to. In a tool, whose size the prompt pays for, only the first is opened.
+	maxProduct = 16
 
 	errNothingFits = Fault("the parts of the schema contradict each other, so that no answer can meet it")
 	errCircular    = Fault(`a "$ref" leads back to itself`)
@@ -34,7 +37,7 @@ func tangled(parts ...object) bool {
 		for keyword := range part {
 			if leadsOn(part, keyword) {
 				count++
-			} else if slices.Contains(enforced, keyword) {
+			} else if slices.Contains(enforced, keyword) || keyword == "type" && part[keyword] != "object" {
 				own = 1
 			}
 		}
@@ -61,6 +64,7 @@ type flattener struct {
 	texts, names map[string]string
 	defined      []string // keys
 	taken        map[string]bool
+	made         []object // kept, so that their identities are not used again
 	shown        bool
 	depth        int
 	err          error
@@ -68,7 +72,7 @@ type flattener struct {
 
 // flatten returns the whole schema, with the definitions that it needs.
 func (c *schemaCheck) flatten(shown bool) (Schema, error) {
-	f := flattener{schemaCheck: schemaCheck{root: c.root, keys: c.keys}, texts: map[string]string{}, names: map[string]string{}, taken: map[string]bool{}, shown: shown}
+	f := flattener{schemaCheck: schemaCheck{root: c.root, keys: maps.Clone(c.keys)}, texts: map[string]string{}, names: map[string]string{}, taken: map[string]bool{}, shown: shown}
 	// Some templates, and llama.cpp's grammars for their calls, read only the properties at a tool's root.
 	isTool := shown && f.isJoint(f.root)
 	var root fields
@@ -175,9 +179,9 @@ func (f *flattener) follow(ref string) string {
 // members returns the members of the union that several schemas come to, and the parts of which each was merged.
 // It opens references and unions only if they are tangled, or if open is set.
 func (f *flattener) members(schemas []any, open bool) (members []fields, kept [][]object) {
-	choices := f.choicesOfAll(schemas, false, nil)
+	choices := f.choicesOfAll(schemas, false, 1, nil)
 	if open = len(choices) > 0 && (open || tangled(choices[0]...)); open {
-		choices = f.choicesOfAll(schemas, true, nil)
+		choices = f.choicesOfAll(schemas, true, 1, nil)
 	}
 	for _, parts := range choices {
 		if member, ok := f.merge(parts, open); ok && f.spend(len(member.String())/64) {
@@ -188,7 +192,8 @@ func (f *flattener) members(schemas []any, open bool) (members []fields, kept []
 }
 
 // choices returns the sets of parts, in the app's order, of which a value must meet all of one.
-func (f *flattener) choices(schema any, open bool, following []uintptr) [][]object {
+// beside is how many sets they will each be joined with.
+func (f *flattener) choices(schema any, open bool, beside int, following []uintptr) [][]object {
 	s, isObject := schema.(object)
 	switch {
 	case schema == literal(nothing) || !f.spend(1+len(s)/8):
@@ -210,14 +215,16 @@ func (f *flattener) choices(schema any, open bool, following []uintptr) [][]obje
 		case keyword == "properties":
 			choices, own = f.cross(choices, own), [][]object{nil}
 		case keyword == "allOf":
-			choices = f.cross(choices, f.choicesOfAll(list, open, following))
-		case !open || !leadsOn(s, keyword) || f.leavesToModel(s, keyword):
+			choices = f.cross(choices, f.choicesOfAll(list, open, beside*len(choices), following))
+		case !open || !leadsOn(s, keyword):
 		case isRef:
-			choices = f.cross(choices, f.choices(f.resolve(ref), open, following))
+			choices = f.cross(choices, f.choices(f.resolve(ref), open, beside*len(choices), following))
+		case beside*len(choices) > 1 && len(list) > 1 && (f.shown || beside*len(choices)*len(list) > maxProduct), f.leavesToModel(s, keyword):
+			choices = f.cross(choices, [][]object{{f.passOver(keyword, list)}})
 		default:
 			var either [][]object
 			for _, member := range list {
-				either = append(either, f.choices(member, open, following)...)
+				either = append(either, f.choices(member, open, beside*len(choices), following)...)
 			}
 			choices = f.cross(choices, either)
 		}
@@ -225,10 +232,17 @@ func (f *flattener) choices(schema any, open bool, following []uintptr) [][]obje
 	return f.cross(choices, own)
 }
 
-func (f *flattener) choicesOfAll(schemas []any, open bool, following []uintptr) [][]object {
+// passOver returns a part that holds a union under a name which the server does not know.
+func (f *flattener) passOver(keyword string, members []any) object {
+	part := object{"x-" + keyword: members}
+	f.keys[identity(part)], f.made = []string{"x-" + keyword}, append(f.made, part)
+	return part
+}
+
+func (f *flattener) choicesOfAll(schemas []any, open bool, beside int, following []uintptr) [][]object {
 	choices := [][]object{nil}
 	for _, schema := range schemas {
-		choices = f.cross(choices, f.choices(schema, open, following))
+		choices = f.cross(choices, f.choices(schema, open, beside*len(choices), following))
 	}
 	return choices
 }

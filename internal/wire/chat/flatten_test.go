@@ -131,7 +131,7 @@ func TestAMergeHidesNothingFromTheModel(t *testing.T) {
 		`{"properties":{"a":{"const":1}},"additionalProperties":true,"allOf":[{"not":{"const":2}}]}`:                 `{"properties":{"a":{"const":1}},"additionalProperties":true,"not":{"const":2}}`,
 		`{"allOf":[{"title":"a","pattern":"^a$"},{"title":"b","minLength":1,"pattern":"^b$"}]}`:                      `{"pattern":"^a$","title":"a","minLength":1,"x-allOf":[{"title":"b","pattern":"^b$"}]}`,
 		`{"allOf":[{"required":[]},{"required":["a"]}]}`:                                                             `{"required":["a"]}`,
-		`{"properties":{"a":{"const":1}},"oneOf":[{"required":["a"]},{"required":["b"]}]}`:                           `{"properties":{"a":{"const":1}},"x-oneOf":[{"required":["a"]},{"required":["b"]}]}`,
+		`{"properties":{"a":{"const":1}},"oneOf":[{"required":["a"]},{"required":["b"]}]}`:                           `{"properties":{"a":{"const":1},"b":` + anything + `},"x-oneOf":[{"required":["a"]},{"required":["b"]}]}`,
 		`{"allOf":[{"const":"x"},{"enum":["x","y"]}]}`:                                                               `{"const":"x"}`,
 		`{"properties":{},"else":{"$ref":"#/$defs/a"},"$defs":{"a":{"required":["b"],"then":{"$ref":"#/$defs/a"}}}}`: `{"properties":{"b":` + anything + `},"else":{"$ref":"#/$defs/a"},"$defs":{"a":{"required":["b"],"then":{"$ref":"#/$defs/a"}}}}`,
 		// A template may read only the properties at the root.
@@ -155,6 +155,20 @@ func TestNestedMergesStaySmall(t *testing.T) {
 		}
 		if plain, err := Schema(schema).Plain(RuleNames{}, true); err != nil || len(plain) > 4*len(schema) {
 			t.Errorf("ten levels of %s grow from %d bytes to %d: %v", level, len(schema), len(plain), err)
+		}
+	}
+}
+
+func TestRulesBesideEachOtherDoNotMultiply(t *testing.T) {
+	var rules []string
+	for i := range 12 {
+		rules = append(rules, fmt.Sprintf(`{"anyOf":[{"properties":{"a%d":{"const":false}}},{"required":["b%[1]d"]}]}`, i))
+	}
+	schema := Schema(`{"properties":{"c":{"const":1}},"allOf":[` + strings.Join(rules, ",") + `]}`)
+	for shown, growth := range map[bool]int{false: 2 * maxProduct, true: 8} {
+		plain, err := schema.Plain(RuleNames{}, shown)
+		if err != nil || len(plain) > growth*len(schema) || !strings.Contains(string(plain), `"b11":`+anything) {
+			t.Errorf("%d bytes became %d, %.999s: %v", len(schema), len(plain), plain, err)
 		}
 	}
 }

@@ -39,10 +39,6 @@ func (f *flattener) merge(parts []object, opened bool) (fields, bool) {
 	for _, part := range parts {
 		var rest fields
 		for _, keyword := range f.keys[identity(part)] {
-			if opened && f.leavesToModel(part, keyword) {
-				rest = append(rest, field{"x-" + keyword, f.copy(keyword, part[keyword])})
-				continue
-			}
 			if keyword == "allOf" || slices.Contains(definitionKeywords, keyword) || opened && leadsOn(part, keyword) {
 				continue
 			}
@@ -112,7 +108,9 @@ func (c *schemaCheck) unlisted(parts []object) (names []string) {
 	var collect func(schemas ...any)
 	conditions := func(s object) {
 		dependent, _ := s["dependentSchemas"].(object)
-		collect(s["then"], s["else"])
+		anyOf, _ := s["x-anyOf"].([]any)
+		oneOf, _ := s["x-oneOf"].([]any)
+		collect(slices.Concat(anyOf, oneOf, []any{s["then"], s["else"]})...)
 		for _, name := range c.keys[identity(dependent)] {
 			collect(dependent[name])
 		}

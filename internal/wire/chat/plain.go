@@ -133,6 +133,8 @@ func (w *plainWriter) keyword(s object, name string) {
 		v = patternOf(asTree(parsed))
 	case (name == "maxLength" || name == "maxItems") && count > maxCount, name == "items" && scalar == "false" && s["prefixItems"] != nil:
 		name = passedOver(s, name)
+	case isNumber && allowsIntegers(s) && hidesTighterBound(s, name):
+		name, write = passedOver(s, name), w.shownExactly
 	case slices.Contains(boundKeywords, name) && isNumber && allowsIntegers(s):
 		v = literal(integerBound(name, string(scalar)))
 	case name == "type" && !allowsIntegers(s) && slices.Contains(children(v), "integer"):
@@ -167,6 +169,12 @@ func (w *plainWriter) keyword(s object, name string) {
 	}
 	w.name(name)
 	write(v)
+}
+
+// hidesTighterBound reports whether a keyword is an inclusive bound, which the server prefers, beside an exclusive one that allows less.
+func hidesTighterBound(s object, keyword string) bool {
+	exclusive := s[map[string]string{"minimum": "exclusiveMinimum", "maximum": "exclusiveMaximum"}[keyword]]
+	return slices.Contains(boundKeywords[:2], keyword) && exclusive != nil && tightest(keyword, []any{exclusive, s[keyword]}) == exclusive
 }
 
 // passedOver returns a free name for one of a schema's keywords, which the server does not know.
