@@ -77,24 +77,29 @@ func filler(pieces int) string { return "a1" + strings.Repeat("-1", pieces) + "a
 // learnCounter returns nil for a server whose counts tell nothing.
 func learnCounter(ctx context.Context, s *server, model chat.Name) (promptReader, error) {
 	c := counter{server: s, model: model}
-	var err error
-	if c.unit, err = c.growth(ctx, `{"messages":[{"role":"user","content":"`+testQuestion+` %s"}]}`); err != nil && !declined(err) {
-		return nil, err
+	// A server that only estimates from the letters is not in proportion.
+	const many = 16
+	grown := map[int]int{}
+	for _, pieces := range []int{1, many} {
+		var err error
+		if grown[pieces], err = c.growth(ctx, `{"messages":[{"role":"user","content":"`+testQuestion+` %s"}]}`, pieces); err != nil && !declined(err) {
+			return nil, err
+		}
 	}
-	if c.unit <= 0 {
+	if c.unit = grown[1]; c.unit <= 0 || grown[many] != many*c.unit {
 		return nil, nil
 	}
 	return c, nil
 }
 
-// growth returns how many tokens one more piece of filler adds, at %s in a request.
-func (c counter) growth(ctx context.Context, request string) (int, error) {
+// growth returns how many tokens some pieces of filler add, at %s in a request.
+func (c counter) growth(ctx context.Context, request string, pieces int) (int, error) {
 	var counts [2]int
-	for pieces := range counts {
+	for i := range counts {
 		r := chat.Request{Model: c.model}
-		err := chat.Decode(fmt.Appendf(nil, request, filler(pieces)), &r)
+		err := chat.Decode(fmt.Appendf(nil, request, filler(i*pieces)), &r)
 		if err == nil {
-			counts[pieces], err = c.count(ctx, r)
+			counts[i], err = c.count(ctx, r)
 		}
 		if err != nil {
 			return 0, err
@@ -119,7 +124,7 @@ func (c counter) count(ctx context.Context, r chat.Request) (tokens int, err err
 
 // shows leaves it to the server to refuse what it has refused here. vLLM takes some choices of a tool and not others.
 func (c counter) shows(ctx context.Context, request string) (bool, error) {
-	grown, err := c.growth(ctx, request)
+	grown, err := c.growth(ctx, request, 1)
 	if declined(err) {
 		return true, nil
 	}

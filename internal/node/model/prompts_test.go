@@ -60,6 +60,25 @@ func TestCountsShowWhichMessagesATemplateLeavesOut(t *testing.T) {
 	})
 }
 
+// Some gateways report a quarter of the letters as tokens.
+func TestEstimatedCountsRefuseNoChat(t *testing.T) {
+	for offset := range 4 {
+		simulate(t, func(t *testing.T, s *standIn) {
+			s.answer = func(w http.ResponseWriter, _ *http.Request, body string) {
+				fmt.Fprintf(w, word("a")+ended("stop")+`data: {"usage":{"prompt_tokens":%d}}`+"\n\n", (offset+len(body))/4)
+			}
+			s.sick.Store(true) // so that the test question is counted too
+			var err error
+			if s.dialect, err = learnDialect(t.Context(), &s.server, listedModel{}); err == nil {
+				_, err = put(t, s.Engine, chat.Path, string((&chat.Request{Messages: chatOfWords("sS uQ aA uR aB uT")}).Encode()))
+			}
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
 // The replies are those of vLLM 0.10.2.
 func TestTheMarksOfVLLMsTemplateStayText(t *testing.T) {
 	simulate(t, func(t *testing.T, s *standIn) {
