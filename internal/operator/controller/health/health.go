@@ -44,7 +44,9 @@ type Seat struct {
 	// Heard says that this word is recent. Silent says that the platform has said nothing for
 	// a time in which most others were heard.
 	Heard, Silent bool
-	Reach         Reach
+	// Quiet is how long its platform has said nothing, while most others were heard.
+	Quiet time.Duration
+	Reach Reach
 	// For is how long Up has been as it is, on the same release.
 	For time.Duration
 	// Steady is how long ago this leader last saw the node start, exit or change its readiness. It is very long if it never did.
@@ -230,6 +232,7 @@ func (t *Table) Judge(now time.Time, listed []bool) *Picture {
 	for i := range p.Seats {
 		r, s := &t.seats[i], &p.Seats[i]
 		*s = Seat{SeatHealth: r.SeatHealth, Zone: r.zone, Heard: t.heard(now, r), Silent: t.hearing-r.hearingAt >= t.patience()}
+		s.Quiet = t.hearing - r.hearingAt
 		s.Reach = jury.reach(attest.Seat(i), s)
 		s.Missed = jury.missedByAll(attest.Seat(i))
 		r.missedFor += elapsed

@@ -71,7 +71,7 @@ func (p *step) budgetIn(ahead time.Duration) *budget {
 		// Until some restart has been timed, its length is a guess, so only the first seats' proofs are foreseen.
 		guessed := p.Fleet.Restart == 0 && s.Move == waiting && s.Place >= firstTrials
 		switch {
-		case inFlight && (guessed || back+p.Prove > ahead), s.Proving && !s.Excused && !inFlight, s.Move != failed && p.against(i):
+		case inFlight && (guessed || back+p.Prove > ahead), s.Proving && !s.Excused && !inFlight, s.Move != failed && p.against(i), p.missing(i):
 			b.unproven++
 		case inFlight || listed && s.Release == p.Rollout.Target && p.health(i).Heard:
 			b.proven++

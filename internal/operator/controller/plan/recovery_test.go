@@ -295,3 +295,20 @@ func TestOnePlatformThatFallsSilentWhileItsNodeFinishesHaltsNothing(t *testing.T
 	w.run(4 * time.Minute)
 	w.wantAllOn(releaseB)
 }
+
+func TestAShortCutOfSeatsThatAreFinishingHaltsNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 30)
+	for i := range firstTrials {
+		w.machines[i].answers = 30 * time.Second
+	}
+	w.rollout(api.Rollout{Release: releaseB})
+	w.until("they finish their answers", func() bool { return w.picture.Seat(0).Finishing && w.picture.Seat(1).Finishing })
+	w.run(5 * time.Second)
+	w.machines[0].dead, w.machines[1].dead = true, true
+	w.run(w.limits.Prove - 2*time.Second)
+	w.machines[0].dead, w.machines[1].dead = false, false
+	w.await(api.Done)
+	w.run(time.Minute)
+	w.wantAllOn(releaseB)
+}

@@ -115,9 +115,12 @@ func (p *step) against(i int) bool {
 	return p.exited(i) || (h.Silent && (h.Reach == health.Lost || h.Missed) || s.Move == moved && h.Down()) && h.For >= p.Prove/2
 }
 
-// vanished reports whether a machine that was sound when it was given the release has gone, too early or too
-// quietly to count against it. A rollout must not go on losing machines that way either.
-func (p *step) vanished(i int) bool {
+// vanished reports whether a seat has been missing for longer than a short cut in the network would explain.
+func (p *step) vanished(i int) bool { return p.missing(i) && p.health(i).Quiet >= p.Prove }
+
+// missing reports whether a machine that was sound when it was given the release has gone, too early or too
+// quietly to count against it. A rollout must not go on losing machines that way either, so no other takes its place.
+func (p *step) missing(i int) bool {
 	s, h := p.Seats[i], p.health(i)
 	return s.Unheard && p.inService(i) && h.Silent && (h.Reach == health.Lost || h.Missed)
 }

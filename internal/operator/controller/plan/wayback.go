@@ -39,21 +39,23 @@ func (f *Fleet) adopt(r *Rollout) {
 	// A fleet that goes back, by any command, may be fleeing any release that it passes.
 	switch {
 	case r.Target < f.Current:
-		for i := range f.Releases {
-			f.Releases[i].Before = min(f.Releases[i].Before, r.Target)
-		}
-	case r.Target == f.Current, f.Releases[r.Target-1].Before == f.Current:
-	case slices.ContainsFunc(f.Releases[r.Target-1:], func(r Release) bool { return r.Before != 0 }):
-		// Releases need not run in the order of their publishing, so a step up to where the fleet has been may be a flight too.
 		for i, release := range f.Releases {
-			if release.Before == f.Current {
-				f.Releases[i].Before = f.Releases[f.Current-1].Before
+			if release.Before > r.Target {
+				f.Releases[i].Before = f.Releases[release.Before-1].Before // which is earlier, and so done
 			}
 		}
+	case r.Target == f.Current, f.endsDetour(r.Target):
 	case r.Terms != nil && !r.Terms.Back:
 		f.Releases[r.Target-1].Before = f.Current
 	}
 	f.Current = r.Target
+}
+
+// endsDetour reports whether a step up to target may be a flight too. Releases need not run in the order of their
+// publishing: the fleet has been that far before, and came down to its present release without having run it.
+func (f *Fleet) endsDetour(target ReleaseID) bool {
+	known := f.Releases[f.Current-1].Before != 0 || slices.ContainsFunc(f.Releases, func(r Release) bool { return r.Before == f.Current })
+	return !known && slices.ContainsFunc(f.Releases[target-1:], func(r Release) bool { return r.Before != 0 })
 }
 
 // retreating reports whether a rollback is under way, or a rollout that has brought most seats back to a release that the fleet came by.

@@ -62,6 +62,12 @@ func TestARollbackPassesOverWithdrawnReleases(t *testing.T) {
 		"nor from one that the fleet first came down to":                  {to(releaseD, releaseC, releaseB, releaseC, releaseD), []attest.Measurement{releaseC}, none},
 		"nor by an older note":                          {to(releaseC, releaseB, releaseD, releaseB, releaseC, releaseD, releaseE), []attest.Measurement{releaseD}, releaseC},
 		"to one that the fleet went forward from again": {to(releaseB, releaseC, releaseB, releaseC, releaseD), []attest.Measurement{releaseC}, releaseB},
+		"to the one that ran before a second try": {func(w *world) {
+			to(releaseB, releaseD)(w)
+			back(w, api.Done)
+			to(releaseC, releaseD, releaseE)(w)
+		}, []attest.Measurement{releaseD}, releaseC},
+		"not to one that was left for the newest": {to(releaseC, releaseD, releaseB, releaseD, releaseE), []attest.Measurement{releaseD}, releaseA},
 		"not to one that was being left by name": {func(w *world) {
 			retreat(w)
 			w.moveTo(releaseC)
