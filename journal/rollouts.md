@@ -75,3 +75,22 @@ is one more thing moving.
 The planner has no I/O and no clock. Its tests run fleets of 3 to 2,000 seats, lose a zone at every stage of a
 rollout, and play random histories of faults and orders, checking each manifest. With a 10 s restart, every size
 finishes inside five minutes with no seat taken out undrained.
+
+## Does the simulation catch the old faults?
+
+Twelve rules were weakened by hand, one at a time, each to put back a fault of `04e153e`. Each was played against the first 100 schedules and the pinned ones, and most survivors against the first 700.
+
+| Fault put back | Schedules that failed |
+|---|---|
+| A repeated rollback goes forward | 70 of 100 |
+| A second order loses its options | 52 of 100 |
+| A trial becomes the fleet's release | 39 of 100 |
+| A seat without the binary is restarted, and blamed | 19 of 100 |
+| A finished rollout forgets the seats that it did not move | 18 of 100 |
+| A seat's patience runs from the decision | 13 of 100 |
+| Sick seats always wait for a proof | 6 of 100 |
+| A rollout ends before its last seat has gone back | 4 of 700 |
+| A failed seat whose old release is withdrawn is not sent back | 1 of 700 |
+| Old exits count against a release | **None** of 700. `TestANewLeaderHoldsNoOldExitAgainstARelease` fails |
+| A draining seat whose platform is silent is not called back | **None** of 100. `TestASeatWhosePlatformIsSilentMovesWhenItReturns` fails |
+| Seats whose old release fails pause the rollout | **None** of 700, and no other test. A paused rollout now gives such seats the release too, so this alone may no longer be a deadlock |

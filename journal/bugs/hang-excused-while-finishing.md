@@ -8,12 +8,13 @@ With answers of 15 s in place of about 3, the unchanged programs reached 7 seats
 **Cause.** The drill hangs a machine 4 s after its platform takes the order, and the old node may still be finishing answers then. Such a seat has not run the release, so it was excused, and another took its place.
 Nothing counted the excused, so only the floor bounded how many machines a rollout could lose. Gateways that notice late had the same effect.
 
-**Fix.** The seat is still not said to have failed. But while its platform stays silent and gateways cannot reach it, it counts toward the halt, by the same rule as those that fail, and a halt sends it back.
+**Fix.** The seat is still not said to have failed. But while its platform stays silent and gateways cannot reach it, it keeps its place in the trial.
+After [9 s of that](blip-halts-sound-rollout.md) it counts toward the halt, by the same rule as those that fail, and a halt sends it back.
 The mark is stored (`u`), so an election keeps it. A pause drops it, since an outage explains the silence. With the long answers the rollout now halts after 3 seats.
 
 **Not done.** Starting the drill's 4 s at the launch, as its manual wrongly said, would have passed too, and left the bound missing. The drill is unchanged.
 
 **Tests.** `plan.TestARolloutThatLosesMachinesHaltsWheneverTheyHang`, in which 32 of 48 cases failed before, and `TestOnePlatformThatFallsSilentWhileItsNodeFinishesHaltsNothing`. The simulation checks that such a halt follows a real loss.
 
-**Cost.** A sound rollout halts, and must be ordered again, if two of its first platforms are cut off from the controller while their old nodes finish. It did so already if they were cut off while the new ones loaded.
+**Cost.** A sound rollout halts, and must be ordered again, if two of its first platforms are cut off from the controller for 9 s while their old nodes finish. It did so already if they were cut off while the new ones loaded.
 A leader of an earlier release drops the mark.

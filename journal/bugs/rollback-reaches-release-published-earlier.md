@@ -6,7 +6,7 @@
 
 **Cause.** Any step to a later-published release was taken for a step forward, so the return to C made B its way back.
 
-**Fix.** A step is forward only if the fleet has never been that far, or if it repeats the step by which it first came. Any other step up may be a flight, and takes the release that it leaves out of every note.
+**Fix.** A step up leaves no note if the fleet has been that far before, and came down to its present release without having run it. The first rule was [too wide](rollback-skips-releases-after-a-retry.md).
 
 **Test.** Four cases of `plan.TestARollbackPassesOverWithdrawnReleases`.
 
