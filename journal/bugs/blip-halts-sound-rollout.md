@@ -6,6 +6,6 @@
 
 **Cause.** Such seats counted toward the halt as soon as their platform was silent.
 
-**Fix.** They keep their places in the trial at once, which is what bounds the loss, and count toward the halt only after a proof's time of silence.
+**Fix.** They keep their places in the trial at once, which is what bounds the loss, and count toward the halt only after 9 s of silence. That was a proof's time at first, which the script's fleet has set to 1 s.
 
 **Test.** `plan.TestAShortCutOfSeatsThatAreFinishingHaltsNothing`.

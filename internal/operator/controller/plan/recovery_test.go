@@ -306,7 +306,7 @@ func TestAShortCutOfSeatsThatAreFinishingHaltsNothing(t *testing.T) {
 	w.until("they finish their answers", func() bool { return w.picture.Seat(0).Finishing && w.picture.Seat(1).Finishing })
 	w.run(5 * time.Second)
 	w.machines[0].dead, w.machines[1].dead = true, true
-	w.run(w.limits.Prove - 2*time.Second)
+	w.run(7 * time.Second)
 	w.machines[0].dead, w.machines[1].dead = false, false
 	w.await(api.Done)
 	w.run(time.Minute)

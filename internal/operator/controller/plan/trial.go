@@ -25,6 +25,8 @@ const (
 	hopelessCrashes = 3
 	// A node that still serves its old release this long after its platform could have launched the next is stuck.
 	ignoredFor = 30 * time.Second
+	// A platform that is silent for less than this may only have been cut off.
+	shortCut = 9 * time.Second
 )
 
 // restart gives a seat the new release. The seat is out, or sick and held in the manifest by the floor.
@@ -116,7 +118,7 @@ func (p *step) against(i int) bool {
 }
 
 // vanished reports whether a seat has been missing for longer than a short cut in the network would explain.
-func (p *step) vanished(i int) bool { return p.missing(i) && p.health(i).Quiet >= p.Prove }
+func (p *step) vanished(i int) bool { return p.missing(i) && p.health(i).Quiet >= shortCut }
 
 // missing reports whether a machine that was sound when it was given the release has gone, too early or too
 // quietly to count against it. A rollout must not go on losing machines that way either, so no other takes its place.
