@@ -152,13 +152,13 @@ The four that it found looser have all [since been repaired](#changes-after-0a1a
 
 A model that had written none of the fixes compared each test that changed up to `4a0a84f` with its original. It worked mostly by reading, and ran the original where a row says so. No file in `workloads` changed.
 
-Three are looser, and are not repaired.
+Three were looser. The second has [since been repaired](#changes-after-4a0a84f).
 
 | Test | Change | Verdict |
 |---|---|---|
-| `TestAVictimAtTheFloor…` | Under an old view its chats come three minutes apart, not in a burst | Looser: the [rule that bounded the burst](bugs/victim-held-at-floor.md) was undone. The burst moved to the known issue's test, which no longer tries a current view |
-| `TestRefusalsRenewAWalletSeldom` | Batches of 64, for 8 | Looser: its workload changed when a [fix](bugs/dead-wallet-fails-questions.md) made it fail. The original passed 100 runs of 100 at `0a1acd3`, and now fails 31 with a second batch, an ordinary refill that refusals bring on. Nothing bounds the visits with batches of 8 |
-| The script `overload-hangs` | Removed with its fix | Looser: no workload has its limit of 1 hung question in 200. The fix [meets it](../docs/performance.md), and Go tests hold its parts |
+| `TestAVictimAtTheFloor…` | Under an old view its chats come three minutes apart, not in a burst | Looser: the [rule that bounded the burst](bugs/victim-held-at-floor.md) was undone. The burst moved to the known issue's test, which now holds it to the same bound under an old and a current view, and is expected to fail |
+| `TestRefusalsRenewAWalletSeldom` | Batches of 64, for 8 | Looser, and since repaired: its workload changed when a fix made it fail. The original passed 100 runs of 100 at `0a1acd3`, and then failed 31, which was [a real bug](bugs/refusals-bring-on-a-refill.md) |
+| The script `overload-hangs` | Removed with its fix | Looser: no workload has its limit of 1 hung question in 200. The fix met it only by a count that left out questions which end as `busy` at their deadline. By their times [it is not met](bugs/hedges-keep-relays-behind.md). A simulation now holds that limit, but for relays that can barely reset their callers |
 
 The rest lose nothing, or follow a rule that changed.
 
@@ -190,6 +190,45 @@ The rest lose nothing, or follow a rule that changed.
 | The script `mapped-write-changes-weights` | Removed with its fix | Justified: `platform` has a test of a mapped write |
 | 18 scripts and two `TestKnownIssue…` tests that came after `0a1acd3` | Removed with their fixes | The two are now ordinary tests. The review did not run the scripts again |
 | Other tests | New signatures, shared set-up, or more cases | As strict |
+
+## Changes after `4a0a84f`
+
+A model that had written none of the fixes compared each test that changed up to `e01c992` with its original. It worked mostly by reading, and ran what a row says. No workload, broken build or existing fixture changed.
+
+These are a little looser.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `plan.TestSimulation`, in `expectWayBack` | It forgets the way back once a rollout by name has most seats on a still earlier release | The old check demanded [a bug](bugs/overtaken-retreat-keeps-bad-release.md). But the new one demands nothing there, and excuses more than the planner's rule, which also needs that the fleet ran that release. `TestARollbackPassesOverWithdrawnReleases` is the guard |
+| `plan.TestAShortCutOfSeatsThatAreFinishingHaltsNothing` | A cut of 7 s, for 7.3 | Needless: the original still passes. The fix that came with it is for a short proof, which the test did not try. It passes with one of 1 s |
+| The ledger's `withdrawOnceAnnounced` | It stops waiting for an announcement after 20,000 ticks | Needed by a weakened rule. Under the sound rule an announcement that never came was a hang, and is now passed over |
+| The script `known-J36-quota-is-inexact`, adapted | A pause of 4 s, in place of one that lasts until the refusal | It is no replacement. The original still fails, and [the bug is open](bugs/long-pause-costs-a-batch.md) |
+| The script `provider-keys-stuck-on-a-dead-connection`, adapted | It silences every open connection, even if there is none | The same verdict and limit, but the fix leaves it nothing to silence. `TestKeysAreNotReadOverAConnectionThatMayHaveDied` is the guard |
+
+The rest lose nothing, or follow a rule that changed.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestRefusalsRenewAWalletSeldom` | The case of `0a1acd3` is back, beside a harder one and the one with batches of 64 | Restored, and stricter. The known issue's test went with the fix |
+| `TestAVictimAtTheFloor…`, and the known issue of a burst | They share one bound | The first is the same. The second is stricter |
+| `account.TestKeysFollowTheProvider` | A JWT under an unknown key causes a read, where it got 401 without one | Justified: the old assertion was [the bug](bugs/new-provider-key-signs-out.md). The original now fails at that line. A new test allows 5 reads in 20 s of unknown keys |
+| `account.TestVerify`, `FuzzVerify` | They do not wait for the next read | As strict |
+| `plan.TestSimulation`, in `rollOut` | It demands no way back to a release that was rolled back | Justified: its fifth statement forbids that, so no planner could pass seed 13650 |
+| `plan.TestSimulation`, the rest | Seeds 368 and 13650 always run. A halt for lost seats needs a machine that vanished | Stricter. The new flaw is kept out of the random ones |
+| `plan`'s new tests of a restore | The restored log also holds the rollout's first manifest | Justified: a real log does. The same assertions |
+| `sim.TestWeakenedRulesAreCaught` | Scripted schedules go first. Only the failure that a rule should cause counts | Stricter: the same schedules, in another order |
+| The drill's attacker, and `hostile.TestHalfOfTheTargets…` | It leads its targets past resets as well as refusals, over connections that it keeps | Stricter: more questions meet the attack. An attack that meets none still fails the run |
+| The drill's light phone | It knows the number of relays, and so dials less in overload | Justified: so does the shipped client |
+| `question`'s `views.txt` | Two stories became seven cases of `TestWhoseOpinionsSettleAView` | As strict on what settles a view. They no longer pin who is asked next |
+| `chat.TestOnlySchemas…` | "lists of codes under allOf" passes as an answer's schema | Justified: once merged it is "lists of codes", which passed. As a tool's it is still refused |
+| `chat.TestAMergeHidesNothingFromTheModel` | New forms, and more cases | As strict: each is still exact |
+| `model.TestKnownIssueOtherServersGetControlTokens…` | One ordinary test and two narrower known issues | Stricter. Two tests of templates also run with the server's name hidden |
+| The scripts `two-log-disks-lose-rollout` and `old-disk-after-old-restore-and-upgrade` | Removed with their fixes | Justified: Go tests hold both. The review did not run the scripts again |
+| The scripts `first-release-before-the-ledger`, `replaced-relay-still-accepted` and `server-home-outlives-platform`, adapted | Their set-up follows a new wait, refusal or sandbox | As strict: the same verdicts and limits |
+| Other tests of the log, the ledger, the gateway, the proxy and nginx | Shared set-up, or more cases | As strict |
+
+The review found no new test in real time that is likely to fail by chance. It ran five of the log's and three of the proxy's three to eight times each, with no failure.
+A long stall could still fail a few: 2 s for `proxy.TestAStreamThatOutlastsAStop…`, about 3 s for `proxy.TestARetryThatComesBefore…`, and about 6 s for `ledger.TestAStopOutlastsABadLinkToTheHeir`.
 
 ## The thirty tests of the promises
 
