@@ -13,4 +13,4 @@ In eight of those most seats did serve the earlier release, and the simulation's
 
 **Test.** Four cases of `plan.TestARollbackPassesOverWithdrawnReleases`, and seed 368 of `TestSimulation`.
 
-**What is left.** The controller knows only the steps that the fleet has taken since its upgrade from `04e153e`, or its last restore.
+**What is left.** The controller knows only the steps that the fleet has taken since its upgrade from `04e153e`, or its last restore. By a reading of the code, an overtaken return to a release that was published later than the fleet's is not seen either.

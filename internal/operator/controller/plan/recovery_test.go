@@ -299,6 +299,7 @@ func TestOnePlatformThatFallsSilentWhileItsNodeFinishesHaltsNothing(t *testing.T
 func TestAShortCutOfSeatsThatAreFinishingHaltsNothing(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 30)
+	w.limits.Prove = time.Second // which must not shorten the patience
 	for i := range firstTrials {
 		w.machines[i].answers = 30 * time.Second
 	}
@@ -306,9 +307,24 @@ func TestAShortCutOfSeatsThatAreFinishingHaltsNothing(t *testing.T) {
 	w.until("they finish their answers", func() bool { return w.picture.Seat(0).Finishing && w.picture.Seat(1).Finishing })
 	w.run(5 * time.Second)
 	w.machines[0].dead, w.machines[1].dead = true, true
-	w.run(7 * time.Second)
+	w.run(shortCut - time.Second)
 	w.machines[0].dead, w.machines[1].dead = false, false
 	w.await(api.Done)
 	w.run(time.Minute)
 	w.wantAllOn(releaseB)
+}
+
+func TestKnownIssueAShortCutOfSeatsThatAreLoadingHaltsASoundRollout(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 30)
+	w.down = 40 * time.Second
+	w.rollout(api.Rollout{Release: releaseB})
+	w.until("they load it", func() bool { return w.machines[0].running == releaseB && w.machines[1].running == releaseB })
+	w.run(5 * time.Second)
+	w.machines[0].dead, w.machines[1].dead = true, true
+	w.run(4 * time.Second)
+	if w.fleet.Rollout.Phase != api.Halted {
+		t.Fatal("the known issue did not show")
+	}
+	t.Skipf("expected to fail: %s", w.fleet.Rollout.Reason)
 }

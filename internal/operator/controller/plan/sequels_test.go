@@ -172,8 +172,9 @@ func (s *sim) expectWayBack(last api.Rollout, overtaken bool) {
 		return
 	case overtaken && !last.Back && s.order.Except != nil && s.mostSeatsHave(last.Release):
 		s.refuge = attest.Measurement{} // the operator's later rollout has moved most seats, and this order leaves them there
-	case overtaken && !last.Back && s.fleet.Find(last.Release) < s.fleet.Find(s.refuge) && 2*s.liveOn(last.Release) > s.fleet.InService():
-		s.refuge = attest.Measurement{} // the operator has taken most seats back further still
+	case overtaken && !last.Back && s.adopted[s.fleet.Find(last.Release)] && s.fleet.Find(last.Release) < s.fleet.Find(s.refuge) &&
+		2*s.liveOn(last.Release) > s.fleet.InService() && s.fleet.Current == s.fleet.Find(last.Release):
+		s.refuge = last.Release // the operator has taken most seats back further still
 	case overtaken && last.Back && last.Except == nil && s.fleet.InService() == len(s.machines) && !s.forgotten:
 		s.refuge = last.Release
 	}
