@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -84,6 +85,10 @@ func (h *History) Recover() *Fleet {
 		return f.Find(m.Releases[place-1])
 	}
 	order := h.orders.Rollout
+	// A step forward makes its release the fleet's only once it is done. A step back may be a flight, so there most seats decide.
+	if from := id(order.From); from != 0 && from < id(order.Target) && slices.Contains(slices.Collect(maps.Values(h.was)), f.Measurement(from)) {
+		f.Current = from
+	}
 	for i := range f.Seats {
 		switch state, release := m.Seat(attest.Seat(i)); {
 		case state != manifest.Out && h.orders.Leaving.Has(attest.Seat(i)):

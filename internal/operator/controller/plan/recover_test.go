@@ -190,3 +190,32 @@ func TestARetreatThatIsRestoredStillLeavesTheBadRelease(t *testing.T) {
 		t.Errorf("a rollback would go to %.1s", back[:])
 	}
 }
+
+// wayBackAfterAHalt restores a rollout that has moved most seats and then halts. It returns where the next one would roll back to.
+func (w *world) wayBackAfterAHalt(from, to attest.Measurement) attest.Measurement {
+	w.rollout(api.Rollout{Release: to, Over: config.Duration(time.Hour)})
+	began := w.manifest()
+	w.until("four have moved", func() bool { return w.fleet.Progress().Moved == 4 })
+	w.restore(began)
+	w.flaws[to] = diesAtQuestion
+	w.await(api.Halted)
+	w.until("all are back", func() bool { return w.liveOn(from) == 6 })
+	w.moveTo(releaseC)
+	return w.fleet.Progress().From
+}
+
+func TestAReleaseThatHaltsAfterARestoreIsNotTheFleets(t *testing.T) {
+	t.Parallel()
+	if back := newSlowWorld(t, 6).wayBackAfterAHalt(releaseA, releaseB); back != releaseA {
+		t.Errorf("a rollback would go to %.1s", back[:])
+	}
+}
+
+func TestKnownIssueAnEarlierReleaseThatHaltsAfterARestoreIsTheFleets(t *testing.T) {
+	t.Parallel()
+	w := newSlowWorld(t, 6)
+	if w.moveTo(releaseB); w.wayBackAfterAHalt(releaseB, releaseA) != releaseA {
+		t.Fatal("a rollback avoids it: make this an ordinary test")
+	}
+	t.Skip("expected to fail: a rollback goes to the release that halted")
+}
