@@ -1,6 +1,6 @@
 # Hedges kept overloaded relays behind
 
-**Partly fixed.** It is a regression of [the rule of three resets](two-resets-end-a-question.md), and brings back some of [the hangs in overload](overload-hangs.md).
+**Open.** It is a regression of [the rule of three resets](two-resets-end-a-question.md), and brings back some of [the hangs in overload](overload-hangs.md).
 
 **Found by** a model that ran `faults-in-overload.json` with `--probes 0.1` on a quiet machine.
 
@@ -13,7 +13,7 @@ That count hid most of it, since a question that has been reset ends as `busy` h
 **Cause.** A relay with a tenth of the core resets about 3,000 connections a second, and three resets for each call take about 2,300. A release then takes half of that CPU for some seconds, and the listeners' queues fill.
 A question whose resets are 2 s late has hedged twice more by then, to relays that already have it in their queues. Five connections for each call are more than the relays can reset, so they never catch up.
 
-**Fix.** Once every relay has reset a question or has its request, and two connections have shown the link to work, it dials no more for up to 4 s. No question ends sooner than before.
+**A fix that was [undone](dead-tunnels-hold-a-question.md).** Once every relay has reset a question or has its request, and two connections have shown the link to work, it dials no more for up to 4 s. No question ends sooner than before.
 
 The table is of a simulation, with the real state machine and three relays that each reset 240 connections a second. It gives the share of calls that waited out 12 s.
 
@@ -33,9 +33,7 @@ The last was not kept, since it again fails questions beside a relay that works.
 
 In five runs of the workload with the fix, on a busy machine, the generator shed nothing. It had in two of three without. 1,499 to 6,962 questions still waited 12 s, so the real gain is less clear than the simulation's.
 
-**Tests.** `question.TestACrowdLetsRelaysThatFellBehindCatchUp`, and three stories in `overload.txt`.
-
-**Cost.** With two relays paused and a dead kept connection to the third, a question's first request is repeated after 4 s, in place of under one.
+**Tests.** `question.TestACrowdLetsRelaysThatFellBehindCatchUp` holds the share under 1 in 200 at 150 calls a second, where `04e153e` had 22%. With the fix it held that at 200, which is now the expected failure.
 
 **What is left.** Relays that can barely reset three connections for each call stay behind: `question.TestKnownIssueACrowdWaitsAtRelaysThatCanBarelyResetIt`.
 And while the ledger is down the relays have CPU to spare, and each lets in 400 questions a second, in place of 30. When it returns those leave no CPU for resets, for 5 to 15 s. That has no test but the workload.

@@ -21,8 +21,6 @@ const (
 	// A reset takes two round trips, and a reply on a new connection three. So a relay that has been silent
 	// for replyFactor times as long as another took to reset is not just far away.
 	replyFactor = 3
-	// queueTime is how long a connection may be in an overloaded relay's queue before it is reset.
-	queueTime = 4 * time.Second
 )
 
 // countReset takes the reset of r's connection, whether or not r has been hedged since.
@@ -38,7 +36,7 @@ func (m *Machine) countReset(now time.Time, f Facts, r *request) bool {
 // someRelayMayWork reports whether the resets may be those of dead relays' balancers, and not of a fleet in overload.
 // That is so if a relay has given the device a view during the call, is answering, or has yet to have its say.
 func (m *Machine) someRelayMayWork(now time.Time, f Facts) bool {
-	if m.viewCame(now, f) {
+	if f.View.Fresh && 0 <= f.View.Age && f.View.Age < now.Sub(m.backOff.progress) {
 		return true
 	}
 	resets := m.backOff.resets
@@ -47,42 +45,6 @@ func (m *Machine) someRelayMayWork(now time.Time, f Facts) bool {
 		hasReset := slices.ContainsFunc(resets, func(other *request) bool { return other.relay == r.relay })
 		return (r.acknowledged || !hasReset) && (!r.doubted || now.Sub(r.sent) < hearing)
 	})
-}
-
-// viewCame reports whether a relay has given the device a view during the call.
-func (m *Machine) viewCame(now time.Time, f Facts) bool {
-	return f.View.Fresh && 0 <= f.View.Age && f.View.Age < now.Sub(m.backOff.progress)
-}
-
-// queuedUntil returns the time before which a question dials no more, or zero. Once every relay has reset it or has
-// a request open, another connection would only join a queue, and a crowd of those keeps the queues full for good.
-func (m *Machine) queuedUntil(now time.Time, f Facts) time.Time {
-	if m.letIn() || m.call.Goal == Issue || m.poll.isOpen() || m.viewCame(now, f) {
-		return time.Time{}
-	}
-	var (
-		asked  []string
-		newest time.Time
-	)
-	wait, reached := queueTime, len(m.backOff.resets)
-	for _, r := range m.backOff.resets {
-		asked = including(asked, r.relay)
-		wait = min(queueTime, replyFactor*m.backOff.slowestReset)
-	}
-	for _, r := range m.requests.open {
-		if r.acknowledged {
-			return time.Time{}
-		}
-		if r.accepted {
-			reached++
-		}
-		asked, newest = including(asked, r.relay), r.sent
-	}
-	// The link may have failed just after one connection was made. And one or two addresses may each stand for many relays.
-	if reached < 2 || len(asked) < max(f.Relays, maxResets) || newest.IsZero() {
-		return time.Time{}
-	}
-	return newest.Add(min(wait, m.limit().Sub(newest)))
 }
 
 // stayAway obeys Retry-After, but for a question's first: the next relay may have room.

@@ -68,9 +68,6 @@ func (m *Machine) send(now time.Time, f Facts, s Send) Action {
 	if m.outOfPatience(now) {
 		return m.giveUp()
 	}
-	if until := m.queuedUntil(now, f); now.Before(until) {
-		return Wait{Until: until}
-	}
 	rs := &m.requests
 	if free := rs.rested.Add(-burst * burstGap); now.Before(free) {
 		return Wait{Until: free}
