@@ -1,0 +1,13 @@
+# A stopped proxy cuts a slow reader's answer with no error
+
+**Open.** No fix was tried, for lack of time.
+
+**Found by** an independent test of the fix for a stopped proxy's streams, by a model. `65a7568` does the same.
+
+**How it shows.** The proxy gets SIGTERM while its caller is a socket's buffer behind. The caller had 839 of 3,000 words, no error event and no `[DONE]`. Over HTTP/1.0 the end is clean.
+
+**Cause.** The handler is still blocked in a write when the server closes its connections.
+
+**To try.** A reset in place of a clean close over TCP, and a larger send buffer on a socket file.
+
+**Test.** The script `stopped-proxy-cuts-slow-reader-cleanly`, which is expected to fail.
