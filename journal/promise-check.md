@@ -174,3 +174,8 @@ A device's state lost no acknowledged save in 304 kills and 150 power cuts on ex
 
 Its black box mistook `live_seats` for the count under the answer's checkpoint, and was then made to accept any earlier manifest's. The later one wanted a manifest
 between the device's last answer and this one, in which the seat is live.
+
+## The check on `662b363`
+
+A model that had written none of the code recorded 7,873 calls under 72 faults. It saw no wrong answer, fork, lost release, plaintext or token accepted twice. Its rule on uniform draws did not run.
+The run failed, since [a log replica never started again](bugs/emptied-raft-file-never-starts.md). Upgrades under load to `e01c992`, from both releases, failed 0 of 10,677 questions.

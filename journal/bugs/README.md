@@ -4,204 +4,347 @@ One entry for each fault: who found it, how it showed, its cause, the fix or the
 The finders were models, testing the unchanged programs. The [README](../../README.md#known-issues) lists what is still open.
 
 - [absent-phone-stalls-relays](absent-phone-stalls-relays.md): One long-absent phone stopped every other
+- [allof-as-object-crashes-server](allof-as-object-crashes-server.md): An `allOf` that was an object crashed the model server
 - [allof-forces-the-answer](allof-forces-the-answer.md): An `allOf` of several objects forced another answer than the model's
+- [allof-makes-any-value-an-object](allof-makes-any-value-an-object.md): An `allOf` of anything but objects could only be `{}`
 - [any-value-becomes-object](any-value-becomes-object.md): A value of any type could only be an object
+- [archive-never-checks-itself](archive-never-checks-itself.md): An archive with a flipped bit was called whole
+- [archive-of-another-log](archive-of-another-log.md): The archive took another log for this one
+- [archive-ready-in-witness-outage](archive-ready-in-witness-outage.md): In an outage of witnesses the archive said that it had caught up
+- [archive-stops-at-tls-rotation](archive-stops-at-tls-rotation.md): A rotation of the TLS authority ended the archive
 - [archive-that-does-not-restore](archive-that-does-not-restore.md): The archive reported success, and did not restore
+- [archive-waits-for-binary](archive-waits-for-binary.md): The archive's entries waited for a binary
 - [attacker-refused-its-view](attacker-refused-its-view.md): The drill's attacker gave up at a relay's first refusal
+- [attacker-stopped-by-resets](attacker-stopped-by-resets.md): The drill's attacker could not see its targets past a reset
+- [away-zone-vouches-for-old-disks](away-zone-vouches-for-old-disks.md): A zone that had been away vouched for two old ledger disks
 - [bad-bundle-outlives-good-one](bad-bundle-outlives-good-one.md): A bundle that had been refused ended a question after a good one had come
 - [bad-seat-keeps-every-opening](bad-seat-keeps-every-opening.md): A bad seat kept every chat that opened with the same words
+- [bad-sector-in-digest-keys](bad-sector-in-digest-keys.md): A bad sector in `digest-keys` stopped a ledger replica at every start
 - [bad-sector-stops-ledger-replica](bad-sector-stops-ledger-replica.md): A ledger replica with a bad sector never started again
-- [blame-for-a-crash](blame-for-a-crash.md): A crash was blamed on innocent questions, and a photo that took all the memory on none
+- [binding-takes-done-for-finish](binding-takes-done-for-finish.md): The mobile binding took a bare `[DONE]` for a finished chat
+- [blame-for-a-crash](blame-for-a-crash.md): A crash was blamed on innocent questions
+- [blip-halts-sound-rollout](blip-halts-sound-rollout.md): A cut of 4 s at one machine halted a sound rollout
+- [busy-issuer-forgets-credit](busy-issuer-forgets-credit.md): A busy issuer forgot an account's credit
 - [canary-becomes-current](canary-becomes-current.md): A trial on one seat became the fleet's release
 - [cancel-overtakes-question](cancel-overtakes-question.md): A cancel that overtook its question was forgotten
 - [cancelled-chat-leaves-guard](cancelled-chat-leaves-guard.md): A chat that was given up left the cache's guard too early
+- [catching-up-seat-marked-restarting](catching-up-seat-marked-restarting.md): A dead seat that was owed a release was marked as restarting for good
 - [catching-up-unwatched](catching-up-unwatched.md): Nothing watched a seat that caught up with a finished rollout
-- [changing-witnesses](changing-witnesses.md): Changing a witness was less safe than the design said
+- [changing-witnesses](changing-witnesses.md): A replica that lacked the new witness kept the lead, and stopped the fleet
 - [chat-meets-many-seats](chat-meets-many-seats.md): One chat could be read by any number of seats
 - [chat-without-user-turn-draws-again](chat-without-user-turn-draws-again.md): A chat in which the model spoke first drew again
 - [chats-that-open-alike-swap-seats](chats-that-open-alike-swap-seats.md): Chats that opened alike went on at each other's seats
 - [cleanup-after-rollout-bars-chats](cleanup-after-rollout-bars-chats.md): Dropping the old release after a rollout barred open chats from their seats
 - [clear-and-animated-pictures](clear-and-animated-pictures.md): The model saw a clear PNG as black, and one frame of an animation
+- [clock-jump-drops-draw](clock-jump-drops-draw.md): A step of the clock dropped a prepared draw for free
 - [cold-start-waits-for-third-spender](cold-start-waits-for-third-spender.md): A cold start waits for a third spender
+- [conditional-property-cannot-be-written](conditional-property-cannot-be-written.md): A property under `then`, or one that was only required, could never be written
+- [conditions-double-a-tool](conditions-double-a-tool.md): Each conditional rule doubled a tool
 - [control-tokens-in-text](control-tokens-in-text.md): Users' text was read as the model's control tokens
+- [crash-in-redraw-empties-budget](crash-in-redraw-empties-budget.md): A crash while a redraw was saved cost the others
 - [crash-restarts-neighbour-seats](crash-restarts-neighbour-seats.md): One node's crash restarted its platform's other seats
+- [crashing-nodes-count-as-well](crashing-nodes-count-as-well.md): A rollout gave a false reason for three hours
+- [cut-answer-frees-reworded-turn](cut-answer-frees-reworded-turn.md): A cut answer freed a draw for an app that sends only the last answer
 - [cut-answer-passes-for-whole](cut-answer-passes-for-whole.md): A cut answer passed for a whole one
+- [cut-jpeg-passes-for-whole](cut-jpeg-passes-for-whole.md): A cut JPEG passed for a whole one
+- [cut-off-platform-starts-revoked-release](cut-off-platform-starts-revoked-release.md): A platform that was cut off started a revoked release
 - [cut-tool-call](cut-tool-call.md): A cut tool call passed for a finished one
+- [damaged-disks-renew-a-quota](damaged-disks-renew-a-quota.md): Two damaged ledger disks renew an account's quota
+- [damaged-monitor-forgets-ahead](damaged-monitor-forgets-ahead.md): A damaged state lost the checkpoints that were ahead
 - [damaged-proof-stays-evidence](damaged-proof-stays-evidence.md): A damaged proof stayed as evidence against an honest log
+- [dead-branch-holds-reclaim](dead-branch-holds-reclaim.md): A leader offered a dead branch for ever
+- [dead-branch-no-shorter-strands-witness](dead-branch-no-shorter-strands-witness.md): A dead branch that the log has not outgrown strands a witness that restarts
+- [dead-tunnels-hold-a-question](dead-tunnels-hold-a-question.md): Connections that led nowhere held a question for 4 s
 - [dead-wallet-fails-questions](dead-wallet-fails-questions.md): A wallet of dead tokens failed question after question
+- [deep-queue-aborts-upload](deep-queue-aborts-upload.md): Hedges put out the upload that a relay was taking
 - [deep-queue-loses-answer](deep-queue-loses-answer.md): A link with a queue of 3 s lost answers
+- [deep-schema-panics](deep-schema-panics.md): A very deep schema panicked the app
+- [departed-seats-pick-restored-release](departed-seats-pick-restored-release.md): Seats that had left the roster chose a restored fleet's release
 - [digest-key-copied-late](digest-key-copied-late.md): A digest key that came after its config was never read
 - [digest-key-retired-in-use](digest-key-retired-in-use.md): The manual's steps deleted the digest key that was in use
+- [disclaimer-attracts-chats](disclaimer-attracts-chats.md): A seat that began with the app's disclaimer attracted other chats
 - [documents-reach-node](documents-reach-node.md): Documents and unknown files reached the node whole
+- [done-rollout-names-no-dead-seat](done-rollout-names-no-dead-seat.md): A rollout that was done did not name every seat that it had left
 - [earlier-calls-numbers-rounded](earlier-calls-numbers-rounded.md): Numbers in earlier calls reached the model rounded
 - [early-photo-fails-question](early-photo-fails-question.md): An early photo made questions fail
+- [early-photo-restarts-at-20-s](early-photo-restarts-at-20-s.md): An early photo's upload started again at 20 s
 - [edited-history-draws-again](edited-history-draws-again.md): A chat whose history the app edited drew again at every turn
 - [embedding-dimensions](embedding-dimensions.md): `dimensions` was ignored
+- [embedding-holds-up-chats](embedding-holds-up-chats.md): One small embedding made every new chat wait
 - [embeddings-batch](embeddings-batch.md): One batch of embeddings ended two nodes
 - [embeddings-share-cache](embeddings-share-cache.md): One phone could confirm a guess at another's question through embeddings
+- [emptied-raft-file-never-starts](emptied-raft-file-never-starts.md): A log replica whose file went back while it ran never started again
 - [empty-arguments-rejected](empty-arguments-rejected.md): A chat was rejected for an earlier call with no arguments
 - [enum-hangs-node](enum-hangs-node.md): A large enum in a union hangs a node
+- [estimated-counts-refuse-chats](estimated-counts-refuse-chats.md): A server that estimated its counts had plain chats refused
+- [excepted-rollback-leaves-no-way-back](excepted-rollback-leaves-no-way-back.md): A rollback that excepted every seat left no way back
 - [failed-reclaim-splits-witnesses](failed-reclaim-splits-witnesses.md): A reclaim that failed once was followed by a fork
+- [failed-reclaim-stalls-leader](failed-reclaim-stalls-leader.md): A reclaim that failed once stalled the log until its leader restarted
+- [failed-seat-sent-back-at-every-step](failed-seat-sent-back-at-every-step.md): A failed seat was sent back ten times a second
 - [failed-seats-not-sent-back](failed-seats-not-sent-back.md): Seats that failed a hotfix stayed on it
+- [failed-turn-attracts-threads](failed-turn-attracts-threads.md): A seat that failed a later turn attracted every thread that opened alike
 - [failover-halts-rollout](failover-halts-rollout.md): A new leader held old exits against a sound release
+- [false-date-holds-victim-at-floor](false-date-holds-victim-at-floor.md): Relays that set their `Date` back held a victim at the floor
+- [false-wait-for-stopped-words](false-wait-for-stopped-words.md): A request was told to wait ten minutes, and then a day
 - [far-witnesses-prevent-handover](far-witnesses-prevent-handover.md): Far witnesses kept a leader that could not reach them from handing over
+- [far-witnesses-prevent-idle-handover](far-witnesses-prevent-idle-handover.md): With far witnesses and an idle log, a leader that was cut off from them never handed over
+- [fast-clock-refused-by-old-gateways](fast-clock-refused-by-old-gateways.md): Before the gateways of `04e153e`, a phone with a wrong clock needs two relays
+- [fast-clock-waits-beside-paused-relays](fast-clock-waits-beside-paused-relays.md): Calls that doubted one view waited beside a relay that was well
 - [fast-clock-with-one-relay-fails](fast-clock-with-one-relay-fails.md): A phone whose clock was fast failed with one relay left
 - [fields-ignored](fields-ignored.md): Fields were accepted and then ignored
 - [file-changes-during-launch](file-changes-during-launch.md): A file that changed during a launch was served under the approved measurement
 - [first-approval-passes-keep-floor](first-approval-passes-keep-floor.md): A first approval went under the floor with `--keep-floor`
 - [first-manifest-wrong-clock](first-manifest-wrong-clock.md): One wrong clock dated a new fleet's keys days ahead
 - [first-release-before-the-ledger](first-release-before-the-ledger.md): A new fleet voided its first epoch if a ledger replica started late
+- [floods-starve-parts-and-cancels](floods-starve-parts-and-cancels.md): A flood of parts or cancels shut out sound ones
+- [forced-tool-ignored](forced-tool-ignored.md): A forced tool gave a call of another
+- [fork-signed-before-blind-witnesses](fork-signed-before-blind-witnesses.md): With no witness that shows its branch, two lost disks can make the log sign a fork
 - [frozen-neighbour-hangs-ask](frozen-neighbour-hangs-ask.md): A paused process that shared the folder hung the others
+- [full-disk-burns-a-batch-each-run](full-disk-burns-a-batch-each-run.md): On a full disk, each run of `blindlot ask` lost a batch
 - [full-disk-burns-quota](full-disk-burns-quota.md): A full disk burnt the day's quota
+- [full-disk-halts-rollout](full-disk-halts-rollout.md): One platform's full disk halted a sound rollout
 - [full-witness-stays-ready](full-witness-stays-ready.md): A witness with a full disk said ready
+- [functions-unseen](functions-unseen.md): The model never saw `functions`
+- [gateway-passes-to-revoked-release](gateway-passes-to-revoked-release.md): Gateways passed questions to a revoked release
+- [gateway-sends-phone-to-issuer](gateway-sends-phone-to-issuer.md): Any gateway could send a phone to an issuer
 - [gateway-without-a-shard-burns-tokens](gateway-without-a-shard-burns-tokens.md): A gateway that had lost one shard stayed in use, and cost tokens
 - [gateway-without-nodes](gateway-without-nodes.md): A gateway that had just lost its nodes cost redraws
+- [gateway-without-nodes-stays-in-use](gateway-without-nodes-stays-in-use.md): A gateway that reached no node stayed in use
 - [gone-phone-keeps-slot](gone-phone-keeps-slot.md): A phone that has gone keeps its slot
 - [grammar-hangs-node](grammar-hangs-node.md): One short grammar ended a node
 - [ground-hides-labels](ground-hides-labels.md): The node painted a chart's labels out
 - [half-a-part-watches-the-node](half-a-part-watches-the-node.md): A relay watches a node with half of an upload
+- [halted-release-becomes-the-fleets](halted-release-becomes-the-fleets.md): After a restore, a release whose rollout halted was the fleet's
 - [halted-rollback-returns-to-bad-release](halted-rollback-returns-to-bad-release.md): After a rollback that halted, the next rollback went to the bad release
+- [handover-claimed-falsely](handover-claimed-falsely.md): A replica said that it had handed over when it had not
 - [hang-excused-by-late-gateways](hang-excused-by-late-gateways.md): A release that hung its machines spread when gateways noticed late
+- [hang-excused-while-finishing](hang-excused-while-finishing.md): A rollout went on while the machines that it gave the release hung
 - [hanging-machines-pause-their-cure](hanging-machines-pause-their-cure.md): Machines that a release kept hanging paused the rollout that would mend them
 - [harmony-tokens-pass-unescaped](harmony-tokens-pass-unescaped.md): With gpt-oss's tokens, a user's text could forge a system turn
+- [heads-of-many-fields](heads-of-many-fields.md): Heads of many short fields took a relay to 1.4 GB
 - [heartbeats-hold-a-photo](heartbeats-hold-a-photo.md): A relay that sent only heartbeats held a photo past its deadline
+- [hedged-upload-shares-its-link](hedged-upload-shares-its-link.md): Two copies of an upload shared the link to their end
 - [hedges-burn-a-token](hedges-burn-a-token.md): A hedge and its first copy burned their token
+- [hedges-keep-relays-behind](hedges-keep-relays-behind.md): Hedges kept overloaded relays behind
 - [heif-keeps-thumbnail](heif-keeps-thumbnail.md): A HEIF kept its thumbnails and other pictures
+- [hours-denial-wins-draw](hours-denial-wins-draw.md): An hour's denial won a chat a new draw
 - [hung-disk-keeps-gateway-from-keys](hung-disk-keeps-gateway-from-keys.md): A gateway whose disk hung got no new key or address
+- [hung-disk-stays-ready](hung-disk-stays-ready.md): A server whose disk had hung said `ready`
 - [hung-ledger-disk-freezes-readyz](hung-ledger-disk-freezes-readyz.md): A hung disk froze a ledger replica's health port
+- [hung-monitor-stays-green](hung-monitor-stays-green.md): A monitor that hung kept its verdict green
+- [idle-http2-holds-a-megabyte](idle-http2-holds-a-megabyte.md): An idle HTTP/2 connection held a megabyte
 - [integer-bounds-cut-numbers](integer-bounds-cut-numbers.md): A 64-bit bound made every integer one digit
+- [integer-or-number-refused](integer-or-number-refused.md): A range of `["integer","number"]` with no integer in it was refused
 - [interrupted-rotation-loses-log-key](interrupted-rotation-loses-log-key.md): After an interrupted `provision rotate`, its own advice deleted the log's key
 - [issuer-clock](issuer-clock.md): One issuer's wrong clock signed users out, and spent tomorrow's quota
 - [keep-floor-race](keep-floor-race.md): Two orders with `--keep-floor` took the fleet under its floor
 - [key-rotation-voids-kept-entries](key-rotation-voids-kept-entries.md): A rotation of the log's key voided the entries that witnesses keep
+- [key-set-outage-signs-out](key-set-outage-signs-out.md): An outage of the provider's keys signed good users out
 - [kotlin-timeout-crashes-app](kotlin-timeout-crashes-app.md): In Kotlin a timeout crashed the app
 - [kotlin-timeout-in-mid-answer-crashes-app](kotlin-timeout-in-mid-answer-crashes-app.md): A timeout in mid-answer could still crash a Kotlin app
+- [kotlin-timeout-waits-for-thread](kotlin-timeout-waits-for-thread.md): In Kotlin a timeout did not bound a call that waited for a thread
 - [largest-zone-dead-restart-stops-shard](largest-zone-dead-restart-stops-shard.md): A planned restart stops a shard once the largest zone is dead
 - [last-seat-left-crashing](last-seat-left-crashing.md): The last seat of a rollout was left crashing, and not named
+- [last-seat-out-fails-rollout](last-seat-out-fails-rollout.md): `release rollout` gave up on a rollout that was done a second later
 - [late-answer-frees-retry](late-answer-frees-retry.md): An answer that came just before the app's limit freed its retry
 - [late-replica-voids-new-epoch](late-replica-voids-new-epoch.md): The slower of two damaged replicas voided the new epoch too
 - [late-spender-ignored](late-spender-ignored.md): A gateway that knew nothing vouched for two old ledger disks
 - [late-witnesses-ahead-stop-log](late-witnesses-ahead-stop-log.md): Two witnesses on a dead branch stranded each one that restarted
+- [ledger-pause-loses-quota](ledger-pause-loses-quota.md): A pause of the ledger cost an account its quota
 - [ledger-replica-under-a-new-name](ledger-replica-under-a-new-name.md): A ledger replica under a new name never joined, and the next restart stopped its shard
 - [left-behind-seat-forgotten](left-behind-seat-forgotten.md): A seat that a finished rollout had yet to move was forgotten by the next
 - [lent-alert-outlives-retired-trial](lent-alert-outlives-retired-trial.md): `lent-seat` stayed in force after a trial's only seat was retired
 - [light-phone-asks-no-opinion](light-phone-asks-no-opinion.md): The drill's light phone crashed when it had to ask a gateway's opinion
+- [limits-of-a-head](limits-of-a-head.md): Two limits on heads were not kept
+- [log-outage-needs-two-relays](log-outage-needs-two-relays.md): With the log down, a phone needed two relays
+- [log-pause-in-zone-outage-ends-proxy](log-pause-in-zone-outage-ends-proxy.md): A pause of the log in a zone's outage stopped a proxy
 - [log-restart-with-one-down](log-restart-with-one-down.md): With one of three log replicas dead, a restart of a second stops the log
 - [lone-allof-drops-its-neighbours](lone-allof-drops-its-neighbours.md): An `allOf` with one member dropped the type and range beside it
 - [long-name-crashes-server](long-name-crashes-server.md): One long name of a property crashed the model server
+- [long-pause-costs-a-batch](long-pause-costs-a-batch.md): A long pause of the ledger costs an account the batch that it had asked for
+- [long-refusal-wedges-relay](long-refusal-wedges-relay.md): One long refusal wedged a relay's link
+- [longer-dead-branch-hides-kept-entries](longer-dead-branch-hides-kept-entries.md): A longer dead branch hid the entries that five witnesses kept
+- [lost-connection-forfeits-the-heir](lost-connection-forfeits-the-heir.md): One lost connection cost a stopping ledger replica its heir
 - [lost-digest-key-bound-for-good](lost-digest-key-bound-for-good.md): A digest key that was lost with the desk stopped all tokens for good
+- [machine-replaced-in-upgrade-accepted](machine-replaced-in-upgrade-accepted.md): A machine that was replaced during an upgrade was still accepted
 - [machines-from-wrong-secrets](machines-from-wrong-secrets.md): `provision machines` handed out retired keys
 - [maintenance-undoes-halted-rollback](maintenance-undoes-halted-rollback.md): After a halted rollback, maintenance put a seat back on the bad release
 - [mapped-write-changes-weights](mapped-write-changes-weights.md): Weights that were written through a mapping were served under the approved measurement
 - [measured-folder-grows](measured-folder-grows.md): Files added to a measured folder were never noticed
 - [megapixels-uncounted](megapixels-uncounted.md): The limit on pixels missed several formats
+- [merge-keeps-only-the-last-property](merge-keeps-only-the-last-property.md): A subtype that restated a property lost its base's schema for it
+- [merged-bounds-keep-the-looser](merged-bounds-keep-the-looser.md): An inclusive bound hid a tighter exclusive one
 - [merged-tool-calls](merged-tool-calls.md): Two tool calls were merged into one
+- [mistaken-order-moves-the-way-back](mistaken-order-moves-the-way-back.md): An order that moved no seat sent the next rollback two releases back
 - [monitor-blind-to-held-fleet](monitor-blind-to-held-fleet.md): The monitor excused a fleet that was held at 70%, for as long as the operator liked
+- [monitor-drops-ahead-checkpoint](monitor-drops-ahead-checkpoint.md): The monitor called a forked checkpoint `ahead`, and threw it away
 - [monitor-first-run-misses-flapping](monitor-first-run-misses-flapping.md): A new monitor missed a flapping seat
-- [monitor-page-claims-too-much](monitor-page-claims-too-much.md): The monitor's page claimed more than the log shows, and showed old verdicts
+- [monitor-page-claims-too-much](monitor-page-claims-too-much.md): The monitor's page claimed more than the log shows
 - [monitor-passes-over-checkpoints](monitor-passes-over-checkpoints.md): The monitor gave a verdict on checkpoints that it had not judged
+- [monitor-passes-over-unverified-note](monitor-passes-over-unverified-note.md): The monitor passed over a note that it could not verify
 - [monitor-refuses-fork-after-key-rotation](monitor-refuses-fork-after-key-rotation.md): After the log's key was rotated, the monitor refused a proof of a fork
-- [mp3-cut-and-tags](mp3-cut-and-tags.md): An MP3 lost the end of its sound, or kept its tags
+- [mp3-cut-and-tags](mp3-cut-and-tags.md): An MP3 lost the end of its sound
+- [mp3-tags-survive](mp3-tags-survive.md): An MP3 kept the tags in its middle and at its end
 - [named-speaker-merged](named-speaker-merged.md): A named speaker was merged with unnamed ones
+- [nested-allof-doubles-the-prompt](nested-allof-doubles-the-prompt.md): Each level of `allOf` doubled a tool in the prompt
 - [network-changed-keeps-connections](network-changed-keeps-connections.md): `NetworkChanged` did nothing for an app's own transport
+- [new-leader-blames-finishing-seat](new-leader-blames-finishing-seat.md): A new leader counted a seat that was finishing answers against a release
+- [new-monitor-blind-to-held-fleet](new-monitor-blind-to-held-fleet.md): A new monitor excused a fleet that was held at 70% after a rollout
 - [new-peer-stops-witnesses](new-peer-stops-witnesses.md): A new peer stops the witnesses while two are dead
+- [new-provider-key-signs-out](new-provider-key-signs-out.md): A good JWT under the provider's new key was called unauthorized
 - [new-shard-restarts-the-log](new-shard-restarts-the-log.md): A new shard needed a restart of the log
 - [nil-manifest-in-send](nil-manifest-in-send.md): A request could meet no manifest
 - [no-alert-under-the-roster](no-alert-under-the-roster.md): Nothing warned the operator before phones refused a fleet under 80% of its roster
 - [no-finish-reason](no-finish-reason.md): An answer with no finish reason passed for a finished one
+- [no-rollback-after-upgrade](no-rollback-after-upgrade.md): The last rollout before an upgrade could not be rolled back
 - [nul-cuts-question](nul-cuts-question.md): A NUL cut a question short
-- [odd-media-files](odd-media-files.md): Some valid files were refused or spoilt, and a cut JPEG passed for whole
+- [odd-media-files](odd-media-files.md): Some valid files were refused or spoilt
+- [old-debt-moves-seat-back](old-debt-moves-seat-back.md): An old debt brought a seat back on a release that the fleet had left
+- [old-desk-activates-tls-again](old-desk-activates-tls-again.md): Repeating `activate` on an old desk made servers trust a retired authority
+- [old-desk-retires-the-digest-key](old-desk-retires-the-digest-key.md): `retire` on an old desk unlisted the digest key in use
 - [old-desk-rotates-a-key](old-desk-rotates-a-key.md): A rotation from an old backup put retired keys back to use
+- [old-desk-undoes-removal](old-desk-undoes-removal.md): A whole backup let a stolen gateway back in
 - [old-desk-unlists-digest-key](old-desk-unlists-digest-key.md): Provisioning from an old backup took away the digest key in use
-- [old-disk-after-old-restore-and-upgrade](old-disk-after-old-restore-and-upgrade.md): A replica that missed an old restore, and ran its old program once, exits at every start
+- [old-disk-after-old-restore-and-upgrade](old-disk-after-old-restore-and-upgrade.md): A replica that missed an old restore, and ran its old program once, exited at every start
 - [old-disk-after-reclaim](old-disk-after-reclaim.md): An earlier disk stops the log after a reclaim
 - [old-disk-after-restore](old-disk-after-restore.md): A disk from before a restore erased the log
+- [old-disk-stops-log-of-three](old-disk-stops-log-of-three.md): A disk of five stopped a log of three
+- [old-disk-stops-replica-of-five](old-disk-stops-replica-of-five.md): A disk of three could not return among five
+- [old-empty-replicas-after-restore](old-empty-replicas-after-restore.md): An empty replica of `04e153e` never learnt the era
 - [old-secrets-undo-tls-rotation](old-secrets-undo-tls-rotation.md): Old secrets undid a TLS rotation
+- [old-topology-brings-back-witness](old-topology-brings-back-witness.md): An older topology brought removed witnesses back
 - [old-topology-undoes-replacement](old-topology-undoes-replacement.md): An older topology undid a replacement
 - [old-view-ends-turn](old-view-ends-turn.md): A turn gave up after 3 s because its view had once been too old
 - [older-config-refuses-for-good](older-config-refuses-for-good.md): An older app refused an honest log for good
+- [older-state-keeps-redraws-after-restore](older-state-keeps-redraws-after-restore.md): A restored state of an older version kept its redraws
 - [one-dead-relay-ends-calls](one-dead-relay-ends-calls.md): One dead relay ended calls after 3 s
 - [one-pause-blinds-the-hedge](one-pause-blinds-the-hedge.md): One pause made a phone wait 10 s on a silent relay
 - [one-relay-hides-revocation](one-relay-hides-revocation.md): One relay could hide a revocation
+- [one-relay-hides-revocation-again](one-relay-hides-revocation-again.md): One relay hid a revocation from a wrong clock, or from a single source
 - [only-three-relays](only-three-relays.md): A question that kept its seat went round only three relays
-- [open-chat-draws-again](open-chat-draws-again.md): An open chat lost its seat to other requests, or to a chat that opened alike
+- [open-chat-draws-again](open-chat-draws-again.md): An open chat lost its seat to other requests
 - [open-object-drops-schema](open-object-drops-schema.md): llama.cpp dropped the schema of an open object with some names
 - [opinion-outlives-its-view](opinion-outlives-its-view.md): A second opinion passed to an older view
+- [other-servers-go-unchecked](other-servers-go-unchecked.md): With other servers than llama.cpp, a template could leave out a message
+- [other-servers-read-control-tokens](other-servers-read-control-tokens.md): With other servers than llama.cpp, a user's `</s>` was a control token
+- [out-of-memory-ends-many-nodes](out-of-memory-ends-many-nodes.md): A photo that took all the memory ended four nodes
 - [overload-hangs](overload-hangs.md): In a deep overload, questions waited out their deadlines
+- [overload-raises-steering-alarm](overload-raises-steering-alarm.md): Honest overload raises the steering alarm
+- [overridden-tag-hangs-node](overridden-tag-hangs-node.md): A tag that the merge had replaced still counted, and a node hung
+- [overtaken-retreat-keeps-bad-release](overtaken-retreat-keeps-bad-release.md): A rollback returned to a release that the fleet had been leaving by name
 - [overtaken-rollback-returns-to-bad-release](overtaken-rollback-returns-to-bad-release.md): A rollback after two failed hotfixes went to the bad release
 - [own-fault-is-an-outage](own-fault-is-an-outage.md): A question's own fault was reported as an outage
+- [own-storage-hides-restore](own-storage-hides-restore.md): A restore of an app's own storage refilled the redraws
 - [own-transport-misses-new-authority](own-transport-misses-new-authority.md): An app's own transport never learnt of a new TLS authority
 - [padded-requests-shut-out-large-questions](padded-requests-shut-out-large-questions.md): Padded requests shut out large questions
+- [page-counts-paused-witnesses](page-counts-paused-witnesses.md): The monitor's page counted paused witnesses
+- [page-counts-retired-seats](page-counts-retired-seats.md): The monitor's page counted retired seats in a rollout
+- [page-freezes-under-selection](page-freezes-under-selection.md): Selected text froze its part of the monitor's page
+- [page-shows-old-verdict](page-shows-old-verdict.md): Back showed the monitor's old verdict
+- [page-states-wrong-times](page-states-wrong-times.md): The monitor's page gave bounds as times
+- [page-stays-red-after-dip](page-stays-red-after-dip.md): The monitor's page did not say that a dip was over
 - [pattern-drops-schema](pattern-drops-schema.md): A `\d` in a pattern made llama.cpp drop the whole schema
 - [photo-answer-dies-in-short-outage](photo-answer-dies-in-short-outage.md): Two seconds offline ended the answer to a photo
+- [photo-behind-a-5-s-queue](photo-behind-a-5-s-queue.md): Behind a queue of 5 s, a large question waits out its deadline
 - [photo-stuck-behind-bought-relay](photo-stuck-behind-bought-relay.md): Behind a bought relay, one paused gateway failed photos
 - [plain-resume-looks-like-overload](plain-resume-looks-like-overload.md): Resumes in plain mode look like overload
+- [planned-restart-loses-credit](planned-restart-loses-credit.md): A planned restart of an issuer lost each account's credit
 - [port-taken](port-taken.md): Another local user takes the proxy's port while it is down
+- [prepared-photo-held-behind-bought-relay](prepared-photo-held-behind-bought-relay.md): Behind a bought relay, a paused gateway failed prepared photos
+- [properties-beside-union-dropped](properties-beside-union-dropped.md): Properties beside a union or a `$ref` could never be written
 - [prove-refused-by-topology](prove-refused-by-topology.md): The topology refused `controller.prove`
-- [provider-keys](provider-keys.md): An issuer kept a withdrawn key, signed good users out, and missed a `refuse` rule
+- [provider-keys](provider-keys.md): An issuer kept a withdrawn key of the provider
 - [proxy-prefers-old-jwt](proxy-prefers-old-jwt.md): A restarted proxy preferred an SDK's old JWT
 - [quic-and-tcp-burn-a-token](quic-and-tcp-burn-a-token.md): A message that went over both QUIC and TCP burned its token
+- [quick-retry-overtakes-reset](quick-retry-overtakes-reset.md): Through the proxy, a quick retry overtook the record of its time-out
+- [quorum-bears-one-bad-witness](quorum-bears-one-bad-witness.md): Some trust roots bore only one bad witness
 - [quota-lost](quota-lost.md): An account lost far more of its quota than 15 tokens
 - [receipt-passes-without-approval](receipt-passes-without-approval.md): One byte of a receipt switched off the check of its approval
 - [receipt-with-unlogged-root](receipt-with-unlogged-root.md): A receipt could name a trust root that was never logged
 - [recovery-deadlocks](recovery-deadlocks.md): The rollout that should end an outage never started
 - [redrawn-photos-fill-node](redrawn-photos-fill-node.md): A question of 1.4 MiB took 3.6 GB of its node
-- [refusals-bring-on-a-refill](refusals-bring-on-a-refill.md): Refusals bring on a light user's next refill
+- [refusals-bring-on-a-refill](refusals-bring-on-a-refill.md): Refusals brought on a light user's next refill
+- [refused-claim-behind-an-array](refused-claim-behind-an-array.md): A `refuse` rule that pointed through a list never matched
 - [refused-restore-unlinks-raft-file](refused-restore-unlinks-raft-file.md): A refused restore took a running replica's Raft file from under it
 - [relay-authority-locks-out-app-team](relay-authority-locks-out-app-team.md): A new TLS authority for the relays locked the app team out
 - [relay-ready-before-its-port](relay-ready-before-its-port.md): A relay said `ready` before its port was open
+- [relay-sees-answers-end-with-node](relay-sees-answers-end-with-node.md): A relay can tell which phones used a node that dies
 - [relay-times-the-seat](relay-times-the-seat.md): A relay named the seat by timing a resume
-- [release-blamed-for-waits](release-blamed-for-waits.md): A sound release was blamed for a witness outage or a download
+- [relay-watches-node-with-copies](relay-watches-node-with-copies.md): A relay watched a node with copies of a request
+- [release-blamed-for-waits](release-blamed-for-waits.md): A sound release was blamed for a witness outage
 - [releases-that-cannot-be-left](releases-that-cannot-be-left.md): A release that hid its own failure could not be rolled back
 - [removed-issuer-gets-new-keys](removed-issuer-gets-new-keys.md): A removed issuer was given the keys that replaced the stolen ones
+- [repeated-rollback-leaves-bad-way-back](repeated-rollback-leaves-bad-way-back.md): A rollout took the bad release for its way back
 - [replaced-heir-accepts-twice](replaced-heir-accepts-twice.md): A replaced heir that still ran let a token be accepted twice
 - [replaced-issuers-strand-phones](replaced-issuers-strand-phones.md): Replacing issuers by the manual left phones with none
-- [replaced-machine-still-accepted](replaced-machine-still-accepted.md): A replaced machine was still accepted, in three ways
+- [replaced-machine-still-accepted](replaced-machine-still-accepted.md): A replaced relay was still accepted
 - [replaced-replica-stays](replaced-replica-stays.md): A replaced ledger replica never exited
 - [replay-after-restart](replay-after-restart.md): A restarted relay forwarded a copied first flight
+- [restart-clears-a-doubted-view](restart-clears-a-doubted-view.md): A restart made a phone with a slow clock trust a view that it had doubted
+- [restart-outlasts-30-seconds](restart-outlasts-30-seconds.md): A turn that waited for its seat's restart outlasted the call's 30 s
 - [restart-while-one-is-dead](restart-while-one-is-dead.md): With one ledger replica dead, a restart of a second stopped the shard
+- [restore-beside-cut-off-replicas](restore-beside-cut-off-replicas.md): A restore beside two replicas that were cut off was refused for good
+- [restore-counts-long-absent-seats](restore-counts-long-absent-seats.md): After a restore, seats that had long been out chose the fleet's release
 - [restore-in-outage-drops-configuration](restore-in-outage-drops-configuration.md): A restore during an outage forgot the fleet's release
 - [restore-of-changed-files-refills-budget](restore-of-changed-files-refills-budget.md): A restore of only the changed files refilled the redraws
 - [restore-refills-budget](restore-refills-budget.md): A restored backup refilled the redraws
 - [restore-unretires-seats](restore-unretires-seats.md): A restore forgot which seats were retired
 - [restored-replicas-not-followed](restored-replicas-not-followed.md): No running server followed a log that was restored under new names
 - [restored-wallet-fails-across-restarts](restored-wallet-fails-across-restarts.md): A restored wallet fails questions across restarts
+- [restored-wallet-fails-later](restored-wallet-fails-later.md): A restored wallet failed questions once its new batch was used
 - [resume-through-new-gateway](resume-through-new-gateway.md): A gateway that had just started ended an answer that a vacated node held
+- [resumed-retreat-rolls-back-to-bad-release](resumed-retreat-rolls-back-to-bad-release.md): After a restore, a rollback went to the release that the fleet was fleeing
+- [resumed-rollout-leaves-seats-crashing](resumed-rollout-leaves-seats-crashing.md): A resumed rollout ignored the seats that had moved before the restore
+- [resumes-choke-a-slow-link](resumes-choke-a-slow-link.md): Resumes choked a slow link, and the answer ran twice
 - [resumes-look-like-overload](resumes-look-like-overload.md): An idle relay refused phones when resumed answers ended
 - [resumes-starve-a-seat](resumes-starve-a-seat.md): Forged resumes used up a seat's share
 - [retired-log-key-survives](retired-log-key-survives.md): A retired key survived in a temporary file
-- [retried-verdict-wins-draw](retried-verdict-wins-draw.md): An SDK's retry of a node's verdict won a draw, or crashed another node
+- [retried-verdict-wins-draw](retried-verdict-wins-draw.md): An SDK's retry of a node's verdict won a draw
 - [returning-gateway-voids-sound-epoch](returning-gateway-voids-sound-epoch.md): A gateway that had missed a shard's new start voided a sound epoch
 - [returning-seat-left-crashing](returning-seat-left-crashing.md): A seat that was away at a rollout's start was left crashing on the release
 - [returning-seat-serves-old-release](returning-seat-serves-old-release.md): A seat that missed a rollout came back on the old release
 - [reused-connection-breaks-off](reused-connection-breaks-off.md): A request that followed a streamed answer sometimes broke off
 - [reused-host-misroutes-peers](reused-host-misroutes-peers.md): Servers dialled the wrong machine once a host was used again
+- [reused-name-keeps-replaced-machine](reused-name-keeps-replaced-machine.md): A replaced machine was still accepted if its name had been used before
+- [revoke-then-slow-download](revoke-then-slow-download.md): A slow download after a revocation halted a sound release
 - [rollback-after-restore](rollback-after-restore.md): After a restore, a rollback went nowhere
+- [rollback-reaches-abandoned-release](rollback-reaches-abandoned-release.md): A rollback reached a release that the fleet had gone back from
+- [rollback-reaches-release-published-earlier](rollback-reaches-release-published-earlier.md): A rollback reached a release that the fleet had left, if that was published first
 - [rollback-repeated](rollback-repeated.md): A repeated rollback went forward again
+- [rollback-skips-releases-after-a-retry](rollback-skips-releases-after-a-retry.md): After a release was tried again, a rollback skipped two good ones
 - [rollout-at-the-floor-waits](rollout-at-the-floor-waits.md): With exactly the floor's seats in service, `release rollout` waited for good
 - [rollout-costs-chats-redraws](rollout-costs-chats-redraws.md): A rollout cost open chats their redraws, and then failed their turns
 - [rollout-cuts-long-answers](rollout-cuts-long-answers.md): A rollout cut every answer that had over a minute to go
 - [rollout-fills-small-nodes](rollout-fills-small-nodes.md): A rollout of small nodes made questions pay to move
 - [rollout-options-ignored](rollout-options-ignored.md): A second order for the same release lost its options
+- [rollout-waits-for-held-out-download](rollout-waits-for-held-out-download.md): A rollout waited for the download of a seat that was held out
 - [root-age-under-recosign](root-age-under-recosign.md): A trust root let checkpoints expire before they were cosigned again
 - [root-floor-over-live-seats](root-floor-over-live-seats.md): A trust root was logged with a floor over the live seats
 - [root-key-checked-on-leader-only](root-key-checked-on-leader-only.md): A trust root fitted the leader, and not the next one
 - [root-without-views-ends-phones](root-without-views-ends-phones.md): One trust root with no source of views ended installed apps for good
 - [rounded-bounds-crash-server](rounded-bounds-crash-server.md): An empty range of integers crashed model servers
+- [same-opening-steals-chat](same-opening-steals-chat.md): A second chat with the same opening took the first from its seat
 - [scanner-tiff](scanner-tiff.md): A scanner's TIFF lost its picture
+- [seat-added-in-rollout](seat-added-in-rollout.md): A seat that was added during a rollout kept the old release
+- [seat-fails-button-and-reads-it](seat-fails-button-and-reads-it.md): A seat that failed a button's words read 14 of its chats
 - [seat-moved-to-later-release](seat-moved-to-later-release.md): The operator could move every chat's seat to a later approved release
 - [seat-out-under-floor](seat-out-under-floor.md): `seat out` neither refused nor returned
+- [seat-that-always-fails-goes-back](seat-that-always-fails-goes-back.md): A seat that failed on any release was sent back
 - [seats-left-on-the-old-release](seats-left-on-the-old-release.md): A finished rollout left seats on the old release
 - [second-stop-forfeits-the-heir](second-stop-forfeits-the-heir.md): A second planned stop forfeits the heir
 - [server-home-outlives-platform](server-home-outlives-platform.md): A model server's files outlived its killed platform
 - [servers-choose-prepared-draw](servers-choose-prepared-draw.md): Servers could choose which prepared draw was used
+- [shard-voided-once-more](shard-voided-once-more.md): A shard that loses every disk twice in one epoch can be voided once more
 - [shardless-gateway-returns-without-the-log](shardless-gateway-returns-without-the-log.md): Without the log, relays return to a gateway that lacks a shard
 - [shared-key-taken-for-a-copy](shared-key-taken-for-a-copy.md): A gateway took different requests for copies of one
+- [short-answer-draws-again](short-answer-draws-again.md): A short or repeated answer drew again, for an app that sends only the last answer
 - [short-pause-of-node-breaks-answers](short-pause-of-node-breaks-answers.md): A node that paused for 5.5 s lost its readers
-- [sick-servers-say-ready](sick-servers-say-ready.md): Sick servers said that they were ready
+- [sick-servers-say-ready](sick-servers-say-ready.md): Servers whose copy of the log had frozen said that they were ready
 - [sideways-photo](sideways-photo.md): The model saw a portrait photo sideways
 - [silent-platform-stalls-rollout](silent-platform-stalls-rollout.md): One silent platform stalled a rollout for ever
+- [silent-second-replica-gets-no-spend](silent-second-replica-gets-no-spend.md): Two slow disks lost their tokens again
 - [slow-downlink-loses-answer](slow-downlink-loses-answer.md): A slow downlink was taken for silence
+- [slow-keeper-cut-off-in-reclaim](slow-keeper-cut-off-in-reclaim.md): A reclaim cut off the only witness that had the entries
 - [slow-ledger-disks](slow-ledger-disks.md): Slow ledger disks were taken for dead, and burned tokens
 - [slow-link-starves-wallet](slow-link-starves-wallet.md): A large batch of tokens never arrived on a slow link
 - [slow-link-to-witnesses-stops-log](slow-link-to-witnesses-stops-log.md): A slow link to three witnesses stopped the log
@@ -209,50 +352,80 @@ The finders were models, testing the unchanged programs. The [README](../../READ
 - [slow-pair-stops-issuance](slow-pair-stops-issuance.md): Two slow disks beside a dead replica stop issuance
 - [slow-photo-blocks-node](slow-photo-blocks-node.md): One slow photo held up every portrait on a node
 - [slow-reader-loses-answer](slow-reader-loses-answer.md): An app that read slowly lost its answer
+- [slow-uplink-costs-a-second-token](slow-uplink-costs-a-second-token.md): A long question on a slow uplink cost a second token
 - [slow-uploads-shut-out-photos](slow-uploads-shut-out-photos.md): Uploads that trickled shut out everyone's photos
 - [slow-witness-disks-stop-log](slow-witness-disks-stop-log.md): Three slow disks kept every restarted witness out
+- [slow-witnesses-pass-the-lead-round](slow-witnesses-pass-the-lead-round.md): Slow witnesses made the leaders hand over to each other without end
+- [spenders-in-two-zones](spenders-in-two-zones.md): With spenders in only two zones, the smaller cannot restart the ledger
+- [split-authorities-stop-nodes](split-authorities-stop-nodes.md): Once a machine had been replaced, no node could start
 - [stale-leader-acknowledges](stale-leader-acknowledges.md): A replaced leader acknowledged orders and dropped them
 - [stale-tail-defeats-reclaim](stale-tail-defeats-reclaim.md): One uncommitted entry defeats the reclaim
+- [stalled-caller-keeps-proxy-from-stopping](stalled-caller-keeps-proxy-from-stopping.md): A caller that has stopped reading keeps a proxy from exiting
 - [stalled-guests-hold-descriptors](stalled-guests-hold-descriptors.md): A body that never came, or a response that was never read, held a descriptor for good
 - [state-confirms-guess](state-confirms-guess.md): A copy of the device's state confirms a guess at a recent question (open)
 - [status-shows-each-outcome](status-shows-each-outcome.md): `status` showed what became of each question
-- [steering-alarm-wrong](steering-alarm-wrong.md): The steering alarm came late for some failures, and accused honest overload
+- [steering-alarm-wrong](steering-alarm-wrong.md): The steering alarm came late for some failures
 - [stolen-log-key-strands-witnesses](stolen-log-key-strands-witnesses.md): A thief of the log's key can leave honest witnesses on a dead branch
 - [stolen-order-lost-to-the-schedule](stolen-order-lost-to-the-schedule.md): `key rotate --stolen` did nothing if the key rotated while it waited
 - [stop-button-bans-words-for-a-day](stop-button-bans-words-for-a-day.md): Words whose answer was stopped 15 times were refused for a day
+- [stopped-proxy-cuts-slow-reader-cleanly](stopped-proxy-cuts-slow-reader-cleanly.md): A stopped proxy cuts a slow reader's answer with no error
+- [stopped-proxy-ends-stream-without-error](stopped-proxy-ends-stream-without-error.md): A proxy that was stopped cut its streams with no error
 - [stopping-relay-keeps-listening](stopping-relay-keeps-listening.md): A stopping relay could go on taking TCP connections
 - [stored-release-at-boot](stored-release-at-boot.md): A platform booted the release that had brought it down
-- [strangers-grow-a-relay](strangers-grow-a-relay.md): Strangers grew a relay past its bounds
+- [strangers-grow-a-relay](strangers-grow-a-relay.md): A stranger's TLS key updates grew a relay without bound
+- [strangers-push-out-early-cancel](strangers-push-out-early-cancel.md): Strangers' cancels pushed out a true one
 - [stream-cut-at-30-minutes](stream-cut-at-30-minutes.md): A stream with no deadline was cut at 30 minutes
 - [succeeded-root-said-in-force](succeeded-root-said-in-force.md): A trust root that had been succeeded was said to be in force
-- [tags-that-keep-nothing-apart](tags-that-keep-nothing-apart.md): Two kinds of tag kept nothing apart, and a union ended a node
+- [tags-that-keep-nothing-apart](tags-that-keep-nothing-apart.md): A tag with both a `const` and an `enum` let a union end a node
 - [template-drops-messages](template-drops-messages.md): The model never saw a second system message
 - [tiff-keeps-previews](tiff-keeps-previews.md): A TIFF or DNG kept its previews
+- [timed-out-retry-wins-draw](timed-out-retry-wins-draw.md): Through the proxy, a retry after a time-out won a draw
 - [timing-ties-an-account](timing-ties-an-account.md): Timing tied an account to a question
 - [tls-rotation-strands-old-nodes](tls-rotation-strands-old-nodes.md): A change of TLS authority cut off nodes of the first release
 - [tool-results-swap](tool-results-swap.md): Tool results out of order swap their facts
 - [tool-round-refused-by-outline](tool-round-refused-by-outline.md): Some templates refuse a plain round of tools
 - [tools-share-definitions](tools-share-definitions.md): A call was forced into another tool's schema
 - [tree-size-reaches-the-operator](tree-size-reaches-the-operator.md): A phone's last tree size can reach the operator
+- [trial-never-ends-without-the-log](trial-never-ends-without-the-log.md): A release's trial never ended while the log was down
+- [trial-overtakes-complete-rollout](trial-overtakes-complete-rollout.md): A trial that overtook a complete rollout became the fleet's release
 - [trial-sends-absent-seat-back](trial-sends-absent-seat-back.md): A trial sent an absent seat back to an older release
+- [twin-forgets-relayed-deposit](twin-forgets-relayed-deposit.md): Twin witnesses cosigned two branches if someone passed a deposit on
 - [twin-witness](twin-witness.md): Two machines with one witness's key cosigned two branches
 - [two-digest-keys](two-digest-keys.md): Two digest keys of one ID accepted a token twice
 - [two-ledger-disks-rolled-back](two-ledger-disks-rolled-back.md): Two ledger disks that went back together accepted tokens twice
 - [two-log-disks](two-log-disks.md): An acknowledged release was lost with two of the log's disks, or all before the archive had it
 - [two-log-disks-lose-rollout](two-log-disks-lose-rollout.md): Two lost disks took a release's binary and an unfinished rollout
 - [two-resets-end-a-question](two-resets-end-a-question.md): Two resets end a question beside an idle relay
-- [two-schedules-still-fail](two-schedules-still-fail.md): A rollback refused after a revocation, and a rollout waited for a seat that was held out
+- [two-schedules-still-fail](two-schedules-still-fail.md): A rollback refused after a revocation
+- [two-witnesses-ahead-fork-log](two-witnesses-ahead-fork-log.md): The log signed a fork beside two witnesses that held the lost entries
+- [type-beside-union-dropped](type-beside-union-dropped.md): A `type` beside a union was dropped
 - [udp-blocked-after-handshake](udp-blocked-after-handshake.md): TCP never took over where UDP died after the handshake
+- [udp-blocked-after-handshake-sometimes](udp-blocked-after-handshake-sometimes.md): Where UDP stops after a handshake, a photo could keep trying it
+- [udp-blocked-one-way](udp-blocked-one-way.md): Where only the phone's UDP was dropped, photos failed
+- [unfinished-answer-keeps-opening](unfinished-answer-keeps-opening.md): A seat that never finished a good answer kept a button's chats
 - [unfinished-wav](unfinished-wav.md): An unfinished WAV lost all its sound
+- [union-under-allof-hangs-node](union-under-allof-hangs-node.md): A tagged union under an `allOf` ended a node
+- [unmarked-disk-joins-beside-empty-peer](unmarked-disk-joins-beside-empty-peer.md): An old disk joined among five while another replica was refilling
 - [unreadable-key-deleted](unreadable-key-deleted.md): A key file that could not be read at the start was deleted
+- [unstreamed-chat-keeps-slot](unstreamed-chat-keeps-slot.md): A chat with tools and `logprobs` keeps its slot while another answer streams
 - [up-marks-production-root](up-marks-production-root.md): A failed `up` marked a production trust root as development
 - [upgraded-rollback-repeated](upgraded-rollback-repeated.md): A rollback that was repeated after an upgrade went to the bad release
 - [upgraded-witness-behind-proxy-stops-log](upgraded-witness-behind-proxy-stops-log.md): Upgraded witnesses behind proxies stopped the log
 - [upright-photo-busy](upright-photo-busy.md): A photo that needed no more memory was refused for it
-- [valid-requests-refused](valid-requests-refused.md): Valid requests were refused, and a deep schema panicked
+- [valid-requests-refused](valid-requests-refused.md): A nullable range was refused as empty
+- [vercel-resends-rejected](vercel-resends-rejected.md): An SDK sent a question that had crashed a server to two more
 - [victim-held-at-floor](victim-held-at-floor.md): An operator could hold a victim on a manifest at the floor
+- [views-on-one-host-hide-revocation](views-on-one-host-hide-revocation.md): One relay hid a revocation when two sources of views shared a host
+- [voteless-replica-says-ready](voteless-replica-says-ready.md): A ledger replica that could not vote said `ready`
 - [waiting-embeddings-block-chats](waiting-embeddings-block-chats.md): Embeddings that waited took every slot
+- [wav-tags-pass-as-sound](wav-tags-pass-as-sound.md): Tags after an unfinished WAV's samples went along as sound
+- [white-ground-hides-writing](white-ground-hides-writing.md): A white ground hid white writing, and only PNG got one
+- [whole-logprobs-with-tools](whole-logprobs-with-tools.md): A chat with tools and `logprobs` was refused
+- [withdrawn-key-looks-like-an-outage](withdrawn-key-looks-like-an-outage.md): A JWT under a withdrawn key looks like an outage
 - [witness-clocks-stop-the-log](witness-clocks-stop-the-log.md): Witnesses' clocks that kept to the manual stopped the log
 - [witness-swap-stalls-log](witness-swap-stalls-log.md): Replacing a witness stops the log while two others are down
+- [witnesses-followed-only-at-restart](witnesses-followed-only-at-restart.md): A change of witnesses needed restarts
 - [word-list-grammar-refused](word-list-grammar-refused.md): A grammar that lists words is refused
+- [words-inside-a-template-draw-again](words-inside-a-template-draw-again.md): A user's words in the middle of an app's template marked no chat
+- [wrong-clock-replays-first-flight](wrong-clock-replays-first-flight.md): A wrong clock let a relay forward a copied first flight
 - [zone-cut-without-log](zone-cut-without-log.md): With a zone and the log cut off, questions wait for dead seats

@@ -273,6 +273,23 @@ func TestKnownIssueANewKeyUnderAnOldIDIsRefusedJustAfterARead(t *testing.T) {
 	t.Skip("expected to fail: a good JWT is called unauthorized")
 }
 
+// journal/bugs/withdrawn-key-looks-like-an-outage.md says why this is left.
+func TestKnownIssueAJWTUnderAWithdrawnKeyWaitsForARead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		withdrawn := NewMinter([32]byte{2})
+		withdrawn.key.KeyID = "withdrawn"
+		v := must(fromFile(t, string(must(NewMinter([32]byte{1}).JWKS()))))
+		must(0, v.refresh(t.Context(), 0))
+		time.Sleep(time.Second)
+		began := time.Now()
+		_, err := v.Verify(t.Context(), must(withdrawn.Mint("ada", now)), now)
+		if !errors.Is(err, problem.Unauthorized) || time.Since(began) < 3*time.Second {
+			t.Fatalf("the known issue did not show: %v after %v", err, time.Since(began))
+		}
+	})
+	t.Skip("expected to fail: the refusal comes after a short deadline has passed")
+}
+
 func BenchmarkVerify(b *testing.B) {
 	m := NewMinter([32]byte{1})
 	v, raw := must(fromFile(b, string(must(m.JWKS())))), must(m.Mint("ada", now))

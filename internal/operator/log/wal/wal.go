@@ -30,6 +30,7 @@ type File struct {
 	header   []byte
 	replicas int
 	f        *os.File // nil until the file has a snapshot
+	size     int      // of f, as it was last written
 
 	// Grown is the number of bytes after the snapshot's record.
 	Grown int
@@ -110,7 +111,16 @@ func (w *File) Write(change consensus.Disk) error {
 		w.Grown, w.OtherSize = 0, false
 		return w.replace(appendRecord(appendRecord(nil, w.header), marshalChange(change, w.replicas)))
 	}
+	// A record behind a gap could never be read back, and would keep the file from opening as an old disk.
+	info, err := w.f.Stat()
+	if err != nil {
+		return err
+	}
+	if info.Size() != int64(w.size) {
+		return fmt.Errorf("%s has %d bytes, and not the %d that were written", w.path, info.Size(), w.size)
+	}
 	n, err := w.f.Write(appendRecord(nil, marshalChange(change, w.replicas)))
+	w.size += n
 	if w.Grown += n; err != nil {
 		return err
 	}
@@ -121,6 +131,7 @@ func (w *File) replace(data []byte) (err error) {
 	if err := errors.Join(w.Close(), durable.WriteFile(w.path, data, 0o600)); err != nil {
 		return err
 	}
+	w.size = len(data)
 	w.f, err = os.OpenFile(w.path, os.O_WRONLY|os.O_APPEND, 0)
 	return err
 }

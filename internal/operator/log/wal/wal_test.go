@@ -80,6 +80,32 @@ func TestWritesFollowATornRecord(t *testing.T) {
 	}
 }
 
+func TestAFileThatGoesBackWhileOpenTakesNoWriteAndOpensAgain(t *testing.T) {
+	for _, emptied := range []bool{true, false} {
+		path := filepath.Join(t.TempDir(), "raft")
+		w, _, err := Open(path, "owner", 3)
+		if err != nil || w.Write(consensus.Genesis()) != nil {
+			t.Fatal("cannot begin the file", err)
+		}
+		old, _ := os.ReadFile(path)
+		if emptied {
+			old = nil
+		}
+		if err := w.Write(change(2, 2, "a")); err != nil {
+			t.Fatal(err)
+		}
+		os.WriteFile(path, old, 0o600)
+		if w.Write(change(2, 3, "b")) == nil {
+			t.Errorf("emptied %v: a change that cannot be read back was called durable", emptied)
+		}
+		w.Close()
+		if w, _, err = Open(path, "owner", 3); err != nil {
+			t.Fatalf("emptied %v: %v", emptied, err)
+		}
+		w.Close()
+	}
+}
+
 func TestAForeignOrNewerFileIsRefusedAndKept(t *testing.T) {
 	for want, header := range map[string]string{"belongs to": "\x01another", "newer release": "\x03owner"} {
 		path, file := filepath.Join(t.TempDir(), "raft"), appendRecord(nil, []byte(header))
