@@ -1,6 +1,6 @@
 # A stopped proxy cuts a slow reader's answer with no error
 
-**Open.** No fix was tried, for lack of time.
+**Open** on a socket file, where no fix was tried. Over TCP the caller [now gets a reset](stalled-caller-keeps-proxy-from-stopping.md).
 
 **Found by** an independent test of the fix for a stopped proxy's streams, by a model. `65a7568` does the same.
 
@@ -8,6 +8,6 @@
 
 **Cause.** The handler is still blocked in a write when the server closes its connections.
 
-**To try.** A reset in place of a clean close over TCP, and a larger send buffer on a socket file.
+**To try.** A larger send buffer, since a socket file has no way to send a reset.
 
 **Test.** The script `stopped-proxy-cuts-slow-reader-cleanly`, which is expected to fail.

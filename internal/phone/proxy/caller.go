@@ -69,6 +69,7 @@ type caller struct {
 	socket
 	exchanges *exchanges
 	exchange  atomic.Pointer[exchange]
+	writes    atomic.Int32 // under way
 
 	mu       sync.Mutex
 	last     *client.Delivery // of the last answer, until another request shows that it was read
@@ -89,7 +90,9 @@ func (c *caller) Read(p []byte) (int, error) {
 }
 
 func (c *caller) Write(p []byte) (int, error) {
+	c.writes.Add(1)
 	n, err := c.socket.Write(p)
+	c.writes.Add(-1)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.reset = c.reset || isReset(err)
@@ -101,12 +104,17 @@ func isReset(err error) bool {
 }
 
 func (c *caller) Close() error {
-	if _, overTCP := c.socket.(*net.TCPConn); overTCP {
+	tcp, overTCP := c.socket.(*net.TCPConn)
+	cut := overTCP && c.writes.Load() > 0
+	if cut {
+		// Over HTTP/1.0 a clean close would pass for the answer's end.
+		_ = tcp.SetLinger(0)
+	} else if overTCP {
 		// A caller that closed before the answer came has reset the connection since, which only a write shows.
 		_, _ = c.Write(nil)
 	}
 	c.mu.Lock()
-	last, reset, until := c.last, c.reset, c.answered.Add(lingerLimit)
+	last, reset, until := c.last, c.reset || cut, c.answered.Add(lingerLimit)
 	c.last = nil
 	c.mu.Unlock()
 	switch {
