@@ -18,3 +18,6 @@ The mark is stored (`u`), so an election keeps it. A pause drops it, since an ou
 
 **Cost.** A sound rollout halts, and must be ordered again, if two of its first platforms are cut off from the controller for 9 s while their old nodes finish. It did so already if they were cut off while the new ones loaded.
 A leader of an earlier release drops the mark.
+
+**A slip.** The new halt first also fired when no seat had vanished. The older rule came first, so users saw no change, but the build in `drill/broken` that removes that rule still halted, and its test failed.
+The new halt now needs a vanished seat. The test is unchanged.
