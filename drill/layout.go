@@ -55,6 +55,8 @@ type Host struct {
 	// Seats are those whose nodes run on it, if there are other hosts.
 	Seats  []uint32 `json:"seats,omitempty"`
 	Shares []int    `json:"shares,omitempty"`
+	// Relays are the URLs of those that run on it, if there are other hosts. Its phones know no others.
+	Relays []string `json:"relays,omitempty"`
 }
 
 // layoutFile is the Layout's name in a provisioned folder.

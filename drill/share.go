@@ -94,10 +94,14 @@ func playShare(ctx context.Context, order shareOrder) (err error) {
 func (s *share) playLoad(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	host, root := s.layout.Hosts[slices.IndexFunc(s.layout.Hosts, s.local)], *s.root
+	if host.Relays != nil {
+		root.Relays = host.Relays
+	}
 	opts := load.Options{
 		Plan: s.plan, Share: s.layout.share(s.Index), Start: s.Clock.Start,
-		OnHost:  len(s.layout.Hosts[slices.IndexFunc(s.layout.Hosts, s.local)].Shares),
-		History: s.history, Config: s.config, Root: s.root, Expired: s.expiredTokens(), Ahead: s.watchClocks(ctx),
+		OnHost:  len(host.Shares),
+		History: s.history, Config: s.config, Root: &root, Expired: s.expiredTokens(), Ahead: s.watchClocks(ctx),
 	}
 	s.history.Add(&record.Run{
 		Start: s.Clock.Agreed, Share: record.Share{Index: s.Index, Count: opts.Share.Count},

@@ -102,6 +102,7 @@ func Plan(plan *workload.Plan, dir string, s Spread) (*Layout, error) {
 		i := slices.IndexFunc(l.Hosts, func(h Host) bool { return h.Name == name })
 		if i < 0 {
 			i, l.Hosts = len(l.Hosts), append(l.Hosts, Host{Name: name, Addr: net.JoinHostPort(name, strconv.Itoa(s.Port)), Machines: []string{}})
+			l.Hosts[i].Relays = s.relaysOn(name)
 		}
 		return &l.Hosts[i]
 	}
@@ -127,20 +128,33 @@ func Plan(plan *workload.Plan, dir string, s Spread) (*Layout, error) {
 	return l, errors.Join(config.Save(folder.Topology(), t), l.save(folder.Path(layoutFile)))
 }
 
-// checkApart refuses to let relays, real clients and light phones share a host, which would take a
-// network out of the waits, or put the generator's load into them.
+// checkApart refuses to let real clients share a host with a relay, which would take a network out
+// of the waits, or with light phones, which would put the generator's load into them.
 func (s Spread) checkApart() error {
-	for _, m := range s.Topology.With(mtls.Relay) {
-		if plays(s.Real, m.Host) || plays(s.Light, m.Host) {
-			return fmt.Errorf("%s would run both a relay and phones", m.Host)
+	for _, p := range s.Real {
+		if len(s.relaysOn(p.Host)) > 0 {
+			return fmt.Errorf("%s would run both real clients and a relay", p.Host)
 		}
 	}
 	for _, p := range s.Light {
 		if plays(s.Real, p.Host) {
 			return fmt.Errorf("%s would run both real clients and light phones", p.Host)
 		}
+		if len(s.relaysOn(p.Host)) == 1 {
+			return fmt.Errorf("the light phones of %s would have no second relay: give that host two or more, or none", p.Host)
+		}
 	}
 	return nil
+}
+
+// relaysOn returns the URLs of a host's relays.
+func (s Spread) relaysOn(host string) (urls []string) {
+	for _, m := range s.Topology.With(mtls.Relay) {
+		if m.Host == host {
+			urls = append(urls, m.URL())
+		}
+	}
+	return urls
 }
 
 // Play runs one host's part of the run that Plan provisioned in dir, and leaves its summary,

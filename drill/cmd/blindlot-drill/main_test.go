@@ -169,6 +169,7 @@ func (c command) plan(workload string, flags ...string) string {
 	c.exits(2, append(args, "--relay", servers, "--probes", "0.5")...)
 	c.exits(1, append(args, "--relay", servers, "--probes", "0.5", "--light", hosts[1])...)
 	c.exits(1, append(args, "--relay", hosts[0])...)
+	c.exits(1, append(args, "--relay", servers, "--probes", "0.5", "--light", hosts[2])...)
 	args = append(args, "--relay", servers)
 	return c.exits(0, append(args, flags...)...)
 }
@@ -178,18 +179,29 @@ func TestSeveralHosts(t *testing.T) {
 	if out := c.plan(phones, "--platform-per-seat"); !strings.Contains(out, "platform-4") {
 		t.Errorf("three hosts got no more than three platforms:\n%s", out)
 	}
-	var playing sync.WaitGroup
-	for _, host := range hosts {
-		playing.Go(func() { c.exits(0, "play", "--dir", c.path("plan"), "--host", host, "--out", c.path("out/"+host)) })
-	}
-	playing.Wait()
-	c.exits(0, "merge", c.path("out"), "--report", c.path("r.json"))
+	c.playAll()
 	c.checkReport(c.path("r.json"))
 
 	os.RemoveAll(c.path("out/" + hosts[1]))
 	if out := c.exits(1, "merge", c.path("out"), "--report", c.path("r.json")); !strings.Contains(out, "missing: host-"+hosts[1]+", share-1") {
 		t.Errorf("the lost host is not named:\n%s", out)
 	}
+}
+
+func TestLightPhonesBesideTheirRelays(t *testing.T) {
+	c := build(t)
+	c.plan(phones, "--relay", strings.Join(hosts[2:], ",")+","+hosts[2], "--probes", "0.5", "--light", hosts[2])
+	c.playAll()
+}
+
+// playAll plays the planned run on every host, and expects it to pass.
+func (c command) playAll() {
+	var playing sync.WaitGroup
+	for _, host := range hosts {
+		playing.Go(func() { c.exits(0, "play", "--dir", c.path("plan"), "--host", host, "--out", c.path("out/"+host)) })
+	}
+	playing.Wait()
+	c.exits(0, "merge", c.path("out"), "--report", c.path("r.json"))
 }
 
 // A process of phones that is killed fails the run, but what it had recorded is judged.
