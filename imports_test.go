@@ -44,7 +44,8 @@ var mayLink = map[string]string{
 	// The node is what is attested, so each line that it links must be audited.
 	"./cmd/blindlot-node": `base/ node node/ verify/nodeid
 		server/datagram server/dial server/economy server/link server/link/sock server/mtls server/pace
-		wire/bhttp wire/chat wire/chunk wire/envelope wire/launch wire/nodestate wire/outer wire/photo wire/problem wire/stream wire/timing wire/varint
+		wire/bhttp wire/chat wire/chunk wire/envelope wire/envelope/unpack wire/launch wire/nodestate
+		wire/outer wire/photo wire/problem wire/stream wire/timing wire/varint
 		github.com/go-json-experiment/json golang.org/x/crypto golang.org/x/sys`,
 	// The relay links nothing that can open a question or read a token.
 	"./cmd/blindlot-relay": `base/ relay relay/ server/ verify/
@@ -110,11 +111,22 @@ func TestEachProgramLinksOnlyWhatItMay(t *testing.T) {
 }
 
 // An app's makers must audit what the phone links, so its size is a promise. Blank lines and comments count.
+// An app links one of the two fronts: the root package in Go, and the binding in Kotlin or Swift.
 func TestEachLineThatThePhoneLinksFitsInItsLimit(t *testing.T) {
 	const limit = 30_000
+	for _, front := range []string{".", "./mobile"} {
+		lines := linkedLines(t, front)
+		t.Logf("%q links %d lines of this module", front, lines)
+		if lines == 0 || lines >= limit {
+			t.Errorf("that must be under %d", limit)
+		}
+	}
+}
+
+func linkedLines(t *testing.T, pkg string) (lines int) {
+	t.Helper()
 	const files = `{{if and .Module .Module.Main}}{{.ImportPath}}{{range .GoFiles}} {{.}}{{end}}{{end}}`
-	lines := 0
-	for _, row := range goList(t, "-deps", "-f", files, "./mobile") {
+	for _, row := range goList(t, "-deps", "-f", files, pkg) {
 		folder := row[0]
 		if !strings.HasPrefix(folder, ".") {
 			folder = filepath.Join("internal", folder)
@@ -127,8 +139,5 @@ func TestEachLineThatThePhoneLinksFitsInItsLimit(t *testing.T) {
 			lines += bytes.Count(source, []byte("\n"))
 		}
 	}
-	t.Logf("the phone links %d lines of this module", lines)
-	if lines == 0 || lines >= limit {
-		t.Errorf("that must be under %d", limit)
-	}
+	return lines
 }

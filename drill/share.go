@@ -23,8 +23,8 @@ import (
 	"larchmere.example/blindlot/internal/deploy/provision"
 	"larchmere.example/blindlot/internal/operator/signer"
 	"larchmere.example/blindlot/internal/phone/transport"
+	"larchmere.example/blindlot/internal/server/patient"
 	"larchmere.example/blindlot/internal/verify/trustroot"
-	"larchmere.example/blindlot/internal/wire/refusal"
 	"larchmere.example/blindlot/internal/wire/token"
 )
 
@@ -155,7 +155,7 @@ func (s *share) arm() (*hostile.Adversary, error) {
 	kept.TLSClientConfig.NextProtos, kept.IdleConnTimeout = []string{"h2"}, 0
 	return hostile.New(hostile.Options{
 		Plan: s.plan, ShareIndex: s.Index, Start: s.Clock.Start, History: s.history, Folder: s.folder, Root: s.root, HTTP: client,
-		Kept: &http.Client{Transport: refusal.Patient{Transport: kept}, Timeout: client.Timeout},
+		Kept: &http.Client{Transport: patient.Transport{Transport: kept}, Timeout: client.Timeout},
 		ReadLog: func(ctx context.Context) ([][]byte, error) {
 			_, entries, err := s.fetchLog(ctx, client)
 			return entries, err

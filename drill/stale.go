@@ -12,10 +12,10 @@ import (
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/deploy/provision"
 	"larchmere.example/blindlot/internal/phone/transport"
-	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/server/patient"
+	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
-	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
 const (
@@ -46,7 +46,7 @@ func (h *host) ageLog(ctx context.Context) ([]byte, error) {
 }
 
 func newLogClient(root *trustroot.Root) *http.Client {
-	return &http.Client{Transport: refusal.Patient{Transport: transport.NewStandard(root.CertPool())}, Timeout: 10 * time.Second}
+	return &http.Client{Transport: patient.Transport{Transport: transport.NewStandard(root.CertPool())}, Timeout: 10 * time.Second}
 }
 
 // staleMemory returns what a phone remembers that verified the old view long ago. No deployment is
@@ -64,7 +64,7 @@ func (s *share) staleMemory() (load.Remembered, error) {
 	for _, w := range s.root.Witnesses {
 		seed, readErr := config.Secret(s.folder.Secret(provision.Party(w.Name()), provision.WitnessKeyFile))
 		err = errors.Join(err, readErr)
-		cosignature := checkpoint.NewWitnessSigner(w.Name(), seed).Cosign(v.Checkpoint.Text(s.root.Log.Origin), then)
+		cosignature := notesign.NewWitnessSigner(w.Name(), seed).Cosign(v.Checkpoint.Text(s.root.Log.Origin), then)
 		v.Checkpoint.Cosignatures = append(v.Checkpoint.Cosignatures, cosignature)
 	}
 	verified, verifyErr := view.Verify(s.root, view.Memory{}, v.Marshal(), then)

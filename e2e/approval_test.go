@@ -13,6 +13,7 @@ import (
 	"larchmere.example/blindlot/internal/deploy/provision"
 	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
@@ -168,7 +169,7 @@ func TestADevelopmentFleetApprovesNewSeatsAndRenews(t *testing.T) {
 	top.Machines = top.Machines[:len(top.Machines)-1] // Its ports lie apart from the cluster's.
 	ok(t, config.Save(f.Topology(), top))
 	f.start()
-	if left := time.Until(f.overview().Approval.Expiry); left < manifest.ApprovalLife-time.Hour {
+	if left := time.Until(f.overview().Approval.Expiry); left < drafting.ApprovalLife-time.Hour {
 		t.Errorf("up left an approval with %s to run", left)
 	}
 }

@@ -26,6 +26,7 @@ import (
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/tiles"
 	"larchmere.example/blindlot/internal/verify/view"
@@ -39,7 +40,7 @@ type forger struct {
 	*fleet
 	view      []byte
 	bundles   [][]byte
-	witnesses []checkpoint.WitnessSigner
+	witnesses []notesign.WitnessSigner
 }
 
 func newForger(f *fleet) *forger {
@@ -50,7 +51,7 @@ func newForger(f *fleet) *forger {
 	}
 	for _, p := range f.processes(mtls.Witness) {
 		seed := must(config.Secret(f.Secret(provision.Party(p.Name), provision.WitnessKeyFile)))
-		g.witnesses = append(g.witnesses, checkpoint.NewWitnessSigner(p.Name, seed))
+		g.witnesses = append(g.witnesses, notesign.NewWitnessSigner(p.Name, seed))
 	}
 	return g
 }

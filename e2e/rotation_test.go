@@ -13,6 +13,7 @@ import (
 	"larchmere.example/blindlot/internal/deploy/provision"
 	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 )
 
@@ -94,7 +95,7 @@ func TestEveryKeyOfTheTrustRootRotates(t *testing.T) {
 
 	first := must(trustroot.Load(f.Device()))
 	last := must(trustroot.Load(writeTemp(t, []byte(succeed(t, "trust-root", "show", "--config", f.Device())))))
-	if changes := trustroot.Changes(first, last); last.Version != 3 || changes != "log, witnesses, hardware_authorities, min_key_lifetime, relays" ||
+	if changes := drafting.Changes(first, last); last.Version != 3 || changes != "log, witnesses, hardware_authorities, min_key_lifetime, relays" ||
 		slices.Contains(last.HardwareAuthorities, first.HardwareAuthorities[0]) || slices.Contains(last.Witnesses, first.Witnesses[0]) {
 		t.Fatalf("version %d changes %s", last.Version, changes)
 	}

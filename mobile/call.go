@@ -8,14 +8,16 @@ import (
 	"net/http"
 	"time"
 
-	"larchmere.example/blindlot"
+	"larchmere.example/blindlot/internal/phone/call"
+	"larchmere.example/blindlot/internal/phone/client"
 )
 
 // A Call is one question, which another thread can cancel. Use it for one thing, once.
 type Call struct {
-	client *blindlot.Client
-	ctx    context.Context
-	cancel context.CancelFunc
+	client   *client.Client
+	ctx      context.Context
+	cancel   context.CancelFunc
+	chatName string
 }
 
 // NewCall starts a call that ends after the given time, or with 0 after the client's own limits.
@@ -31,7 +33,7 @@ func (c *Client) NewCall(timeoutMillis int64) *Call {
 
 // NameChat says which chat the call belongs to, by a name such as its ID in the app's database. Call it before asking.
 // Calls under one name go to one node whatever their words, and a new name is a new chat. The name stays on the device.
-func (c *Call) NameChat(name string) { c.ctx = blindlot.WithChat(c.ctx, name) }
+func (c *Call) NameChat(name string) { c.chatName = name }
 
 // Cancel ends the call, and frees the node.
 func (c *Call) Cancel() { c.cancel() }
@@ -65,7 +67,7 @@ type Listener interface {
 // Ask sends a question and returns the whole answer.
 func (c *Call) Ask(question []byte) (*Answer, error) {
 	defer c.cancel()
-	answer, err := c.client.Ask(c.ctx, question)
+	answer, err := c.client.Ask(c.ctx, client.Question{Body: question, ChatName: c.chatName})
 	if err != nil {
 		return nil, err
 	}
@@ -75,7 +77,7 @@ func (c *Call) Ask(question []byte) (*Answer, error) {
 // Stream sends a question and passes the answer to a listener as it comes.
 func (c *Call) Stream(question []byte, listener Listener) (*Answer, error) {
 	defer c.cancel()
-	stream, err := c.client.Stream(c.ctx, question)
+	stream, err := c.client.Stream(c.ctx, client.Question{Body: question, ChatName: c.chatName})
 	if err != nil {
 		return nil, err
 	}
@@ -94,19 +96,16 @@ func (c *Call) Chat(request []byte, listener Listener) (*Answer, error) {
 }
 
 // post sends a chat completion request. The caller closes the stream.
-func (c *Call) post(request []byte) (stream *blindlot.Stream, status int, err error) {
-	req, err := http.NewRequestWithContext(c.ctx, http.MethodPost, "/v1/chat/completions", bytes.NewReader(request))
+func (c *Call) post(request []byte) (stream *client.Stream, status int, err error) {
+	// On iOS the request's bytes are only lent, and a Reply outlives the call that brought them.
+	stream, err = c.client.Stream(c.ctx, client.Question{Body: bytes.Clone(request), Chat: true, ChatName: c.chatName})
 	if err != nil {
 		return nil, 0, err
 	}
-	resp, err := c.client.RoundTrip(req) //nolint:bodyclose // the body is the stream
-	if err != nil {
-		return nil, 0, err
-	}
-	return resp.Body.(*blindlot.Stream), resp.StatusCode, nil
+	return stream, stream.Status, nil
 }
 
-func deliver(stream *blindlot.Stream, status int, listener Listener) (*Answer, error) {
+func deliver(stream *client.Stream, status int, listener Listener) (*Answer, error) {
 	defer stream.Close()
 	var body []byte
 	for in := newPieces(stream); ; {
@@ -121,13 +120,13 @@ func deliver(stream *blindlot.Stream, status int, listener Listener) (*Answer, e
 			return newAnswer(body, status, stream.Details)
 		case err != nil:
 			return nil, err
-		case len(body) > blindlot.MaxAnswer:
-			return nil, &blindlot.Error{Code: blindlot.TooLarge, Err: errors.New("the answer needs a listener")}
+		case len(body) > client.MaxAnswer:
+			return nil, &call.Error{Code: call.TooLarge, Err: errors.New("the answer needs a listener")}
 		}
 	}
 }
 
-func newAnswer(body []byte, status int, d blindlot.Details) (*Answer, error) {
+func newAnswer(body []byte, status int, d client.Details) (*Answer, error) {
 	receipt, err := json.Marshal(d.Receipt)
 	return &Answer{
 		Body: body, Status: status, Pool: d.Pool, Seat: int64(d.Seat), LiveSeats: d.LiveSeats, Measurement: d.Measurement,

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"net/http"
 
-	"larchmere.example/blindlot"
+	"larchmere.example/blindlot/internal/phone/call"
 	"larchmere.example/blindlot/internal/wire/chat"
 )
 
@@ -76,7 +76,7 @@ func (c *Conversation) AddToolResult(callID, text string) {
 // OfferTool lets the model call a function. Its parameters are a JSON schema.
 func (c *Conversation) OfferTool(name, description, parameters string) error {
 	if !json.Valid([]byte(parameters)) {
-		return &blindlot.Error{Code: blindlot.Rejected, Err: errors.New("a tool's parameters are not JSON")}
+		return &call.Error{Code: call.Rejected, Err: errors.New("a tool's parameters are not JSON")}
 	}
 	function := map[string]any{"name": name, "description": description, "parameters": json.RawMessage(parameters)}
 	c.request.Tools = append(c.request.Tools, tool{"function", function})

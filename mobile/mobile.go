@@ -3,13 +3,18 @@
 //
 // Calls that ask block, so make them off the main thread. Every error's message starts with a stable
 // code, which ErrorCode extracts.
+//
+// Like the root package, it is a thin front on phone/client. It does not import the root package, so that an app
+// does not link the HTTP routes of OpenAI's API, which no call here can reach.
 package mobile
 
 import (
 	"context"
 	"strings"
 
-	"larchmere.example/blindlot"
+	"larchmere.example/blindlot/internal/phone/call"
+	"larchmere.example/blindlot/internal/phone/client"
+	"larchmere.example/blindlot/internal/phone/device"
 )
 
 // Storage holds the device's state: a few named records of some kilobytes.
@@ -26,7 +31,13 @@ type Storage interface {
 }
 
 // DirStorage keeps the state in a folder, which an app and its extensions may share.
-func DirStorage(dir string) (Storage, error) { return blindlot.DirStorage(dir) }
+func DirStorage(dir string) (Storage, error) {
+	d, err := device.OpenDir(dir)
+	if err != nil {
+		return nil, &call.Error{Code: call.StorageFailed, Err: err}
+	}
+	return d, nil
+}
 
 // An Account supplies the user's JWT. Token is called for each batch of tokens, on a background thread.
 // It returns an empty token if the user is signed out. An error counts as an outage, and is tried again.
@@ -36,42 +47,44 @@ type Account interface {
 
 // A Client asks questions for one device. Any thread may use it.
 type Client struct {
-	client      *blindlot.Client
+	client      *client.Client
 	development bool
 }
 
 // NewClient returns a client for the contents of a device.json.
 // With no account, it uses the account_token there.
 func NewClient(config []byte, storage Storage, account Account) (*Client, error) {
-	cfg, err := blindlot.ParseConfig(config)
+	cfg, err := client.ParseConfig(config)
 	if err != nil {
 		return nil, err
 	}
-	opts := blindlot.Options{Storage: storage}
+	opts := client.Options{Storage: storage}
 	if account != nil {
 		opts.AccountToken = func(context.Context) (string, error) { return account.Token() }
 	}
-	client, err := blindlot.New(cfg, opts)
+	c, err := client.New(cfg, opts)
 	if err != nil {
 		return nil, err
 	}
-	return &Client{client, cfg.Development()}, nil
+	return &Client{c, cfg.Development()}, nil
 }
 
 // Prepare gets ready for a question. Call it while the user types. It returns at once.
-func (c *Client) Prepare() { c.client.Prepare() }
+func (c *Client) Prepare() { c.client.Prepare(context.Background()) }
 
 // PrepareChat is Prepare for the draft of a chat request that holds a photo. It uploads the photo while the user types,
 // under a key that stays on the device unless the question is then asked. It returns at once.
-func (c *Client) PrepareChat(draft []byte) { c.client.PrepareChat(draft) }
+func (c *Client) PrepareChat(draft []byte) { c.PrepareNamedChat("", draft) }
 
 // PrepareNamedChat is PrepareChat for a chat whose Call will be given that name.
 func (c *Client) PrepareNamedChat(name string, draft []byte) {
-	c.client.PrepareChatContext(blindlot.WithChat(context.Background(), name), draft)
+	c.client.PrepareDraft(context.Background(), client.Question{Body: draft, Chat: true, ChatName: name})
 }
 
 // PrepareAsk is PrepareChat for a large question that Ask or Stream will probably be given.
-func (c *Client) PrepareAsk(question []byte) { c.client.PrepareAsk(question) }
+func (c *Client) PrepareAsk(question []byte) {
+	c.client.PrepareDraft(context.Background(), client.Question{Body: question})
+}
 
 // Development reports whether the configuration is that of a fleet made for development, where one party holds
 // every key. An app's release build should check that it is not.
@@ -121,7 +134,7 @@ func ErrorCode(message string) string {
 }
 
 // IsRefusal reports whether a code is a refusal on grounds of trust.
-func IsRefusal(code string) bool { return blindlot.Code(code).Refusal() }
+func IsRefusal(code string) bool { return call.Code(code).Refusal() }
 
 // Advice returns what a patient can do about a code, in English. An app translates it by the code.
-func Advice(code string) string { return blindlot.Code(code).Advice() }
+func Advice(code string) string { return call.Code(code).Advice() }

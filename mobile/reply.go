@@ -9,7 +9,8 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"larchmere.example/blindlot"
+	"larchmere.example/blindlot/internal/phone/call"
+	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/wire/chat"
 )
 
@@ -27,7 +28,7 @@ type ToolCall struct{ ID, Name, Arguments string }
 
 // Open sends a question, and returns once the answer begins.
 func (c *Call) Open(question []byte) (*Reply, error) {
-	stream, err := c.client.Stream(c.ctx, question)
+	stream, err := c.client.Stream(c.ctx, client.Question{Body: question, ChatName: c.chatName})
 	if err != nil {
 		c.cancel()
 		return nil, err
@@ -48,7 +49,7 @@ func (c *Call) OpenChat(conversation *Conversation) (*Reply, error) {
 		return nil, err
 	}
 	events := &chatText{lines: bufio.NewScanner(stream)}
-	events.lines.Buffer(nil, blindlot.MaxAnswer)
+	events.lines.Buffer(nil, client.MaxAnswer)
 	reply, err := c.newReply(stream, events.next)
 	if err == nil {
 		reply.chat = events
@@ -57,7 +58,7 @@ func (c *Call) OpenChat(conversation *Conversation) (*Reply, error) {
 }
 
 // newReply never closes the stream, which ends with the call's context. Closing it would make a timeout a cancellation.
-func (c *Call) newReply(stream *blindlot.Stream, next func() (string, error)) (*Reply, error) {
+func (c *Call) newReply(stream *client.Stream, next func() (string, error)) (*Reply, error) {
 	verified, err := newAnswer(nil, http.StatusOK, stream.Details)
 	if err != nil {
 		c.cancel()
@@ -164,20 +165,20 @@ func (t *chatText) next() (string, error) {
 	if reason := choice.FinishReason; reason != nil && *reason != "" {
 		t.finished, t.cut = true, *reason != "stop" && *reason != "tool_calls"
 	}
-	if t.calls.Add(chat.Choice{Delta: &chat.Output{ToolCalls: choice.Output().ToolCalls}}); t.calls.Size() > blindlot.MaxAnswer {
-		return "", &blindlot.Error{Code: blindlot.TooLarge, Err: errors.New("the answer's tool calls are too large")}
+	if t.calls.Add(chat.Choice{Delta: &chat.Output{ToolCalls: choice.Output().ToolCalls}}); t.calls.Size() > client.MaxAnswer {
+		return "", &call.Error{Code: call.TooLarge, Err: errors.New("the answer's tool calls are too large")}
 	}
 	return choice.Output().Text() + choice.Output().Refusal, nil
 }
 
 func (t *chatText) end() error {
 	switch err := t.lines.Err(); {
-	case blindlot.CodeOf(err) != "":
+	case call.CodeOf(err) != "":
 		return err
 	case err != nil || !t.finished:
-		return &blindlot.Error{Code: blindlot.Interrupted, Err: errors.New("the answer is not a whole chat completion")}
+		return &call.Error{Code: call.Interrupted, Err: errors.New("the answer is not a whole chat completion")}
 	case t.cut || !t.calls.CallsWhole():
-		return &blindlot.Error{Code: blindlot.Truncated, Err: errors.New("the model stopped before the answer's end")}
+		return &call.Error{Code: call.Truncated, Err: errors.New("the model stopped before the answer's end")}
 	default:
 		return io.EOF
 	}

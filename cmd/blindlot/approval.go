@@ -11,9 +11,9 @@ import (
 
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/pool"
-	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
 )
 
@@ -77,7 +77,7 @@ func draftApproval(ctx context.Context, args []string) error {
 	fs := newFlags("approval draft")
 	configFile := fs.String("config", "", rootConfigUsage)
 	out := fs.String("out", "", "the `file` to write")
-	days := fs.Int("days", int(manifest.ApprovalLife/day), "the `number` of days until phones refuse it")
+	days := fs.Int("days", int(drafting.ApprovalLife/day), "the `number` of days until phones refuse it")
 	var edit approvalEdit
 	edit.declare(fs)
 	if err := parseOnlyFlags(fs, args, "config", "out"); err != nil {
@@ -97,12 +97,12 @@ func draftApproval(ctx context.Context, args []string) error {
 	} else if err != nil {
 		prev = s.Manifest().Approval
 	}
-	next := prev.Successor(time.Now().Add(time.Duration(*days) * day))
+	next := drafting.NextApproval(prev, time.Now().Add(time.Duration(*days)*day))
 	next.Serial = max(next.Serial, s.Root().MinApprovalSerial())
 	if err := edit.apply(next, prev, s); err != nil {
 		return err
 	}
-	if err := config.Save(*out, s.Root().ProposeApproval(next)); err != nil {
+	if err := config.Save(*out, drafting.ProposeApproval(s.Root(), next)); err != nil {
 		return err
 	}
 	printApproval(os.Stdout, next)
@@ -115,7 +115,7 @@ func signApproval(_ context.Context, args []string) error {
 	if err != nil {
 		return err
 	}
-	var p trustroot.ProposedApproval
+	var p drafting.ProposedApproval
 	if err := config.Load(file, &p); err != nil {
 		return err
 	}
@@ -131,7 +131,7 @@ func signApproval(_ context.Context, args []string) error {
 func publishApproval(fs *flag.FlagSet) operatorFunc {
 	guard := newGuard(fs, true)
 	return func(ctx context.Context, op *api.Operator, args []string) error {
-		var p trustroot.ProposedApproval
+		var p drafting.ProposedApproval
 		if err := config.Load(args[0], &p); err != nil {
 			return err
 		}

@@ -19,6 +19,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/log"
 	"larchmere.example/blindlot/internal/server/mirror"
 	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
@@ -94,21 +95,21 @@ func draftRoot(ctx context.Context, args []string) error {
 		return err
 	}
 	root := s.Root()
-	next, err := root.Wanted(*from)
+	next, err := drafting.WantedRoot(root, *from)
 	if err != nil {
 		return err
 	}
-	if err := trustroot.CheckNoneRestored(s.Lineage(), next); err != nil && !*restore {
+	if err := drafting.CheckNoneRestored(s.Lineage(), next); err != nil && !*restore {
 		return fmt.Errorf("%s: %w\nIf that is meant, give --restore-removed-keys", *from, err)
 	}
-	successor, err := root.Draft(next)
+	successor, err := drafting.Successor(root, next)
 	if err != nil {
 		return fmt.Errorf("%s: %w", *from, err)
 	}
-	if err := (trustroot.Proposal{Successor: successor, Root: next}).Save(*out); err != nil {
+	if err := (drafting.Proposal{Successor: successor, Root: next}).Save(*out); err != nil {
 		return err
 	}
-	fmt.Printf("Version %d changes %s. It needs %d of the %d offline keys.\n", next.Version, trustroot.Changes(root, next), root.RootThreshold, len(root.RootKeys))
+	fmt.Printf("Version %d changes %s. It needs %d of the %d offline keys.\n", next.Version, drafting.Changes(root, next), root.RootThreshold, len(root.RootKeys))
 	return nil
 }
 
@@ -132,7 +133,7 @@ func signRoot(_ context.Context, args []string) error {
 	if err != nil {
 		return err
 	}
-	p, err := trustroot.LoadProposal(file)
+	p, err := drafting.LoadProposal(file)
 	if err != nil {
 		return err
 	}
@@ -173,7 +174,7 @@ func checkReplicas(ctx context.Context, op *api.Operator, next *trustroot.Root) 
 }
 
 func publishRoot(ctx context.Context, op *api.Operator, args []string) error {
-	p, err := trustroot.LoadProposal(args[0])
+	p, err := drafting.LoadProposal(args[0])
 	if err != nil {
 		return err
 	}

@@ -19,7 +19,7 @@ import (
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/attest"
-	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/wire/ohttp"
 )
@@ -27,8 +27,8 @@ import (
 // loot is all that the adversary holds.
 type loot struct {
 	log        log.Config
-	logKey     checkpoint.LogSigner
-	witnessKey checkpoint.WitnessSigner
+	logKey     notesign.LogSigner
+	witnessKey notesign.WitnessSigner
 	// gateway is one gateway's identity, with which it gets keys from the others.
 	gateway  *mtls.Identity
 	gateways []serve.Endpoint
@@ -61,7 +61,7 @@ func steal(folder provision.Folder, root *trustroot.Root, compromised []int) (*l
 	for _, m := range t.With(mtls.Gateway) {
 		l.gatewayAdmins = append(l.gatewayAdmins, m.AdminAddr())
 	}
-	l.witnessKey = checkpoint.NewWitnessSigner(root.Witnesses[0].Name(), secret(folder.Secret(provision.Party(root.Witnesses[0].Name()), provision.WitnessKeyFile)))
+	l.witnessKey = notesign.NewWitnessSigner(root.Witnesses[0].Name(), secret(folder.Secret(provision.Party(root.Witnesses[0].Name()), provision.WitnessKeyFile)))
 	for _, m := range t.With(mtls.Platform) {
 		for _, seat := range m.Seats {
 			l.rootKeyFiles[attest.Seat(seat)] = folder.SealedKey(m.Name, seat)
@@ -86,7 +86,7 @@ func steal(folder provision.Folder, root *trustroot.Root, compromised []int) (*l
 	if err != nil {
 		return nil, err
 	}
-	l.logKey, err = checkpoint.ParseLogSigner(string(text))
+	l.logKey, err = notesign.ParseLogSigner(string(text))
 	return l, err
 }
 

@@ -13,6 +13,8 @@ import (
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
+	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/wire/envelope"
@@ -61,7 +63,7 @@ func (k *attack) newStage(ctx context.Context) (*stage, error) {
 	}
 	s.base.Witnesses = nil
 	for _, w := range k.Root.Witnesses {
-		s.base.Witnesses = append(s.base.Witnesses, checkpoint.NewWitnessSigner(w.Name(), secret(provision.Party(w.Name()), provision.WitnessKeyFile)))
+		s.base.Witnesses = append(s.base.Witnesses, notesign.NewWitnessSigner(w.Name(), secret(provision.Party(w.Name()), provision.WitnessKeyFile)))
 	}
 	for n := range k.Root.RootThreshold {
 		s.offline = append(s.offline, manifest.NewOfflineSigner(secret(provision.App, provision.RootKeyFile(n+1))))
@@ -120,7 +122,7 @@ func (s *stage) room() int {
 
 // approve gives m the approval that change makes of the real one's successor, under the given keys.
 func (s *stage) approve(m *manifest.Manifest, keys []manifest.OfflineSigner, change func(*manifest.Approval)) {
-	m.Approval = s.real.Approval.Successor(s.real.Approval.Expiry)
+	m.Approval = drafting.NextApproval(s.real.Approval, s.real.Approval.Expiry)
 	change(m.Approval)
 	for _, key := range keys {
 		m.Approval.Sign(s.Root.Fleet, key)

@@ -22,6 +22,7 @@ import (
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/wire/ohttp"
@@ -48,7 +49,7 @@ func (a *Adversary) look(ctx context.Context) (*sighting, error) {
 		return nil, errors.Join(errors.New("could not read the log"), err)
 	}
 	s := &sighting{cosigned: v.Checkpoint, log: &viewtest.Log{
-		Origin: a.log.Origin, Signers: []checkpoint.LogSigner{a.logKey}, Witnesses: []checkpoint.WitnessSigner{a.witnessKey},
+		Origin: a.log.Origin, Signers: []notesign.LogSigner{a.logKey}, Witnesses: []notesign.WitnessSigner{a.witnessKey},
 	}}
 	s.log.AppendRaw(entries[:v.Checkpoint.Size]...)
 	a.latest.Store(s)

@@ -17,6 +17,7 @@ import (
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
 )
@@ -82,7 +83,7 @@ func TestAChatWaitsForItsSeatsPlannedRestart(t *testing.T) {
 				f.Rekey()
 				f.Log.Update(func(m *manifest.Manifest) {
 					m.Seats[down.Swap(-1)] = manifest.SeatEntry{State: manifest.Live, Release: 1}
-					m.SetRestarting()
+					amend.SetRestarting(m)
 				})
 			}
 		},
@@ -104,7 +105,7 @@ func TestAChatWaitsForItsSeatsPlannedRestart(t *testing.T) {
 		m.Releases = append(m.Releases, next.Measurement())
 		f.Approve(m)
 		m.Seats[seat].State = manifest.Out
-		m.SetRestarting(attest.Seat(seat))
+		amend.SetRestarting(m, attest.Seat(seat))
 	})
 	down.Store(int64(seat))
 	say(2)

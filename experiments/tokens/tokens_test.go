@@ -15,6 +15,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/ifma"
 	"larchmere.example/blindlot/internal/operator/signer"
 	"larchmere.example/blindlot/internal/wire/token"
+	"larchmere.example/blindlot/internal/wire/token/issuing"
 )
 
 func must[T any](v T, err error) T {
@@ -63,8 +64,8 @@ func BenchmarkTokens(b *testing.B) {
 			})
 		}
 		request := must(token.NewRequest(ours.Public(), n))
-		_, blinded, _ := token.ParseRequest(request.Body(), true)
-		response := token.MarshalBatchResponse(must(ours.Sign(blinded)), n)
+		_, blinded, _ := issuing.ParseRequest(request.Body(), true)
+		response := issuing.MarshalBatchResponse(must(ours.Sign(blinded)), n)
 		finished := must(request.Finalize(response))[0]
 		step("rsa/phone", 1, func() { must(token.NewRequest(ours.Public(), n)); must(request.Finalize(response)) })
 		step("rsa/issuer", 1, func() { must(ours.Sign(blinded)) })

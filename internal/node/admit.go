@@ -5,6 +5,7 @@ import (
 
 	"larchmere.example/blindlot/internal/server/economy"
 	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/envelope/unpack"
 	"larchmere.example/blindlot/internal/wire/nodestate"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -56,11 +57,11 @@ func (n *Node) admit(ctx context.Context, u *upload, refusedAt nodestate.Load, a
 }
 
 // gather returns a question's parts. The node's own copy of the history, if it has one, stands for those that hold the same.
-func (n *Node) gather(ctx context.Context, keys []envelope.PartKey, turn envelope.Turn, a *answer) ([]envelope.Part, error) {
-	var own []envelope.Part
+func (n *Node) gather(ctx context.Context, keys []envelope.PartKey, turn envelope.Turn, a *answer) ([]unpack.Part, error) {
+	var own []unpack.Part
 	if turn.HistoryParts > 0 {
 		if sealed := n.history.use(turn.History.Handle()); sealed != nil {
-			own = []envelope.Part{{PartKey: envelope.PartKey{Key: turn.History}, Chunks: [][]byte{sealed}}}
+			own = []unpack.Part{{PartKey: envelope.PartKey{Key: turn.History}, Chunks: [][]byte{sealed}}}
 			keys = keys[turn.HistoryParts:]
 		} else if !n.parts.has(keys[0].ID) {
 			// The phone sends no history until it is told, so it is told at once. Its next message may overtake the upload, and must not be.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/envelope/unpack"
 )
 
 func TestAHistoryIsKeptOnlyAsFreshCiphertext(t *testing.T) {
@@ -17,12 +18,12 @@ func TestAHistoryIsKeptOnlyAsFreshCiphertext(t *testing.T) {
 	if bytes.Contains(sealed, words[:13]) || bytes.Contains(s.use(other.Handle()), sealed[100:116]) || bytes.Contains(sealed, one[:]) {
 		t.Error("the stored bytes hold the words or the key, or repeat another history's")
 	}
-	part := envelope.Part{PartKey: envelope.PartKey{Key: one}, Chunks: [][]byte{sealed}}
-	if got, err := envelope.Insert(nil, part); !bytes.Equal(got, words) {
+	part := unpack.Part{PartKey: envelope.PartKey{Key: one}, Chunks: [][]byte{sealed}}
+	if got, err := unpack.Insert(nil, part); !bytes.Equal(got, words) {
 		t.Errorf("its key does not open it: %v", err)
 	}
 	part.Key = other
-	if _, err := envelope.Insert(nil, part); err == nil {
+	if _, err := unpack.Insert(nil, part); err == nil {
 		t.Error("another chat's key opens it")
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/envelope/unpack"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/timing"
 )
@@ -197,12 +198,12 @@ func (s *parts) has(id envelope.PartID) bool {
 }
 
 // look returns those of a waiting question's parts that are whole, and whether any other is arriving.
-func (s *parts) look(keys []envelope.PartKey) (whole []envelope.Part, arriving bool) {
+func (s *parts) look(keys []envelope.PartKey) (whole []unpack.Part, arriving bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, key := range keys {
 		if p := s.byID[key.ID]; p.whole != nil {
-			whole = append(whole, envelope.Part{PartKey: key, Chunks: p.whole.pieces})
+			whole = append(whole, unpack.Part{PartKey: key, Chunks: p.whole.pieces})
 		} else if p.arriving > 0 {
 			arriving = true
 		}
@@ -212,7 +213,7 @@ func (s *parts) look(keys []envelope.PartKey) (whole []envelope.Part, arriving b
 
 // await returns a question's parts once all are whole. It calls overdue with true
 // when no upload has been under way for partGrace, and with false when that is over.
-func (s *parts) await(ctx context.Context, keys []envelope.PartKey, overdue func(bool)) ([]envelope.Part, error) {
+func (s *parts) await(ctx context.Context, keys []envelope.PartKey, overdue func(bool)) ([]unpack.Part, error) {
 	changed := make(chan struct{}, 1)
 	for _, key := range keys {
 		defer s.leave(s.join(key.ID, changed), changed)

@@ -5,7 +5,7 @@ import (
 	"crypto/tls"
 	"time"
 
-	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/base/periodic"
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/server/link/sock"
 	"larchmere.example/blindlot/internal/server/mtls"
@@ -108,7 +108,7 @@ func (n *Node) KeepKeys(ctx context.Context, quote Quoter) error {
 const expireEvery = 5 * time.Second
 
 func (n *Node) keepExpiring(ctx context.Context) {
-	ticker := sleep.NewTicker(ctx, expireEvery)
+	ticker := periodic.NewTicker(ctx, expireEvery)
 	defer ticker.Stop()
 	for {
 		select {

@@ -7,6 +7,7 @@ import (
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/wire/bhttp"
 	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/envelope/unpack"
 	"larchmere.example/blindlot/internal/wire/nodestate"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -93,7 +94,7 @@ func (u *upload) add(p []byte, last bool) error {
 	if !last {
 		return nil
 	}
-	u.turn, u.header, err = envelope.ParseTurn(u.decoder.Request.Header)
+	u.turn, u.header, err = unpack.ParseTurn(u.decoder.Request.Header)
 	if named := len(u.parts()); named < len(u.turn.Parts) || named < u.turn.HistoryParts {
 		return errPartsNamed
 	}
@@ -161,7 +162,7 @@ func (u *upload) join() {
 }
 
 // insert puts the question's parts in their places.
-func (u *upload) insert(parts []envelope.Part) error {
+func (u *upload) insert(parts []unpack.Part) error {
 	charge := u.charged
 	for _, part := range parts {
 		charge += part.Size()
@@ -171,7 +172,7 @@ func (u *upload) insert(parts []envelope.Part) error {
 	}
 	u.charged = charge
 	u.join()
-	whole, err := envelope.Insert(u.body, parts...)
+	whole, err := unpack.Insert(u.body, parts...)
 	u.wipe()
 	u.body = whole
 	return err

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"larchmere.example/blindlot/internal/base/periodic"
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/server/hop"
 	"larchmere.example/blindlot/internal/server/link"
@@ -105,7 +106,7 @@ func (gs *gateways) connect(ctx context.Context, id *mtls.Identity) {
 		}
 	}
 	lanes.Go(func() { gs.balance(ctx) })
-	ticker := sleep.NewTicker(ctx, rateWindow)
+	ticker := periodic.NewTicker(ctx, rateWindow)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
 		before := gs.turn.Load()

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/base/periodic"
 )
 
 const (
@@ -40,7 +40,7 @@ type spill struct {
 // balance moves parts between gateways until ctx ends.
 func (gs *gateways) balance(ctx context.Context) {
 	r := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
-	ticker := sleep.NewTicker(ctx, spillTick)
+	ticker := periodic.NewTicker(ctx, spillTick)
 	defer ticker.Stop()
 	for ; ctx.Err() == nil; <-ticker.C {
 		gs.rebalance(r, time.Now())

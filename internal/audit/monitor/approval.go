@@ -7,14 +7,16 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/verify/pool"
 )
 
 // checkApproval judges a change of the app team's approval.
 func (a *audit) checkApproval(m *manifest.Manifest) {
 	old, next := a.last.Approval, m.Approval
-	if old != nil && pool.Withdraws(m, a.last) && m.LastWithdrawal <= a.last.LastWithdrawal {
+	if old != nil && amend.Withdraws(m, a.last) && m.LastWithdrawal <= a.last.LastWithdrawal {
 		a.report(true, KindApproval, "a manifest withdraws a release, a seat or a trust root without saying so, and open chats would not notice")
 	}
 	if next.Equal(old) {
@@ -88,7 +90,7 @@ func (a *audit) approvalConditions(now time.Time) (found []Finding) {
 		text = fmt.Sprintf("%v, so phones refuse to ask", err)
 	case !now.Before(approval.Expiry):
 		text = fmt.Sprintf("approval %d expired on %s, so phones refuse to ask", approval.Serial, approval.Expiry.Format(time.DateOnly))
-	case approval.Expiry.Sub(now) < manifest.RenewApprovalBefore:
+	case approval.Expiry.Sub(now) < drafting.RenewApprovalBefore:
 		text = fmt.Sprintf("approval %d expires on %s, and phones will then refuse to ask", approval.Serial, approval.Expiry.Format(time.DateOnly))
 	default:
 		return found

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
@@ -242,7 +243,7 @@ func (a *audit) checkRoots(m *manifest.Manifest) {
 			a.report(true, KindTrustRoot, "trust root %d is invalid: %v", version, err)
 			continue
 		}
-		a.report(false, KindTrustRoot, "trust root %d is in force; it changes %s", version, trustroot.Changes(a.root, next))
+		a.report(false, KindTrustRoot, "trust root %d is in force; it changes %s", version, drafting.Changes(a.root, next))
 		a.root, a.Successors = next, append(a.Successors, entry)
 	}
 	if len(a.Proposed) > 0 {

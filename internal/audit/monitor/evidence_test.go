@@ -13,6 +13,7 @@ import (
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
@@ -62,12 +63,12 @@ func TestEveryForkBecomesEvidence(t *testing.T) {
 		"every relay, later": func(w *world) *monitor.Report { w.once(); w.show(w.branch(12), w.branch(12)); return w.once() },
 		"under a retired key": func(w *world) *monitor.Report {
 			held := w.branch(5).Note(w.now())
-			w.Log.Signers[0] = checkpoint.NewLogSigner(w.Log.Origin, viewtest.Seed())
+			w.Log.Signers[0] = notesign.NewLogSigner(w.Log.Origin, viewtest.Seed())
 			w.Succeed(w.Root, func(r *trustroot.Root) { r.Log.Keys = []checkpoint.LogKey{w.Log.Signers[0].Key()} })
 			return w.once(held)
 		},
 		"under a later key": func(w *world) *monitor.Report {
-			w.Log.Signers[0] = checkpoint.NewLogSigner(w.Log.Origin, viewtest.Seed())
+			w.Log.Signers[0] = notesign.NewLogSigner(w.Log.Origin, viewtest.Seed())
 			w.Succeed(w.Root, func(r *trustroot.Root) { r.Log.Keys = []checkpoint.LogKey{w.Log.Signers[0].Key()} })
 			return w.once(w.branch(5).Note(w.now()))
 		},
@@ -101,7 +102,7 @@ func TestAnHonestLogCannotBeFramed(t *testing.T) {
 
 	e := w.evidence(w.once(w.branch(5).Note(w.now())))
 	forged := w.branch(5)
-	forged.Signers[0] = checkpoint.NewLogSigner(w.Log.Origin, viewtest.Seed())
+	forged.Signers[0] = notesign.NewLogSigner(w.Log.Origin, viewtest.Seed())
 	for name, change := range map[string]func(*monitor.Evidence){
 		"a true prefix":   func(e *monitor.Evidence) { e.Smaller = string(honest.Note(w.now())) },
 		"a false proof":   func(e *monitor.Evidence) { e.Smaller = string(honest.Note(w.now())); e.Prefix[0]++ },

@@ -8,6 +8,8 @@ import (
 
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
+	"larchmere.example/blindlot/internal/verify/manifest/memo"
 )
 
 const (
@@ -105,7 +107,7 @@ func (a *audit) checkSeats(m *manifest.Manifest) {
 		maps.DeleteFunc(a.Pools, func(name string, _ *fleet) bool { return a.pools(m).Index(name) < 0 })
 	}
 	a.noteServing(m)
-	if a.unheard() && m.UnheardAt() == 0 {
+	if a.unheard() && memo.UnheardAt(m) == 0 {
 		a.report(false, KindUnheard, "the controller could not hear the fleet, and that is over")
 	}
 }
@@ -127,7 +129,9 @@ func (a *poolAudit) checkPool(m *manifest.Manifest) {
 }
 
 // unheard reports whether the last entry that was read is a manifest whose own controller could not hear the fleet.
-func (a *audit) unheard() bool { return a.last.UnheardAt() != 0 && a.last.UnheardAt() == a.Next-1 }
+func (a *audit) unheard() bool {
+	return memo.UnheardAt(a.last) != 0 && memo.UnheardAt(a.last) == a.Next-1
+}
 
 // followSeats judges each seat's change. It returns the seats that were evicted, and how many moved to another release, less those that fell back.
 func (a *poolAudit) followSeats(m *manifest.Manifest) (evicted []attest.Seat, moved int) {
@@ -217,7 +221,7 @@ func (a *audit) noteServing(m *manifest.Manifest) {
 // to hold a victim on, however soon the next follows.
 func (a *poolAudit) checkDip(c census, moved int) {
 	f, seen := a.Fleet, a.seen()
-	enough := max(c.clear(), manifest.Unshrunk(f.peak(c, seen)))
+	enough := max(c.clear(), amend.Unshrunk(f.peak(c, seen)))
 	low := c.live < enough
 	if low && f.WasClear && f.Dip == nil {
 		f.Dip = &dip{Entry: a.Next, Began: seen, Least: c.live}
@@ -302,11 +306,11 @@ func (a *poolAudit) conditions(now time.Time) (found []Finding) {
 	case c.live < c.clear():
 		add(true, KindFloor, "%d of %d seats are live, at the floor of %d, so each gets %.2f times its share of questions",
 			c.live, c.seats, c.floor, float64(c.seats)/float64(c.live))
-	case c.live < manifest.Unshrunk(peak):
+	case c.live < amend.Unshrunk(peak):
 		// A rollout explains only the seats that it has drained, and only while it moves enough of them.
 		planned := a.last.Count(manifest.Draining) + len(f.Restarting)
 		moving := f.rollingOut(now) && f.Dip != nil && now.Sub(f.Dip.renewed()) < rolloutQuiet
-		add(!moving || c.live+planned < manifest.Unshrunk(peak), KindShrinking, "%d seats are live, down from %d", c.live, peak)
+		add(!moving || c.live+planned < amend.Unshrunk(peak), KindShrinking, "%d seats are live, down from %d", c.live, peak)
 	}
 	if r := a.rollout(now); r != nil && now.Sub(f.Moved) >= rolloutQuiet && 2*r.Moved < r.Total {
 		add(true, KindLent, "%d of %d seats run release %s, and none has moved for ten minutes", r.Moved, r.Total, short(r.To))

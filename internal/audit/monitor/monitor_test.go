@@ -17,7 +17,9 @@ import (
 	"larchmere.example/blindlot/internal/audit/monitor"
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 )
 
@@ -308,11 +310,13 @@ func TestAlerts(t *testing.T) {
 			w.Log.Update(func(m *manifest.Manifest) { m.Approval = first })
 		}},
 		"an approval that the operator made": {monitor.KindApproval, func(w *world) {
-			w.Log.Update(func(m *manifest.Manifest) { m.Approval = m.Approval.Successor(w.now().Add(manifest.ApprovalLife)) })
+			w.Log.Update(func(m *manifest.Manifest) {
+				m.Approval = drafting.NextApproval(m.Approval, w.now().Add(drafting.ApprovalLife))
+			})
 		}},
 		"a removed approval": {monitor.KindApproval, func(w *world) { w.Log.Update(func(m *manifest.Manifest) { m.Approval = nil }) }},
 		"an approval near its expiry": {monitor.KindApproval, func(w *world) {
-			w.wait(manifest.ApprovalLife - manifest.RenewApprovalBefore + time.Minute)
+			w.wait(drafting.ApprovalLife - drafting.RenewApprovalBefore + time.Minute)
 		}},
 		"a revocation hidden from open chats": {monitor.KindApproval, func(w *world) {
 			w.publish(w.NewRelease("second"))
@@ -323,7 +327,7 @@ func TestAlerts(t *testing.T) {
 		"a coming key that changes": {monitor.KindKey, func(w *world) {
 			for tag := range byte(2) {
 				w.Log.Update(func(m *manifest.Manifest) {
-					m.SetKeyPlan(manifest.KeyPlan{Coming: []manifest.ComingKey{{Epoch: m.Token.Epoch + 1, Tag: manifest.KeyTag{tag}}}})
+					amend.SetKeyPlan(m, manifest.KeyPlan{Coming: []manifest.ComingKey{{Epoch: m.Token.Epoch + 1, Tag: manifest.KeyTag{tag}}}})
 				})
 			}
 		}},

@@ -12,11 +12,11 @@ import (
 	"sync"
 	"time"
 
+	"larchmere.example/blindlot/internal/server/patient"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/tiles"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
-	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
 const viewTimeout = 3 * time.Second
@@ -32,7 +32,7 @@ type offer struct {
 
 func newClient(root *trustroot.Root) *http.Client {
 	return &http.Client{
-		Transport: refusal.Patient{Transport: &http.Transport{
+		Transport: patient.Transport{Transport: &http.Transport{
 			TLSClientConfig:     &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: root.CertPool()},
 			MaxIdleConnsPerHost: tiles.Parallel, IdleConnTimeout: time.Minute,
 		}},

@@ -9,6 +9,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/memo"
 	"larchmere.example/blindlot/internal/verify/view"
 )
 
@@ -214,7 +215,7 @@ func (a *poolAudit) rollout(now time.Time) *Rollout {
 	if target == nil || target.Dropped {
 		return nil
 	}
-	r, retired := &Rollout{To: target.Measurement, Back: a.Fleet.WentBack || a.Fleet.Trial.Entry > target.Entry}, a.last.Retired()
+	r, retired := &Rollout{To: target.Measurement, Back: a.Fleet.WentBack || a.Fleet.Trial.Entry > target.Entry}, memo.Retired(a.last)
 	for i, ran := range a.Fleet.Ran {
 		seat := attest.Seat(i)
 		listed, _ := a.last.Seat(seat)

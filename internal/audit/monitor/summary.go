@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
 )
 
 // A Summary answers a newcomer's first three questions. It claims only what the log shows,
@@ -26,7 +26,7 @@ func (r *Report) summarize() Summary {
 	planned := slices.ContainsFunc(r.conditions, func(f Finding) bool { return f.Kind == KindShrinking && !f.Alert })
 	s := Summary{
 		Well:      len(r.Alerts) == 0 && confirmed,
-		Wrong:     slices.ContainsFunc(r.Alerts, func(f Finding) bool { return !f.over() || r.Live < manifest.Unshrunk(r.Seats) && !planned }),
+		Wrong:     slices.ContainsFunc(r.Alerts, func(f Finding) bool { return !f.over() || r.Live < amend.Unshrunk(r.Seats) && !planned }),
 		Verdict:   "The public log shows nothing wrong.",
 		Running:   r.running(confirmed),
 		Confirmed: fmt.Sprintf("Independent witnesses last confirmed the log at %s.", stamp(r.Cosigned)),

@@ -14,8 +14,10 @@ import (
 	"larchmere.example/blindlot/internal/audit/monitor"
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/attest"
-	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
+	"larchmere.example/blindlot/internal/verify/manifest/memo"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -78,7 +80,7 @@ func TestANewMonitorExcusesADipOnlyWhileARolloutGoesOn(t *testing.T) {
 		"draining":               {70, drain, nil},
 		"the last seats restart": {70, func(w *world) {
 			out(w)
-			w.Log.Update(func(m *manifest.Manifest) { m.SetRestarting(70, 99) })
+			w.Log.Update(func(m *manifest.Manifest) { amend.SetRestarting(m, 70, 99) })
 		}, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -159,7 +161,7 @@ func TestANoteThatCannotBeVerifiedIsNotPassedOver(t *testing.T) {
 	m.Sync(t.Context())
 	w.wave(0, 1, 0, 0)
 	unknown := w.branch(9)
-	unknown.Signers = []checkpoint.LogSigner{checkpoint.NewLogSigner(w.Log.Origin, viewtest.Seed())}
+	unknown.Signers = []notesign.LogSigner{notesign.NewLogSigner(w.Log.Origin, viewtest.Seed())}
 	piece, _ := json.Marshal(view.Conflict{Accepted: string(w.Log.Note(w.now())), Offered: string(unknown.Note(w.now()))})
 	if verdict, err := m.Submit(piece); !errors.Is(err, problem.Malformed) {
 		t.Errorf("got %q, %v", verdict, err)
@@ -242,7 +244,7 @@ func TestATrialEndsWhenItsOnlySeatIsRetired(t *testing.T) {
 	w.set(0, 1, manifest.Out, 0)
 	w.wait(11 * time.Minute)
 	w.wantAlerts(w.once(), monitor.KindLent)
-	w.Log.Update(func(m *manifest.Manifest) { m.SetRetired(attest.Seat(0)) })
+	w.Log.Update(func(m *manifest.Manifest) { memo.SetRetired(m, attest.Seat(0)) })
 	w.wantAlerts(w.once())
 }
 
@@ -250,7 +252,7 @@ func TestRetiredSeatsAreNoPartOfARollout(t *testing.T) {
 	w := newWorld(t, 12)
 	w.publish(w.NewRelease("second"))
 	w.set(10, 12, manifest.Out, 0)
-	w.Log.Update(func(m *manifest.Manifest) { m.SetRetired(attest.Seat(10), attest.Seat(11)) })
+	w.Log.Update(func(m *manifest.Manifest) { memo.SetRetired(m, attest.Seat(10), attest.Seat(11)) })
 	for i := range 10 {
 		w.wave(i, i+1, 0, 1)
 	}

@@ -6,13 +6,14 @@ import (
 
 	"larchmere.example/blindlot/internal/audit/monitor"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/memo"
 )
 
 func TestAFleetThatCannotBeHeardIsAnAlertWhileItLasts(t *testing.T) {
 	w := newWorld(t, 2) // its floor keeps both seats listed
 	mark := func() {
 		index := w.once().Checkpoint.Size
-		w.Log.Update(func(m *manifest.Manifest) { m.SetUnheardAt(index) })
+		w.Log.Update(func(m *manifest.Manifest) { memo.SetUnheardAt(m, index) })
 	}
 	mark()
 	for range 2 { // the second run reads no new entry
@@ -21,7 +22,7 @@ func TestAFleetThatCannotBeHeardIsAnAlertWhileItLasts(t *testing.T) {
 			t.Fatalf("the summary is %+v", r.Summary)
 		}
 	}
-	w.Log.Update(func(m *manifest.Manifest) { m.SetUnheardAt(0) })
+	w.Log.Update(func(m *manifest.Manifest) { memo.SetUnheardAt(m, 0) })
 	r := w.once()
 	if w.wantAlerts(r); r.History[0].Kind != monitor.KindUnheard {
 		t.Errorf("the history is %v", r.History)

@@ -23,6 +23,7 @@ import (
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
 	"larchmere.example/blindlot/internal/verify/manifest"
 )
 
@@ -59,7 +60,7 @@ func newCluster(t testing.TB) *cluster {
 			Key:    write(name+".key", hex.AppendEncode(nil, seed[:])), PeerRoots: write("roots", authority.CertPEM),
 			Origin: c.Log.Origin, LogKeys: c.Root.Log.Keys,
 		}
-		public := checkpoint.NewWitnessSigner(name, seed).Key()
+		public := notesign.NewWitnessSigner(name, seed).Key()
 		peers = append(peers, Peer{"https://" + cfg.Public.Listen, public})
 		c.configs, c.seeds, c.Root.Witnesses = append(c.configs, cfg), append(c.seeds, seed), append(c.Root.Witnesses, public)
 	}

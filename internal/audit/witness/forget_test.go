@@ -10,6 +10,7 @@ import (
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
 	"larchmere.example/blindlot/internal/verify/view"
 )
 
@@ -17,7 +18,7 @@ import (
 // The real witness 6 is never shown the first branch, so its reports to its peers are the hostile one's lies.
 func (c *cluster) accepted(log *viewtest.Log, honest []checkpoint.Cosignature) bool {
 	v := log.View(0, 1, time.Now())
-	hostile := checkpoint.NewWitnessSigner(c.configs[6].Name, c.seeds[6])
+	hostile := notesign.NewWitnessSigner(c.configs[6].Name, c.seeds[6])
 	v.Checkpoint.Cosignatures = append(honest, hostile.Cosign(v.Checkpoint.Text(log.Origin), time.Now()))
 	_, err := view.Verify(c.Root, view.Memory{}, v.Marshal(), time.Now())
 	return err == nil
@@ -100,7 +101,7 @@ func TestCreateRefusesALogThatPeersHaveSeen(t *testing.T) {
 func TestRetiringTheLogsKeyFreesAWitnessFromAFalseBranch(t *testing.T) {
 	c := newCluster(t)
 	c.want(1, grow(c.Log.Fork(2), 5), 0)
-	c.Log.Signers[0] = checkpoint.NewLogSigner(c.Log.Origin, viewtest.Seed())
+	c.Log.Signers[0] = notesign.NewLogSigner(c.Log.Origin, viewtest.Seed())
 	c.stop(everyone...)
 	os.Remove(statePath(c.configs[0]))
 	for i := range c.configs {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/testkit/viewtest"
-	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
 )
 
 // tell gives running witnesses other peers.
@@ -22,7 +22,7 @@ func (w *world) tell(peers []Peer, members ...int) {
 func TestANewPeerNeedsNoNewClaim(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 0, sound)
-		eight := append(slices.Clone(w.members[0].cfg.Peers), Peer{URL: w.members[5].cfg.Peers[5].URL, Key: checkpoint.NewWitnessSigner("new", viewtest.Seed()).Key()})
+		eight := append(slices.Clone(w.members[0].cfg.Peers), Peer{URL: w.members[5].cfg.Peers[5].URL, Key: notesign.NewWitnessSigner("new", viewtest.Seed()).Key()})
 		w.crash(4)
 		w.crash(5)
 		w.want(4, w.trunk, 0, 1, 2, 3)

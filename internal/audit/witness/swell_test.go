@@ -9,7 +9,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
 )
 
 // A key's name is not signed, and JSON writes each of these characters as six. Two such deposits
@@ -23,7 +23,7 @@ func TestAHostileWitnessCannotSwellItsPeersReports(t *testing.T) {
 		d.Incarnation++
 		signature := hostile.depositor.Sign(hostile.cfg.Origin, d.signed())
 		d.Signature = signature[:]
-		d.Witness = checkpoint.NewWitnessSigner(strings.Repeat("<", 100_000), w.members[6].secret).Key()
+		d.Witness = notesign.NewWitnessSigner(strings.Repeat("<", 100_000), w.members[6].secret).Key()
 
 		var body bytes.Buffer
 		encoder := json.NewEncoder(&body)

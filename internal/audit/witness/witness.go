@@ -33,6 +33,7 @@ import (
 	"larchmere.example/blindlot/internal/base/durable"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
 	"larchmere.example/blindlot/internal/verify/sign"
 )
 
@@ -48,7 +49,7 @@ type witness struct {
 	// step says by how much a new incarnation exceeds the last. A simulation has its own.
 	step func() uint64
 
-	signer    checkpoint.WitnessSigner
+	signer    notesign.WitnessSigner
 	reporter  sign.Signer[reportKind]
 	depositor sign.Signer[depositKind]
 	receipter sign.Signer[receiptKind]
@@ -147,7 +148,7 @@ func open(cfg Config, env serve.Env) (*witness, error) {
 func newWitness(cfg Config, env serve.Env, seed [32]byte, d disk, client *http.Client) *witness {
 	w := &witness{
 		cfg: cfg, env: env, disk: d, shelf: newShelf(cfg), run: rand.Text(), step: incarnationStep, cosigning: newTurn(), writing: newTurn(),
-		signer: checkpoint.NewWitnessSigner(cfg.Name, seed), reporter: sign.NewSigner[reportKind](seed),
+		signer: notesign.NewWitnessSigner(cfg.Name, seed), reporter: sign.NewSigner[reportKind](seed),
 		depositor: sign.NewSigner[depositKind](seed), receipter: sign.NewSigner[receiptKind](seed),
 		requests: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "blindlot_witness_requests_total", Help: "Requests to cosign, by HTTP status.",

@@ -18,6 +18,7 @@ import (
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
 	"larchmere.example/blindlot/internal/verify/sign"
 	"larchmere.example/blindlot/internal/verify/view"
 )
@@ -27,7 +28,7 @@ func TestStatusesOfTheSpecification(t *testing.T) {
 	c := newCluster(t)
 	c.want(1, grow(c.Log, 3), 0)
 	forged, unknown := c.Log.Fork(5), c.Log.Fork(5)
-	forged.Signers[0], unknown.Origin = checkpoint.NewLogSigner(c.Log.Origin, viewtest.Seed()), "other"
+	forged.Signers[0], unknown.Origin = notesign.NewLogSigner(c.Log.Origin, viewtest.Seed()), "other"
 	longer := grow(c.Log.Fork(5), 2)
 	for name, tc := range map[string]struct {
 		body string
@@ -58,7 +59,7 @@ func TestStatusesOfTheSpecification(t *testing.T) {
 func TestBadCheckpointsOfTheLogsOwn(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
-	signer, spare := c.Log.Signers[0], checkpoint.NewLogSigner(c.Log.Origin, viewtest.Seed())
+	signer, spare := c.Log.Signers[0], notesign.NewLogSigner(c.Log.Origin, viewtest.Seed())
 	c.stop(0)
 	c.configs[0].LogKeys = []checkpoint.LogKey{signer.Key(), spare.Key()}
 	c.start(0)
@@ -218,7 +219,7 @@ func TestAThiefCannotSplitThePhones(t *testing.T) {
 	accepted := 0
 	for seed := range uint64(12) {
 		c, random := newCluster(t), rand.New(rand.NewPCG(seed, 0))
-		stolen := checkpoint.NewWitnessSigner(c.configs[6].Name, c.seeds[6])
+		stolen := notesign.NewWitnessSigner(c.configs[6].Name, c.seeds[6])
 		branches, won := []*viewtest.Log{c.Log}, map[checkpoint.Tree][]checkpoint.Cosignature{}
 		var shown []*viewtest.Log
 		for step := range 8 {
@@ -273,7 +274,7 @@ func FuzzParseRequest(f *testing.F) {
 func FuzzParseReport(f *testing.F) {
 	fleet, seed := viewtest.NewFleet(1, time.Now()), viewtest.Seed()
 	w := newWitness(Config{Origin: fleet.Log.Origin, LogKeys: fleet.Root.Log.Keys}, serve.Env{}, viewtest.Seed(), nil, nil)
-	peer, reporter := checkpoint.NewWitnessSigner("peer", seed).Key(), sign.NewSigner[reportKind](seed)
+	peer, reporter := notesign.NewWitnessSigner("peer", seed).Key(), sign.NewSigner[reportKind](seed)
 	f.Add(fleet.Log.Note(time.Now()))
 	own := head{note: fleet.Log.Note(time.Now())}
 	full, _ := json.Marshal(report{Heads: []head{own}, Deposits: []deposit{w.newDeposit(own)}})

@@ -24,7 +24,7 @@ import (
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/testkit/viewtest"
-	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
 )
 
 // hostile is the witness that gives a receipt for every deposit, and always reports an empty log.
@@ -81,7 +81,7 @@ func newWorld(t *testing.T, seed uint64, weaken func(*witness)) *world {
 		m.cfg = Config{Origin: fleet.Log.Origin, LogKeys: fleet.Root.Log.Keys}
 		m.cfg.Name, m.cfg.DataDir = strconv.Itoa(i), config.Path(t.TempDir())
 		w.members[i] = m
-		peers = append(peers, Peer{"https://" + m.cfg.Name, checkpoint.NewWitnessSigner(m.cfg.Name, m.secret).Key()})
+		peers = append(peers, Peer{"https://" + m.cfg.Name, notesign.NewWitnessSigner(m.cfg.Name, m.secret).Key()})
 	}
 	for i, m := range w.members {
 		m.cfg.Peers = peers

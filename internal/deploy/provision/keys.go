@@ -17,6 +17,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/issuer/account"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
 	"larchmere.example/blindlot/internal/verify/manifest"
 )
 
@@ -81,7 +82,7 @@ func (j *job) keys() {
 		j.keepAuthority()
 		j.updateRegister()
 	default:
-		keys.Witness = checkpoint.NewWitnessSigner(string(j.party), seed(WitnessKeyFile)).Key()
+		keys.Witness = notesign.NewWitnessSigner(string(j.party), seed(WitnessKeyFile)).Key()
 		j.keepAuthority()
 	}
 	// Others rely on what was published, so a lost secret must not be quietly made anew.
@@ -137,7 +138,7 @@ func (j *job) newLogKey() []byte {
 
 func (j *job) keepLogKey(name string) checkpoint.LogKey {
 	text := j.keep(secretFile(Operator, name), j.newLogKey)
-	signer, err := checkpoint.ParseLogSigner(string(text))
+	signer, err := notesign.ParseLogSigner(string(text))
 	if err != nil {
 		j.check(fmt.Errorf("%s: %w", j.folder.Secret(Operator, name), err))
 	}

@@ -7,6 +7,7 @@ import (
 
 	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 )
 
@@ -26,12 +27,12 @@ func (j *job) checkNotOutdated(mends StagedKey) {
 		return
 	}
 	lineage := append(fleet.Earlier, &fleet.Root)
-	if err := trustroot.CheckNoneRestored(lineage, j.keysInUse(&fleet.Root)); err != nil {
+	if err := drafting.CheckNoneRestored(lineage, j.keysInUse(&fleet.Root)); err != nil {
 		j.check(fmt.Errorf("%s: %w", restoreNewer, err))
 	}
 	if mends != TLSAuthority && j.isInTLSRoots(j.party) && j.hasPrevious(caFile) {
 		kept := &trustroot.Root{TLSRoots: string(j.authorityCertificate(previous(caFile), j.secret(previous(caFile))))}
-		if err := trustroot.CheckNoneRestored(lineage, kept); err != nil {
+		if err := drafting.CheckNoneRestored(lineage, kept); err != nil {
 			j.check(fmt.Errorf(`%s, or run "provision retire --key tls" again: %w`, restoreNewer, err))
 		}
 	}
@@ -59,7 +60,7 @@ func (j *job) checkWitnesses(lineage []*trustroot.Root) {
 			listed.Witnesses = append(listed.Witnesses, j.publicKeys(partyOf(w)).Witness)
 		}
 	}
-	restored := trustroot.CheckNoneRestored(lineage, &listed)
+	restored := drafting.CheckNoneRestored(lineage, &listed)
 	if restored == nil {
 		return
 	}

@@ -18,6 +18,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/issuer/account"
 	"larchmere.example/blindlot/internal/operator/ledger"
 	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 )
@@ -170,15 +171,15 @@ func TestAProposalBringsBackNoRemovedKey(t *testing.T) {
 
 	top.MinLiveSeats = 4
 	must(t, All(f, top, Options{}))
-	third, err := second.Wanted(f.Path(proposedRootFile))
+	third, err := drafting.WantedRoot(&second, f.Path(proposedRootFile))
 	must(t, err)
-	must(t, trustroot.CheckNoneRestored(lineage, third))
-	if changes := trustroot.Changes(&second, third); changes != "min_live_seats" {
+	must(t, drafting.CheckNoneRestored(lineage, third))
+	if changes := drafting.Changes(&second, third); changes != "min_live_seats" {
 		t.Errorf("it changes %s", changes)
 	}
-	third, err = second.Wanted(f.Device())
+	third, err = drafting.WantedRoot(&second, f.Device())
 	must(t, err)
-	wantError(t, trustroot.CheckNoneRestored(lineage, third), first.RootKeys[0].String())
+	wantError(t, drafting.CheckNoneRestored(lineage, third), first.RootKeys[0].String())
 }
 
 func TestRemovedAndReplacedMachinesAreRefused(t *testing.T) {

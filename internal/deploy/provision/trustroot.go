@@ -11,6 +11,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/issuer/account"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 )
@@ -42,7 +43,7 @@ func (j *job) trustRoot() {
 		if !j.check(config.Decode(j.folder.Path(path), shipped, first)) {
 			return
 		}
-		root.KeepChoicesOf(first)
+		drafting.KeepChoices(root, first)
 		if !j.opts.NewTrustRoot {
 			j.propose(first, root)
 			root = first
@@ -64,14 +65,14 @@ func (j *job) trustRoot() {
 // propose writes the proposal if the topology has changed. An earlier proposal
 // is always replaced, since it may name keys that have gone.
 func (j *job) propose(first, wanted *trustroot.Root) {
-	changes := trustroot.Changes(first, wanted)
+	changes := drafting.Changes(first, wanted)
 	if changes == "nothing" && j.existing(proposedRootFile) == nil {
 		return
 	}
 	j.check(wanted.Validate())
 	var keys map[string]json.RawMessage
 	j.check(json.Unmarshal(j.marshal(wanted), &keys))
-	for _, key := range trustroot.Choices {
+	for _, key := range drafting.Choices {
 		delete(keys, key)
 	}
 	proposal := j.marshal(keys)

@@ -7,6 +7,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -119,7 +120,7 @@ func (s *state) checkApprovalUnder(next *trustroot.Root) error {
 // markWithdrawal records in the manifest that it revokes a release or retires a
 // seat, if it does. Relays then stop forwarding under older views.
 func (d *draft) markWithdrawal() {
-	if pool.Withdraws(d.manifest, d.base.manifest) || len(d.fleet.Retired()) > len(d.base.fleet.Retired()) {
+	if amend.Withdraws(d.manifest, d.base.manifest) || len(d.fleet.Retired()) > len(d.base.fleet.Retired()) {
 		d.manifest.LastWithdrawal = d.logSize + uint64(len(d.entries))
 	}
 }

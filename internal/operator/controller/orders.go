@@ -10,6 +10,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/controller/plan"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -192,7 +193,7 @@ func (l *leader) publishRoot(r *http.Request, entry []byte) (logged api.Logged, 
 		}
 		logged.Index = d.log(entry)
 		d.root = next
-		d.manifest.AddRoot(logged.Index, entry)
+		amend.AddRoot(d.manifest, logged.Index, entry)
 		d.lengthenPromises()
 		return d.followApproval()
 	})

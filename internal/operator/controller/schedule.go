@@ -9,6 +9,7 @@ import (
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -219,8 +220,8 @@ func (p Policy) openEpochs(m *manifest.Manifest, now time.Time) {
 	}
 	checks, members := p.digestChecks(m, open), p.shardMembers(m, open)
 	m.Ledger = open
-	m.SetDigestChecks(checks)
-	m.SetShardMembers(members)
+	amend.SetDigestChecks(m, checks)
+	amend.SetShardMembers(m, members)
 }
 
 // digestChecks gives the check value of each key that an open epoch names, and of any later key that a leader was set

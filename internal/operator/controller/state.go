@@ -10,6 +10,8 @@ import (
 	"larchmere.example/blindlot/internal/operator/log"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
+	"larchmere.example/blindlot/internal/verify/manifest/memo"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 )
 
@@ -61,10 +63,10 @@ func loadState(term log.Term, policy Policy, root *trustroot.Root) (*state, erro
 		if s.root, err = s.root.Follow(entry); err != nil {
 			return nil, err
 		}
-		s.manifest.NameRoot(entry) // an earlier release may have logged it
+		amend.NameRoot(s.manifest, entry) // an earlier release may have logged it
 	}
-	if s.manifest.UnheardAt() != term.Size()-1 {
-		s.manifest.SetUnheardAt(0) // a leader of an earlier release has copied the mark, and not kept it true
+	if memo.UnheardAt(s.manifest) != term.Size()-1 {
+		memo.SetUnheardAt(s.manifest, 0) // a leader of an earlier release has copied the mark, and not kept it true
 	}
 	s.fleet, err = parseFleet(term.State())
 	return s, err
@@ -113,22 +115,22 @@ func (d *draft) encode() (err error) {
 // markUnheard has the manifest say whether the leader cannot hear the fleet. The log lists dead seats
 // while the floor needs them, so monitors could not tell otherwise.
 func (d *draft) markUnheard(picture *health.Picture) {
-	was := d.manifest.UnheardAt() != 0
+	was := memo.UnheardAt(d.manifest) != 0
 	switch is := d.fleet.OnDuty().Unheard(picture, was); {
 	case is && !was:
-		d.manifest.SetUnheardAt(d.logSize) // stamp corrects the index
+		memo.SetUnheardAt(d.manifest, d.logSize) // stamp corrects the index
 	case was && !is:
-		d.manifest.SetUnheardAt(0)
+		memo.SetUnheardAt(d.manifest, 0)
 	}
 }
 
 // stamp gives the orders and the mark of an encoded manifest the index that it is about to get.
 func (d *draft) stamp() (err error) {
-	orders := d.manifest.Orders()
+	orders := memo.OrdersOf(d.manifest)
 	orders.At = d.logSize + uint64(len(d.entries))
-	d.manifest.SetOrders(orders)
-	if d.manifest.UnheardAt() != 0 {
-		d.manifest.SetUnheardAt(orders.At)
+	memo.SetOrders(d.manifest, orders)
+	if memo.UnheardAt(d.manifest) != 0 {
+		memo.SetUnheardAt(d.manifest, orders.At)
 	}
 	d.encoded.manifest, err = d.manifest.Marshal()
 	return err

@@ -12,6 +12,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/controller/plan"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/memo"
 )
 
 func (l *leader) status(*http.Request, struct{}) (api.Status, error) {
@@ -32,7 +33,7 @@ func (l *leader) describe() api.Status {
 		GatewayEpoch: s.manifest.Gateway.Epoch, TokenEpoch: s.manifest.Token.Epoch, RootVersion: s.manifest.RootVersion(),
 	}
 	status.Leaving = []attest.Seat{}
-	if status.FleetUnheard = s.manifest.UnheardAt() != 0; status.FleetUnheard {
+	if status.FleetUnheard = memo.UnheardAt(s.manifest) != 0; status.FleetUnheard {
 		status.Gone, status.Unreached = f.OnDuty().Missing(picture)
 	}
 	status.Causes, status.FetchErrors = map[attest.Seat]string{}, map[attest.Seat]string{}

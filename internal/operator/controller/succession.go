@@ -7,6 +7,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/operator/keys"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
 )
 
 var keyKinds = []api.KeyKind{api.GatewayKey, api.TokenKey}
@@ -101,7 +102,7 @@ func (s *succession) writeTo(m *manifest.Manifest) {
 			m.GatewayAccepted = append(m.GatewayAccepted, next)
 		}
 	}
-	m.SetKeyPlan(plan)
+	amend.SetKeyPlan(m, plan)
 }
 
 func asTokenKey(k manifest.GatewayKey) manifest.TokenKey {

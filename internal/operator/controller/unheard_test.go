@@ -8,6 +8,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/operator/controller/health"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/memo"
 )
 
 // hear sends the heartbeats of the first seats for some time.
@@ -26,7 +27,7 @@ func (b *bench) wantUnheard(want bool) {
 	if err != nil {
 		b.t.Fatal(err)
 	}
-	if at, s := m.UnheardAt(), b.describe(); s.FleetUnheard != want || want && at != last || !want && at != 0 {
+	if at, s := memo.UnheardAt(m), b.describe(); s.FleetUnheard != want || want && at != last || !want && at != 0 {
 		b.t.Fatalf("entry %d has the mark %d, and the status is %+v", last, at, s)
 	}
 }
@@ -54,7 +55,7 @@ func TestANewLeaderKeepsTheMarkUnlessAnEarlierReleaseCopiedIt(t *testing.T) {
 			first := newBench(t, 10, time.Now)
 			s := first.state.Load()
 			m := s.manifest.Clone()
-			m.SetUnheardAt(at)
+			memo.SetUnheardAt(m, at)
 			b := benchOn(t, first.signers, s.fleet, time.Now, m, m, m)
 			time.Sleep(time.Second)
 			b.wantUnheard(kept)

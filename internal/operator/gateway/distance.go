@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"larchmere.example/blindlot/internal/base/periodic"
 	"larchmere.example/blindlot/internal/base/sleep"
 )
 
@@ -71,7 +72,7 @@ func (s *seats) evenDistances(ctx context.Context) {
 					counted = append(counted, trip)
 				}
 				if stale { // Pongs that came together would wait for each other.
-					sleep.AfterFunc(ctx, rand.N(surveyEvery), func() { n.link.Ping(nil) })
+					periodic.AfterFunc(ctx, rand.N(surveyEvery), func() { n.link.Ping(nil) })
 				}
 			}
 		}

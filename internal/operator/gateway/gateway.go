@@ -23,7 +23,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"larchmere.example/blindlot/internal/base/config"
-	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/base/periodic"
 	"larchmere.example/blindlot/internal/operator/backend"
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	keyring "larchmere.example/blindlot/internal/operator/keys"
@@ -165,7 +165,7 @@ const (
 
 // announce tells the relays of each change in fitness.
 func (g *gateway) announce(ctx context.Context) {
-	ticker := sleep.NewTicker(ctx, fitnessPoll)
+	ticker := periodic.NewTicker(ctx, fitnessPoll)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
 		g.relays.Announce()

@@ -13,6 +13,7 @@ import (
 	"slices"
 
 	"larchmere.example/blindlot/internal/base/durable"
+	"larchmere.example/blindlot/internal/base/durable/summed"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -113,13 +114,13 @@ func (q *quota) bequeath(dir string) error {
 		data = binary.BigEndian.AppendUint16(append(data, id[:]...), n)
 	}
 	q.spare.left = nil
-	return errors.Join(durable.MkdirAll(dir), durable.WriteSummed(filepath.Join(dir, bequestFile), data, 0o600))
+	return errors.Join(durable.MkdirAll(dir), summed.Write(filepath.Join(dir, bequestFile), data, 0o600))
 }
 
 // inherit reads what the last run left. A file that is missing or damaged costs accounts only their credit.
 func (q *quota) inherit(dir string) {
 	path := filepath.Join(dir, bequestFile)
-	data, err := durable.ReadSummed(path)
+	data, err := summed.Read(path)
 	if err != nil || len(data) < bequestHead || data[0] != bequestVersion || (len(data)-bequestHead)%bequestEntry != 0 {
 		return
 	}

@@ -24,6 +24,7 @@ import (
 	phonewallet "larchmere.example/blindlot/internal/phone/wallet"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
 )
@@ -132,7 +133,7 @@ func (f *fleet) latest() *manifest.Manifest {
 	for e := epoch + 1; e <= epoch+manifest.MaxComingKeys; e++ {
 		plan.Coming = append(plan.Coming, manifest.ComingKey{Epoch: e, Tag: manifest.TagOf(listed(e).Key)})
 	}
-	m.SetKeyPlan(plan)
+	amend.SetKeyPlan(m, plan)
 	f.manifests.Store([2]uint32{today, epoch}, m)
 	return m
 }

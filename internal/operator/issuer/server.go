@@ -23,6 +23,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
+	"larchmere.example/blindlot/internal/wire/token/issuing"
 )
 
 const (
@@ -153,7 +154,7 @@ func (s *server) issue(w http.ResponseWriter, r *http.Request) error {
 	} else if err != nil {
 		return problem.New(problem.Malformed, "the request was cut short")
 	}
-	runs, err := token.ParseRuns(body, batch)
+	runs, err := issuing.ParseRuns(body, batch)
 	if err != nil {
 		return err
 	}
@@ -174,7 +175,7 @@ func (s *server) issue(w http.ResponseWriter, r *http.Request) error {
 		signatures = append(signatures, make([]*token.Block, len(run.Blinded))...)
 	}
 
-	status, replyType, reply := http.StatusOK, token.BatchResponseType, token.MarshalEntries(signatures)
+	status, replyType, reply := http.StatusOK, token.BatchResponseType, issuing.MarshalEntries(signatures)
 	if !batch {
 		replyType, reply = token.ResponseType, signatures[0][:]
 	}
@@ -346,7 +347,7 @@ func (s *server) serveKeyList(w http.ResponseWriter, _ *http.Request) {
 		problem.Write(w, problem.Unavailable)
 		return
 	}
-	list := token.MarshalKeyList(s.comingKeys(m))
+	list := issuing.MarshalKeyList(s.comingKeys(m))
 	w.Header().Set("Content-Type", token.KeyListType)
 	w.Header().Set("Content-Length", strconv.Itoa(len(list)))
 	_, _ = w.Write(list) // the phone asks again

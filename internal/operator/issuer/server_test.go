@@ -22,8 +22,10 @@ import (
 	"larchmere.example/blindlot/internal/operator/signer"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
+	"larchmere.example/blindlot/internal/wire/token/issuing"
 )
 
 func must[T any](v T, err error) T {
@@ -52,7 +54,7 @@ func manifestAt(epoch uint32, coming ...uint32) *manifest.Manifest {
 	for _, epoch := range coming {
 		plan.Coming = append(plan.Coming, manifest.ComingKey{Epoch: epoch, Tag: manifest.TagOf(publicKey(epoch).Bytes())})
 	}
-	m.SetKeyPlan(plan)
+	amend.SetKeyPlan(m, plan)
 	return m
 }
 
@@ -112,7 +114,7 @@ func TestIssuesUpToTheQuota(t *testing.T) {
 	f := newFixture(t, 41)
 	single := must(token.NewRequest(publicKey(2), 1))
 	w := f.post(token.RequestType, f.bearer, single.Body()[2:])
-	if got, err := single.Finalize(token.MarshalBatchResponse([]token.Block{token.Block(w.Body.Bytes())}, 1)); len(got) != 1 || w.Header().Get("Content-Type") != token.ResponseType {
+	if got, err := single.Finalize(issuing.MarshalBatchResponse([]token.Block{token.Block(w.Body.Bytes())}, 1)); len(got) != 1 || w.Header().Get("Content-Type") != token.ResponseType {
 		t.Fatalf("single request: %v, %v", w.Header(), err)
 	}
 	for _, want := range [][2]int{{200, 24}, {206, 16}, {429, 0}} {
@@ -253,7 +255,7 @@ func TestAWrongClockSpendsNoOtherDaysQuota(t *testing.T) {
 	f, today := newFixture(t, 16), uint32(time.Now().Unix()/86400)
 	f.seen.Ledger = []manifest.LedgerEpoch{{Kind: manifest.Quota, Number: today}, {Kind: manifest.Quota, Number: today + 2}}
 	f.env.Now = func() time.Time { return time.Now().Add(2 * day) }
-	if o, err := f.resolveNow(must(token.ParseRuns(must(token.NewRequest(publicKey(2), 1)).Body(), true))); o.today.Number != today {
+	if o, err := f.resolveNow(must(issuing.ParseRuns(must(token.NewRequest(publicKey(2), 1)).Body(), true))); o.today.Number != today {
 		t.Errorf("day %d is charged to %d: %v", today, o.today.Number, err)
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/base/config"
-	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/base/periodic"
 	"larchmere.example/blindlot/internal/server/mirror"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
@@ -151,7 +151,7 @@ func (r *Ring[K]) CatchUp(ctx context.Context) {
 // Run fetches the keys that manifests list, and erases those that have ended, until ctx ends.
 func (r *Ring[K]) Run(ctx context.Context) {
 	defer r.peers.client.CloseIdleConnections()
-	retry := sleep.NewTicker(ctx, retryEvery)
+	retry := periodic.NewTicker(ctx, retryEvery)
 	defer retry.Stop()
 	// The disk has a goroutine of its own, so that a machine whose disk hangs still gets new keys.
 	looked := make(chan struct{}, 1)

@@ -12,6 +12,7 @@ import (
 	"larchmere.example/blindlot/internal/testkit/ledgertest"
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -19,7 +20,7 @@ import (
 func startFive(t *testing.T) (*rig, manifest.LedgerEpoch) {
 	t.Parallel()
 	m := listing(first, second)
-	m.SetShardMembers(manifest.ShardMembers{0: {Quorum: 3, Names: strings.Fields("ledger-0-0 ledger-0-1 ledger-0-2 ledger-0-3 ledger-0-4")}})
+	amend.SetShardMembers(m, manifest.ShardMembers{0: {Quorum: 3, Names: strings.Fields("ledger-0-0 ledger-0-1 ledger-0-2 ledger-0-3 ledger-0-4")}})
 	r := &rig{T: t, party: mtlstest.New(t), log: ledgertest.NewLog(m)}
 	r.Cluster = ledgertest.StartSized(t, r.party, r.log, 5)
 	r.gateway, r.replicas = r.connect(mtls.Gateway, r.Client), r.Shards[0]
@@ -63,7 +64,7 @@ func TestNobodySpendsOnOtherMembersThanTheLogs(t *testing.T) {
 	}
 
 	strangers := listing(epoch(3, 0))
-	strangers.SetShardMembers(manifest.ShardMembers{0: {Quorum: 3, Names: strings.Fields("v w x y z")}})
+	amend.SetShardMembers(strangers, manifest.ShardMembers{0: {Quorum: 3, Names: strings.Fields("v w x y z")}})
 	r.log.Publish(strangers)
 	r.awaitUnready(r.replicas[0], "the log gives shard 0 to v, w, x, y, z, and this server's config gives it to "+strings.Join(e.Members[0].Names, ", "))
 	e.Number = 3

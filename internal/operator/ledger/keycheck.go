@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"larchmere.example/blindlot/internal/base/durable"
+	"larchmere.example/blindlot/internal/base/durable/summed"
 )
 
 // Under another digest key every spent token would look new. So a replica takes no other key than
@@ -54,8 +54,8 @@ func (k keyChecks) differs(other keyChecks, id uint16) bool {
 
 // readPins returns what pin last recorded in dir. If the record is missing, damaged or on a bad sector, the peers still have theirs.
 func readPins(dir string) (keyChecks, error) {
-	data, err := durable.ReadSummed(filepath.Join(dir, keysFile))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, durable.ErrDamaged) && !errors.Is(err, syscall.EIO) {
+	data, err := summed.Read(filepath.Join(dir, keysFile))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, summed.ErrDamaged) && !errors.Is(err, syscall.EIO) {
 		return nil, err
 	}
 	var last keyChecks
@@ -81,7 +81,7 @@ func (s *store) pin(keys keyChecks) error {
 		}
 		pinned[terms.DigestKey] = check // even if the config leaves the key out
 	}
-	if err := durable.WriteSummed(filepath.Join(s.dir, keysFile), []byte(pinned.String()), 0o600); err != nil {
+	if err := summed.Write(filepath.Join(s.dir, keysFile), []byte(pinned.String()), 0o600); err != nil {
 		return err
 	}
 	s.pinned = pinned

@@ -15,6 +15,7 @@ import (
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -34,7 +35,7 @@ func (r *rig) openUnderRightKey(shards ...uint16) manifest.LedgerEpoch {
 	e := epoch(3, shards...)
 	e.DigestKey = 1
 	m := listing(first, e)
-	m.SetDigestChecks(manifest.DigestChecks{1: ledger.KeyCheck(rightKey)})
+	amend.SetDigestChecks(m, manifest.DigestChecks{1: ledger.KeyCheck(rightKey)})
 	r.log.Publish(m)
 	return m.Ledger[1]
 }

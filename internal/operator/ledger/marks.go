@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/base/durable"
+	"larchmere.example/blindlot/internal/base/durable/summed"
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/operator/ledger/core"
 	"larchmere.example/blindlot/internal/server/link"
@@ -37,7 +38,7 @@ func (s *shard) marks() (marks [core.MaxReplicas]core.Sighting) {
 
 // readMarks returns the marks in a spender's folder. Other spenders have them too, so it does without any that it cannot read.
 func (c *Client) readMarks(dir string) (marks marksByShard) {
-	data, err := durable.ReadSummed(filepath.Join(dir, marksFile))
+	data, err := summed.Read(filepath.Join(dir, marksFile))
 	if err == nil {
 		err = json.Unmarshal(data, &marks)
 	}
@@ -61,7 +62,7 @@ func (c *Client) keepMarks(dir string) {
 			continue
 		}
 		data, _ := json.Marshal(marks) // numbers always encode
-		err := errors.Join(durable.MkdirAll(dir), durable.WriteSummed(filepath.Join(dir, marksFile), data, 0o600))
+		err := errors.Join(durable.MkdirAll(dir), summed.Write(filepath.Join(dir, marksFile), data, 0o600))
 		if err == nil {
 			saved = marks
 		} else if !failing {

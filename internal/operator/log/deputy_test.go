@@ -21,7 +21,7 @@ import (
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
 	"larchmere.example/blindlot/internal/testkit/viewtest"
-	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
 	"larchmere.example/blindlot/internal/verify/manifest"
 )
 
@@ -53,7 +53,7 @@ func startOutage(t *testing.T) *outage {
 	o.cfg = DeputyConfig{Quorum: 5, WitnessRoots: tempFile(t, ca.CertPEM)}
 	for i := range o.Log.Witnesses {
 		name, seed := fmt.Sprint("keeper-", i), viewtest.Seed()
-		o.Log.Witnesses[i] = checkpoint.NewWitnessSigner(name, seed)
+		o.Log.Witnesses[i] = notesign.NewWitnessSigner(name, seed)
 		o.Root.Witnesses[i] = o.Log.Witnesses[i].Key()
 		now := func() time.Time { return o.now().Add(time.Duration(o.wrong.Load())) }
 		o.cfg.Witnesses = append(o.cfg.Witnesses, startKeeper(t, name, seed, t.TempDir(), ca, o.Root.Log.Keys[0], now))

@@ -34,6 +34,7 @@ import (
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
 	"larchmere.example/blindlot/internal/verify/parcel"
 	"larchmere.example/blindlot/internal/verify/tiles"
 )
@@ -64,7 +65,7 @@ func startKeeper(t *testing.T, name string, seed [32]byte, dir string, ca *autho
 		}
 	})
 	eventually(t, "the witness is ready", func() bool { return env.Readiness() == nil })
-	return Witness{URL: "https://" + cfg.Public.Listen, Key: checkpoint.NewWitnessSigner(name, seed).Key().String()}
+	return Witness{URL: "https://" + cfg.Public.Listen, Key: notesign.NewWitnessSigner(name, seed).Key().String()}
 }
 
 // startWithKeepers starts a log whose first five witnesses run this project's software, and returns their data folders.
@@ -77,7 +78,7 @@ func startWithKeepers(t *testing.T, front ...func(keeper int, next http.Handler)
 	ok(t, err)
 	text, err := os.ReadFile(string(c.configs[0].SigningKeys[0]))
 	ok(t, err)
-	signer, err := checkpoint.ParseLogSigner(strings.TrimSpace(string(text)))
+	signer, err := notesign.ParseLogSigner(strings.TrimSpace(string(text)))
 	ok(t, err)
 
 	now := func() time.Time { return time.Now().Add(time.Duration(c.ahead.Load())) }

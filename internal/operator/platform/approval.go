@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"time"
 
-	"larchmere.example/blindlot/internal/base/durable"
+	"larchmere.example/blindlot/internal/base/durable/summed"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/pool"
@@ -31,7 +31,7 @@ type approvals struct {
 func newApprovals(dataDir string, log *slog.Logger) *approvals {
 	a := &approvals{file: filepath.Join(dataDir, "approval-serial"), log: log}
 	// If the file is missing or damaged, the trust root's least serial applies, as on a new machine.
-	data, _ := durable.ReadSummed(a.file)
+	data, _ := summed.Read(a.file)
 	if serial, err := strconv.ParseUint(string(data), 10, 32); err == nil {
 		a.serial = uint32(serial)
 	}
@@ -65,7 +65,7 @@ func (a *approvals) remember(serial uint32) {
 		return
 	}
 	a.serial = serial
-	if err := durable.WriteSummed(a.file, strconv.AppendUint(nil, uint64(serial), 10), 0o600); err != nil {
+	if err := summed.Write(a.file, strconv.AppendUint(nil, uint64(serial), 10), 0o600); err != nil {
 		a.log.Warn("could not keep the approval's serial for a restart", "error", err)
 	}
 }

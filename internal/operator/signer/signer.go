@@ -12,6 +12,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/signer/mont"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
+	"larchmere.example/blindlot/internal/wire/token/issuing"
 )
 
 // A Key is an issuer's private key. It signs in constant time, and is safe for
@@ -90,7 +91,7 @@ func (k *Key) Mint(n int) ([]token.Token, error) {
 	if err != nil {
 		return nil, err
 	}
-	_, blinded, err := token.ParseRequest(request.Body(), true)
+	_, blinded, err := issuing.ParseRequest(request.Body(), true)
 	if err != nil {
 		return nil, err
 	}
@@ -98,5 +99,5 @@ func (k *Key) Mint(n int) ([]token.Token, error) {
 	if err != nil {
 		return nil, err
 	}
-	return request.Finalize(token.MarshalBatchResponse(signatures, n))
+	return request.Finalize(issuing.MarshalBatchResponse(signatures, n))
 }

@@ -29,6 +29,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
+	"larchmere.example/blindlot/internal/wire/token/issuing"
 )
 
 // simulateDefault is simulateFleet for a client with the default limit on attempts.
@@ -123,13 +124,13 @@ func TestAStarvedWalletDoesNotTimeTheQuestion(t *testing.T) {
 				return fabrictest.Problem(problem.Unavailable), nil
 			}
 			body, _ := io.ReadAll(req.Body)
-			_, blinded, _ := token.ParseRequest(body, true)
+			_, blinded, _ := issuing.ParseRequest(body, true)
 			signed, _ := fabrictest.TokenKey().Sign(blinded[:1])
 			time.Sleep(50*time.Millisecond + rand.N(300*time.Millisecond))
 			mu.Lock()
 			defer mu.Unlock()
 			granted, released = time.Now(), time.Now()
-			return fabrictest.Reply(http.StatusPartialContent, token.BatchResponseType, token.MarshalBatchResponse(signed, len(blinded))), nil
+			return fabrictest.Reply(http.StatusPartialContent, token.BatchResponseType, issuing.MarshalBatchResponse(signed, len(blinded))), nil
 		}
 		f.Gateway = func(r fabrictest.Request) error {
 			mu.Lock()
@@ -246,9 +247,9 @@ func TestOnlyTokensOfAListedKeyLeave(t *testing.T) {
 				return nil, nil
 			}
 			body, _ := io.ReadAll(req.Body)
-			_, blinded, _ := token.ParseRequest(body, true)
+			_, blinded, _ := issuing.ParseRequest(body, true)
 			signed, _ := marked.Sign(blinded)
-			return fabrictest.Reply(http.StatusOK, token.BatchResponseType, token.MarshalBatchResponse(signed, len(blinded))), nil
+			return fabrictest.Reply(http.StatusOK, token.BatchResponseType, issuing.MarshalBatchResponse(signed, len(blinded))), nil
 		}
 		if err := p.Refill(t.Context()); err != nil {
 			t.Fatal(err)

@@ -16,6 +16,7 @@ import (
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -28,7 +29,7 @@ func restartSeat(f *fabrictest.Fabric, seat uint32, takes time.Duration) {
 		m.Releases = append(m.Releases, next.Measurement())
 		f.Approve(m)
 		m.Seats[seat].State = manifest.Out
-		m.SetRestarting(attest.Seat(seat))
+		amend.SetRestarting(m, attest.Seat(seat))
 	})
 	back := time.Now().Add(takes)
 	f.Gateway = func(r fabrictest.Request) error {
@@ -41,7 +42,7 @@ func restartSeat(f *fabrictest.Fabric, seat uint32, takes time.Duration) {
 		f.Rekey()
 		f.Log.Update(func(m *manifest.Manifest) {
 			m.Seats[seat] = manifest.SeatEntry{State: manifest.Live, Release: 1}
-			m.SetRestarting()
+			amend.SetRestarting(m)
 		})
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/wire/bhttp"
 	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/envelope/unpack"
 	"larchmere.example/blindlot/internal/wire/token"
 )
 
@@ -94,7 +95,7 @@ func TestAPartIsLeftOutOfTheEnvelopeAndPutBackByTheNode(t *testing.T) {
 		t.Errorf("a message of %d bytes, and a part of %d with the header %v", m.Size(), part.Size(), header)
 	}
 	opener, rest := open(contentOf(m.Bytes())[envelope.ResumeSize:])
-	if key := opener.Preamble().Part; key.ID != header.ID || !bytes.Equal(must(envelope.Insert(rest, envelope.Part{PartKey: key, Chunks: [][]byte{chunks}})), body) {
+	if key := opener.Preamble().Part; key.ID != header.ID || !bytes.Equal(must(unpack.Insert(rest, unpack.Part{PartKey: key, Chunks: [][]byte{chunks}})), body) {
 		t.Error("the node made another question of it")
 	}
 

@@ -15,7 +15,9 @@ import (
 	"larchmere.example/blindlot/internal/operator/signer"
 	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/wire/token"
+	"larchmere.example/blindlot/internal/wire/token/issuing"
 )
 
 func must[T any](v T, err error) T {
@@ -47,7 +49,7 @@ func manifestOf(epoch int) *manifest.Manifest {
 	for e := epoch + 1; e <= epoch+manifest.MaxComingKeys; e++ {
 		plan.Coming = append(plan.Coming, manifest.ComingKey{Epoch: uint32(e), Tag: manifest.TagOf(listed(e).Key)})
 	}
-	m.SetKeyPlan(plan)
+	amend.SetKeyPlan(m, plan)
 	return m
 }
 
@@ -99,15 +101,15 @@ func (p *phone) issuer(_ context.Context, r Request) error {
 		for _, key := range keys() {
 			list = append(list, key.Public())
 		}
-		return r.Accept(nil, token.MarshalKeyList(list))
+		return r.Accept(nil, issuing.MarshalKeyList(list))
 	}
 	var signed []token.Block
-	for _, run := range must(token.ParseRuns(r.Body, true)) {
+	for _, run := range must(issuing.ParseRuns(r.Body, true)) {
 		key := keys()[slices.IndexFunc(keys(), func(k *signer.Key) bool { return truncated(k) == run.Key })]
 		signed = append(signed, must(key.Sign(run.Blinded))...)
 	}
 	p.visits = append(p.visits, time.Now())
-	return r.Accept(nil, token.MarshalBatchResponse(signed[:min(len(signed), p.most)], len(signed)))
+	return r.Accept(nil, issuing.MarshalBatchResponse(signed[:min(len(signed), p.most)], len(signed)))
 }
 
 // ask gets a token as the client does, and reports whether it had to wait for the issuer.

@@ -12,7 +12,7 @@ import (
 	"strconv"
 	"time"
 
-	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/base/periodic"
 	"larchmere.example/blindlot/internal/relay/quic"
 	"larchmere.example/blindlot/internal/relay/quic/loop"
 	"larchmere.example/blindlot/internal/server/economy"
@@ -70,7 +70,7 @@ func (s *Server) listenQUIC(ctx context.Context, addr string, config *tls.Config
 func serveQUIC(ctx context.Context, loops *loop.Group) error {
 	stopped := make(chan error, 1)
 	go func() { stopped <- loops.Run() }()
-	ticker := sleep.NewTicker(ctx, fitEvery)
+	ticker := periodic.NewTicker(ctx, fitEvery)
 	defer ticker.Stop()
 	for inUse := len(loops.Loops()); ctx.Err() == nil; {
 		// More loops than processors would only take turns, each with smaller batches.

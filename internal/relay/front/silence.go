@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/base/periodic"
 	"larchmere.example/blindlot/internal/server/link/sock"
 	"larchmere.example/blindlot/internal/wire/timing"
 )
@@ -62,7 +62,7 @@ func (w *tcpWatch) add(c *sock.Conn) {
 
 // run sweeps until ctx ends.
 func (w *tcpWatch) run(ctx context.Context) {
-	ticker := sleep.NewTicker(ctx, sweepEvery)
+	ticker := periodic.NewTicker(ctx, sweepEvery)
 	defer ticker.Stop()
 	for all := []watched(nil); ctx.Err() == nil; <-ticker.C {
 		w.mu.Lock()

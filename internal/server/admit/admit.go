@@ -18,7 +18,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/base/periodic"
 	"larchmere.example/blindlot/internal/server/link/sock"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -109,7 +109,7 @@ func (g *Gate) Run(ctx context.Context) error {
 			}
 		}
 	}()
-	ticker := sleep.NewTicker(ctx, tick)
+	ticker := periodic.NewTicker(ctx, tick)
 	defer ticker.Stop()
 	var (
 		sent time.Time // zero unless a byte is on its way

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/base/periodic"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -90,7 +90,7 @@ func Watch(ctx context.Context, p Patience) *Watcher {
 	p.PeerStretch = cmp.Or(p.PeerStretch, p.Stretch)
 	w := &Watcher{patience: p, stretch: p.PeerStretch, links: map[*Link]*silence{}}
 	go func() {
-		ticker := sleep.NewTicker(ctx, p.Tick)
+		ticker := periodic.NewTicker(ctx, p.Tick)
 		defer ticker.Stop()
 		for {
 			select {

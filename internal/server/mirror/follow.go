@@ -17,6 +17,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/tiles"
 	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/verify/view/prover"
 )
 
 const (
@@ -230,7 +231,7 @@ func (m *Mirror) advance(ctx context.Context, from supplier, base *state, c chec
 		return nil, err
 	}
 	hashes := m.from(e, from.tile)
-	whole, err := view.Build(c, m.root.Version, hashes, func(i uint64) ([]byte, error) { return entries[i], nil })
+	whole, err := prover.Build(c, m.root.Version, hashes, func(i uint64) ([]byte, error) { return entries[i], nil })
 	if err != nil {
 		return nil, err
 	}
@@ -285,7 +286,7 @@ func (m *Mirror) verify(old *state, whole *view.View, hashes reader) (*state, er
 	if old.snapshot != nil {
 		root, last = old.snapshot.Root(), old.snapshot.Checkpoint()
 	}
-	step, err := whole.Since(last.Size, root.Version, m.root.Version+uint32(len(whole.Successors)), hashes)
+	step, err := prover.Since(whole, last.Size, root.Version, m.root.Version+uint32(len(whole.Successors)), hashes)
 	if err != nil {
 		return nil, err
 	}

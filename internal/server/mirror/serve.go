@@ -9,6 +9,7 @@ import (
 
 	"larchmere.example/blindlot/internal/verify/tiles"
 	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/verify/view/prover"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -47,7 +48,7 @@ func (m *Mirror) view(size uint64, rootVersion uint32, hashes func(edge) reader)
 	if r := slot.Load(); r != nil && r.size == size && r.rootVersion == rootVersion {
 		return r.body, nil
 	}
-	v, err := s.brief.Since(size, rootVersion, s.snapshot.Root().Version, hashes(s.edge))
+	v, err := prover.Since(s.brief, size, rootVersion, s.snapshot.Root().Version, hashes(s.edge))
 	if err != nil {
 		return nil, err
 	}

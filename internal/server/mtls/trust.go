@@ -12,7 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/base/periodic"
 )
 
 // trust is whom an identity accepts. It never changes.
@@ -104,11 +104,11 @@ func Recheck(ctx context.Context, conn *tls.Conn, config *tls.Config) (stop func
 		case config.VerifyConnection(state) != nil:
 			conn.Close()
 		default:
-			sleep.AfterFunc(ctx, recheckEvery, check)
+			periodic.AfterFunc(ctx, recheckEvery, check)
 		}
 	}
 	if config.VerifyConnection != nil {
-		sleep.AfterFunc(ctx, recheckEvery, check)
+		periodic.AfterFunc(ctx, recheckEvery, check)
 	}
 	return func() { stopped.Store(true) }
 }

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/base/machine"
-	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/base/periodic"
 	"larchmere.example/blindlot/internal/testkit/simnet"
 )
 
@@ -99,7 +99,7 @@ func TestAnIdleMachinePutsOffItsPeriodicWork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := simnet.New(1).Start("a")
 		var ticks atomic.Int32
-		ticker := sleep.NewTicker(machine.With(t.Context(), m), time.Second)
+		ticker := periodic.NewTicker(machine.With(t.Context(), m), time.Second)
 		defer ticker.Stop()
 		go func() {
 			for {

@@ -16,7 +16,10 @@ import (
 
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
+	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
@@ -50,7 +53,7 @@ func Seed() (seed [32]byte) {
 func NewFleet(seats int, now time.Time) *Fleet {
 	const origin = "log.test.example"
 	f := &Fleet{
-		Log:       &Log{Origin: origin, Signers: []checkpoint.LogSigner{checkpoint.NewLogSigner(origin, Seed())}},
+		Log:       &Log{Origin: origin, Signers: []notesign.LogSigner{notesign.NewLogSigner(origin, Seed())}},
 		Authority: attest.NewAuthoritySigner(Seed()),
 		Approver:  manifest.NewApproverSigner(Seed()),
 		seed:      Seed(),
@@ -64,7 +67,7 @@ func NewFleet(seats int, now time.Time) *Fleet {
 		Issuers:             []string{"https://issuer.invalid"},
 	}
 	for i := range 7 {
-		w := checkpoint.NewWitnessSigner(fmt.Sprintf("witness-%d.test.example", i), Seed())
+		w := notesign.NewWitnessSigner(fmt.Sprintf("witness-%d.test.example", i), Seed())
 		f.Log.Witnesses, f.Root.Witnesses = append(f.Log.Witnesses, w), append(f.Root.Witnesses, w.Key())
 	}
 	for range 3 {
@@ -85,7 +88,7 @@ func NewFleet(seats int, now time.Time) *Fleet {
 		m.Seats[i].State = manifest.Live
 	}
 	m.Approval = f.SignApproval(manifest.Approval{
-		Serial: 1, Expiry: now.Add(manifest.ApprovalLife).Truncate(time.Second), Roster: manifest.FirstSeats(seats), Releases: m.Releases,
+		Serial: 1, Expiry: now.Add(drafting.ApprovalLife).Truncate(time.Second), Roster: manifest.FirstSeats(seats), Releases: m.Releases,
 	})
 	f.Log.Append(f.Release, m)
 	return f
@@ -185,7 +188,7 @@ func (f *Fleet) Succeed(prev *trustroot.Root, change func(next *trustroot.Root))
 		s.Sign(prev.Fleet, key)
 	}
 	m := f.Log.Manifest()
-	m.AddRoot(f.Log.Size(), must(s.Marshal()))
+	amend.AddRoot(m, f.Log.Size(), must(s.Marshal()))
 	m.LastWithdrawal = f.Log.Size() + 1
 	f.Log.Append(s, m)
 	return &next

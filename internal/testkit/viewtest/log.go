@@ -11,10 +11,12 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
 	"larchmere.example/blindlot/internal/verify/manifest"
-	"larchmere.example/blindlot/internal/verify/pool"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/verify/tiles"
 	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/verify/view/prover"
 )
 
 // A Log is a log in memory. Its methods are safe for concurrent use. To play a
@@ -22,8 +24,8 @@ import (
 type Log struct {
 	Origin string
 	// Signers and Witnesses all sign every checkpoint.
-	Signers   []checkpoint.LogSigner
-	Witnesses []checkpoint.WitnessSigner
+	Signers   []notesign.LogSigner
+	Witnesses []notesign.WitnessSigner
 
 	mu      sync.Mutex
 	entries [][]byte
@@ -71,7 +73,7 @@ func (l *Log) Manifest() *manifest.Manifest {
 func (l *Log) Update(change func(*manifest.Manifest)) {
 	prev, m := l.Manifest(), l.Manifest()
 	change(m)
-	if pool.Withdraws(m, prev) {
+	if amend.Withdraws(m, prev) {
 		m.LastWithdrawal = l.Size()
 	}
 	l.Append(m)
@@ -121,8 +123,8 @@ func (l *Log) NoteOf(c checkpoint.Cosigned) []byte {
 func (l *Log) View(size uint64, rootVersion uint32, now time.Time) *view.View {
 	c := l.Checkpoint(now)
 	entries, hashes := l.Contents()
-	v := must(view.Build(c, 1, hashes, func(i uint64) ([]byte, error) { return entries[i], nil }))
-	return must(v.Since(size, rootVersion, uint32(len(v.Successors))+1, hashes))
+	v := must(prover.Build(c, 1, hashes, func(i uint64) ([]byte, error) { return entries[i], nil }))
+	return must(prover.Since(v, size, rootVersion, uint32(len(v.Successors))+1, hashes))
 }
 
 // Handler serves /v1/view as a relay does, and /log/ as a log replica does.

@@ -7,6 +7,7 @@ import (
 
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
+	"larchmere.example/blindlot/internal/wire/token/issuing"
 )
 
 // Account is the account token that the issuers accept.
@@ -32,13 +33,13 @@ func Issue(out http.ResponseWriter, r *http.Request) {
 		return
 	}
 	body, _ := io.ReadAll(r.Body) // One that is cut short does not parse.
-	_, blinded, err := token.ParseRequest(body, true)
+	_, blinded, err := issuing.ParseRequest(body, true)
 	if err != nil {
 		problem.Write(out, err)
 		return
 	}
 	out.Header().Set("Content-Type", token.BatchResponseType)
-	_, _ = out.Write(token.MarshalBatchResponse(must(TokenKey().Sign(blinded)), len(blinded)))
+	_, _ = out.Write(issuing.MarshalBatchResponse(must(TokenKey().Sign(blinded)), len(blinded)))
 }
 
 // Mint returns a token that no issuer has seen.

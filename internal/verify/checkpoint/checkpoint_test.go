@@ -16,13 +16,14 @@ import (
 
 	"larchmere.example/blindlot/internal/testkit/vectors"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
 )
 
 const origin = "log.example"
 
 var (
-	logSigner = checkpoint.NewLogSigner(origin, [32]byte{1})
-	witness   = checkpoint.NewWitnessSigner("witness.example", [32]byte{2})
+	logSigner = notesign.NewLogSigner(origin, [32]byte{1})
+	witness   = notesign.NewWitnessSigner("witness.example", [32]byte{2})
 )
 
 func sample() (checkpoint.Cosigned, []byte) {

@@ -5,15 +5,11 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"strconv"
 	"strings"
-	"time"
 	"unicode"
 	"unicode/utf8"
-
-	"larchmere.example/blindlot/internal/verify/sign"
 )
 
 // Signature types of the C2SP signed-note specification.
@@ -84,6 +80,11 @@ func (k noteKey) line(sig []byte) []byte {
 // A LogKey verifies a log's signatures. It is a note.Verifier.
 type LogKey struct{ noteKey }
 
+// NewLogKey names a log's public key. The name is the log's origin.
+func NewLogKey(name string, public ed25519.PublicKey) LogKey {
+	return LogKey{newNoteKey(name, typeEd25519, public)}
+}
+
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (k *LogKey) UnmarshalText(text []byte) (err error) {
 	k.noteKey, err = parseNoteKey(string(text), typeEd25519)
@@ -101,6 +102,11 @@ func (k LogKey) Line(s Signature) []byte { return k.line(s.Signature[:]) }
 // A WitnessKey verifies a witness's cosignatures.
 type WitnessKey struct{ noteKey }
 
+// NewWitnessKey names a witness's public key.
+func NewWitnessKey(name string, public ed25519.PublicKey) WitnessKey {
+	return WitnessKey{newNoteKey(name, typeCosignature, public)}
+}
+
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (k *WitnessKey) UnmarshalText(text []byte) (err error) {
 	k.noteKey, err = parseNoteKey(string(text), typeCosignature)
@@ -109,7 +115,7 @@ func (k *WitnessKey) UnmarshalText(text []byte) (err error) {
 
 // Verify reports whether c is k's cosignature over a note's text.
 func (k WitnessKey) Verify(text []byte, c Cosignature) bool {
-	return c.KeyID == k.id && ed25519.Verify(k.public[:], cosignedMessage(text, c.Time), c.Signature[:])
+	return c.KeyID == k.id && ed25519.Verify(k.public[:], CosignedMessage(text, c.Time), c.Signature[:])
 }
 
 // Line returns c as a note's signature line.
@@ -117,57 +123,8 @@ func (k WitnessKey) Line(c Cosignature) []byte {
 	return k.line(append(binary.BigEndian.AppendUint64(nil, uint64(c.Time)), c.Signature[:]...))
 }
 
-func cosignedMessage(text []byte, unix int64) []byte {
+// CosignedMessage returns what a witness signs for a note's text at a time.
+func CosignedMessage(text []byte, unix int64) []byte {
 	m := append(make([]byte, 0, 48+len(text)), "cosignature/v1\ntime "...)
 	return append(append(strconv.AppendInt(m, unix, 10), '\n'), text...)
-}
-
-// A LogSigner is a log's private key.
-type LogSigner struct {
-	key     LogKey
-	private ed25519.PrivateKey
-}
-
-// NewLogSigner derives a log's key from a secret seed. The name is the log's origin.
-func NewLogSigner(name string, seed [32]byte) LogSigner {
-	private := ed25519.NewKeyFromSeed(seed[:])
-	return LogSigner{LogKey{newNoteKey(name, typeEd25519, private.Public().(ed25519.PublicKey))}, private}
-}
-
-// ParseLogSigner parses a note signing key: PRIVATE+KEY+name+hash+base64(algorithm, seed).
-func ParseLogSigner(text string) (LogSigner, error) {
-	fields := strings.SplitN(strings.TrimSpace(text), "+", 5)
-	raw, _ := base64.StdEncoding.DecodeString(fields[len(fields)-1])
-	if len(fields) != 5 || len(raw) != 1+ed25519.SeedSize {
-		return LogSigner{}, errors.New("not a note signing key")
-	}
-	return NewLogSigner(fields[2], [32]byte(raw[1:])), nil
-}
-
-// Key returns the public half of s.
-func (s LogSigner) Key() LogKey { return s.key }
-
-// Sign signs a checkpoint's text.
-func (s LogSigner) Sign(text []byte) Signature {
-	return Signature{s.key.id, sign.Signature(ed25519.Sign(s.private, text))}
-}
-
-// A WitnessSigner is a witness's private key.
-type WitnessSigner struct {
-	key     WitnessKey
-	private ed25519.PrivateKey
-}
-
-// NewWitnessSigner derives a witness's key from a secret seed.
-func NewWitnessSigner(name string, seed [32]byte) WitnessSigner {
-	private := ed25519.NewKeyFromSeed(seed[:])
-	return WitnessSigner{WitnessKey{newNoteKey(name, typeCosignature, private.Public().(ed25519.PublicKey))}, private}
-}
-
-// Key returns the public half of s.
-func (s WitnessSigner) Key() WitnessKey { return s.key }
-
-// Cosign states that text is the largest checkpoint that the witness has seen by now.
-func (s WitnessSigner) Cosign(text []byte, now time.Time) Cosignature {
-	return Cosignature{s.key.id, now.Unix(), sign.Signature(ed25519.Sign(s.private, cosignedMessage(text, now.Unix())))}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -17,10 +16,6 @@ import (
 const (
 	// MaxApproved bounds the releases in an approval.
 	MaxApproved = 4
-	// ApprovalLife is how long an approval lasts unless its drafter says otherwise.
-	ApprovalLife = 90 * 24 * time.Hour
-	// RenewApprovalBefore is how long before its expiry an approval is due for renewal.
-	RenewApprovalBefore = 30 * 24 * time.Hour
 )
 
 // approving is the second purpose of the offline keys.
@@ -63,19 +58,6 @@ func (a *Approval) Signers(fleet string, keys []OfflineKey) int {
 	return n
 }
 
-// Successor returns an unsigned copy of a with the next serial and a new expiry.
-// That of a nil approval is the first, and is empty.
-func (a *Approval) Successor(expiry time.Time) *Approval {
-	next := &Approval{Serial: 1, Expiry: expiry.UTC().Truncate(time.Second)}
-	if a != nil {
-		next.Serial, next.Roster, next.Releases = a.Serial+1, a.Roster, slices.Clone(a.Releases)
-	}
-	if a != nil && a.Annex != nil {
-		next.Annex = &Annex{Sections: maps.Clone(a.Annex.Sections)}
-	}
-	return next
-}
-
 // Drop takes a release out of a draft.
 func (a *Approval) Drop(release attest.Measurement) {
 	a.Releases = slices.DeleteFunc(a.Releases, func(m attest.Measurement) bool { return m == release })
@@ -84,11 +66,6 @@ func (a *Approval) Drop(release attest.Measurement) {
 // Lists reports whether a approves a release for its own roster, which is the first pool. A nil approval approves none.
 func (a *Approval) Lists(release attest.Measurement) bool {
 	return a != nil && slices.Contains(a.Releases, release)
-}
-
-// Later reports whether a lists both releases, and to after from.
-func (a *Approval) Later(from, to attest.Measurement) bool {
-	return a.Lists(from) && slices.Index(a.Releases, to) > slices.Index(a.Releases, from)
 }
 
 // Equal reports whether two approvals agree in every field. Either may be nil.
@@ -145,20 +122,4 @@ func (a *Approval) encode() []byte {
 func (a *Approval) decode(s cryptobyte.String) bool {
 	return s.ReadUint32(&a.Serial) && codec.ReadTime(&s, &a.Expiry) && a.Roster.Read(&s) &&
 		codec.ReadList(&s, &a.Releases, readMeasurement) && codec.ReadList(&s, &a.Signatures, readSignature) && s.Empty()
-}
-
-// Withdraws reports whether m takes away a release, a seat of the roster or a
-// trust root that prev allowed. A seat that the operator retires does not show here.
-func (m *Manifest) Withdraws(prev *Manifest) bool {
-	if len(m.Roots) != len(prev.Roots) {
-		return true
-	}
-	if m.Approval != nil && prev.Approval != nil && prev.Approval.Roster.Without(m.Approval.Roster) != (Roster{}) {
-		return true
-	}
-	return slices.ContainsFunc(prev.Releases, func(release attest.Measurement) bool { return prev.allows(release) && !m.allows(release) })
-}
-
-func (m *Manifest) allows(release attest.Measurement) bool {
-	return slices.Contains(m.Releases, release) && (m.Approval == nil || m.Approval.Lists(release))
 }

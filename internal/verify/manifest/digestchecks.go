@@ -2,8 +2,6 @@ package manifest
 
 import (
 	"fmt"
-	"maps"
-	"slices"
 	"strconv"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -11,7 +9,8 @@ import (
 	"larchmere.example/blindlot/internal/wire/codec"
 )
 
-const extensionDigestChecks ExtensionType = 17
+// ExtensionDigestChecks holds the DigestChecks.
+const ExtensionDigestChecks ExtensionType = 17
 
 // A KeyCheck tells two digest keys of one ID apart, and tells nothing else of the key.
 type KeyCheck uint64
@@ -39,7 +38,7 @@ func (m *Manifest) DigestChecks() DigestChecks {
 		id    uint16
 		check uint64
 	}
-	s := cryptobyte.String(m.Extension(extensionDigestChecks))
+	s := cryptobyte.String(m.Extension(ExtensionDigestChecks))
 	var entries []entry
 	if !codec.ReadList(&s, &entries, func(s *cryptobyte.String, e *entry) bool { return s.ReadUint16(&e.id) && s.ReadUint64(&e.check) }) {
 		return DigestChecks{}
@@ -49,21 +48,6 @@ func (m *Manifest) DigestChecks() DigestChecks {
 		checks[e.id] = KeyCheck(e.check)
 	}
 	return checks
-}
-
-// SetDigestChecks replaces the manifest's check values, and with them each listed epoch's KeyCheck.
-func (m *Manifest) SetDigestChecks(checks DigestChecks) {
-	var value []byte
-	if len(checks) > 0 {
-		b := cryptobyte.NewBuilder(nil)
-		codec.AddList(b, slices.Sorted(maps.Keys(checks)), func(b *cryptobyte.Builder, id uint16) {
-			b.AddUint16(id)
-			b.AddUint64(uint64(checks[id]))
-		})
-		value = b.BytesOrPanic()
-	}
-	m.SetExtension(extensionDigestChecks, value)
-	m.bindEpochs()
 }
 
 func (m *Manifest) bindEpochs() {

@@ -92,8 +92,11 @@ func (m *Manifest) readExtension(t ExtensionType, value cryptobyte.String) bool 
 // Extension returns the value of an extension that has no field of its own, or nil.
 func (m *Manifest) Extension(t ExtensionType) []byte { return m.Extensions[t] }
 
-// SetExtension sets what Extension returns. A nil value removes the extension.
+// SetExtension sets what Extension returns. A nil value removes the extension. Each listed epoch's KeyCheck and Members follow theirs.
 func (m *Manifest) SetExtension(t ExtensionType, value []byte) {
+	if t == ExtensionDigestChecks || t == ExtensionMembers {
+		defer m.bindEpochs()
+	}
 	if value == nil {
 		delete(m.Extensions, t)
 		return

@@ -10,7 +10,8 @@ import (
 	"larchmere.example/blindlot/internal/wire/codec"
 )
 
-const extensionKeyPlan ExtensionType = 16
+// ExtensionKeyPlan holds the KeyPlan.
+const ExtensionKeyPlan ExtensionType = 16
 
 // MaxComingKeys is the most token keys that a manifest names ahead of time.
 const MaxComingKeys = 14
@@ -49,14 +50,15 @@ type KeyPlan struct {
 	RetireGateway, RetireToken bool
 }
 
+// The flags in the first byte of an encoded KeyPlan.
 const (
-	retireGatewayFlag = 1 << iota
-	retireTokenFlag
+	RetireGatewayFlag = 1 << iota
+	RetireTokenFlag
 )
 
 // KeyPlan returns the manifest's plan, which is zero if it has none that can be read.
 func (m *Manifest) KeyPlan() KeyPlan {
-	s := cryptobyte.String(m.Extension(extensionKeyPlan))
+	s := cryptobyte.String(m.Extension(ExtensionKeyPlan))
 	var (
 		flags       uint8
 		life, first uint32
@@ -69,8 +71,8 @@ func (m *Manifest) KeyPlan() KeyPlan {
 	}
 	plan := KeyPlan{
 		TokenKeyLife:  time.Duration(life) * time.Second,
-		RetireGateway: flags&retireGatewayFlag != 0,
-		RetireToken:   flags&retireTokenFlag != 0,
+		RetireGateway: flags&RetireGatewayFlag != 0,
+		RetireToken:   flags&RetireTokenFlag != 0,
 	}
 	for i, tag := range tags[:min(len(tags), MaxComingKeys)] {
 		if epoch := first + uint32(i); epoch > m.Token.Epoch && epoch >= first {
@@ -78,28 +80,6 @@ func (m *Manifest) KeyPlan() KeyPlan {
 		}
 	}
 	return plan
-}
-
-// SetKeyPlan replaces the manifest's plan. Its coming keys must be of consecutive
-// epochs, and at most MaxComingKeys.
-func (m *Manifest) SetKeyPlan(plan KeyPlan) {
-	var flags uint8
-	if plan.RetireGateway {
-		flags |= retireGatewayFlag
-	}
-	if plan.RetireToken {
-		flags |= retireTokenFlag
-	}
-	var first uint32
-	if len(plan.Coming) > 0 {
-		first = plan.Coming[0].Epoch
-	}
-	b := cryptobyte.NewBuilder(nil)
-	b.AddUint8(flags)
-	b.AddUint32(uint32(plan.TokenKeyLife / time.Second))
-	b.AddUint32(first)
-	codec.AddList(b, plan.Coming, func(b *cryptobyte.Builder, k ComingKey) { b.AddBytes(k.Tag[:]) })
-	m.SetExtension(extensionKeyPlan, b.BytesOrPanic())
 }
 
 // Find returns the coming key that has the given encoding, if the plan names it.

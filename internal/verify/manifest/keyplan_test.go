@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
 )
 
 func fullPlan() manifest.KeyPlan {
@@ -19,7 +20,7 @@ func fullPlan() manifest.KeyPlan {
 func TestAKeyPlanIsSmallAndReadsBack(t *testing.T) {
 	before := &manifest.Manifest{Token: manifest.TokenKey{Epoch: 7}}
 	m := before.Clone()
-	m.SetKeyPlan(fullPlan())
+	amend.SetKeyPlan(m, fullPlan())
 	if got := m.KeyPlan(); !reflect.DeepEqual(got, fullPlan()) {
 		t.Errorf("the plan reads back as %+v", got)
 	}
@@ -45,7 +46,7 @@ func TestAKeyPlanIsSmallAndReadsBack(t *testing.T) {
 
 func FuzzKeyPlan(f *testing.F) {
 	var seed manifest.Manifest
-	seed.SetKeyPlan(fullPlan())
+	amend.SetKeyPlan(&seed, fullPlan())
 	entry, _ := seed.Marshal()
 	f.Add(entry)
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -54,7 +55,7 @@ func FuzzKeyPlan(f *testing.F) {
 			return
 		}
 		plan := m.KeyPlan()
-		m.SetKeyPlan(plan)
+		amend.SetKeyPlan(m, plan)
 		if len(plan.Coming) > manifest.MaxComingKeys || !reflect.DeepEqual(m.KeyPlan(), plan) {
 			t.Fatalf("%+v reads back as %+v", plan, m.KeyPlan())
 		}

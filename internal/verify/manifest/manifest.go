@@ -40,7 +40,7 @@ type Manifest struct {
 	// Approval is the one in force, or nil before the first.
 	Approval *Approval
 	// LastWithdrawal is the log index of the newest manifest that revoked a
-	// release or retired a seat, or 0. See Withdraws.
+	// release or retired a seat, or 0. See amend.Withdraws.
 	LastWithdrawal uint64
 	// Extensions holds the others.
 	Extensions Extensions
@@ -91,9 +91,9 @@ type LedgerEpoch struct {
 	Number    uint32
 	Shards    []uint16
 	DigestKey uint16
-	// KeyCheck is that key's entry in the manifest's DigestChecks, or zero. Only SetDigestChecks changes it.
+	// KeyCheck is that key's entry in the manifest's DigestChecks, or zero. Only amend.SetDigestChecks changes it.
 	KeyCheck KeyCheck
-	// Members is the manifest's ShardMembers. Only SetShardMembers changes it.
+	// Members is the manifest's ShardMembers. Only amend.SetShardMembers changes it.
 	Members ShardMembers
 }
 

@@ -1,7 +1,6 @@
 package manifest
 
 import (
-	"maps"
 	"slices"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -9,7 +8,8 @@ import (
 	"larchmere.example/blindlot/internal/wire/codec"
 )
 
-const extensionMembers ExtensionType = 19
+// ExtensionMembers holds the ShardMembers.
+const ExtensionMembers ExtensionType = 19
 
 // Members says who decides on the spends of one ledger shard.
 type Members struct {
@@ -31,7 +31,7 @@ type ShardMembers map[uint16]Members
 
 // ShardMembers returns the members that the manifest lists, or nil.
 func (m *Manifest) ShardMembers() ShardMembers {
-	s, all := cryptobyte.String(m.Extension(extensionMembers)), ShardMembers{}
+	s, all := cryptobyte.String(m.Extension(ExtensionMembers)), ShardMembers{}
 	if !codec.ReadList(&s, new([]Members), func(s *cryptobyte.String, e *Members) bool {
 		var shard uint16
 		ok := s.ReadUint16(&shard) && s.ReadUint8(&e.Region) && s.ReadUint8(&e.Quorum) && codec.ReadList(s, &e.Names, codec.ReadText)
@@ -41,22 +41,6 @@ func (m *Manifest) ShardMembers() ShardMembers {
 		return nil
 	}
 	return all
-}
-
-// SetShardMembers replaces the members that the manifest lists, and with them each listed epoch's Members.
-func (m *Manifest) SetShardMembers(all ShardMembers) {
-	var value []byte
-	if len(all) > 0 {
-		b := cryptobyte.NewBuilder(nil)
-		codec.AddList(b, slices.Sorted(maps.Keys(all)), func(b *cryptobyte.Builder, shard uint16) {
-			b.AddUint16(shard)
-			b.AddBytes([]byte{all[shard].Region, all[shard].Quorum})
-			codec.AddList(b, all[shard].Names, codec.AddText)
-		})
-		value = b.BytesOrPanic()
-	}
-	m.SetExtension(extensionMembers, value)
-	m.bindEpochs()
 }
 
 // contradict reports whether both list some shard, and differently.

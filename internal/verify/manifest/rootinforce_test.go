@@ -4,12 +4,13 @@ import (
 	"testing"
 
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
 )
 
 func TestTheNameOfAnEarlierRootCountsForNothing(t *testing.T) {
 	var m manifest.Manifest
 	second, third := []byte("second"), []byte("third")
-	m.AddRoot(4, second)
+	amend.AddRoot(&m, 4, second)
 	if m.NamesOtherRoot(second) || !m.NamesOtherRoot(third) {
 		t.Error("the second root is not named")
 	}

@@ -120,7 +120,8 @@ const (
 	formBitmap = 1
 )
 
-func (r Roster) encode() []byte {
+// Encode returns the shorter of r's two forms.
+func (r Roster) Encode() []byte {
 	data := []byte{formRuns}
 	var end uint64
 	for first, count := range r.runs() {
@@ -136,7 +137,7 @@ func (r Roster) encode() []byte {
 
 // Marshal implements cryptobyte.MarshalingValue. It writes r after its length.
 func (r Roster) Marshal(b *cryptobyte.Builder) error {
-	codec.AddBytes(b, r.encode())
+	codec.AddBytes(b, r.Encode())
 	return nil
 }
 
@@ -144,12 +145,13 @@ func (r Roster) Marshal(b *cryptobyte.Builder) error {
 func (r *Roster) Read(s *cryptobyte.String) (ok bool) {
 	var data []byte
 	if ok = codec.ReadBytes(s, &data); ok {
-		*r, ok = decodeRoster(data)
+		*r, ok = DecodeRoster(data)
 	}
 	return ok
 }
 
-func decodeRoster(data []byte) (r Roster, ok bool) {
+// DecodeRoster reads what Encode wrote.
+func DecodeRoster(data []byte) (r Roster, ok bool) {
 	switch {
 	case len(data) == 0 || len(data) > 1+MaxSeats/8:
 		return r, false
@@ -158,7 +160,7 @@ func decodeRoster(data []byte) (r Roster, ok bool) {
 	default:
 		r = decodeRuns(data[1:])
 	}
-	return r, string(r.encode()) == string(data)
+	return r, string(r.Encode()) == string(data)
 }
 
 // decodeRuns stops at the first malformed run, so that the result encodes differently.

@@ -8,10 +8,10 @@ import (
 func TestRosters(t *testing.T) {
 	for text, size := range map[string]int{"": 1, "0-1999": 4, "0-9,12,99999": 9, "0,2,4,6,8": 3} {
 		var r Roster
-		if err := r.UnmarshalText([]byte(text)); err != nil || r.String() != text || len(r.encode()) != size {
-			t.Errorf("%q: got %q in %d bytes, %v", text, r, len(r.encode()), err)
+		if err := r.UnmarshalText([]byte(text)); err != nil || r.String() != text || len(r.Encode()) != size {
+			t.Errorf("%q: got %q in %d bytes, %v", text, r, len(r.Encode()), err)
 		}
-		if back, ok := decodeRoster(r.encode()); !ok || back != r || NewRoster(r.Seats()...) != r {
+		if back, ok := DecodeRoster(r.Encode()); !ok || back != r || NewRoster(r.Seats()...) != r {
 			t.Errorf("%q came back as %q", text, back)
 		}
 	}
@@ -26,10 +26,10 @@ func TestRosters(t *testing.T) {
 }
 
 func FuzzRoster(f *testing.F) {
-	f.Add(FirstSeats(2000).encode())
-	f.Add(NewRoster(0, 2, 4, 6).encode())
+	f.Add(FirstSeats(2000).Encode())
+	f.Add(NewRoster(0, 2, 4, 6).Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if r, ok := decodeRoster(data); ok && !slices.Equal(NewRoster(r.Seats()...).encode(), data) {
+		if r, ok := DecodeRoster(data); ok && !slices.Equal(NewRoster(r.Seats()...).Encode(), data) {
 			t.Fatal("two encodings of one roster")
 		}
 		var r, back Roster

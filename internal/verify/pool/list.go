@@ -92,22 +92,3 @@ func (l *List) ReadNames(s *cryptobyte.String) bool {
 	})
 	return ok && l.Named() && (len(*l) == 1 || len((*l)[0].Models) > 0)
 }
-
-// Withdraws is manifest.Manifest.Withdraws for every pool: it reports whether m takes from any of them a release or a seat that prev allowed.
-func Withdraws(m, prev *manifest.Manifest) bool {
-	if m.Withdraws(prev) {
-		return true
-	}
-	if m.Approval.Equal(prev.Approval) && slices.Equal(m.Releases, prev.Releases) {
-		return false
-	}
-	// A table that cannot be read allows only the first pool.
-	before, _ := All(prev, 0)
-	after, _ := All(m, 0)
-	return slices.ContainsFunc(before[1:], func(was Pool) bool {
-		i := after.Index(was.Name)
-		return i < 0 || was.Roster.Without(after[i].Roster).Len() > 0 || slices.ContainsFunc(was.Releases, func(r attest.Measurement) bool {
-			return slices.Contains(prev.Releases, r) && (!slices.Contains(m.Releases, r) || !after[i].Lists(r))
-		})
-	})
-}

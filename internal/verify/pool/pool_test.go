@@ -10,6 +10,7 @@ import (
 
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/pool"
 )
@@ -116,7 +117,7 @@ func FuzzShifts(f *testing.F) {
 	}
 	f.Add(a.Annex.Sections[manifest.AnnexShifts], uint32(1800000000))
 	f.Fuzz(func(t *testing.T, data []byte, unix uint32) {
-		a := a.Successor(a.Expiry)
+		a := drafting.NextApproval(a, a.Expiry)
 		a.Annex.Sections[manifest.AnnexShifts] = data
 		got, err := pool.TableOf(a)
 		if err != nil {

@@ -1,30 +1,15 @@
 package trustroot
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
-	"strings"
 
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
-
-// Draft returns next as an unsigned successor of r.
-func (r *Root) Draft(next *Root) (*manifest.Successor, error) {
-	if err := errors.Join(next.Validate(), next.CheckViews(), r.CheckSuccessor(next)); err != nil {
-		return nil, err
-	}
-	if err := r.checkMargin(next); err != nil {
-		return nil, err
-	}
-	data, err := json.Marshal(next)
-	return &manifest.Successor{Root: data}, err
-}
 
 // Next returns the root in s, if r's offline keys signed it and it may follow r.
 // That it was logged is for the caller to check.
@@ -79,14 +64,14 @@ func (r *Root) CheckSuccessor(next *Root) error {
 	}
 	// Phones on the two versions stay on one log only if any quorum of the old
 	// witnesses meets any quorum of the new in more than a hostile one.
-	if r.sharedWitnesses(next) < 2 {
+	if r.SharedWitnesses(next) < 2 {
 		return errors.New(`key "witnesses": an old and a new quorum could share fewer than two witnesses; change fewer in each version`)
 	}
 	return nil
 }
 
-// sharedWitnesses returns how many witnesses any quorum of r and any quorum of other have in common.
-func (r *Root) sharedWitnesses(other *Root) int {
+// SharedWitnesses returns how many witnesses any quorum of r and any quorum of other have in common.
+func (r *Root) SharedWitnesses(other *Root) int {
 	all := len(r.Witnesses)
 	for _, w := range other.Witnesses {
 		if !slices.Contains(r.Witnesses, w) {
@@ -94,38 +79,4 @@ func (r *Root) sharedWitnesses(other *Root) int {
 		}
 	}
 	return r.WitnessQuorum + other.WitnessQuorum - all
-}
-
-// checkMargin refuses a successor that bears fewer than two bad witnesses, alone or beside r, if r bore them.
-// Phones ask for less, since they must follow every version that an earlier release drafted.
-func (r *Root) checkMargin(next *Root) error {
-	want := min(3, r.sharedWitnesses(r), len(next.Witnesses))
-	if next.sharedWitnesses(next) < want {
-		return fmt.Errorf(`key "witness_quorum": two quorums could share fewer than %d witnesses; raise it`, want)
-	}
-	if r.sharedWitnesses(next) < want {
-		return fmt.Errorf(`key "witnesses": an old and a new quorum could share fewer than %d witnesses; add the new one in one version, and remove the old in the next`, want)
-	}
-	return nil
-}
-
-// Changes names the keys, other than the version, in which b differs from a.
-// It leaves out a rise in the least serial of an approval, which loosens nothing.
-func Changes(a, b *Root) string {
-	if b.MinApprovalSerial() > a.MinApprovalSerial() {
-		raised := *a
-		raised.SetMinApprovalSerial(b.MinApprovalSerial())
-		a = &raised
-	}
-	var changed []string
-	for field := range reflect.TypeFor[Root]().Fields() {
-		value := func(r *Root) string {
-			data, _ := json.Marshal(reflect.ValueOf(*r).FieldByIndex(field.Index).Interface()) // A root always encodes.
-			return string(data)
-		}
-		if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); name != "version" && value(a) != value(b) {
-			changed = append(changed, name)
-		}
-	}
-	return cmp.Or(strings.Join(changed, ", "), "nothing")
 }

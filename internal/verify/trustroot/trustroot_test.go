@@ -11,13 +11,15 @@ import (
 
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
+	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 func newWitness() checkpoint.WitnessKey {
-	return checkpoint.NewWitnessSigner("new", viewtest.Seed()).Key()
+	return notesign.NewWitnessSigner("new", viewtest.Seed()).Key()
 }
 
 func TestUnsafeSuccessorsAreNotDrafted(t *testing.T) {
@@ -32,11 +34,11 @@ func TestUnsafeSuccessorsAreNotDrafted(t *testing.T) {
 		// Each of these two bears one bad witness, where 5 of 7 bore two.
 		{"witness_quorum", func(r *trustroot.Root) { r.Witnesses, r.WitnessQuorum = r.Witnesses[:6], 4 }},
 		{"witnesses", func(r *trustroot.Root) {
-			r.Witnesses = append(r.Witnesses[1:7:7], checkpoint.NewWitnessSigner("new", twin).Key())
+			r.Witnesses = append(r.Witnesses[1:7:7], notesign.NewWitnessSigner("new", twin).Key())
 		}},
 		{"witnesses", func(r *trustroot.Root) { r.Witnesses[0], r.Witnesses[1] = newWitness(), newWitness() }},
 		{"witnesses", func(r *trustroot.Root) { // one key under two names
-			r.Witnesses = append(r.Witnesses[:6], checkpoint.NewWitnessSigner("a", twin).Key(), checkpoint.NewWitnessSigner("b", twin).Key())
+			r.Witnesses = append(r.Witnesses[:6], notesign.NewWitnessSigner("a", twin).Key(), notesign.NewWitnessSigner("b", twin).Key())
 			r.WitnessQuorum = 6
 		}},
 		{"min_live_seats", func(r *trustroot.Root) { r.MinLiveSeats = 0 }},
@@ -51,7 +53,7 @@ func TestUnsafeSuccessorsAreNotDrafted(t *testing.T) {
 		next := *f.Root
 		next.Version, next.Witnesses = 2, slices.Clone(next.Witnesses)
 		c.change(&next)
-		if _, err := f.Root.Draft(&next); err == nil || !strings.Contains(err.Error(), `"`+c.key+`"`) {
+		if _, err := drafting.Successor(f.Root, &next); err == nil || !strings.Contains(err.Error(), `"`+c.key+`"`) {
 			t.Errorf("%s: got %v", c.key, err)
 		}
 	}
@@ -61,11 +63,11 @@ func TestAProposalGathersSignaturesOnDisk(t *testing.T) {
 	f := viewtest.NewFleet(5, time.Now())
 	next := *f.Root
 	next.Version, next.Relays = 2, []string{"https://relay.invalid/a&b<c>", "https://full.invalid"}
-	s, err := f.Root.Draft(&next)
+	s, err := drafting.Successor(f.Root, &next)
 	if err != nil {
 		t.Fatal(err)
 	}
-	path, p := filepath.Join(t.TempDir(), "proposal.json"), trustroot.Proposal{Successor: s}
+	path, p := filepath.Join(t.TempDir(), "proposal.json"), drafting.Proposal{Successor: s}
 	// Neither the same key again nor a stranger's brings it nearer the threshold.
 	for _, key := range []manifest.OfflineSigner{f.Offline[2], f.Offline[2], manifest.NewOfflineSigner(viewtest.Seed()), f.Offline[0]} {
 		if _, err := f.Root.Next(p.Successor); err == nil {
@@ -73,14 +75,14 @@ func TestAProposalGathersSignaturesOnDisk(t *testing.T) {
 		}
 		p.Successor.Sign(f.Root.Fleet, key)
 		if err = p.Save(path); err == nil {
-			p, err = trustroot.LoadProposal(path)
+			p, err = drafting.LoadProposal(path)
 		}
 		if err != nil {
 			t.Fatal(err)
 		}
 	}
 	got, err := f.Root.Next(p.Successor)
-	if err != nil || trustroot.Changes(f.Root, got) != "relays" {
+	if err != nil || drafting.Changes(f.Root, got) != "relays" {
 		t.Fatalf("got %+v, %v", got, err)
 	}
 
@@ -99,7 +101,7 @@ func FuzzNext(f *testing.F) {
 	root.RootKeys, root.RootThreshold = []manifest.OfflineKey{signer.Key()}, 1
 	next := root
 	next.Version++
-	draft, err := root.Draft(&next)
+	draft, err := drafting.Successor(&root, &next)
 	if err != nil {
 		f.Fatal(err)
 	}
@@ -119,11 +121,11 @@ func TestVersion1IsStillRead(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	p, err := trustroot.LoadProposal("testdata/v1/proposal.json")
+	p, err := drafting.LoadProposal("testdata/v1/proposal.json")
 	if err != nil {
 		t.Fatal(err)
 	}
-	if next, err := root.Next(p.Successor); err != nil || trustroot.Changes(root, next) != "relays" {
+	if next, err := root.Next(p.Successor); err != nil || drafting.Changes(root, next) != "relays" {
 		t.Fatalf("got %+v, %v", next, err)
 	}
 }

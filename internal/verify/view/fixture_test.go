@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
@@ -73,7 +74,7 @@ func TestAnApprovedViewIsStillRead(t *testing.T) {
 	if err != nil || v.LiveSeats() != 9 || !v.WithdrawnSince(2) {
 		t.Fatal(v, err)
 	}
-	var proposal trustroot.ProposedApproval
+	var proposal drafting.ProposedApproval
 	if err := config.Load("testdata/v2/approval.json", &proposal); err != nil || !proposal.Approval.Equal(v.Manifest().Approval) {
 		t.Fatal(proposal, err)
 	}

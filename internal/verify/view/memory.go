@@ -64,7 +64,7 @@ func (m Memory) Root(shipped *trustroot.Root) (root *trustroot.Root, err error) 
 	if !m.reaches(shipped) {
 		return root, nil
 	}
-	for _, entry := range lastOf(m.successors, m.rootVersion, shipped.Version) {
+	for _, entry := range SuccessorsAfter(m.successors, m.rootVersion, shipped.Version) {
 		if root, err = nextRoot(root, entry); err != nil {
 			return nil, err
 		}

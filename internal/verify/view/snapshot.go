@@ -129,7 +129,7 @@ func authenticate(root *trustroot.Root, last checkpoint.Cosigned, v *View, withP
 	case inForce < s.root.Version:
 		return nil, refuse(BadRoot, "trust root %d is not logged", s.root.Version)
 	}
-	for i, index := range lastOf(s.manifest.Roots, s.root.Version, root.Version) {
+	for i, index := range SuccessorsAfter(s.manifest.Roots, s.root.Version, root.Version) {
 		if p := v.Successors[i]; !c.Includes(index, tlog.RecordHash(p.Entry), p.Proof) {
 			return nil, refuse(BadRoot, "trust root %d is not logged", int(root.Version)+i+1)
 		}

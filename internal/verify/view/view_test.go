@@ -11,6 +11,8 @@ import (
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
+	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
@@ -244,8 +246,8 @@ func TestAClockThatRunsAhead(t *testing.T) {
 func TestAPhoneSleepsThroughTwoSuccessors(t *testing.T) {
 	p := newPhone(t)
 	retired, oldBundle := p.Log.Fork(3), p.Bundle(1, nodeKey, p.now)
-	p.Log.Signers[0] = checkpoint.NewLogSigner(p.Log.Origin, viewtest.Seed())
-	p.Log.Witnesses[0] = checkpoint.NewWitnessSigner("new", viewtest.Seed())
+	p.Log.Signers[0] = notesign.NewLogSigner(p.Log.Origin, viewtest.Seed())
+	p.Log.Witnesses[0] = notesign.NewWitnessSigner("new", viewtest.Seed())
 	second := p.Succeed(p.Root, func(r *trustroot.Root) {
 		r.Log.Keys = []checkpoint.LogKey{p.Log.Signers[0].Key()}
 		r.Witnesses = append(slices.Clone(r.Witnesses[1:]), p.Log.Witnesses[0].Key())
@@ -288,7 +290,7 @@ func TestNoChangeToStoredBytesForgesAView(t *testing.T) {
 		if v, err := m.Resume(p.Root, p.now); err == nil {
 			resumed++ // a spare cosignature or a key's promise was hit
 			if got, _ := v.Manifest().Marshal(); !bytes.Equal(got, wantManifest) || v.Checkpoint().Tree != want.Checkpoint().Tree ||
-				trustroot.Changes(v.Root(), want.Root()) != "nothing" {
+				drafting.Changes(v.Root(), want.Root()) != "nothing" {
 				t.Fatalf("byte %d changed what the phone believes", i)
 			}
 		}

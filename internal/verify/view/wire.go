@@ -9,13 +9,11 @@ package view
 import (
 	"bytes"
 	"errors"
-	"fmt"
 
 	"golang.org/x/crypto/cryptobyte"
 	"golang.org/x/mod/sumdb/tlog"
 
 	"larchmere.example/blindlot/internal/verify/checkpoint"
-	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/wire/codec"
 )
@@ -83,50 +81,9 @@ func readProven(s *cryptobyte.String, p *Proven) bool {
 	return codec.ReadBytes(s, &p.Entry) && codec.ReadProof(s, &p.Proof)
 }
 
-// Build makes the view of c for a phone that has seen no tree and holds the
-// given version of the trust root. Call Since for any other tree size.
-func Build(c checkpoint.Cosigned, rootVersion uint32, hashes tlog.HashReader, entry func(index uint64) ([]byte, error)) (*View, error) {
-	prove := func(index uint64) (p Proven, err error) {
-		if index >= c.Size {
-			return p, fmt.Errorf("a log of %d entries has no entry %d", c.Size, index)
-		}
-		if p.Entry, err = entry(index); err == nil {
-			p.Proof, err = tlog.ProveRecord(int64(c.Size), int64(index), hashes)
-		}
-		return p, err
-	}
-	last, err := prove(c.Size - 1)
-	if err != nil {
-		return nil, err
-	}
-	m, err := manifest.Parse(last.Entry)
-	if err != nil {
-		return nil, err
-	}
-	v := &View{Checkpoint: c, Manifest: last}
-	for _, index := range lastOf(m.Roots, m.RootVersion(), rootVersion) {
-		p, err := prove(index)
-		if err != nil {
-			return nil, err
-		}
-		v.Successors = append(v.Successors, p)
-	}
-	return v, nil
-}
-
-// Since returns v as it is sent to a phone with that tree size and root version.
-func (v *View) Since(size uint64, rootVersion, rootInForce uint32, hashes tlog.HashReader) (*View, error) {
-	out := &View{Checkpoint: v.Checkpoint, Manifest: v.Manifest, From: size, Successors: lastOf(v.Successors, rootInForce, rootVersion)}
-	var err error
-	if 0 < size && size < v.Checkpoint.Size {
-		out.Consistency, err = tlog.ProveTree(int64(v.Checkpoint.Size), int64(size), hashes)
-	}
-	return out, err
-}
-
-// lastOf returns the part of a list of successors, ending at version newest,
+// SuccessorsAfter returns the part of a list of successors, ending at version newest,
 // that comes after version have.
-func lastOf[T any](successors []T, newest, have uint32) []T {
+func SuccessorsAfter[T any](successors []T, newest, have uint32) []T {
 	if have >= newest {
 		return nil
 	}

@@ -2,7 +2,7 @@
 // indeterminate-length forms.
 //
 // For a message held whole, call Append on a Request or Response, and
-// ParseRequest or ParseResponse. For a stream, use an Encoder and a Decoder.
+// ParseRequest or ParseResponse. For a stream, use AppendHead, AppendContent and a Decoder.
 // Informational responses and trailers are checked and dropped.
 package bhttp
 

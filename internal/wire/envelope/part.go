@@ -23,7 +23,6 @@ const (
 var (
 	errPart         = problem.New(problem.Malformed, "the message does not start with a part's header")
 	errPartTooLarge = problem.New(problem.TooLarge, "a part may have at most %d MiB", MaxPart>>20)
-	errPartPlace    = problem.New(problem.Malformed, "the part's place lies outside the question")
 )
 
 // A PartID is the SHA-256 of a part's sealed chunks.
@@ -70,8 +69,9 @@ func (k PartKey) append(dst []byte) []byte {
 	return binary.BigEndian.AppendUint32(append(append(dst, k.Key[:]...), k.ID[:]...), k.At)
 }
 
-func parsePartKey(p []byte) PartKey {
-	return PartKey{Secret(p), PartID(p[secretSize:]), binary.BigEndian.Uint32(p[partKeySize-4:])}
+// ParsePartKey decodes the first PartKeySize bytes of p.
+func ParsePartKey(p []byte) PartKey {
+	return PartKey{Secret(p), PartID(p[SecretSize:]), binary.BigEndian.Uint32(p[PartKeySize-4:])}
 }
 
 // SealPart returns the sealed chunks of content, and their new key.
@@ -86,60 +86,11 @@ func SealPart(content []byte) (PartKey, []byte, error) {
 // SealHistory is SealPart for a node's own copy of a history, which never travels, and so has no limit and no ID.
 func SealHistory(content []byte) (key Secret, sealed []byte) {
 	key = NewSecret()
-	return key, appendPadded(nil, partCipher(key), partRoom(len(content)), true, content)
+	return key, appendPadded(nil, PartCipher(key), partRoom(len(content)), true, content)
 }
 
-func partCipher(key Secret) *chunk.Counter {
+// PartCipher returns the cipher of the chunks that a part's key opens.
+func PartCipher(key Secret) *chunk.Counter {
 	cipher, _ := exportCipher(&key, "part") // A Secret exports keys of the right sizes.
 	return cipher
-}
-
-// A Part is a key, and the sealed chunks that it opens, in any pieces.
-type Part struct {
-	PartKey
-	Chunks [][]byte
-}
-
-// Insert returns content with the parts in their places. Parts that have one place keep their order.
-func Insert(content []byte, parts ...Part) ([]byte, error) {
-	size, done := len(content), uint32(0)
-	for _, p := range parts {
-		if p.At < done || uint64(p.At) > uint64(len(content)) {
-			return nil, errPartPlace
-		}
-		done = p.At
-		size += p.Size()
-	}
-	whole, done := make([]byte, 0, size), 0
-	for _, p := range parts {
-		var err error
-		whole, err = p.open(append(whole, content[done:p.At]...))
-		done = p.At
-		if err == nil && len(whole)+len(content[done:]) > MaxQuestion {
-			err = ErrTooLarge
-		}
-		if err != nil {
-			clear(whole[:cap(whole)])
-			return nil, err
-		}
-	}
-	return append(whole, content[done:]...), nil
-}
-
-// Size returns that of the sealed chunks.
-func (p Part) Size() (size int) {
-	for _, piece := range p.Chunks {
-		size += len(piece)
-	}
-	return size
-}
-
-func (p Part) open(dst []byte) (_ []byte, err error) {
-	opener := chunk.Opener{Cipher: partCipher(p.Key), Unpad: Unpad}
-	for _, piece := range p.Chunks {
-		if dst, err = opener.Append(dst, piece, false); err != nil {
-			return dst, err
-		}
-	}
-	return opener.Append(dst, nil, true)
 }

@@ -136,7 +136,7 @@ type Preamble struct {
 }
 
 // PreambleSize is the size of every Preamble.
-const PreambleSize = secretSize + partKeySize
+const PreambleSize = SecretSize + PartKeySize
 
 // Append appends the encoding of p.
 func (p Preamble) Append(dst []byte) []byte {
@@ -144,5 +144,5 @@ func (p Preamble) Append(dst []byte) []byte {
 }
 
 func parsePreamble(p *[PreambleSize]byte) Preamble {
-	return Preamble{Secret(p[:]), parsePartKey(p[secretSize:])}
+	return Preamble{Secret(p[:]), ParsePartKey(p[SecretSize:])}
 }

@@ -3,36 +3,35 @@ package envelope
 import (
 	"encoding/base64"
 	"encoding/binary"
-	"strings"
 	"time"
 
 	"larchmere.example/blindlot/internal/wire/bhttp"
-	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 // These fields are in the binary HTTP messages inside the envelope, where no gateway sees them.
 // Their values are unpadded base64url.
 const (
-	fieldPrefix  = "blindlot-"
-	chatField    = fieldPrefix + "chat"
-	keepField    = fieldPrefix + "keep"
-	historyField = fieldPrefix + "history"
-	partField    = fieldPrefix + "part"
+	FieldPrefix  = "blindlot-"
+	ChatField    = FieldPrefix + "chat"
+	KeepField    = FieldPrefix + "keep"
+	HistoryField = FieldPrefix + "history"
+	PartField    = FieldPrefix + "part"
 	// KeptField is in a response. Its value is that of Kept.String.
-	KeptField = fieldPrefix + "kept"
+	KeptField = FieldPrefix + "kept"
 )
 
 const (
 	// MaxHistoryParts is how many parts the largest history takes.
 	MaxHistoryParts = (MaxQuestion + MaxPart - 1) / MaxPart
 
-	secretSize  = len(Secret{})
-	partKeySize = secretSize + len(PartID{}) + 4
+	// SecretSize is the size of a Secret.
+	SecretSize = len(Secret{})
+	// PartKeySize is the size of an encoded PartKey.
+	PartKeySize = SecretSize + len(PartID{}) + 4
 )
 
 var (
 	fieldEncoding = base64.RawURLEncoding.Strict()
-	errField      = problem.New(problem.Malformed, "a blindlot- field of the request is wrong")
 )
 
 // A Turn is what a request says of the chat that it belongs to. The zero Turn says nothing.
@@ -54,53 +53,22 @@ func (t Turn) AppendFields(dst bhttp.Fields) bhttp.Fields {
 		dst = append(dst, bhttp.Field{Name: name, Value: fieldEncoding.EncodeToString(value)})
 	}
 	if t.Chat != (Secret{}) {
-		add(chatField, t.Chat[:])
+		add(ChatField, t.Chat[:])
 	}
 	if t.Keep > 0 {
-		add(keepField, binary.BigEndian.AppendUint32(nil, t.Keep))
+		add(KeepField, binary.BigEndian.AppendUint32(nil, t.Keep))
 	}
 	if t.HistoryParts > 0 {
-		add(historyField, append(t.History[:], byte(t.HistoryParts)))
+		add(HistoryField, append(t.History[:], byte(t.HistoryParts)))
 	}
 	for _, part := range t.Parts {
-		add(partField, part.append(nil))
+		add(PartField, part.append(nil))
 	}
 	return dst
 }
 
-// ParseTurn reads a request's fields. It also returns those that are not Blindlot's own, which are for the engine.
-func ParseTurn(fields bhttp.Fields) (t Turn, others bhttp.Fields, _ error) {
-	for _, f := range fields {
-		name := strings.ToLower(f.Name)
-		if !strings.HasPrefix(name, fieldPrefix) {
-			others = append(others, f)
-		} else if !t.set(name, decodeField(f.Value)) {
-			return Turn{}, nil, errField
-		}
-	}
-	return t, others, nil
-}
-
-// set reports whether a field is good. One that is not known is, so that the format can grow.
-func (t *Turn) set(name string, value []byte) bool {
-	switch {
-	case name == chatField && len(value) == secretSize && t.Chat == Secret{}:
-		t.Chat = Secret(value)
-	case name == keepField && len(value) == 4 && t.Keep == 0:
-		t.Keep = binary.BigEndian.Uint32(value)
-	case name == historyField && len(value) == secretSize+1 && t.HistoryParts == 0:
-		t.History, t.HistoryParts = Secret(value), int(value[secretSize])
-		return 0 < t.HistoryParts && t.HistoryParts <= MaxHistoryParts
-	case name == partField && len(value) == partKeySize && len(t.Parts) < MaxHistoryParts:
-		t.Parts = append(t.Parts, parsePartKey(value))
-	case name == chatField, name == keepField, name == historyField, name == partField:
-		return false
-	}
-	return true
-}
-
-// decodeField returns nil for a value that is not base64url.
-func decodeField(value string) []byte {
+// DecodeField returns nil for a value that is not base64url.
+func DecodeField(value string) []byte {
 	decoded, err := fieldEncoding.DecodeString(value)
 	if err != nil {
 		return nil
@@ -121,9 +89,9 @@ func (k Kept) String() string {
 
 // ParseKept reads a response's fields, and reports whether the node has kept anything.
 func ParseKept(fields bhttp.Fields) (Kept, bool) {
-	value := decodeField(fields.Get(KeptField))
-	if len(value) != secretSize+4 {
+	value := DecodeField(fields.Get(KeptField))
+	if len(value) != SecretSize+4 {
 		return Kept{}, false
 	}
-	return Kept{Secret(value), time.Duration(binary.BigEndian.Uint32(value[secretSize:])) * time.Second}, true
+	return Kept{Secret(value), time.Duration(binary.BigEndian.Uint32(value[SecretSize:])) * time.Second}, true
 }

@@ -3,14 +3,11 @@ package refusal
 
 import (
 	"errors"
-	"math/rand/v2"
 	"net/http"
 	"strconv"
 	"strings"
-	"syscall"
 	"time"
 
-	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -70,35 +67,4 @@ func retryAfter(h http.Header) (wait time.Duration, ok bool) {
 		return then.Sub(now), true
 	}
 	return time.Until(then), true
-}
-
-// Patient is a transport for callers that are few and must get through, such as monitors. It sends a request again
-// several times a second while it is refused, or its connection is reset, until the request's context ends.
-type Patient struct{ *http.Transport }
-
-// RoundTrip implements http.RoundTripper.
-func (p Patient) RoundTrip(req *http.Request) (*http.Response, error) {
-	hasBody := req.Body != nil && req.Body != http.NoBody
-	for {
-		resp, cause := p.Transport.RoundTrip(req)
-		refused := errors.Is(cause, syscall.ECONNRESET)
-		if cause == nil {
-			_, refused = Wait(resp)
-		}
-		if !refused || hasBody && req.GetBody == nil {
-			return resp, cause
-		}
-		if cause == nil {
-			cause = problem.Read(resp)
-			_ = resp.Body.Close()
-		}
-		err := sleep.For(req.Context(), 50*time.Millisecond+rand.N(200*time.Millisecond))
-		req = req.Clone(req.Context())
-		if err == nil && hasBody {
-			req.Body, err = req.GetBody()
-		}
-		if err != nil {
-			return nil, errors.Join(cause, err)
-		}
-	}
 }

@@ -7,7 +7,6 @@ package stream
 import (
 	"errors"
 	"io"
-	"slices"
 	"sync"
 )
 
@@ -120,14 +119,6 @@ func (r *Reader) Until(ready func() bool) error {
 		r.fill()
 	}
 	return nil
-}
-
-// Peek returns the next n bytes without consuming them.
-func (r *Reader) Peek(n int) ([]byte, error) {
-	if err := r.Until(func() bool { return len(r.out)-r.off >= n }); err != nil {
-		return nil, err
-	}
-	return slices.Clip(r.out[r.off : r.off+n]), nil
 }
 
 // Read implements io.Reader. It returns the last bytes together with io.EOF when

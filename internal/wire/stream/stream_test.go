@@ -32,13 +32,13 @@ func TestReader(t *testing.T) {
 	}
 }
 
-func TestPeekLosesNothing(t *testing.T) {
+func TestUntilLosesNothing(t *testing.T) {
 	r := NewReader(iotest.OneByteReader(strings.NewReader("hello")), shout{})
-	if got, err := r.Peek(3); string(got) != "HEL" || err != nil {
-		t.Fatalf("Peek(3) = %q, %v", got, err)
+	if err := r.Until(func() bool { return len(r.out) >= 3 }); string(r.out) != "HEL" || err != nil {
+		t.Fatalf("it read ahead %q: %v", r.out, err)
 	}
-	if _, err := r.Peek(7); !errors.Is(err, io.ErrUnexpectedEOF) {
-		t.Fatalf("Peek past the end: %v", err)
+	if err := r.Until(func() bool { return false }); !errors.Is(err, io.ErrUnexpectedEOF) {
+		t.Fatalf("Until past the end: %v", err)
 	}
 	if got, err := io.ReadAll(r); string(got) != "HELLO." || err != nil {
 		t.Fatalf("ReadAll = %q, %v", got, err)

@@ -2,7 +2,6 @@ package token
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/varint"
@@ -24,13 +23,13 @@ const (
 	// MaxBatch is the most tokens that one request may ask for.
 	MaxBatch = 256
 	// MaxBatchSize bounds the body of a request and of a response.
-	MaxBatchSize = varint.MaxSize + MaxBatch*entrySize
+	MaxBatchSize = varint.MaxSize + MaxBatch*EntrySize
 	// MaxAccountToken bounds the JWT in a request. It leaves room for the other fields in a head of 32 KiB.
 	MaxAccountToken = 30 << 10
 
-	// An entry is a type, a key byte and a number in a request; and a presence
+	// EntrySize is the size of an entry: a type, a key byte and a number in a request; and a presence
 	// byte, a type and a number in a response.
-	entrySize = 3 + ModulusSize
+	EntrySize = 3 + ModulusSize
 )
 
 // A Block is a big-endian number below the modulus: a blinded message, or its
@@ -44,50 +43,10 @@ type Run struct {
 	Blinded []Block
 }
 
-// ParseRuns decodes the body of a single or a batch request, whose entries must all
-// be of type 2. The entries of one key must stand together.
-func ParseRuns(body []byte, batch bool) (runs []Run, err error) {
-	if batch {
-		if body, err = unwrap(body); err != nil {
-			return nil, err
-		}
-	}
-	n := len(body) / entrySize
-	if n == 0 || len(body)%entrySize != 0 || (!batch && n > 1) {
-		return nil, problem.New(problem.Malformed, "not a request for tokens of type 2")
-	}
-	var seen [256]bool
-	for entry := range slices.Chunk(body, entrySize) {
-		key := entry[2]
-		if !seen[key] {
-			seen[key] = true
-			runs = append(runs, Run{Key: key})
-		}
-		last := &runs[len(runs)-1]
-		if binary.BigEndian.Uint16(entry) != Type || key != last.Key {
-			return nil, problem.New(problem.Malformed, "every token requested must be of type 2, and those of one key must stand together")
-		}
-		last.Blinded = append(last.Blinded, Block(entry[3:]))
-	}
-	return runs, nil
-}
-
-// ParseRequest is ParseRuns for a request that must name one key.
-func ParseRequest(body []byte, batch bool) (key uint8, blinded []Block, err error) {
-	runs, err := ParseRuns(body, batch)
-	if err != nil {
-		return 0, nil, err
-	}
-	if len(runs) > 1 {
-		return 0, nil, problem.New(problem.Malformed, "the request names more than one key")
-	}
-	return runs[0].Key, runs[0].Blinded, nil
-}
-
 func marshalRequest(runs ...Run) []byte {
 	size := 0
 	for _, run := range runs {
-		size += len(run.Blinded) * entrySize
+		size += len(run.Blinded) * EntrySize
 	}
 	body := varint.Append(make([]byte, 0, varint.MaxSize+size), size)
 	for _, run := range runs {
@@ -98,38 +57,9 @@ func marshalRequest(runs ...Run) []byte {
 	return body
 }
 
-// MarshalBatchResponse answers the first entries of a batch with signatures, and
-// marks the remaining ones, up to requested, as absent.
-func MarshalBatchResponse(signatures []Block, requested int) []byte {
-	entries := make([]*Block, requested)
-	for i := range signatures {
-		entries[i] = &signatures[i]
-	}
-	return MarshalEntries(entries)
-}
-
-// MarshalEntries answers each entry of a batch with its signature, or as absent if that is nil.
-func MarshalEntries(signatures []*Block) []byte {
-	size := len(signatures)
-	for _, signature := range signatures {
-		if signature != nil {
-			size += entrySize - 1
-		}
-	}
-	body := varint.Append(make([]byte, 0, varint.MaxSize+size), size)
-	for _, signature := range signatures {
-		if signature == nil {
-			body = append(body, 0)
-		} else {
-			body = append(append(body, 1, 0, Type), signature[:]...)
-		}
-	}
-	return body
-}
-
 // parseBatchResponse returns one signature for each entry requested: nil if absent.
 func parseBatchResponse(body []byte, requested int) ([]*Block, error) {
-	body, err := unwrap(body)
+	body, err := BatchEntries(body)
 	if err != nil {
 		return nil, err
 	}
@@ -139,8 +69,8 @@ func parseBatchResponse(body []byte, requested int) ([]*Block, error) {
 		switch {
 		case len(body) > 0 && body[0] == 0:
 			body = body[1:]
-		case len(body) >= entrySize && body[0] == 1 && binary.BigEndian.Uint16(body[1:]) == Type:
-			signatures[i], body = (*Block)(body[3:]), body[entrySize:]
+		case len(body) >= EntrySize && body[0] == 1 && binary.BigEndian.Uint16(body[1:]) == Type:
+			signatures[i], body = (*Block)(body[3:]), body[EntrySize:]
 		default:
 			return nil, errFormat
 		}
@@ -151,9 +81,10 @@ func parseBatchResponse(body []byte, requested int) ([]*Block, error) {
 	return signatures, nil
 }
 
-func unwrap(body []byte) ([]byte, error) {
+// BatchEntries checks the length that the body of a batch declares, and returns what follows it.
+func BatchEntries(body []byte) ([]byte, error) {
 	size, n := varint.Read(body)
-	if size > MaxBatch*entrySize {
+	if size > MaxBatch*EntrySize {
 		return nil, problem.New(problem.TooLarge, "a batch holds at most %d tokens", MaxBatch)
 	}
 	if n != varint.Size(int(size)) || int(size) != len(body)-n {

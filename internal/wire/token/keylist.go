@@ -15,17 +15,7 @@ const (
 	MaxKeyListSize = 32 * ModulusSize
 )
 
-// MarshalKeyList encodes keys as their moduli, one after another.
-func MarshalKeyList(keys []*PublicKey) []byte {
-	list := make([]byte, 0, len(keys)*ModulusSize)
-	for _, key := range keys {
-		n := key.n.Block()
-		list = append(list, n[:]...)
-	}
-	return list
-}
-
-// ParseKeyList decodes what MarshalKeyList wrote.
+// ParseKeyList decodes keys that are given as their moduli, one after another.
 func ParseKeyList(list []byte) ([]*PublicKey, error) {
 	if len(list) > MaxKeyListSize || len(list)%ModulusSize != 0 {
 		return nil, problem.New(problem.Malformed, "not a list of token keys")

@@ -14,6 +14,7 @@ import (
 	"larchmere.example/blindlot/internal/testkit/vectors"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
+	"larchmere.example/blindlot/internal/wire/token/issuing"
 )
 
 func must[T any](v T, err error) T {
@@ -43,7 +44,7 @@ func TestVectors(t *testing.T) {
 	vectors.Load(t, "rfc9578-type2-blind-rsa.json", &cases)
 	for i, v := range cases {
 		key, public := v.key(), must(token.ParsePublicKey(v.PkS))
-		id, blinded, err := token.ParseRequest(v.Request, false)
+		id, blinded, err := issuing.ParseRequest(v.Request, false)
 		if err != nil || id != public.ID().Truncated() || !bytes.Equal(key.Public().Bytes(), v.PkS) {
 			t.Fatalf("case %d: key %#x, %v", i, id, err)
 		}
@@ -68,14 +69,14 @@ func TestBatchVectors(t *testing.T) {
 	vectors.Load(t, "batched-tokens-generic-draft06.json", &cases)
 	signed := 0
 	for i, v := range cases {
-		_, blinded, err := token.ParseRequest(v.Request, true)
+		_, blinded, err := issuing.ParseRequest(v.Request, true)
 		if slices.ContainsFunc(v.Issuance, func(e issuance) bool { return e.Type != "0002" || !bytes.Equal(e.PkS, v.Issuance[0].PkS) }) {
 			if err == nil {
 				t.Errorf("case %d: took other types or mixed keys", i)
 			}
 			continue
 		}
-		if got := token.MarshalBatchResponse(must(v.Issuance[0].key().Sign(must(blinded, err))), len(blinded)); !bytes.Equal(got, v.Response) {
+		if got := issuing.MarshalBatchResponse(must(v.Issuance[0].key().Sign(must(blinded, err))), len(blinded)); !bytes.Equal(got, v.Response) {
 			t.Errorf("case %d: response %x", i, got)
 		}
 		signed++
@@ -86,8 +87,8 @@ func TestBatchVectors(t *testing.T) {
 }
 
 func answer(r *token.Request, key *signer.Key, granted int) []byte {
-	_, blinded, err := token.ParseRequest(r.Body(), true)
-	return token.MarshalBatchResponse(must(key.Sign(must(blinded, err)[:granted])), len(blinded))
+	_, blinded, err := issuing.ParseRequest(r.Body(), true)
+	return issuing.MarshalBatchResponse(must(key.Sign(must(blinded, err)[:granted])), len(blinded))
 }
 
 func TestIssuance(t *testing.T) {
@@ -109,15 +110,15 @@ func TestIssuance(t *testing.T) {
 
 func TestOneBatchServesSeveralKeys(t *testing.T) {
 	other := must(signer.Derive([32]byte{1}, 2))
-	listed := must(token.ParseKeyList(token.MarshalKeyList([]*token.PublicKey{testKey.Public(), other.Public()})))
+	listed := must(token.ParseKeyList(issuing.MarshalKeyList([]*token.PublicKey{testKey.Public(), other.Public()})))
 	r := must(token.NewMixedRequest(token.Order{Key: listed[0], Count: 3}, token.Order{Key: listed[1], Count: 2}))
-	runs := must(token.ParseRuns(r.Body(), true))
+	runs := must(issuing.ParseRuns(r.Body(), true))
 	signatures := slices.Concat(must(testKey.Sign(runs[0].Blinded)), must(other.Sign(runs[1].Blinded[:1])))
-	tokens := must(r.Finalize(token.MarshalBatchResponse(signatures, 5)))
+	tokens := must(r.Finalize(issuing.MarshalBatchResponse(signatures, 5)))
 	if len(tokens) != 4 || testKey.Public().Verify(tokens[2]) != nil || other.Public().Verify(tokens[3]) != nil {
 		t.Errorf("got %d tokens, or some under the wrong key", len(tokens))
 	}
-	if _, err := token.ParseRuns(token.MarshalRequest(runs[0], runs[1], runs[0]), true); err == nil {
+	if _, err := issuing.ParseRuns(token.MarshalRequest(runs[0], runs[1], runs[0]), true); err == nil {
 		t.Error("a request that goes back to a key was accepted")
 	}
 	if _, err := token.NewMixedRequest(token.Order{Key: listed[0], Count: token.MaxBatch}, token.Order{Key: listed[1], Count: 1}); err == nil {
@@ -126,9 +127,9 @@ func TestOneBatchServesSeveralKeys(t *testing.T) {
 }
 
 func FuzzParseKeyList(f *testing.F) {
-	f.Add(token.MarshalKeyList([]*token.PublicKey{testKey.Public()}))
+	f.Add(issuing.MarshalKeyList([]*token.PublicKey{testKey.Public()}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if keys, err := token.ParseKeyList(data); err == nil && !bytes.Equal(token.MarshalKeyList(keys), data) {
+		if keys, err := token.ParseKeyList(data); err == nil && !bytes.Equal(issuing.MarshalKeyList(keys), data) {
 			t.Fatal("the list encodes differently")
 		}
 	})
@@ -203,7 +204,7 @@ func FuzzParseRequest(f *testing.F) {
 	f.Add(body, true)
 	f.Add(body[2:], false)
 	f.Fuzz(func(t *testing.T, data []byte, batch bool) {
-		runs, err := token.ParseRuns(data, batch)
+		runs, err := issuing.ParseRuns(data, batch)
 		if err != nil {
 			return
 		}
@@ -235,7 +236,7 @@ func FuzzFinalize(f *testing.F) {
 func BenchmarkToken(b *testing.B) {
 	const batch = 16
 	r := must(token.NewRequest(testKey.Public(), batch))
-	_, blinded, _ := token.ParseRequest(r.Body(), true)
+	_, blinded, _ := issuing.ParseRequest(r.Body(), true)
 	response := answer(r, testKey, batch)
 	tokens := must(r.Finalize(response))
 	step := func(name string, run func()) {

@@ -14,6 +14,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/verify/trustroot"
@@ -142,7 +143,7 @@ func (o *Operator) amendOnce(ctx context.Context, state ApprovalState, held offl
 	if next.Equal(state.InForce) && !signAgain && next.Expiry.Sub(state.Now) > renewLocallyBefore {
 		return nil
 	}
-	next = next.Successor(state.Now.Add(manifest.ApprovalLife))
+	next = drafting.NextApproval(next, state.Now.Add(drafting.ApprovalLife))
 	for _, signer := range signers {
 		next.Sign(o.Config.Fleet, signer)
 	}
@@ -151,7 +152,7 @@ func (o *Operator) amendOnce(ctx context.Context, state ApprovalState, held offl
 }
 
 // renewLocallyBefore is early enough that no alert ever fires.
-const renewLocallyBefore = 2 * manifest.RenewApprovalBefore
+const renewLocallyBefore = 2 * drafting.RenewApprovalBefore
 
 // draftFrom returns a copy of the approval in force, or without one an approval of the fleet as it is.
 func draftFrom(inForce *manifest.Approval, status Status) (*manifest.Approval, error) {

@@ -21,6 +21,8 @@ import (
 	"larchmere.example/blindlot/internal/operator/controller/health"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
+	"larchmere.example/blindlot/internal/verify/manifest/memo"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -335,7 +337,7 @@ func (f *Fleet) Describe(m *manifest.Manifest) {
 			m.Releases = append(m.Releases, r.Measurement)
 		}
 	}
-	m.SetRetired(f.Retired()...)
+	memo.SetRetired(m, f.Retired()...)
 	m.Seats = make([]manifest.SeatEntry, len(f.Seats))
 	var returning []attest.Seat
 	for i, s := range f.Seats {
@@ -347,6 +349,6 @@ func (f *Fleet) Describe(m *manifest.Manifest) {
 			returning = append(returning, attest.Seat(i))
 		}
 	}
-	m.SetRestarting(returning...)
+	amend.SetRestarting(m, returning...)
 	f.describeOrders(m)
 }

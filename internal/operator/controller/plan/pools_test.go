@@ -11,6 +11,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/operator/controller/health"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/pool"
 )
@@ -69,7 +70,7 @@ func (w *pooled) check(err error) {
 func (w *pooled) approve(change func(*pool.Table)) {
 	table, _ := pool.TableOf(w.manifest.Approval)
 	change(&table)
-	w.manifest.Approval = w.manifest.Approval.Successor(w.now)
+	w.manifest.Approval = drafting.NextApproval(w.manifest.Approval, w.now)
 	w.check(errors.Join(table.Fill(w.manifest.Approval), w.fleet.Approve(w.manifest, 1)))
 }
 

@@ -9,6 +9,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/controller/health"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/memo"
 )
 
 // A History gathers from a log's entries, in their order, what a fleet can be rebuilt from.
@@ -16,7 +17,7 @@ type History struct {
 	releases []Release
 	last     *manifest.Manifest
 	// orders are those of the last manifest, if its own controller wrote them.
-	orders manifest.Orders
+	orders memo.Orders
 	// ran holds the release that each seat was last listed with, or zero.
 	ran []attest.Measurement
 	// left holds the release that each seat was listed with before that one, or zero. A trial may have moved it long ago.
@@ -26,7 +27,7 @@ type History struct {
 }
 
 type loggedRollout struct {
-	order  manifest.RolloutOrder
+	order  memo.RolloutOrder
 	target attest.Measurement
 	// was holds the release that each seat left for target.
 	was map[attest.Seat]attest.Measurement
@@ -37,10 +38,10 @@ func (h *History) Release(r Release) { h.releases = append(h.releases, r) }
 
 // Manifest notes the manifest at an index of the log.
 func (h *History) Manifest(index uint64, m *manifest.Manifest) {
-	h.last, h.orders = m, m.Orders()
-	orders, before := m.PoolRollouts(), h.rollouts
+	h.last, h.orders = m, memo.OrdersOf(m)
+	orders, before := memo.PoolRollouts(m), h.rollouts
 	if orders[0] = h.orders.Rollout; h.orders.At != index {
-		h.orders, orders = manifest.Orders{}, nil
+		h.orders, orders = memo.Orders{}, nil
 	}
 	h.rollouts = map[int]loggedRollout{}
 	for pool, order := range orders {
@@ -88,7 +89,7 @@ func (h *History) Recover() *Fleet {
 
 // recover fills in one pool.
 func (h *History) recover(f *Fleet, rollout loggedRollout, hasShifts bool) {
-	m, retired := h.last, h.last.Retired()
+	m, retired := h.last, memo.Retired(h.last)
 	f.Restored = true
 	ran, listed := make([]int, len(f.Releases)+1), make([]int, len(f.Releases)+1) // by ReleaseID
 	lead := 0                                                                     // of the seats that are listed over those that are out
@@ -163,23 +164,23 @@ func (f *Fleet) describeOrders(m *manifest.Manifest) {
 			leaving = append(leaving, attest.Seat(i))
 		}
 	}
-	others := map[int]manifest.RolloutOrder{}
+	others := map[int]memo.RolloutOrder{}
 	for i, c := range f.Pools {
 		if order := f.rolloutOrder(c.Rollout, m); order.Target != 0 {
 			others[i+1] = order
 		}
 	}
-	m.SetPoolRollouts(others)
-	m.SetOrders(manifest.Orders{At: m.Orders().At, Leaving: manifest.NewRoster(leaving...), Rollout: f.rolloutOrder(f.Rollout, m)})
+	memo.SetPoolRollouts(m, others)
+	memo.SetOrders(m, memo.Orders{At: memo.OrdersOf(m).At, Leaving: manifest.NewRoster(leaving...), Rollout: f.rolloutOrder(f.Rollout, m)})
 }
 
-func (f *Fleet) rolloutOrder(r *Rollout, m *manifest.Manifest) manifest.RolloutOrder {
+func (f *Fleet) rolloutOrder(r *Rollout, m *manifest.Manifest) memo.RolloutOrder {
 	// A rollout with no terms may have left seats out, and does not say which.
 	if !r.active() || r.Terms == nil {
-		return manifest.RolloutOrder{}
+		return memo.RolloutOrder{}
 	}
 	place := func(id ReleaseID) uint8 { return uint8(1 + slices.Index(m.Releases, f.Measurement(id))) }
-	return manifest.RolloutOrder{
+	return memo.RolloutOrder{
 		Target: place(r.Target), From: place(r.wayBack()), Back: r.Terms.Back, Start: r.Start.UnixNano(),
 		Over: r.Over, Period: r.Period, Waves: uint64(r.Terms.Waves), Except: manifest.NewRoster(r.Terms.Except...),
 	}

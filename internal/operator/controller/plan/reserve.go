@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
 )
 
 const (
@@ -25,7 +26,7 @@ func (p *step) unshrunk(seats int) int {
 	if p.Approval != nil {
 		roster = p.Approval.Roster.Len()
 	}
-	return min(manifest.Unshrunk(roster), seats-seats/shrunkShare)
+	return min(amend.Unshrunk(roster), seats-seats/shrunkShare)
 }
 
 // usualReserve returns how many seats above the floor stay live, of so many that could be.

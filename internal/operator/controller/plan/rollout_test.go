@@ -14,6 +14,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -123,7 +124,7 @@ func TestARolloutThatHaltsHasNotShrunkTheFleet(t *testing.T) {
 				w.await(api.Halted)
 				w.run(time.Minute)
 				w.wantAllOn(releaseA)
-				if w.leastLive < manifest.Unshrunk(seats) || len(w.tried) > min(4, seats/2) {
+				if w.leastLive < amend.Unshrunk(seats) || len(w.tried) > min(4, seats/2) {
 					t.Errorf("as few as %d seats were live, and %d tried it", w.leastLive, len(w.tried))
 				}
 			})

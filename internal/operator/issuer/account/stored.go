@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/base/durable"
+	"larchmere.example/blindlot/internal/base/durable/summed"
 )
 
 const (
@@ -43,7 +44,7 @@ func (v *Verifier) store(set storedSet) {
 		err = durable.MkdirAll(v.dir)
 	}
 	if err == nil {
-		err = durable.WriteSummed(filepath.Join(v.dir, storedFile), data, 0o600)
+		err = summed.Write(filepath.Join(v.dir, storedFile), data, 0o600)
 	}
 	if err != nil {
 		// The older set may hold a key that this one withdraws. A full disk still lets a file be removed.
@@ -59,7 +60,7 @@ func (v *Verifier) recall() {
 		return
 	}
 	var set storedSet
-	data, err := durable.ReadSummed(filepath.Join(v.dir, storedFile))
+	data, err := summed.Read(filepath.Join(v.dir, storedFile))
 	if err != nil || json.Unmarshal(data, &set) != nil || set.URL != v.config.JWKSURL || time.Since(set.Read).Abs() > maxStoredAge {
 		return
 	}

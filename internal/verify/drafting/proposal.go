@@ -1,4 +1,4 @@
-package trustroot
+package drafting
 
 import (
 	"bytes"
@@ -9,6 +9,7 @@ import (
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/sign"
+	"larchmere.example/blindlot/internal/verify/trustroot"
 )
 
 const proposalVersion = 1
@@ -17,7 +18,7 @@ const proposalVersion = 1
 type Proposal struct {
 	Successor *manifest.Successor
 	// Root is what Successor holds.
-	Root *Root
+	Root *trustroot.Root
 }
 
 type proposalFile struct {
@@ -42,7 +43,7 @@ func LoadProposal(path string) (Proposal, error) {
 	if file.Version != proposalVersion || json.Compact(&compact, file.Root) != nil {
 		return Proposal{}, fmt.Errorf(`%s is not a version %d file from "trust-root draft"`, path, proposalVersion)
 	}
-	p := Proposal{&manifest.Successor{Root: compact.Bytes()}, new(Root)}
+	p := Proposal{&manifest.Successor{Root: compact.Bytes()}, new(trustroot.Root)}
 	for _, e := range file.Signatures {
 		if len(e.Signature) != len(sign.Signature{}) {
 			return Proposal{}, errors.New(path + ": a signature is damaged")

@@ -1,4 +1,6 @@
-package manifest
+// Package memo reads and writes the extensions in which the operator keeps records for its own servers and for monitors:
+// unfinished orders, retired seats, and a controller that cannot hear the fleet. They permit nothing, and phones skip them.
+package memo
 
 import (
 	"maps"
@@ -6,12 +8,13 @@ import (
 	"time"
 
 	"golang.org/x/crypto/cryptobyte"
+
+	"larchmere.example/blindlot/internal/verify/manifest"
 )
 
-const (
-	extensionOrders       ExtensionType = 25
-	extensionPoolRollouts ExtensionType = 27
-)
+const extensionOrders manifest.ExtensionType = 25
+
+const extensionPoolRollouts manifest.ExtensionType = 27
 
 // Orders are those of the operator that the controller has acknowledged and not finished. They permit nothing.
 // They stand in the manifest because witnesses and archives keep that, so that they outlive the log's disks.
@@ -20,7 +23,7 @@ type Orders struct {
 	// without keeping them true, and At then gives it away.
 	At uint64
 	// Leaving are the seats that are held out, and still listed.
-	Leaving Roster
+	Leaving manifest.Roster
 	// Rollout is zero if none is under way.
 	Rollout RolloutOrder
 }
@@ -34,11 +37,11 @@ type RolloutOrder struct {
 	// Over is the time that it was given, and Period the least between two seats' turns.
 	Over, Period time.Duration
 	Waves        uint64
-	Except       Roster
+	Except       manifest.Roster
 }
 
-// Orders returns the zero value if there are none, or if they cannot be read.
-func (m *Manifest) Orders() (o Orders) {
+// OrdersOf returns the zero value if there are none, or if they cannot be read.
+func OrdersOf(m *manifest.Manifest) (o Orders) {
 	s := cryptobyte.String(m.Extension(extensionOrders))
 	if !s.ReadUint64(&o.At) || !o.Leaving.Read(&s) || !s.Empty() && !o.Rollout.read(&s, m) || !s.Empty() {
 		return Orders{}
@@ -47,7 +50,7 @@ func (m *Manifest) Orders() (o Orders) {
 }
 
 // SetOrders sets what Orders returns. If there are none, the manifest is as if there had never been any.
-func (m *Manifest) SetOrders(o Orders) {
+func SetOrders(m *manifest.Manifest, o Orders) {
 	if o == (Orders{At: o.At}) && m.Extension(extensionPoolRollouts) == nil {
 		m.SetExtension(extensionOrders, nil)
 		return
@@ -63,7 +66,7 @@ func (m *Manifest) SetOrders(o Orders) {
 
 // PoolRollouts returns the rollouts of the pools after the first, by each pool's place in the approval.
 // They count only if Orders do. A list that cannot be read is empty.
-func (m *Manifest) PoolRollouts() map[int]RolloutOrder {
+func PoolRollouts(m *manifest.Manifest) map[int]RolloutOrder {
 	rollouts := map[int]RolloutOrder{}
 	for s := cryptobyte.String(m.Extension(extensionPoolRollouts)); !s.Empty(); {
 		var pool uint8
@@ -77,7 +80,7 @@ func (m *Manifest) PoolRollouts() map[int]RolloutOrder {
 }
 
 // SetPoolRollouts sets what PoolRollouts returns. SetOrders must follow it.
-func (m *Manifest) SetPoolRollouts(rollouts map[int]RolloutOrder) {
+func SetPoolRollouts(m *manifest.Manifest, rollouts map[int]RolloutOrder) {
 	b := cryptobyte.NewBuilder(nil)
 	for _, pool := range slices.Sorted(maps.Keys(rollouts)) {
 		b.AddUint8(uint8(pool))
@@ -98,7 +101,7 @@ func (r RolloutOrder) add(b *cryptobyte.Builder) {
 	b.AddValue(r.Except)
 }
 
-func (r *RolloutOrder) read(s *cryptobyte.String, m *Manifest) bool {
+func (r *RolloutOrder) read(s *cryptobyte.String, m *manifest.Manifest) bool {
 	var back uint8
 	var start, over, period uint64
 	ok := s.ReadUint8(&r.Target) && s.ReadUint8(&r.From) && s.ReadUint8(&back) &&

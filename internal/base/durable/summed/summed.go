@@ -1,4 +1,5 @@
-package durable
+// Package summed keeps a server's small files with a checksum, so that damage to one is found.
+package summed
 
 import (
 	"bytes"
@@ -7,6 +8,8 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"os"
+
+	"larchmere.example/blindlot/internal/base/durable"
 )
 
 // ErrDamaged means that a file does not match its checksum.
@@ -17,13 +20,13 @@ func trailer(data []byte) []byte {
 	return fmt.Appendf(nil, "\n%08x\n", crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli)))
 }
 
-// WriteSummed is WriteFile with a checksum, for data that would still parse with a wrong bit in it.
-func WriteSummed(path string, data []byte, perm fs.FileMode) error {
-	return WriteFile(path, append(bytes.Clone(data), trailer(data)...), perm)
+// Write is durable.WriteFile with a checksum, for data that would still parse with a wrong bit in it.
+func Write(path string, data []byte, perm fs.FileMode) error {
+	return durable.WriteFile(path, append(bytes.Clone(data), trailer(data)...), perm)
 }
 
-// ReadSummed returns the data that WriteSummed was given, or no data and an error.
-func ReadSummed(path string) ([]byte, error) {
+// Read returns the data that WriteSummed was given, or no data and an error.
+func Read(path string) ([]byte, error) {
 	file, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err

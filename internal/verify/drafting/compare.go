@@ -1,0 +1,76 @@
+package drafting
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+
+	"larchmere.example/blindlot/internal/verify/trustroot"
+)
+
+// Changes names the keys, other than the version, in which b differs from a.
+// It leaves out a rise in the least serial of an approval, which loosens nothing.
+func Changes(a, b *trustroot.Root) string {
+	if b.MinApprovalSerial() > a.MinApprovalSerial() {
+		raised := *a
+		raised.SetMinApprovalSerial(b.MinApprovalSerial())
+		a = &raised
+	}
+	var changed []string
+	for field := range reflect.TypeFor[trustroot.Root]().Fields() {
+		value := func(r *trustroot.Root) string {
+			data, _ := json.Marshal(reflect.ValueOf(*r).FieldByIndex(field.Index).Interface()) // A root always encodes.
+			return string(data)
+		}
+		if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); name != "version" && value(a) != value(b) {
+			changed = append(changed, name)
+		}
+	}
+	return cmp.Or(strings.Join(changed, ", "), "nothing")
+}
+
+// CheckNoneRestored reports the keys that next trusts again after a version
+// removed them. lineage holds the earlier roots, and ends with the one in force.
+func CheckNoneRestored(lineage []*trustroot.Root, next *trustroot.Root) error {
+	inForce := trusted(lineage[len(lineage)-1])
+	var problems []error
+	for _, key := range trusted(next) {
+		trustedOnce := slices.ContainsFunc(lineage, func(r *trustroot.Root) bool { return slices.Contains(trusted(r), key) })
+		if trustedOnce && !slices.Contains(inForce, key) {
+			problems = append(problems, fmt.Errorf("it trusts %s, which an earlier version removed", key))
+		}
+	}
+	return errors.Join(problems...)
+}
+
+// trusted names every key in r.
+func trusted(r *trustroot.Root) []string {
+	var authorities []fingerprint
+	for pem := range strings.SplitAfterSeq(strings.TrimSpace(r.TLSRoots), "-----END CERTIFICATE-----") {
+		if pem != "" {
+			authorities = append(authorities, sha256.Sum256([]byte(strings.TrimSpace(pem))))
+		}
+	}
+	return slices.Concat(
+		named("the log key", r.Log.Keys), named("the witness", r.Witnesses), named("the hardware authority", r.HardwareAuthorities),
+		named("the approver", r.Approvers), named("the offline key", r.RootKeys), named("the TLS authority", authorities),
+	)
+}
+
+type fingerprint [sha256.Size]byte
+
+func (f fingerprint) String() string { return hex.EncodeToString(f[:]) }
+
+func named[K fmt.Stringer](kind string, keys []K) []string {
+	var names []string
+	for _, key := range keys {
+		names = append(names, kind+" "+key.String())
+	}
+	return names
+}

@@ -1,0 +1,85 @@
+// Package amend writes the extensions that phones read from a manifest, and judges what a new manifest takes away from the last.
+package amend
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/wire/codec"
+)
+
+// SetKeyPlan replaces the manifest's plan. Its coming keys must be of consecutive
+// epochs, and at most MaxComingKeys.
+func SetKeyPlan(m *manifest.Manifest, plan manifest.KeyPlan) {
+	var flags uint8
+	if plan.RetireGateway {
+		flags |= manifest.RetireGatewayFlag
+	}
+	if plan.RetireToken {
+		flags |= manifest.RetireTokenFlag
+	}
+	var first uint32
+	if len(plan.Coming) > 0 {
+		first = plan.Coming[0].Epoch
+	}
+	b := cryptobyte.NewBuilder(nil)
+	b.AddUint8(flags)
+	b.AddUint32(uint32(plan.TokenKeyLife / time.Second))
+	b.AddUint32(first)
+	codec.AddList(b, plan.Coming, func(b *cryptobyte.Builder, k manifest.ComingKey) { b.AddBytes(k.Tag[:]) })
+	m.SetExtension(manifest.ExtensionKeyPlan, b.BytesOrPanic())
+}
+
+// SetDigestChecks replaces the manifest's check values, and with them each listed epoch's KeyCheck.
+func SetDigestChecks(m *manifest.Manifest, checks manifest.DigestChecks) {
+	var value []byte
+	if len(checks) > 0 {
+		b := cryptobyte.NewBuilder(nil)
+		codec.AddList(b, slices.Sorted(maps.Keys(checks)), func(b *cryptobyte.Builder, id uint16) {
+			b.AddUint16(id)
+			b.AddUint64(uint64(checks[id]))
+		})
+		value = b.BytesOrPanic()
+	}
+	m.SetExtension(manifest.ExtensionDigestChecks, value)
+}
+
+// SetShardMembers replaces the members that the manifest lists, and with them each listed epoch's Members.
+func SetShardMembers(m *manifest.Manifest, all manifest.ShardMembers) {
+	var value []byte
+	if len(all) > 0 {
+		b := cryptobyte.NewBuilder(nil)
+		codec.AddList(b, slices.Sorted(maps.Keys(all)), func(b *cryptobyte.Builder, shard uint16) {
+			b.AddUint16(shard)
+			b.AddBytes([]byte{all[shard].Region, all[shard].Quorum})
+			codec.AddList(b, all[shard].Names, codec.AddText)
+		})
+		value = b.BytesOrPanic()
+	}
+	m.SetExtension(manifest.ExtensionMembers, value)
+}
+
+// SetRestarting sets the seats for which m.Restarting is true.
+func SetRestarting(m *manifest.Manifest, seats ...attest.Seat) {
+	var value []byte
+	if len(seats) > 0 {
+		value = manifest.NewRoster(seats...).Encode()
+	}
+	m.SetExtension(manifest.ExtensionRestarting, value)
+}
+
+// AddRoot puts in force the successor that is logged as that entry, at that index.
+func AddRoot(m *manifest.Manifest, index uint64, entry []byte) {
+	m.Roots = append(m.Roots, index)
+	NameRoot(m, entry)
+}
+
+// NameRoot records the entry of the successor in force, so that whoever has the manifest needs no proof that it was logged.
+func NameRoot(m *manifest.Manifest, entry []byte) {
+	m.SetExtension(manifest.ExtensionRootInForce, m.RootName(entry))
+}
