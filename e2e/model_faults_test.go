@@ -19,6 +19,7 @@ import (
 
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/node/model"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/testkit/tinymodel"
 	"larchmere.example/blindlot/internal/wire/chat"
@@ -136,7 +137,7 @@ func TestTheManualsModelExampleWorks(t *testing.T) {
 
 	var photo bytes.Buffer
 	ok(t, jpeg.Encode(&photo, image.NewGray(image.Rect(0, 0, 64, 48)), nil))
-	request := must(chat.FromAsk(photo.Bytes()))
+	request := must(model.ChatOf(photo.Bytes()))
 	request.Messages = append(request.Messages, chat.Message{Role: chat.User, Content: &chat.Content{Text: strings.Repeat("long ", 200)}})
 	request.Model, request.MaxTokens = "blindlot", new(3000)
 	resp := must((&http.Client{Transport: f.client()}).Post("https://any.invalid/v1/chat/completions", chat.JSONType, bytes.NewReader(request.Encode())))

@@ -10,6 +10,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
 )
@@ -302,7 +303,7 @@ func (a *audit) checkLedger(m *manifest.Manifest) {
 	for _, e := range m.Ledger {
 		old, open := a.last.LedgerEpoch(e.Kind, e.Number)
 		switch {
-		case open && !old.Equal(e):
+		case open && !amend.SameEpoch(old, e):
 			a.report(true, KindBadEntry, "the shard map of %s epoch %d changed", e.Kind, e.Number)
 		case !open && slices.ContainsFunc(a.last.Ledger, func(o manifest.LedgerEpoch) bool { return o.Kind == e.Kind }) &&
 			!slices.ContainsFunc(a.last.Ledger, func(o manifest.LedgerEpoch) bool { return o.Kind == e.Kind && o.Number < e.Number }):

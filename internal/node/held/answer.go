@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"larchmere.example/blindlot/internal/wire/chunk"
 	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/varint"
 )
 
 const (
@@ -54,7 +54,7 @@ func (a *Answer[W]) keep(sealed []byte, last bool, now time.Time) {
 	}
 	a.unread += len(sealed)
 	for len(sealed) > 0 {
-		n := chunk.Span(sealed)
+		n := firstChunkSize(sealed)
 		a.chunks = append(a.chunks, sealed[:n])
 		a.charge(n + chunkOverhead)
 		sealed = sealed[n:]
@@ -146,4 +146,14 @@ func (a *Answer[W]) end(now time.Time) {
 	if a.named {
 		a.table.ended = append(a.table.ended, a)
 	}
+}
+
+// firstChunkSize returns the size of the first of some whole chunks, with its prefix.
+func firstChunkSize(chunks []byte) int {
+	var length varint.Scanner
+	n, rest, _ := length.Scan(chunks)
+	if n == 0 {
+		return len(chunks)
+	}
+	return len(chunks) - len(rest) + int(n)
 }

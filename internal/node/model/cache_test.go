@@ -121,7 +121,7 @@ func TestVLLMKnowsAPhotoAgainOnlyInItsOwnChat(t *testing.T) {
 		}
 		v.photos = nil
 		ask := func(number int, photo string) {
-			r, _ := chat.FromAsk([]byte(photo))
+			r, _ := ChatOf([]byte(photo))
 			body := strings.Replace(string(r.Encode()), `"type":"image_url"`, `"type":"image_url","uuid":"the phone's own"`, 1)
 			if err := e.Answer(t.Context(), &node.Question{Method: "POST", Path: chat.Path, Body: []byte(body), Chat: secretOf(number)}, new(recorded)); err != nil {
 				t.Fatal(err)

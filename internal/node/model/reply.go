@@ -57,7 +57,7 @@ func (e *ending) completion(object string, choices ...chat.Choice) chat.Completi
 }
 
 func (e *Engine) askJob(ctx context.Context, q *node.Question, a node.Answer) (*job, error) {
-	r, err := chat.FromAsk(q.Body)
+	r, err := ChatOf(q.Body)
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
 )
 
 // Whatever the clock and the policy do, a listed epoch never changes, a closed
@@ -24,7 +25,7 @@ func TestEpochsAreImmutable(t *testing.T) {
 			now = now.Add(time.Duration(rapid.IntRange(-72, 72).Draw(t, "hours")) * time.Hour)
 			Policy{Shards: make([]uint16, rapid.IntRange(1, 4).Draw(t, "shards"))}.openEpochs(m, now)
 			for i, e := range m.Ledger {
-				if old, ok := seen[name{e.Kind, e.Number}]; ok && !old.Equal(e) || e.Number < lowest[e.Kind] {
+				if old, ok := seen[name{e.Kind, e.Number}]; ok && !amend.SameEpoch(old, e) || e.Number < lowest[e.Kind] {
 					t.Fatalf("epoch %+v changed or reopened", e)
 				}
 				if seen[name{e.Kind, e.Number}] = e; i == 0 || m.Ledger[i-1].Kind != e.Kind {

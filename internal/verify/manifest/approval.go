@@ -58,11 +58,6 @@ func (a *Approval) Signers(fleet string, keys []OfflineKey) int {
 	return n
 }
 
-// Drop takes a release out of a draft.
-func (a *Approval) Drop(release attest.Measurement) {
-	a.Releases = slices.DeleteFunc(a.Releases, func(m attest.Measurement) bool { return m == release })
-}
-
 // Lists reports whether a approves a release for its own roster, which is the first pool. A nil approval approves none.
 func (a *Approval) Lists(release attest.Measurement) bool {
 	return a != nil && slices.Contains(a.Releases, release)

@@ -97,12 +97,6 @@ type LedgerEpoch struct {
 	Members ShardMembers
 }
 
-// Equal reports whether e and other agree in every field that both have.
-func (e LedgerEpoch) Equal(other LedgerEpoch) bool {
-	return e.Kind == other.Kind && e.Number == other.Number && e.DigestKey == other.DigestKey && !e.Members.contradict(other.Members) &&
-		slices.Equal(e.Shards, other.Shards) && (other.KeyCheck == 0 || e.Admits(other.KeyCheck))
-}
-
 // Admits reports whether the digest key with that check value may be the epoch's.
 func (e LedgerEpoch) Admits(check KeyCheck) bool { return e.KeyCheck == 0 || e.KeyCheck == check }
 

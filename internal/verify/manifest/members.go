@@ -42,13 +42,3 @@ func (m *Manifest) ShardMembers() ShardMembers {
 	}
 	return all
 }
-
-// contradict reports whether both list some shard, and differently.
-func (all ShardMembers) contradict(other ShardMembers) bool {
-	for shard, members := range all {
-		if theirs, listed := other[shard]; listed && !members.Equal(theirs) {
-			return true
-		}
-	}
-	return false
-}

@@ -21,7 +21,7 @@ func TestTheFirstFormatOfShardMembersIsStillRead(t *testing.T) {
 		t.Errorf("got %q, read as %v", got, listed.Members)
 	}
 	amend.SetShardMembers(m, manifest.ShardMembers{1: {Quorum: 2, Names: []string{"a", "c", "b"}}})
-	if !unlisted.Equal(listed) || listed.Equal(m.Ledger[0]) {
+	if !amend.SameEpoch(unlisted, listed) || amend.SameEpoch(listed, m.Ledger[0]) {
 		t.Error("an epoch may gain its members, and never change them")
 	}
 }

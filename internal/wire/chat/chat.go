@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -161,25 +160,4 @@ func ScrubAsk(question []byte) ([]byte, error) {
 		return question, nil
 	}
 	return p.Data, err
-}
-
-// FromAsk returns the chat that puts a plain question, text or a photo, to a model.
-func FromAsk(question []byte) (*Request, error) {
-	var content Content
-	switch {
-	case len(question) == 0:
-		return nil, errors.New("the question is empty")
-	case photo.IsText(question):
-		content.Text = strings.TrimPrefix(string(question), byteOrderMark)
-	default:
-		p, err := photo.Clean(question)
-		if errors.Is(err, photo.ErrNotPhoto) {
-			return nil, errors.New("a question for a model is UTF-8 text or a photo")
-		} else if err != nil {
-			return nil, err
-		}
-		content.Parts = List[Part]{{Type: ImagePart, ImageURL: &Image{URL: DataURL{Photo: p}}}}
-	}
-	r := &Request{Messages: List[Message]{{Role: User, Content: &content}}}
-	return r, r.Clean()
 }

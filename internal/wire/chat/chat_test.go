@@ -158,24 +158,6 @@ func TestParsingTakesASmallMultipleOfTheBytes(t *testing.T) {
 	}
 }
 
-func TestTextIsTextAndAPhotoIsAPhoto(t *testing.T) {
-	for _, text := range []string{"BMI is 31. Is that obese?", "BMP shows potassium 6.1", "GIF89a is what?", "RIFF 123WEBPVP8 "} {
-		r, err := FromAsk([]byte(text))
-		if err != nil || r.Messages[0].Content.Text != text {
-			t.Errorf("%q became %+v, %v", text, r, err)
-		}
-	}
-	r, err := FromAsk([]byte("\xff\xd8\xff\xfe\x00\x05GPS\xff\xda\x00\x02\x01"))
-	if err != nil || string(r.Messages[0].Content.Append(nil)) != "data:image/jpeg;base64,/9j/2gACAQ==" {
-		t.Errorf("a photo became %+v, %v", r, err)
-	}
-	for _, other := range []string{"", "%PDF-1.7\xff", "q\x00"} {
-		if _, err := FromAsk([]byte(other)); err == nil {
-			t.Errorf("%q passed", other)
-		}
-	}
-}
-
 func TestTurns(t *testing.T) {
 	r, err := Parse([]byte(`{"messages":[{"role":"system","content":"s"},{"role":"user","content":"one"},
 		{"role":"assistant","content":"a","tool_calls":[{"function":{"name":"f"}}]},{"role":"tool","content":"t"},

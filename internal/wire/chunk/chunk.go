@@ -98,16 +98,6 @@ func AppendLength(dst []byte, n int, last bool) []byte {
 	return varint.Append(dst, n+TagSize)
 }
 
-// Span returns the size of the first of some whole chunks, with its prefix.
-func Span(chunks []byte) int {
-	var length varint.Scanner
-	n, rest, _ := length.Scan(chunks)
-	if n == 0 {
-		return len(chunks)
-	}
-	return len(chunks) - len(rest) + int(n)
-}
-
 // AAD returns a chunk's associated data.
 func AAD(last bool) []byte {
 	if last {
