@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"larchmere.example/blindlot/internal/relay/front"
 	"larchmere.example/blindlot/internal/server/hop"
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/wire/outer"
@@ -27,17 +28,18 @@ func gathered(accept hop.Acceptor) hop.Acceptor {
 		if size < 0 {
 			return to
 		}
-		return &gatherer{Receiver: to}
+		return &gatherer{Receiver: to, phone: phone}
 	}
 }
 
 // A gatherer holds back small pieces of one request.
 type gatherer struct {
 	link.Receiver
+	phone link.Stream
 
 	mu    sync.Mutex
 	held  *link.Buffer // nil if there are none
-	timer *time.Timer  // runs while there are
+	timer front.Timer  // runs while there are
 }
 
 func (g *gatherer) Data(b *link.Batch, p []byte, last bool) {
@@ -49,7 +51,11 @@ func (g *gatherer) Data(b *link.Batch, p []byte, last bool) {
 	}
 	if g.held == nil {
 		g.held = link.GetBuffer(0)
-		g.timer = time.AfterFunc(gatherTime, g.expire)
+		if g.timer == nil {
+			g.timer = front.AfterFunc(g.phone, gatherTime, g.expire)
+		} else {
+			g.timer.Reset(gatherTime)
+		}
 	}
 	g.held.B = append(g.held.B, p...)
 	if last || len(g.held.B) >= gatherSize {

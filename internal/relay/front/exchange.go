@@ -21,6 +21,8 @@ type channel interface {
 	abort()
 	// replied is called when a reply has ended. Until then the channel calls its drained and abandon methods.
 	replied(*reply)
+	// afterFunc starts the timer of a reply's heartbeats.
+	afterFunc(time.Duration, func()) Timer
 }
 
 // handle reads one request, and reports whether it was read whole and another may follow.

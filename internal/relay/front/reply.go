@@ -33,6 +33,7 @@ var (
 type reply struct {
 	mu        sync.Mutex
 	channel   channel
+	batch     *link.Batch  // that of the Send which holds the lock, if any
 	writers   *writers     // nil if the channel's writes are cheap enough to need none
 	later     *link.Buffer // chunks that were left to the writers, if any
 	ended     atomic.Bool
@@ -43,7 +44,7 @@ type reply struct {
 
 	// The lock guards these too.
 	to        link.Receiver
-	heartbeat *time.Timer   // until the reply begins
+	heartbeat Timer         // nil unless the request wants one
 	waiting   chan struct{} // made by await
 
 	hop.Gate
@@ -83,7 +84,7 @@ func (r *reply) start(to link.Receiver, wantsGoAhead, wantsHeartbeat bool) {
 		r.write(goAhead)
 	}
 	if wantsHeartbeat {
-		r.heartbeat = time.AfterFunc(timing.RelayHeartbeat, r.beat)
+		r.heartbeat = r.channel.afterFunc(timing.RelayHeartbeat, r.beat)
 	}
 }
 
@@ -96,7 +97,7 @@ func (r *reply) makeLast() {
 func (r *reply) beat() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.heartbeat == nil {
+	if r.started || r.ended.Load() {
 		return
 	}
 	if r.channel.backlog() == 0 { // they must not pile up for a phone that does not read
@@ -105,22 +106,23 @@ func (r *reply) beat() {
 	r.heartbeat.Reset(timing.RelayHeartbeat)
 }
 
-// stopHeartbeat needs r.mu.
+// stopHeartbeat needs r.mu. A loop's timer is left to the loop, which stops it when the response's first bytes come.
 func (r *reply) stopHeartbeat() {
-	if r.heartbeat != nil {
-		r.heartbeat.Stop()
-		r.heartbeat = nil
+	if t, shared := r.heartbeat.(*time.Timer); shared {
+		t.Stop()
 	}
 }
 
-func (r *reply) Send(_ *link.Batch, p []byte, last bool) (congested bool) {
+func (r *reply) Send(b *link.Batch, p []byte, last bool) (congested bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.ended.Load() {
 		return false
 	}
 	if !r.putOff(p, last) {
+		r.batch = b
 		r.sendNow(p, last)
+		r.batch = nil
 	}
 	if !last && r.behind && !r.congested && r.channel.backlog() > maxBacklog {
 		r.congested = true

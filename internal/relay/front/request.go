@@ -47,6 +47,7 @@ func (n *session) newRequest(s *quic.Stream) *request {
 	r, server := &request{session: n}, n.shard.server
 	out := &r.out
 	out.loop, out.quic, out.request = n.shard.loop, s, r
+	out.beats.endpoint = n.conn.Endpoint()
 	out.server, out.channel, out.closing = server, out, server.draining.Load()
 	return r
 }

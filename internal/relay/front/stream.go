@@ -15,6 +15,8 @@ const leastProgress = 16 << 10
 // These are the kinds of message that a stream posts to itself.
 const (
 	write = iota
+	// respond is a write that is no interim response.
+	respond
 	finish
 	reset
 	hold
@@ -39,6 +41,7 @@ type stream struct {
 	stall quic.Timer
 	taken int
 	holds int
+	beats loopTimer
 	// request is the other half of the QUIC stream.
 	request *request
 }
@@ -54,14 +57,28 @@ func (s *stream) post(kind int, p []byte) {
 
 func (s *stream) send(p []byte) (behind bool) {
 	behind = !s.direct && s.queued.Add(int64(len(p))) > maxBacklog
-	s.post(write, p)
+	if s.started {
+		s.postLocked(respond, p)
+	} else {
+		s.postLocked(write, p)
+	}
 	return behind
+}
+
+// postLocked is post for the holder of the reply's lock. A link's reader leaves its letters until it has read all that has come.
+func (s *stream) postLocked(kind int, p []byte) {
+	if s.batch == nil {
+		s.post(kind, p)
+		return
+	}
+	s.loop.Post(s, kind, p)
+	s.batch.Attend(s.loop)
 }
 
 func (s *stream) backlog() int   { return int(s.queued.Load()) }
 func (s *stream) close()         { s.post(finish, nil) }
 func (s *stream) abort()         { s.post(reset, nil) }
-func (s *stream) replied(*reply) { s.close() }
+func (s *stream) replied(*reply) { s.postLocked(finish, nil) }
 
 // Hold implements link.Stream.
 func (s *stream) Hold() { s.post(hold, nil) }
@@ -87,6 +104,9 @@ func (s *stream) Deliver(kind int, p []byte) {
 // act reports whether a write has left the QUIC stream full.
 func (s *stream) act(kind int, p []byte) (full bool) {
 	switch kind {
+	case respond:
+		s.beats.Stop()
+		fallthrough
 	case write:
 		return !s.finished && s.quic.Write(p)
 	case finish:
@@ -149,6 +169,7 @@ func (s *stream) checkProgress() {
 // drop ends both halves of the QUIC stream at once, and tells the gateway.
 func (s *stream) drop() {
 	s.finished, s.direct = true, false
+	s.beats.Stop()
 	s.quic.Reset(0)
 	s.request.stop()
 	s.abandon()

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// granularity is how late a timer may be.
+// granularity is the least time that the estimates tell apart.
 const granularity = time.Millisecond
 
 // An rttEstimate follows RFC 9002, section 5, but for its first values.

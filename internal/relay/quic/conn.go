@@ -10,10 +10,10 @@ const silenceTrips = 6
 
 // A Conn is one connection.
 type Conn struct {
-	e       *Endpoint
-	handler ConnHandler
-	timer   Timer
-	dirty   bool // it is in e.dirty
+	e                *Endpoint
+	handler          ConnHandler
+	timer            Timer
+	dirty, postponed bool // it is in e.dirty, and in e.postponed
 
 	// opening is nil once the handshake is confirmed. ending is nil until something ends the connection.
 	opening *opening

@@ -1,15 +1,19 @@
 package quic
 
-import "sync"
+import (
+	"slices"
+	"sync"
+)
 
 // An Endpoint is the connections of one socket: all of a server's, or a client's only one.
 type Endpoint struct {
-	config Config
-	sender Sender
-	now    Time
-	timers timerHeap
-	dirty  []*Conn // to be flushed
-	stats  Stats
+	config    Config
+	sender    Sender
+	now       Time
+	timers    timerHeap
+	dirty     []*Conn // to be flushed
+	postponed []*Conn // to be flushed after Resume, oldest first
+	stats     Stats
 
 	// Exactly one of these is set.
 	server *server
@@ -71,6 +75,31 @@ func (e *Endpoint) Flush() Time {
 	e.dirty = e.dirty[:0]
 	return e.timers.next()
 }
+
+// Postpone keeps the connections that have been used since the last Flush out of the next, unless they are used again.
+// That lets an owner send a burst of writes in parts. It must call Resume and Flush until none is Postponed.
+func (e *Endpoint) Postpone() {
+	for _, c := range e.dirty {
+		if c.dirty = false; !c.postponed {
+			c.postponed, e.postponed = true, append(e.postponed, c)
+		}
+	}
+	clear(e.dirty)
+	e.dirty = e.dirty[:0]
+}
+
+// Resume gives the next Flush the n connections that were postponed first, or an eighth of all if that is more.
+func (e *Endpoint) Resume(n int) {
+	n = min(max(n, len(e.postponed)/8), len(e.postponed))
+	for _, c := range e.postponed[:n] {
+		c.postponed = false
+		c.wake()
+	}
+	e.postponed = slices.Delete(e.postponed, 0, n)
+}
+
+// Postponed reports whether any connection awaits Resume.
+func (e *Endpoint) Postponed() bool { return len(e.postponed) > 0 }
 
 // A datagramBuffer is where a datagram is built. They are pooled, since each client has an endpoint of its own.
 type datagramBuffer [MaxDatagram]byte

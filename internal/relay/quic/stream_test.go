@@ -1,6 +1,7 @@
 package quic
 
 import (
+	"fmt"
 	"testing"
 	"time"
 )
@@ -48,5 +49,35 @@ func TestAShortStreamDoesNotWaitForALongOne(t *testing.T) {
 	client.ask(noise(1 << 20))
 	if took := client.roundTrip(100); took != trip {
 		t.Errorf("it took %v", took)
+	}
+}
+
+func TestAPostponedBurstLeavesInOrderAndHoldsUpNothingNewer(t *testing.T) {
+	s := newSim(t, nil)
+	var streams, answers []*tap
+	s.serve = func(stream *tap) { streams = append(streams, stream) }
+	for range 4 {
+		client, _ := s.connect()
+		answers = append(answers, client.ask(nil))
+	}
+	s.run(5 * trip)
+	expect := func(want string) {
+		t.Helper()
+		s.run(trip)
+		if got := fmt.Sprintf("%s,%s,%s,%s", answers[0].got, answers[1].got, answers[2].got, answers[3].got); got != want {
+			t.Fatalf("got %s, want %s", got, want)
+		}
+	}
+	for _, stream := range streams {
+		stream.Write([]byte("a"))
+	}
+	s.server.Postpone()
+	streams[3].Write([]byte("b"))
+	expect(",,,ab")
+	s.server.Resume(2)
+	expect("a,a,,ab")
+	s.server.Resume(2)
+	if expect("a,a,a,ab"); s.server.Postponed() {
+		t.Error("a connection is still postponed")
 	}
 }

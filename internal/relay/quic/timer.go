@@ -11,6 +11,9 @@ type Time int64
 // Never is later than any other Time.
 const Never Time = math.MaxInt64
 
+// TimerSlack is how late an owner may call Flush.
+const TimerSlack = 2 * time.Millisecond
+
 // Add returns t+d.
 func (t Time) Add(d time.Duration) Time { return t + Time(d) }
 

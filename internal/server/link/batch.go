@@ -1,6 +1,8 @@
 package link
 
 import (
+	"slices"
+
 	"larchmere.example/blindlot/internal/server/economy"
 )
 
@@ -11,7 +13,25 @@ type Batch struct {
 	// own tick. A sender sets it, and a Receiver finds it as the sender set it.
 	Paced bool
 
-	links []*Link
+	links     []*Link
+	attendees []Attendee
+}
+
+// An Attendee is something other than a link whose writes a Batch puts off.
+type Attendee interface{ Attend() }
+
+// Attend has a.Attend called once, at the next Flush or EndTurn.
+func (b *Batch) Attend(a Attendee) {
+	if !slices.Contains(b.attendees, a) {
+		b.attendees = append(b.attendees, a)
+	}
+}
+
+func (b *Batch) attend() {
+	for _, a := range b.attendees {
+		a.Attend()
+	}
+	b.attendees = b.attendees[:0]
 }
 
 // IsPaced is Paced for a Batch that may be nil.
@@ -31,6 +51,7 @@ func (b *Batch) Flush() {
 	if b == nil {
 		return
 	}
+	b.attend()
 	for i, l := range b.links {
 		l.flush()
 		b.links[i] = nil
@@ -41,7 +62,7 @@ func (b *Batch) Flush() {
 // EndTurn is Flush for a reader that has used up what came. Other connections whose
 // packets came at the same time are served first, and share the writes.
 func (b *Batch) EndTurn() {
-	if len(b.links) > 0 {
+	if b.attend(); len(b.links) > 0 {
 		economy.GiveWay()
 		b.Flush()
 	}

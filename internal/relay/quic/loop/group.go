@@ -1,5 +1,5 @@
-// Package loop runs a QUIC server on several cores. Each Loop is an ordinary goroutine with a socket and an endpoint of
-// its own, and all the sockets share one port. A loop sleeps in Go's poller until a datagram, a timer or a letter wakes it.
+// Package loop runs a QUIC server on several cores. Each Loop has a socket and an endpoint of its own, and all the sockets
+// share one port. A loop's goroutines sleep in Go's poller until a datagram, a timer or a letter calls for a turn.
 //
 // The kernel steers each datagram by its connection ID, so it reaches the right loop even after its client's address has changed.
 package loop
@@ -34,7 +34,7 @@ func Listen(ctx context.Context, addr string, loops int, configure func(*Loop) q
 	}
 	g := new(Group)
 	for i, s := range sockets {
-		l := &Loop{group: g, socket: s, start: time.Now()}
+		l := &Loop{group: g, socket: s, start: time.Now(), duty: duty{taken: true}, handedOver: make(chan struct{}, 1)}
 		config := configure(l)
 		config.Shard = uint8(i)
 		l.endpoint = quic.NewServer(0, config, s)

@@ -32,10 +32,15 @@ func setOptions(raw syscall.RawConn, options ...option) error {
 func listenSystem(ctx context.Context, addr string, n int) (sockets []socket, err error) {
 	var config net.ListenConfig
 	for len(sockets) < n && err == nil {
-		var c net.PacketConn
-		if c, err = config.ListenPacket(ctx, "udp", addr); err == nil {
-			sockets = append(sockets, newBatchSocket(c.(*net.UDPConn)))
-			addr, err = c.LocalAddr().String(), tune(c.(*net.UDPConn))
+		var (
+			c net.PacketConn
+			s *batchSocket
+		)
+		if c, err = config.ListenPacket(ctx, "udp", addr); err != nil {
+			break
+		}
+		if s, err = newBatchSocket(c.(*net.UDPConn)); err == nil {
+			sockets, addr = append(sockets, s), s.addr.String()
 		}
 		config.Control = func(_, _ string, raw syscall.RawConn) error { return setOptions(raw, sharePort) }
 	}

@@ -1,9 +1,6 @@
 package loop
 
 import (
-	"errors"
-	"os"
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -14,10 +11,13 @@ import (
 // A handshake takes about that, so no reply waits behind a batch of them.
 const slice = 200 * time.Microsecond
 
+// burstSlice is how many connections of a burst send in one turn, which then also takes about a slice.
+const burstSlice = 16
+
 // longHeaderBit is set in the first byte of a handshake's packets.
 const longHeaderBit = 0x80
 
-// A Loop runs one endpoint. Post, Wake, Do, Busy, Lag and CaughtUp are safe for concurrent use. The other methods, and all of
+// A Loop runs one endpoint. Post, Wake, Attend, Do, Busy, Lag and CaughtUp are safe for concurrent use. The other methods, and all of
 // package quic, are for code that the loop has called.
 type Loop struct {
 	group    *Group
@@ -26,6 +26,14 @@ type Loop struct {
 	start    time.Time // the endpoint's time 0
 	mailbox  mailbox
 	turnEnd  []func()
+
+	duty duty
+	// handedOver passes the duty to the goroutine of run. It is closed once the loop has stopped.
+	handedOver chan struct{}
+	// readable says that datagrams may be waiting.
+	readable atomic.Bool
+	alarm    quic.Time
+	err      error // the socket's
 
 	waited            time.Duration
 	draining, stopped bool
@@ -67,34 +75,51 @@ func (l *Loop) run() error {
 	}
 	defer l.socket.Close()
 	defer l.mailbox.close()
-	for next, behind := quic.Never, false; !l.stopped; {
-		if behind {
-			runtime.Gosched() // the readers of links may share this processor
-		}
-		wait := l.prepareRead(next, behind)
-		datagrams, more, err := l.socket.read(wait)
-		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
-			l.stop()
-			l.endTurn()
-			return err
-		}
-		if next, behind = l.turn(datagrams), more; !behind {
-			l.lag.Store(0)
-			l.caughtUp.Store(true)
-		}
-		if l.draining && l.endpoint.Len() == 0 && !l.drained.Swap(true) {
-			l.group.closeIfDrained()
-		}
+	go func() {
+		err := l.socket.watch(l.notice)
+		l.Do(func() { l.fail(err) })
+	}()
+	for open := true; open; _, open = <-l.handedOver {
+		l.work()
 	}
-	return nil
+	return l.err
 }
 
-// turn handles the datagrams, the letters and the timers, and returns when the next timer is due.
-func (l *Loop) turn(datagrams []datagram) (next quic.Time) {
+func (l *Loop) fail(err error) {
+	l.err = err
+	l.stop()
+}
+
+// turn handles some datagrams, the letters and the timers, and reports whether there is more to do.
+func (l *Loop) turn() (more bool) {
 	clock := time.Now()
 	began := quic.Time(clock.Sub(l.start))
+	l.endpoint.Advance(began)
+	if l.readable.Swap(false) || l.endpoint.Postponed() { // in a burst, no processor may be free to notice datagrams
+		more = l.receive(clock, began)
+	}
+	next := l.endTurn()
+	now := l.now()
+	l.busy.Add(int64(now - began))
+	if l.draining && l.endpoint.Len() == 0 && !l.drained.Swap(true) {
+		l.group.closeIfDrained()
+	}
+	if more || l.stopped || l.endpoint.Postponed() {
+		return true
+	}
+	if next != quic.Never && (l.alarm < next || l.alarm > next.Add(quic.TimerSlack)) {
+		l.alarm = now.Add(l.socket.setAlarm(next.Sub(now)))
+	}
+	return false
+}
+
+// receive handles a batch of datagrams, and reports whether more may be waiting.
+func (l *Loop) receive(clock time.Time, began quic.Time) (more bool) {
+	datagrams, more, err := l.socket.read()
+	if err != nil {
+		l.fail(err)
+	}
 	now, flushed := began, began
-	l.endpoint.Advance(now)
 	for i := range datagrams {
 		d := &datagrams[i]
 		if now.Sub(flushed) >= slice {
@@ -111,13 +136,25 @@ func (l *Loop) turn(datagrams []datagram) (next quic.Time) {
 			l.endpoint.Advance(now)
 		}
 	}
-	next = l.endTurn()
-	l.busy.Add(int64(l.now() - began))
-	return next
+	if more {
+		l.readable.Store(true)
+	} else {
+		l.lag.Store(0)
+		l.caughtUp.Store(true)
+	}
+	return more
 }
 
 func (l *Loop) endTurn() (next quic.Time) {
-	l.deliver()
+	// A gateway's tick brings a chunk for each of many answers. Questions and first bytes must not wait behind them all.
+	burst := l.mailbox.len() > burstSlice
+	if burst {
+		l.endpoint.Flush()
+	}
+	if l.deliver(); burst && !l.stopped {
+		l.endpoint.Postpone()
+	}
+	l.endpoint.Resume(burstSlice)
 	l.endpoint.Flush()
 	for _, f := range l.turnEnd {
 		f()

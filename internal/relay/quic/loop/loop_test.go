@@ -217,7 +217,7 @@ type recorder func(kind int, p []byte)
 
 func (r recorder) Deliver(kind int, p []byte) { r(kind, p) }
 
-func TestLettersComeInOrderWithinAMillisecondOrAtOnce(t *testing.T) {
+func TestLettersComeInOrderAndAtOnce(t *testing.T) {
 	simulate(t, 1, nil, func(t *testing.T, b *bed) {
 		l, start, got := b.Loops()[0], time.Now(), make(chan string, 4)
 		to := recorder(func(kind int, p []byte) { got <- fmt.Sprintf("%d %s %v", kind, p, time.Since(start)) })
@@ -226,11 +226,12 @@ func TestLettersComeInOrderWithinAMillisecondOrAtOnce(t *testing.T) {
 		l.Post(to, 1, p)
 		p[0] = 'b'
 		l.Post(to, 2, p)
+		l.Attend()
 		time.Sleep(time.Second)
 		l.Post(to, 3, []byte("c"))
 		l.Post(to, 4, nil)
 		l.Wake()
-		for _, want := range []string{"1 a 1ms", "2 b 1ms", "3 c 1s", "4  1s"} {
+		for _, want := range []string{"1 a 0s", "2 b 0s", "3 c 1s", "4  1s"} {
 			if got := <-got; got != want {
 				t.Errorf("%q, not %q", got, want)
 			}

@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"bytes"
 	"errors"
 	"net"
 	"net/netip"
@@ -11,16 +12,18 @@ import (
 
 // A socket is a loop's way to the network.
 type socket interface {
-	// read returns datagrams that are valid until the next read, and whether more may be waiting.
-	// With wait, it waits for one until the read deadline.
-	read(wait bool) (datagrams []datagram, more bool, err error)
+	// watch calls notice after datagrams have come, and when the alarm rings. It returns when the socket fails or is closed.
+	watch(notice func()) error
+	// setAlarm replaces the alarm, and returns its wait, which may be up to [quic.TimerSlack] longer.
+	setAlarm(wait time.Duration) time.Duration
+	// read returns datagrams that are valid until the next read, and whether more may be waiting. It never waits.
+	read() (datagrams []datagram, more bool, err error)
 	// A Sender's datagrams may wait for flush. One that cannot be sent is lost.
 	quic.Sender
 	flush()
 	// steer shares new connections among the first few of all the sockets that have this one's port.
 	steer(few, all int) error
 
-	SetReadDeadline(time.Time) error
 	LocalAddr() net.Addr
 	Close() error
 }
@@ -41,25 +44,57 @@ func addrPortOf(addr net.Addr) netip.AddrPort {
 // A plainSocket takes one call for each datagram.
 type plainSocket struct {
 	net.PacketConn
-	buffer [quic.MaxDatagram]byte
-	last   [1]datagram
+	waiting chan datagram
+	last    [1]datagram
+	alarm   *time.Timer
+	closed  chan struct{}
 }
 
 func onePlain(c net.PacketConn, err error) ([]socket, error) {
-	return []socket{&plainSocket{PacketConn: c}}, err
+	return []socket{&plainSocket{PacketConn: c, waiting: make(chan datagram, 1), alarm: time.NewTimer(0), closed: make(chan struct{})}}, err
 }
 
-// read cannot look without waiting, so the loop finishes what is due first.
-func (s *plainSocket) read(wait bool) ([]datagram, bool, error) {
-	if !wait {
+func (s *plainSocket) watch(notice func()) error {
+	go func() {
+		for {
+			select {
+			case <-s.alarm.C:
+				notice()
+			case <-s.closed:
+				return
+			}
+		}
+	}()
+	for buffer := make([]byte, quic.MaxDatagram); ; notice() {
+		n, from, err := s.ReadFrom(buffer)
+		if err != nil {
+			return err
+		}
+		select {
+		case s.waiting <- datagram{from: quic.Path{Remote: addrPortOf(from)}, data: bytes.Clone(buffer[:n])}:
+		case <-s.closed:
+			return net.ErrClosed
+		}
+	}
+}
+
+func (s *plainSocket) setAlarm(wait time.Duration) time.Duration {
+	s.alarm.Reset(wait)
+	return wait
+}
+
+func (s *plainSocket) read() ([]datagram, bool, error) {
+	select {
+	case s.last[0] = <-s.waiting:
+		return s.last[:], false, nil
+	default:
 		return nil, false, nil
 	}
-	n, from, err := s.ReadFrom(s.buffer[:])
-	if err != nil {
-		return nil, false, err
-	}
-	s.last[0] = datagram{from: quic.Path{Remote: addrPortOf(from)}, data: s.buffer[:n]}
-	return s.last[:], false, nil
+}
+
+func (s *plainSocket) Close() error {
+	close(s.closed)
+	return s.PacketConn.Close()
 }
 
 func (s *plainSocket) Send(to quic.Path, p []byte) {

@@ -1,10 +1,10 @@
 package loop
 
 import (
+	"errors"
 	"net"
 	"net/netip"
 	"os"
-	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -13,37 +13,25 @@ import (
 )
 
 const (
-	// These are how many datagrams one system call may read and write.
-	readBatch, writeBatch = 16, 64
-	// controlRoom holds a time and an address.
+	// readBatch is how many datagrams one system call may read.
+	readBatch = 16
+	// controlRoom holds an address, and a time or a size.
 	controlRoom = 128
 )
 
 // A batchSocket uses recvmmsg and sendmmsg. Its calls never block, so they do not tell the scheduler.
 // That would wake the runtime's monitor thread, which cost a relay a third of its CPU.
 type batchSocket struct {
-	*net.UDPConn
-	raw syscall.RawConn
+	*poller
+	file *os.File // Go does not poll it
+	// fd is the file's, for the holder of the loop's duty. The file is closed only after the last turn.
+	fd   uintptr
+	addr net.Addr
 
 	in        [readBatch]mmsghdr
 	inParts   [readBatch]messageParts
 	datagrams [readBatch]datagram
-
-	out      [writeBatch]mmsghdr
-	outParts [writeBatch]messageParts
-	queued   int
-	// outBytes holds the queued datagrams side by side, so that short ones share the lines of the cache.
-	outBytes []byte
-	// source is the control message that sends from sourceAddr.
-	source     []byte
-	sourceAddr netip.Addr
-
-	// receive and transmit are made once, since raw would move them to the heap. The rest is receive's argument and result.
-	receive  func(fd uintptr) bool
-	transmit func(fd uintptr)
-	wait     bool
-	received int
-	errno    syscall.Errno
+	out       outbox
 }
 
 // An mmsghdr is an argument of recvmmsg(2) and sendmmsg(2).
@@ -67,38 +55,56 @@ func (m *mmsghdr) point(parts *messageParts, data, control []byte) {
 	m.SetControllen(len(control))
 }
 
-func newBatchSocket(c *net.UDPConn) *batchSocket {
-	s := &batchSocket{UDPConn: c, outBytes: make([]byte, 0, writeBatch*quic.MaxDatagram)}
-	s.raw, _ = c.SyscallConn() // it fails only for a nil connection
-	s.receive, s.transmit = s.recvmmsg, s.sendmmsg
+// newBatchSocket takes over c.
+func newBatchSocket(c *net.UDPConn) (*batchSocket, error) {
+	defer c.Close()
+	if err := tune(c); err != nil {
+		return nil, err
+	}
+	var (
+		fd  int
+		err error
+	)
+	raw, _ := c.SyscallConn() // it fails only for a nil connection
+	closed := raw.Control(func(original uintptr) { fd, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) })
+	if err = errors.Join(closed, err); err != nil {
+		return nil, err
+	}
+	err = unix.SetNonblock(fd, false) // or Go would poll it
+	s := &batchSocket{file: os.NewFile(uintptr(fd), "udp"), fd: uintptr(fd), addr: c.LocalAddr()}
+	if err == nil {
+		s.poller, err = newPoller(fd)
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.file.Close())
+	}
+	_, err = unix.GetsockoptInt(fd, unix.SOL_UDP, unix.UDP_SEGMENT)
+	s.out.segments, s.out.bytes = err == nil, make([]byte, 0, writeBatch*quic.MaxDatagram)
 	for i := range s.in {
 		s.in[i].point(&s.inParts[i], make([]byte, quic.MaxDatagram), make([]byte, controlRoom))
 	}
-	return s
+	return s, nil
 }
 
-func (s *batchSocket) recvmmsg(fd uintptr) (done bool) {
-	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, fd, uintptr(unsafe.Pointer(&s.in)), readBatch, 0, 0, 0)
-	s.received, s.errno = int(n), errno
-	return errno != unix.EAGAIN || !s.wait
-}
+func (s *batchSocket) LocalAddr() net.Addr { return s.addr }
+func (s *batchSocket) Close() error        { return errors.Join(s.close(), s.file.Close()) }
 
-func (s *batchSocket) read(wait bool) ([]datagram, bool, error) {
-	s.wait = wait
-	if err := s.raw.Read(s.receive); err != nil || s.errno == unix.EAGAIN {
-		return nil, false, err
+func (s *batchSocket) read() ([]datagram, bool, error) {
+	received, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, s.fd, uintptr(unsafe.Pointer(&s.in)), readBatch, unix.MSG_DONTWAIT, 0, 0)
+	if errno == unix.EAGAIN {
+		return nil, false, nil
 	}
-	if s.errno != 0 {
-		return nil, false, os.NewSyscallError("recvmmsg", s.errno)
+	if errno != 0 {
+		return nil, false, os.NewSyscallError("recvmmsg", errno)
 	}
-	for i := range s.received {
+	for i := range received {
 		m, parts, d := &s.in[i], &s.inParts[i], &s.datagrams[i]
 		*d = datagram{from: quic.Path{Remote: parts.name.get()}, data: unsafe.Slice(parts.buffer.Base, m.length)}
 		d.takeControl(unsafe.Slice(m.Control, m.Controllen))
 		m.Namelen = unix.SizeofSockaddrInet6 // the kernel has shortened both
 		m.SetControllen(controlRoom)
 	}
-	return s.datagrams[:s.received], s.received == readBatch, nil
+	return s.datagrams[:received], received == readBatch, nil
 }
 
 // takeControl reads the control messages that tune asked for.
@@ -120,40 +126,9 @@ func (d *datagram) takeControl(messages []byte) {
 }
 
 func (s *batchSocket) Send(to quic.Path, p []byte) {
-	parts, start := &s.outParts[s.queued], len(s.outBytes)
-	parts.name.set(to.Remote)
-	s.outBytes = append(s.outBytes, p...)
-	s.out[s.queued].point(parts, s.outBytes[start:], s.sendFrom(to.Local))
-	if s.queued++; s.queued == writeBatch {
+	if s.out.add(to, p) {
 		s.flush()
 	}
 }
 
-func (s *batchSocket) sendFrom(local netip.Addr) []byte {
-	switch {
-	case !local.IsValid():
-		return nil
-	case local == s.sourceAddr:
-	case local.Is4():
-		s.source = unix.PktInfo4(&unix.Inet4Pktinfo{Spec_dst: local.As4()})
-	default:
-		s.source = unix.PktInfo6(&unix.Inet6Pktinfo{Addr: local.As16()})
-	}
-	s.sourceAddr = local
-	return s.source
-}
-
-// flush never waits for room in the kernel's buffer.
-func (s *batchSocket) flush() {
-	if s.queued > 0 {
-		_ = s.raw.Control(s.transmit) // it fails only on a closed socket
-	}
-	s.queued, s.outBytes = 0, s.outBytes[:0]
-}
-
-func (s *batchSocket) sendmmsg(fd uintptr) {
-	for sent := 0; sent < s.queued; {
-		n, _, _ := unix.RawSyscall6(unix.SYS_SENDMMSG, fd, uintptr(unsafe.Pointer(&s.out[sent])), uintptr(s.queued-sent), 0, 0, 0)
-		sent += max(int(n), 1) // an error is about the first datagram, which is lost
-	}
-}
+func (s *batchSocket) flush() { s.out.send(s.fd) }

@@ -164,11 +164,13 @@ func TestNoWakeUpIsLost(t *testing.T) {
 	config, _ := patientEcho(t)
 	g, _ := quictest.Serve(t.Context(), t, "127.0.0.1:0", 1, config)
 	var posters sync.WaitGroup
-	for range 4 {
+	l := g.Loops()[0]
+	for _, call := range []func(){l.Wake, l.Wake, l.Wake, l.Wake, l.Attend, l.Attend} {
 		posters.Go(func() {
 			done := make(chan struct{}, 1)
 			for range 1000 {
-				g.Loops()[0].Do(func() { done <- struct{}{} })
+				l.Post(recorder(func(int, []byte) { done <- struct{}{} }), 0, nil)
+				call()
 				select {
 				case <-done:
 				case <-time.After(patience):

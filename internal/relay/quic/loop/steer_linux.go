@@ -38,7 +38,7 @@ func (s *batchSocket) steer(few, all int) error {
 	for _, i := range program {
 		filter = append(filter, unix.SockFilter{Code: i.Op, Jt: i.Jt, Jf: i.Jf, K: i.K})
 	}
-	raw, _ := s.SyscallConn() // it fails only for a nil connection
+	raw, _ := s.file.SyscallConn() // it fails only for a nil connection
 	closed := raw.Control(func(fd uintptr) {
 		err = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]})
 	})

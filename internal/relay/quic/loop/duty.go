@@ -1,0 +1,77 @@
+package loop
+
+import (
+	"runtime"
+	"sync"
+	"time"
+)
+
+const (
+	// fewLetters take less time to deliver than another thread takes to wake.
+	fewLetters = 12
+	// yieldAfter is how long a loop works before it lets other goroutines have its processor.
+	yieldAfter = time.Millisecond
+)
+
+// A duty is the right to take a loop's turns. One goroutine has it at a time, and none waits for it.
+//
+// Whoever brings an event to an idle loop takes the turn. Handing the event to another goroutine would wake a thread,
+// which costs more than sending a chunk.
+type duty struct {
+	mu    sync.Mutex
+	taken bool
+	// missed says that somebody has brought an event since the holder last tried to leave.
+	missed bool
+}
+
+// take reports whether the caller now has the duty. If not, its holder will take another turn.
+func (d *duty) take() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.missed, d.taken = d.taken, true
+	return !d.missed
+}
+
+// leave gives the duty up, or reports false if another turn is needed.
+func (d *duty) leave() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.taken, d.missed = d.missed, false
+	return !d.taken
+}
+
+// Wake has what was posted delivered at once, on another goroutine.
+func (l *Loop) Wake() {
+	if l.duty.take() {
+		l.handedOver <- struct{}{}
+	}
+}
+
+// Attend is Wake for a caller that holds no lock, and can spare the time for one short turn. It takes that turn itself.
+func (l *Loop) Attend() {
+	if l.duty.take() && (l.mailbox.len() > fewLetters || l.turn() || !l.duty.leave()) {
+		l.handedOver <- struct{}{}
+	}
+}
+
+// notice follows a datagram or the alarm.
+func (l *Loop) notice() {
+	l.readable.Store(true)
+	if l.duty.take() {
+		l.work()
+	}
+}
+
+// work takes turns until nothing is left to do, and gives the duty up. A loop that has stopped keeps it for good.
+func (l *Loop) work() {
+	for yielded := l.Busy(); !l.stopped; {
+		if !l.turn() && l.duty.leave() {
+			return
+		}
+		if l.Busy()-yielded >= yieldAfter {
+			runtime.Gosched() // the readers of links may share this processor
+			yielded = l.Busy()
+		}
+	}
+	close(l.handedOver)
+}
