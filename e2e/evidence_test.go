@@ -6,16 +6,16 @@ import (
 	"testing"
 	"time"
 
-	"larchmere.example/blindlot/internal/testkit/chiptest"
+	"larchmere.example/blindlot/internal/operator/platform/simvendor"
 	"larchmere.example/blindlot/internal/testkit/vectors"
 )
 
 func TestEvidenceVerifyRefusesWhatNoVendorSigned(t *testing.T) {
 	t.Parallel()
-	vendor := chiptest.NewVendor(time.Now().Add(-time.Hour))
-	report, certificate := vendor.SEVSNP(chiptest.Guest{Chip: 1})
+	vendor := simvendor.New(time.Now().Add(-time.Hour))
+	report, certificate := vendor.SEVSNP(simvendor.Guest{Chip: 1})
 	wantFailure(t, run("evidence", "verify", writeTemp(t, report), writeTemp(t, certificate)), 3, "not-genuine")
-	wantFailure(t, run("evidence", "verify", writeTemp(t, vendor.TDX(chiptest.Guest{Chip: 1}))), 3, "not-genuine")
+	wantFailure(t, run("evidence", "verify", writeTemp(t, vendor.TDX(simvendor.Guest{Chip: 1}))), 3, "not-genuine")
 	wantFailure(t, run("evidence", "verify", writeTemp(t, report)), 3, "needs its chip's certificate")
 	wantFailure(t, run("evidence", "verify", "/dev/zero"), 3, "at most 16 KiB")
 	wantFailure(t, run("evidence", "verify", "--at", "yesterday", writeTemp(t, report)), 2, "-at")

@@ -24,7 +24,7 @@ import (
 	tdxvalidate "github.com/google/go-tdx-guest/validate"
 	tdxverify "github.com/google/go-tdx-guest/verify"
 
-	"larchmere.example/blindlot/internal/testkit/chiptest"
+	"larchmere.example/blindlot/internal/operator/platform/simvendor"
 	"larchmere.example/blindlot/internal/testkit/vectors"
 	"larchmere.example/blindlot/internal/verify/evidence"
 )
@@ -35,6 +35,9 @@ import (
 // agree checks that both verifiers give the wanted verdict, and the same fields.
 func agree(t *testing.T, want error, ours *evidence.Report, ourErr error, theirs *evidence.Report, theirErr error) {
 	t.Helper()
+	if ours != nil {
+		ours.Certificate = nil // both were given it
+	}
 	if !errors.Is(ourErr, want) || !errors.Is(theirErr, want) || !reflect.DeepEqual(ours, theirs) {
 		t.Errorf("want %v\nours:   %+v, %v\ntheirs: %+v, %v", want, ours, ourErr, theirs, theirErr)
 	}
@@ -64,7 +67,7 @@ func googlesSEVSNP(raw []byte, genuine func(*sevsnp.Report) error) (*evidence.Re
 	}
 	reported, launch := kds.DecomposeTCBVersion(kds.TCBVersion(r.ReportedTcb)), kds.DecomposeTCBVersion(kds.TCBVersion(r.LaunchTcb))
 	return &evidence.Report{
-		Kind: evidence.SEVSNP, Product: strings.ToLower(kds.ProductLineFromFms(r.Cpuid1EaxFms)), Chip: r.ChipId,
+		Product: strings.ToLower(kds.ProductLineFromFms(r.Cpuid1EaxFms)), Chip: evidence.Chip{Kind: evidence.SEVSNP, ID: string(r.ChipId)},
 		Image: evidence.Image(r.Measurement), Data: [64]byte(r.ReportData), Patch: evidence.Patch{
 			uint16(min(reported.BlSpl, launch.BlSpl)), uint16(min(reported.TeeSpl, launch.TeeSpl)),
 			uint16(min(reported.SnpSpl, launch.SnpSpl)), uint16(min(reported.UcodeSpl, launch.UcodeSpl)),
@@ -90,7 +93,7 @@ func googlesTDX(raw []byte, roots *x509.CertPool, at time.Time) (*evidence.Repor
 		return patch
 	}
 	return &evidence.Report{
-		Kind: evidence.TDX, Product: fmt.Sprintf("%s-%d", chip.FMSPC, body.TeeTcbSvn[1]), Chip: must(hex.DecodeString(chip.PPID)),
+		Product: fmt.Sprintf("%s-%d", chip.FMSPC, body.TeeTcbSvn[1]), Chip: evidence.Chip{Kind: evidence.TDX, ID: string(must(hex.DecodeString(chip.PPID)))},
 		Image: sha512.Sum384(slices.Concat(body.MrTd, slices.Concat(body.Rtmrs...))), Data: [64]byte(body.ReportData),
 		Patch: slices.Concat(widen(chip.TCB.CPUSvnComponents), evidence.Patch{chip.TCB.PCESvn, uint16(certified.QeReport.IsvSvn)}, widen(body.TeeTcbSvn)),
 	}, nil
@@ -141,7 +144,7 @@ func TestGooglesVerifierAgreesOnRealTDXQuotes(t *testing.T) {
 
 func TestGooglesVerifiersAgreeOnTheTestVendorsReports(t *testing.T) {
 	at := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
-	vendor := chiptest.NewVendor(at)
+	vendor := simvendor.New(at)
 	for name, c := range map[string]struct {
 		kind  evidence.Kind
 		place int
@@ -162,7 +165,7 @@ func TestGooglesVerifiersAgreeOnTheTestVendorsReports(t *testing.T) {
 		"an unknown attribute":        {evidence.TDX, 123, 1, evidence.Debuggable},
 	} {
 		t.Run(name, func(t *testing.T) {
-			g := chiptest.Guest{Chip: 1, Image: 2, Patch: 5, Data: [64]byte{3}, Edit: func(b []byte) { b[c.place] ^= c.bits }}
+			g := simvendor.Guest{Chip: 1, Image: 2, Patch: 5, Data: [64]byte{3}, Edit: func(b []byte) { b[c.place] ^= c.bits }}
 			if c.kind == evidence.TDX {
 				quote, roots := vendor.TDX(g), x509.NewCertPool()
 				roots.AddCert(certificatesOf(quote)[2])

@@ -37,7 +37,7 @@ One check was planned and dropped: that `SEPT_VE_DISABLE` is set. One of the fou
 ## Tests
 
 Seven real reports verify. `milan-debug` is refused as `debuggable`, and `milan-vlek` as `no-chip`. CI changes one bit in each byte of every report and certificate, and `-every-bit` changes all.
-Real reports cannot be signed again, so the policy's cases come from `chiptest`, which issues both formats under a test root. It has its own copy of the offsets, so a wrong one in the verifier fails a test.
+Real reports cannot be signed again, so the policy's cases come from `simvendor`, which issues both formats under a test root. It has its own copy of the offsets, so a wrong one in the verifier fails a test.
 
 Google's two verifiers give a second opinion in `interop/evidence_test.go`.
 

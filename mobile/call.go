@@ -50,6 +50,7 @@ type Answer struct {
 	Status         int    // of a Chat, as in HTTP; otherwise 200
 	Seat           int64
 	Pool           string // empty if the fleet names none
+	Hardware       string // "sev-snp" or "tdx"; empty if the trust root demands none
 	LiveSeats      int    // how many the seat was drawn from
 	Measurement    string
 	LogSize        int64 // of the witnessed checkpoint that lists the measurement
@@ -129,7 +130,7 @@ func deliver(stream *client.Stream, status int, listener Listener) (*Answer, err
 func newAnswer(body []byte, status int, d client.Details) (*Answer, error) {
 	receipt, err := json.Marshal(d.Receipt)
 	return &Answer{
-		Body: body, Status: status, Pool: d.Pool, Seat: int64(d.Seat), LiveSeats: d.LiveSeats, Measurement: d.Measurement,
+		Body: body, Status: status, Pool: d.Pool, Hardware: d.Hardware, Seat: int64(d.Seat), LiveSeats: d.LiveSeats, Measurement: d.Measurement,
 		LogSize: int64(d.Checkpoint.Size), LogRoot: d.Checkpoint.Root, SealedAtMillis: d.Receipt.SealedAt.UnixMilli(), Receipt: receipt,
 	}, err
 }

@@ -72,7 +72,7 @@ func showRoot(ctx context.Context, args []string) error {
 	root := *s.Root()
 	if a := s.Manifest().Approval; root.CheckApproval(a) == nil {
 		root.SetMinApprovalSerial(a.Serial)
-		if a.Annex != nil {
+		if a.HasPools() {
 			root.DemandPools()
 		}
 	}

@@ -16,13 +16,14 @@ import (
 	"larchmere.example/blindlot/internal/deploy/supervisor"
 	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/operator/platform/sandbox"
+	"larchmere.example/blindlot/internal/verify/evidence"
 	"larchmere.example/blindlot/internal/verify/manifest"
 )
 
 func init() {
 	register(command{
 		name:    "up",
-		usage:   "--dir D [--nodes N | --pools FILE] [--no-restart] [--node-binary F] [--node-config C]",
+		usage:   "--dir D [--nodes N | --pools FILE] [--hardware KIND] [--no-restart] [--node-binary F] [--node-config C]",
 		summary: "Run a whole replicated cluster on this machine",
 		run:     runUp,
 	})
@@ -36,6 +37,10 @@ func runUp(ctx context.Context, args []string) error {
 	nodeBinary := fs.String("node-binary", "", "the first release's `file` (default blindlot-node, beside this program)")
 	nodeConfig := fs.String("node-config", "", "a `file` with the first release's configuration")
 	poolsFile := fs.String("pools", "", poolsUsage)
+	var hardware evidence.Kind
+	fs.Func("hardware", "give each seat of a new cluster a simulated chip of this `kind`, sev-snp or tdx, whose report phones demand", func(text string) error {
+		return hardware.UnmarshalText([]byte(text))
+	})
 	if err := parseOnlyFlags(fs, args, "dir"); err != nil {
 		return err
 	}
@@ -69,7 +74,7 @@ func runUp(ctx context.Context, args []string) error {
 		}
 	}
 
-	home, err := cluster.OpenPools(*dir, *nodes, pools, noteUp)
+	home, err := cluster.OpenPlan(*dir, cluster.Plan{Seats: *nodes, Pools: pools, Hardware: hardware}, noteUp)
 	if err != nil {
 		return err
 	}
@@ -78,6 +83,9 @@ func runUp(ctx context.Context, args []string) error {
 	fs.Visit(func(f *flag.Flag) {
 		if f.Name == "nodes" && seats != *nodes {
 			err = usageError("%s holds a cluster of %d nodes, not %d: leave --nodes out, or choose another folder", *dir, seats, *nodes)
+		}
+		if f.Name == "hardware" && hardware != home.Topology.SimulatedHardware {
+			err = usageError("%s holds a cluster without %s chips: leave --hardware out, or choose another folder", *dir, hardware)
 		}
 	})
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/verify/trustroot"
 )
 
 func init() {
@@ -42,5 +43,13 @@ func runVerify(_ context.Context, args []string) error {
 	}
 	fmt.Printf("verified\n  sealed at    %s\n  seat         %d\n  measurement  %s\n  checkpoint   %d %s\n",
 		r.SealedAt.Format(time.RFC3339), r.Seat, r.Measurement, r.Checkpoint.Size, r.Checkpoint.Root)
-	return nil
+	if r.Hardware == "" {
+		return nil
+	}
+	fmt.Printf("  hardware     %s\n  chip         %s\n", r.Hardware, r.Chip)
+	root, err := trustroot.Load(*path)
+	if err == nil && root.Simulated() {
+		fmt.Println("The chip is simulated, and protects nothing.")
+	}
+	return err
 }

@@ -27,7 +27,7 @@ func (a *audit) checkApproval(m *manifest.Manifest) {
 		return
 	}
 	err := a.root.CheckApproval(next)
-	if old != nil && old.Annex != nil && next.Annex == nil {
+	if old.HasPools() && !next.HasPools() {
 		a.report(true, KindApproval, "the pools were left out of approval %d", next.Serial)
 	}
 	switch {

@@ -18,6 +18,7 @@ import (
 	"larchmere.example/blindlot/internal/deploy/roles"
 	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/server/daemon"
+	"larchmere.example/blindlot/internal/verify/evidence"
 )
 
 // DevelopmentQuota is more tokens than any test spends in a day.
@@ -37,12 +38,21 @@ type Home struct {
 // Open resumes the development cluster in dir, or creates one with that many seats.
 // note is told of anything surprising.
 func Open(dir string, seats int, note func(string)) (*Home, error) {
-	return OpenPools(dir, seats, nil, note)
+	return OpenPlan(dir, Plan{Seats: seats}, note)
 }
 
-// OpenPools is Open for a cluster that may have pools, which then give its size. One that is resumed gains the pools that it lacks.
-func OpenPools(dir string, seats int, pools []topology.PoolPlan, note func(string)) (_ *Home, err error) {
-	h := &Home{pools: pools}
+// A Plan says what cluster to create.
+type Plan struct {
+	Seats int
+	// Pools, if there are any, give the size in place of Seats. A cluster that is resumed gains those that it lacks.
+	Pools []topology.PoolPlan
+	// Hardware, unless it is zero, gives each seat a simulated chip, whose report phones demand.
+	Hardware evidence.Kind
+}
+
+// OpenPlan is Open with more choices.
+func OpenPlan(dir string, plan Plan, note func(string)) (_ *Home, err error) {
+	h := &Home{pools: plan.Pools}
 	if h.Folder, err = provision.NewFolder(dir); err != nil {
 		return nil, err
 	}
@@ -53,7 +63,7 @@ func OpenPools(dir string, seats int, pools []topology.PoolPlan, note func(strin
 	if h.Resumed = err == nil; h.Resumed {
 		err = h.resume(note)
 	} else if errors.Is(err, fs.ErrNotExist) {
-		err = h.create(seats)
+		err = h.create(plan)
 	}
 	if err != nil {
 		return nil, errors.Join(err, h.Close())
@@ -66,7 +76,7 @@ func (h *Home) Close() error { return errors.Join(h.ports.Close(), h.lock.Close(
 
 // create commits by renaming the topology into place. Until then no server has run, so a
 // creation that was cut short can be thrown away.
-func (h *Home) create(seats int) (err error) {
+func (h *Home) create(plan Plan) (err error) {
 	draft := h.Folder.Topology() + ".creating"
 	_, interrupted := os.Stat(draft)
 	for _, name := range []string{"data", "machines", "public", "secrets"} {
@@ -79,11 +89,11 @@ func (h *Home) create(seats int) (err error) {
 	if err != nil {
 		return err
 	}
-	t, err := topology.WithPools("dev-"+strings.ToLower(rand.Text()[:8]), topology.Size{Seats: seats}, h.pools)
+	t, err := topology.WithPools("dev-"+strings.ToLower(rand.Text()[:8]), topology.Size{Seats: plan.Seats}, h.pools)
 	if err != nil {
 		return err
 	}
-	t.Development = true
+	t.Development, t.Hardware, t.SimulatedHardware = true, plan.Hardware != 0, plan.Hardware
 	t.DailyQuota, t.CertificateLife = DevelopmentQuota, config.Duration(10*365*24*time.Hour)
 	if h.ports, err = AssignPorts(t); err != nil {
 		return err

@@ -7,6 +7,9 @@ import (
 	"slices"
 
 	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/deploy/topology"
+	"larchmere.example/blindlot/internal/operator/platform/chip"
+	"larchmere.example/blindlot/internal/operator/platform/simvendor"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/verify/attest"
 )
@@ -22,7 +25,24 @@ func (f Folder) SealedKey(platform string, seat uint32) config.Path {
 	return config.Path(f.Path(machineFile(platform, sealedKeyFile(seat))))
 }
 
-// seats gives each new seat a root key and certifies it. A number is certified only once,
+// SimulatedMachine is the path of the simvendor.Machine of one of a platform's seats.
+func (f Folder) SimulatedMachine(platform string, seat uint32) string {
+	return f.Path(machineFile(platform, simulatedMachineFile(seat)))
+}
+
+func simulatedMachineFile(seat uint32) string { return fmt.Sprintf("simulated/%d.json", seat) }
+
+// chipConfig says where a seat's evidence comes from. A simulated machine's file is written once, and is then the developer's to edit.
+func (j *job) chipConfig(m topology.Machine, seat uint32) chip.Config {
+	kind := j.topology.SimulatedHardware
+	if kind == 0 {
+		return chip.Config{ChipCertificate: config.Path(m.ChipCertificate)}
+	}
+	j.keep(machineFile(m.Name, simulatedMachineFile(seat)), func() []byte { return j.marshal(simvendor.MachineOf(kind, seat)) })
+	return chip.Config{SimulatedMachine: config.Path(simulatedMachineFile(seat))}
+}
+
+// seats gives each new seat a root key and certifies it, with any chip. A number is certified only once,
 // so the authority need keep no root key after it has delivered it.
 func (j *job) seats() {
 	j.secret(AuthorityFile)
@@ -45,6 +65,13 @@ func (j *job) seats() {
 			if _, done := certified[attest.Seat(number)]; !done {
 				root := attest.NewRootSigner(j.keepSeed(machineFile(m.Name, sealedKeyFile(number))))
 				certified[attest.Seat(number)] = authority.Certify(j.topology.Fleet, attest.Seat(number), root.Key())
+			}
+			switch cert, chip := certified[attest.Seat(number)], j.topology.ChipOf(m, number); {
+			case cert.Chip == chip:
+			case cert.Chip.Valid():
+				j.check(fmt.Errorf("seat %d belongs to the chip %s for good: give %s a new seat number", number, cert.Chip, m.Name))
+			default:
+				certified[cert.Seat] = authority.Enrol(cert, chip)
 			}
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/ledger"
 	"larchmere.example/blindlot/internal/operator/log"
 	"larchmere.example/blindlot/internal/operator/platform"
+	"larchmere.example/blindlot/internal/operator/platform/simvendor"
 	"larchmere.example/blindlot/internal/relay"
 	"larchmere.example/blindlot/internal/server/mirror"
 	"larchmere.example/blindlot/internal/server/mtls"
@@ -251,14 +252,14 @@ func (c *certifier) platformSeats(m topology.Machine) (seats []platform.SeatConf
 	}
 	for i, seat := range m.Seats {
 		cert, ok := c.certified[attest.Seat(seat)]
-		if !ok {
-			c.check(fmt.Errorf("%s does not certify seat %d: get a newer one from the party %q", c.folder.Path(publicFile(Hardware, seatsFile)), seat, Hardware))
+		if !ok || cert.Chip != c.topology.ChipOf(m, seat) {
+			c.check(fmt.Errorf("%s does not certify seat %d as the topology has it: get a newer one from the party %q", c.folder.Path(publicFile(Hardware, seatsFile)), seat, Hardware))
 		}
 		pair := fmt.Sprintf("seats/%d.pem", seat)
 		c.certifyPeer(machineFile(m.Name, pair), mtls.Holder{Peer: mtls.Peer{Role: mtls.Node, Name: mtls.NodeName(seat)}})
 		seats = append(seats, platform.SeatConfig{
 			Certificate: cert, RootKey: config.Path(sealedKeyFile(seat)), Listen: m.Bound().NodeAddr(i), Advertise: m.NodeAddr(i),
-			Cert: config.Path(pair), Key: config.Path(pair),
+			Cert: config.Path(pair), Key: config.Path(pair), Config: c.chipConfig(m, seat),
 		})
 	}
 	return seats
@@ -273,10 +274,17 @@ func (c *certifier) operator() {
 	pair := secretFile(Operator, operatorCertFile)
 	c.certifyPeer(pair, mtls.Holder{Peer: mtls.Peer{Role: mtls.Operator, Name: "operator"}})
 	removed := c.register.removed()
-	c.writeJSON(api.OperatorFile, api.OperatorConfig{
+	cfg := api.OperatorConfig{
 		Fleet: c.topology.Fleet, TLS: fabricFiles(pair, publicFile(Operator, caFile), publicFile(Relays, caFile)),
 		Logs: c.topology.Endpoints(mtls.Log), Ledgers: c.topology.Endpoints(mtls.Ledger),
 		ApproverKey:     config.Path(secretFile(App, ApproverFile)),
 		RemovedGateways: removed.Of(mtls.Gateway), RemovedIssuers: removed.Of(mtls.Issuer),
-	})
+	}
+	if c.topology.HasChips() {
+		cfg.SeatCertificates = config.Path(publicFile(Hardware, seatsFile))
+	}
+	if kind := c.topology.SimulatedHardware; kind != 0 {
+		cfg.FirstTerms = new(simvendor.Public().Terms(simvendor.MachineOf(kind, 0)))
+	}
+	c.writeJSON(api.OperatorFile, cfg)
 }

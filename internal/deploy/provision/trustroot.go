@@ -9,6 +9,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/operator/issuer/account"
+	"larchmere.example/blindlot/internal/operator/platform/simvendor"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/drafting"
@@ -51,6 +52,9 @@ func (j *job) trustRoot() {
 	}
 	if j.development {
 		root.MarkDevelopment()
+	}
+	if shipped == nil && j.topology.SimulatedHardware != 0 {
+		root.SimulateVendor(simvendor.Public().PublicKeys())
 	}
 	if shipped == nil || !bytes.Equal(shipped, j.marshal(root)) && (j.development || j.opts.NewTrustRoot) {
 		j.writeJSON(path, root)
@@ -100,6 +104,7 @@ func (j *job) wantedRoot() *trustroot.Root {
 		Log:                 trustroot.Log{Origin: j.origin(), Keys: []checkpoint.LogKey{j.publicKeys(Operator).Log}},
 		WitnessQuorum:       t.Quorum(),
 		HardwareAuthorities: j.publicKeys(Hardware).authorities(),
+		Hardware:            t.Hardware,
 		Approvers:           []manifest.ApproverKey{own.Approver},
 		MinLiveSeats:        t.Floor(), MaxManifestAge: t.MaxManifestAge, MinKeyLifetime: t.MinKeyLifetime,
 		TLSRoots: string(j.publicRoots(slices.Concat(t.With(mtls.Relay), t.With(mtls.Issuer)))),

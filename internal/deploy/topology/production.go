@@ -15,6 +15,9 @@ func (t *Topology) CheckProduction() error {
 	if t.Accounts == nil {
 		problems = append(problems, errors.New(`key "accounts" is missing, so every phone would share one development account`))
 	}
+	if t.SimulatedHardware != 0 {
+		problems = append(problems, errors.New(`key "simulated_hardware" is set, and anybody can make that vendor's reports`))
+	}
 	onHost := map[string][]Machine{}
 	for _, m := range t.Machines {
 		onHost[m.hostKey()] = append(onHost[m.hostKey()], m)

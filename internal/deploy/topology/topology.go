@@ -14,6 +14,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/issuer/account"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/verify/evidence"
 )
 
 // A Topology is the content of a topology file.
@@ -26,6 +27,11 @@ type Topology struct {
 
 	// Development marks the trust root as that of a fleet that protects nobody, and waives CheckProduction.
 	Development bool `json:"development,omitempty"`
+
+	// Hardware has the trust root demand a chip's report of every seat, so every platform needs a Chip.
+	Hardware bool `json:"hardware,omitempty"`
+	// SimulatedHardware gives each seat of a development fleet a chip of that kind from a simulated vendor.
+	SimulatedHardware evidence.Kind `json:"simulated_hardware,omitzero"`
 
 	// Accounts is whoever signs the users' JWTs. Without it, a development key does.
 	Accounts *Accounts `json:"accounts,omitempty"`
@@ -116,6 +122,10 @@ type Machine struct {
 
 	// Seats are those that a platform serves.
 	Seats Seats `json:"seats,omitempty"`
+	// Chip is the confidential processor of a platform with one seat.
+	Chip evidence.Chip `json:"chip,omitzero"`
+	// ChipCertificate names a file on that machine with AMD's certificate for the chip, if its host supplies none.
+	ChipCertificate string `json:"chip_certificate,omitempty"`
 
 	// DataDir is where the server writes. It is beside the machines' folders unless it is set.
 	DataDir string `json:"data_dir,omitempty"`

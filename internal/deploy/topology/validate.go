@@ -30,7 +30,7 @@ func (t *Topology) Validate() error {
 	}
 	seats := map[uint32]string{}
 	for i, m := range t.Machines {
-		err := m.validate()
+		err := cmp.Or(m.validate(), t.validateChip(i))
 		for _, other := range t.Machines[:i] {
 			err = cmp.Or(err, m.clash(other))
 		}

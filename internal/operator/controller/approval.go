@@ -29,6 +29,9 @@ func (l *leader) approve(r *http.Request, order api.ApprovalOrder) (effect api.E
 		return effect, problem.New(problem.Malformed, "%v", err)
 	}
 	table, err := pool.TableOf(next)
+	if err == nil {
+		_, err = next.Hardware()
+	}
 	if err != nil {
 		return effect, problem.New(problem.Malformed, "%v", err)
 	}
@@ -42,6 +45,9 @@ func (l *leader) approve(r *http.Request, order api.ApprovalOrder) (effect api.E
 		}
 		d.manifest.Approval = next
 		if err := d.followApproval(); err != nil {
+			return err
+		}
+		if err := d.checkEnrolled(); err != nil && !order.Preview { // A preview logs no chips.
 			return err
 		}
 		var effects []api.Effect

@@ -29,6 +29,7 @@ func (c *controller) routes() http.Handler {
 	route("POST", "rollout", lead(c, (*leader).rollout), mtls.Operator)
 	route("POST", "revoke", lead(c, (*leader).revoke), mtls.Operator)
 	route("POST", "seats", lead(c, (*leader).setSeats), mtls.Operator)
+	route("POST", "enrol", lead(c, (*leader).enrol), mtls.Operator)
 	route("POST", "rotate", lead(c, (*leader).rotateKey), mtls.Operator)
 	route("POST", "approval", lead(c, (*leader).approval), mtls.Operator)
 	route("POST", "approve", lead(c, (*leader).approve), mtls.Operator)

@@ -129,6 +129,9 @@ func (q *request) reply(message []byte) {
 	}
 	defer q.end()
 	q.sealer.Discard() // A plain answer may have broken off.
+	if latest := q.loop().keys.mirror.Latest(); latest != nil && latest.Root().Hardware {
+		message = exchange.Widen(message)
+	}
 	sealed, err := q.seal(message, true)
 	switch {
 	case err != nil:

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/operator/platform/chip"
 	"larchmere.example/blindlot/internal/server/mirror"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/attest"
@@ -30,6 +31,8 @@ type SeatConfig struct {
 	Certificate attest.Certificate `json:"certificate"`
 	// RootKey holds the seed of the sealed key. The node never gets it.
 	RootKey config.Path `json:"root_key"`
+	// Config says where the evidence comes from, if the certificate names a chip.
+	chip.Config
 	// Listen is where the node listens, and Advertise where gateways reach it,
 	// if that differs.
 	Listen    string `json:"listen"`
@@ -52,6 +55,9 @@ func (c Config) Validate() error {
 		}
 		if seen[s.Certificate.Seat] {
 			return fmt.Errorf(`key "seats[%d].certificate": seat %d stands twice`, i, s.Certificate.Seat)
+		}
+		if s.hasRealChip() && len(c.Seats) > 1 {
+			return fmt.Errorf(`key "seats[%d].certificate": it names this machine's chip, which holds one seat only`, i)
 		}
 		seen[s.Certificate.Seat] = true
 	}

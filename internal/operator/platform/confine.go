@@ -3,6 +3,7 @@ package platform
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"larchmere.example/blindlot/internal/operator/platform/sandbox"
 )
@@ -38,10 +39,11 @@ func (p *Platform) gaps() []error {
 	return gaps
 }
 
-// development reports whether the trust root is known to be a development fleet's.
+// development reports whether the trust root is known to be a development fleet's. The operator supplies that root,
+// so on a real chip, whose report phones take for the platform's word, it waives nothing.
 func (p *Platform) development() bool {
 	latest := p.mirror.Latest()
-	return latest != nil && latest.Root().Development()
+	return latest != nil && latest.Root().Development() && !slices.ContainsFunc(p.cfg.Seats, SeatConfig.hasRealChip)
 }
 
 // mayQuote fails if the machine has gaps, unless the trust root is a development fleet's.

@@ -9,7 +9,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/attest"
 )
 
-const nodesPath = "/v1/seats"
+const nodesPath, gpusPath = "/v1/seats", "/v1/gpu-evidence"
 
 // A Node is a running node's process.
 type Node struct {
@@ -38,4 +38,21 @@ func (p *Platform) listNodes(w http.ResponseWriter, _ *http.Request) {
 func Nodes(ctx context.Context, client *http.Client, addr string) (nodes []Node, err error) {
 	err = serve.GetJSON(ctx, client, serve.Endpoint{Addr: addr}.URL(nodesPath), &nodes)
 	return nodes, err
+}
+
+func (p *Platform) listGPUEvidence(w http.ResponseWriter, _ *http.Request) {
+	collections := [][]byte{}
+	for _, s := range p.seats {
+		if quoted := s.quotedGPUs.Load(); quoted != nil && *quoted != nil {
+			collections = append(collections, *quoted)
+		}
+	}
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(collections) // a caller that has gone needs no error
+}
+
+// GPUEvidence asks as Nodes does, for the evidence whose digests the platform's latest quotes hold.
+func GPUEvidence(ctx context.Context, client *http.Client, addr string) (collections [][]byte, err error) {
+	err = serve.GetJSON(ctx, client, serve.Endpoint{Addr: addr}.URL(gpusPath), &collections)
+	return collections, err
 }

@@ -26,6 +26,7 @@ type node struct {
 	guest       *launch.Guest
 	boot        launch.Boot
 	model       *modelServers
+	gpuEvidence []byte // nil unless GPUs were verified for this launch
 
 	// These are closed in this order, or all at once by an exit. A node has left once it no longer needs its address, and vacated once it
 	// does not need its model servers either. Only a node on standby is ever loaded, and one that is discarded is never seated.
@@ -105,6 +106,9 @@ func (s *seat) launch(ctx context.Context, image *Image, onStandby bool) (_ *nod
 	}
 	if err := s.mayQuote(); err != nil {
 		return nil, err
+	}
+	if n.gpuEvidence, err = s.config.verifyGPUs(ctx, n.boot.Config, s.env.Now()); err != nil {
+		return nil, fmt.Errorf("its GPUs are not verified, so it gets no quote: %w", err)
 	}
 	if n.model, err = s.startModel(n.boot.Config); err != nil {
 		return nil, fmt.Errorf("its model server: %w", err)
@@ -235,8 +239,11 @@ func (n *node) quoteKey(ctx context.Context, key []byte) ([]byte, error) {
 			return nil, err
 		}
 	}
-	bundle, err := n.quote(ctx, n.measurement, key)
+	bundle, err := n.quote(ctx, n.measurement, key, n.gpuEvidence)
 	if err != nil {
+		if n.endsNode(err) {
+			n.refuse(err)
+		}
 		return nil, err
 	}
 	// The machine's settings may have changed since the launch, and so may the trust root and the files that the server has loaded.

@@ -2,8 +2,9 @@
 //
 // As hardware, it holds each seat's sealed root key, measures the binary and
 // configuration that it really launches, and signs quotes whose every field but
-// the node's key is its own. The root key never enters a node's process. The
-// root of trust is simulated: whoever controls this process controls its seats.
+// the node's key is its own. The root key never enters a node's process. By
+// default that key is the only root of trust, so whoever controls this process controls its seats.
+// If the trust root demands hardware, the platform runs in a confidential guest, whose chip reports on each quote.
 // Outside a development fleet it quotes only nodes that it has confined.
 //
 // As host, it reports its nodes' health to the controller, fetches the releases
@@ -150,6 +151,7 @@ func (p *Platform) Serve(ctx context.Context) error {
 	if p.cfg.Listen != "" {
 		mux := http.NewServeMux()
 		mux.Handle("GET "+nodesPath, mtls.Allow(http.HandlerFunc(p.listNodes), mtls.Operator))
+		mux.Handle("GET "+gpusPath, mtls.Allow(http.HandlerFunc(p.listGPUEvidence), mtls.Operator))
 		mux.Handle("GET "+api.ReleasesPath+"{measurement}", mtls.Allow(http.HandlerFunc(p.releases.send), mtls.Platform))
 		g.Go(func() error { return serve.HTTP(ctx, p.cfg.Listen, p.identity.ServerConfig(), mux) })
 	}

@@ -3,6 +3,7 @@ package platform
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"strings"
@@ -29,6 +30,8 @@ type seat struct {
 	wake   chan struct{} // wanted or next changed
 	// quoted is the view under the last quote.
 	quoted atomic.Pointer[view.Snapshot]
+	// quotedGPUs is the evidence whose digest that quote holds, if any.
+	quotedGPUs atomic.Pointer[[]byte]
 
 	// announced is the release that the seat is draining for. Only the goroutine that ranges over Orders uses it.
 	announced *Image
@@ -165,13 +168,13 @@ func shorten(cause string) string {
 }
 
 // quoteOutdated reports whether the node should ask for a quote ahead of its own schedule. A new
-// trust root may not know the last quote's witnesses. And a quote ages by the witnesses' clocks,
-// which run on while the log is down or this machine is suspended, and may be set back.
+// trust root may not know the last quote's witnesses, and a new approval may refuse the machine.
+// And a quote ages by the witnesses' clocks, which run on while the log is down or this machine is suspended, and may be set back.
 func (s *seat) quoteOutdated() bool {
 	const maxLag = attest.MaxCheckpointAge / 6
 	quoted, latest := s.quoted.Load(), s.mirror.Latest()
 	return quoted != nil && latest != nil && (latest.Root().Version != quoted.Root().Version || latest.Time().Sub(quoted.Time()) > maxLag ||
-		quoted.Time().Sub(latest.Time()) > view.ClockSlack)
+		quoted.Time().Sub(latest.Time()) > view.ClockSlack || termsChanged(quoted, latest))
 }
 
 // awaitManifest waits until the platform's copy of the log, which may be 20 s old, no longer gives the seat to the release before
@@ -197,7 +200,7 @@ func (s *seat) awaitManifest(ctx context.Context, measurement attest.Measurement
 }
 
 // quote signs a bundle for a node's key. The node chooses nothing else in it.
-func (s *seat) quote(ctx context.Context, measurement attest.Measurement, key []byte) ([]byte, error) {
+func (s *seat) quote(ctx context.Context, measurement attest.Measurement, key, gpuEvidence []byte) ([]byte, error) {
 	if len(key) != attest.MaxHPKEKeySize {
 		return nil, errors.New("that is not an MLKEM768-X25519 key")
 	}
@@ -207,9 +210,16 @@ func (s *seat) quote(ctx context.Context, measurement attest.Measurement, key []
 			// The quote lasts as long as its checkpoint, by the witnesses' clocks.
 			expiry := v.Time().Add(attest.MaxCheckpointAge)
 			if expiry.Sub(s.env.Now()) > attest.MaxCheckpointAge/2 || s.mirror.Age() < 5*time.Second {
-				s.quoted.Store(v)
 				q := attest.Quote{Seat: s.number, Measurement: measurement, HPKEKey: key, Checkpoint: v.Checkpoint(), Expiry: expiry}
-				return s.key.Bundle(s.config.Certificate, q), nil
+				if gpuEvidence != nil {
+					q.GPUs = sha256.Sum256(gpuEvidence)
+				}
+				bundle, err := s.config.bundle(s.key, q, v, s.env.Now())
+				if err == nil {
+					s.quoted.Store(v)
+					s.quotedGPUs.Store(&gpuEvidence)
+				}
+				return bundle, err
 			}
 			if !refreshed {
 				refreshed = s.mirror.Refresh(ctx) == nil

@@ -288,7 +288,8 @@ func RefusalCode(err error) Code {
 		return SplitView
 	case view.BelowFloor:
 		return FleetTooSmall
-	case view.Uncertified, view.WrongSeat, view.BadQuote, view.QuoteExpired, view.WrongRelease, view.SeatOut:
+	case view.Uncertified, view.WrongSeat, view.BadQuote, view.QuoteExpired, view.WrongRelease, view.SeatOut,
+		view.NoReport, view.NotGenuine, view.NoChip, view.Debuggable, view.WrongChip, view.WrongImage, view.OldPatch, view.OldReport:
 		return UntrustedNode
 	default:
 		return UntrustedLog

@@ -88,7 +88,7 @@ func (r *Reply) Read(p []byte, end bool) (chunks []seal.Chunk, _ *Result) {
 	}
 	switch {
 	// The call ends at the answer's last chunk. If it is still there for this result, the reply held another answer.
-	case err != nil, len(r.content) > 2*exchange.ReplySize, end && r.answer != nil:
+	case err != nil, len(r.content) > exchange.HardwareReplySize, end && r.answer != nil:
 		return chunks, &Result{Fault: new(PathFault(errDamaged)), stock: r.stock}
 	case !end:
 		return chunks, nil

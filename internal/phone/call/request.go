@@ -160,6 +160,9 @@ func (c *Call) newRequest(now Time, s question.Send) (*Request, *question.Fault)
 		Brief: s.Need == question.ViewOnly || s.Need == question.Bundle,
 		Ask:   joint.Ask{Size: snap.memory.Checkpoint().Size, Root: c.device.latest.root.Version, Guard: s.Guard},
 	}
+	if snap.root.Hardware {
+		x.ReplySize = exchange.HardwareReplySize
+	}
 	if s.WithView {
 		x.ReplySize += snap.viewSize()
 	}

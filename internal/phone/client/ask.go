@@ -54,7 +54,8 @@ type Checkpoint struct {
 
 // Details say where a question went, and what the client had verified when it sealed it.
 type Details struct {
-	Pool        string     `json:"pool,omitempty"` // empty if the fleet names none
+	Pool        string     `json:"pool,omitempty"`     // empty if the fleet names none
+	Hardware    string     `json:"hardware,omitempty"` // "sev-snp" or "tdx"; empty if the trust root demands none
 	Seat        uint32     `json:"seat"`
 	LiveSeats   int        `json:"live_seats"`  // how many the seat was drawn from
 	Measurement string     `json:"measurement"` // of the seat's software, in hex
@@ -187,6 +188,7 @@ func newDetails(d call.Destination) Details {
 	receipt := newReceipt(d.Recipient, d.View, d.SealedAt)
 	return Details{
 		Pool:        d.Recipient.Pool(),
+		Hardware:    receipt.Hardware,
 		Seat:        d.Seating.Seat,
 		LiveSeats:   int(d.Seating.Live),
 		Measurement: receipt.Measurement,

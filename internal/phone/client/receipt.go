@@ -21,9 +21,12 @@ type Receipt struct {
 	Seat        uint32     `json:"seat"`
 	Measurement string     `json:"measurement"`
 	Checkpoint  Checkpoint `json:"checkpoint"`
+	// Hardware is "sev-snp" or "tdx", and Chip names the processor whose report was verified. Both are empty if the trust root demands none.
+	Hardware string `json:"hardware,omitempty"`
+	Chip     string `json:"chip,omitempty"`
 	// View holds the cosigned checkpoint, the manifest with its proof, and any successors of the trust root.
 	View []byte `json:"view"`
-	// Bundle holds the seat's certificate and quote.
+	// Bundle holds the seat's certificate and quote, and any report of its chip.
 	Bundle []byte `json:"bundle"`
 }
 
@@ -32,6 +35,7 @@ func newReceipt(to *view.Recipient, memory []byte, at time.Time) *Receipt {
 	return &Receipt{
 		Version: receiptVersion, SealedAt: at.UTC(), Seat: uint32(to.Seat()), Measurement: to.Measurement().String(),
 		Checkpoint: Checkpoint{tree.Size, tree.Root.String()}, View: memory, Bundle: to.Bundle(),
+		Hardware: to.Chip().Kind.String(), Chip: to.Chip().String(),
 	}
 }
 
@@ -41,13 +45,15 @@ func (r *Receipt) Verify(cfg *Config) error {
 	if r.Version != receiptVersion {
 		return call.Errorf(call.UpdateApp, "the receipt has version %d, and this program reads version %d", r.Version, receiptVersion)
 	}
-	measurement, tree, err := view.CheckReceipt(cfg.root, r.View, attest.Seat(r.Seat), r.Bundle, r.SealedAt)
+	proof, err := view.CheckReceipt(cfg.root, r.View, attest.Seat(r.Seat), r.Bundle, r.SealedAt)
 	switch {
 	case err != nil:
 		return call.Wrap(call.RefusalCode(err), err)
-	case measurement.String() != r.Measurement:
-		return call.Errorf(call.UntrustedNode, "the receipt names another measurement than its quote's, %s", measurement)
-	case Checkpoint{tree.Size, tree.Root.String()} != r.Checkpoint:
+	case proof.Measurement.String() != r.Measurement:
+		return call.Errorf(call.UntrustedNode, "the receipt names another measurement than its quote's, %s", proof.Measurement)
+	case proof.Chip.Kind.String() != r.Hardware || proof.Chip.String() != r.Chip:
+		return call.Errorf(call.UntrustedNode, "the receipt names other hardware than it proves")
+	case Checkpoint{proof.Tree.Size, proof.Tree.Root.String()} != r.Checkpoint:
 		return call.Errorf(call.UntrustedLog, "the receipt names another checkpoint than the one that it proves")
 	default:
 		return nil

@@ -18,6 +18,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
 	"larchmere.example/blindlot/internal/verify/drafting"
+	"larchmere.example/blindlot/internal/verify/evidence"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/verify/pool"
@@ -39,7 +40,8 @@ type Fleet struct {
 	// Offline holds three keys, of which two must sign a successor or an approval.
 	Offline []manifest.OfflineSigner
 
-	seed [32]byte
+	seed     [32]byte
+	hardware evidence.Kind
 }
 
 // Seed returns a fresh secret seed.
@@ -143,7 +145,11 @@ func (f *Fleet) SeatKey(seat attest.Seat) attest.RootSigner {
 
 // Certificate returns a seat's certificate.
 func (f *Fleet) Certificate(seat attest.Seat) attest.Certificate {
-	return f.Authority.Certify(f.Root.Fleet, seat, f.SeatKey(seat).Key())
+	cert := f.Authority.Certify(f.Root.Fleet, seat, f.SeatKey(seat).Key())
+	if f.hardware != 0 {
+		return f.Authority.Enrol(cert, f.Machine(seat).ID())
+	}
+	return cert
 }
 
 // Quote returns an honest, unsigned quote that lasts half an hour.
@@ -154,6 +160,9 @@ func (f *Fleet) Quote(seat attest.Seat, hpkeKey []byte, now time.Time) attest.Qu
 
 // Sign returns the bundle that q's seat would make of it.
 func (f *Fleet) Sign(q attest.Quote) []byte {
+	if f.hardware != 0 {
+		return f.SignOn(f.Machine(q.Seat), q)
+	}
 	return f.SeatKey(q.Seat).Bundle(f.Certificate(q.Seat), q)
 }
 

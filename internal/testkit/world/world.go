@@ -26,6 +26,7 @@ import (
 	"larchmere.example/blindlot/internal/testkit/simnet"
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/evidence"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/ohttp"
 )
@@ -41,6 +42,8 @@ type Config struct {
 	Relays, Gateways, Seats int
 	// Node is the nodes' measured configuration, in JSON.
 	Node string
+	// Hardware, unless it is zero, gives each seat a simulated chip, whose report the trust root demands.
+	Hardware evidence.Kind
 	// GatewayTap and NodeTap, if set, stand in front of each gateway and each node. A tap answers the probes
 	// of links by itself, so leave it out of a test of how servers notice silence.
 	GatewayTap, NodeTap Tap
@@ -110,6 +113,9 @@ func New(t testing.TB, config Config) *World {
 	w := &World{
 		Fleet: viewtest.NewFleet(config.Seats, time.Now()), Net: simnet.New(config.Seed), GatewaySeed: viewtest.Seed(),
 		t: t, config: config, dir: tempDir(t), engine: Echo, nodes: map[attest.Seat]*Node{}, moved: map[attest.Seat]string{},
+	}
+	if config.Hardware != 0 {
+		w.DemandHardware(config.Hardware)
 	}
 	w.changed.L = &w.mu
 	w.life, w.end = context.WithCancel(context.Background())

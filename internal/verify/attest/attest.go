@@ -1,6 +1,7 @@
 // Package attest defines what hardware says about a node: the certificate that
 // ties a root key to a seat, and the quote that ties a node's encryption key to
-// the software that was measured. It is pure. Whether to believe a bundle is
+// the software that was measured. In a fleet with confidential hardware the certificate
+// also names a chip, whose report covers the quote. It is pure. Whether to believe a bundle is
 // decided in package view.
 package attest
 
@@ -56,10 +57,12 @@ func KeyIDOf(hpkePublicKey []byte) KeyID { return nodeid.KeyIDOf(hpkePublicKey) 
 
 type (
 	authority struct{}
+	enrolling struct{}
 	root      struct{}
 )
 
 func (authority) Purpose() string { return "blindlot certificate v1\n" }
+func (enrolling) Purpose() string { return "blindlot certificate v2\n" }
 func (root) Purpose() string      { return "blindlot quote v1\n" }
 
 type (

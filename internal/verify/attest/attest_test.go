@@ -8,6 +8,7 @@ import (
 
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/evidence"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 )
 
@@ -59,6 +60,11 @@ func TestMeasureCoversBinaryAndConfig(t *testing.T) {
 
 func FuzzParseBundle(f *testing.F) {
 	f.Add(bundle("fleet", 5))
+	report := func([64]byte) (attest.Evidence, error) { return attest.Evidence{Report: []byte{1}}, nil }
+	first, _ := attest.ParseBundle(bundle("fleet", 5))
+	first.Quote.GPUs[0] = 1
+	second, _ := root.HardwareBundle(authority.Enrol(first.Certificate, evidence.Chip{Kind: evidence.TDX, ID: "chip"}), first.Quote, report)
+	f.Add(second)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		b, err := attest.ParseBundle(data)
 		if err != nil {
@@ -66,6 +72,10 @@ func FuzzParseBundle(f *testing.F) {
 		}
 		// Extensions, then the signature, come last, and only they may differ.
 		again := root.Bundle(b.Certificate, b.Quote)
+		if b.Quote.GPUs = (attest.GPUDigest{}); b.Certificate.Chip.Valid() {
+			again, _ = root.HardwareBundle(b.Certificate, b.Quote, report)
+			again = again[:len(again)-2-1-2] // less the evidence
+		}
 		if !bytes.HasPrefix(data, again[:len(again)-2-64]) {
 			t.Fatal("two encodings of one bundle")
 		}

@@ -2,27 +2,38 @@ package attest
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"crypto/sha512"
 	"errors"
+	"fmt"
 	"time"
 
 	"golang.org/x/crypto/cryptobyte"
 
 	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/evidence"
 	"larchmere.example/blindlot/internal/verify/nodeid"
 	"larchmere.example/blindlot/internal/verify/sign"
 	"larchmere.example/blindlot/internal/wire/codec"
 )
 
 const (
-	bundleVersion = 1
 	// MaxBundleSize bounds a bundle, so that all can be padded to one size.
 	MaxBundleSize = nodeid.MaxBundleSize
+	// MaxEvidenceSize bounds a chip's report and certificate together. The largest real ones have about 2,840 bytes.
+	MaxEvidenceSize = 3030
 	// MaxHPKEKeySize is the size of an MLKEM768-X25519 public key.
 	MaxHPKEKeySize = 1216
 	// MaxCheckpointAge is how old the checkpoint in a quote may be. It bounds a
 	// quote's life whatever its expiry says.
 	MaxCheckpointAge = time.Hour
+
+	// gpusExtension is the type and the length of a quote's first extension. Readers skip any others.
+	gpusExtension = "\x01\x00\x20"
 )
+
+// A GPUDigest is the SHA-256 of the evidence of a platform's GPUs.
+type GPUDigest [sha256.Size]byte
 
 // A Quote is a platform's statement about the node that it launched.
 type Quote struct {
@@ -33,36 +44,84 @@ type Quote struct {
 	// be made for the future.
 	Checkpoint checkpoint.Cosigned
 	Expiry     time.Time // whole seconds
+	// GPUs is zero unless the platform has verified any.
+	GPUs GPUDigest
 }
 
 // A Bundle is a seat's certificate and quote, parsed but not verified.
 type Bundle struct {
 	Certificate Certificate
 	Quote       Quote
+	// Evidence is empty in a bundle of version 1.
+	Evidence Evidence
 
 	encoded   []byte
 	signed    []byte
 	signature sign.Signature
 }
 
-// Bundle signs q and joins it to the seat's certificate. To fit
-// MaxBundleSize, it drops the log's spare signatures and then the last cosignatures.
+// Evidence is a chip's report and its certificate, as evidence.Verify takes them.
+type Evidence struct{ Report, Certificate []byte }
+
+// A Reporter has a chip report on some data.
+type Reporter func(data [64]byte) (Evidence, error)
+
+// Bundle signs q and joins it to the seat's certificate, for a fleet that demands no hardware.
 // It panics if the fleet's name or the HPKE key is over its bound.
 func (s RootSigner) Bundle(cert Certificate, q Quote) []byte {
+	cert.Chip, q.GPUs = evidence.Chip{}, GPUDigest{}
+	b, _ := s.sign(cert, q)
+	return b.BytesOrPanic()
+}
+
+// HardwareBundle is Bundle, with the report of the certificate's chip on the quote.
+func (s RootSigner) HardwareBundle(cert Certificate, q Quote, report Reporter) ([]byte, error) {
+	if !cert.Chip.Valid() {
+		return nil, errors.New("the seat's certificate names no chip")
+	}
+	b, quote := s.sign(cert, q)
+	e, err := report(sha512.Sum512(quote))
+	if err != nil {
+		return nil, err
+	}
+	if size := len(e.Report) + len(e.Certificate); size > MaxEvidenceSize {
+		return nil, fmt.Errorf("the chip's report and certificate have %d bytes, and a bundle holds %d", size, MaxEvidenceSize)
+	}
+	codec.AddBytes(b, e.Report)
+	codec.AddBytes(b, e.Certificate)
+	return b.Bytes()
+}
+
+// sign writes a bundle as far as the root key's signature, and also returns what that covers.
+func (s RootSigner) sign(cert Certificate, q Quote) (_ *cryptobyte.Builder, quote []byte) {
+	// besideQuote is all else in a bundle of version 1, but for the fleet's name.
+	const besideQuote = 2 + 4 + len(RootKey{}) + 2*len(sign.Signature{})
+	b := cryptobyte.NewBuilder(q.within(MaxBundleSize - besideQuote - len(cert.Fleet) - 2))
+	var extensions []byte
+	if q.GPUs != (GPUDigest{}) {
+		extensions = append([]byte(gpusExtension), q.GPUs[:]...)
+	}
+	codec.AddBytes(b, extensions)
+	quote = b.BytesOrPanic()
+	signature := s.signer.Sign(cert.Fleet, quote)
+	b = new(cryptobyte.Builder)
+	b.AddValue(cert)
+	b.AddBytes(quote)
+	b.AddBytes(signature[:])
+	return b, quote
+}
+
+// within encodes q up to its extensions. To fit the size, it drops the log's spare signatures and then the last cosignatures.
+func (q Quote) within(size int) []byte {
 	for {
-		b := cryptobyte.NewBuilder([]byte{bundleVersion})
-		cert.build(b)
-		start := len(b.BytesOrPanic())
+		var b cryptobyte.Builder
 		b.AddUint32(uint32(q.Seat))
 		b.AddBytes(q.Measurement[:])
-		codec.AddBytes(b, q.HPKEKey)
+		codec.AddBytes(&b, q.HPKEKey)
 		b.AddValue(q.Checkpoint)
-		codec.AddTime(b, q.Expiry)
-		codec.AddBytes(b, nil) // extensions
-		data := b.BytesOrPanic()
-		if len(data)+len(sign.Signature{}) <= MaxBundleSize {
-			signature := s.signer.Sign(cert.Fleet, data[start:])
-			return append(data, signature[:]...)
+		codec.AddTime(&b, q.Expiry)
+		if data := b.BytesOrPanic(); len(data) <= size {
+			return data
 		}
 		if c := &q.Checkpoint; len(c.Signatures) > 1 {
 			c.Signatures = c.Signatures[:1]
@@ -74,24 +133,35 @@ func (s RootSigner) Bundle(cert Certificate, q Quote) []byte {
 
 // ParseBundle parses a bundle. The result shares no memory with data.
 func ParseBundle(data []byte) (*Bundle, error) {
-	s, err := codec.Open("bundle", data, bundleVersion, MaxBundleSize)
-	if err != nil {
+	version, maxSize := byte(firstVersion), MaxBundleSize
+	if len(data) > 0 && data[0] >= hardwareVersion {
+		version, maxSize = hardwareVersion, nodeid.MaxHardwareBundleSize
+	}
+	if _, err := codec.Open("bundle", data, version, maxSize); err != nil {
 		return nil, err
 	}
 	b := &Bundle{encoded: bytes.Clone(data)}
-	s = b.encoded[len(data)-len(s):]
-	ok := b.Certificate.read(&s)
+	s := cryptobyte.String(b.encoded)
+	ok := b.Certificate.Read(&s)
 	quote, q := s, &b.Quote
 	var extensions []byte
 	ok = ok && s.ReadUint32((*uint32)(&q.Seat)) && s.CopyBytes(q.Measurement[:]) &&
 		codec.ReadBytes(&s, &q.HPKEKey) && len(q.HPKEKey) <= MaxHPKEKeySize &&
 		q.Checkpoint.Read(&s) && codec.ReadTime(&s, &q.Expiry) && codec.ReadBytes(&s, &extensions)
+	if digest, has := bytes.CutPrefix(extensions, []byte(gpusExtension)); has {
+		ok = ok && copy(q.GPUs[:], digest) == len(q.GPUs)
+	}
 	b.signed = quote[:len(quote)-len(s)]
-	if !ok || !s.CopyBytes(b.signature[:]) || !s.Empty() {
+	ok = ok && s.CopyBytes(b.signature[:])
+	ok = ok && (version == firstVersion || codec.ReadBytes(&s, &b.Evidence.Report) && codec.ReadBytes(&s, &b.Evidence.Certificate))
+	if !ok || !s.Empty() {
 		return nil, errors.New("malformed bundle")
 	}
 	return b, nil
 }
+
+// ReportData returns what the chip must have reported on: the SHA-512 of the quote as it was parsed.
+func (b *Bundle) ReportData() [64]byte { return sha512.Sum512(b.signed) }
 
 // Bytes returns the bundle as it was parsed. Callers must not change it.
 func (b *Bundle) Bytes() []byte { return b.encoded }

@@ -8,10 +8,13 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 
+	"larchmere.example/blindlot/internal/verify/evidence"
 	"larchmere.example/blindlot/internal/verify/sign"
+	"larchmere.example/blindlot/internal/wire/codec"
 )
 
-const certificateVersion = 1
+// A bundle has the version of its certificate. The second adds a chip.
+const firstVersion, hardwareVersion = 1, 2
 
 // A Certificate says that a root key is one seat of one fleet.
 // Its text form, for files and JSON, is one line of base64.
@@ -20,6 +23,10 @@ type Certificate struct {
 	Seat      Seat
 	RootKey   RootKey
 	Signature sign.Signature
+	// Chip, unless it is zero, is the one processor that may hold the seat. It has a signature of its own,
+	// so that the rest is still a certificate while the trust root demands no hardware.
+	Chip          evidence.Chip
+	ChipSignature sign.Signature
 }
 
 // Certify issues a certificate. An authority certifies each seat number once.
@@ -29,35 +36,64 @@ func (s AuthoritySigner) Certify(fleet string, seat Seat, key RootKey) Certifica
 	return c
 }
 
+// Enrol adds a chip to a certificate that s has issued. An authority gives each seat one chip, for good.
+func (s AuthoritySigner) Enrol(c Certificate, chip evidence.Chip) Certificate {
+	c.Chip = chip
+	c.ChipSignature = sign.Repurpose[enrolling](s.signer).Sign(c.Fleet, c.chipBody())
+	return c
+}
+
 // IssuedBy reports whether the authority signed c.
 func (c Certificate) IssuedBy(authority AuthorityKey) bool {
-	return authority.Verify(c.Fleet, c.body(), c.Signature)
+	return authority.Verify(c.Fleet, c.body(), c.Signature) &&
+		(c.version() == firstVersion || sign.Key[enrolling](authority).Verify(c.Fleet, c.chipBody(), c.ChipSignature))
+}
+
+func (c Certificate) chipBody() []byte {
+	return append(append(c.body(), byte(c.Chip.Kind)), c.Chip.ID...)
 }
 
 func (c Certificate) body() []byte {
 	return append(binary.BigEndian.AppendUint32(nil, uint32(c.Seat)), c.RootKey[:]...)
 }
 
-func (c Certificate) build(b *cryptobyte.Builder) {
-	b.AddUint8LengthPrefixed(func(b *cryptobyte.Builder) { b.AddBytes([]byte(c.Fleet)) })
+// Marshal implements cryptobyte.MarshalingValue. It writes the version first.
+func (c Certificate) Marshal(b *cryptobyte.Builder) error {
+	b.AddUint8(c.version())
+	codec.AddText(b, c.Fleet)
 	b.AddBytes(c.body())
 	b.AddBytes(c.Signature[:])
+	if c.version() == hardwareVersion {
+		b.AddUint8(uint8(c.Chip.Kind))
+		codec.AddText(b, c.Chip.ID)
+		b.AddBytes(c.ChipSignature[:])
+	}
+	return nil
 }
 
-func (c *Certificate) read(s *cryptobyte.String) bool {
-	var fleet cryptobyte.String
-	if !s.ReadUint8LengthPrefixed(&fleet) || len(fleet) > MaxFleetName {
-		return false
+func (c Certificate) version() uint8 {
+	if c.Chip == (evidence.Chip{}) {
+		return firstVersion
 	}
-	c.Fleet = string(fleet)
-	return !strings.Contains(c.Fleet, "\n") &&
+	return hardwareVersion
+}
+
+// Read reads what Marshal wrote.
+func (c *Certificate) Read(s *cryptobyte.String) bool {
+	var version uint8
+	*c = Certificate{}
+	ok := s.ReadUint8(&version) && codec.ReadText(s, &c.Fleet) && len(c.Fleet) <= MaxFleetName && !strings.Contains(c.Fleet, "\n") &&
 		s.ReadUint32((*uint32)(&c.Seat)) && s.CopyBytes(c.RootKey[:]) && s.CopyBytes(c.Signature[:])
+	if version != hardwareVersion {
+		return ok && version == firstVersion
+	}
+	return ok && s.ReadUint8((*uint8)(&c.Chip.Kind)) && codec.ReadText(s, &c.Chip.ID) && c.Chip.Valid() && s.CopyBytes(c.ChipSignature[:])
 }
 
 // MarshalText implements encoding.TextMarshaler.
 func (c Certificate) MarshalText() ([]byte, error) {
-	b := cryptobyte.NewBuilder([]byte{certificateVersion})
-	c.build(b)
+	var b cryptobyte.Builder
+	b.AddValue(c)
 	raw, err := b.Bytes()
 	return base64.StdEncoding.AppendEncode(nil, raw), err
 }
@@ -65,10 +101,8 @@ func (c Certificate) MarshalText() ([]byte, error) {
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (c *Certificate) UnmarshalText(text []byte) error {
 	raw, err := base64.StdEncoding.AppendDecode(nil, text)
-	s := cryptobyte.String(raw)
-	var version uint8
-	if err != nil || !s.ReadUint8(&version) || version != certificateVersion || !c.read(&s) || !s.Empty() {
-		return errors.New("not a version 1 seat certificate")
+	if s := cryptobyte.String(raw); err != nil || !c.Read(&s) || !s.Empty() {
+		return errors.New("not a seat certificate of version 1 or 2")
 	}
 	return nil
 }

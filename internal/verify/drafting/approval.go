@@ -52,5 +52,6 @@ func (p ProposedApproval) Validate() error {
 		return fmt.Errorf(`not a version %d file from "approval draft"`, approvalFileVersion)
 	}
 	_, err := pool.TableOf(p.Approval)
-	return cmp.Or(p.Approval.Validate(), err)
+	_, termsErr := p.Approval.Hardware()
+	return cmp.Or(p.Approval.Validate(), err, termsErr)
 }

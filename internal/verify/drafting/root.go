@@ -34,6 +34,7 @@ func WantedRoot(r *trustroot.Root, path string) (*trustroot.Root, error) {
 	next := trustroot.Root(file.unchecked)
 	next.Version = r.Version + 1
 	next.Shifts = next.Shifts || r.Shifts // The apps that it shut out could never follow again.
+	next.Hardware = next.Hardware || r.Hardware
 	if next.Approvers == nil {
 		next.Approvers = r.Approvers
 	}

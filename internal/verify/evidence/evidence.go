@@ -16,22 +16,6 @@ import (
 	"time"
 )
 
-// A Kind is a vendor's format of report.
-type Kind uint8
-
-// The kinds.
-const (
-	SEVSNP Kind = 1 + iota
-	TDX
-)
-
-func (k Kind) String() string {
-	if k == SEVSNP {
-		return "sev-snp"
-	}
-	return "tdx"
-}
-
 // MaxSize bounds a report, and a certificate.
 const MaxSize = 16 << 10
 
@@ -74,28 +58,26 @@ func (p Patch) AtLeast(floor Patch) bool {
 
 // A Report is what a genuine chip has said of a guest.
 type Report struct {
-	Kind Kind
+	Chip Chip
 	// Product is "milan", "genoa" or "turin", or for TDX the platform's FMSPC and the major version of its TDX module.
 	Product string
-	// Chip is the ID that the vendor has certified: AMD's hardware ID, or Intel's PPID.
-	Chip  []byte
-	Image Image
+	Image   Image
 	// Patch is never higher than what the vendor has certified, whatever the firmware claims.
 	Patch Patch
 	// Data is what the guest asked the chip to sign.
 	Data [64]byte
+	// Certificate is the vendor's, for the chip.
+	Certificate *x509.Certificate
 }
 
 // Verify checks a report of either kind at the time now. A SEV-SNP report needs its chip's certificate (VCEK), in DER.
-// A TDX quote holds its own.
+// A TDX quote holds its own with their chain, unless [Trim] has taken them out.
 func Verify(vendors Vendors, report, certificate []byte, now time.Time) (*Report, error) {
 	switch {
 	case len(report) > MaxSize || len(certificate) > MaxSize:
 		return nil, Malformed.because("a report or a certificate has at most %d KiB", MaxSize>>10)
-	case isTDX(report) && len(certificate) > 0:
-		return nil, Malformed.because("a TDX quote holds its certificates, and takes no other")
 	case isTDX(report):
-		return verifyTDX(vendors.Intel, report, now)
+		return verifyTDX(vendors, report, certificate, now)
 	case len(report) == snpSize:
 		return verifySNP(vendors.AMD, report, certificate, now)
 	}
@@ -104,28 +86,25 @@ func Verify(vendors Vendors, report, certificate []byte, now time.Time) (*Report
 
 // A Policy is what one seat's report must show.
 type Policy struct {
-	Kind   Kind
-	Chip   []byte
-	Images []Image
-	// Floors has the least patch level of each product. A product that has none is refused.
-	Floors map[string]Patch
-	Data   [64]byte
+	Terms
+	Chip Chip
+	Data [64]byte
 }
 
 // Meets reports why r is not what p asks for.
 func (r *Report) Meets(p Policy) error {
-	floor, listed := p.Floors[r.Product]
+	floor := p.FloorOf(r.Chip.Kind, r.Product)
 	switch {
-	case r.Kind != p.Kind || !bytes.Equal(r.Chip, p.Chip):
-		return WrongChip.because("the report is of the chip %x, and not of %x", r.Chip, p.Chip)
-	case !slices.Contains(p.Images, r.Image):
+	case r.Chip != p.Chip:
+		return WrongChip.because("the report is of the chip %s, and not of %s", r.Chip, p.Chip)
+	case !slices.Contains(p.Images, ApprovedImage{r.Chip.Kind, r.Image}):
 		return WrongImage.because("the image %x is not approved", r.Image)
-	case !listed:
+	case floor < 0:
 		return OldPatch.because("no patch level is approved for %s", r.Product)
-	case !r.Patch.AtLeast(floor):
-		return OldPatch.because("the chip's patch level is %v, and the least is %v", r.Patch, floor)
+	case !r.Patch.AtLeast(p.Floors[floor].Patch):
+		return OldPatch.because("the chip's patch level is %v, and the least is %v", r.Patch, p.Floors[floor].Patch)
 	case r.Data != p.Data:
-		return WrongData.because("the report was made for other data")
+		return WrongData.because("the report was made for other data, such as an earlier quote")
 	}
 	return nil
 }

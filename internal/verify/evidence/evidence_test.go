@@ -7,28 +7,25 @@ import (
 	"testing"
 	"time"
 
-	"larchmere.example/blindlot/internal/testkit/chiptest"
+	"larchmere.example/blindlot/internal/operator/platform/simvendor"
 	"larchmere.example/blindlot/internal/verify/evidence"
 )
 
 var (
 	start  = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
-	vendor = sync.OnceValue(func() *chiptest.Vendor { return chiptest.NewVendor(start) })
-	sound  = chiptest.Guest{Chip: 1, Image: 2, Patch: 5, Data: [64]byte{3}}
+	vendor = sync.OnceValue(func() *simvendor.Vendor { return simvendor.New(start) })
+	sound  = simvendor.Guest{Chip: 1, Image: 2, Patch: 5, Data: [64]byte{3}}
 	kinds  = []evidence.Kind{evidence.SEVSNP, evidence.TDX}
 )
 
-func issue(v *chiptest.Vendor, kind evidence.Kind, g chiptest.Guest) (report, certificate []byte) {
-	if kind == evidence.TDX {
-		return v.TDX(g), nil
-	}
-	return v.SEVSNP(g)
+func issue(v *simvendor.Vendor, kind evidence.Kind, g simvendor.Guest) (report, certificate []byte) {
+	return v.Report(simvendor.Machine{Kind: kind, Guest: g})
 }
 
 // judge holds a guest's report to the policy that the sound guest just meets.
-func judge(t *testing.T, kind evidence.Kind, g chiptest.Guest) error {
+func judge(t *testing.T, kind evidence.Kind, g simvendor.Guest) error {
 	t.Helper()
-	verify := func(g chiptest.Guest) (*evidence.Report, error) {
+	verify := func(g simvendor.Guest) (*evidence.Report, error) {
 		report, certificate := issue(vendor(), kind, g)
 		return evidence.Verify(vendor().Keys(), report, certificate, start)
 	}
@@ -41,30 +38,33 @@ func judge(t *testing.T, kind evidence.Kind, g chiptest.Guest) error {
 		return err
 	}
 	return got.Meets(evidence.Policy{
-		Kind: kind, Chip: want.Chip, Images: []evidence.Image{{}, want.Image}, Floors: map[string]evidence.Patch{want.Product: want.Patch}, Data: sound.Data,
+		Chip: want.Chip, Data: sound.Data, Terms: evidence.Terms{
+			Images: []evidence.ApprovedImage{{Kind: kind}, {Kind: kind, Image: want.Image}},
+			Floors: []evidence.Floor{{Kind: kind, Product: want.Product, Patch: want.Patch}},
+		},
 	})
 }
 
 func TestEachFaultHasItsOwnReason(t *testing.T) {
-	set := func(place int, bits byte) func(*chiptest.Guest) {
-		return func(g *chiptest.Guest) { g.Edit = func(b []byte) { b[place] ^= bits } }
+	set := func(place int, bits byte) func(*simvendor.Guest) {
+		return func(g *simvendor.Guest) { g.Edit = func(b []byte) { b[place] ^= bits } }
 	}
-	setEnclave := func(place int, bits byte) func(*chiptest.Guest) {
-		return func(g *chiptest.Guest) { g.EditEnclave = func(b []byte) { b[place] ^= bits } }
+	setEnclave := func(place int, bits byte) func(*simvendor.Guest) {
+		return func(g *simvendor.Guest) { g.EditEnclave = func(b []byte) { b[place] ^= bits } }
 	}
 	snp, tdx := kinds[:1], kinds[1:]
 	for name, c := range map[string]struct {
 		kinds  []evidence.Kind
-		change func(*chiptest.Guest)
+		change func(*simvendor.Guest)
 		want   error
 	}{
-		"no fault":                           {kinds, func(*chiptest.Guest) {}, nil},
-		"a later patch":                      {kinds, func(g *chiptest.Guest) { g.Patch++ }, nil},
-		"a genuine chip of another seat":     {kinds, func(g *chiptest.Guest) { g.Chip++ }, evidence.WrongChip},
-		"no chip":                            {kinds, func(g *chiptest.Guest) { g.Chip = 0 }, evidence.NoChip},
-		"another image":                      {kinds, func(g *chiptest.Guest) { g.Image++ }, evidence.WrongImage},
-		"an old patch":                       {kinds, func(g *chiptest.Guest) { g.Patch-- }, evidence.OldPatch},
-		"the report of an earlier quote":     {kinds, func(g *chiptest.Guest) { g.Data[63]++ }, evidence.WrongData},
+		"no fault":                           {kinds, func(*simvendor.Guest) {}, nil},
+		"a later patch":                      {kinds, func(g *simvendor.Guest) { g.Patch++ }, nil},
+		"a genuine chip of another seat":     {kinds, func(g *simvendor.Guest) { g.Chip++ }, evidence.WrongChip},
+		"no chip":                            {kinds, func(g *simvendor.Guest) { g.Chip = 0 }, evidence.NoChip},
+		"another image":                      {kinds, func(g *simvendor.Guest) { g.Image++ }, evidence.WrongImage},
+		"an old patch":                       {kinds, func(g *simvendor.Guest) { g.Patch-- }, evidence.OldPatch},
+		"the report of an earlier quote":     {kinds, func(g *simvendor.Guest) { g.Data[63]++ }, evidence.WrongData},
 		"debugging":                          {snp, set(0x0a, 8), evidence.Debuggable},
 		"a migration agent":                  {snp, set(0x0a, 4), evidence.Debuggable},
 		"a cloud's key":                      {snp, set(0x48, 4), evidence.NoChip},
@@ -88,7 +88,7 @@ func TestEachFaultHasItsOwnReason(t *testing.T) {
 		"a quoting enclave under debugging":  {tdx, setEnclave(48, 2), evidence.NotGenuine},
 		"a key that the enclave did not own": {tdx, setEnclave(320, 1), evidence.NotGenuine},
 		"an old quoting enclave":             {tdx, setEnclave(258, 1), evidence.OldPatch},
-		"old firmware that claims a patch": {snp, func(g *chiptest.Guest) {
+		"old firmware that claims a patch": {snp, func(g *simvendor.Guest) {
 			g.Patch--
 			g.Edit = func(b []byte) {
 				for _, tcb := range []int{0x38, 0x180, 0x1e0, 0x1f0} {
@@ -126,7 +126,7 @@ func TestKnownIssueAMissingMitigationPassesTheFloor(t *testing.T) {
 }
 
 func TestOnlyTheVendorVouchesAndOnlyForATime(t *testing.T) {
-	stranger := chiptest.NewVendor(start)
+	stranger := simvendor.New(start)
 	for _, kind := range kinds {
 		report, certificate := issue(vendor(), kind, sound)
 		for name, c := range map[string]struct {
@@ -158,9 +158,15 @@ func FuzzVerify(f *testing.F) {
 		report, certificate := issue(vendor(), kind, sound)
 		f.Add(report, certificate)
 	}
+	trimmed, leaf, _ := evidence.Trim(vendor().TDX(sound))
+	f.Add(trimmed, leaf)
+	keys := vendor().Keys()
 	f.Fuzz(func(t *testing.T, report, certificate []byte) {
-		r, err := evidence.Verify(vendor().Keys(), report, certificate, start)
-		if _, named := errors.AsType[evidence.Reason](err); !named && (err != nil || r.Data != sound.Data || r.Chip[0] != sound.Chip) {
+		if trimmed, _, err := evidence.Trim(report); err == nil && len(trimmed) >= len(report) {
+			t.Fatal("trimming took nothing out")
+		}
+		r, err := evidence.Verify(keys, report, certificate, start)
+		if _, named := errors.AsType[evidence.Reason](err); !named && (err != nil || r.Data != sound.Data || r.Chip != simvendor.Machine{Kind: r.Chip.Kind, Guest: sound}.ID()) {
 			t.Fatalf("got %+v, %v", r, err)
 		}
 	})

@@ -58,7 +58,7 @@ func TestRealReports(t *testing.T) {
 		r, err := evidence.Verify(evidence.RealVendors(), report, certificate, at)
 		if !errors.Is(err, s.want) {
 			t.Errorf("%s: got %v, want %v", s.folder, err, s.want)
-		} else if s.product != "" && (r.Product != s.product || !strings.HasPrefix(hex.EncodeToString(r.Chip), s.chip) || !slices.Equal(r.Patch, s.patch)) {
+		} else if s.product != "" && (r.Product != s.product || !strings.HasPrefix(hex.EncodeToString([]byte(r.Chip.ID)), s.chip) || !slices.Equal(r.Patch, s.patch)) {
 			t.Errorf("%s: got %+v", s.folder, r)
 		}
 	}

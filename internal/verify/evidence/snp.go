@@ -94,7 +94,7 @@ func verifySNP(keys map[string]*rsa.PublicKey, report, certificate []byte, now t
 		return nil, err
 	}
 	return &Report{
-		Kind: SEVSNP, Product: product, Chip: bytes.Clone(certified), Patch: patch,
+		Chip: Chip{SEVSNP, string(certified)}, Product: product, Patch: patch, Certificate: vcek,
 		Image: Image(report[snpImage:]), Data: [64]byte(report[snpData:]),
 	}, nil
 }

@@ -45,12 +45,12 @@ const (
 	quoterAttributesMask = ^uint64(4)
 )
 
-func verifyTDX(root *ecdsa.PublicKey, data []byte, now time.Time) (*Report, error) {
+func verifyTDX(vendors Vendors, data, certificate []byte, now time.Time) (*Report, error) {
 	q, err := parseQuote(data)
 	if err != nil {
 		return nil, err
 	}
-	pck, err := verifyPCK(root, q.chain, now)
+	pck, err := verifyPCK(vendors, q.chain, certificate, now)
 	if err != nil {
 		return nil, err
 	}
@@ -71,7 +71,7 @@ func verifyTDX(root *ecdsa.PublicKey, data []byte, now time.Time) (*Report, erro
 		patch = append(patch, uint16(level))
 	}
 	return &Report{
-		Kind: TDX, Product: fmt.Sprintf("%x-%d", pck.fmspc, module[1]), Chip: pck.ppid, Patch: patch,
+		Chip: Chip{TDX, string(pck.ppid)}, Product: fmt.Sprintf("%x-%d", pck.fmspc, module[1]), Patch: patch, Certificate: pck.certificate,
 		Image: sha512.Sum384(slices.Concat(q.body[tdMRTD:][:48], q.body[tdRTMRs:tdData])), Data: [64]byte(q.body[tdData:]),
 	}, nil
 }

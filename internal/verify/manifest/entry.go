@@ -24,9 +24,10 @@ const (
 	kindManifest = 1 + iota
 	kindRelease
 	kindSuccessor
+	kindEnrolment
 )
 
-// An Entry is a *Manifest, a *Release or a *Successor.
+// An Entry is a *Manifest, a *Release, a *Successor or an *Enrolment.
 type Entry interface {
 	// Marshal returns the entry as it is logged.
 	Marshal() ([]byte, error)
@@ -54,6 +55,8 @@ func ParseEntry(data []byte) (Entry, error) {
 		e = new(Release)
 	case kindSuccessor:
 		e = new(Successor)
+	case kindEnrolment:
+		e = new(Enrolment)
 	default:
 		return nil, problem.New(problem.UpdateApp, "log entry is of unknown kind %d", kind)
 	}

@@ -7,6 +7,9 @@ import "crypto/sha256"
 // MaxBundleSize bounds a seat's bundle, so that all can be padded to one size.
 const MaxBundleSize = 2212
 
+// MaxHardwareBundleSize does the same in a fleet whose bundles hold a chip's report.
+const MaxHardwareBundleSize = 5412
+
 // A Seat is one physical machine's number, from 0. Numbers are never reused.
 type Seat uint32
 

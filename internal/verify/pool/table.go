@@ -43,17 +43,17 @@ type Table struct {
 	Zones []manifest.Roster
 }
 
-// TableOf returns the pools that an approval names, for a caller to read or change. An approval without an annex
+// TableOf returns the pools that an approval names, for a caller to read or change. An approval that names none
 // has one pool with no name, and so has a nil one.
 func TableOf(a *manifest.Approval) (Table, error) {
 	switch {
 	case a == nil:
 		return Table{Pools: List{{LeastLive: 1}}}, nil
-	case a.Annex == nil:
+	case a.Annex == nil, len(a.Annex.Sections) == 1 && a.Has(manifest.AnnexHardware):
 		return Table{Pools: List{{Roster: a.Roster, Releases: slices.Clone(a.Releases), LeastLive: 1}}}, nil
 	}
 	for section := range a.Annex.Sections {
-		if section > manifest.AnnexShifts {
+		if section > manifest.AnnexHardware {
 			return Table{}, problem.New(problem.UpdateApp, "the approval's annex has the unknown section %d", section)
 		}
 	}
@@ -69,17 +69,24 @@ func TableOf(a *manifest.Approval) (Table, error) {
 	return t, err
 }
 
-// Fill puts t into the draft of an approval, in place of what that held. It fails if Validate does.
+// Fill puts t into the draft of an approval, in place of the pools that it held. It fails if Validate does.
 func (t Table) Fill(a *manifest.Approval) error {
+	sections := map[manifest.AnnexSection][]byte{}
+	if a.Has(manifest.AnnexHardware) {
+		sections[manifest.AnnexHardware] = a.Annex.Sections[manifest.AnnexHardware]
+	}
 	a.Roster, a.Releases, a.Annex = t.Pools[0].Roster, t.Pools[0].Releases, nil
 	if len(t.Pools) > 1 || t.Pools.Named() {
 		if err := t.Validate(a); err != nil {
 			return err
 		}
-		a.Annex = &manifest.Annex{Sections: map[manifest.AnnexSection][]byte{manifest.AnnexPools: t.Marshal(a)}}
+		sections[manifest.AnnexPools] = t.Marshal(a)
 		if shifts := t.marshalShifts(); shifts != nil {
-			a.Annex.Sections[manifest.AnnexShifts] = shifts
+			sections[manifest.AnnexShifts] = shifts
 		}
+	}
+	if len(sections) > 0 {
+		a.Annex = &manifest.Annex{Sections: sections}
 	}
 	return nil
 }

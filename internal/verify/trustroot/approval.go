@@ -18,8 +18,11 @@ func (r *Root) CheckApproval(a *manifest.Approval) error {
 	if least := r.MinApprovalSerial(); a.Serial < least {
 		return fmt.Errorf("approval %d is older than approval %d, which trust root %d asks for", a.Serial, least, r.Version)
 	}
-	if a.Annex == nil && r.DemandsPools() {
+	if !a.HasPools() && r.DemandsPools() {
 		return fmt.Errorf("approval %d comes without the pools that trust root %d asks for", a.Serial, r.Version)
+	}
+	if r.Hardware && !a.Has(manifest.AnnexHardware) {
+		return fmt.Errorf("approval %d comes without the terms for hardware that trust root %d asks for", a.Serial, r.Version)
 	}
 	return nil
 }

@@ -62,6 +62,9 @@ func (r *Root) CheckSuccessor(next *Root) error {
 	if next.Fleet != r.Fleet || next.Log.Origin != r.Log.Origin {
 		return errors.New(`keys "fleet" and "log.origin" can never change`)
 	}
+	if r.Hardware && (!next.Hardware || next.Simulated() && !r.Simulated()) {
+		return errors.New(`key "hardware": a fleet that has demanded reports goes on demanding them, and never turns to a simulated vendor`)
+	}
 	// Phones on the two versions stay on one log only if any quorum of the old
 	// witnesses meets any quorum of the new in more than a hostile one.
 	if r.SharedWitnesses(next) < 2 {

@@ -37,6 +37,10 @@ type Root struct {
 
 	// HardwareAuthorities certify seats. Any one suffices.
 	HardwareAuthorities []attest.AuthorityKey `json:"hardware_authorities"`
+	// Hardware demands that each bundle holds the report of the chip that the seat's certificate names. No successor may
+	// drop it. Apps that cannot check a report do not know this key, and so ask to be updated.
+	// It is off by default because it needs confidential machines: set it once every seat is one (journal/hardware.md).
+	Hardware bool `json:"hardware,omitempty"`
 	// Approvers sign release entries, and so vouch for the source behind each. It
 	// takes an approval by the RootKeys for phones to use a release.
 	Approvers []manifest.ApproverKey `json:"approvers"`
@@ -130,6 +134,9 @@ func (r *Root) Validate() error {
 		if !c.ok {
 			return fmt.Errorf("key %q: want %s", c.key, c.want)
 		}
+	}
+	if _, err := r.vendors(); err != nil {
+		return err
 	}
 	return r.validateExtensions()
 }

@@ -50,8 +50,8 @@ func TestVersion1IsStillRead(t *testing.T) {
 	// Version 1 of a stored view is version 2 less its last field, the serial.
 	stored := refusal.Memory.Marshal()
 	stored = append([]byte{1}, stored[1:len(stored)-4]...)
-	if _, tree, err := view.CheckReceipt(root, stored, 3, read("bundle"), start); err != nil || tree != s.Checkpoint().Tree {
-		t.Fatal(tree, err)
+	if proof, err := view.CheckReceipt(root, stored, 3, read("bundle"), start); err != nil || proof.Tree != s.Checkpoint().Tree {
+		t.Fatal(proof, err)
 	}
 }
 

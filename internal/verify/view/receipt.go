@@ -5,8 +5,17 @@ import (
 
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/evidence"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 )
+
+// A Proof is what a receipt shows of the seat that was sealed to.
+type Proof struct {
+	Measurement attest.Measurement
+	Tree        checkpoint.Tree
+	// Chip is zero unless the trust root demands hardware.
+	Chip evidence.Chip
+}
 
 // CheckReceipt makes again the checks that a phone made when it sealed to a seat,
 // given the Memory that it had stored and the seat's bundle. It returns what
@@ -14,10 +23,10 @@ import (
 //
 // Nothing signs a Memory's version, so that alone excuses no check. The approval is left out only for a Memory of
 // version 1 whose manifest has none, under trust roots that ask for none.
-func CheckReceipt(shipped *trustroot.Root, stored []byte, seat attest.Seat, bundle []byte, sealedAt time.Time) (attest.Measurement, checkpoint.Tree, error) {
+func CheckReceipt(shipped *trustroot.Root, stored []byte, seat attest.Seat, bundle []byte, sealedAt time.Time) (Proof, error) {
 	memory, err := ParseMemory(stored)
 	if err != nil {
-		return attest.Measurement{}, checkpoint.Tree{}, err
+		return Proof{}, err
 	}
 	admit := memory.admit
 	if len(stored) > 0 && stored[0] == 1 && shipped.MinApprovalSerial() == 0 {
@@ -25,13 +34,13 @@ func CheckReceipt(shipped *trustroot.Root, stored []byte, seat attest.Seat, bund
 	}
 	r, err := admit(shipped, seat, bundle, sealedAt)
 	if err != nil {
-		return attest.Measurement{}, checkpoint.Tree{}, err
+		return Proof{}, err
 	}
 	// A Memory holds its successors without their proofs, so the manifest's word stands for them.
 	if root := r.view.root; root.Version > shipped.Version && r.view.manifest.NamesOtherRoot(memory.successors[len(memory.successors)-1]) {
-		return attest.Measurement{}, checkpoint.Tree{}, refuse(BadRoot, "trust root %d is not the one that was logged", root.Version)
+		return Proof{}, refuse(BadRoot, "trust root %d is not the one that was logged", root.Version)
 	}
-	return r.Measurement(), r.view.checkpoint.Tree, nil
+	return Proof{r.Measurement(), r.view.checkpoint.Tree, r.Chip()}, nil
 }
 
 func (m Memory) admit(shipped *trustroot.Root, seat attest.Seat, bundle []byte, now time.Time) (*Recipient, error) {
@@ -47,7 +56,7 @@ func (m Memory) admitVersion1(shipped *trustroot.Root, seat attest.Seat, bundle 
 	if err != nil {
 		return nil, err
 	}
-	if p.manifest.Approval != nil || p.root.MinApprovalSerial() > 0 {
+	if p.manifest.Approval != nil || p.root.MinApprovalSerial() > 0 || p.root.Hardware {
 		return m.admit(shipped, seat, bundle, now)
 	}
 	if p.live < p.root.MinLiveSeats {

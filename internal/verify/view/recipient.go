@@ -2,6 +2,7 @@ package view
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,6 +19,8 @@ type Recipient struct {
 	keyID  attest.KeyID
 	// anchor holds the times of the cosignatures in the quote.
 	anchor span
+	// guest is nil unless the trust root demands hardware.
+	guest *guest
 }
 
 // Admit verifies the bundle that was fetched for seat. If the quote shows that
@@ -60,7 +63,11 @@ func (v *Verified) authenticateBundle(seat attest.Seat, bundle []byte, now time.
 	if c := quote.Checkpoint; c.Size == v.checkpoint.Size && c.Root != v.checkpoint.Root {
 		return nil, fork(&Conflict{Accepted: string(v.root.Note(v.checkpoint)), Offered: string(v.root.Note(c))}, v.checkpoint.Tree, c.Tree)
 	}
-	return &Recipient{v, b.Bytes(), quote, attest.KeyIDOf(quote.HPKEKey), anchor}, nil
+	guest, err := v.authenticateGuest(b, now)
+	if err != nil {
+		return nil, err
+	}
+	return &Recipient{v, b.Bytes(), quote, attest.KeyIDOf(quote.HPKEKey), anchor, guest}, nil
 }
 
 // Renew carries r over to v, without verifying the same signatures again.
@@ -77,7 +84,7 @@ func (r *Recipient) checked(now time.Time) (*Recipient, error) {
 	if quoted := r.quote.Checkpoint.Size; quoted > r.view.checkpoint.Size {
 		return nil, refuse(Behind, "the view has %d entries, and the seat has seen %d", r.view.checkpoint.Size, quoted)
 	}
-	if err := r.Check(now); err != nil {
+	if err := cmp.Or(r.Check(now), r.view.checkGuest(r.guest)); err != nil {
 		return nil, err
 	}
 	return r, nil

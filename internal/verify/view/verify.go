@@ -140,7 +140,7 @@ func cosigned(shipped *trustroot.Root, last Memory, v *View, withProof bool, now
 	known := last.root == s.root && last.approval.Equal(approval) && approval != nil
 	pools := pool.List{pool.First(s.manifest, s.root.MinLiveSeats)}
 	switch {
-	case known && approval.Annex != nil:
+	case known && approval.HasPools():
 		memory.approval, pools = approval, last.pools
 	case known || s.root.CheckApproval(approval) == nil:
 		memory.approval = approval

@@ -303,7 +303,7 @@ func TestNoChangeToStoredBytesForgesAView(t *testing.T) {
 func TestAFutureFormatAsksForAnUpdate(t *testing.T) {
 	p := newPhone(t)
 	v, bundle, data := p.accept(), p.Bundle(0, nodeKey, p.now), p.from(p.Log).Marshal()
-	bundle[0], data[0] = 2, 2
+	bundle[0], data[0] = 3, 2
 	if _, err := v.Admit(0, bundle, p.now); !errors.Is(err, problem.UpdateApp) {
 		t.Errorf("bundle: %v", err)
 	}

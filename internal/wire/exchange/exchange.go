@@ -42,7 +42,12 @@ const (
 // ReplySize is the size of every reply that is not an answer, so that a relay
 // cannot tell a bundle from a refusal, or one refusal from another.
 // It leaves room for the longest head, and no more, since every refetch pays for it.
-const ReplySize = nodeid.MaxBundleSize + 76
+const ReplySize = nodeid.MaxBundleSize + longestHead
+
+// HardwareReplySize takes the place of ReplySize in a fleet whose trust root demands hardware. See Widen.
+const HardwareReplySize = nodeid.MaxHardwareBundleSize + longestHead
+
+const longestHead = 76
 
 const (
 	statusOK           = 200
@@ -138,7 +143,15 @@ func reply(status int, mediaType string, unspent bool, content []byte) []byte {
 		head.Header = append(head.Header, bhttp.Field{Name: "www-authenticate", Value: token.Authenticate})
 	}
 	message := head.Append(make([]byte, 0, ReplySize), content)
-	return bhttp.Pad(message, (len(message)+ReplySize-1)/ReplySize*ReplySize)
+	if len(message) > ReplySize {
+		return Widen(message)
+	}
+	return bhttp.Pad(message, ReplySize)
+}
+
+// Widen returns a copy of a whole reply, padded to HardwareReplySize.
+func Widen(message []byte) []byte {
+	return bhttp.Pad(append(make([]byte, 0, HardwareReplySize), message...), HardwareReplySize)
 }
 
 // IsBundle reports whether a reply's content is a bundle.

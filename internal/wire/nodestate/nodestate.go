@@ -118,7 +118,7 @@ func Parse(data []byte) (State, error) {
 	s := State{Serving: data[0]&flagServing != 0, Vacated: data[0]&flagVacated != 0, Load: loadOf(data[0])}
 	s.Datagrams = data[0]&flagDatagrams != 0
 	keysSize, rest := int(data[1])*idSize, data[2:]
-	if len(rest) < keysSize || len(rest)-keysSize > nodeid.MaxBundleSize {
+	if len(rest) < keysSize || len(rest)-keysSize > nodeid.MaxHardwareBundleSize {
 		return State{}, errState
 	}
 	for id := range slices.Chunk(rest[:keysSize], idSize) {

@@ -16,6 +16,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -130,6 +131,9 @@ func (o *Operator) amendOnce(ctx context.Context, state ApprovalState, held offl
 		return err
 	}
 	next, err := draftFrom(state.InForce, status)
+	if terms := o.Config.FirstTerms; err == nil && terms != nil && !next.Has(manifest.AnnexHardware) {
+		err = amend.SetHardware(next, *terms)
+	}
 	if err == nil && change != nil {
 		err = change(next, status)
 	}
@@ -297,8 +301,13 @@ func (o *Operator) Revoke(ctx context.Context, r Revocation) (Effect, error) {
 	return effect, o.amendIfAble(ctx, dropWithdrawn)
 }
 
-// SetSeats is Client.SetSeats, followed by an approval without any seats that it retired.
+// SetSeats is Client.SetSeats, after the chips of new seats have been logged, and followed by an approval without any seats that it retired.
 func (o *Operator) SetSeats(ctx context.Context, order SeatOrder) (Effect, error) {
+	if order.Action == Add && !order.Preview {
+		if err := o.enrolAll(ctx); err != nil {
+			return Effect{}, err
+		}
+	}
 	effect, err := o.Client.SetSeats(ctx, order)
 	if err != nil || order.Preview || order.Action != Retire {
 		return effect, err

@@ -7,6 +7,7 @@ import (
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/verify/evidence"
 )
 
 // OperatorFile is the name of an OperatorConfig in a deployment's folder.
@@ -21,6 +22,10 @@ type OperatorConfig struct {
 	Ledgers []serve.Endpoint `json:"ledgers,omitempty"`
 	// ApproverKey holds the seed that signs releases. Only publishing needs it.
 	ApproverKey config.Path `json:"approver_key,omitempty"`
+	// SeatCertificates is the hardware authority's list of them, in a fleet whose seats have chips.
+	SeatCertificates config.Path `json:"seat_certificates,omitempty"`
+	// FirstTerms go into the first approval that a development fleet signs for itself.
+	FirstTerms *evidence.Terms `json:"first_hardware_terms,omitempty"`
 	// These must not get the keys that replace stolen ones.
 	RemovedGateways mtls.Removals `json:"removed_gateways,omitempty"`
 	RemovedIssuers  mtls.Removals `json:"removed_issuers,omitempty"`

@@ -8,7 +8,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/pool"
 )
 
-// Withdraws reports whether m takes away a trust root, or from any pool a release or a seat, that prev allowed.
+// Withdraws reports whether m takes away a trust root or a confidential guest, or from any pool a release or a seat, that prev allowed.
 func Withdraws(m, prev *manifest.Manifest) bool {
 	if WithdrawsFromFirstPool(m, prev) {
 		return true
@@ -30,7 +30,7 @@ func Withdraws(m, prev *manifest.Manifest) bool {
 // WithdrawsFromFirstPool is Withdraws for the approval's own roster and releases.
 // A seat that the operator retires does not show here.
 func WithdrawsFromFirstPool(m *manifest.Manifest, prev *manifest.Manifest) bool {
-	if len(m.Roots) != len(prev.Roots) {
+	if len(m.Roots) != len(prev.Roots) || WithdrawsHardware(m.Approval, prev.Approval) {
 		return true
 	}
 	if m.Approval != nil && prev.Approval != nil && prev.Approval.Roster.Without(m.Approval.Roster) != (manifest.Roster{}) {

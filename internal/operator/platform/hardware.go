@@ -1,0 +1,105 @@
+package platform
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"larchmere.example/blindlot/internal/operator/platform/simvendor"
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/evidence"
+	"larchmere.example/blindlot/internal/verify/gpu"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/wire/launch"
+)
+
+var (
+	// errUnfit says that phones would refuse the machine's evidence. Its node ends, so that the seat goes out and costs them no draws.
+	errUnfit = errors.New("phones would refuse this machine")
+	// errNoReport says that the chip did not answer, as when its host limits the rate of reports.
+	errNoReport = errors.New("the chip gave no report")
+)
+
+// bundle signs q, and adds the chip's report if v's trust root demands hardware. It first checks that as a phone would.
+func (c SeatConfig) bundle(key attest.RootSigner, q attest.Quote, v *view.Snapshot, now time.Time) ([]byte, error) {
+	if !v.Root().Hardware {
+		return key.Bundle(c.Certificate, q), nil
+	}
+	bundle, err := key.HardwareBundle(c.Certificate, q, func(data [64]byte) (attest.Evidence, error) {
+		e, err := c.Report(c.Certificate.Chip.Kind, data)
+		if err != nil {
+			return e, fmt.Errorf("%w: %w", errNoReport, err)
+		}
+		report, err := evidence.Verify(v.Root().Vendors(), e.Report, e.Certificate, now)
+		if err != nil {
+			return e, err
+		}
+		terms, _ := v.Manifest().Approval.Hardware() // Terms that cannot be read accept no guest.
+		return e, report.Meets(evidence.Policy{Terms: terms, Chip: c.Certificate.Chip, Data: data})
+	})
+	if err != nil && !errors.Is(err, errNoReport) {
+		err = fmt.Errorf("%w: %w", errUnfit, err)
+	}
+	return bundle, err
+}
+
+// endsNode reports whether a failure to quote must end the seat's node. A chip that gives no report is asked again, while a bundle of the node's still serves.
+func (n *node) endsNode(err error) bool {
+	if !errors.Is(err, errNoReport) {
+		return errors.Is(err, errUnfit)
+	}
+	quoted, latest := n.quoted.Load(), n.mirror.Latest()
+	return !n.quotedOnce || !quoted.Root().Hardware || latest.Time().Sub(quoted.Time()) > attest.MaxCheckpointAge*3/4
+}
+
+// termsChanged reports whether two views' approvals ask different things of hardware.
+func termsChanged(a, b *view.Snapshot) bool {
+	terms := func(v *view.Snapshot) []byte {
+		if approval := v.Manifest().Approval; approval.Has(manifest.AnnexHardware) {
+			return approval.Annex.Sections[manifest.AnnexHardware]
+		}
+		return nil
+	}
+	return !bytes.Equal(terms(a), terms(b))
+}
+
+// hasRealChip reports whether a seat's reports would come from this machine's processor.
+func (c SeatConfig) hasRealChip() bool { return c.Certificate.Chip.Valid() && c.SimulatedMachine == "" }
+
+// verifyGPUs returns the evidence of the machine's GPUs, if the seat has a chip and the node's configuration, which is measured, gives the model any.
+func (c SeatConfig) verifyGPUs(ctx context.Context, nodeConfig []byte, now time.Time) ([]byte, error) {
+	if model := launch.ModelOf(nodeConfig); !c.Certificate.Chip.Valid() || model == nil || !model.GPU {
+		return nil, nil
+	}
+	// The operator supplies the trust root, so that must not choose who vouches for the GPUs beside a real chip.
+	vendors := evidence.RealVendors()
+	if !c.hasRealChip() {
+		vendors = simvendor.Public().Keys()
+	}
+	return challengeGPUs(ctx, c.GPUs, vendors, now)
+}
+
+// challengeGPUs fails unless each GPU is genuine, and answers a new nonce.
+func challengeGPUs(ctx context.Context, collect func(context.Context, [32]byte) ([]byte, error), vendors evidence.Vendors, now time.Time) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	var nonce [32]byte
+	rand.Read(nonce[:])
+	collection, err := collect(ctx, nonce)
+	if err != nil {
+		return nil, err
+	}
+	devices, err := gpu.VerifyAll(vendors.NVIDIA, collection, now)
+	if err != nil {
+		return nil, err
+	}
+	if i := slices.IndexFunc(devices, func(d *gpu.Device) bool { return d.Nonce != nonce }); i >= 0 {
+		return nil, fmt.Errorf("GPU %d: %w: it answered another nonce", i, evidence.WrongData)
+	}
+	return collection, nil
+}

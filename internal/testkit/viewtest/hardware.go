@@ -1,0 +1,34 @@
+package viewtest
+
+import (
+	"larchmere.example/blindlot/internal/operator/platform/simvendor"
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/evidence"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
+)
+
+// DemandHardware gives each seat a simulated chip, has the first trust root demand its report, and logs an approval whose terms it just meets.
+func (f *Fleet) DemandHardware(kind evidence.Kind) {
+	f.hardware, f.Root.Hardware = kind, true
+	f.Root.MarkDevelopment()
+	f.Root.SimulateVendor(simvendor.Public().PublicKeys())
+	f.ApproveHardware(simvendor.Public().Terms(f.Machine(0)))
+}
+
+// ApproveHardware logs an approval with other terms for hardware.
+func (f *Fleet) ApproveHardware(terms evidence.Terms) {
+	f.Log.Update(func(m *manifest.Manifest) {
+		f.Approve(m, func(a *manifest.Approval) { must(0, amend.SetHardware(a, terms)) })
+	})
+}
+
+// Machine returns a seat's sound machine, after DemandHardware.
+func (f *Fleet) Machine(seat attest.Seat) simvendor.Machine {
+	return simvendor.MachineOf(f.hardware, uint32(seat))
+}
+
+// SignOn returns the bundle that q's seat would make of it on a machine.
+func (f *Fleet) SignOn(m simvendor.Machine, q attest.Quote) []byte {
+	return must(f.SeatKey(q.Seat).HardwareBundle(f.Certificate(q.Seat), q, simvendor.Public().Reporter(m)))
+}

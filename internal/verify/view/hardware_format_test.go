@@ -1,0 +1,71 @@
+package view_test
+
+import (
+	"bytes"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"larchmere.example/blindlot/internal/testkit/viewtest"
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/evidence"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/wire/exchange"
+)
+
+// The fixtures are never made again.
+func TestTheFormatsOfHardwareAreStillRead(t *testing.T) {
+	for _, kind := range []string{"sev-snp", "tdx"} {
+		read := func(name string) []byte {
+			data, err := os.ReadFile("testdata/" + kind + "/" + name)
+			if err != nil {
+				t.Fatal(err)
+			}
+			return data
+		}
+		root, err := trustroot.Load("testdata/" + kind + "/trust-root.json")
+		if err != nil {
+			t.Fatal(err)
+		}
+		proof, err := view.CheckReceipt(root, read("memory"), 3, read("bundle"), start)
+		if err != nil || proof.Chip.Kind.String() != kind {
+			t.Fatalf("%s: got %+v, %v", kind, proof, err)
+		}
+		bundle, _ := attest.ParseBundle(read("bundle"))
+		entry, err := manifest.ParseEntry(read("enrolment"))
+		if e, ok := entry.(*manifest.Enrolment); !ok || e.Certificates[0] != bundle.Certificate || bundle.Quote.GPUs != (attest.GPUDigest{1}) {
+			t.Errorf("%s: got %+v, %v", kind, entry, err)
+		}
+	}
+}
+
+func TestTheLargestEvidenceFitsItsFormats(t *testing.T) {
+	f := viewtest.NewFleet(1, start)
+	f.Root.Fleet = strings.Repeat("f", attest.MaxFleetName)
+	cert := f.Authority.Enrol(f.Certificate(0), evidence.Chip{Kind: evidence.SEVSNP, ID: strings.Repeat("c", evidence.MaxChipID)})
+	q := f.Quote(0, nodeKey, start)
+	q.GPUs, q.Checkpoint.Cosignatures = attest.GPUDigest{1}, slices.Repeat(q.Checkpoint.Cosignatures, 3)
+	bundleWith := func(size int) ([]byte, error) {
+		return f.SeatKey(0).HardwareBundle(cert, q, func([64]byte) (attest.Evidence, error) {
+			return attest.Evidence{Report: bytes.Repeat([]byte{1}, size)}, nil
+		})
+	}
+	data, _ := bundleWith(attest.MaxEvidenceSize)
+	if b, err := attest.ParseBundle(data); err != nil || len(b.Quote.Checkpoint.Cosignatures) < trustroot.MaxQuorum {
+		t.Fatalf("got %+v, %v", b, err)
+	}
+	for _, reply := range [][]byte{exchange.StaleKeyReply(data, true), exchange.PartReply()} {
+		if n := len(exchange.Widen(reply)); n != exchange.HardwareReplySize {
+			t.Errorf("a reply has %d bytes", n)
+		}
+	}
+	if _, err := bundleWith(attest.MaxEvidenceSize + 1); err == nil {
+		t.Error("a bundle holds more than that")
+	}
+	if _, err := (&manifest.Enrolment{Certificates: slices.Repeat([]attest.Certificate{cert}, manifest.MaxEnrolled)}).Marshal(); err != nil {
+		t.Error(err)
+	}
+}
