@@ -36,3 +36,29 @@ func TestAWriteThroughAMappingIsNoticed(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUndoneWriteThroughAMappingIsNoticedForGood(t *testing.T) {
+	files, file := fileChange{do: func(path, _ string) error {
+		if !datesMappedWrites(path) {
+			t.Skip("this file system does not date such a write")
+		}
+		file, err := os.OpenFile(path, os.O_RDWR, 0)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		mapped, err := unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+		if err != nil {
+			return err
+		}
+		copy(mapped, "b")
+		copy(mapped, "a")
+		return unix.Munmap(mapped)
+	}}.after(t)
+	if files.check() == nil {
+		t.Error("it went unnoticed")
+	}
+	if err := touch(file, ""); err != nil || files.check() == nil {
+		t.Errorf("a later touch excused it, or failed with %v", err)
+	}
+}

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -75,68 +77,84 @@ func TestAFileThatChangesWhileOthersAreHashedIsNotLaunched(t *testing.T) {
 	}
 }
 
-func TestAFileWhoseContentIsUnchangedEndsNoNode(t *testing.T) {
-	for name, c := range map[string]struct {
-		change func(file, elsewhere string) error
-		// written says that a server which is still loading could have read something else.
-		written bool
-	}{
-		"a new hard link": {change: os.Link},
-		"a new mode":      {change: func(file, _ string) error { return os.Chmod(file, 0o644) }},
-		"a new time":      {func(file, _ string) error { return os.Chtimes(file, time.Now(), time.Now()) }, true},
-		"an equal copy": {func(file, elsewhere string) error {
-			return errors.Join(os.WriteFile(elsewhere, []byte("a"), 0o600), os.Rename(elsewhere, file))
-		}, true},
-		"a file that came and went": {func(file, _ string) error { return errors.Join(os.Link(file, file+"~"), os.Remove(file+"~")) }, true},
-	} {
-		file := filepath.Join(t.TempDir(), "a")
-		if err := os.WriteFile(file, []byte("a"), 0o600); err != nil {
-			t.Fatal(err)
-		}
-		time.Sleep(fileClockStep)
-		files, err := measure(&launch.Model{Server: listed(t, filepath.Dir(file))}, true)
-		if err = errors.Join(err, c.change(file, filepath.Join(t.TempDir(), "b"))); err != nil {
-			t.Fatal(err)
-		}
-		if err := files.checkUnwritten(); (err != nil) != c.written {
-			t.Errorf("%s, while the server loads: %v", name, err)
-		}
-		if err := files.check(); err != nil {
-			t.Errorf("%s: %v", name, err)
-		}
-		time.Sleep(fileClockStep)
-		if os.WriteFile(file, []byte("b"), 0o600); files.check() == nil {
-			t.Errorf("a write after %s went unnoticed", name)
-		}
-	}
+// A fileChange is done to a measured file, which holds "a". elsewhere is a free name in a folder that is not measured.
+type fileChange struct {
+	do func(file, elsewhere string) error
+	// needsReports says that only Linux's inotify tells the change from one that must be judged otherwise.
+	needsReports bool
 }
 
-// measuredThenRewritten measures a file, writes something else into it and puts its content and time back, as two runs of "cp -p" would.
-func measuredThenRewritten(t *testing.T) *measuredFiles {
-	file, dated := filepath.Join(t.TempDir(), "a"), time.Unix(1e9, 0)
-	write := func(content string) error {
-		return errors.Join(os.WriteFile(file, []byte(content), 0o600), os.Chtimes(file, dated, dated))
+var longAgo = time.Unix(1e9, 0)
+
+// after measures a folder, and changes the file in it.
+func (c fileChange) after(t *testing.T) (_ *measuredFiles, file string) {
+	if c.needsReports && runtime.GOOS != "linux" {
+		t.Skip("needs inotify")
 	}
-	if err := write("a"); err != nil {
+	file = filepath.Join(t.TempDir(), "a")
+	if err := errors.Join(os.WriteFile(file, []byte("a"), 0o600), os.Chtimes(file, longAgo, longAgo)); err != nil {
 		t.Fatal(err)
 	}
 	time.Sleep(fileClockStep)
-	files, err := measure(&launch.Model{Server: listed(t, file)}, true)
-	if err = errors.Join(err, write("b"), write("a")); err != nil {
+	files, err := measure(&launch.Model{Server: listed(t, filepath.Dir(file))}, true)
+	if err = errors.Join(err, c.do(file, filepath.Join(t.TempDir(), "b"))); err != nil {
 		t.Fatal(err)
 	}
-	return files
+	return files, file
 }
 
-func TestAnUndoneWriteFailsALaunchEvenIfItKeepsTheFilesTime(t *testing.T) {
-	if measuredThenRewritten(t).checkUnwritten() == nil {
-		t.Error("it went unnoticed")
+func touch(file, _ string) error { return exec.Command("touch", file, filepath.Dir(file)).Run() }
+
+func TestAFileThatWasNeverWrittenEndsNoNode(t *testing.T) {
+	for name, change := range map[string]fileChange{
+		"a new hard link": {do: os.Link},
+		"a new mode":      {do: func(file, _ string) error { return os.Chmod(file, 0o644) }},
+		"a new time":      {touch, true},
+		"a hard link that came and went": {func(file, elsewhere string) error {
+			return errors.Join(os.Link(file, elsewhere), os.Remove(elsewhere))
+		}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			files, file := change.after(t)
+			if err := errors.Join(files.check(), files.check(), change.do(file, filepath.Join(t.TempDir(), "c")), files.check()); err != nil {
+				t.Error(err)
+			}
+			time.Sleep(fileClockStep)
+			if os.WriteFile(file, []byte("b"), 0o600); files.check() == nil {
+				t.Error("a write after it went unnoticed")
+			}
+		})
 	}
 }
 
-func TestKnownIssueAnUndoneWriteIsNotSeenAfterTheLoad(t *testing.T) {
-	if measuredThenRewritten(t).check() != nil {
-		t.Fatal("the known issue did not show")
+func TestAWriteIsNoticedEvenIfItIsUndone(t *testing.T) {
+	rewrite := func(file, _ string) error {
+		return errors.Join(os.WriteFile(file, []byte("b"), 0o600), os.WriteFile(file, []byte("a"), 0o600))
 	}
-	t.Skip("expected to fail: the node goes on, and its server may have read the other content")
+	// Two runs of "cp -p" do this.
+	keepingTime := func(file, _ string) error { return errors.Join(rewrite(file, ""), os.Chtimes(file, longAgo, longAgo)) }
+	for name, change := range map[string]fileChange{
+		"in place":               {do: rewrite},
+		"with its time put back": {do: keepingTime},
+		"behind a new time":      {do: func(file, _ string) error { return errors.Join(rewrite(file, ""), touch(file, "")) }},
+		"behind a new mode":      {func(file, _ string) error { return errors.Join(keepingTime(file, ""), os.Chmod(file, 0o644)) }, true},
+		"through a new hard link": {func(file, elsewhere string) error {
+			return errors.Join(os.Link(file, elsewhere), keepingTime(elsewhere, ""))
+		}, true},
+		"by an equal copy": {do: func(file, elsewhere string) error {
+			return errors.Join(os.WriteFile(elsewhere, []byte("a"), 0o600), os.Rename(elsewhere, file))
+		}},
+		"by moving the file back": {do: func(file, elsewhere string) error {
+			return errors.Join(os.Rename(file, elsewhere), os.WriteFile(file, []byte("b"), 0o600), os.Rename(elsewhere, file), touch(file, ""))
+		}},
+		"of a file that came and went": {do: func(file, _ string) error {
+			return errors.Join(os.WriteFile(file+".py", nil, 0o600), os.Remove(file+".py"), touch(file, ""))
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if files, _ := change.after(t); files.check() == nil {
+				t.Error("it went unnoticed")
+			}
+		})
+	}
 }

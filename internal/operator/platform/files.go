@@ -8,8 +8,11 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"larchmere.example/blindlot/internal/operator/platform/fileevents"
 )
 
 // measuredFiles remember how measured paths looked and what they held, so that only a path that looks different must be read again.
@@ -19,6 +22,16 @@ type measuredFiles struct {
 
 	mu     sync.Mutex
 	states map[string]fileState
+	// watches is nil if the files are only hashed, and never checked.
+	watches map[string]*fileWatch
+	// changed is the first failure of a check, which no later change takes back.
+	changed error
+}
+
+// A fileWatch holds what the kernel had reported of a path before its state was last noted.
+type fileWatch struct {
+	*fileevents.Watch
+	noted fileevents.Counts
 }
 
 func newMeasuredFiles() *measuredFiles {
@@ -80,6 +93,7 @@ func fingerprint(path string) uint64 {
 // It reads a path once, since a release may list a file and its folder too.
 func (f *measuredFiles) read(path string) (content string, err error) {
 	if !f.has(path) {
+		f.watch(path)
 		f.states[path] = stateOf(path)
 		f.contents[path], err = contentOf(path, f.states[path].isDir)
 	}
@@ -88,6 +102,7 @@ func (f *measuredFiles) read(path string) (content string, err error) {
 
 // readThrough is read for a path that may lead through links. It notes the path and its target.
 func (f *measuredFiles) readThrough(path string) (target, content string, isDir bool, err error) {
+	f.watch(path)
 	state := stateOf(path)
 	if target, isDir, err = resolve(path); err != nil {
 		return "", "", false, err
@@ -99,6 +114,14 @@ func (f *measuredFiles) readThrough(path string) (target, content string, isDir 
 	return target, content, isDir, err
 }
 
+func (f *measuredFiles) watch(path string) {
+	if f.watches != nil && f.watches[path] == nil {
+		w := fileevents.Add(path)
+		fileevents.Sync()
+		f.watches[path] = &fileWatch{w, w.Counts()}
+	}
+}
+
 func (f *measuredFiles) has(path string) bool {
 	_, ok := f.contents[path]
 	return ok
@@ -106,48 +129,70 @@ func (f *measuredFiles) has(path string) bool {
 
 func (f *measuredFiles) paths() []string { return slices.Collect(maps.Keys(f.contents)) }
 
-// check fails if any file's content or any folder's entries have changed. A server that maps its weights would see that at once.
+// reportLag is how long a check waits for the report of a change that it has seen. The kernel makes the change first.
+const reportLag = 250 * time.Millisecond
+
+// check fails if any file has been written or replaced, or any folder's entries have changed. That holds even if all is now
+// as before, since the server may have read something else meanwhile, and would keep that.
 func (f *measuredFiles) check() error {
-	return f.compare(func(was, is fileState) bool {
-		if was.isDir { // What another folder holds has not been noted.
-			return is.device == was.device && is.inode == was.inode
-		}
-		return is.size == was.size
-	})
-}
-
-// checkUnwritten is check for the time in which a server loads its files. It also fails on one that was written or replaced
-// and is now as before, since the server may have loaded something else, and would keep that.
-func (f *measuredFiles) checkUnwritten() error {
-	return f.compare(func(was, is fileState) bool {
-		if is.attributes != was.attributes { // Otherwise only the changed time shows a write that kept the modified time.
-			is.changed, is.attributes = was.changed, was.attributes
-		}
-		return is == was
-	})
-}
-
-// compare reads each path again whose state has changed in a way that mayBeSame allows, and fails on any other change.
-func (f *measuredFiles) compare(mayBeSame func(was, is fileState) bool) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	suspects := map[string]fileState{}
+	if f.changed == nil {
+		f.changed = f.compare()
+	}
+	return f.changed
+}
+
+// compare looks at every path before it hashes any, since hashing takes long.
+func (f *measuredFiles) compare() error {
+	type look struct {
+		reported fileevents.Counts
+		state    fileState
+	}
+	suspects := map[string]look{}
+	fileevents.Sync()
 	for path, was := range f.states {
-		switch is := stateOf(path); {
-		case is == was:
-		case mayBeSame(was, is):
-			suspects[path] = is
-		default:
+		w := f.watches[path]
+		switch now := (look{w.Counts(), stateOf(path)}); {
+		case now.reported.Writes != w.noted.Writes || !now.state.sameFile(was):
 			return errChanged(path)
+		case now.state != was:
+			suspects[path] = now
+		default:
+			w.noted = now.reported
 		}
 	}
-	for path, is := range suspects {
-		if content, err := contentOf(path, is.isDir); err != nil || content != f.contents[path] {
+	for path, now := range suspects {
+		if !f.onlyAttributesChanged(path, now.state) {
 			return errChanged(path)
 		}
-		f.states[path] = is
+		f.watches[path].noted, f.states[path] = now.reported, now.state
 	}
 	return nil
+}
+
+// sameFile reports whether two states agree in all but their times and attributes.
+func (s fileState) sameFile(other fileState) bool {
+	s.modified, s.changed, s.attributes = other.modified, other.changed, other.attributes
+	return s == other
+}
+
+// onlyAttributesChanged reports whether a new link, mode, owner or time accounts for a path's new state, and its content is as before.
+// A write through a mapping moves the times with no report, so the lack of a reported write is not enough.
+func (f *measuredFiles) onlyAttributesChanged(path string, is fileState) bool {
+	w, was := f.watches[path], f.states[path]
+	// This much shows even where the kernel reports nothing.
+	evident := is.attributes != was.attributes && is.modified == was.modified
+	if !evident && w.Counts() == w.noted {
+		time.Sleep(reportLag)
+	}
+	fileevents.Sync()
+	reported := w.Counts()
+	if reported.Writes != w.noted.Writes || reported.Overflows != w.noted.Overflows || !evident && reported == w.noted {
+		return false
+	}
+	content, err := contentOf(path, is.isDir)
+	return err == nil && content == f.contents[path]
 }
 
 func errChanged(path string) error { return fmt.Errorf("%s has changed since it was measured", path) }

@@ -124,6 +124,7 @@ func (m *modelServers) killHung(set uint64) {
 // measure checks every digest, and returns the paths that the server may read, as they were before they were hashed.
 func measure(model *launch.Model, confined bool) (*measuredFiles, error) {
 	measured := newMeasuredFiles()
+	measured.watches = map[string]*fileWatch{}
 	for _, f := range append([]launch.File{model.Server}, model.Files...) {
 		if !filepath.IsAbs(f.Path) {
 			return nil, fmt.Errorf("%q is not an absolute path", f.Path)
@@ -145,7 +146,7 @@ func measure(model *launch.Model, confined bool) (*measuredFiles, error) {
 			return nil, fmt.Errorf(`its arguments name %s, which "files" does not list`, path)
 		}
 	}
-	return measured, measured.checkUnwritten()
+	return measured, measured.check()
 }
 
 // killed reports whether something outside the server ended it. It needs exited to be closed.

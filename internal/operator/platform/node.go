@@ -260,7 +260,7 @@ func (n *node) checkLoaded() error {
 	if n.model.proven.Load() {
 		return nil
 	}
-	err := n.model.files.checkUnwritten()
+	err := n.model.files.check()
 	n.model.proven.Store(err == nil)
 	return err
 }

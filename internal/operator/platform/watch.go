@@ -149,11 +149,7 @@ func (n *node) watchFiles() {
 			return
 		case <-ticker.C:
 		}
-		check := n.model.files.checkUnwritten
-		if n.model.proven.Load() {
-			check = n.model.files.check
-		}
-		if err := check(); err != nil {
+		if err := n.model.files.check(); err != nil {
 			n.refuse(err)
 			n.process.Kill()
 			return
