@@ -55,3 +55,33 @@ Ignoring the changed time when the count of links had moved was cheaper, but a w
 
 That gives up one thing: a write that is undone between two checks is no longer seen. During the load that would be lasting, since the server keeps what it read, so there any write or replacement still fails the launch.
 inotify would see more, but not a write through a mapping, so it would stop nobody who meant harm.
+
+### Seeing undone writes again
+
+That loss was a step back from the last release, and an undone write need mean no harm: a deployment tool that copies the wrong weights and then the right ones makes one.
+
+| Option | Verdict |
+|---|---|
+| Keep the rule of the load for the node's whole life | A `touch` ends the node, and so does a link that conda makes and removes between two checks. A write hides behind `chmod` |
+| Replace the node gracefully whenever a time moves | Every seat of the machine loads its model again for one `touch` |
+| A read lease | `touch` opens the file for writing, and breaks it |
+| Fail only on inotify's reports of writes | Misses a write through a mapping, which the times do show |
+| **Fail on a reported write, and on any moved time that no report of new attributes explains** | Where the kernel reports nothing, this is the rule of the load |
+
+Each file has a watch of its own, since a folder hears nothing of a link or a write under another name. The process has one inotify instance, since a user gets 128.
+An equal copy ends the node again, as in the last release: nothing shows what the name led to in between.
+The tests undo a write in nine ways, and each is seen. One through a mapping, followed by a `touch`, is not; the last release saw it, and ended a node for the `touch` alone.
+
+## Slow questions in every slot
+
+Eight questions at 3 s a token took a sound seat with eight slots out of the draw. The test waited behind them, and from outside that is exactly what a crawling server looks like.
+
+| Option | Verdict |
+|---|---|
+| A test that has no slot counts for nothing | A full server that crawls keeps its seat until an answer ends: 25 minutes for 500 tokens |
+| Keep one of the server's slots for the test | An eighth of a small server, for ever. The node does not know how many slots vLLM has |
+| End every answer that has a schema | One costly schema would end other people's tool calls |
+| **Turn the queue away and end the newest answer, once the test has waited `first_token` behind answers that all crawl** | Costs one answer that was under the release's rate, on a sick server too. The test has 10 s left to pass |
+
+"Made any progress" would not do as the sign of crawling: a server that wakes from a pause does that too, and must lose no answer. So an answer must have had three late tokens.
+Questions that slow the test itself still take the seat out. Only ending all of them could tell that from a sick server.

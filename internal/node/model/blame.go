@@ -58,7 +58,12 @@ func (e *Engine) run(ctx context.Context, j *job) error {
 // try puts a job to the server once. If the server crashes under it, try returns the job's final error.
 func (e *Engine) try(ctx context.Context, j *job) error {
 	e.intake.enter(j)
-	err := j.try(ctx)
+	trying, leave := e.tester.jobs.enter(ctx, j)
+	err := j.try(trying)
+	if err != nil && ctx.Err() == nil && trying.Err() != nil {
+		err = context.Cause(trying)
+	}
+	leave()
 	j.endedAt = time.Now()
 	crashed := errors.Is(err, faultBrokeOff) && j.firstToken == 0 && ctx.Err() == nil && e.crashed(ctx, j.sentAt)
 	switch suspected := e.intake.leave(j, crashed); {

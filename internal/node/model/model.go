@@ -117,9 +117,10 @@ func (e *Engine) name(asked chat.Name) chat.Name {
 
 // Watch implements node.Watcher.
 func (e *Engine) Watch(ctx context.Context) error {
+	watching, stop := context.WithCancel(ctx)
+	defer stop()
+	go e.tester.preempt(watching)
 	if e.slots != nil {
-		watching, stop := context.WithCancel(ctx)
-		defer stop()
 		go e.slots.tidy(watching)
 	}
 	return e.tester.watch(ctx)
@@ -191,5 +192,6 @@ func (e *Engine) progressed(j *job) {
 	if j.firstToken == 0 {
 		j.firstToken = max(time.Since(j.began), 1)
 		e.intake.leave(j, false)
+		e.tester.jobs.begin(j)
 	}
 }

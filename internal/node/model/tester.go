@@ -46,6 +46,9 @@ type tester struct {
 	unproven, wrong instant
 	failures        atomic.Uint64
 	failed          instant
+	// served is when a test last had a token or ended, and so was not waiting for a slot.
+	served instant
+	jobs   openJobs
 }
 
 // start finds out which kinds of question the server answers, that it answers fast enough and rightly, and that it keeps no cache of prompts.
@@ -152,6 +155,18 @@ func (t *tester) holdsBack() bool { return t.failing.Load() || t.stuckFor(t.conf
 // server that crawls or hangs last for minutes.
 func (t *tester) doubtsSeat() bool {
 	return t.stuckFor(t.config.FirstTokenTime()+doubtAfter) || t.wrong.olderThan(doubtAfter)
+}
+
+// preempt frees a slot for a test that has waited behind answers that all crawl. Those may be costly questions on a sound server,
+// and only the test can tell. It gets the slot doubtAfter before the seat would leave. A server that is paused writes nothing, and so loses no answer.
+func (t *tester) preempt(ctx context.Context) {
+	var freed instant
+	for wait := t.config.FirstTokenTime(); sleep.For(ctx, testPause) == nil; {
+		if t.stuckFor(wait) && t.users.progress.crawled.within(wait) && !t.served.within(wait) && !freed.within(wait) {
+			t.jobs.freeSlot()
+			freed.mark()
+		}
+	}
 }
 
 // request asks watch for a test, unless one is already asked for.

@@ -13,6 +13,7 @@ import (
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/node"
 	"larchmere.example/blindlot/internal/wire/launch"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 var knownAnswer = launch.Test{Questions: []launch.TestQuestion{{Ask: "A fruit?", Expect: "apple"}, {Ask: "The capital of France?", Expect: `(?i)\bparis\b`}}}
@@ -173,25 +174,68 @@ func TestAQueueOfSoundAnswersHoldsNobodyBack(t *testing.T) {
 	})
 }
 
-func TestKnownIssueSlowQuestionsInEverySlotTakeASoundSeatOut(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		d := newDecoder(t, 20*time.Millisecond)
-		d.serve(t, launch.Test{}, time.Hour)
-		var users sync.WaitGroup
-		for range 8 {
-			users.Go(func() {
-				if _, err := put(t, d.Engine, askPath, costlyQuestion); err != nil {
-					t.Error(err)
+// askMany puts a question n times at once. wait returns how many of them were answered, and fails the test on any error that keeps a phone from another seat.
+func (d *decoder) askMany(t *testing.T, n int, question string) (wait func() (answered int)) {
+	ends := make(chan error, n)
+	for range n {
+		go func() { _, err := put(t, d.Engine, askPath, question); ends <- err }()
+	}
+	return func() (answered int) {
+		for range n {
+			if err := <-ends; err == nil {
+				answered++
+			} else if !errors.Is(err, problem.EngineFailed) {
+				t.Error(err)
+			}
+		}
+		return answered
+	}
+}
+
+func TestSlowQuestionsInEverySlotTakeNoSoundSeatOut(t *testing.T) {
+	for _, test := range []launch.Test{{}, knownAnswer, {MinTokensPerSecond: 20}} {
+		for _, questions := range []int{8, 9, 30} {
+			synctest.Test(t, func(t *testing.T) {
+				d := newDecoder(t, 20*time.Millisecond)
+				d.serve(t, test, time.Hour)
+				wait := d.askMany(t, questions, costlyQuestion)
+				if d.leavesWithin(3*time.Minute) || d.Health().FailedTests > 0 {
+					t.Errorf("%d questions under %+v count against the seat: %+v", questions, test, d.Health())
+				}
+				if answered := wait(); answered != 7 {
+					t.Errorf("%d of %d were answered, and the test needs only one of the 8 slots", answered, questions)
 				}
 			})
 		}
-		if !d.leavesWithin(time.Minute) {
-			t.Error("the known issue did not show")
-		}
-		users.Wait()
-		if time.Sleep(lookEvery); d.leavesWithin(time.Minute) {
-			t.Error("the seat did not come back")
+	}
+}
+
+func TestSlowQuestionsThatKeepComingTakeNoSoundSeatOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDecoder(t, 20*time.Millisecond)
+		d.serve(t, knownAnswer, time.Hour)
+		for range 300 {
+			defer d.askMany(t, 1, costlyQuestion)()
+			if d.leavesWithin(time.Second) {
+				t.Fatal("the seat left")
+			}
 		}
 	})
-	t.Skip("expected to fail: eight questions took a sound seat out of the draw until they ended")
+}
+
+func TestAFullServerThatIsPausedLosesNoAnswer(t *testing.T) {
+	for pause := 10 * time.Second; pause <= 50*time.Second; pause += 4 * time.Second {
+		synctest.Test(t, func(t *testing.T) {
+			d := newDecoder(t, 500*time.Millisecond)
+			d.serve(t, launch.Test{}, time.Hour)
+			wait := d.askMany(t, 8, "q")
+			for _, tokenTime := range []time.Duration{pause, 500 * time.Millisecond} {
+				time.Sleep(3 * time.Second)
+				d.tokenTime.Store(int64(tokenTime))
+			}
+			if answered := wait(); answered != 8 {
+				t.Errorf("after a pause of %v, %d of 8 were answered", pause, answered)
+			}
+		})
+	}
 }

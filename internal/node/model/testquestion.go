@@ -100,6 +100,7 @@ func (t *tester) complete(ctx context.Context, content *chat.Content, limit, eno
 		Model: t.name, MaxTokens: &limit, Temperature: new(0.0), Stream: true,
 		Messages: chat.List[chat.Message]{{Role: chat.User, Content: content}},
 	}
+	defer t.served.mark()
 	var text strings.Builder
 	var tokens int
 	var first time.Time
@@ -110,6 +111,7 @@ func (t *tester) complete(ctx context.Context, content *chat.Content, limit, eno
 		if !hasTokens(event) {
 			return nil
 		}
+		t.served.mark()
 		if tokens == 0 {
 			first = time.Now()
 		}
