@@ -83,6 +83,9 @@ func (c *certifier) authorityFile(p Party) []byte {
 			r = c.decodeRegister(p, c.existing(publicFile(p, registerFile)))
 			c.applyTopology(p, r)
 		}
+		if c.party == Operator && p == Relays {
+			c.recordRefusedRelays(r.removed().Of(mtls.Relay))
+		}
 		c.authorityFiles[p] = slices.Concat(c.public(p, caFile), r.removed().PEM())
 	}
 	return c.authorityFiles[p]

@@ -92,13 +92,29 @@ func TestARemovedMachineMayComeBackAndASilentLedgerStopsNothing(t *testing.T) {
 	must(t, Machines(f, top, Operator, fleet))
 }
 
-// journal/bugs/old-desk-undoes-removal.md says why this is left.
-func TestKnownIssueAWholeBackupUndoesARelaysReplacement(t *testing.T) {
+func TestAWholeBackupLetsNoRelayBackIn(t *testing.T) {
+	replaced := small()
+	must(t, replaced.Replace("relay-1", ""))
+	for name, newest := range map[string]*topology.Topology{"relay-3": without("relay-3"), "relay-1": replaced} {
+		f, top := provisioned(t)
+		old := copyOf(t, f)
+		must(t, All(f, newest, Options{}))
+		fleet := askingLedger(t, f)
+		must(t, Machines(f, newest, Operator, fleet))
+		refuses(t, old, name+" has been removed or replaced", func() error { return Machines(old, top, Operator, fleet) })
+		refuses(t, old, name+" has been removed or replaced", func() error { return Advance(old, top, Operator, TLSAuthority, Introduce, fleet) })
+		must(t, Machines(old, newest, Operator, fleet))
+	}
+}
+
+func TestTheOperatorMayTakeBackARelaysRemovalThatItsPartyNeverMade(t *testing.T) {
 	f, top := provisioned(t)
-	old, newest := copyOf(t, f), small()
-	must(t, newest.Replace("relay-1", ""))
-	must(t, All(f, newest, Options{}))
+	must(t, Machines(f, without("relay-3"), Operator, Options{}))
 	fleet := askingLedger(t, f)
-	must(t, errors.Join(Machines(old, top, Relays, fleet), Machines(old, top, Operator, fleet)))
-	t.Skip("expected to fail: the servers' folders admit the replaced relay again")
+	var notes []string
+	fleet.Note = func(text string) { notes = append(notes, text) }
+	must(t, Machines(f, top, Operator, fleet))
+	if refused := identity(t, f, "ledger-0a").Removals(mtls.Relay); len(refused) > 0 || len(notes) != 1 {
+		t.Errorf("the new folders refuse %v, and the notes are %q", refused, notes)
+	}
 }

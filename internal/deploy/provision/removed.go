@@ -160,3 +160,20 @@ func (r register) removed() mtls.Removed {
 	}
 	return removed
 }
+
+// refusedRelaysFile is among the operator's secrets. It holds the highest generation that its folders have ever asked of each relay.
+const refusedRelaysFile = "refused-relays.json"
+
+func (j *job) refusedRelays() mtls.Removals {
+	refused, path := mtls.Removals{}, secretFile(Operator, refusedRelaysFile)
+	if data := j.existing(path); data != nil {
+		j.check(config.Decode(j.folder.Path(path), data, &refused))
+	}
+	return refused
+}
+
+func (j *job) recordRefusedRelays(refused mtls.Removals) {
+	if len(refused) > 0 {
+		j.writeKey(secretFile(Operator, refusedRelaysFile), j.marshal(j.refusedRelays().With(refused)))
+	}
+}
