@@ -71,6 +71,9 @@ const firstBatch = 8
 
 func (l lightApp) HasToken(ctx context.Context) bool {
 	a := sessionOf(ctx).asking
+	if a == nil { // a refetch, to which no token is lent
+		return false
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.tokensLeft > 0 && l.g.tokens.has()
