@@ -134,7 +134,7 @@ func (p *Phone) await(ctx context.Context, start func(r *run, done func(error)) 
 // Refresh fetches a view.
 func (p *Phone) Refresh(ctx context.Context) error {
 	return p.await(ctx, func(r *run, done func(error)) *call.Update {
-		r.call, r.done = p.device.Begin(now(), r, question.Call{Goal: question.Refresh, NewView: true}), done
+		r.call, r.done = p.device.Begin(p.now(), r, question.Call{Goal: question.Refresh, NewView: true}), done
 		return r.call.Load()
 	})
 }
@@ -143,7 +143,7 @@ func (p *Phone) Refresh(ctx context.Context) error {
 func (p *Phone) Prepare(ctx context.Context) {
 	p.post(func() {
 		if !p.preparing && !p.device.Asking() {
-			p.prepare(ctx, p.device.Plans(now(), p.memory.State, "", nil), time.Now().Add(timing.PreparedHold))
+			p.prepare(ctx, p.device.Plans(p.now(), p.memory.State, "", nil), time.Now().Add(timing.PreparedHold))
 		}
 	})
 }
@@ -155,7 +155,7 @@ func (p *Phone) prepare(ctx context.Context, plans []call.Plan, deadline time.Ti
 	}
 	r := p.newRun(ctx)
 	var first *call.Update
-	if r.call, first = p.device.Prepare(now(), r, plans[0]); r.call == nil {
+	if r.call, first = p.device.Prepare(p.now(), r, plans[0]); r.call == nil {
 		p.prepare(ctx, plans[1:], deadline)
 		return
 	}
@@ -163,7 +163,7 @@ func (p *Phone) prepare(ctx context.Context, plans []call.Plan, deadline time.Ti
 	limit.Reset(time.Until(deadline))
 	r.done = func(error) {
 		limit.Stop()
-		r.call.Close(now())
+		r.call.Close(p.now())
 		p.prepare(ctx, plans[1:], deadline)
 	}
 	r.begin(first)
@@ -172,13 +172,15 @@ func (p *Phone) prepare(ctx context.Context, plans []call.Plan, deadline time.Ti
 // Ask sends a question, and passes its answer to deliver, on the loop, as it comes. An error from deliver ends it.
 func (p *Phone) Ask(ctx context.Context, q client.Question, deliver func([]byte) error) error {
 	spec := question.Call{MaxAttempts: q.MaxAttempts}
-	spec.Deadline, _ = ctx.Deadline()
 	return p.await(ctx, func(r *run, done func(error)) (claim *call.Update) {
-		r.asking, r.deliver, r.waitingSince = true, deliver, time.Now()
+		r.asking, r.deliver, r.waitingSince = true, deliver, r.loop.Now()
+		if deadline, ok := ctx.Deadline(); ok {
+			spec.Deadline = r.loop.Now().Add(time.Until(deadline))
+		}
 		r.done = func(cause error) { done(r.end(cause)) }
 		asked := describe(q)
 		asked.Encapsulate = r.encapsulate
-		r.call, claim = p.device.Ask(now(), r, spec, asked, nil)
+		r.call, claim = p.device.Ask(p.now(), r, spec, asked, nil)
 		return claim
 	})
 }
@@ -212,7 +214,7 @@ func (f *Fleet) install(st *device.State) *call.Snapshot {
 		return known
 	}
 	d := call.NewDevice(f.Root, f.verifier)
-	if _, err := d.Begin(now(), nil, question.Call{}).Load().Apply(now(), st); err == nil {
+	if _, err := d.Begin(f.now(), nil, question.Call{}).Load().Apply(f.now(), st); err == nil {
 		f.installed[string(st.Trust.Memory)] = d.Snapshot()
 	} // Otherwise the phone's own first Update meets the error again.
 	return d.Snapshot()

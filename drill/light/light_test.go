@@ -2,6 +2,7 @@ package light
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -126,5 +127,38 @@ func TestAPhoneThatHasSealedNothingAsksForAGatewaysOpinion(t *testing.T) {
 	f.SetSeats(manifest.Out, 0)
 	if err := newPhone(t, f, client.Watcher{}).Refresh(t.Context()); call.CodeOf(err) != call.StaleLog {
 		t.Errorf("a view that the log has outgrown gave %v", err)
+	}
+}
+
+func TestEveryPieceOfAFlowingAnswerIsDelivered(t *testing.T) {
+	var pieces []string
+	for i := range 60 {
+		pieces = append(pieces, strings.Repeat(fmt.Sprint(i, " "), 1+i%20*i))
+	}
+	f := newFabric(t)
+	f.Engine = func(_ context.Context, _ *fabrictest.Question, write fabrictest.Writer) error {
+		for _, piece := range pieces {
+			if err := write(piece); err != nil {
+				return err
+			}
+			time.Sleep(20 * time.Millisecond)
+		}
+		return nil
+	}
+	t.Cleanup(f.Listen().Close)
+	p, want, errWrong := newPhone(t, f, client.Watcher{}), strings.Join(pieces, ""), errors.New("a wrong byte")
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	for wrongAt, wantErr := range map[int]error{len(want) / 2: errWrong, len(want) - 1: errWrong, len(want): nil} {
+		var got []byte
+		err := p.Ask(ctx, client.Question{Body: fmt.Append(nil, wrongAt)}, func(p []byte) error {
+			if got = append(got, p...); len(got) > wrongAt {
+				return errWrong
+			}
+			return nil
+		})
+		if !errors.Is(err, wantErr) || len(got) < wrongAt || !strings.HasPrefix(want, string(got)) {
+			t.Errorf("with byte %d wrong, the app got %d of %d bytes and %v", wrongAt, len(got), len(want), err)
+		}
 	}
 }

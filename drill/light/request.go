@@ -25,6 +25,8 @@ type request struct {
 	exchange *lean.Exchange
 	dropped  bool
 	ackDue   bool
+	// answering says that it has brought some of the answer.
+	answering bool
 
 	// refusal is a reply that is not a success, until its end.
 	refusal *http.Response
@@ -112,18 +114,18 @@ func (x *request) cancel() {
 }
 
 // Dialed implements [lean.Reader].
-func (x *request) Dialed() { x.run.call.Dialed(now(), x.Request) }
+func (x *request) Dialed() { x.run.call.Dialed(x.run.now(), x.Request) }
 
 // Heard implements [lean.Reader].
 func (x *request) Heard() {
 	x.ackDue = false
-	x.run.call.Heard(now(), x.Request)
+	x.run.call.Heard(x.run.now(), x.Request)
 	x.run.step()
 }
 
 // Head implements [lean.Reader].
 func (x *request) Head(head lean.Head, pushed bool) {
-	now, ageField := now(), "Age"
+	now, ageField := x.run.now(), "Age"
 	x.run.call.Heard(now, x.Request)
 	if string(head.Get("Content-Type")) == joint.ContentType {
 		x.viewToCome, ageField = true, joint.AgeField
@@ -143,6 +145,7 @@ func (x *request) Head(head lean.Head, pushed bool) {
 
 // Failed implements [lean.Reader].
 func (x *request) Failed(err error, unsent bool) {
+	x.run.settle()
 	if x.reply != nil {
 		x.end(x.reply.Broken(err, time.Now()))
 	} else {
@@ -152,13 +155,19 @@ func (x *request) Failed(err error, unsent bool) {
 
 func (x *request) end(result call.Result) {
 	if !x.dropped {
-		x.run.call.Ended(now(), x.Request, result, false)
+		x.run.call.Ended(x.run.now(), x.Request, result, false)
 		x.run.step()
 	}
 }
 
 // Body implements [lean.Reader].
 func (x *request) Body(p []byte, end bool) {
+	if !end && x.run.putOff(x, p) {
+		return
+	}
+	if x.run.settle(); x.dropped {
+		return
+	}
 	var (
 		offered []byte
 		result  *call.Result
@@ -167,10 +176,10 @@ func (x *request) Body(p []byte, end bool) {
 		offered, p = x.cutView(p)
 	}
 	if x.reply != nil && !x.viewToCome {
-		result = x.read(p, end)
+		result = x.read(x.run.now(), p, end)
 	} else {
 		x.content = append(x.content, p...)
-		x.run.call.Heard(now(), x.Request)
+		x.run.call.Heard(x.run.now(), x.Request)
 	}
 	switch {
 	case !end || result != nil:
@@ -208,8 +217,8 @@ func (x *request) cutView(p []byte) (view, rest []byte) {
 }
 
 // read passes on the chunks of an answer as they come.
-func (x *request) read(p []byte, end bool) *call.Result {
-	r, now := x.run, now()
+func (x *request) read(now call.Time, p []byte, end bool) *call.Result {
+	r := x.run
 	chunks, result := x.reply.Read(p, end)
 	if len(chunks) == 0 {
 		r.call.Heard(now, x.Request)
@@ -218,6 +227,7 @@ func (x *request) read(p []byte, end bool) *call.Result {
 		content, more := r.call.Chunk(now, x.Request, chunk)
 		if len(content) > 0 {
 			r.waitingSince, r.refused = now.Steady, r.deliver(content)
+			x.noteAnswer()
 		}
 		if r.refused != nil {
 			r.call.Abort(r.refused)
@@ -227,4 +237,11 @@ func (x *request) read(p []byte, end bool) *call.Result {
 		}
 	}
 	return result
+}
+
+func (x *request) noteAnswer() {
+	if !x.answering {
+		x.answering = true
+		x.exchange.Unhurried()
+	}
 }

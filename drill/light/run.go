@@ -25,10 +25,16 @@ type run struct {
 	transport *lean.Transport
 	stock     call.Stock
 
-	open  []*request
+	loop  *link.Loop
 	timer *link.Timer
-	over  bool
-	done  func(error)
+	// flowing is the request that brings the answer, while the call waits for nothing else. It waits for so long as patience.
+	flowing  *request
+	patience time.Duration
+	backlog  *backlog
+
+	open []*request
+	over bool
+	done func(error)
 
 	asking       bool // it is a question's
 	deliver      func([]byte) error
@@ -38,14 +44,13 @@ type run struct {
 	envelopes int
 }
 
-// now reads the one clock of a light phone, which is never wrong.
-func now() call.Time {
-	t := time.Now()
-	return call.Time{Steady: t, Wall: t}
-}
+// now reads a light phone's clocks. Its wall clock is never wrong.
+func (f *Fleet) now() call.Time { return call.Time{Steady: f.Loop.Now(), Wall: time.Now()} }
+
+func (p *Phone) now() call.Time { return p.fleet.now() }
 
 func (p *Phone) newRun(ctx context.Context) *run {
-	r := &run{Phone: p, ctx: ctx}
+	r := &run{Phone: p, loop: p.fleet.Loop, ctx: ctx}
 	r.transport, _ = p.fleet.App.Transport(ctx)
 	r.timer = p.fleet.Loop.NewTimer(r.step)
 	return r
@@ -59,20 +64,22 @@ func (r *run) begin(first *call.Update) {
 }
 
 func (r *run) abort(cause error) {
+	r.catchUp()
 	r.call.Abort(cause)
 	r.step()
 }
 
 // step performs the call's actions until it must wait. A light phone stores no clock's lead and no evidence.
 func (r *run) step() {
+	r.catchUp()
 	for !r.over {
-		now := now()
+		now := r.now()
 		action, until := r.call.Next(now)
 		r.call.Tell(r.ctx, r.fleet.Watcher)
 		switch action := action.(type) {
 		case nil:
 			if !until.IsZero() {
-				r.timer.Reset(until.Sub(now.Steady))
+				r.wait(until.Sub(now.Steady))
 			}
 			return
 		case *call.Request:
@@ -99,8 +106,15 @@ func (r *run) step() {
 	}
 }
 
+func (r *run) wait(patience time.Duration) {
+	r.timer.Reset(patience)
+	if len(r.open) == 1 && r.open[0].answering {
+		r.flowing, r.patience = r.open[0], patience
+	}
+}
+
 func (r *run) update(u *call.Update) error {
-	now, st := now(), r.memory.State
+	now, st := r.now(), r.memory.State
 	_, err := u.Apply(now, st)
 	r.stock.FirstContact = st.Wallet.Used == 0 && !st.Draws.Alarm.Raised()
 	r.stock.Empty = (r.asking || r.preparing) && !r.HasToken(nil, nil)
@@ -111,7 +125,7 @@ func (r *run) update(u *call.Update) error {
 
 // end records how a question ended, and returns the error for the app.
 func (r *run) end(cause error) error {
-	now := now()
+	now := r.now()
 	e := call.Ending{Waited: now.Steady.Sub(r.waitingSince)}
 	if r.call.Delivered() {
 		cause = call.Interruption(cause)
@@ -132,7 +146,7 @@ func (r *run) end(cause error) error {
 func (r *run) takeToken() {
 	took := func(t token.Token, err error) {
 		if err != nil {
-			r.call.NoToken(now(), call.TokenFault(err))
+			r.call.NoToken(r.now(), call.TokenFault(err))
 			return
 		}
 		r.envelopes, r.stock.Empty, r.memory.State.Wallet.Used = 0, false, 1

@@ -150,6 +150,52 @@ func receive(fd int, p []byte) (n int, came moment, err error) {
 	return int(got), came, nil
 }
 
+// setBuffers asks for buffers of that size. Only root gets more than the system's limit.
+func setBuffers(fd, size int) {
+	for _, option := range []int{unix.SO_RCVBUF, unix.SO_SNDBUF, unix.SO_RCVBUFFORCE, unix.SO_SNDBUFFORCE} {
+		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, option, size) // the caller asks what it got
+	}
+}
+
+// A vector describes datagrams to sendmmsg and recvmmsg.
+type vector struct {
+	buffers  [burst]unix.Iovec
+	messages [burst]struct {
+		unix.Msghdr
+		size uint32
+	}
+}
+
+func (d *datagrams) describe(i, size int) {
+	d.buffers[i].Base = &d.data[i][0]
+	d.buffers[i].SetLen(size)
+	d.messages[i].Iov, d.messages[i].Iovlen = &d.buffers[i], 1
+}
+
+// send returns how many of the datagrams from first on have left.
+func (d *datagrams) send(fd, first int) (int, error) {
+	for i := first; i < d.count; i++ {
+		d.describe(i, d.sizes[i])
+	}
+	n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(fd), uintptr(unsafe.Pointer(&d.messages[first])), uintptr(d.count-first), 0, 0, 0)
+	return max(int(n), 0), asError(errno)
+}
+
+// receive replaces the datagrams with those that have come.
+func (d *datagrams) receive(fd int) error {
+	if d.messages[0].Iov == nil {
+		for i := range burst {
+			d.describe(i, len(d.data[i]))
+		}
+	}
+	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(fd), uintptr(unsafe.Pointer(&d.messages)), burst, 0, 0, 0)
+	d.count = max(int(n), 0)
+	for i := range d.count {
+		d.sizes[i] = int(d.messages[i].size)
+	}
+	return asError(errno)
+}
+
 func asError(errno syscall.Errno) error {
 	if errno == 0 {
 		return nil

@@ -81,3 +81,24 @@ func receive(fd int, p []byte) (n int, came moment, err error) {
 
 // setDeaf does nothing, so a silent phone's kernel still acknowledges what it is sent.
 func setDeaf(int, bool) {}
+
+// setBuffers leaves them as they are, so each shared socket carries few flows.
+func setBuffers(_, _ int) {}
+
+type vector struct{}
+
+func (d *datagrams) send(fd, first int) (int, error) {
+	if _, err := send(fd, d.at(first)); err != nil {
+		return 0, err
+	}
+	return 1, nil
+}
+
+func (d *datagrams) receive(fd int) (err error) {
+	for d.count = 0; d.count < burst; d.count++ {
+		if d.sizes[d.count], _, err = receive(fd, d.data[d.count][:]); err != nil {
+			break
+		}
+	}
+	return err
+}

@@ -31,6 +31,7 @@ type Link struct {
 	mu       sync.Mutex // also guards the link's sockets and streams
 	up, down direction
 	sockets  []*socket
+	flows    []*Flow
 	// The link carries nothing before pausedUntil, and makes no socket before offlineUntil.
 	pausedUntil, offlineUntil moment
 	trap                      *trap
@@ -187,6 +188,10 @@ func (l *Link) Change(silently bool, gap time.Duration) {
 	for _, s := range lost {
 		s.lose(silently)
 	}
+	for _, f := range l.flows {
+		f.lose(silently)
+	}
+	l.flows = nil
 }
 
 // End is a Change after which the phone never comes back.

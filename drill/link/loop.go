@@ -44,6 +44,10 @@ type Loop struct {
 	open, polled atomic.Int64
 	addresses    sync.Map // netip.AddrPort, by the name that was dialled
 
+	// Only the loop's own goroutine touches these.
+	clock clock
+	flows *demux
+
 	mu      sync.Mutex
 	wheel   [wheelSize][]entry
 	done    tick          // the last whose tasks have been taken
@@ -81,6 +85,7 @@ func Start(ctx context.Context, grain time.Duration) (*Loop, error) {
 	}
 	present := tick(now() / grain)
 	l := &Loop{grain: grain, poller: p, done: present, wakes: present}
+	l.clock, l.flows = clock{now(), now()}, newDemux(l)
 	context.AfterFunc(ctx, p.stop)
 	go l.run()
 	return l, nil
@@ -144,12 +149,19 @@ func (l *Loop) watch(s *socket) error {
 		l.sockets = append(l.sockets, make([]*socket, s.fd+1)...)
 	}
 	l.sockets[s.fd] = s
-	if s.link.polled && l.polled.Add(1) == 1 {
+	l.mu.Unlock()
+	l.count(s.link.polled)
+	return l.poller.add(s.fd, s.link.polled)
+}
+
+// count takes note of a new socket.
+func (l *Loop) count(polled bool) {
+	l.open.Add(1)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if polled && l.polled.Add(1) == 1 {
 		l.wakeBy(l.done + 1)
 	}
-	l.mu.Unlock()
-	l.open.Add(1)
-	return l.poller.add(s.fd, s.link.polled)
 }
 
 // forget must be called before s's descriptor is closed, since another socket may then get its number.
@@ -165,11 +177,14 @@ func (l *Loop) forget(s *socket) {
 }
 
 func (l *Loop) run() {
+	defer l.flows.close()
 	var news []notice
 	var batch []entry
 	for nextPoll := moment(0); ; {
 		t := now()
+		l.clock.beginRound(t)
 		if t >= nextPoll {
+			l.flows.read(t)
 			news = l.poller.poll(news)
 			nextPoll = (t/pollEvery + 1) * pollEvery
 		}
@@ -179,6 +194,7 @@ func (l *Loop) run() {
 			go runAll(append([]entry(nil), rest[:batchSize]...))
 		}
 		runAll(rest)
+		l.flows.flush()
 		var err error
 		if news, err = l.poller.wait(news[:0]); err != nil {
 			return

@@ -1,23 +1,18 @@
 package link
 
-import (
-	"context"
-	"time"
-)
+import "context"
 
 // This file lets a phone run on a Coarse loop's own goroutine, with none of its own.
 
-// A Receiver is told what reaches the phone's end of a socket. Its methods run on the loop.
+// A Receiver is told what reaches the phone's end of a TCP socket. Its methods run on the loop.
 type Receiver interface {
-	// Receive takes some bytes of TCP, or one datagram. It may change p, but not keep it.
+	// Receive takes some bytes. It may change p, but not keep it.
 	Receive(p []byte)
-	// Drained says that nothing more has come for now.
-	Drained()
 	// End says that the socket has failed, or that its server has closed it.
 	End(error)
 }
 
-// A Port is a socket that has a Receiver.
+// A Port is a Flow, or a socket that has a Receiver.
 type Port interface {
 	// Send never waits. The Receiver is told of any failure.
 	Send(p []byte)
@@ -25,10 +20,10 @@ type Port interface {
 	Close()
 }
 
-// Open is Dial for a Receiver. It returns at once, and calls opened on the loop before anything is received.
-func (l *Link) Open(ctx context.Context, network, addr string, r Receiver, opened func(Port, error)) {
+// Open dials TCP for a Receiver. It returns at once, and calls opened on the loop before anything is received.
+func (l *Link) Open(ctx context.Context, addr string, r Receiver, opened func(Port, error)) {
 	go func() {
-		conn, err := l.Dial(ctx, network, addr)
+		conn, err := l.Dial(ctx, "tcp", addr)
 		l.loop.Post(func() {
 			if err != nil {
 				opened(nil, err)
@@ -80,8 +75,6 @@ func (s *socket) deliver() {
 		case err != nil:
 			s.deaf = true
 			s.receiver.End(err)
-		default:
-			s.receiver.Drained()
 		}
 		s.link.mu.Lock()
 		if n == 0 && !s.signalled {
@@ -97,52 +90,3 @@ func (p posted) run(events) { p() }
 
 // Post runs f on the loop soon, after all that was posted before. It may be called from any goroutine.
 func (l *Loop) Post(f func()) { l.schedule(posted(f), 0) }
-
-// A Timer calls a function on the loop. Its methods must be called there too.
-type Timer struct {
-	loop *Loop
-	// alarm is the entry in the wheel, if there is one. It may be early, so that putting a Timer off costs nothing.
-	alarm *alarm
-	due   tick
-	do    func()
-}
-
-type alarm struct {
-	timer *Timer // nil once it is of no use, so that the wheel keeps nothing alive
-	due   tick
-}
-
-// NewTimer returns a Timer that is stopped.
-func (l *Loop) NewTimer(do func()) *Timer { return &Timer{loop: l, do: do} }
-
-// Reset makes the Timer fire once, no sooner than after d.
-func (t *Timer) Reset(d time.Duration) {
-	t.due = tick((now()+d)/t.loop.grain) + 1
-	if t.alarm == nil || t.due < t.alarm.due {
-		t.arm()
-	}
-}
-
-func (t *Timer) arm() {
-	t.Stop()
-	t.alarm = &alarm{t, t.due}
-	t.loop.schedule(t.alarm, t.due)
-}
-
-// Stop keeps the Timer from firing.
-func (t *Timer) Stop() {
-	if t.alarm != nil {
-		t.alarm.timer, t.alarm = nil, nil
-	}
-}
-
-func (a *alarm) run(events) {
-	switch t := a.timer; {
-	case t == nil:
-	case t.due > a.due:
-		t.arm()
-	default:
-		t.Stop()
-		t.do()
-	}
-}

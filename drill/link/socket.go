@@ -99,14 +99,11 @@ func (s *socket) step() {
 
 // open makes the kernel's socket, and waits for its handshake. The caller holds the link's lock.
 func (s *socket) open(ctx context.Context, to netip.AddrPort) (err error) {
-	family, kind := unix.AF_INET, unix.SOCK_DGRAM
-	if !to.Addr().Is4() {
-		family = unix.AF_INET6
-	}
+	kind := unix.SOCK_DGRAM
 	if s.tcp {
 		kind = unix.SOCK_STREAM
 	}
-	if s.fd, err = newSocket(family, kind, s.link.polled); err != nil {
+	if s.fd, err = newSocket(familyOf(to), kind, s.link.polled); err != nil {
 		s.fd = -1
 		return os.NewSyscallError("socket", err)
 	}
@@ -261,6 +258,13 @@ func (s *socket) addr(a netip.AddrPort) net.Addr {
 		return net.TCPAddrFromAddrPort(a)
 	}
 	return net.UDPAddrFromAddrPort(a)
+}
+
+func familyOf(a netip.AddrPort) int {
+	if a.Addr().Is4() {
+		return unix.AF_INET
+	}
+	return unix.AF_INET6
 }
 
 func sockaddr(a netip.AddrPort) unix.Sockaddr {

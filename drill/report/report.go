@@ -176,6 +176,9 @@ func (r *Report) addUsage() {
 	inference, notes := time.Duration(s.Counts[inferenceCPU]), time.Duration(s.Counts[notesCPU])
 	r.FabricCPUUsPerAnswer, r.PeakMemoryBytes = map[string]Value{}, map[string]int64{}
 	r.OtherCPUUsPerAnswer = map[string]Value{"inference": perAnswer(inference), "node_notes": perAnswer(notes)}
+	if n := s.Counts[completedLightly]; n > 0 {
+		r.OtherCPUUsPerAnswer["light_phone"] = ratio(s.Counts[lightCPU], n) / Value(time.Microsecond)
+	}
 	var total time.Duration
 	for role, samples := range s.Usage {
 		cpu := samples[len(samples)-1].CPU - samples[0].CPU

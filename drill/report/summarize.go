@@ -45,6 +45,9 @@ func Summarize(plan *workload.Plan, h record.History, part string, expected []st
 			})
 		}
 	}
+	if own := z.Usage[Generator]; z.Counts[askedLightly] > 0 && len(own) > 0 {
+		z.Counts[lightCPU], z.Counts[completedLightly] = int64(own[len(own)-1].CPU-own[0].CPU), z.Counts[completed]
+	}
 	return z.Summary, nil
 }
 

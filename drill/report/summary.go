@@ -71,6 +71,8 @@ const (
 	redraws               = "redraws"
 	laterRedraws          = "later_turns_redraws"
 	askedLightly          = "asked_by_light_phones"
+	completedLightly      = "completed_by_light_phones"
+	lightCPU              = "cpu_of_light_phones"
 	tokensBurnt           = "tokens_burnt"
 	tokensIssued          = "tokens_issued"
 	refetches             = "refetches"

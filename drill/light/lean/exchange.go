@@ -79,6 +79,13 @@ func (x *Exchange) Cancel() {
 	x.leave(false)
 }
 
+// Unhurried says that the rest of the response may reach the reader as late as its acknowledgements leave.
+func (x *Exchange) Unhurried() {
+	if c, ok := x.conn.(*quicConn); ok && c.confirmed && len(c.exchanges) == 1 {
+		c.flow.Hold(quicConfig.AckDelay)
+	}
+}
+
 func (x *Exchange) leave(whole bool) {
 	if c := x.conn; c != nil {
 		x.conn = nil

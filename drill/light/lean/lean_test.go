@@ -292,7 +292,7 @@ func FuzzServerBytes(f *testing.F) {
 				c.session.hello(greeting{group: c.group})
 				c.Receive(slices.Clone(data))
 			case *quicConn:
-				c.Receive(slices.Clone(data))
+				c.Receive(slices.Clone(data), 0)
 				(&quicTLS{connection: c.base()}).HandleData(0, data)
 			}
 			x.Cancel()

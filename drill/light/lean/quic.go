@@ -29,11 +29,6 @@ var quicConfig = quic.ClientConfig{
 	Promised: quic.Limits{Window: handshake.Window, Streams: handshake.Streams},
 }
 
-// quicEpoch is every connection's time 0.
-var quicEpoch = time.Now()
-
-func quicNow() quic.Time { return quic.Time(time.Since(quicEpoch)) }
-
 // A quicConn runs the client's end of the relay's own QUIC on a link. Each request has a stream of its own.
 type quicConn struct {
 	connection
@@ -41,6 +36,8 @@ type quicConn struct {
 	// heard says that a datagram has come, and confirmed that the handshake is over.
 	heard, confirmed bool
 
+	loop    *link.Loop
+	flow    *link.Flow // nil if the link gave none
 	conn    *quic.Conn
 	streams []*stream
 	timer   *link.Timer
@@ -48,8 +45,6 @@ type quicConn struct {
 	copies int
 	// busy says that conn is calling a handler, so that it must not be flushed now. It will be afterwards.
 	busy bool
-	// lastPort is the port of a closed connection, until it has told the relay so.
-	lastPort link.Port
 }
 
 // startQUIC returns a connection that is being opened for x, with a ticket if x is urgent and there is one.
@@ -71,29 +66,36 @@ func (t *Transport) startQUIC(x *Exchange) *quicConn {
 	}
 	c.copies = min((max(reply/amplification-sent, 0)+datagramSize-1)/datagramSize, maxCopies)
 	config.TLS = &quicTLS{connection: &c.connection, greeting: g}
-	c.conn, c.timer = quic.Dial(quicNow(), quic.Path{}, config, c, c), t.loop.NewTimer(c.flush)
-	t.dial(c, "udp", x.Addr)
-	c.startStandby()
+	c.dial(t, x.Addr, config)
+	c.startStandby(x)
 	return c
 }
 
-func (c *quicConn) opened() {
+func (c *quicConn) dial(t *Transport, addr string, config quic.ClientConfig) {
+	t.add(c, addr)
+	c.loop, c.timer = t.loop, t.loop.NewTimer(c.flush)
+	var id uint64
+	var err error
+	if c.flow, err = t.link.OpenFlow(addr, c); err == nil {
+		id = c.flow.ID()
+	} else {
+		t.loop.Post(func() { c.close(err) })
+	}
+	c.conn = quic.DialShared(id, c.now(), config, c, c)
 	if c.copies > 0 { // the hello leaves alone, as the shipped transport's does
 		c.flush()
 	}
-	for _, s := range slices.Clone(c.streams) {
-		c.open(s)
-	}
-	c.flush()
 }
+
+func (c *quicConn) now() quic.Time { return quic.Time(c.loop.Elapsed()) }
 
 // flush sends all that is due, and sets the timer.
 func (c *quicConn) flush() {
-	if c.busy || c.lastPort == nil && (c.port == nil || c.closed) {
+	if c.busy || c.flow == nil {
 		return
 	}
 	e := c.conn.Endpoint()
-	e.Advance(quicNow())
+	e.Advance(c.now())
 	c.busy = true
 	next := e.Flush()
 	c.busy = false
@@ -107,20 +109,16 @@ func (c *quicConn) flush() {
 
 // Send implements [quic.Sender].
 func (c *quicConn) Send(_ quic.Path, datagram []byte) {
-	if c.lastPort != nil {
-		c.lastPort.Send(datagram)
-	} else if !c.closed {
-		for range 1 + c.copies {
-			c.port.Send(datagram)
-		}
-		c.copies = 0
+	for range 1 + c.copies {
+		c.flow.Send(datagram)
 	}
+	c.copies = 0
 }
 
-// Receive implements [link.Receiver].
-func (c *quicConn) Receive(datagram []byte) {
+// Receive implements [link.FlowReceiver].
+func (c *quicConn) Receive(datagram []byte, ago time.Duration) {
 	e := c.conn.Endpoint()
-	e.Advance(quicNow())
+	e.Advance(c.now().Add(-ago))
 	c.heard, c.busy = true, true
 	e.Receive(quic.Path{}, datagram)
 	if c.busy = false; c.closed {
@@ -128,10 +126,10 @@ func (c *quicConn) Receive(datagram []byte) {
 	}
 }
 
-// Drained implements [link.Receiver].
+// Drained implements [link.FlowReceiver].
 func (c *quicConn) Drained() { c.flush() }
 
-// End implements [link.Receiver].
+// End implements [link.FlowReceiver].
 func (c *quicConn) End(err error) { c.close(err) }
 
 // Ready implements [quic.ConnHandler].
@@ -140,6 +138,7 @@ func (*quicConn) Ready() {}
 // Established implements [quic.ConnHandler].
 func (c *quicConn) Established() {
 	c.confirmed, c.transport.udpWorks = true, true
+	c.flow.SetResetToken(c.conn.ResetToken())
 	c.expiry.Stop()
 	if tcp := c.dismissStandby(); tcp != nil {
 		tcp.close(net.ErrClosed)
@@ -152,9 +151,8 @@ func (c *quicConn) Established() {
 // Closed implements [quic.ConnHandler].
 func (c *quicConn) Closed(closed *quic.CloseError) {
 	switch refused := refusal.ParseHandshake(closed.Reason); {
-	case c.lastPort != nil:
-		c.lastPort.Close()
-		c.lastPort = nil
+	case c.closed: // the phone has closed it, and has now told the relay
+		c.flow.Close()
 	case refused != nil:
 		c.standby.err, c.transport.udpWorks = refused, true
 		c.close(refused)
@@ -167,8 +165,8 @@ func (c *quicConn) close(err error) {
 	if c.closed {
 		return
 	}
-	if expired := errors.Is(err, context.DeadlineExceeded); !expired && c.conn.Err() == nil {
-		c.lastPort, c.port = c.port, nil
+	if quietly := errors.Is(err, context.DeadlineExceeded) || c.conn.Err() != nil; quietly && c.flow != nil {
+		c.flow.Close()
 	}
 	c.conn.Close(0, "")
 	c.timer.Stop()

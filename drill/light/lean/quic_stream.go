@@ -24,7 +24,8 @@ func (c *quicConn) carry(x *Exchange) {
 	if c.streams = append(c.streams, s); c.confirmed {
 		c.expiry.Stop()
 	}
-	if c.port != nil {
+	if c.flow != nil {
+		c.flow.Hold(0)
 		c.open(s)
 		c.flush()
 	}
@@ -75,6 +76,9 @@ func (c *quicConn) release(x *Exchange, whole bool) {
 		s.Reset(0)
 		s.StopSending(0)
 		c.timer.Reset(0)
+	}
+	if c.confirmed && len(c.streams) == 0 {
+		c.flow.Hold(quicConfig.AckDelay)
 	}
 	rest(c, quicIdleTime)
 }

@@ -28,14 +28,20 @@ type standby struct {
 	err    error         // of conn
 }
 
-func (c *quicConn) startStandby() {
+func (c *quicConn) startStandby(x *Exchange) {
 	t := c.transport
 	c.standby.timer = t.loop.NewTimer(c.standBy)
 	if t.udpWorks || t.idleTCP(c.addr) != nil {
 		c.standby.timer.Reset(headStart)
 	} else {
-		c.standby.timer.Reset(0)
+		c.dialStandby(x)
 	}
+}
+
+func (c *quicConn) dialStandby(x *Exchange) {
+	s := &c.standby
+	s.conn, s.began = c.transport.startTCP(x), c.loop.Now()
+	s.conn.rival = c
 }
 
 func (t *Transport) idleTCP(addr string) *tcpConn {
@@ -48,8 +54,7 @@ func (c *quicConn) standBy() {
 	case len(c.exchanges) == 0, s.conn == nil && c.transport.idleTCP(c.addr) != nil:
 		c.close(errQUICSilent)
 	case s.conn == nil:
-		s.conn, s.began = c.transport.startTCP(c.exchanges[0]), time.Now()
-		s.conn.rival = c
+		c.dialStandby(c.exchanges[0])
 	case c.heard && !s.longer:
 		s.longer = true
 		s.timer.Reset(lossGraces * s.grace)
@@ -63,7 +68,7 @@ func (c *quicConn) standBy() {
 
 func (c *quicConn) standbyOpened() {
 	s := &c.standby
-	s.grace = max(time.Since(s.began)/2, minGrace)
+	s.grace = max(c.loop.Now().Sub(s.began)/2, minGrace)
 	s.timer.Reset(s.grace)
 }
 

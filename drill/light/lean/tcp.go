@@ -1,12 +1,15 @@
 package lean
 
 import (
+	"context"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"net"
 	"slices"
 	"sync"
+
+	"larchmere.example/blindlot/drill/link"
 )
 
 // The types of TLS records.
@@ -19,7 +22,9 @@ var errRecord = errors.New("a TLS record is wrong, or an alert")
 // A tcpConn speaks HTTP/1.1 over TLS. Its exchanges are in the order of their responses.
 type tcpConn struct {
 	connection
-	group tls.CurveID
+	port     link.Port // nil until it is dialled
+	stopDial context.CancelFunc
+	group    tls.CurveID
 	// rival is the QUIC connection that it stands by for, if it does. Its hello then waits to be called for.
 	rival            *quicConn
 	greeted, secured bool
@@ -36,7 +41,20 @@ func (t *Transport) startTCP(x *Exchange) *tcpConn {
 	if x.ForRelay && len(t.tickets) > 0 {
 		c.group = tls.CurveP256
 	}
-	t.dial(c, "tcp", x.Addr)
+	t.add(c, x.Addr)
+	ctx, cancel := context.WithCancel(context.Background())
+	c.stopDial = cancel
+	t.link.Open(ctx, x.Addr, c, func(port link.Port, err error) {
+		c.port = port
+		switch {
+		case err != nil:
+			c.close(err)
+		case c.closed:
+			port.Close()
+		default:
+			c.opened()
+		}
+	})
 	return c
 }
 
@@ -169,9 +187,6 @@ func (c *tcpConn) secure() {
 	x.heard()
 }
 
-// Drained implements [link.Receiver].
-func (c *tcpConn) Drained() {}
-
 // End implements [link.Receiver].
 func (c *tcpConn) End(err error) { c.close(err) }
 
@@ -189,6 +204,10 @@ func (c *tcpConn) release(x *Exchange, whole bool) {
 func (c *tcpConn) close(err error) {
 	if c.closed {
 		return
+	}
+	c.stopDial()
+	if c.port != nil {
+		c.port.Close()
 	}
 	orphans := c.shut()
 	if c.rival != nil {

@@ -58,8 +58,6 @@ type conn interface {
 type connection struct {
 	transport *Transport
 	addr      string
-	port      link.Port // nil until it is dialled
-	stopDial  context.CancelFunc
 	// expiry closes it if it does not open, or stays idle.
 	expiry    *link.Timer
 	exchanges []*Exchange
@@ -77,41 +75,19 @@ func (c *connection) gotTicket(k *ticket) {
 	}
 }
 
-// A dialled is a conn that waits for its socket.
-type dialled interface {
-	conn
-	link.Receiver
-	opened()
-}
-
-func (t *Transport) dial(c dialled, network, addr string) {
-	b, l := c.base(), t.link
-	ctx, cancel := context.WithCancel(context.Background())
-	b.transport, b.addr, b.stopDial = t, addr, cancel
+// add takes on a connection that is being opened.
+func (t *Transport) add(c conn, addr string) {
+	b := c.base()
+	b.transport, b.addr = t, addr
 	b.expiry = t.loop.NewTimer(func() { c.close(context.DeadlineExceeded) })
 	b.expiry.Reset(connectTime)
 	t.conns = append(t.conns, c)
-	l.Open(ctx, network, addr, c, func(port link.Port, err error) {
-		b.port = port
-		switch {
-		case err != nil:
-			c.close(err)
-		case b.closed:
-			port.Close()
-		default:
-			c.opened()
-		}
-	})
 }
 
-// shut closes the socket, and returns the exchanges that were using it.
+// shut takes the connection out of use, and returns the exchanges that were using it.
 func (c *connection) shut() []*Exchange {
 	c.closed, c.retired = true, true
-	c.stopDial()
 	c.expiry.Stop()
-	if c.port != nil {
-		c.port.Close()
-	}
 	c.transport.conns = slices.DeleteFunc(c.transport.conns, func(other conn) bool { return other.base() == c })
 	orphans := c.exchanges
 	c.exchanges = nil

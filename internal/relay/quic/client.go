@@ -11,9 +11,31 @@ const maxToken = 512
 
 // Dial returns a connection that is being opened, on an endpoint of its own. Nothing leaves until that is flushed.
 func Dial(now Time, to Path, config ClientConfig, sender Sender, handler ConnHandler) *Conn {
+	return dial(connID{}, now, to, config, sender, handler)
+}
+
+// DialShared is Dial for a client that shares its socket with others, as in a load generator.
+// The server puts id in each datagram, where [Recipient] finds it.
+func DialShared(id uint64, now Time, config ClientConfig, sender Sender, handler ConnHandler) *Conn {
+	return dial(numberedID(id), now, Path{}, config, sender, handler)
+}
+
+// Recipient returns the id in a server's datagram to a client of [DialShared], or 0 if it has none.
+// A stateless reset has a random one, and ends with its connection's ResetToken.
+func Recipient(datagram []byte) (id uint64) {
+	if h, ok := parseHeader(datagram, serverIDSize); ok && len(h.to) == serverIDSize {
+		return binary.BigEndian.Uint64(h.to)
+	}
+	return 0
+}
+
+// ResetToken returns what the server's stateless reset would end with. It is known once the connection is established.
+func (c *Conn) ResetToken() [resetTokenSize]byte { return c.peerIDs.current.token }
+
+func dial(own connID, now Time, to Path, config ClientConfig, sender Sender, handler ConnHandler) *Conn {
 	e, id := newEndpoint(now, config.Config, sender), numberedID(randomUint64())
 	c := newConn(e, path{Path: to, validated: true}, id)
-	e.client, c.handler = c, handler
+	e.client, c.handler, c.id = c, handler, own
 	c.opening.originalID, c.opening.promised = id, config.Promised
 	c.sendHelloTo(id)
 	c.setPeerLimits(new(config.Promised.parameters()))

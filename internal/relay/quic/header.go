@@ -10,7 +10,7 @@ const (
 	// MaxDatagram is the largest that a peer is allowed to send.
 	MaxDatagram = 1472
 
-	// A server's connection IDs have serverIDSize bytes. A client has a socket to itself, so its ID is empty.
+	// A server's connection IDs have serverIDSize bytes. A client's is empty, unless it shares its socket.
 	serverIDSize = 8
 	maxIDSize    = 20
 
