@@ -9,6 +9,7 @@
 package light
 
 import (
+	"bytes"
 	"context"
 	"net/http"
 	"time"
@@ -56,6 +57,7 @@ type Fleet struct {
 	installed map[string]*call.Snapshot               // by the stored view with which phones begin
 	nodeKeys  map[string]nodeKey                      // by their X25519 halves
 	outerKeys [ohttp.Chunked + 1]map[string]*outerKey // by the gateway's key
+	inner     bytes.Buffer                            // the request that is being sealed
 }
 
 // NewFleet returns a Fleet that has verified nothing yet.

@@ -101,7 +101,11 @@ func (x *request) encode() (out lean.Request, err error) {
 	if x.outer.key, err = fleet.outerKey(x.Gateway.Bytes(), x.Mode); err != nil {
 		return out, err
 	}
-	out.Fields, out.Body = modeFields[x.Mode], x.outer.key.seal(x.Inner.Bytes())
+	fleet.inner.Reset()
+	if _, err := fleet.inner.ReadFrom(x.Inner.Reader()); err != nil {
+		return out, err
+	}
+	out.Fields, out.Body = modeFields[x.Mode], x.outer.key.seal(fleet.inner.Bytes())
 	if x.WithView {
 		out.Fields, out.ForRelay = out.Fields+joint.Field+": "+x.Ask.String()+"\r\n", true
 	}

@@ -2,7 +2,6 @@ package light
 
 import (
 	"crypto/cipher"
-	"crypto/hkdf"
 	"crypto/mlkem"
 	"crypto/sha256"
 	"crypto/sha3"
@@ -10,6 +9,7 @@ import (
 	"errors"
 	"slices"
 
+	"larchmere.example/blindlot/drill/light/lean"
 	"larchmere.example/blindlot/internal/wire/chunk"
 	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/ohttp"
@@ -33,14 +33,28 @@ func newSuite(prefix string, ids ...uint16) suite {
 	return s
 }
 
+func (s suite) appendLabelled(b []byte, label string, content []byte) []byte {
+	return append(append(append(append(b, "HPKE-v1"...), s...), label...), content...)
+}
+
 func (s suite) extract(salt []byte, label string, input []byte) []byte {
-	key, _ := hkdf.Extract(sha256.New, slices.Concat([]byte("HPKE-v1"), s, []byte(label), input), salt) // it fails only in FIPS mode
-	return key
+	key := lean.MAC(salt, s.appendLabelled(make([]byte, 0, 256), label, input))
+	return key[:]
 }
 
 func (s suite) expand(key []byte, label string, info []byte, size int) []byte {
-	out, _ := hkdf.Expand(sha256.New, key, string([]byte{byte(size >> 8), byte(size)})+"HPKE-v1"+string(s)+label+string(info), size) // size is small
-	return out
+	return expand(key, s.appendLabelled(binary.BigEndian.AppendUint16(make([]byte, 0, 128), uint16(size)), label, info), size)
+}
+
+// expand is HKDF-Expand.
+func expand(key, info []byte, size int) []byte {
+	out := make([]byte, 0, size+sha256.Size-1)
+	for n := byte(1); len(out) < size; n++ {
+		message := append(make([]byte, 0, 192), out[max(len(out)-sha256.Size, 0):]...)
+		block := lean.MAC(key, append(append(message, info...), n))
+		out = append(out, block[:]...)
+	}
+	return out[:size]
 }
 
 // A schedule is the part of RFC 9180's key schedule that depends only on the shared secret.
@@ -158,12 +172,9 @@ func (o *outerOpener) Append(dst, src []byte, end bool) ([]byte, error) {
 		if src, full = stream.Gather(&o.nonce, src, aesKeySize); !full {
 			return dst, chunk.Incomplete(end)
 		}
-		// None of these fails for such sizes.
-		secret, _ := hkdf.Extract(sha256.New, o.key.responseSecret, slices.Concat(basePoint, o.nonce))
-		key, _ := hkdf.Expand(sha256.New, secret, "key", aesKeySize)
-		nonce, _ := hkdf.Expand(sha256.New, secret, "nonce", chunk.NonceSize)
-		aead, _ := chunk.NewGCM(key)
-		o.chunks.Cipher = chunk.NewCounter(aead, nonce)
+		secret := lean.MAC(slices.Concat(basePoint, o.nonce), o.key.responseSecret)
+		aead, _ := chunk.NewGCM(expand(secret[:], []byte("key"), aesKeySize)) // its size is right
+		o.chunks.Cipher = chunk.NewCounter(aead, expand(secret[:], []byte("nonce"), chunk.NonceSize))
 	}
 	if o.key.mode == ohttp.Chunked {
 		return o.chunks.Append(dst, src, end)

@@ -82,8 +82,8 @@ func (l lightApp) HasToken(ctx context.Context) bool {
 func (l lightApp) TakeToken(ctx context.Context) (token.Token, error) {
 	a, bought := sessionOf(ctx).asking, !l.HasToken(ctx)
 	if bought {
-		toIssuer := l.g.newTransport(a.link)
-		defer toIssuer.Close()
+		toIssuer, hangUp := l.g.toIssuers(a.link)
+		defer hangUp()
 		if err := l.g.tokens.fetch(ctx, toIssuer, firstBatch); err != nil {
 			return token.Token{}, err
 		}

@@ -40,7 +40,7 @@ func memoryFor(shares int) (uint64, error) {
 func (g *Generator) allowance() uint64 {
 	wanted := uint64(Connections(g.Plan) * g.Share.Part() * garbageEach)
 	if g.Share.Light() {
-		wanted /= 40 // nobody measures the waits that its collections cause
+		wanted /= 25 // nobody measures the waits that its collections cause
 	}
 	touchable := uint64(runtime.NumCPU()) * garbageEachCore / uint64(g.OnHost)
 	return max(leastGarbage, min(wanted, touchable, g.memory/4*3))
@@ -91,7 +91,7 @@ func (g *Generator) collect(ctx context.Context) {
 		due := garbage > min(max(live, next), room/4*3) || crowded && time.Since(last) > recheckFull
 		free := g.now() >= freeAt
 		due = due || free
-		runtime.GOMAXPROCS(staff.look(time.Now(), timing.ProcessCPU(), len(g.turn) > 0, due || cycles < awaited))
+		runtime.GOMAXPROCS(staff.look(time.Now(), timing.ProcessCPU(), len(g.turn)+len(g.preparedTurn) > 0, due || cycles < awaited))
 		if due && cycles >= awaited {
 			awaited, started, last, next = cycles+1, allocated, time.Now(), allowance
 			if free {

@@ -76,6 +76,7 @@ type Generator struct {
 	memory         uint64        // the most that this process may use
 	full           atomic.Bool   // it is nearly used up
 	turn           chan struct{} // holds a value while late work waits to start
+	preparedTurn   chan struct{} // the same, for questions whose phones have prepared
 	lastID         atomic.Uint64
 	pending        sync.WaitGroup // everything that is scheduled or running
 
@@ -96,7 +97,8 @@ type Progress struct {
 
 // New returns a generator, which does nothing until Run.
 func New(opts Options) (*Generator, error) {
-	g := &Generator{Options: opts, turn: make(chan struct{}, 1), open: map[*asking]int{}, accepted: make([][]acceptedToken, len(opts.Plan.Events))}
+	g := &Generator{Options: opts, open: map[*asking]int{}, accepted: make([][]acceptedToken, len(opts.Plan.Events))}
+	g.turn, g.preparedTurn = make(chan struct{}, 1), make(chan struct{}, 1)
 	g.OnHost = max(g.OnHost, 1)
 	var err error
 	if g.memory, err = memoryFor(g.OnHost); err != nil {

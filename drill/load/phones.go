@@ -15,10 +15,12 @@ import (
 	"larchmere.example/blindlot/drill/workload"
 	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/phone/device"
+	"larchmere.example/blindlot/internal/phone/draw"
 )
 
 // A phone is one installation of the app.
 type phone struct {
+	g        *Generator
 	id       uint64 // its name in the history
 	number   uint64 // the workload's device
 	targeted bool
@@ -42,7 +44,7 @@ type phone struct {
 // phones holds those that have asked so far, and what new ones start from.
 type phones struct {
 	warm     *device.State // as a successful question and its refill left it before warm-up
-	byNumber sync.Map
+	byNumber sync.Map      // a *phone, or the *knownLog that is left of one
 	installs atomic.Uint64
 }
 
@@ -53,27 +55,37 @@ const (
 	afterLaterUse = 25 * time.Second
 )
 
+// A knownLog is what a phone that has asked before knows of the log.
+type knownLog struct {
+	trust    device.Trust
+	accepted record.Checkpoint
+}
+
 // install returns a phone that nothing else knows of, in the state in which it asks q. It has no tokens yet.
 func (g *Generator) install(q workload.Question) *phone {
-	p := &phone{id: g.newDeviceID(), number: q.Device, targeted: q.Targeted, light: g.Share.Light()}
 	if q.State == workload.FirstContact {
-		return p
+		return g.newPhone(q)
 	}
-	stale := q.State == workload.Stale && !q.Targeted
-	p.accepted = g.warmCheckpoint
-	if stale {
-		p.accepted = g.Stale.Checkpoint
+	known := &knownLog{g.phones.warm.Trust, g.warmCheckpoint}
+	if q.State == workload.Stale && !q.Targeted {
+		known.accepted = g.Stale.Checkpoint
+		known.trust.Memory, known.trust.Size, known.trust.Fetched = g.Stale.Memory, known.accepted.Size, time.Now().Add(-q.StaleAge)
 	}
+	return g.restore(q, known)
+}
+
+func (g *Generator) newPhone(q workload.Question) *phone {
+	return &phone{g: g, id: g.newDeviceID(), number: q.Device, targeted: q.Targeted, light: g.Share.Light()}
+}
+
+func (g *Generator) restore(q workload.Question, known *knownLog) *phone {
+	p := g.newPhone(q)
+	p.accepted, p.viewed = known.accepted, known.trust.Fetched
 	g.History.Add(&record.Accepted{Device: p.id, At: math.MinInt64, Checkpoint: p.accepted})
 	st := device.NewState()
-	st.Trust, st.Wallet.Used = g.phones.warm.Trust, g.phones.warm.Wallet.Used
+	st.Trust, st.Wallet.Used = known.trust, g.phones.warm.Wallet.Used
 	if !p.light {
 		st.Trust.Fetched = st.Trust.Fetched.Add(g.Plan.ClockOffset(p.number))
-	}
-	if !stale {
-		p.viewed = g.phones.warm.Trust.Fetched
-	} else {
-		st.Trust.Memory, st.Trust.Size, st.Trust.Fetched = g.Stale.Memory, p.accepted.Size, time.Now().Add(-q.StaleAge)
 	}
 	if p.light {
 		p.memory.State = st
@@ -119,6 +131,10 @@ func (g *Generator) pickUp(q workload.Question) *phone {
 	case !known:
 		found, _ = g.phones.byNumber.LoadOrStore(q.Device, g.install(q))
 	}
+	if left, forgotten := found.(*knownLog); forgotten {
+		found = g.restore(q, left)
+		g.phones.byNumber.Store(q.Device, found)
+	}
 	return g.use(found.(*phone))
 }
 
@@ -160,6 +176,17 @@ func (p *phone) closeIfIdle() {
 	p.latest.Store(nil)
 	p.mu.Unlock()
 	_ = idle.Close()
+	if p.light {
+		p.g.loop.Post(p.forget)
+	}
+}
+
+// forget keeps only the view of a light phone whose app has closed, unless it has spent a redraw. Nothing else
+// would show to a server, and every collection of garbage would have to scan it for the rest of the run.
+func (p *phone) forget() {
+	if st := p.memory.State; st != nil && st.Trust.Memory != nil && st.Draws.Budget == draw.MaxBudget && !st.Draws.Alarm.Raised() {
+		p.g.phones.byNumber.CompareAndSwap(p.number, p, &knownLog{st.Trust, p.lastAccepted()})
+	}
 }
 
 func (g *Generator) newApp(p *phone) app {

@@ -90,12 +90,12 @@ func (a *asking) run() {
 
 	if q.Prepared {
 		a.phone.app.Prepare(a.context())
-		end := g.Plan.DurationS.Duration()
+		end, prepared := g.Plan.DurationS.Duration(), g.now()
 		time.Sleep(onGrid(min(q.At, end)-setUp, setUpEvery) - g.now())
 		if q.At >= end {
 			return
 		}
-		if !g.admit(q.At - setUp) {
+		if !a.admitPrepared(prepared) {
 			a.shed()
 			return
 		}

@@ -32,18 +32,36 @@ const (
 // The scheduler shares a busy process evenly, so every new question would slow all the open ones,
 // until they hedge, redial and cost several times as much. Late work therefore starts one piece at
 // a time, each behind everything else that can run, and none while the links are behind. The wait counts as lateness.
-func (g *Generator) admit(due time.Duration) bool {
-	if g.now()-due > behind || len(g.turn) > 0 || g.loop.Lag() > backlog {
-		g.turn <- struct{}{}
+func (g *Generator) admit(due time.Duration) bool { return g.awaitTurn(g.turn, due) }
+
+func (g *Generator) awaitTurn(turn chan struct{}, due time.Duration) bool {
+	mustWait := func() bool { return g.loop.Lag() > backlog || turn != g.preparedTurn && len(g.preparedTurn) > 0 }
+	if g.now()-due > behind || len(turn) > 0 || mustWait() {
+		turn <- struct{}{}
 		if !g.overwhelmed(due) {
 			runtime.Gosched()
 		}
-		for g.loop.Lag() > backlog && !g.overwhelmed(due) {
+		for mustWait() && !g.overwhelmed(due) {
 			time.Sleep(time.Millisecond)
 		}
-		<-g.turn
+		<-turn
 	}
 	return !g.overwhelmed(due)
+}
+
+// leastLead is time enough for a preparation.
+const leastLead = time.Second
+
+// admitPrepared is admit for a question whose preparation began at the given time. It goes before new work, and a
+// light phone's waits for a preparation that was late. A starved process would otherwise waste those, and
+// make more handshakes for each answer than the workload does.
+func (a *asking) admitPrepared(prepared time.Duration) bool {
+	g, due := a.g, a.plan.At-setUp
+	if a.phone.light {
+		due = max(due, prepared+min(a.plan.PrepareLead, leastLead)-setUp)
+		time.Sleep(onGrid(due, setUpEvery) - g.now())
+	}
+	return g.awaitTurn(g.preparedTurn, due)
 }
 
 // overwhelmed reports whether work that was due at the given time must be shed. A generator that took on

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"larchmere.example/blindlot/drill/light/lean"
+	"larchmere.example/blindlot/drill/link"
 	"larchmere.example/blindlot/drill/record"
 	"larchmere.example/blindlot/drill/timing"
 	"larchmere.example/blindlot/drill/workload"
@@ -190,8 +192,8 @@ func (p *tokenPool) refill(ctx context.Context, shared http.RoundTripper) {
 
 func (p *tokenPool) refillOnce(ctx context.Context, via http.RoundTripper) {
 	if rand.Float64() < p.g.Plan.Devices.NewConnectionShare {
-		own := p.g.newTransport(p.g.loop.NewLink(workload.Link{}))
-		defer own.Close()
+		own, hangUp := p.g.toIssuers(p.g.loop.NewLink(workload.Link{}))
+		defer hangUp()
 		via = own
 	}
 	switch err := p.fetchUnder(ctx, via, p.keyToRefill(), refillBatch); {
@@ -204,6 +206,17 @@ func (p *tokenPool) refillOnce(ctx context.Context, via http.RoundTripper) {
 	defer p.mu.Unlock()
 	p.inFlight--
 	poke(p.wake)
+}
+
+// toIssuers returns a transport that has no connection yet, of the share's kind.
+func (g *Generator) toIssuers(l *link.Link) (_ http.RoundTripper, hangUp func()) {
+	if g.Share.Light() {
+		t := lean.New(g.loop)
+		t.Use(l)
+		return t, t.HangUp
+	}
+	t := g.newTransport(l)
+	return t, t.Close
 }
 
 func (p *tokenPool) parseKey(encoded []byte) (*token.PublicKey, error) {

@@ -14,8 +14,8 @@ type secret [sha256.Size]byte
 
 var emptyHash = secret(sha256.Sum256(nil))
 
-// mac is HMAC for a short key and message. Package hmac allocates six times for each, and a handshake needs twenty.
-func mac(key, message []byte) secret {
+// MAC is HMAC-SHA-256 for a key of up to 64 bytes. Package hmac allocates six times for each, and a handshake needs twenty.
+func MAC(key, message []byte) [sha256.Size]byte {
 	const inner, outer = 0x36, 0x5c
 	var block [sha256.BlockSize + 128]byte
 	copy(block[:], key)
@@ -35,7 +35,7 @@ func (s *secret) expand(label string, context []byte, size int) secret {
 	info := append(make([]byte, 0, 128), 0, byte(size), byte(len(prefix)+len(label)))
 	info = append(append(info, prefix...), label...)
 	info = append(append(info, byte(len(context))), context...)
-	return mac(s[:], append(info, 1))
+	return MAC(s[:], append(info, 1))
 }
 
 func (s *secret) derive(label string, transcript secret) secret {
@@ -45,13 +45,13 @@ func (s *secret) derive(label string, transcript secret) secret {
 // next is the schedule's following stage.
 func (s *secret) next(input []byte) secret {
 	salt := s.derive("derived", emptyHash)
-	return mac(salt[:], input)
+	return MAC(salt[:], input)
 }
 
 // finished is the content of a Finished message, or a binder.
 func (s *secret) finished(transcript secret) secret {
 	key := s.expand("finished", nil, len(secret{}))
-	return mac(key[:], transcript[:])
+	return MAC(key[:], transcript[:])
 }
 
 const keySize, nonceSize, tagSize = 16, 12, 16

@@ -76,7 +76,7 @@ type session struct {
 	partial          []byte // of a message
 }
 
-var withoutTicket = mac(nil, make([]byte, len(secret{})))
+var withoutTicket = secret(MAC(nil, make([]byte, len(secret{}))))
 
 func appendSized(b, content []byte) []byte {
 	return append(binary.BigEndian.AppendUint16(b, uint16(len(content))), content...)
@@ -115,7 +115,7 @@ func (s *session) hello(g greeting) (message []byte, early secret) {
 
 	s.stage = withoutTicket
 	if g.ticket != nil {
-		s.stage = mac(nil, g.ticket.key[:])
+		s.stage = MAC(nil, g.ticket.key[:])
 		key := s.stage.derive("res binder", emptyHash)
 		binder := key.finished(sha256.Sum256(b[:len(b)-binders]))
 		copy(b[len(b)-len(binder):], binder[:])
