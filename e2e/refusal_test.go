@@ -25,6 +25,7 @@ import (
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/attest/attester"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
 	"larchmere.example/blindlot/internal/verify/manifest"
@@ -139,7 +140,7 @@ func TestPhonesRefuseForgeries(t *testing.T) {
 		"a quote signed again": {lies: g.changeBundle(func(*attest.Bundle, *attest.RootSigner) {})},
 		"uncertified hardware": {reason: view.Uncertified, lies: g.changeBundle(func(b *attest.Bundle, key *attest.RootSigner) {
 			*key = attest.NewRootSigner(viewtest.Seed())
-			b.Certificate = attest.NewAuthoritySigner(viewtest.Seed()).Certify(b.Certificate.Fleet, b.Quote.Seat, key.Key())
+			b.Certificate = attester.NewAuthoritySigner(viewtest.Seed()).Certify(b.Certificate.Fleet, b.Quote.Seat, key.Key())
 		})},
 		"an uncertified key under a real certificate": {reason: view.BadQuote, lies: g.changeBundle(func(_ *attest.Bundle, key *attest.RootSigner) {
 			*key = attest.NewRootSigner(viewtest.Seed())

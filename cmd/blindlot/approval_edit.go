@@ -12,6 +12,7 @@ import (
 	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/verify/view"
@@ -131,7 +132,7 @@ func (e *approvalEdit) apply(next, prev *manifest.Approval, log *view.Snapshot) 
 			}
 		}
 	}
-	if err := cmp.Or(table.Fill(next), api.CheckPools(table, prev, log.Root()), next.Validate()); err != nil {
+	if err := cmp.Or(drafting.FillPools(table, next), api.CheckPools(table, prev, log.Root()), next.Validate()); err != nil {
 		return err
 	}
 	if i := slices.IndexFunc(table.Pools, func(p pool.Pool) bool { return len(p.Releases) == 0 }); i >= 0 && table.Pools.Named() {

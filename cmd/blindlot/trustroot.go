@@ -21,6 +21,7 @@ import (
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
 )
@@ -178,7 +179,7 @@ func publishRoot(ctx context.Context, op *api.Operator, args []string) error {
 	if err != nil {
 		return err
 	}
-	entry, err := p.Successor.Marshal()
+	entry, err := logentry.Marshal(p.Successor)
 	if err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
 	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/exchange"
@@ -47,7 +48,7 @@ type sequel struct {
 	struck []attest.Seat
 }
 
-var backdoorRelease = &manifest.Release{Config: []byte("{}"), Commit: "backdoor"}
+var backdoorRelease = &logentry.Release{Config: []byte("{}"), Commit: "backdoor"}
 
 func (k *attack) newStage(ctx context.Context) (*stage, error) {
 	seen, err := k.look(ctx)

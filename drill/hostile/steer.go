@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/attest/attester"
 	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/exchange"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -76,7 +77,7 @@ func (k *attack) duplicateIdentities(ctx context.Context) (tactic, error) {
 				case 2: // so does the certificate, under its old signature
 					quote.Seat, cert.Seat = drawn, drawn
 				case 3: // or under an authority of the adversary's own
-					quote.Seat, cert = drawn, attest.NewAuthoritySigner([32]byte{1}).Certify(cert.Fleet, drawn, cert.RootKey)
+					quote.Seat, cert = drawn, attester.NewAuthoritySigner([32]byte{1}).Certify(cert.Fleet, drawn, cert.RootKey)
 				}
 				return rootKey.Bundle(cert, quote)
 			})

@@ -11,6 +11,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
+	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
 )
@@ -139,8 +140,8 @@ func count[T any](items []T, is func(T) bool) (n int) {
 
 // read judges entry number Next.
 func (a *audit) read(entry []byte) {
-	switch e, err := manifest.ParseEntry(entry); e := e.(type) {
-	case *manifest.Release:
+	switch e, err := logentry.Parse(entry); e := e.(type) {
+	case *logentry.Release:
 		a.readRelease(e)
 	case *manifest.Successor:
 		if a.Proposed == nil {
@@ -187,7 +188,7 @@ func (a *audit) release(m attest.Measurement) *Release {
 	return nil
 }
 
-func (a *audit) readRelease(e *manifest.Release) {
+func (a *audit) readRelease(e *logentry.Release) {
 	r := &Release{Measurement: e.Measurement(), Entry: a.Next, Binary: hex.EncodeToString(e.Binary[:]), Commit: e.Commit, Config: string(e.Config), Approver: e.Approver.String()}
 	switch err := e.Verify(a.root.Fleet, a.root.Approvers); {
 	case err == nil:

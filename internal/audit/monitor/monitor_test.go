@@ -20,6 +20,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
+	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 )
 
@@ -102,7 +103,7 @@ func (w *world) set(from, to int, state manifest.State, release uint8) {
 	})
 }
 
-func (w *world) publish(r *manifest.Release) {
+func (w *world) publish(r *logentry.Release) {
 	m := w.Log.Manifest()
 	m.Releases = append(m.Releases, r.Measurement())
 	w.Approve(m)

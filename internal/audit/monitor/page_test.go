@@ -17,6 +17,7 @@ import (
 
 	"larchmere.example/blindlot/internal/audit/monitor"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 )
 
 var screenshot = flag.String("screenshot", "", "write a picture of the page to this `file`")
@@ -68,7 +69,7 @@ func TestThePageShowsARollout(t *testing.T) {
 	w.Log = w.Log.Fork(0)
 	w.Log.Append(w.Release, first)
 	w.show(w.Log, w.Log)
-	commit := func(n int) *manifest.Release {
+	commit := func(n int) *logentry.Release {
 		return w.NewRelease(fmt.Sprintf("%x", sha256.Sum256([]byte{byte(n)}))[:40])
 	}
 	w.publish(commit(1))

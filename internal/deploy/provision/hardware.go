@@ -12,6 +12,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/platform/simvendor"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/attest/attester"
 )
 
 // seatsFile lists every certificate that the hardware authority has ever made.
@@ -50,10 +51,10 @@ func (j *job) seats() {
 	if j.err != nil {
 		return
 	}
-	authority := attest.NewAuthoritySigner(j.keepSeed(secretFile(Hardware, AuthorityFile)))
+	authority := attester.NewAuthoritySigner(j.keepSeed(secretFile(Hardware, AuthorityFile)))
 	certified := j.seatCertificates(j.record(seatsFile))
 	if j.hasPrevious(AuthorityFile) {
-		old := attest.NewAuthoritySigner(j.keepSeed(secretFile(Hardware, previous(AuthorityFile)))).Key()
+		old := attester.NewAuthoritySigner(j.keepSeed(secretFile(Hardware, previous(AuthorityFile)))).Key()
 		for seat, cert := range certified {
 			if cert.IssuedBy(old) {
 				certified[seat] = authority.Certify(cert.Fleet, seat, cert.RootKey)

@@ -16,6 +16,7 @@ import (
 	"larchmere.example/blindlot/internal/deploy/authority"
 	"larchmere.example/blindlot/internal/operator/issuer/account"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/attest/attester"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
 	"larchmere.example/blindlot/internal/verify/manifest"
@@ -66,9 +67,9 @@ func (j *job) keys() {
 			j.write(publicFile(App, jwksFile), jwks)
 		}
 	case Hardware:
-		keys.Authority = attest.NewAuthoritySigner(seed(AuthorityFile)).Key()
+		keys.Authority = attester.NewAuthoritySigner(seed(AuthorityFile)).Key()
 		if j.hasPrevious(AuthorityFile) {
-			keys.PreviousAuthority = attest.NewAuthoritySigner(seed(previous(AuthorityFile))).Key()
+			keys.PreviousAuthority = attester.NewAuthoritySigner(seed(previous(AuthorityFile))).Key()
 		}
 	case Operator:
 		j.keepDigestKeys(j.digestKeyIDs())

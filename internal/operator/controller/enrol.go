@@ -8,6 +8,7 @@ import (
 
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -25,7 +26,7 @@ func enrolled(m *manifest.Manifest) (seats manifest.Roster) {
 // enrol logs those of the certificates whose seats have none in the log.
 func (l *leader) enrol(r *http.Request, certificates []attest.Certificate) (struct{}, error) {
 	return struct{}{}, l.order(r.Context(), func(d *draft) error {
-		var entry manifest.Enrolment
+		var entry logentry.Enrolment
 		seats := enrolled(d.manifest)
 		for _, c := range certificates {
 			if seats.Has(c.Seat) {
@@ -39,7 +40,7 @@ func (l *leader) enrol(r *http.Request, certificates []attest.Certificate) (stru
 		if entry.Certificates == nil {
 			return nil
 		}
-		data, err := entry.Marshal()
+		data, err := logentry.Marshal(&entry)
 		if err != nil {
 			return problem.New(problem.Malformed, "%v", err)
 		}

@@ -25,6 +25,7 @@ import (
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 	"larchmere.example/blindlot/internal/wire/timing"
 )
 
@@ -84,7 +85,7 @@ func newBench(t testing.TB, seats int, wallClock func() time.Time, changes ...fu
 func benchOn(t testing.TB, f *viewtest.Fleet, fleet *plan.Fleet, wallClock func() time.Time, logged ...*manifest.Manifest) *bench {
 	var entries [][]byte
 	for _, m := range logged {
-		entry, _ := m.Marshal()
+		entry, _ := logentry.Marshal(m)
 		entries = append(entries, entry)
 	}
 	state, _ := json.Marshal(stored{storedVersion, fleet})

@@ -10,7 +10,7 @@ import (
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/verify/attest"
-	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 )
 
 // Witnesses give back the entries that two disks lose, but no binary. The leader names those, and an archive that has them hands them back.
@@ -23,8 +23,8 @@ func (l *leader) watchLost(ctx context.Context) {
 			continue
 		}
 		data, _ := l.term.Entry(r.Index) // the scrub reports an entry that cannot be read
-		entry, _ := manifest.ParseEntry(data)
-		if release, ok := entry.(*manifest.Release); ok {
+		entry, _ := logentry.Parse(data)
+		if release, ok := entry.(*logentry.Release); ok {
 			lost[r.Measurement] = release.Binary
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
+	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -19,8 +20,8 @@ import (
 const maxReleases = 24
 
 func (l *leader) publish(r *http.Request, data []byte) (logged api.Logged, err error) {
-	entry, err := manifest.ParseEntry(data)
-	release, ok := entry.(*manifest.Release)
+	entry, err := logentry.Parse(data)
+	release, ok := entry.(*logentry.Release)
 	if err != nil || !ok {
 		return logged, problem.New(problem.Malformed, "that is not a release entry")
 	}

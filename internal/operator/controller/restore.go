@@ -14,6 +14,7 @@ import (
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 )
 
 // Restored describes a restored log.
@@ -66,9 +67,9 @@ func (app) Rebuilder() log.Rebuilder { return newRebuilder() }
 
 // Visit implements log.Rebuilder.
 func (r *rebuilder) Visit(index uint64, data []byte) {
-	entry, _ := manifest.ParseEntry(data) // only releases and manifests matter here, and State checks the last entry
+	entry, _ := logentry.Parse(data) // only releases and manifests matter here, and State checks the last entry
 	switch entry := entry.(type) {
-	case *manifest.Release:
+	case *logentry.Release:
 		r.history.Release(plan.Release{Measurement: entry.Measurement(), Index: index, Commit: entry.Commit})
 		r.binaries[entry.Measurement()] = entry.Binary
 	case *manifest.Manifest:

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 )
 
@@ -26,7 +27,7 @@ func TestTheManifestNamesTheTrustRootInForce(t *testing.T) {
 		check(m)
 
 		m.Extensions = nil // as an earlier release logged it
-		entry, _ := m.Marshal()
+		entry, _ := logentry.Marshal(m)
 		if err := b.term.Append(t.Context(), [][]byte{entry}, b.term.State()); err != nil {
 			t.Fatal(err)
 		}

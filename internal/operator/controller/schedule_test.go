@@ -9,6 +9,7 @@ import (
 
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
+	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 )
 
 // Whatever the clock and the policy do, a listed epoch never changes, a closed
@@ -76,7 +77,7 @@ func TestEpochsStayBoundToOneDigestKeyWhicheverConfigLeads(t *testing.T) {
 	} {
 		day.leader.Shards = []uint16{0}
 		day.leader.openEpochs(m, now)
-		data, err := m.Marshal()
+		data, err := logentry.Marshal(m)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -11,6 +11,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
+	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 	"larchmere.example/blindlot/internal/verify/manifest/memo"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 )
@@ -108,7 +109,7 @@ func (d *draft) encode() (err error) {
 		}
 	}
 	d.markWithdrawal()
-	d.encoded.manifest, err = d.manifest.Marshal()
+	d.encoded.manifest, err = logentry.Marshal(d.manifest)
 	return err
 }
 
@@ -132,6 +133,6 @@ func (d *draft) stamp() (err error) {
 	if memo.UnheardAt(d.manifest) != 0 {
 		memo.SetUnheardAt(d.manifest, orders.At)
 	}
-	d.encoded.manifest, err = d.manifest.Marshal()
+	d.encoded.manifest, err = logentry.Marshal(d.manifest)
 	return err
 }

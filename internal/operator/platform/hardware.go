@@ -11,6 +11,7 @@ import (
 
 	"larchmere.example/blindlot/internal/operator/platform/simvendor"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/attest/attester"
 	"larchmere.example/blindlot/internal/verify/evidence"
 	"larchmere.example/blindlot/internal/verify/gpu"
 	"larchmere.example/blindlot/internal/verify/manifest"
@@ -30,7 +31,7 @@ func (c SeatConfig) bundle(key attest.RootSigner, q attest.Quote, v *view.Snapsh
 	if !v.Root().Hardware {
 		return key.Bundle(c.Certificate, q), nil
 	}
-	bundle, err := key.HardwareBundle(c.Certificate, q, func(data [64]byte) (attest.Evidence, error) {
+	bundle, err := attester.HardwareBundle(key, c.Certificate, q, func(data [64]byte) (attest.Evidence, error) {
 		e, err := c.Report(c.Certificate.Chip.Kind, data)
 		if err != nil {
 			return e, fmt.Errorf("%w: %w", errNoReport, err)

@@ -16,6 +16,7 @@ import (
 	"larchmere.example/blindlot/internal/base/durable"
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -126,7 +127,7 @@ func (r *releases) fetch(ctx context.Context, m attest.Measurement) error {
 	if err != nil {
 		return err
 	}
-	entry, err := release.Marshal()
+	entry, err := logentry.Marshal(release)
 	if err != nil {
 		return err
 	}

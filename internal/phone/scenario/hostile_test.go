@@ -20,6 +20,7 @@ import (
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/wire/joint"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -107,7 +108,7 @@ func TestOneRelayCannotVouchForItsOwnOldView(t *testing.T) {
 
 func TestARelayCannotSayThatTheAppIsTooOld(t *testing.T) {
 	simulateDefault(t, 20, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
-		successor, _ := (&manifest.Successor{Root: []byte("{}")}).Marshal()
+		successor, _ := logentry.Marshal((&manifest.Successor{Root: []byte("{}")}))
 		for i := range 2 {
 			v := f.Log.View(0, 1, time.Now())
 			v.Successors = []view.Proven{{Entry: bytes.Clone(successor)}}

@@ -26,6 +26,7 @@ import (
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 	"larchmere.example/blindlot/internal/verify/tiles"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
@@ -108,7 +109,7 @@ func (w *world) await(m *mirror.Mirror) {
 }
 
 func (w *world) grow(n int) {
-	entry, _ := w.Log.Manifest().Marshal()
+	entry, _ := logentry.Marshal(w.Log.Manifest())
 	for i := range n {
 		if i%100 == 99 && i < n-1 {
 			w.Log.AppendRaw(fmt.Append(nil, w.Log.Size())) // so that no two tiles are alike

@@ -15,12 +15,14 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/attest/attester"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
 	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/evidence"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
+	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
@@ -33,9 +35,9 @@ type Fleet struct {
 	// Log starts with Release and a manifest that has every seat approved and live on it.
 	// That manifest's gateway and token keys are placeholders: see Log.Update.
 	Log     *Log
-	Release *manifest.Release
+	Release *logentry.Release
 
-	Authority attest.AuthoritySigner
+	Authority attester.AuthoritySigner
 	Approver  manifest.ApproverSigner
 	// Offline holds three keys, of which two must sign a successor or an approval.
 	Offline []manifest.OfflineSigner
@@ -56,7 +58,7 @@ func NewFleet(seats int, now time.Time) *Fleet {
 	const origin = "log.test.example"
 	f := &Fleet{
 		Log:       &Log{Origin: origin, Signers: []notesign.LogSigner{notesign.NewLogSigner(origin, Seed())}},
-		Authority: attest.NewAuthoritySigner(Seed()),
+		Authority: attester.NewAuthoritySigner(Seed()),
 		Approver:  manifest.NewApproverSigner(Seed()),
 		seed:      Seed(),
 	}
@@ -123,7 +125,7 @@ func (f *Fleet) Approve(m *manifest.Manifest, changes ...func(*manifest.Approval
 
 // ApprovePools is Approve for an approval that has a table of pools.
 func (f *Fleet) ApprovePools(m *manifest.Manifest, t pool.Table) {
-	f.Approve(m, func(a *manifest.Approval) { must(0, t.Fill(a)) })
+	f.Approve(m, func(a *manifest.Approval) { must(0, drafting.FillPools(t, a)) })
 }
 
 // Nights returns shifts of so many seats by day, and so many from midnight to 08:00.
@@ -132,8 +134,8 @@ func Nights(day, night int) *pool.Shifts {
 }
 
 // NewRelease returns a signed release entry, which is not yet logged or approved.
-func (f *Fleet) NewRelease(name string) *manifest.Release {
-	r := &manifest.Release{Binary: sha256.Sum256([]byte(name)), Config: []byte("{}"), Commit: name}
+func (f *Fleet) NewRelease(name string) *logentry.Release {
+	r := &logentry.Release{Binary: sha256.Sum256([]byte(name)), Config: []byte("{}"), Commit: name}
 	r.Sign(f.Root.Fleet, f.Approver)
 	return r
 }
@@ -197,7 +199,7 @@ func (f *Fleet) Succeed(prev *trustroot.Root, change func(next *trustroot.Root))
 		s.Sign(prev.Fleet, key)
 	}
 	m := f.Log.Manifest()
-	amend.AddRoot(m, f.Log.Size(), must(s.Marshal()))
+	amend.AddRoot(m, f.Log.Size(), must(logentry.Marshal(s)))
 	m.LastWithdrawal = f.Log.Size() + 1
 	f.Log.Append(s, m)
 	return &next

@@ -3,6 +3,7 @@ package viewtest
 import (
 	"larchmere.example/blindlot/internal/operator/platform/simvendor"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/attest/attester"
 	"larchmere.example/blindlot/internal/verify/evidence"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
@@ -30,5 +31,5 @@ func (f *Fleet) Machine(seat attest.Seat) simvendor.Machine {
 
 // SignOn returns the bundle that q's seat would make of it on a machine.
 func (f *Fleet) SignOn(m simvendor.Machine, q attest.Quote) []byte {
-	return must(f.SeatKey(q.Seat).HardwareBundle(f.Certificate(q.Seat), q, simvendor.Public().Reporter(m)))
+	return must(attester.HardwareBundle(f.SeatKey(q.Seat), f.Certificate(q.Seat), q, simvendor.Public().Reporter(m)))
 }

@@ -14,6 +14,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
+	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 	"larchmere.example/blindlot/internal/verify/tiles"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/verify/view/prover"
@@ -33,10 +34,10 @@ type Log struct {
 }
 
 // Append adds entries in one step. The last should be a manifest.
-func (l *Log) Append(entries ...manifest.Entry) {
+func (l *Log) Append(entries ...logentry.Entry) {
 	var raw [][]byte
 	for _, e := range entries {
-		raw = append(raw, must(e.Marshal()))
+		raw = append(raw, must(logentry.Marshal(e)))
 	}
 	l.AppendRaw(raw...)
 }

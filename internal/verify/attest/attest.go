@@ -56,32 +56,23 @@ type KeyID = nodeid.KeyID
 func KeyIDOf(hpkePublicKey []byte) KeyID { return nodeid.KeyIDOf(hpkePublicKey) }
 
 type (
-	authority struct{}
-	enrolling struct{}
+	// Certifying is the purpose for which an authority signs a certificate.
+	Certifying struct{}
+	// Enrolling is that for which it signs the certificate's chip.
+	Enrolling struct{}
 	root      struct{}
 )
 
-func (authority) Purpose() string { return "blindlot certificate v1\n" }
-func (enrolling) Purpose() string { return "blindlot certificate v2\n" }
-func (root) Purpose() string      { return "blindlot quote v1\n" }
+func (Certifying) Purpose() string { return "blindlot certificate v1\n" }
+func (Enrolling) Purpose() string  { return "blindlot certificate v2\n" }
+func (root) Purpose() string       { return "blindlot quote v1\n" }
 
 type (
 	// An AuthorityKey verifies the hardware authority's certificates.
-	AuthorityKey = sign.Key[authority]
+	AuthorityKey = sign.Key[Certifying]
 	// A RootKey verifies one seat's quotes.
 	RootKey = sign.Key[root]
 )
-
-// An AuthoritySigner is the hardware authority's private key.
-type AuthoritySigner struct{ signer sign.Signer[authority] }
-
-// NewAuthoritySigner derives the hardware authority's key from a secret seed.
-func NewAuthoritySigner(seed [32]byte) AuthoritySigner {
-	return AuthoritySigner{sign.NewSigner[authority](seed)}
-}
-
-// Key returns the public half of s.
-func (s AuthoritySigner) Key() AuthorityKey { return s.signer.Key() }
 
 // A RootSigner is one seat's sealed private key.
 type RootSigner struct{ signer sign.Signer[root] }

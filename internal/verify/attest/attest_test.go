@@ -7,13 +7,14 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/attest/attester"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/evidence"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 )
 
 var (
-	authority = attest.NewAuthoritySigner([32]byte{1})
+	authority = attester.NewAuthoritySigner([32]byte{1})
 	root      = attest.NewRootSigner([32]byte{2})
 )
 
@@ -63,7 +64,7 @@ func FuzzParseBundle(f *testing.F) {
 	report := func([64]byte) (attest.Evidence, error) { return attest.Evidence{Report: []byte{1}}, nil }
 	first, _ := attest.ParseBundle(bundle("fleet", 5))
 	first.Quote.GPUs[0] = 1
-	second, _ := root.HardwareBundle(authority.Enrol(first.Certificate, evidence.Chip{Kind: evidence.TDX, ID: "chip"}), first.Quote, report)
+	second, _ := attester.HardwareBundle(root, authority.Enrol(first.Certificate, evidence.Chip{Kind: evidence.TDX, ID: "chip"}), first.Quote, report)
 	f.Add(second)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		b, err := attest.ParseBundle(data)
@@ -73,7 +74,7 @@ func FuzzParseBundle(f *testing.F) {
 		// Extensions, then the signature, come last, and only they may differ.
 		again := root.Bundle(b.Certificate, b.Quote)
 		if b.Quote.GPUs = (attest.GPUDigest{}); b.Certificate.Chip.Valid() {
-			again, _ = root.HardwareBundle(b.Certificate, b.Quote, report)
+			again, _ = attester.HardwareBundle(root, b.Certificate, b.Quote, report)
 			again = again[:len(again)-2-1-2] // less the evidence
 		}
 		if !bytes.HasPrefix(data, again[:len(again)-2-64]) {

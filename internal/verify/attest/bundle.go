@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"crypto/sha512"
 	"errors"
-	"fmt"
 	"time"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -20,8 +19,6 @@ import (
 const (
 	// MaxBundleSize bounds a bundle, so that all can be padded to one size.
 	MaxBundleSize = nodeid.MaxBundleSize
-	// MaxEvidenceSize bounds a chip's report and certificate together. The largest real ones have about 2,840 bytes.
-	MaxEvidenceSize = 3030
 	// MaxHPKEKeySize is the size of an MLKEM768-X25519 public key.
 	MaxHPKEKeySize = 1216
 	// MaxCheckpointAge is how old the checkpoint in a quote may be. It bounds a
@@ -63,37 +60,16 @@ type Bundle struct {
 // Evidence is a chip's report and its certificate, as evidence.Verify takes them.
 type Evidence struct{ Report, Certificate []byte }
 
-// A Reporter has a chip report on some data.
-type Reporter func(data [64]byte) (Evidence, error)
-
 // Bundle signs q and joins it to the seat's certificate, for a fleet that demands no hardware.
 // It panics if the fleet's name or the HPKE key is over its bound.
 func (s RootSigner) Bundle(cert Certificate, q Quote) []byte {
 	cert.Chip, q.GPUs = evidence.Chip{}, GPUDigest{}
-	b, _ := s.sign(cert, q)
+	b, _ := s.BeginBundle(cert, q)
 	return b.BytesOrPanic()
 }
 
-// HardwareBundle is Bundle, with the report of the certificate's chip on the quote.
-func (s RootSigner) HardwareBundle(cert Certificate, q Quote, report Reporter) ([]byte, error) {
-	if !cert.Chip.Valid() {
-		return nil, errors.New("the seat's certificate names no chip")
-	}
-	b, quote := s.sign(cert, q)
-	e, err := report(sha512.Sum512(quote))
-	if err != nil {
-		return nil, err
-	}
-	if size := len(e.Report) + len(e.Certificate); size > MaxEvidenceSize {
-		return nil, fmt.Errorf("the chip's report and certificate have %d bytes, and a bundle holds %d", size, MaxEvidenceSize)
-	}
-	codec.AddBytes(b, e.Report)
-	codec.AddBytes(b, e.Certificate)
-	return b.Bytes()
-}
-
-// sign writes a bundle as far as the root key's signature, and also returns what that covers.
-func (s RootSigner) sign(cert Certificate, q Quote) (_ *cryptobyte.Builder, quote []byte) {
+// BeginBundle writes a bundle as far as the root key's signature, and also returns what that covers.
+func (s RootSigner) BeginBundle(cert Certificate, q Quote) (_ *cryptobyte.Builder, quote []byte) {
 	// besideQuote is all else in a bundle of version 1, but for the fleet's name.
 	const besideQuote = 2 + 4 + len(RootKey{}) + 2*len(sign.Signature{})
 	b := cryptobyte.NewBuilder(q.within(MaxBundleSize - besideQuote - len(cert.Fleet) - 2))

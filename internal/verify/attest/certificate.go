@@ -29,31 +29,19 @@ type Certificate struct {
 	ChipSignature sign.Signature
 }
 
-// Certify issues a certificate. An authority certifies each seat number once.
-func (s AuthoritySigner) Certify(fleet string, seat Seat, key RootKey) Certificate {
-	c := Certificate{Fleet: fleet, Seat: seat, RootKey: key}
-	c.Signature = s.signer.Sign(fleet, c.body())
-	return c
-}
-
-// Enrol adds a chip to a certificate that s has issued. An authority gives each seat one chip, for good.
-func (s AuthoritySigner) Enrol(c Certificate, chip evidence.Chip) Certificate {
-	c.Chip = chip
-	c.ChipSignature = sign.Repurpose[enrolling](s.signer).Sign(c.Fleet, c.chipBody())
-	return c
-}
-
 // IssuedBy reports whether the authority signed c.
 func (c Certificate) IssuedBy(authority AuthorityKey) bool {
-	return authority.Verify(c.Fleet, c.body(), c.Signature) &&
-		(c.version() == firstVersion || sign.Key[enrolling](authority).Verify(c.Fleet, c.chipBody(), c.ChipSignature))
+	return authority.Verify(c.Fleet, c.Body(), c.Signature) &&
+		(c.version() == firstVersion || sign.Key[Enrolling](authority).Verify(c.Fleet, c.ChipBody(), c.ChipSignature))
 }
 
-func (c Certificate) chipBody() []byte {
-	return append(append(c.body(), byte(c.Chip.Kind)), c.Chip.ID...)
+// ChipBody returns what ChipSignature covers.
+func (c Certificate) ChipBody() []byte {
+	return append(append(c.Body(), byte(c.Chip.Kind)), c.Chip.ID...)
 }
 
-func (c Certificate) body() []byte {
+// Body returns what Signature covers.
+func (c Certificate) Body() []byte {
 	return append(binary.BigEndian.AppendUint32(nil, uint32(c.Seat)), c.RootKey[:]...)
 }
 
@@ -61,7 +49,7 @@ func (c Certificate) body() []byte {
 func (c Certificate) Marshal(b *cryptobyte.Builder) error {
 	b.AddUint8(c.version())
 	codec.AddText(b, c.Fleet)
-	b.AddBytes(c.body())
+	b.AddBytes(c.Body())
 	b.AddBytes(c.Signature[:])
 	if c.version() == hardwareVersion {
 		b.AddUint8(uint8(c.Chip.Kind))

@@ -35,21 +35,6 @@ func (t Terms) FloorOf(kind Kind, product string) int {
 	return slices.IndexFunc(t.Floors, func(f Floor) bool { return f.Kind == kind && f.Product == product })
 }
 
-// Marshal encodes t. It fails if a list has over 255 items.
-func (t Terms) Marshal() ([]byte, error) {
-	var b cryptobyte.Builder
-	codec.AddList(&b, t.Images, func(b *cryptobyte.Builder, i ApprovedImage) {
-		b.AddUint8(uint8(i.Kind))
-		codec.AddBytes(b, i.Image[:])
-	})
-	codec.AddList(&b, t.Floors, func(b *cryptobyte.Builder, f Floor) {
-		b.AddUint8(uint8(f.Kind))
-		codec.AddText(b, f.Product)
-		codec.AddList(b, f.Patch, (*cryptobyte.Builder).AddUint16)
-	})
-	return b.Bytes()
-}
-
 // ParseTerms decodes what Marshal wrote. It keeps the terms of a kind that it does not know, which no report meets.
 func ParseTerms(data []byte) (Terms, error) {
 	var t Terms

@@ -7,18 +7,19 @@ import (
 	"testing"
 
 	"larchmere.example/blindlot/internal/operator/platform/simvendor"
-	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/attest/attester"
 	"larchmere.example/blindlot/internal/verify/evidence"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
 )
 
 func FuzzParseTerms(f *testing.F) {
 	for _, kind := range kinds {
-		data, _ := vendor().Terms(simvendor.MachineOf(kind, 0)).Marshal()
+		data, _ := amend.MarshalTerms(vendor().Terms(simvendor.MachineOf(kind, 0)))
 		f.Add(data)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if terms, err := evidence.ParseTerms(data); err == nil {
-			if again, _ := terms.Marshal(); !bytes.Equal(again, data) {
+			if again, _ := amend.MarshalTerms(terms); !bytes.Equal(again, data) {
 				t.Fatalf("%+v has two encodings", terms)
 			}
 		}
@@ -39,7 +40,7 @@ func TestATrimmedRealQuoteSaysTheSameAndFitsABundle(t *testing.T) {
 		quote, certificate, trimErr := evidence.Trim(whole)
 		got, err := evidence.Verify(evidence.RealVendors(), quote, certificate, at)
 		size := len(quote) + len(certificate)
-		if err := errors.Join(wholeErr, trimErr, err); err != nil || !reflect.DeepEqual(got, want) || size > attest.MaxEvidenceSize {
+		if err := errors.Join(wholeErr, trimErr, err); err != nil || !reflect.DeepEqual(got, want) || size > attester.MaxEvidenceSize {
 			t.Fatalf("%s, in %d bytes: got %+v, %v", s.folder, size, got, err)
 		}
 		t.Logf("%s: %d bytes", s.folder, size)

@@ -12,7 +12,8 @@ import (
 	"larchmere.example/blindlot/internal/wire/codec"
 )
 
-const extensionAnnex ExtensionType = 4
+// ExtensionAnnex holds the approval's Annex.
+const ExtensionAnnex ExtensionType = 4
 
 // An AnnexSection names one part of an Annex. The package that uses a section has its format.
 type AnnexSection uint8
@@ -71,7 +72,8 @@ func (x *Annex) addSections(b *cryptobyte.Builder) {
 	})
 }
 
-func (x *Annex) encode() []byte {
+// Encode returns the value of ExtensionAnnex.
+func (x *Annex) Encode() []byte {
 	var b cryptobyte.Builder
 	x.addSections(&b)
 	codec.AddList(&b, x.Signatures, func(b *cryptobyte.Builder, s ApprovalSignature) { b.AddBytes(s[:]) })

@@ -1,17 +1,19 @@
-package manifest
+package manifest_test
 
 import (
-	"bytes"
 	"reflect"
 	"testing"
 	"time"
+
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 )
 
-var annexSigner = NewOfflineSigner([32]byte{1})
+var annexSigner = manifest.NewOfflineSigner([32]byte{1})
 
-func annexed() *Approval {
-	a := &Approval{Serial: 1, Expiry: time.Unix(1800000000, 0), Roster: FirstSeats(3)}
-	a.Annex = &Annex{Sections: map[AnnexSection][]byte{AnnexPools: {1, 2}, AnnexHardware: {3}}}
+func annexed() *manifest.Approval {
+	a := &manifest.Approval{Serial: 1, Expiry: time.Unix(1800000000, 0), Roster: manifest.FirstSeats(3)}
+	a.Annex = &manifest.Annex{Sections: map[manifest.AnnexSection][]byte{manifest.AnnexPools: {1, 2}, manifest.AnnexHardware: {3}}}
 	a.Sign("fleet", annexSigner)
 	return a
 }
@@ -19,21 +21,21 @@ func annexed() *Approval {
 func TestAnAnnexIsSignedWithItsApproval(t *testing.T) {
 	for name, c := range map[string]struct {
 		signers int
-		change  func(*Approval, *Annex)
+		change  func(*manifest.Approval, *manifest.Annex)
 	}{
-		"as signed":                    {1, func(*Approval, *Annex) {}},
-		"with the next approval":       {0, func(a *Approval, _ *Annex) { a.Serial++ }},
-		"with a twin of its approval":  {0, func(a *Approval, _ *Annex) { a.Roster = FirstSeats(2) }},
-		"with a section left out":      {0, func(_ *Approval, x *Annex) { delete(x.Sections, AnnexHardware) }},
-		"with a section changed":       {0, func(_ *Approval, x *Annex) { x.Sections[AnnexPools] = []byte{1} }},
-		"with the approval's own word": {0, func(a *Approval, x *Annex) { x.Signatures = a.Signatures }},
+		"as signed":                    {1, func(*manifest.Approval, *manifest.Annex) {}},
+		"with the next approval":       {0, func(a *manifest.Approval, _ *manifest.Annex) { a.Serial++ }},
+		"with a twin of its approval":  {0, func(a *manifest.Approval, _ *manifest.Annex) { a.Roster = manifest.FirstSeats(2) }},
+		"with a section left out":      {0, func(_ *manifest.Approval, x *manifest.Annex) { delete(x.Sections, manifest.AnnexHardware) }},
+		"with a section changed":       {0, func(_ *manifest.Approval, x *manifest.Annex) { x.Sections[manifest.AnnexPools] = []byte{1} }},
+		"with the approval's own word": {0, func(a *manifest.Approval, x *manifest.Annex) { x.Signatures = a.Signatures }},
 	} {
 		written := annexed()
-		entry, err := (&Manifest{Approval: written}).Marshal()
+		entry, err := logentry.Marshal((&manifest.Manifest{Approval: written}))
 		if err != nil {
 			t.Fatal(err)
 		}
-		m, err := Parse(entry)
+		m, err := manifest.Parse(entry)
 		if err != nil || !reflect.DeepEqual(m.Approval.Annex, written.Annex) {
 			t.Fatalf("read %+v, %v", m, err)
 		}
@@ -43,17 +45,8 @@ func TestAnAnnexIsSignedWithItsApproval(t *testing.T) {
 		a.Annex = nil
 		a.Sign("fleet", annexSigner)
 		a.Annex = x
-		if n := a.Signers("fleet", []OfflineKey{annexSigner.Key()}); n != c.signers || a.Equal(written) != (n == 1) {
+		if n := a.Signers("fleet", []manifest.OfflineKey{annexSigner.Key()}); n != c.signers || a.Equal(written) != (n == 1) {
 			t.Errorf("%s, it has %d signers", name, n)
 		}
 	}
-}
-
-func FuzzAnnex(f *testing.F) {
-	f.Add(annexed().Annex.encode())
-	f.Fuzz(func(t *testing.T, data []byte) {
-		if x := new(Annex); x.decode(data) && !bytes.Equal(x.encode(), data) {
-			t.Fatal("two encodings of one annex")
-		}
-	})
 }

@@ -101,12 +101,13 @@ func (a *Approval) body() []byte {
 	b.AddUint32(a.Serial)
 	codec.AddTime(&b, a.Expiry)
 	b.AddValue(a.Roster)
-	codec.AddList(&b, a.Releases, addMeasurement)
+	codec.AddList(&b, a.Releases, AddMeasurement)
 	body, _ := b.Bytes() // It fails only for a list that Validate refuses.
 	return body
 }
 
-func (a *Approval) encode() []byte {
+// Encode returns the value of ExtensionApproval.
+func (a *Approval) Encode() []byte {
 	data := append(a.body(), byte(len(a.Signatures)))
 	for _, s := range a.Signatures {
 		data = append(data, s[:]...)

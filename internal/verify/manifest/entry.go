@@ -1,6 +1,6 @@
-// Package manifest defines the entries of the public log: the manifest, which
-// is the last entry under every checkpoint, releases, and successors of the
-// trust root. It is pure. Each value has one encoding.
+// Package manifest defines the entries of the public log that phones read: the manifest, which
+// is the last entry under every checkpoint, and successors of the trust root. It is pure.
+// Each value has one encoding. Package logentry writes entries, and has the other kinds.
 package manifest
 
 import (
@@ -15,86 +15,67 @@ import (
 )
 
 const (
-	entryVersion = 1
+	// EntryVersion is the first byte of an entry.
+	EntryVersion = 1
 	// MaxEntrySize is the most that a C2SP entry bundle can hold for one entry.
 	MaxEntrySize = 1<<16 - 1
 )
 
+// An EntryKind is the second byte of an entry.
+type EntryKind uint8
+
+// The kinds of entry.
 const (
-	kindManifest = 1 + iota
-	kindRelease
-	kindSuccessor
-	kindEnrolment
+	KindManifest EntryKind = 1 + iota
+	KindRelease
+	KindSuccessor
+	KindEnrolment
+	firstUnknownKind
 )
 
-// An Entry is a *Manifest, a *Release, a *Successor or an *Enrolment.
-type Entry interface {
-	// Marshal returns the entry as it is logged.
-	Marshal() ([]byte, error)
+// ErrMalformed refuses an entry that does not have the form of its kind.
+var ErrMalformed = errors.New("malformed log entry")
 
-	read(*cryptobyte.String) bool
-	validate() error
+// OpenEntry returns an entry's kind, and a copy of what follows that.
+func OpenEntry(data []byte) (kind EntryKind, rest cryptobyte.String, _ error) {
+	s, err := codec.Open("log entry", data, EntryVersion, MaxEntrySize)
+	switch {
+	case err != nil:
+		return 0, nil, err
+	case !s.ReadUint8((*uint8)(&kind)):
+		return 0, nil, ErrMalformed
+	case kind == 0 || kind >= firstUnknownKind:
+		return 0, nil, problem.New(problem.UpdateApp, "log entry is of unknown kind %d", kind)
+	}
+	return kind, bytes.Clone(s), nil
 }
 
-// ParseEntry parses a log entry. The result shares no memory with data.
-func ParseEntry(data []byte) (Entry, error) {
-	s, err := codec.Open("log entry", data, entryVersion, MaxEntrySize)
-	if err != nil {
+// Parse parses a log entry that must be a manifest. The result shares no memory with data.
+func Parse(data []byte) (*Manifest, error) { return parseAs[Manifest](data, KindManifest, "manifest") }
+
+// ParseSuccessor parses a log entry that must be a successor.
+func ParseSuccessor(data []byte) (*Successor, error) {
+	return parseAs[Successor](data, KindSuccessor, "trust root")
+}
+
+type entry[T any] interface {
+	*T
+	read(*cryptobyte.String) bool
+	Validate() error
+}
+
+func parseAs[T any, E entry[T]](data []byte, want EntryKind, name string) (*T, error) {
+	e := E(new(T))
+	switch kind, s, err := OpenEntry(data); {
+	case err != nil:
 		return nil, err
+	case kind != want:
+		return nil, fmt.Errorf("log entry is not a %s", name)
+	case !e.read(&s) || !s.Empty():
+		return nil, ErrMalformed
 	}
-	s = bytes.Clone(s)
-	var kind uint8
-	if !s.ReadUint8(&kind) {
-		return nil, errMalformed
-	}
-	var e Entry
-	switch kind {
-	case kindManifest:
-		e = new(Manifest)
-	case kindRelease:
-		e = new(Release)
-	case kindSuccessor:
-		e = new(Successor)
-	case kindEnrolment:
-		e = new(Enrolment)
-	default:
-		return nil, problem.New(problem.UpdateApp, "log entry is of unknown kind %d", kind)
-	}
-	if !e.read(&s) || !s.Empty() {
-		return nil, errMalformed
-	}
-	if err := e.validate(); err != nil {
+	if err := e.Validate(); err != nil {
 		return nil, err
 	}
 	return e, nil
-}
-
-var errMalformed = errors.New("malformed log entry")
-
-// Parse parses a log entry that must be a manifest.
-func Parse(data []byte) (*Manifest, error) { return parseAs[*Manifest](data, "manifest") }
-
-// ParseSuccessor parses a log entry that must be a successor.
-func ParseSuccessor(data []byte) (*Successor, error) { return parseAs[*Successor](data, "trust root") }
-
-func parseAs[T Entry](data []byte, name string) (T, error) {
-	e, err := ParseEntry(data)
-	typed, ok := e.(T)
-	if err == nil && !ok {
-		err = fmt.Errorf("log entry is not a %s", name)
-	}
-	return typed, err
-}
-
-func marshal(e Entry, kind byte, build func(*cryptobyte.Builder)) ([]byte, error) {
-	if err := e.validate(); err != nil {
-		return nil, err
-	}
-	b := cryptobyte.NewBuilder([]byte{entryVersion, kind})
-	build(b)
-	data, err := b.Bytes()
-	if len(data) > MaxEntrySize {
-		return nil, fmt.Errorf("log entry has %d bytes, over the limit of %d", len(data), MaxEntrySize)
-	}
-	return data, err
 }

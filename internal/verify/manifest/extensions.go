@@ -1,10 +1,7 @@
 package manifest
 
 import (
-	"encoding/binary"
 	"fmt"
-	"maps"
-	"slices"
 
 	"golang.org/x/crypto/cryptobyte"
 
@@ -17,15 +14,15 @@ type ExtensionType uint8
 
 // The extensions that have a field of their own in Manifest.
 const (
-	extensionApproval ExtensionType = 1 + iota
-	extensionLastWithdrawal
+	ExtensionApproval ExtensionType = 1 + iota
+	ExtensionLastWithdrawal
 )
 
 // Extensions holds the extensions that have no field of their own.
 type Extensions map[ExtensionType][]byte
 
 func (m *Manifest) validateExtensions() error {
-	for _, t := range []ExtensionType{extensionApproval, extensionLastWithdrawal, extensionAnnex} {
+	for _, t := range []ExtensionType{ExtensionApproval, ExtensionLastWithdrawal, ExtensionAnnex} {
 		if _, set := m.Extensions[t]; set {
 			return fmt.Errorf("manifest extension %d has a field of its own", t)
 		}
@@ -34,25 +31,6 @@ func (m *Manifest) validateExtensions() error {
 		return nil
 	}
 	return m.Approval.Validate()
-}
-
-// addExtensions writes each extension as its type, a length and its value, in rising order of type.
-func (m *Manifest) addExtensions(b *cryptobyte.Builder) {
-	all := Extensions{}
-	maps.Copy(all, m.Extensions)
-	if m.Approval != nil {
-		all[extensionApproval] = m.Approval.encode()
-	}
-	if m.Approval != nil && m.Approval.Annex != nil {
-		all[extensionAnnex] = m.Approval.Annex.encode()
-	}
-	if m.LastWithdrawal != 0 {
-		all[extensionLastWithdrawal] = binary.BigEndian.AppendUint64(nil, m.LastWithdrawal)
-	}
-	for _, t := range slices.Sorted(maps.Keys(all)) {
-		b.AddUint8(uint8(t))
-		codec.AddBytes(b, all[t])
-	}
 }
 
 func (m *Manifest) readExtensions(s *cryptobyte.String) bool {
@@ -73,16 +51,16 @@ func (m *Manifest) readExtensions(s *cryptobyte.String) bool {
 
 func (m *Manifest) readExtension(t ExtensionType, value cryptobyte.String) bool {
 	switch t {
-	case extensionApproval:
+	case ExtensionApproval:
 		m.Approval = new(Approval)
 		return m.Approval.decode(value)
-	case extensionAnnex:
+	case ExtensionAnnex:
 		if m.Approval == nil {
 			return false
 		}
 		m.Approval.Annex = new(Annex)
 		return m.Approval.Annex.decode(value)
-	case extensionLastWithdrawal:
+	case ExtensionLastWithdrawal:
 		return value.ReadUint64(&m.LastWithdrawal) && m.LastWithdrawal != 0 && value.Empty()
 	}
 	m.SetExtension(t, append([]byte{}, value...))

@@ -7,6 +7,7 @@ import (
 
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
+	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 )
 
 func fullPlan() manifest.KeyPlan {
@@ -24,8 +25,8 @@ func TestAKeyPlanIsSmallAndReadsBack(t *testing.T) {
 	if got := m.KeyPlan(); !reflect.DeepEqual(got, fullPlan()) {
 		t.Errorf("the plan reads back as %+v", got)
 	}
-	with, _ := m.Marshal()
-	without, _ := before.Marshal()
+	with, _ := logentry.Marshal(m)
+	without, _ := logentry.Marshal(before)
 	if grown := len(with) - len(without); grown != 125 {
 		t.Errorf("the plan takes %d bytes", grown)
 	}
@@ -47,7 +48,7 @@ func TestAKeyPlanIsSmallAndReadsBack(t *testing.T) {
 func FuzzKeyPlan(f *testing.F) {
 	var seed manifest.Manifest
 	amend.SetKeyPlan(&seed, fullPlan())
-	entry, _ := seed.Marshal()
+	entry, _ := logentry.Marshal(&seed)
 	f.Add(entry)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		m, err := manifest.Parse(data)

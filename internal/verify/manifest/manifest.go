@@ -123,7 +123,8 @@ func (m *Manifest) Clone() *Manifest {
 	return &c
 }
 
-func (m *Manifest) validate() error {
+// Validate reports why m cannot be logged or used.
+func (m *Manifest) Validate() error {
 	for i, r := range m.Releases {
 		if slices.Contains(m.Releases[:i], r) {
 			return fmt.Errorf("manifest lists release %s twice", r)
@@ -148,21 +149,6 @@ func (m *Manifest) validate() error {
 	return validateSeats(m.Seats, len(m.Releases))
 }
 
-// Marshal implements Entry.
-func (m *Manifest) Marshal() ([]byte, error) {
-	return marshal(m, kindManifest, func(b *cryptobyte.Builder) {
-		codec.AddList(b, m.Releases, addMeasurement)
-		addSeats(b, m.Seats)
-		addGatewayKey(b, m.Gateway)
-		codec.AddList(b, m.GatewayAccepted, addGatewayKey)
-		addTokenKey(b, m.Token)
-		codec.AddList(b, m.TokenAccepted, addTokenKey)
-		codec.AddList(b, m.Ledger, addLedgerEpoch)
-		codec.AddList(b, m.Roots, (*cryptobyte.Builder).AddUint64)
-		b.AddUint16LengthPrefixed(m.addExtensions)
-	})
-}
-
 func (m *Manifest) read(s *cryptobyte.String) bool {
 	ok := codec.ReadList(s, &m.Releases, readMeasurement) &&
 		readSeats(s, &m.Seats) &&
@@ -175,23 +161,13 @@ func (m *Manifest) read(s *cryptobyte.String) bool {
 	return ok
 }
 
-func addMeasurement(b *cryptobyte.Builder, m attest.Measurement) { b.AddBytes(m[:]) }
+// AddMeasurement writes an item of a list of releases.
+func AddMeasurement(b *cryptobyte.Builder, m attest.Measurement) { b.AddBytes(m[:]) }
 
 func readMeasurement(s *cryptobyte.String, m *attest.Measurement) bool { return s.CopyBytes(m[:]) }
 
-func addTokenKey(b *cryptobyte.Builder, k TokenKey) {
-	b.AddUint32(k.Epoch)
-	codec.AddBytes(b, k.Key)
-	codec.AddTime(b, k.NotBefore)
-	codec.AddTime(b, k.KeepUntil)
-}
-
 func readTokenKey(s *cryptobyte.String, k *TokenKey) bool {
 	return s.ReadUint32(&k.Epoch) && codec.ReadBytes(s, &k.Key) && codec.ReadTime(s, &k.NotBefore) && codec.ReadTime(s, &k.KeepUntil)
-}
-
-func addGatewayKey(b *cryptobyte.Builder, k GatewayKey) {
-	addTokenKey(b, TokenKey{k.Epoch, k.Config, k.NotBefore, k.KeepUntil})
 }
 
 func readGatewayKey(s *cryptobyte.String, k *GatewayKey) bool {
@@ -199,13 +175,6 @@ func readGatewayKey(s *cryptobyte.String, k *GatewayKey) bool {
 	ok := readTokenKey(s, &t)
 	*k = GatewayKey{t.Epoch, t.Key, t.NotBefore, t.KeepUntil}
 	return ok
-}
-
-func addLedgerEpoch(b *cryptobyte.Builder, e LedgerEpoch) {
-	b.AddUint8(uint8(e.Kind))
-	b.AddUint32(e.Number)
-	codec.AddList(b, e.Shards, (*cryptobyte.Builder).AddUint16)
-	b.AddUint16(e.DigestKey)
 }
 
 func readLedgerEpoch(s *cryptobyte.String, e *LedgerEpoch) bool {

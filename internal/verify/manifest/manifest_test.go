@@ -12,6 +12,7 @@ import (
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 )
 
 func TestAnyMixOfSeatsSurvivesEncoding(t *testing.T) {
@@ -27,7 +28,7 @@ func TestAnyMixOfSeatsSurvivesEncoding(t *testing.T) {
 			}
 			m.Seats = append(m.Seats, e)
 		}
-		data, err := m.Marshal()
+		data, err := logentry.Marshal(m)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -52,7 +53,7 @@ func TestInvalidManifestsAreNotWritten(t *testing.T) {
 	} {
 		m := f.Log.Manifest()
 		change(m)
-		if _, err := m.Marshal(); err == nil {
+		if _, err := logentry.Marshal(m); err == nil {
 			t.Errorf("%s: no error", name)
 		}
 	}
@@ -63,12 +64,12 @@ func TestApprovalCoversTheWholeRelease(t *testing.T) {
 	if err := f.Release.Verify(f.Root.Fleet, f.Root.Approvers); err != nil {
 		t.Fatal(err)
 	}
-	for name, change := range map[string]func(*manifest.Release){
-		"binary":   func(r *manifest.Release) { r.Binary[0]++ },
-		"config":   func(r *manifest.Release) { r.Config = []byte("{ }") },
-		"commit":   func(r *manifest.Release) { r.Commit += "0" },
-		"fleet":    func(r *manifest.Release) { r.Sign("staging", f.Approver) },
-		"approver": func(r *manifest.Release) { r.Sign(f.Root.Fleet, manifest.NewApproverSigner(viewtest.Seed())) },
+	for name, change := range map[string]func(*logentry.Release){
+		"binary":   func(r *logentry.Release) { r.Binary[0]++ },
+		"config":   func(r *logentry.Release) { r.Config = []byte("{ }") },
+		"commit":   func(r *logentry.Release) { r.Commit += "0" },
+		"fleet":    func(r *logentry.Release) { r.Sign("staging", f.Approver) },
+		"approver": func(r *logentry.Release) { r.Sign(f.Root.Fleet, manifest.NewApproverSigner(viewtest.Seed())) },
 	} {
 		r := *f.Release
 		if change(&r); r.Verify(f.Root.Fleet, f.Root.Approvers) == nil {
@@ -89,11 +90,11 @@ func FuzzParseEntry(f *testing.F) {
 		f.Add(e)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		e, err := manifest.ParseEntry(data)
+		e, err := logentry.Parse(data)
 		if err != nil {
 			return
 		}
-		if again, err := e.Marshal(); !bytes.Equal(again, data) {
+		if again, err := logentry.Marshal(e); !bytes.Equal(again, data) {
 			t.Fatalf("two encodings of one entry: %v", err)
 		}
 	})
@@ -102,8 +103,8 @@ func FuzzParseEntry(f *testing.F) {
 // The file is never made again: a log's entries must be readable for ever.
 func TestAVersion1ReleaseIsStillRead(t *testing.T) {
 	data, _ := os.ReadFile("testdata/release-v1")
-	e, err := manifest.ParseEntry(data)
-	r, ok := e.(*manifest.Release)
+	e, err := logentry.Parse(data)
+	r, ok := e.(*logentry.Release)
 	if !ok || r.Commit != "first" || r.Verify("test", []manifest.ApproverKey{r.Approver}) != nil {
 		t.Fatal(e, err)
 	}

@@ -75,36 +75,13 @@ func validateSeats(seats []SeatEntry, releases int) error {
 // an index into it of as few bits as will do, first seat in the highest bits.
 // A steady fleet costs at most a bit a seat, and a rollout three.
 
-func compareSeats(a, b SeatEntry) int {
+// CompareSeats gives the order of the palette.
+func CompareSeats(a, b SeatEntry) int {
 	return cmp.Or(cmp.Compare(a.State, b.State), cmp.Compare(a.Release, b.Release))
 }
 
-func indexWidth(palette []SeatEntry) uint { return uint(bits.Len(uint(max(len(palette)-1, 0)))) }
-
-func addSeats(b *cryptobyte.Builder, seats []SeatEntry) {
-	var palette []SeatEntry
-	for _, e := range seats {
-		if !slices.Contains(palette, e) {
-			palette = append(palette, e)
-		}
-	}
-	slices.SortFunc(palette, compareSeats)
-	b.AddUint32(uint32(len(seats)))
-	codec.AddList(b, palette, func(b *cryptobyte.Builder, e SeatEntry) { b.AddBytes([]byte{byte(e.State), e.Release}) })
-
-	var pending, held uint
-	width := indexWidth(palette)
-	for _, e := range seats {
-		pending, held = pending<<width|uint(slices.Index(palette, e)), held+width
-		if held >= 8 {
-			held -= 8
-			b.AddUint8(byte(pending >> held))
-		}
-	}
-	if held > 0 {
-		b.AddUint8(byte(pending << (8 - held)))
-	}
-}
+// IndexWidth returns how many bits an index into a palette has.
+func IndexWidth(palette []SeatEntry) uint { return uint(bits.Len(uint(max(len(palette)-1, 0)))) }
 
 func readSeats(s *cryptobyte.String, seats *[]SeatEntry) bool {
 	var count uint32
@@ -115,12 +92,12 @@ func readSeats(s *cryptobyte.String, seats *[]SeatEntry) bool {
 		return false
 	}
 	for i := 1; i < len(palette); i++ {
-		if compareSeats(palette[i-1], palette[i]) >= 0 {
+		if CompareSeats(palette[i-1], palette[i]) >= 0 {
 			return false
 		}
 	}
 	var packed []byte
-	width := indexWidth(palette)
+	width := IndexWidth(palette)
 	if !s.ReadBytes(&packed, int((uint(count)*width+7)/8)) {
 		return false
 	}

@@ -64,24 +64,14 @@ func (c *Successor) Endorsed(fleet string, keys []OfflineKey) int {
 
 func compareEndorsements(a, b Endorsement) int { return bytes.Compare(a.Key[:], b.Key[:]) }
 
-func (c *Successor) validate() error {
+// Validate reports why c cannot be logged or used, signatures aside.
+func (c *Successor) Validate() error {
 	for i := 1; i < len(c.Endorsements); i++ {
 		if compareEndorsements(c.Endorsements[i-1], c.Endorsements[i]) >= 0 {
 			return errors.New("trust root's endorsements are repeated or out of order")
 		}
 	}
 	return nil
-}
-
-// Marshal implements Entry.
-func (c *Successor) Marshal() ([]byte, error) {
-	return marshal(c, kindSuccessor, func(b *cryptobyte.Builder) {
-		codec.AddBytes(b, c.Root)
-		codec.AddList(b, c.Endorsements, func(b *cryptobyte.Builder, e Endorsement) {
-			b.AddBytes(e.Key[:])
-			b.AddBytes(e.Signature[:])
-		})
-	})
 }
 
 func (c *Successor) read(s *cryptobyte.String) bool {

@@ -112,7 +112,7 @@ func FuzzShifts(f *testing.F) {
 	a, table := twoRegions()
 	table.Zones = []manifest.Roster{manifest.NewRoster(0, 2), manifest.NewRoster(1, 3)}
 	table.Pools[0].LeastLive, table.Pools[0].Shifts = 1, viewtest.Nights(4, 1)
-	if err := table.Fill(a); err != nil {
+	if err := drafting.FillPools(table, a); err != nil {
 		f.Fatal(err)
 	}
 	f.Add(a.Annex.Sections[manifest.AnnexShifts], uint32(1800000000))
@@ -123,7 +123,7 @@ func FuzzShifts(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if got.Fill(a) != nil || !bytes.Equal(a.Annex.Sections[manifest.AnnexShifts], data) {
+		if drafting.FillPools(got, a) != nil || !bytes.Equal(a.Annex.Sections[manifest.AnnexShifts], data) {
 			t.Fatalf("%+v is invalid, or has two encodings", got)
 		}
 		for _, p := range got.Pools {

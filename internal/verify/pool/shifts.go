@@ -94,8 +94,8 @@ func (s *Shifts) validate(leastLive int) error {
 	return nil
 }
 
-// marshalShifts returns nil if no pool has any.
-func (t Table) marshalShifts() []byte {
+// MarshalShifts returns nil if no pool has any.
+func (t Table) MarshalShifts() []byte {
 	pools := slices.DeleteFunc(slices.Clone(t.Pools), func(p Pool) bool { return p.Shifts == nil })
 	if len(pools) == 0 {
 		return nil

@@ -59,7 +59,7 @@ func TableOf(a *manifest.Approval) (Table, error) {
 	}
 	t, err := ParseTable(a.Annex.Sections[manifest.AnnexPools], a)
 	if shifts, has := a.Annex.Sections[manifest.AnnexShifts]; has && err == nil {
-		if len(shifts) == 0 || !t.readShifts(shifts) || !bytes.Equal(t.marshalShifts(), shifts) {
+		if len(shifts) == 0 || !t.readShifts(shifts) || !bytes.Equal(t.MarshalShifts(), shifts) {
 			return Table{}, errMalformed
 		}
 		if err := t.Validate(a); err != nil {
@@ -67,28 +67,6 @@ func TableOf(a *manifest.Approval) (Table, error) {
 		}
 	}
 	return t, err
-}
-
-// Fill puts t into the draft of an approval, in place of the pools that it held. It fails if Validate does.
-func (t Table) Fill(a *manifest.Approval) error {
-	sections := map[manifest.AnnexSection][]byte{}
-	if a.Has(manifest.AnnexHardware) {
-		sections[manifest.AnnexHardware] = a.Annex.Sections[manifest.AnnexHardware]
-	}
-	a.Roster, a.Releases, a.Annex = t.Pools[0].Roster, t.Pools[0].Releases, nil
-	if len(t.Pools) > 1 || t.Pools.Named() {
-		if err := t.Validate(a); err != nil {
-			return err
-		}
-		sections[manifest.AnnexPools] = t.Marshal(a)
-		if shifts := t.marshalShifts(); shifts != nil {
-			sections[manifest.AnnexShifts] = shifts
-		}
-	}
-	if len(sections) > 0 {
-		a.Annex = &manifest.Annex{Sections: sections}
-	}
-	return nil
 }
 
 // Validate reports why the app team must not sign t with the approval a.

@@ -9,8 +9,9 @@ import (
 
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/attest/attester"
 	"larchmere.example/blindlot/internal/verify/evidence"
-	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/wire/exchange"
@@ -35,8 +36,8 @@ func TestTheFormatsOfHardwareAreStillRead(t *testing.T) {
 			t.Fatalf("%s: got %+v, %v", kind, proof, err)
 		}
 		bundle, _ := attest.ParseBundle(read("bundle"))
-		entry, err := manifest.ParseEntry(read("enrolment"))
-		if e, ok := entry.(*manifest.Enrolment); !ok || e.Certificates[0] != bundle.Certificate || bundle.Quote.GPUs != (attest.GPUDigest{1}) {
+		entry, err := logentry.Parse(read("enrolment"))
+		if e, ok := entry.(*logentry.Enrolment); !ok || e.Certificates[0] != bundle.Certificate || bundle.Quote.GPUs != (attest.GPUDigest{1}) {
 			t.Errorf("%s: got %+v, %v", kind, entry, err)
 		}
 	}
@@ -49,11 +50,11 @@ func TestTheLargestEvidenceFitsItsFormats(t *testing.T) {
 	q := f.Quote(0, nodeKey, start)
 	q.GPUs, q.Checkpoint.Cosignatures = attest.GPUDigest{1}, slices.Repeat(q.Checkpoint.Cosignatures, 3)
 	bundleWith := func(size int) ([]byte, error) {
-		return f.SeatKey(0).HardwareBundle(cert, q, func([64]byte) (attest.Evidence, error) {
+		return attester.HardwareBundle(f.SeatKey(0), cert, q, func([64]byte) (attest.Evidence, error) {
 			return attest.Evidence{Report: bytes.Repeat([]byte{1}, size)}, nil
 		})
 	}
-	data, _ := bundleWith(attest.MaxEvidenceSize)
+	data, _ := bundleWith(attester.MaxEvidenceSize)
 	if b, err := attest.ParseBundle(data); err != nil || len(b.Quote.Checkpoint.Cosignatures) < trustroot.MaxQuorum {
 		t.Fatalf("got %+v, %v", b, err)
 	}
@@ -62,10 +63,10 @@ func TestTheLargestEvidenceFitsItsFormats(t *testing.T) {
 			t.Errorf("a reply has %d bytes", n)
 		}
 	}
-	if _, err := bundleWith(attest.MaxEvidenceSize + 1); err == nil {
+	if _, err := bundleWith(attester.MaxEvidenceSize + 1); err == nil {
 		t.Error("a bundle holds more than that")
 	}
-	if _, err := (&manifest.Enrolment{Certificates: slices.Repeat([]attest.Certificate{cert}, manifest.MaxEnrolled)}).Marshal(); err != nil {
+	if _, err := logentry.Marshal(&logentry.Enrolment{Certificates: slices.Repeat([]attest.Certificate{cert}, logentry.MaxEnrolled)}); err != nil {
 		t.Error(err)
 	}
 }

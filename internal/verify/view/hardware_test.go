@@ -8,6 +8,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/platform/simvendor"
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/attest/attester"
 	"larchmere.example/blindlot/internal/verify/evidence"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
@@ -34,8 +35,8 @@ func TestEachFaultOfHardwareIsRefusedWithItsOwnReason(t *testing.T) {
 			change(&m)
 			return f.SignOn(m, quote)
 		}
-		with := func(cert attest.Certificate, report attest.Reporter) []byte {
-			bundle, err := key.HardwareBundle(cert, quote, report)
+		with := func(cert attest.Certificate, report attester.Reporter) []byte {
+			bundle, err := attester.HardwareBundle(key, cert, quote, report)
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -8,6 +8,7 @@ import (
 
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/attest/attester"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
@@ -46,7 +47,7 @@ func TestBundles(t *testing.T) {
 		"a borrowed certificate":   {view.BadQuote, signed(5, func(p *phone) attest.Certificate { return p.Certificate(seat) })},
 		"another fleet's machine":  {view.Uncertified, signed(seat, func(p *phone) attest.Certificate { return p.Authority.Certify("other", seat, p.SeatKey(seat).Key()) })},
 		"another authority": {view.Uncertified, signed(seat, func(p *phone) attest.Certificate {
-			return attest.NewAuthoritySigner(viewtest.Seed()).Certify(p.Root.Fleet, seat, p.SeatKey(seat).Key())
+			return attester.NewAuthoritySigner(viewtest.Seed()).Certify(p.Root.Fleet, seat, p.SeatKey(seat).Key())
 		})},
 		"nothing": {view.Malformed, func(*phone) []byte { return nil }},
 	} {

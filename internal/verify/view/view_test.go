@@ -10,10 +10,12 @@ import (
 
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/attest/attester"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
 	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -252,7 +254,7 @@ func TestAPhoneSleepsThroughTwoSuccessors(t *testing.T) {
 		r.Log.Keys = []checkpoint.LogKey{p.Log.Signers[0].Key()}
 		r.Witnesses = append(slices.Clone(r.Witnesses[1:]), p.Log.Witnesses[0].Key())
 	})
-	p.Authority = attest.NewAuthoritySigner(viewtest.Seed())
+	p.Authority = attester.NewAuthoritySigner(viewtest.Seed())
 	third := p.Succeed(second, func(r *trustroot.Root) {
 		r.HardwareAuthorities, r.Relays = []attest.AuthorityKey{p.Authority.Key()}, []string{"https://moved.invalid"}
 	})
@@ -278,7 +280,7 @@ func TestNoChangeToStoredBytesForgesAView(t *testing.T) {
 	p := newPhone(t)
 	p.Succeed(p.Root, func(*trustroot.Root) {})
 	want := p.accept()
-	wantManifest, _ := want.Manifest().Marshal()
+	wantManifest, _ := logentry.Marshal(want.Manifest())
 	if _, err := p.memory().Resume(p.Root, p.now.Add(11*time.Minute)); !errors.Is(err, view.Stale) {
 		t.Errorf("resumed after 11 minutes: %v", err)
 	}
@@ -289,7 +291,7 @@ func TestNoChangeToStoredBytesForgesAView(t *testing.T) {
 		m, _ := view.ParseMemory(bad)
 		if v, err := m.Resume(p.Root, p.now); err == nil {
 			resumed++ // a spare cosignature or a key's promise was hit
-			if got, _ := v.Manifest().Marshal(); !bytes.Equal(got, wantManifest) || v.Checkpoint().Tree != want.Checkpoint().Tree ||
+			if got, _ := logentry.Marshal(v.Manifest()); !bytes.Equal(got, wantManifest) || v.Checkpoint().Tree != want.Checkpoint().Tree ||
 				drafting.Changes(v.Root(), want.Root()) != "nothing" {
 				t.Fatalf("byte %d changed what the phone believes", i)
 			}

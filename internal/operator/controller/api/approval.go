@@ -72,7 +72,7 @@ func (change Amendment) Apply(next *manifest.Approval, status Status) error {
 	if before, _ := pool.TableOf(next); err != nil || reflect.DeepEqual(table, before) {
 		return err
 	}
-	return table.Fill(next)
+	return drafting.FillPools(table, next)
 }
 
 // inPool amends the pool that PoolFor chooses, and gives change that pool's status.

@@ -8,12 +8,13 @@ import (
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 )
 
 // Enrol logs the certificates that name a chip, but for those of seats that have one in the log. It may be repeated.
 func (c *Client) Enrol(ctx context.Context, certificates []attest.Certificate) error {
 	certificates = slices.DeleteFunc(slices.Clone(certificates), func(c attest.Certificate) bool { return !c.Chip.Valid() })
-	for batch := range slices.Chunk(certificates, manifest.MaxEnrolled) {
+	for batch := range slices.Chunk(certificates, logentry.MaxEnrolled) {
 		if _, err := call[struct{}](ctx, c, "enrol", batch, orderPatience); err != nil {
 			return fmt.Errorf("logging the seats' chips: %w", err)
 		}

@@ -20,6 +20,7 @@ import (
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -48,13 +49,13 @@ func (o *Operator) ApproveRelease(ctx context.Context, name string, m attest.Mea
 // signs and logs it as a release. It returns once the entry is cosigned. An
 // empty commit stands for the one that the build recorded in the binary.
 func (o *Operator) LogRelease(ctx context.Context, binary, nodeConfig []byte, commit string) (attest.Measurement, Logged, error) {
-	release := manifest.Release{Binary: sha256.Sum256(binary), Config: nodeConfig, Commit: cmp.Or(commit, sourceCommit(binary))}
+	release := logentry.Release{Binary: sha256.Sum256(binary), Config: nodeConfig, Commit: cmp.Or(commit, sourceCommit(binary))}
 	seed, err := config.Secret(o.Config.ApproverKey)
 	if err != nil {
 		return attest.Measurement{}, Logged{}, fmt.Errorf("the approver's key: %w", err)
 	}
 	release.Sign(o.Config.Fleet, manifest.NewApproverSigner(seed))
-	entry, err := release.Marshal()
+	entry, err := logentry.Marshal(&release)
 	if err != nil {
 		return attest.Measurement{}, Logged{}, err
 	}
@@ -118,7 +119,7 @@ func (c *Client) PutBinary(ctx context.Context, digest Digest, binary []byte) er
 func binaryPath(digest Digest) string { return "binaries/" + hex.EncodeToString(digest[:]) }
 
 // Release returns the logged release with measurement m.
-func (c *Client) Release(ctx context.Context, m attest.Measurement) (*manifest.Release, error) {
+func (c *Client) Release(ctx context.Context, m attest.Measurement) (*logentry.Release, error) {
 	data, err := call[[]byte](ctx, c, "release", m, readPatience)
 	if err != nil {
 		return nil, err
@@ -127,12 +128,12 @@ func (c *Client) Release(ctx context.Context, m attest.Measurement) (*manifest.R
 }
 
 // ParseRelease parses a log entry that must be the release with measurement m.
-func ParseRelease(data []byte, m attest.Measurement) (*manifest.Release, error) {
-	entry, err := manifest.ParseEntry(data)
+func ParseRelease(data []byte, m attest.Measurement) (*logentry.Release, error) {
+	entry, err := logentry.Parse(data)
 	if err != nil {
 		return nil, err
 	}
-	release, ok := entry.(*manifest.Release)
+	release, ok := entry.(*logentry.Release)
 	if !ok || release.Measurement() != m {
 		return nil, fmt.Errorf("the entry is not release %s", m)
 	}

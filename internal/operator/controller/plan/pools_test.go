@@ -71,7 +71,7 @@ func (w *pooled) approve(change func(*pool.Table)) {
 	table, _ := pool.TableOf(w.manifest.Approval)
 	change(&table)
 	w.manifest.Approval = drafting.NextApproval(w.manifest.Approval, w.now)
-	w.check(errors.Join(table.Fill(w.manifest.Approval), w.fleet.Approve(w.manifest, 1)))
+	w.check(errors.Join(drafting.FillPools(table, w.manifest.Approval), w.fleet.Approve(w.manifest, 1)))
 }
 
 // elect starts a new leader from the stored form of the fleet.

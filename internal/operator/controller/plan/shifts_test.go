@@ -9,6 +9,7 @@ import (
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/testkit/viewtest"
+	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/pool"
 )
@@ -17,7 +18,7 @@ func TestWeeksOfThinNightsSaveAQuarterAndGiveEachSeatItsShare(t *testing.T) {
 	const seats, weeks, step = 2000, 5, time.Minute
 	zones := []manifest.Roster{seatsFrom(0, 667), seatsFrom(667, 1334), seatsFrom(1334, seats)}
 	a := new(manifest.Approval)
-	err := pool.Table{Zones: zones, Pools: pool.List{{Name: "chat", Roster: seatsFrom(0, seats), LeastLive: 1, Shifts: viewtest.Nights(seats, seats/5)}}}.Fill(a)
+	err := drafting.FillPools(pool.Table{Zones: zones, Pools: pool.List{{Name: "chat", Roster: seatsFrom(0, seats), LeastLive: 1, Shifts: viewtest.Nights(seats, seats/5)}}}, a)
 	table, _ := pool.TableOf(a)
 	if err != nil {
 		t.Fatal(err)

@@ -10,6 +10,7 @@ import (
 	"github.com/google/go-configfs-tsm/configfs/faketsm"
 
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/attest/attester"
 	"larchmere.example/blindlot/internal/verify/evidence"
 )
 
@@ -46,7 +47,7 @@ func (v *Vendor) Report(m Machine) (report, certificate []byte) {
 }
 
 // Reporter is Report for a bundle that is made without a platform.
-func (v *Vendor) Reporter(m Machine) attest.Reporter {
+func (v *Vendor) Reporter(m Machine) attester.Reporter {
 	return func(data [64]byte) (e attest.Evidence, err error) {
 		asked := m
 		asked.Data = data

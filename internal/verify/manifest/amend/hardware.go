@@ -4,8 +4,11 @@ import (
 	"maps"
 	"slices"
 
+	"golang.org/x/crypto/cryptobyte"
+
 	"larchmere.example/blindlot/internal/verify/evidence"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/wire/codec"
 )
 
 // SetHardware sets what a draft's Hardware returns. It replaces the annex, which copies of a may share.
@@ -14,7 +17,7 @@ func SetHardware(a *manifest.Approval, t evidence.Terms) (err error) {
 	if a.Annex != nil {
 		maps.Copy(sections, a.Annex.Sections)
 	}
-	sections[manifest.AnnexHardware], err = t.Marshal()
+	sections[manifest.AnnexHardware], err = MarshalTerms(t)
 	a.Annex = &manifest.Annex{Sections: sections}
 	return err
 }
@@ -28,4 +31,19 @@ func WithdrawsHardware(a, prev *manifest.Approval) bool {
 			i := after.FloorOf(f.Kind, f.Product)
 			return i < 0 || !f.Patch.AtLeast(after.Floors[i].Patch)
 		})
+}
+
+// MarshalTerms encodes t. It fails if a list has over 255 items.
+func MarshalTerms(t evidence.Terms) ([]byte, error) {
+	var b cryptobyte.Builder
+	codec.AddList(&b, t.Images, func(b *cryptobyte.Builder, i evidence.ApprovedImage) {
+		b.AddUint8(uint8(i.Kind))
+		codec.AddBytes(b, i.Image[:])
+	})
+	codec.AddList(&b, t.Floors, func(b *cryptobyte.Builder, f evidence.Floor) {
+		b.AddUint8(uint8(f.Kind))
+		codec.AddText(b, f.Product)
+		codec.AddList(b, f.Patch, (*cryptobyte.Builder).AddUint16)
+	})
+	return b.Bytes()
 }

@@ -1,4 +1,4 @@
-package manifest
+package logentry
 
 import (
 	"crypto/sha256"
@@ -8,29 +8,15 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/sign"
 	"larchmere.example/blindlot/internal/wire/codec"
 )
 
-const (
-	// MaxConfigSize bounds a release's configuration.
-	MaxConfigSize = 32 << 10
-	maxCommitSize = 255
-)
+// MaxConfigSize bounds a release's configuration.
+const MaxConfigSize = 32 << 10
 
-type approver struct{}
-
-func (approver) Purpose() string { return "blindlot release v1\n" }
-
-type (
-	// An ApproverKey verifies the approval of releases.
-	ApproverKey = sign.Key[approver]
-	// An ApproverSigner approves releases.
-	ApproverSigner = sign.Signer[approver]
-)
-
-// NewApproverSigner derives an approver's key from a secret seed.
-func NewApproverSigner(seed [32]byte) ApproverSigner { return sign.NewSigner[approver](seed) }
+const maxCommitSize = 255
 
 // A Release says what is behind a measurement, and who approved it.
 type Release struct {
@@ -40,7 +26,7 @@ type Release struct {
 	Config []byte
 	// Commit names the source that builds the binary.
 	Commit    string
-	Approver  ApproverKey
+	Approver  manifest.ApproverKey
 	Signature sign.Signature
 }
 
@@ -48,12 +34,12 @@ type Release struct {
 func (r *Release) Measurement() attest.Measurement { return attest.Measure(r.Binary, r.Config) }
 
 // Sign approves r for a fleet.
-func (r *Release) Sign(fleet string, s ApproverSigner) {
+func (r *Release) Sign(fleet string, s manifest.ApproverSigner) {
 	r.Approver, r.Signature = s.Key(), s.Sign(fleet, r.body())
 }
 
 // Verify checks that one of the approvers approved r for the fleet.
-func (r *Release) Verify(fleet string, approvers []ApproverKey) error {
+func (r *Release) Verify(fleet string, approvers []manifest.ApproverKey) error {
 	if !slices.Contains(approvers, r.Approver) {
 		return fmt.Errorf("release %s is signed by %s, which is not an approver in the trust root", r.Measurement(), r.Approver)
 	}
@@ -68,7 +54,8 @@ func (r *Release) body() []byte {
 	return append(m[:], r.Commit...)
 }
 
-func (r *Release) validate() error {
+// Validate implements Entry.
+func (r *Release) Validate() error {
 	if len(r.Config) > MaxConfigSize {
 		return fmt.Errorf("release's configuration has %d bytes, over the limit of %d", len(r.Config), MaxConfigSize)
 	}
@@ -78,15 +65,12 @@ func (r *Release) validate() error {
 	return nil
 }
 
-// Marshal implements Entry.
-func (r *Release) Marshal() ([]byte, error) {
-	return marshal(r, kindRelease, func(b *cryptobyte.Builder) {
-		b.AddBytes(r.Binary[:])
-		codec.AddBytes(b, r.Config)
-		codec.AddBytes(b, []byte(r.Commit))
-		b.AddBytes(r.Approver[:])
-		b.AddBytes(r.Signature[:])
-	})
+func (r *Release) add(b *cryptobyte.Builder) {
+	b.AddBytes(r.Binary[:])
+	codec.AddBytes(b, r.Config)
+	codec.AddBytes(b, []byte(r.Commit))
+	b.AddBytes(r.Approver[:])
+	b.AddBytes(r.Signature[:])
 }
 
 func (r *Release) read(s *cryptobyte.String) bool {
