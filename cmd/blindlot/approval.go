@@ -119,7 +119,7 @@ func signApproval(_ context.Context, args []string) error {
 	if err := config.Load(file, &p); err != nil {
 		return err
 	}
-	p.Approval.Sign(p.Fleet, signer)
+	drafting.SignApproval(p.Approval, p.Fleet, signer)
 	if err := config.Save(file, p); err != nil {
 		return err
 	}

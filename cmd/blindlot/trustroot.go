@@ -138,7 +138,7 @@ func signRoot(_ context.Context, args []string) error {
 	if err != nil {
 		return err
 	}
-	p.Successor.Sign(p.Root.Fleet, signer)
+	drafting.SignSuccessor(p.Successor, p.Root.Fleet, signer)
 	if err := p.Save(file); err != nil {
 		return err
 	}

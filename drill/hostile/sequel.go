@@ -126,7 +126,7 @@ func (s *stage) approve(m *manifest.Manifest, keys []manifest.OfflineSigner, cha
 	m.Approval = drafting.NextApproval(s.real.Approval, s.real.Approval.Expiry)
 	change(m.Approval)
 	for _, key := range keys {
-		m.Approval.Sign(s.Root.Fleet, key)
+		drafting.SignApproval(m.Approval, s.Root.Fleet, key)
 	}
 }
 

@@ -105,7 +105,7 @@ func (f *Fleet) SignApproval(a manifest.Approval) *manifest.Approval {
 		a.Annex = &manifest.Annex{Sections: a.Annex.Sections}
 	}
 	for _, key := range f.Offline[:f.Root.RootThreshold] {
-		a.Sign(f.Root.Fleet, key)
+		drafting.SignApproval(&a, f.Root.Fleet, key)
 	}
 	return &a
 }
@@ -196,7 +196,7 @@ func (f *Fleet) Succeed(prev *trustroot.Root, change func(next *trustroot.Root))
 	change(&next)
 	s := &manifest.Successor{Root: must(json.Marshal(&next))} // not Draft, which is stricter than phones are
 	for _, key := range f.Offline[:prev.RootThreshold] {
-		s.Sign(prev.Fleet, key)
+		drafting.SignSuccessor(s, prev.Fleet, key)
 	}
 	m := f.Log.Manifest()
 	amend.AddRoot(m, f.Log.Size(), must(logentry.Marshal(s)))

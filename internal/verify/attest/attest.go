@@ -63,9 +63,13 @@ type (
 	root      struct{}
 )
 
+// Purpose implements sign.Kind.
 func (Certifying) Purpose() string { return "blindlot certificate v1\n" }
-func (Enrolling) Purpose() string  { return "blindlot certificate v2\n" }
-func (root) Purpose() string       { return "blindlot quote v1\n" }
+
+// Purpose implements sign.Kind.
+func (Enrolling) Purpose() string { return "blindlot certificate v2\n" }
+
+func (root) Purpose() string { return "blindlot quote v1\n" }
 
 type (
 	// An AuthorityKey verifies the hardware authority's certificates.

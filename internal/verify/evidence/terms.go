@@ -35,7 +35,7 @@ func (t Terms) FloorOf(kind Kind, product string) int {
 	return slices.IndexFunc(t.Floors, func(f Floor) bool { return f.Kind == kind && f.Product == product })
 }
 
-// ParseTerms decodes what Marshal wrote. It keeps the terms of a kind that it does not know, which no report meets.
+// ParseTerms decodes an approval's section for hardware. It keeps the terms of a kind that it does not know, which no report meets.
 func ParseTerms(data []byte) (Terms, error) {
 	var t Terms
 	s := cryptobyte.String(data)

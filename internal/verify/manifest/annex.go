@@ -38,10 +38,11 @@ type Annex struct {
 	Signatures []ApprovalSignature `json:"signatures"`
 }
 
-// annexing is the third purpose of the offline keys.
-type annexing struct{}
+// Annexing is the third purpose of the offline keys.
+type Annexing struct{}
 
-func (annexing) Purpose() string { return "blindlot approval annex v1\n" }
+// Purpose implements sign.Kind.
+func (Annexing) Purpose() string { return "blindlot approval annex v1\n" }
 
 func (x *Annex) equal(other *Annex) bool {
 	if x == nil || other == nil {
@@ -57,9 +58,9 @@ func (x *Annex) validate() error {
 	return validateSignatures(x.Signatures)
 }
 
-// body returns what is signed.
-func (x *Annex) body(a *Approval) []byte {
-	digest := sha256.Sum256(a.body())
+// Body returns what is signed.
+func (x *Annex) Body(a *Approval) []byte {
+	digest := sha256.Sum256(a.Body())
 	b := cryptobyte.NewBuilder(digest[:])
 	x.addSections(b)
 	return b.BytesOrPanic()

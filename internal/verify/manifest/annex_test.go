@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 )
@@ -14,7 +15,7 @@ var annexSigner = manifest.NewOfflineSigner([32]byte{1})
 func annexed() *manifest.Approval {
 	a := &manifest.Approval{Serial: 1, Expiry: time.Unix(1800000000, 0), Roster: manifest.FirstSeats(3)}
 	a.Annex = &manifest.Annex{Sections: map[manifest.AnnexSection][]byte{manifest.AnnexPools: {1, 2}, manifest.AnnexHardware: {3}}}
-	a.Sign("fleet", annexSigner)
+	drafting.SignApproval(a, "fleet", annexSigner)
 	return a
 }
 
@@ -43,7 +44,7 @@ func TestAnAnnexIsSignedWithItsApproval(t *testing.T) {
 		c.change(a, x)
 		// The approval is signed again by itself, so that only the annex can be at fault.
 		a.Annex = nil
-		a.Sign("fleet", annexSigner)
+		drafting.SignApproval(a, "fleet", annexSigner)
 		a.Annex = x
 		if n := a.Signers("fleet", []manifest.OfflineKey{annexSigner.Key()}); n != c.signers || a.Equal(written) != (n == 1) {
 			t.Errorf("%s, it has %d signers", name, n)

@@ -18,10 +18,11 @@ const (
 	MaxApproved = 4
 )
 
-// approving is the second purpose of the offline keys.
-type approving struct{}
+// Approving is the second purpose of the offline keys.
+type Approving struct{}
 
-func (approving) Purpose() string { return "blindlot approval v1\n" }
+// Purpose implements sign.Kind.
+func (Approving) Purpose() string { return "blindlot approval v1\n" }
 
 // An Approval is the app team's word on which machines may see questions, and
 // which software they may run. The operator can use less of it, and never more.
@@ -41,19 +42,11 @@ type Approval struct {
 	Annex *Annex `json:"annex,omitempty"`
 }
 
-// Sign adds a signature. Signing twice with one key adds nothing.
-func (a *Approval) Sign(fleet string, s OfflineSigner) {
-	a.Signatures = withSignature[approving](a.Signatures, fleet, a.body(), s)
-	if x := a.Annex; x != nil {
-		x.Signatures = withSignature[annexing](x.Signatures, fleet, x.body(a), s)
-	}
-}
-
 // Signers returns how many of keys have signed a, and its annex if it has one, for the fleet.
 func (a *Approval) Signers(fleet string, keys []OfflineKey) int {
-	n := countSigners[approving](a.Signatures, fleet, a.body(), keys)
+	n := countSigners[Approving](a.Signatures, fleet, a.Body(), keys)
 	if x := a.Annex; x != nil {
-		n = min(n, countSigners[annexing](x.Signatures, fleet, x.body(a), keys))
+		n = min(n, countSigners[Annexing](x.Signatures, fleet, x.Body(a), keys))
 	}
 	return n
 }
@@ -95,8 +88,8 @@ func (a *Approval) Validate() error {
 	return validateSignatures(a.Signatures)
 }
 
-// body returns what is signed.
-func (a *Approval) body() []byte {
+// Body returns what is signed.
+func (a *Approval) Body() []byte {
 	var b cryptobyte.Builder
 	b.AddUint32(a.Serial)
 	codec.AddTime(&b, a.Expiry)
@@ -108,7 +101,7 @@ func (a *Approval) body() []byte {
 
 // Encode returns the value of ExtensionApproval.
 func (a *Approval) Encode() []byte {
-	data := append(a.body(), byte(len(a.Signatures)))
+	data := append(a.Body(), byte(len(a.Signatures)))
 	for _, s := range a.Signatures {
 		data = append(data, s[:]...)
 	}

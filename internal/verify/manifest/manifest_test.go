@@ -11,6 +11,7 @@ import (
 
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 )
@@ -82,8 +83,8 @@ func FuzzParseEntry(f *testing.F) {
 	fleet := viewtest.NewFleet(21, time.Now())
 	fleet.Log.Update(func(m *manifest.Manifest) { m.Seats[1].State, m.Seats[2].State = manifest.Out, manifest.Draining })
 	successor := &manifest.Successor{Root: []byte("{}")}
-	successor.Sign("fleet", fleet.Offline[0])
-	successor.Sign("fleet", fleet.Offline[1])
+	drafting.SignSuccessor(successor, "fleet", fleet.Offline[0])
+	drafting.SignSuccessor(successor, "fleet", fleet.Offline[1])
 	fleet.Log.Append(successor)
 	entries, _ := fleet.Log.Contents()
 	for _, e := range entries {

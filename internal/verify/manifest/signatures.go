@@ -32,7 +32,8 @@ func (s *ApprovalSignature) UnmarshalText(text []byte) error {
 	return nil
 }
 
-func compareSignatures(a, b ApprovalSignature) int { return bytes.Compare(a[:], b[:]) }
+// CompareSignatures gives the order of an approval's signatures.
+func CompareSignatures(a, b ApprovalSignature) int { return bytes.Compare(a[:], b[:]) }
 
 func readSignature(s *cryptobyte.String, signature *ApprovalSignature) bool {
 	return s.CopyBytes(signature[:])
@@ -43,23 +44,11 @@ func validateSignatures(signatures []ApprovalSignature) error {
 		return fmt.Errorf("an approval has at most %d signatures", maxApprovalSignatures)
 	}
 	for i := 1; i < len(signatures); i++ {
-		if compareSignatures(signatures[i-1], signatures[i]) >= 0 {
+		if CompareSignatures(signatures[i-1], signatures[i]) >= 0 {
 			return errors.New("the approval's signatures are repeated or out of order")
 		}
 	}
 	return nil
-}
-
-// withSignature returns the sorted signatures with that of s among them.
-func withSignature[K sign.Kind](signatures []ApprovalSignature, fleet string, body []byte, s OfflineSigner) []ApprovalSignature {
-	key := s.Key()
-	signature := sign.Repurpose[K](s).Sign(fleet, body)
-	added := ApprovalSignature(append(key[:2], signature[:]...))
-	i, found := slices.BinarySearchFunc(signatures, added, compareSignatures)
-	if found {
-		return signatures
-	}
-	return slices.Insert(signatures, i, added)
 }
 
 // countSigners returns how many of keys have signed body.

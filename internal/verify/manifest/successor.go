@@ -39,17 +39,6 @@ type Endorsement struct {
 	Signature sign.Signature
 }
 
-// Sign adds an endorsement, in place of any by the same key.
-func (c *Successor) Sign(fleet string, s OfflineSigner) {
-	e := Endorsement{s.Key(), s.Sign(fleet, c.Root)}
-	i, found := slices.BinarySearchFunc(c.Endorsements, e, compareEndorsements)
-	if found {
-		c.Endorsements[i] = e
-		return
-	}
-	c.Endorsements = slices.Insert(c.Endorsements, i, e)
-}
-
 // Endorsed returns how many of keys have signed c for the fleet.
 func (c *Successor) Endorsed(fleet string, keys []OfflineKey) int {
 	n := 0
@@ -62,12 +51,13 @@ func (c *Successor) Endorsed(fleet string, keys []OfflineKey) int {
 	return n
 }
 
-func compareEndorsements(a, b Endorsement) int { return bytes.Compare(a.Key[:], b.Key[:]) }
+// CompareEndorsements gives the order of a successor's endorsements.
+func CompareEndorsements(a, b Endorsement) int { return bytes.Compare(a.Key[:], b.Key[:]) }
 
 // Validate reports why c cannot be logged or used, signatures aside.
 func (c *Successor) Validate() error {
 	for i := 1; i < len(c.Endorsements); i++ {
-		if compareEndorsements(c.Endorsements[i-1], c.Endorsements[i]) >= 0 {
+		if CompareEndorsements(c.Endorsements[i-1], c.Endorsements[i]) >= 0 {
 			return errors.New("trust root's endorsements are repeated or out of order")
 		}
 	}

@@ -73,7 +73,7 @@ func TestAProposalGathersSignaturesOnDisk(t *testing.T) {
 		if _, err := f.Root.Next(p.Successor); err == nil {
 			t.Fatal("accepted under the threshold")
 		}
-		p.Successor.Sign(f.Root.Fleet, key)
+		drafting.SignSuccessor(p.Successor, f.Root.Fleet, key)
 		if err = p.Save(path); err == nil {
 			p, err = drafting.LoadProposal(path)
 		}
@@ -88,7 +88,7 @@ func TestAProposalGathersSignaturesOnDisk(t *testing.T) {
 
 	p.Successor.Root = bytes.Replace(p.Successor.Root, []byte("{"), []byte(`{"later_rule":1,`), 1)
 	for _, key := range f.Offline {
-		p.Successor.Sign(f.Root.Fleet, key)
+		drafting.SignSuccessor(p.Successor, f.Root.Fleet, key)
 	}
 	if _, err := f.Root.Next(p.Successor); !errors.Is(err, problem.UpdateApp) {
 		t.Errorf("a root with an unknown rule: %v", err)
@@ -108,7 +108,7 @@ func FuzzNext(f *testing.F) {
 	f.Add(draft.Root)
 	f.Fuzz(func(t *testing.T, text []byte) {
 		s := &manifest.Successor{Root: text}
-		s.Sign(root.Fleet, signer)
+		drafting.SignSuccessor(s, root.Fleet, signer)
 		if got, err := root.Next(s); err == nil && (got.Validate() != nil || got.Version != next.Version || got.ManifestAge() <= 0 || got.KeyLifetime() <= 0) {
 			t.Fatalf("%q read as %+v", text, got)
 		}

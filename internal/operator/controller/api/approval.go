@@ -149,7 +149,7 @@ func (o *Operator) amendOnce(ctx context.Context, state ApprovalState, held offl
 	}
 	next = drafting.NextApproval(next, state.Now.Add(drafting.ApprovalLife))
 	for _, signer := range signers {
-		next.Sign(o.Config.Fleet, signer)
+		drafting.SignApproval(next, o.Config.Fleet, signer)
 	}
 	_, err = o.Approve(ctx, ApprovalOrder{Approval: next})
 	return err

@@ -1,0 +1,39 @@
+package drafting
+
+import (
+	"slices"
+
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/sign"
+)
+
+// SignSuccessor adds an endorsement, in place of any by the same key.
+func SignSuccessor(c *manifest.Successor, fleet string, s manifest.OfflineSigner) {
+	e := manifest.Endorsement{Key: s.Key(), Signature: s.Sign(fleet, c.Root)}
+	i, found := slices.BinarySearchFunc(c.Endorsements, e, manifest.CompareEndorsements)
+	if found {
+		c.Endorsements[i] = e
+		return
+	}
+	c.Endorsements = slices.Insert(c.Endorsements, i, e)
+}
+
+// SignApproval adds a signature. Signing twice with one key adds nothing.
+func SignApproval(a *manifest.Approval, fleet string, s manifest.OfflineSigner) {
+	a.Signatures = withSignature[manifest.Approving](a.Signatures, fleet, a.Body(), s)
+	if x := a.Annex; x != nil {
+		x.Signatures = withSignature[manifest.Annexing](x.Signatures, fleet, x.Body(a), s)
+	}
+}
+
+// withSignature returns the sorted signatures with that of s among them.
+func withSignature[K sign.Kind](signatures []manifest.ApprovalSignature, fleet string, body []byte, s manifest.OfflineSigner) []manifest.ApprovalSignature {
+	key := s.Key()
+	signature := sign.Repurpose[K](s).Sign(fleet, body)
+	added := manifest.ApprovalSignature(append(key[:2], signature[:]...))
+	i, found := slices.BinarySearchFunc(signatures, added, manifest.CompareSignatures)
+	if found {
+		return signatures
+	}
+	return slices.Insert(signatures, i, added)
+}

@@ -1,0 +1,25 @@
+# What the phone links
+
+## The problem
+
+An app's makers must audit every line of ours that the phone links, and a test holds those under 30,000. The phone had 29,913, and hardware evidence, regions and cheaper turns needed about 2,000 more.
+
+## Finding what no phone runs
+
+`deadcode`, from a program that called the whole public API by reflection, found 1,181 lines. Reflection keeps every exported method alive, and the tool sees no types or constants.
+A walk over the references between declarations found 2,307, of which some hundreds were false: methods that only a library calls. It missed the manifest's encoder, which an interface kept alive.
+
+We expected the servers' halves of the wire formats to be most of it. They were a third, and the rest lay in pieces of 10 to 100 lines.
+
+## Options
+
+| Option | Lines | Verdict |
+|---|---|---|
+| Packages for drafting, proving, signing checkpoints, issuing, unpacking, periodic timers and the operator's records | 990 | Done |
+| The binding stands on `phone/client`, and does not import the root package | 545 | Done. It drops 1,240 lines of routes that no call of the binding reaches. The root package is then the larger front, and the test holds both |
+| `manifest/logentry`, `attest/attester`, and the offline keys' signing | 315 | Done. An encoder now lies apart from its decoder, and the fuzz tests hold the two together |
+| The node's end of `envelope`, the gateway's of `ohttp` and `exchange`, and the root key's signer | About 650 | Not done. Test programs outside this repository use those names. It is the next step if room is needed |
+| Build tags that keep those files from Android and iOS | The same | Refused: the proxy and Go programs on other systems would still link them |
+| The Responses API only in the proxy | About 640 | Breaks Go programs that use OpenAI's SDK |
+
+Nothing that makes a `view.Verified` or a `view.Recipient` moved, and no private key gained an exported field.
