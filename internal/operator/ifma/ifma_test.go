@@ -68,6 +68,12 @@ func checkX25519(t *testing.T, scalarBytes, pointBytes []byte) {
 	private, _ := ecdh.X25519().NewPrivateKey(scalar[:])
 	public, _ := ecdh.X25519().NewPublicKey(point[:])
 	want, _ := private.ECDH(public) // nil for zero
+	if got, err := (&exchanger{private, scalar, false}).ECDH(public); !bytes.Equal(got, want) || (err == nil) != (want != nil) {
+		t.Fatalf("without IFMA, the exchange of %x and %x gives %x, %v", scalar, point, got, err)
+	}
+	if !Supported() {
+		return
+	}
 	if got := X25519(&scalar, &point); !bytes.Equal(got[:], fit(want, 32)) {
 		t.Fatalf("X25519(%x, %x) = %x, want %x", scalar, point, got, want)
 	}
@@ -80,15 +86,17 @@ func TestAgainstTheStandardLibrary(t *testing.T) {
 	needIFMA(t)
 	for range 200 {
 		checkModulus(t, awkward(256), awkward(256), awkward(256))
-		for range 20 {
-			checkX25519(t, awkward(32), awkward(32))
-		}
+	}
+}
+
+func TestX25519AgainstTheStandardLibrary(t *testing.T) {
+	for range 4000 {
+		checkX25519(t, awkward(32), awkward(32))
 	}
 }
 
 // These are the points of low order, and the encodings from p-1 up.
 func TestX25519Edges(t *testing.T) {
-	needIFMA(t)
 	for _, point := range []string{
 		"e0eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800",
 		"5f9c95bca3508c24b1d0b1559c83ef5b04445cc4581c8e86d8224eddd09f1157",

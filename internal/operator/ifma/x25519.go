@@ -7,6 +7,7 @@ import (
 	"errors"
 
 	"filippo.io/edwards25519/field"
+	"github.com/cloudflare/circl/dh/x25519"
 )
 
 const (
@@ -21,17 +22,16 @@ func X25519(scalar, point *[32]byte) [32]byte {
 	return [32]byte(x.Multiply(&x, z.Invert(&z)).Bytes())
 }
 
-// KeyExchanger returns an X25519 key that uses the ladder, or key itself without IFMA.
+// KeyExchanger returns an X25519 key that uses the ladder. Without IFMA it uses CIRCL's assembly,
+// which takes two thirds of the standard library's time.
 func KeyExchanger(key *ecdh.PrivateKey) ecdh.KeyExchanger {
-	if !Supported() {
-		return key
-	}
-	return &exchanger{key, [32]byte(key.Bytes())}
+	return &exchanger{key, [32]byte(key.Bytes()), Supported()}
 }
 
 type exchanger struct {
 	*ecdh.PrivateKey
-	scalar [32]byte
+	scalar   [32]byte
+	withIFMA bool
 }
 
 var errPoint = errors.New("ifma: not an X25519 point of large order")
@@ -41,7 +41,12 @@ func (e *exchanger) ECDH(peer *ecdh.PublicKey) ([]byte, error) {
 	if peer.Curve() != ecdh.X25519() {
 		return nil, errPoint
 	}
-	shared := X25519(&e.scalar, (*[32]byte)(peer.Bytes()))
+	var shared [32]byte
+	if point := (*[32]byte)(peer.Bytes()); e.withIFMA {
+		shared = X25519(&e.scalar, point)
+	} else if !x25519.Shared((*x25519.Key)(&shared), (*x25519.Key)(&e.scalar), (*x25519.Key)(point)) {
+		return nil, errPoint
+	}
 	if subtle.ConstantTimeCompare(shared[:], make([]byte, len(shared))) == 1 {
 		return nil, errPoint
 	}
