@@ -23,10 +23,7 @@ const (
 	// calmTime without need of it. Below that share, a second one makes each request
 	// a quarter dearer and its wait no shorter.
 	busyShare = 0.75
-	// burstyShare takes the place of busyShare where much of the work comes at once, at each step
-	// of the pace, and questions wait behind it. journal/roofline.md has both against the wait.
-	burstyShare = 0.5
-	calmTime    = 3 * time.Second
+	calmTime  = 3 * time.Second
 	// tooLate is the delay of two looks in a row that shows work to be waiting, as it
 	// does on a machine that has no CPU time to give.
 	tooLate = 10 * time.Millisecond
@@ -51,16 +48,8 @@ func CollectSeldom() {
 
 // Run is for a process whose jobs are all short. It fits the processors to the load
 // at each interval, until ctx ends.
-func Run(ctx context.Context, interval time.Duration) { NewGovernor().run(ctx, interval) }
-
-// RunBursty is Run for a process whose load comes in bursts. It keeps more room.
-func RunBursty(ctx context.Context, interval time.Duration) {
+func Run(ctx context.Context, interval time.Duration) {
 	g := NewGovernor()
-	g.share = burstyShare
-	g.run(ctx, interval)
-}
-
-func (g *Governor) run(ctx context.Context, interval time.Duration) {
 	defer Use(g.all)
 	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
@@ -77,7 +66,6 @@ func (g *Governor) run(ctx context.Context, interval time.Duration) {
 // A Governor sets the number of processors. It is for one goroutine at a time.
 type Governor struct {
 	all     int
-	share   float64       // how busy the processors may be before one is added
 	at      time.Time     // of the last look
 	used    time.Duration // the process's CPU time then
 	wasLate bool
@@ -96,7 +84,7 @@ type need struct {
 // NewGovernor returns a Governor for a process that runs on all its processors.
 func NewGovernor() *Governor {
 	now := time.Now()
-	return &Governor{all: processors, share: busyShare, at: now, used: cpuTime(), needs: []need{{processors, now}}}
+	return &Governor{all: processors, at: now, used: cpuTime(), needs: []need{{processors, now}}}
 }
 
 const (
@@ -140,7 +128,7 @@ type load struct {
 
 // next returns how many processors to run on.
 func (g *Governor) next(now time.Time, l load) int {
-	n, full := max(1, int(math.Ceil(l.busy/g.share))), l.busy > 0.9*float64(l.have)
+	n, full := max(1, int(math.Ceil(l.busy/busyShare))), l.busy > 0.9*float64(l.have)
 	switch {
 	case l.long:
 		n = g.all

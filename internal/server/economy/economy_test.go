@@ -12,7 +12,7 @@ func TestProcessorsFollowTheLoad(t *testing.T) {
 	const interval = 100 * time.Millisecond
 	const calmLooks = int(calmTime / interval)
 	now := time.Unix(0, 0)
-	g := Governor{all: 8, share: busyShare, needs: []need{{8, now}}}
+	g := Governor{all: 8, needs: []need{{8, now}}}
 	have := g.all
 	for _, step := range []struct {
 		what  string
@@ -41,15 +41,6 @@ func TestProcessorsFollowTheLoad(t *testing.T) {
 		}
 		if have != step.want {
 			t.Errorf("%s: %d processors, want %d", step.what, have, step.want)
-		}
-	}
-}
-
-func TestABurstyLoadGetsItsProcessorsSooner(t *testing.T) {
-	for share, want := range map[float64]int{busyShare: 2, burstyShare: 3} {
-		g := Governor{all: 8, share: share}
-		if got := g.next(time.Unix(0, 0), load{have: 2, busy: 1.2}); got != want {
-			t.Errorf("at a share of %v: %d processors, want %d", share, got, want)
 		}
 	}
 }
