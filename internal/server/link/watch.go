@@ -36,7 +36,7 @@ type Patience struct {
 	// one of them does not delay the watch on all others. The times start stretched by it.
 	PeerStretch float64
 
-	// RollCall, unless it is 0, has a late answer to one probe bring probes of all the quiet links, at most that often.
+	// RollCall, unless it is 0, has late answers to a tick's probes bring probes of all the quiet links, at most that often.
 	// The watcher so finds that it is itself cut off before it gives up on any stream.
 	RollCall time.Duration
 }
@@ -48,6 +48,9 @@ const (
 	memory = 10 * time.Second
 	// A probe is overdue after 1/overdueShare of Abandon.
 	overdueShare = 4
+	// A roll call needs one in lateShare of a tick's probes to be late. They are a sample of the links, of which
+	// a watcher that is cut off has lost over half. Among thousands of links, some probe is always late.
+	lateShare = 4
 )
 
 // stretchBy returns the factor that a delay calls for.
@@ -126,8 +129,12 @@ func (w *Watcher) tick(late time.Duration) {
 	}
 	w.stretch = max(w.stretch*(1-float64(w.patience.Tick)/float64(memory)), w.patience.stretchBy(late))
 	p := w.patience.stretched(w.stretch)
-	overdue := 0
+	var overdue, sampled, sampledLate int
 	for l, s := range w.links {
+		inSample := s.probed && s.unanswered == 0 && !s.called
+		if inSample {
+			sampled++
+		}
 		if reads := l.reads.Load(); reads != s.reads {
 			w.stretch = max(w.stretch, min(w.patience.stretchBy(s.unanswered), p.PeerStretch))
 			*s = silence{idle: s.idle, reads: reads}
@@ -139,7 +146,9 @@ func (w *Watcher) tick(late time.Duration) {
 			s.probed = l.probe(&b, &p, s)
 			continue
 		}
-		w.callDue = w.callDue || s.unanswered == 0 && !s.called
+		if inSample {
+			sampledLate++
+		}
 		s.unanswered += p.Tick
 		if s.unanswered >= p.Abandon/overdueShare {
 			overdue++
@@ -157,6 +166,7 @@ func (w *Watcher) tick(late time.Duration) {
 	}
 	w.cutOff.Store(2*overdue > len(w.links))
 	w.anyOverdue.Store(overdue > 0)
+	w.callDue = w.callDue || sampledLate > 0 && lateShare*sampledLate >= sampled
 	w.callRoll(&b)
 }
 

@@ -61,3 +61,23 @@ func TestOneSlowPeerDelaysTheWatchOnOthersOnlySoFar(t *testing.T) {
 		t.Errorf("after a peer's pause, streams are abandoned after %v", got)
 	}
 }
+
+func TestOnlyAShareOfLateProbesBringsARollCall(t *testing.T) {
+	for late, want := range map[int]bool{0: false, 1: false, 9: false, 10: true, 40: true} {
+		const tick = 50 * time.Millisecond
+		w := &Watcher{
+			patience: Patience{Tick: tick, Abandon: time.Hour, Dead: time.Hour, RollCall: time.Second},
+			links:    map[*Link]*silence{},
+		}
+		for i := range 40 {
+			l := new(Link)
+			w.links[l] = &silence{probed: true}
+			if i >= late {
+				l.reads.Add(1)
+			}
+		}
+		if w.tick(0); (w.callIn > 0) != want {
+			t.Errorf("with %d of 40 probes late, a roll call is %v", late, !want)
+		}
+	}
+}
