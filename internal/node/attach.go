@@ -15,10 +15,10 @@ import (
 const (
 	// maxGap is the longest between an answer's ticks. It leaves the grid and the gateway
 	// their share of a heartbeat.
-	maxGap = timing.NodeHeartbeat - pace.Step - pace.GatewayLag
+	maxGap = timing.NodeHeartbeat - pace.Stride - pace.GatewayLag
 	// gapSpread varies a heartbeat's first gap, which would otherwise show where the node's
 	// clock stands on the grid.
-	gapSpread = 50 * time.Millisecond
+	gapSpread = 2 * pace.Stride
 )
 
 var (
@@ -36,6 +36,7 @@ type attachment struct {
 	// overdue. Readers are then told so.
 	awaitsPart, lacksPart bool
 
+	grid    pace.Grid // the newest reader's
 	flushAt time.Time // when the next flush of output is due, once there has been one
 	tickAt  time.Time // the instant at which the wheel will call
 	tick    tick
@@ -50,7 +51,7 @@ type tick struct {
 
 // begin gives the answer its chunks and its first reader. The caller holds the answer's lock.
 func (a *answer) begin(chunks *held.Answer[*answer], r *reader) {
-	a.chunks, a.counter, a.leftAt = chunks, r.counter, time.Now()
+	a.chunks, a.counter, a.leftAt, a.grid = chunks, r.counter, time.Now(), r.grid
 	if r.follow(chunks, a, 0) {
 		a.reader = r
 	}
@@ -66,7 +67,7 @@ func (a *answer) attach(b *link.Batch, r *reader, offset uint32) {
 		r.refuse(b, held.ErrOld)
 		return
 	}
-	a.counter = r.counter
+	a.counter, a.grid = r.counter, r.grid
 	a.dismiss(b, errSuperseded)
 	if a.lacksPart && !a.ended {
 		r.refuse(b, errNoPart)
@@ -157,7 +158,7 @@ func (a *answer) drawPhase() {
 		a.flushAt = now.Add(rand.N(time.Duration(a.node.config.Pace)))
 		due = earlier(due, a.flushAt)
 	}
-	a.tickAt = a.node.wheel.Add(a, due)
+	a.tickAt = a.node.wheel.Add(a, a.grid, due)
 }
 
 func earlier(a, b time.Time) time.Time {
@@ -191,7 +192,7 @@ func (a *answer) Tick(b *link.Batch, at, now time.Time) {
 	if a.started {
 		due = earlier(due, a.flushAt)
 	}
-	a.tickAt = a.node.wheel.Add(a, due)
+	a.tickAt = a.node.wheel.Add(a, a.grid, due)
 	// Heartbeats before the first output stay on the link, or that could wait behind one at the gateway.
 	// So do answers of version 1, since a stopping node does not stay to send their last piece again.
 	if a.started && a.resumable {

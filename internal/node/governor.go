@@ -6,6 +6,7 @@ import (
 
 	"larchmere.example/blindlot/internal/server/economy"
 	"larchmere.example/blindlot/internal/server/link"
+	"larchmere.example/blindlot/internal/server/pace"
 )
 
 const lookEvery = 150 * time.Millisecond
@@ -30,7 +31,7 @@ func (g *governor) noteJob() {
 	g.jobs++
 	if !g.looking {
 		g.looking = true
-		g.node.wheel.Add(g, time.Now().Add(lookEvery))
+		g.node.wheel.Add(g, pace.Grid{Every: pace.Stride}, time.Now().Add(lookEvery))
 	}
 }
 
@@ -42,6 +43,6 @@ func (g *governor) Tick(_ *link.Batch, at, _ time.Time) {
 	g.load.Look(at, g.jobs, running)
 	g.jobs, g.looking = 0, g.node.unfinished.Load() > 0
 	if g.looking {
-		g.node.wheel.Add(g, time.Now().Add(lookEvery))
+		g.node.wheel.Add(g, pace.Grid{Every: pace.Stride}, time.Now().Add(lookEvery))
 	}
 }

@@ -6,11 +6,13 @@ import (
 	"io"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"larchmere.example/blindlot/internal/server/datagram"
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/server/link/sock"
+	"larchmere.example/blindlot/internal/server/pace"
 )
 
 // A peer is one gateway's link, and the datagrams that the gateway has invited beside it.
@@ -24,6 +26,18 @@ type peer struct {
 	link   *link.Link
 
 	socket io.WriteCloser // nil without an invitation
+
+	invited atomic.Bool
+	shift   atomic.Int64 // the sum of the gateway's shifts, modulo a stride
+}
+
+// grid returns the instants at which the gateway wants its next answers ticked. p may be nil.
+// A gateway that invites no datagrams knows no strides, and would pass on to relays where the node's clock has them.
+func (p *peer) grid() pace.Grid {
+	if p == nil || !p.invited.Load() || time.Duration(p.node.config.Pace) < pace.Stride {
+		return pace.Grid{Every: pace.Step}
+	}
+	return pace.Grid{Every: pace.Stride, Shift: time.Duration(p.shift.Load())}
 }
 
 // serveGateway runs a gateway's link until it ends.
@@ -54,6 +68,7 @@ func (p *peer) takeInvitation(ctx context.Context, remote string, notice []byte)
 	if err != nil || p.socket != nil {
 		return
 	}
+	p.invited.Store(true)
 	gateway, err := netip.ParseAddrPort(remote)
 	if err != nil {
 		return
@@ -72,6 +87,10 @@ func (p *peer) takeFrame(b *link.Batch, kind byte, stream uint32, payload []byte
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch {
+	case kind == datagram.FrameShift:
+		later, err := datagram.ParseShift(payload)
+		p.shift.Store((p.shift.Load() + int64(later.Round(pace.Step))) % int64(pace.Stride))
+		return err
 	case p.sender == nil:
 	case kind == datagram.FrameConfirm:
 		p.sender.Confirm()

@@ -8,6 +8,7 @@ import (
 	"larchmere.example/blindlot/internal/node/held"
 	"larchmere.example/blindlot/internal/server/datagram"
 	"larchmere.example/blindlot/internal/server/link"
+	"larchmere.example/blindlot/internal/server/pace"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -22,7 +23,8 @@ var errStalled = problem.New(problem.Unavailable, "the phone has stopped reading
 type reader struct {
 	node    *Node
 	gateway link.Stream
-	peer    *peer // nil if the stream is not a link's
+	peer    *peer     // nil if the stream is not a link's
+	grid    pace.Grid // the peer's, when the stream was opened
 	// counter is that of the message which opened the stream.
 	counter uint32
 

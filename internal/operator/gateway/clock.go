@@ -54,9 +54,15 @@ func (c *clock) in(d time.Duration) tick { return ticks(time.Since(c.origin) + d
 // onGrid returns the first tick of the pace's grid that is not before from. The wall clock sets that grid, so that it follows
 // the nodes'. All waits are on the monotonic clock, so a step of the wall clock stalls nothing.
 func (c *clock) onGrid(from tick) tick {
-	now, step := time.Now(), ticks(pace.Step)
-	wall := time.Duration(now.UnixNano()) - now.Sub(c.origin) + from.duration()
-	return from + (step-ticks(wall-pace.GatewayLag+pace.FineStep/2)%step)%step
+	step := ticks(pace.Step)
+	return from + (step-(from+c.strideOffset())%step)%step
+}
+
+// strideOffset returns how far into a stride of the pace's grid the tick 0 lies.
+func (c *clock) strideOffset() tick {
+	now := time.Now()
+	origin := time.Duration(now.UnixNano()) - now.Sub(c.origin)
+	return ticks(origin-pace.GatewayLag+pace.FineStep/2) % stride
 }
 
 // nextGrid returns the grid's next tick, for which the caller must then wake a loop. A tick that nobody has asked for yet comes after done.

@@ -25,6 +25,8 @@ type loop struct {
 	// b gathers the turn's writes. now is the tick that is being run, or otherwise the next.
 	b   *link.Batch
 	now tick
+	// strideOffset is the clock's, as of the latest tick.
+	strideOffset tick
 
 	queue   queue
 	pieces  datagram.Receiver[*nodeStream]
@@ -118,7 +120,7 @@ func (l *loop) postPiece(from *nodeStream, p datagram.Piece, leave departure) {
 
 // tick takes in what nodes have sent, and then makes the writes that are due.
 func (l *loop) tick(due alarm) {
-	l.now = due.at
+	l.now, l.strideOffset = due.at, l.clock.strideOffset()
 	l.news = l.in.takeNews(l.news)
 	l.news.prefetch()
 	for i := range l.news.events {

@@ -10,7 +10,8 @@ import (
 // A nodeLink is one connection to a node. Every loop writes to it, and its own goroutine reads it.
 type nodeLink struct {
 	*link.Link
-	distance distance
+	distance  distance
+	alignment alignment
 	// invited is set before the link's first stream is opened, if the node may send datagrams.
 	invited atomic.Bool
 	id      uint32 // by which its datagrams name it

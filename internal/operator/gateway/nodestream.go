@@ -37,6 +37,9 @@ type nodeStream struct {
 	uncredited int           // how much of the answer has come since the node's last credit
 	window     *atomic.Int32 // set while it counts among the seat's unanswered
 	overtook   tick          // when a piece that waits behind a gap was to leave, if it is not paced
+	announced  tick          // when the next piece should leave, by the last one's word, or 0
+	pacedAt    tick          // the step for which the last paced bytes came
+	shifts     uint32        // the link's, when the stream was opened
 	begun      bool          // some of the answer has come
 }
 
@@ -46,7 +49,7 @@ func (q *request) openStream(n *node) (*nodeStream, error) {
 	if n == nil {
 		return nil, errSeatDown
 	}
-	s := &nodeStream{loop: q.loop(), link: n.link, request: q}
+	s := &nodeStream{loop: q.loop(), link: n.link, request: q, shifts: n.link.alignment.shifts.Load()}
 	s.response.Owner = s
 	if s.stream = n.link.Open(s); s.stream == nil {
 		return nil, errSeatDown
@@ -126,7 +129,7 @@ func (s *nodeStream) handle(e *event, p []byte) {
 		if s.link.invited.Load() {
 			l.pieces.Count(&s.response, len(p), e.last, l.now.duration())
 		}
-		s.deliver(p, e.last, e.leave)
+		s.deliver(p, e.last, s.onStride(e.leave))
 	case gotPiece:
 		s.takePiece(datagram.Piece{Offset: e.offset, Next: e.next, Last: e.last, Data: p}, e.leave)
 	case gotCredit:
@@ -146,13 +149,18 @@ func (s *nodeStream) handle(e *event, p []byte) {
 func (s *nodeStream) takePiece(p datagram.Piece, leave departure) {
 	l := s.loop
 	came := max(l.now, leave.at) // A paced piece counts as having come at its tick, however early it was collected.
-	if !leave.paced {
+	var announced tick
+	switch {
+	case !leave.paced:
 		s.overtook = leave.at
-	} else if s.overtook != 0 { // An answer's end must not wait for the grid just because its seat's last datagram was late.
+	case s.overtook != 0: // An answer's end must not wait for the grid just because its seat's last datagram was late.
 		leave = departure{at: s.overtook}
+	default:
+		leave = s.onStride(leave)
+		announced = leave.at + ticks(p.Next)
 	}
 	err := l.pieces.Take(&s.response, p, came.duration(), func(p []byte, last bool) {
-		if s.overtook = 0; last {
+		if s.overtook, s.announced = 0, announced; last {
 			link.Finish(s.stream)
 		}
 		s.deliver(p, last, leave)

@@ -127,6 +127,9 @@ func FuzzEachMessageHasOneEncoding(f *testing.F) {
 		if v, err := ParseRange(p); err == nil && !bytes.Equal(v.Append(nil), p) {
 			t.Errorf("range %+v", v)
 		}
+		if v, err := ParseShift(p); err == nil && !bytes.Equal(AppendShift(nil, v), p) {
+			t.Errorf("shift %v", v)
+		}
 		entries := Entries(p)
 		if stream, piece, ok := entries.Next(); ok && !bytes.Equal(append(appendEntry(nil, stream, piece), entries...), p) {
 			t.Errorf("piece %+v", piece)

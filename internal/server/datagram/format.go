@@ -26,6 +26,8 @@ const (
 	FramePiece = 7
 	// FrameConfirm goes to the node, and says that a probe has arrived. It has no stream or payload.
 	FrameConfirm = 8
+	// FrameShift goes to the node, and says how much later than so far it should tick the streams that follow. It has no stream.
+	FrameShift = 9
 )
 
 const (
@@ -116,6 +118,19 @@ func ParseRange(p []byte) (Range, error) {
 		return Range{}, errMalformed
 	}
 	return Range{Offset: be.Uint32(p), Length: be.Uint32(p[4:])}, nil
+}
+
+// AppendShift appends the payload of a FrameShift, of up to 255 ms.
+func AppendShift(dst []byte, later time.Duration) []byte {
+	return append(dst, byte(later/time.Millisecond))
+}
+
+// ParseShift decodes the payload of a FrameShift.
+func ParseShift(p []byte) (later time.Duration, err error) {
+	if len(p) != 1 {
+		return 0, errMalformed
+	}
+	return time.Duration(p[0]) * time.Millisecond, nil
 }
 
 // Entries are the content of a datagram: pieces, each with its stream's number.

@@ -19,9 +19,11 @@ import (
 )
 
 const (
-	// Step is the distance between the grid's instants. It bounds the time for which a
-	// gateway holds a chunk. A longer one saves nodes CPU, and journal/pace.md says why not.
+	// Step is the distance between the grid's instants, and so what a chunk loses by missing its own.
 	Step = 10 * time.Millisecond
+	// Stride is the distance between the instants that an answer can draw. A longer one saves nodes
+	// wake-ups and packets, and makes larger bursts. journal/strides.md weighs the two.
+	Stride = 3 * Step
 	// FineStep is the distance between the instants of the fine grid, which include the grid's.
 	// It adds to the user's wait, and journal/gateway-writes.md says what it hides.
 	FineStep = time.Millisecond
@@ -29,6 +31,13 @@ const (
 	// tick and the way from another zone.
 	GatewayLag = 4 * time.Millisecond
 )
+
+// A Grid is the instants that lie Shift after each multiple of Every, by the wall clock.
+type Grid struct{ Every, Shift time.Duration }
+
+func (g Grid) next(due time.Time) time.Time {
+	return due.Add((g.Every - (time.Duration(due.UnixNano())-g.Shift)%g.Every) % g.Every)
+}
 
 // A Ticker is something that a Wheel calls.
 type Ticker interface {
@@ -72,9 +81,9 @@ type slot struct {
 }
 
 // Add has t called once, at the grid's first instant that is not before due, and returns
-// that instant. Waits are on the monotonic clock, so a step of the wall clock stalls nothing.
-func (w *Wheel) Add(t Ticker, due time.Time) time.Time {
-	at := due.Add((Step - time.Duration(due.UnixNano())%Step) % Step)
+// that instant, which must be a multiple of Step. Waits are on the monotonic clock, so a step of the wall clock stalls nothing.
+func (w *Wheel) Add(t Ticker, g Grid, due time.Time) time.Time {
+	at := g.next(due)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	i, found := w.find(at)

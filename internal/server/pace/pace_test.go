@@ -9,6 +9,8 @@ import (
 	"larchmere.example/blindlot/internal/server/link"
 )
 
+var steps = Grid{Every: Step}
+
 // A witness notes when it is called.
 type witness struct {
 	start time.Time
@@ -27,11 +29,11 @@ func TestTicksComeInOrderOnTheGrid(t *testing.T) {
 		wheel, start := Wheel{}, time.Now()
 		kept, removed := &witness{start: start}, &witness{start: start}
 		for _, due := range []time.Duration{295 * ms, 5 * ms, 10 * ms, 0, 100 * ms} {
-			wheel.Add(kept, start.Add(due))
-			wheel.Remove(removed, wheel.Add(removed, start.Add(due/2)))
+			wheel.Add(kept, steps, start.Add(due))
+			wheel.Remove(removed, wheel.Add(removed, steps, start.Add(due/2)))
 		}
 		time.Sleep(time.Second)
-		wheel.Add(kept, time.Now()) // The wheel has been at rest.
+		wheel.Add(kept, steps, time.Now()) // The wheel has been at rest.
 		time.Sleep(time.Second)
 		synctest.Wait()
 		if want := []time.Duration{0, 10 * ms, 10 * ms, 100 * ms, 300 * ms, 1000 * ms}; !slices.Equal(kept.at, want) || len(removed.at) > 0 {
@@ -54,7 +56,7 @@ func TestAProcessThatIsBehindMakesOneTickOfSeveral(t *testing.T) {
 		wheel := Wheel{Timer: lateTimer{runtimeTimer{time.NewTimer(time.Hour)}, 13 * ms}}
 		w := &witness{start: time.Now()}
 		for _, due := range []time.Duration{10 * ms, 20 * ms, 30 * ms} {
-			wheel.Add(w, w.start.Add(due))
+			wheel.Add(w, steps, w.start.Add(due))
 		}
 		time.Sleep(time.Second)
 		synctest.Wait()
@@ -62,4 +64,13 @@ func TestAProcessThatIsBehindMakesOneTickOfSeveral(t *testing.T) {
 			t.Errorf("got ticks at %v, want %v", w.at, want)
 		}
 	})
+}
+
+func TestAGridKeepsItsShift(t *testing.T) {
+	start := time.UnixMilli(3_000_000)
+	for due, want := range map[time.Duration]time.Duration{0: Step, Step: Step, Step + 1: Stride + Step} {
+		if got := (Grid{Every: Stride, Shift: Step}).next(start.Add(due)).Sub(start); got != want {
+			t.Errorf("due after %v, the instant is after %v, want %v", due, got, want)
+		}
+	}
 }

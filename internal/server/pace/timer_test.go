@@ -17,9 +17,9 @@ func TestTheExactTimerIsNeverEarlyAndCanBeBroughtForward(t *testing.T) {
 		t.Fatal(err)
 	}
 	wheel, ticks := Wheel{Timer: timer}, make(lateness, 1)
-	defer wheel.Remove(ticks, wheel.Add(ticks, time.Now().Add(time.Hour)))
+	defer wheel.Remove(ticks, wheel.Add(ticks, steps, time.Now().Add(time.Hour)))
 	for _, wait := range []time.Duration{-time.Second, 0, 30 * time.Millisecond} {
-		wheel.Add(ticks, time.Now().Add(wait))
+		wheel.Add(ticks, steps, time.Now().Add(wait))
 		if late := <-ticks; late < 0 {
 			t.Errorf("a tick came %v early", -late)
 		}

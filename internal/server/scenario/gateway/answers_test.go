@@ -368,7 +368,7 @@ func TestChunkTimesShowNeitherTheNodeNorItsDistance(t *testing.T) {
 			time.Sleep(time.Second)
 			for _, c := range calls {
 				for _, at := range c.arrivals()[1:] {
-					if at.Sub(epoch)%paceStep != gatewayLag || at.Sub(c.arrivals()[1])%every != 0 {
+					if at.Sub(epoch)%paceStride != gatewayLag || at.Sub(c.arrivals()[1])%every != 0 {
 						t.Fatalf("at a distance of %v, chunks came at %v", distance, c.arrivals())
 					}
 				}
@@ -376,7 +376,7 @@ func TestChunkTimesShowNeitherTheNodeNorItsDistance(t *testing.T) {
 			}
 		}
 		for phase, n := range phases {
-			if len(phases) != int(every/paceStep) || n > 50 {
+			if len(phases) != int(every/paceStride) || n > 105 {
 				t.Fatalf("%d of 300 answers that began together have the phase %v, of %d phases", n, phase, len(phases))
 			}
 		}
@@ -392,7 +392,7 @@ func TestEachReaderGetsANewPhase(t *testing.T) {
 			p.read(c)
 			phases[c.arrivals()[2].Sub(epoch)%(150*time.Millisecond)] = true
 		}
-		if len(phases) < 8 {
+		if len(phases) < 4 {
 			t.Errorf("40 readers had %d phases", len(phases))
 		}
 	})

@@ -21,6 +21,7 @@ import (
 const (
 	firstRefusalTime = 20 * time.Millisecond
 	paceStep         = 10 * time.Millisecond
+	paceStride       = 30 * time.Millisecond
 	gatewayLag       = 4 * time.Millisecond
 	creditWait       = 20 * time.Millisecond
 	cutSpread        = 400 * time.Millisecond

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -27,9 +28,10 @@ type inviter struct {
 	receiver datagram.Receiver[uint32]
 	response datagram.Response[uint32]
 
-	got                  []byte
-	ended                bool
-	datagrams, dataSizes []int
+	got        []byte
+	ended      bool
+	datagrams  []int           // their sizes
+	dataFrames []time.Duration // when each came
 }
 
 func (v *inviter) deliver(p []byte, last bool) { v.got, v.ended = append(v.got, p...), last }
@@ -38,7 +40,7 @@ func (v *inviter) Data(_ *link.Batch, p []byte, last bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.receiver.Count(&v.response, len(p), last, time.Since(v.began))
-	v.dataSizes = append(v.dataSizes, len(p))
+	v.dataFrames = append(v.dataFrames, time.Since(v.began))
 	v.deliver(p, last)
 }
 
@@ -105,9 +107,10 @@ func (n direct) askInviting(loss float64) (*inviter, *phone) {
 func TestANodeMendsItsDatagramsOverTheLink(t *testing.T) {
 	for _, loss := range []float64{0, 0.05, 0.5, 1} {
 		story := func(t *testing.T, n direct) {
+			const thought = 1050 * time.Millisecond
 			var want []byte
 			n.engine = func(_ context.Context, _ *node.Question, a node.Answer) error {
-				time.Sleep(1050 * time.Millisecond)
+				time.Sleep(thought)
 				for i := range 60 {
 					words := bytes.Repeat([]byte{byte(i)}, 20+map[int]int{50: 5000, 55: 200_000}[i])
 					want = append(want, words...)
@@ -120,9 +123,10 @@ func TestANodeMendsItsDatagramsOverTheLink(t *testing.T) {
 			if !p.whole || !bytes.Equal(p.text, want) {
 				t.Errorf("with a loss of %v the phone has %d of %d bytes", loss, len(p.text), len(want))
 			}
-			// The link carries three heartbeats, the first output, and the chunk that leaves with the probe.
-			if loss == 0 && (len(v.datagrams) < 45 || len(v.dataSizes) != 5) {
-				t.Errorf("datagrams held %v bytes, and data frames %v", v.datagrams, v.dataSizes)
+			// The link carries three or four heartbeats, the first output, and the chunk that leaves with the probe.
+			heartbeats, _ := slices.BinarySearch(v.dataFrames, thought)
+			if loss == 0 && (len(v.datagrams) < 45 || heartbeats < 3 || heartbeats > 4 || len(v.dataFrames) != heartbeats+2) {
+				t.Errorf("datagrams held %v bytes, and data frames came at %v", v.datagrams, v.dataFrames)
 			}
 		}
 		t.Run(fmt.Sprint(loss), func(t *testing.T) { simulateNode(t, "", story) })
