@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 )
@@ -35,4 +36,10 @@ func chatNameOf(req *http.Request) (string, error) {
 		return "", errors.New("the request has " + ChatHeader + " headers that differ, and can belong to one chat only")
 	}
 	return cmp.Or(chatName(req.Context()), name), nil
+}
+
+// callerOf returns the headers in which SDKs send a key or an account. A key counts whole, since anyone can write a JWT's claims.
+func callerOf(req *http.Request) string {
+	h := req.Header
+	return fmt.Sprintf("%q", [][]string{h["Authorization"], h["Api-Key"], h["X-Api-Key"], h["Openai-Organization"], h["Openai-Project"]})
 }

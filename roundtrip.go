@@ -32,13 +32,15 @@ func (c *Client) RoundTrip(req *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, &Error{Code: Rejected, Err: err}
 	}
-	q := client.Question{Body: body, Chat: true, ChatName: name, Model: modelName(req.Context()), MaxAttempts: c.maxAttempts}
+	q := client.Question{Body: body, Chat: true, ChatName: name, Caller: callerOf(req), Model: modelName(req.Context()), MaxAttempts: c.maxAttempts}
 	var translation *openai.Response
 	switch openai.RouteOf(req) {
 	case openai.Chat:
 	case openai.Responses:
 		q.UntilEOF = true
-		translation, q.Body, err = openai.NewResponse(body, &c.items)
+		if translation, q.Body, err = openai.NewResponse(body, &c.items); err == nil {
+			q.Caller += translation.Caller
+		}
 	case openai.Embeddings:
 		q.Chat, q.Path = false, chat.EmbeddingsPath
 		err = scrubEmbeddings(&q)

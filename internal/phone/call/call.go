@@ -66,6 +66,7 @@ type Question struct {
 	Said string
 	// Prompt is how much of the start of the body the chat's next turn will repeat, or zero.
 	Prompt int
+	Claim
 	// Streamed has Chunk return the answer's content as it comes. Otherwise the call keeps it until it is whole.
 	Streamed bool
 	// AnyStatus passes on a response that is not a success, as an HTTP client expects.

@@ -74,6 +74,7 @@ func (c *Call) End(now Time, e Ending) (_ Record, cancel *Request) {
 	r := Record{How: c.ending(e), device: c.device, seating: c.seat.seating, wait: c.seat.waitsUntil}
 	r.seating.Shown = c.machine.Attempts() > 0
 	text := c.question.Said + e.Text
+	c.seat.turn.hear(text, c.question.Sampled && c.question.Said == "")
 	r.text = strings.Clone(text[:min(len(text), draw.AnswerBytes)]) // so that the rest can be freed
 	return r, cancel
 }

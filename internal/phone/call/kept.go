@@ -19,7 +19,7 @@ const maxKept = 256
 // a key of its own could otherwise tell when the same device came back.
 type kept struct {
 	chats map[draw.TieID]keptBundle
-	turns map[draw.TieID]*turn
+	turns map[turnKey]*turn
 	// forDraw is the last preparation for a held draw, and forChat the last for a chat's next turn.
 	forDraw, forChat *preparation
 	// held is the last draw that this Device prepared, and heldAt its time by the steady clock.
@@ -92,23 +92,45 @@ func (k *kept) keep(now Time, tie draw.TieID, recipient *view.Recipient) {
 }
 
 // keepTurn remembers a chat's last request.
-func (k *kept) keepTurn(now Time, tie draw.TieID, t *turn) {
-	put(&k.turns, tie, t)
+func (k *kept) keepTurn(now Time, key turnKey, t *turn) {
+	put(&k.turns, key, t)
 	trim(k.turns, draw.MaxChats, now, func(t *turn) time.Time { return t.at })
 }
 
+// noteGuess follows a request that has got no chat's secret. It may have been a guess at any of its caller's.
+func (k *kept) noteGuess(c Claim) {
+	for key, t := range k.turns {
+		if key.caller == c.Caller {
+			*t.guessedLike(c) = true
+		}
+	}
+}
+
+// anyTurn returns a chat's last request by some caller, or nil.
+func (k *kept) anyTurn(tie draw.TieID) *turn {
+	for key, t := range k.turns {
+		if key.tie == tie {
+			return t
+		}
+	}
+	return nil
+}
+
+// isAnothers reports whether only other callers have asked in a chat.
+func (k *kept) isAnothers(key turnKey) bool { return k.turns[key] == nil && k.anyTurn(key.tie) != nil }
+
 // trim follows the addition of a chat. It forgets those that have gone idle, and the longest idle if there are too many.
-func trim[V any](chats map[draw.TieID]V, most int, now Time, usedAt func(V) time.Time) {
-	maps.DeleteFunc(chats, func(_ draw.TieID, v V) bool { return now.Wall.Sub(usedAt(v)) > draw.TieIdle })
+func trim[K comparable, V any](chats map[K]V, most int, now Time, usedAt func(V) time.Time) {
+	maps.DeleteFunc(chats, func(_ K, v V) bool { return now.Wall.Sub(usedAt(v)) > draw.TieIdle })
 	if len(chats) > most {
-		byAge := func(a, b draw.TieID) int { return usedAt(chats[a]).Compare(usedAt(chats[b])) }
+		byAge := func(a, b K) int { return usedAt(chats[a]).Compare(usedAt(chats[b])) }
 		delete(chats, slices.MinFunc(slices.Collect(maps.Keys(chats)), byAge))
 	}
 }
 
 // historySize returns how much of a chat its seat's node is thought to have.
 func (k *kept) historySize(now Time, s draw.Seating) int {
-	if t := k.turns[s.Tie]; t != nil && t.seat == s.Seat {
+	if t := k.anyTurn(s.Tie); t != nil && t.seat == s.Seat {
 		return t.history.alive(now).size
 	}
 	return 0

@@ -68,6 +68,7 @@ func (d *Device) Ask(now Time, driver Driver, spec question.Call, q Question, he
 	claim := func(now Time, st *device.State, last *Snapshot) *Snapshot {
 		for _, h := range heard {
 			st.Draws.Heard(h.Seating, h.Text)
+			d.kept.turns[turnKey{h.Seating.Tie, q.Caller}].hear(h.Text, false)
 		}
 		d.kept.keepHeld(Time{now.Steady, asked.Wall}, &st.Draws)
 		if pool, known := d.firstChoice(last.memory.Pools(), q.Model); known {
@@ -240,6 +241,9 @@ func (c *Call) hold(seating draw.Seating, kind DrawKind) {
 	var work *preparation
 	if first {
 		c.seat.named = kind != Free && kind != Ahead
+	}
+	// The round trip that a chat's bundle saves would tell another caller that it had guessed the chat's words.
+	if first && !c.device.kept.isAnothers(turnKey{seating.Tie, c.question.Caller}) {
 		c.seat.recipient = c.device.kept.recipient(seating.Tie, seating.Seat)
 		work = c.device.kept.takePreparation(seating)
 	}

@@ -3,7 +3,9 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"net/http"
 	"sync"
 	"time"
@@ -36,8 +38,9 @@ type Question struct {
 	// Path, if Chat is not set, names another JSON API of the node's, for a Body that the caller has cleaned.
 	// With neither, Body is a plain question: text, or a photo.
 	Path string
-	// ChatName is the app's name for the chat that the question belongs to, if it gave one. Only the draw sees it.
-	ChatName string
+	// ChatName is the app's name for the chat that the question belongs to, if it gave one.
+	// Caller is whatever else tells its sender from others who share the client. Neither is sent.
+	ChatName, Caller string
 	// Model chooses the pool, unless Body is a chat request that names its own. It is not sent.
 	Model string
 	// UntilEOF says that the app learns of the answer's end only once the Stream has returned io.EOF.
@@ -90,7 +93,8 @@ func (q Question) clean() (call.Question, error) {
 		// Both of these read the whole history, and take about as long.
 		var encoding sync.WaitGroup
 		encoding.Go(func() { body, c.Prompt = request.EncodeTurn() })
-		c.Content, c.Said, c.Chat = describeChat(request)
+		describeChat(request, &c)
+		c.Caller = sha256.Sum256(fmt.Appendf(nil, "%q %q %q", q.Caller, request.Caller, q.ChatName))
 		encoding.Wait()
 		c.Model = cmp.Or(string(request.Model), q.Model)
 	case q.Path == "":
@@ -115,16 +119,23 @@ func (q Question) clean() (call.Question, error) {
 	return c, nil
 }
 
-// describeChat returns a request as the draw knows it, and what the assistant has said to its last turn, if it has any turn.
-func describeChat(request *chat.Request) (_ draw.Content, said string, ok bool) {
+// describeChat fills in what the draw and the chat's secret go by.
+func describeChat(request *chat.Request, c *call.Question) {
 	var turns []draw.Turn
 	for _, turn := range request.Turns() {
 		turns = append(turns, draw.Turn{User: turn.User, Text: turn.Text, Replied: turn.Followed, Answer: turn.Answer, Unprompted: turn.Unprompted})
+		if turn.Followed {
+			c.LastAnswer = turn.Answer
+		}
 	}
-	if len(turns) == 0 {
-		return draw.Content{}, "", false
+	for _, m := range request.Messages {
+		if m.Role == chat.Assistant {
+			c.Answers++
+		}
 	}
-	return draw.Chat(turns, request.Setting(), request.System()), turns[len(turns)-1].Answer, true
+	if c.Chat = len(turns) > 0; c.Chat {
+		c.Content, c.Said, c.Sampled = draw.Chat(turns, request.Setting(), request.System()), turns[len(turns)-1].Answer, request.Sampled()
+	}
 }
 
 // An asking is a run for an answer, from the app's call until its end is recorded.

@@ -101,8 +101,6 @@ type Seating struct {
 	Tie TieID
 	// Continues reports that the question is a later turn, whether or not it is also a retry.
 	Continues bool
-	// Guessable reports that only an opening's words tie the question to an unnamed chat, and not that opening's whole answer.
-	Guessable bool
 	// Moved reports that the tie has just paid to leave a seat which may not be sent this question.
 	Moved bool
 	// Ambiguous, with Kind None, reports that the question must pay for such a move and cannot yet.

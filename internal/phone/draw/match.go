@@ -179,13 +179,3 @@ func (s *State) continuedBy(tie *Tie, c Content) bool {
 	_, continues := h.compare(tie, s.Clock)
 	return continues
 }
-
-// repeatsAnswer reports whether a question holds one of a chat's turns with its whole answer.
-func (s *State) repeatsAnswer(tie *Tie, c Content) bool {
-	if len(c.earlier) == 0 {
-		return false
-	}
-	h := s.history(c)
-	like, _ := h.compare(tie, s.Clock)
-	return like.whole > 0
-}

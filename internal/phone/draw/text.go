@@ -55,6 +55,12 @@ func hashOf(kind byte, text string) hash {
 	return hash(h.Sum(nil))
 }
 
+// AnswerDigest is the same for an answer as it came and as an app sends it back whole. It also returns how many letters it covers.
+func AnswerDigest(answer string) (_ [sha256.Size]byte, covered int) {
+	text := letters(answer, maxLetters)
+	return hashOf(ofAnswer, string(text)), len(text)
+}
+
 // An earlierTurn holds the hashes to look up for one turn of a request's history.
 type earlierTurn struct {
 	// whole and opening cover the user's message with all that the app kept of its answer, and with the longest

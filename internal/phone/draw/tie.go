@@ -96,7 +96,6 @@ func (s *State) isSecond(tie *Tie, c Content) bool {
 // seat records that a question is in flight under a tie.
 func (s *State) seat(tie *Tie, kind Kind, c Content, now time.Time) Seating {
 	continues := kind == Later || tie.named() && tie.Continued || s.continuedBy(tie, c)
-	guessable := !c.named() && !tie.Continued && !s.repeatsAnswer(tie, c)
 	digest := s.digest(c)
 	if c.chat && !tie.Continued {
 		s.markOpening(tie, kind, c)
@@ -114,7 +113,7 @@ func (s *State) seat(tie *Tie, kind Kind, c Content, now time.Time) Seating {
 	if c.named() {
 		tie.Name = s.marker()(c.name)
 	}
-	q := Seating{Pick: tie.Pick, Kind: kind, Tie: tie.ID, Continues: continues, Guessable: guessable, content: c, moves: tie.Moves}
+	q := Seating{Pick: tie.Pick, Kind: kind, Tie: tie.ID, Continues: continues, content: c, moves: tie.Moves}
 	tie = s.remember(q, now)
 	question := tie.question(digest)
 	// One that was in flight may belong to a process that died before it could say so.

@@ -20,6 +20,9 @@ var ErrNotChat = errors.New("the node's answer is not a chat completion, or is t
 
 // A Response turns the answer to a chat into that of the Responses API.
 type Response struct {
+	// Caller is as in chat.Request, whose encoding leaves it out.
+	Caller string
+
 	stream bool
 	memory *Memory // nil if the app asked that nothing be kept
 	fields object  // of the response object
@@ -46,7 +49,7 @@ func NewResponse(body []byte, memory *Memory) (*Response, []byte, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	r := &Response{stream: in.Stream, fields: object{
+	r := &Response{Caller: chat.CallerIn(in.Other), stream: in.Stream, fields: object{
 		"id": "resp_" + rand.Text(), "object": "response", "created_at": time.Now().Unix(), "model": cmp.Or(in.Model, Model),
 		"status": "in_progress", "output": []object{}, "error": nil, "incomplete_details": nil, "store": false,
 		"tools": []object{}, "tool_choice": "auto", "parallel_tool_calls": true,

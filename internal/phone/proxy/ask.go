@@ -37,7 +37,9 @@ func (p *proxy) ask(w http.ResponseWriter, r *http.Request) {
 	ctx, delivery := client.WithDelivery(client.Attended(r.Context()))
 	defer watchDelivery(r, delivery)
 	question := r.Clone(ctx)
-	question.Header = http.Header{blindlot.ChatHeader: r.Header[blindlot.ChatHeader]}
+	// The client sends no header on. These two would have it unzip the body again, and answer an SDK in the proxy's place.
+	question.Header.Del("Content-Encoding")
+	question.Header.Del("X-Stainless-Retry-Count")
 	question.Body, question.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
 	resp, err := p.client.RoundTrip(question)
 	if err != nil {

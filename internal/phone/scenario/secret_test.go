@@ -130,31 +130,6 @@ func TestOfRequestsThatBranchFromOneChatOnlyOneKeepsItsSecret(t *testing.T) {
 	})
 }
 
-// The secret shows in cached_tokens and in the time, so whoever gets it knows that the guess was right.
-// Here every answer is the same, so the guess at that is right too.
-func TestKnownIssueAGuessAtAnOpeningAndItsWholeAnswerGetsTheSecret(t *testing.T) {
-	var shared bool
-	simulateChats(t, 20, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
-		in := watchEngine(f)
-		secretOf := func(user string, texts ...string) [32]byte {
-			p.fillWallet()
-			if err := p.postChat("", chatOf(fmt.Sprintf(`, "user": %q`, user), texts...)); err != nil {
-				t.Fatal(err)
-			}
-			p.settle()
-			return in.take()[0].Chat
-		}
-		victim := secretOf("alice", "I have measles")
-		for _, wrong := range []string{"I have mumps", "I have asthma"} {
-			if secretOf("bob", wrong, "and?") == victim {
-				t.Fatalf("the wrong guess %q got the secret", wrong)
-			}
-		}
-		shared = secretOf("bob", "I have measles", "and?") == victim
-	})
-	expectFailure(t, shared, "a right guess after wrong ones got the chat's secret: %v", shared)
-}
-
 func TestAGuessAtAnOpeningAloneGetsNoSecret(t *testing.T) {
 	simulateChats(t, 20, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
 		in, second := watchEngine(f), chatOf("", "I have measles", "and?")

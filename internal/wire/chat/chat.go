@@ -67,6 +67,9 @@ type Request struct {
 	TopLogprobs         *int               `json:"top_logprobs,omitzero"`
 	TopP                *float64           `json:"top_p,omitzero"`
 	TypicalP            *float64           `json:"typical_p,omitzero"`
+
+	// Caller is what CallerIn makes of the fields that Parse has dropped. It never leaves the phone.
+	Caller string `json:"-"`
 }
 
 // StreamOptions say what a streamed answer holds besides its text.
@@ -102,6 +105,7 @@ func Parse(body []byte) (*Request, error) {
 		return nil, err
 	}
 	r := &in.Request
+	r.Caller = CallerIn(in.Other)
 	return r, r.Clean()
 }
 

@@ -1,0 +1,197 @@
+package scenario
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"larchmere.example/blindlot"
+	"larchmere.example/blindlot/internal/phone/proxy"
+	"larchmere.example/blindlot/internal/testkit/fabrictest"
+	"larchmere.example/blindlot/internal/wire/bhttp"
+	"larchmere.example/blindlot/internal/wire/chat"
+)
+
+// A chat's secret shows in cached_tokens and in the time, so whoever gets it at a shared proxy knows that a guess was right.
+
+// A guessedProxy's model gives every question the same answer.
+type guessedProxy struct {
+	*phone
+	in *inbox
+	// took is how long the last request lasted.
+	took time.Duration
+}
+
+// A sender is all that a request holds besides its messages.
+type sender struct {
+	header    http.Header
+	fields    message
+	responses bool
+}
+
+const shortAnswer = "Rest."
+
+var longAnswer = strings.Repeat("Rest, and drink water. ", 20)
+
+func simulateGuesses(t *testing.T, answer string, test func(*testing.T, *guessedProxy)) {
+	simulateChats(t, 1, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		f.Engine = fabrictest.AtOnce(func(_ context.Context, q *fabrictest.Question, write fabrictest.Writer) error {
+			q.Reply.Header = bhttp.Fields{{Name: "content-type", Value: chat.StreamType}}
+			return write(fmt.Sprintf(`data: {"choices":[{"index":0,"delta":{"content":%q},"finish_reason":"stop"}]}`, answer) + "\n\ndata: [DONE]\n\n")
+		})
+		f.Intercept = func(*http.Request) (*http.Response, error) {
+			time.Sleep(longTrip)
+			return nil, nil
+		}
+		test(t, &guessedProxy{phone: p, in: watchEngine(f)})
+	})
+}
+
+// secretOf sends a chat whose messages are the user's and the assistant's in turn, and returns the secret that it got.
+func (p *guessedProxy) secretOf(from sender, texts ...string) [32]byte {
+	p.t.Helper()
+	var messages []message
+	for i, text := range texts {
+		messages = append(messages, says([]string{"user", "assistant"}[i%2], text))
+	}
+	path, request := chat.Path, message{"stream": true, "messages": messages}
+	if from.responses {
+		path, request = "/v1/responses", message{"stream": true, "input": messages}
+	}
+	maps.Copy(request, from.fields)
+	body, _ := json.Marshal(request)
+	ctx := context.WithValue(p.t.Context(), http.LocalAddrContextKey, new(net.UnixAddr))
+	req, got := httptest.NewRequestWithContext(ctx, http.MethodPost, "http://localhost"+path, bytes.NewReader(body)), httptest.NewRecorder()
+	maps.Copy(req.Header, from.header)
+	p.fillWallet()
+	began := time.Now()
+	proxy.Handler(p.Client, proxy.Options{}).ServeHTTP(got, req)
+	p.took = time.Since(began)
+	p.settle()
+	asked := p.in.take()
+	if got.Code != http.StatusOK || len(asked) != 1 || strings.Contains(fmt.Sprintf("%s %v", asked[0].Body, asked[0].Head), "ann") {
+		p.t.Fatalf("the model was asked %d times, or told the user's name: %s", len(asked), got.Body)
+	}
+	return asked[0].Chat
+}
+
+func TestARightGuessByAnotherCallerLooksLikeAWrongOne(t *testing.T) {
+	senders := map[string]func(name string) sender{}
+	for _, field := range []string{"user", "safety_identifier", "prompt_cache_key", "cache_salt"} {
+		senders[field] = func(name string) sender { return sender{fields: message{field: name}} }
+		senders[field+" of a response"] = func(name string) sender { return sender{fields: message{field: name}, responses: true} }
+	}
+	for _, header := range []string{"Authorization", "Api-Key", "X-Api-Key", "Openai-Organization", "Openai-Project", blindlot.ChatHeader} {
+		senders[header] = func(name string) sender { return sender{header: http.Header{header: {name}}} }
+	}
+	senders["user, under one chat's name"] = func(name string) sender {
+		return sender{header: http.Header{blindlot.ChatHeader: {"1"}}, fields: message{"user": name}}
+	}
+	for by, as := range senders {
+		t.Run(by, func(t *testing.T) {
+			simulateGuesses(t, longAnswer, func(t *testing.T, p *guessedProxy) {
+				owners := p.secretOf(as("ann"), "I have measles")
+				if p.secretOf(as("bob"), "I have measles", longAnswer, "and?") == owners || p.took < 2*longTrip {
+					t.Errorf("the stranger got the secret, or saved a round trip: %v", p.took)
+				}
+				if p.secretOf(as("ann"), "I have measles", longAnswer, "and?") != owners || p.took >= 2*longTrip {
+					t.Errorf("the owner lost the secret, or a round trip: %v", p.took)
+				}
+			})
+		})
+	}
+}
+
+func TestUsersWhomNothingTellsApartCannotTryGuessAfterGuess(t *testing.T) {
+	for name, tc := range map[string]struct {
+		answer string
+		from   sender
+	}{
+		"a short answer":   {shortAnswer, sender{}},
+		"a guessable name": {shortAnswer, sender{header: http.Header{blindlot.ChatHeader: {"1"}}}},
+		"temperature 0":    {longAnswer, sender{fields: message{"temperature": 0}}},
+		"a seed":           {longAnswer, sender{fields: message{"seed": 7}}},
+		"one candidate":    {longAnswer, sender{fields: message{"top_k": 1}}},
+		"a form to fill":   {longAnswer, sender{fields: message{"response_format": message{"type": "json_object"}}}},
+	} {
+		for ownTurns := 1; ownTurns <= 2; ownTurns++ {
+			for turns := ownTurns; turns <= ownTurns+2; turns++ {
+				t.Run(fmt.Sprintf("%s, %d turns guessed with %d", name, ownTurns, turns), func(t *testing.T) {
+					simulateGuesses(t, tc.answer, func(t *testing.T, p *guessedProxy) {
+						ask := func(illness string, turns int) [32]byte {
+							texts := []string{"I have " + illness, tc.answer, "yes", tc.answer, "no", tc.answer, "why?"}
+							return p.secretOf(tc.from, texts[:2*turns-1]...)
+						}
+						owners := ask("measles", 1)
+						if ownTurns == 2 && ask("measles", 2) != owners {
+							t.Fatal("the owner lost the secret")
+						}
+						for _, guess := range []string{"mumps", "measles"} {
+							if ask(guess, turns) == owners {
+								t.Errorf("the guess %q got the secret", guess)
+							}
+						}
+					})
+				})
+			}
+		}
+	}
+}
+
+// A stranger who gets nothing for a guess may yet look whether it has counted as wrong, by a chat of their own.
+func TestAGuessThatGetsNoSecretCountsAsWrongEvenIfItsOpeningIsRight(t *testing.T) {
+	simulateGuesses(t, longAnswer, func(t *testing.T, p *guessedProxy) {
+		cold := sender{fields: message{"temperature": 0}}
+		p.secretOf(sender{}, "I have measles")
+		for i, guess := range []string{"I have mumps", "I have measles"} {
+			opening := fmt.Sprint("Hello ", i)
+			canary := p.secretOf(cold, opening)
+			p.secretOf(cold, guess, "Anything.", "and?")
+			if p.secretOf(cold, opening, longAnswer, "and?") == canary {
+				t.Errorf("the guess %q did not count", guess)
+			}
+		}
+	})
+}
+
+// The draw knows an unnamed chat by its words, whoever sends them. This needs no cache.
+func TestKnownIssueTheSeatConfirmsAGuessAtAnUnnamedChatsOpening(t *testing.T) {
+	simulateChats(t, 2000, func(t *testing.T, p *phone, _ *fabrictest.Fabric) {
+		owner, stranger := p.chat(), p.chat()
+		owner.options, stranger.options = message{"user": "ann"}, message{"user": "bob"}
+		stranger.messages = []message{says("user", "I have measles"), says("assistant", "Anything.")}
+		shared := owner.mustSay("I have measles").Seat == stranger.mustSay("and?").Seat
+		expectFailure(t, shared, "a right guess went to the chat's seat: %v", shared)
+	})
+}
+
+func TestWrongGuessesCostASampledChatNothingAndAnyOtherOneTurn(t *testing.T) {
+	for answer, want := range map[string]string{longAnswer: "[true true true]", shortAnswer: "[false true true]"} {
+		t.Run(fmt.Sprint(len(answer)), func(t *testing.T) {
+			simulateGuesses(t, answer, func(t *testing.T, p *guessedProxy) {
+				chats := [][]string{{"I have measles"}, {"I have asthma"}}
+				secrets := [][32]byte{p.secretOf(sender{}, chats[0]...), p.secretOf(sender{}, chats[1]...)}
+				p.secretOf(sender{}, "I have mumps", "Anything.", "and?")
+				var kept [2][]bool
+				for turn := range 3 {
+					for i := range chats {
+						chats[i] = append(chats[i], answer, fmt.Sprint("question ", i, turn))
+						next := p.secretOf(sender{}, chats[i]...)
+						kept[i], secrets[i] = append(kept[i], next == secrets[i]), next
+					}
+				}
+				if fmt.Sprint(kept[0]) != want || fmt.Sprint(kept[1]) != want {
+					t.Errorf("later turns kept their secrets as %v", kept)
+				}
+			})
+		})
+	}
+}
