@@ -369,6 +369,11 @@ func (m *Machine) failPart(now time.Time, f Facts, r *request, fault Fault) {
 	switch {
 	case !counted:
 		m.dropPart()
+	case m.insistsOnHistory(now) && m.seat.part.failures > maxPartFailures:
+		// No server may make the question stay away until its node has dropped the envelope.
+		m.seat.part.failures = maxPartFailures
+		m.requests.shun(r.relay)
+		m.sleep(now, f, m.jitter(seatPause))
 	case m.seat.part.failures > maxPartFailures:
 		m.dropPart()
 		m.lose(fault, false) // The node lets the whole question take the waiting one's place.

@@ -1,6 +1,9 @@
 package question
 
-import "math/bits"
+import (
+	"math/bits"
+	"time"
+)
 
 // historyState is about the start of the body that the seat's node has kept from the chat's last turn.
 // An envelope names it as parts, and those are sent only if the node says that it lacks one.
@@ -9,6 +12,8 @@ type historyState struct {
 	// missed says that the node has said so of the present envelope. Bit n-1 of owed is set while part n must be sent.
 	missed bool
 	owed   uint
+	// uploadUntil is how long failed uploads are tried again, once one has failed.
+	uploadUntil time.Time
 }
 
 // HistoryLost reports that the seat has another node than the one that kept the history.
@@ -44,11 +49,22 @@ func (m *Machine) missHistory() bool {
 		return false
 	}
 	h := &m.seat.history
-	first := !h.missed
+	unsent := !h.missed || h.owed != 0 && !m.requests.has(Part)
 	h.missed, h.owed = true, 1<<len(h.sizes)-1
-	if !first && m.seat.part.stored {
+	if !unsent && m.seat.part.stored {
 		// The node is not waiting for this upload. It may have the history, and have lost the other part.
 		m.drop(func(r *request) bool { return r.history > 0 })
 	}
-	return first
+	return unsent
+}
+
+// insistsOnHistory reports whether a lost history's upload is tried again, however often it has failed. The envelope that names it
+// is paid for. Only a call that would otherwise fail, and so lose that token too, sends the history in another.
+func (m *Machine) insistsOnHistory(now time.Time) bool {
+	h := &m.seat.history
+	if h.missed && h.uploadUntil.IsZero() {
+		left := m.Limit().Sub(now)
+		h.uploadUntil = now.Add(left - min(left/3, moveTime))
+	}
+	return h.missed && now.Before(h.uploadUntil)
 }

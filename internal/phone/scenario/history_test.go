@@ -247,6 +247,35 @@ func TestADraftSendsAheadOnlyThePhotoThatTheNodeLacks(t *testing.T) {
 	})
 }
 
+func TestALostHistoryCostsNoTokenHoweverOftenItsUploadIsRefused(t *testing.T) {
+	for _, refusal := range []problem.Code{problem.Overloaded, problem.Busy, problem.Unavailable, problem.SeatUnavailable} {
+		for _, lasts := range []time.Duration{2 * time.Second, 9 * time.Second, 18 * time.Second} {
+			t.Run(fmt.Sprint(refusal, " ", lasts), func(t *testing.T) {
+				simulateLongChat(t, `{"history_mib": 1}`, func(t *testing.T, c *longChat, f *fabrictest.Fabric) {
+					c.add(strings.Repeat("my record ", 1000))
+					c.turn("the first turn", 1)
+					c.crowdOut(1)
+					c.settle()
+					until := time.Now().Add(lasts)
+					var refused atomic.Int64
+					f.Gateway = func(r fabrictest.Request) error {
+						if r.Part && time.Now().Before(until) {
+							refused.Add(1)
+							return refusal
+						}
+						return nil
+					}
+					c.add("Well?")
+					c.turn("the refused turn", int((lasts+4*time.Second)/longTrip))
+					if most := 8 + int64(lasts/time.Second); refused.Load() < 4 || refused.Load() > most {
+						t.Errorf("%d uploads were refused", refused.Load())
+					}
+				})
+			})
+		}
+	}
+}
+
 func TestAHistoryThatCannotBeUploadedGoesInTheEnvelope(t *testing.T) {
 	simulateLongChat(t, `{"history_mib": 1}`, func(t *testing.T, c *longChat, f *fabrictest.Fabric) {
 		c.add(strings.Repeat("my record ", 1000))
