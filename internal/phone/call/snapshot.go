@@ -143,6 +143,7 @@ func (c *Call) describe(s *Snapshot, now time.Time) question.View {
 		_, allowed := c.lot(s).Follow(seating.Pick)
 		v.Bars = !allowed
 		v.Restarting = v.Bars && s.drawable.Of(c.seat.number()).Returning(c.seat.number(), seating.Release)
+		v.Switching = v.Restarting && s.drawable.Manifest().Switching(c.seat.number())
 	}
 	return v
 }

@@ -68,7 +68,8 @@ type View struct {
 	// Bars says that nothing may be sealed to the question's seat.
 	Bars bool
 	// Restarting says that this is because the seat is out to start a later release, which the question could follow.
-	Restarting bool
+	// Switching says that its next node has loaded already.
+	Restarting, Switching bool
 	// Gateway says that the view's gateway key may be used, which can be so when it is no longer Fresh.
 	Gateway bool
 	// Size is that of its checkpoint.

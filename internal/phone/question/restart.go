@@ -13,8 +13,9 @@ const (
 
 // awaitRestart has a chat's turn wait for a seat that is out by plan, and reports whether it does. Moving would cost
 // a redraw, and show the chat to another node. A call keeps some of its time for moving after all, unless it is Attended.
+// A new question has only the redraw to save, so it waits only for a switch.
 func (m *Machine) awaitRestart(now time.Time, f Facts) bool {
-	if !m.later || !f.View.Restarting || m.seat.held {
+	if !m.later && !f.View.Switching || !f.View.Restarting || m.seat.held {
 		return false
 	}
 	if m.seat.restartUntil.IsZero() {
@@ -24,6 +25,9 @@ func (m *Machine) awaitRestart(now time.Time, f Facts) bool {
 			wait = min(wait, m.call.Deadline.Sub(now)/2)
 		case !m.call.Attended:
 			wait = m.Limit().Sub(now) - moveTime
+		}
+		if !m.later {
+			wait = min(wait, timing.Switch)
 		}
 		m.seat.restartUntil = now.Add(wait)
 	}

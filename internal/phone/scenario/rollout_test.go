@@ -19,6 +19,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/timing"
 )
 
 // restartSeat takes a seat out for a while, and gives it a later release, as a rollout does.
@@ -99,4 +100,30 @@ func TestATurnWithADeadlineLeavesASlowRestartInTime(t *testing.T) {
 			t.Errorf("it moved %d times", p.count(client.Paid))
 		}
 	})
+}
+
+func TestANewQuestionWaitsForASwitchAndForNoLongerRestart(t *testing.T) {
+	for _, tc := range []struct {
+		switching     bool
+		takes, within time.Duration
+		moves         int
+	}{
+		{true, 800 * time.Millisecond, 3 * time.Second, 0},
+		{true, time.Minute, timing.Switch + time.Second, 1},
+		{false, time.Minute, time.Second, 1},
+	} {
+		t.Run(fmt.Sprint(tc.switching, tc.takes), func(t *testing.T) {
+			simulateChats(t, 20, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+				p.Prepare()
+				time.Sleep(time.Second)
+				seat := p.state().Draws.Held.Seat
+				restartSeat(f, seat, tc.takes)
+				if tc.switching {
+					f.Log.Update(func(m *manifest.Manifest) { amend.SetSwitching(m, attest.Seat(seat)) })
+				}
+				within(t, tc.within, func() { p.chat().mustSay("hello") })
+				p.wantRedraws(tc.moves)
+			})
+		})
+	}
 }

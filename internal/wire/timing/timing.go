@@ -32,6 +32,8 @@ const (
 	Drain = 28 * time.Second
 	// Restart is how long a rollout gives a seat to get ready, unless the fleet sets another time. A chat waits that long for it.
 	Restart = 2 * time.Minute
+	// Switch is the same for a seat whose next node has loaded already, which usually takes under a second. A new question waits that long for it.
+	Switch = 4 * time.Second
 	// GatewayReport is the longest time between a gateway's reports of the seats that it reaches.
 	GatewayReport = 250 * time.Millisecond
 	// Eviction is about how long a dead seat takes to leave the manifest that a phone sees.

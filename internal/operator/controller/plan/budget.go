@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/verify/manifest"
 )
 
@@ -273,6 +274,7 @@ func (p *step) restartDrained(waiters []int) (first holdup) {
 		case why == nil:
 			p.set(s, manifest.Out)
 			p.restart(i, false)
+			s.Switching = p.health(i).Standby == api.Loaded
 		case first == nil && p.since(*s) > p.Drain+p.Drain/4:
 			first = why
 		}

@@ -69,6 +69,8 @@ type Seat struct {
 	Able int64 `json:"a,omitempty"`
 	// Finishing says that, by its platform's last word to any leader, a restarting seat's old node still ran.
 	Finishing bool `json:"f,omitempty"`
+	// Switching says that a restarting seat's next node had loaded when it went out, under timing.Switch ago.
+	Switching bool `json:"y,omitempty"`
 	// Unheard says that the seat was excused only because its platform fell silent, which it still is.
 	Unheard bool `json:"u,omitempty"`
 	// Owed is the release of a finished rollout that has yet to move the seat. It outlasts that rollout.
@@ -339,7 +341,7 @@ func (f *Fleet) Describe(m *manifest.Manifest) {
 	}
 	memo.SetRetired(m, f.Retired()...)
 	m.Seats = make([]manifest.SeatEntry, len(f.Seats))
-	var returning []attest.Seat
+	var returning, switching []attest.Seat
 	for i, s := range f.Seats {
 		switch {
 		case s.State != manifest.Out:
@@ -347,8 +349,12 @@ func (f *Fleet) Describe(m *manifest.Manifest) {
 		case s.Hold != "":
 		case s.Move == restarting && !s.Excused, s.Expected:
 			returning = append(returning, attest.Seat(i))
+			if s.Switching {
+				switching = append(switching, attest.Seat(i))
+			}
 		}
 	}
 	amend.SetRestarting(m, returning...)
+	amend.SetSwitching(m, switching...)
 	f.describeOrders(m)
 }

@@ -41,6 +41,23 @@ func TestASeatWithRoomIsOutForASecondHoweverLongItsModelLoads(t *testing.T) {
 	}
 }
 
+func TestTheManifestMarksASwitchOnlyWhileItPromisesToBeQuick(t *testing.T) {
+	t.Parallel()
+	for _, overlap := range []bool{true, false} {
+		w := newWorld(t, 30)
+		w.overlap = overlap
+		w.longestOut(func() {
+			var m manifest.Manifest
+			w.fleet.Describe(&m)
+			for seat := range attest.Seat(30) {
+				if m.Switching(seat) != (overlap && m.Restarting(seat)) {
+					t.Fatalf("with overlap %v, seat %d is restarting: %v, and switching: %v", overlap, seat, m.Restarting(seat), m.Switching(seat))
+				}
+			}
+		})
+	}
+}
+
 func TestASeatWithNoRoomIsOutForItsRestartAlone(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 30)

@@ -8,6 +8,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/controller/health"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/wire/timing"
 )
 
 const (
@@ -94,6 +95,7 @@ func (p *step) set(s *Seat, state manifest.State) {
 func (p *step) age() {
 	for i := range p.Seats {
 		s, h := &p.Seats[i], p.health(i)
+		s.Switching = s.Switching && s.Move == restarting && p.since(*s) < timing.Switch
 		if h.Heard || s.Move != restarting {
 			s.Finishing = s.Move == restarting && h.Finishing
 		}

@@ -66,11 +66,20 @@ func SetShardMembers(m *manifest.Manifest, all manifest.ShardMembers) {
 
 // SetRestarting sets the seats for which m.Restarting is true.
 func SetRestarting(m *manifest.Manifest, seats ...attest.Seat) {
+	mark(m, manifest.ExtensionRestarting, seats)
+}
+
+// SetSwitching sets the seats for which m.Switching is true.
+func SetSwitching(m *manifest.Manifest, seats ...attest.Seat) {
+	mark(m, manifest.ExtensionSwitching, seats)
+}
+
+func mark(m *manifest.Manifest, list manifest.ExtensionType, seats []attest.Seat) {
 	var value []byte
 	if len(seats) > 0 {
 		value = manifest.NewRoster(seats...).Encode()
 	}
-	m.SetExtension(manifest.ExtensionRestarting, value)
+	m.SetExtension(list, value)
 }
 
 // AddRoot puts in force the successor that is logged as that entry, at that index.
