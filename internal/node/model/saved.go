@@ -66,13 +66,13 @@ func newSavedChats(ctx context.Context, s *server, config *launch.Model) (*saved
 }
 
 // swap saves a slot's former chat, and puts in what was saved of the next, or else the public prefix if that is wanted.
-// It reports whether it has put anything in. A step that fails costs only a chat's entry, so the only errors are a stall and ctx's end.
-func (c *savedChats) swap(ctx context.Context, slot int, former tenancy, next salt, public bool) (restored bool, err error) {
+// It returns what it has put in, or nil. A step that fails costs only a chat's entry, so the only errors are a stall and ctx's end.
+func (c *savedChats) swap(ctx context.Context, slot int, former tenancy, cleared bool, next salt, public bool) (restored *contents, err error) {
 	select {
 	case c.swaps <- struct{}{}:
 		defer func() { <-c.swaps }()
 	case <-ctx.Done():
-		return false, ctx.Err()
+		return nil, ctx.Err()
 	}
 	// The server would carry out a request that was given up at some later time, on whatever the slot then holds.
 	ctx = context.WithoutCancel(ctx)
@@ -86,18 +86,56 @@ func (c *savedChats) swap(ctx context.Context, slot int, former tenancy, next sa
 	switch {
 	case errors.Is(err, faultStalled):
 	case own != nil:
-		restored, err = c.restore(ctx, slot, own.name)
+		if err = c.restore(ctx, slot, cleared, own.name); err == nil {
+			restored = new(own.contents)
+		}
 	case next.isChat() && public && c.hasPublic.Load():
-		restored, err = c.restore(ctx, slot, publicFile)
-		c.hasPublic.Store(restored)
+		if err = c.restore(ctx, slot, cleared, publicFile); err == nil {
+			restored = new(contents)
+		}
+		c.hasPublic.Store(err == nil)
 	}
 	if own != nil {
 		c.release(own, contents{size: own.size}, err) // so the next save takes its place
 	}
 	if errors.Is(err, faultStalled) {
-		return false, err
+		return nil, err
 	}
 	return restored, nil
+}
+
+// saveEarly claims a file for a chat, so that its next turn waits for it, and returns the work of saving it there, which the caller must do.
+// It returns nil unless a swap could begin at once, and the files have room for twice the chat's last size.
+func (c *savedChats) saveEarly(chat tenancy, size int64) func(ctx context.Context, slot int) error {
+	if !chat.current(c.idle) || c.used()+2*size > c.limit {
+		return nil
+	}
+	select {
+	case c.swaps <- struct{}{}:
+	default:
+		return nil
+	}
+	f := c.claimFor(chat)
+	return func(ctx context.Context, slot int) error {
+		defer func() { <-c.swaps }()
+		if err := c.write(ctx, slot, f, contents{tenancy: chat}); err != nil {
+			return err
+		}
+		_ = c.erase(ctx, slot, c.claimSurplus()) // The next swap tries again.
+		return nil
+	}
+}
+
+// used returns the bytes of the files that hold a chat.
+func (c *savedChats) used() (bytes int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, f := range c.files {
+		if f.current(c.idle) {
+			bytes += f.size
+		}
+	}
+	return bytes
 }
 
 func (c *savedChats) find(match func(*savedFile) bool) *savedFile {
@@ -209,16 +247,23 @@ func (c *savedChats) erase(ctx context.Context, slot int, files []*savedFile) (e
 	return err
 }
 
-func (c *savedChats) restore(ctx context.Context, slot int, file string) (restored bool, err error) {
-	// For a model with a sliding window or a recurrent state, a slot also has checkpoints of its earlier states. Restoring leaves
-	// the former chat's there, and the server would go back to one of them as if it were this chat's. A new prompt drops them.
-	if c.checkpoints {
-		err = c.server.overwriteSlot(ctx, slot)
+// clear drops a slot's checkpoints of its earlier states, which it has for a model with a sliding window or a recurrent state. Restoring leaves
+// the former chat's there, and the server would go back to one of them as if it were the next chat's. A new prompt drops them.
+func (c *savedChats) clear(ctx context.Context, slot int) error {
+	if !c.checkpoints {
+		return nil
+	}
+	return c.server.overwriteSlot(ctx, slot)
+}
+
+func (c *savedChats) restore(ctx context.Context, slot int, cleared bool, file string) (err error) {
+	if !cleared {
+		err = c.clear(ctx, slot)
 	}
 	if err == nil {
 		_, err = c.act(ctx, slot, "restore", file)
 	}
-	return err == nil, err
+	return err
 }
 
 const publicFile = "public"

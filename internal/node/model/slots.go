@@ -28,6 +28,8 @@ type slotTable struct {
 	taken chan struct{}
 	// These count the tests that found every slot in use, and so left the choice to the server.
 	straysBegun, straysEnded atomic.Uint64
+	// turns counts the requests that have had a slot.
+	turns atomic.Uint64
 
 	mu    sync.Mutex
 	slots []*slot
@@ -39,12 +41,16 @@ type slot struct {
 	inUse bool
 	// tenancy says whose words the slot holds. If it names no chat they may be anybody's.
 	tenancy
+	// cleared says that it has had no request since its checkpoints were dropped, and strays is what straysEnded was before that.
+	cleared bool
+	strays  uint64
 }
 
 // A tenancy is a chat, and the end of its last turn.
 type tenancy struct {
 	owner  salt
 	usedAt time.Time
+	turn   uint64 // by the table's count
 }
 
 func (t tenancy) current(idle time.Duration) bool {
@@ -87,53 +93,81 @@ func (t *slotTable) test(ctx context.Context, via *server, r chat.Request, each 
 }
 
 // use calls work with a slot that was chosen for it, and releases the slot once the server has done with all of work's requests.
-func (t *slotTable) use(ctx context.Context, s *slot, work func(context.Context) error) error {
+// work may return more to do in the slot, for which the caller does not wait.
+func (t *slotTable) use(ctx context.Context, s *slot, work func(context.Context) (afterwards func(), _ error)) error {
 	var open sync.WaitGroup
-	err := work(lingerIn(ctx, &open))
-	if errors.Is(err, faultStalled) {
-		go func() {
-			open.Wait()
-			t.release(s)
-		}()
-	} else {
+	afterwards, err := work(lingerIn(ctx, &open))
+	if afterwards == nil && !errors.Is(err, faultStalled) {
 		t.release(s)
+		return err
 	}
+	go func() {
+		if afterwards != nil {
+			afterwards()
+		}
+		open.Wait()
+		t.release(s)
+	}()
 	return err
 }
 
 func (t *slotTable) completeIn(ctx context.Context, via *server, s *slot, owner salt, r chat.Request, each func(*chat.Completion) error) error {
-	return t.use(ctx, s, func(ctx context.Context) error {
-		if err := t.handOver(ctx, s, owner, t.beginsWithPrefix(&r)); err != nil {
-			return err
+	return t.use(ctx, s, func(ctx context.Context) (func(), error) {
+		was, err := t.handOver(ctx, s, owner, t.beginsWithPrefix(&r))
+		if err != nil {
+			return nil, err
 		}
-		defer func() { s.usedAt = time.Now() }()
-		return via.completeAndStay(ctx, placement{Slot: &s.id, Reuse: s.owner.isChat()}, r, func(event *chat.Completion) error {
+		err = via.completeAndStay(ctx, placement{Slot: &s.id, Reuse: s.owner.isChat()}, r, func(event *chat.Completion) error {
 			// A request that is refused or cancelled sooner may leave the former chat's words in the slot.
 			if hasTokens(event) || finishReason(event) != "" {
 				s.owner = owner
 			}
 			return each(event)
 		})
+		s.usedAt, s.turn = time.Now(), t.turns.Add(1)
+		// A chat that has seen every slot change hands between two of its turns will probably lose this one too.
+		if err == nil && was.owner.isChat() && s.turn-was.turn > uint64(cap(t.taken)) {
+			return t.vacate(context.WithoutCancel(ctx), s, was.size), nil
+		}
+		return nil, err
 	})
 }
 
-// handOver leaves a slot either to the given chat, with what there is for it to reuse, or to none. It saves the chat that was there.
-func (t *slotTable) handOver(ctx context.Context, s *slot, owner salt, public bool) error {
-	former := s.tenancy
-	if former.current(t.idle) && former.owner == owner {
+// vacate returns the work of saving a slot's chat and clearing the slot, which the next chat there would otherwise wait for.
+// It returns nil if that could push another chat out of the files. size is what the chat took when it was last saved.
+func (t *slotTable) vacate(ctx context.Context, s *slot, size int64) func() {
+	save := t.saved.saveEarly(s.tenancy, size)
+	if save == nil {
 		return nil
+	}
+	return func() {
+		if save(ctx, s.id) == nil {
+			s.tenancy, s.strays = tenancy{}, t.straysEnded.Load()
+			s.cleared = t.saved.clear(ctx, s.id) == nil
+		}
+	}
+}
+
+// handOver leaves a slot either to the given chat, with what there is for it to reuse, or to none. It saves the chat that was there.
+// If it has taken the chat from a file, it returns what that held.
+func (t *slotTable) handOver(ctx context.Context, s *slot, owner salt, public bool) (contents, error) {
+	former, strays := s.tenancy, t.straysEnded.Load()
+	cleared := s.cleared && s.strays == strays
+	s.cleared = false
+	if former.current(t.idle) && former.owner == owner {
+		return contents{}, nil
 	}
 	s.tenancy = tenancy{}
 	if t.saved == nil {
-		return nil
+		return contents{}, nil
 	}
-	strays := t.straysEnded.Load()
-	restored, err := t.saved.swap(ctx, s.id, former, owner, public)
-	// A test that ran in the slot meanwhile may have left checkpoints there, as savedChats.restore explains.
-	if restored && t.straysBegun.Load() == strays {
-		s.owner = owner
+	restored, err := t.saved.swap(ctx, s.id, former, cleared, owner, public)
+	// A test that ran in the slot meanwhile may have left checkpoints there, as savedChats.clear explains.
+	if restored == nil || t.straysBegun.Load() != strays {
+		return contents{}, err
 	}
-	return err
+	s.owner = owner
+	return *restored, err
 }
 
 func (t *slotTable) await(ctx context.Context, owner salt) (*slot, error) {
@@ -200,14 +234,14 @@ func (t *slotTable) readPublicPrefix(ctx context.Context) error {
 		return err
 	}
 	r := oneToken(chat.Message{Role: chat.System, Content: &chat.Content{Text: t.prefix}}, chat.Message{Role: chat.User, Content: &chat.Content{Text: "."}})
-	err = t.use(ctx, s, func(ctx context.Context) error {
-		if err := t.handOver(ctx, s, salt{}, false); err != nil {
-			return err
+	err = t.use(ctx, s, func(ctx context.Context) (func(), error) {
+		if _, err := t.handOver(ctx, s, salt{}, false); err != nil {
+			return nil, err
 		}
 		if err := t.server.completeAndStay(ctx, placement{Slot: &s.id}, r, func(*chat.Completion) error { return nil }); err != nil {
-			return err
+			return nil, err
 		}
-		return t.saved.savePublic(context.WithoutCancel(ctx), s.id)
+		return nil, t.saved.savePublic(context.WithoutCancel(ctx), s.id)
 	})
 	if err != nil {
 		return fmt.Errorf(`reading "model.cache.public_prefix" as a system message: %w`, err)
@@ -225,7 +259,10 @@ func (t *slotTable) tidy(ctx context.Context) {
 			continue
 		}
 		if s, err := t.await(ctx, salt{}); err == nil {
-			_ = t.use(ctx, s, func(ctx context.Context) error { return t.handOver(ctx, s, salt{}, false) })
+			_ = t.use(ctx, s, func(ctx context.Context) (func(), error) {
+				_, err := t.handOver(ctx, s, salt{}, false)
+				return nil, err
+			})
 		}
 	}
 }

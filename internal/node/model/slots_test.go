@@ -1,12 +1,14 @@
 package model
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -26,6 +28,8 @@ type slottedServer struct {
 	mu    sync.Mutex
 	slots [3]kept
 	files map[string]kept
+	// requests names each that has had its turn in a slot.
+	requests []string
 	// random is set for a server that is slow to take requests in, refuses some, and carries out others long after their stall.
 	random *rand.Rand
 	// ignoresSlot makes it run every chat in its first slot.
@@ -100,7 +104,11 @@ func (s *slottedServer) serve(w http.ResponseWriter, r *http.Request, body strin
 		w.WriteHeader(http.StatusBadRequest)
 		return
 	}
-	if action := r.URL.Query().Get("action"); action != "" {
+	action := r.URL.Query().Get("action")
+	s.with(func() {
+		s.requests = append(s.requests, cmp.Or(action, map[string]string{chat.Path: "chat", "/completion": "clear"}[r.URL.Path]))
+	})
+	if action != "" {
 		s.with(func() { s.act(w, action, &s.slots[request.Slot], request.Filename) })
 		return
 	}
@@ -174,13 +182,13 @@ func (s *slottedServer) savedTokens() (tokens int) {
 func signed(number int) string { return fmt.Sprintf("%s(%d)", record("rash"), number) }
 
 func TestNoChatMeetsAnothersSlotWhateverFailsOrIsCancelled(t *testing.T) {
-	hits := 0 // over all seeds, since the faults of one may fail the node's tests and so keep every question out
 	for seed := range uint64(6) {
 		synctest.Test(t, func(t *testing.T) {
 			s := newSlottedServer(t).start(t, launch.Cache{MiB: 2, PublicPrefix: "rash"})
 			go s.Watch(t.Context())
 			s.with(func() { s.random = rand.New(rand.NewPCG(seed, 0)) })
 			var phones sync.WaitGroup
+			hits := 0
 			for phone := range 9 {
 				phones.Go(func() {
 					random, number := rand.New(rand.NewPCG(seed, uint64(1+phone))), 1+phone%8 // two ask in one chat
@@ -197,11 +205,42 @@ func TestNoChatMeetsAnothersSlotWhateverFailsOrIsCancelled(t *testing.T) {
 			phones.Wait()
 			s.with(func() { s.random = nil })
 			time.Sleep(3 * time.Minute)
+			if t.Logf("with seed %d, %d turns reused their chat", seed, hits); hits == 0 {
+				t.Fail()
+			}
 		})
 	}
-	t.Log(hits, "turns reused their chat")
-	if hits == 0 {
-		t.Fail()
+}
+
+func TestChatsThatTakeTurnsInFewerSlotsWaitOnlyForTheirRestore(t *testing.T) {
+	for mib, mostBefore := range map[uint32]int{64: 1, 2: 3} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newSlottedServer(t).start(t, launch.Cache{MiB: mib}) // 2 MiB hold three chats, so the slots must keep theirs.
+			for round := range 4 {
+				for number := 1; number <= 5; number++ {
+					s.with(func() { s.requests = nil })
+					got := mustTurn(t, s.Engine, number, signed(number))
+					time.Sleep(time.Second)
+					s.with(func() {
+						before := s.requests[:slices.Index(s.requests, "chat")]
+						if round > 0 && got.reused != 603 || round > 1 && len(before) > mostBefore {
+							t.Errorf("with %d MiB, round %d of chat %d got %+v after %v", mib, round, number, got, before)
+						}
+					})
+				}
+			}
+			// A chat that asks again at once, as a loop of tools does, finds the file that is being saved, and then keeps its slot.
+			for step := range 3 {
+				s.with(func() { s.requests = nil })
+				if got := mustTurn(t, s.Engine, 1, signed(1)); got.reused != 603 {
+					t.Errorf("step %d got %+v", step, got)
+				}
+				time.Sleep(time.Duration(step) * time.Second)
+			}
+			if synctest.Wait(); fmt.Sprint(s.requests) != "[chat]" {
+				t.Errorf("the last step took %v", s.requests)
+			}
+		})
 	}
 }
 
