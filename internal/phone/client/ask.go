@@ -85,7 +85,7 @@ func (q Question) clean() (call.Question, error) {
 	body := q.Body
 	switch {
 	case q.Chat:
-		request, err := chat.Parse(body)
+		request, caller, err := chat.ParseWithCaller(body)
 		if err != nil {
 			return c, call.Wrap(call.Rejected, err)
 		}
@@ -94,7 +94,7 @@ func (q Question) clean() (call.Question, error) {
 		var encoding sync.WaitGroup
 		encoding.Go(func() { body, c.Prompt = request.EncodeTurn() })
 		describeChat(request, &c)
-		c.Caller = sha256.Sum256(fmt.Appendf(nil, "%q %q %q", q.Caller, request.Caller, q.ChatName))
+		c.Caller = sha256.Sum256(fmt.Appendf(nil, "%q %q %q", q.Caller, caller, q.ChatName))
 		encoding.Wait()
 		c.Model = cmp.Or(string(request.Model), q.Model)
 	case q.Path == "":

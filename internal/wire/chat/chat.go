@@ -67,9 +67,6 @@ type Request struct {
 	TopLogprobs         *int               `json:"top_logprobs,omitzero"`
 	TopP                *float64           `json:"top_p,omitzero"`
 	TypicalP            *float64           `json:"typical_p,omitzero"`
-
-	// Caller is what CallerIn makes of the fields that Parse has dropped. It never leaves the phone.
-	Caller string `json:"-"`
 }
 
 // StreamOptions say what a streamed answer holds besides its text.
@@ -94,19 +91,24 @@ const (
 
 // Parse reads a chat completion request, and cleans it. The result shares no memory with body.
 func Parse(body []byte) (*Request, error) {
+	r, _, err := ParseWithCaller(body)
+	return r, err
+}
+
+// ParseWithCaller is Parse, and also returns what CallerIn makes of the fields that it has dropped.
+func ParseWithCaller(body []byte) (_ *Request, caller string, _ error) {
 	var in struct {
 		Request
 		Other jsontext.Value `json:",embed"`
 	}
 	if err := Decode(body, &in); err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	if err := RefuseUnknown(in.Other); err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	r := &in.Request
-	r.Caller = CallerIn(in.Other)
-	return r, r.Clean()
+	return r, CallerIn(in.Other), r.Clean()
 }
 
 // Clean checks a request that was not parsed, and takes out what could identify its sender.
