@@ -2,7 +2,12 @@ package e2e
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"strconv"
 	"testing"
 
 	"larchmere.example/blindlot"
@@ -34,4 +39,68 @@ func TestACrashEndsOneOfASeatsServersAndNotItsNode(t *testing.T) {
 	if now := f.process(node.Name); now.PID != node.PID {
 		t.Error("the node was restarted")
 	}
+}
+
+// A stand-in exits if another holds its device, so no two releases fit on one.
+func TestASeatWithNoRoomIsRolledOutByHalves(t *testing.T) {
+	takeTurn(t)
+	model := standIn(t)
+	for i := range 2 {
+		device := writeTemp(t, []byte{byte(i)})
+		model.Files = append(model.Files, measured(t, device))
+		model.Replicas = append(model.Replicas, launch.Replica{Env: []string{"DEVICE=" + device}})
+	}
+	f := prepareFleet(t, 5)
+	f.start("--node-config", configOf(t, model))
+	f.awaitLive(5)
+	total := func(metric string) (sum int) {
+		for _, p := range f.processes(mtls.Platform) {
+			value := regexp.MustCompile(`(?m)^\w*` + metric + ` (\d+)`).FindSubmatch(must(f.admin(p.Name, "/metrics")))
+			sum += must(strconv.Atoi(string(value[1])))
+		}
+		return sum
+	}
+	wantServers := func(count int) {
+		eventually(t, func() error {
+			slots := total("node_slots")
+			return unless(slots == 32*count, "the fleet has %d slots, want those of %d servers", slots, count)
+		})
+	}
+	rollOut := func(expect string) result {
+		model.Test.Questions = []launch.TestQuestion{{Ask: "a known question", Expect: expect}}
+		return run("release", "rollout", "--dir", f.dir, f.publish(fmt.Sprintf(`{"model": %s}`, must(json.Marshal(model)))))
+	}
+
+	// A seat's second question goes to the server that its node keeps.
+	var stream *blindlot.Stream
+	for client, asked := f.client(), map[uint32]bool{}; stream == nil; {
+		s := must(client.Stream(t.Context(), fmt.Append(nil, "endless words ", len(asked))))
+		if asked[s.Seat] {
+			stream = s
+		} else {
+			asked[s.Seat] = true
+			s.Close()
+		}
+	}
+	defer stream.Close()
+	broke := make(chan error, 1)
+	go func() {
+		_, err := io.Copy(io.Discard, stream)
+		broke <- err
+	}()
+
+	if r := rollOut("^Echo: a known"); r.code != 0 {
+		t.Fatalf("%+v", r)
+	}
+	if wantServers(9); len(broke) > 0 {
+		t.Fatalf("the open answer ended with %v", <-broke)
+	}
+	stream.Close()
+	if wantServers(10); total("replica_failures_total") > 0 {
+		t.Error("a server was launched on a device that was in use")
+	}
+	if r := rollOut("something else"); r.code == 0 || f.status().Rollout.Moved > 0 {
+		t.Errorf("a release with wrong answers gave %+v", r)
+	}
+	wantServers(10)
 }

@@ -31,6 +31,8 @@ type Watcher interface {
 type Replicated interface {
 	// Capacity returns how many of its servers take questions now, and how many it has.
 	Capacity() (healthy, all int)
+	// Yield is as in launch.Node.
+	Yield(launch.Servers)
 }
 
 // A Question is an opened request. It is valid only until Answer returns.

@@ -16,6 +16,13 @@ const handOverGrace = 50 * time.Millisecond
 // It finishes them with its own engine, over the links that it has.
 func (n *Node) HandOver() { n.handOver.set() }
 
+// Yield has the engine stop using some of its servers, so that the seat's next node can load on their devices.
+func (n *Node) Yield(servers launch.Servers) {
+	if r, ok := n.engine.(Replicated); ok {
+		r.Yield(servers)
+	}
+}
+
 // leaveSeat makes the node refuse new questions for good, and tells gateways to look for the seat's next node.
 func (n *Node) leaveSeat() {
 	n.left.set()

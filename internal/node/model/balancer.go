@@ -75,3 +75,9 @@ func (b *balancer) leave(server int) {
 	defer b.mu.Unlock()
 	b.open[server]--
 }
+
+func (b *balancer) isIdle(server int) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.open[server] == 0
+}

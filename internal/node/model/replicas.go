@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/bits"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -16,7 +17,7 @@ import (
 )
 
 const (
-	// maxReplicas is how many bits launch.EngineHealth.DeadServers has.
+	// maxReplicas is how many bits launch.Servers has.
 	maxReplicas = 64
 	// stragglerWait is how long after its first server is ready a node waits for the rest. Those that come later join then.
 	stragglerWait = time.Minute
@@ -38,7 +39,7 @@ func Start(ctx context.Context, boot launch.Boot, config node.Config) (node.Engi
 	if _, err := model.Check(); err != nil && !boot.Development {
 		return nil, err
 	}
-	return connectReplicas(ctx, boot.ModelSockets, config.Slots, func(i int) (*Engine, error) {
+	return connectReplicas(ctx, boot.ModelSockets, boot.Late, config.Slots, func(i int) (*Engine, error) {
 		return connect(ctx, model, dialer(boot.ModelSockets[i]))
 	})
 }
@@ -58,10 +59,14 @@ type replica struct {
 	up atomic.Bool
 	// dead asks the platform to launch the server again.
 	dead atomic.Bool
+	// asked is set while the platform wants the server's devices, and yielded once its last question has ended too.
+	asked, yielded atomic.Bool
+	// stopWatch ends the engine's present Watch.
+	stopWatch atomic.Pointer[context.CancelFunc]
 }
 
-// connectReplicas fails only if every server does.
-func connectReplicas(ctx context.Context, sockets []string, slots int, connect func(server int) (*Engine, error)) (*replicas, error) {
+// connectReplicas waits for no late server, and fails only if all the others do.
+func connectReplicas(ctx context.Context, sockets []string, late launch.Servers, slots int, connect func(server int) (*Engine, error)) (*replicas, error) {
 	count := len(sockets)
 	rs, shared := &replicas{balancer: newBalancer(count, slots)}, newEasels()
 	firstTries := make(chan error, count)
@@ -77,7 +82,7 @@ func connectReplicas(ctx context.Context, sockets []string, slots int, connect f
 					r.up.Store(true)
 					close(r.connected)
 				}
-				if first {
+				if first && !late.Has(i) {
 					firstTries <- err
 				}
 				if err == nil || r.relaunch(ctx) != nil {
@@ -86,19 +91,19 @@ func connectReplicas(ctx context.Context, sockets []string, slots int, connect f
 			}
 		}()
 	}
-	var late <-chan time.Time
+	var stragglers <-chan time.Time
 	var err error
-	for range count {
+	for range count - bits.OnesCount64(uint64(late)) {
 		select {
 		case err = <-firstTries:
-			if err == nil && late == nil {
-				late = time.After(stragglerWait)
+			if err == nil && stragglers == nil {
+				stragglers = time.After(stragglerWait)
 			}
-		case <-late:
+		case <-stragglers:
 			return rs, nil
 		}
 	}
-	if late == nil {
+	if stragglers == nil {
 		return nil, err
 	}
 	return rs, nil
@@ -110,7 +115,44 @@ func (r *replica) relaunch(ctx context.Context) error {
 	return sleep.For(ctx, relaunchNotice)
 }
 
-func (r *replica) takesQuestions() bool { return r.up.Load() && !r.engine.Load().tester.holdsBack() }
+func (r *replica) takesQuestions() bool {
+	return r.up.Load() && !r.asked.Load() && !r.engine.Load().tester.holdsBack()
+}
+
+// watch tests the server until it is dead, or until it is yielded, when it returns nil.
+func (r *replica) watch(ctx context.Context) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	r.stopWatch.Store(&stop)
+	if err := r.engine.Load().Watch(ctx); ctx.Err() == nil {
+		return err
+	}
+	r.engine.Load().tester.request(textMedium) // for the server that may come back in its place
+	return nil
+}
+
+// awaitReturn waits until the platform has left the server to the node, and has it running.
+func (r *replica) awaitReturn(ctx context.Context) error {
+	for r.asked.Load() && sleep.For(ctx, 100*time.Millisecond) == nil {
+	}
+	_, err := r.engine.Load().server.awaitModels(ctx)
+	return err
+}
+
+// Yield implements node.Replicated. It begins only while another server takes questions. The platform repeats it at each poll.
+func (rs *replicas) Yield(servers launch.Servers) {
+	othersServe := false
+	for i, r := range rs.all {
+		othersServe = othersServe || !servers.Has(i) && r.takesQuestions()
+	}
+	for i, r := range rs.all {
+		r.asked.Store(servers.Has(i) && (othersServe || r.asked.Load()))
+		r.yielded.Store(r.asked.Load() && rs.balancer.isIdle(i))
+		if stop := r.stopWatch.Load(); stop != nil && r.yielded.Load() {
+			(*stop)()
+		}
+	}
+}
 
 // Watch implements node.Watcher. It has each dead server launched again, and returns once none is up.
 func (rs *replicas) Watch(ctx context.Context) error {
@@ -122,18 +164,14 @@ func (rs *replicas) Watch(ctx context.Context) error {
 			case <-r.connected:
 			case <-ctx.Done():
 			}
-			for e := r.engine.Load(); ctx.Err() == nil; {
-				err := e.Watch(ctx)
-				if ctx.Err() != nil {
-					return
-				}
+			for ctx.Err() == nil {
+				err := r.watch(ctx)
 				r.up.Store(false)
-				if !slices.ContainsFunc(rs.all, func(other *replica) bool { return other.up.Load() }) {
+				if err != nil && !slices.ContainsFunc(rs.all, func(other *replica) bool { return other.up.Load() && !other.asked.Load() }) {
 					end(err)
 				}
-				if r.relaunch(ctx) == nil {
-					_, err = e.server.awaitModels(ctx)
-					r.up.Store(err == nil)
+				if err == nil || r.relaunch(ctx) == nil {
+					r.up.Store(r.awaitReturn(ctx) == nil)
 				}
 			}
 		}()
@@ -192,6 +230,9 @@ func (rs *replicas) Health() launch.EngineHealth {
 	for i, r := range rs.all {
 		if r.dead.Load() {
 			sum.DeadServers |= 1 << i
+		}
+		if r.yielded.Load() {
+			sum.Yielded |= 1 << i
 		}
 		e := r.engine.Load()
 		if e == nil {

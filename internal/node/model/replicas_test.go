@@ -24,6 +24,7 @@ type largeSeat struct {
 	t       *testing.T
 	servers [3]atomic.Pointer[standIn]
 	died    chan error
+	late    launch.Servers
 }
 
 func (s *largeSeat) launch(i int) *standIn {
@@ -48,7 +49,7 @@ func (s *largeSeat) launch(i int) *standIn {
 }
 
 func (s *largeSeat) start() (err error) {
-	s.replicas, err = connectReplicas(s.t.Context(), make([]string, len(s.servers)), 24, func(i int) (*Engine, error) {
+	s.replicas, err = connectReplicas(s.t.Context(), make([]string, len(s.servers)), s.late, 24, func(i int) (*Engine, error) {
 		return connect(s.t.Context(), &launch.Model{}, func(ctx context.Context, network, address string) (net.Conn, error) {
 			return s.servers[i].Load().dial(ctx, network, address)
 		})
@@ -193,4 +194,48 @@ func TestANodeRefusesReplicasThatItsPlatformHasNotLaunched(t *testing.T) {
 	if _, err := Start(t.Context(), launch.Boot{ModelSocket: "/a", Development: true}, config); err == nil || !strings.Contains(err.Error(), "upgrade it") {
 		t.Error(err)
 	}
+}
+
+func TestAServerIsYieldedOnceItsAnswersHaveEndedAndUsedAgainWhenItIsBack(t *testing.T) {
+	simulateSeat(t, nil, func(t *testing.T, s *largeSeat) {
+		s.want("120120", 3)
+		go s.Answer(t.Context(), &node.Question{Method: "POST", Path: askPath, Body: []byte("q"), Chat: secretOf(1)}, &recorded{slow: time.Second})
+		synctest.Wait()
+		for _, want := range []launch.Servers{0b100, 0b110} {
+			if s.Yield(0b110); s.Health().Yielded != want {
+				t.Errorf("servers %03b are yielded, want %03b", s.Health().Yielded, want)
+			}
+			s.want("000000", 1)
+			time.Sleep(time.Minute)
+		}
+		s.servers[1].Load().http.Close()
+		s.servers[2].Load().http.Close()
+		time.Sleep(time.Hour)
+		s.Yield(0)
+		time.Sleep(time.Minute)
+		s.want("000000", 1)
+		s.launch(1)
+		s.launch(2)
+		time.Sleep(time.Second)
+		s.want("000000", 3)
+		if h := s.Health(); h.FailedTests > 0 || h.Yielded != 0 {
+			t.Errorf("the health is %+v", h)
+		}
+	})
+}
+
+func TestANodeStartsWithoutItsLateServersAndNeverYieldsItsLast(t *testing.T) {
+	var began time.Time
+	simulateSeat(t, func(s *largeSeat) {
+		s.late, began = 0b001, time.Now()
+		s.servers[0].Load().http.Close()
+	}, func(t *testing.T, s *largeSeat) {
+		if s.Yield(0b110); s.Health().Yielded != 0 || time.Since(began) > time.Second {
+			t.Errorf("after %v, the health is %+v", time.Since(began), s.Health())
+		}
+		s.want("121212", 2)
+		s.launch(0)
+		time.Sleep(time.Second)
+		s.want("121212", 3)
+	})
 }

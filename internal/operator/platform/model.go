@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"math/bits"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -33,19 +34,22 @@ type modelServers struct {
 	// exited is closed once the launch's only server has exited, or each of several has before the node was first ready.
 	exited chan struct{}
 	exit   sandbox.Exit // set before exited is closed
-	// proven is set once the node has had its engine ready. unproven counts the servers that had exited by then.
+	// proven is set once the node has had its engine ready. unproven counts down the first servers as they exit before then.
 	proven   atomic.Bool
 	unproven atomic.Int64
 
+	// mu guards each server's end, and keeps any from starting once ctx has ended.
+	mu      sync.Mutex
+	ctx     context.Context
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 }
 
 // startModel checks the server and its files against the digests in the node's
-// configuration, which is measured, and starts each of its replicas.
-func (s *seat) startModel(nodeConfig []byte) (_ *modelServers, err error) {
+// configuration, which is measured, and starts each of its replicas but the late ones.
+func (s *seat) startModel(nodeConfig []byte, late launch.Servers) (_ *modelServers, err error) {
 	ctx, cancel := context.WithCancel(context.Background())
-	m := &modelServers{files: newMeasuredFiles(), exited: make(chan struct{}), cancel: cancel}
+	m := &modelServers{files: newMeasuredFiles(), exited: make(chan struct{}), ctx: ctx, cancel: cancel}
 	defer func() {
 		if err != nil {
 			m.stop()
@@ -67,12 +71,16 @@ func (s *seat) startModel(nodeConfig []byte) (_ *modelServers, err error) {
 	for i, config := range model.Servers() {
 		m.servers = append(m.servers, &server{config: config, dir: filepath.Join(m.dir, strconv.Itoa(i)), hung: make(chan struct{}, 1)})
 	}
+	m.unproven.Store(int64(len(m.servers) - bits.OnesCount64(uint64(late))))
 	for i, server := range m.servers {
+		if late.Has(i) {
+			continue
+		}
 		wait, err := server.start(m.files.paths(), &m.output, s.confined())
 		if err != nil {
 			return nil, err
 		}
-		m.running.Go(func() { s.keepServer(ctx, m, i, wait) })
+		m.keep(i, func(ctx context.Context) { s.keepServer(ctx, m, i, wait) })
 	}
 	return m, nil
 }
@@ -85,12 +93,17 @@ func (s *seat) memoryDirName() string {
 // keepServer waits for a server that has been started. One of several is launched again whenever it exits, so that it takes out only its own slots.
 func (s *seat) keepServer(ctx context.Context, m *modelServers, index int, wait func(context.Context) sandbox.Exit) {
 	began, exit := time.Now(), wait(ctx)
-	if len(m.servers) == 1 || !m.proven.Load() && m.unproven.Add(1) == int64(len(m.servers)) {
+	if len(m.servers) == 1 || !m.proven.Load() && m.unproven.Add(-1) == 0 {
 		m.exit = exit
 		close(m.exited)
 		return
 	}
-	for backoff, cause := firstBackoff, fmt.Sprint(exit); ctx.Err() == nil; backoff = min(2*backoff, longestBackoff) {
+	s.relaunchServer(ctx, m, index, began, fmt.Sprint(exit))
+}
+
+// relaunchServer follows the end of a launch that began at the time given.
+func (s *seat) relaunchServer(ctx context.Context, m *modelServers, index int, began time.Time, cause string) {
+	for backoff := firstBackoff; ctx.Err() == nil; backoff = min(2*backoff, longestBackoff) {
 		s.env.Log.Warn("one of a node's model servers ended", "seat", s.number, "replica", index, "cause", cause)
 		s.models.serverRestarts.Inc()
 		if time.Since(began) > stableAfter {
@@ -100,22 +113,26 @@ func (s *seat) keepServer(ctx context.Context, m *modelServers, index int, wait 
 			return
 		}
 		began = time.Now()
-		err := m.files.check()
-		if err == nil {
-			wait, err = m.servers[index].start(m.files.paths(), &m.output, s.confined())
-		}
-		if err != nil {
-			cause = err.Error()
-		} else {
-			cause = fmt.Sprint(wait(ctx))
-		}
+		cause = s.runServer(ctx, m, index)
 	}
 }
 
+// runServer launches one of several servers after the first launch, and returns why it has ended.
+func (s *seat) runServer(ctx context.Context, m *modelServers, index int) (cause string) {
+	if err := m.files.check(); err != nil {
+		return err.Error()
+	}
+	wait, err := m.servers[index].start(m.files.paths(), &m.output, s.confined())
+	if err != nil {
+		return err.Error()
+	}
+	return fmt.Sprint(wait(ctx))
+}
+
 // killHung kills the servers that have a bit in the set.
-func (m *modelServers) killHung(set uint64) {
+func (m *modelServers) killHung(set launch.Servers) {
 	for i, server := range m.servers {
-		if set>>i&1 != 0 {
+		if set.Has(i) {
 			nudge(server.hung)
 		}
 	}
@@ -155,7 +172,9 @@ func (m *modelServers) killed() bool {
 }
 
 func (m *modelServers) stop() {
+	m.mu.Lock()
 	m.cancel()
+	m.mu.Unlock()
 	m.running.Wait()
 	_ = os.RemoveAll(m.dir) // the platform's next start tries again
 }

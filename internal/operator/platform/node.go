@@ -42,6 +42,7 @@ type node struct {
 	started    atomic.Bool // it has been ready
 	stopping   atomic.Bool
 	open       atomic.Bool // it held questions when it last spoke
+	halves     halves
 }
 
 // runNode measures and launches image, unless that is on standby, and runs it until the seat wants
@@ -52,11 +53,12 @@ func (s *seat) runNode(ctx context.Context, image *Image) (err error) {
 		if !s.awaitRoom(ctx) {
 			return nil
 		}
-		if n, err = s.launch(ctx, image, false); err != nil {
+		if n, err = s.launch(ctx, image, nil); err != nil {
 			return err
 		}
 	}
 	n.takeSeat()
+	go n.launchLate(s.roomFreed)
 	err = n.watch(ctx)
 	if err != nil {
 		s.dropStandby()
@@ -83,8 +85,8 @@ func (s *seat) awaitRoom(ctx context.Context) bool {
 	return false
 }
 
-// launch measures image, and starts its model servers and its node.
-func (s *seat) launch(ctx context.Context, image *Image, onStandby bool) (_ *node, err error) {
+// launch measures image, and starts its model servers and its node. b is nil unless the node is to stand by.
+func (s *seat) launch(ctx context.Context, image *Image, b *standby) (_ *node, err error) {
 	program, err := s.loader.load(image)
 	if err != nil {
 		s.releases.recheck(image)
@@ -96,9 +98,11 @@ func (s *seat) launch(ctx context.Context, image *Image, onStandby bool) (_ *nod
 		}
 	}()
 	n := s.newNode(image)
-	n.boot = launch.Boot{Seat: uint32(s.number), Zone: s.cfg.Zone, Listen: s.config.Listen, Config: bytes.Clone(image.Config), Standby: onStandby}
+	n.boot = launch.Boot{Seat: uint32(s.number), Zone: s.cfg.Zone, Listen: s.config.Listen, Config: bytes.Clone(image.Config), Standby: b != nil}
 	n.measurement = attest.Measure(program.digest, n.boot.Config)
-	if !onStandby {
+	if b != nil {
+		n.boot.Late = b.late
+	} else {
 		n.claimHealth()
 	}
 	if n.boot.TLS, err = s.nodeTLS(); err != nil {
@@ -110,7 +114,7 @@ func (s *seat) launch(ctx context.Context, image *Image, onStandby bool) (_ *nod
 	if n.gpuEvidence, err = s.config.verifyGPUs(ctx, n.boot.Config, s.env.Now()); err != nil {
 		return nil, fmt.Errorf("its GPUs are not verified, so it gets no quote: %w", err)
 	}
-	if n.model, err = s.startModel(n.boot.Config); err != nil {
+	if n.model, err = s.startModel(n.boot.Config, n.boot.Late); err != nil {
 		return nil, fmt.Errorf("its model server: %w", err)
 	}
 	for _, server := range n.model.servers {

@@ -20,6 +20,8 @@ type server struct {
 	dir string
 	// hung asks for the server's process to be killed.
 	hung chan struct{}
+	// end, which is set while the server is kept running, returns once it has exited for good.
+	end func()
 }
 
 func (s *server) socket() string { return filepath.Join(s.dir, "model.sock") }

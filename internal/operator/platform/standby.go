@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"time"
 
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/wire/launch"
@@ -14,6 +15,8 @@ import (
 type standby struct {
 	image  *Image
 	cancel context.CancelFunc
+	// If the machine has no room for both nodes, the last one first yields some servers, and this one starts its others late.
+	yielded, late launch.Servers
 	// wanted is closed when the seat takes the node. done is closed once nothing else uses the node, or it has ended.
 	wanted, done chan struct{}
 	node         *node // set before done is closed, if it still runs
@@ -30,28 +33,35 @@ func leavesRoom(image *Image) bool {
 }
 
 // tendStandby starts or ends the launch of the node that is to follow the running one. Only the seat's goroutine calls it.
-func (s *seat) tendStandby(ctx context.Context, running *Image) {
+func (s *seat) tendStandby(ctx context.Context, running *node) {
 	s.mu.Lock()
 	wanted, next := s.wanted, s.next
 	s.mu.Unlock()
 	if b := s.standby; b != nil && !sameImage(b.image, next) && !sameImage(b.image, wanted) {
 		s.dropStandby()
 	}
-	if s.standby != nil || next == nil || sameImage(next, running) || !leavesRoom(running) || !leavesRoom(next) {
+	if s.standby != nil || next == nil || sameImage(next, running.image) {
 		return
 	}
+	b, roomFreed := &standby{image: next, wanted: make(chan struct{}), done: make(chan struct{})}, s.roomFreed
+	if !leavesRoom(running.image) || !leavesRoom(next) {
+		if b.yielded, b.late = splitServers(running.image, next); b.yielded == 0 {
+			return
+		}
+	}
 	waiting, cancel := context.WithCancel(ctx)
-	b, roomFreed := &standby{image: next, cancel: cancel, wanted: make(chan struct{}), done: make(chan struct{})}, s.roomFreed
+	b.cancel = cancel
 	s.standby = b
 	s.update(func(h *api.SeatHealth) { h.Standby = api.Loading })
 	go func() {
 		defer close(b.done)
 		defer s.update(func(h *api.SeatHealth) { h.Standby = "" })
-		select {
-		case <-roomFreed:
-		case <-b.wanted:
-			return
-		case <-waiting.Done():
+		defer func() {
+			if b.node == nil && !isClosed(b.wanted) {
+				running.reclaim(b.yielded)
+			}
+		}()
+		if !b.await(waiting, func() bool { return isClosed(roomFreed) && running.yield(b.yielded) }) {
 			return
 		}
 		var err error
@@ -62,9 +72,23 @@ func (s *seat) tendStandby(ctx context.Context, running *Image) {
 	}()
 }
 
+// await reports whether there was room for b's node before the seat wanted it, or gave it up.
+func (b *standby) await(waiting context.Context, hasRoom func() bool) bool {
+	for !hasRoom() {
+		select {
+		case <-time.After(startingPollEvery):
+		case <-b.wanted:
+			return false
+		case <-waiting.Done():
+			return false
+		}
+	}
+	return true
+}
+
 // standBy launches b's node, and returns it once the seat wants it.
 func (s *seat) standBy(ctx, waiting context.Context, b *standby) (*node, error) {
-	n, err := s.launch(ctx, b.image, true)
+	n, err := s.launch(ctx, b.image, b)
 	if err != nil {
 		return nil, err
 	}

@@ -42,6 +42,7 @@ func (n *node) refuse(reason error) {
 func (n *node) heard(health launch.Health) {
 	n.unanswered.Store(0)
 	n.open.Store(health.Open > 0)
+	n.halves.yielded.Store(uint64(health.Engine.Yielded))
 	if health.Loaded && !isClosed(n.loaded) {
 		if err := n.checkLoaded(); err != nil {
 			n.refuse(err)
@@ -111,7 +112,7 @@ func (n *node) watch(ctx context.Context) error {
 			if !n.stillWants(n.image, n.measurement) {
 				return nil
 			}
-			n.tendStandby(ctx, n.image)
+			n.tendStandby(ctx, n)
 		case <-n.exited:
 			return n.exitCause()
 		case err := <-n.refused:
@@ -171,7 +172,7 @@ func (n *node) poll() time.Duration {
 	switch missed := n.unanswered.Add(1) - 1; {
 	case missed == 0:
 		requote := n.started.Load() && !n.stopping.Load() && n.quoteOutdated()
-		_ = n.guest.Poll(requote, n.formerHandles()) // a node that has gone shows as exited
+		_ = n.guest.Poll(requote, n.formerHandles(), launch.Servers(n.halves.asked.Load())) // a node that has gone shows as exited
 		if !n.started.Load() {
 			return startingPollEvery
 		}

@@ -6,14 +6,17 @@
 // it is cancelled. "working" gets the number of other answers being written.
 // "crash" ends the server, and after "hang" it answers nothing. "limit" is cut
 // at the limit of tokens, and "think" gets only reasoning. "call ARGUMENTS" calls the first tool.
+// It locks any file that $DEVICE names, as a real server fills a GPU, and exits if another server of its seat has.
 //
 // Given vLLM's arguments, "serve FOLDER --uds SOCKET" and any others, it passes for vLLM, with the weights in that folder.
 package main
 
 import (
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
+	"hash/crc32"
 	"log"
 	"net"
 	"net/http"
@@ -21,6 +24,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -39,6 +43,9 @@ func main() {
 	weights, err := os.ReadFile(*weightsFile)
 	if err != nil {
 		log.Fatal(err)
+	}
+	if device := os.Getenv("DEVICE"); device != "" {
+		fill(device, *socket)
 	}
 	l, err := net.Listen("unix", *socket)
 	if err != nil {
@@ -109,4 +116,17 @@ func chat(w http.ResponseWriter, r *http.Request, weights string) {
 		reason = "length"
 	}
 	fmt.Fprintf(w, "data: {\"choices\":[{\"finish_reason\":%q}],\"usage\":{\"prompt_tokens\":%d}}\n\ndata: [DONE]\n\n", reason, len(fmt.Sprint(req.Messages)))
+}
+
+// fill locks one byte of a file for the rest of the process's life. A test's seats share a machine, so each has its own byte.
+func fill(device, socket string) {
+	seat := socket[:strings.LastIndexByte(socket, '-')] // the rest is random for each launch
+	lock := syscall.Flock_t{Type: syscall.F_RDLCK, Start: int64(crc32.ChecksumIEEE([]byte(seat))), Len: 1}
+	other := lock
+	other.Type = syscall.F_WRLCK
+	fd, err := syscall.Open(device, syscall.O_RDONLY, 0)
+	err = errors.Join(err, syscall.FcntlFlock(uintptr(fd), syscall.F_SETLK, &lock), syscall.FcntlFlock(uintptr(fd), syscall.F_GETLK, &other))
+	if err != nil || other.Type != syscall.F_UNLCK {
+		log.Fatal("the device is full: ", err)
+	}
 }

@@ -22,8 +22,9 @@ func Start(fromNode io.Reader, toNode io.Writer, boot Boot) (*Guest, error) {
 
 // Poll asks for the node's health, which arrives through Serve. With requote, it
 // also tells the node that its bundle is out of date. former has the Health.Handles of the seat's former node.
-func (g *Guest) Poll(requote bool, former []byte) error {
-	return g.conn.send(message{Poll: true, Requote: requote, Former: former})
+// yield has the servers that the node should stop using.
+func (g *Guest) Poll(requote bool, former []byte, yield Servers) error {
+	return g.conn.send(message{Poll: true, Requote: requote, Former: former, Yield: yield})
 }
 
 // TakeSeat tells a node on standby that the address is free.

@@ -38,6 +38,8 @@ type Node interface {
 	SetFormer(handles []byte)
 	// HandOver says that the node should give up its address as soon as it is stopped.
 	HandOver()
+	// Yield says which model servers the node should stop using. It uses all others again.
+	Yield(Servers)
 }
 
 // ErrGone means that the platform has ended. The node must exit at once.
@@ -72,6 +74,7 @@ func (h *Host) listen() {
 				h.requote <- struct{}{}
 			}
 			h.setFormer(m.Former)
+			h.withNode(func(n Node) { n.Yield(m.Yield) })
 			err = h.Report()
 		case m.TakeSeat && len(h.seated) == 0:
 			h.seated <- struct{}{}

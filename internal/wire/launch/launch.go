@@ -35,7 +35,15 @@ type Boot struct {
 	Development bool `json:"development,omitempty"`
 	// Standby says that the seat's last node still has the address. The node gets its engine ready, and then calls Host.AwaitSeat.
 	Standby bool `json:"standby,omitempty"`
+	// Late are the servers that the platform launches only once the last node has freed their devices. The node starts without them.
+	Late Servers `json:"late,omitempty"`
 }
+
+// Servers is a set of a node's model servers, with a bit for each.
+type Servers uint64
+
+// Has reports whether the set holds a server.
+func (s Servers) Has(server int) bool { return s>>server&1 != 0 }
 
 // Health is a node's answer to a poll. The counts run from its start.
 type Health struct {
@@ -86,7 +94,9 @@ type EngineHealth struct {
 	// FailedTests counts the node's own test questions that got no answer. It moves at once.
 	FailedTests uint64 `json:"failed_tests"`
 	// DeadServers has a bit for each of several servers that has failed its tests for good. The platform launches that one again.
-	DeadServers uint64 `json:"dead_servers,omitzero"`
+	DeadServers Servers `json:"dead_servers,omitzero"`
+	// Yielded are the servers that the platform has asked for, and that have no question open. They get no other while it goes on asking.
+	Yielded Servers `json:"yielded,omitzero"`
 	// Doubted says that the node holds questions back, and that neither its test nor any open answer has been sound for a while.
 	// The node is then not ready. It has not shown that the fault is the server's, since some answer may still be open.
 	Doubted bool `json:"doubted,omitzero"`
@@ -107,6 +117,8 @@ type message struct {
 	ForMemory bool `json:"for_memory,omitempty"`
 	// Former has, with Poll, the Health.Handles of the seat's former node.
 	Former []byte `json:"former,omitempty"`
+	// Yield has, with Poll, the servers whose devices the platform wants for the seat's next node.
+	Yield Servers `json:"yield,omitempty"`
 	// TakeSeat ends a node's standby. HandOver tells a stopping node that the next one is waiting for the address.
 	TakeSeat bool `json:"take_seat,omitempty"`
 	HandOver bool `json:"hand_over,omitempty"`
