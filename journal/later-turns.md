@@ -19,7 +19,7 @@ A request becomes its chat's last before it is sent. If that waited for the answ
 Tools are sealed before the messages, so the prompt is one stretch at the start of the body, whatever order the SDK wrote. The first try reordered the fields of `chat.Request`.
 That also changed the bytes that model servers get, and four tests said so. Only the phone's encoding has the new order.
 
-**A wrong guess:** that beginning with the last request is proof enough. A common opening is easy to guess, as [a later test showed](bugs/guessed-opening-gets-the-secret.md).
+**A wrong guess:** that beginning with the last request is proof enough. A common opening is easy to guess, as [a later test showed](bugs/guessed-opening-gets-the-secret.md). [Who gets the secret](who-gets-the-secret.md) has what else it now takes.
 
 ## How the history stays at the node
 
@@ -28,6 +28,19 @@ That also changed the bytes that model servers get, and four tests said so. Only
 - **The node says `part-missing` at once, but only once.** Its usual grace of a second would make a miss cost that second. If it went on refusing, the phone's next message, which travels ahead of the upload, would cost another trip.
 - **A new key alone does not end a history.** Keys rotate hourly, so with five minutes between turns about 8% of turns would upload everything for nothing. The phone gives the history up when the node has refused its old key, or runs another release.
 - **A prompt under 1 KiB is sent again.** That takes 1 ms of a cellular uplink, and a miss takes 80 or more.
+
+### When the upload is refused
+
+A lost history went by the rule for any part: four failures, and the body goes whole under another token. On the test bed that took 640 ms of refusals.
+
+| Option | Verdict |
+|---|---|
+| Send the whole envelope again under the spent token | The gateway passes an envelope on only if it has just spent the token |
+| A message that carries the part behind its resume | A second kind of unpaid upload, which a gateway would shed for the same reasons |
+| Never give the upload up | The call then fails. Its token is lost all the same, and the app's retry takes a second one |
+| **Try each second, and give up only in the call's last 10 s** | No refusal that the call can outlast costs a token |
+
+At first a refusal of 18 s still cost one, and one of 2 s took 7. The node's `part-missing`, which only said that the phone was pausing, had counted as one more failure.
 
 ### On a link
 

@@ -49,7 +49,36 @@ Open answers need the old model, so they must end before the new one loads. All 
 In simulation it is then out for its restart alone. This was not measured in a drill.
 
 A node with more than 16 open answers will have no such moment soon, and does not wait. Nor does a rollback, or a rollout with a near deadline. The wait is bounded, or one endless answer would hold a rollout up.
-**So on a busy machine with no room, a turn still waits for others' answers.** The cure for a seat with several model servers is to free half of them first. That is not built.
+**So on a busy machine with no room, a turn still waits for others' answers.** With one server we see no cure. Whenever the seat stops taking turns, those that it has taken
+need the old model. To end them would break answers that users are reading, and no node can carry on another's answer.
+
+## By halves
+
+A seat of several servers can make its own room, so this is on by default. The platform asks for the later half at each poll. The node stops choosing them, and says so once they are idle.
+
+| Choice | Why |
+|---|---|
+| A set in each poll, and not an order | Taking it back is the same message, and none can be lost or crossed |
+| Both releases must list the same `replicas` | Only then is server 3 known to mean the same devices. Anything else would be a guess that could end a serving model |
+| The node stops testing a yielded server | Its tests would fail, raise `ModelTestsFailing`, and ask for a new launch |
+| It yields nothing unless another server takes questions | A second rollout may come before the late half has loaded |
+| One server at a time | It would keep more slots before the switch and fewer after. A seat has one node at a time, so one side of the switch has at most half |
+
+The first test of a server that came back found it held back for 30 s: a test that had been cut off counted as one that hung. It is now tested as soon as it returns.
+`TestASeatWithNoRoomIsRolledOutByHalves` uses stand-ins that exit if their device is taken, with an endless answer open throughout. It was not run under load.
+**The cost:** the seat has half its slots for about two loads, and one slow reader of the old node delays the second. The next release's files are hashed after the half is freed, and could be before.
+
+## New questions at the switch
+
+Every run had 10 to 15 redraws, all by first turns. A phone may draw ahead from a manifest an hour old, so no drain is long enough, and the fresh view then vetoed a seat that was out for half a second.
+
+| Option | Verdict |
+|---|---|
+| A new question waits a moment for any restarting seat | In a rollout with no room, each would wait in vain and then pay |
+| It goes by how long the seat has been out | The manifest does not say, and the first second of a long restart looks the same |
+| **The manifest marks the restarts whose next node has loaded** | One more extension, which permits nothing. The controller drops the mark after 4 s |
+
+`long-chats.json` at `small` then had no redraw in 33,700 questions, on cores so busy that the generator ran 2.5 s late and both rows of waits failed.
 
 ## The 13 s after a token key's rotation
 

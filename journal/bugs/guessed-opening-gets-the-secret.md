@@ -15,4 +15,4 @@ A wrong guess at a later turn replaces the secret. A wrong guess at an opening i
 
 **Test.** `scenario.TestAGuessAtAnOpeningAloneGetsNoSecret`. A stranger gets one guess at the answer.
 
-**What is left.** Whoever has every byte of a chat looks like its owner. Only a name that others cannot guess tells them apart: `TestKnownIssueAGuessAtAnOpeningAndItsWholeAnswerGetsTheSecret`.
+**That was not enough.** Wrong guesses were still free, and `user` counted for nothing. [A later entry](../who-gets-the-secret.md) has the present rule.
