@@ -9,8 +9,8 @@ import (
 const (
 	// fewLetters take less time to deliver than another thread takes to wake.
 	fewLetters = 12
-	// yieldAfter is how long a loop works before it lets other goroutines have its processor.
-	yieldAfter = time.Millisecond
+	// A loop works for shortestRun to longestRun before it lets other goroutines have its processor. The runtime preempts a longer run.
+	shortestRun, longestRun = time.Millisecond, 10 * time.Millisecond
 )
 
 // A duty is the right to take a loop's turns. One goroutine has it at a time, and none waits for it.
@@ -64,14 +64,21 @@ func (l *Loop) notice() {
 
 // work takes turns until nothing is left to do, and gives the duty up. A loop that has stopped keeps it for good.
 func (l *Loop) work() {
-	for yielded := l.Busy(); !l.stopped; {
+	for until := l.Busy() + shortestRun; !l.stopped; {
 		if !l.turn() && l.duty.leave() {
 			return
 		}
-		if l.Busy()-yielded >= yieldAfter {
+		if l.Busy() >= until {
+			left := time.Now()
 			runtime.Gosched() // the readers of links may share this processor
-			yielded = l.Busy()
+			until = l.Busy() + runAfter(time.Since(left))
 		}
 	}
 	close(l.handedOver)
 }
+
+// runAfter returns how long a loop works after a yield that kept it away for so long.
+//
+// A goroutine that yields waits for all that can run, which may be hundreds of TCP handshakes. With short runs a loop would
+// then fall seconds behind, and phones that heard nothing over QUIC would start yet more of those.
+func runAfter(away time.Duration) time.Duration { return min(max(away, shortestRun), longestRun) }

@@ -1,0 +1,29 @@
+package refusal
+
+import "slices"
+
+// A Priority tells an overloaded relay what a refusal would cost. The relay refuses the lowest first.
+type Priority uint8
+
+// The priorities, lowest first.
+const (
+	Unstated Priority = iota // from a client that states none, and so may be resuming an answer
+	New                      // a call that has not been let in
+	Waiting                  // the same, once it or its device has been made to wait for room
+	Begun                    // a call that has been let in: a prepared question, a later turn or a resume too
+)
+
+// PriorityField states the Priority of a request that asks for a view.
+const PriorityField = "Blindlot-Priority"
+
+var priorityNames = []string{Unstated: "", New: "new", Waiting: "waiting", Begun: "begun"}
+
+// String returns the value of PriorityField.
+func (p Priority) String() string { return priorityNames[p] }
+
+// ParsePriority reads the value of PriorityField. One that it does not know is Unstated.
+func ParsePriority(value string) Priority { return Priority(max(slices.Index(priorityNames, value), 0)) }
+
+// HelloSize returns the size of the first datagram of a QUIC connection that is opened for a request with this priority.
+// A relay can read that without any of the work that a refusal is meant to spare it.
+func (p Priority) HelloSize() int { return 1280 - int(p) }
