@@ -16,6 +16,7 @@ import (
 	"larchmere.example/blindlot/internal/wire/joint"
 	"larchmere.example/blindlot/internal/wire/ohttp"
 	"larchmere.example/blindlot/internal/wire/outer"
+	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
 // A request is one HTTP exchange. It is a [lean.Reader].
@@ -93,9 +94,15 @@ func (x *request) encode() (out lean.Request, err error) {
 	}
 	out = lean.Request{
 		Fields: heartbeatField, QUIC: x.QUIC, Urgent: x.Urgent, Fresh: x.Fresh, Brief: x.Brief, AcceptPush: x.AcceptPush, Ack: x.Ack, ReplySize: x.ReplySize,
+		Priority: x.Priority,
+	}
+	var priority string
+	if x.ViewPriority != refusal.Unstated {
+		priority = refusal.PriorityField + ": " + x.ViewPriority.String() + "\r\n"
 	}
 	out.Addr, out.Path = splitURL(x.URL())
 	if x.Need == question.ViewOnly {
+		out.Fields += priority
 		return out, nil
 	}
 	if x.outer.key, err = fleet.outerKey(x.Gateway.Bytes(), x.Mode); err != nil {
@@ -107,7 +114,7 @@ func (x *request) encode() (out lean.Request, err error) {
 	}
 	out.Fields, out.Body = modeFields[x.Mode], x.outer.key.seal(fleet.inner.Bytes())
 	if x.WithView {
-		out.Fields, out.ForRelay = out.Fields+joint.Field+": "+x.Ask.String()+"\r\n", true
+		out.Fields, out.ForRelay = out.Fields+priority+joint.Field+": "+x.Ask.String()+"\r\n", true
 	}
 	return out, nil
 }

@@ -77,7 +77,7 @@ func (f *forward) Data(b *link.Batch, p []byte, last bool) {
 		f.kept = append(f.kept, p...)
 	}
 	switch {
-	case f.current == nil && f.small && !f.relay.gate.Continue():
+	case f.current == nil && f.bundle && !f.relay.gate.Continue():
 		f.fail(b, admit.ErrOverloaded)
 	case f.current == nil:
 		f.gateways = f.relay.gateways.Load()

@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"larchmere.example/blindlot/internal/phone/transport"
+	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
 // A Request is a POST, or a GET if it has no body.
@@ -17,6 +18,7 @@ type Request struct {
 	// These mean what they do in [transport.Options].
 	QUIC, Urgent, Fresh, Brief, AcceptPush bool
 	ReplySize                              int
+	Priority                               refusal.Priority
 	// ForRelay says that only a Blindlot relay would understand it.
 	ForRelay bool
 	// Ack asks for a sign of life at once, unless a handshake gives one.

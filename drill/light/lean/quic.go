@@ -25,7 +25,7 @@ const (
 
 // quicConfig makes a connection acknowledge and give credit as the shipped transport's quic-go does.
 var quicConfig = quic.ClientConfig{
-	Config:   quic.Config{Limits: quic.Limits{Window: 512 << 10}, AckEvery: 2, AckDelay: 25 * time.Millisecond, DatagramSize: datagramSize},
+	Config:   quic.Config{Limits: quic.Limits{Window: 512 << 10}, AckEvery: 2, AckDelay: 25 * time.Millisecond},
 	Promised: quic.Limits{Window: handshake.Window, Streams: handshake.Streams},
 }
 
@@ -65,6 +65,7 @@ func (t *Transport) startQUIC(x *Exchange) *quicConn {
 		config.UniStreams = 1
 	}
 	c.copies = min((max(reply/amplification-sent, 0)+datagramSize-1)/datagramSize, maxCopies)
+	config.DatagramSize = x.Priority.HelloSize()
 	config.TLS = &quicTLS{connection: &c.connection, greeting: g}
 	c.dial(t, x.Addr, config)
 	c.startStandby(x)

@@ -61,11 +61,11 @@ func (c *census) add(s *seat) {
 	}
 }
 
-// full returns the share of the nodes in service that refuse new questions, or 1 in a lasting cold start. It must be called often.
+// full returns the share of the nodes in service that refuse new questions, or hop.LongFull in a lasting cold start. It must be called often.
 func (s *seats) full() float64 {
 	c := s.census()
 	if s.coldStart.observe(c, time.Now()) {
-		return 1
+		return hop.LongFull
 	}
 	return float64(c.full) / float64(max(c.serving, 1))
 }

@@ -116,7 +116,7 @@ func (c *Call) Ended(now Time, r *Request, result Result, repeated bool) {
 	}
 	if result.Fault != nil {
 		if r.Need == question.ViewOnly && result.Fault.Cause == question.Overloaded {
-			d.sharing.refused(now, r.Server, *result.Fault)
+			d.sharing.refused(now, r, *result.Fault)
 		}
 		result.Fault.Repeated = repeated
 		c.fail(now, r.ID, c.judge(r.Message, result))

@@ -14,6 +14,7 @@ import (
 	"larchmere.example/blindlot/internal/wire/exchange"
 	"larchmere.example/blindlot/internal/wire/joint"
 	"larchmere.example/blindlot/internal/wire/ohttp"
+	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
 // FarewellLimit bounds what a call leaves behind it: its cancel message, and the record of its end.
@@ -31,6 +32,8 @@ type Request struct {
 	// Ack asks for a sign of life as soon as the server has the request. The others are as in transport.Options.
 	Ack, QUIC, Urgent, Fresh, Brief, AcceptPush bool
 	ReplySize                                   int
+	// Priority is that of a new connection, and ViewPriority goes into refusal.PriorityField unless it is Unstated.
+	Priority, ViewPriority refusal.Priority
 	// WithView has a request to a gateway carry Ask, for the relay's view beside the reply.
 	WithView bool
 	Ask      joint.Ask
@@ -141,7 +144,7 @@ func (c *Call) start(now Time, r *request, s question.Send) {
 		c.fillForSeat(x, s)
 	}
 	c.machine.Sent(s.ID, x.Server, x.Stock)
-	if s.Need == question.ViewOnly && c.shareView(now, r, x.Server) {
+	if s.Need == question.ViewOnly && c.shareView(now, r, x) {
 		return
 	}
 	// Only a server that answers at once shows how long a round trip takes.
@@ -182,6 +185,10 @@ func (c *Call) newRequest(now Time, s question.Send) (*Request, *question.Fault)
 	x.Ack = s.Ack && !x.Stock
 	x.QUIC = s.QUIC && !trustroot.IsWhole(x.Server)
 	x.Urgent = s.Urgent && x.QUIC
+	x.Priority = s.Priority
+	if x.WithView || s.Need == question.ViewOnly {
+		x.ViewPriority = s.ViewPriority
+	}
 	return x, nil
 }
 
@@ -325,6 +332,9 @@ func (c *Call) fail(now Time, id question.ID, fault question.Fault) {
 	c.drop(id)
 	if fault.Cause == question.Overloaded {
 		c.device.routes.noteOverload(now, now.Wall)
+	}
+	if fault.Cause == question.Busy && c.machine.Attempts() > 1 {
+		c.device.routes.nodesBusy = now.Wall
 	}
 	if fault.Cause != question.Offline && fault.Cause != question.Outdated && id != 0 {
 		c.requests.reached = true

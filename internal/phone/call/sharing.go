@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/phone/question"
+	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
 // A question that has no seat asks for a view first, and that is where overloaded relays turn it away.
@@ -30,12 +31,13 @@ type sharing struct {
 
 type sharedRefusal struct {
 	question.Fault
-	at time.Time
+	at       time.Time
+	priority refusal.Priority
 }
 
-// stands reports whether the refusal still speaks for a call that began at the given time.
-func (r sharedRefusal) stands(now Time, began time.Time) bool {
-	return now.Steady.Sub(r.at) < min(r.RetryAfter/2, longestHold) && began.Sub(r.at) < newHold
+// stands reports whether the refusal still speaks for a request whose call began at the given time.
+func (r sharedRefusal) stands(now Time, x *Request, began time.Time) bool {
+	return x.ViewPriority <= r.priority && now.Steady.Sub(r.at) < min(r.RetryAfter/2, longestHold) && began.Sub(r.at) < newHold
 }
 
 // A flight is one request for a view.
@@ -45,19 +47,19 @@ type flight struct {
 	followers []Driver
 }
 
-// shareView lets another call's request or refusal stand for a request to a server, and reports whether it does.
-func (c *Call) shareView(now Time, r *request, server string) bool {
+// shareView lets another call's request or refusal stand for the exchange x, and reports whether it does.
+func (c *Call) shareView(now Time, r *request, x *Request) bool {
 	s, hedge := &c.device.sharing, len(c.requests.open) > 1
-	switch own := s.refusals[server]; {
+	switch own := s.refusals[x.Server]; {
 	case c.snapshot().doubted(now.Wall):
 		return false // Each server must give its own opinion.
-	case s.general.stands(now, c.began):
+	case s.general.stands(now, x, c.began):
 		c.fail(now, r.id, s.general.Fault)
-	case own.stands(now, c.began) && (!own.Reset || !hedge):
+	case own.stands(now, x, c.began) && (!own.Reset || !hedge):
 		// A hedge takes no other call's reset: it must see for itself how long one takes, to judge the silence before it.
 		c.fail(now, r.id, own.Fault)
 	case s.flight == nil:
-		s.flight = &flight{server: server}
+		s.flight = &flight{server: x.Server}
 		r.carrier, r.flight = leadsView, s.flight
 		return false
 	case hedge, c.requests.followedView && len(s.refusals) == 0:
@@ -82,12 +84,12 @@ func (s *sharing) land() {
 }
 
 // refused takes a server's refusal for overload.
-func (s *sharing) refused(now Time, server string, fault question.Fault) {
+func (s *sharing) refused(now Time, x *Request, fault question.Fault) {
 	maps.DeleteFunc(s.refusals, func(_ string, r sharedRefusal) bool { return now.Steady.Sub(r.at) >= strainLasts })
-	put(&s.refusals, server, sharedRefusal{fault, now.Steady})
+	put(&s.refusals, x.Server, sharedRefusal{fault, now.Steady, x.ViewPriority})
 	// A reset may be that of a dead relay's balancer, so it says nothing of other servers.
 	if len(s.refusals) > 1 && !fault.Reset {
-		s.general = s.refusals[server]
+		s.general = s.refusals[x.Server]
 	}
 }
 

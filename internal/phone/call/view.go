@@ -11,6 +11,7 @@ import (
 	"larchmere.example/blindlot/internal/phone/question"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/refusal"
 	"larchmere.example/blindlot/internal/wire/timing"
 )
 
@@ -94,6 +95,9 @@ func (c *Call) viewed(now Time, r *Request, o Offer) {
 	c.saveLead()
 	c.enqueue(ReviewEvidence{c.device.latest.memory.Checkpoint().Tree})
 	c.requests.reached = true
+	if r.ViewPriority == refusal.Begun {
+		c.device.routes.noteOverload(now, now.Wall) // Relays may still be refusing new questions, which must not draw from this view.
+	}
 	if !o.Date.IsZero() {
 		put(&c.views.clockLeads, question.Host(r.Server), now.Wall.Sub(o.Date))
 	}

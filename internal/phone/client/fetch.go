@@ -21,6 +21,7 @@ import (
 	"larchmere.example/blindlot/internal/wire/joint"
 	"larchmere.example/blindlot/internal/wire/ohttp"
 	"larchmere.example/blindlot/internal/wire/outer"
+	"larchmere.example/blindlot/internal/wire/refusal"
 	"larchmere.example/blindlot/internal/wire/stream"
 )
 
@@ -92,6 +93,9 @@ func (x *fetch) roundTrip(ctx context.Context, url string, header http.Header, b
 	}
 	req.Header = header
 	header.Set("User-Agent", transport.UserAgent)
+	if x.ViewPriority != refusal.Unstated {
+		header.Set(refusal.PriorityField, x.ViewPriority.String())
+	}
 	var ackDue atomic.Bool
 	if x.Ack && body != nil {
 		transport.AskAck(header)
@@ -115,6 +119,7 @@ func (x *fetch) roundTrip(ctx context.Context, url string, header http.Header, b
 		Brief:      x.Brief,
 		AcceptPush: x.AcceptPush,
 		ReplySize:  x.ReplySize,
+		Priority:   x.Priority,
 		Sent:       placed,
 		Repeated:   func() { x.repeated.Store(true) },
 		Heartbeat:  heartbeat,

@@ -1,6 +1,10 @@
 package question
 
-import "time"
+import (
+	"time"
+
+	"larchmere.example/blindlot/internal/wire/refusal"
+)
 
 // An Action is something for the driver to do. Each says which of the Machine's methods reports its outcome.
 // Draw, Move, Admit and Seal may instead be answered with Failed.
@@ -77,6 +81,8 @@ type Send struct {
 	QUIC, Urgent bool
 	// Ack asks the server for a sign of life as soon as it has the request. A stock relay is asked for none.
 	Ack bool
+	// Priority tells an overloaded relay what the refusal of a connection would cost, and ViewPriority that of any view.
+	Priority, ViewPriority refusal.Priority
 
 	// WithView asks for the relay's view too, and AcceptUnproven says that one without a proof will do.
 	WithView, AcceptUnproven bool

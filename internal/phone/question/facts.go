@@ -29,6 +29,9 @@ type Call struct {
 	NewView bool
 	// Admission asks for the same before a draw, so that overloaded relays can refuse a question that has no seat yet.
 	Admission bool
+	// Behind says that others of the device's questions are waiting for busy nodes. This one then needs Admission too,
+	// and lets relays keep it from its draw during a shortage. At a seat, its failure would count toward the steering alarm.
+	Behind bool
 	// Jitter returns a random duration from 0 to d.
 	Jitter func(d time.Duration) time.Duration
 }

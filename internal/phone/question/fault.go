@@ -73,8 +73,9 @@ func (m *Machine) NoToken(now time.Time, f Facts, fault Fault) {
 // Failed reports the failure of a request, or with ID 0 that of the last action.
 func (m *Machine) Failed(now time.Time, f Facts, id ID, fault Fault) {
 	r := m.requests.remove(id)
-	if r.answered.IsZero() && (fault.Cause == Offline || fault.Cause == Path) {
+	if r.answered.IsZero() && (fault.Cause == Offline || fault.Cause == Path || fault.Reset) {
 		// A relay's heartbeats hide an upload that does not reach it, until the relay gives that up.
+		// A relay that resets TCP connections can read a priority only over QUIC.
 		m.requests.transports.fail(r)
 	}
 	if fault.Spent && m.seat.sealed {

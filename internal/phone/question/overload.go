@@ -86,5 +86,20 @@ func (m *Machine) stayAway(now time.Time, f Facts, wait time.Duration, fault Fau
 	}
 }
 
+// priorities returns those of the call's next request.
+func (m *Machine) priorities() (connection, view refusal.Priority) {
+	switch {
+	case m.letIn() && m.backOff.overloads == 0:
+		// The device's new questions could draw from this view. So it passes an overloaded relay only once the device knows of that.
+		return refusal.Begun, refusal.New
+	case m.letIn():
+		return refusal.Begun, refusal.Begun
+	case m.backOff.overloads > 1 || m.call.Behind:
+		return refusal.Waiting, refusal.Waiting
+	default:
+		return refusal.New, refusal.New
+	}
+}
+
 // letIn reports whether the question is past the relays' admission. One that drew ahead is still at the door.
 func (m *Machine) letIn() bool { return m.seated && !m.ahead }

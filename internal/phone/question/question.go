@@ -115,7 +115,7 @@ func New(call Call, now time.Time) *Machine {
 	if call.MaxAttempts == 0 {
 		call.MaxAttempts = defaultAttempts
 	}
-	m := &Machine{call: call, wantView: call.NewView || call.Admission}
+	m := &Machine{call: call, wantView: call.NewView || call.Admission || call.Behind}
 	m.backOff.progress = now
 	return m
 }

@@ -98,6 +98,7 @@ func (m *Machine) send(now time.Time, f Facts, s Send) Action {
 	s.ID = r.id
 	s.Relay = rs.relay
 	s.Avoid = rs.avoid
+	s.Priority, s.ViewPriority = m.priorities()
 	r.overTCP = rs.transports.tcp
 	s.QUIC = s.Need != Issuer && !r.overTCP
 	s.Urgent = s.QUIC && m.call.Goal == Answer

@@ -9,6 +9,7 @@ import (
 	"net/textproto"
 
 	"larchmere.example/blindlot/internal/wire/outer"
+	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
 // Options say how one request should travel. They never change what it means, so any other
@@ -33,6 +34,8 @@ type Options struct {
 	// ReplySize is about how many bytes the start of the response will have, such as a view and a bundle. A new QUIC
 	// connection leaves room for that much in its first round trip. Zero stands for those of a large fleet.
 	ReplySize int
+	// Priority sets the size of a new QUIC connection's datagrams, which an overloaded relay reads before the handshake.
+	Priority refusal.Priority
 
 	// Sent is called once the request has its place on a connection, ahead of any that is made later.
 	Sent func()

@@ -99,6 +99,7 @@ func (t *Transport) runQUIC(c *Conn, to target, ticket *Ticket, first *request) 
 		MaxIncomingStreams:      -1,
 		MaxIncomingUniStreams:   -1,
 		DisablePathMTUDiscovery: true,
+		InitialPacketSize:       uint16(first.options.Priority.HelloSize()),
 	}
 	if q.pushed {
 		config.MaxIncomingUniStreams = 1

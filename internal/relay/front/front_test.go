@@ -22,6 +22,7 @@ import (
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
 	"larchmere.example/blindlot/internal/wire/outer"
 	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
 // echo answers, a little later, with the request in two parts.
@@ -62,9 +63,11 @@ func (*echo) Closed(*link.Batch, *problem.Error) {}
 
 type openGate struct{}
 
-func (openGate) Handshake(time.Duration) (paid bool, wait int, ok bool) { return false, 0, true }
-func (openGate) Connection(func() time.Duration) (paid, ok bool)        { return false, true }
-func (openGate) Admit(bool) (wait int, ok bool)                         { return 0, true }
+func (openGate) Handshake(refusal.Priority, time.Duration) (paid bool, wait int, ok bool) {
+	return false, 0, true
+}
+func (openGate) Connection(func() time.Duration) (paid, ok bool)  { return false, true }
+func (openGate) Admit(refusal.Priority, bool) (wait int, ok bool) { return 0, true }
 
 var big = bytes.Repeat([]byte("0123456789"), 300_000)
 

@@ -40,8 +40,9 @@ type shard struct {
 	loop   *loop.Loop
 	// batch holds what a turn sends to gateways.
 	batch link.Batch
-	// paid is what the gate said of the connection that was last admitted. See [phone].
-	paid bool
+	// paid and priority are those of the connection that was last admitted. See [phone].
+	paid     bool
+	priority refusal.Priority
 	// These let net/http parse a head that has come whole.
 	head   bytes.Reader
 	parser *bufio.Reader
@@ -103,24 +104,36 @@ func (s *Server) Lag() (lag time.Duration) {
 }
 
 // admit refuses a connection that the relay has no memory or CPU for, before any work is done on its handshake.
-func (h *shard) admit(quic.Attempt) quic.Verdict {
+func (h *shard) admit(a quic.Attempt) quic.Verdict {
 	if s := h.server; s.MaxSessions != 0 && s.counts.sessions.Load() >= s.MaxSessions {
 		s.counts.refused.Add(1)
 		return quic.Verdict{Action: quic.Refuse}
 	}
-	paid, wait, ok := h.server.Gate.Handshake(h.loop.Waited())
+	priority := helloPriority(a.Size)
+	paid, wait, ok := h.server.Gate.Handshake(priority, h.loop.Waited())
 	if !ok {
 		h.server.counts.refused.Add(1)
 		return quic.Verdict{Action: quic.Refuse, Reason: refusal.Handshake(wait).Error()}
 	}
-	h.paid = paid
+	h.paid, h.priority = paid, priority
 	return quic.Verdict{Action: quic.Accept}
+}
+
+// helloPriority returns the priority that a phone has stated by the size of its first datagram.
+func helloPriority(size int) refusal.Priority {
+	for p := refusal.New; p <= refusal.Begun; p++ {
+		if size == p.HelloSize() {
+			return p
+		}
+	}
+	return refusal.Unstated
 }
 
 func (h *shard) accept(conn *quic.Conn) quic.ConnHandler {
 	h.server.counts.sessions.Add(1)
 	n := &session{shard: h, conn: conn}
 	n.phone.paid.Store(h.paid)
+	n.phone.priority = h.priority
 	return n
 }
 

@@ -37,6 +37,16 @@ type phone struct {
 	paid atomic.Bool
 	// viewed says that it has just had a view. A request for the proof and the bundle is then part of the same work.
 	viewed atomic.Bool
+	// priority is that of its QUIC hello.
+	priority refusal.Priority
+}
+
+// priorityOf returns the priority of a request for a view. A pushed view has its hello's.
+func (p *phone) priorityOf(req *http.Request) refusal.Priority {
+	if req == pushed {
+		return p.priority
+	}
+	return refusal.ParsePriority(req.Header.Get(refusal.PriorityField))
 }
 
 // A verdict says what to do with a request.
@@ -73,7 +83,7 @@ func (s *Server) admit(req *http.Request, from *phone) verdict {
 	case req.Method == http.MethodPost && (path == outer.Path || path == joint.GuardedPath):
 		return s.admitEncapsulated(req, from)
 	case path == viewPath:
-		if wait, ok := s.Gate.Admit(from.paid.Swap(false)); !ok {
+		if wait, ok := s.Gate.Admit(from.priorityOf(req), from.paid.Swap(false)); !ok {
 			return turnAway(wait)
 		}
 		from.viewed.Store(true)
@@ -99,7 +109,7 @@ func (s *Server) admitEncapsulated(req *http.Request, from *phone) verdict {
 		return refuse(errUnguarded)
 	}
 	if !viewed {
-		if wait, ok := s.Gate.Admit(from.paid.Swap(false)); !ok {
+		if wait, ok := s.Gate.Admit(from.priorityOf(req), from.paid.Swap(false)); !ok {
 			return turnAway(wait)
 		}
 	}

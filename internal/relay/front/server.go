@@ -21,6 +21,7 @@ import (
 	"larchmere.example/blindlot/internal/server/hop"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/wire/handshake"
+	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
 // A Server serves one address.
@@ -55,9 +56,9 @@ type Server struct {
 
 // A Gate decides what the relay takes on. See package admit.
 type Gate interface {
-	Handshake(waited time.Duration) (paid bool, wait int, ok bool)
+	Handshake(p refusal.Priority, waited time.Duration) (paid bool, wait int, ok bool)
 	Connection(waited func() time.Duration) (paid, ok bool)
-	Admit(paid bool) (wait int, ok bool)
+	Admit(p refusal.Priority, paid bool) (wait int, ok bool)
 }
 
 // Serve serves until ctx ends, and then lets open requests finish.

@@ -6,7 +6,7 @@ import "time"
 func (s *server) admit(from Path, h *header, datagram []byte) {
 	id, now := newConnID(h.to), s.e.now
 	originalID, validated := s.stateless.checkToken(from, h)
-	attempt, recent := Attempt{Path: from, Validated: validated}, s.verdicts.slot(id)
+	attempt, recent := Attempt{Path: from, Validated: validated, Size: len(datagram)}, s.verdicts.slot(id)
 	if recent.id != id || now >= recent.until {
 		verdict := s.judge(attempt)
 		switch verdict.Action {

@@ -84,6 +84,8 @@ type Attempt struct {
 	Path Path
 	// Validated says that the client has come back from a Retry, so its address is its own.
 	Validated bool
+	// Size is that of the datagram.
+	Size int
 }
 
 // An Action is what a server does with an Attempt.

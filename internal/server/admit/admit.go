@@ -1,12 +1,13 @@
 // Package admit keeps a server that phones connect to doing useful work when it is offered more than it can carry.
 //
-// A Gate watches how long work waits. While a queue stands, it admits new work only at the rate that keeps
-// the wait short. It asks the rest to come back in a second while the overload is young or mild. Once that has lasted,
-// it tells them to give up, so that users hear soon and no crowd is left waiting when the load falls.
+// A Gate watches how long work waits. While a queue stands, it admits new work only at the rate that keeps the wait short.
+// It asks the rest to come back in a second, and lets them go first when they do. Once a few seconds of work are waiting
+// like that, it tells new callers to give up. So a question is either served or refused at once, and a stall costs only time.
 //
-// A server that is itself short of CPU, in a flood or a lasting overload, refuses before the handshake, which would take the CPU
-// that admitted work needs. It does so no sooner, because it cannot yet tell a new question from the resume of an answer.
-// Work that has begun is refused only if all that is not enough. At other times a Gate costs an atomic add.
+// Callers state their [refusal.Priority]. A QUIC hello does too, so new work is refused before its handshake, which would take
+// the CPU that admitted work needs. A connection that states none may be the resume of an answer, and is refused that early
+// only in a flood or a lasting overload. Work that has begun is refused only if all that is not enough.
+// At other times a Gate costs an atomic add.
 package admit
 
 import (
@@ -58,6 +59,7 @@ type Gate struct {
 	beyond       func() time.Duration
 	delay        atomic.Int64
 	starved      atomic.Int64 // ticks for which the process still counts as short of CPU
+	lagging      atomic.Bool  // the QUIC loops are well behind
 	backlogged   atomic.Bool  // a stale connection has come in this tick
 
 	connections, requests, draws prometheus.Counter // refused
@@ -66,7 +68,6 @@ type Gate struct {
 // A lane is a valve with a clock and a lock.
 type lane struct {
 	engaged atomic.Bool
-	swamped atomic.Bool
 	offered atomic.Int64
 
 	mu    sync.Mutex
@@ -142,9 +143,8 @@ func (g *Gate) Run(ctx context.Context) error {
 func (g *Gate) step(own time.Duration) {
 	if g.Lag != nil {
 		lag := g.Lag()
-		if g.handshakes.step(lag); !g.severity.flood.Load() {
-			g.handshakes.letGo() // Any busy machine lags by handshakeWait, and refusing would not cure that.
-		}
+		g.handshakes.step(lag)
+		g.lagging.Store(lag >= starvedDelay)
 		own = max(own, lag)
 	}
 	if g.backlogged.Swap(false) {
@@ -170,11 +170,10 @@ func (l *lane) step(delay time.Duration) {
 	defer l.mu.Unlock()
 	l.valve.step(delay, int(l.offered.Swap(0)))
 	l.engaged.Store(l.valve.engaged)
-	l.swamped.Store(l.valve.swamped > 0)
 }
 
 // take reports whether one more may pass.
-func (l *lane) take() bool {
+func (l *lane) take(p refusal.Priority) bool {
 	if !l.engaged.Load() {
 		l.offered.Add(1)
 		return true
@@ -182,7 +181,7 @@ func (l *lane) take() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.earn()
-	return !l.valve.engaged || l.valve.take()
+	return !l.valve.engaged || p == refusal.Waiting && l.valve.borrow() || l.valve.take()
 }
 
 // refuse counts one that was turned away with no try.
@@ -199,77 +198,93 @@ func (l *lane) earn() {
 	l.last = now
 }
 
-func waitFor(lasting bool) int {
-	if lasting {
-		return refusal.MaxWait
-	}
-	return briefWait
-}
-
 // Swamped reports whether the process is short of CPU in a flood or a lasting overload, so that refusals must cost next to nothing.
 func (g *Gate) Swamped() bool {
-	severe := g.fresh.swamped.Load() || g.fresh.engaged.Load() && (g.severity.flood.Load() || g.severity.lasting.Load())
-	return severe && g.starved.Load() > 0
+	return g.fresh.engaged.Load() && (g.severity.flood.Load() || g.severity.lasting.Load()) && g.starved.Load() > 0
 }
 
 // Connection reports whether to make a handshake over TCP with a new phone. If that counted as admitting its first piece of
 // new work, paid is true. waited returns how long the phone has been in the listener's queue.
+//
+// While the QUIC loops are well behind, it holds its caller to leastRate. Most such connections are then from phones that
+// have heard nothing over QUIC, and their handshakes would take the CPU that the loops need to catch up.
 func (g *Gate) Connection(waited func() time.Duration) (paid, ok bool) {
-	paid, _, ok = g.connect(g.fresh.engaged.Load() && waited() > staleAfter, g.Swamped())
+	paid, _, ok = g.connect(refusal.Unstated, g.fresh.engaged.Load() && waited() > staleAfter)
+	if ok && g.lagging.Load() {
+		time.Sleep(time.Second / leastRate)
+	}
 	return paid, ok
 }
 
 // Handshake is Connection for QUIC, where a refusal also says for how many seconds the phone should stay away.
-func (g *Gate) Handshake(waited time.Duration) (paid bool, wait int, ok bool) {
-	if g.handshakes.refuses(waited) {
-		return false, g.refuse(g.connections), false
+func (g *Gate) Handshake(p refusal.Priority, waited time.Duration) (paid bool, wait int, ok bool) {
+	stale := g.fresh.engaged.Load() && waited > staleAfter
+	switch {
+	case p == refusal.Begun:
+		return false, briefWait, !stale && g.Continue() // The phone of a stale hello has sent another by now.
+	case p == refusal.Unstated && !g.severity.flood.Load():
+		g.handshakes.exempt()
+	case g.handshakes.refuses(p, waited):
+		return false, g.refuse(p, g.connections), false
 	}
-	return g.connect(g.fresh.engaged.Load() && waited > staleAfter, g.Swamped())
+	return g.connect(p, stale)
 }
 
 // connect judges a new connection. If handshakes are rationed, it takes the place of its first request in the valve.
-func (g *Gate) connect(stale, rationed bool) (paid bool, wait int, ok bool) {
+func (g *Gate) connect(p refusal.Priority, stale bool) (paid bool, wait int, ok bool) {
 	switch {
 	case stale:
 		// No handshake is made until the queue is short again. Phones that hear nothing dial again, which keeps it full.
 		g.backlogged.Store(true)
 		g.fresh.refuse()
-	case rationed:
-		ok = g.fresh.take()
+	case p != refusal.Unstated && g.fresh.engaged.Load(), g.Swamped():
+		ok = g.fresh.take(p)
 	default:
 		return false, 0, true
 	}
 	if !ok {
-		wait = g.refuse(g.connections)
+		wait = g.refuse(p, g.connections)
 	}
 	return ok, wait, ok
 }
 
-// Admit reports whether to take a request that is new work, and if not, for how many seconds its sender should stay away.
+// Admit reports whether to take a request for a view or for tokens, and if not, for how many seconds its sender should stay away.
 // One that its connection has paid for is refused only in a shortage.
-func (g *Gate) Admit(paid bool) (wait int, ok bool) {
-	if g.shortage.refuses() {
+func (g *Gate) Admit(p refusal.Priority, paid bool) (wait int, ok bool) {
+	switch {
+	case p == refusal.Begun:
+		return briefWait, g.Continue()
+	case g.shortage.refuses():
 		g.draws.Inc()
-		return waitFor(g.shortage.lasting.Load()), false
-	}
-	if !paid && !g.fresh.take() {
-		return g.refuse(g.requests), false
+		return refusal.MaxWait, false
+	case p == refusal.Waiting && g.shortage.holds():
+		g.draws.Inc()
+		return waitFor(g.shortage.tight.Load()), false
+	case !paid && !g.fresh.take(p):
+		return g.refuse(p, g.requests), false
 	}
 	g.severity.passed.Add(1)
 	return 0, true
 }
 
 // refuse counts new work that is turned away, and returns for how many seconds its sender should stay away.
-func (g *Gate) refuse(kind prometheus.Counter) (wait int) {
+func (g *Gate) refuse(p refusal.Priority, kind prometheus.Counter) (wait int) {
 	kind.Inc()
-	g.severity.refused.Add(1)
-	return waitFor(g.severity.lasting.Load())
+	g.severity.refused[p].Add(1)
+	return waitFor(p != refusal.Waiting && g.severity.hopeless.Load())
+}
+
+func waitFor(hopeless bool) int {
+	if hopeless {
+		return refusal.MaxWait
+	}
+	return briefWait
 }
 
 // Handler takes each of h's requests as new work.
 func (g *Gate) Handler(h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if wait, ok := g.Admit(false); !ok {
+		if wait, ok := g.Admit(refusal.Unstated, false); !ok {
 			refusal.Write(w, wait)
 			return
 		}
@@ -279,7 +294,7 @@ func (g *Gate) Handler(h http.Handler) http.Handler {
 
 // Continue reports whether to take the next step of work that has begun.
 func (g *Gate) Continue() bool {
-	ok := g.begun.take()
+	ok := g.begun.take(refusal.Begun)
 	if !ok {
 		g.requests.Inc()
 	}

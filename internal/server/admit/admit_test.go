@@ -89,7 +89,7 @@ func TestAServerShortOfCPUMakesNoMoreHandshakesThanThereIsRoomFor(t *testing.T) 
 			continue
 		}
 		admitted++
-		if _, ok := r.Admit(paid); !ok {
+		if _, ok := r.Admit(refusal.Unstated, paid); !ok {
 			t.Error("a connection was let in, and its first request refused")
 		}
 	}
@@ -146,7 +146,7 @@ func TestAShortQueueIsNoReasonToRefuse(t *testing.T) {
 // handshakes offers many at once, and returns how many were admitted and the wait that the others were told.
 func (r *rig) handshakes() (admitted, wait int) {
 	for range 200 {
-		if _, asked, ok := r.Handshake(0); ok {
+		if _, asked, ok := r.Handshake(refusal.Unstated, 0); ok {
 			admitted++
 		} else {
 			wait = asked
@@ -182,10 +182,10 @@ type verdicts struct{ admitted, noHandshake, wait int }
 func (r *rig) ask(questions int, waited, lag time.Duration) (v verdicts) {
 	for range questions {
 		time.Sleep(tick / time.Duration(questions))
-		paid, wait, ok := r.Handshake(waited)
+		paid, wait, ok := r.Handshake(refusal.Unstated, waited)
 		if !ok {
 			v.noHandshake++
-		} else if wait, ok = r.Admit(paid); ok {
+		} else if wait, ok = r.Admit(refusal.Unstated, paid); ok {
 			v.admitted++
 		}
 		v.wait = max(v.wait, wait)

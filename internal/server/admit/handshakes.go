@@ -3,12 +3,19 @@ package admit
 import (
 	"sync/atomic"
 	"time"
+
+	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
 const (
 	// handshakeWait is the longest that a QUIC hello may have waited for a loop that is not keeping up. A phone that hears
 	// nothing for 25 ms starts a second handshake over TCP, so a longer queue would double the work.
 	handshakeWait = 15 * time.Millisecond
+	// The limit engages after lagTicks in a row with such a wait. It must be quick: at 100 ms phones hedge, and at a second
+	// every open answer resumes, so that a loop stays behind for seconds though it admits nothing.
+	lagTicks = 2
+	// A phone that has waited for room may meet waitingFactor times that wait, and half as many again pass with it.
+	waitingFactor = 3
 	// Most of a question's work comes seconds after its hello, so a short queue alone would let in far too many.
 	// Only headroom times the usual number pass, which is their mean over usualTicks.
 	headroom, usualTicks = 1.25, 200
@@ -18,8 +25,8 @@ const (
 	slackTicks, usualGrowth = 20, 1.015
 )
 
-// A handshakeLimit gives new QUIC connections only the CPU that open ones leave. Once the loops have lagged for standing
-// ticks, it refuses each hello that has waited over handshakeWait. Refusing is quick, so that holds the queue
+// A handshakeLimit gives new QUIC connections only the CPU that open ones leave. Once the loops have lagged for lagTicks,
+// it refuses each hello that has waited over handshakeWait. Refusing is quick, so that holds the queue
 // where the loops are never idle and answers hardly wait.
 type handshakeLimit struct {
 	engaged             atomic.Bool
@@ -34,14 +41,18 @@ type handshakeLimit struct {
 // leastPerTick always pass, however long they have waited.
 const leastPerTick = int64(leastRate*tick/time.Second) + 1
 
-// refuses judges a hello.
-func (h *handshakeLimit) refuses(waited time.Duration) bool {
+// refuses judges a hello that is new work.
+func (h *handshakeLimit) refuses(p refusal.Priority, waited time.Duration) bool {
+	longest, allowed := handshakeWait, h.allowed.Load()
+	if p == refusal.Waiting {
+		longest, allowed = waitingFactor*longest, allowed+allowed/2
+	}
 	switch passed := h.passed.Load(); {
 	case !h.engaged.Load() || passed < leastPerTick:
-	case waited > handshakeWait:
+	case waited > longest:
 		h.late.Add(1)
 		return true
-	case passed >= h.allowed.Load():
+	case passed >= allowed:
 		h.extra.Add(1)
 		return true
 	}
@@ -49,11 +60,8 @@ func (h *handshakeLimit) refuses(waited time.Duration) bool {
 	return false
 }
 
-// letGo admits every hello until the loops have lagged anew. Only step's caller may call it.
-func (h *handshakeLimit) letGo() {
-	h.engaged.Store(false)
-	h.run = 0
-}
+// exempt counts a hello that passes unjudged.
+func (h *handshakeLimit) exempt() { h.passed.Add(1) }
 
 // step ends a tick, at which the loops have the given lag.
 func (h *handshakeLimit) step(lag time.Duration) {
@@ -71,7 +79,7 @@ func (h *handshakeLimit) step(lag time.Duration) {
 	if h.run++; engaged && (late+extra > passed || lag > starvedDelay) || !engaged && lag <= handshakeWait {
 		h.run = 0
 	}
-	if engaged && h.run == calm/2 || !engaged && h.run == standing {
+	if engaged && h.run == calm/2 || !engaged && h.run == lagTicks {
 		h.engaged.Store(!engaged)
 		h.run = 0
 	}

@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
 // A loop does an admitted question's handshake at once, and the rest of its work over the next two seconds.
@@ -23,7 +25,7 @@ func (l *loop) offer(load float64, length time.Duration) (admitted float64, long
 			gap := time.Duration(l.rand.ExpFloat64() * float64(cost) / load)
 			due := l.owed * gap / (2 * time.Second)
 			l.queue, l.owed, left = max(l.queue+due-gap, 0), l.owed-due, left-gap
-			if l.refuses(l.queue) {
+			if l.refuses(refusal.New, l.queue) {
 				l.queue += refusalCost
 				continue
 			}
@@ -53,7 +55,7 @@ func TestAnOverloadedLoopStaysBusyWithAShortQueue(t *testing.T) {
 func TestALagThatIsNotOfItsMakingLeavesAFewHandshakesAlone(t *testing.T) {
 	var h handshakeLimit
 	for range time.Minute / tick {
-		if h.step(time.Second); h.refuses(time.Second) {
+		if h.step(time.Second); h.refuses(refusal.New, time.Second) {
 			t.Fatal("20 a second were too many")
 		}
 	}
@@ -65,7 +67,7 @@ func TestALullLetsInLittleMoreThanUsualAndRoomThatLastsIsUsed(t *testing.T) {
 		for range ticks {
 			passed = 0
 			for range hellos {
-				if !h.refuses(lag) {
+				if !h.refuses(refusal.New, lag) {
 					passed++
 				}
 			}
@@ -92,7 +94,7 @@ func TestAHiccupAfterAnIdleSpellIsOverBeforePhonesGiveUp(t *testing.T) {
 			lag = newTarget
 		}
 		for i := 0; at >= usualTicks && i < 25; i++ {
-			if h.refuses(lag) {
+			if h.refuses(refusal.New, lag) {
 				refused++
 			}
 		}

@@ -1,19 +1,52 @@
 package admit
 
-import "sync/atomic"
+import (
+	"sync/atomic"
 
-// An overload is a flood once the refusals, for each that passes, have been over flooding for floodsAfter ticks.
-// A handshake for each would then take over a tenth of the CPU. A machine that stalls for moments refuses far fewer.
-const flooding, floodsAfter = 2, 80
+	"larchmere.example/blindlot/internal/wire/refusal"
+)
+
+const (
+	// An overload is lasting once the room for callers that wait is full. Those that state no priority cannot be counted there.
+	// For them it is lasting once the refusals, for each that passes, have been over deep for lastsAfter ticks.
+	// Either way it lasts until they fall below shallow.
+	deep, shallow = 0.75, 0.4
+	lastsAfter    = 200
+	// Fewer refusals a second than leastCrowd cost little to wait out, and may be a busy neighbour's doing.
+	leastCrowd = 2 * leastRate
+
+	// An overload is a flood once the refusals, for each that passes, have been over flooding for floodsAfter ticks.
+	// A handshake for each would then take over a tenth of the CPU. A machine that stalls for moments refuses far fewer.
+	flooding, floodsAfter = 2, 80
+)
+
+// A depth counts the ticks of a deep overload, up to lastsAfter.
+type depth int
+
+// step ends a tick, given how much is refused and how much passes in a second.
+func (d *depth) step(refusals, passes float64) {
+	switch share := refusals / max(passes, leastRate); {
+	case share > deep && refusals > leastCrowd:
+		*d = min(*d+1, lastsAfter)
+	case share < shallow:
+		*d = 0
+	}
+}
+
+func (d *depth) lasting() bool { return *d == lastsAfter }
 
 // A severity says whether an overload is lasting or a flood, from all of a Gate's verdicts on new work together. The valve and
 // the limit on handshakes take turns to refuse, so each alone sees lulls, and phones that were then told to wait would gather.
+// A brief or mild overload is best waited out, and a lasting one is only prolonged by more questions that wait.
 type severity struct {
-	lasting, flood  atomic.Bool
-	passed, refused atomic.Int64 // in this tick
+	lasting, flood atomic.Bool
+	hopeless       atomic.Bool                 // new callers should give up. This ends as soon as most get in, and the others some time later
+	passed         atomic.Int64                // in this tick
+	refused        [refusal.Begun]atomic.Int64 // likewise, by priority
 
 	// Only step uses these.
 	passRate, refuseRate float64 // a second, lately
+	room                 room
 	depth                depth
 	left                 int // ticks for which the overload still counts as lasting
 	flooded, floodLeft   int // ticks toward a flood, and for which it still counts as one
@@ -21,13 +54,20 @@ type severity struct {
 
 // step ends a tick.
 func (s *severity) step() {
-	s.passRate += (float64(s.passed.Swap(0))/tick.Seconds() - s.passRate) * 2 / window
-	s.refuseRate += (float64(s.refused.Swap(0))/tick.Seconds() - s.refuseRate) * 2 / window
+	passed, refused := float64(s.passed.Swap(0)), s.refused[refusal.Unstated].Swap(0)
+	first, again := s.refused[refusal.New].Swap(0), s.refused[refusal.Waiting].Swap(0)
+	if s.left > 0 {
+		refused += first + again // Until then, these will come back and be served.
+	}
+	s.room.step(passed, float64(again))
+	s.passRate += (passed/tick.Seconds() - s.passRate) * 2 / window
+	s.refuseRate += (float64(refused)/tick.Seconds() - s.refuseRate) * 2 / window
 	s.depth.step(s.refuseRate, s.passRate)
-	if s.left = max(s.left-1, 0); s.depth.lasting() || s.left > 0 && s.depth > 0 {
+	if s.left = max(s.left-1, 0); s.room.full() || s.depth.lasting() || s.left > 0 && s.depth > 0 {
 		s.left = calm
 	}
 	s.lasting.Store(s.left > 0)
+	s.hopeless.Store(s.left == calm)
 	s.floodLeft = max(s.floodLeft-1, 0)
 	switch share := s.refuseRate / max(s.passRate, leastRate); {
 	case share > flooding:

@@ -8,14 +8,17 @@ import (
 )
 
 const (
-	// A shortage begins once over mostFull of the nodes are full, on average. It is lasting after shortFor ticks.
+	// A shortage begins once over mostFull of the nodes have been full for shortFor. One that is briefer
+	// is best waited out by questions that have their seats.
 	mostFull = 1.0 / 2
-	shortFor = 40
+	shortFor = 10 * time.Second
 	// While it lasts, the share of new questions that is refused goes from none with someFull of the nodes full
 	// to all with mostFull. Blind draws keep the others busy, and a question that is admitted soon finds room.
 	someFull = 1.0 / 3
+	// It is over at fewFull, on average.
+	fewFull = 1.0 / 4
 	// smoothing is the time over which the share of full nodes is averaged, to tell when it begins and ends.
-	smoothing = time.Second
+	smoothing = 2 * time.Second
 )
 
 // A shortage turns questions away before their draws while the fleet has too few nodes. A full node can refuse
@@ -23,26 +26,38 @@ const (
 // cannot keep up are no different, and count as nodes here.
 type shortage struct {
 	engaged atomic.Bool
-	lasting atomic.Bool
-	share   atomic.Uint64 // to refuse, as the bits of a float
+	// tight says that questions have been held for shortFor. That alone can keep most nodes from filling.
+	tight atomic.Bool
+	share atomic.Uint64 // to refuse, as the bits of a float
 
 	mean float64
-	age  int // in ticks
+	run  time.Duration // for which mean has been over mostFull
+	age  time.Duration // for which it has been over fewFull
 }
 
-// step ends a tick, in which the given share of the nodes was full.
+// step ends a tick, in which the given share of the nodes was full. One above 1 says that all have long been.
 func (s *shortage) step(full float64) {
-	s.mean += (full - s.mean) * tick.Seconds() / smoothing.Seconds()
-	s.share.Store(math.Float64bits((full - someFull) / (mostFull - someFull)))
-	s.engaged.Store(s.mean > mostFull || s.engaged.Load() && s.mean > someFull*3/4)
-	if s.engaged.Load() {
-		s.age = min(s.age+1, 2*shortFor)
-	} else {
-		s.age = max(s.age-1, 0) // In a small fleet, chance alone brings a lull.
+	if full > 1 {
+		full, s.mean, s.run = 1, 1, shortFor
 	}
-	s.lasting.Store(s.age >= shortFor)
+	s.mean += (full - s.mean) * tick.Seconds() / smoothing.Seconds()
+	s.run += tick
+	if s.mean <= mostFull {
+		s.run = 0
+	}
+	if s.mean > fewFull {
+		s.age = min(s.age+tick, 2*shortFor)
+	} else {
+		s.age = max(s.age-2*tick, 0) // In a small fleet, chance alone brings a lull.
+	}
+	s.tight.Store(s.age >= shortFor)
+	s.share.Store(math.Float64bits((full - someFull) / (mostFull - someFull)))
+	s.engaged.Store(s.run >= shortFor || s.engaged.Load() && s.mean > fewFull)
 }
 
-func (s *shortage) refuses() bool {
-	return s.engaged.Load() && rand.Float64() < math.Float64frombits(s.share.Load())
-}
+// refuses reports whether a question should give up.
+func (s *shortage) refuses() bool { return s.engaged.Load() && s.holds() }
+
+// holds reports whether a question whose device has others waiting should wait before its draw. That begins at once,
+// since such a device could fail enough questions at their seats to raise its alarm before the shortage has lasted.
+func (s *shortage) holds() bool { return rand.Float64() < math.Float64frombits(s.share.Load()) }

@@ -53,10 +53,7 @@ func TestALastingShortageIsRefusedBeforeTheDraw(t *testing.T) {
 	for _, nodes := range []int{3, 200} {
 		for _, load := range []float64{4, 20} {
 			f := newFleet(nodes)
-			if f.offer(load, 4*time.Second); nodes > 3 && !f.lasting.Load() {
-				t.Errorf("at %v times the capacity, phones are still told to wait after 4 s", load)
-			}
-			f.offer(load, 16*time.Second)
+			f.offer(load, 20*time.Second)
 			if got := f.offer(load, 5*time.Minute); got.served < 0.95 || got.late > got.early {
 				t.Errorf("%d nodes at %v times their capacity: %+v", nodes, load, got)
 			}
@@ -68,15 +65,11 @@ func TestALastingShortageIsRefusedBeforeTheDraw(t *testing.T) {
 	}
 }
 
-func TestABriefShortageIsWaitedOutAndAPartialOneLeftToTheNodes(t *testing.T) {
+func TestABriefOrPartialShortageIsLeftToTheNodes(t *testing.T) {
 	f := newFleet(200)
-	for at := range 100 * time.Second / tick {
-		load := 0.5
-		if at*tick%(10*time.Second) < time.Second {
-			load = 10
-		}
-		if f.offer(load, tick); f.lasting.Load() {
-			t.Fatal("in bursts of a second, phones are told to give up")
+	for range 10 {
+		if got := f.offer(10, 8*time.Second).early + f.offer(0.5, 8*time.Second).early; got > 0 {
+			t.Fatalf("bursts of 8 s had %v refused", got)
 		}
 	}
 	for range time.Hour / tick {

@@ -20,31 +20,10 @@ const (
 	// gain is the most that the rate changes in a tick, as a share. While work is refused though
 	// nothing waits, it grows by haste with each tick, up to maxGain.
 	gain, haste, maxGain = 0.04, 0.02, 0.25
-	// An overload is lasting once the refusals, for each that passes, have been over deep for lastsAfter ticks, and until they
-	// fall below shallow. A briefer or milder one is best waited out, and a lasting one is only prolonged by questions that wait.
-	deep, shallow = 0.75, 0.4
-	lastsAfter    = 200
-	// Fewer refusals a second than leastCrowd cost little to wait out, and may be a busy neighbour's doing.
-	leastCrowd = 2 * leastRate
 	// Refusals are counted over this many ticks. A process that is short of CPU makes them in bursts,
 	// and none in between.
 	window = 10
 )
-
-// A depth counts the ticks of a deep overload, up to lastsAfter.
-type depth int
-
-// step ends a tick, given how much is refused and how much passes in a second.
-func (d *depth) step(refusals, passes float64) {
-	switch share := refusals / max(passes, leastRate); {
-	case share > deep && refusals > leastCrowd:
-		*d = min(*d+1, lastsAfter)
-	case share < shallow:
-		*d = 0
-	}
-}
-
-func (d *depth) lasting() bool { return *d == lastsAfter }
 
 // A valve limits one kind of work to the rate that holds a queue's delay at a target.
 // It passes everything until the queue stands. It has no clock and no lock.
@@ -52,8 +31,6 @@ type valve struct {
 	target time.Duration
 
 	engaged bool
-	depth   depth
-	swamped int           // ticks for which a lasting overload still holds handshakes back
 	run     int           // of ticks toward engaging, or toward letting go
 	offered int           // during that run toward engaging
 	peak    time.Duration // likewise
@@ -71,8 +48,11 @@ type valve struct {
 
 // earn adds the credit for some time that has passed.
 func (v *valve) earn(elapsed time.Duration) {
-	v.credit = min(v.credit+v.flow*elapsed.Seconds(), max(v.flow*2*tick.Seconds(), 10))
+	v.credit = min(v.credit+v.flow*elapsed.Seconds(), v.burst())
 }
+
+// burst returns the most credit that can be saved, or owed.
+func (v *valve) burst() float64 { return max(v.flow*2*tick.Seconds(), 10) }
 
 // take reports whether one more may pass.
 func (v *valve) take() bool {
@@ -80,6 +60,16 @@ func (v *valve) take() bool {
 		v.refused++
 		return false
 	}
+	return true
+}
+
+// borrow lets one more pass on credit that has yet to be earned, unless much is owed already.
+// Nothing passes take until that is repaid, so those that may borrow go first.
+func (v *valve) borrow() bool {
+	if v.credit-1 < -v.burst() {
+		return false
+	}
+	v.credit--
 	return true
 }
 
@@ -118,8 +108,6 @@ func (v *valve) step(delay time.Duration, offered int) {
 	v.flow = max(v.rate*1.5/(1+x*x/2), leastRate)
 }
 
-func (v *valve) lasting() bool { return v.depth.lasting() }
-
 // adjust takes the delay as a multiple of the target.
 func (v *valve) adjust(x float64) {
 	v.slack++
@@ -131,12 +119,6 @@ func (v *valve) adjust(x float64) {
 	}
 	refusals := v.refusalRate()
 	v.stride = refusals / max(v.flow, leastRate) / 2
-	v.depth.step(refusals, v.rate)
-	// A starved process refuses in bursts, and must not start a handshake for all that came between two.
-	v.swamped = max(v.swamped-1, 0)
-	if v.lasting() {
-		v.swamped = calm
-	}
 	v.run++
 	if v.refused > 0 || x >= 1 {
 		v.run = 0

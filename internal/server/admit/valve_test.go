@@ -4,11 +4,14 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
 // A model is a server with one queue, behind a valve that learns of its delay a tick late.
 type model struct {
 	valve
+	severity severity
 	capacity float64 // a second
 	queue    time.Duration
 	seen     time.Duration
@@ -18,6 +21,8 @@ type model struct {
 func newModel(capacity float64) *model {
 	return &model{valve: valve{target: newTarget}, capacity: capacity, rand: rand.New(rand.NewPCG(1, 2))}
 }
+
+func (m *model) lasting() bool { return m.severity.hopeless.Load() }
 
 type outcome struct {
 	refused int
@@ -39,12 +44,15 @@ func (m *model) offer(load float64, length time.Duration) (o outcome) {
 			}
 			if m.engaged && !m.take() {
 				o.refused++
+				m.severity.refused[refusal.Unstated].Add(1)
 				continue
 			}
 			passed++
 			m.queue += service
 		}
 		m.step(m.seen, passed)
+		m.severity.passed.Add(int64(passed))
+		m.severity.step()
 		m.seen, o.longest = m.queue, max(o.longest, m.queue)
 	}
 	return o
@@ -107,12 +115,13 @@ func TestTheRateReturnsSoonAfterALongStall(t *testing.T) {
 
 // A relay that is short of CPU gets to its listener only every few ticks.
 func TestRefusalsInBurstsStillKeepPhonesAway(t *testing.T) {
-	v := valve{target: newTarget, engaged: true, rate: 100}
+	var s severity
 	for i := range 15 * time.Second / tick {
 		if i%4 == 0 {
-			v.refused = 200
+			s.refused[refusal.Unstated].Add(200)
 		}
-		if v.step(newTarget, 0); i > 10*time.Second/tick && !v.lasting() {
+		s.passed.Add(5)
+		if s.step(); i > 10*time.Second/tick && !s.hopeless.Load() {
 			t.Fatal("with ten refused for each that passes, phones are not told to give up")
 		}
 	}

@@ -26,6 +26,9 @@ type Fullness byte
 
 const allFull = 16
 
+// LongFull stands for the share once the gateway has itself seen all lack room for longer than questions should wait.
+const LongFull = 2
+
 // FullnessOf rounds a share, so that a fleet with room causes no notices.
 func FullnessOf(share float64) Fullness {
 	if share < 0.25 {
@@ -34,8 +37,8 @@ func FullnessOf(share float64) Fullness {
 	return Fullness(share*allFull + 0.5)
 }
 
-// Share returns a number from 0 to 1.
-func (f Fullness) Share() float64 { return float64(min(f, allFull)) / allFull }
+// Share returns a number from 0 to 1, or LongFull.
+func (f Fullness) Share() float64 { return float64(min(f, LongFull*allFull)) / allFull }
 
 // A Reach follows the Fullness, and holds flags for what a gateway may not reach. It is 0 if the byte is missing.
 type Reach byte

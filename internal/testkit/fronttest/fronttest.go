@@ -21,6 +21,7 @@ import (
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
 	"larchmere.example/blindlot/internal/wire/outer"
 	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
 // ViewSize is the size of each view, which is that of a large fleet's.
@@ -62,6 +63,8 @@ type Relay struct {
 	Withdrawal atomic.Uint64
 	// Busy refuses new work, and Starved new QUIC connections.
 	Busy, Starved atomic.Bool
+	// Hello is the priority of the last QUIC connection.
+	Hello atomic.Pointer[refusal.Priority]
 	// Stop stops the relay, and waits for it.
 	Stop func()
 }
@@ -135,12 +138,13 @@ func (r *Relay) Stands(size uint64) bool { return size > r.Withdrawal.Load() }
 func (*Relay) Connection(func() time.Duration) (paid, ok bool) { return false, true }
 
 // Handshake implements front.Gate.
-func (r *Relay) Handshake(time.Duration) (paid bool, wait int, ok bool) {
+func (r *Relay) Handshake(p refusal.Priority, _ time.Duration) (paid bool, wait int, ok bool) {
+	r.Hello.Store(&p)
 	return false, 7, !r.Starved.Load()
 }
 
 // Admit implements front.Gate.
-func (r *Relay) Admit(bool) (wait int, ok bool) { return 7, !r.Busy.Load() }
+func (r *Relay) Admit(refusal.Priority, bool) (wait int, ok bool) { return 7, !r.Busy.Load() }
 
 // An Exchange is a request as the gateway would get it.
 type Exchange struct {

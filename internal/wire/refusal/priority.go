@@ -22,7 +22,9 @@ var priorityNames = []string{Unstated: "", New: "new", Waiting: "waiting", Begun
 func (p Priority) String() string { return priorityNames[p] }
 
 // ParsePriority reads the value of PriorityField. One that it does not know is Unstated.
-func ParsePriority(value string) Priority { return Priority(max(slices.Index(priorityNames, value), 0)) }
+func ParsePriority(value string) Priority {
+	return Priority(max(slices.Index(priorityNames, value), 0))
+}
 
 // HelloSize returns the size of the first datagram of a QUIC connection that is opened for a request with this priority.
 // A relay can read that without any of the work that a refusal is meant to spare it.

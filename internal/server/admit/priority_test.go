@@ -1,0 +1,69 @@
+package admit
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"larchmere.example/blindlot/internal/wire/refusal"
+)
+
+func TestAFloodOfNewQuestionsKeepsOutNoResume(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig()
+		for age := range 2 * lastsAfter {
+			r.ask(200, 2*newTarget, 2*newTarget)
+			for range 50 {
+				paid, _, ok := r.Handshake(refusal.Begun, 2*newTarget)
+				if _, admitted := r.Admit(refusal.Begun, paid); !ok || !admitted {
+					t.Fatalf("after %d ticks: handshake %v, view %v", age, ok, admitted)
+				}
+			}
+		}
+		if !r.Swamped() {
+			t.Error("that was no flood")
+		}
+	})
+}
+
+func TestLoopsThatFallBehindRefuseNewQuestionsBeforePhonesHedge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lag = 2 * handshakeWait
+		for p, want := range map[refusal.Priority]int{refusal.New: int(leastPerTick), refusal.Waiting: 20, refusal.Begun: 20, refusal.Unstated: 20} {
+			r, passed := newRig(), 0
+			for range 100 * time.Millisecond / tick {
+				r.ask(0, 0, lag)
+			}
+			for range 20 {
+				if _, wait, ok := r.Handshake(p, lag); ok {
+					passed++
+				} else if wait != briefWait {
+					t.Fatalf("%q: a wait of %d s", p, wait)
+				}
+			}
+			if passed != want {
+				t.Errorf("%q: %d of 20 passed, want %d", p, passed, want)
+			}
+		}
+	})
+}
+
+func TestFullNodesHoldBusyDevicesAtOnceAndNeverAQuestionThatHasItsSeat(t *testing.T) {
+	r := newRig()
+	r.Full = func() float64 { return 1 }
+	for _, stage := range []struct {
+		length time.Duration
+		waits  [refusal.Begun + 1]int // 0 is for one that is admitted
+	}{
+		{tick, [...]int{refusal.Waiting: briefWait, refusal.Begun: 0}},
+		{8 * time.Second, [...]int{refusal.Waiting: briefWait, refusal.Begun: 0}},
+		{4 * time.Second, [...]int{refusal.MaxWait, refusal.MaxWait, refusal.MaxWait, 0}},
+	} {
+		r.run(int(stage.length/tick), 0, 0)
+		for p, want := range stage.waits {
+			if wait, ok := r.Admit(refusal.Priority(p), false); ok != (want == 0) || !ok && wait != want {
+				t.Errorf("%v later, %q: admitted %v, with a wait of %d s", stage.length, refusal.Priority(p), ok, wait)
+			}
+		}
+	}
+}
