@@ -23,7 +23,11 @@ const (
 	// calmTime without need of it. Below that share, a second one makes each request
 	// a quarter dearer and its wait no shorter.
 	busyShare = 0.75
-	calmTime  = 3 * time.Second
+	// burstyShare bounds the mean over about meanLooks looks where much of the work comes at once, at each
+	// stride of the pace, and questions wait behind it. journal/strides.md has both against the wait.
+	burstyShare = 0.6
+	meanLooks   = 10
+	calmTime    = 3 * time.Second
 	// tooLate is the delay of two looks in a row that shows work to be waiting, as it
 	// does on a machine that has no CPU time to give.
 	tooLate = 10 * time.Millisecond
@@ -48,8 +52,16 @@ func CollectSeldom() {
 
 // Run is for a process whose jobs are all short. It fits the processors to the load
 // at each interval, until ctx ends.
-func Run(ctx context.Context, interval time.Duration) {
+func Run(ctx context.Context, interval time.Duration) { NewGovernor().run(ctx, interval) }
+
+// RunBursty is Run for a process whose load comes in bursts. It keeps more room.
+func RunBursty(ctx context.Context, interval time.Duration) {
 	g := NewGovernor()
+	g.bursty = true
+	g.run(ctx, interval)
+}
+
+func (g *Governor) run(ctx context.Context, interval time.Duration) {
 	defer Use(g.all)
 	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
@@ -66,6 +78,8 @@ func Run(ctx context.Context, interval time.Duration) {
 // A Governor sets the number of processors. It is for one goroutine at a time.
 type Governor struct {
 	all     int
+	bursty  bool
+	mean    float64       // how many processors have lately been busy
 	at      time.Time     // of the last look
 	used    time.Duration // the process's CPU time then
 	wasLate bool
@@ -129,6 +143,10 @@ type load struct {
 // next returns how many processors to run on.
 func (g *Governor) next(now time.Time, l load) int {
 	n, full := max(1, int(math.Ceil(l.busy/busyShare))), l.busy > 0.9*float64(l.have)
+	if g.bursty {
+		g.mean += (l.busy - g.mean) / meanLooks
+		n = max(n, int(math.Ceil(g.mean/burstyShare)))
+	}
 	switch {
 	case l.long:
 		n = g.all

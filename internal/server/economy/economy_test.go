@@ -45,6 +45,21 @@ func TestProcessorsFollowTheLoad(t *testing.T) {
 	}
 }
 
+func TestABurstyLoadGetsItsProcessorsSooner(t *testing.T) {
+	for _, c := range []struct {
+		bursty      bool
+		looks, want int
+	}{{false, 30, 1}, {true, 3, 1}, {true, 30, 2}} {
+		g, have := Governor{all: 8, bursty: c.bursty, mean: 0.5}, 1
+		for range c.looks {
+			have = g.next(time.Unix(0, 0), load{have: have, busy: 0.7})
+		}
+		if have != c.want {
+			t.Errorf("%+v: %d processors", c, have)
+		}
+	}
+}
+
 func TestLongJobsAreToldFromShortOnes(t *testing.T) {
 	var g Governor
 	for _, step := range []struct {
