@@ -131,7 +131,7 @@ func (d *datagrams) collect() {
 			to, open := d.answers[streamName{id, stream}]
 			d.mu.Unlock()
 			if open && !to.loop.in.crowded() {
-				to.loop.postPiece(to.stream, piece, departure{to.loop.clock.nextGrid(0), true})
+				to.loop.postPiece(to.stream, gotDatagram, piece, departure{to.loop.clock.nextGrid(0), true})
 			}
 		}
 	})

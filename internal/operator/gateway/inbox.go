@@ -43,6 +43,7 @@ type eventKind uint8
 const (
 	gotData eventKind = iota
 	gotPiece
+	gotDatagram // a piece that did not come over the link
 	gotCredit
 	gotReset
 )

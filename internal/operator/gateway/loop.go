@@ -111,11 +111,11 @@ func (l *loop) post(e event, p []byte) {
 	l.clock.wake(l, e.leave.at)
 }
 
-func (l *loop) postPiece(from *nodeStream, p datagram.Piece, leave departure) {
+func (l *loop) postPiece(from *nodeStream, kind eventKind, p datagram.Piece, leave departure) {
 	if !leave.paced {
 		l.clock.collectFirst.Store(true)
 	}
-	l.post(event{from: from, kind: gotPiece, last: p.Last, leave: leave, offset: p.Offset, next: p.Next}, p.Data)
+	l.post(event{from: from, kind: kind, last: p.Last, leave: leave, offset: p.Offset, next: p.Next}, p.Data)
 }
 
 // tick takes in what nodes have sent, and then makes the writes that are due.

@@ -32,7 +32,7 @@ func (l *nodeLink) frame(b *link.Batch, kind byte, stream uint32, p []byte) erro
 		return err
 	}
 	if s, open := l.CountReceived(stream, len(piece.Data)).(*nodeStream); open {
-		s.loop.postPiece(s, piece, s.departure(b.IsPaced()))
+		s.loop.postPiece(s, gotPiece, piece, s.departure(b.IsPaced()))
 	}
 	return nil
 }

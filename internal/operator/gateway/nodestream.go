@@ -130,8 +130,12 @@ func (s *nodeStream) handle(e *event, p []byte) {
 			l.pieces.Count(&s.response, len(p), e.last, l.now.duration())
 		}
 		s.deliver(p, e.last, s.onStride(e.leave))
-	case gotPiece:
-		s.takePiece(datagram.Piece{Offset: e.offset, Next: e.next, Last: e.last, Data: p}, e.leave)
+	case gotPiece, gotDatagram:
+		piece := datagram.Piece{Offset: e.offset, Next: e.next, Last: e.last, Data: p}
+		if e.kind == gotDatagram {
+			l.pieces.NoteDatagram(&s.response, piece)
+		}
+		s.takePiece(piece, e.leave)
 	case gotCredit:
 		q.out.credit.nodeBehind--
 	case gotReset:

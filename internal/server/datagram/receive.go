@@ -13,6 +13,11 @@ const (
 	// grace is how late a piece may be. It is just under a step of the pace's grid, so the gateway
 	// asks at the tick after the one that should have had the piece.
 	grace = 8 * time.Millisecond
+	// A request for a piece that is only late costs four packets, and enough of them make a node fall back to the link.
+	// So each adds graceStep to the grace, up to maxExtraGrace, and needlessEvery pieces that needed no request take it off again.
+	graceStep     = time.Millisecond
+	maxExtraGrace = 100 * time.Millisecond
+	needlessEvery = 250
 	// firstRetry is the wait before a second request, and doubles with each. The link loses no
 	// request, but a node that was itself late had nothing to send for the first.
 	firstRetry = 18 * time.Millisecond
@@ -46,6 +51,17 @@ type Receiver[T any] struct {
 	// due says when to ask for more of each open response. A tick scans it all, which is cheaper than a timer for each chunk.
 	due  []time.Duration
 	open []*Response[T]
+	// extraGrace follows how late datagrams have been.
+	extraGrace time.Duration
+}
+
+// NoteDatagram comes before Take, for a piece that a datagram has brought.
+func (r *Receiver[T]) NoteDatagram(s *Response[T], p Piece) {
+	if s.asked > 0 && s.distance(p) == 0 || s.distance(p) < 0 {
+		r.extraGrace = min(r.extraGrace+graceStep, maxExtraGrace)
+	} else {
+		r.extraGrace = max(r.extraGrace-graceStep/needlessEvery, 0)
+	}
 }
 
 // Count takes note of an ordinary data frame, which the caller delivers itself. A node sends those only before a stream's first piece.
@@ -56,7 +72,7 @@ func (r *Receiver[T]) Count(s *Response[T], size int, last bool, now time.Durati
 		r.Forget(s)
 	} else if !s.ended {
 		s.asked = 0
-		r.expect(s, now+timing.NodeHeartbeat+grace)
+		r.expect(s, now+timing.NodeHeartbeat+grace+r.extraGrace)
 	}
 }
 
@@ -97,7 +113,7 @@ func (r *Receiver[T]) advance(s *Response[T], p Piece, now time.Duration, delive
 	case len(s.early) > 0:
 		r.expect(s, now)
 	default:
-		r.expect(s, now+p.Next+grace)
+		r.expect(s, now+p.Next+grace+r.extraGrace)
 	}
 	deliver(p.Data[old:], p.Last)
 }

@@ -149,6 +149,7 @@ func (s *simulation) gatewayTick() {
 			s.after(ms, s.sender.Confirm)
 		}
 		for number, piece, ok := entries.Next(); ok; number, piece, ok = entries.Next() {
+			s.receiver.NoteDatagram(&s.streams[number].response, piece)
 			s.take(s.streams[number], piece)
 		}
 	}
@@ -212,5 +213,12 @@ func TestANodeFallsBackWhileDatagramsStayAwayAndThenReturns(t *testing.T) {
 	s := simulate(t, 3, 40*time.Second, path{loss: cut})
 	if s.late() == 0 || s.late() > 20 || s.lastByDatagram < 40*time.Second {
 		t.Errorf("%d chunks were late, and the last datagram left at %v", s.late(), s.lastByDatagram)
+	}
+}
+
+func TestAPathThatOnlyJittersSoonNeedsFewRequests(t *testing.T) {
+	s := simulate(t, 1, 3*time.Minute, path{loss: steady(0), jitter: 30 * ms})
+	if s.requests > s.chunks/100 || s.byDatagram < s.chunks*7/10 {
+		t.Errorf("%d requests; of %d chunks, %d went as datagrams", s.requests, s.chunks, s.byDatagram)
 	}
 }
