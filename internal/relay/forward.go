@@ -37,8 +37,8 @@ type forward struct {
 	bundle bool // it is too small to be a resume, which lasts as long as its answer
 
 	mu       sync.Mutex
-	kept     []byte // the mode, then the request so far; nil once it cannot be sent again
-	complete bool   // the whole request has come
+	kept     *link.Buffer // the mode, then the request so far; nil once it cannot be sent again
+	complete bool         // the whole request has come
 	progress progress
 	tries    int
 	unsure   bool      // a gateway that went silent may have spent the token
@@ -60,7 +60,8 @@ type attempt struct {
 func (r *relay) accept(phone link.Stream, mode outer.Mode, size int64) link.Receiver {
 	f := &forward{relay: r, phone: phone, bulk: size > maxKept || size < 0, small: 0 <= size && size < leastQuestion}
 	f.bundle = f.small && size < leastResume
-	f.kept = []byte{byte(mode)} // it grows as bytes come, not on the phone's word
+	f.kept = link.GetBuffer(1) // it grows as bytes come, not on the phone's word
+	f.kept.B = append(f.kept.B, byte(mode))
 	return f
 }
 
@@ -74,7 +75,8 @@ func (f *forward) Data(b *link.Batch, p []byte, last bool) {
 		f.progress = max(f.progress, waiting)
 	}
 	if f.kept != nil {
-		f.kept = append(f.kept, p...)
+		f.kept.Grow(len(p))
+		f.kept.B = append(f.kept.B, p...)
 	}
 	switch {
 	case f.current == nil && f.bundle && !f.relay.gate.Continue():
@@ -86,7 +88,14 @@ func (f *forward) Data(b *link.Batch, p []byte, last bool) {
 	case f.current.stream.Send(b, p, last):
 		f.hold(b)
 	}
-	if len(f.kept) > 1+maxKept {
+	if f.kept != nil && len(f.kept.B) > 1+maxKept {
+		f.forget()
+	}
+}
+
+func (f *forward) forget() {
+	if f.kept != nil {
+		f.kept.Free()
 		f.kept = nil
 	}
 }
@@ -131,7 +140,7 @@ func (f *forward) try(b *link.Batch, cause *problem.Error) {
 		a.sent = time.Now()
 	}
 	// The last attempt's hold ends with it. This one's is made first, so that the upload never runs on.
-	congested, wasHeld := a.stream.Send(b, f.kept, f.complete), f.held
+	congested, wasHeld := a.stream.Send(b, f.kept.B, f.complete), f.held
 	f.setHeld(congested)
 	if congested {
 		f.phone.Hold()
@@ -151,7 +160,7 @@ func (f *forward) end() {
 	f.setHeld(false)
 	f.ended = true
 	f.current = nil
-	f.kept = nil
+	f.forget()
 }
 
 func (f *forward) fail(b *link.Batch, cause *problem.Error) {
@@ -193,7 +202,8 @@ func (a *attempt) Data(b *link.Batch, p []byte, last bool) {
 	if a.current != a {
 		return
 	}
-	a.kept, a.progress = nil, max(a.progress, reading)
+	a.forget()
+	a.progress = max(a.progress, reading)
 	if a.phone.Send(b, p, last) {
 		a.progress = notReading
 		a.stream.Hold()

@@ -1,8 +1,6 @@
 package front
 
 import (
-	"bufio"
-	"bytes"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -43,14 +41,12 @@ type shard struct {
 	// paid and priority are those of the connection that was last admitted. See [phone].
 	paid     bool
 	priority refusal.Priority
-	// These let net/http parse a head that has come whole.
-	head   bytes.Reader
-	parser *bufio.Reader
+	heads    headParser
 }
 
 func (s *Server) listenQUIC(ctx context.Context, addr string, config *tls.Config) (*loop.Group, error) {
 	loops, err := loop.Listen(ctx, addr, economy.Processors(), func(l *loop.Loop) quic.ServerConfig {
-		h := &shard{server: s, loop: l, parser: bufio.NewReader(nil)}
+		h := &shard{server: s, loop: l}
 		l.OnTurnEnd(h.batch.Flush)
 		return quic.ServerConfig{
 			Config: quic.Config{

@@ -140,9 +140,7 @@ func (r *request) readHead(p []byte) (rest []byte) {
 	}
 	r.held = nil
 	h := r.session.shard
-	h.head.Reset(p[:size])
-	h.parser.Reset(&h.head)
-	req, cause := parseHead(h.parser, func() []byte { return p[:size] })
+	req, cause := h.heads.parse(p[:size])
 	if cause != nil {
 		r.refuse(cause)
 		return nil
@@ -220,7 +218,7 @@ func (r *request) follow(v verdict) {
 	answered := out.serveNow(v, req)
 	out.direct = false
 	if !answered {
-		go out.serve(v.answer, req.WithContext(req.Context())) // a copy, since all pushes share one
+		go out.serve(v.answer, req.WithContext(req.Context())) // a copy, since requests share their heads
 	}
 }
 

@@ -101,5 +101,7 @@ func (c *Conn) release() {
 	for _, s := range streams {
 		s.abort(Reading | Writing)
 	}
+	clear(c.flightRoom[:])
+	clear(c.streamRoom[:])
 	handler.Closed(c.ending.err)
 }

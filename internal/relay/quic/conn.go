@@ -19,6 +19,12 @@ type Conn struct {
 	opening *opening
 	ending  *ending
 
+	// A connection has left the processor's caches by its next chunk, and each pointer to other memory is then a wait.
+	// So its usual few packets in flight, received ranges and streams are stored here.
+	flightRoom   [keptFlight]sentPacket
+	receivedRoom [2]span
+	streamRoom   [2]*Stream
+
 	app        space
 	phases     keyPhases
 	rtt        rttEstimate
@@ -80,6 +86,7 @@ func newConn(e *Endpoint, p path, peer connID) *Conn {
 		rtt: newRTTEstimate(), congestion: newCongestion(), skips: newSkips(),
 		streams: streamSet{flow: inflow{limit: uint64(e.config.Window)}, emptySince: e.now},
 	}
+	c.app.flight, c.app.received.numbers, c.streams.open = c.flightRoom[:0], c.receivedRoom[:0], c.streamRoom[:0]
 	c.timer.Fire, c.peerIDs.current.id = c.wake, peer
 	c.wake()
 	return c

@@ -5,6 +5,8 @@ import (
 	"crypto/tls"
 	"errors"
 	"time"
+
+	"larchmere.example/blindlot/internal/server/economy"
 )
 
 // These bound the handshake bytes of one level that a server and a client take. A client's must hold a chain of certificates.
@@ -42,7 +44,16 @@ func levelOf(l tls.QUICEncryptionLevel) level {
 func (c *Conn) startTLS(t TLS) {
 	c.tls = t
 	t.SetTransportParameters(c.ownParameters())
-	c.drainTLS(t.Start(context.Background()))
+	c.drainTLS(t.Start(roomyContext{context.Background()}))
+}
+
+// A roomyContext grows the stack of a handshake's goroutine, whose first act is to call Done.
+// The stack is cheap to copy then. Left alone, the runtime would copy a deep one twice.
+type roomyContext struct{ context.Context } //nolint:containedctx // it is one
+
+func (roomyContext) Done() <-chan struct{} {
+	economy.GrowStack()
+	return nil
 }
 
 func (c *Conn) ownParameters() []byte {
@@ -141,7 +152,7 @@ func (c *Conn) drainTLS(err error) {
 }
 
 func (c *Conn) setKeys(event *tls.QUICEvent) {
-	s, k := c.space(levelOf(event.Level)), newKeys(event.Suite, event.Data)
+	s, k := c.space(levelOf(event.Level)), newKeys(event.Suite, newSecret(event.Data))
 	switch c.newKeys = true; {
 	case event.Level == tls.QUICEncryptionLevelEarly:
 		c.early, c.usedEarly = k, true

@@ -3,12 +3,10 @@ package quic
 import (
 	"crypto/aes"
 	"crypto/cipher"
-	"crypto/hmac"
 	"crypto/sha256"
 	"crypto/sha512"
 	"crypto/tls"
 	"encoding/binary"
-	"hash"
 
 	"golang.org/x/crypto/chacha20"
 	"golang.org/x/crypto/chacha20poly1305"
@@ -35,9 +33,8 @@ type keys struct {
 	iv     [12]byte
 	phase  byte // 0 or phaseBit
 
-	suite      uint16
-	secretSize uint8
-	secret     [sha512.Size384]byte
+	suite  uint16
+	secret secret
 }
 
 // A masker makes a header's mask from a sample of its packet.
@@ -52,21 +49,47 @@ func (key *chachaMasker) Encrypt(mask, sample []byte) {
 	c.XORKeyStream(mask, mask)
 }
 
-// expand is HKDF-Expand-Label for at most one block, under the secret that mac has.
-func expand(mac hash.Hash, label string, size int) []byte {
-	const prefix = "tls13 "
-	b := append(make([]byte, 0, sha512.Size384), 0, byte(size), byte(len(prefix)+len(label)))
-	b = append(append(append(b, prefix...), label...), 0, 1)
-	mac.Reset()
-	mac.Write(b)
-	return mac.Sum(b[:0])[:size]
+// A secret is a key of HKDF. Its size says which hash it is for.
+type secret struct {
+	size uint8
+	room [sha512.Size384]byte
 }
 
-func (k *keys) mac() hash.Hash {
-	if k.suite == tls.TLS_AES_256_GCM_SHA384 {
-		return hmac.New(sha512.New384, k.secret[:k.secretSize])
+func newSecret(p []byte) (s secret) {
+	s.size = uint8(copy(s.room[:], p))
+	return s
+}
+
+func (s *secret) bytes() []byte { return s.room[:s.size] }
+
+// mac is HMAC. Package hmac would allocate 6 KB for the keys of one handshake, and take three times as long.
+func (s *secret) mac(message []byte) secret {
+	inner := s.hash(0x36, message)
+	return s.hash(0x5c, inner.bytes())
+}
+
+// hash returns the digest of one block that holds s under a mask, and a message.
+func (s *secret) hash(mask byte, message []byte) secret {
+	var b [2 * sha512.BlockSize]byte
+	copy(b[:], s.bytes())
+	for i := range sha512.BlockSize {
+		b[i] ^= mask
 	}
-	return hmac.New(sha256.New, k.secret[:k.secretSize])
+	if s.size == sha512.Size384 {
+		sum := sha512.Sum384(append(b[:sha512.BlockSize], message...))
+		return newSecret(sum[:])
+	}
+	sum := sha256.Sum256(append(b[:sha256.BlockSize], message...))
+	return newSecret(sum[:])
+}
+
+// expand is HKDF-Expand-Label for at most one block.
+func (s *secret) expand(label string, size uint8) secret {
+	const prefix = "tls13 "
+	info := append(make([]byte, 0, 32), 0, size, byte(len(prefix)+len(label)))
+	out := s.mac(append(append(append(info, prefix...), label...), 0, 1))
+	out.size = size
+	return out
 }
 
 func newGCM(key []byte) cipher.AEAD {
@@ -76,45 +99,43 @@ func newGCM(key []byte) cipher.AEAD {
 }
 
 // newKeys takes one of the three suites of TLS 1.3.
-func newKeys(suite uint16, secret []byte) *keys {
-	k, size := &keys{suite: suite}, 32
-	if k.secretSize = uint8(copy(k.secret[:], secret)); suite == tls.TLS_AES_128_GCM_SHA256 {
+func newKeys(suite uint16, s secret) *keys {
+	k, size := &keys{suite: suite, secret: s}, uint8(32)
+	if suite == tls.TLS_AES_128_GCM_SHA256 {
 		size = 16
 	}
-	mac := k.mac()
-	copy(k.iv[:], expand(mac, "quic iv", len(k.iv)))
-	key, headerKey := expand(mac, "quic key", size), expand(mac, "quic hp", size)
+	iv, key, headerKey := s.expand("quic iv", uint8(len(k.iv))), s.expand("quic key", size), s.expand("quic hp", size)
+	copy(k.iv[:], iv.bytes())
 	if suite == tls.TLS_CHACHA20_POLY1305_SHA256 {
-		k.aead, _ = chacha20poly1305.New(key)
-		k.header = (*chachaMasker)(headerKey)
+		k.aead, _ = chacha20poly1305.New(key.bytes())
+		k.header = new(chachaMasker(headerKey.bytes()))
 	} else {
-		k.aead = newGCM(key)
-		k.header, _ = aes.NewCipher(headerKey)
+		k.aead = newGCM(key.bytes())
+		k.header, _ = aes.NewCipher(headerKey.bytes())
 	}
 	return k
 }
 
 // updated returns the keys of the next phase.
 func (k *keys) updated() *keys {
-	next := newKeys(k.suite, expand(k.mac(), "quic ku", int(k.secretSize)))
+	next := newKeys(k.suite, k.secret.expand("quic ku", k.secret.size))
 	next.header, next.phase = k.header, k.phase^phaseBit
 	return next
 }
 
 // An initialSecret gives the keys of Initial packets.
-type initialSecret struct{ mac hash.Hash }
+type initialSecret struct{ secret }
 
 func newInitialSecret(id []byte) initialSecret {
-	extract := hmac.New(sha256.New, []byte(initialSalt))
-	extract.Write(id)
-	return initialSecret{hmac.New(sha256.New, extract.Sum(nil))}
+	salt := newSecret([]byte(initialSalt))
+	return initialSecret{salt.mac(id)}
 }
 
 func (s initialSecret) client() *keys { return s.keys("client in") }
 func (s initialSecret) server() *keys { return s.keys("server in") }
 
 func (s initialSecret) keys(label string) *keys {
-	return newKeys(tls.TLS_AES_128_GCM_SHA256, expand(s.mac, label, sha256.Size))
+	return newKeys(tls.TLS_AES_128_GCM_SHA256, s.expand(label, sha256.Size))
 }
 
 var retryAEAD = newGCM([]byte(retryKey))

@@ -23,13 +23,13 @@ func TestKeysMatchTheSpecification(t *testing.T) {
 	if tag := retryTag(id, unhex("ff000000010008f067a5502a4262b5746f6b656e")); !bytes.Equal(tag, unhex("04a265ba2eff4d829058fb3f0f2496ba")) {
 		t.Errorf("the Retry's tag is %x", tag)
 	}
-	k := newKeys(tls.TLS_CHACHA20_POLY1305_SHA256, unhex("9ac312a7f877468ebe69422748ad00a15443f18203a07d6060f688f30f21632b"))
+	k := newKeys(tls.TLS_CHACHA20_POLY1305_SHA256, newSecret(unhex("9ac312a7f877468ebe69422748ad00a15443f18203a07d6060f688f30f21632b")))
 	d := draft{keys: k, kind: oneRTTPacket, number: 654360564, numberSize: 3}
 	packet := d.appendTagRoom(append(d.appendHeader(nil, nil, nil, nil), byte(pingFrame)))
 	if d.seal(new(scratch), packet); !bytes.Equal(packet, unhex("4cfe4189655e5cd55c41f69080575d7999c25a5bfb")) {
 		t.Errorf("the ChaCha20 packet is %x", packet)
 	}
-	if next := k.updated().secret[:32]; !bytes.Equal(next, unhex("1223504755036d556342ee9361d253421a826c9ecdf3c7148684b36b714881f9")) {
+	if next := k.updated().secret.bytes(); !bytes.Equal(next, unhex("1223504755036d556342ee9361d253421a826c9ecdf3c7148684b36b714881f9")) {
 		t.Errorf("the next secret is %x", next)
 	}
 }

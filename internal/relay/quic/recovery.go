@@ -13,8 +13,8 @@ const (
 	reorderPackets = 3
 	// maxFlight bounds the packets that await acknowledgement, however small they are.
 	maxFlight = 1024
-	// keptFlight is the largest array that an empty flight keeps.
-	keptFlight = 4
+	// keptFlight is how many packets can be in flight with no array of their own.
+	keptFlight = 2
 	// probePackets is how many packets are repeated when an acknowledgement is overdue.
 	probePackets = 2
 	// persistentBackoff probe timeouts in a row, followed by a loss, are persistent congestion.
@@ -91,8 +91,9 @@ func (c *Conn) takeAck(l level, f *frame) {
 	if c.findLosses(s) && l == appLevel && c.backoff >= persistentBackoff {
 		c.congestion.collapse()
 	}
-	if len(s.flight) == 0 && cap(s.flight) > keptFlight {
-		s.flight = nil
+	if len(s.flight) == 0 && l == appLevel && cap(s.flight) != keptFlight {
+		clear(c.flightRoom[:])
+		s.flight = c.flightRoom[:0]
 	}
 	// A server that is slow to go on with its handshake is spared a client's probes.
 	if progress && (l != initialLevel || !c.isClient()) {

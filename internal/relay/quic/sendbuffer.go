@@ -66,11 +66,14 @@ func (b *sendBuffer) lose(s span) {
 
 func (b *sendBuffer) ack(s span) {
 	b.lost.remove(s)
-	if b.acked.add(span{max(s.lo, b.base), s.hi}); len(b.acked) == 0 || b.acked[0].lo > b.base {
-		return
+	first := span{max(s.lo, b.base), s.hi}
+	if len(b.acked) > 0 || s.lo != b.base { // the usual acknowledgement, which is in order, needs no list
+		if b.acked.add(first); len(b.acked) == 0 || b.acked[0].lo > b.base {
+			return
+		}
+		first = b.acked[0]
+		b.acked.remove(first)
 	}
-	first := b.acked[0]
-	b.acked.remove(first)
 	switch b.base = first.hi; {
 	case b.base < b.size:
 		b.data = b.data[first.size():]

@@ -128,6 +128,10 @@ func (c *Conn) sweepStreams() {
 		set.emptySince = c.e.now
 		return true
 	})
+	if len(set.open) == 0 && cap(set.open) != len(c.streamRoom) {
+		clear(c.streamRoom[:])
+		set.open = c.streamRoom[:0]
+	}
 	if !c.established { // early data has only what its ticket promised
 		return
 	}
