@@ -1,12 +1,12 @@
 package transport
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/tls"
 	"net"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 )
 
@@ -45,7 +45,7 @@ func pad(config *tls.Config, hasTicket bool, r *request) (copies int) {
 		reply += certificatesSize
 		sent = 2 * datagramSize
 	}
-	missing := max(reply/amplification-sent, 0)
+	missing := max(reply/amplification-sent, 1) // a lost hello would cost 200 ms
 	return min((missing+datagramSize-1)/datagramSize, maxCopies)
 }
 
@@ -55,27 +55,49 @@ type datagrams struct {
 	heard  chan struct{} // closed at the first datagram from the server
 	begun  chan struct{} // closed once the first datagram and its copies have been written
 	copies int
-	first  sync.Once
+	hello  []byte // the first datagram, once begun is closed
 }
 
 func (d *datagrams) ReadFrom(p []byte) (int, net.Addr, error) {
 	n, err := d.Read(p)
 	if err == nil && !isDone(d.heard) {
 		close(d.heard)
+		// The relay's first datagram is missing. Another copy lets it repeat that, if it has sent all that it may.
+		if !isInitial(p) && isDone(d.begun) {
+			_, _ = d.Write(d.hello) // a failure is a loss
+		}
 	}
 	return n, serverAddr{}, err
 }
 
 func (d *datagrams) WriteTo(p []byte, _ net.Addr) (int, error) {
 	n, err := d.Write(p)
-	d.first.Do(func() {
+	if d.hello == nil {
+		d.hello = bytes.Clone(p)
 		for range d.copies {
 			_, _ = d.Write(p) // a failure is a loss
 		}
 		close(d.begun)
-	})
+	} else if last := d.lastOfFlight(p); last != nil {
+		_, _ = d.Write(last) // a failure is a loss
+	}
 	return n, err
 }
+
+// lastOfFlight returns what of a datagram may end the handshake or a request, or nil. That is sent twice.
+// No later packet would show its loss, and quic-go would wait about three round trips to repeat it.
+func (d *datagrams) lastOfFlight(p []byte) []byte {
+	const sharedHead, largestAck, unusedRoom = 14, 48, 4
+	if isInitial(p) { // it is mostly padding, and a packet that follows it begins with the same version and ID
+		p = p[bytes.LastIndex(p, p[1:sharedHead])-1:]
+	}
+	if len(p) <= largestAck || len(p) >= len(d.hello)-unusedRoom {
+		return nil
+	}
+	return p
+}
+
+func isInitial(datagram []byte) bool { return datagram[0]&0xf0 == 0xc0 }
 
 // SetReadDeadline closes the socket, since quic-go sets a deadline only to stop reading for good.
 func (d *datagrams) SetReadDeadline(time.Time) error { return d.Close() }

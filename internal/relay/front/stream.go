@@ -12,6 +12,9 @@ import (
 // leastProgress is how much of its backlog a phone must take in each hop.StallTime.
 const leastProgress = 16 << 10
 
+// hurriedWrites is how many of a response's first writes a user may be waiting for. The very first may be the node's heartbeat.
+const hurriedWrites = 2
+
 // These are the kinds of message that a stream posts to itself.
 const (
 	write = iota
@@ -33,8 +36,9 @@ type stream struct {
 	direct bool
 
 	// Only the loop uses these.
-	finished bool
-	quic     *quic.Stream
+	finished  bool
+	responses uint8 // writes of the response, up to hurriedWrites
+	quic      *quic.Stream
 	// unsent counts what has been written since the QUIC stream became full, and is zero while it is not.
 	unsent int
 	// stall runs while the QUIC stream is full. taken is unsent less what was buffered, when it was last set.
@@ -105,8 +109,13 @@ func (s *stream) Deliver(kind int, p []byte) {
 func (s *stream) act(kind int, p []byte) (full bool) {
 	switch kind {
 	case respond:
-		s.beats.Stop()
-		fallthrough
+		full = s.act(write, p)
+		if s.responses < hurriedWrites {
+			s.responses++
+			s.beats.Stop()
+			s.quic.Hurry()
+		}
+		return full
 	case write:
 		return !s.finished && s.quic.Write(p)
 	case finish:

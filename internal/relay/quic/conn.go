@@ -31,6 +31,7 @@ type Conn struct {
 	congestion congestion
 	backoff    int // probe timeouts since the last acknowledgement
 	skips      skips
+	hurried    hurriedPacket
 
 	streams  streamSet
 	controls []control // to be sent

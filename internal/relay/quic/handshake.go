@@ -22,6 +22,8 @@ type opening struct {
 	// peerSourceID is that of the peer's first Initial packet, if answered is set.
 	peerSourceID connID
 	answered     bool
+	// missed says that the client has shown that it lacks the server's first datagram.
+	missed bool
 	// confirmed says that all this can go, once the packet at hand has been read.
 	confirmed bool
 

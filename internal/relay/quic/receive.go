@@ -1,9 +1,15 @@
 package quic
 
-import "bytes"
+import (
+	"bytes"
+	"time"
+)
 
 // maxLocked bounds the packets of one connection that wait for their keys.
 const maxLocked = initialWindowPackets
+
+// leastTrip is more than the time between a datagram and a copy that the network has made.
+const leastTrip = 5 * time.Millisecond
 
 // An arrival is where a datagram came from, and its size.
 type arrival struct {
@@ -76,6 +82,10 @@ func (c *Conn) openPacket(in *arrival, h *header) {
 	}
 	k, later := c.receiveKeys(h.kind)
 	if k == nil {
+		if later && c.awaitsFirstReply() && len(c.locked) == 0 {
+			// The server's first datagram is missing. Another from here lets it repeat that, if it has sent all that it may.
+			c.space(initialLevel).ping = true
+		}
 		if later && len(c.locked) < maxLocked {
 			c.locked = append(c.locked, keptDatagram{in.from, bytes.Clone(h.packet)})
 		}
@@ -111,6 +121,10 @@ func (c *Conn) takePacket(in *arrival, h *header, number uint64, payload []byte)
 		c.violate(codeViolation, "a packet with reserved bits or no frames")
 	}
 	if c.ending != nil || !received.isNew(number) {
+		// Copies that pad a first flight come before its request. One that follows the reply says that the handshake is missing.
+		if l == initialLevel && !c.isClient() && len(c.app.flight) > 0 && now.Sub(c.heard) > leastTrip {
+			c.opening.missed = true
+		}
 		return
 	}
 	c.heard, c.unheard = now, Never

@@ -163,9 +163,11 @@ func (c *Conn) recoveryDeadline(l level) Time {
 	case l == appLevel && c.backoff == 0:
 		// Later packets do not put off the first probe for an earlier one, unless acknowledgements are still coming.
 		timeout := c.probeTimeout()
-		return min(s.lastSent.Add(timeout), max(s.flight[0].at.Add(timeout), c.heard.Add(c.peerAckDelay)))
+		return min(s.lastSent.Add(timeout), max(s.flight[0].at.Add(timeout), c.heard.Add(c.peerAckDelay)), c.hurriedDeadline())
 	case l == appLevel:
 		return s.lastSent.Add(c.probeTimeout() << c.backoff)
+	case flying && c.opening.missed && c.backoff == 0:
+		return s.lastSent
 	case flying && !c.isClient() && !c.rtt.sampled && len(c.app.flight) > 0:
 		return s.lastSent.Add(earlyProbeTimeout << c.backoff)
 	case flying:
@@ -176,6 +178,33 @@ func (c *Conn) recoveryDeadline(l level) Time {
 	default:
 		return Never
 	}
+}
+
+// A hurriedPacket is the latest that the peer must acknowledge at once. Its number is 0 if there has been none.
+type hurriedPacket struct {
+	number uint64
+	at     Time
+}
+
+// hurry reports whether the next packet, with so much room, may end a hurried write. If so it skips a number,
+// since a peer answers a gap at once.
+func (c *Conn) hurry(room int) bool {
+	if s := c.streams.nextToSend(); s == nil || !s.hurried || s.Buffered() > room {
+		return false
+	}
+	c.skips.skip(&c.app.next)
+	c.hurried = hurriedPacket{c.app.next, c.e.now}
+	return true
+}
+
+// hurriedDeadline returns when a hurried packet is overdue. On a short path a loss costs little,
+// and a peer that is busy for a moment would be probed in vain.
+func (c *Conn) hurriedDeadline() Time {
+	if c.hurried.number == 0 || c.hurried.number < c.app.acked || c.rtt.smoothed < c.peerAckDelay {
+		return Never
+	}
+	// While acknowledgements are still coming, the packet may be queued behind those before it.
+	return max(c.hurried.at.Add(max(c.rtt.probeTimeout(), c.rtt.lossDelay())), c.heard.Add(c.rtt.smoothed/8))
 }
 
 // earlyDataMayBlockPeer reports whether a client has acknowledged all of this server's handshake, and not finished its own.

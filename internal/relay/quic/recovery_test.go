@@ -33,7 +33,6 @@ func TestAnyOneLostDatagramOfAServersCostsUnder100Milliseconds(t *testing.T) {
 				client, _ := s.connect()
 				if !kept {
 					client = s.dial()
-					client.host.copies = 1 // without it, the longer answer leaves no allowance for a repeat
 				}
 				happened = s.lose(len(costs))
 				answer := client.ask(noise(2000))
@@ -44,21 +43,6 @@ func TestAnyOneLostDatagramOfAServersCostsUnder100Milliseconds(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestKnownIssueALostFirstDatagramCosts195MillisecondsOnceAReplyHasSpentTheAllowance(t *testing.T) {
-	const thinking, size = 5 * ms, 6000
-	s := newSim(t, nil)
-	s.connect()
-	s.serve = func(stream *tap) {
-		stream.onFin = func() { s.after(thinking, func() { stream.Write(noise(size)) }) }
-	}
-	s.lose(0)
-	answer := s.dial().ask(noise(2000))
-	if cost := s.await("answer", func() bool { return len(answer.got) == size }) - trip - thinking; cost != 195*ms {
-		t.Fatalf("the loss cost %v", cost)
-	}
-	t.Skip("expected to fail: the server may send no more until the client repeats its hello")
 }
 
 func TestALongEarlyAnswerLeavesEnoughToRepeatTheHandshake(t *testing.T) {

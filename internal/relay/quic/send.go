@@ -108,6 +108,9 @@ func (c *Conn) sendDatagram(b []byte) bool {
 		if padTo > room {
 			return false // the allowance is saved up, since the peer can read nothing without this packet
 		}
+		if l == appLevel && eliciting && c.hurry(room-len(b)) {
+			d = c.newDraft(l)
+		}
 		b = c.appendPacket(b, room-tagSize, &d, eliciting)
 		drafts = append(drafts, d)
 		if l == handshakeLevel && c.isClient() {

@@ -16,6 +16,7 @@ type Stream struct {
 	sendLimit uint64
 	reset     bool // out is discarded
 	full      bool // the handler awaits Drained
+	hurried   bool // until all that was written has been sent
 
 	in   recvBuffer
 	flow inflow
@@ -55,6 +56,10 @@ func (s *Stream) Write(p []byte) (full bool) {
 	s.full = s.full || s.Buffered() > fullBuffer
 	return s.full
 }
+
+// Hurry says that somebody is waiting for the bytes that have yet to be sent. The peer is made to acknowledge the last
+// of them at once, so that their loss is repaired after about a round trip, without the delay of its acknowledgements.
+func (s *Stream) Hurry() { s.hurried = s.Buffered() > 0 }
 
 // Buffered returns how many of the written bytes have not yet been sent.
 func (s *Stream) Buffered() int { return int(s.out.size - s.out.sent()) }

@@ -187,6 +187,7 @@ func (set *streamSet) appendData(b []byte, end int, p *sentPacket) []byte {
 		b[kindAt] |= finBit
 	}
 	p.stream, p.data = s, taken
+	s.hurried = s.hurried && s.Buffered() > 0
 	set.sent += s.out.sent() - before
 	set.turn++
 	return append(appendVarints(b, uint64(len(data))), data...)

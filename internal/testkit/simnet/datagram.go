@@ -80,7 +80,8 @@ func (s *socket) WriteTo(b []byte, addr net.Addr) (int, error) {
 	}
 	n.observe(s.machine, peer, len(b), true)
 	path := n.path(s.machine, peer)
-	if path.Cut || path.NoUDP || len(b) > maxDatagram || n.happens(path.Loss) {
+	chosen := n.loses != nil && n.loses(Packet{From: s.machine.name, To: peer.name, Size: len(b), Datagram: true})
+	if chosen || path.Cut || path.NoUDP || len(b) > maxDatagram || n.happens(path.Loss) {
 		return len(b), nil
 	}
 	d := datagram{s.local, bytes.Clone(b)}

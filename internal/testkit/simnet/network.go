@@ -42,6 +42,7 @@ type Network struct {
 	paths    map[[2]string]Path
 	pipes    map[*pipe]struct{} // those that a cut holds up
 	watcher  func(Packet)
+	loses    func(Packet) bool
 	slowness time.Duration // a factor
 	// onDemand holds the machines that have yet to start, and closes each channel when that one listens.
 	onDemand map[netip.Addr]chan struct{}
@@ -101,6 +102,13 @@ func (n *Network) Watch(f func(Packet)) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.watcher = f
+}
+
+// Lose drops each datagram for which f reports true, in place of any earlier f. It must not call the network.
+func (n *Network) Lose(f func(Packet) bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.loses = f
 }
 
 // Addr returns the IP address of the machine with that name, which need not have been started.
