@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"larchmere.example/blindlot/internal/base/periodic"
@@ -42,12 +43,15 @@ type shard struct {
 	paid     bool
 	priority refusal.Priority
 	heads    headParser
+	// mostHeld is its endpoint's MostHeld, for the other loops.
+	mostHeld atomic.Int64
 }
 
 func (s *Server) listenQUIC(ctx context.Context, addr string, config *tls.Config) (*loop.Group, error) {
 	loops, err := loop.Listen(ctx, addr, economy.Processors(), func(l *loop.Loop) quic.ServerConfig {
 		h := &shard{server: s, loop: l}
-		l.OnTurnEnd(h.batch.Flush)
+		l.OnTurnEnd(h.endTurn)
+		s.shards = append(s.shards, h)
 		return quic.ServerConfig{
 			Config: quic.Config{
 				Limits:      quic.Limits{Window: handshake.Window, Streams: handshake.Streams},
@@ -101,15 +105,18 @@ func (s *Server) Lag() (lag time.Duration) {
 
 // admit refuses a connection that the relay has no memory or CPU for, before any work is done on its handshake.
 func (h *shard) admit(a quic.Attempt) quic.Verdict {
-	if s := h.server; s.MaxSessions != 0 && s.counts.sessions.Load() >= s.MaxSessions {
-		s.counts.refused.Add(1)
-		return quic.Verdict{Action: quic.Refuse}
+	giver, action := h.server.findRoom(a)
+	if action != quic.Accept {
+		return quic.Verdict{Action: action}
 	}
 	priority := helloPriority(a.Size)
 	paid, wait, ok := h.server.Gate.Handshake(priority, h.loop.Waited())
 	if !ok {
 		h.server.counts.refused.Add(1)
 		return quic.Verdict{Action: quic.Refuse, Reason: refusal.Handshake(wait).Error()}
+	}
+	if giver != nil {
+		giver.loop.Do(giver.loop.Endpoint().Displace)
 	}
 	h.paid, h.priority = paid, priority
 	return quic.Verdict{Action: quic.Accept}
@@ -177,6 +184,8 @@ func (n *session) Closed(closed *quic.CloseError) {
 	counts := &n.shard.server.counts
 	counts.sessions.Add(-1)
 	switch {
+	case closed.Cause == quic.Displaced:
+		counts.displaced.Add(1)
 	case !n.conn.IsEstablished():
 		counts.failedQUIC[quicFailure(closed)].Add(1)
 	case closed.Cause == quic.PeerSilent:

@@ -110,7 +110,7 @@ func (f *forwarded) echo() {
 	}
 }
 
-func simulate(t *testing.T, test func(*testing.T, *bed)) {
+func simulate(t *testing.T, test func(*testing.T, *bed), changes ...func(*front.Server)) {
 	synctest.Test(t, func(t *testing.T) {
 		serverTLS, phoneTLS := mtlstest.PublicTLS(t)
 		serverTLS.MinVersion, phoneTLS.NextProtos = tls.VersionTLS13, []string{handshake.Protocol}
@@ -129,6 +129,9 @@ func simulate(t *testing.T, test func(*testing.T, *bed)) {
 			f := &forwarded{Stream: phone, whole: make(chan struct{}), gone: make(chan struct{}), drained: make(chan struct{}, 1)}
 			b.forwarded <- f
 			return f
+		}
+		for _, change := range changes {
+			change(s)
 		}
 		s.Observe(b.env)
 		ctx, stop := context.WithCancel(machine.With(t.Context(), b.net.Start("relay")))

@@ -46,11 +46,12 @@ type Server struct {
 	watch     tcpWatch
 	arrivals  arrivals
 	loops     atomic.Pointer[loop.Group] // nil until the UDP port is open
+	shards    []*shard                   // one for each of those
 	listening atomic.Bool
 	draining  atomic.Bool
 	counts    struct {
-		sessions, full, early, refused, silent atomic.Int64
-		failedTCP, failedQUIC                  failures
+		sessions, full, early, refused, silent, displaced atomic.Int64
+		failedTCP, failedQUIC                             failures
 	}
 }
 
@@ -105,5 +106,6 @@ func (s *Server) Observe(env serve.Env) {
 	env.Counter("blindlot_relay_quic_handshakes_total", "QUIC connections that had no ticket which this relay could take.", s.counts.full.Load)
 	env.Counter("blindlot_relay_quic_early_total", "QUIC connections whose first flight carried requests.", s.counts.early.Load)
 	env.Counter("blindlot_relay_quic_refused_total", "QUIC connections that were refused before their handshakes, for lack of CPU or memory.", s.counts.refused.Load)
+	env.Counter("blindlot_relay_quic_displaced_total", "QUIC connections of the address that held most, which a full relay closed to admit others.", s.counts.displaced.Load)
 	env.Counter("blindlot_relay_quic_silent_total", "QUIC connections that were dropped for acknowledging nothing.", s.counts.silent.Load)
 }

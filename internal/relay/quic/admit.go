@@ -1,6 +1,9 @@
 package quic
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // admit acts on an Initial packet that belongs to no connection.
 func (s *server) admit(from Path, h *header, datagram []byte) {
@@ -31,14 +34,27 @@ func (s *server) admit(from Path, h *header, datagram []byte) {
 	}
 }
 
+// full returns the holders of the kind of place that has run out, or nil if there is room.
+func (s *server) full() *sources {
+	switch {
+	case s.handshakes >= 4*s.config.MaxUnvalidated:
+		return &s.handshakeSources
+	case s.open >= s.config.MaxConns:
+		return &s.connSources
+	}
+	return nil
+}
+
 // judge applies the endpoint's own bounds, and then its owner's.
 func (s *server) judge(a Attempt) (v Verdict) {
+	full := s.full()
+	a.held = cmp.Or(full, &s.connSources).heldBy(a.Path)
 	switch {
 	case s.draining:
 		return Verdict{Action: Refuse, Reason: "the server is stopping"}
-	case len(s.byID) >= s.config.MaxConns || s.handshakes >= 4*s.config.MaxUnvalidated:
+	case full != nil && !a.Outranks(full.most()), len(s.byID) >= 2*s.config.MaxConns:
 		return Verdict{Action: Refuse, Reason: "the server has too many connections"}
-	case s.handshakes >= s.config.MaxUnvalidated && !a.Validated:
+	case (full != nil || s.handshakes >= s.config.MaxUnvalidated) && !a.Validated:
 		return Verdict{Action: Retry}
 	case s.config.Admit != nil:
 		v = s.config.Admit(a)

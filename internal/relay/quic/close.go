@@ -41,6 +41,10 @@ func (c *Conn) end(err *CloseError) {
 	if c.ending == nil {
 		c.ending = &ending{err: err}
 		c.wake()
+		if s := c.e.server; s != nil {
+			s.connSources.remove(&c.connPlace)
+			s.handshakeSources.remove(&c.handshakePlace)
+		}
 	}
 }
 

@@ -63,10 +63,10 @@ type ServerConfig struct {
 	// Accept returns the handler of a connection that was admitted.
 	Accept func(*Conn) ConnHandler
 
-	// MaxConns is how many connections are held before more are refused: 32,768.
+	// MaxConns is how many connections are held: 32,768. Past it a client is refused, unless it [Attempt.Outranks] the source that holds most.
 	MaxConns int
 	// MaxUnvalidated is how many handshakes may be under way before a new client must prove its address: 1,024.
-	// At four times as many, new clients are refused.
+	// Four times as many are a limit like MaxConns.
 	MaxUnvalidated int
 	// MaxBuffered bounds the bytes in all connections' buffers, beyond 4 KiB for each.
 	// Past it, the one that holds most is closed: 256 MiB.
@@ -82,6 +82,7 @@ type ServerConfig struct {
 // An Attempt is a client's first datagram.
 type Attempt struct {
 	Path Path
+	held int // the places that its source has
 	// Validated says that the client has come back from a Retry, so its address is its own.
 	Validated bool
 	// Size is that of the datagram.

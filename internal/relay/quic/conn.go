@@ -59,6 +59,8 @@ type Conn struct {
 	locked    []keptDatagram
 	newKeys   bool
 	forgeries uint64
+
+	connPlace, handshakePlace place
 }
 
 // A space is the keys and packets of one level.

@@ -17,13 +17,14 @@ const (
 	OverBudget
 	StatelessReset
 	NoCommonVersion
+	Displaced
 )
 
 // String returns a name that suits a metric's label.
 func (c Cause) String() string {
 	return [...]string{
 		"closed_here", "closed_by_peer", "idle_timeout", "handshake_timeout", "peer_silent",
-		"handshake_failed", "protocol_error", "over_budget", "stateless_reset", "no_common_version",
+		"handshake_failed", "protocol_error", "over_budget", "stateless_reset", "no_common_version", "displaced",
 	}[c]
 }
 

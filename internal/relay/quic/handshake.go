@@ -175,7 +175,10 @@ func (c *Conn) establish() error {
 		if err := c.tls.(*tls.QUICConn).SendSessionTicket(tls.QUICSessionTicketOptions{EarlyData: true}); err != nil {
 			return err
 		}
-		c.e.server.handshakes--
+		s := c.e.server
+		s.handshakes--
+		s.handshakeSources.remove(&c.handshakePlace)
+		s.connSources.add(c, &c.connPlace)
 		c.opening.confirmed = true
 		c.earlyUntil = c.e.now.Add(min(3*c.probeTimeout(), time.Second))
 		c.queue(control{kind: handshakeDoneFrame})

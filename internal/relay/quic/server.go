@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"maps"
+	"net/netip"
 	"slices"
 	"time"
 )
@@ -19,6 +20,8 @@ type server struct {
 	byFirstID map[connID]*Conn
 	// open counts the connections that have not closed, and handshakes those of them that are not established.
 	open, handshakes int
+	// These count the same by source, once that is proved.
+	connSources, handshakeSources sources
 
 	draining bool
 	linger   time.Duration
@@ -41,6 +44,7 @@ func NewServer(now Time, config ServerConfig, sender Sender) *Endpoint {
 	e.server = &server{
 		e: e, config: config, stateless: newStateless(e, config.Secret),
 		byID: map[uint64]*Conn{}, byFirstID: map[connID]*Conn{},
+		connSources: sources{byAddr: map[netip.Addr]*source{}}, handshakeSources: sources{byAddr: map[netip.Addr]*source{}},
 	}
 	return e
 }
@@ -102,6 +106,9 @@ func (s *server) accept(a Attempt, h *header, datagram []byte, originalID connID
 	if !ok {
 		return
 	}
+	if full := s.full(); full != nil {
+		full.displace()
+	}
 	c := newConn(e, path{Path: a.Path, validated: a.Validated}, newConnID(h.from))
 	c.id, c.firstID = s.newID(), newConnID(h.to)
 	o := c.opening
@@ -110,6 +117,10 @@ func (s *server) accept(a Attempt, h *header, datagram []byte, originalID connID
 	s.byID[c.id.number()], s.byFirstID[c.firstID] = c, c
 	s.open++
 	s.handshakes++
+	if a.Validated {
+		s.connSources.add(c, &c.connPlace)
+		s.handshakeSources.add(c, &c.handshakePlace)
+	}
 	e.stats.Accepted++
 
 	c.handler = s.config.Accept(c)

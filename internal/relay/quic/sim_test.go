@@ -213,7 +213,7 @@ func (s *sim) connect() (client, server *peer) {
 func (s *sim) checkEmpty() {
 	s.t.Helper()
 	s.run(2*s.server.config.IdleTimeout + maxClosingTime)
-	if v := s.server.server; len(v.byID)+len(v.byFirstID)+len(s.server.timers) != 0 || v.open != 0 || v.handshakes != 0 || s.server.stats.Buffered != 0 {
+	if v := s.server.server; len(v.byID)+len(v.byFirstID)+len(s.server.timers)+len(v.connSources.byAddr)+len(v.handshakeSources.byAddr) != 0 || v.open != 0 || v.handshakes != 0 || s.server.stats.Buffered != 0 {
 		s.t.Errorf("left over: %d and %d IDs, %d timers, %d open, %d handshakes, %d bytes",
 			len(v.byID), len(v.byFirstID), len(s.server.timers), v.open, v.handshakes, s.server.stats.Buffered)
 	}
