@@ -1,0 +1,72 @@
+"""Finds how many questions a second one relay carries on one core. journal/relay-turns.md has the results.
+
+Run it as root in the checkout to be measured, which may be of an earlier release:
+
+    saturate.py build
+    saturate.py FROM TO    # peak.json's traffic, rising between those rates in 36 s
+
+The relay gets the last core, and all else stays off the last two.
+"""
+import json, os, re, subprocess, sys, tempfile
+
+PIN = """package main
+
+import ("os"; "syscall")
+
+func init() {
+	n := len(os.Args)
+	if n >= 4 && os.Args[n-3] == "relay" && os.Getenv("PINNED") == "" {
+		self, _ := os.Executable()
+		panic(syscall.Exec("/usr/bin/taskset", append([]string{"taskset", "-c", "%d", self}, os.Args[1:]...), append(os.Environ(), "PINNED=1")))
+	}
+}
+"""
+SECONDS, STEP = 36, 3
+cores = sorted(os.sched_getaffinity(0))
+program = os.path.abspath("bin/one-relay-drill")
+scratch = tempfile.TemporaryDirectory()
+
+
+def write(name, text):
+    with open(os.path.join(scratch.name, name), "w") as file:
+        file.write(text)
+    return file.name
+
+
+def build():
+    with open("drill/rig/build.go") as file:
+        one_relay, changes = re.subn(r"Relays: servers\(ratePerRelay\)", "Relays: 1", file.read())
+    assert changes == 1
+    overlay = {
+        os.path.abspath("drill/rig/build.go"): write("build.go", one_relay),
+        os.path.abspath("drill/cmd/blindlot-drill/pin.go"): write("pin.go", PIN % cores[-1]),
+    }
+    command = ["go", "build", "-trimpath", "-overlay", write("overlay.json", json.dumps({"Replace": overlay})), "-o", program, "./cmd/blindlot-drill"]
+    subprocess.run(command, cwd="drill", env=dict(os.environ, CGO_ENABLED="0"), check=True)
+
+
+def ramp(low, high):
+    with open("workloads/peak.json") as file:
+        workload = json.load(file)
+    workload.update(events=[], duration_s=SECONDS, warmup_s=6)
+    workload["arrivals"] = {"profile": [[0, low / high], [SECONDS, 1]], "burst": {"cv": 0, "period_s": 2}}
+    # Preparing is half of a relay's work, so it must not run far ahead of the rate.
+    workload["devices"]["prepare_lead_s"] = {"uniform": [1, 2]}
+    workload["clients"]["deadline_slack_s"] = 3
+    workload["scales"]["one_machine"].update(nodes=high // 40, base_rate_rps=high)
+    row = {"window_s": [0, SECONDS], "each_s": STEP, "max": 1}
+    workload["pass"] = [dict(row, metric="error_share"), dict(row, metric="added_first_p99_ms", only={"state": "warm", "kinds": ["chat", "short"]})]
+    os.sched_setaffinity(0, cores[:-2])
+    report = os.path.join(scratch.name, "report.json")
+    run = subprocess.run([program, "run", write("ramp.json", json.dumps(workload)), "--scale", "one_machine", "--probes", "0.05", "--report", report], capture_output=True, text=True)
+    if not os.path.exists(report):
+        sys.exit(run.stdout + run.stderr)
+    with open(report) as file:
+        errors, waits = (row["slices"] for row in json.load(file)["rows"])
+    print("offered, answered, unanswered share, warm p99 in ms")
+    for error, wait in zip(errors, waits):
+        asked, failed = error.get("samples", 0), error.get("count", 0)
+        print(round(low + (high - low) * sum(error["window_s"]) / 2 / SECONDS), (asked - failed) // STEP, f"{failed / max(asked, 1):.3f}", wait["value"])
+
+
+build() if sys.argv[1] == "build" else ramp(*map(int, sys.argv[1:]))
