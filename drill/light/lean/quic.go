@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/drill/link"
+	"larchmere.example/blindlot/internal/phone/transport"
 	"larchmere.example/blindlot/internal/relay/quic"
 	"larchmere.example/blindlot/internal/wire/handshake"
 	"larchmere.example/blindlot/internal/wire/refusal"
@@ -43,6 +44,7 @@ type quicConn struct {
 	timer   *link.Timer
 	// copies of the first datagram are still to be sent.
 	copies int
+	full   int // the size of its largest datagram
 	// busy says that conn is calling a handler, so that it must not be flushed now. It will be afterwards.
 	busy bool
 }
@@ -64,8 +66,9 @@ func (t *Transport) startQUIC(x *Exchange) *quicConn {
 	if x.pushed {
 		config.UniStreams = 1
 	}
-	c.copies = min((max(reply/amplification-sent, 0)+datagramSize-1)/datagramSize, maxCopies)
+	c.copies = min((max(reply/amplification-sent, 1)+datagramSize-1)/datagramSize, maxCopies)
 	config.DatagramSize = x.Priority.HelloSize()
+	c.full = config.DatagramSize
 	config.TLS = &quicTLS{connection: &c.connection, greeting: g}
 	c.dial(t, x.Addr, config)
 	c.startStandby(x)
@@ -114,6 +117,9 @@ func (c *quicConn) Send(_ quic.Path, datagram []byte) {
 		c.flow.Send(datagram)
 	}
 	c.copies = 0
+	if last := transport.LastOfFlight(datagram, c.full); last != nil {
+		c.flow.Send(last)
+	}
 }
 
 // Receive implements [link.FlowReceiver].

@@ -78,20 +78,20 @@ func (d *datagrams) WriteTo(p []byte, _ net.Addr) (int, error) {
 			_, _ = d.Write(p) // a failure is a loss
 		}
 		close(d.begun)
-	} else if last := d.lastOfFlight(p); last != nil {
+	} else if last := LastOfFlight(p, len(d.hello)); last != nil {
 		_, _ = d.Write(last) // a failure is a loss
 	}
 	return n, err
 }
 
-// lastOfFlight returns what of a datagram may end the handshake or a request, or nil. That is sent twice.
+// LastOfFlight returns what of a datagram, of at most full bytes, may end the handshake or a request, or nil. That is sent twice.
 // No later packet would show its loss, and quic-go would wait about three round trips to repeat it.
-func (d *datagrams) lastOfFlight(p []byte) []byte {
+func LastOfFlight(p []byte, full int) []byte {
 	const sharedHead, largestAck, unusedRoom = 14, 48, 4
 	if isInitial(p) { // it is mostly padding, and a packet that follows it begins with the same version and ID
 		p = p[bytes.LastIndex(p, p[1:sharedHead])-1:]
 	}
-	if len(p) <= largestAck || len(p) >= len(d.hello)-unusedRoom {
+	if len(p) <= largestAck || len(p) >= full-unusedRoom {
 		return nil
 	}
 	return p
