@@ -43,7 +43,7 @@ var mayLink = map[string]string{
 	"./cmd/blindlot-proxy": phoneLinks,
 	// The node is what is attested, so each line that it links must be audited.
 	"./cmd/blindlot-node": `base/ node node/ verify/nodeid
-		server/datagram server/dial server/economy server/link server/link/sock server/mtls server/pace
+		server/datagram server/dial server/economy server/link server/link/sock server/mtls server/pace server/respond
 		wire/bhttp wire/chat wire/chunk wire/envelope wire/envelope/unpack wire/launch wire/nodestate
 		wire/outer wire/photo wire/problem wire/stream wire/timing wire/varint
 		github.com/go-json-experiment/json golang.org/x/crypto golang.org/x/sys`,

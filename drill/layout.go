@@ -22,7 +22,7 @@ import (
 	"larchmere.example/blindlot/drill/workload"
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/node"
-	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/attest/attester"
 )
 
 // layoutVersion is the version of the stored form of a Layout.
@@ -156,7 +156,7 @@ func (l *Layout) releases(plan *workload.Plan, binary []byte) (list []*record.Re
 	}
 	digest := sha256.Sum256(binary)
 	for _, name := range names {
-		list = append(list, &record.Release{Name: name, Measurement: attest.Measure(digest, l.nodeConfig(plan, name))})
+		list = append(list, &record.Release{Name: name, Measurement: attester.Measure(digest, l.nodeConfig(plan, name))})
 	}
 	return list
 }

@@ -16,6 +16,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/verify/view/prover"
 )
 
 const (
@@ -67,7 +68,7 @@ func (s *share) staleMemory() (load.Remembered, error) {
 		cosignature := notesign.NewWitnessSigner(w.Name(), seed).Cosign(v.Checkpoint.Text(s.root.Log.Origin), then)
 		v.Checkpoint.Cosignatures = append(v.Checkpoint.Cosignatures, cosignature)
 	}
-	verified, verifyErr := view.Verify(s.root, view.Memory{}, v.Marshal(), then)
+	verified, verifyErr := view.Verify(s.root, view.Memory{}, prover.Marshal(v), then)
 	if err := errors.Join(err, verifyErr); err != nil {
 		return load.Remembered{}, fmt.Errorf("making a stale phone's state: %w", err)
 	}

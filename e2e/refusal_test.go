@@ -31,6 +31,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/tiles"
 	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/verify/view/prover"
 )
 
 // manifestReuse is how long a phone goes on using a manifest without asking again.
@@ -68,7 +69,7 @@ func (g *forger) cosign(c *checkpoint.Cosigned, n int, age time.Duration) {
 func (g *forger) changeCheckpoint(change func(*checkpoint.Cosigned)) lies {
 	v := must(view.Parse(g.view))
 	change(&v.Checkpoint)
-	return lies{view: func(*http.Request) []byte { return v.Marshal() }}
+	return lies{view: func(*http.Request) []byte { return prover.Marshal(v) }}
 }
 
 // changeBundle signs each seat's changed quote with its real root key, or with another.
@@ -98,7 +99,7 @@ func (g *forger) fork(more int) lies {
 	return lies{view: func(r *http.Request) []byte {
 		v := forked.View(must(strconv.ParseUint(r.FormValue("size"), 10, 64)), 1, time.Now())
 		v.Checkpoint.Signatures = []checkpoint.Signature{{KeyID: key.KeyHash(), Signature: [64]byte(must(key.Sign(v.Checkpoint.Text(root.Log.Origin))))}}
-		return v.Marshal()
+		return prover.Marshal(v)
 	}}
 }
 

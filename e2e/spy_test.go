@@ -18,6 +18,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/wire/bhttp"
 	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/exchange/replies"
 	"larchmere.example/blindlot/internal/wire/joint"
 	"larchmere.example/blindlot/internal/wire/ohttp"
 	"larchmere.example/blindlot/internal/wire/outer"
@@ -103,7 +104,7 @@ func (s *spy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			s.mu.Unlock()
 		case lies.bundle != nil:
 			w.Header().Set("Content-Type", mode.ResponseType())
-			w.Write(must(must(opener.Response()).Append(nil, exchange.BundleReply(lies.bundle(must(exchange.ParseSeat(content)))), true)))
+			w.Write(must(must(opener.Response()).Append(nil, exchange.BundleReply(lies.bundle(must(replies.ParseSeat(content)))), true)))
 			return
 		}
 		r.Body = io.NopCloser(bytes.NewReader(body))

@@ -18,6 +18,7 @@ We expected the servers' halves of the wire formats to be most of it. They were 
 | Packages for drafting, proving, signing checkpoints, issuing, unpacking, periodic timers and the operator's records | 990 | Done |
 | The binding stands on `phone/client`, and does not import the root package | 545 | Done. It drops 1,240 lines of routes that no call of the binding reaches. The root package is then the larger front, and the test holds both |
 | `manifest/logentry`, `attest/attester`, and the offline keys' signing | 315 | Done. An encoder now lies apart from its decoder, and the fuzz tests hold the two together |
+| A dozen single functions, such as the writing of views and of problem documents | 115 | Done last, since they changed 90 files |
 | The node's end of `envelope`, the gateway's of `ohttp` and `exchange`, and the root key's signer | About 650 | Not done. Test programs outside this repository use those names. It is the next step if room is needed |
 | Build tags that keep those files from Android and iOS | The same | Refused: the proxy and Go programs on other systems would still link them |
 | The Responses API only in the proxy | About 640 | Breaks Go programs that use OpenAI's SDK |

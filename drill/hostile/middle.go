@@ -16,6 +16,7 @@ import (
 	"larchmere.example/blindlot/internal/wire/bhttp"
 	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/exchange/replies"
 	"larchmere.example/blindlot/internal/wire/joint"
 	"larchmere.example/blindlot/internal/wire/ohttp"
 	"larchmere.example/blindlot/internal/wire/outer"
@@ -166,7 +167,7 @@ func (m *middle) gateway(req *http.Request, t tactic, withView bool) (*http.Resp
 	switch head.Path {
 	case exchange.BundlePath:
 		act = t.bundle
-		o.seat, err = exchange.ParseSeat(content)
+		o.seat, err = replies.ParseSeat(content)
 	case exchange.MessagePath:
 		act, err = t.ask, o.inspectMessage(head, content)
 	case exchange.AskPath:

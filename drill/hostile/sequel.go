@@ -18,6 +18,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 	"larchmere.example/blindlot/internal/verify/pool"
+	"larchmere.example/blindlot/internal/verify/view/prover"
 	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/exchange"
 )
@@ -130,7 +131,7 @@ func (s *stage) approve(m *manifest.Manifest, keys []manifest.OfflineSigner, cha
 	}
 }
 
-func (q *sequel) view(size uint64) []byte { return q.log.View(size, 1, time.Now()).Marshal() }
+func (q *sequel) view(size uint64) []byte { return prover.Marshal(q.log.View(size, 1, time.Now())) }
 
 // show returns a tactic's view that lets advance continue a target's sequel first.
 func (s *stage) show(advance func(q *sequel, device, size uint64)) func(device, size uint64) []byte {

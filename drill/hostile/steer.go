@@ -10,6 +10,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/attest/attester"
 	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/exchange/replies"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -22,7 +23,7 @@ func (k *attack) failHonest(o *opened) reply {
 	refuse := func(code problem.Code) reply { return o.sealed(exchange.Refusal(code, true)) }
 	excuses := []reply{
 		refuse(problem.SeatUnavailable), refuse(problem.Busy), refuse(problem.LedgerUnavailable), refuse(problem.TokenSpent),
-		o.sealed(exchange.StaleKeyReply([]byte("no bundle"), true)),
+		o.sealed(replies.StaleKey([]byte("no bundle"), true)),
 		func() (*http.Response, error) { return nil, syscall.ECONNRESET },
 		func() (*http.Response, error) {
 			return respond(o.req, http.StatusServiceUnavailable, problem.ContentType, problem.From(problem.Overloaded).Body()), nil
@@ -91,7 +92,7 @@ func (k *attack) duplicateIdentities(ctx context.Context) (tactic, error) {
 			return o.sealed(wrap(forgers[rand.IntN(len(forgers))](o.seat)))
 		}
 	}
-	first, rekeyed := offer(exchange.BundleReply), offer(func(b []byte) []byte { return exchange.StaleKeyReply(b, true) })
+	first, rekeyed := offer(exchange.BundleReply), offer(func(b []byte) []byte { return replies.StaleKey(b, true) })
 	return tactic{ask: rekeyed, bundle: func(o *opened) reply {
 		if o.device%2 == 0 {
 			return nil // these get the real bundle, and then word that the seat has re-keyed

@@ -12,6 +12,7 @@ import (
 	"larchmere.example/blindlot/internal/phone/transport"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/verify/view/prover"
 	"larchmere.example/blindlot/internal/wire/exchange"
 	"larchmere.example/blindlot/internal/wire/refusal"
 )
@@ -100,5 +101,5 @@ func (u usher) lastView(req *http.Request) []byte {
 	if seen == nil || size > seen.cosigned.Size {
 		return nil
 	}
-	return seen.genuine(size).Marshal()
+	return prover.Marshal(seen.genuine(size))
 }

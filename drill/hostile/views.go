@@ -25,6 +25,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/verify/view/prover"
 	"larchmere.example/blindlot/internal/wire/ohttp"
 	"larchmere.example/blindlot/internal/wire/token"
 )
@@ -88,7 +89,7 @@ func (s *sighting) offer(fork *viewtest.Log, honestWitnesses []checkpoint.Cosign
 			v = s.genuine(size)
 			v.Manifest.Entry = forged
 		}
-		return v.Marshal()
+		return prover.Marshal(v)
 	}
 }
 
@@ -188,7 +189,7 @@ func (k *attack) markedKeys(ctx context.Context) (tactic, error) {
 func (k *attack) frozenView(ctx context.Context) (tactic, error) {
 	_, err := k.look(ctx)
 	old := k.smallest.Load()
-	return tactic{view: func(_, size uint64) []byte { return old.genuine(size).Marshal() }}, err
+	return tactic{view: func(_, size uint64) []byte { return prover.Marshal(old.genuine(size)) }}, err
 }
 
 // splitLog replaces the log's last entry with an extra release that every seat

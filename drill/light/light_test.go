@@ -19,6 +19,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
+	"larchmere.example/blindlot/internal/verify/view/prover"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
 )
@@ -117,7 +118,7 @@ func TestAChatWaitsForItsSeatsPlannedRestart(t *testing.T) {
 
 func TestAPhoneThatHasSealedNothingAsksForAGatewaysOpinion(t *testing.T) {
 	f := newFabric(t)
-	old := f.Log.View(f.Log.Size(), 1, time.Now().Add(-time.Minute)).Marshal()
+	old := prover.Marshal(f.Log.View(f.Log.Size(), 1, time.Now().Add(-time.Minute)))
 	f.Views = func(string, uint64) ([]byte, int) { return old, 0 }
 	t.Cleanup(f.Listen().Close)
 	f.Root.Relays = append(f.Root.Relays, "https://"+mtlstest.FreeAddr(t)) // which is dead

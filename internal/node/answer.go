@@ -8,6 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"maps"
+	"strings"
+
 	"larchmere.example/blindlot/internal/node/held"
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/wire/bhttp"
@@ -56,7 +59,7 @@ type answer struct {
 func (a *answer) WriteHeader(status int, header http.Header) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.head = bhttp.Response{Status: status, Header: bhttp.FieldsOf(header)}
+	a.head = bhttp.Response{Status: status, Header: FieldsOf(header)}
 }
 
 func (a *answer) Write(p []byte) (int, error) {
@@ -250,4 +253,15 @@ func (a *answer) end() {
 	a.node.wheel.Remove(a, a.tickAt)
 	a.changed.Broadcast()
 	a.node.unfinished.Add(-1)
+}
+
+// FieldsOf converts an http.Header, sorted by name.
+func FieldsOf(header map[string][]string) bhttp.Fields {
+	var f bhttp.Fields
+	for _, name := range slices.Sorted(maps.Keys(header)) {
+		for _, value := range header[name] {
+			f = append(f, bhttp.Field{Name: strings.ToLower(name), Value: strings.Trim(value, " \t")})
+		}
+	}
+	return f
 }

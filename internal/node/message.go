@@ -11,6 +11,7 @@ import (
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/wire/chunk"
 	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/envelope/unpack"
 	"larchmere.example/blindlot/internal/wire/nodestate"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -112,7 +113,7 @@ func (m *message) begin(b *link.Batch, p []byte, last bool) (rest []byte, err er
 		return p, err
 	}
 	if envelope.Kind(p[1]) == envelope.KindPart {
-		header, err := envelope.ParsePartHeader(p)
+		header, err := unpack.ParsePartHeader(p)
 		if err != nil {
 			return nil, err
 		}

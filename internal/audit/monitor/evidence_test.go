@@ -17,6 +17,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/verify/view/prover"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -50,7 +51,7 @@ func TestEveryForkBecomesEvidence(t *testing.T) {
 			return w.once()
 		},
 		"a phone's conflict": func(w *world) *monitor.Report {
-			_, err := view.Verify(w.Root, w.Verified(w.now()).Memory(), w.branch(8).View(8, 1, w.now()).Marshal(), w.now())
+			_, err := view.Verify(w.Root, w.Verified(w.now()).Memory(), prover.Marshal(w.branch(8).View(8, 1, w.now())), w.now())
 			data, _ := json.Marshal(err.(*view.Refusal).Conflict) //nolint:errorlint // Verify returns it bare
 			return w.once(data)
 		},

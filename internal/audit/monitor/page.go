@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 
+	"larchmere.example/blindlot/internal/server/respond"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/manifest"
@@ -64,7 +65,7 @@ func (m *Monitor) Handler() http.Handler {
 	mux.HandleFunc("GET /evidence/{name}", func(w http.ResponseWriter, r *http.Request) {
 		name := r.PathValue("name")
 		if !slices.ContainsFunc(m.Report().Alerts, func(f Finding) bool { return f.Evidence == name }) {
-			problem.Write(w, problem.New(problem.NotFound, "no such evidence"))
+			respond.Problem(w, problem.New(problem.NotFound, "no such evidence"))
 			return
 		}
 		http.ServeFile(w, r, filepath.Join(m.dir, name))
@@ -72,7 +73,7 @@ func (m *Monitor) Handler() http.Handler {
 	mux.HandleFunc("POST /v1/checkpoint", func(w http.ResponseWriter, r *http.Request) {
 		note, err := io.ReadAll(http.MaxBytesReader(w, r.Body, checkpoint.MaxNoteSize))
 		if err != nil {
-			problem.Write(w, problem.New(problem.TooLarge, "a checkpoint has at most %d bytes", checkpoint.MaxNoteSize))
+			respond.Problem(w, problem.New(problem.TooLarge, "a checkpoint has at most %d bytes", checkpoint.MaxNoteSize))
 			return
 		}
 		verdict, err := m.Submit(note)
@@ -83,7 +84,7 @@ func (m *Monitor) Handler() http.Handler {
 
 func reply(w http.ResponseWriter, contentType string, body []byte, err error) {
 	if err != nil {
-		problem.Write(w, err)
+		respond.Problem(w, err)
 		return
 	}
 	w.Header().Set("Content-Type", contentType)

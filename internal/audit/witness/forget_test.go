@@ -12,6 +12,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
 	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/verify/view/prover"
 )
 
 // accepted reports whether a new phone takes log with these cosignatures and that of witness 6, which is hostile.
@@ -20,7 +21,7 @@ func (c *cluster) accepted(log *viewtest.Log, honest []checkpoint.Cosignature) b
 	v := log.View(0, 1, time.Now())
 	hostile := notesign.NewWitnessSigner(c.configs[6].Name, c.seeds[6])
 	v.Checkpoint.Cosignatures = append(honest, hostile.Cosign(v.Checkpoint.Text(log.Origin), time.Now()))
-	_, err := view.Verify(c.Root, view.Memory{}, v.Marshal(), time.Now())
+	_, err := view.Verify(c.Root, view.Memory{}, prover.Marshal(v), time.Now())
 	return err == nil
 }
 

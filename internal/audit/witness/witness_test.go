@@ -21,6 +21,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
 	"larchmere.example/blindlot/internal/verify/sign"
 	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/verify/view/prover"
 )
 
 func TestStatusesOfTheSpecification(t *testing.T) {
@@ -239,7 +240,7 @@ func TestAThiefCannotSplitThePhones(t *testing.T) {
 				won[tree] = append(won[tree], c.cosign(log, random.Perm(6)[:3+random.IntN(4)]...)...)
 				v.Checkpoint.Cosignatures = append(slices.Clone(won[tree]), stolen.Cosign(tree.Text(log.Origin), time.Now()))
 				v.Checkpoint.Cosignatures = view.Cosignatures(c.Root, v.Checkpoint)
-				if _, err := view.Verify(c.Root, view.Memory{}, v.Marshal(), time.Now()); err == nil {
+				if _, err := view.Verify(c.Root, view.Memory{}, prover.Marshal(v), time.Now()); err == nil {
 					shown = append(shown, log)
 				}
 			}

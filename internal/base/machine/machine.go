@@ -8,30 +8,19 @@ package machine
 import (
 	"context"
 	"net"
-	"syscall"
 	"time"
 )
 
 // A Machine is a simulated host. Package testkit/simnet has the one implementation.
 type Machine interface {
-	// Dial opens a stream, which is a Conn. If the peer is one that starts on demand, Dial may succeed after ctx has ended.
+	// Dial opens a stream, which is a sock.SimulatedConn. If the peer is one that starts on demand, Dial may succeed after ctx has ended.
 	Dial(ctx context.Context, addr string) (net.Conn, error)
-	// Listen returns a listener whose streams are Conns.
+	// Listen returns a listener whose streams are such too.
 	Listen(addr string) (net.Listener, error)
 	ListenPacket(addr string) (net.PacketConn, error)
 	// AfterFunc is time.AfterFunc for periodic work, such as probes and polls. A machine with no request
 	// to serve may put f off until the next one, so that a simulated month takes no time.
 	AfterFunc(d time.Duration, f func()) (stop func() bool)
-}
-
-// A Conn is a simulated TCP connection. It has no descriptor, so its SyscallConn fails.
-type Conn interface {
-	net.Conn
-	syscall.Conn
-	// TryWrite writes as much as fits without waiting.
-	TryWrite(p []byte) (int, error)
-	// Hearing returns for how long the peer has left data unacknowledged, and the round trip to it.
-	Hearing() (quiet, trip time.Duration)
 }
 
 type key struct{}

@@ -109,7 +109,7 @@ func (e *Engine) completionJob(ctx context.Context, q *node.Question, r *chat.Re
 			}
 			e.progressed(j)
 			choice, delta := event.Choices[0], output(event)
-			end.answered = end.answered || delta.Answers()
+			end.answered = end.answered || answers(delta)
 			delta.ToolCalls = end.gathered.Add(choice)
 			if end.gathered.Size() > maxWhole {
 				return errTruncated
@@ -119,7 +119,7 @@ func (e *Engine) completionJob(ctx context.Context, q *node.Question, r *chat.Re
 		if err == nil {
 			err = end.judge()
 		}
-		if err == nil && end.added.Answers() {
+		if err == nil && answers(end.added) {
 			err = out.add(chat.Choice{Delta: terms.spell(end.added)}, end)
 		}
 		if err != nil {
@@ -214,4 +214,9 @@ func (r *wholeReply) finish(e *ending) error {
 	whole.Usage = e.usage
 	r.out.WriteHeader(http.StatusOK, http.Header{"Content-Type": {chat.JSONType}})
 	return r.out.Finish(chat.Encode(whole, e.gathered.Size()))
+}
+
+// answers reports whether the output holds something for the user or the app. White space and reasoning do not count.
+func answers(o chat.Output) bool {
+	return strings.TrimSpace(o.Text()) != "" || o.Refusal != "" || len(o.ToolCalls) > 0 || o.FunctionCall != nil
 }

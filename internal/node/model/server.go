@@ -325,5 +325,5 @@ func output(event *chat.Completion) chat.Output {
 
 func hasTokens(event *chat.Completion) bool {
 	out := output(event)
-	return out.Text() != "" || out.Thought() != "" || out.Answers()
+	return out.Text() != "" || out.Thought() != "" || answers(out)
 }

@@ -16,6 +16,7 @@ import (
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/respond"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -74,18 +75,18 @@ func (b *binaries) store(d api.Digest, checked io.Reader) error {
 func (b *binaries) put(w http.ResponseWriter, r *http.Request) {
 	d, err := parseDigest(r.PathValue("digest"))
 	if err != nil {
-		problem.Write(w, err)
+		respond.Problem(w, err)
 	} else if err := b.store(d, api.Checked(r.Body, d)); errors.Is(err, api.ErrDigest) {
-		problem.Write(w, problem.New(problem.Malformed, "%v", err))
+		respond.Problem(w, problem.New(problem.Malformed, "%v", err))
 	} else if err != nil {
-		problem.Write(w, problem.New(problem.Internal, "storing the binary: %v", err))
+		respond.Problem(w, problem.New(problem.Internal, "storing the binary: %v", err))
 	}
 }
 
 func (b *binaries) get(w http.ResponseWriter, r *http.Request, places chan struct{}) {
 	d, err := parseDigest(r.PathValue("digest"))
 	if err != nil {
-		problem.Write(w, err)
+		respond.Problem(w, err)
 		return
 	}
 	api.SendBinary(w, b.path(d), places)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 )
@@ -23,7 +24,7 @@ func TestTheManifestNamesTheTrustRootInForce(t *testing.T) {
 				t.Errorf("the manifest does not name its successor: %v", err)
 			}
 		}
-		m := b.state.Load().manifest.Clone()
+		m := amend.Clone(b.state.Load().manifest)
 		check(m)
 
 		m.Extensions = nil // as an earlier release logged it

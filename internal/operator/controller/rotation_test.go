@@ -14,6 +14,7 @@ import (
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -84,7 +85,7 @@ func (c *calendar) supply(kind api.KeyKind) *memorySupply {
 }
 
 func (c *calendar) change(apply func(*draft)) {
-	d := &draft{state: &state{root: &trustroot.Root{}, manifest: c.m.Clone()}, now: c.l.now()}
+	d := &draft{state: &state{root: &trustroot.Root{}, manifest: amend.Clone(c.m)}, now: c.l.now()}
 	apply(d)
 	for _, kind := range keyKinds {
 		before, after := Policy{}.succession(c.m, kind), Policy{}.succession(d.manifest, kind)

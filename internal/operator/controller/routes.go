@@ -6,6 +6,7 @@ import (
 
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/respond"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -64,12 +65,12 @@ func lead[Request, Reply any](c *controller, call func(*leader, *http.Request, R
 		}
 		var request Request
 		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequest)).Decode(&request); err != nil {
-			problem.Write(w, problem.New(problem.Malformed, "%v", err))
+			respond.Problem(w, problem.New(problem.Malformed, "%v", err))
 			return
 		}
 		reply, err := call(l, r, request)
 		if err != nil {
-			problem.Write(w, err)
+			respond.Problem(w, err)
 			return
 		}
 		w.Header().Set("Content-Type", "application/json")

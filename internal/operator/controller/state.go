@@ -89,7 +89,7 @@ type draft struct {
 
 func (l *leader) newDraft(base *state) *draft {
 	s := *base
-	s.fleet, s.manifest = base.fleet.Clone(), base.manifest.Clone()
+	s.fleet, s.manifest = base.fleet.Clone(), amend.Clone(base.manifest)
 	s.fleet.Date = l.now()
 	return &draft{state: &s, base: base, now: s.fleet.Date, logSize: l.term.Size()}
 }

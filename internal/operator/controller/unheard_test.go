@@ -8,6 +8,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/operator/controller/health"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/verify/manifest/memo"
 )
 
@@ -54,7 +55,7 @@ func TestANewLeaderKeepsTheMarkUnlessAnEarlierReleaseCopiedIt(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			first := newBench(t, 10, time.Now)
 			s := first.state.Load()
-			m := s.manifest.Clone()
+			m := amend.Clone(s.manifest)
 			memo.SetUnheardAt(m, at)
 			b := benchOn(t, first.signers, s.fleet, time.Now, m, m, m)
 			time.Sleep(time.Second)

@@ -8,6 +8,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/exchange/replies"
 	"larchmere.example/blindlot/internal/wire/nodestate"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -75,7 +76,7 @@ func (q *request) reach(number attest.Seat) (*node, error) {
 }
 
 func serveBundle(q *request, content []byte) error {
-	number, err := exchange.ParseSeat(content)
+	number, err := replies.ParseSeat(content)
 	if err != nil {
 		return err
 	}
@@ -99,6 +100,6 @@ func serveLogSize(q *request, _ []byte) error {
 	if m == nil {
 		return errNoView
 	}
-	q.reply(exchange.LogSizeReply(size))
+	q.reply(replies.LogSize(size))
 	return nil
 }

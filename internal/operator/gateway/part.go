@@ -5,7 +5,8 @@ import (
 
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/wire/envelope"
-	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/envelope/unpack"
+	"larchmere.example/blindlot/internal/wire/exchange/replies"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -24,7 +25,7 @@ type part struct {
 func startPart(q *request, content []byte) error {
 	k := &part{name: nameOf(q.in.start, content[:min(len(content), envelope.PartHeaderSize)])}
 	q.kind = k
-	header, err := envelope.ParsePartHeader(content)
+	header, err := unpack.ParsePartHeader(content)
 	if err != nil {
 		q.dropUpload()
 		return err
@@ -97,7 +98,7 @@ func (k *part) owe(q *request, reply []byte) {
 func (k *part) nodeSent(q *request, _ []byte, _ bool, _ departure) {
 	q.loop().parts.Inc()
 	q.loop().repeats.note(k.name, "")
-	q.reply(exchange.PartReply())
+	q.reply(replies.Part())
 }
 
 func (k *part) nodeReset(q *request, cause *problem.Error) {

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"sync"
 
-	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/exchange/replies"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -100,7 +100,7 @@ func (q *request) answerRepeat(n name) bool {
 	q.startTiming()
 	q.spent = true // The first copy may have spent its token.
 	if word == "" {
-		q.reply(exchange.PartReply())
+		q.reply(replies.Part())
 	} else {
 		q.refuse(word)
 	}

@@ -4,6 +4,7 @@ import (
 	"larchmere.example/blindlot/internal/server/hop"
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/exchange/replies"
 	"larchmere.example/blindlot/internal/wire/ohttp"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -115,7 +116,7 @@ func (q *request) refuse(err error) {
 		q.out.resetNow(cause)
 		q.end()
 	case n != nil:
-		q.reply(exchange.StaleKeyReply(n.Bundle, !q.spent))
+		q.reply(replies.StaleKey(n.Bundle, !q.spent))
 	default:
 		q.reply(exchange.Refusal(cause, !q.spent))
 	}
@@ -130,7 +131,7 @@ func (q *request) reply(message []byte) {
 	defer q.end()
 	q.sealer.Discard() // A plain answer may have broken off.
 	if latest := q.loop().keys.mirror.Latest(); latest != nil && latest.Root().Hardware {
-		message = exchange.Widen(message)
+		message = replies.Widen(message)
 	}
 	sealed, err := q.seal(message, true)
 	switch {

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"time"
 
+	"larchmere.example/blindlot/internal/server/respond"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -81,7 +82,7 @@ func (p peers) call(ctx context.Context, peer serve.Endpoint, query []byte) (rep
 func (s *server) serveTally(w http.ResponseWriter, r *http.Request) {
 	var query tallyQuery
 	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxTallySize)).Decode(&query); err != nil {
-		problem.Write(w, problem.New(problem.Malformed, "%v", err))
+		respond.Problem(w, problem.New(problem.Malformed, "%v", err))
 		return
 	}
 	if m := s.keys.latest(); m != nil && query.Want > 0 {

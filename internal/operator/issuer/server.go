@@ -19,6 +19,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/issuer/account"
 	"larchmere.example/blindlot/internal/operator/keys"
 	"larchmere.example/blindlot/internal/operator/signer"
+	"larchmere.example/blindlot/internal/server/respond"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -106,7 +107,7 @@ func (s *server) serveTokens(w http.ResponseWriter, r *http.Request) {
 			s.env.Log.Error("cannot sign", "error", err)
 		}
 		// The reply carries the code alone, since no server's words may reach an app.
-		problem.WriteAs(w, statusOf(code, requestType(r)), code)
+		respond.ProblemAs(w, statusOf(code, requestType(r)), code)
 	}
 	s.requests.WithLabelValues(outcome).Inc()
 }
@@ -326,7 +327,7 @@ func quotaEpoch(m *manifest.Manifest, now time.Time) (manifest.LedgerEpoch, erro
 func (s *server) serveDirectory(w http.ResponseWriter, _ *http.Request) {
 	m, err := s.manifest()
 	if err != nil {
-		problem.Write(w, problem.Unavailable)
+		respond.Problem(w, problem.Unavailable)
 		return
 	}
 	w.Header().Set("Content-Type", token.DirectoryType)
@@ -344,7 +345,7 @@ func (s *server) serveDirectory(w http.ResponseWriter, _ *http.Request) {
 func (s *server) serveKeyList(w http.ResponseWriter, _ *http.Request) {
 	m, err := s.manifest()
 	if err != nil {
-		problem.Write(w, problem.Unavailable)
+		respond.Problem(w, problem.Unavailable)
 		return
 	}
 	list := issuing.MarshalKeyList(s.comingKeys(m))

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/respond"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -86,12 +87,12 @@ func handle[Request, Reply any](answer func(*http.Request, Request) (Reply, erro
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var request Request
 		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxMessage)).Decode(&request); err != nil {
-			problem.Write(w, problem.New(problem.Malformed, "%v", err))
+			respond.Problem(w, problem.New(problem.Malformed, "%v", err))
 			return
 		}
 		reply, err := answer(r, request)
 		if err != nil {
-			problem.Write(w, err)
+			respond.Problem(w, err)
 			return
 		}
 		w.Header().Set("Content-Type", "application/json")

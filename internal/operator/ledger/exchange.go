@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/respond"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -19,7 +20,7 @@ func exchange(limit int64, answer func(context.Context, mtls.Peer, []byte, http.
 			body, err = answer(r.Context(), mtls.Caller(r), body, w.Header())
 		}
 		if err != nil {
-			problem.Write(w, err)
+			respond.Problem(w, err)
 			return
 		}
 		w.Header().Set("Content-Type", "application/octet-stream")

@@ -13,6 +13,7 @@ import (
 
 	"larchmere.example/blindlot/internal/operator/log/merkle"
 	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/respond"
 	"larchmere.example/blindlot/internal/verify/tiles"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -55,7 +56,7 @@ type fallible func(http.ResponseWriter, *http.Request) error
 func (f fallible) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 	if err := f(w, req); err != nil {
 		w.Header().Set("Cache-Control", "no-store") // a tile that is missing now may exist in a moment
-		problem.Write(w, err)
+		respond.Problem(w, err)
 	}
 }
 

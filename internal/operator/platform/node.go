@@ -13,6 +13,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/platform/sandbox"
 	"larchmere.example/blindlot/internal/server/link/sock"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/attest/attester"
 	"larchmere.example/blindlot/internal/wire/launch"
 )
 
@@ -99,7 +100,7 @@ func (s *seat) launch(ctx context.Context, image *Image, b *standby) (_ *node, e
 	}()
 	n := s.newNode(image)
 	n.boot = launch.Boot{Seat: uint32(s.number), Zone: s.cfg.Zone, Listen: s.config.Listen, Config: bytes.Clone(image.Config), Standby: b != nil}
-	n.measurement = attest.Measure(program.digest, n.boot.Config)
+	n.measurement = attester.Measure(program.digest, n.boot.Config)
 	if b != nil {
 		n.boot.Late = b.late
 	} else {

@@ -15,6 +15,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/durable"
 	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/server/respond"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -151,7 +152,7 @@ const maxUploads = 2
 func (r *releases) send(w http.ResponseWriter, req *http.Request) {
 	m, err := attest.ParseMeasurement(req.PathValue("measurement"))
 	if err != nil {
-		problem.Write(w, problem.New(problem.Malformed, "%v", err))
+		respond.Problem(w, problem.New(problem.Malformed, "%v", err))
 		return
 	}
 	_, binary := r.paths(m)

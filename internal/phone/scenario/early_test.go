@@ -11,6 +11,7 @@ import (
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/verify/view/prover"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -24,14 +25,14 @@ func TestADrawFromAPushedViewStandsAndSealsNothingWithoutItsProof(t *testing.T) 
 			if req.Method != http.MethodGet {
 				return nil, nil
 			}
-			resp := fabrictest.Reply(http.StatusOK, view.ContentType, f.Log.View(0, 1, time.Now()).Marshal())
+			resp := fabrictest.Reply(http.StatusOK, view.ContentType, prover.Marshal(f.Log.View(0, 1, time.Now())))
 			resp.Header.Set("Blindlot-Pushed", "?1")
 			return resp, nil
 		}
 		f.Views = func(_ string, size uint64) ([]byte, int) {
 			v := f.Log.View(size, 1, time.Now())
 			v.Consistency[0][0] ^= 1
-			return v.Marshal(), 0
+			return prover.Marshal(v), 0
 		}
 		size := p.state().Trust.Size
 		for range 3 {

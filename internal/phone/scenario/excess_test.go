@@ -10,6 +10,7 @@ import (
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/view/prover"
 )
 
 // Of 15 seats, the floor leaves 9 live, and a lost zone 10.
@@ -37,7 +38,7 @@ func (p *phone) tryToDraw(n int) float64 {
 // stopTheLog has every server show the present view from now on.
 func stopTheLog(f *fabrictest.Fabric) {
 	then := time.Now()
-	f.Views = func(_ string, size uint64) ([]byte, int) { return f.Log.View(size, 1, then).Marshal(), 0 }
+	f.Views = func(_ string, size uint64) ([]byte, int) { return prover.Marshal(f.Log.View(size, 1, then)), 0 }
 }
 
 // victimKeepsItsShare opens 300 chats, and lets the servers act before each. They are told whether the last was refused.

@@ -22,6 +22,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/verify/view/prover"
 	"larchmere.example/blindlot/internal/wire/joint"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
@@ -87,12 +88,12 @@ func TestOneRelayCannotVouchForItsOwnOldView(t *testing.T) {
 		forge(f, func(q *attest.Quote) { q.Measurement, q.Checkpoint = revoked, old.Checkpoint })
 		f.Views = func(relay string, _ uint64) ([]byte, int) {
 			if relay == hostile {
-				return old.Marshal(), 0
+				return prover.Marshal(old), 0
 			}
 			time.Sleep(20 * time.Millisecond)
 			return nil, 0
 		}
-		addViews(f, hostile, old.Marshal())
+		addViews(f, hostile, prover.Marshal(old))
 		f.Gateway = func(fabrictest.Request) error {
 			time.Sleep(time.Millisecond) // The photo leaves meanwhile.
 			return nil
@@ -343,7 +344,7 @@ func TestAnOutageOfTheLogDoesNotLetOneRelayHideARevocation(t *testing.T) {
 		f.Log.Append(next, m)
 		f.Views = func(relay string, _ uint64) ([]byte, int) {
 			if relay == "relay0.invalid" {
-				return old.Marshal(), 0
+				return prover.Marshal(old), 0
 			}
 			return nil, 0
 		}

@@ -16,6 +16,7 @@ import (
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/view/prover"
 )
 
 const staleRelay = "relay0.invalid"
@@ -36,7 +37,7 @@ func revokeUnseen(p *phone, f *fabrictest.Fabric, others func(*http.Request) err
 	forge(f, func(q *attest.Quote) { q.Measurement, q.Checkpoint = revoked, old.Checkpoint })
 	f.Views = func(relay string, _ uint64) ([]byte, int) {
 		if relay == staleRelay {
-			return old.Marshal(), 0
+			return prover.Marshal(old), 0
 		}
 		return nil, 0
 	}

@@ -16,6 +16,7 @@ import (
 	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/verify/view/prover"
 )
 
 // A phone is a real client on a simulated fabric, and a record of what it did.
@@ -221,7 +222,7 @@ func isMessage(req *http.Request) bool { return req.Header.Get("Incremental") !=
 
 // showView has every relay send one view.
 func showView(f *fabrictest.Fabric, v *view.View) {
-	f.Views = func(string, uint64) ([]byte, int) { return v.Marshal(), 0 }
+	f.Views = func(string, uint64) ([]byte, int) { return prover.Marshal(v), 0 }
 }
 
 func hang(req *http.Request) (*http.Response, error) {

@@ -27,6 +27,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/verify/view/prover"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
 	"larchmere.example/blindlot/internal/wire/token/issuing"
@@ -164,7 +165,7 @@ func TestARealForksEvidenceIsKept(t *testing.T) {
 	simulateDefault(t, 20, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
 		p.answer("first")
 		serve := func(make func(size uint64) *view.View) {
-			f.Views = func(_ string, size uint64) ([]byte, int) { return make(size).Marshal(), 0 }
+			f.Views = func(_ string, size uint64) ([]byte, int) { return prover.Marshal(make(size)), 0 }
 		}
 		f.SetSeats(manifest.Out, 1)
 		serve(func(size uint64) *view.View {
@@ -222,7 +223,7 @@ func TestOneRelayCannotHideARevocation(t *testing.T) {
 		others := 0
 		f.Views = func(relay string, _ uint64) ([]byte, int) {
 			if relay == hostile {
-				return old.Marshal(), 0
+				return prover.Marshal(old), 0
 			}
 			others++
 			return nil, 0

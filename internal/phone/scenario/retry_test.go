@@ -13,6 +13,7 @@ import (
 	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/view/prover"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
 )
@@ -130,9 +131,9 @@ func TestStaleRelayIsLeftAndStaleLogIsBorne(t *testing.T) {
 		f.Views = func(relay string, size uint64) ([]byte, int) {
 			switch {
 			case logDown:
-				return f.Log.View(size, 1, time.Now().Add(-time.Minute)).Marshal(), 60
+				return prover.Marshal(f.Log.View(size, 1, time.Now().Add(-time.Minute))), 60
 			case relay == frozen:
-				return old.Marshal(), 6
+				return prover.Marshal(old), 6
 			default:
 				return nil, 0
 			}

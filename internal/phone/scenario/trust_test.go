@@ -16,6 +16,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/verify/view/prover"
 )
 
 // showLog has every relay serve views of a log, changed at will.
@@ -25,7 +26,7 @@ func showLog(f *fabrictest.Fabric, log *viewtest.Log, age time.Duration, change 
 		if change != nil {
 			change(v)
 		}
-		return v.Marshal(), 0
+		return prover.Marshal(v), 0
 	}
 }
 
@@ -69,7 +70,7 @@ func TestRefusalsSealNothing(t *testing.T) {
 				v := view.View{Checkpoint: f.Log.Checkpoint(time.Now()), From: size, Manifest: view.Proven{Entry: entry}}
 				v.Manifest.Proof, _ = tlog.ProveRecord(int64(v.Checkpoint.Size), int64(v.Checkpoint.Size-1), hashes)
 				v.Consistency, _ = tlog.ProveTree(int64(v.Checkpoint.Size), int64(size), hashes)
-				return v.Marshal(), 0
+				return prover.Marshal(&v), 0
 			}
 		}},
 		"unlogged release": {blindlot.UntrustedNode, func(_ *phone, f *fabrictest.Fabric) { forge(f, func(q *attest.Quote) { q.Measurement[0] ^= 1 }) }},

@@ -90,7 +90,7 @@ func TestAPartIsLeftOutOfTheEnvelopeAndPutBackByTheNode(t *testing.T) {
 		t.Fatal("the part was not used")
 	}
 	m, upload := q.Ask(false), contentOf(part.Bytes())
-	header, chunks := must(envelope.ParsePartHeader(upload)), upload[envelope.PartHeaderSize:]
+	header, chunks := must(unpack.ParsePartHeader(upload)), upload[envelope.PartHeaderSize:]
 	if m.Size() > 4<<10 || part.Size() > len(photo)*107/100 || header.Size != len(chunks) || header.ID != sha256.Sum256(chunks) {
 		t.Errorf("a message of %d bytes, and a part of %d with the header %v", m.Size(), part.Size(), header)
 	}

@@ -14,6 +14,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/respond"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -58,12 +59,12 @@ func (p *Party) Handler() http.Handler {
 		caller := mtls.Caller(r)
 		listed := slices.ContainsFunc(*p.peers.Load(), func(e serve.Endpoint) bool { return e.Name == caller.Name })
 		if caller.Role != mtls.Relay || !listed {
-			problem.Write(w, problem.New(problem.Forbidden, `only the relays under "peers" get ticket keys`))
+			respond.Problem(w, problem.New(problem.Forbidden, `only the relays under "peers" get ticket keys`))
 			return
 		}
 		theirs, err := readKeys(r.Body)
 		if err != nil {
-			problem.Write(w, problem.New(problem.Malformed, "want a list of ticket keys"))
+			respond.Problem(w, problem.New(problem.Malformed, "want a list of ticket keys"))
 			return
 		}
 		_ = json.NewEncoder(w).Encode(p.keys.exchange(theirs)) // a peer that has gone asks again

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/server/link"
+	"larchmere.example/blindlot/internal/server/respond"
 	"larchmere.example/blindlot/internal/wire/outer"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -74,7 +75,7 @@ func Refuse(w http.ResponseWriter, cause *problem.Error) {
 	if cause != ErrGatewayLost && cause != ErrCutShort {
 		w.Header().Set(outer.TokenField, outer.Unspent)
 	}
-	problem.Write(w, cause)
+	respond.Problem(w, cause)
 }
 
 // An Upload passes the body of a request to a Receiver.

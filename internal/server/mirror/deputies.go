@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/server/respond"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -84,7 +85,7 @@ func (s *state) etag() string {
 func (m *Mirror) serveAsDeputy(w http.ResponseWriter, r *http.Request) {
 	s := m.state.Load()
 	if s.snapshot == nil {
-		problem.Write(w, errNoView)
+		respond.Problem(w, errNoView)
 		return
 	}
 	if r.URL.Query().Get("wait") == s.etag() {
@@ -109,7 +110,7 @@ func (m *Mirror) serveEntry(w http.ResponseWriter, r *http.Request) {
 	index, err := strconv.ParseUint(r.PathValue("index"), 10, 64)
 	entry := m.state.Load().entries()[index]
 	if err != nil || entry == nil {
-		problem.Write(w, problem.New(problem.NotFound, "a deputy holds only the newest manifest and the trust roots"))
+		respond.Problem(w, problem.New(problem.NotFound, "a deputy holds only the newest manifest and the trust roots"))
 		return
 	}
 	write(w, "application/octet-stream", "no-store", entry)

@@ -19,6 +19,7 @@ import (
 	"larchmere.example/blindlot/internal/server/economy"
 	"larchmere.example/blindlot/internal/verify/tiles"
 	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/verify/view/prover"
 	"larchmere.example/blindlot/internal/wire/codec"
 )
 
@@ -173,7 +174,7 @@ func (m *Mirror) save(s *state) error {
 		}
 		m.savedTiles = full
 	}
-	parts := map[string][]byte{"view": s.whole.Marshal()}
+	parts := map[string][]byte{"view": prover.Marshal(s.whole)}
 	for level, hashes := range s.edge.partial {
 		if t := partialTile(level, s.edge.Size); t.W > 0 {
 			parts[tiles.Path(t)] = tileData(hashes, t.W)

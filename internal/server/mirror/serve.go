@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"larchmere.example/blindlot/internal/server/respond"
 	"larchmere.example/blindlot/internal/verify/tiles"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/verify/view/prover"
@@ -52,14 +53,14 @@ func (m *Mirror) view(size uint64, rootVersion uint32, hashes func(edge) reader)
 	if err != nil {
 		return nil, err
 	}
-	body := v.Marshal()
+	body := prover.Marshal(v)
 	slot.Store(&reply{size, rootVersion, body})
 	return body, nil
 }
 
 func (m *Mirror) serveView(w http.ResponseWriter, r *http.Request) {
 	if err := m.writeView(w, r, m.View); err != nil {
-		problem.Write(w, err)
+		respond.Problem(w, err)
 	}
 }
 
@@ -88,7 +89,7 @@ func (m *Mirror) writeView(w http.ResponseWriter, r *http.Request, get func(uint
 func (m *Mirror) serveCheckpoint(w http.ResponseWriter, _ *http.Request) {
 	age, s := m.Age(), m.Latest()
 	if s == nil {
-		problem.Write(w, errNoView)
+		respond.Problem(w, errNoView)
 		return
 	}
 	writeCurrent(w, "text/plain; charset=utf-8", "no-store", age, s.Root().Note(s.Checkpoint()))
@@ -114,12 +115,12 @@ func (m *Mirror) serveTile(w http.ResponseWriter, r *http.Request) {
 	s := m.state.Load()
 	t, err := tiles.ParsePath("tile/" + r.PathValue("rest"))
 	if err != nil || !tiles.Exists(t, s.edge.Size) {
-		problem.Write(w, problem.New(problem.NotFound, "no such tile"))
+		respond.Problem(w, problem.New(problem.NotFound, "no such tile"))
 		return
 	}
 	body, err := m.tile(t, m.onDemand(s.edge, &m.forMonitors, fetchTime))
 	if err != nil {
-		problem.Write(w, err)
+		respond.Problem(w, err)
 		return
 	}
 	write(w, "application/octet-stream", "public, max-age=31536000, immutable", body)

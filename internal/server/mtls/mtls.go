@@ -20,6 +20,7 @@ import (
 
 	"larchmere.example/blindlot/internal/server/dial"
 	"larchmere.example/blindlot/internal/server/link/sock"
+	"larchmere.example/blindlot/internal/server/respond"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -151,7 +152,7 @@ func Caller(r *http.Request) Peer {
 func Allow(h http.Handler, roles ...Role) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if role := Caller(r).Role; !slices.Contains(roles, role) {
-			problem.Write(w, problem.New(problem.Forbidden, "role %q may not call this", role))
+			respond.Problem(w, problem.New(problem.Forbidden, "role %q may not call this", role))
 			return
 		}
 		h.ServeHTTP(w, r)

@@ -15,6 +15,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/machine"
 	"larchmere.example/blindlot/internal/server/link/sock"
+	"larchmere.example/blindlot/internal/server/respond"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -36,7 +37,7 @@ func stillAdmitted(config *tls.Config, h http.Handler) http.Handler {
 		if err := config.VerifyConnection(*r.TLS); err != nil {
 			// A machine whose certificate was replaced connects again, and shows the new one.
 			w.Header().Set("Connection", "close")
-			problem.Write(w, problem.New(problem.Unavailable, "%v", err))
+			respond.Problem(w, problem.New(problem.Unavailable, "%v", err))
 			return
 		}
 		h.ServeHTTP(w, r)

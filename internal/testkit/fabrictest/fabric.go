@@ -15,9 +15,9 @@ import (
 	"testing"
 	"time"
 
+	"larchmere.example/blindlot/internal/server/respond"
 	"larchmere.example/blindlot/internal/testkit/world"
 	"larchmere.example/blindlot/internal/verify/attest"
-	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 // Account is the account token that the issuers accept.
@@ -103,7 +103,7 @@ func Reply(status int, contentType string, body []byte) *http.Response {
 // Problem returns err as a relay or an issuer sends it.
 func Problem(err error) *http.Response {
 	w := httptest.NewRecorder()
-	problem.Write(w, err)
+	respond.Problem(w, err)
 	return w.Result()
 }
 

@@ -7,7 +7,9 @@ import (
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/wire/bhttp"
 	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/envelope/unpack"
 	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/exchange/replies"
 	"larchmere.example/blindlot/internal/wire/nodestate"
 	"larchmere.example/blindlot/internal/wire/ohttp"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -59,9 +61,9 @@ func (f *Fabric) open(e *world.Exchange) *visit {
 	v.head = decoder.Request
 	switch v.head.Path {
 	case exchange.BundlePath:
-		v.Seat = uint32(must(exchange.ParseSeat(content)))
+		v.Seat = uint32(must(replies.ParseSeat(content)))
 	case exchange.PartPath:
-		v.Seat, v.Part = uint32(must(envelope.ParsePartHeader(content)).Seat), true
+		v.Seat, v.Part = uint32(must(unpack.ParsePartHeader(content)).Seat), true
 	case exchange.MessagePath:
 		resume := must(envelope.ParseResume(content))
 		v.Seat, v.Patient, v.Cancel = uint32(resume.Seat), resume.Patient, resume.Kind == envelope.KindCancel

@@ -46,7 +46,7 @@ func Echo(_ context.Context, q *Question, write Writer) error {
 // answer is the nodes' engine.
 func (f *Fabric) answer(ctx context.Context, seat attest.Seat, asked *node.Question, a node.Answer) error {
 	q := &Question{
-		Seat: uint32(seat), Head: bhttp.Request{Method: asked.Method, Path: asked.Path, Header: bhttp.FieldsOf(asked.Header)},
+		Seat: uint32(seat), Head: bhttp.Request{Method: asked.Method, Path: asked.Path, Header: node.FieldsOf(asked.Header)},
 		Body: append([]byte{}, asked.Body...), Chat: asked.Chat, Reply: bhttp.Response{Status: http.StatusOK},
 	}
 	writeHead := func() {

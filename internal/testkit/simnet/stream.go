@@ -87,7 +87,7 @@ func (p *pipe) deliver() {
 	}
 }
 
-// A conn is one end of a stream. It implements machine.Conn.
+// A conn is one end of a stream. It implements sock.SimulatedConn.
 type conn struct {
 	in, out          *pipe
 	local, remote    netip.AddrPort

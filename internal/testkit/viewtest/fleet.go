@@ -26,6 +26,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/verify/view/prover"
 )
 
 // A Fleet holds every private key of a made-up fleet.
@@ -175,7 +176,7 @@ func (f *Fleet) Bundle(seat attest.Seat, hpkeKey []byte, now time.Time) []byte {
 
 // Verified returns the newest view, as a new device verifies it.
 func (f *Fleet) Verified(now time.Time) *view.Verified {
-	return must(view.Verify(f.Root, view.Memory{}, f.Log.View(0, f.Root.Version, now).Marshal(), now))
+	return must(view.Verify(f.Root, view.Memory{}, prover.Marshal(f.Log.View(0, f.Root.Version, now)), now))
 }
 
 // Snapshot returns the newest view, as a server follows it.

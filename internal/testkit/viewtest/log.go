@@ -137,7 +137,7 @@ func (l *Log) Handler(now func() time.Time) http.Handler {
 		w.Header().Set("Content-Type", view.ContentType)
 		w.Header().Set("Date", now().UTC().Format(http.TimeFormat))
 		w.Header().Set("Age", "0")
-		_, _ = w.Write(l.View(size, uint32(root), now()).Marshal())
+		_, _ = w.Write(prover.Marshal(l.View(size, uint32(root), now())))
 	})
 	mux.HandleFunc("GET /log/checkpoint", func(w http.ResponseWriter, r *http.Request) {
 		etag := func() string { return fmt.Sprintf(`"%d"`, l.Size()) }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 
+	"larchmere.example/blindlot/internal/server/respond"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
 	"larchmere.example/blindlot/internal/wire/token/issuing"
@@ -29,13 +30,13 @@ func (w *World) startIssuers() {
 // Issue answers a request for a batch of tokens. It has no quota.
 func Issue(out http.ResponseWriter, r *http.Request) {
 	if r.Header.Get("Authorization") != "Bearer "+Account {
-		problem.Write(out, problem.Unauthorized)
+		respond.Problem(out, problem.Unauthorized)
 		return
 	}
 	body, _ := io.ReadAll(r.Body) // One that is cut short does not parse.
 	_, blinded, err := issuing.ParseRequest(body, true)
 	if err != nil {
-		problem.Write(out, err)
+		respond.Problem(out, err)
 		return
 	}
 	out.Header().Set("Content-Type", token.BatchResponseType)

@@ -23,12 +23,6 @@ type Seat = nodeid.Seat
 // A Measurement identifies a node binary together with its configuration.
 type Measurement [sha256.Size]byte
 
-// Measure returns the measurement of a binary, given by its SHA-256, and its configuration.
-func Measure(binarySHA256 [sha256.Size]byte, config []byte) Measurement {
-	m := append([]byte("blindlot measurement v1\n"), binarySHA256[:]...)
-	return sha256.Sum256(append(m, config...))
-}
-
 // ParseMeasurement parses the form that String returns.
 func ParseMeasurement(s string) (Measurement, error) {
 	raw, err := hex.DecodeString(s)

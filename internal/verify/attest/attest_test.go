@@ -50,8 +50,8 @@ func TestTheLargestQuorumFits(t *testing.T) {
 }
 
 func TestMeasureCoversBinaryAndConfig(t *testing.T) {
-	m := attest.Measure([32]byte{1}, []byte("{}"))
-	if m == attest.Measure([32]byte{2}, []byte("{}")) || m == attest.Measure([32]byte{1}, []byte("{ }")) {
+	m := attester.Measure([32]byte{1}, []byte("{}"))
+	if m == attester.Measure([32]byte{2}, []byte("{}")) || m == attester.Measure([32]byte{1}, []byte("{ }")) {
 		t.Error("a change left the measurement as it was")
 	}
 	if parsed, err := attest.ParseMeasurement(m.String()); parsed != m {

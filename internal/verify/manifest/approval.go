@@ -99,15 +99,6 @@ func (a *Approval) Body() []byte {
 	return body
 }
 
-// Encode returns the value of ExtensionApproval.
-func (a *Approval) Encode() []byte {
-	data := append(a.Body(), byte(len(a.Signatures)))
-	for _, s := range a.Signatures {
-		data = append(data, s[:]...)
-	}
-	return data
-}
-
 func (a *Approval) decode(s cryptobyte.String) bool {
 	return s.ReadUint32(&a.Serial) && codec.ReadTime(&s, &a.Expiry) && a.Roster.Read(&s) &&
 		codec.ReadList(&s, &a.Releases, readMeasurement) && codec.ReadList(&s, &a.Signatures, readSignature) && s.Empty()

@@ -20,7 +20,7 @@ func fullPlan() manifest.KeyPlan {
 
 func TestAKeyPlanIsSmallAndReadsBack(t *testing.T) {
 	before := &manifest.Manifest{Token: manifest.TokenKey{Epoch: 7}}
-	m := before.Clone()
+	m := amend.Clone(before)
 	amend.SetKeyPlan(m, fullPlan())
 	if got := m.KeyPlan(); !reflect.DeepEqual(got, fullPlan()) {
 		t.Errorf("the plan reads back as %+v", got)

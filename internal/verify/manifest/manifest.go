@@ -3,7 +3,6 @@ package manifest
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -112,16 +111,6 @@ func (m *Manifest) LedgerEpoch(kind LedgerKind, number uint32) (LedgerEpoch, boo
 
 // RootVersion returns the version of the trust root in force.
 func (m *Manifest) RootVersion() uint32 { return uint32(len(m.Roots)) + 1 }
-
-// Clone returns a copy whose lists can be changed freely. Keys' bytes, shard
-// maps, the approval and extensions' values, which never change, are shared.
-func (m *Manifest) Clone() *Manifest {
-	c := *m
-	c.Releases, c.Seats, c.Ledger, c.Roots = slices.Clone(m.Releases), slices.Clone(m.Seats), slices.Clone(m.Ledger), slices.Clone(m.Roots)
-	c.GatewayAccepted, c.TokenAccepted = slices.Clone(m.GatewayAccepted), slices.Clone(m.TokenAccepted)
-	c.Extensions = maps.Clone(m.Extensions)
-	return &c
-}
 
 // Validate reports why m cannot be logged or used.
 func (m *Manifest) Validate() error {

@@ -11,6 +11,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/verify/view/prover"
 )
 
 // ninePools divides 2,000 seats among three models in three regions. Each model is halfway through a rollout.
@@ -47,7 +48,7 @@ func TestAViewOfNinePoolsFits(t *testing.T) {
 	v := f.Log.View(1, 1, start)
 	v.Checkpoint.Cosignatures = v.Checkpoint.Cosignatures[:f.Root.WitnessQuorum]
 	v.Manifest.Proof, v.Consistency = make([]tlog.Hash, 19), make([]tlog.Hash, 21)
-	size := len(v.Marshal())
+	size := len(prover.Marshal(v))
 	t.Logf("%d bytes", size)
 	if size > 6500 {
 		t.Errorf("the view has %d bytes with its proofs", size)
@@ -56,7 +57,7 @@ func TestAViewOfNinePoolsFits(t *testing.T) {
 
 func TestAViewsOwnSeatsAreThoseOfItsFirstPool(t *testing.T) {
 	f := ninePools()
-	v, err := view.Verify(f.Root, view.Memory{}, f.Log.View(0, 1, start).Marshal(), start)
+	v, err := view.Verify(f.Root, view.Memory{}, prover.Marshal(f.Log.View(0, 1, start)), start)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -11,6 +11,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/verify/view/prover"
 )
 
 func TestApprovals(t *testing.T) {
@@ -60,7 +61,7 @@ func TestAnApprovalIsCheckedAgainUnderNewOfflineKeys(t *testing.T) {
 	p := newPhone(t)
 	last := p.accept().Memory()
 	p.Succeed(p.Root, func(r *trustroot.Root) { r.RootKeys = []manifest.OfflineKey{{1}, {2}} })
-	if _, err := view.Verify(p.Root, last, p.from(p.Log).Marshal(), p.now); !errors.Is(err, view.Unapproved) {
+	if _, err := view.Verify(p.Root, last, prover.Marshal(p.from(p.Log)), p.now); !errors.Is(err, view.Unapproved) {
 		t.Fatal(err)
 	}
 }

@@ -13,7 +13,9 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/verify/view/prover"
 	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/exchange/replies"
 )
 
 // midRollout returns a fleet with every optional key and epoch listed, and its
@@ -55,8 +57,8 @@ func TestRefetchSize(t *testing.T) {
 		// As a mirror sends it, with the longest proofs of a log of a million entries.
 		v.Checkpoint.Cosignatures = v.Checkpoint.Cosignatures[:f.Root.WitnessQuorum]
 		v.Manifest.Proof, v.Consistency = make([]tlog.Hash, 19), make([]tlog.Hash, 21)
-		sizes := []int{len(v.Marshal()), len(exchange.BundleReply(f.Bundle(0, nodeKey, start)))}
-		if n := len(exchange.StaleKeyReply(make([]byte, attest.MaxBundleSize), true)); n != sizes[1] {
+		sizes := []int{len(prover.Marshal(v)), len(exchange.BundleReply(f.Bundle(0, nodeKey, start)))}
+		if n := len(replies.StaleKey(make([]byte, attest.MaxBundleSize), true)); n != sizes[1] {
 			t.Errorf("the largest bundle's reply has %d bytes", n)
 		}
 		t.Logf("%d seats, %d releases: view %d, bundle %d", c.seats, c.releases, sizes[0], sizes[1])
@@ -76,7 +78,7 @@ func BenchmarkQuestion(b *testing.B) {
 			f.Log.AppendRaw(slices.Repeat([][]byte{{0}}, 10000)...)
 			f.Log.Append(f.Log.Fork(3).Manifest())
 			now := start.Add(11 * time.Minute)
-			data, seat := f.Log.View(3, 1, now).Marshal(), attest.Seat(0)
+			data, seat := prover.Marshal(f.Log.View(3, 1, now)), attest.Seat(0)
 			bundle := f.Bundle(seat, nodeKey, now.Add(-5*time.Minute))
 			b.ReportAllocs()
 			for b.Loop() {

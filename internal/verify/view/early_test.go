@@ -10,6 +10,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/verify/view/prover"
 )
 
 func TestAProofThatComesLater(t *testing.T) {
@@ -19,7 +20,7 @@ func TestAProofThatComesLater(t *testing.T) {
 	p.Log.Update(func(*manifest.Manifest) {})
 	last := p.memory()
 	// A relay that knows nothing of the phone sends every successor, and no proof.
-	pending, err := view.VerifyCosigned(p.Root, last, p.Log.View(0, 1, p.now).Marshal(), p.now)
+	pending, err := view.VerifyCosigned(p.Root, last, prover.Marshal(p.Log.View(0, 1, p.now)), p.now)
 	if err != nil || pending.LiveSeats() != 10 || !pending.NeedsProof(last) {
 		t.Fatal(pending, err)
 	}
@@ -118,13 +119,13 @@ func TestAPendingViewIsCompletedOnlyByAGoodProof(t *testing.T) {
 	p := newPhone(t)
 	p.Log.Update(func(*manifest.Manifest) {})
 	last := p.memory()
-	pending, err := view.VerifyCosigned(p.Root, last, p.Log.View(0, 1, p.now).Marshal(), p.now)
+	pending, err := view.VerifyCosigned(p.Root, last, prover.Marshal(p.Log.View(0, 1, p.now)), p.now)
 	if err != nil {
 		t.Fatal(err)
 	}
 	damaged := p.from(p.Log)
 	damaged.Consistency[0][0]++
-	if _, err := pending.Verify(last, damaged.Marshal(), p.now); err == nil {
+	if _, err := pending.Verify(last, prover.Marshal(damaged), p.now); err == nil {
 		t.Error("a damaged proof completed the view")
 	}
 	for _, c := range []struct {
@@ -136,7 +137,7 @@ func TestAPendingViewIsCompletedOnlyByAGoodProof(t *testing.T) {
 		{"a larger log", func() { p.Log.Update(func(*manifest.Manifest) {}) }},
 	} {
 		c.change()
-		data := p.from(p.Log).Marshal()
+		data := prover.Marshal(p.from(p.Log))
 		want, _ := view.Verify(p.Root, last, data, p.now)
 		got, err := pending.Verify(last, data, p.now)
 		if err != nil || !slices.Equal(got.Memory().Marshal(), want.Memory().Marshal()) {
@@ -164,7 +165,7 @@ func TestAPendingViewCannotBringBackARetiredRoot(t *testing.T) {
 	p.accept()
 	// Whoever holds the retired keys goes on from the same log, as if there had been no successor.
 	p.Log.Update(func(m *manifest.Manifest) { m.Roots = nil })
-	data := p.from(p.Log).Marshal()
+	data := prover.Marshal(p.from(p.Log))
 	pending, err := view.VerifyCosigned(p.Root, before, data, p.now)
 	if err != nil {
 		t.Fatal(err)

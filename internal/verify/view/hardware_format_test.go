@@ -15,6 +15,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/exchange/replies"
 )
 
 // The fixtures are never made again.
@@ -58,8 +59,8 @@ func TestTheLargestEvidenceFitsItsFormats(t *testing.T) {
 	if b, err := attest.ParseBundle(data); err != nil || len(b.Quote.Checkpoint.Cosignatures) < trustroot.MaxQuorum {
 		t.Fatalf("got %+v, %v", b, err)
 	}
-	for _, reply := range [][]byte{exchange.StaleKeyReply(data, true), exchange.PartReply()} {
-		if n := len(exchange.Widen(reply)); n != exchange.HardwareReplySize {
+	for _, reply := range [][]byte{replies.StaleKey(data, true), replies.Part()} {
+		if n := len(replies.Widen(reply)); n != exchange.HardwareReplySize {
 			t.Errorf("a reply has %d bytes", n)
 		}
 	}

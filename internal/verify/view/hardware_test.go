@@ -13,6 +13,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/verify/view/prover"
 )
 
 func forEachKind(t *testing.T, test func(*testing.T, *viewtest.Fleet)) {
@@ -118,7 +119,7 @@ func TestNobodyCanMakeAPhoneAcceptLess(t *testing.T) {
 		return f
 	}
 	verify := func(f *viewtest.Fleet) error {
-		_, err := view.Verify(f.Root, view.Memory{}, f.Log.View(0, 1, start).Marshal(), start)
+		_, err := view.Verify(f.Root, view.Memory{}, prover.Marshal(f.Log.View(0, 1, start)), start)
 		return err
 	}
 	f := newFleet()

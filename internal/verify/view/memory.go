@@ -145,7 +145,7 @@ func (m Memory) Marshal() []byte {
 	}
 	b := cryptobyte.NewBuilder(append(make([]byte, 0, 2048+len(m.manifest.Entry)), version))
 	b.AddValue(m.checkpoint)
-	addProven(b, m.manifest)
+	AddProven(b, m.manifest)
 	codec.AddTime(b, m.seen)
 	for _, p := range []promise{m.gateway, m.token} {
 		b.AddBytes(p.key[:])

@@ -13,6 +13,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/verify/view/prover"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -52,7 +53,7 @@ func TestOnlyASignedSectionThatIsUnknownAsksForAnUpdate(t *testing.T) {
 				m.Approval = f.SignApproval(*m.Approval)
 			}
 		})
-		if _, err := view.Verify(f.Root, view.Memory{}, f.Log.View(0, 1, start).Marshal(), start); !errors.Is(err, want) {
+		if _, err := view.Verify(f.Root, view.Memory{}, prover.Marshal(f.Log.View(0, 1, start)), start); !errors.Is(err, want) {
 			t.Errorf("signed %v: %v", signed, err)
 		}
 	}
@@ -62,7 +63,7 @@ func TestOnlyASignedSectionThatIsUnknownAsksForAnUpdate(t *testing.T) {
 func BenchmarkPools(b *testing.B) {
 	for name, f := range map[string]*viewtest.Fleet{"one": midRollout(2000, 2), "nine": ninePools()} {
 		for app, last := range map[string]view.Memory{"running": f.Verified(start).Memory(), "new": {}} {
-			data := f.Log.View(last.Checkpoint().Size, 1, start).Marshal()
+			data := prover.Marshal(f.Log.View(last.Checkpoint().Size, 1, start))
 			b.Run(name+"/"+app, func(b *testing.B) {
 				for b.Loop() {
 					if _, err := view.Verify(f.Root, last, data, start); err != nil {

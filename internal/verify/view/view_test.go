@@ -18,6 +18,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/verify/view/prover"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -60,7 +61,7 @@ func (p *phone) from(log *viewtest.Log) *view.View {
 }
 
 func (p *phone) verify(v *view.View) (*view.Verified, error) {
-	verified, err := view.Verify(p.Root, p.memory(), v.Marshal(), p.now)
+	verified, err := view.Verify(p.Root, p.memory(), prover.Marshal(v), p.now)
 	if err == nil {
 		p.stored = verified.Memory().Marshal()
 	}
@@ -304,7 +305,7 @@ func TestNoChangeToStoredBytesForgesAView(t *testing.T) {
 
 func TestAFutureFormatAsksForAnUpdate(t *testing.T) {
 	p := newPhone(t)
-	v, bundle, data := p.accept(), p.Bundle(0, nodeKey, p.now), p.from(p.Log).Marshal()
+	v, bundle, data := p.accept(), p.Bundle(0, nodeKey, p.now), prover.Marshal(p.from(p.Log))
 	bundle[0], data[0] = 3, 2
 	if _, err := v.Admit(0, bundle, p.now); !errors.Is(err, problem.UpdateApp) {
 		t.Errorf("bundle: %v", err)
@@ -319,9 +320,9 @@ func FuzzVerify(f *testing.F) {
 	last := fleet.Verified(start).Memory()
 	fleet.Succeed(fleet.Root, func(*trustroot.Root) {})
 	good := fleet.Log.View(2, 1, start)
-	f.Add(good.Marshal())
+	f.Add(prover.Marshal(good))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if v, err := view.Parse(data); err == nil && !bytes.Equal(v.Marshal(), data) {
+		if v, err := view.Parse(data); err == nil && !bytes.Equal(prover.Marshal(v), data) {
 			t.Fatal("two encodings of one view")
 		}
 		v, err := view.Verify(fleet.Root, last, data, start)

@@ -19,7 +19,8 @@ import (
 )
 
 const (
-	wireVersion = 1
+	// WireVersion is the first byte of an encoded view.
+	WireVersion = 1
 	// MaxSize bounds an encoded view.
 	MaxSize = 1 << 20
 	// ContentType is the media type of an encoded view.
@@ -45,21 +46,9 @@ type Proven struct {
 	Proof []tlog.Hash
 }
 
-// Marshal encodes v. It panics if an entry or a list is too long for the log
-// to have held it.
-func (v *View) Marshal() []byte {
-	b := cryptobyte.NewBuilder(append(make([]byte, 0, 2048+len(v.Manifest.Entry)), wireVersion))
-	b.AddValue(v.Checkpoint)
-	addProven(b, v.Manifest)
-	b.AddUint64(v.From)
-	codec.AddProof(b, v.Consistency)
-	codec.AddList(b, v.Successors, addProven)
-	return b.BytesOrPanic()
-}
-
 // Parse decodes a view. The result shares no memory with data.
 func Parse(data []byte) (*View, error) {
-	s, err := codec.Open("view", data, wireVersion, MaxSize)
+	s, err := codec.Open("view", data, WireVersion, MaxSize)
 	if err != nil {
 		return nil, err
 	}
@@ -72,7 +61,8 @@ func Parse(data []byte) (*View, error) {
 	return v, nil
 }
 
-func addProven(b *cryptobyte.Builder, p Proven) {
+// AddProven writes an entry and its proof.
+func AddProven(b *cryptobyte.Builder, p Proven) {
 	codec.AddBytes(b, p.Entry)
 	codec.AddProof(b, p.Proof)
 }

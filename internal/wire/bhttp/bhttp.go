@@ -7,8 +7,6 @@
 package bhttp
 
 import (
-	"maps"
-	"slices"
 	"strings"
 )
 
@@ -37,17 +35,6 @@ func (f Fields) Get(name string) string {
 		}
 	}
 	return ""
-}
-
-// FieldsOf converts an http.Header, sorted by name.
-func FieldsOf(header map[string][]string) Fields {
-	var f Fields
-	for _, name := range slices.Sorted(maps.Keys(header)) {
-		for _, value := range header[name] {
-			f = append(f, Field{strings.ToLower(name), trim(value)})
-		}
-	}
-	return f
 }
 
 // A Request is the head of a request.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"strings"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -92,11 +91,6 @@ func (o Output) Text() string {
 
 // Thought returns the model's reasoning, under either name.
 func (o Output) Thought() string { return cmp.Or(o.ReasoningContent, o.Reasoning) }
-
-// Answers reports whether the output holds something for the user or the app. White space and reasoning do not count.
-func (o Output) Answers() bool {
-	return strings.TrimSpace(o.Text()) != "" || o.Refusal != "" || len(o.ToolCalls) > 0 || o.FunctionCall != nil
-}
 
 // An OutputCall is a tool call, or the next piece of the one at Index.
 type OutputCall struct {

@@ -47,10 +47,10 @@ func bucket(n, least int) int { return max(roundUp(n, step(n)), least) }
 func requestRoom(n int) int { return min(bucket(n, minRequestRoom), MaxMessage) }
 
 // RequestSize returns the sealed size of a request with n bytes of plaintext.
-func RequestSize(n int) int { return HeaderSize + encSize + paddedSize(requestRoom(n)) }
+func RequestSize(n int) int { return HeaderSize + encSize + PaddedSize(requestRoom(n)) }
 
-// paddedSize returns the size of the chunks that end a message with this much room.
-func paddedSize(room int) int {
+// PaddedSize returns the size of the chunks that end a message with this much room.
+func PaddedSize(room int) int {
 	const fullPrefix, lastPrefix = 4, 1
 	full := (room - 1) / ChunkRoom
 	return room + (full+1)*(lengthSize+chunk.TagSize) + full*fullPrefix + lastPrefix
@@ -75,7 +75,7 @@ func AppendRequestChunks(dst []byte, c *chunk.Counter, pieces ...[]byte) ([]byte
 // appendPadded seals the pieces of content into chunks whose sizes depend on room alone.
 // It uses up the slice of pieces.
 func appendPadded(dst []byte, c *chunk.Counter, room int, end bool, content ...[]byte) []byte {
-	dst = slices.Grow(dst, paddedSize(room)+4)
+	dst = slices.Grow(dst, PaddedSize(room)+4)
 	for room > 0 {
 		size := min(room, ChunkRoom)
 		last := end && size == room

@@ -20,10 +20,8 @@ const (
 	PartHeaderSize = 2 + 4 + len(PartID{}) + 4
 )
 
-var (
-	errPart         = problem.New(problem.Malformed, "the message does not start with a part's header")
-	errPartTooLarge = problem.New(problem.TooLarge, "a part may have at most %d MiB", MaxPart>>20)
-)
+// ErrPartTooLarge refuses a part of more than MaxPart bytes.
+var ErrPartTooLarge = problem.New(problem.TooLarge, "a part may have at most %d MiB", MaxPart>>20)
 
 // A PartID is the SHA-256 of a part's sealed chunks.
 type PartID [sha256.Size]byte
@@ -40,18 +38,6 @@ type PartHeader struct {
 func (h PartHeader) Append(dst []byte) []byte {
 	dst = binary.BigEndian.AppendUint32(append(dst, byte(V2), byte(KindPart)), uint32(h.Seat))
 	return binary.BigEndian.AppendUint32(append(dst, h.ID[:]...), uint32(h.Size))
-}
-
-// ParsePartHeader decodes the first PartHeaderSize bytes of a message.
-func ParsePartHeader(message []byte) (PartHeader, error) {
-	if len(message) < PartHeaderSize || message[0] != byte(V2) || Kind(message[1]) != KindPart {
-		return PartHeader{}, errPart
-	}
-	size := binary.BigEndian.Uint32(message[PartHeaderSize-4:])
-	if size > uint32(paddedSize(MaxPart)) {
-		return PartHeader{}, errPartTooLarge
-	}
-	return PartHeader{nodeid.Seat(binary.BigEndian.Uint32(message[2:])), PartID(message[6:]), int(size)}, nil
 }
 
 // A PartKey opens a part, and says where it belongs. It travels only inside an envelope.
@@ -77,7 +63,7 @@ func ParsePartKey(p []byte) PartKey {
 // SealPart returns the sealed chunks of content, and their new key.
 func SealPart(content []byte) (PartKey, []byte, error) {
 	if len(content) > MaxPart {
-		return PartKey{}, nil, errPartTooLarge
+		return PartKey{}, nil, ErrPartTooLarge
 	}
 	key, sealed := SealHistory(content)
 	return PartKey{Key: key, ID: sha256.Sum256(sealed)}, sealed, nil

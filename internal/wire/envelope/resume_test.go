@@ -14,15 +14,6 @@ func FuzzParseResume(f *testing.F) {
 	})
 }
 
-func FuzzParsePartHeader(f *testing.F) {
-	f.Add(PartHeader{7, PartID{1}, 1000}.Append(nil))
-	f.Fuzz(func(t *testing.T, data []byte) {
-		if h, err := ParsePartHeader(data); err == nil && (!bytes.HasPrefix(data, h.Append(nil)) || h.Size > paddedSize(MaxPart)) {
-			t.Fatalf("parsed as %v", h)
-		}
-	})
-}
-
 func TestAPartsBucketsAreFineAndFew(t *testing.T) {
 	rooms := map[int]bool{}
 	for n := 0; n <= MaxPart; n += 1 + n/500 {

@@ -52,7 +52,6 @@ const longestHead = 76
 const (
 	statusOK           = 200
 	statusUnauthorized = 401
-	statusConflict     = 409
 	contentType        = "content-type"
 )
 
@@ -65,23 +64,10 @@ func BundleRequest(seat nodeid.Seat) []byte {
 	return post(BundlePath).Append(make([]byte, 0, 64), binary.BigEndian.AppendUint32(nil, uint32(seat)))
 }
 
-// ParseSeat decodes the content of a bundle request.
-func ParseSeat(content []byte) (nodeid.Seat, error) {
-	if len(content) != 4 {
-		return 0, problem.New(problem.Malformed, "a bundle request holds a seat's number in 4 bytes")
-	}
-	return nodeid.Seat(binary.BigEndian.Uint32(content)), nil
-}
-
 // LogSizeRequest returns the whole request for the size of the gateway's newest checkpoint.
 func LogSizeRequest() []byte { return post(LogSizePath).Append(nil, nil) }
 
-// LogSizeReply returns the whole reply to it.
-func LogSizeReply(size uint64) []byte {
-	return reply(statusOK, "application/octet-stream", false, binary.BigEndian.AppendUint64(nil, size))
-}
-
-// ParseLogSize decodes the content of that reply.
+// ParseLogSize decodes the content of the reply to it.
 func ParseLogSize(content []byte) (uint64, error) {
 	if len(content) != 8 {
 		return 0, problem.New(problem.Malformed, "a log's size has 8 bytes")
@@ -106,9 +92,6 @@ func MessageRequest(t *token.Token) *bhttp.Request {
 // PartRequest returns the head of a part's upload.
 func PartRequest() *bhttp.Request { return post(PartPath) }
 
-// PartReply returns the whole reply to a part that its node has stored.
-func PartReply() []byte { return reply(statusOK, "application/octet-stream", false, nil) }
-
 // AppendAnswerHead appends the head of an answer. The node's envelope follows,
 // through bhttp.AppendContent.
 func AppendAnswerHead(dst []byte) []byte {
@@ -116,25 +99,20 @@ func AppendAnswerHead(dst []byte) []byte {
 }
 
 // BundleReply returns the whole reply to a bundle request.
-func BundleReply(bundle []byte) []byte { return reply(statusOK, BundleType, false, bundle) }
-
-// StaleKeyReply returns the whole reply to a question that was sealed to a key that
-// its seat no longer has.
-func StaleKeyReply(bundle []byte, unspent bool) []byte {
-	return reply(statusConflict, BundleType, unspent, bundle)
-}
+func BundleReply(bundle []byte) []byte { return Reply(statusOK, BundleType, false, bundle) }
 
 // Refusal returns the whole reply that carries err.
 func Refusal(err error, unspent bool) []byte {
 	e := problem.From(err)
-	message := reply(e.Code.Status(), problem.ContentType, unspent, e.Body())
+	message := Reply(e.Code.Status(), problem.ContentType, unspent, e.Body())
 	if len(message) > ReplySize { // its size would show
 		return Refusal(e.Bare(), unspent)
 	}
 	return message
 }
 
-func reply(status int, mediaType string, unspent bool, content []byte) []byte {
+// Reply returns a whole reply that is not an answer, with its padding.
+func Reply(status int, mediaType string, unspent bool, content []byte) []byte {
 	head := bhttp.Response{Status: status, Header: bhttp.Fields{{Name: contentType, Value: mediaType}}}
 	if unspent {
 		head.Header = append(head.Header, bhttp.Field{Name: TokenField, Value: Unspent})
@@ -144,14 +122,9 @@ func reply(status int, mediaType string, unspent bool, content []byte) []byte {
 	}
 	message := head.Append(make([]byte, 0, ReplySize), content)
 	if len(message) > ReplySize {
-		return Widen(message)
+		return bhttp.Pad(message, HardwareReplySize)
 	}
 	return bhttp.Pad(message, ReplySize)
-}
-
-// Widen returns a copy of a whole reply, padded to HardwareReplySize.
-func Widen(message []byte) []byte {
-	return bhttp.Pad(append(make([]byte, 0, HardwareReplySize), message...), HardwareReplySize)
 }
 
 // IsBundle reports whether a reply's content is a bundle.

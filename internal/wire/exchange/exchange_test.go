@@ -1,4 +1,4 @@
-package exchange
+package exchange_test
 
 import (
 	"errors"
@@ -7,6 +7,8 @@ import (
 
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/wire/bhttp"
+	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/exchange/replies"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -16,15 +18,15 @@ func TestRepliesHaveOneSize(t *testing.T) {
 		status          int
 		bundle, unspent bool
 	}{
-		{BundleReply(make([]byte, attest.MaxBundleSize)), 200, true, false},
-		{StaleKeyReply(make([]byte, attest.MaxBundleSize), true), 409, true, true},
-		{Refusal(problem.New(problem.Busy, "no free slot"), true), 503, false, true},
-		{Refusal(problem.New(problem.Malformed, "%s", strings.Repeat("<", 1<<10)), true), 400, false, true},
-		{Refusal(problem.New(problem.TokenSpent, "%s", strings.Repeat("x", attest.MaxBundleSize-60)), true), 401, false, true},
-		{Refusal(errors.New("a secret"), false), 500, false, false},
+		{exchange.BundleReply(make([]byte, attest.MaxBundleSize)), 200, true, false},
+		{replies.StaleKey(make([]byte, attest.MaxBundleSize), true), 409, true, true},
+		{exchange.Refusal(problem.New(problem.Busy, "no free slot"), true), 503, false, true},
+		{exchange.Refusal(problem.New(problem.Malformed, "%s", strings.Repeat("<", 1<<10)), true), 400, false, true},
+		{exchange.Refusal(problem.New(problem.TokenSpent, "%s", strings.Repeat("x", attest.MaxBundleSize-60)), true), 401, false, true},
+		{exchange.Refusal(errors.New("a secret"), false), 500, false, false},
 	} {
 		head, _, err := bhttp.ParseResponse(c.message)
-		if err != nil || len(c.message) != ReplySize || head.Status != c.status || IsBundle(&head) != c.bundle || IsUnspent(&head) != c.unspent {
+		if err != nil || len(c.message) != exchange.ReplySize || head.Status != c.status || exchange.IsBundle(&head) != c.bundle || exchange.IsUnspent(&head) != c.unspent {
 			t.Errorf("%d bytes, %+v, %v", len(c.message), head, err)
 		}
 		if challenge := head.Header.Get("www-authenticate"); strings.HasPrefix(challenge, "PrivateToken challenge=") != (c.status == 401) {
@@ -34,8 +36,8 @@ func TestRepliesHaveOneSize(t *testing.T) {
 }
 
 func TestBundleRequestHidesTheSeat(t *testing.T) {
-	_, content, _ := bhttp.ParseRequest(BundleRequest(9999))
-	if seat, err := ParseSeat(content); seat != 9999 || err != nil || len(BundleRequest(0)) != len(BundleRequest(9999)) {
+	_, content, _ := bhttp.ParseRequest(exchange.BundleRequest(9999))
+	if seat, err := replies.ParseSeat(content); seat != 9999 || err != nil || len(exchange.BundleRequest(0)) != len(exchange.BundleRequest(9999)) {
 		t.Errorf("seat %d, %v", seat, err)
 	}
 }

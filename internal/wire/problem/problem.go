@@ -197,16 +197,6 @@ func printable(s string) string {
 	}, s[:min(len(s), maxText)])
 }
 
-// Write sends err as the response.
-func Write(w http.ResponseWriter, err error) { WriteAs(w, From(err).Code.Status(), err) }
-
-// WriteAs is Write for a protocol that lays down a status of its own.
-func WriteAs(w http.ResponseWriter, status int, err error) {
-	w.Header().Set("Content-Type", ContentType)
-	w.WriteHeader(status)
-	_, _ = w.Write(From(err).Body()) // a caller that has gone needs no error
-}
-
 // Read returns the Error in a failed response. It does not close the body.
 func Read(resp *http.Response) *Error {
 	body, _ := io.ReadAll(io.LimitReader(resp.Body, maxBody)) // a cut body is judged by its status

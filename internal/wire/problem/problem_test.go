@@ -1,29 +1,10 @@
 package problem
 
 import (
-	"errors"
-	"fmt"
-	"net/http/httptest"
 	"strings"
 	"testing"
 	"unicode"
 )
-
-func TestOnlyCodedErrorsTravel(t *testing.T) {
-	for sent, want := range map[error]Error{
-		fmt.Errorf("secret: %w", New(Busy, "%d slots", 4)): {Busy, "4 slots"},
-		fmt.Errorf("secret: %w", TokenSpent):               {Code: TokenSpent},
-		ModelFailed:                                        {Code: ModelFailed},
-		UnknownGatewayKey:                                  {Code: UnknownGatewayKey},
-		errors.New("secret"):                               {Code: Internal},
-	} {
-		w := httptest.NewRecorder()
-		Write(w, sent)
-		if got := Read(w.Result()); *got != want || !errors.Is(got, want.Code) || w.Code != want.Code.Status() {
-			t.Errorf("%v arrived as %d %v, want %v", sent, w.Code, got, &want)
-		}
-	}
-}
 
 func TestReleasedPhonesSendAQuestionOfUncertainBlameNoFurther(t *testing.T) {
 	if body := string(New(ModelFailed, "why").Body()); body != `{"type":"urn:blindlot:problem:rejected","detail":"why","uncertain":true}` {

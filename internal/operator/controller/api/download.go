@@ -13,6 +13,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/server/respond"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -46,7 +47,7 @@ type Source struct {
 func SendBinary(w http.ResponseWriter, path string, places chan struct{}) {
 	f, err := os.Open(path)
 	if err != nil {
-		problem.Write(w, problem.New(problem.NotFound, "this server does not hold that binary"))
+		respond.Problem(w, problem.New(problem.NotFound, "this server does not hold that binary"))
 		return
 	}
 	defer f.Close()
@@ -55,7 +56,7 @@ func SendBinary(w http.ResponseWriter, path string, places chan struct{}) {
 		case places <- struct{}{}:
 			defer func() { <-places }()
 		default:
-			problem.Write(w, problem.New(problem.Overloaded, "this server is sending other binaries"))
+			respond.Problem(w, problem.New(problem.Overloaded, "this server is sending other binaries"))
 			return
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 
+	"larchmere.example/blindlot/internal/server/respond"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -19,7 +20,7 @@ func Refer(w http.ResponseWriter, replicas []serve.Endpoint) {
 	for _, r := range replicas {
 		w.Header().Add(replicaHeader, r.Address()+" "+r.Name)
 	}
-	problem.Write(w, problem.NotLeader)
+	respond.Problem(w, problem.NotLeader)
 }
 
 // replicas lists the addresses at which the leader may be. It only grows: while a replacement is under

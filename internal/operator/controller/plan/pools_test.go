@@ -13,6 +13,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/verify/pool"
 )
 
@@ -111,7 +112,7 @@ func (w *pooled) run(d time.Duration) {
 		for part := range w.fleet.Each() {
 			part.Step(w.now, part.Picture(w.picture), limitsOf(part))
 		}
-		w.manifest = w.manifest.Clone()
+		w.manifest = amend.Clone(w.manifest)
 		w.fleet.Describe(w.manifest)
 		w.history.Manifest(0, w.manifest)
 		for i, p := range w.fleet.Approved() {

@@ -13,8 +13,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
-
-	"larchmere.example/blindlot/internal/base/machine"
 )
 
 // A Conn is a TCP connection. Until Detach is called, its writes block as usual.
@@ -36,7 +34,7 @@ type Conn struct {
 	raw              syscall.RawConn
 	reading, writing call
 	// simulated is nil on the real system, and otherwise takes the place of raw and fd.
-	simulated machine.Conn
+	simulated SimulatedConn
 
 	// BeforeRead, if set, runs on the reading goroutine each time that
 	// everything read so far has been used up.
@@ -60,7 +58,7 @@ type Socket interface {
 
 // New takes over c.
 func New(c Socket) (*Conn, error) {
-	if simulated, ok := c.(machine.Conn); ok {
+	if simulated, ok := c.(SimulatedConn); ok {
 		return &Conn{Conn: c, simulated: simulated}, nil
 	}
 	raw, err := c.SyscallConn()
@@ -338,4 +336,14 @@ func (c *Conn) Abort() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	_ = c.fail(net.ErrClosed) // it may be closed already
+}
+
+// A SimulatedConn is a simulated TCP connection. It has no descriptor, so its SyscallConn fails.
+type SimulatedConn interface {
+	net.Conn
+	syscall.Conn
+	// TryWrite writes as much as fits without waiting.
+	TryWrite(p []byte) (int, error)
+	// Hearing returns for how long the peer has left data unacknowledged, and the round trip to it.
+	Hearing() (quiet, trip time.Duration)
 }

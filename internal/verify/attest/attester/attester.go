@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 
+	"crypto/sha256"
+
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/evidence"
 	"larchmere.example/blindlot/internal/verify/sign"
@@ -61,4 +63,10 @@ func (s AuthoritySigner) Enrol(c attest.Certificate, chip evidence.Chip) attest.
 	c.Chip = chip
 	c.ChipSignature = sign.Repurpose[attest.Enrolling](s.signer).Sign(c.Fleet, c.ChipBody())
 	return c
+}
+
+// Measure returns the measurement of a binary, given by its SHA-256, and its configuration.
+func Measure(binarySHA256 [sha256.Size]byte, config []byte) attest.Measurement {
+	m := append([]byte("blindlot measurement v1\n"), binarySHA256[:]...)
+	return sha256.Sum256(append(m, config...))
 }

@@ -92,3 +92,13 @@ func AddRoot(m *manifest.Manifest, index uint64, entry []byte) {
 func NameRoot(m *manifest.Manifest, entry []byte) {
 	m.SetExtension(manifest.ExtensionRootInForce, m.RootName(entry))
 }
+
+// Clone returns a copy whose lists can be changed freely. Keys' bytes, shard
+// maps, the approval and extensions' values, which never change, are shared.
+func Clone(m *manifest.Manifest) *manifest.Manifest {
+	c := *m
+	c.Releases, c.Seats, c.Ledger, c.Roots = slices.Clone(m.Releases), slices.Clone(m.Seats), slices.Clone(m.Ledger), slices.Clone(m.Roots)
+	c.GatewayAccepted, c.TokenAccepted = slices.Clone(m.GatewayAccepted), slices.Clone(m.TokenAccepted)
+	c.Extensions = maps.Clone(m.Extensions)
+	return &c
+}

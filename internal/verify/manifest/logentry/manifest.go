@@ -71,7 +71,7 @@ func addExtensions(b *cryptobyte.Builder, m *manifest.Manifest) {
 	all := manifest.Extensions{}
 	maps.Copy(all, m.Extensions)
 	if m.Approval != nil {
-		all[manifest.ExtensionApproval] = m.Approval.Encode()
+		all[manifest.ExtensionApproval] = encodeApproval(m.Approval)
 	}
 	if m.Approval != nil && m.Approval.Annex != nil {
 		all[manifest.ExtensionAnnex] = m.Approval.Annex.Encode()
@@ -83,4 +83,13 @@ func addExtensions(b *cryptobyte.Builder, m *manifest.Manifest) {
 		b.AddUint8(uint8(t))
 		codec.AddBytes(b, all[t])
 	}
+}
+
+// encodeApproval returns the value of ExtensionApproval.
+func encodeApproval(a *manifest.Approval) []byte {
+	data := append(a.Body(), byte(len(a.Signatures)))
+	for _, s := range a.Signatures {
+		data = append(data, s[:]...)
+	}
+	return data
 }

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/attest/attester"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/sign"
 	"larchmere.example/blindlot/internal/wire/codec"
@@ -31,7 +32,7 @@ type Release struct {
 }
 
 // Measurement returns what a platform measures when it launches r.
-func (r *Release) Measurement() attest.Measurement { return attest.Measure(r.Binary, r.Config) }
+func (r *Release) Measurement() attest.Measurement { return attester.Measure(r.Binary, r.Config) }
 
 // Sign approves r for a fleet.
 func (r *Release) Sign(fleet string, s manifest.ApproverSigner) {

@@ -6,9 +6,12 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"golang.org/x/crypto/cryptobyte"
+
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/wire/codec"
 )
 
 // Build makes the view of c for a phone that has seen no tree and holds the
@@ -50,4 +53,16 @@ func Since(v *view.View, size uint64, rootVersion, rootInForce uint32, hashes tl
 		out.Consistency, err = tlog.ProveTree(int64(v.Checkpoint.Size), int64(size), hashes)
 	}
 	return out, err
+}
+
+// Marshal encodes v. It panics if an entry or a list is too long for the log
+// to have held it.
+func Marshal(v *view.View) []byte {
+	b := cryptobyte.NewBuilder(append(make([]byte, 0, 2048+len(v.Manifest.Entry)), view.WireVersion))
+	b.AddValue(v.Checkpoint)
+	view.AddProven(b, v.Manifest)
+	b.AddUint64(v.From)
+	codec.AddProof(b, v.Consistency)
+	codec.AddList(b, v.Successors, view.AddProven)
+	return b.BytesOrPanic()
 }

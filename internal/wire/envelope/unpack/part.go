@@ -1,6 +1,9 @@
 package unpack
 
 import (
+	"encoding/binary"
+
+	"larchmere.example/blindlot/internal/verify/nodeid"
 	"larchmere.example/blindlot/internal/wire/chunk"
 	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -56,4 +59,18 @@ func (p Part) open(dst []byte) (_ []byte, err error) {
 		}
 	}
 	return opener.Append(dst, nil, true)
+}
+
+var errPart = problem.New(problem.Malformed, "the message does not start with a part's header")
+
+// ParsePartHeader decodes the first PartHeaderSize bytes of a message.
+func ParsePartHeader(message []byte) (envelope.PartHeader, error) {
+	if len(message) < envelope.PartHeaderSize || message[0] != byte(envelope.V2) || envelope.Kind(message[1]) != envelope.KindPart {
+		return envelope.PartHeader{}, errPart
+	}
+	size := binary.BigEndian.Uint32(message[envelope.PartHeaderSize-4:])
+	if size > uint32(envelope.PaddedSize(envelope.MaxPart)) {
+		return envelope.PartHeader{}, envelope.ErrPartTooLarge
+	}
+	return envelope.PartHeader{Seat: nodeid.Seat(binary.BigEndian.Uint32(message[2:])), ID: envelope.PartID(message[6:]), Size: int(size)}, nil
 }

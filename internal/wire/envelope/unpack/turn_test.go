@@ -98,3 +98,12 @@ func FuzzInsert(f *testing.F) {
 		}
 	})
 }
+
+func FuzzParsePartHeader(f *testing.F) {
+	f.Add(envelope.PartHeader{Seat: 7, ID: envelope.PartID{1}, Size: 1000}.Append(nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if h, err := unpack.ParsePartHeader(data); err == nil && (!bytes.HasPrefix(data, h.Append(nil)) || h.Size > envelope.PaddedSize(envelope.MaxPart)) {
+			t.Fatalf("parsed as %v", h)
+		}
+	})
+}
