@@ -10,6 +10,7 @@ import (
 
 type replicas struct {
 	Engine
+	Replicated
 	healthy int
 }
 
