@@ -57,7 +57,7 @@ func printApproval(w io.Writer, a *manifest.Approval) {
 	for _, p := range table.Pools {
 		indent := "  "
 		if p.Name != "" {
-			fmt.Fprintf(w, "  pool %s, for the models %s\n", p.Name, modelNames(p.Models))
+			fmt.Fprintf(w, "  pool %s, for the models %s\n", p.Name+inRegion(p.Region), modelNames(p.Models))
 			indent = "    "
 		}
 		if p.Shifts == nil {

@@ -28,7 +28,7 @@ type approvalEdit struct {
 }
 
 type poolEdit struct {
-	name                string
+	name, region        string
 	models              []string
 	leastLive           int
 	shifts              string
@@ -54,10 +54,14 @@ func (e *approvalEdit) declare(fs *flag.FlagSet) {
 		return nil
 	})
 	fs.BoolVar(&e.dropOut, "drop-lost-seats", false, "take out of every roster the seats that the log now lists as out, as after the loss of a zone")
-	fs.StringVar(&e.topology, "topology", "", "take the pools' names, models and seats from this topology `file`")
+	fs.StringVar(&e.topology, "topology", "", "take the pools' names, models, regions and seats from this topology `file`")
 
 	e.declareFor(fs, "models", "the `names` that requests give for the pool, such as gemma,chat", func(p *poolEdit, text string) error {
 		p.models = strings.Split(text, ",")
+		return nil
+	})
+	e.declareFor(fs, "region", "the `name` of the pool's region, which it keeps for good", func(p *poolEdit, name string) error {
+		p.region = name
 		return nil
 	})
 	e.declareFor(fs, "least-live", "the pool's least floor, as a `number` of seats, whatever its size", func(p *poolEdit, text string) (err error) {
@@ -112,8 +116,8 @@ func (e *approvalEdit) apply(next, prev *manifest.Approval, log *view.Snapshot) 
 		switch {
 		case edit.name == "" && len(table.Pools) > 1:
 			return api.NoSuchPool("", table.Pools)
-		case !table.Pools.Named() && edit.name == "" && (edit.shifts != "" || edit.models != nil || edit.leastLive > 0):
-			return errors.New("only a named pool has models, shifts or a least size: put --first-pool NAME before those flags")
+		case !table.Pools.Named() && edit.name == "" && (edit.shifts != "" || edit.models != nil || edit.leastLive > 0 || edit.region != ""):
+			return errors.New("only a named pool has models, a region, shifts or a least size: put --first-pool NAME before those flags")
 		case edit.name == "":
 			i = 0
 		case !table.Pools.Named():
@@ -188,19 +192,20 @@ func (e *poolEdit) apply(next *pool.Pool, logged []attest.Measurement) error {
 		if !next.Lists(m) {
 			return fmt.Errorf("--drop: the approval in force does not list %s", m)
 		}
-		next.Drop(m)
+		drafting.DropRelease(next, m)
 	}
 	for _, m := range e.add {
 		if !slices.Contains(logged, m) {
 			return fmt.Errorf("--add: release %s is not in the log, or was revoked: the operator publishes it first", m)
 		}
-		next.Drop(m)
+		drafting.DropRelease(next, m)
 		next.Releases = append(next.Releases, m)
 	}
 	if strangers := e.dropSeats.Without(next.Roster); strangers.Len() > 0 {
 		return fmt.Errorf("--drop-seats: the roster does not have %s", strangers)
 	}
 	next.Roster, next.LeastLive = next.Roster.Without(e.dropSeats).With(e.addSeats), cmp.Or(e.leastLive, next.LeastLive)
+	next.Region = cmp.Or(e.region, next.Region)
 	if e.models != nil {
 		next.Models = e.models
 	}

@@ -15,6 +15,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/operator/platform"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/wire/launch"
@@ -93,7 +94,7 @@ func approveIfAble(ctx context.Context, op *api.Operator, name string, m attest.
 	}
 	state, err := op.Approval(ctx)
 	table, _ := pool.TableOf(state.InForce) // The controller has read it.
-	return table.Pools.Lists(m), err
+	return drafting.AnyPoolLists(table.Pools, m), err
 }
 
 // releaseConfig returns the configuration in the file at path, or without one

@@ -136,6 +136,7 @@ func printFleet(w io.Writer, f *api.Status) {
 	printCauses(w, "cannot get a release on", f.FetchErrors)
 	fmt.Fprintf(w, "Keys: gateway epoch %d, token epoch %d, trust root version %d\n", f.GatewayEpoch, f.TokenEpoch, f.RootVersion)
 	printPools(w, f.Pools)
+	printRegions(w, f.Regions)
 	fmt.Fprintln(w, "\nReleases")
 	printReleases(w, f.Releases)
 	if f.Pools == nil {

@@ -72,9 +72,9 @@ func showRoot(ctx context.Context, args []string) error {
 	// An app that ships this root accepts no approval older than today's, and none without pools if that has them.
 	root := *s.Root()
 	if a := s.Manifest().Approval; root.CheckApproval(a) == nil {
-		root.SetMinApprovalSerial(a.Serial)
+		drafting.SetMinApprovalSerial(&root, a.Serial)
 		if a.HasPools() {
-			root.DemandPools()
+			drafting.DemandPools(&root)
 		}
 	}
 	out := json.NewEncoder(os.Stdout)

@@ -188,7 +188,7 @@ func awaitReady(ctx context.Context, c *cluster.Cluster, home *cluster.Home, pub
 			return nil
 		})
 	}
-	for ctx.Err() == nil {
+	for said := ""; ctx.Err() == nil; time.Sleep(time.Second) {
 		err := within(10*time.Second, publish)
 		if err == nil {
 			if unwell := within(5*time.Second, c.AwaitHealthy); unwell != nil && ctx.Err() == nil {
@@ -199,8 +199,10 @@ func awaitReady(ctx context.Context, c *cluster.Cluster, home *cluster.Home, pub
 		if err == nil || ctx.Err() != nil {
 			return err
 		}
-		noteUp("still waiting: " + err.Error())
-		time.Sleep(time.Second)
+		if err.Error() != said {
+			said = err.Error()
+			noteUp("still waiting: " + said)
+		}
 	}
 	return ctx.Err()
 }

@@ -65,7 +65,7 @@ func unapproved(m *manifest.Manifest) (attest.Measurement, bool) {
 	for i := range m.Seats {
 		seat := attest.Seat(i)
 		own := &pools[pools.Of(seat)]
-		if state, release := m.Seat(seat); state != manifest.Out && !own.Lists(release) && (own.Roster.Has(seat) || !pools.Lists(release)) {
+		if state, release := m.Seat(seat); state != manifest.Out && !own.Lists(release) && (own.Roster.Has(seat) || !drafting.AnyPoolLists(pools, release)) {
 			return release, true
 		}
 	}

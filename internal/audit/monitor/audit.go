@@ -10,7 +10,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
-	"larchmere.example/blindlot/internal/verify/manifest/amend"
+	"larchmere.example/blindlot/internal/verify/manifest/homes"
 	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
@@ -301,10 +301,11 @@ func (a *audit) checkKey(name string, old, key manifest.TokenKey) {
 }
 
 func (a *audit) checkLedger(m *manifest.Manifest) {
-	for _, e := range m.Ledger {
-		old, open := a.last.LedgerEpoch(e.Kind, e.Number)
+	before := homes.Epochs(a.last)
+	for _, e := range homes.Epochs(m) {
+		old, open := homes.Find(before, e.Kind, e.Number)
 		switch {
-		case open && !amend.SameEpoch(old, e):
+		case open && !e.Continues(old):
 			a.report(true, KindBadEntry, "the shard map of %s epoch %d changed", e.Kind, e.Number)
 		case !open && slices.ContainsFunc(a.last.Ledger, func(o manifest.LedgerEpoch) bool { return o.Kind == e.Kind }) &&
 			!slices.ContainsFunc(a.last.Ledger, func(o manifest.LedgerEpoch) bool { return o.Kind == e.Kind && o.Number < e.Number }):

@@ -47,7 +47,11 @@ func askRelays(ctx context.Context, client *http.Client, root *trustroot.Root) [
 	var offers []*offer
 	var wg sync.WaitGroup
 	viewPath, query, _ := strings.Cut(view.Memory{}.Path(root), "?")
-	for _, relay := range append(root.FullRelays(), root.Views()...) {
+	var relays []string
+	for _, region := range root.Regions() {
+		relays = slices.Concat(relays, region.FullRelays(), region.Views)
+	}
+	for _, relay := range relays {
 		viewURL, ownQuery, _ := strings.Cut(trustroot.At(relay, viewPath), "?")
 		views := tiles.Client{HTTP: client, Prefix: viewURL}
 		o := &offer{relay: relay, log: tiles.Client{HTTP: client, Prefix: strings.TrimSuffix(viewURL, viewPath) + "/log/"}}

@@ -8,6 +8,7 @@ import (
 
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/memo"
 	"larchmere.example/blindlot/internal/verify/view"
@@ -197,7 +198,7 @@ func (a *audit) releaseReports() []ReleaseReport {
 	}
 	reports, pools := []ReleaseReport{}, a.pools(a.last)
 	for n, r := range slices.Backward(a.Releases) {
-		report := ReleaseReport{Release: *r, Number: n + 1, Revoked: true, Approved: a.last.Approval != nil && pools.Lists(r.Measurement)}
+		report := ReleaseReport{Release: *r, Number: n + 1, Revoked: true, Approved: a.last.Approval != nil && drafting.AnyPoolLists(pools, r.Measurement)}
 		if i := slices.Index(a.last.Releases, r.Measurement); i >= 0 {
 			report.Revoked, report.Seats, report.Draining = false, seats[i], draining[i]
 		}

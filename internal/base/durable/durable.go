@@ -56,16 +56,6 @@ func Sweep(dir string, names ...string) (err error) {
 	return err
 }
 
-// SweepTree is Sweep for every file below dir. It passes over what it cannot read or remove, such as lost+found.
-func SweepTree(dir string) {
-	_ = fs.WalkDir(os.DirFS(dir), ".", func(name string, d fs.DirEntry, err error) error {
-		if err == nil && d.IsDir() {
-			_ = Sweep(filepath.Join(dir, name), "*")
-		}
-		return nil
-	})
-}
-
 // SyncDir makes the creations, renames and removals in dir durable.
 func SyncDir(dir string) error {
 	defer watch()()

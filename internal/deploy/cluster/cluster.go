@@ -45,6 +45,7 @@ type Cluster struct {
 	admin      *http.Client
 	list       processList
 	stopList   func()
+	rotated    api.Rotated // the last order of openRegions
 }
 
 // Start starts the servers, and keeps processes.json current.

@@ -10,6 +10,7 @@ import (
 	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/pool"
 )
@@ -17,11 +18,11 @@ import (
 // addPools provisions the pools that a resumed cluster lacks. It commits by saving the topology.
 func (h *Home) addPools() error {
 	t := h.Topology
-	pools, machines := len(t.Pools), len(t.Machines)
+	pools, regions, machines := len(t.Pools), len(t.Regions()), len(t.Machines)
 	if h.pools == nil {
 		return nil
 	}
-	if err := t.AddPools(h.pools, topology.Size{}); err != nil || len(t.Pools) == pools {
+	if err := t.AddPools(h.pools, topology.Size{}); err != nil || len(t.Pools) == pools && len(t.Regions()) == regions {
 		return err
 	}
 	port := 0
@@ -31,8 +32,16 @@ func (h *Home) addPools() error {
 		}
 		port = max(port, t.Machines[i].Port+m.Ports())
 	}
-	if err := provision.All(h.Folder, t, provision.Options{}); err != nil {
+	if err := provision.All(h.Folder, t, provision.Options{NewTrustRoot: len(t.Regions()) > regions}); err != nil {
 		return err
+	}
+	for _, m := range t.Machines[machines:] {
+		if _, err := os.Stat(h.Folder.Data(m)); err == nil {
+			continue // An addition that was cut short has made it.
+		}
+		if err := CreateMachine(h.Folder, m); err != nil {
+			return err
+		}
 	}
 	return config.Save(h.Folder.Topology(), t)
 }
@@ -43,6 +52,9 @@ func (c *Cluster) PublishPools(ctx context.Context, binaryFile string, nodeConfi
 	status, err := c.awaitLog(ctx)
 	wanted := c.opts.Topology.Table().Pools
 	if err != nil {
+		return err
+	}
+	if err := c.openRegions(ctx, status); err != nil {
 		return err
 	}
 	binary, err := os.ReadFile(binaryFile)
@@ -74,14 +86,17 @@ func adding(wanted pool.List) api.Amendment {
 		if first := &next.Pools[0]; first.Name == "" {
 			first.Name, first.Models = wanted[0].Name, wanted[0].Models
 		}
-		for _, p := range wanted[1:] {
-			if next.Pools.Index(p.Name) >= 0 {
+		for _, p := range wanted {
+			if i := next.Pools.Index(p.Name); i >= 0 {
+				next.Pools[i].Region = p.Region
+				continue
+			} else if p.Name == wanted[0].Name {
 				continue
 			}
 			// A fleet's first approval is drafted with all of its seats and releases.
 			first := &next.Pools[0]
 			if first.Roster = first.Roster.Without(p.Roster); p.Releases[0] != status.Current {
-				first.Drop(p.Releases[0])
+				drafting.DropRelease(first, p.Releases[0])
 			}
 			next.Pools = append(next.Pools, p)
 		}

@@ -27,6 +27,7 @@ type Process struct {
 	Addr    string    `json:"addr"`
 	Admin   string    `json:"admin,omitempty"`
 	Zone    string    `json:"zone,omitempty"`
+	Region  string    `json:"region,omitempty"`
 	DataDir string    `json:"data_dir"` // a node writes nothing, and has its platform's
 	Argv    []string  `json:"argv"`
 	Seat    *uint32   `json:"seat,omitempty"`
@@ -74,7 +75,7 @@ func (c *Cluster) Refresh(ctx context.Context) []Process {
 
 func (c *Cluster) rows(ctx context.Context, m topology.Machine, last []Process) []Process {
 	server := Process{
-		Role: m.Role, Name: m.Name, Addr: m.Addr(), Admin: m.AdminAddr(), Zone: m.Zone,
+		Role: m.Role, Name: m.Name, Addr: m.Addr(), Admin: m.AdminAddr(), Zone: m.Zone, Region: m.Region,
 		DataDir: c.opts.Folder.Data(m), Argv: c.specs[m.Name].Argv,
 	}
 	if m.IsPublic() {
@@ -100,7 +101,7 @@ func (c *Cluster) rows(ctx context.Context, m topology.Machine, last []Process) 
 	for _, n := range nodes {
 		seat := uint32(n.Seat)
 		known[seat] = Process{
-			Role: mtls.Node, Name: mtls.NodeName(seat), PID: n.PID, Running: true, Addr: n.Addr, Zone: m.Zone,
+			Role: mtls.Node, Name: mtls.NodeName(seat), PID: n.PID, Running: true, Addr: n.Addr, Zone: m.Zone, Region: m.Region,
 			DataDir: server.DataDir, Argv: n.Argv, Seat: &seat, Pool: c.opts.Topology.PoolOf(n.Seat),
 		}
 	}

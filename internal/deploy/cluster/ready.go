@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -89,13 +90,16 @@ func (c *Cluster) AwaitHealthy(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		return c.allReach(ctx, status.Live)
+		if i := slices.IndexFunc(status.Pools, func(p api.PoolStatus) bool { return p.Closed }); i >= 0 {
+			return fmt.Errorf("pool %s is closed", status.Pools[i].Name)
+		}
+		return c.allReach(ctx, status)
 	})
 }
 
-// allReach returns why some gateway that runs here reaches fewer than live seats. A gateway that
+// allReach returns why some gateway that runs here reaches fewer than its region's live seats. A gateway that
 // started before the fleet is ready without them, and a phone that came too soon would pay redraws.
-func (c *Cluster) allReach(ctx context.Context, live int) error {
+func (c *Cluster) allReach(ctx context.Context, status api.Status) error {
 	for _, m := range c.machines() {
 		if m.Role != mtls.Gateway {
 			continue
@@ -103,7 +107,7 @@ func (c *Cluster) allReach(ctx context.Context, live int) error {
 		reached, err := c.gauge(ctx, m, "blindlot_gateway_seats_connected")
 		if err != nil {
 			return fmt.Errorf("%s: %w", m.Name, err)
-		} else if int(reached) < live {
+		} else if live := liveIn(status, m.Region); int(reached) < live {
 			return fmt.Errorf("%s reaches %v of %d live seats", m.Name, reached, live)
 		}
 	}
@@ -159,11 +163,22 @@ func (c *Cluster) askAdmin(ctx context.Context, m topology.Machine, path string)
 	return string(body), err
 }
 
-// TryQuestion asks each model one, as a new phone would. A node that rejects it or cuts its answer short, as one that
+// TryQuestion asks each model one in each region, as a new phone would. A node that rejects it or cuts its answer short, as one that
 // fronts a model server may, has still shown that the way is open.
 // It reads at most enough bytes of the answer, since a model may take minutes over the whole.
-func (c *Cluster) TryQuestion(ctx context.Context, enough int64) error {
-	cfg, err := blindlot.LoadConfig(c.opts.Folder.Device())
+func (c *Cluster) TryQuestion(ctx context.Context, enough int64) (err error) {
+	regions := c.opts.Topology.Table().Pools.Regions()
+	if regions == nil {
+		regions = []string{""}
+	}
+	for _, region := range regions {
+		err = cmp.Or(err, c.tryRegion(ctx, region, enough))
+	}
+	return err
+}
+
+func (c *Cluster) tryRegion(ctx context.Context, region string, enough int64) error {
+	cfg, err := c.deviceIn(region)
 	if err != nil {
 		return err
 	}

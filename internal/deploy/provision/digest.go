@@ -10,6 +10,7 @@ import (
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/operator/ledger"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
 )
 
 // digestKeysFile says which of the ledger's digest keys exist. Without it, key 0 is the only one.
@@ -148,7 +149,7 @@ func (j *job) checkOldEpochsClosed(keys digestKeys) {
 	for _, e := range open {
 		if e.DigestKey != keys.Current {
 			j.check(fmt.Errorf("%s epoch %d is open under digest key %d: wait until it has closed", e.Kind, e.Number, e.DigestKey))
-		} else if !e.Admits(j.digestCheck(keys.Current)) {
+		} else if !amend.Admits(e, j.digestCheck(keys.Current)) {
 			j.check(fmt.Errorf("%s is not the key that the fleet uses: restore the right one, or run activate again if it is lost", j.folder.Secret(Operator, ledger.KeyFile(keys.Current))))
 		}
 	}

@@ -16,6 +16,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/base/durable"
+	"larchmere.example/blindlot/internal/base/durable/sweep"
 	"larchmere.example/blindlot/internal/deploy/topology"
 )
 
@@ -150,7 +151,7 @@ func (j *job) marshal(v any) []byte {
 func (j *job) commit() error {
 	if j.err == nil {
 		// A run that was killed in a write has left a copy of a key, which would outlast that key's retirement.
-		durable.SweepTree(j.folder.Path(secretFile(j.party, "")))
+		sweep.Tree(j.folder.Path(secretFile(j.party, "")))
 	}
 	j.writeAll(j.keyFiles)
 	j.writeAll(j.otherFiles)

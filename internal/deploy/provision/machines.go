@@ -78,10 +78,10 @@ func (c *certifier) config(m topology.Machine) any {
 	case mtls.Issuer:
 		return issuer.Config{
 			Config: base, Public: c.publicTLS(m), Seed: c.giveOldSeed(m, IssuerSeedFile), Accounts: c.accounts(m),
-			DailyQuota: c.topology.DailyQuota, Mirror: follow, Ledger: c.ledgerClient(m), Deputy: c.deputy(m),
+			DailyQuota: c.topology.DailyQuota, Mirror: follow, Ledger: c.ledgerClient(m), Deputy: c.deputy(m), RegionZones: c.regionZones(m),
 		}
 	case mtls.Ledger:
-		spenders := c.topology.SpenderZones()
+		spenders := c.topology.In(m.Region).SpenderZones()
 		return ledger.Config{
 			Config: base, Shard: c.shard(m.Shard), Generation: m.Generation, DigestKeys: c.digestKeys(m), Mirror: follow,
 			SpenderZones: spenders, Vouchers: uint16(len(spenders)/2 + 1),
@@ -178,7 +178,7 @@ func (j *job) policy(trustRoot config.Path) controller.Policy {
 	return controller.Policy{
 		TrustRoot: trustRoot, Seats: int(seats), Gateways: t.Endpoints(mtls.Gateway), Issuers: t.Endpoints(mtls.Issuer),
 		Shards: chosen.Shards, Members: j.members(chosen.Shards), DigestKey: digestKey, DigestCheck: j.digestCheck(digestKey),
-		GatewayKeyLife: chosen.GatewayKeyLife, TokenKeyLife: chosen.TokenKeyLife,
+		Regions: j.regions(), GatewayKeyLife: chosen.GatewayKeyLife, TokenKeyLife: chosen.TokenKeyLife,
 		FirstKeysAge: chosen.FirstKeysAge, Drain: chosen.Drain, Restart: chosen.Restart, Prove: chosen.Prove,
 	}
 }
@@ -212,8 +212,8 @@ func (j *job) digestKeys(m topology.Machine) []ledger.DigestKey {
 }
 
 func (j *job) ledgerClient(m topology.Machine) ledger.ClientConfig {
-	cfg := ledger.ClientConfig{DigestKeys: j.digestKeys(m)}
-	for _, id := range j.topology.Shards() {
+	cfg := ledger.ClientConfig{Home: ledger.Home(j.topology.Home(m.Region)), DigestKeys: j.digestKeys(m)}
+	for _, id := range j.topology.In(m.Region).Shards() {
 		cfg.Shards = append(cfg.Shards, j.shard(id))
 	}
 	return cfg

@@ -12,19 +12,20 @@ import (
 )
 
 func (c *certifier) relay(m topology.Machine, base serve.Config, follow mirror.Config) relay.Config {
+	region := c.topology.In(m.Region)
 	return relay.Config{
 		Config: base, Public: c.publicTLS(m), URL: m.URL(),
-		Peers:    slices.DeleteFunc(c.topology.Endpoints(mtls.Relay), func(e serve.Endpoint) bool { return e.Name == m.Name }),
-		Gateways: c.topology.Endpoints(mtls.Gateway), Place: c.place(m), Mirror: follow,
+		Peers:    slices.DeleteFunc(region.Endpoints(mtls.Relay), func(e serve.Endpoint) bool { return e.Name == m.Name }),
+		Gateways: region.Endpoints(mtls.Gateway), Place: c.place(m), Mirror: follow,
 	}
 }
 
-// publicHosts returns the names for m's public certificate. A relay's has those of all its party's relays,
+// publicHosts returns the names for m's public certificate. A relay's has those of all its region's relays,
 // since a phone offers a ticket only to a relay that its issuer's certificate names.
 func (c *certifier) publicHosts(m topology.Machine) (hosts []string) {
 	named := []topology.Machine{m}
 	if m.Role == mtls.Relay {
-		named = c.topology.With(mtls.Relay)
+		named = c.topology.In(m.Region).With(mtls.Relay)
 	}
 	for _, n := range named {
 		if u, err := url.Parse(n.URL()); c.check(err) && !slices.Contains(hosts, u.Hostname()) {

@@ -35,9 +35,9 @@ func (j *job) trustRoot() {
 	path := publicFile(App, trustRootFile)
 	root, shipped := j.wantedRoot(), j.record(trustRootFile)
 	if shipped == nil {
-		root.SetMinApprovalSerial(1) // so that platforms launch nothing before the first approval
+		drafting.SetMinApprovalSerial(root, 1) // so that platforms launch nothing before the first approval
 		if len(j.topology.Pools) > 0 {
-			root.DemandPools()
+			drafting.DemandPools(root)
 		}
 	} else {
 		first := new(trustroot.Root)
@@ -54,7 +54,7 @@ func (j *job) trustRoot() {
 		root.MarkDevelopment()
 	}
 	if shipped == nil && j.topology.SimulatedHardware != 0 {
-		root.SimulateVendor(simvendor.Public().PublicKeys())
+		drafting.SimulateVendor(root, simvendor.Public().PublicKeys())
 	}
 	if shipped == nil || !bytes.Equal(shipped, j.marshal(root)) && (j.development || j.opts.NewTrustRoot) {
 		j.writeJSON(path, root)
@@ -78,6 +78,9 @@ func (j *job) propose(first, wanted *trustroot.Root) {
 	j.check(json.Unmarshal(j.marshal(wanted), &keys))
 	for _, key := range drafting.Choices {
 		delete(keys, key)
+	}
+	if regions := wanted.Extensions[trustroot.KeyRegions]; regions != nil {
+		keys["extensions"] = j.marshal(map[string]json.RawMessage{trustroot.KeyRegions: regions})
 	}
 	proposal := j.marshal(keys)
 	if !bytes.Equal(proposal, j.existing(proposedRootFile)) {
@@ -110,18 +113,9 @@ func (j *job) wantedRoot() *trustroot.Root {
 		TLSRoots: string(j.publicRoots(slices.Concat(t.With(mtls.Relay), t.With(mtls.Issuer)))),
 		RootKeys: own.Roots, RootThreshold: rootThreshold,
 	}
-	for _, m := range t.Machines {
-		if m.Unlisted {
-			continue
-		}
-		switch m.Role {
-		case mtls.Witness:
-			root.Witnesses = append(root.Witnesses, j.publicKeys(partyOf(m)).Witness)
-		case mtls.Relay:
-			root.Relays = append(root.Relays, m.URL())
-		case mtls.Issuer:
-			root.Issuers = append(root.Issuers, m.URL())
-		}
+	for _, m := range t.With(mtls.Witness) {
+		root.Witnesses = append(root.Witnesses, j.publicKeys(partyOf(m)).Witness)
 	}
+	j.listServers(root)
 	return root
 }

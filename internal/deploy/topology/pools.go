@@ -15,6 +15,7 @@ import (
 type Pool struct {
 	Name   string          `json:"name"`
 	Models []string        `json:"models"`
+	Region string          `json:"region,omitempty"`
 	Seats  manifest.Roster `json:"seats"`
 	// LeastLive is the pool's least floor, whatever its size.
 	LeastLive int `json:"least_live,omitempty"`
@@ -23,7 +24,7 @@ type Pool struct {
 // Table returns the pools as an approval would list them, but for their releases.
 func (t *Topology) Table() (table pool.Table) {
 	for _, p := range t.Pools {
-		table.Pools = append(table.Pools, pool.Pool{Name: p.Name, Models: p.Models, Roster: p.Seats, LeastLive: cmp.Or(p.LeastLive, 1)})
+		table.Pools = append(table.Pools, pool.Pool{Name: p.Name, Models: p.Models, Region: p.Region, Roster: p.Seats, LeastLive: cmp.Or(p.LeastLive, 1)})
 	}
 	return table
 }
@@ -65,6 +66,7 @@ func (t *Topology) checkTable() error {
 type PoolPlan struct {
 	Name   string   `json:"name"`
 	Models []string `json:"models"`
+	Region string   `json:"region,omitempty"`
 	Nodes  int      `json:"nodes"`
 	// NodeConfig holds the configuration of the pool's first release, if that is not the default one.
 	NodeConfig config.Path `json:"node_config,omitempty"`
@@ -95,7 +97,7 @@ func LoadPoolPlans(path string) (plans []PoolPlan, err error) {
 
 // from returns the pool whose seats are numbered from first. Seats that are numbered together keep the approval small.
 func (p PoolPlan) from(first int) Pool {
-	return Pool{Name: p.Name, Models: p.Models, Seats: manifest.FirstSeats(first + p.Nodes).Without(manifest.FirstSeats(first))}
+	return Pool{Name: p.Name, Models: p.Models, Region: p.Region, Seats: manifest.FirstSeats(first + p.Nodes).Without(manifest.FirstSeats(first))}
 }
 
 // WithPools is Standard for a fleet that may have pools, whose sizes then take the place of size.Seats.
@@ -105,25 +107,36 @@ func WithPools(fleet string, size Size, plans []PoolPlan) (*Topology, error) {
 	}
 	size.Seats = plans[0].Nodes
 	t := Standard(fleet, size)
-	return t, t.AddPools(plans, size)
+	err := t.AddPools(plans, size)
+	t.spreadLog()
+	return t, err
 }
 
 // AddPools makes the seats that t has its first pool, unless it has pools, and gives each further plan new seats on platforms of its own.
-// Of size it uses only Zones and Platforms. The caller assigns the new machines' hosts and ports.
+// Its machines are in the first pool's region, and each new region gets the servers that size counts. The caller assigns the new machines' hosts and ports.
 func (t *Topology) AddPools(plans []PoolPlan, size Size) error {
 	if len(t.Pools) == 0 {
 		first := plans[0]
-		first.Nodes = t.SeatCount()
+		first.Nodes, first.Region = t.SeatCount(), ""
 		t.Pools = []Pool{first.from(0)}
 	}
+	if t.Pools[0].Region == "" {
+		t.nameRegion(plans[0].Region)
+	}
 	for i, p := range t.Pools {
+		if i < len(plans) && plans[i].Region != p.Region {
+			return fmt.Errorf("pool %q must stay in region %q", p.Name, p.Region)
+		}
 		if i >= len(plans) || plans[i].Name != p.Name || plans[i].Nodes != p.Seats.Len() || !slices.Equal(plans[i].Models, p.Models) {
 			return fmt.Errorf("pools can only be added: number %d must stay %q, with %d nodes and the models %q", i+1, p.Name, p.Seats.Len(), p.Models)
 		}
 	}
 	for _, plan := range plans[len(t.Pools):] {
+		if !slices.Contains(t.Regions(), plan.Region) && plan.Region != "" {
+			t.addServers(plan.Region, size)
+		}
 		t.Pools, size.Seats = append(t.Pools, plan.from(t.SeatCount())), plan.Nodes
-		t.addPlatforms(size)
+		t.addPlatforms(plan.Region, size)
 	}
 	return nil
 }

@@ -27,50 +27,61 @@ func ZoneName(zone int) string { return fmt.Sprint("zone-", zone) }
 // Standard returns a deployment with its machines and seats spread evenly over the zones.
 // Every host is loopback, and the caller assigns ports.
 func Standard(fleet string, size Size) *Topology {
-	or := func(n, fallback int) int {
-		if n > 0 {
-			return n
-		}
-		return fallback
-	}
-	zones := or(size.Zones, 3)
 	t := &Topology{Fleet: fleet}
-	add := func(role mtls.Role, count int, adjust func(m *Machine, i int)) {
-		for i := range count {
-			m := Machine{Name: fmt.Sprintf("%s-%d", role, i+1), Role: role, Zone: ZoneName(i%zones + 1), Host: "127.0.0.1"}
-			if adjust != nil {
-				adjust(&m, i)
-			}
-			t.Machines = append(t.Machines, m)
-		}
+	t.add("", size, mtls.Witness, 7, func(m *Machine, _ int) { m.Zone = "" })
+	t.add("", size, mtls.Log, or(size.Logs, 3), nil)
+	t.addServers("", size)
+	t.addPlatforms("", size)
+	return t
+}
+
+func or(n, fallback int) int {
+	if n > 0 {
+		return n
 	}
-	add(mtls.Witness, 7, func(m *Machine, _ int) { m.Zone = "" })
-	add(mtls.Log, or(size.Logs, 3), nil)
+	return fallback
+}
+
+// add deals more machines of a role to a region's zones. adjust may be nil.
+func (t *Topology) add(region string, size Size, role mtls.Role, count int, adjust func(m *Machine, i int)) {
+	before := len(t.With(role))
+	for i := range count {
+		m := Machine{Name: fmt.Sprintf("%s-%d", role, before+i+1), Role: role, Zone: t.zoneIn(region, i%or(size.Zones, 3)+1), Region: region, Host: "127.0.0.1"}
+		if adjust != nil {
+			adjust(&m, i)
+		}
+		t.Machines = append(t.Machines, m)
+	}
+}
+
+// addServers adds those that each region has of its own.
+func (t *Topology) addServers(region string, size Size) {
+	zones, firstShard := or(size.Zones, 3), 0
+	if shards := t.Shards(); shards != nil {
+		firstShard = int(slices.Max(shards)) + 1
+	}
 	// A shard of five goes on while one replica is dead and another restarts. It is not the default, since a spend takes 1.5 times the CPU.
 	// Choose five where a dead replica is not replaced at once. journal/ledger-five.md has the figures.
 	replicas := or(size.ShardReplicas, 3)
-	add(mtls.Ledger, replicas*or(size.Shards, 2), func(m *Machine, i int) {
-		m.Name, m.Shard = fmt.Sprintf("ledger-%d%c", i/replicas, 'a'+i%replicas), uint16(i/replicas)
+	t.add(region, size, mtls.Ledger, replicas*or(size.Shards, 2), func(m *Machine, i int) {
+		m.Name, m.Shard = fmt.Sprintf("ledger-%d%c", firstShard+i/replicas, 'a'+i%replicas), uint16(firstShard+i/replicas)
 	})
 	issuers, gateways := or(size.Issuers, max(3, zones)), or(size.Gateways, max(3, zones))
-	add(mtls.Issuer, issuers, func(m *Machine, i int) {
+	t.add(region, size, mtls.Issuer, issuers, func(m *Machine, i int) {
 		// A ledger replica that restarts while a zone is lost needs gateways or issuers in two others.
 		if issuers == 2 && gateways == 2 {
 			m.Zone = ZoneName((i+1)%zones + 1)
 		}
 	})
-	add(mtls.Gateway, gateways, nil)
-	add(mtls.Relay, or(size.Relays, max(3, zones)), nil)
-	t.addPlatforms(size)
-	return t
+	t.add(region, size, mtls.Gateway, gateways, nil)
+	t.add(region, size, mtls.Relay, or(size.Relays, max(3, zones)), nil)
 }
 
 // addPlatforms adds the platforms of so many more seats.
-func (t *Topology) addPlatforms(size Size) {
-	zones, before, seat := cmp.Or(size.Zones, 3), len(t.With(mtls.Platform)), uint32(t.SeatCount())
+func (t *Topology) addPlatforms(region string, size Size) {
+	zones, seat := or(size.Zones, 3), uint32(t.SeatCount())
 	platforms := min(size.Seats, cmp.Or(max(size.Platforms, 0), max(zones, maxPlatforms/zones*zones)))
-	for i := range platforms {
-		m := Machine{Name: fmt.Sprintf("%s-%d", mtls.Platform, before+i+1), Role: mtls.Platform, Zone: ZoneName(i%zones + 1), Host: "127.0.0.1"}
+	t.add(region, size, mtls.Platform, platforms, func(m *Machine, i int) {
 		// Zones get equal seats even if they have unequal platforms: a rollout moves only
 		// as many seats at once as could be spared with the largest zone lost.
 		used := min(zones, platforms)
@@ -78,8 +89,7 @@ func (t *Topology) addPlatforms(size Size) {
 			m.Seats = append(m.Seats, seat)
 			seat++
 		}
-		t.Machines = append(t.Machines, m)
-	}
+	})
 }
 
 // dealt returns how many of n things the ith of some takers gets, if they take one each in turn.
@@ -104,12 +114,7 @@ func (t *Topology) AssignPorts(first int) {
 // Spread deals the hosts to the zones in turn, and each zone's machines to its hosts, with
 // ports from first on each. Witnesses take all the hosts in turn.
 func (t *Topology) Spread(hosts []string, first int) {
-	var zones []string
-	for _, m := range t.Machines {
-		if m.Zone != "" && !slices.Contains(zones, m.Zone) {
-			zones = append(zones, m.Zone)
-		}
-	}
+	zones := t.Zones()
 	hostsOf := map[string][]string{"": hosts}
 	for i := range max(len(hosts), len(zones)) {
 		zone := zones[i%len(zones)]

@@ -86,6 +86,8 @@ type Machine struct {
 	Role mtls.Role `json:"role"`
 	Zone string    `json:"zone,omitempty"`
 
+	// Region is left out in a fleet that has none, and by a witness. Each zone lies in one region.
+	Region string `json:"region,omitempty"`
 	// Host is where the other machines reach it.
 	Host string `json:"host"`
 	// ListenHost is the address that it binds, if that is not Host: "0.0.0.0" for all.

@@ -65,6 +65,9 @@ func (t *Topology) Validate() error {
 	if err := t.validatePools(seats); err != nil {
 		return fmt.Errorf(`key "pools": %w`, err)
 	}
+	if err := t.validateRegions(); err != nil {
+		return err
+	}
 	witnesses := len(t.With(mtls.Witness))
 	switch {
 	case t.Quorum() > witnesses || t.Quorum() < max(2, leastQuorum(witnesses)):

@@ -43,6 +43,9 @@ func (l *leader) approve(r *http.Request, order api.ApprovalOrder) (effect api.E
 		if err := api.CheckPools(table, prev, d.root); err != nil {
 			return problem.New(problem.Conflict, "%v", err)
 		}
+		if err := l.policy().checkRegions(table.Pools, d.manifest); err != nil {
+			return err
+		}
 		d.manifest.Approval = next
 		if err := d.followApproval(); err != nil {
 			return err

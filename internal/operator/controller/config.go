@@ -33,6 +33,8 @@ type Policy struct {
 	// Members has the replicas of those shards. It may be left out if each has three.
 	Members manifest.ShardMembers `json:"members,omitempty"`
 
+	// Regions is left out in a fleet that has none. The first pool's comes first.
+	Regions []Region `json:"regions,omitempty"`
 	// GatewayKeyLife and TokenKeyLife are how often each key rotates, though
 	// never within the trust root's least lifetime. The default is a day.
 	GatewayKeyLife config.Duration `json:"gateway_key_life,omitempty"`
@@ -69,5 +71,5 @@ func (c Config) Validate() error {
 	case len(p.Shards) == 0:
 		return errors.New(`key "controller.shards" is missing`)
 	}
-	return errors.Join(validateMembers(c.Controller.Members), c.Config.Validate())
+	return errors.Join(validateMembers(c.Controller.Members), c.Controller.validateRegions(), c.Config.Validate())
 }

@@ -43,11 +43,11 @@ func (c *controller) follow(next Config) {
 	c.reread.Store(&next.Controller)
 }
 
-// policy returns the config's policy, with the shards, gateways and issuers that it has now.
+// policy returns the config's policy, with the shards, gateways, issuers and regions that it has now.
 func (c *controller) policy() Policy {
 	p := c.cfg.Controller
 	if now := c.reread.Load(); now != nil {
-		p.Shards, p.Members, p.Gateways, p.Issuers = now.Shards, now.Members, now.Gateways, now.Issuers
+		p.Shards, p.Members, p.Gateways, p.Issuers, p.Regions = now.Shards, now.Members, now.Gateways, now.Issuers, now.Regions
 	}
 	return p
 }
@@ -79,7 +79,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	c.registerMetrics()
 	c.registerApprovalMetrics()
 	c.registerKeyMetrics()
-	env.Gauge("blindlot_controller_spenders_lacking_shards", "Gateways and issuers that have not said that they know every ledger shard.",
+	env.Gauge("blindlot_controller_spenders_lacking_shards", "Servers that have not said that they know their region's ledger shards.",
 		func() float64 { return float64(len(c.unawareSpenders())) })
 	serve.FollowConfig(env, c.follow)
 

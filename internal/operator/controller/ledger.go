@@ -14,6 +14,8 @@ import (
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
+	"larchmere.example/blindlot/internal/verify/manifest/homes"
 )
 
 const (
@@ -62,18 +64,30 @@ func (r *ledgerReports) isVoid(epoch uint32) bool {
 	return n >= voidWitnesses
 }
 
-// unaware returns those of the spenders that have not said that they know every shard in wanted.
-func (r *ledgerReports) unaware(spenders []serve.Endpoint, wanted manifest.ShardMembers) []serve.Endpoint {
+// unaware returns, by role, the servers that have not said that they know the policy's shards in their region.
+// With regions that takes the ledger's replicas too, since one of an earlier release votes in no epoch that has homes.
+func (r *ledgerReports) unaware(p Policy) map[mtls.Role][]serve.Endpoint {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(spenders), func(spender serve.Endpoint) bool {
-		for shard, members := range wanted {
-			if !members.Equal(r.shards[spender.Name][shard]) {
-				return false
+	knows := func(spender serve.Endpoint) bool {
+		own, said := p.regionOf(spender.Zone), r.shards[spender.Name]
+		return !slices.ContainsFunc(p.Shards, func(shard uint16) bool {
+			members, listed := p.Members[shard]
+			return slices.Contains(own.Shards, shard) && (listed && !amend.SameMembers(members, said[shard]) || len(p.Regions) > 1 && said[shard].Names == nil)
+		})
+	}
+	all := map[mtls.Role][]serve.Endpoint{
+		mtls.Gateway: slices.DeleteFunc(slices.Clone(p.Gateways), knows),
+		mtls.Issuer:  slices.DeleteFunc(slices.Clone(p.Issuers), knows),
+	}
+	for _, region := range p.Regions {
+		for _, replica := range region.Ledgers {
+			if r.shards[replica.Name] == nil {
+				all[mtls.Ledger] = append(all[mtls.Ledger], replica)
 			}
 		}
-		return true
-	})
+	}
+	return all
 }
 
 func (l *leader) void(r *http.Request, epoch uint32) (struct{}, error) {
@@ -82,13 +96,12 @@ func (l *leader) void(r *http.Request, epoch uint32) (struct{}, error) {
 	return struct{}{}, nil
 }
 
-// askSpenders asks each gateway and issuer for its shards, for as long as it lacks one of the policy's.
+// askSpenders asks each server for its shards, for as long as it lacks one of the policy's.
 func (c *controller) askSpenders(ctx context.Context, id *mtls.Identity) {
 	for sleep.For(ctx, askSpendersEvery) == nil {
-		p := c.policy()
 		var calls sync.WaitGroup
-		for role, spenders := range map[mtls.Role][]serve.Endpoint{mtls.Gateway: p.Gateways, mtls.Issuer: p.Issuers} {
-			for _, spender := range c.ledger.unaware(spenders, p.Members) {
+		for role, spenders := range c.ledger.unaware(c.policy()) {
+			for _, spender := range spenders {
 				calls.Go(func() { c.askSpender(ctx, id.Transport(mtls.Peer{Role: role, Name: spender.Name}), spender) })
 			}
 		}
@@ -107,10 +120,10 @@ func (c *controller) askSpender(ctx context.Context, via http.RoundTripper, spen
 	}
 }
 
-// unawareSpenders returns the gateways and issuers that keep new shards from getting epochs.
+// unawareSpenders returns the servers that keep new shards from getting epochs.
 func (c *controller) unawareSpenders() []serve.Endpoint {
-	p := c.policy()
-	return c.ledger.unaware(slices.Concat(p.Gateways, p.Issuers), p.Members)
+	all := c.ledger.unaware(c.policy())
+	return slices.Concat(all[mtls.Gateway], all[mtls.Issuer], all[mtls.Ledger])
 }
 
 // ledgerPolicy returns the policy by which epochs are opened after m. It has a shard that m does not use only once every spender knows that shard.
@@ -119,23 +132,23 @@ func (c *controller) ledgerPolicy(m *manifest.Manifest) Policy {
 	if len(m.Ledger) == 0 || len(c.unawareSpenders()) == 0 {
 		return p
 	}
-	p.Shards = slices.DeleteFunc(slices.Clone(p.Shards), func(shard uint16) bool { return !uses(m.Ledger, shard) })
-	if len(p.Shards) == 0 {
-		p.Shards = m.Ledger[len(m.Ledger)-1].Shards
-	}
+	open := homes.Epochs(m)
+	p.Shards = slices.DeleteFunc(slices.Clone(p.Shards), func(shard uint16) bool { return !uses(open, shard) })
+	// A new region may have been given shards that another has now.
+	p.Regions = slices.DeleteFunc(slices.Clone(p.Regions), func(r Region) bool { return newestHomes(open).Shards(p.tagOf(r)) == nil })
 	return p
 }
 
-func uses(open []manifest.LedgerEpoch, shard uint16) bool {
-	return slices.ContainsFunc(open, func(e manifest.LedgerEpoch) bool { return slices.Contains(e.Shards, shard) })
+func uses(open []homes.Epoch, shard uint16) bool {
+	return slices.ContainsFunc(open, func(e homes.Epoch) bool { return e.Homes.With(shard) != nil })
 }
 
 // shardMembers gives the members of the shards that the open epochs name. What m says of a shard that it uses stands.
-func (p Policy) shardMembers(m *manifest.Manifest, open []manifest.LedgerEpoch) manifest.ShardMembers {
-	all := manifest.ShardMembers{}
+func (p Policy) shardMembers(m *manifest.Manifest, open []homes.Epoch) manifest.ShardMembers {
+	all, before := manifest.ShardMembers{}, homes.Epochs(m)
 	for shard, members := range p.Members {
 		// A shard that m uses without listing it has three replicas.
-		if !uses(m.Ledger, shard) || len(members.Names) == 3 {
+		if !uses(before, shard) || len(members.Names) == 3 {
 			all[shard] = members
 		}
 	}

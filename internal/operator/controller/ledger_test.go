@@ -7,6 +7,7 @@ import (
 
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
 )
 
 func TestAVoidEpochEndsAsSoonAsItsKeysPromiseAllows(t *testing.T) {
@@ -40,7 +41,7 @@ func TestANewShardGetsEpochsOnlyOnceEverySpenderKnowsItsMembers(t *testing.T) {
 			c.pass(24 * time.Hour)
 			next, _ := c.m.LedgerEpoch(manifest.Tokens, c.m.Token.Epoch+1)
 			for _, e := range []manifest.LedgerEpoch{next, c.m.Ledger[len(c.m.Ledger)-1]} {
-				if !slices.Equal(e.Shards, []uint16{shard}) || !e.Members[1].Equal(members) {
+				if !slices.Equal(e.Shards, []uint16{shard}) || !amend.SameMembers(e.Members[1], members) {
 					c.t.Fatalf("got %+v, want shard %d and %v", e, shard, members)
 				}
 			}

@@ -10,6 +10,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
+	"larchmere.example/blindlot/internal/verify/manifest/homes"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -187,7 +188,7 @@ func (l *leader) advance(d *draft, s *succession, discard bool) bool {
 }
 
 // openEpochs keeps the previous, current and next epoch of each kind open. It
-// never changes an epoch that is listed, and never lists one again that has
+// never changes a shard map that is listed, and never lists one again that has
 // closed, whatever the clock does.
 func (p Policy) openEpochs(m *manifest.Manifest, now time.Time) {
 	// A replica with an old config must not bring back a key that may have been deleted since.
@@ -195,7 +196,9 @@ func (p Policy) openEpochs(m *manifest.Manifest, now time.Time) {
 	for _, e := range m.Ledger {
 		digestKey = max(digestKey, e.DigestKey)
 	}
-	var open []manifest.LedgerEpoch
+	var open []homes.Epoch
+	before := homes.Epochs(m)
+	next := p.homes(m, newestHomes(before))
 	for _, kind := range []manifest.LedgerKind{manifest.Tokens, manifest.Quota} {
 		current := m.Token.Epoch
 		if kind == manifest.Quota {
@@ -211,29 +214,29 @@ func (p Policy) openEpochs(m *manifest.Manifest, now time.Time) {
 			previous = m.TokenAccepted[0].Epoch // those between were skipped
 		}
 		for _, number := range []uint32{previous, current, current + 1} {
-			if e, listed := m.LedgerEpoch(kind, number); listed {
-				open = append(open, e)
+			if e, listed := homes.Find(before, kind, number); listed {
+				open = append(open, withNewRegions(e, next))
 			} else if number >= current {
-				open = append(open, manifest.LedgerEpoch{Kind: kind, Number: number, Shards: slices.Clone(p.Shards), DigestKey: digestKey})
+				open = append(open, homes.Epoch{LedgerEpoch: manifest.LedgerEpoch{Kind: kind, Number: number, DigestKey: digestKey}, Homes: next})
 			}
 		}
 	}
 	checks, members := p.digestChecks(m, open), p.shardMembers(m, open)
-	m.Ledger = open
+	homes.SetEpochs(m, open)
 	amend.SetDigestChecks(m, checks)
 	amend.SetShardMembers(m, members)
 }
 
 // digestChecks gives the check value of each key that an open epoch names, and of any later key that a leader was set
 // to use, so that provisioning learns of that one before an epoch hangs on it. A value stands once m has an epoch under it.
-func (p Policy) digestChecks(m *manifest.Manifest, open []manifest.LedgerEpoch) manifest.DigestChecks {
+func (p Policy) digestChecks(m *manifest.Manifest, open []homes.Epoch) manifest.DigestChecks {
 	checks := m.DigestChecks()
 	bound := slices.ContainsFunc(m.Ledger, func(e manifest.LedgerEpoch) bool { return e.DigestKey == p.DigestKey && e.KeyCheck != 0 })
 	if !bound && p.DigestCheck != 0 {
 		checks[p.DigestKey] = p.DigestCheck
 	}
 	maps.DeleteFunc(checks, func(id uint16, _ manifest.KeyCheck) bool {
-		return !slices.ContainsFunc(open, func(e manifest.LedgerEpoch) bool { return e.DigestKey <= id })
+		return !slices.ContainsFunc(open, func(e homes.Epoch) bool { return e.DigestKey <= id })
 	})
 	return checks
 }

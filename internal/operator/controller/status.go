@@ -20,6 +20,7 @@ func (l *leader) status(*http.Request, struct{}) (api.Status, error) {
 	if !status.Approved().Named() {
 		status.Pools = nil
 	}
+	status.Regions = l.describeRegions(l.state.Load().manifest)
 	return status, nil
 }
 
@@ -56,6 +57,9 @@ func (l *leader) describe() api.Status {
 		if p.Shift = plan.Shift(p.Pool, f.Date); p.Shift != nil {
 			offShift = offShift.With(manifest.NewRoster(p.Shift.MayStop...))
 			p.Live, p.Floor = p.At(f.Date).Live(s.manifest), p.At(f.Date).Floor()
+		}
+		if p.Closed = p.Roster.Without(f.Closed) != p.Roster; p.Closed {
+			p.Live = 0
 		}
 		status.Pools, status.Floor = append(status.Pools, p), status.Floor+p.Floor
 	}

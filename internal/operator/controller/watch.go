@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"hash/fnv"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,9 +33,10 @@ func newWatch() *watch {
 }
 
 // judge brings the picture up to date.
-func (w *watch) judge(s *state) {
+func (w *watch) judge(s *state, p Policy) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.table.Atlas = p.atlas(s.fleet.Approved())
 	w.picture.Store(w.table.JudgePools(time.Now(), s.fleet.Listed(), s.fleet.Members()))
 }
 
@@ -115,13 +117,18 @@ func (s *state) approvalSerial() uint32 {
 	return s.manifest.Approval.Serial
 }
 
-func (l *leader) report(r *http.Request, report api.Report) (api.Doubts, error) {
+func (l *leader) gatewayOf(r *http.Request) health.Gateway {
 	from := health.Gateway{Name: mtls.Caller(r).Name}
 	for _, gateway := range l.policy().Gateways {
 		if gateway.Name == from.Name {
 			from.Zone = gateway.Zone
 		}
 	}
+	return from
+}
+
+func (l *leader) report(r *http.Request, report api.Report) (api.Doubts, error) {
+	from := l.gatewayOf(r)
 	l.watch.mu.Lock()
 	defer l.watch.mu.Unlock()
 	return l.watch.table.Report(time.Now(), from, report), nil
@@ -133,10 +140,16 @@ func (l *leader) source(_ *http.Request, wanted api.Wanted) (api.Source, error) 
 	return l.watch.table.Source(time.Now(), wanted), nil
 }
 
-func (l *leader) directory(*http.Request, struct{}) ([]api.Place, error) {
+// directory gives a gateway only the seats of its own region.
+func (l *leader) directory(r *http.Request, _ struct{}) ([]api.Place, error) {
 	l.watch.mu.Lock()
 	defer l.watch.mu.Unlock()
-	return l.watch.table.Places(), nil
+	places, regionOf := l.watch.table.Places(), l.watch.table.Atlas.Zones
+	if mtls.Caller(r).Role != mtls.Gateway {
+		return places, nil
+	}
+	own := regionOf[l.gatewayOf(r).Zone]
+	return slices.DeleteFunc(places, func(p api.Place) bool { return regionOf[p.Zone] != own }), nil
 }
 
 // wellSeats returns the zone of each seat of a pool's roster that answers on one of its releases, and

@@ -28,7 +28,7 @@ func (s *seats) arrivals() (*manifest.Manifest, map[attest.Seat]time.Time) {
 	if latest == nil {
 		return nil, nil
 	}
-	m := latest.Manifest()
+	m := s.region.narrow(latest.Manifest())
 	for i := 0; m != s.noted && s.noted != nil && i < len(m.Seats); i++ {
 		if number := attest.Seat(i); listed(m, number) && !listed(s.noted, number) {
 			s.expected[number] = now.Add(arrivalTime)

@@ -93,6 +93,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 		return err
 	}
 	g.seats.coldStart.never = cfg.NodesOnDemand
+	g.seats.region.home = spender.Home()
 	g.relays.State = func() []byte {
 		reach := g.reach()
 		return []byte{byte(g.fitness(reach)), byte(hop.FullnessOf(max(g.seats.full(), g.ledger.Full()))), byte(reach)}

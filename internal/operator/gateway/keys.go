@@ -13,6 +13,8 @@ import (
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/homes"
+	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/wire/ohttp"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
@@ -32,6 +34,7 @@ type keys struct {
 	ring   *keyring.Ring[*ohttp.PrivateKey]
 	mirror *mirror.Mirror
 	log    *slog.Logger
+	home   pool.Tag
 
 	mu  sync.Mutex // held to make a set
 	set atomic.Pointer[keySet]
@@ -47,7 +50,9 @@ type keySet struct {
 
 type tokenKey struct {
 	*token.PublicKey
+	// epoch has the shards of the gateway's own region, and homes those of all.
 	epoch *manifest.LedgerEpoch
+	homes homes.List
 }
 
 // openKeys reads the stored keys. The caller runs the ring and serves its handler.
@@ -55,7 +60,7 @@ func openKeys(cfg Config, id *mtls.Identity, log *mirror.Mirror, env serve.Env) 
 	ring, err := keyring.OpenRing(keyring.Gateway, keyring.RingConfig{
 		DataDir: cfg.DataDir, Seed: cfg.KeySeed, ID: id, Manifests: keyring.Mirrored(log), Log: env.Log,
 	})
-	return &keys{ring: ring, mirror: log, log: env.Log}, err
+	return &keys{ring: ring, mirror: log, log: env.Log, home: pool.Tag(cfg.Ledger.Home)}, err
 }
 
 // current returns nil until there is a manifest.
@@ -88,8 +93,9 @@ func (k *keys) load(m *manifest.Manifest, held *keyring.Set[*ohttp.PrivateKey]) 
 		key, err := token.ParsePublicKey(listed.Key)
 		if err != nil {
 			k.log.Error("the manifest lists an unusable token key", "epoch", listed.Epoch, "error", err)
-		} else if epoch, open := m.LedgerEpoch(manifest.Tokens, listed.Epoch); open {
-			set.tokens[key.ID()] = tokenKey{ifma.TokenKey(key), &epoch}
+		} else if epoch, open := homes.Find(homes.Epochs(m), manifest.Tokens, listed.Epoch); open {
+			epoch.Shards = epoch.Homes.Shards(k.home)
+			set.tokens[key.ID()] = tokenKey{ifma.TokenKey(key), &epoch.LedgerEpoch, epoch.Homes}
 		}
 	}
 	return set

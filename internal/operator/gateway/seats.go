@@ -49,6 +49,7 @@ type seats struct {
 	absent atomic.Pointer[time.Time]
 
 	// Only follow uses these.
+	region   region
 	noted    *manifest.Manifest
 	expected map[attest.Seat]time.Time
 }
@@ -80,9 +81,9 @@ func (s *seats) follow(ctx context.Context, dir *directory) {
 	var rest time.Duration // spares a controller that has many seats to list
 	for ctx.Err() == nil {
 		changed := s.log.Changed()
+		m, expected := s.arrivals()
 		s.place(ctx, dir.stored.Addrs)
 		pace, untried := fetchMissing, true
-		m, expected := s.arrivals()
 		if m != nil {
 			pace, untried = s.survey(m)
 		}
@@ -112,19 +113,23 @@ func (s *seats) follow(ctx context.Context, dir *directory) {
 	}
 }
 
-// place starts on each seat that is new or has moved.
+// place starts on each seat that is new or has moved, and drops those that are abroad.
 func (s *seats) place(ctx context.Context, addrs map[attest.Seat]string) {
 	old := *s.table.Load()
 	var table map[attest.Seat]*seat
 	for number, addr := range addrs {
-		if was := old[number]; was != nil {
-			if was.addr == addr {
-				continue
-			}
+		was, abroad := old[number], s.region.abroad.Has(number)
+		if abroad && was == nil || !abroad && was != nil && was.addr == addr {
+			continue
+		}
+		if was != nil {
 			was.stop()
 		}
 		if table == nil {
 			table = maps.Clone(old)
+		}
+		if delete(table, number); abroad {
+			continue
 		}
 		seatCtx, stop := context.WithCancel(ctx)
 		seat := &seat{number: number, addr: addr, stop: stop, wanted: make(chan struct{}, 1)}

@@ -25,6 +25,7 @@ import (
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
+	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
 )
@@ -207,12 +208,12 @@ func (p *phone) ask() (answered, waited bool) {
 	update := func(change func(*device.Wallet)) {
 		must(0, device.Update(p.t.Context(), p.Storage, func(st *device.State) error {
 			change(&st.Wallet)
-			need = phonewallet.NeedOf(&st.Wallet, p.latest())
+			need = phonewallet.NeedOf(&st.Wallet, p.latest(), pool.Tag{})
 			return nil
 		}))
 	}
 	update(func(w *device.Wallet) {
-		_, taken := phonewallet.Take(w, p.latest())
+		_, taken := phonewallet.Take(w, p.latest(), pool.Tag{})
 		waited = !taken
 	})
 	if waited {

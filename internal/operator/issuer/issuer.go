@@ -14,6 +14,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -48,6 +49,8 @@ type Config struct {
 	DailyQuota uint32              `json:"daily_quota,omitempty"`
 	Mirror     mirror.Config       `json:"mirror"`
 	Ledger     ledger.ClientConfig `json:"ledger"`
+	// RegionZones are the zones of the issuer's region, if the fleet has several. It shares accounts' credit only with the issuers there.
+	RegionZones []string `json:"region_zones,omitempty"`
 	// Deputy lets the issuer keep questions flowing while the log is down.
 	Deputy fleetlog.DeputyConfig `json:"deputy,omitzero"`
 }
@@ -83,7 +86,10 @@ func Run(ctx context.Context, c Config, env serve.Env) error {
 	id, log, spends := b.ID, b.Log, b.Ledger
 	defer spends.Close()
 	deputy := fleetlog.NewDeputy(c.Deputy, log, c.DataDir, env)
+	var zones atomic.Pointer[[]string]
+	zones.Store(&c.RegionZones)
 	serve.FollowConfig(env, func(next Config) {
+		zones.Store(&next.RegionZones)
 		deputy.Follow(next.Deputy)
 		spends.Follow(next.Ledger)
 		log.Follow(next.Mirror)
@@ -100,9 +106,9 @@ func Run(ctx context.Context, c Config, env serve.Env) error {
 			env.Log.Warn("cannot store the accounts' credit", "error", err)
 		}
 	}()
-	others := peers{id.HTTPClient(mtls.Issuer), ring.Peers}
+	others := peers{id.HTTPClient(mtls.Issuer), func() []serve.Endpoint { return inZones(ring.Peers(), *zones.Load()) }}
 	defer others.client.CloseIdleConnections()
-	s := newServer(env, logged{log, ring}, accounts, quota, others)
+	s := newServer(env, logged{log, ring, spends}, accounts, quota, others)
 	private := http.NewServeMux()
 	private.Handle("/log/", log.DeputyHandler())
 	private.Handle(keys.Prefix, ring.Handler())
@@ -141,13 +147,14 @@ func Run(ctx context.Context, c Config, env serve.Env) error {
 
 // logged is the keySource of a running issuer.
 type logged struct {
-	log  *mirror.Mirror
-	ring *keys.Ring[*signer.Key]
+	log    *mirror.Mirror
+	ring   *keys.Ring[*signer.Key]
+	spends *ledger.Client
 }
 
 func (l logged) latest() *manifest.Manifest {
 	if snapshot := l.log.Latest(); snapshot != nil {
-		return snapshot.Manifest()
+		return l.spends.Local(snapshot.Manifest())
 	}
 	return nil
 }

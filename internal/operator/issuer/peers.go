@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"larchmere.example/blindlot/internal/server/respond"
@@ -45,6 +46,11 @@ type peers struct {
 	client *http.Client
 	// list returns nil until the log has named them.
 	list func() []serve.Endpoint
+}
+
+// inZones drops the issuers of other regions from a list. With no zones there is only one region.
+func inZones(issuers []serve.Endpoint, zones []string) []serve.Endpoint {
+	return slices.DeleteFunc(issuers, func(e serve.Endpoint) bool { return zones != nil && !slices.Contains(zones, e.Zone) })
 }
 
 // ask asks all peers at once, and hands each reply to got, on a goroutine of its own. The channel has one value for each

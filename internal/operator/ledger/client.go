@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -14,6 +15,8 @@ import (
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
+	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -39,11 +42,13 @@ type Client struct {
 	id   *mtls.Identity
 	log  *slog.Logger
 	keys *keyring
+	home pool.Tag
 	// life ends with Close.
 	life context.Context
 	end  context.CancelFunc
-	// known is replaced, never changed.
-	known atomic.Pointer[knowledge]
+	// These are replaced, never changed.
+	known    atomic.Pointer[knowledge]
+	narrowed atomic.Pointer[narrowed]
 
 	// mu is held while known is replaced, and guards closed.
 	mu     sync.Mutex
@@ -67,7 +72,7 @@ func OpenClient(cfg ClientConfig, dataDir config.Path, id *mtls.Identity, env se
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{id: id, log: env.Log, keys: keys}
+	c := &Client{id: id, log: env.Log, keys: keys, home: pool.Tag(cfg.Home)}
 	c.life, c.end = context.WithCancel(env.Background())
 	c.known.Store(new(knowledge))
 	var seen marksByShard
@@ -86,6 +91,7 @@ func OpenClient(cfg ClientConfig, dataDir config.Path, id *mtls.Identity, env se
 // FollowLog has the client read its digest keys again as their files change, until Close.
 // The server is not ready while it lacks the key or a shard of an open epoch.
 func (c *Client) FollowLog(manifests Manifests, env serve.Env) {
+	manifests = localManifests{manifests, c.Local}
 	c.wg.Go(func() { c.keys.follow(c.life, manifests, c.log, func(keyChecks) error { return nil }) })
 	env.Needs("ledger epochs", func() error {
 		open, known := openEpochs(manifests), c.known.Load()
@@ -112,6 +118,9 @@ func (c *Client) apply(cfg ClientConfig, seen marksByShard) error {
 	if err := cfg.Validate(); err != nil {
 		return err
 	}
+	if pool.Tag(cfg.Home) != c.home {
+		return errors.New(`key "home" changes only with a restart`)
+	}
 	c.keys.files.Store(&cfg.DigestKeys)
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -121,7 +130,7 @@ func (c *Client) apply(cfg ClientConfig, seen marksByShard) error {
 	old, next := c.known.Load(), &knowledge{shards: map[uint16]*shard{}}
 	for _, listed := range cfg.Shards {
 		next.shards[listed.ID] = old.shards[listed.ID]
-		if had := old.shards[listed.ID]; had == nil || !had.members.Equal(listed.Members()) {
+		if had := old.shards[listed.ID]; had == nil || !amend.SameMembers(had.members, listed.Members()) {
 			s, err := c.connect(listed, seen[listed.ID])
 			if err != nil {
 				next.stopAllBut(old)
@@ -191,7 +200,7 @@ func (c *Client) Reachable() bool {
 // Covers reports whether any token of m's open epochs could be spent now: the client has their keys, and each of their shards has a quorum that votes.
 func (c *Client) Covers(m *manifest.Manifest) bool {
 	known, keys := c.known.Load(), c.keys.keys()
-	for _, e := range m.Ledger {
+	for _, e := range c.Local(m).Ledger {
 		if e.Kind != manifest.Tokens {
 			continue
 		}

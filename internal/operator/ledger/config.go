@@ -23,6 +23,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/ledger/core"
 	"larchmere.example/blindlot/internal/server/mirror"
 	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/verify/manifest/homes"
 )
 
 // Config is a replica's configuration.
@@ -42,6 +43,8 @@ type Config struct {
 
 // ClientConfig is the "ledger" section of a gateway's or an issuer's config.
 type ClientConfig struct {
+	// Home is left out in the first pool's region, and in a fleet that has no regions. Shards are those of the home.
+	Home       Home        `json:"home,omitzero"`
 	Shards     []Shard     `json:"shards"`
 	DigestKeys []DigestKey `json:"digest_keys"`
 }
@@ -91,6 +94,9 @@ func (c ClientConfig) Validate() error {
 func (s Shard) shape() core.Shape { return core.ShapeOf(len(s.Replicas)) }
 
 func (s Shard) validate(key string) error {
+	if s.ID == homes.NoShard {
+		return fmt.Errorf("key %q: no shard may have the number %d", key, s.ID)
+	}
 	if n := len(s.Replicas); n != 3 && n != 5 {
 		return fmt.Errorf("key %q: shard %d needs 3 or 5 replicas, not %d", key, s.ID, n)
 	}

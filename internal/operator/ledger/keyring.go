@@ -14,6 +14,7 @@ import (
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
 )
 
 // rereadEvery is how often a server reads its digest keys' files.
@@ -45,7 +46,7 @@ func (keys digestKeys) of(e manifest.LedgerEpoch) (*digestKey, error) {
 	switch {
 	case key == nil:
 		return nil, fmt.Errorf("this server lacks digest key %d, which %s epoch %d uses", e.DigestKey, e.Kind, e.Number)
-	case !e.Admits(manifest.KeyCheck(key.check)):
+	case !amend.Admits(e, manifest.KeyCheck(key.check)):
 		return nil, fmt.Errorf("this server's digest key %d is not the one that the log names for %s epoch %d", e.DigestKey, e.Kind, e.Number)
 	}
 	return key, nil

@@ -10,12 +10,13 @@ import (
 	"larchmere.example/blindlot/internal/operator/ledger/core"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
 )
 
 // Two groups of replicas that took themselves for one shard could each accept the same token.
 // So a spender asks, and a replica opens an epoch, only if its config has the members that the log gives.
 
-// ShardsPath is where a gateway or an issuer tells the controller which shards its config has, as manifest.ShardMembers in JSON.
+// ShardsPath is where a gateway, an issuer or a replica tells the controller which shards its config has, as manifest.ShardMembers in JSON.
 const ShardsPath = "/v1/ledger-shards"
 
 // Members returns the shard as a manifest lists it.
@@ -30,7 +31,7 @@ func (s Shard) Members() manifest.Members {
 // checkMembers returns an error unless a config's members of a shard are those of an epoch.
 func checkMembers(e manifest.LedgerEpoch, shard uint16, own manifest.Members) error {
 	logged, listed := e.Members[shard]
-	if listed && logged.Equal(own) || !listed && len(own.Names) == core.Three.Replicas() {
+	if listed && amend.SameMembers(logged, own) || !listed && len(own.Names) == core.Three.Replicas() {
 		return nil
 	}
 	whom := "three replicas"
@@ -52,13 +53,19 @@ func (k *knowledge) shardOf(e manifest.LedgerEpoch, id uint16) (*shard, error) {
 
 // ServeShards adds ShardsPath to a server's private routes.
 func (c *Client) ServeShards(mux *http.ServeMux) {
-	mux.Handle("GET "+ShardsPath, mtls.Allow(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	serveShards(mux, func() manifest.ShardMembers {
 		all := manifest.ShardMembers{}
 		for id, s := range c.known.Load().shards {
 			all[id] = s.members
 		}
+		return all
+	})
+}
+
+func serveShards(mux *http.ServeMux, known func() manifest.ShardMembers) {
+	mux.Handle("GET "+ShardsPath, mtls.Allow(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(w).Encode(all) // the controller asks again
+		_ = json.NewEncoder(w).Encode(known()) // the controller asks again
 	}), mtls.Log))
 }
 

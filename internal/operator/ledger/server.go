@@ -17,6 +17,7 @@ import (
 	"larchmere.example/blindlot/internal/server/mirror"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/verify/manifest"
 )
 
 const (
@@ -85,6 +86,7 @@ func Serve(ctx context.Context, cfg Config, env serve.Env, manifests Manifests) 
 }
 
 func run(ctx context.Context, cfg Config, env serve.Env, manifests Manifests, alone bool, report voidReporter) (err error) {
+	manifests = manifestsAt(cfg.Shard.ID, manifests)
 	if err := cfg.validateReplica(); err != nil {
 		return err
 	}
@@ -166,6 +168,7 @@ func (s *server) handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("POST "+peerPath, mtls.Allow(exchange(core.MaxRequestSize, s.servePeer), mtls.Ledger))
 	mux.Handle("GET "+StatusPath, mtls.Allow(http.HandlerFunc(s.serveStatus), mtls.Operator))
+	serveShards(mux, func() manifest.ShardMembers { return manifest.ShardMembers{s.cfg.Shard.ID: s.cfg.Shard.Members()} })
 	mux.Handle("GET "+removedPath, mtls.Allow(http.HandlerFunc(s.serveRemoved), mtls.Operator))
 	return mux
 }

@@ -8,6 +8,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/durable/summed"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/verify/trustroot"
@@ -57,7 +58,7 @@ func (a *approvals) allow(s *view.Snapshot, release attest.Measurement, now time
 		a.pools, _ = pool.All(s.Manifest(), 0) // An annex that this program cannot read leaves the first pool.
 		a.remember(approval.Serial)
 	}
-	return a.pools.Lists(release) && now.Before(approval.Expiry)
+	return drafting.AnyPoolLists(a.pools, release) && now.Before(approval.Expiry)
 }
 
 func (a *approvals) remember(serial uint32) {

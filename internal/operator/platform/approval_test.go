@@ -8,6 +8,7 @@ import (
 
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
 )
 
@@ -25,9 +26,9 @@ func TestOnlyApprovedReleasesAreLaunched(t *testing.T) {
 	}
 	withhold := func(m *manifest.Manifest) { m.Approval = nil }
 	want("a fleet older than approvals", withhold, first, true)
-	f.Root.SetMinApprovalSerial(1)
+	drafting.SetMinApprovalSerial(f.Root, 1)
 	want("a new fleet with no approval yet", withhold, first, false)
-	f.Root.SetMinApprovalSerial(0)
+	drafting.SetMinApprovalSerial(f.Root, 0)
 	want("approved", func(m *manifest.Manifest) { m.Approval = firstApproval }, first, true)
 	want("only in the manifest", func(m *manifest.Manifest) { m.Releases = append(m.Releases, second) }, second, false)
 	want("added by the operator", func(m *manifest.Manifest) { m.Approval.Releases = m.Releases }, second, false)

@@ -1,6 +1,7 @@
 package call
 
 import (
+	"slices"
 	"time"
 
 	"larchmere.example/blindlot/internal/phone/device"
@@ -9,7 +10,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/view"
 )
 
-// An Action is something for the driver to do: one of the types in this file, or a [*Request].
+// An Action is something for the driver to do: one of the types in this file, a [*Request] or a [Probe].
 // The driver makes no report about anything else until Next has returned nil.
 type Action interface{ action() }
 
@@ -47,6 +48,7 @@ func (TakeToken) action()      {}
 func (SaveLead) action()       {}
 func (KeepEvidence) action()   {}
 func (ReviewEvidence) action() {}
+func (Probe) action()          {}
 func (Done) action()           {}
 func (step) action()           {}
 func (*Update) action()        {}
@@ -75,6 +77,7 @@ func (u *Update) Apply(now Time, st *device.State) (*view.Verified, error) {
 	if err != nil {
 		return nil, err
 	}
+	u.follow(st, snap)
 	if u.change != nil {
 		u.saving = u.change(now, st, snap)
 	}
@@ -85,7 +88,14 @@ func (u *Update) Apply(now Time, st *device.State) (*view.Verified, error) {
 	}
 	st.Overloaded = d.routes.noteOverload(now, st.Overloaded)
 	u.call.seat.redraws = Redraws(st)
+	u.follow(st, snap)
 	return snap.verified, nil
+}
+
+// follow routes the call by a state, since the driver looks there for its region's tokens.
+func (u *Update) follow(st *device.State, snap *Snapshot) {
+	u.call.device.regions.lost = slices.Clone(st.Lost)
+	u.call.reroute(snap)
 }
 
 // Done reports that the state is saved, or the [*Error] for which it is not.

@@ -2,6 +2,7 @@ package call
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"larchmere.example/blindlot/internal/phone/device"
@@ -10,6 +11,7 @@ import (
 	"larchmere.example/blindlot/internal/phone/seal"
 	"larchmere.example/blindlot/internal/phone/wallet"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/wire/token"
 )
@@ -26,11 +28,12 @@ const (
 type heldToken struct {
 	device.Token
 	state tokenState
+	home  pool.Tag // of that token, or of the one that is awaited
 }
 
 // GotToken reports the token that TakeToken asked for.
 func (c *Call) GotToken(t device.Token) {
-	c.token = heldToken{t, tokenUnused}
+	c.token = heldToken{t, tokenUnused, wallet.HomeOf(t)}
 	c.machine.GotToken()
 }
 
@@ -43,12 +46,23 @@ func (c *Call) NoToken(now Time, fault question.Fault) {
 	c.machine.NoToken(now.Steady, c.facts(now), fault)
 }
 
-// UnusedToken returns the call's token if that never left the device.
-func (c *Call) UnusedToken() (device.Token, bool) { return c.token.Token, c.token.state == tokenUnused }
+// UnusedTokens returns those of the call's tokens that never left the device.
+func (c *Call) UnusedTokens() []device.Token {
+	if c.token.state == tokenUnused {
+		return append(slices.Clip(c.dropped), c.token.Token)
+	}
+	return slices.Clip(c.dropped)
+}
+
+// dropToken follows a change of the call's region, where its token is worth nothing.
+func (c *Call) dropToken() {
+	c.dropped, c.token = c.UnusedTokens(), heldToken{home: c.route.region.Home}
+	c.machine.DropToken()
+}
 
 // Listed reports whether a token that has not left may still do so, under the newest manifest.
 func Listed(t device.Token, m *manifest.Manifest) bool {
-	return wallet.Usable(&device.Wallet{Tokens: []device.Token{t}}, m) > 0
+	return wallet.Usable(&device.Wallet{Tokens: []device.Token{t}}, m, wallet.HomeOf(t)) > 0
 }
 
 // hasOtherShards reports whether another token might lie on another shard of the ledger than the present one.
@@ -89,7 +103,7 @@ func (c *Call) seal(now Time, action question.Seal) {
 		case action.Again:
 			c.machine.Sealed()
 		case c.token.state == tokenUnused && !Listed(c.token.Token, c.device.manifest):
-			c.token = heldToken{}
+			c.token.state = noToken
 			c.NoToken(now, PathFault(errors.New("the token's key has been withdrawn")))
 		default:
 			c.sealEnvelope(now.Wall, action)

@@ -40,7 +40,7 @@ type Driver interface {
 	// Trip returns the usual round trip. ObserveTrip takes a measurement, and the usual trip at its start.
 	Trip() time.Duration
 	ObserveTrip(took, usual time.Duration)
-	// HasToken reports whether a state has a token that may leave under a manifest.
+	// HasToken reports whether a state has a token that may leave under a manifest, for the call's Region.
 	HasToken(*device.State, *manifest.Manifest) bool
 	// Stock describes the wallet as of the call's last Update.
 	Stock() Stock
@@ -102,11 +102,13 @@ type Call struct {
 	// began is the call's start. advanced is that, or when it last had content of its answer or no room for more.
 	began, advanced time.Time
 
+	route    route
 	views    views
 	requests requests
 	seat     seat
 	prepared prepared
 	token    heldToken
+	dropped  []device.Token // unused, of regions that it has left
 	attempt  attempt
 	answer   answer
 }
@@ -139,6 +141,10 @@ func (c *Call) Next(now Time) (_ Action, until time.Time) {
 		if c.aborted != nil || now.Steady.Sub(c.advanced) >= draw.MaxFlight {
 			c.Abort(nil)
 			return c.finish(c.aborted.Err), time.Time{}
+		}
+		c.reroute(c.snapshot())
+		if c.judgeRegion(now); len(c.queue) > 0 {
+			continue
 		}
 		c.readMeters()
 		switch action := c.machine.Next(now.Steady, c.facts(now)).(type) {
@@ -190,6 +196,9 @@ func (c *Call) wait(w question.Wait) (until time.Time) {
 		c.phase = backingOff
 		c.device.backingOff++
 	}
+	if due := c.route.doubt.due; !due.IsZero() && !c.machine.Hearing() && (until.IsZero() || due.Before(until)) {
+		until = due
+	}
 	for _, r := range c.requests.open {
 		if !r.nextSign.IsZero() && (until.IsZero() || r.nextSign.Before(until)) {
 			until = r.nextSign
@@ -217,7 +226,8 @@ func (c *Call) facts(now Time) question.Facts {
 	d, snap, stock := c.device, c.snapshot(), c.driver.Stock()
 	f := question.Facts{
 		View:         c.describe(snap, now.Wall),
-		Relays:       len(snap.root.Relays),
+		Relays:       len(c.route.region.Relays),
+		Elsewhere:    len(c.route.others) > 0,
 		Redraws:      c.seat.redraws,
 		EmptyWallet:  stock.Empty && !stock.Spare,
 		FirstContact: stock.FirstContact,
@@ -229,7 +239,7 @@ func (c *Call) facts(now Time) question.Facts {
 	f.View.Cosigned -= min(d.clock.lead(now), 0)
 	if f.View.Doubtful {
 		f.View.Lags = now.Wall.After(d.lagsFrom(now, snap))
-		f.Sources = snap.root.ViewSources()
+		f.Sources = c.route.viewsFrom.ViewSources()
 	}
 	return f
 }

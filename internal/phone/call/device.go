@@ -33,6 +33,7 @@ type Device struct {
 	manifest *manifest.Manifest
 
 	clock   clock
+	regions regions
 	routes  routes
 	sharing sharing
 	kept    kept
@@ -57,10 +58,10 @@ func (d *Device) Restore(s *Snapshot) { d.publish(s) }
 // Manifest returns the last that was verified, or nil.
 func (d *Device) Manifest() *manifest.Manifest { return d.manifest }
 
-// Models returns the names that the pools list, as of the last view, and whether the fleet answers to any other too.
+// Models returns the names that the pools of its regions list, as of the last view, and whether the fleet answers to any other too.
 func (d *Device) Models() (names []string, anyName bool) {
 	pools := d.latest.memory.Pools()
-	return pools.Models(), len(pools) <= 1
+	return d.models(d.latest.root, pools), len(pools) <= 1
 }
 
 // Asking reports whether a question is in flight.

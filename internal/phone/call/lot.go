@@ -11,6 +11,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/pool"
+	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
 )
 
@@ -41,25 +42,33 @@ func (s *Snapshot) Follow(p draw.Pick) (draw.Pick, bool) {
 // A lot is a snapshot that has a drawable, as the requests for one model see it. It implements draw.Lot.
 type lot struct {
 	*Snapshot
+	device *Device
 	// serving holds the places of the pools that may answer, best first.
 	serving []int
-	// from is the first of those that meets its floor. If it is nil, nothing can be drawn.
+	// from is the first of those that meets its floor, in a region that is not lost if there is one. If it is nil, nothing can be drawn.
 	from *view.Drawable
 }
 
 func (c *Call) lot(s *Snapshot) lot {
-	l := lot{Snapshot: s, serving: c.device.serving(s.drawable.Pools(), c.question.Model)}
-	if i := slices.IndexFunc(l.serving, func(place int) bool { return s.drawable.In(place).MeetsFloor() }); i >= 0 {
-		l.from = s.drawable.In(l.serving[i])
+	rs, pools := &c.device.regions, s.drawable.Pools()
+	l := lot{Snapshot: s, device: c.device, serving: rs.serving(s.root, pools, c.question.Model)}
+	for _, place := range l.serving {
+		better := l.from == nil || rs.isLost(l.from.Pool().Region) && !rs.isLost(pools[place].Region)
+		if better && s.drawable.In(place).MeetsFloor() {
+			l.from = s.drawable.In(place)
+		}
 	}
 	return l
 }
 
-func (d *Device) serving(pools pool.List, model string) []int { return pools.Serving(model) }
+// models returns the names that the pools of the device's regions answer to.
+func (d *Device) models(root *trustroot.Root, pools pool.List) []string {
+	return slices.DeleteFunc(pools.Models(), func(model string) bool { return len(d.regions.serving(root, pools, model)) == 0 })
+}
 
 // firstChoice returns the pool that a model's ties belong to, given the last pools that the device has verified.
 func (d *Device) firstChoice(pools pool.List, model string) (_ draw.PoolID, known bool) {
-	if serving := d.serving(pools, model); len(serving) > 0 {
+	if serving := d.regions.serving(d.latest.root, pools, model); len(serving) > 0 {
 		return poolID(pools, serving[0]), true
 	}
 	return 0, false
@@ -74,8 +83,12 @@ func poolID(pools pool.List, place int) draw.PoolID {
 
 // refusal says why nothing can be drawn.
 func (l lot) refusal() question.Fault {
-	if len(l.serving) == 0 {
-		return Final(UnknownModelError(l.drawable.Pools().Models()))
+	switch served := l.device.models(l.root, l.drawable.Pools()); {
+	case len(l.serving) > 0:
+	case len(served) == 0:
+		return Final(Errorf(UntrustedLog, "the approval has no pool in the regions that this app allows"))
+	default:
+		return Final(UnknownModelError(served))
 	}
 	// A pool that is restarting will come back, as a later view will show.
 	return fault(question.OldView, FleetTooSmall, l.drawable.In(l.serving[0]).BelowFloor())

@@ -158,6 +158,9 @@ func (c *Call) start(now Time, r *request, s question.Send) {
 // newRequest chooses a request's server, and fills in all that does not name the seat.
 func (c *Call) newRequest(now Time, s question.Send) (*Request, *question.Fault) {
 	snap := c.snapshot()
+	if len(c.device.regions.under(snap.root)) == 0 {
+		return nil, new(Final(Errorf(UpdateApp, "the service no longer has any of the regions that this app allows")))
+	}
 	x := &Request{
 		ID: s.ID, Need: s.Need, Root: snap.root, Fresh: s.Fresh, AcceptPush: s.AcceptUnproven, ReplySize: exchange.ReplySize,
 		Brief: s.Need == question.ViewOnly || s.Need == question.Bundle,
@@ -171,12 +174,12 @@ func (c *Call) newRequest(now Time, s question.Send) (*Request, *question.Fault)
 	}
 	switch s.Need {
 	case question.Issuer:
-		x.Server = c.choose(now, snap.root.Issuers, s.Relay, s.Avoid)
+		x.Server = c.choose(now, c.route.region.Issuers, s.Relay, s.Avoid)
 	case question.ViewOnly:
 		if err := snap.root.CheckViews(); err != nil {
 			return nil, new(Final(&Error{InvalidConfig, err}))
 		}
-		x.Server, x.ReplySize = c.choose(now, snap.root.ViewSources(), s.Relay, s.Avoid), snap.viewSize()
+		x.Server, x.ReplySize = c.choose(now, c.route.viewsFrom.ViewSources(), s.Relay, s.Avoid), snap.viewSize()
 	default:
 		if failure := c.fillForGateway(now, x, s); failure != nil {
 			return nil, failure
@@ -206,7 +209,11 @@ func (c *Call) fillForGateway(now Time, x *Request, s question.Send) *question.F
 	if x.Gateway, err = ohttp.ParseKeyConfig(manifest.Gateway.Config); err != nil {
 		return new(Final(Errorf(UpdateApp, "the manifest's gateway key is of an unknown kind")))
 	}
-	x.Server = c.choose(now, snap.root.Relays, s.Relay, s.Avoid)
+	through := c.route.region
+	if s.Need == question.Opinion {
+		through = c.route.viewsFrom
+	}
+	x.Server = c.choose(now, through.Relays, s.Relay, s.Avoid)
 	x.Stock = c.device.routes.isStock(now, x.Server)
 	x.WithView = s.WithView && !x.Stock
 	switch s.Need {

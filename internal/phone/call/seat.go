@@ -71,6 +71,7 @@ func (d *Device) Ask(now Time, driver Driver, spec question.Call, q Question, he
 			st.Draws.Heard(h.Seating, h.Text)
 			d.kept.turns[turnKey{h.Seating.Tie, q.Caller}].hear(h.Text, false)
 		}
+		c.retryLost(now, st)
 		d.kept.keepHeld(Time{now.Steady, asked.Wall}, &st.Draws)
 		if pool, known := d.firstChoice(last.memory.Pools(), q.Model); known {
 			seating = st.Draws.Claim(q.Content.In(pool), asked.Wall)

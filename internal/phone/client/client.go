@@ -17,6 +17,7 @@ import (
 	"larchmere.example/blindlot/internal/phone/question"
 	"larchmere.example/blindlot/internal/phone/wallet"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/pool"
 )
 
 // storageLimit bounds a use of the storage that no caller's context does.
@@ -45,7 +46,9 @@ type Client struct {
 	network  network
 	streams  openStreams
 	evidence evidenceReview
-	refiller *wallet.Refiller
+
+	refillersMu sync.Mutex
+	refillers   map[pool.Tag]*wallet.Refiller
 
 	lastBatch    atomic.Pointer[time.Time] // when tokens were last asked for
 	leadRecalled atomic.Bool
@@ -76,13 +79,8 @@ func New(cfg *Config, opts Options) (*Client, error) {
 	}
 	c := &Client{config: cfg, opts: opts, device: call.NewDevice(cfg.root, call.Full{Shipped: cfg.root})}
 	c.network.start(cfg, opts.Transport, c.now)
-	c.refiller = wallet.NewRefiller(wallet.Config{
-		Storage:      opts.Storage,
-		AccountToken: opts.AccountToken,
-		Exchange:     c.askIssuers,
-		Manifest:     c.manifest,
-		Now:          c.now,
-	})
+	c.device.Allow(cfg.regions)
+	c.refillers = map[pool.Tag]*wallet.Refiller{}
 	return c, nil
 }
 
@@ -95,7 +93,7 @@ func (c *Client) Close() error {
 		c.stopPreparing()
 	}
 	c.mu.Unlock()
-	c.refiller.Close()
+	c.closeRefillers()
 	c.background.Wait()
 	c.network.close()
 	return nil
@@ -124,7 +122,7 @@ func (c *Client) NetworkChanged() {
 	c.network.changed()
 }
 
-// Status is what an app may want to show or log about a device.
+// Status is what an app may want to show or log about a device. Tokens and quota are those of the region that it asks in.
 type Status struct {
 	Tokens            int  // questions that can be asked without reaching an issuer
 	DailyQuota        int  // the account's questions for a day, or 0 until an issuer has said
@@ -148,7 +146,7 @@ func (c *Client) Status() (Status, error) {
 	if err != nil {
 		return Status{}, call.StorageError(err)
 	}
-	count, err := c.refiller.CountOf(ctx, &st.Wallet)
+	count, err := c.nextRefiller().CountOf(ctx, &st.Wallet)
 	if err != nil {
 		return Status{}, call.StorageError(err)
 	}
@@ -191,7 +189,7 @@ func (c *Client) Refill(ctx context.Context) error {
 		if err := c.refresh(ctx, false); err != nil {
 			return err
 		}
-		if err := c.refiller.Refill(ctx); err != nil {
+		if err := c.nextRefiller().Refill(ctx); err != nil {
 			return call.TokenFault(err).Err
 		}
 		return nil

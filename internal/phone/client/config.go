@@ -1,9 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"crypto/x509"
 	"net/http"
 	"os"
+	"slices"
+	"strings"
 	"sync"
 
 	"larchmere.example/blindlot/internal/base/config"
@@ -17,6 +20,7 @@ import (
 type Config struct {
 	root     *trustroot.Root
 	account  string
+	regions  []string              // that the app allows, best first, or nil for any
 	tlsRoots func() *x509.CertPool // root's, parsed once
 }
 
@@ -37,12 +41,21 @@ func ParseConfig(data []byte) (*Config, error) {
 func parseConfig(name string, data []byte) (*Config, error) {
 	var file struct {
 		trustroot.Root
-		AccountToken string `json:"account_token"`
+		AccountToken string   `json:"account_token"`
+		Regions      []string `json:"regions"`
 	}
 	if err := config.Decode(name, data, &file); err != nil {
 		return nil, call.Wrap(call.InvalidConfig, err)
 	}
-	return &Config{&file.Root, file.AccountToken, sync.OnceValue(file.CertPool)}, nil
+	var known []string
+	for _, r := range file.Root.Regions() {
+		known = append(known, r.Name)
+	}
+	unknown := func(region string) bool { return region == "" || !slices.Contains(known, region) }
+	if file.Regions != nil && (len(file.Regions) == 0 || slices.ContainsFunc(file.Regions, unknown)) {
+		return nil, call.Errorf(call.InvalidConfig, `%s: key "regions": want one or more of the trust root's, which has %s`, name, cmp.Or(strings.Join(known, ", "), "none"))
+	}
+	return &Config{&file.Root, file.AccountToken, file.Regions, sync.OnceValue(file.CertPool)}, nil
 }
 
 // NewTransport returns a transport for an app that must change how the client dials. It sends nothing that tells

@@ -70,6 +70,8 @@ func (r *run) drive() error {
 			r.wait(until, timer)
 		case *call.Request:
 			r.send(action)
+		case call.Probe:
+			r.probe(action)
 		case call.Drop:
 			r.drop(action.ID)
 		case *call.Update:

@@ -11,6 +11,7 @@ import (
 	"larchmere.example/blindlot/internal/phone/question"
 	"larchmere.example/blindlot/internal/phone/wallet"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/verify/view"
 )
 
@@ -28,6 +29,8 @@ type purse struct {
 	last device.Token // the latest that the call was given
 	// spare was taken in an earlier write, so that TakeToken needs none of its own.
 	spare *taken
+	// strays were spares for a region that the call has left.
+	strays []device.Token
 	// wanted says that the next update should take a spare.
 	wanted bool
 	newest bool // the wallet's oldest token has been refused
@@ -42,8 +45,8 @@ type purse struct {
 }
 
 // HasToken implements call.Driver.
-func (*purse) HasToken(st *device.State, m *manifest.Manifest) bool {
-	return wallet.Usable(&device.Wallet{Tokens: st.Wallet.Tokens}, m) > 0
+func (r *run) HasToken(st *device.State, m *manifest.Manifest) bool {
+	return wallet.Usable(&device.Wallet{Tokens: st.Wallet.Tokens}, m, r.home()) > 0
 }
 
 // Stock implements call.Driver.
@@ -52,7 +55,8 @@ func (p *purse) Stock() call.Stock {
 }
 
 // review notes what an update finds in the wallet, and takes a token if one is wanted and may be used now. v may be nil.
-func (p *purse) review(st *device.State, v *view.Verified, now time.Time) *taken {
+func (r *run) review(st *device.State, v *view.Verified, now time.Time) *taken {
+	p := &r.purse
 	// While the alarm is raised, a failure of the account must not be mistaken for another unanswered draw.
 	p.firstContact = st.Wallet.Used == 0 && !st.Draws.Alarm.Raised()
 	p.empty = wallet.Empty(&st.Wallet)
@@ -60,7 +64,7 @@ func (p *purse) review(st *device.State, v *view.Verified, now time.Time) *taken
 		return nil
 	}
 	m := v.Manifest()
-	p.empty = !p.HasToken(st, m)
+	p.empty = !r.HasToken(st, m)
 	if !p.wanted || p.spare != nil || v.Fresh(now) != nil {
 		return nil
 	}
@@ -71,23 +75,28 @@ func (p *purse) review(st *device.State, v *view.Verified, now time.Time) *taken
 	if p.newest {
 		take = wallet.TakeNewest
 	}
-	token, ok := take(&st.Wallet, m)
+	token, ok := take(&st.Wallet, m, r.home())
 	if !ok {
 		return nil
 	}
-	return &taken{Token: token, need: wallet.NeedOf(&st.Wallet, m)}
+	return &taken{Token: token, need: wallet.NeedOf(&st.Wallet, m, r.home())}
 }
 
 // takeToken finds the question a token, from the wallet if it can.
 func (r *run) takeToken(action call.TakeToken) {
 	c, p := r.client, &r.purse
 	p.newest = action.Newest
+	// A visit that is still under way, or a spare, may be for a region that the call has left.
+	if p.stopWaiting(); p.spare != nil && wallet.HomeOf(p.spare.Token) != r.home() {
+		p.strays, p.spare = append(p.strays, p.spare.Token), nil
+	}
+	refiller := c.refiller(r.home())
 	if action.FromIssuer && p.spare == nil {
 		ctx, cancel := r.storageContext()
 		defer cancel()
-		p.unrenewed = !c.refiller.MayRenew(ctx, p.last)
+		p.unrenewed = !refiller.MayRenew(ctx, p.last)
 		if !p.unrenewed {
-			r.visitIssuers(c.refiller.Renew)
+			r.visitIssuers(refiller.Renew)
 			return
 		}
 	}
@@ -107,7 +116,7 @@ func (r *run) takeToken(action call.TakeToken) {
 	}
 	p.empty = true
 	seen := action.Named && !p.firstContact
-	r.visitIssuers(func(ctx context.Context) (device.Token, error) { return c.refiller.Await(ctx, seen) })
+	r.visitIssuers(func(ctx context.Context) (device.Token, error) { return refiller.Await(ctx, seen) })
 }
 
 func (r *run) useToken(t *taken) {
@@ -117,7 +126,7 @@ func (r *run) useToken(t *taken) {
 	p.wanted = false
 	if p.forAnswer {
 		p.forAnswer = false
-		r.client.refiller.Asked(r.ctx, t.need)
+		r.client.refiller(r.home()).Asked(r.ctx, t.need)
 	}
 	r.call.GotToken(t.Token)
 }
@@ -150,13 +159,16 @@ func (r *run) visitIssuers(await func(context.Context) (device.Token, error)) {
 			visited <- &taken{Token: token}
 		}
 		select {
-		case r.reports <- posted{deliver: func() { r.visitEnded(err) }}:
+		case r.reports <- posted{deliver: func() { r.visitEnded(visited, err) }}:
 		case <-stopped:
 		}
 	}()
 }
 
-func (r *run) visitEnded(err error) {
+func (r *run) visitEnded(visited chan *taken, err error) {
+	if r.endVisit == nil || r.visited != visited {
+		return // takeToken has ended that visit.
+	}
 	r.stopWaiting()
 	if err == nil {
 		// The reserve for the coming days was left for the next refill.
@@ -174,7 +186,7 @@ func (a *asking) pursue() error {
 	if err != nil && a.unrenewed && !a.call.Delivered() && a.ctx.Err() == nil {
 		ctx, cancel := a.storageContext()
 		defer cancel()
-		a.client.refiller.Failed(ctx)
+		a.client.refiller(a.home()).Failed(ctx)
 	}
 	return err
 }
@@ -187,7 +199,7 @@ func (r *run) walletNeed() wallet.Need {
 	if err != nil {
 		return wallet.Need{}
 	}
-	return wallet.NeedOf(&st.Wallet, r.client.manifest())
+	return wallet.NeedOf(&st.Wallet, r.client.manifest(), r.home())
 }
 
 // stopWaiting ends any visit to the issuers, and keeps the token that it has brought.
@@ -202,19 +214,18 @@ func (p *purse) stopWaiting() {
 
 // unusedTokens returns those that never left the device.
 func (r *run) unusedTokens() (tokens []device.Token) {
-	if t, unused := r.call.UnusedToken(); unused {
-		tokens = append(tokens, t)
-	}
+	tokens = append(r.call.UnusedTokens(), r.strays...)
 	if r.spare != nil {
 		tokens = append(tokens, r.spare.Token)
 	}
 	return tokens
 }
 
-// askIssuers is the refiller's way to the issuers, with the same hedge and back-off as any other request.
-func (c *Client) askIssuers(ctx context.Context, request wallet.Request) error {
+// askIssuers is the refiller's way to a region's issuers, with the same hedge and back-off as any other request.
+func (c *Client) askIssuers(ctx context.Context, home pool.Tag, request wallet.Request) error {
 	r, spec := c.newRun(ctx), question.Call{Goal: question.Issue, Size: len(request.Body) + len(request.Header.Get("Authorization"))}
 	c.with(func(now call.Time) { r.call = c.device.Begin(now, r, spec) })
+	r.call.Stay(home)
 	r.issuerRequest = request
 	if request.Body != nil && c.opts.Transport == nil {
 		// Most devices need no other batch for hours, and their idle connections would fill the issuers.

@@ -105,10 +105,16 @@ func sampleWithPools() *State {
 	return s
 }
 
+func sampleWithLoss() *State {
+	s := sample()
+	s.Lost = []Loss{{"eu", s.Trust.Fetched}}
+	return s
+}
+
 func TestEveryVersionStillOpens(t *testing.T) {
 	for name, want := range map[string]*State{
 		"state-v1": sampleOfVersion1(), "state-v2": sampleOfVersion2(), "state-v3": sampleOfVersion3(),
-		"state-v4": sampleOfVersion4(), "state-v5": sample(), "state-v5-pools": sampleWithPools(),
+		"state-v4": sampleOfVersion4(), "state-v5": sample(), "state-v5-pools": sampleWithPools(), "state-v5-regions": sampleWithLoss(),
 	} {
 		data, err := os.ReadFile(filepath.Join("testdata", name))
 		if err != nil {
@@ -126,7 +132,7 @@ func sealed(body []byte) []byte {
 }
 
 func FuzzParse(f *testing.F) {
-	for _, data := range [][]byte{sample().Marshal(), sampleWithPools().Marshal()} {
+	for _, data := range [][]byte{sample().Marshal(), sampleWithPools().Marshal(), sampleWithLoss().Marshal()} {
 		f.Add(data[:len(data)-crc32.Size])
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {

@@ -7,9 +7,11 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 
 	"larchmere.example/blindlot/internal/phone/draw"
+	"larchmere.example/blindlot/internal/wire/codec"
 )
 
 // A state of version 5 ends with these fields only if it has anything to say of a pool other than the first.
+// Its lost regions follow them, if it has any.
 
 // usedPools returns, in order, the other pools whose state is worth storing, and whether the fields are needed.
 func usedPools(d *draw.State) (ids []draw.PoolID, needed bool) {
@@ -17,9 +19,9 @@ func usedPools(d *draw.State) (ids []draw.PoolID, needed bool) {
 	return ids, len(ids) > 0 || slices.ContainsFunc(d.Ties, func(t draw.Tie) bool { return t.Pool != 0 })
 }
 
-func addPools(b *cryptobyte.Builder, d *draw.State) {
+func addPools(b *cryptobyte.Builder, d *draw.State, lost []Loss) {
 	ids, needed := usedPools(d)
-	if !needed {
+	if !needed && len(lost) == 0 {
 		return
 	}
 	addList(b, ids, func(b *cryptobyte.Builder, id *draw.PoolID) {
@@ -32,9 +34,15 @@ func addPools(b *cryptobyte.Builder, d *draw.State) {
 	for i := range d.Ties {
 		b.AddUint64(uint64(d.Ties[i].Pool))
 	}
+	if len(lost) > 0 {
+		addList(b, lost, func(b *cryptobyte.Builder, l *Loss) {
+			codec.AddText(b, l.Region)
+			addTime(b, l.Tried)
+		})
+	}
 }
 
-func readPools(in *cryptobyte.String, d *draw.State) bool {
+func readPools(in *cryptobyte.String, d *draw.State, lost *[]Loss) bool {
 	if in.Empty() {
 		return true
 	}
@@ -53,6 +61,12 @@ func readPools(in *cryptobyte.String, d *draw.State) bool {
 	for i := range d.Ties {
 		ok = ok && in.ReadUint64((*uint64)(&d.Ties[i].Pool))
 	}
+	if ok && !in.Empty() {
+		readLoss := func(in *cryptobyte.String, l *Loss) bool {
+			return codec.ReadText(in, &l.Region) && readTime(in, &l.Tried)
+		}
+		ok = readList(in, lost, readLoss) && len(*lost) > 0
+	}
 	ids, needed := usedPools(d)
-	return ok && needed && slices.Equal(ids, read)
+	return ok && (needed || len(*lost) > 0) && slices.Equal(ids, read)
 }

@@ -2,7 +2,9 @@ package device
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"path/filepath"
 	"time"
@@ -27,7 +29,9 @@ type Refills struct {
 	Brief bool `json:"brief,omitempty"`
 	// Batch is the stamp of the last batch's record.
 	Batch uint64 `json:"batch,omitempty"`
-	Quota Quota  `json:"quota,omitzero"`
+	// Quota is that of the first region. Abroad has each other's, by its tag in hex.
+	Quota  Quota             `json:"quota,omitzero"`
+	Abroad map[string]*Quota `json:"abroad,omitempty"`
 
 	// Unrestored says that the storage is surely no backup from before its last batch. Only a Dir can tell.
 	Unrestored bool `json:"-"`
@@ -46,6 +50,19 @@ type Quota struct {
 	ReserveRefused bool   `json:"reserve_refused,omitempty"`
 	// Ahead counts, by epoch, the tokens that were signed ahead of time and have not been charged to their day.
 	Ahead map[uint32]int `json:"ahead,omitempty"`
+}
+
+// QuotaAt returns what is known of the quota in the region with a tag, to be read or changed.
+func (r *Refills) QuotaAt(tag [8]byte) *Quota {
+	if tag == [8]byte{} {
+		return &r.Quota
+	}
+	if r.Abroad == nil {
+		r.Abroad = map[string]*Quota{}
+	}
+	key := hex.EncodeToString(tag[:])
+	r.Abroad[key] = cmp.Or(r.Abroad[key], new(Quota))
+	return r.Abroad[key]
 }
 
 // Restored reports whether the storage shows that it has been restored or copied since its last batch.

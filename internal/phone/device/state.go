@@ -31,8 +31,16 @@ type State struct {
 	Wallet Wallet
 	// Overloaded is when the device last met overload, by its own clock, or zero.
 	Overloaded time.Time
+	// Lost lists the regions that new chats avoid until one of their relays answers again.
+	Lost []Loss
 	// Stamp is random, and changes with each redraw that is spent. An older version's is zero, or its Dir's oldStamp.
 	Stamp uint64
+}
+
+// A Loss is a region that has failed the device while another answered.
+type Loss struct {
+	Region string
+	Tried  time.Time // when it last was, by the device's clock
 }
 
 // Trust is how far a device has followed the log.

@@ -18,7 +18,7 @@ func addVersion5(b *cryptobyte.Builder, s *State) {
 	for i := range d.Ties {
 		addTie5(b, &d.Ties[i])
 	}
-	addPools(b, d)
+	addPools(b, d, s.Lost)
 }
 
 func addExcess(b *cryptobyte.Builder, p *draw.PoolState) {
@@ -37,7 +37,7 @@ func readVersion5(in *cryptobyte.String, s *State) bool {
 	for i := range d.Ties {
 		ok = ok && readTie5(in, &d.Ties[i])
 	}
-	return ok && readPools(in, d)
+	return ok && readPools(in, d, &s.Lost)
 }
 
 func addTie5(b *cryptobyte.Builder, t *draw.Tie) {

@@ -76,7 +76,7 @@ func (b *backOff) disprove(causes ...Cause) {
 func (m *Machine) pause(now time.Time, f Facts, fault Fault) {
 	b := &m.backOff
 	b.count(now, fault)
-	if m.call.Goal != Answer && b.failures >= fewTries {
+	if m.call.Goal != Answer && b.failures >= fewTries && !f.Elsewhere {
 		m.giveUp()
 		return
 	}

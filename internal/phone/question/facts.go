@@ -43,6 +43,8 @@ type Facts struct {
 	Sources []string
 	// Relays is the number of the relays.
 	Relays int
+	// Elsewhere says that another region could serve the call.
+	Elsewhere bool
 	// Redraws is the number of moves that the budget would pay for.
 	Redraws int
 	// EmptyWallet says that a token would have to come from an issuer. FirstContact says that the device has never

@@ -64,6 +64,7 @@ func (m *Machine) NoToken(now time.Time, f Facts, fault Fault) {
 		m.giveUp()
 		return
 	}
+	m.seat.misses++
 	// Several issuers have failed already, so this is no first failure.
 	m.backOff.failures = max(m.backOff.failures, quickTries)
 	m.backOff.overloads++
@@ -131,6 +132,9 @@ func (m *Machine) Failed(now time.Time, f Facts, id ID, fault Fault) {
 func (m *Machine) failPath(now time.Time, f Facts, r *request, fault Fault) {
 	m.requests.shun(r.relay)
 	m.poll.miss(r, true)
+	if !r.doubted {
+		m.seat.misses++
+	}
 	if fault.Cause == OldView {
 		m.wantView = true
 	}

@@ -80,6 +80,7 @@ type seat struct {
 	history historyState
 
 	lookedUp   bool          // a refusal has had the question ask whether the manifest still lists the seat
+	misses     int           // see Misses
 	strikes    int           // refusals in a row that blame the seat
 	struck     time.Time     // when the first of them came
 	evictedFor time.Duration // how long after that an answer is given up, if the manifest has the seat out

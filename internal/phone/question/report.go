@@ -201,6 +201,11 @@ func (m *Machine) Replied(now time.Time, id ID, bundle []byte) {
 		m.finish(nil)
 	case Bundle:
 		m.takeBundle(bundle)
+		m.seat.misses = 0
+	case ViewOnly:
+		if !m.seated && !r.badView {
+			m.seat.misses = 0
+		}
 	case Part:
 		if r.history > 0 {
 			m.seat.history.owed &^= 1 << (r.history - 1)
@@ -232,6 +237,7 @@ func (m *Machine) Chunk(now time.Time, id ID, delivered bool) {
 
 	m.seat.held = true
 	m.seat.strikes = 0
+	m.seat.misses = 0
 	m.seat.lookedUp = false
 	m.seat.leaving = false
 	if m.seat.sealed {

@@ -249,6 +249,7 @@ func (m *Machine) doubtSilentRequests(now time.Time, f Facts) {
 			continue
 		}
 		m.requests.silences++
+		m.seat.misses++
 		m.backOff.disprove(Offline) // A phone with no signal fails at once.
 		m.requests.linkInDoubt = true
 		m.requests.shun(r.relay)

@@ -41,10 +41,14 @@ func simulate(t *testing.T, test func(*testing.T, *phone, *fabrictest.Fabric)) {
 }
 
 func simulateFleet(t *testing.T, seats int, test func(*testing.T, *phone, *fabrictest.Fabric)) {
+	simulateFabric(t, func(t *testing.T) *fabrictest.Fabric { return fabrictest.New(t, seats) }, test)
+}
+
+func simulateFabric(t *testing.T, build func(*testing.T) *fabrictest.Fabric, test func(*testing.T, *phone, *fabrictest.Fabric)) {
 	t.Parallel()
 	fabrictest.TokenKey()
 	synctest.Test(t, func(t *testing.T) {
-		f := fabrictest.New(t, seats)
+		f := build(t)
 		simulations.Store(f, new(sync.Mutex))
 		t.Cleanup(func() {
 			defer simulations.Delete(f)

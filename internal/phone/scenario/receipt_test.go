@@ -10,6 +10,7 @@ import (
 
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
+	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 )
 
@@ -78,7 +79,7 @@ func TestAReceiptCannotChooseToSkipItsApproval(t *testing.T) {
 		if err := r.Verify(cfg); err != nil {
 			t.Errorf("an old phone's receipt from an approved fleet: %v", err)
 		}
-		f.Root.SetMinApprovalSerial(f.Log.Manifest().Approval.Serial + 1)
+		drafting.SetMinApprovalSerial(f.Root, f.Log.Manifest().Approval.Serial+1)
 		cfg, _ = blindlot.ParseConfig(f.Config())
 		if err := r.Verify(cfg); !errors.Is(err, blindlot.UntrustedLog) {
 			t.Errorf("under an approval that the trust root refuses: %v", err)

@@ -12,6 +12,7 @@ import (
 	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
+	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -106,7 +107,7 @@ func TestAVictimRefusesAViewWhosePoolsAreNotTheAppTeams(t *testing.T) {
 				if c.seen {
 					p.answerFrom("vision", "before")
 				} else {
-					f.Root.DemandPools()
+					drafting.DemandPools(f.Root)
 				}
 				f.Log.Update(func(m *manifest.Manifest) {
 					table, _ := pool.TableOf(m.Approval)

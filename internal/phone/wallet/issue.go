@@ -86,7 +86,7 @@ func (r *Refiller) orders(ctx context.Context, m *manifest.Manifest, need Need) 
 		if err != nil {
 			return nil, nil, err
 		}
-		orders = append(orders, token.Order{Key: key, Count: need.Now})
+		orders = append(orders, token.Order{Key: key, Count: need.Now, Tag: r.Home})
 		epochs[key.ID()] = m.Token.Epoch
 	}
 	if len(need.Reserve) == 0 {
@@ -100,7 +100,7 @@ func (r *Refiller) orders(ctx context.Context, m *manifest.Manifest, need Need) 
 	for _, coming := range m.KeyPlan().Coming {
 		key, count := keys[coming.Epoch], need.Reserve[coming.Epoch]
 		if key != nil && count > 0 {
-			orders = append(orders, token.Order{Key: key, Count: count})
+			orders = append(orders, token.Order{Key: key, Count: count, Tag: r.Home})
 			epochs[key.ID()] = coming.Epoch
 		}
 	}

@@ -115,10 +115,10 @@ func (r *Refiller) CountOf(ctx context.Context, w *device.Wallet) (Count, error)
 	if err != nil {
 		return Count{}, err
 	}
-	known := refills.Quota
+	known := refills.QuotaAt(r.Home)
 	count := Count{Quota: int(known.Daily), Left: int(known.Daily)}
 	for _, t := range w.Tokens {
-		if !t.Reserved {
+		if !t.Reserved && HomeOf(t) == r.Home {
 			count.Tokens++
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -35,8 +36,10 @@ const (
 	closeLimit = 3 * time.Second
 )
 
-// Config is what a Refiller works with. All of it is required.
+// Config is what a Refiller works with. All but Home is required.
 type Config struct {
+	// Home is the tag of the region whose issuers Exchange asks.
+	Home         pool.Tag
 	Storage      device.Storage
 	AccountToken func(ctx context.Context) (string, error)
 	// Exchange asks issuers until one's reply is accepted, or each has failed. The Refiller passes its error on.
@@ -46,7 +49,7 @@ type Config struct {
 	Now      func() time.Time
 }
 
-// A Refiller fetches one device's tokens, one batch at a time. It is safe for concurrent use.
+// A Refiller fetches one device's tokens for one region, one batch at a time. It is safe for concurrent use.
 type Refiller struct {
 	Config
 	turn chan struct{} // holds a value while a batch is on its way
@@ -111,7 +114,7 @@ func (r *Refiller) takeOrFetch(ctx context.Context, renew bool) (device.Token, b
 		err := r.save(ctx, func(w *device.Wallet) {
 			firstContact = w.Used == 0
 			if !mustBuy {
-				t, taken = take(w, m)
+				t, taken = take(w, m, r.Home)
 			}
 			batch = batchAfter(w.Used, anyQuota) // the issuer cuts it to the quota
 		})
@@ -140,16 +143,16 @@ func (r *Refiller) buy(ctx context.Context, m *manifest.Manifest, need Need, ren
 			doubt(w, m)
 		}
 		// A batch that finds the disk full ends with the process. So the wallet is first saved at the size that it will have.
-		makeRoom(w, m, need)
+		makeRoom(w, m, r.Home, need)
 	})
 	if err != nil {
 		return err
 	}
-	p := purchase{epoch: m.Token.Epoch, need: need, matured: known.Quota.Ahead[m.Token.Epoch]}
+	p := purchase{epoch: m.Token.Epoch, need: need, matured: known.QuotaAt(r.Home).Ahead[m.Token.Epoch]}
 	err = r.issue(ctx, m, account, &p)
 	r.unsaved = p.tokens
 	if p.refused = errors.Is(err, problem.QuotaExceeded); p.refused {
-		_ = device.UpdateRefills(ctx, r.Storage, func(known *device.Refills) { p.note(&known.Quota, r.Now()) }) // or it asks again
+		_ = device.UpdateRefills(ctx, r.Storage, func(known *device.Refills) { p.note(known.QuotaAt(r.Home), r.Now()) }) // or it asks again
 	}
 	if err != nil {
 		_ = r.save(ctx, func(*device.Wallet) {}) // which drops the blanks, as the next question would
@@ -157,7 +160,7 @@ func (r *Refiller) buy(ctx context.Context, m *manifest.Manifest, need Need, ren
 	}
 	// The batch matters more than its note, which a full disk may refuse.
 	_ = device.NoteBatch(ctx, r.Storage, func(known *device.Refills) {
-		p.note(&known.Quota, r.Now())
+		p.note(known.QuotaAt(r.Home), r.Now())
 		if renewal {
 			known.Renewed, known.RenewedEpoch = r.Now(), m.Token.Epoch
 		}
@@ -216,8 +219,8 @@ func (r *Refiller) refillInTurn(ctx context.Context, early bool) error {
 	if err != nil {
 		return err
 	}
-	m, quota := r.Manifest(), quotaOf(known.Quota)
-	need := withoutRefused(needUnder(quota, &st.Wallet, m), known.Quota, m, r.Now())
+	m, quota := r.Manifest(), quotaOf(*known.QuotaAt(r.Home))
+	need := withoutRefused(needUnder(quota, &st.Wallet, m, r.Home), *known.QuotaAt(r.Home), m, r.Now())
 	// The batch may grow with the next few questions.
 	if early && need.Trusted < batchAfter(st.Wallet.Used+firstBatch, quota) {
 		need.Now = batchAfter(st.Wallet.Used, quota)

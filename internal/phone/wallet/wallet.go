@@ -2,7 +2,8 @@
 //
 // A token leaves only under a key that this phone has seen be the manifest's one key to issue under, so that
 // none marks its holder. A wallet also holds a few tokens under each coming day's key, so that a user who returns
-// within two weeks need not wait for an issuer. docs/protocol/tokens.md gives the rules in words.
+// within two weeks need not wait for an issuer. A token leaves only for the region that is its home.
+// docs/protocol/tokens.md gives the rules in words.
 package wallet
 
 import (
@@ -14,6 +15,7 @@ import (
 
 	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/wire/token"
 )
 
@@ -30,8 +32,8 @@ const (
 
 // Take removes and returns the oldest token that may leave under a verified manifest.
 // The state must be saved before the token is sent.
-func Take(w *device.Wallet, m *manifest.Manifest) (device.Token, bool) {
-	if Usable(w, m) == 0 {
+func Take(w *device.Wallet, m *manifest.Manifest, home pool.Tag) (device.Token, bool) {
+	if Usable(w, m, home) == 0 {
 		return device.Token{}, false
 	}
 	return takeAt(w, 0), true
@@ -39,8 +41,8 @@ func Take(w *device.Wallet, m *manifest.Manifest) (device.Token, bool) {
 
 // TakeNewest is Take for a question whose token was refused. The oldest tokens are the likeliest to be dead:
 // their epoch may be void, or a restored backup may have brought them back.
-func TakeNewest(w *device.Wallet, m *manifest.Manifest) (device.Token, bool) {
-	usable := Usable(w, m)
+func TakeNewest(w *device.Wallet, m *manifest.Manifest, home pool.Tag) (device.Token, bool) {
+	usable := Usable(w, m, home)
 	if usable == 0 {
 		return device.Token{}, false
 	}
@@ -71,20 +73,20 @@ func isBlank(t device.Token) bool { return t.Epoch == blankEpoch }
 func Empty(w *device.Wallet) bool { return len(w.Tokens) == 0 || isBlank(w.Tokens[0]) }
 
 // makeRoom adds blanks that take the room of the tokens that are needed. Usable drops them, as it does in every release.
-func makeRoom(w *device.Wallet, m *manifest.Manifest, need Need) {
+func makeRoom(w *device.Wallet, m *manifest.Manifest, home pool.Tag, need Need) {
 	count := need.Now
 	for _, n := range need.Reserve {
 		count += n
 	}
-	Usable(w, m)
+	Usable(w, m, home)
 	blank := device.Token{Epoch: blankEpoch, Bytes: make([]byte, token.Size), Reserved: true}
 	Put(w, slices.Repeat([]device.Token{blank}, count)...)
 }
 
-// doubt marks the tokens that may leave now. They still go first, but no refill waits for them to be used.
+// doubt marks the tokens that may leave now, for any region. They still go first, but no refill waits for them to be used.
 func doubt(w *device.Wallet, m *manifest.Manifest) {
-	for i := range Usable(w, m) {
-		w.Tokens[i].Doubted = true
+	for i, t := range w.Tokens {
+		w.Tokens[i].Doubted = t.Doubted || t.Epoch <= m.Token.Epoch
 	}
 }
 
@@ -95,38 +97,49 @@ func Trust(w *device.Wallet) {
 	}
 }
 
-// Usable brings a wallet up to date with a verified manifest, and counts the tokens that may leave under it.
+// Usable brings a wallet up to date with a verified manifest, and counts the tokens that may leave under it for a region.
 // They are the wallet's first.
-func Usable(w *device.Wallet, m *manifest.Manifest) int {
+func Usable(w *device.Wallet, m *manifest.Manifest, home pool.Tag) int {
 	current := keyID(m.Token)
 	var accepted []token.KeyID
 	for _, key := range m.TokenAccepted[max(0, len(m.TokenAccepted)-maxAccepted):] {
 		accepted = append(accepted, keyID(key))
 	}
-	var usable, coming []device.Token
+	var usable, others []device.Token
 	expired := false
 	for _, t := range w.Tokens {
 		parsed, err := token.Parse(t.Bytes)
 		switch {
 		case err != nil:
+			continue
 		case parsed.KeyID == current:
 			t.Reserved = false
-			usable = append(usable, t)
 		case t.Epoch > m.Token.Epoch:
-			coming = append(coming, t)
+			others = append(others, t)
+			continue
 		case t.Reserved:
-			// Its day passed unseen. Nothing shows that other phones had that key, even if it is still accepted.
-		case slices.Contains(accepted, parsed.KeyID):
-			usable = append(usable, t)
-		default:
+			continue // Its day passed unseen. Nothing shows that other phones had that key, even if it is still accepted.
+		case !slices.Contains(accepted, parsed.KeyID):
 			expired = true
+			continue
+		}
+		if pool.TagIn(parsed.Nonce) == home {
+			usable = append(usable, t)
+		} else {
+			others = append(others, t)
 		}
 	}
 	if expired {
 		w.Used -= w.Used / 2
 	}
-	w.Tokens = append(usable, coming...)
+	w.Tokens = append(usable, others...)
 	return len(usable)
+}
+
+// HomeOf returns the tag of the region that a token was made for.
+func HomeOf(t device.Token) pool.Tag {
+	parsed, _ := token.Parse(t.Bytes) // Usable drops one that cannot be read.
+	return pool.TagIn(parsed.Nonce)
 }
 
 func keyID(key manifest.TokenKey) token.KeyID { return sha256.Sum256(key.Key) }
@@ -149,10 +162,12 @@ func batchAfter(used uint16, quota token.Quota) int {
 
 // NeedOf brings a wallet up to date with a verified manifest, and says what it lacks.
 // It wants a batch once half of one is left, and the batch grows with use. A refill asks for less if the quota is small.
-func NeedOf(w *device.Wallet, m *manifest.Manifest) Need { return needUnder(anyQuota, w, m) }
+func NeedOf(w *device.Wallet, m *manifest.Manifest, home pool.Tag) Need {
+	return needUnder(anyQuota, w, m, home)
+}
 
-func needUnder(quota token.Quota, w *device.Wallet, m *manifest.Manifest) Need {
-	need := Need{Usable: Usable(w, m), Reserve: map[uint32]int{}}
+func needUnder(quota token.Quota, w *device.Wallet, m *manifest.Manifest, home pool.Tag) Need {
+	need := Need{Usable: Usable(w, m, home), Reserve: map[uint32]int{}}
 	for _, t := range w.Tokens[:need.Usable] {
 		if !t.Doubted {
 			need.Trusted++
@@ -164,7 +179,9 @@ func needUnder(quota token.Quota, w *device.Wallet, m *manifest.Manifest) Need {
 	}
 	held := map[uint32]int{}
 	for _, t := range w.Tokens[need.Usable:] {
-		held[t.Epoch]++
+		if HomeOf(t) == home {
+			held[t.Epoch]++
+		}
 	}
 	for i, key := range m.KeyPlan().Coming {
 		want := quota.Reserve()

@@ -16,6 +16,7 @@ import (
 	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
+	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/wire/token"
 	"larchmere.example/blindlot/internal/wire/token/issuing"
 )
@@ -120,14 +121,14 @@ func (p *phone) ask() (key token.KeyID, waited bool) {
 	update := func(change func(*device.Wallet)) {
 		err := device.Update(p.t.Context(), p.Storage, func(st *device.State) error {
 			change(&st.Wallet)
-			need = NeedOf(&st.Wallet, p.current())
+			need = NeedOf(&st.Wallet, p.current(), pool.Tag{})
 			return nil
 		})
 		if err != nil {
 			p.t.Fatal(err)
 		}
 	}
-	update(func(w *device.Wallet) { t, taken = Take(w, p.current()) })
+	update(func(w *device.Wallet) { t, taken = Take(w, p.current(), pool.Tag{}) })
 	if !taken {
 		t = must(p.Await(p.t.Context(), false))
 		update(func(*device.Wallet) {})
@@ -185,7 +186,7 @@ func TestARestoredFolderDoubtsItsTokensThoughItBuysOnlyAReserve(t *testing.T) {
 		for folder, wantBatch := range map[string]bool{dir: false, backup: true} {
 			p.Storage = must(device.OpenDir(folder))
 			err := p.Refill(ctx)
-			if need := NeedOf(&must(device.Read(ctx, p.Storage)).Wallet, p.current()); err != nil || need.Usable < maxBatch || (need.Now > 0) != wantBatch {
+			if need := NeedOf(&must(device.Read(ctx, p.Storage)).Wallet, p.current(), pool.Tag{}); err != nil || need.Usable < maxBatch || (need.Now > 0) != wantBatch {
 				p.t.Errorf("restored: %v, and it needs %+v: %v", wantBatch, need, err)
 			}
 		}
@@ -293,7 +294,7 @@ func TestCloseWaitsForARefillThatHasJustBegun(t *testing.T) {
 	run(t, func(p *phone) {
 		storage := slowStorage{p.Storage, make(chan struct{}, 1)}
 		p.Storage = storage
-		p.Asked(p.t.Context(), NeedOf(new(device.Wallet), p.current()))
+		p.Asked(p.t.Context(), NeedOf(new(device.Wallet), p.current(), pool.Tag{}))
 		<-storage.asked
 		p.Close()
 		if st := must(device.Read(p.t.Context(), storage.Storage)); len(st.Wallet.Tokens) == 0 {

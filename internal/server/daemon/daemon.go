@@ -12,6 +12,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/base/durable"
+	"larchmere.example/blindlot/internal/base/durable/sweep"
 	"larchmere.example/blindlot/internal/server/serve"
 )
 
@@ -50,7 +51,7 @@ func WithConfig[C Config](configFile string, use func(C) error) error {
 		return err
 	}
 	defer lock.Close()
-	durable.SweepTree(string(c.Common().DataDir))
+	sweep.Tree(string(c.Common().DataDir))
 	return use(c)
 }
 

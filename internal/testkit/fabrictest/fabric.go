@@ -47,6 +47,8 @@ type Fabric struct {
 	NoLedger bool
 	// AfterSpend, if set, runs between a token's spend and the node. If it returns false, the gateway has died.
 	AfterSpend func() bool
+	// Allowed are the regions that Config lets an app use, or nil for any.
+	Allowed []string
 	// Stock makes the relays ones that only forward: they send no heartbeat, and no view beside a reply.
 	Stock bool
 
@@ -57,11 +59,11 @@ type Fabric struct {
 	paying map[[32]byte][]*world.Exchange
 }
 
-// New returns a fleet of live seats, which ends with the test.
-func New(t testing.TB, seats int) *Fabric {
+// New returns a fleet of live seats, which ends with the test. Any regions take the place of seats.
+func New(t testing.TB, seats int, regions ...world.Region) *Fabric {
 	t.Helper()
 	f := &Fabric{Engine: Echo, paying: map[[32]byte][]*world.Exchange{}}
-	f.World = world.New(t, world.Config{Relays: 3, Seats: seats, OnDemand: true, GatewayTap: f.beforeGateway, NodeTap: f.beforeNode})
+	f.World = world.New(t, world.Config{Relays: 3, Seats: seats, Regions: regions, OnDemand: true, GatewayTap: f.beforeGateway, NodeTap: f.beforeNode})
 	f.AnswerWith(f.answer)
 	f.transport = &http.Transport{
 		DialContext: f.Net.Start("phone").DialContext, MaxIdleConnsPerHost: 100, DisableCompression: true,
@@ -76,7 +78,7 @@ func New(t testing.TB, seats int) *Fabric {
 }
 
 // Config returns a device.json.
-func (f *Fabric) Config() []byte { return f.DeviceConfig() }
+func (f *Fabric) Config() []byte { return world.Allow(f.DeviceConfig(), f.Allowed...) }
 
 // Rekey gives every seat a new key.
 func (f *Fabric) Rekey() {

@@ -59,7 +59,9 @@ func (f *Fabric) Serve(req *http.Request) (*http.Response, error) {
 	if f.Stock && req.URL.Path == joint.GuardedPath {
 		return Problem(problem.NotFound), nil
 	}
-	f.Ledger.SetForgetful(f.NoLedger)
+	for _, l := range f.Ledgers {
+		l.SetForgetful(f.NoLedger)
+	}
 	resp, err := f.send(req, f.Relays[max(0, slices.IndexFunc(f.Relays, func(s *world.Server) bool { return s.Name == req.URL.Host }))])
 	if err == nil && f.Views != nil {
 		err = f.replaceView(req, resp)

@@ -4,6 +4,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/platform/simvendor"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/attest/attester"
+	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/evidence"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
@@ -13,7 +14,7 @@ import (
 func (f *Fleet) DemandHardware(kind evidence.Kind) {
 	f.hardware, f.Root.Hardware = kind, true
 	f.Root.MarkDevelopment()
-	f.Root.SimulateVendor(simvendor.Public().PublicKeys())
+	drafting.SimulateVendor(f.Root, simvendor.Public().PublicKeys())
 	f.ApproveHardware(simvendor.Public().Terms(f.Machine(0)))
 }
 

@@ -2,6 +2,7 @@ package world
 
 import (
 	"crypto/tls"
+	"fmt"
 	"io"
 	"net/http"
 
@@ -14,15 +15,17 @@ import (
 // Account is the account token that the issuers accept.
 const Account = "account-token"
 
-var issuerHosts = []string{"issuer0.invalid", "issuer1.invalid"}
+// issuersEach is the number of issuers in each region.
+const issuersEach = 2
+
+func issuerHost(i int) string { return fmt.Sprintf("issuer%d.invalid", i) }
 
 func (w *World) startIssuers() {
+	issuerHosts := names(issuerHost, 0, w.regions()*issuersEach)
 	cert, key, err := w.party.IssuePublic(issuerHosts, certificateLife)
 	check(err)
 	config := &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{must(tls.X509KeyPair(cert, key))}}
-	w.Root.Issuers = nil
 	for _, host := range issuerHosts {
-		w.Root.Issuers = append(w.Root.Issuers, "https://"+host)
 		w.serveHTTP(w.Net.Start(host), host+":443", config, http.HandlerFunc(Issue))
 	}
 }

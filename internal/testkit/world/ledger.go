@@ -30,14 +30,17 @@ type Ledger struct {
 	forgetful bool
 }
 
-func newLedger(w *World) *Ledger {
+func ledgerName(i int) string { return fmt.Sprint("ledger", i) }
+
+func newLedger(w *World, region int) *Ledger {
 	l := &Ledger{yeses: map[uint64][3]bool{}}
 	l.client = ledger.ClientConfig{
-		Shards:     []ledger.Shard{{Replicas: make([]serve.Endpoint, len(l.Replicas))}},
+		Home:       ledger.Home(w.Home(region)),
+		Shards:     []ledger.Shard{{ID: uint16(region), Replicas: make([]serve.Endpoint, len(l.Replicas))}},
 		DigestKeys: []ledger.DigestKey{{File: w.file("digest.key", []byte(strings.Repeat("5a", 32)))}},
 	}
 	for i := range l.Replicas {
-		name := fmt.Sprint("ledger", i)
+		name := ledgerName(region*len(l.Replicas) + i)
 		l.Replicas[i], l.client.Shards[0].Replicas[i] = w.Net.Start(name), serve.Endpoint{Name: name, Addr: w.addr(name)}
 		listener, config := must(l.Replicas[i].Listen(w.addr(name))), standInTLS(w.Identity(mtls.Ledger, name))
 		// The stand-in answers to whatever name the ledger's link has.

@@ -11,7 +11,6 @@ import (
 
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/server/mtls"
-	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/manifest"
 )
@@ -110,7 +109,7 @@ func (w *World) serveDirectory(out http.ResponseWriter, r *http.Request) {
 	s, places := w.serverAt(r.RemoteAddr), []api.Place{}
 	w.mu.Lock()
 	if !w.config.OnDemand || !s.current.hasDirectory {
-		for seat := range attest.Seat(w.config.Seats) {
+		for _, seat := range w.seatsOf(s).Seats() {
 			places = append(places, api.Place{Seat: seat, Addr: w.addr(front(w.machineOf(seat), w.config.NodeTap))})
 		}
 	}

@@ -155,12 +155,12 @@ func (w *World) Reach(seat attest.Seat, knock func()) (_ *Node, done func()) {
 		}
 		return gone() || p.fresh() && t.listening && bytes.Contains(t.state, p.bundle)
 	})
-	if restarted && len(n.current.tap.callers) < len(w.Gateways) {
+	if restarted && len(n.current.tap.callers) < w.config.Gateways {
 		w.mu.Unlock()
 		knock()
 		w.mu.Lock()
 	}
-	w.expect("the gateways heard a node", func() bool { return gone() || n.current.tap.heardBy(len(w.Gateways)) })
+	w.expect("the gateways heard a node", func() bool { return gone() || n.current.tap.heardBy(w.config.Gateways) })
 	return n, done
 }
 
@@ -185,7 +185,8 @@ func (w *World) holdDials(first int) {
 		w.Net.OnDemand(front(mtls.NodeName(uint32(seat)), w.config.NodeTap))
 	}
 	for _, g := range w.Gateways {
-		w.Eventually(g.Name+" dialled every seat", func() bool { return g.machine.HeldDials() == w.config.Seats-len(w.Nodes()) })
+		seats := w.seatsOf(g).Len()
+		w.Eventually(g.Name+" dialled every seat", func() bool { return g.machine.HeldDials() == seats-len(w.Nodes()) })
 	}
 }
 

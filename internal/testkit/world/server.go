@@ -217,6 +217,8 @@ func (w *World) Wake(relay *Server) (done func()) {
 
 func relayHost(i int) string { return fmt.Sprintf("relay%d.invalid", i) }
 
+func gatewayName(i int) string { return fmt.Sprint("gateway", i) }
+
 func zone(i int) string { return fmt.Sprint("zone-", i) }
 
 func (w *World) common(role mtls.Role, name string, i int) serve.Config {
@@ -234,10 +236,10 @@ func (w *World) newServer(name string) *Server {
 }
 
 func (w *World) newGateway(i int) *Server {
-	s := w.newServer(fmt.Sprint("gateway", i))
+	s := w.newServer(gatewayName(i))
 	cfg := gateway.Config{
 		Config: w.common(mtls.Gateway, s.Name, i), KeySeed: w.file("gateway.seed", hex.AppendEncode(nil, w.GatewaySeed[:])),
-		Mirror: w.mirrorConfig(), Ledger: w.Ledger.client, NodesOnDemand: w.config.OnDemand,
+		Mirror: w.mirrorConfig(), Ledger: w.Ledgers[i/w.config.Gateways].client, NodesOnDemand: w.config.OnDemand,
 	}
 	cfg.Listen, s.certified = s.Addr(), s.Name
 	s.config, s.run = cfg, func(ctx context.Context, env serve.Env) error { return gateway.Run(ctx, cfg, env) }
@@ -256,8 +258,9 @@ func (w *World) newRelay(i int) *Server {
 		Config: w.common(mtls.Relay, fmt.Sprint("relay", i), i), Mirror: w.mirrorConfig(),
 		Public: serve.PublicTLS{Listen: s.Name + ":443", Cert: w.file(s.Name+".pem", cert), Key: w.file(s.Name+".key", key)},
 	}
-	for i, g := range w.Gateways {
-		cfg.Gateways = append(cfg.Gateways, serve.Endpoint{Name: g.Name, Zone: zone(i), Addr: w.addr(front(g.Name, w.config.GatewayTap))})
+	first := min(i/w.config.Relays, w.regions()-1) * w.config.Gateways
+	for i, g := range w.Gateways[first:][:w.config.Gateways] {
+		cfg.Gateways = append(cfg.Gateways, serve.Endpoint{Name: g.Name, Zone: zone(first + i), Addr: w.addr(front(g.Name, w.config.GatewayTap))})
 	}
 	s.config, s.run = cfg, func(ctx context.Context, env serve.Env) error { return relay.Run(ctx, cfg, env) }
 	return s

@@ -40,6 +40,8 @@ type Config struct {
 	Seed uint64
 	// Relay i and gateway i are in zone i.
 	Relays, Gateways, Seats int
+	// Regions, if set, take the place of Seats. Each has so many Relays and Gateways of its own.
+	Regions []Region
 	// Node is the nodes' measured configuration, in JSON.
 	Node string
 	// Hardware, unless it is zero, gives each seat a simulated chip, whose report the trust root demands.
@@ -71,8 +73,10 @@ func Echo(_ context.Context, _ attest.Seat, q *node.Question, a node.Answer) err
 type World struct {
 	// Fleet has the trust root, the log and every private key. Servers see a change to the log within half a second.
 	*viewtest.Fleet
-	Net              *simnet.Network
+	Net *simnet.Network
+	// Ledger is the first region's.
 	Ledger           *Ledger
+	Ledgers          []*Ledger
 	Relays, Gateways []*Server
 	// GatewaySeed gives the gateways' key for each epoch, and GatewayKey is that of the first.
 	GatewaySeed [32]byte
@@ -110,6 +114,7 @@ func Simulate(t *testing.T, config Config, story func(*testing.T, *World)) {
 func New(t testing.TB, config Config) *World {
 	t.Helper()
 	config.Relays, config.Gateways, config.Seats = cmp.Or(config.Relays, 1), cmp.Or(config.Gateways, 1), cmp.Or(config.Seats, 1)
+	config.countSeats()
 	w := &World{
 		Fleet: viewtest.NewFleet(config.Seats, time.Now()), Net: simnet.New(config.Seed), GatewaySeed: viewtest.Seed(),
 		t: t, config: config, dir: tempDir(t), engine: Echo, nodes: map[attest.Seat]*Node{}, moved: map[attest.Seat]string{},
@@ -126,14 +131,15 @@ func New(t testing.TB, config Config) *World {
 		m.Gateway.Config, m.Token.Key = w.GatewayKey.Config().Bytes(), TokenKey().Public().Bytes()
 		m.Gateway.KeepUntil = time.Now().AddDate(1, 0, 0) // as if the controller renewed the promise
 	})
-	w.Root.TLSRoots, w.Root.Relays = string(w.party.CertPEM), nil
-	for i := range config.Relays {
-		w.Root.Relays = append(w.Root.Relays, "https://"+relayHost(i))
-	}
+	w.Root.TLSRoots = string(w.party.CertPEM)
+	w.layOutRegions()
 	w.rootFile = w.file("root.json", must(json.Marshal(w.Root)))
 	w.startIssuers()
 	w.startLog()
-	w.Ledger = newLedger(w)
+	for region := range w.regions() {
+		w.Ledgers = append(w.Ledgers, newLedger(w, region))
+	}
+	w.Ledger = w.Ledgers[0]
 	w.startRoles()
 	return w
 }
@@ -154,14 +160,14 @@ func (w *World) startRoles() {
 			w.Node(attest.Seat(seat))
 		}
 	}
-	for i := range w.config.Gateways {
+	for i := range w.regions() * w.config.Gateways {
 		w.Gateways = append(w.Gateways, w.newGateway(i))
 	}
 	for _, s := range w.Gateways {
 		defer s.use()()
 		s.Start()
 	}
-	w.AddRelays(w.config.Relays)
+	w.AddRelays(w.regions() * w.config.Relays)
 	if w.config.OnDemand {
 		w.holdDials(0) // A relay is ready only once a gateway has tried every seat.
 	} else {

@@ -22,13 +22,15 @@ import (
 
 // These stories have the whole of the real phone, with its own TCP and QUIC, on the machine "phone".
 
-func newClient(t *testing.T, w *world.World) *blindlot.Client {
-	cfg, err := blindlot.ParseConfig(w.DeviceConfig())
+func newClient(t *testing.T, w *world.World) *blindlot.Client { return newClientOn(t, w, "phone") }
+
+func newClientOn(t *testing.T, w *world.World, machine string, regions ...string) *blindlot.Client {
+	cfg, err := blindlot.ParseConfig(world.Allow(w.DeviceConfig(), regions...))
 	if err != nil {
 		t.Fatal(err)
 	}
 	via := transport.New(transport.Config{
-		Roots: w.Roots(), Dial: w.Net.Start("phone").DialContext, Proxy: func(*http.Request) (*url.URL, error) { return nil, nil },
+		Roots: w.Roots(), Dial: w.Net.Start(machine).DialContext, Proxy: func(*http.Request) (*url.URL, error) { return nil, nil },
 	})
 	c, err := blindlot.New(cfg, blindlot.Options{Storage: blindlot.MemoryStorage(), Transport: via})
 	if err != nil {

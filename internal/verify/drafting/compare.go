@@ -19,7 +19,7 @@ import (
 func Changes(a, b *trustroot.Root) string {
 	if b.MinApprovalSerial() > a.MinApprovalSerial() {
 		raised := *a
-		raised.SetMinApprovalSerial(b.MinApprovalSerial())
+		SetMinApprovalSerial(&raised, b.MinApprovalSerial())
 		a = &raised
 	}
 	var changed []string

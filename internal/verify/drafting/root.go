@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 
+	"strconv"
+
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
@@ -16,9 +18,18 @@ import (
 // holds. A wanted root that leaves one out keeps its present value.
 var Choices = []string{"approvers", "root_keys", "root_threshold", "extensions"}
 
-// KeepChoices gives r the Choices of another root.
+// KeepChoices gives r the Choices of another root. Any regions that r lists stay, since the topology holds them.
 func KeepChoices(r *trustroot.Root, other *trustroot.Root) {
+	regions := r.Extensions[trustroot.KeyRegions]
 	r.Approvers, r.RootKeys, r.RootThreshold, r.Extensions = other.Approvers, other.RootKeys, other.RootThreshold, other.Extensions
+	SetRegions(r, regions)
+}
+
+// SetRegions gives r a list of regions in JSON, unless that is nil.
+func SetRegions(r *trustroot.Root, regions json.RawMessage) {
+	if regions != nil {
+		r.SetExtension(trustroot.KeyRegions, string(regions))
+	}
 }
 
 // WantedRoot reads the root that is to follow r from a file, which may be a device's config.
@@ -26,7 +37,8 @@ func WantedRoot(r *trustroot.Root, path string) (*trustroot.Root, error) {
 	type unchecked trustroot.Root // has no Validate method, which the missing keys would fail
 	var file struct {
 		unchecked
-		AccountToken string `json:"account_token"`
+		AccountToken string   `json:"account_token"`
+		Regions      []string `json:"regions"`
 	}
 	if err := config.Load(path, &file); err != nil {
 		return nil, err
@@ -44,8 +56,10 @@ func WantedRoot(r *trustroot.Root, path string) (*trustroot.Root, error) {
 	if next.RootThreshold == 0 {
 		next.RootThreshold = r.RootThreshold
 	}
-	if next.Extensions == nil {
+	// A topology's proposal has no extension but its regions.
+	if regions := next.Extensions[trustroot.KeyRegions]; next.Extensions == nil || len(next.Extensions) == 1 && regions != nil {
 		next.Extensions = r.Extensions
+		SetRegions(&next, regions)
 	}
 	return &next, nil
 }
@@ -73,4 +87,18 @@ func checkMargin(r *trustroot.Root, next *trustroot.Root) error {
 		return fmt.Errorf(`key "witnesses": an old and a new quorum could share fewer than %d witnesses; add the new one in one version, and remove the old in the next`, want)
 	}
 	return nil
+}
+
+// SetMinApprovalSerial sets what MinApprovalSerial returns.
+func SetMinApprovalSerial(r *trustroot.Root, serial uint32) {
+	r.SetExtension(trustroot.KeyMinApprovalSerial, strconv.FormatUint(uint64(serial), 10))
+}
+
+// DemandPools makes DemandsPools true.
+func DemandPools(r *trustroot.Root) { r.SetExtension(trustroot.KeyPools, "true") }
+
+// SimulateVendor makes Simulated true. The keys are as evidence.ParseVendors takes them.
+func SimulateVendor(r *trustroot.Root, keys map[string][]byte) {
+	value, _ := json.Marshal(keys) // Bytes always encode.
+	r.SetExtension(trustroot.KeySimulatedVendor, string(value))
 }

@@ -96,9 +96,6 @@ type LedgerEpoch struct {
 	Members ShardMembers
 }
 
-// Admits reports whether the digest key with that check value may be the epoch's.
-func (e LedgerEpoch) Admits(check KeyCheck) bool { return e.KeyCheck == 0 || e.KeyCheck == check }
-
 // LedgerEpoch finds an open epoch.
 func (m *Manifest) LedgerEpoch(kind LedgerKind, number uint32) (LedgerEpoch, bool) {
 	for _, e := range m.Ledger {

@@ -1,8 +1,6 @@
 package manifest
 
 import (
-	"slices"
-
 	"golang.org/x/crypto/cryptobyte"
 
 	"larchmere.example/blindlot/internal/wire/codec"
@@ -18,11 +16,6 @@ type Members struct {
 	// Quorum is how many yeses accept a spend.
 	Quorum uint8    `json:"quorum"`
 	Names  []string `json:"names"`
-}
-
-// Equal reports whether both name the same replicas, in the same order, on the same terms.
-func (m Members) Equal(other Members) bool {
-	return m.Region == other.Region && m.Quorum == other.Quorum && slices.Equal(m.Names, other.Names)
 }
 
 // ShardMembers holds the members of shards, by number. Those of a shard never change while an open epoch names it.

@@ -42,11 +42,6 @@ func (l List) Of(seat attest.Seat) int {
 	return 0
 }
 
-// Lists reports whether some pool may run a release.
-func (l List) Lists(release attest.Measurement) bool {
-	return slices.ContainsFunc(l, func(p Pool) bool { return p.Lists(release) })
-}
-
 // Models returns each name that the pools answer to, once.
 func (l List) Models() (names []string) {
 	for _, p := range l {

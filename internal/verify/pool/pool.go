@@ -58,11 +58,6 @@ func (p Pool) Floor() int {
 // Lists reports whether the pool's seats may run a release.
 func (p Pool) Lists(release attest.Measurement) bool { return slices.Contains(p.Releases, release) }
 
-// Drop takes a release out of a pool that is being drafted.
-func (p *Pool) Drop(release attest.Measurement) {
-	p.Releases = slices.DeleteFunc(p.Releases, func(m attest.Measurement) bool { return m == release })
-}
-
 // Seat returns a seat's state and release in m. A seat that is outside the pool's roster,
 // or on a release that the pool does not list, is out.
 func (p Pool) Seat(m *manifest.Manifest, seat attest.Seat) (manifest.State, attest.Measurement) {

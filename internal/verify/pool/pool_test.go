@@ -20,7 +20,6 @@ var old, next, vision = attest.Measurement{1}, attest.Measurement{2}, attest.Mea
 func twoRegions() (*manifest.Approval, pool.Table) {
 	a := &manifest.Approval{Roster: manifest.FirstSeats(5), Releases: []attest.Measurement{old, next}}
 	return a, pool.Table{
-		Regions: []pool.Region{{Name: "eu"}, {Name: "us", Tag: [8]byte{1}}},
 		Pools: []pool.Pool{
 			{Name: "chat-eu", Models: []string{"chat"}, Region: "eu", Roster: a.Roster, Releases: a.Releases, LeastLive: 2},
 			{Name: "chat-us", Models: []string{"chat"}, Region: "us", Roster: manifest.NewRoster(5, 6), Releases: []attest.Measurement{next}, LeastLive: 1},
@@ -63,7 +62,7 @@ func TestAManifestFromBeforeApprovalsIsOnePool(t *testing.T) {
 func TestATableIsReadAsItWasWritten(t *testing.T) {
 	a, table := twoRegions()
 	data := table.Marshal(a)
-	if got, err := pool.ParseTable(data, a); err != nil || !reflect.DeepEqual(got, table) {
+	if got, err := pool.ParseTable(data, a); err != nil || !reflect.DeepEqual(got.Pools, table.Pools) {
 		t.Errorf("got %+v, %v", got, err)
 	}
 	for n := range data {
@@ -84,10 +83,8 @@ func TestABadTableIsRefusedWithTheReason(t *testing.T) {
 		"model names must differ":     func(t *pool.Table) { t.Pools[1].Models = []string{"chat", "chat"} },
 		"each once":                   func(t *pool.Table) { t.Pools[1].Releases = []attest.Measurement{next, next} },
 		"the 2 seats of its roster":   func(t *pool.Table) { t.Pools[1].LeastLive = 3 },
-		`"", is not listed`:           func(t *pool.Table) { t.Pools[1].Region = "" },
-		"its name or its tag":         func(t *pool.Table) { t.Regions[1].Tag = [8]byte{} },
-		"it alone has no tag":         func(t *pool.Table) { t.Regions[0].Tag = [8]byte{2} },
-		"region comes first":          func(t *pool.Table) { t.Pools[0].Region = "us" },
+		"every pool has a region":     func(t *pool.Table) { t.Pools[1].Region = "" },
+		`region "U S"`:                func(t *pool.Table) { t.Pools[1].Region = "U S" },
 	} {
 		a, table := twoRegions()
 		spoil(&table)

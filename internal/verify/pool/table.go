@@ -2,6 +2,7 @@ package pool
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -25,22 +26,14 @@ var (
 	validModel = regexp.MustCompile(`^[!-~]{1,128}$`)
 )
 
-// A Region is where some pools and their servers stand.
-type Region struct {
-	Name string
-	// Tag begins the nonce of each token that is spent in this region. It never changes.
-	// It is zero for the first pool's region, which is the home of every other nonce.
-	Tag [8]byte
-}
-
 // A Table lists a fleet's pools. It is the section manifest.AnnexPools of an approval's annex.
 // The first pool has the approval's own roster and releases, since released phones take those for the whole fleet.
 type Table struct {
-	// Regions is empty if no pool has a region. Otherwise the first pool's comes first.
-	Regions []Region
-	Pools   List
+	Pools List
 	// Zones are signed only with Shifts, which they spread evenly.
 	Zones []manifest.Roster
+	// tags are the regions' as they were signed. Every command signs those that TagOf gives, so a region's name fixes its tag for ever.
+	tags map[string]Tag
 }
 
 // TableOf returns the pools that an approval names, for a caller to read or change. An approval that names none
@@ -85,10 +78,8 @@ func (t Table) Validate(a *manifest.Approval) error {
 			return fmt.Errorf("pool %q: %w", p.Name, err)
 		}
 	}
-	for i, r := range t.Regions {
-		if err := t.validateRegion(r, t.Regions[:i]); err != nil {
-			return fmt.Errorf("region %q: %w", r.Name, err)
-		}
+	if len(t.Pools.Regions()) > maxRegions {
+		return fmt.Errorf("a fleet has at most %d regions", maxRegions)
 	}
 	return nil
 }
@@ -109,12 +100,17 @@ func (t Table) validatePool(p Pool, earlier []Pool) error {
 		return errors.New("it needs at least one seat")
 	case p.LeastLive < 1 || p.LeastLive > p.Roster.Len():
 		return fmt.Errorf("its least size must be from 1 to the %d seats of its roster", p.Roster.Len())
-	case t.region(p.Region) < 0 && (p.Region != "" || len(t.Regions) > 0):
-		return fmt.Errorf("its region, %q, is not listed", p.Region)
+	case (p.Region == "") != (t.Pools[0].Region == ""):
+		return errors.New("either every pool has a region, or none has")
+	case p.Region != "" && !validName.MatchString(p.Region):
+		return fmt.Errorf("region %q: %w", p.Region, errName)
 	}
 	for _, other := range earlier {
 		if other.Name == p.Name {
 			return errors.New("two pools have this name")
+		}
+		if first := earlier[0].Region; other.Region != p.Region && TagOf(other.Region, first) == TagOf(p.Region, first) {
+			return fmt.Errorf("the regions %q and %q would have one tag: rename the later", other.Region, p.Region)
 		}
 		if shared := p.Roster.Without(p.Roster.Without(other.Roster)); shared.Len() > 0 {
 			return fmt.Errorf("pool %q also has the seats %s", other.Name, shared)
@@ -126,19 +122,6 @@ func (t Table) validatePool(p Pool, earlier []Pool) error {
 	return nil
 }
 
-func (t Table) validateRegion(r Region, earlier []Region) error {
-	home := r.Name == t.Pools[0].Region
-	switch {
-	case !validName.MatchString(r.Name):
-		return errName
-	case slices.ContainsFunc(earlier, func(other Region) bool { return other.Name == r.Name || other.Tag == r.Tag }):
-		return errors.New("another region has its name or its tag")
-	case home != (len(earlier) == 0), home != (r.Tag == [8]byte{}):
-		return errors.New("the first pool's region comes first, and it alone has no tag")
-	}
-	return nil
-}
-
 func repeats[T comparable](items []T) bool {
 	for i, item := range items {
 		if slices.Contains(items[:i], item) {
@@ -146,10 +129,6 @@ func repeats[T comparable](items []T) bool {
 		}
 	}
 	return false
-}
-
-func (t Table) region(name string) int {
-	return slices.IndexFunc(t.Regions, func(r Region) bool { return r.Name == name })
 }
 
 // Marshal encodes a table that is valid with the approval a. Pools of several regions often run the same releases,
@@ -165,15 +144,17 @@ func (t Table) Marshal(a *manifest.Approval) []byte {
 	}
 	var b cryptobyte.Builder
 	codec.AddList(&b, releases[len(a.Releases):], func(b *cryptobyte.Builder, m attest.Measurement) { b.AddBytes(m[:]) })
-	codec.AddList(&b, t.Regions, func(b *cryptobyte.Builder, r Region) {
-		codec.AddText(b, r.Name)
-		b.AddBytes(r.Tag[:])
+	regions := t.Pools.Regions()
+	codec.AddList(&b, regions, func(b *cryptobyte.Builder, name string) {
+		tag := cmp.Or(t.tags[name], TagOf(name, regions[0]))
+		codec.AddText(b, name)
+		b.AddBytes(tag[:])
 	})
 	b.AddUint8(uint8(len(t.Pools)))
 	for i, p := range t.Pools {
 		codec.AddText(&b, p.Name)
 		codec.AddList(&b, p.Models, codec.AddText)
-		b.AddUint8(uint8(t.region(p.Region) + 1))
+		b.AddUint8(uint8(slices.Index(regions, p.Region) + 1))
 		b.AddUint24(uint32(p.LeastLive))
 		if i > 0 {
 			b.AddValue(p.Roster)
@@ -187,12 +168,18 @@ var errMalformed = errors.New("the table of pools is malformed")
 
 // ParseTable decodes and validates what Marshal wrote for the approval a. Each table has one encoding.
 func ParseTable(data []byte, a *manifest.Approval) (Table, error) {
-	var t Table
+	t := Table{tags: map[string]Tag{}}
 	var others []attest.Measurement
+	var regions []string
 	var count uint8
 	s := cryptobyte.String(data)
 	ok := codec.ReadList(&s, &others, func(s *cryptobyte.String, m *attest.Measurement) bool { return s.CopyBytes(m[:]) }) &&
-		codec.ReadList(&s, &t.Regions, func(s *cryptobyte.String, r *Region) bool { return codec.ReadText(s, &r.Name) && s.CopyBytes(r.Tag[:]) }) &&
+		codec.ReadList(&s, &regions, func(s *cryptobyte.String, name *string) bool {
+			var tag Tag
+			ok := codec.ReadText(s, name) && s.CopyBytes(tag[:])
+			t.tags[*name] = tag
+			return ok
+		}) &&
 		s.ReadUint8(&count) && count <= maxPools
 	if !ok {
 		return Table{}, errMalformed
@@ -201,7 +188,7 @@ func ParseTable(data []byte, a *manifest.Approval) (Table, error) {
 	t.Pools = make([]Pool, count)
 	for i := range t.Pools {
 		p := &t.Pools[i]
-		if !p.readTerms(&s, t.Regions) {
+		if !p.readTerms(&s, regions) {
 			return Table{}, errMalformed
 		}
 		if i == 0 {
@@ -220,7 +207,7 @@ func ParseTable(data []byte, a *manifest.Approval) (Table, error) {
 }
 
 // readTerms reads the fields that every pool has.
-func (p *Pool) readTerms(s *cryptobyte.String, regions []Region) bool {
+func (p *Pool) readTerms(s *cryptobyte.String, regions []string) bool {
 	var region uint8
 	var least uint32
 	ok := codec.ReadText(s, &p.Name) && codec.ReadList(s, &p.Models, codec.ReadText) && s.ReadUint8(&region) && s.ReadUint24(&least)
@@ -229,7 +216,7 @@ func (p *Pool) readTerms(s *cryptobyte.String, regions []Region) bool {
 	}
 	p.LeastLive = int(least)
 	if region > 0 {
-		p.Region = regions[region-1].Name
+		p.Region = regions[region-1]
 	}
 	return true
 }

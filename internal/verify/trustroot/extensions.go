@@ -5,14 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"strconv"
 )
 
 // The keys under "extensions". Phones of version 1 refuse a new key anywhere else.
 const (
 	keyDevelopment       = "development"
-	keyMinApprovalSerial = "min_approval_serial"
-	keyPools             = "pools"
+	KeyMinApprovalSerial = "min_approval_serial"
+	KeyPools             = "pools"
 	keyViews             = "views"
 )
 
@@ -24,27 +23,19 @@ func (r *Root) Development() bool {
 }
 
 // MarkDevelopment makes Development true.
-func (r *Root) MarkDevelopment() { r.setExtension(keyDevelopment, "true") }
+func (r *Root) MarkDevelopment() { r.SetExtension(keyDevelopment, "true") }
 
 // MinApprovalSerial returns the lowest serial of an approval that r accepts.
 func (r *Root) MinApprovalSerial() uint32 {
-	serial, _ := extension[uint32](r, keyMinApprovalSerial) // Validate reports a wrong type.
+	serial, _ := extension[uint32](r, KeyMinApprovalSerial) // Validate reports a wrong type.
 	return serial
-}
-
-// SetMinApprovalSerial sets what MinApprovalSerial returns.
-func (r *Root) SetMinApprovalSerial(serial uint32) {
-	r.setExtension(keyMinApprovalSerial, strconv.FormatUint(uint64(serial), 10))
 }
 
 // DemandsPools reports whether r refuses an approval that names no pools. The operator could otherwise leave them out.
 func (r *Root) DemandsPools() bool {
-	demanded, _ := extension[bool](r, keyPools) // Validate reports a wrong type.
+	demanded, _ := extension[bool](r, KeyPools) // Validate reports a wrong type.
 	return demanded || r.Shifts
 }
-
-// DemandPools makes DemandsPools true.
-func (r *Root) DemandPools() { r.setExtension(keyPools, "true") }
 
 // Views returns the whole URLs that serve views, if r lists any apart from its relays.
 func (r *Root) Views() []string {
@@ -60,8 +51,8 @@ func extension[T any](r *Root, key string) (value T, err error) {
 	return value, nil
 }
 
-// setExtension replaces the map, which copies of r may share.
-func (r *Root) setExtension(key, value string) {
+// SetExtension gives an extension a value in JSON. It replaces the map, which copies of r may share.
+func (r *Root) SetExtension(key, value string) {
 	extensions := map[string]json.RawMessage{}
 	maps.Copy(extensions, r.Extensions)
 	extensions[key] = json.RawMessage(value)
@@ -69,7 +60,7 @@ func (r *Root) setExtension(key, value string) {
 }
 
 func (r *Root) validateExtensions() error {
-	for _, key := range []string{keyDevelopment, keyPools} {
+	for _, key := range []string{keyDevelopment, KeyPools} {
 		if _, err := extension[bool](r, key); err != nil {
 			return err
 		}
@@ -77,6 +68,6 @@ func (r *Root) validateExtensions() error {
 	if urls, err := extension[[]string](r, keyViews); err != nil || urls != nil && !httpsURLs(urls) {
 		return errors.New(`key "extensions.views": want one or more https URLs`)
 	}
-	_, err := extension[uint32](r, keyMinApprovalSerial)
-	return err
+	_, err := extension[uint32](r, KeyMinApprovalSerial)
+	return errors.Join(err, r.validateRegions())
 }

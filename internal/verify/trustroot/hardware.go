@@ -1,23 +1,16 @@
 package trustroot
 
 import (
-	"encoding/json"
 	"errors"
 
 	"larchmere.example/blindlot/internal/verify/evidence"
 )
 
-// keySimulatedVendor holds, under "extensions", the public keys that stand in for the real vendors'.
-const keySimulatedVendor = "simulated_vendor"
+// KeySimulatedVendor holds, under "extensions", the public keys that stand in for the real vendors'.
+const KeySimulatedVendor = "simulated_vendor"
 
 // Simulated reports whether r takes a simulated vendor's word for chips. Only a development fleet's root may.
-func (r *Root) Simulated() bool { return r.Extensions[keySimulatedVendor] != nil }
-
-// SimulateVendor makes Simulated true. The keys are as evidence.ParseVendors takes them.
-func (r *Root) SimulateVendor(keys map[string][]byte) {
-	value, _ := json.Marshal(keys) // Bytes always encode.
-	r.setExtension(keySimulatedVendor, string(value))
-}
+func (r *Root) Simulated() bool { return r.Extensions[KeySimulatedVendor] != nil }
 
 // Vendors returns the keys that vouch for chips. If r's choice of them is not valid, none do.
 func (r *Root) Vendors() evidence.Vendors {
@@ -32,7 +25,7 @@ func (r *Root) vendors() (evidence.Vendors, error) {
 	if !r.Development() {
 		return evidence.Vendors{}, errors.New(`key "extensions.simulated_vendor": only a development fleet may have one`)
 	}
-	keys, err := extension[map[string][]byte](r, keySimulatedVendor)
+	keys, err := extension[map[string][]byte](r, KeySimulatedVendor)
 	if err != nil {
 		return evidence.Vendors{}, err
 	}

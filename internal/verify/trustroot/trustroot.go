@@ -79,7 +79,8 @@ type Log struct {
 func Load(path string) (*Root, error) {
 	var file struct {
 		Root
-		AccountToken string `json:"account_token"`
+		AccountToken string   `json:"account_token"`
+		Regions      []string `json:"regions"`
 	}
 	if err := config.Load(path, &file); err != nil {
 		return nil, err

@@ -21,9 +21,9 @@ func At(server, path string) string {
 }
 
 // ViewSources returns the servers that give phones their views: those that r lists for it, or else its relays that do more than forward.
-func (r *Root) ViewSources() []string {
-	if urls := r.Views(); len(urls) > 0 {
-		return urls
+func (r Region) ViewSources() []string {
+	if len(r.Views) > 0 {
+		return r.Views
 	}
 	return r.FullRelays()
 }
@@ -31,11 +31,11 @@ func (r *Root) ViewSources() []string {
 // CheckViews refuses a root under which a phone could get no view, and so no later root either.
 // It is no part of Validate, since servers must follow every version that an earlier release logged.
 func (r *Root) CheckViews() error {
-	if len(r.ViewSources()) == 0 {
+	if len(Region{Relays: r.Relays, Views: r.Views()}.ViewSources()) == 0 {
 		return errors.New(`key "extensions.views": want one or more https URLs, since every relay's URL has a path`)
 	}
 	return nil
 }
 
 // FullRelays returns the relays that serve views and the log, and do not only forward.
-func (r *Root) FullRelays() []string { return slices.DeleteFunc(slices.Clone(r.Relays), IsWhole) }
+func (r Region) FullRelays() []string { return slices.DeleteFunc(slices.Clone(r.Relays), IsWhole) }

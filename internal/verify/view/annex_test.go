@@ -9,6 +9,8 @@ import (
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
+	"larchmere.example/blindlot/internal/verify/manifest/homes"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/verify/view/prover"
@@ -19,9 +21,9 @@ func ninePools() *viewtest.Fleet {
 	f := midRollout(2000, 2)
 	f.Log.Update(func(m *manifest.Manifest) {
 		m.Releases = append(m.Releases, viewtest.Seed(), viewtest.Seed(), viewtest.Seed(), viewtest.Seed())
-		table := pool.Table{Regions: []pool.Region{{Name: "eu"}, {Name: "us", Tag: [8]byte{1}}, {Name: "asia", Tag: [8]byte{2}}}}
+		var table pool.Table
 		for i := range 9 {
-			model, region := i%3, table.Regions[i/3].Name
+			model, region := i%3, []string{"eu", "us", "asia"}[i/3]
 			var seats []attest.Seat
 			for seat := i * 2000 / 9; seat < (i+1)*2000/9; seat++ {
 				if m.Seats[seat].State != manifest.Out {
@@ -38,9 +40,33 @@ func ninePools() *viewtest.Fleet {
 			})
 		}
 		f.ApprovePools(m, table)
+		giveShards(m, table.Pools.Regions())
 	})
 	f.Root.MinLiveSeats = 100
 	return f
+}
+
+// giveShards opens all six epochs, with five shards of five replicas in each region.
+func giveShards(m *manifest.Manifest, regions []string) {
+	var all homes.List
+	members := manifest.ShardMembers{}
+	for _, region := range regions {
+		home := homes.Home{Tag: pool.TagOf(region, regions[0])}
+		for range 5 {
+			shard, replicas := uint16(len(members)), manifest.Members{Quorum: 3}
+			for _, letter := range "abcde" {
+				replicas.Names = append(replicas.Names, fmt.Sprintf("ledger-%d%c", shard, letter))
+			}
+			home.Shards, members[shard] = append(home.Shards, shard), replicas
+		}
+		all = append(all, home)
+	}
+	var open []homes.Epoch
+	for i := range uint32(6) {
+		open = append(open, homes.Epoch{LedgerEpoch: manifest.LedgerEpoch{Kind: manifest.LedgerKind(1 + i/3), Number: i % 3}, Homes: all})
+	}
+	homes.SetEpochs(m, open)
+	amend.SetShardMembers(m, members)
 }
 
 func TestAViewOfNinePoolsFits(t *testing.T) {

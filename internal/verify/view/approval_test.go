@@ -8,6 +8,7 @@ import (
 
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
@@ -34,7 +35,7 @@ func TestApprovals(t *testing.T) {
 			p.Log.Update(func(m *manifest.Manifest) { p.Approve(m) })
 			p.accept()
 		}},
-		"older than the app's": {view.Unapproved, func(p *phone, _ *manifest.Manifest) { p.Root.SetMinApprovalSerial(2) }},
+		"older than the app's": {view.Unapproved, func(p *phone, _ *manifest.Manifest) { drafting.SetMinApprovalSerial(p.Root, 2) }},
 		"expired": {view.ApprovalExpired, func(p *phone, m *manifest.Manifest) {
 			p.Approve(m, func(a *manifest.Approval) { a.Expiry = p.now })
 		}},

@@ -9,6 +9,7 @@ import (
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/attest/attester"
+	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/evidence"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
@@ -147,7 +148,7 @@ func TestNobodyCanMakeAPhoneAcceptLess(t *testing.T) {
 	if err := verify(f); !errors.Is(err, view.BadRoot) {
 		t.Errorf("under a successor that turns to the simulated vendor: %v", err)
 	}
-	f.Root.SimulateVendor(simvendor.Public().PublicKeys())
+	drafting.SimulateVendor(f.Root, simvendor.Public().PublicKeys())
 	if f.Root.Validate() == nil || f.Root.Vendors().IntelPlatform != nil {
 		t.Error("a production root takes the simulated vendor")
 	}

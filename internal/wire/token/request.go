@@ -33,10 +33,14 @@ type entry struct {
 type Order struct {
 	Key   *PublicKey
 	Count int
+	// Tag begins each token's nonce, unless it is zero. It names the region that may accept the token.
+	Tag [8]byte
 }
 
 // NewRequest blinds n new tokens, from 1 to MaxBatch, for key.
-func NewRequest(key *PublicKey, n int) (*Request, error) { return NewMixedRequest(Order{key, n}) }
+func NewRequest(key *PublicKey, n int) (*Request, error) {
+	return NewMixedRequest(Order{Key: key, Count: n})
+}
 
 // NewMixedRequest blinds new tokens for several keys, up to MaxBatch in all. An issuer
 // that signs only some signs the first, so the most urgent order goes first. Each
@@ -55,7 +59,7 @@ func NewMixedRequest(orders ...Order) (*Request, error) {
 		if slices.ContainsFunc(runs, func(run Run) bool { return run.Key == id }) {
 			return nil, problem.New(problem.Malformed, "two token keys of one batch have the same truncated ID")
 		}
-		blinded, err := r.blind(o.Key, o.Count)
+		blinded, err := r.blind(o.Key, o.Count, o.Tag)
 		if err != nil {
 			return nil, err
 		}
@@ -66,14 +70,16 @@ func NewMixedRequest(orders ...Order) (*Request, error) {
 }
 
 // blind adds n entries under key, and returns their blinded messages.
-func (r *Request) blind(key *PublicKey, n int) ([]Block, error) {
+func (r *Request) blind(key *PublicKey, n int, tag [8]byte) ([]Block, error) {
 	tokens := make([]Token, n)
 	messages, factors, blinded := make([]Block, n), make([]Block, n), make([]Block, n)
 	for i := range tokens {
 		t := &tokens[i]
 		t.ChallengeDigest, t.KeyID = challengeDigest, key.id
 		var salt [saltSize]byte
-		rand.Read(t.Nonce[:])
+		if rand.Read(t.Nonce[:]); tag != [8]byte{} {
+			copy(t.Nonce[:], tag[:])
+		}
 		rand.Read(salt[:])
 		messages[i], factors[i] = t.encodePSS(salt[:]), key.random()
 		blinded[i] = key.n.Mul(messages[i], key.n.Pow65537(factors[i]))

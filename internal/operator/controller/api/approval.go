@@ -219,7 +219,7 @@ func lastInLine(name string, m attest.Measurement) Amendment {
 			return nil // the controller refuses the rollout, and says why
 		}
 		if slices.ContainsFunc(next.Releases, func(other attest.Measurement) bool { return status.runs(other) && !next.Follows(other, m) }) {
-			next.Drop(m)
+			drafting.DropRelease(next, m)
 		}
 		return addRelease(next, m, status)
 	})
@@ -260,7 +260,7 @@ func dropWithdrawn(next *pool.Table, status Status) error {
 		p := &next.Pools[i]
 		for _, r := range status.Releases {
 			if r.Revoked {
-				p.Drop(r.Measurement)
+				drafting.DropRelease(p, r.Measurement)
 			}
 		}
 		if left := p.Roster.Without(retiredSeats(status)); left.Len() >= p.LeastLive {

@@ -29,6 +29,8 @@ type PoolStatus struct {
 	Load    float64            `json:"load"`
 	Current attest.Measurement `json:"current,omitzero"`
 	Rollout *Progress          `json:"rollout,omitempty"`
+	// Closed says that the manifest lists none of its seats, so that phones turn to another region.
+	Closed bool `json:"closed,omitempty"`
 	// Shift is nil if the pool has none.
 	Shift *Shift `json:"shift,omitempty"`
 }
@@ -143,7 +145,7 @@ func CheckPools(t pool.Table, inForce *manifest.Approval, root *trustroot.Root) 
 	case hasty >= 0:
 		return fmt.Errorf("pool %q must drain for at least %v, the greatest age of a manifest", t.Pools[hasty].Name, root.ManifestAge())
 	}
-	return nil
+	return checkRegions(t.Pools, before.Pools, root)
 }
 
 // A Shift tells an autoscaler which of a pool's machines are needed.

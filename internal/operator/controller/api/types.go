@@ -302,6 +302,8 @@ type Status struct {
 	Gateways int `json:"gateways"`
 	// Pools is nil unless the approval names any.
 	Pools []PoolStatus `json:"pools,omitempty"`
+	// Regions is nil unless the log's config names any.
+	Regions []RegionStatus `json:"regions,omitempty"`
 	// Current is the release that a new seat gets. It and Rollout are the first pool's.
 	Current      attest.Measurement `json:"current,omitzero"`
 	Releases     []Release          `json:"releases"`

@@ -103,6 +103,9 @@ func (p *Picture) Seat(i int) Seat {
 
 // A Table gathers what the fleet says. It is not safe for concurrent use.
 type Table struct {
+	// Atlas may be changed between calls.
+	Atlas Atlas
+
 	seats      []record
 	gateways   map[string]report
 	places     uint64 // the version of the seats' addresses
@@ -121,6 +124,8 @@ type trend struct {
 	// The present start began at startedAt, and ends at startsUntil unless a seat comes up.
 	startedAt, startsUntil time.Time
 	mostlyDown             bool
+	// unreported is how long the leader has heard all but the gateways of its region.
+	unreported time.Duration
 }
 
 type record struct {
@@ -246,16 +251,17 @@ func (t *Table) Judge(now time.Time, listed []bool) *Picture {
 }
 
 // judge returns the verdict on the seats of one pool, in their order. listed has an item for each of them.
-func (t *Table) judge(now time.Time, elapsed time.Duration, pool *trend, seats []attest.Seat, listed []bool) *Picture {
+func (t *Table) judge(now time.Time, elapsed time.Duration, pool *trend, region string, seats []attest.Seat, listed []bool) *Picture {
 	p := &Picture{Seats: make([]Seat, len(listed))}
 	p.Deaf = !most(listed, func(i int) bool { return !t.overdue(now, &t.seats[seats[i]]) })
 
-	jury := t.convene(now, seats, listed, p.Deaf)
+	jury := t.convene(now, region, seats, listed, p.Deaf)
+	jury.lost = t.timeGateways(pool, jury, elapsed)
 	p.Gateways = jury.size()
 	missing := make([]bool, len(listed))
 	demand := 0.0
 	for i, seat := range seats {
-		r, s := &t.seats[seat], &p.Seats[i]
+		r, s, jury := &t.seats[seat], &p.Seats[i], t.juryFor(now, seat, jury)
 		if !p.Deaf {
 			r.quiet += elapsed
 		}

@@ -23,13 +23,13 @@ func (t *Table) JudgePools(now time.Time, listed []bool, pools map[string][]atte
 			t.trends[name] = &trend{startedAt: t.began, startsUntil: t.began.Add(firstLook)}
 		}
 		if len(pools) == 1 {
-			return t.judge(now, elapsed, t.trends[name], seats, listed)
+			return t.judge(now, elapsed, t.trends[name], t.Atlas.Pools[name], seats, listed)
 		}
 		own := make([]bool, len(seats))
 		for i, seat := range seats {
 			own[i] = listed[seat]
 		}
-		whole.add(name, seats, t.judge(now, elapsed, t.trends[name], seats, own), len(listed))
+		whole.add(name, seats, t.judge(now, elapsed, t.trends[name], t.Atlas.Pools[name], seats, own), len(listed))
 	}
 	return whole
 }

@@ -51,15 +51,18 @@ func (t *Table) Report(now time.Time, from Gateway, r api.Report) api.Doubts {
 		}
 	}
 	for i := range t.seats {
-		if s := &t.seats[i]; s.Ready && !r.Reached.Has(attest.Seat(i)) && !t.overdue(now, s) {
+		if s := &t.seats[i]; s.Ready && !r.Reached.Has(attest.Seat(i)) && !t.overdue(now, s) && t.regionOf(attest.Seat(i)) == t.Atlas.Zones[from.Zone] {
 			doubts = append(doubts, attest.Seat(i))
 		}
 	}
 	return api.Doubts{Seats: manifest.NewRoster(doubts...), Directory: uint64(t.began.UnixNano()) + t.places}
 }
 
-// A jury is the gateways' reports at one moment.
+// A jury is the reports of one region's gateways at one moment.
 type jury struct {
+	region string
+	// othersReport says that a gateway of another region does, and lost that this one has none left.
+	othersReport, lost bool
 	// reporting holds every report that is recent, and counted those that reach half of the fleet.
 	reporting, counted []report
 	// quorate says that at least half of the gateways report.
@@ -70,10 +73,15 @@ type jury struct {
 	deaf bool
 }
 
-func (t *Table) convene(now time.Time, seats []attest.Seat, listed []bool, deaf bool) jury {
+func (t *Table) convene(now time.Time, region string, seats []attest.Seat, listed []bool, deaf bool) jury {
 	maps.DeleteFunc(t.gateways, func(_ string, r report) bool { return now.Sub(r.at) > gatewayMemory })
-	j := jury{absent: len(t.gateways) == 0 && now.Sub(t.began) > firstReport, deaf: deaf}
+	j, expected := jury{region: region, deaf: deaf}, 0
 	for _, r := range t.gateways {
+		if t.Atlas.Zones[r.zone] != region {
+			j.othersReport = j.othersReport || now.Sub(r.at) <= reportLife
+			continue
+		}
+		expected++
 		if now.Sub(r.at) > reportLife {
 			continue
 		}
@@ -82,7 +90,8 @@ func (t *Table) convene(now time.Time, seats []attest.Seat, listed []bool, deaf 
 			j.counted = append(j.counted, r)
 		}
 	}
-	j.quorate = 2*len(j.reporting) >= len(t.gateways)
+	j.quorate = 2*len(j.reporting) >= expected
+	j.absent = expected == 0 && now.Sub(t.began) > firstReport
 	return j
 }
 
@@ -97,6 +106,10 @@ func (j jury) reach(seat attest.Seat, s *Seat) Reach {
 		voters = j.reporting
 	}
 	switch yes := reaching(voters, seat); {
+	case j.lost:
+		return Lost
+	case j.absent && j.othersReport && s.Heard:
+		return Unknown
 	case j.absent && s.Heard, 2*yes > len(voters):
 		return Reached
 	case j.absent && s.Silent && !j.deaf:

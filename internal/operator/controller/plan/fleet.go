@@ -95,6 +95,8 @@ type Fleet struct {
 	Restored bool `json:"restored,omitempty"`
 	// Pools are those after the first, in the approval's order.
 	Pools []Course `json:"pools,omitempty"`
+	// Closed are the seats that manifests list as out whatever their State: see CloseDeadPools.
+	Closed manifest.Roster `json:"closed,omitzero"`
 
 	// Approval is the manifest's. If it is nil, every seat and release may serve.
 	Approval *manifest.Approval `json:"-"`
@@ -146,7 +148,7 @@ func (f *Fleet) Same(other *Fleet) bool {
 			(!a.Rollout.running() || f.Clock/storeEvery == other.Clock/storeEvery)
 	}
 	return same(f.course(), other.course()) && slices.EqualFunc(f.Pools, other.Pools, same) &&
-		slices.Equal(f.Seats, other.Seats) && slices.Equal(f.Releases, other.Releases)
+		slices.Equal(f.Seats, other.Seats) && slices.Equal(f.Releases, other.Releases) && f.Closed == other.Closed
 }
 
 // Resume moves a stored fleet onto a new leader's clock. Everything keeps the age that it had
@@ -344,6 +346,7 @@ func (f *Fleet) Describe(m *manifest.Manifest) {
 	var returning, switching []attest.Seat
 	for i, s := range f.Seats {
 		switch {
+		case f.Closed.Has(attest.Seat(i)):
 		case s.State != manifest.Out:
 			m.Seats[i] = manifest.SeatEntry{State: s.State, Release: place[s.Release]}
 		case s.Hold != "":

@@ -8,6 +8,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/operator/controller/health"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -202,7 +203,7 @@ func (f *Fleet) GiveFirstReleases() {
 	for part := range f.Each() {
 		current := part.Measurement(part.Current)
 		// Publish gives the fleet's very first release to every seat, whichever pool it is for.
-		if part.Current == 0 || part.Rollout == nil && !part.Pool.Lists(current) && f.approved.Lists(current) {
+		if part.Current == 0 || part.Rollout == nil && !part.Pool.Lists(current) && drafting.AnyPoolLists(f.approved, current) {
 			for _, release := range part.Pool.Releases {
 				if id := f.Find(release); part.Usable(id) {
 					part.Current = id

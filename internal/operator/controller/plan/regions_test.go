@@ -1,0 +1,49 @@
+package plan
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/operator/controller/health"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/pool"
+)
+
+func TestADeadPoolClosesOnlyWhileAnotherRegionCanAnswerForIt(t *testing.T) {
+	f := &Fleet{Releases: []Release{{}}, Seats: slices.Repeat([]Seat{{State: manifest.Live, Release: 1}}, 12), approved: pool.List{
+		{Models: []string{"chat"}, Region: "eu", Roster: manifest.NewRoster(0, 1, 2, 3, 4)},
+		{Models: []string{"chat"}, Region: "us", Roster: manifest.NewRoster(5, 6, 7, 8, 9)},
+		{Models: []string{"vision"}, Region: "eu", Roster: manifest.NewRoster(10, 11)},
+	}}
+	verdicts := map[rune]health.Seat{
+		'+': {SeatHealth: api.SeatHealth{Ready: true}, Heard: true, Reach: health.Reached},
+		'-': {Reach: health.Lost, For: time.Second},
+		'x': {Reach: health.Lost, For: closeAfter},
+		'?': {For: time.Hour},
+	}
+	for _, step := range []struct {
+		what, seats string
+		live        int
+	}{
+		{"a region is silent", "?????+++++??", 12},
+		{"it restarts", "-----+++++--", 12},
+		{"all are dead", "xxxxxxxxxxxx", 12},
+		{"some of a region lives", "xxx+++++++xx", 12},
+		{"hardly any does", "xxxx++++++xx", 7},
+		{"a new leader knows nothing", "????????????", 7},
+		{"too little is back", "xxx+++++++++", 7},
+		{"most is", "xx++++++++++", 12},
+	} {
+		var picture health.Picture
+		for _, mark := range step.seats {
+			picture.Seats = append(picture.Seats, verdicts[mark])
+		}
+		f.CloseDeadPools(&picture)
+		var m manifest.Manifest
+		if f.Describe(&m); m.Count(manifest.Live) != step.live {
+			t.Errorf("%s: the seats %s are closed", step.what, f.Closed)
+		}
+	}
+}

@@ -1,0 +1,153 @@
+package call
+
+import (
+	"slices"
+	"time"
+
+	"larchmere.example/blindlot/internal/phone/device"
+	"larchmere.example/blindlot/internal/phone/draw"
+	"larchmere.example/blindlot/internal/phone/question"
+	"larchmere.example/blindlot/internal/verify/pool"
+	"larchmere.example/blindlot/internal/verify/trustroot"
+)
+
+// This file decides which region's servers a call uses. A question uses only its seat's, and no call any that the app does not allow.
+
+// A Region is one that the app allows. Home is the tag of its tokens.
+type Region struct {
+	trustroot.Region
+	Home pool.Tag
+}
+
+// regions is what a device knows of them.
+type regions struct {
+	named   []string // by the app, best first, or nil for any
+	root    *trustroot.Root
+	allowed []Region      // under that root
+	lost    []device.Loss // as in the last state
+	// probed and heard hold, by the steady clock, when each was last sent a probe and when it last answered one.
+	probed, heard map[string]time.Time
+}
+
+// Allow confines a new Device to some regions, best first.
+func (d *Device) Allow(names []string) { d.regions.named = names }
+
+func (rs *regions) under(root *trustroot.Root) []Region {
+	if rs.root != root {
+		rs.root, rs.allowed = root, nil
+		all := root.Regions()
+		for _, r := range all {
+			if rs.named == nil || slices.Contains(rs.named, r.Name) {
+				rs.allowed = append(rs.allowed, Region{r, pool.TagOf(r.Name, all[0].Name)})
+			}
+		}
+		slices.SortStableFunc(rs.allowed, func(a, b Region) int { return rs.compare(a.Name, b.Name) })
+	}
+	return rs.allowed
+}
+
+func (rs *regions) compare(a, b string) int {
+	return slices.Index(rs.named, a) - slices.Index(rs.named, b)
+}
+
+// of returns the region of the pool at a place, if the app allows it.
+func (rs *regions) of(root *trustroot.Root, pools pool.List, place int) (_ Region, allowed bool) {
+	for _, r := range rs.under(root) {
+		// A fleet's trust root and its approval may not name the first region at the same time.
+		if name := pools[place].Region; r.Name == name || rs.named == nil && name == pools[0].Region {
+			return r, true
+		}
+	}
+	return Region{}, false
+}
+
+func (rs *regions) isLost(name string) bool {
+	return slices.ContainsFunc(rs.lost, func(l device.Loss) bool { return l.Region == name })
+}
+
+// serving returns the places of the pools that may answer a request for a model, best first.
+func (rs *regions) serving(root *trustroot.Root, pools pool.List, model string) []int {
+	places := pools.Serving(model)
+	if pools == nil {
+		return places
+	}
+	slices.SortStableFunc(places, func(a, b int) int { return rs.compare(pools[a].Region, pools[b].Region) })
+	return slices.DeleteFunc(places, func(place int) bool {
+		_, allowed := rs.of(root, pools, place)
+		return !allowed
+	})
+}
+
+// choices returns the regions in which a request for a model could be drawn, best first and lost ones last. It is never empty.
+func (rs *regions) choices(s *Snapshot, model string) (choices []Region) {
+	allowed, pools := rs.under(s.root), s.memory.Pools()
+	switch {
+	case len(allowed) == 0:
+		return []Region{{}}
+	case len(allowed) == 1:
+		return allowed
+	case s.drawable != nil:
+		pools = s.drawable.Pools()
+	}
+	for _, place := range rs.serving(s.root, pools, model) {
+		if pools != nil && (s.drawable == nil || s.drawable.In(place).MeetsFloor()) {
+			r, _ := rs.of(s.root, pools, place)
+			choices = append(choices, r)
+		}
+	}
+	if choices == nil {
+		choices = allowed
+	}
+	sound := slices.DeleteFunc(slices.Clone(choices), func(r Region) bool { return rs.isLost(r.Name) })
+	return append(sound, choices...)
+}
+
+// Region returns the one in which the next new chat is likely to be drawn.
+func (d *Device) Region() Region { return d.regions.choices(d.latest, d.lastModel)[0] }
+
+// A route is where a call's requests go.
+type route struct {
+	// region is that of the call's seat, or of the draw that it would make. Views come from viewsFrom, which differs if that is lost.
+	region, viewsFrom Region
+	others            []Region // that could serve the call
+	doubt             doubt
+}
+
+// Region returns the call's present region.
+func (c *Call) Region() Region { return c.route.region }
+
+// Stay gives a call whose goal is question.Issue its region.
+func (c *Call) Stay(home pool.Tag) { c.route.region.Home = home }
+
+// reroute brings the call's route up to date with its seat, a view and the device's lost regions.
+func (c *Call) reroute(s *Snapshot) {
+	rs, r := &c.device.regions, &c.route
+	choices := rs.choices(s, c.question.Model)
+	to, seated := choices[0], c.seat.seating.Kind != draw.None
+	allowed := rs.under(s.root)
+	if i := slices.IndexFunc(allowed, func(a Region) bool { return a.Home == r.region.Home }); i >= 0 && (seated || c.goal == question.Issue) {
+		to = allowed[i]
+	}
+	if seated && s.drawable != nil {
+		if own, ok := rs.of(s.root, s.drawable.Pools(), s.drawable.Pools().Of(c.seat.number())); ok {
+			to = own
+		}
+	}
+	if to.Home != r.region.Home {
+		if r.doubt = (doubt{misses: c.machine.Misses()}); !seated && rs.isLost(r.region.Name) {
+			c.machine.RegionLost() // Another call may have found that out.
+		}
+	}
+	r.region, r.viewsFrom, r.others = to, to, r.others[:0]
+	if rs.isLost(to.Name) {
+		r.viewsFrom = choices[0]
+	}
+	for _, other := range choices {
+		if other.Home != to.Home && c.goal != question.Issue {
+			r.others = append(r.others, other)
+		}
+	}
+	if c.token.home != to.Home {
+		c.dropToken()
+	}
+}

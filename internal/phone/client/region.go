@@ -1,0 +1,57 @@
+package client
+
+import (
+	"context"
+	"sync"
+
+	"larchmere.example/blindlot/internal/phone/call"
+	"larchmere.example/blindlot/internal/phone/device"
+	"larchmere.example/blindlot/internal/phone/wallet"
+	"larchmere.example/blindlot/internal/verify/pool"
+)
+
+// refiller returns the one that keeps the device in a region's tokens.
+func (c *Client) refiller(home pool.Tag) *wallet.Refiller {
+	c.refillersMu.Lock()
+	defer c.refillersMu.Unlock()
+	if c.refillers[home] == nil {
+		c.refillers[home] = wallet.NewRefiller(wallet.Config{
+			Home:         home,
+			Storage:      c.opts.Storage,
+			AccountToken: c.opts.AccountToken,
+			Exchange:     func(ctx context.Context, r wallet.Request) error { return c.askIssuers(ctx, home, r) },
+			Manifest:     c.manifest,
+			Now:          c.now,
+		})
+	}
+	return c.refillers[home]
+}
+
+// nextRefiller returns that of the region in which the next new chat is likely to be drawn.
+func (c *Client) nextRefiller() *wallet.Refiller {
+	return c.refiller(askDevice(c, func(call.Time) pool.Tag { return c.device.Region().Home }))
+}
+
+func (c *Client) closeRefillers() {
+	var closing sync.WaitGroup
+	defer closing.Wait()
+	c.refillersMu.Lock()
+	defer c.refillersMu.Unlock()
+	for _, refiller := range c.refillers {
+		closing.Go(refiller.Close)
+	}
+}
+
+func (r *run) home() pool.Tag { return r.call.Region().Home }
+
+func (r *run) probe(p call.Probe) {
+	c := r.client
+	r.sendAside(p.Request, func(ctx context.Context, o *call.Offer) {
+		if askDevice(c, func(now call.Time) bool { return c.device.Probed(now, p, o) }) {
+			_ = device.Update(ctx, c.opts.Storage, func(st *device.State) error { // or the next probe does it
+				call.Regain(st, p.Region)
+				return nil
+			})
+		}
+	})
+}
