@@ -30,11 +30,11 @@ func discard(r io.Reader) error {
 const clockEvery = 20 * time.Second
 
 // watchClocks keeps estimating how far ahead the clock of each other host with nodes is, since the
-// delay of a chunk spans two clocks that drift.
+// delay of a chunk spans two clocks that drift. Light phones measure no delay.
 func (s *share) watchClocks(ctx context.Context) func(seat uint32) time.Duration {
 	bySeat := map[uint32]*atomic.Int64{}
 	for _, h := range s.layout.Hosts {
-		if s.local(h) || len(h.Seats) == 0 {
+		if s.local(h) || len(h.Seats) == 0 || s.layout.share(s.Index).Light() {
 			continue
 		}
 		estimate := new(atomic.Int64)
