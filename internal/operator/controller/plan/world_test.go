@@ -128,7 +128,9 @@ const (
 	unreachedTime = 2 * time.Minute
 )
 
-func newWorld(t failer, seats int) *world {
+func newWorld(t failer, seats int) *world { return newWorldInSteps(t, seats, tick) }
+
+func newWorldInSteps(t failer, seats int, tick time.Duration) *world {
 	w := &world{
 		t: t, fleet: &Fleet{Seats: make([]Seat, seats)}, machines: make([]machine, seats), gateways: make([]gateway, 3),
 		limits: Limits{Floor: (seats*3 + 4) / 5, Drain: 28 * time.Second, Restart: 2 * time.Minute, Prove: 28 * time.Second / 3},
