@@ -103,7 +103,10 @@ func TestTheControllerAtScale(t *testing.T) {
 	lasting := func(d time.Duration) func(api.Status, time.Duration) bool {
 		return func(_ api.Status, since time.Duration) bool { return since > d }
 	}
-	watch("coming up", func(s api.Status, _ time.Duration) bool {
+	watch("until the first leader has heard all", func(api.Status, time.Duration) bool {
+		return len(must(filepath.Glob(f.Path("met-*")))) == len(children)
+	})
+	watch("the rest of coming up", func(s api.Status, _ time.Duration) bool {
 		op.Amend(t.Context(), api.AddSeats("", added).Apply) // refused until enough are well
 		return s.Live == seats
 	})
@@ -146,7 +149,7 @@ func cpuSeconds(pid int) float64 {
 }
 
 // TestSimulatedPlatforms is a child process of the test above. It runs until it is stopped.
-// After SIGUSR1 it writes a file, once a leader has answered each of its platforms.
+// It writes a file once a leader has answered each of its platforms, and another once that has happened after SIGUSR1.
 func TestSimulatedPlatforms(t *testing.T) {
 	var first, n int
 	if _, err := fmt.Sscan(os.Getenv("SIMULATE_SEATS"), &first, &n); err != nil {
@@ -159,7 +162,8 @@ func TestSimulatedPlatforms(t *testing.T) {
 	authority, material := must(authority.Parse(pair, pair)), must(cfg.TLS.Read())
 	counting, stop := signal.NotifyContext(t.Context(), syscall.SIGUSR1)
 	defer stop()
-	var wg, unanswered sync.WaitGroup
+	var wg, unmet, unanswered sync.WaitGroup
+	unmet.Add(n)
 	unanswered.Add(n)
 	for seat := first; seat < first+n; seat++ {
 		name := fmt.Sprint("simulated-", seat)
@@ -171,14 +175,17 @@ func TestSimulatedPlatforms(t *testing.T) {
 		env.Log = slog.New(slog.DiscardHandler)
 		log := must(mirror.NewSparing(cfg.Mirror, id, control.HTTP(), config.Path(filepath.Join(dir, name)), env))
 		wg.Go(func() { log.Run(t.Context()) })
-		count := sync.OnceFunc(unanswered.Done)
+		meet, count := sync.OnceFunc(unmet.Done), sync.OnceFunc(unanswered.Done)
 		answered := func() {
+			meet()
 			if counting.Err() != nil {
 				count()
 			}
 		}
 		wg.Go(func() { simulatePlatform(t.Context(), attest.Seat(seat), control, log, answered) })
 	}
+	unmet.Wait()
+	ok(t, os.WriteFile(folder.Path(fmt.Sprint("met-", first)), nil, 0o600))
 	unanswered.Wait()
 	ok(t, os.WriteFile(folder.Path(fmt.Sprint("answered-", first)), nil, 0o600))
 	wg.Wait()

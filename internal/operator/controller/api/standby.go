@@ -43,7 +43,7 @@ func (p *perReplica) CloseIdleConnections() {
 	}
 }
 
-// keepStandby calls each replica in turn, which opens a connection if there is none, until ctx ends.
+// keepStandby calls each follower in turn, which opens a connection if there is none, until ctx ends.
 // It waits while heartbeats fail, since the replicas may then be short of time for handshakes.
 func (c *Client) keepStandby(ctx context.Context, answered *atomic.Bool) {
 	for i := rand.N(1 << 16); ; i++ {
@@ -52,7 +52,7 @@ func (c *Client) keepStandby(ctx context.Context, answered *atomic.Bool) {
 		if sleep.For(ctx, gap/2+rand.N(gap/2)) != nil {
 			return
 		}
-		if !answered.Load() {
+		if !answered.Load() || int64(i%len(replicas)) == c.leader.Load() {
 			continue
 		}
 		try, cancel := context.WithTimeout(ctx, gap)

@@ -159,6 +159,9 @@ func (p *step) drained(s Seat) bool {
 // moveSeats drains and takes out the seats that the operator holds, and then moves a rollout's.
 // It returns the first reason for which one of those had to wait.
 func (p *step) moveSeats() holdup {
+	if !slices.ContainsFunc(p.Seats, func(s Seat) bool { return s.Hold != "" && s.State != manifest.Out || s.Move == waiting }) {
+		return nil
+	}
 	var waiters []int
 	serving := p.serving()
 	for i := range p.Seats {

@@ -55,8 +55,9 @@ func (f *Fleet) Step(now time.Time, picture *health.Picture, limits Limits) (evi
 	if !urgent && now.Sub(f.batched) < p.batchTime() {
 		return nil
 	}
-	p.admit()
-	p.evict() // each seat that joins a fleet at its floor frees a dead one
+	if p.admit() {
+		p.evict() // each seat that joins a fleet at its floor frees a dead one
+	}
 	p.moveSeats()
 	p.catchUp()
 	if !slices.Equal(before, f.Seats) {
@@ -150,9 +151,10 @@ func (s Seat) Backoff() time.Duration {
 	return time.Second << min(s.Strikes, maxStrikes)
 }
 
-// admit makes well seats live. A fleet that is coming up is admitted whole, so that the log shows
+// admit makes well seats live, and reports whether there were any.
+// A fleet that is coming up is admitted whole, so that the log shows
 // no small fleet that an attacker could hold a phone on. A rollout that ends an outage does not wait for that.
-func (p *step) admit() {
+func (p *step) admit() bool {
 	var ready []*Seat
 	mayLinger := p.hurried && p.canSpare()
 	for i := range p.Seats {
@@ -166,7 +168,7 @@ func (p *step) admit() {
 	}
 	after := p.live + len(ready)
 	if p.live < p.Floor && after < p.InService() && (after < p.Floor || p.picture.Starting && !p.Rollout.active()) {
-		return
+		return false
 	}
 	for _, s := range ready {
 		if s.Move == restarting {
@@ -174,6 +176,7 @@ func (p *step) admit() {
 		}
 		p.set(s, manifest.Live)
 	}
+	return len(ready) > 0
 }
 
 // evict takes out sick seats, as far as the floor allows.
@@ -243,6 +246,9 @@ func (p *step) callBack() {
 		default:
 			leaving = append(leaving, i)
 		}
+	}
+	if leaving == nil {
+		return
 	}
 	p.sortByTurn(leaving)
 	serving, needed := p.serving(), seatsFor(p.picture.Demand, callBackLoad)

@@ -12,6 +12,7 @@ import (
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
+	"larchmere.example/blindlot/internal/verify/view/prover"
 )
 
 // largestView returns the size of a view of the fleet that lists every optional key, and has the longest proofs of a million entries.
@@ -28,7 +29,7 @@ func largestView(log *viewtest.Fleet, w *world) int {
 	v := log.Log.View(1, 1, w.now)
 	v.Checkpoint.Cosignatures = v.Checkpoint.Cosignatures[:log.Root.WitnessQuorum]
 	v.Manifest.Proof, v.Consistency = make([]tlog.Hash, 19), make([]tlog.Hash, 21)
-	return len(v.Marshal())
+	return len(prover.Marshal(v))
 }
 
 // The seats take two bits each. Those that restart must come in few runs, or their list would take a third.
