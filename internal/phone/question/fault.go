@@ -140,14 +140,15 @@ func (m *Machine) failPath(now time.Time, f Facts, r *request, fault Fault) {
 	}
 	// A request that another has replaced fails when the node lets it go, which is no news.
 	replaced := r.id != 0 && m.requests.alive(r.need) && !r.badView
-	if replaced && !fault.Reset {
+	// A relay's refusal at the door is, however late. Or a question would go on hedging for as long as relays are behind.
+	if replaced && !fault.Reset && (fault.Cause != Overloaded || m.letIn()) {
 		return
 	}
 	m.reason.note(fault)
 	switch {
 	case fault.Reset && m.countReset(now, f, r):
 		m.giveUp()
-	case replaced:
+	case replaced && (fault.RetryAfter < giveUpWait || m.backOff.overloads == 0 || m.requests.acknowledged()):
 		m.backOff.overloads++
 	default:
 		m.pause(now, f, fault)

@@ -75,7 +75,11 @@ func (m *Machine) stayAway(now time.Time, f Facts, wait time.Duration, fault Fau
 		rest := asked + m.call.Jitter(asked/2) - now.Sub(m.backOff.progress)
 		m.sleep(now, f, max(wait, min(rest, room)))
 	case asked+tooLate <= room && m.call.Goal == Answer:
-		wait = max(wait, asked+m.call.Jitter(asked/2), crowding(f))
+		spread := crowding(f)
+		if !letIn {
+			spread = min(spread, maxLeastWait) // Those at the door share their requests, so more would only run down their deadlines.
+		}
+		wait = max(wait, asked+m.call.Jitter(asked/2), spread)
 		m.backOff.until = now.Add(min(wait, room))
 	case letIn && m.call.Goal == Answer, fault.Reset && m.someRelayMayWork(now, f):
 		// A question that was let in goes on trying. One that drew ahead is still at the door. It keeps its seat
@@ -91,9 +95,11 @@ func (m *Machine) priorities() (connection, view refusal.Priority) {
 	switch {
 	case m.letIn() && m.backOff.overloads == 0:
 		// The device's new questions could draw from this view. So it passes an overloaded relay only once the device knows of that.
-		return refusal.Begun, refusal.New
+		return refusal.Begun, refusal.Spare
 	case m.letIn():
 		return refusal.Begun, refusal.Begun
+	case m.call.Goal != Answer:
+		return refusal.Spare, refusal.Spare
 	case m.backOff.overloads > 1 || m.call.Behind:
 		return refusal.Waiting, refusal.Waiting
 	default:
@@ -103,3 +109,8 @@ func (m *Machine) priorities() (connection, view refusal.Priority) {
 
 // letIn reports whether the question is past the relays' admission. One that drew ahead is still at the door.
 func (m *Machine) letIn() bool { return m.seated && !m.ahead }
+
+// acknowledged reports whether a relay has given a sign for any open request, and so may yet let the question in.
+func (rs *requests) acknowledged() bool {
+	return slices.ContainsFunc(rs.open, func(r *request) bool { return r.acknowledged })
+}

@@ -102,7 +102,8 @@ func (m *Machine) send(now time.Time, f Facts, s Send) Action {
 	r.overTCP = rs.transports.tcp
 	s.QUIC = s.Need != Issuer && !r.overTCP
 	s.Urgent = s.QUIC && m.call.Goal == Answer
-	s.Fresh = rs.linkInDoubt && !f.Strained
+	// In an overload, one silence is put down to the relay. But a QUIC connection that has died would take every further request.
+	s.Fresh = rs.linkInDoubt && (!f.Strained || m.letIn() && rs.silences > 1)
 	rs.linkInDoubt = false
 	return s
 }

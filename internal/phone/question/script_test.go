@@ -181,6 +181,8 @@ func (w *world) reportRequest(verb string, a args) {
 	switch verb {
 	case "dialed":
 		w.Dialed(w.now, a.id())
+	case "strained":
+		w.facts.Strained = true
 	case "heard":
 		w.Heard(w.now, a.id())
 	case "viewed":

@@ -55,13 +55,16 @@ func (l *listener) Accept() (net.Conn, error) {
 	}
 }
 
-// waited returns the time since a new connection's hello came, or since it was made if none has.
+// waited returns the time since a new connection was made, which the kernel puts off until its hello comes. It is negative if the phone has left.
 func waited(fd uintptr) time.Duration {
 	info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {
 		return 0
 	}
-	return time.Duration(info.Last_data_recv) * time.Millisecond
+	if info.State != unix.BPF_TCP_ESTABLISHED {
+		return -1
+	}
+	return time.Duration(info.Last_data_sent) * time.Millisecond
 }
 
 func (l *listener) accept() (accepted uintptr, err error) {

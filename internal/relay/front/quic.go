@@ -113,7 +113,7 @@ func (h *shard) admit(a quic.Attempt) quic.Verdict {
 	paid, wait, ok := h.server.Gate.Handshake(priority, h.loop.Waited())
 	if !ok {
 		h.server.counts.refused.Add(1)
-		return quic.Verdict{Action: quic.Refuse, Reason: refusal.Handshake(wait).Error()}
+		return quic.Verdict{Action: quic.Refuse, Reason: refusal.Handshake(wait).Error(), Cheap: true}
 	}
 	if giver != nil {
 		giver.loop.Do(giver.loop.Endpoint().Displace)
@@ -124,7 +124,7 @@ func (h *shard) admit(a quic.Attempt) quic.Verdict {
 
 // helloPriority returns the priority that a phone has stated by the size of its first datagram.
 func helloPriority(size int) refusal.Priority {
-	for p := refusal.New; p <= refusal.Begun; p++ {
+	for p := refusal.Spare; p <= refusal.Begun; p++ {
 		if size == p.HelloSize() {
 			return p
 		}

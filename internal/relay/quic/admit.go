@@ -29,7 +29,7 @@ func (s *server) admit(from Path, h *header, datagram []byte) {
 	case recent.uses > maxVerdictReplies:
 	case recent.Action == Retry:
 		s.stateless.retry(from, h, s.newID())
-	case recent.Action == Refuse:
+	case recent.Action == Refuse && (recent.uses == 1 || !recent.Cheap):
 		s.stateless.refuse(from, h, recent.Verdict)
 	}
 }

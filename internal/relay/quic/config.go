@@ -107,6 +107,8 @@ type Verdict struct {
 	// Code and Reason are those of a refusal, which anyone on the path can read or forge. The default is CONNECTION_REFUSED.
 	Code   uint64
 	Reason string
+	// Cheap has a refusal sent once, however many copies of the first datagram come. That halves its cost.
+	Cheap bool
 }
 
 // ClientConfig sets up one connection to a server.

@@ -38,6 +38,8 @@ const (
 	// The process counts as short of CPU once its own delay reaches starvedDelay, and for starvedTicks afterwards.
 	starvedDelay = newTarget / 2
 	starvedTicks = 10
+	// leavingTime is a slow round trip, after which a phone that has heard from a QUIC loop has closed its TCP connection.
+	leavingTime = 150 * time.Millisecond
 	// briefWait is the seconds for which a refused caller is asked to stay away, unless it is told to give up.
 	briefWait = 1
 )
@@ -59,7 +61,7 @@ type Gate struct {
 	beyond       func() time.Duration
 	delay        atomic.Int64
 	starved      atomic.Int64 // ticks for which the process still counts as short of CPU
-	lagging      atomic.Bool  // the QUIC loops are well behind
+	hold         atomic.Int64 // how old a TCP connection must be before it is judged
 	backlogged   atomic.Bool  // a stale connection has come in this tick
 
 	connections, requests, draws prometheus.Counter // refused
@@ -144,7 +146,7 @@ func (g *Gate) step(own time.Duration) {
 	if g.Lag != nil {
 		lag := g.Lag()
 		g.handshakes.step(lag)
-		g.lagging.Store(lag >= starvedDelay)
+		g.hold.Store(int64(holdAfter(time.Duration(g.hold.Load()), lag)))
 		own = max(own, lag)
 	}
 	if g.backlogged.Swap(false) {
@@ -163,6 +165,15 @@ func (g *Gate) step(own time.Duration) {
 	if g.Full != nil {
 		g.shortage.step(g.Full())
 	}
+}
+
+// holdAfter returns how long TCP connections are held in the next tick, given that for the last and the loops' lag.
+func holdAfter(last, lag time.Duration) time.Duration {
+	hold := max(last-tick/2, 0)
+	if lag > handshakeWait {
+		hold = max(hold, min(lag, staleAfter)+leavingTime)
+	}
+	return hold
 }
 
 func (l *lane) step(delay time.Duration) {
@@ -204,15 +215,24 @@ func (g *Gate) Swamped() bool {
 }
 
 // Connection reports whether to make a handshake over TCP with a new phone. If that counted as admitting its first piece of
-// new work, paid is true. waited returns how long the phone has been in the listener's queue.
+// new work, paid is true. waited returns how long the phone has been in the listener's queue, or less than 0 if it has left.
 //
-// While the QUIC loops are well behind, it holds its caller to leastRate. Most such connections are then from phones that
-// have heard nothing over QUIC, and their handshakes would take the CPU that the loops need to catch up.
+// While the QUIC loops lag, most such connections are from phones that have yet to hear from those, and that leave when they do.
+// Their handshakes would keep the loops behind. So Connection then blocks until the phone has had time to leave.
 func (g *Gate) Connection(waited func() time.Duration) (paid, ok bool) {
-	paid, _, ok = g.connect(refusal.Unstated, g.fresh.engaged.Load() && waited() > staleAfter)
-	if ok && g.lagging.Load() {
-		time.Sleep(time.Second / leastRate)
+	hold := time.Duration(g.hold.Load())
+	if hold == 0 && !g.fresh.engaged.Load() {
+		return false, true
 	}
+	age := waited()
+	if 0 <= age && age < hold {
+		time.Sleep(hold - age)
+		age = waited()
+	}
+	if age < 0 {
+		return false, false
+	}
+	paid, _, ok = g.connect(refusal.Unstated, g.fresh.engaged.Load() && age > hold+staleAfter)
 	return paid, ok
 }
 
@@ -263,7 +283,7 @@ func (g *Gate) Admit(p refusal.Priority, paid bool) (wait int, ok bool) {
 	case !paid && !g.fresh.take(p):
 		return g.refuse(p, g.requests), false
 	}
-	g.severity.passed.Add(1)
+	g.severity.passed[p].Add(1)
 	return 0, true
 }
 

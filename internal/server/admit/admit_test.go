@@ -248,3 +248,34 @@ func TestStallsAndShortBurstsCostNoAnswer(t *testing.T) {
 		})
 	}
 }
+
+func TestAPhoneThatHearsFromALaggingLoopCostsNoHandshakeOverTCP(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lag, trip = 80 * time.Millisecond, 60 * time.Millisecond
+		r := newRig()
+		r.ask(0, 0, lag)
+		came := time.Now()
+		stays := func() time.Duration { return time.Since(came) }
+		leaves := func() time.Duration {
+			if stays() > lag+trip {
+				return -1
+			}
+			return stays()
+		}
+		for range 100 {
+			if _, ok := r.Connection(leaves); ok {
+				t.Fatal("a handshake is made for a phone that is about to leave")
+			}
+		}
+		if _, ok := r.Connection(stays); !ok || stays() > lag+leavingTime {
+			t.Errorf("a phone with only TCP, behind those: admitted %v, after %v", ok, stays())
+		}
+		for range window {
+			r.ask(0, 0, 0)
+		}
+		came = time.Now()
+		if _, ok := r.Connection(stays); !ok || stays() > 0 {
+			t.Errorf("once the loops have caught up: admitted %v, after %v", ok, stays())
+		}
+	})
+}

@@ -16,6 +16,8 @@ const (
 	lagTicks = 2
 	// A phone that has waited for room may meet waitingFactor times that wait, and half as many again pass with it.
 	waitingFactor = 3
+	// Once one of those has been refused, only they pass for so many ticks.
+	reservedTicks = 4
 	// Most of a question's work comes seconds after its hello, so a short queue alone would let in far too many.
 	// Only headroom times the usual number pass, which is their mean over usualTicks.
 	headroom, usualTicks = 1.25, 200
@@ -32,6 +34,7 @@ type handshakeLimit struct {
 	engaged             atomic.Bool
 	allowed             atomic.Int64 // in each tick
 	passed, late, extra atomic.Int64 // in this tick. The last two were refused
+	reserved            atomic.Int64 // ticks that are left of reservedTicks
 
 	// Only step uses these.
 	run, slack, ticks int // run is toward engaging, or toward letting go
@@ -49,15 +52,20 @@ func (h *handshakeLimit) refuses(p refusal.Priority, waited time.Duration) bool 
 	}
 	switch passed := h.passed.Load(); {
 	case !h.engaged.Load() || passed < leastPerTick:
+		h.passed.Add(1)
+		return false
 	case waited > longest:
 		h.late.Add(1)
-		return true
-	case passed >= allowed:
+	case passed >= allowed || p != refusal.Waiting && h.reserved.Load() > 0:
 		h.extra.Add(1)
-		return true
+	default:
+		h.passed.Add(1)
+		return false
 	}
-	h.passed.Add(1)
-	return false
+	if p == refusal.Waiting {
+		h.reserved.Store(reservedTicks)
+	}
+	return true
 }
 
 // exempt counts a hello that passes unjudged.
@@ -66,6 +74,7 @@ func (h *handshakeLimit) exempt() { h.passed.Add(1) }
 // step ends a tick, at which the loops have the given lag.
 func (h *handshakeLimit) step(lag time.Duration) {
 	passed, late, extra, engaged := h.passed.Swap(0), h.late.Swap(0), h.extra.Swap(0), h.engaged.Load()
+	h.reserved.Add(-1)
 	h.ticks = min(h.ticks+1, usualTicks)
 	h.usual += (float64(passed) - h.usual) / float64(h.ticks)
 	if h.slack++; late > 0 || extra == 0 {

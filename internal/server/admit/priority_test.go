@@ -57,7 +57,7 @@ func TestFullNodesHoldBusyDevicesAtOnceAndNeverAQuestionThatHasItsSeat(t *testin
 	}{
 		{tick, [...]int{refusal.Waiting: briefWait, refusal.Begun: 0}},
 		{8 * time.Second, [...]int{refusal.Waiting: briefWait, refusal.Begun: 0}},
-		{4 * time.Second, [...]int{refusal.MaxWait, refusal.MaxWait, refusal.MaxWait, 0}},
+		{4 * time.Second, [...]int{refusal.MaxWait, refusal.MaxWait, refusal.MaxWait, refusal.MaxWait, 0}},
 	} {
 		r.run(int(stage.length/tick), 0, 0)
 		for p, want := range stage.waits {
@@ -65,5 +65,18 @@ func TestFullNodesHoldBusyDevicesAtOnceAndNeverAQuestionThatHasItsSeat(t *testin
 				t.Errorf("%v later, %q: admitted %v, with a wait of %d s", stage.length, refusal.Priority(p), ok, wait)
 			}
 		}
+	}
+}
+
+// Holding busy devices keeps the share of full nodes under a half, however much they ask.
+func TestBusyDevicesAreNotHeldForLongerThanOthersWaitAtTheirSeats(t *testing.T) {
+	r := newRig()
+	r.Full = func() float64 { return mostFull }
+	r.run(int(12*time.Second/tick), 0, 0)
+	if wait, ok := r.Admit(refusal.Waiting, false); ok || wait != refusal.MaxWait {
+		t.Errorf("a busy device: admitted %v, with a wait of %d s", ok, wait)
+	}
+	if _, ok := r.Admit(refusal.New, false); !ok {
+		t.Error("half of the fleet has room, and a phone is refused")
 	}
 }

@@ -35,14 +35,34 @@ func (d *depth) step(refusals, passes float64) {
 
 func (d *depth) lasting() bool { return *d == lastsAfter }
 
+// counters count verdicts on new work by its priority, and counts is a reading of them.
+type (
+	counters [refusal.Begun]atomic.Int64
+	counts   [refusal.Begun]float64
+)
+
+// take reads the counters and resets them.
+func (c *counters) take() (n counts) {
+	for p := range c {
+		n[p] = float64(c[p].Swap(0))
+	}
+	return n
+}
+
+func (c counts) sum() (n float64) {
+	for _, each := range c {
+		n += each
+	}
+	return n
+}
+
 // A severity says whether an overload is lasting or a flood, from all of a Gate's verdicts on new work together. The valve and
 // the limit on handshakes take turns to refuse, so each alone sees lulls, and phones that were then told to wait would gather.
 // A brief or mild overload is best waited out, and a lasting one is only prolonged by more questions that wait.
 type severity struct {
-	lasting, flood atomic.Bool
-	hopeless       atomic.Bool                 // new callers should give up. This ends as soon as most get in, and the others some time later
-	passed         atomic.Int64                // in this tick
-	refused        [refusal.Begun]atomic.Int64 // likewise, by priority
+	lasting, flood  atomic.Bool
+	hopeless        atomic.Bool // new callers should give up. This ends as soon as most get in, and the others some time later
+	passed, refused counters    // in this tick
 
 	// Only step uses these.
 	passRate, refuseRate float64 // a second, lately
@@ -54,16 +74,17 @@ type severity struct {
 
 // step ends a tick.
 func (s *severity) step() {
-	passed, refused := float64(s.passed.Swap(0)), s.refused[refusal.Unstated].Swap(0)
-	first, again := s.refused[refusal.New].Swap(0), s.refused[refusal.Waiting].Swap(0)
+	passed, refused := s.passed.take(), s.refused.take()
+	lost := refused[refusal.Unstated]
 	if s.left > 0 {
-		refused += first + again // Until then, these will come back and be served.
+		lost = refused.sum() // Until then, the others will come back and be served.
 	}
-	s.room.step(passed, float64(again))
-	s.passRate += (passed/tick.Seconds() - s.passRate) * 2 / window
-	s.refuseRate += (float64(refused)/tick.Seconds() - s.refuseRate) * 2 / window
+	s.room.step(passed, refused)
+	s.passRate += (passed.sum()/tick.Seconds() - s.passRate) * 2 / window
+	s.refuseRate += (lost/tick.Seconds() - s.refuseRate) * 2 / window
 	s.depth.step(s.refuseRate, s.passRate)
-	if s.left = max(s.left-1, 0); s.room.full() || s.depth.lasting() || s.left > 0 && s.depth > 0 {
+	goesOn := s.depth.lasting() || s.left > 0 && s.depth > 0
+	if s.left = max(s.left-1, 0); s.room.overflows() || goesOn && !s.room.draining() {
 		s.left = calm
 	}
 	s.lasting.Store(s.left > 0)

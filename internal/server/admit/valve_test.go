@@ -51,7 +51,7 @@ func (m *model) offer(load float64, length time.Duration) (o outcome) {
 			m.queue += service
 		}
 		m.step(m.seen, passed)
-		m.severity.passed.Add(int64(passed))
+		m.severity.passed[refusal.Unstated].Add(int64(passed))
 		m.severity.step()
 		m.seen, o.longest = m.queue, max(o.longest, m.queue)
 	}
@@ -120,7 +120,7 @@ func TestRefusalsInBurstsStillKeepPhonesAway(t *testing.T) {
 		if i%4 == 0 {
 			s.refused[refusal.Unstated].Add(200)
 		}
-		s.passed.Add(5)
+		s.passed[refusal.Unstated].Add(5)
 		if s.step(); i > 10*time.Second/tick && !s.hopeless.Load() {
 			t.Fatal("with ten refused for each that passes, phones are not told to give up")
 		}

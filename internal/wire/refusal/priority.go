@@ -8,7 +8,8 @@ type Priority uint8
 // The priorities, lowest first.
 const (
 	Unstated Priority = iota // from a client that states none, and so may be resuming an answer
-	New                      // a call that has not been let in
+	Spare                    // a call that no user is waiting for, and that will not wait for room
+	New                      // a question that has not been let in
 	Waiting                  // the same, once it or its device has been made to wait for room
 	Begun                    // a call that has been let in: a prepared question, a later turn or a resume too
 )
@@ -16,7 +17,7 @@ const (
 // PriorityField states the Priority of a request that asks for a view.
 const PriorityField = "Blindlot-Priority"
 
-var priorityNames = []string{Unstated: "", New: "new", Waiting: "waiting", Begun: "begun"}
+var priorityNames = []string{Unstated: "", Spare: "spare", New: "new", Waiting: "waiting", Begun: "begun"}
 
 // String returns the value of PriorityField.
 func (p Priority) String() string { return priorityNames[p] }
