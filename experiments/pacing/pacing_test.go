@@ -244,16 +244,18 @@ type unread struct{ *question }
 
 func (unread) Data(*link.Batch, []byte, bool) {}
 
-// usage returns the CPU time of some processes in microseconds, and how often their threads have been run.
-func usage(pids []int) (micros, runs float64) {
+// A usage is some processes' CPU time and their wait for a core, in microseconds, and how often their threads have been run.
+type usage struct{ micros, queued, runs float64 }
+
+func usageOf(pids []int) (u usage) {
 	for _, pid := range pids {
 		for _, file := range must(filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", pid))) {
-			var nanos, waited, slices float64
-			must(fmt.Fscan(strings.NewReader(string(must(os.ReadFile(file)))), &nanos, &waited, &slices))
-			micros, runs = micros+nanos/1e3, runs+slices
+			var nanos, waited, runs float64
+			must(fmt.Fscan(strings.NewReader(string(must(os.ReadFile(file)))), &nanos, &waited, &runs))
+			u = usage{u.micros + nanos/1e3, u.queued + waited/1e3, u.runs + runs}
 		}
 	}
-	return micros, runs
+	return u
 }
 
 // send plays Poisson arrivals. Each also fetches the bundle of a question that lies ahead, as Prepare does.
@@ -293,15 +295,15 @@ func (r *rig) prepare(n int) []question {
 
 // A step is the load at one rate, and what each program spent on an answer of its scored part.
 type step struct {
-	rate          float64
-	warm, scored  []question
-	micros, wakes map[string]float64
+	rate         float64
+	warm, scored []question
+	used         map[string]usage
 }
 
 func (r *rig) play(s *step) {
 	r.send(s.warm, s.rate)
 	for program, pids := range r.pids {
-		s.micros[program], s.wakes[program] = usage(pids)
+		s.used[program] = usageOf(pids)
 	}
 	r.send(s.scored, s.rate)
 	for program, pids := range r.pids {
@@ -310,8 +312,8 @@ func (r *rig) play(s *step) {
 			all = *nodes
 		}
 		answers := float64(len(s.scored)*len(pids)) / float64(all)
-		micros, wakes := usage(pids)
-		s.micros[program], s.wakes[program] = (micros-s.micros[program])/answers, (wakes-s.wakes[program])/answers
+		was, now := s.used[program], usageOf(pids)
+		s.used[program] = usage{(now.micros - was.micros) / answers, (now.queued - was.queued) / answers, (now.runs - was.runs) / answers}
 	}
 }
 
@@ -324,7 +326,7 @@ func BenchmarkStreams(b *testing.B) {
 	for text := range strings.SplitSeq(*rates, ",") {
 		rate := must(strconv.ParseFloat(text, 64))
 		warm, scored := r.prepare(int(rate*warmUp.Seconds())), r.prepare(int(rate*scored.Seconds()))
-		steps = append(steps, &step{rate, warm, scored, map[string]float64{}, map[string]float64{}})
+		steps = append(steps, &step{rate, warm, scored, map[string]usage{}})
 	}
 	for _, s := range steps {
 		r.play(s)
@@ -332,7 +334,8 @@ func BenchmarkStreams(b *testing.B) {
 	time.Sleep(2 * time.Second)
 	for _, s := range steps {
 		for _, program := range slices.Sorted(maps.Keys(r.pids)) {
-			fmt.Printf("%.0f/s %s: %.0f µs, %.1f wake-ups%s\n", s.rate, program, s.micros[program], s.wakes[program], waitsAt(program, s.scored))
+			u := s.used[program]
+			fmt.Printf("%.0f/s %s: %.0f µs, %.1f wake-ups, %.0f µs queued%s\n", s.rate, program, u.micros, u.runs, u.queued, waitsAt(program, s.scored))
 		}
 	}
 }
