@@ -6,7 +6,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const batchSize = 32
+const (
+	batchSize      = 32
+	maxDescriptors = 20
+)
 
 // A batch is the arguments of recvmmsg.
 type batch struct {

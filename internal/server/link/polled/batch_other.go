@@ -4,7 +4,11 @@ package polled
 
 import "golang.org/x/sys/unix"
 
-const batchSize = 1
+const (
+	batchSize = 1
+	// Only Linux shares senders among the descriptors of one port.
+	maxDescriptors = 1
+)
 
 type batch [maxSize]byte
 

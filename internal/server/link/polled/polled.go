@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -15,7 +16,7 @@ import (
 const (
 	// maxSize is where a longer datagram is cut.
 	maxSize = 1280
-	// bufferSize is asked of the kernel, which may give less.
+	// bufferSize holds one tick of thousands of nodes. By default, Linux gives one descriptor as little as a twentieth of it.
 	bufferSize = 8 << 20
 )
 
@@ -23,8 +24,9 @@ const (
 type Socket struct {
 	Port uint16
 
-	fd    int
-	batch *batch
+	descriptors []int // all on that port
+	next        int   // the index of the one to read first
+	batch       *batch
 
 	// On a simulated machine, a goroutine moves datagrams from simulated to waiting.
 	simulated net.PacketConn
@@ -36,21 +38,55 @@ func Listen(ctx context.Context, addr string) (*Socket, error) {
 	if m := machine.Of(ctx); m != nil {
 		return simulate(m, addr)
 	}
-	packets, err := new(net.ListenConfig).ListenPacket(ctx, "udp", addr)
-	if err != nil {
-		return nil, err
+	return listen(ctx, addr, bufferSize)
+}
+
+// listen asks for that much room in each descriptor, and opens as many as make up bufferSize. The kernel shares the senders among them.
+func listen(ctx context.Context, addr string, each int) (*Socket, error) {
+	// The first is shared only once it is bound, so it joins no other process's.
+	s, config := &Socket{batch: newBatch()}, net.ListenConfig{}
+	for room := 0; room < bufferSize && len(s.descriptors) < maxDescriptors; {
+		conn, err := config.ListenPacket(ctx, "udp", addr)
+		if err != nil {
+			return nil, errors.Join(err, s.Close())
+		}
+		s.Port, addr = portOf(conn), conn.LocalAddr().String()
+		got, err := s.adopt(conn.(*net.UDPConn), each)
+		if err != nil {
+			return nil, errors.Join(err, s.Close())
+		}
+		room += got
+		config.Control = func(_, _ string, raw syscall.RawConn) error { return control(raw, sharePort) }
 	}
+	return s, nil
+}
+
+// adopt takes over conn's socket, and returns how much room the kernel has given it.
+func (s *Socket) adopt(conn *net.UDPConn, wanted int) (room int, err error) {
 	// The runtime's poller would wake for each datagram. It does not know of a copy of the descriptor.
-	defer packets.Close()
-	conn := packets.(*net.UDPConn)
-	_ = conn.SetReadBuffer(bufferSize) // A small buffer only loses datagrams.
+	defer conn.Close()
+	_ = conn.SetReadBuffer(wanted) // What the kernel gave is read below.
 	raw, err := conn.SyscallConn()
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
-	s := &Socket{Port: portOf(conn), batch: newBatch()}
-	closed := raw.Control(func(fd uintptr) { s.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
-	return s, errors.Join(closed, err)
+	err = control(raw, func(fd int) error {
+		duplicate, err := unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0)
+		if err != nil {
+			return err
+		}
+		s.descriptors = append(s.descriptors, duplicate)
+		room, err = unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF)
+		return errors.Join(err, sharePort(fd))
+	})
+	return room, err
+}
+
+func sharePort(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) }
+
+func control(raw syscall.RawConn, f func(fd int) error) (err error) {
+	closed := raw.Control(func(fd uintptr) { err = f(int(fd)) })
+	return errors.Join(closed, err)
 }
 
 func portOf(c net.PacketConn) uint16 { return uint16(c.LocalAddr().(*net.UDPAddr).Port) }
@@ -84,8 +120,14 @@ func (s *Socket) Receive(limit int, f func(p []byte)) {
 		}
 		return
 	}
-	for limit > 0 && s.batch.receive(s.fd, f) {
-		limit -= batchSize
+	for range s.descriptors {
+		fd := s.descriptors[s.next]
+		s.next = (s.next + 1) % len(s.descriptors) // One that is flooded comes last in the next call.
+		for s.batch.receive(fd, f) {
+			if limit -= batchSize; limit <= 0 {
+				return
+			}
+		}
 	}
 }
 
@@ -94,5 +136,9 @@ func (s *Socket) Close() error {
 	if s.simulated != nil {
 		return s.simulated.Close()
 	}
-	return unix.Close(s.fd)
+	var err error
+	for _, fd := range s.descriptors {
+		err = errors.Join(err, unix.Close(fd))
+	}
+	return err
 }
