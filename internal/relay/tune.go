@@ -11,7 +11,7 @@ import (
 
 // Tune fits the runtime of a process that runs only a relay, until ctx ends.
 func Tune(ctx context.Context) {
-	useHugePages(512 << 20)
+	economy.UseHugePages(512 << 20)
 	economy.CollectSeldom()
 	// Under a cap on memory, garbage is collected before it can reach that. Sockets' buffers count toward the cap too.
 	_, _ = memlimit.Set(memlimit.WithRatio(0.7)) // it fails only where there are no control groups

@@ -89,6 +89,7 @@ func economize(ctx context.Context, role mtls.Role) {
 	collector.Tune(ctx)
 	switch role {
 	case mtls.Gateway:
+		economy.UseHugePages(512 << 20)
 		go economy.RunBursty(ctx, 100*time.Millisecond)
 	case mtls.Ledger, mtls.Issuer: // an issuer's batch takes milliseconds, which no other should wait behind
 		economy.Gather(ctx, 32<<20)

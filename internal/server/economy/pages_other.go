@@ -1,5 +1,5 @@
 //go:build !linux
 
-package relay
+package economy
 
 func useHugePages(int) {}
