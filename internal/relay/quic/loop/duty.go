@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"larchmere.example/blindlot/internal/relay/quic"
 )
 
 const (
@@ -11,6 +13,8 @@ const (
 	fewLetters = 12
 	// A loop works for shortestRun to longestRun before it lets other goroutines have its processor. The runtime preempts a longer run.
 	shortestRun, longestRun = time.Millisecond, 10 * time.Millisecond
+	// burstRun is how long a loop sends a burst before it lets the links be read.
+	burstRun = 500 * time.Microsecond
 )
 
 // A duty is the right to take a loop's turns. One goroutine has it at a time, and none waits for it.
@@ -64,8 +68,9 @@ func (l *Loop) notice() {
 
 // work takes turns until nothing is left to do, and gives the duty up. A loop that has stopped keeps it for good.
 func (l *Loop) work() {
-	for until := l.Busy() + shortestRun; !l.stopped; {
-		if !l.turn() && l.duty.leave() {
+	began := l.Busy()
+	for until := began + shortestRun; !l.stopped; {
+		if (!l.turn() || l.Busy()-began >= burstRun && l.pause()) && l.duty.leave() {
 			return
 		}
 		if l.Busy() >= until {
@@ -75,6 +80,19 @@ func (l *Loop) work() {
 		}
 	}
 	close(l.handedOver)
+}
+
+// pause leaves the rest of a burst to the alarm, which it sets for now, unless datagrams are waiting too. It reports whether it did.
+//
+// Go looks at the network only when a processor has nothing to run. So a mere yield would leave an answer's first bytes
+// in their link's socket until the burst had ended.
+func (l *Loop) pause() bool {
+	if l.stopped || l.readable.Load() {
+		return false
+	}
+	l.alarm = 0
+	l.socket.setAlarm(-quic.TimerSlack)
+	return true
 }
 
 // runAfter returns how long a loop works after a yield that kept it away for so long.

@@ -182,3 +182,36 @@ func TestNoWakeUpIsLost(t *testing.T) {
 	}
 	posters.Wait()
 }
+
+func TestALongBurstGoesOnAfterEachPauseThoughNoDatagramComes(t *testing.T) {
+	config, clientTLS := patientEcho(t)
+	var conns []*quic.Conn // only the loop uses it
+	accept := config.Accept
+	config.Accept = func(c *quic.Conn) quic.ConnHandler {
+		conns = append(conns, c)
+		return accept(c)
+	}
+	g, _ := quictest.Serve(t.Context(), t, "127.0.0.1:0", 1, config)
+	var ends []<-chan struct{}
+	for range 50 {
+		n := newNAT(g.Addr())
+		conn := must(dial(t, n, n.to, clientTLS))
+		echo(t, conn, 10)
+		ends = append(ends, conn.Context().Done())
+	}
+	l := g.Loops()[0]
+	l.Do(func() {
+		l.OnTurnEnd(func() { time.Sleep(time.Millisecond) })
+		for _, c := range conns {
+			l.Post(recorder(func(int, []byte) { c.Close(0, "") }), 0, nil) // a client does not answer that
+		}
+		l.Wake()
+	})
+	for _, end := range ends {
+		select {
+		case <-end:
+		case <-time.After(patience / 2):
+			t.Fatal("the loop slept on")
+		}
+	}
+}
