@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// gatherSize holds a request's first chunk of 16 KiB with its framing. A gateway can open nothing shorter, unless it is the whole request.
-	gatherSize = 17 << 10
+	// gatherSize holds two of a request's chunks of 16 KiB, with their framing. A gateway can open nothing shorter than one, unless it is the whole request.
+	gatherSize = 33 << 10
 	// gatherTime is the longest that bytes wait for more.
 	gatherTime = 100 * time.Millisecond
 )

@@ -44,7 +44,7 @@ func TestARequestGoesOnInLargePieces(t *testing.T) {
 		want []int
 	}{
 		"text":           {4000, func(to link.Receiver) { packets(to, 3); to.Data(nil, make([]byte, 928), true) }, []int{-4000}},
-		"a photo":        {36 << 10, func(to link.Receiver) { packets(to, 36); to.Data(nil, nil, true) }, []int{17 << 10, 17 << 10, -2 << 10}},
+		"a photo":        {68 << 10, func(to link.Receiver) { packets(to, 68); to.Data(nil, nil, true) }, []int{33 << 10, 33 << 10, -2 << 10}},
 		"a pause":        {4000, func(to link.Receiver) { packets(to, 2) }, []int{2048}},
 		"a phone gone":   {4000, func(to link.Receiver) { packets(to, 2); to.Closed(nil, hop.ErrGone) }, nil},
 		"unknown length": {-1, func(to link.Receiver) { packets(to, 2) }, []int{1024, 1024}},

@@ -5,8 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"time"
-
-	"larchmere.example/blindlot/internal/server/economy"
 )
 
 // These bound the handshake bytes of one level that a server and a client take. A client's must hold a chain of certificates.
@@ -54,8 +52,17 @@ func (c *Conn) startTLS(t TLS) {
 type roomyContext struct{ context.Context } //nolint:containedctx // it is one
 
 func (roomyContext) Done() <-chan struct{} {
-	economy.GrowStack()
+	reserveStack(-1)
 	return nil
+}
+
+//go:noinline
+func reserveStack(index int) byte {
+	if index < 0 {
+		return 0 // The room is in the frame all the same, and has not been cleared.
+	}
+	var room [12 << 10]byte
+	return room[index]
 }
 
 func (c *Conn) ownParameters() []byte {
