@@ -16,6 +16,7 @@ import (
 	"larchmere.example/blindlot/internal/deploy/supervisor"
 	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/operator/platform/sandbox"
+	"larchmere.example/blindlot/internal/server/cors"
 	"larchmere.example/blindlot/internal/verify/evidence"
 	"larchmere.example/blindlot/internal/verify/manifest"
 )
@@ -23,7 +24,7 @@ import (
 func init() {
 	register(command{
 		name:    "up",
-		usage:   "--dir D [--nodes N | --pools FILE] [--hardware KIND] [--no-restart] [--node-binary F] [--node-config C]",
+		usage:   "--dir D [--nodes N | --pools FILE] [--hardware KIND] [--origin URL]... [--no-restart] [--node-binary F] [--node-config C]",
 		summary: "Run a whole replicated cluster on this machine",
 		run:     runUp,
 	})
@@ -40,6 +41,11 @@ func runUp(ctx context.Context, args []string) error {
 	var hardware evidence.Kind
 	fs.Func("hardware", "give each seat of a new cluster a simulated chip of this `kind`, sev-snp or tdx, whose report phones demand", func(text string) error {
 		return hardware.UnmarshalText([]byte(text))
+	})
+	var origins cors.Origins
+	fs.Func("origin", "let web pages of this `origin` call the relays and issuers; may be repeated", func(text string) error {
+		origins = append(origins, text)
+		return origins.Validate()
 	})
 	if err := parseOnlyFlags(fs, args, "dir"); err != nil {
 		return err
@@ -88,6 +94,9 @@ func runUp(ctx context.Context, args []string) error {
 			err = usageError("%s holds a cluster without %s chips: leave --hardware out, or choose another folder", *dir, hardware)
 		}
 	})
+	if err == nil {
+		err = home.SetOrigins(origins)
+	}
 	if err != nil {
 		return err
 	}

@@ -22,6 +22,7 @@ import (
 	"larchmere.example/blindlot/internal/relay/front"
 	"larchmere.example/blindlot/internal/relay/tickets"
 	"larchmere.example/blindlot/internal/server/admit"
+	"larchmere.example/blindlot/internal/server/cors"
 	"larchmere.example/blindlot/internal/server/hop/outcome"
 	"larchmere.example/blindlot/internal/server/mirror"
 	"larchmere.example/blindlot/internal/server/mtls"
@@ -38,6 +39,8 @@ type Config struct {
 	serve.Config
 	// Public is where phones connect.
 	Public serve.PublicTLS `json:"public"`
+	// Origins are those of the web pages that may call it.
+	Origins cors.Origins `json:"origins,omitempty"`
 	// TCPOnly leaves the public port closed for UDP, and issues no tickets. It is for a relay that UDP cannot reach.
 	// It costs a phone with no connection two round trips. See journal/quic.md.
 	TCPOnly bool `json:"tcp_only,omitempty"`
@@ -65,7 +68,7 @@ func (c Config) Validate() error {
 	case (len(c.Peers) > 0 || c.URL != "") && c.host() == "":
 		return errors.New(`key "url" must be this relay's URL in the trust root, which "peers" needs`)
 	}
-	return c.Config.Validate()
+	return errors.Join(c.Config.Validate(), c.Origins.Validate())
 }
 
 func (c Config) host() string {
@@ -134,7 +137,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	mux := http.NewServeMux()
 	mux.Handle("GET /v1/view", log.Handler())
 	mux.Handle("GET /log/", log.Handler())
-	server := &front.Server{OHTTP: gathered(r.accept), Other: mux, Views: views{log, env.Now}, Gate: r.gate, TCPOnly: cfg.TCPOnly}
+	server := &front.Server{OHTTP: gathered(r.accept), Other: mux, Views: views{log, env.Now}, Gate: r.gate, Origins: cfg.Origins, TCPOnly: cfg.TCPOnly}
 	if server.Secret, err = resetSecret(cfg.TLS); err != nil {
 		return err
 	}

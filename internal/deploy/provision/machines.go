@@ -77,7 +77,7 @@ func (c *certifier) config(m topology.Machine) any {
 		return gateway.Config{Config: base, KeySeed: c.giveOldSeed(m, GatewaySeedFile), Mirror: follow, Ledger: c.ledgerClient(m)}
 	case mtls.Issuer:
 		return issuer.Config{
-			Config: base, Public: c.publicTLS(m), Seed: c.giveOldSeed(m, IssuerSeedFile), Accounts: c.accounts(m),
+			Config: base, Public: c.publicTLS(m), Seed: c.giveOldSeed(m, IssuerSeedFile), Accounts: c.accounts(m), Origins: c.topology.Origins,
 			DailyQuota: c.topology.DailyQuota, Mirror: follow, Ledger: c.ledgerClient(m), Deputy: c.deputy(m), RegionZones: c.regionZones(m),
 		}
 	case mtls.Ledger:

@@ -14,7 +14,7 @@ import (
 func (c *certifier) relay(m topology.Machine, base serve.Config, follow mirror.Config) relay.Config {
 	region := c.topology.In(m.Region)
 	return relay.Config{
-		Config: base, Public: c.publicTLS(m), URL: m.URL(),
+		Config: base, Public: c.publicTLS(m), URL: m.URL(), Origins: c.topology.Origins,
 		Peers:    slices.DeleteFunc(region.Endpoints(mtls.Relay), func(e serve.Endpoint) bool { return e.Name == m.Name }),
 		Gateways: region.Endpoints(mtls.Gateway), Place: c.place(m), Mirror: follow,
 	}

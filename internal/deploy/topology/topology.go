@@ -12,6 +12,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/operator/issuer/account"
+	"larchmere.example/blindlot/internal/server/cors"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/evidence"
@@ -37,6 +38,8 @@ type Topology struct {
 	Accounts *Accounts `json:"accounts,omitempty"`
 	// DailyQuota is the number of tokens that an account may get in a day.
 	DailyQuota uint32 `json:"daily_quota,omitempty"`
+	// Origins are those of the web pages that may call the relays and issuers.
+	Origins cors.Origins `json:"origins,omitempty"`
 
 	// WitnessQuorum is the least that bears two bad witnesses, unless it is set: 5 of 7.
 	WitnessQuorum int `json:"witness_quorum,omitempty"`

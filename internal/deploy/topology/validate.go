@@ -28,6 +28,9 @@ func (t *Topology) Validate() error {
 	if limit := time.Duration(t.MaxLogOutage); limit < 0 || limit > log.MaxOutage {
 		return fmt.Errorf(`key "max_log_outage": must be at most %v`, log.MaxOutage)
 	}
+	if err := t.Origins.Validate(); err != nil {
+		return err
+	}
 	seats := map[uint32]string{}
 	for i, m := range t.Machines {
 		err := cmp.Or(m.validate(), t.validateChip(i))

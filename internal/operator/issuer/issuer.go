@@ -27,6 +27,7 @@ import (
 	fleetlog "larchmere.example/blindlot/internal/operator/log"
 	"larchmere.example/blindlot/internal/operator/signer"
 	"larchmere.example/blindlot/internal/server/admit"
+	"larchmere.example/blindlot/internal/server/cors"
 	"larchmere.example/blindlot/internal/server/link/sock"
 	"larchmere.example/blindlot/internal/server/mirror"
 	"larchmere.example/blindlot/internal/server/mtls"
@@ -42,6 +43,8 @@ type Config struct {
 	serve.Config
 	// Public is where phones call.
 	Public serve.PublicTLS `json:"public"`
+	// Origins are those of the web pages that may call it.
+	Origins cors.Origins `json:"origins,omitempty"`
 	// Seed is optional: see keys.RingConfig.
 	Seed     config.Path    `json:"seed,omitempty"`
 	Accounts account.Config `json:"accounts"`
@@ -63,7 +66,7 @@ func (c Config) Validate() error {
 	case c.Public.Listen == "":
 		return errors.New(`key "public.listen" is missing`)
 	}
-	return errors.Join(c.Config.Validate(), c.Accounts.Validate(), c.Mirror.Validate(), c.Ledger.Validate(), c.Deputy.Validate())
+	return errors.Join(c.Config.Validate(), c.Origins.Validate(), c.Accounts.Validate(), c.Mirror.Validate(), c.Ledger.Validate(), c.Deputy.Validate())
 }
 
 // Run serves until ctx ends, and then lets open requests finish.
@@ -136,7 +139,9 @@ func Run(ctx context.Context, c Config, env serve.Env) error {
 
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return gate.Run(ctx) })
-	g.Go(func() error { return serve.PublicOn(ctx, env, l, public, gate.Handler(s.publicHandler())) })
+	g.Go(func() error {
+		return serve.PublicOn(ctx, env, l, public, c.Origins.Handler(gate.Handler(s.publicHandler())))
+	})
 	g.Go(func() error { return serve.HTTP(ctx, c.Listen, fleetlog.PaceHandshakes(id.ServerConfig()), private) })
 	g.Go(func() error { return log.Run(ctx) })
 	g.Go(func() error { deputy.Run(ctx); return nil })

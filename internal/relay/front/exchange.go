@@ -34,6 +34,7 @@ func (c *conn) handle() bool {
 	r.closing = cause != nil || c.server.draining.Load()
 	if cause == nil {
 		r.fit(req)
+		r.cors = c.server.Origins.Fields(req)
 	}
 	c.reply.Store(r)
 	if cause != nil {

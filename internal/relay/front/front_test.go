@@ -83,8 +83,9 @@ func startServer(t testing.TB, s *Server, protocols ...string) (dial func() (*tl
 	}
 	cert, _ := tls.X509KeyPair(certPEM, keyPEM)
 	*s = Server{
-		Gate:  openGate{},
-		OHTTP: func(phone link.Stream, _ outer.Mode, _ int64) link.Receiver { return &echo{phone: phone} },
+		Origins: s.Origins,
+		Gate:    openGate{},
+		OHTTP:   func(phone link.Stream, _ outer.Mode, _ int64) link.Receiver { return &echo{phone: phone} },
 		Other: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			switch r.URL.Path {
 			case "/big":

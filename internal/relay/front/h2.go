@@ -1,6 +1,7 @@
 package front
 
 import (
+	"maps"
 	"net/http"
 	"sync"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 // ServeHTTP serves a request that net/http has read. It sends no heartbeats.
 func (s *Server) ServeHTTP(w http.ResponseWriter, req *http.Request) {
+	maps.Copy(w.Header(), s.Origins.Fields(req))
 	v := s.screen(req, new(phone))
 	if v.answer != nil {
 		v.answer.ServeHTTP(w, req)

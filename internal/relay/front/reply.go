@@ -51,8 +51,9 @@ type reply struct {
 	server   *Server
 	mode     outer.Mode
 	ask      *joint.Ask
-	closing  bool // no request may follow
-	headOnly bool // the method is HEAD
+	cors     http.Header // what a browser needs in the response's head
+	closing  bool        // no request may follow
+	headOnly bool        // the method is HEAD
 }
 
 // fit shapes the reply for its request's method and version.
@@ -171,6 +172,9 @@ func (r *reply) emit(buf *link.Buffer, p []byte, last bool) {
 	if !r.started {
 		r.started = true
 		r.stopHeartbeat()
+		for name, values := range r.cors {
+			buf.B = appendField(buf.B, name, values[0])
+		}
 		if r.closing {
 			buf.B = appendField(buf.B, "Connection", "close")
 		}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"larchmere.example/blindlot/internal/server/cors"
 	"larchmere.example/blindlot/internal/server/hop"
 	"larchmere.example/blindlot/internal/wire/joint"
 	"larchmere.example/blindlot/internal/wire/outer"
@@ -82,6 +83,8 @@ func (s *Server) admit(req *http.Request, from *phone) verdict {
 	switch path := req.URL.Path; {
 	case req.Method == http.MethodPost && (path == outer.Path || path == joint.GuardedPath):
 		return s.admitEncapsulated(req, from)
+	case s.Origins.Preflight(req):
+		return verdict{answer: http.HandlerFunc(cors.Grant)}
 	case path == viewPath:
 		if wait, ok := s.Gate.Admit(from.priorityOf(req), from.paid.Swap(false)); !ok {
 			return turnAway(wait)

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"larchmere.example/blindlot/internal/relay/quic/loop"
+	"larchmere.example/blindlot/internal/server/cors"
 	"larchmere.example/blindlot/internal/server/hop"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/wire/handshake"
@@ -31,6 +32,8 @@ type Server struct {
 	Other http.Handler
 	Views Views
 	Gate  Gate
+	// Origins are those of the pages that may call it. Browsers come only by TCP.
+	Origins cors.Origins
 	// TCPOnly leaves the UDP port closed.
 	TCPOnly bool
 	// MaxSessions, unless it is 0, bounds the QUIC connections of all loops together. Further phones use TCP.
