@@ -14,6 +14,7 @@ LINTER_VERSION = v2.15.0
 LINTER = $(CURDIR)/.tools/golangci-lint-$(LINTER_VERSION)/golangci-lint
 PYTHON_TOOLS = .tools/python
 PYTHON_SOURCES = clients/python interop/python experiments/clibrary
+NPM_TOOLS = clients/npm/node_modules
 MODULES = $(patsubst %/go.mod,%,$(wildcard ./go.mod */go.mod))
 
 # The race detector needs a C compiler, which a machine with only Go lacks.
@@ -35,7 +36,7 @@ FUZZTIME ?= 1m
 FUZZERS = $(shell grep -r --include='*_test.go' '^func Fuzz' ./*_test.go internal | sed -E 's|^(.*)/[^/]*:func ([A-Za-z0-9]*).*|fuzz/\1/\2|')
 
 .PHONY: build node demo demo-model model test lint unit unit-shared unit-simulated unit-product unit-planner unit-drill unit-experiments unit-alone
-.PHONY: e2e e2e-quick e2e-year selftest broken known fuzz interop cross drills waits dist images clients lint-python clean
+.PHONY: e2e e2e-quick e2e-year selftest broken known fuzz interop cross drills waits dist images clients wheel npm lint-python lint-npm demo-web page clean
 
 build: node
 	$(BUILD) $(STAMP) -o $(BIN)/ ./cmd/blindlot ./cmd/blindlot-relay
@@ -49,6 +50,19 @@ demo: build
 
 demo-model: build
 	go run ./scripts/demo --model $(BIN)/blindlot
+
+# Needs Node.js. With MODEL=1 the page talks with the trained model.
+demo-web: build page
+	go run ./scripts/demo $(if $(MODEL),--model) --web $(DIST)/page $(BIN)/blindlot
+
+# The chat page, beside the npm package's files.
+page: PACKAGE = $(DIST)/page/package
+page:
+	rm -rf $(DIST)/page
+	$(MAKE) npm DIST=$(PACKAGE)
+	tar -xzf $(PACKAGE)/*.tgz -C $(DIST)/page --strip-components=1
+	rm -r $(PACKAGE)
+	cp clients/npm/page/* $(DIST)/page/
 
 # Fetches the trained model, without which one test skips.
 model:
@@ -74,7 +88,18 @@ lint-python: $(PYTHON_TOOLS)/installed
 	$(PYTHON_TOOLS)/bin/ruff format --no-cache --config clients/python/ruff.toml --diff $(PYTHON_SOURCES)
 	$(PYTHON_TOOLS)/bin/mypy --strict --cache-dir $(PYTHON_TOOLS)/cache clients/python/blindlot
 
+$(NPM_TOOLS)/installed: clients/npm/package-lock.json
+	cd clients/npm && npm ci --no-audit --no-fund --ignore-scripts --loglevel=error
+	touch $@
+
+# Needs Node.js, so it is no part of lint.
+lint-npm: $(NPM_TOOLS)/installed $(LINTER)
+	$(NPM_TOOLS)/.bin/tsc -p clients/npm/tsconfig.page.json
+	$(NPM_TOOLS)/.bin/eslint --config clients/npm/eslint.config.js --max-warnings 0 clients interop/npm
+	GOOS=js GOARCH=wasm $(LINTER) run --allow-parallel-runners ./clients/npm/wasm
+
 cross:
+	GOOS=js GOARCH=wasm go vet ./clients/npm/wasm
 	GOOS=android GOARCH=arm64 CGO_ENABLED=0 go vet . ./mobile
 	GOOS=ios GOARCH=arm64 CGO_ENABLED=0 go build . ./mobile
 	GOOS=windows GOARCH=amd64 CGO_ENABLED=0 go build . ./cmd/blindlot-proxy
@@ -149,8 +174,20 @@ drill-%: build
 dist:
 	$(call package,archive,$(shell go env GOOS))
 
+clients: wheel npm
+
+# The npm package. Building it needs Node.js.
+npm: $(NPM_TOOLS)/installed
+	rm -rf $(DIST)/npm
+	GOOS=js GOARCH=wasm GOWASM= $(BUILD) -ldflags='-buildid= -s -w' -o $(DIST)/npm/blindlot.wasm ./clients/npm/wasm
+	cp "$$(go env GOROOT)/lib/wasm/wasm_exec.js" $(DIST)/npm/
+	$(NPM_TOOLS)/.bin/tsc -p clients/npm --outDir $(DIST)/npm
+	cd packaging && GOOS= GOARCH= go run . -version $(VERSION) -commit $(COMMIT) -date $(SOURCE_DATE_EPOCH) \
+		-bin $(abspath $(DIST)/npm) -out $(abspath $(DIST)) npm
+	rm -rf $(DIST)/npm
+
 # The Python wheel, for Linux on GOARCH. Building it needs no Python.
-clients:
+wheel:
 	GOOS=linux $(BUILD) -ldflags='-buildid= -s -w' -o $(DIST)/wheel/ ./cmd/blindlot-proxy
 	cd packaging && GOOS= GOARCH= go run . -version $(VERSION) -commit $(COMMIT) -date $(SOURCE_DATE_EPOCH) \
 		-os linux -arch $(shell go env GOARCH) -bin $(abspath $(DIST)/wheel) -out $(abspath $(DIST)) wheel

@@ -150,6 +150,8 @@ func wantWhole(t *testing.T, got outcome, text string) {
 // To add a client, add its driver here. See pipeDriver.
 var drivers = map[string]func(*testing.T) device{
 	"go":           goDriver,
+	"node":         func(t *testing.T) device { return pipeDriver(t, node(t, "driver.js", "node")) },
+	"chromium":     func(t *testing.T) device { return pipeDriver(t, chromium(t, "driver.js", "chromium")) },
 	"python":       func(t *testing.T) device { return pipeDriver(t, python(t, "driver.py", "sync")) },
 	"python-async": func(t *testing.T) device { return pipeDriver(t, python(t, "driver.py", "async")) },
 }

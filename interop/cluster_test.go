@@ -81,7 +81,7 @@ var startCluster = sync.OnceValues(func() (c *cluster, err error) {
 // up starts a cluster of four nodes, and returns a function that stops it.
 func up(dir string, flags ...string) (c *cluster, end func(), err error) {
 	c = &cluster{Dir: dir, Device: filepath.Join(dir, "device.json")}
-	end, err = startUp(exec.Command(filepath.Join(work, "blindlot"), append([]string{"up", "--dir", dir, "--nodes", "4"}, flags...)...))
+	end, err = startUp(exec.Command(filepath.Join(work, "blindlot"), append([]string{"up", "--dir", dir, "--nodes", "4", "--origin", pageOrigin}, flags...)...))
 	if err != nil {
 		return nil, end, err
 	}

@@ -59,6 +59,15 @@ func shell(t *testing.T, dir, script string, env ...string) string {
 
 // echoCluster starts a cluster for one test. Its one node's model repeats each question word by word, after "Echo:".
 func echoCluster(t testing.TB) *cluster {
+	config := echoConfig(t)
+	c, end, err := up(filepath.Join(t.TempDir(), "fleet"), "--nodes", "1", "--node-config", config)
+	t.Cleanup(end)
+	check(t, err)
+	return c
+}
+
+// echoConfig returns the path of the configuration of that cluster's node.
+func echoConfig(t testing.TB) string {
 	model, dir := t.TempDir(), t.TempDir()
 	server, weights, config := filepath.Join(model, "server"), filepath.Join(model, "weights"), filepath.Join(dir, "node.json")
 	check(t, run("..", "go", "build", "-o", server, "./internal/testkit/testserver"))
@@ -70,8 +79,5 @@ func echoCluster(t testing.TB) *cluster {
 	writeJSON(t, config, map[string]any{"slots": 16, "model": map[string]any{
 		"server": measured(server), "files": []any{measured(weights)}, "args": []string{"--uds", "{socket}", "--weights", weights},
 	}})
-	c, end, err := up(filepath.Join(dir, "fleet"), "--nodes", "1", "--node-config", config)
-	t.Cleanup(end)
-	check(t, err)
-	return c
+	return config
 }

@@ -26,7 +26,7 @@ import (
 // installWheel builds the wheel, and installs it in an empty folder outside the checkout.
 var installWheel = sync.OnceValue(func() error {
 	dist, venv := filepath.Join(work, "wheel"), filepath.Join(work, "venv")
-	if err := run("..", "make", "clients", "DIST="+dist); err != nil {
+	if err := run("..", "make", "wheel", "DIST="+dist); err != nil {
 		return err
 	}
 	if err := run(work, "python3", "-m", "venv", venv); err != nil {
@@ -150,9 +150,16 @@ func TestPythonUnderGunicornLeavesNothingBehind(t *testing.T) {
 // BenchmarkPython asks each question from Go and from each Python client, in a random order, and reports their median times.
 // Each side times itself, from the request's bytes to the answer's. The design that was not chosen is in experiments/clibrary.
 func BenchmarkPython(b *testing.B) {
-	config := runningCluster(b).Device
 	library := filepath.Join(b.TempDir(), "libblindlot.so")
 	check(b, run("../experiments", "go", "build", "-buildmode=c-shared", "-o", library, "./clibrary"))
+	timeBesideGo(b, map[string]*exec.Cmd{
+		"sync": python(b, "timer.py", "sync"), "async": python(b, "timer.py", "async"), "clibrary": python(b, "../../experiments/clibrary/transport.py", library),
+	})
+}
+
+// timeBesideGo gives each timer a device.json and a state as arguments, and then the name of each request's file as a line.
+func timeBesideGo(b *testing.B, timers map[string]*exec.Cmd) {
+	config := runningCluster(b).Device
 	client := must(openClient(b, config, b.TempDir()))
 	type side struct {
 		name string
@@ -165,10 +172,8 @@ func BenchmarkPython(b *testing.B) {
 		answer := must(io.ReadAll(resp.Body))
 		return time.Since(began), string(answer)
 	}}}
-	for name, args := range map[string][]string{
-		"sync": {"timer.py", "sync"}, "async": {"timer.py", "async"}, "clibrary": {"../../experiments/clibrary/transport.py", library},
-	} {
-		cmd := python(b, append(args, config, b.TempDir())...)
+	for name, cmd := range timers {
+		cmd.Args = append(cmd.Args, config, b.TempDir())
 		in, out := must(cmd.StdinPipe()), bufio.NewReader(must(cmd.StdoutPipe()))
 		check(b, cmd.Start())
 		b.Cleanup(func() { in.Close(); cmd.Wait() })

@@ -1,4 +1,5 @@
-// Command packaging makes the release archive, the OCI images and the Python wheel from built programs, for "make dist", "make images" and "make clients".
+// Command packaging makes the release archive, the OCI images, the Python wheel and the npm package from built programs,
+// for "make dist", "make images" and "make clients".
 // With the same files and the same Go version it writes the same bytes, whoever runs it and whenever.
 //
 // It is a module of its own, so that the product depends on nothing that it needs.
@@ -33,9 +34,9 @@ func main() {
 	flag.Parse()
 	r.date = time.Unix(*seconds, 0).UTC()
 
-	write, ok := map[string]func() error{"archive": r.writeArchive, "images": r.writeImages, "wheel": r.writeWheel}[flag.Arg(0)]
+	write, ok := map[string]func() error{"archive": r.writeArchive, "images": r.writeImages, "wheel": r.writeWheel, "npm": r.writeNPM}[flag.Arg(0)]
 	if !ok || r.version == "" || r.bin == "" || r.out == "" {
-		log.Fatal("usage: packaging -version V -commit C -os S -arch A -date N -bin DIR -out DIR archive|images|wheel")
+		log.Fatal("usage: packaging -version V -commit C -os S -arch A -date N -bin DIR -out DIR archive|images|wheel|npm")
 	}
 	if err := write(); err != nil {
 		log.Fatal(err)

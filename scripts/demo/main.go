@@ -1,6 +1,7 @@
 // Command demo starts a small replicated cluster, asks it a text question and a
 // photo, shows what the client verified, and stops it. Its argument is the path
 // of the blindlot binary. With --model it holds a conversation with a trained model instead.
+// With --web it serves the chat page, and passes any further arguments to "blindlot up".
 package main
 
 import (
@@ -31,16 +32,17 @@ import (
 func main() {
 	model := flag.Bool("model", false, "fetch a small trained model, and talk with it")
 	fetch := flag.Bool("fetch", false, "only fetch that model")
+	site := flag.String("web", "", "serve the chat page in this `folder`")
 	flag.Parse()
-	if !*fetch && flag.NArg() != 1 {
-		fmt.Fprintln(os.Stderr, "usage: demo [--model] PATH/TO/blindlot, or demo --fetch")
+	if !*fetch && (flag.NArg() == 0 || flag.NArg() > 1 && *site == "") {
+		fmt.Fprintln(os.Stderr, "usage: demo [--model] [--web FOLDER] PATH/TO/blindlot [FLAGS OF up], or demo --fetch")
 		os.Exit(2)
 	}
 	var err error
 	if *fetch {
 		err = smollm.Fetch(context.Background())
 	} else {
-		err = run(flag.Arg(0), *model)
+		err = run(flag.Arg(0), *model, *site, flag.Args()[1:])
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "demo:", err)
@@ -50,7 +52,7 @@ func main() {
 
 type demo struct{ binary, dir string }
 
-func run(binary string, withModel bool) error {
+func run(binary string, withModel bool, site string, upFlags []string) error {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	dir, err := os.MkdirTemp("", "blindlot-demo")
@@ -60,7 +62,11 @@ func run(binary string, withModel bool) error {
 	defer os.RemoveAll(dir)
 	d := demo{binary, dir}
 	if withModel {
-		return d.runModel(ctx)
+		return d.runModel(ctx, site)
+	}
+	if site != "" {
+		fmt.Println("Starting every role as its own process...")
+		return d.runWeb(ctx, site, upFlags)
 	}
 	fmt.Println("Starting every role as its own process, with 8 nodes...")
 	return d.withCluster(ctx, 2*time.Minute, d.tour, "--nodes", "8")

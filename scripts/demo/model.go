@@ -20,7 +20,7 @@ import (
 	"larchmere.example/blindlot/internal/wire/launch"
 )
 
-func (d demo) runModel(ctx context.Context) error {
+func (d demo) runModel(ctx context.Context, site string) error {
 	server, err := exec.LookPath("llama-server")
 	if err != nil {
 		return errors.New("llama-server is not on the PATH: docs/operations/models.md shows how to install llama.cpp")
@@ -33,7 +33,11 @@ func (d demo) runModel(ctx context.Context) error {
 		return err
 	}
 	fmt.Println("Starting every role as its own process, with 2 nodes, each in front of its own llama.cpp...")
-	return d.withCluster(ctx, 10*time.Minute, d.converse, "--nodes", "2", "--node-config", d.path("node.json"))
+	args := []string{"--nodes", "2", "--node-config", d.path("node.json")}
+	if site != "" {
+		return d.runWeb(ctx, site, args)
+	}
+	return d.withCluster(ctx, 10*time.Minute, d.converse, args...)
 }
 
 func (d demo) writeNodeConfig(ctx context.Context, server string) error {

@@ -1,0 +1,168 @@
+import { chatHeaders, connect } from "./browser.js";
+
+/** @typedef {import("./browser.js").Details} Details */
+/** @typedef {{ question: string, answer: string, details: Details | undefined }} Turn */
+/** @typedef {{ name: string, turns: Turn[], draft: string }} Chat */
+
+/**
+ * @template {Element} T
+ * @param {string} selector
+ * @param {new () => T} type
+ * @param {ParentNode} within
+ */
+function find(selector, type, within = document) {
+  const found = within.querySelector(selector);
+  if (!(found instanceof type)) throw new Error(`the page has no ${selector}`);
+  return found;
+}
+
+const form = find("form", HTMLFormElement);
+const input = find("textarea", HTMLTextAreaElement);
+const sendButton = find("#send", HTMLButtonElement);
+const stopButton = find("#stop", HTMLButtonElement);
+const newButton = find("#new", HTMLButtonElement);
+const turns = find("#turns", HTMLElement);
+const status = find("#status", HTMLElement);
+
+/** @returns {Chat} */
+const newChat = () => ({ name: crypto.randomUUID(), turns: [], draft: "" });
+
+/**
+ * The chat lasts as long as its tab. It keeps its name through a reload, so a question that is sent again goes to the same node.
+ * @type {Chat}
+ */
+let chat = JSON.parse(sessionStorage.getItem("chat") ?? "null") ?? newChat();
+const save = () => sessionStorage.setItem("chat", JSON.stringify(chat));
+
+/** @param {unknown} what */
+function report(what) {
+  status.textContent = what instanceof Error ? what.message : String(what);
+  status.classList.toggle("failed", what instanceof Error);
+}
+
+/** @param {string} question @param {string} answer */
+function showTurn(question, answer) {
+  const article = find("article", HTMLElement, document.importNode(find("template", HTMLTemplateElement).content, true));
+  find(".question", HTMLElement, article).textContent = question;
+  find(".answer", HTMLElement, article).textContent = answer;
+  turns.append(article);
+  article.scrollIntoView(false);
+  return article;
+}
+
+/** @param {HTMLElement} article @param {Details | undefined} details */
+function showDetails(article, details) {
+  if (!details) return;
+  const { seat, liveSeats, pool, hardware, measurement, checkpoint, receipt } = details;
+  find("summary", HTMLElement, article).textContent = `Verified: seat ${seat}, drawn from ${liveSeats}, runs a logged release`;
+  const facts = {
+    Pool: pool,
+    Hardware: hardware,
+    Release: measurement,
+    Log: `${checkpoint.size} entries, cosigned by the witnesses`,
+    Root: checkpoint.root,
+  };
+  for (const [name, value] of Object.entries(facts).filter(([, value]) => value)) {
+    find("dl", HTMLElement, article).append(
+      Object.assign(document.createElement("dt"), { textContent: name }),
+      Object.assign(document.createElement("dd"), { textContent: value }),
+    );
+  }
+  find("a", HTMLAnchorElement, article).href = URL.createObjectURL(new Blob([receipt], { type: "application/json" }));
+  find("details", HTMLElement, article).hidden = false;
+  article.scrollIntoView(false);
+}
+
+/**
+ * Yields an answer's text as it comes. The answer is whole only if this ends without throwing.
+ * @param {Response} response
+ * @returns {AsyncGenerator<string>}
+ */
+async function* textOf(response) {
+  if (!response.ok || !response.body) throw new Error((await response.json()).error.message);
+  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+  for (let unfinished = "", piece; !(piece = await reader.read()).done; ) {
+    const lines = (unfinished + piece.value).split("\n");
+    unfinished = lines.pop() ?? "";
+    for (const line of lines) {
+      if (!/^data: ?\{/.test(line)) continue;
+      const event = JSON.parse(line.slice("data:".length));
+      if (event.error) throw new Error(event.error.message);
+      yield event.choices?.[0]?.delta?.content ?? "";
+    }
+  }
+}
+
+/** @param {import("./browser.js").Client} client @param {string} question @param {HTMLElement} article @param {AbortSignal} signal */
+async function ask(client, question, article, signal) {
+  const history = chat.turns.flatMap((turn) => [{ role: "user", content: turn.question }, { role: "assistant", content: turn.answer }]);
+  const body = JSON.stringify({ stream: true, messages: [...history, { role: "user", content: question }] });
+  const response = await client.fetch("chat/completions", { method: "POST", headers: chatHeaders(chat.name), body, signal });
+  let answer = "";
+  for await (const text of textOf(response)) {
+    find(".answer", HTMLElement, article).textContent = answer += text;
+    article.scrollIntoView(false);
+  }
+  return { question, answer, details: await client.details(response.headers.get("X-Request-Id") ?? "") };
+}
+
+/** @param {boolean} busy */
+function setBusy(busy) {
+  sendButton.hidden = sendButton.disabled = newButton.disabled = input.readOnly = busy;
+  stopButton.hidden = !busy;
+}
+
+/** @param {import("./browser.js").Client} client */
+async function send(client) {
+  const question = (chat.draft = input.value);
+  const article = showTurn(question, "");
+  const stop = new AbortController();
+  stopButton.onclick = () => stop.abort("Stopped.");
+  article.ariaBusy = "true";
+  input.value = "";
+  setBusy(true);
+  report("");
+  try {
+    save();
+    const turn = await ask(client, question, article, stop.signal);
+    showDetails(article, turn.details);
+    chat = { name: chat.name, turns: [...chat.turns, turn], draft: "" };
+  } catch (error) {
+    // Part of an answer may mislead, so none of it stays. The question goes back in the box.
+    stop.abort();
+    article.remove();
+    input.value = question;
+    report(error);
+  }
+  article.ariaBusy = "false";
+  setBusy(false);
+  input.focus();
+  save();
+}
+
+for (const { question, answer, details } of chat.turns) showDetails(showTurn(question, answer), details);
+input.value = chat.draft;
+try {
+  const client = await connect({ config: await (await fetch("device.json")).arrayBuffer(), state: "chat" });
+  find("#development", HTMLElement).hidden = !client.development;
+  input.oninput = () => client.prepare();
+  input.addEventListener("keydown", (event) => {
+    if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
+    event.preventDefault();
+    sendButton.click();
+  });
+  form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    send(client).catch(report);
+  });
+  newButton.onclick = () => {
+    chat = newChat();
+    save();
+    turns.replaceChildren();
+    report("");
+  };
+  setBusy(false);
+  report("");
+} catch (error) {
+  report(error);
+}

@@ -1,0 +1,96 @@
+// The boundary between JavaScript and the Go program in ../wasm, inside the worker.
+
+import "./wasm_exec.js";
+import type { Status } from "./types.js";
+
+export type Bytes = Uint8Array<ArrayBuffer>;
+export type Fields = [name: string, value: string][];
+
+export interface Question {
+  method: string;
+  path: string;
+  headers: Fields;
+  body: Bytes;
+}
+
+/** A part of a response. Only the first has headers. */
+export interface Piece {
+  status: number;
+  headers: Fields;
+  bytes: Bytes;
+  end: "more" | "whole" | "cut";
+}
+
+/** The Go client. */
+export interface Core {
+  development: boolean;
+  start(id: number, question: Question): void;
+  read(id: number): Promise<Piece>;
+  end(id: number, read: boolean): Promise<void> | undefined;
+  status(): Promise<Status>;
+  close(): Promise<void>;
+}
+
+/** Bytes from the network. */
+export interface Source {
+  /** Gives undefined at the end. */
+  read(): Promise<Uint8Array | undefined>;
+  close(): void;
+}
+
+export interface Socket extends Source {
+  connected: Promise<unknown>;
+  write(bytes: Bytes): Promise<void>;
+}
+
+export interface Reply extends Source {
+  head: Promise<{ status: number; headers: Fields }>;
+}
+
+/** Waits for a lock that ends with its holder, and returns the function that releases it. */
+export type Lock = () => Promise<() => Promise<void>>;
+
+export interface BrowserHost {
+  kind: "browser";
+  lock: Lock;
+  load(name: string): Promise<Uint8Array | undefined>;
+  save(name: string, record: Bytes): Promise<void>;
+  send(method: string, url: string, headers: Fields, body: Bytes | null): Reply;
+}
+
+export interface NodeHost {
+  kind: "node";
+  lock: Lock;
+  folder: string;
+  /** The authorities for a trust root that names none, in PEM. */
+  publicRoots: string;
+  dial(host: string, port: string): Socket;
+}
+
+/** What Go needs of its surroundings. A method must reject and never throw, which would end the Go program. */
+export type Host = BrowserHost | NodeHost;
+
+export type Open = (config: Uint8Array, host: Host, accountToken?: () => Promise<string | null>) => Promise<Core>;
+
+declare const blindlotOpen: Open;
+
+declare class Go {
+  env: Record<string, string>;
+  exit: () => void;
+  importObject: WebAssembly.Imports;
+  run(instance: WebAssembly.Instance): Promise<void>;
+}
+
+/** Starts the Go program. If that ever ends, the worker does too, with an uncaught error. */
+export async function startGo(module: WebAssembly.Module, env: Record<string, string> = {}): Promise<Open> {
+  const go = new Go();
+  go.env = env;
+  go.exit = () => {
+    setTimeout(() => {
+      throw new Error("the Go client has stopped");
+    });
+  };
+  // This returns once main is waiting for calls.
+  void go.run(await WebAssembly.instantiate(module, go.importObject));
+  return blindlotOpen;
+}

@@ -1,0 +1,80 @@
+import type { Bytes, Piece, Question } from "./core.js";
+import { BlindlotError } from "./errors.js";
+import type { Session } from "./session.js";
+
+let lastID = 0;
+
+/** Ends the exchanges of responses that the app has dropped without reading or cancelling them. */
+const dropped = new FinalizationRegistry<Exchange>((exchange) => exchange.fail(new BlindlotError("canceled", "the response was dropped")));
+
+/** One request and its response. The worker is told whether the app read all of it, since a retry of an unread answer must not draw again. */
+export class Exchange {
+  readonly #id = ++lastID;
+  readonly #ended = new AbortController();
+  /** The next piece, if it has come already. */
+  #held: Piece | undefined;
+
+  /** The request is kept, since under Node.js its signal stops following the app's once it is collected. */
+  constructor(
+    private readonly session: Session,
+    private readonly request: Request,
+    private readonly open: Set<Exchange>,
+  ) {
+    open.add(this);
+    request.signal.addEventListener("abort", () => this.fail(request.signal.reason));
+  }
+
+  async respond(question: Question): Promise<Response> {
+    await this.#unlessEnded(() => this.session.opened);
+    const { status, headers } = (this.#held = await this.#unlessEnded(() => this.session.call("ask", this.#id, question)));
+    if (status === 204) {
+      this.#end(true);
+      return new Response(null, { status, headers });
+    }
+    // With no queue, a piece is asked for only when the app reads.
+    const body = new ReadableStream<Bytes>({ pull: (out) => this.#pull(out), cancel: (why) => this.fail(why) }, { highWaterMark: 0 });
+    dropped.register(body, this);
+    return new Response(body, { status, headers });
+  }
+
+  /** Cancels the question. Whatever the app awaits of it, now or later, rejects with why. */
+  fail(why: unknown): void {
+    this.#end(false, why);
+  }
+
+  async #pull(out: ReadableStreamDefaultController<Bytes>): Promise<void> {
+    for (;;) {
+      const piece = await this.#unlessEnded(async () => this.#held ?? this.session.call("read", this.#id));
+      this.#held = undefined;
+      if (piece.bytes.length > 0) out.enqueue(piece.bytes);
+      if (piece.end === "whole") {
+        this.#end(true);
+        out.close();
+        return;
+      }
+      // The piece holds the event with the cause. The next read fails, for an app that ignores that.
+      if (piece.end === "cut") this.fail(new BlindlotError("interrupted", "the answer broke off, so do not rely on it"));
+      if (piece.bytes.length > 0) return;
+    }
+  }
+
+  async #unlessEnded<T>(work: () => Promise<T>): Promise<T> {
+    const { signal } = this.#ended;
+    signal.throwIfAborted();
+    try {
+      return await new Promise<T>((resolve, reject) => {
+        signal.onabort = () => reject(signal.reason as Error);
+        work().then(resolve, reject);
+      });
+    } catch (error) {
+      this.fail(error);
+      throw error;
+    }
+  }
+
+  #end(read: boolean, why?: unknown): void {
+    if (!this.open.delete(this)) return;
+    this.#ended.abort(why);
+    this.session.call("end", this.#id, read).catch(() => undefined); // a worker that is gone holds nothing
+  }
+}

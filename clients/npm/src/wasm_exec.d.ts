@@ -1,0 +1,2 @@
+// The build copies the script itself from Go, whose version it must match.
+export {};

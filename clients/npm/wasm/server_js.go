@@ -1,0 +1,138 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"syscall/js"
+
+	"larchmere.example/blindlot"
+	"larchmere.example/blindlot/internal/phone/proxy"
+)
+
+var errLeft = &blindlot.Error{Code: blindlot.Canceled, Err: errors.New("the app has left the response")}
+
+// A server hands the app's requests to the proxy's handler. JavaScript calls its methods one at a time, in the app's order.
+type server struct {
+	handler http.Handler
+	open    map[int]*exchange
+	// settled closes once every response that the app has left unread so far is on record as such.
+	// A request waits for that, or it could be a retry that wins a new draw.
+	settled chan struct{}
+}
+
+func newServer(handler http.Handler) *server {
+	s := &server{handler: handler, open: map[int]*exchange{}, settled: make(chan struct{})}
+	close(s.settled)
+	return s
+}
+
+// start begins a request. Its response leaves only as fast as read is called.
+func (s *server) start(id int, request js.Value) {
+	body := goBytes(request.Get("body"))
+	req := &http.Request{
+		Method: request.Get("method").String(), URL: &url.URL{Path: request.Get("path").String()}, ProtoMajor: 1, ProtoMinor: 1,
+		Header: goFields(request.Get("headers")), Body: io.NopCloser(bytes.NewReader(body)), ContentLength: int64(len(body)),
+	}
+	ctx, unread := proxy.Direct(context.Background())
+	ctx, cancel := context.WithCancel(ctx)
+	x := &exchange{
+		header: http.Header{}, status: http.StatusOK, pieces: make(chan any), left: ctx.Done(),
+		cancel: cancel, served: make(chan struct{}), unread: unread,
+	}
+	s.open[id] = x
+	earlier := s.settled
+	go func() {
+		defer close(x.served)
+		if <-earlier; ctx.Err() == nil {
+			x.serve(s.handler, req.WithContext(ctx))
+		}
+	}()
+}
+
+// read returns the promise of a response's next Piece.
+func (s *server) read(id int) js.Value {
+	x := s.open[id]
+	return promise(func() (any, error) {
+		if x == nil {
+			return nil, errLeft
+		}
+		select {
+		case piece := <-x.pieces:
+			return piece, nil
+		case <-x.left:
+			return nil, errLeft
+		}
+	})
+}
+
+// end forgets a request, and cancels it unless the app has read all of its response. It returns the promise of that.
+func (s *server) end(id int, read bool) js.Value {
+	x := s.open[id]
+	delete(s.open, id)
+	if x == nil || read {
+		return js.Undefined()
+	}
+	earlier, settled := s.settled, make(chan struct{})
+	s.settled = settled
+	return promise(func() (any, error) {
+		defer close(settled)
+		x.cancel()
+		<-x.served
+		x.unread()
+		<-earlier
+		return nil, nil
+	})
+}
+
+// An exchange is the http.ResponseWriter of one request.
+type exchange struct {
+	header  http.Header // nil once it has left
+	status  int
+	written []byte
+
+	pieces chan any
+	left   <-chan struct{} // closed by cancel
+	cancel context.CancelFunc
+	served chan struct{}
+	unread func()
+}
+
+func (x *exchange) serve(handler http.Handler, req *http.Request) {
+	defer func() {
+		end := "whole"
+		if cause := recover(); cause == any(http.ErrAbortHandler) {
+			end = "cut"
+		} else if cause != nil {
+			panic(cause) // It may hold a lock. The package starts another worker.
+		}
+		_ = x.send(end) // an app that has left needs no error
+	}()
+	handler.ServeHTTP(x, req)
+}
+
+func (x *exchange) Header() http.Header { return x.header }
+
+func (x *exchange) WriteHeader(status int) { x.status = status }
+
+func (x *exchange) Write(p []byte) (int, error) {
+	x.written = append(x.written, p...)
+	return len(p), nil
+}
+
+// FlushError serves http.ResponseController.
+func (x *exchange) FlushError() error { return x.send("more") }
+
+func (x *exchange) send(end string) error {
+	piece := map[string]any{"status": x.status, "headers": jsFields(x.header), "bytes": jsBytes(x.written), "end": end}
+	x.header, x.written = nil, x.written[:0]
+	select {
+	case x.pieces <- piece:
+		return nil
+	case <-x.left:
+		return errLeft
+	}
+}

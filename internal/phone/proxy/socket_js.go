@@ -1,0 +1,35 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"os"
+)
+
+// In WebAssembly the proxy listens on nothing. The app that loaded it calls its Handler.
+
+func listenOnFile(context.Context, string) (net.Listener, error) { return nil, errors.ErrUnsupported }
+
+func listenToParent(*os.File) (net.Listener, error) { return nil, errors.ErrUnsupported }
+
+func isReset(error) bool { return false }
+
+func socketError(uintptr) int { return 0 }
+
+func mayBeReadable(uintptr) bool { return true }
+
+// Direct returns the context for one request that the app hands to the Handler itself, which is as private as a socket file.
+//
+// If the app leaves the response unread, call unread once the Handler has returned, and before serving the app's next request.
+// Otherwise a retry would win a new draw.
+func Direct(ctx context.Context) (_ context.Context, unread func()) {
+	c := &caller{exchanges: &exchanges{byBody: map[uint64]map[*exchange]bool{}}}
+	ctx = context.WithValue(ctx, http.LocalAddrContextKey, new(net.UnixAddr))
+	return context.WithValue(ctx, callerKey{}, c), func() {
+		if c.last != nil {
+			c.last.Doubt()
+		}
+	}
+}

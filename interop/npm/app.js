@@ -1,0 +1,50 @@
+// What an app does with the package. It runs unchanged under Node.js and in a browser.
+import { chatHeaders, codeOf, connect } from "@larchmere/blindlot";
+import OpenAI from "openai";
+
+const clients = new Map();
+
+function clientFor({ config, state }) {
+  if (!clients.has(state)) clients.set(state, connect({ config, state }));
+  return clients.get(state);
+}
+
+export async function closeAll() {
+  await Promise.allSettled([...clients.values()].map(async (client) => (await client).close()));
+  clients.clear();
+}
+
+export async function status(device) {
+  return (await clientFor(device)).status();
+}
+
+/** Makes a call of cases_test.go through the official SDK, and returns its outcome. */
+export async function play(call) {
+  let text = "";
+  try {
+    const client = await clientFor(call);
+    const sdk = new OpenAI({ apiKey: "unused", fetch: client.fetch, maxRetries: 0, dangerouslyAllowBrowser: true });
+    const content = call.image ? [{ type: "text", text: call.text }, { type: "image_url", image_url: { url: call.image } }] : call.text;
+    const request = { model: "any", messages: [{ role: "user", content }], stream: call.stream };
+    const { data, request_id } = await sdk.chat.completions.create(request, { headers: chatHeaders(call.chat) }).withResponse();
+    if (!call.stream) text = data.choices[0].message.content;
+    for await (const chunk of call.stream ? data : []) {
+      const first = !text;
+      text += chunk.choices[0]?.delta.content ?? "";
+      if (text && call.then === "cancel") return { text };
+      if (text && first && call.then === "kill") await globalThis.killWorker();
+    }
+    const { seat, receipt } = await client.details(request_id);
+    return { text, whole: true, seat, receipt: JSON.parse(receipt) };
+  } catch (error) {
+    return { text, code: codeOf(error) ?? "no-code", message: String(error) };
+  }
+}
+
+/** Returns the nanoseconds from a request's bytes to its answer's, and that answer. */
+export async function time(device, request) {
+  const [client, body] = [await clientFor(device), new TextEncoder().encode(request)];
+  const began = performance.now();
+  const answer = await (await client.fetch("chat/completions", { method: "POST", body })).json();
+  return `${Math.round((performance.now() - began) * 1e6)} ${answer.choices?.[0].message.content ?? answer.error.code}`;
+}

@@ -1,0 +1,35 @@
+// What only a browser must do. $DEVICE is a device.json.
+import assert from "node:assert/strict";
+import fs from "node:fs";
+import { after, test } from "node:test";
+import { browserFor } from "./browser.js";
+
+const device = { config: fs.readFileSync(process.env.DEVICE, "utf8"), state: "shared" };
+const browser = await browserFor(JSON.parse(device.config));
+after(browser.close);
+
+// By chance, tabs with states of their own pass once in 4^8 times.
+test("tabs share one state, even if one is closed while it holds the lock", async () => {
+  const [holder, ...tabs] = [await browser.tab(), await browser.tab(), await browser.tab()];
+  await holder.page.evaluate(() => new Promise((held) => navigator.locks.request("blindlot:shared", () => new Promise(() => held()))));
+  const status = tabs[0].call("status", device);
+  while (await holder.page.evaluate(async () => (await navigator.locks.query()).pending.length === 0)) await holder.page.waitForTimeout(50);
+  await holder.page.close();
+  assert.equal((await status).tokens, 0);
+
+  const ask = async (tab, chat, text) => {
+    const outcome = await tab.call("play", { ...device, chat, text: text + chat });
+    assert.ok(outcome.whole, outcome.message);
+    return outcome.seat;
+  };
+  for (let i = 0; i < 4; i++) {
+    const [a, b] = [`a${i}`, `b${i}`];
+    const seats = await Promise.all([ask(tabs[0], a, "one"), ask(tabs[1], b, "two")]);
+    assert.deepEqual(await Promise.all([ask(tabs[1], a, "three"), ask(tabs[0], b, "four")]), seats);
+  }
+});
+
+test("a page of another origin reaches nothing", async () => {
+  const { call } = await browser.tab("http://other.localhost");
+  assert.equal((await call("play", { ...device, chat: "", text: "q" })).code, "offline");
+});

@@ -1,0 +1,137 @@
+// What only this package must do, under Node.js. $POOLS is the device.json of a fleet with two pools, and $ECHO that of one that echoes.
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import fs from "node:fs";
+import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { createOpenAI } from "@ai-sdk/openai";
+import { BlindlotError, codeOf, connect, isRefusal } from "@larchmere/blindlot";
+import { generateText, streamText } from "ai";
+import OpenAI from "openai";
+
+const deviceIn = (path) => JSON.parse(fs.readFileSync(path));
+const newFolder = () => fs.mkdtempSync(`${process.env.STATES}/Zoë's ${"long ".repeat(30)}`);
+const pools = await connect({ config: deviceIn(process.env.POOLS), state: newFolder() });
+const echo = await connect({ config: deviceIn(process.env.ECHO), state: newFolder() });
+after(() => Promise.all([pools.close(), echo.close()]));
+
+const hasCode = (code) => (error) => codeOf(error) === code;
+
+function post(client, content, { stream, signal } = {}) {
+  return client.fetch("chat/completions", { method: "POST", signal, body: JSON.stringify({ stream, messages: [{ role: "user", content }] }) });
+}
+
+test("the codes are those of the Go client", () => {
+  const [refusals, others] = fs.readFileSync(process.env.CODES, "utf8").match(/^const \([^]*?^\)/gm).map((block) => block.match(/(?<=Code = ")[^"]+/g));
+  for (const code of [...refusals, ...others]) {
+    assert.equal(codeOf({ code }), code);
+    assert.equal(isRefusal(code), refusals.includes(code));
+  }
+  assert.equal(codeOf({ code: "ENOENT" }), undefined);
+});
+
+test("a model chooses its pool", async () => {
+  const sdk = new OpenAI({ apiKey: "unused", fetch: pools.fetch });
+  assert.deepEqual((await sdk.models.list()).data.map(({ id }) => id), ["large", "maker/small"]);
+  assert.equal((await sdk.models.retrieve("maker/small")).id, "maker/small");
+  const { _request_id } = await sdk.responses.create({ model: "maker/small", input: "q" });
+  assert.equal((await pools.details(_request_id)).pool, "second");
+  assert.equal(await pools.details("req_none"), undefined);
+  await assert.rejects(sdk.responses.create({ model: "gpt", input: "q" }), hasCode("unknown-model"));
+});
+
+test("Vercel's SDK gets whole answers, or their codes", async () => {
+  const vercel = createOpenAI({ apiKey: "unused", fetch: echo.fetch });
+  async function streamed(model, prompt) {
+    let text = "";
+    for await (const part of streamText({ model, prompt, onError() {} }).fullStream) {
+      if (part.type === "error") throw part.error;
+      if (part.type === "text-delta") text += part.text;
+    }
+    return text;
+  }
+  // Through the Responses API it sends a list of parts, which the model echoes as Go prints it.
+  const model = vercel.chat("any");
+  for (const [either, answer] of [[model, "Echo: whole "], [vercel("any"), "Echo: [map[text:whole type:text]] "]]) {
+    assert.equal((await generateText({ model: either, prompt: "whole" })).text, answer);
+    assert.equal(await streamed(either, "whole"), answer);
+  }
+  await assert.rejects(generateText({ model, prompt: "fail" }), hasCode("rejected"));
+  await assert.rejects(streamed(model, `cut${" word".repeat(200)}`), hasCode("interrupted"));
+});
+
+test("the body of a cut answer cannot be read to an end", async () => {
+  const response = await post(echo, `cut${" raw".repeat(200)}`, { stream: true });
+  await assert.rejects(response.text(), (error) => error instanceof BlindlotError && error.code === "interrupted");
+});
+
+// By chance, a client that draws again passes once in 4^11 times.
+test("an answer that came and was left unread wins no new draw", async () => {
+  const seats = new Set();
+  for (let i = 0; i < 12; i++) {
+    const app = new AbortController();
+    const response = await post(pools, "unread", { signal: app.signal });
+    assert.equal(response.status, 200);
+    seats.add(response.headers.get("Blindlot-Seat"));
+    if (i % 2) await response.body.cancel();
+    else app.abort();
+  }
+  assert.equal(seats.size, 1);
+});
+
+test("aborting and closing fail an open answer, and free its node", async () => {
+  const client = await connect({ config: deviceIn(process.env.ECHO), state: newFolder() });
+  const app = new AbortController();
+  const aborted = assert.rejects((await post(client, "endless", { stream: true, signal: app.signal })).text(), { name: "AbortError" });
+  const closed = assert.rejects((await post(client, "endless too", { stream: true })).text(), hasCode("canceled"));
+  app.abort();
+  await Promise.all([aborted, closed, client.close(), client.close()]);
+  await assert.rejects(post(client, "late"), hasCode("canceled"));
+  while ((await (await post(echo, "working")).json()).choices[0].message.content !== "0 ") await sleep(100);
+});
+
+test("the app supplies the account's JWT, and a copied folder has no redraws", async () => {
+  const { account_token: jwt, ...config } = deviceIn(process.env.POOLS);
+  const [state, copy] = [newFolder(), newFolder()];
+  let signedIn = false;
+  const client = await connect({ config, state, accountToken: async () => (signedIn ? jwt : null) });
+  assert.equal(codeOf(await (await post(client, "q")).json()), "unauthorized");
+  signedIn = true;
+  assert.equal(codeOf(await (await post(client, "q")).json()), undefined);
+  await client.close();
+
+  fs.cpSync(state, copy, { recursive: true, preserveTimestamps: true });
+  for (const folder of [state, copy]) {
+    const later = await connect({ config, state: folder });
+    assert.equal((await later.status()).redraws > 0, folder === state);
+    await later.close();
+  }
+});
+
+test("the folder's lock excludes other processes, outlasts a pause, and ends with a kill", async () => {
+  const folder = newFolder();
+  const start = (script) => spawn(process.execPath, ["--input-type=module", "-e", `
+    import fs from "node:fs";
+    import { folderLock } from "./node_modules/@larchmere/blindlot/folder-lock.js";
+    const lock = folderLock(process.argv[1]), count = process.argv[1] + "/count";
+    ${script}`, folder], { stdio: ["ignore", "pipe", "inherit"] });
+  fs.writeFileSync(`${folder}/count`, "0");
+  const holder = start(`await lock(); console.log("held");`);
+  await once(holder.stdout, "data");
+  holder.kill("SIGSTOP");
+  const counters = Array.from({ length: 4 }, () => start(`
+    console.log("started");
+    for (let i = 0; i < 100; i++) {
+      const release = await lock();
+      await fs.promises.writeFile(count, String(Number(await fs.promises.readFile(count)) + 1));
+      await release();
+    }`));
+  const ended = Promise.all(counters.map((counter) => once(counter, "exit")));
+  await Promise.all(counters.map((counter) => once(counter.stdout, "data")));
+  await sleep(200);
+  const whilePaused = fs.readFileSync(`${folder}/count`, "utf8");
+  holder.kill("SIGKILL");
+  await ended;
+  assert.deepEqual([whilePaused, fs.readFileSync(`${folder}/count`, "utf8"), fs.readdirSync(folder)], ["0", "400", ["count"]]);
+});

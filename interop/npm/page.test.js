@@ -1,0 +1,73 @@
+// The chat page. $OPEN is the command that the demo printed, for a fleet that echoes. A screenshot goes to $SCREENSHOT, if that is set.
+import assert from "node:assert/strict";
+import fs from "node:fs";
+import { after, test } from "node:test";
+import { launch } from "./browser.js";
+
+const [, demo, pins, url] = process.env.OPEN.match(/dir=(\S+)\/browser .*list=(\S+) (\S+)/);
+const browser = await launch(pins);
+after(() => browser.close());
+browser.setDefaultTimeout(120_000);
+const page = await browser.newPage();
+const faults = [];
+page.on("pageerror", (error) => faults.push(error));
+const posts = new Set(); // those whose responses are arriving
+page.on("response", (response) => response.url().includes("/ohttp") && posts.add(response.request()));
+for (const end of ["requestfinished", "requestfailed"]) page.on(end, (request) => posts.delete(request));
+await page.goto(url);
+
+const box = page.getByLabel("Your question");
+const answers = () => page.locator(".answer").allTextContents();
+const begun = () => page.locator("[aria-busy=true] .answer:not(:empty)").waitFor();
+const idle = () => page.locator("#send:enabled").waitFor();
+
+async function send(question) {
+  await idle();
+  await box.fill(question);
+  await box.press("Enter");
+}
+
+const markup = `<img src=x onerror="alert(1)"> &amp; </p><script>1</script> **38 °C** 😷`;
+
+test("text stays text, beside what was verified", async () => {
+  await send(markup);
+  await page.getByText("Verified: seat").click();
+  assert.deepEqual([await page.locator(".question").textContent(), await answers()], [markup, [`Echo: ${markup} `]]);
+  assert.equal(await page.locator(".question *, .answer *").count(), 0);
+  assert.match(await page.locator("dl").innerText(), /Release\s+[0-9a-f]{64}\s+Log\s+\d+ entries/);
+  if (process.env.SCREENSHOT) await page.screenshot({ path: process.env.SCREENSHOT });
+});
+
+test("an answer that is stopped, cut or reloaded leaves only its question, in the box", async () => {
+  const endings = new Map([
+    ["endless, stopped", () => begun().then(() => page.getByRole("button", { name: "Stop" }).click())],
+    [`cut${" word".repeat(200)}`, () => page.getByText("interrupted:").waitFor()],
+    ["endless, reloaded", () => begun().then(() => page.reload())],
+  ]);
+  for (const [question, end] of endings) {
+    await send(question);
+    await end();
+    await idle();
+    assert.deepEqual([await box.inputValue(), await answers()], [question, [`Echo: ${markup} `]]);
+  }
+  await send("after the reload");
+  await page.getByText("Verified: seat").nth(1).waitFor();
+  assert.equal((await answers())[1], "Echo: after the reload ");
+});
+
+test("an answer goes on when its relay is killed", async () => {
+  posts.clear();
+  await send("endless, through a death");
+  await begun();
+  while (posts.size !== 1) await page.waitForTimeout(20);
+  const { host } = new URL([...posts][0].url());
+  const relay = JSON.parse(fs.readFileSync(`${demo}/cluster/processes.json`)).find(({ role, addr }) => role === "relay" && addr === host);
+  process.kill(relay.pid, "SIGKILL");
+  const before = (await answers())[2];
+  // That is far more than could have been on its way.
+  await page.waitForFunction((length) => !(document.querySelector("[aria-busy=true] .answer")?.textContent.length < length), before.length + 1500);
+  assert.equal(await page.getByRole("status").textContent(), "");
+  const answer = (await answers())[2];
+  assert.equal(answer, "".padEnd(answer.length, "Echo: endless, through a death "));
+  assert.deepEqual(faults, []);
+});
