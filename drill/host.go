@@ -83,6 +83,7 @@ func rigOptions(plan *workload.Plan) rig.Options {
 	opts := rig.Options{
 		Nodes: plan.Scale.Nodes, Zones: plan.Network.Zones, ZoneRTT: plan.Network.ZoneRTTMs.Duration(),
 		Rate: plan.PeakRate(), FirstKeysAge: firstKeysAge, Seed: uint64(plan.Seed), Cores: plan.Scale.FabricCores,
+		Adjust: func(t *topology.Topology) { t.SimulateHardware(plan.Nodes.Hardware) },
 	}
 	for _, e := range plan.Events {
 		if e.IsFault() {

@@ -117,6 +117,7 @@ func Plan(plan *workload.Plan, dir string, s Spread) (*Layout, error) {
 		}
 	}
 	t.DailyQuota, t.Controller.FirstKeysAge = max(t.DailyQuota, cluster.DevelopmentQuota), config.Duration(firstKeysAge)
+	t.SimulateHardware(plan.Nodes.Hardware)
 
 	folder, err := provision.NewFolder(dir)
 	if err != nil {

@@ -146,6 +146,21 @@ var attackScenes = []scene{
 		}}},
 	},
 	{
+		name: "faulty hardware", targets: 10,
+		fields: `"nodes": {"hardware": "tdx"}, "duration_s": 10, "events": [
+			{"at_s": 2, "do": "misbehave", "mode": "borrowed_chip", "for_s": 4}, {"at_s": 6, "do": "misbehave", "mode": "old_report"}]`,
+		builds: []build{{
+			{
+				name: "any genuine chip will do", shows: shows(breaks(check.UnverifiedSeals, "wrong-chip")),
+				file: "internal/verify/evidence/evidence.go", sound: "case r.Chip != p.Chip:", broken: "case false:",
+			},
+			{
+				name: "a report need not cover the quote", shows: shows(breaks(check.UnverifiedSeals, "old-report")),
+				file: "internal/verify/view/hardware.go", sound: "Data: g.data", broken: "Data: g.report.Data",
+			},
+		}},
+	},
+	{
 		name: "a split log", fields: attack(workload.SplitLog, 4, publish), targets: 10,
 		builds: []build{
 			{{

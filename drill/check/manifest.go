@@ -130,9 +130,12 @@ func readDigests(s *cryptobyte.String, list *[]digest) bool {
 
 func skipText(s *cryptobyte.String) bool { return s.ReadUint8LengthPrefixed(new(cryptobyte.String)) }
 
-// readPools takes an annex's first section.
+// readPools takes an annex's first section, if that is the one for pools.
 func (m *manifest) readPools(s cryptobyte.String) bool {
-	const countTypeAndLength = 1 + 1 + 4
+	const countTypeAndLength, typeHardware = 1 + 1 + 4, 3
+	if len(s) > 1 && s[1] == typeHardware {
+		return true
+	}
 	releases, place := slices.Clone(m.pools[0].approved), 0
 	region := func(s *cryptobyte.String) bool { return skipText(s) && s.Skip(8) }
 	return s.Skip(countTypeAndLength) && readDigests(&s, &releases) && skipList(&s, region) && skipList(&s, func(s *cryptobyte.String) bool {

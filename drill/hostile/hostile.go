@@ -143,6 +143,9 @@ func (k *attack) run(ctx context.Context, index int) {
 }
 
 func (k *attack) prepare(ctx context.Context) (tactic, error) {
+	if fault, ok := hardwareFaults[k.Mode]; ok {
+		return k.faultyHardware(ctx, fault)
+	}
 	switch k.Mode {
 	case workload.SelectiveFailure:
 		return tactic{ask: k.failSelectively}, nil

@@ -78,25 +78,17 @@ func (k *attack) duplicateIdentities(ctx context.Context) (tactic, error) {
 				case 2: // so does the certificate, under its old signature
 					quote.Seat, cert.Seat = drawn, drawn
 				case 3: // or under an authority of the adversary's own
-					quote.Seat, cert = drawn, attester.NewAuthoritySigner([32]byte{1}).Certify(cert.Fleet, drawn, cert.RootKey)
+					own := attester.NewAuthoritySigner([32]byte{1})
+					quote.Seat, cert = drawn, own.Enrol(own.Certify(cert.Fleet, drawn, cert.RootKey), cert.Chip)
 				}
-				return rootKey.Bundle(cert, quote)
+				return k.sign(rootKey, seat, cert, quote)
 			})
 		}
 	}
-	offer := func(wrap func([]byte) []byte) func(*opened) reply {
-		return func(o *opened) reply {
-			if k.holds(o.seat) || len(forgers) == 0 {
-				return nil
-			}
-			return o.sealed(wrap(forgers[rand.IntN(len(forgers))](o.seat)))
+	return offering(func(o *opened) []byte {
+		if k.holds(o.seat) || len(forgers) == 0 {
+			return nil
 		}
-	}
-	first, rekeyed := offer(exchange.BundleReply), offer(func(b []byte) []byte { return replies.StaleKey(b, true) })
-	return tactic{ask: rekeyed, bundle: func(o *opened) reply {
-		if o.device%2 == 0 {
-			return nil // these get the real bundle, and then word that the seat has re-keyed
-		}
-		return first(o)
-	}}, nil
+		return forgers[rand.IntN(len(forgers))](o.seat)
+	}), nil
 }

@@ -103,12 +103,25 @@ const (
 	HiddenRevocation    Mode = "hidden_revocation"
 )
 
-var modes = []Mode{
+// The modes that need a fleet with hardware.
+const (
+	BorrowedChip    Mode = "borrowed_chip"
+	DebuggableGuest Mode = "debuggable_guest"
+	NamelessChip    Mode = "nameless_chip"
+	OldPatch        Mode = "old_patch"
+	OldReport       Mode = "old_report"
+	UnapprovedImage Mode = "unapproved_image"
+	MissingReport   Mode = "missing_report"
+)
+
+var hardwareModes = []Mode{BorrowedChip, DebuggableGuest, NamelessChip, OldPatch, OldReport, UnapprovedImage, MissingReport}
+
+var modes = append([]Mode{
 	AttractiveNodes, BiasedRouting, NarrowedList, SelectiveFailure, DuplicateIdentities, SplitLog,
 	WithheldBundles, EvictAfterDraw, FrozenView, MarkedKeys, CrossedAnswers,
 	LentSeats, ForgedApprovals, ShrunkenFleet, VetoedDraws, ForgedResumes, ReplayedResumes, CrossedResumes,
 	ReplayedFlights, HiddenRevocation,
-}
+}, hardwareModes...)
 
 // Defect is what is wrong with a bad release.
 type Defect string

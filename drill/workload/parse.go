@@ -249,6 +249,7 @@ func (c *checker) events(w *Workload) {
 		c.that(e.AtS <= w.DurationS, "%s: at_s is after the run's end", where)
 		c.that(i > 0 || !e.AfterPreviousAck, "%s: no event precedes it", where)
 		c.that(e.Do != Misbehave || w.Adversary != nil, "%s: the workload has no adversary", where)
+		c.that(!slices.Contains(hardwareModes, e.Mode) || w.Nodes.Hardware != 0, "%s: this mode needs nodes.hardware", where)
 		published[e.Release] = published[e.Release] || e.Do == Publish
 		c.that(e.Release == "" || published[e.Release], "%s: release %q has not been published", where, e.Release)
 	}

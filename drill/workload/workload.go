@@ -8,6 +8,8 @@ import (
 	"encoding/json"
 	"math"
 	"time"
+
+	"larchmere.example/blindlot/internal/verify/evidence"
 )
 
 // Schema is the version of the format that this package reads.
@@ -128,6 +130,9 @@ type Kind struct {
 
 // Nodes describes the inference fleet.
 type Nodes struct {
+	// Hardware, unless it is zero, gives each seat a simulated chip, whose report phones demand.
+	Hardware evidence.Kind `json:"hardware,omitzero"`
+
 	Slots   int     `json:"slots"`
 	Classes []Class `json:"classes"`
 	// CacheMiB is how much of prompts an engine can cache.

@@ -2,6 +2,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -20,6 +21,7 @@ import (
 	"larchmere.example/blindlot/drill/workload"
 	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/verify/evidence"
 )
 
 const usage = `Usage:
@@ -106,6 +108,8 @@ func (f *flags) parse(required ...string) (positional []string, err error) {
 // parseWorkload is parse for a command that takes a workload file and a scale.
 func (f *flags) parseWorkload(required ...string) (*workload.Plan, error) {
 	scale := f.String("scale", "", "the `name` of one of the workload's scales")
+	var hardware evidence.Kind
+	f.TextVar(&hardware, "hardware", hardware, "give each seat a simulated chip of this `kind`, sev-snp or tdx, whatever the workload says")
 	files, err := f.parse(append(required, "scale")...)
 	if err != nil {
 		return nil, err
@@ -117,6 +121,7 @@ func (f *flags) parseWorkload(required ...string) (*workload.Plan, error) {
 	if err != nil {
 		return nil, usageError{err}
 	}
+	w.Nodes.Hardware = cmp.Or(hardware, w.Nodes.Hardware)
 	p, err := w.At(*scale)
 	if err != nil {
 		return nil, usageError{err}

@@ -93,7 +93,8 @@ func (h *Home) create(plan Plan) (err error) {
 	if err != nil {
 		return err
 	}
-	t.Development, t.Hardware, t.SimulatedHardware = true, plan.Hardware != 0, plan.Hardware
+	t.Development = true
+	t.SimulateHardware(plan.Hardware)
 	t.DailyQuota, t.CertificateLife = DevelopmentQuota, config.Duration(10*365*24*time.Hour)
 	if h.ports, err = AssignPorts(t); err != nil {
 		return err

@@ -10,6 +10,13 @@ import (
 	"larchmere.example/blindlot/internal/verify/evidence"
 )
 
+// SimulateHardware gives each seat of a new fleet a simulated chip, whose report phones demand. The zero kind changes nothing.
+func (t *Topology) SimulateHardware(kind evidence.Kind) {
+	if kind != 0 {
+		t.Hardware, t.SimulatedHardware = true, kind
+	}
+}
+
 // HasChips reports whether any seat is a confidential machine, real or simulated.
 func (t *Topology) HasChips() bool {
 	return t.SimulatedHardware != 0 || slices.ContainsFunc(t.Machines, func(m Machine) bool { return m.Chip.Valid() })
