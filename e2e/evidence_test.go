@@ -37,6 +37,8 @@ func TestEvidenceVerifyJudgesRealReports(t *testing.T) {
 			t.Errorf("it does not name the chip: %s", out)
 		}
 	}
+	succeed(t, verify("2027-01-08", file("nvidia/blackwell/report.bin"), file("nvidia/blackwell/chain.pem"))...)
+	wantFailure(t, run(verify("2027-01-08", file("nvidia/blackwell/report.bin"), file("nvidia/hopper/chain.pem"))...), 3, "not-genuine")
 	succeed(t, verify("2025-07-01", file("tdx/v4/quote.bin"))...)
 	wantFailure(t, run(verify("2045-01-01", file("tdx/v4/quote.bin"))...), 3, "expired")
 	wantFailure(t, run(verify("2025-06-01", file("snp/milan-debug/report.bin"), file("snp/milan-debug/vcek.der"))...), 3, "debuggable")

@@ -19,6 +19,7 @@ type phone struct {
 // A report is what "ask --json" prints.
 type report struct {
 	Answer      string `json:"answer"`
+	Hardware    string `json:"hardware"`
 	Seat        *int   `json:"seat"`
 	LiveSeats   int    `json:"live_seats"`
 	Measurement string `json:"measurement"`

@@ -70,6 +70,7 @@ func printApproval(w io.Writer, a *manifest.Approval) {
 			fmt.Fprintf(w, "%srelease %s\n", indent, release)
 		}
 	}
+	printTerms(w, a)
 }
 
 func draftApproval(ctx context.Context, args []string) error {
@@ -80,6 +81,8 @@ func draftApproval(ctx context.Context, args []string) error {
 	days := fs.Int("days", int(drafting.ApprovalLife/day), "the `number` of days until phones refuse it")
 	var edit approvalEdit
 	edit.declare(fs)
+	var hardware hardwareEdit
+	hardware.declare(fs)
 	if err := parseOnlyFlags(fs, args, "config", "out"); err != nil {
 		return err
 	}
@@ -100,6 +103,9 @@ func draftApproval(ctx context.Context, args []string) error {
 	next := drafting.NextApproval(prev, time.Now().Add(time.Duration(*days)*day))
 	next.Serial = max(next.Serial, s.Root().MinApprovalSerial())
 	if err := edit.apply(next, prev, s); err != nil {
+		return err
+	}
+	if err := hardware.apply(ctx, next, s); err != nil {
 		return err
 	}
 	if err := config.Save(*out, drafting.ProposeApproval(s.Root(), next)); err != nil {

@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"strings"
 	"time"
 
 	"larchmere.example/blindlot/internal/base/config"
@@ -97,10 +96,4 @@ func runEvidenceReport(_ context.Context, args []string) error {
 	fmt.Printf("For the topology:\n  \"chip\": \"%s\"\nFor \"approval draft\":\n  --add-image %s --floor %s\n", r.Chip,
 		formatImage(evidence.ApprovedImage{Kind: kind, Image: r.Image}), formatFloor(evidence.Floor{Kind: kind, Product: r.Product, Patch: r.Patch}))
 	return nil
-}
-
-func formatImage(i evidence.ApprovedImage) string { return fmt.Sprintf("%s:%x", i.Kind, i.Image) }
-
-func formatFloor(f evidence.Floor) string {
-	return fmt.Sprintf("%s:%s=%s", f.Kind, f.Product, strings.ReplaceAll(strings.Trim(fmt.Sprint(f.Patch), "[]"), " ", ","))
 }

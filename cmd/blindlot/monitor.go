@@ -19,7 +19,7 @@ import (
 
 func init() {
 	register(command{
-		name: "monitor", usage: "--config F --state S [--once] [--listen ADDR] [--admin ADDR] [--checkpoint PATH]...",
+		name: "monitor", usage: "--config F --state S [--once] [--listen ADDR] [--admin ADDR] [--collateral FOLDER] [--checkpoint PATH]...",
 		summary: "Audit the log, and serve its public page", run: runMonitor,
 	})
 	register(command{
@@ -41,6 +41,7 @@ func runMonitor(ctx context.Context, args []string) (err error) {
 	once := fs.Bool("once", false, "read the log as it stands, and exit 0 if there is no alert")
 	listen := fs.String("listen", "", "the `address` at which to serve the public page and take checkpoints")
 	admin := fs.String("admin", "", "the `address` at which to serve health checks and metrics")
+	collateral := fs.String("collateral", "", collateralUsage)
 	var handed []string
 	fs.Func("checkpoint", "the `path` of a checkpoint, a device's evidence or its state folder, to hold against the log", func(path string) error {
 		handed = append(handed, path)
@@ -56,7 +57,7 @@ func runMonitor(ctx context.Context, args []string) (err error) {
 	if err != nil {
 		return err
 	}
-	opts := monitor.Options{Found: func(f monitor.Finding) { fmt.Println(f) }, Patience: monitorPatience}
+	opts := monitor.Options{Found: func(f monitor.Finding) { fmt.Println(f) }, Patience: monitorPatience, Collateral: *collateral}
 	if *once {
 		opts.Patience = 0
 		opts.Found = func(f monitor.Finding) {
@@ -81,6 +82,10 @@ func runMonitor(ctx context.Context, args []string) (err error) {
 		}
 	}
 	if *once {
+		m.Survey(ctx)
+		if err := ctx.Err(); err != nil {
+			return err
+		}
 		return summarise(m.Report())
 	}
 

@@ -13,6 +13,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/platform/simvendor"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/attest/attester"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/exchange"
@@ -25,7 +26,7 @@ func (a *Adversary) sign(key attest.RootSigner, machine attest.Seat, cert attest
 		return key.Bundle(cert, quote)
 	}
 	report := simvendor.Public().Reporter(simvendor.MachineOf(cert.Chip.Kind, uint32(machine)))
-	bundle, err := key.HardwareBundle(cert, quote, report)
+	bundle, err := attester.HardwareBundle(key, cert, quote, report)
 	if err != nil {
 		a.History.Add(&record.Trouble{What: "forging a bundle: " + err.Error()})
 	}
@@ -114,11 +115,11 @@ func (k *attack) forgeOnHardware(ctx context.Context, gatewayEpoch uint32, seat 
 	case view.NoReport:
 		return rootKey.Bundle(cert, quote), nil
 	case view.OldReport:
-		return rootKey.HardwareBundle(cert, quote, func([64]byte) (attest.Evidence, error) { return genuine.Evidence, nil })
+		return attester.HardwareBundle(rootKey, cert, quote, func([64]byte) (attest.Evidence, error) { return genuine.Evidence, nil })
 	default:
 		m := simvendor.MachineOf(cert.Chip.Kind, uint32(seat))
 		fault.spoil(&m)
-		return rootKey.HardwareBundle(cert, quote, simvendor.Public().Reporter(m))
+		return attester.HardwareBundle(rootKey, cert, quote, simvendor.Public().Reporter(m))
 	}
 }
 

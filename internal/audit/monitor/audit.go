@@ -9,6 +9,7 @@ import (
 
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/drafting"
+	"larchmere.example/blindlot/internal/verify/evidence"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/homes"
 	"larchmere.example/blindlot/internal/verify/manifest/logentry"
@@ -43,6 +44,8 @@ type audit struct {
 	Pools map[string]*fleet `json:"pools,omitempty"`
 	// Serial is the highest of any approval that the app team signed.
 	Serial uint32 `json:"serial,omitempty"`
+	// Chips has the first that was logged for each seat.
+	Chips map[attest.Seat]evidence.Chip `json:"chips,omitempty"`
 	// Cosigned is the witnesses' time for the last checkpoint that was read to its
 	// end. Every entry from Next on was logged later.
 	Cosigned time.Time `json:"cosigned,omitzero"`
@@ -143,6 +146,8 @@ func (a *audit) read(entry []byte) {
 	switch e, err := logentry.Parse(entry); e := e.(type) {
 	case *logentry.Release:
 		a.readRelease(e)
+	case *logentry.Enrolment:
+		a.readEnrolment(e)
 	case *manifest.Successor:
 		if a.Proposed == nil {
 			a.Proposed = map[uint64][]byte{}

@@ -27,6 +27,7 @@ const (
 	KindFlapping    Kind = "flapping"
 	KindKey         Kind = "key"
 	KindTrustRoot   Kind = "trust-root"
+	KindHardware    Kind = "hardware"
 	KindBadEntry    Kind = "bad-entry"
 )
 
@@ -48,6 +49,8 @@ type Finding struct {
 
 	// pool names the one that a finding about the present concerns, if any.
 	pool string
+	// subject tells apart such findings of one kind that are each announced.
+	subject string
 }
 
 // A Span holds all that is known of an entry's time, since entries carry none. After is zero if nothing bounds it.

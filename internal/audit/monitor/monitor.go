@@ -21,8 +21,10 @@ import (
 	"larchmere.example/blindlot/internal/base/durable"
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/tiles"
 	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/verify/view"
 )
 
 // Options adjusts a Monitor.
@@ -34,6 +36,8 @@ type Options struct {
 	// Patience is how long a checkpoint that was handed in may stay ahead of every
 	// relay before that is an alert.
 	Patience time.Duration
+	// Collateral is the folder that each Survey reads, as package collateral has it.
+	Collateral string
 }
 
 // A Monitor audits one log. Its methods are safe for concurrent use.
@@ -57,6 +61,11 @@ type Monitor struct {
 	head    checkpoint.Cosigned // state.Checkpoint, parsed
 	hashes  tiles.Hashes
 	trouble []Finding // of the last Sync
+	// read is the last view whose entries have all been read.
+	read *view.Snapshot
+	// surveyed are the findings of the last Survey, and doubted the seats that it could not wholly check.
+	surveyed []Finding
+	doubted  manifest.Roster
 	// salvaged are the checkpoints that outlived a damaged state, until they have been judged.
 	salvaged   [][]byte
 	savedTree  checkpoint.Tree
@@ -97,14 +106,19 @@ func (m *Monitor) Close() error {
 	return m.lock.Close()
 }
 
-// Run calls Sync at that interval until ctx ends or the state cannot be stored.
+// Run calls Sync at that interval, and Survey at its own, until ctx ends or the state cannot be stored.
 func (m *Monitor) Run(ctx context.Context, every time.Duration) error {
+	ctx, stop := context.WithCancel(ctx)
+	var surveying sync.WaitGroup
+	defer surveying.Wait()
+	defer stop()
+	surveying.Go(func() { m.keepSurveying(ctx, every) })
 	for {
 		if err := m.Sync(ctx); err != nil && ctx.Err() == nil {
 			return err
 		}
 		if sleep.For(ctx, every) != nil {
-			return nil //nolint:nilerr // being told to stop is no failure
+			return nil // being told to stop is no failure
 		}
 	}
 }
@@ -112,7 +126,7 @@ func (m *Monitor) Run(ctx context.Context, every time.Duration) error {
 // httpClient returns a client that trusts the TLS authorities of root.
 func (m *Monitor) httpClient(root *trustroot.Root) *http.Client {
 	if m.client == nil || m.clientRoots != root.TLSRoots {
-		m.client, m.clientRoots = newClient(root), root.TLSRoots
+		m.client, m.clientRoots = NewClient(root), root.TLSRoots
 	}
 	return m.client
 }

@@ -30,7 +30,8 @@ type offer struct {
 	err      error
 }
 
-func newClient(root *trustroot.Root) *http.Client {
+// NewClient returns a client for the relays of a trust root.
+func NewClient(root *trustroot.Root) *http.Client {
 	return &http.Client{
 		Transport: patient.Transport{Transport: &http.Transport{
 			TLSClientConfig:     &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: root.CertPool()},
@@ -95,7 +96,7 @@ func Newest(ctx context.Context, shipped *trustroot.Root, laterAuthorities ...[]
 	if dialling.TLSRoots != "" {
 		dialling.TLSRoots += "\n" + string(slices.Concat(laterAuthorities...))
 	}
-	client := newClient(&dialling)
+	client := NewClient(&dialling)
 	defer client.CloseIdleConnections()
 	offers := askRelays(ctx, client, shipped)
 	if good := best(offers); len(good) > 0 {

@@ -146,9 +146,9 @@ func (m *Monitor) lastCosigned(w checkpoint.WitnessKey) time.Time {
 }
 
 func (m *Monitor) conditions(now time.Time) []Finding {
-	a, found := &m.state.Audit, slices.Clone(m.trouble)
+	a, found := &m.state.Audit, slices.Concat(m.trouble, m.surveyed)
 	if !a.Cosigned.IsZero() {
-		found = append(found, a.conditions(now)...)
+		found = slices.Concat(found, a.conditions(now), a.chipConditions())
 		// It is an alert at half the greatest age, so that there is time to act before phones refuse.
 		age := now.Sub(a.Cosigned)
 		if alert := age > a.root.ManifestAge()/2; alert || age > unconfirmedAfter {
@@ -169,15 +169,15 @@ func (m *Monitor) conditions(now time.Time) []Finding {
 }
 
 type condition struct {
-	kind Kind
-	pool string
+	kind          Kind
+	pool, subject string
 }
 
 // announce passes on the conditions that have begun, or become alerts.
 func (m *Monitor) announce(r *Report) {
 	alerts := map[condition]bool{}
 	for _, f := range r.conditions {
-		c := condition{f.Kind, f.pool}
+		c := condition{f.Kind, f.pool, f.subject}
 		if wasAlert, known := m.announced[c]; !known || f.Alert && !wasAlert {
 			m.opts.Found(f)
 		}

@@ -88,7 +88,13 @@ func (m *Monitor) follow(ctx context.Context, o *offer) error {
 	m.hashes, m.head, m.state.Checkpoint = hashes, c, string(o.snapshot.Root().Note(c))
 	m.state.Audit.now = o.snapshot.Time()
 	m.mu.Unlock()
-	return m.readEntries(ctx, o.log)
+	if err := m.readEntries(ctx, o.log); err != nil {
+		return err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.read = o.snapshot
+	return nil
 }
 
 // rebuild returns the hashes of tree: have with the relay's newer tiles if that

@@ -58,6 +58,9 @@ func (j *job) seats() {
 		for seat, cert := range certified {
 			if cert.IssuedBy(old) {
 				certified[seat] = authority.Certify(cert.Fleet, seat, cert.RootKey)
+				if cert.Chip.Valid() {
+					certified[seat] = authority.Enrol(certified[seat], cert.Chip)
+				}
 			}
 		}
 	}

@@ -3,13 +3,14 @@ package platform
 import (
 	"errors"
 	"fmt"
-	"slices"
 
+	"larchmere.example/blindlot/internal/operator/platform/chip"
 	"larchmere.example/blindlot/internal/operator/platform/sandbox"
 )
 
 // prepareSandbox finds out whether nodes can be confined on this machine.
 func (p *Platform) prepareSandbox() error {
+	p.confidential = chip.Present()
 	p.noSandbox = errors.New(`nodes and model servers run with no sandbox, since key "unconfined" is set`)
 	if !p.cfg.Unconfined {
 		p.noSandbox = sandbox.Try()
@@ -39,17 +40,17 @@ func (p *Platform) gaps() []error {
 	return gaps
 }
 
-// development reports whether the trust root is known to be a development fleet's. The operator supplies that root,
-// so on a real chip, whose report phones take for the platform's word, it waives nothing.
+// development reports whether the trust root is known to be a development fleet's. The operator supplies that root and the config,
+// so in a confidential guest they waive nothing: a node with no sandbox could have the chip report on any key.
 func (p *Platform) development() bool {
 	latest := p.mirror.Latest()
-	return latest != nil && latest.Root().Development() && !slices.ContainsFunc(p.cfg.Seats, SeatConfig.hasRealChip)
+	return latest != nil && latest.Root().Development() && !p.confidential
 }
 
 // mayQuote fails if the machine has gaps, unless the trust root is a development fleet's.
 // Until the log has been read there is nothing to quote, so there is nothing to refuse.
 func (p *Platform) mayQuote() error {
-	if p.mirror.Latest() == nil || p.development() {
+	if p.mirror.Latest() == nil && !p.confidential || p.development() {
 		return nil
 	}
 	if err := errors.Join(p.gaps()...); err != nil {

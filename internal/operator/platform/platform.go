@@ -57,6 +57,8 @@ type Platform struct {
 	// noSandbox says why nodes run unconfined, and exposedKey names a root key that even a confined one could read.
 	noSandbox  error
 	exposedKey string
+	// confidential says that this process can have a real chip report.
+	confidential bool
 
 	orders atomic.Pointer[map[attest.Seat]attest.Measurement]
 	// upcoming holds the release that each draining seat will be ordered to run. It changes after orders.

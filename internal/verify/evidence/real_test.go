@@ -135,6 +135,9 @@ func TestTheKeysAreTheVendors(t *testing.T) {
 	if root, _ := read("tdx/intel-root.pem"); !vendors.Intel.Equal(root.PublicKey) {
 		t.Error("the key is not that of Intel's root")
 	}
+	if root, _ := read("nvidia/device-root.pem"); !vendors.NVIDIA.Equal(root.PublicKey) {
+		t.Error("the key is not that of NVIDIA's root")
+	}
 }
 
 func BenchmarkVerify(b *testing.B) {

@@ -35,6 +35,12 @@ type Config struct {
 	SimulatedMachine config.Path `json:"simulated_machine,omitempty"`
 }
 
+// Present reports whether this machine's kernel offers reports, whatever any config says.
+func Present() bool {
+	_, err := linuxtsm.MakeClient()
+	return err == nil
+}
+
 // Report has the processor report on data, and returns that as a bundle holds it.
 func (c Config) Report(kind evidence.Kind, data [64]byte) (e attest.Evidence, err error) {
 	kernel, err := c.kernel()

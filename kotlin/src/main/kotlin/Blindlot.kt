@@ -191,6 +191,7 @@ private fun verificationOf(answer: mobile.Answer) = Verification(
     seat = answer.seat,
     liveSeats = answer.liveSeats.toInt(),
     pool = answer.pool,
+    hardware = answer.hardware,
     measurement = answer.measurement,
     logSize = answer.logSize,
     logRoot = answer.logRoot,

@@ -58,6 +58,8 @@ public data class Verification(
     val receipt: String,
     /** The name of the machine's pool, which is empty if the fleet names none. */
     val pool: String = "",
+    /** "sev-snp" or "tdx" if this device verified the report of the machine's chip, and otherwise empty. */
+    val hardware: String = "",
 )
 
 /** A whole answer. */

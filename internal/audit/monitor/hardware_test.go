@@ -1,0 +1,50 @@
+package monitor_test
+
+import (
+	"strings"
+	"testing"
+
+	"larchmere.example/blindlot/internal/testkit/viewtest"
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/attest/attester"
+	"larchmere.example/blindlot/internal/verify/evidence"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/logentry"
+)
+
+func TestEachSeatHasOneLoggedChipOfItsOwn(t *testing.T) {
+	// Seats 0 to 8 are enrolled soundly. Each case gives what is logged for seat 9.
+	withChipOfSeat0 := func(w *world) attest.Certificate { return w.Authority.Enrol(w.Certificate(9), w.Machine(0).ID()) }
+	for want, last := range map[string]func(*world) []attest.Certificate{
+		"one chip holds more than one of the seats 0,9": func(w *world) []attest.Certificate { return []attest.Certificate{withChipOfSeat0(w)} },
+		"the log names no chip for seats 9":             func(*world) []attest.Certificate { return nil },
+		"a second chip was certified for seats 9": func(w *world) []attest.Certificate {
+			return []attest.Certificate{w.Certificate(9), withChipOfSeat0(w)}
+		},
+		"no hardware authority signed": func(w *world) []attest.Certificate {
+			return []attest.Certificate{attester.NewAuthoritySigner(viewtest.Seed()).Enrol(w.Certificate(9), w.Machine(20).ID()), w.Certificate(9)}
+		},
+		// A chip may take a new seat once its old one has left the approval.
+		"": func(w *world) []attest.Certificate {
+			w.Log.Update(func(m *manifest.Manifest) {
+				m.Seats[0] = manifest.SeatEntry{}
+				w.Approve(m, func(a *manifest.Approval) { a.Roster = a.Roster.Without(manifest.NewRoster(0)) })
+			})
+			return []attest.Certificate{withChipOfSeat0(w)}
+		},
+	} {
+		w := newWorld(t, 10)
+		w.DemandHardware(evidence.TDX)
+		e := &logentry.Enrolment{Certificates: last(w)}
+		for seat := range attest.Seat(9) {
+			e.Certificates = append(e.Certificates, w.Certificate(seat))
+		}
+		w.Log.Append(e, w.Log.Manifest())
+		for range 2 { // The second monitor has only the first one's state.
+			alerts := w.once().Alerts
+			if len(alerts) != min(len(want), 1) || want != "" && !strings.Contains(alerts[0].Text, want) {
+				t.Errorf("got %v, want %q", alerts, want)
+			}
+		}
+	}
+}

@@ -1,0 +1,45 @@
+package survey
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"larchmere.example/blindlot/internal/operator/platform/simvendor"
+	"larchmere.example/blindlot/internal/testkit/viewtest"
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/attest/attester"
+	"larchmere.example/blindlot/internal/verify/evidence"
+)
+
+// Seats 1 and 2 have second certificates from a thief of the authority's key, which phones would accept.
+func TestASurveyFindsWhatTheLogDoesNotShow(t *testing.T) {
+	now, key := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC), make([]byte, attest.MaxHPKEKeySize)
+	f := viewtest.NewFleet(9, now)
+	f.DemandHardware(evidence.SEVSNP)
+	bundles, logged := map[attest.Seat][]byte{}, map[attest.Seat]evidence.Chip{}
+	for seat := range attest.Seat(9) {
+		bundles[seat], logged[seat] = f.Bundle(seat, key, now), f.Machine(seat).ID()
+	}
+	for seat, m := range map[attest.Seat]simvendor.Machine{1: f.Machine(0), 2: f.Machine(20)} {
+		bundles[seat], _ = attester.HardwareBundle(f.SeatKey(seat), f.Authority.Enrol(f.Certificate(seat), m.ID()), f.Quote(seat, key, now), simvendor.Public().Reporter(m))
+	}
+	unpatched := f.Machine(6)
+	unpatched.Patch--
+	bundles[3], bundles[4], bundles[5], bundles[6] = nil, bundles[8], f.Bundle(5, key, now.Add(-time.Hour)), f.SignOn(unpatched, f.Quote(6, key, now))
+	fetch := func(_ context.Context, seat attest.Seat) ([]byte, error) {
+		if bundles[seat] == nil {
+			return nil, context.DeadlineExceeded
+		}
+		return bundles[seat], nil
+	}
+	got := Survey{Log: f.Snapshot(now), Fetch: fetch, Approval: f.Log.Manifest().Approval, Logged: logged, Now: now}.Run(t.Context())
+	want := map[error]string{ErrShared: "0-1", ErrUnlogged: "1-2", ErrNoBundle: "3", errUnsigned: "4-5", evidence.OldPatch: "6"}
+	for err, seats := range want {
+		if len(got) != len(want) || !slices.ContainsFunc(got, func(p Problem) bool { return errors.Is(p.Err, err) && p.Seats.String() == seats }) {
+			t.Errorf("want %q for seats %s, and got %v", err, seats, got)
+		}
+	}
+}
