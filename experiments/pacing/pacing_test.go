@@ -187,6 +187,7 @@ func newRig(b *testing.B) *rig {
 // A question is sealed before the run, and is the link.Receiver of its answer.
 type question struct {
 	bundle, sealed []byte
+	node           string // its program
 	first          time.Duration
 	outer          stream.Chain
 	inner          *seal.Opener
@@ -213,6 +214,7 @@ func (r *rig) question(q *question, paid token.Token) {
 	binary.BigEndian.PutUint32(body, uint32(first))
 	binary.BigEndian.PutUint32(body[4:], uint32(first+rest))
 	to := r.recipients[rand.N(len(r.recipients))]
+	q.node = filepath.Base(inTurn(*nodeFile, int(to.Seat())))
 	sealer := seal.NewQuestion(to.Seat())
 	must(sealer.Seal(to, paid, seal.Request{Head: &bhttp.Request{Method: "POST", Path: "/"}, Body: body}, time.Now()))
 	m, outer := sealer.Ask(false), must(ohttp.NewRequestSealer(r.outer, ohttp.Chunked))
@@ -340,7 +342,7 @@ func BenchmarkStreams(b *testing.B) {
 	}
 }
 
-// waitsAt describes the waits of the questions that went to gateways of that program, if any did.
+// waitsAt describes the waits of the questions that went to gateways or nodes of that program, if any did.
 func waitsAt(program string, questions []question) string {
 	var waits, delays []time.Duration
 	unanswered := 0
@@ -348,7 +350,7 @@ func waitsAt(program string, questions []question) string {
 		q := &questions[i]
 		q.mu.Lock()
 		switch {
-		case q.program != program:
+		case q.program != program && q.node != program:
 		case q.wait == 0:
 			unanswered++
 		default:
