@@ -84,6 +84,17 @@ func (s *seats) evenDistances(ctx context.Context) {
 	}
 }
 
+// meanLead returns the connected seats' mean lead, in seconds.
+func (s *seats) meanLead() float64 {
+	var sum, count float64
+	for _, seat := range *s.table.Load() {
+		if n := seat.connected(); n != nil {
+			sum, count = sum+n.link.distance.lead().Seconds(), count+1
+		}
+	}
+	return sum / max(count, 1)
+}
+
 // farTrip returns the longest round trip that is no outlier.
 func farTrip(trips []time.Duration) time.Duration {
 	if len(trips) == 0 {

@@ -66,6 +66,7 @@ func newSeats(id *mtls.Identity, log *mirror.Mirror, datagrams *datagrams, env s
 		}
 		return n
 	})
+	env.Gauge("blindlot_gateway_lead_seconds", "Mean time for which a first output is held, to hide the distance to its seat.", s.meanLead)
 	return s
 }
 
