@@ -77,8 +77,8 @@ func Finish(of Stream) {
 	}
 }
 
-// HeardBeside notes a sign of life that did not come over the link. It spares open streams their probes,
-// and says nothing for a stream that the peer may not have read.
+// HeardBeside notes a sign of life that did not come over the link. It spares open streams their probes. For a stream that the peer
+// may not have read, it counts only if the peer's kernel has acknowledged everything, and for at most Patience.Open.
 func (l *Link) HeardBeside() {
 	if !l.heardBeside.Load() { // A store would wait for the cache.
 		l.heardBeside.Store(true)

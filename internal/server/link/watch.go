@@ -83,6 +83,7 @@ type silence struct {
 	idle       time.Duration // spread, so that links made together are not probed together
 	reads      uint64
 	quiet      time.Duration
+	excused    time.Duration // how long it was quiet before that, with signs of life beside the link
 	probed     bool
 	called     bool // the probe is a roll call's, and so brings no other
 	unanswered time.Duration
@@ -139,6 +140,7 @@ func (w *Watcher) tick(late time.Duration) {
 			w.stretch = max(w.stretch, min(w.patience.stretchBy(s.unanswered), p.PeerStretch))
 			*s = silence{idle: s.idle, reads: reads}
 			l.suspect.Store(false)
+			l.heardBeside.Store(false)
 			continue
 		}
 		if !s.probed {
@@ -203,12 +205,16 @@ func (l *Link) Doubt() {
 // probe sends a ping if the peer has been quiet for too long.
 func (l *Link) probe(b *Batch, p *Patience, s *silence) (sent bool) {
 	l.mu.Lock()
-	limit := s.idle
+	limit, lives := s.idle, l.heardBeside.Swap(false)
 	if l.askedAt > l.reads.Load() {
-		limit = p.Asked
+		// A peer that lives, and whose kernel has the request, will soon answer by itself. A ping would cost three packets more.
+		if lives && l.sock.Acknowledged() {
+			s.excused, s.quiet = s.excused+s.quiet, 0
+		}
+		limit = min(p.Asked, p.Open-s.excused)
 	} else if len(l.streams) > 0 {
 		limit = p.Open
-		if l.heardBeside.Swap(false) {
+		if lives {
 			s.quiet = 0
 		}
 	}

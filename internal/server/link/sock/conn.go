@@ -303,12 +303,22 @@ func (c *Conn) Wrote() bool { return c.wrote.Swap(false) }
 // Hearing returns when the peer's last packet came, and the round trip to it. If the peer has acknowledged
 // everything, or the system does not say, that time is now.
 func (c *Conn) Hearing() (last time.Time, trip time.Duration) {
-	var quiet time.Duration
+	quiet, trip := c.silence()
+	return time.Now().Add(-quiet), trip
+}
+
+// Acknowledged reports whether the peer's kernel keeps up with what was sent, as far as the system says.
+func (c *Conn) Acknowledged() bool {
+	quiet, _ := c.silence()
+	return quiet == 0
+}
+
+func (c *Conn) silence() (quiet, trip time.Duration) {
 	if c.simulated != nil {
 		quiet, trip = c.simulated.Hearing()
 	}
 	_ = c.control(func(fd uintptr) { quiet, trip = hearing(fd) }) // fails only if c is closed
-	return time.Now().Add(-quiet), trip
+	return quiet, trip
 }
 
 // Closed reports whether the descriptor has been closed.

@@ -140,3 +140,30 @@ func TestDatagramsDoNotVouchForALinkThatIsStuck(t *testing.T) {
 		}
 	})
 }
+
+func TestAQuestionToANodeWhoseDatagramsComeNeedsNoPing(t *testing.T) {
+	simulateUntapped(t, func(w *bed) {
+		w.phone("streams").ask()
+		time.Sleep(7 * time.Second)
+		w.engine = thinks(200 * time.Millisecond)
+		_, writes := w.countPackets()
+		for range 5 {
+			w.phone("q").ask()
+			time.Sleep(430 * time.Millisecond)
+		}
+		if writes.Load() > 6 { // One ping may time the way to the node.
+			t.Errorf("five questions took %d writes to the node", writes.Load())
+		}
+	})
+}
+
+func TestDatagramsDoNotDelayTheFindingOfAStuckLink(t *testing.T) {
+	simulateUntapped(t, func(w *bed) {
+		w.phone("streams").ask()
+		time.Sleep(9 * time.Second) // The watch starts with more patience.
+		_, c := w.stallLink(1900 * time.Millisecond)
+		if time.Sleep(401 * time.Millisecond); !c.over() || c.refusal() == nil {
+			t.Error("the request was not refused within 0.4 s")
+		}
+	})
+}
