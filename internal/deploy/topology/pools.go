@@ -7,6 +7,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/pool"
 )
@@ -59,7 +60,7 @@ func (t *Topology) validatePools(served map[uint32]string) error {
 }
 
 func (t *Topology) checkTable() error {
-	return t.Table().Validate(&manifest.Approval{Roster: t.Pools[0].Seats})
+	return cmp.Or(t.Table().Validate(&manifest.Approval{Roster: t.Pools[0].Seats}), drafting.CheckRegions(t.Table().Pools))
 }
 
 // A PoolPlan asks for a pool of some size. A file for --pools holds a list of them.

@@ -7,7 +7,6 @@ import (
 	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/phone/question"
-	"larchmere.example/blindlot/internal/verify/view"
 )
 
 // This file decides when a region is lost, and when it is back.
@@ -98,10 +97,10 @@ func (c *Call) probe(now Time, r Region) {
 	}
 }
 
-// Probed takes a probe's reply, which it only looks at. If it returns true, the driver must Regain the region in the stored state.
-// A region that is behind the device is cut off from the log, and could serve no question.
+// Probed takes a probe's reply, which it does not store. If it returns true, the driver must Regain the region in the stored state.
+// A region whose view has expired, or is behind the device's, is cut off from the log, and could serve no question.
 func (d *Device) Probed(now Time, p Probe, o *Offer) (regained bool) {
-	if v, err := view.Parse(o.Data); err != nil || v.Checkpoint.Size < p.Request.Ask.Size {
+	if _, err := d.verifier.VerifyCosigned(d.latest.memory, o.Data, now.Wall); err != nil {
 		return false
 	}
 	put(&d.regions.heard, p.Region, now.Steady)

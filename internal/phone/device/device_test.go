@@ -111,10 +111,20 @@ func sampleWithLoss() *State {
 	return s
 }
 
+func sampleWithDebts() *State {
+	s := sampleWithPools()
+	s.Draws.Debt = 31
+	for _, p := range s.Draws.Others {
+		p.Debt = 64
+	}
+	return s
+}
+
 func TestEveryVersionStillOpens(t *testing.T) {
 	for name, want := range map[string]*State{
 		"state-v1": sampleOfVersion1(), "state-v2": sampleOfVersion2(), "state-v3": sampleOfVersion3(),
 		"state-v4": sampleOfVersion4(), "state-v5": sample(), "state-v5-pools": sampleWithPools(), "state-v5-regions": sampleWithLoss(),
+		"state-v5-debts": sampleWithDebts(),
 	} {
 		data, err := os.ReadFile(filepath.Join("testdata", name))
 		if err != nil {
@@ -132,7 +142,7 @@ func sealed(body []byte) []byte {
 }
 
 func FuzzParse(f *testing.F) {
-	for _, data := range [][]byte{sample().Marshal(), sampleWithPools().Marshal(), sampleWithLoss().Marshal()} {
+	for _, data := range [][]byte{sample().Marshal(), sampleWithPools().Marshal(), sampleWithLoss().Marshal(), sampleWithDebts().Marshal()} {
 		f.Add(data[:len(data)-crc32.Size])
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {

@@ -219,9 +219,6 @@ func (s *State) Restored() {
 // Funds is the budget together with what has been set aside from it. Only a paid move or a restore lowers it.
 func (s *State) Funds() int { return s.Budget + s.Aside*Unit }
 
-// CanMove reports whether the budget would pay for a move and still hold the given number of redraws.
-func (s *State) CanMove(reserve int) bool { return s.Budget >= (1+reserve)*Unit }
-
 // Move takes a question away from the seat that failed it, and its chat with it. If another question of the chat,
 // or an identical one, has already paid to move, this one follows for nothing. Otherwise it pays for a redraw, provided that the given
 // number of redraws stays in the budget, or that the seat has been barred for long enough to overdraw it.
@@ -248,12 +245,16 @@ func (s *State) Move(q Seating, lot Lot, reserve int, now time.Time) (moved Seat
 	return q, true
 }
 
-func (s *State) mayPay(tie *Tie, reserve int) bool { return s.CanMove(reserve) && tie.Moves < MaxMoves }
+func (s *State) mayPay(tie *Tie, reserve int) bool {
+	return s.budgetOf(tie) >= (1+reserve)*Unit && tie.Moves < MaxMoves
+}
 
 // mayOverdraw reports whether a tie may move once it has waited for OverdraftAfter.
 func (s *State) mayOverdraw(tie *Tie) bool {
-	return s.Budget-Unit >= MinBudget && tie.Moves < 2*MaxMoves
+	return s.budgetOf(tie)-Unit >= MinBudget && tie.Moves < 2*MaxMoves
 }
+
+func (s *State) budgetOf(tie *Tie) int { return min(s.Budget, MaxBudget-int(s.In(tie.Pool).Debt)) }
 
 // redraw pays to move a tie, unless there is no other seat, or the Excess has no room for so small a pool.
 func (s *State) redraw(tie *Tie, lot Lot) bool {
@@ -272,6 +273,9 @@ func (s *State) redraw(tie *Tie, lot Lot) bool {
 	}
 	excess.Sum += tollOf(lot).beyondFloor()
 	s.Budget -= Unit
+	if len(s.Others) > 0 {
+		s.In(tie.Pool).Debt += Unit
+	}
 	tie.Pick = pick
 	tie.BarredSince = time.Time{}
 	tie.Moves++
@@ -285,7 +289,9 @@ func (s *State) redraw(tie *Tie, lot Lot) bool {
 
 // earn accounts for a chat's one free draw. Nothing else earns budget.
 func (s *State) earn(pool PoolID, toll Toll, now time.Time) {
-	s.In(pool).Excess.pay(toll, now)
+	own := s.In(pool)
+	own.Excess.pay(toll, now)
+	own.Debt -= min(own.Debt, 1)
 	s.Budget = min(s.Budget+1, MaxBudget-s.Aside*Unit)
 }
 

@@ -26,6 +26,9 @@ type PoolState struct {
 	Excess Excess
 	Held   *Held
 	Alarm  Alarm
+	// Debt is what its moves have cost beyond what its own chats have earned, since the device first used another pool.
+	// It is bounded as the budget is, so that no pool can be steered with what others earn.
+	Debt uint16
 }
 
 // In returns the question as one whose first choice is a pool.

@@ -17,6 +17,7 @@ import (
 	"larchmere.example/blindlot/internal/phone/wallet"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/testkit/world"
+	"larchmere.example/blindlot/internal/verify/view/prover"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -31,15 +32,25 @@ func simulateRegions(t *testing.T, regions []world.Region, allowed []string, tes
 	}, test)
 }
 
+// rewire changes the fabric's hooks, which a refill in the background may read at any time.
+func (p *phone) rewire(change func()) {
+	p.settle()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	change()
+}
+
+func (p *phone) intercept(hook transportFunc) { p.rewire(func() { p.fabric.Intercept = hook }) }
+
 // failRegion has every request to a region's relays and issuers end in one way.
-func failRegion(f *fabrictest.Fabric, region int, fail transportFunc) {
-	hosts := f.Machines(region)
-	f.Intercept = func(req *http.Request) (*http.Response, error) {
+func (p *phone) failRegion(region int, fail transportFunc) {
+	hosts := p.fabric.Machines(region)
+	p.intercept(func(req *http.Request) (*http.Response, error) {
 		if slices.Contains(hosts, req.URL.Host) {
 			return fail(req)
 		}
 		return nil, nil
-	}
+	})
 }
 
 func refuseConnection(*http.Request) (*http.Response, error) {
@@ -68,6 +79,8 @@ func (p *phone) answerIn(region, question string) *blindlot.Answer {
 
 func (p *phone) wantOnlyIn(region int) {
 	p.t.Helper()
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	for _, req := range p.requests {
 		if !slices.Contains(p.fabric.Machines(region), req.URL.Host) {
 			p.t.Fatalf("the phone sent %s %s", req.Method, req.URL)
@@ -91,7 +104,7 @@ func TestAnAppCarriesOnInItsSecondRegionAndReturns(t *testing.T) {
 			simulateRegions(t, euAndUS, []string{"us", "eu"}, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
 				p.answerIn("us", "before")
 				p.wantOnlyIn(1)
-				failRegion(f, 1, fail)
+				p.failRegion(1, fail)
 				for n := range 6 {
 					p.answerIn("eu", fmt.Sprint(n))
 					p.restart()
@@ -99,7 +112,7 @@ func TestAnAppCarriesOnInItsSecondRegionAndReturns(t *testing.T) {
 				}
 				p.wantRedraws(1)
 
-				f.Intercept = nil
+				p.intercept(nil)
 				time.Sleep(time.Minute)
 				p.answer("this one probes")
 				p.answerIn("us", "after")
@@ -114,7 +127,7 @@ func TestALongOutageOfARegionCostsANewDeviceNoRedraw(t *testing.T) {
 	for _, name := range []string{"silent", "refusing"} {
 		t.Run(name, func(t *testing.T) {
 			simulateRegions(t, euAndUS, nil, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
-				failRegion(f, 0, regionFailures[name])
+				p.failRegion(0, regionFailures[name])
 				if err := p.Refill(t.Context()); err != nil {
 					t.Fatal(err)
 				}
@@ -139,9 +152,9 @@ func TestAnOpenChatPaysOnceToLeaveALostRegionAndThenStays(t *testing.T) {
 			return a.Details
 		}
 		first := turn("one")
-		failRegion(f, 0, hang)
+		p.failRegion(0, hang)
 		second := turn("two")
-		f.Intercept = nil
+		p.intercept(nil)
 		time.Sleep(time.Minute)
 		turn("three")
 		p.paths()
@@ -177,12 +190,47 @@ func TestAPhonesOwnLossOfSignalLosesNoRegion(t *testing.T) {
 	}
 }
 
+func TestANewDeviceLeavesARegionWhoseIssuersAreDown(t *testing.T) {
+	simulateRegions(t, euAndUS, nil, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		p.failRegion(0, func(req *http.Request) (*http.Response, error) {
+			if strings.HasPrefix(req.URL.Host, "issuer") {
+				return refuseConnection(req)
+			}
+			return nil, nil
+		})
+		p.answerIn("us", "one")
+		p.answerIn("us", "two")
+		p.wantTokensAtHome()
+	})
+}
+
+// The relays of a region that is cut off from the log go on showing their last view.
+func TestAnAppLeavesARegionWhoseViewsHaveExpired(t *testing.T) {
+	simulateRegions(t, euAndUS, nil, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		p.answerIn("eu", "before")
+		cut := time.Now()
+		stale := func(relay string, size uint64) ([]byte, int) {
+			if !slices.Contains(f.Machines(0), relay) {
+				return nil, 0
+			}
+			return prover.Marshal(f.Log.View(size, 1, cut)), int(time.Since(cut).Seconds())
+		}
+		p.rewire(func() { f.Views = stale })
+		time.Sleep(11 * time.Minute)
+		for n := range 6 {
+			p.answerIn("us", fmt.Sprint(n))
+			time.Sleep(time.Minute)
+		}
+		p.wantRedraws(1)
+	})
+}
+
 func TestTokensOfARegionThatWasLeftAreKept(t *testing.T) {
 	simulateRegions(t, euAndUS, nil, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
 		p.answerIn("eu", "before")
 		held := func() int { return wallet.Usable(&p.state().Wallet, f.Log.Manifest(), f.Home(0)) }
 		before := held()
-		failRegion(f, 0, refuseConnection)
+		p.failRegion(0, refuseConnection)
 		if p.answerIn("us", "after"); held() != before {
 			t.Errorf("%d of %d are left", held(), before)
 		}

@@ -175,3 +175,26 @@ func TestAVictimKeepsAPreparedDrawWhileAnotherPoolStalls(t *testing.T) {
 		}
 	})
 }
+
+// The victim's other chats keep the budget full, and the attacker fails each seat of a model that it seldom asks.
+func TestAVictimsRarelyUsedPoolGetsNoOtherPoolsRedraws(t *testing.T) {
+	const questions = 6
+	for _, models := range [][2]string{{"chat", "vision"}, {"vision", "chat"}} {
+		rare, usual := models[0], models[1]
+		t.Run(rare, func(t *testing.T) {
+			simulatePools(t, chatAndVision, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+				for n := range questions {
+					f.Gateway = nil
+					p.answerFrom(usual, fmt.Sprint(n))
+					p.change(func(st *device.State) { st.Draws.Budget, st.Draws.Aside = draw.MaxBudget, 0 })
+					f.Gateway = func(fabrictest.Request) error { return problem.SeatUnavailable }
+					p.askModel(rare, fmt.Sprint(n))
+					p.restart()
+				}
+				if paid := p.count(client.Paid); paid != 4 {
+					t.Errorf("%d questions paid for %d moves", questions, paid)
+				}
+			})
+		})
+	}
+}

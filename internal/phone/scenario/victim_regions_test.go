@@ -17,21 +17,21 @@ import (
 
 func TestAVictimThatAllowsOneRegionFailsRatherThanLeave(t *testing.T) {
 	type attack struct {
-		play func(*fabrictest.Fabric)
+		play func(*phone)
 		want blindlot.Code
 	}
 	attacks := map[string]attack{
-		"its pool is under its floor": {func(f *fabrictest.Fabric) { f.SetSeats(manifest.Out, seatsFrom(10, 15)...) }, blindlot.FleetTooSmall},
-		"the pools are left out":      {func(f *fabrictest.Fabric) { f.Log.Update(leaveOutPools) }, blindlot.UntrustedLog},
+		"its pool is under its floor": {func(p *phone) { p.fabric.SetSeats(manifest.Out, seatsFrom(10, 15)...) }, blindlot.FleetTooSmall},
+		"the pools are left out":      {func(p *phone) { p.fabric.Log.Update(leaveOutPools) }, blindlot.UntrustedLog},
 	}
 	for name, fail := range regionFailures {
-		attacks[name] = attack{play: func(f *fabrictest.Fabric) { failRegion(f, 1, fail) }}
+		attacks[name] = attack{play: func(p *phone) { p.failRegion(1, fail) }}
 	}
 	for name, a := range attacks {
 		t.Run(name, func(t *testing.T) {
 			simulateRegions(t, euAndUS, []string{"us"}, func(t *testing.T, used *phone, f *fabrictest.Fabric) {
 				used.answerIn("us", "before")
-				a.play(f)
+				a.play(used)
 				time.Sleep(time.Minute)
 				for _, p := range []*phone{used, newPhone(t, f, blindlot.MemoryStorage())} {
 					p.prepare()
@@ -73,12 +73,12 @@ func TestAChatLeavesARegionThatItsAppNoLongerAllows(t *testing.T) {
 // The attacker's seats are in a second region of a tenth the size. No manifest shows anything amiss.
 func TestAVictimThatIsPushedIntoAnotherRegionKeepsNearItsShare(t *testing.T) {
 	const large, small, questions = 100, 10, 24
-	for name, push := range map[string]func(f *fabrictest.Fabric, n int){
-		"the first region never answers":       func(f *fabrictest.Fabric, _ int) { failRegion(f, 0, refuseConnection) },
-		"it fails once the draw has been seen": func(f *fabrictest.Fabric, _ int) { failRegion(f, 0, regionFailures["only views work"]) },
-		"it fails every third question": func(f *fabrictest.Fabric, n int) {
-			if failRegion(f, 0, regionFailures["only views work"]); n%3 != 0 {
-				f.Intercept = nil
+	for name, push := range map[string]func(p *phone, n int){
+		"the first region never answers":       func(p *phone, _ int) { p.failRegion(0, refuseConnection) },
+		"it fails once the draw has been seen": func(p *phone, _ int) { p.failRegion(0, regionFailures["only views work"]) },
+		"it fails every third question": func(p *phone, n int) {
+			if p.failRegion(0, regionFailures["only views work"]); n%3 != 0 {
+				p.intercept(nil)
 			}
 		},
 	} {
@@ -88,7 +88,7 @@ func TestAVictimThatIsPushedIntoAnotherRegionKeepsNearItsShare(t *testing.T) {
 				fill := fillerOf(p)
 				for n := range questions {
 					fill()
-					push(f, n)
+					push(p, n)
 					time.Sleep(40 * time.Second)
 					p.ask(fmt.Sprint(n))
 				}

@@ -155,3 +155,21 @@ func TestCuttingARegionOffFailsNoQuestionOfTheOthers(t *testing.T) {
 		})
 	}
 }
+
+func TestABadLinkOrALostZoneLosesNoRegion(t *testing.T) {
+	const ms = time.Millisecond
+	config := world.Config{Relays: 3, Gateways: 3, Regions: threeRegions.Regions[:2]}
+	for name, path := range map[string]simnet.Path{
+		"far":    {Delay: 400 * ms},
+		"lossy":  {Delay: 30 * ms, Loss: 0.03},
+		"no UDP": {Delay: 30 * ms, NoUDP: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			world.Simulate(t, config, func(t *testing.T, w *world.World) {
+				w.Net.SetPath("phone", simnet.Any, path)
+				w.Net.SetPath("phone", w.Relays[0].Name, simnet.Path{Cut: true})
+				askAll(t, newClient(t, w), "eu")
+			})
+		})
+	}
+}

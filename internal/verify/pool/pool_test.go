@@ -2,6 +2,7 @@ package pool_test
 
 import (
 	"bytes"
+	"encoding/hex"
 	"reflect"
 	"slices"
 	"strings"
@@ -130,4 +131,22 @@ func FuzzShifts(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestTheFirstFormatOfShiftsIsStillRead(t *testing.T) {
+	const first = "02000201050002010a010000140e0800000110000004080000011000000408000001100000040800000110000004080000011000000408000001100000040800000110000004"
+	a, table := twoRegions()
+	table.Pools[0].LeastLive = 1
+	if err := drafting.FillPools(table, a); err != nil {
+		t.Fatal(err)
+	}
+	a.Annex.Sections[manifest.AnnexShifts], _ = hex.DecodeString(first)
+	got, err := pool.TableOf(a)
+	if err != nil {
+		t.Fatal(err)
+	}
+	want, shifts := viewtest.Nights(4, 1), got.Pools[0].Shifts
+	if shifts.Drain != want.Drain || !slices.Equal(shifts.Runs, want.Runs) || !slices.Equal(got.Zones, []manifest.Roster{manifest.NewRoster(0, 2), manifest.NewRoster(1, 3)}) {
+		t.Errorf("got %+v over the zones %v", shifts, got.Zones)
+	}
 }

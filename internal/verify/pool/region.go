@@ -5,9 +5,6 @@ import (
 	"slices"
 )
 
-// maxRegions keeps the regions' shard maps, which every view carries, small.
-const maxRegions = 8
-
 // A Tag begins the nonce of each token that is spent in one region. The first pool's region has the zero Tag, and is the home
 // of every nonce that begins with no other.
 type Tag [8]byte

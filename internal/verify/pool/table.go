@@ -78,9 +78,6 @@ func (t Table) Validate(a *manifest.Approval) error {
 			return fmt.Errorf("pool %q: %w", p.Name, err)
 		}
 	}
-	if len(t.Pools.Regions()) > maxRegions {
-		return fmt.Errorf("a fleet has at most %d regions", maxRegions)
-	}
 	return nil
 }
 
@@ -108,9 +105,6 @@ func (t Table) validatePool(p Pool, earlier []Pool) error {
 	for _, other := range earlier {
 		if other.Name == p.Name {
 			return errors.New("two pools have this name")
-		}
-		if first := earlier[0].Region; other.Region != p.Region && TagOf(other.Region, first) == TagOf(p.Region, first) {
-			return fmt.Errorf("the regions %q and %q would have one tag: rename the later", other.Region, p.Region)
 		}
 		if shared := p.Roster.Without(p.Roster.Without(other.Roster)); shared.Len() > 0 {
 			return fmt.Errorf("pool %q also has the seats %s", other.Name, shared)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 )
@@ -33,5 +34,5 @@ func checkRegions(pools, before pool.List, root *trustroot.Root) error {
 			return fmt.Errorf("the first pool must be in the trust root's first region, %q", known[0].Name)
 		}
 	}
-	return nil
+	return drafting.CheckRegions(pools)
 }
