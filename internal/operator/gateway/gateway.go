@@ -123,7 +123,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 		return nil
 	})
 	group.Go(func() error {
-		g.seats.report(background, control)
+		g.seats.report(background, control, spender.Reachable)
 		return nil
 	})
 	group.Go(func() error {

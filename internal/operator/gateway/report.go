@@ -16,7 +16,7 @@ const lookEvery = timing.GatewayReport / 3
 
 // report tells the controller which seats this gateway reaches, until ctx ends. The controller
 // lists a seat only while most gateways do, since phones reach seats through them alone.
-func (s *seats) report(ctx context.Context, control *api.Client) {
+func (s *seats) report(ctx context.Context, control *api.Client, canSpend func() bool) {
 	var sent manifest.Roster
 	var sentAt time.Time
 	var directory uint64
@@ -27,7 +27,7 @@ func (s *seats) report(ctx context.Context, control *api.Client) {
 			continue
 		}
 		sent, sentAt = reached, time.Now()
-		doubts, err := control.Report(ctx, api.Report{Reached: reached})
+		doubts, err := control.Report(ctx, api.Report{Reached: reached, NoLedger: !canSpend()})
 		if err != nil {
 			continue // The mirror reports a log that is down.
 		}

@@ -38,6 +38,8 @@ type Heartbeat struct {
 // A Report lists the seats whose nodes a gateway reaches, and that take its questions.
 type Report struct {
 	Reached manifest.Roster `json:"reached"`
+	// NoLedger says that the gateway can spend no token.
+	NoLedger bool `json:"no_ledger,omitempty"`
 }
 
 // Doubts answer a Report.

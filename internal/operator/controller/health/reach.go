@@ -38,12 +38,13 @@ type report struct {
 	reached manifest.Roster
 	zone    string
 	at      time.Time
+	spends  bool // its gateway reaches the ledger
 }
 
 // Report notes which seats a gateway reaches, and returns those that it should look at again.
 // Gateways probe idle links seldom, so it is the first doubt about a seat that makes them all try.
 func (t *Table) Report(now time.Time, from Gateway, r api.Report) api.Doubts {
-	t.gateways[from.Name] = report{r.Reached, from.Zone, now}
+	t.gateways[from.Name] = report{r.Reached, from.Zone, now, !r.NoLedger}
 	var doubts []attest.Seat
 	for _, seat := range t.suspects {
 		if r.Reached.Has(seat) {
@@ -61,7 +62,7 @@ func (t *Table) Report(now time.Time, from Gateway, r api.Report) api.Doubts {
 // A jury is the reports of one region's gateways at one moment.
 type jury struct {
 	region string
-	// othersReport says that a gateway of another region does, and lost that this one has none left.
+	// othersReport says that another region has a gateway that reports and can spend tokens, and lost that this one has long had none.
 	othersReport, lost bool
 	// reporting holds every report that is recent, and counted those that reach half of the fleet.
 	reporting, counted []report
@@ -78,7 +79,7 @@ func (t *Table) convene(now time.Time, region string, seats []attest.Seat, liste
 	j, expected := jury{region: region, deaf: deaf}, 0
 	for _, r := range t.gateways {
 		if t.Atlas.Zones[r.zone] != region {
-			j.othersReport = j.othersReport || now.Sub(r.at) <= reportLife
+			j.othersReport = j.othersReport || r.spends && now.Sub(r.at) <= reportLife
 			continue
 		}
 		expected++

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"slices"
 	"time"
 
 	"larchmere.example/blindlot/internal/verify/attest"
@@ -20,10 +21,10 @@ func (t *Table) juryFor(now time.Time, seat attest.Seat, ofPool jury) jury {
 	return ofPool
 }
 
-// timeGateways reports whether a pool's region has lost all its gateways. The leader must have heard its platforms,
+// timeGateways reports whether a pool's region has lost all its gateways, or they their ledger. The leader must have heard its platforms,
 // and other regions' gateways, all the while: a region that is only cut off from the leader goes on answering.
 func (t *Table) timeGateways(pool *trend, j jury, elapsed time.Duration) (lost bool) {
-	if pool.unreported += elapsed; j.deaf || len(j.reporting) > 0 || !j.othersReport {
+	if pool.unreported += elapsed; j.deaf || slices.ContainsFunc(j.reporting, func(r report) bool { return r.spends }) || !j.othersReport {
 		pool.unreported = 0
 	}
 	return pool.unreported >= gatewayMemory

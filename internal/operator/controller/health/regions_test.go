@@ -26,6 +26,7 @@ func newGlobe() *globe {
 }
 
 // pass returns each seat's Reach after a time in which the leader has heard the platforms and the gateways of some zones.
+// A gateway with a "!" has no ledger.
 func (g *globe) pass(d time.Duration, platforms, gateways string) (reach []Reach) {
 	seats := map[string][]attest.Seat{"eu": {0, 1, 2}, "us": {3, 4, 5, 6}}
 	var picture *Picture
@@ -36,7 +37,8 @@ func (g *globe) pass(d time.Duration, platforms, gateways string) (reach []Reach
 			}
 		}
 		for i, zone := range strings.Fields(gateways) {
-			g.Report(g.now, Gateway{Name: fmt.Sprint(zone, i), Zone: zone}, api.Report{Reached: manifest.NewRoster(seats[zone]...)})
+			zone, noLedger := strings.CutSuffix(zone, "!")
+			g.Report(g.now, Gateway{Name: fmt.Sprint(zone, i), Zone: zone}, api.Report{Reached: manifest.NewRoster(seats[zone]...), NoLedger: noLedger})
 		}
 		picture = g.JudgePools(g.now, []bool{true, true, true, true, true, true, false}, map[string][]attest.Seat{"": {0, 1, 2, 6}, "chat-us": {3, 4, 5}})
 	}
@@ -56,11 +58,13 @@ func TestASeatIsJudgedByTheGatewaysOfItsOwnRegion(t *testing.T) {
 		"the region is cut off":              {time.Minute, "eu", "eu eu eu", Unknown},
 		"its gateways are restarting":        {8 * time.Second, "eu us", "eu eu eu", Unknown},
 		"its gateways are dead":              {time.Minute, "eu us", "eu eu eu", Lost},
+		"its ledger is dead":                 {time.Minute, "eu us", "eu eu eu us!", Lost},
+		"every ledger is":                    {time.Minute, "eu us", "eu! eu! eu! us!", Reached},
 	} {
 		g := newGlobe()
 		g.pass(5*time.Second, "eu us", "eu eu eu us")
 		want := []Reach{Reached, Reached, Reached, c.want, c.want, c.want}
-		if got := g.pass(c.lasts, c.platforms, c.gateways); !slices.Equal(got[:6], want) || (got[6] == Reached) != (c.want == Reached) {
+		if got := g.pass(c.lasts, c.platforms, c.gateways); !slices.Equal(got[:6], want) || (got[6] == Reached) != strings.Contains(c.gateways, "us") {
 			t.Errorf("%s: got %v, want %v", name, got, want)
 		}
 	}
