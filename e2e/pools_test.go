@@ -78,6 +78,8 @@ func TestTheLastReleasesFleetGainsPoolsAndItsPhonesAreStillAnswered(t *testing.T
 	wantFailure(t, draft("--add-seats", "7"), 1, "--pool")
 	wantFailure(t, run("release", "rollback", "--dir", f.dir), 1, "--pool")
 
+	wantFailure(t, run("release", "rollout", "--dir", f.dir, "--pool", "chat", vision.Measurement), 1, "serves other models")
+
 	out := succeed(t, "release", "publish", "--dir", f.dir, "--pool", "vision", "--binary", filepath.Join(bin, "blindlot-node"),
 		"--node-config", writeTemp(t, []byte(`{"slots": 5}`)))
 	next := out[strings.LastIndex(out, "\n")+1:]
@@ -113,6 +115,9 @@ func TestTheLastReleasesFleetGainsPoolsAndItsPhonesAreStillAnswered(t *testing.T
 	shift := f.status().Pools[1].Shift
 	if d := f.phone().askPool("vision"); d.LiveSeats != 1 || len(shift.MayStop) != 2 || uint32(shift.Run[0]) != d.Seat || shift.Next.Len() != 3 {
 		t.Errorf("in the shift %+v a question went to %+v", shift, d)
+	}
+	if out := succeed(t, "seat", "out", "--dir", f.dir, "--preview", fmt.Sprint(shift.MayStop[0])); !strings.Contains(out, `pool "vision"`) {
+		t.Errorf("for a seat that is off shift: %s", out)
 	}
 	ok(t, oldAsk(stays))
 }

@@ -65,7 +65,7 @@ func (l *leader) startRollout(d *draft, order api.Rollout) error {
 }
 
 func (l *leader) revoke(r *http.Request, order api.Revocation) (api.Effect, error) {
-	return l.withEffect(r, order.Guard, func(d *draft) error {
+	return l.withEffect(r, order.Guard, nil, func(d *draft) error {
 		if err := d.fleet.Revoke(order.Release); err != nil || order.Then == (attest.Measurement{}) {
 			return err
 		}
@@ -93,12 +93,13 @@ func (d *draft) poolsRunning(order api.Revocation) (names []string) {
 }
 
 func (l *leader) setSeats(r *http.Request, order api.SeatOrder) (api.Effect, error) {
-	return l.withEffect(r, order.Guard, func(d *draft) error {
+	return l.withEffect(r, order.Guard, order.Seats, func(d *draft) error {
 		return d.fleet.OrderSeats(order, l.watch.picture.Load())
 	})
 }
 
-func (l *leader) withEffect(r *http.Request, guard api.Guard, apply func(*draft) error) (effect api.Effect, err error) {
+// withEffect carries out an order. If that names seats, it tells only of their pools.
+func (l *leader) withEffect(r *http.Request, guard api.Guard, seats []attest.Seat, apply func(*draft) error) (effect api.Effect, err error) {
 	err = l.order(r.Context(), func(d *draft) error {
 		if err := apply(d); err != nil {
 			return err
@@ -107,7 +108,9 @@ func (l *leader) withEffect(r *http.Request, guard api.Guard, apply func(*draft)
 		var effects []api.Effect
 		before := d.base.fleet.Parts()
 		for i, after := range d.fleet.Parts() {
-			effects = append(effects, effectOn(before[i], after))
+			if len(seats) == 0 || slices.ContainsFunc(seats, func(seat attest.Seat) bool { return d.fleet.Approved().Of(seat) == i }) {
+				effects = append(effects, effectOn(before[i], after))
+			}
 		}
 		effect = gravest(effects)
 		return check(guard, effect)

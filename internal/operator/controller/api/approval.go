@@ -281,7 +281,10 @@ func (o *Operator) amendIfAble(ctx context.Context, change Amendment) error {
 
 // Rollout is Client.Rollout, after any approval that it needs.
 func (o *Operator) Rollout(ctx context.Context, r Rollout) error {
-	if err := o.amendIfAble(ctx, lastInLine(r.Pool, r.Release)); err != nil {
+	change := func(next *pool.Table, status Status) error {
+		return cmp.Or(checkOwnModel(next.Pools, r), lastInLine(r.Pool, r.Release)(next, status))
+	}
+	if err := o.amendIfAble(ctx, change); err != nil {
 		return err
 	}
 	return o.Client.Rollout(ctx, r)

@@ -167,3 +167,17 @@ func (p PoolStatus) InService() int {
 	}
 	return p.Shift.Drawn.Len()
 }
+
+// checkOwnModel refuses to approve for a rollout's pool a release that only unlike pools list. It is probably another model.
+func checkOwnModel(pools pool.List, r Rollout) error {
+	target := pools.Index(r.Pool)
+	listing := slices.DeleteFunc(slices.Clone(pools), func(p pool.Pool) bool { return !p.Lists(r.Release) })
+	alike := func(p pool.Pool) bool {
+		return slices.ContainsFunc(p.Releases, pools[target].Lists) ||
+			slices.ContainsFunc(p.Models, func(model string) bool { return slices.Contains(pools[target].Models, model) })
+	}
+	if target < 0 || len(listing) == 0 || slices.ContainsFunc(listing, alike) {
+		return nil
+	}
+	return fmt.Errorf(`release %s is that of pool %q, which serves other models: if pool %q is meant to run it too, add it with "approval draft"`, r.Release, listing[0].Name, r.Pool)
+}
