@@ -1,6 +1,8 @@
 package monitor_test
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -9,7 +11,9 @@ import (
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/homes"
 	"larchmere.example/blindlot/internal/verify/pool"
+	"larchmere.example/blindlot/internal/verify/trustroot"
 )
 
 // newPooledWorld has 100 seats in the pool "chat", on release 0, and 20 in "vision", on release 1. Releases 2 and 3 are their next.
@@ -103,5 +107,30 @@ func TestAChangeOfShiftRaisesNoAlertUnlessSeatsStayAway(t *testing.T) {
 		sleep()
 		w.wait(8 * time.Hour)
 		w.wantAlerts(w.once(), monitor.KindFloor)
+	}
+}
+
+func TestAStateWithPoolsIsStillRead(t *testing.T) {
+	w := newWorld(t, 1)
+	os.CopyFS(w.dir, os.DirFS("testdata/v3-pools"))
+	var err error
+	if w.Root, err = trustroot.Load(filepath.Join(w.dir, "trust-root.json")); err != nil {
+		t.Fatal(err)
+	}
+	m := w.open()
+	defer m.Close()
+	if pools := m.Report().Pools; len(pools) != 2 || pools[0].Rollout != nil || pools[1].Rollout == nil || pools[1].Live != 20 {
+		t.Errorf("the pools are %+v", pools)
+	}
+}
+
+func TestAChangeToATokenEpochsHomesIsAnAlert(t *testing.T) {
+	w := newWorld(t, 10)
+	for shard, want := range [][]monitor.Kind{nil, {monitor.KindBadEntry}} {
+		w.Log.Update(func(m *manifest.Manifest) {
+			next := homes.List{{Shards: []uint16{9}}, {Tag: pool.TagOf("us", "eu"), Shards: []uint16{uint16(shard)}}}
+			homes.SetEpochs(m, append(homes.Epochs(m)[:1], homes.Epoch{LedgerEpoch: manifest.LedgerEpoch{Kind: manifest.Tokens, Number: 2}, Homes: next}))
+		})
+		w.wantAlerts(w.once(), want...)
 	}
 }

@@ -88,6 +88,16 @@ func TestOpensStateWithDebtsAndAReleaseThatWasGivenUp(t *testing.T) {
 	}
 }
 
+func TestOpensStateWithPools(t *testing.T) {
+	fleet, data := openFixture(t, "state-v1-pools.json")
+	if second := fleet.Parts()[1]; len(second.Seats) != 2 || second.Current != 2 || second.Rollout.Target != 3 || fleet.Closed != manifest.NewRoster(0) {
+		t.Errorf("got %+v", fleet)
+	}
+	if again, _ := json.Marshal(stored{storedVersion, fleet}); string(again)+"\n" != string(data) {
+		t.Errorf("it is stored again as %s", again)
+	}
+}
+
 func openFixture(t *testing.T, name string) (*plan.Fleet, []byte) {
 	data, err := os.ReadFile("testdata/" + name)
 	if err != nil {

@@ -11,7 +11,7 @@ const ExtensionMembers ExtensionType = 19
 
 // Members says who decides on the spends of one ledger shard.
 type Members struct {
-	// Region counts from 1 in the approval's list, and is 0 for a shard that serves all regions.
+	// Region is always 0. Package homes gives each shard's region.
 	Region uint8 `json:"region,omitempty"`
 	// Quorum is how many yeses accept a spend.
 	Quorum uint8    `json:"quorum"`

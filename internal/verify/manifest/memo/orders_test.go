@@ -33,3 +33,12 @@ func TestOrdersKeepTheirEncoding(t *testing.T) {
 		t.Error("no orders take room")
 	}
 }
+
+func TestTheFirstFormatOfPoolsRolloutsIsStillRead(t *testing.T) {
+	first, _ := hex.DecodeString("03" + "020100" + "0000000000000009" + "0000000df8475800" + "000000003b9aca00" + "0000000000000003" + "00020104")
+	want := RolloutOrder{Target: 2, From: 1, Start: 9, Over: time.Minute, Period: time.Second, Waves: 3, Except: manifest.NewRoster(2)}
+	m := &manifest.Manifest{Releases: make([]attest.Measurement, 2)}
+	if m.SetExtension(27, first); len(PoolRollouts(m)) != 1 || PoolRollouts(m)[3] != want {
+		t.Errorf("got %+v", PoolRollouts(m))
+	}
+}
