@@ -91,7 +91,7 @@ The operator can leave the annex out. The trust root therefore demands it: `exte
 `shifts` and `hardware`, which tell them to update. A phone also remembers that it has seen pools.
 
 **Built and in use:** `pool.Pool`. The phone, the controller, the monitor and the drill ask it for a seat's state, the live count, the floor and whether a chat may follow a release.
-[Pools](pools.md) and [shifts](shifts.md) have since been switched on, with these formats. Regions have not.
+[Pools](pools.md) and [shifts](shifts.md) have since been switched on, with these formats. [Regions](regions.md) use its table, and have an extension of their own for the ledger.
 
 ## The manifest keeps version 1
 

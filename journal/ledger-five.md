@@ -63,6 +63,6 @@ A void epoch lasted until an operator rotated the token key.
 It takes the word of two. That does not stop one hostile replica: its peers copy its `VoidBelow`, and then report too. Such a replica could already close its shard's epochs. Phones enforce a key's least lifetime, so a void in a key's first hour still lasts until that hour ends.
 Under load on a busy guest, tokens were refused for about 2 s in one run and 12 s in another, by the count of refusals. We did not trace the second. A rotation must first make a new key. On `68e117b` all were still refused after 15 s.
 
-## Not built
+## Regions
 
-Tokens' homes for regions. Extension 19 has a byte for a shard's region, which is always 0. A spender or a replica refuses any other value, so this release fails closed on such an epoch.
+Extension 19 has a byte for a shard's region, which is always 0. [Tokens' homes](regions.md) took an extension of their own.

@@ -29,7 +29,8 @@ The stored manifest cannot supply those names, since a refused view is stored to
 The first draft shared the steering alarm. Eight failures in a dead pool would then have spaced every other pool's chats by up to 30 s. It is now kept for each pool, as are the prepared draw and the excess.
 One prepared draw for all pools was no good either: once pinned for a pool that the app no longer asks, it would block `Prepare` for good.
 
-The budget is still shared, and that has a price, which the promises state. An attacker can spend in a small, rarely used pool the redraws that a large one earns.
+The budget is still shared. At first an attacker could spend in a rarely used pool the redraws that a busy one earns: six questions paid for 24 moves.
+Each pool now also has a debt, which only its own chats pay off, and the same six pay for 4. Charging moves to the pool's excess would have needed no new field, but a device would then have refused new chats after an outage.
 
 ## Pushing a victim into a small pool
 
@@ -82,7 +83,6 @@ Such a view has 5,081 bytes with its proofs. No relay, gateway or node changed.
 In `workloads/pools.json`, one pool rolls out while another loses its only release. Of 12,915 questions, 463 failed with `fleet-too-small`, and no first turn of the other two pools did.
 Its first whole run reported six broken promises. That was the drill's fault: its misused tokens draw from the first pool, and were recorded under their kind's.
 
-## Regions were left out
+## Regions
 
-A pool's region is in the format, and nothing writes or reads it. Limiting only the nodes would have been a few lines, but an app would believe that nothing of its question leaves the region,
-while any relay, gateway and ledger shard still carried it. It needs tokens with a home, and the phone has about 100 lines left under its limit.
+They came later, and have [their own entry](regions.md).
