@@ -26,8 +26,8 @@ type request struct {
 	exchange *lean.Exchange
 	dropped  bool
 	ackDue   bool
-	// answering says that it has brought some of the answer.
-	answering bool
+	// answered counts the pieces of the answer that it has brought.
+	answered int
 
 	// refusal is a reply that is not a success, until its end.
 	refusal *http.Response
@@ -250,9 +250,11 @@ func (x *request) read(now call.Time, p []byte, end bool) *call.Result {
 	return result
 }
 
+// hurriedPieces is how many of an answer's first pieces a relay may want acknowledged at once.
+const hurriedPieces = 2
+
 func (x *request) noteAnswer() {
-	if !x.answering {
-		x.answering = true
+	if x.answered++; x.answered == hurriedPieces {
 		x.exchange.Unhurried()
 	}
 }

@@ -108,7 +108,7 @@ func (r *run) step() {
 
 func (r *run) wait(patience time.Duration) {
 	r.timer.Reset(patience)
-	if len(r.open) == 1 && r.open[0].answering {
+	if len(r.open) == 1 && r.open[0].answered >= hurriedPieces {
 		r.flowing, r.patience = r.open[0], patience
 	}
 }

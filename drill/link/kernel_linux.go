@@ -164,6 +164,10 @@ type vector struct {
 		unix.Msghdr
 		size uint32
 	}
+	segments [burst]struct {
+		unix.Cmsghdr
+		size uint16
+	}
 }
 
 func (d *datagrams) describe(i, size int) {
@@ -172,13 +176,30 @@ func (d *datagrams) describe(i, size int) {
 	d.messages[i].Iov, d.messages[i].Iovlen = &d.buffers[i], 1
 }
 
-// send returns how many of the datagrams from first on have left.
-func (d *datagrams) send(fd, first int) (int, error) {
+// send returns how many of the datagrams from first on have left. Each run of one size
+// passes through this machine's network stack as one packet, which the kernel then cuts up.
+func (d *datagrams) send(fd, first int) (sent int, _ error) {
+	runs := 0
 	for i := first; i < d.count; i++ {
-		d.describe(i, d.sizes[i])
+		d.buffers[i].Base = &d.data[i][0]
+		d.buffers[i].SetLen(d.sizes[i])
+		if i == first || d.sizes[i] != d.sizes[i-1] {
+			d.messages[runs].Msghdr = unix.Msghdr{Iov: &d.buffers[i], Iovlen: 1}
+			runs++
+			continue
+		}
+		message, segment := &d.messages[runs-1], &d.segments[runs-1]
+		segment.Level, segment.Type, segment.size = unix.SOL_UDP, unix.UDP_SEGMENT, uint16(d.sizes[i])
+		segment.SetLen(unix.CmsgLen(int(unsafe.Sizeof(segment.size))))
+		message.Control = (*byte)(unsafe.Pointer(segment))
+		message.SetControllen(int(unsafe.Sizeof(*segment)))
+		message.Iovlen++
 	}
-	n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(fd), uintptr(unsafe.Pointer(&d.messages[first])), uintptr(d.count-first), 0, 0, 0)
-	return max(int(n), 0), asError(errno)
+	n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(fd), uintptr(unsafe.Pointer(&d.messages)), uintptr(runs), 0, 0, 0)
+	for i := range max(int(n), 0) {
+		sent += int(d.messages[i].Iovlen)
+	}
+	return sent, asError(errno)
 }
 
 // receive replaces the datagrams with those that have come.

@@ -82,6 +82,9 @@ func (l *Link) carry(d *direction, t moment, bytes int) (arrival moment, ok bool
 	return d.free + l.rtt/2, !l.loses()
 }
 
+// Lossy reports whether the link loses packets at random.
+func (l *Link) Lossy() bool { return l.loss > 0 }
+
 func (l *Link) loses() bool { return l.loss > 0 && rand.Float64() < l.loss }
 
 // Dial opens a socket on the network "tcp" or "udp". It has no deadlines.

@@ -26,9 +26,13 @@ const (
 
 // quicConfig makes a connection acknowledge and give credit as the shipped transport's quic-go does.
 var quicConfig = quic.ClientConfig{
-	Config:   quic.Config{Limits: quic.Limits{Window: 512 << 10}, AckEvery: 2, AckDelay: 25 * time.Millisecond},
+	Config:   quic.Config{Limits: quic.Limits{Window: 512 << 10}, AckEvery: 2, AckRanges: 3, AckDelay: 25 * time.Millisecond},
 	Promised: quic.Limits{Window: handshake.Window, Streams: handshake.Streams},
 }
+
+// ackSlack keeps a relay from taking the lag of a phone's process for a loss, and sending again. On a link that does
+// lose packets it would slow their repair, so there a phone promises what a real one does.
+const ackSlack = 200 * time.Millisecond
 
 // A quicConn runs the client's end of the relay's own QUIC on a link. Each request has a stream of its own.
 type quicConn struct {
@@ -69,6 +73,9 @@ func (t *Transport) startQUIC(x *Exchange) *quicConn {
 	c.copies = min((max(reply/amplification-sent, 1)+datagramSize-1)/datagramSize, maxCopies)
 	config.DatagramSize = x.Priority.HelloSize()
 	c.full = config.DatagramSize
+	if !t.link.Lossy() {
+		config.AckSlack = ackSlack
+	}
 	config.TLS = &quicTLS{connection: &c.connection, greeting: g}
 	c.dial(t, x.Addr, config)
 	c.startStandby(x)

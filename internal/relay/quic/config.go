@@ -39,6 +39,10 @@ type Config struct {
 	// An acknowledgement waits for AckEvery packets or for AckDelay, unless a packet is missing: 10, and 10 ms.
 	AckEvery int
 	AckDelay time.Duration
+	// AckSlack is how much later than that the peer is told to expect it: TimerSlack.
+	AckSlack time.Duration
+	// AckRanges is the most ranges that one holds: all that are remembered.
+	AckRanges int
 	// DatagramSize is the most that is sent at once: 1,232 bytes, which every IPv6 path carries.
 	DatagramSize int
 }
@@ -48,6 +52,8 @@ func (c Config) withDefaults() Config {
 	c.HandshakeTimeout = cmp.Or(c.HandshakeTimeout, 10*time.Second)
 	c.AckEvery = cmp.Or(c.AckEvery, 10)
 	c.AckDelay = cmp.Or(c.AckDelay, 10*time.Millisecond)
+	c.AckSlack = cmp.Or(c.AckSlack, TimerSlack)
+	c.AckRanges = cmp.Or(c.AckRanges, maxReceivedSpans)
 	c.DatagramSize = min(max(cmp.Or(c.DatagramSize, 1232), minDatagram), MaxDatagram)
 	return c
 }

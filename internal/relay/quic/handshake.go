@@ -69,7 +69,7 @@ func (c *Conn) ownParameters() []byte {
 	config, o := &c.e.config, c.opening
 	p := config.parameters()
 	p.number[idleTimeoutParam] = uint64(config.IdleTimeout.Milliseconds())
-	p.number[ackDelayParam] = uint64((config.AckDelay + TimerSlack).Milliseconds())
+	p.number[ackDelayParam] = uint64((config.AckDelay + config.AckSlack).Milliseconds())
 	p.number[datagramSizeParam], p.number[idLimitParam] = MaxDatagram, maxPeerIDs
 	p.text[sourceIDParam] = c.id.bytes()
 	if !c.isClient() {

@@ -148,7 +148,7 @@ func (c *Conn) appendPacket(b []byte, end int, d *draft, eliciting bool) []byte 
 	s := c.space(l)
 	b = c.startPacket(b, d)
 	if r := &s.received; r.owed > 0 || r.news {
-		b = appendAck(b, end-maxFrameHead-2, r.numbers, now.Sub(r.largestAt))
+		b = appendAck(b, end-maxFrameHead-2, r.numbers[max(len(r.numbers)-c.e.config.AckRanges, 0):], now.Sub(r.largestAt))
 		r.owed, r.news = 0, false
 	}
 	if !eliciting {
