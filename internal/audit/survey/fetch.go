@@ -18,13 +18,18 @@ import (
 	"larchmere.example/blindlot/internal/wire/ohttp"
 )
 
-// A Fetcher returns a seat's bundle.
-type Fetcher func(context.Context, attest.Seat) ([]byte, error)
+// A Fetcher returns the bundle of a seat in a region, whose name is empty if the approval gives none.
+type Fetcher func(ctx context.Context, region string, seat attest.Seat) ([]byte, error)
 
-// ThroughRelays fetches bundles with the request that a phone makes. It tries each relay in turn, from any one.
+// ThroughRelays fetches bundles with the request that a phone makes. It tries each of the region's relays in turn, from any one.
 func ThroughRelays(client *http.Client, log *view.Snapshot) Fetcher {
-	return func(ctx context.Context, seat attest.Seat) (bundle []byte, err error) {
+	return func(ctx context.Context, region string, seat attest.Seat) (bundle []byte, err error) {
 		relays := log.Root().Relays
+		for _, in := range log.Root().Regions() {
+			if in.Name == region {
+				relays = in.Relays
+			}
+		}
 		for _, i := range rand.Perm(len(relays)) {
 			if bundle, err = fetch(ctx, client, relays[i], log.Manifest().Gateway.Config, seat); err == nil {
 				break

@@ -53,6 +53,7 @@ func (p Problem) String() string { return fmt.Sprintf("seats %s: %v", p.Seats, p
 // A result is what one seat showed. Its devices are its chip and its GPUs, as far as those were verified.
 type result struct {
 	seat    attest.Seat
+	region  string
 	devices []string
 	err     error
 }
@@ -64,14 +65,14 @@ func (s Survey) Run(ctx context.Context) []Problem {
 	table, _ := pool.TableOf(s.Approval) // Pools that cannot be read have no seats.
 	for _, p := range table.Pools {
 		for seat := range p.LiveSeats(s.Log.Manifest()) {
-			results = append(results, result{seat: seat})
+			results = append(results, result{seat: seat, region: p.Region})
 		}
 	}
 	var group errgroup.Group
 	group.SetLimit(atOnce)
 	for _, i := range rand.Perm(len(results)) { // A gateway could tell seats in order from phones' draws.
 		group.Go(func() error {
-			results[i].devices, results[i].err = s.check(ctx, results[i].seat)
+			results[i].devices, results[i].err = s.check(ctx, results[i].region, results[i].seat)
 			return nil
 		})
 	}
@@ -79,8 +80,8 @@ func (s Survey) Run(ctx context.Context) []Problem {
 	return gather(results)
 }
 
-func (s Survey) check(ctx context.Context, seat attest.Seat) (devices []string, err error) {
-	data, err := s.Fetch(ctx, seat)
+func (s Survey) check(ctx context.Context, region string, seat attest.Seat) (devices []string, err error) {
+	data, err := s.Fetch(ctx, region, seat)
 	if err != nil {
 		return nil, ErrNoBundle
 	}

@@ -29,7 +29,7 @@ func TestASurveyFindsWhatTheLogDoesNotShow(t *testing.T) {
 	unpatched := f.Machine(6)
 	unpatched.Patch--
 	bundles[3], bundles[4], bundles[5], bundles[6] = nil, bundles[8], f.Bundle(5, key, now.Add(-time.Hour)), f.SignOn(unpatched, f.Quote(6, key, now))
-	fetch := func(_ context.Context, seat attest.Seat) ([]byte, error) {
+	fetch := func(_ context.Context, _ string, seat attest.Seat) ([]byte, error) {
 		if bundles[seat] == nil {
 			return nil, context.DeadlineExceeded
 		}
