@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot"
-	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/base/config/configfile"
 	"larchmere.example/blindlot/internal/deploy/cluster"
 	"larchmere.example/blindlot/internal/deploy/provision"
 	"larchmere.example/blindlot/internal/deploy/supervisor"
@@ -108,7 +108,7 @@ func (s *site) copyInto(to, from string) {
 
 // provision has each party run a step and send out its public files and its machines' folders.
 func (s *site) provision(step string, flags ...string) {
-	s.must(config.Save(s.path("topology.json"), s.topology))
+	s.must(configfile.Save(s.path("topology.json"), s.topology))
 	parties := provision.Parties(s.topology)
 	for _, p := range parties {
 		dir := s.path(string(p))

@@ -13,6 +13,7 @@ import (
 
 	"larchmere.example/blindlot/drill/workload"
 	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/base/config/configfile"
 	"larchmere.example/blindlot/internal/deploy/cluster"
 	"larchmere.example/blindlot/internal/deploy/provision"
 	"larchmere.example/blindlot/internal/deploy/topology"
@@ -126,7 +127,7 @@ func Plan(plan *workload.Plan, dir string, s Spread) (*Layout, error) {
 	if err := provision.All(folder, t, provision.Options{}); err != nil {
 		return nil, err
 	}
-	return l, errors.Join(config.Save(folder.Topology(), t), l.save(folder.Path(layoutFile)))
+	return l, errors.Join(configfile.Save(folder.Topology(), t), l.save(folder.Path(layoutFile)))
 }
 
 // checkApart refuses to let real clients share a host with a relay, which would take a network out

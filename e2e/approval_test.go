@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/base/config/configfile"
 	"larchmere.example/blindlot/internal/deploy/cluster"
 	"larchmere.example/blindlot/internal/deploy/provision"
 	"larchmere.example/blindlot/internal/deploy/topology"
@@ -153,7 +153,7 @@ func TestADevelopmentFleetApprovesNewSeatsAndRenews(t *testing.T) {
 	}}
 	defer must(cluster.AssignPorts(added)).Close()
 	top.Machines = append(top.Machines, added.Machines...)
-	ok(t, config.Save(f.Topology(), top))
+	ok(t, configfile.Save(f.Topology(), top))
 	f.provision("all")
 	platform := spawn(t, command(t.Context(), "platform", "--config", f.Config("platform-new")), f.Path("logs", "platform-new.log"))
 	succeed(t, "seat", "add", "--dir", f.dir, "3")
@@ -167,7 +167,7 @@ func TestADevelopmentFleetApprovesNewSeatsAndRenews(t *testing.T) {
 	succeed(t, "approval", "publish", "--dir", f.dir, team.draft([]int{1, 2}, "--days", "1"))
 	f.up.stop(syscall.SIGTERM)
 	top.Machines = top.Machines[:len(top.Machines)-1] // Its ports lie apart from the cluster's.
-	ok(t, config.Save(f.Topology(), top))
+	ok(t, configfile.Save(f.Topology(), top))
 	f.start()
 	if left := time.Until(f.overview().Approval.Expiry); left < drafting.ApprovalLife-time.Hour {
 		t.Errorf("up left an approval with %s to run", left)

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/base/config/configfile"
 	"larchmere.example/blindlot/internal/deploy/cluster"
 	"larchmere.example/blindlot/internal/deploy/provision"
 	"larchmere.example/blindlot/internal/deploy/topology"
@@ -101,7 +102,7 @@ func prepareFleet(t testing.TB, nodes int, changes ...func(*topology.Topology)) 
 		change(home.Topology)
 	}
 	ok(t, provision.All(f.Folder, home.Topology, provision.Options{NewTrustRoot: true}))
-	ok(t, config.Save(f.Topology(), home.Topology))
+	ok(t, configfile.Save(f.Topology(), home.Topology))
 	return f
 }
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/base/config/configfile"
 	"larchmere.example/blindlot/internal/deploy/cluster"
 	"larchmere.example/blindlot/internal/deploy/provision"
 	"larchmere.example/blindlot/internal/deploy/topology"
@@ -21,7 +22,7 @@ func (f *fleet) editMachine(seat uint32, change func(*simvendor.Machine)) {
 	var m simvendor.Machine
 	ok(f.t, config.Load(path, &m))
 	change(&m)
-	ok(f.t, config.Save(path, m))
+	ok(f.t, configfile.Save(path, m))
 }
 
 func (f *fleet) awaitCause(seat attest.Seat, words string) {
@@ -60,7 +61,7 @@ func TestAFleetOfChipsIsEnrolledPatchedAndAudited(t *testing.T) {
 	}}
 	defer must(cluster.AssignPorts(added)).Close()
 	top.Machines = append(top.Machines, added.Machines...)
-	ok(t, config.Save(f.Topology(), top))
+	ok(t, configfile.Save(f.Topology(), top))
 	f.provision("all")
 	patch := func(m *simvendor.Machine) { m.Patch++ }
 	f.editMachine(4, patch)

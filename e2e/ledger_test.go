@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/base/config/configfile"
 	"larchmere.example/blindlot/internal/deploy/cluster"
 	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/server/mtls"
@@ -117,7 +118,7 @@ func TestAFleetGrowsToAShardOfFiveWhichRestartsBesideADeadReplica(t *testing.T) 
 	f.kill("issuer-3")
 	top := must(topology.Load(f.Topology()))
 	top.Machines, top.Controller.Shards = append(top.Machines, added.Machines...), []uint16{2}
-	ok(t, config.Save(f.Topology(), top))
+	ok(t, configfile.Save(f.Topology(), top))
 	f.provision("machines", "--party", "operator")
 	for _, m := range added.Machines {
 		succeed(t, "ledger", "create", "--config", f.Config(m.Name))

@@ -13,6 +13,7 @@ import (
 
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/base/config/configfile"
 	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/server/mtls"
@@ -54,7 +55,7 @@ func TestTheLastReleasesFleetGainsPoolsAndItsPhonesAreStillAnswered(t *testing.T
 
 	layout := must(topology.Load(f.Topology()))
 	layout.Controller.Drain = config.Duration(200 * time.Millisecond)
-	ok(t, config.Save(f.Topology(), layout))
+	ok(t, configfile.Save(f.Topology(), layout))
 	f.start("--no-restart", "--pools", writeTemp(t, fmt.Appendf(nil, `[
 		{"name": "chat", "models": ["chat"], "nodes": 3},
 		{"name": "vision", "models": ["vision"], "nodes": 3, "node_config": %q},

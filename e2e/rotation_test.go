@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/base/config/configfile"
 	"larchmere.example/blindlot/internal/deploy/cluster"
 	"larchmere.example/blindlot/internal/deploy/provision"
 	"larchmere.example/blindlot/internal/deploy/topology"
@@ -65,7 +66,7 @@ func TestEveryKeyOfTheTrustRootRotates(t *testing.T) {
 	defer ports.Close()
 	f.kill("witness-1") // the one being replaced is dead from the start
 	top.Machines = append(top.Machines, added.Machines...)
-	ok(t, config.Save(f.Topology(), top))
+	ok(t, configfile.Save(f.Topology(), top))
 	f.provision("rotate", "--party", "operator")
 	f.provision("rotate", "--party", "hardware")
 	f.provision("all")
@@ -83,7 +84,7 @@ func TestEveryKeyOfTheTrustRootRotates(t *testing.T) {
 	top.MinKeyLifetime = config.Duration(3 * time.Hour)
 	top.Machines = slices.DeleteFunc(top.Machines, func(m topology.Machine) bool { return m.Name == "witness-1" })
 	top.Machines[slices.IndexFunc(top.Machines, func(m topology.Machine) bool { return m.Name == "relay-1" })].Unlisted = true
-	ok(t, config.Save(f.Topology(), top))
+	ok(t, configfile.Save(f.Topology(), top))
 	f.provision("retire", "--party", "operator")
 	f.provision("retire", "--party", "hardware")
 	f.provision("all")

@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"testing"
 
-	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/base/config/configfile"
 	"larchmere.example/blindlot/internal/deploy/provision"
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/operator/ledger"
@@ -109,7 +109,7 @@ func TestTheFirstReleasesClientIsAnsweredThroughAnUpgrade(t *testing.T) {
 	var top map[string]any // The present Topology may have fields that the last release lacks.
 	ok(t, json.Unmarshal(must(os.ReadFile(f.Topology())), &top))
 	top["controller"] = map[string]string{"drain": "200ms"}
-	ok(t, config.Save(f.Topology(), top))
+	ok(t, configfile.Save(f.Topology(), top))
 	runLast("provision", "machines", "--topology", f.Topology(), "--dir", f.dir, "--party", string(provision.Operator))
 	startLast()
 	runLast("release", "rollout", "--dir", f.dir, runLast("release", "publish", "--dir", f.dir, "--binary", last+"-node"))

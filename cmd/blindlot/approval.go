@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/base/config/configfile"
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
@@ -108,7 +109,7 @@ func draftApproval(ctx context.Context, args []string) error {
 	if err := hardware.apply(ctx, next, s); err != nil {
 		return err
 	}
-	if err := config.Save(*out, drafting.ProposeApproval(s.Root(), next)); err != nil {
+	if err := configfile.Save(*out, drafting.ProposeApproval(s.Root(), next)); err != nil {
 		return err
 	}
 	printApproval(os.Stdout, next)
@@ -126,7 +127,7 @@ func signApproval(_ context.Context, args []string) error {
 		return err
 	}
 	drafting.SignApproval(p.Approval, p.Fleet, signer)
-	if err := config.Save(file, p); err != nil {
+	if err := configfile.Save(file, p); err != nil {
 		return err
 	}
 	printApproval(os.Stdout, p.Approval)

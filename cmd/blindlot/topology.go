@@ -9,7 +9,7 @@ import (
 	"path"
 	"strings"
 
-	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/base/config/configfile"
 	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/operator/log/consensus"
 	"larchmere.example/blindlot/internal/server/mtls"
@@ -113,7 +113,7 @@ func runTopologyReplace(_ context.Context, args []string) error {
 	if err := t.Replace(names[0], *host); err != nil {
 		return err
 	}
-	if err := config.Save(*file, t); err != nil {
+	if err := configfile.Save(*file, t); err != nil {
 		return err
 	}
 	fmt.Printf("Provision again, and start %s on an empty data folder, without \"create\".\n", names[0])

@@ -16,6 +16,7 @@ import (
 	"larchmere.example/blindlot/drill/rig/network"
 	"larchmere.example/blindlot/drill/rig/valve"
 	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/base/config/configfile"
 	"larchmere.example/blindlot/internal/base/durable"
 	"larchmere.example/blindlot/internal/deploy/cluster"
 	"larchmere.example/blindlot/internal/deploy/provision"
@@ -92,7 +93,7 @@ func (r *Rig) plan() error {
 	if err := provision.All(r.folder, t, provision.Options{}); err != nil {
 		return err
 	}
-	return config.Save(r.folder.Topology(), t)
+	return configfile.Save(r.folder.Topology(), t)
 }
 
 func (r *Rig) buildNetwork() (err error) {
@@ -168,7 +169,7 @@ func (r *Rig) fitValve(m topology.Machine) error {
 		return fmt.Errorf("%s does not follow the log", m.Name)
 	}
 	mirror["logs"] = logs
-	return config.Save(r.folder.Config(m.Name), cfg)
+	return configfile.Save(r.folder.Config(m.Name), cfg)
 }
 
 // mountVolume puts a file system of its own under a machine's data folder.

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/base/config/configfile"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/tiles"
 	"larchmere.example/blindlot/internal/verify/trustroot"
@@ -164,7 +164,7 @@ func (m *Monitor) recordFork(smaller, larger []byte, small checkpoint.Tree, hash
 	}
 	e, err := prove(smaller, larger, small.Size, hashes, m.state.Audit.Successors)
 	if err == nil {
-		err = config.Save(filepath.Join(m.dir, name), e)
+		err = configfile.Save(filepath.Join(m.dir, name), e)
 	}
 	if err != nil {
 		return err

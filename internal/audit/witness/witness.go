@@ -30,6 +30,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/base/config/configfile"
 	"larchmere.example/blindlot/internal/base/durable"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
@@ -228,7 +229,7 @@ func (w *witness) addHead(h head) {
 		w.changes++
 	case w.state.Heads[i].Root != h.Root && h.Size > 0:
 		w.halted = true
-		err := config.Save(conflictPath(w.cfg), map[string]string{"accepted": string(w.state.Heads[i].note), "offered": string(h.note)})
+		err := configfile.Save(conflictPath(w.cfg), map[string]string{"accepted": string(w.state.Heads[i].note), "offered": string(h.note)})
 		w.env.Log.Error("halted: the log signed two checkpoints of one size", "size", h.Size, "evidence", conflictPath(w.cfg), "error", err)
 	}
 }

@@ -16,8 +16,6 @@ import (
 	"strings"
 	"time"
 	"unicode/utf16"
-
-	"larchmere.example/blindlot/internal/base/durable"
 )
 
 // A Path names a file or folder. Load resolves a relative one against the
@@ -131,15 +129,6 @@ func resolve(v reflect.Value, dir string) {
 			v.SetMapIndex(it.Key(), elem)
 		}
 	}
-}
-
-// Save durably writes v as indented JSON that only its owner can read.
-func Save(path string, v any) error {
-	data, err := json.MarshalIndent(v, "", "  ")
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(path, append(data, '\n'), 0o600)
 }
 
 // Secret reads a file that holds 32 bytes in hex.

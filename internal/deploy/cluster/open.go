@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/base/config/configfile"
 	"larchmere.example/blindlot/internal/base/durable"
 	"larchmere.example/blindlot/internal/deploy/provision"
 	"larchmere.example/blindlot/internal/deploy/roles"
@@ -99,7 +100,7 @@ func (h *Home) create(plan Plan) (err error) {
 	if h.ports, err = AssignPorts(t); err != nil {
 		return err
 	}
-	if err := config.Save(draft, t); err != nil {
+	if err := configfile.Save(draft, t); err != nil {
 		return err
 	}
 	if err := provision.All(h.Folder, t, provision.Options{}); err != nil {
@@ -135,7 +136,7 @@ func (h *Home) resume(note func(string)) (err error) {
 	if err := provision.All(h.Folder, h.Topology, provision.Options{NewTrustRoot: true}); err != nil {
 		return err
 	}
-	return config.Save(h.Folder.Topology(), h.Topology)
+	return configfile.Save(h.Folder.Topology(), h.Topology)
 }
 
 // CreateMachine writes the first state of a new cluster's machine, if its role has any.

@@ -3,7 +3,7 @@ package cluster
 import (
 	"slices"
 
-	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/base/config/configfile"
 	"larchmere.example/blindlot/internal/deploy/provision"
 	"larchmere.example/blindlot/internal/server/cors"
 )
@@ -17,5 +17,5 @@ func (h *Home) SetOrigins(origins cors.Origins) error {
 	if err := provision.All(h.Folder, h.Topology, provision.Options{}); err != nil {
 		return err
 	}
-	return config.Save(h.Folder.Topology(), h.Topology)
+	return configfile.Save(h.Folder.Topology(), h.Topology)
 }

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"os"
 
-	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/base/config/configfile"
 	"larchmere.example/blindlot/internal/deploy/provision"
 	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/operator/controller/api"
@@ -43,7 +43,7 @@ func (h *Home) addPools() error {
 			return err
 		}
 	}
-	return config.Save(h.Folder.Topology(), t)
+	return configfile.Save(h.Folder.Topology(), t)
 }
 
 // PublishPools is PublishFirst for a topology with pools. It publishes a release for each that the approval lacks, with the

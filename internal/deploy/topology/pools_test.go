@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/base/config/configfile"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/pool"
 )
@@ -52,7 +52,7 @@ func TestABadListOfPoolsIsRefusedWithTheReason(t *testing.T) {
 func TestAScheduleFillsTheWeekOrIsRefused(t *testing.T) {
 	top, path := Standard("fleet", Size{Seats: 10}), filepath.Join(t.TempDir(), "topology.json")
 	top.AssignPorts(7000)
-	config.Save(path, top)
+	configfile.Save(path, top)
 	load := func(shifts string) (*pool.Shifts, []manifest.Roster, error) {
 		return LoadSchedule(written(t, fmt.Sprintf(`{"topology": %q, "shifts": [%s]}`, path, shifts)), 10)
 	}

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/base/config/configfile"
 	"larchmere.example/blindlot/internal/server/mtls"
 )
 
@@ -42,7 +43,7 @@ func TestStandardBearsTheLossOfAZone(t *testing.T) {
 
 func TestSurvivesItsFile(t *testing.T) {
 	want, path := standard(100), filepath.Join(t.TempDir(), "topology.json")
-	if err := config.Save(path, want); err != nil {
+	if err := configfile.Save(path, want); err != nil {
 		t.Fatal(err)
 	}
 	if got, err := Load(path); err != nil || !reflect.DeepEqual(got, want) {

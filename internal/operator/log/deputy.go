@@ -17,6 +17,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/base/config/configfile"
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/server/mirror"
 	"larchmere.example/blindlot/internal/server/serve"
@@ -146,7 +147,7 @@ func (d *Deputy) noteHeard(witnessed time.Time) {
 		return
 	}
 	d.stored = witnessed
-	if err := config.Save(d.file, lastHeard{witnessed}); err != nil {
+	if err := configfile.Save(d.file, lastHeard{witnessed}); err != nil {
 		d.env.Log.Warn("cannot store when the log was last heard", "error", err)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/base/config/configfile"
 	"larchmere.example/blindlot/internal/deploy/authority"
 	"larchmere.example/blindlot/internal/operator/log/merkle"
 	"larchmere.example/blindlot/internal/server/mirror"
@@ -70,7 +71,7 @@ func startOutage(t *testing.T) *outage {
 	var dead atomic.Bool
 	alive := o.Log.Handler(o.now)
 	follow := mirror.Config{TrustRoot: config.Path(filepath.Join(t.TempDir(), "root.json"))}
-	ok(t, config.Save(string(follow.TrustRoot), o.Root))
+	ok(t, configfile.Save(string(follow.TrustRoot), o.Root))
 	follow.Logs = listen(mtls.Log, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		reply := httptest.NewRecorder()
 		if alive.ServeHTTP(reply, r); dead.Load() {

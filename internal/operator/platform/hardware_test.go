@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/base/config/configfile"
 	"larchmere.example/blindlot/internal/operator/platform/chip"
 	"larchmere.example/blindlot/internal/operator/platform/simvendor"
 	"larchmere.example/blindlot/internal/testkit/viewtest"
@@ -35,7 +36,7 @@ func TestAPlatformQuotesOnlyWhatPhonesAccept(t *testing.T) {
 		} {
 			m := f.Machine(0)
 			change(&m)
-			if err := config.Save(path, m); err != nil {
+			if err := configfile.Save(path, m); err != nil {
 				t.Fatal(err)
 			}
 			bundle, err := quote()

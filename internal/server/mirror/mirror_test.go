@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/base/config/configfile"
 	"larchmere.example/blindlot/internal/server/mirror"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
@@ -53,7 +54,7 @@ func newWorld(t testing.TB, seats int) *world {
 	party := mtlstest.New(t)
 	w := &world{Fleet: viewtest.NewFleet(seats, time.Now()), t: t, id: party.Identity(mtls.Relay, "relay"), dir: t.TempDir()}
 	w.cfg.TrustRoot = config.Path(filepath.Join(t.TempDir(), "root.json"))
-	config.Save(string(w.cfg.TrustRoot), w.Root)
+	configfile.Save(string(w.cfg.TrustRoot), w.Root)
 	w.serve(w.honest(), w.honest(), w.honest())
 	for i := range w.replicas {
 		s := httptest.NewUnstartedServer(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {

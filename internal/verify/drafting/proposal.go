@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/base/config/configfile"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/sign"
 	"larchmere.example/blindlot/internal/verify/trustroot"
@@ -59,5 +60,5 @@ func (p Proposal) Save(path string) error {
 	for _, e := range p.Successor.Endorsements {
 		file.Signatures = append(file.Signatures, endorsement{e.Key, e.Signature[:]})
 	}
-	return config.Save(path, file)
+	return configfile.Save(path, file)
 }

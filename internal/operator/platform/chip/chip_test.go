@@ -11,6 +11,7 @@ import (
 	"github.com/google/go-configfs-tsm/report"
 
 	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/base/config/configfile"
 	"larchmere.example/blindlot/internal/operator/platform/simvendor"
 	"larchmere.example/blindlot/internal/verify/evidence"
 )
@@ -21,7 +22,7 @@ func TestANamedCertificateReplacesTheHosts(t *testing.T) {
 	machineFile, certificateFile := filepath.Join(t.TempDir(), "machine.json"), filepath.Join(t.TempDir(), "vcek")
 	_, der := simvendor.Public().Report(machine)
 	for _, saved := range [][]byte{der, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})} {
-		if err := errors.Join(config.Save(machineFile, machine), os.WriteFile(certificateFile, saved, 0o600)); err != nil {
+		if err := errors.Join(configfile.Save(machineFile, machine), os.WriteFile(certificateFile, saved, 0o600)); err != nil {
 			t.Fatal(err)
 		}
 		e, err := Config{config.Path(certificateFile), config.Path(machineFile)}.Report(evidence.SEVSNP, [64]byte{})
