@@ -169,9 +169,9 @@ func (g *Gate) step(own time.Duration) {
 
 // holdAfter returns how long TCP connections are held in the next tick, given that for the last and the loops' lag.
 func holdAfter(last, lag time.Duration) time.Duration {
-	hold := max(last-tick/2, 0)
+	hold := max(last-max(last/8, tick/2), 0)
 	if lag > handshakeWait {
-		hold = max(hold, min(lag, staleAfter)+leavingTime)
+		hold = max(hold, lag+leavingTime)
 	}
 	return hold
 }
@@ -220,14 +220,20 @@ func (g *Gate) Swamped() bool {
 // While the QUIC loops lag, most such connections are from phones that have yet to hear from those, and that leave when they do.
 // Their handshakes would keep the loops behind. So Connection then blocks until the phone has had time to leave.
 func (g *Gate) Connection(waited func() time.Duration) (paid, ok bool) {
-	hold := time.Duration(g.hold.Load())
-	if hold == 0 && !g.fresh.engaged.Load() {
+	if g.hold.Load() == 0 && !g.fresh.engaged.Load() {
 		return false, true
 	}
+	if time.Duration(g.hold.Load()) > staleAfter {
+		// Every phone now dials TCP too, and even closing those connections would take a third of the CPU.
+		// Once the listener's queue is full, the kernel ignores them.
+		time.Sleep(tick / 2)
+	}
 	age := waited()
-	if 0 <= age && age < hold {
-		time.Sleep(hold - age)
-		age = waited()
+	hold := time.Duration(g.hold.Load())
+	for least := age; 0 <= age && least < hold; age, hold = waited(), time.Duration(g.hold.Load()) {
+		nap := min(hold-least, tick)
+		time.Sleep(nap)
+		least += nap
 	}
 	if age < 0 {
 		return false, false

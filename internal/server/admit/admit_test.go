@@ -279,3 +279,25 @@ func TestAPhoneThatHearsFromALaggingLoopCostsNoHandshakeOverTCP(t *testing.T) {
 		}
 	})
 }
+
+func TestLoopsThatAreFarBehindLeaveNewTCPConnectionsToTheKernel(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig()
+		accept := func() time.Duration {
+			began := time.Now()
+			for range 100 {
+				r.Connection(after(-1))
+			}
+			return time.Since(began)
+		}
+		if r.ask(0, 0, 2*time.Second); accept() < time.Second {
+			t.Error("over 100 connections a second are accepted")
+		}
+		for range 2 * time.Second / tick {
+			r.ask(0, 0, 0)
+		}
+		if took := accept(); took > 0 {
+			t.Errorf("2 s after the loops caught up, 100 connections take %v", took)
+		}
+	})
+}
