@@ -8,3 +8,78 @@ One 32-core machine carries about 5,000 questions a second on 200 nodes and thre
 2. **`peak.json` at `full`.** With 2,000 nodes and dozens of gateways, a node's chunks share no packet, and a spend shares no batch. Does an answer cost more there, and do the six crashes still fail no question?
 3. **`rollout.json` at `full`.** Do 2,000 nodes roll out in five minutes under that load, while 5 million devices refetch?
 4. **A zone cut off by the network.** Do the other two carry the load, and how long do its questions wait?
+
+## The machines
+
+Virtual machines on AMD EPYC with IFMA, 2 to 3 ms apart, with packets of up to 60,000 bytes. Each host's packets pass through a user-space tunnel on its own cores.
+Hosts of one size differed in speed by a factor of two, and lost up to half of their time to their neighbours. **Every figure is from one run, and every run is here.**
+
+[Half scale](half-scale.md) had taken 1,050 cores, mostly for phones and for the tunnel between phones and relays. So each host of light phones now runs two relays, and its phones know only those.
+That would hide the first hop from the waits, as [it once did](separate-machines.md#where-to-put-the-relays). So the real clients, which give all the waits, have hosts of their own and use every relay.
+They ask 100 questions a second on each host. The price is that light phones cannot leave a slow host, as real ones would leave a slow relay.
+
+## At a tenth
+
+`6f66b928`, 6,000 a second on 200 nodes, on 29 hosts and 104 cores.
+
+| | `peak.json` | `rollout.json` |
+|---|---|---|
+| Questions; failed | 1,451,292; 0 | 1,355,861; 0 |
+| Warm p99; the two-trip control's, ms | 295; 128 | 209; 80 |
+| Verdict | Failed its row of 50 ms | **Failed: 11 of 18 processes of light phones crashed.** A refetch took 521 ms at p99 |
+
+The rehearsal paid for itself. A light phone that refetched while it prepared a question followed a nil pointer, and no drill in CI had light phones that refetch.
+A host of three cores was 60 to 70% busy with 1,000 questions a second, as a gateway or as 33 nodes. So the full run gave them four cores.
+
+## The first sitting
+
+`0ae1132c`, on 164 hosts and 838 cores. We started 183, and gave back the 19 that lost most time, or were slowest, in a test of 15 s.
+
+| Hosts | Cores each | Busy, with stolen time: median; most | Packets a second through the tunnel |
+|---|---|---|---|
+| 48 with two relays and three processes of light phones | 8 | 47%; 78% | 11,000 |
+| 42 gateways | 4 | 62%; 67% | 53,000 |
+| 48 with 41 or 42 nodes | 4 | 56%; 87% | 28,000 |
+| 9 ledger replicas, in three shards | 4 | 54%; 56% | 31,000 |
+| 9 issuers | 4 | 43%; 62% | 7,000 |
+| 3 with real clients | 4 | 30%; 36% | 8,000 |
+| 3 log replicas, and 2 for seven witnesses | 2 | 15%; 54% | 3,000 |
+
+No promise broke in any of the three runs.
+
+| | `peak.json` | `rollout.json` | A zone cut off at 60,000 a second |
+|---|---|---|---|
+| Questions; failed | 14,526,521; **0** | 24,116,187; 3 | 6,724,270; **26,510**, of which the generator shed 24,734 |
+| Warm p99; the two-trip control's, ms | 119; 81 | 392; 212 in the worst minute | 13,861 in the cut |
+| Fabric µs an answer | 2,569 | 2,761 | 3,379 |
+| Of that: relay, node, gateway, issuer, ledger | 1,018; 847; 480; 154; 58 | 1,102; 893; 519; 164; 58 | 1,528; 945; 674; 162; 51 |
+| The generator's µs an answer | 1,387 | 1,678 | 1,824 |
+| Verdict | Failed its row of 50 ms | Failed: the rollout overran by 15 s, where 10 are allowed | Failed every row |
+
+**An answer costs less here than on one machine.** We had feared more. Each process is fuller, and these hosts have IFMA.
+
+**One slow host made the tail.** It had 42 nodes, and lost 28% of its time. Its seats had about two thirds of the slowest questions, and without them the p99 was about 95 ms.
+A relay can leave a slow gateway, and a spend needs only two replicas, but a question must go to the seat that it drew. So 2% of slow seats set the p99, by design.
+
+**The rollout ended in 278 s by the controller's log, and in 315 by the drill's.** The drill waits for an instant at which all 1,990 moved seats are live.
+Seats on the slowest hosts kept being taken out as sick, about 40 times in all, so that instant came late. We left the drill's rule as it is.
+Of 5 million refetches, 15,765 were refused as overloaded, and the p99 was 122 ms.
+
+### The collapse
+
+The network cut one zone's gateways, nodes, ledger replicas, issuers and log replica off from every other host for 40 s. Relays stayed on the larger side, since they share hosts with the phones.
+The 667 dead seats left the manifest at once, and the other nodes had slots enough. We had guessed that 28 gateways could take half as much again, since the busiest already did. They could not.
+Their hosts went to 94% busy, with seconds of queue in the tunnel. Two of our own rules then doubled the load, and kept it up for 25 s after the cut had ended.
+
+| A second, over all gateways | Before | In the cut |
+|---|---|---|
+| Datagrams | 830,000 | 100,000 |
+| Chunks asked for again | 10,000 | 310,000 |
+| `seat-unavailable` | 170 | 135,000 at first, and 59,000 at the end |
+| Bundles | 60,000 | 122,000 |
+| `overloaded` | 0 | 100 |
+
+1. A datagram that was only late was taken for lost. So chunks were sent twice, and then nodes fell back to their links, which cost more.
+2. A gateway whose own input was late took live nodes for silent. It dropped about 6,600 sound links in all, and phones paid 645,000 redraws.
+
+A gateway saw no overload, because the queue was in front of its sockets.
