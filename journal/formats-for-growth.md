@@ -39,7 +39,7 @@ A miss so costs one trip and no token, and the model's input cannot differ. The 
 The first idea was to let the phone choose the key of the node's copy, so that it could upload the same ciphertext after a miss. That uses one key and one set of nonces at two parties,
 which is fatal if their plaintexts ever differ. The second was to send a new envelope after a miss, which costs a token.
 
-**Built and in use,** but for `blindlot-linger`. [The manual](../docs/protocol/messages.md#later-turns) has the bytes, which differ from the table above in these ways:
+**Built and in use.** [The manual](../docs/protocol/messages.md#later-turns) has the bytes, which differ from the table above in these ways:
 
 | Change | Why |
 |---|---|

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/drill/workload"
+	serverrespond "larchmere.example/blindlot/internal/server/respond"
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/wire/exchange"
@@ -33,7 +34,7 @@ func (resetting) RoundTrip(*http.Request) (*http.Response, error) {
 
 func TestHalfOfTheTargetsGetPastAnOverloadedRelay(t *testing.T) {
 	fleet := viewtest.NewFleet(3, time.Now())
-	overloaded := handled(func(w http.ResponseWriter, _ *http.Request) { refusal.Write(w, refusal.MaxWait) })
+	overloaded := handled(func(w http.ResponseWriter, _ *http.Request) { serverrespond.Overloaded(w, refusal.MaxWait) })
 	echo := handled(func(w http.ResponseWriter, r *http.Request) { io.Copy(w, r.Body) })
 	k := &attack{Adversary: &Adversary{Options: Options{Start: time.Now(), Kept: &http.Client{Transport: echo}}}}
 	k.looking.Store(true)

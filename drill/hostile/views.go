@@ -24,6 +24,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/seatcount"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/verify/view/prover"
 	"larchmere.example/blindlot/internal/wire/ohttp"
@@ -60,7 +61,7 @@ func (a *Adversary) look(ctx context.Context) (*sighting, error) {
 	return s, nil
 }
 
-func (s *sighting) live() int { return s.log.Manifest().Count(manifest.Live) }
+func (s *sighting) live() int { return seatcount.In(s.log.Manifest(), manifest.Live) }
 
 // genuine returns the view that an honest relay gave then.
 func (s *sighting) genuine(size uint64) *view.View {

@@ -39,6 +39,8 @@ type answer struct {
 	cancel context.CancelFunc // the engine's
 	// resumable is false in version 1, where the answer ends with its one reader.
 	resumable bool
+	// linger is how long the phone has said that it may sleep.
+	linger time.Duration
 
 	mu      sync.Mutex
 	changed sync.Cond // when output may be sealed again, or the answer has ended

@@ -52,6 +52,9 @@ type tick struct {
 // begin gives the answer its chunks and its first reader. The caller holds the answer's lock.
 func (a *answer) begin(chunks *held.Answer[*answer], r *reader) {
 	a.chunks, a.counter, a.leftAt, a.grid = chunks, r.counter, time.Now(), r.grid
+	if a.linger > timing.Retention {
+		chunks.Linger()
+	}
 	if r.follow(chunks, a, 0) {
 		a.reader = r
 	}
@@ -178,7 +181,7 @@ func (a *answer) Tick(b *link.Batch, at, now time.Time) {
 	if a.awaitsPart && !a.lacksPart {
 		a.leftAt = now // The upload shows that the phone is there, and may leave its link no room for a resume.
 	}
-	if a.reader == nil && now.Sub(a.leftAt) >= timing.ReaderWait {
+	if a.reader == nil && now.Sub(a.leftAt) >= max(timing.ReaderWait, a.linger) {
 		a.stop(b, held.ErrNotHeld)
 		return
 	}

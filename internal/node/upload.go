@@ -3,6 +3,7 @@ package node
 import (
 	"net/http"
 	"slices"
+	"time"
 
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/wire/bhttp"
@@ -45,6 +46,7 @@ type upload struct {
 
 	// Once the envelope has ended, turn has what its fields tell the node, and header the fields for the engine.
 	turn   envelope.Turn
+	linger time.Duration
 	header bhttp.Fields
 }
 
@@ -93,6 +95,9 @@ func (u *upload) add(p []byte, last bool) error {
 	}
 	if !last {
 		return nil
+	}
+	if u.linger, err = unpack.Linger(u.decoder.Request.Header); err != nil {
+		return err
 	}
 	u.turn, u.header, err = unpack.ParseTurn(u.decoder.Request.Header)
 	if named := len(u.parts()); named < len(u.turn.Parts) || named < u.turn.HistoryParts {

@@ -10,6 +10,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/verify/manifest/memo"
+	"larchmere.example/blindlot/internal/verify/manifest/seatcount"
 )
 
 const (
@@ -184,7 +185,7 @@ func (a *poolAudit) followSeats(m *manifest.Manifest) (evicted []attest.Seat, mo
 	if lent != nil {
 		a.report(true, KindLent, "%d seats changed release while live, outside any rollout, the lowest being seat %d", len(lent), lent[0])
 	}
-	if f.Mixed && !mixed(m, f.Target) && m.Count(manifest.Out) < len(m.Seats) {
+	if f.Mixed && !mixed(m, f.Target) && seatcount.In(m, manifest.Out) < len(m.Seats) {
 		f.Mixed = false
 		a.report(false, KindRollout, "every listed seat runs release %s", short(f.Target))
 	}
@@ -267,7 +268,7 @@ func (f *fleet) dipIsARollouts(last *manifest.Manifest) bool {
 			return true
 		}
 	}
-	return last.Count(manifest.Draining) > 0 || f.Mixed && f.Dip.Moved > 0
+	return seatcount.In(last, manifest.Draining) > 0 || f.Mixed && f.Dip.Moved > 0
 }
 
 func (f *fleet) rollingOut(now time.Time) bool {
@@ -308,7 +309,7 @@ func (a *poolAudit) conditions(now time.Time) (found []Finding) {
 			c.live, c.seats, c.floor, float64(c.seats)/float64(c.live))
 	case c.live < amend.Unshrunk(peak):
 		// A rollout explains only the seats that it has drained, and only while it moves enough of them.
-		planned := a.last.Count(manifest.Draining) + len(f.Restarting)
+		planned := seatcount.In(a.last, manifest.Draining) + len(f.Restarting)
 		moving := f.rollingOut(now) && f.Dip != nil && now.Sub(f.Dip.renewed()) < rolloutQuiet
 		add(!moving || c.live+planned < amend.Unshrunk(peak), KindShrinking, "%d seats are live, down from %d", c.live, peak)
 	}

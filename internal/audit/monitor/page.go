@@ -17,6 +17,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/seatcount"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -125,7 +126,7 @@ func (p page) Cells() []cell {
 	return cells
 }
 
-func (p page) Out() int { return p.manifest.Count(manifest.Out) }
+func (p page) Out() int { return seatcount.In(p.manifest, manifest.Out) }
 
 // NotLive returns the numbers of the seats that are draining, and of those that are out.
 func (p page) NotLive() map[string]manifest.Roster {

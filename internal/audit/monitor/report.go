@@ -11,6 +11,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/memo"
+	"larchmere.example/blindlot/internal/verify/manifest/seatcount"
 	"larchmere.example/blindlot/internal/verify/view"
 )
 
@@ -110,7 +111,7 @@ func (m *Monitor) publish() *Report {
 	r := &Report{
 		Time: now, Fleet: a.root.Fleet, Origin: a.root.Log.Origin, RootVersion: a.root.Version,
 		Checkpoint: m.head.Tree, Cosigned: a.Cosigned, Quorum: a.root.WitnessQuorum,
-		Draining: a.last.Count(manifest.Draining), Approval: a.last.Approval,
+		Draining: seatcount.In(a.last, manifest.Draining), Approval: a.last.Approval,
 		Releases: a.releaseReports(), manifest: a.last,
 		Alerts: append([]Finding{}, m.state.Forks...), History: []Finding{},
 	}
@@ -228,7 +229,7 @@ func (a *poolAudit) rollout(now time.Time) *Rollout {
 			r.Moved++
 		}
 	}
-	if r.Moved == 0 || r.Back && r.Left() == 0 || !mixed(a.last, r.To) && (now.Sub(a.Fleet.Moved) >= rolloutQuiet || a.last.Count(manifest.Draining) > 0 || len(a.Fleet.Restarting) > 0 && r.Moved == r.Total) {
+	if r.Moved == 0 || r.Back && r.Left() == 0 || !mixed(a.last, r.To) && (now.Sub(a.Fleet.Moved) >= rolloutQuiet || seatcount.In(a.last, manifest.Draining) > 0 || len(a.Fleet.Restarting) > 0 && r.Moved == r.Total) {
 		return nil
 	}
 	return r

@@ -19,6 +19,13 @@ const (
 // Head appends what precedes the chunks in every reply.
 func (a *Answer[W]) Head(dst []byte) []byte { return append(dst, a.head...) }
 
+// Linger has the answer kept for timing.MaxLinger once it has finished, and not for timing.Retention.
+func (a *Answer[W]) Linger() {
+	a.table.mu.Lock()
+	defer a.table.mu.Unlock()
+	a.lingers = true
+}
+
 // Append seals the next flush of the answer, which is padding if content is empty. It does
 // nothing once the answer has ended.
 func (a *Answer[W]) Append(content []byte, last bool, now time.Time) {

@@ -48,11 +48,12 @@ const (
 type Table[W any] struct {
 	limit int
 
-	mu      sync.Mutex
-	answers map[envelope.Handle]*Answer[W]
-	ended   []*Answer[W] // oldest first
-	used    int
-	early   earlyCancels
+	mu        sync.Mutex
+	answers   map[envelope.Handle]*Answer[W]
+	ended     []*Answer[W] // oldest first
+	lingering []*Answer[W] // likewise: those that have left ended, and are kept for phones that sleep
+	used      int
+	early     earlyCancels
 	// finished is when an answer that can be resumed last got its last chunk.
 	finished time.Time
 }
@@ -87,6 +88,7 @@ type Answer[W any] struct {
 	forgotten bool   // the table no longer counts it, though a reader may still have it
 	stopped   bool
 	cancelled bool
+	lingers   bool
 	endedAt   time.Time
 }
 
@@ -219,14 +221,32 @@ func (t *Table[W]) Expire(now time.Time) (used int) {
 
 func (t *Table[W]) expire(now time.Time) {
 	t.early.expire(now)
-	for len(t.ended) > 0 && (t.used > t.limit || now.Sub(t.ended[0].endedAt) >= timing.Retention) {
-		a := t.ended[0]
-		t.ended[0] = nil
-		t.ended = t.ended[1:]
-		t.used -= overhead + a.size
-		a.secret, a.forgotten = envelope.Secret{}, true
-		if t.answers[a.handle] == a {
-			delete(t.answers, a.handle)
+	for len(t.ended) > 0 && now.Sub(t.ended[0].endedAt) >= timing.Retention {
+		if a := takeOldest(&t.ended); a.lingers && !a.stopped {
+			t.lingering = append(t.lingering, a)
+		} else {
+			t.forget(a)
 		}
+	}
+	for len(t.lingering) > 0 && (t.used > t.limit || now.Sub(t.lingering[0].endedAt) >= timing.MaxLinger) {
+		t.forget(takeOldest(&t.lingering))
+	}
+	for len(t.ended) > 0 && t.used > t.limit {
+		t.forget(takeOldest(&t.ended))
+	}
+}
+
+func takeOldest[W any](queue *[]*Answer[W]) *Answer[W] {
+	a := (*queue)[0]
+	(*queue)[0] = nil
+	*queue = (*queue)[1:]
+	return a
+}
+
+func (t *Table[W]) forget(a *Answer[W]) {
+	t.used -= overhead + a.size
+	a.secret, a.forgotten = envelope.Secret{}, true
+	if t.answers[a.handle] == a {
+		delete(t.answers, a.handle)
 	}
 }

@@ -170,3 +170,21 @@ func TestPacedChunksShareTheirAllocations(t *testing.T) {
 		t.Errorf("%v allocations for each of %d chunks", allocations, next)
 	}
 }
+
+func TestALingeringAnswerIsKeptForTwoMinutesUnlessItsRoomIsNeeded(t *testing.T) {
+	for _, laterSize := range []int{1 << 10, 40 << 10} {
+		table := NewTable[int](64 << 10)
+		q, a := start(t, table, epoch)
+		a.Linger()
+		a.Append(make([]byte, 40<<10), true, epoch)
+		late := epoch.Add(timing.MaxLinger - time.Second)
+		other, a := start(t, table, late)
+		a.Append(make([]byte, laterSize), true, late)
+		_, _, inTime := table.Obey(q.resume(0), late)
+		_, _, tooLate := table.Obey(q.resume(0), epoch.Add(timing.MaxLinger))
+		_, _, newer := table.Obey(other.resume(0), epoch.Add(timing.MaxLinger))
+		if (inTime == nil) != (laterSize == 1<<10) || !errors.Is(tooLate, ErrNotHeld) || newer != nil {
+			t.Errorf("beside %d bytes it gives %v and then %v, and the newer answer %v", laterSize, inTime, tooLate, newer)
+		}
+	}
+}

@@ -15,6 +15,7 @@ import (
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/seatcount"
 )
 
 const (
@@ -146,7 +147,7 @@ func (s *seats) place(ctx context.Context, addrs map[attest.Seat]string) {
 // to fetch the directory, and whether a live seat has not been tried yet.
 func (s *seats) survey(m *manifest.Manifest) (pace time.Duration, untried bool) {
 	pace = fetchRoutine
-	if m.Count(manifest.Live) == 0 {
+	if seatcount.In(m, manifest.Live) == 0 {
 		pace = fetchMissing // the fleet is starting
 	}
 	for number, entry := range m.Seats {

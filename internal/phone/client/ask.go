@@ -161,7 +161,10 @@ func (c *Client) begin(ctx context.Context, q Question, streamed bool) (*asking,
 		return nil, err
 	}
 	cleaned.Streamed, cleaned.AnyStatus = streamed, streamed && (q.Chat || q.Path != "")
-	spec := question.Call{MaxAttempts: q.MaxAttempts, Attended: ctx.Value(attendedKey{}) != nil}
+	if head := cleaned.Request.Head; c.config.linger > 0 {
+		head.Header = append(head.Header, envelope.Linger(c.config.linger))
+	}
+	spec := question.Call{MaxAttempts: q.MaxAttempts, Linger: c.config.linger, Attended: ctx.Value(attendedKey{}) != nil}
 	spec.Deadline, _ = ctx.Deadline()
 	ctx, cancel := context.WithCancel(ctx)
 

@@ -8,11 +8,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/phone/call"
 	"larchmere.example/blindlot/internal/phone/transport"
 	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/wire/timing"
 )
 
 // A Config is the trust root that an app ships, and in development an account token.
@@ -21,6 +23,7 @@ type Config struct {
 	root     *trustroot.Root
 	account  string
 	regions  []string              // that the app allows, best first, or nil for any
+	linger   time.Duration         // for apps that sleep; off by default, since a lost phone then holds a slot. See journal/sleep.md
 	tlsRoots func() *x509.CertPool // root's, parsed once
 }
 
@@ -41,8 +44,9 @@ func ParseConfig(data []byte) (*Config, error) {
 func parseConfig(name string, data []byte) (*Config, error) {
 	var file struct {
 		trustroot.Root
-		AccountToken string   `json:"account_token"`
-		Regions      []string `json:"regions"`
+		AccountToken string          `json:"account_token"`
+		Regions      []string        `json:"regions"`
+		Linger       config.Duration `json:"linger"`
 	}
 	if err := config.Decode(name, data, &file); err != nil {
 		return nil, call.Wrap(call.InvalidConfig, err)
@@ -55,7 +59,11 @@ func parseConfig(name string, data []byte) (*Config, error) {
 	if file.Regions != nil && (len(file.Regions) == 0 || slices.ContainsFunc(file.Regions, unknown)) {
 		return nil, call.Errorf(call.InvalidConfig, `%s: key "regions": want one or more of the trust root's, which has %s`, name, cmp.Or(strings.Join(known, ", "), "none"))
 	}
-	return &Config{&file.Root, file.AccountToken, file.Regions, sync.OnceValue(file.CertPool)}, nil
+	linger := time.Duration(file.Linger)
+	if linger > timing.MaxLinger {
+		return nil, call.Errorf(call.InvalidConfig, `%s: key "linger": must be at most %v`, name, timing.MaxLinger)
+	}
+	return &Config{&file.Root, file.AccountToken, file.Regions, linger, sync.OnceValue(file.CertPool)}, nil
 }
 
 // NewTransport returns a transport for an app that must change how the client dials. It sends nothing that tells

@@ -169,9 +169,10 @@ func (m *Machine) resumable(now time.Time) bool {
 
 // Limit returns when the call gives up, unless a chunk comes first.
 func (m *Machine) Limit() time.Time {
+	kept := max(timing.Retention, m.call.Linger+timing.ReaderWait) // a node takes some seconds to miss its reader
 	switch deadline, progress := m.call.Deadline, m.backOff.progress; {
-	case m.seat.held && (deadline.IsZero() || deadline.Sub(progress) > timing.Retention):
-		return progress.Add(timing.Retention)
+	case m.seat.held && (deadline.IsZero() || deadline.Sub(progress) > kept):
+		return progress.Add(kept)
 	case deadline.IsZero():
 		return progress.Add(patience)
 	default:

@@ -23,6 +23,8 @@ type Call struct {
 	Attended bool
 	// MaxAttempts bounds the envelopes that are sealed. Zero means the default.
 	MaxAttempts int
+	// Linger is how long the node was asked to wait for a reader, or zero.
+	Linger time.Duration
 	// Size is that of the body, and PartSize that of the stretch of it that could travel ahead, if any.
 	Size, PartSize int
 	// NewView asks for a view from the network, however recent the device's is.

@@ -87,7 +87,7 @@ func (a args) id() ID {
 func newWorld(a args) *world {
 	w := &world{now: time.Unix(1e9, 0), facts: Facts{Sources: []string{"A", "B", "C"}, Redraws: 4, Trip: 60 * time.Millisecond}, stock: a.has("stock")}
 	call := Call{
-		MaxAttempts: a.number("attempts"), Size: a.number("size"), PartSize: a.number("size"),
+		MaxAttempts: a.number("attempts"), Size: a.number("size"), PartSize: a.number("size"), Linger: a.duration("linger"),
 		Jitter: func(d time.Duration) time.Duration { return d / 2 },
 	}
 	if a.has("prepare") {

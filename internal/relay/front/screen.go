@@ -8,6 +8,7 @@ import (
 
 	"larchmere.example/blindlot/internal/server/cors"
 	"larchmere.example/blindlot/internal/server/hop"
+	"larchmere.example/blindlot/internal/server/respond"
 	"larchmere.example/blindlot/internal/wire/joint"
 	"larchmere.example/blindlot/internal/wire/outer"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -68,7 +69,7 @@ func refuse(cause *problem.Error) verdict {
 }
 
 func turnAway(wait int) verdict {
-	return verdict{answer: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { refusal.Write(w, wait) })}
+	return verdict{answer: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { respond.Overloaded(w, wait) })}
 }
 
 // screen judges a request by its head. It may wait briefly for the log.

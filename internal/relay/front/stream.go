@@ -18,8 +18,8 @@ const hurriedWrites = 2
 // These are the kinds of message that a stream posts to itself.
 const (
 	write = iota
-	// respond is a write that is no interim response.
-	respond
+	// writeResponse is a write that is no interim response.
+	writeResponse
 	finish
 	reset
 	hold
@@ -62,7 +62,7 @@ func (s *stream) post(kind int, p []byte) {
 func (s *stream) send(p []byte) (behind bool) {
 	behind = !s.direct && s.queued.Add(int64(len(p))) > maxBacklog
 	if s.started {
-		s.postLocked(respond, p)
+		s.postLocked(writeResponse, p)
 	} else {
 		s.postLocked(write, p)
 	}
@@ -108,7 +108,7 @@ func (s *stream) Deliver(kind int, p []byte) {
 // act reports whether a write has left the QUIC stream full.
 func (s *stream) act(kind int, p []byte) (full bool) {
 	switch kind {
-	case respond:
+	case writeResponse:
 		full = s.act(write, p)
 		if s.responses < hurriedWrites {
 			s.responses++

@@ -21,6 +21,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/periodic"
 	"larchmere.example/blindlot/internal/server/link/sock"
+	"larchmere.example/blindlot/internal/server/respond"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/refusal"
@@ -311,7 +312,7 @@ func waitFor(hopeless bool) int {
 func (g *Gate) Handler(h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if wait, ok := g.Admit(refusal.Unstated, false); !ok {
-			refusal.Write(w, wait)
+			respond.Overloaded(w, wait)
 			return
 		}
 		h.ServeHTTP(w, r)

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"larchmere.example/blindlot/internal/server/patient"
+	"larchmere.example/blindlot/internal/server/respond"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/wire/refusal"
 )
@@ -21,7 +22,7 @@ func TestAPatientCallerGetsPastBothKindsOfRefusal(t *testing.T) {
 	var hellos, requests atomic.Int32
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if body, _ := io.ReadAll(r.Body); requests.Add(1) == 1 {
-			refusal.Write(w, refusal.MaxWait)
+			respond.Overloaded(w, refusal.MaxWait)
 		} else {
 			w.Write(body)
 		}
@@ -51,7 +52,7 @@ func TestAPatientCallerRepeatsARequestWhoseBodyIsEmpty(t *testing.T) {
 	var requests atomic.Int32
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		if requests.Add(1) == 1 {
-			refusal.Write(w, 1)
+			respond.Overloaded(w, 1)
 		}
 	}))
 	defer server.Close()

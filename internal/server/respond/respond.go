@@ -3,6 +3,7 @@ package respond
 
 import (
 	"net/http"
+	"strconv"
 
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -15,4 +16,14 @@ func ProblemAs(w http.ResponseWriter, status int, err error) {
 	w.Header().Set("Content-Type", problem.ContentType)
 	w.WriteHeader(status)
 	_, _ = w.Write(problem.From(err).Body()) // a caller that has gone needs no error
+}
+
+var overloadedBody = problem.From(problem.Overloaded).Body()
+
+// Overloaded refuses a request, and asks for a wait of some seconds.
+func Overloaded(w http.ResponseWriter, wait int) {
+	w.Header().Set("Content-Type", problem.ContentType)
+	w.Header().Set("Retry-After", strconv.Itoa(wait))
+	w.WriteHeader(http.StatusServiceUnavailable)
+	_, _ = w.Write(overloadedBody) // a caller that has gone needs no error
 }

@@ -8,6 +8,7 @@ package fabrictest
 import (
 	"bytes"
 	"crypto/tls"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -49,6 +50,8 @@ type Fabric struct {
 	AfterSpend func() bool
 	// Allowed are the regions that Config lets an app use, or nil for any.
 	Allowed []string
+	// Linger is how long Config says that the app may sleep.
+	Linger time.Duration
 	// Stock makes the relays ones that only forward: they send no heartbeat, and no view beside a reply.
 	Stock bool
 
@@ -78,7 +81,13 @@ func New(t testing.TB, seats int, regions ...world.Region) *Fabric {
 }
 
 // Config returns a device.json.
-func (f *Fabric) Config() []byte { return world.Allow(f.DeviceConfig(), f.Allowed...) }
+func (f *Fabric) Config() []byte {
+	device := world.Allow(f.DeviceConfig(), f.Allowed...)
+	if f.Linger == 0 {
+		return device
+	}
+	return fmt.Appendf(nil, `%s,"linger":%q}`, device[:len(device)-1], f.Linger)
+}
 
 // Rekey gives every seat a new key.
 func (f *Fabric) Rekey() {

@@ -48,17 +48,6 @@ func (m *Manifest) Seat(seat attest.Seat) (State, attest.Measurement) {
 	return m.Seats[seat].State, m.Releases[m.Seats[seat].Release]
 }
 
-// Count returns how many seats are in a state.
-func (m *Manifest) Count(state State) int {
-	n := 0
-	for _, e := range m.Seats {
-		if e.State == state {
-			n++
-		}
-	}
-	return n
-}
-
 func validateSeats(seats []SeatEntry, releases int) error {
 	if len(seats) > MaxSeats {
 		return fmt.Errorf("manifest has %d seats, over the limit of %d", len(seats), MaxSeats)

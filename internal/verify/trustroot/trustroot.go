@@ -79,8 +79,9 @@ type Log struct {
 func Load(path string) (*Root, error) {
 	var file struct {
 		Root
-		AccountToken string   `json:"account_token"`
-		Regions      []string `json:"regions"`
+		AccountToken string          `json:"account_token"`
+		Regions      []string        `json:"regions"`
+		Linger       config.Duration `json:"linger"`
 	}
 	if err := config.Load(path, &file); err != nil {
 		return nil, err

@@ -16,6 +16,7 @@ const (
 	KeepField    = FieldPrefix + "keep"
 	HistoryField = FieldPrefix + "history"
 	PartField    = FieldPrefix + "part"
+	LingerField  = FieldPrefix + "linger" // one byte of seconds
 	// KeptField is in a response. Its value is that of Kept.String.
 	KeptField = FieldPrefix + "kept"
 )
@@ -65,6 +66,11 @@ func (t Turn) AppendFields(dst bhttp.Fields) bhttp.Fields {
 		add(PartField, part.append(nil))
 	}
 	return dst
+}
+
+// Linger returns the field which asks that the answer go on for so long without a reader.
+func Linger(d time.Duration) bhttp.Field {
+	return bhttp.Field{Name: LingerField, Value: fieldEncoding.EncodeToString([]byte{byte(d / time.Second)})}
 }
 
 // DecodeField returns nil for a value that is not base64url.

@@ -7,8 +7,6 @@ import (
 	"strconv"
 	"strings"
 	"time"
-
-	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 // MaxWait is the longest wait, in seconds, that a server can ask for. A question that has no seat yet takes it as "give up".
@@ -30,16 +28,6 @@ func ParseHandshake(phrase string) error {
 		return Handshake(min(wait, MaxWait))
 	}
 	return nil
-}
-
-var body = problem.From(problem.Overloaded).Body()
-
-// Write refuses a request, and asks for a wait of some seconds.
-func Write(w http.ResponseWriter, wait int) {
-	w.Header().Set("Content-Type", problem.ContentType)
-	w.Header().Set("Retry-After", strconv.Itoa(wait))
-	w.WriteHeader(http.StatusServiceUnavailable)
-	_, _ = w.Write(body) // a caller that has gone needs no error
 }
 
 // Wait reports whether a reply is a refusal for overload, and the wait that it asks for, up to MaxWait seconds.

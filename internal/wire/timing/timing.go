@@ -55,6 +55,8 @@ const (
 	EvictedWait = 6500 * time.Millisecond
 	// ReaderWait is how long an unfinished answer goes on without a reader.
 	ReaderWait = 8 * time.Second
+	// MaxLinger is the longest that a question may ask for in place of that, and of Retention.
+	MaxLinger = 2 * time.Minute
 	// LateReaderWait is how long a node that has vacated its seat keeps its last answer.
 	LateReaderWait = 10 * time.Second
 	// Retention is how long a node keeps a part, or an answer that has ended, if it has the memory.

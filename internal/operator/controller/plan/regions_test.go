@@ -8,6 +8,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/operator/controller/health"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/seatcount"
 	"larchmere.example/blindlot/internal/verify/pool"
 )
 
@@ -42,7 +43,7 @@ func TestADeadPoolClosesOnlyWhileAnotherRegionCanAnswerForIt(t *testing.T) {
 		}
 		f.CloseDeadPools(&picture)
 		var m manifest.Manifest
-		if f.Describe(&m); m.Count(manifest.Live) != step.live {
+		if f.Describe(&m); seatcount.In(&m, manifest.Live) != step.live {
 			t.Errorf("%s: the seats %s are closed", step.what, f.Closed)
 		}
 	}
