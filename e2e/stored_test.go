@@ -56,7 +56,7 @@ func TestEveryReleasesFoldersOpenWhole(t *testing.T) {
 				t.Fatalf("the fleet came back as %+v, under %+v", o.Fleet, o.Approval)
 			}
 			for i, r := range o.Fleet.Releases {
-				if text := i == c.releases-1; r.Revoked == text || o.Approval.Lists(r.Measurement) != text {
+				if text := i == c.releases-1; r.Revoked == text || slices.Contains(o.Approval.Releases, r.Measurement) != text {
 					t.Errorf("release %d came back as %+v, under %+v", i, r, o.Approval)
 				}
 			}

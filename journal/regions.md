@@ -40,10 +40,11 @@ That last is a departure from rule 39. It does not change the bound, since the e
 
 Closing only masks the manifest. Evicting under the floor would have been simpler, but the planner would then have waited for 60% of the roster before listing any seat again.
 
-Three things went wrong on the way.
+Four things went wrong on the way.
 
 - The first rule counted only failed requests. Patience grows fourfold with each silence, so a new device took 13 s to leave a silent region. It now decides on a timer once enough has failed.
 - A probe at first checked only that a view was not smaller than the phone's. A region that was cut off from a quiet log passed that with an expired view, and six questions paid three redraws. They now pay one.
+- A call with no deadline gives up on refused connections after 3 s. On a slow link that came before the move in 2 of 30 runs. Another region's reply now starts that time again.
 - I meant to keep the loss in memory. A program that ends after each question would then have drawn in the dead region from the other's view, and paid each time. It is in the device's state.
 
 A phone carries no tokens for a region that it has not used. That would triple the issuers' work for apps that allow any region. The price is most of the 5 to 8 s that a device's first question takes after a loss,

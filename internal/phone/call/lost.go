@@ -67,12 +67,15 @@ func (c *Call) weighMiss(now Time) {
 	if d.since.IsZero() {
 		d.since, d.excused = now.Steady, d.misses
 	}
-	switch {
-	case !slices.ContainsFunc(c.route.others, func(r Region) bool { return !c.device.regions.heard[r.Name].Before(d.since) }):
+	if !slices.ContainsFunc(c.route.others, func(r Region) bool { return !c.device.regions.heard[r.Name].Before(d.since) }) {
 		d.excused = d.misses
 		for _, other := range c.route.others {
 			c.probe(now, other)
 		}
+		return
+	}
+	c.machine.Online()
+	switch {
 	case d.misses < d.excused+lostAfter:
 	case c.seat.seating.Kind == draw.None:
 		d.due = d.since.Add(regionPatience)

@@ -12,6 +12,9 @@ func (m *Machine) Hearing() bool {
 	return slices.ContainsFunc(m.requests.open, func(r *request) bool { return r.acknowledged && !r.doubted })
 }
 
+// Online reports that another region has given a good view, so faults of the present one need not last.
+func (m *Machine) Online() { m.backOff.disprove(Offline, Untrusted, OldView) }
+
 // RegionLost reports that the driver has turned to another region for views and draws.
 // The question leaves its seat if it can pay for that, unless the app has part of its answer.
 func (m *Machine) RegionLost() {

@@ -246,3 +246,22 @@ func TestAnAppMayNameOnlyTheTrustRootsRegions(t *testing.T) {
 		}
 	})
 }
+
+// A call with no deadline soon gives up on refused connections, which usually mean that the phone is offline.
+func TestAQuestionOnASlowLinkOutlastsItsRegionsRefusals(t *testing.T) {
+	simulateRegions(t, euAndUS, nil, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		p.answerIn("eu", "before")
+		p.intercept(func(req *http.Request) (*http.Response, error) {
+			const trip = 500 * time.Millisecond
+			if slices.Contains(f.Machines(0), req.URL.Host) {
+				return refuseConnection(req)
+			}
+			time.Sleep(3 * trip)
+			return nil, nil
+		})
+		p.restart()
+		if a, err := p.Ask(t.Context(), []byte("after")); err != nil || a.Pool != "us" {
+			t.Errorf("got %+v, %v", a, err)
+		}
+	})
+}

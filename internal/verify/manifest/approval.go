@@ -51,11 +51,6 @@ func (a *Approval) Signers(fleet string, keys []OfflineKey) int {
 	return n
 }
 
-// Lists reports whether a approves a release for its own roster, which is the first pool. A nil approval approves none.
-func (a *Approval) Lists(release attest.Measurement) bool {
-	return a != nil && slices.Contains(a.Releases, release)
-}
-
 // Equal reports whether two approvals agree in every field. Either may be nil.
 func (a *Approval) Equal(other *Approval) bool {
 	if a == nil || other == nil {

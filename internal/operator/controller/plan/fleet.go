@@ -219,7 +219,7 @@ func (f *Fleet) Measurement(id ReleaseID) attest.Measurement {
 
 // Usable reports whether id is a release that is approved and has not been revoked.
 func (f *Fleet) Usable(id ReleaseID) bool {
-	return id != 0 && !f.Releases[id-1].Revoked && (f.Approval == nil || f.Approval.Lists(f.Measurement(id)))
+	return id != 0 && !f.Releases[id-1].Revoked && (f.Approval == nil || slices.Contains(f.Approval.Releases, f.Measurement(id)))
 }
 
 // InRoster reports whether the approval lets phones draw seat i.

@@ -40,7 +40,7 @@ func WithdrawsFromFirstPool(m *manifest.Manifest, prev *manifest.Manifest) bool 
 }
 
 func allows(m *manifest.Manifest, release attest.Measurement) bool {
-	return slices.Contains(m.Releases, release) && (m.Approval == nil || m.Approval.Lists(release))
+	return slices.Contains(m.Releases, release) && (m.Approval == nil || slices.Contains(m.Approval.Releases, release))
 }
 
 // Unshrunk returns the fewest live seats with which a fleet that has had so many has not shrunk.
