@@ -272,10 +272,10 @@ func (s *State) redraw(tie *Tie, lot Lot) bool {
 		pick = lot.Pick()
 	}
 	excess.Sum += tollOf(lot).beyondFloor()
-	s.Budget -= Unit
 	if len(s.Others) > 0 {
 		s.In(tie.Pool).Debt += Unit
 	}
+	s.Budget -= Unit
 	tie.Pick = pick
 	tie.BarredSince = time.Time{}
 	tie.Moves++
