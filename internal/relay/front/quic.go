@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -29,6 +30,8 @@ const (
 	maxPerLoop = 64 << 10
 	// maxBufferedPerLoop bounds what phones have not acknowledged, or have sent out of order.
 	maxBufferedPerLoop = 64 << 20
+	// backlogLag is the lag from which the loops ask for more processors.
+	backlogLag = 50 * time.Millisecond
 	// fitEvery is how often the number of loops that take new connections is fitted to the processors in use.
 	fitEvery = 100 * time.Millisecond
 )
@@ -74,6 +77,9 @@ func serveQUIC(ctx context.Context, loops *loop.Group) error {
 	ticker := periodic.NewTicker(ctx, fitEvery)
 	defer ticker.Stop()
 	for inUse := len(loops.Loops()); ctx.Err() == nil; {
+		if slices.ContainsFunc(loops.Loops(), func(l *loop.Loop) bool { return l.Lag() > backlogLag }) {
+			economy.ReportBacklog()
+		}
 		// More loops than processors would only take turns, each with smaller batches.
 		if n := economy.InUse(); n != inUse && loops.Use(n) == nil {
 			inUse = n
@@ -90,17 +96,19 @@ func serveQUIC(ctx context.Context, loops *loop.Group) error {
 	return <-stopped
 }
 
-// Lag returns how long datagrams are waiting for the loop that is furthest behind. A loop that has caught up since
-// the last call does not count: it has met a stall or a burst, and no queue stands.
-func (s *Server) Lag() (lag time.Duration) {
+// Lag returns how long datagrams are waiting for the loops in use, on average, since the kernel may be holding up just one.
+// A loop that has caught up since the last call counts as 0: it has met a stall or a burst, and no queue stands.
+func (s *Server) Lag() time.Duration {
+	var sum, worst time.Duration
 	if loops := s.loops.Load(); loops != nil {
 		for _, l := range loops.Loops() {
 			if !l.CaughtUp() {
-				lag = max(lag, l.Lag())
+				lag := l.Lag()
+				sum, worst = sum+lag, max(worst, lag)
 			}
 		}
 	}
-	return lag
+	return min(sum/time.Duration(economy.InUse()), worst) // Loops that take no new connections still serve their old ones.
 }
 
 // admit refuses a connection that the relay has no memory or CPU for, before any work is done on its handshake.

@@ -146,8 +146,9 @@ func (g *Gate) Run(ctx context.Context) error {
 func (g *Gate) step(own time.Duration) {
 	if g.Lag != nil {
 		lag := g.Lag()
-		g.handshakes.step(lag)
 		g.hold.Store(int64(holdAfter(time.Duration(g.hold.Load()), lag)))
+		lag = g.handshakes.discount(lag, own)
+		g.handshakes.step(lag)
 		own = max(own, lag)
 	}
 	if g.backlogged.Swap(false) {

@@ -14,6 +14,8 @@ const (
 	// The limit engages after lagTicks in a row with such a wait. It must be quick: at 100 ms phones hedge, and at a second
 	// every open answer resumes, so that a loop stays behind for seconds though it admits nothing.
 	lagTicks = 2
+	// At most maxExcuse of a wait is put down to the machine, since phones hedge soon after that.
+	maxExcuse = 150 * time.Millisecond
 	// A phone that has waited for room may meet waitingFactor times that wait, and half as many again pass with it.
 	waitingFactor = 3
 	// Once one of those has been refused, only they pass for so many ticks.
@@ -35,10 +37,12 @@ type handshakeLimit struct {
 	allowed             atomic.Int64 // in each tick
 	passed, late, extra atomic.Int64 // in this tick. The last two were refused
 	reserved            atomic.Int64 // ticks that are left of reservedTicks
+	excuse              atomic.Int64 // how much of a wait is put down to the machine
 
 	// Only step uses these.
 	run, slack, ticks int // run is toward engaging, or toward letting go
 	usual             float64
+	turn              time.Duration
 }
 
 // leastPerTick always pass, however long they have waited.
@@ -46,7 +50,7 @@ const leastPerTick = int64(leastRate*tick/time.Second) + 1
 
 // refuses judges a hello that is new work.
 func (h *handshakeLimit) refuses(p refusal.Priority, waited time.Duration) bool {
-	longest, allowed := handshakeWait, h.allowed.Load()
+	longest, allowed := handshakeWait+time.Duration(h.excuse.Load()), h.allowed.Load()
 	if p == refusal.Waiting {
 		longest, allowed = waitingFactor*longest, allowed+allowed/2
 	}
@@ -66,6 +70,15 @@ func (h *handshakeLimit) refuses(p refusal.Priority, waited time.Duration) bool 
 		h.reserved.Store(reservedTicks)
 	}
 	return true
+}
+
+// discount takes how long the process has lately waited for its turn, and returns a lag less the part that this explains.
+// On cores that others keep busy, every hello waits like that however few come, and refusing them would cure nothing.
+func (h *handshakeLimit) discount(lag, turn time.Duration) time.Duration {
+	h.turn += (min(turn, maxExcuse) - h.turn) / window
+	excuse := min(2*h.turn, maxExcuse)
+	h.excuse.Store(int64(excuse))
+	return max(lag-excuse, 0)
 }
 
 // exempt counts a hello that passes unjudged.

@@ -80,3 +80,23 @@ func TestBusyDevicesAreNotHeldForLongerThanOthersWaitAtTheirSeats(t *testing.T) 
 		t.Error("half of the fleet has room, and a phone is refused")
 	}
 }
+
+func TestAWaitThatEveryTurnOfTheProcessHasIsNoReasonToRefuse(t *testing.T) {
+	const turn = 60 * time.Millisecond
+	for lag, refuses := range map[time.Duration]bool{2 * turn: false, 4 * turn: true} {
+		r := newRig()
+		r.Lag = after(0)
+		r.run(2*calm, turn, 0)
+		r.Lag = func() time.Duration { return lag }
+		r.run(lagTicks, turn, 0)
+		passed := 0
+		for range 20 {
+			if _, _, ok := r.Handshake(refusal.New, lag); ok {
+				passed++
+			}
+		}
+		if passed < 20 != refuses {
+			t.Errorf("with a lag of %v, %d of 20 passed", lag, passed)
+		}
+	}
+}

@@ -33,6 +33,8 @@ const (
 	tooLate = 10 * time.Millisecond
 	// starvedShare then takes the place of busyShare.
 	starvedShare = 0.4
+	// A kernel shares busy cores equally among threads. So a process with a backlog doubles its processors, up to so many.
+	backlogProcessors = 4
 )
 
 // Gather lets about that many bytes of garbage gather before a collection, however
@@ -84,6 +86,7 @@ type Governor struct {
 	used    time.Duration // the process's CPU time then
 	wasLate bool
 	wasFull bool
+	backlog bool // one was reported before this look
 	// excess is the recent CPU time that short jobs would not explain.
 	excess time.Duration
 	// needs holds the latest need of each size that no later one has reached, largest first.
@@ -130,6 +133,7 @@ func (g *Governor) look(due time.Time, long bool) {
 	now, used := time.Now(), cpuTime()
 	busy := float64(used-g.used) / float64(max(now.Sub(g.at), 1))
 	g.at, g.used = now, used
+	g.backlog = backlog.Swap(false)
 	Use(g.next(now, load{g.needs[0].processors, busy, now.Sub(due) > tooLate, long}))
 }
 
@@ -157,6 +161,9 @@ func (g *Governor) next(now time.Time, l load) int {
 	case l.late && g.wasLate:
 		// Threads beyond these would only queue behind one another, each with goroutines that it holds up.
 		n = max(n, int(math.Ceil(l.busy/starvedShare)))
+	}
+	if g.backlog {
+		n = max(n, min(2*l.have, backlogProcessors))
 	}
 	n, g.wasLate, g.wasFull = min(n, g.all), l.late, full
 	for last := len(g.needs) - 1; last >= 0 && g.needs[last].processors <= n; last-- {

@@ -96,3 +96,17 @@ func TestADiskGetsAProcessorOfItsOwn(t *testing.T) {
 		t.Errorf("afterwards: %v, and %d processors", err, runtime.GOMAXPROCS(0))
 	}
 }
+
+func TestAProcessThatGetsLittleCPUAddsProcessorsWhileItHasABacklog(t *testing.T) {
+	now := time.Unix(0, 0)
+	g, have := &Governor{all: 32, needs: []need{{1, now}}, backlog: true}, 1
+	for _, want := range []int{2, 4, 4} {
+		if have = g.next(now, load{have: have, busy: 0.1}); have != want {
+			t.Fatalf("it runs on %d, want %d", have, want)
+		}
+	}
+	g.backlog = false
+	if have = g.next(now.Add(calmTime), load{have: have, busy: 0.1}); have != 1 {
+		t.Errorf("with the backlog gone, it runs on %d", have)
+	}
+}

@@ -52,3 +52,8 @@ func change(f func()) {
 		inUse.Store(int64(n))
 	}
 }
+
+var backlog atomic.Bool // since a Governor last looked
+
+// ReportBacklog tells the Governor that work is piling up, however little CPU the process is using.
+func ReportBacklog() { backlog.Store(true) }
