@@ -179,7 +179,7 @@ clients: wheel npm
 # The npm package. Building it needs Node.js.
 npm: $(NPM_TOOLS)/installed
 	rm -rf $(DIST)/npm
-	GOOS=js GOARCH=wasm GOWASM= $(BUILD) -ldflags='-buildid= -s -w' -o $(DIST)/npm/blindlot.wasm ./clients/npm/wasm
+	GOOS=js GOARCH=wasm GOWASM= $(BUILD) -tags nethttpomithttp2 -ldflags='-buildid= -s -w' -o $(DIST)/npm/blindlot.wasm ./clients/npm/wasm
 	cp "$$(go env GOROOT)/lib/wasm/wasm_exec.js" $(DIST)/npm/
 	$(NPM_TOOLS)/.bin/tsc -p clients/npm --outDir $(DIST)/npm
 	cd packaging && GOOS= GOARCH= go run . -version $(VERSION) -commit $(COMMIT) -date $(SOURCE_DATE_EPOCH) \

@@ -44,6 +44,9 @@ func (s *source) Close() error {
 // fetchTransport is the transport in a browser, which does the TLS and keeps the connections itself.
 type fetchTransport struct{ host js.Value }
 
+// HearsNoHeartbeats keeps the client from taking a long upload for a dead relay.
+func (fetchTransport) HearsNoHeartbeats() {}
+
 func (t fetchTransport) RoundTrip(req *http.Request) (*http.Response, error) {
 	ctx, body := req.Context(), js.Null()
 	if req.Body != nil {

@@ -32,10 +32,14 @@ func newServer(handler http.Handler) *server {
 
 // start begins a request. Its response leaves only as fast as read is called.
 func (s *server) start(id int, request js.Value) {
-	body := goBytes(request.Get("body"))
+	var body []byte
+	size := request.Get("body").Length()
+	if size <= blindlot.MaxQuestion { // The handler refuses any other by its length, and memory that has grown never shrinks.
+		body = goBytes(request.Get("body"))
+	}
 	req := &http.Request{
 		Method: request.Get("method").String(), URL: &url.URL{Path: request.Get("path").String()}, ProtoMajor: 1, ProtoMinor: 1,
-		Header: goFields(request.Get("headers")), Body: io.NopCloser(bytes.NewReader(body)), ContentLength: int64(len(body)),
+		Header: goFields(request.Get("headers")), Body: io.NopCloser(bytes.NewReader(body)), ContentLength: int64(size),
 	}
 	ctx, unread := proxy.Direct(context.Background())
 	ctx, cancel := context.WithCancel(ctx)

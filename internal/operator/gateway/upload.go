@@ -6,7 +6,6 @@ import (
 	"larchmere.example/blindlot/internal/wire/bhttp"
 	"larchmere.example/blindlot/internal/wire/nodestate"
 	"larchmere.example/blindlot/internal/wire/ohttp"
-	"larchmere.example/blindlot/internal/wire/outer"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -86,7 +85,7 @@ func (q *request) take(p []byte) {
 // charge bounds the request's size, and the memory that it takes unpaid.
 func (q *request) charge(n int) error {
 	in := q.in
-	if in.received += n; in.received > outer.MaxRequest {
+	if in.received += n; in.received > hop.MaxRequest {
 		return hop.ErrTooLarge
 	}
 	if in.phase != passing && in.received > freeBytes {

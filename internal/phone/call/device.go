@@ -25,8 +25,9 @@ const (
 
 // A Device is what a phone's calls share in memory while its app runs. What must outlive that is in its device.State.
 type Device struct {
-	shipped  *trustroot.Root
-	verifier Verifier
+	NoHeartbeats bool // its transport hears none, as in a browser, so every relay is as silent as a stock one
+	shipped      *trustroot.Root
+	verifier     Verifier
 	// latest is the snapshot of the newest stored state that a call has seen. It is never nil.
 	latest *Snapshot
 	// manifest is that of the last such snapshot that was verified, or nil.

@@ -198,7 +198,7 @@ func (c *Call) followPreparation(now Time, r *request, s question.Send) bool {
 	case s.Need == question.Part && c.prepared.followsUpload:
 		c.prepared.followsUpload = false
 		// The preparation watches its own upload. But a stock relay gives it no sign, and only the question hears the node.
-		if p.upload != nil && p.upload.Stock {
+		if p.upload != nil && (p.upload.Stock || c.device.NoHeartbeats) {
 			r.meter = p.upload
 		} else {
 			r.nextSign = now.Steady.Add(signEvery)

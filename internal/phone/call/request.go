@@ -143,7 +143,7 @@ func (c *Call) start(now Time, r *request, s question.Send) {
 	if s.Need == question.Bundle || s.Need == question.Part || s.Need == question.Message {
 		c.fillForSeat(x, s)
 	}
-	c.machine.Sent(s.ID, x.Server, x.Stock)
+	c.machine.Sent(s.ID, x.Server, x.Stock || c.device.NoHeartbeats)
 	if s.Need == question.ViewOnly && c.shareView(now, r, x) {
 		return
 	}

@@ -18,6 +18,7 @@ import (
 	"testing/iotest"
 	"time"
 
+	"larchmere.example/blindlot/internal/server/hop"
 	"larchmere.example/blindlot/internal/testkit/fronttest"
 	"larchmere.example/blindlot/internal/wire/outer"
 	"larchmere.example/blindlot/internal/wire/timing"
@@ -231,7 +232,7 @@ func TestARefusalInTheMiddleOfAnUploadIsRead(t *testing.T) {
 		p := newPhone(t, party)
 		body, tail := io.Pipe()
 		req := post(t.Context(), r.URL(outer.Path), body, o)
-		req.ContentLength = outer.MaxRequest + 1
+		req.ContentLength = hop.MaxRequest + 1
 		if got := p.try(req); got.err != nil || got.StatusCode != http.StatusRequestEntityTooLarge {
 			t.Fatalf("%+v", got)
 		}

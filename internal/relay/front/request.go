@@ -8,7 +8,6 @@ import (
 	"larchmere.example/blindlot/internal/relay/quic"
 	"larchmere.example/blindlot/internal/server/hop"
 	"larchmere.example/blindlot/internal/server/link"
-	"larchmere.example/blindlot/internal/wire/outer"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -227,7 +226,7 @@ func (r *request) readBody(p []byte) {
 		data, rest, err := r.body.next(p)
 		r.uploaded += int64(len(data))
 		whole := r.body.ended()
-		if err != nil || r.uploaded > outer.MaxRequest || r.fin && len(rest) == 0 && !whole {
+		if err != nil || r.uploaded > hop.MaxRequest || r.fin && len(rest) == 0 && !whole {
 			r.refuse(hop.ErrCutShort)
 			return
 		}

@@ -15,6 +15,9 @@ import (
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
+// MaxRequest bounds an encapsulated request: the largest question, and room for each layer's framing.
+const MaxRequest = outer.MaxQuestion + 1<<20
+
 // StallTime is how long a phone may send or read nothing, with more to come,
 // before its request is dropped.
 const StallTime = 10 * time.Second
@@ -55,7 +58,7 @@ type Acceptor func(caller link.Stream, mode outer.Mode, size int64) link.Receive
 
 // RequestMode checks what can be told of an encapsulated request from its head.
 func RequestMode(r *http.Request) (outer.Mode, *problem.Error) {
-	if r.ContentLength > outer.MaxRequest {
+	if r.ContentLength > MaxRequest {
 		return 0, ErrTooLarge
 	}
 	mediaType := r.Header.Get("Content-Type")
@@ -107,7 +110,7 @@ func (u *Upload) Next(b *link.Batch) (last bool, failure *problem.Error) {
 		n, err = u.Body.Read(buf.B[:link.MaxFrame])
 	}
 	last = errors.Is(err, io.EOF)
-	if u.total += int64(n); u.total > outer.MaxRequest || (err != nil && !last) {
+	if u.total += int64(n); u.total > MaxRequest || (err != nil && !last) {
 		u.To.Closed(b, ErrGone)
 		return false, ErrCutShort
 	}

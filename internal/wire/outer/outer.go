@@ -18,13 +18,8 @@ const (
 	Unspent    = "unspent"
 )
 
-const (
-	// MaxQuestion bounds a question's content.
-	MaxQuestion = 32 << 20
-	// MaxRequest bounds an encapsulated request: the largest question, and room for
-	// each layer's framing.
-	MaxRequest = MaxQuestion + 1<<20
-)
+// MaxQuestion bounds a question's content.
+const MaxQuestion = 32 << 20
 
 // A Mode says whether a message is sealed whole or in chunks.
 type Mode uint8
