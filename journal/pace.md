@@ -61,6 +61,8 @@ A node's profile is flat, and all of it runs on cold caches: the standard librar
 chunks 7%. Each further wake-up with its packet costs about 60 µs, and there are three more of them. Even a step of 50 ms leaves 1.4 times.
 So the rise is the price of two promises, that timing hides the seat and that a node's cryptography is the library's. No tuning that was found wins it back.
 
+Nodes now tick [once in three steps](strides.md), while a late chunk still waits only one.
+
 ## Wrong guesses
 
 - That holding chunks at the gateway would halve its wake-ups. They stayed at about four an answer, since questions, bundles and the ledger's votes cause most of them.

@@ -3,8 +3,8 @@
 //
 // Each reader of an answer gets its own phase of the pace, drawn from that grid, so the
 // phase says nothing of the seat. Answers that draw the same instant share a wake-up and a
-// write on every hop. Nodes make chunks on the grid, and gateways hold them until the
-// same grid by their own clocks, a little later. A relay therefore sees only its
+// write on every hop. Nodes make chunks once a stride, and gateways hold them until the
+// next stride by their own clocks, a little later. A relay therefore sees only its
 // gateway's clock, however wrong a node's is and however far away the node stands.
 // What cannot wait for that grid takes a finer one.
 package pace

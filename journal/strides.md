@@ -1,0 +1,50 @@
+# Nodes that tick once in three steps
+
+## The problem
+
+[The profile](where-the-cpu-goes.md) gave a third of a node's CPU to its wheel. A node with 65 open answers had something due at each 10 ms step, and sent datagrams of one or two chunks.
+A sketch with both grids at 30 ms saved 200 µs an answer. But a chunk that missed its instant then waited 30 ms, and a chunk's p99 was 35 ms in two runs of six.
+
+## The options
+
+Two answers share a wake-up only if they share a phase, and [a phase must not depend on the seat](pace.md). So the only choice is fewer phases, and what to do with a chunk that comes at another time.
+
+| Option | Verdict |
+|---|---|
+| Both grids at 30 ms | A late chunk waits 30 ms, and so does every chunk of a node whose clock is 5 ms behind |
+| Nodes at 30 ms, gateways at 10 | The step at which an answer's chunks leave sorts the seats by their clocks |
+| The same, and the gateway corrects each node's clock | Leaks whenever the correction is wrong or new |
+| **The gateway holds chunks until its own stride, lets an overdue one go at the next step, and shifts nodes whose chunks keep waiting** | Shipped. A wrong shift costs only time |
+| Each gateway has its strides at another step | Not built. Bursts at relays would be a third as large, but nodes would wake as often as before |
+
+A piece already says when the next is due, so the gateway can tell an overdue chunk from an early one. It cannot for an answer's first paced chunk, or where UDP is blocked.
+
+## Measurements
+
+`peak.json` at 2,400 questions a second on 80 nodes, for 25 s with no events, on a 32-core EPYC guest without IFMA. The commits ran in turn, and no question failed.
+The second also has CIRCL's X25519, and adds a gateway's processors at 75% busy. Nothing touched the issuer, so it shows the drift.
+
+| | Stolen, % | Node, µs | Gateway | Issuer | All roles | Warm p99, ms | A chunk's p50; p99 |
+|---|---|---|---|---|---|---|---|
+| `a1683c86` | 10.9 | 1,251 | 870 | 525 | 4,699 | 80 | 5.7; 26 |
+| | 0.1 | 1,039 | 754 | 454 | 4,054 | 21.3 | 5.2; 10.4 |
+| | 0.7 | 1,130 | 804 | 478 | 4,366 | 21.6 | 5.3; 11.5 |
+| **Strides** | 0.6 | 935 | 653 | 491 | 4,015 | 22.3 | 6.7; 14.2 |
+| | 0.1 | 884 | 620 | 469 | 3,828 | 20.6 | 6.6; 13.8 |
+| | 2.6 | 969 | 681 | 505 | 4,176 | 25.9 | 6.7; 14.2 |
+
+Against the issuer, a node takes 0.81 of what it did, all of it from strides, and a gateway 0.80. **The price is 1.4 ms of a chunk's median delay and 3 ms of its p99,** since each burst is three times as large.
+That is `68e117b`'s p99 again, and misses the target of 10. The first byte's p99 did not move.
+
+Gateways now add a processor when one look finds 75% or the last second's mean 60%, since a rehearsal on hosts that lost up to 45% of their time needed the room. That rule was not in these runs.
+
+## Wrong guesses
+
+- **That a shift should move open answers too.** Some of one node's answers then jumped by a stride at one moment, which a relay could see. A shift now holds only for later streams. That also tells the gateway exactly which chunks show the new offset, so it needs no timer.
+- **That no pace is shorter than a stride.** A fault test sets 10 ms, and its pause grew past its limit. Such a pace uses every step, and the gateway does not hold it.
+- **That heartbeats could be 300 ms apart.** The promise holds at the relay, so they are 270 ms apart, and were 290. Only about a fifth of answers wait long enough for one.
+
+## What a relay sees
+
+`e2e.TestChunkTimesDoNotShowTheSeat` named the seat of 87 of 720 answers, where chance is 90.
+The hold lengthens the gap between a first output and the next chunk. For a node with a wrong clock that was up to 10 ms. It is now up to 30 for the answers that a link opens before its first five ticks.
