@@ -23,7 +23,8 @@ const (
 	redialWanted = 20 * time.Millisecond
 	// connectWait is how long a dial takes at most, unless it hangs.
 	connectWait = 100 * time.Millisecond
-	dialTime    = 2 * time.Second
+	// A dial gets dialTime, and so many times the gateway's lag.
+	dialTime, dialTrips = 2 * time.Second, 4
 )
 
 var errSeatDown = problem.New(problem.SeatUnavailable, "the gateway cannot reach the seat's node")
@@ -173,7 +174,7 @@ func (s *seat) connect(ctx context.Context, all *seats) {
 		}
 	}
 	done := all.turnToDial()
-	dialing, cancel := context.WithTimeout(ctx, dialTime)
+	dialing, cancel := context.WithTimeout(ctx, dialTime+dialTrips*all.lag())
 	s.mu.Lock()
 	s.dialled, s.hangUp = time.Now(), cancel
 	s.mu.Unlock()

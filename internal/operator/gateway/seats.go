@@ -68,6 +68,7 @@ func newSeats(id *mtls.Identity, log *mirror.Mirror, datagrams *datagrams, env s
 		return n
 	})
 	env.Gauge("blindlot_gateway_lead_seconds", "Mean time for which a first output is held, to hide the distance to its seat.", s.meanLead)
+	env.Gauge("blindlot_gateway_lag_seconds", "Round trip that most links to nodes have in common, if it is 50 ms or more.", func() float64 { return s.lag().Seconds() })
 	return s
 }
 

@@ -62,7 +62,7 @@ func TestAGatewayGetsEachPieceAgainOnlyOnce(t *testing.T) {
 	s.Add(4, Piece{Data: []byte("other")}, 0)
 	var got []byte
 	for _, now := range []time.Duration{time.Millisecond, time.Second, 2 * time.Second} {
-		s.Resend(2, Range{Length: everything}, now, func(p Piece) { got = append(got, p.Data...) })
+		s.Resend(2, Range{Length: 1 << 30}, now, func(p Piece) { got = append(got, p.Data...) })
 		got = append(got, '.')
 	}
 	if string(got) != ".abc.." {

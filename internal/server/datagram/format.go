@@ -104,9 +104,6 @@ func ParsePiece(p []byte) (Piece, error) {
 // A Range is a stretch of a response that a gateway lacks.
 type Range struct{ Offset, Length uint32 }
 
-// everything is the Length of a Range whose end the gateway does not know.
-const everything = 1 << 30
-
 // Append appends the payload of a FrameResend.
 func (r Range) Append(dst []byte) []byte {
 	return be.AppendUint32(be.AppendUint32(dst, r.Offset), r.Length)

@@ -14,9 +14,10 @@ const (
 	// asks at the tick after the one that should have had the piece.
 	grace = 8 * time.Millisecond
 	// A request for a piece that is only late costs four packets, and enough of them make a node fall back to the link.
-	// So each adds graceStep to the grace, up to maxExtraGrace, and needlessEvery pieces that needed no request take it off again.
+	// So each adds graceStep and 1/graceGrowth to the grace, up to maxExtraGrace, and needlessEvery pieces that needed no request take it off again.
 	graceStep     = time.Millisecond
-	maxExtraGrace = 100 * time.Millisecond
+	graceGrowth   = 16
+	maxExtraGrace = time.Second
 	needlessEvery = 250
 	// firstRetry is the wait before a second request, and doubles with each. The link loses no
 	// request, but a node that was itself late had nothing to send for the first.
@@ -57,10 +58,11 @@ type Receiver[T any] struct {
 
 // NoteDatagram comes before Take, for a piece that a datagram has brought.
 func (r *Receiver[T]) NoteDatagram(s *Response[T], p Piece) {
+	step := graceStep + r.extraGrace/graceGrowth
 	if s.asked > 0 && s.distance(p) == 0 || s.distance(p) < 0 {
-		r.extraGrace = min(r.extraGrace+graceStep, maxExtraGrace)
+		r.extraGrace = min(r.extraGrace+step, maxExtraGrace)
 	} else {
-		r.extraGrace = max(r.extraGrace-graceStep/needlessEvery, 0)
+		r.extraGrace = max(r.extraGrace-step/needlessEvery, 0)
 	}
 }
 
@@ -166,11 +168,12 @@ func (r *Receiver[T]) Overdue(now time.Duration, ask func(owner T, missing Range
 			continue
 		}
 		s := r.open[i]
-		missing := Range{Offset: s.have, Length: everything}
+		// With no gap, only the next piece is asked for. A request that waits in a queue would bring all that has left meanwhile.
+		missing := Range{Offset: s.have, Length: 1}
 		if len(s.early) > 0 {
 			missing.Length = s.early[0].Offset - s.have
 		}
-		if wait := firstRetry << s.asked; wait < Keep {
+		if wait := (firstRetry + r.extraGrace) << s.asked; wait < Keep {
 			r.due[i] = now + wait
 			s.asked++
 		} else {

@@ -27,9 +27,6 @@ func (l *Link) putPing() {
 }
 
 func (l *Link) gotPong() {
-	if l.opts.Echo == nil {
-		return
-	}
 	l.mu.Lock()
 	l.echo.pongs++
 	timed, sent := l.echo.pongs == l.echo.timed, l.echo.sent

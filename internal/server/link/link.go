@@ -61,7 +61,7 @@ type Link struct {
 	opts Options
 
 	reads       atomic.Uint64 // how many times the peer has been heard
-	heardBeside atomic.Bool   // since the watcher last looked
+	heardBeside atomic.Bool   // since the watcher's last tick
 	suspect     atomic.Bool
 	silentAt    atomic.Uint64 // reads+1 when its unread streams were last abandoned
 

@@ -38,6 +38,7 @@ type Patience struct {
 
 	// RollCall, unless it is 0, has late answers to a tick's probes bring probes of all the quiet links, at most that often.
 	// The watcher so finds that it is itself cut off before it gives up on any stream.
+	// It then also measures the Lag, and adds to all the times above while there is one.
 	RollCall time.Duration
 }
 
@@ -65,6 +66,16 @@ func (p Patience) stretched(factor float64) Patience {
 	return p
 }
 
+// allowing returns p with more time for each answer. It also probes later, since probes would lengthen the queue.
+func (p Patience) allowing(more time.Duration) Patience {
+	p.Asked, p.Open = p.Asked+more/4, p.Open+more/4
+	p.Suspect, p.Abandon, p.Dead = p.Suspect+more, p.Abandon+more, p.Dead+more
+	if p.Unanswered > 0 {
+		p.Unanswered += more
+	}
+	return p
+}
+
 // A Watcher probes any number of links from one timer.
 type Watcher struct {
 	patience Patience
@@ -75,7 +86,9 @@ type Watcher struct {
 	// callDue says that a roll call is wanted, and callIn how soon the next may be.
 	callDue bool
 	callIn  time.Duration
+	meter   lagMeter
 
+	lag                atomic.Int64
 	cutOff, anyOverdue atomic.Bool
 }
 
@@ -84,6 +97,7 @@ type silence struct {
 	reads      uint64
 	quiet      time.Duration
 	excused    time.Duration // how long it was quiet before that, with signs of life beside the link
+	lives      bool          // something came in the last tick, if only beside the link
 	probed     bool
 	called     bool // the probe is a roll call's, and so brings no other
 	unanswered time.Duration
@@ -129,18 +143,22 @@ func (w *Watcher) tick(late time.Duration) {
 		late = 0 // so long a stop was a pause, and says nothing of load
 	}
 	w.stretch = max(w.stretch*(1-float64(w.patience.Tick)/float64(memory)), w.patience.stretchBy(late))
+	// A watcher that hears its peers and cannot reach them is cut off too, so an open survey does not put that news off.
+	ended, open := w.meter.allowances()
 	p := w.patience.stretched(w.stretch)
+	overdueAfter := (p.Abandon + ended) / overdueShare
+	p = p.allowing(open)
 	var overdue, sampled, sampledLate int
 	for l, s := range w.links {
+		s.lives = l.heardBeside.Load() && l.heardBeside.Swap(false)
 		inSample := s.probed && s.unanswered == 0 && !s.called
 		if inSample {
 			sampled++
 		}
 		if reads := l.reads.Load(); reads != s.reads {
 			w.stretch = max(w.stretch, min(w.patience.stretchBy(s.unanswered), p.PeerStretch))
-			*s = silence{idle: s.idle, reads: reads}
+			*s = silence{idle: s.idle, reads: reads, lives: true}
 			l.suspect.Store(false)
-			l.heardBeside.Store(false)
 			continue
 		}
 		if !s.probed {
@@ -152,7 +170,7 @@ func (w *Watcher) tick(late time.Duration) {
 			sampledLate++
 		}
 		s.unanswered += p.Tick
-		if s.unanswered >= p.Abandon/overdueShare {
+		if s.unanswered >= overdueAfter {
 			overdue++
 		}
 		if s.unanswered >= p.Suspect {
@@ -168,7 +186,12 @@ func (w *Watcher) tick(late time.Duration) {
 	}
 	w.cutOff.Store(2*overdue > len(w.links))
 	w.anyOverdue.Store(overdue > 0)
-	w.callDue = w.callDue || sampledLate > 0 && lateShare*sampledLate >= sampled
+	probesLate := sampledLate > 0 && lateShare*sampledLate >= sampled
+	if p.RollCall > 0 {
+		w.meter.tick(&b, w.links, p.Tick, sampledLate > 0)
+		w.lag.Store(int64(w.meter.lag()))
+	}
+	w.callDue = (w.callDue || probesLate) && w.Lag() == 0
 	w.callRoll(&b)
 }
 
@@ -205,16 +228,16 @@ func (l *Link) Doubt() {
 // probe sends a ping if the peer has been quiet for too long.
 func (l *Link) probe(b *Batch, p *Patience, s *silence) (sent bool) {
 	l.mu.Lock()
-	limit, lives := s.idle, l.heardBeside.Swap(false)
+	limit := s.idle
 	if l.askedAt > l.reads.Load() {
 		// A peer that lives, and whose kernel has the request, will soon answer by itself. A ping would cost three packets more.
-		if lives && l.sock.Acknowledged() {
+		if s.lives && l.sock.Acknowledged() {
 			s.excused, s.quiet = s.excused+s.quiet, 0
 		}
 		limit = min(p.Asked, p.Open-s.excused)
 	} else if len(l.streams) > 0 {
 		limit = p.Open
-		if lives {
+		if s.lives {
 			s.quiet = 0
 		}
 	}

@@ -41,6 +41,7 @@ type Network struct {
 	machines map[netip.Addr]*Machine
 	paths    map[[2]string]Path
 	pipes    map[*pipe]struct{} // those that a cut holds up
+	queues   map[string]queue   // by machine
 	watcher  func(Packet)
 	loses    func(Packet) bool
 	slowness time.Duration // a factor
@@ -53,6 +54,7 @@ func New(seed uint64) *Network {
 	return &Network{
 		random: rand.New(rand.NewPCG(seed, 0)), addrs: map[string]netip.Addr{}, machines: map[netip.Addr]*Machine{},
 		paths: map[[2]string]Path{}, pipes: map[*pipe]struct{}{}, slowness: 1, onDemand: map[netip.Addr]chan struct{}{},
+		queues: map[string]queue{},
 	}
 }
 

@@ -47,7 +47,7 @@ func newPipe(from, to *Machine) *pipe {
 func (p *pipe) send(s segment) {
 	n := p.from.net
 	path := n.path(p.from, p.to)
-	delay := n.flightTime(path)
+	delay := n.flightTime(path) + n.queueTime(p.from, p.to)
 	for wait := resendTime + 2*path.Delay; wait < time.Minute && n.happens(path.Loss); wait *= 2 {
 		delay += wait
 	}

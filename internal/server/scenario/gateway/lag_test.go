@@ -1,0 +1,120 @@
+package gateway
+
+import (
+	"errors"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"larchmere.example/blindlot/internal/phone/seal"
+	"larchmere.example/blindlot/internal/testkit/simnet"
+	"larchmere.example/blindlot/internal/testkit/world"
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/wire/bhttp"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+// askSteadily asks seats at random, 40 times a second for that long.
+func (w *bed) askSteadily(length time.Duration) (calls []*call) {
+	const gap = 25 * time.Millisecond
+	draws, verified := rand.New(rand.NewPCG(1, 2)), w.Verified(time.Now())
+	w.hasty = true
+	for range length / gap {
+		number, now := attest.Seat(draws.IntN(len(w.Nodes()))), time.Now()
+		q, request := seal.NewQuestion(number), seal.Request{Head: &bhttp.Request{Method: "POST", Path: "/v1/ask"}, Body: []byte("q")}
+		must(q.Seal(must(verified.Admit(number, w.Node(number).Bundle(), now)), world.Mint(), request, now))
+		m := q.Ask(false)
+		calls = append(calls, w.post(m.Bytes(), m))
+		time.Sleep(gap)
+	}
+	return calls
+}
+
+// The gateway's own network passes only half of the packets that its load needs, so every node seems late.
+func TestAGatewayBehindALongQueueBlamesNoSeatAndAddsNoPackets(t *testing.T) {
+	new(bed).play(t, world.Config{Seats: 40, Node: `{"slots": 100}`}, func(w *bed) {
+		w.engine = repeats(15)
+		var packets, datagrams atomic.Int64
+		w.Net.Watch(func(p simnet.Packet) {
+			if p.From == w.gateway.Name || p.To == w.gateway.Name {
+				packets.Add(1)
+			}
+			if p.Datagram {
+				datagrams.Add(1)
+			}
+		})
+		time.Sleep(8 * time.Second) // The gateway times the way to each node.
+		calls := w.askSteadily(2 * time.Second)
+		packets.Store(0)
+		calls = append(calls, w.askSteadily(time.Second)...)
+		needed := int(packets.Swap(0))
+
+		const seconds = 8
+		w.Net.LimitPackets(w.gateway.Name, needed/2)
+		calls = append(calls, w.askSteadily(seconds*time.Second)...)
+		if got := int(packets.Load()) / seconds; got > needed {
+			t.Errorf("it had %d packets a second behind the queue, and %d before", got, needed)
+		}
+		w.Net.LimitPackets(w.gateway.Name, 2*needed)
+		time.Sleep(6 * time.Second)
+		outcomes := map[string]int{}
+		for _, c := range calls {
+			switch chunks := c.opened(); {
+			case len(chunks) > 0 && chunks[len(chunks)-1].Last:
+				outcomes["whole"]++
+			case c.over() && len(chunks) == 0 && errors.Is(c.refusal(), problem.Overloaded):
+				outcomes["overloaded"]++
+			case c.over() && len(chunks) == 0 && errors.Is(c.refusal(), problem.LedgerUnavailable): // Its votes wait in the same queue.
+			default:
+				outcomes["failed"]++
+			}
+		}
+		// In the first 0.4 s of so sudden a queue, a node can by chance look dead.
+		if t.Log(outcomes); outcomes["failed"] > len(calls)/40 || outcomes["overloaded"] == 0 || outcomes["whole"] < len(calls)/3 {
+			t.Errorf("the questions ended as %v", outcomes)
+		}
+
+		datagrams.Store(0)
+		after := w.askSteadily(time.Second)
+		time.Sleep(2 * time.Second)
+		for _, c := range after {
+			if err := c.refusal(); err != nil {
+				t.Fatalf("with the queue gone, a question got %v", err)
+			}
+		}
+		if got := int(datagrams.Load()); got < 6*len(after) {
+			t.Errorf("with the queue gone, %d answers took only %d datagrams", len(after), got)
+		}
+	})
+}
+
+func TestASlowZoneIsNotTakenForTheGatewaysOwnQueue(t *testing.T) {
+	new(bed).play(t, world.Config{Seats: 12, Node: `{"slots": 100}`}, func(w *bed) {
+		w.engine = echo
+		for seat := range attest.Seat(4) {
+			w.setDistance(seat, 400*time.Millisecond)
+		}
+		for _, c := range w.askSteadily(3 * time.Second) {
+			if errors.Is(c.refusal(), problem.Overloaded) {
+				t.Fatal("the gateway said that it is overloaded")
+			}
+		}
+	})
+}
+
+func TestADeadMajorityIsFoundAsSoonAsOneDeadNode(t *testing.T) {
+	new(bed).play(t, world.Config{Seats: 12, Node: `{"slots": 100}`}, func(w *bed) {
+		w.engine = repeats(15)
+		time.Sleep(8 * time.Second) // The watch starts with more patience.
+		w.askSteadily(time.Second)
+		for seat := range attest.Seat(8) {
+			w.changeWay(seat, func(p *simnet.Path) { p.Cut = true })
+		}
+		for _, c := range w.askSteadily(time.Second) {
+			if errors.Is(c.refusal(), problem.Overloaded) || c.arrivals()[0].Sub(c.sentAt) > 401*time.Millisecond {
+				t.Fatalf("a question got %v after %v", c.refusal(), c.arrivals()[0].Sub(c.sentAt))
+			}
+		}
+	})
+}
