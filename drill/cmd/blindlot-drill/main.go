@@ -133,15 +133,24 @@ func (f *flags) report() *string {
 	return f.String("report", "", "the `file` for the JSON report; the HTML page goes beside it")
 }
 
-func (f *flags) probes(share *float64) {
-	*share = 1
-	f.Func("probes", "the `share` of questions that use the real client and give the waits; light phones ask the rest (default 1)", func(text string) (err error) {
-		*share, err = strconv.ParseFloat(text, 64)
-		if err != nil || !(*share > 0 && *share <= 1) {
-			return errors.New("want a number above 0 and at most 1")
+// probes returns a function that gives the flag's value as a share of a plan's questions.
+func (f *flags) probes() (shareOf func(*workload.Plan) float64) {
+	value, isRate := 1.0, false
+	const help = "the `share` of questions, or their rate as in 300/s, that use the real client and give the waits; light phones ask the rest (default 1)"
+	f.Func("probes", help, func(text string) (err error) {
+		text, isRate = strings.CutSuffix(text, "/s")
+		value, err = strconv.ParseFloat(text, 64)
+		if err != nil || !(value > 0 && (isRate || value <= 1)) {
+			return errors.New("want a share above 0 and at most 1, or a rate such as 300/s")
 		}
 		return nil
 	})
+	return func(p *workload.Plan) float64 {
+		if isRate {
+			return min(value/(p.Scale.BaseRateRPS*p.TurnsPerChat()), 1)
+		}
+		return value
+	}
 }
 
 func (f *flags) platformPerSeat(set *bool) {
@@ -158,12 +167,13 @@ func run(ctx context.Context, f *flags) error {
 	out, opts := f.report(), f.options()
 	f.IntVar(&opts.Shares, "shares", 0, "the `number` of processes that play phones (default: as many as the load needs)")
 	f.StringVar(&opts.Keep, "keep", "", "a new `folder` in which to keep the deployment, its logs and the histories")
-	f.probes(&opts.Probes)
+	probes := f.probes()
 	f.platformPerSeat(&opts.PlatformPerSeat)
 	p, err := f.parseWorkload("report")
 	if err != nil {
 		return err
 	}
+	opts.Probes = probes(p)
 	// A report that could not be saved should not cost a whole run, and an old one must not pass for this run's.
 	if err := errors.Join(os.MkdirAll(filepath.Dir(*out), 0o755), os.WriteFile(*out, nil, 0o644)); err != nil {
 		return err
@@ -196,7 +206,7 @@ func plan(_ context.Context, f *flags) error {
 	file := f.String("topology", "", "a topology `file`, in place of the roles' lists of hosts")
 	load := f.String("load", "", "the `hosts` that run the real client, separated by commas or spaces; as HOST=SPEED, each gets load in proportion")
 	light := f.String("light", "", "the `hosts` of light phones, in the same form; needs --probes")
-	f.probes(&s.Probes)
+	probes := f.probes()
 	f.platformPerSeat(&s.PlatformPerSeat)
 	lists := map[mtls.Role]*string{}
 	for _, role := range topology.Roles {
@@ -217,8 +227,8 @@ func plan(_ context.Context, f *flags) error {
 	if s.Light, err = parsePlayers(split(*light)); err != nil {
 		return usageError{fmt.Errorf("--light: %w", err)}
 	}
-	if (s.Probes < 1) != (len(s.Light) > 0) {
-		return usageError{errors.New("--light and a --probes below 1 go together")}
+	if s.Probes = probes(p); (s.Probes < 1) != (len(s.Light) > 0) {
+		return usageError{errors.New("--light and a --probes below the whole load go together")}
 	}
 	if *file != "" {
 		s.Topology, err = topology.Load(*file)

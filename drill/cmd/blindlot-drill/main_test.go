@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -253,6 +254,17 @@ func killShare(host int) {
 				pid, _ := strconv.Atoi(child)
 				syscall.Kill(pid, syscall.SIGKILL)
 			}
+		}
+	}
+}
+
+func TestProbesAreAShareOrARate(t *testing.T) {
+	plan := &workload.Plan{Workload: new(workload.Workload), Scale: workload.Scale{BaseRateRPS: 60_000}}
+	for text, want := range map[string]float64{"0.05": 0.05, "300/s": 0.005, "1e6/s": 1, "300": 0, "0/s": 0, "NaN/s": 0, "/s": 0} {
+		f := &flags{FlagSet: flag.NewFlagSet("", flag.ContinueOnError)}
+		shareOf := f.probes()
+		if err := f.Set("probes", text); (err != nil) != (want == 0) || err == nil && shareOf(plan) != want {
+			t.Errorf("%s gave %v and %v, want %v", text, shareOf(plan), err, want)
 		}
 	}
 }
