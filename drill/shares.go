@@ -45,8 +45,14 @@ const (
 	fewShares, fewConnections = 4, 2000
 )
 
-// sharesFor is the number of processes that a part of a plan's load needs.
-func sharesFor(plan *workload.Plan, part float64) int {
+// A process of light phones has one core, and is given work for lightBusy of it. These are the seconds of CPU that it
+// takes for a question, a byte of one and a chunk of an answer. journal/cheap-phones.md has the measurements.
+const lightBusy, lightQuestion, lightByte, lightChunk = 0.7, 650e-6, 8e-9, 15e-6
+
+// sharesFor is the number of processes that a part of a plan's load needs, if real clients ask it.
+func sharesFor(plan *workload.Plan, part float64) int { return processesFor(plan, part, false) }
+
+func processesFor(plan *workload.Plan, part float64, light bool) int {
 	rate, held := part*plan.PeakRate(), part*load.Connections(plan)
 	bytes, chunks, backlog := 0.0, 0.0, 0.0
 	for _, k := range plan.Kinds {
@@ -59,6 +65,9 @@ func sharesFor(plan *workload.Plan, part float64) int {
 		backlog = rate * plan.Clients.DeadlineSlackS.Duration().Seconds()
 	}
 	work := max(rate/shareRate, bytes/shareBytes, chunks/shareChunks)
+	if light {
+		work = (rate*lightQuestion + bytes*lightByte + chunks*lightChunk) / lightBusy
+	}
 	return int(math.Ceil(max(work, held/shareConnections, min(held/fewConnections, fewShares), backlog/shareBacklog, 1)))
 }
 
@@ -67,7 +76,7 @@ func (l *Layout) split(plan *workload.Plan, s Split, host func(name string) *Hos
 	realPart, lightShares := 1.0, 0
 	if len(s.Light) > 0 {
 		realPart = s.Probes
-		lightShares = roundUp(sharesFor(plan, 1-realPart), len(s.Light))
+		lightShares = roundUp(processesFor(plan, 1-realPart, true), len(s.Light))
 	}
 	realShares := roundUp(sharesFor(plan, realPart), len(s.Real))
 	switch {

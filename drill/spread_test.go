@@ -56,8 +56,12 @@ func TestLargeQuestionsAndStreamedAnswersGetMoreProcesses(t *testing.T) {
 	if n := sharesFor(plan, 4); plan.PeakRate()*4/float64(n) > 500 {
 		t.Errorf("%d processes would each get more streamed answers than a core can read", n)
 	}
+	light := processesFor(plan, 4, true)
 	for i := range plan.Kinds {
 		plan.Kinds[i].Share = 1.0 / 3 // one of them is photos
+	}
+	if heavy := processesFor(plan, 4, true); plan.PeakRate()*4/float64(light) > 800 || 2*heavy < 3*light {
+		t.Errorf("light phones get %d processes, and %d with photos", light, heavy)
 	}
 	if heavy := sharesFor(plan, 1); heavy < 2*usual {
 		t.Errorf("%d processes for seven times the bytes of %d", heavy, usual)

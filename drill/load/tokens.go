@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"larchmere.example/blindlot/drill/light"
 	"larchmere.example/blindlot/drill/light/lean"
 	"larchmere.example/blindlot/drill/link"
 	"larchmere.example/blindlot/drill/record"
@@ -232,6 +233,19 @@ func (p *tokenPool) parseKey(encoded []byte) (*token.PublicKey, error) {
 	return key, nil
 }
 
+// A tokenRequest is a batch that awaits its signatures.
+type tokenRequest interface {
+	Body() []byte
+	Finalize(response []byte) ([]token.Token, error)
+}
+
+func (p *tokenPool) newRequest(key *token.PublicKey, count int) (tokenRequest, error) {
+	if !p.g.Share.Light() {
+		return token.NewRequest(key, count)
+	}
+	return light.NewTokenRequest(key, count), nil
+}
+
 func (p *tokenPool) fetch(ctx context.Context, via http.RoundTripper, count int) error {
 	return p.fetchUnder(ctx, via, p.g.fleet.view().Manifest().Token, count)
 }
@@ -242,7 +256,7 @@ func (p *tokenPool) fetchUnder(ctx context.Context, via http.RoundTripper, curre
 	if err := errors.Join(keyErr, accountErr); err != nil {
 		return err
 	}
-	request, err := token.NewRequest(key, count)
+	request, err := p.newRequest(key, count)
 	if err != nil {
 		return err
 	}
