@@ -44,7 +44,7 @@ The price is that users of a relay that is really overloaded hear `busy` after 4
 
 ## A burst that fills the nodes still fails its excess
 
-`68e117b` left a shortage of nodes alone for 10 s, and a test held it to that. We put both back ([the patch](../experiments/relay/patient-shortage.patch)), and offered six nodes of one slot 40 questions a second from ten devices.
+`68e117b` left a shortage of nodes alone for 10 s, and a test held it to that. We put both back ([the patch](../experiments/relay/patient-shortage.patch), for `a1683c86`), and offered six nodes of one slot 40 questions a second from ten devices.
 
 | A shortage is refused after | Answered | `busy` | `steering-suspected` |
 |---|---|---|---|
@@ -59,5 +59,7 @@ So we kept the early refusal. A relay could also ask phones to wait for those 10
 - **That the median loop's lag should count, and not the worst.** New connections can be steered to a few of the loops, so the median may be idle in an overload. We dropped that without a run.
 
 ## What is left
+
+[A later entry](priorities-in-overload.md) takes up this, the saturated cores and the burst.
 
 A relay still cannot tell a resume from a new question before the handshake. So in a flood or a lasting overload, an answer that needs a new connection can break.
