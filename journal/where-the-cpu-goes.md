@@ -4,11 +4,11 @@
 
 On `peak.json` at 2,400 questions a second on 80 nodes, the fabric should take half of `68e117b`'s 5,530 µs an answer, or 2,765. With [the relay](relay-loops.md) and [the gateway](gateway-loops.md) on loops it takes about 4,300.
 
-**Six small changes together reach about 3,700, or 0.67. None of them ships yet.** Packets, syncs and cryptography alone take 0.40, so we do not expect tuning to reach half. That needs fewer chunks, requests or handshakes.
+**Six small changes together reach about 3,700, or 0.67. [The last section](#what-became-of-them) says which ship.** Packets, syncs and cryptography alone take 0.40, so we do not expect tuning to reach half. That needs fewer chunks, requests or handshakes.
 
 ## Method
 
-The machine was a 32-vCPU AMD EPYC (Zen 3) guest **without IFMA** that ran nothing else. The patches in `experiments/cpu` are for `8ab7e1ff`. As root, with Debian's `linux-perf`:
+The machine was a 32-vCPU AMD EPYC (Zen 3) guest **without IFMA** that ran nothing else. The patches in `experiments/cpu` are for `8ab7e1ff`, and `a1683c86` also has those that have since shipped. As root, with Debian's `linux-perf`:
 
     git apply experiments/cpu/measure.patch && make build && python3 experiments/cpu/profile.py bin perf
 
@@ -121,3 +121,27 @@ The patches are sketches. Only the drill has run most of them, and with no fault
 
 The first five would come to about 0.62, and all eight to about 0.51 if every guess holds.
 IFMA would take about 400 µs off both commits, which moves the ratio by only 0.02. The issuer, the collector and the count of system calls have little left to give.
+
+## What became of them
+
+This covers the roles behind the relay. "Side by side" is `experiments/pacing` at 900 questions a second on 30 nodes, with each variant in some of one run's processes, on a busy EPYC guest with IFMA.
+
+| Change | Seen | Verdict |
+|---|---|---|
+| `step`, as [strides](strides.md) | Node 0.81 | Ships |
+| `circl` and `share` | With strides, gateway 0.80 | Ship, with a mean of at most 60% busy |
+| `huge` in gateways | Side by side 0.98, 0.97, 0.95 and 0.97, with no more memory | Ships |
+| `huge` in nodes | 0.95, 0.97, 0.96 and 1.00, for up to 1.3 MB | Left out. A node's heap grows for its first minute, and [a first touch can stall](cold-memory.md) |
+| `gap` | Not run again | Left out. It adds 6% to the median wait for 1.5% of the CPU. At 60,000 a second the whole ledger takes 58 µs an answer |
+| No ping for a new question while its node's datagrams come | On the test bed, one write to the node in place of two | Ships. With 42 gateways we estimate 1.4 of a node's 22 packets an answer |
+| Scheduler slices of 0.3 ms: `slices.patch`, for `0ae1132c` | Side by side, nodes waited half as long for a core, and took 1 to 4% more CPU. Their questions' p99 went from 14.0, 7.0, 8.4 and 4.0 ms to 14.7, 6.5, 7.2 and 3.9 | Left out. It had no run on a quiet machine |
+| Loops that read nodes' links at their ticks | Those readers take 4 to 7% of a gateway, with 60 and 1,000 links | Not built. A first output waits for a tick either way, and the gateway would lose its time of arrival, which it needs to [hide the seat's distance](gateway-loops.md#leaks) |
+| Another inversion in X25519 | 2.9 µs, against 3.1 for CIRCL's and 2.2 for a variable-time one | Not built |
+| One check for a batch of signatures | At most a tenth of an issuer | Not built. A check of their product misses two lanes that are swapped, which gives the key away |
+
+Three findings on the cost and the tail:
+
+- **A node's page faults are those of its first minute,** while it gathers a minute of answers to resume. After 90 s it had 0.6 an answer, which took 3 µs, where it had 3.7 after 20 s. So a run of 25 s overstates a node by 15 to 35 µs.
+- **The wait before the attempt is the fetch of the view and the bundle,** by the 30% of questions that are not prepared. At 60,000 a second its median was 1 ms for prepared questions, 9 for the others, and 11 with a new connection. The design asks for that trip.
+- **The spend's tail is the disk's flush,** as far as we can see. On a busy guest a bare write and `fdatasync` took 0.3 ms at the median and 4.7 at p99, and the same with `O_DIRECT` or `O_DSYNC`.
+  All six replicas of a run on one machine share that disk. With their data in memory and no delay between zones, a gateway, the spend and a node together added 1.6 to 2.3 ms at the median, and 3.2 at p99 in the quietest run.
