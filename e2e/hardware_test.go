@@ -14,6 +14,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/platform/simvendor"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/evidence"
 )
 
 // editMachine changes a seat's simulated machine. Its next quote shows that.
@@ -122,4 +123,6 @@ func TestASeatWhoseGPUsFailIsNotQuoted(t *testing.T) {
 	f.editMachine(0, func(m *simvendor.Machine) { m.GPUs = 0 })
 	f.kill(mtls.NodeName(0))
 	f.awaitCause(0, "its GPUs are not verified")
+	f.editMachine(0, func(m *simvendor.Machine) { m.GPUs, m.Kind = 1, evidence.TDX }) // whose kernel has no certificate to give
+	f.awaitCause(0, "the chip gave no report")
 }

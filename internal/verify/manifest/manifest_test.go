@@ -12,6 +12,7 @@ import (
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/drafting"
+	"larchmere.example/blindlot/internal/verify/evidence"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 )
@@ -85,7 +86,8 @@ func FuzzParseEntry(f *testing.F) {
 	successor := &manifest.Successor{Root: []byte("{}")}
 	drafting.SignSuccessor(successor, "fleet", fleet.Offline[0])
 	drafting.SignSuccessor(successor, "fleet", fleet.Offline[1])
-	fleet.Log.Append(successor)
+	fleet.DemandHardware(evidence.TDX)
+	fleet.Log.Append(successor, &logentry.Enrolment{Certificates: []attest.Certificate{fleet.Certificate(0)}})
 	entries, _ := fleet.Log.Contents()
 	for _, e := range entries {
 		f.Add(e)
