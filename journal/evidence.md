@@ -3,7 +3,7 @@
 ## The problem
 
 The root of trust is a key in a file. To replace it, a phone must check an AMD SEV-SNP report or an Intel TDX quote by itself, in a few milliseconds,
-in a library that also builds for WebAssembly. This entry is the verifier. Bundles do not carry reports yet: [formats-for-growth](formats-for-growth.md) has their place.
+in a library that also builds for WebAssembly. This entry is the verifier. [Another](hardware.md) puts reports in bundles.
 
 ## The options
 
@@ -43,4 +43,4 @@ Google's two verifiers give a second opinion in `interop/evidence_test.go`.
 
 ## Not built
 
-Reports in bundles, the platform's side, NVIDIA's evidence, revocation lists and collateral, and a floor for AMD's mitigation vector.
+A floor for AMD's mitigation vector.

@@ -110,3 +110,4 @@ bytes        the chip's certificate. The vendor's roots and intermediates ship i
 ```
 
 A fleet has one version or the other, by its trust root, so all its replies but answers still share one size. A fleet without hardware keeps 2,288 bytes, and pays nothing.
+**Built and in use.** The chip has a signature of its own, and a `u8` length: [hardware](hardware.md) says why.
