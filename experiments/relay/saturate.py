@@ -3,11 +3,11 @@
 Run it as root in the checkout to be measured, which may be of an earlier release:
 
     saturate.py build
-    saturate.py FROM TO    # peak.json's traffic, rising between those rates in 36 s
+    saturate.py FROM TO    # peak.json's traffic, rising between those rates in 30 s
 
 The relay gets the last core, and all else stays off the last two.
 """
-import json, os, re, subprocess, sys, tempfile
+import json, os, re, subprocess, sys, tempfile, time
 
 PIN = """package main
 
@@ -21,7 +21,7 @@ func init() {
 	}
 }
 """
-SECONDS, STEP = 36, 3
+SECONDS, STEP = 30, 3
 cores = sorted(os.sched_getaffinity(0))
 program = os.path.abspath("bin/one-relay-drill")
 scratch = tempfile.TemporaryDirectory()
@@ -45,6 +45,17 @@ def build():
     subprocess.run(command, cwd="drill", env=dict(os.environ, CGO_ENABLED="0"), check=True)
 
 
+def watch(start):
+    """Returns how busy the relay is in each step, but for the first two."""
+    pid = subprocess.check_output(["pgrep", "-nf", f" relay --config {scratch.name}/"], text=True).strip()
+    ticks = []
+    for at in range(2 * STEP, SECONDS + 1, STEP):
+        time.sleep(max(start + at - time.time(), 0))
+        with open(f"/proc/{pid}/stat") as file:
+            ticks.append(sum(map(int, file.read().split()[13:15])))
+    return ["", ""] + [f"{(after - before) // STEP}%" for before, after in zip(ticks, ticks[1:])]
+
+
 def ramp(low, high):
     with open("workloads/peak.json") as file:
         workload = json.load(file)
@@ -58,15 +69,22 @@ def ramp(low, high):
     workload["pass"] = [dict(row, metric="error_share"), dict(row, metric="added_first_p99_ms", only={"state": "warm", "kinds": ["chat", "short"]})]
     os.sched_setaffinity(0, cores[:-2])
     report = os.path.join(scratch.name, "report.json")
-    run = subprocess.run([program, "run", write("ramp.json", json.dumps(workload)), "--scale", "one_machine", "--probes", "0.05", "--report", report], capture_output=True, text=True)
+    command = [program, "run", write("ramp.json", json.dumps(workload)), "--scale", "one_machine", "--probes", "0.05", "--report", report]
+    drill = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, env=dict(os.environ, TMPDIR=scratch.name))
+    said, busy = [], None
+    for line in drill.stdout:
+        said.append(line)
+        if f" 5 of {SECONDS} s" in line:
+            busy = watch(time.time() - 5)
+    drill.wait()
     if not os.path.exists(report):
-        sys.exit(run.stdout + run.stderr)
+        sys.exit("".join(said))
     with open(report) as file:
         errors, waits = (row["slices"] for row in json.load(file)["rows"])
-    print("offered, answered, unanswered share, warm p99 in ms")
-    for error, wait in zip(errors, waits):
+    print("offered, answered, unanswered share, warm p99 in ms, busy")
+    for error, wait, share in zip(errors, waits, busy):
         asked, failed = error.get("samples", 0), error.get("count", 0)
-        print(round(low + (high - low) * sum(error["window_s"]) / 2 / SECONDS), (asked - failed) // STEP, f"{failed / max(asked, 1):.3f}", wait["value"])
+        print(round(low + (high - low) * sum(error["window_s"]) / 2 / SECONDS), (asked - failed) // STEP, f"{failed / max(asked, 1):.3f}", wait["value"], share)
 
 
 build() if sys.argv[1] == "build" else ramp(*map(int, sys.argv[1:]))
