@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"larchmere.example/blindlot/internal/base/config"
@@ -19,6 +20,7 @@ import (
 	"larchmere.example/blindlot/internal/server/cors"
 	"larchmere.example/blindlot/internal/verify/evidence"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/wire/launch"
 )
 
 func init() {
@@ -129,7 +131,8 @@ func runUp(ctx context.Context, args []string) error {
 		}
 		return c.PublishFirst(ctx, *nodeBinary, measured[0])
 	}
-	if err = awaitReady(ctx, c, home, publish); err == nil {
+	hasModel := slices.ContainsFunc(measured, func(config []byte) bool { return launch.ModelOf(config) != nil })
+	if err = awaitReady(ctx, c, home, hasModel, publish); err == nil {
 		c.Refresh(ctx)
 		fmt.Printf("ready: %d nodes. Ask with: blindlot ask --config %s --state DIR TEXT\n", seats, filepath.Join(*dir, "device.json"))
 		c.KeepApproved(ctx, noteUp)
@@ -172,10 +175,13 @@ func noteCauses(ctx context.Context, c *cluster.Cluster) {
 	}
 }
 
+// longestLoad bounds the wait for a new cluster's models, while no node has ended. vLLM takes minutes to start.
+const longestLoad = 15 * time.Minute
+
 // awaitReady returns once a question has succeeded. A new cluster must be wholly well first.
 // A resumed one may have seats out or a release revoked, and is kept running for its operator
 // to mend for as long as that takes.
-func awaitReady(ctx context.Context, c *cluster.Cluster, home *cluster.Home, publish func(context.Context) error) error {
+func awaitReady(ctx context.Context, c *cluster.Cluster, home *cluster.Home, hasModel bool, publish func(context.Context) error) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	go noteCauses(ctx, c)
@@ -187,15 +193,24 @@ func awaitReady(ctx context.Context, c *cluster.Cluster, home *cluster.Home, pub
 	answer := func(ctx context.Context) error {
 		return cluster.Await(ctx, func() error { return c.TryQuestion(ctx, 1) })
 	}
-	if !home.Resumed {
-		return within(time.Minute, func(ctx context.Context) error {
+	for began := time.Now(); !home.Resumed; time.Sleep(time.Second) {
+		published := false
+		err := within(time.Minute, func(ctx context.Context) error {
 			for _, step := range []func(context.Context) error{publish, c.AwaitHealthy, answer} {
 				if err := step(ctx); err != nil {
 					return err
 				}
+				published = true
 			}
 			return nil
 		})
+		if err == nil || !hasModel || !published || time.Since(began) > longestLoad {
+			return err
+		}
+		if status, unheard := c.Operator().Status(ctx); unheard != nil || len(status.Causes) > 0 {
+			return err
+		}
+		noteUp("still waiting for the model to load")
 	}
 	for said := ""; ctx.Err() == nil; time.Sleep(time.Second) {
 		err := within(10*time.Second, publish)
