@@ -15,7 +15,7 @@ import (
 )
 
 // patience bounds each wait, for things that should take seconds at most.
-const patience = 90 * time.Second
+var patience = 90 * time.Second
 
 // bin holds the product's binaries.
 var bin string
