@@ -46,9 +46,9 @@ func TestASeatWithNoRoomIsRolledOutByHalves(t *testing.T) {
 	takeTurn(t)
 	model := standIn(t)
 	for i := range 2 {
-		device := writeTemp(t, []byte{byte(i)})
+		device := writeTemp(t, fmt.Append(nil, i, ":")) // with which its answers begin
 		model.Files = append(model.Files, measured(t, device))
-		model.Replicas = append(model.Replicas, launch.Replica{Env: []string{"DEVICE=" + device}})
+		model.Replicas = append(model.Replicas, launch.Replica{Args: []string{"--weights", device}, Env: []string{"DEVICE=" + device}})
 	}
 	f := prepareFleet(t, 5)
 	f.start("--node-config", configOf(t, model))
@@ -71,14 +71,13 @@ func TestASeatWithNoRoomIsRolledOutByHalves(t *testing.T) {
 		return run("release", "rollout", "--dir", f.dir, f.publish(fmt.Sprintf(`{"model": %s}`, must(json.Marshal(model)))))
 	}
 
-	// A seat's second question goes to the server that its node keeps.
+	// An endless answer stays open on a server of the half that its node keeps.
 	var stream *blindlot.Stream
-	for client, asked := f.client(), map[uint32]bool{}; stream == nil; {
-		s := must(client.Stream(t.Context(), fmt.Append(nil, "endless words ", len(asked))))
-		if asked[s.Seat] {
+	for client, try := f.client(), 0; stream == nil; try++ {
+		s := must(client.Stream(t.Context(), fmt.Append(nil, "endless words ", try)))
+		if string(must(io.ReadAll(io.LimitReader(s, 1)))) == "0" {
 			stream = s
 		} else {
-			asked[s.Seat] = true
 			s.Close()
 		}
 	}
@@ -89,7 +88,7 @@ func TestASeatWithNoRoomIsRolledOutByHalves(t *testing.T) {
 		broke <- err
 	}()
 
-	if r := rollOut("^Echo: a known"); r.code != 0 {
+	if r := rollOut("^[01]: a known"); r.code != 0 {
 		t.Fatalf("%+v", r)
 	}
 	if wantServers(9); len(broke) > 0 {
