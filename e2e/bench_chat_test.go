@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -55,6 +56,8 @@ func startBothSides(b *testing.B) [2]string {
 	model := llamaModel(b, weights, args)
 	addr := mtlstest.FreeAddr(b)
 	direct := exec.Command(model.Server.Path, append(strings.Fields(args+" --host "+strings.Replace(addr, ":", " --port ", 1)), "--model", weights)...)
+	// The confined server has a session of its own, and Linux shares busy cores among sessions first.
+	direct.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	spawn(b, direct, filepath.Join(b.TempDir(), "llama.txt"))
 	f := prepareFleet(b, 1)
 	f.start("--node-config", writeTemp(b, must(json.Marshal(map[string]any{"slots": 4, "model": model}))))
