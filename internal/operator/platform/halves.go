@@ -12,6 +12,8 @@ import (
 // A seat of several model servers makes room for its next node by halves. The last node moves its chats off one half, the platform
 // ends those servers, and the next node loads on their devices. It takes the seat, and gets the other half when the last node's answers have ended.
 
+const yieldGrace = 5 * time.Second
+
 // halves holds the launch.Servers that the platform has asked a node to yield, and those that it has.
 type halves struct{ asked, yielded atomic.Uint64 }
 
@@ -31,7 +33,7 @@ func (n *node) yield(set launch.Servers) bool {
 	if n.halves.asked.Swap(uint64(set)) != uint64(set) {
 		n.halves.yielded.Store(0) // The node has yet to hear of this.
 	}
-	if set&^launch.Servers(n.halves.yielded.Load()) != 0 {
+	if set&^launch.Servers(n.halves.yielded.Load()) != 0 && !isClosed(n.vacated) {
 		return false
 	}
 	n.model.mu.Lock()

@@ -72,12 +72,18 @@ func (s *seat) tendStandby(ctx context.Context, running *node) {
 	}()
 }
 
-// await reports whether there was room for b's node before the seat wanted it, or gave it up.
+// await reports whether there was room for b's node before the seat wanted it, or gave it up. The order can come before the controller
+// has heard of b, as after a slow download. So servers that are being yielded get yieldGrace more, which is ample for idle ones.
 func (b *standby) await(waiting context.Context, hasRoom func() bool) bool {
-	for !hasRoom() {
+	for wanted, late := b.wanted, (<-chan time.Time)(nil); !hasRoom(); {
 		select {
 		case <-time.After(startingPollEvery):
-		case <-b.wanted:
+		case <-wanted:
+			if b.yielded == 0 {
+				return false
+			}
+			wanted, late = nil, time.After(yieldGrace)
+		case <-late:
 			return false
 		case <-waiting.Done():
 			return false
