@@ -29,7 +29,7 @@ SIMULATED = internal/phone/scenario internal/operator/log/consensus internal/pho
 
 WORKLOADS ?= workloads
 # The longest come first, so that side by side they end soonest.
-DRILLS = $(addprefix drill-,sick-machines rollout faults hostile hostile-rules departures dead-relays short)
+DRILLS = $(addprefix drill-,sick-machines rollout faults hostile hostile-rules hostile-hardware departures dead-relays short)
 
 # Each fuzz test is a target, such as fuzz/internal/wire/bhttp/FuzzDecoder, or fuzz/./FuzzReceipt in the root package.
 FUZZTIME ?= 1m

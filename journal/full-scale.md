@@ -83,3 +83,10 @@ Their hosts went to 94% busy, with seconds of queue in the tunnel. Two of our ow
 2. A gateway whose own input was late took live nodes for silent. It dropped about 6,600 sound links in all, and phones paid 645,000 redraws.
 
 A gateway saw no overload, because the queue was in front of its sockets.
+
+## The second sitting
+
+These questions were written down first. The test bed can show that a gateway no longer blames nodes for its own queue, but not that a fleet stays up.
+
+1. With that mended, do two zones carry what their hosts allow, which is about 48,000 a second?
+2. With 30 nodes to a host in place of 42, does the rollout end in time, and is the wait within 1.2 times the control's?
