@@ -87,6 +87,34 @@ One lock over all swaps made the files simple to reason about. But each step of 
 Each file now has its own claim. The limit of four bounds the memory, and is as many as this benchmark asks at once, so a larger burst will queue.
 With four at once the default misses 1.1 times the direct wait, and the last row, which `--ctx-checkpoints 0` gives, is on the line.
 
+## Saving early
+
+A restored turn waited for three steps: saving another chat, clearing the checkpoints, and its own restore. The first two now follow the turn of any chat that lost its slot last time.
+
+| Option | Verdict |
+|---|---|
+| Find out whether the model has checkpoints, and skip the clearing | A window longer than the probe looks like none, and a wrong guess mixes two chats |
+| Save every chat after every turn | A loop of tools would be saved and restored at each step |
+| **Save a chat that was away for more turns than there are slots** | On the simulated server a turn then waits for one step at most. With five chats in three slots, two even keep theirs |
+
+It is off while the files are nearly full, since an empty slot would then cost a chat its place.
+
+**We did not measure its gain.** Six runs on a quiet machine, with 12 threads a server, all met a limit of 240 s that we had guessed and not tried. The rest ran at a load average of 70 to 190. These are the medians of turn 20, in ms:
+
+| Model | Open chats, and at once | Proxy | Direct | Ratio | Ratio at turn 1, with nothing cached |
+|---|---|---|---|---|---|
+| Whole | 2, 1 | 2,522; 2,614; 2,966 | 3,112; 3,795; 3,874 | 0.81, 0.69, 0.77 | 0.64, 0.75, 0.64 |
+| One layer | 10, 1 | 229; 262; 272 | 240; 349; 359 | 0.95, 0.75, 0.76 | 0.54, 0.29, 0.36 |
+| | 10, 4 | 702; 782; 841 | 1,700; 1,795; 896 | 0.41, 0.44, 0.94 | 0.54, 0.57, 0.73 |
+| One layer, each server in its own session | 10, 1 | 225; 227 | 196; 192 | 1.15, 1.18 | 1.44, 1.32 |
+| | 10, 4 | 733; 750 | 635; 610 | 1.15, 1.23 | 0.97, 0.91 |
+
+**The first three rows are no gain.** Both sides do the same work at turn 1, and we "won" that too. The sandbox gives a server its own session, and Linux shares busy cores among sessions first.
+The direct server shared one with our other work. The tables further up may have the same bias. The last two rows miss the target, and their noise is as large as the miss.
+
+The counts do hold: every run read two tokens a chat more than the direct server. Runs of the whole model with ten open chats were stopped unfinished, and by then our server had used 1.3 and 2 times the other's CPU.
+We think that their first round outlasted the cache's ten idle minutes, and did not confirm it.
+
 ## What the sums showed
 
 We expected the cache to remove nearly all of the reading at full scale. It does only if memory allows: a GPU that takes 4.7 questions a second, each with 0.8 GB of state, needs 1.1 TB to keep a chat for a person's usual five minutes.
