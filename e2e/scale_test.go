@@ -35,6 +35,8 @@ import (
 
 var simulated = flag.Int("platforms", 0, "one-seat platforms to simulate in TestTheControllerAtScale")
 
+var cached = flag.Bool("cached", false, "the simulated platforms have every binary already, as after a power cut")
+
 // The real log replicas, under simulated one-seat platforms. Each has its own certificate, connections
 // and mirror, uses the real client, fetches the real binary and takes 10 s to restart. No seat is ever
 // unwell. The fleet comes up, loses its leader, and is rolled out while it loses another.
@@ -67,7 +69,7 @@ func TestTheControllerAtScale(t *testing.T) {
 	}
 	var children []*child
 	for first := real; first < seats; first += perProcess {
-		cmd := exec.Command(os.Args[0], "-test.run=^TestSimulatedPlatforms$", "-test.timeout=1h")
+		cmd := exec.Command(os.Args[0], "-test.run=^TestSimulatedPlatforms$", "-test.timeout=1h", fmt.Sprint("-cached=", *cached))
 		cmd.Env = append(os.Environ(), "BLINDLOT_BIN="+bin, "SIMULATE_IN="+f.dir, fmt.Sprint("SIMULATE_SEATS=", first, " ", min(perProcess, seats-first)), "TMPDIR="+t.TempDir())
 		children = append(children, spawn(t, cmd, f.Path("logs", fmt.Sprint("simulated-", first, ".log"))))
 	}
@@ -212,7 +214,7 @@ func simulatePlatform(ctx context.Context, seat attest.Seat, control *api.Client
 			mu.Unlock()
 			fetches[m] = sync.OnceFunc(func() {
 				defer report(func() { health.Fetching = false })
-				for discard := func(r io.Reader) error { _, err := io.Copy(io.Discard, r); return err }; ctx.Err() == nil; time.Sleep(time.Second) {
+				for discard := func(r io.Reader) error { _, err := io.Copy(io.Discard, r); return err }; ctx.Err() == nil && !*cached; time.Sleep(time.Second) {
 					if r, err := control.Release(ctx, m); err == nil && control.Download(ctx, api.Wanted{Release: m}, r.Binary, discard) == nil {
 						return
 					}

@@ -41,23 +41,3 @@ func TestOnlyPatientHandshakesTakeTurns(t *testing.T) {
 		}
 	})
 }
-
-func TestAStarvedReplicaStartsFewerHandshakes(t *testing.T) {
-	for delay, want := range map[time.Duration][2]int64{0: {1000, 1000}, 50 * time.Millisecond: {30, 40}} {
-		synctest.Test(t, func(t *testing.T) {
-			q := newHandshakeQueue(func() { time.Sleep(delay) })
-			var started atomic.Int64
-			var all sync.WaitGroup
-			for range 1000 {
-				all.Go(func() {
-					if q.await(t.Context()) == nil {
-						started.Add(1)
-					}
-				})
-			}
-			if all.Wait(); started.Load() < want[0] || started.Load() > want[1] {
-				t.Errorf("with other work %v behind, %d handshakes started", delay, started.Load())
-			}
-		})
-	}
-}

@@ -59,7 +59,6 @@ func (c *Client) Beat(ctx context.Context, health func() Heartbeat, news <-chan 
 				// A connection that was cut off would be slow to recover.
 				c.http.Transport.(*perReplica).to(c.known.all()[asked].Address()).CloseIdleConnections()
 			}
-			search.spent(time.Since(sent))
 			_ = sleep.For(ctx, search.wait(asked, len(c.logs), errors.Is(err, problem.NotLeader)))
 		default:
 			last = orders

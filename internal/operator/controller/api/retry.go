@@ -31,19 +31,14 @@ func (s *leaderSearch) answered(replica int64, interval time.Duration) {
 	*s = leaderSearch{spread: max((interval-LeastInterval)/4, firstRetry), limit: max(slowRetry, interval), led: replica, failed: replica}
 }
 
-// spent counts the time that a failed try took, if no leader has ever answered. The replicas may be swamped by a whole fleet's start.
-func (s *leaderSearch) spent(took time.Duration) {
-	if s.led < 0 {
-		s.waited += took
-	}
-}
-
 // wait returns the time until the next try, after one of so many replicas has failed or has said that it follows.
 func (s *leaderSearch) wait(replica int64, replicas int, follows bool) time.Duration {
 	cameRound := replica == s.led && s.failed != replica
 	s.failed = replica
 	switch {
-	case cameRound: // The lost leader says nothing of whether another has been elected since the last wait.
+	case cameRound && s.waited < s.limit/2:
+		// The lost leader says nothing of whether another has been elected since the last wait.
+		// After the time of an election the replicas may be swamped, and fewer calls matter more.
 		return 0
 	case follows && s.refusals < replicas-2: // The leader is one of the others.
 		s.refusals++
