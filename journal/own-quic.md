@@ -74,7 +74,7 @@ It also showed 195 ms for a lost first datagram when the reply has used up the l
 | 2 | With `experiments/relay/more-copies.patch` | 189 | 76 | 6 |
 
 That patch makes the phone pad for a repeated handshake, always copy its hello, and copy each datagram that may end a request. We expected it to close the gap. It gained 5 ms, which one run cannot tell from noise, and it costs uplink, so it was not kept.
-We have not traced what the remaining slow questions wait for.
+[A later entry](lost-datagrams.md) traces what the slow questions waited for.
 
 ## What the tests found
 
