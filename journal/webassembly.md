@@ -1,0 +1,51 @@
+# The client in browsers and Node.js
+
+A web app could not use the fabric at all, and a Node.js app needed the proxy beside it. The rules of trust must stay in one implementation, since a slip in the redraw rules permits steering and fails no request.
+
+## What runs in the worker
+
+| Option | Against it |
+|---|---|
+| A client in TypeScript | It repeats the code that verifies, draws, retries and stores |
+| A front on `phone/client`, as `mobile/` is | Vercel's SDK speaks the Responses API by default. The routes, the statuses of errors, the held-back `[DONE]` and the receipts would all be written again |
+| **The root package and the proxy's handler, as the wheel has** | An auditor must read `phone/proxy` too, beyond the 30,000 lines of the phone |
+
+The app pulls each piece of a response from the worker. So the worker knows whether the last one was taken, which the proxy can only infer from a socket's reset. An answer that came and was left unread keeps its seat, and the next request waits until that is on record.
+
+## Node.js
+
+- **Network.** With `node:https`, JavaScript would have had to follow the trust root's authorities and report heartbeats. Go's own TLS over a plain socket does both already. It costs one more pass of AES in WebAssembly. Only this way was built.
+- **Lock.** Node.js has no `flock`. A lock that goes stale by age is lost by a paused process, which then writes an old state over a newer one. An abstract socket can be taken by any user, and is not shared between containers. So each contender listens on a socket file in the folder. The records are written by Go's `device.Dir`, which also notices a restored folder.
+
+## A fault that loopback hid
+
+All shared cases passed at the first run. Through an uplink of 250 KB/s, Chromium then sent every photo twice: a page sees no `102 Processing`, so the client took the upload for a dead relay.
+Made-up heartbeats would have hidden a relay that really is dead. The transport now says that it hears none, and the client uses the rules that it has for stock relays.
+
+| Photo | Sent before | Took | Sent after | Took | The link's least |
+|---|---|---|---|---|---|
+| 400 KB | 636 to 965 KB | 2.7 to 3.8 s | 416 to 426 KB | 1.9 to 2.0 s | 1.6 s |
+| 3 MB | 5.9 MB | 24.2 s | 3.0 MB | 12.9 s | 12.0 s |
+
+## Size and time
+
+Leaving out Go's HTTP/2, which neither transport uses, took the download from 3.48 to 3.37 MB with Brotli. The unused QUIC client is still linked.
+
+The aim was that Chromium add under 40 ms to a question of 3 KB. **That is not shown.** On a quiet machine it added 45, 39 and 51 ms. An earlier commit, run alternately, added 38 and 36 ms, and 339 in a run that held only the first question.
+The mistake was a time limit of 4 s, which the browser's start used up, so each median is of at most twelve questions of a new worker. With 80 questions a run, at a load average of 75 to 125, it added 64 to 76 ms to Go's 14.
+
+A trace of warm questions on that busy machine shows about 30 ms from the worker's receipt of one to its answer:
+
+| Step | ms |
+|---|---|
+| Three updates of the state, each a Web Lock, two reads and a strict write | 10 |
+| Two requests, with the servers' work | 10 |
+| Verifying the bundle, and sealing | 7 |
+| The rest | 3 |
+
+The state is the first thing to cut: one read could serve both records.
+
+## Under faults
+
+For 25 s, three tabs and two Node.js processes that shared a folder asked streamed questions, while seven relays and gateways were killed in turn. All 164 answers were right.
+So were 78 in another such run with tabs alone, and 193 from one tab that kept 24 questions open. In the run with tabs alone, each tab's first question took 9 s with its start, at a load average of 165.
