@@ -1,11 +1,13 @@
 package deploy
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"os/exec"
 	"slices"
 	"strings"
@@ -21,23 +23,9 @@ func TestGuide(t *testing.T) {
 		t.Skip("starts a cluster")
 	}
 	s := newSite(t)
-	s.provision("keys")
-	s.provision("machines")
-	for _, m := range slices.Backward(s.topology.Machines) {
-		if m.Role == mtls.Ledger || m.Role == mtls.Log || m.Role == mtls.Witness {
-			s.create(m)
-		}
-		s.start(m)
-	}
-	s.copyInto(s.path("operator", "secrets", "app", "approver.key"), s.path("app", "secrets", "app", "approver.key"))
-	said := strings.Fields(string(s.blindlot("release", "publish", "--dir", s.path("operator"), "--binary", s.path("bin", "blindlot-node"))))
-	s.approve("--add", said[len(said)-1], "--add-seats", "0-5")
-	for _, m := range s.topology.Machines {
-		s.awaitReady(m)
-	}
-	s.awaitLive(6)
+	s.launch()
 
-	s.whileAsking("renew certificates", s.renew)
+	s.whileAsking("renew certificates", func() { s.renew(func() {}) })
 	s.whileAsking("upgrade", func() {
 		s.restart(slices.DeleteFunc(slices.Clone(s.topology.Machines), func(m topology.Machine) bool { return m.Role == mtls.Platform })...)
 	})
@@ -65,6 +53,30 @@ func TestGuide(t *testing.T) {
 		s.servers.Kill(m.Name)
 	}
 	s.awaitLive(8)
+}
+
+// launch provisions a new fleet, starts it and publishes its first release.
+func (s *site) launch() {
+	s.provision("keys")
+	s.provision("machines")
+	for _, m := range slices.Backward(s.topology.Machines) {
+		if m.Role == mtls.Ledger || m.Role == mtls.Log || m.Role == mtls.Witness {
+			s.create(m)
+		}
+		s.start(m)
+	}
+	s.publish()
+}
+
+// publish logs and approves the first release, and waits until every seat serves it.
+func (s *site) publish() {
+	s.copyInto(s.path("operator", "secrets", "app", "approver.key"), s.path("app", "secrets", "app", "approver.key"))
+	said := strings.Fields(string(s.blindlot("release", "publish", "--dir", s.path("operator"), "--binary", s.path("bin", "blindlot-node"))))
+	s.approve("--add", said[len(said)-1], "--add-seats", "0-5")
+	for _, m := range s.topology.Machines {
+		s.awaitReady(m)
+	}
+	s.awaitLive(6)
 }
 
 // approve has the app team draft and sign an approval, and the operator log it.
@@ -96,11 +108,14 @@ func (s *site) awaitLive(seats int) {
 	})
 }
 
-func (s *site) renew() {
+// renew makes new certificates, calls deliver, and waits until a relay shows its new one.
+func (s *site) renew(deliver func()) {
 	root, err := trustroot.Load(s.path("app", "device.json"))
 	s.must(err)
+	relay, err := url.Parse(root.Relays[0])
+	s.must(err)
 	serial := func() string {
-		c, err := tls.Dial("tcp", strings.TrimPrefix(root.Relays[0], "https://"), &tls.Config{RootCAs: root.CertPool()})
+		c, err := tls.Dial("tcp", relay.Hostname()+":"+cmp.Or(relay.Port(), "443"), &tls.Config{RootCAs: root.CertPool()})
 		s.must(err)
 		defer c.Close()
 		return c.ConnectionState().PeerCertificates[0].SerialNumber.String()
@@ -115,6 +130,7 @@ func (s *site) renew() {
 	}
 	old := serial()
 	s.provision("machines", "--renew")
+	deliver()
 	s.eventually(func() error {
 		if serial() == old {
 			return errors.New("the relay still shows its old certificate")
