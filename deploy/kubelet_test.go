@@ -41,7 +41,15 @@ func (s *site) startKubelet() {
 	s.must(errors.Join(os.Chmod(s.root, 0o755), os.Chmod(filepath.Dir(s.root), 0o755)))
 	k := &kubelet{site: s, processes: map[string]*process{}}
 	var loop sync.WaitGroup
-	s.Cleanup(loop.Wait)
+	s.Cleanup(func() {
+		loop.Wait()
+		for _, proc := range k.processes {
+			for proc.ended.Err() == nil {
+				signalChild(proc.cmd.Process.Pid, syscall.SIGKILL)
+				sleep.For(proc.ended, 100*time.Millisecond)
+			}
+		}
+	})
 	loop.Go(func() {
 		var last string
 		for sleep.For(s.Context(), 200*time.Millisecond) == nil {
@@ -162,7 +170,6 @@ func (k *kubelet) run(p pod) error {
 	}
 	ended, end := context.WithCancel(context.Background())
 	go func() { cmd.Wait(); end() }()
-	k.Cleanup(func() { signalChild(cmd.Process.Pid, syscall.SIGKILL); cmd.Process.Kill(); <-ended.Done() })
 	k.processes[p.Metadata.UID] = &process{cmd: cmd, ended: ended}
 	return nil
 }

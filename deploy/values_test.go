@@ -30,6 +30,7 @@ func TestChartValues(t *testing.T) {
 		{party: "operator", renders: "name: ledger-0", omits: "relay-1"},
 		{party: "operator", edit: `"\ufeff" + tojson + "\r\n"`, renders: "gateway-1", omits: "platform"},
 		{party: "operator", edit: regions, flags: "--set region=eu", renders: "gateway-1", omits: "gateway-2"},
+		{party: "relays", flags: "--set readyAfterSeconds=400", renders: "initialDelaySeconds: 400,", omits: "gateway-1"},
 		{party: "relays", edit: `m("relay-1").public_url += ":8443/"`, renders: "port: 8443, targetPort: quic"},
 		{party: "witness-1", edit: publicCert, flags: "--set public.certificateSecret=ours", renders: `secretName: "ours"`, omits: "witness-2"},
 		{

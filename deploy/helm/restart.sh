@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Restarts the named machines, or else all whose pods are out of date, one at a time and within their disruption budgets.
-# It stops at the first that is not ready in ten minutes, and may be run again.
+# It stops at the first that is not ready in 20 minutes, and may be run again.
 set -euo pipefail
 [ $# -ge 1 ] || { echo "usage: restart.sh NAMESPACE [MACHINE...]" >&2; exit 2; }
 namespace=$1
@@ -10,7 +10,7 @@ get() { kubectl -n "$namespace" get "${@:2}" -o jsonpath="$1"; }
 
 # pause waits before the next try, or gives up with the reason.
 pause() {
-	[ $SECONDS -lt 600 ] || { echo "$machine: $1" >&2; exit 1; }
+	[ $SECONDS -lt 1200 ] || { echo "$machine: $1" >&2; exit 1; }
 	[ "$1" = "$said" ] || echo "$machine: $1"
 	said=$1
 	sleep 0.5

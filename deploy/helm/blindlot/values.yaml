@@ -33,6 +33,9 @@ public:
   # A Secret with tls.crt and tls.key, if the topology has "public_cert".
   certificateSecret: ""
 
+# A new pod is not ready sooner than this, so the next of its group stays until balancers and DNS lead to the new one.
+readyAfterSeconds: 60
+
 # The namespace whose pods may read metrics and profiles, which have no authentication.
 monitoringNamespace: monitoring
 

@@ -68,7 +68,7 @@ spec:
       startupProbe: {httpGet: {path: /healthz, port: admin}, periodSeconds: 2, timeoutSeconds: 2, failureThreshold: 150}
       livenessProbe: {httpGet: {path: /healthz, port: admin}, periodSeconds: 10, timeoutSeconds: 10, failureThreshold: 6}
       # The disruption budgets count on this, so one failure is enough. It takes no traffic away.
-      readinessProbe: {httpGet: {path: /readyz, port: admin}, periodSeconds: 2, timeoutSeconds: 2, failureThreshold: 1}
+      readinessProbe: {httpGet: {path: /readyz, port: admin}, initialDelaySeconds: {{ .Values.readyAfterSeconds }}, periodSeconds: 2, timeoutSeconds: 2, failureThreshold: 1}
       {{- end }}
   volumes:
     - {name: folder, secret: {secretName: {{ quote $m.name }}, defaultMode: 0440}}
