@@ -36,7 +36,7 @@ FUZZTIME ?= 1m
 FUZZERS = $(shell grep -r --include='*_test.go' '^func Fuzz' ./*_test.go internal | sed -E 's|^(.*)/[^/]*:func ([A-Za-z0-9]*).*|fuzz/\1/\2|')
 
 .PHONY: build node demo demo-model model test lint unit unit-shared unit-simulated unit-product unit-planner unit-drill unit-experiments unit-alone
-.PHONY: e2e e2e-quick e2e-year selftest broken known fuzz interop cross drills waits dist images clients wheel npm lint-python lint-npm demo-web page clean
+.PHONY: e2e e2e-quick e2e-year selftest broken known fuzz interop helm cross drills waits dist images clients wheel npm lint-python lint-npm demo-web page clean
 
 build: node
 	$(BUILD) $(STAMP) -o $(BIN)/ ./cmd/blindlot ./cmd/blindlot-relay
@@ -156,6 +156,10 @@ fuzz/%:
 # A test skips without what it needs: npm, nginx, kotlinc, qemu-aarch64, skopeo or umoci.
 interop:
 	cd interop && go test -count=1 -timeout 20m ./...
+
+# The chart and the dashboards. Needs Linux, root, and on the PATH what .ci/run installs for them.
+helm: build
+	go test -count=1 -timeout 20m ./deploy -run 'TestChart|TestDashboards' -tools
 
 # Needs Linux and root. With -j they run side by side, in about eight minutes.
 drills: $(DRILLS)
