@@ -95,3 +95,6 @@ All four runs had a `prefill_ratio` of 1.0, no error, no interrupted answer and 
 An independent test found that [a guessed opening got the chat's secret](bugs/guessed-opening-gets-the-secret.md).
 
 The workload's gaps are at most a minute. People's median is five, and a turn whose view is over two minutes old takes a trip more unless the app has called `Prepare`.
+
+**At `one_machine`,** with `--probes 0.2`, we played only the first 20 s, with no rollout, on a quiet machine of 32 cores. Our own time limit ended all six runs before their reports, so no row has a verdict, and the load had reached only 1,000 answers a second.
+No question had failed. The last progress line's added wait, over all questions and links, had a p99 of 257, 257 and 256 ms, against 258, 257 and 257 on `a1683c86`. The whole workload has not been run at that scale.
