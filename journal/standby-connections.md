@@ -31,3 +31,24 @@ The last row was a surprise. The machine's load average passed 1,000 meanwhile, 
   It now waits 20 s, and issuers pace those handshakes too.
 
 Of the replicas' CPU, the planner's ten steps a second took 9%, handlers 14% and the collector 14%. Most of the rest is HTTP/2 and the kernel, so only fewer requests would reach a quarter of a core.
+
+## A second try, which showed no gain
+
+Four more runs, on eight cores that the simulated platforms shared with the replicas and with other work. That work differed between runs, so they compare poorly. We ended each before its rollout.
+
+| | As it was | With changes 1 and 2 | And 3 | 1 limited, 2, and `-cached` |
+|---|---|---|---|---|
+| A first leader has heard all | Not timed | 415 s | Not in 580 s | 138 s |
+| The fleet is up | 240 s | 617 s | | 149 s |
+| Cores of the replicas, steady | 0.30, 0.10, 0.10 | 0.30, 0.23, 0.56, with elections | | 0.56, 0.30, 0.31, with elections |
+| A new leader has heard all | 10 s | Ended first | | **187 s** |
+
+1. **Platforms skip one wait.** The election took 0.3 s. A platform that called during it waited again, then called the leader that it had lost, and waited a third time, each wait half as long again. That explains the 10 s.
+   It now passes the lost leader without a wait, and in a simulation of the waits alone is heard within 5 s. That makes up to half as many calls again while there is no leader, so we limited it to the first 5 s.
+2. **The leader does less.** The planner was a quarter of its profile, and now makes three passes fewer over a fleet at rest. Platforms no longer call the leader to keep a standby connection. We expected 0.25 cores from both.
+3. **A starved replica starts fewer handshakes.** It kept its leader for the first minutes, and then had 37 elections. Reverted: `14991205` has the code.
+
+**Neither aim is shown to be met, and we cannot rule out that the first change does harm.** In the last run followers lost a steady leader's heartbeats before any platform had retried, so the replicas were starved. It needs a quiet machine.
+The runs do show that once a replica is short of CPU, the retries of 10,000 platforms can keep the log without a steady leader for minutes. No well seat was taken out.
+
+Without `-cached`, much of a cold start is the test's own: simulated platforms serve no binaries, so three replicas send 142 GB.

@@ -56,3 +56,10 @@ controller now lengthens their promises in the manifest that names the new root.
 The manifest lists the log index of every successor, so a relay that withholds one is caught by the count. The checkpoint is judged
 under the newest root, since a phone that slept may know only retired keys. The price is that a root which the log does not yet
 satisfy would stop every phone, so `trust-root publish` tries it against the current checkpoint first.
+
+## At 10,000 seats
+
+The aim is 6.5 KB for a view with its proofs. With seats in random states it has 7,411 bytes, since five states take three bits each. A real rollout has four: out, live and draining on the old release, and live on the new.
+So we measured the planner's own manifests, with answers that take different times to finish. The largest view had 6,398 bytes, of which about 500 list the seats that restart (`plan.TestEveryViewOfARolloutOfTenThousandSeatsFits`).
+
+The format is unchanged, and the slack is small. A fifth state adds 1,250 bytes, and a roster that has lost one seat in fifty adds 400. A denser encoding would be unreadable to released phones.
