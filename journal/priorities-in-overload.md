@@ -81,6 +81,17 @@ Its new questions then say that they are waiting, and the relay holds those befo
 | A full node says how soon it has room | That comes after the draw. A question that gave up on it would still count toward the alarm, and sooner |
 | The device holds its own questions while others wait at busy seats | One hostile seat could then stop a proxy. The relay knows whether much of the fleet is full |
 
+## The workloads
+
+| Workload | All its runs, unchanged |
+|---|---|
+| `attacks-in-overload` | Passed twice |
+| `surge` | Failed once, with its phones on three cores and 8 s late. Passed twice with six |
+| `three-surges` | The generator shed questions once, with three cores. Passed once, before the last changes |
+| `faults-in-overload` | Passed twice. On the final code its rows held, but the generator shed questions while tests shared its cores |
+| `busy-nodes` | **Failed three times.** Its rows held, but the generator shed 105 to 710 questions, each time from 20 s on. We have not found why |
+| `overload` | **Failed five times**, with at most 0.65 of its capacity, on cores so busy that the control took 99 to 546 ms. `68e117b` failed beside the worst of those. A copy cut to 27 s kept 0.925 on quiet cores, and refused in 62 ms |
+
 ## Wrong guesses
 
 - **That the loop's yield was the whole regression.** It was the first thing that the trace showed, and one cause of nine.
