@@ -37,6 +37,7 @@ func (j *job) checkNotOutdated(mends StagedKey) {
 		}
 	}
 	j.checkWitnesses(lineage)
+	j.checkFirstRegion(fleet)
 	j.checkRemovals()
 	logged := fleet.digestKeys()
 	if j.party != Operator || mends == DigestKey || len(logged) == 0 {

@@ -2,11 +2,14 @@ package provision
 
 import (
 	"encoding/json"
+	"fmt"
+	"slices"
 
 	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/operator/controller"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/verify/drafting"
+	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 )
 
@@ -51,4 +54,25 @@ func (j *job) regionZones(m topology.Machine) []string {
 		return nil
 	}
 	return j.topology.In(m.Region).Zones()
+}
+
+// checkFirstRegion refuses a topology that lists the running fleet's first region after another. The controller would
+// give that region's tokens to the other's ledger shards, and its questions would fail two rotations of the token key later.
+func (j *job) checkFirstRegion(fleet InForce) {
+	for i, name := range j.topology.Regions() {
+		if i > 0 && fleet.beginsWith(name, j.topology.In(name).Shards()) {
+			j.check(fmt.Errorf(`nothing was changed, since region %q must stay the first: list its first pool first under "pools"`, name))
+		}
+	}
+}
+
+// beginsWith reports whether the region with that name and those ledger shards is the fleet's first.
+// Until the trust root names any, the first is the one in which tokens are spent.
+func (f InForce) beginsWith(region string, shards []uint16) bool {
+	if first := f.Root.Regions()[0].Name; first != "" {
+		return region == first
+	}
+	return slices.ContainsFunc(f.Ledger, func(e manifest.LedgerEpoch) bool {
+		return e.Kind == manifest.Tokens && slices.ContainsFunc(e.Shards, func(shard uint16) bool { return slices.Contains(shards, shard) })
+	})
 }

@@ -12,18 +12,14 @@ import (
 	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/verify/drafting"
+	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 )
 
 func TestANewRegionGetsItsOwnPeersAndAPlaceInTheNextTrustRoot(t *testing.T) {
-	f, top := provisioned(t)
+	f, top := gainRegion(t)
 	first, err := trustroot.Load(f.Device())
 	must(t, err)
-	must(t, top.AddPools([]topology.PoolPlan{
-		{Name: "eu", Models: []string{"chat"}, Region: "eu", Nodes: top.SeatCount()}, {Name: "us", Models: []string{"chat"}, Region: "us", Nodes: 1},
-	}, topology.Size{}))
-	top.AssignPorts(top.Machines[0].Port)
-	must(t, All(f, top, Options{}))
 
 	for _, m := range slices.Concat(top.With(mtls.Relay), top.With(mtls.Gateway), top.With(mtls.Issuer), top.With(mtls.Ledger)) {
 		var keys map[string]json.RawMessage
@@ -42,5 +38,48 @@ func TestANewRegionGetsItsOwnPeersAndAPlaceInTheNextTrustRoot(t *testing.T) {
 	regions := next.Regions()
 	if len(regions) != 2 || !slices.Equal(next.Relays, first.Relays) || len(regions[1].Issuers) != 3 || next.MinApprovalSerial() != 1 {
 		t.Errorf("the next root has the regions %+v, and the extensions %s", regions, next.Extensions)
+	}
+}
+
+// gainRegion provisions a fleet with no regions, and adds "us" to its topology. The machines that it had are then in "eu".
+func gainRegion(t *testing.T) (Folder, *topology.Topology) {
+	f, top := provisioned(t)
+	must(t, top.AddPools([]topology.PoolPlan{
+		{Name: "eu", Models: []string{"chat"}, Region: "eu", Nodes: top.SeatCount()}, {Name: "us", Models: []string{"chat"}, Region: "us", Nodes: 1},
+	}, topology.Size{}))
+	top.AssignPorts(top.Machines[0].Port)
+	must(t, All(f, top, Options{}))
+	return f, top
+}
+
+func TestATopologyThatPutsAnotherRegionFirstIsRefused(t *testing.T) {
+	f, top := gainRegion(t)
+	reordered := *top
+	reordered.Pools = slices.Concat(top.Pools[1:], top.Pools[:1])
+	first, err := trustroot.Load(f.Device())
+	must(t, err)
+	for _, inForce := range []InForce{
+		{Root: *first, Ledger: []manifest.LedgerEpoch{{Kind: manifest.Tokens, Shards: top.In("eu").Shards()}}},
+		{Root: *(&job{folder: f, topology: top}).wantedRoot()},
+	} {
+		must(t, Machines(f, top, Operator, fleetOf(inForce)))
+		refuses(t, f, `region "eu" must stay the first`, func() error { return Machines(f, &reordered, Operator, fleetOf(inForce)) })
+	}
+}
+
+// A topology with no regions proposes all of its servers for the first, and the draft keeps the regions in force.
+func TestNoTrustRootIsDraftedWithAServerInTwoRegions(t *testing.T) {
+	f, top := gainRegion(t)
+	inForce := (&job{folder: f, topology: top}).wantedRoot()
+	us := inForce.Regions()[1]
+	for _, abroad := range []trustroot.Region{{}, {Relays: us.Relays[:1]}, {Issuers: us.Issuers[:1]}} {
+		next := *inForce
+		next.Version++
+		next.Relays, next.Issuers = slices.Concat(next.Relays, abroad.Relays), slices.Concat(next.Issuers, abroad.Issuers)
+		if _, err := drafting.Successor(inForce, &next); abroad.Relays == nil && abroad.Issuers == nil {
+			must(t, err)
+		} else {
+			wantError(t, err, `both "eu" and "us"`)
+		}
 	}
 }

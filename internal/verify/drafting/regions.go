@@ -2,8 +2,10 @@ package drafting
 
 import (
 	"fmt"
+	"slices"
 
 	"larchmere.example/blindlot/internal/verify/pool"
+	"larchmere.example/blindlot/internal/verify/trustroot"
 )
 
 // maxRegions keeps the regions' shard maps, which every view carries, small.
@@ -22,6 +24,20 @@ func CheckRegions(pools pool.List) error {
 			return fmt.Errorf("the regions %q and %q would have one tag: rename the later", other, name)
 		}
 		tagged[tag] = name
+	}
+	return nil
+}
+
+// checkRegionsApart refuses a root that lists a relay or an issuer in two regions. An app that allows only one would contact the other.
+func checkRegionsApart(r *trustroot.Root) error {
+	regionOf := map[string]string{}
+	for _, region := range r.Regions() {
+		for _, server := range slices.Concat(region.Relays, region.Issuers) {
+			if other, listed := regionOf[server]; listed && other != region.Name {
+				return fmt.Errorf(`key "extensions.regions": both %q and %q have the server %s; give each machine its "region" in the topology`, other, region.Name, server)
+			}
+			regionOf[server] = region.Name
+		}
 	}
 	return nil
 }

@@ -67,7 +67,7 @@ func WantedRoot(r *trustroot.Root, path string) (*trustroot.Root, error) {
 
 // Successor returns next as an unsigned successor of r.
 func Successor(r *trustroot.Root, next *trustroot.Root) (*manifest.Successor, error) {
-	if err := errors.Join(next.Validate(), next.CheckViews(), r.CheckSuccessor(next)); err != nil {
+	if err := errors.Join(next.Validate(), next.CheckViews(), checkRegionsApart(next), r.CheckSuccessor(next)); err != nil {
 		return nil, err
 	}
 	if err := checkMargin(r, next); err != nil {
