@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -20,6 +21,11 @@ const (
 	heartbeatPatience = 1500 * time.Millisecond
 	// newsGap is the least time between two heartbeats that bring news.
 	newsGap = 50 * time.Millisecond
+	// A platform waits for a random part of a time that grows from firstRetry while it fails. That time
+	// stops at slowRetry or at its interval, or at SlowestRetry if it does not know the fleet's size.
+	firstRetry, slowRetry = 50 * time.Millisecond, 2 * time.Second
+	// SlowestRetry is the longest that a platform waits between two tries to reach the leader.
+	SlowestRetry = 20 * time.Second
 )
 
 // NewPlatformClient is NewClient for one of thousands of platforms.
@@ -42,27 +48,32 @@ func (c *Client) Beat(ctx context.Context, health func() Heartbeat, news <-chan 
 	var answered atomic.Bool
 	standby.Go(func() { c.keepStandby(ctx, &answered) })
 	var last Orders
-	search := newLeaderSearch()
-	for urgent := true; ctx.Err() == nil; {
+	var refusals int
+	for spread, limit, urgent := firstRetry, SlowestRetry, true; ctx.Err() == nil; {
 		beat, sent, asked := health(), time.Now(), c.leader.Load()
 		if !urgent {
 			beat.Known, beat.Wait = last.Tag, last.Interval
 		}
-		orders, interrupted, err := c.heartbeat(ctx, beat, news, max(time.Duration(beat.Wait), search.spread)+heartbeatPatience)
+		orders, interrupted, err := c.heartbeat(ctx, beat, news, max(time.Duration(beat.Wait), spread)+heartbeatPatience)
 		answered.Store(err == nil)
 		urgent = interrupted || err != nil
 		switch {
 		case interrupted:
 			_ = sleep.For(ctx, newsGap-time.Since(sent))
+		case errors.Is(err, problem.NotLeader) && refusals < len(c.logs)-2:
+			refusals++ // the leader is one of the others
 		case err != nil:
+			refusals = 0
 			if errors.Is(err, context.DeadlineExceeded) && last.Run != nil {
 				// A connection that was cut off would be slow to recover.
 				c.http.Transport.(*perReplica).to(c.known.all()[asked].Address()).CloseIdleConnections()
 			}
-			_ = sleep.For(ctx, search.wait(asked, len(c.logs), errors.Is(err, problem.NotLeader)))
+			// A whole fleet loses its leader at once, and must not all call the next one together.
+			_ = sleep.For(ctx, rand.N(spread))
+			spread = min(spread+spread/2, limit)
 		default:
-			last = orders
-			search.answered(asked, time.Duration(orders.Interval))
+			refusals, limit = 0, max(slowRetry, time.Duration(orders.Interval))
+			last, spread = orders, max((time.Duration(orders.Interval)-LeastInterval)/4, firstRetry)
 			obey(orders)
 		}
 	}
