@@ -145,3 +145,15 @@ Three findings on the cost and the tail:
 - **The wait before the attempt is the fetch of the view and the bundle,** by the 30% of questions that are not prepared. At 60,000 a second its median was 1 ms for prepared questions, 9 for the others, and 11 with a new connection. The design asks for that trip.
 - **The spend's tail is the disk's flush,** as far as we can see. On a busy guest a bare write and `fdatasync` took 0.3 ms at the median and 4.7 at p99, and the same with `O_DIRECT` or `O_DSYNC`.
   All six replicas of a run on one machine share that disk. With their data in memory and no delay between zones, a gateway, the spend and a node together added 1.6 to 2.3 ms at the median, and 3.2 at p99 in the quietest run.
+
+### One gateway core at saturation
+
+`experiments/pacing` gave one gateway one core, 100 real nodes and a ledger in memory, on a quiet 32-core EPYC guest without IFMA. Each rate lasted 3 s, of which the second half was scored. The commits ran in turn.
+
+| p99 wait, ms | 2,000 a second | 3,000 | 3,500 | 4,000 | 5,000 |
+|---|---|---|---|---|---|
+| `68e117b` | 55, 32, 25 | 180, 51, 53 | 519, 87, 377 | 1,413; 1,103; 1,054 | Over 2,000 |
+| `c7a4d3a1` | 7.1, 12, 8.2 | 54, 35, 17 | 33, 42, 72 | 39, 48, 42 | 325, 570, 494 |
+
+So a core holds 4,000 to 5,000 questions a second where it held 3,000 to 3,500. **That is about 1.3 to 1.4 times, and twice was asked.**
+With IFMA, a saturated gateway's profile is about a sixth X25519, a fifth writes to links, and a quarter the paced chunks, half of which we take for cache misses.
