@@ -41,6 +41,17 @@ export async function play(call) {
   }
 }
 
+/** Returns an answer's events. Garbage is collected while the app holds nothing but their reader. */
+export async function readAfterCollection(device) {
+  const body = JSON.stringify({ stream: true, messages: [{ role: "user", content: "collected" }] });
+  const reader = await (await clientFor(device)).fetch("chat/completions", { method: "POST", body }).then((response) => response.body.getReader());
+  for (const type of ["minor", "major"]) await globalThis.gc({ type, execution: "async" });
+  await status(device); // so that finalizers get their turn
+  let events = "";
+  for (let piece; !(piece = await reader.read()).done; ) events += new TextDecoder().decode(piece.value);
+  return events;
+}
+
 /** Returns the nanoseconds from a request's bytes to its answer's, and that answer. */
 export async function time(device, request) {
   const [client, body] = [await clientFor(device), new TextEncoder().encode(request)];

@@ -13,7 +13,7 @@ export function launch(pins, rules = []) {
   const resolver = [...rules, "MAP * ~NOTFOUND", "EXCLUDE 127.0.0.1"];
   return chromium.launchPersistentContext("", {
     executablePath: process.env.CHROMIUM,
-    args: ["--disable-gpu", `--ignore-certificate-errors-spki-list=${pins}`, `--host-resolver-rules=${resolver}`],
+    args: ["--disable-gpu", "--js-flags=--expose-gc", `--ignore-certificate-errors-spki-list=${pins}`, `--host-resolver-rules=${resolver}`],
   });
 }
 

@@ -29,6 +29,11 @@ test("tabs share one state, even if one is closed while it holds the lock", asyn
   }
 });
 
+test("collecting garbage does not cancel an answer that the app can still read", async () => {
+  const { call } = await browser.tab();
+  assert.match(await call("readAfterCollection", device), /data: \[DONE]\n\n$/);
+});
+
 test("a page of another origin reaches nothing", async () => {
   const { call } = await browser.tab("http://other.localhost");
   assert.equal((await call("play", { ...device, chat: "", text: "q" })).code, "offline");

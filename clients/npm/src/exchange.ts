@@ -31,10 +31,11 @@ export class Exchange {
       this.#end(true);
       return new Response(null, { status, headers });
     }
+    const source: UnderlyingDefaultSource<Bytes> = { pull: (out) => this.#pull(out), cancel: (why) => this.fail(why) };
+    // A stream keeps its source alive. In Chromium its own object is only a wrapper, which may be collected while the app still reads.
+    dropped.register(source, this);
     // With no queue, a piece is asked for only when the app reads.
-    const body = new ReadableStream<Bytes>({ pull: (out) => this.#pull(out), cancel: (why) => this.fail(why) }, { highWaterMark: 0 });
-    dropped.register(body, this);
-    return new Response(body, { status, headers });
+    return new Response(new ReadableStream(source, { highWaterMark: 0 }), { status, headers });
   }
 
   /** Cancels the question. Whatever the app awaits of it, now or later, rejects with why. */
