@@ -82,6 +82,19 @@ func TestPythonForksThreadsAndTasks(t *testing.T) {
 	check(t, cmd.Run())
 }
 
+func TestPythonNamesPoolsAndHardware(t *testing.T) {
+	cmd, dir := python(t, "-m", "unittest", "-v", "test_pools"), t.TempDir()
+	pools, fleet := filepath.Join(dir, "pools.json"), filepath.Join(dir, "fleet")
+	writeJSON(t, pools, []map[string]any{
+		{"name": "first", "models": []string{"large"}, "nodes": 1}, {"name": "second", "models": []string{"small"}, "nodes": 1},
+	})
+	end, err := startUp(exec.Command(binary(t), "up", "--dir", fleet, "--pools", pools, "--hardware", "tdx"))
+	t.Cleanup(end)
+	check(t, err)
+	cmd.Env = append(cmd.Env, "DEVICE="+filepath.Join(fleet, "device.json"))
+	check(t, cmd.Run())
+}
+
 // proxiesOf returns the live processes that were given a state folder as an argument.
 func proxiesOf(state string) (pids []int) {
 	for _, file := range must(filepath.Glob("/proc/[0-9]*/cmdline")) {

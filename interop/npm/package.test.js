@@ -41,6 +41,12 @@ test("a model chooses its pool", async () => {
   await assert.rejects(sdk.responses.create({ model: "gpt", input: "q" }), hasCode("unknown-model"));
 });
 
+test("a request that is too long for the model is rejected, whatever OpenAI calls that", async () => {
+  const sdk = new OpenAI({ apiKey: "unused", fetch: echo.fetch });
+  const error = await sdk.chat.completions.create({ model: "any", messages: [{ role: "user", content: "too long" }] }).catch((thrown) => thrown);
+  assert.deepEqual([codeOf(error), error.code], ["rejected", "context_length_exceeded"]);
+});
+
 test("Vercel's SDK gets whole answers, or their codes", async () => {
   const vercel = createOpenAI({ apiKey: "unused", fetch: echo.fetch });
   async function streamed(model, prompt) {

@@ -114,6 +114,12 @@ class Package(unittest.TestCase):
         with self.assertRaises(httpx.TransportError):
             client.http_client().post("chat/completions", json=request("cut it short", stream=True))
 
+    def test_too_long_a_request_is_rejected_whatever_openai_calls_that(self):
+        with self.assertRaises(openai.BadRequestError) as raised:
+            ask("too long")
+        self.assertEqual(raised.exception.code, "context_length_exceeded")
+        self.assertEqual(blindlot.code_of(raised.exception), "rejected")
+
     def test_the_other_calls(self):
         client.prepare()
         self.assertEqual([model.id for model in sdk.models.list()], ["blindlot"])

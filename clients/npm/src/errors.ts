@@ -26,6 +26,9 @@ export function isRefusal(code: Code): boolean {
   return refusals.some((refusal) => refusal === code);
 }
 
+/** Responses give these failures OpenAI's codes, which SDKs test for. */
+const openAICodes = new Map<unknown, Code>([["model_not_found", "unknown-model"], ["context_length_exceeded", "rejected"]]);
+
 /** Where SDKs keep the body of an error response or event, and the errors that they wrap. */
 const wrappers = ["error", "data", "lastError", "cause"] as const;
 
@@ -35,8 +38,7 @@ export function codeOf(error: unknown): Code | undefined {
   for (const value of nested) {
     if (typeof value !== "object" || value === null) continue;
     const fields: Partial<Record<"code" | (typeof wrappers)[number], unknown>> = value;
-    // Responses give that one code OpenAI's name.
-    const code = fields.code === "model_not_found" ? "unknown-model" : codes.find((known) => known === fields.code);
+    const code = openAICodes.get(fields.code) ?? codes.find((known) => known === fields.code);
     if (code) return code;
     for (const key of wrappers) nested.add(fields[key]);
   }

@@ -40,6 +40,8 @@ class Details:
     """JSON, which `blindlot verify` checks offline."""
     pool: str = ""
     """The name of the seat's pool, which is empty if the fleet names none."""
+    hardware: str = ""
+    """The kind of chip whose report was checked, which is empty if the trust root demands none."""
 
 
 def chat_headers(name: str) -> dict[str, str]:
@@ -84,6 +86,7 @@ class Client:
             seat=found["seat"],
             live_seats=found["live_seats"],
             pool=found.get("pool", ""),
+            hardware=found.get("hardware", ""),
             measurement=found["measurement"],
             checkpoint=Checkpoint(found["checkpoint"]["size"], found["checkpoint"]["root"]),
             draws=found["draws"],

@@ -2,6 +2,9 @@ from __future__ import annotations
 
 import httpx
 
+# Responses give these failures OpenAI's codes, which SDKs test for.
+_OPENAI_CODES = {"model_not_found": "unknown-model", "context_length_exceeded": "rejected"}
+
 
 class Error(httpx.TransportError):
     """A failure that no HTTP status could carry: the client did not start, or an answer broke off."""
@@ -23,6 +26,6 @@ def code_of(error: BaseException | None) -> str | None:
     while error is not None:
         # The SDK's APIError keeps the code of an error response or event, and wraps what a transport raises.
         if isinstance(code := getattr(error, "code", None), str):
-            return code
+            return _OPENAI_CODES.get(code, code)
         error = error.__cause__
     return None

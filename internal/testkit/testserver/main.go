@@ -6,6 +6,7 @@
 // it is cancelled. "working" gets the number of other answers being written.
 // "crash" ends the server, and after "hang" it answers nothing. "limit" is cut
 // at the limit of tokens, and "think" gets only reasoning. "call ARGUMENTS" calls the first tool.
+// "too long" is refused as a request that exceeds the context window.
 // It locks any file that $DEVICE names, as a real server fills a GPU, and exits if another server of its seat has.
 //
 // Given vLLM's arguments, "serve FOLDER --uds SOCKET" and any others, it passes for vLLM, with the weights in that folder.
@@ -75,6 +76,10 @@ func chat(w http.ResponseWriter, r *http.Request, weights string) {
 		fmt.Println("failed on", text)
 		log.Println("failed on", text)
 		http.Error(w, "failed on "+text, http.StatusInternalServerError)
+		return
+	}
+	if text == "too long" {
+		http.Error(w, `{"error":{"message":"over this model's maximum context length"}}`, http.StatusBadRequest)
 		return
 	}
 	if text == "crash" {
