@@ -27,6 +27,13 @@ Made-up heartbeats would have hidden a relay that really is dead. The transport 
 | 400 KB | 636 to 965 KB | 2.7 to 3.8 s | 416 to 426 KB | 1.9 to 2.0 s | 1.6 s |
 | 3 MB | 5.9 MB | 24.2 s | 3.0 MB | 12.9 s | 12.0 s |
 
+## A finalizer that cancelled live answers
+
+The package cancels a response that the app has dropped, by a finalizer. That watched the `ReadableStream`, which in Chromium is only a wrapper: a minor collection frees it while the app still holds the response or a reader.
+One of six questions typed into the chat page failed with `canceled: the response was dropped`, though none of 196 through OpenAI's SDK had. With a forced minor collection, five of five failed. A major one never showed it, nor did Node.js.
+
+Deleting the finalizer would let a dropped answer keep its node. It now watches the stream's source, a plain object that the real stream holds. A dropped answer still frees its node, in Chromium and under Node.js.
+
 ## Size and time
 
 Leaving out Go's HTTP/2, which neither transport uses, took the download from 3.48 to 3.37 MB with Brotli. The unused QUIC client is still linked.
