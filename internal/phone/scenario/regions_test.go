@@ -17,6 +17,7 @@ import (
 	"larchmere.example/blindlot/internal/phone/wallet"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/testkit/world"
+	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/view/prover"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -263,5 +264,26 @@ func TestAQuestionOnASlowLinkOutlastsItsRegionsRefusals(t *testing.T) {
 		if a, err := p.Ask(t.Context(), []byte("after")); err != nil || a.Pool != "us" {
 			t.Errorf("got %+v, %v", a, err)
 		}
+	})
+}
+
+// The controller takes 5 to 15 s to close a pool whose nodes have died. A question pays to move among its seats meanwhile.
+func TestKnownIssueAQuestionSpendsItsRedrawsInADeadPoolBeforeThatCloses(t *testing.T) {
+	simulateRegions(t, euAndUS, nil, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		p.answerIn("eu", "before")
+		p.rewire(func() {
+			f.Gateway = func(r fabrictest.Request) error {
+				if int(r.Seat) < euAndUS[0].Seats {
+					return problem.SeatUnavailable
+				}
+				return nil
+			}
+		})
+		time.AfterFunc(15*time.Second, func() { f.SetSeats(manifest.Out, seatsFrom(0, 10)...) })
+		if _, err := p.ask("during"); !errors.Is(err, blindlot.Unavailable) {
+			t.Errorf("the question ended with %v", err)
+		}
+		p.wantRedraws(4)
+		p.answerIn("us", "a new chat")
 	})
 }
