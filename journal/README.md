@@ -10,6 +10,7 @@ So are its paths and the names of its tests: older entries come from before the 
 
 - [main-job](main-job.md): The main job and its target
 - [small-enough-to-audit](small-enough-to-audit.md): Less of our own in the phone and the node
+- [lines-of-the-phone](lines-of-the-phone.md): What the phone links
 - [shared-timers](shared-timers.md): Timers that two programs share
 - [formats-for-growth](formats-for-growth.md): One revision of the formats, for cached chats, pools, shifts and hardware
 
@@ -19,6 +20,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [steering](steering.md): Steering: who chooses the node, and what else an attacker can lean on
 - [conversations](conversations.md): How a phone knows that a request continues a chat
 - [later-turns](later-turns.md): A later turn sends only what is new
+- [who-gets-the-secret](who-gets-the-secret.md): Who gets a chat's secret at a shared proxy
 - [named-chats](named-chats.md): Named chats, and one chat for each draw
 - [client](client.md): One state machine for a question
 - [phone-core](phone-core.md): One core for the client and the light phones
@@ -27,6 +29,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [views](views.md): What a phone fetches, and what it remembers
 - [approval](approval.md): Taking the choice of software and machines from the operator
 - [pools](pools.md): Pools: several models in one fleet
+- [regions](regions.md): Regions
 - [shifts](shifts.md): Shifts: letting machines stop at night
 - [verification-cost](verification-cost.md): Thirteen signatures a question
 - [phone](phone.md): What a question costs the phone
@@ -37,6 +40,8 @@ So are its paths and the names of its tests: older entries come from before the 
 - [streams-over-http-1.0](streams-over-http-1.0.md): The proxy streams only to callers that can see a cut
 - [proxy-media](proxy-media.md): Photos through the proxy
 - [apps](apps.md): Kotlin, installing, and relays that only forward
+- [webassembly](webassembly.md): The client in browsers and Node.js
+- [sleep](sleep.md): An answer that outlasts its app's sleep
 - [windows](windows.md): The client on Windows
 - [python](python.md): The client inside a Python app
 
@@ -54,12 +59,17 @@ So are its paths and the names of its tests: older entries come from before the 
 - [relay-front](relay-front.md): What phones connect to
 - [quic](quic.md): Round trips between the phone and the relay
 - [own-quic](own-quic.md): A QUIC of our own
+- [lost-datagrams](lost-datagrams.md): One lost datagram
+- [full-relay](full-relay.md): One host and a full relay
 - [relay-cpu](relay-cpu.md): What the relay costs, with QUIC
 - [relay-loops](relay-loops.md): The relay on loops
+- [relay-turns](relay-turns.md): Who takes a relay's turns
 - [relay-batches](relay-batches.md): Fewer wake-ups at the relay, and a quicker no
 - [wake-ups](wake-ups.md): Paying for wake-ups
 - [pace](pace.md): A phase for each answer, and what it costs
+- [strides](strides.md): Nodes that tick once in three steps
 - [gateway-loops](gateway-loops.md): The gateway on loops
+- [own-queue](own-queue.md): A gateway that is itself behind
 - [datagrams](datagrams.md): Paced chunks as datagrams, and what is left of a node's cost
 - [gateway-writes](gateway-writes.md): No write of a gateway may show a seat
 - [roofline](roofline.md): How far nodes and gateways are from their floor
@@ -68,6 +78,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [collector](collector.md): Servers collect garbage seldom, in bounded memory
 - [cold-memory](cold-memory.md): Cold memory, and a second processor
 - [overload](overload.md): Refusing overload at a node
+- [priorities-in-overload](priorities-in-overload.md): Priorities in overload
 - [stalls-are-not-overload](stalls-are-not-overload.md): Stalls are not overload
 - [relay-overload](relay-overload.md): Overload, once TCP is no cheaper
 - [admission](admission.md): Admitting questions under overload
@@ -111,10 +122,12 @@ So are its paths and the names of its tests: older entries come from before the 
 - [rollback](rollback.md): A rollback goes to one release, or refuses
 - [platform](platform.md): Measuring what really runs
 - [evidence](evidence.md): Verifying a chip's report
+- [hardware](hardware.md): A chip's report in every bundle
 - [confinement](confinement.md): Confining nodes and model servers
 - [keys](keys.md): Keys that no one machine chooses
 - [provisioning](provisioning.md): Provisioning, and running a cluster on one host
 - [deployment](deployment.md): Following the deployment guide for real
+- [helm-chart](helm-chart.md): The Helm chart
 - [upgrades](upgrades.md): Stored deployments, and servers that know only the last release
 - [routine-work](routine-work.md): Routine work that is forgotten, late or repeated
 - [model-server](model-server.md): A real model server
@@ -146,12 +159,15 @@ So are its paths and the names of its tests: older entries come from before the 
 - [drill-measurement](drill-measurement.md): How the drill measures
 - [drill-generator](drill-generator.md): Keeping the generator punctual
 - [drill-phones](drill-phones.md): Measuring the client that ships
+- [cheap-phones](cheap-phones.md): Cheaper light phones
 - [drill-loop](drill-loop.md): One loop for links and light phones
 - [drill-network](drill-network.md): A network for the drill, without netem
 - [drill-disks](drill-disks.md): Disks that lose power
 - [sick-machine-drills](sick-machine-drills.md): Machines that run and cannot work
 - [drill-hosts](drill-hosts.md): One drill on many machines
 - [half-scale](half-scale.md): Half scale, with each role on its own hosts
+- [growth](growth.md): Open streams and uploads
+- [full-scale](full-scale.md): The full scale
 - [separate-machines](separate-machines.md): Runs on separate machines
 - [flaky-tests](flaky-tests.md): Tests that failed now and then, and the stages of CI
 - [quick-ci](quick-ci.md): CI in 17 minutes

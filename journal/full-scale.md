@@ -90,3 +90,41 @@ These questions were written down first. The test bed can show that a gateway no
 
 1. With that mended, do two zones carry what their hosts allow, which is about 48,000 a second?
 2. With 30 nodes to a host in place of 42, does the rollout end in time, and is the wait within 1.2 times the control's?
+
+`d9f7ffbb`, in which [a gateway knows its own queue](own-queue.md). We started 209 hosts, and warmed them with 20 s of `peak.json`: no error in 1,149,659 questions, and a warm p99 of 89 ms against the control's 77.
+Then we gave back the 18 that had lost most time or were slowest, and dealt the rest to their roles in order of number. That left 191 hosts and 958 cores, as [the manual](../docs/performance.md#sizing) lists them.
+No promise broke in any run.
+
+| In order | `peak.json` | `rollout.json` | A zone cut off at 48,000 a second | `peak.json` again |
+|---|---|---|---|---|
+| Processes of light phones on a host | 2 | 4 | 4 | 4 |
+| Questions; failed | 14,528,724; **6,143, all shed by the generator** | 24,115,423; 0 | 5,383,204; 28 | 14,527,960; 0 |
+| Warm p99; the two-trip control's, ms | 132; 138 | 193; 116 in the worst minute | 1,012 in the cut's first 10 s, then at most 261 | 139; 142 |
+| The whole run, all questions: p50 and p99 | 25, 111 | 28, 147 | 28, 177 | 25, 123 |
+| The two-trip control's | 19, 97 | 21, 110 | It crosses the cut | 18, 92 |
+| Fabric µs an answer | 2,524 | 2,729 | 2,743 | 2,512 |
+| Redraws; answers interrupted | 9,710; 65 | 146,641; 2,627 | 306,031; 36,941 | 2,431; 57 |
+| Verdict | Failed on errors and on 50 ms | **Passed,** in 278 s | Failed both rows on waits | Failed its row of 50 ms |
+
+**The first run was the generator's fault.** To save CPU we had made its processes fuller, and one host that lost a quarter of its time fell behind. No other host shed anything.
+We stopped the next run before its warm-up, and gave `plan` a `--shares` of four for each host. That costs light phones 1,297 µs an answer in place of 1,119. Nothing else changed.
+
+**The wait met 1.2 times the control in the row's own minute, and that is partly luck.** The ratio was 1.47, 0.96 and 0.98 in the three runs, while our own figure rose from 119 to 139.
+The control draws its relay and gateway evenly, so slow ones hurt it more than they hurt us. Over whole runs the ratio was 1.42, 1.15 and 1.34, and in the last run's worst later minute it was 1.8.
+The median is steadier, at 6 to 7 ms over the control's.
+
+**The zone's loss no longer fed on itself,** but the load was also a fifth lower and the gateways six more. So this run does not show that the mend works, and only the test bed does.
+The interrupted answers are about as many as the lost nodes held. Most of the 28 failures were deadlines, 30 to 45 s after the cut began, and we did not trace them.
+
+## What we did not run
+
+`long-chats.json` at `full`, 120,000 a second, a platform process for each seat, relays on hosts of their own, and a cut that takes a zone's relays too.
+The rehearsal took 26 core-hours, the first sitting 352 and the second 500.
+
+## How to repeat it
+
+    blindlot-drill plan workloads/peak.json --scale full --dir run --probes 0.005 --shares 207 --load REAL --light FRONT --relay FRONT,FRONT \
+        --gateway ... --platform ... --ledger ... --issuer ... --log ... --witness ...
+
+Turn the second list of relays by one host, so that a host's two relays are in different zones. We weighted each host of light phones by the square root of its `speed`.
+For the cut, take the event out of `zone-loss.json`, give it a scale, and cut the network 30 s after the warm-up.

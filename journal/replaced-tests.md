@@ -434,3 +434,20 @@ Its own harness is deleted. "The bed" is `server/scenario/gateway`, whose storie
 | The drill lent a phone with an older view the new key's tokens | It lends the former key's, for two minutes after a rotation | The phone could not use them |
 | The bed's long chats were answered with a bare digest | With that digest in a chat completion. The limits are the same | The phone must now recognise the first answer |
 | `admit.TestLoopsThatLagRefuseHandshakesAndSoon…` | `TestLoopsThatGoOnLagging…` | It demanded [the fault](stalls-are-not-overload.md) |
+
+## With regions, hardware and the full scale
+
+| Was | Now | Why |
+|---|---|---|
+| `admit.TestABriefShortageIsWaitedOut…`, which had been loosened | `TestABriefOrPartialShortage…`, as released | Restored |
+| The test of a lost QUIC datagram, and that of cache hits, which had been eased | With no copy of the hello; a hit under each seed | Restored |
+| `admit.TestStallsAndShortBurstsCostNoAnswer` held every phone | It holds phones that state no priority. `TestWhatCanBeWaitedOutFailsNoQuestion` holds the others to less | **Looser.** A relay cannot both wait out a tenfold burst of 4 s and [refuse within 2 s](priorities-in-overload.md) |
+| Three cases of `pool.TestABadTableIsRefusedWithTheReason` | `TestTheAppTeamSignsEachRegionsTag`, `TestARegionsTagNeverChanges` | **Looser:** a signed table whose first region has a tag now parses. No draft can have one, and nothing reads it |
+| `gateway.TestChunkTimesShowNeitherTheNodeNorItsDistance`, with 15 phases | 5 phases, and 6.5 deviations for 6.9. Two more tests count phases and heartbeats anew | Nodes [tick every 30 ms](strides.md) |
+| `platform.TestAFileWhoseContentIsUnchangedEndsNoNode`, and two tests of an undone write | `TestAFileThatWasNeverWrittenEndsNoNode`, `TestAWriteIsNoticedEvenIfItIsUndone` | An equal copy ends the node again, as in the release |
+| `model.TestKnownIssueSlowQuestions…`, which wanted 8 answers of 8 | `TestSlowQuestionsInEverySlotTakeNoSoundSeatOut`, which wants 7 | The node ends one to run its test |
+| `TestKnownIssueAWholeBackupUndoes…`, `TestKnownIssueAGuessAtAnOpening…`, `TestKnownIssueALostFirstDatagram…` | Ordinary tests | Fixed, but for what the known issues still list |
+| `loop.TestLettersComeInOrderWithinAMillisecond…`; `stream.TestPeekLosesNothing` | `TestLettersComeInOrderAndAtOnce`; `TestUntilLosesNothing` | The delay and `Peek` had no caller |
+| The phone's limit of lines, over the root and the binding together | The same limit for each | The binding [no longer links the root](lines-of-the-phone.md) |
+| `ControllerAtScale` had 15 minutes to come up | Two phases of 15 minutes | **Looser.** CI does not run it at that size |
+| `e2e.TestABinaryThatTwoDisksLose…` killed the third replica at once | It first waits until that has the fleet's first binary | It failed once, when both binaries were rightly reported lost. The checks are the same |

@@ -48,7 +48,7 @@ Four more runs, on eight cores that the simulated platforms shared with the repl
 2. **The leader does less.** The planner was a quarter of its profile, and now makes three passes fewer over a fleet at rest. Platforms no longer call the leader to keep a standby connection. We expected 0.25 cores from both.
 3. **A starved replica starts fewer handshakes.** It kept its leader for the first minutes, and then had 37 elections. Reverted: `14991205` has the code.
 
-**Neither aim is shown to be met, and we cannot rule out that the first change does harm.** In the last run followers lost a steady leader's heartbeats before any platform had retried, so the replicas were starved. It needs a quiet machine.
+**Neither aim is shown to be met, and we cannot rule out that the first change does harm.** In the last run followers lost a steady leader's heartbeats before any platform had retried, so the replicas were starved. It needs a quiet machine, and until then we have taken that change out: `0dc83438` undoes it.
 The runs do show that once a replica is short of CPU, the retries of 10,000 platforms can keep the log without a steady leader for minutes. No well seat was taken out.
 
 Without `-cached`, much of a cold start is the test's own: simulated platforms serve no binaries, so three replicas send 142 GB.
