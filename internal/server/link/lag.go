@@ -15,6 +15,8 @@ const (
 	// A queue delays some links far more than others, so peers get lagMargin times the lag as further patience, up to maxAllowance.
 	lagMargin    = 8
 	maxAllowance = 6 * time.Second
+	// A survey is dropped after longestSurvey. One peer that withheld its pong could otherwise keep the lag and the allowance for ever.
+	longestSurvey = maxAllowance
 )
 
 // A lagMeter times the round trip that most links have in common, in whole ticks. It uses the watcher's lock.
@@ -46,7 +48,8 @@ func (m *lagMeter) allowances() (ended, open time.Duration) {
 func (m *lagMeter) tick(b *Batch, links map[*Link]*silence, tick time.Duration, probeLate bool) {
 	if len(m.pinged) > 0 {
 		switch answers, left := m.count(links, m.age+tick); {
-		case 5*left < promptFifths*len(m.pinged): // The peers are gone, or the watcher is cut off.
+		case 5*left < promptFifths*len(m.pinged), // The peers are gone, or the watcher is cut off.
+			m.age > longestSurvey:
 			*m = lagMeter{peak: m.peak}
 		case 5*answers >= promptFifths*len(m.pinged):
 			*m = lagMeter{last: m.age, before: m.last, peak: m.peak}

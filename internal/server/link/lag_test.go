@@ -1,0 +1,38 @@
+package link
+
+import (
+	"testing"
+	"time"
+)
+
+// Of twelve peers, four answer a survey and seven die. The last is heard all the time, and never answers its ping.
+func TestOnePeerCannotKeepASurveyOpen(t *testing.T) {
+	const tick = 50 * time.Millisecond
+	for _, lagBefore := range []time.Duration{0, time.Second} {
+		links := map[*Link]*silence{}
+		for range 12 {
+			links[new(Link)] = &silence{lives: true}
+		}
+		var unsent Batch
+		m := lagMeter{last: lagBefore, before: lagBefore}
+		m.survey(&unsent, links)
+		for _, p := range m.pinged[:4] {
+			p.link.gotPong()
+		}
+		for _, p := range m.pinged[5:] {
+			delete(links, p.link)
+		}
+		run := func(length time.Duration) {
+			for range length / tick {
+				m.tick(&unsent, links, tick, false)
+			}
+		}
+		if run(7 * time.Second); m.lag() > 0 {
+			t.Errorf("7 s after a lag of %v, it is still %v", lagBefore, m.lag())
+		}
+		run(time.Minute)
+		if _, more := m.allowances(); more > 0 {
+			t.Errorf("a minute after a lag of %v, dead peers still get %v more", lagBefore, more)
+		}
+	}
+}
