@@ -3,6 +3,7 @@ package gateway
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -117,4 +118,18 @@ func TestADeadMajorityIsFoundAsSoonAsOneDeadNode(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestKnownIssueAnIdleGatewayThatIsFarFromMostNodesRefusesQuestions(t *testing.T) {
+	new(bed).play(t, world.Config{Seats: 12, Node: `{"slots": 100}`}, func(w *bed) {
+		w.engine = echo
+		for seat := range attest.Seat(8) {
+			w.setDistance(seat, 150*time.Millisecond)
+		}
+		calls := w.askSteadily(8 * time.Second)
+		if !slices.ContainsFunc(calls, func(c *call) bool { return errors.Is(c.refusal(), problem.Overloaded) }) {
+			t.Error("no question was refused")
+		}
+	})
+	t.Skip("expected to fail: a gateway cannot tell a distance from a queue")
 }

@@ -88,3 +88,25 @@ func TestAChunkThatMissesItsStrideWaitsOnlyAStep(t *testing.T) {
 		}
 	})
 }
+
+func TestKnownIssueASeatAtTheEdgeOfAStrideKeepsMissingIt(t *testing.T) {
+	simulateUntapped(t, func(w *bed) {
+		w.engine = repeats(15)
+		w.changeWay(0, func(p *simnet.Path) { p.Delay, p.Jitter = gatewayLag-700*time.Microsecond, time.Millisecond })
+		epoch, late := time.Now().Truncate(time.Hour), 0
+		for range 20 {
+			c := w.phone("q").ask()
+			time.Sleep(3 * time.Second)
+			arrivals := c.arrivals()
+			for _, at := range arrivals[1 : len(arrivals)-1] {
+				if at.Sub(epoch)%paceStride != gatewayLag {
+					late++
+				}
+			}
+		}
+		if t.Logf("%d chunks left between strides", late); late == 0 {
+			t.Error("all chunks left at the start of a stride")
+		}
+	})
+	t.Skip("expected to fail: a node is shifted only after five late ticks in a row")
+}
