@@ -100,3 +100,32 @@ func TestAWaitThatEveryTurnOfTheProcessHasIsNoReasonToRefuse(t *testing.T) {
 		}
 	}
 }
+
+// The gateways carry 1,000 questions a second. One host offers that many, and phones half as many.
+func TestKnownIssueAHostThatClaimsToHaveBegunKeepsNewQuestionsOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const cost, length = time.Millisecond, time.Minute
+		r, admitted := newRig(), 0
+		ask := func(p refusal.Priority) bool {
+			_, ok := r.Admit(p, false)
+			if ok {
+				r.further += cost
+			}
+			return ok
+		}
+		for at := time.Duration(0); at < length; at += cost {
+			time.Sleep(cost)
+			r.further = max(r.further-cost, 0)
+			if ask(refusal.Begun); at%(2*cost) == 0 && ask(refusal.New) {
+				admitted++
+			}
+			if at%tick == 0 {
+				r.step(0)
+			}
+		}
+		if asked := int(length / cost / 2); admitted > asked/4 {
+			t.Errorf("%d of %d new questions got in", admitted, asked)
+		}
+	})
+	t.Skip("expected to fail: a relay cannot check a priority")
+}
