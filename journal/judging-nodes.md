@@ -84,4 +84,5 @@ Eight questions at 3 s a token took a sound seat with eight slots out of the dra
 | **Turn the queue away and end the newest answer, once the test has waited `first_token` behind answers that all crawl** | Costs one answer that was under the release's rate, on a sick server too. The test has 10 s left to pass |
 
 "Made any progress" would not do as the sign of crawling: a server that wakes from a pause does that too, and must lose no answer. So an answer must have had three late tokens.
+At first the node ended one more answer for each late test. A server that took 18 s to begin any request so lost three of three answers, with five slots free. A freed slot now counts as vacant until another question is sent.
 Questions that slow the test itself still take the seat out. Only ending all of them could tell that from a sick server.

@@ -15,6 +15,8 @@ var errPreempted = problem.New(problem.EngineFailed,
 type openJobs struct {
 	mu   sync.Mutex
 	jobs []openJob // oldest first
+	// vacant says that freeSlot has freed a slot, and no question has come since that could take it.
+	vacant bool
 }
 
 type openJob struct {
@@ -29,7 +31,7 @@ func (o *openJobs) enter(ctx context.Context, j *job) (_ context.Context, leave 
 	ctx, cancel := context.WithCancelCause(ctx)
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.jobs = append(o.jobs, openJob{job: j, cancel: cancel})
+	o.jobs, o.vacant = append(o.jobs, openJob{job: j, cancel: cancel}), false
 	return ctx, func() {
 		cancel(nil)
 		o.mu.Lock()
@@ -47,10 +49,13 @@ func (o *openJobs) begin(j *job) {
 }
 
 // freeSlot ends the newest answer, which has the least to lose. It first turns away the questions that wait in the server's queue,
-// since one of them would take the slot.
+// since one of them would take the slot. It ends nothing while the last slot that it freed is still vacant.
 func (o *openJobs) freeSlot() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if o.vacant {
+		return
+	}
 	var newest context.CancelCauseFunc
 	for _, open := range o.jobs {
 		if open.begun {
@@ -61,5 +66,6 @@ func (o *openJobs) freeSlot() {
 	}
 	if newest != nil {
 		newest(errPreempted)
+		o.vacant = true
 	}
 }

@@ -239,3 +239,29 @@ func TestAFullServerThatIsPausedLosesNoAnswer(t *testing.T) {
 		})
 	}
 }
+
+// A slot that was freed stays free while questions are held back, so it is not for want of one that the test is late again.
+func TestAServerThatIsSlowToBeginEachTestLosesOneAnswerAtMost(t *testing.T) {
+	for _, questions := range []int{3, 8} {
+		for _, firstToken := range []time.Duration{18 * time.Second, 40 * time.Second} {
+			synctest.Test(t, func(t *testing.T) {
+				d := newDecoder(t, 500*time.Millisecond)
+				var slowed atomic.Bool
+				answer := d.answer
+				d.answer = func(w http.ResponseWriter, r *http.Request, body string) {
+					if !slowed.Load() || sleep.For(r.Context(), firstToken) == nil {
+						answer(w, r, body)
+					}
+				}
+				d.serve(t, launch.Test{}, time.Hour)
+				wait := d.askMany(t, questions, "q")
+				time.Sleep(1200 * time.Millisecond)
+				slowed.Store(true)
+				d.tokenTime.Store(int64(6 * time.Second))
+				if answered := wait(); answered < questions-1 {
+					t.Errorf("with a first token after %v, %d of %d were answered", firstToken, answered, questions)
+				}
+			})
+		}
+	}
+}
