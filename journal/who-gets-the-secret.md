@@ -39,4 +39,7 @@ The draw knows an unnamed chat by any of its messages, whoever sends them, and s
 `TestKnownIssueTheSeatConfirmsAGuessAtAnUnnamedChatsOpening` holds it.
 
 Keying the draw by the caller would close that wherever callers differ. But an app that renews its key, or sends a new `user` with each request, would then show its chat to a new node at each turn, and its retries would be free draws.
-That gives up a promise against the servers for one between local users, so we did not. A name that others cannot guess closes all of it.
+That gives up a promise against the servers for one between local users, so we did not. A name that others cannot guess closes it for every request that has had its answer.
+
+We first wrote that a name closes all of it. But a request that is identical to an unanswered one shares its draw under any name, since it may be a retry. Through a real proxy, with random names and different keys,
+8 of 8 right guesses at a stopped opening went to its seat. `TestKnownIssueTheSeatConfirmsAGuessAtANamedChatsStoppedRequest` shows the same among 2,000 seats, ten minutes after the stop.

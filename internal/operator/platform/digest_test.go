@@ -127,6 +127,22 @@ func TestAFileThatWasNeverWrittenEndsNoNode(t *testing.T) {
 	}
 }
 
+func TestKnownIssueSomeLinksAndTimesEndANode(t *testing.T) {
+	for name, change := range map[string]fileChange{
+		"a hard link that is renamed, as by ln -f": {func(file, elsewhere string) error {
+			return errors.Join(os.Link(file, elsewhere+"~"), os.Rename(elsewhere+"~", elsewhere))
+		}, true},
+		"a new access time alone, as by touch -a": {func(file, _ string) error { return os.Chtimes(file, time.Now(), time.Time{}) }, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if files, _ := change.after(t); files.check() == nil {
+				t.Fatal("the known issue did not show")
+			}
+			t.Skip("expected to fail: the node ends, though the file was never written")
+		})
+	}
+}
+
 func TestAWriteIsNoticedEvenIfItIsUndone(t *testing.T) {
 	rewrite := func(file, _ string) error {
 		return errors.Join(os.WriteFile(file, []byte("b"), 0o600), os.WriteFile(file, []byte("a"), 0o600))

@@ -3,7 +3,9 @@ package scenario
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"net"
@@ -14,6 +16,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot"
+	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/phone/proxy"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/wire/bhttp"
@@ -171,6 +174,52 @@ func TestKnownIssueTheSeatConfirmsAGuessAtAnUnnamedChatsOpening(t *testing.T) {
 		shared := owner.mustSay("I have measles").Seat == stranger.mustSay("and?").Seat
 		expectFailure(t, shared, "a right guess went to the chat's seat: %v", shared)
 	})
+}
+
+// guessAtNamedChat reports whether a stranger's right guess at a named chat's opening, after wrong ones, goes to that chat's seat.
+func guessAtNamedChat(t *testing.T, stopped bool) (shared bool) {
+	simulateChats(t, 2000, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		f.Engine = fabrictest.AtOnce(func(ctx context.Context, q *fabrictest.Question, write fabrictest.Writer) error {
+			return errors.Join(sayOK(ctx, q, write), sleep.For(ctx, 10*time.Second))
+		})
+		seatOf := func(user, illness string, stop bool) uint32 {
+			p.fillWallet()
+			defer p.settle()
+			body := chatOf(fmt.Sprintf(`, "stream": true, "user": %q`, user), "I have "+illness)
+			req, _ := http.NewRequestWithContext(blindlot.WithChat(t.Context(), rand.Text()), http.MethodPost, chat.Path, bytes.NewReader(body))
+			resp, err := p.RoundTrip(req)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer resp.Body.Close()
+			if !stop && drain(resp, nil) != nil {
+				t.Fatal("the answer broke off")
+			}
+			details, _ := blindlot.DetailsOf(resp)
+			return details.Seat
+		}
+		// Three chats, so that no seat is shared by chance.
+		shared = true
+		for i := range 3 {
+			owners := seatOf("ann", fmt.Sprint("measles ", i), stopped)
+			time.Sleep(10 * time.Minute)
+			seatOf("bob", fmt.Sprint("mumps ", i), false)
+			shared = seatOf("bob", fmt.Sprint("measles ", i), false) == owners && shared
+		}
+	})
+	return shared
+}
+
+func TestTheSeatConfirmsNoGuessAtANamedChatThatWasAnswered(t *testing.T) {
+	if guessAtNamedChat(t, false) {
+		t.Error("each right guess went to its chat's seat")
+	}
+}
+
+// A request that is identical to an unanswered one may be its retry, and so shares its draw under any name.
+func TestKnownIssueTheSeatConfirmsAGuessAtANamedChatsStoppedRequest(t *testing.T) {
+	shared := guessAtNamedChat(t, true)
+	expectFailure(t, shared, "each right guess went to its chat's seat: %v", shared)
 }
 
 func TestWrongGuessesCostASampledChatNothingAndAnyOtherOneTurn(t *testing.T) {
