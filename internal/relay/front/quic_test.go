@@ -417,3 +417,22 @@ func TestFailedHandshakesAreCountedByTheirReason(t *testing.T) {
 		})
 	}
 }
+
+// The race detector sees whether the loop and the link's reader share anything here.
+func TestAPhoneMayLeaveWhileALinksReaderHasAChunkForIt(t *testing.T) {
+	simulate(t, func(t *testing.T, b *bed) {
+		s := b.send(t, post+"Content-Length: 0\r\n\r\n")
+		f := <-b.forwarded
+		time.Sleep(4 * trip)
+		s.CancelRead(0)
+		time.Sleep(trip / 2)
+		var batch link.Batch
+		f.Send(&batch, []byte("chunk"), false)
+		select {
+		case <-f.gone:
+		case <-time.After(trip):
+			t.Error("the gateway is not told")
+		}
+		batch.Flush()
+	})
+}

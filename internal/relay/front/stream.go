@@ -177,7 +177,10 @@ func (s *stream) checkProgress() {
 
 // drop ends both halves of the QUIC stream at once, and tells the gateway.
 func (s *stream) drop() {
-	s.finished, s.direct = true, false
+	s.finished = true
+	if s.direct { // Otherwise a link's reader may be looking at it.
+		s.direct = false
+	}
 	s.beats.Stop()
 	s.quic.Reset(0)
 	s.request.stop()
