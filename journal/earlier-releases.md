@@ -94,3 +94,10 @@ About 3.5% of that workload's questions are given up on purpose, so a whole run 
 
 The prototypes added up to 0.6, and the aim was 0.5. The quiet pair gives 0.78, the node gained nothing in it, and the first byte's p99 did not improve.
 The noisy runs were the more useful: when the machine stalled, the new rules for overload failed questions that the old ones answered late. [That has its own entry.](stalls-are-not-overload.md)
+
+## `b69e4db8` beside `68e117b`
+
+The same 25 s of `peak.json`, three times each in turn: 3,374, 3,686 and 3,425 µs against 5,782, 5,572 and 5,494, or 0.61 by the medians. The host took 3.9% of the release's first run, and under 1% of the others.
+`a1683c86` had given 4,447, 4,361 and 4,216 against 5,847, 5,896 and 5,681, or 0.75. Since then came [strides](strides.md), [the relay's turns](relay-turns.md) and [cheaper light phones](cheap-phones.md).
+The last flatters us: those phones cost a relay 0.76 to 0.79 of what real ones do. If the release's cost it as much as real ones, the ratio is 0.67.
+The warm p99 was 21, 20 and 19 ms against 24, 18 and 18, so it has not improved.

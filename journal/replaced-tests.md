@@ -448,6 +448,6 @@ Its own harness is deleted. "The bed" is `server/scenario/gateway`, whose storie
 | `model.TestKnownIssueSlowQuestions…`, which wanted 8 answers of 8 | `TestSlowQuestionsInEverySlotTakeNoSoundSeatOut`, which wants 7 | The node ends one to run its test |
 | `TestKnownIssueAWholeBackupUndoes…`, `TestKnownIssueAGuessAtAnOpening…`, `TestKnownIssueALostFirstDatagram…` | Ordinary tests | Fixed, but for what the known issues still list |
 | `loop.TestLettersComeInOrderWithinAMillisecond…`; `stream.TestPeekLosesNothing` | `TestLettersComeInOrderAndAtOnce`; `TestUntilLosesNothing` | The delay and `Peek` had no caller |
-| The phone's limit of lines, over the root and the binding together | The same limit for each | The binding [no longer links the root](lines-of-the-phone.md) |
+| The phone's limit of lines, over the root and the binding together | The same limit for each | **Looser:** together they have about 30,550. But the binding [no longer links the root](lines-of-the-phone.md), so no app links both |
 | `ControllerAtScale` had 15 minutes to come up | Two phases of 15 minutes | **Looser.** CI does not run it at that size |
 | `e2e.TestABinaryThatTwoDisksLose…` killed the third replica at once | It first waits until that has the fleet's first binary | It failed once, when both binaries were rightly reported lost. The checks are the same |
