@@ -72,6 +72,10 @@ func (n *Node) gather(ctx context.Context, keys []envelope.PartKey, turn envelop
 	if len(keys) == 0 {
 		return own, nil
 	}
-	sent, err := n.parts.await(ctx, keys, a.setLacksPart)
+	defer n.claimParts()
+	sent, err := n.parts.await(ctx, keys, func(overdue bool) {
+		n.claimParts()
+		a.setLacksPart(overdue)
+	})
 	return append(own, sent...), err
 }

@@ -29,6 +29,13 @@ func (n *Node) leaveSeat() {
 	n.gateways.Announce()
 }
 
+// claimParts tells gateways which parts a node that has left its seat still waits for, since they would go to the seat's next node.
+func (n *Node) claimParts() {
+	if n.left.isSet() {
+		n.gateways.Announce()
+	}
+}
+
 // recentHandles returns, end to end, the handles of the questions that the seat's next node must leave to this one.
 func (n *Node) recentHandles() (handles []byte) {
 	for _, h := range n.answers.Handles(time.Now().Add(-timing.LateReaderWait), launch.MaxHandles) {

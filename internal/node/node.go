@@ -104,6 +104,9 @@ func (n *Node) State() []byte {
 	ring := n.keyring.Load()
 	state := nodestate.State{Serving: ring.bundle != nil && !n.draining.Load(), Load: nodestate.Load(n.slots.level.Load()), Bundle: ring.bundle}
 	state.Vacated, state.Datagrams = n.left.isSet(), true
+	if state.Vacated {
+		state.Awaited = n.parts.awaited()
+	}
 	for _, k := range ring.keys {
 		state.Keys = append(state.Keys, k.ID())
 	}

@@ -11,6 +11,7 @@ import (
 
 	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/envelope/unpack"
+	"larchmere.example/blindlot/internal/wire/nodestate"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/timing"
 )
@@ -195,6 +196,19 @@ func (s *parts) has(id envelope.PartID) bool {
 	defer s.mu.Unlock()
 	p := s.byID[id]
 	return p != nil && (p.whole != nil || p.arriving > 0)
+}
+
+// awaited returns, in order, the marks of the parts that questions wait for.
+func (s *parts) awaited() (marks []nodestate.PartMark) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for id, p := range s.byID {
+		if p.whole == nil && len(p.waiters) > 0 {
+			marks = append(marks, nodestate.MarkOf(id))
+		}
+	}
+	slices.SortFunc(marks, func(a, b nodestate.PartMark) int { return slices.Compare(a[:], b[:]) })
+	return marks
 }
 
 // look returns those of a waiting question's parts that are whole, and whether any other is arriving.

@@ -53,12 +53,15 @@ func startPart(q *request, content []byte) error {
 
 func (*part) open(q *request, header envelope.PartHeader) error {
 	n, err := q.reach(header.Seat)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case n.Vacated:
+	}
+	if former := q.seat.formerAwaiting(header.ID); former != nil {
+		n = former
+	} else if n.Vacated {
 		return errSeatDown
-	case n.link.Backlog() > busyNodeBacklog:
+	}
+	if n.link.Backlog() > busyNodeBacklog {
 		return errBacklog
 	}
 	_, err = q.openStream(n)

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/nodestate"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -80,6 +82,14 @@ func (s *seat) connected() *node {
 // connectedFormer returns the node that has vacated the seat, if the gateway hears from one.
 func (s *seat) connectedFormer() *node {
 	if n := s.former.Load(); n != nil && !n.link.Silent() {
+		return n
+	}
+	return nil
+}
+
+// formerAwaiting returns the node that has vacated the seat, if one of its questions waits for the part.
+func (s *seat) formerAwaiting(id envelope.PartID) *node {
+	if n := s.connectedFormer(); n != nil && slices.Contains(n.Awaited, nodestate.MarkOf(id)) {
 		return n
 	}
 	return nil
@@ -161,6 +171,9 @@ func (s *seat) connect(ctx context.Context, all *seats) {
 			}
 			l.Close()
 		case former != nil:
+			before := former
+			former = &node{State: state, link: l}
+			s.former.CompareAndSwap(before, former)
 		case state.Vacated:
 			former = &node{State: state, link: l}
 			s.former.Store(former)

@@ -104,6 +104,15 @@ func (n *Node) Restart() {
 	n.Start()
 }
 
+// HandOver stops the node by plan, and has it leave its seat to the next node before it has finished its answers.
+func (n *Node) HandOver() {
+	n.world.mu.Lock()
+	process := n.process
+	n.world.mu.Unlock()
+	process.HandOver()
+	n.Stop()
+}
+
 // Health returns what the node tells its platform.
 func (n *Node) Health() launch.Health {
 	n.world.mu.Lock()

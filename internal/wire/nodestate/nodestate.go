@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"larchmere.example/blindlot/internal/verify/nodeid"
+	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -29,7 +30,19 @@ type State struct {
 	// Keys are those that the node can open.
 	Keys   []nodeid.KeyID
 	Bundle []byte
+	// Awaited are the parts for which a vacated node's questions still wait. Gateways send those to it, and all others to
+	// the seat's next node. They take the place of the Bundle, which such a node no longer offers.
+	Awaited []PartMark
 }
+
+// A PartMark is the start of a part's ID.
+type PartMark [8]byte
+
+// MarkOf returns a part's mark.
+func MarkOf(id envelope.PartID) PartMark { return PartMark(id[:]) }
+
+// maxAwaited is how many marks fit where a gateway that does not know them expects a bundle.
+const maxAwaited = nodeid.MaxBundleSize / len(PartMark{})
 
 const (
 	flagServing = 1 << iota
@@ -39,6 +52,7 @@ const (
 	flagPacked
 	flagVacated
 	flagDatagrams
+	flagAwaits
 )
 
 // A Load says how long a node's queue is. Each level refuses more kinds of question.
@@ -81,7 +95,7 @@ func loadOf(flags byte) Load {
 	return Free
 }
 
-// Append appends the encoding of s: flags, the number of keys, the keys, the bundle.
+// Append appends the encoding of s: flags, the number of keys, the keys, and the bundle or the awaited parts.
 func (s State) Append(dst []byte) []byte {
 	flags := flagVersion2 | loadFlags[s.Load]
 	if s.Serving {
@@ -93,9 +107,16 @@ func (s State) Append(dst []byte) []byte {
 	if s.Datagrams {
 		flags |= flagDatagrams
 	}
+	if len(s.Awaited) > 0 {
+		flags |= flagAwaits
+		s.Bundle = nil
+	}
 	dst = append(dst, flags, byte(len(s.Keys)))
 	for _, id := range s.Keys {
 		dst = append(dst, id[:]...)
+	}
+	for _, mark := range s.Awaited[:min(len(s.Awaited), maxAwaited)] {
+		dst = append(dst, mark[:]...)
 	}
 	return append(dst, s.Bundle...)
 }
@@ -124,6 +145,16 @@ func Parse(data []byte) (State, error) {
 	for id := range slices.Chunk(rest[:keysSize], idSize) {
 		s.Keys = append(s.Keys, nodeid.KeyID(id))
 	}
-	s.Bundle = slices.Clone(rest[keysSize:])
+	rest = rest[keysSize:]
+	if data[0]&flagAwaits == 0 {
+		s.Bundle = slices.Clone(rest)
+		return s, nil
+	}
+	if len(rest)%len(PartMark{}) != 0 || len(rest) > nodeid.MaxBundleSize {
+		return State{}, errState
+	}
+	for mark := range slices.Chunk(rest, len(PartMark{})) {
+		s.Awaited = append(s.Awaited, PartMark(mark))
+	}
 	return s, nil
 }

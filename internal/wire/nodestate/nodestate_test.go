@@ -21,6 +21,7 @@ func TestANodeThatKnowsOnlyVersion1IsRefused(t *testing.T) {
 func FuzzState(f *testing.F) {
 	f.Add(State{}.Append(nil))
 	f.Add(State{Serving: true, Load: Full, Keys: []nodeid.KeyID{{1}, {2}}, Bundle: []byte("bundle")}.Append(nil))
+	f.Add(State{Vacated: true, Keys: []nodeid.KeyID{{1}}, Awaited: []PartMark{{3}, {4}}}.Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		s, err := Parse(data)
 		if err != nil {

@@ -142,3 +142,35 @@ func TestANodeKeepsItsSeatWhileItsEngineHasAQuestion(t *testing.T) {
 		}
 	})
 }
+
+func TestAPartReachesTheNodeThatHasHandedOverItsSeat(t *testing.T) {
+	for name, nextIsUp := range map[string]bool{"before the next node is up": false, "beside the next node": true} {
+		t.Run(name, func(t *testing.T) {
+			simulateUntapped(t, func(w *bed) {
+				p, part := w.withPhoto()
+				c := p.ask()
+				time.Sleep(100 * time.Millisecond)
+				former := w.Node(0)
+				former.HandOver()
+				w.Eventually("the node had left its seat", func() bool { return former.Health().Left })
+				time.Sleep(2 * time.Second)
+				p.read(c)
+				if nextIsUp {
+					w.startNext()
+					other, itsPart := w.withPhoto()
+					w.post(itsPart, nil)
+					other.expectEcho(other.ask())
+				}
+				spent := w.Ledger.Spent()
+				p.refused(p.ask(), problem.PartMissing)
+				if err := w.post(part, nil).refusal(); err != nil {
+					t.Fatalf("the part got %v", err)
+				}
+				p.expectEcho(p.ask())
+				if w.Ledger.Spent() != spent {
+					t.Error("the question took a second token")
+				}
+			})
+		})
+	}
+}
