@@ -9,13 +9,22 @@ import (
 )
 
 // Nodes tick once in each stride of the grid. The step at which a node's chunks come would show its clock, and so its seat.
-// So the gateway holds them until the start of its own next stride, and tells a node whose chunks keep waiting to shift its ticks.
-// Only a chunk that has missed the stride for which it was announced leaves in between. journal/strides.md has the measurements.
+// So the gateway holds them until the start of its own next stride. Only a chunk that has missed the stride for which it was
+// announced leaves in between. A relay sees each miss, and cannot see a hold. So the gateway has a node tick earlier after
+// a few misses, and later only once that would cause none. journal/strides.md has the measurements.
 
 const (
 	stride = tick(pace.Stride / pace.FineStep)
-	// A node is told to shift once its chunks have come at the same wrong step so many times in a row.
-	shiftAfter = 5
+	// A tick of a node that comes for a stride's second step is late, and one that comes for its third is early for the next.
+	lateStep, earlyStep = stride / 3, 2 * stride / 3
+
+	// Each late tick adds missCost to a node's misses, and each that is in time takes one off. Above maxMisses the node
+	// is shifted earlier: after four late ticks in a row, and soon if more than one in 32 is late.
+	missCost  = 32
+	maxMisses = 3 * missCost
+	// A node is shifted later after so many early ticks in a row. It takes the longer run once any has been in time,
+	// since its ticks may then be falling on both sides of a step.
+	shortRun, longRun = 5, 256
 )
 
 // onStride returns when paced bytes may leave that have come in time for a step of the grid.
@@ -47,8 +56,9 @@ type alignment struct {
 
 	mu      sync.Mutex
 	counted tick // the latest step; each counts once
-	past    tick // how far into their strides the latest steps lay
-	run     int  // how many in a row did
+	misses  int
+	early   int  // ticks in a row
+	inTime  bool // some tick has been
 }
 
 // needsShift notes a chunk that came for a step so far into its stride, on a stream that was opened after so many shifts.
@@ -58,14 +68,23 @@ func (a *alignment) needsShift(shifts uint32, step, past tick) bool {
 	if step <= a.counted || shifts != a.shifts.Load() {
 		return false
 	}
-	if past != a.past {
-		a.run = 0
+	a.counted = step
+	switch past {
+	case lateStep:
+		a.misses, a.early = a.misses+missCost, 0
+	case earlyStep:
+		a.misses, a.early = 0, a.early+1 // No shift helps a node whose ticks are spread over the whole stride.
+	default:
+		a.misses, a.early, a.inTime = max(a.misses-1, 0), 0, true
 	}
-	a.counted, a.past, a.run = step, past, a.run+1
-	if past == 0 || a.run < shiftAfter {
+	run := shortRun
+	if a.inTime {
+		run = longRun
+	}
+	if a.misses <= maxMisses && a.early < run {
 		return false
 	}
-	a.run = 0
+	a.misses, a.early = 0, 0
 	a.shifts.Add(1)
 	return true
 }

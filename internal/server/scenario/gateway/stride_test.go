@@ -89,24 +89,37 @@ func TestAChunkThatMissesItsStrideWaitsOnlyAStep(t *testing.T) {
 	})
 }
 
-func TestKnownIssueASeatAtTheEdgeOfAStrideKeepsMissingIt(t *testing.T) {
-	simulateUntapped(t, func(w *bed) {
-		w.engine = repeats(15)
-		w.changeWay(0, func(p *simnet.Path) { p.Delay, p.Jitter = gatewayLag-700*time.Microsecond, time.Millisecond })
-		epoch, late := time.Now().Truncate(time.Hour), 0
-		for range 20 {
-			c := w.phone("q").ask()
-			time.Sleep(3 * time.Second)
-			arrivals := c.arrivals()
-			for _, at := range arrivals[1 : len(arrivals)-1] {
-				if at.Sub(epoch)%paceStride != gatewayLag {
-					late++
+// These seats' chunks come on both sides of a step. A relay could group their answers by the chunks that leave out of time.
+func TestASeatAtTheEdgeOfAStrideSoonStopsMissingIt(t *testing.T) {
+	const settling, answers = 10, 20
+	for name, way := range map[string]simnet.Path{
+		"mostly in time":          {Delay: gatewayLag - 700*time.Microsecond},
+		"the same, over the link": {Delay: gatewayLag - 700*time.Microsecond, NoUDP: true},
+		"one or two steps late":   {Delay: gatewayLag + paceStep - 700*time.Microsecond},
+		"mostly a step early":     {Delay: gatewayLag + 2*paceStep - 700*time.Microsecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulateUntapped(t, func(w *bed) {
+				w.engine, way.Jitter = repeats(15), time.Millisecond
+				w.changeWay(0, func(p *simnet.Path) { *p = way })
+				for n := range settling + answers {
+					c := w.phone("q").ask()
+					if time.Sleep(3 * time.Second); n >= settling {
+						expectSteadyPace(w.t, c.arrivals())
+					}
 				}
-			}
+			})
+		})
+	}
+}
+
+// expectSteadyPace fails unless an answer's middle chunks came at the starts of strides, evenly spaced.
+func expectSteadyPace(t *testing.T, arrivals []time.Time) {
+	t.Helper()
+	middle := arrivals[1 : len(arrivals)-1]
+	for i, at := range middle {
+		if at.Sub(at.Truncate(paceStride)) != gatewayLag || i > 0 && at.Sub(middle[i-1]) != middle[1].Sub(middle[0]) {
+			t.Fatalf("chunk %d came %v after the first, at %s", i, at.Sub(middle[0]), at.Format("05.000"))
 		}
-		if t.Logf("%d chunks left between strides", late); late == 0 {
-			t.Error("all chunks left at the start of a stride")
-		}
-	})
-	t.Skip("expected to fail: a node is shifted only after five late ticks in a row")
+	}
 }
