@@ -7,9 +7,9 @@ import (
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
-// While most nodes are late together, the gateway's own network is full. The share of new questions that
-// it refuses then goes from none at someLag to all at mostLag, so that the open answers can end.
-const someLag, mostLag = 150 * time.Millisecond, 750 * time.Millisecond
+// While most nodes answer later than their distance explains, the gateway's own network is full. The share of new questions that
+// it refuses then goes from none at shortQueue to all at longQueue, so that the open answers can end.
+const shortQueue, longQueue = 150 * time.Millisecond, 750 * time.Millisecond
 
 var errLagging = problem.New(problem.Overloaded, "the gateway's network is behind")
 
@@ -20,8 +20,12 @@ func (s *seats) lag() time.Duration {
 	return 0
 }
 
-// sheds reports whether to refuse a question for the lag, which says nothing of its seat.
+// sheds reports whether to refuse a question for that queue, which says nothing of its seat.
 func (s *seats) sheds() bool {
-	excess := s.lag() - someLag
-	return excess > 0 && rand.N(mostLag-someLag) < excess
+	watcher := s.watcher.Load()
+	if watcher == nil {
+		return false
+	}
+	excess := watcher.Queue() - shortQueue
+	return excess > 0 && rand.N(longQueue-shortQueue) < excess
 }

@@ -120,16 +120,22 @@ func TestADeadMajorityIsFoundAsSoonAsOneDeadNode(t *testing.T) {
 	})
 }
 
-func TestKnownIssueAnIdleGatewayThatIsFarFromMostNodesRefusesQuestions(t *testing.T) {
+func TestAGatewayThatIsFarFromMostNodesRefusesNoQuestion(t *testing.T) {
 	new(bed).play(t, world.Config{Seats: 12, Node: `{"slots": 100}`}, func(w *bed) {
 		w.engine = echo
 		for seat := range attest.Seat(8) {
 			w.setDistance(seat, 150*time.Millisecond)
 		}
-		calls := w.askSteadily(8 * time.Second)
-		if !slices.ContainsFunc(calls, func(c *call) bool { return errors.Is(c.refusal(), problem.Overloaded) }) {
-			t.Error("no question was refused")
+		overloaded := func(c *call) bool { return errors.Is(c.refusal(), problem.Overloaded) }
+		if slices.ContainsFunc(w.askSteadily(8*time.Second), overloaded) {
+			t.Error("the gateway said that it is overloaded")
+		}
+
+		for seat := range attest.Seat(12) {
+			w.changeWay(seat, func(p *simnet.Path) { p.Delay += 250 * time.Millisecond })
+		}
+		if !slices.ContainsFunc(w.askSteadily(4*time.Second), overloaded) {
+			t.Error("with a queue on top of the distance, no question was refused")
 		}
 	})
-	t.Skip("expected to fail: a gateway cannot tell a distance from a queue")
 }
