@@ -54,3 +54,15 @@ On the simulated path, 30 ms of jitter with no loss had sent 98% of chunks back 
 - That the pings which a gateway sends anyway are a sample. It pings a slow link far more often than a prompt one, so one slow zone would have looked like its own queue.
 - That measured round trips are enough. A queue that grows by a second each second doubles while one is being measured.
 - That a wait of 100 ms for late pieces would do. It was in the run that collapsed.
+
+## Distance is no queue
+
+The lag was a whole round trip, so an idle gateway whose nodes were 300 ms away refused a fifth of its questions. It now sheds by the lag less the links' shortest round trips. Patience still follows the whole lag, since far nodes need it too.
+
+| Which shortest round trip | Verdict |
+|---|---|
+| That of the last eight pings, which the gateway keeps for [leads](gateway-loops.md#leaks) | Surveys replace those within seconds, so a queue would become distance |
+| That of the link's whole life | A route that grows would count as a queue for ever |
+| **That of the last five to ten minutes, up to 400 ms** | Shipped. A queue that never empties, or is there before a link's first ping, can so stand 400 ms longer at most |
+
+Only the last was built. A route that grows under a running gateway still looks like a queue for those minutes, and we know no quick way to tell the two apart.

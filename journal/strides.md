@@ -48,3 +48,25 @@ Gateways now add a processor when one look finds 75% or the last second's mean 6
 
 `e2e.TestChunkTimesDoNotShowTheSeat` named the seat of 87 of 720 answers, where chance is 90.
 The hold lengthens the gap between a first output and the next chunk. For a node with a wrong clock that was up to 10 ms. It is now up to 30 for the answers that a link opens before its first five ticks.
+
+## A seat at the edge of a stride
+
+The first rule shifted a node after five ticks in a row at one wrong step. A seat whose chunks came on both sides of a stride's start seldom had five, and five early ones soon undid any shift.
+So a steady share of its chunks left 10 ms late, by which a relay could group its answers.
+
+| Option | Verdict |
+|---|---|
+| Hold a late chunk until the next stride | Hides nothing. The relay sees a gap of 180 ms in place of 160 |
+| Have every node tick a step earlier | Adds 10 ms to every chunk, and the rule would move the edge with it |
+| Shift by single milliseconds | Each gateway would ask for another instant, and a node would wake up to 30 times a stride |
+| **Shift earlier after a few misses, and later only after 256 early ticks in a row** | Shipped. A relay cannot see a hold, so the gateway learns for free whether going back would cause misses |
+
+`TestNoNodeKeepsMissingItsStrides` plays 200,000 ticks, each of which is a step slower by chance:
+
+| Slow ticks, % | 0.1 | 0.5 | 1 | 2 | 5 to 99 |
+|---|---|---|---|---|---|
+| Ticks that miss, % | 0.1 | 0.5 | 0.96 | 0.19 | At most 0.01 |
+| Ticks held for a further step, % | 0 | 0 | 4.7 | 89 | All but the slow ones |
+
+On the test bed, `TestASeatAtTheEdgeOfAStrideSoonStopsMissingIt` sees no chunk out of time after a seat's first ten answers.
+**The price falls on starved machines.** On eight cores that other tests kept full, the median chunk took 16.6 ms, so most nodes had moved to the early side.
