@@ -11,10 +11,13 @@ import (
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
-// The expected waits from which a node is nodestate.Busy, and nodestate.Full.
+// The expected waits from which a node is nodestate.Busy, nodestate.Full and nodestate.Packed.
 const (
 	busyWait = 40 * time.Millisecond
 	fullWait = time.Second
+	// A patient question that is refused would stay at this seat for about packedWait anyway, between its attempts.
+	// There it has no place in line, and can lose to newer questions each time.
+	packedWait = 4 * time.Second
 )
 
 var errNoMemory = problem.New(problem.Busy, "the node has no room for another upload")
@@ -38,15 +41,20 @@ type slots struct {
 
 // limit returns the length of queue at which the node reaches a level of load.
 func (s *slots) limit(level nodestate.Load) int {
-	if level == nodestate.Packed {
-		return max(s.total, s.limit(nodestate.Full))
+	switch level {
+	case nodestate.Packed:
+		return max(s.total, s.queueFor(packedWait))
+	case nodestate.Busy:
+		return s.queueFor(busyWait)
+	default:
+		return s.queueFor(fullWait)
 	}
+}
+
+// queueFor returns the length of queue that has an expected wait.
+func (s *slots) queueFor(wait time.Duration) int {
 	if s.hold == 0 {
 		return s.maxQueue
-	}
-	wait := fullWait
-	if level == nodestate.Busy {
-		wait = busyWait
 	}
 	return min(s.maxQueue, max(2, int(time.Duration(s.total)*wait/s.hold)))
 }

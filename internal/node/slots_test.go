@@ -42,3 +42,30 @@ func TestASickServerTakesOutOnlyItsOwnSlots(t *testing.T) {
 		want(8, 8, 0)
 	})
 }
+
+func TestPatientQuestionsWaitInLineForSomeSecondsOfWork(t *testing.T) {
+	for _, c := range []struct {
+		slots              int
+		hold               time.Duration
+		busy, full, packed int
+	}{
+		{1, 400 * time.Millisecond, 2, 2, 10},
+		{1, 50 * time.Millisecond, 2, 16, 16},
+		{1, time.Minute, 2, 2, 2},
+		{64, 8 * time.Second, 2, 8, 64},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := &slots{total: c.slots, maxQueue: 16, taken: c.slots, hold: c.hold, changed: func() {}}
+			for i, want := range []int{c.busy, c.full, c.packed} {
+				level := nodestate.Busy + nodestate.Load(i)
+				for nodestate.Load(s.level.Load()) < level {
+					go s.acquire(t.Context(), nodestate.Packed)
+					synctest.Wait()
+				}
+				if _, queued := s.load(); queued != want {
+					t.Errorf("%+v: level %d came with %d waiting", c, level, queued)
+				}
+			}
+		})
+	}
+}
