@@ -27,3 +27,14 @@ func TestARelayReadsThePriorityBeforeTheHandshake(t *testing.T) {
 		}
 	}
 }
+
+func TestARelayKnowsWhoseShareAQUICRequestCountsToward(t *testing.T) {
+	t.Parallel()
+	party := fronttest.NewParty(t)
+	r, p := party.Start(t), newPhone(t, party)
+	p.tcpHangs.Store(true)
+	result := p.try(get(t.Context(), r.URL("/v1/view"), Options{QUIC: true}))
+	if got := r.Source.Load(); got == nil || got.String() != "127.0.0.1" {
+		t.Errorf("the gate was told %v, and the phone got %v", got, result.err)
+	}
+}

@@ -49,7 +49,7 @@ func (l *listener) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		if paid, ok := l.gate.Connection(func() time.Duration { return waited(fd) }); ok {
-			return admitted{socket{os.NewFile(fd, "tcp")}, paid}, nil
+			return admitted{socket{os.NewFile(fd, "tcp"), peerOf(fd)}, paid}, nil
 		}
 		_, _, _ = unix.RawSyscall(unix.SYS_CLOSE, fd, 0, 0) // its hello is unread, so the phone gets a reset
 	}
@@ -65,6 +65,18 @@ func waited(fd uintptr) time.Duration {
 		return -1
 	}
 	return time.Duration(info.Last_data_sent) * time.Millisecond
+}
+
+// peerOf returns a connection's remote address, or nil if it has been reset.
+func peerOf(fd uintptr) net.IP {
+	peer, _ := unix.Getpeername(int(fd))
+	switch peer := peer.(type) {
+	case *unix.SockaddrInet4:
+		return peer.Addr[:]
+	case *unix.SockaddrInet6:
+		return peer.Addr[:]
+	}
+	return nil
 }
 
 func (l *listener) accept() (accepted uintptr, err error) {
@@ -89,11 +101,14 @@ func (l *listener) Close() error {
 	return l.file.Close()
 }
 
-// A socket is an accepted connection. The relay has no use for its addresses, and does not ask for them.
-type socket struct{ *os.File }
+// A socket is an accepted connection. The relay has no use for its ports or its local address.
+type socket struct {
+	*os.File
+	peer net.IP
+}
 
-func (socket) LocalAddr() net.Addr  { return new(net.TCPAddr) }
-func (socket) RemoteAddr() net.Addr { return new(net.TCPAddr) }
+func (socket) LocalAddr() net.Addr    { return new(net.TCPAddr) }
+func (s socket) RemoteAddr() net.Addr { return &net.TCPAddr{IP: s.peer} }
 
 func duplicate(c syscall.Conn) (fd int, err error) {
 	raw, err := c.SyscallConn()

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/netip"
 	"os"
 	"strings"
 	"sync"
@@ -63,11 +64,11 @@ func (*echo) Closed(*link.Batch, *problem.Error) {}
 
 type openGate struct{}
 
-func (openGate) Handshake(refusal.Priority, time.Duration) (paid bool, wait int, ok bool) {
+func (openGate) Handshake(netip.Addr, refusal.Priority, time.Duration) (paid bool, wait int, ok bool) {
 	return false, 0, true
 }
-func (openGate) Connection(func() time.Duration) (paid, ok bool)  { return false, true }
-func (openGate) Admit(refusal.Priority, bool) (wait int, ok bool) { return 0, true }
+func (openGate) Connection(func() time.Duration) (paid, ok bool)              { return false, true }
+func (openGate) Admit(netip.Addr, refusal.Priority, bool) (wait int, ok bool) { return 0, true }
 
 var big = bytes.Repeat([]byte("0123456789"), 300_000)
 

@@ -12,7 +12,7 @@ import (
 // ServeHTTP serves a request that net/http has read. It sends no heartbeats.
 func (s *Server) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 	maps.Copy(w.Header(), s.Origins.Fields(req))
-	v := s.screen(req, new(phone))
+	v := s.screen(req, &phone{source: sourceOf(req.RemoteAddr)})
 	if v.answer != nil {
 		v.answer.ServeHTTP(w, req)
 		return

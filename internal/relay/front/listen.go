@@ -3,9 +3,11 @@ package front
 import (
 	"context"
 	"net"
+	"net/netip"
 	"time"
 
 	"larchmere.example/blindlot/internal/base/machine"
+	"larchmere.example/blindlot/internal/relay/quic"
 	"larchmere.example/blindlot/internal/server/link/sock"
 )
 
@@ -13,6 +15,12 @@ import (
 type admitted struct {
 	sock.Socket
 	paid bool // see [phone]
+}
+
+// sourceOf returns the quic.Source of a TCP connection's remote address.
+func sourceOf(remote string) netip.Addr {
+	addr, _ := netip.ParseAddrPort(remote) // A connection that was reset at once has none, and sends no request.
+	return quic.Source(addr)
 }
 
 // listenTCP returns a listener whose connections are of type admitted.

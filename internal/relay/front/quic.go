@@ -118,7 +118,7 @@ func (h *shard) admit(a quic.Attempt) quic.Verdict {
 		return quic.Verdict{Action: action}
 	}
 	priority := helloPriority(a.Size)
-	paid, wait, ok := h.server.Gate.Handshake(priority, h.loop.Waited())
+	paid, wait, ok := h.server.Gate.Handshake(quic.Source(a.Path.Remote), priority, h.loop.Waited())
 	if !ok {
 		h.server.counts.refused.Add(1)
 		return quic.Verdict{Action: quic.Refuse, Reason: refusal.Handshake(wait).Error(), Cheap: true}
@@ -144,7 +144,7 @@ func (h *shard) accept(conn *quic.Conn) quic.ConnHandler {
 	h.server.counts.sessions.Add(1)
 	n := &session{shard: h, conn: conn}
 	n.phone.paid.Store(h.paid)
-	n.phone.priority = h.priority
+	n.phone.priority, n.phone.source = h.priority, quic.Source(conn.Path().Remote)
 	return n
 }
 

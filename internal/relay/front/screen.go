@@ -2,6 +2,7 @@ package front
 
 import (
 	"net/http"
+	"net/netip"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -41,6 +42,8 @@ type phone struct {
 	viewed atomic.Bool
 	// priority is that of its QUIC hello.
 	priority refusal.Priority
+	// source is the quic.Source of its first address. Only the Gate is told.
+	source netip.Addr
 }
 
 // priorityOf returns the priority of a request for a view. A pushed view has its hello's.
@@ -87,7 +90,7 @@ func (s *Server) admit(req *http.Request, from *phone) verdict {
 	case s.Origins.Preflight(req):
 		return verdict{answer: http.HandlerFunc(cors.Grant)}
 	case path == viewPath:
-		if wait, ok := s.Gate.Admit(from.priorityOf(req), from.paid.Swap(false)); !ok {
+		if wait, ok := s.Gate.Admit(from.source, from.priorityOf(req), from.paid.Swap(false)); !ok {
 			return turnAway(wait)
 		}
 		from.viewed.Store(true)
@@ -113,7 +116,7 @@ func (s *Server) admitEncapsulated(req *http.Request, from *phone) verdict {
 		return refuse(errUnguarded)
 	}
 	if !viewed {
-		if wait, ok := s.Gate.Admit(from.priorityOf(req), from.paid.Swap(false)); !ok {
+		if wait, ok := s.Gate.Admit(from.source, from.priorityOf(req), from.paid.Swap(false)); !ok {
 			return turnAway(wait)
 		}
 	}

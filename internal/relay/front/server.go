@@ -11,6 +11,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net/http"
+	"net/netip"
 	"sync/atomic"
 	"time"
 
@@ -60,9 +61,9 @@ type Server struct {
 
 // A Gate decides what the relay takes on. See package admit.
 type Gate interface {
-	Handshake(p refusal.Priority, waited time.Duration) (paid bool, wait int, ok bool)
+	Handshake(source netip.Addr, p refusal.Priority, waited time.Duration) (paid bool, wait int, ok bool)
 	Connection(waited func() time.Duration) (paid, ok bool)
-	Admit(p refusal.Priority, paid bool) (wait int, ok bool)
+	Admit(source netip.Addr, p refusal.Priority, paid bool) (wait int, ok bool)
 }
 
 // Serve serves until ctx ends, and then lets open requests finish.

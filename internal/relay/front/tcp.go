@@ -62,6 +62,7 @@ func (s *Server) greet(socket admitted, config *tls.Config, h2 *sock.Handoff) {
 	s.watch.add(under)
 	c := &conn{tls: tls.Server(under, config), sock: under, server: s}
 	c.from.paid.Store(socket.paid)
+	c.from.source = sourceOf(socket.RemoteAddr().String())
 	c.reading.Store(true)
 	c.progress.Mark()
 	s.Crowd.Add(c)

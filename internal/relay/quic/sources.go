@@ -17,8 +17,9 @@ const (
 	victimDraws = 16
 )
 
-func sourceOf(p Path) netip.Addr {
-	addr := p.Remote.Addr()
+// Source returns what a remote address has in common with all that count as the same host.
+func Source(remote netip.AddrPort) netip.Addr {
+	addr := remote.Addr().Unmap()
 	site, _ := addr.Prefix(min(addr.BitLen(), siteBits)) // that many bits exist
 	return site.Addr()
 }
@@ -46,7 +47,7 @@ type place struct {
 }
 
 func (s *sources) heldBy(p Path) int {
-	if from := s.byAddr[sourceOf(p)]; from != nil {
+	if from := s.byAddr[Source(p.Remote)]; from != nil {
 		return len(from.places)
 	}
 	return 0
@@ -64,7 +65,7 @@ func (s *sources) add(c *Conn, p *place) {
 	if p.source != nil {
 		return
 	}
-	addr := sourceOf(c.Path())
+	addr := Source(c.Path().Remote)
 	from := s.byAddr[addr]
 	if from == nil {
 		from = &source{addr: addr}

@@ -7,12 +7,14 @@
 // Callers state their [refusal.Priority]. A QUIC hello does too, so new work is refused before its handshake, which would take
 // the CPU that admitted work needs. A connection that states none may be the resume of an answer, and is refused that early
 // only in a flood or a lasting overload. Work that has begun is refused only if all that is not enough.
-// At other times a Gate costs an atomic add.
+// A source that gets more than its share in is treated as new work, whatever it states.
+// While nothing is refused, a Gate costs an atomic add.
 package admit
 
 import (
 	"context"
 	"net/http"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -59,6 +61,7 @@ type Gate struct {
 	shortage     shortage
 	handshakes   handshakeLimit
 	severity     severity
+	shares       shares
 	beyond       func() time.Duration
 	delay        atomic.Int64
 	starved      atomic.Int64 // ticks for which the process still counts as short of CPU
@@ -88,6 +91,7 @@ func New(env serve.Env, beyond func() time.Duration) *Gate {
 	g := &Gate{beyond: beyond, connections: refused.WithLabelValues("connection"), requests: refused.WithLabelValues("request")}
 	g.draws = refused.WithLabelValues("question")
 	g.fresh.valve.target, g.begun.valve.target = newTarget, begunTarget
+	g.shares.hash = newSourceHash()
 	env.Gauge("blindlot_queue_delay_seconds", "How long work is waiting, by the latest measure.", func() float64 {
 		return time.Duration(g.delay.Load()).Seconds()
 	})
@@ -159,6 +163,7 @@ func (g *Gate) step(own time.Duration) {
 	g.fresh.step(delay)
 	g.begun.step(delay)
 	g.severity.step()
+	g.shares.step()
 	if own >= starvedDelay {
 		g.starved.Store(starvedTicks)
 	} else {
@@ -245,7 +250,29 @@ func (g *Gate) Connection(waited func() time.Duration) (paid, ok bool) {
 }
 
 // Handshake is Connection for QUIC, where a refusal also says for how many seconds the phone should stay away.
-func (g *Gate) Handshake(p refusal.Priority, waited time.Duration) (paid bool, wait int, ok bool) {
+// Callers with the same source share what priorities can win.
+func (g *Gate) Handshake(source netip.Addr, p refusal.Priority, waited time.Duration) (paid bool, wait int, ok bool) {
+	if !g.rationing() {
+		return g.handshake(p, waited)
+	}
+	p = g.granted(source, p)
+	paid, wait, ok = g.handshake(p, waited)
+	g.shares.note(source, p, ok)
+	return paid, wait, ok
+}
+
+// rationing reports whether a priority can decide what gets the CPU.
+func (g *Gate) rationing() bool { return g.fresh.engaged.Load() || g.handshakes.engaged.Load() }
+
+// granted returns the priority that a source gets when it states p. To state none is a claim too: that this may be a resume.
+func (g *Gate) granted(source netip.Addr, p refusal.Priority) refusal.Priority {
+	if p != refusal.Spare && p != refusal.New && g.shares.exceeded(source) {
+		return refusal.New
+	}
+	return p
+}
+
+func (g *Gate) handshake(p refusal.Priority, waited time.Duration) (paid bool, wait int, ok bool) {
 	stale := g.fresh.engaged.Load() && waited > staleAfter
 	switch {
 	case p == refusal.Begun:
@@ -278,16 +305,28 @@ func (g *Gate) connect(p refusal.Priority, stale bool) (paid bool, wait int, ok 
 
 // Admit reports whether to take a request for a view or for tokens, and if not, for how many seconds its sender should stay away.
 // One that its connection has paid for is refused only in a shortage.
-func (g *Gate) Admit(p refusal.Priority, paid bool) (wait int, ok bool) {
+func (g *Gate) Admit(source netip.Addr, p refusal.Priority, paid bool) (wait int, ok bool) {
 	switch {
-	case p == refusal.Begun:
-		return briefWait, g.Continue()
-	case g.shortage.refuses():
+	case p != refusal.Begun && g.shortage.refuses():
 		g.draws.Inc()
 		return refusal.MaxWait, false
 	case p == refusal.Waiting && g.shortage.holds():
 		g.draws.Inc()
 		return waitFor(g.shortage.tight.Load()), false
+	case paid || !g.rationing():
+		return g.request(p, paid)
+	}
+	p = g.granted(source, p)
+	wait, ok = g.request(p, false)
+	g.shares.note(source, p, ok)
+	return wait, ok
+}
+
+// request judges one for which the nodes have room.
+func (g *Gate) request(p refusal.Priority, paid bool) (wait int, ok bool) {
+	switch {
+	case p == refusal.Begun:
+		return briefWait, g.Continue()
 	case !paid && !g.fresh.take(p):
 		return g.refuse(p, g.requests), false
 	}
@@ -312,7 +351,7 @@ func waitFor(hopeless bool) int {
 // Handler takes each of h's requests as new work.
 func (g *Gate) Handler(h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if wait, ok := g.Admit(refusal.Unstated, false); !ok {
+		if wait, ok := g.request(refusal.Unstated, false); !ok {
 			respond.Overloaded(w, wait)
 			return
 		}

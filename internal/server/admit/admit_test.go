@@ -1,8 +1,10 @@
 package admit
 
 import (
+	"hash/crc32"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -20,6 +22,7 @@ type rig struct {
 func newRig() *rig {
 	r := new(rig)
 	r.Gate = New(serve.NewEnv("test"), func() time.Duration { return r.further })
+	r.shares.hash = func(source netip.Addr) uint64 { return uint64(crc32.ChecksumIEEE(source.AsSlice())) } // the same in every run
 	return r
 }
 
@@ -89,7 +92,7 @@ func TestAServerShortOfCPUMakesNoMoreHandshakesThanThereIsRoomFor(t *testing.T) 
 			continue
 		}
 		admitted++
-		if _, ok := r.Admit(refusal.Unstated, paid); !ok {
+		if _, ok := r.Admit(carrier, refusal.Unstated, paid); !ok {
 			t.Error("a connection was let in, and its first request refused")
 		}
 	}
@@ -146,7 +149,7 @@ func TestAShortQueueIsNoReasonToRefuse(t *testing.T) {
 // handshakes offers many at once, and returns how many were admitted and the wait that the others were told.
 func (r *rig) handshakes() (admitted, wait int) {
 	for range 200 {
-		if _, asked, ok := r.Handshake(refusal.Unstated, 0); ok {
+		if _, asked, ok := r.Handshake(carrier, refusal.Unstated, 0); ok {
 			admitted++
 		} else {
 			wait = asked
@@ -182,10 +185,10 @@ type verdicts struct{ admitted, noHandshake, wait int }
 func (r *rig) ask(questions int, waited, lag time.Duration) (v verdicts) {
 	for range questions {
 		time.Sleep(tick / time.Duration(questions))
-		paid, wait, ok := r.Handshake(refusal.Unstated, waited)
+		paid, wait, ok := r.Handshake(carrier, refusal.Unstated, waited)
 		if !ok {
 			v.noHandshake++
-		} else if wait, ok = r.Admit(refusal.Unstated, paid); ok {
+		} else if wait, ok = r.Admit(carrier, refusal.Unstated, paid); ok {
 			v.admitted++
 		}
 		v.wait = max(v.wait, wait)

@@ -3,12 +3,14 @@ package admit
 import (
 	"container/heap"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"larchmere.example/blindlot/internal/phone/question"
+	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
 // This file plays phones' own state machines against the Gates of two relays, whose CPU is a model. The costs are about a real
@@ -78,6 +80,14 @@ func (r *modelRelay) add(do func(waited time.Duration) time.Duration) {
 
 func (r *modelRelay) spend(d time.Duration) { r.add(func(time.Duration) time.Duration { return d }) }
 
+// answer spends the rest of an admitted question's cost.
+func (r *modelRelay) answer() {
+	const chunks = 3
+	for range chunks {
+		r.crowd.after(time.Duration(r.crowd.dice.Int64N(int64(4*time.Second))), func() { r.spend(crowdAnswer / chunks) })
+	}
+}
+
 func (r *modelRelay) work() {
 	r.crowd.after(r.jobs[0].do(time.Since(r.jobs[0].came)), func() {
 		if r.jobs = r.jobs[1:]; len(r.jobs) > 0 {
@@ -104,6 +114,7 @@ func (r *modelRelay) tick() {
 // A caller drives one question until a relay lets it in, or it gives up.
 type caller struct {
 	*crowd
+	source  netip.Addr
 	machine *question.Machine
 	facts   question.Facts
 	began   time.Time
@@ -114,6 +125,7 @@ type caller struct {
 func (c *crowd) ask() {
 	jitter := func(d time.Duration) time.Duration { return time.Duration(c.dice.Int64N(int64(max(d, 0)) + 1)) }
 	p := &caller{crowd: c, began: time.Now(), open: map[question.ID]bool{}, facts: question.Facts{Relays: len(crowdRelays), Trip: crowdTrip}}
+	p.source = anyPhone(c.dice)
 	p.machine = question.New(question.Call{Jitter: jitter}, p.began)
 	p.step()
 }
@@ -157,10 +169,10 @@ func (p *caller) send(s question.Send) {
 	r := p.relays[name]
 	r.add(func(waited time.Duration) time.Duration {
 		cost := crowdRefusal
-		paid, wait, ok := r.Handshake(s.Priority, waited)
+		paid, wait, ok := r.Handshake(p.source, s.Priority, waited)
 		if ok {
 			cost = crowdHello
-			wait, ok = r.Admit(s.ViewPriority, paid)
+			wait, ok = r.Admit(p.source, s.ViewPriority, paid)
 		}
 		p.after(crowdTrip, func() { p.hear(s.ID, r, wait, ok) })
 		return cost
@@ -172,10 +184,7 @@ func (p *caller) hear(id question.ID, r *modelRelay, wait int, admitted bool) {
 	case !p.open[id]:
 	case admitted:
 		p.end(true)
-		const chunks = 3
-		for range chunks {
-			p.after(time.Duration(p.dice.Int64N(int64(4*time.Second))), func() { r.spend(crowdAnswer / chunks) })
-		}
+		r.answer()
 	default:
 		p.facts.Strained = true
 		delete(p.open, id)
@@ -188,13 +197,40 @@ func (p *caller) hear(id question.ID, r *modelRelay, wait int, admitted bool) {
 type stage struct {
 	load          float64
 	length, stall time.Duration
+	// One host also offers hostLoad, and states claim.
+	hostLoad float64
+	claim    refusal.Priority
+}
+
+// flood sends one host's hellos until the given time. Each that passes costs a whole answer.
+func (c *crowd) flood(s stage, until time.Time) {
+	if !time.Now().Before(until) {
+		return
+	}
+	r := c.relays[crowdRelays[c.dice.IntN(len(crowdRelays))]]
+	r.add(func(waited time.Duration) time.Duration {
+		paid, _, ok := r.Handshake(host, s.claim, waited)
+		if !ok {
+			return crowdRefusal
+		}
+		if _, ok := r.Admit(host, s.claim, paid); ok {
+			r.answer()
+		}
+		return crowdHello
+	})
+	c.after(c.gap(s.hostLoad), func() { c.flood(s, until) })
+}
+
+// gap returns the time to the next arrival, at a multiple of the capacity.
+func (c *crowd) gap(load float64) time.Duration {
+	return time.Duration(c.dice.ExpFloat64() / load / crowdCapacity * float64(time.Second))
 }
 
 // offer asks questions at a multiple of the capacity until the given time.
 func (c *crowd) offer(load float64, until time.Time) {
 	if time.Now().Before(until) {
 		c.ask()
-		c.after(time.Duration(c.dice.ExpFloat64()/load/crowdCapacity*float64(time.Second)), func() { c.offer(load, until) })
+		c.after(c.gap(load), func() { c.offer(load, until) })
 	}
 }
 
@@ -212,6 +248,9 @@ func play(stages ...stage) []fate {
 			c.after(begins, func() { c.relays[name].spend(s.stall) })
 		}
 		c.after(begins, func() { c.offer(s.load, time.Now().Add(s.length)) })
+		if s.hostLoad > 0 {
+			c.after(begins, func() { c.flood(s, time.Now().Add(s.length)) })
+		}
 		begins += s.length
 	}
 	for time.Since(c.start) < begins+30*time.Second {

@@ -14,8 +14,8 @@ func TestAFloodOfNewQuestionsKeepsOutNoResume(t *testing.T) {
 		for age := range 2 * lastsAfter {
 			r.ask(200, 2*newTarget, 2*newTarget)
 			for range 50 {
-				paid, _, ok := r.Handshake(refusal.Begun, 2*newTarget)
-				if _, admitted := r.Admit(refusal.Begun, paid); !ok || !admitted {
+				paid, _, ok := r.Handshake(carrier, refusal.Begun, 2*newTarget)
+				if _, admitted := r.Admit(carrier, refusal.Begun, paid); !ok || !admitted {
 					t.Fatalf("after %d ticks: handshake %v, view %v", age, ok, admitted)
 				}
 			}
@@ -35,7 +35,7 @@ func TestLoopsThatFallBehindRefuseNewQuestionsBeforePhonesHedge(t *testing.T) {
 				r.ask(0, 0, lag)
 			}
 			for range 20 {
-				if _, wait, ok := r.Handshake(p, lag); ok {
+				if _, wait, ok := r.Handshake(carrier, p, lag); ok {
 					passed++
 				} else if wait != briefWait {
 					t.Fatalf("%q: a wait of %d s", p, wait)
@@ -61,7 +61,7 @@ func TestFullNodesHoldBusyDevicesAtOnceAndNeverAQuestionThatHasItsSeat(t *testin
 	} {
 		r.run(int(stage.length/tick), 0, 0)
 		for p, want := range stage.waits {
-			if wait, ok := r.Admit(refusal.Priority(p), false); ok != (want == 0) || !ok && wait != want {
+			if wait, ok := r.Admit(carrier, refusal.Priority(p), false); ok != (want == 0) || !ok && wait != want {
 				t.Errorf("%v later, %q: admitted %v, with a wait of %d s", stage.length, refusal.Priority(p), ok, wait)
 			}
 		}
@@ -73,10 +73,10 @@ func TestBusyDevicesAreNotHeldForLongerThanOthersWaitAtTheirSeats(t *testing.T) 
 	r := newRig()
 	r.Full = func() float64 { return mostFull }
 	r.run(int(12*time.Second/tick), 0, 0)
-	if wait, ok := r.Admit(refusal.Waiting, false); ok || wait != refusal.MaxWait {
+	if wait, ok := r.Admit(carrier, refusal.Waiting, false); ok || wait != refusal.MaxWait {
 		t.Errorf("a busy device: admitted %v, with a wait of %d s", ok, wait)
 	}
-	if _, ok := r.Admit(refusal.New, false); !ok {
+	if _, ok := r.Admit(carrier, refusal.New, false); !ok {
 		t.Error("half of the fleet has room, and a phone is refused")
 	}
 }
@@ -91,7 +91,7 @@ func TestAWaitThatEveryTurnOfTheProcessHasIsNoReasonToRefuse(t *testing.T) {
 		r.run(lagTicks, turn, 0)
 		passed := 0
 		for range 20 {
-			if _, _, ok := r.Handshake(refusal.New, lag); ok {
+			if _, _, ok := r.Handshake(carrier, refusal.New, lag); ok {
 				passed++
 			}
 		}
@@ -99,33 +99,4 @@ func TestAWaitThatEveryTurnOfTheProcessHasIsNoReasonToRefuse(t *testing.T) {
 			t.Errorf("with a lag of %v, %d of 20 passed", lag, passed)
 		}
 	}
-}
-
-// The gateways carry 1,000 questions a second. One host offers that many, and phones half as many.
-func TestKnownIssueAHostThatClaimsToHaveBegunKeepsNewQuestionsOut(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const cost, length = time.Millisecond, time.Minute
-		r, admitted := newRig(), 0
-		ask := func(p refusal.Priority) bool {
-			_, ok := r.Admit(p, false)
-			if ok {
-				r.further += cost
-			}
-			return ok
-		}
-		for at := time.Duration(0); at < length; at += cost {
-			time.Sleep(cost)
-			r.further = max(r.further-cost, 0)
-			if ask(refusal.Begun); at%(2*cost) == 0 && ask(refusal.New) {
-				admitted++
-			}
-			if at%tick == 0 {
-				r.step(0)
-			}
-		}
-		if asked := int(length / cost / 2); admitted > asked/4 {
-			t.Errorf("%d of %d new questions got in", admitted, asked)
-		}
-	})
-	t.Skip("expected to fail: a relay cannot check a priority")
 }

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"strconv"
 	"sync/atomic"
@@ -65,6 +66,8 @@ type Relay struct {
 	Busy, Starved atomic.Bool
 	// Hello is the priority of the last QUIC connection.
 	Hello atomic.Pointer[refusal.Priority]
+	// Source is that of the last request for a view.
+	Source atomic.Pointer[netip.Addr]
 	// Stop stops the relay, and waits for it.
 	Stop func()
 }
@@ -138,13 +141,16 @@ func (r *Relay) Stands(size uint64) bool { return size > r.Withdrawal.Load() }
 func (*Relay) Connection(func() time.Duration) (paid, ok bool) { return false, true }
 
 // Handshake implements front.Gate.
-func (r *Relay) Handshake(p refusal.Priority, _ time.Duration) (paid bool, wait int, ok bool) {
+func (r *Relay) Handshake(_ netip.Addr, p refusal.Priority, _ time.Duration) (paid bool, wait int, ok bool) {
 	r.Hello.Store(&p)
 	return false, 7, !r.Starved.Load()
 }
 
 // Admit implements front.Gate.
-func (r *Relay) Admit(refusal.Priority, bool) (wait int, ok bool) { return 7, !r.Busy.Load() }
+func (r *Relay) Admit(source netip.Addr, _ refusal.Priority, _ bool) (wait int, ok bool) {
+	r.Source.Store(&source)
+	return 7, !r.Busy.Load()
+}
 
 // An Exchange is a request as the gateway would get it.
 type Exchange struct {

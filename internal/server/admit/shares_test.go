@@ -1,0 +1,144 @@
+package admit
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"larchmere.example/blindlot/internal/wire/refusal"
+)
+
+// Many phones share the carrier's address. The host's is its own.
+var carrier, host = netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("192.0.2.2")
+
+func anyPhone(dice *rand.Rand) netip.Addr {
+	n := dice.Uint32()
+	return netip.AddrFrom4([4]byte{10, byte(n), byte(n >> 8), byte(n >> 16)})
+}
+
+// A fleet's gateways take gatewayCost for each request, and so carry 1,000 a second.
+const gatewayCost = time.Millisecond
+
+// A stream is one kind of request. It offers a multiple of what the gateways carry.
+type stream struct {
+	load float64
+	try  func(*rig, *rand.Rand) bool
+}
+
+func asking(load float64, p refusal.Priority, source func(*rand.Rand) netip.Addr) stream {
+	return stream{load, func(r *rig, dice *rand.Rand) bool {
+		_, ok := r.Admit(source(dice), p, false)
+		return ok
+	}}
+}
+
+func only(source netip.Addr) func(*rand.Rand) netip.Addr {
+	return func(*rand.Rand) netip.Addr { return source }
+}
+
+// compete plays the streams for 30 s, and returns the share of each that passed.
+func compete(t *testing.T, streams ...stream) (passed []float64) {
+	const gap, length = gatewayCost / 10, 30 * time.Second
+	accounts := make([]account, len(streams))
+	synctest.Test(t, func(*testing.T) {
+		r, dice := newRig(), rand.New(rand.NewPCG(1, 2))
+		for at := time.Duration(0); at < length; at += gap {
+			if at%gatewayCost == 0 {
+				time.Sleep(gatewayCost)
+			}
+			r.further = max(r.further-gap, 0)
+			for i, s := range streams {
+				if dice.Float64() < s.load*gap.Seconds()/gatewayCost.Seconds() {
+					ok := s.try(r, dice)
+					if accounts[i].add(ok); ok {
+						r.further += gatewayCost
+					}
+				}
+			}
+			if at%tick == 0 {
+				r.step(0)
+			}
+		}
+	})
+	for _, a := range accounts {
+		passed = append(passed, a.passed/a.offered)
+	}
+	return passed
+}
+
+var claims = []refusal.Priority{refusal.Unstated, refusal.New, refusal.Waiting, refusal.Begun}
+
+func TestNoPriorityWinsAHostMoreThanItsShareOfTheGateways(t *testing.T) {
+	for _, c := range []struct{ host, phones float64 }{{1, 0.5}, {5, 0.5}, {2, 0.05}} {
+		for _, claim := range claims {
+			resumes := c.phones / 10
+			got := compete(t, asking(c.host, claim, only(host)), asking(c.phones, refusal.New, anyPhone), asking(resumes, refusal.Begun, anyPhone))
+			fair, phones := 1/(c.host+c.phones+resumes), (10*got[1]+got[2])/11
+			if got[0] > 1.1*fair || phones < 0.7*fair || got[2] < 0.8 {
+				t.Fail()
+			}
+			t.Logf("%+v, %q: the host, new questions and resumes got %.3f, where %.3f is fair", c, claim, got, fair)
+		}
+	}
+}
+
+func TestNoPriorityWinsAHostMoreThanItsShareOfTheHandshakes(t *testing.T) {
+	const phones, hostLoad = 0.5, 2
+	goodput := map[refusal.Priority]float64{}
+	for _, claim := range claims {
+		synctest.Test(t, func(*testing.T) {
+			fates := play(usual, stage{load: phones, length: 12 * time.Second, hostLoad: hostLoad, claim: claim})
+			goodput[claim] = count(fates, 7*time.Second, 17*time.Second).goodput
+		})
+	}
+	for _, got := range goodput {
+		if got < phones/(phones+hostLoad) {
+			t.Fail()
+		}
+	}
+	t.Logf("phones' goodput, by the host's claim: %v", goodput)
+}
+
+func TestPhonesThatShareAnAddressKeepTheirPriorities(t *testing.T) {
+	resumed := func(share float64) float64 {
+		source := func(dice *rand.Rand) netip.Addr {
+			if own := anyPhone(dice); dice.Float64() >= share {
+				return own
+			}
+			return carrier
+		}
+		return compete(t, asking(3, refusal.New, source), asking(0.5, refusal.Begun, source))[1]
+	}
+	apart := resumed(0)
+	for _, share := range []float64{0.1, 0.5, 0.999, 1} {
+		if got := resumed(share); got < max(apart-0.001, 0.95) {
+			t.Errorf("with %v of the phones at one address, %.4f of the resumes pass, and otherwise %.4f", share, got, apart)
+		}
+	}
+}
+
+func TestAHostThatStopsHasItsPrioritiesBack(t *testing.T) {
+	r := newRig()
+	dice := rand.New(rand.NewPCG(1, 2))
+	for range 1000 {
+		r.shares.note(host, refusal.Begun, true)
+		r.shares.note(anyPhone(dice), refusal.New, false)
+	}
+	if got := r.granted(host, refusal.Begun); got != refusal.New {
+		t.Fatalf("ahead of all others, it gets %q", got)
+	}
+	r.run(int(15*time.Second/tick), 0, 0)
+	if got := r.granted(host, refusal.Begun); got != refusal.Begun {
+		t.Errorf("15 s later, it gets %q", got)
+	}
+}
+
+func TestKnownIssueAHostThatAsksForNoViewKeepsNewQuestionsOut(t *testing.T) {
+	bundles := stream{1, func(r *rig, _ *rand.Rand) bool { return r.Continue() }}
+	if got := compete(t, bundles, asking(0.5, refusal.New, anyPhone)); got[1] > 0.25 {
+		t.Errorf("%.2f of the new questions got in", got[1])
+	}
+	t.Skip("expected to fail: a relay takes a request that asks for no view for a step of a question that it has let in")
+}
