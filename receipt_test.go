@@ -11,7 +11,7 @@ import (
 
 // The files in testdata are never made again: every release must read them. Those in v1 are from before approvals.
 func TestAVersion1ReceiptStillVerifies(t *testing.T) {
-	for _, dir := range []string{"testdata/v1", "testdata/approved"} {
+	for _, dir := range []string{"testdata/v1", "testdata/approved", "testdata/hardware"} {
 		cfg, err := blindlot.LoadConfig(dir + "/device.json")
 		if err != nil {
 			t.Fatal(err)

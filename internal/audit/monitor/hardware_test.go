@@ -1,6 +1,7 @@
 package monitor_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -46,5 +47,16 @@ func TestEachSeatHasOneLoggedChipOfItsOwn(t *testing.T) {
 				t.Errorf("got %v, want %q", alerts, want)
 			}
 		}
+	}
+}
+
+// In the stored state, seats 0 to 7 have a chip each, seat 8 has none, and seat 9 has seat 0's.
+func TestAStateWithChipsIsStillRead(t *testing.T) {
+	var got []string
+	for _, alert := range storedReport(t, "testdata/v3-chips").Alerts {
+		got = append(got, alert.Text)
+	}
+	if slices.Sort(got); !slices.Equal(got, []string{"one chip holds more than one of the seats 0,9", "the log names no chip for seats 8"}) {
+		t.Errorf("the alerts are %q", got)
 	}
 }

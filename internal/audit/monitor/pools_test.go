@@ -110,16 +110,21 @@ func TestAChangeOfShiftRaisesNoAlertUnlessSeatsStayAway(t *testing.T) {
 	}
 }
 
-func TestAStateWithPoolsIsStillRead(t *testing.T) {
+// storedReport returns what a monitor says from a stored state alone.
+func storedReport(t *testing.T, folder string) *monitor.Report {
 	w := newWorld(t, 1)
-	os.CopyFS(w.dir, os.DirFS("testdata/v3-pools"))
+	os.CopyFS(w.dir, os.DirFS(folder))
 	var err error
 	if w.Root, err = trustroot.Load(filepath.Join(w.dir, "trust-root.json")); err != nil {
 		t.Fatal(err)
 	}
 	m := w.open()
 	defer m.Close()
-	if pools := m.Report().Pools; len(pools) != 2 || pools[0].Rollout != nil || pools[1].Rollout == nil || pools[1].Live != 20 {
+	return m.Report()
+}
+
+func TestAStateWithPoolsIsStillRead(t *testing.T) {
+	if pools := storedReport(t, "testdata/v3-pools").Pools; len(pools) != 2 || pools[0].Rollout != nil || pools[1].Rollout == nil || pools[1].Live != 20 {
 		t.Errorf("the pools are %+v", pools)
 	}
 }

@@ -118,3 +118,17 @@ func TestTheOperatorMayTakeBackARelaysRemovalThatItsPartyNeverMade(t *testing.T)
 		t.Errorf("the new folders refuse %v, and the notes are %q", refused, notes)
 	}
 }
+
+func TestTheFirstFormatOfRefusedRelaysIsStillRead(t *testing.T) {
+	const stored = "{\n  \"relay-3\": 1\n}\n"
+	f, top := provisioned(t)
+	must(t, Machines(f, without("relay-3"), Operator, Options{}))
+	fleet, path := askingLedger(t, f), f.Path("secrets/operator/refused-relays.json")
+	if written, err := os.ReadFile(path); err != nil || string(written) != stored {
+		t.Errorf("it is stored as %q: %v", written, err)
+	}
+	must(t, os.Remove(path))
+	refuses(t, f, "relay-3 has been removed or replaced", func() error { return Machines(f, top, Operator, fleet) })
+	must(t, os.WriteFile(path, []byte(stored), 0o600))
+	must(t, Machines(f, top, Operator, fleet))
+}

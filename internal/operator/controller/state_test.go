@@ -98,6 +98,16 @@ func TestOpensStateWithPools(t *testing.T) {
 	}
 }
 
+func TestOpensStateWithAForcedRolloutAndASwitchingSeat(t *testing.T) {
+	fleet, data := openFixture(t, "state-v1-forced.json")
+	if !fleet.Rollout.Terms.Force || !fleet.Rollout.Checked || !fleet.Seats[1].Switching || !fleet.Restored {
+		t.Errorf("got %+v", fleet)
+	}
+	if again, _ := json.Marshal(stored{storedVersion, fleet}); string(again)+"\n" != string(data) {
+		t.Errorf("it is stored again as %s", again)
+	}
+}
+
 func openFixture(t *testing.T, name string) (*plan.Fleet, []byte) {
 	data, err := os.ReadFile("testdata/" + name)
 	if err != nil {

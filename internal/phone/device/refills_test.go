@@ -17,3 +17,14 @@ func TestVersion1OfTheRefillsRecordStillOpens(t *testing.T) {
 		}
 	}
 }
+
+func TestTheRefillsRecordWithQuotasStillOpens(t *testing.T) {
+	s := new(Memory)
+	s.Save(refillsRecord, []byte("\x01"+`{"quota":{"daily":50,"left":7,"day":20826,"epoch":3,"ended":true,"reserve_refused":true,"ahead":{"4":2}},`+
+		`"abroad":{"686f6d6501020304":{"daily":20}}}`))
+	first := Quota{Daily: 50, Left: 7, Day: 20826, Epoch: 3, Ended: true, ReserveRefused: true, Ahead: map[uint32]int{4: 2}}
+	got, err := ReadRefills(t.Context(), s)
+	if err != nil || !reflect.DeepEqual(got.Quota, first) || got.QuotaAt([8]byte{'h', 'o', 'm', 'e', 1, 2, 3, 4}).Daily != 20 {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
