@@ -18,7 +18,7 @@ import (
 	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/exchange"
 	"larchmere.example/blindlot/internal/wire/problem"
-	"larchmere.example/blindlot/internal/wire/stream"
+	"larchmere.example/blindlot/internal/wire/stream/pull"
 )
 
 // cutMessages is how many of a question's messages have their replies cut short, so that the target must resume.
@@ -43,7 +43,7 @@ func (o *opened) sample(message []byte) (s sample, err error) {
 	}
 	defer body.Close()
 	var (
-		plain   = stream.NewReader(body, opener)
+		plain   = pull.NewReader(body, opener)
 		decoder = bhttp.NewResponseDecoder()
 		content []byte
 	)

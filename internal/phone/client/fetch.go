@@ -22,7 +22,6 @@ import (
 	"larchmere.example/blindlot/internal/wire/ohttp"
 	"larchmere.example/blindlot/internal/wire/outer"
 	"larchmere.example/blindlot/internal/wire/refusal"
-	"larchmere.example/blindlot/internal/wire/stream"
 )
 
 // A fetch is one HTTP exchange. It runs on a goroutine of its own, and shares nothing that changes with its run.
@@ -240,11 +239,17 @@ func (x *fetch) encapsulate() ([]byte, *ohttp.ResponseOpener, error) {
 		return nil, nil, err
 	}
 	size := x.Inner.Size()
-	body := bytes.NewBuffer(make([]byte, 0, size+size/256+128+bytes.MinRead))
-	if _, err := body.ReadFrom(stream.NewReader(x.Inner.Reader(), sealer)); err != nil {
-		return nil, nil, err
+	inner, body := x.Inner.Reader(), make([]byte, 0, size+size/256+128+bytes.MinRead)
+	// A gateway can open only whole chunks, so the first are small.
+	for piece := make([]byte, 3<<10); ; {
+		n, eof := inner.Read(piece)
+		if body, err = sealer.Append(body, piece[:n], eof != nil); err != nil || eof != nil {
+			return body, sealer.Response(), err
+		}
+		if n == len(piece) && n < 48<<10 {
+			piece = make([]byte, 4*n)
+		}
 	}
-	return body.Bytes(), sealer.Response(), nil
 }
 
 // readReply passes on the chunks of an answer as they arrive.

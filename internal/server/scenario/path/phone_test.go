@@ -19,6 +19,7 @@ import (
 	"larchmere.example/blindlot/internal/wire/ohttp"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/stream"
+	"larchmere.example/blindlot/internal/wire/stream/pull"
 	"larchmere.example/blindlot/internal/wire/token"
 )
 
@@ -80,7 +81,7 @@ func (p *phone) post(ctx context.Context, outer *ohttp.RequestSealer, body io.Re
 		return nil, &refusal{problem.Read(resp), resp.Header.Get(exchange.TokenField) == exchange.Unspent, 0}
 	}
 	decoder, sealed := bhttp.NewResponseDecoder(), &counter{Reader: resp.Body}
-	content := stream.NewReader(sealed, stream.Chain{outer.Response(), decoder})
+	content := pull.NewReader(sealed, stream.Chain{outer.Response(), decoder})
 	if err := content.Until(decoder.HasHead); err != nil || decoder.Response.Status == http.StatusOK {
 		return content, err
 	}
@@ -143,7 +144,7 @@ func (p *phone) start(ctx context.Context, q *question, body io.Reader) (io.Read
 		return nil, err
 	}
 	decoder := bhttp.NewResponseDecoder()
-	answer := stream.NewReader(sealed, stream.Chain{q.inner.Response(), decoder})
+	answer := pull.NewReader(sealed, stream.Chain{q.inner.Response(), decoder})
 	if err := answer.Until(decoder.HasHead); err != nil || decoder.Response.Status == http.StatusOK {
 		return answer, err
 	}

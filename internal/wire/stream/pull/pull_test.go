@@ -1,4 +1,4 @@
-package stream
+package pull
 
 import (
 	"bytes"
@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"testing/iotest"
+
+	"larchmere.example/blindlot/internal/wire/stream"
 )
 
 var errBang = errors.New("bang")
@@ -27,7 +29,7 @@ func (shout) Append(dst, src []byte, end bool) ([]byte, error) {
 
 func TestReader(t *testing.T) {
 	in := strings.Repeat("abc", 50_000)
-	if err := iotest.TestReader(NewReader(strings.NewReader(in), Chain{shout{}, shout{}}), []byte(strings.ToUpper(in)+"..")); err != nil {
+	if err := iotest.TestReader(NewReader(strings.NewReader(in), stream.Chain{shout{}, shout{}}), []byte(strings.ToUpper(in)+"..")); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -50,7 +52,7 @@ func TestFailureIsNeverAnEnd(t *testing.T) {
 		"codec":  iotest.DataErrReader(strings.NewReader("ab!cd")),
 		"source": io.MultiReader(strings.NewReader("ab"), iotest.ErrReader(errBang)),
 	} {
-		if got, err := io.ReadAll(NewReader(src, Chain{shout{}, shout{}})); string(got) != "AB" || !errors.Is(err, errBang) {
+		if got, err := io.ReadAll(NewReader(src, stream.Chain{shout{}, shout{}})); string(got) != "AB" || !errors.Is(err, errBang) {
 			t.Errorf("failing %s: got %q, %v", name, got, err)
 		}
 	}
