@@ -68,6 +68,10 @@ The first test of a server that came back found it held back for 30 s: a test th
 `TestASeatWithNoRoomIsRolledOutByHalves` uses stand-ins that exit if their device is taken, with an endless answer open throughout. It was not run under load.
 **The cost:** the seat has half its slots for about two loads, and one slow reader of the old node delays the second. The next release's files are hashed after the half is freed, and could be before.
 
+An answer that stayed open on the yielded half used up the 150 s that the controller gives a next node to load. The seat then went out as one with no room, and waited for that same answer with all its chats shut out.
+Giving up gained nothing, so the platform now reports how long it has waited for room, and the controller adds that, up to the hour that any stop may take.
+A state such as "making room" would have been simpler to read, but its end would leave the load no time, and a new leader would not know when it had ended. Yielding whichever half is idle fails as soon as both have a long answer.
+
 ## New questions at the switch
 
 Every run had 10 to 15 redraws, all by first turns. A phone may draw ahead from a manifest an hour old, so no drain is long enough, and the fresh view then vetoed a seat that was out for half a second.

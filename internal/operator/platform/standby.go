@@ -55,13 +55,18 @@ func (s *seat) tendStandby(ctx context.Context, running *node) {
 	s.update(func(h *api.SeatHealth) { h.Standby = api.Loading })
 	go func() {
 		defer close(b.done)
-		defer s.update(func(h *api.SeatHealth) { h.Standby = "" })
+		defer s.update(func(h *api.SeatHealth) { h.Standby, h.RoomWait = "", 0 })
 		defer func() {
 			if b.node == nil && !isClosed(b.wanted) {
 				running.reclaim(b.yielded)
 			}
 		}()
-		if !b.await(waiting, func() bool { return isClosed(roomFreed) && running.yield(b.yielded) }) {
+		began := time.Now()
+		hasRoom := func() bool {
+			s.update(func(h *api.SeatHealth) { h.RoomWait = uint32(time.Since(began) / time.Second) })
+			return isClosed(roomFreed) && running.yield(b.yielded)
+		}
+		if !b.await(waiting, hasRoom) {
 			return
 		}
 		var err error

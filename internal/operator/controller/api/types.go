@@ -65,6 +65,8 @@ type SeatHealth struct {
 	Finishing bool `json:"finishing,omitempty"`
 	// Standby is set while the platform runs the release of Orders.Next beside the present one.
 	Standby Standby `json:"standby,omitempty"`
+	// RoomWait is for how many seconds that node's launch has waited for open answers to free its devices.
+	RoomWait uint32 `json:"room_wait,omitempty"`
 	// Doubted says that the node is not ready only because its model does no useful work, which a user's open answer may have caused.
 	Doubted bool `json:"doubted,omitempty"`
 	// Load is the number of questions that the node runs or queues, for each of its slots.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/wire/launch"
 )
 
 // A drained seat still answers its chats' later turns, and those wait for as long as it is out. So it stays draining while that
@@ -17,8 +18,11 @@ const (
 )
 
 // awaitsStandby reports whether a drained seat's next node is still loading beside the last.
+// Its wait for open answers does not count: a seat that went out would have to wait for the same ones, and its chats with it.
 func (p *step) awaitsStandby(i int) bool {
-	return p.health(i).Standby == api.Loading && p.since(p.Seats[i]) < p.Drain+p.Limits.Restart && !p.Rollout.terms().Back
+	h := p.health(i)
+	waited := min(time.Duration(h.RoomWait)*time.Second, launch.LongestStop)
+	return h.Standby == api.Loading && p.since(p.Seats[i]) < p.Drain+p.Limits.Restart+waited && !p.Rollout.terms().Back
 }
 
 // awaitsLull reports whether a drained seat with no room for its next node has a few answers open. They would have to end before the restart could begin.

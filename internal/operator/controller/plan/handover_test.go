@@ -2,6 +2,7 @@ package plan
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -38,6 +39,23 @@ func TestASeatWithRoomIsOutForASecondHoweverLongItsModelLoads(t *testing.T) {
 		if out := w.longestOut(func() {}); out > time.Second {
 			t.Errorf("with a model that loads in %v, a seat was out for %v", load, out)
 		}
+	}
+}
+
+func TestASeatServesItsChatsWhileALongAnswerHoldsTheHalfThatItYields(t *testing.T) {
+	t.Parallel()
+	w := newSlowWorld(t, 30)
+	w.overlap, w.down = true, 100*time.Second
+	held := &w.machines[10]
+	held.roomAt = w.now.Add(30 * time.Minute)
+	others, holdup := 0, ""
+	out := w.longestOut(func() {
+		if left := held.roomAt.Sub(w.now); left > 0 && left <= w.tick {
+			others, holdup = w.liveOn(releaseB), w.fleet.Holdup(w.now, w.picture, w.limits)
+		}
+	})
+	if out > 4*w.tick || others != 29 || !strings.Contains(holdup, "10 are finishing long answers") {
+		t.Errorf("a seat was out for %v. Before the answer's end %d others had moved, and the holdup was %q", out, others, holdup)
 	}
 }
 

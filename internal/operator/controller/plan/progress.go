@@ -65,7 +65,8 @@ func (f *Fleet) Holdup(now time.Time, picture *health.Picture, limits Limits) st
 			return (s.behind() || s.Proving) && h.Heard && h.Ready && h.Reach == health.Unknown && h.For >= p.Prove
 		}},
 		{"seats %s are finishing long answers", func(_ int, s Seat, h health.Seat) bool {
-			return s.Move == restarting && h.Heard && h.Finishing && p.since(s) > p.Drain
+			makesRoom := s.Move == waiting && time.Duration(h.RoomWait)*time.Second > max(p.Drain, p.since(s)-p.Drain)
+			return h.Heard && (makesRoom || s.Move == restarting && h.Finishing) && p.since(s) > p.Drain
 		}},
 		{"the platforms of seats %s are still downloading the release", func(i int, s Seat, h health.Seat) bool {
 			return s.behind() && h.Heard && p.fetching(i) && (s.Slow || p.drained(s) || s.Move == restarting && p.since(s) > p.Drain/4)

@@ -58,6 +58,8 @@ type machine struct {
 	lasts     time.Duration // if set, its node exits after serving so long
 
 	standbyAt time.Time // unless it is zero, its next node has loaded by then
+	roomAt    time.Time // an open answer keeps its next node from loading until then
+	askedAt   time.Time // when it began to make room
 	doubted   bool      // its node holds questions back
 	open      int       // the answers that its node has while it drains
 
@@ -247,7 +249,7 @@ func (w *world) runMachine(i int) {
 		m.upAt, m.standbyAt = cmp.Or(m.standbyAt, m.upAt), time.Time{}
 	}
 	if w.overlap && m.standbyAt.IsZero() && m.fetch != (attest.Measurement{}) {
-		m.standbyAt = w.now.Add(w.down)
+		m.askedAt, m.standbyAt = w.now, w.now.Add(max(m.roomAt.Sub(w.now), 0)+w.down)
 	}
 	f, up := w.flaws[m.running], w.now.Sub(m.upAt)
 	asked := up >= 0 && w.fleet.Seats[i].State == manifest.Live
@@ -277,7 +279,7 @@ func (w *world) talk() {
 		m.ordered, m.fetch = w.fleet.Measurement(run), w.fleet.Measurement(fetch)
 		h := api.SeatHealth{Seat: seat, Running: m.running, Ready: w.ready(m), Crashes: m.crashes, Fetching: w.fetching(m), Finishing: !m.stopsAt.IsZero()}
 		if h.Doubted = m.doubted; w.now.Before(m.standbyAt) {
-			h.Standby = api.Loading
+			h.Standby, h.RoomWait = api.Loading, uint32(min(w.now.Sub(m.askedAt), max(m.roomAt.Sub(m.askedAt), 0))/time.Second)
 		} else if !m.standbyAt.IsZero() {
 			h.Standby = api.Loaded
 		}
