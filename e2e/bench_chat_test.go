@@ -79,6 +79,7 @@ func startBothSides(b *testing.B) [2]string {
 }
 
 // playChats plays some chats a turn at a time. The sides alternate in going first, and each goes on from its own answers.
+// One side has a turn of every chat before the other begins, so that what it does after an answer delays its own next turn, and not the other side's.
 func playChats(b *testing.B, sides [2]string, first, count, atOnce int, played *[2][10][]streamedTurn) {
 	random := rand.New(rand.NewPCG(uint64(first), 1))
 	// llama.cpp hangs up after each answer. The link delays no handshake, so a new connection costs what a kept one would.
@@ -96,9 +97,9 @@ func playChats(b *testing.B, sides [2]string, first, count, atOnce int, played *
 		for range chats {
 			questions = append(questions, "Here is some more."+diary(random, 2)+" What should I do next? Explain in detail.")
 		}
-		for from := 0; from < count; from += atOnce {
-			for order := range sides {
-				side := (order + turn + from/atOnce) % 2
+		for order := range sides {
+			side := (order + turn) % 2
+			for from := 0; from < count; from += atOnce {
 				var asking sync.WaitGroup
 				for i := from; i < min(from+atOnce, count); i++ {
 					asking.Go(func() { played[side][first+i] = append(played[side][first+i], chats[i][side].ask(b, questions[i])) })
