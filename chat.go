@@ -3,10 +3,14 @@ package blindlot
 import (
 	"cmp"
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
+
+	"larchmere.example/blindlot/internal/wire/chat"
 )
 
 // ChatHeader names a request's chat, for [Client.RoundTrip] and the proxy, as [WithChat] does. It is never sent on.
@@ -38,8 +42,26 @@ func chatNameOf(req *http.Request) (string, error) {
 	return cmp.Or(chatName(req.Context()), name), nil
 }
 
-// callerOf returns the headers in which SDKs send a key or an account. A key counts whole, since anyone can write a JWT's claims.
-func callerOf(req *http.Request) string {
-	h := req.Header
-	return fmt.Sprintf("%q", [][]string{h["Authorization"], h["Api-Key"], h["X-Api-Key"], h["Openai-Organization"], h["Openai-Project"]})
+// callerOf reads the headers in which SDKs send a key or an account.
+func callerOf(req *http.Request) (c chat.Caller) {
+	for _, name := range []string{"Authorization", "Api-Key", "X-Api-Key", "Openai-Organization", "Openai-Project"} {
+		for _, value := range req.Header[name] {
+			c.Lasting += fmt.Sprintf("%s %q", name, holderOf(value))
+			c.Passing += fmt.Sprintf("%q", value) // Anyone can write a JWT's claims, so the cache goes by all of it.
+		}
+	}
+	return c
+}
+
+// holderOf returns what lasts of a key. Of a JWT, which apps renew within a chat, that is its subject.
+func holderOf(key string) string {
+	var claims struct {
+		Subject string `json:"sub"`
+	}
+	if parts := strings.Split(key, "."); len(parts) == 3 {
+		if payload, err := base64.RawURLEncoding.DecodeString(parts[1]); err == nil && chat.Decode(payload, &claims) == nil {
+			return claims.Subject
+		}
+	}
+	return key
 }

@@ -32,14 +32,14 @@ func (c *Client) RoundTrip(req *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, &Error{Code: Rejected, Err: err}
 	}
-	q := client.Question{Body: body, Chat: true, ChatName: name, Caller: callerOf(req), Model: modelName(req.Context()), MaxAttempts: c.maxAttempts}
+	q := client.Question{Body: body, Chat: true, ChatName: name, Headers: callerOf(req), Model: modelName(req.Context()), MaxAttempts: c.maxAttempts}
 	var translation *openai.Response
 	switch openai.RouteOf(req) {
 	case openai.Chat:
 	case openai.Responses:
 		q.UntilEOF = true
 		if translation, q.Body, err = openai.NewResponse(body, &c.items); err == nil {
-			q.Caller += translation.Caller
+			q.Fields = translation.Caller
 		}
 	case openai.Embeddings:
 		q.Chat, q.Path = false, chat.EmbeddingsPath
@@ -68,7 +68,7 @@ func (c *Client) RoundTrip(req *http.Request) (*http.Response, error) {
 func scrubEmbeddings(q *client.Question) error {
 	request, err := chat.ParseEmbeddings(q.Body)
 	if err == nil {
-		q.Body, q.Model = request.Encode(), cmp.Or(string(request.Model), q.Model)
+		q.Fields, q.Body, q.Model = chat.CallerIn(q.Body), request.Encode(), cmp.Or(string(request.Model), q.Model)
 	}
 	return err
 }

@@ -36,10 +36,34 @@ The client cannot tell which chat a wrong guess was aimed at. So any request tha
 
 We tried two more probes. Going on from a guess, and branching from it twice, both hit or miss by whether the *draw* took the guess for the owner's chat.
 The draw knows an unnamed chat by any of its messages, whoever sends them, and showed that before there was a cache: by `Blindlot-Seat`, and by one round trip in place of two.
-`TestKnownIssueTheSeatConfirmsAGuessAtAnUnnamedChatsOpening` holds it.
 
 Keying the draw by the caller would close that wherever callers differ. But an app that renews its key, or sends a new `user` with each request, would then show its chat to a new node at each turn, and its retries would be free draws.
-That gives up a promise against the servers for one between local users, so we did not. A name that others cannot guess closes it for every request that has had its answer.
+That gives up a promise against the servers for one between local users, so at first we did not. A name that others cannot guess closes it for every request that has had its answer.
 
 We first wrote that a name closes all of it. But a request that is identical to an unanswered one shares its draw under any name, since it may be a retry. Through a real proxy, with random names and different keys,
-8 of 8 right guesses at a stopped opening went to its seat. `TestKnownIssueTheSeatConfirmsAGuessAtANamedChatsStoppedRequest` shows the same among 2,000 seats, ten minutes after the stop.
+8 of 8 right guesses at a stopped opening went to its seat. A test showed the same among 2,000 seats, ten minutes after the stop.
+
+## The draw goes by the sender
+
+A right guess must look like a wrong one, which draws for free. So if the owner's retry can look like a stranger's guess, it draws for free too. No rule has both, and the only choice is what tells the two apart.
+
+| Option | Verdict |
+|---|---|
+| Hide `Blindlot-Seat` | The time, the measurement and the receipt still show the seat |
+| Give a match of another caller's a new seat, and charge a redraw | The stranger then reads the budget, by requests of their own that must pay |
+| Key the draw by all that keys the cache | The manual has apps renew a JWT in the API key, and an app may make a `prompt_cache_key` for each run. Each would buy a draw |
+| Key the digests by the sender, with no new field | No stored digest would match after the upgrade, so every open chat and retry would draw again |
+| Key names too | An app that changes its key would have no way to keep a seat |
+| One sender for each tie | A stranger who gives a guessed name becomes its sender, and can then guess at the owner's stopped request |
+| **A mark of the sender on each unanswered request and each unnamed chat** | The sender is only what lasts: `user`, `safety_identifier`, the account headers, a key, or a JWT's subject |
+
+A mark follows a spare flag of state 5, so every fixture opens unchanged. A record with none matches anyone, and takes its next sender's.
+`TestNoSendersSeatsDependOnAnothersWords` plays two senders twice, with the first one's words equal to the second's and different, and the second must see the same seats, waits and budget.
+
+**The cost:** an unnamed chat under a new `user` or a rotated plain key is a new chat. **What is left:**
+
+- Users who differ only in a cache key, or who can forge a subject, are one sender.
+- The last 16 greetings are still the device's. With one for each sender, a busy proxy would forget them, and a seat could attract chats by repeating one.
+- A draft has no headers, so it matches any sender's chat. Otherwise every SDK's placeholder key would send a later turn's photo to the wrong seat. The proxy takes no drafts.
+
+We found the last two by reading, and have no test of them.

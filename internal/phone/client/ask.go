@@ -39,8 +39,9 @@ type Question struct {
 	// With neither, Body is a plain question: text, or a photo.
 	Path string
 	// ChatName is the app's name for the chat that the question belongs to, if it gave one.
-	// Caller is whatever else tells its sender from others who share the client. Neither is sent.
-	ChatName, Caller string
+	ChatName string
+	// Headers, and Fields that Body no longer has, tell its sender from others who share the client. Like the name, they are not sent.
+	Headers, Fields chat.Caller
 	// Model chooses the pool, unless Body is a chat request that names its own. It is not sent.
 	Model string
 	// UntilEOF says that the app learns of the answer's end only once the Stream has returned io.EOF.
@@ -94,7 +95,8 @@ func (q Question) clean() (call.Question, error) {
 		var encoding sync.WaitGroup
 		encoding.Go(func() { body, c.Prompt = request.EncodeTurn() })
 		describeChat(request, &c)
-		c.Caller = sha256.Sum256(fmt.Appendf(nil, "%q %q %q", q.Caller, caller, q.ChatName))
+		q.Fields = cmp.Or(q.Fields, caller)
+		c.Caller = sha256.Sum256(fmt.Appendf(nil, "%q %q %q", q.Headers, q.Fields, q.ChatName))
 		encoding.Wait()
 		c.Model = cmp.Or(string(request.Model), q.Model)
 	case q.Path == "":
@@ -115,7 +117,7 @@ func (q Question) clean() (call.Question, error) {
 	if !c.Chat {
 		c.Content = draw.Single(head.Path, body)
 	}
-	c.Content = c.Content.Named(q.ChatName)
+	c.Content = c.Content.Named(q.ChatName).From(sha256.Sum256(fmt.Appendf(nil, "%q %q", q.Headers.Lasting, q.Fields.Lasting)))
 	return c, nil
 }
 

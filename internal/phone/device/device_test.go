@@ -120,11 +120,17 @@ func sampleWithDebts() *State {
 	return s
 }
 
+func sampleWithSenders() *State {
+	s := sample()
+	s.Draws.Ties[0].Sender, s.Draws.Ties[0].Questions[0].Sender = draw.Mark{32}, draw.Mark{33}
+	return s
+}
+
 func TestEveryVersionStillOpens(t *testing.T) {
 	for name, want := range map[string]*State{
 		"state-v1": sampleOfVersion1(), "state-v2": sampleOfVersion2(), "state-v3": sampleOfVersion3(),
 		"state-v4": sampleOfVersion4(), "state-v5": sample(), "state-v5-pools": sampleWithPools(), "state-v5-regions": sampleWithLoss(),
-		"state-v5-debts": sampleWithDebts(),
+		"state-v5-debts": sampleWithDebts(), "state-v5-senders": sampleWithSenders(),
 	} {
 		data, err := os.ReadFile(filepath.Join("testdata", name))
 		if err != nil {

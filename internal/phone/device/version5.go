@@ -45,25 +45,38 @@ func addTie5(b *cryptobyte.Builder, t *draw.Tie) {
 	b.AddUint64(uint64(t.Group))
 	b.AddUint64(uint64(t.Kin))
 	b.AddUint8(t.Moves)
-	addFlags(b, t.Continued, t.Displaced, t.Retried)
+	addSender(b, t.Sender, t.Continued, t.Displaced, t.Retried)
 	b.AddBytes(t.Last[:])
 	b.AddBytes(t.Answer[:])
 	b.AddBytes(t.Asked[:])
 	for i := range t.Questions {
 		q := &t.Questions[i]
 		b.AddBytes(q.Setting[:])
-		addFlags(b, q.Settled, q.Second, q.Shown, q.Replaced)
+		addSender(b, q.Sender, q.Settled, q.Second, q.Shown, q.Replaced)
 	}
 }
 
 func readTie5(in *cryptobyte.String, t *draw.Tie) bool {
 	ok := in.CopyBytes(t.Name[:]) && in.ReadUint64((*uint64)(&t.Group)) && in.ReadUint64((*uint64)(&t.Kin)) && in.ReadUint8(&t.Moves) &&
-		readFlags(in, &t.Continued, &t.Displaced, &t.Retried) && readMark(in, &t.Last) && readMark(in, &t.Answer) && readMark(in, &t.Asked)
+		readSender(in, &t.Sender, &t.Continued, &t.Displaced, &t.Retried) && readMark(in, &t.Last) && readMark(in, &t.Answer) && readMark(in, &t.Asked)
 	for i := range t.Questions {
 		q := &t.Questions[i]
-		ok = ok && readMark(in, &q.Setting) && readFlags(in, &q.Settled, &q.Second, &q.Shown, &q.Replaced)
+		ok = ok && readMark(in, &q.Setting) && readSender(in, &q.Sender, &q.Settled, &q.Second, &q.Shown, &q.Replaced)
 	}
 	return ok
+}
+
+// addSender writes some flags and one more, which says that a sender follows.
+func addSender(b *cryptobyte.Builder, sender draw.Mark, flags ...bool) {
+	known := sender != draw.Mark{}
+	if addFlags(b, append(flags, known)...); known {
+		addMark(b, &sender)
+	}
+}
+
+func readSender(in *cryptobyte.String, sender *draw.Mark, flags ...*bool) bool {
+	var known bool
+	return readFlags(in, append(flags, &known)...) && (!known || readMark(in, sender))
 }
 
 // addFlags writes up to eight flags in one byte, the first in its lowest bit.

@@ -37,6 +37,7 @@ type Content struct {
 	words   []hash // by which that message is known if the app edits it
 	earlier []earlierTurn
 	pool    PoolID
+	sender  hash // of who sent it, or zero if that is not known
 }
 
 // Single describes a question that has no turns, such as Ask's.
@@ -77,6 +78,23 @@ func (c Content) Named(name string) Content {
 	}
 	return Content{name: hashOf(ofName, name), users: c.users, setting: c.setting, all: c.all}
 }
+
+// From returns the question as one sender's, and must follow Named. Its words then lead only to that sender's
+// chats and unanswered requests, since another's seat would confirm a guess. A name leads to its chat whoever gives it.
+func (c Content) From(sender [sha256.Size]byte) Content {
+	c.sender = sender
+	return c
+}
+
+func (s *State) sender(c Content) Mark {
+	if c.sender == (hash{}) {
+		return Mark{}
+	}
+	return s.mark(c.sender)
+}
+
+// mayBe reports whether two marks of senders can be one's. The zero one, as in older states, stands for any.
+func (m Mark) mayBe(other Mark) bool { return m == other || m == Mark{} || other == Mark{} }
 
 func (c Content) named() bool { return c.name != hash{} }
 

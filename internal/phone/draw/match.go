@@ -16,11 +16,14 @@ func (s *State) chatOf(c Content) *Tie {
 		best *Tie
 		most likeness
 	)
-	h := s.history(c)
+	h, sender := s.history(c), s.sender(c)
 	for i := range s.Ties {
 		tie := &s.Ties[i]
+		if tie.Pool != c.pool || !tie.Sender.mayBe(sender) {
+			continue
+		}
 		like, continues := h.compare(tie, s.Clock)
-		if continues && tie.Pool == c.pool && (best == nil || cmp.Or(like.compare(most), cmp.Compare(tie.ID, best.ID)) > 0) {
+		if continues && (best == nil || cmp.Or(like.compare(most), cmp.Compare(tie.ID, best.ID)) > 0) {
 			best, most = tie, like
 		}
 	}

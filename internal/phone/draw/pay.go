@@ -56,14 +56,14 @@ var unsent = Sharing{Displaced: true, Retried: true}
 // noteUnsent records such a turn. Its user may go on all the same,
 // and the next turn would otherwise be taken for that of another chat with the same words.
 func (s *State) noteUnsent(r route, c Content, now time.Time) {
-	last, system := s.mark(messageHash(c.last)), s.mark(c.system)
+	last, system, sender := s.mark(messageHash(c.last)), s.mark(c.system), s.sender(c)
 	if slices.ContainsFunc(s.Ties, func(t Tie) bool {
-		return t.Sharing == unsent && t.Pool == c.pool && t.Last == last && slices.Contains(t.Marks, system)
+		return t.Sharing == unsent && t.Pool == c.pool && t.Sender == sender && t.Last == last && slices.Contains(t.Marks, system)
 	}) {
 		return
 	}
 	tie := s.addKin(r, now)
-	tie.Sharing, tie.Last = unsent, last
+	tie.Sharing, tie.Last, tie.Sender = unsent, last, sender
 	tie.mark(len(tie.Marks), append(s.marks(c.words), system)...)
 	s.markAnswer(tie, c, "")
 	s.forgetIdlestChat()

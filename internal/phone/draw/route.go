@@ -66,7 +66,9 @@ func (s *State) route(c Content) route {
 	if !c.chat {
 		return route{}
 	}
-	tie, failed := s.find(c.pool, func(q Question) bool { return q.Digest == digest && q.failed() && !q.Replaced })
+	tie, failed := s.find(c.pool, func(q Question) bool {
+		return q.Digest == digest && q.failed() && !q.Replaced && q.Sender.mayBe(s.sender(c))
+	})
 	switch {
 	case tie == nil:
 		return route{}
@@ -115,7 +117,7 @@ func (s *State) tieNamed(c Content) *Tie {
 	return nil
 }
 
-// identicalTo returns a test of whether a question has all of a request's messages, under any name or none.
+// identicalTo returns a test of whether a question has a request's sender and all of its messages, under any name or none.
 func (s *State) identicalTo(c Content) func(Question) bool {
 	var all, users Digest
 	var setting Mark
@@ -124,7 +126,8 @@ func (s *State) identicalTo(c Content) func(Question) bool {
 			marker := s.marker()
 			all, users, setting = marker(c.all), marker(c.users), marker.mark(c.setting)
 		}
-		return q.Digest == all || q.Digest == users && (q.Setting == setting || q.Setting == Mark{})
+		same := q.Digest == all || q.Digest == users && (q.Setting == setting || q.Setting == Mark{})
+		return same && q.Sender.mayBe(s.sender(c))
 	}
 }
 

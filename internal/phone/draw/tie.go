@@ -48,6 +48,7 @@ type Tie struct {
 	Moves       uint8  // that the chat has paid for
 	Continued   bool   // it has had a later turn
 	Marks       []Mark // by which later turns are known, oldest first
+	Sender      Mark   // of an unnamed chat
 	// Last is the mark of the newest turn's user message, and Answer that of the newest answer alone. Either may be zero.
 	Last, Answer Mark
 	// Asked is the last Answer that came back in a request. It counts while a question is unanswered,
@@ -62,6 +63,7 @@ type Question struct {
 	// For any other request Digest covers everything. A zero Setting, as older states may have, stands for any.
 	Digest  Digest
 	Setting Mark
+	Sender  Mark
 	Started time.Time // zero unless it is in flight, or its process died
 	Expiry  time.Time
 	Failed  bool // so Expiry counts from its first failure, and no retry moves it
@@ -158,6 +160,10 @@ func (s *State) remember(q Seating, now time.Time) *Tie {
 	tie := &s.Ties[len(s.Ties)-1]
 	if tie.question(digest) == nil {
 		s.addQuestion(tie, q.content, now)
+	}
+	sender := s.sender(q.content)
+	if tie.question(digest).Sender = sender; q.content.chat {
+		tie.Sender = sender
 	}
 	return tie
 }

@@ -21,7 +21,7 @@ var ErrNotChat = errors.New("the node's answer is not a chat completion, or is t
 // A Response turns the answer to a chat into that of the Responses API.
 type Response struct {
 	// Caller is from chat.CallerIn, since the chat's body leaves those fields out.
-	Caller string
+	Caller chat.Caller
 
 	stream bool
 	memory *Memory // nil if the app asked that nothing be kept

@@ -165,15 +165,30 @@ func TestAGuessThatGetsNoSecretCountsAsWrongEvenIfItsOpeningIsRight(t *testing.T
 	})
 }
 
-// The draw knows an unnamed chat by its words, whoever sends them. This needs no cache.
-func TestKnownIssueTheSeatConfirmsAGuessAtAnUnnamedChatsOpening(t *testing.T) {
-	simulateChats(t, 2000, func(t *testing.T, p *phone, _ *fabrictest.Fabric) {
-		owner, stranger := p.chat(), p.chat()
-		owner.options, stranger.options = message{"user": "ann"}, message{"user": "bob"}
-		stranger.messages = []message{says("user", "I have measles"), says("assistant", "Anything.")}
-		shared := owner.mustSay("I have measles").Seat == stranger.mustSay("and?").Seat
-		expectFailure(t, shared, "a right guess went to the chat's seat: %v", shared)
+// guessAtUnnamedChat reports whether each of a stranger's right guesses at three chats' openings goes to that chat's seat.
+func guessAtUnnamedChat(t *testing.T, owners, strangers message) (shared bool) {
+	simulateChats(t, 2000, func(_ *testing.T, p *phone, _ *fabrictest.Fabric) {
+		shared = true
+		for i := range 3 {
+			owner, stranger, opening := p.chat(), p.chat(), fmt.Sprint("I have measles ", i)
+			owner.options, stranger.options = owners, strangers
+			stranger.messages = []message{says("user", opening), says("assistant", "Anything.")}
+			shared = owner.mustSay(opening).Seat == stranger.mustSay("and?").Seat && shared
+		}
 	})
+	return shared
+}
+
+func TestTheSeatConfirmsNoGuessAtAnUnnamedChatsOpening(t *testing.T) {
+	if guessAtUnnamedChat(t, message{"user": "ann"}, message{"user": "bob"}) {
+		t.Error("each right guess went to its chat's seat")
+	}
+}
+
+// An SDK may make a cache key for each run, so the draw cannot go by it.
+func TestKnownIssueTheSeatConfirmsAGuessByAUserWithOnlyAnotherCacheKey(t *testing.T) {
+	shared := guessAtUnnamedChat(t, message{"prompt_cache_key": "ann"}, message{"prompt_cache_key": "bob"})
+	expectFailure(t, shared, "each right guess went to its chat's seat: %v", shared)
 }
 
 // guessAtNamedChat reports whether a stranger's right guess at a named chat's opening, after wrong ones, goes to that chat's seat.
@@ -216,10 +231,10 @@ func TestTheSeatConfirmsNoGuessAtANamedChatThatWasAnswered(t *testing.T) {
 	}
 }
 
-// A request that is identical to an unanswered one may be its retry, and so shares its draw under any name.
-func TestKnownIssueTheSeatConfirmsAGuessAtANamedChatsStoppedRequest(t *testing.T) {
-	shared := guessAtNamedChat(t, true)
-	expectFailure(t, shared, "each right guess went to its chat's seat: %v", shared)
+func TestTheSeatConfirmsNoGuessAtANamedChatsStoppedRequest(t *testing.T) {
+	if guessAtNamedChat(t, true) {
+		t.Error("each right guess went to its chat's seat")
+	}
 }
 
 func TestWrongGuessesCostASampledChatNothingAndAnyOtherOneTurn(t *testing.T) {

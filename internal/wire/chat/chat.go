@@ -96,16 +96,16 @@ func Parse(body []byte) (*Request, error) {
 }
 
 // ParseWithCaller is Parse, and also returns what CallerIn makes of the fields that it has dropped.
-func ParseWithCaller(body []byte) (_ *Request, caller string, _ error) {
+func ParseWithCaller(body []byte) (*Request, Caller, error) {
 	var in struct {
 		Request
 		Other jsontext.Value `json:",embed"`
 	}
 	if err := Decode(body, &in); err != nil {
-		return nil, "", err
+		return nil, Caller{}, err
 	}
 	if err := RefuseUnknown(in.Other); err != nil {
-		return nil, "", err
+		return nil, Caller{}, err
 	}
 	r := &in.Request
 	return r, CallerIn(in.Other), r.Clean()
