@@ -26,6 +26,8 @@ import (
 var (
 	llamaThreads = flag.Int("llama-threads", 4, "the threads of each llama.cpp in BenchmarkLongChats")
 	llamaWeights = flag.String("llama-model", "", "the absolute path of another model for BenchmarkLongChats")
+	llamaArgs    = flag.String("llama-args", "", "more arguments for both servers in BenchmarkLongChats")
+	answerTokens = flag.Int("answer-tokens", 8, "the length of each answer in BenchmarkLongChats")
 )
 
 // BenchmarkLongChats plays ten chats of 20 turns on the trained model, each with its own system prompt of 2,000 tokens, over a link of 60 ms.
@@ -49,7 +51,7 @@ func BenchmarkLongChats(b *testing.B) {
 
 // startBothSides returns the base URLs of the proxy and of the direct server.
 func startBothSides(b *testing.B) [2]string {
-	weights, args := *llamaWeights, fmt.Sprint("--parallel 4 --ctx-size 20480 --threads ", *llamaThreads)
+	weights, args := *llamaWeights, fmt.Sprint("--parallel 4 --ctx-size 20480 --threads ", *llamaThreads, " ", *llamaArgs)
 	if weights == "" {
 		weights = trainedModel(b)
 	}
@@ -88,7 +90,7 @@ func playChats(b *testing.B, sides [2]string, first, count, atOnce int, played *
 	for i := range chats {
 		system := fmt.Sprintf("%d is this patient's number. You are their health assistant, and this is their diary.", first+i) + diary(random, 65)
 		for side, base := range sides {
-			chats[i][side] = conversation{client: client, base: base, maxTokens: 8}
+			chats[i][side] = conversation{client: client, base: base, maxTokens: *answerTokens}
 			chats[i][side].add(chat.System, system)
 		}
 	}
