@@ -25,7 +25,7 @@ func learnDialect(ctx context.Context, s *server, model listedModel, want launch
 		if d.escaper, err = learnEscaper(ctx, s, model.Meta.Vocabulary); err != nil {
 			return d, fmt.Errorf("finding the model's control tokens: %w", err)
 		}
-		prompts = renderer{s}
+		prompts, err = learnRenderer(ctx, s)
 		d.llama = &llamaDialect{vocabulary: model.Meta.Vocabulary}
 	case launch.VLLM:
 		d.vLLM = true

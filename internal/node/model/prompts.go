@@ -3,6 +3,7 @@ package model
 import (
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"fmt"
 	"math/bits"
 	"regexp"
@@ -24,7 +25,45 @@ type promptReader interface {
 type sketch func(text func(mark int) string) chat.Request
 
 // A renderer reads llama.cpp's prompts, which that server hands out.
-type renderer struct{ server *server }
+type renderer struct {
+	server *server
+	// whole holds the digests of outlines that are known to lose nothing. No user's is added, or the time would tell the shape of another's chat.
+	whole map[[sha256.Size]byte]bool
+}
+
+// rehearsedTurns is the length of the longest plain chat that need not wait for its outline.
+const rehearsedTurns = 32
+
+// learnRenderer tries the outlines of plain chats, in which user and assistant take turns after one system message or none.
+func learnRenderer(ctx context.Context, s *server) (promptReader, error) {
+	p := renderer{s, map[[sha256.Size]byte]bool{}}
+	for _, roles := range [][]string{{chat.User}, {chat.System, chat.User}} {
+		plain := sketch(func(text func(int) string) (r chat.Request) {
+			for mark, role := range roles {
+				r.Messages = append(r.Messages, chat.Message{Role: role, Content: &chat.Content{Text: text(mark)}})
+			}
+			return r
+		})
+		for range rehearsedTurns {
+			lost, err := p.lost(ctx, plain)
+			if err != nil && !declined(err) {
+				return nil, err
+			}
+			if err != nil || len(lost) > 0 {
+				break
+			}
+			p.whole[plain.digest()] = true
+			roles = append(roles, chat.Assistant, chat.User)
+		}
+	}
+	return p, nil
+}
+
+func (s sketch) digest() [sha256.Size]byte {
+	r := s(strconv.Itoa)
+	r.Model = "" // llama.cpp has one template, whatever the name.
+	return sha256.Sum256(r.Encode())
+}
 
 func (p renderer) shows(ctx context.Context, request string) (bool, error) {
 	var rendered [2]string
@@ -38,6 +77,9 @@ func (p renderer) shows(ctx context.Context, request string) (bool, error) {
 }
 
 func (p renderer) lost(ctx context.Context, s sketch) (map[int]bool, error) {
+	if p.whole[s.digest()] {
+		return nil, nil
+	}
 	prefix, lost := rand.Text()[:12], map[int]bool{}
 	marked := s(func(mark int) string {
 		lost[mark] = true

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -26,6 +27,29 @@ func TestLlamaReadsEveryTextAsTextOrRefusesTheChat(t *testing.T) {
 	e := llama(t, "--model", model, "--chat-template-file", template, "--embeddings", "--pooling", "mean")
 	t.Run("llama.cpp", func(t *testing.T) { readsEveryTextAsText(t, e) })
 	t.Run("vLLM", func(t *testing.T) { readsEveryTextAsText(t, asVLLM(t, e)) })
+}
+
+func TestOnlyPlainChatsThatTheTemplateShowsWholeNeedNoOutline(t *testing.T) {
+	model, _ := tinymodel.Write(t)
+	lastSix := filepath.Join(t.TempDir(), "chat.jinja")
+	os.WriteFile(lastSix, []byte(`{%- for m in messages[-6:] %}[{{ m.role }}]{{ m.content }}{% endfor %}`), 0o600)
+	e := llama(t, "--model", model, "--chat-template-file", lastSix)
+	unasked, cancel := context.WithCancel(t.Context())
+	cancel()
+	for words, want := range map[string][2]error{
+		"sa ub":                {nil, nil},
+		"ua ab uc ad ue":       {nil, nil},
+		"sa ub ac ud ae uf":    {nil, nil},
+		"sa ub uc":             {nil, context.Canceled},
+		"ua ab uc ad ue af ug": {problem.Rejected, context.Canceled},
+	} {
+		// The second try shows whether the server is asked, and that a user's outline was not remembered.
+		for i, ctx := range []context.Context{t.Context(), unasked} {
+			if err := e.dialect.template.fit(ctx, &chat.Request{Model: e.name(""), Messages: chatOfWords(words)}); !errors.Is(err, want[i]) {
+				t.Errorf("try %d of %q gave %v, want %v", i, words, err, want[i])
+			}
+		}
+	}
 }
 
 func readsEveryTextAsText(t *testing.T, e *Engine) {
