@@ -50,7 +50,7 @@ func (c *census) add(s *seat) {
 		return
 	}
 	c.listed++
-	if s.connected() != nil || s.connectedFormer() != nil {
+	if s.connected() != nil || s.formers.connected() != nil {
 		c.reached++
 	}
 	if n := s.serving(); n != nil {

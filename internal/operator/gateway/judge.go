@@ -67,7 +67,7 @@ func (q *request) reach(number attest.Seat) (*node, error) {
 	n := q.seat.connected()
 	if n == nil {
 		q.seat.hasten()
-		n = q.seat.connectedFormer()
+		n = q.seat.formers.connected()
 	}
 	if n == nil {
 		return nil, errSeatDown

@@ -71,8 +71,8 @@ func TestRequestsThatShareAnEncapsulatedKeyAreNotCopies(t *testing.T) {
 // A link takes no more streams a moment before the seat forgets it.
 func TestAFormerNodeWhoseLinkHasJustEndedCountsAsDown(t *testing.T) {
 	q := &request{seat: new(seat)}
-	q.seat.former.Store(&node{link: &nodeLink{Link: new(link.Link)}})
-	if err := new(resume).askFormer(q); !errors.Is(err, errSeatDown) {
+	k := &resume{unasked: []*node{{link: &nodeLink{Link: new(link.Link)}}}}
+	if err := k.askFormer(q); !errors.Is(err, errSeatDown) {
 		t.Error(err)
 	}
 }

@@ -56,7 +56,7 @@ func (*part) open(q *request, header envelope.PartHeader) error {
 	if err != nil {
 		return err
 	}
-	if former := q.seat.formerAwaiting(header.ID); former != nil {
+	if former := q.seat.formers.awaiting(header.ID); former != nil {
 		n = former
 	} else if n.Vacated {
 		return errSeatDown

@@ -210,8 +210,8 @@ func (k *question) nodeReset(q *request, cause *problem.Error) {
 		q.refuse(cause)
 		return
 	}
-	// The node has dropped the envelope, so only its resume is left, whose answer the seat's former node may hold.
-	rest := &resume{message: k.message, formerNext: q.seat.former.Load() != nil}
+	// The node has dropped the envelope, so only its resume is left, whose answer a former node of the seat may hold.
+	rest := &resume{message: k.message, unasked: q.seat.formers.all()}
 	q.kind = rest
 	q.dropUpload()
 	rest.nodeReset(q, cause)

@@ -10,34 +10,40 @@ import (
 // A resume is a message that goes to the node with no envelope.
 //
 // A node that stops by plan vacates its seat as soon as its answers are finished, and keeps them a
-// little longer for phones that resume. The seat then has two nodes, and a resume does not say which
-// of them it is for. So the gateway asks the present node, and then the former.
+// little longer for phones that resume. The seat then has several nodes, and a resume does not say which
+// of them it is for. So the gateway asks the present node, and then each former one.
 type resume struct {
 	*message
-	withheld error // why the envelope was dropped, if there was one
-	// formerNext says that the former node has yet to be asked, and onlyFormer that the present one,
-	// which might hold the answer, could not be.
-	formerNext, onlyFormer bool
+	withheld error   // why the envelope was dropped, if there was one
+	unasked  []*node // of the seat's former nodes
+	skipped  bool    // a node that might hold the answer could not be asked
 }
 
 // startResume sends the node the request's resume alone, and drops whatever follows it. If the
 // node holds no answer, the phone is told why the envelope was withheld.
 func startResume(q *request, m *message, withheld error) error {
-	k := &resume{message: m, withheld: withheld, formerNext: q.seat.former.Load() != nil}
+	k := &resume{message: m, withheld: withheld, unasked: q.seat.formers.all()}
 	q.kind = k
 	q.dropUpload()
-	if k.formerNext && q.seat.connected() == nil {
-		k.onlyFormer = true
+	if len(k.unasked) > 0 && q.seat.connected() == nil {
+		k.skipped = true
 		return k.askFormer(q)
 	}
 	return k.ask(q, q.seat.node.Load())
 }
 
-// askFormer sends the resume to the seat's former node. One that is silent may only be paused, so
+// askFormer sends the resume to the next of the seat's former nodes. One that is silent may only be paused, so
 // the phone is not told that its answer is lost.
 func (k *resume) askFormer(q *request) error {
-	k.formerNext = false
-	return k.ask(q, q.seat.connectedFormer())
+	for len(k.unasked) > 0 {
+		n := k.unasked[0]
+		k.unasked = k.unasked[1:]
+		if !n.link.Silent() {
+			return k.ask(q, n)
+		}
+		k.skipped = true
+	}
+	return k.ask(q, nil)
 }
 
 func (k *resume) ask(q *request, n *node) error {
@@ -67,9 +73,9 @@ func (*resume) nodeSent(q *request, p []byte, last bool, leave departure) {
 func (k *resume) nodeReset(q *request, cause *problem.Error) {
 	var err error = cause
 	switch notHeld := errors.Is(cause, problem.NotHeld); {
-	case notHeld && k.formerNext && !q.out.source.begun:
+	case notHeld && len(k.unasked) > 0 && !q.out.source.begun:
 		err = k.askFormer(q)
-	case notHeld && k.onlyFormer:
+	case notHeld && k.skipped:
 		err = errSeatDown
 	case notHeld && k.withheld != nil:
 		err = k.withheld

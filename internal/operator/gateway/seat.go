@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/verify/attest"
-	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/nodestate"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -38,7 +36,7 @@ type seat struct {
 	stop   context.CancelFunc
 
 	node    atomic.Pointer[node] // nil while there is no connection
-	former  atomic.Pointer[node] // set while a node that has vacated the seat keeps its last answers
+	formers formers
 	listed  atomic.Bool
 	tried   atomic.Bool
 	refused atomic.Bool   // the gateway has logged why it refuses the present node
@@ -74,22 +72,6 @@ var nodePatience = link.Patience{
 // connected returns the seat's node if the gateway hears from it.
 func (s *seat) connected() *node {
 	if n := s.node.Load(); n != nil && !n.link.Silent() {
-		return n
-	}
-	return nil
-}
-
-// connectedFormer returns the node that has vacated the seat, if the gateway hears from one.
-func (s *seat) connectedFormer() *node {
-	if n := s.former.Load(); n != nil && !n.link.Silent() {
-		return n
-	}
-	return nil
-}
-
-// formerAwaiting returns the node that has vacated the seat, if one of its questions waits for the part.
-func (s *seat) formerAwaiting(id envelope.PartID) *node {
-	if n := s.connectedFormer(); n != nil && slices.Contains(n.Awaited, nodestate.MarkOf(id)) {
 		return n
 	}
 	return nil
@@ -141,7 +123,7 @@ func (s *seat) keepConnected(ctx context.Context, all *seats) {
 		s.attempted()
 		time.Sleep(redialWanted)
 		wait := redialOut
-		if s.listed.Load() || s.former.Load() != nil {
+		if s.listed.Load() || len(s.formers.all()) > 0 {
 			wait = redialListed
 		}
 		select {
@@ -155,7 +137,7 @@ func (s *seat) keepConnected(ctx context.Context, all *seats) {
 // connect follows the node's state until the connection ends, or the node vacates the seat.
 func (s *seat) connect(ctx context.Context, all *seats) {
 	l, greeted := new(nodeLink), false
-	var former *node
+	vacated := false
 	vacant := make(chan struct{})
 	follow := func(b *link.Batch, p []byte) {
 		defer all.counted.outdated.Store(true)
@@ -170,13 +152,11 @@ func (s *seat) connect(ctx context.Context, all *seats) {
 				all.logger.Error("refusing a seat's node", "seat", s.number, "error", err)
 			}
 			l.Close()
-		case former != nil:
-			before := former
-			former = &node{State: state, link: l}
-			s.former.CompareAndSwap(before, former)
+		case vacated:
+			s.formers.put(&node{State: state, link: l})
 		case state.Vacated:
-			former = &node{State: state, link: l}
-			s.former.Store(former)
+			vacated = true
+			s.formers.put(&node{State: state, link: l})
 			close(vacant)
 		default:
 			before := s.node.Swap(newNode(state, l))
@@ -204,10 +184,10 @@ func (s *seat) connect(ctx context.Context, all *seats) {
 		defer all.counted.outdated.Store(true)
 		_ = l.Run() // The seat is dialled again, whatever ended it.
 		all.datagrams.forget(l)
-		if former == nil {
-			close(vacant)
+		if vacated {
+			s.formers.remove(l)
 		} else {
-			s.former.CompareAndSwap(former, nil)
+			close(vacant)
 		}
 	})
 	<-vacant

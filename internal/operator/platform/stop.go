@@ -79,7 +79,7 @@ func (n *node) setHandles(handles []byte) {
 	}
 }
 
-// formerHandles returns the handles of the node that left the seat last. Gateways know only that one.
+// formerHandles returns the handles of the node that left the seat last.
 func (n *node) formerHandles() []byte {
 	n.mu.Lock()
 	defer n.mu.Unlock()

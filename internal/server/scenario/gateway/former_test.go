@@ -174,3 +174,22 @@ func TestAPartReachesTheNodeThatHasHandedOverItsSeat(t *testing.T) {
 		})
 	}
 }
+
+func TestAnAnswerIsResumedThoughItsSeatHasChangedNodesTwice(t *testing.T) {
+	for name, begun := range map[string]bool{"with the envelope": false, "after a chunk": true} {
+		t.Run(name, func(t *testing.T) {
+			simulateUntapped(t, func(w *bed) {
+				early, late := w.unread("early", begun), w.unread("late", begun)
+				w.vacate()
+				w.startNext()
+				second := w.unread("second", begun)
+				w.vacate()
+				w.expectResumed(early, "early")
+				w.startNext()
+				w.expectResumed(late, "late")
+				w.expectResumed(second, "second")
+				w.expectInferences(3)
+			})
+		})
+	}
+}
