@@ -57,8 +57,10 @@ func setResendTime(fd uintptr, d time.Duration) {
 }
 
 func hearing(fd uintptr) (quiet, trip time.Duration) {
-	info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil || info.Unacked == 0 && info.Notsent_bytes == 0 {
+	var info unix.TCPInfo
+	size := uint32(unix.SizeofTCPInfo)
+	_, _, errno := syscall.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	if errno != 0 || info.Unacked == 0 && info.Notsent_bytes == 0 {
 		return 0, 0
 	}
 	return time.Duration(min(info.Last_ack_recv, info.Last_data_recv)) * time.Millisecond, time.Duration(info.Rtt) * time.Microsecond
