@@ -63,10 +63,19 @@ So a steady share of its chunks left 10 ms late, by which a relay could group it
 
 `TestNoNodeKeepsMissingItsStrides` plays 200,000 ticks, each of which is a step slower by chance:
 
-| Slow ticks, % | 0.1 | 0.5 | 1 | 2 | 5 to 99 |
-|---|---|---|---|---|---|
-| Ticks that miss, % | 0.1 | 0.5 | 0.96 | 0.19 | At most 0.01 |
-| Ticks held for a further step, % | 0 | 0 | 4.7 | 89 | All but the slow ones |
+| Slow ticks, % | 0.1 | 0.5 | 1 | 1.5 | 2 | 5 to 99 |
+|---|---|---|---|---|---|---|
+| Ticks that miss, % | 0.1 | 0.5 | 0.96 | 0.57 | 0.17 | Under 0.01 |
+| Ticks held for a further step, % | 0 | 0 | 3.8 | 59 | 89 | All but the slow ones |
 
 On the test bed, `TestASeatAtTheEdgeOfAStrideSoonStopsMissingIt` sees no chunk out of time after a seat's first ten answers.
-**The price falls on starved machines.** On eight cores that other tests kept full, the median chunk took 16.6 ms, so most nodes had moved to the early side.
+
+**The price is a chunk's delay.** The first version shifted after four misses, each of which 32 good ticks made up for. On eight cores that other tests kept full, its median chunk took 16.6 ms, so most nodes had moved to the early side.
+We had guessed that a quiet machine would not notice. This is `experiments/cpu/cuts.py peak:2400:80:15` on a 32-core guest without IFMA, in turn:
+
+| | A chunk's p50, ms | Its p99 | Warm p99 | Node, µs | Gateway | Issuer, for the drift |
+|---|---|---|---|---|---|---|
+| `2ad021b5` | 6.4, 6.8, 6.6 | 13.6, 14.4, 13.3 | 18.2, 21.9, 19.8 | 877, 970, 935 | 600, 640, 627 | 455, 478, 468 |
+| Four misses, with [the raw `getsockopt`](where-the-cpu-goes.md#a-last-pass) | 6.3, 6.6, 6.6 | **16.9, 18.9, 19.0** | 17.9, 19.6, 19.9 | 881, 931, 927 | 592, 613, 618 | 442, 471, 483 |
+
+So a few links in a hundred had moved. We think that misses come in bursts, and so the rule that ships takes eight, each of which counts for 80 ticks. With 64 it let 1.05% miss, which is over the test's limit.

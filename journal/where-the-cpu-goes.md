@@ -157,3 +157,29 @@ Three findings on the cost and the tail:
 
 So a core holds 4,000 to 5,000 questions a second where it held 3,000 to 3,500. **That is about 1.3 to 1.4 times, and twice was asked.**
 With IFMA, a saturated gateway's profile is about a sixth X25519, a fifth writes to links, and a quarter the paced chunks, half of which we take for cache misses.
+
+## A last pass
+
+We profiled the roles behind the relay again, with the kernel, on `peak.json` at 480 a second on 16 nodes. The eight cores had IFMA and were full, so only the shares count.
+
+| Role | Its largest parts |
+|---|---|
+| Node, with the drill's engine | The wheel 25%, a third of which is sending datagrams. Opening the envelope's key 18%, in the standard library. Sleeping and waking 12% |
+| Gateway | Writes to links 24%. Sleeping and waking 15%. Opening requests 9%. The runtime's monitor thread 3.5% |
+| Ledger | Writing and syncing the journal 41%. Sockets 13% |
+| Issuer | Signing 29%. Sleeping and waking 19% |
+| Platform | 7% of a node in all, of which sleeping and waking is a third |
+
+Only the monitor thread was waste. The gateway's watch asked for `TCP_INFO` by an ordinary system call at most of its ticks, and each such call sets that thread polling again.
+These variants ran side by side in `experiments/pacing`, three times, at 1,200 a second on four gateways and 39 nodes:
+
+| µs an answer | Gateway | Node | Verdict |
+|---|---|---|---|
+| As before | 553, 582, 614 | 791, 862, 833 | |
+| **A raw `getsockopt`** | 526, 581, 598 | | Ships. It saves 0 to 5% at 300 a second a gateway. At 800 [its gain is within the drift](strides.md#a-seat-at-the-edge-of-a-stride) |
+| That, and timer slack as in the ledger | 535, 575, 591 | | No further gain |
+| That, and a profile-guided build, from this very load | 554, 595, 617 | 782, 845, 824 | No gain in a gateway, and 1 to 2% of a node. Every build would compile the standard library again |
+| 16 MiB more garbage between a node's collections | | 785, 847, 823 | 1 to 2%, and only while its heap is young |
+
+We found nothing safe in the ledger or the issuer, and nothing that shortens the warm p99.
+The AVX2 kernel could pair the products of its reduction, as in Karatsuba's method. By its count of instructions that saves a tenth of a square, or under 1% of the fabric, and it was not built.

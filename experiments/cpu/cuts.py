@@ -4,7 +4,8 @@ Run it as root in a checkout of any release since 68e117b, after `make build`:
 
     python3 experiments/cpu/cuts.py peak:2400:80:25 mobile:1500:100:40
 
-A cut is a workload, questions a second, nodes and seconds. All else is as at `one_machine`.
+A cut is a workload, questions a second, nodes and seconds. All else is as at `one_machine`,
+except that replays come within 5 s, since the drill waits for the last.
 """
 
 import json
@@ -21,6 +22,7 @@ def cut(name: str, rate: int, nodes: int, seconds: int) -> dict:
     workload = json.loads(pathlib.Path(f"workloads/{name}.json").read_text())
     workload.update(events=[], duration_s=seconds)
     workload["scales"]["one_machine"].update(nodes=nodes, base_rate_rps=rate)
+    workload["tokens"]["replay_delay_s"] = {"uniform": [0, 5]}
     workload["pass"] = [row for row in workload["pass"] if row["window_s"][0] == 0]
     for row in workload["pass"]:
         row["window_s"][1] = min(row["window_s"][1], seconds)

@@ -19,9 +19,9 @@ const (
 	lateStep, earlyStep = stride / 3, 2 * stride / 3
 
 	// Each late tick adds missCost to a node's misses, and each that is in time takes one off. Above maxMisses the node
-	// is shifted earlier: after four late ticks in a row, and soon if more than one in 32 is late.
-	missCost  = 32
-	maxMisses = 3 * missCost
+	// is shifted earlier: after eight late ticks in a row, and soon if more than one in 80 is late.
+	missCost  = 80
+	maxMisses = 7 * missCost
 	// A node is shifted later after so many early ticks in a row. It takes the longer run once any has been in time,
 	// since its ticks may then be falling on both sides of a step.
 	shortRun, longRun = 5, 256
@@ -73,7 +73,7 @@ func (a *alignment) needsShift(shifts uint32, step, past tick) bool {
 	case lateStep:
 		a.misses, a.early = a.misses+missCost, 0
 	case earlyStep:
-		a.misses, a.early = 0, a.early+1 // No shift helps a node whose ticks are spread over the whole stride.
+		a.misses, a.early = max(a.misses-missCost, 0), a.early+1 // No shift helps a node whose ticks are spread over the whole stride.
 	default:
 		a.misses, a.early, a.inTime = max(a.misses-1, 0), 0, true
 	}

@@ -31,7 +31,7 @@ func follow(usual tick, slow float64) (late, early float64) {
 
 func TestNoNodeKeepsMissingItsStrides(t *testing.T) {
 	for _, usual := range []tick{0, lateStep, earlyStep} {
-		for _, slow := range []float64{0.001, 0.005, 0.01, 0.02, 0.05, 0.1, 0.3, 0.5, 0.7, 0.9, 0.99} {
+		for _, slow := range []float64{0.001, 0.005, 0.01, 0.012, 0.015, 0.02, 0.05, 0.1, 0.3, 0.5, 0.7, 0.9, 0.99} {
 			late, early := follow(usual, slow)
 			if t.Logf("step %d, %v slow: %.4f late, %.3f early", usual, slow, late, early); late > 0.01 {
 				t.Error("over one tick in 100 was late")
