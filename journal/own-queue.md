@@ -68,3 +68,4 @@ The lag was a whole round trip, so an idle gateway whose nodes were 300 ms away 
 Only the last was built. A route that grows under a running gateway still looks like a queue for those minutes, and we know no quick way to tell the two apart.
 
 With 22 to 40 of 40 nodes at round trips of 200 to 400 ms and jitter, the test bed's gateway refused nothing as `overloaded`. Behind the long queue it still did: 233 of 440 with most nodes 300 ms away (253 and 270 before), and 139 of 320 if the queue began in its first second (147 and 150).
+In the first of those 11 questions failed, with the old rule too. When round trips jumped from nothing to 400 ms, up to 21 of 480 got `seat-unavailable`. We take both for the onset, before a survey has ended.
