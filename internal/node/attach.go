@@ -52,8 +52,8 @@ type tick struct {
 // begin gives the answer its chunks and its first reader. The caller holds the answer's lock.
 func (a *answer) begin(chunks *held.Answer[*answer], r *reader) {
 	a.chunks, a.counter, a.leftAt, a.grid = chunks, r.counter, time.Now(), r.grid
-	if a.linger > timing.Retention {
-		chunks.Linger()
+	if a.linger > 0 {
+		chunks.Linger(a.linger)
 	}
 	if r.follow(chunks, a, 0) {
 		a.reader = r

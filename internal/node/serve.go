@@ -11,7 +11,6 @@ import (
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/wire/launch"
 	"larchmere.example/blindlot/internal/wire/problem"
-	"larchmere.example/blindlot/internal/wire/timing"
 )
 
 // drainTime is how long a stopping node with no unfinished answer waits for uploads, and for the ends of answers to leave.
@@ -124,8 +123,9 @@ func (n *Node) keepExpiring(ctx context.Context) {
 
 // awaitLateReaders gives phones their time to resume the answers that ended last, since a
 // node cannot tell whether a chunk that it sent has arrived. Without a gateway none can come.
+// The node has vacated its seat by then, so no rollout waits for this.
 func (n *Node) awaitLateReaders(gateways func() int) {
-	for gateways() > 0 && time.Since(n.answers.LastFinished()) < timing.LateReaderWait {
+	for gateways() > 0 && time.Now().Before(n.answers.ReadersUntil()) {
 		time.Sleep(50 * time.Millisecond)
 	}
 }

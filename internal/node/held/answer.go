@@ -6,6 +6,7 @@ import (
 
 	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/timing"
 	"larchmere.example/blindlot/internal/wire/varint"
 )
 
@@ -19,11 +20,11 @@ const (
 // Head appends what precedes the chunks in every reply.
 func (a *Answer[W]) Head(dst []byte) []byte { return append(dst, a.head...) }
 
-// Linger has the answer kept for timing.MaxLinger once it has finished, and not for timing.Retention.
-func (a *Answer[W]) Linger() {
+// Linger says how long the answer's phone may sleep. If that is over timing.Retention, the finished answer is kept for timing.MaxLinger.
+func (a *Answer[W]) Linger(sleep time.Duration) {
 	a.table.mu.Lock()
 	defer a.table.mu.Unlock()
-	a.lingers = true
+	a.linger = sleep
 }
 
 // Append seals the next flush of the answer, which is padding if content is empty. It does
@@ -70,7 +71,7 @@ func (a *Answer[W]) keep(sealed []byte, last bool, now time.Time) {
 		a.end(now)
 	}
 	if last && a.named {
-		a.table.finished = now
+		a.table.expectReader(now.Add(max(timing.LateReaderWait, a.linger)))
 	}
 	a.table.expire(now)
 }

@@ -54,8 +54,8 @@ type Table[W any] struct {
 	lingering []*Answer[W] // likewise: those that have left ended, and are kept for phones that sleep
 	used      int
 	early     earlyCancels
-	// finished is when an answer that can be resumed last got its last chunk.
-	finished time.Time
+	// readersUntil is the last moment at which some finished answer's phone is expected to resume it.
+	readersUntil time.Time
 }
 
 // NewTable returns a table that forgets ended answers early, oldest first, when it would
@@ -88,7 +88,7 @@ type Answer[W any] struct {
 	forgotten bool   // the table no longer counts it, though a reader may still have it
 	stopped   bool
 	cancelled bool
-	lingers   bool
+	linger    time.Duration
 	endedAt   time.Time
 }
 
@@ -187,11 +187,17 @@ func (t *Table[W]) Unnamed(sealer *envelope.ResponseSealer) *Answer[W] {
 	return &Answer[W]{table: t, head: sealer.TakeHead(), sealer: sealer, forgotten: true}
 }
 
-// LastFinished returns when an answer that can be resumed last got its last chunk.
-func (t *Table[W]) LastFinished() time.Time {
+// ReadersUntil returns when every finished answer's phone will have had its time to resume, one that said it may sleep included.
+func (t *Table[W]) ReadersUntil() time.Time {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.finished
+	return t.readersUntil
+}
+
+func (t *Table[W]) expectReader(until time.Time) {
+	if until.After(t.readersUntil) {
+		t.readersUntil = until
+	}
 }
 
 // Handles returns at most so many handles: those of the unfinished answers, and then of those that have finished since the given time, newest first.
@@ -222,7 +228,7 @@ func (t *Table[W]) Expire(now time.Time) (used int) {
 func (t *Table[W]) expire(now time.Time) {
 	t.early.expire(now)
 	for len(t.ended) > 0 && now.Sub(t.ended[0].endedAt) >= timing.Retention {
-		if a := takeOldest(&t.ended); a.lingers && !a.stopped {
+		if a := takeOldest(&t.ended); a.linger > timing.Retention && !a.stopped {
 			t.lingering = append(t.lingering, a)
 		} else {
 			t.forget(a)

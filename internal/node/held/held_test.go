@@ -175,7 +175,7 @@ func TestALingeringAnswerIsKeptForTwoMinutesUnlessItsRoomIsNeeded(t *testing.T) 
 	for _, laterSize := range []int{1 << 10, 40 << 10} {
 		table := NewTable[int](64 << 10)
 		q, a := start(t, table, epoch)
-		a.Linger()
+		a.Linger(timing.MaxLinger)
 		a.Append(make([]byte, 40<<10), true, epoch)
 		late := epoch.Add(timing.MaxLinger - time.Second)
 		other, a := start(t, table, late)

@@ -64,7 +64,7 @@ func (s *seat) runNode(ctx context.Context, image *Image) (err error) {
 	if err != nil {
 		s.dropStandby()
 	}
-	n.stop(ctx.Err() == nil && s.standby != nil && sameImage(s.standby.image, s.wants()))
+	n.stop(ctx, ctx.Err() == nil && s.standby != nil && sameImage(s.standby.image, s.wants()))
 	return err
 }
 

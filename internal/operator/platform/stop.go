@@ -1,6 +1,7 @@
 package platform
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/wire/launch"
+	"larchmere.example/blindlot/internal/wire/timing"
 )
 
 // stopPatience is how long a stopping node may last while it is not finishing answers.
@@ -15,7 +17,7 @@ const stopPatience = serve.DrainTime + 15*time.Second
 
 // stop tells the node to finish its answers, and returns once it has left the seat. With handOver it leaves at once, and keeps its model
 // servers for those answers beside the next node's. Either way it stays a little longer for phones that resume.
-func (n *node) stop(handOver bool) {
+func (n *node) stop(ctx context.Context, handOver bool) {
 	n.stopping.Store(true)
 	n.update(func(h *api.SeatHealth) { h.Ready = false })
 	if handOver {
@@ -29,17 +31,34 @@ func (n *node) stop(handOver bool) {
 	freed := make(chan struct{})
 	n.roomFreed = afterBoth(n.roomFreed, freed)
 	n.leaving.Go(func() {
-		n.pollUntil(n.vacated)
+		var stay overstay
+		n.pollUntil(n.vacated, func() bool {
+			// A revoked release's word is no reason to keep the next one waiting.
+			return stay.round(n.unanswered.Load() == 0 && n.open.Load() && !n.revoked(n.measurement))
+		})
 		n.model.stop()
 		close(freed)
-		defer time.AfterFunc(stopPatience, n.process.Kill).Stop()
-		n.pollUntil(n.exited)
+		vacated := time.Now()
+		n.pollUntil(n.exited, func() bool { return time.Since(vacated) > lateStay(ctx.Err() != nil, n.revoked(n.measurement)) })
 		n.loader.release(n.image)
 	})
 	<-n.left
 	n.setPID(0)
 	n.models.observe(n.number, launch.EngineHealth{}, launch.Health{})
 	n.update(func(h *api.SeatHealth) { h.Ready, h.Finishing, h.Doubted = false, false, false })
+}
+
+// lateStay returns how long a node that has vacated its seat may stay for phones that resume.
+func lateStay(platformStops, revoked bool) time.Duration {
+	const toExit = 2 * time.Second
+	switch {
+	case platformStops: // Its seats have no node meanwhile, so it does not wait for phones that sleep.
+		return timing.LateReaderWait + toExit
+	case revoked:
+		return stopPatience
+	default:
+		return timing.MaxLinger + toExit
+	}
 }
 
 // discard ends a node that never had the seat.
@@ -51,17 +70,14 @@ func (n *node) discard() {
 }
 
 // pollUntil polls a stopping node, and kills one that has outstayed its time.
-func (n *node) pollUntil(reached <-chan struct{}) {
-	var stay overstay
+func (n *node) pollUntil(reached <-chan struct{}, outstayed func() bool) {
 	for {
 		select {
 		case <-reached:
 			return
 		case <-time.After(untilRound()):
 		}
-		// A revoked release's word is no reason to keep the next one waiting.
-		finishing := n.unanswered.Load() == 0 && n.open.Load() && !n.revoked(n.measurement)
-		if stay.round(finishing) {
+		if outstayed() {
 			n.process.Kill()
 		}
 		n.poll()

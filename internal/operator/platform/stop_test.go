@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/wire/launch"
+	"larchmere.example/blindlot/internal/wire/timing"
 )
 
 func TestAStoppingNodeLastsOnlyWhileItFinishesAnswers(t *testing.T) {
@@ -18,6 +19,20 @@ func TestAStoppingNodeLastsOnlyWhileItFinishesAnswers(t *testing.T) {
 		}
 		if lasted != want {
 			t.Errorf("a node with answers for %v lasted %v, want %v", finishesFor, lasted, want)
+		}
+	}
+}
+
+func TestOnlyASoundReleaseOnARunningPlatformStaysForSleepers(t *testing.T) {
+	for _, stops := range []bool{false, true} {
+		for _, revoked := range []bool{false, true} {
+			least, most := timing.MaxLinger, timing.MaxLinger+timing.LateReaderWait
+			if stops || revoked {
+				least, most = timing.LateReaderWait, stopPatience
+			}
+			if stay := lateStay(stops, revoked); stay <= least || stay > most {
+				t.Errorf("stopping: %v, revoked: %v: a vacated node may stay for %v", stops, revoked, stay)
+			}
 		}
 	}
 }

@@ -57,7 +57,7 @@ const (
 	ReaderWait = 8 * time.Second
 	// MaxLinger is the longest that a question may ask for in place of that, and of Retention.
 	MaxLinger = 2 * time.Minute
-	// LateReaderWait is how long a node that has vacated its seat keeps its last answer.
+	// LateReaderWait is how long a node that has vacated its seat keeps its last answer, unless that asked to linger.
 	LateReaderWait = 10 * time.Second
 	// Retention is how long a node keeps a part, or an answer that has ended, if it has the memory.
 	Retention = time.Minute

@@ -5,7 +5,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"larchmere.example/blindlot/internal/testkit/world"
+	"larchmere.example/blindlot/internal/wire/bhttp"
+	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/timing"
 )
 
 // vacate stops the node by plan. It stays for a while only if one of its answers has lately ended.
@@ -56,6 +60,36 @@ func TestAnswersAreResumedFromANodeThatHasVacatedItsSeat(t *testing.T) {
 				w.expectResumed(late, "late")
 				w.expectResumed(next, "next")
 				w.expectInferences(3)
+			})
+		})
+	}
+}
+
+func TestAVacatedNodeKeepsASleepersAnswerAndNotItsSeat(t *testing.T) {
+	for _, linger := range []time.Duration{30 * time.Second, timing.MaxLinger} {
+		t.Run(linger.String(), func(t *testing.T) {
+			simulateUntapped(t, func(w *bed) {
+				w.engine = thinks(time.Second)
+				sleeper := w.phone("asleep")
+				sleeper.request.Head.Header = bhttp.Fields{envelope.Linger(linger)}
+				sleeper.pay(world.Mint())
+				asked := time.Now()
+				sleeper.ask().hangUp()
+				w.unread("a later answer does not shorten the stay", false)
+
+				former, stopped := w.Node(0), time.Now()
+				exited := former.Stop()
+				w.Eventually("the node had vacated its seat", func() bool { return former.Health().Vacated })
+				if took := time.Since(stopped); took > time.Second {
+					w.t.Errorf("the seat's next node had to wait for %v", took)
+				}
+				w.startNext()
+				time.Sleep(time.Until(asked.Add(linger)))
+				w.expectResumed(sleeper, "asleep")
+				w.expectInferences(2)
+				if <-exited; time.Since(asked) > linger+2*time.Second {
+					w.t.Errorf("the node stayed for %v", time.Since(asked))
+				}
 			})
 		})
 	}
