@@ -219,9 +219,16 @@ func timeBesideGo(b *testing.B, timers map[string]*exec.Cmd) {
 			}
 			b.ReportMetric(0, "ns/op")
 			for name, all := range times {
-				slices.Sort(all)
-				b.ReportMetric(all[len(all)/2].Seconds()*1000, name+"-ms")
+				b.ReportMetric(medianMillis(all), name+"-ms")
+				if size == 3_000 { // A new client still compiles its code and fills its wallet.
+					b.ReportMetric(medianMillis(all[:1]), name+"-first-ms")
+					b.ReportMetric(medianMillis(all[:min(len(all), 11)]), name+"-first11-ms")
+				}
 			}
 		})
 	}
+}
+
+func medianMillis(times []time.Duration) float64 {
+	return slices.Sorted(slices.Values(times))[len(times)/2].Seconds() * 1000
 }

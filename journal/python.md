@@ -31,13 +31,26 @@ The fork decides it. Loading the library late does not help an app that asks onc
 
 A socket in a private folder would have let us use httpx's own transport. But the file stays when the app and the proxy are killed together, and a pool's open connections would be shared by forked workers.
 So the proxy's standard input is one of a socket pair, and each request passes it one end of a new pair. It has no address, and its input ends when the app's last process does.
-The price is a small transport on h11. macOS is said to lose a descriptor that is closed while in transit, and we could not test there, so the wheel is for Linux only.
+The price is a small transport of our own. macOS is said to lose a descriptor that is closed while in transit, and we could not test there, so the wheel is for Linux only.
 
 Forked workers share the proxy, so any of them can fetch a receipt, and a retry in another worker waits for the first try to be recorded. A child closes its copies of open connections at the fork, or a cancelled answer would go on.
 
 At first the async client always connected in a thread, in case the proxy had to be started again. It added 3.8, 3.1 and 2.8 ms at 3 KB. It now uses the thread only when it would have to wait.
 
 With the proxy killed every 50 ms on average under four threads, 1,360 lists of models came whole and 160 failed, all with `interrupted`. With it paused for a second under 800 tasks, all were answered.
+
+## Where the two milliseconds went
+
+Most were Python's own CPU, on cold caches, and half of that is `httpx` itself: with a transport that does nothing it took 0.63 ms of the sync client's 1.25. These are medians of CPU for one question, side by side in three runs at a load average of 390, in ms:
+
+| Build | Sync | Async |
+|---|---|---|
+| Before | 1.75, 1.89, 1.86 | 2.40, 2.37, 2.52 |
+| No search for cookies, a write's timeout set only if it blocks, and one turn of the event loop less | 1.77, 1.78, 1.89 | 2.21, 2.19, 2.33 |
+| **And `httptools` in place of `h11`** | 1.28, 1.35, 1.37 | 1.79, 1.85, 1.87 |
+
+`httptools` is a compiled dependency, where `h11` came with `httpx`. It does not write requests or notice a closed connection, so the transport does both, and a test cuts a response at every byte.
+The benchmark had also started and stopped an event loop inside each async question's time, which no app does. That was 0.1 to 0.2 ms, and is left out now.
 
 ## The SDK left the end of its answers unread
 

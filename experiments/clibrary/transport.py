@@ -22,5 +22,4 @@ def send(request):
     return httpx.Response(200, content=read(c_size_t(answer)))
 
 
-http = httpx.Client(transport=httpx.MockTransport(send))
-timer.serve(lambda body: http.post(timer.URL, content=body))
+timer.serve(httpx.Client(transport=httpx.MockTransport(send)))

@@ -3,11 +3,13 @@
 import asyncio
 import multiprocessing
 import os
+import socket
 import tempfile
 import threading
 import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import httpx
 import openai
@@ -113,6 +115,33 @@ class Package(unittest.TestCase):
     def test_a_cut_answer_raises_without_the_sdk_too(self):
         with self.assertRaises(httpx.TransportError):
             client.http_client().post("chat/completions", json=request("cut it short", stream=True))
+
+    def test_a_response_that_is_cut_at_any_byte_raises(self):
+        def read(post, response):
+            ours, theirs = socket.socketpair()
+            with theirs, mock.patch("blindlot._proxy.Proxy.connect", return_value=ours):
+                theirs.sendall(response)
+                theirs.shutdown(socket.SHUT_WR)
+                return post("chat/completions").content
+
+        sync, async_ = client.http_client(), client.async_http_client()
+        for post in sync.post, lambda url: asyncio.run(async_.post(url)):
+            for rest in b"Content-Length: 2\r\n\r\nno", b"Transfer-Encoding: chunked\r\n\r\n2\r\nno\r\n0\r\n\r\n":
+                response = b"HTTP/1.1 200 OK\r\n" + rest
+                self.assertEqual(read(post, response), b"no")
+                for cut in range(len(response)):
+                    with self.assertRaisesRegex(blindlot.Error, "^interrupted"):
+                        read(post, response[:cut])
+
+    def test_a_request_goes_whole_whatever_its_headers_say(self):
+        http = client.http_client()
+        body = http.build_request("POST", "", json=request("pieces")).content
+        response = http.post("chat/completions", content=iter([body[:9], body[9:]]), headers={"Expect": "100-continue"})
+        self.assertEqual(response.json()["choices"][0]["message"]["content"], "Echo: pieces ")
+        self.assertEqual(http.head("models").content, b"")
+        for headers in {"A": "b\r\nC: d"}, {"A b": "c"}, {"": "c"}:
+            with self.assertRaisesRegex(blindlot.Error, "^rejected"):
+                http.get("models", headers=headers)
 
     def test_too_long_a_request_is_rejected_whatever_openai_calls_that(self):
         with self.assertRaises(openai.BadRequestError) as raised:

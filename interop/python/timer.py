@@ -12,19 +12,23 @@ URL = "http://blindlot.invalid/v1/chat/completions"
 read = functools.cache(lambda line: Path(line.strip()).read_bytes())
 
 
-def serve(post):
-    for line in sys.stdin:
-        body = read(line)
-        began = time.perf_counter_ns()
-        response = post(body)
-        print(time.perf_counter_ns() - began, response.json()["choices"][0]["message"]["content"], flush=True)
+def report(began, response):
+    print(time.perf_counter_ns() - began, response.json()["choices"][0]["message"]["content"], flush=True)
+
+
+def serve(http):
+    for body in map(read, sys.stdin):
+        report(time.perf_counter_ns(), http.post(URL, content=body))
+
+
+async def serve_async(http):
+    for body in map(read, sys.stdin):
+        report(time.perf_counter_ns(), await http.post(URL, content=body))
 
 
 if __name__ == "__main__":
     with blindlot.Client(sys.argv[2], sys.argv[3]) as client:
         if sys.argv[1] == "sync":
-            http = client.http_client()
-            serve(lambda body: http.post(URL, content=body))
+            serve(client.http_client())
         else:
-            http, loop = client.async_http_client(), asyncio.new_event_loop()
-            serve(lambda body: loop.run_until_complete(http.post(URL, content=body)))
+            asyncio.run(serve_async(client.async_http_client()))

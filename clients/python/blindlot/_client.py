@@ -3,6 +3,7 @@ from __future__ import annotations
 import json
 import os
 from dataclasses import dataclass
+from http.cookiejar import CookieJar
 from pathlib import Path
 from urllib.parse import quote
 
@@ -52,6 +53,13 @@ def chat_headers(name: str) -> dict[str, str]:
     return {"Blindlot-Chat": quote(name, safe="")}
 
 
+class _NoCookies(CookieJar):
+    """Spares httpx its search of each response for cookies, of which the Go client passes on none."""
+
+    def extract_cookies(self, response: object, request: object) -> None:
+        pass
+
+
 class Client:
     """Asks questions for one device. Threads, event loops and forked processes may share it."""
 
@@ -65,12 +73,20 @@ class Client:
 
     def http_client(self) -> httpx.Client:
         """Return a client for `openai.OpenAI(http_client=...)`. Whatever a request's URL, it goes to the fleet."""
-        return httpx.Client(transport=Transport(self._proxy), base_url=_BASE_URL, timeout=_TIMEOUT, trust_env=False)
+        return httpx.Client(
+            transport=Transport(self._proxy),
+            base_url=_BASE_URL,
+            timeout=_TIMEOUT,
+            cookies=_NoCookies(),
+            trust_env=False,
+        )
 
     def async_http_client(self) -> httpx.AsyncClient:
         """Return a client for `openai.AsyncOpenAI(http_client=...)`."""
         transport = AsyncTransport(self._proxy)
-        return httpx.AsyncClient(transport=transport, base_url=_BASE_URL, timeout=_TIMEOUT, trust_env=False)
+        return httpx.AsyncClient(
+            transport=transport, base_url=_BASE_URL, timeout=_TIMEOUT, cookies=_NoCookies(), trust_env=False
+        )
 
     def prepare(self) -> None:
         """Get ready for a question, so that one in the next 20 seconds takes one round trip. Returns at once."""

@@ -4,19 +4,47 @@ Each request has a connection of its own, so there is no pool for forked process
 """
 
 import contextlib
+import re
 import socket
 from collections.abc import AsyncIterator, Iterator
 
 import anyio
-import anyio.lowlevel
 import anyio.to_thread
-import h11
+import httptools
 import httpx
 
 from ._errors import Error
 from ._proxy import Proxy
 
 _READ_SIZE = 1 << 16
+_HEADER = re.compile(rb"[-!#$%&'*+.^_`|~0-9A-Za-z]+: [^\0\r\n]*")
+# A request goes whole and at once, with its length.
+_FRAMING = (b"content-length", b"transfer-encoding", b"expect")
+
+
+class _Received:
+    """What the parser has found of a response. Each has a length or a last chunk, so one that is cut is never whole."""
+
+    def __init__(self) -> None:
+        self.headers: list[tuple[bytes, bytes]] = []
+        self.body: list[bytes] = []
+        self.has_head = self.is_whole = False
+
+    def on_header(self, name: bytes, value: bytes) -> None:
+        self.headers.append((name, value))
+
+    def on_headers_complete(self) -> None:
+        self.has_head = True
+
+    def on_body(self, body: bytes) -> None:
+        self.body.append(body)
+
+    def on_message_complete(self) -> None:
+        self.is_whole = True
+
+    def take_body(self) -> bytes:
+        body, self.body = b"".join(self.body), []
+        return body
 
 
 class _Exchange:
@@ -25,21 +53,28 @@ class _Exchange:
     def __init__(self, connection: socket.socket, request: httpx.Request) -> None:
         self._socket = connection
         self._request = request
-        self._http = h11.Connection(h11.CLIENT)
+        self._closed = False
+        self._received = _Received()
+        self._parser = httptools.HttpResponseParser(self._received)
         timeouts: dict[str, float | None] = request.extensions.get("timeout", {})
         self._read_timeout, self._write_timeout = timeouts.get("read"), timeouts.get("write")
 
-    def _encode(self) -> list[bytes]:
+    def _encode(self) -> bytes:
         request = self._request
-        try:
-            head = h11.Request(method=request.method, target=request.url.raw_path, headers=request.headers.raw)
-            events = (head, h11.Data(request.content), h11.EndOfMessage())
-            return [part for event in events for part in self._http.send_with_data_passthrough(event) or () if part]
-        except h11.LocalProtocolError as e:
-            raise Error("rejected", "the request's headers are not valid HTTP") from e
+        headers = [name + b": " + value for name, value in request.headers.raw if name.lower() not in _FRAMING]
+        if not (request.method.isalpha() and all(map(_HEADER.fullmatch, headers))):
+            raise Error("rejected", "the request's headers are not valid HTTP")
+        start = b"%s %s HTTP/1.1" % (request.method.encode(), request.url.raw_path)
+        return b"\r\n".join([start, *headers, b"Content-Length: %d" % len(request.content), b"", request.content])
 
-    def _response(self, head: h11.Response, body: httpx.SyncByteStream | httpx.AsyncByteStream) -> httpx.Response:
-        return httpx.Response(head.status_code, headers=head.headers.raw_items(), stream=body)
+    def _parse(self, data: bytes) -> None:
+        if not data:
+            raise EOFError("the Go client closed the connection")
+        self._parser.feed_data(data)
+
+    def _response(self, body: httpx.SyncByteStream | httpx.AsyncByteStream) -> httpx.Response:
+        self._received.is_whole |= self._request.method == "HEAD"
+        return httpx.Response(self._parser.get_status_code(), headers=self._received.headers, stream=body)
 
     @contextlib.contextmanager
     def _writing(self) -> Iterator[None]:
@@ -52,12 +87,13 @@ class _Exchange:
 
     @contextlib.contextmanager
     def _reading(self) -> Iterator[None]:
-        # Every response of the proxy has a length or a last chunk, so h11 fails on one that is cut at any byte.
         try:
             yield
         except TimeoutError as e:
             raise httpx.ReadTimeout("no answer came in time") from e
-        except (OSError, h11.ProtocolError) as e:
+        except (OSError, EOFError, httptools.HttpParserError) as e:
+            if self._closed:
+                raise Error("canceled", "the response was closed before the answer's end") from e
             raise Error("interrupted", "the answer broke off, so do not rely on it") from e
 
 
@@ -65,25 +101,25 @@ class _SyncExchange(_Exchange, httpx.SyncByteStream):
     def start(self) -> httpx.Response:
         with self._writing():
             self._socket.settimeout(self._write_timeout)
-            for part in self._encode():
-                self._socket.sendall(part)
+            self._socket.sendall(self._encode())
         self._socket.settimeout(self._read_timeout)
-        while not isinstance(head := self._next_event(), h11.Response):
-            pass  # 100 Continue
-        return self._response(head, self)
+        while not self._received.has_head:
+            self._read()
+        return self._response(self)
 
-    def _next_event(self) -> object:
+    def _read(self) -> None:
         with self._reading():
-            while (event := self._http.next_event()) is h11.NEED_DATA:
-                self._http.receive_data(self._socket.recv(_READ_SIZE))
-            return event
+            self._parse(self._socket.recv(_READ_SIZE))
 
     def __iter__(self) -> Iterator[bytes]:
         with self._socket:
-            while isinstance(event := self._next_event(), h11.Data):
-                yield bytes(event.data)
+            yield self._received.take_body()
+            while not self._received.is_whole:
+                self._read()
+                yield self._received.take_body()
 
     def close(self) -> None:
+        self._closed = True
         # Closing alone would neither wake another thread that is reading, nor end the connection before that read does.
         with self._socket, contextlib.suppress(OSError):
             self._socket.shutdown(socket.SHUT_RD)
@@ -92,44 +128,42 @@ class _SyncExchange(_Exchange, httpx.SyncByteStream):
 class _AsyncExchange(_Exchange, httpx.AsyncByteStream):
     async def start(self) -> httpx.Response:
         self._socket.setblocking(False)
-        with self._writing(), anyio.fail_after(self._write_timeout):
-            for part in self._encode():
-                await self._send(memoryview(part))
-        while not isinstance(head := await self._next_event(), h11.Response):
-            pass  # 100 Continue
-        return self._response(head, self)
+        with self._writing():
+            await self._send(memoryview(self._encode()))
+        while not self._received.has_head:
+            await self._read()
+        return self._response(self)
 
     async def _send(self, data: memoryview) -> None:
         while data:
             try:
                 data = data[self._socket.send(data) :]
             except BlockingIOError:
-                await anyio.wait_writable(self._socket)
+                with anyio.fail_after(self._write_timeout):
+                    await anyio.wait_writable(self._socket)
 
     async def _receive(self) -> bytes:
-        await anyio.lowlevel.checkpoint()
+        # Waiting comes first, so that other tasks run even while an answer arrives without a pause.
         while True:
-            try:
+            if self._socket.fileno() >= 0:
+                with anyio.fail_after(self._read_timeout), contextlib.suppress(anyio.ClosedResourceError):
+                    await anyio.wait_readable(self._socket)
+            with contextlib.suppress(BlockingIOError):
                 return self._socket.recv(_READ_SIZE)
-            except BlockingIOError:
-                try:
-                    with anyio.fail_after(self._read_timeout):
-                        await anyio.wait_readable(self._socket)
-                except anyio.ClosedResourceError as e:
-                    raise Error("canceled", "the response was closed") from e
 
-    async def _next_event(self) -> object:
+    async def _read(self) -> None:
         with self._reading():
-            while (event := self._http.next_event()) is h11.NEED_DATA:
-                self._http.receive_data(await self._receive())
-            return event
+            self._parse(await self._receive())
 
     async def __aiter__(self) -> AsyncIterator[bytes]:
         with self._socket:
-            while isinstance(event := await self._next_event(), h11.Data):
-                yield bytes(event.data)
+            yield self._received.take_body()
+            while not self._received.is_whole:
+                await self._read()
+                yield self._received.take_body()
 
     async def aclose(self) -> None:
+        self._closed = True
         if self._socket.fileno() >= 0:
             anyio.notify_closing(self._socket)
         self._socket.close()
