@@ -75,7 +75,7 @@ func TestChart(t *testing.T) {
 func newChartSite(t *testing.T) (*site, []string) {
 	s := newSite(t)
 	s.must(os.CopyFS(s.path("deploy", "helm"), os.DirFS("helm")))
-	s.must(configfile.Save(s.path("draft.json"), s.topology))
+	s.must(configfile.Save(s.path("topology.json"), s.topology))
 	s.as("", s.manual("draft.json"))
 	var err error
 	s.topology, err = topology.Load(s.path("topology.json"))

@@ -42,6 +42,7 @@ func testArchive(t *testing.T, dist string) {
 	dir := t.TempDir()
 	shell(t, dir, `tar -xzf "$DIST"/*.tar.gz --strip-components 1`, "DIST="+dist)
 	checkLinks(t, dir)
+	shell(t, dir, "test -x deploy/helm/store-folders.sh && test -x deploy/helm/restart.sh")
 
 	readme := filepath.Join(dir, "README.md")
 	server := exec.Command("bash", "-c", "exec "+blockIn(t, readme, "sh", "blindlot up"))

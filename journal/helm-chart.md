@@ -33,3 +33,16 @@ One run by hand had 20 phones asking on a busy machine, through an upgrade of th
 All 23,461 answers in 96 s were right, and the slowest took 225 ms. The broken image stopped one gateway, and the budget kept the other two.
 
 Debian's Prometheus is built without Kubernetes discovery, so the tests use conda-forge's. Neither registry has Grafana, so no dashboard has been drawn.
+
+## A second reader
+
+Following the page word for word, from the production topology of the page on deploying, showed faults that the test's own set-up had hidden:
+
+- Step 1 read a `draft.json` that no step wrote, and so emptied the reader's `topology.json`.
+- The release archive held both scripts without their executable bit.
+- The command that lists the operator's targets failed, since no step gave the platforms an `admin_host`. In the test they are on loopback.
+- After one Job had failed, deleting only its claim made the next try fail on a Job that had succeeded. Deleting a lost disk's claim before its pod waited for ever.
+- Prometheus drops the target of a pod that has no address, so a pod that found no node raised no `ServerDown`. This came from reading, and only the rule that mends it was run.
+  A headless Service for each admin port would need no such rule, but we have no cluster DNS to test one with.
+
+We also checked that each dashboard's panels have distinct IDs and do not overlap. Neither Debian 12 nor our copy of conda-forge has Grafana.

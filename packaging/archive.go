@@ -59,7 +59,11 @@ func addSources(files tree, source fs.FS, root string) error {
 			return err
 		}
 		data, err := fs.ReadFile(source, name)
-		files.add(name, data, plain)
+		if path.Ext(name) == ".sh" {
+			files.add(name, data, executable)
+		} else {
+			files.add(name, data, plain)
+		}
 		return err
 	})
 }
