@@ -34,6 +34,25 @@ test("collecting garbage does not cancel an answer that the app can still read",
   assert.match(await call("readAfterCollection", device), /data: \[DONE]\n\n$/);
 });
 
+test("a database of version 1 opens whole, and a newer one is refused", async () => {
+  const { page, call } = await browser.tab();
+  const config = fs.readFileSync("testdata/v1/device.json", "utf8");
+  const records = fs.readdirSync("testdata/v1/indexeddb").map((key) => [key, [...fs.readFileSync(`testdata/v1/indexeddb/${key}`)]]);
+  for (const version of [1, 2]) {
+    await page.evaluate(([version, records]) => new Promise((resolve) => {
+      const request = indexedDB.open(`blindlot:v${version}`, version);
+      request.onupgradeneeded = () => {
+        const store = request.result.createObjectStore("records");
+        for (const [key, bytes] of records) store.put(new Uint8Array(bytes), key);
+      };
+      request.onsuccess = () => resolve(request.result.close());
+    }), [version, records]);
+  }
+  const { tokens, dailyQuota, redraws } = await call("status", { config, state: "v1" });
+  assert.deepEqual({ tokens, dailyQuota, redraws }, { tokens: 7, dailyQuota: 100_000_000, redraws: 4 });
+  assert.equal((await call("play", { config, state: "v2", chat: "", text: "q" })).code, "update-app");
+});
+
 test("a page of another origin reaches nothing", async () => {
   const { call } = await browser.tab("http://other.localhost");
   assert.equal((await call("play", { ...device, chat: "", text: "q" })).code, "offline");

@@ -52,8 +52,9 @@ export type Lock = () => Promise<() => Promise<void>>;
 
 export interface BrowserHost {
   kind: "browser";
-  lock: Lock;
-  load(name: string): Promise<Uint8Array | undefined>;
+  /** Is a Lock whose release returns at once. Only its holder may load and save. */
+  lock(): Promise<() => void>;
+  load(name: string): Uint8Array | undefined;
   save(name: string, record: Bytes): Promise<void>;
   send(method: string, url: string, headers: Fields, body: Bytes | null): Reply;
 }

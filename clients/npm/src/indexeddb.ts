@@ -1,8 +1,13 @@
 // A device's state in a browser. Tabs share it under a Web Lock, which the browser releases when its holder ends.
 
 import type { BrowserHost } from "./core.js";
+import { BlindlotError } from "./errors.js";
 
+/** The version of the database's layout and of its lock. Each record has a version of its own, which Go reads. */
+const version = 1;
 const store = "records";
+
+type Records = Map<IDBValidKey, Uint8Array | undefined>;
 
 function settled<T>(request: IDBRequest<T>): Promise<T> {
   return new Promise((resolve, reject) => {
@@ -11,16 +16,42 @@ function settled<T>(request: IDBRequest<T>): Promise<T> {
   });
 }
 
+function explainNewer(error: unknown): never {
+  const newer = error instanceof DOMException && error.name === "VersionError";
+  throw newer ? new BlindlotError("update-app", "a newer version of this package has stored the device's state") : error;
+}
+
+/** Waits for a Web Lock, and returns the function that releases it. */
+function acquire(name: string): Promise<() => void> {
+  return new Promise((granted, refused) => {
+    navigator.locks.request(name, () => new Promise<void>((release) => granted(release))).catch(refused);
+  });
+}
+
+/** Reads every record in one trip to the browser's storage, which costs far more than their bytes do. */
+async function readAll(database: IDBDatabase): Promise<Records> {
+  const transaction = database.transaction(store);
+  const records = transaction.objectStore(store);
+  const read = Promise.all([settled(records.getAllKeys()), settled(records.getAll() as IDBRequest<Uint8Array[]>)]);
+  transaction.commit(); // or the next write would wait a trip for that
+  const [keys, values] = await read;
+  return new Map(keys.map((key, i) => [key, values[i]]));
+}
+
 export async function openRecords(name: string): Promise<Pick<BrowserHost, "lock" | "load" | "save">> {
   if (!isSecureContext) throw new Error("the page must be served over HTTPS or from localhost, or its tabs cannot lock the state");
   let open: IDBDatabase | undefined;
+  /** What the database holds, while this worker has the lock. */
+  let records: Records = new Map();
+  /** Releases a lock that Go has given up, and has not yet returned from the call in which it did. */
+  let unreleased: (() => void) | undefined;
 
   /** Opens the database again after the user has cleared the site's data, or the app has deleted it. */
   async function database(): Promise<IDBDatabase> {
     if (open) return open;
-    const request = indexedDB.open(name, 1);
+    const request = indexedDB.open(name, version);
     request.onupgradeneeded = () => request.result.createObjectStore(store);
-    const opened = await settled(request);
+    const opened = await settled(request).catch(explainNewer);
     opened.onclose = opened.onversionchange = () => {
       opened.close();
       open = undefined;
@@ -30,20 +61,29 @@ export async function openRecords(name: string): Promise<Pick<BrowserHost, "lock
 
   await database();
   return {
-    lock: () =>
-      new Promise((granted, refused) => {
-        const held = navigator.locks.request(name, () =>
-          new Promise<void>((release) => {
-            granted(async () => {
-              release();
-              await held;
-            });
-          }));
-        held.catch(refused);
-      }),
-    async load(key) {
-      return settled((await database()).transaction(store).objectStore(store).get(key) as IDBRequest<Uint8Array | undefined>);
+    async lock() {
+      if (unreleased) {
+        const release = unreleased;
+        unreleased = undefined;
+        return release;
+      }
+      const release = await acquire(name);
+      try {
+        records = await readAll(await database());
+      } catch (error) {
+        release();
+        throw error;
+      }
+      // A question begins with two updates in a row. The second takes the lock over, and then lets other tabs have their turn.
+      return () => {
+        unreleased = release;
+        queueMicrotask(() => {
+          unreleased?.();
+          unreleased = undefined;
+        });
+      };
     },
+    load: (key) => records.get(key),
     async save(key, record) {
       // Anything less could bring back a spent redraw after a loss of power.
       const transaction = (await database()).transaction(store, "readwrite", { durability: "strict" });
@@ -53,6 +93,7 @@ export async function openRecords(name: string): Promise<Pick<BrowserHost, "lock
         transaction.oncomplete = resolve;
         transaction.onabort = () => reject(transaction.error ?? new Error("IndexedDB aborted a write"));
       });
+      records.set(key, record);
     },
   };
 }

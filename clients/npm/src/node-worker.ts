@@ -5,6 +5,7 @@ import path from "node:path";
 import { rootCertificates } from "node:tls";
 import { parentPort, workerData } from "node:worker_threads";
 import { type NodeHost, startGo } from "./core.js";
+import { BlindlotError } from "./errors.js";
 import { folderLock } from "./folder-lock.js";
 import { serve } from "./serve.js";
 
@@ -20,11 +21,21 @@ const dial: NodeHost["dial"] = (host, port) => {
   };
 };
 
+/** An empty file, whose name gives the version of the folder's layout and of its lock. Each record has a version of its own, which Go reads. */
+const versionFile = "version-1";
+
+async function openFolder(folder: string): Promise<void> {
+  await fs.promises.mkdir(folder, { recursive: true, mode: 0o700 });
+  const versions = (await fs.promises.readdir(folder)).filter((name) => /^version-\d+$/.test(name));
+  if (versions.some((name) => name !== versionFile)) throw new BlindlotError("update-app", `a newer version of this package has stored the state in ${folder}`);
+  if (versions.length === 0) await fs.promises.writeFile(path.join(folder, versionFile), "", { mode: 0o600 });
+}
+
 async function hostFor(state: string): Promise<NodeHost> {
   if (process.platform === "win32") throw new Error("on Windows this package cannot keep a folder private: use blindlot-proxy");
   // The other clients lock their folder in another way, so this state must stand apart from theirs.
   const folder = path.resolve(workerData as string, state, "npm");
-  await fs.promises.mkdir(folder, { recursive: true, mode: 0o700 });
+  await openFolder(folder);
   return { kind: "node", folder, lock: folderLock(folder), publicRoots: rootCertificates.join("\n"), dial };
 }
 

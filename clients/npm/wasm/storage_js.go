@@ -37,9 +37,14 @@ func folderStorage(host js.Value) (device.Storage, error) {
 // recordStorage is the storage in a browser.
 type recordStorage struct{ hostLock }
 
+func (s *recordStorage) Unlock() error {
+	defer s.mu.Unlock()
+	s.release.Invoke()
+	return nil
+}
+
 func (s *recordStorage) Load(name string) ([]byte, error) {
-	record, err := await(context.Background(), s.host.Call("load", name))
-	return goBytes(record), err
+	return goBytes(s.host.Call("load", name)), nil
 }
 
 func (s *recordStorage) Save(name string, data []byte) error {
