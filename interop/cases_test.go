@@ -22,7 +22,7 @@ type call struct {
 	Text   string `json:"text"`
 	Image  string `json:"image"`
 	Stream bool   `json:"stream"`
-	// Then is what the app does once it has some text: "cancel" the answer, or "kill" the client's Go side.
+	// Then is what the app does once it has some text: "cancel" the answer, "abort" it as a deadline does and read on, or "kill" the client's Go side.
 	Then string `json:"then"`
 }
 
@@ -69,6 +69,7 @@ var clientCases = []clientCase{
 	{name: "named chats", builtin: true, sequence: namedChatsKeepTheirSeats},
 	{name: "an answer that was read", builtin: true, sequence: theSameWordsDrawAgainOnceAnswered},
 	{name: "cancelling", sequence: cancellingFreesTheNode},
+	{name: "an abort while the app reads on", sequence: anAbortedAnswerFails},
 	{name: "a killed Go side", sequence: aKillCutsOneAnswer},
 }
 
@@ -120,6 +121,13 @@ func aCutAnswerFails(t *testing.T, ask device, stream bool) {
 func cancellingFreesTheNode(t *testing.T, ask device, stream bool) {
 	if got := ask(call{Text: "endless", Stream: true, Then: "cancel"}); got.Whole || got.Text == "" || got.Code != "" {
 		t.Fatalf("got %+v", got)
+	}
+	waitFor(t, "the node to stop writing", func() bool { return ask(call{Text: "working", Stream: stream}).Text == "0 " })
+}
+
+func anAbortedAnswerFails(t *testing.T, ask device, stream bool) {
+	if got := ask(call{Text: "endless", Stream: true, Then: "abort"}); got.Whole || got.Text == "" || got.Code != blindlot.Canceled {
+		t.Fatalf("got %q, whole: %v, code %q, %s", got.Text, got.Whole, got.Code, got.Message)
 	}
 	waitFor(t, "the node to stop writing", func() bool { return ask(call{Text: "working", Stream: stream}).Text == "0 " })
 }

@@ -67,7 +67,8 @@ func openClient(t testing.TB, config, state string) (*blindlot.Client, error) {
 }
 
 func goCall(ctx context.Context, client *blindlot.Client, c call, got *outcome) error {
-	ctx = blindlot.WithChat(ctx, c.Chat)
+	ctx, abort := context.WithCancel(blindlot.WithChat(ctx, c.Chat))
+	defer abort()
 	var resp *http.Response
 	sdk := openai.NewClient(option.WithHTTPClient(&http.Client{Transport: client}), option.WithAPIKey("unused"), option.WithMaxRetries(0), option.WithResponseInto(&resp))
 	message := openai.UserMessage(c.Text)
@@ -85,6 +86,9 @@ func goCall(ctx context.Context, client *blindlot.Client, c call, got *outcome) 
 			}
 			if c.Then == "cancel" && got.Text != "" {
 				return nil
+			}
+			if c.Then == "abort" && got.Text != "" {
+				abort()
 			}
 		}
 		if err := stream.Err(); err != nil {

@@ -50,9 +50,30 @@ A trace of warm questions on that busy machine shows about 30 ms from the worker
 | Verifying the bundle, and sealing | 7 |
 | The rest | 3 |
 
-The state is the first thing to cut: one read could serve both records.
+So we cut the trips to the browser's storage. Builds ran side by side in a random order, with 80 questions each, at a load average of 140. These are whole questions' medians in two runs, in ms:
+
+| Build | Median | Fastest tenth |
+|---|---|---|
+| Before | 59.6, 59.4 | 52.5, 51.2 |
+| One read for all records | 59.2, 60.2 | 48.7, 51.2 |
+| **That read made with the lock, no wait for a release, and one lock for two updates in a row** | 55.9, 56.1 | 46.3, 44.6 |
+| The same in a Chromium with no DevTools attached | 52.6, 52.3 | 43.9, 42.6 |
+
+We had expected the single read to gain the most, and alone it gained nothing here, and 3.6 ms in a third run. The last row shows that Playwright itself costs 3.5 ms. The benchmark still uses it, so its figures err on the high side.
+A lock passes on only once, or a tab with many open questions could starve the others.
+
+What is left, in ms on that machine: the three strict writes 7, two locks with their reads 4.5, curve arithmetic 5, and the two requests 14. A relaxed write would save 1 ms each, and could bring back a spent redraw.
+A state of 1 KB in place of 38 would save 0.7 ms each. WebCrypto's Ed25519 would be a second verifier. None of those was built.
+
+## An abort that looked like an answer's end
+
+`fetch` fails an aborted body with an `AbortError`. OpenAI's SDK takes that for the app's own `stream.controller.abort()`, and ends its loop quietly. It passes on an app's signal without the reason, so `AbortSignal.timeout` did the same, and half an answer looked whole.
+The body now fails with `canceled`. The SDK's helpers keep the `AbortError`: they throw by themselves, and any other error would pass by an app's `abort` listener and end Node.js as an unhandled rejection.
+Vercel's `textStream` now throws at a timeout too. It still ends quietly if a piece is queued when the abort comes, since it then looks only at the signal.
 
 ## Under faults
 
 For 25 s, three tabs and two Node.js processes that shared a folder asked streamed questions, while seven relays and gateways were killed in turn. All 164 answers were right.
 So were 78 in another such run with tabs alone, and 193 from one tab that kept 24 questions open. In the run with tabs alone, each tab's first question took 9 s with its start, at a load average of 165.
+
+After the changes to the lock and to aborts, three tabs and Node.js asked for 100 s through a rollout and three kills, and aborted a quarter of their questions at a random moment. Of 1,034 loops, 799 ended with the right answer and 235 threw `canceled`.

@@ -26,12 +26,14 @@ export async function play(call) {
     const sdk = new OpenAI({ apiKey: "unused", fetch: client.fetch, maxRetries: 0, dangerouslyAllowBrowser: true });
     const content = call.image ? [{ type: "text", text: call.text }, { type: "image_url", image_url: { url: call.image } }] : call.text;
     const request = { model: "any", messages: [{ role: "user", content }], stream: call.stream };
-    const { data, request_id } = await sdk.chat.completions.create(request, { headers: chatHeaders(call.chat) }).withResponse();
+    const deadline = new AbortController();
+    const { data, request_id } = await sdk.chat.completions.create(request, { headers: chatHeaders(call.chat), signal: deadline.signal }).withResponse();
     if (!call.stream) text = data.choices[0].message.content;
     for await (const chunk of call.stream ? data : []) {
       const first = !text;
       text += chunk.choices[0]?.delta.content ?? "";
       if (text && call.then === "cancel") return { text };
+      if (text && call.then === "abort") deadline.abort(new DOMException("as by AbortSignal.timeout", "TimeoutError"));
       if (text && first && call.then === "kill") await globalThis.killWorker();
     }
     const { seat, receipt } = await client.details(request_id);

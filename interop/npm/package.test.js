@@ -72,6 +72,25 @@ test("the body of a cut answer cannot be read to an end", async () => {
   await assert.rejects(response.text(), (error) => error instanceof BlindlotError && error.code === "interrupted");
 });
 
+test("a deadline in mid-answer ends no loop of OpenAI's SDK quietly", async () => {
+  const { chat, responses } = new OpenAI({ apiKey: "unused", fetch: echo.fetch });
+  const turn = { model: "any", stream: true, messages: [{ role: "user", content: "endless" }] };
+  const input = { model: "any", stream: true, input: "endless" };
+  const byTheHelper = (error) => error instanceof OpenAI.APIUserAbortError;
+  for (const [open, thrown] of [
+    [(options) => chat.completions.create(turn, options), hasCode("canceled")],
+    [(options) => responses.create(input, options), hasCode("canceled")],
+    [(options) => chat.completions.stream(turn, options), byTheHelper],
+    [(options) => chat.completions.runTools({ ...turn, tools: [] }, options), byTheHelper],
+    [(options) => responses.stream(input, options), byTheHelper],
+  ]) {
+    const deadline = new AbortController();
+    await assert.rejects(async () => {
+      for await (const event of await open({ signal: deadline.signal })) deadline.abort(new DOMException(`at ${event}`, "TimeoutError"));
+    }, thrown, String(open));
+  }
+});
+
 // By chance, a client that draws again passes once in 4^11 times.
 test("an answer that came and was left unread wins no new draw", async () => {
   const seats = new Set();
@@ -89,7 +108,8 @@ test("an answer that came and was left unread wins no new draw", async () => {
 test("aborting and closing fail an open answer, and free its node", async () => {
   const client = await connect({ config: deviceIn(process.env.ECHO), state: newFolder() });
   const app = new AbortController();
-  const aborted = assert.rejects((await post(client, "endless", { stream: true, signal: app.signal })).text(), { name: "AbortError" });
+  const aborted = assert.rejects((await post(client, "endless", { stream: true, signal: app.signal })).text(),
+    (error) => error.code === "canceled" && error.cause.name === "AbortError");
   const closed = assert.rejects((await post(client, "endless too", { stream: true })).text(), hasCode("canceled"));
   app.abort();
   await Promise.all([aborted, closed, client.close(), client.close()]);
@@ -113,6 +133,21 @@ test("the app supplies the account's JWT, and a copied folder has no redraws", a
     assert.equal((await later.status()).redraws > 0, folder === state);
     await later.close();
   }
+});
+
+test("a folder of version 1 opens whole, and a newer one is left alone", async () => {
+  const [config, state] = [deviceIn("testdata/v1/device.json"), newFolder()];
+  fs.cpSync("testdata/v1/folder", state, { recursive: true });
+  const client = await connect({ config, state });
+  const { tokens, dailyQuota } = await client.status();
+  await client.close();
+  assert.deepEqual({ tokens, dailyQuota }, { tokens: 7, dailyQuota: 100_000_000 });
+
+  fs.renameSync(`${state}/npm/version-1`, `${state}/npm/version-2`);
+  const files = () => fs.readdirSync(`${state}/npm`).map((name) => [name, fs.readFileSync(`${state}/npm/${name}`)]);
+  const before = files();
+  await assert.rejects(connect({ config, state }), hasCode("update-app"));
+  assert.deepEqual(files(), before);
 });
 
 test("the folder's lock excludes other processes, outlasts a pause, and ends with a kill", async () => {

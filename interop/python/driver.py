@@ -37,7 +37,13 @@ def ask(client, call, request, outcome):
     answer = sdk.chat.completions.create(**request)
     if call["stream"]:
         with answer:
-            outcome["whole"] = all(take(call, outcome, chunk) for chunk in answer)
+            for chunk in answer:
+                if not take(call, outcome, chunk):
+                    break
+                if outcome["text"] and call["then"] == "abort":
+                    answer.response.close()
+            else:
+                outcome["whole"] = True
     return answer
 
 
@@ -49,6 +55,8 @@ async def ask_async(client, call, request, outcome):
             async for chunk in answer:
                 if not take(call, outcome, chunk):
                     break
+                if outcome["text"] and call["then"] == "abort":
+                    await answer.response.aclose()
             else:
                 outcome["whole"] = True
     return answer

@@ -16,8 +16,8 @@ export type Code = (typeof codes)[number];
 export class BlindlotError extends Error {
   override readonly name = "BlindlotError";
 
-  constructor(readonly code: Code, message: string) {
-    super(message.startsWith(`${code}: `) ? message : `${code}: ${message}`);
+  constructor(readonly code: Code, message: string, options?: ErrorOptions) {
+    super(message.startsWith(`${code}: `) ? message : `${code}: ${message}`, options);
   }
 }
 

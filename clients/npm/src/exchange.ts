@@ -7,12 +7,23 @@ let lastID = 0;
 /** Ends the exchanges of responses that the app has dropped without reading or cancelling them. */
 const dropped = new FinalizationRegistry<Exchange>((exchange) => exchange.fail(new BlindlotError("canceled", "the response was dropped")));
 
+/**
+ * Returns the error for a body whose request was aborted. OpenAI's and Vercel's SDKs end a stream's loop quietly
+ * at the AbortError that fetch would give, so an app whose deadline had passed would take half an answer for all of it.
+ */
+function abortOfBody({ headers, signal }: Request): unknown {
+  // OpenAI's helpers, such as .stream(), throw by themselves. They tell their "abort" listeners only of an AbortError.
+  if (headers.has("X-Stainless-Helper-Method")) return signal.reason;
+  return new BlindlotError("canceled", "the request was aborted before the answer's end, so do not rely on it", { cause: signal.reason });
+}
+
 /** One request and its response. The worker is told whether the app read all of it, since a retry of an unread answer must not draw again. */
 export class Exchange {
   readonly #id = ++lastID;
   readonly #ended = new AbortController();
   /** The next piece, if it has come already. */
   #held: Piece | undefined;
+  #hasBody = false;
 
   /** The request is kept, since under Node.js its signal stops following the app's once it is collected. */
   constructor(
@@ -21,7 +32,7 @@ export class Exchange {
     private readonly open: Set<Exchange>,
   ) {
     open.add(this);
-    request.signal.addEventListener("abort", () => this.fail(request.signal.reason));
+    request.signal.addEventListener("abort", () => this.fail(this.#hasBody ? abortOfBody(request) : request.signal.reason));
   }
 
   async respond(question: Question): Promise<Response> {
@@ -31,6 +42,8 @@ export class Exchange {
       this.#end(true);
       return new Response(null, { status, headers });
     }
+    this.#ended.signal.throwIfAborted(); // an abort since the piece came must not reach the body as an AbortError
+    this.#hasBody = true;
     const source: UnderlyingDefaultSource<Bytes> = { pull: (out) => this.#pull(out), cancel: (why) => this.fail(why) };
     // A stream keeps its source alive. In Chromium its own object is only a wrapper, which may be collected while the app still reads.
     dropped.register(source, this);
