@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 )
@@ -18,8 +19,10 @@ import (
 // package time, which then adds the number in a shared file to every reading. Timers
 // keep to real time. To each process, a jump looks like a long pause of the whole fleet.
 type calendar struct {
-	bin   string
-	file  *os.File
+	bin  string
+	file *os.File
+	// mu lets other goroutines than the test's call now.
+	mu    sync.Mutex
 	ahead time.Duration
 }
 
@@ -83,11 +86,17 @@ func newCalendar(t *testing.T) *calendar {
 }
 
 func (c *calendar) advance(d time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	c.ahead += d
 	must(c.file.WriteAt(binary.NativeEndian.AppendUint64(nil, uint64(c.ahead/time.Second)), 0))
 }
 
-func (c *calendar) now() time.Time { return time.Now().Add(c.ahead) }
+func (c *calendar) now() time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Now().Add(c.ahead)
+}
 
 // command has no PATH, so nodes run unconfined, and can read the shared file.
 func (c *calendar) command(args ...string) *exec.Cmd {

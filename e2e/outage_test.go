@@ -12,30 +12,42 @@ import (
 	"larchmere.example/blindlot/internal/server/mtls"
 )
 
+// startOnCalendar is startFleet for a fleet whose clocks the test can put forward.
+func startOnCalendar(t *testing.T, nodes int) *year {
+	c := newCalendar(t)
+	f := prepareFleet(t, nodes, func(top *topology.Topology) { top.CertificateLife = 0 })
+	f.provision("all", "--renew")
+	f.startWith(c.command("up", "--dir", f.dir, "--no-restart"))
+	f.awaitLive(nodes)
+	return &year{appTeam{fleet: f}, c, t}
+}
+
+// awaitDeputies waits until every issuer could stand in for the log.
+func (y *year) awaitDeputies() {
+	for _, issuer := range y.processes(mtls.Issuer) {
+		eventually(y.t, func() error {
+			metrics, _ := y.admin(issuer.Name, "/metrics")
+			return unless(strings.Contains(string(metrics), "blindlot_deputy_left_seconds 86400"), "%s has not heard the log", issuer.Name)
+		})
+	}
+}
+
+func (y *year) startServers(names ...string) {
+	for _, name := range names {
+		y.started[name] = spawn(y.t, y.command(y.process(name).Argv[1:]...), y.Path("logs", name+".log"))
+	}
+}
+
 // The whole log is dead for over a day of the calendar, while nodes and servers restart.
 func TestADayWithoutTheLog(t *testing.T) {
 	if testing.Short() {
 		t.Skip("builds the product again")
 	}
 	takeTurn(t)
-	c := newCalendar(t)
-	f := prepareFleet(t, 3, func(top *topology.Topology) { top.CertificateLife = 0 })
-	f.provision("all", "--renew")
-	y, phone := &year{appTeam{fleet: f}, c, t}, t.TempDir()
-	f.up = spawn(t, c.command("up", "--dir", f.dir, "--no-restart"), f.Path("up.txt"))
+	y, phone := startOnCalendar(t, 3), t.TempDir()
+	f, c := y.fleet, y.calendar
 	y.ask(phone)
-	f.awaitLive(3)
-	for _, issuer := range f.processes(mtls.Issuer) {
-		eventually(t, func() error {
-			metrics, _ := f.admin(issuer.Name, "/metrics")
-			return unless(strings.Contains(string(metrics), "blindlot_deputy_left_seconds 86400"), "%s has not heard the log", issuer.Name)
-		})
-	}
-	start := func(names ...string) {
-		for _, name := range names {
-			f.started[name] = spawn(t, c.command(f.process(name).Argv[1:]...), f.Path("logs", name+".log"))
-		}
-	}
+	y.awaitDeputies()
 
 	f.kill("log-1", "log-2", "log-3")
 	for i, hour := range []time.Duration{1, 6, 23} {
@@ -44,7 +56,7 @@ func TestADayWithoutTheLog(t *testing.T) {
 		for _, role := range []string{"issuer", "gateway", "relay", "platform"} {
 			name := fmt.Sprint(role, "-", i+1)
 			f.kill(name)
-			start(name)
+			y.startServers(name)
 			eventually(t, func() error { _, err := f.admin(name, "/healthz"); return err })
 		}
 		y.ask(t.TempDir()) // a new phone, which needs tokens
@@ -55,7 +67,7 @@ func TestADayWithoutTheLog(t *testing.T) {
 	if _, err := y.try("ask", "--config", f.Device(), "--state", phone, "Too late"); err == nil || !strings.Contains(err.Error(), "stale-log") {
 		t.Errorf("after 25 hours: %v", err)
 	}
-	start("log-1", "log-2", "log-3")
+	y.startServers("log-1", "log-2", "log-3")
 	y.ask(phone)
 	f.up.stop(syscall.SIGTERM)
 }
