@@ -71,8 +71,15 @@ func (m *Mirror) lacksExpected() bool {
 	return s == nil || s.Manifest().RootVersion() < want.root || cmp.Or(s.Manifest().Approval, &manifest.Approval{}).Serial < want.approval
 }
 
+// needsDeputy has a sparing mirror wait out any election, so that thousands do not turn to the deputies at each.
+// One whose view has expired, as after its machine was off, does not wait: its platform may be unable to quote a node.
+func (m *Mirror) needsDeputy() bool {
+	s := m.Latest()
+	return m.SinceLog() > sparingGap || s != nil && m.env.Now().Sub(s.Time()) > s.Root().ManifestAge()
+}
+
 // followSparingly keeps to one replica for as long as that one has a leader.
-// Once every replica has failed it in turn, and for longer than any election, it also asks a deputy after each try.
+// Once every replica has failed it in turn, and it needs a deputy, it also asks one after each try.
 func (m *Mirror) followSparingly(ctx context.Context) {
 	var warned time.Time
 	failures, deputy := 0, rand.N(1<<16)
@@ -90,7 +97,7 @@ func (m *Mirror) followSparingly(ctx context.Context) {
 		live := ask(logs.replicas[i%len(logs.replicas)])
 		if live {
 			failures = 0
-		} else if i, failures = i+1, failures+1; failures >= len(logs.replicas) && m.SinceLog() > sparingGap && len(logs.deputies) > 0 {
+		} else if i, failures = i+1, failures+1; failures >= len(logs.replicas) && m.needsDeputy() && len(logs.deputies) > 0 {
 			if live = ask(logs.deputies[deputy%len(logs.deputies)]); !live {
 				deputy++
 			}

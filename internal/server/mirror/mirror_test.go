@@ -43,6 +43,7 @@ type world struct {
 	*viewtest.Fleet
 	t        testing.TB
 	cfg      mirror.Config
+	party    *mtlstest.Party
 	id       *mtls.Identity
 	dir      string
 	replicas [3]atomic.Pointer[http.Handler]
@@ -52,7 +53,7 @@ type world struct {
 
 func newWorld(t testing.TB, seats int) *world {
 	party := mtlstest.New(t)
-	w := &world{Fleet: viewtest.NewFleet(seats, time.Now()), t: t, id: party.Identity(mtls.Relay, "relay"), dir: t.TempDir()}
+	w := &world{Fleet: viewtest.NewFleet(seats, time.Now()), t: t, party: party, id: party.Identity(mtls.Relay, "relay"), dir: t.TempDir()}
 	w.cfg.TrustRoot = config.Path(filepath.Join(t.TempDir(), "root.json"))
 	configfile.Save(string(w.cfg.TrustRoot), w.Root)
 	w.serve(w.honest(), w.honest(), w.honest())
