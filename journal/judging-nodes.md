@@ -72,6 +72,26 @@ Each file has a watch of its own, since a folder hears nothing of a link or a wr
 An equal copy ends the node again, as in the last release: nothing shows what the name led to in between.
 The tests undo a write in nine ways, and each is seen. One through a mapping, followed by a `touch`, is not; the last release saw it, and ended a node for the `touch` alone.
 
+### `ln -f`, `touch -a` and `touch -m`
+
+All three still ended a node, each for its own reason.
+
+| Command | What Linux reports | Now |
+|---|---|---|
+| `ln -f` | It links under a spare name and renames that. The file's watch hears `IN_MOVE_SELF`, with no name | The folder that holds the file is watched too, and only the measured name's coming or going counts. If that folder cannot be watched, any rename still does |
+| `touch -a` | `IN_ACCESS`, as for a read. So the changed time moved with nothing to explain it | Accepted if the modified time stands, the content is equal, and the file system is local. Every write moves the modified time, and putting that back is reported |
+| `touch -m` | `IN_MODIFY`, with both times moved | **Still ends the node.** A write that was undone leaves the same report, times and content |
+
+Rejected:
+
+- Taking `IN_ACCESS` as the explanation. Any read would then excuse a write through a mapping, and a model's load would flood the queue.
+- Telling `touch -m` by its single report, where a write and its undoing need two. The kernel merges equal reports that are still unread.
+- Replacing the node gracefully after `IN_MODIFY` with equal content. It would serve what it may have read for the whole drain.
+- Trusting a standing modified time on every file system. Two runs of `cp -p` on another machine, or in an overlay's layer, leave just that.
+
+The folder's watch also closed a hole. A file that was listed by itself could be linked elsewhere, replaced and linked back, and its own watch heard only of new attributes.
+A check now waits once for late reports. It had waited 250 ms for each unexplained file, which did not matter while the first such file ended the check.
+
 ## Slow questions in every slot
 
 Eight questions at 3 s a token took a sound seat with eight slots out of the draw. The test waited behind them, and from outside that is exactly what a crawling server looks like.

@@ -1,12 +1,14 @@
 package platform
 
 import (
+	"errors"
 	"os"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"larchmere.example/blindlot/internal/operator/platform/fileevents"
 	"larchmere.example/blindlot/internal/wire/launch"
 )
 
@@ -37,8 +39,9 @@ func TestAWriteThroughAMappingIsNoticed(t *testing.T) {
 	}
 }
 
-func TestAnUndoneWriteThroughAMappingIsNoticedForGood(t *testing.T) {
-	files, file := fileChange{do: func(path, _ string) error {
+// afterMappedWrite writes a measured file through a mapping, and undoes that.
+func afterMappedWrite(t *testing.T) (_ *measuredFiles, file string) {
+	return fileChange{do: func(path, _ string) error {
 		if !datesMappedWrites(path) {
 			t.Skip("this file system does not date such a write")
 		}
@@ -55,6 +58,31 @@ func TestAnUndoneWriteThroughAMappingIsNoticedForGood(t *testing.T) {
 		copy(mapped, "a")
 		return unix.Munmap(mapped)
 	}}.after(t)
+}
+
+func TestOneNewTimeHidesNoWriteThroughAMapping(t *testing.T) {
+	for name, times := range map[string][2]time.Time{"a new access time": {time.Now(), {}}, "the former modified time": {{}, longAgo}} {
+		files, file := afterMappedWrite(t)
+		if err := os.Chtimes(file, times[0], times[1]); err != nil || files.check() == nil {
+			t.Errorf("%s hid it, or failed with %v", name, err)
+		}
+	}
+}
+
+func TestWithNoWatchAWriteCannotHideBehindItsFormerTime(t *testing.T) {
+	files, file := fileChange{do: func(file, _ string) error {
+		return errors.Join(os.WriteFile(file, []byte("a"), 0o600), os.Chtimes(file, longAgo, longAgo))
+	}}.after(t)
+	for path := range files.watches {
+		files.watches[path] = &fileWatch{Watch: fileevents.Add(file + ".missing")}
+	}
+	if files.check() == nil {
+		t.Error("it went unnoticed")
+	}
+}
+
+func TestAnUndoneWriteThroughAMappingIsNoticedForGood(t *testing.T) {
+	files, file := afterMappedWrite(t)
 	if files.check() == nil {
 		t.Error("it went unnoticed")
 	}

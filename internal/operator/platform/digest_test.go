@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"larchmere.example/blindlot/internal/operator/platform/fileevents"
 	"larchmere.example/blindlot/internal/wire/launch"
 )
 
@@ -105,7 +106,10 @@ func (c fileChange) after(t *testing.T) (_ *measuredFiles, file string) {
 
 func touch(file, _ string) error { return exec.Command("touch", file, filepath.Dir(file)).Run() }
 
+func touchAccessTime(file, _ string) error { return os.Chtimes(file, time.Now(), time.Time{}) }
+
 func TestAFileThatWasNeverWrittenEndsNoNode(t *testing.T) {
+	const accessTimeAlone = "a new access time alone, as by touch -a"
 	for name, change := range map[string]fileChange{
 		"a new hard link": {do: os.Link},
 		"a new mode":      {do: func(file, _ string) error { return os.Chmod(file, 0o644) }},
@@ -113,9 +117,16 @@ func TestAFileThatWasNeverWrittenEndsNoNode(t *testing.T) {
 		"a hard link that came and went": {func(file, elsewhere string) error {
 			return errors.Join(os.Link(file, elsewhere), os.Remove(elsewhere))
 		}, true},
+		"a hard link that is renamed, as by ln -f": {func(file, elsewhere string) error {
+			return errors.Join(os.Link(file, elsewhere+"~"), os.Rename(elsewhere+"~", elsewhere))
+		}, true},
+		accessTimeAlone: {touchAccessTime, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			files, file := change.after(t)
+			if name == accessTimeAlone && !fileevents.Add(file).Complete() {
+				t.Skip("this file system can be written with no report")
+			}
 			if err := errors.Join(files.check(), files.check(), change.do(file, filepath.Join(t.TempDir(), "c")), files.check()); err != nil {
 				t.Error(err)
 			}
@@ -127,19 +138,34 @@ func TestAFileThatWasNeverWrittenEndsNoNode(t *testing.T) {
 	}
 }
 
-func TestKnownIssueSomeLinksAndTimesEndANode(t *testing.T) {
-	for name, change := range map[string]fileChange{
-		"a hard link that is renamed, as by ln -f": {func(file, elsewhere string) error {
-			return errors.Join(os.Link(file, elsewhere+"~"), os.Rename(elsewhere+"~", elsewhere))
-		}, true},
-		"a new access time alone, as by touch -a": {func(file, _ string) error { return os.Chtimes(file, time.Now(), time.Time{}) }, true},
+// The folder is not measured here, so its other entries may change.
+func TestOnlyTheListedNameOfAFileMustStayInPlace(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("needs inotify")
+	}
+	for script, harmless := range map[string]bool{
+		"touch b && ln -f a b":                         true,
+		"ln a b && mv b c && rm c":                     true,
+		"mv a b && echo x >a && mv b a":                false,
+		"ln a b && rm a && echo x >a && ln -f b a":     false,
+		"ln a b && echo x >c && mv c a && mv b a":      false,
+		"ln a b && rm a && echo x >a && rm a; ln b a":  false,
+		"ln a b && mv b c && printf x >c; printf a >c": false,
 	} {
-		t.Run(name, func(t *testing.T) {
-			if files, _ := change.after(t); files.check() == nil {
-				t.Fatal("the known issue did not show")
+		for _, name := range []string{"a", "symlink"} {
+			change := exec.Command("sh", "-c", script)
+			change.Dir = t.TempDir()
+			if err := errors.Join(os.WriteFile(filepath.Join(change.Dir, "a"), []byte("a"), 0o600), os.Symlink("a", filepath.Join(change.Dir, "symlink"))); err != nil {
+				t.Fatal(err)
 			}
-			t.Skip("expected to fail: the node ends, though the file was never written")
-		})
+			files, err := measure(&launch.Model{Server: listed(t, filepath.Join(change.Dir, name))}, true)
+			if err = errors.Join(err, change.Run()); err != nil {
+				t.Fatal(err)
+			}
+			if err := files.check(); (err == nil) != harmless {
+				t.Errorf("with %s listed, %q gave %v", name, script, err)
+			}
+		}
 	}
 }
 

@@ -162,8 +162,9 @@ func (f *measuredFiles) compare() error {
 			w.noted = now.reported
 		}
 	}
+	reportedBy := time.Now().Add(reportLag)
 	for path, now := range suspects {
-		if !f.onlyAttributesChanged(path, now.state) {
+		if !f.onlyAttributesChanged(path, now.state, reportedBy) {
 			return errChanged(path)
 		}
 		f.watches[path].noted, f.states[path] = now.reported, now.state
@@ -179,16 +180,19 @@ func (s fileState) sameFile(other fileState) bool {
 
 // onlyAttributesChanged reports whether a new link, mode, owner or time accounts for a path's new state, and its content is as before.
 // A write through a mapping moves the times with no report, so the lack of a reported write is not enough.
-func (f *measuredFiles) onlyAttributesChanged(path string, is fileState) bool {
+func (f *measuredFiles) onlyAttributesChanged(path string, is fileState, reportedBy time.Time) bool {
 	w, was := f.watches[path], f.states[path]
 	// This much shows even where the kernel reports nothing.
 	evident := is.attributes != was.attributes && is.modified == was.modified
 	if !evident && w.Counts() == w.noted {
-		time.Sleep(reportLag)
+		time.Sleep(time.Until(reportedBy))
 	}
 	fileevents.Sync()
 	reported := w.Counts()
-	if reported.Writes != w.noted.Writes || reported.Overflows != w.noted.Overflows || !evident && reported == w.noted {
+	// A new access time, or the rename of another hard link, is not counted. But a write would have moved the modified time,
+	// and a complete watch would have heard that being put back.
+	explained := evident || reported != w.noted || w.Complete() && is.modified == was.modified
+	if reported.Writes != w.noted.Writes || reported.Overflows != w.noted.Overflows || !explained {
 		return false
 	}
 	content, err := contentOf(path, is.isDir)

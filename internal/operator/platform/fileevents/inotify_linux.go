@@ -2,13 +2,16 @@ package fileevents
 
 import (
 	"encoding/binary"
+	"path/filepath"
+	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
 
 const (
-	ownWrites    = unix.IN_MODIFY | unix.IN_MOVE_SELF | unix.IN_DELETE_SELF
+	ownWrites    = unix.IN_MODIFY | unix.IN_DELETE_SELF
 	entryChanges = unix.IN_CREATE | unix.IN_DELETE | unix.IN_MOVE
 )
 
@@ -18,13 +21,22 @@ type instance struct {
 	fd int
 
 	mu      sync.Mutex
-	watches map[int32]*Watch
+	watches map[int32]*inode
 	buffer  [64 << 10]byte
+}
+
+// An inode is a watched file or folder.
+type inode struct {
+	inodeCounts
+	// renames are those of all its names.
+	renames atomic.Uint64
+	// entries count how often each watched name in a folder came or went.
+	entries map[string]*atomic.Uint64
 }
 
 var shared = sync.OnceValue(func() *instance {
 	fd, err := unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
-	in := &instance{fd: fd, watches: map[int32]*Watch{}}
+	in := &instance{fd: fd, watches: map[int32]*inode{}}
 	if err == nil {
 		go in.keepReading()
 	}
@@ -33,17 +45,53 @@ var shared = sync.OnceValue(func() *instance {
 
 // Add watches what a path leads to. If the kernel refuses, as it does past fs.inotify.max_user_watches, the Watch counts nothing.
 func Add(path string) *Watch {
+	target, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return unwatched()
+	}
 	in := shared()
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	id, err := unix.InotifyAddWatch(in.fd, path, ownWrites|entryChanges|unix.IN_ATTRIB)
+	file := in.add(target, ownWrites|entryChanges|unix.IN_MOVE_SELF|unix.IN_ATTRIB)
+	if file == nil {
+		return unwatched()
+	}
+	// Only the folder hears which of a file's hard links was renamed. Without its watch, the rename of any counts.
+	folder, name := in.add(filepath.Dir(target), entryChanges), entryKey(filepath.Base(target))
+	if folder == nil {
+		return &Watch{&file.inodeCounts, &file.renames}
+	}
+	if folder.entries[name] == nil {
+		folder.entries[name] = new(atomic.Uint64)
+	}
+	return &Watch{&file.inodeCounts, folder.entries[name]}
+}
+
+// add asks for more kinds of report of a path. It returns nil if the kernel refuses.
+func (in *instance) add(path string, kinds uint32) *inode {
+	id, err := unix.InotifyAddWatch(in.fd, path, kinds|unix.IN_MASK_ADD)
 	if err != nil {
-		return new(Watch)
+		return nil
 	}
 	if in.watches[int32(id)] == nil {
-		in.watches[int32(id)] = new(Watch)
+		in.watches[int32(id)] = &inode{entries: map[string]*atomic.Uint64{}}
+		in.watches[int32(id)].complete.Store(isLocal(path))
 	}
 	return in.watches[int32(id)]
+}
+
+// isLocal reports whether a path is on a file system that is known to change only through this kernel's calls on it.
+// A network's does not, and nor does an overlay, whose layers can be written directly.
+func isLocal(path string) bool {
+	var system unix.Statfs_t
+	if unix.Statfs(path, &system) != nil {
+		return false
+	}
+	switch uint32(system.Type) { //nolint:gosec // the magic numbers have 32 bits
+	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.TMPFS_MAGIC:
+		return true
+	}
+	return false
 }
 
 // Sync counts every report that the kernel has queued.
@@ -68,26 +116,36 @@ func (in *instance) read() {
 		for data := in.buffer[:n]; len(data) > 0; {
 			var event unix.InotifyEvent
 			_, _ = binary.Decode(data, binary.NativeEndian, &event) // the kernel gives only whole events
-			in.count(event)
+			in.count(event, unix.ByteSliceToString(data[unix.SizeofInotifyEvent:][:event.Len]))
 			data = data[unix.SizeofInotifyEvent+event.Len:]
 		}
 	}
 }
 
-func (in *instance) count(event unix.InotifyEvent) {
+func (in *instance) count(event unix.InotifyEvent, name string) {
 	switch w := in.watches[event.Wd]; {
 	case event.Mask&unix.IN_Q_OVERFLOW != 0:
 		for _, w := range in.watches {
 			w.overflows.Add(1)
 		}
-	case w == nil, event.Mask&unix.IN_IGNORED != 0:
+	case w == nil:
+	case event.Mask&unix.IN_IGNORED != 0:
+		w.complete.Store(false)
 		delete(in.watches, event.Wd)
 	case event.Mask&entryChanges != 0:
 		w.writes.Add(1)
-	case event.Len > 0: // A folder also hears what happens to the files in it, which have watches of their own.
+		if entry := w.entries[entryKey(name)]; entry != nil {
+			entry.Add(1)
+		}
+	case name != "": // A folder also hears what happens to the files in it, which have watches of their own.
 	case event.Mask&ownWrites != 0:
 		w.writes.Add(1)
+	case event.Mask&unix.IN_MOVE_SELF != 0:
+		w.renames.Add(1)
 	case event.Mask&unix.IN_ATTRIB != 0:
 		w.attributes.Add(1)
 	}
 }
+
+// entryKey ignores case, since some folders do.
+func entryKey(name string) string { return strings.ToLower(name) }

@@ -3,7 +3,7 @@
 package fileevents
 
 // Add returns a Watch that counts nothing, since only Linux has inotify.
-func Add(string) *Watch { return new(Watch) }
+func Add(string) *Watch { return unwatched() }
 
 // Sync does nothing.
 func Sync() {}
