@@ -74,3 +74,9 @@ Thirty phones outside, which allowed it and one other, lost no question. Each pa
 
 I know no cause for the 3% gain. A gateway does one more comparison for each token. A view of 2,000 seats in nine pools has 6,287 bytes with its proofs, with six open epochs and five shards of five replicas in each region.
 The phone grew by 600 lines.
+
+## Keeping the first region first
+
+`provision machines` refused a topology that put another region first, but only if the fleet answered. `provision all` never asks the fleet, so it took such a topology, and the first region's questions would fail two rotations later.
+Both now fall back on the config that the folder last gave a log replica. The first trust root would not do: a fleet that gained its regions later names none there.
+A folder that holds no such config, while the fleet is down, still cannot tell.

@@ -23,6 +23,7 @@ func (j *job) checkNotOutdated(mends StagedKey) {
 	}
 	fleet, err := j.opts.Fleet()
 	if err != nil {
+		j.checkFirstRegion(j.provisionedFirstRegion())
 		j.note("no relay shows a running fleet, so the keys were not compared with it. If this folder is a backup, make sure that it is the newest")
 		return
 	}
@@ -37,7 +38,7 @@ func (j *job) checkNotOutdated(mends StagedKey) {
 		}
 	}
 	j.checkWitnesses(lineage)
-	j.checkFirstRegion(fleet)
+	j.checkFirstRegion(fleet.firstRegion())
 	j.checkRemovals()
 	logged := fleet.digestKeys()
 	if j.party != Operator || mends == DigestKey || len(logged) == 0 {

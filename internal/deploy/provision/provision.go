@@ -84,6 +84,10 @@ func Machines(f Folder, t *topology.Topology, p Party, opts Options) error {
 // All does the work of every party in one folder, for development, and marks the trust root so.
 func All(f Folder, t *topology.Topology, opts Options) error {
 	opts.allParties = true
+	// This comes first, since each party commits its own work.
+	if err := run(f, t, Operator, opts, func(j *job) { j.checkFirstRegion(j.provisionedFirstRegion()) }); err != nil {
+		return err
+	}
 	parties := Parties(t)
 	inParallel := func(parties []Party, step func(*job)) error {
 		var group errgroup.Group

@@ -56,23 +56,50 @@ func (j *job) regionZones(m topology.Machine) []string {
 	return j.topology.In(m.Region).Zones()
 }
 
-// checkFirstRegion refuses a topology that lists the running fleet's first region after another. The controller would
+// A firstRegion is known by its name. Until the fleet names any region, it is the one with the ledger shards in which tokens are spent.
+type firstRegion struct {
+	name   string
+	shards []uint16
+}
+
+func (r firstRegion) is(name string, shards []uint16) bool {
+	if r.name != "" {
+		return name == r.name
+	}
+	return slices.ContainsFunc(r.shards, func(shard uint16) bool { return slices.Contains(shards, shard) })
+}
+
+func (f InForce) firstRegion() firstRegion {
+	first := firstRegion{name: f.Root.Regions()[0].Name}
+	for _, e := range f.Ledger {
+		if e.Kind == manifest.Tokens {
+			first.shards = append(first.shards, e.Shards...)
+		}
+	}
+	return first
+}
+
+// provisionedFirstRegion reads the config that a log replica was last given. It is zero, and is no region, in a folder that has none.
+func (j *job) provisionedFirstRegion() firstRegion {
+	for _, m := range j.topology.With(mtls.Log) {
+		var last controller.Config
+		if json.Unmarshal(j.existing(machineFile(m.Name, configFile)), &last) != nil {
+			continue // Provisioning is the cure for a config that is missing or damaged.
+		}
+		if regions := last.Controller.Regions; len(regions) > 0 {
+			return firstRegion{name: regions[0].Name}
+		}
+		return firstRegion{shards: last.Controller.Shards}
+	}
+	return firstRegion{}
+}
+
+// checkFirstRegion refuses a topology that lists the fleet's first region after another. The controller would
 // give that region's tokens to the other's ledger shards, and its questions would fail two rotations of the token key later.
-func (j *job) checkFirstRegion(fleet InForce) {
+func (j *job) checkFirstRegion(first firstRegion) {
 	for i, name := range j.topology.Regions() {
-		if i > 0 && fleet.beginsWith(name, j.topology.In(name).Shards()) {
+		if i > 0 && first.is(name, j.topology.In(name).Shards()) {
 			j.check(fmt.Errorf(`nothing was changed, since region %q must stay the first: list its first pool first under "pools"`, name))
 		}
 	}
-}
-
-// beginsWith reports whether the region with that name and those ledger shards is the fleet's first.
-// Until the trust root names any, the first is the one in which tokens are spent.
-func (f InForce) beginsWith(region string, shards []uint16) bool {
-	if first := f.Root.Regions()[0].Name; first != "" {
-		return region == first
-	}
-	return slices.ContainsFunc(f.Ledger, func(e manifest.LedgerEpoch) bool {
-		return e.Kind == manifest.Tokens && slices.ContainsFunc(e.Shards, func(shard uint16) bool { return slices.Contains(shards, shard) })
-	})
 }

@@ -2,6 +2,7 @@ package provision
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -44,12 +45,16 @@ func TestANewRegionGetsItsOwnPeersAndAPlaceInTheNextTrustRoot(t *testing.T) {
 // gainRegion provisions a fleet with no regions, and adds "us" to its topology. The machines that it had are then in "eu".
 func gainRegion(t *testing.T) (Folder, *topology.Topology) {
 	f, top := provisioned(t)
+	addRegion(t, top)
+	must(t, All(f, top, Options{}))
+	return f, top
+}
+
+func addRegion(t *testing.T, top *topology.Topology) {
 	must(t, top.AddPools([]topology.PoolPlan{
 		{Name: "eu", Models: []string{"chat"}, Region: "eu", Nodes: top.SeatCount()}, {Name: "us", Models: []string{"chat"}, Region: "us", Nodes: 1},
 	}, topology.Size{}))
 	top.AssignPorts(top.Machines[0].Port)
-	must(t, All(f, top, Options{}))
-	return f, top
 }
 
 func TestATopologyThatPutsAnotherRegionFirstIsRefused(t *testing.T) {
@@ -64,6 +69,22 @@ func TestATopologyThatPutsAnotherRegionFirstIsRefused(t *testing.T) {
 	} {
 		must(t, Machines(f, top, Operator, fleetOf(inForce)))
 		refuses(t, f, `region "eu" must stay the first`, func() error { return Machines(f, &reordered, Operator, fleetOf(inForce)) })
+	}
+}
+
+func TestTheFolderAloneKeepsTheFirstRegionFirst(t *testing.T) {
+	f, top := provisioned(t)
+	addRegion(t, top)
+	reordered := *top
+	reordered.Pools = slices.Concat(top.Pools[1:], top.Pools[:1])
+	down := Options{Fleet: func() (InForce, error) { return InForce{}, errors.New("no relay answers") }}
+	const refusal = `region "eu" must stay the first`
+	for range 2 { // before the folder names its regions, and after
+		refuses(t, f, refusal, func() error { return All(f, &reordered, Options{}) })
+		must(t, Machines(f, top, Hardware, down))
+		refuses(t, f, refusal, func() error { return Machines(f, &reordered, Operator, down) })
+		must(t, All(f, top, Options{}))
+		must(t, Machines(f, top, Operator, down))
 	}
 }
 
