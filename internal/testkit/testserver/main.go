@@ -7,6 +7,7 @@
 // "crash" ends the server, and after "hang" it answers nothing. "limit" is cut
 // at the limit of tokens, and "think" gets only reasoning. "call ARGUMENTS" calls the first tool.
 // "too long" is refused as a request that exceeds the context window.
+// With --defect it "fails" every answer after the first word, "crawls" at 3 s a word, or "garbles" the words. After "slow down" it crawls too.
 // It locks any file that $DEVICE names, as a real server fills a GPU, and exits if another server of its seat has.
 //
 // Given vLLM's arguments, "serve FOLDER --uds SOCKET" and any others, it passes for vLLM, with the weights in that folder.
@@ -23,6 +24,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -32,6 +34,8 @@ import (
 var (
 	working atomic.Int64
 	hung    atomic.Bool
+	slowed  atomic.Bool
+	defect  = flag.String("defect", "", "fails, crawls or garbles")
 )
 
 func main() {
@@ -104,6 +108,12 @@ func chat(w http.ResponseWriter, r *http.Request, weights string) {
 	if text == "working" {
 		words = []string{fmt.Sprint(working.Load() - 1)}
 	}
+	if text == "slow down" {
+		defer slowed.Store(true)
+	}
+	if *defect == "garbles" {
+		words = slices.Repeat([]string{"!!!"}, len(words))
+	}
 	if req.MaxTokens > 0 {
 		words = words[:min(len(words), req.MaxTokens)]
 	}
@@ -112,6 +122,11 @@ func chat(w http.ResponseWriter, r *http.Request, weights string) {
 		fmt.Fprintf(w, "data: {\"choices\":[{\"delta\":{\"content\":%s}}]}\n\n", word)
 		_ = http.NewResponseController(w).Flush()
 		time.Sleep(5 * time.Millisecond)
+		if more := i+1 < len(words); more && *defect == "fails" {
+			panic(http.ErrAbortHandler)
+		} else if more && (*defect == "crawls" || slowed.Load()) {
+			time.Sleep(3 * time.Second)
+		}
 	}
 	if strings.HasPrefix(text, "cut") {
 		panic(http.ErrAbortHandler)
