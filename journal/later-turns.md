@@ -97,4 +97,8 @@ An independent test found that [a guessed opening got the chat's secret](bugs/gu
 The workload's gaps are at most a minute. People's median is five, and a turn whose view is over two minutes old takes a trip more unless the app has called `Prepare`.
 
 **At `one_machine`,** with `--probes 0.2`, we played only the first 20 s, with no rollout, on a quiet machine of 32 cores. Our own time limit ended all six runs before their reports, so no row has a verdict, and the load had reached only 1,000 answers a second.
-No question had failed. The last progress line's added wait, over all questions and links, had a p99 of 257, 257 and 256 ms, against 258, 257 and 257 on `a1683c86`. The whole workload has not been run at that scale.
+No question had failed. The last progress line's added wait, over all questions and links, had a p99 of 257, 257 and 256 ms, against 258, 257 and 257 on `a1683c86`.
+
+**The whole workload then ran at that scale,** on `2ad021b5`, and failed. Its 700 chats a second become 2,450 answers a second, which kept the 32 cores 62% busy while the host took another 7%.
+Later turns had a p99 of 286 ms where 35 is allowed, and the one-trip control alone had 19. The rollout's row passed with 221 ms, and so did `prefill_ratio`, with 1.03.
+Nine of 797,590 questions failed and two later turns paid a redraw, which showed [a real fault of handing over](bugs/part-goes-to-the-next-node.md). No promise broke.

@@ -258,6 +258,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [page-shows-old-verdict](page-shows-old-verdict.md): Back showed the monitor's old verdict
 - [page-states-wrong-times](page-states-wrong-times.md): The monitor's page gave bounds as times
 - [page-stays-red-after-dip](page-stays-red-after-dip.md): The monitor's page did not say that a dip was over
+- [part-goes-to-the-next-node](part-goes-to-the-next-node.md): A part went to a seat's next node, while the former waited for it
 - [pattern-drops-schema](pattern-drops-schema.md): A `\d` in a pattern made llama.cpp drop the whole schema
 - [photo-answer-dies-in-short-outage](photo-answer-dies-in-short-outage.md): Two seconds offline ended the answer to a photo
 - [photo-behind-a-5-s-queue](photo-behind-a-5-s-queue.md): Behind a queue of 5 s, a large question waits out its deadline
