@@ -35,7 +35,8 @@ DRILLS = $(addprefix drill-,sick-machines rollout faults hostile hostile-rules h
 FUZZTIME ?= 1m
 FUZZERS = $(shell grep -r --include='*_test.go' '^func Fuzz' ./*_test.go internal | sed -E 's|^(.*)/[^/]*:func ([A-Za-z0-9]*).*|fuzz/\1/\2|')
 
-.PHONY: build node demo demo-model model test lint unit unit-shared unit-simulated unit-product unit-planner unit-drill unit-experiments unit-alone
+.PHONY: build node demo demo-model model test lint unit unit-shared unit-simulated unit-product unit-planner unit-drill unit-experiments
+.PHONY: unit-alone unit-alone-log unit-alone-rest
 .PHONY: e2e e2e-quick e2e-year selftest broken known fuzz interop helm cross drills waits dist images clients wheel npm lint-python lint-npm demo-web page clean
 
 build: node
@@ -127,8 +128,12 @@ unit-drill:
 unit-experiments:
 	cd experiments && go test -p 2 ./...
 
-unit-alone:
-	go test $(RACE) -p 1 -timeout 30m $(ALONE:%=./%)
+# CI gives each half cores of its own.
+unit-alone: PACKAGES = $(ALONE)
+unit-alone-log: PACKAGES = $(filter %/log,$(ALONE))
+unit-alone-rest: PACKAGES = $(filter-out %/log,$(ALONE))
+unit-alone unit-alone-log unit-alone-rest:
+	go test $(RACE) -p 1 -timeout 30m $(PACKAGES:%=./%)
 
 # Two tests take minutes and little CPU, so CI runs them apart from the rest, beside other work.
 e2e-quick: PART = -skip 'TestFourHundredDays|TestADayWithoutTheLog'
