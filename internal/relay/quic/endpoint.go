@@ -76,16 +76,18 @@ func (e *Endpoint) Flush() Time {
 	return e.timers.next()
 }
 
-// Postpone keeps the connections that have been used since the last Flush out of the next, unless they are used again.
+// Postpone keeps the connections that have been used since the last Flush out of the next, unless they are hurried or are used again.
 // That lets an owner send a burst of writes in parts. It must call Resume and Flush until none is Postponed.
 func (e *Endpoint) Postpone() {
-	for _, c := range e.dirty {
+	e.dirty = slices.DeleteFunc(e.dirty, func(c *Conn) bool {
+		if slices.ContainsFunc(c.streams.open, func(s *Stream) bool { return s.hurried }) {
+			return false
+		}
 		if c.dirty = false; !c.postponed {
 			c.postponed, e.postponed = true, append(e.postponed, c)
 		}
-	}
-	clear(e.dirty)
-	e.dirty = e.dirty[:0]
+		return true
+	})
 }
 
 // Resume gives the next Flush the n connections that were postponed first, or an eighth of all if that is more.

@@ -80,4 +80,14 @@ func TestAPostponedBurstLeavesInOrderAndHoldsUpNothingNewer(t *testing.T) {
 	if expect("a,a,a,ab"); s.server.Postponed() {
 		t.Error("a connection is still postponed")
 	}
+
+	// A first byte may come in the midst of a burst.
+	for _, stream := range streams {
+		stream.Write([]byte("c"))
+	}
+	streams[2].Hurry()
+	s.server.Postpone()
+	expect("a,a,ac,ab")
+	s.server.Resume(3)
+	expect("ac,ac,ac,abc")
 }
