@@ -14,6 +14,10 @@ const slice = 200 * time.Microsecond
 // burstSlice is how many connections of a burst send in one turn, which then also takes about a slice.
 const burstSlice = 16
 
+// burstPatience is how long after its start a burst stands aside for datagrams. The two then take turns, so that a loop
+// which never empties its socket still sends its chunks.
+const burstPatience = 5 * time.Millisecond
+
 // longHeaderBit is set in the first byte of a handshake's packets.
 const longHeaderBit = 0x80
 
@@ -36,6 +40,7 @@ type Loop struct {
 	err      error // the socket's
 
 	waited            time.Duration
+	burstBegan        quic.Time
 	draining, stopped bool
 
 	// claimed says that run or Close has taken on closing the socket.
@@ -98,7 +103,7 @@ func (l *Loop) turn() (more bool) {
 	if l.readable.Swap(false) || l.endpoint.Postponed() { // in a burst, no processor may be free to notice datagrams
 		more = l.receive(clock, began)
 	}
-	next := l.endTurn()
+	next := l.endTurn(more)
 	now := l.now()
 	l.busy.Add(int64(now - began))
 	if l.draining && l.endpoint.Len() == 0 && !l.drained.Swap(true) {
@@ -123,7 +128,7 @@ func (l *Loop) receive(clock time.Time, began quic.Time) (more bool) {
 	for i := range datagrams {
 		d := &datagrams[i]
 		if now.Sub(flushed) >= slice {
-			l.endTurn()
+			l.endTurn(true)
 			flushed = now
 		}
 		if d.arrived != 0 {
@@ -145,16 +150,27 @@ func (l *Loop) receive(clock time.Time, began quic.Time) (more bool) {
 	return more
 }
 
-func (l *Loop) endTurn() (next quic.Time) {
+// endTurn delivers the letters and sends. unread says that datagrams are still waiting.
+func (l *Loop) endTurn(unread bool) (next quic.Time) {
 	// A gateway's tick brings a chunk for each of many answers. Questions and first bytes must not wait behind them all.
-	burst := l.mailbox.len() > burstSlice
+	e, burst := l.endpoint, l.mailbox.len() > burstSlice
 	if burst {
-		l.endpoint.Flush()
+		l.flush()
+	}
+	if !e.Postponed() {
+		l.burstBegan = e.Now()
 	}
 	if l.deliver(); burst && !l.stopped {
-		l.endpoint.Postpone()
+		e.Postpone()
 	}
-	l.endpoint.Resume(burstSlice)
+	if !unread || e.Now().Sub(l.burstBegan) >= burstPatience {
+		e.Resume(burstSlice)
+	}
+	return l.flush()
+}
+
+// flush sends all that is ready, to phones and to the owner's links.
+func (l *Loop) flush() (next quic.Time) {
 	l.endpoint.Flush()
 	for _, f := range l.turnEnd {
 		f()
