@@ -1,10 +1,12 @@
 package quic
 
 import (
+	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/sha256"
 	"crypto/sha512"
+	"crypto/subtle"
 	"crypto/tls"
 	"encoding/binary"
 
@@ -62,25 +64,27 @@ func newSecret(p []byte) (s secret) {
 
 func (s *secret) bytes() []byte { return s.room[:s.size] }
 
+// These are HMAC's masks, for the largest block.
+var innerMask, outerMask = bytes.Repeat([]byte{0x36}, sha512.BlockSize), bytes.Repeat([]byte{0x5c}, sha512.BlockSize)
+
 // mac is HMAC. Package hmac would allocate 6 KB for the keys of one handshake, and take three times as long.
-func (s *secret) mac(message []byte) secret {
-	inner := s.hash(0x36, message)
-	return s.hash(0x5c, inner.bytes())
+func (s *secret) mac(message []byte) (out secret) {
+	s.hash(&out, innerMask, message)
+	s.hash(&out, outerMask, out.bytes())
+	return out
 }
 
-// hash returns the digest of one block that holds s under a mask, and a message.
-func (s *secret) hash(mask byte, message []byte) secret {
-	var b [2 * sha512.BlockSize]byte
-	copy(b[:], s.bytes())
-	for i := range sha512.BlockSize {
-		b[i] ^= mask
-	}
+// hash sets out to the digest of one block that holds s under a mask, and a message.
+func (s *secret) hash(out *secret, mask, message []byte) {
+	var b [sha512.BlockSize + sha512.Size384]byte
+	copy(b[:], mask)
+	subtle.XORBytes(b[:], mask, s.bytes())
 	if s.size == sha512.Size384 {
-		sum := sha512.Sum384(append(b[:sha512.BlockSize], message...))
-		return newSecret(sum[:])
+		out.room, out.size = sha512.Sum384(append(b[:sha512.BlockSize], message...)), sha512.Size384
+		return
 	}
 	sum := sha256.Sum256(append(b[:sha256.BlockSize], message...))
-	return newSecret(sum[:])
+	out.size = uint8(copy(out.room[:], sum[:]))
 }
 
 // expand is HKDF-Expand-Label for at most one block.
