@@ -1,11 +1,12 @@
-"""Finds how many questions a second one relay carries on one core. journal/relay-turns.md has the results.
+"""Finds how many questions a second one relay carries on one core. journal/relay-turns.md and relay-tail.md have the results.
 
 Run it as root in the checkout to be measured, which may be of an earlier release:
 
     saturate.py build
-    saturate.py FROM TO    # peak.json's traffic, rising between those rates in 30 s
+    saturate.py FROM TO          # peak.json's traffic, rising between those rates in 30 s
+    saturate.py surge FROM TO    # the same, but it rises in the fourth second
 
-The relay gets the last core, and all else stays off the last two.
+The relay gets the last core that the script may use, and all else stays off the last two.
 """
 import json, os, re, subprocess, sys, tempfile, time
 
@@ -17,7 +18,7 @@ func init() {
 	n := len(os.Args)
 	if n >= 4 && os.Args[n-3] == "relay" && os.Getenv("PINNED") == "" {
 		self, _ := os.Executable()
-		panic(syscall.Exec("/usr/bin/taskset", append([]string{"taskset", "-c", "%d", self}, os.Args[1:]...), append(os.Environ(), "PINNED=1")))
+		panic(syscall.Exec("/usr/bin/taskset", append([]string{"taskset", "-c", os.Getenv("RELAY_CORE"), self}, os.Args[1:]...), append(os.Environ(), "PINNED=1")))
 	}
 }
 """
@@ -39,7 +40,7 @@ def build():
     assert changes == 1
     overlay = {
         os.path.abspath("drill/rig/build.go"): write("build.go", one_relay),
-        os.path.abspath("drill/cmd/blindlot-drill/pin.go"): write("pin.go", PIN % cores[-1]),
+        os.path.abspath("drill/cmd/blindlot-drill/pin.go"): write("pin.go", PIN),
     }
     command = ["go", "build", "-trimpath", "-overlay", write("overlay.json", json.dumps({"Replace": overlay})), "-o", program, "./cmd/blindlot-drill"]
     subprocess.run(command, cwd="drill", env=dict(os.environ, CGO_ENABLED="0"), check=True)
@@ -56,21 +57,27 @@ def watch(start):
     return ["", ""] + [f"{(after - before) // STEP}%" for before, after in zip(ticks, ticks[1:])]
 
 
-def ramp(low, high):
+def play(low, high, begin=0, end=SECONDS):
+    """Raises the rate from low to high between those seconds."""
     with open("workloads/peak.json") as file:
         workload = json.load(file)
     workload.update(events=[], duration_s=SECONDS, warmup_s=6)
-    workload["arrivals"] = {"profile": [[0, low / high], [SECONDS, 1]], "burst": {"cv": 0, "period_s": 2}}
+
+    def rate(at):
+        return low + (high - low) * min(max((at - begin) / (end - begin), 0), 1)
+
+    workload["arrivals"] = {"profile": [[at, rate(at) / high] for at in sorted({0, begin, end, SECONDS})], "burst": {"cv": 0, "period_s": 2}}
     # Preparing is half of a relay's work, so it must not run far ahead of the rate.
     workload["devices"]["prepare_lead_s"] = {"uniform": [1, 2]}
-    workload["clients"]["deadline_slack_s"] = 3
+    workload["clients"]["deadline_slack_s"] = 3 if end == SECONDS else 15  # in a surge, questions wait for room
     workload["scales"]["one_machine"].update(nodes=high // 40, base_rate_rps=high)
     row = {"window_s": [0, SECONDS], "each_s": STEP, "max": 1}
     workload["pass"] = [dict(row, metric="error_share"), dict(row, metric="added_first_p99_ms", only={"state": "warm", "kinds": ["chat", "short"]})]
+    workload["pass"].append(dict(row, metric="refusal_p99_ms"))
     os.sched_setaffinity(0, cores[:-2])
     report = os.path.join(scratch.name, "report.json")
     command = [program, "run", write("ramp.json", json.dumps(workload)), "--scale", "one_machine", "--probes", "0.05", "--report", report]
-    drill = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, env=dict(os.environ, TMPDIR=scratch.name))
+    drill = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, env=dict(os.environ, TMPDIR=scratch.name, RELAY_CORE=str(cores[-1])))
     said, busy = [], None
     for line in drill.stdout:
         said.append(line)
@@ -80,11 +87,18 @@ def ramp(low, high):
     if not os.path.exists(report):
         sys.exit("".join(said))
     with open(report) as file:
-        errors, waits = (row["slices"] for row in json.load(file)["rows"])
-    print("offered, answered, unanswered share, warm p99 in ms, busy")
-    for error, wait, share in zip(errors, waits, busy):
+        errors, waits, refusals = (row["slices"] for row in json.load(file)["rows"])
+    print("offered, answered, unanswered share, warm p99 in ms, refusals' p99 in ms, busy")
+    for error, wait, refusal, share in zip(errors, waits, refusals, busy):
         asked, failed = error.get("samples", 0), error.get("count", 0)
-        print(round(low + (high - low) * sum(error["window_s"]) / 2 / SECONDS), (asked - failed) // STEP, f"{failed / max(asked, 1):.3f}", wait["value"], share)
+        print(round(rate(sum(error["window_s"]) / 2)), (asked - failed) // STEP, f"{failed / max(asked, 1):.3f}", wait["value"], refusal["value"], share)
+    # Above, an answer counts when it was asked for, though it may have waited until the load was over.
+    print("answers that ended, a second:", *re.findall(rf"of {SECONDS} s +(\d+) answers/s", "".join(said)))
 
 
-build() if sys.argv[1] == "build" else ramp(*map(int, sys.argv[1:]))
+if sys.argv[1] == "build":
+    build()
+elif sys.argv[1] == "surge":
+    play(*map(int, sys.argv[2:]), STEP, STEP + 1)
+else:
+    play(*map(int, sys.argv[1:]))
