@@ -2,6 +2,7 @@ package quic
 
 import (
 	"crypto/tls"
+	"encoding/binary"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -23,19 +24,27 @@ type pair struct {
 type queue struct {
 	bytes []byte
 	sizes []int
+	taken [][]byte
 }
 
 func (q *queue) Send(_ Path, p []byte) {
 	q.bytes, q.sizes = append(q.bytes, p...), append(q.sizes, len(p))
 }
 
-func (q *queue) empty(into *Endpoint) {
+// take empties the queue. Its datagrams are valid until the next Send.
+func (q *queue) take() (datagrams [][]byte) {
 	rest := q.bytes
 	for _, size := range q.sizes {
-		into.Receive(Path{}, rest[:size])
-		rest = rest[size:]
+		q.taken, rest = append(q.taken, rest[:size]), rest[size:]
 	}
-	q.bytes, q.sizes = q.bytes[:0], q.sizes[:0]
+	datagrams, q.taken, q.bytes, q.sizes = q.taken, q.taken[:0], q.bytes[:0], q.sizes[:0]
+	return datagrams
+}
+
+func (q *queue) empty(into *Endpoint) {
+	for _, datagram := range q.take() {
+		into.Receive(Path{}, datagram)
+	}
 	into.Flush()
 }
 
@@ -108,6 +117,67 @@ func BenchmarkChunkAndItsAcknowledgement(b *testing.B) {
 		p.exchange(c, 100*ms)
 	}
 	p.report(b)
+}
+
+// BenchmarkColdChunks sends a chunk on each of many connections that have left the caches, and takes the acknowledgements.
+func BenchmarkColdChunks(b *testing.B) {
+	const conns, batch = 512, 8
+	p, chunk, other := newPair(b), make([]byte, 300), make([]byte, 96<<20)
+	evict := func() {
+		for i := 0; i < len(other); i += cacheLine {
+			other[i]++
+		}
+	}
+	var clients [conns]*Conn
+	var answers [conns]*Stream
+	for _, i := range rand.Perm(conns) {
+		clients[i], answers[i] = p.ask()
+	}
+	var sending, receiving []time.Duration
+	for b.Loop() {
+		p.server.Advance(p.server.now.Add(100 * ms))
+		evict()
+		start := time.Now()
+		for some := range slices.Chunk(answers[:], batch) {
+			for _, answer := range some {
+				answer.Write(chunk)
+			}
+			p.server.Flush()
+		}
+		sending = append(sending, time.Since(start))
+		for i, datagram := range p.toClient.take() {
+			e := clients[i].e
+			e.Advance(p.server.now)
+			e.Receive(Path{}, datagram)
+			e.Flush()
+		}
+		acks := p.toServer.take()
+		evict()
+		start = time.Now()
+		for some := range slices.Chunk(acks, batch) {
+			p.server.Expect(some)
+			for _, ack := range some {
+				p.server.Receive(Path{}, ack)
+			}
+			p.server.Flush()
+		}
+		receiving = append(receiving, time.Since(start))
+	}
+	for unit, times := range map[string][]time.Duration{"ns/chunk": sending, "ns/ack": receiving} {
+		slices.Sort(times)
+		b.ReportMetric(float64(times[len(times)/2]/conns), unit)
+	}
+}
+
+func BenchmarkRefusal(b *testing.B) {
+	p, hello := newPair(b), append([]byte("\xc0\x00\x00\x00\x01\x08first ID\x00\x00\x44\x00"), make([]byte, minDatagram)...)
+	p.server.server.config.Admit = func(Attempt) Verdict { return Verdict{Action: Refuse, Reason: "overloaded, retry after 1"} }
+	b.ReportAllocs()
+	for id := uint64(0); b.Loop(); id++ {
+		binary.BigEndian.PutUint64(hello[6:], id)
+		p.server.Receive(Path{}, hello)
+		p.toClient.bytes, p.toClient.sizes = p.toClient.bytes[:0], p.toClient.sizes[:0]
+	}
 }
 
 func BenchmarkUpload(b *testing.B) {

@@ -14,6 +14,7 @@ type Conn struct {
 	handler          ConnHandler
 	timer            Timer
 	dirty, postponed bool // it is in e.dirty, and in e.postponed
+	written          bool // a stream has been, since the last Flush
 
 	// opening is nil once the handshake is confirmed. ending is nil until something ends the connection.
 	opening *opening

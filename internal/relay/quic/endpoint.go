@@ -21,6 +21,7 @@ type Endpoint struct {
 
 	updateAfter uint64 // tests lower it
 	scratch     scratch
+	prefetcher  prefetcher
 }
 
 // Stats count what an endpoint has done.
@@ -64,7 +65,9 @@ func (e *Endpoint) Receive(from Path, datagram []byte) {
 // Flush fires the timers that are due and sends all that may be sent. It returns when it must next be called,
 // unless a datagram comes or a connection, stream or timer is used before then.
 func (e *Endpoint) Flush() Time {
-	e.fireTimers()
+	if e.fireTimers(); e.server != nil {
+		e.prefetchWritten()
+	}
 	for i := 0; i < len(e.dirty); i++ { // handlers may add to it
 		e.dirty[i].flush()
 		if i == len(e.dirty)-1 && e.server != nil {

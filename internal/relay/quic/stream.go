@@ -52,6 +52,7 @@ func (s *Stream) Write(p []byte) (full bool) {
 		return false
 	}
 	s.out.write(p)
+	s.conn.written = true
 	s.conn.wake()
 	s.full = s.full || s.Buffered() > fullBuffer
 	return s.full

@@ -30,6 +30,7 @@ type Loop struct {
 	start    time.Time // the endpoint's time 0
 	mailbox  mailbox
 	turnEnd  []func()
+	expected [][]byte // room for the argument of Expect
 
 	duty duty
 	// handedOver passes the duty to the goroutine of run. It is closed once the loop has stopped.
@@ -128,6 +129,11 @@ func (l *Loop) receive(clock time.Time, began quic.Time) (more bool) {
 	if err != nil {
 		l.fail(err)
 	}
+	l.expected = l.expected[:0]
+	for i := range datagrams {
+		l.expected = append(l.expected, datagrams[i].data)
+	}
+	l.endpoint.Expect(l.expected)
 	now, flushed := began, began
 	for i := range datagrams {
 		d := &datagrams[i]
