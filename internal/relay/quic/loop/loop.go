@@ -18,9 +18,6 @@ const burstSlice = 16
 // which never empties its socket still sends its chunks.
 const burstPatience = 5 * time.Millisecond
 
-// longHeaderBit is set in the first byte of a handshake's packets.
-const longHeaderBit = 0x80
-
 // A Loop runs one endpoint. Post, Wake, Attend, Do, Busy, Lag and CaughtUp are safe for concurrent use. The other methods, and all of
 // package quic, are for code that the loop has called.
 type Loop struct {
@@ -28,6 +25,7 @@ type Loop struct {
 	socket   socket
 	endpoint *quic.Endpoint
 	start    time.Time // the endpoint's time 0
+	backlog  backlog
 	mailbox  mailbox
 	turnEnd  []func()
 	expected [][]byte // room for the argument of Expect
@@ -59,7 +57,8 @@ func (l *Loop) Endpoint() *quic.Endpoint { return l.endpoint }
 // OnTurnEnd has f called whenever the loop has handled some events, and always before it sleeps.
 func (l *Loop) OnTurnEnd(f func()) { l.turnEnd = append(l.turnEnd, f) }
 
-// Waited returns how long ago the kernel got the datagram that is being handled. Only Linux says; elsewhere it is 0.
+// Waited returns how long ago the kernel got the datagram that is being handled, or the oldest that this one has overtaken.
+// Only Linux says; elsewhere it is 0.
 func (l *Loop) Waited() time.Duration { return l.waited }
 
 // Lag returns Waited for the latest datagram, or 0 if the loop has since caught up.
@@ -125,7 +124,7 @@ func (l *Loop) turn() (more bool) {
 
 // receive handles a batch of datagrams, and reports whether more may be waiting.
 func (l *Loop) receive(clock time.Time, began quic.Time) (more bool) {
-	datagrams, more, err := l.socket.read()
+	datagrams, more, err := l.backlog.read(l.socket, clock.UnixNano())
 	if err != nil {
 		l.fail(err)
 	}
@@ -145,7 +144,7 @@ func (l *Loop) receive(clock time.Time, began quic.Time) (more bool) {
 			l.waited = max(time.Duration(clock.UnixNano()-d.arrived), 0) + now.Sub(began)
 			l.lag.Store(int64(l.waited))
 		}
-		opening := len(d.data) > 0 && d.data[0]&longHeaderBit != 0
+		opening := d.isOpening()
 		if l.endpoint.Receive(d.from, d.data); opening { // no other datagram takes long enough to look at the clock again
 			now = l.now()
 			l.endpoint.Advance(now)

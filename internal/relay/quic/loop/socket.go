@@ -37,6 +37,11 @@ type datagram struct {
 	arrived int64
 }
 
+// longHeaderBit is set in the first byte of a handshake's packets.
+const longHeaderBit = 0x80
+
+func (d *datagram) isOpening() bool { return len(d.data) > 0 && d.data[0]&longHeaderBit != 0 }
+
 // addrPortOf gives an IPv4 address the same form on any socket.
 func addrPortOf(addr net.Addr) netip.AddrPort {
 	a := addr.(*net.UDPAddr).AddrPort()
