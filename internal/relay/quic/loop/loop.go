@@ -150,6 +150,11 @@ func (l *Loop) receive(clock time.Time, began quic.Time) (more bool) {
 			l.endpoint.Advance(now)
 		}
 	}
+	if len(l.backlog.kept) > 0 {
+		l.endpoint.SetBacklog(l.waited)
+	} else {
+		l.endpoint.SetBacklog(0)
+	}
 	if more {
 		l.readable.Store(true)
 	} else {
