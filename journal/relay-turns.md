@@ -80,6 +80,6 @@ The floor of 650 µs assumed 30 packets an answer, so it is now a little lower. 
 ## Wrong guesses, and what was not built
 
 - **That cold memory makes a chunk dear.** With the caches emptied, QUIC's core takes 1.7 µs to send one and 2.2 to take its acknowledgement. Fetching a burst's connections ahead cut the first to 0.9, which is 14 µs an answer.
-  That needs `unsafe` on the ciphers' memory, and was not kept. The trial is `experiments/relay/prefetch.patch`. For the same reason an answer is still four records, and not one.
+  That needs `unsafe` on the ciphers' memory, and was [taken up only later](relay-tail.md). An answer is still four records, and not one.
 - **Links owned by each loop** were not built. A reader that takes the turn removes the same hop, and keeps one link for all loops.
 - **Fewer acknowledgements and heartbeats** would save about two packets an answer, and phones judge a relay's health by them.

@@ -215,3 +215,17 @@ func TestALongBurstGoesOnAfterEachPauseThoughNoDatagramComes(t *testing.T) {
 		}
 	}
 }
+
+func TestQuicGoIsServedByALoopThatKeepsFallingBehind(t *testing.T) {
+	config, clientTLS := patientEcho(t)
+	g, _ := quictest.Serve(t.Context(), t, "127.0.0.1:0", 1, config)
+	l := g.Loops()[0]
+	l.Do(func() { l.OnTurnEnd(func() { time.Sleep(3 * time.Millisecond) }) })
+	var phones sync.WaitGroup
+	for range 8 {
+		n := newNAT(g.Addr())
+		conn := must(dial(t, n, n.to, clientTLS))
+		phones.Go(func() { echo(t, conn, 100_000) })
+	}
+	phones.Wait()
+}
