@@ -63,6 +63,13 @@ func testSimulation(t *testing.T, replicas int, p plot) {
 	}
 }
 
+// Three of five disks are lost, and the only survivor in reach has never joined.
+func TestAReplicaThatNeverJoinedReusesNoLostTerm(t *testing.T) {
+	if s, err := simulate(27011311, MostReplicas, sound, mostDisksLost); err != nil || s.Losses == 0 {
+		t.Errorf("after %d losses: %v", s.Losses, err)
+	}
+}
+
 // With -rates, this reports how often each flaw is caught.
 func TestEachPartOfTheRuleIsNeeded(t *testing.T) {
 	for _, f := range []flaw{trustsOwnDisk, ignoresTerm, ignoresLast, asksOnePeer, reusesRun, noGenerations, sendsThenSyncs, pairsNoRuns, restoresInOneEra, keepsUnmarked, skipsNoTerms, keepsLostCommits} {

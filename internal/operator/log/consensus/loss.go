@@ -12,11 +12,11 @@ import (
 // lostTerms is more terms than a majority can go through while it logs nothing that a witness sees.
 const lostTerms = 1 << 14
 
-// sharesLoss reports whether this replica's disk is empty, and a peer's too, in a log that is not new. The terms that
-// the two had reached may then be unknown to the rest, so it skips them.
+// sharesLoss reports whether this replica has logged nothing, and a peer's disk is empty, in a log that is not new. The terms that
+// a majority had reached may then be unknown to the rest, so it skips them.
 func (c *Core) sharesLoss() bool {
 	empty := func(p *peer) bool { return p.reported && p.last.Before(genesis) }
-	return c.promise.Term > 0 && c.last().Before(genesis) && slices.ContainsFunc(c.peers, empty)
+	return c.promise.Term > 0 && !genesis.Before(c.last()) && slices.ContainsFunc(c.peers, empty)
 }
 
 // contradicts reports whether a present leader's log lacks an entry that this replica has applied. Raft never looks
