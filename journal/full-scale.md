@@ -116,6 +116,18 @@ The median is steadier, at 6 to 7 ms over the control's.
 **The zone's loss no longer fed on itself,** but the load was also a fifth lower and the gateways six more. So this run does not show that the mend works, and only the test bed does.
 The interrupted answers are about as many as the lost nodes held. Most of the 28 failures were deadlines, 30 to 45 s after the cut began, and we did not trace them.
 
+## The third sitting
+
+These questions were written down first.
+
+1. **With a zone cut off at 60,000 questions a second, does the fabric now refuse the excess and recover?** We will say yes if no promise breaks, if gateways that fall behind answer `overloaded` and do not blame live seats,
+   if datagrams do not fall back to links, and if waits and errors are back at their earlier level within 10 s of the cut's end. The workload's own rows stay as they are.
+2. Does `peak.json` at `full` still lose no question, after the latest fixes?
+
+One machine cannot answer the first. It carries a twelfth of the load, and it has no tunnel, which is where the queue stood. The collapse also ran through the whole fleet: each node fell back for dozens of gateways, and redraws moved load between them.
+The second sitting showed that a lighter load or a larger layout proves nothing. So we take the first sitting's layout of 164 hosts, chosen from 183 in the same way, which is also the smallest that has carried this load.
+Hosts differ between sittings. So if the new code holds, `0ae1132c` will get the same cut on the same hosts, to show whether they can still bring a collapse about.
+
 ## What we did not run
 
 `long-chats.json` at `full`, 120,000 a second, a platform process for each seat, relays on hosts of their own, and a cut that takes a zone's relays too.
