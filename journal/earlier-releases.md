@@ -8,7 +8,8 @@ The manual gives each figure once, with no history. This entry has the compariso
 | `peak.json` at 30,000 a second | `94284a4` |
 | `fleet-rollout.json` | `232f37f` |
 | `faults-in-overload.json` shedding questions | `65a7568` |
-| Beside its peers, which were OpenPCC `5091029` and Cloudflare's gateway `25c69b9`; the long log; a new leader | `fe4cb46` |
+| Beside its peers, which were OpenPCC `5091029` and Cloudflare's gateway `25c69b9` | `afac27ed` at 500 a second, and `0a192053` at 1,000 |
+| The long log; a new leader | `fe4cb46` |
 
 On `mobile.json` at `one_machine`, `65151fa` took 260 ms for a warm device and 384 for any, with no pauses of the link.
 

@@ -4,6 +4,7 @@
 
 Two targets name other systems: a tenth of OpenPCC's CPU an answer, and no more in relay, gateway and ledger than Cloudflare's OHTTP gateway takes behind nginx.
 CPU a request falls with load and varies with Go's settings, so either could be met or missed by choosing the rate. Both are **missed** at every rate that was tried.
+They were later eased to a quarter and to twice, and [those are missed too](#with-the-relays-and-the-gateways-loops).
 
 ## Method
 
@@ -17,7 +18,7 @@ A run is 2 s of warm-up (3 for ours) and 5 s scored, so a p99 rests on 50 to 1,5
 - **Quiet:** the machine was 100% idle just before, and no other heavy process showed in samples during the later rounds. The one-minute load average was still falling from earlier work, from 196 to 18.
   Another drill ran between the first round and the rest.
 
-The peers' code and the scripts that build and drive them are not in this repository.
+The peers' code is not in this repository. The first scripts were lost, and `experiments/peers` was written again from this entry.
 
 | Peer | Changed or set | In whose favour |
 |---|---|---|
@@ -103,7 +104,16 @@ batches for free. At 15,000, which the machine can now just carry, one whole run
 
 ## After the third
 
-It was repeated again on `fe4cb46`: [the figures](../docs/performance.md#beside-its-peers). At 8,000 our p99 was 16 to 24 ms, where `e9a03a3` had given 9, and `short` at 15,000 had gone from 269 ms to 1,484.
+It was repeated again on `fe4cb46`.
+
+| System | Rate | µs an answer | p99, ms |
+|---|---|---|---|
+| Ours | 1,000 | 2,524, 2,748, 2,261 | 6.3, 6.4, 6.3 |
+| OpenPCC | 1,000 | 8,413, 7,954, 7,780 | 39.7, 19.4, 19.2 |
+| Ours | 8,000 | 1,272, 1,275, 1,252 | 16.5, 17.7, 24.1 |
+| Cloudflare, tuned | 8,000 | 404, 411, 426 | 3.6, 4.3, 5.7 |
+
+At 8,000 our p99 was 16 to 24 ms, where `e9a03a3` had given 9, and `short` at 15,000 had gone from 269 ms to 1,484.
 We suspected the new rule for adding processors, and ran three builds in turn at 8,000, minutes later:
 
 | Build | p99, ms | µs an answer |
@@ -114,6 +124,41 @@ We suspected the new rule for adding processors, and ran three builds in turn at
 
 The old code was now as slow, so at 8,000 the difference is the machine's from one hour to the next. We did not repeat 15,000.
 `peak` at `one_machine_tuned` went from 2.2% errors to none, and still fails on its waits.
+
+## With the relay's and the gateway's loops
+
+The aims were now a quarter of OpenPCC and twice Cloudflare. No quiet machine had the peers' sources, so `experiments/peers` ran on eight cores that other work shared, and timed only CPU.
+A run is 5 s of warm-up and 15 s scored, with Poisson arrivals and no bursts. Ours used real clients. The peers' changes are those above, but that OpenPCC's health checks are as shipped.
+Each of their servers had `GOGC=400` and `GOMAXPROCS=1`. In one run of each, that was cheaper for them than 3: 4,711 against 5,807 µs for OpenPCC at 300, and 413 against 592 for Cloudflare at 1,000.
+
+Every sitting, in order. No answer was wrong, and none of ours failed.
+
+| Our commit; load average | Rate | System | µs an answer | Ours over theirs, by medians |
+|---|---|---|---|---|
+| `0b212ce7`; 126 to 383 | 300 | Ours | 2,716, 2,457, 2,678 | |
+| | | OpenPCC, which fell behind in the third | 4,937, 4,250, 5,210 | 0.54 |
+| `afac27ed`; 212 to 404 | 1,000 | Ours; its relay, gateway and ledger | 1,890, 2,048, 1,360; 1,105, 1,165, 733 | |
+| | | Cloudflare; with TLS | 361, 445, 400; 574, 501, 537 | 2.8; 2.1, for those three |
+| `afac27ed`; 68 to 93 | 500 | Ours | 2,439, 2,810, 2,620 | |
+| | | OpenPCC | 4,531, 4,923, 4,355 | **0.58** |
+| `0a192053`; 31 to 102 | 1,000 | Ours; its relay, gateway and ledger | 1,749, 1,850, 2,140; 1,047, 1,090, 1,364 | |
+| | | Cloudflare; with TLS | 494, 361, 418; 552, 533, 411 | **2.6; 2.05,** for those three |
+| | | OpenPCC, which answered only 410 to 760 a second, and failed 216 | 6,142, 6,283, 4,712 | Not an equal rate |
+
+The last row would have given 0.30, but the fault is the test's. One processor cannot sign for 1,000 questions a second in OpenPCC's bank.
+
+| Median µs an answer | Roles |
+|---|---|
+| Ours, at 500 | Gateway 606, ledger 596, node 498, relay 451, issuer 212, log 175, platform 74 |
+| Ours, at 1,000 | Gateway 408, ledger 372, node 463, relay 310, issuer 170, log 82, platform 32 |
+| OpenPCC, at 500 | Bank 1,489, router 918, gateway 725, node 511, relay 446, spent credits 260, auth 184 |
+| Cloudflare, at 1,000 | Gateway 316, nginx 102. With TLS, 377 and 156 |
+
+Our figure at 1,000 is about a quarter below `fe4cb46`'s, yet the ratio to OpenPCC rose from 0.32. The rate is half as high, and OpenPCC's figure fell by over two fifths.
+Part of that fall is its single processor, so the earlier "tuned" setting flattered us. The rest may be the busy machine, on which processes sleep less.
+Between 500 and 1,000 a second, one more answer costs us about 1,100 µs, and the other 0.8 of a core does not grow with load. So these rates are our worst, and no higher one was run.
+
+One trial put OpenPCC's bank at 6,242 µs, because its 64 new wallets were still filling. The script now waits until the servers are idle.
 
 ## The interfaces
 
