@@ -198,7 +198,9 @@ func gatewayFault(need question.Need, head *bhttp.Response, content []byte) ques
 	}
 	switch {
 	case !known, cause == question.Final && need == question.Part:
-		return PathFault(veiled{"the gateway could not pass the question on", p})
+		f := PathFault(veiled{"the gateway could not pass the question on", p})
+		f.Starting = need == question.Bundle && p.Code == problem.Unavailable
+		return f
 	case cause == question.Final:
 		return fault(cause, Unavailable, veiled{"the gateway would not pass the question on", p})
 	case p.Code == problem.TokenSpent:

@@ -85,6 +85,7 @@ func (m *Machine) Failed(now time.Time, f Facts, id ID, fault Fault) {
 	if id != 0 && fault.Cause >= Seat {
 		m.backOff.disprove(Offline, OldView)
 	}
+	m.seat.excused = fault.Starting || fault.Cause == Overloaded
 	if r.need == Part && fault.Cause != Final {
 		m.failPart(now, f, r, fault)
 		return

@@ -80,6 +80,7 @@ type seat struct {
 	history historyState
 
 	lookedUp   bool          // a refusal has had the question ask whether the manifest still lists the seat
+	excused    bool          // the last failure may be that of a fleet that is starting, and no bundle has come since
 	misses     int           // see Misses
 	strikes    int           // refusals in a row that blame the seat
 	struck     time.Time     // when the first of them came
@@ -226,6 +227,9 @@ func (m *Machine) planMove(now time.Time, f Facts) Action {
 		return m.giveUp()
 	case m.awaitRestart(now, f):
 		return m.plan(now, f)
+	case m.seat.excused && f.View.Bars && !m.seat.held && f.View.Gateway && !f.Elsewhere:
+		// Other seats may be down too, so the question asks a gateway before it pays for one.
+		return m.need(now, f, Send{Need: Bundle})
 	case f.View.Bars:
 		return Move{}
 	case m.attempts == m.call.MaxAttempts || m.awaitsEviction(now):

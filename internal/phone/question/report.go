@@ -219,6 +219,7 @@ func (m *Machine) Replied(now time.Time, id ID, bundle []byte) {
 }
 
 func (m *Machine) takeBundle(bundle []byte) {
+	m.seat.excused = false
 	m.seat.bundle = bundle
 	m.seat.cached = false
 	m.seat.admitted = false

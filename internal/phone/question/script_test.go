@@ -121,6 +121,7 @@ func faultOf(a args) Fault {
 	return Fault{
 		Cause: cause, Err: errors.New(a[0]), Lasting: cause == Offline || cause == Untrusted || cause == OldView,
 		RetryAfter: a.duration("retry-after"), Reset: a.has("reset"), Spent: a.has("spent"), Repeated: a.has("repeated"), Bundle: []byte("new"),
+		Starting: a.has("starting"),
 	}
 }
 

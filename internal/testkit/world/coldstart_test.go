@@ -10,6 +10,7 @@ import (
 
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/testkit/world"
+	"larchmere.example/blindlot/internal/verify/attest"
 )
 
 // All nodes are down for 20 s and return over 24 s, while the manifest lists them and phones keep asking.
@@ -51,6 +52,23 @@ func TestASlowColdStartCostsPhonesNoRedraws(t *testing.T) {
 		}
 		if status, err := c.Status(); err != nil || status.Redraws != 4 {
 			t.Errorf("%d redraws are left: %v", status.Redraws, err)
+		}
+	})
+}
+
+// The region's gateways take the loss for a cold start, and blame no seat. No manifest closes the pool here.
+func TestLeavingARegionWhoseNodesHaveAllDiedCostsOneRedraw(t *testing.T) {
+	world.Simulate(t, world.Config{Regions: []world.Region{{"eu", 8}, {"us", 8}}}, func(t *testing.T, w *world.World) {
+		c := newClientOn(t, w, "phone", "eu", "us")
+		if a, err := c.Ask(t.Context(), []byte("before")); err != nil || a.Pool != "eu" {
+			t.Fatalf("%+v, %v", a, err)
+		}
+		for seat := range attest.Seat(8) {
+			w.Node(seat).Crash()
+		}
+		time.Sleep(time.Second)
+		if a, err := c.Ask(t.Context(), []byte("during")); err != nil || a.Pool != "us" || a.Draws != 2 {
+			t.Errorf("%+v, %v", a, err)
 		}
 	})
 }

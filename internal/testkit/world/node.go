@@ -11,6 +11,7 @@ import (
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/launch"
 )
 
@@ -30,6 +31,7 @@ type Node struct {
 	life     context.Context // ends when the machine crashes
 	kill     context.CancelFunc
 	platform *platform
+	release  attest.Measurement // which it keeps while its seat is out
 }
 
 // Node returns a seat's node, which it starts if there has been none.
@@ -254,9 +256,11 @@ func (p *platform) Quote(ctx context.Context, key []byte) ([]byte, error) {
 	default:
 	}
 	latest := w.cosigned()
-	_, release := latest.manifest.Seat(n.Seat)
+	if state, release := latest.manifest.Seat(n.Seat); state != manifest.Out {
+		n.release = release
+	}
 	p.quote = attest.Quote{
-		Seat: n.Seat, Measurement: release, HPKEKey: key, Checkpoint: latest.checkpoint, Expiry: time.Now().Add(quoteLife).Truncate(time.Second),
+		Seat: n.Seat, Measurement: n.release, HPKEKey: key, Checkpoint: latest.checkpoint, Expiry: time.Now().Add(quoteLife).Truncate(time.Second),
 	}
 	p.bundle, p.asked = w.Sign(p.quote), false
 	w.changed.Broadcast()

@@ -14,6 +14,7 @@ import (
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/node"
+	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/phone/transport"
 	"larchmere.example/blindlot/internal/testkit/simnet"
 	"larchmere.example/blindlot/internal/testkit/world"
@@ -25,6 +26,10 @@ import (
 func newClient(t *testing.T, w *world.World) *blindlot.Client { return newClientOn(t, w, "phone") }
 
 func newClientOn(t *testing.T, w *world.World, machine string, regions ...string) *blindlot.Client {
+	return newWatchedClient(t, w, machine, nil, regions...)
+}
+
+func newWatchedClient(t *testing.T, w *world.World, machine string, watcher *client.Watcher, regions ...string) *blindlot.Client {
 	cfg, err := blindlot.ParseConfig(world.Allow(w.DeviceConfig(), regions...))
 	if err != nil {
 		t.Fatal(err)
@@ -32,7 +37,8 @@ func newClientOn(t *testing.T, w *world.World, machine string, regions ...string
 	via := transport.New(transport.Config{
 		Roots: w.Roots(), Dial: w.Net.Start(machine).DialContext, Proxy: func(*http.Request) (*url.URL, error) { return nil, nil },
 	})
-	c, err := blindlot.New(cfg, blindlot.Options{Storage: blindlot.MemoryStorage(), Transport: via})
+	newWatched := client.NewWatched.(func(*blindlot.Config, blindlot.Options, *client.Watcher) (*blindlot.Client, error))
+	c, err := newWatched(cfg, blindlot.Options{Storage: blindlot.MemoryStorage(), Transport: via}, watcher)
 	if err != nil {
 		t.Fatal(err)
 	}
