@@ -74,7 +74,7 @@ Its new questions then say that they are waiting, and the relay holds those befo
 | Refusing all after 10 s | 289 | 309 | 571 |
 | **Holding busy devices at once, and refusing all after 10 s** | 259 | 918 | 0 |
 
-`busy-devices.json` plays the like. On `68e117b`, 881 questions ended as `steering-suspected` and refusals took 7.1 s at p99. Now none did, but refusals took 4.1 s, so **it still fails its limit of 2 s**: 80 of 1,733 failed at their seats, after several attempts.
+`busy-devices.json` plays the like. On `68e117b`, 881 questions ended as `steering-suspected` and refusals took 7.1 s at p99. Now none did, but refusals took 4.1 s, so **it still fails its limit of 2 s**: 80 of 1,733 failed at their seats, after several attempts. [A later entry](full-nodes-and-late-refusals.md) has the cause and the fix.
 
 | Not built | Why |
 |---|---|
@@ -104,5 +104,5 @@ Its new questions then say that they are waiting, and the relay holds those befo
 - Refusing within 2 s and waiting out a burst of 8 s cannot both hold for nodes. A question from the first 10 s of a lasting shortage can fail at its deadline.
 - Those in the room are served in no order. A few wait 20 s and then fail, or start too late for a long answer.
 - A burst of over six seconds of work fails its excess, where `68e117b` kept phones waiting. At twice the capacity for 20 s, before the last three changes, it failed 785 of 6,150 and we 2,514.
-- TCP connections and released phones state no priority before the handshake. Any client can claim any priority.
+- TCP connections and released phones state no priority before the handshake. Any client can claim any priority, [up to its share](false-priorities.md).
 - A question that drew ahead and is then refused counts toward the alarm, as the draw's rules demand.

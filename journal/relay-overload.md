@@ -59,4 +59,4 @@ Before that limit, all five failed when eight drills shared one guest, and `over
 - Questions from an overload's first two seconds, and those of a mild one, can be refused after more than 2 s.
 - A relay cannot tell a resume from a new question before the handshake.
 - Released phones take a QUIC refusal as a reason to try TCP.
-- A question that is waiting in a cold start still pays if its seat leaves the manifest. The simulation has no controller, so that share is not measured.
+- A question that is waiting in a cold start still pays if its seat leaves the manifest. The simulation has no controller, so that share is not measured. [A later entry](cold-start-redraws.md) measures it.
