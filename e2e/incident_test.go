@@ -62,8 +62,9 @@ func TestIncidentABadReleaseHaltsInItsTrial(t *testing.T) {
 			if defect == "garbles" { // The others must halt with no help from the release.
 				model.Test.Questions = []launch.TestQuestion{{Ask: "a known question", Expect: "^Echo: a known"}}
 			}
+			model.Args = append(model.Args, "--defect", "none") // so that no release halts merely on an unknown flag
 			f, phones := startModelFleet(t, 9, model)
-			model.Args = append(model.Args, "--defect", defect)
+			model.Args[len(model.Args)-1] = defect
 			bad := f.publish(fmt.Sprintf(`{"model": %s}`, must(json.Marshal(model))))
 			phones.wantAllRight("in the rollout", func() {
 				rollout := spawn(t, command(t.Context(), "release", "rollout", "--dir", f.dir, bad), f.Path("rollout.txt"))
@@ -71,7 +72,8 @@ func TestIncidentABadReleaseHaltsInItsTrial(t *testing.T) {
 				case <-rollout.done:
 				case <-time.After(5 * time.Minute):
 				}
-				if code, p := rollout.stop(syscall.SIGKILL), f.status().Rollout; code != 1 || p.Phase != api.Halted || p.Moved > 0 {
+				code, p := rollout.stop(syscall.SIGKILL), f.status().Rollout
+				if t.Logf("%d seats failed: %s", len(p.Failed), p.Reason); code != 1 || p.Phase != api.Halted || p.Moved > 0 {
 					t.Errorf("the rollout exited %d: %+v", code, p)
 				}
 			})
@@ -240,6 +242,9 @@ func TestIncidentOneQuestionInTwoHundredFailsAndAnAlertFires(t *testing.T) {
 		t.Error("other questions than those failed")
 	}
 	metrics.wantFiring("QuestionsFailing", true)
+	if release := f.status().Releases[0]; release.Failed == 0 {
+		t.Errorf("status counts no failure against the release: %+v", release)
+	}
 }
 
 func TestIncidentABalancerSendsTheProxyProtocolAndAnAlertFires(t *testing.T) {
