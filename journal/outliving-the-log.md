@@ -37,6 +37,7 @@ The deputy uses the leader's client of the witnesses and its search of their par
 `e2e.TestADayWithoutTheLog` kills all three replicas of a real fleet, and puts every clock forward to 1, 6 and 23 hours. At each, an issuer, a gateway, a relay and a platform
 are killed and started, and an old phone and a new one are answered. At 25 hours the phone says `stale-log`. It is answered again once the log returns. It plays no load, and repeats a question that fails while the fleet wakes from a jump.
 At that return one seat of three left the manifest for one entry, and the monitor said so.
+[A later test](incidents.md) plays six hours under load.
 
 ## What is left
 
