@@ -116,7 +116,9 @@ func TestNPMChatPage(t *testing.T) {
 	t.Fatal("the demo did not say how to open its page")
 }
 
-// BenchmarkNPM is BenchmarkPython for the npm package.
+// BenchmarkNPM is BenchmarkPython for the npm package. "plain" is Chromium without Playwright's DevTools.
 func BenchmarkNPM(b *testing.B) {
-	timeBesideGo(b, map[string]*exec.Cmd{"node": node(b, "timer.js", "node"), "chromium": chromium(b, "timer.js", "chromium")})
+	timeBesideGo(b, map[string]*exec.Cmd{
+		"node": node(b, "timer.js", "node"), "chromium": chromium(b, "timer.js", "chromium"), "plain": chromium(b, "timer.js", "plain"),
+	})
 }

@@ -196,6 +196,7 @@ func timeBesideGo(b *testing.B, timers map[string]*exec.Cmd) {
 			return took, answer
 		}})
 	}
+	fresh := true
 	for _, size := range []int{3_000, 400_000, 7_000_000} {
 		b.Run(fmt.Sprint(size/1000, "KB"), func(b *testing.B) {
 			text, image := strings.Repeat("why ", min(size, 3000)/4), ""
@@ -220,11 +221,12 @@ func timeBesideGo(b *testing.B, timers map[string]*exec.Cmd) {
 			b.ReportMetric(0, "ns/op")
 			for name, all := range times {
 				b.ReportMetric(medianMillis(all), name+"-ms")
-				if size == 3_000 { // A new client still compiles its code and fills its wallet.
+				if fresh { // A new client still compiles its code and fills its wallet.
 					b.ReportMetric(medianMillis(all[:1]), name+"-first-ms")
 					b.ReportMetric(medianMillis(all[:min(len(all), 11)]), name+"-first11-ms")
 				}
 			}
+			fresh = false
 		})
 	}
 }

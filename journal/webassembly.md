@@ -38,7 +38,7 @@ Deleting the finalizer would let a dropped answer keep its node. It now watches 
 
 Leaving out Go's HTTP/2, which neither transport uses, took the download from 3.48 to 3.37 MB with Brotli. The unused QUIC client is still linked.
 
-The aim was that Chromium add under 40 ms to a question of 3 KB. **That is not shown.** On a quiet machine it added 45, 39 and 51 ms. An earlier commit, run alternately, added 38 and 36 ms, and 339 in a run that held only the first question.
+The aim was that Chromium add under 40 ms to a question of 3 KB. **The first version missed that.** On a quiet machine it added 45, 39 and 51 ms. An earlier commit, run alternately, added 38 and 36 ms, and 339 in a run that held only the first question.
 The mistake was a time limit of 4 s, which the browser's start used up, so each median is of at most twelve questions of a new worker. With 80 questions a run, at a load average of 75 to 125, it added 64 to 76 ms to Go's 14.
 
 A trace of warm questions on that busy machine shows about 30 ms from the worker's receipt of one to its answer:
@@ -59,11 +59,15 @@ So we cut the trips to the browser's storage. Builds ran side by side in a rando
 | **That read made with the lock, no wait for a release, and one lock for two updates in a row** | 55.9, 56.1 | 46.3, 44.6 |
 | The same in a Chromium with no DevTools attached | 52.6, 52.3 | 43.9, 42.6 |
 
-We had expected the single read to gain the most, and alone it gained nothing here, and 3.6 ms in a third run. The last row shows that Playwright itself costs 3.5 ms. The benchmark still uses it, so its figures err on the high side.
+We had expected the single read to gain the most, and alone it gained nothing here, and 3.6 ms in a third run. The last row shows that Playwright itself costs 3.5 ms. At 7 MB it costs 0.7 s. The benchmark now times Chromium both ways.
 A lock passes on only once, or a tab with many open questions could starve the others.
 
 What is left, in ms on that machine: the three strict writes 7, two locks with their reads 4.5, curve arithmetic 5, and the two requests 14. A relaxed write would save 1 ms each, and could bring back a spent redraw.
 A state of 1 KB in place of 38 would save 0.7 ms each. WebCrypto's Ed25519 would be a second verifier. None of those was built.
+Nor was a save that returns at once, and holds back every request and answer until it is durable. It would gain about 4 ms, and break the rule of `Storage` on which the redraw budget rests.
+A profile that has the compiler inline the curve's multiplications took a signature from 0.41 and 0.44 ms to 0.30 in two runs, and gained nothing in a third. That is 1.5 ms a question, and it would depend on line numbers in Go's library.
+
+With DevTools, Chromium now added 43, 41 and 38 ms at a load average of 95 to 200, and 37, 34 and 38 ms at 70 to 110. Without them it added 32, 32 and 35 ms in those last runs. So the margin is thin on a busy machine.
 
 ## An abort that looked like an answer's end
 
