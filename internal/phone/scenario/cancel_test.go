@@ -1,0 +1,44 @@
+package scenario
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/testkit/fabrictest"
+)
+
+// A relay that is stopping finishes its answers, and takes no new request.
+func TestKnownIssueACancelIsLostIfOneRelayRefusesIt(t *testing.T) {
+	simulateFleet(t, 2, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		freed := make(chan struct{})
+		f.Engine = func(ctx context.Context, _ *fabrictest.Question, write fabrictest.Writer) error {
+			defer close(freed)
+			return errors.Join(write("a"), sleep.For(ctx, time.Hour))
+		}
+		var refuseOne atomic.Bool
+		f.Intercept = func(req *http.Request) (*http.Response, error) {
+			if strings.HasPrefix(req.URL.Host, "relay") && refuseOne.Swap(false) {
+				return nil, errors.New("connection refused")
+			}
+			return nil, nil
+		}
+		stream, err := p.Stream(t.Context(), []byte("q"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Second)
+		refuseOne.Store(true)
+		closed := time.Now()
+		stream.Close()
+		if <-freed; time.Since(closed) < 7*time.Second {
+			t.Fatalf("the node was free after %v", time.Since(closed))
+		}
+	})
+	t.Skip("expected to fail: the cancel goes to no other relay, so the node stops only once it has had no reader for 8 s")
+}
