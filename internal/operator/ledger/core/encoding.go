@@ -41,6 +41,7 @@ func AppendSpends(b []byte, shard uint16, spends []Spend) []byte {
 // ParseSpends decodes spends into the room of buf.
 func ParseSpends(data []byte, buf []Spend) (shard uint16, spends []Spend, err error) {
 	d := message(data)
+	d.otherVersion = d.otherVersion || d.shape != Three // a list of spends names no shape
 	shard, spends = d.u16(), buf[:0]
 	for d.more() && len(spends) < MaxSpends {
 		spends = append(spends, Spend{d.epoch(), d.u64(), d.u64()})
