@@ -59,8 +59,13 @@ func (c *Call) End(now Time, e Ending) (_ Record, cancel *Request) {
 	a := &c.attempt
 	mayRun := a.state == attemptStarted || a.state == attemptSealed && a.unsettled > 0
 	if mayRun && !c.answer.ended {
-		if cancel, _ = c.newRequest(now, question.Send{Need: question.Message, Relay: c.requests.relay, QUIC: c.machine.UsesQUIC()}); cancel != nil {
+		send := question.Send{Need: question.Message, Relay: c.requests.relay, QUIC: c.machine.UsesQUIC()}
+		if cancel, _ = c.newRequest(now, send); cancel != nil {
 			cancel.Inner = c.seat.sealed.Cancel()
+			send.Relay, send.Avoid = "", []string{cancel.Server} // A relay that is stopping finishes its answers, and takes no cancel.
+			if cancel.Else, _ = c.newRequest(now, send); cancel.Else != nil {
+				cancel.Else.Inner = cancel.Inner
+			}
 		}
 	}
 	if e.Failure != nil {

@@ -43,6 +43,7 @@ type Request struct {
 	Mode    ohttp.Mode
 	Inner   Inner
 	Message *seal.Message // Inner, if the reply may be the answer
+	Else    *Request      // for a cancel, what to send if this reaches no gateway
 
 	// Meter may be set before the driver lets go of the Device.
 	Meter Meter

@@ -86,6 +86,8 @@ func (r *run) sendAside(request *call.Request, received func(context.Context, *c
 	x.received = func(_ []seal.Chunk, o *call.Offer) { received(ctx, o) }
 	r.client.inBackground(func() {
 		defer cancel()
-		_ = x.do(ctx)
+		if f := x.do(ctx).Fault; f != nil && f.Cause < question.Seat && request.Else != nil {
+			r.sendAside(request.Else, received)
+		}
 	})
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // A relay that is stopping finishes its answers, and takes no new request.
-func TestKnownIssueACancelIsLostIfOneRelayRefusesIt(t *testing.T) {
+func TestACancelThatOneRelayRefusesGoesThroughAnother(t *testing.T) {
 	simulateFleet(t, 2, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
 		freed := make(chan struct{})
 		f.Engine = func(ctx context.Context, _ *fabrictest.Question, write fabrictest.Writer) error {
@@ -36,9 +36,8 @@ func TestKnownIssueACancelIsLostIfOneRelayRefusesIt(t *testing.T) {
 		refuseOne.Store(true)
 		closed := time.Now()
 		stream.Close()
-		if <-freed; time.Since(closed) < 7*time.Second {
+		if <-freed; time.Since(closed) > time.Second {
 			t.Fatalf("the node was free after %v", time.Since(closed))
 		}
 	})
-	t.Skip("expected to fail: the cancel goes to no other relay, so the node stops only once it has had no reader for 8 s")
 }
