@@ -104,7 +104,13 @@ func playChats(b *testing.B, sides [2]string, first, count, atOnce int, played *
 			for from := 0; from < count; from += atOnce {
 				var asking sync.WaitGroup
 				for i := from; i < min(from+atOnce, count); i++ {
-					asking.Go(func() { played[side][first+i] = append(played[side][first+i], chats[i][side].ask(b, questions[i])) })
+					asking.Go(func() {
+						got := chats[i][side].ask(b, questions[i])
+						played[side][first+i] = append(played[side][first+i], got)
+						if testing.Verbose() { // so that a run which is cut short still tells something
+							b.Logf("side %d chat %d turn %d: %d ms, %d tokens read", side, first+i, turn+1, got.firstToken.Milliseconds(), got.read)
+						}
+					})
 				}
 				if asking.Wait(); b.Failed() {
 					b.FailNow()
