@@ -26,8 +26,8 @@ type slotTable struct {
 	saved *savedChats
 	// taken has an item for each slot in use, so that requests wait for one in their order of arrival.
 	taken chan struct{}
-	// These count the tests that found every slot in use, and so left the choice to the server.
-	straysBegun, straysEnded atomic.Uint64
+	// These count the tests that found every slot in use, and so left the choice to the server. One is settled once it has a slot, or has ended.
+	straysBegun, straysSettled atomic.Uint64
 	// turns counts the requests that have had a slot.
 	turns atomic.Uint64
 
@@ -41,7 +41,7 @@ type slot struct {
 	inUse bool
 	// tenancy says whose words the slot holds. If it names no chat they may be anybody's.
 	tenancy
-	// cleared says that it has had no request since its checkpoints were dropped, and strays is what straysEnded was before that.
+	// cleared says that it has had no request since its checkpoints were dropped, and strays is what straysSettled was before that.
 	cleared bool
 	strays  uint64
 }
@@ -87,8 +87,13 @@ func (t *slotTable) test(ctx context.Context, via *server, r chat.Request, each 
 		return t.completeIn(ctx, via, t.choose(salt{}), salt{}, r, each)
 	default:
 		t.straysBegun.Add(1)
-		defer t.straysEnded.Add(1)
-		return via.completeAndStay(ctx, unshared(), r, each)
+		// From its first event it has a slot, and whatever clears that slot waits for it.
+		settle := sync.OnceFunc(func() { t.straysSettled.Add(1) })
+		defer settle()
+		return via.completeAndStay(ctx, unshared(), r, func(event *chat.Completion) error {
+			settle()
+			return each(event)
+		})
 	}
 }
 
@@ -142,7 +147,7 @@ func (t *slotTable) vacate(ctx context.Context, s *slot, size int64) func() {
 	}
 	return func() {
 		if save(ctx, s.id) == nil {
-			s.tenancy, s.strays = tenancy{}, t.straysEnded.Load()
+			s.tenancy, s.strays = tenancy{}, t.straysSettled.Load()
 			s.cleared = t.saved.clear(ctx, s.id) == nil
 		}
 	}
@@ -151,7 +156,7 @@ func (t *slotTable) vacate(ctx context.Context, s *slot, size int64) func() {
 // handOver leaves a slot either to the given chat, with what there is for it to reuse, or to none. It saves the chat that was there.
 // If it has taken the chat from a file, it returns what that held.
 func (t *slotTable) handOver(ctx context.Context, s *slot, owner salt, public bool) (contents, error) {
-	former, strays := s.tenancy, t.straysEnded.Load()
+	former, strays := s.tenancy, t.straysSettled.Load()
 	cleared := s.cleared && s.strays == strays
 	s.cleared = false
 	if former.current(t.idle) && former.owner == owner {

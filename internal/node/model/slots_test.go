@@ -319,6 +319,42 @@ func TestALlamaThatIgnoresTheChoiceOfSlotIsServedWithNoCache(t *testing.T) {
 	})
 }
 
+// A test that found every slot in use may leave checkpoints in any, but only until it has one: a later clearing waits for it.
+func TestATestOnAFullServerSpoilsRestoresOnlyUntilItHasASlot(t *testing.T) {
+	for slotted, reused := range map[bool]int{true: 603, false: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newSlottedServer(t).start(t, launch.Cache{})
+			table := s.Engine.slots
+			// The first chat loses its slot, and will be restored to another than the server's first, which the test takes.
+			for number := 1; number <= 4 || table.slots[0].id == 0; number++ {
+				mustTurn(t, s.Engine, number, signed(number))
+			}
+			for range s.locks {
+				table.taken <- struct{}{}
+			}
+			if !slotted {
+				s.locks[0] <- struct{}{}
+				time.AfterFunc(time.Minute, func() { <-s.locks[0] })
+			}
+			var test sync.WaitGroup
+			defer test.Wait()
+			test.Go(func() {
+				table.test(t.Context(), &s.server, oneToken(chatOfWords("ua")...), func(*chat.Completion) error {
+					time.Sleep(10 * time.Second)
+					return nil
+				})
+			})
+			time.Sleep(time.Second) // for the server to read it
+			for range s.locks {
+				<-table.taken
+			}
+			if got := mustTurn(t, s.Engine, 1, signed(1)); got.reused != reused {
+				t.Errorf("with a test that has a slot: %v, the chat got %+v", slotted, got)
+			}
+		})
+	}
+}
+
 func TestSlowPhonesInEverySlotFailNoTest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newSlottedServer(t).start(t, launch.Cache{})
