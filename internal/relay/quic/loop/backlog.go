@@ -6,8 +6,9 @@ import (
 )
 
 const (
-	// A loop is behind once a datagram has waited for backlogAfter. A phone that hears nothing for 25 ms dials TCP too.
-	backlogAfter = 10 * time.Millisecond
+	// A loop is behind once a datagram has waited for backlogAfter. One that is nearly full often has shorter queues,
+	// and a phone that was refused at once would meet the same queue at its second try.
+	backlogAfter = 50 * time.Millisecond
 	// Such a loop reads up to readsAhead batches for each that it takes from its backlog. So hellos cannot shut the rest out.
 	readsAhead, backlogBatch = 3, 16
 	// Past either of these bounds, datagrams stay in the socket.

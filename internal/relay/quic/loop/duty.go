@@ -1,15 +1,20 @@
 package loop
 
 import (
+	"runtime"
 	"sync"
 	"time"
+
+	"larchmere.example/blindlot/internal/relay/quic"
 )
 
 const (
 	// fewLetters take less time to deliver than another thread takes to wake.
 	fewLetters = 12
-	// A loop works for shortestRun to longestRun before it pauses. The runtime preempts a longer run.
-	shortestRun, longestRun = 500 * time.Microsecond, 10 * time.Millisecond
+	// A loop works for shortestRun to longestRun before it lets other goroutines have its processor. The runtime preempts a longer run.
+	shortestRun, longestRun = time.Millisecond, 10 * time.Millisecond
+	// burstRun is how long a loop sends a burst before it lets the links be read.
+	burstRun = 500 * time.Microsecond
 )
 
 // A duty is the right to take a loop's turns. One goroutine has it at a time, and none waits for it.
@@ -61,35 +66,37 @@ func (l *Loop) notice() {
 	}
 }
 
-// work takes turns until nothing is left to do or its run is over, and gives the duty up. A loop that has stopped keeps it for good.
+// work takes turns until nothing is left to do, and gives the duty up. A loop that has stopped keeps it for good.
 func (l *Loop) work() {
-	until := l.Busy() + shortestRun
-	if l.paused {
-		until = l.Busy() + runAfter(l.now().Sub(l.pausedAt))
-	}
-	for !l.stopped {
-		if (!l.turn() || l.Busy() >= until && l.pause()) && l.duty.leave() {
+	began := l.Busy()
+	for until := began + shortestRun; !l.stopped; {
+		if (!l.turn() || l.Busy()-began >= burstRun && l.pause()) && l.duty.leave() {
 			return
+		}
+		if l.Busy() >= until {
+			left := time.Now()
+			runtime.Gosched() // the readers of links may share this processor
+			until = l.Busy() + runAfter(time.Since(left))
 		}
 	}
 	close(l.handedOver)
 }
 
-// pause leaves the rest of the work to the next notice, which it brings about. It reports false if the loop has stopped.
+// pause leaves the rest of a burst to the alarm, which it sets for now, unless datagrams are waiting too. It reports whether it did.
 //
-// Go looks at the network only when a processor has nothing to run, or after 10 ms. So a mere yield would leave first bytes
-// in their links' sockets, and the other loops' datagrams in theirs. Admission would take that wait for a busy machine's.
+// Go looks at the network only when a processor has nothing to run. So a mere yield would leave an answer's first bytes
+// in their link's socket until the burst had ended.
 func (l *Loop) pause() bool {
-	if l.stopped {
+	if l.stopped || l.readable.Load() {
 		return false
 	}
-	l.paused, l.pausedAt = true, l.now()
-	l.socket.ring()
+	l.alarm = 0
+	l.socket.setAlarm(-quic.TimerSlack)
 	return true
 }
 
-// runAfter returns how long a loop works after a pause that kept it away for so long.
+// runAfter returns how long a loop works after a yield that kept it away for so long.
 //
-// A pause lets all that can run go first, which may be hundreds of TCP handshakes. With short runs a loop would
+// A goroutine that yields waits for all that can run, which may be hundreds of TCP handshakes. With short runs a loop would
 // then fall seconds behind, and phones that heard nothing over QUIC would start yet more of those.
 func runAfter(away time.Duration) time.Duration { return min(max(away, shortestRun), longestRun) }

@@ -37,9 +37,6 @@ type Loop struct {
 	readable atomic.Bool
 	alarm    quic.Time
 	err      error // the socket's
-	// paused says that work was left at pausedAt, and has not all been done since.
-	paused   bool
-	pausedAt quic.Time
 
 	waited            time.Duration
 	burstBegan        quic.Time
@@ -115,7 +112,6 @@ func (l *Loop) turn() (more bool) {
 	if more || l.stopped || l.endpoint.Postponed() {
 		return true
 	}
-	l.paused = false
 	if next != quic.Never && (l.alarm < next || l.alarm > next.Add(quic.TimerSlack)) {
 		l.alarm = now.Add(l.socket.setAlarm(next.Sub(now)))
 	}

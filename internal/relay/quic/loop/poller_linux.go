@@ -11,13 +11,13 @@ import (
 	"larchmere.example/blindlot/internal/relay/quic"
 )
 
-// A poller waits for a socket's datagrams, an alarm and a bell, as one descriptor in Go's own poller.
+// A poller waits for a socket's datagrams and for an alarm, as one descriptor in Go's own poller.
 //
 // The socket itself must stay out of that. Go asks to hear when a socket can be written, Linux says so after each
 // datagram that it has sent, and a thread then wakes for nothing. Moving one of Go's timers wakes a thread too.
 type poller struct {
-	set         *os.File
-	alarm, bell int
+	set   *os.File
+	alarm int
 }
 
 func newPoller(socket int) (*poller, error) {
@@ -29,18 +29,13 @@ func newPoller(socket int) (*poller, error) {
 	if err != nil {
 		return nil, errors.Join(os.NewSyscallError("timerfd_create", err), unix.Close(set))
 	}
-	bell, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
-	if err != nil {
-		return nil, errors.Join(os.NewSyscallError("eventfd", err), unix.Close(set), unix.Close(alarm))
-	}
 	event := &unix.EpollEvent{Events: unix.EPOLLIN}
 	err = errors.Join(
 		unix.SetNonblock(set, true), // so that Go polls it
 		unix.EpollCtl(set, unix.EPOLL_CTL_ADD, socket, event),
 		unix.EpollCtl(set, unix.EPOLL_CTL_ADD, alarm, event),
-		unix.EpollCtl(set, unix.EPOLL_CTL_ADD, bell, event),
 	)
-	p := &poller{set: os.NewFile(uintptr(set), "poller"), alarm: alarm, bell: bell}
+	p := &poller{set: os.NewFile(uintptr(set), "poller"), alarm: alarm}
 	if err != nil {
 		return nil, errors.Join(err, p.close())
 	}
@@ -65,12 +60,4 @@ func (p *poller) setAlarm(wait time.Duration) time.Duration {
 	return wait
 }
 
-// ring is cheaper than an alarm for now, which takes an interrupt. The bell's count has 64 bits, so it is never read.
-func (p *poller) ring() {
-	one := uint64(1)
-	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(p.bell), uintptr(unsafe.Pointer(&one)), unsafe.Sizeof(one)) // it fails only for a bad argument
-}
-
-func (p *poller) close() error {
-	return errors.Join(p.set.Close(), unix.Close(p.alarm), unix.Close(p.bell))
-}
+func (p *poller) close() error { return errors.Join(p.set.Close(), unix.Close(p.alarm)) }

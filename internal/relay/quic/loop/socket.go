@@ -16,8 +16,6 @@ type socket interface {
 	watch(notice func()) error
 	// setAlarm replaces the alarm, and returns its wait, which may be up to [quic.TimerSlack] longer.
 	setAlarm(wait time.Duration) time.Duration
-	// ring brings about a notice at once. The alarm stays as it is.
-	ring()
 	// read returns datagrams that are valid until the next read, and whether more may be waiting. It never waits.
 	read() (datagrams []datagram, more bool, err error)
 	// A Sender's datagrams may wait for flush. One that cannot be sent is lost.
@@ -54,14 +52,11 @@ type plainSocket struct {
 	waiting chan datagram
 	last    [1]datagram
 	alarm   *time.Timer
-	bell    chan struct{}
 	closed  chan struct{}
 }
 
 func onePlain(c net.PacketConn, err error) ([]socket, error) {
-	return []socket{&plainSocket{
-		PacketConn: c, waiting: make(chan datagram, 1), alarm: time.NewTimer(0), bell: make(chan struct{}, 1), closed: make(chan struct{}),
-	}}, err
+	return []socket{&plainSocket{PacketConn: c, waiting: make(chan datagram, 1), alarm: time.NewTimer(0), closed: make(chan struct{})}}, err
 }
 
 func (s *plainSocket) watch(notice func()) error {
@@ -69,8 +64,6 @@ func (s *plainSocket) watch(notice func()) error {
 		for {
 			select {
 			case <-s.alarm.C:
-				notice()
-			case <-s.bell:
 				notice()
 			case <-s.closed:
 				return
@@ -93,13 +86,6 @@ func (s *plainSocket) watch(notice func()) error {
 func (s *plainSocket) setAlarm(wait time.Duration) time.Duration {
 	s.alarm.Reset(wait)
 	return wait
-}
-
-func (s *plainSocket) ring() {
-	select {
-	case s.bell <- struct{}{}:
-	default: // a notice is already due
-	}
 }
 
 func (s *plainSocket) read() ([]datagram, bool, error) {

@@ -16,8 +16,7 @@ const readTime = 100 * time.Microsecond
 // A floodedSocket always has more datagrams waiting, and each read takes readTime.
 type floodedSocket struct {
 	socket
-	rings int
-	sent  [][]byte
+	sent [][]byte
 }
 
 func (*floodedSocket) read() ([]datagram, bool, error) {
@@ -26,7 +25,6 @@ func (*floodedSocket) read() ([]datagram, bool, error) {
 }
 
 func (s *floodedSocket) Send(_ quic.Path, p []byte) { s.sent = append(s.sent, bytes.Clone(p)) }
-func (s *floodedSocket) ring()                      { s.rings++ }
 func (*floodedSocket) flush()                       {}
 
 type silentHandler struct{ quic.ConnHandler }
@@ -72,23 +70,6 @@ func TestABurstStandsAsideForDatagramsButNotForEver(t *testing.T) {
 		}
 		if took := time.Since(began); took < burstPatience || took > burstPatience+2*readTime {
 			t.Errorf("the burst left after %v", took)
-		}
-	})
-}
-
-func TestAFloodedLoopPausesAndThenWorksForAsLongAsItWasAway(t *testing.T) {
-	flood(t, func(t *testing.T, l *Loop, s *floodedSocket, _ *quic.Conn) {
-		for i, c := range []struct{ away, run time.Duration }{
-			{time.Second, shortestRun}, // it had not paused
-			{0, shortestRun},
-			{3 * time.Millisecond, 3 * time.Millisecond},
-			{time.Second, longestRun},
-		} {
-			time.Sleep(c.away)
-			began := time.Now()
-			if l.notice(); time.Since(began) != c.run || s.rings != i+1 {
-				t.Errorf("after %v away it worked for %v, and has rung %d times", c.away, time.Since(began), s.rings)
-			}
 		}
 	})
 }
