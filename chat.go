@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"larchmere.example/blindlot/internal/wire/chat"
 )
 
@@ -55,12 +57,10 @@ func callerOf(req *http.Request) (c chat.Caller) {
 
 // holderOf returns what lasts of a key. Of a JWT, which apps renew within a chat, that is its subject.
 func holderOf(key string) string {
-	var claims struct {
-		Subject string `json:"sub"`
-	}
+	var claims map[string]jsontext.Value // Some providers write the subject as a number.
 	if parts := strings.Split(key, "."); len(parts) == 3 {
-		if payload, err := base64.RawURLEncoding.DecodeString(parts[1]); err == nil && chat.Decode(payload, &claims) == nil {
-			return claims.Subject
+		if payload, err := base64.RawURLEncoding.DecodeString(strings.TrimRight(parts[1], "=")); err == nil && chat.Decode(payload, &claims) == nil {
+			return string(claims["sub"])
 		}
 	}
 	return key

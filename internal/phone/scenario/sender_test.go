@@ -69,6 +69,9 @@ func TestOnlyItsOwnSendersRetryGoesToAStoppedRequestsSeat(t *testing.T) {
 	}
 	pairs := map[string]pair{
 		"a renewed JWT":           {chat.Path, jwt(`{"sub":"ann","exp":1}`), jwt(`{"exp":2,"sub":"ann"}`), true},
+		"a numbered user's JWT":   {chat.Path, jwt(`{"sub":7,"exp":1}`), jwt(`{"sub":7,"exp":2}`), true},
+		"another number's JWT":    {chat.Path, jwt(`{"sub":7}`), jwt(`{"sub":8}`), false},
+		"a renewed, padded JWT":   {chat.Path, header("Authorization", "eyJ9.eyJzdWIiOiJhbm4ifQ==.1"), header("Authorization", "eyJ9.eyJzdWIiOiJhbm4ifQ==.2"), true},
 		"a new cache key":         {chat.Path, field("prompt_cache_key", "1"), field("prompt_cache_key", "2"), true},
 		"one user's embeddings":   {chat.EmbeddingsPath, field("user", "ann"), field("user", "ann"), true},
 		"another's JWT":           {chat.Path, jwt(`{"sub":"ann"}`), jwt(`{"sub":"bob"}`), false},
