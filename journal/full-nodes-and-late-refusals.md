@@ -31,8 +31,24 @@ Two changes to the phone were not built. Giving up at the second refusal breaks 
 | Before | 4,252 ms | 42 of 881 | 0.894 |
 | After | 114 ms | 8 of 899 | 0.844 |
 | After | 169 ms | Not counted | 0.793 |
+| After, on quieter cores | 10 ms | Not counted | 0.844 |
 
 Goodput falls because a node with a longer queue counts as busy for longer, so relays let fewer in.
+
+## The other workloads
+
+`busy-nodes.json` failed once on saturated cores, where its rows held and the generator shed 5,300 questions. It passed once on quiet ones.
+
+**`overload.json` has not been seen to pass with this change.** It needs a goodput of 0.8, and its nodes need whole cores.
+
+| Patient queue | Goodput | Median wait before the surge | Control, p90 |
+|---|---|---|---|
+| 4 s | 0.77 | 9 to 19 ms | 3.6 ms |
+| 4 s | 0.655 | 49 to 81 ms | 8.7 ms |
+| 1 s, on earlier code | 0.907 | 14 to 15 ms | 3.1 ms |
+| 1 s, on the same code as the first two | 0.91 | Not noted | 2.7 ms |
+
+We think that other programs took the cores: the second run was slow before any queue formed. While an answer takes under 62 ms, as there on free cores, both limits give a queue of 16. But these runs alone do not clear the change.
 
 ## What is left
 
