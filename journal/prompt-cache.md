@@ -115,6 +115,50 @@ The direct server shared one with our other work. The tables further up may have
 The counts do hold: every run read two tokens a chat more than the direct server. Runs of the whole model with ten open chats were stopped unfinished, and by then our server had used 1.3 and 2 times the other's CPU.
 We think that their first round outlasted the cache's ten idle minutes, and did not confirm it.
 
+## Both sides alike
+
+The benchmark had a second bias. The sides alternated at each request, so half of our early saves ran beside the direct server's turn and slowed that. Each side now plays a turn of all chats, and pays for its own.
+
+We timed the steps on the whole model, with 3,900 tokens and two threads on busy cores, four times each:
+
+| Step | ms | On the way to the first token |
+|---|---|---|
+| Reading 89 new tokens | 1,980 to 2,210 | On both sides |
+| Saving 90 MB | 51 to 77 | Only if the next turn comes at once. The direct server always waits for its copy |
+| Clearing the checkpoints, which is one token | 69 to 81 | Likewise, and ours alone |
+| Restoring | 26 to 37 | On both sides, in some form |
+| Rendering the chat's outline | 6 to 11 | Ours alone |
+
+So the swap is a few percent of a real turn. The model of one layer overstates it: its output layer is nearly all of its weights, and clearing runs that once more.
+
+**The outline is gone for plain chats.** The node tries their outlines of up to 32 turns at its start, and knows them by a digest. Remembering users' outlines would cover tools too, but the time would tell another chat's shape.
+**The clearing stays.** An empty slot's file may show by its size whether a model has checkpoints, but a wrong guess mixes two chats. The platform could read the architecture and add `--ctx-checkpoints 0`, which is safe, to save one token a turn. We built neither.
+
+These are single runs. The medians of turn 20 are in ms:
+
+| Model, and cores | Version | Open chats, and at once | Proxy | Direct | Ratio |
+|---|---|---|---|---|---|
+| One layer, overloaded | With the outline | 2, 1 | 244 | 209 | 1.17 |
+| | | 10, 1 | 278 | 215 | 1.30 |
+| | | 10, 4 | 648 | 588 | 1.10 |
+| One layer, two cores of its own | With the outline | 10, 1 | 258 | 234 | 1.10 |
+| | Without | 10, 1 | 260 | 243 | 1.07 |
+| Whole, busy | Without | 2, 1 (seven chats) | 2,838 | 2,746 | 1.03 |
+| | | 10, 1 | 2,762 | 2,706 | 1.02 |
+
+The outline's gain is within the noise. The proxy's extra wait went from 24 to 17 ms at turn 20 and from 16 to 6 at turn 10, but from 12 to 24 at turn 2.
+Five runs of the whole model on quiet cores again met a limit, of 440 s. We had expected six threads to be five times as fast as one, though two had been only 1.4 times.
+
+### The node's own test emptied the cache
+
+With the whole model and four asking at once, 24 of 134 later turns were read from their start, and the model read **2.7 times** the direct server's tokens. The small model had never shown that.
+The misses came in two runs, each from about 10 s after the server became busy, which is when the node tests it. A test that finds every slot in use names none, and the table discarded every restore until that test had ended.
+Each miss makes batches of ten seconds, and the test gets one token a batch, so the misses kept it open.
+
+A test can leave checkpoints only in the slot that it gets, and clearing that slot waits for it. So it now counts only until its first event. `TestATestOnAFullServerSpoilsRestoresOnlyUntilItHasASlot` failed before.
+A run with the fix, stopped in turn 12, missed in none of 107 later turns, and read 30,894 tokens against 30,876. It had three threads for two, so it is not the same trial, and we inferred the cause from the code and the times.
+Its ratios were 0.77 to 1.04, and 0.76 at turn 1, which we do not take for a gain. Our prompts reach the server one by one, and the direct server's share a batch, which may lower our median.
+
 ## What the sums showed
 
 We expected the cache to remove nearly all of the reading at full scale. It does only if memory allows: a GPU that takes 4.7 questions a second, each with 0.8 GB of state, needs 1.1 TB to keep a chat for a person's usual five minutes.
