@@ -68,9 +68,11 @@ func compete(t *testing.T, streams ...stream) (passed []float64) {
 	return passed
 }
 
+var claims = []refusal.Priority{refusal.Unstated, refusal.New, refusal.Waiting, refusal.Begun}
+
 func TestNoPriorityWinsAHostMoreThanItsShareOfTheGateways(t *testing.T) {
 	for _, c := range []struct{ host, phones float64 }{{1, 0.5}, {5, 0.5}, {2, 0.05}} {
-		for _, claim := range []refusal.Priority{refusal.Waiting, refusal.Begun} {
+		for _, claim := range claims {
 			resumes := c.phones / 10
 			got := compete(t, asking(c.host, claim, only(host)), asking(c.phones, refusal.New, anyPhone), asking(resumes, refusal.Begun, anyPhone))
 			fair, phones := 1/(c.host+c.phones+resumes), (10*got[1]+got[2])/11
@@ -83,13 +85,20 @@ func TestNoPriorityWinsAHostMoreThanItsShareOfTheGateways(t *testing.T) {
 }
 
 func TestNoPriorityWinsAHostMoreThanItsShareOfTheHandshakes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const phones, hostLoad = 0.5, 2
-		fates := play(usual, stage{load: phones, length: 12 * time.Second, hostLoad: hostLoad, claim: refusal.Begun})
-		if got := count(fates, 7*time.Second, 17*time.Second); got.goodput < phones/(phones+hostLoad) {
-			t.Errorf("%+v", got)
+	const phones, hostLoad = 0.5, 2
+	goodput := map[refusal.Priority]float64{}
+	for _, claim := range claims {
+		synctest.Test(t, func(*testing.T) {
+			fates := play(usual, stage{load: phones, length: 12 * time.Second, hostLoad: hostLoad, claim: claim})
+			goodput[claim] = count(fates, 7*time.Second, 17*time.Second).goodput
+		})
+	}
+	for _, got := range goodput {
+		if got < phones/(phones+hostLoad) {
+			t.Fail()
 		}
-	})
+	}
+	t.Logf("phones' goodput, by the host's claim: %v", goodput)
 }
 
 func TestPhonesThatShareAnAddressKeepTheirPriorities(t *testing.T) {
