@@ -451,3 +451,29 @@ Its own harness is deleted. "The bed" is `server/scenario/gateway`, whose storie
 | The phone's limit of lines, over the root and the binding together | The same limit for each | **Looser:** together they have about 30,550. But the binding [no longer links the root](lines-of-the-phone.md), so no app links both |
 | `ControllerAtScale` had 15 minutes to come up | Two phases of 15 minutes | **Looser.** CI does not run it at that size |
 | `e2e.TestABinaryThatTwoDisksLose…` killed the third replica at once | It first waits until that has the fleet's first binary | It failed once, when both binaries were rightly reported lost. The checks are the same |
+
+## A last reading of the phone's tests
+
+A model that had written none of them read every changed line of the 109 Go test files of `68e117b` that have changed, moved or gone in the root, `mobile`, `interop`, `phone`, `verify`, `wire`, `base` and `node/model`.
+It compared each test that moved with its namesake, and looked for each dropped schema case. It did not compare `testkit`, or most tests that are newer than that release. These verdicts are model-reviewed.
+It found no eased time limit, seed or load, and no new skip of an ordinary test, beyond those above. These changes were not yet listed.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestEachProgramLinksOnlyWhatItMay` | The node may also link `server/datagram`, `server/respond`, `wire/envelope/unpack` and `wire/timing`; the relay `wire/timing` and `wire/varint`; the phone `wire/timing` | **Looser:** the node's datagrams are more code to audit. No program gained an outside library, and the relay lost quic-go |
+| The proxy's cases `GET /models` and `GET /v1/models/org/gpt` | The test's stand-in client now writes the replies that they expect | **Looser:** they show only that the proxy passes those requests on. The logic moved to the client, where `interop`'s tests of pools and of the npm package ask for models |
+| `draw.TestFailuresInFlightTogetherEachCountAgainstTheirSeat` | Deleted | Justified. Run: it fails, since its six chats now draw six seats where they shared one. `TestIdenticalRequestsThatFailTogether…` has the nearest case that is left |
+| `transport.TestAnAdmittedPhoneKeepsItsPlaceWhenQUICIsRefused`, `TestOverloadIsAStandardRefusal` | The relay has no room, or no UDP, where it was short of CPU | The same assertions. The first no longer tries an admitted phone at a relay that is short of CPU |
+| `TestKnownIssueASeatThatFailsAButtonReadsThreeChats` | Gone with its fault | Stricter: `TestAVictimsButtonGivesABadSeatOneChatForADraw`. The same file gained three known issues of unnamed chats |
+| `model.TestNoQuestionEndsLlama` | A pattern with no anchors need no longer be refused | Justified: `TestLlamaFollowsAPatternWithoutAnchors` wants it answered |
+| `model.TestAConstrainedAnswerThatAHealthyServerFails…` | `model-failed` for `rejected` | As strict: `TestANodesSealedVerdictIsFinal` covers both |
+| `schema.TestWhatIsCompiledAllowsTheValues…` | It reads `oneOf` as `anyOf` | As strict: so did the old checker |
+| `proxy.TestARetryThatComesBefore…`, `TestAnsweredRequestsOnOpenConnections…` | They count draws, where they counted ties | As strict: a retry now has its own tie to the same draw |
+| The two known issues `…TheSeatConfirmsAGuessAt…` | Ordinary tests, and a narrower known issue | Stricter |
+| npm's "aborting and closing…" | `canceled`, with the `AbortError` as its cause | Justified: the old assertion was the fault |
+| npm's unusable state in Chromium | A database without its store, for one of version 99 | As strict: it must still give `storage-failed`. A newer version has its own test |
+| `deploy`'s chart test, and `held.TestALingeringAnswer…` | Another file name, and another signature | As strict |
+| `BenchmarkNPM` | It also times Chromium without DevTools | Fair: the page times the same call, each answer is checked, and the old side stays. Only the old side compares with earlier figures. Those were medians of 5 to 12 questions, so `first11` is their match |
+| `BenchmarkPython`, async | The event loop's start and stop are no longer timed | Fair: no app pays that for each question. 0.1 to 0.2 ms of the gain comes from the method |
+| `BenchmarkLongChats` | One side plays a turn of every chat before the other begins | Fair, but what a side does after its last answer of a turn can still delay the other's first |
+| `admit.TestNoPriorityWinsAHostMoreThanItsShare…`, both new since that release | At the gateways the host claims two of the four priorities, and at the handshakes only the highest | Was looser, for no stated reason. The originals are restored, and pass |
