@@ -116,7 +116,7 @@ The median is steadier, at 6 to 7 ms over the control's.
 **The zone's loss no longer fed on itself,** but the load was also a fifth lower and the gateways six more. So this run does not show that the mend works, and only the test bed does.
 The interrupted answers are about as many as the lost nodes held. Most of the 28 failures were deadlines, 30 to 45 s after the cut began, and we did not trace them.
 
-## The third sitting
+## A third sitting, which did not take place
 
 These questions were written down first.
 
@@ -127,6 +127,28 @@ These questions were written down first.
 One machine cannot answer the first. It carries a twelfth of the load, and it has no tunnel, which is where the queue stood. The collapse also ran through the whole fleet: each node fell back for dozens of gateways, and redraws moved load between them.
 The second sitting showed that a lighter load or a larger layout proves nothing. So we take the first sitting's layout of 164 hosts, chosen from 183 in the same way, which is also the smallest that has carried this load.
 Hosts differ between sittings. So if the new code holds, `0ae1132c` will get the same cut on the same hosts, to show whether they can still bring a collapse about.
+
+**Both questions are still open.** We asked for the hosts 25 minutes later than planned, and so for only 164, with no spares. None could be started, and no time was left to ask again. The failed start cost 35 core-hours.
+Nothing later than `d9f7ffbb` has run on separate machines.
+
+### Its rehearsals
+
+Eight network namespaces played `zone-loss.json` at 400 questions a second on 60 nodes and three gateways, on eight cores of a busy machine. A firewall cut one zone off from 30 to 70 s.
+From 20 s to the end, a token bucket with 3 s of queue let each gateway receive only 125% of the packets that it had before. So two gateways could not carry the load. Two earlier tries failed on faults of our scripts.
+
+| One run each | `afac27ed` | `c95307d6` |
+|---|---|---|
+| Failed, of 44,811; those refused as `overloaded` | 4,440; 4,271 | 3,102; 2,990 |
+| Answers a second, in the cut's worst 5 s | 274 | 281 |
+| p99 wait of answered questions, in the worst 5 s | 10.6 s | 21.5 s |
+| The same, from 10 s after the cut's end | 3.8 s | 3.4 s |
+| Datagrams a second, in the worst 10 s, from about 4,200 | 2,205 | 1,153 |
+| `seat-unavailable` a second, at most; late in the cut | 361; 21 | 413; 30 |
+| Verdict | Failed every row | Failed every row |
+
+No promise broke, the excess was refused, and failures ended within 5 s of the cut's end. Relays made most of the refusals, and gateways few.
+**The waits did not recover within 10 s,** though the buckets were still in place then. We traced neither that nor the dips in datagrams. Each p99 is the worst or second worst of about 100 questions.
+`c95307d6` had a change to the relay that was later taken out, and the final code was not rehearsed. Nor was `0ae1132c`, so we do not know that this set-up could cause a collapse.
 
 ## What we did not run
 
