@@ -124,3 +124,25 @@ func TestABadConfigurationNamesItsKey(t *testing.T) {
 		}
 	}
 }
+
+// Serve calls Vacate with an answer unfinished only after launch.LongestStop.
+func TestANodeThatHasGivenUpWaitingStillKeepsItsEngine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		release := make(chan struct{})
+		n := newNode("", func(context.Context, *Question, Answer) error {
+			<-release
+			return nil
+		})
+		g := ask(n, sealed(n, 0))
+		synctest.Wait()
+		if n.Vacate(); n.Health().Vacated || n.Health().Open != 1 {
+			t.Errorf("with a question in its engine: %+v", n.Health())
+		}
+		close(release)
+		err := <-g.ended
+		time.Sleep(time.Second)
+		if n.Vacate(); err != nil || !n.Health().Vacated {
+			t.Errorf("once the answer has ended with %v: %+v", err, n.Health())
+		}
+	})
+}
