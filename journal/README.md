@@ -170,6 +170,12 @@ So are its paths and the names of its tests: older entries come from before the 
 - [full-scale](full-scale.md): The full scale
 - [separate-machines](separate-machines.md): Runs on separate machines
 - [flaky-tests](flaky-tests.md): Tests that failed now and then, and the stages of CI
+- [relay-tail](relay-tail.md): What waits behind what in a relay
+- [last-sweep](last-sweep.md): The last sweep: workloads, simulations, fuzzing and the scripts of old bugs
+- [incidents](incidents.md): The runbook's incidents, under load
+- [full-nodes-and-late-refusals](full-nodes-and-late-refusals.md): Full nodes and late refusals
+- [false-priorities](false-priorities.md): False priorities
+- [cold-start-redraws](cold-start-redraws.md): Redraws in a cold start
 - [quick-ci](quick-ci.md): CI in 17 minutes
 - [test-bed](test-bed.md): One test bed, with the real servers
 - [promise-check](promise-check.md): Checking every promise on the final code

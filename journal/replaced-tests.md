@@ -477,3 +477,43 @@ It found no eased time limit, seed or load, and no new skip of an ordinary test,
 | `BenchmarkPython`, async | The event loop's start and stop are no longer timed | Fair: no app pays that for each question. 0.1 to 0.2 ms of the gain comes from the method |
 | `BenchmarkLongChats` | One side plays a turn of every chat before the other begins | Fair, but what a side does after its last answer of a turn can still delay the other's first |
 | `admit.TestNoPriorityWinsAHostMoreThanItsShare…`, both new since that release | At the gateways the host claims two of the four priorities, and at the handshakes only the highest | Was looser, for no stated reason. The originals are restored, and pass |
+
+## A last review of the servers' tests
+
+A model that had written none of them read each change since `68e117b` to that release's tests of the servers, `e2e`, `drill` and `audit`, and compared each moved test with its namesake.
+It did not read `node/model`, the deleted harnesses, or the deleted tests of the ledger's handover, the relay's trains and the controller's vouching. These verdicts are model-reviewed, and a row says when something was run. No workload or stored fixture changed.
+
+These are looser, and are not listed above.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestANodeKeepsItsSeatWhileItsEngineHasAQuestion` | It stops the node for 50 s, where it called `Vacate` | A real loss, though a table above says "same cases". Run: its package passes with the rule in `Vacate` removed. `TestANodeThatHasGivenUpWaiting…` restores it |
+| `TestPhonesThatLeaveSpoilNoOtherAnswer` | Its phones still leave within 20 ms, but on the simulated clock most answers have ended by then | A real loss. Run: 5 of 89 timed departures cut a request, and 78 of 92 did on `68e117b`, on a busy machine. Its truncated uploads are the same |
+| `e2e.TestTheControllerAtScale` | It waits two minutes for standby connections, and does not count the fewest live seats in that time | Looser: a leader no longer dies soon after the fleet comes up |
+| `economy.TestABurstyLoadGetsItsProcessorsSooner` | It wanted a third processor at the first look, with 1.2 busy. It wants a second within 30 looks and not within 3, with 0.7 busy | Changed on purpose: a passing peak no longer buys a processor |
+| `account.TestRules` | `"email_verified": "true"` is let in, where it was refused | Changed on purpose, and in the manual. `"false"` and `1` are refused |
+| `controller.TestOpensStateWithDebts…` | The state is stored again without `given_up` and `before`, where it was the same byte for byte | Justified: only the rollback that guessed used them |
+| `TestWhatIsReadLateJoinsATickThatIsOverdue` | It checks which tick is chosen, and not when that fires | Slightly looser |
+| `lean.TestALargeBodyCrossesALinkThatLosesPackets` | By its comment, it no longer makes the relay update its keys | The same assertions on less of the system |
+| `TestASeatAtTheEdgeOfAStrideSoonStopsMissingIt`, for a known issue | It passes over the first 10 answers | The fix is partial, as the threat model says. Run: with none passed over, 3 of its 4 paths fail |
+
+These new tests were changed after their drafts failed.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `e2e.TestIncidentTheWholeLogIsDownForSixHours` | 12 jumps of 30 minutes, for 6 of an hour, and longer stages | Right for a log's outage, with more restarts. Not as strict: the draft showed that [a machine which sleeps for an hour](incidents.md) serves an expired quote for up to 20 s. That is not fixed |
+| `e2e.TestIncidentABalancerSendsTheProxyProtocol…` | The mock balancer no longer resets connections | An easier load under the same assertion. Phones behind one that resets say `busy`. The runbook says so, and this test no longer plays it |
+| `world.TestASlowColdStartLeavesNinePhonesInTenTheirRedraws` | Nine in ten keep two redraws and half keep all, where nine in ten had to keep all | Looser, and its name claims more. Run: 491 of 600 phones kept all, and 3 runs of 20 met the first limit |
+
+These lose nothing.
+
+| Test | Change |
+|---|---|
+| `e2e.TestABinaryThatTwoDisksLose…` | Its new wait only sets up "exactly one binary is lost", and fails if the third replica never gets its copy |
+| `log.TestAFlippedBitInATileIsRepaired`, `TestARestoreThatTheLogHasOutrunErasesNothing` | Each waits for its precondition, and keeps its assertions |
+| `platform.TestKnownIssueSomeLinksAndTimesEndANode` | Its cases are in `TestAFileThatWasNeverWrittenEndsNoNode`. That of `touch -a` skips on an overlay |
+| `TestKnownIssueAnIdleGatewayThatIsFar…` | `TestAGatewayThatIsFarFromMostNodesRefusesNoQuestion` has the same story, and a real queue must still shed |
+| `admit.TestKnownIssueAHostThatClaimsToHaveBegun…` | `TestNoPriorityWinsAHostMoreThanItsShare…` have its load and more. Their limits were set after their results were seen. A narrower known issue remains |
+| `admit`'s other tests | They pass a source, which shifts the crowd's random sequence. Seeds, loads and limits are the same |
+| `e2e.TestADayWithoutTheLog` | Its set-up moved into shared functions |
+| `relay.TestARequestGoesOnInLargePieces` | Pieces of 33 KiB, for 17. The sizes are still exact |

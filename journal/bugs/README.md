@@ -297,6 +297,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [replaced-machine-still-accepted](replaced-machine-still-accepted.md): A replaced relay was still accepted
 - [replaced-replica-stays](replaced-replica-stays.md): A replaced ledger replica never exited
 - [replay-after-restart](replay-after-restart.md): A restarted relay forwarded a copied first flight
+- [replica-that-never-joined-reuses-a-term](replica-that-never-joined-reuses-a-term.md): A log replica that had never joined reused a lost term
 - [reserves-were-free](reserves-were-free.md): A changed client got more than its quota, every day
 - [restart-clears-a-doubted-view](restart-clears-a-doubted-view.md): A restart made a phone with a slow clock trust a view that it had doubted
 - [restart-outlasts-30-seconds](restart-outlasts-30-seconds.md): A turn that waited for its seat's restart outlasted the call's 30 s
@@ -353,6 +354,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [seat-out-under-floor](seat-out-under-floor.md): `seat out` neither refused nor returned
 - [seat-that-always-fails-goes-back](seat-that-always-fails-goes-back.md): A seat that failed on any release was sent back
 - [seats-left-on-the-old-release](seats-left-on-the-old-release.md): A finished rollout left seats on the old release
+- [second-former-node-hides-the-first](second-former-node-hides-the-first.md): An answer could not be resumed once its seat had changed nodes twice
 - [second-stop-forfeits-the-heir](second-stop-forfeits-the-heir.md): A second planned stop forfeits the heir
 - [server-home-outlives-platform](server-home-outlives-platform.md): A model server's files outlived its killed platform
 - [servers-choose-prepared-draw](servers-choose-prepared-draw.md): Servers could choose which prepared draw was used
