@@ -79,3 +79,6 @@ We had guessed that a quiet machine would not notice. This is `experiments/cpu/c
 | Four misses, with [the raw `getsockopt`](where-the-cpu-goes.md#a-last-pass) | 6.3, 6.6, 6.6 | **16.9, 18.9, 19.0** | 17.9, 19.6, 19.9 | 881, 931, 927 | 592, 613, 618 | 442, 471, 483 |
 
 So a few links in a hundred had moved. We think that misses come in bursts, and so the rule that ships takes eight, each of which counts for 80 ticks. With 64 it let 1.05% miss, which is over the test's limit.
+
+**That change did not win the delay back.** In [the last comparison](where-the-cpu-goes.md#the-last-comparison-with-68e117b), on another guest and 10 s longer, a chunk's p50 was 7.2 to 7.6 ms and its p99 20.5 to 20.9, which is worse than with four misses.
+So the guess of bursts was probably wrong: more links may simply miss about one tick in 100, which is where the rule acts. The two rules never ran side by side. A longer `GatewayLag` is the next thing to try.

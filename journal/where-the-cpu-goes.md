@@ -183,3 +183,45 @@ These variants ran side by side in `experiments/pacing`, three times, at 1,200 a
 
 We found nothing safe in the ledger or the issuer, and nothing that shortens the warm p99.
 The AVX2 kernel could pair the products of its reduction, as in Karatsuba's method. By its count of instructions that saves a tenth of a square, or under 1% of the fabric, and it was not built.
+
+## The last comparison with `68e117b`
+
+`68e117b` and `0f2148a8` played these in turn, three times, each with its own drill, on a 32-core EPYC guest without IFMA:
+
+    python3 experiments/cpu/cuts.py peak:2400:80:25 mobile:1500:100:40 peak:5000:200:30 mobile:4000:200:30
+
+**All four are cuts,** with no faults, `--probes 0.05`, and replays within 5 s. No promise broke. CPU is in µs an answer and waits are p99s in ms, on the cellular link for `mobile`. The control has two trips.
+
+| Cut | Commit | Stolen, % | Busy, % | Relay | Node | Gateway | Issuer | Ledger | All | Warm | Cold, or any for `mobile` | Photo | Chunk (p50) | Control | Failed |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| `peak`, 2,400/s | Old | 12.7 | 52 | 2,090 | 1,260 | 1,081 | 571 | 754 | 5,844 | 41.2 | 45.6 | 162 | 21.8 (5.6) | 10.6 | 0 |
+| | | 0.1 | 53 | 1,929 | 1,080 | 943 | 500 | 846 | 5,372 | 19.1 | 21.3 | 49 | 14.1 (5.1) | 6.9 | 0 |
+| | | 1.6 | 57 | 2,126 | 1,187 | 1,061 | 536 | 866 | 5,858 | 20.0 | 25.3 | 42 | 14.7 (5.1) | 7.4 | 0 |
+| | New | 0.5 | 39 | 1,151 | 940 | 626 | 499 | 402 | 3,696 | 19.4 | 25.1 | 50 | 20.6 (7.2) | 8.2 | 0 |
+| | | 0.3 | 38 | 1,146 | 956 | 626 | 490 | 406 | 3,702 | 19.0 | 23.7 | 51 | 20.9 (7.6) | 6.4 | 0 |
+| | | 0.6 | 39 | 1,151 | 943 | 631 | 497 | 405 | 3,708 | 20.0 | 22.5 | 49 | 20.5 (7.6) | 6.9 | 0 |
+| `mobile`, 1,500/s | Old | 12.1 | 43 | 2,931 | 1,662 | 1,294 | 588 | 997 | 7,608 | 116.4 | 166.8 | 178 | 20.2 (5.3) | 12.2 | 0 |
+| | | 0.1 | 46 | 2,880 | 1,469 | 1,198 | 535 | 1,033 | 7,233 | 85.5 | 144.9 | 174 | 12.5 (5.1) | 5.6 | 0 |
+| | | 0.2 | 40 | 2,795 | 1,526 | 1,209 | 529 | 1,040 | 7,219 | 87.7 | 146.6 | 178 | 14.3 (5.2) | 5.9 | 0 |
+| | New | 1.8 | 34 | 1,702 | 1,169 | 792 | 524 | 494 | 4,808 | 87.4 | 148.7 | 298 | 15.9 (6.9) | 7.1 | 0 |
+| | | 0.1 | 30 | 1,574 | 1,087 | 741 | 475 | 468 | 4,460 | 84.0 | 145.9 | 288 | 11.8 (6.7) | 5.1 | 0 |
+| | | 3.8 | 33 | 1,700 | 1,244 | 806 | 514 | 507 | 4,901 | 91.3 | 152.2 | 311 | 20.6 (8.0) | 10.0 | 0 |
+| `peak`, 5,000/s | Old | 11.0 | 73 | 1,634 | 1,387 | 851 | 625 | 330 | 4,899 | 11,440 | 11,920 | 12,770 | 1,866 (89) | 32.1 | 32,918 |
+| | | 6.2 | 77 | 1,489 | 1,295 | 799 | 561 | 318 | 4,520 | 11,320 | 11,810 | 15,640 | 1,245 (82) | 17.8 | 5,041 |
+| | | 1.6 | 81 | 1,469 | 1,248 | 799 | 552 | 349 | 4,469 | 1,878 | 2,454 | 5,980 | 1,089 (65) | 10.7 | 7,748 |
+| | New | 10.9 | 68 | 1,292 | 1,139 | 540 | 669 | 213 | 3,918 | ∞ | ∞ | ∞ | 281 (44) | 16.6 | 24,095 |
+| | | 0.4 | 80 | 1,199 | 948 | 542 | 491 | 221 | 3,445 | 1,970 | 4,100 | 1,655 | 143 (24) | 10.2 | 0 |
+| | | 0.5 | 79 | 1,199 | 937 | 535 | 494 | 218 | 3,427 | 4,137 | 4,309 | 3,848 | 182 (27) | 9.7 | 1 |
+| `mobile`, 4,000/s | Old | 9.9 | 68 | 2,305 | 1,707 | 1,078 | 655 | 495 | 6,331 | 1,381 | 1,373 | 1,724 | 630 (27) | 16.2 | 31,144 |
+| | | 11.4 | 67 | 2,396 | 1,727 | 1,071 | 649 | 506 | 6,445 | 1,251 | 1,286 | 1,395 | 760 (28) | 16.2 | 34,521 |
+| | | 4.4 | 74 | 2,383 | 1,581 | 1,031 | 626 | 523 | 6,226 | 1,030 | 1,033 | 1,118 | 546 (23) | 17.3 | 21,781 |
+| | New | 0.2 | 78 | 1,649 | 1,104 | 616 | 506 | 252 | 4,182 | 4,563 | 4,542 | 2,216 | 166 (21) | 9.7 | 1 |
+| | | 0.3 | 80 | 1,652 | 1,123 | 626 | 486 | 257 | 4,199 | 3,017 | 2,613 | 4,620 | 129 (21) | 9.8 | 2 |
+| | | 2.7 | 77 | 1,650 | 1,149 | 620 | 495 | 251 | 4,224 | 2,152 | 2,161 | 2,425 | 147 (22) | 11.7 | 1 |
+
+The last two cuts have about 141,600 and 114,800 questions. Three of the new commit's four failures at 4,000 a second were interrupted answers.
+
+- **The medians give 0.63 and 0.66, and half was asked.** The host stole more during the old commit's runs. The two quietest `peak` runs give 0.69, and the two quietest `mobile` runs 0.62.
+- **A chunk's p99 at 2,400 a second is now 21 ms, where `2ad021b5` had 11 to 14.** We put that down to [the new shifts](strides.md#a-seat-at-the-edge-of-a-stride).
+- **A warm photo on the cellular link has a p99 of about 300 ms, and had 178.** Each run has only a few dozen such probes, from the same seed. We have not traced it.
+- **Neither commit holds its waits at the two high rates.** The new one answered nearly all in five runs of six, and the old one in none. We did not record which role was behind.
