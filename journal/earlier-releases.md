@@ -102,3 +102,41 @@ The same 25 s of `peak.json`, three times each in turn: 3,374, 3,686 and 3,425 Â
 `a1683c86` had given 4,447, 4,361 and 4,216 against 5,847, 5,896 and 5,681, or 0.75. Since then came [strides](strides.md), [the relay's turns](relay-turns.md) and [cheaper light phones](cheap-phones.md).
 The last flatters us: those phones cost a relay 0.76 to 0.79 of what real ones do. If the release's cost it as much as real ones, the ratio is 0.67.
 The warm p99 was 21, 20 and 19 ms against 24, 18 and 18, so it has not improved.
+
+## Figures that left the manual
+
+These were measured before the data path moved onto loops, and not since.
+
+`mobile.json` and `chats.json`, on guests of 32 cores. The rows are text on the cellular link of 60 ms, in ms, and each cell gives every run.
+`make waits` plays the first column, whose two workloads here ran at the same time. [The journal](milliseconds.md#at-small) has three quieter runs of their first minute. The *cut* is [the one above](#cpu-on-one-machine), and is the only column of this version.
+
+| p99 added wait | Limit | `small` | `one_machine` | Its cut |
+|---|---|---|---|---|
+| A chat's later turn | 35 | 24 | 30.4 | |
+| A warm device | 90 | 86 | **121** | 87, 84, **91** |
+| Any device that holds tokens | 150 | 143 | **169** | 149, 146, **152** |
+| Any 20 s in which relays or gateways are lost, or links pause and change | 800 | 498, and 344 in `chats.json` | 511, and 399 in `chats.json` | |
+| The two-trip control | | 3.2 | 7.7 | 7.1, 5.1, 10.0 |
+
+No answer broke in these runs, and one of `one_machine`'s 268,682 questions missed its deadline. At `one_machine`, phones and servers keep the machine about 70% busy, half of it for the phones,
+and [a host that takes 3% of its time](milliseconds.md#on-one-full-machine) can double the warm figure.
+`dead-relays.json` is in CI, and an earlier commit passed it ten runs of ten.
+
+### Each state of a device
+
+`experiments/firsthop`, with `-proxy bin/blindlot -rtt 60ms`, runs `blindlot proxy` over a link of 60 ms, to a cluster of 16 nodes. Times are to the whole answer, so they include every round trip,
+the built-in inference and the phone's disk. The commit was earlier than [changes worth about 3 ms](milliseconds.md). 60 proxies ran with no loss and 150 with 1%, so each p99 is the worst or second worst sample.
+
+| The device | Round trips | Median; p99, ms | The same at 1% loss | KB up, down |
+|---|---|---|---|---|
+| Later turn, connected | 1 | 93; 103 | 86; 211 | 7.2, 3.2 |
+| Later turn, no connection | 1 | 99; 114 | 86; 162 | 9.3, 4.1 |
+| New chat, connected | 2 | 156; 164 | 151; 301 | 6.9, 5.1 |
+| New chat, no connection | 2 | 165; 177 | 159; 417 | 12.1, 6.8 |
+| Restarted, so no ticket | 3 | 235; 253 | 227; 415 | 13.7, 6.9 |
+| First contact | 5 | 376; 412 | 378; 839 | 18.3, 12.4 |
+
+| What | Figure | Method |
+|---|---|---|
+| A new log leader | 636 to 844 ms after a pause; 255 to 648 after a crash and restart; 15 to 48 after SIGTERM | Signals to real processes, 8 or 16 times each |
+| A lost zone's seats leave the manifest | In 0.47 to 0.95 s | One drill of 43 nodes |
