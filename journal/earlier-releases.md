@@ -105,7 +105,7 @@ The warm p99 was 21, 20 and 19 ms against 24, 18 and 18, so it has not improved.
 
 ## Figures that left the manual
 
-These were measured before the data path moved onto loops, and not since.
+These were measured before the data path moved onto loops, and not since. The cut's column is newer, and stays in the manual.
 
 `mobile.json` and `chats.json`, on guests of 32 cores. The rows are text on the cellular link of 60 ms, in ms, and each cell gives every run.
 `make waits` plays the first column, whose two workloads here ran at the same time. [The journal](milliseconds.md#at-small) has three quieter runs of their first minute. The *cut* is [the one above](../docs/performance.md#cpu-on-one-machine), and is the only column of this version.

@@ -113,7 +113,7 @@ Comparing the two commits' version constants, written files and JSON keys showed
 | A forced rollout, a switching seat and a restore, in the controller's state | Stays 1, so that a replica of the last release can lead from it |
 | A receipt with a chip's report | Stays 1. Its bundle has version 2 |
 
-The npm package's folder and database still have no fixture. The records in them do.
+The npm package's folder and database have theirs in `interop/npm/testdata/v1`.
 
 ## Faults found
 

@@ -43,3 +43,6 @@ Of 196 scripts on `2ad021b5`, 173 exited with 0.
 
 Running the four real-time packages beside the drills took CI from 1,272 s to 1,182. That run failed one test: a new flag had made the stand-in server's usage so long that the platform's shortened report lost the cause.
 The stand-in now prints no usage. A platform still keeps only the first 90 and last 200 bytes of what a real server says.
+
+The second run took 1,114 s, and **failed `sick-machines.json`,** which the first had passed on the same product code. Its last rollout never finished. No question failed and no promise broke.
+We had no time to trace it. The workload is unchanged, and stays in CI.
