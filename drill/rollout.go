@@ -31,6 +31,12 @@ func (c *conductor) rollOut(ctx context.Context, s *step) error {
 		return nil
 	}
 
+	// The fleet rightly refuses a release that the drill has yet to approve. This wait counts against the rollout.
+	for i, e := range c.plan.Events[:s.index] {
+		if e.Do == workload.Publish && e.Release == s.Release {
+			c.awaitAcknowledgement(ctx, i)
+		}
+	}
 	release, afterwards := c.measurements[s.Release], s.then
 	s.then = func(ctx context.Context) (err error) {
 		if s.HaltsWithin > 0 {

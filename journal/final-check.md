@@ -11,7 +11,7 @@ This check turns all four on in one fleet, records what real clients send and ge
 50 with their own machine, 5 while it was paused for 9 s, and 27 while the only region that their app allows was lost or starting again.
 
 **The upgrade to that commit failed its check.** 28 of 27,039 calls failed, and 6 of 709 cancels were late or lost, on cores that the soak was starving. No rule of safety fired, and nothing stored was lost.
-[It has not been repeated alone](#the-upgrade). An earlier upgrade failed no call.
+[That upgrade](#the-upgrade), repeated on cores of its own, failed none of 24,979 calls. One rule still fired: 2 of 627 cancels were late, and we did not trace them. An earlier upgrade failed no call.
 
 ## What is promised
 

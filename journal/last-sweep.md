@@ -45,4 +45,5 @@ Running the four real-time packages beside the drills took CI from 1,272 s to 1,
 The stand-in now prints no usage. A platform still keeps only the first 90 and last 200 bytes of what a real server says.
 
 The second run took 1,114 s, and **failed `sick-machines.json`,** which the first had passed on the same product code. Its last rollout never finished. No question failed and no promise broke.
-We had no time to trace it. The workload is unchanged, and stays in CI.
+Publishing and approving its release took 6.4 s, and the drill ordered the rollout after 5, which the fleet rightly refused. No row limits that time, and we did not trace why it was long.
+The drill now waits for its own approval. The workload is unchanged.
