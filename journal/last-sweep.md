@@ -46,4 +46,4 @@ The stand-in now prints no usage. A platform still keeps only the first 90 and l
 
 The second run took 1,114 s, and **failed `sick-machines.json`,** which the first had passed on the same product code. Its last rollout never finished. No question failed and no promise broke.
 Publishing and approving its release took 6.4 s, and the drill ordered the rollout after 5, which the fleet rightly refused. No row limits that time, and we did not trace why it was long.
-The drill now waits for its own approval. The workload is unchanged.
+The drill now waits for its own approval, where a row times the rollout. Our first fix waited everywhere, which a review found looser. The workload is unchanged.
