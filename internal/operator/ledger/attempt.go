@@ -18,7 +18,8 @@ var (
 
 // An attempt is one try at a spend. Each remote that it asks gives it a vote, if only Silent.
 type attempt struct {
-	spend core.Spend
+	spend  core.Spend
+	owners []Owner
 	// room holds the usable replicas, in the order in which they are asked.
 	room [core.MaxReplicas]*remote
 
@@ -27,6 +28,8 @@ type attempt struct {
 	// owed counts the replicas that have been asked and have not voted. reserve has those that have not been asked.
 	owed    int
 	reserve []*remote
+	// refused counts the replicas that were asked and are known to have stored nothing, of all that were asked.
+	refused, asked int
 	// lead is how many yeses the attempt needs before it asks its reserve. While a replica is down, two gateways with copies
 	// of one question could split the other votes and lose the token. So only the one that has won most of its first votes goes on.
 	lead int
@@ -40,7 +43,7 @@ type attempt struct {
 // begin asks so many of the replicas. It asks the rest if their votes decide nothing, or after the hedge's delay if there is one.
 func (a *attempt) begin(b *link.Batch, replicas []*remote, first int, h *hedge) {
 	a.mu.Lock()
-	a.owed, a.reserve, a.hedge = first, replicas[first:], h
+	a.asked, a.owed, a.reserve, a.hedge = first, first, replicas[first:], h
 	for _, r := range a.reserve {
 		r.nextFor.Add(1)
 	}
@@ -72,8 +75,14 @@ func (a *attempt) markSlow(b *link.Batch) {
 }
 
 func (a *attempt) vote(b *link.Batch, replica int, v core.Verdict, runs core.Runs) {
+	if a == nil {
+		return
+	}
 	a.mu.Lock()
 	a.tally.Add(replica, v, runs)
+	if v != core.Yes && v != core.Silent {
+		a.refused++
+	}
 	a.owed--
 	a.advanceAndUnlock(b)
 }
@@ -92,7 +101,7 @@ func (a *attempt) advanceAndUnlock(b *link.Batch) {
 
 func (a *attempt) askReserveAndUnlock(b *link.Batch) {
 	reserve := a.takeReserve()
-	a.owed += len(reserve)
+	a.asked, a.owed = a.asked+len(reserve), a.owed+len(reserve)
 	a.mu.Unlock()
 	a.ask(b, reserve)
 	release(reserve)
@@ -116,26 +125,31 @@ func (a *attempt) takeReserve() []*remote {
 
 // open reports whether the attempt has yet to end.
 func (a *attempt) open() bool {
+	if a == nil {
+		return false
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.done != nil
 }
 
 func (a *attempt) endAndUnlock(b *link.Batch) {
-	done, tally := a.done, a.tally
+	done, tally, holdsVotes := a.done, a.tally, len(a.owners) > 0 && a.refused < a.asked
 	a.done = nil
 	release(a.takeReserve())
 	if a.mu.Unlock(); done != nil {
-		done(b, outcome(&tally))
+		done(b, outcome(&tally, holdsVotes))
 	}
 }
 
-func outcome(t *core.Tally) error {
+func outcome(t *core.Tally, claimHoldsVotes bool) error {
 	switch {
 	case t.Accepted():
 		return nil
 	case t.Count(core.Closed) > 0:
 		return errClosed
+	case t.Count(core.Spent) > 0 && claimHoldsVotes:
+		return ErrSplit
 	case t.Count(core.Spent) > 0:
 		return errSpent
 	case t.Count(core.WrongTerms) > 0:

@@ -35,6 +35,15 @@ const (
 // if the shard is only behind.
 var ErrNotTried error = problem.New(problem.LedgerUnavailable, "the ledger cannot be reached")
 
+// ErrSplit refuses a claim that may have won some votes, so that perhaps nobody can win a quorum. Its code is problem.TokenSpent.
+var ErrSplit = fmt.Errorf("the votes are split: %w", errSpent)
+
+// An Owner is a random number under which an issuer claims quota.
+type Owner = core.Owner
+
+// MaxOwners is the most owners that one claim may name.
+const MaxOwners = core.MaxOwners
+
 var errFull = fmt.Errorf("%w (%w)", problem.New(problem.Overloaded, "the ledger is behind with its spends"), ErrNotTried)
 
 // A Client spends tokens or quota. It is safe for concurrent use.
@@ -224,8 +233,16 @@ func (c *Client) Covers(m *manifest.Manifest) bool {
 //
 // Spend does not wait for a replica that is dead or paused if the other two agree.
 func (c *Client) Spend(ctx context.Context, epoch manifest.LedgerEpoch, signed [32]byte) error {
+	return c.Claim(ctx, epoch, signed, nil)
+}
+
+// Claim is Spend for quota that its owner may ask for again, as it does after a lost reply. If Claim returns nil, then no
+// spend of that value, and no claim that names none of these owners, has succeeded or will. Tokens have no owners.
+//
+// A replica of the last release says yes only once, so a claim that needs its vote may be lost as a spend is.
+func (c *Client) Claim(ctx context.Context, epoch manifest.LedgerEpoch, value [32]byte, owners []Owner) error {
 	result := make(chan error, 1)
-	c.Start(nil, epoch, signed, func(_ *link.Batch, err error) { result <- err })
+	c.start(nil, epoch, value, owners, func(_ *link.Batch, err error) { result <- err })
 	select {
 	case err := <-result:
 		return err
@@ -238,6 +255,10 @@ func (c *Client) Spend(ctx context.Context, epoch manifest.LedgerEpoch, signed [
 // once if b is nil. done is called once, within a few seconds, perhaps before
 // Start returns. It must not block, and gets its goroutine's batch or nil.
 func (c *Client) Start(b *link.Batch, epoch manifest.LedgerEpoch, signed [32]byte, done func(*link.Batch, error)) {
+	c.start(b, epoch, signed, nil, done)
+}
+
+func (c *Client) start(b *link.Batch, epoch manifest.LedgerEpoch, signed [32]byte, owners []Owner, done func(*link.Batch, error)) {
 	key, err := c.keys.keys().of(epoch)
 	if err != nil {
 		done(b, fmt.Errorf("%w: %w", err, ErrNotTried))
@@ -249,7 +270,7 @@ func (c *Client) Start(b *link.Batch, epoch manifest.LedgerEpoch, signed [32]byt
 	}
 	id, spend := key.spend(epoch, signed)
 	s, err := c.known.Load().shardOf(epoch, id)
-	a := &attempt{spend: spend, done: done}
+	a := &attempt{spend: spend, owners: owners, done: done}
 	switch {
 	case err != nil:
 		done(b, fmt.Errorf("%w: %w", err, ErrNotTried))

@@ -15,9 +15,10 @@ import (
 )
 
 const (
-	// pollInterval paces a voting replica's copying: core.Lag polls take twice
-	// as long as a spend may.
-	pollInterval = 2 * voteTimeout / core.Lag
+	// pollInterval paces a voting replica's copying.
+	pollInterval = 250 * time.Millisecond
+	// copyLag polls outlast the slowest spend, which waits for two replicas in turn.
+	copyLag = int((2*time.Duration(slowTicks)*watchInterval + voteTimeout) / pollInterval)
 	// copyPause leaves the CPU to votes when a voting replica has much to copy.
 	copyPause = 20 * time.Millisecond
 	// retryInterval paces a starting replica whose peer is not there yet.

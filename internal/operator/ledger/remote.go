@@ -51,7 +51,7 @@ type remote struct {
 	message        []byte
 }
 
-// A request is a spend that one replica was sent.
+// A request is a spend that one replica was sent. An entry that only names an owner has no attempt.
 type request struct {
 	*attempt
 	sent time.Time
@@ -146,8 +146,15 @@ func (r *remote) ask(b *link.Batch, a *attempt) (sent bool) {
 	if r.link == nil {
 		return false
 	}
-	r.waiting = append(r.waiting, request{a, time.Now()})
-	r.message = core.AppendSpends(r.message[:0], r.shard, []core.Spend{a.spend})
+	now, entries := time.Now(), []core.Spend{a.spend}
+	if len(a.owners) > 0 {
+		entries = a.spend.ClaimedBy(a.owners)
+	}
+	for range a.owners {
+		r.waiting = append(r.waiting, request{nil, now})
+	}
+	r.waiting = append(r.waiting, request{a, now})
+	r.message = core.AppendSpends(r.message[:0], r.shard, entries)
 	r.link.Notify(b, r.message)
 	return true
 }

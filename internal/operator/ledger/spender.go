@@ -112,12 +112,18 @@ func (s *server) vote(b *link.Batch, p *spender, data []byte) (err error) {
 			s.store.owed = append(s.store.owed, p)
 		}
 	})
-	for _, v := range p.ballot.Verdicts {
+	if err != nil {
+		return err
+	}
+	for i, v := range p.ballot.Verdicts {
+		if p.spends[i].NamesOwner() {
+			continue
+		}
 		if s.metrics.votes[v].Inc(); v == core.Unknown {
 			s.wantManifest()
 		}
 	}
-	return err
+	return nil
 }
 
 // show takes in a link's first message, after which its spender vouches for the disk.

@@ -103,7 +103,7 @@ func openStore(cfg Config, keys keyChecks, log *slog.Logger) (s *store, err erro
 		return nil, err
 	}
 	disk := journalConfig(cfg)
-	s.replica = core.New(core.Config{Shape: disk.Shape, Index: disk.Index, Generation: cfg.Generation, Rand: rand.Reader})
+	s.replica = core.New(core.Config{Shape: disk.Shape, Index: disk.Index, Generation: cfg.Generation, Lag: copyLag, Rand: rand.Reader})
 	var damage string
 	if s.journal, damage, err = journal.Open(disk, s.replica); err != nil {
 		s.replica.Close()

@@ -1,10 +1,5 @@
 package core
 
-// Lag is how many polls old a peer's digests are before a voting replica copies
-// them. Lag polls must outlast a spend: a digest that arrived by copy ahead of
-// its spend would turn a yes into a refusal.
-const Lag = 8
-
 // absorbAtOnce bounds the work of one call of Receive, and so a vote's wait.
 const absorbAtOnce = 1024
 
@@ -118,7 +113,7 @@ func (r *Replica) Receive(from int, reply *Reply) Progress {
 	if r.backlog >= maxBacklog/2 {
 		return ReceiveLater
 	}
-	if r.absorb(reply) {
+	if r.absorb(from, reply) {
 		return ReceiveAgain
 	}
 	p.asked = Request{}
@@ -147,7 +142,7 @@ func (r *Replica) Receive(from int, reply *Reply) Progress {
 	}
 	switch {
 	case r.voting:
-		return p.trail(reply)
+		return p.trail(reply, r.config.Lag)
 	case reply.Run != p.run:
 		// The peer restarted, perhaps without what we were promised.
 		p.next = Hello
@@ -163,13 +158,13 @@ func (r *Replica) Receive(from int, reply *Reply) Progress {
 
 // trail keeps a voting replica a little behind its peer's journal, which leaves
 // little to copy at its next start.
-func (p *peer) trail(reply *Reply) Progress {
+func (p *peer) trail(reply *Reply, lag int) Progress {
 	if reply.Run != p.run {
 		p.run, p.until, p.heads = reply.Run, Position{}, nil
 	} else if !reply.Done {
 		return AskAgain
 	}
-	if p.heads = append(p.heads, reply.Head); len(p.heads) > Lag {
+	if p.heads = append(p.heads, reply.Head); len(p.heads) > lag {
 		p.until, p.heads = p.heads[0], p.heads[1:]
 	}
 	return Rest
@@ -189,7 +184,7 @@ func (r *Replica) merge(f Facts) {
 }
 
 // absorb adds some of a reply's digests, and reports whether more are left.
-func (r *Replica) absorb(reply *Reply) bool {
+func (r *Replica) absorb(from int, reply *Reply) bool {
 	room := absorbAtOnce
 	if !r.voting {
 		room = maxBacklog / 2
@@ -200,7 +195,7 @@ func (r *Replica) absorb(reply *Reply) bool {
 			continue
 		}
 		n := min(room, len(b.Digests))
-		r.record(b.Epoch, r.set(b.Epoch).AddAll(b.Digests[:n])...)
+		r.record(b.Epoch, r.set(b.Epoch).AddAll(withoutClaimed(b, n, from))...)
 		b.Digests = b.Digests[n:]
 		room -= n
 		if len(b.Digests) > 0 {

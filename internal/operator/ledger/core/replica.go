@@ -16,6 +16,9 @@ type Config struct {
 	Shape      Shape
 	Index      int
 	Generation uint16
+	// Lag is how many polls old a peer's digests are before a voting replica copies them. So many polls
+	// must outlast a spend: a digest that arrived by copy ahead of its spend would turn a yes into a refusal.
+	Lag int
 	// Rand gives run IDs, challenges and request IDs, and must not fail.
 	Rand io.Reader
 }

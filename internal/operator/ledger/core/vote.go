@@ -52,8 +52,13 @@ type Ballot struct {
 // Vote decides spends, and overwrites b with the answer.
 func (r *Replica) Vote(spends []Spend, b *Ballot) Ticket {
 	b.Runs, b.Voting, b.Verdicts = r.runs, r.voting, b.Verdicts[:0]
+	var owners []Owner
 	for _, s := range spends {
-		b.Verdicts = append(b.Verdicts, r.decide(s))
+		if s.NamesOwner() {
+			b.Verdicts, owners = append(b.Verdicts, Closed), append(owners, Owner(s.Digest))
+		} else {
+			b.Verdicts, owners = append(b.Verdicts, r.decide(s, owners)), owners[:0]
+		}
 	}
 	b.Mark, b.Shape = 0, r.config.Shape
 	if r.voting {
@@ -62,7 +67,7 @@ func (r *Replica) Vote(spends []Spend, b *Ballot) Ticket {
 	return r.ticket()
 }
 
-func (r *Replica) decide(s Spend) Verdict {
+func (r *Replica) decide(s Spend, owners []Owner) Verdict {
 	if r.state.Floors.Closed(s.Epoch) {
 		return Closed
 	}
@@ -78,12 +83,20 @@ func (r *Replica) decide(s Spend) Verdict {
 	if !held || bound && check != logged || s.Seal != terms.Map^check {
 		return WrongTerms
 	}
-	if !r.set(s.Epoch).Add(s.Digest) {
+	if s.Epoch.Kind == Tokens && !r.spendOnce(s.Epoch, s.Digest) || s.Epoch.Kind == Quota && !r.spendQuota(s, owners) {
 		return Spent
 	}
-	r.record(s.Epoch, s.Digest)
 	r.state.Marks[r.config.Index]++
 	return Yes
+}
+
+// spendOnce stores a digest, and reports whether it was new.
+func (r *Replica) spendOnce(e Epoch, digest uint64) bool {
+	added := r.set(e).Add(digest)
+	if added {
+		r.record(e, digest)
+	}
+	return added
 }
 
 // A Tally collects the votes on one attempt to spend. Votes from different

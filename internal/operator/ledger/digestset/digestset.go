@@ -45,6 +45,15 @@ type table struct {
 // Len returns the number of members.
 func (s *Set) Len() int { return s.len }
 
+// Has reports whether v is a member.
+func (s *Set) Has(v uint64) bool {
+	if v == 0 || s.tables == nil {
+		return v == 0 && s.hasZero
+	}
+	t := &s.tables[v>>(64-s.bits)]
+	return len(t.slots) > 0 && *t.find(v, s.bits) == v
+}
+
 // Add adds v and reports whether it was new.
 func (s *Set) Add(v uint64) bool {
 	if s.tables == nil {
@@ -217,20 +226,26 @@ func (t *table) home(v uint64, skip uint) int {
 	return int(i)
 }
 
-func (t *table) add(v uint64, skip uint) bool {
+// find returns the slot that holds v, or the empty one that would.
+func (t *table) find(v uint64, skip uint) *uint64 {
 	for i := t.home(v, skip); ; i++ {
 		if i == len(t.slots) {
 			i = 0
 		}
-		switch t.slots[i] {
-		case v:
-			return false
-		case 0:
-			t.slots[i] = v
-			t.used++
-			return true
+		if slot := &t.slots[i]; *slot == v || *slot == 0 {
+			return slot
 		}
 	}
+}
+
+func (t *table) add(v uint64, skip uint) bool {
+	slot := t.find(v, skip)
+	if *slot == v {
+		return false
+	}
+	*slot = v
+	t.used++
+	return true
 }
 
 // move puts the table's members into new slots.

@@ -63,7 +63,7 @@ func (m *machine) start() {
 	}
 	w := m.w
 	w.starts++
-	p := &process{machine: m, replica: core.New(core.Config{Shape: w.shape, Index: m.index, Generation: m.generation, Rand: w.source})}
+	p := &process{machine: m, replica: core.New(core.Config{Shape: w.shape, Index: m.index, Generation: m.generation, Lag: 8, Rand: w.source})}
 	p.replica.HoldKeys(map[uint16]uint64{0: w.key})
 	m.process = p
 	var why string
