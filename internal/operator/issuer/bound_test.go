@@ -7,7 +7,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"larchmere.example/blindlot/internal/operator/issuer/account"
 	phonewallet "larchmere.example/blindlot/internal/phone/wallet"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/manifest"
@@ -124,6 +123,14 @@ func TestWhatASmallQuotaLeavesUnusedFillsTheReserve(t *testing.T) {
 	})
 }
 
+// takeAt has an issuer charge the account for up to n of today's tokens.
+func (f *fleet) takeAt(issuer, n int) (int, error) {
+	s, o := f.issuers[issuer], order{who: ada, today: must(quotaEpoch(f.latest(), time.Now()))}
+	got, err := s.take(f.t.Context(), o.today, s.quota.tally(o.today.Number, ada), n)
+	s.settle(o, bill{charged: got})
+	return got, err
+}
+
 // The log tells an issuer of its peers once a second.
 func TestAnIssuerThatHasJustStartedStillGetsItsPeersCredit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -136,9 +143,8 @@ func TestAnIssuerThatHasJustStartedStillGetsItsPeersCredit(t *testing.T) {
 			}
 			return list()
 		}
-		today := must(quotaEpoch(f.latest(), began))
-		for i, s := range f.issuers[:2] {
-			if n, err := s.take(t.Context(), order{who: account.Account{ID: "ada"}, today: today}, 5); n != 5 {
+		for i := range 2 {
+			if n, err := f.takeAt(i, 5); n != 5 {
 				t.Errorf("issuer %d gave %d: %v", i, n, err)
 			}
 		}
@@ -148,34 +154,33 @@ func TestAnIssuerThatHasJustStartedStillGetsItsPeersCredit(t *testing.T) {
 func TestCreditIsHadAgainAsSoonAsItsIssuerIsBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t, 10)
-		o := order{who: account.Account{ID: "ada"}, today: must(quotaEpoch(f.latest(), time.Now()))}
-		must(f.issuers[0].take(t.Context(), o, 5))
+		must(f.takeAt(0, 5))
 		f.peersCut = true
-		if n, _ := f.issuers[1].take(t.Context(), o, 5); n != 0 {
+		if n, _ := f.takeAt(1, 5); n != 0 {
 			t.Fatalf("%d tokens while the peers are away", n)
 		}
 		f.peersCut = false
-		if n, err := f.issuers[1].take(t.Context(), o, 5); n != 5 {
+		if n, err := f.takeAt(1, 5); n != 5 {
 			t.Errorf("%d tokens once they are back: %v", n, err)
 		}
 	})
 }
 
-// journal/bugs/new-issuer-knows-no-peers.md says why this is left.
-func TestKnownIssueAnAbsentIssuersCreditCountsAsUsed(t *testing.T) {
+func TestAnAbsentIssuersCreditDoesNotCountAsUsed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t, 10)
-		must(f.issuers[0].take(t.Context(), order{who: account.Account{ID: "ada"}, today: must(quotaEpoch(f.latest(), time.Now()))}, 2))
+		must(f.takeAt(0, 2))
 		f.await(0, 6)
 		holder, p := f.issuers[0], f.newPhone()
 		f.issuers[0], f.peersCut = f.issuers[1], true
-		away := p.askAll()
+		if _, err := p.Await(t.Context(), false); !errors.Is(err, problem.Unavailable) {
+			t.Errorf("while the credit's issuer is away: %v", err)
+		}
 		f.issuers[0], f.peersCut = holder, false
-		if told, back := p.count().Left, p.askAll(); away != 0 || told != 0 || back != 8 {
-			t.Fatalf("the known issue did not show: %d answers, then %d said to be left, then %d answers", away, told, back)
+		if told, back := p.count().Left, p.askAll(); told == 0 || back != 8 {
+			t.Errorf("%d said to be left, then %d answers", told, back)
 		}
 	})
-	t.Skip("expected to fail: the phone says that no question is left, until it asks one")
 }
 
 // journal/bugs/reserves-were-free.md says why this is left.

@@ -8,24 +8,11 @@ import (
 	"slices"
 	"strconv"
 	"sync"
-	"time"
 
-	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/operator/issuer/account"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
-)
-
-const (
-	// creditWait is how long a request waits for the peers' credit.
-	creditWait = 500 * time.Millisecond
-	// listWait is how long after its start an issuer expects the list of its peers, which the log sends each second.
-	listWait = 3 * time.Second
-	// drainedFor is how long an issuer refuses an account by itself after all its peers said that they had no credit.
-	drainedFor = 10 * time.Second
-	// maxCounted is the largest quota for which issuers make a survey with each batch. Few accounts come near a larger one.
-	maxCounted = 1024
 )
 
 // An order is a request for tokens whose keys are known.
@@ -67,8 +54,8 @@ type bill struct {
 }
 
 // charge decides how much of an order is signed. The error is nil if that is at least one token, and the caller must then
-// settle or cancel the bill.
-func (s *server) charge(ctx context.Context, o order) (bill, error) {
+// settle or cancel the bill. had is what the account is known to have been charged today.
+func (s *server) charge(ctx context.Context, o order, had int) (bill, error) {
 	b, wanted := bill{granted: make([]int, len(o.jobs))}, 0
 	for _, j := range o.jobs {
 		if j.ahead == 0 {
@@ -84,17 +71,17 @@ func (s *server) charge(ctx context.Context, o order) (bill, error) {
 	var drawing sync.WaitGroup
 	if wished > o.matured && o.yesterday.Kind == manifest.Quota {
 		drawing.Go(func() {
-			t := s.quota.tally(o.today.Number-1, o.who)
-			b.drawn, unpaid = s.quota.takeFrom(ctx, o.yesterday, t, wished-o.matured)
-			if b.drawn < wished-o.matured && t.exhausted() {
-				b.drawn += s.borrow(ctx, t, wished-o.matured-b.drawn)
+			if b.drawn, unpaid = s.take(ctx, o.yesterday, s.quota.tally(o.today.Number-1, o.who), wished-o.matured); b.drawn > 0 {
+				unpaid = nil
 			}
 		})
 	}
-	if owed := o.matured + wanted; owed > 0 {
-		b.charged, refusal = s.take(ctx, o, owed)
-		b.ended = errors.Is(refusal, problem.QuotaExceeded)
+	// The slots bound an account by its largest quota of the day. What it has had holds it to its present one.
+	owed, room := o.matured+wanted, max(int(s.quota.of(o.who))-had, 0)
+	if b.charged, refusal = s.take(ctx, o.today, s.quota.tally(o.today.Number, o.who), min(owed, room)); refusal == nil && owed > room {
+		refusal = errQuota
 	}
+	b.ended = errors.Is(refusal, problem.QuotaExceeded)
 	drawing.Wait()
 	var failure error
 	b.unused, failure = s.quota.reserve(ctx, o, wishes, min(b.charged, o.matured)+b.drawn, b.granted)
@@ -119,62 +106,14 @@ func (s *server) charge(ctx context.Context, o order) (bill, error) {
 	return bill{}, refusal
 }
 
-// settle keeps what was paid towards a reserve, and not used, for the account's next one.
+// settle makes a bill final. It keeps what was paid towards a reserve, and not used, for the account's next one.
 func (s *server) settle(o order, b bill) {
-	if b.unused > 0 {
-		s.quota.tally(o.today.Number-1, o.who).add(b.unused)
-	}
+	s.quota.release(o.today.Number, o.who, b.charged, totals{Signed: uint32(b.charged)})
+	s.quota.release(o.today.Number-1, o.who, b.drawn, totals{Net: int32(b.unused)})
 }
 
 // cancel returns all that was paid for an order of which nothing was signed.
 func (s *server) cancel(o order, b bill) {
-	s.quota.refund(o.today, o.who, b.charged)
-	s.settle(o, bill{unused: b.drawn})
-}
-
-// take charges an account for up to n tokens. The error says why it got fewer.
-// Once no slot is left, it uses the credit that the other issuers hold.
-func (s *server) take(ctx context.Context, o order, n int) (granted int, err error) {
-	granted, err = s.quota.take(ctx, o.today, o.who, n)
-	t := s.quota.tally(o.today.Number, o.who)
-	if granted < n && t.exhausted() {
-		granted += s.borrow(ctx, t, n-granted)
-		err = errQuota
-	}
-	s.quota.count(t, granted)
-	if granted == n {
-		return n, nil
-	}
-	return granted, cmp.Or(err, error(errSearching))
-}
-
-// borrow returns how many of n tokens the peers' credit pays for.
-func (s *server) borrow(ctx context.Context, t *tally, n int) (granted int) {
-	if drained := t.drained.Load(); drained != nil && time.Since(*drained) < drainedFor {
-		return 0
-	}
-	// A refusal is final, so an issuer that has just started first waits to hear who its peers are.
-	for s.peers.list() == nil && time.Since(s.started) < listWait {
-		if sleep.For(ctx, surveyWait) != nil {
-			return 0
-		}
-	}
-	query := tallyQuery{Day: t.day, Daily: uint32(t.daily), Want: uint16(n)}
-	replies, count := s.peers.ask(ctx, query, func(r tallyReply) { t.add(int(r.Credit)) })
-	limit, heardAll := time.After(creditWait), true
-	for range count {
-		select {
-		case reply := <-replies:
-			heardAll = heardAll && reply.heard
-		case <-limit:
-			return granted + t.withdraw(n-granted)
-		}
-		if granted += t.withdraw(n - granted); granted == n {
-			return n
-		}
-	}
-	if heardAll {
-		t.drained.Store(new(time.Now()))
-	}
-	return granted
+	s.quota.release(o.today.Number, o.who, b.charged, totals{Net: int32(b.charged)})
+	s.quota.release(o.today.Number-1, o.who, b.drawn, totals{Net: int32(b.drawn)})
 }

@@ -3,156 +3,153 @@ package issuer
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
-	"math"
-	"os"
-	"path/filepath"
+	"maps"
 	"slices"
+	"time"
 
-	"larchmere.example/blindlot/internal/base/durable"
-	"larchmere.example/blindlot/internal/base/durable/summed"
+	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
-// A shortID is the start of a dayID.
-type shortID [8]byte
+const (
+	// creditWait is how long a request waits for the peers' replies when it asks for their credit.
+	creditWait = 500 * time.Millisecond
+	// settleWait is how long a request goes on asking while some issuer may yet get credit, and settlePoll how often it asks.
+	settleWait, settlePoll = 2 * time.Second, 20 * time.Millisecond
+	// drainedFor is how long an issuer refuses an account by itself after all issuers were shown to hold nothing.
+	drainedFor = 10 * time.Second
+)
 
-// credits holds the tokens that accounts have paid for on one day and not had. It is far smaller than their tallies.
-type credits struct {
-	number uint32
-	left   map[shortID]uint16
-	// charged is what accounts with a quota of up to maxCounted have had from this run. It only serves their balances.
-	charged map[shortID]uint16
-}
+var errUnproven = problem.New(problem.Unavailable, "another issuer may hold the rest of the account's quota")
 
-// advance forgets the credit of earlier days.
-func (c *credits) advance(number uint32) {
-	if number > c.number || c.left == nil {
-		*c = credits{number, map[shortID]uint16{}, map[shortID]uint16{}}
-	}
-}
-
-func (c *credits) add(id shortID, n int) { c.left[id] = uint16(min(int(c.left[id])+n, math.MaxUint16)) }
-
-func (c *credits) remove(day dayID) int {
-	id := shortID(day[:])
-	n := c.left[id]
-	delete(c.left, id)
-	return int(n)
-}
-
-// collect takes the day's credit out of tallies.
-func (c *credits) collect(tallies map[tallyID]*tally) {
-	for _, t := range tallies {
-		t.mu.Lock()
-		if t.number == c.number && t.credit > 0 {
-			c.add(shortID(t.day[:]), t.credit)
-			t.credit = 0
+// take reserves up to n tokens of a day whose slots are in epoch. Once no slot is left, it uses the credit that the
+// other issuers hold. The error says why it got fewer. Phones take errQuota as final, so that needs the word of every issuer.
+func (s *server) take(ctx context.Context, epoch manifest.LedgerEpoch, t *tally, n int) (granted int, err error) {
+	var giveUp time.Time
+	for found := news; ; {
+		got, err := s.quota.take(ctx, epoch, t, n-granted)
+		if granted += got; !errors.Is(err, errNoSlot) {
+			return granted, err
 		}
-		t.mu.Unlock()
+		if drained := t.drained.Load(); drained != nil && time.Since(*drained) < drainedFor {
+			return granted, errQuota
+		}
+		if giveUp.IsZero() {
+			giveUp = time.Now().Add(settleWait)
+		}
+		// A request that has some tokens does not wait for others, which may be waiting for it.
+		if found == unheard || time.Now().After(giveUp) || found == unsettled && (granted > 0 || sleep.For(ctx, settlePoll) != nil) {
+			return granted, errUnproven
+		}
+		if found = s.borrow(ctx, t, n-granted, granted); found == nothing {
+			t.drained.Store(new(time.Now()))
+		}
 	}
 }
 
-// count notes that n more tokens were charged to a tally's day.
-func (q *quota) count(t *tally, n int) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if id := shortID(t.day[:]); t.daily <= maxCounted && t.number == q.spare.number && n != 0 {
-		q.spare.charged[id] = uint16(max(int(q.spare.charged[id])+n, 0))
+// A finding is what came of asking all peers for credit.
+type finding uint8
+
+const (
+	// nothing proves that no issuer holds any of the quota, or can get any.
+	nothing finding = iota
+	// unsettled says that some issuer may yet get credit.
+	unsettled
+	// news says that credit has moved, or that some slot needs a recount.
+	news
+	// unheard says that some peer has not answered.
+	unheard
+)
+
+// borrow asks the peers for want tokens, once this issuer has found every slot taken. own is what the request has reserved so far.
+//
+// Whoever took those slots claimed them before it is asked. Each peer first learns the transfers that this issuer knows,
+// and tells of any others. So if all hold nothing and nothing is new, no credit can be on its way between two of them.
+func (s *server) borrow(ctx context.Context, t *tally, want, own int) finding {
+	q, query, version := s.quota, t.query(), 0
+	q.with(t.number, t.day, func(h *holding) {
+		query.Want, query.Book, query.Transfers, version = uint16(want), h.book.IDs[0], slices.Clone(h.Transfers), h.version()
+	})
+	list, found := s.peers.list(), nothing
+	if list == nil {
+		return unsettled
 	}
+	replies := s.peers.ask(ctx, list, query, func(r tallyReply) {
+		q.with(t.number, t.day, func(h *holding) {
+			h.Totals.Net += int32(r.Credit)
+			h.learn(r.Transfers, r.Abandoned)
+		})
+	})
+	limit, enough := time.After(creditWait), false
+	for range list {
+		select {
+		case reply := <-replies:
+			if !reply.heard {
+				found = unheard
+			} else if reply.Unsettled {
+				found = max(found, unsettled)
+			} else if reply.Credit > 0 {
+				found = max(found, news)
+			}
+		case <-limit:
+			return unheard
+		}
+		if q.with(t.number, t.day, func(h *holding) { enough = h.credit(t.daily) >= want }); enough {
+			return news
+		}
+	}
+	q.with(t.number, t.day, func(h *holding) {
+		if h.version() != version {
+			found = max(found, news)
+		} else if h.mayHoldMore(t.daily, own) || q.inherited != nil {
+			found = max(found, unsettled)
+		}
+	})
+	return found
 }
 
-// answer says what this issuer knows of an account's day, and gives up the credit that is asked for. It remembers no account that it did not know.
-func (q *quota) answer(query tallyQuery) tallyReply {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	id, short := tallyID{query.Day, query.Daily}, shortID(query.Day[:])
-	reply := tallyReply{Credit: min(query.Want, q.spare.left[short]), Charged: q.spare.charged[short]}
-	if reply.Credit > 0 {
-		q.spare.left[short] -= reply.Credit
-	}
-	if t := cmp.Or(q.recent[id], q.old[id]); t != nil {
-		reply.Credit += uint16(t.withdraw(int(query.Want - reply.Credit)))
-		reply.Granted, reply.UnderWay = t.repeat(query.Request)
-	}
+func (t *tally) query() tallyQuery {
+	return tallyQuery{Number: t.number, Day: t.day, Daily: uint32(t.daily)}
+}
+
+// report says what this issuer has signed of an account's day, and of one request. It remembers no account that it did not know.
+func (q *quota) report(query tallyQuery) (reply tallyReply) {
+	q.with(query.Number, query.Day, func(h *holding) {
+		reply.Charged = h.Totals.Signed
+		id := tallyID{query.Day, query.Daily}
+		if t := cmp.Or(q.recent[id], q.old[id]); t != nil {
+			reply.Granted, reply.UnderWay = t.repeat(query.Request)
+		}
+	})
 	return reply
 }
 
-// A bequest is the credit that an issuer leaves to its next run. That run must first spend the bequest's
-// random name in the ledger, so a copy of the file, or an old disk, gives nobody a token twice.
-type bequest struct {
-	name [32]byte
-	path string
-	credits
-}
-
-const (
-	// bequestFile is in the data folder: version(1) ‖ name(32) ‖ day(4) ‖ (ID(8) ‖ credit(2))…, summed.
-	bequestFile    = "credit"
-	bequestVersion = 1
-	bequestHead    = 1 + 32 + 4
-	bequestEntry   = 8 + 2
-)
-
-// bequeath stores all credit. It is called once no request is open.
-func (q *quota) bequeath(dir string) error {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	q.spare.collect(q.recent)
-	q.spare.collect(q.old)
-	if len(q.spare.left) == 0 {
-		return nil // any bequest that this run has not claimed stays
-	}
-	var name [32]byte
-	_, _ = rand.Read(name[:]) // it cannot fail
-	data := binary.BigEndian.AppendUint32(append([]byte{bequestVersion}, name[:]...), q.spare.number)
-	for id, n := range q.spare.left {
-		data = binary.BigEndian.AppendUint16(append(data, id[:]...), n)
-	}
-	q.spare.left = nil
-	return errors.Join(durable.MkdirAll(dir), summed.Write(filepath.Join(dir, bequestFile), data, 0o600))
-}
-
-// inherit reads what the last run left. A file that is missing or damaged costs accounts only their credit.
-func (q *quota) inherit(dir string) {
-	path := filepath.Join(dir, bequestFile)
-	data, err := summed.Read(path)
-	if err != nil || len(data) < bequestHead || data[0] != bequestVersion || (len(data)-bequestHead)%bequestEntry != 0 {
-		return
-	}
-	b := &bequest{name: [32]byte(data[1:]), path: path}
-	b.advance(binary.BigEndian.Uint32(data[33:]))
-	for entry := range slices.Chunk(data[bequestHead:], bequestEntry) {
-		b.add(shortID(entry), int(binary.BigEndian.Uint16(entry[8:])))
-	}
-	q.inherited.Store(b)
-}
-
-// claimInherited takes over the last run's credit. If the ledger is out of reach, a later request tries again.
-func (q *quota) claimInherited(ctx context.Context, epoch manifest.LedgerEpoch) {
-	b := q.inherited.Load()
-	if b == nil || epoch.Number < b.number || !q.claiming.TryLock() {
-		return
-	}
-	defer q.claiming.Unlock()
-	var err error = problem.TokenExpired
-	if epoch.Number == b.number {
-		err = q.ledger.Spend(context.WithoutCancel(ctx), epoch, sha256.Sum256(append([]byte("blindlot quota bequest v1\n"), b.name[:]...)))
-	}
-	if err == nil {
-		q.mu.Lock()
-		defer q.mu.Unlock()
-		q.spare.advance(b.number)
-		for id, n := range b.left {
-			q.spare.add(id, int(n))
+// lend sends a peer the credit that it asks for. If there is too little, it has the ledger decide
+// this issuer's open claims, which are in epoch, and tells the peer which slots may have no winner.
+func (q *quota) lend(ctx context.Context, epoch manifest.LedgerEpoch, query tallyQuery) (reply tallyReply) {
+	q.with(query.Number, query.Day, func(h *holding) {
+		if reply.Unsettled = q.stopped; q.stopped || slices.Contains(h.book.IDs, query.Book) {
+			return
 		}
+		h.learn(query.Transfers, nil)
+		daily, onItsWay := uint64(query.Daily), received(h.Transfers, query.Book)-received(query.Transfers, query.Book)
+		want := max(int(query.Want)-max(onItsWay, 0), 0)
+		n := min(want, h.credit(daily))
+		if query.Book == 0 {
+			reply.Credit, h.Totals.Net = uint16(n), h.Totals.Net-int32(n)
+		} else if n > 0 {
+			*h.total(h.book.IDs[0], query.Book) += uint32(n)
+		}
+		if n < want {
+			reply.Abandoned = maps.Clone(h.Abandoned)
+			q.buy(ctx, epoch, query.Day, h, h.idleClaims(slotsFor(want-n)-h.claimsUnderWay()), new(search))
+		}
+		reply.Transfers, reply.Unsettled = slices.Clone(h.Transfers), h.mayHoldMore(daily, 0) || q.inherited != nil
+	})
+	if query.Book == 0 {
+		return tallyReply{Credit: reply.Credit} // the last release reads only 1 KiB
 	}
-	if err == nil || errors.Is(err, problem.TokenSpent) || errors.Is(err, problem.TokenExpired) {
-		q.inherited.Store(nil)
-		_ = os.Remove(b.path) // a file that stays is of no use
-	}
+	return reply
 }

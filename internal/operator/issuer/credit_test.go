@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/operator/issuer/account"
+	"larchmere.example/blindlot/internal/operator/ledger"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -21,14 +22,14 @@ type slowLedger struct {
 	delay time.Duration
 }
 
-func (l *slowLedger) Spend(ctx context.Context, e manifest.LedgerEpoch, signed [32]byte) error {
+func (l *slowLedger) Claim(ctx context.Context, e manifest.LedgerEpoch, signed [32]byte, owners []ledger.Owner) error {
 	time.Sleep(l.delay)
-	return l.memoryLedger.Spend(ctx, e, signed)
+	return l.memoryLedger.Claim(ctx, e, signed, owners)
 }
 
 func takeAll(t *testing.T, q *quota, n int) {
 	t.Helper()
-	if got, err := q.take(t.Context(), someDay, ada, n); got != n {
+	if got, err := q.takeFor(t.Context(), someDay, ada, n); got != n {
 		t.Errorf("got %d of %d tokens: %v", got, n, err)
 	}
 }
@@ -60,7 +61,7 @@ func TestAYesThatComesTooLateIsKeptAsCredit(t *testing.T) {
 		q := newQuota(&slowLedger{delay: 2 * requestTimeout}, 256)
 		request, cancel := context.WithTimeout(t.Context(), requestTimeout)
 		defer cancel()
-		if _, err := q.take(request, someDay, ada, 256); !errors.Is(err, problem.LedgerUnavailable) {
+		if _, err := q.takeFor(request, someDay, ada, 256); !errors.Is(err, problem.LedgerUnavailable) {
 			t.Errorf("got %v", err)
 		}
 		time.Sleep(2 * requestTimeout)
@@ -82,7 +83,7 @@ func TestCreditOutlastsAPlannedStopAndIsGivenOnce(t *testing.T) {
 	restart := func(dir string) int {
 		q := newQuota(l, slotSize)
 		q.inherit(dir)
-		n, _ := q.take(t.Context(), someDay, ada, slotSize)
+		n, _ := q.takeFor(t.Context(), someDay, ada, slotSize)
 		return n
 	}
 	q := newQuota(l, slotSize)

@@ -19,6 +19,7 @@ import (
 
 	"larchmere.example/blindlot/internal/operator/issuer/account"
 	"larchmere.example/blindlot/internal/operator/keys"
+	"larchmere.example/blindlot/internal/operator/ledger"
 	"larchmere.example/blindlot/internal/operator/signer"
 	"larchmere.example/blindlot/internal/phone/device"
 	phonewallet "larchmere.example/blindlot/internal/phone/wallet"
@@ -101,14 +102,14 @@ func (f *fleet) RoundTrip(r *http.Request) (*http.Response, error) {
 	return resp, nil
 }
 
-// Spend keeps each epoch's spends apart, and refuses one that is not open.
-func (f *fleet) Spend(ctx context.Context, e manifest.LedgerEpoch, signed [32]byte) error {
+// Claim keeps each epoch's spends apart, and refuses one that is not open.
+func (f *fleet) Claim(ctx context.Context, e manifest.LedgerEpoch, signed [32]byte, owners []ledger.Owner) error {
 	if _, open := f.latest().LedgerEpoch(e.Kind, e.Number); !open {
 		return problem.TokenExpired
 	}
 	time.Sleep(f.delay)
 	l, _ := f.epochs.LoadOrStore(e.Number, new(memoryLedger))
-	return l.(*memoryLedger).Spend(ctx, e, signed)
+	return l.(*memoryLedger).Claim(ctx, e, signed, owners)
 }
 
 func (f *fleet) witnessed() time.Time          { return time.Now().Add(-f.lag) }
@@ -412,6 +413,22 @@ func TestARequestThatIsSentAgainIsChargedOnce(t *testing.T) {
 	}
 }
 
+func TestLostRepliesCostTheDefaultQuotaNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t, DefaultDailyQuota)
+		var answers atomic.Int64
+		var devices sync.WaitGroup
+		for range 2 {
+			p := f.newPhone()
+			p.repeatAfter = 100 * time.Millisecond
+			devices.Go(func() { answers.Add(int64(p.askAll())) })
+		}
+		if devices.Wait(); answers.Load() != DefaultDailyQuota {
+			t.Errorf("%d answers", answers.Load())
+		}
+	})
+}
+
 func TestARepeatOutwaitsTheFirstRequest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t, 32)
@@ -461,11 +478,21 @@ func TestRepeatsGiveNoNewTokenAndSoonCostQuota(t *testing.T) {
 	})
 }
 
-func TestPeersThatDoNotAnswerCostOnlyTheirCredit(t *testing.T) {
+func TestPeersThatDoNotAnswerHoldBackOnlyTheirCredit(t *testing.T) {
 	simulate(t, func(f *fleet, quota int) {
 		f.peersCut = true
-		if got := f.newPhone().askAll(); got > quota || got < max(1, quota-2*(slotSize-1)) {
-			f.t.Errorf("%d answers", got)
+		got := 0
+		for _, issuer := range []int{1, 2} {
+			n, _ := f.takeAt(issuer, 1)
+			got += n
+		}
+		n, err := f.takeAt(0, quota)
+		if got += n; got > quota || got < max(1, quota-2*(slotSize-1)) || !errors.Is(err, problem.Unavailable) {
+			f.t.Errorf("%d tokens, and then: %v", got, err)
+		}
+		f.peersCut = false
+		if n, err = f.takeAt(0, quota); got+n != quota || !errors.Is(err, problem.QuotaExceeded) {
+			f.t.Errorf("%d tokens once the peers are back, and then: %v", got+n, err)
 		}
 	})
 }

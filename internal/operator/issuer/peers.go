@@ -1,6 +1,7 @@
 package issuer
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"io"
@@ -8,35 +9,49 @@ import (
 	"slices"
 	"time"
 
+	"larchmere.example/blindlot/internal/operator/ledger"
 	"larchmere.example/blindlot/internal/server/respond"
 	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 // Issuers ask one another about an account's day for what the ledger cannot tell them: the credit that another holds,
-// how much has been signed, and whether a request is a repeat. A peer that does not answer can only make an account get less.
+// how much has been signed, and whether a request is a repeat.
 const (
-	tallyPath    = "/v1/tally"
-	maxTallySize = 1 << 10
+	tallyPath = "/v1/tally"
+	// maxTallySize has room for the abandoned claims of a quota of many millions.
+	maxTallySize = 16 << 20
 	// peerTimeout bounds a call. Credit that comes after its request has stopped waiting is kept for the next.
 	peerTimeout = 3 * time.Second
 )
 
-// A tallyQuery asks a peer for up to Want tokens of an account's credit, or what it knows of a Request.
+// A tallyQuery asks a peer for up to Want tokens of an account's credit, or else what it has signed, and of a Request.
+// An issuer of the last release sends no Number, Book or Transfers.
 type tallyQuery struct {
-	Day     dayID     `json:"day"`
-	Daily   uint32    `json:"daily"`
-	Want    uint16    `json:"want,omitempty"`
-	Request requestID `json:"request,omitzero"`
+	Number    uint32     `json:"number,omitempty"` // of the day
+	Day       dayID      `json:"day"`
+	Daily     uint32     `json:"daily"`
+	Request   requestID  `json:"request,omitzero"`
+	Want      uint16     `json:"want,omitempty"`
+	Book      bookID     `json:"book,omitempty"` // that is to get the credit
+	Transfers []transfer `json:"transfers,omitempty"`
 }
 
-// A tallyReply hands credit over. Its sender has already given that up.
+// A tallyReply answers a tallyQuery.
 type tallyReply struct {
-	Credit  uint16 `json:"credit,omitempty"`
-	Charged uint16 `json:"charged,omitempty"` // by the sender to that day, as far as it remembers
+	Charged uint32 `json:"charged,omitempty"` // by the sender to that day, as far as it remembers
 	// Granted is what the sender signed for the request, and UnderWay says that it has yet to finish.
 	Granted  []int `json:"granted,omitempty"`
 	UnderWay bool  `json:"under_way,omitempty"`
+
+	// Transfers includes any credit that the query is given.
+	Transfers []transfer                   `json:"transfers,omitempty"`
+	Abandoned map[slotRound][]ledger.Owner `json:"abandoned,omitempty"`
+	// Unsettled says that the sender has more credit, or may yet get some.
+	Unsettled bool `json:"unsettled,omitempty"`
+	// Credit takes the place of a transfer if either issuer is of the last release. It is lost with its reply.
+	Credit uint16 `json:"credit,omitempty"`
 
 	heard bool // false if the call has failed
 }
@@ -44,7 +59,7 @@ type tallyReply struct {
 // peers is the other issuers.
 type peers struct {
 	client *http.Client
-	// list returns nil until the log has named them.
+	// list returns nil while they are unknown.
 	list func() []serve.Endpoint
 }
 
@@ -53,10 +68,9 @@ func inZones(issuers []serve.Endpoint, zones []string) []serve.Endpoint {
 	return slices.DeleteFunc(issuers, func(e serve.Endpoint) bool { return zones != nil && !slices.Contains(zones, e.Zone) })
 }
 
-// ask asks all peers at once, and hands each reply to got, on a goroutine of its own. The channel has one value for each
+// ask asks the listed peers at once, and hands each reply to got, on a goroutine of its own. The channel has one value for each
 // peer, which is zero if it has failed.
-func (p peers) ask(ctx context.Context, query tallyQuery, got func(tallyReply)) (replies <-chan tallyReply, count int) {
-	list := p.list()
+func (p peers) ask(ctx context.Context, list []serve.Endpoint, query tallyQuery, got func(tallyReply)) <-chan tallyReply {
 	all := make(chan tallyReply, len(list))
 	body, _ := json.Marshal(query) // it holds only numbers
 	for _, peer := range list {
@@ -66,7 +80,7 @@ func (p peers) ask(ctx context.Context, query tallyQuery, got func(tallyReply)) 
 			all <- reply
 		}()
 	}
-	return all, len(list)
+	return all
 }
 
 func (p peers) call(ctx context.Context, peer serve.Endpoint, query []byte) (reply tallyReply) {
@@ -91,11 +105,31 @@ func (s *server) serveTally(w http.ResponseWriter, r *http.Request) {
 		respond.Problem(w, problem.New(problem.Malformed, "%v", err))
 		return
 	}
-	if m := s.keys.latest(); m != nil && query.Want > 0 {
-		if today, err := quotaEpoch(m, s.keys.witnessed()); err == nil {
-			s.quota.claimInherited(r.Context(), today)
-		}
+	reply, err := s.answer(r.Context(), query)
+	if err != nil {
+		respond.Problem(w, err)
+		return
 	}
 	w.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(w).Encode(s.quota.answer(query)) // a lost reply costs the account that credit
+	_ = json.NewEncoder(w).Encode(reply) // the peer asks again
+}
+
+func (s *server) answer(ctx context.Context, query tallyQuery) (tallyReply, error) {
+	m, err := s.manifest()
+	if err != nil {
+		return tallyReply{}, err
+	}
+	today, err := quotaEpoch(m, s.keys.witnessed())
+	if err != nil {
+		return tallyReply{}, err
+	}
+	s.quota.claimInherited(ctx, today)
+	if query.Number = cmp.Or(query.Number, today.Number); query.Want == 0 {
+		return s.quota.report(query), nil
+	}
+	epoch, open := m.LedgerEpoch(manifest.Quota, query.Number)
+	if !open && query.Number+1 == today.Number {
+		epoch = yesterdayEpoch(m, today)
+	}
+	return s.quota.lend(ctx, epoch, query), nil
 }

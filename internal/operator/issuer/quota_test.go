@@ -4,16 +4,18 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 
 	"larchmere.example/blindlot/internal/operator/issuer/account"
+	"larchmere.example/blindlot/internal/operator/ledger"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
-// memoryLedger says yes to each spend once. It loses a share of requests, and the
+// memoryLedger gives each value to one owner, and says yes to a plain spend once. It loses a share of requests, and the
 // same share of replies.
 type memoryLedger struct {
 	spent sync.Map
@@ -21,12 +23,12 @@ type memoryLedger struct {
 	loss  float64
 }
 
-func (l *memoryLedger) Spend(_ context.Context, _ manifest.LedgerEpoch, signed [32]byte) error {
+func (l *memoryLedger) Claim(_ context.Context, _ manifest.LedgerEpoch, signed [32]byte, owners []ledger.Owner) error {
 	l.calls.Add(1)
 	if rand.Float64() < l.loss {
 		return problem.LedgerUnavailable
 	}
-	if _, spent := l.spent.LoadOrStore(signed, true); spent {
+	if first, spent := l.spent.LoadOrStore(signed, append(slices.Clone(owners), 0)[0]); spent && !slices.Contains(owners, first.(ledger.Owner)) {
 		return problem.TokenSpent
 	}
 	if rand.Float64() < l.loss {
@@ -39,6 +41,14 @@ var ada = account.Account{ID: "ada"}
 
 var someDay = manifest.LedgerEpoch{Kind: manifest.Quota, Number: 20_000}
 
+// takeFor charges an account as an issuer with no peers does.
+func (q *quota) takeFor(ctx context.Context, day manifest.LedgerEpoch, a account.Account, n int) (int, error) {
+	q.claimInherited(ctx, day)
+	got, err := q.take(ctx, day, q.tally(day.Number, a), n)
+	q.release(day.Number, a, got, totals{Signed: uint32(got)})
+	return got, err
+}
+
 // drain asks each issuer from several phones at once until it says that the quota is gone.
 func drain(t *testing.T, size func() int, issuers ...*quota) int {
 	var total atomic.Int64
@@ -46,8 +56,8 @@ func drain(t *testing.T, size func() int, issuers ...*quota) int {
 	for i := range 4 * len(issuers) {
 		wg.Go(func() {
 			for {
-				n, err := issuers[i%len(issuers)].take(t.Context(), someDay, ada, size())
-				if total.Add(int64(n)); errors.Is(err, problem.QuotaExceeded) {
+				n, err := issuers[i%len(issuers)].takeFor(t.Context(), someDay, ada, size())
+				if total.Add(int64(n)); errors.Is(err, errNoSlot) {
 					return
 				}
 			}
@@ -71,9 +81,9 @@ func TestQuotaIsExactAcrossIssuers(t *testing.T) {
 	}
 }
 
-func TestLostSpendsCostOnlySomeQuota(t *testing.T) {
+func TestLostSpendsCostNoQuota(t *testing.T) {
 	l := &memoryLedger{loss: 0.1}
-	if got := drain(t, func() int { return 16 }, newQuota(l, 16_000), newQuota(l, 16_000)); got > 16_000 || got < 13_000 {
+	if got := drain(t, func() int { return 16 }, newQuota(l, 16_000), newQuota(l, 16_000)); got != 16_000 {
 		t.Errorf("got %d of 16000", got)
 	}
 }
@@ -82,7 +92,7 @@ func TestOutageCostsNoQuota(t *testing.T) {
 	l := &memoryLedger{loss: 1}
 	q := newQuota(l, 100)
 	for range 50 {
-		if _, err := q.take(t.Context(), someDay, ada, 16); !errors.Is(err, problem.LedgerUnavailable) {
+		if _, err := q.takeFor(t.Context(), someDay, ada, 16); !errors.Is(err, problem.LedgerUnavailable) {
 			t.Fatal(err)
 		}
 	}
@@ -95,7 +105,7 @@ func TestForgetfulIssuersFindFreeSlotsQuickly(t *testing.T) {
 	const daily, batches = 2_000_000, 2_000_000 / slotSize / 2
 	l := new(memoryLedger)
 	for range batches {
-		if n, err := newQuota(l, daily).take(t.Context(), someDay, ada, slotSize); n != slotSize {
+		if n, err := newQuota(l, daily).takeFor(t.Context(), someDay, ada, slotSize); n != slotSize {
 			t.Fatal(n, err)
 		}
 	}
@@ -114,8 +124,8 @@ func TestExhaustionIsRememberedForOneAccountAndDay(t *testing.T) {
 	}
 	tomorrow := someDay
 	tomorrow.Number++
-	a, _ := q.take(t.Context(), tomorrow, ada, 64)
-	b, _ := q.take(t.Context(), someDay, account.Account{ID: "bob"}, 64)
+	a, _ := q.takeFor(t.Context(), tomorrow, ada, 64)
+	b, _ := q.takeFor(t.Context(), someDay, account.Account{ID: "bob"}, 64)
 	if a != 64 || b != 64 {
 		t.Errorf("tomorrow gave %d, another account %d", a, b)
 	}
@@ -127,8 +137,8 @@ type lateLedger struct {
 	slow bool
 }
 
-func (l *lateLedger) Spend(ctx context.Context, e manifest.LedgerEpoch, signed [32]byte) error {
-	if err := l.memoryLedger.Spend(ctx, e, signed); !l.slow {
+func (l *lateLedger) Claim(ctx context.Context, e manifest.LedgerEpoch, signed [32]byte, owners []ledger.Owner) error {
+	if err := l.memoryLedger.Claim(ctx, e, signed, owners); !l.slow {
 		return err
 	}
 	return problem.LedgerUnavailable
@@ -139,7 +149,7 @@ func TestASlowLedgerDoesNotBurnTheDay(t *testing.T) {
 	issuers := []*quota{newQuota(l, DefaultDailyQuota), newQuota(l, DefaultDailyQuota), newQuota(l, DefaultDailyQuota)}
 	const tries, batch = 48, 32
 	for i := range tries {
-		if n, _ := issuers[i%3].take(t.Context(), someDay, ada, batch); n > 0 {
+		if n, _ := issuers[i%3].takeFor(t.Context(), someDay, ada, batch); n > 0 {
 			t.Fatal("tokens were granted with no yes from the ledger")
 		}
 	}
@@ -150,17 +160,14 @@ func TestASlowLedgerDoesNotBurnTheDay(t *testing.T) {
 	}
 }
 
-// journal/bugs/long-pause-costs-a-batch.md says why this is left.
-func TestKnownIssueASpendThatIsGivenUpCostsItsRequestsQuota(t *testing.T) {
+func TestASpendThatIsGivenUpCostsNoQuota(t *testing.T) {
 	l := &lateLedger{slow: true}
 	q := newQuota(l, DefaultDailyQuota)
-	got, _ := q.take(t.Context(), someDay, ada, 256)
+	got, _ := q.takeFor(t.Context(), someDay, ada, 256)
 	l.slow = false
-	lost := DefaultDailyQuota - got - drain(t, slots, q)
-	if lost < slotSize || lost > 256 {
-		t.Fatalf("the known issue did not show as it is known: %d tokens were lost", lost)
+	if lost := DefaultDailyQuota - got - drain(t, slots, q); lost != 0 {
+		t.Errorf("%d tokens were lost", lost)
 	}
-	t.Skipf("expected to fail: a refused request cost its account %d tokens", lost)
 }
 
 func TestAChangeOfClassGivesAtMostTheLargerQuota(t *testing.T) {
@@ -169,10 +176,18 @@ func TestAChangeOfClassGivesAtMostTheLargerQuota(t *testing.T) {
 		class uint32
 		want  int
 	}{{0, 32}, {160, 160}, {64, 160}, {0, 160}} {
-		n, _ := q.take(t.Context(), someDay, account.Account{ID: ada.ID, DailyQuota: c.class}, 256)
+		n, _ := q.takeFor(t.Context(), someDay, account.Account{ID: ada.ID, DailyQuota: c.class}, 256)
 		total += n
 		if total != c.want {
 			t.Errorf("with a class's quota of %d the account has had %d tokens, want %d", c.class, total, c.want)
 		}
+	}
+}
+
+func TestAHigherClassGetsTheRestOfASlot(t *testing.T) {
+	q := newQuota(new(memoryLedger), 3)
+	takeAll(t, q, 2)
+	if n, _ := q.takeFor(t.Context(), someDay, account.Account{ID: ada.ID, DailyQuota: 20}, 256); n != 18 {
+		t.Errorf("after 2 tokens, a quota of 20 gave %d more", n)
 	}
 }

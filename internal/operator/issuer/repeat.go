@@ -3,6 +3,7 @@ package issuer
 import (
 	"context"
 	"crypto/sha256"
+	"slices"
 	"time"
 
 	"larchmere.example/blindlot/internal/base/sleep"
@@ -14,6 +15,8 @@ import (
 const (
 	// maxRepeats bounds the signing that an account gets for nothing.
 	maxRepeats = 3
+	// maxReceipts is how many of an account's latest requests an issuer can recognise. Its devices may ask at once.
+	maxReceipts = 8
 	// surveyWait is how long a request waits for the peers' word.
 	surveyWait = 50 * time.Millisecond
 )
@@ -33,7 +36,7 @@ func (o order) id() requestID {
 	return requestID(h.Sum(nil))
 }
 
-// A receipt is an issuer's record of an account's last request. It is under its tally's lock.
+// A receipt is an issuer's record of one of an account's requests. It is under its tally's lock.
 type receipt struct {
 	id      requestID
 	granted []int // for each job, or nil until they are signed
@@ -45,12 +48,12 @@ func (t *tally) begin(id requestID) (end func(granted []int)) {
 	r := &receipt{id: id}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.last = r
+	t.receipts = append(t.receipts[max(len(t.receipts)+1-maxReceipts, 0):], r)
 	return func(granted []int) {
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		if r.granted = granted; granted == nil && t.last == r {
-			t.last = nil
+		if r.granted = granted; granted == nil {
+			t.receipts = slices.DeleteFunc(t.receipts, func(other *receipt) bool { return other == r })
 		}
 	}
 }
@@ -59,17 +62,18 @@ func (t *tally) begin(id requestID) (end func(granted []int)) {
 func (t *tally) repeat(id requestID) (granted []int, underWay bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	r := t.last
-	if r == nil || r.id != id || r.repeats == maxRepeats {
+	i := slices.IndexFunc(t.receipts, func(r *receipt) bool { return r.id == id && r.repeats < maxRepeats })
+	if i < 0 {
 		return nil, false
 	}
+	r := t.receipts[i]
 	if r.granted != nil {
 		r.repeats++
 	}
 	return r.granted, r.granted == nil
 }
 
-// A survey is what all issuers together know of an account's day and of one request. One that has restarted,
+// A survey is what all issuers together know of an account's day and of one request. One that has crashed,
 // or is slow to answer, counts for nothing.
 type survey struct {
 	charged int
@@ -78,7 +82,8 @@ type survey struct {
 
 // survey waits for as long as an issuer says that it is at work on the same request, which requestTimeout bounds.
 func (s *server) survey(ctx context.Context, t *tally, id requestID) (survey, error) {
-	query := tallyQuery{Day: t.day, Daily: uint32(t.daily), Request: id}
+	query := t.query()
+	query.Request = id
 	for {
 		var found survey
 		underWay := false
@@ -89,7 +94,8 @@ func (s *server) survey(ctx context.Context, t *tally, id requestID) (survey, er
 				found.granted = reply.Granted
 			}
 		}
-		replies, count := s.peers.ask(ctx, query, func(tallyReply) {})
+		list := s.peers.list()
+		replies, count := s.peers.ask(ctx, list, query, func(tallyReply) {}), len(list)
 		for limit := time.After(surveyWait); count > 0; count-- {
 			select {
 			case reply := <-replies:
@@ -98,7 +104,7 @@ func (s *server) survey(ctx context.Context, t *tally, id requestID) (survey, er
 				count = 0
 			}
 		}
-		add(s.quota.answer(query))
+		add(s.quota.report(query))
 		if found.granted != nil || !underWay {
 			return found, nil
 		}

@@ -3,14 +3,15 @@ package issuer
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"sync"
 
 	"larchmere.example/blindlot/internal/operator/issuer/account"
+	"larchmere.example/blindlot/internal/operator/ledger"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
@@ -131,24 +132,27 @@ func (q *quota) grant(ctx context.Context, o order, j job, n int) (int, error) {
 	t := q.tally(o.today.Number, o.who)
 	for _, s := range t.seriesFor(j, n) {
 		count, size := s.terms(token.Quota(t.daily))
-		start := rand.Uint32N(count)
-		for i := range min(count, maxGrantTries) {
-			switch err := q.spendWithin(ctx, o.grants, s.grant(o.who.ID, (start+i)%count)); {
-			case err == nil:
-				return min(n, size), nil
-			case !errors.Is(err, problem.TokenSpent):
+		start, first := uint32(t.walk.start), t.spentOf(s)
+		for i := first; i < count; i++ {
+			if i == first+maxGrantTries {
+				return 0, errSearching
+			}
+			err := q.spendWithin(ctx, o.grants, s.grant(o.who.ID, (start+i)%count))
+			if err != nil && !errors.Is(err, problem.TokenSpent) {
 				return 0, ledgerFailure(err)
 			}
+			if t.noteSpent(s, i+1); err == nil {
+				return min(n, size), nil
+			}
 		}
-		t.end(s)
 	}
 	return 0, nil
 }
 
-// spendWithin spends one value, unless ctx ends first.
+// spendWithin spends one grant, unless ctx ends first.
 func (q *quota) spendWithin(ctx context.Context, epoch manifest.LedgerEpoch, value [32]byte) error {
 	result := make(chan error, 1)
-	go func() { result <- q.spend(ctx, epoch, [][32]byte{value})[0] }()
+	go func() { result <- q.spend(context.WithoutCancel(ctx), epoch, value) }()
 	select {
 	case err := <-result:
 		return err
@@ -157,16 +161,38 @@ func (q *quota) spendWithin(ctx context.Context, epoch manifest.LedgerEpoch, val
 	}
 }
 
-func (t *tally) hasEnded(s series) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return slices.Contains(t.ended, s)
+// spend spends a grant, which gets no second yes. A ledger that records spends but answers too late would use one up
+// with each try. So after such a failure spend first tries random values, until the ledger says yes to one in time.
+func (q *quota) spend(ctx context.Context, epoch manifest.LedgerEpoch, grant [32]byte) error {
+	if q.lostGrant.Load() {
+		if err := q.ledger.Claim(ctx, epoch, sha256.Sum256([]byte("blindlot quota probe v1\n"+rand.Text())), nil); err != nil {
+			return err
+		}
+		q.lostGrant.Store(false)
+	}
+	err := q.ledger.Claim(ctx, epoch, grant, nil)
+	if err != nil && !errors.Is(err, problem.TokenSpent) && !errors.Is(err, ledger.ErrNotTried) {
+		q.lostGrant.Store(true)
+	}
+	return err
 }
 
-func (t *tally) end(s series) {
+func (t *tally) hasEnded(s series) bool {
+	count, _ := s.terms(token.Quota(t.daily))
+	return t.spentOf(s) == count
+}
+
+func (t *tally) spentOf(s series) uint32 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if !slices.Contains(t.ended, s) {
-		t.ended = append(t.ended, s)
+	return t.grantsSpent[s]
+}
+
+func (t *tally) noteSpent(s series, grants uint32) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.grantsSpent == nil {
+		t.grantsSpent = map[series]uint32{}
 	}
+	t.grantsSpent[s] = max(t.grantsSpent[s], grants)
 }

@@ -51,7 +51,6 @@ type server struct {
 	keys     keySource
 	quota    *quota
 	peers    peers
-	started  time.Time
 	workers  *workers
 	requests *prometheus.CounterVec
 	refusals *prometheus.CounterVec
@@ -60,7 +59,7 @@ type server struct {
 
 func newServer(env serve.Env, source keySource, accounts *account.Verifier, q *quota, p peers) *server {
 	s := &server{
-		env: env, keys: source, accounts: accounts, quota: q, peers: p, started: time.Now(),
+		env: env, keys: source, accounts: accounts, quota: q, peers: p,
 		workers: newWorkers(runtime.GOMAXPROCS(0)),
 		requests: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "blindlot_issuer_requests_total", Help: "Token requests, by outcome: ok or a problem code.",
@@ -223,22 +222,24 @@ func (s *server) sign(ctx context.Context, o order) ([]*token.Block, token.Balan
 	defer s.workers.release(wanted)
 	charging, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	t, earlier := s.quota.tally(o.today.Number, o.who), survey{}
+	s.quota.claimInherited(charging, o.today)
+	t := s.quota.tally(o.today.Number, o.who)
+	var id requestID
+	if o.counts {
+		id = o.id()
+	}
+	earlier, err := s.survey(charging, t, id)
+	if err != nil {
+		return nil, token.Balance{}, err
+	}
 	var signed []int
-	var err error
-	if o.counts && t.daily <= maxCounted {
-		id := o.id()
-		if earlier, err = s.survey(charging, t, id); err != nil {
-			return nil, token.Balance{}, err
-		}
-		if !o.fits(earlier.granted) {
+	b := bill{granted: earlier.granted}
+	if !o.fits(b.granted) {
+		if o.counts {
 			end := t.begin(id)
 			defer func() { end(signed) }()
 		}
-	}
-	b := bill{granted: earlier.granted}
-	if !o.fits(b.granted) {
-		if b, err = s.charge(charging, o); err != nil {
+		if b, err = s.charge(charging, o, earlier.charged); err != nil {
 			return nil, token.Balance{}, err
 		}
 	}
