@@ -18,6 +18,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"larchmere.example/blindlot/internal/testkit/mtlstest"
 )
 
 // work holds the binaries and the cluster of this run.
@@ -155,7 +157,18 @@ func startServer(t testing.TB, cmd *exec.Cmd, addr string) {
 	t.Fatalf("%s does not listen on %s", cmd.Path, addr)
 }
 
-var installPackages = sync.OnceValue(func() error { return run("js", "npm", "ci", "--no-audit", "--no-fund", "--ignore-scripts") })
+// proxy starts a proxy for the cluster, and returns its base URL.
+func (c *cluster) proxy(t *testing.T) string {
+	addr := mtlstest.FreeAddr(t)
+	startServer(t, exec.Command(binary(t), "proxy", "--config", c.Device, "--state", t.TempDir(), "--listen", addr), addr)
+	return "http://" + addr + "/v1"
+}
+
+func npmCI(dir string) error {
+	return run(dir, "npm", "ci", "--no-audit", "--no-fund", "--ignore-scripts")
+}
+
+var installPackages = sync.OnceValue(func() error { return npmCI("js") })
 
 // script runs js/NAME under Node.js with input as JSON on its standard input, and decodes
 // the JSON that it prints into output. The script trusts the cluster's TLS roots.

@@ -81,3 +81,18 @@ func echoConfig(t testing.TB) string {
 	}})
 	return config
 }
+
+// holdsChat runs a chat from the manual, which reads turns from its input, on an echoCluster. It must fail at a cut answer.
+func holdsChat(t *testing.T, command func() *exec.Cmd) {
+	t.Helper()
+	whole, cut := command(), command()
+	whole.Stdin = strings.NewReader("Is 38 °C a fever?\nAnd 39?\n")
+	if out, err := whole.Output(); err != nil || string(out) != "Echo: Is 38 °C a fever? Echo: And 39? " {
+		t.Errorf("got %q, %v", out, err)
+	}
+	var thrown strings.Builder
+	cut.Stdin, cut.Stderr = strings.NewReader("cut"+strings.Repeat(" word", 200)+"\n"), &thrown
+	if out, err := cut.Output(); err == nil || !strings.HasPrefix(string(out), "Echo: ") || !strings.Contains(thrown.String(), "interrupted") {
+		t.Errorf("a cut answer gave %q, %v and %s", out, err, &thrown)
+	}
+}

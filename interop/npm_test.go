@@ -15,17 +15,24 @@ import (
 // pageOrigin is where npm/browser.js shows its page, whatever port it serves that on.
 const pageOrigin = "http://app.localhost"
 
+// sdkVersions maps each major version of OpenAI's and Vercel's SDKs that "npm install" can give, by the version of Node.js, to its subfolder.
+var sdkVersions = map[string]string{"6": ".", "7": "newest"}
+
 // installNPM builds the npm package, and installs it in an empty folder outside the checkout, with links to the SDKs in js/.
-// It then adds the scripts of npm/.
+// It then adds the scripts of npm/. Its subfolder "newest" has the same scripts, and links to the SDKs in js/newest/.
 var installNPM = sync.OnceValue(func() error {
 	dist, app := filepath.Join(work, "tarball"), filepath.Join(work, "app")
 	if err := errors.Join(run("..", "make", "npm", "DIST="+dist), installPackages(), os.Mkdir(app, 0o700)); err != nil {
 		return err
 	}
 	install := []string{"npm", "install", "--offline", "--no-audit", "--no-fund", "--ignore-scripts", "--prefix", app, must(filepath.Glob(filepath.Join(dist, "*.tgz")))[0]}
-	err := errors.Join(run(app, install...), run(app, "npm", "pkg", "set", "type=module"), os.CopyFS(app, os.DirFS("npm")))
-	for _, name := range []string{"openai", "ai", "@ai-sdk", "playwright-core"} {
-		err = errors.Join(err, os.Symlink(must(filepath.Abs("js/node_modules/"+name)), filepath.Join(app, "node_modules", name)))
+	err := errors.Join(run(app, install...), run(app, "npm", "pkg", "set", "type=module"), npmCI("js/newest"))
+	for _, folder := range sdkVersions {
+		modules := filepath.Join(app, folder, "node_modules")
+		err = errors.Join(err, os.MkdirAll(modules, 0o700), os.CopyFS(filepath.Join(app, folder), os.DirFS("npm")))
+		for _, name := range []string{"openai", "ai", "@ai-sdk", "playwright-core"} {
+			err = errors.Join(err, os.Symlink(must(filepath.Abs(filepath.Join("js", folder, "node_modules", name))), filepath.Join(modules, name)))
+		}
 	}
 	return err
 })
@@ -63,20 +70,25 @@ func TestNPMUnderNode(t *testing.T) {
 	need(t, "npm")
 	echo := echoCluster(t)
 
-	t.Run("the manual's chat", func(t *testing.T) {
-		lines := blockIn(t, "../docs/javascript.md", "js", "completions.stream")
-		if n := strings.Count(lines, "\n"); n > 10 {
-			t.Errorf("it takes %d lines", n)
-		}
-		cmd := node(t, "chat.mjs")
-		cmd.Dir = must(os.MkdirTemp(cmd.Dir, "chat"))
-		check(t, os.WriteFile(filepath.Join(cmd.Dir, "chat.mjs"), []byte(lines), 0o600))
-		check(t, os.WriteFile(filepath.Join(cmd.Dir, "device.json"), must(os.ReadFile(echo.Device)), 0o600))
-		cmd.Stdin = strings.NewReader("Is 38 °C a fever?\nAnd 39?\n")
-		if out, err := cmd.Output(); err != nil || string(out) != "Echo: Is 38 °C a fever? Echo: And 39? " {
-			t.Errorf("got %q, %v", out, err)
-		}
-	})
+	for version, folder := range sdkVersions {
+		t.Run("the manual's chat with SDK "+version, func(t *testing.T) {
+			lines := blockIn(t, "../docs/javascript.md", "js", "readline")
+			if n := strings.Count(lines, "\n"); n > 10 {
+				t.Errorf("it takes %d lines", n)
+			}
+			holdsChat(t, func() *exec.Cmd {
+				cmd := node(t, "chat.mjs")
+				cmd.Dir = must(os.MkdirTemp(filepath.Join(cmd.Dir, folder), "chat"))
+				check(t, os.WriteFile(filepath.Join(cmd.Dir, "chat.mjs"), []byte(lines), 0o600))
+				check(t, os.WriteFile(filepath.Join(cmd.Dir, "device.json"), must(os.ReadFile(echo.Device)), 0o600))
+				return cmd
+			})
+		})
+		t.Run("cut answers with SDK "+version, func(t *testing.T) {
+			cmd := node(t, filepath.Join(folder, "cuts.test.js"))
+			nodeTest(t, cmd, "ECHO="+echo.Device, "STATE="+t.TempDir(), "PROXY="+echo.proxy(t), "DOCS="+must(filepath.Abs("../docs")), "MAJOR="+version)
+		})
+	}
 
 	t.Run("the package", func(t *testing.T) {
 		dir := t.TempDir()

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -17,7 +16,6 @@ import (
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/phone/proxy"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
-	"larchmere.example/blindlot/internal/testkit/mtlstest"
 	"larchmere.example/blindlot/internal/wire/bhttp"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -82,9 +80,7 @@ func goChat(t *testing.T, c chat, options ...option.RequestOption) (r chatResult
 }
 
 func TestSDKsThroughTheProxyAndACluster(t *testing.T) {
-	addr := mtlstest.FreeAddr(t)
-	startServer(t, exec.Command(binary(t), "proxy", "--config", runningCluster(t).Device, "--state", t.TempDir(), "--listen", addr), addr)
-	base, photo := "http://"+addr+"/v1", "data:image/jpeg;base64,/9j/2gAC"+strings.Repeat("AbC+", 100_000)
+	base, photo := runningCluster(t).proxy(t), "data:image/jpeg;base64,/9j/2gAC"+strings.Repeat("AbC+", 100_000)
 	withEachSDK(t, func(t *testing.T, sdk func(chat) chatResult) {
 		for _, c := range []chat{{Text: "<ß & 😷>"}, {Text: "streamed", Stream: true}, {Text: "photo", Image: photo}} {
 			c.BaseURL = base

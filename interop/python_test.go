@@ -61,18 +61,19 @@ func TestPythonHoldsTheManualsChat(t *testing.T) {
 	if n := strings.Count(lines, "\n"); n > 10 {
 		t.Errorf("it takes %d lines", n)
 	}
-	cmd := python(t, "-c", lines)
-	// A request that heeded this would fail.
-	cmd.Env = append(cmd.Env, "HTTPS_PROXY=http://"+mtlstest.FreeAddr(t))
-	check(t, os.WriteFile(filepath.Join(cmd.Dir, "device.json"), must(os.ReadFile(echoCluster(t).Device)), 0o600))
-	cmd.Stdin = strings.NewReader("Is 38 °C a fever?\nAnd 39?\n")
-	out, err := cmd.Output()
-	if err != nil || string(out) != "Echo: Is 38 °C a fever? Echo: And 39? " {
-		t.Errorf("got %q, %v", out, err)
-	}
-	if left := proxiesOf(filepath.Join(cmd.Dir, "state")); len(left) > 0 {
-		t.Errorf("closing left the processes %v", left)
-	}
+	device := must(os.ReadFile(echoCluster(t).Device))
+	holdsChat(t, func() *exec.Cmd {
+		cmd := python(t, "-c", lines)
+		// A request that heeded this would fail.
+		cmd.Env = append(cmd.Env, "HTTPS_PROXY=http://"+mtlstest.FreeAddr(t))
+		check(t, os.WriteFile(filepath.Join(cmd.Dir, "device.json"), device, 0o600))
+		t.Cleanup(func() {
+			if left := proxiesOf(filepath.Join(cmd.Dir, "state")); len(left) > 0 {
+				t.Errorf("closing left the processes %v", left)
+			}
+		})
+		return cmd
+	})
 }
 
 func TestPythonForksThreadsAndTasks(t *testing.T) {

@@ -50,7 +50,7 @@ export class Client {
     const path = decodeURIComponent(new URL(request.url).pathname);
     const body = new Uint8Array(await request.arrayBuffer());
     request.signal.throwIfAborted();
-    return new Exchange(this.#running(), request, this.#open).respond({ method: request.method, path, headers: [...request.headers], body });
+    return new Exchange(this.#running(), request, this.#open).respond({ method: request.method, path, headers: [...request.headers], body }, init?.signal);
   };
 
   /** Gets ready for a question, so that one in the next 20 seconds takes one round trip. Call it as the user types. It reports nothing. */

@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 
+	"golang.org/x/mod/semver"
+
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/phone/openai"
@@ -57,7 +59,7 @@ func (p *proxy) ask(w http.ResponseWriter, r *http.Request) {
 	}
 	isEvents := resp.StatusCode == http.StatusOK && strings.HasPrefix(resp.Header.Get("Content-Type"), chat.StreamType)
 	if isEvents && mayStream {
-		if err := out.copy(resp.Body); err != nil {
+		if err := out.copy(resp.Body, losesLateErrors(r.Header)); err != nil {
 			fail(out, err)
 		}
 		return
@@ -72,6 +74,14 @@ func (p *proxy) ask(w http.ResponseWriter, r *http.Request) {
 	default:
 		out.end(resp.StatusCode, answer)
 	}
+}
+
+// losesLateErrors reports whether the caller is a helper of OpenAI's SDK for JavaScript, such as .stream(), before version 7.5.
+// Such a helper gives an error only to a loop that is waiting for the next event, and ends a busy loop as if the answer were whole.
+// A loop that has had no event yet is always waiting, so the helper gets no event until the answer is whole.
+func losesLateErrors(h http.Header) bool {
+	version := "v" + h.Get("X-Stainless-Package-Version")
+	return h.Get("X-Stainless-Lang") == "js" && h.Get("X-Stainless-Helper-Method") != "" && semver.IsValid(version) && semver.Compare(version, "v7.5.0") < 0
 }
 
 func wantsStream(body []byte) bool {

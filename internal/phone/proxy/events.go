@@ -104,8 +104,8 @@ func (e *events) end(status int, body []byte) {
 }
 
 // copy passes on server-sent events as each one completes. SDKs take the end of the body, or a [DONE] event, for success.
-// So [DONE] is held back until the answer's last chunk has been authenticated.
-func (e *events) copy(answer io.Reader) error {
+// So [DONE] is held back until the answer's last chunk has been authenticated. With atOnce, every event is.
+func (e *events) copy(answer io.Reader, atOnce bool) error {
 	var held []byte
 	for {
 		held = slices.Grow(held, 4<<10)
@@ -114,7 +114,10 @@ func (e *events) copy(answer io.Reader) error {
 		if errors.Is(readErr, io.EOF) {
 			return e.finish(held)
 		}
-		ready := releasable(held)
+		ready := 0
+		if !atOnce {
+			ready = releasable(held)
+		}
 		if err := e.write(held[:ready]); err != nil {
 			return err
 		}
@@ -123,7 +126,7 @@ func (e *events) copy(answer io.Reader) error {
 			return readErr
 		}
 		if len(held) > blindlot.MaxAnswer {
-			return &blindlot.Error{Code: blindlot.TooLarge, Err: errors.New("one event of the answer is too large")}
+			return &blindlot.Error{Code: blindlot.TooLarge, Err: errors.New("the answer, or one of its events, is too large")}
 		}
 	}
 }

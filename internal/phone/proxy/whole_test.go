@@ -142,3 +142,25 @@ func TestACallerOfHTTP10GetsAllItsEventsOrAnError(t *testing.T) {
 		})
 	}
 }
+
+func TestAHelperThatLosesLateErrorsGetsNoEventOfABrokenAnswer(t *testing.T) {
+	for _, tc := range []struct {
+		language, version, helper string
+		streams                   bool
+	}{
+		{"js", "6.49.0", "stream", false}, {"js", "7.4.0", "runTools", false},
+		{"js", "7.5.0", "stream", true}, {"js", "7.10.0", "stream", true}, {"js", "6.49.0", "", true}, {"js", "", "stream", true}, {"python", "3.80.0", "stream", true},
+	} {
+		c := &canned{contentType: chat.StreamType, body: func() io.Reader {
+			return io.MultiReader(strings.NewReader(oneEvent), iotest.ErrReader(&blindlot.Error{Code: blindlot.Interrupted, Err: io.ErrUnexpectedEOF}))
+		}}
+		_, got, err := post(t, c, func(r *http.Request) {
+			r.Header.Set("X-Stainless-Lang", tc.language)
+			r.Header.Set("X-Stainless-Package-Version", tc.version)
+			r.Header.Set("X-Stainless-Helper-Method", tc.helper)
+		})
+		if err == nil || !strings.Contains(got, "interrupted") || strings.Contains(got, oneEvent) != tc.streams {
+			t.Errorf("%+v: got %q, %v", tc, got, err)
+		}
+	}
+}
