@@ -104,3 +104,14 @@ func TestReasoningCanGoBackWithoutBeingStored(t *testing.T) {
 		t.Errorf("got %s, %v", out, err)
 	}
 }
+
+func TestResultsOutOfOrderKeepTheirCalls(t *testing.T) {
+	const calls = `{"type":"function_call","id":"fc_w","call_id":"w","name":"weight","arguments":""},{"type":"function_call","id":"fc_a","call_id":"a","name":"age","arguments":""}`
+	const want = `{"content":"40","role":"tool","tool_call_id":"call00002"},{"content":"70","role":"tool","tool_call_id":"call00001"}`
+	for _, id := range []string{`"call_id":"`, `"call_id":"fc_`, `"tool_call_id":"`, `"id":"`} {
+		results := `{"type":"function_call_output",` + id + `a","output":"40"},{"type":"function_call_output",` + id + `w","output":"70"}`
+		if got, err := asChat(`{"input":[`+calls+`,`+results+`]}`, new(Memory)); !strings.Contains(got, want) {
+			t.Errorf("%s became %s, %v", results, got, err)
+		}
+	}
+}

@@ -31,7 +31,7 @@ type kept struct {
 }
 
 func (i item) size() int {
-	return 256 + len(i.Content.Text) + len(i.CallID) + len(i.Name) + len(i.Arguments)
+	return 256 + len(i.Content.Text) + len(i.CallID) + len(i.Name) + len(i.Arguments.Text)
 }
 
 // keep adds an item that has no text yet. It must be called before the app learns the item's ID, since the app may stop the answer at any word.

@@ -105,7 +105,7 @@ func summaryPart(text string) object { return object{"type": "summary_text", "te
 // addCall writes one function call. A call is of no use before it is whole, so it is not streamed.
 func (r *Response) addCall(call chat.OutputCall, status string) {
 	name, arguments := call.Function.Name, call.Function.Arguments
-	o := r.open("fc_", item{Type: callItem, CallID: call.ID, Name: chat.Name(name), Arguments: arguments})
+	o := r.open("fc_", item{Type: callItem, CallID: call.ID, Name: chat.Name(name), Arguments: content{Content: chat.Content{Text: arguments}}})
 	it := object{"type": callItem, "id": o.id, "call_id": call.ID, "name": name, "arguments": "", "status": "in_progress"}
 	r.announce(o, it)
 	r.itemEvent(o, "response.function_call_arguments.delta", object{"delta": arguments})

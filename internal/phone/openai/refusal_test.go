@@ -16,10 +16,25 @@ func TestNoSchemaIsTooDeepToRefuse(t *testing.T) {
 	}
 }
 
-func TestAChatsCallsAreNotDroppedFromTheInput(t *testing.T) {
-	const body = `{"input":[{"role":"assistant","content":"","tool_calls":[{"id":"a","function":{"name":"f"}}]}]}`
-	if _, _, err := NewResponse([]byte(body), new(Memory)); err == nil || !strings.Contains(err.Error(), "tool_calls") {
-		t.Error(err)
+func TestAnItemWhoseTextWouldBeDroppedIsRefused(t *testing.T) {
+	for item, named := range map[string]string{
+		`{"role":"assistant","content":"","tool_calls":[{"id":"a","function":{"name":"f"}}]}`: `"tool_calls"`,
+		`{"role":"assistant","content":"","function_call":{"name":"f","arguments":"{}"}}`:     `"function_call"`,
+		`{"role":"tool","tool_call_id":"a","content":"70"}`:                                   "function_call_output",
+		`{"type":"message","role":"function","name":"f","content":"70"}`:                      "function_call_output",
+		`{"type":"function_call_output","call_id":"a","content":"70"}`:                        `"output"`,
+		`{"type":"function_call_output","call_id":"a","result":"70"}`:                         `"output"`,
+		`{"type":"function_call","call_id":"a","name":"f","args":"{\"mg\":5}"}`:               `"arguments"`,
+		`{"role":"user","text":"Is it safe?"}`:                                                `"content"`,
+	} {
+		if _, _, err := NewResponse([]byte(`{"input":[`+item+`]}`), new(Memory)); err == nil || !strings.Contains(err.Error(), named) {
+			t.Errorf("%s: %v", item, err)
+		}
+	}
+	for _, output := range []string{`""`, `null`, `[]`} {
+		if _, err := asChat(`{"input":[{"type":"function_call_output","call_id":"a","output":`+output+`}]}`, new(Memory)); err != nil {
+			t.Errorf("the output %s: %v", output, err)
+		}
 	}
 }
 

@@ -1,8 +1,10 @@
 package openai
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -89,32 +91,52 @@ type item struct {
 	Content   content   `json:"content"`
 	CallID    string    `json:"call_id"`
 	Name      chat.Name `json:"name"`
-	Arguments string    `json:"arguments"`
+	Arguments content   `json:"arguments"`
 	Output    content   `json:"output"`
 	Summary   content   `json:"summary"`
-	// ToolCalls is a chat's field, which an app may put here by mistake.
-	ToolCalls chat.List[struct{}] `json:"tool_calls"`
+
+	// These are a chat's fields, which an app may put here by mistake.
+	ToolCalls    chat.List[struct{}] `json:"tool_calls"`
+	FunctionCall *struct{}           `json:"function_call"`
+	ToolCallID   string              `json:"tool_call_id"`
 }
 
+// Check refuses an item that lacks the field for its text. The app has then put that text elsewhere, and the model would not get it.
 func (i *item) Check() error {
 	switch {
-	case len(i.ToolCalls) > 0:
-		return chat.Fault(`"tool_calls" belongs to chats: here each call is an item of the type function_call`)
 	case i.Type == "" && i.Role != "":
 		i.Type = messageItem
 	case i.Type == "" && i.ID != "":
 		i.Type = referenceItem
-	case i.Type != messageItem && i.Type != callItem && i.Type != resultItem && i.Type != reasoningItem && i.Type != referenceItem:
+	}
+	switch {
+	case len(i.ToolCalls) > 0 || i.FunctionCall != nil:
+		return chat.Fault(`"tool_calls" and "function_call" belong to chats: here each call is an item of the type function_call`)
+	case !slices.Contains([]string{messageItem, callItem, resultItem, reasoningItem, referenceItem}, i.Type):
 		return chat.Fault("an item must be a message, reasoning, a function_call or a function_call_output")
+	case i.Type == messageItem && (i.Role == chat.ToolRole || i.Role == chat.FunctionRole):
+		return chat.Fault(`the roles tool and function belong to chats: here each result is an item of the type function_call_output`)
+	case i.Type == messageItem && i.Role != chat.Assistant && !i.Content.given:
+		return chat.Fault(`it has no "content"`)
+	case i.Type == callItem && (!i.Arguments.given || len(i.Arguments.Parts) > 0):
+		return chat.Fault(`a function_call needs "arguments", as a string`)
+	case i.Type == resultItem && !i.Output.given:
+		return chat.Fault(`a function_call_output needs its result in "output"`)
 	}
 	return nil
 }
 
+// callID returns the ID that pairs a call and its result, from whichever field the app has put it in.
+func (i *item) callID() string { return cmp.Or(i.CallID, i.ToolCallID, string(i.ID)) }
+
 // content is a chat's content, read from this API's parts.
-type content chat.Content
+type content struct {
+	chat.Content
+	given bool // the item has the field, if only as null
+}
 
 func (c *content) UnmarshalJSONFrom(in *jsontext.Decoder) error {
-	*c = content{}
+	*c = content{given: true}
 	if in.PeekKind() == '"' {
 		return json.UnmarshalDecode(in, &c.Text)
 	}
@@ -177,7 +199,7 @@ func (r *request) chat(earlier *Memory) (*chat.Request, error) {
 			c.ResponseFormat.JSONSchema = &format.NamedSchema
 		}
 	}
-	var h history
+	h := history{callIDs: map[string]string{}}
 	if r.Instructions != "" {
 		h.messages = append(h.messages, chat.Message{Role: chat.System, Content: &chat.Content{Text: r.Instructions}})
 	}
@@ -203,30 +225,36 @@ type history struct {
 	messages []chat.Message
 	// reasoning waits for the message or call that it led to.
 	reasoning []byte
+	// callIDs maps both IDs of each call, its item's and its own, to the latter. Apps mix the two up, and a result with an unknown ID would count by its place.
+	callIDs map[string]string
 }
 
 func (h *history) add(it item) {
 	switch {
 	case it.Type == reasoningItem:
 		// Servers of open models put the whole of it in "content".
-		text := (*chat.Content)(&it.Content).Append(nil)
+		text := it.Content.Append(nil)
 		if len(text) == 0 {
-			text = (*chat.Content)(&it.Summary).Append(nil)
+			text = it.Summary.Append(nil)
 		}
 		h.reasoning = append(h.reasoning, text...)
 	case it.Type == callItem:
 		answer := h.answer()
-		call := chat.ToolCall{ID: it.CallID, Type: "function", Function: chat.FunctionCall{Name: it.Name, Arguments: it.Arguments}}
+		call := chat.ToolCall{ID: it.callID(), Type: "function", Function: chat.FunctionCall{Name: it.Name, Arguments: it.Arguments.Text}}
+		if id := string(it.ID); id != "" && h.callIDs[id] != id {
+			h.callIDs[id] = call.ID
+		}
+		h.callIDs[call.ID] = call.ID
 		answer.ToolCalls = append(answer.ToolCalls, call)
 	case it.Type == resultItem:
 		h.endAnswer()
-		h.messages = append(h.messages, chat.Message{Role: chat.ToolRole, ToolCallID: it.CallID, Content: (*chat.Content)(&it.Output)})
+		h.messages = append(h.messages, chat.Message{Role: chat.ToolRole, ToolCallID: cmp.Or(h.callIDs[it.callID()], it.callID()), Content: &it.Output.Content})
 	case it.Role == chat.Assistant:
-		h.messages = append(h.messages, chat.Message{Role: it.Role, Content: (*chat.Content)(&it.Content)})
+		h.messages = append(h.messages, chat.Message{Role: it.Role, Content: &it.Content.Content})
 		h.answer()
 	default:
 		h.endAnswer()
-		h.messages = append(h.messages, chat.Message{Role: it.Role, Content: (*chat.Content)(&it.Content)})
+		h.messages = append(h.messages, chat.Message{Role: it.Role, Content: &it.Content.Content})
 	}
 }
 

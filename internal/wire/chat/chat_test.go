@@ -239,3 +239,14 @@ func TestKnownIssueAskSendsAFileOfNoKnownFormat(t *testing.T) {
 	}
 	t.Error("the known issue is gone")
 }
+
+func TestAResultKeepsAnIDInTheResponsesAPIsField(t *testing.T) {
+	r, err := Parse([]byte(`{"messages":[{"role":"assistant","tool_calls":[{"id":"w","function":{"name":"weight"}},{"id":"a","function":{"name":"age"}}]},` +
+		`{"role":"tool","call_id":"a","content":"40"}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := string(r.Encode()); !strings.HasSuffix(got, `{"content":"40","role":"tool","tool_call_id":"call00002"}]}`) {
+		t.Errorf("got %s", got)
+	}
+}

@@ -39,6 +39,7 @@ const (
 
 // A Message is one message of a chat. SDKs send an earlier answer back with all its fields, so unknown ones are dropped.
 type Message struct {
+	CallID           string         `json:"call_id,omitzero"` // the Responses API's name, which Check moves to ToolCallID
 	Content          *Content       `json:"content,omitzero"`
 	FunctionCall     *FunctionCall  `json:"function_call,omitzero"`
 	Name             Name           `json:"name,omitzero"`
@@ -56,6 +57,7 @@ func (m *Message) Check() error {
 		m.Content = &Content{Text: m.Refusal}
 	}
 	m.Refusal = ""
+	m.ToolCallID, m.CallID = cmp.Or(m.ToolCallID, m.CallID), ""
 	m.ReasoningContent, m.Reasoning = cmp.Or(m.ReasoningContent, string(m.Reasoning)), ""
 	switch m.Role {
 	case Assistant:
