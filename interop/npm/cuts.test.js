@@ -24,6 +24,7 @@ const plainLoops = {
 };
 const helpers = {
   "chat.completions.stream": (ai, text, options) => ai.chat.completions.stream({ model: "any", messages: turn(text) }, options),
+  "chat.completions.runTools": (ai, text, options) => ai.chat.completions.runTools({ model: "any", messages: turn(text), tools: [], stream: true }, options),
   "responses.stream": (ai, input, options) => ai.responses.stream({ model: "any", input }, options),
 };
 const bodies = { "awaits nothing": () => undefined, awaits: () => sleep(20) };

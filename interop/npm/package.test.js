@@ -73,7 +73,8 @@ test("the body of a cut answer cannot be read to an end", async () => {
 });
 
 test("a deadline in mid-answer ends no loop of OpenAI's SDK quietly", async () => {
-  const { chat, responses } = new OpenAI({ apiKey: "unused", fetch: echo.fetch });
+  // Without the SDK's version its helpers stream too.
+  const { chat, responses } = new OpenAI({ apiKey: "unused", fetch: echo.fetch, defaultHeaders: { "X-Stainless-Package-Version": null } });
   const turn = { model: "any", stream: true, messages: [{ role: "user", content: "endless" }] };
   const input = { model: "any", stream: true, input: "endless" };
   const byTheHelper = (error) => error instanceof OpenAI.APIUserAbortError;
