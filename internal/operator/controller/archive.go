@@ -94,8 +94,8 @@ func (a *archiver) awaitCaughtUp(ctx context.Context) error {
 	}
 }
 
-// standing returns nil if the archive has just held all that a majority of replicas had, while those heard a leader.
-// Every acknowledged entry and binary is on one of any majority.
+// standing returns nil if the archive has just held all that a majority of replicas had, while those heard a leader
+// whose checkpoint the witnesses had confirmed. Every acknowledged entry and binary is then on one of any majority.
 func (a *archiver) standing() (hopeless bool, err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -191,8 +191,11 @@ func (a *archiver) followEntries(ctx context.Context, source tiles.Client, taken
 		if err := a.take(ctx, news); err != nil {
 			return err
 		}
-		if !news.Live {
+		if !news.Led {
 			return errors.New("it hears no leader, or is behind")
+		}
+		if !news.Live {
+			return log.ErrUnconfirmed
 		}
 		if news.Pending && before.Pending && news.Tag == before.Tag {
 			return errors.New("it holds entries that no quorum of witnesses has cosigned, and which cannot be archived until then")

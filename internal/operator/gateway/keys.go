@@ -106,12 +106,13 @@ func (k *keys) lacking() bool { return !k.ring.Ready() }
 
 // catchUp reports whether the gateway has just seen the log's newest manifest.
 // A phone that names an unknown key may have seen a newer one than the gateway.
+// A deputy may bring that manifest, but its word does not show that there is none: it may lag as far as the gateway does.
 func (k *keys) catchUp() bool {
 	ctx, cancel := context.WithTimeout(context.Background(), refreshTime)
 	defer cancel()
 	err := k.mirror.Refresh(ctx)
 	k.ring.CatchUp(ctx)
-	return err == nil
+	return err == nil && k.mirror.LogHeard()
 }
 
 func (k *keys) gatewayKey(id uint8) *ohttp.PrivateKey {

@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"larchmere.example/blindlot/internal/base/sleep"
@@ -19,8 +20,10 @@ type Manifests interface {
 	// Latest returns the newest verified manifest, or nil, and a channel that is
 	// closed when there is a newer one.
 	Latest() (*manifest.Manifest, <-chan struct{})
-	// Refresh returns nil once Latest is as new as a live log was at the call.
+	// Refresh looks for a newer manifest, and may miss one.
 	Refresh(context.Context) error
+	// AwaitFresh returns nil once Latest is as new as any manifest that was published before the call.
+	AwaitFresh(context.Context) error
 }
 
 // Mirrored returns the manifests of a server's copy of the log.
@@ -41,6 +44,11 @@ func (s *server) wantManifest() { offer(s.behind, struct{}{}) }
 
 // follow opens and closes epochs as manifests say, and voids them when it must.
 func (s *server) follow(ctx context.Context, manifests Manifests) error {
+	// Settling waits for the witnesses, and manifests are obeyed meanwhile.
+	mayDoubt := make(chan struct{}, 1)
+	var settling sync.WaitGroup
+	defer settling.Wait()
+	settling.Go(func() { s.settleDoubts(ctx, manifests, mayDoubt) })
 	for {
 		m, changed := manifests.Latest()
 		if m != nil {
@@ -49,6 +57,7 @@ func (s *server) follow(ctx context.Context, manifests Manifests) error {
 		select {
 		case <-changed:
 		case <-s.behind:
+			offer(mayDoubt, struct{}{})
 			s.refresh(ctx, manifests)
 		case <-ctx.Done():
 			return nil
@@ -68,21 +77,50 @@ func (s *server) obey(r *core.Replica, m *manifest.Manifest) {
 }
 
 func (s *server) refresh(ctx context.Context, manifests Manifests) {
-	var inDoubt bool
-	s.store.with(func(r *core.Replica) { inDoubt = r.InDoubt() })
 	fetch, cancel := context.WithTimeout(ctx, voteTimeout)
 	defer cancel()
-	err := manifests.Refresh(fetch)
+	_ = manifests.Refresh(fetch) // the next spend of an unknown epoch asks again
 	if m, _ := manifests.Latest(); m != nil {
-		s.store.with(func(r *core.Replica) {
-			s.obey(r, m)
-			if inDoubt && err == nil && r.Settle(m.Token.Epoch, inUse(m, s.cfg.Shard.ID)) {
-				s.env.Log.Error("two or more disks of this shard were damaged or created anew, so its token epochs are void; the controller will rotate the token key",
-					"void_through", m.Token.Epoch)
-			}
-		})
+		s.store.with(func(r *core.Replica) { s.obey(r, m) })
 	}
 	_ = sleep.For(ctx, refreshPause)
+}
+
+// settleDoubts looks for a doubt each time that it is woken, until ctx ends.
+func (s *server) settleDoubts(ctx context.Context, manifests Manifests, woken <-chan struct{}) {
+	for {
+		select {
+		case <-woken:
+			if err := s.settle(ctx, manifests); err != nil && ctx.Err() == nil {
+				s.env.Log.Warn("cannot learn whether to void epochs", "error", err)
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// settle tries to end the replica's doubt, if it has one. A manifest that is merely recent will not do: a void
+// that goes by one from before a rotation leaves the newer epoch open, with its spends forgotten.
+func (s *server) settle(ctx context.Context, manifests Manifests) error {
+	var asked core.Runs
+	var inDoubt bool
+	if s.store.with(func(r *core.Replica) { asked, inDoubt = r.Doubt() }); !inDoubt {
+		return nil
+	}
+	err := manifests.AwaitFresh(ctx)
+	m, _ := manifests.Latest()
+	if err != nil || m == nil {
+		return err
+	}
+	s.store.with(func(r *core.Replica) {
+		s.obey(r, m)
+		if now, _ := r.Doubt(); now == asked && r.Settle(m.Token.Epoch, inUse(m, s.cfg.Shard.ID)) {
+			s.env.Log.Error("two or more disks of this shard were damaged or created anew, so its token epochs are void; the controller will rotate the token key",
+				"void_through", m.Token.Epoch)
+		}
+	})
+	return nil
 }
 
 // inUse reports whether a token of an open epoch can have been spent on a shard. None is before the first release.

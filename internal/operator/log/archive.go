@@ -63,7 +63,9 @@ func (a *Archive) Size() uint64 { return uint64(a.head.tree.Size()) }
 
 // News is one replica's checkpoint.
 type News struct {
-	// Live is false if the replica hears no leader or is behind, so that the log may have more.
+	// Led says that the replica hears a leader, and keeps up with it.
+	Led bool
+	// Live says that the witnesses have also confirmed that leader's checkpoint. Without it, the log may have more.
 	Live bool
 	// Pending says that the replica also holds entries which no quorum has cosigned yet.
 	Pending bool
@@ -85,7 +87,11 @@ func Ask(ctx context.Context, source tiles.Client, tag string) (News, error) {
 	if err != nil {
 		return News{}, err
 	}
-	return News{Live: header.Get(staleHeader) == "", Pending: header.Get(pendingHeader) != "", Tag: header.Get("ETag"), source: source, note: note, tree: c.Tree}, nil
+	live := header.Get(staleHeader) == ""
+	return News{
+		Led: live || header.Get(unconfirmedHeader) != "", Live: live, Pending: header.Get(pendingHeader) != "",
+		Tag: header.Get("ETag"), source: source, note: note, tree: c.Tree,
+	}, nil
 }
 
 // Take returns nil once the archive holds all that a checkpoint covers, and would restore. It reads every file back at

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -72,7 +73,8 @@ type Deputy struct {
 	file   string
 	config atomic.Pointer[DeputyConfig]
 	// left is how much longer the deputy would act.
-	left atomic.Int64
+	left       atomic.Int64
+	freshCalls freshCalls
 
 	// Only Run touches the rest.
 	clock witnessClock
@@ -81,6 +83,8 @@ type Deputy struct {
 	// notary is made from notaryOf, for one outage.
 	notary   *notary
 	notaryOf *DeputyConfig
+	// fresh holds the calls that came before the present act.
+	fresh freshBatch
 }
 
 // lastHeard is the contents of heardFile.
@@ -90,7 +94,7 @@ type lastHeard struct {
 
 // NewDeputy returns a deputy that remembers in dataDir when it last heard the log. It adds metrics to env.
 func NewDeputy(cfg DeputyConfig, m *mirror.Mirror, dataDir config.Path, env serve.Env) *Deputy {
-	d := &Deputy{mirror: m, env: env, file: filepath.Join(string(dataDir), heardFile)}
+	d := &Deputy{mirror: m, env: env, freshCalls: make(freshCalls), file: filepath.Join(string(dataDir), heardFile)}
 	d.Follow(cfg)
 	var last lastHeard
 	data, _ := os.ReadFile(d.file)
@@ -108,10 +112,17 @@ func NewDeputy(cfg DeputyConfig, m *mirror.Mirror, dataDir config.Path, env serv
 // Follow takes a changed config.
 func (d *Deputy) Follow(cfg DeputyConfig) { d.config.Store(&cfg) }
 
-// Run watches the log, and acts whenever that is silent, until ctx ends.
+// Handler serves other mirrors what they would ask of a replica, under /log/. Calls that wait for Run end with ctx.
+func (d *Deputy) Handler(ctx context.Context) http.Handler {
+	return d.mirror.DeputyHandler(func(checkpoint http.Handler) http.Handler {
+		return endingWith(ctx, onceFresh(d.awaitFresh, checkpoint))
+	})
+}
+
+// Run acts whenever the log is silent, or a caller needs a fresh checkpoint, until ctx ends.
 func (d *Deputy) Run(ctx context.Context) {
 	defer d.dropNotary()
-	var seen, seenAt, due, warned time.Time
+	var seen, seenAt, due, rested, warned time.Time
 	for sleep.For(ctx, deputyLook/2+rand.N(deputyLook/2)) == nil {
 		heard, latest, cfg := d.mirror.LogHeard(), d.mirror.Latest(), d.config.Load()
 		if latest == nil {
@@ -130,12 +141,16 @@ func (d *Deputy) Run(ctx context.Context) {
 			d.noteHeard(seen)
 			d.dropNotary()
 		}
-		if !d.onDuty(cfg, seen.Add(time.Since(seenAt))) || time.Now().Before(due) {
+		if !d.mayAct(cfg, seen.Add(time.Since(seenAt))) || time.Now().Before(rested) {
+			continue
+		}
+		if d.fresh = d.freshCalls.take(); len(d.fresh) == 0 && (!d.mirror.LogSilent() || time.Now().Before(due)) {
 			continue
 		}
 		err := d.act(ctx, cfg)
-		due = time.Now().Add(deputySpread)
-		if err != nil && ctx.Err() == nil && time.Since(warned) > time.Minute {
+		d.fresh.answer(errNoQuorum)
+		rested = time.Now().Add(deputySpread)
+		if err != nil && ctx.Err() == nil && d.mirror.LogSilent() && time.Since(warned) > time.Minute {
 			warned = time.Now()
 			d.env.Log.Error("the log is down, and this issuer cannot keep its checkpoint cosigned", "error", err)
 		}
@@ -152,18 +167,17 @@ func (d *Deputy) noteHeard(witnessed time.Time) {
 	}
 }
 
-// onDuty reports whether the deputy should act at that time of the witnesses', and updates its metric.
-func (d *Deputy) onDuty(cfg *DeputyConfig, now time.Time) bool {
+// mayAct reports whether the deputy may still act at that time of the witnesses', and updates its metric.
+func (d *Deputy) mayAct(cfg *DeputyConfig, now time.Time) bool {
 	var outage, left time.Duration
-	silent := d.mirror.LogSilent()
-	if silent {
+	if !d.mirror.LogHeard() {
 		outage = max(now.Sub(d.heard), 0)
 	}
 	if !d.heard.IsZero() && len(cfg.Witnesses) > 0 {
 		left = max(cfg.MaxOutage.Or(MaxOutage)-outage, 0)
 	}
 	d.left.Store(int64(left))
-	return silent && left > 0
+	return left > 0
 }
 
 func (d *Deputy) dropNotary() {
@@ -181,7 +195,9 @@ func (d *Deputy) act(ctx context.Context, cfg *DeputyConfig) (err error) {
 			return err
 		}
 		d.notaryOf = cfg
-		d.env.Log.Warn("the log is silent, so this issuer keeps its checkpoint cosigned", "until", d.heard.Add(cfg.MaxOutage.Or(MaxOutage)))
+		if d.mirror.LogSilent() {
+			d.env.Log.Warn("the log is silent, so this issuer keeps its checkpoint cosigned", "until", d.heard.Add(cfg.MaxOutage.Or(MaxOutage)))
+		}
 	}
 	latest, tree := d.mirror.Draft()
 	root, own := latest.Root(), latest.Checkpoint()
@@ -226,10 +242,13 @@ func (d *Deputy) cosign(ctx context.Context, tree mirror.Draft, published uint64
 		return behind, errors.Join(errors.New("no quorum of witnesses cosigns it at one time"), refused)
 	case horizon{d.env.Now(), d.clock.expected()}.excludes(r.time()):
 		return false, fmt.Errorf("the witnesses' clocks have leapt to %v", r.time())
-	case !d.onDuty(d.notaryOf, r.time()):
-		return false, errors.New("the log is back, or has been down for longer than max_outage")
+	case !d.mayAct(d.notaryOf, r.time()):
+		return false, errors.New("the log has been down for longer than max_outage")
 	}
-	return behind, d.mirror.Adopt(ctx, tree, r.note(), asked)
+	if err = d.mirror.Adopt(ctx, tree, r.note(), asked); err == nil {
+		d.fresh.answer(nil)
+	}
+	return behind, err
 }
 
 // borrowed is a tree whose hashes a mirror holds, and whose entries are fetched from the witnesses.

@@ -26,7 +26,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest"
 )
 
-// An outage has seven real witnesses, a deputy, and a relay's mirror. Both have heard a log, which has since died.
+// An outage has seven real witnesses, a deputy, and the mirrors of a relay and a ledger replica. All have heard a log, which has since died.
 type outage struct {
 	*viewtest.Fleet
 	t      *testing.T
@@ -34,6 +34,7 @@ type outage struct {
 	dir    config.Path
 	deputy *Deputy
 	relay  *mirror.Mirror
+	ledger *mirror.Mirror
 	// Every clock is ahead by passed, and the witnesses' by wrong as well.
 	passed, wrong atomic.Int64
 }
@@ -92,8 +93,8 @@ func startOutage(t *testing.T) *outage {
 	o.deputy = NewDeputy(o.cfg, start(mtls.Issuer), o.dir, o.env())
 	o.deputy.noteHeard(o.deputy.mirror.Latest().Time())
 	o.deputy.clock.observe(o.deputy.heard)
-	follow.Deputies = listen(mtls.Issuer, o.deputy.mirror.DeputyHandler())
-	o.relay = start(mtls.Relay)
+	follow.Deputies = listen(mtls.Issuer, o.deputy.Handler(t.Context()))
+	o.relay, o.ledger = start(mtls.Relay), start(mtls.Ledger)
 	dead.Store(true)
 	eventually(t, "the log is silent", o.deputy.mirror.LogSilent)
 	return o

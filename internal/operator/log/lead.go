@@ -47,13 +47,19 @@ func (r *replica) leadWhenElected(ctx context.Context, app App) {
 // lead hosts the App and keeps the log cosigned, once the witnesses have shown that the replicas lack nothing.
 func (l *leadership) lead(ctx context.Context, app App) {
 	reclaim := func(s survey) bool { return l.reclaim(ctx, s, app) }
-	if !l.settle(ctx) || !l.notary.clears(ctx, l.store, l.view.Load().machine, reclaim) {
+	confirmed := sync.OnceFunc(func() { l.restate(ctx) })
+	if !l.settle(ctx) || !l.notary.clears(ctx, l.store, l.view.Load().machine, reclaim, confirmed) {
 		return
 	}
 	var cosigning sync.WaitGroup
 	cosigning.Go(func() { l.cosign(ctx) })
 	l.host(ctx, app)
 	cosigning.Wait()
+}
+
+// restate commits the published checkpoint again, which tells every replica that the witnesses have confirmed it in this term.
+func (l *leadership) restate(ctx context.Context) {
+	_ = l.commit(ctx, l.term, checkpointCommand(l.view.Load().checkpoint)) // it fails only when the leadership ends
 }
 
 // settle waits until all that was ever proposed is applied or lost for good.

@@ -56,7 +56,7 @@ func (r *replica) peersHave(ctx context.Context, cosigned checkpoint.Tree) bool 
 		asking.Go(func() {
 			for {
 				news, _ := Ask(ctx, tiles.Client{HTTP: l.client, Prefix: l.URL("/log/")}, "") // it is asked again
-				if news.Live && (news.tree == cosigned || news.tree.Size > cosigned.Size) {
+				if news.Led && (news.tree == cosigned || news.tree.Size > cosigned.Size) {
 					break
 				}
 				if sleep.For(ctx, tick) != nil {

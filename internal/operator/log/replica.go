@@ -49,6 +49,10 @@ type replica struct {
 	machine    machine
 	applied    uint64 // the Raft index that machine stands at
 	snapshotAt uint64
+	// checkpointTerm is the Raft term of the last checkpoint command that this run has applied.
+	checkpointTerm uint64
+
+	freshCalls freshCalls // taken by cosign
 
 	calls     chan func() error // run by loop, which stops at an error
 	failed    chan error
@@ -64,13 +68,17 @@ type replica struct {
 type view struct {
 	machine
 	consensus.Status
-	applied uint64
-	changed chan struct{} // closed when there is a newer view
+	applied, checkpointTerm uint64
+	changed                 chan struct{} // closed when there is a newer view
 }
+
+// confirmed reports whether the witnesses have shown the present leader that no later checkpoint was published.
+// Raft cannot tell that, since most disks may have gone back. No leader commits a checkpoint before it knows.
+func (v *view) confirmed() bool { return v.checkpointTerm == v.Term }
 
 func newReplica(cfg Config, env serve.Env, id *mtls.Identity, file *wal.File, disk consensus.Disk) (*replica, error) {
 	r := &replica{
-		cfg: cfg, env: env, id: cfg.idOf(cfg.Name), file: file, vitals: newVitals(),
+		cfg: cfg, env: env, id: cfg.idOf(cfg.Name), file: file, vitals: newVitals(), freshCalls: make(freshCalls),
 		calls: make(chan func() error), failed: make(chan error, 1), snapshots: make(chan consensus.Message, 1),
 	}
 	for _, p := range cfg.Peers {
@@ -185,7 +193,7 @@ func (r *replica) drain() error {
 	if old.Outdated != status.Outdated && status.Outdated != 0 {
 		r.env.Log.Error("ignoring a peer whose restore is older than this log: empty its data folder", "peer", r.name(status.Outdated))
 	}
-	r.view.Store(&view{machine: r.machine, Status: status, applied: r.applied, changed: make(chan struct{})})
+	r.view.Store(&view{machine: r.machine, Status: status, applied: r.applied, checkpointTerm: r.checkpointTerm, changed: make(chan struct{})})
 	close(old.changed)
 	return nil
 }
@@ -219,6 +227,9 @@ func (r *replica) carryOut(out consensus.Output) (err error) {
 			return fmt.Errorf("applying Raft entry %d: %w", e.GetIndex(), err)
 		}
 		r.applied = e.GetIndex()
+		if bytes.HasPrefix(e.GetData(), checkpointCommand(nil)) {
+			r.checkpointTerm = e.GetTerm()
+		}
 	}
 	return nil
 }

@@ -94,7 +94,7 @@ func checkLogIsDown(ctx context.Context, cfg Config) error {
 	var g errgroup.Group
 	for _, p := range cfg.Peers {
 		g.Go(func() error {
-			if news, err := Ask(ctx, tiles.Client{HTTP: client, Prefix: p.URL("/log/")}, ""); err == nil && news.Live {
+			if news, err := Ask(ctx, tiles.Client{HTTP: client, Prefix: p.URL("/log/")}, ""); err == nil && news.Led {
 				return fmt.Errorf("%s still carries the log. To refill one replica, start it on an empty folder. To restore the log, stop every replica first", p.Name)
 			}
 			return nil

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/operator/log/merkle"
+	"larchmere.example/blindlot/internal/server/mirror"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/respond"
 	"larchmere.example/blindlot/internal/verify/tiles"
@@ -23,12 +24,15 @@ const (
 	staleHeader = "Blindlot-Stale"
 	// pendingHeader is set while the replica holds entries beyond its checkpoint.
 	pendingHeader = "Blindlot-Pending"
+	// unconfirmedHeader is set beside staleHeader if the replica has a leader, and lacks only the witnesses' word.
+	unconfirmedHeader = "Blindlot-Unconfirmed"
 )
 
 // handler returns the replica's HTTP interface. Its requests end with ctx.
 func (r *replica) handler(ctx context.Context, app App) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /log/checkpoint", fallible(r.serveCheckpoint))
+	mux.Handle("GET /log/"+mirror.FreshPath, onceFresh(r.awaitFresh, fallible(r.serveCheckpoint)))
 	mux.Handle("GET /log/tile/", fallible(r.serveTile))
 	mux.Handle("GET /log/entry/{index}", fallible(r.serveEntry))
 	mux.Handle("POST "+messagesPath, mtls.Allow(fallible(r.receive), mtls.Log))
@@ -42,11 +46,16 @@ func (r *replica) handler(ctx context.Context, app App) http.Handler {
 	}), mtls.Log))
 	mux.Handle("GET "+horizonPath, mtls.Allow(fallible(r.serveHorizon), mtls.Log))
 	mux.Handle("/v1/control/", r.vitals.countCallers(app))
+	return endingWith(ctx, mux)
+}
+
+// endingWith returns h with requests that end when ctx does.
+func endingWith(ctx context.Context, h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		reqCtx, cancel := context.WithCancel(req.Context())
 		defer cancel()
 		defer context.AfterFunc(ctx, cancel)()
-		mux.ServeHTTP(w, req.WithContext(reqCtx))
+		h.ServeHTTP(w, req.WithContext(reqCtx))
 	})
 }
 
@@ -79,6 +88,9 @@ func (r *replica) serveCheckpoint(w http.ResponseWriter, req *http.Request) erro
 		return problem.New(problem.Unavailable, "the log has no cosigned checkpoint yet")
 	case v.Leader == 0 || r.sickness() != nil:
 		w.Header().Set(staleHeader, "1")
+	case !v.confirmed():
+		w.Header().Set(staleHeader, "1")
+		w.Header().Set(unconfirmedHeader, "1")
 	}
 	if v.tree.Size() > v.cosigned {
 		w.Header().Set(pendingHeader, "1")

@@ -1,6 +1,7 @@
 package log
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -43,7 +44,7 @@ func (r *replica) status(n *notary) Status {
 		Name: r.cfg.Name, Generation: r.cfg.Generation, Term: v.Term, Leader: r.name(v.Leader),
 		Size: uint64(v.tree.Size()), Cosigned: uint64(v.cosigned), CosignedAt: r.cfg.quorumTime(v.checkpoint), Signing: r.signing(n),
 	}
-	if err := r.readiness(); err != nil {
+	if err := cmp.Or(r.readiness(), r.confirmation()); err != nil {
 		s.Problem = err.Error()
 	}
 	if r.hung() {
@@ -84,10 +85,22 @@ func (r *replica) readiness() error {
 	return r.sickness()
 }
 
+// ErrUnconfirmed says why a replica that has a leader may lack acknowledged entries.
+var ErrUnconfirmed = errors.New("the witnesses have yet to confirm that the log has lost no entries")
+
+// confirmation is apart from readiness, since a leader that cannot reach the witnesses must still find a peer to hand over to.
+// An empty log serves no checkpoint, and a new one has none to confirm.
+func (r *replica) confirmation() error {
+	if v := r.view.Load(); v.cosigned > 0 && !v.confirmed() {
+		return ErrUnconfirmed
+	}
+	return nil
+}
+
 // observe registers the replica's readiness and metrics.
 func (r *replica) observe() {
 	r.env.Needs("trust root", r.vitals.fitness)
-	r.env.Ready("log", r.readiness)
+	r.env.Ready("log", func() error { return cmp.Or(r.readiness(), r.confirmation()) })
 	gauge := func(name, help string, value func(*view) float64) {
 		r.env.Gauge("blindlot_log_"+name, help, func() float64 { return value(r.view.Load()) })
 	}

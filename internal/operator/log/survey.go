@@ -59,9 +59,16 @@ func (s survey) count(of ...stance) (n int) {
 	return n
 }
 
+// confirms reports whether so many witnesses have seen nothing beyond the published checkpoint that no quorum
+// can have cosigned a later one, even if one of them lies. Of seven with a quorum of five, that takes four.
+func (s survey) confirms() bool {
+	return s.count(level) >= min(s.notary.quorum, len(s.stances)-s.notary.quorum+2)
+}
+
 // clears reports whether m's tree may be signed. It waits until a quorum of witnesses has seen nothing that the tree lacks.
 // If any has, it calls reclaim first, and again now and then, and gives up once that returns true.
-func (n *notary) clears(ctx context.Context, store *merkle.Store, m machine, reclaim func(survey) bool) bool {
+// If it has to wait, it calls confirmed now and then, provided that the survey confirms the published checkpoint.
+func (n *notary) clears(ctx context.Context, store *merkle.Store, m machine, reclaim func(survey) bool, confirmed func()) bool {
 	published, err := store.Prefix(ctx, m.tree, m.cosigned)
 	for ; err != nil; published, err = store.Prefix(ctx, m.tree, m.cosigned) { // a peer has yet to mend a tile
 		if sleep.For(ctx, maxWitnessRetry) != nil {
@@ -102,6 +109,9 @@ func (n *notary) clears(ctx context.Context, store *merkle.Store, m machine, rec
 		case a := <-answers:
 			s.stances[a.witness] = a.stance
 		case <-again:
+			if s.confirms() {
+				confirmed()
+			}
 			if stragglers == nil && s.count(parts, claimsMore) > 0 {
 				if reclaim(s) {
 					return false

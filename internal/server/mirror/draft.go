@@ -72,7 +72,11 @@ func (m *Mirror) Adopt(ctx context.Context, d Draft, note []byte, asked time.Tim
 			return d.entries[index-d.held.Size], nil
 		},
 	}
-	if err := m.adopt(ctx, from, note, true); err != nil {
+	n, err := checkpoint.ParseNote(note)
+	if err != nil {
+		return err
+	}
+	if err := m.adopt(ctx, from, n, true); err != nil {
 		return err
 	}
 	m.vouched.advance(asked)

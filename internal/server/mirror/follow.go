@@ -118,6 +118,8 @@ func (m *Mirror) followSparingly(ctx context.Context) {
 // Refresh returns nil once a replica in touch with the leader, or in an outage a deputy, has confirmed the
 // view since the call began. It gives up after a second. Strangers may cause
 // calls: however many there are, the log is asked once in refreshGap.
+//
+// A replica or a deputy may lag by some seconds, so only AwaitFresh proves that nothing later exists.
 func (m *Mirror) Refresh(ctx context.Context) error {
 	round := m.refreshes.DoChan("", func() (any, error) {
 		time.Sleep(time.Until(m.nextRefresh))
@@ -146,7 +148,7 @@ func (m *Mirror) pollAll(ctx context.Context) error {
 		go func() {
 			_, live, err := m.poll(ctx, replica, "")
 			if err == nil && !live {
-				err = errors.New("a log replica has no leader")
+				err = errors.New("a log replica is not current")
 			}
 			results <- err
 		}()
@@ -163,10 +165,16 @@ func (m *Mirror) pollAll(ctx context.Context) error {
 // poll waits for a replica's checkpoint to differ from the one with that ETag,
 // for up to a second, and adopts it.
 func (m *Mirror) poll(ctx context.Context, replica tiles.Client, etag string) (next string, live bool, err error) {
-	path, sent := "checkpoint", time.Now()
+	path := "checkpoint"
 	if etag != "" {
 		path += "?wait=" + url.QueryEscape(etag)
 	}
+	return m.pollAt(ctx, replica, path, etag)
+}
+
+// pollAt adopts the checkpoint at a path, unless it has that ETag. live says that the reply confirms the view.
+func (m *Mirror) pollAt(ctx context.Context, replica tiles.Client, path, etag string) (next string, live bool, err error) {
+	held, sent := m.state.Load().edge.Size, time.Now()
 	header, note, err := replica.Get(ctx, path, checkpoint.MaxNoteSize)
 	if err != nil {
 		return "", false, err
@@ -174,9 +182,14 @@ func (m *Mirror) poll(ctx context.Context, replica tiles.Client, etag string) (n
 	if next = header.Get("ETag"); next == "" {
 		return "", false, errors.New("the checkpoint has no ETag")
 	}
-	live = header.Get(staleHeader) == ""
+	n, err := checkpoint.ParseNote(note)
+	if err != nil {
+		return "", false, err
+	}
+	// A server that lacks what the mirror held before it asked is behind, whatever it says.
+	live = header.Get(staleHeader) == "" && n.Size >= held
 	if next != etag {
-		if err := m.adopt(ctx, supplierAt(ctx, replica), note, live); err != nil {
+		if err := m.adopt(ctx, supplierAt(ctx, replica), n, live); err != nil {
 			return "", false, err
 		}
 	}
@@ -202,11 +215,7 @@ func supplierAt(ctx context.Context, server tiles.Client) supplier {
 }
 
 // adopt returns nil once the mirror holds that checkpoint or a later one. live says that its sender is current.
-func (m *Mirror) adopt(ctx context.Context, from supplier, note []byte, live bool) error {
-	n, err := checkpoint.ParseNote(note)
-	if err != nil {
-		return err
-	}
+func (m *Mirror) adopt(ctx context.Context, from supplier, n *checkpoint.Note, live bool) error {
 	// No lock is held while fetching, so a slow replica holds up no other.
 	for {
 		base := m.state.Load()

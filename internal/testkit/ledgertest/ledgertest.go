@@ -49,6 +49,9 @@ func (l *Log) Latest() (*manifest.Manifest, <-chan struct{}) {
 // Refresh implements ledger.Manifests.
 func (l *Log) Refresh(context.Context) error { return nil }
 
+// AwaitFresh implements ledger.Manifests.
+func (l *Log) AwaitFresh(context.Context) error { return nil }
+
 // A Cluster is shards numbered from 0, with digest key 0.
 type Cluster struct {
 	// Client is for ledger.NewClient, or for a gateway's or an issuer's config.
