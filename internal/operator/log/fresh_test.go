@@ -1,7 +1,9 @@
 package log
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"maps"
 	"net/http"
 	"net/http/httptest"
@@ -140,17 +142,19 @@ func TestFourWitnessesOfSevenConfirmASoundLogAndThreeDoNot(t *testing.T) {
 	}
 }
 
-// The keepers cosign for a first call, and their replies arrive only after a second. They hear nothing later.
+// The keepers cosign a second entry, and their replies arrive only after the call. They hear nothing later.
 func TestCosignaturesThatWereAskedForEarlierAreNotFresh(t *testing.T) {
-	var holding atomic.Bool
+	var mended atomic.Bool
 	var asked [5]atomic.Bool
 	var held atomic.Int64
 	released, release := context.WithCancel(t.Context())
 	defer release()
 	c, _ := startWithKeepers(t, func(keeper int, next http.Handler) http.Handler {
 		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			body, _ := io.ReadAll(r.Body)
+			r.Body = io.NopCloser(bytes.NewReader(body))
 			switch {
-			case !holding.Load():
+			case mended.Load() || r.URL.Path != "/add-checkpoint" || !bytes.Contains(body, []byte(testOrigin+"\n2\n")):
 				next.ServeHTTP(w, r)
 			case asked[keeper].Swap(true):
 				refuse(w, r)
@@ -166,18 +170,15 @@ func TestCosignaturesThatWereAskedForEarlierAreNotFresh(t *testing.T) {
 		})
 	})
 	c.add(1)
-	c.awaitFresh()
-	_, leader := c.lead()
-	holding.Store(true)
-	var first sync.WaitGroup
-	defer first.Wait()
-	first.Go(func() { c.freshSize(leader, 3*time.Second) })
+	term, leader := c.lead()
+	c.acked = append(c.acked, []byte("second"))
+	go term.Append(t.Context(), c.acked[1:], nil)
 	eventually(t, "every keeper has replied", func() bool { return held.Load() == 5 })
 	time.AfterFunc(time.Second, release)
 	if c.freshSize(leader, 3*time.Second) > 0 {
 		t.Error("the leader counts replies to requests from before the call")
 	}
-	holding.Store(false)
+	mended.Store(true)
 	c.awaitFresh()
 }
 

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// FreshPath, under /log/, gives the checkpoint once a quorum of witnesses has cosigned it anew for that request.
+	// FreshPath is under /log/, and gives the checkpoint once a quorum of witnesses has cosigned it anew for that request.
 	// It is a path of its own, so that a server that cannot do that refuses it.
 	FreshPath = "fresh-checkpoint"
 	// freshTime outlasts a round of the witnesses on a log whose disks are all slow.
