@@ -62,17 +62,26 @@ func newClient(cfg *Config, opts Options, watcher *client.Watcher) (*Client, err
 	return &Client{client: c, maxAttempts: opts.MaxAttempts}, nil
 }
 
-// Ask sends a question and returns the whole answer. A photo loses its metadata first.
+type rawKey struct{}
+
+// WithRawBytes returns a context whose questions may be other bytes than text or a photo. Those are sent with any metadata in them.
+func WithRawBytes(ctx context.Context) context.Context { return context.WithValue(ctx, rawKey{}, true) }
+
+func (c *Client) plain(ctx context.Context, question []byte) client.Question {
+	return client.Question{Body: question, Raw: ctx.Value(rawKey{}) != nil, ChatName: chatName(ctx), Model: modelName(ctx), MaxAttempts: c.maxAttempts}
+}
+
+// Ask sends a question, which is UTF-8 text or a photo, and returns the whole answer. A photo loses its metadata first.
 //
 // It tries again, as the rules of the draw allow, until ctx's deadline, or for 30 seconds if there is none.
 // After an error, asking again in the same words is safe: it shows the question to no new node for free.
 func (c *Client) Ask(ctx context.Context, question []byte) (*Answer, error) {
-	return c.client.Ask(ctx, client.Question{Body: question, ChatName: chatName(ctx), Model: modelName(ctx), MaxAttempts: c.maxAttempts})
+	return c.client.Ask(ctx, c.plain(ctx, question))
 }
 
 // Stream is like Ask, but returns as soon as the answer starts. The caller must close the Stream.
 func (c *Client) Stream(ctx context.Context, question []byte) (*Stream, error) {
-	return c.client.Stream(ctx, client.Question{Body: question, ChatName: chatName(ctx), Model: modelName(ctx), MaxAttempts: c.maxAttempts})
+	return c.client.Stream(ctx, c.plain(ctx, question))
 }
 
 // Prepare gets ready for a question, so that one asked in the next 20 seconds takes a single round trip.

@@ -35,6 +35,7 @@ func TestAsk(t *testing.T) {
 		for _, size := range []int{0, 1, 16 << 10, 300_000, 20_000_000, 32 << 20} {
 			p.askFile(randomBytes(size))
 		}
+		wantFailure(t, run(p.args("--file", writeTemp(t, []byte("\x1f\x8b\x08\x00an archive")))...), 1, "rejected")
 		wantFailure(t, run(p.args("--file", writeTemp(t, make([]byte, 32<<20+1)))...), 1, "too-large")
 		p.ask()
 	})

@@ -53,7 +53,7 @@ func BenchmarkLibrary(b *testing.B) {
 	defer client.Close()
 	must(client.Ask(b.Context(), nil))
 	forEachSize(b, func(b *testing.B, question []byte) func() string {
-		return func() string { return string(must(client.Ask(b.Context(), question)).Body) }
+		return func() string { return string(must(client.Ask(blindlot.WithRawBytes(b.Context()), question)).Body) }
 	})
 }
 
@@ -65,7 +65,7 @@ func BenchmarkAsk(b *testing.B) {
 		return func(b *testing.B) {
 			forEachSize(b, func(b *testing.B, question []byte) func() string {
 				ok(b, os.WriteFile(file, question, 0o600))
-				args := device().args("--file", file)
+				args := device().args("--raw", "--file", file)
 				return func() string { return succeed(b, args...) }
 			})
 		}

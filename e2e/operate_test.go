@@ -33,7 +33,7 @@ func (f *fleet) keepAsking() (stop func()) {
 	asking.Go(func() {
 		for ; !done.Load(); time.Sleep(20 * time.Millisecond) {
 			question := randomBytes(100)
-			if a, err := client.Ask(context.Background(), question); err != nil || string(a.Body) != digest(question) || a.Draws != 1 {
+			if a, err := client.Ask(blindlot.WithRawBytes(context.Background()), question); err != nil || string(a.Body) != digest(question) || a.Draws != 1 {
 				f.t.Errorf("a question got %+v, %v", a, err)
 				return
 			}

@@ -80,7 +80,7 @@ func (p *phone) ask() report {
 
 func (p *phone) askFile(question []byte) {
 	p.t.Helper()
-	if got := succeed(p.t, p.args("--file", writeTemp(p.t, question))...); got != digest(question) {
+	if got := succeed(p.t, p.args("--raw", "--file", writeTemp(p.t, question))...); got != digest(question) {
 		p.t.Errorf("a question of %d bytes got the wrong answer %q", len(question), got)
 	}
 }

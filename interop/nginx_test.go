@@ -63,7 +63,7 @@ func TestNginxAsTheRelay(t *testing.T) {
 		question := make([]byte, size)
 		rand.Read(question)
 		must(0, os.WriteFile(file, question, 0o600))
-		out, err := exec.Command(binary(t), "ask", "--config", config, "--state", filepath.Join(dir, "state"), "--file", file).CombinedOutput()
+		out, err := exec.Command(binary(t), "ask", "--config", config, "--state", filepath.Join(dir, "state"), "--raw", "--file", file).CombinedOutput()
 		if err != nil || strings.TrimSpace(string(out)) != builtinAnswer(question) {
 			t.Errorf("%d bytes: %v\n%s", size, err, out)
 		}

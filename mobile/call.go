@@ -18,6 +18,7 @@ type Call struct {
 	ctx      context.Context
 	cancel   context.CancelFunc
 	chatName string
+	raw      bool
 }
 
 // NewCall starts a call that ends after the given time, or with 0 after the client's own limits.
@@ -34,6 +35,9 @@ func (c *Client) NewCall(timeoutMillis int64) *Call {
 // NameChat says which chat the call belongs to, by a name such as its ID in the app's database. Call it before asking.
 // Calls under one name go to one node whatever their words, and a new name is a new chat. The name stays on the device.
 func (c *Call) NameChat(name string) { c.chatName = name }
+
+// AllowRawBytes lets the question be other bytes than text or a photo. Those are sent with any metadata in them. Call it before asking.
+func (c *Call) AllowRawBytes() { c.raw = true }
 
 // Cancel ends the call, and frees the node.
 func (c *Call) Cancel() { c.cancel() }
@@ -68,7 +72,7 @@ type Listener interface {
 // Ask sends a question and returns the whole answer.
 func (c *Call) Ask(question []byte) (*Answer, error) {
 	defer c.cancel()
-	answer, err := c.client.Ask(c.ctx, client.Question{Body: question, ChatName: c.chatName})
+	answer, err := c.client.Ask(c.ctx, client.Question{Body: question, Raw: c.raw, ChatName: c.chatName})
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +82,7 @@ func (c *Call) Ask(question []byte) (*Answer, error) {
 // Stream sends a question and passes the answer to a listener as it comes.
 func (c *Call) Stream(question []byte, listener Listener) (*Answer, error) {
 	defer c.cancel()
-	stream, err := c.client.Stream(c.ctx, client.Question{Body: question, ChatName: c.chatName})
+	stream, err := c.client.Stream(c.ctx, client.Question{Body: question, Raw: c.raw, ChatName: c.chatName})
 	if err != nil {
 		return nil, err
 	}

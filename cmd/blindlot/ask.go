@@ -23,7 +23,7 @@ const exitRefused = 3
 func init() {
 	register(command{
 		name:    "ask",
-		usage:   "--config device.json --state DIR [--model M] [--file F] [--json] [--receipt F] [--timeout D] [TEXT]",
+		usage:   "--config device.json --state DIR [--model M] [--file F] [--raw] [--json] [--receipt F] [--timeout D] [TEXT]",
 		summary: "Ask one private question: standard input, TEXT or a file",
 		run:     runAsk,
 	})
@@ -66,6 +66,7 @@ func runAsk(ctx context.Context, args []string) error {
 	fs := newFlags("ask")
 	device.add(fs)
 	file := fs.String("file", "", "ask this `file`'s bytes, or standard input's for -")
+	raw := fs.Bool("raw", false, "allow other bytes than text or a photo, which are sent with any metadata in them")
 	model := fs.String("model", "", "the `name` of the model to ask, if the fleet has several (default: the first pool's)")
 	asJSON := fs.Bool("json", false, "print the answer and what was verified as one JSON object")
 	receipt := fs.String("receipt", "", "write a receipt for \"blindlot verify\" to this `file`")
@@ -92,6 +93,9 @@ func runAsk(ctx context.Context, args []string) error {
 	}
 	defer client.Close() // which lets a refill of tokens finish
 
+	if *raw {
+		ctx = blindlot.WithRawBytes(ctx)
+	}
 	details, err := ask(blindlot.WithModel(ctx, *model), client, question, *timeout, *asJSON)
 	if blindlot.CodeOf(err).Refusal() {
 		return exitError{exitRefused, err}

@@ -144,7 +144,7 @@ func (a *asking) compose() (client.Question, func() verifier) {
 	}
 	body := a.spec.Body(q.RequestBytes, q.Seed)
 	digest := sha256.Sum256(body)
-	return client.Question{Body: body, Model: model}, func() verifier { return engine.NewVerifier(a.spec, digest) }
+	return client.Question{Body: body, Raw: true, Model: model}, func() verifier { return engine.NewVerifier(a.spec, digest) }
 }
 
 // play asks the question at its time, and records it.

@@ -9,6 +9,7 @@
 package chat
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math"
@@ -158,12 +159,21 @@ func within[N int | float64](field string, value *N, least, most N) error {
 // Encode returns the request in its one spelling. Parsing that gives the same request.
 func (r *Request) Encode() []byte { return Encode(r, r.Size()) }
 
-// ScrubAsk returns a plain question as it is sealed: a photo without its metadata, and text or bytes of no known format as they are.
-// It refuses documents and other media, and does not change its argument.
-func ScrubAsk(question []byte) ([]byte, error) {
-	p, err := photo.Clean(question)
-	if errors.Is(err, photo.ErrNotPhoto) {
+// ScrubAsk returns a plain question as it is sealed: text as it is, and a photo without its metadata. Any other file may name
+// its author, place or device, so it is refused unless the app has allowed raw bytes. ScrubAsk does not change its argument.
+func ScrubAsk(question []byte, allowRaw bool) ([]byte, error) {
+	switch p, err := photo.Clean(question); {
+	case !errors.Is(err, photo.ErrNotPhoto):
+		return p.Data, err
+	case allowRaw, photo.IsText(question) && !isDocument(question):
 		return question, nil
+	default:
+		return nil, errors.New("a question must be UTF-8 text or a photo, since no other file's metadata can be removed: send its text, a JPEG or PNG of it, or a recording as a chat's input_audio")
 	}
-	return p.Data, err
+}
+
+// isDocument reports whether a text is a PDF or RTF file, which may be all ASCII. Text that only speaks of them is text.
+func isDocument(text []byte) bool {
+	text = bytes.TrimLeft(text, byteOrderMark+" \t\r\n")
+	return bytes.HasPrefix(text, []byte("%PDF-")) && bytes.Contains(text, []byte("%%EOF")) || bytes.HasPrefix(text, []byte(`{\rtf1\`))
 }

@@ -231,13 +231,30 @@ func FuzzParse(f *testing.F) {
 	})
 }
 
-// This is expected to fail: the phone cannot tell a file of an unknown format from the bytes that the built-in engine takes.
-// It skips while the fault shows, and fails once it is gone, so that it is then made an ordinary test.
-func TestKnownIssueAskSendsAFileOfNoKnownFormat(t *testing.T) {
-	if sent, _ := ScrubAsk([]byte("\x89SCAN\x00\x01author=SECRET")); strings.Contains(string(sent), "SECRET") {
-		t.Skip("expected to fail, and did: the file's metadata would be sent")
+func TestAskSendsOtherBytesThanTextAndPhotosOnlyIfTheyAreAllowed(t *testing.T) {
+	const picture = "\xff\xda\x00\x02\x01\x02\x03\xff\xd9"
+	const tagged = "\xff\xd8\xff\xe1\x00\x0eExif\x00\x00SECRET" + picture
+	for _, file := range []string{
+		"\x89SCAN\x00\x01author=SECRET", "\x1f\x8b\x08\x00", "BZh91AY&SY\xff", "\xfd7zXZ\x00", "\r\n" + tagged, "scan.txt\x00\x00ustar",
+		"%PDF-1.7\n%\xe2\xe3", "%PDF-1.4\n1 0 obj<</Author(a)>>\n%%EOF\n", "\r\n%PDF-1.4\n%%EOF\n", `{\rtf1\ansi{\info{\author a}}}`,
+		"PK\x03\x04\x14\x00", "II+\x00\x08\x00\x00\x00", "\x00\x00\x00\x0cJXL \r\n\x87\n", strings.Repeat("\x00", 128) + "DICM\x02\x00",
+		"RIFF\x00\x00\x00\x00WAVE", "ID3\x03\x00", "\xff\xfb\x90\x00",
+	} {
+		if sent, err := ScrubAsk([]byte(file), false); err == nil {
+			t.Errorf("%.20q was sent as %.20q", file, sent)
+		}
+		if sent, err := ScrubAsk([]byte(file), true); err != nil || string(sent) != file {
+			t.Errorf("%.20q was allowed, and gave %.20q, %v", file, sent, err)
+		}
 	}
-	t.Error("the known issue is gone")
+	for _, text := range []string{"", "%PDF-1.7 is at the top of my file. Why?", "RIFF is what?", "\ufeff38 °C\r\n"} {
+		if sent, err := ScrubAsk([]byte(text), false); err != nil || string(sent) != text {
+			t.Errorf("%q gave %q, %v", text, sent, err)
+		}
+	}
+	if sent, err := ScrubAsk([]byte(tagged), true); err != nil || string(sent) != "\xff\xd8"+picture {
+		t.Errorf("with raw bytes allowed, a photo gave %q, %v", sent, err)
+	}
 }
 
 func TestAResultKeepsAnIDInTheResponsesAPIsField(t *testing.T) {

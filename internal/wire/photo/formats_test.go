@@ -86,21 +86,7 @@ func TestAHEIFKeepsItsMainPictureAndItsTransparencyAlone(t *testing.T) {
 	}
 }
 
-func TestDocumentsAndOtherMediaAreRefused(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 1))
-	for _, file := range []string{
-		"%PDF-1.7\n%\xe2\xe3", "%PDF-1.4\n1 0 obj<</Author(a)>>\n%%EOF\n", `{\rtf1\ansi{\info{\author a}}}`, "PK\x03\x04\x14\x00", "II+\x00\x08\x00\x00\x00",
-		strings.Repeat("\x00", 128) + "DICM\x02\x00", "RIFF\x00\x00\x00\x00WAVE", aTag(random, 0), string(frames(random, 3)),
-	} {
-		if _, err := Clean([]byte(file)); err == nil || errors.Is(err, ErrNotPhoto) {
-			t.Errorf("%.20q: %v", file, err)
-		}
-	}
-	for _, other := range []string{"%PDF-1.7 is at the top of my file. Why?", "RIFF is what?", string(noise(random, 1000))} {
-		if _, err := Clean([]byte(other)); !errors.Is(err, ErrNotPhoto) {
-			t.Errorf("%.20q: %v", other, err)
-		}
-	}
+func TestABitmapLosesWhatFollowsItsPicture(t *testing.T) {
 	if p, err := Clean([]byte(bitmap + "SECRET")); err != nil || string(p.Data) != bitmap {
 		t.Errorf("a bitmap became %q, %v", p.Data, err)
 	}

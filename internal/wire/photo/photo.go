@@ -8,7 +8,6 @@ package photo
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -34,7 +33,7 @@ type Orientation uint8
 // Upright is the Orientation of a picture that is stored as it is to be shown.
 const Upright Orientation = 0
 
-// ErrNotPhoto means that the bytes are text, or in no known format of photos, documents or recordings.
+// ErrNotPhoto means that the bytes are in none of the formats that Clean rebuilds.
 var ErrNotPhoto = errors.New("it is not a photo")
 
 var (
@@ -52,7 +51,7 @@ func Clean(data []byte) (Photo, error) {
 	var err error
 	switch {
 	case IsText(data):
-		return p, cmp.Or(refuseForeign(data, true), ErrNotPhoto)
+		return p, ErrNotPhoto
 	case has(data, 0, "\xff\xd8\xff"):
 		p, err = cleanJPEG(data)
 	case has(data, 0, pngSignature):
@@ -68,7 +67,7 @@ func Clean(data []byte) (Photo, error) {
 	case isBMP(data):
 		p, err = cleanBMP(data)
 	default:
-		return p, cmp.Or(refuseForeign(data, false), ErrNotPhoto)
+		return p, ErrNotPhoto
 	}
 	// What is left of a file that holds no picture can look like text, and a node would then take it for that.
 	if err == nil && IsText(p.Data) {

@@ -101,7 +101,6 @@ func TestAJPEGKeepsEveryByteOfItsScans(t *testing.T) {
 func TestWhatCannotBeCleanedIsRefused(t *testing.T) {
 	for name, data := range map[string][]byte{
 		"a video":          []byte("\x00\x00\x00\x14ftypqt  \x00\x00\x00\x00qt  "),
-		"JPEG XL":          []byte("\x00\x00\x00\x0cJXL \r\n\x87\n"),
 		"half a JPEG head": load(t, "jpg")[:100],
 		"half a PNG":       load(t, "png")[:500],
 		"half a HEIF":      load(t, "heic")[:1000],
