@@ -40,7 +40,7 @@ func init() {
 				if err != nil {
 					return err
 				}
-				opts.Fleet, opts.Removed = fleet, askLedger(ctx)
+				opts.Fleet, opts.Ledger = fleet, askLedger(ctx)
 				return provision.Machines(f, t, p, *opts)
 			})
 		},
@@ -72,7 +72,7 @@ func registerRotation(name, summary string, stage provision.Stage, signing func(
 		rootFile := fleetFlag(fs)
 		return runProvision(fs, args, true, func(f provision.Folder, t *topology.Topology, p provision.Party) error {
 			fleet, err := askFleet(ctx, f, *rootFile)
-			opts := provision.Options{Note: noteProvision, Fleet: fleet, Removed: askLedger(ctx)}
+			opts := provision.Options{Note: noteProvision, Fleet: fleet, Ledger: askLedger(ctx)}
 			switch {
 			case err != nil:
 				return err
@@ -108,17 +108,17 @@ func askFleet(ctx context.Context, f provision.Folder, rootFile string) (func() 
 	}, nil
 }
 
-// askLedger returns a way to ask ledger replicas which machines they refuse.
-func askLedger(ctx context.Context) func(mtls.Files, []serve.Endpoint) (mtls.Removed, error) {
+// askLedger returns a way to ask ledger replicas what they know of the machines.
+func askLedger(ctx context.Context) func(mtls.Files, []serve.Endpoint) ([]ledger.Known, error) {
 	const patience = 3 * time.Second
-	return func(files mtls.Files, replicas []serve.Endpoint) (mtls.Removed, error) {
+	return func(files mtls.Files, replicas []serve.Endpoint) ([]ledger.Known, error) {
 		id, err := mtls.Load(files)
 		if err != nil {
 			return nil, err
 		}
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
-		return ledger.Removed(ctx, id, replicas)
+		return ledger.AskKnown(ctx, id, replicas)
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 // A ledgerReplica is what one replica says of itself, and what its peers' words mean for it.
 type ledgerReplica struct {
 	serverStatus[ledger.Status]
-	// CanStop says that a quorum of its peers votes, and that no spender needs it to make up a quorum, so that its shard goes on without it.
+	// CanStop says that a quorum of its peers can accept spends together, and that no spender needs it to make up a quorum, so that its shard goes on without it.
 	CanStop bool `json:"can_stop"`
 }
 
@@ -29,37 +29,27 @@ func judgeLedger(all []serverStatus[ledger.Status]) []ledgerReplica {
 	return replicas
 }
 
-// canStop takes the peers that vote. No spender may reach just one too few of them, and the replica. A silent replica may hear any spender.
-// A peer of the last release names neither its peers nor its spenders, and its vote is then all that there is to go by.
+// canStop takes the peers that vote. No spender may need the replica beside those of them that it reaches. A silent replica may hear any spender.
 func canStop(replica *ledger.Status, voters []*ledger.Status) bool {
-	quorum, reached := 2, map[string]int{}
+	reached := map[string][]*ledger.Status{}
 	for _, voter := range voters {
-		if voter.Peers == nil {
-			return len(voters) >= quorum
-		}
-		quorum = len(voter.Peers)/2 + 1
 		for _, spender := range voter.Spenders {
-			reached[spender]++
+			reached[spender] = append(reached[spender], voter)
 		}
 	}
-	for spender, n := range reached {
-		mayHear := replica == nil || replica.Peers == nil || slices.Contains(replica.Spenders, spender)
-		if mayHear && n == quorum-1 {
+	for spender, others := range reached {
+		mayHear := replica == nil || slices.Contains(replica.Spenders, spender)
+		makesQuorum := len(others) >= len(others[0].Peers)/2
+		if mayHear && makesQuorum && !ledger.CanAccept(others) {
 			return false
 		}
 	}
-	return len(voters) >= quorum
+	return ledger.CanAccept(voters)
 }
 
-// isPeer reports whether other has answered, and is in replica's shard. Only its peers can say where a silent replica belongs.
+// isPeer reports whether other has answered, and names replica as its peer.
 func isPeer(other, replica serverStatus[ledger.Status]) bool {
-	switch {
-	case other.Status == nil || other.Name == replica.Name:
-		return false
-	case replica.Status == nil:
-		return slices.Contains(other.Status.Peers, replica.Name)
-	}
-	return other.Status.Shard == replica.Status.Shard
+	return other.Status != nil && slices.Contains(other.Status.Peers, replica.Name)
 }
 
 func printLedger(w io.Writer, replicas []ledgerReplica) {

@@ -6,10 +6,11 @@ import (
 	"testing"
 
 	"larchmere.example/blindlot/internal/operator/ledger"
+	"larchmere.example/blindlot/internal/operator/ledger/core"
 )
 
 func TestAReplicaIsNotSafeToStopIfASpenderNeedsIt(t *testing.T) {
-	const silent, old = "silent", "of the last release"
+	const silent, old = "silent", "of 68e117b"
 	for _, c := range []struct {
 		name  string
 		hears [3]string // the spenders of replicas a, b and c
@@ -22,7 +23,7 @@ func TestAReplicaIsNotSafeToStopIfASpenderNeedsIt(t *testing.T) {
 		{"a spender is cut off with one replica", [3]string{"g1", "g1 g2", "g1"}, "abc"},
 		{"a replica is dead", [3]string{silent, "g1", "g1"}, "a"},
 		{"the operator misses a replica that spenders may need", [3]string{silent, "", "g1"}, ""},
-		{"a peer cannot say whom it hears", [3]string{"g1", old, "g1"}, "abc"},
+		{"a peer cannot say whom it hears", [3]string{"g1", old, "g1"}, "b"},
 	} {
 		names := []string{"a", "b", "c"}
 		var all []serverStatus[ledger.Status]
@@ -44,6 +45,30 @@ func TestAReplicaIsNotSafeToStopIfASpenderNeedsIt(t *testing.T) {
 		}
 		if safe != c.safe {
 			t.Errorf("%s: %q are safe to stop, want %q", c.name, safe, c.safe)
+		}
+	}
+}
+
+func TestAReplicaOfFiveIsSafeToStopOnlyBesideThreeThatPair(t *testing.T) {
+	met, missedA, untold := []core.RunID{1, 2, 3, 4, 5}, []core.RunID{9, 2, 3, 4, 5}, []core.RunID{}
+	for safe, runs := range map[string][5][]core.RunID{ // A replica with nil is down.
+		"abcde": {met, missedA, met, met, met},
+		"abc":   {met, missedA, nil, met, met},
+		"":      {met, missedA, nil, nil, met},
+		"c":     {untold, untold, nil, untold, untold},
+		"ac":    {untold, met, nil, met, met},
+	} {
+		names := strings.Fields("a b c d e")
+		all := make([]serverStatus[ledger.Status], len(names))
+		for i, name := range names {
+			if all[i].Name = name; runs[i] != nil {
+				all[i].Status = &ledger.Status{Voting: true, Index: i, Runs: runs[i], Peers: slices.Delete(slices.Clone(names), i, i+1), Spenders: []string{"g1"}}
+			}
+		}
+		for _, replica := range judgeLedger(all) {
+			if replica.CanStop != strings.Contains(safe, replica.Name) {
+				t.Errorf("with the runs %v, %s is safe to stop: %v", runs, replica.Name, replica.CanStop)
+			}
 		}
 	}
 }

@@ -70,7 +70,8 @@ func (c *certifier) certify(path string, fits func(*x509.Certificate) bool, issu
 func (c *certifier) certifyPeer(path string, h mtls.Holder) {
 	fits := func(cert *x509.Certificate) bool {
 		has := mtls.HolderOf(cert)
-		return has.Peer == h.Peer && has.Generation == h.Generation && slices.Equal(has.Seats, slices.Sorted(slices.Values(h.Seats)))
+		return has.Peer == h.Peer && has.Generation == h.Generation && has.Replacement == h.Replacement &&
+			slices.Equal(has.Seats, slices.Sorted(slices.Values(h.Seats)))
 	}
 	c.certify(path, fits, func() ([]byte, []byte, error) { return c.authority.IssueTo(h, c.life) })
 }
@@ -86,7 +87,7 @@ func (c *certifier) authorityFile(p Party) []byte {
 		if c.party == Operator && p == Relays {
 			c.recordRefusedRelays(r.removed().Of(mtls.Relay))
 		}
-		c.authorityFiles[p] = slices.Concat(c.public(p, caFile), r.removed().PEM())
+		c.authorityFiles[p] = slices.Concat(c.public(p, caFile), r.removed().PEM(), r.replacements().PEM())
 	}
 	return c.authorityFiles[p]
 }
@@ -101,8 +102,9 @@ func fabricFiles(path, operator, relays string) mtls.Files {
 
 // fabricTLS gives m its place in the servers' mutual TLS.
 func (c *certifier) fabricTLS(m topology.Machine) mtls.Files {
+	entry := c.register[registerKey(m.Role, m.Name)]
 	c.certifyPeer(machineFile(m.Name, fabricCertFile), mtls.Holder{
-		Peer: mtls.Peer{Role: m.Role, Name: m.Name}, Generation: c.register[registerKey(m.Role, m.Name)].Generation, Seats: m.Seats,
+		Peer: mtls.Peer{Role: m.Role, Name: m.Name}, Generation: entry.Generation, Replacement: entry.Replacement, Seats: m.Seats,
 	})
 	return fabricFiles(fabricCertFile,
 		string(c.give(m, "operator-ca.pem", c.authorityFile(Operator))),

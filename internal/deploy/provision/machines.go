@@ -81,12 +81,14 @@ func (c *certifier) config(m topology.Machine) any {
 			DailyQuota: c.topology.DailyQuota, Mirror: follow, Ledger: c.ledgerClient(m), Deputy: c.deputy(m), RegionZones: c.regionZones(m),
 		}
 	case mtls.Ledger:
+		c.checkReplicaHost(m, uint64(m.Generation))
 		spenders := c.topology.In(m.Region).SpenderZones()
 		return ledger.Config{
 			Config: base, Shard: c.shard(m.Shard), Generation: m.Generation, DigestKeys: c.digestKeys(m), Mirror: follow,
 			SpenderZones: spenders, Vouchers: uint16(len(spenders)/2 + 1),
 		}
 	case mtls.Log:
+		c.checkReplicaHost(m, logGeneration(m))
 		return controller.Config{Config: c.log(m, base), Controller: c.policy(follow.TrustRoot)}
 	default:
 		return platform.Config{Config: base, Mirror: follow, Seats: c.platformSeats(m)}
@@ -129,7 +131,7 @@ func (c *certifier) witness(m topology.Machine, base serve.Config) witness.Confi
 func (j *job) log(m topology.Machine, base serve.Config) log.Config {
 	witnesses := j.topology.With(mtls.Witness)
 	cfg := log.Config{
-		Config: base, Peers: j.topology.Endpoints(mtls.Log), Generation: uint64(m.Generation),
+		Config: base, Peers: j.topology.Endpoints(mtls.Log), Generation: logGeneration(m),
 		Origin: j.origin(), SigningKeys: []config.Path{j.giveSecret(m, LogKeyFile)},
 		Quorum: j.topology.Quorum(), WitnessRoots: j.give(m, "witness-ca.pem", j.publicRoots(witnesses)),
 	}

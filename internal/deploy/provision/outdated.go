@@ -24,6 +24,7 @@ func (j *job) checkNotOutdated(mends StagedKey) {
 	fleet, err := j.opts.Fleet()
 	if err != nil {
 		j.checkFirstRegion(j.provisionedFirstRegion())
+		j.checkMachines()
 		j.note("no relay shows a running fleet, so the keys were not compared with it. If this folder is a backup, make sure that it is the newest")
 		return
 	}
@@ -39,7 +40,7 @@ func (j *job) checkNotOutdated(mends StagedKey) {
 	}
 	j.checkWitnesses(lineage)
 	j.checkFirstRegion(fleet.firstRegion())
-	j.checkRemovals()
+	j.checkMachines()
 	logged := fleet.digestKeys()
 	if j.party != Operator || mends == DigestKey || len(logged) == 0 {
 		return
@@ -72,45 +73,6 @@ func (j *job) checkWitnesses(lineage []*trustroot.Root) {
 		}
 	}
 	j.note(fmt.Sprintf("make sure that the topology is the newest: %v", restored))
-}
-
-// checkRemovals refuses a folder that would let a removed or replaced machine back in to the operator's servers.
-// A view names no machine, so it asks the ledger's replicas whom they refuse.
-func (j *job) checkRemovals() {
-	if j.party != Operator || j.opts.Removed == nil {
-		return
-	}
-	files := fabricFiles(string(j.folder.Secret(Operator, operatorCertFile)), j.folder.Path(publicFile(Operator, caFile)), j.folder.Path(publicFile(Relays, caFile)))
-	refused, err := j.opts.Removed(files, j.topology.Endpoints(mtls.Ledger))
-	if err != nil {
-		j.note(fmt.Sprintf("no ledger replica says which machines were removed (%v). If this folder is a backup, make sure that it is the newest", err))
-		return
-	}
-	_, r := j.registers()
-	for peer, least := range refused {
-		if partyOf(topology.Machine{Role: peer.Role}) == Operator && r[registerKey(peer.Role, peer.Name)].Generation < least {
-			j.check(fmt.Errorf("%s, and the newest topology: %s has been removed or replaced since, and has the generation %d in the newest %s",
-				restoreNewer, peer.Name, least, publicFile(Operator, registerFile)))
-		}
-	}
-	j.checkRelayRemovals(refused.Of(mtls.Relay))
-}
-
-// checkRelayRemovals is checkRemovals for relays. The operator refuses a relay as soon as the topology lacks it, before the relays' party has
-// provisioned. So it must be able to take back a mistake in the topology, which it may if this very folder made the refusal.
-func (j *job) checkRelayRemovals(refused mtls.Removals) {
-	r, own := j.decodeRegister(Relays, j.existing(publicFile(Relays, registerFile))), j.refusedRelays()
-	j.applyTopology(Relays, r)
-	for _, name := range slices.Sorted(maps.Keys(refused)) {
-		switch least := refused[name]; {
-		case r[registerKey(mtls.Relay, name)].Generation >= least:
-		case own[name] >= least:
-			j.note(fmt.Sprintf("the servers refuse %s, and their new folders let it back in. If that is not meant, use the newest topology and %s", name, publicFile(Relays, "")))
-		default:
-			j.check(fmt.Errorf("%s, and the newest topology: %s has been removed or replaced since. If that was a mistake, provision once with the topology that did it, and then with this one",
-				restoreNewer, name))
-		}
-	}
 }
 
 // keysInUse returns, as a trust root, the keys that the party's machines would sign with or rely on.

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"larchmere.example/blindlot/internal/deploy/topology"
+	"larchmere.example/blindlot/internal/operator/ledger"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/trustroot"
@@ -55,15 +56,18 @@ func TestARotationDoesNotWaitForANewWitnessesKeys(t *testing.T) {
 // askingLedger returns f's fleet, whose ledger refuses what a replica with its folder from f does.
 func askingLedger(t *testing.T, f Folder) Options {
 	opts, replica := following(t, f), identity(t, f, "ledger-0a")
-	opts.Removed = func(files mtls.Files, _ []serve.Endpoint) (mtls.Removed, error) {
-		removed := mtls.Removed{}
+	opts.Ledger = func(files mtls.Files, _ []serve.Endpoint) ([]ledger.Known, error) {
+		removed, ids := mtls.Removed{}, map[string]mtls.ReplacementID{}
+		for peer, id := range replica.Replacements() {
+			ids[peer.Name] = id
+		}
 		for _, role := range []mtls.Role{mtls.Gateway, mtls.Ledger, mtls.Relay} {
 			for name, least := range replica.Removals(role) {
 				removed[mtls.Peer{Role: role, Name: name}] = least
 			}
 		}
 		_, err := files.Read()
-		return removed, err
+		return []ledger.Known{{Removed: removed, Replacements: ids}}, err
 	}
 	return opts
 }
@@ -88,7 +92,7 @@ func TestARemovedMachineMayComeBackAndASilentLedgerStopsNothing(t *testing.T) {
 	must(t, Machines(f, without("gateway-3"), Operator, Options{}))
 	fleet := askingLedger(t, f)
 	must(t, Machines(f, top, Operator, fleet))
-	fleet.Removed = func(mtls.Files, []serve.Endpoint) (mtls.Removed, error) { return nil, errors.New("no answer") }
+	fleet.Ledger = func(mtls.Files, []serve.Endpoint) ([]ledger.Known, error) { return nil, errors.New("no answer") }
 	must(t, Machines(f, top, Operator, fleet))
 }
 

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"larchmere.example/blindlot/internal/deploy/topology"
+	"larchmere.example/blindlot/internal/operator/ledger"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
 )
@@ -58,8 +59,8 @@ type Options struct {
 	Note func(string)
 	// Fleet asks the running fleet. The steps that could destroy a key need its answer, and the others that write machines' folders or rotate a key heed one.
 	Fleet func() (InForce, error)
-	// Removed, if set, asks ledger replicas which machines they refuse. The operator's steps heed the answer if Fleet has given one.
-	Removed func(mtls.Files, []serve.Endpoint) (mtls.Removed, error)
+	// Ledger, if set, asks ledger replicas what they know of the machines. The operator's steps heed the answer.
+	Ledger func(mtls.Files, []serve.Endpoint) ([]ledger.Known, error)
 
 	// allParties says that one folder holds every party's secrets.
 	allParties bool

@@ -26,8 +26,14 @@ type registration struct {
 	Generation uint32 `json:"generation,omitempty"`
 	// Replaced is the machine's generation in the topology.
 	Replaced uint16 `json:"replaced,omitempty"`
+	// Replacement is the ID that came with that generation. It goes into the certificate too.
+	Replacement mtls.ReplacementID `json:"replacement,omitempty"`
 	// RemovedUntil is set while the topology lacks the machine. By then its certificates have all expired.
 	RemovedUntil time.Time `json:"removed_until,omitzero"`
+}
+
+func registered(m topology.Machine, generation uint32) registration {
+	return registration{Generation: generation, Replaced: m.Generation, Replacement: m.Replacement}
 }
 
 func (r registration) removed() bool { return !r.RemovedUntil.IsZero() }
@@ -54,9 +60,12 @@ func (j *job) registers() (before, r register) {
 		if m.Generation < entry.Replaced {
 			j.check(fmt.Errorf(`nothing was changed, since the topology is older than the last "topology replace" of %s. Use the newest, in which it has "generation": %d`, m.Name, entry.Replaced))
 		}
-		// A machine that was replaced before it was registered has the generation of its predecessor.
+		if m.Generation == entry.Replaced && m.Replacement != entry.Replacement {
+			j.check(twinError(m.Name))
+		}
+		// A machine that was replaced before it was registered must not have the generation of a predecessor.
 		if m.Generation > 0 && entry.Generation == 0 {
-			entry.Generation, entry.Replaced = 1, m.Generation
+			entry = registered(m, uint32(m.Generation))
 		}
 		r[key] = entry
 	}
@@ -89,11 +98,13 @@ func (j *job) applyTopology(p Party, r register) {
 		switch {
 		case present && entry.removed():
 			// The topology counts the replacements of a name that returns from the start.
-			r[key] = registration{Generation: entry.Generation, Replaced: m.Generation}
+			// An ID needs a generation of its own, since servers accept none in that of the removal.
+			r[key] = registered(m, entry.Generation+uint32(min(m.Replacement, 1)))
 		case present && m.Generation > entry.Replaced:
-			r[key] = registration{Generation: entry.Generation + 1, Replaced: m.Generation}
+			// The register may be a backup that has missed some of the replacements, each of which got a certificate.
+			r[key] = registered(m, entry.Generation+uint32(m.Generation-entry.Replaced))
 		case !present && !entry.removed():
-			r[key] = registration{entry.Generation + 1, entry.Replaced, j.lastExpiry(name)}
+			r[key] = registration{Generation: entry.Generation + 1, Replaced: entry.Replaced, RemovedUntil: j.lastExpiry(name)}
 		}
 	}
 }
@@ -159,6 +170,17 @@ func (r register) removed() mtls.Removed {
 		}
 	}
 	return removed
+}
+
+// replacements returns the IDs that servers must demand.
+func (r register) replacements() mtls.Replacements {
+	ids := mtls.Replacements{}
+	for peer := range r.removed() {
+		if id := r[registerKey(peer.Role, peer.Name)].Replacement; id != 0 {
+			ids[peer] = id
+		}
+	}
+	return ids
 }
 
 // refusedRelaysFile is among the operator's secrets. It holds the highest generation that its folders have ever asked of each relay.

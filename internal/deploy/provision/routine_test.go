@@ -216,8 +216,7 @@ func TestRemovedAndReplacedMachinesAreRefused(t *testing.T) {
 			}
 		}
 		check("gateway-2", "issuer-1", "relay-1")
-		top.Machines = all
-		must(t, top.Replace("gateway-2", "")) // which gives it the generation that it has
+		top.Machines = append(top.Machines, slices.DeleteFunc(all, func(m topology.Machine) bool { return !slices.Contains(gone, m.Name) })...)
 		must(t, All(f, top, Options{}))
 		check(append(gone, "gateway-2")...)
 	})

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"strconv"
@@ -124,6 +125,8 @@ type Machine struct {
 	Shard uint16 `json:"shard,omitempty"`
 	// Generation is raised when a new machine takes over the name. A witness and a platform have none.
 	Generation uint16 `json:"generation,omitempty"`
+	// Replacement is drawn anew with each generation. It is below ReplacementIDs.
+	Replacement mtls.ReplacementID `json:"replacement,omitempty"`
 
 	// Seats are those that a platform serves.
 	Seats Seats `json:"seats,omitempty"`
@@ -213,7 +216,10 @@ func (t *Topology) Machine(name string) (Machine, error) {
 	return Machine{}, fmt.Errorf("the topology has no machine %q", name)
 }
 
-// Replace moves a machine's name to a new host. Any but a witness gets the next generation, so that
+// ReplacementIDs bounds the IDs of replacements, which have nine digits.
+const ReplacementIDs = 1_000_000_000
+
+// Replace moves a machine's name to a new host. Any but a witness gets the next generation and a random ID, so that
 // its peers refuse the old machine should it ever come back.
 func (t *Topology) Replace(name, host string) error {
 	m, err := t.Machine(name)
@@ -223,7 +229,8 @@ func (t *Topology) Replace(name, host string) error {
 	case m.Role == mtls.Platform:
 		return errors.New("a seat is its hardware, so a platform is not replaced: retire its seats and add new ones")
 	case m.Role != mtls.Witness:
-		m.Generation++
+		const least = ReplacementIDs / 10
+		m.Generation, m.Replacement = m.Generation+1, least+rand.N[mtls.ReplacementID](ReplacementIDs-least)
 	}
 	known := m.URL()
 	m.Host = cmp.Or(host, m.Host)

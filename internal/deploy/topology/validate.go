@@ -107,6 +107,8 @@ func (m Machine) validate() error {
 		return errors.New(`key "shard": only a ledger replica has one`)
 	case m.Generation != 0 && (m.Role == mtls.Witness || m.Role == mtls.Platform):
 		return errors.New(`key "generation": a witness or a platform has none`)
+	case m.Replacement != 0 && m.Generation == 0, m.Replacement >= ReplacementIDs:
+		return errors.New(`key "replacement": leave it to "topology replace", which sets it together with "generation"`)
 	case m.PublicURL+m.PublicCert != "" && !m.IsPublic():
 		return errors.New(`keys "public_url" and "public_cert": only a relay, an issuer or a witness has them`)
 	case (m.OtherSoftware || m.RequestsPerDay != 0) && m.Role != mtls.Witness:

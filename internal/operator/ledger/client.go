@@ -174,10 +174,10 @@ func (c *Client) connect(listed Shard, seen [core.MaxReplicas]core.Sighting) (*s
 	}
 	for i, endpoint := range listed.Replicas {
 		s.remotes[i] = &remote{
-			shard: listed.ID, shape: listed.shape(), index: i, endpoint: endpoint, log: c.log, changed: s.recount, marks: s.marks,
+			shard: listed.ID, shape: listed.shape(), index: i, endpoint: endpoint, log: c.log, changed: s.recount, marks: s.marks, quorum: &s.quorum,
 			tls: c.id.ClientConfig(mtls.Peer{Role: mtls.Ledger, Name: endpoint.Name}),
 		}
-		s.remotes[i].tls.NextProtos = []string{linkName}
+		s.remotes[i].tls.NextProtos = []string{linkName, lastLinkName}
 		s.remotes[i].seen = seen[i]
 	}
 	for _, r := range s.remotes {

@@ -13,11 +13,11 @@ import (
 )
 
 // exchange serves one binary message, of at most limit bytes, with another, to which answer may add header fields.
-func exchange(limit int64, answer func(context.Context, mtls.Peer, []byte, http.Header) ([]byte, error)) http.Handler {
+func exchange(limit int64, answer func(*http.Request, []byte, http.Header) ([]byte, error)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, err := readBody(r.Body, r.ContentLength, limit)
 		if err == nil {
-			body, err = answer(r.Context(), mtls.Caller(r), body, w.Header())
+			body, err = answer(r, body, w.Header())
 		}
 		if err != nil {
 			respond.Problem(w, err)

@@ -18,7 +18,9 @@ import (
 
 const (
 	// linkName is the ALPN name of a spender's link, which starts with a core.Showing.
-	linkName = link.Protocol + "+ledger/3"
+	linkName = link.Protocol + "+ledger/4"
+	// lastLinkName is that of a link to or from the last release, which has a brief showing and no replacements' IDs.
+	lastLinkName = link.Protocol + "+ledger/3"
 	// marksFile is in a spender's data folder, and has the marks that it last saw, by shard.
 	marksFile = "ledger-marks"
 	// saveMarksEvery bounds what a spender that crashes forgets.

@@ -1,11 +1,13 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"runtime"
+	"strconv"
 	"time"
 
 	"larchmere.example/blindlot/internal/base/sleep"
@@ -26,7 +28,11 @@ const (
 	peerTimeout   = 10 * time.Second
 )
 
-func (s *server) servePeer(ctx context.Context, caller mtls.Peer, body []byte, header http.Header) ([]byte, error) {
+// replacementKey has the asker's core.Machine.Replacement in a request's query. A peer of the last release sends none, and can read no IDs.
+const replacementKey = "replacement"
+
+func (s *server) servePeer(call *http.Request, body []byte, header http.Header) ([]byte, error) {
+	caller, query := mtls.Caller(call), call.URL.Query()
 	from := s.cfg.Shard.index(caller.Name)
 	if from < 0 || from == s.index {
 		return nil, problem.New(problem.Forbidden, "%s is not a peer of %s", caller.Name, s.cfg.Name)
@@ -38,14 +44,22 @@ func (s *server) servePeer(ctx context.Context, caller mtls.Peer, body []byte, h
 	if err := s.checkShape(req.Shape); err != nil {
 		return nil, err
 	}
+	id, err := strconv.ParseUint(cmp.Or(query.Get(replacementKey), "0"), 10, 32)
+	if err != nil {
+		return nil, problem.New(problem.Malformed, "malformed ID of a replacement")
+	}
+	req.Machine.Replacement = uint32(id)
 	var reply *core.Reply
 	var ticket core.Ticket
 	s.store.with(func(r *core.Replica) { reply, ticket = r.Serve(from, req) })
-	if err := s.store.await(ctx, ticket); err != nil {
+	if err := s.store.await(call.Context(), ticket); err != nil {
 		return nil, err
 	}
 	if err := s.store.journal.Complete(req, reply); err != nil {
 		return nil, problem.New(problem.LedgerUnavailable, "%v", err)
+	}
+	if !query.Has(replacementKey) {
+		reply.DropIDs()
 	}
 	header.Set(keysField, s.store.pins().String())
 	body = reply.Append(nil)
@@ -77,16 +91,17 @@ func (s *server) copyFrom(ctx context.Context, peer int) error {
 			reachable = err == nil
 			s.env.Log.Info("peer changed", "peer", endpoint.Name, "reachable", reachable, "error", err)
 		}
-		var voting, superseded bool
+		var voting bool
+		var superseded error
 		s.store.with(func(r *core.Replica) {
-			voting, superseded = r.Voting(), r.Superseded()
+			voting, superseded = r.Voting(), s.superseded(r)
 			if r.InDoubt() {
 				s.wantManifest()
 			}
 		})
 		switch {
-		case superseded:
-			return fmt.Errorf("%s has been replaced: its peers know a higher generation than %d", s.cfg.Name, s.cfg.Generation)
+		case superseded != nil:
+			return superseded
 		case s.isDisowned():
 			return fmt.Errorf("%s has been replaced or removed: its peers refuse its certificate", s.cfg.Name)
 		case progress == core.Rest && voting:
@@ -100,6 +115,14 @@ func (s *server) copyFrom(ctx context.Context, peer int) error {
 		}
 	}
 	return nil
+}
+
+func (s *server) superseded(r *core.Replica) error {
+	if !r.Superseded() {
+		return nil
+	}
+	return fmt.Errorf(`%s has been replaced: its shard knows another machine of generation %d or higher. If this one is to take over, run "topology replace" again, and provision`,
+		s.cfg.Name, s.cfg.Generation)
 }
 
 // isDisowned reports whether a quorum of peers refuses this machine's certificate.
@@ -154,7 +177,8 @@ func (s *server) step(ctx context.Context, client *http.Client, peer int) (core.
 
 // call sends a peer a request, and returns its reply unless it has other digest keys.
 func (s *server) call(ctx context.Context, client *http.Client, peer int, req core.Request) (*core.Reply, error) {
-	header, body, err := post(ctx, client, s.cfg.Shard.Replicas[peer].URL(peerPath), req.Append(nil), core.MaxReplySize)
+	url := fmt.Sprintf("%s?%s=%d", s.cfg.Shard.Replicas[peer].URL(peerPath), replacementKey, req.Machine.Replacement)
+	header, body, err := post(ctx, client, url, req.Append(nil), core.MaxReplySize)
 	if err != nil {
 		return nil, err
 	}

@@ -17,7 +17,10 @@ import (
 	"larchmere.example/blindlot/internal/server/serve"
 )
 
-var errNoAnswer = errors.New("no answer in time")
+var (
+	errNoAnswer = errors.New("no answer in time")
+	errReplaced = errors.New("another machine has voted in its place, in the same generation or a later one")
+)
 
 // A remote is a client's link to one replica. Ballots come back in the order of
 // the spends, so neither carries an ID.
@@ -35,15 +38,18 @@ type remote struct {
 	nextFor atomic.Int64
 	// voteTime is a moving average of how long its votes take, in nanoseconds.
 	voteTime atomic.Int64
-	changed  func()
+	// changed is called when the replica begins or ceases to vote, or stamps its votes with other runs. quorum is its shard's.
+	changed func()
+	quorum  *atomic.Bool
 	// marks returns the sightings of the whole shard.
 	marks   func() [core.MaxReplicas]core.Sighting
 	backlog backlog
 
 	mu   sync.Mutex
 	link *link.Link
-	// seen is from the replica's last ballot as a voter.
+	// seen is from the replica's last ballot as a voter, and runs from its last of all.
 	seen core.Sighting
+	runs core.Runs
 	// waiting holds the spends that were sent on link and have no vote yet.
 	waiting []request
 	// ballots counts ballots, and votes their verdicts.
@@ -59,11 +65,15 @@ type request struct {
 
 // run keeps a link to the replica until ctx ends.
 func (r *remote) run(ctx context.Context) {
-	for ok := true; ok; ok = sleep.For(ctx, watchInterval) == nil {
+	for ok, refused := true, false; ok; ok = sleep.For(ctx, watchInterval) == nil {
 		err := r.connect(ctx)
 		if ctx.Err() != nil {
 			err = nil
 		}
+		if !refused && errors.Is(err, errReplaced) {
+			r.log.Warn("refusing a ledger replica", "replica", r.endpoint.Name, "error", err)
+		}
+		refused = errors.Is(err, errReplaced)
 		r.setVoting(false, err)
 		r.mu.Lock()
 		lost := r.waiting
@@ -92,7 +102,9 @@ func (r *remote) connect(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	l.Notify(nil, new(core.ShowingTo(r.shape, r.index, r.marks())).Append(nil))
+	showing := core.ShowingTo(r.shape, r.index, r.marks())
+	showing.Brief = l.Name() == lastLinkName
+	l.Notify(nil, showing.Append(nil))
 	r.mu.Lock()
 	r.link = l
 	r.mu.Unlock()
@@ -115,7 +127,8 @@ func (r *remote) watch(ctx context.Context, l *link.Link) error {
 		r.mu.Lock()
 		before, now := w.seen, count{r.ballots, r.votes}
 		waiting := len(r.waiting)
-		probe := w.tick(now, waiting, r.voting.Load())
+		// While the shard has no quorum, a voter's next ballot may show that its votes pair again.
+		probe := w.tick(now, waiting, r.voting.Load() && r.quorum.Load())
 		if now.ballots > before.ballots {
 			r.backlog.answered(now.votes - before.votes)
 		}
@@ -179,12 +192,18 @@ func (r *remote) receive(b *link.Batch, p []byte, ballot *core.Ballot) error {
 		r.mu.Unlock()
 		return errors.New("more votes than spends")
 	}
-	decided := r.waiting[:n]
-	r.waiting, r.ballots, r.votes = r.waiting[n:], r.ballots+1, r.votes+n
-	if ballot.Mark != 0 {
-		r.seen = core.Sighting{Run: ballot.Runs[r.index], Mark: ballot.Mark}
+	seen, counts := r.seen.After(r.index, ballot)
+	if !counts {
+		r.mu.Unlock()
+		return errReplaced
 	}
+	decided, otherRuns := r.waiting[:n], r.runs != ballot.Runs
+	r.waiting, r.ballots, r.votes = r.waiting[n:], r.ballots+1, r.votes+n
+	r.seen, r.runs = seen, ballot.Runs
 	r.mu.Unlock()
+	if otherRuns {
+		r.changed()
+	}
 	if r.late.Load() {
 		r.late.Store(false)
 	}
@@ -205,6 +224,12 @@ func (r *remote) sighting() core.Sighting {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.seen
+}
+
+func (r *remote) lastRuns() core.Runs {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.runs
 }
 
 func (r *remote) setVoting(voting bool, cause error) {

@@ -1,18 +1,37 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
+	"maps"
 	"net/http"
+	"slices"
 	"sync"
 
+	"larchmere.example/blindlot/internal/operator/ledger/core"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
 )
 
-// removedPath gives an operator the removed machines that the replica's folder lists, as JSON: the least generation by role and name.
-const removedPath = "/v1/removed"
+const (
+	// removedPath gives an operator the removed machines that the replica's folder lists, as JSON: the least generation by role and name.
+	removedPath = "/v1/removed"
+	// machinesPath gives the rest of Known.
+	machinesPath = "/v1/machines"
+)
+
+// Known is what one replica knows of the fleet's machines. A replica of the last release tells only Removed.
+type Known struct {
+	Removed mtls.Removed `json:"-"`
+	// Replacements has the IDs that its folder demands, by name.
+	Replacements map[string]mtls.ReplacementID `json:"replacements"`
+	// Shard has the machine that it has seen in each place of its shard, whatever its folder says.
+	Shard map[string]core.Machine `json:"shard"`
+	// Listed names the servers in its config.
+	Listed []string `json:"listed"`
+}
 
 func (s *server) serveRemoved(w http.ResponseWriter, _ *http.Request) {
 	byRole := map[mtls.Role]mtls.Removals{}
@@ -21,32 +40,58 @@ func (s *server) serveRemoved(w http.ResponseWriter, _ *http.Request) {
 			byRole[role] = s.id.Removals(role)
 		}
 	}
-	w.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(w).Encode(byRole) // a lost reply is the caller's to notice
+	writeJSON(w, byRole)
 }
 
-// Removed returns the machines that any of the replicas refuses. It fails only if none has answered when ctx ends.
-func Removed(ctx context.Context, id *mtls.Identity, replicas []serve.Endpoint) (mtls.Removed, error) {
+func writeJSON(w http.ResponseWriter, v any) {
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(v) // a lost reply is the caller's to notice
+}
+
+func (s *server) serveMachines(w http.ResponseWriter, _ *http.Request) {
+	cfg := s.latest.Load()
+	known := Known{Replacements: map[string]mtls.ReplacementID{}, Shard: map[string]core.Machine{}, Listed: slices.Sorted(maps.Keys(cfg.SpenderZones))}
+	for _, e := range slices.Concat(cfg.Mirror.Logs, cfg.Shard.Replicas) {
+		known.Listed = append(known.Listed, e.Name)
+	}
+	for peer, id := range s.id.Replacements() {
+		known.Replacements[peer.Name] = id
+	}
+	s.store.with(func(r *core.Replica) {
+		for i, e := range s.cfg.Shard.Replicas {
+			known.Shard[e.Name] = r.State().Machines[i]
+		}
+	})
+	writeJSON(w, known)
+}
+
+// AskKnown returns what each of the replicas knows that answers before ctx ends. It fails only if none does.
+func AskKnown(ctx context.Context, id *mtls.Identity, replicas []serve.Endpoint) ([]Known, error) {
 	client := id.HTTPClient(mtls.Ledger)
 	defer client.CloseIdleConnections()
-	replies := make([]map[mtls.Role]mtls.Removals, len(replicas))
-	failures := make([]error, len(replicas))
+	all, failures := make([]Known, len(replicas)), make([]error, len(replicas))
 	var wg sync.WaitGroup
 	for i, replica := range replicas {
-		wg.Go(func() { failures[i] = serve.GetJSON(ctx, client, replica.URL(removedPath), &replies[i]) })
+		wg.Go(func() { all[i], failures[i] = askKnown(ctx, client, replica) })
 	}
 	wg.Wait()
-	removed, err := mtls.Removed{}, errors.New("there is no replica to ask")
-	for i, reply := range replies {
-		if err != nil {
-			err = failures[i]
-		}
-		for role, removals := range reply {
-			for name, least := range removals {
-				peer := mtls.Peer{Role: role, Name: name}
-				removed[peer] = max(removed[peer], least)
-			}
+	if all = slices.DeleteFunc(all, func(k Known) bool { return k.Removed == nil }); len(all) == 0 {
+		return nil, cmp.Or(cmp.Or(failures...), errors.New("there is no replica to ask"))
+	}
+	return all, nil
+}
+
+func askKnown(ctx context.Context, client *http.Client, replica serve.Endpoint) (known Known, err error) {
+	var byRole map[mtls.Role]mtls.Removals
+	if err := serve.GetJSON(ctx, client, replica.URL(removedPath), &byRole); err != nil {
+		return known, err
+	}
+	known.Removed = mtls.Removed{}
+	for role, removals := range byRole {
+		for name, least := range removals {
+			known.Removed[mtls.Peer{Role: role, Name: name}] = least
 		}
 	}
-	return removed, err
+	err = serve.GetJSON(ctx, client, replica.URL(machinesPath), &known)
+	return known, err
 }

@@ -19,13 +19,13 @@ func TestAnOperatorLearnsWhomAnyReplicaRefuses(t *testing.T) {
 	r.replicas[0].Stop()
 	operator, replicas := r.party.Identity(mtls.Operator, "operator"), b.Config.Shard.Replicas
 	r.eventually("learned of the removal", func() bool {
-		got, err := ledger.Removed(t.Context(), operator, replicas)
-		return err == nil && maps.Equal(got, want)
+		got, err := ledger.AskKnown(t.Context(), operator, replicas)
+		return err == nil && len(got) == 2 && maps.Equal(got[0].Removed, want)
 	})
-	if _, err := ledger.Removed(t.Context(), operator, replicas[:1]); err == nil {
+	if _, err := ledger.AskKnown(t.Context(), operator, replicas[:1]); err == nil {
 		t.Error("a dead replica passed for one that refuses nobody")
 	}
-	if _, err := ledger.Removed(t.Context(), r.party.Identity(mtls.Relay, "relay"), replicas); err == nil {
+	if _, err := ledger.AskKnown(t.Context(), r.party.Identity(mtls.Relay, "relay"), replicas); err == nil {
 		t.Error("a relay was told")
 	}
 }

@@ -36,6 +36,8 @@ type server struct {
 	keys      *keyring
 	manifests Manifests
 	metrics   metrics
+	// latest is the config as its file now has it.
+	latest atomic.Pointer[Config]
 	// behind asks for a fresh manifest.
 	behind chan struct{}
 	// spenders are those whose links are open. It is under the store's lock.
@@ -106,12 +108,14 @@ func run(ctx context.Context, cfg Config, env serve.Env, manifests Manifests, al
 		return err
 	}
 	s.vouchers.require(cfg)
+	s.latest.Store(&cfg)
 	serve.FollowConfig(env, func(next Config) {
 		s.keys.files.Store(&next.DigestKeys)
 		s.vouchers.require(next)
+		s.latest.Store(&next)
 	})
 	began := time.Now()
-	if s.store, err = openStore(cfg, s.keys.keys().checks(), env.Log); err != nil {
+	if s.store, err = openStore(cfg, MachineOf(cfg.Generation, s.id.Replacement()), s.keys.keys().checks(), env.Log); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.store.close()) }()
@@ -152,7 +156,7 @@ func run(ctx context.Context, cfg Config, env serve.Env, manifests Manifests, al
 	start(func() error {
 		defer stopDisk()
 		config := s.id.ServerConfig()
-		config.NextProtos = []string{linkName}
+		config.NextProtos = []string{linkName, lastLinkName}
 		return serve.Links(ctx, cfg.Listen, config, s.handler(), func(conn *tls.Conn) { s.serveSpender(ctx, conn) })
 	})
 	return g.Wait()
@@ -170,5 +174,6 @@ func (s *server) handler() http.Handler {
 	mux.Handle("GET "+StatusPath, mtls.Allow(http.HandlerFunc(s.serveStatus), mtls.Operator))
 	serveShards(mux, func() manifest.ShardMembers { return manifest.ShardMembers{s.cfg.Shard.ID: s.cfg.Shard.Members()} })
 	mux.Handle("GET "+removedPath, mtls.Allow(http.HandlerFunc(s.serveRemoved), mtls.Operator))
+	mux.Handle("GET "+machinesPath, mtls.Allow(http.HandlerFunc(s.serveMachines), mtls.Operator))
 	return mux
 }

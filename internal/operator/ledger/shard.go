@@ -18,9 +18,11 @@ type shard struct {
 	members manifest.Members
 	shape   core.Shape
 	remotes []*remote
-	quorum  atomic.Bool
-	hedge   *hedge
-	stop    context.CancelFunc
+	// quorum says that the replicas that vote can accept a spend. Bit n of accepting says that those of replicaSet n can.
+	quorum    atomic.Bool
+	accepting atomic.Uint32
+	hedge     *hedge
+	stop      context.CancelFunc
 
 	mu sync.Mutex
 	// regained is closed when the quorum that was lost at lostAt is back.
@@ -28,26 +30,29 @@ type shard struct {
 	lostAt   time.Time
 }
 
+// A replicaSet has bit i set for replica i.
+type replicaSet uint8
+
 // ask starts an attempt. While every replica is usable it goes to the fastest quorum, and the others are its reserve.
 // Otherwise all spenders ask in the same order.
 func (s *shard) ask(b *link.Batch, a *attempt) {
 	a.tally.Shape = s.shape
 	quorum := a.tally.Shape.Quorum()
-	usable, rationed := a.room[:0], false
+	usable, set, rationed := a.room[:0], replicaSet(0), false
 	for _, r := range s.remotes {
 		switch {
 		case !r.hasRoom():
 			rationed = true
 		case r.voting.Load():
-			usable = append(usable, r)
+			usable, set = append(usable, r), set|1<<r.index
 			continue
 		}
 		a.tally.Add(r.index, core.Silent, core.Runs{})
 	}
-	switch {
-	case len(usable) < quorum && rationed:
+	switch canAccept := s.accepting.Load()&(1<<set) != 0; {
+	case !canAccept && rationed:
 		a.done(b, errFull)
-	case len(usable) < quorum:
+	case !canAccept:
 		a.done(b, ErrNotTried)
 	case len(usable) == quorum:
 		a.lead = 1
@@ -77,10 +82,32 @@ func (s *shard) most(holds func(*remote) bool) bool {
 	return n >= s.shape.Quorum()
 }
 
+// acceptingSets returns the sets of voters whose yeses would pair up, by their last ballots. Asking any other would only lose the token.
+func (s *shard) acceptingSets() (accepting uint32) {
+	var runs [core.MaxReplicas]core.Runs
+	for i, r := range s.remotes {
+		runs[i] = r.lastRuns()
+	}
+	for set := range replicaSet(1) << len(s.remotes) {
+		tally := core.Tally{Shape: s.shape}
+		for i, r := range s.remotes {
+			if set&(1<<i) != 0 && r.voting.Load() {
+				tally.Add(i, core.Yes, runs[i])
+			}
+		}
+		if tally.Accepted() {
+			accepting |= 1 << set
+		}
+	}
+	return accepting
+}
+
 func (s *shard) recount() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	has := s.most(func(r *remote) bool { return r.voting.Load() })
+	accepting := s.acceptingSets()
+	s.accepting.Store(accepting)
+	has := accepting != 0
 	switch had := s.quorum.Swap(has); {
 	case has && !had:
 		close(s.regained)

@@ -24,6 +24,8 @@ type spender struct {
 	link *link.Link
 	peer mtls.Peer
 	kind core.Kind
+	// lastRelease says that the spender can read no replacement's ID.
+	lastRelease bool
 
 	// These belong to the link's reader.
 	greeted bool
@@ -50,7 +52,7 @@ func (s *server) serveSpender(ctx context.Context, conn *tls.Conn) {
 		conn.Close()
 		return
 	}
-	p := &spender{peer: caller, kind: kind}
+	p := &spender{peer: caller, kind: kind, lastRelease: conn.ConnectionState().NegotiatedProtocol == lastLinkName}
 	s.store.with(func(*core.Replica) { s.spenders[p] = true })
 	defer s.store.with(func(*core.Replica) { delete(s.spenders, p) })
 	var refused error
@@ -107,6 +109,9 @@ func (s *server) vote(b *link.Batch, p *spender, data []byte) (err error) {
 		p.heardAt = time.Now()
 		idle := len(p.held) == 0
 		ticket := r.Vote(p.spends, &p.ballot)
+		if p.lastRelease {
+			p.ballot.Replacement = 0
+		}
 		p.hold(ticket)
 		if more := p.release(b, s.store.synced); more && idle {
 			s.store.owed = append(s.store.owed, p)

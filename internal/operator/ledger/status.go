@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -25,6 +24,9 @@ type Status struct {
 	// Spenders names the gateways and issuers that it hears just now, in order.
 	Spenders []string `json:"spenders,omitempty"`
 	Voting   bool     `json:"voting"`
+	// Index is the replica's place in its shard. Runs has the run of each place, as its votes name them. The last release gives neither.
+	Index int          `json:"index"`
+	Runs  []core.RunID `json:"runs,omitempty"`
 	// Problem says why the replica can accept no spend just now, unless it is only copying its peers.
 	Problem string `json:"problem,omitempty"`
 	// Disk is "sound", "damaged" or "undiagnosed".
@@ -62,10 +64,27 @@ func (s Status) Awaited() string {
 	return strings.Join(s.WaitingFor, " and ")
 }
 
+// CanAccept reports whether these voters of one shard could accept a spend by themselves: a quorum of them knows each other's runs.
+//
+// Voters of the last release do not tell their runs. Each has met all its peers, or in a shard of five all but one, so there they need a fourth voter.
+func CanAccept(voters []*Status) bool {
+	var tally core.Tally
+	for _, voter := range voters {
+		tally.Shape = core.ShapeOf(len(voter.Peers) + 1)
+		var runs core.Runs
+		if copy(runs[:], voter.Runs) > voter.Index {
+			tally.Add(voter.Index, core.Yes, runs)
+		}
+	}
+	allTold := tally.Count(core.Yes) == len(voters)
+	return tally.Accepted() || !allTold && len(voters) >= tally.Shape.Replicas()-1
+}
+
 func (s *server) status() Status {
-	status := Status{Name: s.cfg.Name, Shard: s.cfg.Shard.ID, Generation: s.cfg.Generation}
+	status := Status{Name: s.cfg.Name, Shard: s.cfg.Shard.ID, Generation: s.cfg.Generation, Index: s.index}
 	s.store.with(func(r *core.Replica) {
-		state := r.State()
+		state, runs := r.State(), r.Runs()
+		status.Runs = runs[:len(s.cfg.Shard.Replicas)]
 		status.Voting, status.Disk = r.Voting(), r.Health().String()
 		status.ClosedBelow, status.VoidBelow = state.Floors[core.Tokens], state.VoidBelow
 		for i, peer := range s.cfg.Shard.Replicas {
@@ -93,8 +112,7 @@ func (s *server) serveStatus(w http.ResponseWriter, _ *http.Request) {
 	if problem = cmp.Or(problem, s.servesEpochs(), s.awaitsOnlySpenders()); problem != nil {
 		status.Problem = problem.Error()
 	}
-	w.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(w).Encode(status) // a lost reply is the caller's to notice
+	writeJSON(w, status)
 }
 
 // awaitsOnlySpenders says whose word the replica lacks, if it lacks nothing else.

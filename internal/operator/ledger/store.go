@@ -97,13 +97,13 @@ func lockFolder(dir string) (*flock.Flock, error) {
 	return lock, err
 }
 
-func openStore(cfg Config, keys keyChecks, log *slog.Logger) (s *store, err error) {
+func openStore(cfg Config, machine core.Machine, keys keyChecks, log *slog.Logger) (s *store, err error) {
 	s = &store{dir: string(cfg.DataDir), wake: make(chan struct{}, 1), advanced: make(chan struct{})}
 	if s.lock, err = lockFolder(string(cfg.DataDir)); err != nil {
 		return nil, err
 	}
 	disk := journalConfig(cfg)
-	s.replica = core.New(core.Config{Shape: disk.Shape, Index: disk.Index, Generation: cfg.Generation, Lag: copyLag, Rand: rand.Reader})
+	s.replica = core.New(core.Config{Shape: disk.Shape, Index: disk.Index, Machine: machine, Lag: copyLag, Rand: rand.Reader})
 	var damage string
 	if s.journal, damage, err = journal.Open(disk, s.replica); err != nil {
 		s.replica.Close()

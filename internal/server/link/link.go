@@ -15,6 +15,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -77,26 +78,29 @@ type Link struct {
 	echo    echo
 }
 
-// Name returns the ALPN name of the links that are made with config: the first of its NextProtos, or Protocol if it has none.
-func Name(config *tls.Config) string {
+// Names returns the ALPN names of the links that are made with config, the preferred one first: its NextProtos, or Protocol if it has none.
+func Names(config *tls.Config) []string {
 	if len(config.NextProtos) > 0 {
-		return config.NextProtos[0]
+		return config.NextProtos
 	}
-	return Protocol
+	return []string{Protocol}
 }
+
+// Name returns the ALPN name that the link's ends agreed on.
+func (l *Link) Name() string { return l.conn.ConnectionState().NegotiatedProtocol }
 
 // Dial connects to a server that accepts links.
 func Dial(ctx context.Context, addr string, config *tls.Config, opts Options) (*Link, error) {
 	config = config.Clone()
-	config.NextProtos = []string{Name(config)}
+	config.NextProtos = Names(config)
 	config.DynamicRecordSizingDisabled = true
 	conn, err := sock.Dial(ctx, addr, config)
 	if err != nil {
 		return nil, err
 	}
-	if conn.ConnectionState().NegotiatedProtocol != Name(config) {
+	if !slices.Contains(config.NextProtos, conn.ConnectionState().NegotiatedProtocol) {
 		conn.Close()
-		return nil, errors.New("link: the server does not speak " + Name(config))
+		return nil, errors.New("link: the server does not speak " + config.NextProtos[0])
 	}
 	return New(conn, opts), nil
 }
@@ -104,7 +108,7 @@ func Dial(ctx context.Context, addr string, config *tls.Config, opts Options) (*
 // ServerConfig returns config, made to accept links beside the other protocols.
 func ServerConfig(config *tls.Config, others ...string) *tls.Config {
 	config = config.Clone()
-	config.NextProtos = append([]string{Name(config)}, others...)
+	config.NextProtos = slices.Concat(Names(config), others)
 	config.DynamicRecordSizingDisabled = true
 	return config
 }

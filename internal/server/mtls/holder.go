@@ -16,14 +16,17 @@ type Holder struct {
 	Peer
 	// Generation tells a machine from earlier ones that had its name.
 	Generation uint32
+	// Replacement tells it from any other machine of its name and generation.
+	Replacement ReplacementID
 	// Seats are those that a platform may speak for.
 	Seats []uint32
 }
 
-// The subject's organizational units hold the generation and the seats.
+// The subject's organizational units hold the generation, the replacement's ID and the seats.
 const (
-	generationPrefix = "generation-"
-	seatPrefix       = "seat-"
+	generationPrefix  = "generation-"
+	replacementPrefix = "replacement-"
+	seatPrefix        = "seat-"
 )
 
 // Units returns the organizational units of the holder's certificate.
@@ -31,6 +34,9 @@ func (h Holder) Units() []string {
 	var units []string
 	if h.Generation > 0 {
 		units = append(units, fmt.Sprint(generationPrefix, h.Generation))
+	}
+	if h.Replacement > 0 {
+		units = append(units, fmt.Sprint(replacementPrefix, h.Replacement))
 	}
 	for _, seat := range h.Seats {
 		units = append(units, fmt.Sprint(seatPrefix, seat))
@@ -40,13 +46,16 @@ func (h Holder) Units() []string {
 
 // HolderOf returns what a certificate says, with the seats in order.
 func HolderOf(cert *x509.Certificate) Holder {
-	h := Holder{Peer: holder(cert), Generation: generation(cert), Seats: numbers(cert, seatPrefix)}
+	h := Holder{
+		Peer: holder(cert), Generation: number(cert, generationPrefix),
+		Replacement: ReplacementID(number(cert, replacementPrefix)), Seats: numbers(cert, seatPrefix),
+	}
 	slices.Sort(h.Seats)
 	return h
 }
 
-func generation(cert *x509.Certificate) uint32 {
-	return slices.Max(append(numbers(cert, generationPrefix), 0))
+func number(cert *x509.Certificate, prefix string) uint32 {
+	return slices.Max(append(numbers(cert, prefix), 0))
 }
 
 func numbers(cert *x509.Certificate, prefix string) []uint32 {
@@ -86,7 +95,9 @@ type Removed map[Peer]uint32
 const removedBlock = "BLINDLOT REMOVED MACHINES"
 
 // PEM encodes r, or returns nothing if r is empty.
-func (r Removed) PEM() []byte {
+func (r Removed) PEM() []byte { return encodeList(removedBlock, r) }
+
+func encodeList[N ~uint32](block string, r map[Peer]N) []byte {
 	if len(r) == 0 {
 		return nil
 	}
@@ -95,17 +106,17 @@ func (r Removed) PEM() []byte {
 	for _, p := range slices.SortedFunc(maps.Keys(r), byName) {
 		text = fmt.Appendf(text, "%s %s %d\n", p.Role, p.Name, r[p])
 	}
-	return pem.EncodeToMemory(&pem.Block{Type: removedBlock, Bytes: text})
+	return pem.EncodeToMemory(&pem.Block{Type: block, Bytes: text})
 }
 
-func (r Removed) parse(text []byte) error {
+func parseList[N ~uint32](text []byte, r map[Peer]N) error {
 	for line := range strings.Lines(string(text)) {
 		var p Peer
-		var least uint32
-		if _, err := fmt.Sscanf(line, "%s %s %d\n", &p.Role, &p.Name, &least); err != nil {
+		var n N
+		if _, err := fmt.Sscanf(line, "%s %s %d\n", &p.Role, &p.Name, &n); err != nil {
 			return fmt.Errorf("the list of removed machines: %w", err)
 		}
-		r[p] = max(r[p], least)
+		r[p] = max(r[p], n)
 	}
 	return nil
 }

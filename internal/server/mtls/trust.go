@@ -24,20 +24,21 @@ type trust struct {
 }
 
 type authority struct {
-	roles   []Role
-	removed Removed
+	roles        []Role
+	removed      Removed
+	replacements Replacements
 }
 
 func newTrust(files []Trusted) (*trust, error) {
 	t := &trust{pool: x509.NewCertPool(), authorities: map[string][]authority{}}
 	for _, file := range files {
-		certs, removed, err := parseAuthorities(file.Cert)
+		certs, a, err := parseAuthorities(file)
 		if err != nil {
 			return nil, fmt.Errorf("authority for %v: %w", file.Roles, err)
 		}
 		for _, cert := range certs {
 			t.pool.AddCert(cert)
-			t.authorities[string(cert.Raw)] = append(t.authorities[string(cert.Raw)], authority{file.Roles, removed})
+			t.authorities[string(cert.Raw)] = append(t.authorities[string(cert.Raw)], a)
 		}
 		last := slices.MaxFunc(certs, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
 		if t.expiry.IsZero() || last.NotAfter.Before(t.expiry) {
@@ -48,25 +49,27 @@ func newTrust(files []Trusted) (*trust, error) {
 }
 
 // parseAuthorities reads a party's file: one certificate, or two during a
-// rotation, and then any list of removed machines. A file that was cut short is an error.
-func parseAuthorities(data []byte) (certs []*x509.Certificate, removed Removed, err error) {
-	removed = Removed{}
-	for {
+// rotation, and then any lists of removed and replaced machines. A file that was cut short is an error.
+func parseAuthorities(file Trusted) (certs []*x509.Certificate, a authority, err error) {
+	a = authority{file.Roles, Removed{}, Replacements{}}
+	for data := file.Cert; ; {
 		block, rest := pem.Decode(data)
 		switch {
 		case block == nil && (certs == nil || bytes.Contains(rest, []byte("-----"))):
-			return nil, nil, errors.New("no whole PEM certificate found")
+			return nil, a, errors.New("no whole PEM certificate found")
 		case block == nil:
-			return certs, removed, nil
+			return certs, a, nil
 		case block.Type == removedBlock:
-			err = removed.parse(block.Bytes)
+			err = parseList(block.Bytes, a.removed)
+		case block.Type == replacementsBlock:
+			err = parseList(block.Bytes, a.replacements)
 		case block.Type == "CERTIFICATE":
 			var cert *x509.Certificate
 			cert, err = x509.ParseCertificate(block.Bytes)
 			certs = append(certs, cert)
 		}
 		if err != nil {
-			return nil, nil, err
+			return nil, a, err
 		}
 		data = rest
 	}
@@ -81,13 +84,18 @@ func (t *trust) admit(state tls.ConnectionState) error {
 			if !slices.Contains(a.roles, peer.Role) {
 				continue
 			}
-			if least := a.removed[peer]; least > 0 && generation(chain[0]) < least {
+			if a.removed[peer] > 0 && a.refuses(HolderOf(chain[0])) {
 				return fmt.Errorf("mtls: %s %s has been removed or replaced", peer.Role, peer.Name)
 			}
 			return nil
 		}
 	}
 	return errors.New("mtls: the peer's authority may not vouch for its role")
+}
+
+func (a authority) refuses(h Holder) bool {
+	least := a.removed[h.Peer]
+	return h.Generation < least || h.Generation == least && h.Replacement != a.replacements[h.Peer]
 }
 
 const recheckEvery = 15 * time.Second

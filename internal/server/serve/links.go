@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net/http"
+	"slices"
 
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/server/link/sock"
@@ -21,7 +22,7 @@ func Links(ctx context.Context, addr string, config *tls.Config, h http.Handler,
 	defer l.Close()
 	web := sock.NewHandoff(l.Addr())
 	go sock.Serve(ctx, l, link.ServerConfig(config, "h2", "http/1.1"), func(conn *tls.Conn) {
-		if conn.ConnectionState().NegotiatedProtocol == link.Name(config) {
+		if slices.Contains(link.Names(config), conn.ConnectionState().NegotiatedProtocol) {
 			defer mtls.Recheck(ctx, conn, config)()
 			accept(conn)
 		} else {

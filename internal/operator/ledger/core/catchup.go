@@ -64,7 +64,7 @@ func (r *Replica) Awaits(i int) bool {
 // It gives up on any earlier request to that peer.
 func (r *Replica) Ask(to int) (Request, bool) {
 	p := &r.peers[to]
-	req := Request{ID: r.random(), Step: p.next, Run: r.Run(), Generation: r.config.Generation, Shape: r.config.Shape}
+	req := Request{ID: r.random(), Step: p.next, Run: r.Run(), Machine: r.config.Machine, Shape: r.config.Shape}
 	switch {
 	case r.voting && p.skipped:
 	case r.voting:
@@ -103,8 +103,10 @@ func (r *Replica) Receive(from int, reply *Reply) Progress {
 	if req.ID == 0 || reply.ID != req.ID {
 		return Rest
 	}
-	r.merge(reply.Facts)
-	if reply.Generation < r.state.Generations[from] {
+	if !reply.Machine.isTwinOf(r.state.Machines[from]) {
+		r.merge(reply.Facts)
+	}
+	if !r.admit(from, reply.Machine) {
 		return Rest
 	}
 	r.together = r.together || !r.voting && reply.Health != Sound
@@ -176,7 +178,7 @@ func (r *Replica) merge(f Facts) {
 		raise(r, &r.state.Marks[r.config.Index], r.leastMark()+1)
 	}
 	for i := range r.config.Shape.Replicas() {
-		r.raiseGeneration(i, f.Generations[i])
+		r.learn(i, f.Machines[i])
 		if raise(r, &r.state.Marks[i], f.Marks[i]) && i == r.config.Index && !r.voting {
 			r.state.Damaged = true
 		}
@@ -281,7 +283,9 @@ func (r *Replica) startVoting() {
 	mark := &r.state.Marks[r.config.Index]
 	r.known = max(*mark, r.shown, r.leastMark())
 	raise(r, mark, r.known+1)
-	r.sawDamage = r.sawDamage && !r.state.Damaged
+	if r.state.Damaged {
+		r.sawDamage, r.sources = false, r.copiedPeers()
+	}
 	r.state.Damaged, r.voting = false, true
 	for i := range r.peers {
 		if p := &r.peers[i]; !p.copied {
@@ -295,5 +299,5 @@ func (r *Replica) startVoting() {
 // That leaves 2³² marks for each token epoch, far more than a replica can hold spends.
 func (r *Replica) leastMark() Mark {
 	const lastFloor = 1<<(generationShift-32) - 1<<10 // which leaves room for all later marks
-	return Mark(r.config.Generation)<<generationShift | Mark(min(r.state.VoidBelow, lastFloor))<<32
+	return Mark(r.config.Machine.Generation)<<generationShift | Mark(min(r.state.VoidBelow, lastFloor))<<32
 }

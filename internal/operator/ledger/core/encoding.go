@@ -12,6 +12,9 @@ import (
 // A version leads every message. A ballot with a mark and a Showing each have their own, as the journal has.
 const version, markedVersion, showingVersion = 1, 2, 3
 
+// withIDs is added to the version of a message that has replacements' IDs. A ballot and a reply have them only if one is not zero.
+const withIDs = 8
+
 // shapeShift is where a version has the shape of its shard, so that a server that takes a shard for another shape gets nowhere.
 // A list of spends is the same for both, since it follows a Showing.
 const shapeShift = 4
@@ -54,7 +57,8 @@ func (v *Ballot) Append(b []byte) []byte {
 	if v.Mark == 0 {
 		b = append(b, v.Shape.version(version))
 	} else {
-		b = order.AppendUint64(append(b, v.Shape.version(markedVersion)), uint64(v.Mark))
+		ids := idForm(v.Replacement != 0)
+		b = ids.append(order.AppendUint64(append(b, ids.version(v.Shape, markedVersion)), uint64(v.Mark)), v.Replacement)
 	}
 	for _, run := range v.Runs[:v.Shape.Replicas()] {
 		b = order.AppendUint64(b, uint64(run))
@@ -69,11 +73,11 @@ func (v *Ballot) Append(b []byte) []byte {
 // Parse decodes a ballot into v.
 func (v *Ballot) Parse(data []byte) error {
 	d := message(data)
-	v.Mark = 0
-	if len(data) > 0 && data[0] == d.shape.version(markedVersion) {
+	v.Mark, v.Replacement = 0, 0
+	if len(data) > 0 && data[0]&^withIDs == d.shape.version(markedVersion) {
 		d = messageOf(markedVersion, data)
-		v.Mark = Mark(d.u64())
-		d.need(v.Mark != 0)
+		v.Mark, v.Replacement = Mark(d.u64()), d.id()
+		d.need(v.Mark != 0 && d.ids == (v.Replacement != 0))
 	}
 	v.Shape, v.Runs = d.shape, Runs{}
 	for i := range d.shape.Replicas() {
@@ -88,9 +92,14 @@ func (v *Ballot) Parse(data []byte) error {
 
 // Append encodes what a spender shows.
 func (s *Showing) Append(b []byte) []byte {
-	b = order.AppendUint64(order.AppendUint64(append(b, s.Shape.version(showingVersion)), uint64(s.Run)), uint64(s.Mark))
-	for _, generation := range s.Generations[:s.Shape.Replicas()] {
-		b = order.AppendUint16(b, generation)
+	ids := idForm(!s.Brief)
+	b = s.append(append(b, ids.version(s.Shape, showingVersion)), ids)
+	for _, seen := range s.Shard[:s.Shape.Replicas()] {
+		if s.Brief {
+			b = order.AppendUint16(b, seen.machine().Generation)
+		} else {
+			b = seen.append(b, ids)
+		}
 	}
 	return b
 }
@@ -98,45 +107,51 @@ func (s *Showing) Append(b []byte) []byte {
 // Parse decodes that into s.
 func (s *Showing) Parse(data []byte) error {
 	d := messageOf(showingVersion, data)
-	*s = Showing{Sighting: Sighting{RunID(d.u64()), Mark(d.u64())}, Shape: d.shape}
+	*s = Showing{Sighting: d.sighting(), Shape: d.shape, Brief: !bool(d.ids)}
 	for i := range d.shape.Replicas() {
-		s.Generations[i] = d.u16()
+		if s.Brief {
+			s.Shard[i].Mark = Mark(d.u16()) << generationShift
+		} else {
+			s.Shard[i] = d.sighting()
+		}
 	}
 	return d.end("showing")
 }
 
-// Append encodes the request.
+// Append encodes the request, but for the asker's Replacement. The caller sends that beside it, where a peer of the last release ignores it.
 func (r *Request) Append(b []byte) []byte {
 	b = append(order.AppendUint64(append(b, r.Shape.version(version)), r.ID), byte(r.Step))
-	b = order.AppendUint16(order.AppendUint64(b, uint64(r.Run)), r.Generation)
+	b = order.AppendUint16(order.AppendUint64(b, uint64(r.Run)), r.Machine.Generation)
 	return r.Until.append(r.From.append(order.AppendUint64(b, r.Challenge)))
 }
 
 // Parse decodes a request into r.
 func (r *Request) Parse(data []byte) error {
 	d := message(data)
-	*r = Request{d.u64(), Step(d.below(uint8(steps))), RunID(d.u64()), d.u16(), d.u64(), d.position(), d.position(), d.shape}
+	*r = Request{d.u64(), Step(d.below(uint8(steps))), RunID(d.u64()), d.machine(), d.u64(), d.position(), d.position(), d.shape}
 	return d.end("request")
 }
 
 // Append encodes the reply.
 func (r *Reply) Append(b []byte) []byte {
-	b = order.AppendUint64(order.AppendUint64(append(b, r.Facts.Shape.version(version)), r.ID), uint64(r.Run))
-	b = appendBool(append(order.AppendUint16(b, r.Generation), byte(r.Health)), r.Granted)
+	ids := r.idForm()
+	b = order.AppendUint64(order.AppendUint64(append(b, ids.version(r.Facts.Shape, version)), r.ID), uint64(r.Run))
+	b = appendBool(append(r.Machine.append(b, ids), byte(r.Health)), r.Granted)
 	b = order.AppendUint16(order.AppendUint64(b, r.Challenge), uint16(len(r.Sizes)))
 	for _, size := range r.Sizes {
 		b = order.AppendUint32(size.Epoch.append(b), size.Held)
 	}
-	b = r.Facts.append(b)
+	b = r.Facts.append(b, ids)
 	b = appendBool(r.Next.append(r.Head.append(b)), r.Done)
 	return appendBatches(b, r.Batches)
 }
 
 // Parse decodes a reply into r.
 func (r *Reply) Parse(data []byte) error {
-	d := message(data)
-	*r = Reply{d.u64(), RunID(d.u64()), d.u16(), Health(d.below(uint8(healths))), d.bool(), d.u64(), d.sizes(),
+	d := messageOf(version, data)
+	*r = Reply{d.u64(), RunID(d.u64()), d.machine(), Health(d.below(uint8(healths))), d.bool(), d.u64(), d.sizes(),
 		Extract{Facts: d.facts(), Head: d.position(), Next: d.position(), Done: d.bool(), Batches: d.batches(nil)}}
+	d.need(d.ids == r.idForm())
 	return d.end("reply")
 }
 
@@ -146,7 +161,11 @@ func (c *Commit) Append(b []byte) []byte {
 	if s := c.State; s == nil {
 		b = append(b, 0)
 	} else {
-		b = appendBool(s.append(append(b, 1+byte(s.Shape))), s.Damaged)
+		form, ids := 1+s.Shape, s.idForm()
+		if ids {
+			form += shapes
+		}
+		b = appendBool(s.append(append(b, byte(form)), ids), s.Damaged)
 		for _, p := range s.Copied[:s.Shape.Replicas()] {
 			b = p.append(b)
 		}
@@ -158,9 +177,10 @@ func (c *Commit) Append(b []byte) []byte {
 func (c *Commit) Parse(data []byte) error {
 	d := decoder{s: data}
 	*c = Commit{Mark: Mark(d.u64()), Batches: c.Batches}
-	if form := d.below(1 + uint8(shapes)); form > 0 {
-		d.shape = Shape(form - 1)
+	if form := d.below(1 + 2*uint8(shapes)); form > 0 {
+		d.shape, d.ids = Shape(form-1)%shapes, Shape(form) > shapes
 		c.State = &State{Facts: d.facts(), Damaged: d.bool()}
+		d.need(d.ids == c.State.idForm())
 		for i := range d.shape.Replicas() {
 			c.State.Copied[i] = d.position()
 		}
@@ -184,13 +204,13 @@ func (p Position) append(b []byte) []byte {
 	return order.AppendUint32(order.AppendUint64(order.AppendUint64(b, uint64(p.Run)), p.Segment), p.Offset)
 }
 
-func (f Facts) append(b []byte) []byte {
+func (f Facts) append(b []byte, ids idForm) []byte {
 	for _, floor := range f.Floors {
 		b = order.AppendUint32(b, floor)
 	}
 	b = order.AppendUint32(b, f.VoidBelow)
 	for i := range f.Shape.Replicas() {
-		b = order.AppendUint64(order.AppendUint16(b, f.Generations[i]), uint64(f.Marks[i]))
+		b = order.AppendUint64(f.Machines[i].append(b, ids), uint64(f.Marks[i]))
 	}
 	b = order.AppendUint16(b, uint16(len(f.Open)))
 	for _, t := range f.Open {
@@ -215,15 +235,21 @@ type decoder struct {
 	s                 cryptobyte.String
 	bad, otherVersion bool
 	shape             Shape
+	ids               idForm
 }
 
-func message(data []byte) decoder { return messageOf(version, data) }
+// message begins one that never has IDs.
+func message(data []byte) decoder {
+	d := messageOf(version, data)
+	d.otherVersion = d.otherVersion || bool(d.ids)
+	return d
+}
 
 func messageOf(version uint8, data []byte) decoder {
 	d := decoder{s: data}
 	first := d.u8()
-	d.shape = Shape(first>>shapeShift) % shapes
-	d.otherVersion = first != d.shape.version(version) && !d.bad
+	d.shape, d.ids = Shape(first>>shapeShift)%shapes, first&withIDs != 0
+	d.otherVersion = first&^withIDs != d.shape.version(version) && !d.bad
 	return d
 }
 
@@ -264,7 +290,7 @@ func (d *decoder) sizes() (sizes []Size) {
 func (d *decoder) facts() Facts {
 	f := Facts{Shape: d.shape, Floors: Floors{d.u32(), d.u32()}, VoidBelow: d.u32()}
 	for i := range d.shape.Replicas() {
-		f.Generations[i], f.Marks[i] = d.u16(), Mark(d.u64())
+		f.Machines[i], f.Marks[i] = d.machine(), Mark(d.u64())
 	}
 	for i, n := 0, int(d.u16()); i < n && !d.bad; i++ {
 		t := Terms{d.epoch(), d.u16(), d.u64()}

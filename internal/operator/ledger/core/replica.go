@@ -13,9 +13,9 @@ const maxBacklog = 1 << 19
 
 // Config is what a replica is provisioned with.
 type Config struct {
-	Shape      Shape
-	Index      int
-	Generation uint16
+	Shape   Shape
+	Index   int
+	Machine Machine
 	// Lag is how many polls old a peer's digests are before a voting replica copies them. So many polls
 	// must outlast a spend: a digest that arrived by copy ahead of its spend would turn a yes into a refusal.
 	Lag int
@@ -45,6 +45,8 @@ type Replica struct {
 	// sawDamage says that a peer was damaged while this run's disk seemed sound. besideDamage says
 	// that the run was then recalled: that peer has refilled from an old disk, though it looks sound by now.
 	sawDamage, besideDamage bool
+	// sources has the run and the mark of each peer from which this run refilled a damaged disk. It is nil otherwise.
+	sources map[int]Sighting
 	// wouldVoidBelow is the floor that a voiding would have set when the peers were last asked anew, or zero.
 	wouldVoidBelow uint32
 	// heldKeys and loggedKeys have the check value of each digest key, by ID: of the replica's own, and as the log gives it.
@@ -77,7 +79,7 @@ func (r *Replica) Start(s State) {
 	r.state.Facts = s.clone()
 	r.known = s.Marks[r.config.Index]
 	r.unused = !s.Damaged && s.Marks[r.config.Index] == 0
-	r.raiseGeneration(r.config.Index, r.config.Generation)
+	r.learn(r.config.Index, r.config.Machine)
 	r.drop(s.Floors)
 }
 
@@ -95,6 +97,9 @@ func (r *Replica) Close() {
 // Run returns this run's ID.
 func (r *Replica) Run() RunID { return r.runs[r.config.Index] }
 
+// Runs returns the runs with which the replica stamps its votes.
+func (r *Replica) Runs() Runs { return r.runs }
+
 // Voting reports whether the replica has caught up.
 func (r *Replica) Voting() bool { return r.voting }
 
@@ -111,12 +116,6 @@ func (r *Replica) Held(e Epoch) int {
 		return set.Len()
 	}
 	return 0
-}
-
-// Superseded reports whether a machine of a higher generation has taken this
-// replica's place. Its peers then refuse it, and it should stop.
-func (r *Replica) Superseded() bool {
-	return r.state.Generations[r.config.Index] > r.config.Generation
 }
 
 // Follow takes in what a manifest says: the floors, and the open epochs that this

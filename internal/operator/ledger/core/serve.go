@@ -5,7 +5,7 @@ type Step uint8
 
 // The steps of a start, in order. A voting replica goes on with Copy.
 const (
-	// Hello stores the asker's generation, and gets a challenge.
+	// Hello stores the asker's machine, and gets a challenge.
 	Hello Step = iota
 	// Announce answers the challenge. The peer then stamps votes with the
 	// asker's run, and tells how much there is to copy.
@@ -32,11 +32,11 @@ func (h Health) String() string { return [healths]string{"undiagnosed", "sound",
 // A Request goes from one replica to another.
 type Request struct {
 	// ID is random, and comes back in the reply.
-	ID         uint64
-	Step       Step
-	Run        RunID
-	Generation uint16
-	Challenge  uint64
+	ID        uint64
+	Step      Step
+	Run       RunID
+	Machine   Machine
+	Challenge uint64
 	// Copy asks for the journal between From and Until.
 	From, Until Position
 	Shape       Shape
@@ -44,10 +44,10 @@ type Request struct {
 
 // A Reply answers a Request.
 type Reply struct {
-	ID         uint64
-	Run        RunID
-	Generation uint16
-	Health     Health
+	ID      uint64
+	Run     RunID
+	Machine Machine
+	Health  Health
 	// Granted says that the step was carried out.
 	Granted   bool
 	Challenge uint64
@@ -81,9 +81,8 @@ type Extract struct {
 // covers every yes decided before this call.
 func (r *Replica) Serve(from int, req Request) (*Reply, Ticket) {
 	p := &r.peers[from]
-	reply := &Reply{ID: req.ID, Run: r.Run(), Generation: r.config.Generation, Health: r.Health()}
-	r.raiseGeneration(from, req.Generation)
-	if req.Generation == r.state.Generations[from] {
+	reply := &Reply{ID: req.ID, Run: r.Run(), Machine: r.config.Machine, Health: r.Health()}
+	if r.admit(from, req.Machine) {
 		switch req.Step {
 		case Hello:
 			p.challenge, r.together = r.random(), r.together || !r.voting
@@ -106,13 +105,4 @@ func (r *Replica) Serve(from int, req Request) (*Reply, Ticket) {
 		}
 	}
 	return reply, r.ticket()
-}
-
-// raiseGeneration forgets all about a machine that has been replaced.
-func (r *Replica) raiseGeneration(i int, generation uint16) {
-	if raise(r, &r.state.Generations[i], generation) && i != r.config.Index {
-		r.runs[i], r.peers[i] = 0, peer{}
-	}
-	// The mark is the new machine's now, and this one must not move it.
-	r.voting = r.voting && !r.Superseded()
 }

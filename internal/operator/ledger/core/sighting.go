@@ -3,44 +3,61 @@ package core
 // Two disks that go back in time together leave no trace inside the shard if the third replica was not looking.
 // Spenders see every ballot, so they remember each replica's mark, and show it to the replica on every new link.
 
-// A Sighting is a replica's mark in the last ballot that a spender had of it, and the run that sent that ballot.
+// A Sighting is a replica's mark in the last ballot that a spender counted, and the run and the machine that sent that ballot.
 type Sighting struct {
-	Run  RunID `json:"run"`
-	Mark Mark  `json:"mark"`
+	Run         RunID  `json:"run"`
+	Mark        Mark   `json:"mark"`
+	Replacement uint32 `json:"replacement,omitempty"`
 }
 
-// A Showing is what a spender tells a replica first on a link: its sighting of that replica, and the generation that it last saw vote in each place.
+func (s Sighting) machine() Machine { return Machine{uint16(s.Mark >> generationShift), s.Replacement} }
+
+// After returns the sighting of replica i after one of its ballots. The ballot does not count, and changes
+// nothing, if the spender has seen a later machine vote in that place, or a twin.
+func (s Sighting) After(i int, b *Ballot) (next Sighting, counts bool) {
+	if b.Mark == 0 {
+		return s, true
+	}
+	next = Sighting{b.Runs[i], b.Mark, b.Replacement}
+	if s.machine().Latest(next.machine()) != next.machine() {
+		return s, false
+	}
+	return next, true
+}
+
+// A Showing is what a spender tells a replica first on a link.
 type Showing struct {
+	// Sighting is of that replica, and Shard has those of all.
 	Sighting
-	Generations [MaxReplicas]uint16
-	Shape       Shape
+	Shard [MaxReplicas]Sighting
+	Shape Shape
+	// Brief says that Shard has only generations, as in a showing to or from the last release.
+	Brief bool
 }
 
 // ShowingTo returns what a spender with these sightings shows replica i.
 func ShowingTo(shape Shape, i int, seen [MaxReplicas]Sighting) Showing {
-	s := Showing{Sighting: seen[i], Shape: shape}
-	for j := range seen {
-		s.Generations[j] = uint16(seen[j].Mark >> generationShift)
-	}
-	return s
+	return Showing{Sighting: seen[i], Shard: seen, Shape: shape}
 }
 
-// Show takes in what a spender last saw. The disk is damaged if an earlier run got further than this one knows,
-// or if a peer has voted in a later generation than it knows, since no machine votes before a quorum of peers has stored that.
-// In a shard of five the fourth peer may only have missed it. That one then copies three sound peers, which does no harm.
+// Show takes in what a spender last saw. The replica refuses from now on any machine whose successor the spender has seen.
 //
-// The first spenders may have known no better, so that can come out at any time. The replica then stops voting, and
+// The disk is damaged if an earlier run got further than this one knows. In a shard of three it is also damaged if a peer has voted
+// in a later generation than it knows, since no machine votes before both peers have stored that. One of five may only have missed it.
+//
+// The first spenders may have known no better, so damage can come out at any time. The replica then stops voting, and
 // Show reports that it is recalled. The caller gives the spender time to reach the peers too, and calls Rejoin.
 func (r *Replica) Show(seen Showing) (recalled bool) {
-	if seen.Run == r.Run() {
+	if seen.Run == r.Run() || r.refilledFromSoundPeers(seen) {
 		seen.Mark = 0
 	}
 	old := seen.Mark > r.known
-	for i, generation := range seen.Generations {
-		old = old || i != r.config.Index && generation > r.state.Generations[i]
+	for i, s := range seen.Shard {
+		old = old || r.config.Shape == Three && s.machine().Generation > r.state.Machines[i].Generation
+		r.learn(i, s.machine())
 	}
 	// A disk that has never voted goes by the log, so that a new fleet's ledger can be created again.
-	if r.unused || !old {
+	if r.unused || !old || r.Superseded() {
 		return false
 	}
 	// A replica that started alone has copied a quorum of voting peers, and so lacks nothing.
@@ -58,6 +75,27 @@ func (r *Replica) Show(seen Showing) (recalled bool) {
 		}
 	}
 	return recalled
+}
+
+// refilledFromSoundPeers reports whether the replica has made good a damaged disk from peers of which the spender knows nothing that
+// they had lost by then. It then lacks nothing, however far the spender saw the damaged disk come.
+func (r *Replica) refilledFromSoundPeers(seen Showing) bool {
+	for i, source := range r.sources {
+		if s := seen.Shard[i]; s.Mark > source.Mark && s.Run != source.Run && s.Run != r.runs[i] {
+			return false
+		}
+	}
+	return r.voting && r.sources != nil && !seen.Brief
+}
+
+func (r *Replica) copiedPeers() map[int]Sighting {
+	copied := map[int]Sighting{}
+	for i, p := range r.peers {
+		if p.copied {
+			copied[i] = Sighting{Run: p.run, Mark: r.state.Marks[i]}
+		}
+	}
+	return copied
 }
 
 // Rejoin has a recalled replica go through its start again.

@@ -100,9 +100,9 @@ type Facts struct {
 	Shape  Shape
 	Floors Floors
 	// VoidBelow is the floor that the last voiding of token epochs set.
-	VoidBelow   uint32
-	Generations [MaxReplicas]uint16
-	Marks       [MaxReplicas]Mark
+	VoidBelow uint32
+	Machines  [MaxReplicas]Machine
+	Marks     [MaxReplicas]Mark
 	// Open is sorted, and holds no closed epoch.
 	Open []Terms
 }

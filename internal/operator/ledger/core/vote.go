@@ -47,6 +47,8 @@ type Ballot struct {
 	Mark     Mark
 	Verdicts []Verdict
 	Shape    Shape
+	// Replacement comes with a mark, which has the rest of the voter's Machine.
+	Replacement uint32
 }
 
 // Vote decides spends, and overwrites b with the answer.
@@ -60,9 +62,9 @@ func (r *Replica) Vote(spends []Spend, b *Ballot) Ticket {
 			b.Verdicts, owners = append(b.Verdicts, r.decide(s, owners)), owners[:0]
 		}
 	}
-	b.Mark, b.Shape = 0, r.config.Shape
+	b.Mark, b.Replacement, b.Shape = 0, 0, r.config.Shape
 	if r.voting {
-		b.Mark = r.state.Marks[r.config.Index]
+		b.Mark, b.Replacement = r.state.Marks[r.config.Index], r.config.Machine.Replacement
 	}
 	return r.ticket()
 }

@@ -24,7 +24,7 @@ var (
 	sample    = core.State{
 		Facts: core.Facts{
 			Floors: core.Floors{5, 20823}, VoidBelow: 3,
-			Generations: [core.MaxReplicas]uint16{0, 0, 2}, Marks: [core.MaxReplicas]core.Mark{11, 0, 13},
+			Machines: [core.MaxReplicas]core.Machine{2: {Generation: 2}}, Marks: [core.MaxReplicas]core.Mark{11, 0, 13},
 			Open: []core.Terms{{Epoch: five, Map: 55}, {Epoch: six, DigestKey: 1, Map: 66}, {Epoch: day, Map: 77}},
 		},
 		Copied: [core.MaxReplicas]core.Position{{Run: 21, Segment: 4, Offset: 900}, {}, {Run: 23, Segment: 9}},
@@ -105,7 +105,7 @@ func TestVersion1StaysReadable(t *testing.T) {
 
 func TestVersion2StaysReadable(t *testing.T) {
 	want := sample
-	want.Shape, want.Generations[4], want.Marks[3], want.Copied[4] = core.Five, 4, 14, core.Position{Run: 25, Segment: 2, Offset: 77}
+	want.Shape, want.Machines[4].Generation, want.Marks[3], want.Copied[4] = core.Five, 4, 14, core.Position{Run: 25, Segment: 2, Offset: 77}
 	openAs := func(dir string, shape core.Shape) (*Journal, *core.Replica, error) {
 		config, r := configOf(dir), core.New(core.Config{Shape: shape, Index: 1, Rand: rand.Reader})
 		config.Shape = shape

@@ -47,8 +47,10 @@ func (w *world) mayDamage(i int, d *damage) bool {
 			continue
 		}
 		others, allFindable = true, allFindable && findable(m.damage)
-		// Only two disks keep out a replaced machine that is still running.
-		if slices.ContainsFunc(w.replaced, func(old *machine) bool { return old != nil && old.index != i && old.index != m.index }) {
+		// Only two disks keep out a replaced machine that is still running, until spenders have seen its successor vote.
+		if slices.ContainsFunc(w.replaced, func(old *machine) bool {
+			return old != nil && old.index != i && old.index != m.index && !w.seenVoting(w.machines[old.index])
+		}) {
 			return false
 		}
 	}
@@ -183,7 +185,7 @@ func (w *world) oldDisk(i int) {
 		return
 	}
 	old := pick(w, w.machines[i].snapshots...)
-	d := &damage{evident: old.mark > 0 && w.seen[i].Mark > old.mark && len(w.all()) == len(w.machines)}
+	d := &damage{evident: old.mark > 0 && w.seen[i].Mark > old.mark && w.seenVoting(w.machines[i])}
 	for _, m := range w.machines {
 		if m.index != i && m.damage == nil && w.replaced[m.index] == nil && m.marks[i] > old.mark {
 			d.witnesses = append(d.witnesses, m)

@@ -9,12 +9,13 @@ import (
 
 // A machine is a disk, and the process that runs on it if there is one.
 type machine struct {
-	w          *world
-	index      int
-	generation uint16
-	disk       *disk
-	process    *process
-	retired    bool
+	w           *world
+	index       int
+	generation  uint16
+	replacement uint32
+	disk        *disk
+	process     *process
+	retired     bool
 
 	// marks are the highest that are durable here.
 	marks     [core.MaxReplicas]core.Mark
@@ -48,7 +49,12 @@ type held struct {
 }
 
 func (w *world) newMachine(index int, generation uint16) *machine {
-	return &machine{w: w, index: index, generation: generation, disk: newDisk(w.Rand)}
+	m := &machine{w: w, index: index, generation: generation, disk: newDisk(w.Rand)}
+	if generation > 0 {
+		w.replacements++
+		m.replacement = w.replacements
+	}
+	return m
 }
 
 func (m *machine) journalConfig() journal.Config {
@@ -63,7 +69,7 @@ func (m *machine) start() {
 	}
 	w := m.w
 	w.starts++
-	p := &process{machine: m, replica: core.New(core.Config{Shape: w.shape, Index: m.index, Generation: m.generation, Lag: 8, Rand: w.source})}
+	p := &process{machine: m, replica: core.New(core.Config{Shape: w.shape, Index: m.index, Machine: core.Machine{Generation: m.generation, Replacement: m.replacement}, Lag: 8, Rand: w.source})}
 	p.replica.HoldKeys(map[uint16]uint64{0: w.key})
 	m.process = p
 	var why string
@@ -96,7 +102,6 @@ func (p *process) show(seen [core.MaxReplicas]core.Sighting) {
 	p.greeted = true
 	if p.replica.Show(core.ShowingTo(p.w.shape, p.index, seen)) {
 		p.w.story("%d: replica %d is recalled", p.w.now, p.index)
-		p.w.mayVoid = true
 		p.after(graceTicks, p.replica.Rejoin)
 	}
 	p.commit()
@@ -183,6 +188,7 @@ func (p *process) chores() {
 	}
 	if p.replica.Superseded() && w.chance(0.2) {
 		p.retire()
+		w.replaceAgain(p.machine)
 	} else if p.survives(p.journal.Tidy()) {
 		p.commit()
 		p.after(1+w.IntN(20), p.chores)
@@ -209,7 +215,7 @@ func (p *process) commit() {
 			if voting {
 				p.w.noteDoubt()
 				if p.damage != nil && p.current() {
-					p.w.seen[p.index] = core.Sighting{Run: p.replica.Run(), Mark: c.Mark} // as the next probe finds
+					p.w.counts(p, &core.Ballot{Runs: p.replica.Runs(), Mark: c.Mark, Replacement: p.replacement}) // as the next probe finds
 				}
 				p.damage = nil
 				p.w.founded[p.index] = true
@@ -242,13 +248,21 @@ func (p *process) vote(request []byte, deliver func(core.Ballot)) {
 		var got core.Ballot
 		p.w.must(got.Parse(ballot.Append(nil)))
 		p.w.send(func() {
-			if got.Mark > p.w.seen[p.index].Mark && p.current() {
-				p.w.seen[p.index] = core.Sighting{Run: got.Runs[p.index], Mark: got.Mark}
+			if p.w.counts(p, &got) {
+				deliver(got)
 			}
-			deliver(got)
 		})
 	})
 	p.commit()
+}
+
+// counts has the spenders take a ballot. A real link keeps ballots in order and ends with its process, so one that comes late moves no mark.
+func (w *world) counts(from *process, b *core.Ballot) bool {
+	seen, counts := w.seen[from.index].After(from.index, b)
+	if from.process == from && (seen.Run != w.seen[from.index].Run || seen.Mark > w.seen[from.index].Mark) {
+		w.seen[from.index] = seen
+	}
+	return counts
 }
 
 func (p *process) askAfter(ticks, peer int) {
@@ -274,11 +288,11 @@ func (p *process) ask(peer int) {
 	request, asker := req.Append(nil), p.machine
 	if req.Step == core.Announce {
 		p.w.echoes = append(p.w.echoes, func() {
-			p.w.sendTo(peer, 0.5, func(server *process) { server.serve(asker.index, request, func([]byte) {}) })
+			p.w.sendTo(peer, 0.5, func(server *process) { server.serve(asker, request, func([]byte) {}) })
 		})
 	}
 	p.w.sendTo(peer, p.w.weather.stale, func(server *process) {
-		server.serve(asker.index, request, func(data []byte) {
+		server.serve(asker, request, func(data []byte) {
 			// Even a later run on the machine may get it.
 			if q := asker.process; q != nil {
 				reply := new(core.Reply)
@@ -289,10 +303,11 @@ func (p *process) ask(peer int) {
 	})
 }
 
-func (p *process) serve(from int, request []byte, deliver func([]byte)) {
+func (p *process) serve(from *machine, request []byte, deliver func([]byte)) {
 	var req core.Request
 	p.w.must(req.Parse(request))
-	reply, ticket := p.replica.Serve(from, req)
+	req.Machine.Replacement = from.replacement
+	reply, ticket := p.replica.Serve(from.index, req)
 	p.hold(ticket, func() {
 		if err := p.journal.Complete(req, reply); err != nil {
 			if !p.everRotten {

@@ -136,7 +136,7 @@ func TestSchedulesWithAnOldDiskBesideAReplacedMachine(t *testing.T) {
 		w.pass(1000, idle)
 		w.machines[2], w.seen[1] = replaced, seen
 		switch seed % 3 { // In the last case the spenders remember the new machine.
-		case 0: // They reach the old one first, and its ballots replace what they knew.
+		case 0: // They reach the old one first, and then remember only its ballots.
 			replaced.process.show(w.seen)
 			w.seen[2] = core.Sighting{Run: replaced.process.replica.Run(), Mark: replaced.marks[2]}
 		case 1: // They have forgotten.
@@ -154,9 +154,10 @@ func TestSchedulesWithAnOldDiskBesideAReplacedMachine(t *testing.T) {
 // Replica 2 is cut off and replaced, and goes on running. Its successor and replica 0 accept tokens, and replica 1 is asked for
 // none. Replicas 0 and 1 then both come back on disks from before the replacement, and reach the old machine.
 // Replica 1's mark has not moved, so only the successor's generation, which the spenders remember, shows that its disk is old.
+// From seed 10 on, the spenders get ballots from the old machine first.
 func TestSchedulesWithTwoOldDisksBesideAReplacedMachine(t *testing.T) {
 	idle := func() {}
-	for seed := range uint64(10) {
+	for seed := range uint64(20) {
 		w := inService(t, seed)
 		replaced := w.machines[2]
 		w.pass(3000, idle)
@@ -183,6 +184,9 @@ func TestSchedulesWithTwoOldDisksBesideAReplacedMachine(t *testing.T) {
 		}
 		w.pass(1000, idle)
 		w.machines[2], w.cutUntil, w.twoDamaged = replaced, [core.MaxReplicas][core.MaxReplicas]int{}, true
+		if seed >= 10 {
+			w.pass(200, func() { w.spend(w.newSpend(core.Tokens), -1) })
+		}
 		for i, m := range w.machines[:2] {
 			m.disk, m.damage, m.retired = old[i], &damage{evident: true}, false
 			m.start()

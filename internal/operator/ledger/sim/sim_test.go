@@ -22,9 +22,12 @@ func silent(string, ...any) {}
 func TestSchedules(t *testing.T) {
 	t.Run("three", func(t *testing.T) { playSchedules(t, core.Three, *schedules) })
 	t.Run("five", func(t *testing.T) { playSchedules(t, core.Five, (*schedules+2)/3) }) // Each takes three times as long.
+	t.Run("three with twins", func(t *testing.T) { playSchedules(t, core.Three, *schedules, machineFaults...) })
+	t.Run("five with twins", func(t *testing.T) { playSchedules(t, core.Five, (*schedules+2)/3, machineFaults...) })
 }
 
-func playSchedules(t *testing.T, shape core.Shape, count uint64) {
+// playSchedules adds two of any further faults to those that each schedule draws.
+func playSchedules(t *testing.T, shape core.Shape, count uint64, further ...func(*world, int)) {
 	story := silent
 	if *schedules == 1 {
 		story = t.Logf
@@ -40,6 +43,9 @@ func playSchedules(t *testing.T, shape core.Shape, count uint64) {
 			for n := next.Add(1); n <= count && !t.Failed(); n = next.Add(1) {
 				seed := *firstSeed + n - 1
 				w := worldOf(shape, seed, story)
+				if further != nil {
+					w.weather.faults = append(w.weather.faults, pick(w, further...), pick(w, further...))
+				}
 				if err := w.run(); err != nil && strings.Contains(err.Error(), *until) {
 					t.Errorf("seed %d: %v", seed, err)
 				}

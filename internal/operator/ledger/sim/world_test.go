@@ -25,6 +25,8 @@ type world struct {
 	machines, replaced []*machine
 	cutUntil           [core.MaxReplicas][core.MaxReplicas]int
 	logCutUntil        [core.MaxReplicas]int
+	// replacements counts the machines that have had an ID.
+	replacements uint32
 	// issuing is the newest manifest's token epoch and quota day, and doubtful the last in which two disks were damaged.
 	issuing, doubtful uint32
 	// key is the check value of the shard's digest key.
@@ -37,7 +39,7 @@ type world struct {
 	accepted map[uint64]int
 	// twoDamaged says that two replicas' disks have been damaged at once.
 	twoDamaged bool
-	// mayVoid says that a quorum of them has, or that a replica was recalled.
+	// mayVoid says that a quorum of them has.
 	mayVoid bool
 	// founded says of each replica that it has voted. The first release waits for them all.
 	founded  [core.MaxReplicas]bool

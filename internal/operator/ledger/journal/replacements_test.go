@@ -1,0 +1,26 @@
+package journal
+
+import (
+	"cmp"
+	"os"
+	"reflect"
+	"testing"
+
+	"larchmere.example/blindlot/internal/operator/ledger/core"
+)
+
+func TestAStateWithReplacementsStaysReadable(t *testing.T) {
+	want := sample
+	want.Machines[2].Replacement = 987654321
+	fresh, stored := cmp.Or(*write, t.TempDir()), t.TempDir()
+	j, _, _ := open(t, fresh)
+	must(t, j.Append(core.Commit{State: &want}))
+	must(t, j.Append(commit(five, 0, 20)))
+	must(t, os.CopyFS(stored, os.DirFS("testdata/v1-replacements")))
+	want.Marks[1] = 20
+	for _, dir := range []string{stored, fresh} {
+		if _, r, why := open(t, dir); why != "" || !reflect.DeepEqual(r.State(), want) || r.Held(five) != 20 {
+			t.Errorf("damage %q, holds %d, state %+v", why, r.Held(five), r.State())
+		}
+	}
+}

@@ -1,0 +1,79 @@
+package ledger_test
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/operator/ledger"
+	"larchmere.example/blindlot/internal/operator/ledger/core"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/testkit/ledgertest"
+	"larchmere.example/blindlot/internal/testkit/mtlstest"
+)
+
+// successor returns a machine with an empty disk, which has not been started, to replace a replica at its address.
+func (r *rig) successor(of *ledgertest.Replica, generation uint16, id mtls.ReplacementID) *ledgertest.Replica {
+	next := of.Twin()
+	next.Config.Generation, next.Config.DataDir = generation, config.Path(r.TempDir())
+	next.Config.TLS = r.party.FilesOf(mtls.Holder{Peer: mtls.Peer{Role: mtls.Ledger, Name: of.Config.Name}, Generation: uint32(generation), Replacement: id})
+	return next
+}
+
+func TestASecondMachineOfOneGenerationIsRefused(t *testing.T) {
+	for name, firstID := range map[string]mtls.ReplacementID{"both have IDs": 111, "the first is from the last release": 0} {
+		t.Run(name, func(t *testing.T) {
+			r := start(t, 1)
+			b := r.replicas[1]
+			b.Stop()
+			earlier, twin := r.successor(b, 1, firstID), r.successor(b, 1, 222)
+			r.restart(earlier)
+			tokens := r.spend(first, 10)
+			r.restart(r.replicas[0]) // which must remember the ID
+			earlier.Stop()
+			twin.Start()
+			if err := twin.Wait(); err == nil || !strings.Contains(err.Error(), "has been replaced") {
+				t.Fatalf("the twin ended with %v", err)
+			}
+
+			r.restart(r.successor(b, 2, 333))
+			r.remembers(tokens)
+			known, err := ledger.AskKnown(t.Context(), r.party.Identity(mtls.Operator, "operator"), b.Config.Shard.Replicas[:1])
+			if r.must(err); known[0].Shard[b.Config.Name] != (core.Machine{Generation: 2, Replacement: 333}) {
+				t.Errorf("a peer knows %v", known[0].Shard)
+			}
+		})
+	}
+}
+
+func TestVotersThatDoNotPairLeaveTokensUnspent(t *testing.T) {
+	r, e := startFive(t)
+	a, b := r.replicas[0], r.replicas[1]
+	a.Stop()
+	a.Config.Shard.Replicas = slices.Clone(a.Config.Shard.Replicas)
+	a.Config.Shard.Replicas[1].Addr = mtlstest.FreeAddr(t)
+	r.restart(a)
+	canAccept := func(replicas ...*ledgertest.Replica) bool {
+		var voters []*ledger.Status
+		for _, replica := range replicas {
+			voters = append(voters, new(r.status(replica)))
+		}
+		return ledger.CanAccept(voters)
+	}
+	r.eventually("saw three that pair", func() bool { return canAccept(a, r.replicas[3], r.replicas[4]) })
+	if canAccept(a, b, r.replicas[4]) {
+		t.Error("the status counts on a replica that has not met another's run")
+	}
+
+	r.replicas[2].Stop()
+	r.replicas[3].Stop()
+	r.gateway = r.connect(mtls.Gateway, r.Client) // which waits a second for a quorum
+	token := newToken()
+	if err := r.gateway.Spend(t.Context(), e, token); !errors.Is(err, ledger.ErrNotTried) || r.gateway.Reachable() {
+		t.Fatalf("got %v, and the shard counts as reachable: %v", err, r.gateway.Reachable())
+	}
+	r.restart(r.replicas[3])
+	r.spend(e, 1)
+}
