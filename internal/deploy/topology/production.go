@@ -34,10 +34,29 @@ func (t *Topology) CheckProduction() error {
 			}
 		}
 	}
-	if problems == nil {
+	if problems = append(problems, t.mixedHosts()...); problems == nil {
 		return nil
 	}
 	return fmt.Errorf("this topology is unfit for production:\n%w\nTo try Blindlot out, set \"development\": true in it", errors.Join(problems...))
+}
+
+// mixedHosts reports each of the operator's hosts that serves two regions. One name may stand for relays in
+// several places, and a relay reads no question.
+func (t *Topology) mixedHosts() (problems []error) {
+	first, reported := map[string]Machine{}, map[string]bool{}
+	for _, m := range t.Machines {
+		host := m.hostKey()
+		switch other, met := first[host]; {
+		case m.Region == "" || m.Role == mtls.Relay || reported[host]:
+		case !met:
+			first[host] = m
+		case other.Region != m.Region:
+			reported[host] = true
+			problems = append(problems, fmt.Errorf("the host %s has %s of region %q and %s of region %q: each region needs hosts of its own",
+				m.Host, other.Name, other.Region, m.Name, m.Region))
+		}
+	}
+	return problems
 }
 
 // hostKey is equal for two machines that are evidently on one host.
@@ -63,7 +82,8 @@ func (t *Topology) Rehost(role mtls.Role, hosts []string, first int) {
 	}
 	for i := range t.Machines {
 		if m := &t.Machines[i]; m.Role == role {
-			m.Host = hosts[turn%len(hosts)]
+			own := t.hostsIn(m.Region, hosts)
+			m.Host = own[turn%len(own)]
 			m.Port = first + used[m.Host]
 			used[m.Host] += m.Ports()
 			turn++

@@ -70,7 +70,7 @@ func (t *Topology) addServers(region string, size Size) {
 	t.add(region, size, mtls.Issuer, issuers, func(m *Machine, i int) {
 		// A ledger replica that restarts while a zone is lost needs gateways or issuers in two others.
 		if issuers == 2 && gateways == 2 {
-			m.Zone = ZoneName((i+1)%zones + 1)
+			m.Zone = t.zoneIn(region, (i+1)%zones+1)
 		}
 	})
 	t.add(region, size, mtls.Gateway, gateways, nil)
@@ -111,14 +111,30 @@ func (t *Topology) AssignPorts(first int) {
 	}
 }
 
-// Spread deals the hosts to the zones in turn, and each zone's machines to its hosts, with
+// hostsIn returns a region's part of a list that has as many hosts for each region, the first region's first.
+// Any other list does not say which host is where, so every region gets all of it, and CheckProduction refuses the result.
+func (t *Topology) hostsIn(region string, hosts []string) []string {
+	regions := t.Regions()
+	if region == "" || len(hosts)%len(regions) != 0 {
+		return hosts
+	}
+	each := len(hosts) / len(regions)
+	return hosts[each*slices.Index(regions, region):][:each]
+}
+
+// Spread deals each region's hosts to its zones in turn, and each zone's machines to its hosts, with
 // ports from first on each. Witnesses take all the hosts in turn.
 func (t *Topology) Spread(hosts []string, first int) {
-	zones := t.Zones()
 	hostsOf := map[string][]string{"": hosts}
-	for i := range max(len(hosts), len(zones)) {
-		zone := zones[i%len(zones)]
-		hostsOf[zone] = append(hostsOf[zone], hosts[i%len(hosts)])
+	for _, m := range t.Machines {
+		if hostsOf[m.Zone] != nil {
+			continue
+		}
+		own, zones := t.hostsIn(m.Region, hosts), t.In(m.Region).Zones()
+		for i := range max(len(own), len(zones)) {
+			zone := zones[i%len(zones)]
+			hostsOf[zone] = append(hostsOf[zone], own[i%len(own)])
+		}
 	}
 	turns, used := map[string]int{}, map[string]int{}
 	for i := range t.Machines {
