@@ -158,9 +158,10 @@ func (s *seat) run(ctx context.Context) {
 	}
 }
 
-// shorten keeps a cause's start, which says what ended, and its end, where a model server says why.
+// shorten keeps a cause's start, which says what ended, and its end, which has room for all the kept output of a model server.
+// Any line of that may say why: some servers print their usage after the error.
 func shorten(cause string) string {
-	const head, tail = 90, 200
+	const head, tail = 90, api.MaxCause - 90 - len("…")
 	if len(cause) <= head+tail {
 		return cause
 	}

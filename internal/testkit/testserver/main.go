@@ -40,7 +40,6 @@ var (
 
 func main() {
 	socket, weightsFile := flag.String("uds", "", "socket to listen on"), flag.String("weights", "", "file of words")
-	flag.Usage = func() {} // so that its last words name the bad flag, as those of a real server do
 	flag.Parse()
 	owner := "somebody"
 	if flag.Arg(0) == "serve" {

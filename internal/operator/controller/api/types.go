@@ -81,6 +81,9 @@ type SeatHealth struct {
 	Failed   uint64 `json:"failed,omitempty"`
 }
 
+// MaxCause is how many bytes of a Cause or a FetchError the controller keeps.
+const MaxCause = 1280
+
 // A Standby is how far the next node of a seat has come, while the last one serves.
 type Standby string
 

@@ -30,7 +30,6 @@ const (
 	longestStart = time.Minute
 	// demandMemory is the time in which the estimate of the load forgets all but 1/e of the past.
 	demandMemory = 5 * time.Second
-	maxCause     = 300
 	// A platform is gone once it has not been heard for goneAfter more than the leader's patience. A new leader
 	// waits firstContact more for one that it has never heard, since a platform may wait that long between two tries.
 	goneAfter    = 3 * time.Second
@@ -172,7 +171,7 @@ func (t *Table) Heartbeat(now time.Time, from Platform, beat api.Heartbeat) {
 		if !certified && r.platform != from.Name && (r.certified || t.heard(now, r)) {
 			continue
 		}
-		h.Cause, h.FetchError = h.Cause[:min(len(h.Cause), maxCause)], h.FetchError[:min(len(h.FetchError), maxCause)]
+		h.Cause, h.FetchError = h.Cause[:min(len(h.Cause), api.MaxCause)], h.FetchError[:min(len(h.FetchError), api.MaxCause)]
 		if h.Addr != r.Addr {
 			t.places++
 		}
