@@ -31,15 +31,6 @@ func (c *conductor) rollOut(ctx context.Context, s *step) error {
 		return nil
 	}
 
-	// The fleet rightly refuses a release that the drill has yet to approve. It waits for that only where a row charges the rollout for the wait.
-	timed := slices.ContainsFunc(c.plan.Pass, func(row workload.Row) bool {
-		return row.Metric == workload.RolloutOverrun && row.WindowS.Contains(s.AtS.Duration())
-	})
-	for i, e := range c.plan.Events[:s.index] {
-		if timed && e.Do == workload.Publish && e.Release == s.Release {
-			c.awaitAcknowledgement(ctx, i)
-		}
-	}
 	release, afterwards := c.measurements[s.Release], s.then
 	s.then = func(ctx context.Context) (err error) {
 		if s.HaltsWithin > 0 {
