@@ -44,7 +44,7 @@ func (buf *Buffer) Grow(n int) {
 
 // Free gives buf back. It does not wipe it.
 func (buf *Buffer) Free() {
-	if cap(buf.B) <= maxPooled {
+	if buf = buf.recycled(); cap(buf.B) <= maxPooled {
 		buffers[buf.class].Put(buf)
 	}
 }
