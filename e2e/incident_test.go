@@ -29,6 +29,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/operator/issuer/account"
 	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/wire/launch"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -247,49 +248,67 @@ func TestIncidentOneQuestionInTwoHundredFailsAndAnAlertFires(t *testing.T) {
 	}
 }
 
+// A balancer forwards each TCP connection to a relay, after a header.
+type balancer struct {
+	header string
+	// resets makes it close a connection with bytes unread, as many do.
+	resets bool
+}
+
+const proxyHeader = "PROXY TCP4 192.0.2.1 192.0.2.2 50000 443\r\n"
+
 func TestIncidentABalancerSendsTheProxyProtocolAndAnAlertFires(t *testing.T) {
 	playIncident(t)
 	f := startFleet(t, 3)
 	metrics := f.scrapesEvery(time.Minute)
-	behindBalancers := func(header string) *crowd {
-		var relays []string
-		for _, url := range f.root().Relays {
-			relays = append(relays, "https://"+balancer(t, strings.TrimPrefix(url, "https://"), header))
-		}
-		phones := f.crowd(forBuiltIn)
-		phones.config = f.phone().with(map[string]any{"relays": relays}).config
-		return phones
-	}
-	behindBalancers("").wantAllRight("behind plain balancers", metrics.forMinutes(5))
+	f.crowdBehind(balancer{resets: true}).wantAllRight("behind plain balancers", metrics.forMinutes(5))
 	metrics.wantFiring("RelayHandshakesFailing", false)
 
-	sum := behindBalancers("PROXY TCP4 192.0.2.1 192.0.2.2 50000 443\r\n").during(metrics.forMinutes(8))
+	sum := f.crowdBehind(balancer{header: proxyHeader}).during(metrics.forMinutes(8))
 	if t.Log("with the PROXY protocol:", sum); sum.failed[blindlot.Offline] != sum.asked {
 		t.Error("want every question to fail as offline")
 	}
 	metrics.wantFiring("RelayHandshakesFailing", true)
 }
 
-// balancer returns an address that forwards each TCP connection to a server, after a header.
-func balancer(t *testing.T, server, header string) string {
-	l := must(net.Listen("tcp", "127.0.0.1:0"))
-	t.Cleanup(func() { l.Close() })
-	go func() {
-		for {
-			phone, err := l.Accept()
-			if err != nil {
-				return
-			}
-			go func() {
-				defer phone.Close()
-				if relay, err := net.Dial("tcp", server); err == nil {
-					defer relay.Close()
-					go func() { io.Copy(phone, relay); phone.(*net.TCPConn).CloseWrite() }()
-					io.Copy(relay, io.MultiReader(strings.NewReader(header), phone))
-					io.Copy(io.Discard, phone) // Unread bytes would make the close a reset, which tells a phone "busy".
-				}
-			}()
+// Every question should fail as offline. But a reset is also how an overloaded relay refuses a handshake.
+func TestKnownIssueIncidentPhonesTakeABalancersResetsForOverload(t *testing.T) {
+	playIncident(t)
+	sum := startFleet(t, 3).crowdBehind(balancer{header: proxyHeader, resets: true}).during(oneRound)
+	known.Issue(t, sum.failed[blindlot.Busy] > 0, "%v", sum)
+}
+
+func (f *fleet) crowdBehind(b balancer) *crowd {
+	var relays []string
+	for _, url := range f.root().Relays {
+		l := must(net.Listen("tcp", "127.0.0.1:0"))
+		f.t.Cleanup(func() { l.Close() })
+		go b.serve(l, strings.TrimPrefix(url, "https://"))
+		relays = append(relays, "https://"+l.Addr().String())
+	}
+	phones := f.crowd(forBuiltIn)
+	phones.config = f.phone().with(map[string]any{"relays": relays}).config
+	return phones
+}
+
+func (b balancer) serve(l net.Listener, server string) {
+	for {
+		phone, err := l.Accept()
+		if err != nil {
+			return
 		}
-	}()
-	return l.Addr().String()
+		go func() {
+			defer phone.Close()
+			if relay, err := net.Dial("tcp", server); err == nil {
+				defer relay.Close()
+				hangUp := phone.(*net.TCPConn).CloseWrite
+				if b.resets {
+					hangUp = phone.Close
+				}
+				go func() { io.Copy(phone, relay); hangUp() }()
+				io.Copy(relay, io.MultiReader(strings.NewReader(b.header), phone))
+				io.Copy(io.Discard, phone)
+			}
+		}()
+	}
 }

@@ -105,14 +105,10 @@ func TestTheControllerAtScale(t *testing.T) {
 	lasting := func(d time.Duration) func(api.Status, time.Duration) bool {
 		return func(_ api.Status, since time.Duration) bool { return since > d }
 	}
-	watch("until the first leader has heard all", func(api.Status, time.Duration) bool {
-		return len(must(filepath.Glob(f.Path("met-*")))) == len(children)
-	})
-	watch("the rest of coming up", func(s api.Status, _ time.Duration) bool {
+	watch("coming up", func(s api.Status, _ time.Duration) bool {
 		op.Amend(t.Context(), api.AddSeats("", added).Apply) // refused until enough are well
 		return s.Live == seats
 	})
-	watch("opening the standby connections", lasting(2*time.Minute))
 	least := watch("steady", lasting(30*time.Second))
 	leader := f.status().Leader
 	f.kill(leader)
@@ -151,7 +147,7 @@ func cpuSeconds(pid int) float64 {
 }
 
 // TestSimulatedPlatforms is a child process of the test above. It runs until it is stopped.
-// It writes a file once a leader has answered each of its platforms, and another once that has happened after SIGUSR1.
+// It writes a file once a leader has answered each of its platforms after SIGUSR1.
 func TestSimulatedPlatforms(t *testing.T) {
 	var first, n int
 	if _, err := fmt.Sscan(os.Getenv("SIMULATE_SEATS"), &first, &n); err != nil {
@@ -164,8 +160,7 @@ func TestSimulatedPlatforms(t *testing.T) {
 	authority, material := must(authority.Parse(pair, pair)), must(cfg.TLS.Read())
 	counting, stop := signal.NotifyContext(t.Context(), syscall.SIGUSR1)
 	defer stop()
-	var wg, unmet, unanswered sync.WaitGroup
-	unmet.Add(n)
+	var wg, unanswered sync.WaitGroup
 	unanswered.Add(n)
 	for seat := first; seat < first+n; seat++ {
 		name := fmt.Sprint("simulated-", seat)
@@ -177,17 +172,14 @@ func TestSimulatedPlatforms(t *testing.T) {
 		env.Log = slog.New(slog.DiscardHandler)
 		log := must(mirror.NewSparing(cfg.Mirror, id, control.HTTP(), config.Path(filepath.Join(dir, name)), env))
 		wg.Go(func() { log.Run(t.Context()) })
-		meet, count := sync.OnceFunc(unmet.Done), sync.OnceFunc(unanswered.Done)
+		count := sync.OnceFunc(unanswered.Done)
 		answered := func() {
-			meet()
 			if counting.Err() != nil {
 				count()
 			}
 		}
 		wg.Go(func() { simulatePlatform(t.Context(), attest.Seat(seat), control, log, answered) })
 	}
-	unmet.Wait()
-	ok(t, os.WriteFile(folder.Path(fmt.Sprint("met-", first)), nil, 0o600))
 	unanswered.Wait()
 	ok(t, os.WriteFile(folder.Path(fmt.Sprint("answered-", first)), nil, 0o600))
 	wg.Wait()

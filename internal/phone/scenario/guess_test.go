@@ -19,6 +19,7 @@ import (
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/phone/proxy"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/wire/bhttp"
 	"larchmere.example/blindlot/internal/wire/chat"
 )
@@ -188,7 +189,7 @@ func TestTheSeatConfirmsNoGuessAtAnUnnamedChatsOpening(t *testing.T) {
 // An SDK may make a cache key for each run, so the draw cannot go by it.
 func TestKnownIssueTheSeatConfirmsAGuessByAUserWithOnlyAnotherCacheKey(t *testing.T) {
 	shared := guessAtUnnamedChat(t, message{"prompt_cache_key": "ann"}, message{"prompt_cache_key": "bob"})
-	expectFailure(t, shared, "each right guess went to its chat's seat: %v", shared)
+	known.Issue(t, shared, "each right guess went to its chat's seat: %v", shared)
 }
 
 // guessAtNamedChat reports whether a stranger's right guess at a named chat's opening, after wrong ones, goes to that chat's seat.

@@ -12,36 +12,30 @@ import (
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 // These tests show known issues of the draw, and are expected to fail. journal/bugs says why each is open.
 
-// expectFailure skips a test that shows a known issue. It fails one that no longer does, so that the issue is struck off.
-func expectFailure(t *testing.T, shows bool, format string, args ...any) {
-	t.Helper()
-	if !shows {
-		t.Fatalf("the known issue did not show: "+format, args...)
-	}
-	t.Skipf("expected to fail: "+format, args...)
+// The bound is that of TestAVictimAtTheFloorKeepsNearItsShare, whose chats come minutes apart.
+func burstAtTheFloor(t *testing.T, oldView bool) {
+	simulateChats(t, 15, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		f.SetSeats(manifest.Out, aboveTheFloor...)
+		if oldView {
+			stopTheLog(f)
+			time.Sleep(time.Minute)
+		}
+		err := victimKeepsItsShare(p, f, func(*phone, *fabrictest.Fabric, int, bool) {})
+		known.Issue(t, err != nil, "%v", err)
+	})
 }
 
-// The bound is that of TestAVictimAtTheFloorKeepsNearItsShare, whose chats come minutes apart.
-func TestKnownIssueABurstOfChatsAtTheFloorExceedsItsShare(t *testing.T) {
-	for name, old := range map[string]bool{"under an old view": true, "under a current view": false} {
-		t.Run(name, func(t *testing.T) {
-			simulateChats(t, 15, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
-				f.SetSeats(manifest.Out, aboveTheFloor...)
-				if old {
-					stopTheLog(f)
-					time.Sleep(time.Minute)
-				}
-				err := victimKeepsItsShare(p, f, func(*phone, *fabrictest.Fabric, int, bool) {})
-				expectFailure(t, err != nil, "%v", err)
-			})
-		})
-	}
+func TestKnownIssueABurstOfChatsAtTheFloorExceedsItsShare(t *testing.T) { burstAtTheFloor(t, false) }
+
+func TestKnownIssueABurstOfChatsAtTheFloorExceedsItsShareUnderAnOldView(t *testing.T) {
+	burstAtTheFloor(t, true)
 }
 
 func TestKnownIssueADrawnSeatCanBeMovedToALaterRelease(t *testing.T) {
@@ -52,7 +46,7 @@ func TestKnownIssueADrawnSeatCanBeMovedToALaterRelease(t *testing.T) {
 		restartSeat(f, before.Seat, time.Second)
 		time.Sleep(time.Minute)
 		after := c.mustSay("after")
-		expectFailure(t, after.Measurement != before.Measurement, "the chat went from release %.8s to %.8s, which one seat runs", before.Measurement, after.Measurement)
+		known.Issue(t, after.Measurement != before.Measurement, "the chat went from release %.8s to %.8s, which one seat runs", before.Measurement, after.Measurement)
 	})
 }
 
@@ -65,14 +59,14 @@ func TestKnownIssueTheStateConfirmsAGuessAtARecentQuestion(t *testing.T) {
 		twice := sha256.Sum256(once[:])
 		mac := hmac.New(sha256.New, st.Draws.Key[:])
 		mac.Write(twice[:])
-		expectFailure(t, bytes.Contains(st.Marshal(), mac.Sum(nil)[:8]), "a copy of the state confirms %q", guess)
+		known.Issue(t, bytes.Contains(st.Marshal(), mac.Sum(nil)[:8]), "a copy of the state confirms %q", guess)
 	})
 }
 
 func TestKnownIssueChatsThatAreAlikeInAllButAnEditedAnswerSwapSeats(t *testing.T) {
 	simulateChats(t, 2000, func(t *testing.T, p *phone, _ *fabrictest.Fabric) {
 		swapped := swappedSeats(p, func(int) string { return "One system message for all." })
-		expectFailure(t, swapped > 0, "%d chats went on at another's seat", swapped)
+		known.Issue(t, swapped > 0, "%d chats went on at another's seat", swapped)
 	})
 }
 
@@ -87,7 +81,7 @@ func TestKnownIssueAnUnnamedChatEndsTheRetryTieOfAnIdenticalOne(t *testing.T) {
 		f.Engine = sayOK
 		p.send(opening, says("assistant", "Very well."), says("user", "my knee"))
 		p.send(opening)
-		expectFailure(t, p.freeDraws() > 2, "two chats made %d draws", p.freeDraws())
+		known.Issue(t, p.freeDraws() > 2, "two chats made %d draws", p.freeDraws())
 	})
 }
 
@@ -103,7 +97,7 @@ func TestKnownIssueAnUnnamedButtonThatKeepsFailingIsRefusedForADay(t *testing.T)
 		f.Engine = sayOK
 		time.Sleep(time.Hour)
 		err := p.send(says("system", "new results"), says("user", "Explain them"))
-		expectFailure(t, blindlot.CodeOf(err) == blindlot.SteeringSuspected, "an hour after 9 failures, the button gets %v", err)
+		known.Issue(t, blindlot.CodeOf(err) == blindlot.SteeringSuspected, "an hour after 9 failures, the button gets %v", err)
 	})
 }
 
@@ -111,7 +105,7 @@ func TestKnownIssueAWindowWithAChangingSystemMessageDrawsAgain(t *testing.T) {
 	simulateChats(t, 2000, func(t *testing.T, p *phone, _ *fabrictest.Fabric) {
 		p.send(says("system", "It is 10:00."), says("user", "I feel dizzy"))
 		p.send(says("system", "It is 10:01."), says("assistant", "Very well."), says("user", "and sick"))
-		expectFailure(t, p.freeDraws() > 1, "one chat made %d draws", p.freeDraws())
+		known.Issue(t, p.freeDraws() > 1, "one chat made %d draws", p.freeDraws())
 	})
 }
 
@@ -125,7 +119,7 @@ func TestKnownIssueARestoreOfEveryRecordRefillsTheBudget(t *testing.T) {
 		for name, data := range backup {
 			p.opts.Storage.Save(name, data)
 		}
-		expectFailure(t, p.state().Draws.Budget > 0, "the restored storage has its redraws")
+		known.Issue(t, p.state().Draws.Budget > 0, "the restored storage has its redraws")
 	})
 }
 
@@ -137,7 +131,7 @@ func TestKnownIssueHonestOverloadRaisesTheAlarm(t *testing.T) {
 			p.fillWallet()
 			_, err = p.ask(fmt.Sprint(n))
 		}
-		expectFailure(t, blindlot.CodeOf(err) == blindlot.SteeringSuspected, "full nodes gave %v", err)
+		known.Issue(t, blindlot.CodeOf(err) == blindlot.SteeringSuspected, "full nodes gave %v", err)
 	})
 }
 
@@ -157,7 +151,7 @@ func TestKnownIssueAnUnnamedButtonThatIsStoppedNowAndThenIsRefused(t *testing.T)
 			err = p.send(says("system", fmt.Sprint("new results ", stops)), says("user", "Explain them"))
 			p.settle()
 		}
-		expectFailure(t, blindlot.CodeOf(err) == blindlot.SteeringSuspected, "an hour after stop %d, the button gets %v", stops, err)
+		known.Issue(t, blindlot.CodeOf(err) == blindlot.SteeringSuspected, "an hour after stop %d, the button gets %v", stops, err)
 	})
 }
 
@@ -172,6 +166,6 @@ func TestKnownIssueAnUnnamedChatThatRetriedItsOpeningPaysToRepeatItsSecondTurn(t
 			p.settle()
 			f.Engine = sayOK
 		}
-		expectFailure(t, p.count(client.Paid) > 0, "the chat paid for %d moves", p.count(client.Paid))
+		known.Issue(t, p.count(client.Paid) > 0, "the chat paid for %d moves", p.count(client.Paid))
 	})
 }

@@ -15,6 +15,7 @@ import (
 	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/verify/view/prover"
 )
@@ -47,7 +48,7 @@ func simulateFleet(t *testing.T, seats int, test func(*testing.T, *phone, *fabri
 func simulateFabric(t *testing.T, build func(*testing.T) *fabrictest.Fabric, test func(*testing.T, *phone, *fabrictest.Fabric)) {
 	t.Parallel()
 	fabrictest.TokenKey()
-	synctest.Test(t, func(t *testing.T) {
+	known.Simulate(t, func(t *testing.T) {
 		f := build(t)
 		simulations.Store(f, new(sync.Mutex))
 		t.Cleanup(func() {

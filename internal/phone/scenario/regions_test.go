@@ -16,6 +16,7 @@ import (
 	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/phone/wallet"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/testkit/world"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/view/prover"
@@ -280,10 +281,9 @@ func TestKnownIssueAQuestionSpendsItsRedrawsInADeadPoolBeforeThatCloses(t *testi
 			}
 		})
 		time.AfterFunc(15*time.Second, func() { f.SetSeats(manifest.Out, seatsFrom(0, 10)...) })
-		if _, err := p.ask("during"); !errors.Is(err, blindlot.Unavailable) {
-			t.Errorf("the question ended with %v", err)
-		}
-		p.wantRedraws(4)
+		_, err := p.ask("during")
+		status, _ := p.Status()
 		p.answerIn("us", "a new chat")
+		known.Issue(t, errors.Is(err, blindlot.Unavailable) && status.Redraws == 0, "the question left %d redraws, and ended with %v", status.Redraws, err)
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
 )
@@ -179,7 +180,7 @@ func TestKnownIssueAGatewayCanSendAnAppWithItsOwnStorageToAnIssuer(t *testing.T)
 		batches := countBatches(f)
 		refuseTokens(f, 3)
 		p.answer("q")
-		expectFailure(t, batches.Load() > 0, "three refusals sent the phone to an issuer %d times", batches.Load())
+		known.Issue(t, batches.Load() > 0, "three refusals sent the phone to an issuer %d times", batches.Load())
 	})
 }
 
@@ -198,6 +199,6 @@ func TestKnownIssueAQuestionThatWaitedForTokensFollowsThem(t *testing.T) {
 		}
 		f.AfterSpend = func() bool { asked = time.Now(); return true }
 		p.answer("q")
-		expectFailure(t, asked.Sub(issued) < time.Second, "the question reached a gateway %v after its account reached an issuer", asked.Sub(issued))
+		known.Issue(t, asked.Sub(issued) < time.Second, "the question reached a gateway %v after its account reached an issuer", asked.Sub(issued))
 	})
 }

@@ -22,6 +22,7 @@ import (
 
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 )
 
@@ -126,7 +127,7 @@ func TestAnAppsOwnTransportFollowsTheTrustRootsAuthorities(t *testing.T) {
 // It is expected to fail: see journal/bugs/own-transport-misses-new-authority.md.
 func TestKnownIssueAWrappedCloneOfTheTransportMissesANewAuthority(t *testing.T) {
 	follows := followsAuthorities(t, func(own *http.Transport) http.RoundTripper { return struct{ http.RoundTripper }{own.Clone()} })
-	expectFailure(t, !follows, "it follows the successor's authorities: %v", follows)
+	known.Issue(t, !follows, "it follows the successor's authorities: %v", follows)
 }
 
 func followsAuthorities(t *testing.T, give func(*http.Transport) http.RoundTripper) bool {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/phone/question"
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
@@ -318,6 +319,15 @@ func TestWhatCanBeWaitedOutFailsNoQuestion(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Phones that state no priority bear this burst: see TestStallsAndShortBurstsCostNoAnswer.
+func TestKnownIssueATenfoldBurstOfFourSecondsFailsQuestions(t *testing.T) {
+	var all census
+	synctest.Test(t, func(*testing.T) {
+		all = count(play(usual, stage{load: 10 * usual.load, length: 4 * time.Second}, usual, usual), 0, time.Hour)
+	})
+	known.Issue(t, all.refused > 0, "%d of %d questions failed", all.refused, all.asked)
 }
 
 // Phones once took no notice of a refusal that came after they had hedged, and so kept such relays behind for good.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"larchmere.example/blindlot"
@@ -15,6 +16,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/controller/health"
 	"larchmere.example/blindlot/internal/operator/controller/plan"
 	"larchmere.example/blindlot/internal/phone/call"
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/testkit/world"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
@@ -151,12 +153,13 @@ func askThroughColdStart(t *testing.T, w *world.World, name string, dice *rand.R
 	return paid
 }
 
-// Nine phones in ten must keep at least half of their redraws, and most must keep all. About one in six pays, for a seat
-// that it drew ahead or repeats a question to. No seed decides the draws, so the limits leave room for chance.
-func TestASlowColdStartLeavesNinePhonesInTenTheirRedraws(t *testing.T) {
-	world.Simulate(t, world.Config{Seed: *coldSeed, Relays: 2, Gateways: 2, Seats: *coldSeats}, func(t *testing.T, w *world.World) {
+// redrawsInAColdStart plays the story, and counts the phones by the redraws that they paid.
+func redrawsInAColdStart(t *testing.T) map[int]int {
+	paid := make([]int, *coldPhones)
+	world.TokenKey()
+	synctest.Test(t, func(t *testing.T) {
+		w := world.New(t, world.Config{Seed: *coldSeed, Relays: 2, Gateways: 2, Seats: *coldSeats})
 		var phones sync.WaitGroup
-		paid := make([]int, *coldPhones)
 		for i := range paid {
 			dice := rand.New(rand.NewPCG(*coldSeed, uint64(i+1)))
 			phones.Go(func() { paid[i] = askThroughColdStart(t, w, fmt.Sprint("phone", i), dice) })
@@ -167,12 +170,27 @@ func TestASlowColdStartLeavesNinePhonesInTenTheirRedraws(t *testing.T) {
 		}
 		playColdStart(w, rand.New(rand.NewPCG(*coldSeed, 0)), servers)
 		phones.Wait()
-		counts := map[int]int{}
-		for _, n := range paid {
-			counts[n]++
-		}
-		if t.Logf("phones, by the redraws that they paid: %v", counts); 10*(counts[0]+counts[1]+counts[2]) < 9*len(paid) || 2*counts[0] < len(paid) {
-			t.Fail()
-		}
 	})
+	counts := map[int]int{}
+	for _, n := range paid {
+		counts[n]++
+	}
+	return counts
+}
+
+func TestASlowColdStartLeavesHalfOfThePhonesAllRedrawsAndNineInTenHalf(t *testing.T) {
+	t.Parallel()
+	if counts := redrawsInAColdStart(t); 10*(counts[0]+counts[1]+counts[2]) < 9**coldPhones || 2*counts[0] < *coldPhones {
+		t.Errorf("phones, by the redraws that they paid: %v", counts)
+	}
+}
+
+// In every cold start, nine phones in ten should keep all their redraws. No seed decides the draws, so some plays meet that by chance.
+func TestKnownIssueASlowColdStartCostsOverOnePhoneInTenARedraw(t *testing.T) {
+	t.Parallel()
+	kept := *coldPhones
+	for plays := 0; plays < 20 && 10*kept >= 9**coldPhones; plays++ {
+		kept = redrawsInAColdStart(t)[0]
+	}
+	known.Issue(t, 10*kept < 9**coldPhones, "%d of %d phones kept all their redraws", kept, *coldPhones)
 }

@@ -4,10 +4,12 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
 	"larchmere.example/blindlot/internal/node"
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/testkit/simnet"
 	"larchmere.example/blindlot/internal/verify/attest"
 )
@@ -89,37 +91,59 @@ func TestAChunkThatMissesItsStrideWaitsOnlyAStep(t *testing.T) {
 	})
 }
 
-// These seats' chunks come on both sides of a step. A relay could group their answers by the chunks that leave out of time.
-func TestASeatAtTheEdgeOfAStrideSoonStopsMissingIt(t *testing.T) {
-	const settling, answers = 10, 20
-	for name, way := range map[string]simnet.Path{
-		"mostly in time":          {Delay: gatewayLag - 700*time.Microsecond},
-		"the same, over the link": {Delay: gatewayLag - 700*time.Microsecond, NoUDP: true},
-		"one or two steps late":   {Delay: gatewayLag + paceStep - 700*time.Microsecond},
-		"mostly a step early":     {Delay: gatewayLag + 2*paceStep - 700*time.Microsecond},
-	} {
-		t.Run(name, func(t *testing.T) {
-			simulateUntapped(t, func(w *bed) {
-				w.engine, way.Jitter = repeats(15), time.Millisecond
-				w.changeWay(0, func(p *simnet.Path) { *p = way })
-				for n := range settling + answers {
-					c := w.phone("q").ask()
-					if time.Sleep(3 * time.Second); n >= settling {
-						expectSteadyPace(w.t, c.arrivals())
+// Over these ways a seat's chunks come on both sides of a step. A relay could group its answers by the chunks that leave out of time.
+var edgesOfAStride = map[string]simnet.Path{
+	"mostly in time":          {Delay: gatewayLag - 700*time.Microsecond},
+	"the same, over the link": {Delay: gatewayLag - 700*time.Microsecond, NoUDP: true},
+	"one or two steps late":   {Delay: gatewayLag + paceStep - 700*time.Microsecond},
+	"mostly a step early":     {Delay: gatewayLag + 2*paceStep - 700*time.Microsecond},
+}
+
+// unsteadyAnswers asks a seat at each edge 30 times. It describes each answer whose pace was uneven, but for the first few.
+func unsteadyAnswers(t *testing.T, few int) (found []string) {
+	var mu sync.Mutex
+	t.Run("ways", func(t *testing.T) {
+		for name, way := range edgesOfAStride {
+			t.Run(name, func(t *testing.T) {
+				simulateUntapped(t, func(w *bed) {
+					w.engine, way.Jitter = repeats(15), time.Millisecond
+					w.changeWay(0, func(p *simnet.Path) { *p = way })
+					for n := range 30 {
+						c := w.phone("q").ask()
+						time.Sleep(3 * time.Second)
+						if err := checkPace(c.arrivals()); err != nil && n >= few {
+							mu.Lock()
+							found = append(found, fmt.Sprintf("%s, answer %d: %v", name, n, err))
+							mu.Unlock()
+						}
 					}
-				}
+				})
 			})
-		})
+		}
+	})
+	return found
+}
+
+func TestKnownIssueASeatAtTheEdgeOfAStrideMissesItAtFirst(t *testing.T) {
+	t.Parallel()
+	found := unsteadyAnswers(t, 0)
+	known.Issue(t, len(found) > 0, "%q", found)
+}
+
+func TestASeatAtTheEdgeOfAStrideSoonStopsMissingIt(t *testing.T) {
+	t.Parallel()
+	for _, answer := range unsteadyAnswers(t, 10) {
+		t.Error(answer)
 	}
 }
 
-// expectSteadyPace fails unless an answer's middle chunks came at the starts of strides, evenly spaced.
-func expectSteadyPace(t *testing.T, arrivals []time.Time) {
-	t.Helper()
+// checkPace fails unless an answer's middle chunks came at the starts of strides, evenly spaced.
+func checkPace(arrivals []time.Time) error {
 	middle := arrivals[1 : len(arrivals)-1]
 	for i, at := range middle {
 		if at.Sub(at.Truncate(paceStride)) != gatewayLag || i > 0 && at.Sub(middle[i-1]) != middle[1].Sub(middle[0]) {
-			t.Fatalf("chunk %d came %v after the first, at %s", i, at.Sub(middle[0]), at.Format("05.000"))
+			return fmt.Errorf("chunk %d came %v after the first, at %s", i, at.Sub(middle[0]), at.Format("05.000"))
 		}
 	}
+	return nil
 }
