@@ -26,7 +26,9 @@ func learnDialect(ctx context.Context, s *server, model listedModel, want launch
 			return d, fmt.Errorf("finding the model's control tokens: %w", err)
 		}
 		prompts, err = learnRenderer(ctx, s)
-		d.llama = &llamaDialect{vocabulary: model.Meta.Vocabulary}
+		if d.llama = (&llamaDialect{vocabulary: model.Meta.Vocabulary}); err == nil && chats {
+			err = d.llama.learnForms(ctx, s)
+		}
 	case launch.VLLM:
 		d.vLLM = true
 		if d.escaper, err = learnVLLMEscaper(ctx, s, model, want.Tokenizer); err != nil {

@@ -16,6 +16,9 @@ import (
 // A llamaDialect rewrites requests for llama.cpp. Its tests run each field of the allow-list against the real server.
 type llamaDialect struct {
 	vocabulary uint32 // how many tokens the model has
+	// thoughts is nil if the server parts no reasoning from an answer, and calls if only the server can read the model's calls.
+	thoughts *thoughtMarks
+	calls    *callForm
 }
 
 // declined reports whether the server has answered a request with an error.
@@ -73,39 +76,4 @@ func moveEffort(r *chat.Request) {
 		options.EnableThinking = new(false)
 	}
 	r.ChatTemplateKwargs, r.ReasoningEffort = options, ""
-}
-
-// The server enforces nothing for JSON mode, or for a schema with no keyword, so these stand in.
-const (
-	anyObject = `{"type":"object"}`
-	anyValue  = `{"type":["object","array","string","number","boolean","null"]}`
-)
-
-// constraints spells each schema and grammar so that the server can compile it. One that it cannot, it drops without a word.
-func (d *llamaDialect) constraints(r *chat.Request, t *terms) error {
-	if mayCall(r) && (r.ResponseFormat != nil || r.Grammar != "" || r.StructuredOutputs != nil) {
-		return errors.New(`this model server cannot call "tools" in an answer that has a schema or grammar: leave one out, or set "tool_choice" to none`)
-	}
-	names := schema.RuleNames{}
-	var err error
-	for i := range r.Tools {
-		f := &r.Tools[i].Function
-		if f.Parameters, err = schema.Plain(f.Parameters, names, true); err != nil {
-			return fmt.Errorf("tools[%d]: %w", i, err)
-		}
-	}
-	if format := r.ResponseFormat; format != nil {
-		named := cmp.Or(format.JSONSchema, &chat.NamedSchema{Schema: chat.Schema(anyObject)})
-		format.Type, format.JSONSchema = "json_schema", named
-		if string(named.Schema) == "{}" {
-			named.Schema = chat.Schema(anyValue)
-		}
-		named.Schema, err = schema.Plain(named.Schema, names, false)
-		return err
-	}
-	expression, err := schema.ExpressionOf(r)
-	if expression != nil {
-		r.Grammar, r.StructuredOutputs, t.bindsReasoning = expression.Grammar(), nil, true
-	}
-	return err
 }

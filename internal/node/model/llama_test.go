@@ -100,7 +100,7 @@ func TestLlamaAnswersWithinTheMeasuredLimit(t *testing.T) {
 	}
 
 	const ordered = `{"type":"object","required":["symptoms","reasoning","advice"],"properties":{"symptoms":{"const":1},"reasoning":{"const":2},"advice":{"const":3}}}`
-	a, err = put(t, e, chat.Path, strings.Replace(withSchema(ordered), "{", `{"stream":true,"temperature":0,`, 1))
+	a, err = put(t, e, chat.Path, strings.Replace(withSchema(ordered), "{", `{"stream":true,`+leaning("},")+",", 1))
 	text := chat.NewTranscript(chat.StreamType)
 	text.Write(a.Bytes())
 	if got := strings.Join(strings.Fields(text.Text()), ""); err != nil || !strings.Contains(got, `{"symptoms":1,"reasoning":2,"advice":3}`) {
@@ -151,7 +151,7 @@ func TestLlamaPicksFromALongList(t *testing.T) {
 		t.Fatal(err)
 	}
 	whole, _ := chat.ParseCompletion(a.Bytes())
-	if text := output(whole).Text(); !regexp.MustCompile(`^\[\s*"é\\"\\\\-(0|[1-9]\d{0,2}|[1-4]\d{3})"\s*\]\s*$`).MatchString(text) {
+	if text := output(whole).Text(); !regexp.MustCompile(`^\[\s*"(é|\\u00[eE]9)\\("|u0022)\\(\\|u005[cC])-(0|[1-9]\d{0,2}|[1-4]\d{3})"\s*\]\s*$`).MatchString(text) {
 		t.Errorf("got %q", text)
 	}
 

@@ -98,16 +98,30 @@ func (e *Engine) completionJob(ctx context.Context, q *node.Question, r *chat.Re
 				return err
 			}
 		}
+		var calls *callReader
+		if b := terms.binding; b != nil {
+			if err := e.dialect.llama.bind(ctx, &e.server, r, b); err != nil {
+				return err
+			}
+			if b.form != nil {
+				calls = b.form.reader(b.tools)
+			}
+		}
 		end := &ending{terms: terms, contextTokens: e.server.contextTokens}
 		err := e.complete(ctx, owner, *r, func(event *chat.Completion) error {
+			if hasTokens(event) {
+				e.progressed(j)
+			}
+			if err := calls.rewrite(event); err != nil {
+				return err
+			}
 			if end.head.ID == "" {
 				end.head = chat.Completion{ID: event.ID, Created: event.Created, Model: event.Model}
 			}
 			end.usage, end.reason = cmp.Or(event.Usage, end.usage), cmp.Or(finishReason(event), end.reason)
-			if !hasTokens(event) {
+			if !hasTokens(event) && (calls == nil || len(event.Choices) == 0 || event.Choices[0].Logprobs == nil) {
 				return nil
 			}
-			e.progressed(j)
 			choice, delta := event.Choices[0], output(event)
 			end.answered = end.answered || answers(delta)
 			delta.ToolCalls = end.gathered.Add(choice)

@@ -22,8 +22,10 @@ type terms struct {
 	validators schema.Validators
 	expression *regexp.Regexp
 	tools      []chat.Name // that the model may call
-	// bindsReasoning says that the server applies the expression to the reasoning too, and then cuts that out of the text.
-	bindsReasoning bool
+
+	// binding is set if the node gives llama.cpp a grammar. serverBindsCalls says that llama.cpp makes its own for the calls.
+	binding          *binding
+	serverBindsCalls bool
 }
 
 // checkSchemas runs first, for every server, so that no step has changed a schema or a tool's place yet.
@@ -61,10 +63,11 @@ func noteConstraints(r *chat.Request, t *terms) error {
 }
 
 var (
-	errBrokenCall = problem.New(problem.Truncated, "the model's call of a tool is not whole")
-	errNoCall     = problem.New(problem.Rejected, "the model did not call the tool that the request requires")
-	errOtherCall  = problem.New(problem.Rejected, "the model called a tool that the request does not offer")
-	errNoMatch    = problem.New(problem.Rejected, "the model's answer does not match the request's grammar, pattern or choices")
+	errBrokenCall   = problem.New(problem.Truncated, "the model's call of a tool is not whole")
+	errNoCall       = problem.New(problem.Rejected, "the model did not call the tool that the request requires")
+	errOtherCall    = problem.New(problem.Rejected, "the model called a tool that the request does not offer")
+	errForcedNumber = problem.New(problem.Rejected, "the model server may have cut a number in the model's call, which has 16 digits or an exponent of 0: ask for such numbers as texts")
+	errNoMatch      = problem.New(problem.Rejected, "the model's answer does not match the request's grammar, pattern or choices")
 )
 
 // judge settles the reason for an answer's end, and fails if the answer must not pass for finished.
@@ -120,6 +123,9 @@ func (t *terms) check(said *chat.Output) error {
 		if (t.mustCall || len(t.validators.Arguments) > 0) && !slices.Contains(t.tools, chat.Name(call.Name)) {
 			return errOtherCall
 		}
+		if t.serverBindsCalls && schema.MayBeForced(call.Arguments) {
+			return errForcedNumber
+		}
 		if err := validation.Validate(t.validators.Arguments[chat.Name(call.Name)], call.Arguments); err != nil {
 			return problem.New(problem.Rejected, "the model's call of a strict tool does not fit: %v", err)
 		}
@@ -127,7 +133,7 @@ func (t *terms) check(said *chat.Output) error {
 	if (len(calls) > 0 || said.Refusal != "") && strings.TrimSpace(said.Text()) == "" {
 		return nil
 	}
-	if t.expression != nil && (!t.bindsReasoning || said.Thought() == "") && !t.expression.MatchString(said.Text()) {
+	if t.expression != nil && !t.expression.MatchString(said.Text()) {
 		return errNoMatch
 	}
 	if err := validation.Validate(t.validators.Text, said.Text()); err != nil {

@@ -189,7 +189,7 @@ func TestNoFinishedAnswerBreaksItsSchemaWithAnyServer(t *testing.T) {
 func TestLlamasAnswerIsCheckedAgainstTheSchemaThatTheAppSent(t *testing.T) {
 	e := llamaWithTools(t)
 	for _, c := range []struct{ letters, schema, keyword string }{
-		{"§}", `{"properties":{"drug":{"const":1},"dose":{"const":5}},"required":["drug"],"dependentRequired":{"drug":["dose"]}}`, `"dependentRequired"`},
+		{"§}r", `{"type":"object","properties":{"drug":{"const":1},"dose":{"const":5}},"required":["drug"],"dependentRequired":{"drug":["dose"]}}`, `"dependentRequired"`},
 		{"§9", `{"type":"integer","oneOf":[{"enum":[5,9]},{"enum":[9]}]}`, `"oneOf"`},
 		{`§":}1`, `{"type":"object","patternProperties":{"^x":{}},"additionalProperties":false}`, `"additionalProperties"`},
 	} {

@@ -37,7 +37,7 @@ type compiler struct {
 	err         error
 }
 
-// compile returns the validator of a schema that has passed checkSchema, or names a keyword that cannot be checked.
+// compile returns the validator of a schema that has passed its check, or names a keyword that cannot be checked.
 func (c *compiler) compile(s chat.Schema) (*Validator, error) {
 	root, err := decode(s)
 	if err != nil {
@@ -116,7 +116,7 @@ func (c *compiler) target(ref string) *Validator {
 	if c.rebased {
 		c.fail(`the node cannot check a "$ref" under an "$id" that is not the root's: remove that "$id"`)
 	}
-	target := (&schemaCheck{root: c.root}).resolve(ref)
+	target := resolve(c.root, ref)
 	c.need(target != nil)
 	defer func(rebased bool) { c.rebased = rebased }(c.rebased)
 	steps := strings.Split(ref, "/")[1:]

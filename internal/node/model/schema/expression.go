@@ -5,7 +5,6 @@ import (
 	"regexp"
 	"regexp/syntax"
 	"slices"
-	"strconv"
 	"strings"
 	"unicode"
 
@@ -13,7 +12,7 @@ import (
 )
 
 // llama.cpp knows few escapes, and not \d or \-. If a pattern or grammar has another, it answers with no constraint at all.
-// So this file spells each one again, in the part of the syntax that patterns and GBNF share: classes of code points, groups, | and counts.
+// So this file spells each one again, in plain GBNF: classes of code points, groups, | and counts.
 
 // An Expression is a parsed pattern or grammar.
 type Expression struct{ parsed *syntax.Regexp }
@@ -54,64 +53,46 @@ func (e *Expression) Whole() (*regexp.Regexp, error) {
 	return whole, nil
 }
 
-// Grammar returns the expression in plain GBNF.
-func (e *Expression) Grammar() chat.Grammar {
-	var rules []string
-	root := spelling{class: spellClass, repeated: func(group string) string {
-		name := "r" + strconv.Itoa(len(rules))
-		rules = append(rules, "\n"+name+" ::= "+group)
-		return " " + name
-	}}.spell(asTree(e.parsed))
-	return chat.Grammar(`root ::= "" ` + root + strings.Join(rules, ""))
-}
+// Expression matches just the texts that an expression does.
+func (g *Grammar) Expression(e *Expression) string { return Row(g.spell(asTree(e.parsed), spellClass)) }
 
-// A spelling writes trees as grammars or as a schema's patterns.
-type spelling struct {
-	// class spells the pairs of a class's ranges.
-	class func([]rune) string
-	// repeated returns what stands for a group before its count. llama.cpp drops a grammar in which that count, times the groups
-	// and counts within, comes to 2,000. It does not look into a rule, and makes one of a pattern's group whose count is in braces.
-	repeated func(group string) string
-}
-
-// spell writes a tree, or nothing if it matches only the empty text.
-func (s spelling) spell(re *syntax.Regexp) string {
+// spell writes a tree, or nothing if it matches only the empty text. class spells the pairs of a class's ranges.
+func (g *Grammar) spell(re *syntax.Regexp, class func([]rune) string) string {
 	var parts []string
 	for _, sub := range re.Sub {
-		parts = append(parts, s.spell(sub))
+		parts = append(parts, g.spell(sub, class))
 	}
 	switch re.Op {
 	case syntax.OpCharClass, syntax.OpAnyChar, syntax.OpAnyCharNotNL:
-		return s.class(rangesOf(re))
+		return class(rangesOf(re))
 	case syntax.OpAlternate:
 		least := 1
 		if slices.Contains(parts, "") {
 			least = 0
 		}
-		return s.counted(strings.Join(slices.DeleteFunc(parts, func(part string) bool { return part == "" }), "|"), least, 1)
+		return g.counted(strings.Join(slices.DeleteFunc(parts, func(part string) bool { return part == "" }), "|"), least, 1)
 	case syntax.OpQuest, syntax.OpStar, syntax.OpPlus, syntax.OpRepeat:
 		least, most := countsOf(re)
-		return s.counted(parts[0], least, most)
+		return g.counted(parts[0], least, most)
 	default: // a sequence
-		return strings.Join(parts, "")
+		return strings.TrimSpace(strings.Join(parts, " "))
 	}
 }
 
-// counted spells least to most copies, where -1 is any number.
-func (s spelling) counted(what string, least, most int) string {
-	switch {
-	case what == "" || most == 0:
+// counted spells least to most copies. llama.cpp drops a grammar in which a count, times the groups and counts within, comes to 2,000.
+// It does not look into a rule.
+func (g *Grammar) counted(what string, least, most int) string {
+	if what == "" || most == 0 {
 		return ""
-	case what[0] == '[' && strings.IndexByte(what, ']') == len(what)-1:
-	case least == 1 && most == 1:
-		return "(" + what + ")"
-	default:
-		what = s.repeated("(" + what + ")")
 	}
+	counted := fmt.Sprintf("%s{%d,%d}", g.Either(what), least, most)
 	if most < 0 {
-		return fmt.Sprintf("%s{%d,}", what, least)
+		counted = fmt.Sprintf("%s{%d,}", g.Either(what), least)
 	}
-	return fmt.Sprintf("%s{%d,%d}", what, least, most)
+	return g.once(counted, func() string {
+		g.spend(8 + 4*max(least, most)) // llama.cpp makes a rule of each copy
+		return g.add(counted)
+	})
 }
 
 // rangesOf returns the class of an expression that matches one character.
@@ -136,50 +117,23 @@ func literalRanges(r rune, flags syntax.Flags) []rune {
 }
 
 func spellClass(ranges []rune) string {
-	point := func(r rune) string {
-		switch {
-		case r < unicode.MaxASCII && (unicode.IsLetter(r) || unicode.IsDigit(r)):
-			return string(r)
-		case r <= 0xffff:
-			return fmt.Sprintf(`\u%04x`, r)
-		default:
-			return fmt.Sprintf(`\U%08x`, r)
-		}
-	}
 	var out strings.Builder
 	for pair := range slices.Chunk(ranges, 2) {
-		out.WriteString(point(pair[0]))
+		out.WriteString(spellPoint(pair[0]))
 		if pair[1] != pair[0] {
-			out.WriteString("-" + point(pair[1]))
+			out.WriteString("-" + spellPoint(pair[1]))
 		}
 	}
 	return "[" + out.String() + "]"
 }
 
-// spellClassInJSON spells a class as it stands between a JSON string's quotes, which is where llama.cpp applies a schema's pattern.
-func spellClassInJSON(ranges []rune) string {
-	var plain, escaped []rune
-	for pair := range slices.Chunk(ranges, 2) {
-		for _, allowed := range [][2]rune{{' ', '"' - 1}, {'"' + 1, '\\' - 1}, {'\\' + 1, unicode.MaxRune}} {
-			if first, last := max(pair[0], allowed[0]), min(pair[1], allowed[1]); first <= last {
-				plain = append(plain, first, last)
-			}
-		}
-		for _, escape := range [][2]rune{{'"', '"'}, {'\\', '\\'}, {'\n', 'n'}, {'\r', 'r'}, {'\t', 't'}} {
-			if pair[0] <= escape[0] && escape[0] <= pair[1] {
-				escaped = append(escaped, escape[1], escape[1])
-			}
-		}
-	}
-	backslash := spellClass([]rune{'\\', '\\'})
+func spellPoint(r rune) string {
 	switch {
-	case len(plain) > 0 && len(escaped) > 0:
-		return "(" + spellClass(plain) + "|" + backslash + spellClass(escaped) + ")"
-	case len(plain) > 0:
-		return spellClass(plain)
-	case len(escaped) > 0:
-		return backslash + spellClass(escaped)
-	default: // another control character
-		return backslash + "[u][0][0]" + fmt.Sprintf("[%x][%x]", ranges[0]>>4, ranges[0]&15)
+	case r < unicode.MaxASCII && (unicode.IsLetter(r) || unicode.IsDigit(r)):
+		return string(r)
+	case r <= 0xffff:
+		return fmt.Sprintf(`\u%04x`, r)
+	default:
+		return fmt.Sprintf(`\U%08x`, r)
 	}
 }

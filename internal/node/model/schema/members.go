@@ -2,232 +2,334 @@ package schema
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
-)
 
-// About how many ways the server's own rules take.
-const (
-	plainWays = 3  // a text, a number, or white space and what follows it
-	anyWays   = 10 // a value of any type
+	"larchmere.example/blindlot/internal/wire/chat"
 )
 
 const (
-	maxAlternatives = 1024 // for one value
-	// maxTagValues bounds the "enum" of a property that tells a union's members apart.
-	maxTagValues = 16
+	// maxReadingSteps bounds the work on all of a request's schemas, and so the size of its grammar, to about 4 MiB.
+	maxReadingSteps = 1 << 21
+	// maxProduct bounds the members that unions beside each other come to. A union that would give more is left to the check of the answer.
+	maxProduct = 64
 )
 
-// A valueGraph finds the values that a schema leads to.
-type valueGraph struct {
-	*schemaCheck
-	schemas  []object // of the values, in the order in which they were found
-	known    map[uintptr]*value
-	members  map[uintptr]*member
-	anything *value
-	work     int
+// A reader resolves the references and unions of schemas into members. It passes over a keyword with the wrong kind of value,
+// which a tool that is not strict may have.
+type reader struct {
+	// top is the whole schema that was read last, and root the one that references now point into.
+	top, root object
+	// keys holds the order of each object's names. made keeps every object that has a key here, so that no identity is used again.
+	keys map[uintptr][]string
+	made []any
+	// known holds the members of each list of schemas, and of each set of parts.
+	known map[string][]*member
+	// unions holds the schema of each part's further properties, if it has patterns for them.
+	unions   map[uintptr]object
+	anything *member
+
+	count, steps, depth int
 }
 
-// valueOf takes a schema, or anything else for a value of any type.
-func (g *valueGraph) valueOf(schema any) *value {
-	s, ok := schema.(object)
-	if !ok {
-		return g.anything
-	}
-	if g.known[identity(s)] == nil {
-		g.known[identity(s)], g.schemas = new(value), append(g.schemas, s)
-	}
-	return g.known[identity(s)]
+// A member is one alternative for a value: a set of schemas that must all hold, apart from their references and unions.
+type member struct {
+	id    int
+	root  object
+	parts []object
+	types typeSet
+	// values holds the texts, numbers, booleans and nulls that the member allows, if it lists them.
+	values []any
+	// names are the properties that the member names, of which required must come, in that order.
+	names, required []string
 }
 
-// fill finds the members of a schema's value.
-func (g *valueGraph) fill(s object) error {
-	schemas, err := g.alternatives(nil, s, nil, 0)
-	v := g.valueOf(s)
+type typeSet uint8
+
+const (
+	nullType typeSet = 1 << iota
+	booleanType
+	integerType
+	fractionType
+	stringType
+	arrayType
+	objectType
+	anyType = objectType<<1 - 1
+)
+
+var typeNames = map[string]typeSet{
+	"null": nullType, "boolean": booleanType, "integer": integerType, "number": integerType | fractionType,
+	"string": stringType, "array": arrayType, "object": objectType,
+}
+
+func typeOf(value any) typeSet {
+	for _, name := range []string{"string", "null", "boolean", "array", "object", "integer"} {
+		if types[name](new(Validation), value) {
+			return typeNames[name]
+		}
+	}
+	return fractionType
+}
+
+var onlyNull = object{"type": "null"}
+
+func newReader() reader {
+	return reader{keys: map[uintptr][]string{}, known: map[string][]*member{}, unions: map[uintptr]object{}, anything: &member{types: anyType}}
+}
+
+// read returns the members of a whole schema. A missing one allows any value.
+func (r *reader) read(s chat.Schema) []*member {
+	d, err := readDocument(s)
+	if err != nil {
+		return []*member{r.anything}
+	}
+	maps.Copy(r.keys, d.keys)
+	r.top, r.made = d.root, append(r.made, d.root)
+	return r.members(d.root, d.root)
+}
+
+// spend counts work, and reports whether there is room for more.
+func (r *reader) spend(steps int) bool {
+	r.steps += steps
+	return r.steps <= maxReadingSteps
+}
+
+// members returns the alternatives for a value that must meet all of some schemas within a root. There are none if no value can.
+func (r *reader) members(root object, schemas ...any) []*member {
+	key := []byte("all")
 	for _, schema := range schemas {
-		if g.members[identity(schema)] == nil {
-			g.members[identity(schema)] = g.memberOf(schema)
+		if s, _ := schema.(object); len(s) > 0 {
+			key = fmt.Append(key, " ", identity(s))
+		} else if schema == false {
+			return nil
 		}
-		v.members = append(v.members, g.members[identity(schema)])
 	}
-	return err
+	if list, known := r.known[string(key)]; known {
+		r.spend(len(schemas) + len(list))
+		return list
+	}
+	r.root = root
+	var list []*member
+	for _, parts := range r.choicesOfAll(schemas, 1) {
+		list = append(list, r.membersOfParts(root, parts)...)
+	}
+	if !r.spend(1) {
+		return []*member{r.anything}
+	}
+	r.known[string(key)] = union(list)
+	return r.known[string(key)]
 }
 
-var partsOfValues = []string{"properties", "additionalProperties", "items", "prefixItems"}
-
-func (g *valueGraph) memberOf(s object) *member {
-	m := &member{properties: map[string]*value{}}
-	if values := choicesOf(s); values != nil {
-		m.opening = g.choiceWays(s, values)
-		if slices.ContainsFunc(values, func(v any) bool { return children(v) != nil }) {
-			m.others, m.items = []*value{{ways: m.opening}}, []*value{{ways: m.opening}}
-		}
-	} else {
-		m.opening = g.scalarWays(s)
-	}
-	properties, _ := s["properties"].(object)
-	required := map[any]bool{}
-	for _, name := range children(s["required"]) {
-		if text, ok := name.(string); ok {
-			required[text] = true
-		}
-	}
-	for name, property := range properties {
-		m.properties[name] = g.valueOf(property)
-		if !required[name] {
-			m.names++
-		}
-	}
-	m.tags = []string{noTag}
-	if names := g.keys[identity(properties)]; len(names) > 0 && required[names[0]] {
-		m.tags = g.tagsOf(names[0], properties[names[0]])
-	}
-	if properties != nil {
-		m.names += plainWays
-		m.opening = max(m.opening, len(m.tags))
-		if m.tags[0] == noTag {
-			m.opening = max(m.opening, m.names)
-		}
-	}
-	more := s["additionalProperties"]
-	if more != nil && more != literal("false") || s["patternProperties"] != nil || properties == nil && more == nil && mayBe(s, "object") {
-		m.others, m.names = append(m.others, g.valueOf(more)), m.names+len(properties)
-	}
-	for _, keyword := range []string{"items", "prefixItems"} {
-		tuple, isTuple := s[keyword].([]any)
-		if !isTuple && s[keyword] != nil {
-			tuple = []any{s[keyword]}
-		}
-		for _, item := range tuple {
-			m.items = append(m.items, g.valueOf(item))
-		}
-	}
-	if m.items == nil && mayBe(s, "array") {
-		m.items = []*value{g.anything}
-	}
-	return m
+// union returns each of some members once, in a fixed order.
+func union(lists ...[]*member) []*member {
+	joined := slices.Concat(lists...)
+	slices.SortFunc(joined, func(a, b *member) int { return a.id - b.id })
+	return slices.Compact(joined)
 }
 
-// choicesOf returns the values that a schema lists, or nil.
-func choicesOf(s object) []any {
-	if constant, ok := s["const"]; ok && s["enum"] == nil {
-		return []any{constant}
+func keyOf(members []*member) string {
+	var key []byte
+	for _, m := range members {
+		key = strconv.AppendInt(append(key, ' '), int64(m.id), 10)
 	}
-	values, _ := s["enum"].([]any)
-	return values
+	return string(key)
 }
 
-// mayBe reports whether the server lets a schema's value have a type for which the schema has no keyword.
-func mayBe(s object, kind string) bool {
-	if choicesOf(s) != nil {
-		return false
+// choices returns the sets of parts, in the app's order, of which a value must meet all of one.
+// beside is how many sets they will each be joined with.
+func (r *reader) choices(schema any, beside int) [][]object {
+	s, _ := schema.(object)
+	choices, own := [][]object{nil}, [][]object{{s}}
+	if schema == false {
+		return nil
+	} else if len(s) == 0 || !r.spend(4+len(s)) {
+		return choices
 	}
-	if types, ok := s["type"].([]any); ok {
-		return slices.Contains(types, any(kind))
+	// A schema that only leads to others is no part, so that all references to one definition come to the same members.
+	if all(r.keys[identity(s)], func(name string) bool { return keywords[name] == nil || name == "$ref" || slices.Contains(unionKeywords, name) }) {
+		own = choices
 	}
-	says := func(keyword string) bool { return s[keyword] != nil }
-	return s["type"] == kind || s["type"] == nil && !says("pattern") && !slices.ContainsFunc(partsOfValues, says)
-}
-
-// choiceWays returns the ways of a list of values. The server compiles it once for each type that the schema lists.
-func (g *valueGraph) choiceWays(s object, values []any) int {
-	if words, others := wordsIn(s); words != nil && g.trees {
-		return expressionWays(wordTree(words)) + len(others)
-	}
-	return len(values) * max(len(children(s["type"])), 1)
-}
-
-func (g *valueGraph) scalarWays(s object) int {
-	ways := plainWays
-	if mayBe(s, "object") && mayBe(s, "array") {
-		ways = anyWays
-	}
-	if pattern, ok := s["pattern"].(string); ok {
-		ways = max(ways, g.waysOf(anchored(pattern)))
-	}
-	// A range of integers becomes about two alternatives for each digit of its bounds.
-	for _, keyword := range boundKeywords {
-		if bound, ok := s[keyword].(literal); ok && allowsIntegers(s) {
-			ways += 2 * len(integerBound(keyword, string(bound)))
+	for _, keyword := range r.keys[identity(s)] {
+		list, _ := s[keyword].([]any)
+		switch ref, isText := s[keyword].(string); {
+		case keyword == "properties":
+			choices, own = r.cross(choices, own), [][]object{nil}
+		case keyword == "allOf":
+			choices = r.cross(choices, r.choicesOfAll(list, beside*len(choices)))
+		case keyword == "$ref" && isText:
+			choices = r.cross(choices, r.choices(resolve(r.root, ref), beside*len(choices)))
+		case keyword != "anyOf" && keyword != "oneOf", len(list) == 0:
+		case beside*len(choices) == 1 || len(list) == 1 || beside*len(choices)*len(list) <= maxProduct:
+			var either [][]object
+			for _, member := range list {
+				either = append(either, r.choices(member, beside*len(choices))...)
+			}
+			choices = r.cross(choices, either)
+		default: // like a condition, it only names properties
+			choices = r.cross(choices, [][]object{{r.keep(object{"then": r.keep(object{keyword: list})})}})
 		}
 	}
-	return ways
+	if choices = r.cross(choices, own); s["nullable"] == true {
+		choices = append(choices, []object{onlyNull})
+	}
+	return choices
 }
 
-// tagsOf returns the tags of an object whose first property is required.
-func (g *valueGraph) tagsOf(name string, property any) []string {
-	s, _ := property.(object)
-	if ref, ok := s["$ref"].(string); ok {
-		s = g.resolve(ref)
+func (r *reader) choicesOfAll(schemas []any, beside int) [][]object {
+	choices := [][]object{nil}
+	for _, schema := range schemas {
+		choices = r.cross(choices, r.choices(schema, beside*len(choices)))
 	}
-	values := choicesOf(s)
-	// Of "const" and "enum" together, the server reads either, by where they stand.
-	if len(values) == 0 || len(values) > maxTagValues || branches(s) || s["const"] != nil && s["enum"] != nil {
-		return []string{noTag}
-	}
-	var tags []string
-	for _, v := range values {
-		// The server spells numbers and objects again, so two that differ here may not differ there.
-		if scalarKey(v) == "" {
-			return []string{noTag}
-		}
-		tags = append(tags, strconv.Quote(name)+scalarKey(v))
-	}
-	return tags
+	return choices
 }
 
-// waysOf is patternWays, for a pattern that may be met many times.
-func (c *schemaCheck) waysOf(pattern string) int {
-	if c.patternWays[pattern] == 0 {
-		c.patternWays[pattern] = patternWays(pattern)
+// cross joins each of some sets of parts with each of some others.
+func (r *reader) cross(some, others [][]object) (joined [][]object) {
+	for _, first := range some {
+		for _, second := range others {
+			if !r.spend(1 + len(first)*(1+len(second))/8) {
+				return nil
+			}
+			parts := slices.Clone(first)
+			for _, part := range second {
+				if !slices.ContainsFunc(first, func(known object) bool { return identity(known) == identity(part) }) {
+					parts = append(parts, part)
+				}
+			}
+			joined = append(joined, parts)
+		}
 	}
-	return c.patternWays[pattern]
+	return joined
 }
 
-// alternatives appends the schemas that one value may match, with references and unions expanded. A schema may hold itself as a
-// property or an item, as a tree does, but one that leads back to itself for the same value means nothing.
-func (c *schemaCheck) alternatives(list []object, s object, following []string, depth int) ([]object, error) {
-	err := c.step()
-	switch {
-	case err != nil:
-		return nil, err
-	case depth > maxSchemaDepth:
-		return nil, errDeep
-	case len(list) > maxAlternatives:
-		return nil, errManyChoices
+// membersOfParts returns one member, or none if the parts contradict each other. Each object or list in an "enum" is a further member.
+func (r *reader) membersOfParts(root object, parts []object) (members []*member) {
+	key := []byte("parts")
+	for _, part := range parts {
+		key = fmt.Append(key, " ", identity(part))
 	}
-	before := len(list)
-	if ref, ok := s["$ref"].(string); ok {
-		if slices.Contains(following, ref) {
-			return nil, errCircular
-		}
-		if list, err = c.alternatives(list, c.resolve(ref), append(following, ref), depth+1); err != nil {
-			return nil, err
-		}
+	if known, ok := r.known[string(key)]; ok {
+		return known
+	} else if len(parts) == 0 || !r.spend(16+len(parts)) {
+		return []*member{r.anything}
 	}
-	for _, keyword := range unionKeywords {
-		for _, member := range children(s[keyword]) {
-			fields, _ := member.(object)
-			if list, err = c.alternatives(list, fields, following, depth+1); err != nil {
-				return nil, err
+	defer func() { r.known[string(key)] = members }()
+	r.count++
+	m := &member{id: r.count, root: root, parts: parts, types: typesIn(parts)}
+	if values, listed := r.valuesIn(parts); listed {
+		// A careless tool lists values of another type than it names. Then the list is what it means.
+		if fitting := slices.DeleteFunc(slices.Clone(values), func(v any) bool { return typeOf(v)&m.types == 0 }); len(fitting) > 0 || len(parts) > 1 {
+			values = fitting
+		}
+		m.types = 0
+		for _, v := range values {
+			if isList(v) || is[object](v) {
+				members = append(members, r.members(root, r.schemaOf(v))...)
+			} else {
+				m.values, m.types = append(m.values, v), m.types|typeOf(v)
 			}
 		}
 	}
-	// A list of types is a union too, whose members share the other keywords.
-	types, _ := s["type"].([]any)
-	if repeats(types) {
-		return nil, fault(`a "type" is listed twice`)
+	r.known[string(key)] = []*member{m} // for a property that leads back here
+	if m.types&objectType != 0 && !r.readProperties(m) {
+		m.types &^= objectType
 	}
-	if len(list) == before || s["enum"] != nil || slices.ContainsFunc(partsOfValues, func(keyword string) bool { return s[keyword] != nil }) {
-		list = append(list, s)
+	if m.types != 0 {
+		members = append(members, m)
 	}
-	return list, nil
+	return members
 }
 
-func repeats(values []any) bool {
-	seen := map[string]bool{}
-	for _, v := range values {
-		seen[fmt.Sprint(v)] = true
+// typesIn returns the types that all parts allow. A name that is no type's allows any.
+func typesIn(parts []object) typeSet {
+	allowed := anyType
+	for _, part := range parts {
+		names, _ := part["type"].([]any)
+		if len(names) == 0 {
+			names = []any{part["type"]}
+		}
+		var named typeSet
+		for _, name := range names {
+			text, _ := name.(string)
+			if named |= typeNames[text]; typeNames[text] == 0 {
+				named = anyType
+			}
+		}
+		allowed &= named
 	}
-	return len(seen) < len(values)
+	return allowed
 }
+
+// valuesIn returns the values that all parts allow, and whether any lists some.
+func (r *reader) valuesIn(parts []object) (values []any, listed bool) {
+	keep := func(list []any) {
+		allowed := map[string]bool{}
+		for _, v := range list {
+			allowed[r.valueKey(v)] = true
+		}
+		if !listed {
+			values, listed = slices.Clone(list), true
+			return
+		}
+		values = slices.DeleteFunc(values, func(v any) bool { return !allowed[r.valueKey(v)] })
+	}
+	for _, part := range parts {
+		if constant, ok := part["const"]; ok {
+			keep([]any{constant})
+		}
+		if list, ok := part["enum"].([]any); ok {
+			keep(list)
+		}
+	}
+	return values, listed
+}
+
+// valueKey returns the same text for values that are equal.
+func (r *reader) valueKey(value any) string {
+	var run Validation
+	key := run.key(nil, value)
+	r.spend(run.steps)
+	return string(key)
+}
+
+// schemaOf returns a schema that allows just one value.
+func (r *reader) schemaOf(value any) object {
+	switch v := value.(type) {
+	case []any:
+		var items []any
+		for _, item := range v {
+			items = append(items, r.schemaOf(item))
+		}
+		return r.keep(object{"type": "array", "prefixItems": items, "items": false, "minItems": numeral(strconv.Itoa(len(v)))})
+	case object:
+		properties, required := r.copyOf(v), []any{}
+		for _, name := range r.keys[identity(v)] {
+			properties[name], required = r.schemaOf(v[name]), append(required, name)
+		}
+		return r.keep(object{"type": "object", "properties": properties, "required": required, "additionalProperties": false})
+	default:
+		return r.keep(object{"const": v})
+	}
+}
+
+// keep takes in a schema that the reader has made.
+func (r *reader) keep(s object) object {
+	r.spend(16)
+	r.keys[identity(s)], r.made = slices.Sorted(maps.Keys(s)), append(r.made, s)
+	return s
+}
+
+// counts returns the least and the most characters or items that a member allows, as far as a grammar can count. -1 is any number.
+func (m *member) counts(of string) (least, most int) {
+	most = maxCount + 1
+	for _, part := range m.parts {
+		least, most = max(least, int(numberIn(part, "min"+of, 0))), min(most, int(numberIn(part, "max"+of, maxCount+1)))
+	}
+	if most > maxCount || most < least {
+		most = -1
+	}
+	return min(least, maxCount), most
+}
+
+func isList(v any) bool { return is[[]any](v) }

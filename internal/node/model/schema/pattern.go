@@ -39,7 +39,16 @@ func checkPattern(pattern string) error {
 	if err := checkExpression(pattern); err != nil {
 		return err
 	}
-	return checkWays(patternWays(pattern))
+	parsed, _ := parseExpression(pattern) // checkExpression has parsed it
+	return checkWays(expressionWays(asTree(parsed)))
+}
+
+// checkSchemaPattern checks a pattern that may match any part of a text.
+func checkSchemaPattern(pattern string) error {
+	if err := checkPattern(pattern); err != nil {
+		return err
+	}
+	return checkWays(expressionWays(wholeTree(pattern)))
 }
 
 // portable matches the patterns that Go and the model servers read alike. llama.cpp loops for ever on a lone ] or },
@@ -89,7 +98,7 @@ func matchesEmpty(re *syntax.Regexp, depth int) (bool, error) {
 		}
 		return false, nil
 	case syntax.OpCharClass, syntax.OpNoMatch:
-		if len(re.Rune) == 0 || re.Rune[len(re.Rune)-1] == 0 {
+		if len(without(re.Rune, 0, 0)) == 0 {
 			return false, errUnwritable
 		}
 		return false, nil

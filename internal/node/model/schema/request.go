@@ -1,7 +1,7 @@
 // Package schema handles the JSON Schemas, patterns and grammars of a request, inside the node. It has three jobs:
 //
 //   - [Check] refuses what could end or hold up a model server, and what no answer could be checked against.
-//   - [Plain] and [Expression.Grammar] rewrite the rest, so that llama.cpp compiles it as the app meant it.
+//   - A [Grammar] binds llama.cpp's model to the rest, and lets it write every value that the app allows.
 //   - A [Validation] and [Expression.Whole] compare a finished answer with what the app wrote, whichever server made it.
 //
 // The work of each is bounded. Errors name a field, a keyword or a format, and quote no other value.
@@ -33,9 +33,9 @@ type Validators struct {
 // A tool that is not strict may use any keyword, since nothing is promised of its arguments.
 func Check(r *chat.Request) (Validators, error) {
 	v := Validators{Arguments: map[chat.Name]*Validator{}}
-	c := compiler{patterns: map[string]*pattern{}}
+	c, schemas := compiler{patterns: map[string]*pattern{}}, newReader()
 	for _, f := range r.Schemas() {
-		err := checkSchema(f.Schema, f.Function != nil)
+		err := schemas.check(f.Schema)
 		switch {
 		case err != nil:
 		case f.Function == nil:

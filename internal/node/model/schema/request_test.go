@@ -51,10 +51,8 @@ func TestRefusalsNameTheCauseAndQuoteNothing(t *testing.T) {
 		doubling += fmt.Sprintf(`,"d%d":{"anyOf":[{"$ref":"#/$defs/d%d"},{"$ref":"#/$defs/d%[2]d"}]}`, i+1, i)
 	}
 	for body, want := range map[string]string{
-		withSchema(`{"type":"string","pattern":"^*.secret$"}`):                               "only literals",
-		withSchema(`{"items":{"pattern":"^(secret*|)+$"}}`):                                  "may be empty",
-		withSchema(`{"anyOf":[{"items":{"$ref":"#"}},{"items":{"$ref":"#"},"minItems":1}]}`): "too many ways",
-		withSchema(`{"anyOf":[{"required":["a","b"],"properties":{"b":{"$ref":"#"},"a":{"const":1}}},{"required":["a","b"],"properties":{"b":{"$ref":"#"},"a":{"const":2}}}]}`): "too many ways",
+		withSchema(`{"type":"string","pattern":"^*.secret$"}`):                                             "only literals",
+		withSchema(`{"items":{"pattern":"^(secret*|)+$"}}`):                                                "may be empty",
 		with(`"grammar":"root ::= \"secret\" root"`):                                                       "refers to itself",
 		with(`"grammar":"root ::= x*\nx ::= \"secret\"?"`):                                                 "may be empty",
 		with(`"grammar":"root ::= x{999}\nx ::= [secret]{999}"`):                                           "grammar",
@@ -96,7 +94,7 @@ func FuzzCheck(f *testing.F) {
 	f.Add(withSchema(`{"$ref":"#/a/0","a":[{"pattern":"^a+$","anyOf":[{}]}]}`))
 	f.Add(with(`"grammar":"root ::= (\"a\" | [b])+ x{2}\nx ::= \"c\""`))
 	f.Add(with(`"structured_outputs":{"regex":"\\d{1,4} ?(mg|ml)"}`))
-	f.Fuzz(func(_ *testing.T, body string) {
+	f.Fuzz(func(t *testing.T, body string) {
 		r, err := chat.Parse([]byte(body))
 		if err != nil {
 			return
@@ -105,7 +103,8 @@ func FuzzCheck(f *testing.F) {
 			return
 		}
 		if e, _ := ExpressionOf(r); e != nil {
-			e.Grammar()
+			g := NewGrammar()
+			machineOf(t, g.Root(g.Expression(e)))
 			e.Whole()
 		}
 	})

@@ -17,74 +17,61 @@ import (
 // circular, very deep or very large ends the server, and with it other people's answers. So each is checked here first.
 const (
 	maxSchemaDepth  = chat.MaxSchemaDepth // of JSON values, and of references followed
+	maxAlternatives = 1024                // for one value
 	maxProperties   = 512
 	maxPropertyName = 2 << 10
 )
 
 type object = map[string]any
 
-// checkSchema takes shown as Plain does.
-func checkSchema(s chat.Schema, shown bool) error {
-	c, err := flat(s, shown)
+// A document is a whole schema, with values as decode returns them.
+type document struct {
+	root object
+	refs []string
+	keys map[uintptr][]string // in their order, by identity
+}
+
+func readDocument(s chat.Schema) (document, error) {
+	d := document{keys: map[uintptr][]string{}}
+	root, err := d.read(jsontext.NewDecoder(bytes.NewBuffer(s)))
+	d.root, _ = root.(object)
+	return d, err
+}
+
+// check refuses a schema that could harm a server, or that plainly no value meets.
+func (r *reader) check(s chat.Schema) error {
+	d, err := readDocument(s)
 	if err != nil {
 		return err
 	}
-	return c.checkWays()
-}
-
-// flat reads and checks a schema, and returns it in the form that is compiled.
-func flat(s chat.Schema, shown bool) (*schemaCheck, error) {
-	c := newSchemaCheck(shown)
-	if err := c.readRoot(s); err != nil || !c.joint {
-		return c, err
-	}
-	s, err := c.flatten(shown)
-	if err != nil {
-		return nil, err
-	}
-	c = newSchemaCheck(shown)
-	return c, c.readRoot(s)
-}
-
-func newSchemaCheck(shown bool) *schemaCheck {
-	return &schemaCheck{visited: map[string]bool{}, keys: map[uintptr][]string{}, patternWays: map[string]int{}, trees: !shown}
-}
-
-// readRoot reads a whole schema, and checks all but its ways.
-func (c *schemaCheck) readRoot(s chat.Schema) error {
-	root, err := c.read(jsontext.NewDecoder(bytes.NewBuffer(s)))
-	if err != nil {
-		return err
-	}
-	c.root, _ = root.(object)
+	c := schemaCheck{document: d, visited: map[string]bool{}, counted: map[uintptr]int{}}
 	for _, keyword := range definitionKeywords {
 		if list, isList := c.root[keyword].([]any); isList && len(list) > 0 {
 			return fault(`"` + keyword + `" must be an object`)
 		}
 	}
 	// llama.cpp follows a "$ref" wherever it stands, even inside an example.
-	if slices.ContainsFunc(c.refs, func(ref string) bool { return c.resolve(ref) == nil }) {
+	if slices.ContainsFunc(c.refs, func(ref string) bool { return resolve(c.root, ref) == nil }) {
 		return fault(`a "$ref" must point to an object in the same schema, such as #/$defs/name`)
 	}
 	if err := c.schema(c.root, 0); err != nil {
 		return err
 	}
-	// Plain leaves examples as they are, so the server would get something other than what is counted.
 	if slices.ContainsFunc(c.refs, func(ref string) bool { return c.visited[ref] && isExample(jsontext.Pointer(ref[1:])) }) {
 		return fault(`a "$ref" must point to a schema, and not into a "const", "enum", "default" or "examples"`)
+	}
+	if len(r.read(s)) == 0 {
+		return fault("the parts of the schema contradict each other, so that no answer can meet it")
 	}
 	return nil
 }
 
 type schemaCheck struct {
-	root        object
-	refs        []string
-	keys        map[uintptr][]string // in their order, by identity
-	visited     map[string]bool      // references
-	patternWays map[string]int
-	joint       bool // some schema needs flattening
-	trees       bool // the server gets long lists of words as trees
-	steps       int
+	document
+	visited map[string]bool // references
+	// counted holds each schema's alternatives, or 0 while they are being counted.
+	counted map[uintptr]int
+	steps   int
 }
 
 const (
@@ -103,7 +90,7 @@ func (c *schemaCheck) step() error {
 }
 
 // read decodes the next value, which is known to be JSON. It notes references, and the order of names in each object.
-func (c *schemaCheck) read(in *jsontext.Decoder) (any, error) {
+func (d *document) read(in *jsontext.Decoder) (any, error) {
 	if in.StackDepth() > maxSchemaDepth {
 		return nil, errDeep
 	}
@@ -112,14 +99,19 @@ func (c *schemaCheck) read(in *jsontext.Decoder) (any, error) {
 		return nil, err
 	}
 	kind := token.Kind()
-	if kind == '"' {
+	switch kind {
+	case '"':
 		return token.String(), nil
-	} else if kind != '{' && kind != '[' {
-		return literal(token.String()), nil
+	case '0':
+		return numeral(token.String()), nil
+	case 't', 'f':
+		return token.Bool(), nil
+	case 'n':
+		return nil, nil
 	}
 	var items []any
 	for in.PeekKind() != '}' && in.PeekKind() != ']' {
-		item, err := c.read(in)
+		item, err := d.read(in)
 		if err != nil {
 			return nil, err
 		}
@@ -131,17 +123,14 @@ func (c *schemaCheck) read(in *jsontext.Decoder) (any, error) {
 	fields := object{}
 	for pair := range slices.Chunk(items, 2) {
 		name, _ := pair[0].(string)
-		c.keys[identity(fields)] = append(c.keys[identity(fields)], name)
+		d.keys[identity(fields)] = append(d.keys[identity(fields)], name)
 		fields[name] = pair[1]
 	}
 	if ref, ok := fields["$ref"].(string); ok {
-		c.refs = append(c.refs, ref)
+		d.refs = append(d.refs, ref)
 	}
 	return fields, nil
 }
-
-// A literal is a number, true, false or null.
-type literal string
 
 // identity tells one object from another with the same contents.
 func identity(o object) uintptr { return reflect.ValueOf(o).Pointer() }
@@ -162,12 +151,12 @@ func children(v any) []any {
 }
 
 // resolve returns what a reference points to, or nil. Servers disagree about escapes, so it takes none.
-func (c *schemaCheck) resolve(ref string) object {
+func resolve(root object, ref string) object {
 	path := strings.Split(ref, "/")
 	if path[0] != "#" || strings.ContainsAny(ref, "~%") {
 		return nil
 	}
-	return descend(c.root, path[1:])
+	return descend(root, path[1:])
 }
 
 // descend returns the object that a path of names and indexes leads to, or nil.
@@ -192,6 +181,56 @@ var (
 	namedKeywords = []string{"properties", "patternProperties", "dependentSchemas", "dependencies"}
 )
 
+var (
+	definitionKeywords = []string{"$defs", "definitions"}
+	countKeywords      = []string{"minLength", "maxLength", "minItems", "maxItems"}
+	exampleKeywords    = []string{"const", "enum", "default", "examples"}
+)
+
+// isExample reports whether a place in a schema lies in a value that the schema quotes.
+func isExample(at jsontext.Pointer) bool {
+	isName := false
+	for step := range at.Tokens() {
+		if !isName && slices.Contains(exampleKeywords, step) {
+			return true
+		}
+		isName = !isName && (slices.Contains(namedKeywords, step) || slices.Contains(definitionKeywords, step))
+	}
+	return false
+}
+
+// alternatives counts the schemas that one value may match, with references and unions expanded. A schema may hold itself as a
+// property or an item, as a tree does, but one that leads back to itself for the same value means nothing.
+func (c *schemaCheck) alternatives(s object, depth int) (int, error) {
+	switch count, known := c.counted[identity(s)]; {
+	case known && count == 0:
+		return 0, fault(`a "$ref" leads back to itself`)
+	case known || !branches(s):
+		return max(count, 1), nil
+	case depth > maxSchemaDepth:
+		return 0, errDeep
+	}
+	c.counted[identity(s)] = 0
+	ref, _ := s["$ref"].(string)
+	joined := append(slices.Clip(children(s["allOf"])), resolve(c.root, ref))
+	widest, sum := 1, 0
+	for i, schema := range slices.Concat(joined, children(s["anyOf"]), children(s["oneOf"])) {
+		part, _ := schema.(object)
+		count, err := c.alternatives(part, depth+1)
+		if err != nil {
+			return 0, err
+		}
+		if i >= len(joined) {
+			sum += count
+		}
+		if widest = max(widest, count, sum); widest > maxAlternatives {
+			return 0, fault("the schema allows too many alternatives for one value")
+		}
+	}
+	c.counted[identity(s)] = widest
+	return widest, nil
+}
+
 // schema checks one schema and all that it leads to.
 func (c *schemaCheck) schema(v any, depth int) error {
 	s, ok := v.(object)
@@ -207,11 +246,13 @@ func (c *schemaCheck) schema(v any, depth int) error {
 	if err := checkKeywords(s); err != nil {
 		return err
 	}
-	c.joint = c.joint || c.isJoint(s)
+	if _, err := c.alternatives(s, 0); err != nil {
+		return err
+	}
 	var next []any
 	if ref, ok := s["$ref"].(string); ok && !c.visited[ref] {
 		c.visited[ref] = true
-		next = append(next, c.resolve(ref))
+		next = append(next, resolve(c.root, ref))
 	}
 	for _, keyword := range partKeywords {
 		if list, ok := s[keyword].([]any); ok {
@@ -242,7 +283,7 @@ func checkKeywords(s object) error {
 	if given, _ := s["properties"].([]any); len(given) > 0 {
 		return fault(`"properties" must be an object`)
 	}
-	if slices.ContainsFunc(children(s["type"]), isList) {
+	if names := children(s["type"]); slices.ContainsFunc(names, isList) || len(names) > 2*len(typeNames) {
 		return fault(`"type" must list the names of types`)
 	}
 	if len(children(s["properties"])) > maxProperties {
@@ -274,32 +315,36 @@ func checkKeywords(s object) error {
 	return nil
 }
 
-// allowsIntegers reports whether a schema allows only whole numbers, whose bounds are the only ones that llama.cpp enforces.
+// allowsIntegers reports whether a schema allows only whole numbers.
 func allowsIntegers(s object) bool {
 	types, _ := s["type"].([]any)
 	return s["type"] == "integer" || slices.Contains(types, "integer") && !slices.Contains(types, "number")
 }
 
-// rangesHold reports whether some value meets each of a schema's ranges. llama.cpp crashes or loops for ever otherwise.
+func numberIn(s object, keyword string, missing float64) float64 {
+	text, given := s[keyword].(numeral)
+	if !given {
+		return missing
+	}
+	n, err := strconv.ParseFloat(string(text), 64)
+	if err != nil {
+		return missing
+	}
+	return n
+}
+
+// rangesHold reports whether some value meets each of a schema's ranges.
 func rangesHold(s object) bool {
 	const maxExact = 1 << 53 // the largest integer that every JSON parser holds exactly
-	number := func(keyword string, fallback float64) float64 {
-		text, _ := s[keyword].(literal)
-		n, err := strconv.ParseFloat(string(text), 64)
-		if err != nil {
-			return fallback
-		}
-		return n
-	}
+	number := func(keyword string, missing float64) float64 { return numberIn(s, keyword, missing) }
 	for _, keyword := range countKeywords {
-		if n := number(keyword, -1); s[keyword] != nil && s[keyword] != literal("null") && (n < 0 || n > math.MaxInt32) {
+		if n := number(keyword, -1); s[keyword] != nil && (n < 0 || n > math.MaxInt32) {
 			return false
 		}
 	}
 	least, most := number("minimum", -maxExact), number("maximum", maxExact)
 	above, below := number("exclusiveMinimum", -maxExact), number("exclusiveMaximum", maxExact)
 	if allowsIntegers(s) {
-		// They are rounded as integerBound does.
 		least, most, above, below = math.Ceil(least), math.Floor(most), math.Floor(above)+1, math.Ceil(below)-1
 	} else if max(least, above) >= below || above >= most {
 		return false

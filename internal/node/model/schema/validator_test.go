@@ -104,7 +104,7 @@ func TestEachFormatTakesOnlyItsOwnTexts(t *testing.T) {
 			t.Errorf("%s has no case", format)
 		}
 		for i, text := range cases[format] {
-			if admits(t, `{"format":"`+format+`"}`, string(appendText(nil, text))) != (i == 0) {
+			if admits(t, `{"format":"`+format+`"}`, string(chat.Encode(text, 0))) != (i == 0) {
 				t.Errorf("%s is wrong about %q", format, text)
 			}
 		}

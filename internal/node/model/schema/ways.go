@@ -3,7 +3,6 @@ package schema
 import (
 	"math"
 	"regexp/syntax"
-	"strings"
 )
 
 // llama.cpp keeps every place in a pattern or grammar that the answer so far could have reached. For each character it moves
@@ -27,29 +26,6 @@ func expressionWays(re *syntax.Regexp) int {
 	moves := max(s.moves, s.starts)
 	steps := moves * min(moves, s.size)
 	return int(min(max(math.Sqrt(steps), 1), maxWays+1))
-}
-
-// patternWays is expressionWays for a pattern as the server gets it. One that does not parse is refused elsewhere.
-func patternWays(pattern string) int {
-	parsed, err := parseExpression(pattern)
-	if err != nil {
-		return 1
-	}
-	return max(expressionWays(asTree(parsed)), waysAsWritten(pattern))
-}
-
-// waysAsWritten returns the ways of a pattern that llama.cpp can be given as it is, or 0.
-func waysAsWritten(pattern string) int {
-	const cheap = 64
-	if !readByLlama.MatchString(pattern) {
-		return 0
-	}
-	// Go's parser joins alternatives that start alike, which llama.cpp does not. An empty group keeps them apart.
-	parsed, err := parseExpression(strings.ReplaceAll(pattern, "|", "|()"))
-	if err != nil || expressionWays(parsed) > cheap {
-		return 0
-	}
-	return expressionWays(parsed)
 }
 
 // A shape describes an expression. Its counts are upper bounds, in places: one for each character or class, with counts written out.

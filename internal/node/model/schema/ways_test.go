@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"regexp"
 	"regexp/syntax"
 	"slices"
 	"strings"
 	"testing"
+
+	"larchmere.example/blindlot/internal/wire/chat"
 )
 
 func TestOnlyExpressionsThatWouldHoldUpAServerAreRefused(t *testing.T) {
@@ -45,7 +48,6 @@ func TestOnlyExpressionsThatWouldHoldUpAServerAreRefused(t *testing.T) {
 		{regex(strings.Repeat(".{0,999}", 200)), false},
 		{regex(strings.Repeat(".{1,999}a", 20)), false},
 		{union(1, "^"+strings.Repeat("a?", 1000)+"$"), false},
-		{union(100, "^"+strings.Repeat("a?", 100)+"$"), false},
 		{union(100, `^\d{1,4} ?(mg|ml)$`), true},
 		{union(1, "^("+strings.Join(codes, "|")+")$"), true},
 		{regex(strings.Repeat(`.{0,999}\n`, 100)), true},
@@ -66,13 +68,9 @@ func TestOnlyExpressionsThatWouldHoldUpAServerAreRefused(t *testing.T) {
 			t.Errorf("case %d, %.80s: %v", i, fields, err)
 		}
 	}
-	repeats := `{"pattern":"^(` + strings.Repeat("a|", 900) + `a){1000}$"}`
-	if plain := plainOf(t, repeats); len(plain) > 100 {
-		t.Errorf("the server would follow each of 900 equal alternatives: %.80s", plain)
-	}
 }
 
-func TestOnlySchemasThatWouldHoldUpAServerAreRefused(t *testing.T) {
+func TestNoSchemaHasLlamaFollowTooManyWays(t *testing.T) {
 	list := func(count int, item string) string {
 		items := make([]string, count)
 		for i := range items {
@@ -93,38 +91,43 @@ func TestOnlySchemasThatWouldHoldUpAServerAreRefused(t *testing.T) {
 	tagged := func(count int, more string) string {
 		return `{"anyOf":[` + list(count, `{"required":["t"],"properties":{"t":{"enum":["a§","b§"]},"c":{"items":{"$ref":"#"}}}`+more+`}`) + `]}`
 	}
-	for name, c := range map[string]struct {
-		schema           string
-		asAnswer, asTool bool
-	}{
-		"1,000 codes":                    {codes(1000), true, true},
-		"15,000 codes":                   {codes(15000), true, false},
-		"9,000 words in Chinese":         {`{"enum":[` + strings.Join(chinese, ",") + `]}`, true, false},
-		"lists of codes":                 {lists(40, codes(5000)), true, false},
-		"lists of numbers":               {lists(40, `{"enum":[`+list(5000, "§")+`]}`), false, false},
-		"lists of codes under allOf":     {lists(40, `{"allOf":[`+codes(5000)+`]}`), true, false},
-		"lists of optional properties":   {lists(400, `{"properties":{`+list(500, `"p§":{}`)+`}}`), false, false},
-		"lists of a tagged union":        {lists(100, `{"anyOf":[`+list(1000, `{"required":["t"],"properties":{"t":{"const":§}}}`)+`]}`), false, false},
-		"lists of wide ranges":           {lists(1000, `{"type":"integer","minimum":-123456789012345,"maximum":987654321098765}`), false, false},
-		"doubling at every third level":  {`{"anyOf":[` + list(2, `{"items":{"items":{"items":{"$ref":"#"}}},"maxItems":1§}`) + `]}`, false, false},
-		"a union that lies deep":         {strings.Repeat(`{"items":`, 30) + `{"anyOf":[` + list(9, `{"enum":[`+list(1000, "§")+`]}`) + `]}` + strings.Repeat("}", 30), false, false},
-		"tags that only seem to differ":  {`{"anyOf":[` + list(2, `{"required":["t"],"properties":{"t":{"const":"a","enum":["§"]},"c":{"$ref":"#"}}}`) + `]}`, false, false},
-		"tags that a later part lists":   {`{"anyOf":[` + list(2, `{"allOf":[{"required":["t"],"properties":{"t":{"const":§},"c":{"$ref":"#"}}},{"properties":{"t":{"enum":[0,1]}}}]}`) + `]}`, true, true},
-		"tags that a merge undoes":       {`{"allOf":[{"properties":{"a":{}}},` + tagged(2, "") + `]}`, false, false},
-		"a tagged tree":                  {tagged(200, ""), true, true},
-		"a tagged tree that allows more": {tagged(200, `,"additionalProperties":true`), true, true},
-		"a tree with a name for each":    {`{"anyOf":[` + list(20, `{"properties":{"p§":{"$ref":"#"}}}`) + `]}`, true, true},
-		"a code under a name for each":   {`{"$defs":{"a":` + codes(500) + `},"anyOf":[` + list(50, `{"properties":{"p§":{"$ref":"#/$defs/a"}}}`) + `]}`, true, true},
-		"any JSON":                       {`{"anyOf":[{"type":["string","number","object"]},{"items":{"$ref":"#"}},{"additionalProperties":{"$ref":"#"}}]}`, true, true},
-		"1,000 constants with titles":    {`{"oneOf":[` + list(1000, `{"const":"c§","title":"a"}`) + `]}`, true, true},
+	nested := func(before, value, after string) string {
+		return strings.Repeat(before, 40) + value + strings.Repeat(after, 40)
+	}
+	for name, c := range map[string]struct{ schema, value string }{
+		"15,000 codes":                   {codes(15000), `"code-14999"`},
+		"9,000 words in Chinese":         {`{"enum":[` + strings.Join(chinese, ",") + `]}`, `"\u4e00一痛"`},
+		"9,000 first letters":            {`{"enum":[` + regexp.MustCompile(`"[^",]`).ReplaceAllString(strings.Join(chinese, ","), `"`) + `]}`, `"一痛"`},
+		"lists of codes":                 {lists(40, codes(5000)), `["code-1",null]`},
+		"lists of numbers":               {lists(40, `{"enum":[`+list(5000, "§")+`]}`), `[4999,1]`},
+		"lists of codes under allOf":     {lists(40, `{"allOf":[`+codes(5000)+`]}`), `["code-1"]`},
+		"lists of optional properties":   {lists(400, `{"properties":{`+list(500, `"p§":{}`)+`}}`), `[{"p499":1,"p0":2}]`},
+		"lists of a tagged union":        {lists(100, `{"anyOf":[`+list(1000, `{"required":["t"],"properties":{"t":{"const":§}}}`)+`]}`), `[{"t":999}]`},
+		"lists of wide ranges":           {lists(1000, `{"type":"integer","minimum":-123456789012345,"maximum":987654321098765}`), `[987654321098765]`},
+		"many ranges":                    {`{"anyOf":[` + list(1000, `{"type":"integer","minimum":-1§,"maximum":98765432109§}`) + `]}`, `9876543210`},
+		"doubling at every third level":  {`{"anyOf":[` + list(2, `{"items":{"items":{"items":{"$ref":"#"}}},"maxItems":1§}`) + `]}`, nested("[", "", "]")},
+		"a union that lies deep":         {strings.Repeat(`{"items":`, 40) + `{"anyOf":[` + list(9, `{"enum":[`+list(1000, "§")+`]}`) + `]}` + strings.Repeat("}", 40), nested("[", "7", "]")},
+		"tags that come last":            {`{"anyOf":[` + list(2, `{"required":["t"],"properties":{"c":{"$ref":"#"},"t":{"const":§}}}`) + `]}`, nested(`{"c":`, `{"t":0}`, `,"t":1}`)},
+		"a tagged tree":                  {tagged(200, ""), nested(`{"c":[`, "", `],"t":"b7"}`)},
+		"a tagged tree that allows more": {tagged(200, `,"additionalProperties":{"$ref":"#"}`), nested(`{"t":"a1","d":`, "1", `}`)},
+		"a name that may be escaped":     {`{"properties":{"é":{"$ref":"#"}},"additionalProperties":{"$ref":"#"}}`, nested(`{"\u00e9":`, "1", `}`)},
+		"a tree with a name for each":    {`{"anyOf":[` + list(20, `{"properties":{"p§":{"$ref":"#"}}}`) + `]}`, nested(`{"p7":`, "1", `}`)},
+		"5,000 names":                    {`{"anyOf":[` + list(1000, `{"properties":{"a§":{},"b§":{},"c§":{},"d§":{},"e§":{}}}`) + `]}`, `{"e7":1}`},
+		"a code under a name for each":   {`{"$defs":{"a":` + codes(500) + `},"anyOf":[` + list(50, `{"properties":{"p§":{"$ref":"#/$defs/a"}}}`) + `]}`, `{"p7":"code-7"}`},
+		"any JSON":                       {`{"anyOf":[{"type":["string","number","object"]},{"items":{"$ref":"#"}},{"additionalProperties":{"$ref":"#"}}]}`, nested(`[{"a":`, "1", `}]`)},
+		"1,000 constants with titles":    {`{"oneOf":[` + list(1000, `{"const":"c§","title":"a"}`) + `]}`, `"c999"`},
+		"5,000 listed objects":           {`{"enum":[` + list(5000, `{"a":[§],"b":§}`) + `]}`, `{"a":[7],"b":7}`},
+		"many costly patterns":           {`{"anyOf":[` + list(100, `{"type":"string","pattern":"^`+strings.Repeat("a?", 100)+`§$"}`) + `]}`, `"aaa7"`},
+		"900 equal alternatives":         {`{"pattern":"^(` + strings.Repeat("a|", 900) + `a){1000}$"}`, `"` + strings.Repeat("a", 1000) + `"`},
 	} {
-		for body, passes := range map[string]bool{
-			withSchema(c.schema): c.asAnswer,
-			with(`"tools":[{"type":"function","function":{"name":"f","parameters":` + c.schema + `}}]`): c.asTool,
-		} {
-			if err := parseAndCheck(body); (err == nil) != passes || err != nil && !strings.Contains(err.Error(), "too many ways") {
-				t.Errorf("%s, in %.70s: %v", name, body, err)
-			}
+		if err := parseAndCheck(withSchema(c.schema)); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+		g := NewGrammar()
+		grammar := g.Root(g.Value(chat.Schema(c.schema)))
+		m := machineOf(t, grammar)
+		if allowed := m.matches(c.value); !allowed || m.ways > maxWays || len(grammar) > 5<<20 {
+			t.Errorf("%s: a grammar of %d bytes has %d ways, and allows the value: %t", name, len(grammar), m.ways, allowed)
 		}
 	}
 }
@@ -140,12 +143,10 @@ func TestATreeMatchesJustItsWords(t *testing.T) {
 			}
 		}
 		schema, _ := json.Marshal(map[string]any{"enum": words[:40]})
-		var plain struct{ AnyOf []struct{ Pattern string } }
-		json.Unmarshal(plainOf(t, string(schema)), &plain)
-		tree := matcher(t, plain.AnyOf[0].Pattern)
+		tree := bound(t, string(schema))
 		for _, word := range words {
-			if quoted, _ := json.Marshal(word); tree.Match(quoted[1:len(quoted)-1]) != slices.Contains(words[:40], word) {
-				t.Fatalf("%s and %s differ on %q", schema, tree, word)
+			if quoted, _ := json.Marshal(word); tree.matches(string(quoted)) != slices.Contains(words[:40], word) {
+				t.Fatalf("%s and its grammar differ on %q", schema, word)
 			}
 		}
 	}

@@ -1,0 +1,126 @@
+package model
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"larchmere.example/blindlot/internal/node/model/schema"
+	"larchmere.example/blindlot/internal/wire/chat"
+)
+
+// The grammar that llama.cpp makes of a schema forbids values that the schema allows. Its model then writes others, which pass every check.
+// So the server gets no schema to compile, but a grammar of the node's own.
+
+// A binding is the grammar of one request's answer.
+type binding struct {
+	grammar *schema.Grammar
+	// answer matches what follows the model's reasoning.
+	answer string
+	// form and tools are set if the node reads the calls itself.
+	form  *callForm
+	tools map[chat.Name]schema.Parameters
+}
+
+// constraints takes the schema, pattern or grammar out of a request, and notes the binding that stands for it.
+func (d *llamaDialect) constraints(r *chat.Request, t *terms) error {
+	expression, err := schema.ExpressionOf(r)
+	b := &binding{grammar: schema.NewGrammar()}
+	show := schema.NewGrammar().Shown
+	switch format := r.ResponseFormat; {
+	case err != nil:
+		return err
+	case mayCall(r) && (format != nil || expression != nil):
+		return errors.New(`this model server cannot call "tools" in an answer that has a schema or grammar: leave one out, or set "tool_choice" to none`)
+	case expression != nil:
+		b.answer = b.grammar.Expression(expression)
+	case format != nil && format.JSONSchema != nil:
+		b.answer = b.grammar.Value(format.JSONSchema.Schema)
+	case format != nil:
+		b.answer = b.grammar.Value(chat.Schema(`{"type":"object"}`))
+	case !mayCall(r):
+	// With no mark, only a call that is required can be told from words that happen to be JSON.
+	case d.calls != nil && (d.calls.mark != "" || t.mustCall):
+		b.form, b.tools = d.calls, map[chat.Name]schema.Parameters{}
+		for _, tool := range r.Tools {
+			b.tools[tool.Function.Name] = b.grammar.Parameters(tool.Function.Parameters).Or(b.tools[tool.Function.Name])
+		}
+		b.answer, r.ToolChoice = b.form.grammar(b.grammar, b.tools, t), &chat.ToolChoice{Mode: "none"}
+	default:
+		show, t.serverBindsCalls = b.grammar.Unbound, true
+	}
+	for i := range r.Tools {
+		r.Tools[i].Function.Parameters = show(r.Tools[i].Function.Parameters)
+	}
+	if r.ResponseFormat, r.StructuredOutputs = nil, nil; b.answer != "" {
+		t.binding = b
+	}
+	return nil
+}
+
+// bind gives a request its grammar, once its messages are as the server will get them.
+func (d *llamaDialect) bind(ctx context.Context, s *server, r *chat.Request, b *binding) error {
+	reasoning := schema.Row()
+	switch last := r.Messages[len(r.Messages)-1]; {
+	case d.thoughts == nil, last.Role == chat.Assistant && says(last):
+	case last.Role == chat.Assistant && last.ReasoningContent != "": // the model goes on with that reasoning
+		reasoning = d.thoughts.grammar(b.grammar, d.thoughts.opener)
+	default:
+		// Some templates look for a switch in the messages' words. None looks at a photo.
+		messages := slices.Clone(r.Messages)
+		for i, m := range messages {
+			if m.Content != nil && len(m.Content.Parts) > 0 {
+				messages[i].Content = &chat.Content{Parts: slices.DeleteFunc(slices.Clone(m.Content.Parts), func(p chat.Part) bool { return p.Text == nil })}
+			}
+		}
+		words := chat.Request{Messages: messages, Tools: r.Tools, ToolChoice: r.ToolChoice, ChatTemplateKwargs: r.ChatTemplateKwargs}
+		prompt, err := render(ctx, s, words.Encode())
+		if err != nil {
+			return err
+		}
+		reasoning = d.thoughts.grammar(b.grammar, prompt)
+	}
+	r.Grammar = b.grammar.Root(schema.Row(reasoning, b.answer))
+	return nil
+}
+
+// learnForms finds how the model writes reasoning and calls. It keeps each form only if the server, made to write a sample, hands over just the text that is due.
+func (d *llamaDialect) learnForms(ctx context.Context, s *server) (err error) {
+	repeats := func(fields, sample string) (bool, error) {
+		var r chat.Request
+		var said strings.Builder
+		err := chat.Decode([]byte(`{"stream":true,"temperature":0,"max_tokens":512,"messages":[`+hello+`]`+fields+`}`), &r)
+		written := sample
+		if err == nil && d.thoughts != nil {
+			var prompt string
+			prompt, err = render(ctx, s, r.Encode())
+			written = d.thoughts.sample(prompt) + sample
+		}
+		if r.Grammar = schema.NewGrammar().Root(schema.Literal(written)); err == nil {
+			err = s.complete(ctx, r, func(event *chat.Completion) error {
+				said.WriteString(output(event).Text())
+				return nil
+			})
+		}
+		return err == nil && said.String() == sample, err
+	}
+	works := false
+	if d.thoughts, err = learnThoughts(ctx, s); d.thoughts != nil {
+		if works, err = repeats("", "{}"); !works {
+			d.thoughts = nil
+		}
+	}
+	if err != nil && !declined(err) {
+		return err
+	}
+	if d.calls, err = learnCallForm(ctx, s); d.calls != nil && err == nil {
+		if works, err = repeats(`,"tool_choice":"none",`+trialTools, d.calls.sample()); !works {
+			d.calls = nil
+		}
+	}
+	if declined(err) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,278 @@
+package model
+
+import (
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"larchmere.example/blindlot/internal/node/model/schema"
+	"larchmere.example/blindlot/internal/testkit/schematest"
+	"larchmere.example/blindlot/internal/testkit/tinymodel"
+	"larchmere.example/blindlot/internal/wire/chat"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+var (
+	schemaSeeds = flag.Uint64("schemas", 50, "how many seeded schemas to try on llama.cpp")
+	schemaSuite = flag.String("schema-suite", "", "a folder of the JSON Schema Test Suite, such as tests/draft2020-12")
+)
+
+// templateWith returns a chat template that has reasoning, writes each call c in the given way, and ends the prompt with more.
+func templateWith(call, more string) string {
+	return `{%- for t in tools or [] %}{{ t | tojson }}{% endfor %}
+{%- for m in messages %}{{ '<|im_start|>' + m.role + '\n' }}
+{%- if m.reasoning_content %}{{ '<think>\n' + m.reasoning_content + '\n</think>\n\n' }}{% endif %}{{ m.content or '' }}
+{%- for c in m.tool_calls or [] %}{{ '\n' if m.content or not loop.first }}` + call + `{% endfor %}{{ '<|im_end|>\n' }}
+{%- endfor %}{% if add_generation_prompt %}{{ '<|im_start|>assistant\n' }}` + more + `{% endif %}`
+}
+
+// Ways in which templates write a call.
+const (
+	jsonCall   = `{{ '<tool_call>\n{"name": "' + c.function.name + '", "arguments": ' + (c.function.arguments | tojson) + '}\n</tool_call>' }}`
+	bareCall   = `{{ '{"name": "' + c.function.name + '", "parameters": ' + (c.function.arguments | tojson) + '}' }}`
+	namedCall  = `{{ '[TOOL_CALLS]' + c.function.name + '[ARGS]' + (c.function.arguments | tojson) }}`
+	callWithID = `{{ '<tool_call>{"name": "' + c.function.name + '", "arguments": ' + (c.function.arguments | tojson) + ', "id": "' + c.id + '"}</tool_call>' }}`
+	taggedCall = `{{ '<tool_call>\n<function=' + c.function.name + '>\n' }}{% for k, v in c.function.arguments | items %}` +
+		`{{ '<parameter=' + k + '>\n' + (v if v is string else 'None' if v is none else v | tojson) + '\n</parameter>\n' }}{% endfor %}{{ '</function>\n</tool_call>' }}`
+	keyedCall = `{{ '<tool_call>' + c.function.name }}{% for k, v in c.function.arguments | items %}` +
+		`{{ '<arg_key>' + k + '</arg_key><arg_value>' + (v if v is string else v | tojson) + '</arg_value>' }}{% endfor %}{{ '</tool_call>' }}`
+)
+
+// A speaker is real llama.cpp with a model that has a token for each of some texts. It says one of them if its grammar lets it.
+type speaker struct {
+	*Engine
+	texts []string
+}
+
+func speakerOf(t *testing.T, template string, texts []string) speaker {
+	texts = slices.Compact(slices.Sorted(slices.Values(texts)))
+	model, _ := tinymodel.Write(t, texts...)
+	file := filepath.Join(t.TempDir(), "chat.jinja")
+	os.WriteFile(file, []byte(template), 0o600)
+	return speaker{llama(t, "--model", model, "--chat-template-file", file), texts}
+}
+
+// means returns the answer of a model that wants to say any one of some texts, and then to stop.
+func (s speaker) means(t *testing.T, fields string, texts ...string) (chat.Output, error) {
+	return s.meansAfter(t, hello, fields, texts...)
+}
+
+func (s speaker) meansAfter(t *testing.T, messages, fields string, texts ...string) (chat.Output, error) {
+	const end, firstText = 2, 260 + '~' - ' '
+	bias := map[int]int{end: 70}
+	for _, text := range texts {
+		bias[firstText+slices.Index(s.texts, text)] = 100
+	}
+	a, err := put(t, s.Engine, chat.Path, fmt.Sprintf(`{"messages":[%s],"temperature":0,"repeat_penalty":2,"logit_bias":%s,%s}`, messages, chat.Encode(bias, 0), fields))
+	if err != nil {
+		return chat.Output{}, err
+	}
+	whole, _ := chat.ParseCompletion(a.Bytes())
+	if finishReason(whole) == "length" {
+		err = errTruncated
+	}
+	return output(whole), err
+}
+
+func strictTool(parameters string) string {
+	return `"tools":[{"type":"function","function":{"name":"f","description":"","strict":true,"parameters":` + parameters + `}}]`
+}
+
+// argumentsOf returns the arguments of all calls, with their numbers as they are, and their texts in one spelling.
+func argumentsOf(out chat.Output) (all string) {
+	for _, call := range out.ToolCalls {
+		all += compact(call.Function.Arguments)
+	}
+	return all
+}
+
+func compact(text string) string {
+	formatted, _ := jsontext.AppendFormat(nil, []byte(text))
+	return string(formatted)
+}
+
+// asTags writes a call as taggedCall does.
+func asTags(arguments string) (tags string) {
+	in := jsontext.NewDecoder(strings.NewReader(arguments))
+	for in.ReadToken(); in.PeekKind() != '}'; {
+		name, _ := in.ReadToken()
+		tags += "<parameter=" + name.String() + ">\n"
+		value, _ := in.ReadValue()
+		text := string(value)
+		json.Unmarshal(value, &text)
+		tags += text + "\n</parameter>\n"
+	}
+	return "<tool_call>\n<function=f>\n" + tags + "</function>\n</tool_call>"
+}
+
+func TestLlamaLetsAModelWriteEachValidValueUnchanged(t *testing.T) {
+	asCall := func(value string) string {
+		return "<tool_call>\n" + `{"name": "f", "arguments": ` + value + "}\n</tool_call>"
+	}
+	withID := func(value string) string {
+		return `<tool_call>{"name": "f", "arguments": ` + compact(value) + `, "id": "a"}</tool_call>`
+	}
+	var schemas, values, plain, withTags, withIDs []string
+	for seed := range *schemaSeeds {
+		s, value := schematest.Generator{Rand: rand.New(rand.NewPCG(seed, 51))}.Example()
+		schemas, values = append(schemas, s), append(values, value)
+		plain, withTags, withIDs = append(plain, value, asCall(value)), append(withTags, asTags(value)), append(withIDs, withID(value))
+	}
+	inJSON, tagged := speakerOf(t, templateWith(jsonCall, ""), plain), speakerOf(t, templateWith(taggedCall, ""), withTags)
+	byServer := speakerOf(t, templateWith(callWithID, ""), withIDs)
+	for seed, value := range values {
+		for _, field := range []string{`"json_schema":` + schemas[seed], `"response_format":{"type":"json_object"}`} {
+			if got, err := inJSON.means(t, field, value); err != nil || got.Text() != value {
+				t.Fatalf("seed %d: under %s\n%s came as\n%s: %v", seed, field, value, got.Text(), err)
+			}
+		}
+		tool := strictTool(schemas[seed]) + `,"tool_choice":` + []string{`"auto"`, `"required"`}[seed%2]
+		for call, s := range map[string]speaker{asCall(value): inJSON, asTags(value): tagged} {
+			if got, err := s.means(t, tool, call); err != nil || argumentsOf(got) != compact(value) {
+				t.Fatalf("seed %d: under %s\n%s came as\n%s: %v", seed, tool, call, argumentsOf(got), err)
+			}
+		}
+		if !beyondLlamasNumbers.MatchString(value) {
+			if got, err := byServer.means(t, strictTool(schemas[seed])+`,"tool_choice":"required"`, withID(value)); err != nil || argumentsOf(got) != compact(value) {
+				t.Fatalf("seed %d: under %s\n%s came from the server's own parser as\n%s: %v", seed, tool, value, argumentsOf(got), err)
+			}
+		}
+	}
+}
+
+var beyondLlamasNumbers = regexp.MustCompile(`\d{16}|[eE][+-]0`)
+
+// A validCase is a schema, and one value in each order of its properties.
+type validCase struct {
+	schema string
+	orders []string
+}
+
+// validCaseOf returns none if the node refuses the schema or the value.
+func validCaseOf(s, value string) []validCase {
+	r, err := chat.Parse([]byte(withSchema(s)))
+	if err != nil || strings.Count(value, `":`) > 5 {
+		return nil
+	}
+	if v, err := schema.Check(r); err != nil || new(schema.Validation).Validate(v.Text, value) != nil || refuseNUL(r, nil) != nil {
+		return nil
+	}
+	c := validCase{schema: s}
+	for _, order := range schematest.Orders(value) {
+		c.orders = append(c.orders, order+" ") // a digit by itself is a token already
+	}
+	return []validCase{c}
+}
+
+func tryValidCases(t *testing.T, cases []validCase) {
+	var texts []string
+	for _, c := range cases {
+		texts = append(texts, c.orders...)
+	}
+	s := speakerOf(t, toolTemplate, texts)
+	for _, c := range cases {
+		if got, err := s.means(t, `"json_schema":`+c.schema, c.orders...); err != nil || !slices.Contains(c.orders, got.Text()) {
+			t.Errorf("under %s\n%s came as %s: %v", c.schema, c.orders[0], got.Text(), err)
+		}
+	}
+	if t.Logf("tried %d values", len(cases)); len(cases) < 50 {
+		t.Error("those are too few")
+	}
+}
+
+func TestLlamaLetsAModelMeetAnyMixOfKeywords(t *testing.T) {
+	var cases []validCase
+	for seed := range *schemaSeeds {
+		g := schematest.Generator{Rand: rand.New(rand.NewPCG(seed, 52)), Draft7: seed%4 == 0, Used: map[string]bool{}}
+		for s, try := g.Schema(3), 0; try < 4; try++ {
+			cases = append(cases, validCaseOf(s, g.Value(2))...)
+		}
+	}
+	tryValidCases(t, cases)
+}
+
+func TestLlamaLetsAModelWriteTheValidCasesOfThePublicSuite(t *testing.T) {
+	if *schemaSuite == "" {
+		t.Skip("name a folder of the JSON Schema Test Suite with -schema-suite")
+	}
+	var cases []validCase
+	files, _ := filepath.Glob(filepath.Join(*schemaSuite, "*.json"))
+	for _, file := range files {
+		var groups []struct {
+			Schema json.RawMessage
+			Tests  []struct {
+				Data  json.RawMessage
+				Valid bool
+			}
+		}
+		data, _ := os.ReadFile(file)
+		json.Unmarshal(data, &groups)
+		for _, group := range groups {
+			for _, test := range group.Tests {
+				if test.Valid {
+					cases = append(cases, validCaseOf(compact(string(group.Schema)), string(test.Data))...)
+				}
+			}
+		}
+	}
+	tryValidCases(t, cases)
+}
+
+func TestANumberThatLlamasOwnGrammarMayHaveCutFailsTheCall(t *testing.T) {
+	call := func(number string) string {
+		return `<tool_call>{"name": "f", "arguments": {"d":` + number + `}, "id": "a"}</tool_call>`
+	}
+	s := speakerOf(t, templateWith(callWithID, ""), []string{call("5e-0"), call("1234567890123456"), call(`"5e-0"`)})
+	for number, want := range map[string]error{"5e-0": problem.Rejected, "1234567890123456": problem.Rejected, `"5e-0"`: nil} {
+		if got, err := s.means(t, strictTool(`{"type":"object"}`), call(number)); !errors.Is(err, want) {
+			t.Errorf("%s gave %s, %v", number, argumentsOf(got), err)
+		}
+	}
+}
+
+func TestTheNodeReadsCallsInEachTemplatesForm(t *testing.T) {
+	const arguments = `{"dose":5e-05,"note":" a"}`
+	for template, call := range map[string]string{
+		jsonCall:   "<tool_call>{\n \"name\":\"f\",\n \"arguments\":" + arguments + "\n}</tool_call>",
+		bareCall:   `{"name": "f", "parameters": ` + arguments + `}`,
+		namedCall:  `[TOOL_CALLS]f[ARGS]` + arguments,
+		taggedCall: asTags(arguments),
+		keyedCall:  `<tool_call>f<arg_key>dose</arg_key><arg_value>5e-05</arg_value><arg_key>note</arg_key><arg_value> a</arg_value></tool_call>`,
+	} {
+		text := "<think>\nWhy?\n</think>\n\n" + call + "\n" + call
+		s := speakerOf(t, templateWith(template, ""), []string{text})
+		got, err := s.means(t, strictTool(`{"properties":{"dose":{"type":"number"},"note":{"type":"string"}}}`)+`,"tool_choice":"required"`, text)
+		if err != nil || argumentsOf(got) != arguments+arguments || got.Text() != "" || !strings.Contains(got.Thought(), "Why?") {
+			t.Errorf("%s came as %+v: %v", text, got, err)
+		}
+	}
+}
+
+func TestAGrammarLeavesAModelItsReasoning(t *testing.T) {
+	const thought, answer = "Is it </thin {a} <\n</think>\n\n", `{"a":1}`
+	texts := []string{"<think>\n" + thought + answer, thought + answer, answer}
+	free := speakerOf(t, templateWith(jsonCall, ""), texts)
+	opened := speakerOf(t, templateWith(jsonCall, `{{ '<think>\n' }}{{ '\n</think>\n\n' if enable_thinking is false }}`), texts)
+	for _, field := range []string{`"response_format":{"type":"json_object"}`, `"json_schema":{"required":["a"]}`, `"structured_outputs":{"regex":"\\{.a.:\\d\\}"}`} {
+		for _, c := range []struct {
+			speaker
+			options, text string
+		}{
+			{free, "", texts[0]}, {free, "", answer}, {opened, `,"chat_template_kwargs":{"enable_thinking":true}`, texts[1]}, {opened, `,"reasoning_effort":"none"`, answer},
+		} {
+			if got, err := c.means(t, field+c.options, c.text); err != nil || got.Text() != answer || (got.Thought() == "") != (c.text == answer) {
+				t.Errorf("under %s, %q came as %q after %q: %v", field+c.options, c.text, got.Text(), got.Thought(), err)
+			}
+		}
+	}
+}

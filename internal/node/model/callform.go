@@ -1,0 +1,135 @@
+package model
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"larchmere.example/blindlot/internal/node/model/schema"
+	"larchmere.example/blindlot/internal/wire/chat"
+)
+
+// llama.cpp takes no grammar beside tools that may be called. Its own forces values, and its parser alters them. So the node has it only show
+// the tools, binds the model to calls in the template's form, and reads those out of the text.
+
+// A callForm is how a chat template writes a turn's calls: open, a name, named, the arguments, and then between and the next name, or close.
+type callForm struct {
+	open, named, between, close string
+	// mark is the start of open that tells a call from words. Some templates have none.
+	mark string
+	// tags is nil if the arguments are one JSON object.
+	tags *schema.Tags
+}
+
+// trialTools are offered in the chats that the node tries on a template.
+const trialTools = `"tools":[{"type":"function","function":{"name":"f","description":"a","parameters":` + noArguments + `}}]`
+
+// learnCallForm has the server write some calls. It returns nil for a form that the node cannot read, such as one with IDs or its own syntax for values.
+func learnCallForm(ctx context.Context, s *server) (*callForm, error) {
+	var failure error
+	turn := func(fields string) string {
+		prompt, err := render(ctx, s, []byte(`{`+trialTools+`,"tool_choice":"none","messages":[`+hello+`,{"role":"assistant",`+fields+`},`+hello+`]}`))
+		if err != nil && !declined(err) {
+			failure = err
+		}
+		return prompt
+	}
+	around := splitAt(turn(`"content":"Zanswer"`), "Zanswer")
+	if around == nil {
+		return nil, failure
+	}
+	form := callFormOf(func(calls ...chat.FunctionCall) string {
+		var list []chat.ToolCall
+		for i, call := range calls {
+			list = append(list, chat.ToolCall{ID: fmt.Sprintf("call%05d", i), Type: "function", Function: call})
+		}
+		text, begins := strings.CutPrefix(turn(`"content":"","tool_calls":`+string(chat.Encode(list, 0))), strings.TrimRight(around[0], " \n"))
+		text, ends := strings.CutSuffix(text, strings.TrimLeft(around[1], " \n"))
+		if !begins || !ends {
+			return ""
+		}
+		return strings.TrimSpace(text)
+	})
+	return form, failure
+}
+
+// callFormOf finds a form from the way in which calls are written, and proves it by reading others back.
+func callFormOf(write func(...chat.FunctionCall) string) *callForm {
+	const arguments = `{"Zkey": "Zvalue", "Zsecond": "Zlast"}`
+	first := chat.FunctionCall{Name: "Ztool", Arguments: arguments}
+	one := splitAt(write(first), "Ztool", "Zkey", "Zvalue", "Zsecond", "Zlast")
+	if one == nil || strings.Contains(strings.Join(one, ""), "call00000") {
+		return nil
+	}
+	f, afterValue := &callForm{open: one[0]}, leadingMark(one[3])
+	if afterValue != "" {
+		f.tags = &schema.Tags{BeforeName: strings.TrimSpace(one[3][len(afterValue):]), AfterName: one[2], AfterValue: afterValue, Words: map[string]string{}}
+		f.named, f.close = strings.TrimSuffix(one[1], f.tags.BeforeName), strings.TrimPrefix(one[5], afterValue)
+		if f.tags.BeforeName == "" || strings.TrimSpace(f.tags.AfterName) == "" {
+			return nil
+		}
+		for word, value := range map[string]string{"None": "null", "True": "true", "False": "false"} {
+			if strings.Contains(write(chat.FunctionCall{Name: "f", Arguments: `{"a":` + value + `}`}), word) {
+				f.tags.Words[word] = value
+			}
+		}
+	} else {
+		f.named = one[1][:max(strings.LastIndex(one[1], "{"), 0)]
+		_, f.close, _ = strings.Cut(one[5], "}")
+		afterValue = strings.TrimSuffix(one[5], f.close)
+	}
+	f.mark = cmp.Or(leadingMark(f.open), strings.TrimSpace(f.open[:strings.IndexAny(f.open+"{", "[{")]))
+
+	calls := []chat.FunctionCall{{Name: "f", Arguments: `{"a":"x \"y\"\nz","b":[1,"c"],"d":{"e":2},"g":3,"h":true}`}}
+	if two := splitAt(write(first, chat.FunctionCall{Name: "Zother", Arguments: "{}"}), "Zlast", "Zother"); two != nil {
+		f.between = strings.TrimPrefix(two[1], afterValue)
+		calls = append(calls, chat.FunctionCall{Name: "f", Arguments: "{}"}, calls[0])
+	} else if f.mark != "" { // the template shows one call of a turn, and its model may still make more
+		f.between = f.close + "\n" + f.open
+	}
+	reader := f.reader(map[chat.Name]schema.Parameters{"f": schema.NewGrammar().Parameters(nil)})
+	read, err := reader.read(write(calls...))
+	var gathered chat.Gathered
+	gathered.Add(chat.Choice{Delta: &read})
+	if err != nil || !reader.whole() || !slices.EqualFunc(gathered.Choice().Message.ToolCalls, calls, func(got chat.OutputCall, want chat.FunctionCall) bool {
+		return withoutSpace(got.Function.Arguments) == withoutSpace(want.Arguments)
+	}) {
+		return nil
+	}
+	return f
+}
+
+func withoutSpace(text string) string { return strings.Join(strings.Fields(text), "") }
+
+// sample returns a call with each of the form's marks.
+func (f *callForm) sample() string {
+	arguments := "{}"
+	if f.tags != nil {
+		arguments = f.tags.BeforeName + "a" + f.tags.AfterName + "b" + f.tags.AfterValue
+	}
+	return f.open + "f" + f.named + arguments + f.close
+}
+
+// grammar matches an answer that may have words, and then calls some tools.
+func (f *callForm) grammar(g *schema.Grammar, tools map[chat.Name]schema.Parameters, t *terms) string {
+	var calls []string
+	for _, name := range slices.Sorted(maps.Keys(tools)) {
+		if f.tags != nil {
+			calls = append(calls, schema.Row(schema.Literal(string(name)), g.Marks(strings.TrimRight(f.named, " \n")), tools[name].Tagged(f.tags)))
+		} else {
+			calls = append(calls, schema.Row(schema.Literal(string(name)), g.Marks(f.named), tools[name].JSON()))
+		}
+	}
+	call, more := g.Either(calls...), ""
+	if !t.oneCall && f.between != "" {
+		more = g.Either(schema.Row(g.Marks(f.between), call)) + "*"
+	}
+	rest := g.Either(schema.Row(g.Marks(f.open[len(f.mark):]), call, more, g.Marks(f.close+" ")))
+	if f.mark == "" {
+		return schema.Row(g.Space(), rest)
+	}
+	return g.Through(f.mark, rest, !t.mustCall)
+}

@@ -1,0 +1,209 @@
+package schema
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"larchmere.example/blindlot/internal/wire/chat"
+)
+
+// A Grammar gathers the rules that bind one answer, in llama.cpp's GBNF. Its methods take schemas that have passed [Check], and return
+// pieces of GBNF that the caller may put in a row.
+//
+// A model that a grammar keeps from a valid value writes another, which no check can tell from what it meant.
+// So wherever a rule cannot be exact, or would cost too much, it is wider than its schema, and the check of the answer decides.
+type Grammar struct {
+	reader
+	rules []string
+	// names holds each rule's name under its text or key, so that it is written once.
+	names map[string]string
+	// pending fills in the rules that have only a name so far.
+	pending []func()
+	// crowded says that the rule that is being written would have llama.cpp follow too many ways at once.
+	crowded bool
+}
+
+// NewGrammar returns a grammar with no rules.
+func NewGrammar() *Grammar { return &Grammar{reader: newReader(), names: map[string]string{}} }
+
+// Root returns the whole grammar of an answer that must match a piece.
+func (g *Grammar) Root(piece string) chat.Grammar {
+	for ; len(g.pending) > 0; g.pending = g.pending[1:] {
+		g.pending[0]()
+	}
+	g.steps = 0 // for reading the answer's arguments
+	text := []byte("root ::= " + piece)
+	for i, rule := range g.rules {
+		text = fmt.Appendf(text, "\nr%d ::= %s", i, rule)
+	}
+	return chat.Grammar(text)
+}
+
+// Either returns the name of a rule that matches any of some pieces.
+func (g *Grammar) Either(pieces ...string) string {
+	text := strings.Join(pieces, "|")
+	g.spend(len(text) / 16)
+	return g.once(text, func() string {
+		g.spend(4 + len(text)/2)
+		return g.add(text)
+	})
+}
+
+func (g *Grammar) add(rule string) (name string) {
+	g.rules = append(g.rules, rule)
+	return "r" + strconv.Itoa(len(g.rules)-1)
+}
+
+// once returns the piece that write has made for a key.
+func (g *Grammar) once(key string, write func() string) string {
+	if g.names[key] == "" {
+		g.names[key] = write()
+	}
+	return g.names[key]
+}
+
+// later names a rule that may lead back to itself. It is written by exact, or by wider if that is not nil and exact costs too much.
+// Rules are written in the order of their names, so the outer values of a vast schema stay exact.
+func (g *Grammar) later(key string, exact, wider func() string) string {
+	return g.once(key, func() string {
+		at := len(g.rules)
+		g.pending = append(g.pending, func() {
+			var rule string
+			if g.crowded = false; wider == nil { // it is small, and other rules fall back on it
+				spent := g.steps
+				g.steps = 0
+				rule = exact()
+				g.steps += spent
+			} else if g.spend(16 + len(key)/4) {
+				rule = exact()
+			}
+			if wider != nil && (g.crowded || !g.spend(len(rule)/2)) {
+				rule = wider()
+			}
+			g.rules[at] = rule
+		})
+		return g.add("")
+	})
+}
+
+// Row returns the piece that matches some pieces, one after another.
+func Row(pieces ...string) string { return cmp.Or(strings.TrimSpace(strings.Join(pieces, " ")), `""`) }
+
+// tree matches any of some rows of pieces. Rows that start alike share that start, so that llama.cpp follows them as one way.
+func (g *Grammar) tree(rows [][]string) string {
+	var starts groups[[]string]
+	for _, row := range rows {
+		starts.add(Row(row[:min(len(row), 1)]...), row)
+	}
+	g.crowded = g.crowded || len(starts.keys) > maxBranches
+	var branches []string
+	for _, alike := range starts.all {
+		shared := len(alike[0])
+		for _, row := range alike[1:] {
+			count := 0
+			for count < min(shared, len(row)) && row[count] == alike[0][count] {
+				count++
+			}
+			shared = count
+		}
+		branch := Row(alike[0][:shared]...)
+		for i := range alike {
+			alike[i] = alike[i][shared:]
+		}
+		if g.spend(len(alike) * (1 + shared)); slices.ContainsFunc(alike, func(rest []string) bool { return len(rest) > 0 }) {
+			branch = Row(branch, g.tree(alike))
+		}
+		branches = append(branches, branch)
+	}
+	return g.Either(branches...)
+}
+
+// groups sorts items by a key, and keeps the order in which the keys first came.
+type groups[T any] struct {
+	keys   []string
+	all    [][]T
+	places map[string]int
+}
+
+func (s *groups[T]) add(key string, items ...T) {
+	at, known := s.places[key]
+	if !known {
+		if s.places == nil {
+			s.places = map[string]int{}
+		}
+		at = len(s.keys)
+		s.places[key], s.keys, s.all = at, append(s.keys, key), append(s.all, nil)
+	}
+	s.all[at] = append(s.all[at], items...)
+}
+
+// Literal matches just a text.
+func Literal(text string) string {
+	var out strings.Builder
+	for _, r := range text {
+		out.WriteString(spellPoint(r))
+	}
+	return `"` + out.String() + `"`
+}
+
+// Space matches the white space that encoders and models put between tokens. It is bounded, since a model
+// that may not write what it prefers often falls back on white space, and would never stop.
+func (g *Grammar) Space() string {
+	return g.Either(Row(), `" "`, g.Either(`"\r"? "\n"`)+`{1,2} [ \t]{0,128}`)
+}
+
+// gap matches a place in a template's marks where a model may choose its own white space.
+var gap = regexp.MustCompile(`\s*([{}]|"[:,])\s*|\s+`)
+
+// Marks matches what a chat template writes around a thought or a call, with any white space in its gaps.
+func (g *Grammar) Marks(text string) string {
+	spaced := gap.ReplaceAllStringFunc(text, func(found string) string {
+		if mark := strings.TrimSpace(found); mark != "}" {
+			return found + " "
+		}
+		return " " + found
+	})
+	var pieces []string
+	for i, word := range whiteSpace.Split(spaced, -1) {
+		if i > 0 {
+			pieces = append(pieces, g.Space())
+		}
+		pieces = append(pieces, Literal(word))
+	}
+	return Row(pieces...)
+}
+
+var whiteSpace = regexp.MustCompile(`\s+`)
+
+// Through matches any text up to the end of the first mark in it, and then a piece. If the mark is optional, it also matches a text with none.
+func (g *Grammar) Through(mark, then string, optional bool) string {
+	letters := slices.Compact(slices.Sorted(slices.Values([]rune(mark))))
+	// after matches the rest of a text that ends in the start of the mark.
+	var after func(start string) string
+	after = func(start string) string {
+		for !strings.HasPrefix(mark, start) {
+			_, size := utf8.DecodeRuneInString(start)
+			start = start[size:]
+		}
+		if start == mark {
+			return then
+		}
+		return g.later(fmt.Sprintf("through %q %q %s %t", start, mark, then, optional), func() string {
+			var next []string
+			others := everyCharacter
+			for _, r := range letters {
+				next, others = append(next, Row(Literal(string(r)), after(start+string(r)))), without(others, r, r)
+			}
+			if next = append(next, Row(spellClass(others), after(""))); optional {
+				next = append(next, Row())
+			}
+			return strings.Join(next, "|")
+		}, nil)
+	}
+	return after("")
+}

@@ -1,0 +1,257 @@
+package schema
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// The rules for an object are a state machine, which follows all members of a union at once. Each name leads to one state,
+// and so does each value of a tag. So llama.cpp has one way into each value, however deeply unions are nested.
+
+const (
+	// maxEarly bounds the further properties that may come before the last required one, in an object that invites them.
+	// The prompt does not show an answer's schema, so only the grammar can lead a model to the names that it must write.
+	maxEarly = 4
+	// maxStates bounds the states that are spent on keeping a model from writing an optional property twice.
+	maxStates = 64
+)
+
+// A notation says how an object's properties are written.
+type notation struct {
+	key string
+	// comma stands between two properties, and end after the last. Each begins with its own white space.
+	comma, end string
+	// A name stands between before and after, and class spells one of its characters.
+	before, after string
+	class         func(ranges []rune) string
+	// letters is the class of a name's characters, and anyName matches any row of them.
+	letters []rune
+	anyName string
+	value   func([]*member) string
+	// readsTags says that values are plain JSON, so that a listed one can pick a union's member.
+	readsTags bool
+}
+
+func (g *Grammar) inJSON(space string) *notation {
+	return &notation{
+		key: space, comma: Row(space, `","`), end: Row(space, `"}"`), before: Row(space, quote), after: Row(quote, space, `":"`, space),
+		class: g.classInJSON, letters: everyCharacter, anyName: g.anyCharacter() + "*", value: g.value, readsTags: true,
+	}
+}
+
+// A place is a member that the properties so far have met, and how many of its required ones have come.
+type place struct {
+	*member
+	written int
+}
+
+func (p place) complete() bool { return p.written == len(p.required) }
+
+// A state is what the properties so far mean for those that may follow.
+type state struct {
+	places []place
+	begun  bool
+	// seen holds the optional properties that have come, if the object remembers them. early counts further ones, up to maxEarly.
+	remembers bool
+	seen      []string
+	early     int
+}
+
+func (s state) key() string {
+	key := fmt.Appendf(nil, "%t %t %q %d", s.begun, s.remembers, s.seen, s.early)
+	for _, p := range s.places {
+		key = fmt.Append(key, " ", p.id, p.written)
+	}
+	return string(key)
+}
+
+// properties matches all of an object that one of some members allows, after its opening.
+func (g *Grammar) properties(n *notation, members []*member) string {
+	var s state
+	optional, required := 0, 0
+	for _, m := range members {
+		s.places = append(s.places, place{member: m})
+		optional, required = max(optional, len(m.names)-len(m.required)), max(required, len(m.required))
+	}
+	s.remembers = required < maxStates>>optional
+	return g.rest(n, s)
+}
+
+// rest matches the rest of an object, from a state on.
+func (g *Grammar) rest(n *notation, s state) string {
+	wider := func() string { return g.rest(n, state{places: []place{{member: g.anything}}, begun: s.begun}) }
+	if len(s.places) == 1 && s.places[0].member == g.anything {
+		wider = nil
+	}
+	return g.later("object "+n.key+s.key(), func() string {
+		var next []string
+		if pairs := g.nextProperty(n, s); len(pairs) > 0 && s.begun {
+			next = append(next, Row(n.comma, n.before, g.Either(pairs...)))
+		} else if len(pairs) > 0 {
+			next = append(next, Row(n.before, g.Either(pairs...)))
+		}
+		// llama.cpp aborts at a dead end, so an object that cannot go on ends, and fails its check.
+		if len(next) == 0 || slices.ContainsFunc(s.places, place.complete) {
+			next = append(next, n.end)
+		}
+		return strings.Join(next, "|")
+	}, wider)
+}
+
+// A move is the place that a member gets to by a property, if its value is one of some.
+type move struct {
+	to       place
+	values   []*member
+	optional bool
+}
+
+// nextProperty returns the pieces that each match a property from its name on, and the rest of the object.
+func (g *Grammar) nextProperty(n *notation, s state) (pieces []string) {
+	named, further := g.moves(s)
+	if g.crowded = g.crowded || len(named.keys) > maxBranches; g.crowded {
+		return nil
+	}
+	// Optional properties that lead to the same state make one rule, which other states share.
+	var byRest groups[string]
+	for i, name := range named.keys {
+		moves := named.all[i]
+		if len(moves) == 0 || !g.spend(4*len(moves)+len(name)/8) {
+			continue
+		}
+		next := s
+		if s.remembers && slices.ContainsFunc(moves, func(m move) bool { return m.optional }) {
+			next.seen = slices.Sorted(slices.Values(append(slices.Clone(s.seen), name)))
+		}
+		start := g.once("name "+n.key+" "+name, func() string { return g.Either(Row(append(spellWord(name, n.class), n.after)...)) })
+		if n.readsTags && isTag(moves) {
+			pieces = append(pieces, Row(start, g.tag(n, next, moves)))
+			continue
+		}
+		byRest.add(g.rest(n, next.after(moves)), Row(start, n.value(valuesOf(moves))))
+	}
+	if len(further) > 0 {
+		s.early++
+		var members []*member
+		for _, p := range s.places {
+			members = append(members, p.member)
+		}
+		start := g.once("other "+n.key+keyOf(members), func() string { return g.otherName(n, named.keys) })
+		byRest.add(g.rest(n, s.after(further)), Row(start, n.after, n.value(valuesOf(further))))
+	}
+	for i, rest := range byRest.keys {
+		pieces = append(pieces, Row(g.Either(byRest.all[i]...), rest))
+	}
+	return pieces
+}
+
+// moves returns the moves for each name that a state's members know, and those for any other name.
+func (g *Grammar) moves(s state) (named groups[move], further []move) {
+	for _, p := range s.places {
+		for _, name := range p.names {
+			named.add(name)
+		}
+		if !g.spend(len(p.names)) {
+			return named, nil
+		}
+	}
+	for _, p := range s.places {
+		names := p.names
+		if values := g.further(p.member); len(values) > 0 && (p.complete() || s.early < maxEarly && p.invitesFurther()) {
+			names, further = named.keys, append(further, move{to: p, values: values})
+		}
+		if !g.spend(len(names)) {
+			break
+		}
+		barred := map[string]bool{}
+		for _, name := range slices.Concat(p.required, s.seen) {
+			barred[name] = true
+		}
+		for _, name := range names {
+			m := move{to: p, optional: !barred[name]}
+			if !p.complete() && name == p.required[p.written] {
+				m.to.written++
+			} else if !m.optional {
+				continue
+			}
+			if m.values = g.property(p.member, name); len(m.values) > 0 {
+				named.add(name, m)
+			}
+		}
+	}
+	return named, further
+}
+
+// after returns the state that some moves lead to.
+func (s state) after(moves []move) state {
+	s.places, s.begun = nil, true
+	for _, m := range moves {
+		s.places = append(s.places, m.to)
+	}
+	if s.places = slices.Compact(s.places); all(s.places, place.complete) {
+		s.early = 0
+	}
+	return s
+}
+
+func valuesOf(moves []move) []*member {
+	var lists [][]*member
+	for _, m := range moves {
+		lists = append(lists, m.values)
+	}
+	return union(lists...)
+}
+
+// isTag reports whether a property's value tells some members apart, because each lists the values that it allows.
+func isTag(moves []move) bool {
+	return len(moves) > 1 && all(valuesOf(moves), func(m *member) bool { return m.values != nil })
+}
+
+// tag matches a listed value, and the rest of the object for the members that list it.
+func (g *Grammar) tag(n *notation, s state, moves []move) string {
+	var listing groups[move]
+	var values groups[any]
+	for _, move := range moves {
+		for _, m := range move.values {
+			for _, value := range m.values {
+				if !g.spend(1) {
+					return Row()
+				}
+				key := g.valueKey(value)
+				listing.add(key, move)
+				values.add(key, value)
+			}
+		}
+	}
+	var rows [][]string
+	for i, moves := range listing.all {
+		rest := g.rest(n, s.after(moves))
+		for _, row := range g.spellings(values.all[i][0]) {
+			rows = append(rows, append(row, rest))
+		}
+	}
+	return g.tree(rows)
+}
+
+// otherName matches any name but some.
+func (g *Grammar) otherName(n *notation, names []string) string {
+	if len(names) == 0 || !g.spend(len(names)) {
+		return n.anyName
+	}
+	var rests groups[string]
+	others, branches := n.letters, []string{Row()}
+	for _, name := range names {
+		if name == "" {
+			branches = nil
+		}
+		for _, first := range name {
+			rests.add(string(first), name[len(string(first)):])
+			others = without(others, first, first)
+			break
+		}
+	}
+	for i, first := range rests.keys {
+		branches = append(branches, Row(spellWord(first, n.class)[0], g.otherName(n, rests.all[i])))
+	}
+	return g.Either(append(branches, Row(n.class(others), n.anyName))...)
+}

@@ -1,0 +1,161 @@
+package schema
+
+import (
+	"maps"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"larchmere.example/blindlot/internal/wire/chat"
+)
+
+// Shown returns a tool's schema as llama.cpp's template is to show it to the model. It is the app's own, with its long numbers quoted.
+// Many templates show only the properties at the root, so it also lists there those that a reference or a union holds.
+func (g *Grammar) Shown(s chat.Schema) chat.Schema {
+	return g.rewrite(s, func(object) {})
+}
+
+// Unbound is Shown for a template whose calls only llama.cpp can read. That server makes its own grammar of what it shows, which
+// would force values. It reads nothing beside a "$ref", so one to any value hides each schema from it, and not from the model.
+func (g *Grammar) Unbound(s chat.Schema) chat.Schema {
+	return g.rewrite(s, func(root object) {
+		const anyValue = "#/x-any/additionalProperties"
+		hide := func(s object, ref string) {
+			if s["$ref"] != nil {
+				g.set(s, "x-ref", s["$ref"])
+			}
+			g.set(s, "$ref", ref)
+		}
+		// Where it writes each argument by itself, it takes optional ones only after all that are required.
+		properties, _ := root["properties"].(object)
+		required, leading := g.texts(root["required"]), []any{}
+		for i, name := range g.keys[identity(properties)] {
+			if len(leading) == i && slices.Contains(required, name) {
+				leading = append(leading, name)
+			}
+			if own, _ := properties[name].(object); own["type"] != "string" || branches(own) {
+				hidden := g.copyOf(own)
+				hide(hidden, anyValue)
+				properties[name] = hidden
+			}
+		}
+		if len(leading) < len(required) {
+			g.set(root, "x-required", root["required"])
+			root["required"] = leading
+		}
+		hide(root, "#/x-any")
+		value := g.keep(object{"description": "any value"})
+		g.set(root, "x-any", g.keep(object{"type": "object", "additionalProperties": value, "x-use": g.keep(object{"$ref": anyValue})}))
+	})
+}
+
+// forcedNumber matches the numbers at which llama.cpp's own grammar allows no further digit: 16 in a row, or an exponent of 0.
+var forcedNumber = regexp.MustCompile(`\d{16}|[eE][+-]?0$`)
+
+// MayBeForced reports whether llama.cpp's own grammar may have cut a number short in some JSON, as it makes 5e-0 of 5e-05.
+func MayBeForced(text string) bool {
+	return slices.ContainsFunc(textOrNumber.FindAllString(text, -1), func(token string) bool { return token[0] != '"' && forcedNumber.MatchString(token) })
+}
+
+// rewrite lists all of a tool's properties at its root, and makes a further change.
+func (g *Grammar) rewrite(s chat.Schema, change func(root object)) chat.Schema {
+	members := g.Parameters(s).members
+	if len(s) == 0 {
+		return s
+	}
+	root := g.copyOf(g.top)
+	own, _ := root["properties"].(object)
+	var found groups[any]
+	seen := map[uintptr]bool{}
+	for _, m := range members {
+		for _, part := range m.parts {
+			properties, _ := part["properties"].(object)
+			for _, name := range g.keys[identity(properties)] {
+				if _, listed := own[name]; !listed && !seen[identity(part)] {
+					found.add(name, properties[name])
+				}
+			}
+			seen[identity(part)] = true
+		}
+	}
+	if properties := g.copyOf(own); len(own)+len(found.keys) > 0 {
+		g.set(root, "properties", properties)
+		for i, name := range found.keys {
+			if g.set(properties, name, found.all[i][0]); len(found.all[i]) > 1 {
+				properties[name] = g.keep(object{"anyOf": found.all[i]})
+			}
+		}
+	}
+	var required []any
+	for _, name := range members[0].required {
+		if all(members, func(m *member) bool { return g.spend(len(m.required)/16) && slices.Contains(m.required, name) }) {
+			required = append(required, name)
+		}
+	}
+	if len(required) > len(children(root["required"])) {
+		g.set(root, "required", required)
+	}
+	change(root)
+	return chat.Schema(QuoteLongNumbers(string(g.encode(nil, root))))
+}
+
+func (r *reader) copyOf(o object) object {
+	copied := r.keep(object{})
+	maps.Copy(copied, o)
+	r.keys[identity(copied)] = slices.Clone(r.keys[identity(o)])
+	return copied
+}
+
+func (r *reader) set(o object, name string, value any) {
+	if _, has := o[name]; !has {
+		r.keys[identity(o)] = append(r.keys[identity(o)], name)
+	}
+	o[name] = value
+}
+
+// encode appends a value's JSON, with each object's names in their order.
+func (r *reader) encode(out []byte, value any) []byte {
+	switch v := value.(type) {
+	case numeral:
+		return append(out, v...)
+	case []any:
+		out = append(out, '[')
+		for _, item := range v {
+			out = append(r.encode(out, item), ',')
+		}
+		return append(out[:len(out)-min(len(v), 1)], ']')
+	case object:
+		out = append(out, '{')
+		for _, name := range r.keys[identity(v)] {
+			out = append(r.encode(append(r.encode(out, name), ':'), v[name]), ',')
+		}
+		return append(out[:len(out)-min(len(r.keys[identity(v)]), 1)], '}')
+	default:
+		return append(out, chat.Encode(v, 0)...)
+	}
+}
+
+// textOrNumber matches a string or a number in JSON.
+var textOrNumber = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|-?\d[\d.eE+-]*`)
+
+// QuoteLongNumbers makes a string of each number in some JSON that llama.cpp's templates would print as another.
+// They keep six digits of any but an integer of 64 bits with a sign.
+func QuoteLongNumbers(text string) string {
+	if !jsontext.Value(text).IsValid(jsontext.AllowDuplicateNames(true)) {
+		return text
+	}
+	return textOrNumber.ReplaceAllStringFunc(text, func(token string) string {
+		if _, err := strconv.ParseInt(token, 10, 64); err == nil || token[0] == '"' {
+			return token
+		}
+		number, err := strconv.ParseFloat(token, 64)
+		printed, _ := strconv.ParseFloat(strconv.FormatFloat(number, 'g', 6, 64), 64) // what was just printed parses
+		if err == nil && printed == number && strings.ContainsAny(token, ".eE") {
+			return token
+		}
+		return `"` + token + `"`
+	})
+}

@@ -1,0 +1,164 @@
+package schema
+
+import (
+	"regexp/syntax"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf16"
+)
+
+const (
+	quote = `"\""`
+	// maxTextWays bounds the ways of one text's patterns. Each way can branch 16 times within an escape.
+	maxTextWays = maxWays / 8
+
+	datePattern = `\d{4}-(0[1-9]|1[0-2])-(0[1-9]|[12]\d|3[01])`
+	// timePattern allows a leap second, so that it fails the check of the answer, and is not made another time.
+	timePattern = `([01]\d|2[0-3]):[0-5]\d:([0-5]\d|60)(\.\d+)?([Zz]|[+-]([01]\d|2[0-3]):[0-5]\d)`
+)
+
+// formatPatterns lead a model to the formats that it would often write in another way.
+var formatPatterns = map[string]string{
+	"date": datePattern, "time": timePattern, "date-time": datePattern + "[Tt]" + timePattern,
+	"uuid": `[0-9a-fA-F]{8}(-[0-9a-fA-F]{4}){3}-[0-9a-fA-F]{12}`,
+}
+
+var everyCharacter = []rune{0, unicode.MaxRune}
+
+// anyCharacter matches one character of a JSON string, or half of a surrogate pair.
+func (g *Grammar) anyCharacter() string {
+	return g.Either(`[^"\\\x00-\x1f]`, `"\\" (["\\/bfnrt]|"u" [0-9a-fA-F]{4})`)
+}
+
+// text matches the JSON strings of some members, each by its first pattern, or else its format, or else its length.
+func (g *Grammar) text(members []*member) string {
+	var contents groups[bool]
+	ways := 0
+	for _, m := range members {
+		least, most := m.counts("Length")
+		pattern := m.pattern()
+		var tree *syntax.Regexp
+		if ways++; pattern != "" && g.spend(64*len(pattern)) {
+			tree = wholeTree(asJavaScriptReads(pattern))
+			ways += expressionWays(tree)
+		}
+		switch {
+		case ways > maxTextWays, tree == nil && least == 0 && most < 0:
+			return Row(quote, g.anyCharacter()+"*", quote)
+		case tree != nil:
+			contents.add(Row(g.spell(tree, g.classInJSON)))
+		default:
+			contents.add(Row(g.counted(g.classInJSON(everyCharacter), least, most)))
+		}
+	}
+	return Row(quote, g.Either(contents.keys...), quote)
+}
+
+func (m *member) pattern() (pattern string) {
+	for _, part := range m.parts {
+		format, _ := part["format"].(string)
+		if own, _ := part["pattern"].(string); own != "" {
+			return own
+		} else if known := formatPatterns[strings.TrimRight(format, "12345678")]; known != "" && part["pattern"] == nil {
+			pattern = "^" + known + "$"
+		}
+	}
+	return pattern
+}
+
+// wholeTree returns the tree of the texts in which a checked pattern finds a match.
+func wholeTree(pattern string) *syntax.Regexp {
+	anyText := &syntax.Regexp{Op: syntax.OpStar, Sub: []*syntax.Regexp{{Op: syntax.OpAnyChar}}}
+	parsed, err := parseExpression(pattern)
+	if err != nil {
+		return anyText
+	}
+	// open lets any text stand at one end of each alternative that lacks that end's anchor.
+	var open func(re *syntax.Regexp, anchor syntax.Op) *syntax.Regexp
+	open = func(re *syntax.Regexp, anchor syntax.Op) *syntax.Regexp {
+		if !holds(re, anchor) {
+			row := []*syntax.Regexp{re, anyText}
+			if anchor == syntax.OpBeginText {
+				slices.Reverse(row)
+			}
+			return &syntax.Regexp{Op: syntax.OpConcat, Sub: row}
+		}
+		for i, sub := range re.Sub {
+			if re.Op == syntax.OpAlternate || holds(sub, anchor) {
+				re.Sub[i] = open(sub, anchor)
+			}
+		}
+		return re
+	}
+	return asTree(open(open(parsed, syntax.OpBeginText), syntax.OpEndText))
+}
+
+func holds(re *syntax.Regexp, op syntax.Op) bool {
+	return re.Op == op || slices.ContainsFunc(re.Sub, func(sub *syntax.Regexp) bool { return holds(sub, op) })
+}
+
+// spellWord returns a piece for each character of a text.
+func spellWord(text string, class func([]rune) string) (pieces []string) {
+	for _, r := range text {
+		pieces = append(pieces, class([]rune{r, r}))
+	}
+	return pieces
+}
+
+// neverEscaped holds the ranges of the characters that no encoder of JSON writes as \u and a number.
+var neverEscaped = []rune(" !#%(*,.0;?[]_a~")
+
+// classInJSON matches one character of a class between a JSON string's quotes, written plainly or escaped.
+func (g *Grammar) classInJSON(ranges []rune) string {
+	return g.once("class "+spellClass(ranges), func() string {
+		var spellings, escapes []string
+		if plain := without(ranges, 0, ' '-1, '"', '"', '\\', '\\'); len(plain) > 0 {
+			spellings = append(spellings, spellClass(plain))
+		}
+		var short []rune
+		for pair := range slices.Chunk([]rune("\"\"\\\\//\bb\ff\nn\rr\tt"), 2) {
+			if !slices.Equal(without(ranges, pair[0], pair[0]), ranges) {
+				short = append(short, pair[1], pair[1])
+			}
+		}
+		if len(short) > 0 {
+			escapes = append(escapes, spellClass(short))
+		}
+		var single, paired []uint64
+		for _, r := range without(without(ranges, neverEscaped...), 0xd800, 0xdfff, 1<<16, unicode.MaxRune) {
+			single = append(single, uint64(r))
+		}
+		for _, r := range without(ranges, 0, 1<<16-1) {
+			high, low := utf16.EncodeRune(r)
+			paired = append(paired, uint64(high)<<16|uint64(low))
+		}
+		if len(single) > 0 {
+			escapes = append(escapes, Row(`"u"`, g.digits(single, 1<<12, 16)))
+		}
+		if len(paired) > 0 {
+			escapes = append(escapes, Row(`"u"`, g.digits(paired, 1<<28, 16)))
+		}
+		if len(escapes) == 0 {
+			return spellings[0]
+		}
+		return g.Either(append(spellings, Row(`"\\"`, g.Either(escapes...)))...)
+	})
+}
+
+// without returns the ranges of a class, less some others.
+func without(ranges []rune, others ...rune) []rune {
+	for gap := range slices.Chunk(others, 2) {
+		var rest []rune
+		for pair := range slices.Chunk(ranges, 2) {
+			if pair[0] < gap[0] {
+				rest = append(rest, pair[0], min(pair[1], gap[0]-1))
+			}
+			if pair[1] > gap[1] {
+				rest = append(rest, max(pair[0], gap[1]+1), pair[1])
+			}
+		}
+		ranges = rest
+	}
+	return ranges
+}

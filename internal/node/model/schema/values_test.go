@@ -1,0 +1,145 @@
+package schema
+
+import (
+	"fmt"
+	"math/big"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"larchmere.example/blindlot/internal/testkit/schematest"
+	"larchmere.example/blindlot/internal/wire/chat"
+)
+
+func bound(t testing.TB, schema string) *machine {
+	g := NewGrammar()
+	return machineOf(t, g.Root(g.Value(chat.Schema(schema))))
+}
+
+func TestAGrammarAllowsEveryValidValueOfRandomSchemasAndFewOthers(t *testing.T) {
+	var valid, invalid, left int
+	for seed := range uint64(1000) {
+		g := schematest.Generator{Rand: rand.New(rand.NewPCG(seed, 7)), Draft7: seed%4 == 0, Used: map[string]bool{}}
+		schema := g.Schema(1 + g.IntN(3))
+		v, _ := compile(schema)
+		m, refusal := bound(t, schema), parseAndCheck(withSchema(schema))
+		for range 30 {
+			value := g.Value(2)
+			orders := schematest.Orders(value)
+			if len(orders) > 12 {
+				continue
+			}
+			switch err, allowed := new(Validation).Validate(v, value), slices.ContainsFunc(orders, m.matches); {
+			case err == nil && refusal != nil && strings.Contains(refusal.Error(), "contradict"), err == nil && refusal == nil && !allowed:
+				t.Fatalf("seed %d: %s forbids %s: %v", seed, schema, value, refusal)
+			case err == nil:
+				valid++
+			case slices.ContainsFunc(strings.Fields(`"enum" "const" "required" "items" "prefixItems" "properties" "minItems" "maxItems"`), func(keyword string) bool {
+				return refusal == nil && strings.HasSuffix(err.Error(), keyword)
+			}):
+				if invalid++; allowed {
+					left++
+				}
+			}
+		}
+	}
+	if valid < 5000 || left > invalid/10 { // most of those left stand under "then" or "else"
+		t.Errorf("%d values were valid. Of %d that break a keyword that grammars enforce, %d were left to the check", valid, invalid, left)
+	}
+}
+
+func TestAGrammarAllowsWhatZodAndPydanticTake(t *testing.T) {
+	file, _ := os.ReadFile("testdata/generated.jsonl")
+	for line := range strings.Lines(string(file)) {
+		var c generated
+		json.Unmarshal([]byte(line), &c, json.MatchCaseInsensitiveNames(true))
+		m := bound(t, string(c.Schema))
+		for _, value := range c.Valid {
+			if !m.matches(string(value)) {
+				t.Errorf("%s: %s is forbidden", c.By, value)
+			}
+		}
+	}
+}
+
+func TestAGrammarLeadsAModelToItsSchema(t *testing.T) {
+	const record = `"type":"object","required":["b","a"],"properties":{"a":{"const":1},"o":{"const":2},"b":{"const":3}}`
+	for schema, forbidden := range map[string][]string{
+		`{` + record + `}`: {`{"b":3,"a":1}`, `{"a":1}`, `{"x":0,"a":1,"b":3}`, `{"a":1,"b":3,"o":1}`, `{"o":2,"a":1,"o":2,"b":3}`, `{"a":1,"b":3,"a":1}`, `[]`},
+		`{` + record + `,"additionalProperties":true}`:  {`{"p":0,"q":0,"r":0,"s":0,"t":0,"a":1,"b":3}`},
+		`{` + record + `,"additionalProperties":false}`: {`{"a":1,"b":3,"x":0}`},
+		`{"properties":{"µ":{"const":1}}}`:              {`{"\u00B5":2}`},
+		`{"oneOf":[{"properties":{"t":{"const":"a"},"v":{"type":"null"}}},{"properties":{"t":{"enum":["b",2]},"v":{"type":"string"}}}]}`: {`{"t":"a","v":""}`, `{"t":2.0,"v":null}`},
+		`{"type":"string","format":"date-time"}`:        {`"2024-13-02T03:04:05Z"`, `"today"`},
+		`{"type":"string","minLength":2,"maxLength":3}`: {`"\ud83d\ude00"`, `"abcd"`},
+		`{"enum":[2,2.5,0.05]}`:                         {`2.05`, `25`, `5e-03`, `-2`},
+		`{"type":"object"}`:                             {`{"a":01}`, `{"a":1,}`, `{"a":"` + "\n" + `"}`, `{"a":1.}`, `[]`},
+	} {
+		m := bound(t, schema)
+		for _, value := range forbidden {
+			if m.matches(value) {
+				t.Errorf("%s allows %s", schema, value)
+			}
+		}
+	}
+}
+
+func TestAGrammarAllowsJustTheIntegersOfARange(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 5))
+	number := func() int64 { return int64(random.Uint64()) >> random.IntN(64) }
+	for range 100 {
+		ends := []int64{number(), number()}
+		slices.Sort(ends)
+		lower, upper := random.IntN(3) > 0, random.IntN(3) > 0
+		schema := `{"type":"integer"` + map[bool]string{true: fmt.Sprint(`,"minimum":`, ends[0])}[lower] + map[bool]string{true: fmt.Sprint(`,"maximum":`, ends[1])}[upper] + "}"
+		m := bound(t, schema)
+		for i := range 60 {
+			n := big.NewInt([]int64{ends[0], ends[1], 0, number()}[min(i/3, 3)])
+			n.Add(n, big.NewInt(int64(i%3-1)))
+			if m.matches(n.String()) != ((!lower || n.Cmp(big.NewInt(ends[0])) >= 0) && (!upper || n.Cmp(big.NewInt(ends[1])) <= 0)) {
+				t.Fatalf("the grammar of %s is wrong about %v", schema, n)
+			}
+		}
+	}
+}
+
+func TestAToolIsShownAsTheAppWroteItWithAllPropertiesAtItsRoot(t *testing.T) {
+	for schema, added := range map[string]string{
+		`{"properties":{"b":{"pattern":"\\d","nullable":true},"a":true},"required":[],"x":[null,{}]}`:              ``,
+		`{"$ref":"#/$defs/a","$defs":{"a":{"required":["b"],"properties":{"b":{"const":1}}}}}`:                     `,"properties":{"b":{"const":1}},"required":["b"]`,
+		`{"oneOf":[{"required":["a"],"properties":{"a":{"const":1}}},{"properties":{"a":{"const":2},"b":false}}]}`: `,"properties":{"a":{"anyOf":[{"const":1},{"const":2}]},"b":false}`,
+	} {
+		if got := NewGrammar().Shown(chat.Schema(schema)); string(got) != schema[:len(schema)-1]+added+"}" {
+			t.Errorf("%s is shown as %s", schema, got)
+		}
+	}
+}
+
+func FuzzSchema(f *testing.F) {
+	f.Add([]byte(`{"$ref":"#/$defs/a_b","$defs":{"a_b":{"items":[{"$ref":"#/$defs/a_b/items/1"},{},true]}},"definitions":{"c":{"allOf":[{"$ref":"#/definitions/d"}]},"d":{}}}`), `[]`)
+	f.Add([]byte(`{"properties":{"a":{"pattern":"^\\d+$"},"b":{"items":{"$ref":"#"},"uniqueItems":true}},"not":{"enum":[1]}}`), `{"a":"1","b":[{}]}`)
+	for seed := range uint64(8) {
+		schema, value := schematest.Generator{Rand: rand.New(rand.NewPCG(seed, 1))}.Example()
+		f.Add([]byte(schema), value)
+	}
+	f.Fuzz(func(t *testing.T, data []byte, text string) {
+		var s chat.Schema
+		if chat.Decode(data, &s) != nil || len(s) == 0 || NewGrammar().check(s) != nil {
+			return
+		}
+		if v, err := compile(string(s)); err == nil {
+			new(Validation).Validate(v, text)
+		}
+		if _, err := decode([]byte(text)); bound(t, string(s)).matches(text) && err != nil && !strings.Contains(err.Error(), "duplicate") {
+			t.Fatalf("%s allows %q, which is not JSON", s, text)
+		}
+		if shown := NewGrammar().Unbound(s); !jsontext.Value(shown).IsValid() {
+			t.Fatalf("%s became %s", s, shown)
+		}
+	})
+}

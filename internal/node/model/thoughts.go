@@ -1,0 +1,107 @@
+package model
+
+import (
+	"cmp"
+	"context"
+	"strings"
+
+	"larchmere.example/blindlot/internal/node/model/schema"
+)
+
+// A grammar binds all that the model writes, so one for the answer alone would keep a model from reasoning, and nobody would know.
+
+// thoughtMarks are what stands around a model's reasoning, as llama.cpp reads it.
+type thoughtMarks struct {
+	// before runs from the start of the model's turn to its reasoning, and ends with opener. after runs from there to its answer.
+	before, opener, after string
+}
+
+// learnThoughts has the server write the prompt that goes on from some reasoning and an answer. It returns nil if that has no reasoning.
+func learnThoughts(ctx context.Context, s *server) (*thoughtMarks, error) {
+	asked, err := render(ctx, s, []byte(`{"add_generation_prompt":false,"messages":[`+hello+`]}`))
+	if err != nil {
+		return nil, err
+	}
+	begun, err := render(ctx, s, []byte(`{"messages":[`+hello+`,{"role":"assistant","reasoning_content":"Zthought","content":"Zanswer"}]}`))
+	around := splitAt(begun, "Zthought", "Zanswer")
+	if around == nil || strings.TrimSpace(around[1]) == "" {
+		return nil, err
+	}
+	shared := 0
+	for shared < min(len(asked), len(around[0])) && asked[shared] == around[0][shared] {
+		shared++
+	}
+	opener := strings.TrimSpace(around[0])
+	opener = opener[max(strings.LastIndexAny(opener, "<[\n"), 0):]
+	return &thoughtMarks{before: strings.ToValidUTF8(around[0][shared:], ""), opener: opener, after: around[1]}, nil
+}
+
+// splitAt returns the parts of a text around some words, or nil unless it holds each of them once, in that order.
+func splitAt(text string, words ...string) (around []string) {
+	whole := text
+	for _, word := range words {
+		before, after, found := strings.Cut(text, word)
+		if !found || strings.Count(whole, word) > 1 {
+			return nil
+		}
+		around, text = append(around, before), after
+	}
+	return append(around, text)
+}
+
+// leadingMark returns the start of a text up to the end of a bracketed mark, if only white space comes before that.
+func leadingMark(text string) string {
+	if at := bracketed.FindStringIndex(text); at != nil && strings.TrimSpace(text[:at[0]]) == "" {
+		return text[:at[1]]
+	}
+	return ""
+}
+
+// grammar matches the reasoning that may follow a prompt.
+func (m *thoughtMarks) grammar(g *schema.Grammar, prompt string) string {
+	closing := strings.TrimRight(m.after, " \n")
+	closer := cmp.Or(leadingMark(closing), closing)
+	then := []string{schema.Literal(closing[len(closer):])}
+	for _, space := range m.after[len(closing):] { // any other white space would become part of the answer
+		then = append(then, schema.Literal(string(space))+"?")
+	}
+	thought := g.Through(strings.TrimSpace(closer), g.Either(schema.Row(then...)), false)
+	switch opening, may := m.opening(prompt); {
+	case !may:
+		return schema.Row()
+	case opening == "":
+		return thought
+	default:
+		return g.Either(schema.Row(schema.Literal(opening), thought), schema.Row())
+	}
+}
+
+// opening returns what a model writes after a prompt to begin its reasoning, and whether it may.
+// A template may have opened the reasoning itself, or closed it too, as a request's options say.
+func (m *thoughtMarks) opening(prompt string) (_ string, may bool) {
+	switch end := strings.TrimSpace(prompt); {
+	case strings.HasSuffix(end, strings.TrimSpace(m.after)):
+		return "", false
+	case strings.HasSuffix(end, m.opener):
+		return "", true
+	default:
+		return strings.TrimRight(m.before[overlap(prompt, m.before):], " \n"), true
+	}
+}
+
+// sample returns some reasoning that may follow a prompt.
+func (m *thoughtMarks) sample(prompt string) string {
+	if opening, may := m.opening(prompt); may {
+		return opening + "a" + m.after
+	}
+	return ""
+}
+
+// overlap returns the length of the longest start of next that a text ends with.
+func overlap(text, next string) int {
+	length := len(next)
+	for !strings.HasSuffix(text, next[:length]) {
+		length--
+	}
+	return length
+}
