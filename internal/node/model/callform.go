@@ -83,7 +83,7 @@ func callFormOf(write func(...chat.FunctionCall) string) *callForm {
 	}
 	f.mark = cmp.Or(leadingMark(f.open), strings.TrimSpace(f.open[:strings.IndexAny(f.open+"{", "[{")]))
 
-	calls := []chat.FunctionCall{{Name: "f", Arguments: `{"a":"x \"y\"\nz","b":[1,"c"],"d":{"e":2},"g":3,"h":true}`}}
+	calls := []chat.FunctionCall{{Name: "f", Arguments: `{"a":"x \"y\"\nz","b":[1,2],"d":{},"g":3,"h":true}`}}
 	if two := splitAt(write(first, chat.FunctionCall{Name: "Zother", Arguments: "{}"}), "Zlast", "Zother"); two != nil {
 		f.between = strings.TrimPrefix(two[1], afterValue)
 		calls = append(calls, chat.FunctionCall{Name: "f", Arguments: "{}"}, calls[0])

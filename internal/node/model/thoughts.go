@@ -72,7 +72,7 @@ func (m *thoughtMarks) grammar(g *schema.Grammar, prompt string) string {
 	case opening == "":
 		return thought
 	default:
-		return g.Either(schema.Row(schema.Literal(opening), thought), schema.Row())
+		return g.Either(schema.Row(g.Space(), schema.Literal(opening), thought), schema.Row())
 	}
 }
 

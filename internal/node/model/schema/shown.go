@@ -15,14 +15,15 @@ import (
 // Shown returns a tool's schema as llama.cpp's template is to show it to the model. It is the app's own, with its long numbers quoted.
 // Many templates show only the properties at the root, so it also lists there those that a reference or a union holds.
 func (g *Grammar) Shown(s chat.Schema) chat.Schema {
-	return g.rewrite(s, func(object) {})
+	return g.rewrite(s, func(object, Parameters) {})
 }
 
 // Unbound is Shown for a template whose calls only llama.cpp can read. That server makes its own grammar of what it shows, which
 // would force values. It reads nothing beside a "$ref", so one to any value hides each schema from it, and not from the model.
 func (g *Grammar) Unbound(s chat.Schema) chat.Schema {
-	return g.rewrite(s, func(root object) {
-		const anyValue = "#/x-any/additionalProperties"
+	return g.rewrite(s, func(root object, p Parameters) {
+		// Both allow any value. Between tags, the server reads the first as JSON, and the second as a text.
+		const anyJSON, anyText = "#/x-any/additionalProperties", "#/x-any/x-text"
 		hide := func(s object, ref string) {
 			if s["$ref"] != nil {
 				g.set(s, "x-ref", s["$ref"])
@@ -36,9 +37,14 @@ func (g *Grammar) Unbound(s chat.Schema) chat.Schema {
 			if len(leading) == i && slices.Contains(required, name) {
 				leading = append(leading, name)
 			}
-			if own, _ := properties[name].(object); own["type"] != "string" || branches(own) {
+			own, _ := properties[name].(object)
+			if own["type"] != "string" && own["type"] != "boolean" || !all(g.keys[identity(own)], func(name string) bool { return name == "type" || keywords[name] == nil }) {
 				hidden := g.copyOf(own)
-				hide(hidden, anyValue)
+				if a, err := p.Argument(name); err == nil && typesOf(a.members)&stringType != 0 && typesOf(a.members) != anyType {
+					hide(hidden, anyText)
+				} else {
+					hide(hidden, anyJSON)
+				}
 				properties[name] = hidden
 			}
 		}
@@ -47,8 +53,9 @@ func (g *Grammar) Unbound(s chat.Schema) chat.Schema {
 			root["required"] = leading
 		}
 		hide(root, "#/x-any")
-		value := g.keep(object{"description": "any value"})
-		g.set(root, "x-any", g.keep(object{"type": "object", "additionalProperties": value, "x-use": g.keep(object{"$ref": anyValue})}))
+		// The server resolves only the references that it finds from the root's.
+		g.set(root, "x-any", jsontext.Value(`{"type":"object","additionalProperties":{"description":"any value"},`+
+			`"x-text":{"type":["string","number","boolean","null","array","object"]},"x-uses":[{"$ref":"`+anyJSON+`"},{"$ref":"`+anyText+`"}]}`))
 	})
 }
 
@@ -61,7 +68,7 @@ func MayBeForced(text string) bool {
 }
 
 // rewrite lists all of a tool's properties at its root, and makes a further change.
-func (g *Grammar) rewrite(s chat.Schema, change func(root object)) chat.Schema {
+func (g *Grammar) rewrite(s chat.Schema, change func(root object, p Parameters)) chat.Schema {
 	members := g.Parameters(s).members
 	if len(s) == 0 {
 		return s
@@ -98,7 +105,7 @@ func (g *Grammar) rewrite(s chat.Schema, change func(root object)) chat.Schema {
 	if len(required) > len(children(root["required"])) {
 		g.set(root, "required", required)
 	}
-	change(root)
+	change(root, Parameters{g, members})
 	return chat.Schema(QuoteLongNumbers(string(g.encode(nil, root))))
 }
 
