@@ -105,7 +105,7 @@ func (d *llamaDialect) learnForms(ctx context.Context, s *server) (err error) {
 		}
 		return err == nil && said.String() == sample, err
 	}
-	works := false
+	var works bool
 	if d.thoughts, err = learnThoughts(ctx, s); d.thoughts != nil {
 		if works, err = repeats("", "{}"); !works {
 			d.thoughts = nil

@@ -147,7 +147,9 @@ func (r *reader) choices(schema any, beside int) [][]object {
 		return choices
 	}
 	// A schema that only leads to others is no part, so that all references to one definition come to the same members.
-	if all(r.keys[identity(s)], func(name string) bool { return keywords[name] == nil || name == "$ref" || slices.Contains(unionKeywords, name) }) {
+	if all(r.keys[identity(s)], func(name string) bool {
+		return keywords[name] == nil || name == "$ref" || slices.Contains(unionKeywords, name)
+	}) {
 		own = choices
 	}
 	for _, keyword := range r.keys[identity(s)] {

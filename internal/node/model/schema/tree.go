@@ -14,15 +14,6 @@ const maxTreeDepth = 48
 // asTree returns an expression that matches the same texts, and in which alternatives that start alike share that start.
 func asTree(re *syntax.Regexp) *syntax.Regexp { return branch([][]*syntax.Regexp{itemsOf(nil, re)}, 0) }
 
-// wordTree returns the tree that matches just these words.
-func wordTree(words []string) *syntax.Regexp {
-	list := &syntax.Regexp{Op: syntax.OpAlternate}
-	for _, word := range words {
-		list.Sub = append(list.Sub, &syntax.Regexp{Op: syntax.OpLiteral, Rune: []rune(word)})
-	}
-	return asTree(list)
-}
-
 // itemsOf appends what an expression matches in a row: classes of characters, repetitions and lists of alternatives.
 func itemsOf(items []*syntax.Regexp, re *syntax.Regexp) []*syntax.Regexp {
 	switch re.Op {

@@ -9,7 +9,7 @@ import (
 // each place on to all that may follow, and compares every new one with the rest, while all answers wait. A row of n optional
 // items thus takes n³ steps. This file bounds those steps from an expression's shape.
 
-// maxWays is the one limit on patterns, grammars and schemas, as the server gets them. So many ways take its square in steps.
+// maxWays is the limit on a pattern or grammar, as the server gets it. So many ways take its square in steps.
 const maxWays = 4096
 
 func checkWays(ways int) error {
