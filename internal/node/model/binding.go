@@ -3,7 +3,6 @@ package model
 import (
 	"context"
 	"errors"
-	"slices"
 	"strings"
 
 	"larchmere.example/blindlot/internal/node/model/schema"
@@ -49,6 +48,7 @@ func (d *llamaDialect) constraints(r *chat.Request, t *terms) error {
 		b.answer, r.ToolChoice = b.form.grammar(b.grammar, b.tools, t), &chat.ToolChoice{Mode: "none"}
 	default:
 		show, t.serverBindsCalls = b.grammar.Unbound, true
+		r.Stream = !r.Logprobs // its stream would leave out the probabilities of the calls' marks
 	}
 	for i := range r.Tools {
 		r.Tools[i].Function.Parameters = show(r.Tools[i].Function.Parameters)
@@ -59,35 +59,31 @@ func (d *llamaDialect) constraints(r *chat.Request, t *terms) error {
 	return nil
 }
 
-// bind gives a request its grammar, once its messages are as the server will get them.
-func (d *llamaDialect) bind(ctx context.Context, s *server, r *chat.Request, b *binding) error {
-	reasoning := schema.Row()
-	switch last := r.Messages[len(r.Messages)-1]; {
-	case d.thoughts == nil, last.Role == chat.Assistant && says(last):
-	case last.Role == chat.Assistant && last.ReasoningContent != "": // the model goes on with that reasoning
-		reasoning = d.thoughts.grammar(b.grammar, d.thoughts.opener)
-	default:
-		// Some templates look for a switch in the messages' words. None looks at a photo.
-		messages := slices.Clone(r.Messages)
-		for i, m := range messages {
-			if m.Content != nil && len(m.Content.Parts) > 0 {
-				messages[i].Content = &chat.Content{Parts: slices.DeleteFunc(slices.Clone(m.Content.Parts), func(p chat.Part) bool { return p.Text == nil })}
-			}
-		}
-		words := chat.Request{Messages: messages, Tools: r.Tools, ToolChoice: r.ToolChoice, ChatTemplateKwargs: r.ChatTemplateKwargs}
-		prompt, err := render(ctx, s, words.Encode())
+// bind gives a request its grammar, if it has one, once its messages are as the server will get them.
+// It returns the reader of the answer's reasoning, or nil if that is left to the server.
+func (d *llamaDialect) bind(ctx context.Context, s *server, r *chat.Request, t *terms) (thoughts *thoughtReader, _ error) {
+	b, parts, reasoning := t.binding, d.partsThoughts && !t.serverBindsCalls, schema.Row()
+	if d.thoughts != nil && (b != nil || parts) {
+		prompt, err := d.thoughts.promptEnd(ctx, s, r)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		reasoning = d.thoughts.grammar(b.grammar, prompt)
+		if b != nil {
+			reasoning = d.thoughts.grammar(b.grammar, prompt)
+		}
+		if parts {
+			thoughts = d.thoughts.reader(prompt)
+		}
 	}
-	r.Grammar = b.grammar.Root(schema.Row(reasoning, b.answer))
-	return nil
+	if b != nil {
+		r.Grammar = b.grammar.Root(schema.Row(reasoning, b.answer))
+	}
+	return thoughts, nil
 }
 
 // learnForms finds how the model writes reasoning and calls. It keeps each form only if the server, made to write a sample, hands over just the text that is due.
 func (d *llamaDialect) learnForms(ctx context.Context, s *server) (err error) {
-	repeats := func(fields, sample string) (bool, error) {
+	repeats := func(ctx context.Context, fields, sample string) (bool, error) {
 		var r chat.Request
 		var said strings.Builder
 		err := chat.Decode([]byte(`{"stream":true,"temperature":0,"max_tokens":512,"messages":[`+hello+`]`+fields+`}`), &r)
@@ -103,19 +99,24 @@ func (d *llamaDialect) learnForms(ctx context.Context, s *server) (err error) {
 				return nil
 			})
 		}
+		if ctx.Value(unpartedKey{}) != nil {
+			sample = written
+		}
 		return err == nil && said.String() == sample, err
 	}
 	var works bool
 	if d.thoughts, err = learnThoughts(ctx, s); d.thoughts != nil {
-		if works, err = repeats("", "{}"); !works {
+		if works, err = repeats(ctx, "", "{}"); !works {
 			d.thoughts = nil
+		} else if d.thoughts.areSimple() {
+			d.partsThoughts, err = repeats(unparted(ctx), "", "{}")
 		}
 	}
 	if err != nil && !declined(err) {
 		return err
 	}
 	if d.calls, err = learnCallForm(ctx, s); d.calls != nil && err == nil {
-		if works, err = repeats(`,"tool_choice":"none",`+trialTools, d.calls.sample()); !works {
+		if works, err = repeats(ctx, `,"tool_choice":"none",`+trialTools, d.calls.sample()); !works {
 			d.calls = nil
 		}
 	}

@@ -19,6 +19,7 @@ func learnDialect(ctx context.Context, s *server, model listedModel, want launch
 	var prompts promptReader
 	switch model.OwnedBy {
 	case launch.LlamaCPP:
+		s.isLlama = true
 		if model.Meta.Vocabulary == 0 {
 			return d, errors.New("llama.cpp does not say how many tokens its model has, so the node cannot find the control tokens: use build 9222")
 		}

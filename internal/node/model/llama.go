@@ -19,6 +19,8 @@ type llamaDialect struct {
 	// thoughts is nil if the server parts no reasoning from an answer, and calls if only the server can read the model's calls.
 	thoughts *thoughtMarks
 	calls    *callForm
+	// partsThoughts says that the node can part reasoning from an answer by itself.
+	partsThoughts bool
 }
 
 // declined reports whether the server has answered a request with an error.
@@ -57,10 +59,6 @@ func (d *llamaDialect) sampling(r *chat.Request, _ *terms) error {
 	// The server keeps a seed's low 32 bits, and takes all ones for "any seed", as apps mean by -1 alone.
 	if seed, err := strconv.ParseUint(string(r.Seed), 10, 64); err == nil && seed&math.MaxUint32 == math.MaxUint32 {
 		r.Seed = "0"
-	}
-	// It gives the probabilities of an answer with tools only if that is not streamed.
-	if r.Logprobs && len(r.Tools) > 0 {
-		r.Stream = false
 	}
 	moveEffort(r)
 	return nil

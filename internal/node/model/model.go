@@ -96,7 +96,10 @@ func connect(ctx context.Context, config *launch.Model, dial dialFunc) (*Engine,
 	if e.dialect, err = learnDialect(ctx, &e.server, first, want, e.tester.serves[textMedium]); err != nil {
 		return nil, err
 	}
-	if e.dialect.llama != nil {
+	if d := e.dialect.llama; d != nil {
+		if format := config.Option("--reasoning-format"); format == "none" || format == "deepseek-legacy" {
+			d.partsThoughts = false // the release wants the marks in the text
+		}
 		if e.guard, err = guardLlama(ctx, &e.server, config.Args); err != nil {
 			return nil, fmt.Errorf("keeping the model server from reusing prompts: %w", err)
 		}

@@ -37,6 +37,26 @@ type ending struct {
 	gathered chat.Gathered
 	// added holds the pieces of calls that the node has gathered after the server's last.
 	added chat.Output
+	// logprobs are those of tokens that have brought no output yet. They go with the next output, so that they never begin a reply.
+	logprobs *chat.Logprobs
+}
+
+// take notes an event, and passes on any output that it has.
+func (e *ending) take(event *chat.Completion, out reply) error {
+	if e.head.ID == "" {
+		e.head = chat.Completion{ID: event.ID, Created: event.Created, Model: event.Model}
+	}
+	e.usage, e.reason = cmp.Or(event.Usage, e.usage), cmp.Or(finishReason(event), e.reason)
+	if e.logprobs = appendLogprobs(e.logprobs, logprobsIn(event)); !hasTokens(event) {
+		return nil
+	}
+	delta, logprobs := output(event), e.logprobs
+	e.answered, e.logprobs = e.answered || answers(delta), nil
+	delta.ToolCalls = e.gathered.Add(chat.Choice{Delta: &delta, Logprobs: logprobs})
+	if e.gathered.Size() > maxWhole {
+		return errTruncated
+	}
+	return out.add(chat.Choice{Delta: e.terms.spell(delta), Logprobs: logprobs}, e)
 }
 
 // cutShort reports whether something other than the model's own choice ended the answer.
@@ -98,43 +118,37 @@ func (e *Engine) completionJob(ctx context.Context, q *node.Question, r *chat.Re
 				return err
 			}
 		}
-		var calls *callReader
-		if b := terms.binding; b != nil {
-			if err := e.dialect.llama.bind(ctx, &e.server, r, b); err != nil {
+		var thoughts *thoughtReader
+		if d := e.dialect.llama; d != nil {
+			var err error
+			if thoughts, err = d.bind(ctx, &e.server, r, terms); err != nil {
 				return err
 			}
-			if b.form != nil {
-				calls = b.form.reader(b.tools)
-			}
+		}
+		if thoughts != nil {
+			ctx = unparted(ctx)
+		}
+		var calls *callReader
+		if b := terms.binding; b != nil && b.form != nil {
+			calls = b.form.reader(b.tools)
 		}
 		end := &ending{terms: terms, contextTokens: e.server.contextTokens}
 		err := e.complete(ctx, owner, *r, func(event *chat.Completion) error {
 			if hasTokens(event) {
 				e.progressed(j)
 			}
+			thoughts.rewrite(event)
 			if err := calls.rewrite(event); err != nil {
 				return err
 			}
-			if end.head.ID == "" {
-				end.head = chat.Completion{ID: event.ID, Created: event.Created, Model: event.Model}
-			}
-			end.usage, end.reason = cmp.Or(event.Usage, end.usage), cmp.Or(finishReason(event), end.reason)
-			if !hasTokens(event) && (calls == nil || len(event.Choices) == 0 || event.Choices[0].Logprobs == nil) {
-				return nil
-			}
-			choice, delta := event.Choices[0], output(event)
-			end.answered = end.answered || answers(delta)
-			delta.ToolCalls = end.gathered.Add(choice)
-			if end.gathered.Size() > maxWhole {
-				return errTruncated
-			}
-			return out.add(chat.Choice{Delta: terms.spell(delta), Logprobs: choice.Logprobs}, end)
+			return end.take(event, out)
 		})
 		if err == nil {
 			err = end.judge()
 		}
-		if err == nil && answers(end.added) {
-			err = out.add(chat.Choice{Delta: terms.spell(end.added)}, end)
+		if err == nil && (answers(end.added) || end.logprobs != nil) {
+			end.gathered.Add(chat.Choice{Logprobs: end.logprobs})
+			err = out.add(chat.Choice{Delta: terms.spell(end.added), Logprobs: end.logprobs}, end)
 		}
 		if err != nil {
 			return err
@@ -200,8 +214,12 @@ func (r *eventReply) begin() string {
 
 func (r *eventReply) add(choice chat.Choice, e *ending) error {
 	delta := choice.Output()
-	delta.Role = r.begin()
-	r.buffer = chat.AppendEvent(r.buffer[:0], e.completion(chunkObject, chat.Choice{Delta: &delta, Logprobs: choice.Logprobs}))
+	delta.Role, r.buffer = r.begin(), r.buffer[:0]
+	if delta.Role != "" && choice.Logprobs != nil { // OpenAI's SDK for JavaScript would count the first event's log probabilities twice
+		r.buffer = chat.AppendEvent(r.buffer, e.completion(chunkObject, chat.Choice{Delta: &chat.Output{Role: delta.Role}}))
+		delta.Role = ""
+	}
+	r.buffer = chat.AppendEvent(r.buffer, e.completion(chunkObject, chat.Choice{Delta: &delta, Logprobs: choice.Logprobs}))
 	_, err := r.out.Write(r.buffer)
 	return err
 }

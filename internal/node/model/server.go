@@ -3,6 +3,7 @@ package model
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/wire/chat"
@@ -51,6 +53,8 @@ type server struct {
 	progress      progress
 	// namesMedia says that the server takes a name for each photo and recording, as vLLM does.
 	namesMedia bool
+	// isLlama says that the server is llama.cpp, for which the node applies stop strings itself.
+	isLlama bool
 	// slots is set in the tester's way to a llama.cpp that caches, so that a test saves the chat whose slot it takes.
 	slots *slotTable
 	// steps counts the progress of all answers, and open the calls that have not ended.
@@ -66,6 +70,7 @@ type call struct {
 	watchdog *time.Timer
 	resp     *http.Response
 	stretch  stretch
+	stopper  stopper
 }
 
 // call returns a successful response's call, which the caller must end. A nil body makes a GET.
@@ -177,7 +182,26 @@ func (s *server) models(ctx context.Context) ([]listedModel, error) {
 type streamed struct {
 	*chat.Request
 	placement
-	ReturnProgress bool `json:"return_progress"`
+	// These are llama.cpp's own.
+	ReturnProgress  bool   `json:"return_progress"`
+	TimingsPerToken bool   `json:"timings_per_token,omitzero"`
+	Probabilities   int    `json:"n_probs,omitzero"`
+	ReasoningFormat string `json:"reasoning_format,omitzero"`
+}
+
+// forLlama has llama.cpp stream each token as the model wrote it, and returns the stop strings, which are left to the node.
+func (s *streamed) forLlama(ctx context.Context) (stops []string) {
+	if ctx.Value(unpartedKey{}) != nil {
+		s.ReasoningFormat = "none"
+	}
+	// The server refuses to stream "logprobs" beside tools, and gives none at all for a "top_logprobs" of 0.
+	if s.Logprobs {
+		const serversDefault = 20
+		s.Probabilities = max(*cmp.Or(s.TopLogprobs, new(serversDefault)), 1)
+		s.Logprobs, s.TopLogprobs = false, nil
+	}
+	stops, s.Stop, s.TimingsPerToken = s.Stop, nil, len(s.Stop) > 0
+	return stops
 }
 
 // complete is completeAt for a question of the node's own, which reuses nothing.
@@ -239,11 +263,25 @@ func (s *server) completeOnce(ctx context.Context, at placement, r chat.Request,
 	if s.namesMedia {
 		options = append(options, at.namingMedia())
 	}
-	c, err := s.call(ctx, chat.Path, chat.Encode(streamed{Request: &r, placement: at, ReturnProgress: true}, r.Size(), options...))
+	request := streamed{Request: &r, placement: at, ReturnProgress: true}
+	var stops []string
+	if s.isLlama {
+		stops = request.forLlama(ctx)
+	}
+	c, err := s.call(ctx, chat.Path, chat.Encode(request, r.Size(), options...))
 	if err != nil {
 		return err
 	}
 	defer c.end()
+	c.stopper.stops = stops
+	if err := c.readAnswer(each); !errors.Is(err, errStopped) {
+		return err
+	}
+	return nil
+}
+
+// readAnswer passes on the events of a chat's answer, or the whole of one that is not streamed.
+func (c *call) readAnswer(each func(*chat.Completion) error) error {
 	if strings.HasPrefix(c.resp.Header.Get("Content-Type"), chat.JSONType) {
 		whole, err := c.readAll()
 		if err != nil {
@@ -299,14 +337,25 @@ func (c *call) event(data []byte, each func(*chat.Completion) error) (last bool,
 		}
 		last = true
 	}
-	if !last && !hasTokens(event) && len(event.PromptProgress) == 0 && event.Usage == nil {
+	if !last && !hasTokens(event) && len(logprobsIn(event)) == 0 && len(event.PromptProgress) == 0 && event.Usage == nil {
 		return false, nil // a server can keep a dead answer's connection alive for ever
 	}
 	c.steps.Add(1)
 	c.progress.note(&c.stretch, event)
 	c.watchdog.Stop()
 	defer c.watchdog.Reset(c.stall)
+	if c.stopper.rewrite(event) {
+		event.Usage = cmp.Or(event.Usage, usageSoFar(data))
+		return true, cmp.Or(each(event), errStopped)
+	}
 	return last, each(event)
+}
+
+func logprobsIn(event *chat.Completion) []jsontext.Value {
+	if len(event.Choices) == 0 || event.Choices[0].Logprobs == nil {
+		return nil
+	}
+	return event.Choices[0].Logprobs.Content
 }
 
 func finishReason(event *chat.Completion) string {

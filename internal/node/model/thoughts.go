@@ -3,9 +3,11 @@ package model
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strings"
 
 	"larchmere.example/blindlot/internal/node/model/schema"
+	"larchmere.example/blindlot/internal/wire/chat"
 )
 
 // A grammar binds all that the model writes, so one for the answer alone would keep a model from reasoning, and nobody would know.
@@ -55,6 +57,25 @@ func leadingMark(text string) string {
 		return text[:at[1]]
 	}
 	return ""
+}
+
+// promptEnd returns a request's prompt, or as much of its end as tells whether reasoning may follow.
+func (m *thoughtMarks) promptEnd(ctx context.Context, s *server, r *chat.Request) (string, error) {
+	switch last := r.Messages[len(r.Messages)-1]; {
+	case last.Role == chat.Assistant && says(last):
+		return m.after, nil
+	case last.Role == chat.Assistant && last.ReasoningContent != "": // the model goes on with that reasoning
+		return m.opener, nil
+	}
+	// Some templates look for a switch in the messages' words. None looks at a photo.
+	messages := slices.Clone(r.Messages)
+	for i, message := range messages {
+		if c := message.Content; c != nil && len(c.Parts) > 0 {
+			messages[i].Content = &chat.Content{Parts: slices.DeleteFunc(slices.Clone(c.Parts), func(p chat.Part) bool { return p.Text == nil })}
+		}
+	}
+	words := chat.Request{Messages: messages, Tools: r.Tools, ToolChoice: r.ToolChoice, ChatTemplateKwargs: r.ChatTemplateKwargs}
+	return render(ctx, s, words.Encode())
 }
 
 // grammar matches the reasoning that may follow a prompt.
