@@ -1,7 +1,10 @@
 package model
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -150,21 +153,81 @@ func (e escaper) text(text string) string {
 	return text
 }
 
-// messages escapes all that people, models and tools have said. Schemas stay as they are, since answers must meet them.
-func (e escaper) messages(r *chat.Request, _ *terms) error {
-	for i := range r.Tools {
-		r.Tools[i].Function.Description = e.text(r.Tools[i].Function.Description)
+// refuse fails if a word that must stay as it is holds the spelling of a control token.
+func (e escaper) refuse(field string, word chat.Name) error {
+	if e.text(string(word)) != string(word) {
+		return fmt.Errorf("%q holds the spelling of one of the model's control tokens: remove it", field)
 	}
+	return nil
+}
+
+// options refuses the words that a template may copy from a request's options.
+func (e escaper) options(r *chat.Request, _ *terms) error {
+	inTemplate := cmp.Or(r.ChatTemplateKwargs, new(chat.TemplateOptions))
+	return cmp.Or(e.refuse("reasoning_effort", r.ReasoningEffort), e.refuse("reasoning_effort", inTemplate.ReasoningEffort))
+}
+
+// tools escapes what a template shows of each tool. The schema of an answer is not shown.
+func (e escaper) tools(r *chat.Request, _ *terms) error {
+	for i := range r.Tools {
+		f := &r.Tools[i].Function
+		f.Description = e.text(f.Description)
+		var err error
+		f.Parameters, err = e.schema(f.Parameters, mayCall(r))
+		if err = cmp.Or(e.refuse("name", f.Name), err); err != nil {
+			return fmt.Errorf("tools[%d]: %w", i, err)
+		}
+	}
+	return nil
+}
+
+// schema escapes each string in a schema. If the server makes the calls' grammar of it, a joiner in a name or value would reach the app,
+// so only annotations are escaped then, and any other such string is refused.
+func (e escaper) schema(s chat.Schema, serverBinds bool) (chat.Schema, error) {
+	var out chat.Schema
+	in, copied := jsontext.NewDecoder(bytes.NewReader(s)), 0
+	for in.PeekKind() != 0 {
+		if in.PeekKind() != '"' {
+			_, _ = in.ReadToken() // a Schema is valid JSON
+			continue
+		}
+		written, _ := in.ReadValue()
+		text, _ := jsontext.AppendUnquote(nil, written)
+		escaped := e.text(string(text))
+		if escaped == string(text) {
+			continue
+		}
+		if serverBinds && !isAnnotation(in.StackPointer()) {
+			return nil, errors.New(`a name or value in its "parameters" holds the spelling of one of the model's control tokens: remove it`)
+		}
+		end := int(in.InputOffset())
+		out, copied = append(append(out, s[copied:end-len(written)]...), quoted(escaped)...), end
+	}
+	return append(out, s[copied:]...), nil
+}
+
+var (
+	annotationPlace = regexp.MustCompile(`/(description|title|\$comment|default|examples/\d+)$`)
+	valuePlace      = regexp.MustCompile(`/(const|enum/\d+)/`)
+)
+
+// isAnnotation reports whether the string at a place in a schema is sure to bind no value.
+func isAnnotation(at jsontext.Pointer) bool {
+	return annotationPlace.MatchString(string(at)) && !valuePlace.MatchString(string(at))
+}
+
+// messages escapes all that people, models and tools have said.
+func (e escaper) messages(r *chat.Request, _ *terms) error {
 	for i := range r.Messages {
 		m := &r.Messages[i]
-		m.ReasoningContent = e.text(m.ReasoningContent)
+		m.Name, m.ReasoningContent = chat.Name(e.text(string(m.Name))), e.text(m.ReasoningContent)
 		for j := range m.ToolCalls {
 			// A template writes the arguments again, without needless escapes such as \u003c.
 			call := &m.ToolCalls[j].Function
-			if plain, err := jsontext.AppendFormat(nil, []byte(call.Arguments), jsontext.AllowDuplicateNames(true)); err == nil && e.text(string(plain)) != string(plain) {
+			if plain, err := jsontext.AppendFormat(nil, []byte(call.Arguments), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)); err == nil && e.text(string(plain)) != string(plain) {
 				call.Arguments = string(plain)
 			}
-			call.Arguments = e.text(call.Arguments)
+			call.Name, call.Arguments = chat.Name(e.text(string(call.Name))), e.text(call.Arguments)
 		}
 		if m.Content == nil {
 			continue

@@ -45,7 +45,7 @@ func (d dialect) translate(r *chat.Request, maxTokens int) (*terms, error) {
 	case d.vLLM:
 		steps = append(steps, forVLLM)
 	}
-	for _, step := range append(steps, d.escaper.messages, pairResults) {
+	for _, step := range append(steps, d.escaper.options, d.escaper.tools, d.escaper.messages, pairResults) {
 		if err := step(r, t); err != nil {
 			return nil, err
 		}
