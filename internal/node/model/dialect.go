@@ -96,19 +96,7 @@ func functionsAsTools(r *chat.Request, t *terms) error {
 			r.ParallelToolCalls, t.functions = new(false), true
 		}
 	}
-	lastCall := ""
-	for i := range r.Messages {
-		m := &r.Messages[i]
-		if m.FunctionCall != nil {
-			lastCall = fmt.Sprintf("func%05d", i)
-			m.ToolCalls = append(m.ToolCalls, chat.ToolCall{ID: lastCall, Type: "function", Function: *m.FunctionCall})
-			m.FunctionCall = nil
-		}
-		if m.Role == chat.FunctionRole {
-			m.Role, m.ToolCallID = chat.ToolRole, cmp.Or(lastCall, fmt.Sprintf("func%05d", i))
-		}
-	}
-	return nil
+	return identifyFunctions(r.Messages)
 }
 
 // narrowTools turns the choice of one tool, which llama.cpp reads as "auto", into that tool alone and a call that is required.

@@ -2,6 +2,7 @@ package model
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"larchmere.example/blindlot/internal/wire/chat"
@@ -122,4 +123,31 @@ func nextToAnswer(calls []*madeCall) *madeCall {
 		return 1
 	})
 	return calls[min(at, len(calls)-1)]
+}
+
+// identifyFunctions turns the older form of calls and results, which pairs them by the function's name, into the one with IDs.
+func identifyFunctions(messages []chat.Message) error {
+	var open []chat.ToolCall         // made since the user last spoke, and with no result yet
+	latest := map[chat.Name]string{} // a result with no name answers the latest call of all
+	for i := range messages {
+		m, fresh := &messages[i], fmt.Sprintf("func%05d", i)
+		if m.FunctionCall != nil {
+			m.ToolCalls, m.FunctionCall = append(m.ToolCalls, chat.ToolCall{ID: fresh, Type: "function", Function: *m.FunctionCall}), nil
+		}
+		for _, call := range m.ToolCalls {
+			open, latest[call.Function.Name], latest[""] = append(open, call), call.ID, call.ID
+		}
+		if m.Role == chat.FunctionRole {
+			m.Role, m.ToolCallID = chat.ToolRole, cmp.Or(latest[m.Name], fresh)
+			if at := slices.IndexFunc(open, func(call chat.ToolCall) bool { return call.Function.Name == m.Name }); at >= 0 {
+				m.ToolCallID = open[at].ID
+			} else if m.ToolCallID == fresh && len(open) > 1 {
+				return fmt.Errorf("messages[%d] is the result of a function that was not called, and would pass for that of another", i)
+			}
+		}
+		if m.Role == chat.User || m.Role == chat.ToolRole {
+			open = slices.DeleteFunc(open, func(call chat.ToolCall) bool { return m.Role == chat.User || call.ID == m.ToolCallID })
+		}
+	}
+	return nil
 }
