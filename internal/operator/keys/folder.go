@@ -52,8 +52,8 @@ func (f *folder) read() (map[Name][]byte, error) {
 // replace makes the folder hold what wanted returns, durably. It reads every file, so it
 // also mends those that have been damaged or removed. It calls wanted only once it is
 // the one writer, so that a slow caller cannot bring back an erased key. wanted is given what the
-// folder holds, and keeps a file as it is by listing it with a nil secret.
-func (f *folder) replace(ctx context.Context, wanted func(present map[Name][]byte) map[Name][]byte) error {
+// folder holds, and keeps a file as it is by listing it with a nil secret. If it gives an error too, keys are only erased.
+func (f *folder) replace(ctx context.Context, wanted func(present map[Name][]byte) (map[Name][]byte, error)) error {
 	select {
 	case f.writing <- struct{}{}:
 		defer func() { <-f.writing }()
@@ -64,12 +64,15 @@ func (f *folder) replace(ctx context.Context, wanted func(present map[Name][]byt
 	if err != nil {
 		return err
 	}
-	secrets := wanted(present)
+	secrets, unready := wanted(present)
 	for name := range present {
 		if _, keep := secrets[name]; !keep {
 			f.synced = false
 			err = errors.Join(err, os.Remove(f.file(name)))
 		}
+	}
+	if unready != nil {
+		return errors.Join(err, unready)
 	}
 	for name, secret := range secrets {
 		if secret != nil && !bytes.Equal(present[name], secret) {

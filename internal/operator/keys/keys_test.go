@@ -40,6 +40,9 @@ type site struct {
 	party    *mtlstest.Party
 	machines []*machine
 	files    mtls.Files // the coordinator's
+	// configured is what the machines' configs list.
+	configured []serve.Endpoint
+	stopLog    func()
 
 	mu      sync.Mutex
 	logged  *manifest.Manifest
@@ -64,7 +67,7 @@ func newSite(t *testing.T, zones string) *site {
 	s.files = s.party.Files(mtls.Log, "log")
 	s.Coordinator = NewCoordinator(mtls.Gateway, must(mtls.Load(s.files)), quiet)
 	s.SetMachines(s.endpoints())
-	s.background(s.Run)
+	s.stopLog = s.background(s.Run)
 	return s
 }
 
@@ -90,7 +93,7 @@ func (s *site) start(indexes ...int) {
 	for _, i := range indexes {
 		m := s.machines[i]
 		id := s.party.Identity(mtls.Gateway, m.Name)
-		ring := must(OpenRing(Gateway, RingConfig{DataDir: m.dir, Seed: m.seed, ID: id, Manifests: s.latest, Log: quiet}))
+		ring := must(OpenRing(Gateway, RingConfig{DataDir: m.dir, Seed: m.seed, Peers: s.configured, ID: id, Manifests: s.latest, Log: quiet}))
 		m.ring = ring
 		m.stop = s.background(ring.Run, func(ctx context.Context) { _ = serve.HTTP(ctx, m.Addr, id.ServerConfig(), ring.Handler()) })
 	}
@@ -219,7 +222,7 @@ func TestAMachineWhoseDiskHangsStillGetsNewKeys(t *testing.T) {
 	s := newSite(t, "abc")
 	s.start(0, 1, 2)
 	hung := s.machines[2].ring
-	s.eventually("the machine knows its peers", func() bool { return hung.peers.all() != nil })
+	s.eventually("the machine knows its peers", func() bool { return hung.peers.roster().Machines != nil })
 	hung.folder.writing <- struct{}{} // as a write that never returns
 	var listed []Name
 	for range 3 {
@@ -248,7 +251,7 @@ func TestAWrongSecretIsNeverTaken(t *testing.T) {
 	right, wrong := must(Gateway.hold(bytes.Repeat([]byte{1}, 32), 1)), must(Gateway.hold(bytes.Repeat([]byte{2}, 32), 1))
 	s.machines[0].ring.change(func(keys map[Name]held[*ohttp.PrivateKey]) { keys[right.public.Name()] = wrong })
 	s.start(1)
-	s.eventually("the first machine knows its peers", func() bool { return s.machines[0].ring.peers.all() != nil })
+	s.eventually("the first machine knows its peers", func() bool { return s.machines[0].ring.peers.roster().Machines != nil })
 	ring := s.machines[1].ring
 	ring.fetch(t.Context(), []Name{right.public.Name()}, s.endpoints()[:1])
 	if n := len(ring.Keys().keys); n > 0 {

@@ -7,9 +7,6 @@ import (
 	"io"
 	"iter"
 	"net/http"
-	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"larchmere.example/blindlot/internal/server/mtls"
@@ -60,6 +57,8 @@ type storeOrder struct {
 type secret struct {
 	Name   Name   `json:"name"`
 	Secret []byte `json:"secret"`
+	// Removed are those who must not have it. The receiver may have an old folder, and no log to tell it.
+	Removed mtls.Removals `json:"removed,omitempty"`
 }
 
 func call[Reply any](ctx context.Context, client *http.Client, removed mtls.Removals, to serve.Endpoint, path string, request any) (reply Reply, err error) {
@@ -100,55 +99,16 @@ func handle[Request, Reply any](answer func(*http.Request, Request) (Reply, erro
 	})
 }
 
-// peers is the machines of a ring's role, as a replica of the log last listed them.
-type peers struct {
-	client   *http.Client
-	self     string
-	machines atomic.Pointer[[]serve.Endpoint]
-
-	mu sync.Mutex
-	// removed only grows, so that a replica of the log with an old folder lets nobody back in.
-	removed mtls.Removals
-}
-
-// exclude adds to the removed machines, and returns them all.
-func (p *peers) exclude(more mtls.Removals) mtls.Removals {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.removed = p.removed.With(more)
-	return p.removed
-}
-
-// learn replaces the list, and reports whether it has changed.
-func (p *peers) learn(machines []serve.Endpoint) bool {
-	before := p.machines.Swap(&machines)
-	return before == nil || !slices.Equal(*before, machines)
-}
-
-func (p *peers) all() []serve.Endpoint {
-	if machines := p.machines.Load(); machines != nil {
-		return *machines
-	}
-	return nil
-}
-
-func (p *peers) others() []serve.Endpoint {
-	return slices.DeleteFunc(slices.Clone(p.all()), func(e serve.Endpoint) bool { return e.Name == p.self })
-}
-
-// Peers returns the other machines of the ring's role, as the log last listed them.
-func (r *Ring[K]) Peers() []serve.Endpoint { return r.peers.others() }
-
 // ask asks all the machines at once, so that a dead one delays nothing, and yields each
 // reply as it comes. A failed call yields nothing of use.
-func (p *peers) ask(ctx context.Context, machines []serve.Endpoint, names []Name) iter.Seq[[]secret] {
+func ask(ctx context.Context, client *http.Client, machines []serve.Endpoint, names []Name) iter.Seq[[]secret] {
 	return func(yield func([]secret) bool) {
 		ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 		defer cancel()
 		replies := make(chan []secret, len(machines))
 		for _, machine := range machines {
 			go func() {
-				reply, _ := call[[]secret](ctx, p.client, nil, machine, secretsPath, names) // the caller asks again for what is still missing
+				reply, _ := call[[]secret](ctx, client, nil, machine, secretsPath, names) // the caller asks again for what is still missing
 				replies <- reply
 			}()
 		}
@@ -163,9 +123,9 @@ func (p *peers) ask(ctx context.Context, machines []serve.Endpoint, names []Name
 // Fetch gets one private key from machines of its role, as one of their peers would. It is
 // for drills and tests that play a dishonest operator, so id must be a listed machine's.
 func Fetch[K any](ctx context.Context, kind Kind[K], id *mtls.Identity, machines []serve.Endpoint, name Name) (key K, err error) {
-	p := peers{client: id.HTTPClient(kind.Role)}
-	defer p.client.CloseIdleConnections()
-	for reply := range p.ask(ctx, machines, []Name{name}) {
+	client := id.HTTPClient(kind.Role)
+	defer client.CloseIdleConnections()
+	for reply := range ask(ctx, client, machines, []Name{name}) {
 		for _, s := range reply {
 			if h, err := kind.hold(s.Secret, name.Epoch); err == nil && h.public.Name() == name {
 				return h.key, nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -41,7 +42,9 @@ type RingConfig struct {
 	DataDir config.Path
 	// Seed is optional. It names the secret from which the first release derived its
 	// keys, and serves only to take over those that the manifest still lists.
-	Seed      config.Path
+	Seed config.Path
+	// Peers are the other machines of the role, as the config lists them.
+	Peers     []serve.Endpoint
 	ID        *mtls.Identity
 	Manifests Manifests
 	Log       *slog.Logger
@@ -55,6 +58,7 @@ type Ring[K any] struct {
 	log       *slog.Logger
 	folder    *folder
 	peers     *peers
+	client    *http.Client
 	// wake has Run look for missing keys now.
 	wake chan struct{}
 
@@ -94,8 +98,8 @@ func OpenRing[K any](kind Kind[K], c RingConfig) (*Ring[K], error) {
 	r := &Ring[K]{
 		kind: kind, id: c.ID, manifests: c.Manifests, log: c.Log,
 		folder: newFolder(filepath.Join(string(c.DataDir), "keys")),
-		peers:  &peers{client: c.ID.HTTPClient(kind.Role), self: c.ID.Self().Name},
-		wake:   make(chan struct{}, 1), notFromSeed: map[Name]bool{}, unread: map[Name]bool{},
+		peers:  openPeers(c.ID.Self().Name, string(c.DataDir), c.Peers), client: c.ID.HTTPClient(kind.Role),
+		wake: make(chan struct{}, 1), notFromSeed: map[Name]bool{}, unread: map[Name]bool{},
 	}
 	if c.Seed != "" {
 		seed, err := config.Secret(c.Seed)
@@ -150,7 +154,7 @@ func (r *Ring[K]) CatchUp(ctx context.Context) {
 
 // Run fetches the keys that manifests list, and erases those that have ended, until ctx ends.
 func (r *Ring[K]) Run(ctx context.Context) {
-	defer r.peers.client.CloseIdleConnections()
+	defer r.client.CloseIdleConnections()
 	retry := periodic.NewTicker(ctx, retryEvery)
 	defer retry.Stop()
 	// The disk has a goroutine of its own, so that a machine whose disk hangs still gets new keys.
@@ -225,9 +229,10 @@ func (r *Ring[K]) fetch(ctx context.Context, names []Name, from []serve.Endpoint
 	if len(missing) == 0 {
 		return
 	}
-	for reply := range r.peers.ask(ctx, from, missing) {
+	for reply := range ask(ctx, r.client, from, missing) {
 		for _, s := range reply {
 			if slices.Contains(missing, s.Name) {
+				r.peers.heed(s.Removed)
 				r.take(s.Name, s.Secret)
 			}
 		}
@@ -310,13 +315,13 @@ func (r *Ring[K]) change(edit func(map[Name]held[K])) {
 // store makes the folder hold exactly the ring's keys, and returns their public halves.
 func (r *Ring[K]) store(ctx context.Context) ([]Public, error) {
 	var stored []Public
-	err := r.folder.replace(ctx, func(present map[Name][]byte) map[Name][]byte {
+	err := r.folder.replace(ctx, func(present map[Name][]byte) (map[Name][]byte, error) {
 		secrets := r.takeUnread(present)
 		for name, h := range r.Keys().keys {
 			secrets[name] = h.secret
 			stored = append(stored, h.public)
 		}
-		return secrets
+		return secrets, r.peers.store() // no key is on disk before the removals that came with it
 	})
 	return stored, err
 }

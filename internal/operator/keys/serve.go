@@ -3,7 +3,6 @@ package keys
 import (
 	"net/http"
 	"runtime"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -91,8 +90,7 @@ func (r *Ring[K]) serveStore(req *http.Request, order storeOrder) ([]Public, err
 	if len(order.Fetch) > maxKeysAtOnce {
 		return nil, errTooManyKeys
 	}
-	r.peers.exclude(order.Removed)
-	if r.peers.learn(order.Machines) {
+	if r.peers.learn(roster{order.Machines, order.Removed}) {
 		nudge(r.wake)
 	}
 	r.fetch(req.Context(), order.Fetch, []serve.Endpoint{order.From})
@@ -106,7 +104,7 @@ func (r *Ring[K]) serveStore(req *http.Request, order storeOrder) ([]Public, err
 // serveSecrets refuses a machine that the log no longer lists, whatever its certificate says.
 func (r *Ring[K]) serveSecrets(req *http.Request, names []Name) ([]secret, error) {
 	caller := mtls.Caller(req).Name
-	if !slices.ContainsFunc(r.peers.all(), func(e serve.Endpoint) bool { return e.Name == caller }) {
+	if !r.peers.lists(caller) {
 		return nil, problem.New(problem.Forbidden, "the log does not list %s as a %s", caller, r.kind.Role)
 	}
 	if len(names) > maxKeysAtOnce {
@@ -114,13 +112,15 @@ func (r *Ring[K]) serveSecrets(req *http.Request, names []Name) ([]secret, error
 	}
 	// The keys are read first, since a machine is excluded before the keys that it must not have arrive.
 	keys := r.Keys().keys
-	if r.peers.exclude(r.id.Removals(r.kind.Role)).Refuse(req.TLS) {
+	r.peers.exclude(r.id.Removals(r.kind.Role))
+	removed := r.peers.roster().Removed
+	if removed.Refuse(req.TLS) {
 		return nil, problem.New(problem.Forbidden, "%s has been removed or replaced", caller)
 	}
 	var secrets []secret
 	for _, name := range names {
 		if h, ok := keys[name]; ok {
-			secrets = append(secrets, secret{name, h.secret})
+			secrets = append(secrets, secret{name, h.secret, removed})
 		}
 	}
 	return secrets, nil
