@@ -93,6 +93,20 @@ func TestWhatIssuersSayAroundMidnightDoesNotCountForTheNewDay(t *testing.T) {
 	}
 }
 
+func TestARefusalJustAfterMidnightCountsForTheNewDay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t, 10)
+		p := f.newPhone()
+		f.await(0, 16)
+		p.askAll()
+		f.await(1, 0)
+		must(f.takeAt(0, 10)) // another device
+		if got, told := p.askAll(), p.count().Left; got != 0 || told != 0 {
+			t.Errorf("it had %d answers, and then said that %d were left", got, told)
+		}
+	})
+}
+
 func TestAReserveThatComesDuePaysForTheNext(t *testing.T) {
 	simulate(t, func(f *fleet, quota int) {
 		p := f.newPhone()

@@ -154,7 +154,9 @@ func (f *fleet) exchange(r phonewallet.Request) error {
 	w, req := httptest.NewRecorder(), httptest.NewRequest(method, r.Path, bytes.NewReader(r.Body))
 	req.Header = r.Header
 	f.issuers[rand.N(len(f.issuers))].publicHandler().ServeHTTP(w, req)
-	if w.Code/100 != 2 {
+	if w.Code == http.StatusTooManyRequests {
+		return phonewallet.NewQuotaError(problem.Read(w.Result()), w.Header())
+	} else if w.Code/100 != 2 {
 		return problem.Read(w.Result())
 	}
 	return r.Accept(w.Header(), must(io.ReadAll(w.Body)))

@@ -4,7 +4,9 @@ import (
 	"context"
 	"maps"
 	"math"
+	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	"larchmere.example/blindlot/internal/phone/device"
@@ -15,8 +17,20 @@ import (
 // anyQuota stands for a quota that no issuer has told the device. It limits nothing.
 const anyQuota token.Quota = math.MaxUint32
 
-// midnightLag is how long after the device's midnight the issuers' day may still be the old one.
-const midnightLag = 15 * time.Minute
+// A QuotaError is an issuer's word that the account has had a day's tokens.
+type QuotaError struct {
+	error
+	// renewsIn is the time until the issuer's day ends, or zero if it has not said.
+	renewsIn time.Duration
+}
+
+// NewQuotaError adds to a refusal what its header says.
+func NewQuotaError(refusal error, h http.Header) QuotaError {
+	seconds, _ := strconv.ParseUint(h.Get("Retry-After"), 10, 17) // about a day and a half at most, and zero if it is no number
+	return QuotaError{refusal, time.Duration(seconds) * time.Second}
+}
+
+func (e QuotaError) Unwrap() error { return e.error }
 
 func dayOf(now time.Time) int64 { return now.Unix() / (24 * 60 * 60) }
 
@@ -44,29 +58,30 @@ func withoutRefused(need Need, known device.Quota, m *manifest.Manifest, now tim
 
 // A purchase is one request for tokens that an issuer has judged.
 type purchase struct {
-	epoch   uint32 // of the key in use
-	need    Need
-	matured int // tokens of the reserve that the request had charged to today
-	tokens  []device.Token
-	balance token.Balance
-	refused bool // the issuer said that the quota is used up
+	epoch    uint32 // of the key in use
+	need     Need
+	matured  int // tokens of the reserve that the request had charged to today
+	tokens   []device.Token
+	balance  token.Balance
+	refused  bool          // the issuer said that the quota is used up
+	renewsIn time.Duration // by that refusal
 }
 
-// day returns the day of quota that an issuer's reply is about. A refusal does not say, so one that comes just after midnight counts
-// for the day before, unless issuers have begun the new one. Otherwise the device would say all day that no question is left.
-func (p purchase) day(known device.Quota, now time.Time) int64 {
+// day returns the day of quota that an issuer's reply is about. The issuers' day ends a little after the device's,
+// so a refusal counts for the day whose end it names.
+func (p purchase) day(now time.Time) int64 {
 	switch {
 	case !p.refused:
 		return int64(p.balance.Day)
-	case known.Day == dayOf(now):
-		return known.Day
+	case p.renewsIn == 0:
+		return dayOf(now)
 	}
-	return dayOf(now.Add(-midnightLag))
+	return min(dayOf(now), dayOf(now.Add(p.renewsIn-12*time.Hour)))
 }
 
 // note brings what a device knows of its quota up to date.
 func (p purchase) note(known *device.Quota, now time.Time) {
-	before, day := *known, p.day(*known, now)
+	before, day := *known, p.day(now)
 	if before.Ahead == nil {
 		known.Ahead = map[uint32]int{}
 	}

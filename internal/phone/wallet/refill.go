@@ -152,6 +152,8 @@ func (r *Refiller) buy(ctx context.Context, m *manifest.Manifest, need Need, ren
 	err = r.issue(ctx, m, account, &p)
 	r.unsaved = p.tokens
 	if p.refused = errors.Is(err, problem.QuotaExceeded); p.refused {
+		refusal, _ := errors.AsType[QuotaError](err)
+		p.renewsIn = refusal.renewsIn
 		_ = device.UpdateRefills(ctx, r.Storage, func(known *device.Refills) { p.note(known.QuotaAt(r.Home), r.Now()) }) // or it asks again
 	}
 	if err != nil {
