@@ -91,7 +91,7 @@ func (v *Verifier) Verify(ctx context.Context, raw string, now time.Time) (Accou
 		return Account{}, unauthorized("malformed-or-other-algorithm")
 	}
 	var payload []byte
-	err = v.authenticate(ctx, parsed.Signatures[0].Header, func(k jose.JSONWebKey) bool {
+	err = v.authenticate(ctx, raw, parsed.Signatures[0].Header, func(k jose.JSONWebKey) bool {
 		var err error
 		payload, err = parsed.Verify(k.Key)
 		return err == nil

@@ -242,11 +242,10 @@ func TestAKeyThatChangesJustAfterAReadSignsNobodyOut(t *testing.T) {
 		p.minter.Store(second)
 		expect(second, nil)
 
-		// A known key ID waits for no read, and still brings one on.
+		// The third key takes the ID of the second.
 		time.Sleep(time.Second)
 		p.minter.Store(third)
-		expect(third, problem.Unauthorized)
-		time.Sleep(minRefreshGap)
+		expect(third, nil)
 		expect(second, problem.Unauthorized)
 
 		began, before := time.Now(), p.reads.Load()
@@ -262,17 +261,15 @@ func TestAKeyThatChangesJustAfterAReadSignsNobodyOut(t *testing.T) {
 	})
 }
 
-// journal/bugs/new-provider-key-signs-out.md says why this is left.
-func TestKnownIssueANewKeyUnderAnOldIDIsRefusedJustAfterARead(t *testing.T) {
+func TestANewKeyUnderAnOldIDSignsNobodyOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v, next := must(fromFile(t, string(must(NewMinter([32]byte{1}).JWKS())))), NewMinter([32]byte{2})
 		must(0, v.refresh(t.Context(), 0))
 		must(0, os.WriteFile(string(v.config.JWKSFile), must(next.JWKS()), 0o600))
-		if _, err := v.Verify(t.Context(), must(next.Mint("ada", now)), now); !errors.Is(err, problem.Unauthorized) {
-			t.Fatalf("the known issue did not show: %v", err)
+		if _, err := v.Verify(t.Context(), must(next.Mint("ada", now)), now); err != nil {
+			t.Error(err)
 		}
 	})
-	t.Skip("expected to fail: a good JWT is called unauthorized")
 }
 
 func TestOnlyTheFirstJWTsUnderAnUnknownKeyWaitForARead(t *testing.T) {

@@ -26,7 +26,7 @@ const (
 	minRefreshGap = 5 * time.Second
 	fetchTimeout  = 3 * time.Second
 	maxJWKSSize   = 1 << 20
-	// maxMet bounds the key IDs that are remembered.
+	// maxMet bounds the key IDs and tokens that are remembered.
 	maxMet = 4096
 )
 
@@ -46,7 +46,7 @@ type Verifier struct {
 	started time.Time // of the last refresh
 	last    *reading
 	reads   uint64 // that have begun
-	// met holds, by the hash of a key ID, what reads was when a token or the set first had that ID.
+	// met holds, by the hash of a key ID or of a whole token, what reads was when that was first met.
 	met map[[32]byte]uint64
 
 	dir     string // for the last set, or empty
@@ -155,12 +155,12 @@ func (v *Verifier) perform(r *reading) {
 
 // authenticate returns nil if one of the provider's keys passes the test. If none of those at hand does, the provider
 // may have a new one, so the token counts as forged only if the latest try at its keys succeeded. That try must also have
-// begun after the token's key ID was first met, so only the first tokens under an unknown key wait for one.
-func (v *Verifier) authenticate(ctx context.Context, header jose.Header, signed func(jose.JSONWebKey) bool) error {
+// begun after the token's key can first have been met.
+func (v *Verifier) authenticate(ctx context.Context, raw string, header jose.Header, signed func(jose.JSONWebKey) bool) error {
 	if slices.ContainsFunc(v.matching(header), signed) {
 		return nil
 	}
-	unread := v.mayBeNew(header.KeyID)
+	unread := v.mayBeNew(raw, header.KeyID)
 	if wait := v.untilNextRead(); wait > 0 {
 		select {
 		case v.wanted <- struct{}{}:
@@ -180,19 +180,21 @@ func (v *Verifier) authenticate(ctx context.Context, header jose.Header, signed 
 	return unauthorized("bad-signature")
 }
 
-// mayBeNew notes that a key ID has been met, and reports whether no read has begun since it first was.
-func (v *Verifier) mayBeNew(keyID string) bool {
-	if keys := v.keys.Load(); keyID != "" && keys != nil && slices.ContainsFunc(*keys, hasID(keyID)) {
-		return false
+// mayBeNew reports whether no read has begun since a token's key was first met. A key ID tells keys apart unless
+// the set has it, since a provider may give a new key the old one's ID. Then only the token itself can.
+func (v *Verifier) mayBeNew(raw, keyID string) bool {
+	name := keyID
+	if keys := v.keys.Load(); keyID == "" || keys != nil && slices.ContainsFunc(*keys, hasID(keyID)) {
+		name = raw
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return keyID == "" || v.meet(keyID) == v.reads
+	return v.meet(name) == v.reads
 }
 
-// meet returns how many reads had begun when a key ID was first met. The caller holds v.mu.
-func (v *Verifier) meet(keyID string) (reads uint64) {
-	id := sha256.Sum256([]byte(keyID))
+// meet returns how many reads had begun when a key ID or a token was first met. The caller holds v.mu.
+func (v *Verifier) meet(name string) (reads uint64) {
+	id := sha256.Sum256([]byte(name))
 	reads, known := v.met[id]
 	if known {
 		return reads
