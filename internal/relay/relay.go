@@ -115,13 +115,11 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	if err != nil {
 		return err
 	}
-	pair, err := mtls.LoadKeyPair(cfg.Public.Cert, cfg.Public.Key)
+	cert, err := cfg.Public.OpenCert(mtls.Relay, env)
 	if err != nil {
 		return err
 	}
-	cert := &publicCert{load: pair.Current, log: env.Log}
-	cert.observe(env)
-	public := cert.config()
+	public := cert.Config()
 	log, err := mirror.New(cfg.Mirror, id, cfg.DataDir, env)
 	if err != nil {
 		return err
@@ -178,7 +176,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 		defer stop()
 		party.Start(serving)
 		go party.Run(background)
-		go cert.follow(background)
+		go cert.Follow(background)
 		r.gateways.Load().await(serving, startTime)
 		return server.Serve(serving, cfg.Public.Listen, public)
 	})

@@ -1,4 +1,4 @@
-package relay
+package serve
 
 import (
 	"bytes"
@@ -11,14 +11,14 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/base/sleep"
-	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/server/mtls"
 )
 
-// renewalPoll is how often the relay asks whether its public certificate has been renewed.
+// renewalPoll is how often a server asks whether its public certificate has been renewed.
 const renewalPoll = time.Second
 
-// A publicCert is the certificate that phones get. Handshakes run on loops, so only follow reads the disk.
-type publicCert struct {
+// A PublicCert is the certificate that phones get. A relay's handshakes run on loops, so only Follow reads the disk.
+type PublicCert struct {
 	load  func() *tls.Certificate
 	roots *x509.CertPool // nil for the machine's own
 	log   *slog.Logger
@@ -28,7 +28,8 @@ type publicCert struct {
 	heldBack atomic.Bool
 }
 
-func (c *publicCert) config() *tls.Config {
+// Config returns the listener's TLS config.
+func (c *PublicCert) Config() *tls.Config {
 	c.inUse.Store(c.load())
 	return &tls.Config{
 		MinVersion:     tls.VersionTLS13,
@@ -36,17 +37,24 @@ func (c *publicCert) config() *tls.Config {
 	}
 }
 
-func (c *publicCert) observe(env serve.Env) {
-	env.Gauge("blindlot_relay_certificate_held_back", "1 while a renewed public certificate is not in use, because its chain is not trusted.", func() float64 {
+// OpenCert reads the certificate of a relay or an issuer, and adds its metric to env.
+func (p PublicTLS) OpenCert(role mtls.Role, env Env) (*PublicCert, error) {
+	pair, err := mtls.LoadKeyPair(p.Cert, p.Key)
+	if err != nil {
+		return nil, err
+	}
+	c := &PublicCert{load: pair.Current, log: env.Log}
+	env.Gauge("blindlot_"+string(role)+"_certificate_held_back", "1 while a renewed public certificate is not in use, because its chain is not trusted.", func() float64 {
 		if c.heldBack.Load() {
 			return 1
 		}
 		return 0
 	})
+	return c, nil
 }
 
-// follow takes up renewals until ctx ends.
-func (c *publicCert) follow(ctx context.Context) {
+// Follow takes up renewals until ctx ends.
+func (c *PublicCert) Follow(ctx context.Context) {
 	for sleep.For(ctx, renewalPoll) == nil {
 		c.renew()
 	}
@@ -54,7 +62,7 @@ func (c *publicCert) follow(ctx context.Context) {
 
 // renew keeps a chain that this machine trusts in place of one that it does not, such as a leaf without its intermediate.
 // Phones would refuse that too. If the machine does not trust the present chain either, it cannot judge.
-func (c *publicCert) renew() {
+func (c *PublicCert) renew() {
 	present, next := c.inUse.Load(), c.load()
 	if !slices.EqualFunc(present.Certificate, next.Certificate, bytes.Equal) {
 		if err := c.verify(next); err != nil && c.verify(present) == nil {
@@ -68,7 +76,7 @@ func (c *publicCert) renew() {
 	c.heldBack.Store(false)
 }
 
-func (c *publicCert) verify(cert *tls.Certificate) error {
+func (c *PublicCert) verify(cert *tls.Certificate) error {
 	chain, err := x509.ParseCertificates(bytes.Join(cert.Certificate, nil))
 	if err != nil {
 		return err

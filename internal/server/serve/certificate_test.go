@@ -1,4 +1,4 @@
-package relay
+package serve
 
 import (
 	"crypto/ed25519"
@@ -29,9 +29,9 @@ func TestARenewalThatPhonesWouldRefuseIsHeldBack(t *testing.T) {
 	middle := issue("middle", root)
 	first, renewed := issue("first", middle).Raw, issue("renewed", middle).Raw
 	onDisk := &tls.Certificate{Certificate: [][]byte{issue("private", nil).Raw}}
-	c := &publicCert{load: func() *tls.Certificate { return onDisk }, roots: x509.NewCertPool(), log: slog.New(slog.DiscardHandler)}
+	c := &PublicCert{load: func() *tls.Certificate { return onDisk }, roots: x509.NewCertPool(), log: slog.New(slog.DiscardHandler)}
 	c.roots.AddCert(root)
-	config := c.config()
+	config := c.Config()
 	for _, step := range []struct {
 		name  string
 		chain [][]byte
