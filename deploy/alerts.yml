@@ -226,10 +226,10 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Phones refuse a relay's certificate, or its balancer sends the PROXY protocol."}
       - alert: RelayCertificateHeldBack
-        expr: "blindlot_relay_certificate_held_back == 1"
+        expr: "blindlot_relay_certificate_held_back == 1 or blindlot_issuer_certificate_held_back == 1"
         for: 5m
         labels: {severity: page}
-        annotations: {summary: "A relay's renewed certificate is not trusted, and would be used after a restart."}
+        annotations: {summary: "A relay's or an issuer's renewed certificate is not trusted, and would be used after a restart."}
       # What a stranger can cause, with a bad JWT or a bad request, counts on neither side.
       - alert: IssuerFailing
         expr: "sum(rate(blindlot_issuer_requests_total{outcome=~\".*unavailable|overloaded|internal\"}[5m])) > 0.05 * sum(rate(blindlot_issuer_requests_total{outcome=~\"ok|.*unavailable|overloaded|internal\"}[5m]))"

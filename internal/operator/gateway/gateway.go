@@ -44,6 +44,8 @@ type Config struct {
 	KeySeed config.Path         `json:"key_seed,omitempty"`
 	Mirror  mirror.Config       `json:"mirror"`
 	Ledger  ledger.ClientConfig `json:"ledger"`
+	// Peers are the other gateways. A gateway with an empty disk gets its keys from them while the log is down.
+	Peers []serve.Endpoint `json:"peers,omitempty"`
 	// NodesOnDemand is for a simulation whose nodes start only when they are drawn, which would pass for a cold start. No file can set it.
 	NodesOnDemand bool `json:"-"`
 }

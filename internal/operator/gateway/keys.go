@@ -58,9 +58,13 @@ type tokenKey struct {
 // openKeys reads the stored keys. The caller runs the ring and serves its handler.
 func openKeys(cfg Config, id *mtls.Identity, log *mirror.Mirror, env serve.Env) (*keys, error) {
 	ring, err := keyring.OpenRing(keyring.Gateway, keyring.RingConfig{
-		DataDir: cfg.DataDir, Seed: cfg.KeySeed, ID: id, Manifests: keyring.Mirrored(log), Log: env.Log,
+		DataDir: cfg.DataDir, Seed: cfg.KeySeed, Peers: cfg.Peers, ID: id, Manifests: keyring.Mirrored(log), Log: env.Log,
 	})
-	return &keys{ring: ring, mirror: log, log: env.Log, home: pool.Tag(cfg.Ledger.Home)}, err
+	if err != nil {
+		return nil, err
+	}
+	serve.FollowConfig(env, func(next Config) { ring.Configure(next.Peers) })
+	return &keys{ring: ring, mirror: log, log: env.Log, home: pool.Tag(cfg.Ledger.Home)}, nil
 }
 
 // current returns nil until there is a manifest.

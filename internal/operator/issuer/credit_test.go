@@ -95,3 +95,37 @@ func TestCreditOutlastsAPlannedStopAndIsGivenOnce(t *testing.T) {
 		t.Errorf("the next run gave %d tokens, and one on a copy of the disk %d", first, again)
 	}
 }
+
+func TestCreditOutlastsPlannedStopsWhileTheLedgersRepliesAreLost(t *testing.T) {
+	l, dir := new(lateLedger), t.TempDir()
+	q := newQuota(l, slotSize)
+	takeAll(t, q, 1)
+	l.slow = true
+	for range 2 {
+		must(0, q.bequeath(dir))
+		q = newQuota(l, slotSize)
+		q.inherit(dir)
+		q.claimInherited(t.Context(), someDay)
+	}
+	l.slow = false
+	if got := drain(t, slots, q); got != slotSize-1 {
+		t.Errorf("%d tokens were left", got)
+	}
+}
+
+func TestNobodyRefusesWhileStoredCreditIsUnclaimed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, dir, l := newFleet(t, 10), t.TempDir(), &lateLedger{slow: true}
+		must(f.takeAt(0, 2))
+		must(0, f.issuers[0].quota.bequeath(dir))
+		f.issuers[0].quota = newQuota(l, 10)
+		f.issuers[0].quota.inherit(dir)
+		if _, err := f.takeAt(1, 2); !errors.Is(err, problem.Unavailable) {
+			t.Errorf("got %v", err)
+		}
+		l.slow = false
+		if n, err := f.takeAt(1, 8); n != 8 {
+			t.Errorf("%d tokens once the ledger answers: %v", n, err)
+		}
+	})
+}

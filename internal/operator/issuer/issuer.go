@@ -71,10 +71,11 @@ func (c Config) Validate() error {
 
 // Run serves until ctx ends, and then lets open requests finish.
 func Run(ctx context.Context, c Config, env serve.Env) error {
-	public, err := c.Public.ServerConfig()
+	cert, err := c.Public.OpenCert(mtls.Issuer, env)
 	if err != nil {
 		return err
 	}
+	public := cert.Config()
 	public.DynamicRecordSizingDisabled = true // part of a batch is of no use, so send it in few writes
 	public.SessionTicketsDisabled = true      // a ticket would let an issuer follow a device across accounts and networks
 	accounts, err := account.NewVerifier(c.Accounts, env.Log)
@@ -89,19 +90,20 @@ func Run(ctx context.Context, c Config, env serve.Env) error {
 	id, log, spends := b.ID, b.Log, b.Ledger
 	defer spends.Close()
 	deputy := fleetlog.NewDeputy(c.Deputy, log, c.DataDir, env)
+	ring, err := keys.OpenRing(keys.Token, keys.RingConfig{DataDir: c.DataDir, Seed: c.Seed, Peers: c.Mirror.Deputies, ID: id, Manifests: keys.Mirrored(log), Log: env.Log})
+	if err != nil {
+		return err
+	}
 	var zones atomic.Pointer[[]string]
 	zones.Store(&c.RegionZones)
 	serve.FollowConfig(env, func(next Config) {
 		zones.Store(&next.RegionZones)
+		ring.Configure(next.Mirror.Deputies) // the deputies are the other issuers
 		deputy.Follow(next.Deputy)
 		spends.Follow(next.Ledger)
 		log.Follow(next.Mirror)
 	})
 
-	ring, err := keys.OpenRing(keys.Token, keys.RingConfig{DataDir: c.DataDir, Seed: c.Seed, ID: id, Manifests: keys.Mirrored(log), Log: env.Log})
-	if err != nil {
-		return err
-	}
 	quota := newQuota(spends, cmp.Or(c.DailyQuota, DefaultDailyQuota))
 	quota.inherit(string(c.DataDir))
 	defer func() {
@@ -147,6 +149,7 @@ func Run(ctx context.Context, c Config, env serve.Env) error {
 	g.Go(func() error { deputy.Run(ctx); return nil })
 	g.Go(func() error { accounts.Run(ctx); return nil })
 	g.Go(func() error { ring.Run(ctx); return nil })
+	g.Go(func() error { cert.Follow(ctx); return nil })
 	return g.Wait()
 }
 
