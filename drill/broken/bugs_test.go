@@ -130,9 +130,9 @@ var faultScenes = []scene{
 			broken: "if d.fleet.Current != 0 { logged.Index = l.term.Size(); return nil }; logged.Index = d.log(data)",
 		}, {
 			name: "the ledger keeps spends only in memory", shows: shows(breaks(check.AcceptedTwice, "")),
-			file: "internal/operator/ledger/core/vote.go", broken: "",
+			file: "internal/operator/ledger/core/vote.go", sound: "if s.Epoch.Kind == Tokens &&",
 			// With its mark still rising, the spenders would give the replica away, and the shard would void.
-			sound: "r.record(s.Epoch, s.Digest)\n\tr.state.Marks[r.config.Index]++",
+			broken: "if s.Epoch.Kind == Tokens && r.set(s.Epoch).Add(s.Digest) { return Yes }; if s.Epoch.Kind == Tokens &&",
 		}}},
 	},
 }

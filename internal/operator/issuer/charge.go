@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"larchmere.example/blindlot/internal/operator/issuer/account"
 	"larchmere.example/blindlot/internal/verify/manifest"
@@ -19,6 +20,8 @@ import (
 type order struct {
 	who  account.Account
 	jobs []job
+	// witnessed is the time that decided which day it is.
+	witnessed time.Time
 	// today and yesterday are the ledger's epochs for those days' slots, and grants that for reserves. yesterday is zero if it is closed.
 	today, yesterday, grants manifest.LedgerEpoch
 	wallet

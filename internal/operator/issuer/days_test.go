@@ -62,7 +62,7 @@ type fleet struct {
 	peersCut bool
 	// delay is how long each spend takes.
 	delay time.Duration
-	// lag is how far the witnesses' time is behind.
+	// lag is how far the witnesses' and the issuers' time is behind the phones'.
 	lag time.Duration
 	// young has the log list no day before the first, like that of a new fleet.
 	young bool
@@ -85,6 +85,7 @@ func newFleet(t *testing.T, quota int) *fleet {
 			return []serve.Endpoint{{Addr: fmt.Sprint("issuer:", (i+1)%3)}, {Addr: fmt.Sprint("issuer:", (i+2)%3)}}
 		}
 		f.issuers = append(f.issuers, newServer(serve.NewEnv("issuer"), f, newFixture(t, 1).accounts, newQuota(f, uint32(quota)), peers{&http.Client{Transport: f}, others}))
+		f.issuers[i].env.Now = f.witnessed
 	}
 	return f
 }
@@ -155,7 +156,7 @@ func (f *fleet) exchange(r phonewallet.Request) error {
 	req.Header = r.Header
 	f.issuers[rand.N(len(f.issuers))].publicHandler().ServeHTTP(w, req)
 	if w.Code == http.StatusTooManyRequests {
-		return phonewallet.NewQuotaError(problem.Read(w.Result()), w.Header())
+		return phonewallet.QuotaError{Err: problem.Read(w.Result()), RetryAfter: w.Header().Get("Retry-After")}
 	} else if w.Code/100 != 2 {
 		return problem.Read(w.Result())
 	}

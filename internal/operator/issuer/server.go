@@ -168,7 +168,9 @@ func (s *server) issue(w http.ResponseWriter, r *http.Request) error {
 	}
 	o.who, o.wallet = who, phone
 	signatures, balance, err := s.sign(r.Context(), o)
-	if err != nil {
+	if errors.Is(err, problem.QuotaExceeded) && s.env.Now().Truncate(day).After(o.witnessed) {
+		return problem.New(problem.Unavailable, "the quota has renewed by this issuer's clock, and not by the witnesses'")
+	} else if err != nil {
 		return err
 	}
 	for _, run := range runs[len(o.jobs):] {
@@ -301,7 +303,8 @@ func (s *server) resolveNow(runs []token.Run) (o order, err error) {
 	if o.jobs, err = s.jobsFor(m, runs); err != nil {
 		return o, err
 	}
-	o.today, err = quotaEpoch(m, s.keys.witnessed())
+	o.witnessed = s.keys.witnessed()
+	o.today, err = quotaEpoch(m, o.witnessed)
 	o.yesterday, o.grants = yesterdayEpoch(m, o.today), grantEpoch(m, o.today)
 	return o, err
 }

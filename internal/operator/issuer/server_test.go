@@ -260,6 +260,16 @@ func TestAWrongClockSpendsNoOtherDaysQuota(t *testing.T) {
 	}
 }
 
+func TestAnIssuerThatMayHaveMissedMidnightRefusesNobody(t *testing.T) {
+	f := newFixture(t, 1)
+	takeAll(t, f.quota, 1)
+	f.env.Now = func() time.Time { return time.Now().Add(day) }
+	f.bearer = "Bearer " + must(account.NewMinter([32]byte{2}).Mint("ada", time.Now().Add(2*day)))
+	if _, _, err := f.obtain(2, 1); !errors.Is(err, problem.Unavailable) {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestQuotaEpochIsTheNearestOpenOne(t *testing.T) {
 	m := &manifest.Manifest{Ledger: []manifest.LedgerEpoch{{Kind: manifest.Tokens, Number: 3}, {Kind: manifest.Quota, Number: 10}, {Kind: manifest.Quota, Number: 11}}}
 	for today, want := range map[int64]uint32{3: 10, 10: 10, 11: 11, 40: 11} {

@@ -111,7 +111,7 @@ func issuerFault(resp *http.Response) question.Fault {
 	case problem.Unauthorized, problem.Forbidden:
 		return fault(question.Final, Unauthorized, veiled{"the issuer refused the account token", p})
 	case problem.QuotaExceeded:
-		return fault(question.Final, QuotaExceeded, veiled{"the account has used today's tokens", wallet.NewQuotaError(p, resp.Header)})
+		return fault(question.Final, QuotaExceeded, veiled{"the account has used today's tokens", wallet.QuotaError{Err: p, RetryAfter: resp.Header.Get("Retry-After")}})
 	default:
 		return outerFault(resp, p)
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"math"
-	"net/http"
 	"slices"
 	"strconv"
 	"time"
@@ -19,18 +18,12 @@ const anyQuota token.Quota = math.MaxUint32
 
 // A QuotaError is an issuer's word that the account has had a day's tokens.
 type QuotaError struct {
-	error
-	// renewsIn is the time until the issuer's day ends, or zero if it has not said.
-	renewsIn time.Duration
+	Err        error
+	RetryAfter string // the seconds until the issuer's day ends
 }
 
-// NewQuotaError adds to a refusal what its header says.
-func NewQuotaError(refusal error, h http.Header) QuotaError {
-	seconds, _ := strconv.ParseUint(h.Get("Retry-After"), 10, 17) // about a day and a half at most, and zero if it is no number
-	return QuotaError{refusal, time.Duration(seconds) * time.Second}
-}
-
-func (e QuotaError) Unwrap() error { return e.error }
+func (e QuotaError) Error() string { return e.Err.Error() }
+func (e QuotaError) Unwrap() error { return e.Err }
 
 func dayOf(now time.Time) int64 { return now.Unix() / (24 * 60 * 60) }
 
@@ -58,25 +51,25 @@ func withoutRefused(need Need, known device.Quota, m *manifest.Manifest, now tim
 
 // A purchase is one request for tokens that an issuer has judged.
 type purchase struct {
-	epoch    uint32 // of the key in use
-	need     Need
-	matured  int // tokens of the reserve that the request had charged to today
-	tokens   []device.Token
-	balance  token.Balance
-	refused  bool          // the issuer said that the quota is used up
-	renewsIn time.Duration // by that refusal
+	epoch   uint32 // of the key in use
+	need    Need
+	matured int // tokens of the reserve that the request had charged to today
+	tokens  []device.Token
+	balance token.Balance
+	refused bool // the issuer said that the quota is used up
+	refusal QuotaError
 }
 
 // day returns the day of quota that an issuer's reply is about. The issuers' day ends a little after the device's,
 // so a refusal counts for the day whose end it names.
 func (p purchase) day(now time.Time) int64 {
-	switch {
-	case !p.refused:
+	if !p.refused {
 		return int64(p.balance.Day)
-	case p.renewsIn == 0:
-		return dayOf(now)
 	}
-	return min(dayOf(now), dayOf(now.Add(p.renewsIn-12*time.Hour)))
+	if seconds, err := strconv.ParseUint(p.refusal.RetryAfter, 10, 32); err == nil {
+		return min(dayOf(now), dayOf(now.Add(time.Duration(seconds)*time.Second-12*time.Hour)))
+	}
+	return dayOf(now)
 }
 
 // note brings what a device knows of its quota up to date.

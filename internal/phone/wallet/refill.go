@@ -152,8 +152,7 @@ func (r *Refiller) buy(ctx context.Context, m *manifest.Manifest, need Need, ren
 	err = r.issue(ctx, m, account, &p)
 	r.unsaved = p.tokens
 	if p.refused = errors.Is(err, problem.QuotaExceeded); p.refused {
-		refusal, _ := errors.AsType[QuotaError](err)
-		p.renewsIn = refusal.renewsIn
+		p.refusal, _ = errors.AsType[QuotaError](err)
 		_ = device.UpdateRefills(ctx, r.Storage, func(known *device.Refills) { p.note(known.QuotaAt(r.Home), r.Now()) }) // or it asks again
 	}
 	if err != nil {

@@ -3,7 +3,6 @@ package wallet
 import (
 	"context"
 	"testing"
-	"time"
 
 	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/verify/manifest"
@@ -13,7 +12,6 @@ import (
 
 func TestEachRegionHasItsOwnTokensReserveAndQuota(t *testing.T) {
 	run(t, func(p *phone) {
-		time.Sleep(midnightLag)
 		ctx, abroad := p.t.Context(), p.Config
 		abroad.Home = pool.TagOf("us", "eu")
 		second := NewRefiller(abroad)

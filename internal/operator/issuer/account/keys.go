@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"os"
 	"slices"
@@ -17,6 +18,7 @@ import (
 	"github.com/go-jose/go-jose/v4"
 
 	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/server/dial"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -71,7 +73,7 @@ func NewVerifier(c Config, log *slog.Logger) (*Verifier, error) {
 	v := &Verifier{config: c, log: log, wanted: make(chan struct{}, 1), met: map[[32]byte]uint64{}, client: &http.Client{
 		Timeout: fetchTimeout,
 		// Reads are rare, and a connection that has gone silent would fail them all.
-		Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true},
+		Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true, DialContext: dialProvider},
 		CheckRedirect: func(r *http.Request, via []*http.Request) error {
 			if r.URL.Scheme != "https" || len(via) > 5 {
 				return errors.New("redirected too often, or away from https")
@@ -86,6 +88,11 @@ func NewVerifier(c Config, log *slog.Logger) (*Verifier, error) {
 		}
 	}
 	return v, nil
+}
+
+// dialProvider lets a slow lookup outlive its read, and serve the next.
+func dialProvider(ctx context.Context, _, addr string) (net.Conn, error) {
+	return dial.TCP(ctx, net.Dialer{Timeout: fetchTimeout}, addr)
 }
 
 // Run refreshes the keys until ctx ends.
