@@ -9,6 +9,8 @@
 **Fix.** A machine stores the log's last list, and one with no list goes by its config. A config may still name a stolen machine, so the removals are stored too, and travel with each key.
 Removals from a peer or the disk last only until the log speaks, or one machine could shut out another for good.
 
-**Test.** `keys.TestKeysOutliveEveryDiskInTurnWhileTheLogIsDown`, `TestAMachineThatRestartsWhileTheLogIsDownKnowsItsPeers` and `TestARemovedMachineGetsNoNewKeyWhileTheLogIsDown`.
+With that every machine had its keys, and 12 of 12 phones still failed: only the controller told a gateway where the nodes are. A gateway that lacks an address, and cannot reach the controller, now asks its peers.
+
+**Test.** `keys.TestKeysOutliveEveryDiskInTurnWhileTheLogIsDown`, `TestAMachineThatRestartsWhileTheLogIsDownKnowsItsPeers` and `TestARemovedMachineGetsNoNewKeyWhileTheLogIsDown`, and `gateway.TestAGatewayGetsTheAddressesThatItLacksFromAPeer`.
 
 **Cost.** A gateway's config gains `peers`, which `dd575e06` refuses. So provisioning comes after the upgrade, as in earlier releases.

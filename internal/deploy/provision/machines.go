@@ -69,15 +69,18 @@ func (c *certifier) config(m topology.Machine) any {
 	}
 	base.Listen, base.TLS = m.Bound().Addr(), c.fabricTLS(m)
 	follow := mirror.Config{TrustRoot: c.give(m, trustRootFile, c.public(App, trustRootFile)), Logs: c.topology.Endpoints(mtls.Log)}
-	others := func(role mtls.Role) []serve.Endpoint {
-		return slices.DeleteFunc(c.topology.Endpoints(role), func(e serve.Endpoint) bool { return e.Name == m.Name })
+	others := func(t *topology.Topology, role mtls.Role) []serve.Endpoint {
+		return slices.DeleteFunc(t.Endpoints(role), func(e serve.Endpoint) bool { return e.Name == m.Name })
 	}
-	follow.Deputies = others(mtls.Issuer)
+	follow.Deputies = others(c.topology, mtls.Issuer)
 	switch m.Role {
 	case mtls.Relay:
 		return c.relay(m, base, follow)
 	case mtls.Gateway:
-		return gateway.Config{Config: base, KeySeed: c.giveOldSeed(m, GatewaySeedFile), Mirror: follow, Ledger: c.ledgerClient(m), Peers: others(mtls.Gateway)}
+		return gateway.Config{
+			Config: base, KeySeed: c.giveOldSeed(m, GatewaySeedFile), Mirror: follow, Ledger: c.ledgerClient(m),
+			Peers: others(c.topology.In(m.Region), mtls.Gateway),
+		}
 	case mtls.Issuer:
 		return issuer.Config{
 			Config: base, Public: c.publicTLS(m), Seed: c.giveOldSeed(m, IssuerSeedFile), Accounts: c.accounts(m), Origins: c.topology.Origins,

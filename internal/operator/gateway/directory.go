@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"larchmere.example/blindlot/internal/base/config"
@@ -25,6 +26,7 @@ const directoryVersion = 1
 type directory struct {
 	path    string
 	control *api.Client
+	peers   *peerDirectories
 	log     *slog.Logger
 	stored  storedDirectory
 	unsaved chan []byte // the newest content for the file, which waits for keepSaved
@@ -50,15 +52,21 @@ func newDirectory(dir config.Path, control *api.Client, log *slog.Logger) *direc
 	return d
 }
 
-// fetch adds what the controller knows.
-func (d *directory) fetch(ctx context.Context) {
+// fetch adds what the controller knows, and reports whether that has answered.
+func (d *directory) fetch(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	places, err := d.control.Directory(ctx)
 	if err != nil {
-		return // the mirror reports a log that is down
+		return false // the mirror reports a log that is down
 	}
 	d.learn(places)
+	return true
+}
+
+// fill takes a peer's word for the seats that have no address.
+func (d *directory) fill(places []api.Place) {
+	d.learn(slices.DeleteFunc(places, func(p api.Place) bool { return d.stored.Addrs[p.Seat] != "" }))
 }
 
 func (d *directory) learn(places []api.Place) {

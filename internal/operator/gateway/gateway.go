@@ -44,7 +44,7 @@ type Config struct {
 	KeySeed config.Path         `json:"key_seed,omitempty"`
 	Mirror  mirror.Config       `json:"mirror"`
 	Ledger  ledger.ClientConfig `json:"ledger"`
-	// Peers are the other gateways. A gateway with an empty disk gets its keys from them while the log is down.
+	// Peers are the region's other gateways. While the log is down, a gateway with an empty disk gets keys and nodes' addresses from them.
 	Peers []serve.Endpoint `json:"peers,omitempty"`
 	// NodesOnDemand is for a simulation whose nodes start only when they are drawn, which would pass for a cold start. No file can set it.
 	NodesOnDemand bool `json:"-"`
@@ -106,6 +106,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	mux := http.NewServeMux()
 	mux.Handle("POST "+exchange.OHTTPPath, mtls.Allow(hop.Acceptor(g.acceptHTTP), mtls.Relay))
 	mux.Handle(keyring.Prefix, held.ring.Handler())
+	mux.Handle("GET "+placesPath, mtls.Allow(http.HandlerFunc(g.seats.servePlaces), mtls.Gateway))
 	b.Ledger.ServeShards(mux)
 	mux.Handle("GET /v1/view", log.Handler())
 	mux.Handle("GET /log/", log.Handler())
@@ -118,6 +119,8 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	group.Go(func() error { g.run(background); return nil })
 	group.Go(func() error { g.seats.evenDistances(background); return nil })
 	addresses := newDirectory(cfg.DataDir, control, env.Log)
+	addresses.peers = &peerDirectories{client: id.HTTPClient(mtls.Gateway), list: held.ring.Peers}
+	defer addresses.peers.client.CloseIdleConnections()
 	group.Go(func() error { addresses.keepSaved(); return nil })
 	group.Go(func() error {
 		defer addresses.close()

@@ -101,7 +101,9 @@ func (s *seats) follow(ctx context.Context, dir *directory) {
 		}
 		if time.Since(fetched) >= max(pace, rest) {
 			began := time.Now()
-			dir.fetch(ctx)
+			if !dir.fetch(ctx) && pace == fetchMissing {
+				dir.fill(dir.peers.ask(ctx))
+			}
 			fetched, rest = time.Now(), min(20*time.Since(began), time.Second)
 			continue
 		}
