@@ -4,6 +4,8 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"maps"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -55,8 +57,15 @@ func restore(ctx context.Context, cfg controller.Config, archive string) error {
 		return err
 	}
 	fmt.Printf("Restored %d entries, which every witness accepts. Start %s, and the other replicas on empty folders.\n", restored.Entries, cfg.Name)
-	fmt.Println(`Seats that were out are held out: "blindlot status" lists them, and "blindlot seat in" returns them.`)
-	fmt.Println(`Retire again any that it does not list as retired and should: the log's first two releases did not record those.`)
+	if restored.Inferred != nil {
+		fmt.Println("An earlier release wrote the last entry, and did not log all orders. These were inferred from the seats that were listed last:")
+		for _, name := range slices.Sorted(maps.Keys(restored.Inferred)) {
+			fmt.Printf("  Seats%s that were not listed get release %s.\n", api.Effect{Pool: name}.Where(), restored.Inferred[name])
+		}
+		fmt.Println(`  Seats that were out are held out, unless their pool has shifts: "blindlot status" lists them, and "blindlot seat in" returns them.`)
+		fmt.Println(`  Retire again any that it does not list as retired and should: the log's first two releases did not record those.`)
+		fmt.Println(`  A rollout that was under way goes on without --force.`)
+	}
 	for _, release := range restored.Missing {
 		fmt.Printf("The archive lacks the binary of release %s. No platform can fetch it until you publish that release again.\n", release)
 	}

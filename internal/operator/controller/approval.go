@@ -62,14 +62,14 @@ func (l *leader) approve(r *http.Request, order api.ApprovalOrder) (effect api.E
 				was := before[max(k, 0)].At(d.now)
 				e.LiveBefore, e.FloorBefore = was.Live(d.manifest), was.Floor()
 				if prev != nil && p.Roster.Without(was.Roster).Len() > 0 {
-					well := l.wellSeats(d, p)
-					if err := checkGrowth(p.Roster.Len(), e.Floor, well); err != nil {
+					well, moving := l.wellSeats(d, p)
+					if err := checkGrowth(p.Roster.Len(), e.Floor, well, moving); err != nil {
 						return api.InPool(p.Name, err)
 					}
 					e.LiveAfter = len(well)
 				}
 			}
-			effects = append(effects, e)
+			effects = append(append(effects, e), d.fleet.LaterBreaches(d.base.fleet, i)...)
 		}
 		effect = gravest(effects)
 		return check(order.Guard, effect)
@@ -96,13 +96,16 @@ func checkSuccession(root *trustroot.Root, prev, next *manifest.Approval, now ti
 
 // checkGrowth refuses a larger roster until its well seats, whose zones are given,
 // meet its floor. If the roster could lose its largest zone, they must meet it then too.
-func checkGrowth(roster, floor int, well map[attest.Seat]string) error {
+// Seats that are moving from another pool count only toward that second floor, since they cannot start its release before the approval.
+func checkGrowth(roster, floor int, well, moving map[attest.Seat]string) error {
 	inZone, largest := map[string]int{}, 0
-	for _, zone := range well {
-		inZone[zone]++
-		largest = max(largest, inZone[zone])
+	for _, seats := range []map[attest.Seat]string{well, moving} {
+		for _, zone := range seats {
+			inZone[zone]++
+			largest = max(largest, inZone[zone])
+		}
 	}
-	switch left := len(well) - largest; {
+	switch left := len(well) + len(moving) - largest; {
 	case len(well) < floor:
 		return problem.New(problem.Conflict, "only %d of the roster's %d seats are well, and its floor is %d", len(well), roster, floor)
 	case roster-largest >= floor && left < floor:

@@ -23,8 +23,18 @@ func TestALargerRosterWaitsForItsSeats(t *testing.T) {
 		for seat, zone := range c.well {
 			well[attest.Seat(seat)] = string(zone)
 		}
-		if err := checkGrowth(c.roster, manifest.FirstSeats(c.roster).Floor(), well); (err == nil) != c.logged {
+		if err := checkGrowth(c.roster, manifest.FirstSeats(c.roster).Floor(), well, nil); (err == nil) != c.logged {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+}
+
+func TestSeatsThatMoveFromAnotherPoolCountOnlyTowardTheLossOfAZone(t *testing.T) {
+	well := map[attest.Seat]string{0: "a", 1: "a", 2: "b", 3: "b", 4: "c", 5: "c"}
+	if err := checkGrowth(7, 5, well, map[attest.Seat]string{6: "c"}); err != nil {
+		t.Error(err)
+	}
+	if checkGrowth(11, 7, well, map[attest.Seat]string{6: "a", 7: "b", 8: "c", 9: "a", 10: "b"}) == nil {
+		t.Error("the pool would be under its floor until those seats have restarted")
 	}
 }

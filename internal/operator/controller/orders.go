@@ -5,13 +5,12 @@ import (
 	"net/http"
 	"slices"
 
-	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/operator/controller/plan"
 	"larchmere.example/blindlot/internal/verify/attest"
-	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/verify/manifest/logentry"
+	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -65,7 +64,7 @@ func (l *leader) startRollout(d *draft, order api.Rollout) error {
 }
 
 func (l *leader) revoke(r *http.Request, order api.Revocation) (api.Effect, error) {
-	return l.withEffect(r, order.Guard, nil, func(d *draft) error {
+	return l.withEffect(r, order.Guard, nil, true, func(d *draft) error {
 		if err := d.fleet.Revoke(order.Release); err != nil || order.Then == (attest.Measurement{}) {
 			return err
 		}
@@ -78,7 +77,8 @@ func (l *leader) revoke(r *http.Request, order api.Revocation) (api.Effect, erro
 	})
 }
 
-// poolsRunning returns the pools that have seats on a release that is being revoked. With none, it leaves the choice to startRollout.
+// poolsRunning returns the pools that have seats on a release that is being revoked. With none, as when the order is repeated,
+// it leaves the choice to startRollout, unless several pools may run the next release.
 func (d *draft) poolsRunning(order api.Revocation) (names []string) {
 	id := d.fleet.Find(order.Release)
 	for _, part := range d.fleet.Parts() {
@@ -86,51 +86,39 @@ func (d *draft) poolsRunning(order api.Revocation) (names []string) {
 			names = append(names, part.Pool.Name)
 		}
 	}
-	if names == nil {
+	listing := slices.DeleteFunc(slices.Clone(d.fleet.Approved()), func(p pool.Pool) bool { return !p.Lists(order.Then) })
+	if names == nil && len(listing) <= 1 {
 		return []string{""}
 	}
 	return names
 }
 
 func (l *leader) setSeats(r *http.Request, order api.SeatOrder) (api.Effect, error) {
-	return l.withEffect(r, order.Guard, order.Seats, func(d *draft) error {
+	return l.withEffect(r, order.Guard, order.Seats, order.Action == api.Retire, func(d *draft) error {
 		return d.fleet.OrderSeats(order, l.watch.picture.Load())
 	})
 }
 
-// withEffect carries out an order. If that names seats, it tells only of their pools.
-func (l *leader) withEffect(r *http.Request, guard api.Guard, seats []attest.Seat, apply func(*draft) error) (effect api.Effect, err error) {
+// withEffect carries out an order. If that names seats, it tells only of their pools. One that is lasting is also held to the coming shifts.
+func (l *leader) withEffect(r *http.Request, guard api.Guard, seats []attest.Seat, lasting bool, apply func(*draft) error) (effect api.Effect, err error) {
 	err = l.order(r.Context(), func(d *draft) error {
 		if err := apply(d); err != nil {
 			return err
 		}
 		l.plan(d)
 		var effects []api.Effect
-		before := d.base.fleet.Parts()
-		for i, after := range d.fleet.Parts() {
+		for i := range d.fleet.Parts() {
 			if len(seats) == 0 || slices.ContainsFunc(seats, func(seat attest.Seat) bool { return d.fleet.Approved().Of(seat) == i }) {
-				effects = append(effects, effectOn(before[i], after))
+				effects = append(effects, d.fleet.Effects(d.base.fleet, i)...)
+				if lasting {
+					effects = append(effects, d.fleet.LaterBreaches(d.base.fleet, i)...)
+				}
 			}
 		}
 		effect = gravest(effects)
 		return check(guard, effect)
 	})
 	return effect, err
-}
-
-func effectOn(before, after plan.Part) api.Effect {
-	e := api.Effect{Pool: after.Pool.Name, LiveBefore: before.Count(manifest.Live), Floor: after.Pool.Floor(), Restart: config.Duration(before.Restart)}
-	for i, s := range after.Seats {
-		if s.State == manifest.Live && s.Hold == "" {
-			e.LiveAfter++
-		}
-		if i < len(before.Seats) && s.Release != 0 && s.Release != before.Seats[i].Release {
-			e.Restarting++
-		}
-	}
-	// Seats that are held out stay live for as long as the floor needs them.
-	e.LiveAfter = max(e.LiveAfter, min(after.Count(manifest.Live), e.Floor))
-	return e
 }
 
 // gravest returns the effect on a pool whose floor an order breaks, or else on one that it changes, or else on the first.
@@ -186,10 +174,10 @@ func (l *leader) publishRoot(r *http.Request, entry []byte) (logged api.Logged, 
 			return problem.New(problem.Conflict, "%v", err)
 		}
 		first := d.fleet.Parts()[0]
-		if inService := first.InService(); next.MinLiveSeats > inService {
+		if inService := first.Smaller().InService(); next.MinLiveSeats > inService {
 			return problem.New(problem.Conflict, "its floor of %d is over the %d seats in service", next.MinLiveSeats, inService)
 		}
-		if well := first.Answering(l.picture(first)); next.MinLiveSeats > max(well, d.root.MinLiveSeats) {
+		if well := first.Smaller().Answering(l.picture(first)); next.MinLiveSeats > max(well, d.root.MinLiveSeats) {
 			return problem.New(problem.Conflict, "its floor of %d is over the %d seats that are well", next.MinLiveSeats, well)
 		}
 		if err := d.checkApprovalUnder(next); err != nil {

@@ -22,6 +22,9 @@ type Restored struct {
 	Entries uint64
 	// Missing lists the releases, not revoked, whose binaries the archive lacks.
 	Missing []attest.Measurement
+	// Inferred is nil unless an earlier release wrote the last manifest, which then lacks most of the orders.
+	// It has the release that each pool was taken to run, by the pool's name.
+	Inferred map[string]attest.Measurement
 }
 
 // Restore fills one replica's empty data folder from the archive in dir, and from the witnesses.
@@ -45,7 +48,14 @@ func Restore(ctx context.Context, cfg Config, dir string, env serve.Env) (r Rest
 	if r.Entries, err = log.Restore(ctx, cfg.Config, env, archive, rebuilt); err != nil {
 		return r, err
 	}
-	for _, release := range rebuilt.history.Recover().Releases {
+	fleet, inferred := rebuilt.history.Recover()
+	if inferred {
+		r.Inferred = map[string]attest.Measurement{}
+		for _, part := range fleet.Parts() {
+			r.Inferred[part.Pool.Name] = part.Measurement(part.Current)
+		}
+	}
+	for _, release := range fleet.Releases {
 		if !release.Revoked && !to.holds(rebuilt.binaries[release.Measurement]) {
 			r.Missing = append(r.Missing, release.Measurement)
 		}
@@ -83,5 +93,6 @@ func (r *rebuilder) State() ([]byte, error) {
 	if _, err := manifest.Parse(r.last); err != nil {
 		return nil, fmt.Errorf("the log does not end in a manifest: %w", err)
 	}
-	return json.Marshal(stored{storedVersion, r.history.Recover()})
+	fleet, _ := r.history.Recover()
+	return json.Marshal(stored{storedVersion, fleet})
 }

@@ -102,7 +102,7 @@ func (d *draft) log(entry []byte) uint64 {
 
 // encode brings the manifest in line with the fleet, and encodes both.
 func (d *draft) encode() (err error) {
-	if d.encoded.fleet == nil || !d.fleet.Same(d.base.fleet) {
+	if d.encoded.fleet == nil || d.ordered || !d.fleet.Same(d.base.fleet) {
 		d.fleet.Describe(d.manifest)
 		if d.encoded.fleet, err = json.Marshal(stored{storedVersion, d.fleet}); err != nil {
 			return err

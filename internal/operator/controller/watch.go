@@ -154,12 +154,19 @@ func (l *leader) directory(r *http.Request, _ struct{}) ([]api.Place, error) {
 
 // wellSeats returns the zone of each seat of a pool's roster that answers on one of its releases, and
 // that the operator does not hold out.
-func (l *leader) wellSeats(d *draft, p pool.Pool) map[attest.Seat]string {
-	zones := map[attest.Seat]string{}
+// Those that answer in another pool until the draft is in force are moving.
+func (l *leader) wellSeats(d *draft, p pool.Pool) (well, moving map[attest.Seat]string) {
+	well, moving = map[attest.Seat]string{}, map[attest.Seat]string{}
+	before := d.base.fleet.Approved()
 	for i, h := range l.watch.picture.Load().Seats {
-		if s := d.fleet.Seats[i]; s.Hold == "" && d.fleet.Well(s, h) && p.Roster.Has(attest.Seat(i)) && p.Lists(h.Running) {
-			zones[attest.Seat(i)] = h.Zone
+		seat := attest.Seat(i)
+		switch s, giver := d.fleet.Seats[i], before[before.Of(seat)]; {
+		case !p.Roster.Has(seat):
+		case s.Hold == "" && d.fleet.Well(s, h) && p.Lists(h.Running):
+			well[seat] = h.Zone
+		case s.Hold != api.Retire && h.Up() && giver.Roster.Has(seat) && before.Named() && giver.Name != p.Name:
+			moving[seat] = h.Zone
 		}
 	}
-	return zones
+	return well, moving
 }

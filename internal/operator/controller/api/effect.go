@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"time"
 
 	"larchmere.example/blindlot/internal/base/config"
 )
@@ -22,6 +23,8 @@ type Effect struct {
 	LiveBefore int    `json:"live_before"`
 	LiveAfter  int    `json:"live_after"`
 	Floor      int    `json:"floor"`
+	// Shift is zero if the counts are those of now. Otherwise they are the most that can be live in the shift that phones draw from then.
+	Shift time.Time `json:"shift,omitzero"`
 	// FloorBefore is zero if the order cannot change the floor.
 	FloorBefore int `json:"floor_before,omitempty"`
 	// Restarting is the number of seats that the order restarts on another release, and Restart is
@@ -40,10 +43,13 @@ func (e Effect) Breach() string {
 	return fmt.Sprintf("this leaves %d of %d live seats%s, under the floor of %d", e.LiveAfter, e.LiveBefore, e.Where(), e.Floor)
 }
 
-// Where returns words such as ` in pool "chat"`, or none for a pool with no name.
-func (e Effect) Where() string {
-	if e.Pool == "" {
-		return ""
+// Where returns words such as ` in pool "chat"`, or none for the present of a pool with no name.
+func (e Effect) Where() (words string) {
+	if e.Pool != "" {
+		words = fmt.Sprintf(" in pool %q", e.Pool)
 	}
-	return fmt.Sprintf(" in pool %q", e.Pool)
+	if !e.Shift.IsZero() {
+		words += e.Shift.UTC().Format(" in the shift of 2006-01-02 15:04 MST")
+	}
+	return words
 }

@@ -97,6 +97,8 @@ func (p *step) backIn(i int, lookingAhead bool) (back time.Duration, inFlight bo
 		return never, true
 	case s.Move == restarting:
 		return max(takes-p.since(s), 1), true
+	case s.Proving && s.State == manifest.Live && s.Since == 0:
+		return 0, true
 	case s.Proving && s.State == manifest.Live:
 		return -min(p.since(s), p.Prove-1), true
 	}
@@ -163,14 +165,14 @@ func (p *step) moveSeats() holdup {
 		return nil
 	}
 	var waiters []int
-	serving := p.serving()
+	room := p.room((*step).servingOverFloor)
 	for i := range p.Seats {
 		switch s := &p.Seats[i]; {
 		case s.Hold != "" && p.drained(*s):
 			p.set(s, manifest.Out)
-		case s.Hold != "" && s.State == manifest.Live && serving > p.Floor:
+		case s.Hold != "" && s.State == manifest.Live && room.spares(i):
 			p.set(s, manifest.Draining)
-			serving--
+			room.take(i)
 		case s.Move == waiting && p.Rollout.active() && !p.unable(i):
 			waiters = append(waiters, i)
 		}
@@ -200,22 +202,15 @@ func (p *step) restartIdle(waiters []int) {
 	// Sick seats are poor judges of a release, so they wait until a sound one has proved it. If no sound
 	// one can try it, or a pause would end each one's drain, they are the fleet's only way up.
 	stuck := !running || !p.canTry(waiters) || p.relapses()
-	spared, restarts, mayRestart := p.canSpare(), 0, firstTrials+trialsPerProof*p.reachedOnTarget()
-	for i, s := range p.Seats {
-		if s.Move == restarting && p.awaited(i) {
-			restarts++
-		}
-	}
+	spared, trials := p.canSpare(), p.trialsLeft()
 	for _, i := range waiters {
 		switch s, h := &p.Seats[i], p.health(i); {
+		case trials <= 0 && !p.runsNothing(i):
 		case p.shunned(i):
-			if restarts < mayRestart {
-				if s.State == manifest.Draining {
-					p.set(s, manifest.Out)
-				}
-				p.restart(i, true)
-				restarts++
+			if s.State == manifest.Draining {
+				p.set(s, manifest.Out)
 			}
+			p.restart(i, true)
 		case p.sound(i) || !h.Heard || !running && !p.failing(i):
 		case p.well(i) && p.inService(i):
 			// It is about to return from a fault. That would only be to drain again.
@@ -224,11 +219,35 @@ func (p *step) restartIdle(waiters []int) {
 				b.unproven++
 			}
 		case !stuck && b.proven == 0:
+		case h.Ready && h.Down() && b.proven == 0 && !p.failing(i):
+			// Only gateways miss it, and the fault may be theirs.
 		case s.Excused || h.For >= p.Prove || p.failing(i) && (stuck || h.Returns >= hopelessCrashes):
 			// One that has only just fallen sick may be in a failing zone.
 			p.restart(i, true)
 		}
+		if p.atStake(i) {
+			trials--
+		}
 	}
+}
+
+// trialsLeft returns how many more seats may be given the release with no drain. Only a seat that answers on it
+// lets more try, so seats that seem sick because their gateways are down do not all get an unproven release.
+func (p *step) trialsLeft() int {
+	left := firstTrials + trialsPerProof*p.reachedOnTarget()
+	for i := range p.Seats {
+		if p.atStake(i) {
+			left--
+		}
+	}
+	return left
+}
+
+// atStake reports whether a seat has left a release that ran, and is not known to answer on the new one.
+// A forced rollout waits for such a seat only as long as a restart may take.
+func (p *step) atStake(i int) bool {
+	s, waits := p.Seats[i], p.health(i).Heard && !p.Rollout.terms().Force
+	return s.Move == restarting && !s.Broken && (waits || p.awaited(i)) || s.Move == moved && s.Was != s.Release && waits && !p.well(i)
 }
 
 // reachedOnTarget counts the seats that answer on the new release.
@@ -250,7 +269,8 @@ func (p *step) canTry(waiters []int) bool {
 			return true
 		}
 	}
-	return serving > p.Floor && slices.ContainsFunc(waiters, p.sound)
+	room := p.room((*step).servingOverFloor)
+	return slices.ContainsFunc(waiters, func(i int) bool { return p.sound(i) && room.spares(i) })
 }
 
 // restartDrained restarts the seats whose draws have run out. It returns a holdup only if no more should
@@ -291,16 +311,24 @@ func (p *step) restartDrained(waiters []int) (first holdup) {
 // restartTime returns how long a restart should take. Until one has been timed, it guesses low.
 func (p *step) restartTime() time.Duration { return cmp.Or(p.Fleet.Restart, p.Drain/8) }
 
-// startDrains marks the seats whose turn has come, and for which there will be room.
-func (p *step) startDrains(waiters []int) (first holdup) {
+// mayDrain returns how many more seats of a shift a rollout may take, and how many stay live. The first may always go, above the floor.
+func (p *step) mayDrain(waiters []int, proven bool) (spare, keep int) {
 	now, serving := p.budgetIn(0), p.serving()
 	out := now.up.total + now.down.total - serving + p.felled()
-	keep := max(p.Floor+p.reserve(serving+out, len(waiters)), p.forLoad(serving+out))
-	if now.proven == 0 && !p.hurried {
+	waiting := len(slices.DeleteFunc(slices.Clone(waiters), func(i int) bool { return !p.InRoster(i) }))
+	keep = max(p.Floor+p.reserve(serving+out, waiting), p.forLoad(serving+out), p.Floor)
+	if !proven && !p.hurried {
 		keep = max(keep, p.unshrunk(serving+out))
 		onTrial := p.onTrial()
 		serving, out = serving-onTrial, out+onTrial
 	}
+	return min(serving-p.Floor, max(serving-keep, 1-out)), keep
+}
+
+// startDrains marks the seats whose turn has come, and for which there will be room.
+func (p *step) startDrains(waiters []int) (first holdup) {
+	proven := p.budgetIn(0).proven > 0
+	room := p.room(func(shift *step) int { spare, _ := shift.mayDrain(waiters, proven); return spare })
 	then := p.budgetIn(p.Drain + 2*p.batchTime())
 	for _, i := range waiters {
 		s := &p.Seats[i]
@@ -309,14 +337,18 @@ func (p *step) startDrains(waiters []int) (first holdup) {
 			continue
 		case p.now.Before(p.Rollout.turnOf(*s)):
 			return first
-		case serving <= p.Floor, serving <= keep && out > 0:
-			return func() string {
-				return fmt.Sprintf("%d well seats stay live, for the load and above the floor of %d", max(keep, p.Floor), p.Floor)
-			}
 		}
-		if why := then.take(p.health(i).Zone); why == nil {
+		if shift := room.under(1, i); shift != nil {
+			first = func() string {
+				_, keep := shift.mayDrain(waiters, proven)
+				return fmt.Sprintf("%d well seats stay live, for the load and above the floor of %d", keep, shift.Floor)
+			}
+			if shift == p {
+				return first
+			}
+		} else if why := then.take(p.health(i).Zone); why == nil {
 			p.set(s, manifest.Draining)
-			serving, out = serving-1, out+1
+			room.take(i)
 		} else if first == nil {
 			first = why
 		}

@@ -91,7 +91,7 @@ type Fleet struct {
 	Clock int64 `json:"clock,omitempty"`
 	// Restart is how long seats have lately been out for a new release.
 	Restart time.Duration `json:"restart,omitempty"`
-	// Restored says that the fleet was rebuilt from the log, which does not tell how its last rollout ended.
+	// Restored says that the fleet was rebuilt from a log that does not tell how its last rollout ended.
 	Restored bool `json:"restored,omitempty"`
 	// Pools are those after the first, in the approval's order.
 	Pools []Course `json:"pools,omitempty"`
@@ -103,9 +103,12 @@ type Fleet struct {
 	approved pool.List
 	// numbers is nil unless the Fleet is one Part of several. It then has the number of each of Seats.
 	numbers []attest.Seat
-	// Date is the witnesses' time, which decides the shifts. changing is a Part's: see onDuty.
-	Date     time.Time `json:"-"`
-	changing manifest.Roster
+	// Date is the witnesses' time, which decides the shifts.
+	Date time.Time `json:"-"`
+	// A Part's Approval has only the seats on shift, and pool has its whole roster. In a change of shift, smaller is the other one.
+	pool      manifest.Roster
+	hasShifts bool
+	smaller   *shift
 	// batched is when routine changes were last made.
 	batched time.Time
 }
@@ -229,6 +232,11 @@ func (f *Fleet) InRoster(i int) bool {
 
 func (f *Fleet) inService(i int) bool { return f.Seats[i].Hold == "" && f.InRoster(i) }
 
+// asleep reports whether a seat would be in service but for the shifts.
+func (f *Fleet) asleep(i int) bool {
+	return f.Seats[i].Hold == "" && !f.InRoster(i) && f.pool.Has(f.number(i))
+}
+
 // Listed says for each seat whether it is live or draining.
 func (f *Fleet) Listed() []bool {
 	listed := make([]bool, len(f.Seats))
@@ -331,7 +339,7 @@ func (f *Fleet) Sick(s Seat, h health.Seat) bool {
 	return h.Down() || !f.Usable(s.Release) || h.Heard && h.Running != f.Measurement(s.Release)
 }
 
-// Describe writes the releases, the seats and the unfinished orders into a manifest.
+// Describe writes the releases, the seats and the orders into a manifest. It leaves the orders' index as it is.
 func (f *Fleet) Describe(m *manifest.Manifest) {
 	place := make([]uint8, len(f.Releases)+1) // in m.Releases, by ReleaseID
 	m.Releases = nil
@@ -359,5 +367,7 @@ func (f *Fleet) Describe(m *manifest.Manifest) {
 	}
 	amend.SetRestarting(m, returning...)
 	amend.SetSwitching(m, switching...)
-	f.describeOrders(m)
+	orders := f.orders()
+	orders.At = memo.OrdersOf(m).At
+	memo.SetOrders(m, orders)
 }

@@ -72,9 +72,16 @@ func (p *step) catchUp() {
 			s.Expected = s.State != manifest.Out
 			p.set(s, manifest.Out)
 			s.Release, s.Was, s.Slow, s.Since = s.Owed, s.Release, false, p.Clock
-		case s.State == manifest.Live && p.well(i) && !p.unable(i) && p.Count(manifest.Draining) == 0 &&
-			p.serving() > max(p.Floor, seatsFor(p.picture.Demand, callBackLoad)):
+		case s.State == manifest.Live && p.well(i) && !p.unable(i) && p.Count(manifest.Draining) == 0 && p.room((*step).mayCatchUp).spares(i):
 			p.set(s, manifest.Draining)
 		}
 	}
+}
+
+// mayCatchUp returns how many seats a shift can spare for that. As in a rollout, the load never holds back the first.
+func (p *step) mayCatchUp() int {
+	if p.inRoster(func(s Seat) bool { return s.Expected }) == 0 {
+		return p.servingOverFloor()
+	}
+	return p.serving() - max(p.Floor, seatsFor(p.picture.Demand, callBackLoad))
 }

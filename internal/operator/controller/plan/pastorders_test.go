@@ -84,9 +84,15 @@ func (s *sim) checkWayBack() {
 	}
 }
 
-// checkWayBackAfterARestore rebuilds a copy of the fleet from the log. That copy may refuse a rollback, but may go nowhere else.
+// checkWayBackAfterARestore rebuilds a copy of the fleet from the log, which must have the same way back.
+// One from an earlier release's log may refuse a rollback, but may go nowhere else.
 func (s *sim) checkWayBackAfterARestore() {
+	if back := s.recovered(s.log...).Rollout.wayBack(); back != s.fleet.Rollout.wayBack() {
+		s.Fatalf("after a restore, a rollback would go to release %d", back)
+	}
+	s.earlierLog = true
 	f := s.recovered(s.log...)
+	s.earlierLog = false
 	if p := f.Progress(); p != nil && p.From != s.past.back && p.From != (attest.Measurement{}) {
 		s.Fatalf("after a restore, a rollback would go to %.1q, not %.1q", p.From[:], s.past.back[:])
 	}

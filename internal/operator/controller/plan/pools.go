@@ -37,6 +37,8 @@ type Part struct {
 	Pool pool.Pool
 	// key is the pool's name in a health.Picture. The first pool has none, so that naming it changes nothing.
 	key string
+	// larger is a shift that phones would use now, if it met its floor.
+	larger *pool.Pool
 }
 
 // Picture cuts the part's seats out of the whole fleet's picture.
@@ -80,17 +82,18 @@ func (f *Fleet) Approve(m *manifest.Manifest, leastLive int) error {
 		c.Seats = c.Seats.Without(f.Approval.Roster).With(p.Roster)
 		f.Pools = append(f.Pools, c)
 	}
-	for i, s := range f.Seats {
-		if before.courseOf(attest.Seat(i)).Name != f.courseOf(attest.Seat(i)).Name {
-			f.Seats[i] = s.outOfRollout()
-		}
-	}
+	f.followMoves(before.Pools)
 	return nil
 }
 
-// outOfRollout returns a seat with no part in any rollout.
-func (s Seat) outOfRollout() Seat {
-	return Seat{State: s.State, Release: s.Release, Hold: s.Hold, Since: s.Since, Strikes: s.Strikes}
+// followMoves puts each seat that has changed pools under the orders of its new one.
+func (f *Fleet) followMoves(pools []Course) {
+	before := Fleet{Pools: pools}
+	for i, s := range f.Seats {
+		if n := attest.Seat(i); before.courseOf(n).Name != f.courseOf(n).Name && s.Hold != api.Retire {
+			f.Seats[i] = f.joined(n, s)
+		}
+	}
 }
 
 // Approved returns the pools that Approve was given. Callers must not change them.
@@ -142,6 +145,7 @@ func (f *Fleet) Parts() []Part {
 		part.setCourse(c)
 		if p := parts[i].Pool; f.Approval != nil {
 			part.Approval = &manifest.Approval{Serial: f.Approval.Serial, Roster: p.Roster, Releases: p.Releases}
+			part.pool, part.hasShifts = p.Roster, p.Shifts != nil
 		}
 		part.Seats = make([]Seat, len(part.numbers))
 		for k, seat := range part.numbers {
@@ -218,7 +222,7 @@ func (f *Fleet) GiveFirstReleases() {
 	}
 }
 
-// OrderSeats is SetSeats for seats of any pools. New seats that are in no roster join the order's pool.
+// OrderSeats is SetSeats for seats of any pools. Seats that are added, and are in no roster, join the order's pool.
 func (f *Fleet) OrderSeats(order api.SeatOrder, picture *health.Picture) error {
 	if order.Pool != "" && f.approved.Index(order.Pool) < 0 {
 		return api.NoSuchPool(order.Pool, f.approved)
@@ -226,6 +230,7 @@ func (f *Fleet) OrderSeats(order api.SeatOrder, picture *health.Picture) error {
 	if first := f.Parts()[0]; first.Fleet == f {
 		return f.SetSeats(order, picture, first.Pool.Floor())
 	}
+	before := f.Clone()
 	if err := f.addSeats(order); err != nil {
 		return err
 	}
@@ -241,26 +246,33 @@ func (f *Fleet) OrderSeats(order api.SeatOrder, picture *health.Picture) error {
 			return api.InPool(part.Pool.Name, err)
 		}
 	}
+	for place := 0; order.Action == api.Out && place < len(f.approved); place++ {
+		if breaches := f.breachesWithin(holdOutlook, before, place); breaches != nil {
+			return problem.New(problem.Conflict, "%s", breaches[0].Breach())
+		}
+	}
 	return nil
 }
 
 func (f *Fleet) addSeats(order api.SeatOrder) error {
-	joining := manifest.NewRoster(order.Seats...).Without(manifest.FirstSeats(len(f.Seats))).Without(f.Approval.Roster)
+	joining, known := manifest.NewRoster(order.Seats...).Without(f.Approval.Roster), manifest.FirstSeats(len(f.Seats))
 	switch i := f.approved.Index(order.Pool); {
-	case order.Action != api.Add || f.Pools == nil || joining.Len() == 0:
+	case order.Action != api.Add || f.Pools == nil || i < 0 && joining.Without(known).Len() == 0:
 	case i < 0:
 		return api.NoSuchPool("", f.approved)
 	default:
+		before := slices.Clone(f.Pools)
 		for k := range f.Pools {
 			f.Pools[k].Seats = f.Pools[k].Seats.Without(joining)
 		}
 		if i > 0 {
 			f.Pools[i-1].Seats = f.Pools[i-1].Seats.With(joining)
 		}
+		f.followMoves(before)
 	}
 	for _, n := range slices.Sorted(slices.Values(order.Seats)) {
 		if order.Action == api.Add && int(n) == len(f.Seats) && len(f.Seats) < manifest.MaxSeats {
-			f.Seats = append(f.Seats, f.newSeat())
+			f.Seats = append(f.Seats, f.joined(n, Seat{}))
 		}
 		if int(n) >= len(f.Seats) {
 			return f.noSuchSeat(n)

@@ -31,7 +31,10 @@ type pooled struct {
 	upAt     [50]time.Time
 	dead     manifest.Roster
 	bad      attest.Measurement
+	cut      bool   // gateways reach no seat
 	least    [2]int // live seats of each pool
+	// earlierLog has an earlier release write the manifests.
+	earlierLog bool
 }
 
 func seatsFrom(first, end int) manifest.Roster {
@@ -71,7 +74,7 @@ func (w *pooled) check(err error) {
 func (w *pooled) approve(change func(*pool.Table)) {
 	table, _ := pool.TableOf(w.manifest.Approval)
 	change(&table)
-	w.manifest.Approval = drafting.NextApproval(w.manifest.Approval, w.now)
+	w.manifest.Approval = drafting.NextApproval(w.manifest.Approval, w.now.AddDate(0, 0, 90))
 	w.check(errors.Join(drafting.FillPools(table, w.manifest.Approval), w.fleet.Approve(w.manifest, 1)))
 }
 
@@ -99,7 +102,7 @@ func (w *pooled) run(d time.Duration) {
 			}
 			node.Seat, node.Ready = seat, node.Running != attest.Measurement{} && node.Running != w.bad && w.now.After(w.upAt[seat])
 			w.table.Heartbeat(w.now, health.Platform{Name: fmt.Sprint(seat)}, api.Heartbeat{Zone: fmt.Sprint(seat % 3), Seats: []api.SeatHealth{*node}})
-			if node.Ready {
+			if node.Ready && !w.cut {
 				reached = append(reached, seat)
 			}
 		}
@@ -113,7 +116,9 @@ func (w *pooled) run(d time.Duration) {
 			part.Step(w.now, part.Picture(w.picture), limitsOf(part))
 		}
 		w.manifest = amend.Clone(w.manifest)
-		w.fleet.Describe(w.manifest)
+		if w.fleet.Describe(w.manifest); w.earlierLog {
+			writeAsEarlierRelease(w.manifest, w.fleet)
+		}
 		w.history.Manifest(0, w.manifest)
 		for i, p := range w.fleet.Approved() {
 			w.least[i] = min(w.least[i], p.Live(w.manifest))
@@ -189,12 +194,35 @@ func TestNewSeatsRunTheReleaseOfThePoolThatTheyAreFor(t *testing.T) {
 }
 
 func TestEachPoolsRolloutOutlivesTheLogsDisks(t *testing.T) {
+	for _, earlier := range []bool{false, true} {
+		w := newPooled(t)
+		w.earlierLog = earlier
+		w.roll("small", api.Rollout{Release: releaseD, Except: []attest.Seat{33}})
+		w.run(time.Second)
+		w.fleet, _ = w.history.Recover()
+		w.elect()
+		w.run(2 * time.Minute)
+		w.want(0, releaseA, 30)
+		w.want(1, releaseD, 9)
+	}
+}
+
+func TestARestoreKeepsThePoolOfASeatThatIsInNoRoster(t *testing.T) {
 	w := newPooled(t)
-	w.roll("small", api.Rollout{Release: releaseD, Except: []attest.Seat{33}})
+	w.approve(func(t *pool.Table) { t.Pools[1].Roster = seatsFrom(30, 38) })
 	w.run(time.Second)
-	w.fleet = w.history.Recover()
+	w.fleet, _ = w.history.Recover()
 	w.elect()
-	w.run(2 * time.Minute)
-	w.want(0, releaseA, 30)
-	w.want(1, releaseD, 9)
+	if w.run(10 * time.Second); w.nodes[39].Running != releaseC {
+		t.Errorf("it runs %.1s", w.nodes[39].Running[:])
+	}
+}
+
+func TestASeatThatHasLeftARosterCanBeAddedToAnotherPool(t *testing.T) {
+	w := newPooled(t)
+	w.approve(func(t *pool.Table) { t.Pools[0].Roster = seatsFrom(0, 29) })
+	w.check(w.fleet.OrderSeats(api.SeatOrder{Action: api.Add, Pool: "small", Seats: []attest.Seat{29}}, w.picture))
+	if w.run(10 * time.Second); w.nodes[29].Running != releaseC {
+		t.Errorf("it runs %.1s", w.nodes[29].Running[:])
+	}
 }

@@ -124,6 +124,7 @@ func TestARollbackAfterARestoreLeavesTheBadRelease(t *testing.T) {
 	w.rollout(api.Rollout{Release: releaseB})
 	began := w.manifest()
 	w.until("most have moved", func() bool { return w.liveOn(releaseB) >= 7 && w.fleet.Count(manifest.Out) == 0 })
+	w.earlierLog = true
 	if from := w.recovered().Progress().From; from != (attest.Measurement{}) {
 		t.Errorf("with no word of where the seats came from, a rollback would go to %.1s", from[:])
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 func TestADeadPoolClosesOnlyWhileAnotherRegionCanAnswerForIt(t *testing.T) {
-	f := &Fleet{Releases: []Release{{}}, Seats: slices.Repeat([]Seat{{State: manifest.Live, Release: 1}}, 12), approved: pool.List{
+	f := &Fleet{Pools: make([]Course, 2), Releases: []Release{{}}, Seats: slices.Repeat([]Seat{{State: manifest.Live, Release: 1}}, 12), approved: pool.List{
 		{Models: []string{"chat"}, Region: "eu", Roster: manifest.NewRoster(0, 1, 2, 3, 4)},
 		{Models: []string{"chat"}, Region: "us", Roster: manifest.NewRoster(5, 6, 7, 8, 9)},
 		{Models: []string{"vision"}, Region: "eu", Roster: manifest.NewRoster(10, 11)},
@@ -45,6 +45,30 @@ func TestADeadPoolClosesOnlyWhileAnotherRegionCanAnswerForIt(t *testing.T) {
 		var m manifest.Manifest
 		if f.Describe(&m); seatcount.In(&m, manifest.Live) != step.live {
 			t.Errorf("%s: the seats %s are closed", step.what, f.Closed)
+		}
+	}
+}
+
+func TestAPoolWhoseGatewaysAreDownKeepsItsTrial(t *testing.T) {
+	w := newWorld(t, 8)
+	lost := func(down time.Duration) *health.Picture {
+		picture := new(health.Picture)
+		for _, s := range w.fleet.Seats {
+			ready := api.SeatHealth{Ready: true, Running: w.fleet.Measurement(s.Release)}
+			picture.Seats = append(picture.Seats, health.Seat{SeatHealth: ready, Heard: true, Reach: health.Lost, For: down})
+		}
+		return picture
+	}
+	w.picture = lost(15 * time.Second)
+	w.rollout(api.Rollout{Release: releaseB})
+	for down := 15 * time.Second; down < time.Hour; down += time.Second {
+		w.fleet.Step(w.now.Add(down), lost(down), w.limits)
+		want := 0
+		if down >= unreachedTime {
+			want = firstTrials
+		}
+		if got := w.fleet.count(func(s Seat) bool { return w.fleet.Measurement(s.Release) == releaseB }); got != want {
+			t.Fatalf("after %v, %d seats have the release", down, got)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"larchmere.example/blindlot/internal/verify/manifest"
@@ -58,7 +59,7 @@ func (p *step) isBehind() bool {
 		return false
 	}
 	seats := p.InService()
-	left := p.count(func(s Seat) bool { return s.Move == waiting })
+	left := p.inRoster(func(s Seat) bool { return s.Move == waiting })
 	return p.reserve(seats, left) < p.usualReserve(seats)
 }
 
@@ -83,7 +84,9 @@ func (p *step) forLoad(seats int) int {
 
 // canSpare reports whether the floor and the load need no more seats than are serving.
 func (p *step) canSpare() bool {
-	return p.serving() >= max(p.Floor, seatsFor(p.picture.Demand, drainLoad))
+	return !slices.ContainsFunc(p.shifts(), func(shift *step) bool {
+		return shift.serving() < max(shift.Floor, seatsFor(shift.picture.Demand, drainLoad))
+	})
 }
 
 // awaitsProof reports whether a seat that is returning from a fault should get the release within a
@@ -95,12 +98,12 @@ func (p *step) awaitsProof(i int) bool {
 
 // onTrial counts the live seats that the release may yet bring down.
 func (p *step) onTrial() int {
-	return p.count(func(s Seat) bool { return s.Proving && s.State == manifest.Live })
+	return p.inRoster(func(s Seat) bool { return s.Proving && s.State == manifest.Live })
 }
 
 // felled counts the seats that the release has brought down, and that should soon serve again on it or on their old one.
 func (p *step) felled() int {
-	return p.count(func(s Seat) bool {
+	return p.inRoster(func(s Seat) bool {
 		return (s.Move == failed || s.Proving) && s.State == manifest.Out && p.since(s) <= p.Limits.Restart
 	})
 }

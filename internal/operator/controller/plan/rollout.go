@@ -151,18 +151,12 @@ func (f *Fleet) adoptIfAhead() {
 	}
 }
 
-// leads reports whether more seats in service run a release, or wait for it, than any other.
+// leads reports whether more seats, awake or asleep, are to run a release than any other.
 func (f *Fleet) leads(id ReleaseID) bool {
 	seats := make([]int, len(f.Releases)+1) // by ReleaseID
 	for i, s := range f.Seats {
-		switch {
-		case !f.inService(i):
-		case s.Move == waiting:
-			seats[f.Rollout.Target]++
-		case f.catchesUp(s):
-			seats[s.Owed]++
-		default:
-			seats[s.Release]++
+		if f.inService(i) || f.asleep(i) {
+			seats[f.wanted(s)]++
 		}
 	}
 	own := seats[id]

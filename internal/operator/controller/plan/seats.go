@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,14 +14,15 @@ import (
 
 // SetSeats applies an operator's order. After an error, discard f.
 func (f *Fleet) SetSeats(order api.SeatOrder, picture *health.Picture, floor int) error {
-	action, live, takesListed := order.Action, f.Count(manifest.Live), false
+	action := order.Action
 	if !slices.Contains([]api.SeatAction{api.Add, api.Out, api.In, api.Retire}, action) {
 		return problem.New(problem.Malformed, "no such action on seats: %q", action)
 	}
-	before := f.InService()
+	var held, listed []int
+	shifts := f.newStep(f.Date, picture, Limits{Floor: floor}).room((*step).liveOverFloor)
 	for _, n := range slices.Sorted(slices.Values(order.Seats)) {
 		if action == api.Add && int(n) == len(f.Seats) && len(f.Seats) < manifest.MaxSeats {
-			f.Seats = append(f.Seats, f.newSeat())
+			f.Seats = append(f.Seats, f.joined(n, Seat{}))
 		}
 		if int(n) >= len(f.Seats) {
 			return f.noSuchSeat(n)
@@ -32,10 +34,15 @@ func (f *Fleet) SetSeats(order api.SeatOrder, picture *health.Picture, floor int
 		case s.Hold == api.Retire:
 			return problem.New(problem.Conflict, "seat %d is retired, and numbers are never reused", f.number(int(n)))
 		case action == api.Out:
-			takesListed = takesListed || s.Hold == "" && s.State != manifest.Out
+			if s.Hold == "" {
+				if held = append(held, int(n)); s.State != manifest.Out {
+					listed = append(listed, int(n))
+				}
+			}
 			s.Hold = api.Out
-			if order.Now && s.State == manifest.Live && live > floor {
-				s.State, live = manifest.Out, live-1
+			if order.Now && s.State == manifest.Live && shifts.spares(int(n)) {
+				s.State = manifest.Out
+				shifts.take(int(n))
 			} else if order.Now && s.State == manifest.Draining {
 				s.State = manifest.Out
 			}
@@ -43,24 +50,32 @@ func (f *Fleet) SetSeats(order api.SeatOrder, picture *health.Picture, floor int
 			s.Hold = ""
 		}
 	}
-	if left := f.InService(); action == api.Out && left < floor && left < before {
-		return problem.New(problem.Conflict, "that leaves %d seats in service, under the floor of %d", left, floor)
-	}
-	if left := f.available(picture); takesListed && left < floor {
-		return problem.New(problem.Conflict, "that leaves %d well seats, under the floor of %d", left, floor)
+	for _, shift := range shifts {
+		if left := shift.InService(); left < shift.Floor && slices.ContainsFunc(held, shift.InRoster) {
+			return problem.New(problem.Conflict, "that leaves %d seats in service, under the floor of %d", left, shift.Floor)
+		}
+		if left := shift.available(picture); left < shift.Floor && slices.ContainsFunc(listed, shift.InRoster) {
+			return problem.New(problem.Conflict, "that leaves %d well seats, under the floor of %d", left, shift.Floor)
+		}
 	}
 	return nil
 }
 
-// newSeat returns a seat that joins the fleet, and any rollout that is under way.
-func (f *Fleet) newSeat() Seat {
-	c := f.courseOf(attest.Seat(len(f.Seats)))
-	s := Seat{Release: c.Current}
-	if r := c.Rollout; r.active() && !slices.Contains(r.terms().Except, attest.Seat(len(f.Seats))) {
-		s.Move, s.Was, s.Excused = waiting, c.Current, true
-		if r.Target == c.Current { // it has the release, and has yet to serve it
+// joined returns a seat as it joins its pool, and any rollout that is under way there.
+func (f *Fleet) joined(n attest.Seat, s Seat) Seat {
+	c := f.courseOf(n)
+	s = Seat{State: s.State, Release: s.Release, Hold: s.Hold, Since: s.Since, Strikes: s.Strikes}
+	if s.State == manifest.Out {
+		s.Release = cmp.Or(c.Current, s.Release)
+	}
+	switch r := c.Rollout; {
+	case r.active() && !slices.Contains(r.terms().Except, n):
+		s.Move, s.Was, s.Excused = waiting, s.Release, true
+		if r.Target == s.Release { // it has the release, and has yet to serve it
 			s.Move, s.Broken = restarting, true
 		}
+	case r != nil && s.Release != c.Current:
+		s.Owed = c.Current
 	}
 	return s
 }

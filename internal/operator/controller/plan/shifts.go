@@ -12,8 +12,8 @@ import (
 )
 
 // Phones change shift by the witnesses' time, with no word from the controller. So around a change the manifest lists the seats
-// of both shifts. Those of the smaller are planned as the whole pool. The others are changing: they keep a floor
-// of their own, and no rollout touches them. Both shifts then meet their floors.
+// of both shifts, one of which lies within the other. The larger is planned as the whole pool, and a seat leaves only if both can
+// spare it: see room. While the larger cannot meet its floor, no phone draws from it, and the smaller is planned alone.
 
 const (
 	// ShiftLead is how long before phones draw a seat its machine must be started.
@@ -31,10 +31,42 @@ func onDuty(p pool.Pool, now time.Time) (steady, changing manifest.Roster) {
 	return was, next.Without(was)
 }
 
-// onShift narrows a part to the seats that are steady at a time.
+// A shift is a pool with only the seats of one shift in its roster.
+type shift struct {
+	pool.Pool
+	// drawn says that new chats go to this one, so that it bears the load.
+	drawn bool
+}
+
+// onShift narrows a part to the seats that are planned at a time.
 func (p *Part) onShift(now time.Time) {
-	p.Approval.Roster, p.changing = onDuty(p.Pool, now)
-	p.Pool.Roster = p.Approval.Roster
+	steady, changing := onDuty(p.Pool, now)
+	smaller, larger := shift{p.Pool, p.Pool.At(now).Roster == steady}, p.Pool
+	smaller.Roster, larger.Roster = steady, steady.With(changing)
+	p.Pool, p.Approval.Roster = larger, larger.Roster
+	switch {
+	case changing.Len() == 0:
+	case p.inRoster(func(s Seat) bool { return s.State != manifest.Out }) >= larger.Floor():
+		p.smaller = &smaller
+	default:
+		p.Pool, p.Approval.Roster, p.larger = smaller.Pool, steady, &larger
+	}
+}
+
+// Smaller returns f, to be read only, with only the seats in service that are in every shift which phones may use now.
+func (f *Fleet) Smaller() *Fleet {
+	if f.smaller == nil {
+		return f
+	}
+	smaller := *f
+	smaller.Approval, smaller.smaller = new(*f.Approval), nil
+	smaller.Approval.Roster = f.smaller.Roster
+	return &smaller
+}
+
+// nextHour returns the first time after now at which phones may begin to draw from another shift.
+func nextHour(p pool.Pool, now time.Time) time.Time {
+	return now.Add(p.Shifts.Drain).Truncate(time.Hour).Add(time.Hour - p.Shifts.Drain).UTC()
 }
 
 // Shift says which machines a pool of the approval needs at a time, or is nil if it always needs all.
@@ -45,9 +77,9 @@ func Shift(p pool.Pool, now time.Time) *api.Shift {
 	steady, changing := onDuty(p, now)
 	run := steady.With(changing)
 	s := &api.Shift{Drawn: p.At(now).Roster, Run: run.Seats(), MayStop: append([]attest.Seat{}, p.Roster.Without(run).Seats()...)}
-	at := now.Add(p.Shifts.Drain).Truncate(time.Hour).Add(-p.Shifts.Drain).UTC()
+	at := now
 	for range pool.WeekHours {
-		if at = at.Add(time.Hour); p.At(at).Roster != s.Drawn {
+		if at = nextHour(p, at); p.At(at).Roster != s.Drawn {
 			s.Next, s.NextAt = p.At(at).Roster, at
 			break
 		}
@@ -55,48 +87,41 @@ func Shift(p pool.Pool, now time.Time) *api.Shift {
 	return s
 }
 
-// Step is Fleet.Step, which sees the changing seats as out and off the roster. It then lists them itself.
+// Step is Fleet.Step. It also lists the seats that a larger shift adds, once enough are well for its floor.
 func (p Part) Step(now time.Time, picture *health.Picture, limits Limits) (evicted []attest.Seat) {
-	if p.changing.Len() == 0 {
-		return p.Fleet.Step(now, picture, limits)
-	}
-	listedOn := map[int]ReleaseID{}
-	for i := range p.Seats {
-		if s := &p.Seats[i]; p.isChanging(i) && s.State != manifest.Out {
-			listedOn[i], s.State = s.Release, manifest.Out
-		}
-	}
 	evicted = p.Fleet.Step(now, picture, limits)
-	p.fillFloor(limits.Floor)
-
-	var sick []int
-	listed := 0
+	if p.larger == nil {
+		return evicted
+	}
+	step := p.newStep(now, picture, limits)
+	var ready []*Seat
 	for i := range p.Seats {
-		s, h := &p.Seats[i], picture.Seat(i)
-		if !p.isChanging(i) || s.Hold != "" || !p.Usable(s.Release) {
-			continue
-		}
-		if listedOn[i] == s.Release || p.Well(*s, h) && h.For >= s.Backoff() {
-			if s.State, listed = manifest.Live, listed+1; p.Sick(*s, h) {
-				sick = append(sick, i)
-			}
+		if s := &p.Seats[i]; !p.InRoster(i) && p.larger.Roster.Has(p.number(i)) && s.Hold == "" && step.well(i) {
+			ready = append(ready, s)
 		}
 	}
-	for _, i := range sick[:min(len(sick), max(listed-p.changing.Floor(), 0))] {
-		s := &p.Seats[i]
-		s.State, s.Strikes, s.Since = manifest.Out, min(s.Strikes+1, maxStrikes), p.Clock
-		evicted = append(evicted, p.number(i))
+	if step.live+len(ready) >= p.larger.Floor() {
+		for _, s := range ready {
+			step.set(s, manifest.Live)
+		}
 	}
 	return evicted
 }
 
-func (f *Fleet) isChanging(i int) bool { return f.changing.Has(f.number(i)) }
-
-// fillFloor lists again, as far as a smaller shift's floor needs them, seats that the larger one could afford to evict.
-func (f *Fleet) fillFloor(floor int) {
-	for i, live := 0, f.Count(manifest.Live); i < len(f.Seats) && live < floor; i++ {
-		if s := &f.Seats[i]; s.State == manifest.Out && s.Strikes > 0 && f.inService(i) && f.Usable(s.Release) {
-			s.State, live = manifest.Live, live+1
+// fillFloor lists, as far as a shift's floor needs them, dead seats that a larger shift could do without.
+// Phones refuse a shift that is under its floor, but can redraw around a dead seat.
+func (p *step) fillFloor() {
+	if !p.hasShifts {
+		return
+	}
+	shifts := p.shifts()
+	smallest := shifts[len(shifts)-1]
+	for i, lacking := 0, -smallest.liveOverFloor(); i < len(p.Seats) && lacking > 0; i++ {
+		s := &p.Seats[i]
+		if s.State == manifest.Out && smallest.inService(i) && p.Usable(s.Release) && !p.well(i) &&
+			(s.Strikes > 0 || p.smaller != nil && (s.Move != restarting || s.Excused)) {
+			p.set(s, manifest.Live)
+			lacking--
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/testkit/viewtest"
+	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/pool"
@@ -68,6 +70,7 @@ func (w *pooled) jump(to time.Time) {
 
 // scale runs the fleet under an autoscaler, and returns the fewest seats that phones found live, as a share of their shift.
 // It fails if the manifest bars a seat, other than the broken ones, that a chat of the last drain may have.
+// A seat that is marked as restarting is not barred: its chats wait for it.
 func (w *pooled) scale(d time.Duration, broken manifest.Roster) (least float64) {
 	least = 1
 	p := w.fleet.Approved()[0]
@@ -79,7 +82,7 @@ func (w *pooled) scale(d time.Duration, broken manifest.Roster) (least float64) 
 			shift := p.At(seen)
 			least = min(least, float64(shift.Live(w.manifest))/float64(shift.Size()))
 			for _, seat := range p.At(seen.Add(-p.Shifts.Drain)).Roster.Without(shift.Roster).Without(broken).Seats() {
-				if state, _ := shift.Seat(w.manifest, seat); state != manifest.Draining {
+				if state, _ := shift.Seat(w.manifest, seat); state != manifest.Draining && !w.manifest.Restarting(seat) {
 					w.t.Fatalf("at %v, seat %d is %v", seen, seat, state)
 				}
 			}
@@ -128,8 +131,75 @@ func TestALogThatIsRestoredAtNightWakesAllButTheSeatsThatWereHeldOut(t *testing.
 	w.scale(10*time.Second, manifest.Roster{})
 	w.check(w.fleet.OrderSeats(api.SeatOrder{Action: api.Out, Seats: w.dead.Seats()[:1]}, w.picture))
 	w.run(time.Second)
-	w.fleet, w.dead = w.history.Recover(), manifest.Roster{}
+	w.fleet, _ = w.history.Recover()
+	w.dead = manifest.Roster{}
 	w.jump(w.now.Add(8 * time.Hour))
 	w.run(10 * time.Second)
 	w.want(0, releaseA, 29)
+}
+
+// inAChange returns a pool that runs B, with all 30 seats well, so long before the morning's or the evening's hour.
+func inAChange(t *testing.T, morning bool, before time.Duration) *pooled {
+	w := newNightly(t, time.Hour)
+	hour := w.now.Add(time.Hour)
+	if morning {
+		hour = hour.Add(8 * time.Hour)
+	}
+	w.roll("large", api.Rollout{Release: releaseB})
+	w.run(3 * time.Minute)
+	w.jump(hour.Add(-before))
+	w.run(10 * time.Second)
+	w.want(0, releaseB, 30)
+	return w
+}
+
+func inEachChange(t *testing.T, test func(*testing.T, *pooled)) {
+	t.Parallel()
+	for _, morning := range []bool{true, false} {
+		for _, before := range []time.Duration{30 * time.Minute, 15 * time.Minute} {
+			t.Run(fmt.Sprint("morning ", morning, ", ", before), func(t *testing.T) { test(t, inAChange(t, morning, before)) })
+		}
+	}
+}
+
+func TestARollbackInAChangeOfShiftMovesTheSeatsOfBoth(t *testing.T) {
+	inEachChange(t, func(t *testing.T, w *pooled) {
+		w.roll("large", api.Rollout{Release: releaseA, Back: true})
+		if least := w.scale(3*time.Minute, manifest.Roster{}); least < 0.6 || w.fleet.Rollout.Phase != api.Done {
+			t.Errorf("%v of a shift stayed live, and the rollback is %+v", least, w.fleet.Rollout)
+		}
+		w.want(0, releaseA, 30)
+	})
+}
+
+func TestSeatsAreHeldOutInAChangeOfShiftAsAtNoon(t *testing.T) {
+	inEachChange(t, func(t *testing.T, w *pooled) {
+		steady, changing := onDuty(w.fleet.Approved()[0], w.now)
+		for _, tooMany := range [][]attest.Seat{steady.Seats()[:3], changing.Seats()[:13]} {
+			if w.fleet.Clone().OrderSeats(api.SeatOrder{Action: api.Out, Seats: tooMany}, w.picture) == nil {
+				t.Errorf("seats %v were taken out", tooMany)
+			}
+		}
+		seat := changing.Seats()[0]
+		w.check(w.fleet.OrderSeats(api.SeatOrder{Action: api.Out, Seats: []attest.Seat{seat}}, w.picture))
+		if w.run(5 * time.Second); w.fleet.Seats[seat].State != manifest.Draining {
+			t.Errorf("it is %v before its drain is over", w.fleet.Seats[seat].State)
+		}
+	})
+}
+
+func TestARetirementIsHeldToTheFloorOfEveryShift(t *testing.T) {
+	inEachChange(t, func(t *testing.T, w *pooled) {
+		breaks := func(seats []attest.Seat) bool {
+			after := w.fleet.Clone()
+			w.check(after.OrderSeats(api.SeatOrder{Action: api.Retire, Seats: seats}, w.picture))
+			return slices.ContainsFunc(append(after.Effects(w.fleet, 0), after.LaterBreaches(w.fleet, 0)...), api.Effect.BreaksFloor)
+		}
+		for day := range 5 {
+			night, _ := onDuty(w.fleet.Approved()[0], w.now.AddDate(0, 0, day))
+			if breaks(night.Seats()[:2]) || !breaks(night.Seats()[:3]) {
+				t.Errorf("the night of %v is not held to a floor of 4", night)
+			}
+		}
+	})
 }

@@ -50,6 +50,7 @@ func (f *Fleet) Step(now time.Time, picture *health.Picture, limits Limits) (evi
 	p.judgeRollout()
 	p.keepDebts()
 	p.callBack()
+	p.fillFloor()
 	p.evict()
 	urgent := p.live < p.Floor || !slices.Equal(before, f.Seats)
 	if !urgent && now.Sub(f.batched) < p.batchTime() {
@@ -100,7 +101,9 @@ func (p *step) age() {
 		if h.Heard || s.Move != restarting {
 			s.Finishing = s.Move == restarting && h.Finishing
 		}
-		s.Unheard = s.Unheard && (h.Silent || !h.Heard)
+		s.Unheard = s.Unheard && (h.Silent || !h.Heard) && p.InRoster(i)
+		// A machine that phones do not draw may be stopped, and started again, at any moment.
+		s.Excused = s.Excused || p.Rollout.active() && !p.InRoster(i) && s.Move != failed && !p.exited(i)
 		if s.Move == restarting {
 			p.timeDownload(i)
 			p.timeLaunch(i)
@@ -108,7 +111,7 @@ func (p *step) age() {
 		switch {
 		case s.State == manifest.Draining && s.Since == 0:
 			s.Since = p.Clock
-		case s.State == manifest.Live && s.Strikes > 0 && p.since(*s) >= forgiveAfter:
+		case s.State == manifest.Live && s.Strikes > 0 && !s.Proving && p.since(*s) >= forgiveAfter:
 			s.Strikes--
 			p.set(s, manifest.Live)
 		}
@@ -156,13 +159,13 @@ func (s Seat) Backoff() time.Duration {
 // no small fleet that an attacker could hold a phone on. A rollout that ends an outage does not wait for that.
 func (p *step) admit() bool {
 	var ready []*Seat
-	mayLinger := p.hurried && p.canSpare()
+	mayLinger, room := p.hurried && p.canSpare(), p.room((*step).liveOverFloor)
 	for i := range p.Seats {
 		s := &p.Seats[i]
 		if mayLinger && p.awaitsProof(i) {
 			continue
 		}
-		if s.State == manifest.Out && p.inService(i) && p.well(i) && (p.health(i).For >= s.Backoff() || p.live < p.Floor) {
+		if s.State == manifest.Out && p.inService(i) && p.well(i) && (p.health(i).For >= s.Backoff() || room.lacks(i)) {
 			ready = append(ready, s)
 		}
 	}
@@ -185,14 +188,18 @@ func (p *step) evict() {
 		return
 	}
 	var sick []int
+	room := p.room((*step).liveOverFloor)
 	for i, s := range p.Seats {
-		if (s.State == manifest.Draining || s.State == manifest.Live && p.live > p.Floor) && p.sick(i) {
+		if (s.State == manifest.Draining || s.State == manifest.Live && room.spares(i)) && p.sick(i) {
 			sick = append(sick, i)
 		}
 	}
 	slices.SortStableFunc(sick, p.byHope)
 	for _, i := range sick {
-		if s := &p.Seats[i]; s.State == manifest.Draining || p.live > p.Floor {
+		if s := &p.Seats[i]; s.State == manifest.Draining || room.spares(i) {
+			if s.live() {
+				room.take(i)
+			}
 			p.evicted = append(p.evicted, p.number(i))
 			s.Strikes = min(s.Strikes+1, maxStrikes)
 			p.set(s, manifest.Out)
@@ -214,16 +221,6 @@ func (p *step) byHope(a, b int) int {
 		return 2
 	}
 	return cmp.Or(group(a)-group(b), cmp.Compare(p.health(b).For, p.health(a).For))
-}
-
-// serving counts the seats that phones draw and that are not known to fail them.
-func (p *step) serving() (n int) {
-	for i, s := range p.Seats {
-		if s.State == manifest.Live && !p.sick(i) {
-			n++
-		}
-	}
-	return n
 }
 
 // drainsOn reports whether a seat may keep its drain while the rollout is paused. Only a hurried
@@ -251,15 +248,18 @@ func (p *step) callBack() {
 		return
 	}
 	p.sortByTurn(leaving)
-	serving, needed := p.serving(), seatsFor(p.picture.Demand, callBackLoad)
-	paused := p.Rollout.active() && !p.Rollout.running()
-	if paused {
-		needed = max(needed, p.Floor+p.leastReserve(p.InService()))
-	}
-	for k, i := range slices.Backward(leaving) {
-		if s := &p.Seats[i]; serving < p.Floor || serving < needed && s.Hold == "" && (k > 0 || paused) {
-			p.set(s, manifest.Live)
-			serving++
+	for _, shift := range slices.Backward(p.shifts()) {
+		own := slices.DeleteFunc(slices.Clone(leaving), func(i int) bool { return p.Seats[i].live() || !shift.InRoster(i) })
+		serving, needed := shift.serving(), seatsFor(shift.picture.Demand, callBackLoad)
+		paused := p.Rollout.active() && !p.Rollout.running()
+		if paused {
+			needed = max(needed, shift.Floor+shift.leastReserve(shift.InService()))
+		}
+		for k, i := range slices.Backward(own) {
+			if s := &p.Seats[i]; serving < shift.Floor || serving < needed && s.Hold == "" && (k > 0 || paused) {
+				p.set(s, manifest.Live)
+				serving++
+			}
 		}
 	}
 }

@@ -31,9 +31,15 @@ const (
 
 // restart gives a seat the new release. The seat is out, or sick and held in the manifest by the floor.
 func (p *step) restart(i int, excused bool) {
-	s, h := &p.Seats[i], p.health(i)
-	s.Broken = h.Heard && (h.Crashes > 1 && (!h.Ready || h.Steady < p.Prove) || !h.Ready && h.For >= p.Limits.Restart)
+	s := &p.Seats[i]
+	s.Broken = p.runsNothing(i)
 	s.Release, s.Move, s.Excused, s.Strikes, s.Since, s.Able = p.Rollout.Target, restarting, excused, 0, p.Clock, 0
+}
+
+// runsNothing reports whether a seat's node keeps exiting or never becomes ready, so that no release could do worse there.
+func (p *step) runsNothing(i int) bool {
+	h := p.health(i)
+	return h.Heard && (h.Crashes > 1 && (!h.Ready || h.Steady < p.Prove) || !h.Ready && h.For >= p.Limits.Restart)
 }
 
 // launched reports whether the seat's platform has started the new release, by its last word.
@@ -209,6 +215,8 @@ func (p *step) follow(i int) {
 	case s.Move == failed && s.Release == p.Rollout.Target && s.State == manifest.Live && p.well(i) && h.For >= p.Prove:
 		s.Move = moved // it had nowhere to go back to, and has come up after all
 	case s.Proving && s.State == manifest.Live && p.sick(i):
+		s.Since = 0
+	case s.Proving && s.State == manifest.Live && s.Since == 0: // its proof starts again
 		s.Since = p.Clock
 	case s.Proving && s.State == manifest.Live && p.hasProved(i):
 		s.Proving = false
@@ -220,7 +228,7 @@ func (p *step) follow(i int) {
 // without such a seat, and comes back to it.
 func (p *step) unable(i int) bool {
 	s, h := p.Seats[i], p.health(i)
-	return h.Silent || !h.Heard && p.sick(i) || s.Slow && p.fetching(i) || p.isChanging(i)
+	return h.Silent || !h.Heard && p.sick(i) || s.Slow && p.fetching(i)
 }
 
 // awaited reports whether a restarting seat may still come up. Nothing waits long for one that was sick before.

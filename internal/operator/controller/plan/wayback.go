@@ -38,6 +38,8 @@ func (f *Fleet) settled() ReleaseID {
 	named := 0
 	for i, s := range f.Seats {
 		switch {
+		case f.asleep(i) && f.wanted(s) != f.Current && (!finished || s.Move != failed):
+			return 0
 		case !f.inService(i):
 		case finished && (s.behind() || s.Move == failed):
 			named++

@@ -37,6 +37,7 @@ func TestARollbackGoesToTheSettledReleaseOrIsRefused(t *testing.T) {
 	finish := func(w *world) { w.await(api.Done) }
 	wait := func(w *world) { w.run(time.Minute) }
 	restore := func(w *world) { w.restoreAndReturn() }
+	earlierLog := func(w *world) { w.earlierLog = true }
 	restoreAfterTrial := func(w *world) {
 		log := []*manifest.Manifest{w.manifest()}
 		w.moveTo(releaseB, 1, 2, 3, 4, 5)
@@ -60,6 +61,9 @@ func TestARollbackGoesToTheSettledReleaseOrIsRefused(t *testing.T) {
 		"a trial and its rollout":               {[]act{to(releaseB, 1, 2, 3, 4, 5), to(releaseB)}, releaseA},
 		"one whose own release is revoked":      {[]act{to(releaseB), revoke(releaseB), wait}, releaseA},
 		"a trial and its rollout, restored":     {[]act{restoreAfterTrial}, releaseA},
+		"the same, from an earlier archive":     {[]act{earlierLog, restoreAfterTrial}, releaseA},
+		"a finished one, restored":              {[]act{to(releaseB), restore}, releaseA},
+		"after a finished one was restored":     {[]act{failOnOne, to(releaseB), restore, to(releaseC)}, releaseB},
 		"after a finished rollback":             {[]act{to(releaseB), back, finish, to(releaseC)}, releaseA},
 		"after a halt that left no trace":       {[]act{to(releaseB), begin(releaseC, 1), fail, to(releaseD)}, releaseB},
 		"after a rollout that failed on a seat": {[]act{failOnOne, to(releaseB), to(releaseC)}, releaseB},
@@ -77,6 +81,7 @@ func TestARollbackGoesToTheSettledReleaseOrIsRefused(t *testing.T) {
 		"after a rollout that left a seat":    {[]act{to(releaseB, 5), to(releaseC)}, refused},
 		"after a restore":                     {[]act{to(releaseB), back, fail, restore, to(releaseC)}, refused},
 		"after a restore on the first":        {[]act{to(releaseB), to(releaseA), back, fail, restore, to(releaseC)}, refused},
+		"the same, from an old archive":       {[]act{earlierLog, to(releaseB), to(releaseA), back, fail, restore, to(releaseC)}, refused},
 		"to the release that it runs":         {[]act{to(releaseA)}, refused},
 		// The stories of seeds 500525 and 503967.
 		"when trials follow a rollback":        {[]act{to(releaseC), back, wait, begin(releaseB, 4), to(releaseC, 1, 2, 3, 4, 5)}, refused},
@@ -118,6 +123,7 @@ func TestKnownIssueALeaderOfTheLastReleaseForgetsARestore(t *testing.T) {
 	w.flaws[releaseB] = diesAtQuestion
 	w.await(api.Halted)
 	w.until("all are back", func() bool { return w.liveOn(releaseA) == 6 })
+	w.earlierLog = true
 	w.restoreAndReturn()
 	w.fleet.Restored = false // as that leader stores it
 	if w.moveTo(releaseC); w.fleet.Progress().From != releaseA {

@@ -111,6 +111,7 @@ type world struct {
 	// No manifest is cosigned before witnessesBack. While the leader waits for that, platforms get the orders of logged.
 	witnessesBack time.Time
 	logged        *Fleet
+	earlierLog    bool // an earlier release writes the manifests
 
 	manifests     int
 	drainingSince map[int]time.Time

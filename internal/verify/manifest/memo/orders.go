@@ -1,38 +1,68 @@
 // Package memo reads and writes the extensions in which the operator keeps records for its own servers and for monitors:
-// unfinished orders, retired seats, and a controller that cannot hear the fleet. They permit nothing, and phones skip them.
+// its orders, retired seats, and a controller that cannot hear the fleet. They permit nothing, and phones skip them.
 package memo
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"golang.org/x/crypto/cryptobyte"
 
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/wire/codec"
 )
 
-const extensionOrders manifest.ExtensionType = 25
+const extensionOrders manifest.ExtensionType = 34
 
-const extensionPoolRollouts manifest.ExtensionType = 27
-
-// Orders are those of the operator that the controller has acknowledged and not finished. They permit nothing.
-// They stand in the manifest because witnesses and archives keep that, so that they outlive the log's disks.
+// Orders are all those of the operator that are in force. They stand in the manifest because witnesses
+// and archives keep that, so that they outlive the log's disks.
 type Orders struct {
 	// At is the manifest's own index in the log. A controller of an earlier release copies orders
 	// without keeping them true, and At then gives it away.
 	At uint64
-	// Leaving are the seats that are held out, and still listed.
-	Leaving manifest.Roster
-	// Rollout is zero if none is under way.
+	// Held are the seats that the operator holds out.
+	Held manifest.Roster
+	// Pools are in the approval's order.
+	Pools []PoolOrders
+}
+
+// A Release counts from 1 among all the release entries of the log, revoked ones too. Zero is no release.
+type Release uint32
+
+// PoolOrders say what each seat of a pool is to run, whether the manifest lists it or not.
+type PoolOrders struct {
+	// Release is for each seat that no exception names, unless a rollout that is under way moves it.
+	Release    Release
+	Exceptions []Exception
+	// Unsettled says that the pool may have had rollouts of which the controller has no record.
+	Unsettled bool
+	// Undrawn seats are in no roster, and run this pool's releases. The first pool lists none, and has all the rest.
+	Undrawn manifest.Roster
+	// Rollout is the latest one, or zero.
 	Rollout RolloutOrder
 }
 
-// A RolloutOrder is a rollout that runs or is paused.
+// An Exception gives some seats another release than their pool's.
+type Exception struct {
+	Release Release
+	Seats   manifest.Roster
+}
+
+// An Outcome says whether a rollout has ended, and how.
+type Outcome uint8
+
+// A rollout that is paused is UnderWay.
+const (
+	UnderWay Outcome = iota
+	Done
+	Halted
+)
+
+// A RolloutOrder is a rollout as the operator ordered it.
 type RolloutOrder struct {
-	// Target and From count from 1 among the manifest's releases. From is where a rollback goes, or 0.
-	Target, From uint8
-	Back         bool
+	// From is where a rollback goes, or zero.
+	Target, From Release
+	Outcome      Outcome
+	Back, Force  bool
 	Start        int64 // in Unix nanoseconds
 	// Over is the time that it was given, and Period the least between two seats' turns.
 	Over, Period time.Duration
@@ -40,72 +70,77 @@ type RolloutOrder struct {
 	Except       manifest.Roster
 }
 
-// OrdersOf returns the zero value if there are none, or if they cannot be read.
+// OrdersOf returns the zero value if m has none, or if they cannot be read.
 func OrdersOf(m *manifest.Manifest) (o Orders) {
 	s := cryptobyte.String(m.Extension(extensionOrders))
-	if !s.ReadUint64(&o.At) || !o.Leaving.Read(&s) || !s.Empty() && !o.Rollout.read(&s, m) || !s.Empty() {
+	if !s.ReadUint64(&o.At) || !o.Held.Read(&s) || !codec.ReadList(&s, &o.Pools, readPool) || !s.Empty() {
 		return Orders{}
 	}
 	return o
 }
 
-// SetOrders sets what Orders returns. If there are none, the manifest is as if there had never been any.
+// SetOrders sets what OrdersOf returns, in place of any Unfinished.
 func SetOrders(m *manifest.Manifest, o Orders) {
-	if o == (Orders{At: o.At}) && m.Extension(extensionPoolRollouts) == nil {
-		m.SetExtension(extensionOrders, nil)
-		return
-	}
 	b := cryptobyte.NewBuilder(nil)
 	b.AddUint64(o.At)
-	b.AddValue(o.Leaving)
-	if o.Rollout.Target != 0 {
-		o.Rollout.add(b)
-	}
+	b.AddValue(o.Held)
+	codec.AddList(b, o.Pools, addPool)
 	m.SetExtension(extensionOrders, b.BytesOrPanic())
+	m.SetExtension(extensionUnfinished, nil)
+	m.SetExtension(extensionPoolRollouts, nil)
 }
 
-// PoolRollouts returns the rollouts of the pools after the first, by each pool's place in the approval.
-// They count only if Orders do. A list that cannot be read is empty.
-func PoolRollouts(m *manifest.Manifest) map[int]RolloutOrder {
-	rollouts := map[int]RolloutOrder{}
-	for s := cryptobyte.String(m.Extension(extensionPoolRollouts)); !s.Empty(); {
-		var pool uint8
-		var r RolloutOrder
-		if !s.ReadUint8(&pool) || !r.read(&s, m) {
-			return map[int]RolloutOrder{}
-		}
-		rollouts[int(pool)] = r
+func addPool(b *cryptobyte.Builder, p PoolOrders) {
+	b.AddUint32(uint32(p.Release))
+	codec.AddList(b, p.Exceptions, func(b *cryptobyte.Builder, e Exception) {
+		b.AddUint32(uint32(e.Release))
+		b.AddValue(e.Seats)
+	})
+	addFlag(b, p.Unsettled)
+	b.AddValue(p.Undrawn)
+	r := p.Rollout
+	if b.AddUint32(uint32(r.Target)); r.Target == 0 {
+		return
 	}
-	return rollouts
-}
-
-// SetPoolRollouts sets what PoolRollouts returns. SetOrders must follow it.
-func SetPoolRollouts(m *manifest.Manifest, rollouts map[int]RolloutOrder) {
-	b := cryptobyte.NewBuilder(nil)
-	for _, pool := range slices.Sorted(maps.Keys(rollouts)) {
-		b.AddUint8(uint8(pool))
-		rollouts[pool].add(b)
-	}
-	m.SetExtension(extensionPoolRollouts, b.BytesOrPanic())
-}
-
-func (r RolloutOrder) add(b *cryptobyte.Builder) {
-	var back uint8
-	if r.Back {
-		back = 1
-	}
-	b.AddBytes([]byte{r.Target, r.From, back})
+	b.AddUint32(uint32(r.From))
+	b.AddUint8(uint8(r.Outcome))
+	addFlag(b, r.Force)
+	addFlag(b, r.Back)
 	for _, n := range []uint64{uint64(r.Start), uint64(r.Over), uint64(r.Period), r.Waves} {
 		b.AddUint64(n)
 	}
 	b.AddValue(r.Except)
 }
 
-func (r *RolloutOrder) read(s *cryptobyte.String, m *manifest.Manifest) bool {
-	var back uint8
+func readPool(s *cryptobyte.String, p *PoolOrders) bool {
+	r := &p.Rollout
+	return p.Release.read(s) &&
+		codec.ReadList(s, &p.Exceptions, func(s *cryptobyte.String, e *Exception) bool { return e.Release.read(s) && e.Seats.Read(s) }) &&
+		readFlag(s, &p.Unsettled) && p.Undrawn.Read(s) && r.Target.read(s) &&
+		(r.Target == 0 || r.From.read(s) && s.ReadUint8((*uint8)(&r.Outcome)) && r.Outcome <= Halted && readFlag(s, &r.Force) && r.readTerms(s))
+}
+
+// readTerms reads the fields that Orders and Unfinished encode alike.
+func (r *RolloutOrder) readTerms(s *cryptobyte.String) bool {
 	var start, over, period uint64
-	ok := s.ReadUint8(&r.Target) && s.ReadUint8(&r.From) && s.ReadUint8(&back) &&
-		s.ReadUint64(&start) && s.ReadUint64(&over) && s.ReadUint64(&period) && s.ReadUint64(&r.Waves) && r.Except.Read(s)
-	r.Back, r.Start, r.Over, r.Period = back == 1, int64(start), time.Duration(over), time.Duration(period)
-	return ok && r.Target != 0 && int(max(r.Target, r.From)) <= len(m.Releases) && back <= 1 && int64(over|period|r.Waves) >= 0
+	ok := readFlag(s, &r.Back) && s.ReadUint64(&start) && s.ReadUint64(&over) && s.ReadUint64(&period) && s.ReadUint64(&r.Waves) && r.Except.Read(s)
+	r.Start, r.Over, r.Period = int64(start), time.Duration(over), time.Duration(period)
+	return ok && int64(over|period|r.Waves) >= 0
+}
+
+func (r *Release) read(s *cryptobyte.String) bool { return s.ReadUint32((*uint32)(r)) }
+
+func addFlag(b *cryptobyte.Builder, flag bool) {
+	if flag {
+		b.AddUint8(1)
+	} else {
+		b.AddUint8(0)
+	}
+}
+
+func readFlag(s *cryptobyte.String, flag *bool) bool {
+	var n uint8
+	ok := s.ReadUint8(&n)
+	*flag = n == 1
+	return ok && n <= 1
 }
