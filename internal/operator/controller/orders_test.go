@@ -4,13 +4,17 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/operator/controller/plan"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -119,4 +123,25 @@ func TestATrustRootThatHasBeenSucceededIsNotSaidToBeInForce(t *testing.T) {
 			t.Errorf("got %v", err)
 		}
 	})
+}
+
+func TestRevokingAgainMovesNoPool(t *testing.T) {
+	revoked, next := attest.Measurement{1}, attest.Measurement{2}
+	m := &manifest.Manifest{Approval: new(manifest.Approval)}
+	var table pool.Table
+	for seat, name := range []string{"a", "b"} {
+		table.Pools = append(table.Pools, pool.Pool{
+			Name: name, Models: []string{name}, Roster: manifest.NewRoster(attest.Seat(seat)), Releases: []attest.Measurement{revoked, next}, LeastLive: 1,
+		})
+	}
+	d := &draft{state: &state{fleet: &plan.Fleet{Releases: []plan.Release{{Measurement: revoked}, {Measurement: next}}, Seats: make([]plan.Seat, 2)}}}
+	if err := errors.Join(drafting.FillPools(table, m.Approval), d.fleet.Approve(m, 1)); err != nil {
+		t.Fatal(err)
+	}
+	for running, want := range map[plan.ReleaseID][]string{1: {"a", "b"}, 2: nil} {
+		d.fleet.Seats = []plan.Seat{{Release: running}, {Release: running}}
+		if got := d.poolsRunning(api.Revocation{Release: revoked, Then: next}); !slices.Equal(got, want) {
+			t.Errorf("with seats on release %d, it rolls out in %q", running, got)
+		}
+	}
 }
