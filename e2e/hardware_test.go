@@ -88,7 +88,9 @@ func TestAFleetOfChipsIsEnrolledPatchedAndAudited(t *testing.T) {
 	for n := 1; n <= 2; n++ {
 		succeed(t, "approval", "sign", "--key", string(f.Secret(provision.App, provision.RootKeyFile(n))), proposal)
 	}
-	succeed(t, "approval", "publish", "--dir", f.dir, proposal)
+	if out := succeed(t, "approval", "publish", "--dir", f.dir, proposal); !strings.Contains(out, " to 4. ") {
+		t.Errorf("the effect leaves out the seat that is not patched: %s", out)
+	}
 	f.awaitCause(3, "old-patch")
 	f.awaitLive(4)
 	phone.ask()

@@ -32,11 +32,10 @@ The bound on restarts against a zone's loss is taken for the larger shift alone.
 
 **Cost.** A rollout in the evening now restarts seats that are about to go off shift, and their chats wait for that as at any other hour.
 
-`seat out` looks 24 hours ahead, and not to the approval's end. Every seat meets a thin night in time, so no zone could ever have been taken out for an afternoon.
-
 ## Wrong guesses
 
 - **That a seat which was last listed on a rollout's release has moved.** It may have failed and gone back while it was out. The simulation showed a restore giving a broken release to 8 seats.
+- **That `seat out` should refuse to break any shift of the next day.** An end-to-end test takes a sleeping seat out, which is the best time for maintenance, and the next night needed that seat. It now refuses for the next shift, and treats later ones as a revocation treats the floor.
 - **That three seats is the bound on an unproven release.** Three that seem sick may try it with no drain, and three sound ones with a drain. Counting them together would let three seats with expired certificates hold up a rollout for good.
 
 ## What is left

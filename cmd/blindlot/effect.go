@@ -20,6 +20,8 @@ import (
 func describeOutage(e api.Effect) string {
 	refusal := "phones refuse every question" + e.Where() + " until enough seats are live again"
 	switch {
+	case !e.Shift.IsZero():
+		return refusal + ". Before then, put seats back or drop them from the roster"
 	case e.LiveAfter+e.Restarting < e.Floor:
 		return refusal + `. Too few restart by themselves: that needs "release revoke --then", a rollout, or more seats`
 	case e.Restart > 0:

@@ -29,7 +29,7 @@ func init() {
 }
 
 func seatCommand(fs *flag.FlagSet, action api.SeatAction) operatorFunc {
-	guard := newGuard(fs, action == api.Retire)
+	guard := newGuard(fs, action == api.Retire || action == api.Out)
 	var now bool
 	var pool string
 	if action == api.Add {

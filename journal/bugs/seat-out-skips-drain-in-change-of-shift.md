@@ -6,6 +6,6 @@
 
 **Cause.** As in [the rollback's case](morning-rollback-skips-day-seats.md), those seats were outside the plan, and only the night's floor was checked.
 
-**Fix.** The same. `seat out` is also held to each shift of the next 24 hours.
+**Fix.** The same. `seat out` also refuses to break the next shift's floor, and with `--keep-floor` any later one's.
 
 **Tests.** `plan.TestSeatsAreHeldOutInAChangeOfShiftAsAtNoon`.

@@ -1,11 +1,13 @@
 package controller
 
 import (
+	"cmp"
 	"net/http"
 	"time"
 
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/evidence"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/verify/pool"
@@ -29,10 +31,8 @@ func (l *leader) approve(r *http.Request, order api.ApprovalOrder) (effect api.E
 		return effect, problem.New(problem.Malformed, "%v", err)
 	}
 	table, err := pool.TableOf(next)
-	if err == nil {
-		_, err = next.Hardware()
-	}
-	if err != nil {
+	terms, unreadable := next.Hardware()
+	if err = cmp.Or(err, unreadable); err != nil {
 		return effect, problem.New(problem.Malformed, "%v", err)
 	}
 	err = l.order(r.Context(), func(d *draft) error {
@@ -54,27 +54,44 @@ func (l *leader) approve(r *http.Request, order api.ApprovalOrder) (effect api.E
 			return err
 		}
 		var effects []api.Effect
+		unfit, after := l.unfitSeats(terms), d.fleet.Clone()
+		for _, seat := range unfit.Seats() {
+			after.Seats[seat].Hold = api.Out
+		}
 		for i, p := range d.fleet.Approved() {
 			p = p.At(d.now)
-			e := api.Effect{Pool: p.Name, LiveAfter: p.Live(d.manifest), Floor: p.Floor()}
+			fit := p
+			fit.Roster = p.Roster.Without(unfit)
+			e := api.Effect{Pool: p.Name, LiveAfter: fit.Live(d.manifest), Floor: p.Floor()}
 			// A new pool stops nobody, and its seats cannot start until it is approved.
 			if k := before.Index(p.Name); i == 0 || k > 0 {
 				was := before[max(k, 0)].At(d.now)
 				e.LiveBefore, e.FloorBefore = was.Live(d.manifest), was.Floor()
 				if prev != nil && p.Roster.Without(was.Roster).Len() > 0 {
-					well, moving := l.wellSeats(d, p)
+					well, moving := l.wellSeats(d, fit)
 					if err := checkGrowth(p.Roster.Len(), e.Floor, well, moving); err != nil {
 						return api.InPool(p.Name, err)
 					}
 					e.LiveAfter = len(well)
 				}
 			}
-			effects = append(append(effects, e), d.fleet.LaterBreaches(d.base.fleet, i)...)
+			effects = append(append(effects, e), after.LaterBreaches(d.base.fleet, i)...)
 		}
 		effect = gravest(effects)
 		return check(order.Guard, effect)
 	})
 	return effect, err
+}
+
+// unfitSeats returns those whose hardware, by their platforms' last word, does not meet some terms.
+func (l *leader) unfitSeats(terms evidence.Terms) manifest.Roster {
+	var unfit []attest.Seat
+	for i, h := range l.watch.picture.Load().Seats {
+		if h.Guest.Fails(terms) {
+			unfit = append(unfit, attest.Seat(i))
+		}
+	}
+	return manifest.NewRoster(unfit...)
 }
 
 // followApproval tells the planner of the manifest's approval and the trust root's floor.

@@ -64,7 +64,7 @@ func (l *leader) startRollout(d *draft, order api.Rollout) error {
 }
 
 func (l *leader) revoke(r *http.Request, order api.Revocation) (api.Effect, error) {
-	return l.withEffect(r, order.Guard, nil, true, func(d *draft) error {
+	return l.withEffect(r, order.Guard, nil, func(d *draft) error {
 		if err := d.fleet.Revoke(order.Release); err != nil || order.Then == (attest.Measurement{}) {
 			return err
 		}
@@ -94,13 +94,13 @@ func (d *draft) poolsRunning(order api.Revocation) (names []string) {
 }
 
 func (l *leader) setSeats(r *http.Request, order api.SeatOrder) (api.Effect, error) {
-	return l.withEffect(r, order.Guard, order.Seats, order.Action == api.Retire, func(d *draft) error {
+	return l.withEffect(r, order.Guard, order.Seats, func(d *draft) error {
 		return d.fleet.OrderSeats(order, l.watch.picture.Load())
 	})
 }
 
-// withEffect carries out an order. If that names seats, it tells only of their pools. One that is lasting is also held to the coming shifts.
-func (l *leader) withEffect(r *http.Request, guard api.Guard, seats []attest.Seat, lasting bool, apply func(*draft) error) (effect api.Effect, err error) {
+// withEffect carries out an order. If that names seats, it tells only of their pools.
+func (l *leader) withEffect(r *http.Request, guard api.Guard, seats []attest.Seat, apply func(*draft) error) (effect api.Effect, err error) {
 	err = l.order(r.Context(), func(d *draft) error {
 		if err := apply(d); err != nil {
 			return err
@@ -110,9 +110,7 @@ func (l *leader) withEffect(r *http.Request, guard api.Guard, seats []attest.Sea
 		for i := range d.fleet.Parts() {
 			if len(seats) == 0 || slices.ContainsFunc(seats, func(seat attest.Seat) bool { return d.fleet.Approved().Of(seat) == i }) {
 				effects = append(effects, d.fleet.Effects(d.base.fleet, i)...)
-				if lasting {
-					effects = append(effects, d.fleet.LaterBreaches(d.base.fleet, i)...)
-				}
+				effects = append(effects, d.fleet.LaterBreaches(d.base.fleet, i)...)
 			}
 		}
 		effect = gravest(effects)

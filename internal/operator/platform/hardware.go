@@ -27,16 +27,16 @@ var (
 )
 
 // bundle signs q, and adds the chip's report if v's trust root demands hardware. It first checks that as a phone would.
-func (c SeatConfig) bundle(key attest.RootSigner, q attest.Quote, v *view.Snapshot, now time.Time) ([]byte, error) {
+func (c SeatConfig) bundle(key attest.RootSigner, q attest.Quote, v *view.Snapshot, now time.Time) (bundle []byte, report *evidence.Report, err error) {
 	if !v.Root().Hardware {
-		return key.Bundle(c.Certificate, q), nil
+		return key.Bundle(c.Certificate, q), nil, nil
 	}
-	bundle, err := attester.HardwareBundle(key, c.Certificate, q, func(data [64]byte) (attest.Evidence, error) {
+	bundle, err = attester.HardwareBundle(key, c.Certificate, q, func(data [64]byte) (attest.Evidence, error) {
 		e, err := c.Report(c.Certificate.Chip.Kind, data)
 		if err != nil {
 			return e, fmt.Errorf("%w: %w", errNoReport, err)
 		}
-		report, err := evidence.Verify(v.Root().Vendors(), e.Report, e.Certificate, now)
+		report, err = evidence.Verify(v.Root().Vendors(), e.Report, e.Certificate, now)
 		if err != nil {
 			return e, err
 		}
@@ -46,7 +46,7 @@ func (c SeatConfig) bundle(key attest.RootSigner, q attest.Quote, v *view.Snapsh
 	if err != nil && !errors.Is(err, errNoReport) {
 		err = fmt.Errorf("%w: %w", errUnfit, err)
 	}
-	return bundle, err
+	return bundle, report, err
 }
 
 // endsNode reports whether a failure to quote must end the seat's node. A chip that gives no report is asked again, while a bundle of the node's still serves.

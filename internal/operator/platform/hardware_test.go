@@ -25,7 +25,8 @@ func TestAPlatformQuotesOnlyWhatPhonesAccept(t *testing.T) {
 		f.DemandHardware(kind)
 		seat := SeatConfig{Certificate: f.Certificate(0), Config: chip.Config{SimulatedMachine: config.Path(path)}}
 		quote := func() ([]byte, error) {
-			return seat.bundle(f.SeatKey(0), f.Quote(0, make([]byte, attest.MaxHPKEKeySize), now), f.Snapshot(now), now)
+			bundle, _, err := seat.bundle(f.SeatKey(0), f.Quote(0, make([]byte, attest.MaxHPKEKeySize), now), f.Snapshot(now), now)
+			return bundle, err
 		}
 		for want, change := range map[error]func(*simvendor.Machine){
 			nil:                 func(*simvendor.Machine) {},

@@ -145,7 +145,7 @@ func (n *node) claimHealth() {
 	}
 	n.update(func(h *api.SeatHealth) {
 		if h.Running != n.measurement {
-			*h = api.SeatHealth{Seat: h.Seat, Addr: h.Addr, Running: n.measurement}
+			*h = api.SeatHealth{Seat: h.Seat, Addr: h.Addr, Running: n.measurement, Guest: h.Guest}
 		}
 	})
 }

@@ -215,8 +215,9 @@ func (s *seat) quote(ctx context.Context, measurement attest.Measurement, key, g
 				if gpuEvidence != nil {
 					q.GPUs = sha256.Sum256(gpuEvidence)
 				}
-				bundle, err := s.config.bundle(s.key, q, v, s.env.Now())
+				bundle, report, err := s.config.bundle(s.key, q, v, s.env.Now())
 				if err == nil {
+					s.update(func(h *api.SeatHealth) { h.Guest = api.GuestOf(report) })
 					s.quoted.Store(v)
 					s.quotedGPUs.Store(&gpuEvidence)
 				}

@@ -79,6 +79,8 @@ type SeatHealth struct {
 	Cause    string `json:"cause,omitempty"`
 	Answered uint64 `json:"answered,omitempty"`
 	Failed   uint64 `json:"failed,omitempty"`
+	// Guest is nil unless the seat's chip has given a report.
+	Guest *Guest `json:"guest,omitempty"`
 }
 
 // MaxCause is how many bytes of a Cause or a FetchError the controller keeps.

@@ -172,6 +172,9 @@ func (t *Table) Heartbeat(now time.Time, from Platform, beat api.Heartbeat) {
 			continue
 		}
 		h.Cause, h.FetchError = h.Cause[:min(len(h.Cause), api.MaxCause)], h.FetchError[:min(len(h.FetchError), api.MaxCause)]
+		if h.Guest.Oversized() {
+			h.Guest = nil
+		}
 		if h.Addr != r.Addr {
 			t.places++
 		}

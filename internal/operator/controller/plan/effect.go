@@ -11,9 +11,8 @@ import (
 	"larchmere.example/blindlot/internal/verify/pool"
 )
 
-// An order is held to the shifts until the approval expires, up to longestOutlook. Holding a seat out is
-// meant to be brief, so that is held to those of holdOutlook.
-const longestOutlook, holdOutlook = 366 * 24 * time.Hour, 24 * time.Hour
+// An order is held to the shifts until the approval expires, up to longestOutlook.
+const longestOutlook = 366 * 24 * time.Hour
 
 // Effects returns what the change from before to f does to a pool, in each shift that phones may use now.
 // Both fleets have the same approval.
@@ -41,6 +40,14 @@ func (f *Fleet) LaterBreaches(before *Fleet, place int) []api.Effect {
 		return nil
 	}
 	return f.breachesWithin(min(f.Approval.Expiry.Sub(f.Date), longestOutlook), before, place)
+}
+
+// nextBreaches is LaterBreaches for the present shift and the next.
+func (f *Fleet) nextBreaches(before *Fleet, place int) []api.Effect {
+	if s := Shift(f.approved[place], f.Date); s != nil {
+		return f.breachesWithin(s.NextAt.Add(time.Minute).Sub(f.Date), before, place)
+	}
+	return nil
 }
 
 func (f *Fleet) breachesWithin(outlook time.Duration, before *Fleet, place int) []api.Effect {

@@ -247,7 +247,7 @@ func (f *Fleet) OrderSeats(order api.SeatOrder, picture *health.Picture) error {
 		}
 	}
 	for place := 0; order.Action == api.Out && place < len(f.approved); place++ {
-		if breaches := f.breachesWithin(holdOutlook, before, place); breaches != nil {
+		if breaches := f.nextBreaches(before, place); breaches != nil {
 			return problem.New(problem.Conflict, "%s", breaches[0].Breach())
 		}
 	}
