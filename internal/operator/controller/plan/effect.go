@@ -21,7 +21,7 @@ func (f *Fleet) Effects(before *Fleet, place int) (effects []api.Effect) {
 	for _, shift := range was.newStep(f.Date, new(health.Picture), Limits{Floor: was.Pool.Floor()}).shifts() {
 		after := *is.Fleet
 		after.Approval = shift.Approval
-		e := api.Effect{Pool: is.Pool.Name, LiveBefore: shift.inRoster(Seat.live), Floor: shift.Floor, Restart: config.Duration(was.Fleet.Restart)}
+		e := api.Effect{Pool: is.Pool.Name, LiveBefore: shift.inRoster(Seat.live), Floor: shift.Floor, Restart: config.Duration(was.Restart)}
 		// Seats that are held out stay live for as long as the floor needs them.
 		e.LiveAfter = max(after.inRoster(func(s Seat) bool { return s.live() && s.Hold == "" }), min(after.inRoster(Seat.live), e.Floor))
 		for i, s := range after.Seats {
