@@ -57,7 +57,7 @@ func (e *approvalEdit) declare(fs *flag.FlagSet) {
 	fs.StringVar(&e.topology, "topology", "", "take the pools' names, models, regions and seats from this topology `file`")
 
 	e.declareFor(fs, "models", "the `names` that requests give for the pool, such as gemma,chat", func(p *poolEdit, text string) error {
-		p.models = strings.Split(text, ",")
+		p.models = append(p.models, strings.Split(text, ",")...)
 		return nil
 	})
 	e.declareFor(fs, "region", "the `name` of the pool's region, which it keeps for good", func(p *poolEdit, name string) error {
@@ -76,8 +76,8 @@ func (e *approvalEdit) declare(fs *flag.FlagSet) {
 	})
 	e.declareFor(fs, "add", "list this `measurement` last, or move it there; may be repeated", func(p *poolEdit, text string) error { return appendMeasurement(&p.add, text) })
 	e.declareFor(fs, "drop", "take this `measurement` out; may be repeated", func(p *poolEdit, text string) error { return appendMeasurement(&p.drop, text) })
-	e.declareFor(fs, "add-seats", "`seats` that join the roster, such as 0-1999", func(p *poolEdit, text string) error { return p.addSeats.UnmarshalText([]byte(text)) })
-	e.declareFor(fs, "drop-seats", "`seats` that leave the roster", func(p *poolEdit, text string) error { return p.dropSeats.UnmarshalText([]byte(text)) })
+	e.declareFor(fs, "add-seats", "`seats` that join the roster, such as 0-1999", func(p *poolEdit, text string) error { return joinSeats(&p.addSeats, text) })
+	e.declareFor(fs, "drop-seats", "`seats` that leave the roster", func(p *poolEdit, text string) error { return joinSeats(&p.dropSeats, text) })
 }
 
 // declareFor declares a flag that applies to the pool which was named last.
@@ -88,6 +88,14 @@ func (e *approvalEdit) declareFor(fs *flag.FlagSet, name, usage string, set func
 		}
 		return set(e.pools[len(e.pools)-1], text)
 	})
+}
+
+// joinSeats adds a flag's seats to those of its earlier uses.
+func joinSeats(seats *manifest.Roster, text string) error {
+	var more manifest.Roster
+	err := more.UnmarshalText([]byte(text))
+	*seats = seats.With(more)
+	return err
 }
 
 func appendMeasurement(list *[]attest.Measurement, text string) error {

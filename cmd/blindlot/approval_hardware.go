@@ -57,7 +57,7 @@ func (e *hardwareEdit) declare(fs *flag.FlagSet) {
 	})
 	change("floor", "a product's least patch `level`, such as sev-snp:genoa=10,0,23,84, or with =none refuse the product", setFloor)
 	fs.StringVar(&e.collateral, "collateral", "", collateralUsage)
-	fs.TextVar(&e.despite, "despite", manifest.Roster{}, "draft it though the hardware of these `seats` fails the checks")
+	fs.Func("despite", "draft it though the hardware of these `seats` fails the checks", func(text string) error { return joinSeats(&e.despite, text) })
 }
 
 const collateralUsage = "the `folder` with the vendors' revocation lists and collateral, for a fleet that demands hardware"

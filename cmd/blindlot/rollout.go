@@ -22,16 +22,21 @@ func init() {
 	registerOperator("release rollback", flags, "", "Move the fleet back to the release that it had settled on before the latest rollout", rolloutCommand)
 }
 
-func rolloutCommand(fs *flag.FlagSet) operatorFunc {
-	var order api.Rollout
+func declareRollout(fs *flag.FlagSet, order *api.Rollout) {
 	fs.StringVar(&order.Pool, "pool", "", "the `name` of the pool to move (default: the only one, or the only one that may run the release)")
 	fs.IntVar(&order.Waves, "waves", 0, "restart at most one in this `number` of the seats at once (default: as many as is safe)")
 	fs.DurationVar((*time.Duration)(&order.Over), "over", 0, "spread the restarts over this `time` (default: as fast as is safe)")
 	fs.BoolVar(&order.Force, "force", false, "go on however many seats fail on the release; each of those still goes back")
-	fs.Func("except", "`seats` that stay as they are, such as 3,10-19", func(s string) (err error) {
-		order.Except, err = parseSeats(s)
+	fs.Func("except", "`seats` that stay as they are, such as 3,10-19", func(s string) error {
+		seats, err := parseSeats(s)
+		order.Except = append(order.Except, seats...)
 		return err
 	})
+}
+
+func rolloutCommand(fs *flag.FlagSet) operatorFunc {
+	var order api.Rollout
+	declareRollout(fs, &order)
 	return func(ctx context.Context, op *api.Operator, args []string) error {
 		start, cancel := context.WithTimeout(ctx, orderTimeout)
 		defer cancel()

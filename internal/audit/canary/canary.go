@@ -8,7 +8,8 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"slices"
+	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,7 +22,7 @@ import (
 
 const patience = 20 * time.Second
 
-// Run asks the probes in turn, each once in about interval, until ctx ends.
+// Run asks each probe once in interval, or as often as its answers allow, until ctx ends. No probe waits for another.
 func Run(ctx context.Context, client *blindlot.Client, probes []Probe, interval time.Duration, env serve.Env) {
 	outcomes := prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "blindlot_canary_questions_total", Help: "Questions by outcome (answered, refused or failed), the client's error code and the request.",
@@ -31,20 +32,28 @@ func Run(ctx context.Context, client *blindlot.Client, probes []Probe, interval 
 		Buckets: prometheus.ExponentialBuckets(0.002, 2, 14),
 	})
 	env.Metrics.MustRegister(outcomes, waits)
-	var answeredAt, refusedAt atomic.Int64
-	var failing atomic.Bool
-	env.Gauge("blindlot_canary_answered_timestamp_seconds", "When each kind of question had last been answered, or 0.", func() float64 { return float64(answeredAt.Load()) })
+	var refusedAt atomic.Int64
+	answered, failing := make([]atomic.Int64, len(probes)), make([]atomic.Bool, len(probes))
+	answeredAt := func() float64 {
+		oldest := math.Inf(1)
+		for i := range answered {
+			oldest = min(oldest, float64(answered[i].Load()))
+		}
+		return oldest
+	}
+	env.Gauge("blindlot_canary_answered_timestamp_seconds", "When each kind of question had last been answered, or 0.", answeredAt)
 	// A counter would hide each code's first refusal, since its series would start at 1.
 	env.Gauge("blindlot_canary_refused_timestamp_seconds", "When the client last refused on grounds of trust, or 0.", func() float64 { return float64(refusedAt.Load()) })
 	env.Ready("last question", func() error {
-		if failing.Load() || answeredAt.Load() == 0 {
-			return errors.New("not answered")
+		for i := range probes {
+			if failing[i].Load() || answered[i].Load() == 0 {
+				return errors.New("not answered")
+			}
 		}
 		return nil
 	})
 
-	answered := make([]int64, len(probes))
-	for i := 0; ; i = (i + 1) % len(probes) {
+	ask := func(i int) {
 		began := time.Now()
 		asking, cancel := context.WithTimeout(ctx, patience)
 		err := probes[i].Ask(asking, client, rand.Text())
@@ -53,11 +62,10 @@ func Run(ctx context.Context, client *blindlot.Client, probes []Probe, interval 
 			return
 		}
 		outcome, code := "answered", blindlot.CodeOf(err)
-		failing.Store(err != nil)
+		failing[i].Store(err != nil)
 		if err == nil {
 			waits.Observe(time.Since(began).Seconds())
-			answered[i] = env.Now().Unix()
-			answeredAt.Store(slices.Min(answered))
+			answered[i].Store(env.Now().Unix())
 		} else {
 			outcome = "failed"
 			if code.Refusal() {
@@ -67,8 +75,16 @@ func Run(ctx context.Context, client *blindlot.Client, probes []Probe, interval 
 			env.Log.Warn("a question was not answered", "request", probes[i].Name, "outcome", outcome, "error", err)
 		}
 		outcomes.WithLabelValues(outcome, string(code), probes[i].Name).Inc()
-		if sleep.For(ctx, interval/time.Duration(len(probes))) != nil {
-			return
-		}
 	}
+	var asking sync.WaitGroup
+	for i := range probes {
+		asking.Go(func() {
+			for wait := interval * time.Duration(i) / time.Duration(len(probes)); sleep.For(ctx, wait) == nil && ctx.Err() == nil; {
+				began := time.Now()
+				ask(i)
+				wait = interval - time.Since(began)
+			}
+		})
+	}
+	asking.Wait()
 }
