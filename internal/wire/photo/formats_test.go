@@ -86,6 +86,14 @@ func TestAHEIFKeepsItsMainPictureAndItsTransparencyAlone(t *testing.T) {
 	}
 }
 
+func TestAHEIFLosesItsColourProfile(t *testing.T) {
+	file := load(t, "avif")
+	copy(file[bytes.Index(file, []byte("colrnclx")):], "colrprofAnn Roe")
+	if p, err := Clean(file); err != nil || !bytes.Contains(p.Data, []byte("colrprof\x00\x00\x00\x00\x00\x00\x00")) {
+		t.Errorf("got %q, %v", p.Data, err)
+	}
+}
+
 func TestABitmapLosesWhatFollowsItsPicture(t *testing.T) {
 	if p, err := Clean([]byte(bitmap + "SECRET")); err != nil || string(p.Data) != bitmap {
 		t.Errorf("a bitmap became %q, %v", p.Data, err)

@@ -177,7 +177,9 @@ func (h *heif) cleanProperties(properties box) {
 				if property.name == "ispe" && len(body) >= 12 {
 					h.pixels = max(h.pixels, uint64(binary.BigEndian.Uint32(body[4:]))*uint64(binary.BigEndian.Uint32(body[8:])))
 				}
-				if slices.Contains(pictureProperties, property.name) || isAlpha(h.from, property) {
+				if property.name == "colr" && !has(body, 0, "nclx") {
+					h.keepStart(property, 4) // An ICC profile holds free text. It is blanked, since a decoder may insist on its box.
+				} else if slices.Contains(pictureProperties, property.name) || isAlpha(h.from, property) {
 					h.keep(property.start, property.end-property.start)
 				} else {
 					h.free(property)

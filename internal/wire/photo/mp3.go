@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"math"
+	"slices"
 )
 
 // An MP3 file (ISO/IEC 11172-3 and 13818-3) is a row of frames, each with a header that gives its size. Tags may stand anywhere between them.
@@ -46,6 +47,15 @@ func cleanMP3(data []byte) ([]byte, error) {
 	}
 	if len(clean) == 0 {
 		return nil, errRecording
+	}
+	format := func(at int) [3]byte { return [3]byte{clean[at+1] | 1, clean[at+2] & 0x0c, clean[at+3] >> 6 / 3} } // version and layer, rate, mono
+	if slices.ContainsFunc(starts, func(at int) bool { return format(at) != format(0) }) {
+		return nil, errMixed
+	}
+	// Decoders stop at the count in an encoder's first frame, which knows nothing of recordings that were joined to it.
+	head := clean[:min(frameSize(clean)-5, 48)]
+	if at := max(bytes.Index(head, []byte("Xing\x00\x00\x00")), bytes.Index(head, []byte("Info\x00\x00\x00"))); at > 0 && clean[at+7]&1 != 0 {
+		binary.BigEndian.PutUint32(clean[at+8:], uint32(len(starts)-1))
 	}
 	return clean, nil
 }

@@ -8,6 +8,7 @@ import (
 
 var (
 	errRecording = errors.New("a recording must be a WAV or MP3 file")
+	errMixed     = errors.New("the MP3 joins recordings that differ in sample rate or channels, which a model would mishear: send each by itself")
 	errWAV       = errors.New("the WAV file has no sound, or its header does not say where the sound ends: save it again")
 )
 

@@ -55,15 +55,17 @@ func aTag(random *rand.Rand, kind int) string {
 }
 
 func TestAnMP3KeepsAllItsFramesAndNothingElse(t *testing.T) {
-	for seed := range uint64(500) {
+	for seed := range uint64(2000) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		var file, want []byte
+		mixed := false
 		for range 1 + random.IntN(3) { // recordings that were joined
 			if random.IntN(2) == 0 {
 				file = append(file, aTag(random, 0)...)
 			}
 			sound := frames(random, 3+random.IntN(20))
 			file, want = append(file, sound...), append(want, sound...)
+			mixed = mixed || sound[1] != want[1]
 			if random.IntN(4) == 0 { // it stopped in the middle of a frame
 				file = append(append(file, frames(random, 1)[:50]...), aTag(random, random.IntN(5))...)
 			}
@@ -71,8 +73,25 @@ func TestAnMP3KeepsAllItsFramesAndNothingElse(t *testing.T) {
 				file = append(file, aTag(random, random.IntN(6))...)
 			}
 		}
-		if got, format, err := CleanRecording(file); err != nil || format != "mp3" || !bytes.Equal(got, want) {
+		if got, format, err := CleanRecording(file); mixed != (err != nil) || !mixed && (format != "mp3" || !bytes.Equal(got, want)) {
 			t.Errorf("seed %d: got %d of %d bytes, %v", seed, len(got), len(want), err)
+		}
+	}
+}
+
+func TestTheCountOfAJoinedMP3CoversAllItsFrames(t *testing.T) {
+	const header, size = "\xff\xfb\x90\x00", 417
+	recording := func(frames int, counted byte) []byte {
+		file := bytes.Repeat(append([]byte(header), make([]byte, size-len(header))...), 1+frames)
+		copy(file[36:], append([]byte("Xing\x00\x00\x00\x0f\x00\x00\x00"), counted))
+		return file
+	}
+	for _, c := range [][2][]byte{
+		{recording(5, 5), recording(5, 5)},
+		{append(recording(5, 5), recording(20, 20)...), append(recording(5, 26), recording(20, 20)...)},
+	} {
+		if got, _, err := CleanRecording(c[0]); err != nil || !bytes.Equal(got, c[1]) {
+			t.Errorf("%d bytes became %.50q, %v", len(c[0]), got, err)
 		}
 	}
 }
