@@ -12,3 +12,5 @@ Telling them apart needs a number that differs between the voidings and that all
 Taking it from the spenders was tried for the first bug, and failed at seed 3. Replacing the machines with `topology replace` raises their generation, which lifts the marks too.
 
 **Test.** `sim.TestKnownIssueAShardThatLosesItsDisksTwiceInAnEpochIsVoidedOnceMore` is expected to fail.
+
+**Later.** A refilled disk's mark [now leaps](late-spender-recalls-refilled-replica.md), which mends this for disks that come back empty. It is left for those on which `ledger create` is run again, and the test plays that case.

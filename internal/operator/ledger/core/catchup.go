@@ -1,5 +1,9 @@
 package core
 
+// refillLeap takes a refilled disk's mark past the last ones of the lost disk, which perhaps only an absent
+// spender saw. That spender would else make a later run take its sound disk for an old one.
+const refillLeap = 1 << 22
+
 // absorbAtOnce bounds the work of one call of Receive, and so a vote's wait.
 const absorbAtOnce = 1024
 
@@ -285,6 +289,7 @@ func (r *Replica) startVoting() {
 	raise(r, mark, r.known+1)
 	if r.state.Damaged {
 		r.sawDamage, r.sources = false, r.copiedPeers()
+		*mark += refillLeap
 	}
 	r.state.Damaged, r.voting = false, true
 	for i := range r.peers {

@@ -128,11 +128,18 @@ func TestSchedulesInWhichASpenderMissesAShardsNewStart(t *testing.T) {
 	}
 }
 
-// journal/bugs/shard-voided-once-more.md says why this is left.
-func TestKnownIssueAShardThatLosesItsDisksTwiceInAnEpochIsVoidedOnceMore(t *testing.T) {
-	_, err := missedNewStart(1, 2)
-	if err == nil || !strings.Contains(err.Error(), "false alarm") {
-		t.Fatalf("the known issue did not show: %v", err)
+func TestAShardWhoseDisksAreEmptiedTwiceInAnEpochIsVoidedNoMore(t *testing.T) {
+	if voids, err := missedNewStart(1, 2); voids != 0 || err != nil {
+		t.Fatalf("%d more voids: %v", voids, err)
 	}
-	t.Skip("expected to fail: ", err)
+}
+
+// Here the disks are created again. journal/bugs/shard-voided-once-more.md says why this is left.
+func TestKnownIssueAShardThatLosesItsDisksTwiceInAnEpochIsVoidedOnceMore(t *testing.T) {
+	for seed := uint64(0); seed < 200; seed += 2 {
+		if _, err := missedNewStart(seed, 2); err != nil && strings.Contains(err.Error(), "false alarm") {
+			t.Skip("expected to fail: ", err)
+		}
+	}
+	t.Fatal("the known issue did not show")
 }

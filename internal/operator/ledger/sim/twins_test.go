@@ -128,8 +128,9 @@ func TestSchedulesOfFiveWithAMissedReplacement(t *testing.T) {
 }
 
 // Replica 0 loses its disk in a power cut, and the one spender that saw its last marks stays away. It returns just as replica 1 loses its disk.
+// From seed 10 on, the shard has restarted once more by then.
 func TestSchedulesWithALateSpenderAfterARefill(t *testing.T) {
-	for seed := range uint64(10) {
+	for seed := range uint64(20) {
 		w := inService(t, seed)
 		w.cutUntil[1][0], w.cutUntil[2][0] = never, never
 		w.pass(400, func() {})
@@ -140,6 +141,9 @@ func TestSchedulesWithALateSpenderAfterARefill(t *testing.T) {
 		w.emptyDisk(0)
 		w.seen[0], w.cutUntil = others, [core.MaxReplicas][core.MaxReplicas]int{}
 		w.restartAll()
+		if seed >= 10 {
+			w.restartAll()
+		}
 		w.machines[0].process.show(away)
 		w.emptyDisk(1)
 		if w.settle(); w.failure != nil {
