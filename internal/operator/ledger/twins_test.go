@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"errors"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/ledger"
 	"larchmere.example/blindlot/internal/operator/ledger/core"
 	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/testkit/ledgertest"
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
 )
@@ -76,4 +78,18 @@ func TestVotersThatDoNotPairLeaveTokensUnspent(t *testing.T) {
 	}
 	r.restart(r.replicas[3])
 	r.spend(e, 1)
+}
+
+func TestASpenderHangsUpOnReplicasThatItsFolderHasReplaced(t *testing.T) {
+	r := start(t, 1)
+	files := r.party.Files(mtls.Gateway, "gateway")
+	id, err := mtls.Load(files)
+	r.must(err)
+	r.gateway, err = ledger.NewClient(r.Client, id, serve.NewEnv("gateway"))
+	r.must(err)
+	defer r.gateway.Close()
+	r.spend(first, 1)
+	replaced := mtls.Removed{{Role: mtls.Ledger, Name: r.replicas[0].Config.Name}: 1, {Role: mtls.Ledger, Name: r.replicas[1].Config.Name}: 1}
+	r.must(os.WriteFile(string(files.Authorities[0].Cert), slices.Concat(r.party.CertPEM, replaced.PEM()), 0o600))
+	r.eventually("lost its quorum", func() bool { return !r.gateway.Reachable() })
 }

@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/server/link/sock"
+	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -60,6 +61,8 @@ type Link struct {
 	conn *tls.Conn
 	sock *sock.Conn
 	opts Options
+	// stopRecheck is nil unless the link was dialled.
+	stopRecheck func()
 
 	reads       atomic.Uint64 // how many times the peer has been heard
 	heardBeside atomic.Bool   // since the watcher's last tick
@@ -89,7 +92,7 @@ func Names(config *tls.Config) []string {
 // Name returns the ALPN name that the link's ends agreed on.
 func (l *Link) Name() string { return l.conn.ConnectionState().NegotiatedProtocol }
 
-// Dial connects to a server that accepts links.
+// Dial connects to a server that accepts links. The link ends soon after that server is removed or replaced.
 func Dial(ctx context.Context, addr string, config *tls.Config, opts Options) (*Link, error) {
 	config = config.Clone()
 	config.NextProtos = Names(config)
@@ -102,7 +105,9 @@ func Dial(ctx context.Context, addr string, config *tls.Config, opts Options) (*
 		conn.Close()
 		return nil, errors.New("link: the server does not speak " + config.NextProtos[0])
 	}
-	return New(conn, opts), nil
+	l := New(conn, opts)
+	l.stopRecheck = mtls.Recheck(ctx, conn, config)
+	return l, nil
 }
 
 // ServerConfig returns config, made to accept links beside the other protocols.
@@ -123,6 +128,9 @@ func New(conn *tls.Conn, opts Options) *Link {
 
 // Run receives until the link fails or is closed, then ends its streams.
 func (l *Link) Run() error {
+	if l.stopRecheck != nil {
+		defer l.stopRecheck()
+	}
 	if w := l.opts.Watcher; w != nil {
 		w.add(l)
 		defer w.remove(l)

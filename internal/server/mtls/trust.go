@@ -100,7 +100,7 @@ func (a authority) refuses(h Holder) bool {
 
 const recheckEvery = 15 * time.Second
 
-// Recheck closes conn, which was accepted under config, soon after its peer is
+// Recheck closes conn, which was dialled or accepted under config, soon after its peer is
 // removed. Call stop once the connection has ended.
 func Recheck(ctx context.Context, conn *tls.Conn, config *tls.Config) (stop func()) {
 	state := conn.ConnectionState()
