@@ -3,9 +3,12 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"flag"
 	"fmt"
+	"net/http"
 	"os"
 	"time"
 
@@ -30,17 +33,16 @@ func init() {
 	})
 	register(command{
 		name:    "provision machines",
-		usage:   "--topology F --dir D --party P [--renew] [--config C]",
+		usage:   "--topology F --dir D --party P [--renew] [--config C] [--fleet-down]",
 		summary: "Make or update the configs and keys of one party's machines",
 		run: func(ctx context.Context, args []string) error {
 			fs := newFlags("provision machines")
-			opts, rootFile := provisionOptions(fs), fleetFlag(fs)
+			opts := provisionOptions(fs)
+			rootFile := fleetFlags(fs, opts)
 			return runProvision(fs, args, true, func(f provision.Folder, t *topology.Topology, p provision.Party) error {
-				fleet, err := askFleet(ctx, f, *rootFile)
-				if err != nil {
+				if err := reachFleet(ctx, f, *rootFile, opts); err != nil {
 					return err
 				}
-				opts.Fleet, opts.Ledger = fleet, askLedger(ctx)
 				return provision.Machines(f, t, p, *opts)
 			})
 		},
@@ -65,15 +67,14 @@ func init() {
 // registerRotation adds one step of a rotation. signing takes it for the log's or
 // the hardware authority's key, and is nil if those need no such step.
 func registerRotation(name, summary string, stage provision.Stage, signing func(provision.Folder, *topology.Topology, provision.Party, provision.Options) error) {
-	const usage = "--topology F --dir D --party P [--key tls|digest] [--config C]"
+	const usage = "--topology F --dir D --party P [--key tls|digest] [--config C] [--fleet-down]"
 	register(command{name: name, usage: usage, summary: summary, run: func(ctx context.Context, args []string) error {
 		fs := newFlags(name)
 		key := fs.String("key", "", "tls for the party's TLS authority, or digest for the ledger's digest `key` (default: the log's or the hardware authority's)")
-		rootFile := fleetFlag(fs)
+		opts := provision.Options{Note: noteProvision}
+		rootFile := fleetFlags(fs, &opts)
 		return runProvision(fs, args, true, func(f provision.Folder, t *topology.Topology, p provision.Party) error {
-			fleet, err := askFleet(ctx, f, *rootFile)
-			opts := provision.Options{Note: noteProvision, Fleet: fleet, Ledger: askLedger(ctx)}
-			switch {
+			switch err := reachFleet(ctx, f, *rootFile, &opts); {
 			case err != nil:
 				return err
 			case *key != "":
@@ -86,32 +87,28 @@ func registerRotation(name, summary string, stage provision.Stage, signing func(
 	}})
 }
 
-func fleetFlag(fs *flag.FlagSet) *string {
+func fleetFlags(fs *flag.FlagSet, opts *provision.Options) (rootFile *string) {
+	fs.BoolVar(&opts.FleetDown, "fleet-down", false, "go on if the fleet cannot be asked whether this folder is the newest")
 	return fs.String("config", "", "a `file` with a trust root whose relays answer, to ask which keys the fleet uses (default: the first trust root)")
 }
 
-// askFleet returns a way to ask the relays of the trust root in a file, or of the folder's first.
+// reachFleet gives opts its ways to ask the fleet: through the relays of the trust root in a file, or of the folder's first.
 // A file that cannot be read is an error, and does not pass for a fleet that is down.
-func askFleet(ctx context.Context, f provision.Folder, rootFile string) (func() (provision.InForce, error), error) {
+func reachFleet(ctx context.Context, f provision.Folder, rootFile string, opts *provision.Options) error {
 	if rootFile != "" {
 		if _, err := trustroot.Load(rootFile); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return func() (provision.InForce, error) {
+	const patience = 3 * time.Second
+	opts.Fleet = func() (provision.InForce, error) {
 		s, err := newestSnapshot(ctx, cmp.Or(rootFile, f.FirstRoot()))
 		if err != nil {
 			return provision.InForce{}, err
 		}
-		m, roots := s.Manifest(), s.Lineage()
-		return provision.InForce{Root: *s.Root(), Earlier: roots[:len(roots)-1], Ledger: m.Ledger, DigestChecks: m.DigestChecks()}, nil
-	}, nil
-}
-
-// askLedger returns a way to ask ledger replicas what they know of the machines.
-func askLedger(ctx context.Context) func(mtls.Files, []serve.Endpoint) ([]ledger.Known, error) {
-	const patience = 3 * time.Second
-	return func(files mtls.Files, replicas []serve.Endpoint) ([]ledger.Known, error) {
+		return provision.InForceAt(s)
+	}
+	opts.Ledger = func(files mtls.Files, replicas []serve.Endpoint) ([]ledger.Known, error) {
 		id, err := mtls.Load(files)
 		if err != nil {
 			return nil, err
@@ -120,6 +117,12 @@ func askLedger(ctx context.Context) func(mtls.Files, []serve.Endpoint) ([]ledger
 		defer cancel()
 		return ledger.AskKnown(ctx, id, replicas)
 	}
+	opts.Handshake = func(url string, authorities *x509.CertPool) error {
+		config := &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: authorities}
+		_, err := serve.Get(ctx, &http.Client{Timeout: patience, Transport: &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}}, url)
+		return err
+	}
+	return nil
 }
 
 // retireSigningKey gives the relays time to learn of a trust root that has only just been published.

@@ -1,8 +1,10 @@
 package provision
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"fmt"
 	"slices"
 	"time"
@@ -43,6 +45,7 @@ func (j *job) certifier() *certifier {
 	if j.party == Operator || j.party == Relays {
 		c.register = j.updateRegister()
 	}
+	j.write(secretFile(j.party, provisionedFile), fmt.Appendf(nil, "The party %q has made its machines' folders.\n", j.party))
 	pair := j.secret(caFile)
 	if parsed, err := tls.X509KeyPair(pair, pair); j.check(err) {
 		c.cert = parsed.Leaf
@@ -76,20 +79,43 @@ func (c *certifier) certifyPeer(path string, h mtls.Holder) {
 	c.certify(path, fits, func() ([]byte, []byte, error) { return c.authority.IssueTo(h, c.life) })
 }
 
+// authorities returns the certificates in a party's public file, in PEM that can be joined to more, however the file was saved.
+func (j *job) authorities(p Party) (certs []byte) {
+	text, err := config.Text(j.public(p, caFile))
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		certs = append(certs, pem.EncodeToMemory(block)...)
+	}
+	if begin := []byte("-----BEGIN"); err != nil || certs == nil || bytes.Count(certs, begin) != bytes.Count(text, begin) {
+		j.check(fmt.Errorf("%s is damaged: get it again from the party %q", j.folder.Path(publicFile(p, caFile)), p))
+	}
+	return certs
+}
+
 // authorityFile returns a party's authorities, followed by the machines that it has removed.
 func (c *certifier) authorityFile(p Party) []byte {
 	if c.authorityFiles[p] == nil {
-		r := c.register
-		if p != c.party {
-			r = c.decodeRegister(p, c.existing(publicFile(p, registerFile)))
-			c.applyTopology(p, r)
-		}
+		r := c.registerOf(p)
 		if c.party == Operator && p == Relays {
 			c.recordRefusedRelays(r.removed().Of(mtls.Relay))
 		}
-		c.authorityFiles[p] = slices.Concat(c.public(p, caFile), r.removed().PEM(), r.replacements().PEM())
+		c.authorityFiles[p] = slices.Concat(c.authorities(p), r.removed().PEM(), r.replacements().PEM())
 	}
 	return c.authorityFiles[p]
+}
+
+func (c *certifier) registerOf(p Party) register {
+	if p == c.party {
+		return c.register
+	}
+	return c.copyOfRegister(p)
+}
+
+// authorityFileFor also tells a ledger replica of every machine, for a later run of provisioning to compare its register with.
+func (c *certifier) authorityFileFor(m topology.Machine, p Party) []byte {
+	if m.Role != mtls.Ledger {
+		return c.authorityFile(p)
+	}
+	return slices.Concat(c.authorityFile(p), c.registerOf(p).originals().PEM())
 }
 
 // fabricFiles is the "tls" section for a certificate at path, and for the two parties' authorities.
@@ -107,8 +133,8 @@ func (c *certifier) fabricTLS(m topology.Machine) mtls.Files {
 		Peer: mtls.Peer{Role: m.Role, Name: m.Name}, Generation: entry.Generation, Replacement: entry.Replacement, Seats: m.Seats,
 	})
 	return fabricFiles(fabricCertFile,
-		string(c.give(m, "operator-ca.pem", c.authorityFile(Operator))),
-		string(c.give(m, "relays-ca.pem", c.authorityFile(Relays))))
+		string(c.give(m, "operator-ca.pem", c.authorityFileFor(m, Operator))),
+		string(c.give(m, "relays-ca.pem", c.authorityFileFor(m, Relays))))
 }
 
 // publicTLS gives m a listener for callers with no certificate.
@@ -133,7 +159,7 @@ func (j *job) publicRoots(machines []topology.Machine) (roots []byte) {
 			j.check(fmt.Errorf(`key "public_cert": give it for both %s and %s, or for neither`, machines[0].Name, m.Name))
 		}
 		if p := partyOf(m); m.PublicCert == "" && !slices.Contains(seen, p) {
-			seen, roots = append(seen, p), append(roots, j.public(p, caFile)...)
+			seen, roots = append(seen, p), append(roots, j.authorities(p)...)
 		}
 	}
 	return roots

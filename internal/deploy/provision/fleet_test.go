@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/operator/controller"
 	"larchmere.example/blindlot/internal/operator/ledger"
 	"larchmere.example/blindlot/internal/verify/manifest"
@@ -18,7 +19,7 @@ func fleetOf(inForce InForce) Options {
 	return Options{Fleet: func() (InForce, error) { return inForce, nil }}
 }
 
-var fleetDown = Options{Fleet: func() (InForce, error) { return InForce{}, errors.New("no relay answers") }}
+var fleetDown = Options{FleetDown: true, Fleet: func() (InForce, error) { return InForce{}, errors.New("no relay answers") }}
 
 // following returns a fleet whose trust root names the keys that f has now.
 func following(t *testing.T, f Folder) Options {
@@ -255,12 +256,22 @@ func TestABackupFromInsideARotationTrustsNoRetiredAuthority(t *testing.T) {
 }
 
 // journal/bugs/old-desk-unlists-digest-key.md says why the step cannot refuse.
-func TestKnownIssueAnOldBackupPassesWhileNoRelayAnswers(t *testing.T) {
+func TestAnOldBackupStopsWhileNoRelayAnswers(t *testing.T) {
 	f, top := provisioned(t)
 	old := copyOf(t, f)
 	must(t, errors.Join(RotateKey(f, top, Operator, Options{}), RetireKey(f, top, Operator, following(t, f))))
-	must(t, Machines(old, top, Operator, fleetDown))
-	t.Skip("expected to fail: the log's machines were given a retired key")
+	must(t, os.RemoveAll(old.Path("machines")))
+	for _, p := range Parties(top)[1:] {
+		refuses(t, old, "--fleet-down", func() error { return Machines(old, top, p, Options{Fleet: fleetDown.Fleet}) })
+		must(t, Machines(f, top, p, fleetDown))
+	}
+
+	fresh := Folder(t.TempDir())
+	for _, step := range []func(Folder, *topology.Topology, Party, Options) error{Keys, Machines} {
+		for _, p := range Parties(production()) {
+			must(t, step(fresh, production(), p, Options{Fleet: fleetDown.Fleet}))
+		}
+	}
 }
 
 func TestOldSecretsDoNotUndoAStepOfATLSRotation(t *testing.T) {

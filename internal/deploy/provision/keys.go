@@ -167,7 +167,7 @@ func (j *job) keepAuthority() {
 			current = append(current, j.authorityCertificate(name, pair)...)
 		}
 	}
-	if published := j.existing(publicFile(j.party, caFile)); published != nil && !authoritiesMatch(published, used, current) {
+	if j.existing(publicFile(j.party, caFile)) != nil && !authoritiesMatch(j.authorities(j.party), used, current) {
 		j.check(j.swapped(caFile))
 	}
 	j.write(publicFile(j.party, caFile), current)

@@ -4,10 +4,13 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/operator/ledger"
 	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/verify/manifest/homes"
 )
 
 // checkMachines refuses a folder that would let a removed or replaced machine back in to the operator's servers, or give one a twin.
@@ -17,18 +20,21 @@ func (j *job) checkMachines() {
 		return
 	}
 	files := fabricFiles(string(j.folder.Secret(Operator, operatorCertFile)), j.folder.Path(publicFile(Operator, caFile)), j.folder.Path(publicFile(Relays, caFile)))
-	replies, err := j.opts.Ledger(files, j.topology.Endpoints(mtls.Ledger))
+	replies, err := j.opts.Ledger(files, j.replicasToAsk())
 	if err != nil {
-		j.note(fmt.Sprintf("no ledger replica says which machines were removed (%v). If this folder is a backup, make sure that it is the newest", err))
+		j.uncompared("no ledger replica says which machines it knows", err)
 		return
 	}
 	_, r := j.registers()
 	var refusedRelays mtls.Removals
-	relays := j.decodeRegister(Relays, j.existing(publicFile(Relays, registerFile)))
-	j.applyTopology(Relays, relays)
+	relays := j.copyOfRegister(Relays)
 	for _, known := range replies {
 		for peer, least := range known.Removed {
-			switch {
+			key := registerKey(peer.Role, peer.Name)
+			_, isOurs := r[key]
+			switch _, isRelay := relays[key]; {
+			case !isOurs && !isRelay && least == 0:
+				j.check(fmt.Errorf("%s: it does not know of %s, and so could never remove it. With no newer backup, have its party provision once with it in the topology", restoreNewer, peer.Name))
 			case partyOf(topology.Machine{Role: peer.Role}) == Operator && r.isBehind(known, peer):
 				j.check(replacedSince(peer.Name))
 			case peer.Role == mtls.Relay && relays.isBehind(known, peer):
@@ -52,9 +58,46 @@ func (r register) isBehind(known ledger.Known, peer mtls.Peer) bool {
 
 // checkShard goes by the machines that have joined a shard, whose peers may not have been given their new folders yet.
 func (j *job) checkShard(known ledger.Known) {
+	var outgoing []string
 	for _, m := range j.topology.With(mtls.Ledger) {
-		if ours := ledger.MachineOf(m.Generation, m.Replacement); known.Shard[m.Name].Latest(ours) != ours {
+		joined, inShard := known.Shard[m.Name]
+		if ours := ledger.MachineOf(m.Generation, m.Replacement); joined.Latest(ours) != ours {
 			j.check(replacedSince(m.Name))
+		} else if inShard && joined.Generation < ours.Generation {
+			outgoing = append(outgoing, m.Name)
+		}
+	}
+	if len(outgoing) > len(known.Shard)/2 && slices.Contains(outgoing, known.Name) {
+		j.check(fmt.Errorf("nothing was changed, since the old %s still runs, and the old %s could go on accepting tokens beside the new ones. "+
+			"Replace one at a time, and wait until it votes. Or switch the old ones off for good, which loses the shard's tokens", known.Name, strings.Join(outgoing, " and ")))
+	}
+}
+
+// replicasToAsk returns each ledger replica at its address in the topology, and at any other that it was last given.
+func (j *job) replicasToAsk() []serve.Endpoint {
+	all := j.topology.Endpoints(mtls.Ledger)
+	for _, e := range all {
+		for _, was := range j.lastConfig(e.Name).Shard.Replicas {
+			if was.Name == e.Name && was.Addr != e.Addr {
+				all = append(all, was)
+			}
+		}
+	}
+	return all
+}
+
+// checkOpenShards refuses a topology that lacks a shard of an open epoch. A region may leave with its shards.
+func (j *job) checkOpenShards(open []homes.Home) {
+	for _, home := range open {
+		hasTag := func(region string) bool { return j.topology.Home(region) == home.Tag }
+		if j.party != Operator || !hasTag("") && !slices.ContainsFunc(j.topology.Regions(), hasTag) {
+			continue
+		}
+		for _, shard := range home.Shards {
+			if len(j.topology.Replicas(shard)) == 0 {
+				j.check(fmt.Errorf(`nothing was changed, since the topology lacks shard %d, which has open epochs. Use the newest. `+
+					`To retire a shard, leave it out of "controller.shards", and keep it until its replicas list no epochs`, shard))
+			}
 		}
 	}
 }

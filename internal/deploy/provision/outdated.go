@@ -1,12 +1,17 @@
 package provision
 
 import (
+	"crypto/x509"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 )
@@ -14,7 +19,7 @@ import (
 const restoreNewer = "nothing was changed, since this folder is older than the fleet. Restore the newest backup of secrets, and take the newest public from each party"
 
 // checkNotOutdated refuses a folder whose secrets and public files agree with each other, and are both from before the end of a rotation.
-// Only the fleet can show that. It may not have started yet, or may have stopped for want of new certificates, so the step goes on without it.
+// Only the fleet can show that.
 //
 // mends is the key, if any, for which the step is itself the cure: a digest key that the folder lacks, or a previous TLS authority that it still has.
 func (j *job) checkNotOutdated(mends StagedKey) {
@@ -25,10 +30,10 @@ func (j *job) checkNotOutdated(mends StagedKey) {
 	if err != nil {
 		j.checkFirstRegion(j.provisionedFirstRegion())
 		j.checkMachines()
-		j.note("no relay shows a running fleet, so the keys were not compared with it. If this folder is a backup, make sure that it is the newest")
+		j.uncompared("no relay shows a running fleet", err)
 		return
 	}
-	lineage := append(fleet.Earlier, &fleet.Root)
+	lineage := j.lineage(fleet)
 	if err := drafting.CheckNoneRestored(lineage, j.keysInUse(&fleet.Root)); err != nil {
 		j.check(fmt.Errorf("%s: %w", restoreNewer, err))
 	}
@@ -40,7 +45,10 @@ func (j *job) checkNotOutdated(mends StagedKey) {
 	}
 	j.checkWitnesses(lineage)
 	j.checkFirstRegion(fleet.firstRegion())
+	j.checkSeats(fleet)
+	j.checkOpenShards(fleet.Homes)
 	j.checkMachines()
+	j.checkWitnessAuthorities()
 	logged := fleet.digestKeys()
 	if j.party != Operator || mends == DigestKey || len(logged) == 0 {
 		return
@@ -49,6 +57,76 @@ func (j *job) checkNotOutdated(mends StagedKey) {
 	id, keys := slices.Max(slices.Collect(maps.Keys(logged))), j.digestKeyIDs()
 	if id > keys.Current || id == keys.Current && !j.holdsDigestKey(id, logged[id]) {
 		j.check(fmt.Errorf(`%s: the log uses another digest key, number %d. With no newer backup, follow "The ledger's digest key" in docs/operations/trust-root.md`, restoreNewer, id))
+	}
+}
+
+// lineage returns the fleet's trust roots as far as they are known. If --config names a later one than the first, those between
+// are not, and a key that only they named looks new. The folder must then have a key in force of each kind that it relies on.
+func (j *job) lineage(fleet InForce) []*trustroot.Root {
+	lineage := append(fleet.Earlier, &fleet.Root)
+	if lineage[0].Version <= 1 {
+		return lineage
+	}
+	used := j.keysInUse(&fleet.Root)
+	inForce := overlaps(used.Log.Keys, fleet.Root.Log.Keys) && overlaps(used.HardwareAuthorities, fleet.Root.HardwareAuthorities)
+	if j.isInTLSRoots(j.party) && fleet.Root.TLSRoots != "" {
+		inForce = inForce && drafting.ShareAKey(&fleet.Root, &trustroot.Root{TLSRoots: string(j.authorities(j.party))})
+	}
+	if !inForce {
+		j.check(fmt.Errorf("%s: it lacks a key that the trust root in force names", restoreNewer))
+	}
+	first, err := trustroot.Load(j.folder.FirstRoot())
+	if !j.check(err) {
+		return lineage
+	}
+	return slices.Insert(lineage, 0, first)
+}
+
+// overlaps reports whether any of the keys is in force, or there are none.
+func overlaps[K comparable](keys, inForce []K) bool {
+	return len(keys) == 0 || slices.ContainsFunc(keys, func(key K) bool { return slices.Contains(inForce, key) })
+}
+
+// checkSeats refuses a list of certified seats that lacks one in service, or an approved one that would be given a second key.
+func (j *job) checkSeats(fleet InForce) {
+	if j.party != Hardware && j.party != Operator {
+		return
+	}
+	certified, known := j.seatCertificates(j.existing(publicFile(Hardware, seatsFile))), fleet.Serving.Seats()
+	for _, m := range j.topology.With(mtls.Platform) {
+		for _, number := range m.Seats {
+			if seat := attest.Seat(number); fleet.Approved.Has(seat) {
+				known = append(known, seat)
+			}
+		}
+	}
+	for _, seat := range known {
+		if _, found := certified[seat]; !found {
+			j.check(fmt.Errorf("%s: seat %d is approved or in service, and %s lacks it. If it was never certified, drop it from the approval until it is",
+				restoreNewer, seat, publicFile(Hardware, seatsFile)))
+		}
+	}
+}
+
+// checkWitnessAuthorities refuses a folder that would have its machines distrust a running witness. No trust root names witnesses' TLS authorities.
+func (j *job) checkWitnessAuthorities() {
+	if j.opts.Handshake == nil || j.party == Hardware || j.party == Relays {
+		return
+	}
+	var asking errgroup.Group
+	for _, w := range j.topology.With(mtls.Witness) {
+		authorities := x509.NewCertPool()
+		if w.PublicCert == "" && j.existing(publicFile(partyOf(w), caFile)) != nil && authorities.AppendCertsFromPEM(j.authorities(partyOf(w))) {
+			asking.Go(func() error {
+				if err := j.opts.Handshake(w.URL(), authorities); errors.As(err, new(x509.UnknownAuthorityError)) {
+					return fmt.Errorf("%s: %w", publicFile(partyOf(w), caFile), err)
+				}
+				return nil // a witness may be down
+			})
+		}
+	}
+	if err := asking.Wait(); err != nil {
+		j.uncompared("a witness runs under a TLS authority that the folder lacks", err)
 	}
 }
 
@@ -89,9 +167,9 @@ func (j *job) keysInUse(inForce *trustroot.Root) *trustroot.Root {
 		switch {
 		case j.party != Operator && j.party != Relays, !j.isInTLSRoots(p):
 		case p == j.party:
-			root.TLSRoots += string(j.authorityCertificate(caFile, j.public(p, caFile))) // the first one issues
+			root.TLSRoots += string(j.authorityCertificate(caFile, j.authorities(p))) // the first one issues
 		default:
-			root.TLSRoots += string(j.public(p, caFile))
+			root.TLSRoots += string(j.authorities(p))
 		}
 	}
 	return &root

@@ -2,6 +2,7 @@ package provision
 
 import (
 	"errors"
+	"maps"
 	"os"
 	"slices"
 	"testing"
@@ -61,7 +62,7 @@ func askingLedger(t *testing.T, f Folder) Options {
 		for peer, id := range replica.Replacements() {
 			ids[peer.Name] = id
 		}
-		for _, role := range []mtls.Role{mtls.Gateway, mtls.Ledger, mtls.Relay} {
+		for _, role := range []mtls.Role{mtls.Gateway, mtls.Ledger, mtls.Relay, mtls.Platform} {
 			for name, least := range replica.Removals(role) {
 				removed[mtls.Peer{Role: role, Name: name}] = least
 			}
@@ -87,12 +88,14 @@ func TestAWholeBackupFromBeforeARemovalOrAReplacementIsRefused(t *testing.T) {
 	}
 }
 
-func TestARemovedMachineMayComeBackAndASilentLedgerStopsNothing(t *testing.T) {
+func TestARemovedMachineMayComeBackAndASilentLedgerNeedsTheOperatorsWord(t *testing.T) {
 	f, top := provisioned(t)
 	must(t, Machines(f, without("gateway-3"), Operator, Options{}))
 	fleet := askingLedger(t, f)
 	must(t, Machines(f, top, Operator, fleet))
 	fleet.Ledger = func(mtls.Files, []serve.Endpoint) ([]ledger.Known, error) { return nil, errors.New("no answer") }
+	refuses(t, f, "--fleet-down", func() error { return Machines(f, top, Operator, fleet) })
+	fleet.FleetDown = true
 	must(t, Machines(f, top, Operator, fleet))
 }
 
@@ -118,7 +121,7 @@ func TestTheOperatorMayTakeBackARelaysRemovalThatItsPartyNeverMade(t *testing.T)
 	var notes []string
 	fleet.Note = func(text string) { notes = append(notes, text) }
 	must(t, Machines(f, top, Operator, fleet))
-	if refused := identity(t, f, "ledger-0a").Removals(mtls.Relay); len(refused) > 0 || len(notes) != 1 {
+	if refused := identity(t, f, "ledger-0a").Removals(mtls.Relay); slices.Max(slices.Collect(maps.Values(refused))) > 0 || len(notes) != 1 {
 		t.Errorf("the new folders refuse %v, and the notes are %q", refused, notes)
 	}
 }

@@ -7,6 +7,7 @@
 package provision
 
 import (
+	"crypto/x509"
 	"fmt"
 	"slices"
 
@@ -61,6 +62,10 @@ type Options struct {
 	Fleet func() (InForce, error)
 	// Ledger, if set, asks ledger replicas what they know of the machines. The operator's steps heed the answer.
 	Ledger func(mtls.Files, []serve.Endpoint) ([]ledger.Known, error)
+	// Handshake, if set, connects to a public server and verifies its certificate with these authorities.
+	Handshake func(url string, authorities *x509.CertPool) error
+	// FleetDown is a person's word that the folder is the newest, for when the fleet cannot be asked.
+	FleetDown bool
 
 	// allParties says that one folder holds every party's secrets.
 	allParties bool

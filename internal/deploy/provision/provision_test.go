@@ -125,6 +125,9 @@ func TestRerunChangesOnlyWhatItMust(t *testing.T) {
 	must(t, All(f, top, Options{Note: func(text string) { notes = append(notes, text) }}))
 	grown := files(t, f)
 	for _, path := range changed(first, grown) {
+		if strings.HasPrefix(path, "machines/ledger-") && filepath.Base(path) == "operator-ca.pem" && bytes.HasPrefix(grown[path], first["machines/log-1/operator-ca.pem"]) {
+			continue // only the list of machines that follows the authorities has changed
+		}
 		if !slices.Contains([]string{configFile, seatsFile, registerFile, "operator.json"}, filepath.Base(path)) && path != "machines/platform-4/tls.pem" {
 			t.Errorf("growing changed %s", path)
 		}

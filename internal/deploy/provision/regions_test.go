@@ -77,7 +77,7 @@ func TestTheFolderAloneKeepsTheFirstRegionFirst(t *testing.T) {
 	addRegion(t, top)
 	reordered := *top
 	reordered.Pools = slices.Concat(top.Pools[1:], top.Pools[:1])
-	down := Options{Fleet: func() (InForce, error) { return InForce{}, errors.New("no relay answers") }}
+	down := Options{FleetDown: true, Fleet: func() (InForce, error) { return InForce{}, errors.New("no relay answers") }}
 	const refusal = `region "eu" must stay the first`
 	for range 2 { // before the folder names its regions, and after
 		refuses(t, f, refusal, func() error { return All(f, &reordered, Options{}) })

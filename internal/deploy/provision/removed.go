@@ -40,6 +40,18 @@ func (r registration) removed() bool { return !r.RemovedUntil.IsZero() }
 
 func registerKey(role mtls.Role, name string) string { return string(role) + "/" + name }
 
+func peerOfKey(key string) mtls.Peer {
+	role, name, _ := strings.Cut(key, "/")
+	return mtls.Peer{Role: mtls.Role(role), Name: name}
+}
+
+// copyOfRegister returns another party's register, as the topology makes it.
+func (j *job) copyOfRegister(p Party) register {
+	r := j.decodeRegister(p, j.existing(publicFile(p, registerFile)))
+	j.applyTopology(p, r)
+	return r
+}
+
 // registers returns the party's register as it is, and as the topology makes it.
 func (j *job) registers() (before, r register) {
 	r = j.decodeRegister(j.party, j.record(registerFile))
@@ -119,7 +131,7 @@ func (j *job) checkReplicaNames(r register) {
 				added = append(added, m.Name)
 			}
 		}
-		if len(added) > 0 && len(added) < len(replicas) {
+		if len(added) > 0 && (len(added) < len(replicas) || j.hasReplicaOf(shard, r)) {
 			j.check(fmt.Errorf(`%s could never join shard %d, whose replicas keep their names: put the old name back, and use "topology replace". For more replicas, add a new shard`, added[0], shard))
 		}
 	}
@@ -164,12 +176,22 @@ func (j *job) decodeRegister(p Party, data []byte) register {
 func (r register) removed() mtls.Removed {
 	removed := mtls.Removed{}
 	for key, entry := range r {
-		role, name, _ := strings.Cut(key, "/")
 		if entry.Generation > 0 && (entry.RemovedUntil.IsZero() || time.Now().Before(entry.RemovedUntil)) {
-			removed[mtls.Peer{Role: mtls.Role(role), Name: name}] = entry.Generation
+			removed[peerOfKey(key)] = entry.Generation
 		}
 	}
 	return removed
+}
+
+// originals returns the machines that were never removed or replaced, as a list that refuses none of them.
+func (r register) originals() mtls.Removed {
+	list := mtls.Removed{}
+	for key, entry := range r {
+		if entry.Generation == 0 {
+			list[peerOfKey(key)] = 0
+		}
+	}
+	return list
 }
 
 // replacements returns the IDs that servers must demand.

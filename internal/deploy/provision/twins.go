@@ -8,6 +8,7 @@ import (
 
 	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/operator/ledger"
+	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
 )
 
@@ -18,15 +19,39 @@ func twinError(name string) error {
 		`Use the newest of each. To put a new machine in the place of both, run "topology replace" once more`, name)
 }
 
+// A replicaConfig is the part of a ledger or log replica's config that says which machine it is.
+type replicaConfig struct {
+	Generation uint64           `json:"generation"`
+	Shard      ledger.Shard     `json:"shard"`
+	Peers      []serve.Endpoint `json:"peers"`
+}
+
+// lastConfig returns the one that a replica was last given. It lists no replica if it is missing or damaged, for which provisioning is the cure.
+func (j *job) lastConfig(name string) (last replicaConfig) {
+	if json.Unmarshal(j.existing(machineFile(name, configFile)), &last) != nil {
+		return replicaConfig{}
+	}
+	return last
+}
+
+// hasReplicaOf reports whether a machine that the register has in service was provisioned for that shard. One that is leaving, and whose config is lost, may have been.
+func (j *job) hasReplicaOf(shard uint16, r register) bool {
+	for key, entry := range r {
+		if peer := peerOfKey(key); peer.Role == mtls.Ledger && !entry.removed() {
+			_, leaving := j.topology.Machine(peer.Name)
+			if last := j.lastConfig(peer.Name).Shard; last.Replicas != nil && last.ID == shard || last.Replicas == nil && leaving != nil {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // checkReplicaHost refuses a ledger or log replica whose last config has another host and the same generation.
 func (j *job) checkReplicaHost(m topology.Machine, generation uint64) {
-	var last struct {
-		Generation uint64           `json:"generation"`
-		Shard      ledger.Shard     `json:"shard"`
-		Peers      []serve.Endpoint `json:"peers"`
-	}
-	if json.Unmarshal(j.existing(machineFile(m.Name, configFile)), &last) != nil || last.Generation != generation {
-		return // Provisioning is the cure for a config that is missing or damaged.
+	last := j.lastConfig(m.Name)
+	if last.Generation != generation {
+		return
 	}
 	for _, was := range slices.Concat(last.Shard.Replicas, last.Peers) {
 		if host, _, err := net.SplitHostPort(was.Addr); err == nil && was.Name == m.Name && host != m.Host {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -24,13 +23,14 @@ const (
 
 // Known is what one replica knows of the fleet's machines. A replica of the last release tells only Removed.
 type Known struct {
+	// Removed also has each machine that was never removed or replaced, with the generation 0.
 	Removed mtls.Removed `json:"-"`
+	// Name is the replica's own.
+	Name string `json:"name"`
 	// Replacements has the IDs that its folder demands, by name.
 	Replacements map[string]mtls.ReplacementID `json:"replacements"`
 	// Shard has the machine that it has seen in each place of its shard, whatever its folder says.
 	Shard map[string]core.Machine `json:"shard"`
-	// Listed names the servers in its config.
-	Listed []string `json:"listed"`
 }
 
 func (s *server) serveRemoved(w http.ResponseWriter, _ *http.Request) {
@@ -49,11 +49,7 @@ func writeJSON(w http.ResponseWriter, v any) {
 }
 
 func (s *server) serveMachines(w http.ResponseWriter, _ *http.Request) {
-	cfg := s.latest.Load()
-	known := Known{Replacements: map[string]mtls.ReplacementID{}, Shard: map[string]core.Machine{}, Listed: slices.Sorted(maps.Keys(cfg.SpenderZones))}
-	for _, e := range slices.Concat(cfg.Mirror.Logs, cfg.Shard.Replicas) {
-		known.Listed = append(known.Listed, e.Name)
-	}
+	known := Known{Replacements: map[string]mtls.ReplacementID{}, Shard: map[string]core.Machine{}, Name: s.cfg.Name}
 	for peer, id := range s.id.Replacements() {
 		known.Replacements[peer.Name] = id
 	}

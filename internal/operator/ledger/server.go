@@ -36,8 +36,6 @@ type server struct {
 	keys      *keyring
 	manifests Manifests
 	metrics   metrics
-	// latest is the config as its file now has it.
-	latest atomic.Pointer[Config]
 	// behind asks for a fresh manifest.
 	behind chan struct{}
 	// spenders are those whose links are open. It is under the store's lock.
@@ -108,11 +106,9 @@ func run(ctx context.Context, cfg Config, env serve.Env, manifests Manifests, al
 		return err
 	}
 	s.vouchers.require(cfg)
-	s.latest.Store(&cfg)
 	serve.FollowConfig(env, func(next Config) {
 		s.keys.files.Store(&next.DigestKeys)
 		s.vouchers.require(next)
-		s.latest.Store(&next)
 	})
 	began := time.Now()
 	if s.store, err = openStore(cfg, MachineOf(cfg.Generation, s.id.Replacement()), s.keys.keys().checks(), env.Log); err != nil {

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"reflect"
@@ -49,13 +50,16 @@ func CheckNoneRestored(lineage []*trustroot.Root, next *trustroot.Root) error {
 	return errors.Join(problems...)
 }
 
+// ShareAKey reports whether both roots trust some key.
+func ShareAKey(a, b *trustroot.Root) bool {
+	return slices.ContainsFunc(trusted(a), func(key string) bool { return slices.Contains(trusted(b), key) })
+}
+
 // trusted names every key in r.
 func trusted(r *trustroot.Root) []string {
 	var authorities []fingerprint
-	for pem := range strings.SplitAfterSeq(strings.TrimSpace(r.TLSRoots), "-----END CERTIFICATE-----") {
-		if pem != "" {
-			authorities = append(authorities, sha256.Sum256([]byte(strings.TrimSpace(pem))))
-		}
+	for block, rest := pem.Decode([]byte(r.TLSRoots)); block != nil; block, rest = pem.Decode(rest) {
+		authorities = append(authorities, sha256.Sum256(block.Bytes))
 	}
 	return slices.Concat(
 		named("the log key", r.Log.Keys), named("the witness", r.Witnesses), named("the hardware authority", r.HardwareAuthorities),
