@@ -8,6 +8,7 @@ import (
 
 	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/operator/ledger"
+	"larchmere.example/blindlot/internal/operator/ledger/core"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/manifest/homes"
@@ -61,7 +62,8 @@ func (j *job) checkShard(known ledger.Known) {
 	var outgoing []string
 	for _, m := range j.topology.With(mtls.Ledger) {
 		joined, inShard := known.Shard[m.Name]
-		if ours := ledger.MachineOf(m.Generation, m.Replacement); joined.Latest(ours) != ours {
+		ours := core.Machine{Generation: m.Generation, Replacement: uint32(m.Replacement)}
+		if joined.Latest(ours) != ours {
 			j.check(replacedSince(m.Name))
 		} else if inShard && joined.Generation < ours.Generation {
 			outgoing = append(outgoing, m.Name)

@@ -22,7 +22,6 @@ import (
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/operator/ledger/core"
 	"larchmere.example/blindlot/internal/server/mirror"
-	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/manifest/homes"
 )
@@ -126,13 +125,4 @@ func validateKeys(keys []DigestKey) error {
 		}
 	}
 	return nil
-}
-
-// MachineOf returns the machine that has a generation in its config, and an ID in its certificate.
-// A replacement that the last release provisioned has no ID, and gets a fixed one, so that it does not pass for a later twin.
-func MachineOf(generation uint16, id mtls.ReplacementID) core.Machine {
-	if generation == 0 {
-		return core.Machine{}
-	}
-	return core.Machine{Generation: generation, Replacement: max(uint32(id), 1)}
 }

@@ -111,7 +111,8 @@ func run(ctx context.Context, cfg Config, env serve.Env, manifests Manifests, al
 		s.vouchers.require(next)
 	})
 	began := time.Now()
-	if s.store, err = openStore(cfg, MachineOf(cfg.Generation, s.id.Replacement()), s.keys.keys().checks(), env.Log); err != nil {
+	machine := core.Machine{Generation: cfg.Generation, Replacement: uint32(s.id.Replacement())}
+	if s.store, err = openStore(cfg, machine, s.keys.keys().checks(), env.Log); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.store.close()) }()

@@ -25,29 +25,43 @@ func (r *rig) successor(of *ledgertest.Replica, generation uint16, id mtls.Repla
 }
 
 func TestASecondMachineOfOneGenerationIsRefused(t *testing.T) {
-	for name, firstID := range map[string]mtls.ReplacementID{"both have IDs": 111, "the first is from the last release": 0} {
-		t.Run(name, func(t *testing.T) {
-			r := start(t, 1)
-			b := r.replicas[1]
-			b.Stop()
-			earlier, twin := r.successor(b, 1, firstID), r.successor(b, 1, 222)
-			r.restart(earlier)
-			tokens := r.spend(first, 10)
-			r.restart(r.replicas[0]) // which must remember the ID
-			earlier.Stop()
-			twin.Start()
-			if err := twin.Wait(); err == nil || !strings.Contains(err.Error(), "has been replaced") {
-				t.Fatalf("the twin ended with %v", err)
-			}
-
-			r.restart(r.successor(b, 2, 333))
-			r.remembers(tokens)
-			known, err := ledger.AskKnown(t.Context(), r.party.Identity(mtls.Operator, "operator"), b.Config.Shard.Replicas[:1])
-			if r.must(err); known[0].Shard[b.Config.Name] != (core.Machine{Generation: 2, Replacement: 333}) {
-				t.Errorf("a peer knows %v", known[0].Shard)
-			}
-		})
+	r := start(t, 1)
+	b := r.replicas[1]
+	b.Stop()
+	earlier, twin := r.successor(b, 1, 111), r.successor(b, 1, 222)
+	r.restart(earlier)
+	tokens := r.spend(first, 10)
+	r.restart(r.replicas[0]) // which must remember the ID
+	earlier.Stop()
+	twin.Start()
+	if err := twin.Wait(); err == nil || !strings.Contains(err.Error(), "has been replaced") {
+		t.Fatalf("the twin ended with %v", err)
 	}
+
+	r.restart(r.successor(b, 2, 333))
+	r.remembers(tokens)
+	known, err := ledger.AskKnown(t.Context(), r.party.Identity(mtls.Operator, "operator"), b.Config.Shard.Replicas[:1])
+	if r.must(err); known[0].Shard[b.Config.Name] != (core.Machine{Generation: 2, Replacement: 333}) {
+		t.Errorf("a peer knows %v", known[0].Shard)
+	}
+}
+
+func TestAReplacementWithNoIDGivesWayToItsTwin(t *testing.T) {
+	r := start(t, 1)
+	b := r.replicas[1]
+	b.Stop()
+	earlier, twin := r.successor(b, 1, 0), r.successor(b, 1, 222)
+	r.restart(earlier)
+	tokens := r.spend(first, 10)
+	earlier.Stop()
+	r.restart(twin)
+	earlier.Config.Listen = mtlstest.FreeAddr(t)
+	earlier.Start()
+	if err := earlier.Wait(); err == nil || !strings.Contains(err.Error(), "has been replaced") {
+		t.Fatalf("the earlier machine ended with %v", err)
+	}
+	r.replicas[0].Stop()
+	r.remembers(tokens)
 }
 
 func TestVotersThatDoNotPairLeaveTokensUnspent(t *testing.T) {

@@ -3,7 +3,8 @@ package core
 // A Machine is one of those that have held a replica's place in turn.
 type Machine struct {
 	Generation uint16 `json:"generation"`
-	// Replacement is the random ID that a machine got with its generation. It is zero in generation 0, and where it is not known.
+	// Replacement is the random ID that a machine got with its generation. It is zero in generation 0, and for a machine
+	// that the last release made or runs. Such a machine counts as earlier than one of its generation that has an ID.
 	Replacement uint32 `json:"replacement,omitempty"`
 }
 

@@ -50,7 +50,7 @@ type held struct {
 
 func (w *world) newMachine(index int, generation uint16) *machine {
 	m := &machine{w: w, index: index, generation: generation, disk: newDisk(w.Rand)}
-	if generation > 0 {
+	if generation > 0 && (!w.lastRelease || w.machines[index].generation > 0) {
 		w.replacements++
 		m.replacement = w.replacements
 	}

@@ -12,7 +12,8 @@ var machineFaults = []func(*world, int){(*world).twin, (*world).oldDisksBesideRe
 
 // seenVoting reports whether m is the last machine that spenders saw vote in its place.
 func (w *world) seenVoting(m *machine) bool {
-	return w.seen[m.index].Mark > 0 && w.seen[m.index].Replacement == m.replacement
+	seen := w.seen[m.index]
+	return seen.Mark > 0 && uint16(seen.Mark>>48) == m.generation && seen.Replacement == m.replacement
 }
 
 // twin replaces a replica from a topology of before its last replacement. Both machines run, and each peer and spender reaches either.
@@ -30,6 +31,9 @@ func (w *world) twin(i int) {
 	w.replaced[i] = w.newMachine(i, first.generation)
 	w.replaced[i].damage = d
 	w.replaced[i].start()
+	if first.replacement == 0 { // which gives way
+		w.machines[i], w.replaced[i] = w.replaced[i], first
+	}
 }
 
 // replaceAgain is the operator's answer to a machine that has ended because the shard has heard of its twin.
@@ -173,6 +177,16 @@ func TestSchedulesWithTwins(t *testing.T) {
 		})
 		if w.settle(); w.failure != nil || w.voids > 0 {
 			t.Fatalf("seed %d: %d voids, %v", seed, w.voids, w.failure)
+		}
+	}
+}
+
+func TestTwinsOfReplacementsThatHaveNoID(t *testing.T) {
+	for n := range *schedules / 5 {
+		w := worldOf(core.Shape(n%4/3), *firstSeed+n, silent)
+		w.lastRelease, w.weather.faults = true, append(w.weather.faults, (*world).twin, (*world).twin)
+		if err := w.run(); err != nil {
+			t.Fatalf("seed %d: %v", *firstSeed+n, err)
 		}
 	}
 }

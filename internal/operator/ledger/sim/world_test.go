@@ -27,6 +27,8 @@ type world struct {
 	logCutUntil        [core.MaxReplicas]int
 	// replacements counts the machines that have had an ID.
 	replacements uint32
+	// lastRelease says that a replica's first replacement has no ID, though its twin has one.
+	lastRelease bool
 	// issuing is the newest manifest's token epoch and quota day, and doubtful the last in which two disks were damaged.
 	issuing, doubtful uint32
 	// key is the check value of the shard's digest key.
