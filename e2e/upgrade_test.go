@@ -142,8 +142,8 @@ func TestServersSayWhichNodesAreTooOld(t *testing.T) {
 		model        bool
 		log, refusal string
 	}{
-		{firstRelease, false, "gateway-1", "takes only envelopes of version 1: roll out a newer one"},
-		{secondRelease, true, "platform-1", "too old to front a model server: roll out a newer one"},
+		{firstRelease, false, "up.txt", "takes only envelopes of version 1: roll out a newer one"},
+		{secondRelease, true, "logs/platform-1.log", "too old to front a model server: roll out a newer one"},
 		{lastRelease, true, "", ""},
 	} {
 		t.Run(c.commit, func(t *testing.T) {
@@ -159,9 +159,9 @@ func TestServersSayWhichNodesAreTooOld(t *testing.T) {
 				}
 				return
 			}
-			spawn(t, command(context.Background(), append([]string{"up", "--dir", f.dir}, args...)...), filepath.Join(t.TempDir(), "up.txt"))
+			spawn(t, command(context.Background(), append([]string{"up", "--dir", f.dir}, args...)...), f.Path("up.txt"))
 			eventually(t, func() error {
-				said, _ := os.ReadFile(f.Path("logs", c.log+".log"))
+				said, _ := os.ReadFile(f.Path(c.log))
 				return unless(strings.Contains(string(said), c.refusal), "%s says %s", c.log, said)
 			})
 		})

@@ -160,11 +160,15 @@ func readNodeConfig(path string) ([]byte, error) {
 
 func noteUp(text string) { fmt.Fprintln(os.Stderr, "blindlot up:", text) }
 
-// noteCauses says why nodes will not start, as soon as that is known.
+// noteCauses says why nodes will not start or are refused, as soon as that is known.
 func noteCauses(ctx context.Context, c *cluster.Cluster) {
 	const most = 3 // a server's output may differ each time by its timestamps
-	said := map[string]bool{}
+	said, began := map[string]bool{}, time.Now()
 	for len(said) < most && sleep.For(ctx, time.Second) == nil {
+		if reason := c.RefusedNode(began); reason != "" && !said[reason] {
+			said[reason] = true
+			noteUp("the gateways refuse a node: " + reason)
+		}
 		status, _ := c.Operator().Status(ctx) // the log may not be up yet
 		for seat, cause := range status.Causes {
 			if !said[cause] && len(said) < most {

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -134,4 +135,19 @@ func LastWords(f provision.Folder, machine string) string {
 		last, _, _ = bytes.Cut(data[at:], []byte("\n"))
 	}
 	return fmt.Sprintf("%s (see %s)", last, path)
+}
+
+// RefusedNode returns why a gateway has refused a seat's node since a time, as it does one that is too old, or nothing.
+func (c *Cluster) RefusedNode(since time.Time) (reason string) {
+	data, _ := os.ReadFile(logFile(c.opts.Folder, c.opts.Topology.With(mtls.Gateway)[0].Name)) // it may not have started yet
+	for line := range bytes.Lines(data) {
+		var entry struct {
+			Time  time.Time `json:"time"`
+			Error string    `json:"error"`
+		}
+		if bytes.Contains(line, []byte("refusing a seat's node")) && json.Unmarshal(line, &entry) == nil && entry.Time.After(since) {
+			reason = entry.Error
+		}
+	}
+	return reason
 }

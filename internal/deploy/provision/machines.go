@@ -77,10 +77,10 @@ func (c *certifier) config(m topology.Machine) any {
 	case mtls.Relay:
 		return c.relay(m, base, follow)
 	case mtls.Gateway:
-		return gateway.Config{
-			Config: base, KeySeed: c.giveOldSeed(m, GatewaySeedFile), Mirror: follow, Ledger: c.ledgerClient(m),
-			Peers: others(c.topology.In(m.Region), mtls.Gateway),
-		}
+		c.writeJSON(machineFile(m.Name, serve.AdditionsFile), struct {
+			Peers []serve.Endpoint `json:"peers,omitempty"`
+		}{others(c.topology.In(m.Region), mtls.Gateway)})
+		return gateway.Config{Config: base, KeySeed: c.giveOldSeed(m, GatewaySeedFile), Mirror: follow, Ledger: c.ledgerClient(m)}
 	case mtls.Issuer:
 		return issuer.Config{
 			Config: base, Public: c.publicTLS(m), Seed: c.giveOldSeed(m, IssuerSeedFile), Accounts: c.accounts(m), Origins: c.topology.Origins,

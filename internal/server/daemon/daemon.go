@@ -10,7 +10,6 @@ import (
 	"syscall"
 	"time"
 
-	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/base/durable"
 	"larchmere.example/blindlot/internal/base/durable/sweep"
 	"larchmere.example/blindlot/internal/server/serve"
@@ -42,8 +41,8 @@ func Run[C Config](ctx context.Context, configFile string, now func() time.Time,
 
 // WithConfig loads a config and holds the lock on its data folder, which two servers must never share.
 func WithConfig[C Config](configFile string, use func(C) error) error {
-	var c C
-	if err := config.Load(configFile, &c); err != nil {
+	c, err := load[C](configFile)
+	if err != nil {
 		return err
 	}
 	lock, err := LockDir(string(c.Common().DataDir))

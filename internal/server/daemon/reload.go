@@ -3,7 +3,10 @@ package daemon
 import (
 	"bytes"
 	"context"
+	"errors"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"time"
@@ -15,6 +18,19 @@ import (
 
 const reloadEvery = 5 * time.Second
 
+func additionsTo(file string) string { return filepath.Join(filepath.Dir(file), serve.AdditionsFile) }
+
+// load reads a config, and then any keys that the folder adds to it.
+func load[C any](file string) (c C, err error) {
+	if err := config.Load(file, &c); err != nil {
+		return c, err
+	}
+	if err := config.Load(additionsTo(file), &c); !errors.Is(err, fs.ErrNotExist) {
+		return c, err
+	}
+	return c, nil
+}
+
 // followConfig tells the running server of its peers as its config file changes, until ctx ends.
 func followConfig[C Config](ctx context.Context, file string, current C, env serve.Env) {
 	var known addressBook
@@ -22,12 +38,13 @@ func followConfig[C Config](ctx context.Context, file string, current C, env ser
 	var seen []byte
 	for sleep.For(ctx, reloadEvery) == nil {
 		data, err := os.ReadFile(file)
-		if err != nil || bytes.Equal(data, seen) {
+		additions, _ := os.ReadFile(additionsTo(file)) // load says why it cannot be read
+		if data = append(data, additions...); err != nil || bytes.Equal(data, seen) {
 			continue
 		}
 		seen = data
-		var next C
-		if err := config.Load(file, &next); err != nil {
+		next, err := load[C](file)
+		if err != nil {
 			env.Log.Warn("cannot use the changed config, so the old one stays in use", "error", err)
 			continue
 		}

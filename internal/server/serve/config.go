@@ -81,3 +81,8 @@ func (p PublicTLS) ServerConfig() (*tls.Config, error) {
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return pair.Current(), nil },
 	}, nil
 }
+
+// AdditionsFile lies beside a server's config, and has the keys that are new in this release. A server refuses
+// a config with a key that it does not know, and one of the last release may get its new folder before it is upgraded.
+// The next release moves these keys into the config, and gives any new ones a file with the next number.
+const AdditionsFile = "config-additions-1.json"
