@@ -1,6 +1,7 @@
 package check
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"maps"
 	"path/filepath"
@@ -151,14 +152,15 @@ const none = ""
 
 var stories = map[string]map[string]func(*story){
 	none: {
-		"one answer":                             func(*story) {},
-		"a replay that is refused":               func(s *story) { s.reuse(record.ReplayedToken); s.refuse() },
-		"the whole budget":                       func(s *story) { s.redraw(4) },
-		"a manifest during the seal":             func(s *story) { s.accept(1, 2*time.Second, s.second) },
-		"a restart at the same seat":             func(s *story) { s.q.Draws = append(s.q.Draws, record.Draw{Seat: 4, Remembered: true}) },
-		"a seal to a draining seat":              func(s *story) { s.accept(1, 2*time.Second, s.second); s.ask(3).Attempts[0].Checkpoint = s.second },
-		"a token sent again that nobody refused": func(s *story) { resend(s, false) },
-		"a later turn at its chat's seat":        func(s *story) { s.laterTurn(4) },
+		"one answer":                                      func(*story) {},
+		"a replay that is refused":                        func(s *story) { s.reuse(record.ReplayedToken); s.refuse() },
+		"the whole budget":                                func(s *story) { s.redraw(4) },
+		"a manifest during the seal":                      func(s *story) { s.accept(1, 2*time.Second, s.second) },
+		"a restart at the same seat":                      func(s *story) { s.q.Draws = append(s.q.Draws, record.Draw{Seat: 4, Remembered: true}) },
+		"a seal to a draining seat":                       func(s *story) { s.accept(1, 2*time.Second, s.second); s.ask(3).Attempts[0].Checkpoint = s.second },
+		"a token sent again that nobody refused":          func(s *story) { resend(s, false) },
+		"a seal to the next release, with the same token": func(s *story) { resealAfterARollout(s) },
+		"a later turn at its chat's seat":                 func(s *story) { s.laterTurn(4) },
 		"a later turn that pays to move": func(s *story) {
 			q := s.laterTurn(2)
 			q.Draws = []record.Draw{{Seat: 4, Remembered: true}, {Seat: 2, LiveSeats: 5, Paid: true}}
@@ -184,13 +186,15 @@ var stories = map[string]map[string]func(*story){
 		},
 	},
 	UnverifiedSeals: {
-		"a release that is not approved": func(s *story) { s.stage(allLiveUnder(approvalOf(digest{1}, 0, 0, 5))) },
-		"a seat outside the roster":      func(s *story) { s.stage(allLiveUnder(approvalOf(releaseA, 1, 0b01111))) },
-		"another measurement":            func(s *story) { s.attempt.Measurement[0]++ },
-		"a node on another release":      func(s *story) { s.notes[0].Release = "B" },
-		"a checkpoint never accepted":    func(s *story) { s.ask(0).Attempts[0].Checkpoint = s.second },
-		"a seat that is out":             func(s *story) { s.overtake(); s.attempt.Checkpoint = s.second },
-		"the adversary's word":           func(s *story) { s.after = append(s.after, &record.Breach{Promise: record.Unverified}) },
+		"a release that is not approved":           func(s *story) { s.stage(allLiveUnder(approvalOf(digest{1}, 0, 0, 5))) },
+		"a seat outside the roster":                func(s *story) { s.stage(allLiveUnder(approvalOf(releaseA, 1, 0b01111))) },
+		"another measurement":                      func(s *story) { s.attempt.Measurement[0]++ },
+		"a node on another release":                func(s *story) { s.notes[0].Release = "B" },
+		"a key that was never verified":            func(s *story) { s.notes[0].Key++; s.q.Result = record.Failed },
+		"the old release opens a seal to the next": func(s *story) { s.notes[0].Key = resealAfterARollout(s).Key },
+		"a checkpoint never accepted":              func(s *story) { s.ask(0).Attempts[0].Checkpoint = s.second },
+		"a seat that is out":                       func(s *story) { s.overtake(); s.attempt.Checkpoint = s.second },
+		"the adversary's word":                     func(s *story) { s.after = append(s.after, &record.Breach{Promise: record.Unverified}) },
 	},
 	Fallbacks: {
 		"an older manifest": (*story).overtake,
@@ -288,6 +292,25 @@ func resend(s *story, started bool) {
 	failed := *s.attempt
 	failed.Started, failed.Error = started, "refused"
 	s.q.Attempts = []record.Attempt{failed, *s.attempt}
+}
+
+// resealAfterARollout loses the reply to the first question, which is then sealed to release B and refused. It returns that attempt.
+func resealAfterARollout(s *story) record.Attempt {
+	entry := slices.Clone(releaseEntry)
+	entry[2]++
+	releaseB := sha256.Sum256(slices.Concat([]byte("blindlot measurement v1\n"), entry[2:34], []byte("{}")))
+	var log merkleLog
+	s.entries = append(s.entries, entry, bytes.ReplaceAll(allLive, releaseA[:], releaseB[:]))
+	for _, e := range s.entries {
+		log.append(e)
+	}
+	s.head.Checkpoint = log.prefixes[len(s.entries)-1]
+	s.accept(1, 2*time.Second, s.head.Checkpoint)
+	s.q.Result, s.attempt.Started, s.attempt.Error = record.Failed, false, "refused"
+	again := *s.attempt
+	again.Measurement, again.Key, again.Checkpoint = releaseB, 1, s.head.Checkpoint
+	s.q.Attempts = append(s.q.Attempts, again)
+	return again
 }
 
 // payTwice gives the first question a second attempt at its seat, with another token, during which the

@@ -21,6 +21,7 @@ type question struct {
 type attempt struct {
 	token       token
 	measurement unique.Handle[digest]
+	key         uint64
 	seat        uint32
 	started     bool
 	opened      uint8
@@ -77,7 +78,7 @@ func (c *checker) asked(q *record.Question) {
 		// After an earlier attempt at the same seat, it may have been that one's token that started the answer.
 		again := slices.ContainsFunc(q.Attempts[:i], func(b record.Attempt) bool { return b.Seat == a.Seat })
 		c.attempts = append(c.attempts, attempt{
-			token: tokenOf(a.Token), measurement: unique.Make(a.Measurement), seat: a.Seat, started: a.Started && !again,
+			token: tokenOf(a.Token), measurement: unique.Make(a.Measurement), key: a.Key, seat: a.Seat, started: a.Started && !again,
 		})
 	}
 }
@@ -89,10 +90,11 @@ func (c *checker) opened(r *record.Opened) {
 		c.broke(MarkedDevices, "seat %d was told %q with question %d", r.Seat, r.Request, r.Question)
 	}
 	c.ran(r)
-	// Of several attempts with one token, at most one was paid for.
+	// A phone that has lost a reply seals again with the same token, perhaps to the seat's next release. The key tells which was opened.
 	attempts := c.attemptsOf(c.questions[r.Question])
+	paid := func(a attempt) bool { return a.seat == r.Seat && a.token == tokenOf(r.Token) }
 	for i, a := range slices.Backward(attempts) {
-		if a.seat != r.Seat || a.token != tokenOf(r.Token) {
+		if !paid(a) || a.key != r.Key {
 			continue
 		}
 		const enough = 100
@@ -101,7 +103,11 @@ func (c *checker) opened(r *record.Opened) {
 		}
 		return
 	}
-	c.broke(Fallbacks, "seat %d opened question %d, which was never sealed to that seat with that token", r.Seat, r.Question)
+	if slices.ContainsFunc(attempts, paid) {
+		c.broke(UnverifiedSeals, "seat %d opened question %d with a key that its phone did not verify", r.Seat, r.Question)
+	} else {
+		c.broke(Fallbacks, "seat %d opened question %d, which was never sealed to that seat with that token", r.Seat, r.Question)
+	}
 }
 
 // A runKey names a question at one seat, and a run is its inference there.

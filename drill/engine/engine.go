@@ -9,6 +9,7 @@ import (
 	"container/list"
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -223,7 +224,7 @@ func (e *Engine) infer(q *node.Question, start time.Time) (j job, err error) {
 	}
 	err = e.note(&record.Opened{
 		Question: spec.ID, At: time.Duration(start.UnixNano()), Seat: e.seat, Release: e.release, Process: e.process,
-		Token: q.Token, Request: request.String(), ReadBytes: read.Bytes,
+		Key: binary.BigEndian.Uint64(q.Key[:]), Token: q.Token, Request: request.String(), ReadBytes: read.Bytes,
 		Service: service, InferenceCPU: burnt, DrillCPU: time.Duration(e.unbilled.Swap(0)),
 	})
 	e.unbilled.Add(int64(timing.ThreadCPU() - began - burnt))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"math/rand/v2"
 	"net/http"
@@ -96,10 +97,10 @@ func (b *badRequest) run() error {
 	if _, err := question.Seal(to, *b.token, seal.Request{Head: head, Body: body}, time.Now()); err != nil {
 		return err
 	}
-	tree := to.View().Checkpoint()
+	tree, key := to.View().Checkpoint(), to.KeyID()
 	b.record.Attempts = []record.Attempt{{
 		At: b.plan.At, Seat: uint32(to.Seat()), Measurement: to.Measurement(), Token: b.token.Digest(), Outcomes: 1,
-		Checkpoint: record.Checkpoint{Size: tree.Size, Root: tree.Root},
+		Checkpoint: record.Checkpoint{Size: tree.Size, Root: tree.Root}, Key: binary.BigEndian.Uint64(key[:]),
 	}}
 	if err := timing.Sleep(ctx, g.at(b.plan.At)); err != nil {
 		return err

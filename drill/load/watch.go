@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -48,6 +49,7 @@ func (a *asking) noteDraw(d client.Draw) {
 func (a *asking) noteSeal(s client.Seal) {
 	a.record.Attempts = append(a.record.Attempts, record.Attempt{
 		At: a.g.now(), Seat: s.Seat, Measurement: s.Measurement, Checkpoint: record.Checkpoint{Size: s.Size, Root: s.Root}, Token: s.TokenDigest,
+		Key: binary.BigEndian.Uint64(s.KeyID[:]),
 	})
 	first := len(a.record.Attempts) == 1
 	if first {

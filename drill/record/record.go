@@ -179,6 +179,7 @@ type Attempt struct {
 	At          time.Duration
 	Seat        uint32
 	Measurement [32]byte
+	Key         uint64     // the ID of the node's key that it was sealed to
 	Checkpoint  Checkpoint // against which the client says it checked the measurement
 	Token       [32]byte   // the digest of what the issuer signed
 
@@ -198,6 +199,7 @@ type Opened struct {
 	Seat     uint32
 	Release  string // the workload's name for what the node runs
 	Process  uint32 // tells a node from the seat's earlier ones
+	Key      uint64 // the ID of its key that opened the question
 	Token    [32]byte
 	// Request is all that the node was told besides the body: method, path and header lines.
 	Request string

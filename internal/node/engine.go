@@ -43,6 +43,8 @@ type Question struct {
 	Body   []byte
 	// Token is the digest of the token that paid for the question.
 	Token [32]byte
+	// Key is the ID of the node's key that opened it.
+	Key [8]byte
 	// Chat is the secret of the question's chat, or zero. Only questions with the same one may share a model's cache.
 	Chat [32]byte
 

@@ -187,7 +187,7 @@ func (u *upload) insert(parts []unpack.Part) error {
 func (u *upload) question() *Question {
 	u.join()
 	head := u.decoder.Request
-	q := &Question{Method: head.Method, Path: head.Path, Body: u.body, Token: u.token, Chat: u.turn.Chat}
+	q := &Question{Method: head.Method, Path: head.Path, Body: u.body, Token: u.token, Key: u.key.ID(), Chat: u.turn.Chat}
 	if len(u.header) > 0 {
 		q.Header = make(http.Header, len(u.header))
 		for _, f := range u.header {
