@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"larchmere.example/blindlot/internal/server/dial"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 )
@@ -120,7 +121,7 @@ func peerClient(cfg Config) (*http.Client, error) {
 		}
 	}
 	return &http.Client{
-		Transport:     &http.Transport{TLSClientConfig: tlsConfig, TLSHandshakeTimeout: callTimeout, MaxIdleConnsPerHost: 4},
+		Transport:     &http.Transport{DialContext: dial.Context, TLSClientConfig: tlsConfig, TLSHandshakeTimeout: callTimeout, MaxIdleConnsPerHost: 4},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}, nil
 }

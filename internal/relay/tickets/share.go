@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/server/dial"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/respond"
 	"larchmere.example/blindlot/internal/server/serve"
@@ -134,7 +135,7 @@ func (p *Party) exchange(ctx context.Context, peer serve.Endpoint) error {
 		return err
 	}
 	config := p.id.ClientConfig(mtls.Peer{Role: mtls.Relay, Name: peer.Name})
-	resp, err := (&http.Transport{TLSClientConfig: config, DisableKeepAlives: true}).RoundTrip(req)
+	resp, err := (&http.Transport{DialContext: dial.Context, TLSClientConfig: config, DisableKeepAlives: true}).RoundTrip(req)
 	if err != nil {
 		return err
 	}
