@@ -20,3 +20,5 @@ So a lost reply of the ledger costs its slots, as a lost reply of the issuer cos
 | Store each slot's owner | A new journal format and a new ballot |
 
 **Test.** `issuer.TestKnownIssueASpendThatIsGivenUpCostsItsRequestsQuota` is expected to fail.
+
+**Since then.** [Fixed](lost-replies-cost-quota.md).

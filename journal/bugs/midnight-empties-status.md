@@ -11,3 +11,5 @@
 **What is left.** A device whose first word of a day is a true 429 in those minutes says that the whole quota is left, until its next refusal.
 
 **Test.** `issuer.TestWhatIssuersSayAroundMidnightDoesNotCountForTheNewDay`.
+
+**Since then.** [The rest is fixed](refusal-after-midnight-counts-for-yesterday.md).

@@ -14,3 +14,5 @@
 A 503 would be true there. But for as long as one issuer was dead, every account at the end of its quota would be told of an outage.
 
 **Tests.** `issuer.TestAnIssuerThatHasJustStartedStillGetsItsPeersCredit`, `TestCreditIsHadAgainAsSoonAsItsIssuerIsBack`, `TestKnownIssueAnAbsentIssuersCreditCountsAsUsed`.
+
+**Since then.** [The rest is fixed](doubt-was-quota-exceeded.md).

@@ -15,3 +15,5 @@
 **Test.** `account.TestAKeyThatChangesJustAfterAReadSignsNobodyOut`. It took over the bound on reads from `TestKeysFollowTheProvider`, which had required the early 401.
 
 **Cost.** A JWT under an unknown key may wait 5 s for its reply, and its phone may ask the other issuers meanwhile.
+
+**Since then.** [Fixed](reused-key-id-signs-out.md).
