@@ -65,7 +65,7 @@ func TestAQuestionsOwnFaultCostsNoRedrawAndNoSecondNode(t *testing.T) {
 	must(client.Ask(t.Context(), []byte("q")))
 	before := must(client.Status())
 	for range 11 {
-		for question, want := range map[string]blindlot.Code{"fail": blindlot.Rejected, "limit": blindlot.Truncated, "think": blindlot.EmptyAnswer} {
+		for question, want := range map[string]blindlot.Code{"fail": blindlot.ModelFailed, "limit": blindlot.Truncated, "think": blindlot.EmptyAnswer} {
 			if a, err := client.Ask(t.Context(), []byte(question)); !errors.Is(err, want) {
 				t.Fatalf("%q got %+v, %v", question, a, err)
 			}

@@ -75,6 +75,12 @@ func (d *llamaDialect) bind(ctx context.Context, s *server, r *chat.Request, t *
 			thoughts = d.thoughts.reader(prompt)
 		}
 	}
+	if t.begun != "" && (b.form == nil || b.form.mark == "") {
+		// The grammar then starts with the model's turn, and passes over the marks before what has begun.
+		if reasoning = schema.AnyBut([]rune(t.begun)[0]); d.thoughts != nil {
+			reasoning = b.grammar.Through(strings.TrimSpace(d.thoughts.after), reasoning, false)
+		}
+	}
 	if b != nil {
 		r.Grammar = b.grammar.Root(schema.Row(reasoning, b.answer))
 	}

@@ -276,3 +276,14 @@ func TestAGrammarLeavesAModelItsReasoning(t *testing.T) {
 		}
 	}
 }
+
+// This is expected to fail: with a template whose calls only llama.cpp can read, no schema lets its grammar allow this escape.
+// It skips while the fault shows, and fails once it is gone, so that it is then made an ordinary test.
+func TestKnownIssueLlamasOwnGrammarForbidsAnEscapedSlash(t *testing.T) {
+	const call = `<tool_call>{"name": "f", "arguments": {"unit":"mg\/ml"}, "id": "a"}</tool_call>`
+	got, err := speakerOf(t, templateWith(callWithID, ""), []string{call}).means(t, strictTool(`{"type":"object"}`)+`,"tool_choice":"required"`, call)
+	if argumentsOf(got) != `{"unit":"mg/ml"}` {
+		t.Skip("expected to fail, and did: the model could not write its call:", err)
+	}
+	t.Error("the known issue is gone")
+}

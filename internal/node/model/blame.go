@@ -8,13 +8,13 @@ import (
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
-// A question that the server fails ends in one of three ways. It is Rejected if the node has shown that the fault is the question's.
+// A question that the server fails ends in one of three ways. It is Rejected if a sound server has said that the fault is the question's.
 // It is EngineFailed if the server is at fault, or the question can do no harm, and the phone then takes it to another seat.
 // It is ModelFailed if the node cannot tell, and the question might do to the next server what has happened to this one.
 
 var (
 	errFailed  = problem.New(problem.EngineFailed, "the model server failed")
-	errCannot  = problem.New(problem.Rejected, "the model cannot answer this question, though it answers others like it: check its photos, schemas and tools")
+	errCannot  = problem.New(problem.ModelFailed, "the model server failed twice on this question, though it answers others like it: check its photos, schemas and tools")
 	errHung    = problem.New(problem.ModelFailed, "the model server stopped on this question, perhaps for its schemas or tools")
 	errUnclear = problem.New(problem.ModelFailed, "the model server failed on this question, though it answers others")
 )
@@ -65,7 +65,7 @@ func (e *Engine) try(ctx context.Context, j *job) error {
 	}
 	leave()
 	j.endedAt = time.Now()
-	crashed := errors.Is(err, faultBrokeOff) && j.firstToken == 0 && ctx.Err() == nil && e.crashed(ctx, j.sentAt)
+	crashed := errors.Is(err, faultBrokeOff) && ctx.Err() == nil && e.crashed(ctx, j.sentAt)
 	switch suspected := e.intake.leave(j, crashed); {
 	case suspected:
 		return errCrashed
@@ -77,8 +77,8 @@ func (e *Engine) try(ctx context.Context, j *job) error {
 }
 
 // judgeRepeated judges a question that has failed twice, around a passed test. A server that is short of memory fails only large questions,
-// so the fault is shown to be this one's only if the server now answers the test in the same shape. The user has chosen that shape,
-// so a failure in it counts nothing against the server.
+// so this one moves on unless the server now answers the test in the same shape. The user has chosen that shape,
+// so a failure in it counts nothing against the server. Passing proves no fault of the question's, since a flaky server can do all that.
 func (e *Engine) judgeRepeated(ctx context.Context, j *job) error {
 	switch err := e.tester.ask(ctx, j.shape); {
 	case errors.Is(err, problem.Rejected):

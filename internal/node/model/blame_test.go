@@ -180,22 +180,15 @@ func TestAServerThatHasLatelyRefusedATestBlamesNoQuestionThatItRefuses(t *testin
 	}
 }
 
-// This is expected to fail: until a test has failed, nothing tells such a server from a question that always fails.
-// It skips while the fault shows, and fails once it is gone, so that it is then made an ordinary test.
-func TestKnownIssueTheFirstFailuresOfAFlakyServerAreBlamedOnAQuestion(t *testing.T) {
-	rejected := 0
+func TestTheFirstFailuresOfAFlakyServerAreNotBlamedOnAQuestion(t *testing.T) {
 	for seed := range uint64(100) {
 		simulate(t, func(t *testing.T, s *standIn) {
 			s.failsByHalves(seed, 500, 0)
 			if _, err := put(t, s.Engine, askPath, "q"); errors.Is(err, problem.Rejected) {
-				rejected++
+				t.Errorf("seed %d: a sound question got %v", seed, err)
 			}
 		})
 	}
-	if rejected > 0 {
-		t.Skipf("expected to fail, and did: %d of 100 sound questions were rejected", rejected)
-	}
-	t.Error("the known issue is gone")
 }
 
 func TestAChatIsRejectedOnlyByAServerThatStillOnlyEmbeds(t *testing.T) {

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"larchmere.example/blindlot/internal/wire/chat"
 )
 
@@ -35,13 +37,13 @@ func (d dialect) translate(r *chat.Request, maxTokens int) (*terms, error) {
 	// A streamed answer shows whether it makes progress.
 	r.MaxTokens, r.MaxCompletionTokens, r.MinTokens, r.Stream = &t.limit, nil, min(r.MinTokens, t.limit), true
 
-	steps := []func(*chat.Request, *terms) error{checkSchemas, refuseNUL, functionsAsTools, narrowTools, oneConstraint, noteConstraints, onePenalty}
+	steps := []func(*chat.Request, *terms) error{checkSchemas, refuseNUL, functionsAsTools, refuseNesting, wrapCutCalls, narrowTools, oneConstraint, noteConstraints, onePenalty}
 	if d.template != nil {
 		steps = append(steps, d.template.messages)
 	}
 	switch {
 	case d.llama != nil:
-		steps = append(steps, d.llama.earlierCalls, d.llama.sampling, d.llama.constraints)
+		steps = append(steps, d.llama.earlierCalls, d.llama.sampling, d.llama.constraints, notePrefill)
 	case d.vLLM:
 		steps = append(steps, forVLLM)
 	}
@@ -97,6 +99,20 @@ func functionsAsTools(r *chat.Request, t *terms) error {
 		}
 	}
 	return identifyFunctions(r.Messages)
+}
+
+// wrapCutCalls makes a text of an earlier call's arguments that are not JSON, as after Stop, since servers parse them.
+// To close them instead would show the model a dose of 1 where it had begun 100.
+func wrapCutCalls(r *chat.Request, _ *terms) error {
+	for _, m := range r.Messages {
+		for i := range m.ToolCalls {
+			call := &m.ToolCalls[i].Function
+			if strings.TrimSpace(call.Arguments) != "" && !jsontext.Value(call.Arguments).IsValid(jsontext.AllowDuplicateNames(true)) {
+				call.Arguments = `{"unfinished_arguments":` + quoted(call.Arguments) + "}"
+			}
+		}
+	}
+	return nil
 }
 
 // narrowTools turns the choice of one tool, which llama.cpp reads as "auto", into that tool alone and a call that is required.

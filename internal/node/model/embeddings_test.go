@@ -55,8 +55,8 @@ func TestVectorsHaveTheSizeAndEncodingThatWereAskedFor(t *testing.T) {
 		if a, err := put(t, s.Engine, chat.EmbeddingsPath, `{"input":"2","dimensions":2,"encoding_format":"base64"}`); err != nil || !strings.Contains(a.String(), `"AAAAQAAAgD8="`) {
 			t.Errorf("got %s, %v", a, err)
 		}
-		for _, body := range []string{`{"input":"2","dimensions":1}`, `{"input":"null"}`} {
-			if a, err := put(t, s.Engine, chat.EmbeddingsPath, body); !errors.Is(err, problem.Rejected) {
+		for body, want := range map[string]error{`{"input":"2","dimensions":1}`: problem.Rejected, `{"input":"null"}`: problem.ModelFailed} {
+			if a, err := put(t, s.Engine, chat.EmbeddingsPath, body); !errors.Is(err, want) {
 				t.Errorf("%s gave %s, %v", body, a, err)
 			}
 		}

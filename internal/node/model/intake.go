@@ -22,14 +22,12 @@ const deathNotice = 250 * time.Millisecond
 // heavyPixels is more than a phone's usual photo has. Decoding so many takes memory that a server may not have.
 const heavyPixels = 32 << 20
 
-// The intake holds the questions that the server has been sent and has not begun to answer. When the server crashes, it holds back
+// The intake holds the questions that the server has been sent and has not finished. When the server crashes, it holds back
 // those that may be the cause, so that they end no second node, with all its open answers. The rest go on to other seats.
 type intake struct {
 	mu   sync.Mutex
 	sent uint64
 	jobs []*job // oldest first
-	// begun is the number of the latest question whose answer has begun.
-	begun uint64
 	// killed says that the server got SIGKILL, from a person or for lack of memory. forMemory says that the kernel is known to have sent it.
 	killed, forMemory bool
 	// judgedAt is set by the first question to see a crash, and suspects may stay empty. A question that was sent later has met another launch of the server.
@@ -44,15 +42,19 @@ func (in *intake) enter(j *job) {
 	j.number, j.sentAt, in.jobs = in.sent, time.Now(), append(in.jobs, j)
 }
 
-// leave takes a job out, if it is in. It reports whether the server has crashed under it, and it may be the cause.
+// decoded notes that the server has got through a job's photos.
+func (in *intake) decoded(j *job) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	j.pixels = 0
+}
+
+// leave takes a job out. It reports whether the server has crashed under it, and it may be the cause.
 func (in *intake) leave(j *job, crashed bool) (suspected bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if crashed && j.sentAt.After(in.judgedAt) {
 		in.judgedAt, in.suspects = time.Now(), in.suspect(j.endedAt)
-	}
-	if j.firstToken > 0 {
-		in.begun = max(in.begun, j.number)
 	}
 	in.jobs = slices.DeleteFunc(in.jobs, func(other *job) bool { return other == j })
 	return crashed && slices.Contains(in.suspects, j)
@@ -65,15 +67,14 @@ func (in *intake) suspect(crashedAt time.Time) []*job {
 	}
 	heavy := those(func(j *job) bool { return j.pixels >= heavyPixels })
 	switch {
+	case !in.killed:
+		return those(func(*job) bool { return true })
 	case len(heavy) > 0:
 		return heavy
 	case in.forMemory:
 		return those(func(j *job) bool { return j.pixels > 0 })
-	case in.killed:
-		return nil
 	default:
-		// The server has read any plain text that a later question has overtaken.
-		return those(func(j *job) bool { return j.number > in.begun || j.pixels > 0 || j.constrained })
+		return nil
 	}
 }
 

@@ -35,7 +35,7 @@ func TestACrashIsBlamedOnNobodyAndHoldsBackOnlyItsLikelyCauses(t *testing.T) {
 		held    []int
 	}{
 		"photos and schemas that only waited": {[]string{photo, schema, photo, text}, false, []int{0, 1, 2, 3}},
-		"a heavy photo":                       {[]string{photo, heavy, text}, false, []int{1}},
+		"a heavy photo":                       {[]string{photo, heavy, text}, false, []int{0, 1, 2}},
 		"a heavy photo takes all the memory":  {[]string{text, heavy, photo}, true, []int{1}},
 		"someone kills the server":            {[]string{text, schema, photo}, true, nil},
 	} {
@@ -76,7 +76,7 @@ func TestEveryQuestionThatMayHaveEndedTheServerGoesToNoSecondNode(t *testing.T) 
 		want      []error
 	}{
 		"a slow crash":               {[]string{photo, text}, false, []error{errCrashed, errCrashed}},
-		"two heavy photos":           {[]string{heavy, claiming(10000), text}, false, []error{errCrashed, errCrashed, errFailed}},
+		"two heavy photos":           {[]string{heavy, claiming(10000), text}, true, []error{errCrashed, errCrashed, errFailed}},
 		"a usual photo fills memory": {[]string{photo, text}, true, []error{errCrashed, errFailed}},
 	} {
 		simulate(t, func(t *testing.T, s *standIn) {
@@ -120,6 +120,23 @@ func TestASlowCrashRejectsNothingAndItsCauseGoesNoFurther(t *testing.T) {
 				})
 			}
 			asking.Wait()
+		})
+	}
+}
+
+func TestAQuestionWhoseAnswerHadBegunGoesToNoSecondNodeAfterACrash(t *testing.T) {
+	for killed, want := range map[bool]error{false: problem.ModelFailed, true: problem.EngineFailed} {
+		simulate(t, func(t *testing.T, s *standIn) {
+			s.answer = func(w http.ResponseWriter, _ *http.Request, _ string) {
+				send(w, word("a"))
+				time.Sleep(time.Second)
+				if s.http.Close(); killed {
+					s.ServerKilled(false)
+				}
+			}
+			if _, err := put(t, s.Engine, chat.Path, chatOf("q", `"n":1`)); !errors.Is(err, want) {
+				t.Errorf("killed %t: %v", killed, err)
+			}
 		})
 	}
 }

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,7 +29,7 @@ func learnDialect(ctx context.Context, s *server, model listedModel, want launch
 		}
 		prompts, err = learnRenderer(ctx, s)
 		if d.llama = (&llamaDialect{vocabulary: model.Meta.Vocabulary}); err == nil && chats {
-			err = d.llama.learnForms(ctx, s)
+			err = cmp.Or(d.llama.learnForms(ctx, s), d.llama.learnResults(ctx, s))
 		}
 	case launch.VLLM:
 		d.vLLM = true

@@ -2,9 +2,11 @@ package model
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -21,14 +23,21 @@ type llamaDialect struct {
 	calls    *callForm
 	// partsThoughts says that the node can part reasoning from an answer by itself.
 	partsThoughts bool
+	// parsesResults says that the server parses a tool's result that is JSON, for the template to print again.
+	parsesResults bool
 }
 
 // declined reports whether the server has answered a request with an error.
 func declined(err error) bool { return errors.Is(err, faultError) || errors.Is(err, problem.Rejected) }
 
-// earlierCalls writes their arguments so that the server shows them as they were.
-func (*llamaDialect) earlierCalls(r *chat.Request, _ *terms) error {
+// earlierCalls writes their arguments and results so that the server shows them as they were.
+func (d *llamaDialect) earlierCalls(r *chat.Request, _ *terms) error {
 	for _, m := range r.Messages {
+		if d.parsesResults && m.Role == chat.ToolRole {
+			if exact := schema.QuoteLongNumbers(wordsOf(m)); exact != wordsOf(m) && !slices.ContainsFunc(m.Content.Parts, func(p chat.Part) bool { return p.Text == nil }) {
+				*m.Content = chat.Content{Text: exact}
+			}
+		}
 		for j := range m.ToolCalls {
 			call := &m.ToolCalls[j].Function
 			call.Arguments = schema.QuoteLongNumbers(call.Arguments)
@@ -37,6 +46,20 @@ func (*llamaDialect) earlierCalls(r *chat.Request, _ *terms) error {
 			}
 		}
 	}
+	return nil
+}
+
+// learnResults finds out whether two results that differ in a late digit give the same prompt, where two that differ in the first do not.
+func (d *llamaDialect) learnResults(ctx context.Context, s *server) error {
+	var prompts [3]string
+	for i, number := range []string{"1.00000001", "1.00000002", "2"} {
+		var err error
+		request := strings.Replace(fmt.Sprintf(chatOfCall, "f"), `"content":"b"`, `"content":"{\"a\":`+number+`}"`, 1)
+		if prompts[i], err = render(ctx, s, []byte(request)); err != nil && !declined(err) {
+			return err
+		}
+	}
+	d.parsesResults = prompts[0] == prompts[1] && prompts[0] != prompts[2]
 	return nil
 }
 

@@ -170,7 +170,7 @@ func TestAnAnswerThatIsCutShortOrEmptyIsNeverWhole(t *testing.T) {
 		"an error in the stream": {word("You may") + `data: {"error":{"message":"secret"}}` + "\n\n" + done, problem.EngineFailed, problem.EngineFailed, ""},
 		"only reasoning":         {thought + ended("stop") + done, problem.EmptyAnswer, problem.EmptyAnswer, ""},
 		"only white space":       {word(`\n`) + ended("stop") + done, problem.EmptyAnswer, problem.EmptyAnswer, ""},
-		"only the end":           {done, problem.Rejected, problem.Rejected, ""}, // it fails twice, and the test question between is answered
+		"only the end":           {done, problem.ModelFailed, problem.ModelFailed, ""}, // it fails twice, and the test question between is answered
 		"nothing":                {ended("stop") + done, problem.EmptyAnswer, problem.EmptyAnswer, ""},
 	} {
 		simulate(t, func(t *testing.T, s *standIn) {
@@ -269,7 +269,7 @@ func TestOnlyAnAnswerThatMakesNoProgressFails(t *testing.T) {
 	})
 }
 
-func TestAQuestionThatFailsOnAHealthyServerIsRejected(t *testing.T) {
+func TestAQuestionThatFailsOnAHealthyServerGoesNoFurther(t *testing.T) {
 	simulate(t, func(t *testing.T, s *standIn) {
 		var once sync.Once
 		s.answer = func(w http.ResponseWriter, _ *http.Request, body string) {
@@ -285,7 +285,7 @@ func TestAQuestionThatFailsOnAHealthyServerIsRejected(t *testing.T) {
 			t.Errorf("a passing failure gave %v", err)
 		}
 		for i := range 99 {
-			if _, err := put(t, s.Engine, askPath, "q"); !errors.Is(err, problem.Rejected) || strings.Contains(err.Error(), "secret") {
+			if _, err := put(t, s.Engine, askPath, "q"); !errors.Is(err, problem.ModelFailed) || strings.Contains(err.Error(), "secret") {
 				t.Fatal(err)
 			}
 			if i < batch-2 && s.Health() != (launch.EngineHealth{}) {
@@ -340,7 +340,7 @@ func TestANodeDoesNotStartOnAServerThatCachesPrompts(t *testing.T) {
 	})
 }
 
-func TestQuestionsThatCannotHaveCrashedTheServerGoOn(t *testing.T) {
+func TestOnlyQuestionsThatCameAfterACrashGoOn(t *testing.T) {
 	simulate(t, func(t *testing.T, s *standIn) {
 		s.answer = func(w http.ResponseWriter, r *http.Request, body string) {
 			if strings.Contains(body, "poison") {
@@ -353,7 +353,7 @@ func TestQuestionsThatCannotHaveCrashedTheServerGoOn(t *testing.T) {
 		var others sync.WaitGroup
 		for _, question := range []string{"overtaken", "begun"} {
 			others.Go(func() {
-				if _, err := put(t, s.Engine, askPath, question); !errors.Is(err, problem.EngineFailed) {
+				if _, err := put(t, s.Engine, askPath, question); !errors.Is(err, problem.ModelFailed) {
 					t.Errorf("%s: %v", question, err)
 				}
 			})

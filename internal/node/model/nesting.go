@@ -1,5 +1,19 @@
 package model
 
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"larchmere.example/blindlot/internal/wire/chat"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+// maxNesting bounds all JSON that a server may parse by recursion. llama.cpp crashes at some thousands of levels.
+const maxNesting = 256
+
+var errNested = problem.New(problem.Rejected, "the model's answer is nested over %d deep", maxNesting)
+
 // nesting follows the brackets of a text that may be JSON, a byte at a time.
 type nesting struct {
 	depth           int
@@ -19,4 +33,45 @@ func (n *nesting) add(b byte) {
 	case b == '}' || b == ']':
 		n.depth = max(n.depth-1, 0)
 	}
+}
+
+// exceeds takes more of the text, and reports whether that goes deeper than maxNesting.
+func (n *nesting) exceeds(text string) bool {
+	for i := range len(text) {
+		if n.add(text[i]); n.depth > maxNesting {
+			return true
+		}
+	}
+	return false
+}
+
+// refuseNesting bounds the JSON that a request holds in strings, where the bound on its own depth does not reach.
+func refuseNesting(r *chat.Request, _ *terms) error {
+	for i, m := range r.Messages {
+		text := strings.TrimSpace(wordsOf(m))
+		// Some templates have the server parse a tool's result.
+		parsed := m.Role == chat.ToolRole && strings.IndexAny(text, "[{") == 0 || m.Role == chat.Assistant && i == len(r.Messages)-1 && r.Constrained()
+		if parsed && new(nesting).exceeds(text) || slices.ContainsFunc(m.ToolCalls, func(c chat.ToolCall) bool { return new(nesting).exceeds(c.Function.Arguments) }) {
+			return fmt.Errorf("messages[%d] holds JSON that is nested over %d deep", i, maxNesting)
+		}
+	}
+	return nil
+}
+
+// An answerNesting follows the JSON that a model writes: its text, if that is to be JSON, and its latest call.
+type answerNesting struct{ text, call nesting }
+
+func (a *answerNesting) check(t *terms, piece chat.Output) error {
+	if t.validators.Text != nil && a.text.exceeds(piece.Text()) {
+		return errNested
+	}
+	for _, call := range piece.ToolCalls {
+		if call.ID != "" {
+			a.call = nesting{}
+		}
+		if a.call.exceeds(call.Function.Arguments) {
+			return errNested
+		}
+	}
+	return nil
 }

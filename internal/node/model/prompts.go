@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"larchmere.example/blindlot/internal/wire/chat"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 // A promptReader finds out what a server puts into its prompts.
@@ -109,12 +110,17 @@ type counter struct {
 	model  chat.Name
 	// unit is how many tokens one more piece of filler adds.
 	unit int
+	// repeats says that the template shows some later message twice, which in a sum could make up for one that is lost.
+	repeats bool
 	// owner is the chat whose outlines these are, if they may be cached. Each turn's goes on from the last one's.
 	owner salt
 }
 
 // maxCounts bounds the requests for one outline.
 const maxCounts = 24
+
+// maxSingleCounts bounds the marks of an outline that are each counted alone.
+const maxSingleCounts = 256
 
 // filler can be a text or a name. Tokenizers cut it before and after each digit, so its tokens are in proportion.
 func filler(pieces int) string { return "a1" + strings.Repeat("-1", pieces) + "a" }
@@ -133,6 +139,20 @@ func learnCounter(ctx context.Context, s *server, model chat.Name) (promptReader
 	}
 	if c.unit = grown[1]; c.unit <= 0 || grown[many] != many*c.unit {
 		return nil, nil
+	}
+	for _, roles := range [][]string{{chat.User, chat.Assistant, chat.User}, {chat.System, chat.User, chat.Assistant, chat.System, chat.User}} {
+		for marked := 1; marked < len(roles); marked++ {
+			var r chat.Request
+			for _, role := range roles {
+				r.Messages = append(r.Messages, chat.Message{Role: role, Content: &chat.Content{Text: "a"}})
+			}
+			r.Messages[marked].Content.Text = "%s"
+			grown, err := c.growth(ctx, string(r.Encode()), 1)
+			if err != nil && !declined(err) {
+				return nil, err
+			}
+			c.repeats = c.repeats || grown > c.unit
+		}
 	}
 	return c, nil
 }
@@ -180,6 +200,9 @@ func (c counter) shows(ctx context.Context, request string) (bool, error) {
 func (c counter) lost(ctx context.Context, s sketch) (map[int]bool, error) {
 	marks := 0
 	s(func(int) string { marks++; return "" })
+	if c.repeats && marks > maxSingleCounts {
+		return nil, problem.New(problem.Rejected, "with this model's chat template, a chat may have %d texts and calls", maxSingleCounts)
+	}
 	// pieces is the filler of the marks before one. The first outweighs the rest, since templates that repeat a system message could make up for those.
 	// Its weight is rounded up, so that it seldom changes from turn to turn.
 	pieces := func(mark int) int { return mark + min(mark, 1)<<bits.Len(uint(marks)) }
@@ -211,8 +234,8 @@ func (c counter) lost(ctx context.Context, s sketch) (map[int]bool, error) {
 			middle = 1
 		}
 		switch {
-		case grown == due, grown > 0 && to-from == 1:
-		case grown > 0 && len(counts)+len(ranges) < maxCounts:
+		case grown == due && !c.repeats, grown > 0 && to-from == 1:
+		case grown > 0 && (c.repeats || len(counts)+len(ranges) < maxCounts):
 			ranges = append(ranges, [2]int{from, middle}, [2]int{middle, to})
 		case grown < due:
 			for mark := from; mark < to; mark++ {

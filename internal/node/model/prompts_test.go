@@ -59,6 +59,23 @@ func TestCountsShowWhichMessagesATemplateLeavesOut(t *testing.T) {
 	})
 }
 
+func TestARepeatedMessageHidesNoLostOne(t *testing.T) {
+	simulate(t, func(t *testing.T, s *standIn) {
+		s.templated(true, func(i int) int { return []int{1, 1, 2, 0, 1}[i] })
+		s.sick.Store(true) // so that the test question is counted too
+		prompts, err := learnCounter(t.Context(), &s.server, "")
+		if err != nil || prompts == nil {
+			t.Fatal(err)
+		}
+		for words, loses := range map[string]bool{"uQ aA uR": false, "uQ aA uR aB uT": true} {
+			r := &chat.Request{Messages: chatOfWords(words)}
+			if o, err := (&template{prompts: prompts}).outlineOf(t.Context(), r, r.Messages); err != nil || (o.trouble != nil) != loses || o.muted[3] != loses {
+				t.Errorf("%s: %+v, %v", words, o, err)
+			}
+		}
+	})
+}
+
 // Some gateways report a quarter of the letters as tokens.
 func TestAStandInsEstimatedCountsRefuseNoChat(t *testing.T) {
 	for offset := range 4 {

@@ -35,6 +35,7 @@ type ending struct {
 	reason   string
 	answered bool // some token was more than white space or reasoning
 	gathered chat.Gathered
+	nesting  answerNesting
 	// added holds the pieces of calls that the node has gathered after the server's last.
 	added chat.Output
 	// logprobs are those of tokens that have brought no output yet. They go with the next output, so that they never begin a reply.
@@ -55,6 +56,9 @@ func (e *ending) take(event *chat.Completion, out reply) error {
 	delta.ToolCalls = e.gathered.Add(chat.Choice{Delta: &delta, Logprobs: logprobs})
 	if e.gathered.Size() > maxWhole {
 		return errTruncated
+	}
+	if err := e.nesting.check(e.terms, delta); err != nil {
+		return err
 	}
 	return out.add(chat.Choice{Delta: e.terms.spell(delta), Logprobs: logprobs}, e)
 }
@@ -131,8 +135,13 @@ func (e *Engine) completionJob(ctx context.Context, q *node.Question, r *chat.Re
 		var calls *callReader
 		if b := terms.binding; b != nil && b.form != nil {
 			calls = b.form.reader(b.tools)
+			calls.unread = terms.begun
 		}
 		end := &ending{terms: terms, contextTokens: e.server.contextTokens}
+		if terms.begun != "" {
+			ctx = prefilled(ctx)
+			end.nesting.text.exceeds(terms.begun)
+		}
 		err := e.complete(ctx, owner, *r, func(event *chat.Completion) error {
 			if hasTokens(event) {
 				e.progressed(j)

@@ -187,12 +187,16 @@ type streamed struct {
 	TimingsPerToken bool   `json:"timings_per_token,omitzero"`
 	Probabilities   int    `json:"n_probs,omitzero"`
 	ReasoningFormat string `json:"reasoning_format,omitzero"`
+	GrammarType     string `json:"grammar_type,omitzero"`
 }
 
 // forLlama has llama.cpp stream each token as the model wrote it, and returns the stop strings, which are left to the node.
 func (s *streamed) forLlama(ctx context.Context) (stops []string) {
 	if ctx.Value(unpartedKey{}) != nil {
 		s.ReasoningFormat = "none"
+	}
+	if ctx.Value(prefilledKey{}) != nil {
+		s.GrammarType = "tool_calls" // which it calls all grammars of its own
 	}
 	// The server refuses to stream "logprobs" beside tools, and gives none at all for a "top_logprobs" of 0.
 	if s.Logprobs {

@@ -30,7 +30,7 @@ func (t *tally) add(err error, j *job) {
 		t.counts.Whole++
 	case errors.Is(err, problem.EmptyAnswer):
 		t.counts.Empty++
-	case errors.Is(err, problem.Rejected):
+	case errors.Is(err, problem.Rejected), err == errCannot: //nolint:errorlint // Is compares codes. A user can cause this one, so it counts against no release
 		t.counts.Rejected++
 	default:
 		t.counts.Failed++

@@ -26,6 +26,8 @@ type terms struct {
 	// binding is set if the node gives llama.cpp a grammar. serverBindsCalls says that llama.cpp makes its own for the calls.
 	binding          *binding
 	serverBindsCalls bool
+	// begun is the start of the JSON or of the call that the model is to finish.
+	begun string
 }
 
 // checkSchemas runs first, for every server, so that no step has changed a schema or a tool's place yet.
@@ -56,7 +58,7 @@ func noteConstraints(r *chat.Request, t *terms) error {
 		t.validators.Text = schema.AnyObject
 	}
 	expression, err := schema.ExpressionOf(r)
-	if expression != nil && len(r.Stop) == 0 { // a stop may end the answer anywhere
+	if expression != nil {
 		t.expression, err = expression.Whole()
 	}
 	return err
@@ -136,7 +138,7 @@ func (t *terms) check(said *chat.Output) error {
 	if t.expression != nil && !t.expression.MatchString(said.Text()) {
 		return errNoMatch
 	}
-	if err := validation.Validate(t.validators.Text, said.Text()); err != nil {
+	if err := validation.Validate(t.validators.Text, t.begun+said.Text()); err != nil {
 		return problem.New(problem.Rejected, "the model's answer does not fit: %v", err)
 	}
 	return nil

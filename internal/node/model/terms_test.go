@@ -200,6 +200,17 @@ func TestLlamasAnswerIsCheckedAgainstTheSchemaThatTheAppSent(t *testing.T) {
 	}
 }
 
+func TestAStopExcusesNoAnswerFromItsPattern(t *testing.T) {
+	simulate(t, func(t *testing.T, s *standIn) {
+		for text, want := range map[string]error{"12": problem.Rejected, "12.5 mg": nil} {
+			s.says(word(text) + ended("stop") + done)
+			if _, err := put(t, s.Engine, chat.Path, chatOf("q", `"stop":"END","structured_outputs":{"regex":"\\d+\\.\\d mg"}`)); !errors.Is(err, want) {
+				t.Errorf("%s gave %v", text, err)
+			}
+		}
+	})
+}
+
 func TestANullableRangeIsAnsweredWithinIt(t *testing.T) {
 	simulate(t, func(t *testing.T, s *standIn) {
 		for _, bounds := range []string{`"exclusiveMinimum":0,"exclusiveMaximum":1`, `"exclusiveMinimum":0,"maximum":0.5`, `"minimum":0.25,"exclusiveMaximum":0.75`} {

@@ -151,6 +151,9 @@ func Literal(text string) string {
 	return `"` + out.String() + `"`
 }
 
+// AnyBut matches any text that lacks a character.
+func AnyBut(r rune) string { return spellClass(without(everyCharacter, r, r)) + "*" }
+
 // Space matches the white space that encoders and models put between tokens. It is bounded, since a model
 // that may not write what it prefers often falls back on white space, and would never stop.
 func (g *Grammar) Space() string {

@@ -149,7 +149,7 @@ func (r *reader) encode(out []byte, value any) []byte {
 var textOrNumber = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|-?\d[\d.eE+-]*`)
 
 // QuoteLongNumbers makes a string of each number in some JSON that llama.cpp's templates would print as another.
-// They keep six digits of any but an integer of 64 bits with a sign.
+// They keep six digits, or six decimals, of any but an integer of 64 bits with a sign.
 func QuoteLongNumbers(text string) string {
 	if !jsontext.Value(text).IsValid(jsontext.AllowDuplicateNames(true)) {
 		return text
@@ -159,8 +159,11 @@ func QuoteLongNumbers(text string) string {
 			return token
 		}
 		number, err := strconv.ParseFloat(token, 64)
-		printed, _ := strconv.ParseFloat(strconv.FormatFloat(number, 'g', 6, 64), 64) // what was just printed parses
-		if err == nil && printed == number && strings.ContainsAny(token, ".eE") {
+		survives := func(format byte) bool {
+			printed, _ := strconv.ParseFloat(strconv.FormatFloat(number, format, 6, 64), 64) // what was just printed parses
+			return printed == number
+		}
+		if err == nil && survives('g') && survives('f') && strings.ContainsAny(token, ".eE") {
 			return token
 		}
 		return `"` + token + `"`

@@ -143,3 +143,9 @@ func FuzzSchema(f *testing.F) {
 		}
 	})
 }
+
+func TestANumberThatATemplateWouldRoundIsQuoted(t *testing.T) {
+	if got := QuoteLongNumbers(`[2.5e-7,0.0000125,12345.67,0.000125,1e9,12345678]`); got != `["2.5e-7","0.0000125","12345.67",0.000125,1e9,12345678]` {
+		t.Error(got)
+	}
+}

@@ -1,0 +1,60 @@
+package model
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"larchmere.example/blindlot/internal/wire/chat"
+)
+
+// llama.cpp takes a chat's last message, if that is the assistant's, for the start of the answer. The app gets only the rest.
+
+// wordsOf returns all of a message's text.
+func wordsOf(m chat.Message) string {
+	if m.Content == nil {
+		return ""
+	}
+	texts := []string{m.Content.Text}
+	for _, part := range m.Content.Parts {
+		if part.Text != nil {
+			texts = append(texts, *part.Text)
+		}
+	}
+	return strings.Join(texts, "")
+}
+
+// notePrefill finds the JSON or the call that a chat's last message has begun. After any other words, the model writes a whole one.
+func notePrefill(r *chat.Request, t *terms) error {
+	last := r.Messages[len(r.Messages)-1]
+	switch text := wordsOf(last); {
+	case last.Role != chat.Assistant:
+	// The server may find a call anywhere in the text, so the node cannot tell which brackets it will take for JSON's.
+	case t.serverBindsCalls && strings.Count(text, "[")+strings.Count(text, "{") > 4*maxNesting:
+		return fmt.Errorf("beside tools, the start of an answer may open %d brackets", 4*maxNesting)
+	case t.validators.Text != nil:
+		text = strings.TrimLeft(strings.TrimPrefix(strings.TrimLeft(text, " \t\r\n"), "```json"), " \t\r\n")
+		if _, err := jsontext.NewDecoder(strings.NewReader(text)).ReadValue(); errors.Is(err, io.ErrUnexpectedEOF) && strings.IndexAny(text, `{["`) == 0 {
+			t.begun = text
+		}
+	case t.binding != nil && t.binding.form != nil:
+		if at := strings.Index(text, t.binding.form.mark); at >= 0 {
+			t.begun = text[at:]
+		}
+	}
+	if new(nesting).exceeds(t.begun) {
+		return fmt.Errorf("the start of the answer is nested over %d deep", maxNesting)
+	}
+	return nil
+}
+
+type prefilledKey struct{}
+
+// prefilled returns a context in which llama.cpp runs the whole of the model's turn through the grammar, with the part that the prompt holds.
+func prefilled(ctx context.Context) context.Context {
+	return context.WithValue(ctx, prefilledKey{}, true)
+}

@@ -1,0 +1,38 @@
+package model
+
+import (
+	"errors"
+	"testing"
+
+	"larchmere.example/blindlot/internal/wire/chat"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+func TestAnAnswerGoesOnFromItsGivenStart(t *testing.T) {
+	const dose, rest, restOfCall = `{"type":"object","required":["dose"],"properties":{"dose":{"type":"number","maximum":9}}}`, "5}", "5}}\n</tool_call>"
+	reasons := speakerOf(t, templateWith(jsonCall, ""), []string{rest, restOfCall, `{"dose":5}`})
+	for _, s := range []speaker{reasons, speakerOf(t, toolTemplate, reasons.texts)} {
+		for start, want := range map[string]string{`{"dose":`: rest, "```json\n" + `{"dose": `: rest, "Here it is:": `{"dose":5}`} {
+			for _, field := range []string{jsonMode, `"json_schema":` + dose} {
+				if got, err := s.meansAfter(t, begunWith(start), field, want); err != nil || got.Text() != want {
+					t.Errorf("under %s, %q went on with %q: %v", field, start, got.Text(), err)
+				}
+			}
+		}
+		for _, start := range []string{`{"dose":1`, `{"dose":"`} {
+			if got, err := s.meansAfter(t, begunWith(start), `"json_schema":`+dose, rest); !errors.Is(err, problem.Rejected) {
+				t.Errorf("%q went on with %q: %v", start, got.Text(), err)
+			}
+		}
+	}
+	got, err := reasons.meansAfter(t, begunWith("Sure.\n<tool_call>\n"+`{"name": "f", "arguments": {"dose":`), strictTool(dose), restOfCall)
+	if err != nil || argumentsOf(got) != `{"dose":5}` {
+		t.Errorf("a call that had begun came as %+v: %v", got, err)
+	}
+}
+
+func TestAChatGoesOnAfterACallThatWasCut(t *testing.T) {
+	if _, err := put(t, llamaWithTools(t), chat.Path, `{"max_tokens":1,"messages":[`+calledWith(`{"note": "taken `, "not run")+`]}`); err != nil {
+		t.Error(err)
+	}
+}
