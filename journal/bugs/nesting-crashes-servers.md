@@ -7,7 +7,7 @@
 **Cause.** llama.cpp parses those by recursion, and they are strings, so no bound on a request's depth saw them. The node looked for a crash only before an answer's first token, so the phone took the question on.
 
 **Fix.** JSON may be nested 256 deep in earlier calls, tools' results, the start of a constrained answer, and the JSON and calls that the model writes. Beyond that the request is `rejected`.
-A question whose answer had begun is `model-failed` too when its server crashes.
+Every question that a server holds when it crashes is `model-failed`, whether its answer had begun or not.
 
 **Cost.** After a crash, an answer that was not streamed is no longer made again on another seat. A server that is killed from outside still lets it move.
 

@@ -174,7 +174,7 @@ func (e *Engine) Answer(ctx context.Context, q *node.Question, a node.Answer) er
 type job struct {
 	// try puts the question to the server once, and passes on what comes. It may be called again while firstToken is zero.
 	try func(context.Context) error
-	// pixels are those of the question's photos, until the server has decoded them.
+	// pixels are those of the question's photos, and as many as its recordings count for, until the server has decoded them.
 	pixels uint64
 	// constrained says that a grammar picks the answer's tokens, which is where servers hang.
 	constrained bool

@@ -105,7 +105,11 @@ func (e *Engine) completionJob(ctx context.Context, q *node.Question, r *chat.Re
 		return &job{try: func(context.Context) error { return refusedAs("this model only makes embeddings") }}, nil
 	}
 	_, pixels := r.Media()
-	j := &job{pixels: pixels, constrained: r.Constrained()}
+	seconds, err := e.dialect.soundOf(r)
+	if err != nil {
+		return nil, err
+	}
+	j := &job{pixels: pixels + uint64(seconds*pixelsPerSecond), constrained: r.Constrained()}
 	r.Model = e.name(r.Model)
 	terms, err := e.dialect.translate(r, e.maxTokens)
 	if err != nil {

@@ -1,0 +1,108 @@
+package model
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+
+	"larchmere.example/blindlot/internal/wire/chat"
+	"larchmere.example/blindlot/internal/wire/photo"
+)
+
+// A server decodes all of a recording, at its model's own rate, before it looks at its context. So the memory that it takes goes by the seconds, and not by the file's size.
+const (
+	maxSoundSeconds = 30 * 60
+	// minSoundSeconds is more than the few samples on which llama.cpp aborts.
+	minSoundSeconds = 0.05
+	// pixelsPerSecond says how much of a photo a second of sound counts as, when a server has run out of memory.
+	pixelsPerSecond = 32_000
+)
+
+// soundOf returns the seconds of a request's recordings, which have been cleaned. It refuses those that could end the server.
+func (d dialect) soundOf(r *chat.Request) (total float64, _ error) {
+	for i, m := range r.Messages {
+		if m.Content == nil {
+			continue
+		}
+		for _, part := range m.Content.Parts {
+			if part.InputAudio == nil {
+				continue
+			}
+			least, most := mp3Seconds(part.InputAudio.Data)
+			if part.InputAudio.Format == "wav" {
+				least, most = wavSeconds(part.InputAudio.Data)
+			}
+			if total += most; total > maxSoundSeconds {
+				return 0, fmt.Errorf("messages[%d]: a question's recordings may last %d minutes in all", i, maxSoundSeconds/60)
+			}
+			if least < minSoundSeconds && d.llama != nil {
+				return 0, fmt.Errorf("messages[%d]: a recording must last at least %v s", i, minSoundSeconds)
+			}
+		}
+	}
+	return total, nil
+}
+
+// wavSeconds returns the least and the most that a decoder may make of a WAV, whose header can give its length in ways that disagree.
+func wavSeconds(file []byte) (least, most float64) {
+	var format struct {
+		Codec, Channels     uint16
+		Rate, _             uint32
+		BlockSize, BitsEach uint16
+	}
+	const msADPCM, imaADPCM = 2, 0x11
+	var size, claimed float64
+	formats := 0
+	for rest := file[min(12, len(file)):]; len(rest) >= 8; {
+		body := rest[8:][:min(int(binary.LittleEndian.Uint32(rest[4:])), len(rest)-8)]
+		switch name := string(rest[:4]); {
+		case name == "fmt ":
+			_, _ = binary.Decode(body, binary.LittleEndian, &format) // a short one leaves the rate at 0
+			formats++
+		case name == "fact" && len(body) >= 4:
+			claimed = float64(binary.LittleEndian.Uint32(body))
+		case name == "data":
+			size = float64(len(body))
+		}
+		rest = rest[min(8+len(body)+len(body)%2, len(rest)):]
+	}
+	if formats != 1 || format.Rate == 0 || min(format.Channels, format.BlockSize) == 0 {
+		return 0, 0
+	}
+	channels, block, rate := float64(format.Channels), float64(format.BlockSize), float64(format.Rate)
+	byBlocks, byBits := size/block, 8*size/channels/max(float64(format.BitsEach), 1)
+	if format.Codec == msADPCM || format.Codec == imaADPCM { // a block has a head of up to 7 bytes, and then two samples in each byte
+		byBlocks, byBits = byBlocks*2*(block/channels-7), 2*size/channels
+	}
+	least, most = min(byBlocks, byBits), max(byBlocks, byBits)
+	if claimed > 0 && format.Codec == msADPCM {
+		least, most = min(least, claimed), max(most, claimed)
+	}
+	return least / rate, most / rate
+}
+
+// mp3Seconds is wavSeconds for a row of MP3 frames. A decoder plays all at the first one's rate, and may trust a count of frames in that one.
+func mp3Seconds(file []byte) (least, most float64) {
+	first := file[:min(photo.MP3FrameSize(file), len(file))]
+	if len(first) == 0 {
+		return 0, 0
+	}
+	samplesIn := func(frame []byte) float64 { // by version and layer
+		if frame[1]>>3&3 != 3 && frame[1]>>1&3 == 1 {
+			return 576
+		}
+		return [4]float64{1: 1152, 2: 1152, 3: 384}[frame[1]>>1&3]
+	}
+	var samples float64
+	for rest := file; photo.MP3FrameSize(rest) > 0; rest = rest[min(photo.MP3FrameSize(rest), len(rest)):] {
+		samples += samplesIn(rest)
+	}
+	claimed := samples
+	for _, mark := range []string{"Xing", "Info"} {
+		if _, tag, _ := bytes.Cut(first, []byte(mark)); len(tag) >= 8 && tag[3]&1 != 0 && binary.BigEndian.Uint32(tag[4:]) > 0 {
+			claimed = samplesIn(first) * float64(binary.BigEndian.Uint32(tag[4:]))
+		}
+	}
+	rate := [3]float64{44100, 48000, 32000}[first[2]>>2&3] / [4]float64{4, 0, 2, 1}[first[1]>>3&3]
+	return min(samples, claimed) / rate, max(samples, claimed) / rate
+}
