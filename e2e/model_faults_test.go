@@ -65,7 +65,7 @@ func TestAQuestionsOwnFaultCostsNoRedrawAndNoSecondNode(t *testing.T) {
 	must(client.Ask(t.Context(), []byte("q")))
 	before := must(client.Status())
 	for range 11 {
-		for question, want := range map[string]blindlot.Code{"fail": blindlot.ModelFailed, "limit": blindlot.Truncated, "think": blindlot.EmptyAnswer} {
+		for question, want := range map[string]blindlot.Code{"fail": blindlot.Rejected, "fail inside": blindlot.ModelFailed, "limit": blindlot.Truncated, "think": blindlot.EmptyAnswer} {
 			if a, err := client.Ask(t.Context(), []byte(question)); !errors.Is(err, want) {
 				t.Fatalf("%q got %+v, %v", question, a, err)
 			}
@@ -106,7 +106,7 @@ func TestTheFirstReleasesClientHearsOfAModelsFaults(t *testing.T) {
 	takeTurn(t)
 	old, f := buildRelease(t), prepareFleet(t, 1)
 	f.start("--node-config", configOf(t, standIn(t)))
-	for question, want := range map[string]string{"q": "Echo: q", "fail": "ask: rejected", "think": "ask: rejected", "limit": "ask: unavailable"} {
+	for question, want := range map[string]string{"q": "Echo: q", "fail": "ask: rejected", "fail inside": "ask: rejected", "think": "ask: rejected", "limit": "ask: unavailable"} {
 		if out, _ := exec.Command(old, f.phone().args(question)...).CombinedOutput(); !strings.Contains(string(out), want) {
 			t.Errorf("%q got %q, want %q", question, out, want)
 		}

@@ -1,7 +1,6 @@
 package model
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 
@@ -28,7 +27,8 @@ func (d dialect) soundOf(r *chat.Request) (total float64, _ error) {
 			if part.InputAudio == nil {
 				continue
 			}
-			least, most := mp3Seconds(part.InputAudio.Data)
+			least := mp3Seconds(part.InputAudio.Data)
+			most := least
 			if part.InputAudio.Format == "wav" {
 				least, most = wavSeconds(part.InputAudio.Data)
 			}
@@ -81,28 +81,16 @@ func wavSeconds(file []byte) (least, most float64) {
 	return least / rate, most / rate
 }
 
-// mp3Seconds is wavSeconds for a row of MP3 frames. A decoder plays all at the first one's rate, and may trust a count of frames in that one.
-func mp3Seconds(file []byte) (least, most float64) {
-	first := file[:min(photo.MP3FrameSize(file), len(file))]
-	if len(first) == 0 {
-		return 0, 0
-	}
-	samplesIn := func(frame []byte) float64 { // by version and layer
-		if frame[1]>>3&3 != 3 && frame[1]>>1&3 == 1 {
-			return 576
+// mp3Seconds returns how long a row of MP3 frames lasts.
+func mp3Seconds(frames []byte) (seconds float64) {
+	const mpeg1, layer3 = 3, 1
+	for ; photo.MP3FrameSize(frames) > 0; frames = frames[min(photo.MP3FrameSize(frames), len(frames)):] {
+		version, layer := frames[1]>>3&3, frames[1]>>1&3
+		samples := [4]float64{0, 1152, 1152, 384}[layer]
+		if layer == layer3 && version != mpeg1 {
+			samples = 576
 		}
-		return [4]float64{1: 1152, 2: 1152, 3: 384}[frame[1]>>1&3]
+		seconds += samples * [4]float64{4, 0, 2, 1}[version] / [3]float64{44100, 48000, 32000}[frames[2]>>2&3]
 	}
-	var samples float64
-	for rest := file; photo.MP3FrameSize(rest) > 0; rest = rest[min(photo.MP3FrameSize(rest), len(rest)):] {
-		samples += samplesIn(rest)
-	}
-	claimed := samples
-	for _, mark := range []string{"Xing", "Info"} {
-		if _, tag, _ := bytes.Cut(first, []byte(mark)); len(tag) >= 8 && tag[3]&1 != 0 && binary.BigEndian.Uint32(tag[4:]) > 0 {
-			claimed = samplesIn(first) * float64(binary.BigEndian.Uint32(tag[4:]))
-		}
-	}
-	rate := [3]float64{44100, 48000, 32000}[first[2]>>2&3] / [4]float64{4, 0, 2, 1}[first[1]>>3&3]
-	return min(samples, claimed) / rate, max(samples, claimed) / rate
+	return seconds
 }

@@ -69,10 +69,8 @@ func FuzzSeconds(f *testing.F) {
 	f.Add(aWAV(8, 8000))
 	f.Add(anMP3(2))
 	f.Fuzz(func(t *testing.T, file []byte) {
-		for _, seconds := range []func([]byte) (float64, float64){wavSeconds, mp3Seconds} {
-			if least, most := seconds(file); !(least <= most && most >= 0) {
-				t.Errorf("it lasts from %v to %v s", least, most)
-			}
+		if least, most := wavSeconds(file); least > most || most < 0 || mp3Seconds(file) < 0 {
+			t.Errorf("it lasts from %v to %v s", least, most)
 		}
 	})
 }

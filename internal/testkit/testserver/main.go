@@ -1,7 +1,7 @@
 // Command testserver is a small streaming stand-in for a model server. It
 // repeats the last message word by word, after the contents of its weights file.
 //
-// A message that starts with "fail" is printed, as real servers do, and fails.
+// A message that starts with "fail" is printed, as real servers do, and refused. "fail inside" gets status 500 instead.
 // One that starts with "cut" stops halfway, and one with "endless" goes on until
 // it is cancelled. "working" gets the number of other answers being written.
 // "crash" ends the server, and after "hang" it answers nothing. "limit" is cut
@@ -79,7 +79,11 @@ func chat(w http.ResponseWriter, r *http.Request, weights string) {
 	if strings.HasPrefix(text, "fail") {
 		fmt.Println("failed on", text)
 		log.Println("failed on", text)
-		http.Error(w, "failed on "+text, http.StatusInternalServerError)
+		status := http.StatusBadRequest
+		if text == "fail inside" {
+			status = http.StatusInternalServerError
+		}
+		http.Error(w, "failed on "+text, status)
 		return
 	}
 	if text == "too long" {

@@ -12,7 +12,7 @@ import (
 
 // cleanMP3 copies the frames, and nothing else.
 func cleanMP3(data []byte) ([]byte, error) {
-	if frameSize(data) == 0 && tagSize(data) == 0 && !startsLate(data) {
+	if MP3FrameSize(data) == 0 && tagSize(data) == 0 && !startsLate(data) {
 		return nil, errRecording
 	}
 	clean := make([]byte, 0, len(data))
@@ -23,7 +23,7 @@ func cleanMP3(data []byte) ([]byte, error) {
 			rest, expected = rest[min(size, len(rest)):], true
 			continue
 		}
-		size := frameSize(rest)
+		size := MP3FrameSize(rest)
 		if size == 0 || !expected && !startsFrames(rest) {
 			if expected && isFreeFormat(rest) {
 				return nil, errRecording
@@ -33,7 +33,7 @@ func cleanMP3(data []byte) ([]byte, error) {
 		}
 		frame, tagAt := rest[:min(size, len(rest))], 0
 		// A recording may stop in the middle of a frame, and be tagged after that.
-		if frameSize(rest[len(frame):]) == 0 {
+		if MP3FrameSize(rest[len(frame):]) == 0 {
 			tagAt = firstTag(frame)
 		}
 		if len(frame) == size && tagAt == 0 {
@@ -53,7 +53,7 @@ func cleanMP3(data []byte) ([]byte, error) {
 		return nil, errMixed
 	}
 	// Decoders stop at the count in an encoder's first frame, which knows nothing of recordings that were joined to it.
-	head := clean[:min(frameSize(clean)-5, 48)]
+	head := clean[:min(MP3FrameSize(clean)-5, 48)]
 	if at := max(bytes.Index(head, []byte("Xing\x00\x00\x00")), bytes.Index(head, []byte("Info\x00\x00\x00"))); at > 0 && clean[at+7]&1 != 0 {
 		binary.BigEndian.PutUint32(clean[at+8:], uint32(len(starts)-1))
 	}
@@ -77,8 +77,8 @@ func isHeader(data []byte) bool {
 // isFreeFormat reports whether data starts with a header that gives no size. Few decoders read such a file.
 func isFreeFormat(data []byte) bool { return isHeader(data) && data[2]>>4 == 0 }
 
-// frameSize returns the size of the frame that starts data, or 0.
-func frameSize(data []byte) int {
+// MP3FrameSize returns the size of the frame that starts data, or 0.
+func MP3FrameSize(data []byte) int {
 	if !isHeader(data) || isFreeFormat(data) {
 		return 0
 	}
@@ -104,7 +104,7 @@ func frameSize(data []byte) int {
 func startsFrames(data []byte) bool {
 	rest := data
 	for range 3 {
-		size := frameSize(rest)
+		size := MP3FrameSize(rest)
 		if size == 0 || rest[1] != data[1] || rest[2]&0x0c != data[2]&0x0c {
 			return false
 		}

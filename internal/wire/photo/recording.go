@@ -105,6 +105,3 @@ func isChunk(data []byte) bool {
 	return len(data) >= chunkHead && !bytes.ContainsFunc(data[:4], func(r rune) bool { return r < ' ' || r > '~' }) &&
 		uint64(binary.LittleEndian.Uint32(data[4:])) <= uint64(len(data)-chunkHead)
 }
-
-// MP3FrameSize returns the size of the frame that starts data, or 0.
-func MP3FrameSize(data []byte) int { return frameSize(data) }
