@@ -179,7 +179,9 @@ func (a *audit) finish() {
 				a.Events[i].Time = a.now
 			}
 		}
-		a.Fleet.redate(a.last, since, a.now)
+		for _, own := range a.eachPool(a.last, Span{a.now, a.now}) {
+			own.Fleet.redate(own.last, since, a.now)
+		}
 	}
 	a.Cosigned = a.now
 }

@@ -14,6 +14,7 @@ const (
 	KindWithheld    Kind = "withheld-checkpoint"
 	KindUnreachable Kind = "unreachable"
 	KindStale       Kind = "stale"
+	KindLogDown     Kind = "log-down"
 	KindRelease     Kind = "release"
 	KindUnapproved  Kind = "unapproved-release"
 	KindOldRelease  Kind = "old-release"

@@ -101,7 +101,7 @@ func (a *audit) checkSeats(m *manifest.Manifest) {
 	}
 	audits := a.eachPool(m, a.logged())
 	for _, own := range audits {
-		own.checkPool(own.only(m))
+		own.checkPool(m)
 	}
 	if !m.Approval.Equal(a.last.Approval) && a.root.CheckApproval(m.Approval) == nil && m.Approval.HasPools() && m.Approval.Serial == a.Serial {
 		// Only the app team's word ends a pool, or the operator could have the monitor forget one.
@@ -135,6 +135,7 @@ func (a *audit) unheard() bool {
 }
 
 // followSeats judges each seat's change. It returns the seats that were evicted, and how many moved to another release, less those that fell back.
+// It follows a seat's release in every shift, since a seat may be given an older one while it sleeps. Drains and evictions count only on shift.
 func (a *poolAudit) followSeats(m *manifest.Manifest) (evicted []attest.Seat, moved int) {
 	f := a.Fleet
 	releases := make([]*Release, len(m.Releases))
@@ -151,9 +152,12 @@ func (a *poolAudit) followSeats(m *manifest.Manifest) (evicted []attest.Seat, mo
 		if i < len(a.last.Seats) {
 			was = a.last.Seats[i].State
 		}
+		if a.others.Has(seat) || a.offShift.Has(seat) {
+			delete(f.Restarting, seat)
+		}
 		if a.others.Has(seat) {
 			f.Ran[i] = 0
-			delete(f.Restarting, seat)
+			continue
 		}
 		if e.State == manifest.Out {
 			switch was {
@@ -169,7 +173,7 @@ func (a *poolAudit) followSeats(m *manifest.Manifest) (evicted []attest.Seat, mo
 		if ran != 0 && ran != f.Ran[i] {
 			moved += a.noteMove(m, move{seat: seat, from: ran - 1, to: release, drained: was == manifest.Out && f.Restarting[seat]})
 			// Questions follow their seat, so a seat can be lent to a release after a victim has drawn it.
-			if was == manifest.Live {
+			if listed, _ := a.audit.last.Seat(seat); listed == manifest.Live {
 				lent = append(lent, seat)
 			}
 		} else if was == manifest.Out && f.Restarting[seat] {
@@ -185,7 +189,7 @@ func (a *poolAudit) followSeats(m *manifest.Manifest) (evicted []attest.Seat, mo
 	if lent != nil {
 		a.report(true, KindLent, "%d seats changed release while live, outside any rollout, the lowest being seat %d", len(lent), lent[0])
 	}
-	if f.Mixed && !mixed(m, f.Target) && seatcount.In(m, manifest.Out) < len(m.Seats) {
+	if own := a.only(m); f.Mixed && !mixed(own, f.Target) && seatcount.In(own, manifest.Out) < len(m.Seats) {
 		f.Mixed = false
 		a.report(false, KindRollout, "every listed seat runs release %s", short(f.Target))
 	}

@@ -18,9 +18,9 @@ type poolAudit struct {
 	pool pool.Pool
 	// Fleet is the pool's own.
 	Fleet *fleet
-	// others are the seats of other pools and shifts. The first pool has those that are in no roster.
-	others manifest.Roster
-	// last is the audit's last manifest, with the others out.
+	// others are the seats of other pools. The first pool has those that are in no roster. offShift are its own of other shifts.
+	others, offShift manifest.Roster
+	// last is the audit's last manifest, with both kinds out.
 	last *manifest.Manifest
 }
 
@@ -42,7 +42,7 @@ func (a *audit) eachPool(m *manifest.Manifest, when Span) (audits []*poolAudit) 
 			own.Fleet, own.others = a.Pools[p.Name], manifest.FirstSeats(len(m.Seats)).Without(p.Roster)
 			audits[0].others = audits[0].others.With(p.Roster)
 		}
-		own.others = own.others.With(p.Roster.Without(own.pool.Roster))
+		own.offShift = p.Roster.Without(own.pool.Roster)
 		audits = append(audits, own)
 	}
 	for _, own := range audits {
@@ -69,15 +69,15 @@ func likeliestShift(p pool.Pool, m *manifest.Manifest, when Span) pool.Pool {
 // present is the span in which the last manifest is judged as it stands.
 func (a *audit) present() Span { return Span{a.Cosigned, a.Cosigned} }
 
-// only returns m with the seats of other pools out.
+// only returns m with the seats of other pools and shifts out.
 func (a *poolAudit) only(m *manifest.Manifest) *manifest.Manifest {
-	if a.others.Len() == 0 {
+	if a.others.Len()+a.offShift.Len() == 0 {
 		return m
 	}
 	own := *m
 	own.Seats = slices.Clone(m.Seats)
 	for i := range own.Seats {
-		if a.others.Has(attest.Seat(i)) {
+		if a.others.Has(attest.Seat(i)) || a.offShift.Has(attest.Seat(i)) {
 			own.Seats[i] = manifest.SeatEntry{}
 		}
 	}

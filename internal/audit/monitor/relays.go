@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"larchmere.example/blindlot/internal/server/mirror"
 	"larchmere.example/blindlot/internal/server/patient"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/tiles"
@@ -28,6 +29,9 @@ type offer struct {
 	view     *view.View
 	snapshot *view.Snapshot // nil if err is not
 	err      error
+	// note is the relay's checkpoint with every cosignature, unchecked, and logDown its mirror.LogDownHeader. Either may be empty.
+	note    []byte
+	logDown string
 }
 
 // NewClient returns a client for the relays of a trust root.
@@ -73,6 +77,28 @@ func askRelays(ctx context.Context, client *http.Client, root *trustroot.Root) [
 		return []*offer{{relay: strings.Join(root.Relays, ", "), err: errors.New(`it only forwards, and the trust root lists no "views"`)}}
 	}
 	return offers
+}
+
+// askForNotes fills in the note of each offer that verified.
+func askForNotes(ctx context.Context, offers []*offer) {
+	ctx, cancel := context.WithTimeout(ctx, viewTimeout)
+	defer cancel()
+	var wg sync.WaitGroup
+	for _, o := range best(offers) {
+		wg.Go(func() {
+			if header, note, err := o.log.Get(ctx, "checkpoint", checkpoint.MaxNoteSize); err == nil {
+				o.note, o.logDown = note, header.Get(mirror.LogDownHeader)
+			}
+		})
+	}
+	wg.Wait()
+}
+
+// logIsDown goes by most of the relays that say, so that one which is cut off or lies decides nothing.
+// The checkpoint cannot show it, since deputies keep that cosigned.
+func logIsDown(offers []*offer) bool {
+	saying := func(word string) int { return count(offers, func(o *offer) bool { return o.logDown == word }) }
+	return saying("1") > saying("0")
 }
 
 // best returns the offers that verified, newest first.

@@ -45,6 +45,8 @@ func (r *Report) summarize() Summary {
 		s.Verdict = fmt.Sprintf("Something is wrong: the fleet cannot be heard, and %s.", thereAre(len(r.Alerts)))
 	case slices.ContainsFunc(r.Alerts, func(f Finding) bool { return f.Kind == KindUnreachable }):
 		s.Verdict = fmt.Sprintf("Something is wrong: the monitor cannot get the log from any of the service's relays, and %s.", thereAre(len(r.Alerts)))
+	case slices.ContainsFunc(r.Alerts, func(f Finding) bool { return f.Kind == KindLogDown }):
+		s.Verdict = fmt.Sprintf("Something is wrong: the log is down, and %s.", thereAre(len(r.Alerts)))
 	case s.Wrong:
 		s.Verdict = fmt.Sprintf("Something is wrong: %s.", thereAre(len(r.Alerts)))
 	}

@@ -21,6 +21,7 @@ func (m *Monitor) Sync(ctx context.Context) error {
 	defer m.syncing.Unlock()
 	root := m.state.Audit.root
 	offers := askRelays(ctx, m.httpClient(root), root)
+	askForNotes(ctx, offers)
 	current := false
 	for _, o := range best(offers) {
 		if o.err = m.follow(ctx, o); o.err == nil {
@@ -42,6 +43,9 @@ func (m *Monitor) Sync(ctx context.Context) error {
 	defer m.mu.Unlock()
 	m.noteOutage()
 	m.trouble = nil
+	if logIsDown(offers) {
+		m.trouble = append(m.trouble, Finding{Alert: true, Kind: KindLogDown, Text: "the relays say that the log is down: until it is back, no release can be revoked, no key rotates and no dead machine leaves the draw"})
+	}
 	for _, o := range offers {
 		if o.err != nil {
 			// One bad relay is no reason to wake anybody while another serves the log.
@@ -82,7 +86,7 @@ func (m *Monitor) follow(ctx context.Context, o *offer) error {
 		err := m.recordFork([]byte(m.state.Checkpoint), o.snapshot.Root().Note(c), m.head.Tree, hashes)
 		return errors.Join(errors.New("it serves a fork"), err)
 	}
-	c = withAllCosignatures(ctx, o)
+	c = withAllCosignatures(o)
 
 	m.mu.Lock()
 	m.hashes, m.head, m.state.Checkpoint = hashes, c, string(o.snapshot.Root().Note(c))
@@ -115,12 +119,9 @@ func rebuild(ctx context.Context, log tiles.Client, have tiles.Hashes, tree chec
 
 // withAllCosignatures returns o's checkpoint. A view carries a bare quorum, and
 // the page wants every witness, so it takes the relay's note if that still matches.
-func withAllCosignatures(ctx context.Context, o *offer) checkpoint.Cosigned {
-	ctx, cancel := context.WithTimeout(ctx, viewTimeout)
-	defer cancel()
+func withAllCosignatures(o *offer) checkpoint.Cosigned {
 	root, c := o.snapshot.Root(), o.snapshot.Checkpoint()
-	_, note, _ := o.log.Get(ctx, "checkpoint", checkpoint.MaxNoteSize)
-	if whole, err := parseSigned(root, note); err == nil && whole.Tree == c.Tree {
+	if whole, err := parseSigned(root, o.note); err == nil && whole.Tree == c.Tree {
 		c.Cosignatures = append(whole.Cosignatures, c.Cosignatures...)
 		c.Cosignatures = view.Cosignatures(root, c)
 	}

@@ -19,8 +19,13 @@ const (
 	staleHeader = "Blindlot-Stale"
 	// vouchedHeader marks a current deputy's reply. It gives the age of Mirror.vouched in milliseconds.
 	vouchedHeader = "Blindlot-Vouched-Ms"
+	// LogDownHeader tells monitors, with "1" or "0", whether the log itself has been unheard for downAfter.
+	// A server that has only just started, and has yet to hear the log, leaves it out.
+	LogDownHeader = "Blindlot-Log-Down"
 
-	// A log that no replica has spoken for in silentAfter counts as down. Most elections take less.
+	// downAfter outlasts an election on slow disks.
+	downAfter = 45 * time.Second
+	// A log that no replica has spoken for in silentAfter counts as silent. Most elections take less.
 	silentAfter = 4 * time.Second
 	// QuorumLife is how long a deputy is current after it has asked a quorum of witnesses.
 	QuorumLife = 15 * time.Second
@@ -42,6 +47,14 @@ func (m *Mirror) SinceLog() time.Duration {
 		return age
 	}
 	return time.Since(m.started)
+}
+
+func (m *Mirror) tellIfLogIsDown(h http.Header) {
+	if age, heard := m.heard.age(); heard && age < downAfter {
+		h.Set(LogDownHeader, "0")
+	} else if m.LogSilent() {
+		h.Set(LogDownHeader, "1")
+	}
 }
 
 // confirm notes the reply of a current replica or deputy to a request that was sent then.

@@ -92,6 +92,7 @@ func (m *Mirror) serveCheckpoint(w http.ResponseWriter, _ *http.Request) {
 		respond.Problem(w, errNoView)
 		return
 	}
+	m.tellIfLogIsDown(w.Header())
 	writeCurrent(w, "text/plain; charset=utf-8", "no-store", age, s.Root().Note(s.Checkpoint()))
 }
 
