@@ -20,6 +20,8 @@ const (
 	lookupPatience = time.Minute
 	// An answer that is older than refreshAfter is still used, and looked up again.
 	refreshAfter = time.Second
+	// nextAddressAfter is RFC 8305's. It shrinks for a name with many addresses, since servers soon give up on a dial.
+	nextAddressAfter, allAddressesWithin = 250 * time.Millisecond, time.Second
 )
 
 var names = &resolver{lookup: net.DefaultResolver.LookupNetIP, hosts: map[string]*host{}}
@@ -63,16 +65,35 @@ func (r *resolver) dial(ctx context.Context, d net.Dialer, addr string) (net.Con
 		defer cancel()
 	}
 	addrs, err := r.resolve(ctx, name)
-	for i, ip := range addrs {
-		// Each address gets its share of the time, so that a silent one hides no other.
-		if deadline, ok := ctx.Deadline(); ok {
-			d.Timeout = time.Until(deadline) / time.Duration(len(addrs)-i)
+	// The next address is tried once the last has failed, or has had nextAddressAfter. So a silent one hides no other.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	conns, failures := make(chan net.Conn), make(chan error, len(addrs))
+	try := func(ip netip.Addr) {
+		conn, err := d.DialContext(ctx, "tcp", net.JoinHostPort(ip.Unmap().String(), port))
+		if err != nil {
+			failures <- err
+			return
 		}
-		conn, failure := d.DialContext(ctx, "tcp", net.JoinHostPort(ip.Unmap().String(), port))
-		if failure == nil {
+		select {
+		case conns <- conn:
+		case <-ctx.Done():
+			failures <- errors.Join(ctx.Err(), conn.Close())
+		}
+	}
+	for tried, failed := 0, 0; failed < len(addrs); {
+		var next <-chan time.Time
+		if tried < len(addrs) {
+			go try(addrs[tried])
+			tried, next = tried+1, time.After(min(nextAddressAfter, allAddressesWithin/time.Duration(len(addrs))))
+		}
+		select {
+		case conn := <-conns:
 			return conn, nil
+		case failure := <-failures:
+			failed, err = failed+1, errors.Join(err, failure)
+		case <-next:
 		}
-		err = errors.Join(err, failure)
 	}
 	return nil, err
 }

@@ -50,6 +50,18 @@ func TestASilentFirstNameserverOnlyDelaysTheFirstDial(t *testing.T) {
 }
 
 func TestEveryAddressIsTried(t *testing.T) {
+	// The dial of the first address fails before any packet is sent.
+	d := net.Dialer{Timeout: time.Minute, Control: func(network, _ string, _ syscall.RawConn) error {
+		if network == "tcp6" {
+			return errors.New("unreachable")
+		}
+		return nil
+	}}
+	dialPast(t, d)
+}
+
+// dialPast dials a name whose first address is IPv6, and whose second listens.
+func dialPast(t *testing.T, d net.Dialer) {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -59,16 +71,24 @@ func TestEveryAddressIsTried(t *testing.T) {
 	r := &resolver{hosts: map[string]*host{}, lookup: func(context.Context, string, string) ([]netip.Addr, error) {
 		return []netip.Addr{netip.IPv6Loopback(), netip.MustParseAddr("127.0.0.1")}, nil
 	}}
-	// The dial of the first address fails before any packet is sent.
-	d := net.Dialer{Timeout: time.Minute, Control: func(network, _ string, _ syscall.RawConn) error {
-		if network == "tcp6" {
-			return errors.New("unreachable")
-		}
-		return nil
-	}}
 	conn, err := r.dial(t.Context(), d, "log-1.test:"+port)
 	if err != nil {
 		t.Fatal(err)
 	}
 	conn.Close()
+}
+
+func TestASilentAddressHidesNoOtherFromADialWithNoDeadline(t *testing.T) {
+	// The dial of the first address hangs before any packet is sent.
+	dialPast(t, net.Dialer{ControlContext: func(ctx context.Context, network, _ string, _ syscall.RawConn) error {
+		if network != "tcp6" {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(20 * time.Second):
+			t.Error("the second address waits for the first")
+		}
+		return errors.New("silent")
+	}})
 }
