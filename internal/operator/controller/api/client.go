@@ -43,6 +43,8 @@ const (
 	readPatience  = 2 * time.Second
 	orderPatience = 10 * time.Second
 	maxReply      = 16 << 20
+
+	nextReplicaAfter = 500 * time.Millisecond
 )
 
 // Report tells every replica which seats a gateway reaches, and returns the leader's reply. Asking
@@ -184,23 +186,53 @@ func (c *Client) Restate(ctx context.Context, times uint8) error {
 	return err
 }
 
-// call asks the replicas in turn, until the leader answers or ctx ends.
-func call[Reply any](ctx context.Context, c *Client, name string, request any, patience time.Duration) (Reply, error) {
-	for tries := 1; ; tries++ {
-		reply, err := callNext[Reply](ctx, c, name, request, patience)
-		if final(err) {
-			return reply, err
+// call asks the replicas in turn, until the leader answers or ctx ends. A replica that has not answered after
+// nextReplicaAfter keeps its request, and the others are asked meanwhile.
+func call[Reply any](ctx context.Context, c *Client, name string, request any, patience time.Duration) (none Reply, _ error) {
+	if len(c.logs) == 0 {
+		return none, errNoReplicas
+	}
+	type result struct {
+		from  int
+		reply Reply
+		err   error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results, open, last := make(chan result), map[int]bool{}, errors.New("none has answered")
+	for i, tries := int(c.leader.Load()), 1; ; i, tries = (i+1)%len(c.known.all()), tries+1 {
+		if at := c.known.all()[i]; !open[i] {
+			open[i] = true
+			go func() {
+				reply, err := callAt[Reply](ctx, c, at, name, request, patience)
+				select {
+				case results <- result{i, reply, err}:
+				case <-ctx.Done():
+				}
+			}()
+		}
+		select {
+		case r := <-results:
+			if final(r.err) {
+				c.leader.Store(int64(r.from))
+				return r.reply, r.err
+			}
+			open[r.from], last = false, r.err
+		case <-time.After(nextReplicaAfter):
+		case <-ctx.Done():
 		}
 		if tries%len(c.known.all()) == 0 && sleep.For(ctx, 100*time.Millisecond) != nil || ctx.Err() != nil {
-			return reply, fmt.Errorf("no log replica took the call (last: %w): %w", err, ctx.Err())
+			return none, fmt.Errorf("no log replica took the call (last: %w): %w", last, ctx.Err())
 		}
 	}
 }
 
+var errNoReplicas = problem.New(problem.Malformed, "the config names no log replica")
+
 // callNext asks the replica that is thought to lead. If that fails, the next is thought to.
 func callNext[Reply any](ctx context.Context, c *Client, name string, request any, patience time.Duration) (reply Reply, err error) {
 	if len(c.logs) == 0 {
-		return reply, problem.New(problem.Malformed, "the config names no log replica")
+		return reply, errNoReplicas
 	}
 	first := c.leader.Load()
 	reply, err = callAt[Reply](ctx, c, c.known.all()[first], name, request, patience)
@@ -229,18 +261,22 @@ func final(err error) bool {
 	return err == nil || refused && !errors.Is(err, problem.NotLeader) && !errors.Is(err, problem.Unavailable)
 }
 
-func (c *Client) do(ctx context.Context, at serve.Endpoint, method, name string, body io.Reader, read func(io.Reader) error) error {
+func (c *Client) send(ctx context.Context, at serve.Endpoint, method, name string, body io.Reader) (*http.Response, error) {
 	req, err := http.NewRequestWithContext(ctx, method, at.URL(Prefix+name), body)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	resp, err := c.http.Do(req)
+	return c.http.Do(req)
+}
+
+func (c *Client) do(ctx context.Context, at serve.Endpoint, method, name string, body io.Reader, read func(io.Reader) error) error {
+	resp, err := c.send(ctx, at, method, name, body)
 	if err != nil {
 		return err
 	}
 	defer resp.Body.Close()
 	if resp.StatusCode != http.StatusOK {
-		c.known.learn(resp.Header)
+		c.AddLogs(referred(resp.Header))
 		return problem.Read(resp)
 	}
 	return read(resp.Body)

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"strings"
@@ -44,12 +45,42 @@ func (r *replicas) add(e serve.Endpoint) {
 	}
 }
 
-func (r *replicas) learn(h http.Header) {
+func referred(h http.Header) (replicas []serve.Endpoint) {
 	for _, value := range h.Values(replicaHeader) {
 		if addr, name, ok := strings.Cut(value, " "); ok {
-			r.add(serve.Endpoint{Name: name, Addr: addr})
+			replicas = append(replicas, serve.Endpoint{Name: name, Addr: addr})
 		}
 	}
+	return replicas
+}
+
+// PeerNames returns, for each replica that answers and does not lead, the sorted names of the replicas that it was started with.
+func (c *Client) PeerNames(ctx context.Context) map[string][]string {
+	ctx, cancel := context.WithTimeout(ctx, readPatience)
+	defer cancel()
+	names := map[string][]string{}
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for _, at := range c.known.all() {
+		asking.Go(func() {
+			resp, err := c.send(ctx, at, http.MethodPost, "approval", strings.NewReader("{}"))
+			if err != nil {
+				return
+			}
+			defer resp.Body.Close()
+			var peers []string
+			for _, peer := range referred(resp.Header) {
+				peers = append(peers, peer.Name)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if slices.Sort(peers); peers != nil {
+				names[at.Name] = peers
+			}
+		})
+	}
+	asking.Wait()
+	return names
 }
 
 // AddLogs has the client look for the leader among these replicas too, such as those of a restored log.

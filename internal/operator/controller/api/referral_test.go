@@ -13,15 +13,20 @@ import (
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
 )
 
-func TestACallFindsALeaderThatTheConfigLacks(t *testing.T) {
-	party := mtlstest.New(t)
-	replica := func(name string, h http.HandlerFunc) serve.Endpoint {
+// replicasOf returns a way to start a mock log replica.
+func replicasOf(t *testing.T, party *mtlstest.Party) func(string, http.HandlerFunc) serve.Endpoint {
+	return func(name string, h http.HandlerFunc) serve.Endpoint {
 		s := httptest.NewUnstartedServer(h)
 		s.TLS, s.EnableHTTP2 = party.Identity(mtls.Log, name).ServerConfig(), true
 		s.StartTLS()
 		t.Cleanup(s.Close)
 		return serve.Endpoint{Name: name, Addr: s.Listener.Addr().String()}
 	}
+}
+
+func TestACallFindsALeaderThatTheConfigLacks(t *testing.T) {
+	party := mtlstest.New(t)
+	replica := replicasOf(t, party)
 	dead := serve.Endpoint{Name: "log-2", Addr: mtlstest.FreeAddr(t)}
 	replacement := replica("log-2", func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "{}") })
 	restarted := replica("log-1", func(w http.ResponseWriter, _ *http.Request) { Refer(w, []serve.Endpoint{replacement}) })
@@ -33,5 +38,20 @@ func TestACallFindsALeaderThatTheConfigLacks(t *testing.T) {
 	defer cancel()
 	if _, err := c.Status(ctx); err != nil {
 		t.Fatal(err)
+	}
+}
+
+// The first replica has lost the lead without knowing it, and holds each order for as long as the caller waits.
+func TestAnOrderDoesNotWaitBehindASilentReplica(t *testing.T) {
+	party := mtlstest.New(t)
+	replica := replicasOf(t, party)
+	silent := replica("log-1", func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
+	leader := replica("log-2", func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "{}") })
+	c := NewClient([]serve.Endpoint{silent, leader}, party.Identity(mtls.Operator, "operator"))
+	defer c.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if _, err := call[struct{}](ctx, c, "restate", 1, time.Hour); err != nil || c.leader.Load() != 1 {
+		t.Errorf("it takes replica %d for the leader: %v", c.leader.Load(), err)
 	}
 }
