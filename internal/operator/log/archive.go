@@ -29,12 +29,23 @@ var ErrOtherLog = errors.New("the archive holds another log: give this one an em
 type Archive struct {
 	store *merkle.Store
 	head  machine
+	// damage says why head could not be read, and is empty.
+	damage error
 
 	checked time.Time // when every file was last found sound
 }
 
 // OpenArchive opens the archive in dir, which is empty if dir is missing.
 func OpenArchive(dir string) (*Archive, error) {
+	a, err := OpenArchiveToRestore(dir)
+	if err == nil && a.damage != nil {
+		return nil, a.damage
+	}
+	return a, err
+}
+
+// OpenArchiveToRestore also opens one whose head is damaged, which is good for nothing but Restore.
+func OpenArchiveToRestore(dir string) (*Archive, error) {
 	a := &Archive{store: loneStore(dir)}
 	data, err := os.ReadFile(a.headPath())
 	if errors.Is(err, fs.ErrNotExist) {
@@ -46,7 +57,7 @@ func OpenArchive(dir string) (*Archive, error) {
 		_, err = a.head.publish(a.head.checkpoint)
 	}
 	if err != nil || a.head.cosigned != a.head.tree.Size() {
-		return nil, fmt.Errorf("%s is damaged: if the log still runs, remove that file and archive it again", a.headPath())
+		a.head, a.damage = machine{}, fmt.Errorf("%s is damaged: if the log still runs, remove that file and archive it again", a.headPath())
 	}
 	return a, nil
 }
@@ -155,6 +166,24 @@ func (a *Archive) headWith(ctx context.Context, store *merkle.Store, news News, 
 		return head, ErrOtherLog
 	}
 	return head, nil
+}
+
+// copyTo copies the archive's entries into store, as far as they can be read, and says what stopped it.
+// Unless toEnd is set it leaves out the last bundle, so that a witness's copy of that comes with a checkpoint over them all.
+func (a *Archive) copyTo(ctx context.Context, store *merkle.Store, toEnd bool, visit func(uint64, []byte)) (merkle.Tree, error) {
+	size, read := a.Size(), func(t tlog.Tile) ([]byte, error) { return a.store.Tile(ctx, a.head.tree, t) }
+	if a.damage != nil {
+		for read = a.store.Unchecked; ; size += tiles.Width {
+			if _, err := read(tiles.Full(tiles.Entries, int64(size/tiles.Width))); err != nil {
+				break
+			}
+		}
+	}
+	if !toEnd && size > 0 {
+		size = (size - 1) / tiles.Width * tiles.Width
+	}
+	tree, err := extend(store, merkle.Tree{}, size, read, visit)
+	return tree, errors.Join(a.damage, err)
 }
 
 // extend grows a tree to size from the bundles that read gives, and passes each new entry to visit.

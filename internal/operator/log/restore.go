@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/mod/sumdb/tlog"
 	"golang.org/x/sync/errgroup"
 
 	"larchmere.example/blindlot/internal/base/sleep"
@@ -29,10 +28,10 @@ type Rebuilder interface {
 }
 
 // Restore makes the empty data folder of one replica hold the archived log, and any later entries that the witnesses
-// keep, in a new era. It returns their number. The other replicas then copy it, whatever their folders held. Every
+// keep, in a new era. They also supply what is damaged in the archive. It returns their number. The other replicas then copy it, whatever their folders held. Every
 // witness must first cosign the result, since a log that went on from less than one of them has seen would be a fork.
 func Restore(ctx context.Context, cfg Config, env serve.Env, a *Archive, app Rebuilder) (size uint64, err error) {
-	if a.Size() == 0 {
+	if a.Size() == 0 && a.damage == nil {
 		return 0, fmt.Errorf("%s holds no archive", a.store.Dir)
 	}
 	err = withDisk(cfg, func(file *wal.File, disk consensus.Disk) error {
@@ -48,21 +47,24 @@ func Restore(ctx context.Context, cfg Config, env serve.Env, a *Archive, app Reb
 		}
 		defer n.client.CloseIdleConnections()
 		restored, store := a.head, loneStore(string(cfg.DataDir))
-		read := func(t tlog.Tile) ([]byte, error) { return a.store.Tile(ctx, a.head.tree, t) }
-		if restored.tree, err = extend(store, merkle.Tree{}, a.Size(), read, app.Visit); err != nil {
-			return fmt.Errorf("reading the archive: %w", err)
-		}
-		signed := restored.checkpoint
-		if lost := n.findLoss(ctx, restored.tree, a.Size()+parcel.Kept*tiles.Width); len(lost.entries) > 0 {
-			visitAll(app.Visit, a.Size(), lost.entries)
-			if restored.tree, err = store.Append(restored.tree, lost.entries); err != nil {
-				return err
-			}
-			signed = lost.note
-		}
+		signed := n.hasSigned(restored.checkpoint)
+		read, damage := a.copyTo(ctx, store, signed, app.Visit)
+		whole := signed && damage == nil
+		lost := n.findLoss(ctx, read, uint64(read.Size())+parcel.Kept*tiles.Width)
 		// No signature leaves here unless the log made the same one before, or it could be made into a fork.
-		if !n.hasSigned(signed) {
+		switch {
+		case len(lost.entries) > 0:
+		case damage != nil:
+			return fmt.Errorf("reading the archive, whose damage no witness can make good: %w", damage)
+		case !signed:
 			return errors.New("none of this replica's signing keys signed the archive's checkpoint")
+		}
+		visitAll(app.Visit, uint64(read.Size()), lost.entries)
+		if restored.tree, err = store.Append(read, lost.entries); err != nil {
+			return err
+		}
+		if restored.tree.Size() < a.head.tree.Size() {
+			return errors.Join(fmt.Errorf("the witnesses supply only %d of the archive's %d entries", restored.tree.Size(), a.Size()), damage)
 		}
 		if restored.state, err = app.State(); err != nil {
 			return err
@@ -74,6 +76,9 @@ func Restore(ctx context.Context, cfg Config, env serve.Env, a *Archive, app Reb
 		vouched, err := n.vouchFor(ctx, store, restored.tree)
 		if err != nil {
 			return err
+		}
+		if !whole { // the archive's own checkpoint may be what is damaged
+			restored.checkpoint, restored.cosigned = vouched, restored.tree.Size()
 		}
 		size = uint64(restored.tree.Size())
 		return file.Write(consensus.Restored(cfg.eraOf(vouched), size, restored.marshal()))
