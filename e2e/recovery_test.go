@@ -11,6 +11,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/deploy/topology"
+	"larchmere.example/blindlot/internal/operator/log"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
@@ -176,7 +177,7 @@ func TestALongLogOutageEndsInRefusalsAndThenRecovers(t *testing.T) {
 	const life = 15 * time.Second
 	f := prepareFleet(t, 3, func(t *topology.Topology) {
 		// The operator has ordered that no deputy act for the log.
-		t.MaxManifestAge, t.MaxLogOutage = config.Duration(life), config.Duration(time.Second)
+		t.MaxManifestAge, t.MaxLogOutage = config.Duration(life), log.OutageLimit(time.Second)
 	})
 	for _, name := range logs {
 		f.editConfig(name, map[string]any{"recosign": "1s"})

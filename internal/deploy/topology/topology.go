@@ -13,6 +13,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/operator/issuer/account"
+	"larchmere.example/blindlot/internal/operator/log"
 	"larchmere.example/blindlot/internal/server/cors"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
@@ -45,7 +46,7 @@ type Topology struct {
 	// WitnessQuorum is the least that bears two bad witnesses, unless it is set: 5 of 7.
 	WitnessQuorum int `json:"witness_quorum,omitempty"`
 	// MaxLogOutage is how long issuers keep the last checkpoint cosigned while the log is down. The default and the most is a day.
-	MaxLogOutage config.Duration `json:"max_log_outage,omitempty"`
+	MaxLogOutage log.OutageLimit `json:"max_log_outage,omitempty"`
 	// MinLiveSeats is 60% of the first pool's seats, unless it is set.
 	MinLiveSeats   int             `json:"min_live_seats,omitempty"`
 	MaxManifestAge config.Duration `json:"max_manifest_age,omitempty"`

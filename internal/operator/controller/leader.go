@@ -18,6 +18,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/memo"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/timing"
@@ -64,6 +65,15 @@ func (c *controller) Lead(ctx context.Context, term log.Term) {
 	}
 }
 
+// ReplicasIn implements log.App.
+func (*controller) ReplicasIn(entry []byte) []byte {
+	m, err := manifest.Parse(entry)
+	if err != nil {
+		return nil // the rebuilder refuses a log that ends so
+	}
+	return memo.LogReplicas(m)
+}
+
 func (l *leader) run(ctx context.Context) error {
 	s, err := loadState(l.term, l.cfg.Controller, l.firstRoot)
 	if err != nil {
@@ -78,6 +88,7 @@ func (l *leader) run(ctx context.Context) error {
 		return err
 	}
 	s.fleet.Resume(l.clock())
+	memo.SetLogReplicas(s.manifest, l.term.Replicas())
 	// The last leader's final entries may never have been cosigned. A manifest
 	// on top of them is, so an order that is repeated can be acknowledged.
 	if err := l.commit(ctx, l.newDraft(s), true); err != nil {

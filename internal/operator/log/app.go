@@ -23,6 +23,9 @@ type App interface {
 	// Rebuilder returns a new Rebuilder. It is used, between calls of Lead, if the
 	// replicas have lost entries, and with them the state that came with those.
 	Rebuilder() Rebuilder
+
+	// ReplicasIn returns the Term's Replicas that an Append's last entry holds, or nil.
+	ReplicasIn(entry []byte) []byte
 }
 
 // A Term is one call of Lead's view of the log. It is safe for concurrent use.
@@ -40,6 +43,10 @@ type Term interface {
 	// Witnessed returns the median timestamp of the published checkpoint's
 	// cosignatures, or the zero time if there is none.
 	Witnessed() time.Time
+
+	// Replicas names the machines that carry the log. The App puts that in the last entry of each Append,
+	// so that machines which they have replaced do not reclaim their entries and go on from there.
+	Replicas() []byte
 
 	// Require tells the leader how to find out whether readers would accept a replica's checkpoints.
 	// A leader whose own they would refuse gives way to a peer whose they would not.

@@ -218,6 +218,14 @@ type member struct {
 
 func (member) Rebuilder() Rebuilder { return new(counter) }
 
+// replicasMark parts an entry's own content from the Term's Replicas.
+var replicasMark = []byte(" written by ")
+
+func (member) ReplicasIn(entry []byte) []byte {
+	_, replicas, _ := bytes.Cut(entry, replicasMark)
+	return replicas
+}
+
 func (m member) Lead(ctx context.Context, t Term) {
 	if m.readers != nil {
 		t.Require(*m.readers)

@@ -48,8 +48,23 @@ type DeputyConfig struct {
 	Quorum       int         `json:"quorum"`
 	WitnessRoots config.Path `json:"witness_roots,omitempty"`
 	// MaxOutage is how long after the log was last heard the deputy stops. The default and the most is a day.
-	MaxOutage config.Duration `json:"max_outage,omitempty"`
+	MaxOutage OutageLimit `json:"max_outage,omitempty"`
 }
+
+// An OutageLimit is a config.Duration in which a written zero means no time at all, and not the default.
+type OutageLimit config.Duration
+
+// MarshalText implements encoding.TextMarshaler.
+func (l OutageLimit) MarshalText() ([]byte, error) { return config.Duration(l).MarshalText() }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (l *OutageLimit) UnmarshalText(text []byte) error {
+	err := (*config.Duration)(l).UnmarshalText(text)
+	*l = max(*l, 1)
+	return err
+}
+
+func (l OutageLimit) duration() time.Duration { return config.Duration(l).Or(MaxOutage) }
 
 // Validate reports the first key that makes no sense.
 func (c DeputyConfig) Validate() error {
@@ -131,11 +146,11 @@ func (d *Deputy) Run(ctx context.Context) {
 		if !latest.Time().Equal(seen) {
 			if !seen.IsZero() { // the first may be from the disk, and of any age
 				due = time.Now().Add(deputyWait + rand.N(deputySpread))
+				if d.mirror.Age() < 2*deputyLook {
+					d.clock.observe(latest.Time())
+				}
 			}
 			seen, seenAt = latest.Time(), time.Now()
-		}
-		if d.mirror.Age() < 2*deputyLook {
-			d.clock.observe(seen)
 		}
 		if heard {
 			d.noteHeard(seen)
@@ -174,7 +189,7 @@ func (d *Deputy) mayAct(cfg *DeputyConfig, now time.Time) bool {
 		outage = max(now.Sub(d.heard), 0)
 	}
 	if !d.heard.IsZero() && len(cfg.Witnesses) > 0 {
-		left = max(cfg.MaxOutage.Or(MaxOutage)-outage, 0)
+		left = max(cfg.MaxOutage.duration()-outage, 0)
 	}
 	d.left.Store(int64(left))
 	return left > 0
@@ -196,7 +211,7 @@ func (d *Deputy) act(ctx context.Context, cfg *DeputyConfig) (err error) {
 		}
 		d.notaryOf = cfg
 		if d.mirror.LogSilent() {
-			d.env.Log.Warn("the log is silent, so this issuer keeps its checkpoint cosigned", "until", d.heard.Add(cfg.MaxOutage.Or(MaxOutage)))
+			d.env.Log.Warn("the log is silent, so this issuer keeps its checkpoint cosigned", "until", d.heard.Add(cfg.MaxOutage.duration()))
 		}
 	}
 	latest, tree := d.mirror.Draft()

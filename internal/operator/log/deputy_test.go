@@ -1,6 +1,7 @@
 package log
 
 import (
+	"encoding/json"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -181,6 +182,13 @@ func TestADeputyStopsADayAfterTheLogAcrossRestarts(t *testing.T) {
 	o.wantCurrent(o.Log.Size())
 	o.passed.Store(int64(MaxOutage + time.Second))
 	restart(o.dir)
+	o.wantNoAct("max_outage")
+}
+
+func TestADeputyWhoseLimitIsZeroNeverActs(t *testing.T) {
+	o := startOutage(t)
+	o.offer(o.Log, o.cfg.Witnesses)
+	ok(t, json.Unmarshal([]byte(`{"max_outage": "0s"}`), &o.cfg))
 	o.wantNoAct("max_outage")
 }
 

@@ -9,8 +9,8 @@ import (
 	"time"
 )
 
-// Keys rotate and quotes expire by the witnesses' time, and neither can be taken back. So if most witnesses' clocks leap ahead,
-// as with a shared source of time, the log publishes nothing until they return. Phones use the last checkpoint meanwhile.
+// Keys rotate and quotes expire by the witnesses' time, and neither can be taken back. Phones refuse a checkpoint that is dated far back.
+// So if most witnesses' clocks leap either way, as with a shared source of time, the log publishes nothing until they return. Phones use the last checkpoint meanwhile.
 
 const horizonPath = "/v1/peer/horizon"
 
@@ -21,11 +21,11 @@ type witnessClock struct {
 	witnessed, at time.Time
 }
 
-// observe takes the time of a published checkpoint, which may be old.
+// observe takes the time of a checkpoint that was published a moment ago. It follows a step back only if that is a leap.
 func (c *witnessClock) observe(witnessed time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.witnessed.IsZero() || witnessed.Sub(c.witnessed) > time.Since(c.at) {
+	if ahead := witnessed.Sub(c.witnessed) - time.Since(c.at); c.witnessed.IsZero() || ahead > 0 || ahead < -clockAgreement {
 		c.witnessed, c.at = witnessed, time.Now()
 	}
 }
@@ -46,9 +46,10 @@ type horizon struct {
 	Expected time.Time `json:"expected,omitzero"`
 }
 
-// excludes reports whether t is far ahead by both. A wall clock alone may be the wrong one, so it excludes nothing.
+// excludes reports whether t is far ahead by both, or far behind. A wall clock alone may be the wrong one, so it excludes nothing.
 func (h horizon) excludes(t time.Time) bool {
-	return !h.Expected.IsZero() && t.Sub(h.Expected) > clockAgreement && t.Sub(h.Wall) > clockAgreement
+	byExpected, byWall := t.Sub(h.Expected), t.Sub(h.Wall)
+	return !h.Expected.IsZero() && (min(byExpected, byWall) > clockAgreement || max(byExpected, byWall) < -clockAgreement)
 }
 
 func (r *replica) horizon() horizon { return horizon{r.env.Now(), r.clock.expected()} }
@@ -60,7 +61,7 @@ func (r *replica) serveHorizon(w http.ResponseWriter, _ *http.Request) error {
 // clocksLeapt reports whether most replicas exclude the time that the witnesses give.
 func (l *leadership) clocksLeapt(ctx context.Context, witnessed time.Time) bool {
 	own := l.horizon()
-	if witnessed.Sub(cmp.Or(own.Expected, own.Wall)) <= clockAgreement {
+	if witnessed.Sub(cmp.Or(own.Expected, own.Wall)).Abs() <= clockAgreement {
 		return false
 	}
 	verdicts := make(chan bool, len(l.cfg.Peers))
@@ -78,7 +79,7 @@ func (l *leadership) clocksLeapt(ctx context.Context, witnessed time.Time) bool 
 	}
 	if leapt && time.Since(l.leapLogged) > time.Minute {
 		l.leapLogged = time.Now()
-		l.env.Log.Error("no checkpoint is published, since the witnesses' clocks have leapt ahead of most replicas'", "witnesses", witnessed, "own", own.Wall)
+		l.env.Log.Error("no checkpoint is published, since the witnesses' clocks have leapt away from most replicas'", "witnesses", witnessed, "own", own.Wall)
 	}
 	return leapt
 }

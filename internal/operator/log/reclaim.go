@@ -14,6 +14,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/operator/log/consensus"
 	"larchmere.example/blindlot/internal/operator/log/merkle"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/parcel"
@@ -177,6 +178,11 @@ func (l *leadership) reclaim(ctx context.Context, s survey, app App) bool {
 	err := errors.New("none in reach can supply them")
 branches:
 	for lost := range s.losses(ctx) {
+		if l.replacedBy(parseLineup(app.ReplicasIn(lost.entries[len(lost.entries)-1]))) {
+			l.fail(consensus.ErrReplaced)
+			<-ctx.Done()
+			return true
+		}
 		var state []byte
 		if state, err = l.rebuild(ctx, lost, app.Rebuilder()); err != nil {
 			continue

@@ -118,10 +118,15 @@ func (r *replica) repaired(tile tlog.Tile, err error) {
 	r.repairs.Add(1)
 	r.env.Log.Debug("copied a tile from a peer", "tile", tiles.Path(tile))
 	if err != nil {
-		select {
-		case r.failed <- err:
-		default:
-		}
+		r.fail(err)
+	}
+}
+
+// fail has the loop stop the replica.
+func (r *replica) fail(err error) {
+	select {
+	case r.failed <- err:
+	default:
 	}
 }
 
@@ -184,7 +189,8 @@ func (r *replica) drain() error {
 	if old.applied != r.applied {
 		mark(&r.vitals.applied)
 	}
-	if status.Current && !bytes.Equal(old.checkpoint, r.machine.checkpoint) {
+	// A checkpoint that is replayed at a start, or that an earlier leader left, may be of any age.
+	if old.Current && r.checkpointTerm == status.Term && !bytes.Equal(old.checkpoint, r.machine.checkpoint) {
 		r.clock.observe(r.machine.witnessed())
 	}
 	if old.Leader != status.Leader || old.Current != status.Current {

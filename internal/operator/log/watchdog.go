@@ -157,6 +157,12 @@ func (l *leadership) compare(ctx context.Context) {
 		if time.Since(*l.vitals.applied.Load()) > idleCommit {
 			_ = l.commit(ctx, l.term, nil) // it fails only when the leadership ends
 		}
+		// In a new term no replica is confirmed, and the leader asks what the witnesses have seen.
+		if l.view.Load().confirmed() && l.notary.outrun() {
+			l.env.Log.Error("the witnesses have cosigned entries that this leader did not write, so it resigns")
+			l.resign(ctx)
+			continue
+		}
 		own, published := l.vitals.standing(), l.view.Load().checkpoint
 		own.Witnessed = l.enough(l.notary.answering())
 		misfit := l.misfit(l.signing(l.notary))

@@ -42,6 +42,9 @@ type witness struct {
 	// dismissed says that it is a former witness whom readers no longer count.
 	dismissed atomic.Bool
 
+	// elsewhere says that its last answer to serve was that it has seen more, or another branch.
+	elsewhere atomic.Bool
+
 	size  int64 // of the last checkpoint that it is thought to have cosigned
 	shelf shelf
 
@@ -56,6 +59,7 @@ func (w *witness) again(index int, log *slog.Logger) *witness {
 
 // serve gets the newest request at the desk cosigned, however long it takes.
 func (w *witness) serve(ctx context.Context, desk <-chan request, answers chan<- cosignature) {
+	defer w.elsewhere.Store(false)
 	var req request
 	var retry <-chan time.Time
 	for wait := minWitnessRetry; ; {
@@ -77,6 +81,7 @@ func (w *witness) serve(ctx context.Context, desk <-chan request, answers chan<-
 			continue
 		}
 		w.record(c, err)
+		w.elsewhere.Store(errors.As(err, new(*seenMore)) || errors.As(err, new(*otherBranch)))
 		if err != nil {
 			retry, wait = time.After(wait), min(2*wait, maxWitnessRetry)
 			continue

@@ -49,6 +49,12 @@ func (m *Mirror) SinceLog() time.Duration {
 	return time.Since(m.started)
 }
 
+// VouchedWithin reports whether the log or a quorum of witnesses has shown in the last d that Latest is the newest. No wall clock has a say.
+func (m *Mirror) VouchedWithin(d time.Duration) bool {
+	age, ok := m.vouched.age()
+	return ok && age < d
+}
+
 func (m *Mirror) tellIfLogIsDown(h http.Header) {
 	if age, heard := m.heard.age(); heard && age < downAfter {
 		h.Set(LogDownHeader, "0")

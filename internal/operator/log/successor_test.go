@@ -1,0 +1,76 @@
+package log
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/operator/log/consensus"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/testkit/mtlstest"
+)
+
+func TestReplacedMachinesThatReturnTogetherStop(t *testing.T) {
+	t.Run("a higher generation", func(t *testing.T) { predecessorsStop(t, "log-", 1) })
+	t.Run("other names", func(t *testing.T) { predecessorsStop(t, "new-", 0) })
+}
+
+func predecessorsStop(t *testing.T, prefix string, generation uint64) {
+	c, archive := startArchived(t, 3)
+	c.audit(0, 1, 2)
+	c.stop(0, 1, 2)
+	predecessors := slices.Clone(c.configs)
+	peers := make([]serve.Endpoint, 3)
+	for i := range c.configs {
+		cfg, p := &c.configs[i], serve.Endpoint{Name: fmt.Sprint(prefix, i), Addr: mtlstest.FreeAddr(t)}
+		cfg.Config = serve.Config{Name: p.Name, Listen: p.Addr, DataDir: config.Path(t.TempDir()), TLS: c.party.Files(mtls.Log, p.Name)}
+		peers[i], cfg.Peers, cfg.Generation = p, peers, generation
+	}
+	ok(t, c.restore(0, archive))
+	c.start(0, 1, 2)
+	defer c.stop(0, 1, 2)
+	eventually(t, "the successors have logged who they are", func() bool {
+		term, _ := c.lead()
+		if term.Size() > 3 {
+			return true
+		}
+		c.acked = append(c.acked[:3], slices.Concat(replicasMark, term.Replicas()))
+		return term.Append(t.Context(), c.acked[3:], nil) == nil
+	})
+
+	ended := make(chan error, len(predecessors))
+	for i, cfg := range predecessors {
+		p := c.run(cfg, i)
+		defer func() { p.cancel(); <-p.done }()
+		go func() { <-p.done; ended <- p.err }()
+	}
+	eventually(t, "most of the old machines have stopped", func() bool { return len(ended) >= 2 })
+	if err := <-ended; !errors.Is(err, consensus.ErrReplaced) {
+		t.Errorf("one stopped with: %v", err)
+	}
+	c.add(1)
+	c.audit(0, 1, 2)
+}
+
+func TestALeaderThatTheWitnessesHaveOutrunReclaims(t *testing.T) {
+	c, _ := startWithKeepers(t)
+	c.add(1)
+	c.audit(0, 1, 2)
+	c.cosignAside("of replicas that were cut off", 0, 5)
+	c.acked = append(c.acked, []byte("of replicas that were cut off"))
+	c.wantAllKept()
+}
+
+func TestTheFirstFormatOfALineupIsStillRead(t *testing.T) {
+	data, _ := hex.DecodeString("6b49d200b8260cf700000eb6910a0001fa59bc900002")
+	if l := parseLineup(data); l.era != 1800000000 || len(l.generations) != 3 || l.generations[nameTag("log-3")] != 2 {
+		t.Errorf("got %+v", l)
+	}
+	if l := parseLineup(data[:len(data)-1]); l.era != 0 || len(l.generations) != 0 {
+		t.Errorf("one that is cut short gives %+v", l)
+	}
+}
