@@ -50,4 +50,4 @@ An old ledger replica still believes a lagging deputy, and its peers believe its
 
 ## Left
 
-Replicas that are cut off as a majority, keep their leader, and are replaced by a restore elsewhere stay confirmed until their next election. A mirror that has seen more takes no word of theirs, and they can make nothing fresh.
+Replicas that are cut off as a majority, keep their leader, and are replaced by a restore elsewhere stay confirmed until [the witnesses refuse them](bugs/replaced-log-returns-and-forks.md), so for as long as they reach none. A mirror that has seen more takes no word of theirs, and they can make nothing fresh.
