@@ -85,8 +85,10 @@ type views struct {
 	now func() time.Time
 }
 
-// Stands implements front.Views.
-func (v views) Stands(size uint64) bool { return stands(v.Latest(), size, v.now()) }
+// Stands implements front.Views. A slow clock, or fast witnesses, make cosignatures look younger than they are, so the mirror's own count must agree.
+func (v views) Stands(size uint64) bool {
+	return v.VouchedWithin(timing.GuardAge) && stands(v.Latest(), size, v.now())
+}
 
 func stands(s *view.Snapshot, size uint64, now time.Time) bool {
 	return s != nil && s.CosignedWithin(timing.GuardAge, now) && !s.WithdrawnSince(size)

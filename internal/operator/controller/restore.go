@@ -29,7 +29,7 @@ type Restored struct {
 
 // Restore fills one replica's empty data folder from the archive in dir, and from the witnesses.
 func Restore(ctx context.Context, cfg Config, dir string, env serve.Env) (r Restored, err error) {
-	archive, err := log.OpenArchive(dir)
+	archive, err := log.OpenArchiveToRestore(dir)
 	if err != nil {
 		return r, err
 	}
@@ -40,7 +40,9 @@ func Restore(ctx context.Context, cfg Config, dir string, env serve.Env) (r Rest
 			return r, err
 		}
 		err = errors.Join(to.store(d, api.Checked(f, d)), f.Close())
-		if err != nil {
+		if errors.Is(err, api.ErrDigest) {
+			env.Log.Warn("a binary in the archive is damaged, and counts as missing", "file", f.Name())
+		} else if err != nil {
 			return r, fmt.Errorf("%s: %w", f.Name(), err)
 		}
 	}
