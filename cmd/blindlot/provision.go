@@ -163,5 +163,10 @@ func runProvision(fs *flag.FlagSet, args []string, oneParty bool, step func(prov
 	if err != nil {
 		return err
 	}
+	if party == "" || provision.Party(party) == provision.Operator {
+		if err := checkLogNames(context.Background(), folder, t); err != nil {
+			return err
+		}
+	}
 	return step(folder, t, provision.Party(party))
 }
