@@ -53,7 +53,7 @@ func newestSnapshot(ctx context.Context, configFile string) (*view.Snapshot, err
 	if err != nil {
 		return nil, err
 	}
-	if !s.CosignedWithin(s.Root().ManifestAge(), time.Now()) {
+	if !mirror.QuorumWithin(s, s.Root().ManifestAge(), time.Now()) {
 		return nil, fmt.Errorf("the relays' newest checkpoint was cosigned at %s: check the log, and this machine's clock", s.Time().UTC().Format(time.RFC3339))
 	}
 	return s, nil

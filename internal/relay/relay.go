@@ -91,7 +91,7 @@ func (v views) Stands(size uint64) bool {
 }
 
 func stands(s *view.Snapshot, size uint64, now time.Time) bool {
-	return s != nil && s.CosignedWithin(timing.GuardAge, now) && !s.WithdrawnSince(size)
+	return s != nil && mirror.QuorumWithin(s, timing.GuardAge, now) && !s.WithdrawnSince(size)
 }
 
 type relay struct {

@@ -8,4 +8,4 @@
 
 **Fix.** It counts the fresh ones against the quorum, as phones do.
 
-**Tests.** `view.TestAServerNeedsOnlyAQuorumOfTheWitnessesClocks`.
+**Tests.** `mirror.TestAServerNeedsOnlyAQuorumOfTheWitnessesClocks`.

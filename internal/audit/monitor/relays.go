@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"larchmere.example/blindlot/internal/server/dial"
 	"larchmere.example/blindlot/internal/server/mirror"
 	"larchmere.example/blindlot/internal/server/patient"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
@@ -39,6 +40,7 @@ func NewClient(root *trustroot.Root) *http.Client {
 	return &http.Client{
 		Transport: patient.Transport{Transport: &http.Transport{
 			TLSClientConfig:     &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: root.CertPool()},
+			DialContext:         dial.Context,
 			MaxIdleConnsPerHost: tiles.Parallel, IdleConnTimeout: time.Minute,
 		}},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },

@@ -12,6 +12,7 @@ import (
 	"larchmere.example/blindlot/internal/base/durable"
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/server/mirror"
 	"larchmere.example/blindlot/internal/verify/attest"
 )
 
@@ -54,7 +55,7 @@ func (p *Platform) recallOrders(ctx context.Context, current func() bool, revoke
 // current reports whether a phone would take the platform's copy of the log. A revocation can hide from both for as long.
 func (p *Platform) current() bool {
 	latest := p.mirror.Latest()
-	return latest != nil && latest.CosignedWithin(latest.Root().ManifestAge(), p.env.Now())
+	return latest != nil && mirror.QuorumWithin(latest, latest.Root().ManifestAge(), p.env.Now())
 }
 
 // noOrders are a platform's until it has any. They are never changed.

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"larchmere.example/blindlot/internal/verify/view"
 )
 
 // maxUnconfirmed is longer than any election of the log, and than a sparing mirror's wait between two polls.
@@ -21,6 +23,18 @@ func (m *Mirror) health() error {
 		return fmt.Errorf("the manifest has expired: it was cosigned %v ago", age.Round(time.Second))
 	}
 	return nil
+}
+
+// QuorumWithin is Snapshot.CosignedWithin for a snapshot that view.Follow made. That keeps every good cosignature,
+// also those of witnesses whose clocks are wrong, so only a quorum of them need be from the last maxAge.
+func QuorumWithin(s *view.Snapshot, maxAge time.Duration, now time.Time) bool {
+	fresh := 0
+	for _, c := range s.Checkpoint().Cosignatures {
+		if age := now.Sub(time.Unix(c.Time, 0)); -view.ClockSlack <= age && age <= maxAge {
+			fresh++
+		}
+	}
+	return fresh >= max(s.Root().WitnessQuorum, 1)
 }
 
 // Confirmed fails once the mirror has long been out of touch with the log. It is a condition of

@@ -61,15 +61,13 @@ func (s span) check(maxAge time.Duration, now time.Time) *Refusal {
 	return nil
 }
 
-func isFresh(unix int64, maxAge time.Duration, now time.Time) bool {
-	age := now.Sub(time.Unix(unix, 0))
-	return -ClockSlack <= age && age <= maxAge
-}
-
 // freshQuorum finds a quorum of cosignatures that pass span.check.
 func freshQuorum(root *trustroot.Root, c checkpoint.Cosigned, maxAge time.Duration, now time.Time) (span, *Refusal) {
 	q := max(root.WitnessQuorum, 1)
-	fresh := goodCosignatures(root, c, q, func(unix int64) bool { return isFresh(unix, maxAge, now) })
+	fresh := goodCosignatures(root, c, q, func(unix int64) bool {
+		age := now.Sub(time.Unix(unix, 0))
+		return -ClockSlack <= age && age <= maxAge
+	})
 	if len(fresh) == q {
 		return spanOf(fresh), nil
 	}

@@ -19,8 +19,6 @@ type Snapshot struct {
 	checkpoint checkpoint.Cosigned
 	manifest   *manifest.Manifest
 	times      span
-	// anyAge holds a server's good cosignatures, some of which may be by a wrong clock. A phone checks only a fresh quorum, and keeps none here.
-	anyAge []checkpoint.Cosignature
 	// earlier are the roots that were followed to reach root.
 	earlier []*trustroot.Root
 }
@@ -42,11 +40,7 @@ func (s *Snapshot) Time() time.Time { return s.times.median }
 
 // CosignedWithin reports whether a quorum of witnesses cosigned s in the last maxAge.
 func (s *Snapshot) CosignedWithin(maxAge time.Duration, now time.Time) bool {
-	if s.times.check(maxAge, now) == nil {
-		return true
-	}
-	stale := func(c checkpoint.Cosignature) bool { return !isFresh(c.Time, maxAge, now) }
-	return len(slices.DeleteFunc(slices.Clone(s.anyAge), stale)) >= max(s.root.WitnessQuorum, 1)
+	return s.times.check(maxAge, now) == nil
 }
 
 // WithdrawnSince reports whether a release has been revoked, or a seat retired,
@@ -85,7 +79,7 @@ func quorumOfAnyAge(s *Snapshot) *Refusal {
 	if len(good) < max(s.root.WitnessQuorum, 1) {
 		return refuse(NoQuorum, "the checkpoint has cosignatures from %d of the %d witnesses that it needs", len(good), s.root.WitnessQuorum)
 	}
-	s.checkpoint.Cosignatures, s.anyAge, s.times = good, good, spanOf(good)
+	s.checkpoint.Cosignatures, s.times = good, spanOf(good)
 	return nil
 }
 

@@ -1,9 +1,10 @@
-package view_test
+package mirror_test
 
 import (
 	"testing"
 	"time"
 
+	"larchmere.example/blindlot/internal/server/mirror"
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/view"
@@ -17,7 +18,7 @@ func TestAServerNeedsOnlyAQuorumOfTheWitnessesClocks(t *testing.T) {
 		for i, want := range []bool{true, true, false} {
 			v.Checkpoint.Cosignatures[i] = fleet.Log.Witnesses[i].Cosign(v.Checkpoint.Text(fleet.Log.Origin), at.Add(off))
 			s, err := view.Follow(fleet.Root, checkpoint.Cosigned{}, v)
-			if err != nil || s.CosignedWithin(25*time.Second, at) != want {
+			if err != nil || mirror.QuorumWithin(s, 25*time.Second, at) != want {
 				t.Errorf("with %d clocks of 7 off by %v, fresh should be %v: %v", i+1, off, want, err)
 			}
 		}
