@@ -40,4 +40,4 @@ Those are the cases that the node's check takes, with up to five properties, whi
 
 - An object with no `additionalProperties` may now get properties of the model's own, and a schema with no `type` a value of any type. A model that means 2.5 for an integer is `rejected`, where it was made to write 2 or 25.
 - With the templates that are left to the server, nothing leads a model to a tool's schema. That server's grammar still forbids `\/`, and its parsers of tags may trim a text.
-- A constrained request on a template with reasoning takes one more `/apply-template`. A node's start takes a few short answers more.
+- Making the grammar of a schema of 1.5 KB takes 3 ms. A constrained request on a template with reasoning takes one more `/apply-template`. A node's start takes a few short answers more.

@@ -149,3 +149,12 @@ func TestANumberThatATemplateWouldRoundIsQuoted(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func BenchmarkGrammar(b *testing.B) {
+	schema, _ := schematest.Generator{Rand: rand.New(rand.NewPCG(3, 1))}.Example()
+	for b.Loop() {
+		g := NewGrammar()
+		g.Root(g.Value(chat.Schema(schema)))
+	}
+	b.ReportMetric(float64(len(schema)), "schema-bytes")
+}
