@@ -128,8 +128,11 @@ func TestLlamaLetsAModelWriteEachValidValueUnchanged(t *testing.T) {
 		schemas, values = append(schemas, s), append(values, value)
 		plain, withTags, withIDs = append(plain, value, asCall(value)), append(withTags, asTags(value)), append(withIDs, withID(value))
 	}
-	inJSON, tagged := speakerOf(t, templateWith(jsonCall, ""), plain), speakerOf(t, templateWith(taggedCall, ""), withTags)
-	byServer := speakerOf(t, templateWith(callWithID, ""), withIDs)
+	// The prompt shows only a tool's name, since the largest schemas would fill the context.
+	brief := func(call string) string {
+		return strings.Replace(templateWith(call, ""), "t | tojson", "t.function.name", 1)
+	}
+	inJSON, tagged, byServer := speakerOf(t, brief(jsonCall), plain), speakerOf(t, brief(taggedCall), withTags), speakerOf(t, brief(callWithID), withIDs)
 	for seed, value := range values {
 		for _, field := range []string{`"json_schema":` + schemas[seed], `"response_format":{"type":"json_object"}`} {
 			if got, err := inJSON.means(t, field, value); err != nil || got.Text() != value {
