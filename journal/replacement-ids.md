@@ -28,3 +28,4 @@ Replicas now store what spenders have seen. [That was dropped once](bugs/replace
 
 - That a replacement of the last release should take a fixed ID. The upgrade alone then changed the journal, and an independent test, by a model, found that such a shard could not go back. It now has none, and gives way to a twin.
 - That 300 random schedules with twins would find the double accept under the old rules. They did not, so a scripted schedule plays it.
+- That a voter should greet each new machine at once. A greeting tells a starting replica that it is not alone, so the replacement waited for spenders. The same test saw that by reading. A voter now greets only a machine that is sound and has not announced itself.

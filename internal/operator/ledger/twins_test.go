@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/operator/ledger"
@@ -106,4 +107,20 @@ func TestASpenderHangsUpOnReplicasThatItsFolderHasReplaced(t *testing.T) {
 	replaced := mtls.Removed{{Role: mtls.Ledger, Name: r.replicas[0].Config.Name}: 1, {Role: mtls.Ledger, Name: r.replicas[1].Config.Name}: 1}
 	r.must(os.WriteFile(string(files.Authorities[0].Cert), slices.Concat(r.party.CertPEM, replaced.PEM()), 0o600))
 	r.eventually("lost its quorum", func() bool { return !r.gateway.Reachable() })
+}
+
+func TestAReplacementThatStartsAloneWaitsForNoSpender(t *testing.T) {
+	r := start(t, 1)
+	r.spend(first, 1)
+	r.gateway.Close()
+	b := r.replicas[1]
+	b.Stop()
+	next, slow := r.successor(b, 1, 111), r.valve(r.replicas[2].Config.Listen)
+	next.Config.Shard.Replicas = slices.Clone(b.Config.Shard.Replicas)
+	next.Config.Shard.Replicas[2].Addr = slow.addr
+	slow.Lock()
+	next.Start()
+	time.Sleep(time.Second) // in which its peers poll it
+	slow.Unlock()
+	next.Await()
 }

@@ -148,6 +148,8 @@ func (r *Replica) Receive(from int, reply *Reply) Progress {
 	}
 	switch {
 	case r.voting:
+		// A machine that was voting before this run learned of it will not announce itself again.
+		p.skipped = r.runs[from] == 0 && reply.Health == Sound
 		return p.trail(reply, r.config.Lag)
 	case reply.Run != p.run:
 		// The peer restarted, perhaps without what we were promised.

@@ -36,7 +36,7 @@ func (r *Replica) learn(i int, m Machine) {
 	}
 	r.state.Machines[i], r.dirty = m, true
 	if i != r.config.Index {
-		r.runs[i], r.peers[i] = 0, peer{skipped: r.voting}
+		r.runs[i], r.peers[i] = 0, peer{}
 	}
 	// The mark is the new machine's now, and this one must not move it.
 	r.voting = r.voting && !r.Superseded()

@@ -259,7 +259,7 @@ func (w *world) noteDoubt() {
 	}
 	w.mayVoid = w.mayVoid || len(damaged) >= w.shape.Quorum()
 	if len(damaged) >= 2 {
-		w.doubtful = w.issuing
+		w.doubtful = max(w.doubtful, w.issuing)
 	}
 }
 
