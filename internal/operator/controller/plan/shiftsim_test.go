@@ -22,7 +22,7 @@ var days = flag.Int("shift-schedules", 60, "how many schedules TestPoolsAndShift
 
 // TestPoolsAndShiftsUnderRandomOrders gives orders at any hour, restores the log, and holds the planner to five statements:
 //
-//  1. Once a rollout is done, no seat is listed on another release, unless it was excepted or is named as failed.
+//  1. Once a rollout is done, no seat is listed on another release, unless it was excepted, is named as failed, or is named as behind while its machine is silent.
 //  2. No order that keeps the floor leaves any shift under its own.
 //  3. A restore changes no order, and nor does repeating one.
 //  4. A release that no seat has proved runs on no more seats than its trial allows, whatever else is down.
@@ -247,7 +247,8 @@ func (s *shiftSim) checkRollouts(before *Fleet) {
 		}
 		for _, seat := range part.numbers {
 			state, release := s.manifest.Seat(seat)
-			if p.Phase == api.Done && state != manifest.Out && release != p.Release && !slices.Contains(slices.Concat(p.Except, p.Failed), seat) {
+			named := slices.Contains(slices.Concat(p.Except, p.Failed), seat) || s.dead.Has(seat) && slices.Contains(p.Behind, seat)
+			if p.Phase == api.Done && state != manifest.Out && release != p.Release && !named {
 				s.fail("the rollout is done, and seat %d is listed on %.1s", seat, release[:])
 			}
 			if s.nodes[seat].Running == s.bad && !s.dead.Has(seat) {
