@@ -10,7 +10,9 @@ A second replica's power cut then stopped the log, and 687 calls failed as `stal
 **Fix.** `Write` first compares the file's size with what it wrote. If they differ the replica stops, and starts again as the old or empty disk that it is.
 Counting such records as damage was weighed and dropped: the replica would still have acknowledged changes that it could not read back.
 
-**What is left.** The file can shrink between that check and the write, and one that is already in this state must be removed by hand. Neither has a test.
+**What is left.** A file that is already in this state must be removed by hand.
+
+**Later.** The file could still shrink between that check and the write. A record is now written at its own offset, so the gap reads as zeros, and the file opens as an old disk: `wal.TestAFileThatShrinksDuringAWriteOpensAgain`.
 
 **Test.** `wal.TestAFileThatGoesBackWhileOpenTakesNoWriteAndOpensAgain`.
 

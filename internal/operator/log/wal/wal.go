@@ -111,7 +111,7 @@ func (w *File) Write(change consensus.Disk) error {
 		w.Grown, w.OtherSize = 0, false
 		return w.replace(appendRecord(appendRecord(nil, w.header), marshalChange(change, w.replicas)))
 	}
-	// A record behind a gap could never be read back, and would keep the file from opening as an old disk.
+	// A record behind a gap could never be read back.
 	info, err := w.f.Stat()
 	if err != nil {
 		return err
@@ -119,7 +119,12 @@ func (w *File) Write(change consensus.Disk) error {
 	if info.Size() != int64(w.size) {
 		return fmt.Errorf("%s has %d bytes, and not the %d that were written", w.path, info.Size(), w.size)
 	}
-	n, err := w.f.Write(appendRecord(nil, marshalChange(change, w.replicas)))
+	return w.append(change)
+}
+
+// append writes where the file should end. If it has shrunk since, that leaves zeros, which end it as any corrupt record does.
+func (w *File) append(change consensus.Disk) error {
+	n, err := w.f.WriteAt(appendRecord(nil, marshalChange(change, w.replicas)), int64(w.size))
 	w.size += n
 	if w.Grown += n; err != nil {
 		return err
@@ -132,7 +137,7 @@ func (w *File) replace(data []byte) (err error) {
 		return err
 	}
 	w.size = len(data)
-	w.f, err = os.OpenFile(w.path, os.O_WRONLY|os.O_APPEND, 0)
+	w.f, err = os.OpenFile(w.path, os.O_WRONLY, 0)
 	return err
 }
 

@@ -165,3 +165,21 @@ func TestFiveReplicasKeepAllGenerations(t *testing.T) {
 		t.Errorf("afterwards got %+v, %v", got.Promise, err)
 	}
 }
+
+// The file is emptied after Write has checked its size.
+func TestAFileThatShrinksDuringAWriteOpensAgain(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "raft")
+	file, _ := sample(t)
+	os.WriteFile(path, file, 0o600)
+	for run := range 2 {
+		w, _, err := Open(path, "owner", 3)
+		if err == nil && run == 0 {
+			os.Truncate(path, 0)
+			err = w.append(change(3, 4, "c"))
+		}
+		if err != nil {
+			t.Fatalf("run %d: %v", run, err)
+		}
+		w.Close()
+	}
+}
