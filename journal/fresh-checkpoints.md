@@ -3,7 +3,7 @@
 A replica with a leader called itself live, a deputy was current for 15 s, and `Mirror.Refresh` passed either word on. Several callers took that for proof
 that no later manifest existed. [A shard then accepted tokens twice](bugs/void-by-stale-manifest.md), and [a revoked release came back](bugs/stale-log-says-live.md).
 
-There are now two words, and both come from the witnesses, without clocks.
+There are now two words, and both go back to the witnesses, without clocks.
 
 | Word | Means | Proof |
 |---|---|---|
@@ -31,6 +31,8 @@ The scripts of the two bugs run the first three rows whole.
 
 - **"Stale until the leader has published in its own term."** A sound log that restarts with three witnesses of seven down could then not be archived, and every server would turn unready.
   But four witnesses that have seen nothing later leave only three for a later quorum of five, or four with one liar. So the leader then commits its checkpoint again, unchanged.
+- **"Only witnesses can confirm."** An independent test, by a model, then restarted the replicas in turn while an entry waited for its quorum. The four witnesses in reach had seen that entry, so they proved nothing, and every gateway turned unready.
+  A leader now also confirms if all replicas but one were confirmed earlier in their present runs (`TestALogStaysConfirmedWithoutWitnessesWhileReplicasRestartInTurn`). A majority would not do among five, where two empty disks and two lagging replicas can elect.
 - **A query on `/log/checkpoint`.** A server of `dd575e06` would ignore it, and answer at once. The fresh checkpoint has a path of its own.
 - **Any replica asks the witnesses by itself.** While entries follow one another closely, the witnesses are always ahead of the published checkpoint. The leader's own rounds have no such gap.
 
@@ -43,7 +45,7 @@ An old ledger replica still believes a lagging deputy, and its peers believe its
 ## Costs
 
 - After an election, replicas are stale and unready for two more round trips to the witnesses, and half a second more if one hangs.
-- After an election with fewer than four witnesses of seven in reach, they stay so. `log archive --once` fails, and gateways and issuers turn unready after a minute. In one such run of 100 s, 20 of 20 questions were answered.
+- They stay so if two replicas were down together, while there is no quorum of witnesses, and fewer than four of seven can say that they have seen nothing later. `log archive --once` fails, and gateways and issuers turn unready after a minute. In one such run of 100 s, 20 of 20 questions were answered.
 - A shard that is new or must void does not vote while there is no quorum of witnesses. It costs them one request each for a new shard and two for a void, for each replica whose calls do not fall together with another's.
 - While the log is down, a token of a retired key gets `unavailable` in place of `token-expired`.
 - Nothing on a question's path changed.

@@ -13,4 +13,4 @@ A sibling, found by reading: a gateway that had missed a rotation called a good 
 
 **Tests.** `log.TestAReclaimingLogCallsNothingCurrent`, `TestARestoredLogCallsNothingCurrent`, `TestFourWitnessesOfSevenConfirmASoundLogAndThreeDoNot`, `mirror.TestASmallerCheckpointConfirmsNoView`, `gateway.TestADeputysWordDoesNotShowThatAKeyIsRetired`.
 
-**Costs.** A sound log that elects a leader while most witnesses are out of reach is stale and unready until they return.
+**Costs.** A sound log of which two replicas restart together, while there is no quorum of witnesses, may be stale and unready until they return.

@@ -142,6 +142,23 @@ func TestFourWitnessesOfSevenConfirmASoundLogAndThreeDoNot(t *testing.T) {
 	}
 }
 
+func TestALogStaysConfirmedWithoutWitnessesWhileReplicasRestartInTurn(t *testing.T) {
+	var down keeperOutage
+	c, _ := startWithKeepers(t, down.front)
+	c.add(3)
+	c.awaitLive()
+	down.Store(5)
+	for i := range 3 {
+		c.stop(i)
+		c.start(i)
+		c.awaitLive()
+	}
+	c.stop(0, 1)
+	c.start(0, 1)
+	eventually(t, "the replica that ran throughout is in a new term", func() bool { return c.status(2).Problem == ErrUnconfirmed.Error() })
+	c.wantUnconfirmed()
+}
+
 // The keepers cosign a second entry, and their replies arrive only after the call. They hear nothing later.
 func TestCosignaturesThatWereAskedForEarlierAreNotFresh(t *testing.T) {
 	var mended atomic.Bool

@@ -47,8 +47,8 @@ func (r *replica) leadWhenElected(ctx context.Context, app App) {
 // lead hosts the App and keeps the log cosigned, once the witnesses have shown that the replicas lack nothing.
 func (l *leadership) lead(ctx context.Context, app App) {
 	reclaim := func(s survey) bool { return l.reclaim(ctx, s, app) }
-	confirmed := sync.OnceFunc(func() { l.restate(ctx) })
-	if !l.settle(ctx) || !l.notary.clears(ctx, l.store, l.view.Load().machine, reclaim, confirmed) {
+	confirm := func(s survey) { l.confirm(ctx, s) }
+	if !l.settle(ctx) || !l.notary.clears(ctx, l.store, l.view.Load().machine, reclaim, confirm) {
 		return
 	}
 	var cosigning sync.WaitGroup
@@ -57,9 +57,33 @@ func (l *leadership) lead(ctx context.Context, app App) {
 	cosigning.Wait()
 }
 
-// restate commits the published checkpoint again, which tells every replica that the witnesses have confirmed it in this term.
-func (l *leadership) restate(ctx context.Context) {
-	_ = l.commit(ctx, l.term, checkpointCommand(l.view.Load().checkpoint)) // it fails only when the leadership ends
+// confirm commits the published checkpoint again, if the leader can tell without a quorum that there is no later one.
+// Every replica is then confirmed in this term.
+func (l *leadership) confirm(ctx context.Context, s survey) {
+	v := l.view.Load()
+	if v.cosigned > 0 && !v.confirmed() && (s.confirms() || s.count(pending, parts, claimsMore) == 0 && l.lostNothing(ctx)) {
+		_ = l.commit(ctx, l.term, checkpointCommand(v.checkpoint)) // it fails only when the leadership ends
+	}
+}
+
+// lostNothing reports whether at most one replica has restarted since it was confirmed. The recovery rule bears one damaged disk.
+func (l *leadership) lostNothing(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, surveyStragglers)
+	defer cancel()
+	var doubtful atomic.Int64
+	if !l.view.Load().wasConfirmed {
+		doubtful.Add(1)
+	}
+	var asking sync.WaitGroup
+	for _, peer := range l.links {
+		asking.Go(func() {
+			if s, _ := peer.standing(ctx, false); !s.WasConfirmed { // as is one that does not answer
+				doubtful.Add(1)
+			}
+		})
+	}
+	asking.Wait()
+	return doubtful.Load() <= 1
 }
 
 // settle waits until all that was ever proposed is applied or lost for good.

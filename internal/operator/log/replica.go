@@ -69,11 +69,13 @@ type view struct {
 	machine
 	consensus.Status
 	applied, checkpointTerm uint64
-	changed                 chan struct{} // closed when there is a newer view
+	// wasConfirmed says that this run has been current and confirmed, in some term. Its disk has not gone back since.
+	wasConfirmed bool
+	changed      chan struct{} // closed when there is a newer view
 }
 
-// confirmed reports whether the witnesses have shown the present leader that no later checkpoint was published.
-// Raft cannot tell that, since most disks may have gone back. No leader commits a checkpoint before it knows.
+// confirmed reports whether the present leader knows that no later checkpoint was published.
+// Raft alone cannot tell that, since most disks may have gone back. No leader commits a checkpoint before it knows.
 func (v *view) confirmed() bool { return v.checkpointTerm == v.Term }
 
 func newReplica(cfg Config, env serve.Env, id *mtls.Identity, file *wal.File, disk consensus.Disk) (*replica, error) {
@@ -199,7 +201,9 @@ func (r *replica) drain() error {
 	if old.Outdated != status.Outdated && status.Outdated != 0 {
 		r.env.Log.Error("ignoring a peer whose restore is older than this log: empty its data folder", "peer", r.name(status.Outdated))
 	}
-	r.view.Store(&view{machine: r.machine, Status: status, applied: r.applied, checkpointTerm: r.checkpointTerm, changed: make(chan struct{})})
+	next := &view{machine: r.machine, Status: status, applied: r.applied, checkpointTerm: r.checkpointTerm, changed: make(chan struct{})}
+	next.wasConfirmed = next.Current && (old.wasConfirmed || next.confirmed())
+	r.view.Store(next)
 	close(old.changed)
 	return nil
 }

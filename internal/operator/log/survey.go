@@ -67,8 +67,8 @@ func (s survey) confirms() bool {
 
 // clears reports whether m's tree may be signed. It waits until a quorum of witnesses has seen nothing that the tree lacks.
 // If any has, it calls reclaim first, and again now and then, and gives up once that returns true.
-// If it has to wait, it calls confirmed now and then, provided that the survey confirms the published checkpoint.
-func (n *notary) clears(ctx context.Context, store *merkle.Store, m machine, reclaim func(survey) bool, confirmed func()) bool {
+// If it has to wait, it shows waiting the survey now and then.
+func (n *notary) clears(ctx context.Context, store *merkle.Store, m machine, reclaim func(survey) bool, waiting func(survey)) bool {
 	published, err := store.Prefix(ctx, m.tree, m.cosigned)
 	for ; err != nil; published, err = store.Prefix(ctx, m.tree, m.cosigned) { // a peer has yet to mend a tile
 		if sleep.For(ctx, maxWitnessRetry) != nil {
@@ -109,8 +109,8 @@ func (n *notary) clears(ctx context.Context, store *merkle.Store, m machine, rec
 		case a := <-answers:
 			s.stances[a.witness] = a.stance
 		case <-again:
-			if s.confirms() {
-				confirmed()
+			if stragglers == nil {
+				waiting(s)
 			}
 			if stragglers == nil && s.count(parts, claimsMore) > 0 {
 				if reclaim(s) {

@@ -53,7 +53,7 @@ func (t *trials) cosigners(running context.Context, n *notary, store *merkle.Sto
 func (n *notary) try(ctx context.Context, store *merkle.Store, m machine) (cosigners []int) {
 	surveying, cancel := context.WithTimeout(ctx, witnessTimeout)
 	defer cancel()
-	if m.cosigned < m.tree.Size() && !n.clears(surveying, store, m, func(survey) bool { return true }, func() {}) {
+	if m.cosigned < m.tree.Size() && !n.clears(surveying, store, m, func(survey) bool { return true }, func(survey) {}) {
 		return nil
 	}
 	asking, cancel := context.WithTimeout(ctx, witnessTimeout)

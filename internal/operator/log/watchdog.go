@@ -90,6 +90,8 @@ type standing struct {
 	Cosigners []int `json:"cosigners,omitempty"`
 	// Empty says that it has applied no entry, and so has nothing to ask the witnesses about.
 	Empty bool `json:"empty,omitempty"`
+	// WasConfirmed is its view's.
+	WasConfirmed bool `json:"was_confirmed,omitempty"`
 	// Misfit is what a leader last gave as the query "misfit".
 	Misfit string `json:"misfit,omitempty"`
 }
@@ -125,7 +127,7 @@ func (r *replica) serveStanding(running context.Context, w http.ResponseWriter, 
 	if query := req.URL.Query(); query.Has("misfit") {
 		r.vitals.misfit.Store(new(query.Get("misfit")))
 	}
-	s.Signing, s.Misfit = r.signing(n), *r.vitals.misfit.Load()
+	s.Signing, s.Misfit, s.WasConfirmed = r.signing(n), *r.vitals.misfit.Load(), r.view.Load().wasConfirmed
 	if m := r.view.Load().machine; req.URL.Query().Has("witnesses") {
 		if s.Empty = m.tree.Size() == 0; !s.Empty {
 			s.Cosigners = r.trials.cosigners(running, n, r.store, m)
