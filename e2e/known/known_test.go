@@ -14,7 +14,8 @@ import (
 
 var play = flag.Bool("play", false, "run the scripts, which need Linux, root and Python")
 
-const scriptTime = 5 * time.Minute
+// The scripts of stranded chats wait over ten minutes, and some wait for their minute of the hour.
+const scriptTime = 45 * time.Minute
 
 // Some bugs show only by chance, so a script that passes is reported and fails nothing.
 func TestKnownIssues(t *testing.T) {
