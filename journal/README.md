@@ -44,6 +44,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [sleep](sleep.md): An answer that outlasts its app's sleep
 - [windows](windows.md): The client on Windows
 - [python](python.md): The client inside a Python app
+- [sdks-that-lose-errors](sdks-that-lose-errors.md): Making OpenAI's SDK for JavaScript throw, with no change to the app
 
 ## A question's path
 
@@ -88,6 +89,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [quota](quota.md): A daily quota with no counter
 - [whole-quota](whole-quota.md): A quota of 50 gives 50 questions
 - [providers](providers.md): Real providers' JWTs and key sets
+- [own-grammar](own-grammar.md): The node's own grammar
 
 ## The ledger and the log
 
@@ -106,6 +108,10 @@ So are its paths and the names of its tests: older entries come from before the 
 - [witness-deposits](witness-deposits.md): A cosignature outlives its witness's disk
 - [monitor](monitor.md): What a monitor calls an alert
 - [monitor-alerts](monitor-alerts.md): What the monitor takes for a rollout, and when it stops saying that all is well
+- [exact-quota](exact-quota.md): An exact quota
+- [fresh-checkpoints](fresh-checkpoints.md): Who may say that nothing later exists
+- [reading-the-models-text](reading-the-models-text.md): The node, not llama.cpp, looks for stop strings and reasoning
+- [replacement-ids](replacement-ids.md): A replacement has a random ID
 
 ## Running a fleet
 
@@ -139,6 +145,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [schemas-on-the-node](schemas-on-the-node.md): Schemas are the node's business
 - [known-model-servers](known-model-servers.md): Which model servers a node serves
 - [checked-answers](checked-answers.md): Every finished answer meets its schema
+- [logged-orders](logged-orders.md): Logging every order, and planning both shifts
 
 ## Checking and measuring
 
@@ -183,3 +190,4 @@ So are its paths and the names of its tests: older entries come from before the 
 - [replaced-workloads](replaced-workloads.md): Two failed workloads, and whether they were wrong
 - [hostile-at-scale](hostile-at-scale.md): The hostile workload on 2,000 nodes
 - [first-fault-runs](first-fault-runs.md): The first fault runs
+- [restored-tests](restored-tests.md): Putting eased tests back

@@ -25,7 +25,9 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [blame-for-a-crash](blame-for-a-crash.md): A crash was blamed on innocent questions
 - [blip-halts-sound-rollout](blip-halts-sound-rollout.md): A cut of 4 s at one machine halted a sound rollout
 - [busy-issuer-forgets-credit](busy-issuer-forgets-credit.md): A busy issuer forgot an account's credit
+- [call-name-holds-control-token](call-name-holds-control-token.md): A call's or tool's name was read as control tokens
 - [canary-becomes-current](canary-becomes-current.md): A trial on one seat became the fleet's release
+- [canary-pages-while-all-is-answered](canary-pages-while-all-is-answered.md): `CanaryUnanswered` fired while every question was answered
 - [cancel-overtakes-question](cancel-overtakes-question.md): A cancel that overtook its question was forgotten
 - [cancelled-chat-leaves-guard](cancelled-chat-leaves-guard.md): A chat that was given up left the cache's guard too early
 - [catching-up-seat-marked-restarting](catching-up-seat-marked-restarting.md): A dead seat that was owed a release was marked as restarting for good
@@ -49,6 +51,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [cut-answer-frees-reworded-turn](cut-answer-frees-reworded-turn.md): A cut answer freed a draw for an app that sends only the last answer
 - [cut-answer-passes-for-whole](cut-answer-passes-for-whole.md): A cut answer passed for a whole one
 - [cut-jpeg-passes-for-whole](cut-jpeg-passes-for-whole.md): A cut JPEG passed for a whole one
+- [cut-off-issuer-misses-midnight](cut-off-issuer-misses-midnight.md): An issuer that had missed midnight said that the new quota was used up
 - [cut-off-platform-starts-revoked-release](cut-off-platform-starts-revoked-release.md): A platform that was cut off started a revoked release
 - [cut-tool-call](cut-tool-call.md): A cut tool call passed for a finished one
 - [damaged-disks-renew-a-quota](damaged-disks-renew-a-quota.md): Two damaged ledger disks renew an account's quota
@@ -56,6 +59,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [damaged-proof-stays-evidence](damaged-proof-stays-evidence.md): A damaged proof stayed as evidence against an honest log
 - [dead-branch-holds-reclaim](dead-branch-holds-reclaim.md): A leader offered a dead branch for ever
 - [dead-branch-no-shorter-strands-witness](dead-branch-no-shorter-strands-witness.md): A dead branch that the log has not outgrown strands a witness that restarts
+- [dead-nameserver-freezes-provider-keys](dead-nameserver-freezes-provider-keys.md): One dead nameserver kept an issuer from reading the provider's keys
 - [dead-tunnels-hold-a-question](dead-tunnels-hold-a-question.md): Connections that led nowhere held a question for 4 s
 - [dead-wallet-fails-questions](dead-wallet-fails-questions.md): A wallet of dead tokens failed question after question
 - [deep-queue-aborts-upload](deep-queue-aborts-upload.md): Hedges put out the upload that a relay was taking
@@ -67,6 +71,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [disclaimer-attracts-chats](disclaimer-attracts-chats.md): A seat that began with the app's disclaimer attracted other chats
 - [documents-reach-node](documents-reach-node.md): Documents and unknown files reached the node whole
 - [done-rollout-names-no-dead-seat](done-rollout-names-no-dead-seat.md): A rollout that was done did not name every seat that it had left
+- [doubt-was-quota-exceeded](doubt-was-quota-exceeded.md): An account with quota left was told that it had none
 - [earlier-calls-numbers-rounded](earlier-calls-numbers-rounded.md): Numbers in earlier calls reached the model rounded
 - [early-photo-fails-question](early-photo-fails-question.md): An early photo made questions fail
 - [early-photo-restarts-at-20-s](early-photo-restarts-at-20-s.md): An early photo's upload started again at 20 s
@@ -80,7 +85,9 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [empty-peer-claims-witnesses](empty-peer-claims-witnesses.md): A follower that was behind claimed that the witnesses cosigned for it
 - [enum-hangs-node](enum-hangs-node.md): A large enum in a union hangs a node
 - [estimated-counts-refuse-chats](estimated-counts-refuse-chats.md): A server that estimated its counts had plain chats refused
+- [evening-halts-sound-rollout](evening-halts-sound-rollout.md): Stopping machines in the evening halted a sound rollout
 - [excepted-rollback-leaves-no-way-back](excepted-rollback-leaves-no-way-back.md): A rollback that excepted every seat left no way back
+- [expression-unchecked-beside-stop](expression-unchecked-beside-stop.md): An answer to a pattern went unchecked beside `stop` or reasoning
 - [failed-reclaim-splits-witnesses](failed-reclaim-splits-witnesses.md): A reclaim that failed once was followed by a fork
 - [failed-reclaim-stalls-leader](failed-reclaim-stalls-leader.md): A reclaim that failed once stalled the log until its leader restarted
 - [failed-seat-sent-back-at-every-step](failed-seat-sent-back-at-every-step.md): A failed seat was sent back ten times a second
@@ -108,6 +115,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [full-disk-burns-quota](full-disk-burns-quota.md): A full disk burnt the day's quota
 - [full-disk-halts-rollout](full-disk-halts-rollout.md): One platform's full disk halted a sound rollout
 - [full-witness-stays-ready](full-witness-stays-ready.md): A witness with a full disk said ready
+- [function-result-goes-to-wrong-call](function-result-goes-to-wrong-call.md): A `function` message was given to the last call, whatever it named
 - [functions-unseen](functions-unseen.md): The model never saw `functions`
 - [gateway-passes-to-revoked-release](gateway-passes-to-revoked-release.md): Gateways passed questions to a revoked release
 - [gateway-sends-phone-to-issuer](gateway-sends-phone-to-issuer.md): Any gateway could send a phone to an issuer
@@ -115,6 +123,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [gateway-without-nodes](gateway-without-nodes.md): A gateway that had just lost its nodes cost redraws
 - [gateway-without-nodes-stays-in-use](gateway-without-nodes-stays-in-use.md): A gateway that reached no node stayed in use
 - [gone-phone-keeps-slot](gone-phone-keeps-slot.md): A phone that has gone keeps its slot
+- [grammar-changes-values](grammar-changes-values.md): llama.cpp's grammar changed values, and the result met the schema
 - [grammar-hangs-node](grammar-hangs-node.md): One short grammar ended a node
 - [ground-hides-labels](ground-hides-labels.md): The node painted a chart's labels out
 - [guessed-opening-gets-the-secret](guessed-opening-gets-the-secret.md): A stranger at a shared proxy could confirm a guess at a chat's opening
@@ -133,7 +142,9 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [hedged-upload-shares-its-link](hedged-upload-shares-its-link.md): Two copies of an upload shared the link to their end
 - [hedges-burn-a-token](hedges-burn-a-token.md): A hedge and its first copy burned their token
 - [hedges-keep-relays-behind](hedges-keep-relays-behind.md): Hedges kept overloaded relays behind
+- [heif-keeps-colour-profile](heif-keeps-colour-profile.md): A HEIF or AVIF kept its ICC profile
 - [heif-keeps-thumbnail](heif-keeps-thumbnail.md): A HEIF kept its thumbnails and other pictures
+- [higher-class-gets-less-than-its-quota](higher-class-gets-less-than-its-quota.md): An account that moved to a higher class got less than its quota
 - [hours-denial-wins-draw](hours-denial-wins-draw.md): An hour's denial won a chat a new draw
 - [http-uploads-fill-a-nodes-link](http-uploads-fill-a-nodes-link.md): A flood of uploads over HTTP took four times the memory
 - [hung-disk-keeps-gateway-from-keys](hung-disk-keeps-gateway-from-keys.md): A gateway whose disk hung got no new key or address
@@ -145,6 +156,10 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [integer-or-number-refused](integer-or-number-refused.md): A range of `["integer","number"]` with no integer in it was refused
 - [interrupted-rotation-loses-log-key](interrupted-rotation-loses-log-key.md): After an interrupted `provision rotate`, its own advice deleted the log's key
 - [issuer-clock](issuer-clock.md): One issuer's wrong clock signed users out, and spent tomorrow's quota
+- [issuer-takes-half-a-chain](issuer-takes-half-a-chain.md): An issuer took a renewed certificate that lacked its chain
+- [joined-mp3-loses-its-sound](joined-mp3-loses-its-sound.md): Of two joined MP3 files the model heard only the first
+- [keep-floor-counts-other-shift](keep-floor-counts-other-shift.md): `--keep-floor` counted the seats of another shift
+- [keep-floor-ignores-patch-floor](keep-floor-ignores-patch-floor.md): `--keep-floor` ignored a new patch floor
 - [keep-floor-race](keep-floor-race.md): Two orders with `--keep-floor` took the fleet under its floor
 - [key-rotation-voids-kept-entries](key-rotation-voids-kept-entries.md): A rotation of the log's key voided the entries that witnesses keep
 - [key-set-outage-signs-out](key-set-outage-signs-out.md): An outage of the provider's keys signed good users out
@@ -158,6 +173,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [late-answer-frees-retry](late-answer-frees-retry.md): An answer that came just before the app's limit freed its retry
 - [late-replica-voids-new-epoch](late-replica-voids-new-epoch.md): The slower of two damaged replicas voided the new epoch too
 - [late-spender-ignored](late-spender-ignored.md): A gateway that knew nothing vouched for two old ledger disks
+- [late-spender-recalls-refilled-replica](late-spender-recalls-refilled-replica.md): A late spender made a refilled replica pass for damaged
 - [late-witnesses-ahead-stop-log](late-witnesses-ahead-stop-log.md): Two witnesses on a dead branch stranded each one that restarted
 - [ledger-pause-loses-quota](ledger-pause-loses-quota.md): A pause of the ledger cost an account its quota
 - [ledger-replica-under-a-new-name](ledger-replica-under-a-new-name.md): A ledger replica under a new name never joined, and the next restart stopped its shard
@@ -165,6 +181,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [lent-alert-outlives-retired-trial](lent-alert-outlives-retired-trial.md): `lent-seat` stayed in force after a trial's only seat was retired
 - [light-phone-asks-no-opinion](light-phone-asks-no-opinion.md): The drill's light phone crashed when it had to ask a gateway's opinion
 - [limits-of-a-head](limits-of-a-head.md): Two limits on heads were not kept
+- [line-ends-stop-renewals](line-ends-stop-renewals.md): A `ca.pem` with Windows line ends stopped provisioning
 - [log-outage-needs-two-relays](log-outage-needs-two-relays.md): With the log down, a phone needed two relays
 - [log-pause-in-zone-outage-ends-proxy](log-pause-in-zone-outage-ends-proxy.md): A pause of the log in a zone's outage stopped a proxy
 - [log-restart-with-one-down](log-restart-with-one-down.md): With one of three log replicas dead, a restart of a second stops the log
@@ -175,6 +192,8 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [longer-dead-branch-hides-kept-entries](longer-dead-branch-hides-kept-entries.md): A longer dead branch hid the entries that five witnesses kept
 - [lost-connection-forfeits-the-heir](lost-connection-forfeits-the-heir.md): One lost connection cost a stopping ledger replica its heir
 - [lost-digest-key-bound-for-good](lost-digest-key-bound-for-good.md): A digest key that was lost with the desk stopped all tokens for good
+- [lost-disk-in-log-outage-gets-no-keys](lost-disk-in-log-outage-gets-no-keys.md): A machine that lost its disk while the log was down got no keys
+- [lost-replies-cost-quota](lost-replies-cost-quota.md): Lost replies cost quota
 - [lying-gateway-evicts-survivors](lying-gateway-evicts-survivors.md): With most seats dead, one gateway could evict the survivors
 - [machine-replaced-in-upgrade-accepted](machine-replaced-in-upgrade-accepted.md): A machine that was replaced during an upgrade was still accepted
 - [machines-from-wrong-secrets](machines-from-wrong-secrets.md): `provision machines` handed out retired keys
@@ -189,30 +208,39 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [midnight-empties-status](midnight-empties-status.md): A question at midnight made Status say all day that none was left
 - [mistaken-order-moves-the-way-back](mistaken-order-moves-the-way-back.md): An order that moved no seat sent the next rollback two releases back
 - [monitor-blind-to-held-fleet](monitor-blind-to-held-fleet.md): The monitor excused a fleet that was held at 70%, for as long as the operator liked
+- [monitor-blind-to-night-downgrade](monitor-blind-to-night-downgrade.md): The monitor missed a downgrade of sleeping seats
 - [monitor-drops-ahead-checkpoint](monitor-drops-ahead-checkpoint.md): The monitor called a forked checkpoint `ahead`, and threw it away
 - [monitor-first-run-misses-flapping](monitor-first-run-misses-flapping.md): A new monitor missed a flapping seat
+- [monitor-green-without-the-log](monitor-green-without-the-log.md): The monitor stayed green while the whole log was down
 - [monitor-page-claims-too-much](monitor-page-claims-too-much.md): The monitor's page claimed more than the log shows
 - [monitor-page-misleads](monitor-page-misleads.md): The monitor's page showed rollouts that nobody ordered, and sound witnesses as silent
 - [monitor-passes-over-checkpoints](monitor-passes-over-checkpoints.md): The monitor gave a verdict on checkpoints that it had not judged
 - [monitor-passes-over-unverified-note](monitor-passes-over-unverified-note.md): The monitor passed over a note that it could not verify
 - [monitor-refuses-fork-after-key-rotation](monitor-refuses-fork-after-key-rotation.md): After the log's key was rotated, the monitor refused a proof of a fork
+- [morning-rollback-skips-day-seats](morning-rollback-skips-day-seats.md): A rollback in a change of shift left most seats on the bad release
+- [moved-seats-never-approved](moved-seats-never-approved.md): A small pool could not take a seat from another
 - [mp3-cut-and-tags](mp3-cut-and-tags.md): An MP3 lost the end of its sound
 - [mp3-tags-survive](mp3-tags-survive.md): An MP3 kept the tags in its middle and at its end
 - [named-speaker-merged](named-speaker-merged.md): A named speaker was merged with unnamed ones
 - [nested-allof-doubles-the-prompt](nested-allof-doubles-the-prompt.md): Each level of `allOf` doubled a tool in the prompt
+- [nesting-crashes-servers](nesting-crashes-servers.md): Deep nesting crashed a model server, and then a second one
 - [network-changed-keeps-connections](network-changed-keeps-connections.md): `NetworkChanged` did nothing for an app's own transport
+- [new-folders-stop-old-servers](new-folders-stop-old-servers.md): New folders stopped servers that were not yet upgraded
 - [new-issuer-knows-no-peers](new-issuer-knows-no-peers.md): An issuer that had just started called a quota used up
 - [new-leader-blames-finishing-seat](new-leader-blames-finishing-seat.md): A new leader counted a seat that was finishing answers against a release
+- [new-monitor-accuses-second-pool](new-monitor-accuses-second-pool.md): A new monitor accused a sound rollout in the second pool
 - [new-monitor-blind-to-held-fleet](new-monitor-blind-to-held-fleet.md): A new monitor excused a fleet that was held at 70% after a rollout
 - [new-peer-stops-witnesses](new-peer-stops-witnesses.md): A new peer stops the witnesses while two are dead
 - [new-provider-key-signs-out](new-provider-key-signs-out.md): A good JWT under the provider's new key was called unauthorized
 - [new-shard-restarts-the-log](new-shard-restarts-the-log.md): A new shard needed a restart of the log
+- [night-restore-undoes-rollback](night-restore-undoes-rollback.md): A restore at night undid a rollback
 - [nil-manifest-in-send](nil-manifest-in-send.md): A request could meet no manifest
 - [no-alert-under-the-roster](no-alert-under-the-roster.md): Nothing warned the operator before phones refused a fleet under 80% of its roster
 - [no-finish-reason](no-finish-reason.md): An answer with no finish reason passed for a finished one
 - [no-rollback-after-upgrade](no-rollback-after-upgrade.md): The last rollout before an upgrade could not be rolled back
 - [nul-cuts-question](nul-cuts-question.md): A NUL cut a question short
 - [odd-media-files](odd-media-files.md): Some valid files were refused or spoilt
+- [old-backup-passes-in-silence](old-backup-passes-in-silence.md): Provisioning from an old backup passed in silence
 - [old-debt-moves-seat-back](old-debt-moves-seat-back.md): An old debt brought a seat back on a release that the fleet had left
 - [old-desk-activates-tls-again](old-desk-activates-tls-again.md): Repeating `activate` on an old desk made servers trust a retired authority
 - [old-desk-retires-the-digest-key](old-desk-retires-the-digest-key.md): `retire` on an old desk unlisted the digest key in use
@@ -231,11 +259,13 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [old-view-ends-turn](old-view-ends-turn.md): A turn gave up after 3 s because its view had once been too old
 - [older-config-refuses-for-good](older-config-refuses-for-good.md): An older app refused an honest log for good
 - [older-state-keeps-redraws-after-restore](older-state-keeps-redraws-after-restore.md): A restored state of an older version kept its redraws
+- [one-bad-bit-stops-restore](one-bad-bit-stops-restore.md): One bad bit in the archive stopped a restore
 - [one-dead-relay-ends-calls](one-dead-relay-ends-calls.md): One dead relay ended calls after 3 s
 - [one-failed-test-rejects-all-chats](one-failed-test-rejects-all-chats.md): One failed chat at start made a node reject every chat
 - [one-pause-blinds-the-hedge](one-pause-blinds-the-hedge.md): One pause made a phone wait 10 s on a silent relay
 - [one-relay-hides-revocation](one-relay-hides-revocation.md): One relay could hide a revocation
 - [one-relay-hides-revocation-again](one-relay-hides-revocation-again.md): One relay hid a revocation from a wrong clock, or from a single source
+- [one-witness-clock](one-witness-clock.md): One witness's wrong clock disabled every relay's guard, and kept nodes from restarting
 - [only-three-relays](only-three-relays.md): A question that kept its seat went round only three relays
 - [open-chat-draws-again](open-chat-draws-again.md): An open chat lost its seat to other requests
 - [open-object-drops-schema](open-object-drops-schema.md): llama.cpp dropped the schema of an open object with some names
@@ -278,11 +308,14 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [reasoning-lost-between-calls](reasoning-lost-between-calls.md): A model lost its own reasoning between calls of tools
 - [receipt-passes-without-approval](receipt-passes-without-approval.md): One byte of a receipt switched off the check of its approval
 - [receipt-with-unlogged-root](receipt-with-unlogged-root.md): A receipt could name a trust root that was never logged
+- [recordings-end-servers](recordings-end-servers.md): A very short or very long recording ended model servers
 - [recovery-deadlocks](recovery-deadlocks.md): The rollout that should end an outage never started
 - [redrawn-photos-fill-node](redrawn-photos-fill-node.md): A question of 1.4 MiB took 3.6 GB of its node
+- [refusal-after-midnight-counts-for-yesterday](refusal-after-midnight-counts-for-yesterday.md): A true refusal just after midnight left Status at the whole quota
 - [refusals-bring-on-a-refill](refusals-bring-on-a-refill.md): Refusals brought on a light user's next refill
 - [refused-claim-behind-an-array](refused-claim-behind-an-array.md): A `refuse` rule that pointed through a list never matched
 - [refused-restore-unlinks-raft-file](refused-restore-unlinks-raft-file.md): A refused restore took a running replica's Raft file from under it
+- [region-cut-skips-trial](region-cut-skips-trial.md): A broken release reached a whole pool at once
 - [relay-authority-locks-out-app-team](relay-authority-locks-out-app-team.md): A new TLS authority for the relays locked the app team out
 - [relay-ready-before-its-port](relay-ready-before-its-port.md): A relay said `ready` before its port was open
 - [relay-sees-answers-end-with-node](relay-sees-answers-end-with-node.md): A relay can tell which phones used a node that dies
@@ -291,20 +324,30 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [release-blamed-for-waits](release-blamed-for-waits.md): A sound release was blamed for a witness outage
 - [releases-that-cannot-be-left](releases-that-cannot-be-left.md): A release that hid its own failure could not be rolled back
 - [removed-issuer-gets-new-keys](removed-issuer-gets-new-keys.md): A removed issuer was given the keys that replaced the stolen ones
+- [removed-region-stops-log](removed-region-stops-log.md): After a region was removed, the next restart stopped the log
+- [renamed-shard-accepts-twice](renamed-shard-accepts-twice.md): A shard under three new names accepted tokens twice
+- [repeated-flag-is-dropped](repeated-flag-is-dropped.md): A second `--except` dropped the first
+- [repeated-message-hides-lost-one](repeated-message-hides-lost-one.md): With vLLM, a repeated message could hide a lost one
+- [repeated-revoke-fails-in-pools](repeated-revoke-fails-in-pools.md): A repeated `revoke --then` failed
 - [repeated-rollback-leaves-bad-way-back](repeated-rollback-leaves-bad-way-back.md): A rollout took the bad release for its way back
 - [replaced-heir-accepts-twice](replaced-heir-accepts-twice.md): A replaced heir that still ran let a token be accepted twice
 - [replaced-issuers-strand-phones](replaced-issuers-strand-phones.md): Replacing issuers by the manual left phones with none
+- [replaced-log-returns-and-forks](replaced-log-returns-and-forks.md): Replaced log machines came back together, and forked the log
 - [replaced-machine-still-accepted](replaced-machine-still-accepted.md): A replaced relay was still accepted
+- [replaced-quorum-accepts-twice](replaced-quorum-accepts-twice.md): Gateways went on spending on replaced replicas
 - [replaced-replica-stays](replaced-replica-stays.md): A replaced ledger replica never exited
 - [replay-after-restart](replay-after-restart.md): A restarted relay forwarded a copied first flight
 - [replica-that-never-joined-reuses-a-term](replica-that-never-joined-reuses-a-term.md): A log replica that had never joined reused a lost term
 - [reserves-were-free](reserves-were-free.md): A changed client got more than its quota, every day
+- [responses-mislays-tool-results](responses-mislays-tool-results.md): The Responses API swapped or emptied tools' results
 - [restart-clears-a-doubted-view](restart-clears-a-doubted-view.md): A restart made a phone with a slow clock trust a view that it had doubted
 - [restart-outlasts-30-seconds](restart-outlasts-30-seconds.md): A turn that waited for its seat's restart outlasted the call's 30 s
 - [restart-while-one-is-dead](restart-while-one-is-dead.md): With one ledger replica dead, a restart of a second stopped the shard
 - [restore-after-trial-loses-way-back](restore-after-trial-loses-way-back.md): A restore took the way back from a rollout that followed a trial
 - [restore-beside-cut-off-replicas](restore-beside-cut-off-replicas.md): A restore beside two replicas that were cut off was refused for good
 - [restore-counts-long-absent-seats](restore-counts-long-absent-seats.md): After a restore, seats that had long been out chose the fleet's release
+- [restore-forgets-force](restore-forgets-force.md): A forced rollout halted after a restore
+- [restore-forgets-seats-pool](restore-forgets-seats-pool.md): Seats that were dropped before a restore could never return
 - [restore-in-outage-drops-configuration](restore-in-outage-drops-configuration.md): A restore during an outage forgot the fleet's release
 - [restore-of-changed-files-refills-budget](restore-of-changed-files-refills-budget.md): A restore of only the changed files refilled the redraws
 - [restore-refills-budget](restore-refills-budget.md): A restored backup refilled the redraws
@@ -325,6 +368,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [returning-seat-serves-old-release](returning-seat-serves-old-release.md): A seat that missed a rollout came back on the old release
 - [reused-connection-breaks-off](reused-connection-breaks-off.md): A request that followed a streamed answer sometimes broke off
 - [reused-host-misroutes-peers](reused-host-misroutes-peers.md): Servers dialled the wrong machine once a host was used again
+- [reused-key-id-signs-out](reused-key-id-signs-out.md): A provider's new key under an old ID signed users out
 - [reused-name-keeps-replaced-machine](reused-name-keeps-replaced-machine.md): A replaced machine was still accepted if its name had been used before
 - [revoke-then-slow-download](revoke-then-slow-download.md): A slow download after a revocation halted a sound release
 - [rollback-after-restore](rollback-after-restore.md): After a restore, a rollback went nowhere
@@ -336,6 +380,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [rollout-costs-chats-redraws](rollout-costs-chats-redraws.md): A rollout cost open chats their redraws, and then failed their turns
 - [rollout-cuts-long-answers](rollout-cuts-long-answers.md): A rollout cut every answer that had over a minute to go
 - [rollout-fills-small-nodes](rollout-fills-small-nodes.md): A rollout of small nodes made questions pay to move
+- [rollout-leaves-seat-and-writes-on](rollout-leaves-seat-and-writes-on.md): A finished rollout left a seat behind, and a halted one wrote at every step
 - [rollout-options-ignored](rollout-options-ignored.md): A second order for the same release lost its options
 - [rollout-waits-for-held-out-download](rollout-waits-for-held-out-download.md): A rollout waited for the download of a seat that was held out
 - [root-age-under-recosign](root-age-under-recosign.md): A trust root let checkpoints expire before they were cosigned again
@@ -345,12 +390,15 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [rounded-bounds-crash-server](rounded-bounds-crash-server.md): An empty range of integers crashed model servers
 - [rules-missed-rounded-and-withheld-claims](rules-missed-rounded-and-withheld-claims.md): Rules misjudged rounded numbers, and parts of a claim that was left out
 - [safe-to-stop-beside-a-cut-off-peer](safe-to-stop-beside-a-cut-off-peer.md): `status` called a replica safe to stop while the spenders needed it
+- [safe-to-stop-beside-unpaired-peers](safe-to-stop-beside-unpaired-peers.md): A shard burned every token after stops that were called safe
 - [same-opening-steals-chat](same-opening-steals-chat.md): A second chat with the same opening took the first from its seat
 - [scanner-tiff](scanner-tiff.md): A scanner's TIFF lost its picture
+- [sdk-7-passes-aborted-answer](sdk-7-passes-aborted-answer.md): Version 7 of OpenAI's SDK ended an aborted stream quietly
 - [seat-added-in-rollout](seat-added-in-rollout.md): A seat that was added during a rollout kept the old release
 - [seat-collects-openings](seat-collects-openings.md): A seat that collected identical openings kept whichever chat went on
 - [seat-fails-button-and-reads-it](seat-fails-button-and-reads-it.md): A seat that failed a button's words read 14 of its chats
 - [seat-moved-to-later-release](seat-moved-to-later-release.md): The operator could move every chat's seat to a later approved release
+- [seat-out-skips-drain-in-change-of-shift](seat-out-skips-drain-in-change-of-shift.md): `seat out` skipped the drain and the floor in a change of shift
 - [seat-out-under-floor](seat-out-under-floor.md): `seat out` neither refused nor returned
 - [seat-that-always-fails-goes-back](seat-that-always-fails-goes-back.md): A seat that failed on any release was sent back
 - [seats-left-on-the-old-release](seats-left-on-the-old-release.md): A finished rollout left seats on the old release
@@ -363,28 +411,39 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [shared-draws-miscounted](shared-draws-miscounted.md): Shared draws showed a seat two chats, or gave a chat too many seats
 - [shared-key-taken-for-a-copy](shared-key-taken-for-a-copy.md): A gateway took different requests for copies of one
 - [short-answer-draws-again](short-answer-draws-again.md): A short or repeated answer drew again, for an app that sends only the last answer
+- [short-cut-loses-tokens-and-quota](short-cut-loses-tokens-and-quota.md): A cut of 2.6 s lost tokens and whole quotas
 - [short-pause-of-node-breaks-answers](short-pause-of-node-breaks-answers.md): A node that paused for 5.5 s lost its readers
 - [sick-servers-say-ready](sick-servers-say-ready.md): Servers whose copy of the log had frozen said that they were ready
 - [sideways-photo](sideways-photo.md): The model saw a portrait photo sideways
+- [silent-address-stops-log](silent-address-stops-log.md): A silent IPv6 route to the witnesses stopped the log
 - [silent-platform-stalls-rollout](silent-platform-stalls-rollout.md): One silent platform stalled a rollout for ever
 - [silent-second-replica-gets-no-spend](silent-second-replica-gets-no-spend.md): Two slow disks lost their tokens again
+- [skew-outlasts-revocation](skew-outlasts-revocation.md): A revoked release read chats after 30 s, through a relay with a slow clock
 - [slow-downlink-loses-answer](slow-downlink-loses-answer.md): A slow downlink was taken for silence
 - [slow-keeper-cut-off-in-reclaim](slow-keeper-cut-off-in-reclaim.md): A reclaim cut off the only witness that had the entries
 - [slow-ledger-disks](slow-ledger-disks.md): Slow ledger disks were taken for dead, and burned tokens
 - [slow-link-starves-wallet](slow-link-starves-wallet.md): A large batch of tokens never arrived on a slow link
 - [slow-link-to-witnesses-stops-log](slow-link-to-witnesses-stops-log.md): A slow link to three witnesses stopped the log
 - [slow-log-disks](slow-log-disks.md): With syncs of 3 s the log elected nobody
+- [slow-log-never-restarts](slow-log-never-restarts.md): A log with slow clocks never published again after an outage
 - [slow-pair-stops-issuance](slow-pair-stops-issuance.md): Two slow disks beside a dead replica stop issuance
 - [slow-photo-blocks-node](slow-photo-blocks-node.md): One slow photo held up every portrait on a node
+- [slow-publication](slow-publication.md): A publication took 6.4 s
 - [slow-reader-loses-answer](slow-reader-loses-answer.md): An app that read slowly lost its answer
 - [slow-uplink-costs-a-second-token](slow-uplink-costs-a-second-token.md): A long question on a slow uplink cost a second token
 - [slow-uploads-shut-out-photos](slow-uploads-shut-out-photos.md): Uploads that trickled shut out everyone's photos
 - [slow-witness-disks-stop-log](slow-witness-disks-stop-log.md): Three slow disks kept every restarted witness out
 - [slow-witnesses-pass-the-lead-round](slow-witnesses-pass-the-lead-round.md): Slow witnesses made the leaders hand over to each other without end
+- [slow-witnesses-stop-at-once](slow-witnesses-stop-at-once.md): When most witnesses' clocks stepped back, every question failed
+- [small-numbers-rounded](small-numbers-rounded.md): Gemma 4's templates showed small numbers rounded
+- [sound-replica-voids-shard-of-five](sound-replica-voids-shard-of-five.md): A sound replica voided a shard of five
+- [sound-requests-rejected](sound-requests-rejected.md): Sound requests were `rejected`
+- [spenders-forget-a-replacement](spenders-forget-a-replacement.md): One ballot made spenders forget a replacement
 - [spenders-in-two-zones](spenders-in-two-zones.md): With spenders in only two zones, the smaller cannot restart the ledger
 - [split-authorities-stop-nodes](split-authorities-stop-nodes.md): Once a machine had been replaced, no node could start
 - [stale-key-set-outlives-a-failed-write](stale-key-set-outlives-a-failed-write.md): A withdrawn key came back after a failed write and a restart
 - [stale-leader-acknowledges](stale-leader-acknowledges.md): A replaced leader acknowledged orders and dropped them
+- [stale-log-says-live](stale-log-says-live.md): A log that had lost entries said that it was live
 - [stale-tail-defeats-reclaim](stale-tail-defeats-reclaim.md): One uncommitted entry defeats the reclaim
 - [stalled-caller-keeps-proxy-from-stopping](stalled-caller-keeps-proxy-from-stopping.md): A caller that has stopped reading keeps a proxy from exiting
 - [stalled-guests-hold-descriptors](stalled-guests-hold-descriptors.md): A body that never came, or a response that was never read, held a descriptor for good
@@ -394,6 +453,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [stolen-log-key-strands-witnesses](stolen-log-key-strands-witnesses.md): A thief of the log's key can leave honest witnesses on a dead branch
 - [stolen-order-lost-to-the-schedule](stolen-order-lost-to-the-schedule.md): `key rotate --stolen` did nothing if the key rotated while it waited
 - [stop-button-bans-words-for-a-day](stop-button-bans-words-for-a-day.md): Words whose answer was stopped 15 times were refused for a day
+- [stop-shifts-logprobs](stop-shifts-logprobs.md): Log probabilities were dropped or merged
 - [stopped-answer-ends-chat](stopped-answer-ends-chat.md): After Stop, every later turn was rejected
 - [stopped-proxy-cuts-slow-reader-cleanly](stopped-proxy-cuts-slow-reader-cleanly.md): A stopped proxy cuts a slow reader's answer with no error
 - [stopped-proxy-ends-stream-without-error](stopped-proxy-ends-stream-without-error.md): A proxy that was stopped cut its streams with no error
@@ -403,10 +463,14 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [strangers-grow-a-relay](strangers-grow-a-relay.md): A stranger's TLS key updates grew a relay without bound
 - [strangers-push-out-early-cancel](strangers-push-out-early-cancel.md): Strangers' cancels pushed out a true one
 - [stream-cut-at-30-minutes](stream-cut-at-30-minutes.md): A stream with no deadline was cut at 30 minutes
+- [stream-helper-passes-cut-answer](stream-helper-passes-cut-answer.md): A busy loop over the SDK's `.stream()` ended quietly on a cut answer
+- [streamed-ending-is-lost](streamed-ending-is-lost.md): An answer lost its last letters
 - [strict-tool-with-no-arguments](strict-tool-with-no-arguments.md): A strict tool with no arguments was rejected, or got invented ones
 - [succeeded-root-said-in-force](succeeded-root-said-in-force.md): A trust root that had been succeeded was said to be in force
+- [tagged-calls-change-values](tagged-calls-change-values.md): Calls that are written as tags lost null and white space
 - [tags-that-keep-nothing-apart](tags-that-keep-nothing-apart.md): A tag with both a `const` and an `enum` let a union end a node
 - [template-drops-messages](template-drops-messages.md): The model never saw a second system message
+- [three-requests-lose-the-quota](three-requests-lose-the-quota.md): Three requests at once lost an account's quota
 - [tiff-keeps-previews](tiff-keeps-previews.md): A TIFF or DNG kept its previews
 - [timed-out-retry-wins-draw](timed-out-retry-wins-draw.md): Through the proxy, a retry after a time-out won a draw
 - [timing-ties-an-account](timing-ties-an-account.md): Timing tied an account to a question
@@ -414,12 +478,14 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [tool-results-swap](tool-results-swap.md): Tool results out of order swap their facts
 - [tool-round-refused-by-outline](tool-round-refused-by-outline.md): Some templates refuse a plain round of tools
 - [tools-share-definitions](tools-share-definitions.md): A call was forced into another tool's schema
+- [topology-mixes-regions-hosts](topology-mixes-regions-hosts.md): `topology` put one region's machines on another's hosts
 - [tree-size-reaches-the-operator](tree-size-reaches-the-operator.md): A phone's last tree size can reach the operator
 - [trial-counts-seats-that-will-leave](trial-counts-seats-that-will-leave.md): A trial made its release the fleet's, by seats that were about to leave it
 - [trial-never-ends-without-the-log](trial-never-ends-without-the-log.md): A release's trial never ended while the log was down
 - [trial-overtakes-complete-rollout](trial-overtakes-complete-rollout.md): A trial that overtook a complete rollout became the fleet's release
 - [trial-sends-absent-seat-back](trial-sends-absent-seat-back.md): A trial sent an absent seat back to an older release
 - [twin-forgets-relayed-deposit](twin-forgets-relayed-deposit.md): Twin witnesses cosigned two branches if someone passed a deposit on
+- [twin-replicas-accept-twice](twin-replicas-accept-twice.md): Two replicas of one generation accepted tokens twice
 - [twin-witness](twin-witness.md): Two machines with one witness's key cosigned two branches
 - [two-digest-keys](two-digest-keys.md): Two digest keys of one ID accepted a token twice
 - [two-ledger-disks-rolled-back](two-ledger-disks-rolled-back.md): Two ledger disks that went back together accepted tokens twice
@@ -429,6 +495,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [two-old-disks-beside-a-replaced-machine](two-old-disks-beside-a-replaced-machine.md): Two old disks beside a replaced machine accepted a token twice
 - [two-resets-end-a-question](two-resets-end-a-question.md): Two resets end a question beside an idle relay
 - [two-schedules-still-fail](two-schedules-still-fail.md): A rollback refused after a revocation
+- [two-unverified-seals](two-unverified-seals.md): The drill took a sound second seal for an unverified one
 - [two-witnesses-ahead-fork-log](two-witnesses-ahead-fork-log.md): The log signed a fork beside two witnesses that held the lost entries
 - [type-beside-union-dropped](type-beside-union-dropped.md): A `type` beside a union was dropped
 - [udp-blocked-after-handshake](udp-blocked-after-handshake.md): TCP never took over where UDP died after the handshake
@@ -438,6 +505,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [unfinished-wav](unfinished-wav.md): An unfinished WAV lost all its sound
 - [unheard-mark-flaps](unheard-mark-flaps.md): One machine that came and went turned the alarm on and off
 - [union-under-allof-hangs-node](union-under-allof-hangs-node.md): A tagged union under an `allOf` ended a node
+- [unknown-bytes-reach-node](unknown-bytes-reach-node.md): `Ask` sent files of no known format, with their metadata
 - [unmarked-disk-joins-beside-empty-peer](unmarked-disk-joins-beside-empty-peer.md): An old disk joined among five while another replica was refilling
 - [unmeasured-adapter-passes](unmeasured-adapter-passes.md): llama.cpp's options could name a file that was not measured
 - [unreached-fleet-stays-green](unreached-fleet-stays-green.md): Gateways missed most seats, and the monitor stayed green
@@ -448,10 +516,12 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [upgraded-rollback-repeated](upgraded-rollback-repeated.md): A rollback that was repeated after an upgrade went to the bad release
 - [upgraded-witness-behind-proxy-stops-log](upgraded-witness-behind-proxy-stops-log.md): Upgraded witnesses behind proxies stopped the log
 - [upright-photo-busy](upright-photo-busy.md): A photo that needed no more memory was refused for it
+- [usage-hides-last-words](usage-hides-last-words.md): A model server's usage text hid why it would not start
 - [valid-requests-refused](valid-requests-refused.md): A nullable range was refused as empty
 - [vercel-resends-rejected](vercel-resends-rejected.md): An SDK sent a question that had crashed a server to two more
 - [victim-held-at-floor](victim-held-at-floor.md): An operator could hold a victim on a manifest at the floor
 - [views-on-one-host-hide-revocation](views-on-one-host-hide-revocation.md): One relay hid a revocation when two sources of views shared a host
+- [void-by-stale-manifest](void-by-stale-manifest.md): A shard voided by a stale manifest, and accepted tokens twice
 - [voteless-replica-says-ready](voteless-replica-says-ready.md): A ledger replica that could not vote said `ready`
 - [waiting-embeddings-block-chats](waiting-embeddings-block-chats.md): Embeddings that waited took every slot
 - [wav-tags-pass-as-sound](wav-tags-pass-as-sound.md): Tags after an unfinished WAV's samples went along as sound
@@ -465,4 +535,5 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [word-list-grammar-refused](word-list-grammar-refused.md): A grammar that lists words is refused
 - [words-inside-a-template-draw-again](words-inside-a-template-draw-again.md): A user's words in the middle of an app's template marked no chat
 - [wrong-clock-replays-first-flight](wrong-clock-replays-first-flight.md): A wrong clock let a relay forward a copied first flight
+- [zero-outage-means-a-day](zero-outage-means-a-day.md): An outage limit of zero meant a day
 - [zone-cut-without-log](zone-cut-without-log.md): With a zone and the log cut off, questions wait for dead seats
