@@ -90,6 +90,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [whole-quota](whole-quota.md): A quota of 50 gives 50 questions
 - [providers](providers.md): Real providers' JWTs and key sets
 - [own-grammar](own-grammar.md): The node's own grammar
+- [reading-the-models-text](reading-the-models-text.md): The node, not llama.cpp, looks for stop strings and reasoning
 
 ## The ledger and the log
 
@@ -110,7 +111,6 @@ So are its paths and the names of its tests: older entries come from before the 
 - [monitor-alerts](monitor-alerts.md): What the monitor takes for a rollout, and when it stops saying that all is well
 - [exact-quota](exact-quota.md): An exact quota
 - [fresh-checkpoints](fresh-checkpoints.md): Who may say that nothing later exists
-- [reading-the-models-text](reading-the-models-text.md): The node, not llama.cpp, looks for stop strings and reasoning
 - [replacement-ids](replacement-ids.md): A replacement has a random ID
 
 ## Running a fleet
