@@ -12,6 +12,7 @@ import (
 	"image/jpeg"
 	"image/png"
 	"io"
+	"slices"
 
 	"larchmere.example/blindlot/internal/node"
 	"larchmere.example/blindlot/internal/wire/chat"
@@ -67,16 +68,19 @@ func (e *Engine) redrawPhotos(ctx context.Context, q *node.Question, r *chat.Req
 // redraw turns a photo upright. If flat is set, it also gives it an opaque ground. The result may take limit bytes.
 func (e easels) redraw(ctx context.Context, p *photo.Photo, flat bool, limit int) error {
 	sideways := p.Orientation != photo.Upright
-	// llama.cpp makes up the rest of a JPEG that is cut short. Only decoding tells one from a whole one with no end marker.
-	mayBeCut := flat && p.Type == "image/jpeg" && !bytes.HasSuffix(p.Data, []byte(jpegEnd))
+	// llama.cpp makes up the rest of a JPEG that is cut short, and only decoding tells. An end marker is no proof, since programs add one.
+	// So a JPEG that has one is decoded too, but is taken on trust if the node cannot decode its kind.
+	isJPEG := p.Type == "image/jpeg"
+	mayBeCut, tooManyScans := flat && isJPEG, isJPEG && bytes.Count(p.Data, []byte("\xff\xda")) > maxScans
+	trusted := isJPEG && !sideways && bytes.HasSuffix(p.Data, []byte(jpegEnd))
 	switch {
 	case p.Animated && (flat || sideways):
 		return errors.New("the model would see only the first frame of an animated picture: send each frame as a photo")
-	case !sideways && !mayBeCut && (!flat || !mayBeClear(p)):
+	case !sideways && !mayBeCut && (!flat || !mayBeClear(p)), trusted && (p.Pixels > maxRedrawn || tooManyScans):
 		return nil
 	case p.Pixels > maxRedrawn:
 		return fmt.Errorf("a photo of over %d megapixels must be whole and stored upright, with no transparency", maxRedrawn>>20)
-	case p.Type == "image/jpeg" && bytes.Count(p.Data, []byte("\xff\xda")) > maxScans:
+	case tooManyScans:
 		return fmt.Errorf("a JPEG of over %d scans must be whole and stored upright", maxScans)
 	}
 	easel := e.usual
@@ -90,6 +94,9 @@ func (e easels) redraw(ctx context.Context, p *photo.Photo, flat bool, limit int
 		return ctx.Err()
 	}
 	stored, err := decode(p, whileWanted{ctx, bytes.NewReader(p.Data)})
+	if trusted && !ranOut(err) {
+		return ctx.Err()
+	}
 	if err != nil {
 		return errors.New("a photo is cut short, or is sideways or clear in a form that the node cannot decode: send it whole and upright, as a JPEG")
 	}
@@ -129,6 +136,8 @@ func (f *limitedFile) Write(p []byte) (int, error) {
 func decode(p *photo.Photo, file io.Reader) (image.Image, error) {
 	switch p.Type {
 	case "image/jpeg":
+		// A broken copy can end in zeros, which would decode as more of the picture. A whole scan may end in one or two.
+		file = io.LimitReader(file, int64(len(bytes.TrimRight(p.Data, "\x00"))+2))
 		return jpeg.Decode(io.MultiReader(file, bytes.NewBufferString(jpegEnd)))
 	case "image/png":
 		return png.Decode(file)
@@ -139,6 +148,11 @@ func decode(p *photo.Photo, file io.Reader) (image.Image, error) {
 	default:
 		return nil, image.ErrFormat
 	}
+}
+
+// ranOut reports whether a JPEG's decoder met a marker, or the file's end, in place of more of the picture.
+func ranOut(err error) bool {
+	return slices.Contains([]error{io.ErrUnexpectedEOF, jpeg.FormatError("missing 0xff00 sequence"), jpeg.FormatError("short Huffman data"), jpeg.FormatError("bad RST marker")}, err)
 }
 
 // whileWanted stops a decoder once its question has been given up.

@@ -133,9 +133,11 @@ func TestAJPEGWithNoEndMarkerPassesOnlyIfItIsWhole(t *testing.T) {
 	var file bytes.Buffer
 	jpeg.Encode(&file, picture, nil)
 	for _, lost := range []int{2, 100, file.Len() / 2} {
-		p, err := photo.Clean(file.Bytes()[:file.Len()-lost])
-		if err = errors.Join(err, newEasels().redraw(t.Context(), &p, true, maxGrowth)); (err == nil) != (lost == 2) {
-			t.Errorf("without its last %d bytes: %v", lost, err)
+		for _, tail := range [][]byte{nil, []byte(jpegEnd), make([]byte, 10*file.Len())} {
+			p, err := photo.Clean(slices.Concat(file.Bytes()[:file.Len()-lost], tail))
+			if err = errors.Join(err, newEasels().redraw(t.Context(), &p, true, maxGrowth)); (err == nil) != (lost == 2) {
+				t.Errorf("with %.4q for its last %d bytes: %v", tail, lost, err)
+			}
 		}
 	}
 }
