@@ -3,6 +3,8 @@
 import asyncio
 import multiprocessing
 import os
+import resource
+import signal
 import socket
 import tempfile
 import threading
@@ -51,6 +53,43 @@ class Package(unittest.TestCase):
         while ask("working") != "0 ":
             self.assertLess(time.monotonic(), deadline, "the node is still writing")
             time.sleep(0.1)
+
+    def limit_descriptors(self, soft):
+        before = resource.getrlimit(resource.RLIMIT_NOFILE)
+        self.addCleanup(resource.setrlimit, resource.RLIMIT_NOFILE, before)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (soft, before[1]))
+
+    def test_a_batch_beyond_the_limit_of_descriptors_waits(self):
+        async def batch():
+            ai = openai.AsyncOpenAI(api_key="unused", http_client=client.async_http_client(), max_retries=0)
+            await ai.chat.completions.create(**request("which imports what the SDK needs"))
+            self.limit_descriptors(28)
+            return await asyncio.gather(*(ai.chat.completions.create(**request(q)) for q in self.questions))
+
+        self.assertEqual([reply.choices[0].message.content for reply in asyncio.run(batch())], self.answers)
+
+    def test_a_full_process_times_out_or_gives_a_code(self):
+        ask("which imports what the SDK needs")
+        self.limit_descriptors(24)
+        streams = [sdk.chat.completions.create(**request(q, stream=True)) for q in self.questions[:12]]
+        client.prepare()
+        self.assertRaises(openai.APITimeoutError, sdk.chat.completions.create, **request("one more", timeout=0.2))
+        for stream in streams:
+            stream.close()
+        self.limit_descriptors(2)
+        with self.assertRaises(Exception) as raised:
+            ask("with no descriptor left")
+        self.assertEqual(blindlot.code_of(raised.exception), "unavailable")
+
+    def test_a_dead_child_raises_no_sigpipe(self):
+        raised = []
+        self.addCleanup(signal.signal, signal.SIGPIPE, signal.signal(signal.SIGPIPE, lambda *_: raised.append(1)))
+        client._proxy._child._process.kill()
+        client._proxy._child._process.wait()
+        self.assertEqual((ask("again"), raised), ("Echo: again ", []))
+
+    def test_a_chats_name_may_hold_half_a_character(self):
+        self.assertNotEqual(blindlot.chat_headers("\ud83d"), blindlot.chat_headers("\ud83e"))
 
     def test_forked_workers_share_a_client_that_threads_are_using(self):
         with ThreadPoolExecutor(4) as threads:

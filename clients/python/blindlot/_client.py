@@ -50,7 +50,7 @@ def chat_headers(name: str) -> dict[str, str]:
 
     The name may be any text, and never leaves this machine.
     """
-    return {"Blindlot-Chat": quote(name, safe="")}
+    return {"Blindlot-Chat": quote(name, safe="", errors="surrogatepass")}
 
 
 class _NoCookies(CookieJar):

@@ -4,8 +4,10 @@ The proxy listens at no address. Its standard input is one of a pair of sockets,
 of which it is sent one end. It stops when every process that holds the first pair's other end has closed it or died.
 """
 
+import array
 import contextlib
 import os
+import resource
 import select
 import socket
 import subprocess
@@ -24,8 +26,21 @@ _lock = threading.RLock()
 _connections: weakref.WeakSet[socket.socket] = weakref.WeakSet()
 
 
+class _Connection(socket.socket):
+    """A socket that is in _connections until it is closed or collected."""
+
+    def close(self) -> None:
+        _connections.discard(self)
+        super().close()
+
+
+def has_room() -> bool:
+    """Return whether another connection would leave the app half of the descriptors that it may open."""
+    return len(_connections) < resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2
+
+
 def _after_fork_in_child() -> None:
-    for connection in _connections:
+    for connection in list(_connections):
         connection.close()  # this copy would keep the parent's request alive after the parent had cancelled it
     _lock.release()
 
@@ -47,7 +62,11 @@ class Proxy:
         with _lock:
             if self._closed:
                 raise Error("canceled", "the client is closed")
-            ours, theirs = socket.socketpair()
+            try:
+                plain, theirs = socket.socketpair()
+            except OSError as e:
+                raise Error("unavailable", f"this process cannot open a connection to the Go client: {e}") from e
+            ours = _Connection(fileno=plain.detach())
             _connections.add(ours)
             with theirs:
                 try:
@@ -124,7 +143,9 @@ class _Child:
     def send(self, connection: socket.socket) -> None:
         if self._control.fileno() < 0:
             raise BrokenPipeError
-        socket.send_fds(self._control, [b"c"], [connection.fileno()])
+        # socket.send_fds passes no flags on, and without this one a dead proxy would kill an app that heeds SIGPIPE.
+        rights = (socket.SOL_SOCKET, socket.SCM_RIGHTS, array.array("i", [connection.fileno()]))
+        self._control.sendmsg([b"c"], [rights], socket.MSG_NOSIGNAL)
 
     def stop(self) -> None:
         """End the proxy if this process started it, and otherwise only let go of it."""

@@ -4,8 +4,10 @@ Each request has a connection of its own, so there is no pool for forked process
 """
 
 import contextlib
+import random
 import re
 import socket
+import time
 from collections.abc import AsyncIterator, Iterator
 
 import anyio
@@ -14,7 +16,7 @@ import httptools
 import httpx
 
 from ._errors import Error
-from ._proxy import Proxy
+from ._proxy import Proxy, has_room
 
 _READ_SIZE = 1 << 16
 _HEADER = re.compile(rb"[-!#$%&'*+.^_`|~0-9A-Za-z]+: [^\0\r\n]*")
@@ -101,7 +103,7 @@ class _SyncExchange(_Exchange, httpx.SyncByteStream):
     def start(self) -> httpx.Response:
         with self._writing():
             self._socket.settimeout(self._write_timeout)
-            self._socket.sendall(self._encode())
+            self._socket.sendall(self._encode(), socket.MSG_NOSIGNAL)
         self._socket.settimeout(self._read_timeout)
         while not self._received.has_head:
             self._read()
@@ -137,7 +139,7 @@ class _AsyncExchange(_Exchange, httpx.AsyncByteStream):
     async def _send(self, data: memoryview) -> None:
         while data:
             try:
-                data = data[self._socket.send(data) :]
+                data = data[self._socket.send(data, socket.MSG_NOSIGNAL) :]
             except BlockingIOError:
                 with anyio.fail_after(self._write_timeout):
                     await anyio.wait_writable(self._socket)
@@ -169,12 +171,25 @@ class _AsyncExchange(_Exchange, httpx.AsyncByteStream):
         self._socket.close()
 
 
+def _pauses_until_room(request: httpx.Request) -> Iterator[float]:
+    """Yield seconds to sleep, within the request's pool timeout. Threads, event loops and forks can all poll alike."""
+    patience: float | None = request.extensions.get("timeout", {}).get("pool")
+    began = time.monotonic()
+    while not has_room():
+        waited = time.monotonic() - began
+        if patience is not None and waited >= patience:
+            raise httpx.PoolTimeout("too many of this process's questions are open")
+        yield random.uniform(0.01, min(0.05 + waited, 1.0))
+
+
 class Transport(httpx.BaseTransport):
     def __init__(self, proxy: Proxy) -> None:
         self._proxy = proxy
 
     def handle_request(self, request: httpx.Request) -> httpx.Response:
-        request.read()
+        # A request with no body, as for prepare or details, asks no node, and must not wait for those that do.
+        for pause in _pauses_until_room(request) if request.read() else ():
+            time.sleep(pause)
         connection = self._proxy.connect()
         try:
             return _SyncExchange(connection, request).start()
@@ -188,7 +203,8 @@ class AsyncTransport(httpx.AsyncBaseTransport):
         self._proxy = proxy
 
     async def handle_async_request(self, request: httpx.Request) -> httpx.Response:
-        await request.aread()
+        for pause in _pauses_until_room(request) if await request.aread() else ():
+            await anyio.sleep(pause)
         connection = self._proxy.connect_at_once() or await anyio.to_thread.run_sync(self._proxy.connect)
         try:
             return await _AsyncExchange(connection, request).start()
