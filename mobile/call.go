@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"math"
 	"net/http"
 	"time"
 
@@ -25,7 +26,7 @@ type Call struct {
 func (c *Client) NewCall(timeoutMillis int64) *Call {
 	call := &Call{client: c.client}
 	if timeoutMillis > 0 {
-		call.ctx, call.cancel = context.WithTimeout(context.Background(), time.Duration(timeoutMillis)*time.Millisecond)
+		call.ctx, call.cancel = context.WithTimeout(context.Background(), min(time.Duration(timeoutMillis), math.MaxInt64/time.Millisecond)*time.Millisecond)
 	} else {
 		call.ctx, call.cancel = context.WithCancel(context.Background())
 	}

@@ -60,6 +60,10 @@ func TestAskAndChat(t *testing.T) {
 	if err := errors.Join(json.Unmarshal(answer.Receipt, &receipt), receipt.Verify(cfg)); err != nil {
 		t.Error(err)
 	}
+	const millennium = 1000 * 365 * 24 * 3_600_000
+	if _, err := c.NewCall(millennium).Ask([]byte("at leisure")); err != nil {
+		t.Error("with more time than a Duration holds:", err)
+	}
 	answer, err = c.NewCall(60_000).Chat([]byte(`{"user":"ann","messages":[{"role":"user","content":"hi"}]}`), nil)
 	if err != nil || string(answer.Body) != `{"messages":[{"content":"hi","role":"user"}]}` {
 		t.Fatalf("got %+v, %v", answer, err)

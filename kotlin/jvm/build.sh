@@ -22,6 +22,8 @@ go run golang.org/x/mobile/cmd/gobind -lang=go,java -outdir=. larchmere.example/
 # The generated JNI code is Android's only by its files' names and two flags.
 for file in src/gobind/*_android.{c,go}; do mv "$file" "${file/_android/_jni}"; done
 sed -i '/#cgo .*\(-Werror\|-llog\)/d' src/gobind/seq_jni.go
+# Go's threads never end, so one that has called back into the app must not keep the JVM alive.
+sed -i 's/->AttachCurrentThread(/->AttachCurrentThreadAsDaemon(/' src/gobind/seq_jni.c
 cp -R "$here/android" src/gobind/
 CGO_CPPFLAGS="-D__GOBIND_ANDROID__ -I$jdk/include -I$jdk/include/linux -Wno-incompatible-pointer-types" CGO_ENABLED=1 \
 	go build -buildmode=c-shared -o libgojni.so ./src/gobind

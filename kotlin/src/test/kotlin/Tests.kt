@@ -207,8 +207,11 @@ private class Tests(val config: ByteArray, val jwt: String, val dir: File, val s
 /** Takes a device.json, a JWT, a scratch folder and the file of string resources. */
 fun main(args: Array<String>) {
     // The event loop has one thread, as an app's has, so a call that blocked it would hang a test.
-    val result = runCatching { runBlocking { Tests(File(args[0]).readBytes(), args[1], File(args[2]), File(args[3])).run() } }
+    val result = runCatching {
+        runBlocking { Tests(File(args[0]).readBytes(), args[1], File(args[2]), File(args[3])).run() }
+        // Any other thread that is no daemon would keep an app's JVM from ending.
+        same(Thread.getAllStackTraces().keys.filterNot { it.isDaemon }, listOf(Thread.currentThread()))
+    }
     result.exceptionOrNull()?.printStackTrace()
-    // The binding's threads would keep the JVM running.
     exitProcess(if (result.isSuccess) 0 else 1)
 }
