@@ -55,6 +55,30 @@ test("an answer that is stopped, cut or reloaded leaves only its question, in th
   assert.equal((await answers())[1], "Echo: after the reload ");
 });
 
+test("a double click sends or stops once, and a streaming answer leaves the view where the user has put it", async () => {
+  await idle();
+  await box.fill("endless, clicked twice");
+  await page.getByRole("button", { name: "Send" }).dblclick();
+  const grownTo = (screens) => page.waitForFunction((n) => !(document.querySelector("[aria-busy=true]")?.scrollHeight < n * innerHeight), screens);
+  await grownTo(1);
+  const scrolled = () => page.getByRole("log").evaluate((log) => log.scrollTop);
+  assert.ok(await scrolled() > 300);
+  await page.getByRole("log").evaluate((log) => log.scrollTo(0, 0));
+  await grownTo(1.5);
+  assert.deepEqual([await page.getByRole("status").textContent(), await scrolled()], ["", 0]);
+  await page.getByRole("button", { name: "Stop" }).dblclick({ delay: 100 });
+  await idle();
+  assert.deepEqual([await page.getByRole("status").textContent(), await box.inputValue()], ["Stopped.", "endless, clicked twice"]);
+});
+
+test("a question that is too long, or only spaces, stays in the box", async () => {
+  for (const question of ["word ".repeat(40_001), "  "]) {
+    await send(question);
+    assert.deepEqual([await box.inputValue() === question, (await answers()).length], [true, 2]);
+    assert.match(await page.getByRole("status").textContent(), /too long/);
+  }
+});
+
 test("an answer goes on when its relay is killed", async () => {
   posts.clear();
   await send("endless, through a death");

@@ -24,6 +24,9 @@ const newButton = find("#new", HTMLButtonElement);
 const turns = find("#turns", HTMLElement);
 const status = find("#status", HTMLElement);
 
+/** The most characters in a question. A browser takes minutes to lay out megabytes, and has no room to keep them. */
+const maxQuestion = 200_000;
+
 /** @returns {Chat} */
 const newChat = () => ({ name: crypto.randomUUID(), turns: [], draft: "" });
 
@@ -100,8 +103,9 @@ async function ask(client, question, article, signal) {
   const response = await client.fetch("chat/completions", { method: "POST", headers: chatHeaders(chat.name), body, signal });
   let answer = "";
   for await (const text of textOf(response)) {
+    const following = article.getBoundingClientRect().bottom <= turns.getBoundingClientRect().bottom + 8; // or else the user is reading an earlier turn
     find(".answer", HTMLElement, article).textContent = answer += text;
-    article.scrollIntoView(false);
+    if (following) article.scrollIntoView(false);
   }
   return { question, answer, details: await client.details(response.headers.get("X-Request-Id") ?? "") };
 }
@@ -114,6 +118,8 @@ function setBusy(busy) {
 
 /** @param {import("./browser.js").Client} client */
 async function send(client) {
+  if (input.value.length > maxQuestion) throw new Error(`That question is too long. This page takes ${maxQuestion.toLocaleString("en")} characters.`);
+  if (input.value.trim() === "") return;
   const question = (chat.draft = input.value);
   const article = showTurn(question, "");
   const stop = new AbortController();
@@ -129,10 +135,10 @@ async function send(client) {
     chat = { name: chat.name, turns: [...chat.turns, turn], draft: "" };
   } catch (error) {
     // Part of an answer may mislead, so none of it stays. The question goes back in the box.
+    report(stop.signal.reason ?? error);
     stop.abort();
     article.remove();
     input.value = question;
-    report(error);
   }
   article.ariaBusy = "false";
   setBusy(false);
@@ -155,6 +161,12 @@ try {
     event.preventDefault();
     send(client).catch(report);
   });
+  // Send and Stop take each other's place, so the second half of a double click would undo the first.
+  form.addEventListener("click", (event) => {
+    if (event.detail < 2 || !(event.target instanceof HTMLButtonElement)) return;
+    event.preventDefault();
+    event.stopPropagation();
+  }, { capture: true });
   newButton.onclick = () => {
     chat = newChat();
     save();
