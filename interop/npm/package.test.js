@@ -1,8 +1,11 @@
 // What only this package must do, under Node.js. $POOLS is the device.json of a fleet with two pools, and $ECHO that of one that echoes.
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
+import dns from "node:dns/promises";
 import { once } from "node:events";
 import fs from "node:fs";
+import { syncBuiltinESMExports } from "node:module";
+import net from "node:net";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { createOpenAI } from "@ai-sdk/openai";
@@ -176,4 +179,60 @@ test("the folder's lock excludes other processes, outlasts a pause, and ends wit
   holder.kill("SIGKILL");
   await ended;
   assert.deepEqual([whilePaused, fs.readFileSync(`${folder}/count`, "utf8"), fs.readdirSync(folder)], ["0", "400", ["count"]]);
+});
+
+test("large questions take turns, and one that is aborted gives up its own", async () => {
+  const large = (last, signal) => echo.fetch("chat/completions", {
+    method: "POST", signal, body: JSON.stringify({ messages: [{ role: "user", content: last }] }).padEnd(7 << 20),
+  });
+  const app = new AbortController();
+  const first = assert.rejects(large("endless, and large", app.signal));
+  const working = async () => (await (await post(echo, "working")).json()).choices[0].message.content;
+  while ((await working()) === "0 ") await sleep(50);
+  const second = large("second").then(({ ok }) => ok && app.signal.aborted);
+  await Promise.race([second, sleep(2000)]);
+  app.abort();
+  await first;
+  assert.ok(await second);
+});
+
+test("a long NO_PROXY and an added authority are followed", () => {
+  const { tls_roots: roots, ...config } = deviceIn(process.env.POOLS);
+  const state = newFolder();
+  fs.writeFileSync(`${state}/added.pem`, roots);
+  const exempt = Array.from({ length: 1000 }, (_, n) => `10.20.${n >> 8}.${n & 255}`).join();
+  const printed = execFileSync(process.execPath, ["--input-type=module", "-e", `
+    import { connect } from "@larchmere/blindlot";
+    const client = await connect({ config: process.argv[1], state: process.argv[2] });
+    const response = await client.fetch("responses", { method: "POST", body: '{"input":"q"}' });
+    console.log(response.ok || await response.text());`, JSON.stringify(config), state,
+  ], { env: { NODE_EXTRA_CA_CERTS: `${state}/added.pem`, no_proxy: exempt, NO_PROXY: exempt }, encoding: "utf8" });
+  assert.equal(printed, "true\n");
+});
+
+test("a slow address is awaited when a later one has no route", async (t) => {
+  const server = net.createServer((socket) => socket.end("hello")).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  const { connect: reach } = net.Socket.prototype;
+  t.mock.method(dns, "lookup", async () => [{ address: "127.0.0.1" }, { address: "::1" }]);
+  t.mock.method(net.Socket.prototype, "connect", function (port, address) {
+    if (address === "127.0.0.1") setTimeout(() => this.destroyed || reach.call(this, port, address), 600);
+    else this.destroy(new Error("no route"));
+    return this;
+  });
+  syncBuiltinESMExports();
+  t.after(() => server.close());
+  const socket = (await import("./node_modules/@larchmere/blindlot/node-dial.js")).dial("relay.invalid", server.address().port);
+  assert.equal(String(await socket.read()), "hello");
+  socket.close();
+});
+
+test("a copy in Vite's folder finds the worker", async (t) => {
+  fs.cpSync("node_modules/@larchmere/blindlot", "node_modules/.vite/deps", { recursive: true, filter: (file) => !/worker|\.wasm$/.test(file) });
+  globalThis.Worker = function (url) {
+    throw new Error(fs.existsSync(new URL(url)) ? "found" : `no ${url}`);
+  };
+  t.after(() => delete globalThis.Worker);
+  const copy = await import("./node_modules/.vite/deps/browser.js");
+  await assert.rejects(copy.connect({ config: "{}", state: "s" }), { message: "found" });
 });

@@ -6,8 +6,11 @@ import type { Options } from "./types.js";
 export * from "./index.js";
 
 const spawn: Spawn = (receive, died) => {
-  // Bundlers look for this very expression.
-  const worker = new Worker(new URL("./browser-worker.js", import.meta.url), { type: "module" });
+  // Vite 7's development server copies this script to a folder of its own, and leaves the worker in the package's.
+  const unmoved = import.meta.url.replace(/\/\.vite\/deps\/.*/, "/@larchmere/blindlot/browser-worker.js");
+  const worker = unmoved === import.meta.url
+    ? new Worker(new URL("./browser-worker.js", import.meta.url), { type: "module" }) // bundlers look for this very expression
+    : new Worker(unmoved, { type: "module" });
   worker.onmessage = ({ data }: MessageEvent<Message>) => receive(data);
   worker.onerror = (event) => died(event.message || "its script could not be loaded");
   return { post: (message) => worker.postMessage(message), terminate: () => worker.terminate() };

@@ -65,6 +65,8 @@ export interface NodeHost {
   folder: string;
   /** The authorities for a trust root that names none, in PEM. */
   publicRoots: string;
+  /** The environment's variables for proxies. They can be too long for the 8 KiB in which Go takes an environment. */
+  proxies: Fields;
   dial(host: string, port: string): Socket;
 }
 
@@ -76,16 +78,14 @@ export type Open = (config: Uint8Array, host: Host, accountToken?: () => Promise
 declare const blindlotOpen: Open;
 
 declare class Go {
-  env: Record<string, string>;
   exit: () => void;
   importObject: WebAssembly.Imports;
   run(instance: WebAssembly.Instance): Promise<void>;
 }
 
 /** Starts the Go program. If that ever ends, the worker does too, with an uncaught error. */
-export async function startGo(module: WebAssembly.Module, env: Record<string, string> = {}): Promise<Open> {
+export async function startGo(module: WebAssembly.Module): Promise<Open> {
   const go = new Go();
-  go.env = env;
   go.exit = () => {
     setTimeout(() => {
       throw new Error("the Go client has stopped");

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"os"
 	"syscall/js"
 
 	"larchmere.example/blindlot"
@@ -77,6 +78,10 @@ func (t fetchTransport) RoundTrip(req *http.Request) (*http.Response, error) {
 // socketTransport is the transport under Node.js. Go does the TLS over plain sockets, so the trust root's authorities
 // are followed, and relays' heartbeats are heard.
 func socketTransport(cfg *blindlot.Config, host js.Value) http.RoundTripper {
+	for i := range host.Get("proxies").Length() {
+		variable := host.Get("proxies").Index(i)
+		_ = os.Setenv(variable.Index(0).String(), variable.Index(1).String()) // what came from an environment is valid in one
+	}
 	public := x509.NewCertPool()
 	public.AppendCertsFromPEM([]byte(host.Get("publicRoots").String()))
 	x509.SetFallbackRoots(public)

@@ -7,7 +7,10 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"sync"
 	"syscall/js"
+
+	"golang.org/x/sync/semaphore"
 
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/phone/proxy"
@@ -15,17 +18,22 @@ import (
 
 var errLeft = &blindlot.Error{Code: blindlot.Canceled, Err: errors.New("the app has left the response")}
 
+// The worker has one thread, and a megabyte takes it a fifth of a second. Large questions that all began at once would all run out of time,
+// so those over smallBody take turns: maxUnanswered bytes of them at a time, each until its response begins.
+const smallBody, maxUnanswered = 64 << 10, 12 << 20
+
 // A server hands the app's requests to the proxy's handler. JavaScript calls its methods one at a time, in the app's order.
 type server struct {
 	handler http.Handler
 	open    map[int]*exchange
+	turns   *semaphore.Weighted
 	// settled closes once every response that the app has left unread so far is on record as such.
 	// A request waits for that, or it could be a retry that wins a new draw.
 	settled chan struct{}
 }
 
 func newServer(handler http.Handler) *server {
-	s := &server{handler: handler, open: map[int]*exchange{}, settled: make(chan struct{})}
+	s := &server{handler: handler, open: map[int]*exchange{}, turns: semaphore.NewWeighted(maxUnanswered), settled: make(chan struct{})}
 	close(s.settled)
 	return s
 }
@@ -45,12 +53,16 @@ func (s *server) start(id int, request js.Value) {
 	ctx, cancel := context.WithCancel(ctx)
 	x := &exchange{
 		header: http.Header{}, status: http.StatusOK, pieces: make(chan any), left: ctx.Done(),
-		cancel: cancel, served: make(chan struct{}), unread: unread,
+		cancel: cancel, served: make(chan struct{}), unread: unread, endTurn: func() {},
 	}
 	s.open[id] = x
 	earlier := s.settled
 	go func() {
 		defer close(x.served)
+		if weight := int64(min(len(body), maxUnanswered)); weight > smallBody && s.turns.Acquire(ctx, weight) == nil {
+			x.endTurn = sync.OnceFunc(func() { s.turns.Release(weight) })
+			defer x.endTurn()
+		}
 		if <-earlier; ctx.Err() == nil {
 			x.serve(s.handler, req.WithContext(ctx))
 		}
@@ -98,11 +110,12 @@ type exchange struct {
 	status  int
 	written []byte
 
-	pieces chan any
-	left   <-chan struct{} // closed by cancel
-	cancel context.CancelFunc
-	served chan struct{}
-	unread func()
+	pieces  chan any
+	left    <-chan struct{} // closed by cancel
+	cancel  context.CancelFunc
+	served  chan struct{}
+	unread  func()
+	endTurn func()
 }
 
 func (x *exchange) serve(handler http.Handler, req *http.Request) {
@@ -131,6 +144,7 @@ func (x *exchange) Write(p []byte) (int, error) {
 func (x *exchange) FlushError() error { return x.send("more") }
 
 func (x *exchange) send(end string) error {
+	x.endTurn()
 	piece := map[string]any{"status": x.status, "headers": jsFields(x.header), "bytes": jsBytes(x.written), "end": end}
 	x.header, x.written = nil, x.written[:0]
 	select {
