@@ -54,16 +54,7 @@ type Choice struct {
 }
 
 // Output returns the choice's Message or Delta, whichever it has.
-func (c *Choice) Output() Output {
-	switch {
-	case c.Delta != nil:
-		return *c.Delta
-	case c.Message != nil:
-		return *c.Message
-	default:
-		return Output{}
-	}
-}
+func (c *Choice) Output() Output { return *cmp.Or(c.Delta, c.Message, &Output{}) }
 
 // Logprobs hold one entry for each token.
 type Logprobs struct {
@@ -82,12 +73,7 @@ type Output struct {
 }
 
 // Text returns the content, which may be missing.
-func (o Output) Text() string {
-	if o.Content == nil {
-		return ""
-	}
-	return *o.Content
-}
+func (o Output) Text() string { return *cmp.Or(o.Content, new("")) }
 
 // Thought returns the model's reasoning, under either name.
 func (o Output) Thought() string { return cmp.Or(o.ReasoningContent, o.Reasoning) }
