@@ -3,7 +3,7 @@
 **Problem.** llama.cpp turns a schema into a grammar that is narrower than the schema. A model that is kept from a valid value writes another, which passes the node's check.
 Three rounds had rewritten schemas one keyword at a time. No rewriting reaches the server's rules for numbers, or its order of properties.
 
-**Decision.** The server gets no schema to compile. The node makes GBNF that is never narrower than the schema, and its check decides the rest.
+**Decision.** The server gets no schema to compile. The node makes GBNF that is no narrower than the schema, with [one exception](#wrong-guesses), and its check decides the rest.
 
 ## Answers
 
@@ -28,16 +28,18 @@ gpt-oss, Gemma 4, LFM2 and Mistral NeMo are left to the server. No trained model
 ## Evidence
 
 Real llama.cpp let a model write each of 1,492 valid cases of the JSON Schema Test Suite unchanged: 503 of 2020-12, 209 of its formats, 451 of draft 7 and 329 of draft 4.
-Those are the cases that the node's check takes, with up to five properties, which the test offers in every order. `-schema-suite DIR` runs them, and `-schemas N` runs more seeds of the property tests, in `internal/node/model`.
+Those are the cases that the node's check takes, with up to five properties, which the test offers in every order. It first writes `"additionalProperties": true` where that is implied. `-schema-suite DIR` runs them, and `-schemas N` runs more seeds of the property tests, in `internal/node/model`.
 
 ## Wrong guesses
 
 - Free white space. A model that may not write what it prefers writes white space until its limit, so a schema's grammar bounds it.
-- Further properties anywhere. The prompt does not show an answer's schema, so such a model would never come to the required names. They come after those, or four before if the schema invites them. That was reasoned, not measured.
+- Further properties wherever the standard allows them. Under pydantic's default, with no `additionalProperties`, SmolLM2 invented properties up to its limit in 3 of 3 answers, where the last release finished.
+  So an object that names properties gets no others unless it asks for them. That is the one place where the grammar forbids a valid value, and `schema.TestKnownIssueAnObjectGetsNoFurtherPropertyUnlessItSaysSo` shows it.
+  Where it asks, only four may come before the required ones, since the prompt does not show an answer's schema, and the model would never come to them.
 - The rules for any JSON first drew on the same bound of work as the rest, and allowed only `{}` once it was spent. The test of hostile schemas found that.
 
 ## Costs
 
-- An object with no `additionalProperties` may now get properties of the model's own, and a schema with no `type` a value of any type. A model that means 2.5 for an integer is `rejected`, where it was made to write 2 or 25.
+- A schema with no `type` may now get a value of any type. A model that means 2.5 for an integer is `rejected`, where it was made to write 2 or 25.
 - With the templates that are left to the server, nothing leads a model to a tool's schema. That server's grammar still forbids `\/`, and its parsers of tags may trim a text.
 - Making the grammar of a schema of 1.5 KB takes 3 ms. A constrained request on a template with reasoning takes one more `/apply-template`. A node's start takes a few short answers more.

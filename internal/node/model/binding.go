@@ -47,7 +47,7 @@ func (d *llamaDialect) constraints(r *chat.Request, t *terms) error {
 		}
 		b.answer, r.ToolChoice = b.form.grammar(b.grammar, b.tools, t), &chat.ToolChoice{Mode: "none"}
 	default:
-		show, t.serverBindsCalls = b.grammar.Unbound, true
+		show, t.serverBindsCalls = func(s chat.Schema) chat.Schema { return b.grammar.Unbound(s, d.showsNotes) }, true
 		r.Stream = !r.Logprobs // its stream would leave out the probabilities of the calls' marks
 	}
 	for i := range r.Tools {
@@ -109,6 +109,10 @@ func (d *llamaDialect) learnForms(ctx context.Context, s *server) (err error) {
 			sample = written
 		}
 		return err == nil && said.String() == sample, err
+	}
+	withNote := strings.Replace(trialTools, `"properties":{}`, `"properties":{},"x-required":["%s"]`, 1)
+	if d.showsNotes, err = (renderer{server: s}).shows(ctx, `{"messages":[`+hello+`],`+withNote+`}`); err != nil {
+		return err
 	}
 	var works bool
 	if d.thoughts, err = learnThoughts(ctx, s); d.thoughts != nil {

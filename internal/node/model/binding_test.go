@@ -163,6 +163,7 @@ type validCase struct {
 
 // validCaseOf returns none if the node refuses the schema or the value.
 func validCaseOf(s, value string) []validCase {
+	s = schematest.Inviting(s)
 	r, err := chat.Parse([]byte(withSchema(s)))
 	if err != nil || strings.Count(value, `":`) > 5 {
 		return nil

@@ -27,6 +27,8 @@ type callReader struct {
 	// argument is the one between whose tags the reader is. comma comes before the next.
 	argument schema.Argument
 	comma    string
+	// key is that argument's name, and passed as much of its JSON as has been passed on.
+	key, passed string
 }
 
 type callStage int
@@ -160,6 +162,7 @@ func (c *callReader) begin(next func() bool) func() bool {
 
 // pass adds to the latest call's arguments.
 func (c *callReader) pass(arguments string) {
+	c.passed += arguments
 	switch last := len(c.out.ToolCalls) - 1; {
 	case arguments == "":
 	case last >= 0 && c.name == "":
@@ -202,7 +205,15 @@ func (c *callReader) nextTag() bool {
 
 func (c *callReader) argumentName() bool {
 	after := c.form.tags.AfterName
-	end := strings.Index(c.unread, strings.TrimSpace(after)[:1])
+	stop := strings.TrimSpace(after)[:1]
+	end := strings.Index(c.unread, stop)
+	for _, known := range c.parameters.Names() { // which may hold that character
+		if strings.HasPrefix(c.unread, known+stop) {
+			end = max(end, len(known))
+		} else if strings.HasPrefix(known, c.unread) {
+			return false
+		}
+	}
 	if end < 0 {
 		return false
 	}
@@ -212,7 +223,7 @@ func (c *callReader) argumentName() bool {
 		c.err = errBrokenCall
 	}
 	c.pass(c.comma + quoted(name) + ":")
-	c.comma = ","
+	c.comma, c.key, c.passed = ",", name, ""
 	// Only the white space that the template itself writes after a name is no part of the value.
 	padding := after[len(strings.TrimRight(after, " \n")):]
 	return c.then(c.expect(after, func() bool {
@@ -247,6 +258,7 @@ func (c *callReader) value() bool {
 	default:
 		c.pass(quoted(written))
 	}
+	c.parameters = c.parameters.After(c.key, c.passed)
 	return c.then(c.nextTag)
 }
 

@@ -85,6 +85,18 @@ func TestAValueBetweenTagsIsWhatTheModelWrote(t *testing.T) {
 	}
 }
 
+func TestArgumentsBetweenTagsKeepTheirNamesAndTheirMembersTypes(t *testing.T) {
+	const parameters = `{"oneOf":[{"properties":{"t":{"const":"a"},"age>65":{"type":"string"}}},{"properties":{"t":{"const":"b"},"age>65":{"type":"number"}}}]}`
+	for tag, want := range map[string]string{"a": `"5"`, "b": `5`} {
+		call := "<c><f=f>\n<p=t>\n" + tag + "\n</p>\n<p=age>65>\n5\n</p>\n</f></c>"
+		for size := 1; size <= len(call); size++ {
+			if got, err := readCalls(taggedForm, parameters, call, "stop", size); got != `|tool_calls|f{"t":"`+tag+`","age>65":`+want+`}` {
+				t.Fatalf("%d at a time, it came as %s: %v", size, got, err)
+			}
+		}
+	}
+}
+
 func FuzzCallReader(f *testing.F) {
 	f.Add("a <c><f=f>\n<p=v>\n1\n</p><p=w>\n x</p></f></c><c><f=ff></f></c>")
 	f.Add(`a <c>{"name": "f", "arguments": {"a":[1]}}</c>`)

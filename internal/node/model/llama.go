@@ -25,6 +25,8 @@ type llamaDialect struct {
 	partsThoughts bool
 	// parsesResults says that the server parses a tool's result that is JSON, for the template to print again.
 	parsesResults bool
+	// showsNotes says that the template shows all keywords of a tool's schema.
+	showsNotes bool
 }
 
 // declined reports whether the server has answered a request with an error.

@@ -99,8 +99,9 @@ func TestLlamaAnswersWithinTheMeasuredLimit(t *testing.T) {
 		t.Errorf("a chat that asks for 3,000 tokens gave %s, %v", a, err)
 	}
 
+	// The biases are against ".", "e" and "E", so that the model spells each number plainly.
 	const ordered = `{"type":"object","required":["symptoms","reasoning","advice"],"properties":{"symptoms":{"const":1},"reasoning":{"const":2},"advice":{"const":3}}}`
-	a, err = put(t, e, chat.Path, strings.Replace(withSchema(ordered), "{", `{"stream":true,`+leaning("},")+",", 1))
+	a, err = put(t, e, chat.Path, strings.Replace(withSchema(ordered), "{", `{"stream":true,"temperature":0,"logit_bias":{"49":-100,"72":-100,"104":-100,"273":-100,"296":-20,"328":-20},`, 1))
 	text := chat.NewTranscript(chat.StreamType)
 	text.Write(a.Bytes())
 	if got := strings.Join(strings.Fields(text.Text()), ""); err != nil || !strings.Contains(got, `{"symptoms":1,"reasoning":2,"advice":3}`) {

@@ -1,7 +1,9 @@
 package schematest
 
 import (
+	"encoding/json"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -115,20 +117,42 @@ func (g Generator) record(depth int, definitions *fields, tag *field) (schema, v
 	}
 	slices.Reverse(required) // the order is that of the properties
 	s := fields{{"type", `"object"`}, {"properties", properties.String()}, {"required", "[" + strings.Join(required, ",") + "]"}}
-	switch further, value := g.example(0, definitions); g.IntN(4) {
+	switch further, value := g.example(0, definitions); g.IntN(5) {
 	case 0:
 		s = append(s, field{"additionalProperties", "false"})
 	case 1:
 		s, optional = append(s, field{"additionalProperties", further}), append(optional, field{"dose", value})
 	case 2:
 		s, optional = append(s, field{"patternProperties", `{"^x":` + further + `}`}, field{"additionalProperties", "false"}), append(optional, field{"xé", value})
-	default:
-		written = append(written, field{g.pick("names", "µ", "other"), "7"})
+	case 3:
+		s, optional = append(s, field{"additionalProperties", "true"}), append(optional, field{g.pick("names", "µ", "other"), "7"})
 	}
 	for _, f := range optional {
 		written = slices.Insert(written, g.IntN(len(written)+1), f)
 	}
 	return s.String(), written.String()
+}
+
+// Inviting returns a schema that means the same, and in which each object that allows further properties says so.
+func Inviting(schema string) string {
+	var invite func(value any)
+	invite = func(value any) {
+		parts, _ := value.([]any)
+		s, _ := value.(map[string]any)
+		if _, has := s["properties"].(map[string]any); has && s["additionalProperties"] == nil {
+			s["additionalProperties"] = true
+		}
+		for _, part := range slices.AppendSeq(parts, maps.Values(s)) {
+			invite(part)
+		}
+	}
+	var root any
+	in := json.NewDecoder(strings.NewReader(schema))
+	in.UseNumber()
+	_ = in.Decode(&root) // the callers' schemas are JSON
+	invite(root)
+	text, _ := json.Marshal(root)
+	return string(text)
 }
 
 // Orders returns some JSON with its objects' properties in every order.

@@ -20,7 +20,33 @@ func (g *Grammar) Parameters(s chat.Schema) Parameters {
 	if len(members) == 0 {
 		members = []*member{g.anything}
 	}
+	for i, m := range members {
+		// An empty "properties" is how apps say that a tool takes no arguments.
+		if len(m.names) == 0 && !m.invitesFurther() && slices.ContainsFunc(m.parts, func(part object) bool { return part["properties"] != nil }) {
+			g.count++
+			members[i] = &member{id: g.count, types: objectType, closed: true}
+		}
+	}
 	return Parameters{g, members}
+}
+
+// Names returns the names that the schema gives to arguments.
+func (p Parameters) Names() (names []string) {
+	for _, m := range p.members {
+		names = append(names, m.names...)
+	}
+	return names
+}
+
+// After returns what the other arguments may be once one has a value, such as a union's tag.
+func (p Parameters) After(name, value string) Parameters {
+	if len(p.members) == 1 {
+		return p
+	}
+	if left := slices.DeleteFunc(slices.Clone(p.members), func(m *member) bool { return !p.g.allows(p.g.property(m, name), value) }); len(left) > 0 {
+		p.members = left
+	}
+	return p
 }
 
 // Or returns what the arguments of either of two tools with one name may be. The other may be zero.

@@ -43,6 +43,10 @@ type member struct {
 	values []any
 	// names are the properties that the member names, of which required must come, in that order.
 	names, required []string
+	// movable holds the required names that may also come early. Each starts like an optional one, which the model would be forced into.
+	movable map[string]bool
+	// closed says that the model may write only the named properties.
+	closed bool
 }
 
 type typeSet uint8

@@ -17,8 +17,9 @@ const (
 	maxRanges = 64
 	// maxZeros bounds the needless zeros at the end of a listed number, which change no value.
 	maxZeros = 20
-	// vastInteger has 20 digits. From there on, a bound is left to the check of the answer.
-	vastInteger = 1e19
+	// vastInteger has 20 digits. From there on a bound limits only the count of digits, and from maxBoundBits on, nothing.
+	vastInteger  = 1e19
+	maxBoundBits = 128
 )
 
 // number matches the numbers of some members. It holds integers to their ranges, but allows each a fraction and an exponent,
@@ -31,11 +32,11 @@ func (g *Grammar) number(members []*member) string {
 			return g.Either(anyNumber)
 		}
 		if most.Sign() >= 0 {
-			ranges.add(g.magnitudes(magnitude(least), magnitude(most)))
+			ranges.add(g.magnitudes(magnitude(least), most))
 		}
 		// Where 0 is the least, a model that means -5 must not be made to write -0.
 		if least.Sign() < 0 {
-			ranges.add(Row(`"-"`, g.magnitudes(magnitude(most.Neg(most)), magnitude(least.Neg(least)))))
+			ranges.add(Row(`"-"`, g.magnitudes(magnitude(most.Neg(most)), least.Neg(least))))
 		}
 	}
 	return g.Either(ranges.keys...)
@@ -45,7 +46,7 @@ func (g *Grammar) number(members []*member) string {
 func (m *member) integerRange() (least, most *big.Int) {
 	// bound returns the most that sign times an integer may be.
 	bound := func(inclusive, exclusive string, sign int64) *big.Int {
-		tightest := new(big.Int).SetUint64(vastInteger)
+		tightest := new(big.Int).Lsh(big.NewInt(1), maxBoundBits)
 		for _, part := range m.parts {
 			for _, keyword := range []string{inclusive, exclusive} {
 				digits, given := part[keyword].(numeral)
@@ -82,8 +83,12 @@ func magnitude(n *big.Int) uint64 {
 	}
 }
 
-// magnitudes matches the integers from least to most, with no sign.
-func (g *Grammar) magnitudes(least, most uint64) string {
+// magnitudes matches the integers from least to a bound, with no sign.
+func (g *Grammar) magnitudes(least uint64, bound *big.Int) string {
+	most, moreDigits := magnitude(bound), ""
+	if bound.BitLen() <= maxBoundBits {
+		moreDigits = strconv.Itoa(len(bound.String()) - 1)
+	}
 	var lengths []string
 	var leads []rune
 	for unit := uint64(1); unit < vastInteger; unit *= 10 {
@@ -92,11 +97,11 @@ func (g *Grammar) magnitudes(least, most uint64) string {
 			lengths = append(lengths, g.digits([]uint64{from, to}, unit, 10))
 			leads = append(leads, '0'+rune(from/unit), '0'+rune(to/unit))
 		}
-		if from == unit && most == vastInteger {
+		if from == unit && moreDigits == "" {
 			lengths[len(lengths)-1] += " [0-9]*"
 			break
 		} else if unit*10 == vastInteger && most == vastInteger {
-			lengths, leads = append(lengths, `[1-9] [0-9]{19,}`), append(leads, '1', '9')
+			lengths, leads = append(lengths, `[1-9] [0-9]{19,`+moreDigits+"}"), append(leads, '1', '9')
 		}
 	}
 	return g.Either(Row(g.Either(lengths...), decimals), Row(spellClass(leads), g.Either(fraction+" ("+exponent+")?", exponent)))

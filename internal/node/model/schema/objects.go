@@ -13,6 +13,8 @@ const (
 	// maxEarly bounds the further properties that may come before the last required one, in an object that invites them.
 	// The prompt does not show an answer's schema, so only the grammar can lead a model to the names that it must write.
 	maxEarly = 4
+	// maxMovable bounds the required properties that may come early. Each doubles the states.
+	maxMovable = 4
 	// maxStates bounds the states that are spent on keeping a model from writing an optional property twice.
 	maxStates = 64
 )
@@ -52,7 +54,7 @@ func (p place) complete() bool { return p.written == len(p.required) }
 type state struct {
 	places []place
 	begun  bool
-	// seen holds the optional properties that have come, if the object remembers them. early counts further ones, up to maxEarly.
+	// seen holds the required properties that came ahead of their turn, and optional ones if the object remembers them. early counts further ones, up to maxEarly.
 	remembers bool
 	seen      []string
 	early     int
@@ -101,9 +103,9 @@ func (g *Grammar) rest(n *notation, s state) string {
 
 // A move is the place that a member gets to by a property, if its value is one of some.
 type move struct {
-	to       place
-	values   []*member
-	optional bool
+	to              place
+	values          []*member
+	optional, ahead bool
 }
 
 // nextProperty returns the pieces that each match a property from its name on, and the rest of the object.
@@ -120,7 +122,7 @@ func (g *Grammar) nextProperty(n *notation, s state) (pieces []string) {
 			continue
 		}
 		next := s
-		if s.remembers && slices.ContainsFunc(moves, func(m move) bool { return m.optional }) {
+		if slices.ContainsFunc(moves, func(m move) bool { return m.ahead || m.optional && s.remembers }) {
 			next.seen = slices.Sorted(slices.Values(append(slices.Clone(s.seen), name)))
 		}
 		start := g.once("name "+n.key+" "+name, func() string { return g.Either(Row(append(spellWord(name, n.class), n.after)...)) })
@@ -157,7 +159,7 @@ func (g *Grammar) moves(s state) (named groups[move], further []move) {
 	}
 	for _, p := range s.places {
 		names := p.names
-		if values := g.further(p.member); len(values) > 0 && (p.complete() || s.early < maxEarly && p.invitesFurther()) {
+		if values := g.further(p.member); len(values) > 0 && !p.closed && (p.complete() || s.early < maxEarly && p.invitesFurther()) {
 			names, further = named.keys, append(further, move{to: p, values: values})
 		}
 		if !g.spend(len(names)) {
@@ -171,7 +173,7 @@ func (g *Grammar) moves(s state) (named groups[move], further []move) {
 			m := move{to: p, optional: !barred[name]}
 			if !p.complete() && name == p.required[p.written] {
 				m.to.written++
-			} else if !m.optional {
+			} else if m.ahead = p.movable[name] && !slices.Contains(s.seen, name) && slices.Contains(p.required[p.written:], name); !m.optional && !m.ahead {
 				continue
 			}
 			if m.values = g.property(p.member, name); len(m.values) > 0 {
@@ -186,6 +188,9 @@ func (g *Grammar) moves(s state) (named groups[move], further []move) {
 func (s state) after(moves []move) state {
 	s.places, s.begun = nil, true
 	for _, m := range moves {
+		for !m.to.complete() && slices.Contains(s.seen, m.to.required[m.to.written]) {
+			m.to.written++
+		}
 		s.places = append(s.places, m.to)
 	}
 	if s.places = slices.Compact(s.places); all(s.places, place.complete) {

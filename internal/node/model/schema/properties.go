@@ -32,11 +32,25 @@ func (r *reader) readProperties(m *member) bool {
 		}
 	}
 	m.names = names.keys
+	const start = 3 // bytes, or about a short token
+	optional := map[string]bool{}
 	for i, name := range m.names {
 		if len(names.all[i]) > 0 {
 			m.required = append(m.required, name)
+			continue
+		}
+		for end := range min(len(name), start) {
+			optional[name[:end+1]] = true
 		}
 	}
+	m.movable = map[string]bool{}
+	for _, name := range m.required {
+		if len(m.movable) < maxMovable && optional[name[:min(len(name), start)]] {
+			m.movable[name] = true
+		}
+	}
+	// By the standard such an object is open. But most apps mean just their own properties, and a small model that may add more never stops.
+	m.closed = !m.invitesFurther() && slices.ContainsFunc(m.parts, func(part object) bool { own, _ := part["properties"].(object); return len(own) > 0 })
 	r.depth++
 	defer func() { r.depth-- }()
 	return r.depth > maxSchemaDepth || all(m.required, func(name string) bool { return len(r.property(m, name)) > 0 })
@@ -117,7 +131,7 @@ func (r *reader) furtherIn(part object) any {
 // invitesFurther reports whether a member says that it has further properties, and does not merely fail to forbid them.
 func (m *member) invitesFurther() bool {
 	return slices.ContainsFunc(m.parts, func(part object) bool {
-		return part["additionalProperties"] != nil || part["patternProperties"] != nil || part["propertyNames"] != nil
+		return part["additionalProperties"] != nil || part["patternProperties"] != nil || part["propertyNames"] != nil || part["minProperties"] != nil
 	})
 }
 

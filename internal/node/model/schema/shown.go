@@ -20,7 +20,8 @@ func (g *Grammar) Shown(s chat.Schema) chat.Schema {
 
 // Unbound is Shown for a template whose calls only llama.cpp can read. That server makes its own grammar of what it shows, which
 // would force values. It reads nothing beside a "$ref", so one to any value hides each schema from it, and not from the model.
-func (g *Grammar) Unbound(s chat.Schema) chat.Schema {
+// showsNotes says that the template shows keywords that it does not know.
+func (g *Grammar) Unbound(s chat.Schema, showsNotes bool) chat.Schema {
 	return g.rewrite(s, func(root object, p Parameters) {
 		// Both allow any value. Between tags, the server reads the first as JSON, and the second as a text.
 		const anyJSON, anyText = "#/x-any/additionalProperties", "#/x-any/x-text"
@@ -48,7 +49,7 @@ func (g *Grammar) Unbound(s chat.Schema) chat.Schema {
 				properties[name] = hidden
 			}
 		}
-		if len(leading) < len(required) {
+		if len(leading) < len(required) && showsNotes {
 			g.set(root, "x-required", root["required"])
 			root["required"] = leading
 		}

@@ -77,7 +77,9 @@ func (g *Grammar) spellings(value any) [][]string {
 const anySpace = `[ \t\n\r]*`
 
 func (g *Grammar) object(members []*member) string {
-	if slices.ContainsFunc(members, func(m *member) bool { return len(m.names) == 0 && slices.Contains(g.further(m), g.anything) }) {
+	if slices.ContainsFunc(members, func(m *member) bool {
+		return len(m.names) == 0 && !m.closed && slices.Contains(g.further(m), g.anything)
+	}) {
 		return Row(`"{"`, g.properties(g.inJSON(anySpace), []*member{g.anything}))
 	}
 	return Row(`"{"`, g.properties(g.inJSON(g.Space()), members))

@@ -5,6 +5,7 @@ import (
 	"math/big"
 	"math/rand/v2"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -22,10 +23,11 @@ func bound(t testing.TB, schema string) *machine {
 }
 
 func TestAGrammarAllowsEveryValidValueOfRandomSchemasAndFewOthers(t *testing.T) {
+	leftToTheCheck := regexp.MustCompile(`"(if|patternProperties)"`) // and so is any keyword under them
 	var valid, invalid, left int
 	for seed := range uint64(1000) {
 		g := schematest.Generator{Rand: rand.New(rand.NewPCG(seed, 7)), Draft7: seed%4 == 0, Used: map[string]bool{}}
-		schema := g.Schema(1 + g.IntN(3))
+		schema := schematest.Inviting(g.Schema(1 + g.IntN(3)))
 		v, _ := compile(schema)
 		m, refusal := bound(t, schema), parseAndCheck(withSchema(schema))
 		for range 30 {
@@ -40,7 +42,7 @@ func TestAGrammarAllowsEveryValidValueOfRandomSchemasAndFewOthers(t *testing.T) 
 			case err == nil:
 				valid++
 			case slices.ContainsFunc(strings.Fields(`"enum" "const" "required" "items" "prefixItems" "properties" "minItems" "maxItems"`), func(keyword string) bool {
-				return refusal == nil && strings.HasSuffix(err.Error(), keyword)
+				return refusal == nil && !leftToTheCheck.MatchString(schema) && strings.HasSuffix(err.Error(), keyword)
 			}):
 				if invalid++; allowed {
 					left++
@@ -48,7 +50,7 @@ func TestAGrammarAllowsEveryValidValueOfRandomSchemasAndFewOthers(t *testing.T) 
 			}
 		}
 	}
-	if valid < 5000 || left > invalid/10 { // most of those left stand under "then" or "else"
+	if valid < 5000 || invalid < 1000 || left > invalid/50 {
 		t.Errorf("%d values were valid. Of %d that break a keyword that grammars enforce, %d were left to the check", valid, invalid, left)
 	}
 }
@@ -70,7 +72,7 @@ func TestAGrammarAllowsWhatZodAndPydanticTake(t *testing.T) {
 func TestAGrammarLeadsAModelToItsSchema(t *testing.T) {
 	const record = `"type":"object","required":["b","a"],"properties":{"a":{"const":1},"o":{"const":2},"b":{"const":3}}`
 	for schema, forbidden := range map[string][]string{
-		`{` + record + `}`: {`{"b":3,"a":1}`, `{"a":1}`, `{"x":0,"a":1,"b":3}`, `{"a":1,"b":3,"o":1}`, `{"o":2,"a":1,"o":2,"b":3}`, `{"a":1,"b":3,"a":1}`, `[]`},
+		`{` + record + `}`: {`{"b":3,"a":1}`, `{"a":1}`, `{"x":0,"a":1,"b":3}`, `{"a":1,"b":3,"x":0}`, `{"a":1,"b":3,"o":1}`, `{"o":2,"a":1,"o":2,"b":3}`, `{"a":1,"b":3,"a":1}`, `[]`},
 		`{` + record + `,"additionalProperties":true}`:  {`{"p":0,"q":0,"r":0,"s":0,"t":0,"a":1,"b":3}`},
 		`{` + record + `,"additionalProperties":false}`: {`{"a":1,"b":3,"x":0}`},
 		`{"properties":{"µ":{"const":1}}}`:              {`{"\u00B5":2}`},
@@ -120,6 +122,61 @@ func TestAToolIsShownAsTheAppWroteItWithAllPropertiesAtItsRoot(t *testing.T) {
 	}
 }
 
+func TestAToolWithEmptyPropertiesTakesNoArguments(t *testing.T) {
+	g := NewGrammar()
+	if m := machineOf(t, g.Root(g.Parameters(chat.Schema(`{"type":"object","properties":{}}`)).JSON())); !m.matches(`{}`) || m.matches(`{"a":1}`) {
+		t.Error("the model may invent arguments, or cannot leave them out")
+	}
+}
+
+func TestARequiredPropertyThatComesEarlyIsNotForcedIntoAnOptionalOne(t *testing.T) {
+	m := bound(t, `{"required":["drug","dose"],"properties":{"drug":{},"dose":{},"dose_max":{}}}`)
+	for value, want := range map[string]bool{`{"dose":1,"drug":2}`: true, `{"drug":2,"dose":1}`: true, `{"dose":1}`: false, `{"dose":1,"drug":2,"dose":1}`: false} {
+		if m.matches(value) != want {
+			t.Errorf("%s is allowed: %t", value, !want)
+		}
+	}
+}
+
+func TestATemplateThatShowsNoNotesStillShowsWhatIsRequired(t *testing.T) {
+	if got := NewGrammar().Unbound(chat.Schema(`{"required":["b"],"properties":{"a":{},"b":{}}}`), false); !strings.Contains(string(got), `"required":["b"]`) {
+		t.Errorf("got %s", got)
+	}
+}
+
+// This is expected to fail: JSON Schema allows the property, but a small model that may add its own never stops.
+// It skips while the fault shows, and fails once it is gone, so that it is then made an ordinary test.
+func TestKnownIssueAnObjectGetsNoFurtherPropertyUnlessItSaysSo(t *testing.T) {
+	if !bound(t, `{"properties":{"a":{}}}`).matches(`{"a":1,"b":2}`) {
+		t.Skip("expected to fail, and did: the grammar forbids a further property")
+	}
+	t.Error("the known issue is gone")
+}
+
+func TestNestedAndNeighbouringUnionsStaySmall(t *testing.T) {
+	var rules []string
+	for i := range 12 {
+		rules = append(rules, fmt.Sprintf(`{"anyOf":[{"properties":{"a%d":{"const":false}}},{"required":["b%[1]d"]}]}`, i))
+	}
+	values := map[string]string{`{"properties":{"c":{"const":1}},"allOf":[` + strings.Join(rules, ",") + `]}`: `{"b11":0,"c":1}`}
+	for _, level := range []string{
+		`{"allOf":[{"properties":{"id":{"const":1}}},{"properties":{"k":§}}]}`,
+		`{"properties":{"k":§},"oneOf":[{"required":["k"]},{"properties":{"id":{"const":1}}}]}`,
+	} {
+		schema := `{"const":1}`
+		for range 10 {
+			schema = strings.Replace(level, "§", schema, 1)
+		}
+		values[schema] = strings.Repeat(`{"k":`, 10) + "1" + strings.Repeat("}", 10)
+	}
+	for schema, value := range values {
+		m, shown := bound(t, schema), NewGrammar().Shown(chat.Schema(schema))
+		if wrong := strings.Replace(value, ":1}", ":2}", 1); len(shown) > 2*len(schema) || !m.matches(value) || m.matches(wrong) {
+			t.Errorf("%.80s grows from %d bytes to %d, and its grammar allows %s: %t", schema, len(schema), len(shown), wrong, m.matches(wrong))
+		}
+	}
+}
+
 func FuzzSchema(f *testing.F) {
 	f.Add([]byte(`{"$ref":"#/$defs/a_b","$defs":{"a_b":{"items":[{"$ref":"#/$defs/a_b/items/1"},{},true]}},"definitions":{"c":{"allOf":[{"$ref":"#/definitions/d"}]},"d":{}}}`), `[]`)
 	f.Add([]byte(`{"properties":{"a":{"pattern":"^\\d+$"},"b":{"items":{"$ref":"#"},"uniqueItems":true}},"not":{"enum":[1]}}`), `{"a":"1","b":[{}]}`)
@@ -138,7 +195,7 @@ func FuzzSchema(f *testing.F) {
 		if _, err := decode([]byte(text)); bound(t, string(s)).matches(text) && err != nil && !strings.Contains(err.Error(), "duplicate") {
 			t.Fatalf("%s allows %q, which is not JSON", s, text)
 		}
-		if shown := NewGrammar().Unbound(s); !jsontext.Value(shown).IsValid() {
+		if shown := NewGrammar().Unbound(s, true); !jsontext.Value(shown).IsValid() {
 			t.Fatalf("%s became %s", s, shown)
 		}
 	})

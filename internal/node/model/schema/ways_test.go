@@ -108,6 +108,9 @@ func TestNoSchemaHasLlamaFollowTooManyWays(t *testing.T) {
 		"doubling at every third level":  {`{"anyOf":[` + list(2, `{"items":{"items":{"items":{"$ref":"#"}}},"maxItems":1§}`) + `]}`, nested("[", "", "]")},
 		"a union that lies deep":         {strings.Repeat(`{"items":`, 40) + `{"anyOf":[` + list(9, `{"enum":[`+list(1000, "§")+`]}`) + `]}` + strings.Repeat("}", 40), nested("[", "7", "]")},
 		"tags that come last":            {`{"anyOf":[` + list(2, `{"required":["t"],"properties":{"c":{"$ref":"#"},"t":{"const":§}}}`) + `]}`, nested(`{"c":`, `{"t":0}`, `,"t":1}`)},
+		"tags that only seem to differ":  {`{"anyOf":[` + list(2, `{"required":["t"],"properties":{"t":{"const":"a","enum":["§","a"]},"c":{"$ref":"#"}}}`) + `]}`, nested(`{"t":"a","c":`, "1", `}`)},
+		"tags that a later part lists":   {`{"anyOf":[` + list(2, `{"allOf":[{"required":["t"],"properties":{"t":{"const":§},"c":{"$ref":"#"}}},{"properties":{"t":{"enum":[0,1]}}}]}`) + `]}`, nested(`{"t":1,"c":`, "1", `}`)},
+		"tags that a merge undoes":       {`{"allOf":[{"properties":{"a":{}}},` + tagged(2, "") + `]}`, nested(`{"a":1,"c":[`, "", `],"t":"b1"}`)},
 		"a tagged tree":                  {tagged(200, ""), nested(`{"c":[`, "", `],"t":"b7"}`)},
 		"a tagged tree that allows more": {tagged(200, `,"additionalProperties":{"$ref":"#"}`), nested(`{"t":"a1","d":`, "1", `}`)},
 		"a name that may be escaped":     {`{"properties":{"é":{"$ref":"#"}},"additionalProperties":{"$ref":"#"}}`, nested(`{"\u00e9":`, "1", `}`)},
@@ -124,10 +127,18 @@ func TestNoSchemaHasLlamaFollowTooManyWays(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 		g := NewGrammar()
-		grammar := g.Root(g.Value(chat.Schema(c.schema)))
-		m := machineOf(t, grammar)
-		if allowed := m.matches(c.value); !allowed || m.ways > maxWays || len(grammar) > 5<<20 {
-			t.Errorf("%s: a grammar of %d bytes has %d ways, and allows the value: %t", name, len(grammar), m.ways, allowed)
+		grammars := []chat.Grammar{g.Root(g.Value(chat.Schema(c.schema)))}
+		if g = NewGrammar(); c.value[0] == '{' {
+			grammars = append(grammars, g.Root(g.Parameters(chat.Schema(c.schema)).JSON()))
+		}
+		if err := parseAndCheck(with(`"tools":[{"type":"function","function":{"name":"f","parameters":` + c.schema + `}}]`)); err != nil {
+			t.Errorf("%s, as a tool: %v", name, err)
+		}
+		for _, grammar := range grammars {
+			m := machineOf(t, grammar)
+			if allowed := m.matches(c.value); !allowed || m.ways > maxWays || len(grammar) > 5<<20 {
+				t.Errorf("%s: a grammar of %d bytes has %d ways, and allows the value: %t", name, len(grammar), m.ways, allowed)
+			}
 		}
 	}
 }
