@@ -10,4 +10,7 @@
 
 **Test.** `issuer.TestAnAbsentIssuersCreditDoesNotCountAsUsed`, `TestPeersThatDoNotAnswerHoldBackOnlyTheirCredit`, which had expected the false 429, and `TestSimulatedIssuersSignExactlyTheQuota`.
 
-**Cost.** While an issuer is down, an account that has truly had its quota, some of it from that issuer, gets `unavailable` too.
+**A fault of that fix.** An independent test, by a model, showed that an account which had truly had its quota got `unavailable` while an issuer that had signed some of it was down.
+The issuer that signs the last token now tells the others (`TestAQuotaThatHasEndedIsRefusedWhileOtherIssuersAreDown`).
+
+**Cost.** An account whose quota ends while such an issuer is down gets `unavailable` until it is back.

@@ -29,9 +29,13 @@ type totals struct {
 	Net int32
 	// Signed counts the tokens that were charged to requests which have ended.
 	Signed uint32
+	// SignedByAll is what all issuers together had signed when one saw that reach the quota. It is proof while some are down.
+	SignedByAll uint32
 }
 
-func (t *totals) add(more totals) { *t = totals{t.Net + more.Net, t.Signed + more.Signed} }
+func (t *totals) add(more totals) {
+	*t = totals{t.Net + more.Net, t.Signed + more.Signed, max(t.SignedByAll, more.SignedByAll)}
+}
 
 // A holding is what one issuer holds of one account's day, whatever the account's class.
 type holding struct {

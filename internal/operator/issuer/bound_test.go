@@ -197,6 +197,22 @@ func TestAnAbsentIssuersCreditDoesNotCountAsUsed(t *testing.T) {
 	})
 }
 
+func TestAQuotaThatHasEndedIsRefusedWhileOtherIssuersAreDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t, 10)
+		p := f.newPhone()
+		p.askAll()
+		time.Sleep(time.Minute)
+		f.peersCut = true
+		for _, alone := range f.issuers {
+			f.issuers = []*server{alone}
+			if _, err := p.Await(t.Context(), false); !errors.Is(err, problem.QuotaExceeded) {
+				t.Errorf("got %v", err)
+			}
+		}
+	})
+}
+
 // journal/bugs/reserves-were-free.md says why this is left.
 func TestKnownIssueAPhoneThatNamesNoReserveGetsNoneAfterAFullDay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

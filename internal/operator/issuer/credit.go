@@ -117,7 +117,8 @@ func (t *tally) query() tallyQuery {
 // report says what this issuer has signed of an account's day, and of one request. It remembers no account that it did not know.
 func (q *quota) report(query tallyQuery) (reply tallyReply) {
 	q.with(query.Number, query.Day, func(h *holding) {
-		reply.Charged = h.Totals.Signed
+		h.Totals.add(totals{SignedByAll: query.SignedByAll})
+		reply.Charged, reply.SignedByAll = h.Totals.Signed, h.Totals.SignedByAll
 		id := tallyID{query.Day, query.Daily}
 		if t := cmp.Or(q.recent[id], q.old[id]); t != nil {
 			reply.Granted, reply.UnderWay = t.repeat(query.Request)

@@ -36,11 +36,14 @@ type tallyQuery struct {
 	Want      uint16     `json:"want,omitempty"`
 	Book      bookID     `json:"book,omitempty"` // that is to get the credit
 	Transfers []transfer `json:"transfers,omitempty"`
+	// SignedByAll tells the peer that the account has had so many tokens.
+	SignedByAll uint32 `json:"signed_by_all,omitempty"`
 }
 
 // A tallyReply answers a tallyQuery.
 type tallyReply struct {
-	Charged uint32 `json:"charged,omitempty"` // by the sender to that day, as far as it remembers
+	Charged     uint32 `json:"charged,omitempty"` // by the sender to that day, as far as it remembers
+	SignedByAll uint32 `json:"signed_by_all,omitempty"`
 	// Granted is what the sender signed for the request, and UnderWay says that it has yet to finish.
 	Granted  []int `json:"granted,omitempty"`
 	UnderWay bool  `json:"under_way,omitempty"`

@@ -86,9 +86,10 @@ func (s *server) survey(ctx context.Context, t *tally, id requestID) (survey, er
 	query.Request = id
 	for {
 		var found survey
-		underWay := false
+		underWay, sum := false, 0
 		add := func(reply tallyReply) {
-			found.charged += int(reply.Charged)
+			sum += int(reply.Charged)
+			found.charged = max(found.charged, sum, int(reply.SignedByAll))
 			underWay = underWay || reply.UnderWay
 			if reply.Granted != nil {
 				found.granted = reply.Granted
@@ -112,6 +113,14 @@ func (s *server) survey(ctx context.Context, t *tally, id requestID) (survey, er
 			return survey{}, problem.New(problem.Unavailable, "the same request is still under way")
 		}
 	}
+}
+
+// announceEnd tells every issuer that an account has had its quota, so that each can refuse it while others are down.
+func (s *server) announceEnd(ctx context.Context, t *tally, signed int) {
+	query := t.query()
+	query.SignedByAll = uint32(signed)
+	s.quota.report(query)
+	s.peers.ask(ctx, s.peers.list(), query, func(tallyReply) {})
 }
 
 // fits reports whether granted can be what was signed of an order.

@@ -252,9 +252,13 @@ func (s *server) sign(ctx context.Context, o order) ([]*token.Block, token.Balan
 	}
 	s.settle(o, b)
 	signed = b.granted
+	had := earlier.charged + b.charged
+	if b.charged > 0 && uint64(had) >= t.daily {
+		s.announceEnd(ctx, t, had)
+	}
 	balance := token.Balance{Quota: token.Quota(t.daily), Day: o.today.Number}
 	if !b.ended {
-		balance.Left = uint32(max(int64(t.daily)-int64(earlier.charged+b.charged), 0))
+		balance.Left = uint32(max(int64(t.daily)-int64(had), 0))
 	}
 	return signatures, balance, nil
 }
