@@ -95,10 +95,10 @@ func (w *world) spenderAway(i int) {
 			if m.process != nil && w.voids == voids {
 				m.process.show(seen)
 			}
-		}
-		// The empty disk may have given way to an old one that only this spender can tell. That one is found damaged now, as in the known issue below.
-		if p := m.process; p != nil && m.passedForSound && p.replica.Health() == core.Damaged {
-			m.damage, w.twoDamaged, w.mayVoid, w.doubtful = &damage{evident: true}, true, true, never
+			// Only this spender could tell that an old disk was one. It is found damaged now, as in the known issue below.
+			if m.process != nil && m.passedForSound && m.damage == nil && m.process.replica.Health() == core.Damaged {
+				m.damage, w.twoDamaged, w.mayVoid, w.doubtful = &damage{evident: true}, true, true, never
+			}
 		}
 	})
 }
