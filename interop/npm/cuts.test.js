@@ -106,6 +106,15 @@ test("a helper streams if the app hides the SDK's version", async () => {
   await assert.rejects(stream.on("content", () => stream.abort()).done(), OpenAI.APIUserAbortError);
 });
 
+// Under version 6 this is expected to fail: the loop is busy with the first round's events when the second round's error comes.
+test("a failure in a later round of runTools throws", async (t) => {
+  const tools = [{ type: "function", function: { name: "f", parameters: {}, function: () => cut } }];
+  const runner = ways.package.chat.completions.runTools({ model: "any", messages: turn("call {}"), tools, stream: true });
+  const outcome = await read(runner, () => runner.done().catch(() => undefined)).catch(codeOf);
+  assert.equal(outcome, process.env.MAJOR === "6" ? "" : "interrupted");
+  if (outcome === "") t.skip("a known issue: the loop ended with no answer and no exception");
+});
+
 const AsyncFunction = read.constructor;
 
 for (const [page, call] of [["javascript.md", "streamText"], ["integration.md", "stream: true"]]) {
