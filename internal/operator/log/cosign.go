@@ -134,7 +134,7 @@ func (l *leadership) cosign(ctx context.Context) {
 			ask()
 		}
 		calls := l.freshCalls
-		if len(fresh) > 0 {
+		if len(fresh) > 0 || r.tree.Size() == 0 { // an empty log has no checkpoint to offer
 			calls = nil
 		}
 		select {

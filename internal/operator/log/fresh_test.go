@@ -199,6 +199,25 @@ func TestCosignaturesThatWereAskedForEarlierAreNotFresh(t *testing.T) {
 	c.awaitFresh()
 }
 
+// A new fleet's ledger replicas call while its first keys are being made.
+func TestACallOfAnEmptyLogWaitsForItsFirstEntry(t *testing.T) {
+	var offered atomic.Int64
+	c, _ := startWithKeepers(t, func(_ int, next http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodPost {
+				offered.Add(1)
+			}
+			next.ServeHTTP(w, r)
+		})
+	})
+	_, leader := c.lead()
+	if c.freshSize(leader, time.Second); offered.Load() > 0 {
+		t.Fatal("the witnesses were sent a request with no checkpoint in it")
+	}
+	c.add(1)
+	c.awaitFresh()
+}
+
 func TestOnlyLedgerReplicasMayAskForAFreshCheckpoint(t *testing.T) {
 	c := startCluster(t)
 	c.add(1)
