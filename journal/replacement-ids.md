@@ -29,3 +29,8 @@ Replicas now store what spenders have seen. [That was dropped once](bugs/replace
 - That a replacement of the last release should take a fixed ID. The upgrade alone then changed the journal, and an independent test, by a model, found that such a shard could not go back. It now has none, and gives way to a twin.
 - That 300 random schedules with twins would find the double accept under the old rules. They did not, so a scripted schedule plays it.
 - That a voter should greet each new machine at once. A greeting tells a starting replica that it is not alone, so the replacement waited for spenders. The same test saw that by reading. A voter now greets only a machine that is sound and has not announced itself.
+
+## The simulation
+
+Fresh schedules with twins found [two more voids](bugs/late-spender-recalls-refilled-replica.md), and no double accept. With the last rules, shards of three then played the 100,000 seeds from 900000001.
+Seed 900087271 showed the void that is left, before the simulation excused it for every late spender, and the last 13,000 were played after that. Shards of five passed 40,000.

@@ -60,7 +60,8 @@ func playSchedules(t *testing.T, shape core.Shape, count uint64, further ...func
 	}
 	wg.Wait()
 	t.Logf("%d schedules: %+v", count, total)
-	if count >= 100 && !t.Failed() && (total.accepts < total.attempts/20 || total.voids == 0 || total.mends == 0) {
+	// No bit flips beside a replaced machine, so schedules with further faults seldom mend one.
+	if count >= 100 && !t.Failed() && (total.accepts < total.attempts/20 || total.voids == 0 || total.mends == 0 && further == nil) {
 		t.Error("the schedules do too little to show anything")
 	}
 }

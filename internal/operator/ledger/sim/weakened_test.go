@@ -57,7 +57,7 @@ var weakenings = []struct{ name, file, old, new, want string }{
 	{"two peers of four are copied", "core/catchup.go", "r.count(holds) >= r.config.Shape.Quorum()", "r.count(holds) >= 2", twice},
 	{"a damaged peer of four counts as sound", "core/catchup.go", "p.health == Damaged && !mayVoid", "false", twice},
 	{"a third damaged disk counts only once it is copied", "core/catchup.go", "r.caughtUp() && !mayVoid", "r.caughtUp()", twice},
-	{"a run never tells its fourth peer", "core/catchup.go", "skipped: true", "skipped: false", "stuck"},
+	{"a run never tells its fourth peer", "core/catchup.go", "case r.voting && p.skipped:", "case false:", "stuck"},
 	{"two damaged disks of five void", "core/catchup.go", "1+r.count(counts) >= r.config.Shape.Quorum()", "r.count(counts) > 0", falseAlarm},
 }
 
