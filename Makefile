@@ -150,7 +150,8 @@ broken:
 
 # The scripts of open bugs. Some show only by chance, so this reports and never fails, and CI leaves it out. Needs Linux, root and what .ci/run installs.
 known:
-	go test -count=1 -timeout 2h -parallel 12 -v ./e2e/known -play
+	PATH="$$PATH:$(CURDIR)/.tools/llama/bin:$(CURDIR)/.tools/kotlin/libexec/kotlin/bin:$(CURDIR)/.tools/kubernetes/bin" \
+		go test -count=1 -timeout 2h -parallel 12 -v ./e2e/known -play
 
 # Each takes one core for FUZZTIME. With -j they run side by side.
 fuzz: $(FUZZERS)
