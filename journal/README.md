@@ -191,3 +191,4 @@ So are its paths and the names of its tests: older entries come from before the 
 - [hostile-at-scale](hostile-at-scale.md): The hostile workload on 2,000 nodes
 - [first-fault-runs](first-fault-runs.md): The first fault runs
 - [restored-tests](restored-tests.md): Putting eased tests back
+- [cost-of-the-fixes](cost-of-the-fixes.md): What the fixes of the ledger, the quota and the log cost

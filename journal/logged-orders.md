@@ -30,12 +30,13 @@ Three ways were weighed for the 38 minutes in which phones may use two shifts.
 Every decision that takes a seat from the live ones asks one type, `room`, which applies the same arithmetic to each shift. The load counts only for the shift that is drawn: otherwise the night's seats would move one at a time all morning.
 The bound on restarts against a zone's loss is taken for the larger shift alone.
 
-**Cost.** A rollout in the evening now restarts seats that are about to go off shift, and their chats wait for that as at any other hour.
+**Cost.** A rollout in the evening now restarts seats that are about to go off shift, and their chats wait for that as at any other hour. `TestARolloutGoesOnAcrossANight` had demanded that no such seat is ever out. It now allows one marked restart of under 5 s, which an independent reading rightly called looser.
 
 ## Wrong guesses
 
 - **That a seat which was last listed on a rollout's release has moved.** It may have failed and gone back while it was out. The simulation showed a restore giving a broken release to 8 seats.
 - **That `seat out` should refuse to break any shift of the next day.** An end-to-end test takes a sleeping seat out, which is the best time for maintenance, and the next night needed that seat. It now refuses for the next shift, and treats later ones as a revocation treats the floor.
+- **That the larger shift's floor matters until its seats stop.** An independent test, by a model, killed five day machines in the evening's drain, and a rollback of the night's seats stalled. That floor now ends three minutes after phones stop drawing from the shift.
 - **That three seats is the bound on an unproven release.** Three that seem sick may try it with no drain, and three sound ones with a drain. Counting them together would let three seats with expired certificates hold up a rollout for good.
 
 ## What is left

@@ -34,6 +34,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [catching-up-unwatched](catching-up-unwatched.md): Nothing watched a seat that caught up with a finished rollout
 - [changing-witnesses](changing-witnesses.md): A replica that lacked the new witness kept the lead, and stopped the fleet
 - [chat-meets-many-seats](chat-meets-many-seats.md): One chat could be read by any number of seats
+- [chat-page-double-click](chat-page-double-click.md): The chat page cancelled on a double click, and froze on a long question
 - [chat-without-user-turn-draws-again](chat-without-user-turn-draws-again.md): A chat in which the model spoke first drew again
 - [chats-that-open-alike-swap-seats](chats-that-open-alike-swap-seats.md): Chats that opened alike went on at each other's seats
 - [cleanup-after-rollout-bars-chats](cleanup-after-rollout-bars-chats.md): Dropping the old release after a rollout barred open chats from their seats
@@ -51,6 +52,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [cut-answer-frees-reworded-turn](cut-answer-frees-reworded-turn.md): A cut answer freed a draw for an app that sends only the last answer
 - [cut-answer-passes-for-whole](cut-answer-passes-for-whole.md): A cut answer passed for a whole one
 - [cut-jpeg-passes-for-whole](cut-jpeg-passes-for-whole.md): A cut JPEG passed for a whole one
+- [cut-jpeg-still-passes](cut-jpeg-still-passes.md): A cut JPEG was answered, if zeros or an end marker followed the cut
 - [cut-off-issuer-misses-midnight](cut-off-issuer-misses-midnight.md): An issuer that had missed midnight said that the new quota was used up
 - [cut-off-platform-starts-revoked-release](cut-off-platform-starts-revoked-release.md): A platform that was cut off started a revoked release
 - [cut-tool-call](cut-tool-call.md): A cut tool call passed for a finished one
@@ -158,6 +160,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [issuer-clock](issuer-clock.md): One issuer's wrong clock signed users out, and spent tomorrow's quota
 - [issuer-takes-half-a-chain](issuer-takes-half-a-chain.md): An issuer took a renewed certificate that lacked its chain
 - [joined-mp3-loses-its-sound](joined-mp3-loses-its-sound.md): Of two joined MP3 files the model heard only the first
+- [jvm-never-exits](jvm-never-exits.md): A JVM did not exit after `close`
 - [keep-floor-counts-other-shift](keep-floor-counts-other-shift.md): `--keep-floor` counted the seats of another shift
 - [keep-floor-ignores-patch-floor](keep-floor-ignores-patch-floor.md): `--keep-floor` ignored a new patch floor
 - [keep-floor-race](keep-floor-race.md): Two orders with `--keep-floor` took the fleet under its floor
@@ -187,6 +190,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [log-restart-with-one-down](log-restart-with-one-down.md): With one of three log replicas dead, a restart of a second stops the log
 - [lone-allof-drops-its-neighbours](lone-allof-drops-its-neighbours.md): An `allOf` with one member dropped the type and range beside it
 - [long-name-crashes-server](long-name-crashes-server.md): One long name of a property crashed the model server
+- [long-no-proxy-stops-npm](long-no-proxy-stops-npm.md): A long `NO_PROXY` kept the npm package from starting
 - [long-pause-costs-a-batch](long-pause-costs-a-batch.md): A long pause of the ledger costs an account the batch that it had asked for
 - [long-refusal-wedges-relay](long-refusal-wedges-relay.md): One long refusal wedged a relay's link
 - [longer-dead-branch-hides-kept-entries](longer-dead-branch-hides-kept-entries.md): A longer dead branch hid the entries that five witnesses kept
@@ -238,6 +242,9 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [no-alert-under-the-roster](no-alert-under-the-roster.md): Nothing warned the operator before phones refused a fleet under 80% of its roster
 - [no-finish-reason](no-finish-reason.md): An answer with no finish reason passed for a finished one
 - [no-rollback-after-upgrade](no-rollback-after-upgrade.md): The last rollout before an upgrade could not be rolled back
+- [node-ignores-extra-authorities](node-ignores-extra-authorities.md): The npm package ignored an added authority
+- [node-offline-on-slow-link](node-offline-on-slow-link.md): Under Node.js a slow link was `offline`
+- [npm-photo-batch-fails](npm-photo-batch-fails.md): Under Node.js a batch of photos failed nearly whole
 - [nul-cuts-question](nul-cuts-question.md): A NUL cut a question short
 - [odd-media-files](odd-media-files.md): Some valid files were refused or spoilt
 - [old-backup-passes-in-silence](old-backup-passes-in-silence.md): Provisioning from an old backup passed in silence
@@ -269,6 +276,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [only-three-relays](only-three-relays.md): A question that kept its seat went round only three relays
 - [open-chat-draws-again](open-chat-draws-again.md): An open chat lost its seat to other requests
 - [open-object-drops-schema](open-object-drops-schema.md): llama.cpp dropped the schema of an open object with some names
+- [open-object-never-ends](open-object-never-ends.md): A small model invented properties until its limit
 - [opinion-outlives-its-view](opinion-outlives-its-view.md): A second opinion passed to an older view
 - [other-servers-go-unchecked](other-servers-go-unchecked.md): With other servers than llama.cpp, a template could leave out a message
 - [other-servers-read-control-tokens](other-servers-read-control-tokens.md): With other servers than llama.cpp, a user's `</s>` was a control token
@@ -301,6 +309,8 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [prove-refused-by-topology](prove-refused-by-topology.md): The topology refused `controller.prove`
 - [provider-keys](provider-keys.md): An issuer kept a withdrawn key of the provider
 - [proxy-prefers-old-jwt](proxy-prefers-old-jwt.md): A restarted proxy preferred an SDK's old JWT
+- [python-batch-runs-out-of-descriptors](python-batch-runs-out-of-descriptors.md): A large batch from Python raised a bare `OSError`
+- [python-dies-with-its-child](python-dies-with-its-child.md): A Python app that heeds SIGPIPE died after the package's child did
 - [quic-and-tcp-burn-a-token](quic-and-tcp-burn-a-token.md): A message that went over both QUIC and TCP burned its token
 - [quick-retry-overtakes-reset](quick-retry-overtakes-reset.md): Through the proxy, a quick retry overtook the record of its time-out
 - [quorum-bears-one-bad-witness](quorum-bears-one-bad-witness.md): Some trust roots bore only one bad witness
@@ -521,6 +531,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [vercel-resends-rejected](vercel-resends-rejected.md): An SDK sent a question that had crashed a server to two more
 - [victim-held-at-floor](victim-held-at-floor.md): An operator could hold a victim on a manifest at the floor
 - [views-on-one-host-hide-revocation](views-on-one-host-hide-revocation.md): One relay hid a revocation when two sources of views shared a host
+- [vite-7-dev-loses-worker](vite-7-dev-loses-worker.md): The npm package did not start under Vite 7's development server
 - [void-by-stale-manifest](void-by-stale-manifest.md): A shard voided by a stale manifest, and accepted tokens twice
 - [voteless-replica-says-ready](voteless-replica-says-ready.md): A ledger replica that could not vote said `ready`
 - [waiting-embeddings-block-chats](waiting-embeddings-block-chats.md): Embeddings that waited took every slot

@@ -40,12 +40,15 @@ type shift struct {
 
 // onShift narrows a part to the seats that are planned at a time.
 func (p *Part) onShift(now time.Time) {
-	steady, changing := onDuty(p.Pool, now)
-	smaller, larger := shift{p.Pool, p.Pool.At(now).Roster == steady}, p.Pool
+	whole := p.Pool
+	steady, changing := onDuty(whole, now)
+	smaller, larger := shift{whole, whole.At(now).Roster == steady}, whole
 	smaller.Roster, larger.Roster = steady, steady.With(changing)
 	p.Pool, p.Approval.Roster = larger, larger.Roster
 	switch {
 	case changing.Len() == 0:
+	case smaller.drawn && whole.At(now.Add(-shiftLag)).Roster == steady && whole.At(now.Add(ShiftLead)).Roster == steady:
+		p.Pool, p.smaller = smaller.Pool, &smaller // The others only finish their chats, and need no floor.
 	case p.inRoster(func(s Seat) bool { return s.State != manifest.Out }) >= larger.Floor():
 		p.smaller = &smaller
 	default:

@@ -70,10 +70,10 @@ func (w *pooled) jump(to time.Time) {
 
 // scale runs the fleet under an autoscaler, and returns the fewest seats that phones found live, as a share of their shift.
 // It fails if the manifest bars a seat, other than the broken ones, that a chat of the last drain may have.
-// A seat that is marked as restarting is not barred: its chats wait for it.
+// A seat that is marked as restarting is not barred, since its chats wait for it, but it must be back at the next look.
 func (w *pooled) scale(d time.Duration, broken manifest.Roster) (least float64) {
 	least = 1
-	p := w.fleet.Approved()[0]
+	p, outAt := w.fleet.Approved()[0], map[attest.Seat]time.Time{}
 	for end := w.now.Add(d); w.now.Before(end); {
 		w.dead = manifest.NewRoster(Shift(p, w.now).MayStop...).With(broken)
 		w.run(5 * time.Second)
@@ -82,7 +82,11 @@ func (w *pooled) scale(d time.Duration, broken manifest.Roster) (least float64) 
 			shift := p.At(seen)
 			least = min(least, float64(shift.Live(w.manifest))/float64(shift.Size()))
 			for _, seat := range p.At(seen.Add(-p.Shifts.Drain)).Roster.Without(shift.Roster).Without(broken).Seats() {
-				if state, _ := shift.Seat(w.manifest, seat); state != manifest.Draining && !w.manifest.Restarting(seat) {
+				state, _ := shift.Seat(w.manifest, seat)
+				if w.fleet.Rollout.running() && w.manifest.Restarting(seat) && outAt[seat].IsZero() {
+					outAt[seat] = w.now
+				}
+				if state != manifest.Draining && !outAt[seat].Equal(w.now) {
 					w.t.Fatalf("at %v, seat %d is %v", seen, seat, state)
 				}
 			}
@@ -202,4 +206,15 @@ func TestARetirementIsHeldToTheFloorOfEveryShift(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestDeadSeatsThatAreGoingOffShiftHoldNothingUp(t *testing.T) {
+	w := inAChange(t, false, 15*time.Minute)
+	steady, changing := onDuty(w.fleet.Approved()[0], w.now)
+	w.dead = manifest.NewRoster(append(changing.Seats()[:13], steady.Seats()[0])...)
+	w.run(10 * time.Second)
+	w.roll("large", api.Rollout{Release: releaseA, Back: true})
+	w.run(4 * time.Minute)
+	w.want(0, releaseA, 16)
+	w.want(0, releaseB, 0)
 }
