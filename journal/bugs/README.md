@@ -84,6 +84,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [embeddings-share-cache](embeddings-share-cache.md): One phone could confirm a guess at another's question through embeddings
 - [emptied-raft-file-never-starts](emptied-raft-file-never-starts.md): A log replica whose file went back while it ran never started again
 - [empty-arguments-rejected](empty-arguments-rejected.md): A chat was rejected for an earlier call with no arguments
+- [empty-log-asks-witnesses](empty-log-asks-witnesses.md): A new fleet often never started on busy cores
 - [empty-peer-claims-witnesses](empty-peer-claims-witnesses.md): A follower that was behind claimed that the witnesses cosigned for it
 - [enum-hangs-node](enum-hangs-node.md): A large enum in a union hangs a node
 - [estimated-counts-refuse-chats](estimated-counts-refuse-chats.md): A server that estimated its counts had plain chats refused
