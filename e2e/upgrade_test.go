@@ -119,7 +119,7 @@ func TestTheFirstReleasesClientIsAnsweredThroughAnUpgrade(t *testing.T) {
 	f.start()
 	started()
 	f.up.stop(syscall.SIGTERM)
-	f.provision("machines", "--party", string(provision.Operator))
+	f.provision("machines", "--party", string(provision.Operator), "--fleet-down")
 	f.start()
 	started()
 	release := f.publish("{}")
