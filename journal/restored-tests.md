@@ -15,4 +15,7 @@ An audit, by a model, found eight tests or drills that had been made easier afte
 
 The known issues in `phone/scenario` reported a pass because `synctest.Test` drops a skip. `known.Simulate` passes it on.
 
+In one CI run with six drills at once, beside other work and on a host that stole 30% of the time, three drills failed: the generator ran up to 8 s late, and a bare trip's p99 was 245 ms or more.
+Played three at once, with 20 to 28% stolen, that trip took under 75 ms and all passed. CI now plays four at once. No workload or limit changed.
+
 **Still eased.** The test bed turns the cold start's logic off for its largest stories, by `NodesOnDemand`. The incident tests and `overload.json` are not in CI.

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -49,13 +50,33 @@ func (n *nesting) exceeds(text string) bool {
 func refuseNesting(r *chat.Request, _ *terms) error {
 	for i, m := range r.Messages {
 		text := strings.TrimSpace(wordsOf(m))
-		// Some templates have the server parse a tool's result.
-		parsed := m.Role == chat.ToolRole && strings.IndexAny(text, "[{") == 0 || m.Role == chat.Assistant && i == len(r.Messages)-1 && r.Constrained()
-		if parsed && new(nesting).exceeds(text) || slices.ContainsFunc(m.ToolCalls, func(c chat.ToolCall) bool { return new(nesting).exceeds(c.Function.Arguments) }) {
+		prefill := m.Role == chat.Assistant && i == len(r.Messages)-1 && r.Constrained()
+		if m.Role == chat.ToolRole && parsesTooDeep(text) || prefill && new(nesting).exceeds(text) ||
+			slices.ContainsFunc(m.ToolCalls, func(c chat.ToolCall) bool { return new(nesting).exceeds(c.Function.Arguments) }) {
 			return fmt.Errorf("messages[%d] holds JSON that is nested over %d deep", i, maxNesting)
 		}
 	}
 	return nil
+}
+
+// parsesTooDeep reports whether a parser of JSON goes deeper than maxNesting before it meets an error.
+// Some templates have the server try one on a tool's result, which may be any text.
+func parsesTooDeep(text string) bool {
+	decoder := json.NewDecoder(strings.NewReader(strings.TrimPrefix(text, "\ufeff")))
+	decoder.UseNumber()
+	for depth := 0; depth <= maxNesting; {
+		token, err := decoder.Token()
+		switch token {
+		case json.Delim('['), json.Delim('{'):
+			depth++
+		case json.Delim(']'), json.Delim('}'):
+			depth--
+		}
+		if err != nil || depth == 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // An answerNesting follows the JSON that a model writes: its text, if that is to be JSON, and its latest call.

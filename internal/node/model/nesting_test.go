@@ -40,6 +40,15 @@ func TestDeepNestingNeverReachesTheServer(t *testing.T) {
 	})
 }
 
+func TestAResultThatIsNoJSONMayHaveAnyBrackets(t *testing.T) {
+	simulate(t, func(t *testing.T, s *standIn) {
+		s.says(word("Noted.") + ended("stop") + done)
+		if _, err := put(t, s.Engine, chat.Path, `{"messages":[`+calledWith("{}", strings.Repeat("[0, 1) 3 ", 300))+`]}`); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 func TestAnAnswerThatNestsWithoutEndIsEnded(t *testing.T) {
 	call := token(`{"tool_calls":[{"index":0,"function":{"name":"f","arguments":"[["}}]}`)
 	for _, c := range []struct {
