@@ -24,6 +24,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [binding-takes-done-for-finish](binding-takes-done-for-finish.md): The mobile binding took a bare `[DONE]` for a finished chat
 - [blame-for-a-crash](blame-for-a-crash.md): A crash was blamed on innocent questions
 - [blip-halts-sound-rollout](blip-halts-sound-rollout.md): A cut of 4 s at one machine halted a sound rollout
+- [brackets-in-a-result-are-rejected](brackets-in-a-result-are-rejected.md): A tool's plain text was rejected as nested JSON
 - [busy-issuer-forgets-credit](busy-issuer-forgets-credit.md): A busy issuer forgot an account's credit
 - [call-name-holds-control-token](call-name-holds-control-token.md): A call's or tool's name was read as control tokens
 - [canary-becomes-current](canary-becomes-current.md): A trial on one seat became the fleet's release
