@@ -244,9 +244,10 @@ func (p *step) trialsLeft() int {
 }
 
 // atStake reports whether a seat has left a release that ran, and is not known to answer on the new one.
-// A forced rollout waits for such a seat only as long as a restart may take.
+// If its node is ready and only gateways miss it, a forced rollout waits no longer than a restart may take.
 func (p *step) atStake(i int) bool {
-	s, waits := p.Seats[i], p.health(i).Heard && !p.Rollout.terms().Force
+	s, h := p.Seats[i], p.health(i)
+	waits := h.Heard && (!h.Ready || !p.Rollout.terms().Force)
 	return s.Move == restarting && !s.Broken && (waits || p.awaited(i)) || s.Move == moved && s.Was != s.Release && waits && !p.well(i)
 }
 

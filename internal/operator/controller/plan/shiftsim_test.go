@@ -29,7 +29,11 @@ var days = flag.Int("shift-schedules", 60, "how many schedules TestPoolsAndShift
 //  5. A step with no news writes nothing.
 func TestPoolsAndShiftsUnderRandomOrders(t *testing.T) {
 	t.Parallel()
-	for seed := *firstSeed; seed < *firstSeed+uint64(*days); seed++ {
+	seeds := []uint64{5013, 5196} // each has shown a bug
+	for seed := range uint64(*days) {
+		seeds = append(seeds, *firstSeed+seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			s := newShiftSim(t, seed)
