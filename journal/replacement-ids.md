@@ -34,3 +34,4 @@ Replicas now store what spenders have seen. [That was dropped once](bugs/replace
 
 Fresh schedules with twins found [two more voids](bugs/late-spender-recalls-refilled-replica.md), and no double accept. With the last rules, shards of three then played the 100,000 seeds from 900000001.
 Seed 900087271 showed the void that is left, before the simulation excused it for every late spender, and the last 13,000 were played after that. Shards of five passed 40,000.
+An independent reading, by a model, found that excuse far wider than the fault, so it was removed. Such seeds fail again until the fault is fixed.

@@ -22,8 +22,6 @@ type machine struct {
 	snapshots []snapshot
 	// damage is nil unless the disk has lost something and not yet made up for it.
 	damage *damage
-	// passedForSound says that it has voted on an old disk which nobody had shown to be one.
-	passedForSound bool
 	// rotten says that the disk has gone bad under the running process. That is no damage unless the process ends.
 	rotten, everRotten bool
 }
@@ -36,8 +34,6 @@ type process struct {
 
 	// greeted says that the spenders have shown their marks, which they do before they spend.
 	greeted bool
-	// startMark is the one that its disk had.
-	startMark core.Mark
 
 	committing bool
 	synced     core.Ticket
@@ -82,7 +78,6 @@ func (m *machine) start() {
 		return
 	}
 	w.story("%d: replica %d, generation %d, starts run %x %s", w.now, m.index, m.generation, p.replica.Run()>>48, why)
-	p.startMark = p.replica.State().Marks[m.index]
 	if why != "" && m.damage == nil {
 		w.fail("false alarm: replica %d: %s", m.index, why)
 	}
@@ -213,8 +208,6 @@ func (p *process) commit() {
 			if !p.survives(p.journal.Append(c)) {
 				return
 			}
-			const refilled = 1 << 22
-			p.passedForSound = p.passedForSound || voting && p.damage != nil && c.Mark < p.startMark+refilled
 			if c.State != nil {
 				p.marks = c.State.Marks
 			}

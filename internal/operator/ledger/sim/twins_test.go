@@ -95,10 +95,6 @@ func (w *world) spenderAway(i int) {
 			if m.process != nil && w.voids == voids {
 				m.process.show(seen)
 			}
-			// Only this spender could tell that an old disk was one. It is found damaged now, as in the known issue below.
-			if m.process != nil && m.passedForSound && m.damage == nil && m.process.replica.Health() == core.Damaged {
-				m.damage, w.twoDamaged, w.mayVoid, w.doubtful = &damage{evident: true}, true, true, never
-			}
 		}
 	})
 }
