@@ -13,7 +13,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/wire/exchange"
 	"larchmere.example/blindlot/internal/wire/joint"
-	"larchmere.example/blindlot/internal/wire/ohttp"
+	"larchmere.example/blindlot/internal/wire/ohttp/encap"
 	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
@@ -39,8 +39,8 @@ type Request struct {
 	Ask      joint.Ask
 
 	// A request to a gateway is Inner, in a new outer layer of that Mode under the Gateway key.
-	Gateway *ohttp.KeyConfig
-	Mode    ohttp.Mode
+	Gateway *encap.KeyConfig
+	Mode    encap.Mode
 	Inner   Inner
 	Message *seal.Message // Inner, if the reply may be the answer
 	Else    *Request      // for a cancel, what to send if this reaches no gateway
@@ -207,7 +207,7 @@ func (c *Call) fillForGateway(now Time, x *Request, s question.Send) *question.F
 		return &question.Fault{Cause: question.OldView, Err: Errorf(Unavailable, "no manifest gives a gateway key yet")}
 	}
 	var err error
-	if x.Gateway, err = ohttp.ParseKeyConfig(manifest.Gateway.Config); err != nil {
+	if x.Gateway, err = encap.ParseKeyConfig(manifest.Gateway.Config); err != nil {
 		return new(Final(Errorf(UpdateApp, "the manifest's gateway key is of an unknown kind")))
 	}
 	through := c.route.region
@@ -219,11 +219,11 @@ func (c *Call) fillForGateway(now Time, x *Request, s question.Send) *question.F
 	x.WithView = s.WithView && !x.Stock
 	switch s.Need {
 	case question.Opinion:
-		x.Mode, x.Inner = ohttp.Plain, wholeRequest(exchange.LogSizeRequest())
+		x.Mode, x.Inner = encap.Plain, wholeRequest(exchange.LogSizeRequest())
 	case question.Bundle:
-		x.Mode = ohttp.Plain
+		x.Mode = encap.Plain
 	default:
-		x.Mode = ohttp.Chunked
+		x.Mode = encap.Chunked
 	}
 	if s.Guard && x.Stock {
 		return &question.Fault{Cause: question.Unguarded}

@@ -19,7 +19,7 @@ import (
 	"larchmere.example/blindlot/internal/phone/wallet"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/wire/joint"
-	"larchmere.example/blindlot/internal/wire/ohttp"
+	"larchmere.example/blindlot/internal/wire/ohttp/encap"
 	"larchmere.example/blindlot/internal/wire/outer"
 	"larchmere.example/blindlot/internal/wire/refusal"
 )
@@ -198,7 +198,7 @@ func (x *fetch) askIssuer(ctx context.Context) call.Result {
 // askGateway sends the inner request in a new outer layer, so that no relay can tell that two are of one question.
 func (x *fetch) askGateway(ctx context.Context) call.Result {
 	header := http.Header{"Content-Type": {x.Mode.RequestType()}}
-	if x.Mode == ohttp.Chunked {
+	if x.Mode == encap.Chunked {
 		header.Set(outer.IncrementalField, outer.Incremental)
 	}
 	if x.WithView {
@@ -233,8 +233,8 @@ func (x *fetch) askGateway(ctx context.Context) call.Result {
 	return x.readReply(resp.Body, x.Open(opener, offered != nil))
 }
 
-func (x *fetch) encapsulate() ([]byte, *ohttp.ResponseOpener, error) {
-	sealer, err := ohttp.NewRequestSealer(x.Gateway, x.Mode)
+func (x *fetch) encapsulate() ([]byte, *encap.ResponseOpener, error) {
+	sealer, err := encap.NewRequestSealer(x.Gateway, x.Mode)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 
 	"larchmere.example/blindlot/internal/wire/chunk"
+	"larchmere.example/blindlot/internal/wire/ohttp/encap"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/stream"
 )
@@ -15,35 +16,35 @@ import (
 type RequestOpener struct {
 	keys     func(id uint8) *PrivateKey
 	prefix   []byte
-	exchange exchange
-	body     body
+	exchange encap.Exchange
+	body     encap.Body
 }
 
 // NewRequestOpener returns an opener that finds its key with keys. If that returns
 // nil, or the request names other algorithms, the error is problem.UnknownGatewayKey.
 func NewRequestOpener(keys func(id uint8) *PrivateKey, mode Mode) *RequestOpener {
-	return &RequestOpener{keys: keys, exchange: exchange{mode: mode}}
+	return &RequestOpener{keys: keys, exchange: encap.Exchange{Mode: mode}}
 }
 
 // Append implements stream.Codec.
 func (o *RequestOpener) Append(dst, src []byte, end bool) ([]byte, error) {
-	if o.body.chunks.Cipher == nil {
+	if o.body.Chunks.Cipher == nil {
 		var full bool
-		src, full = stream.Gather(&o.prefix, src, prefixSize)
+		src, full = stream.Gather(&o.prefix, src, encap.PrefixSize)
 		if !full {
 			return dst, chunk.Incomplete(end)
 		}
-		if err := o.start(o.prefix[:headerSize], o.prefix[headerSize:]); err != nil {
+		if err := o.start(o.prefix[:encap.HeaderSize], o.prefix[encap.HeaderSize:]); err != nil {
 			return dst, err
 		}
 	}
-	return o.body.open(o.exchange.mode, dst, src, end)
+	return o.body.Open(o.exchange.Mode, dst, src, end)
 }
 
 func (o *RequestOpener) start(header, enc []byte) error {
 	key := o.keys(header[0])
-	suite := findSuite(binary.BigEndian.Uint16(header[3:]), binary.BigEndian.Uint16(header[5:]))
-	if key == nil || suite == nil || binary.BigEndian.Uint16(header[1:]) != kem.ID() {
+	suite := encap.FindSuite(binary.BigEndian.Uint16(header[3:]), binary.BigEndian.Uint16(header[5:]))
+	if key == nil || suite == nil || binary.BigEndian.Uint16(header[1:]) != encap.KEM.ID() {
 		return problem.New(problem.UnknownGatewayKey, "the gateway has no key %d with those algorithms", header[0])
 	}
 	peer, err := ecdh.X25519().NewPublicKey(enc)
@@ -54,12 +55,12 @@ func (o *RequestOpener) start(header, enc []byte) error {
 	if err != nil {
 		return chunk.ErrForged
 	}
-	cipher, secret, err := key.schedules[suite].open(o.exchange.mode, dh, enc)
+	cipher, secret, err := key.schedules[suite].open(o.exchange.Mode, dh, enc)
 	if err != nil {
 		return err
 	}
-	o.body.chunks.Cipher = cipher
-	o.exchange.suite, o.exchange.enc, o.exchange.secret = suite, enc, secret[:suite.keySize]
+	o.body.Chunks.Cipher = cipher
+	o.exchange.Suite, o.exchange.Enc, o.exchange.Secret = suite, enc, secret[:suite.KeySize]
 	return nil
 }
 
@@ -67,19 +68,19 @@ func (o *RequestOpener) start(header, enc []byte) error {
 // request's first bytes have been accepted. From then on it may be called, and
 // its result used, concurrently with Append.
 func (o *RequestOpener) Response() (*Sealer, error) {
-	if o.exchange.suite == nil {
+	if o.exchange.Suite == nil {
 		return nil, errors.New("ohttp: no request to respond to")
 	}
-	nonce := make([]byte, o.exchange.suite.keySize)
+	nonce := make([]byte, o.exchange.Suite.KeySize)
 	rand.Read(nonce)
-	return o.exchange.responseSealer(nonce)
+	return responseSealer(&o.exchange, nonce)
 }
 
-func (e *exchange) responseSealer(nonce []byte) (*Sealer, error) {
-	prk := mac(append(append(make([]byte, 0, publicKeySize+maxKeySize), e.enc...), nonce...), string(e.secret))
-	cipher, err := e.suite.counter(mac(prk[:], "key\x01"), mac(prk[:], "nonce\x01"))
+func responseSealer(e *encap.Exchange, nonce []byte) (*Sealer, error) {
+	prk := mac(append(append(make([]byte, 0, encap.PublicKeySize+encap.MaxKeySize), e.Enc...), nonce...), string(e.Secret))
+	cipher, err := newCounter(e.Suite, mac(prk[:], "key\x01"), mac(prk[:], "nonce\x01"))
 	if err != nil {
 		return nil, err
 	}
-	return &Sealer{mode: e.mode, prefix: nonce, cipher: cipher}, nil
+	return encap.NewSealer(e.Mode, nonce, cipher), nil
 }

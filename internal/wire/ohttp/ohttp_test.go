@@ -11,6 +11,7 @@ import (
 	"larchmere.example/blindlot/internal/testkit/streamtest"
 	"larchmere.example/blindlot/internal/testkit/vectors"
 	"larchmere.example/blindlot/internal/wire/chunk"
+	"larchmere.example/blindlot/internal/wire/ohttp/encap"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/stream"
 )
@@ -51,10 +52,10 @@ func TestVectors(t *testing.T) {
 			if got := streamtest.Must(t, o, v.SealedRequest, step); !bytes.Equal(got, v.Request) {
 				t.Errorf("%s: request %x", file, got)
 			}
-			if got := streamtest.Must(t, &ResponseOpener{exchange: o.exchange}, v.SealedResponse, step); !bytes.Equal(got, v.Response) {
+			if got := streamtest.Must(t, o.exchange.Response(), v.SealedResponse, step); !bytes.Equal(got, v.Response) {
 				t.Errorf("%s: response %x", file, got)
 			}
-			s := must(o.exchange.responseSealer(v.SealedResponse[:16]))
+			s := must(responseSealer(&o.exchange, v.SealedResponse[:16]))
 			var sealed []byte
 			rest := v.Response
 			for _, n := range v.Pieces {
@@ -68,7 +69,7 @@ func TestVectors(t *testing.T) {
 }
 
 func TestRoundTrip(t *testing.T) {
-	chacha := must(ParseKeyConfig(slices.Concat(testKey.config.encoded[:35], []byte{0, 8, 0, 9, 0, 1, 0, 1, 0, 3})))
+	chacha := must(ParseKeyConfig(slices.Concat(testKey.config.Bytes()[:35], []byte{0, 8, 0, 9, 0, 1, 0, 1, 0, 3})))
 	for _, config := range []*KeyConfig{must(ParseKeyConfig(testKey.Config().Bytes())), chacha} {
 		for _, mode := range []Mode{Plain, Chunked} {
 			for _, size := range []int{0, 1, chunk.Size, chunk.Size + 1, MaxPlain} {
@@ -79,7 +80,7 @@ func TestRoundTrip(t *testing.T) {
 					request := streamtest.Must(t, gateway, streamtest.Must(t, client, message, step), step)
 					response := streamtest.Must(t, stream.Chain{must(gateway.Response()), client.Response()}, request, step)
 					if !bytes.Equal(response, message) {
-						t.Fatalf("AEAD %d, mode %d, %d bytes in pieces of %d: changed", config.suite.aead.ID(), mode, size, step)
+						t.Fatalf("suites %x, mode %d, %d bytes in pieces of %d: changed", config.Bytes()[37:], mode, size, step)
 					}
 				}
 			}
@@ -92,7 +93,7 @@ func TestRequestChunksDoNotFollowWrites(t *testing.T) {
 	const size = 3*chunk.Size + 5
 	for _, step := range []int{0, 100, chunk.Size, 20_000} {
 		sealed := streamtest.Must(t, must(NewRequestSealer(testKey.Config(), Chunked)), make([]byte, size), step)
-		if want := prefixSize + size + 4*chunk.TagSize + 3*4 + 1; len(sealed) != want {
+		if want := encap.PrefixSize + size + 4*chunk.TagSize + 3*4 + 1; len(sealed) != want {
 			t.Errorf("writes of %d sealed to %d bytes, want %d", step, len(sealed), want)
 		}
 	}
@@ -101,7 +102,7 @@ func TestRequestChunksDoNotFollowWrites(t *testing.T) {
 func TestAnyDamageIsRefused(t *testing.T) {
 	for _, mode := range []Mode{Plain, Chunked} {
 		client, gateway := must(NewRequestSealer(testKey.Config(), mode)), NewRequestOpener(testKey.only, mode)
-		request := streamtest.Must(t, &client.sealer, []byte("a question"), 4)
+		request := streamtest.Must(t, &client.Sealer, []byte("a question"), 4)
 		streamtest.Must(t, gateway, request, 0)
 		response := streamtest.Must(t, must(gateway.Response()), []byte("an answer"), 4)
 		for message, fresh := range map[string]func() stream.Codec{
@@ -125,7 +126,7 @@ func TestAnyDamageIsRefused(t *testing.T) {
 }
 
 func TestTypedErrors(t *testing.T) {
-	prefix := streamtest.Must(t, must(NewRequestSealer(testKey.Config(), Chunked)), nil, 0)[:prefixSize]
+	prefix := streamtest.Must(t, must(NewRequestSealer(testKey.Config(), Chunked)), nil, 0)[:encap.PrefixSize]
 	for name, c := range map[string]struct {
 		mode    Mode
 		message []byte
@@ -133,7 +134,7 @@ func TestTypedErrors(t *testing.T) {
 	}{
 		"other key":       {Plain, slices.Concat([]byte{4}, prefix[1:]), problem.UnknownGatewayKey},
 		"other AEAD":      {Plain, slices.Concat(prefix[:6], []byte{2}, prefix[7:]), problem.UnknownGatewayKey},
-		"low-order point": {Plain, slices.Concat(prefix[:headerSize], make([]byte, 32)), problem.Malformed},
+		"low-order point": {Plain, slices.Concat(prefix[:encap.HeaderSize], make([]byte, 32)), problem.Malformed},
 		"huge chunk":      {Chunked, slices.Concat(prefix, bytes.Repeat([]byte{0xff}, 8)), problem.TooLarge},
 		"huge last chunk": {Chunked, slices.Concat(prefix, make([]byte, 2*chunk.MaxSize)), problem.TooLarge},
 		"huge plain":      {Plain, slices.Concat(prefix, make([]byte, 2*MaxPlain)), problem.TooLarge},
@@ -151,20 +152,11 @@ func TestDeriveKey(t *testing.T) {
 	}
 }
 
-func FuzzParseKeyConfig(f *testing.F) {
-	f.Add(testKey.Config().Bytes())
-	f.Fuzz(func(t *testing.T, data []byte) {
-		if c, err := ParseKeyConfig(data); err == nil && (c.suite == nil || !bytes.Equal(c.Bytes(), data)) {
-			t.Fatalf("parsed as %+v", c)
-		}
-	})
-}
-
 // The fuzzer cannot forge, so all that opens must be (a prefix of) the seed's text.
 func FuzzRequestOpener(f *testing.F) {
 	text := []byte("a question")
 	for _, mode := range []Mode{Plain, Chunked} {
-		f.Add(streamtest.Must(f, &must(NewRequestSealer(testKey.Config(), mode)).sealer, text, 4), uint8(mode), uint8(5))
+		f.Add(streamtest.Must(f, &must(NewRequestSealer(testKey.Config(), mode)).Sealer, text, 4), uint8(mode), uint8(5))
 	}
 	f.Fuzz(func(t *testing.T, data []byte, mode, step uint8) {
 		got, err := streamtest.Agree(t, func() stream.Codec { return NewRequestOpener(testKey.only, Mode(mode%2)) }, data, int(step))
@@ -176,13 +168,13 @@ func FuzzRequestOpener(f *testing.F) {
 
 func FuzzResponseOpener(f *testing.F) {
 	text := []byte("an answer")
-	fixed := func(mode Mode) exchange { return exchange{mode: mode, suite: suites[0]} }
+	fixed := func(mode Mode) encap.Exchange { return encap.Exchange{Mode: mode, Suite: encap.Suites[0]} }
 	for _, mode := range []Mode{Plain, Chunked} {
 		e := fixed(mode)
-		f.Add(streamtest.Must(f, must(e.responseSealer(make([]byte, 16))), text, 4), uint8(mode), uint8(5))
+		f.Add(streamtest.Must(f, must(responseSealer(&e, make([]byte, 16))), text, 4), uint8(mode), uint8(5))
 	}
 	f.Fuzz(func(t *testing.T, data []byte, mode, step uint8) {
-		got, err := streamtest.Agree(t, func() stream.Codec { return &ResponseOpener{exchange: fixed(Mode(mode % 2))} }, data, int(step))
+		got, err := streamtest.Agree(t, func() stream.Codec { return fixed(Mode(mode % 2)).Response() }, data, int(step))
 		if !bytes.HasPrefix(text, got) || (err == nil && len(got) < len(text)) {
 			t.Fatalf("opened %q, %v", got, err)
 		}

@@ -5,24 +5,25 @@ import (
 	"encoding/binary"
 
 	"larchmere.example/blindlot/internal/wire/chunk"
+	"larchmere.example/blindlot/internal/wire/ohttp/encap"
 )
 
 // A schedule is the recipient's key schedule of RFC 9180, in base mode, for one key and suite. Only gateways use it: phones
 // keep crypto/hpke, which the tests hold it to. It hashes each constant once, and allocates only the ciphers.
 type schedule struct {
-	suite    *suite
+	suite    *encap.Suite
 	label    string // "HPKE-v1" and the suite's ID
 	public   string
-	contexts [len(modes)]string // key_schedule_context
+	contexts [len(encap.Labels)]string // key_schedule_context
 }
 
 const kemLabel = "HPKE-v1KEM\x00\x20"
 
-func newSchedule(keyID uint8, s *suite, public []byte) *schedule {
-	header := s.appendHeader(nil, keyID)
+func newSchedule(keyID uint8, s *encap.Suite, public []byte) *schedule {
+	header := s.AppendHeader(nil, keyID)
 	k := &schedule{suite: s, label: "HPKE-v1HPKE" + string(header[1:]), public: string(public)}
-	for mode := range modes {
-		psk, info := mac(nil, k.label, "psk_id_hash"), mac(nil, k.label, "info_hash", string(appendInfo(nil, Mode(mode), header)))
+	for mode := range encap.Labels {
+		psk, info := mac(nil, k.label, "psk_id_hash"), mac(nil, k.label, "info_hash", string(encap.AppendInfo(nil, Mode(mode), header)))
 		k.contexts[mode] = "\x00" + string(psk[:]) + string(info[:])
 	}
 	return k
@@ -36,13 +37,13 @@ func (k *schedule) open(mode Mode, dh, enc []byte) (*chunk.Counter, [sha256.Size
 	expand := func(key [sha256.Size]byte, label, info string, size int) [sha256.Size]byte {
 		return mac(key[:], string([]byte{0, byte(size)}), k.label, label, info, "\x01")
 	}
-	context, size := k.contexts[mode], k.suite.keySize
-	cipher, err := k.suite.counter(expand(secret, "key", context, size), expand(secret, "base_nonce", context, chunk.NonceSize))
-	return cipher, expand(expand(secret, "exp", context, sha256.Size), "sec", modes[mode].responseLabel, size), err
+	context, size := k.contexts[mode], k.suite.KeySize
+	cipher, err := newCounter(k.suite, expand(secret, "key", context, size), expand(secret, "base_nonce", context, chunk.NonceSize))
+	return cipher, expand(expand(secret, "exp", context, sha256.Size), "sec", encap.Labels[mode].Response, size), err
 }
 
-func (s *suite) counter(key, nonce [sha256.Size]byte) (*chunk.Counter, error) {
-	aead, err := s.newAEAD(key[:s.keySize])
+func newCounter(s *encap.Suite, key, nonce [sha256.Size]byte) (*chunk.Counter, error) {
+	aead, err := s.NewAEAD(key[:s.KeySize])
 	if err != nil {
 		return nil, err
 	}

@@ -1,4 +1,4 @@
-package ohttp
+package encap
 
 import (
 	"crypto/hpke"
@@ -10,19 +10,19 @@ import (
 // A RequestSealer is a stream.Codec from a binary HTTP request to its encapsulation. All
 // its chunks but the last are full, so they show nothing but the request's size.
 type RequestSealer struct {
-	sealer   Sealer
+	Sealer   Sealer // which takes the full chunks
 	batcher  chunk.Batcher
-	exchange exchange
+	exchange Exchange
 }
 
 // NewRequestSealer starts a request to the holder of a key.
 func NewRequestSealer(config *KeyConfig, mode Mode) (*RequestSealer, error) {
-	header := config.suite.appendHeader(make([]byte, 0, prefixSize), config.ID())
-	enc, context, err := hpke.NewSender(config.key, kdf, config.suite.aead, appendInfo(make([]byte, 0, maxInfoSize), mode, header))
+	header := config.suite.AppendHeader(make([]byte, 0, PrefixSize), config.ID())
+	enc, context, err := hpke.NewSender(config.key, KDF, config.suite.AEAD, AppendInfo(make([]byte, 0, maxInfoSize), mode, header))
 	if err != nil {
 		return nil, err
 	}
-	s := &RequestSealer{sealer: Sealer{mode: mode, prefix: append(header, enc...), cipher: sender{context}}, exchange: exchange{mode: mode}}
+	s := &RequestSealer{Sealer: Sealer{mode: mode, prefix: append(header, enc...), cipher: sender{context}}, exchange: Exchange{Mode: mode}}
 	if err := s.exchange.start(context, config.suite, enc); err != nil {
 		return nil, err
 	}
@@ -33,7 +33,7 @@ func NewRequestSealer(config *KeyConfig, mode Mode) (*RequestSealer, error) {
 func (s *RequestSealer) Append(dst, src []byte, end bool) (_ []byte, err error) {
 	s.batcher.Feed(src, end, func(p []byte, end bool) {
 		if err == nil {
-			dst, err = s.sealer.Append(dst, p, end)
+			dst, err = s.Sealer.Append(dst, p, end)
 		}
 	})
 	return dst, err
@@ -41,9 +41,7 @@ func (s *RequestSealer) Append(dst, src []byte, end bool) (_ []byte, err error) 
 
 // Response returns the opener of this request's response. The two may be used
 // concurrently.
-func (s *RequestSealer) Response() *ResponseOpener {
-	return &ResponseOpener{exchange: s.exchange}
-}
+func (s *RequestSealer) Response() *ResponseOpener { return s.exchange.Response() }
 
 // A sender is the chunk.SealingCipher of a request.
 type sender struct{ context *hpke.Sender }
@@ -55,16 +53,16 @@ func (s sender) Seal(dst, plaintext, aad []byte) []byte {
 
 // A ResponseOpener is a stream.Codec from an encapsulated response to binary HTTP.
 type ResponseOpener struct {
-	exchange exchange
+	exchange Exchange
 	nonce    []byte
-	body     body
+	body     Body
 }
 
 // Append implements stream.Codec.
 func (o *ResponseOpener) Append(dst, src []byte, end bool) ([]byte, error) {
-	if o.body.chunks.Cipher == nil {
+	if o.body.Chunks.Cipher == nil {
 		var full bool
-		src, full = stream.Gather(&o.nonce, src, o.exchange.suite.keySize)
+		src, full = stream.Gather(&o.nonce, src, o.exchange.Suite.KeySize)
 		if !full {
 			return dst, chunk.Incomplete(end)
 		}
@@ -72,7 +70,7 @@ func (o *ResponseOpener) Append(dst, src []byte, end bool) ([]byte, error) {
 		if err != nil {
 			return dst, err
 		}
-		o.body.chunks.Cipher = cipher
+		o.body.Chunks.Cipher = cipher
 	}
-	return o.body.open(o.exchange.mode, dst, src, end)
+	return o.body.Open(o.exchange.Mode, dst, src, end)
 }
