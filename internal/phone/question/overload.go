@@ -16,9 +16,7 @@ const (
 	// giveUpWait is the Retry-After by which a relay says that its overload will outlast a user's patience.
 	giveUpWait = refusal.MaxWait * time.Second
 
-	// A question that has not been let in gives up after maxRefusals for overload. The least wait between them
-	// doubles from 1 s to maxLeastWait.
-	maxRefusals  = 7
+	// The least wait between refusals for overload doubles from 1 s to maxLeastWait.
 	maxLeastWait = 4 * time.Second
 	// It gives up after maxResets too, so within 2 s. Questions that waited out so deep an overload would prolong it.
 	maxResets = 3
@@ -60,13 +58,13 @@ func (m *Machine) stayAway(now time.Time, f Facts, wait time.Duration, fault Fau
 	if hopeless {
 		asked = 0 // A question that must go on trying gains nothing by so long a wait.
 	}
-	if n := m.backOff.overloads - 2; n >= 0 && (!letIn || hopeless) {
-		// A server that refuses a handshake cannot say how long to wait, so the least wait doubles.
-		asked = max(asked, min(time.Second<<min(n, maxRefusals), maxLeastWait))
-	}
 	room := m.limit().Sub(now) - admitBy
+	if n := m.backOff.overloads - 2; n >= 0 && (!letIn || hopeless) {
+		// Not every server can say how long to wait, so the least wait doubles while there is time for that.
+		asked = max(asked, time.Second, min(time.Second<<min(n, 8), maxLeastWait, room/4))
+	}
 	switch {
-	case !letIn && (m.backOff.overloads >= maxRefusals || m.backOff.overloads > 1 && hopeless):
+	case !letIn && m.backOff.overloads > 1 && hopeless:
 		m.giveUp()
 	case m.backOff.overloads == 1:
 		m.sleep(now, f, wait)
@@ -79,7 +77,7 @@ func (m *Machine) stayAway(now time.Time, f Facts, wait time.Duration, fault Fau
 		if !letIn {
 			spread = min(spread, maxLeastWait) // Those at the door share their requests, so more would only run down their deadlines.
 		}
-		wait = max(wait, asked+m.call.Jitter(asked/2), spread)
+		wait = max(wait, asked+m.call.Jitter(min(asked/2, time.Second)), spread)
 		m.backOff.until = now.Add(min(wait, room))
 	case letIn && m.call.Goal == Answer, fault.Reset && m.someRelayMayWork(now, f):
 		// A question that was let in goes on trying. One that drew ahead is still at the door. It keeps its seat

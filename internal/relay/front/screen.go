@@ -94,8 +94,17 @@ func (s *Server) admit(req *http.Request, from *phone) verdict {
 			return turnAway(wait)
 		}
 		from.viewed.Store(true)
+		return verdict{answer: s.Other, other: true}
 	}
-	return verdict{answer: s.Other, other: true}
+	return s.step(from, verdict{answer: s.Other, other: true})
+}
+
+// step returns v for a request that begins no question, unless its source is over its share.
+func (s *Server) step(from *phone, v verdict) verdict {
+	if wait, ok := s.Gate.Step(from.source); !ok {
+		return turnAway(wait)
+	}
+	return v
 }
 
 func (s *Server) admitEncapsulated(req *http.Request, from *phone) verdict {
@@ -106,7 +115,7 @@ func (s *Server) admitEncapsulated(req *http.Request, from *phone) verdict {
 	field, guarded := req.Header.Get(joint.Field), req.URL.Path == joint.GuardedPath
 	viewed := from.viewed.Swap(false)
 	if field == "" && !guarded {
-		return verdict{mode: mode}
+		return s.step(from, verdict{mode: mode})
 	}
 	ask, err := joint.ParseAsk(field)
 	switch {

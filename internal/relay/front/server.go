@@ -64,6 +64,7 @@ type Gate interface {
 	Handshake(source netip.Addr, p refusal.Priority, waited time.Duration) (paid bool, wait int, ok bool)
 	Connection(waited func() time.Duration) (paid, ok bool)
 	Admit(source netip.Addr, p refusal.Priority, paid bool) (wait int, ok bool)
+	Step(source netip.Addr) (wait int, ok bool)
 }
 
 // Serve serves until ctx ends, and then lets open requests finish.

@@ -3,9 +3,11 @@ package front_test
 import (
 	"crypto/tls"
 	"net/http"
+	"strings"
 	"testing"
 
 	"larchmere.example/blindlot/internal/testkit/fronttest"
+	"larchmere.example/blindlot/internal/wire/outer"
 )
 
 func TestTheGateLearnsTheSourceOfARequestOverTCP(t *testing.T) {
@@ -23,6 +25,25 @@ func TestTheGateLearnsTheSourceOfARequestOverTCP(t *testing.T) {
 		resp.Body.Close()
 		if got := r.Source.Load(); resp.ProtoMajor != major || got == nil || got.String() != "127.0.0.1" {
 			t.Errorf("over %s, the gate was told %v", resp.Proto, got)
+		}
+	}
+}
+
+func TestASourceOverItsShareIsRefusedThoughItAsksForNoView(t *testing.T) {
+	party := fronttest.NewParty(t)
+	r := party.Start(t)
+	r.OverShare.Store(true)
+	via := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: party.Roots}, DisableKeepAlives: true}
+	for path, method := range map[string]string{outer.Path: http.MethodPost, "/log/checkpoint": http.MethodGet} {
+		req, _ := http.NewRequestWithContext(t.Context(), method, r.URL(path).String(), strings.NewReader("sealed"))
+		req.Header.Set("Content-Type", outer.Plain.RequestType())
+		resp, err := via.RoundTrip(req)
+		if err != nil {
+			t.Fatal(err)
+		}
+		resp.Body.Close()
+		if resp.StatusCode != http.StatusServiceUnavailable || resp.Header.Get("Retry-After") != "7" {
+			t.Errorf("%s got %s", path, resp.Status)
 		}
 	}
 }

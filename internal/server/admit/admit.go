@@ -1,8 +1,8 @@
 // Package admit keeps a server that phones connect to doing useful work when it is offered more than it can carry.
 //
 // A Gate watches how long work waits. While a queue stands, it admits new work only at the rate that keeps the wait short.
-// It asks the rest to come back in a second, and lets them go first when they do. Once a few seconds of work are waiting
-// like that, it tells new callers to give up. So a question is either served or refused at once, and a stall costs only time.
+// It books a place for each of the rest, says when that is, and lets them go first when they return. Once the book
+// is full, it tells new callers to give up. So a question is either served or refused at once, and a burst or a stall costs only time.
 //
 // Callers state their [refusal.Priority]. A QUIC hello does too, so new work is refused before its handshake, which would take
 // the CPU that admitted work needs. A connection that states none may be the resume of an answer, and is refused that early
@@ -255,7 +255,7 @@ func (g *Gate) Handshake(source netip.Addr, p refusal.Priority, waited time.Dura
 	if !g.rationing() {
 		return g.handshake(p, waited)
 	}
-	p = g.granted(source, p)
+	p = g.shares.grant(source, p)
 	paid, wait, ok = g.handshake(p, waited)
 	g.shares.note(source, p, ok)
 	return paid, wait, ok
@@ -263,14 +263,6 @@ func (g *Gate) Handshake(source netip.Addr, p refusal.Priority, waited time.Dura
 
 // rationing reports whether a priority can decide what gets the CPU.
 func (g *Gate) rationing() bool { return g.fresh.engaged.Load() || g.handshakes.engaged.Load() }
-
-// granted returns the priority that a source gets when it states p. To state none is a claim too: that this may be a resume.
-func (g *Gate) granted(source netip.Addr, p refusal.Priority) refusal.Priority {
-	if p != refusal.Spare && p != refusal.New && g.shares.exceeded(source) {
-		return refusal.New
-	}
-	return p
-}
 
 func (g *Gate) handshake(p refusal.Priority, waited time.Duration) (paid bool, wait int, ok bool) {
 	stale := g.fresh.engaged.Load() && waited > staleAfter
@@ -316,10 +308,24 @@ func (g *Gate) Admit(source netip.Addr, p refusal.Priority, paid bool) (wait int
 	case paid || !g.rationing():
 		return g.request(p, paid)
 	}
-	p = g.granted(source, p)
+	p = g.shares.grant(source, p)
 	wait, ok = g.request(p, false)
 	g.shares.note(source, p, ok)
 	return wait, ok
+}
+
+// Step is Admit for a request that asks for no view. It is taken for a step of a question that has been let in,
+// and passes, unless its source is over its share.
+func (g *Gate) Step(source netip.Addr) (wait int, ok bool) {
+	if !g.rationing() {
+		return 0, true
+	}
+	p := g.shares.grant(source, refusal.Begun)
+	if ok = p == refusal.Begun || g.fresh.take(p); !ok {
+		g.requests.Inc()
+	}
+	g.shares.note(source, p, ok)
+	return briefWait, ok
 }
 
 // request judges one for which the nodes have room.
@@ -338,7 +344,13 @@ func (g *Gate) request(p refusal.Priority, paid bool) (wait int, ok bool) {
 func (g *Gate) refuse(p refusal.Priority, kind prometheus.Counter) (wait int) {
 	kind.Inc()
 	g.severity.refused[p].Add(1)
-	return waitFor(p != refusal.Waiting && g.severity.hopeless.Load())
+	switch {
+	case p != refusal.Waiting && g.severity.hopeless.Load():
+		return refusal.MaxWait
+	case p == refusal.New:
+		return g.severity.book.place()
+	}
+	return briefWait
 }
 
 func waitFor(hopeless bool) int {

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/phone/question"
-	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
@@ -308,6 +307,9 @@ func TestAtThreeTimesTheCapacityAQuestionIsAdmittedOrRefusedAtOnce(t *testing.T)
 func TestWhatCanBeWaitedOutFailsNoQuestion(t *testing.T) {
 	for name, trouble := range map[string]stage{
 		"a burst":         {load: 3, length: 2 * time.Second},
+		"a tenfold burst": {load: 10 * usual.load, length: 4 * time.Second},
+		"a sharp burst":   {load: 15, length: time.Second},
+		"a long burst":    {load: 2, length: 10 * time.Second},
 		"a mild overload": {load: 1.1, length: 10 * time.Second},
 		"a stall":         {load: 0.7, length: 5 * time.Second, stall: 3 * time.Second},
 	} {
@@ -319,15 +321,6 @@ func TestWhatCanBeWaitedOutFailsNoQuestion(t *testing.T) {
 			})
 		})
 	}
-}
-
-// Phones that state no priority bear this burst: see TestStallsAndShortBurstsCostNoAnswer.
-func TestKnownIssueATenfoldBurstOfFourSecondsFailsQuestions(t *testing.T) {
-	var all census
-	synctest.Test(t, func(*testing.T) {
-		all = count(play(usual, stage{load: 10 * usual.load, length: 4 * time.Second}, usual, usual), 0, time.Hour)
-	})
-	known.Issue(t, all.refused > 0, "%d of %d questions failed", all.refused, all.asked)
 }
 
 // Phones once took no notice of a refusal that came after they had hedged, and so kept such relays behind for good.

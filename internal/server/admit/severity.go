@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// An overload is lasting once the room for callers that wait is full. Those that state no priority cannot be counted there.
+	// An overload is lasting once the book is full. Callers that state no priority cannot be booked, since they cannot say that they have waited.
 	// For them it is lasting once the refusals, for each that passes, have been over deep for lastsAfter ticks.
 	// Either way it lasts until they fall below shallow.
 	deep, shallow = 0.75, 0.4
@@ -63,10 +63,10 @@ type severity struct {
 	lasting, flood  atomic.Bool
 	hopeless        atomic.Bool // new callers should give up. This ends as soon as most get in, and the others some time later
 	passed, refused counters    // in this tick
+	book            book
 
 	// Only step uses these.
 	passRate, refuseRate float64 // a second, lately
-	room                 room
 	depth                depth
 	left                 int // ticks for which the overload still counts as lasting
 	flooded, floodLeft   int // ticks toward a flood, and for which it still counts as one
@@ -79,12 +79,12 @@ func (s *severity) step() {
 	if s.left > 0 {
 		lost = refused.sum() // Until then, the others will come back and be served.
 	}
-	s.room.step(passed, refused)
+	s.book.step(passed, refused, s.hopeless.Load())
 	s.passRate += (passed.sum()/tick.Seconds() - s.passRate) * 2 / window
 	s.refuseRate += (lost/tick.Seconds() - s.refuseRate) * 2 / window
 	s.depth.step(s.refuseRate, s.passRate)
 	goesOn := s.depth.lasting() || s.left > 0 && s.depth > 0
-	if s.left = max(s.left-1, 0); s.room.overflows() || goesOn && !s.room.draining() {
+	if s.left = max(s.left-1, 0); s.book.full() || goesOn && !s.book.draining() {
 		s.left = calm
 	}
 	s.lasting.Store(s.left > 0)

@@ -20,6 +20,8 @@ const (
 	// The others count as having had assumedPasses more, so that a few refusals of strangers say nothing against
 	// an address that nearly all phones share, such as a balancer's.
 	assumedPasses = 8
+	// A source is heavy if it makes one in heavyShare of all requests, and at least leastHeavy. No phone does, and few carriers' addresses.
+	heavyShare, leastHeavy = 32, 64
 )
 
 // An account counts verdicts.
@@ -36,7 +38,9 @@ func (a *account) halve() { a.offered, a.passed = a.offered/2, a.passed/2 }
 
 // shares finds the sources whose requests pass more often than everybody else's. Nobody can check a priority,
 // so it must only decide which of a source's requests pass, and not how many. Thousands of phones may share an address,
-// so no source has a limit of its own.
+// so no source has a limit of its own. But one that offers more must not get all, so while heavy sources
+// make most of the requests and get over a quarter of the passes, everybody else goes first. If their priorities still win them half
+// of the passes, while over one in 32 of the others' requests are refused, they lose those priorities.
 //
 // It keeps no address: each is hashed to a bucket, under a seed that never leaves the process.
 type shares struct {
@@ -46,6 +50,10 @@ type shares struct {
 	all     account
 	buckets [shareBuckets]account
 	ticks   int
+	// heavyClaims counts the passes of heavy sources with a priority above that of new work.
+	heavyClaims float64
+	// lightFirst says that the other sources go ahead of heavy ones, and lightRefused that many of their requests are refused.
+	lightFirst, lightRefused bool
 }
 
 func newSourceHash() func(netip.Addr) uint64 {
@@ -57,21 +65,42 @@ func (s *shares) of(source netip.Addr) *account {
 	return &s.buckets[s.hash(source)%shareBuckets]
 }
 
-// note counts a verdict on a source's hello or request. One that was taken as begun counts as passed
+// note counts a verdict on a source's hello or request. A heavy source's that was taken as begun counts as passed
 // either way, since it has competed with resumes alone.
 func (s *shares) note(source netip.Addr, granted refusal.Priority, ok bool) {
-	own, passed := s.of(source), ok || granted == refusal.Begun
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	own.add(passed)
-	s.all.add(passed)
-}
-
-// exceeded reports whether more of a source's requests have lately passed than would have at the others' rate.
-func (s *shares) exceeded(source netip.Addr) bool {
 	own := s.of(source)
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	passed := ok || granted == refusal.Begun && s.isHeavy(own)
+	own.add(passed)
+	s.all.add(passed)
+	if passed && granted > refusal.New && s.isHeavy(own) {
+		s.heavyClaims++
+	}
+}
+
+// grant returns the priority that a source gets when it states p. To state none is a claim too: that this may be a resume.
+func (s *shares) grant(source netip.Addr, p refusal.Priority) refusal.Priority {
+	own := s.of(source)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case p == refusal.Spare:
+		return p
+	case s.exceeded(own), s.lightRefused && s.isHeavy(own) && 2*s.heavyClaims > s.all.passed:
+		return refusal.New
+	case s.lightFirst && !s.isHeavy(own):
+		return max(p, refusal.Waiting)
+	}
+	return p
+}
+
+func (s *shares) isHeavy(a *account) bool {
+	return a.offered >= max(s.all.offered/heavyShare, leastHeavy)
+}
+
+// exceeded reports whether more of a source's requests have lately passed than would have at the others' rate.
+func (s *shares) exceeded(own *account) bool {
 	rate := (s.all.passed - own.passed + assumedPasses) / (s.all.offered - own.offered + assumedPasses)
 	return own.passed-rate*own.offered > leadByChance*math.Sqrt(own.passed)
 }
@@ -80,11 +109,23 @@ func (s *shares) exceeded(source netip.Addr) bool {
 func (s *shares) step() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.ticks++; s.ticks%halvingTicks != 0 || s.all.offered < 1 {
+	if s.ticks++; s.all.offered < 1 {
 		return
 	}
-	s.all.halve()
-	for i := range s.buckets {
-		s.buckets[i].halve()
+	if s.ticks%halvingTicks == 0 {
+		s.all.halve()
+		s.heavyClaims /= 2
+		for i := range s.buckets {
+			s.buckets[i].halve()
+		}
 	}
+	var heavy account
+	for i := range s.buckets {
+		if a := &s.buckets[i]; s.isHeavy(a) {
+			heavy = account{heavy.offered + a.offered, heavy.passed + a.passed}
+		}
+	}
+	offered, passed := s.all.offered-heavy.offered, s.all.passed-heavy.passed
+	s.lightFirst = heavy.offered > offered && 3*heavy.passed > passed
+	s.lightRefused = offered-passed > assumedPasses/2+offered/32
 }

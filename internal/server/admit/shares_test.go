@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
@@ -126,19 +127,56 @@ func TestAHostThatStopsHasItsPrioritiesBack(t *testing.T) {
 		r.shares.note(host, refusal.Begun, true)
 		r.shares.note(anyPhone(dice), refusal.New, false)
 	}
-	if got := r.granted(host, refusal.Begun); got != refusal.New {
+	if got := r.shares.grant(host, refusal.Begun); got != refusal.New {
 		t.Fatalf("ahead of all others, it gets %q", got)
 	}
 	r.run(int(15*time.Second/tick), 0, 0)
-	if got := r.granted(host, refusal.Begun); got != refusal.Begun {
+	if got := r.shares.grant(host, refusal.Begun); got != refusal.Begun {
 		t.Errorf("15 s later, it gets %q", got)
 	}
 }
 
-func TestKnownIssueAHostThatAsksForNoViewKeepsNewQuestionsOut(t *testing.T) {
-	bundles := stream{1, func(r *rig, _ *rand.Rand) bool { return r.Continue() }}
-	if got := compete(t, bundles, asking(0.5, refusal.New, anyPhone)); got[1] > 0.25 {
+// bundles are requests that ask for no view.
+func bundles(load float64, source func(*rand.Rand) netip.Addr) stream {
+	return stream{load, func(r *rig, dice *rand.Rand) bool {
+		_, ok := r.Step(source(dice))
+		return ok && r.Continue()
+	}}
+}
+
+func anyOf(hosts int) func(*rand.Rand) netip.Addr {
+	return func(dice *rand.Rand) netip.Addr {
+		n := dice.IntN(hosts)
+		return netip.AddrFrom4([4]byte{198, 18, byte(n >> 8), byte(n)})
+	}
+}
+
+func TestNoHostKeepsNewQuestionsOut(t *testing.T) {
+	for _, load := range []float64{1, 10} {
+		for _, hosts := range []int{1, 8} {
+			floods := map[string]stream{"no view": bundles(load, anyOf(hosts))}
+			for _, claim := range claims {
+				floods[claim.String()] = asking(load, claim, anyOf(hosts))
+			}
+			for name, flood := range floods {
+				got := compete(t, flood, asking(0.15, refusal.New, anyPhone), bundles(0.15, anyPhone))
+				if got[1] < 2.0/3 || got[2] < 0.85 {
+					t.Fail()
+				}
+				t.Logf("%d hosts offer %v times the capacity as %q: they, new questions and their steps got %.3f", hosts, load, name, got)
+			}
+		}
+	}
+}
+
+func TestAHostThatAsksForNoViewLeavesNewQuestionsTheirShare(t *testing.T) {
+	if got := compete(t, bundles(1, only(host)), asking(0.5, refusal.New, anyPhone)); got[1] < 2.0/3 {
 		t.Errorf("%.2f of the new questions got in", got[1])
 	}
-	t.Skip("expected to fail: a relay takes a request that asks for no view for a step of a question that it has let in")
+}
+
+// Each address asks no more than a busy phone, so nothing tells it from one.
+func TestKnownIssueHundredsOfAddressesKeepNewQuestionsOut(t *testing.T) {
+	got := compete(t, bundles(1, anyOf(1000)), asking(0.5, refusal.New, anyPhone))
+	known.Issue(t, got[1] < 0.25, "%.2f of the new questions got in", got[1])
 }

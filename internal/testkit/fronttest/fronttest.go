@@ -64,6 +64,8 @@ type Relay struct {
 	Withdrawal atomic.Uint64
 	// Busy refuses new work, and Starved new QUIC connections.
 	Busy, Starved atomic.Bool
+	// OverShare has requests that ask for no view refused.
+	OverShare atomic.Bool
 	// Hello is the priority of the last QUIC connection.
 	Hello atomic.Pointer[refusal.Priority]
 	// Source is that of the last request for a view.
@@ -151,6 +153,9 @@ func (r *Relay) Admit(source netip.Addr, _ refusal.Priority, _ bool) (wait int, 
 	r.Source.Store(&source)
 	return 7, !r.Busy.Load()
 }
+
+// Step implements front.Gate.
+func (r *Relay) Step(netip.Addr) (wait int, ok bool) { return 7, !r.OverShare.Load() }
 
 // An Exchange is a request as the gateway would get it.
 type Exchange struct {
