@@ -2,7 +2,10 @@ package relay
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"larchmere.example/blindlot/internal/server/hop"
 )
 
 const (
@@ -12,8 +15,32 @@ const (
 	leastQuestion = 512
 )
 
+// routeSamples is over how many pings a longer route is learnt. A queue begins a few pings before its gateway says so.
+const routeSamples = 16
+
+// A route is the part of the round trip to one gateway that is distance. A relay cannot tell that from a queue,
+// so it takes a trip for distance unless the gateway says that it is backlogged.
+type route struct{ trip atomic.Int64 }
+
+func (r *route) observe(ping time.Duration, backlogged bool) {
+	if trip := r.trip.Load(); trip == 0 || int64(ping) < trip {
+		r.trip.Store(max(int64(ping), 1))
+	} else if !backlogged {
+		r.trip.Add((int64(ping) - trip) / routeSamples)
+	}
+}
+
+// beyond returns how much of a request's time is known to be waiting.
+func (r *route) beyond(took time.Duration, backlogged bool) time.Duration {
+	distance := hop.LongestRoute
+	if trip := time.Duration(r.trip.Load()); backlogged && trip > 0 {
+		distance = min(distance, trip)
+	}
+	return max(took-distance, 0)
+}
+
 // A queueing measures how long requests wait on the way to the gateways and back. A gateway answers
-// a bundle request as soon as it reads it, so all that one takes beyond the shortest trip is waiting.
+// a bundle request as soon as it reads it, so all that one takes beyond its route is waiting.
 type queueing struct {
 	mu    sync.Mutex
 	least time.Duration // since the last look, if timed
@@ -21,11 +48,7 @@ type queueing struct {
 	last  time.Duration
 }
 
-func (q *queueing) observe(g *gateway, took time.Duration) {
-	wait, known := g.trip.beyond(took)
-	if !known {
-		return
-	}
+func (q *queueing) observe(wait time.Duration) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if !q.timed || wait < q.least {

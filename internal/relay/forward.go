@@ -212,7 +212,7 @@ func (a *attempt) Data(b *link.Batch, p []byte, last bool) {
 		a.end()
 		a.relay.forwarded.Inc()
 		if !a.sent.IsZero() {
-			a.relay.queueing.observe(a.gateway, time.Since(a.sent))
+			a.relay.queueing.observe(a.gateway.route.beyond(time.Since(a.sent), a.lane.has(hop.Backlogged)))
 		}
 	}
 }

@@ -52,6 +52,7 @@ type gateway struct {
 	serve.Endpoint
 	local bool
 	trip  trip
+	route route
 	fitAt time.Time                           // when rebalance last saw it among the best
 	lanes [1 + textLanes]atomic.Pointer[lane] // the first is for bulk; nil while down
 }
@@ -126,6 +127,7 @@ func (gs *gateways) run(ctx context.Context, g *gateway, index int, id *mtls.Ide
 		Echo: func(took time.Duration) {
 			if index > 0 { // a ping may wait behind a photo
 				g.trip.observe(took, time.Now())
+				g.route.observe(took, l.has(hop.Backlogged))
 			}
 		},
 		Notice: func(_ *link.Batch, p []byte) {

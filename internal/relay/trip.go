@@ -19,8 +19,6 @@ const (
 	// One sample counts for at most tripJump times the usual trip, plus tripLeeway,
 	// so that a single pause of either machine moves next to nothing.
 	tripJump, tripLeeway = 3, 10 * time.Millisecond
-	// drift is the share of its excess by which each sample raises the shortest trip, in case the route has changed.
-	drift = 1 << 12
 )
 
 // A trip is the round trip to one gateway: the network both ways, and the wait for the gateway to read.
@@ -28,8 +26,8 @@ const (
 // It is measured by pings alone, since a phone can shape a request so that the gateway is slow to answer it.
 // One rides with a request in each tick, and the watcher's probes cover gateways that are not in use.
 type trip struct {
-	due                                   atomic.Bool // the next small request takes a ping along
-	mean, lagging, peak, excess, shortest atomic.Int64
+	due                         atomic.Bool // the next small request takes a ping along
+	mean, lagging, peak, excess atomic.Int64
 
 	mu   sync.Mutex
 	last time.Time
@@ -54,20 +52,9 @@ func (t *trip) coming() time.Duration {
 	return max(usual+lead*(usual-time.Duration(t.lagging.Load())), 0)
 }
 
-// beyond returns how much of a request's time was waiting. It cannot tell before the first sample.
-func (t *trip) beyond(took time.Duration) (wait time.Duration, known bool) {
-	shortest := time.Duration(t.shortest.Load())
-	return max(took-shortest, 0), shortest > 0
-}
-
 func (t *trip) observe(took time.Duration, now time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if shortest := t.shortest.Load(); shortest == 0 || int64(took) < shortest {
-		t.shortest.Store(int64(took))
-	} else {
-		t.shortest.Add((int64(took) - shortest) / drift)
-	}
 	since := float64(now.Sub(t.last))
 	took = min(took, tripJump*t.usual()+tripLeeway)
 	if !t.last.IsZero() {

@@ -174,6 +174,7 @@ func (g *gateway) announce(ctx context.Context) {
 	ticker := periodic.NewTicker(ctx, fitnessPoll)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
+		g.relays.SampleBacklog()
 		g.relays.Announce()
 		<-ticker.C
 	}
@@ -183,6 +184,9 @@ func (g *gateway) reach() hop.Reach {
 	reach := g.seats.reach()
 	if keys := g.keys.current(); keys != nil && !g.ledger.Covers(keys.manifest) {
 		reach |= hop.FewShards
+	}
+	if g.relays.Backlogged() {
+		reach |= hop.Backlogged
 	}
 	return reach
 }

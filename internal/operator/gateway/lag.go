@@ -4,12 +4,9 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"larchmere.example/blindlot/internal/server/hop"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
-
-// While most nodes answer later than their distance explains, the gateway's own network is full. The share of new questions that
-// it refuses then goes from none at shortQueue to all at longQueue, so that the open answers can end.
-const shortQueue, longQueue = 150 * time.Millisecond, 750 * time.Millisecond
 
 var errLagging = problem.New(problem.Overloaded, "the gateway's network is behind")
 
@@ -20,12 +17,9 @@ func (s *seats) lag() time.Duration {
 	return 0
 }
 
-// sheds reports whether to refuse a question for that queue, which says nothing of its seat.
+// sheds reports whether to refuse a new question because most nodes answer later than any route explains. The gateway's own
+// network is then full. The share goes from none at hop.LongestRoute to all at twice that, so that the open answers can end.
 func (s *seats) sheds() bool {
-	watcher := s.watcher.Load()
-	if watcher == nil {
-		return false
-	}
-	excess := watcher.Queue() - shortQueue
-	return excess > 0 && rand.N(longQueue-shortQueue) < excess
+	excess := s.lag() - hop.LongestRoute
+	return excess > 0 && rand.N(hop.LongestRoute) < excess
 }

@@ -18,6 +18,9 @@ type Group struct {
 	links  map[*Link]struct{}
 	told   []byte
 	closed bool
+	// unread is the share of the latest samples at which some link had bytes waiting.
+	unread     float64
+	backlogged atomic.Bool
 }
 
 // Run runs l as a member of g.
@@ -53,6 +56,24 @@ func (g *Group) Announce() {
 	defer g.mu.Unlock()
 	g.announce()
 }
+
+// SampleBacklog looks whether any link has bytes waiting to be read.
+func (g *Group) SampleBacklog() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	const weight = 0.25
+	g.unread *= 1 - weight
+	for l := range g.links {
+		if l.sock.Unread() {
+			g.unread += weight
+			break
+		}
+	}
+	g.backlogged.Store(g.unread > 0.6 || g.backlogged.Load() && g.unread > 0.1)
+}
+
+// Backlogged reports whether bytes have lately been waiting on the links at most samples. State may call it.
+func (g *Group) Backlogged() bool { return g.backlogged.Load() }
 
 func (g *Group) announce() {
 	if state := g.State(); !bytes.Equal(state, g.told) {

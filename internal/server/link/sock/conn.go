@@ -120,6 +120,17 @@ func (c *Conn) Read(p []byte) (int, error) {
 	return r.n, nil
 }
 
+// Unread reports whether the kernel holds bytes that have yet to be read. A simulated machine is never behind.
+func (c *Conn) Unread() (unread bool) {
+	if c.simulated == nil {
+		_ = c.raw.Control(func(fd uintptr) { // A closed connection has none.
+			n, _, _ := syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK)
+			unread = n > 0
+		})
+	}
+	return unread
+}
+
 // Detach makes later writes return at once. What the kernel will not take joins
 // a backlog, which the caller must bound. Each time that a backlog has been
 // written out, drained runs on a goroutine of its own.

@@ -132,8 +132,13 @@ func TestAGatewayThatIsFarFromMostNodesRefusesNoQuestion(t *testing.T) {
 		}
 
 		for seat := range attest.Seat(12) {
-			w.changeWay(seat, func(p *simnet.Path) { p.Delay += 250 * time.Millisecond })
+			w.changeWay(seat, func(p *simnet.Path) { p.Delay += 110 * time.Millisecond })
 		}
+		if slices.ContainsFunc(w.askSteadily(4*time.Second), overloaded) {
+			t.Error("with every round trip 220 ms longer, the gateway said that it is overloaded")
+		}
+
+		w.Net.LimitPackets(w.gateway.Name, 150)
 		if !slices.ContainsFunc(w.askSteadily(4*time.Second), overloaded) {
 			t.Error("with a queue on top of the distance, no question was refused")
 		}
