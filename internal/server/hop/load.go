@@ -6,5 +6,5 @@ import "time"
 // Nobody can tell a longer route from a queue on the way, so servers shed load for a round trip only beyond it.
 const LongestRoute = 600 * time.Millisecond
 
-// Backlogged, in a Reach, is a gateway at which requests are waiting to be read.
+// Backlogged is a gateway at which requests are waiting to be read.
 const Backlogged Reach = 1 << 7
