@@ -14,6 +14,7 @@ import (
 	"larchmere.example/blindlot/internal/base/config/configfile"
 	"larchmere.example/blindlot/internal/deploy/cluster"
 	"larchmere.example/blindlot/internal/deploy/topology"
+	"larchmere.example/blindlot/internal/operator/ledger/replacements"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -64,6 +65,26 @@ func TestAVoidEpochMendsItself(t *testing.T) {
 	phone.ask()
 	f.spendAll(f.wire(), 20)
 	f.wantRefused(w, problem.TokenExpired, spent)
+	f.audit()
+}
+
+func TestTheEpochAfterTwoReplacementsListsBoth(t *testing.T) {
+	takeTurn(t)
+	f := startFleet(t, 1, withOldKeys, func(top *topology.Topology) { top.Controller.Shards = []uint16{0} })
+	lost := []string{"ledger-0a", "ledger-0b"}
+	f.kill(lost...)
+	for _, name := range lost {
+		succeed(t, "topology", "replace", "--topology", f.Topology(), name)
+	}
+	f.provision("machines", "--party", "operator")
+	f.restart(lost...) // on the old disks, which nobody can tell from copies
+	f.awaitTokenEpoch(2)
+	for _, name := range lost {
+		if listed := replacements.In(f.loggedManifest()); listed.Machine(0, name).Generation != 1 {
+			t.Errorf("the manifest lists %v, and not the new %s", listed, name)
+		}
+	}
+	f.spendAll(f.wire(), 20)
 	f.audit()
 }
 

@@ -10,4 +10,4 @@
 
 **Tests.** `ledger.TestASpenderHangsUpOnReplicasThatItsFolderHasReplaced`, `provision.TestAQuorumIsNotReplacedWhileItRuns`.
 
-**Costs, and what is left.** An old quorum that provisioning cannot reach, or that runs `dd575e06`, still serves a spender until that has its new folder. Dialled HTTP connections are not checked again.
+**Costs, and what is left.** An old quorum that provisioning cannot reach was [fixed later](replaced-quorum-out-of-reach.md). Dialled HTTP connections are not checked again.

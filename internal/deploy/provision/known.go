@@ -70,8 +70,8 @@ func (j *job) checkShard(known ledger.Known) {
 		}
 	}
 	if len(outgoing) > len(known.Shard)/2 && slices.Contains(outgoing, known.Name) {
-		j.check(fmt.Errorf("nothing was changed, since the old %s still runs, and the old %s could go on accepting tokens beside the new ones. "+
-			"Replace one at a time, and wait until it votes. Or switch the old ones off for good, which loses the shard's tokens", known.Name, strings.Join(outgoing, " and ")))
+		j.check(fmt.Errorf("nothing was changed, since the old %s still runs, and the old %s are most of their shard, whose tokens would be lost. "+
+			"Replace one at a time, and wait until it votes. If the tokens may be lost, switch the old ones off first", known.Name, strings.Join(outgoing, " and ")))
 	}
 }
 

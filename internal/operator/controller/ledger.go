@@ -11,6 +11,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/operator/ledger"
+	"larchmere.example/blindlot/internal/operator/ledger/replacements"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/manifest"
@@ -94,6 +95,28 @@ func (l *leader) void(r *http.Request, epoch uint32) (struct{}, error) {
 	l.ledger.noteVoid(mtls.Caller(r).Name, epoch)
 	l.env.Log.Warn("a ledger replica says that a token epoch is void", "replica", mtls.Caller(r).Name, "epoch", epoch)
 	return struct{}{}, nil
+}
+
+// replacement lists a ledger replica's new machine in the manifest. A replica speaks only for itself.
+func (l *leader) replacement(r *http.Request, e replacements.Entry) (struct{}, error) {
+	e.Name = mtls.Caller(r).Name
+	if m := l.state.Load().manifest; !replacements.In(m).Lacks(e) || !l.policy().hasUseFor(m, e.Shard) {
+		return struct{}{}, nil
+	}
+	return struct{}{}, l.order(r.Context(), func(d *draft) error {
+		replacements.Set(d.manifest, replacements.In(d.manifest).With(e))
+		return nil
+	})
+}
+
+// dropRetiredReplacements unlists the machines of shards that have been retired, so that a new shard may take the number.
+func (p Policy) dropRetiredReplacements(m *manifest.Manifest) {
+	replacements.Set(m, slices.DeleteFunc(replacements.In(m), func(e replacements.Entry) bool { return !p.hasUseFor(m, e.Shard) }))
+}
+
+// hasUseFor reports whether a shard has an open epoch, or is to get the next.
+func (p Policy) hasUseFor(m *manifest.Manifest, shard uint16) bool {
+	return slices.Contains(p.Shards, shard) || uses(homes.Epochs(m), shard)
 }
 
 // askSpenders asks each server for its shards, for as long as it lacks one of the policy's.

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"larchmere.example/blindlot/internal/operator/ledger/core"
+	"larchmere.example/blindlot/internal/operator/ledger/replacements"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
@@ -61,5 +63,21 @@ func TestANewShardGetsEpochsOnlyOnceEverySpenderKnowsItsMembers(t *testing.T) {
 		c.l.ledger.noteShards("gateway", other)
 		c.l.ledger.noteShards("issuer", other)
 		wantNext(1, five[1])
+	})
+}
+
+func TestAReplacementIsListedUntilItsShardIsRetired(t *testing.T) {
+	onCalendar(t, func(c *calendar) {
+		both := replacements.List{{Shard: 0, Name: "a", Machine: core.Machine{Generation: 1}}, {Shard: 1, Name: "b", Machine: core.Machine{Generation: 2}}}
+		wantAfter := func(d time.Duration, want replacements.List) {
+			c.t.Helper()
+			if c.pass(d); !slices.Equal(replacements.In(c.m), want) {
+				c.t.Fatalf("got %v, want %v", replacements.In(c.m), want)
+			}
+		}
+		c.l.cfg.Controller.Shards = []uint16{1}
+		replacements.Set(c.m, both)
+		wantAfter(25*time.Hour, both)
+		wantAfter(72*time.Hour, both[1:])
 	})
 }

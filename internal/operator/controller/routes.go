@@ -22,6 +22,7 @@ func (c *controller) routes() http.Handler {
 	route("POST", "source", lead(c, (*leader).source), mtls.Platform)
 	route("POST", "report", lead(c, (*leader).report), mtls.Gateway)
 	route("POST", "void", lead(c, (*leader).void), mtls.Ledger)
+	route("POST", "replacement", lead(c, (*leader).replacement), mtls.Ledger)
 	route("POST", "directory", lead(c, (*leader).directory), mtls.Gateway, mtls.Operator)
 	route("POST", "release", lead(c, (*leader).release), mtls.Platform, mtls.Operator)
 	route("POST", "status", lead(c, (*leader).status), mtls.Operator)

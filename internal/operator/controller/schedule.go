@@ -112,6 +112,7 @@ func (l *leader) followSchedule(_ context.Context, d *draft) {
 		s.writeTo(d.manifest)
 	}
 	l.ledgerPolicy(d.manifest).openEpochs(d.manifest, l.witnessed())
+	l.policy().dropRetiredReplacements(d.manifest)
 }
 
 // rotate has a key replaced as soon as its promise allows. It fails with

@@ -58,6 +58,9 @@ type Client struct {
 	// These are replaced, never changed.
 	known    atomic.Pointer[knowledge]
 	narrowed atomic.Pointer[narrowed]
+	listing  atomic.Pointer[listing]
+	// manifests is nil until FollowLog.
+	manifests atomic.Pointer[Manifests]
 
 	// mu is held while known is replaced, and guards closed.
 	mu     sync.Mutex
@@ -97,9 +100,10 @@ func OpenClient(cfg ClientConfig, dataDir config.Path, id *mtls.Identity, env se
 	return c, nil
 }
 
-// FollowLog has the client read its digest keys again as their files change, until Close.
+// FollowLog has the client read its digest keys again as their files change, and refuse the machines that the log lists as replaced, until Close.
 // The server is not ready while it lacks the key or a shard of an open epoch.
 func (c *Client) FollowLog(manifests Manifests, env serve.Env) {
+	c.manifests.Store(new(manifests))
 	manifests = localManifests{manifests, c.Local}
 	c.wg.Go(func() { c.keys.follow(c.life, manifests, c.log, func(keyChecks) error { return nil }) })
 	env.Needs("ledger epochs", func() error {
@@ -175,7 +179,7 @@ func (c *Client) connect(listed Shard, seen [core.MaxReplicas]core.Sighting) (*s
 	for i, endpoint := range listed.Replicas {
 		s.remotes[i] = &remote{
 			shard: listed.ID, shape: listed.shape(), index: i, endpoint: endpoint, log: c.log, changed: s.recount, marks: s.marks, quorum: &s.quorum,
-			tls: c.id.ClientConfig(mtls.Peer{Role: mtls.Ledger, Name: endpoint.Name}),
+			listed: c.listed, tls: c.id.ClientConfig(mtls.Peer{Role: mtls.Ledger, Name: endpoint.Name}),
 		}
 		s.remotes[i].tls.NextProtos = []string{linkName, lastLinkName}
 		s.remotes[i].seen = seen[i]

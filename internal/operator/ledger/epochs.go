@@ -8,6 +8,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/operator/ledger/core"
+	"larchmere.example/blindlot/internal/operator/ledger/replacements"
 	"larchmere.example/blindlot/internal/server/mirror"
 	"larchmere.example/blindlot/internal/verify/manifest"
 )
@@ -69,6 +70,7 @@ func (s *server) obey(r *core.Replica, m *manifest.Manifest) {
 	for id, check := range m.DigestChecks() {
 		r.FollowKey(id, uint64(check))
 	}
+	r.FollowMachine(replacements.In(m).Machine(s.cfg.Shard.ID, s.cfg.Name))
 	floors, open := epochsOf(m, s.cfg.Shard.ID)
 	if s.isMember(m.Ledger) != nil {
 		open = nil
@@ -115,7 +117,7 @@ func (s *server) settle(ctx context.Context, manifests Manifests) error {
 	}
 	s.store.with(func(r *core.Replica) {
 		s.obey(r, m)
-		if now, _ := r.Doubt(); now == asked && r.Settle(m.Token.Epoch, inUse(m, s.cfg.Shard.ID)) {
+		if now, _ := r.Doubt(); now == asked && s.checkListed(r, m) == nil && r.Settle(m.Token.Epoch, inUse(m, s.cfg.Shard.ID)) {
 			s.env.Log.Error("two or more disks of this shard were damaged or created anew, so its token epochs are void; the controller will rotate the token key",
 				"void_through", m.Token.Epoch)
 		}

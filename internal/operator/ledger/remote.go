@@ -13,13 +13,14 @@ import (
 
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/operator/ledger/core"
+	"larchmere.example/blindlot/internal/operator/ledger/replacements"
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/server/serve"
 )
 
 var (
 	errNoAnswer = errors.New("no answer in time")
-	errReplaced = errors.New("another machine has voted in its place, in the same generation or a later one")
+	errReplaced = errors.New("another machine has taken its place, in the same generation or a later one")
 )
 
 // A remote is a client's link to one replica. Ballots come back in the order of
@@ -42,7 +43,9 @@ type remote struct {
 	changed func()
 	quorum  *atomic.Bool
 	// marks returns the sightings of the whole shard.
-	marks   func() [core.MaxReplicas]core.Sighting
+	marks func() [core.MaxReplicas]core.Sighting
+	// listed returns the replacements that the log has.
+	listed  func() replacements.List
 	backlog backlog
 
 	mu   sync.Mutex
@@ -192,14 +195,14 @@ func (r *remote) receive(b *link.Batch, p []byte, ballot *core.Ballot) error {
 		r.mu.Unlock()
 		return errors.New("more votes than spends")
 	}
-	seen, counts := r.seen.After(r.index, ballot)
-	if !counts {
+	seen, counts := r.seen.After(r.index, ballot, r.listed().Machine(r.shard, r.endpoint.Name))
+	if r.seen = seen; !counts {
 		r.mu.Unlock()
 		return errReplaced
 	}
 	decided, otherRuns := r.waiting[:n], r.runs != ballot.Runs
 	r.waiting, r.ballots, r.votes = r.waiting[n:], r.ballots+1, r.votes+n
-	r.seen, r.runs = seen, ballot.Runs
+	r.runs = ballot.Runs
 	r.mu.Unlock()
 	if otherRuns {
 		r.changed()

@@ -9,6 +9,7 @@ import (
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/operator/ledger"
 	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/testkit/ledgertest"
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
 )
 
@@ -20,6 +21,7 @@ func TestAnOldDiskBesideAReplacedMachineAcceptsNothingTwice(t *testing.T) {
 	ways := []*valve{r.valve(a.Config.Listen), r.valve(b.Config.Listen)}
 	c.Config.Shard.Replicas = slices.Clone(c.Config.Shard.Replicas) // the running replica still reads the first
 	c.Config.Shard.Replicas[0].Addr, c.Config.Shard.Replicas[1].Addr = ways[0].addr, ways[1].addr
+	c.Manifests = ledgertest.NewLog(listing(first, second)) // so the log does not tell it of its successor either
 	r.restart(c)
 	r.spend(first, 5)
 	r.gateway.Close()
@@ -34,6 +36,7 @@ func TestAnOldDiskBesideAReplacedMachineAcceptsNothingTwice(t *testing.T) {
 	shard := r.ownConfig().Shards[0]
 	shard.Replicas[2].Addr = mtlstest.FreeAddr(t)
 	next := c.Twin()
+	next.Manifests = r.log
 	next.Config.Listen, next.Config.Generation, next.Config.DataDir = shard.Replicas[2].Addr, 1, config.Path(t.TempDir())
 	a.Config.Shard, b.Config.Shard, next.Config.Shard = shard, shard, shard
 	r.gateway = r.connect(mtls.Gateway, ledger.ClientConfig{Shards: []ledger.Shard{shard}, DigestKeys: r.Client.DigestKeys})

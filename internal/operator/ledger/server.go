@@ -71,21 +71,27 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	defer control.Close()
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return log.Run(ctx) })
-	g.Go(func() error { return run(ctx, cfg, env, Mirrored(log), true, control.ReportVoid) })
+	g.Go(func() error { return run(ctx, cfg, env, Mirrored(log), true, control) })
 	return g.Wait()
 }
 
-// ServeAlone is Run with another source of manifests than the log, and with no controller.
-func ServeAlone(ctx context.Context, cfg Config, env serve.Env, manifests Manifests) error {
-	return run(ctx, cfg, env, manifests, true, nil)
+// A Log stands in for the log and its controller.
+type Log interface {
+	Manifests
+	Controller
+}
+
+// ServeAlone is Run with a stand-in for the log.
+func ServeAlone(ctx context.Context, cfg Config, env serve.Env, log Log) error {
+	return run(ctx, cfg, env, log, true, log)
 }
 
 // Serve is ServeAlone for a replica that shares its process.
-func Serve(ctx context.Context, cfg Config, env serve.Env, manifests Manifests) error {
-	return run(ctx, cfg, env, manifests, false, nil)
+func Serve(ctx context.Context, cfg Config, env serve.Env, log Log) error {
+	return run(ctx, cfg, env, log, false, log)
 }
 
-func run(ctx context.Context, cfg Config, env serve.Env, manifests Manifests, alone bool, report voidReporter) (err error) {
+func run(ctx context.Context, cfg Config, env serve.Env, manifests Manifests, alone bool, control Controller) (err error) {
 	manifests = manifestsAt(cfg.Shard.ID, manifests)
 	if err := cfg.validateReplica(); err != nil {
 		return err
@@ -139,9 +145,7 @@ func run(ctx context.Context, cfg Config, env serve.Env, manifests Manifests, al
 	start(func() error { s.keys.follow(ctx, manifests, env.Log, s.store.pin); return nil })
 	g.Go(func() error { s.afterGrace(ctx, s.vouchers.enough, (*core.Replica).Vouch); return nil })
 	g.Go(func() error { s.afterGrace(ctx, s.recalled, (*core.Replica).Rejoin); return nil })
-	if report != nil {
-		start(func() error { s.reportVoids(ctx, report); return nil })
-	}
+	start(func() error { s.report(ctx, control); return nil })
 	if alone {
 		start(func() error { return s.scaleProcessors(ctx) })
 	}

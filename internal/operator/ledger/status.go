@@ -133,7 +133,9 @@ func (s *server) ready() error {
 		}
 	}
 	var awaitsSpenders bool
-	s.store.with(func(r *core.Replica) { awaitsSpenders = r.AwaitsSpenders() })
+	var unlisted error
+	m, _ := s.manifests.Latest()
+	s.store.with(func(r *core.Replica) { awaitsSpenders, unlisted = r.AwaitsSpenders(), s.checkListed(r, m) })
 	lacking, unvouched := s.vouchers.lacking(), s.awaitsOnlySpenders()
 	switch {
 	case s.store.hung():
@@ -144,6 +146,8 @@ func (s *server) ready() error {
 		return fmt.Errorf("waiting to copy %s, and to hear from %s", status.Awaited(), lacking)
 	case len(status.WaitingFor) > 0:
 		return fmt.Errorf("waiting to copy %s", status.Awaited())
+	case !status.Voting && unlisted != nil:
+		return unlisted
 	case !status.Voting:
 		return errors.New("the shard is new, or most of its disks were damaged; waiting for the log, to learn whether to void epochs")
 	case len(status.Epochs) == 0 && status.ClosedBelow == 0:

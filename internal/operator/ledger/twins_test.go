@@ -71,6 +71,8 @@ func TestVotersThatDoNotPairLeaveTokensUnspent(t *testing.T) {
 	a.Stop()
 	a.Config.Shard.Replicas = slices.Clone(a.Config.Shard.Replicas)
 	a.Config.Shard.Replicas[1].Addr = mtlstest.FreeAddr(t)
+	a.Config.Listen = mtlstest.FreeAddr(t) // or b, if it has yet to announce its run to a, would meet a's that way
+	r.Client.Shards[0].Replicas[0].Addr = a.Config.Listen
 	r.restart(a)
 	canAccept := func(replicas ...*ledgertest.Replica) bool {
 		var voters []*ledger.Status
@@ -91,6 +93,7 @@ func TestVotersThatDoNotPairLeaveTokensUnspent(t *testing.T) {
 	if err := r.gateway.Spend(t.Context(), e, token); !errors.Is(err, ledger.ErrNotTried) || r.gateway.Reachable() {
 		t.Fatalf("got %v, and the shard counts as reachable: %v", err, r.gateway.Reachable())
 	}
+	r.replicas[3].Config.Shard = r.Client.Shards[0]
 	r.restart(r.replicas[3])
 	r.spend(e, 1)
 }

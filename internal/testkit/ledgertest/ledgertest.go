@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,6 +16,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/operator/ledger"
+	"larchmere.example/blindlot/internal/operator/ledger/replacements"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
@@ -35,9 +37,27 @@ func NewLog(m *manifest.Manifest) *Log { return &Log{latest: m, changed: make(ch
 func (l *Log) Publish(m *manifest.Manifest) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.publish(m)
+}
+
+func (l *Log) publish(m *manifest.Manifest) {
 	close(l.changed)
 	l.latest, l.changed = m, make(chan struct{})
 }
+
+// ReportReplacement implements ledger.Controller.
+func (l *Log) ReportReplacement(_ context.Context, e replacements.Entry) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	next := *l.latest
+	next.Extensions = maps.Clone(next.Extensions)
+	replacements.Set(&next, replacements.In(&next).With(e))
+	l.publish(&next)
+	return nil
+}
+
+// ReportVoid implements ledger.Controller. The test rotates the key.
+func (l *Log) ReportVoid(context.Context, uint32) error { return nil }
 
 // Latest implements ledger.Manifests.
 func (l *Log) Latest() (*manifest.Manifest, <-chan struct{}) {
@@ -62,7 +82,7 @@ type Cluster struct {
 // A Replica can be changed while it is stopped.
 type Replica struct {
 	Config    ledger.Config
-	Manifests ledger.Manifests
+	Manifests ledger.Log
 
 	t     testing.TB
 	env   serve.Env
@@ -71,13 +91,13 @@ type Replica struct {
 }
 
 // Start creates shards of three, and returns once they vote. They stop with the test.
-func Start(t testing.TB, party *mtlstest.Party, shards int, manifests ledger.Manifests) *Cluster {
+func Start(t testing.TB, party *mtlstest.Party, shards int, manifests ledger.Log) *Cluster {
 	t.Helper()
 	return StartSized(t, party, manifests, slices.Repeat([]int{3}, shards)...)
 }
 
 // StartSized is Start with the number of replicas of each shard.
-func StartSized(t testing.TB, party *mtlstest.Party, manifests ledger.Manifests, sizes ...int) *Cluster {
+func StartSized(t testing.TB, party *mtlstest.Party, manifests ledger.Log, sizes ...int) *Cluster {
 	t.Helper()
 	dir := t.TempDir()
 	key := filepath.Join(dir, "digest.key")

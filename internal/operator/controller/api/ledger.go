@@ -1,9 +1,19 @@
 package api
 
-import "context"
+import (
+	"context"
+
+	"larchmere.example/blindlot/internal/operator/ledger/replacements"
+)
 
 // ReportVoid is a ledger replica's word that a token epoch is void on its shard.
 func (c *Client) ReportVoid(ctx context.Context, epoch uint32) error {
 	_, err := call[struct{}](ctx, c, "void", epoch, readPatience)
+	return err
+}
+
+// ReportReplacement is a ledger replica's word that it runs on a new machine.
+func (c *Client) ReportReplacement(ctx context.Context, own replacements.Entry) error {
+	_, err := call[struct{}](ctx, c, "replacement", own, readPatience)
 	return err
 }

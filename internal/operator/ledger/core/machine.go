@@ -29,6 +29,9 @@ func (m Machine) Latest(other Machine) Machine {
 // Its peers then refuse it, and it should stop.
 func (r *Replica) Superseded() bool { return r.state.Machines[r.config.Index] != r.config.Machine }
 
+// FollowMachine takes in the machine that a manifest lists in this replica's own place.
+func (r *Replica) FollowMachine(m Machine) { r.learn(r.config.Index, m) }
+
 // learn takes in that a machine has held place i, and forgets all about one that no longer does.
 func (r *Replica) learn(i int, m Machine) {
 	if m = r.state.Machines[i].Latest(m); m == r.state.Machines[i] {

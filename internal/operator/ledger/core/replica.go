@@ -79,6 +79,8 @@ func (r *Replica) Start(s State) {
 	r.state.Facts = s.clone()
 	r.known = s.Marks[r.config.Index]
 	r.unused = !s.Damaged && s.Marks[r.config.Index] == 0
+	// Another machine's disk may be a copy, and that machine may have gone on voting out of everybody's sight.
+	r.state.Damaged = s.Damaged || !r.unused && s.Machines[r.config.Index] != r.config.Machine
 	r.learn(r.config.Index, r.config.Machine)
 	r.drop(s.Floors)
 }

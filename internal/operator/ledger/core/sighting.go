@@ -12,17 +12,19 @@ type Sighting struct {
 
 func (s Sighting) machine() Machine { return Machine{uint16(s.Mark >> generationShift), s.Replacement} }
 
-// After returns the sighting of replica i after one of its ballots. The ballot does not count, and changes
-// nothing, if the spender has seen a later machine vote in that place, or a twin.
-func (s Sighting) After(i int, b *Ballot) (next Sighting, counts bool) {
-	if b.Mark == 0 {
-		return s, true
-	}
+// After returns the sighting of replica i after one of its ballots. The ballot does not count if the spender has seen
+// a later machine or a twin vote in that place, or if the log lists one. The sighting then names that machine.
+func (s Sighting) After(i int, b *Ballot, listed Machine) (next Sighting, counts bool) {
 	next = Sighting{b.Runs[i], b.Mark, b.Replacement}
-	if s.machine().Latest(next.machine()) != next.machine() {
-		return s, false
+	switch holder := s.machine().Latest(listed); {
+	case b.Mark == 0:
+		return s, true
+	case holder.Latest(next.machine()) == next.machine():
+		return next, true
+	case holder != s.machine():
+		s = Sighting{Mark: Mark(holder.Generation) << generationShift, Replacement: holder.Replacement}
 	}
-	return next, true
+	return s, false
 }
 
 // A Showing is what a spender tells a replica first on a link.

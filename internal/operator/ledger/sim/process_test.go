@@ -258,7 +258,7 @@ func (p *process) vote(request []byte, deliver func(core.Ballot)) {
 
 // counts has the spenders take a ballot. A real link keeps ballots in order and ends with its process, so one that comes late moves no mark.
 func (w *world) counts(from *process, b *core.Ballot) bool {
-	seen, counts := w.seen[from.index].After(from.index, b)
+	seen, counts := w.seen[from.index].After(from.index, b, core.Machine{})
 	if from.process == from && (seen.Run != w.seen[from.index].Run || seen.Mark > w.seen[from.index].Mark) {
 		w.seen[from.index] = seen
 	}
