@@ -129,8 +129,9 @@ func (c *Call) reroute(s *Snapshot) {
 		to = allowed[i]
 	}
 	if seated && s.drawable != nil {
-		if own, ok := rs.of(s.root, s.drawable.Pools(), s.drawable.Pools().Of(c.seat.number())); ok {
-			to = own
+		pools := s.drawable.Pools()
+		if own, ok := rs.of(s.root, pools, pools.Of(c.seat.number())); ok && pools[pools.Of(c.seat.number())].Roster.Has(c.seat.number()) {
+			to = own // A seat that has left every roster may still hold the answer, in the region that the call has.
 		}
 	}
 	if to.Home != r.region.Home {

@@ -44,10 +44,11 @@ const (
 type backOff struct {
 	failures  int // in a row, at this seat
 	overloads int
-	until     time.Time // nothing new is sent before
-	progress  time.Time // when the call began, or its last chunk came
-	lasting   time.Time // when the present run of lasting faults began, or zero
-	lastingAs Cause     // that of the last of them
+	until     time.Time     // nothing new is sent before
+	progress  time.Time     // when the call began, or its last chunk came
+	slept     time.Duration // how long the app has been suspended since then, up to its linger
+	lasting   time.Time     // when the present run of lasting faults began, or zero
+	lastingAs Cause         // that of the last of them
 
 	resets       []*request // those whose connections were reset
 	slowestReset time.Duration
@@ -118,15 +119,13 @@ func (m *Machine) waitForSeat(now time.Time, f Facts) {
 
 // waitForAnswer sets the wait of a question whose seat is out of reach in the middle of its answer, or ends it.
 func (m *Machine) waitForAnswer(now time.Time, f Facts, fault Fault) {
-	lost := m.seat.struck.Add(deadFor)
+	wait := deadFor
 	if f.View.Bars {
-		lost = m.seat.struck.Add(m.seat.evictedFor)
 		// Most gateways have lost the seat, so no other relay is worth trying in a hurry.
-		m.backOff.until = now.Add(m.jitter(seatPause))
-	} else {
-		m.pause(now, f, fault)
+		wait, m.backOff.failures = m.seat.evictedFor, max(m.backOff.failures, 2*quickTries)
 	}
-	switch {
+	m.pause(now, f, fault)
+	switch lost := m.seat.struck.Add(max(wait, m.call.Linger)); {
 	case !now.Before(lost):
 		m.giveUp()
 	case lost.Before(m.backOff.until):
@@ -174,7 +173,7 @@ func (m *Machine) Limit() time.Time {
 	case m.seat.held && (deadline.IsZero() || deadline.Sub(progress) > kept):
 		return progress.Add(kept)
 	case deadline.IsZero():
-		return progress.Add(patience)
+		return progress.Add(patience + m.backOff.slept)
 	default:
 		return deadline
 	}

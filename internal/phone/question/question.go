@@ -57,7 +57,8 @@ type Machine struct {
 	backOff  backOff
 	reason   reason
 
-	queue []Action // decided already, and to be done before anything else
+	queue []Action  // decided already, and to be done before anything else
+	wake  time.Time // when Next is due again, or zero if only a report ends the wait
 	over  bool
 }
 
@@ -124,12 +125,18 @@ func New(call Call, now time.Time) *Machine {
 
 // Next returns what the driver must do now.
 func (m *Machine) Next(now time.Time, f Facts) Action {
-	if !m.over {
+	if !m.wake.IsZero() && now.After(m.wake) {
+		m.backOff.slept = min(m.backOff.slept+now.Sub(m.wake), m.call.Linger)
+	}
+	if m.wake = now; !m.over {
 		m.followPoll(now, f.View)
 		m.doubtSilentRequests(now, f)
 	}
 	if len(m.queue) == 0 {
 		if action := m.plan(now, f); action != nil {
+			if wait, ok := action.(Wait); ok {
+				m.wake = wait.Until
+			}
 			return action
 		}
 	}
@@ -313,6 +320,9 @@ func (m *Machine) giveUpOnceQuiet(now time.Time, f Facts) Action {
 }
 
 func (m *Machine) resume(now time.Time, f Facts) Action {
+	if m.wantView && !m.requests.bringsView() {
+		return m.fetchView(now, f) // The gateway's key may have ended. The resume does not wait for the view.
+	}
 	// Until the app has part of the answer, a view that has the seat out lets the question start again at once.
 	withView := m.seat.troubled() || m.requests.silences > 0 && !m.delivered && !f.Strained
 	return m.send(now, f, Send{Need: Message, Bare: true, WithView: withView && !f.View.Bars})

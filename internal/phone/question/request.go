@@ -80,10 +80,7 @@ func (m *Machine) send(now time.Time, f Facts, s Send) Action {
 		m.drop(func(r *request) bool { return r == spare })
 		return nil
 	}
-	if rs.rested.Before(now) {
-		rs.rested = now
-	}
-	rs.rested = rs.rested.Add(timing.RequestGap)
+	rs.rested = now.Add(max(rs.rested.Sub(now), 0) + timing.RequestGap)
 	rs.last++
 	s.Ack = (s.Need == Message && !s.Bare || s.Need == Issuer) && !m.wary(f) && !f.NoAcks
 	r := &request{id: rs.last, need: s.Need, history: s.History, ack: s.Ack, withView: s.WithView, doublings: rs.silences, sent: now, heard: now, moved: now}

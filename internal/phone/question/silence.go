@@ -1,6 +1,7 @@
 package question
 
 import (
+	"cmp"
 	"time"
 
 	"larchmere.example/blindlot/internal/wire/timing"
@@ -102,16 +103,12 @@ func (m *Machine) await(now time.Time, f Facts) Action {
 func (m *Machine) due(r *request, f Facts) time.Time {
 	patience := m.patience(r, f)
 	due := r.heard.Add(patience)
-	vouched := r.sent
-	if !r.answered.IsZero() {
-		vouched = r.answered
-	}
 	upload := transfer(r.size, slowestLink)
 	if left := m.Limit().Sub(r.sent); r.size <= apartSize && r.answered.IsZero() {
 		upload = max(0, min(upload, left-left/lastShare-relayCredit))
 	}
 	credit := max(relayCredit<<min(r.doublings, 4), patience) + upload + transfer(min(r.arrived, maxArriving), slowestLink)
-	if stalled := vouched.Add(credit); stalled.Before(due) {
+	if stalled := cmp.Or(r.answered, r.sent).Add(credit); stalled.Before(due) {
 		due = stalled
 	}
 	// A stock relay gives no sign of an upload, and may keep it until it is whole. So it takes both the node's word and a halt.
