@@ -13,7 +13,7 @@ import (
 const handOverGrace = 50 * time.Millisecond
 
 // HandOver has a stopping node give up its address without waiting for its answers, since the seat's next node is ready.
-// It finishes them with its own engine, over the links that it has.
+// It finishes them with its own engine.
 func (n *Node) HandOver() { n.handOver.set() }
 
 // Yield has the engine stop using some of its servers, so that the seat's next node can load on their devices.
@@ -44,8 +44,8 @@ func (n *Node) recentHandles() (handles []byte) {
 	return handles
 }
 
-// SetFormer takes the Health.Handles of the seat's former node. This node starts none of those questions, so that none runs twice.
-func (n *Node) SetFormer(handles []byte) {
+// SetHandles takes the Health.Handles of the seat's former node. This node starts none of those questions, so that none runs twice.
+func (n *Node) SetHandles(handles []byte) {
 	if len(handles) == 0 {
 		n.former.Store(nil)
 	} else {

@@ -54,7 +54,7 @@ func run(newEngine func(Config, launch.Boot) (Engine, error)) error {
 	if err != nil {
 		return errors.Join(err, host.Refuse(err))
 	}
-	if host.Boot.Standby {
+	if host.Boot.Standby || host.Boot.AwaitSeat {
 		if err := host.AwaitSeat(); err != nil {
 			return err
 		}

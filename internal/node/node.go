@@ -39,6 +39,7 @@ type Node struct {
 	wheel    pace.Wheel
 	governor *governor
 	gateways link.Group
+	ports    ports
 	draining atomic.Bool
 	// A stopping node has left once its address is free for the next, and vacated once it no longer needs its engine either.
 	// handOver says that the next node is waiting.
@@ -86,7 +87,7 @@ func (n *Node) Health() launch.Health {
 		Slots:    slots,
 	}
 	if health.Left {
-		health.Handles = n.recentHandles()
+		health.Handles, health.Port = n.recentHandles(), n.ports.ownPort()
 	}
 	health.Busy, health.Queued = n.slots.load()
 	health.Queued += int(n.aside.Load())

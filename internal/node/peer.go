@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"io"
+	"net"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/server/link/sock"
 	"larchmere.example/blindlot/internal/server/pace"
+	"larchmere.example/blindlot/internal/wire/nodestate"
 )
 
 // A peer is one gateway's link, and the datagrams that the gateway has invited beside it.
@@ -43,12 +45,19 @@ func (p *peer) grid() pace.Grid {
 // serveGateway runs a gateway's link until it ends.
 func (n *Node) serveGateway(ctx context.Context, conn *tls.Conn, watcher *link.Watcher) {
 	p := &peer{node: n, began: time.Now()}
+	remote := conn.RemoteAddr().String()
+	if conn.LocalAddr().(*net.TCPAddr).Port == int(n.ports.ownPort()) {
+		remote = "" // A tunnel hides the gateway's host.
+	}
 	p.link = link.New(conn, link.Options{
 		Accept:  func(s link.Stream) link.Receiver { return n.accept(s, p) },
-		Notice:  func(_ *link.Batch, notice []byte) { p.takeInvitation(ctx, conn.RemoteAddr().String(), notice) },
+		Notice:  func(_ *link.Batch, notice []byte) { p.takeInvitation(ctx, remote, notice) },
 		Frame:   p.takeFrame,
 		Watcher: watcher,
 	})
+	if p.link.Name() == nodestate.SeatProtocol {
+		defer n.ports.keepTold(p.link)()
+	}
 	n.gateways.Run(p.link)
 
 	p.mu.Lock()

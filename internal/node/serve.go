@@ -7,9 +7,9 @@ import (
 
 	"larchmere.example/blindlot/internal/base/periodic"
 	"larchmere.example/blindlot/internal/server/link"
-	"larchmere.example/blindlot/internal/server/link/sock"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/wire/launch"
+	"larchmere.example/blindlot/internal/wire/nodestate"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -27,26 +27,28 @@ var patience = link.Patience{
 // Serve takes questions from gateways at addr. When ctx ends it finishes the open answers and vacates
 // the seat, where the next node can then start. It returns once their phones have had time to resume them.
 func (n *Node) Serve(ctx context.Context, addr string, id *mtls.Identity, quote Quoter) error {
-	listener, err := sock.Listen(ctx, addr)
-	if err != nil {
-		return err
-	}
 	linked, unlink := context.WithCancel(context.WithoutCancel(ctx))
 	defer unlink()
 	watcher := link.Watch(linked, patience)
 	go n.keepExpiring(linked)
-	listening := make(chan struct{})
-	go func() {
-		defer close(listening)
-		sock.Serve(linked, listener, link.ServerConfig(id.ServerConfig()), func(c *tls.Conn) {
-			if state := c.ConnectionState(); mtls.PeerOf(state).Role != mtls.Gateway || state.NegotiatedProtocol != link.Protocol {
-				c.Close()
-				return
-			}
-			defer mtls.Recheck(ctx, c, id.ServerConfig())()
+	config := id.ServerConfig()
+	config.NextProtos = []string{nodestate.SeatProtocol, link.Protocol, nodestate.TunnelProtocol}
+	err := n.ports.open(linked, addr, link.ServerConfig(config), func(c *tls.Conn) {
+		state := c.ConnectionState()
+		switch name := state.NegotiatedProtocol; {
+		case mtls.PeerOf(state).Role != mtls.Gateway || name == "",
+			name == link.Protocol && n.left.isSet(): // Such a gateway would make link after link while it looks for the next node.
+			c.Close()
+		case name == nodestate.TunnelProtocol:
+			n.ports.tunnel(linked, c)
+		default:
+			defer mtls.Recheck(linked, c, config)()
 			n.serveGateway(linked, c, watcher)
-		})
-	}()
+		}
+	})
+	if err != nil {
+		return err
+	}
 	err = n.KeepKeys(ctx, quote)
 
 	n.draining.Store(true)
@@ -61,14 +63,14 @@ func (n *Node) Serve(ctx context.Context, addr string, id *mtls.Identity, quote 
 	case <-n.handOver.happened:
 		time.Sleep(handOverGrace)
 	}
-	listener.Close()
-	<-listening
+	unreachable := n.ports.leave()
 	if n.handOver.isSet() {
 		n.leaveSeat()
 	}
 	<-finished
 	n.Vacate()
-	n.awaitLateReaders(n.gateways.Len)
+	n.awaitLateReaders(unreachable)
+	n.ports.close()
 	n.gateways.Close()
 	return err
 }
@@ -89,8 +91,8 @@ func (n *Node) finishAnswers() {
 func (n *Node) Vacate() {
 	n.draining.Store(true)
 	if n.unfinished.Load() == 0 {
+		n.leaveSeat() // first, so that the platform hears the node's port before it starts the next
 		n.vacated.set()
-		n.leaveSeat()
 	}
 }
 
@@ -122,10 +124,14 @@ func (n *Node) keepExpiring(ctx context.Context) {
 }
 
 // awaitLateReaders gives phones their time to resume the answers that ended last, since a
-// node cannot tell whether a chunk that it sent has arrived. Without a gateway none can come.
+// node cannot tell whether a chunk that it sent has arrived. It stays with no link too, since gateways can dial it again.
 // The node has vacated its seat by then, so no rollout waits for this.
-func (n *Node) awaitLateReaders(gateways func() int) {
-	for gateways() > 0 && time.Now().Before(n.answers.ReadersUntil()) {
-		time.Sleep(50 * time.Millisecond)
+func (n *Node) awaitLateReaders(unreachable <-chan struct{}) {
+	for time.Now().Before(n.answers.ReadersUntil()) {
+		select {
+		case <-time.After(time.Until(n.answers.ReadersUntil())):
+		case <-unreachable:
+			return
+		}
 	}
 }

@@ -36,26 +36,32 @@ const (
 	suspect
 	stalled
 	fewNodes
-	newcomer // for a resume only
+	unfit // for a resume only
 	fewShards
 	behind
 	good
 )
 
-// standing is that of g's lane l. The first text lane is the busiest, and so the first to find g silent.
-func (g *gateway) standing(l *lane) standing {
+// standing is that of g's lane l for a question.
+func (g *gateway) standing(l *lane) standing { return g.standingFor(l, false) }
+
+// standingFor is that of g's lane l. The first text lane is the busiest, and so the first to find g silent.
+// A resume or a cancel spends no token, so any gateway that can be heard is worth a try for it.
+func (g *gateway) standingFor(l *lane, resume bool) standing {
 	if l == nil {
 		return unusable
 	}
 	switch fitness, busiest := hop.Fitness(l.fitness.Load()), g.lanes[1].Load(); {
-	case fitness == hop.Unfit || l.Silent() || busiest != nil && busiest.Silent():
+	case fitness == hop.Unfit && !resume || l.Silent() || busiest != nil && busiest.Silent():
 		return unusable
 	case l.Suspect() || busiest != nil && busiest.Suspect():
 		return suspect
-	case fitness == hop.Stalled:
+	case fitness == hop.Stalled && !resume:
 		return stalled
 	case l.has(hop.FewNodes):
 		return fewNodes
+	case fitness == hop.Unfit || fitness == hop.Stalled:
+		return unfit
 	case l.has(hop.FewShards):
 		return fewShards
 	case fitness == hop.Behind:
@@ -70,7 +76,7 @@ func (l *lane) has(flag hop.Reach) bool { return hop.Reach(l.reach.Load())&flag 
 type need struct {
 	lane       int
 	maxBacklog int
-	// resume says that the request may be for an answer that a vacated node holds.
+	// resume says that the request has the size of a resume or a cancel.
 	resume bool
 	avoid  *gateway
 }
@@ -103,10 +109,7 @@ func (gs *gateways) survey(all, local []choice, n need) (fit, homes []choice, _ 
 	abroad := false // a gateway in another zone can be heard
 	for _, g := range gs.all {
 		l := g.lanes[n.lane].Load()
-		standing := g.standing(l)
-		if n.resume && standing > newcomer && l.has(hop.Newcomer) {
-			standing = newcomer
-		}
+		standing := g.standingFor(l, n.resume)
 		abroad = abroad || !g.local && standing > suspect
 		switch {
 		case standing < best || g == n.avoid:

@@ -58,14 +58,12 @@ func TestGatewaysThatMayLackANodeAreUsedLast(t *testing.T) {
 		near, far        hop.Reach
 		question, resume *gateway
 	}{
-		"the near one has just started":          {hop.Fit, hop.Newcomer, 0, near, far},
-		"the same while the log is down":         {hop.Behind, hop.Newcomer, 0, near, far},
-		"both have":                              {hop.Fit, hop.Newcomer, hop.Newcomer, near, near},
-		"it has lost the nodes, with the log":    {hop.Behind, hop.FewNodes | hop.Newcomer, hop.Newcomer, far, far},
+		"it has lost the nodes, with the log":    {hop.Behind, hop.FewNodes, 0, far, far},
+		"neither has the ledger":                 {hop.Unfit, 0, 0, nil, near},
+		"nor has it the nodes":                   {hop.Unfit, hop.FewNodes, 0, nil, far},
+		"the ledger is slow, and it lacks nodes": {hop.Stalled, hop.FewNodes, 0, near, far},
 		"it lacks a shard, and both the log":     {hop.Behind, hop.FewShards, 0, far, far},
 		"both lack a shard":                      {hop.Behind, hop.FewShards, hop.FewShards, near, near},
-		"both do, and it has just started":       {hop.Behind, hop.FewShards | hop.Newcomer, hop.FewShards, near, far},
-		"it lacks a shard, and the other is new": {hop.Behind, hop.FewShards, hop.Newcomer, far, near},
 		"both have lost the nodes":               {hop.Behind, hop.FewNodes, hop.FewNodes, near, near},
 	} {
 		for g, reach := range map[*gateway]hop.Reach{near: c.near, far: c.far} {

@@ -20,11 +20,46 @@ func (f *formers) all() []*node {
 	return f.nodes
 }
 
-// put adds a node, in place of an earlier state of it.
+// put adds a node, in place of an earlier state of it. It ends a second link to the same node, and the oldest of too many.
 func (f *formers) put(n *node) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.nodes = append([]*node{n}, f.without(n.link)...)
+	others := f.without(n.link)
+	if twin := withPort(others, n.link.formers.Load().Own); twin != nil && !twin.link.Silent() {
+		twin.link.Doubt()
+		n.link.Abort()
+		return
+	}
+	if len(others) == nodestate.MaxFormers {
+		others[len(others)-1].link.Abort()
+		others = others[:len(others)-1]
+	}
+	f.nodes = append([]*node{n}, others...)
+}
+
+// withPort returns the node that has a port, or nil. Nodes of earlier releases have none.
+func withPort(nodes []*node, port nodestate.Port) *node {
+	for _, n := range nodes {
+		if port != 0 && n.link.formers.Load().Own == port {
+			return n
+		}
+	}
+	return nil
+}
+
+// unlinked returns the former nodes that the seat's present node or one of those linked names, and that are not among them.
+func (s *seat) unlinked(linked []*node) (ports []nodestate.Port) {
+	for _, n := range append([]*node{s.node.Load()}, linked...) {
+		if n == nil {
+			continue
+		}
+		for _, port := range n.link.formers.Load().Ports {
+			if port != 0 && withPort(linked, port) == nil {
+				ports = append(ports, port)
+			}
+		}
+	}
+	return ports
 }
 
 func (f *formers) remove(l *nodeLink) {
@@ -37,22 +72,24 @@ func (f *formers) without(l *nodeLink) []*node {
 	return slices.DeleteFunc(slices.Clone(f.nodes), func(n *node) bool { return n.link == l })
 }
 
-// connected returns one that the gateway hears from, or nil.
-func (f *formers) connected() *node {
+// find returns one that matches and that the gateway hears from, or nil.
+func (f *formers) find(match func(*node) bool) *node {
 	for _, n := range f.all() {
-		if !n.link.Silent() {
+		if !n.link.Silent() && match(n) {
 			return n
 		}
 	}
 	return nil
 }
 
-// awaiting returns the one that has a question which waits for the part, if the gateway hears from it.
+func (f *formers) connected() *node { return f.find(func(*node) bool { return true }) }
+
+// atAddress returns the one that listens at the seat's address, which a dial would only reach again.
+func (f *formers) atAddress() *node {
+	return f.find(func(n *node) bool { return n.link.formers.Load().HasAddress })
+}
+
+// awaiting returns the one that has a question which waits for the part.
 func (f *formers) awaiting(id envelope.PartID) *node {
-	for _, n := range f.all() {
-		if !n.link.Silent() && slices.Contains(n.Awaited, nodestate.MarkOf(id)) {
-			return n
-		}
-	}
-	return nil
+	return f.find(func(n *node) bool { return slices.Contains(n.Awaited, nodestate.MarkOf(id)) })
 }

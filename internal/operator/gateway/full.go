@@ -8,7 +8,6 @@ import (
 
 	"larchmere.example/blindlot/internal/server/hop"
 	"larchmere.example/blindlot/internal/wire/nodestate"
-	"larchmere.example/blindlot/internal/wire/timing"
 )
 
 // censusLife is how long a census is kept while nothing is known to have changed.
@@ -79,18 +78,12 @@ func (s *seats) inReach() error {
 	return nil
 }
 
-// reach returns what relays are told of the gateway's links. It must be called often.
+// reach returns what relays are told of the gateway's links.
 func (s *seats) reach() (reach hop.Reach) {
 	lost, watcher := s.inReach() != nil, s.watcher.Load()
-	if lost || !s.settled.Load() {
-		s.absent.Store(new(time.Now()))
-	}
 	// The watcher knows before any phone is told that its seat is down, so its next try meets another gateway.
 	if lost || watcher != nil && watcher.CutOff() {
 		reach |= hop.FewNodes
-	}
-	if time.Since(*s.absent.Load()) < timing.LateReaderWait {
-		reach |= hop.Newcomer
 	}
 	return reach
 }

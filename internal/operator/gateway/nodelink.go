@@ -5,6 +5,7 @@ import (
 
 	"larchmere.example/blindlot/internal/server/datagram"
 	"larchmere.example/blindlot/internal/server/link"
+	"larchmere.example/blindlot/internal/wire/nodestate"
 )
 
 // A nodeLink is one connection to a node. Every loop writes to it, and its own goroutine reads it.
@@ -12,6 +13,8 @@ type nodeLink struct {
 	*link.Link
 	distance  distance
 	alignment alignment
+	// formers is what the node last said of its seat's former nodes. It is never nil.
+	formers atomic.Pointer[nodestate.Formers]
 	// invited is set before the link's first stream is opened, if the node may send datagrams.
 	invited atomic.Bool
 	id      uint32 // by which its datagrams name it
@@ -22,7 +25,7 @@ type nodeLink struct {
 	taken  int // pieces in that round
 }
 
-// frame is the link's Options.Frame.
+// frame takes the frames of package datagram.
 func (l *nodeLink) frame(b *link.Batch, kind byte, stream uint32, p []byte) error {
 	if kind != datagram.FramePiece || !l.invited.Load() {
 		return nil

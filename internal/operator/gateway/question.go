@@ -211,8 +211,5 @@ func (k *question) nodeReset(q *request, cause *problem.Error) {
 		return
 	}
 	// The node has dropped the envelope, so only its resume is left, whose answer a former node of the seat may hold.
-	rest := &resume{message: k.message, unasked: q.seat.formers.all()}
-	q.kind = rest
-	q.dropUpload()
-	rest.nodeReset(q, cause)
+	q.becomeResume(k.message, nil).nodeReset(q, cause)
 }

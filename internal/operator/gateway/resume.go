@@ -22,14 +22,20 @@ type resume struct {
 // startResume sends the node the request's resume alone, and drops whatever follows it. If the
 // node holds no answer, the phone is told why the envelope was withheld.
 func startResume(q *request, m *message, withheld error) error {
-	k := &resume{message: m, withheld: withheld, unasked: q.seat.formers.all()}
-	q.kind = k
-	q.dropUpload()
+	k := q.becomeResume(m, withheld)
 	if len(k.unasked) > 0 && q.seat.connected() == nil {
 		k.skipped = true
 		return k.askFormer(q)
 	}
 	return k.ask(q, q.seat.node.Load())
+}
+
+func (q *request) becomeResume(m *message, withheld error) *resume {
+	k := &resume{message: m, withheld: withheld, unasked: q.seat.formers.all()}
+	k.skipped = len(q.seat.unlinked(k.unasked)) > 0
+	q.kind = k
+	q.dropUpload()
+	return k
 }
 
 // askFormer sends the resume to the next of the seat's former nodes. One that is silent may only be paused, so

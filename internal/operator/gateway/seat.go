@@ -9,7 +9,6 @@ import (
 
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/server/link"
-	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/wire/nodestate"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -23,13 +22,11 @@ const (
 	redialWanted = 20 * time.Millisecond
 	// connectWait is how long a dial takes at most, unless it hangs.
 	connectWait = 100 * time.Millisecond
-	// A dial gets dialTime, and so many times the gateway's lag.
-	dialTime, dialTrips = 2 * time.Second, 4
 )
 
 var errSeatDown = problem.New(problem.SeatUnavailable, "the gateway cannot reach the seat's node")
 
-// A seat is the gateway's connection to one node.
+// A seat is the gateway's connections to its present node, and to those that have vacated it.
 type seat struct {
 	number attest.Seat
 	addr   string
@@ -37,6 +34,8 @@ type seat struct {
 
 	node    atomic.Pointer[node] // nil while there is no connection
 	formers formers
+	seeking atomic.Bool               // a goroutine is dialling a former node
+	lost    atomic.Pointer[time.Time] // when a link last ended
 	listed  atomic.Bool
 	tried   atomic.Bool
 	refused atomic.Bool   // the gateway has logged why it refuses the present node
@@ -117,7 +116,11 @@ func (s *seat) attempted() {
 
 func (s *seat) keepConnected(ctx context.Context, all *seats) {
 	for ctx.Err() == nil {
-		s.connect(ctx, all)
+		if n := s.formers.atAddress(); n != nil {
+			n.link.Doubt() // It says when it gives the address up, unless the link has died unnoticed.
+		} else {
+			s.connect(ctx, all)
+		}
 		s.node.Store(nil)
 		all.counted.outdated.Store(true)
 		s.attempted()
@@ -134,13 +137,49 @@ func (s *seat) keepConnected(ctx context.Context, all *seats) {
 	}
 }
 
-// connect follows the node's state until the connection ends, or the node vacates the seat.
+// connect follows the node at the seat's address until the connection ends, or the node vacates the seat.
 func (s *seat) connect(ctx context.Context, all *seats) {
-	l, greeted := new(nodeLink), false
-	vacated := false
-	vacant := make(chan struct{})
-	follow := func(b *link.Batch, p []byte) {
+	done := all.turnToDial()
+	dialing, cancel := context.WithTimeout(ctx, all.dialLimit())
+	s.mu.Lock()
+	s.dialled, s.hangUp = time.Now(), cancel
+	s.mu.Unlock()
+	_, vacant := s.follow(ctx, dialing, all, 0)
+	cancel()
+	done()
+	<-vacant
+}
+
+// seekFormers dials, one at a time, the former nodes that the seat's nodes name and to which the gateway has no link.
+func (s *seat) seekFormers(ctx context.Context, all *seats) {
+	missing := s.unlinked(s.formers.all())
+	if len(missing) == 0 || ctx.Err() != nil || s.seeking.Swap(true) {
+		return
+	}
+	all.running.Go(func() {
+		done := all.turnToDial()
+		dialing, cancel := context.WithTimeout(ctx, all.dialLimit())
+		defer cancel()
+		l, greeted := s.follow(ctx, dialing, all, missing[rand.N(len(missing))])
+		if done(); l != nil {
+			stop := context.AfterFunc(dialing, l.Abort)
+			<-greeted
+			stop()
+		}
+		_ = sleep.For(ctx, redialListed) // The next call sees that ctx has ended.
+		s.seeking.Store(false)
+		s.seekFormers(ctx, all)
+	})
+}
+
+// follow dials the node at the seat's address, or a former one, and keeps the seat up with what that says until ctx ends.
+// vacant is closed once the node turns out to have vacated the seat, or the link ends. The link is nil if the dial fails.
+func (s *seat) follow(ctx, dialing context.Context, all *seats, former nodestate.Port) (_ *nodeLink, vacant chan struct{}) {
+	l, greeted, vacated := new(nodeLink), false, false
+	vacant = make(chan struct{})
+	notice := func(b *link.Batch, p []byte) {
 		defer all.counted.outdated.Store(true)
+		defer s.seekFormers(ctx, all)
 		state, err := nodestate.Parse(p)
 		if err == nil && !greeted && state.Datagrams {
 			all.datagrams.invite(b, l)
@@ -152,55 +191,48 @@ func (s *seat) connect(ctx context.Context, all *seats) {
 				all.logger.Error("refusing a seat's node", "seat", s.number, "error", err)
 			}
 			l.Close()
-		case vacated:
-			s.formers.put(&node{State: state, link: l})
-		case state.Vacated:
-			vacated = true
-			s.formers.put(&node{State: state, link: l})
-			close(vacant)
-		default:
-			before := s.node.Swap(newNode(state, l))
-			if before == nil {
-				s.refused.Store(false)
-				s.attempted()
+		case vacated || state.Vacated || former != 0:
+			l.Discount()
+			s.formers.put(&node{State: nodestate.State{Vacated: true, Awaited: state.Awaited}, link: l})
+			if !vacated {
+				vacated = true
+				close(vacant)
 			}
+		case s.node.Swap(newNode(state, l)) == nil:
+			s.refused.Store(false)
+			s.attempted()
 		}
 	}
-	done := all.turnToDial()
-	dialing, cancel := context.WithTimeout(ctx, dialTime+dialTrips*all.lag())
-	s.mu.Lock()
-	s.dialled, s.hangUp = time.Now(), cancel
-	s.mu.Unlock()
-	peer := mtls.Peer{Role: mtls.Node, Name: mtls.NodeName(uint32(s.number))}
+	frame := func(b *link.Batch, kind byte, stream uint32, p []byte) error {
+		if kind != nodestate.FrameFormers {
+			return l.frame(b, kind, stream, p)
+		}
+		named, err := nodestate.ParseFormers(p)
+		if before := l.formers.Swap(&named); before.HasAddress && !named.HasAddress {
+			s.hasten()
+		}
+		s.seekFormers(ctx, all)
+		return err
+	}
+	l.formers.Store(new(nodestate.Formers))
 	var err error
-	l.Link, err = link.Dial(dialing, s.addr, all.id.ClientConfig(peer), link.Options{Notice: follow, Frame: l.frame, Echo: l.distance.add, Watcher: all.watcher.Load()})
-	cancel()
-	done()
+	l.Link, err = s.dial(dialing, all.id, former, link.Options{Notice: notice, Frame: frame, Echo: l.distance.add, Watcher: all.watcher.Load()})
 	if err != nil {
-		return
+		close(vacant)
+		return nil, vacant
 	}
 	all.running.Go(func() {
 		defer context.AfterFunc(ctx, l.Close)()
 		defer all.counted.outdated.Store(true)
-		_ = l.Run() // The seat is dialled again, whatever ended it.
+		_ = l.Run() // The node is dialled again, whatever ended it.
 		all.datagrams.forget(l)
+		s.lost.Store(new(time.Now()))
 		if vacated {
 			s.formers.remove(l)
+			s.seekFormers(ctx, all)
 		} else {
 			close(vacant)
 		}
 	})
-	<-vacant
-}
-
-// turnToDial waits for room among the dials under way. One that hangs, as dials
-// into a lost zone do, soon stops counting.
-func (s *seats) turnToDial() (done func()) {
-	s.dials <- struct{}{}
-	leave := sync.OnceFunc(func() { <-s.dials })
-	timer := time.AfterFunc(10*time.Millisecond, leave)
-	return func() {
-		timer.Stop()
-		leave()
-	}
+	return l, vacant
 }

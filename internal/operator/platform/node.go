@@ -30,8 +30,10 @@ type node struct {
 	gpuEvidence []byte // nil unless GPUs were verified for this launch
 
 	// These are closed in this order, or all at once by an exit. A node has left once it no longer needs its address, and vacated once it
-	// does not need its model servers either. Only a node on standby is ever loaded, and one that is discarded is never seated.
+	// does not need its model servers either. Only a node on standby is loaded before it is seated, and one that is discarded never is.
 	loaded, seated, left, vacated, exited chan struct{}
+	// awaitsSeat is closed once the node has said that it will not listen before it is told to.
+	awaitsSeat chan struct{}
 
 	// refused tells why the platform ends the node.
 	refused chan error
@@ -42,13 +44,15 @@ type node struct {
 	quotedOnce bool        // only the goroutine that reads the node uses it
 	started    atomic.Bool // it has been ready
 	stopping   atomic.Bool
-	open       atomic.Bool // it held questions when it last spoke
+	open       atomic.Bool   // it held questions when it last spoke
+	obeyed     atomic.Uint64 // as in its health
 	halves     halves
 }
 
 // runNode measures and launches image, unless that is on standby, and runs it until the seat wants
 // something else, when it returns nil, or the node fails.
 func (s *seat) runNode(ctx context.Context, image *Image) (err error) {
+	defer s.address.Lend()
 	n := s.takeStandby(image)
 	if n == nil {
 		if !s.awaitRoom(ctx) {
@@ -99,7 +103,7 @@ func (s *seat) launch(ctx context.Context, image *Image, b *standby) (_ *node, e
 		}
 	}()
 	n := s.newNode(image)
-	n.boot = launch.Boot{Seat: uint32(s.number), Zone: s.cfg.Zone, Listen: s.config.Listen, Config: bytes.Clone(image.Config), Standby: b != nil}
+	n.boot = launch.Boot{Seat: uint32(s.number), Zone: s.cfg.Zone, Listen: s.config.Listen, Config: bytes.Clone(image.Config), Standby: b != nil, AwaitSeat: true}
 	n.measurement = attester.Measure(program.digest, n.boot.Config)
 	if b != nil {
 		n.boot.Late = b.late
@@ -123,6 +127,9 @@ func (s *seat) launch(ctx context.Context, image *Image, b *standby) (_ *node, e
 		n.boot.ModelSocket = n.boot.ModelSockets[0]
 	}
 	n.boot.Development = s.development()
+	if b == nil {
+		s.reclaimAddress(nil)
+	}
 	if err := n.start(ctx, program); err != nil {
 		n.model.stop()
 		return nil, err
@@ -134,7 +141,7 @@ func (s *seat) launch(ctx context.Context, image *Image, b *standby) (_ *node, e
 func (s *seat) newNode(image *Image) *node {
 	return &node{
 		seat: s, image: image, refused: make(chan error, 1), loaded: make(chan struct{}), seated: make(chan struct{}),
-		left: make(chan struct{}), vacated: make(chan struct{}), exited: make(chan struct{}),
+		left: make(chan struct{}), vacated: make(chan struct{}), exited: make(chan struct{}), awaitsSeat: make(chan struct{}),
 	}
 }
 
@@ -150,14 +157,14 @@ func (n *node) claimHealth() {
 	})
 }
 
-// takeSeat lets the node listen and be quoted. The seat's last node must have left.
+// takeSeat lets the node be quoted, and its watch lets it listen. The seat's last node must have left.
 func (n *node) takeSeat() {
 	n.setPID(n.process.PID())
+	n.reclaimAddress(n)
 	n.poll() // which tells it of the former node's questions
 	close(n.seated)
 	if n.boot.Standby {
 		n.claimHealth()
-		_ = n.guest.TakeSeat() // a node that has gone shows as exited
 	}
 }
 
@@ -196,6 +203,7 @@ func (n *node) start(ctx context.Context, program *program) error {
 		n.process.Kill()
 		n.exit = n.process.Wait()
 		closeAll(toNode, fromNode)
+		n.address.Exited(n)
 		n.vacate()
 		n.setHandles(nil)
 		close(n.exited)

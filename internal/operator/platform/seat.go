@@ -19,6 +19,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/wire/launch"
 )
 
 // A seat keeps one node running.
@@ -35,6 +36,8 @@ type seat struct {
 
 	// announced is the release that the seat is draining for. Only the goroutine that ranges over Orders uses it.
 	announced *Image
+
+	address launch.Address
 
 	// leaving counts the nodes that have been told to stop and have not exited.
 	leaving sync.WaitGroup

@@ -43,6 +43,10 @@ func (n *node) heard(health launch.Health) {
 	n.unanswered.Store(0)
 	n.open.Store(health.Open > 0)
 	n.halves.yielded.Store(uint64(health.Engine.Yielded))
+	n.obeyed.Store(max(n.obeyed.Load(), health.Obeyed))
+	if health.AwaitsSeat && !isClosed(n.awaitsSeat) {
+		close(n.awaitsSeat)
+	}
 	if health.Loaded && !isClosed(n.loaded) {
 		if err := n.checkLoaded(); err != nil {
 			n.refuse(err)
@@ -62,6 +66,9 @@ func (n *node) heard(health launch.Health) {
 	}
 	if health.Left {
 		n.setHandles(health.Handles[:min(len(health.Handles), launch.MaxHandles*len(envelope.Handle{}))])
+	}
+	if health.Left && health.Port != 0 && !isClosed(n.left) {
+		n.address.Left(n, health.Port)
 	}
 	if health.Vacated {
 		n.vacate()
@@ -104,8 +111,16 @@ func (n *node) watch(ctx context.Context) error {
 	poll, renewed := time.NewTimer(startingPollEvery), time.Now()
 	defer poll.Stop()
 	nudge(n.wake) // The orders may have changed during the launch.
-	for {
+	for awaitsSeat, loaded := n.awaitsSeat, n.loaded; ; {
 		select {
+		case <-awaitsSeat:
+			if awaitsSeat = nil; !isClosed(loaded) {
+				n.address.Lend()
+			}
+		case <-loaded:
+			awaitsSeat, loaded = nil, nil
+			n.reclaimAddress(n)
+			_ = n.guest.TakeSeat() // a node that has gone shows as exited
 		case <-ctx.Done():
 			return nil
 		case <-n.wake:

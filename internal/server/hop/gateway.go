@@ -7,7 +7,7 @@ package hop
 type Fitness byte
 
 const (
-	// Unfit is a gateway that is starting, stopping or cut off from the ledger.
+	// Unfit is a gateway that is starting, stopping or cut off from the ledger. It gets only resumes and cancels, and only if there is no better one.
 	Unfit Fitness = iota
 	// Behind is one that has lost touch with the log, and may lack a new key. It
 	// is used when no gateway is Fit, as when the log itself is down.
@@ -46,9 +46,7 @@ type Reach byte
 const (
 	// FewNodes is a gateway that hears from under half of the nodes. It is also Behind, which is all that an older relay reads.
 	FewNodes Reach = 1 << iota
-	// Newcomer is one that has so lately started, or had FewNodes, that a node may have vacated its seat meanwhile and still
-	// hold answers. It has no link to that node.
-	Newcomer
+	_              // Gateways of earlier releases set this flag, and no relay reads it.
 	// FewShards is one that cannot spend the tokens of some shard or open epoch. It is also Behind.
 	FewShards
 )

@@ -77,7 +77,7 @@ func (m *lagMeter) survey(b *Batch, links map[*Link]*silence) {
 		if len(sample) == surveySize {
 			break
 		}
-		if !l.Silent() {
+		if !l.Silent() && !l.discounted.Load() {
 			sample = append(sample, l)
 		}
 	}

@@ -67,6 +67,7 @@ type Link struct {
 	reads       atomic.Uint64 // how many times the peer has been heard
 	heardBeside atomic.Bool   // since the watcher's last tick
 	suspect     atomic.Bool
+	discounted  atomic.Bool
 	silentAt    atomic.Uint64 // reads+1 when its unread streams were last abandoned
 
 	mu      sync.Mutex
@@ -94,10 +95,19 @@ func (l *Link) Name() string { return l.conn.ConnectionState().NegotiatedProtoco
 
 // Dial connects to a server that accepts links. The link ends soon after that server is removed or replaced.
 func Dial(ctx context.Context, addr string, config *tls.Config, opts Options) (*Link, error) {
+	c, err := sock.Connect(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	return Over(ctx, c, config, opts)
+}
+
+// Over is Dial for a caller that has the TCP connection. It closes that if it fails.
+func Over(ctx context.Context, c *sock.Conn, config *tls.Config, opts Options) (*Link, error) {
 	config = config.Clone()
 	config.NextProtos = Names(config)
 	config.DynamicRecordSizingDisabled = true
-	conn, err := sock.Dial(ctx, addr, config)
+	conn, err := sock.Handshake(ctx, c, config)
 	if err != nil {
 		return nil, err
 	}

@@ -148,10 +148,15 @@ func (w *Watcher) tick(late time.Duration) {
 	p := w.patience.stretched(w.stretch)
 	overdueAfter := (p.Abandon + ended) / overdueShare
 	p = p.allowing(open)
-	var overdue, sampled, sampledLate int
+	var counted, overdue, sampled, sampledLate int
+	anyOverdue := false
 	for l, s := range w.links {
+		counts := !l.discounted.Load()
+		if counts {
+			counted++
+		}
 		s.lives = l.heardBeside.Load() && l.heardBeside.Swap(false)
-		inSample := s.probed && s.unanswered == 0 && !s.called
+		inSample := counts && s.probed && s.unanswered == 0 && !s.called
 		if inSample {
 			sampled++
 		}
@@ -171,7 +176,9 @@ func (w *Watcher) tick(late time.Duration) {
 		}
 		s.unanswered += p.Tick
 		if s.unanswered >= overdueAfter {
-			overdue++
+			if anyOverdue = true; counts {
+				overdue++
+			}
 		}
 		if s.unanswered >= p.Suspect {
 			l.suspect.Store(true)
@@ -184,8 +191,8 @@ func (w *Watcher) tick(late time.Duration) {
 			l.sock.Abort()
 		}
 	}
-	w.cutOff.Store(2*overdue > len(w.links))
-	w.anyOverdue.Store(overdue > 0)
+	w.cutOff.Store(2*overdue > counted)
+	w.anyOverdue.Store(anyOverdue)
 	probesLate := sampledLate > 0 && lateShare*sampledLate >= sampled
 	if p.RollCall > 0 {
 		w.meter.tick(&b, w.links, p.Tick, sampledLate > 0)
@@ -212,6 +219,9 @@ func (w *Watcher) callRoll(b *Batch) {
 		}
 	}
 }
+
+// Discount has the link's watcher leave it out of CutOff and Lag, so that a peer with several links has only one vote.
+func (l *Link) Discount() { l.discounted.Store(true) }
 
 // CutOff reports whether over half of the links are overdue with their answers to probes.
 func (w *Watcher) CutOff() bool { return w.cutOff.Load() }

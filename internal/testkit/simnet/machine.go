@@ -97,6 +97,8 @@ func (m *Machine) resolve(addr string) (netip.AddrPort, error) {
 	ip, notLiteral := netip.ParseAddr(host)
 	if notLiteral != nil {
 		ip = m.net.addr(host)
+	} else if host == "127.0.0.1" {
+		ip = m.addr
 	}
 	if m.crashed() {
 		err = syscall.ENETDOWN
@@ -191,6 +193,9 @@ func (m *Machine) Listen(addr string) (net.Listener, error) {
 		return nil, &net.OpError{Op: "listen", Net: "tcp", Err: err}
 	}
 	l := &listener{machine: m, port: at.Port()}
+	if l.port == 0 {
+		l.port = m.freePort()
+	}
 	l.init(m.net)
 	m.listeners[l.port] = l
 	if listens := m.net.onDemand[m.addr]; listens != nil {

@@ -73,7 +73,7 @@ func (n *Network) SetPath(a, b string, p Path) {
 }
 
 func (n *Network) path(from, to *Machine) Path {
-	if len(n.paths) == 0 {
+	if len(n.paths) == 0 || from == to {
 		return Path{}
 	}
 	for _, pair := range [][2]string{{from.name, to.name}, {from.name, Any}, {Any, to.name}, {Any, Any}} {

@@ -31,7 +31,10 @@ type Node struct {
 	life     context.Context // ends when the machine crashes
 	kill     context.CancelFunc
 	platform *platform
-	release  attest.Measurement // which it keeps while its seat is out
+	address  *launch.Address
+	// leave tells address that process has left the seat, if it has.
+	leave   func()
+	release attest.Measurement // which it keeps while its seat is out
 }
 
 // Node returns a seat's node, which it starts if there has been none.
@@ -83,10 +86,27 @@ func (n *Node) Start() {
 	w.change(func() {
 		if n.machine == nil {
 			n.life, n.kill = context.WithCancel(w.life)
+			n.address = new(launch.Address)
+		} else {
+			n.leave()
 		}
 		process, host := node.New(must(node.ParseConfig([]byte(w.config.Node))), n.Seat, engine{n, n.life}), newPlatform(n)
 		n.process, n.platform = process, host
-		n.run = func(ctx context.Context, _ serve.Env) error { return process.Serve(ctx, n.Addr(), id, host) }
+		address, seated := n.address, true
+		address.Reclaim(process)
+		n.leave = func() {
+			if port := process.Health().Port; seated && port != 0 {
+				seated = false
+				address.Left(process, port)
+			}
+		}
+		n.run = func(ctx context.Context, _ serve.Env) error {
+			defer w.change(func() {
+				seated = false
+				address.Exited(process)
+			})
+			return process.Serve(ctx, n.Addr(), id, host)
+		}
 		if w.config.NodeTap != nil {
 			n.newTap = func() *tap { return w.startTap(&n.Server, mtls.Node, mtls.Gateway, w.config.NodeTap) }
 		}
@@ -113,6 +133,14 @@ func (n *Node) HandOver() {
 	n.world.mu.Unlock()
 	process.HandOver()
 	n.Stop()
+}
+
+// Lend has a node that has left its seat listen there again until Start, as a platform does while the next node loads.
+func (n *Node) Lend() {
+	n.world.change(func() {
+		n.leave()
+		n.address.Lend()
+	})
 }
 
 // Health returns what the node tells its platform.

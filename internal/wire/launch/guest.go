@@ -27,7 +27,10 @@ func (g *Guest) Poll(requote bool, former []byte, yield Servers) error {
 	return g.conn.send(message{Poll: true, Requote: requote, Former: former, Yield: yield})
 }
 
-// TakeSeat tells a node on standby that the address is free.
+// SetFormers tells the node of the seat's former nodes. Its health follows.
+func (g *Guest) SetFormers(f Formers) error { return g.conn.send(message{Formers: &f}) }
+
+// TakeSeat tells a node that has loaded that the address is free.
 func (g *Guest) TakeSeat() error { return g.conn.send(message{TakeSeat: true}) }
 
 // HandOver asks a node that is about to be stopped to give up its address before it finishes its answers.

@@ -22,9 +22,10 @@ type Host struct {
 	killed  chan bool
 	seated  chan struct{}
 
-	mu     sync.Mutex
-	node   Node   // nil until Serve is called
-	former []byte // from the latest poll
+	mu      sync.Mutex
+	node    Node   // nil until Serve is called
+	handles []byte // from the latest poll
+	formers Formers
 
 	quoting sync.Mutex
 	lastID  uint64
@@ -34,8 +35,9 @@ type Host struct {
 // A Node is what a Host serves.
 type Node interface {
 	Health() Health
-	// SetFormer takes the Health.Handles of the seat's former node.
-	SetFormer(handles []byte)
+	Tenant
+	// SetHandles takes the Health.Handles of the seat's former node.
+	SetHandles(handles []byte)
 	// HandOver says that the node should give up its address as soon as it is stopped.
 	HandOver()
 	// Yield says which model servers the node should stop using. It uses all others again.
@@ -73,8 +75,11 @@ func (h *Host) listen() {
 			if m.Requote && len(h.requote) == 0 {
 				h.requote <- struct{}{}
 			}
-			h.setFormer(m.Former)
+			h.setHandles(m.Former)
 			h.withNode(func(n Node) { n.Yield(m.Yield) })
+			err = h.Report()
+		case m.Formers != nil:
+			h.setFormers(*m.Formers)
 			err = h.Report()
 		case m.TakeSeat && len(h.seated) == 0:
 			h.seated <- struct{}{}
@@ -105,21 +110,32 @@ func (h *Host) withNode(f func(Node)) {
 	}
 }
 
-func (h *Host) setFormer(handles []byte) {
+func (h *Host) setHandles(handles []byte) {
 	h.mu.Lock()
-	h.former = handles
+	h.handles = handles
 	h.mu.Unlock()
-	h.withNode(func(n Node) { n.SetFormer(handles) })
+	h.withNode(func(n Node) { n.SetHandles(handles) })
+}
+
+func (h *Host) setFormers(f Formers) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.formers = f; h.node != nil {
+		h.node.SetFormers(f)
+	}
 }
 
 // Report sends the platform the node's health, as a poll does.
 func (h *Host) Report() error {
-	var health Health
-	h.withNode(func(n Node) { health = n.Health() })
+	health := Health{AwaitsSeat: h.Boot.AwaitSeat}
+	h.withNode(func(n Node) {
+		health = n.Health()
+		health.Obeyed = h.formers.Serial
+	})
 	return h.conn.send(message{Health: &health})
 }
 
-// AwaitSeat tells the platform that a node on standby has its engine ready, and returns once the node may listen.
+// AwaitSeat tells the platform that the node has its engine ready, and returns once the node may listen.
 func (h *Host) AwaitSeat() error {
 	if err := h.conn.send(message{Health: &Health{Loaded: true}}); err != nil {
 		return ErrGone
@@ -141,7 +157,8 @@ func (h *Host) Serve(n Node) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.node = n
-	n.SetFormer(h.former)
+	n.SetHandles(h.handles)
+	n.SetFormers(h.formers)
 }
 
 // Gone is closed once the platform has ended.

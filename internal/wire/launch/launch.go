@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/wire/nodestate"
 )
 
 // Command is the only argument that a platform gives the node binary.
@@ -35,6 +36,9 @@ type Boot struct {
 	Development bool `json:"development,omitempty"`
 	// Standby says that the seat's last node still has the address. The node gets its engine ready, and then calls Host.AwaitSeat.
 	Standby bool `json:"standby,omitempty"`
+	// AwaitSeat asks the same of a node that has the seat, so that a former node can listen at the address while this one loads.
+	// A node of an earlier release ignores it, so the platform waits for Health.AwaitsSeat before it lends the address.
+	AwaitSeat bool `json:"await_seat,omitempty"`
 	// Late are the servers that the platform launches only once the last node has freed their devices. The node starts without them.
 	Late Servers `json:"late,omitempty"`
 }
@@ -51,12 +55,18 @@ type Health struct {
 	Ready bool `json:"ready"`
 	// Vacated says that a stopping node no longer needs its address or its model server, so that the next can start.
 	Vacated bool `json:"vacated,omitzero"`
-	// Loaded says that a node on standby waits for the seat.
+	// AwaitsSeat says that the node obeys Boot.AwaitSeat.
+	AwaitsSeat bool `json:"awaits_seat,omitzero"`
+	// Loaded says that the node has its engine ready, and waits for the seat's address.
 	Loaded bool `json:"loaded,omitzero"`
 	// Left says that a stopping node has given up its address, though it may still need its model server.
 	Left bool `json:"left,omitzero"`
 	// Handles then has, end to end, those of the questions that it is answering or has just answered. Gateways see handles too.
 	Handles []byte `json:"handles,omitempty"`
+	// Port is then where it listens, on loopback.
+	Port nodestate.Port `json:"port,omitzero"`
+	// Obeyed is the Serial of the last Formers that the node has acted on.
+	Obeyed uint64 `json:"obeyed,omitzero"`
 	// Open is the number of questions that it holds.
 	Open int `json:"open"`
 	// Answered counts questions that the engine finished, and Failed those on
@@ -113,6 +123,7 @@ type message struct {
 	Quoted  *quoted        `json:"quoted,omitempty"`
 	Renew   *mtls.Material `json:"renew,omitempty"`
 	Killed  bool           `json:"killed,omitempty"`
+	Formers *Formers       `json:"formers,omitempty"`
 	// ForMemory says, with Killed, that the kernel had run out of memory.
 	ForMemory bool `json:"for_memory,omitempty"`
 	// Former has, with Poll, the Health.Handles of the seat's former node.

@@ -22,7 +22,7 @@ type State struct {
 	// Serving is false until the node has a quoted key, and once it is stopping.
 	Serving bool
 	// Vacated says that a stopping node has given up the seat's address to the next node. It still
-	// resumes its finished answers, over the links that it has.
+	// resumes its answers, and Formers says how to reach it.
 	Vacated bool
 	// Datagrams offers to send paced chunks as package datagram does, to a gateway that invites them.
 	Datagrams bool

@@ -27,14 +27,24 @@ func deadline(d time.Duration) time.Time { return time.Now().Add(d) }
 
 // Dial connects to addr and completes a TLS handshake.
 func Dial(ctx context.Context, addr string, config *tls.Config) (*tls.Conn, error) {
+	c, err := Connect(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	return Handshake(ctx, c, config)
+}
+
+// Connect is the first half of Dial.
+func Connect(ctx context.Context, addr string) (*Conn, error) {
 	tcp, err := dial.TCP(ctx, net.Dialer{KeepAlive: -1}, addr)
 	if err != nil {
 		return nil, err
 	}
-	c, err := New(tcp.(Socket))
-	if err != nil {
-		return nil, err
-	}
+	return New(tcp.(Socket))
+}
+
+// Handshake is the second half of Dial. It closes c if it fails.
+func Handshake(ctx context.Context, c *Conn, config *tls.Config) (*tls.Conn, error) {
 	if c.simulated != nil && ctx.Err() != nil { // The peer was started on demand, after the dial's time.
 		ctx = context.WithoutCancel(ctx)
 	}

@@ -195,7 +195,7 @@ func TestAStoppingNodeWaitsForTheReadersOfItsLastAnswer(t *testing.T) {
 		wait             time.Duration
 	}{
 		"idle":                       {reachable: true},
-		"with no gateway":            {asked: true},
+		"with no gateway":            {asked: true, wait: timing.LateReaderWait - 3*time.Second},
 		"its last answer is 3 s old": {asked: true, reachable: true, wait: timing.LateReaderWait - 3*time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -28,11 +28,6 @@ func TestTheNextNodeServesWhileTheFormerKeepsItsAnswers(t *testing.T) {
 			t.Errorf("resuming at the seat's next node gave %d of %d bytes, %v", len(again), len(unread), err)
 		}
 		p.echoes(after, world.Mint())
-
-		// The former node ends once no gateway is linked to it.
-		for _, g := range f.Gateways {
-			<-g.Stop()
-		}
 		<-stopped
 	})
 }

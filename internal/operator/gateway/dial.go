@@ -1,0 +1,110 @@
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"io"
+	"sync"
+	"time"
+
+	"larchmere.example/blindlot/internal/server/link"
+	"larchmere.example/blindlot/internal/server/link/sock"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/wire/nodestate"
+	"larchmere.example/blindlot/internal/wire/timing"
+)
+
+const (
+	// A dial gets dialTime, and so many times the gateway's lag.
+	dialTime, dialTrips = 2 * time.Second, 4
+	// The kernel repeats a lost SYN only after a second. While a lost node may still keep its open answers,
+	// which is for hurryFor, a dial that hangs has another beside it each hurryEvery.
+	hurryEvery, hurryFor = 250 * time.Millisecond, 2 * timing.ReaderWait
+)
+
+func (s *seats) dialLimit() time.Duration { return dialTime + dialTrips*s.lag() }
+
+// turnToDial waits for room among the dials under way. One that hangs, as dials
+// into a lost zone do, soon stops counting.
+func (s *seats) turnToDial() (done func()) {
+	s.dials <- struct{}{}
+	leave := sync.OnceFunc(func() { <-s.dials })
+	timer := time.AfterFunc(10*time.Millisecond, leave)
+	return func() {
+		timer.Stop()
+		leave()
+	}
+}
+
+// dial makes a link to the node at the seat's address, or through that to a former node if a port is given.
+func (s *seat) dial(ctx context.Context, id *mtls.Identity, former nodestate.Port, options link.Options) (*link.Link, error) {
+	conn, err := s.openConn(ctx)
+	if err != nil {
+		return nil, err
+	}
+	config := id.ClientConfig(mtls.Peer{Role: mtls.Node, Name: mtls.NodeName(uint32(s.number))})
+	if former != 0 {
+		if err := tunnel(ctx, conn, config.Clone(), former); err != nil {
+			conn.Abort()
+			return nil, err
+		}
+	}
+	config.NextProtos = []string{nodestate.SeatProtocol, link.Protocol}
+	return link.Over(ctx, conn, config, options)
+}
+
+// tunnel has the node at the other end pass the connection on to a former one.
+func tunnel(ctx context.Context, conn *sock.Conn, config *tls.Config, former nodestate.Port) error {
+	defer context.AfterFunc(ctx, conn.Abort)()
+	config.NextProtos = []string{nodestate.TunnelProtocol}
+	outer, err := sock.Handshake(ctx, conn, config)
+	if err != nil {
+		return err
+	}
+	if err := binary.Write(outer, binary.BigEndian, former); err != nil {
+		return err
+	}
+	_, err = io.ReadFull(outer, make([]byte, 1))
+	return err
+}
+
+// openConn connects to the seat's address. The first try goes on beside the hurried ones, since the way may only be slow.
+func (s *seat) openConn(ctx context.Context) (*sock.Conn, error) {
+	if lost := s.lost.Load(); lost == nil || time.Since(*lost) > hurryFor {
+		return sock.Connect(ctx, s.addr)
+	}
+	type result struct {
+		conn *sock.Conn
+		err  error
+	}
+	results := make(chan result)
+	wanted, cancel := context.WithCancel(ctx)
+	defer cancel()
+	returned := make(chan struct{})
+	defer close(returned)
+	report := func(conn *sock.Conn, err error) {
+		select {
+		case results <- result{conn, err}:
+		case <-returned:
+			if err == nil {
+				conn.Abort()
+			}
+		}
+	}
+	go func() { report(sock.Connect(wanted, s.addr)) }()
+	for {
+		select {
+		case r := <-results:
+			return r.conn, r.err
+		case <-time.After(hurryEvery):
+			go func() {
+				brief, cancel := context.WithTimeout(wanted, hurryEvery)
+				defer cancel()
+				if conn, err := sock.Connect(brief, s.addr); err == nil {
+					report(conn, nil)
+				}
+			}()
+		}
+	}
+}
