@@ -17,7 +17,7 @@ func BenchmarkLeader(b *testing.B) {
 	for name, work := range map[string]func(){
 		"step": func() {
 			d := l.newDraft(l.state.Load())
-			l.watch.judge(d.state, l.policy())
+			l.judge(d.state)
 			l.plan(d)
 			d.encode()
 		},

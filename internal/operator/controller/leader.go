@@ -95,7 +95,7 @@ func (l *leader) run(ctx context.Context) error {
 		return err
 	}
 	l.watch = newWatch() // nobody could call until now, so the fleet has not been silent
-	l.watch.judge(s, l.policy())
+	l.judge(s)
 	l.term.Require(log.Readers{
 		Check:     func(s log.Signing) error { return CheckSigning(l.root.Load(), s) },
 		Witnesses: func() []checkpoint.WitnessKey { return l.root.Load().Witnesses },
@@ -128,7 +128,7 @@ func (l *leader) run(ctx context.Context) error {
 
 func (l *leader) step(ctx context.Context) error {
 	d := l.newDraft(l.state.Load())
-	l.watch.judge(d.state, l.policy())
+	l.judge(d.state)
 	l.plan(d)
 	l.followSchedule(ctx, d)
 	return l.commit(ctx, d, false)
@@ -165,7 +165,7 @@ func (l *leader) limits(part plan.Part) plan.Limits {
 // replaced does not know it yet, and its state may make an order look done, or wrong, when it is neither.
 func (l *leader) obey(ctx context.Context, o order) error {
 	d := l.newDraft(l.state.Load())
-	l.watch.judge(d.state, l.policy()) // the last commit may have waited long
+	l.judge(d.state) // the last commit may have waited long
 	refusal := o.apply(d)
 	if refusal == nil {
 		l.plan(d)

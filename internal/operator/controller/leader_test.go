@@ -47,6 +47,7 @@ func (m *memoryTerm) Entry(i uint64) ([]byte, error) {
 }
 func (m *memoryTerm) State() []byte         { m.mu.Lock(); defer m.mu.Unlock(); return m.state }
 func (m *memoryTerm) Replicas() []byte      { return nil }
+func (m *memoryTerm) Outheard() bool        { return false }
 func (m *memoryTerm) Witnessed() time.Time  { return time.Now() }
 func (m *memoryTerm) Require(r log.Readers) { m.required = r.Check }
 func (m *memoryTerm) Append(_ context.Context, entries [][]byte, state []byte) error {

@@ -33,10 +33,11 @@ func newWatch() *watch {
 }
 
 // judge brings the picture up to date.
-func (w *watch) judge(s *state, p Policy) {
+func (l *leader) judge(s *state) {
+	w := l.watch
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.table.Atlas = p.atlas(s.fleet.Approved())
+	w.table.Atlas, w.table.Outheard = l.policy().atlas(s.fleet.Approved()), l.term.Outheard()
 	w.picture.Store(w.table.JudgePools(time.Now(), s.fleet.Listed(), s.fleet.Members()))
 }
 
@@ -118,10 +119,15 @@ func (s *state) approvalSerial() uint32 {
 }
 
 func (l *leader) gatewayOf(r *http.Request) health.Gateway {
-	from := health.Gateway{Name: mtls.Caller(r).Name}
-	for _, gateway := range l.policy().Gateways {
+	p, from := l.policy(), health.Gateway{Name: mtls.Caller(r).Name}
+	for _, gateway := range p.Gateways {
 		if gateway.Name == from.Name {
-			from.Zone = gateway.Zone
+			from.Zone, from.OnlyZone = gateway.Zone, true
+		}
+	}
+	for _, gateway := range p.Gateways {
+		if gateway.Zone != from.Zone && p.regionOf(gateway.Zone).Name == p.regionOf(from.Zone).Name {
+			from.OnlyZone = false
 		}
 	}
 	return from

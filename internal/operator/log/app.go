@@ -44,6 +44,9 @@ type Term interface {
 	// cosignatures, or the zero time if there is none.
 	Witnessed() time.Time
 
+	// Outheard reports whether another replica hears more gateways. Whoever seems silent may then only be cut off from this leader.
+	Outheard() bool
+
 	// Replicas names the machines that carry the log. The App puts that in the last entry of each Append,
 	// so that machines which they have replaced do not reclaim their entries and go on from there.
 	Replicas() []byte

@@ -18,6 +18,8 @@ type leadership struct {
 	term   uint64
 
 	required atomic.Pointer[Readers]
+	// outheard says that more gateways reported to some peer than to this leader, when it last compared.
+	outheard atomic.Bool
 	// leapLogged is when cosign last said that the witnesses' clocks have leapt.
 	leapLogged time.Time
 }
@@ -129,6 +131,8 @@ func (t *term) Size() uint64  { return uint64(t.tree().Size()) }
 func (t *term) State() []byte { return t.view.Load().state }
 
 func (t *term) Witnessed() time.Time { return t.view.Load().witnessed() }
+
+func (t *term) Outheard() bool { return t.outheard.Load() }
 
 func (t *term) Entry(index uint64) ([]byte, error) { return t.store.Entry(t.ctx, t.tree(), index) }
 

@@ -15,6 +15,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/wire/timing"
 )
 
 const (
@@ -27,6 +28,8 @@ const (
 	idleCommit, behindAfter = 12 * time.Second, 30 * time.Second
 	// callerMemory outlasts the time between any platform's heartbeats.
 	callerMemory = 12 * time.Second
+	// reportMemory outlasts several of a gateway's reports.
+	reportMemory = 3 * timing.GatewayReport
 	// The watchdog looks every watchEvery. It asks its peers how they stand every compareEvery.
 	watchEvery, compareEvery = 250 * time.Millisecond, 2 * time.Second
 	// outheardRounds is how often in a row a peer must hear more before the leader gives way.
@@ -83,6 +86,8 @@ type standing struct {
 	// while they cannot reach the leader.
 	Gateways  int `json:"gateways"`
 	Platforms int `json:"platforms"`
+	// Reporting counts the gateways that have called just now.
+	Reporting int `json:"reporting,omitempty"`
 	// Witnessed says that a quorum of witnesses cosigns for it.
 	Witnessed bool     `json:"witnessed"`
 	Signing   *Signing `json:"signing,omitempty"`
@@ -100,10 +105,13 @@ func (v *vitals) standing() (s standing) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	maps.DeleteFunc(v.callers, func(_ mtls.Peer, at time.Time) bool { return time.Since(at) > callerMemory })
-	for caller := range v.callers {
+	for caller, at := range v.callers {
 		switch caller.Role {
 		case mtls.Gateway:
 			s.Gateways++
+			if time.Since(at) <= reportMemory {
+				s.Reporting++
+			}
 		case mtls.Platform:
 			s.Platforms++
 		}
@@ -111,10 +119,10 @@ func (v *vitals) standing() (s standing) {
 	return s
 }
 
-// outhears reports whether s hears far more of the fleet than other. Gateways come first, so that
+// outhears reports whether s hears more gateways than other, or far more platforms. Gateways come first, so that
 // two replicas that each hear one kind do not take turns.
 func (s standing) outhears(other standing) bool {
-	return s.Gateways > 2*other.Gateways || s.Gateways >= other.Gateways && s.Platforms > 2*other.Platforms
+	return s.Gateways > other.Gateways || s.Gateways == other.Gateways && s.Platforms > 2*other.Platforms
 }
 
 // serveStanding answers a leader's watchdog. With the query "witnesses" it has the witnesses cosign
@@ -173,8 +181,13 @@ func (l *leadership) compare(ctx context.Context) {
 		} else if l.required.Load() != nil {
 			l.vitals.misfit.Store(new(string))
 		}
+		hearsAll := true
 		for _, peer := range l.links {
 			s, err := peer.standing(ctx, !own.Witnessed || misfit != nil)
+			if s.Reporting > l.vitals.standing().Reporting {
+				hearsAll = false
+				l.outheard.Store(true) // at once, since the next peer may be silent
+			}
 			if err == nil && misfit == nil {
 				l.tellMisfit(ctx, peer, s)
 			}
@@ -200,6 +213,7 @@ func (l *leadership) compare(ctx context.Context) {
 				break
 			}
 		}
+		l.outheard.Store(!hearsAll)
 	}
 }
 

@@ -2,7 +2,6 @@ package log
 
 import (
 	"bytes"
-	"context"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -147,21 +146,37 @@ func TestAPeerThatHasAppliedNothingClaimsNoWitnesses(t *testing.T) {
 	}
 }
 
+// keepCalling has a machine call every replica but one, until the test ends.
+func (c *cluster) keepCalling(t *testing.T, role mtls.Role, name string, except int) {
+	client := c.party.Identity(role, name).HTTPClient(mtls.Log)
+	t.Cleanup(client.CloseIdleConnections)
+	go func() {
+		for i := 0; sleep.For(t.Context(), 100*time.Millisecond) == nil; i++ {
+			if i%3 != except {
+				serve.Get(t.Context(), client, "https://"+c.configs[i%3].Listen+"/v1/control/call")
+			}
+		}
+	}()
+}
+
+func TestALeaderThatMissesHalfOfTheGatewaysKnowsItAndGivesWay(t *testing.T) {
+	c := startCluster(t)
+	c.add(1)
+	term, deaf := c.lead()
+	c.keepCalling(t, mtls.Gateway, "near", -1)
+	c.keepCalling(t, mtls.Gateway, "far", deaf)
+	eventually(t, "the leader knows that it is outheard", term.Outheard)
+	eventually(t, "another replica leads", func() bool { _, leader := c.lead(); return leader != deaf })
+	if next, _ := c.lead(); next.Outheard() {
+		t.Error("the leader that hears all is outheard")
+	}
+}
+
 func TestALeaderThatHearsNoPlatformGivesWay(t *testing.T) {
 	c := startCluster(t)
 	c.add(1)
 	_, deaf := c.lead()
-	platform := c.party.Identity(mtls.Platform, "platform").HTTPClient(mtls.Log)
-	defer platform.CloseIdleConnections()
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	go func() {
-		for i := 0; sleep.For(ctx, 100*time.Millisecond) == nil; i++ {
-			if i%3 != deaf {
-				serve.Get(ctx, platform, "https://"+c.configs[i%3].Listen+"/v1/control/heartbeat")
-			}
-		}
-	}()
+	c.keepCalling(t, mtls.Platform, "platform", deaf)
 	eventually(t, "another replica leads", func() bool { _, leader := c.lead(); return leader != deaf })
 	c.add(1)
 	c.audit(0, 1, 2)
@@ -173,7 +188,9 @@ func TestWhoOuthearsWhom(t *testing.T) {
 		want         bool
 	}{
 		{standing{Gateways: 6}, standing{Gateways: 6, Platforms: 2000}, false},
-		{standing{Gateways: 6, Platforms: 667}, standing{Gateways: 4, Platforms: 1333}, false},
+		{standing{Gateways: 6, Platforms: 667}, standing{Gateways: 4, Platforms: 1333}, true},
+		{standing{Gateways: 6}, standing{Gateways: 3, Platforms: 2000}, true},
+		{standing{Gateways: 3, Platforms: 2000}, standing{Gateways: 6}, false},
 		{standing{Gateways: 6, Platforms: 2000}, standing{Gateways: 6}, true},
 		{standing{Gateways: 6}, standing{Platforms: 2000}, true},
 		{standing{Platforms: 2000}, standing{Gateways: 6}, false},

@@ -5,9 +5,10 @@
 // Gateways say whether a seat can be reached, by majority. Its own platform says
 // whether its node answers a test question. A controller that hears nothing
 // therefore finds nobody at fault. Gateways that miss most of the fleet may be cut
-// off themselves, so they are believed only if those of two zones agree and the
-// seat's platform is gone too. Nothing here is replicated: a new leader
-// starts from an empty Table.
+// off themselves, so they are believed only if those of two zones agree, where
+// there are two, and the seat's platform is gone too. A leader that hears fewer gateways
+// than another replica holds silence against nobody. Nothing here is replicated: a new
+// leader starts from an empty Table.
 package health
 
 import (
@@ -34,6 +35,8 @@ const (
 	// waits firstContact more for one that it has never heard, since a platform may wait that long between two tries.
 	goneAfter    = 3 * time.Second
 	firstContact = api.SlowestRetry
+	// handOverAfter outlasts the time in which a leader that is cut off gives way. Until then no platform is gone whose node the gateways reach.
+	handOverAfter = 30 * time.Second
 	// unreachedAfter is how long gateways may take to link to a node that has become ready.
 	unreachedAfter = 10 * time.Second
 )
@@ -102,8 +105,10 @@ func (p *Picture) Seat(i int) Seat {
 
 // A Table gathers what the fleet says. It is not safe for concurrent use.
 type Table struct {
-	// Atlas may be changed between calls.
+	// Atlas and Outheard may be changed between calls.
 	Atlas Atlas
+	// Outheard says that another replica of the log hears more gateways than this leader.
+	Outheard bool
 
 	seats      []record
 	gateways   map[string]report
@@ -268,8 +273,9 @@ func (t *Table) judge(now time.Time, elapsed time.Duration, pool *trend, region 
 			r.quiet += elapsed
 		}
 		*s = Seat{SeatHealth: r.SeatHealth, Zone: r.zone, Heard: t.heard(now, r), Silent: r.quiet >= t.patience()}
-		s.Gone, s.Quiet = t.gone(r), r.quiet
+		s.Gone, s.Quiet = t.gone(r) && !t.Outheard, r.quiet
 		s.Reach = jury.reach(seat, s)
+		s.Gone = s.Gone && (s.Reach != Reached || t.awake-r.awakeAt >= handOverAfter)
 		s.Missed = jury.missedByAll(seat)
 		r.missedFor += elapsed
 		if !s.Missed {

@@ -31,20 +31,26 @@ const (
 	Lost
 )
 
-// A Gateway is the sender of a report. Zone is the one that the controller's config gives it, or empty if that does not list it.
-type Gateway struct{ Name, Zone string }
+// A Gateway is the sender of a report.
+type Gateway struct {
+	// Zone is the one that the controller's config gives it, or empty if that does not list it.
+	Name, Zone string
+	// OnlyZone says that all gateways of its region stand in that zone.
+	OnlyZone bool
+}
 
 type report struct {
-	reached manifest.Roster
-	zone    string
-	at      time.Time
-	spends  bool // its gateway reaches the ledger
+	reached  manifest.Roster
+	zone     string
+	onlyZone bool
+	at       time.Time
+	spends   bool // its gateway reaches the ledger
 }
 
 // Report notes which seats a gateway reaches, and returns those that it should look at again.
 // Gateways probe idle links seldom, so it is the first doubt about a seat that makes them all try.
 func (t *Table) Report(now time.Time, from Gateway, r api.Report) api.Doubts {
-	t.gateways[from.Name] = report{r.Reached, from.Zone, now, !r.NoLedger}
+	t.gateways[from.Name] = report{r.Reached, from.Zone, from.OnlyZone, now, !r.NoLedger}
 	var doubts []attest.Seat
 	for _, seat := range t.suspects {
 		if r.Reached.Has(seat) {
@@ -70,13 +76,13 @@ type jury struct {
 	quorate bool
 	// absent says that none has for a long time.
 	absent bool
-	// deaf says that the leader does not hear most platforms.
+	// deaf says that the leader does not hear most platforms, or is outheard.
 	deaf bool
 }
 
 func (t *Table) convene(now time.Time, region string, seats []attest.Seat, listed []bool, deaf bool) jury {
 	maps.DeleteFunc(t.gateways, func(_ string, r report) bool { return now.Sub(r.at) > gatewayMemory })
-	j, expected := jury{region: region, deaf: deaf}, 0
+	j, expected := jury{region: region, deaf: deaf || t.Outheard}, 0
 	for _, r := range t.gateways {
 		if t.Atlas.Zones[r.zone] != region {
 			j.othersReport = j.othersReport || r.spends && now.Sub(r.at) <= reportLife
@@ -126,12 +132,14 @@ func (j jury) reach(seat attest.Seat, s *Seat) Reach {
 	return Unknown
 }
 
-// fromTwoZones reports whether the reports that match come from at least two known zones.
+// fromTwoZones reports whether the reports that match come from at least two known zones, or from the only one.
 func fromTwoZones(reports []report, match func(report) bool) bool {
 	first := ""
 	for _, r := range reports {
 		switch {
 		case r.zone == "" || !match(r):
+		case r.onlyZone:
+			return true
 		case first == "":
 			first = r.zone
 		case r.zone != first:

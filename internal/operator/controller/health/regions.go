@@ -22,7 +22,7 @@ func (t *Table) juryFor(now time.Time, seat attest.Seat, ofPool jury) jury {
 }
 
 // timeGateways reports whether a pool's region has lost all its gateways, or they their ledger. The leader must have heard its platforms,
-// and other regions' gateways, all the while: a region that is only cut off from the leader goes on answering.
+// and other regions' gateways, all the while, and no less than its peers: a region that is only cut off from the leader goes on answering.
 func (t *Table) timeGateways(pool *trend, j jury, elapsed time.Duration) (lost bool) {
 	if pool.unreported += elapsed; j.deaf || slices.ContainsFunc(j.reporting, func(r report) bool { return r.spends }) || !j.othersReport {
 		pool.unreported = 0

@@ -15,7 +15,8 @@ import (
 // A globe has seats 0 to 2 in the first region and 3 to 6 in "us". Seat 6 is in no roster, and so counts toward the first pool.
 type globe struct {
 	*Table
-	now time.Time
+	now     time.Time
+	picture *Picture
 }
 
 func newGlobe() *globe {
@@ -29,7 +30,6 @@ func newGlobe() *globe {
 // A gateway with a "!" has no ledger.
 func (g *globe) pass(d time.Duration, platforms, gateways string) (reach []Reach) {
 	seats := map[string][]attest.Seat{"eu": {0, 1, 2}, "us": {3, 4, 5, 6}}
-	var picture *Picture
 	for end := g.now.Add(d); g.now.Before(end); g.now = g.now.Add(100 * time.Millisecond) {
 		for zone := range strings.FieldsSeq(platforms) {
 			for _, seat := range seats[zone] {
@@ -40,9 +40,9 @@ func (g *globe) pass(d time.Duration, platforms, gateways string) (reach []Reach
 			zone, noLedger := strings.CutSuffix(zone, "!")
 			g.Report(g.now, Gateway{Name: fmt.Sprint(zone, i), Zone: zone}, api.Report{Reached: manifest.NewRoster(seats[zone]...), NoLedger: noLedger})
 		}
-		picture = g.JudgePools(g.now, []bool{true, true, true, true, true, true, false}, map[string][]attest.Seat{"": {0, 1, 2, 6}, "chat-us": {3, 4, 5}})
+		g.picture = g.JudgePools(g.now, []bool{true, true, true, true, true, true, false}, map[string][]attest.Seat{"": {0, 1, 2, 6}, "chat-us": {3, 4, 5}})
 	}
-	for _, s := range picture.Seats {
+	for _, s := range g.picture.Seats {
 		reach = append(reach, s.Reach)
 	}
 	return reach
@@ -76,5 +76,20 @@ func TestALeaderThatWasCutOffWaitsForEachRegionsGateways(t *testing.T) {
 	g.pass(time.Minute, "", "")
 	if got := g.pass(3*time.Second, "eu us", "eu"); slices.Contains(got, Lost) {
 		t.Errorf("got %v", got)
+	}
+}
+
+func TestALeaderThatIsOutheardHoldsSilenceAgainstNobody(t *testing.T) {
+	for _, heard := range []struct{ platforms, gateways string }{{"eu us", "eu eu"}, {"us", ""}, {"", "eu"}, {"", ""}} {
+		g := newGlobe()
+		g.pass(5*time.Second, "eu us", "eu eu us us")
+		g.pass(3*time.Second, heard.platforms, heard.gateways)
+		g.Outheard = true
+		for range 60 {
+			g.pass(time.Second, heard.platforms, heard.gateways)
+			if i := slices.IndexFunc(g.picture.Seats, func(s Seat) bool { return s.Down() || s.Gone }); i >= 0 {
+				t.Fatalf("hearing %+v, it finds %+v", heard, g.picture.Seats[i])
+			}
+		}
 	}
 }

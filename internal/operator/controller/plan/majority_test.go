@@ -103,6 +103,29 @@ func TestGatewaysThatMissMostSeatsNeedASecondZoneAndTheLeader(t *testing.T) {
 	}
 }
 
+func TestGatewaysThatAllStandInOneZoneNeedOnlyTheLeader(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 30)
+	w.gateways = slices.Repeat([]gateway{{zone: "a", onlyZone: true}}, 3)
+	w.setDead(20, true)
+	w.run(9 * time.Second)
+	w.wantLive(w.limits.Floor)
+}
+
+func TestALeaderThatHearsOnlyGatewaysHasTimeToGiveWayBeforeItCallsTheFleetUnheard(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 30)
+	for i := range w.machines {
+		w.machines[i].mute = true
+	}
+	if _, changes := w.watchUnheard(false, 25*time.Second); changes > 0 {
+		t.Error("it calls a fleet that serves unheard, before a peer could take over")
+	}
+	if is, _ := w.watchUnheard(false, 10*time.Second); !is {
+		t.Error("no peer has taken over, and it still says nothing")
+	}
+}
+
 // With most seats dead, the liar is the only gateway that says it reaches half of the fleet.
 func TestOneLyingGatewayEvictsNoSeatThatTheOthersReach(t *testing.T) {
 	t.Parallel()

@@ -79,7 +79,8 @@ type machine struct {
 
 // A gateway reports the nodes that it reaches.
 type gateway struct {
-	dead bool
+	onlyZone bool
+	dead     bool
 	// zone is empty for a gateway that stands in the zone of its number.
 	zone string
 	// blind says which zones it has no route to.
@@ -306,7 +307,7 @@ func (w *world) talk() {
 			}
 		}
 		if !gw.dead && !w.deaf {
-			w.table.Report(w.clock(), health.Gateway{Name: fmt.Sprint(g), Zone: cmp.Or(gw.zone, fmt.Sprint(g%3))}, api.Report{Reached: manifest.NewRoster(reached...)})
+			w.table.Report(w.clock(), health.Gateway{Name: fmt.Sprint(g), Zone: cmp.Or(gw.zone, fmt.Sprint(g%3)), OnlyZone: gw.onlyZone}, api.Report{Reached: manifest.NewRoster(reached...)})
 		}
 	}
 }
