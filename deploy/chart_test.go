@@ -57,6 +57,15 @@ func TestChart(t *testing.T) {
 			s.Error("restart.sh restarted a pod that was up to date")
 		}
 	})
+	s.whileAsking("undo an upgrade that broke a group's second pod", func() {
+		s.as("relays", `helm upgrade blindlot deploy/helm/blindlot -n "$NS" --reuse-values --set image=registry.test/blindlot-relay:bad
+			deploy/helm/restart.sh "$NS" relay-1 relay-2
+			kubectl -n "$NS" annotate pod relay-2-0 `+failProbes+`=yes
+			kubectl -n "$NS" wait --for=condition=Ready=false pod relay-2-0
+			helm rollback blindlot -n "$NS"
+			timeout 120 deploy/helm/restart.sh "$NS"`)
+		s.checkPods("next")
+	})
 	s.whileAsking("lose a disk", func() {
 		s.as("operator", `kubectl -n "$NS" delete pvc/ledger-0b-generation-0 pod/ledger-0b-0; `+start)
 		// The budget holds this back until the empty replica has caught up.

@@ -16,25 +16,42 @@ pause() {
 	sleep 0.5
 }
 
+# state prints a pod's ID, and True if it is ready.
+state() { get '{.metadata.uid} {.status.conditions[?(@.type=="Ready")].status}' pod "$machine-0" --ignore-not-found; }
+
+# Each item is a machine, a colon, and the ID of its pod if that must go.
+# One that is up to date is listed too: an earlier run may have restarted it, so it must be ready before the next goes.
+broken='' others=''
 machines=${*:-$(get '{.items[*].metadata.name}' statefulsets -l app.kubernetes.io/name=blindlot)}
 for machine in $machines; do
-	SECONDS=0 said='' pod=$machine-0
-	until [ "$(get '{.status.observedGeneration}' statefulset "$machine")" = "$(get '{.metadata.generation}' statefulset "$machine")" ]; do
+	SECONDS=0 said=''
+	until read -r seen latest wanted <<<"$(get '0{.status.observedGeneration} 0{.metadata.generation} {.status.updateRevision}' statefulset "$machine")" &&
+		[ "${latest:?no such machine: $machine}" = "$seen" ]; do
 		pause "Kubernetes has not taken up the upgrade yet"
 	done
-	wanted=$(get '{.status.updateRevision}' statefulset "$machine")
-	old=$(get '{.metadata.uid} {.metadata.labels.controller-revision-hash}' pod "$pod")
-	if [ $# = 0 ] && [ "${old#* }" = "$wanted" ]; then
-		old='' # An earlier run may have restarted it, so it too must be ready before the next goes.
+	old=$(state)
+	revision=$(get '{.metadata.labels.controller-revision-hash}' pod "$machine-0" --ignore-not-found)
+	if [ -z "$old" ] || { [ $# = 0 ] && [ "$revision" = "$wanted" ]; }; then
+		others+=" $machine:"
+	elif [ "${old#* }" = True ]; then
+		others+=" $machine:${old% *}"
 	else
+		broken+=" $machine:${old% *}"
+	fi
+done
+
+# A pod that is not ready uses up its group's budget, so no other could go before it.
+for item in $broken $others; do
+	SECONDS=0 said='' machine=${item%:*} old=${item#*:}
+	pod=$machine-0
+	if [ -n "$old" ]; then
 		eviction='{"apiVersion": "policy/v1", "kind": "Eviction", "metadata": {"name": "'$pod'"}}'
 		until reply=$(kubectl create --raw "/api/v1/namespaces/$namespace/pods/$pod/eviction" -f - <<<"$eviction" 2>&1); do
 			[[ $reply = *TooManyRequests* ]] || { echo "$reply" >&2; exit 1; }
 			pause "cannot stop while another of its group is not ready"
 		done
 	fi
-	until new=$(get '{.metadata.uid} {.status.conditions[?(@.type=="Ready")].status}' pod "$pod" --ignore-not-found) &&
-		[ "${new% *}" != "${old% *}" ] && [ "${new#* }" = True ]; do
+	until new=$(state) && [ "${new% *}" != "$old" ] && [ "${new#* }" = True ]; do
 		pause "not ready yet"
 	done
 	echo "$machine: ready"
