@@ -10,6 +10,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/base/config/configfile"
+	"larchmere.example/blindlot/internal/deploy/authority"
 	"larchmere.example/blindlot/internal/deploy/cluster"
 	"larchmere.example/blindlot/internal/deploy/provision"
 	"larchmere.example/blindlot/internal/deploy/topology"
@@ -55,6 +56,11 @@ func TestEveryKeyOfTheTrustRootRotates(t *testing.T) {
 		}
 		awake.ask()
 	}
+
+	stranding := must(trustroot.Load(f.Device()))
+	stranding.TLSRoots = string(must(authority.New("nobody's")).CertPEM)
+	ok(t, configfile.Save(f.Path("stranding.json"), stranding))
+	wantFailure(t, run("trust-root", "draft", "--config", f.Device(), "--from", f.Path("stranding.json"), "--out", f.Path("proposal.json")), 1, "would strand installed apps")
 
 	// Version 2 adds a witness, a relay and a hardware authority, and replaces the log's key.
 	top := must(topology.Load(f.Topology()))

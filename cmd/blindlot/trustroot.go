@@ -107,11 +107,22 @@ func draftRoot(ctx context.Context, args []string) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", *from, err)
 	}
+	if err := checkWayToViews(ctx, root, next); err != nil {
+		return fmt.Errorf("%s would strand installed apps, since none of its sources of views answers under its tls_roots:\n%w", *from, err)
+	}
 	if err := (drafting.Proposal{Successor: successor, Root: next}).Save(*out); err != nil {
 		return err
 	}
 	fmt.Printf("Version %d changes %s. It needs %d of the %d offline keys.\n", next.Version, drafting.Changes(root, next), root.RootThreshold, len(root.RootKeys))
 	return nil
+}
+
+// checkWayToViews fetches a view as a phone under next would. One that cannot will never learn of a root that mends that.
+func checkWayToViews(ctx context.Context, inForce, next *trustroot.Root) error {
+	phone := *inForce
+	phone.Relays, phone.Extensions, phone.TLSRoots = next.Relays, next.Extensions, next.TLSRoots
+	_, err := monitor.Newest(ctx, &phone)
+	return err
 }
 
 // parseSigning returns the key and the file that a signing command names.

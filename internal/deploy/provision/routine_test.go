@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/deploy/authority"
 	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/operator/controller"
 	"larchmere.example/blindlot/internal/operator/issuer/account"
@@ -180,6 +181,26 @@ func TestAProposalBringsBackNoRemovedKey(t *testing.T) {
 	third, err = drafting.WantedRoot(&second, f.Device())
 	must(t, err)
 	wantError(t, drafting.CheckNoneRestored(lineage, third), first.RootKeys[0].String())
+}
+
+func TestAProposalKeepsABoughtRelaysAuthorityAndDropsARetiredOne(t *testing.T) {
+	f, top := provisioned(t)
+	inForce, err := trustroot.Load(f.Device())
+	must(t, err)
+	vendor, err := authority.New("A vendor")
+	must(t, err)
+	retired, err := authority.New(top.Fleet + " relays")
+	must(t, err)
+	want := inForce.TLSRoots + string(vendor.CertPEM)
+	inForce.TLSRoots = want + string(retired.CertPEM)
+
+	top.MinLiveSeats = 4
+	must(t, All(f, top, Options{}))
+	next, err := drafting.WantedRoot(inForce, f.Path(proposedRootFile))
+	must(t, err)
+	if next.TLSRoots != want {
+		t.Errorf("got the authorities\n%s\nwant\n%s", next.TLSRoots, want)
+	}
 }
 
 func TestRemovedAndReplacedMachinesAreRefused(t *testing.T) {

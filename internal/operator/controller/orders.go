@@ -8,6 +8,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/operator/controller/plan"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 	"larchmere.example/blindlot/internal/verify/pool"
@@ -182,6 +183,9 @@ func (l *leader) publishRoot(r *http.Request, entry []byte) (logged api.Logged, 
 			return err
 		}
 		logged.Index = d.log(entry)
+		if drafting.MayVoidQuotes(d.root, next) {
+			d.fleet.VoidQuotes()
+		}
 		d.root = next
 		amend.AddRoot(d.manifest, logged.Index, entry)
 		d.lengthenPromises()

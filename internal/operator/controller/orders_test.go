@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/operator/controller/health"
 	"larchmere.example/blindlot/internal/operator/controller/plan"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/drafting"
@@ -101,6 +102,43 @@ func TestATrustRootsFloorMustBeMetBySeatsThatAreWell(t *testing.T) {
 			t.Errorf("a floor of 7: %v", err)
 		}
 	})
+}
+
+func TestASeatThatCannotQuoteUnderAStricterRootGoesOut(t *testing.T) {
+	for name, c := range map[string]struct {
+		change      func(*trustroot.Root)
+		silentAfter time.Duration
+		live        int
+	}{
+		"a higher quorum":            {func(r *trustroot.Root) { r.WitnessQuorum++ }, 0, 8},
+		"a higher quorum, just now":  {func(r *trustroot.Root) { r.WitnessQuorum++ }, time.Second, 8},
+		"a higher quorum, long ago":  {func(r *trustroot.Root) { r.WitnessQuorum++ }, time.Minute, 9},
+		"a root that voids no quote": {func(r *trustroot.Root) { r.MinLiveSeats-- }, 0, 9},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBench(t, 9, time.Now)
+			hear := func(platforms int, d time.Duration) {
+				for range d / api.LeastInterval {
+					b.beat(0, platforms, true, api.Orders{})
+					b.watch.mu.Lock()
+					b.watch.table.Report(time.Now(), health.Gateway{Name: "gateway"}, api.Report{Reached: manifest.FirstSeats(9)})
+					b.watch.mu.Unlock()
+					time.Sleep(api.LeastInterval)
+				}
+			}
+			hear(9, 5*time.Second)
+			if err := b.succeed(c.change); err != nil {
+				t.Fatal(err)
+			}
+			hear(9, c.silentAfter)
+			if hear(8, 5*time.Second); b.describe().Live != c.live {
+				t.Errorf("%s: %d seats are live, want %d", name, b.describe().Live, c.live)
+			}
+			if hear(9, time.Minute); b.describe().Live != 9 {
+				t.Errorf("%s: the seat stays out, though its platform is back", name)
+			}
+		})
+	}
 }
 
 func TestATrustRootThatHasBeenSucceededIsNotSaidToBeInForce(t *testing.T) {

@@ -50,6 +50,16 @@ func CheckNoneRestored(lineage []*trustroot.Root, next *trustroot.Root) error {
 	return errors.Join(problems...)
 }
 
+// MayVoidQuotes reports whether phones under next could refuse a quote that they accept under r.
+func MayVoidQuotes(r, next *trustroot.Root) bool {
+	return next.WitnessQuorum > r.WitnessQuorum || next.Hardware != r.Hardware ||
+		drops(r.Witnesses, next.Witnesses) || drops(r.HardwareAuthorities, next.HardwareAuthorities)
+}
+
+func drops[K comparable](before, after []K) bool {
+	return slices.ContainsFunc(before, func(key K) bool { return !slices.Contains(after, key) })
+}
+
 // ShareAKey reports whether both roots trust some key.
 func ShareAKey(a, b *trustroot.Root) bool {
 	return slices.ContainsFunc(trusted(a), func(key string) bool { return slices.Contains(trusted(b), key) })
@@ -58,13 +68,20 @@ func ShareAKey(a, b *trustroot.Root) bool {
 // trusted names every key in r.
 func trusted(r *trustroot.Root) []string {
 	var authorities []fingerprint
-	for block, rest := pem.Decode([]byte(r.TLSRoots)); block != nil; block, rest = pem.Decode(rest) {
+	for _, block := range tlsAuthorities(r) {
 		authorities = append(authorities, sha256.Sum256(block.Bytes))
 	}
 	return slices.Concat(
 		named("the log key", r.Log.Keys), named("the witness", r.Witnesses), named("the hardware authority", r.HardwareAuthorities),
 		named("the approver", r.Approvers), named("the offline key", r.RootKeys), named("the TLS authority", authorities),
 	)
+}
+
+func tlsAuthorities(r *trustroot.Root) (blocks []*pem.Block) {
+	for block, rest := pem.Decode([]byte(r.TLSRoots)); block != nil; block, rest = pem.Decode(rest) {
+		blocks = append(blocks, block)
+	}
+	return blocks
 }
 
 type fingerprint [sha256.Size]byte

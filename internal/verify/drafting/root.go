@@ -3,11 +3,15 @@
 package drafting
 
 import (
+	"bytes"
+	"crypto/x509"
 	"encoding/json"
+	"encoding/pem"
 	"errors"
 	"fmt"
-
+	"slices"
 	"strconv"
+	"strings"
 
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/verify/manifest"
@@ -53,6 +57,7 @@ func WantedRoot(r *trustroot.Root, path string) (*trustroot.Root, error) {
 	}
 	if next.RootKeys == nil {
 		next.RootKeys = r.RootKeys
+		keepOutsideAuthorities(&next, r)
 	}
 	if next.RootThreshold == 0 {
 		next.RootThreshold = r.RootThreshold
@@ -63,6 +68,21 @@ func WantedRoot(r *trustroot.Root, path string) (*trustroot.Root, error) {
 		SetRegions(&next, regions)
 	}
 	return &next, nil
+}
+
+// keepOutsideAuthorities gives a topology's proposal those TLS authorities of r that are no party's, such as a
+// bought relay's, since no topology holds them. A party's authority has a name that begins with the fleet's.
+func keepOutsideAuthorities(proposal, r *trustroot.Root) {
+	if proposal.TLSRoots == "" {
+		return
+	}
+	for _, block := range tlsAuthorities(r) {
+		cert, err := x509.ParseCertificate(block.Bytes)
+		listed := slices.ContainsFunc(tlsAuthorities(proposal), func(other *pem.Block) bool { return bytes.Equal(other.Bytes, block.Bytes) })
+		if err == nil && !listed && !strings.HasPrefix(cert.Subject.CommonName, r.Fleet+" ") {
+			proposal.TLSRoots = strings.TrimSpace(proposal.TLSRoots) + "\n" + string(pem.EncodeToMemory(block))
+		}
+	}
 }
 
 // Successor returns next as an unsigned successor of r.

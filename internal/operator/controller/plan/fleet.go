@@ -97,6 +97,8 @@ type Fleet struct {
 	Pools []Course `json:"pools,omitempty"`
 	// Closed are the seats that manifests list as out whatever their State: see CloseDeadPools.
 	Closed manifest.Roster `json:"closed,omitzero"`
+	// RequoteBy is when every platform that is heard has learnt of the last trust root that may void its quote: see VoidQuotes.
+	RequoteBy time.Time `json:"requote_by,omitzero"`
 
 	// Approval is the manifest's. If it is nil, every seat and release may serve.
 	Approval *manifest.Approval `json:"-"`
@@ -336,8 +338,13 @@ func (f *Fleet) Well(s Seat, h health.Seat) bool {
 
 // Sick reports whether a seat is known not to. A seat of which too little is known is neither well nor sick.
 func (f *Fleet) Sick(s Seat, h health.Seat) bool {
-	return h.Down() || !f.Usable(s.Release) || h.Heard && h.Running != f.Measurement(s.Release)
+	return h.Down() || !f.Usable(s.Release) || h.Heard && h.Running != f.Measurement(s.Release) ||
+		h.Silent && !f.RequoteBy.IsZero() && f.Date.Add(-h.Quiet).Before(f.RequoteBy)
 }
+
+// VoidQuotes notes a new trust root, under which phones may refuse the quotes made so far. Only a platform
+// can quote again, so a seat is sick if its platform is silent now, or falls silent before it has surely heard.
+func (f *Fleet) VoidQuotes() { f.RequoteBy = f.Date.Add(3 * api.LongestInterval) }
 
 // Describe writes the releases, the seats and the orders into a manifest. It leaves the orders' index as it is.
 func (f *Fleet) Describe(m *manifest.Manifest) {

@@ -141,7 +141,7 @@ func (f *Fleet) Parts() []Part {
 	}
 	members := f.Members()
 	for i, c := range append([]Course{f.course()}, f.Pools...) {
-		part := &Fleet{Releases: f.Releases, Clock: f.Clock, numbers: members[c.Name]}
+		part := &Fleet{Releases: f.Releases, Clock: f.Clock, Date: f.Date, RequoteBy: f.RequoteBy, numbers: members[c.Name]}
 		part.setCourse(c)
 		if p := parts[i].Pool; f.Approval != nil {
 			part.Approval = &manifest.Approval{Serial: f.Approval.Serial, Roster: p.Roster, Releases: p.Releases}
