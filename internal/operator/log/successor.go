@@ -3,7 +3,6 @@ package log
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"math"
 	"slices"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -18,7 +17,7 @@ import (
 type lineup struct {
 	era consensus.Era
 	// generations has each replica's, by the nameTag of its name.
-	generations map[uint32]uint16
+	generations map[uint32]uint64
 }
 
 func nameTag(name string) uint32 {
@@ -28,9 +27,9 @@ func nameTag(name string) uint32 {
 
 func (r *replica) lineup() lineup {
 	v := r.view.Load()
-	l := lineup{consensus.EraOf(v.Term), map[uint32]uint16{}}
+	l := lineup{consensus.EraOf(v.Term), map[uint32]uint64{}}
 	for i, name := range r.cfg.peerNames() {
-		l.generations[nameTag(name)] = uint16(min(v.Generations[i], math.MaxUint16))
+		l.generations[nameTag(name)] = v.Generations[i]
 	}
 	return l
 }
@@ -43,19 +42,19 @@ func (t *term) Replicas() []byte {
 	b.AddUint32(uint32(own.era))
 	for _, name := range t.cfg.peerNames() {
 		b.AddUint32(nameTag(name))
-		b.AddUint16(own.generations[nameTag(name)])
+		b.AddUint64(own.generations[nameTag(name)])
 	}
 	return b.BytesOrPanic()
 }
 
 // parseLineup reads what Replicas returns. Anything else gives the zero lineup, which replaces nobody.
 func parseLineup(s cryptobyte.String) lineup {
-	l := lineup{generations: map[uint32]uint16{}}
+	l := lineup{generations: map[uint32]uint64{}}
 	ok := s.ReadUint32((*uint32)(&l.era)) && !s.Empty()
 	for ok && !s.Empty() {
 		var tag uint32
-		var generation uint16
-		ok = s.ReadUint32(&tag) && s.ReadUint16(&generation)
+		var generation uint64
+		ok = s.ReadUint32(&tag) && s.ReadUint64(&generation)
 		l.generations[tag] = generation
 	}
 	if !ok {

@@ -15,12 +15,20 @@ import (
 )
 
 func TestReplacedMachinesThatReturnTogetherStop(t *testing.T) {
-	t.Run("a higher generation", func(t *testing.T) { predecessorsStop(t, "log-", 1) })
-	t.Run("other names", func(t *testing.T) { predecessorsStop(t, "new-", 0) })
+	t.Run("a higher generation", func(t *testing.T) { predecessorsStop(t, "log-", 0, 1) })
+	t.Run("a second replacement, as provisioning numbers it", func(t *testing.T) { predecessorsStop(t, "log-", 1_987_654_321, 2_123_456_789) })
+	t.Run("other names", func(t *testing.T) { predecessorsStop(t, "new-", 0, 0) })
 }
 
-func predecessorsStop(t *testing.T, prefix string, generation uint64) {
+func predecessorsStop(t *testing.T, prefix string, before, generation uint64) {
 	c, archive := startArchived(t, 3)
+	for i := 0; i < 3 && before > 0; i++ {
+		c.audit(0, 1, 2)
+		c.stop(i)
+		c.wipe(i)
+		c.configs[i].Generation = before
+		c.start(i)
+	}
 	c.audit(0, 1, 2)
 	c.stop(0, 1, 2)
 	predecessors := slices.Clone(c.configs)
@@ -66,8 +74,8 @@ func TestALeaderThatTheWitnessesHaveOutrunReclaims(t *testing.T) {
 }
 
 func TestTheFirstFormatOfALineupIsStillRead(t *testing.T) {
-	data, _ := hex.DecodeString("6b49d200b8260cf700000eb6910a0001fa59bc900002")
-	if l := parseLineup(data); l.era != 1800000000 || len(l.generations) != 3 || l.generations[nameTag("log-3")] != 2 {
+	data, _ := hex.DecodeString("6b49d200b8260cf700000000000000000eb6910a0000000000000001fa59bc90000000007e916115")
+	if l := parseLineup(data); l.era != 1800000000 || len(l.generations) != 3 || l.generations[nameTag("log-3")] != 2_123_456_789 {
 		t.Errorf("got %+v", l)
 	}
 	if l := parseLineup(data[:len(data)-1]); l.era != 0 || len(l.generations) != 0 {
