@@ -32,7 +32,7 @@ type fleet struct {
 	Ran []uint64 `json:"ran"`
 	// Evictions are those that may lie in the last flapWindow.
 	Evictions []eviction `json:"evictions,omitempty"`
-	// Restarting holds the seats that were drained and are now out.
+	// Restarting holds the seats that were drained and are now out, and says of each whether it has been on shift since.
 	Restarting map[attest.Seat]bool `json:"restarting,omitempty"`
 	// Target is the release that a seat last moved to, and Moved is when.
 	// Drained is when a seat last began to drain.
@@ -135,7 +135,7 @@ func (a *audit) unheard() bool {
 }
 
 // followSeats judges each seat's change. It returns the seats that were evicted, and how many moved to another release, less those that fell back.
-// It follows a seat's release in every shift, since a seat may be given an older one while it sleeps. Drains and evictions count only on shift.
+// It follows a seat's release in every shift, since a seat may be given an older one while it sleeps. Evictions count only on shift.
 func (a *poolAudit) followSeats(m *manifest.Manifest) (evicted []attest.Seat, moved int) {
 	f := a.Fleet
 	releases := make([]*Release, len(m.Releases))
@@ -152,36 +152,34 @@ func (a *poolAudit) followSeats(m *manifest.Manifest) (evicted []attest.Seat, mo
 		if i < len(a.last.Seats) {
 			was = a.last.Seats[i].State
 		}
-		if a.others.Has(seat) || a.offShift.Has(seat) {
-			delete(f.Restarting, seat)
-		}
 		if a.others.Has(seat) {
+			delete(f.Restarting, seat)
 			f.Ran[i] = 0
 			continue
 		}
+		listed, _ := a.audit.last.Seat(seat)
+		_, drained := f.Restarting[seat]
 		if e.State == manifest.Out {
-			switch was {
-			case manifest.Live:
+			switch {
+			case was == manifest.Live:
 				evicted = append(evicted, seat)
-			case manifest.Draining:
-				f.Restarting[seat] = true
+			case listed == manifest.Draining, drained && a.offShift.Has(seat):
+				f.Restarting[seat] = !a.offShift.Has(seat)
 			}
 			continue
 		}
 		release, ran := releases[e.Release], f.Ran[i]
 		f.Ran[i] = release.Entry + 1
 		if ran != 0 && ran != f.Ran[i] {
-			moved += a.noteMove(m, move{seat: seat, from: ran - 1, to: release, drained: was == manifest.Out && f.Restarting[seat]})
+			moved += a.noteMove(m, move{seat: seat, from: ran - 1, to: release, drained: drained})
 			// Questions follow their seat, so a seat can be lent to a release after a victim has drawn it.
-			if listed, _ := a.audit.last.Seat(seat); listed == manifest.Live {
+			if listed == manifest.Live {
 				lent = append(lent, seat)
 			}
-		} else if was == manifest.Out && f.Restarting[seat] {
+		} else if f.Restarting[seat] && !a.offShift.Has(seat) {
 			evicted = append(evicted, seat) // its drain was for nothing
 		}
-		if was == manifest.Out {
-			delete(f.Restarting, seat)
-		}
+		delete(f.Restarting, seat)
 		if was == manifest.Live && e.State == manifest.Draining {
 			f.Drained = a.seen()
 		}
@@ -267,12 +265,16 @@ func (f *fleet) redate(last *manifest.Manifest, since, now time.Time) {
 
 // dipIsARollouts reports whether a rollout still goes on in the dip. Seats that are held out after one are neither draining nor marked.
 func (f *fleet) dipIsARollouts(last *manifest.Manifest) bool {
-	for seat := range f.Restarting {
-		if last.Restarting(seat) {
-			return true
+	return slices.ContainsFunc(f.restartingOnShift(), last.Restarting) || seatcount.In(last, manifest.Draining) > 0 || f.Mixed && f.Dip.Moved > 0
+}
+
+func (f *fleet) restartingOnShift() (seats []attest.Seat) {
+	for seat, onShift := range f.Restarting {
+		if onShift {
+			seats = append(seats, seat)
 		}
 	}
-	return seatcount.In(last, manifest.Draining) > 0 || f.Mixed && f.Dip.Moved > 0
+	return seats
 }
 
 func (f *fleet) rollingOut(now time.Time) bool {
@@ -313,7 +315,7 @@ func (a *poolAudit) conditions(now time.Time) (found []Finding) {
 			c.live, c.seats, c.floor, float64(c.seats)/float64(c.live))
 	case c.live < amend.Unshrunk(peak):
 		// A rollout explains only the seats that it has drained, and only while it moves enough of them.
-		planned := seatcount.In(a.last, manifest.Draining) + len(f.Restarting)
+		planned := seatcount.In(a.last, manifest.Draining) + len(f.restartingOnShift())
 		moving := f.rollingOut(now) && f.Dip != nil && now.Sub(f.Dip.renewed()) < rolloutQuiet
 		add(!moving || c.live+planned < amend.Unshrunk(peak), KindShrinking, "%d seats are live, down from %d", c.live, peak)
 	}

@@ -229,7 +229,7 @@ func (a *poolAudit) rollout(now time.Time) *Rollout {
 			r.Moved++
 		}
 	}
-	if r.Moved == 0 || r.Back && r.Left() == 0 || !mixed(a.last, r.To) && (now.Sub(a.Fleet.Moved) >= rolloutQuiet || seatcount.In(a.last, manifest.Draining) > 0 || len(a.Fleet.Restarting) > 0 && r.Moved == r.Total) {
+	if r.Moved == 0 || r.Back && r.Left() == 0 || !mixed(a.last, r.To) && (now.Sub(a.Fleet.Moved) >= rolloutQuiet || seatcount.In(a.last, manifest.Draining) > 0 || len(a.Fleet.restartingOnShift()) > 0 && r.Moved == r.Total) {
 		return nil
 	}
 	return r

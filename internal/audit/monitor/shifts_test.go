@@ -78,6 +78,17 @@ func TestSeatsThatWakeOnTheNightsNewReleaseAreNoAlert(t *testing.T) {
 	}
 }
 
+func TestATrialThatHaltsInTheChangeOfShiftIsNoAlert(t *testing.T) {
+	n := startNight(t, 1, true)
+	n.pass(6*time.Hour + 30*time.Minute)
+	n.setSleepers(manifest.SeatEntry{State: manifest.Live, Release: 1})
+	seat := int(n.asleep.Seats()[0])
+	n.wave(seat, seat+1, 1, 3)
+	n.set(seat, seat+1, manifest.Out, 0)
+	n.set(seat, seat+1, manifest.Live, 1)
+	n.wantAlerts(n.once())
+}
+
 func TestANewMonitorExcusesARolloutInAnyPool(t *testing.T) {
 	for first, release := range map[int]uint8{0: 0, 100: 1} {
 		w := newPooledWorld(t)
