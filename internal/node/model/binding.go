@@ -26,6 +26,10 @@ type binding struct {
 func (d *llamaDialect) constraints(r *chat.Request, t *terms) error {
 	expression, err := schema.ExpressionOf(r)
 	b := &binding{grammar: schema.NewGrammar()}
+	if last := r.Messages[len(r.Messages)-1]; last.Role == chat.Assistant {
+		_, begun, _ := strings.Cut(wordsOf(last), "{")
+		b.grammar.Admit(begun)
+	}
 	show := schema.NewGrammar().Shown
 	switch format := r.ResponseFormat; {
 	case err != nil:

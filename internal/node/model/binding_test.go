@@ -254,11 +254,24 @@ func TestTheNodeReadsCallsInEachTemplatesForm(t *testing.T) {
 		keyedCall:  `<tool_call>f<arg_key>dose</arg_key><arg_value>5e-05</arg_value><arg_key>note</arg_key><arg_value> a</arg_value></tool_call>`,
 	} {
 		text := "<think>\nWhy?\n</think>\n\n" + call + "\n" + call
-		s := speakerOf(t, templateWith(template, ""), []string{text})
+		const mention = "I need no <tool_call> for this, and no [TOOL_CALLS] either."
+		s := speakerOf(t, templateWith(template, ""), []string{text, mention})
+		if got, err := s.means(t, strings.Replace(strictTool("{}"), `"f"`, `"fetch"`, 1), mention); err != nil || got.Text() != mention || got.ToolCalls != nil {
+			t.Errorf("beside %s, words came as %+v: %v", call, got, err)
+		}
 		got, err := s.means(t, strictTool(`{"properties":{"dose":{"type":"number"},"note":{"type":"string"}}}`)+`,"tool_choice":"required"`, text)
 		if err != nil || argumentsOf(got) != arguments+arguments || got.Text() != "" || !strings.Contains(got.Thought(), "Why?") {
 			t.Errorf("%s came as %+v: %v", text, got, err)
 		}
+	}
+}
+
+func TestACallThatGivesAnArgumentTwiceFails(t *testing.T) {
+	const text = "<tool_call>\n" + `{"name": "f", "arguments": {"dose":5,"dose":50}}` + "\n</tool_call>"
+	s := speakerOf(t, templateWith(jsonCall, ""), []string{text})
+	got, err := s.means(t, `"tools":[{"type":"function","function":{"name":"f","parameters":{"type":"object","additionalProperties":true}}}]`, text)
+	if !errors.Is(err, problem.Rejected) {
+		t.Errorf("it came as %+v: %v", got, err)
 	}
 }
 

@@ -18,7 +18,7 @@ import (
 // A callForm is how a chat template writes a turn's calls: open, a name, named, the arguments, and then between and the next name, or close.
 type callForm struct {
 	open, named, between, close string
-	// mark is the start of open that tells a call from words. Some templates have none.
+	// mark is the start of open that, with one of the leads, tells a call from words. Some templates have none.
 	mark string
 	// tags is nil if the arguments are one JSON object.
 	tags *schema.Tags
@@ -127,9 +127,25 @@ func (f *callForm) grammar(g *schema.Grammar, tools map[chat.Name]schema.Paramet
 	if !t.oneCall && f.between != "" {
 		more = g.Either(schema.Row(g.Marks(f.between), call)) + "*"
 	}
-	rest := g.Either(schema.Row(g.Marks(f.open[len(f.mark):]), call, more, g.Marks(f.close+" ")))
+	rest := g.Either(schema.Row(g.Marks(f.afterMark()), call, more, g.Marks(f.close+" ")))
 	if f.mark == "" {
 		return schema.Row(g.Space(), rest)
 	}
-	return g.Through(f.mark, rest, !t.mustCall)
+	if t.mustCall {
+		return g.Through(f.mark, schema.Row(g.Space(), rest), false)
+	}
+	return g.Through(f.mark, rest, true, f.leads(tools)...)
+}
+
+func (f *callForm) afterMark() string { return strings.TrimLeft(f.open[len(f.mark):], " \t\r\n") }
+
+// leads returns what can follow the mark in a call. A model that writes anything else there only speaks of the mark.
+func (f *callForm) leads(tools map[chat.Name]schema.Parameters) (leads []string) {
+	if rest := f.afterMark(); rest != "" {
+		return []string{rest[:max(strings.IndexAny(rest+" ", " \t\r\n[{\""), 1)]}
+	}
+	for _, name := range slices.Sorted(maps.Keys(tools)) {
+		leads = append(leads, string(name))
+	}
+	return leads
 }

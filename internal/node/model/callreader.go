@@ -123,13 +123,31 @@ func (c *callReader) words() bool {
 		length = len(c.unread) - overlap(c.unread, c.form.mark)
 	}
 	// White space before a call is the template's.
-	if words := c.take(len(strings.TrimRight(c.unread[:length], " \n"))); words != "" {
-		c.out.Content = &words
+	c.say(c.take(len(strings.TrimRight(c.unread[:length], " \n"))))
+	return found && c.then(c.lead)
+}
+
+// lead tells a call from words that only hold its mark.
+func (c *callReader) lead() bool {
+	space, rest, _ := strings.Cut(c.unread, c.form.mark)
+	rest, undecided := strings.TrimLeft(rest, " \t\r\n"), false
+	for _, lead := range c.form.leads(c.tools) {
+		if c.form.mark == "" || strings.HasPrefix(rest, lead) {
+			c.stage = inCall
+			return c.then(c.expect(c.form.open, c.toolName))
+		}
+		undecided = undecided || strings.HasPrefix(lead, rest)
 	}
-	if found {
-		c.stage = inCall
+	if !undecided {
+		c.say(c.take(len(space) + len(c.form.mark)))
 	}
-	return found && c.then(c.expect(c.form.open, c.toolName))
+	return !undecided && c.then(c.words)
+}
+
+func (c *callReader) say(words string) {
+	if words != "" {
+		c.out.Content = new(c.out.Text() + words)
+	}
 }
 
 func (c *callReader) toolName() bool {

@@ -47,6 +47,8 @@ func TestCallsAreReadAlikeInPiecesOfAnySize(t *testing.T) {
 		{"The sign is <", "stop", "The sign is <|stop"},
 		{"a <c b \n", "length", "a <c b \n|length"},
 		{"Sure.\n" + call + "\n" + `<c> {"name":"ff","arguments":{}} </c>`, "stop", `Sure.|tool_calls|f{"a": "}\"</c>"}|ff{}`},
+		{"Not <c> now, <c></c> or <c>", "stop", "Not <c> now, <c></c> or <c>|stop"},
+		{"With <c>\n" + call, "stop", `With <c>|tool_calls|f{"a": "}\"</c>"}`},
 		{call[:35], "length", `|length|f{"a":`},
 		{call[:35], "stop", ""},
 		{call + "<c>", "stop", ""},

@@ -12,7 +12,7 @@ func TestAnAnswerGoesOnFromItsGivenStart(t *testing.T) {
 	const dose, rest, restOfCall = `{"type":"object","required":["dose"],"properties":{"dose":{"type":"number","maximum":9}}}`, "5}", "5}}\n</tool_call>"
 	reasons := speakerOf(t, templateWith(jsonCall, ""), []string{rest, restOfCall, `{"dose":5}`})
 	for _, s := range []speaker{reasons, speakerOf(t, toolTemplate, reasons.texts)} {
-		for start, want := range map[string]string{`{"dose":`: rest, "```json\n" + `{"dose": `: rest, "Here it is:": `{"dose":5}`} {
+		for start, want := range map[string]string{`{"dose":`: rest, "{  \n\"dose\":": rest, "```json\n" + `{"dose": `: rest, "Here it is:": `{"dose":5}`} {
 			for _, field := range []string{jsonMode, `"json_schema":` + dose} {
 				if got, err := s.meansAfter(t, begunWith(start), field, want); err != nil || got.Text() != want {
 					t.Errorf("under %s, %q went on with %q: %v", field, start, got.Text(), err)

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"larchmere.example/blindlot/internal/node/model/schema"
 	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -69,6 +71,7 @@ var (
 	errNoCall       = problem.New(problem.Rejected, "the model did not call the tool that the request requires")
 	errOtherCall    = problem.New(problem.Rejected, "the model called a tool that the request does not offer")
 	errForcedNumber = problem.New(problem.Rejected, "the model server may have cut a number in the model's call, which has 16 digits or an exponent of 0: ask for such numbers as texts")
+	errRepeatedName = problem.New(problem.Rejected, "the model's call gives an argument twice")
 	errNoMatch      = problem.New(problem.Rejected, "the model's answer does not match the request's grammar, pattern or choices")
 )
 
@@ -124,6 +127,10 @@ func (t *terms) check(said *chat.Output) error {
 		// A call under another name would pass by a strict tool's check, or by the choice of a tool.
 		if (t.mustCall || len(t.validators.Arguments) > 0) && !slices.Contains(t.tools, chat.Name(call.Name)) {
 			return errOtherCall
+		}
+		// Apps' parsers keep one of the two values in silence, and the grammar of a large object cannot rule that out.
+		if t.binding != nil && !jsontext.Value(call.Arguments).IsValid(jsontext.AllowInvalidUTF8(true)) {
+			return errRepeatedName
 		}
 		if t.serverBindsCalls && schema.MayBeForced(call.Arguments) {
 			return errForcedNumber

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"larchmere.example/blindlot/internal/wire/chat"
 )
 
@@ -26,6 +28,10 @@ type Grammar struct {
 	pending []func()
 	// crowded says that the rule that is being written would have llama.cpp follow too many ways at once.
 	crowded bool
+	// remembered is what objects have taken of maxRemembered.
+	remembered int
+	// begun holds the names, in their order, and gaps the white space of a start that the app has written.
+	begun, gaps []string
 }
 
 // NewGrammar returns a grammar with no rules.
@@ -157,7 +163,26 @@ func AnyBut(r rune) string { return spellClass(without(everyCharacter, r, r)) + 
 // Space matches the white space that encoders and models put between tokens. It is bounded, since a model
 // that may not write what it prefers often falls back on white space, and would never stop.
 func (g *Grammar) Space() string {
-	return g.Either(Row(), `" "`, g.Either(`"\r"? "\n"`)+`{1,2} [ \t]{0,128}`)
+	return g.Either(append([]string{Row(), `" "`, g.Either(`"\r"? "\n"`) + `{1,2} [ \t]{0,128}`}, g.gaps...)...)
+}
+
+var (
+	usualSpace = regexp.MustCompile(`^( |(\r?\n){1,2}[ \t]{0,128})$`)
+	// textOrSpace matches a string, with its colon if it is a name, or white space.
+	textOrSpace = regexp.MustCompile(`("(?:[^"\\]|\\.)*"?)(?:([ \t\r\n]*)(:))?|([ \t\r\n]+)`)
+)
+
+// Admit has later rules take the white space and the order of names in a start of JSON that the app has written.
+func (g *Grammar) Admit(start string) {
+	const maxGaps, maxNames = 8, 1024
+	for _, found := range textOrSpace.FindAllStringSubmatch(start, -1) {
+		if space := found[2] + found[4]; space != "" && len(g.gaps) < maxGaps && !usualSpace.MatchString(space) && !slices.Contains(g.gaps, Literal(space)) {
+			g.gaps = append(g.gaps, Literal(space))
+		}
+		if name, err := jsontext.AppendUnquote(nil, found[1]); found[3] != "" && err == nil && len(g.begun) < maxNames && !slices.Contains(g.begun, string(name)) {
+			g.begun = append(g.begun, string(name))
+		}
+	}
 }
 
 // gap matches a place in a template's marks where a model may choose its own white space.
@@ -184,29 +209,52 @@ func (g *Grammar) Marks(text string) string {
 var whiteSpace = regexp.MustCompile(`\s+`)
 
 // Through matches any text up to the end of the first mark in it, and then a piece. If the mark is optional, it also matches a text with none.
-func (g *Grammar) Through(mark, then string, optional bool) string {
-	letters := slices.Compact(slices.Sorted(slices.Values([]rune(mark))))
-	// after matches the rest of a text that ends in the start of the mark.
-	var after func(start string) string
+// If the piece has leads, a mark counts only where one of them comes next, after any white space. Any other is part of the text.
+func (g *Grammar) Through(mark, then string, optional bool, leads ...string) string {
+	// step matches a character and what follows it. Only some letters each have a sequel of their own.
+	step := func(letters string, sequel func(string) string) string {
+		var next []string
+		others := everyCharacter
+		for _, r := range slices.Compact(slices.Sorted(slices.Values([]rune(letters)))) {
+			if others = without(others, r, r); sequel(string(r)) != "" {
+				next = append(next, Row(Literal(string(r)), sequel(string(r))))
+			}
+		}
+		if next = append(next, Row(spellClass(others), sequel("\x00"))); optional {
+			next = append(next, Row())
+		}
+		return strings.Join(next, "|")
+	}
+	key := fmt.Sprintf("%q %s %t", mark, then, optional)
+	// after matches the rest of a text that ends in the start of the mark, and mention that of one which ends in the mark and the start of a lead.
+	var after, mention func(start string) string
 	after = func(start string) string {
 		for !strings.HasPrefix(mark, start) {
 			_, size := utf8.DecodeRuneInString(start)
 			start = start[size:]
 		}
-		if start == mark {
+		switch {
+		case start == mark && leads == nil:
 			return then
+		case start == mark:
+			return Row(`[ \t\r\n]*`, g.Either(then, mention("")))
 		}
-		return g.later(fmt.Sprintf("through %q %q %s %t", start, mark, then, optional), func() string {
-			var next []string
-			others := everyCharacter
-			for _, r := range letters {
-				next, others = append(next, Row(Literal(string(r)), after(start+string(r)))), without(others, r, r)
+		return g.later("through "+key+start, func() string { return step(mark, func(r string) string { return after(start + r) }) }, nil)
+	}
+	mention = func(start string) string {
+		letters, leadsOn := mark+" \t\r\n", false
+		for _, lead := range leads {
+			if rest, begun := strings.CutPrefix(lead, start); begun && rest != "" {
+				letters, leadsOn = letters+string([]rune(rest)[0]), true
 			}
-			if next = append(next, Row(spellClass(others), after(""))); optional {
-				next = append(next, Row())
-			}
-			return strings.Join(next, "|")
-		}, nil)
+		}
+		switch {
+		case slices.Contains(leads, start), start != "" && strings.TrimSpace(start) == "":
+			return "" // the piece has the lead, and the white space was matched before
+		case !leadsOn:
+			return after(start)
+		}
+		return g.later("mention "+key+start, func() string { return step(letters, func(r string) string { return mention(start + r) }) }, nil)
 	}
 	return after("")
 }

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -15,9 +16,41 @@ const (
 	maxEarly = 4
 	// maxMovable bounds the required properties that may come early. Each doubles the states.
 	maxMovable = 4
-	// maxStates bounds the states that are spent on keeping a model from writing an optional property twice.
-	maxStates = 64
+	// To keep a model from writing an optional property twice, any object may have freeStates. Larger ones share
+	// maxRemembered ways from one state to the next, and the outer ones are served first.
+	freeStates, maxRemembered = 64, 6000
 )
+
+// A memory says which of the optional properties that have come an object keeps from coming again.
+type memory uint8
+
+const (
+	remembersNone memory = iota
+	// remembersRun keeps those that have last come one after another, in the schema's order, which is how most models write them.
+	remembersRun
+	remembersAll
+)
+
+// memoryFor returns the best that is left for an object.
+func (g *Grammar) memoryFor(required, optional int) memory {
+	affords := func(states int) bool {
+		if states <= freeStates {
+			return true
+		}
+		if g.remembered+states*optional/2 > maxRemembered {
+			return false
+		}
+		g.remembered += states * optional / 2
+		return true
+	}
+	switch {
+	case optional < 16 && affords((required+1)<<optional):
+		return remembersAll
+	case optional < 64 && affords((required+1)*optional*optional):
+		return remembersRun
+	}
+	return remembersNone
+}
 
 // A notation says how an object's properties are written.
 type notation struct {
@@ -55,13 +88,13 @@ type state struct {
 	places []place
 	begun  bool
 	// seen holds the required properties that came ahead of their turn, and optional ones if the object remembers them. early counts further ones, up to maxEarly.
-	remembers bool
+	remembers memory
 	seen      []string
 	early     int
 }
 
 func (s state) key() string {
-	key := fmt.Appendf(nil, "%t %t %q %d", s.begun, s.remembers, s.seen, s.early)
+	key := fmt.Appendf(nil, "%t %d %q %d", s.begun, s.remembers, s.seen, s.early)
 	for _, p := range s.places {
 		key = fmt.Append(key, " ", p.id, p.written)
 	}
@@ -73,11 +106,17 @@ func (g *Grammar) properties(n *notation, members []*member) string {
 	var s state
 	optional, required := 0, 0
 	for _, m := range members {
+		if g.begun != nil {
+			turn := func(name string) uint { return uint(slices.Index(g.begun, name)) } // one that has not come is last
+			m.required = slices.SortedStableFunc(slices.Values(m.required), func(a, b string) int { return cmp.Compare(turn(a), turn(b)) })
+		}
 		s.places = append(s.places, place{member: m})
 		optional, required = max(optional, len(m.names)-len(m.required)), max(required, len(m.required))
 	}
-	s.remembers = required < maxStates>>optional
-	return g.rest(n, s)
+	return g.once("properties "+n.key+s.key(), func() string {
+		s.remembers = g.memoryFor(required, optional)
+		return g.rest(n, s)
+	})
 }
 
 // rest matches the rest of an object, from a state on.
@@ -121,10 +160,7 @@ func (g *Grammar) nextProperty(n *notation, s state) (pieces []string) {
 		if len(moves) == 0 || !g.spend(4*len(moves)+len(name)/8) {
 			continue
 		}
-		next := s
-		if slices.ContainsFunc(moves, func(m move) bool { return m.ahead || m.optional && s.remembers }) {
-			next.seen = slices.Sorted(slices.Values(append(slices.Clone(s.seen), name)))
-		}
+		next := s.noting(name, moves)
 		start := g.once("name "+n.key+" "+name, func() string { return g.Either(Row(append(spellWord(name, n.class), n.after)...)) })
 		if n.readsTags && isTag(moves) {
 			pieces = append(pieces, Row(start, g.tag(n, next, moves)))
@@ -145,6 +181,25 @@ func (g *Grammar) nextProperty(n *notation, s state) (pieces []string) {
 		pieces = append(pieces, Row(g.Either(byRest.all[i]...), rest))
 	}
 	return pieces
+}
+
+// noting returns s with what it keeps in mind of a property that has come.
+func (s state) noting(name string, moves []move) state {
+	if !slices.ContainsFunc(moves, func(m move) bool { return m.ahead || m.optional && s.remembers != remembersNone }) {
+		return s
+	}
+	s.seen = slices.Clone(s.seen)
+	if m := moves[0]; s.remembers == remembersRun && m.optional {
+		isRequired := func(other string) bool {
+			return slices.ContainsFunc(s.places, func(p place) bool { return slices.Contains(p.required, other) })
+		}
+		optional := slices.DeleteFunc(slices.Clone(m.to.names), isRequired)
+		if at := slices.Index(optional, name); at < 1 || !slices.Contains(s.seen, optional[at-1]) {
+			s.seen = slices.DeleteFunc(s.seen, func(other string) bool { return !isRequired(other) })
+		}
+	}
+	s.seen = slices.Sorted(slices.Values(append(s.seen, name)))
+	return s
 }
 
 // moves returns the moves for each name that a state's members know, and those for any other name.

@@ -138,6 +138,57 @@ func TestARequiredPropertyThatComesEarlyIsNotForcedIntoAnOptionalOne(t *testing.
 	}
 }
 
+func TestAModelCannotGoRoundInOptionalProperties(t *testing.T) {
+	object := func(value string, names ...int) string {
+		var pairs []string
+		for _, name := range names {
+			pairs = append(pairs, fmt.Sprintf(`"%c":%s`, 'a'+name, value))
+		}
+		return "{" + strings.Join(pairs, ",") + "}"
+	}
+	random := rand.New(rand.NewPCG(1, 1))
+	for optional := 1; optional <= 15; optional++ {
+		shuffled := random.Perm(optional)
+		inOrder := slices.Sorted(slices.Values(shuffled))
+		m := bound(t, `{"required":["y","z"],"additionalProperties":false,"properties":`+object("{}", slices.Concat([]int{24, 25}, inOrder)...)+`}`)
+		matches := func(names ...[]int) bool {
+			return m.matches(object("1", slices.Concat([]int{24, 25}, slices.Concat(names...))...))
+		}
+		if !matches(inOrder) || !matches(shuffled) {
+			t.Errorf("of %d optional properties, an order is forbidden", optional)
+		}
+		for i := range optional {
+			if matches(inOrder, inOrder[i:i+1]) || matches(shuffled[:i+1], shuffled[i:i+1]) || optional <= 8 && matches(shuffled, shuffled[i:i+1]) {
+				t.Errorf("of %d optional properties, one may come twice", optional)
+			}
+		}
+	}
+}
+
+func TestAStartThatTheAppWroteIsAdmittedInItsOwnOrderAndSpacing(t *testing.T) {
+	for _, start := range []string{`{"unit": "mg", "drug": "x", "dose":`, `{"drug": "x",  "unit"	: "mg", "dose":`, "{\"drug\": \"\\\"dose\\\": \", \n \"unit\": 1, \"dose\":"} {
+		g := NewGrammar()
+		g.Admit(start)
+		m := machineOf(t, g.Root(g.Value(chat.Schema(`{"required":["drug","unit","dose"],"properties":{"drug":{},"unit":{},"dose":{"type":"integer"}}}`))))
+		if !m.matches(start+"5}") || m.matches(start+`"5"}`) {
+			t.Errorf("%q cannot go on, or is no longer bound", start)
+		}
+	}
+}
+
+func TestAMarkBindsAModelOnlyWithALead(t *testing.T) {
+	g := NewGrammar()
+	m := machineOf(t, g.Root(g.Through("<c>", Literal("<f=a>"), true, "<f=")))
+	for text, want := range map[string]bool{
+		"a <c> b": true, "<c></c>": true, "<c>": true, "<c> <f": true, "<c><c>\n  <f=a>": true, "<c> or <c><f=a>": true,
+		"<c><f=b>": false, "<c>\n\n\n<f=a> b": false, "<c><c><f=": false, "<c><f<c><f=b>": false,
+	} {
+		if m.matches(text) != want {
+			t.Errorf("%q is allowed: %t", text, !want)
+		}
+	}
+}
+
 func TestATemplateThatShowsNoNotesStillShowsWhatIsRequired(t *testing.T) {
 	if got := NewGrammar().Unbound(chat.Schema(`{"required":["b"],"properties":{"a":{},"b":{}}}`), false); !strings.Contains(string(got), `"required":["b"]`) {
 		t.Errorf("got %s", got)

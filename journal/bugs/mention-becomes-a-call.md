@@ -1,0 +1,11 @@
+# A model that only mentioned its mark for calls was forced to call a tool
+
+**Found by** an independent test, by a model.
+
+**How it showed.** A trained model was asked to repeat "The tag <tool_call> is not needed here." The app got "The tag" and a finished call of `cancel_prescription`. `dd575e06` gave the sentence.
+
+**Cause.** The node's own grammar, and its reader of calls, took the bare mark for the start of a call, and allowed nothing else after it.
+
+**Fix.** The mark counts only if the next part of the template's form follows: a brace, a tag, or a tool's name. Anything else leaves it in the words. Where the request demands a call, the bare mark still begins one.
+
+**Tests.** `TestAMarkBindsAModelOnlyWithALead`, `TestCallsAreReadAlikeInPiecesOfAnySize`, and `TestTheNodeReadsCallsInEachTemplatesForm` on real llama.cpp.
