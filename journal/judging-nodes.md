@@ -106,3 +106,16 @@ Eight questions at 3 s a token took a sound seat with eight slots out of the dra
 "Made any progress" would not do as the sign of crawling: a server that wakes from a pause does that too, and must lose no answer. So an answer must have had three late tokens.
 At first the node ended one more answer for each late test. A server that took 18 s to begin any request so lost three of three answers, with five slots free. A freed slot now counts as vacant until another question is sent.
 Questions that slow the test itself still take the seat out. Only ending all of them could tell that from a sick server.
+
+### Without ending an answer
+
+Ending a sound user's answer was itself a bug, and [is gone](bugs/test-ends-an-answer.md).
+
+| Option | Verdict |
+|---|---|
+| Always keep a slot | Half of a server with two |
+| Have the platform add a slot | More memory than the measured arguments ask for, which could end a running release when its platform is upgraded |
+| Excuse a test that waits behind answers that were slow from their start | A server that falls sick while idle, and is then filled, keeps its seat |
+| **Give the last slot away only while some open answer keeps the rate** | Costs a sound server one token's wait, in a burst |
+
+Answers that fill every slot at the rate, and then all slow down, look exactly like a server that has slowed down. They take the seat out until one ends, and none is broken.

@@ -26,7 +26,7 @@ A list of forbidden options was not tried: llama.cpp has several hundred, each w
 | `--context-shift`, `--keep` | They drop a part of the prompt |
 | `--cache-reuse`, `--slot-save-path`, vLLM's `--kv-transfer-config` and offloading | More caches |
 | Speculative decoding | llama.cpp has kinds that keep n-grams. We have not read which are shared, so draft models are out too |
-| `--kv-unified` | One question can take the others' room. It is llama.cpp's default without `--parallel`, which we do not require, since that costs only availability |
+| `--kv-unified` | One question can take the others' room. It is llama.cpp's default without `--parallel`, so the platform [then gives it one slot](bugs/shared-context-fails-sound-chats.md) |
 | `--config`, `--models-preset`, `LLAMA_ARG_*`, no `--model` | Options from elsewhere |
 | `--trust-remote-code`, plugins, `LD_PRELOAD`, `--tokenizer-mode` | Other code, or a tokenizer that is not the one in the files |
 

@@ -27,8 +27,11 @@ type balancer struct {
 	homes, formerHomes map[uint64]int
 }
 
+// slotsEach returns one server's share of the node's slots.
+func slotsEach(servers, slots int) int { return (slots + servers - 1) / servers }
+
 func newBalancer(servers, slots int) *balancer {
-	each := (slots + servers - 1) / servers
+	each := slotsEach(servers, slots)
 	return &balancer{slots: each, queue: each / 16, open: make([]int, servers), homes: map[uint64]int{}}
 }
 

@@ -23,6 +23,7 @@ var (
 // so one that fails before its first token is tried again after a test.
 func (e *Engine) run(ctx context.Context, j *job) error {
 	j.began = time.Now()
+	brief := shape{medium: j.shape.medium}
 	for again := false; ; again = true {
 		if e.tester.holdsBack() {
 			return errFailed
@@ -34,16 +35,19 @@ func (e *Engine) run(ctx context.Context, j *job) error {
 		case ctx.Err() != nil, !isFault && !isRefusal:
 			return err
 		case fault == faultStalled && j.constrained:
-			e.tester.request(j.shape.medium)
+			e.tester.request(brief)
 			return errHung
 		// llama.cpp reports an error when it cannot parse what a schema made its model write, and may do so on any node.
-		case j.firstToken > 0 && (fault != faultError || !j.constrained), fault == faultStalled, fault == faultUnreachable:
-			e.tester.request(j.shape.medium)
+		case j.firstToken > 0 && (fault != faultError || !j.constrained), fault == faultUnreachable:
+			e.tester.request(brief)
+			return problem.New(problem.EngineFailed, "%v", err)
+		case fault == faultStalled:
+			e.tester.request(j.shape)
 			return problem.New(problem.EngineFailed, "%v", err)
 		case again && isFault && j.firstToken == 0:
 			return e.judgeRepeated(ctx, j)
 		case e.tester.test(ctx, j.shape.medium) != nil:
-			e.tester.request(j.shape.medium)
+			e.tester.request(brief)
 			return errFailed
 		case isRefusal && e.tester.inDoubt():
 			return errFailed
@@ -57,13 +61,15 @@ func (e *Engine) run(ctx context.Context, j *job) error {
 
 // try puts a job to the server once. If the server crashes under it, try returns the job's final error.
 func (e *Engine) try(ctx context.Context, j *job) error {
-	e.intake.enter(j)
-	trying, leave := e.tester.jobs.enter(ctx, j)
-	err := j.try(trying)
-	if err != nil && ctx.Err() == nil && trying.Err() != nil {
-		err = context.Cause(trying)
+	if j.shape.medium != vectorMedium { // which takes no slot for long
+		var err error
+		if j.place, err = e.spare.enter(ctx, e.server.stall, e.tester.holdsBack); err != nil {
+			return err
+		}
+		defer e.spare.leave(j.place)
 	}
-	leave()
+	e.intake.enter(j)
+	err := j.try(ctx)
 	j.endedAt = time.Now()
 	crashed := errors.Is(err, faultBrokeOff) && ctx.Err() == nil && e.crashed(ctx, j.sentAt)
 	switch suspected := e.intake.leave(j, crashed); {
@@ -84,7 +90,7 @@ func (e *Engine) judgeRepeated(ctx context.Context, j *job) error {
 	case errors.Is(err, problem.Rejected):
 		return errUnclear
 	case err != nil || e.tester.inDoubt():
-		e.tester.request(j.shape.medium)
+		e.tester.request(j.shape)
 		return errFailed
 	default:
 		return errCannot

@@ -67,12 +67,15 @@ func TestASickServerBlamesNoQuestion(t *testing.T) {
 			}
 			return *r.MaxTokens > 1
 		}, true},
+		"500 to a prompt that it could read": {strings.Repeat("q", 3000), func(w http.ResponseWriter, _ *chat.Request, body string) bool {
+			return statusIf(w, 500, len(body) > 2000)
+		}, true},
 		// A user could choose these sizes, so they evict nobody.
 		"500 to a long answer": {"q", func(w http.ResponseWriter, r *chat.Request, _ string) bool {
 			return statusIf(w, 500, *r.MaxTokens > 60)
 		}, false},
-		"500 to a long prompt": {strings.Repeat("q", 3000), func(w http.ResponseWriter, _ *chat.Request, body string) bool {
-			return statusIf(w, 500, len(body) > 2000)
+		"500 to its longest prompt yet": {strings.Repeat("q", 30_000), func(w http.ResponseWriter, _ *chat.Request, body string) bool {
+			return statusIf(w, 500, len(body) > 20_000)
 		}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -84,6 +87,28 @@ func TestASickServerBlamesNoQuestion(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAServerThatNoLongerReadsLongPromptsIsGivenUpAndDoesNotStart(t *testing.T) {
+	simulate(t, func(t *testing.T, s *standIn) {
+		long := chatOf(strings.Repeat("rash ", 20_000), `"n":1`)
+		s.says(counted(20_000, 0))
+		if _, err := put(t, s.Engine, chat.Path, long); err != nil {
+			t.Fatal(err)
+		}
+		var limit atomic.Int64
+		limit.Store(50_000)
+		s.failsIf(func(w http.ResponseWriter, _ *chat.Request, body string) bool {
+			return statusIf(w, 500, int64(len(body)) > limit.Load() || !strings.Contains(body, "messages"))
+		})
+		if !s.askSteadily(t, long) {
+			t.Error("the node kept its server")
+		}
+		limit.Store(5000)
+		if _, err := connect(t.Context(), &launch.Model{}, 0, s.dial); !errors.Is(err, faultError) {
+			t.Errorf("the next node got %v", err)
+		}
+	})
 }
 
 // failsByHalves makes a stand-in fail its first requests, and then half of all at random.
@@ -155,7 +180,7 @@ func TestAServerThatStillChatsButNoLongerEmbedsIsGivenUp(t *testing.T) {
 				io.WriteString(w, `{"data":[{"embedding":[1]}]}`)
 			}
 		}
-		e, err := connect(t.Context(), &launch.Model{}, s.dial)
+		e, err := connect(t.Context(), &launch.Model{}, 0, s.dial)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -203,7 +228,7 @@ func TestAChatIsRejectedOnlyByAServerThatStillOnlyEmbeds(t *testing.T) {
 				io.WriteString(w, word("a")+ended("stop"))
 			}
 		}
-		e, err := connect(t.Context(), &launch.Model{}, s.dial)
+		e, err := connect(t.Context(), &launch.Model{}, 0, s.dial)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -126,7 +126,7 @@ func (e *Engine) startCache(ctx context.Context, config *launch.Model, checked b
 		}
 	// A text to embed goes to a slot of llama.cpp's choice and stays there, where that slot's chat could test guesses against it.
 	case e.dialect.llama != nil && !config.Cache.Off && !e.tester.serves[vectorMedium] && !embeds(config.Args):
-		if e.slots, err = newSlotTable(ctx, &e.server, config); err != nil {
+		if e.slots, err = newSlotTable(ctx, &e.server, config, e.spare.slots); err != nil {
 			return err
 		}
 		if err = e.checkCache(ctx); errors.Is(err, errCached) || errors.Is(err, errUnproven) {
@@ -144,10 +144,10 @@ func (e *Engine) startCache(ctx context.Context, config *launch.Model, checked b
 // checkCache plays two chats with the same words. It returns errCached if one meets the other's, and errUnproven if no chat meets even its own.
 func (e *Engine) checkCache(ctx context.Context) error {
 	var err error
-	ask := func(owner salt, words int) (usage chat.Usage) {
+	ask := func(owner salt, words int, later ...chat.Message) (usage chat.Usage) {
 		if err == nil {
 			r := oneToken(chat.Message{Role: chat.User, Content: &chat.Content{Text: "This is a test of the cache." + strings.Repeat(" a", words)}})
-			r.Model = e.name("")
+			r.Model, r.Messages = e.name(""), append(r.Messages, later...)
 			err = e.complete(ctx, owner, r, func(event *chat.Completion) error {
 				if event.Usage != nil {
 					usage = *event.Usage
@@ -164,12 +164,13 @@ func (e *Engine) checkCache(ctx context.Context) error {
 		// The second chat has an entry of its own by the time that it repeats the first one's words.
 		foreign := reused(first, words)
 		short := ask(second, 0)
-		own := reused(first, words)
+		// A recurrent model goes on only from all that it has read, so this is a later turn.
+		own := ask(first, words, chat.Message{Role: chat.Assistant, Content: &chat.Content{Text: "a"}}, chat.Message{Role: chat.User, Content: &chat.Content{Text: "a"}})
 		foreign += short.PromptDetails.CachedTokens + max(reused(second, words)-short.PromptTokens, 0) + reused(salt{}, words)
 		switch {
 		case foreign > 0:
 			return errCached
-		case err == nil && own > short.PromptTokens:
+		case err == nil && own.PromptDetails.CachedTokens > short.PromptTokens:
 			return nil
 		}
 	}

@@ -30,7 +30,7 @@ func (v *saltedServer) connect(t *testing.T, cache launch.Cache) (*Engine, error
 	s.owner, s.answer, v.prompts = "vllm", v.serve, map[string][]string{}
 	s.sick.Store(true)
 	config.Args[slices.Index(config.Args, "--no-enable-prefix-caching")], config.Cache = "--enable-prompt-tokens-details", cache
-	return connect(t.Context(), config, s.dial)
+	return connect(t.Context(), config, 0, s.dial)
 }
 
 func (v *saltedServer) serve(w http.ResponseWriter, r *http.Request, body string) {

@@ -1,7 +1,9 @@
 package model
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
@@ -32,18 +34,21 @@ type cacheGuard struct {
 	last uint64
 }
 
+var errRecurrentEmbeds = errors.New("llama.cpp aborts when a model with a recurrent state embeds one text twice: " +
+	"remove --embeddings, or give it --pooling mean, or --swa-full if the model only has a sliding window")
+
 // guardLlama returns the guard that a llama.cpp with these arguments needs.
-func guardLlama(ctx context.Context, s *server, args []string) (*cacheGuard, error) {
+func guardLlama(ctx context.Context, s *server, args []string, slots int) (*cacheGuard, error) {
 	if poolsWholeText(args) {
 		return nil, nil
 	}
-	_, err := s.embed(ctx, &chat.Embeddings{Input: chat.Inputs{testQuestion}})
-	if declined(err) && !embeds(args) {
-		return nil, nil // it does not embed
+	if !embeds(args) {
+		if _, err := s.embed(ctx, &chat.Embeddings{Input: chat.Inputs{testQuestion}}); declined(err) {
+			return nil, nil // it does not embed
+		}
 	}
-	slots, err := s.countSlots(ctx)
-	if err != nil {
-		return nil, err
+	if rewinds, err := s.rewinds(ctx); !rewinds {
+		return nil, cmp.Or(err, errRecurrentEmbeds)
 	}
 	g := &cacheGuard{server: s, serverSlots: slots, turn: make(chan struct{}, 1)}
 	if err := g.overwrite(ctx); declined(err) {

@@ -75,7 +75,7 @@ func TestANodeDoesNotStartOnAServerThatItCannotCheck(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			s := newStandIn(t)
 			s.servesAs(c.owner, c.count)
-			if _, err := connect(t.Context(), vLLMWith(t, c.tokenizer), s.dial); err == nil || !strings.Contains(err.Error(), c.want) {
+			if _, err := connect(t.Context(), vLLMWith(t, c.tokenizer), 0, s.dial); err == nil || !strings.Contains(err.Error(), c.want) {
 				t.Errorf("%s: %v", name, err)
 			}
 		})
@@ -83,7 +83,7 @@ func TestANodeDoesNotStartOnAServerThatItCannotCheck(t *testing.T) {
 }
 
 func TestOnlyADevelopmentFleetsNodeTakesAStandIn(t *testing.T) {
-	if _, err := Connect(t.Context(), launch.Boot{}, &launch.Model{Args: []string{"stand-in.py"}}); err == nil || !strings.Contains(err.Error(), `remove "stand-in.py"`) {
+	if _, err := Connect(t.Context(), launch.Boot{}, &launch.Model{Args: []string{"stand-in.py"}}, 0); err == nil || !strings.Contains(err.Error(), `remove "stand-in.py"`) {
 		t.Error(err)
 	}
 }
@@ -93,7 +93,7 @@ func TestVLLMGetsEveryMessageAndNoControlToken(t *testing.T) {
 		s := newStandIn(t)
 		last := s.servesAs("vllm", exactly)
 		tokenizer := strings.Replace(oddTokenizer, "{", `{"eos_token":"</s>","additional_special_tokens":["[INST]"],`, 1)
-		e, err := connect(t.Context(), vLLMWith(t, tokenizer), s.dial)
+		e, err := connect(t.Context(), vLLMWith(t, tokenizer), 0, s.dial)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -30,6 +30,15 @@ func llama(t *testing.T, args ...string) *Engine {
 
 // llamaWith also returns the server's working folder.
 func llamaWith(t *testing.T, cache launch.Cache, args ...string) (_ *Engine, home string) {
+	e, home, err := startLlama(t, cache, args...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	go e.Watch(t.Context())
+	return e, home
+}
+
+func startLlama(t *testing.T, cache launch.Cache, args ...string) (_ *Engine, home string, _ error) {
 	socket := filepath.Join(t.TempDir(), "s.sock")
 	args = append(args, "--host", "{socket}", "--cache-ram", "0", "--slot-prompt-similarity", "0", "--parallel", "2", "--ctx-size", "8192", "--threads", "1", "--n-predict", "64")
 	config := &launch.Model{Args: args, Files: []launch.File{{Path: "/"}}, Cache: cache}
@@ -44,18 +53,14 @@ func llamaWith(t *testing.T, cache launch.Cache, args ...string) (_ *Engine, hom
 		cancel()
 	}()
 	t.Cleanup(func() { server.Process.Kill() })
-	e, err := Connect(ctx, launch.Boot{ModelSocket: socket}, config)
-	if err != nil {
-		t.Fatal(err)
-	}
-	go e.Watch(t.Context())
-	return e, server.Dir
+	e, err := Connect(ctx, launch.Boot{ModelSocket: socket}, config, 0)
+	return e, server.Dir, err
 }
 
 // asVLLM puts an engine before the same server, and has it take that for vLLM.
 func asVLLM(t *testing.T, known *Engine) *Engine {
 	dial := known.server.transport.DialContext
-	e, err := connect(t.Context(), vLLMWith(t, `{"added_tokens":[{"content":"</s>","special":true}]}`), func(ctx context.Context, network, address string) (net.Conn, error) {
+	e, err := connect(t.Context(), vLLMWith(t, `{"added_tokens":[{"content":"</s>","special":true}]}`), 0, func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := dial(ctx, network, address)
 		return renamedConn{conn}, err
 	})

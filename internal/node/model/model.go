@@ -33,6 +33,7 @@ type Engine struct {
 	dialect   dialect
 	easels    easels
 	guard     *cacheGuard
+	spare     spareSlot
 	tester    tester
 	tally     tally
 	intake    intake
@@ -46,11 +47,11 @@ type Engine struct {
 //
 // Only a development fleet's node takes a configuration that fails its check. The platform says which fleet this is, by a file that the operator
 // could edit. That gains the operator nothing unseen: the configuration is measured, and one that passes is held to every check in any fleet.
-func Connect(ctx context.Context, boot launch.Boot, config *launch.Model) (*Engine, error) {
+func Connect(ctx context.Context, boot launch.Boot, config *launch.Model, slots int) (*Engine, error) {
 	if _, err := config.Check(); err != nil && !boot.Development {
 		return nil, err
 	}
-	return connect(ctx, config, dialer(boot.ModelSocket))
+	return connect(ctx, config, slots, dialer(boot.ModelSocket))
 }
 
 type dialFunc func(ctx context.Context, network, address string) (net.Conn, error)
@@ -61,8 +62,9 @@ func dialer(socket string) dialFunc {
 	}
 }
 
-func connect(ctx context.Context, config *launch.Model, dial dialFunc) (*Engine, error) {
-	e := &Engine{maxTokens: config.TokenLimit(), easels: newEasels()}
+// connect takes the server to have as many slots as the node has for it, unless the server says otherwise.
+func connect(ctx context.Context, config *launch.Model, slots int, dial dialFunc) (*Engine, error) {
+	e := &Engine{maxTokens: config.TokenLimit(), easels: newEasels(), spare: spareSlot{slots: slots, tokenTime: config.Test.TokenTime()}}
 	e.server.stall = config.StallTime()
 	e.server.transport = &http.Transport{
 		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
@@ -100,7 +102,10 @@ func connect(ctx context.Context, config *launch.Model, dial dialFunc) (*Engine,
 		if format := config.Option("--reasoning-format"); format == "none" || format == "deepseek-legacy" {
 			d.partsThoughts = false // the release wants the marks in the text
 		}
-		if e.guard, err = guardLlama(ctx, &e.server, config.Args); err != nil {
+		if e.spare.slots, err = e.server.countSlots(ctx); err != nil {
+			return nil, fmt.Errorf("the model server lists its models, but %w", err)
+		}
+		if e.guard, err = guardLlama(ctx, &e.server, config.Args, e.spare.slots); err != nil {
 			return nil, fmt.Errorf("keeping the model server from reusing prompts: %w", err)
 		}
 	}
@@ -122,7 +127,6 @@ func (e *Engine) name(asked chat.Name) chat.Name {
 func (e *Engine) Watch(ctx context.Context) error {
 	watching, stop := context.WithCancel(ctx)
 	defer stop()
-	go e.tester.preempt(watching)
 	if e.slots != nil {
 		go e.slots.tidy(watching)
 	}
@@ -179,6 +183,8 @@ type job struct {
 	// constrained says that a grammar picks the answer's tokens, which is where servers hang.
 	constrained bool
 	shape       shape
+	// place is a chat's claim to a slot, for its latest try.
+	place *place
 
 	// number is the place of the latest try among all that have gone to the server, from 1.
 	number uint64
@@ -195,6 +201,5 @@ func (e *Engine) progressed(j *job) {
 	if j.firstToken == 0 {
 		j.firstToken = max(time.Since(j.began), 1)
 		e.intake.decoded(j)
-		e.tester.jobs.begin(j)
 	}
 }

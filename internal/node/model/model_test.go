@@ -135,7 +135,7 @@ func simulate(t *testing.T, test func(*testing.T, *standIn)) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newStandIn(t)
 		var err error
-		if s.Engine, err = connect(t.Context(), &launch.Model{Args: []string{"--n-predict", "64"}}, s.dial); err != nil {
+		if s.Engine, err = connect(t.Context(), &launch.Model{Args: []string{"--n-predict", "64"}}, 0, s.dial); err != nil {
 			t.Fatal(err)
 		}
 		go func() { s.died <- s.Watch(t.Context()) }()
@@ -318,7 +318,7 @@ func TestAServerThatAnswersNothingIsFoundOut(t *testing.T) {
 				if err := <-s.died; time.Since(start) > 4*time.Minute || s.Health().FailedTests == 0 {
 					t.Errorf("%s: after %v: %v", name, time.Since(start), err)
 				}
-				if _, err := connect(t.Context(), &launch.Model{}, s.dial); err == nil {
+				if _, err := connect(t.Context(), &launch.Model{}, 0, s.dial); err == nil {
 					t.Errorf("%s: a node starts in front of it", name)
 				}
 			})
@@ -334,7 +334,7 @@ func TestANodeDoesNotStartOnAServerThatCachesPrompts(t *testing.T) {
 			fmt.Fprintf(w, word("a")+ended("length")+`data: {"usage":{"prompt_tokens_details":{"cached_tokens":%d}}}`+"\n\n"+done, cached)
 			cached = 16
 		}
-		if _, err := connect(t.Context(), &launch.Model{}, s.dial); !errors.Is(err, errCached) {
+		if _, err := connect(t.Context(), &launch.Model{}, 0, s.dial); !errors.Is(err, errCached) {
 			t.Error(err)
 		}
 	})

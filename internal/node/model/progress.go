@@ -32,21 +32,13 @@ type progress struct {
 	keptRate instant
 	// worked is that, or when the server last read part of a prompt or gave a whole response.
 	worked instant
-	// crawled is when an answer last had a late token, if that made crawlTokens of them since it kept the rate.
-	crawled instant
 }
 
 // A stretch is the latest tokens of one answer.
 type stretch struct {
 	began  time.Time
 	tokens int
-	// last is when the answer's latest token came. late counts those that took over tokenTime, since the answer last kept the rate.
-	last time.Time
-	late int
 }
-
-// crawlTokens tells an answer that crawls from one whose server was paused, which makes only one token late.
-const crawlTokens = 3
 
 // stretchTime is how long a stretch lasts at the least rate.
 const stretchTime = 2 * time.Second
@@ -61,22 +53,15 @@ func (p *progress) note(s *stretch, event *chat.Completion) {
 	}
 	now := time.Now()
 	if s.began.IsZero() {
-		s.began, s.last = now, now
+		s.began = now
 		return
 	}
-	if now.Sub(s.last) > p.tokenTime {
-		if s.late++; s.late >= crawlTokens {
-			p.crawled.mark()
-		}
-	}
-	s.last = now
 	s.tokens++
 	allowed := time.Duration(s.tokens) * p.tokenTime
 	if allowed < stretchTime {
 		return
 	}
 	if now.Sub(s.began) <= allowed {
-		s.late = 0
 		p.keptRate.mark()
 		p.worked.mark()
 	}

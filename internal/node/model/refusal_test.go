@@ -141,7 +141,7 @@ func TestVLLMAnswersWhateverFitsInItsContext(t *testing.T) {
 		s.http.Handler = strictServer{}
 		go s.http.Serve(s)
 		defer s.http.Close()
-		e, err := connect(t.Context(), &launch.Model{}, s.dial)
+		e, err := connect(t.Context(), &launch.Model{}, 0, s.dial)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -34,13 +34,13 @@ func Start(ctx context.Context, boot launch.Boot, config node.Config) (node.Engi
 	case count > 0 && len(boot.ModelSockets) != count:
 		return nil, errors.New(`this platform does not launch "model.replicas": upgrade it`)
 	case count <= 1:
-		return Connect(ctx, boot, model)
+		return Connect(ctx, boot, model, config.Slots)
 	}
 	if _, err := model.Check(); err != nil && !boot.Development {
 		return nil, err
 	}
 	return connectReplicas(ctx, boot.ModelSockets, boot.Late, config.Slots, func(i int) (*Engine, error) {
-		return connect(ctx, model, dialer(boot.ModelSockets[i]))
+		return connect(ctx, model, slotsEach(len(model.Replicas), config.Slots), dialer(boot.ModelSockets[i]))
 	})
 }
 
@@ -127,7 +127,7 @@ func (r *replica) watch(ctx context.Context) error {
 	if err := r.engine.Load().Watch(ctx); ctx.Err() == nil {
 		return err
 	}
-	r.engine.Load().tester.request(textMedium) // for the server that may come back in its place
+	r.engine.Load().tester.request(shape{}) // for the server that may come back in its place
 	return nil
 }
 

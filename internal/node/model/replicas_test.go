@@ -50,7 +50,7 @@ func (s *largeSeat) launch(i int) *standIn {
 
 func (s *largeSeat) start() (err error) {
 	s.replicas, err = connectReplicas(s.t.Context(), make([]string, len(s.servers)), s.late, 24, func(i int) (*Engine, error) {
-		return connect(s.t.Context(), &launch.Model{}, func(ctx context.Context, network, address string) (net.Conn, error) {
+		return connect(s.t.Context(), &launch.Model{}, 0, func(ctx context.Context, network, address string) (net.Conn, error) {
 			return s.servers[i].Load().dial(ctx, network, address)
 		})
 	})

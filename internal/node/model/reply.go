@@ -149,6 +149,7 @@ func (e *Engine) completionJob(ctx context.Context, q *node.Question, r *chat.Re
 		err := e.complete(ctx, owner, *r, func(event *chat.Completion) error {
 			if hasTokens(event) {
 				e.progressed(j)
+				e.spare.noteToken(j.place)
 			}
 			thoughts.rewrite(event)
 			if err := calls.rewrite(event); err != nil {
@@ -156,6 +157,9 @@ func (e *Engine) completionJob(ctx context.Context, q *node.Question, r *chat.Re
 			}
 			return end.take(event, out)
 		})
+		if err == nil && end.usage != nil {
+			e.tester.noteRead(min(j.shape.text, end.usage.PromptTokens*len(padding)))
+		}
 		if err == nil {
 			err = end.judge()
 		}

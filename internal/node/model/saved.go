@@ -24,8 +24,8 @@ type savedChats struct {
 	limit int64
 	// checkpoints says that the server's arguments let it keep any.
 	checkpoints bool
-	// hasPublic says that publicFile holds the public prefix.
-	hasPublic atomic.Bool
+	// public is set while publicFile holds the public prefix.
+	public atomic.Pointer[contents]
 	// swaps has an item for each that is running.
 	swaps chan struct{}
 
@@ -83,17 +83,17 @@ func (c *savedChats) swap(ctx context.Context, slot int, former tenancy, cleared
 	if !errors.Is(err, faultStalled) {
 		err = c.erase(ctx, slot, c.claimSurplus())
 	}
-	switch {
+	switch prefix := c.public.Load(); {
 	case errors.Is(err, faultStalled):
 	case own != nil:
 		if err = c.restore(ctx, slot, cleared, own.name); err == nil {
 			restored = new(own.contents)
 		}
-	case next.isChat() && public && c.hasPublic.Load():
+	case next.isChat() && public && prefix != nil:
 		if err = c.restore(ctx, slot, cleared, publicFile); err == nil {
-			restored = new(contents)
+			restored = prefix
 		}
-		c.hasPublic.Store(err == nil)
+		c.public.Store(restored)
 	}
 	if own != nil {
 		c.release(own, contents{size: own.size}, err) // so the next save takes its place
@@ -268,9 +268,11 @@ func (c *savedChats) restore(ctx context.Context, slot int, cleared bool, file s
 
 const publicFile = "public"
 
-func (c *savedChats) savePublic(ctx context.Context, slot int) error {
+func (c *savedChats) savePublic(ctx context.Context, slot int, held extent) error {
 	_, err := c.act(ctx, slot, "save", publicFile)
-	c.hasPublic.Store(err == nil)
+	if err == nil {
+		c.public.Store(&contents{tenancy: tenancy{extent: held}})
+	}
 	return err
 }
 

@@ -26,8 +26,10 @@ type slotTable struct {
 	saved *savedChats
 	// taken has an item for each slot in use, so that requests wait for one in their order of arrival.
 	taken chan struct{}
-	// These count the tests that found every slot in use, and so left the choice to the server. One is settled once it has a slot, or has ended.
-	straysBegun, straysSettled atomic.Uint64
+	// rewinds says that any prompt may reuse a slot, whatever its extent.
+	rewinds bool
+	// delivering counts the requests that wait for their phones to read.
+	delivering atomic.Int64
 	// turns counts the requests that have had a slot.
 	turns atomic.Uint64
 
@@ -41,9 +43,8 @@ type slot struct {
 	inUse bool
 	// tenancy says whose words the slot holds. If it names no chat they may be anybody's.
 	tenancy
-	// cleared says that it has had no request since its checkpoints were dropped, and strays is what straysSettled was before that.
+	// cleared says that it has had no request since its checkpoints were dropped.
 	cleared bool
-	strays  uint64
 }
 
 // A tenancy is a chat, and the end of its last turn.
@@ -51,18 +52,19 @@ type tenancy struct {
 	owner  salt
 	usedAt time.Time
 	turn   uint64 // by the table's count
+	extent extent // unless the server rewinds
 }
 
 func (t tenancy) current(idle time.Duration) bool {
 	return t.owner.isChat() && time.Since(t.usedAt) < idle
 }
 
-func newSlotTable(ctx context.Context, s *server, config *launch.Model) (*slotTable, error) {
-	count, err := s.countSlots(ctx)
+func newSlotTable(ctx context.Context, s *server, config *launch.Model, count int) (*slotTable, error) {
+	rewinds, err := s.rewinds(ctx)
 	if err != nil {
 		return nil, err
 	}
-	t := &slotTable{server: s, idle: config.Cache.IdleTime(), prefix: config.Cache.PublicPrefix, taken: make(chan struct{}, count)}
+	t := &slotTable{server: s, rewinds: rewinds, idle: config.Cache.IdleTime(), prefix: config.Cache.PublicPrefix, taken: make(chan struct{}, count)}
 	for id := range count {
 		t.slots = append(t.slots, &slot{id: id})
 	}
@@ -71,30 +73,51 @@ func newSlotTable(ctx context.Context, s *server, config *launch.Model) (*slotTa
 }
 
 // complete is server.complete for a turn of the given chat, or of none.
-func (t *slotTable) complete(ctx context.Context, owner salt, r chat.Request, each func(*chat.Completion) error) error {
+func (t *slotTable) complete(ctx context.Context, owner salt, r chat.Request, each func(*chat.Completion) error) (err error) {
+	next := tenancy{owner: owner}
+	if owner.isChat() && !t.rewinds {
+		if next.extent, err = t.server.extentOf(ctx, &r); err != nil {
+			return err
+		}
+	}
 	s, err := t.await(ctx, owner)
 	if err != nil {
 		return err
 	}
-	return t.completeIn(ctx, t.server, s, owner, r, each)
+	return t.completeIn(ctx, t.server, s, next, r, func(event *chat.Completion) error {
+		t.delivering.Add(1)
+		defer t.delivering.Add(-1)
+		return each(event)
+	})
 }
 
-// test is server.complete for the node's own question. That does not wait for the table, where a phone that reads slowly can hold a slot
-// that the server has done with. Its words are public, so it may overwrite any slot.
+// test is server.complete for the node's own question. It waits its turn for as long as the server works, so that the chat whose slot it takes is saved.
 func (t *slotTable) test(ctx context.Context, via *server, r chat.Request, each func(*chat.Completion) error) error {
-	select {
-	case t.taken <- struct{}{}:
-		return t.completeIn(ctx, via, t.choose(salt{}), salt{}, r, each)
-	default:
-		t.straysBegun.Add(1)
-		// From its first event it has a slot, and whatever clears that slot waits for it.
-		settle := sync.OnceFunc(func() { t.straysSettled.Add(1) })
-		defer settle()
-		return via.completeAndStay(ctx, unshared(), r, func(event *chat.Completion) error {
-			settle()
-			return each(event)
-		})
+	waiting, stop := context.WithCancelCause(ctx)
+	go func() { stop(t.watchQueue(waiting)) }()
+	s, err := t.take(waiting, salt{})
+	if stop(nil); err != nil {
+		return err
 	}
+	return t.completeIn(ctx, via, s, tenancy{}, r, each)
+}
+
+// watchQueue returns once no answer has made progress for the server's stall time. Phones that read slowly can hold
+// every slot after the server has done with it, and the server then counts as working.
+func (t *slotTable) watchQueue(ctx context.Context) error {
+	for steps, steppedAt := t.server.steps.Load(), time.Now(); time.Since(steppedAt) < t.server.stall; {
+		if err := sleep.For(ctx, testPause); err != nil {
+			return err
+		}
+		heldByPhones := t.delivering.Load() == int64(cap(t.taken))
+		if heldByPhones {
+			t.server.progress.worked.mark()
+		}
+		if now := t.server.steps.Load(); now != steps || heldByPhones {
+			steps, steppedAt = now, time.Now()
+		}
+	}
+	return faultStalled
 }
 
 // use calls work with a slot that was chosen for it, and releases the slot once the server has done with all of work's requests.
@@ -116,16 +139,20 @@ func (t *slotTable) use(ctx context.Context, s *slot, work func(context.Context)
 	return err
 }
 
-func (t *slotTable) completeIn(ctx context.Context, via *server, s *slot, owner salt, r chat.Request, each func(*chat.Completion) error) error {
+func (t *slotTable) completeIn(ctx context.Context, via *server, s *slot, next tenancy, r chat.Request, each func(*chat.Completion) error) error {
 	return t.use(ctx, s, func(ctx context.Context) (func(), error) {
-		was, err := t.handOver(ctx, s, owner, t.beginsWithPrefix(&r))
+		was, err := t.handOver(ctx, s, next.owner, t.beginsWithPrefix(&r))
 		if err != nil {
 			return nil, err
 		}
-		err = via.completeAndStay(ctx, placement{Slot: &s.id, Reuse: s.owner.isChat()}, r, func(event *chat.Completion) error {
+		at := placement{Slot: &s.id, Reuse: s.owner.isChat() && (t.rewinds || !s.extent.covers(next.extent.prompt))}
+		s.extent.upTo = max(s.extent.upTo, next.extent.upTo)
+		begun := false
+		err = via.completeAndStay(ctx, at, r, func(event *chat.Completion) error {
+			next.extent.note(event)
 			// A request that is refused or cancelled sooner may leave the former chat's words in the slot.
-			if hasTokens(event) || finishReason(event) != "" {
-				s.owner = owner
+			if begun = begun || hasTokens(event) || finishReason(event) != ""; begun {
+				s.tenancy = next
 			}
 			return each(event)
 		})
@@ -147,7 +174,7 @@ func (t *slotTable) vacate(ctx context.Context, s *slot, size int64) func() {
 	}
 	return func() {
 		if save(ctx, s.id) == nil {
-			s.tenancy, s.strays = tenancy{}, t.straysSettled.Load()
+			s.tenancy = tenancy{}
 			s.cleared = t.saved.clear(ctx, s.id) == nil
 		}
 	}
@@ -156,8 +183,7 @@ func (t *slotTable) vacate(ctx context.Context, s *slot, size int64) func() {
 // handOver leaves a slot either to the given chat, with what there is for it to reuse, or to none. It saves the chat that was there.
 // If it has taken the chat from a file, it returns what that held.
 func (t *slotTable) handOver(ctx context.Context, s *slot, owner salt, public bool) (contents, error) {
-	former, strays := s.tenancy, t.straysSettled.Load()
-	cleared := s.cleared && s.strays == strays
+	former, cleared := s.tenancy, s.cleared
 	s.cleared = false
 	if former.current(t.idle) && former.owner == owner {
 		return contents{}, nil
@@ -167,22 +193,25 @@ func (t *slotTable) handOver(ctx context.Context, s *slot, owner salt, public bo
 		return contents{}, nil
 	}
 	restored, err := t.saved.swap(ctx, s.id, former, cleared, owner, public)
-	// A test that ran in the slot meanwhile may have left checkpoints there, as savedChats.clear explains.
-	if restored == nil || t.straysBegun.Load() != strays {
+	if restored == nil {
 		return contents{}, err
 	}
-	s.owner = owner
+	s.owner, s.extent = owner, restored.extent
 	return *restored, err
 }
 
 func (t *slotTable) await(ctx context.Context, owner salt) (*slot, error) {
 	patience, cancel := context.WithTimeoutCause(ctx, t.server.stall, errTaken)
 	defer cancel()
+	return t.take(patience, owner)
+}
+
+func (t *slotTable) take(ctx context.Context, owner salt) (*slot, error) {
 	select {
 	case t.taken <- struct{}{}:
 		return t.choose(owner), nil
-	case <-patience.Done():
-		return nil, context.Cause(patience)
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
 	}
 }
 
@@ -231,7 +260,7 @@ func (t *slotTable) beginsWithPrefix(r *chat.Request) bool {
 
 // readPublicPrefix has the server read the release's public prefix, and saves that for new chats to start from.
 func (t *slotTable) readPublicPrefix(ctx context.Context) error {
-	if t.prefix == "" || t.saved == nil || t.saved.hasPublic.Load() {
+	if t.prefix == "" || t.saved == nil || t.saved.public.Load() != nil {
 		return nil
 	}
 	s, err := t.await(ctx, salt{})
@@ -246,7 +275,11 @@ func (t *slotTable) readPublicPrefix(ctx context.Context) error {
 		if err := t.server.completeAndStay(ctx, placement{Slot: &s.id}, r, func(*chat.Completion) error { return nil }); err != nil {
 			return nil, err
 		}
-		return nil, t.saved.savePublic(context.WithoutCancel(ctx), s.id)
+		held, err := t.server.extentOf(ctx, &r)
+		if err != nil {
+			return nil, err
+		}
+		return nil, t.saved.savePublic(context.WithoutCancel(ctx), s.id, held)
 	})
 	if err != nil {
 		return fmt.Errorf(`reading "model.cache.public_prefix" as a system message: %w`, err)

@@ -54,9 +54,10 @@ func newSlottedServer(t *testing.T) *slottedServer {
 
 func (s *slottedServer) start(t *testing.T, cache launch.Cache) *slottedServer {
 	var err error
-	if s.Engine, err = connect(t.Context(), &launch.Model{Cache: cache}, s.dial); err != nil {
+	if s.Engine, err = connect(t.Context(), &launch.Model{Cache: cache}, 0, s.dial); err != nil {
 		t.Fatal(err)
 	}
+	s.spare.slots = 0 // Its answers have one token, and must fill every slot all the same.
 	return s
 }
 
@@ -319,40 +320,24 @@ func TestALlamaThatIgnoresTheChoiceOfSlotIsServedWithNoCache(t *testing.T) {
 	})
 }
 
-// A test that found every slot in use may leave checkpoints in any, but only until it has one: a later clearing waits for it.
-func TestATestOnAFullServerSpoilsRestoresOnlyUntilItHasASlot(t *testing.T) {
-	for slotted, reused := range map[bool]int{true: 603, false: 0} {
-		synctest.Test(t, func(t *testing.T) {
-			s := newSlottedServer(t).start(t, launch.Cache{})
-			table := s.Engine.slots
-			// The first chat loses its slot, and will be restored to another than the server's first, which the test takes.
-			for number := 1; number <= 4 || table.slots[0].id == 0; number++ {
-				mustTurn(t, s.Engine, number, signed(number))
+func TestATestOnAFullServerCostsNoChatItsCache(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSlottedServer(t).start(t, launch.Cache{})
+		var phones sync.WaitGroup
+		for i := range s.locks {
+			phones.Go(func() { askTurn(t.Context(), s.Engine, 1+i, signed(1+i)) })
+		}
+		synctest.Wait()
+		if err := s.tester.test(t.Context(), textMedium); err != nil {
+			t.Error(err)
+		}
+		phones.Wait()
+		for i := range s.locks {
+			if got := mustTurn(t, s.Engine, 1+i, signed(1+i)); got.reused != 603 {
+				t.Errorf("chat %d got %+v", 1+i, got)
 			}
-			for range s.locks {
-				table.taken <- struct{}{}
-			}
-			if !slotted {
-				s.locks[0] <- struct{}{}
-				time.AfterFunc(time.Minute, func() { <-s.locks[0] })
-			}
-			var test sync.WaitGroup
-			defer test.Wait()
-			test.Go(func() {
-				table.test(t.Context(), &s.server, oneToken(chatOfWords("ua")...), func(*chat.Completion) error {
-					time.Sleep(10 * time.Second)
-					return nil
-				})
-			})
-			time.Sleep(time.Second) // for the server to read it
-			for range s.locks {
-				<-table.taken
-			}
-			if got := mustTurn(t, s.Engine, 1, signed(1)); got.reused != reused {
-				t.Errorf("with a test that has a slot: %v, the chat got %+v", slotted, got)
-			}
-		})
-	}
+		}
+	})
 }
 
 func TestSlowPhonesInEverySlotFailNoTest(t *testing.T) {
@@ -364,6 +349,9 @@ func TestSlowPhonesInEverySlotFailNoTest(t *testing.T) {
 			phones.Go(func() {
 				s.Answer(t.Context(), &node.Question{Method: "POST", Path: askPath, Body: []byte("q")}, &recorded{slow: 10 * time.Minute})
 			})
+		}
+		if time.Sleep(9 * time.Minute); s.tester.holdsBack() || s.Health().Doubted {
+			t.Error("the node doubts its server")
 		}
 		phones.Wait()
 		if failed := s.Health().FailedTests; failed > 0 {

@@ -34,27 +34,27 @@ type tester struct {
 	// serves says in which media the server answered the test when the node started.
 	serves [media]bool
 
+	// lengthsRead has a bit for the length of each text that the server has answered, rounded down to a power of two.
+	lengthsRead atomic.Uint64
+
 	config launch.Test
 	// nextQuestion counts the release's questions that watch has seen answered rightly.
 	nextQuestion int
 
-	// wanted holds a request for a test.
-	wanted chan medium
+	// wanted holds a request for a test, with the shape of the question that failed.
+	wanted chan shape
 	// failing is set from a failed test of watch until a passed one.
 	failing atomic.Bool
 	// unproven is when watch began the first test since the last that passed, and wrong when the first of those got a wrong answer.
 	unproven, wrong instant
 	failures        atomic.Uint64
 	failed          instant
-	// served is when a test last had a token or ended, and so was not waiting for a slot.
-	served instant
-	jobs   openJobs
 }
 
 // start finds out which kinds of question the server answers, that it answers fast enough and rightly, and that it keeps no cache of prompts.
 func (t *tester) start(ctx context.Context, s *server, name chat.Name, config launch.Test) error {
 	t.server, t.users = &server{transport: s.transport, stall: s.stall, contextTokens: s.contextTokens}, s
-	t.name, t.wanted, t.config = name, make(chan medium, 1), config
+	t.name, t.wanted, t.config = name, make(chan shape, 1), config
 	t.server.progress.tokenTime, s.progress.tokenTime = config.TokenTime(), config.TokenTime()
 	err := t.askCold(ctx, textMedium)
 	if !errors.Is(err, faultStalled) {
@@ -68,6 +68,11 @@ func (t *tester) start(ctx context.Context, s *server, name chat.Name, config la
 	}
 	if err != nil {
 		return fmt.Errorf("fails a test question: %w", err)
+	}
+	if t.serves[textMedium] {
+		if err := t.askLong(ctx, firstLongText); err != nil {
+			return fmt.Errorf("fails a long test question: %w", err)
+		}
 	}
 	for i := range config.Questions {
 		if err := t.askKnown(ctx, i); err != nil {
@@ -112,12 +117,16 @@ func (t *tester) test(ctx context.Context, in medium) error {
 	return t.count(ctx, t.ask(ctx, shape{medium: in}))
 }
 
-// testFully is test, followed by one of the release's questions. It stays with a question until that is answered rightly.
-func (t *tester) testFully(ctx context.Context, in medium) error {
+// testFully is test, followed by a long prompt if the shape has one, and by one of the release's questions. It stays with a question until that is answered rightly.
+// The prompt is no longer than one that the server has answered before, so no user can pick a length that a sound server fails.
+func (t *tester) testFully(ctx context.Context, like shape) error {
 	if !t.unproven.isSet() {
 		t.unproven.mark()
 	}
-	err := t.test(ctx, in)
+	err := t.test(ctx, like.medium)
+	if err == nil {
+		err = t.count(ctx, t.askLong(ctx, min(like.text, t.longestRead())))
+	}
 	if known := len(t.config.Questions); err == nil && known > 0 {
 		err = t.count(ctx, t.askKnown(ctx, t.nextQuestion%known))
 	}
@@ -157,20 +166,8 @@ func (t *tester) doubtsSeat() bool {
 	return t.stuckFor(t.config.FirstTokenTime()+doubtAfter) || t.wrong.olderThan(doubtAfter)
 }
 
-// preempt frees a slot for a test that has waited behind answers that all crawl. Those may be costly questions on a sound server,
-// and only the test can tell. It gets the slot doubtAfter before the seat would leave. A server that is paused writes nothing, and so loses no answer.
-func (t *tester) preempt(ctx context.Context) {
-	var freed instant
-	for wait := t.config.FirstTokenTime(); sleep.For(ctx, testPause) == nil; {
-		if t.stuckFor(wait) && t.users.progress.crawled.within(wait) && !t.served.within(wait) && !freed.within(wait) {
-			t.jobs.freeSlot()
-			freed.mark()
-		}
-	}
-}
-
 // request asks watch for a test, unless one is already asked for.
-func (t *tester) request(in medium) {
+func (t *tester) request(in shape) {
 	select {
 	case t.wanted <- in:
 	default:
@@ -180,7 +177,7 @@ func (t *tester) request(in medium) {
 // watch runs the tests until the server is dead, or ctx ends. Users can fill a server, so a failed test at first only holds their
 // questions back. It counts against the server once that is so, and the answers that were open have ended or stand still.
 func (t *tester) watch(ctx context.Context) error {
-	in, steps, steppedAt := textMedium, t.users.steps.Load(), time.Now()
+	in, steps, steppedAt := shape{}, t.users.steps.Load(), time.Now()
 	for strikes := 0; ; {
 		held := t.failing.Load()
 		var err error
@@ -216,12 +213,12 @@ func (t *tester) watch(ctx context.Context) error {
 }
 
 // awaitCause returns once a test is asked for, or is due.
-func (t *tester) awaitCause(ctx context.Context) (medium, error) {
+func (t *tester) awaitCause(ctx context.Context) (shape, error) {
 	every := min(testEvery, t.server.stall/4)
 	for began, busySince := time.Now(), time.Now(); ; {
 		select {
 		case <-ctx.Done():
-			return textMedium, ctx.Err()
+			return shape{}, ctx.Err()
 		case in := <-t.wanted:
 			return in, nil
 		case <-time.After(min(lookEvery, every)):
@@ -232,7 +229,7 @@ func (t *tester) awaitCause(ctx context.Context) (medium, error) {
 		keptRate := &t.users.progress.keptRate
 		if time.Since(began) >= every && (len(t.config.Questions) > 0 || !keptRate.within(every)) ||
 			time.Since(busySince) >= busyTestEvery && !keptRate.within(busyTestEvery) {
-			return textMedium, nil
+			return shape{}, nil
 		}
 	}
 }

@@ -26,6 +26,8 @@ type decoder struct {
 	*standIn
 	tokenTime atomic.Int64
 	garbage   atomic.Bool
+	// begun counts the costly questions that have had a slot.
+	begun atomic.Int64
 }
 
 func newDecoder(t *testing.T, tokenTime time.Duration) *decoder {
@@ -48,6 +50,7 @@ func newDecoder(t *testing.T, tokenTime time.Duration) *decoder {
 		switch {
 		case strings.Contains(body, costlyQuestion):
 			extra = 3 * time.Second
+			d.begun.Add(1)
 		case strings.Contains(body, testQuestion):
 			tokens = testTokens
 		case strings.Contains(body, "?"):
@@ -70,7 +73,7 @@ func newDecoder(t *testing.T, tokenTime time.Duration) *decoder {
 // serve starts a node, and asks it a question at each gap until the test ends. Its users never give up.
 func (d *decoder) serve(t *testing.T, test launch.Test, gap time.Duration) {
 	var err error
-	if d.Engine, err = connect(t.Context(), &launch.Model{Test: test}, d.dial); err != nil {
+	if d.Engine, err = connect(t.Context(), &launch.Model{Test: test}, 8, d.dial); err != nil {
 		t.Fatal(err)
 	}
 	var users sync.WaitGroup
@@ -113,7 +116,7 @@ func TestANodeDoesNotStartOnAReleaseThatCrawlsOrWritesGarbage(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			d := newDecoder(t, c.tokenTime)
 			d.garbage.Store(c.garbage)
-			if _, err := connect(t.Context(), &launch.Model{Test: c.test}, d.dial); !errors.Is(err, c.want) {
+			if _, err := connect(t.Context(), &launch.Model{Test: c.test}, 0, d.dial); !errors.Is(err, c.want) {
 				t.Errorf("%+v: got %v", c, err)
 			}
 		})
@@ -184,7 +187,7 @@ func (d *decoder) askMany(t *testing.T, n int, question string) (wait func() (an
 		for range n {
 			if err := <-ends; err == nil {
 				answered++
-			} else if !errors.Is(err, problem.EngineFailed) {
+			} else if !errors.Is(err, problem.EngineFailed) && !errors.Is(err, problem.Busy) {
 				t.Error(err)
 			}
 		}
@@ -202,8 +205,8 @@ func TestSlowQuestionsInEverySlotTakeNoSoundSeatOut(t *testing.T) {
 				if d.leavesWithin(3*time.Minute) || d.Health().FailedTests > 0 {
 					t.Errorf("%d questions under %+v count against the seat: %+v", questions, test, d.Health())
 				}
-				if answered := wait(); answered != 7 {
-					t.Errorf("%d of %d were answered, and the test needs only one of the 8 slots", answered, questions)
+				if answered := wait(); answered != int(d.begun.Load()) || answered < 7 {
+					t.Errorf("%d of %d were answered, and %d begun", answered, questions, d.begun.Load())
 				}
 			})
 		}
@@ -240,8 +243,7 @@ func TestAFullServerThatIsPausedLosesNoAnswer(t *testing.T) {
 	}
 }
 
-// A slot that was freed stays free while questions are held back, so it is not for want of one that the test is late again.
-func TestAServerThatIsSlowToBeginEachTestLosesOneAnswerAtMost(t *testing.T) {
+func TestAServerThatIsSlowToBeginEachTestLosesNoAnswer(t *testing.T) {
 	for _, questions := range []int{3, 8} {
 		for _, firstToken := range []time.Duration{18 * time.Second, 40 * time.Second} {
 			synctest.Test(t, func(t *testing.T) {
@@ -258,10 +260,37 @@ func TestAServerThatIsSlowToBeginEachTestLosesOneAnswerAtMost(t *testing.T) {
 				time.Sleep(1200 * time.Millisecond)
 				slowed.Store(true)
 				d.tokenTime.Store(int64(6 * time.Second))
-				if answered := wait(); answered < questions-1 {
+				if answered := wait(); answered < questions {
 					t.Errorf("with a first token after %v, %d of %d were answered", firstToken, answered, questions)
 				}
 			})
 		}
 	}
+}
+
+func TestASickServerThatABurstFillsLeavesTheDrawAndBreaksNoAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDecoder(t, 20*time.Millisecond)
+		d.serve(t, launch.Test{}, time.Hour)
+		d.tokenTime.Store(int64(3 * time.Second))
+		wait := d.askMany(t, 8, costlyQuestion)
+		if !d.leavesWithin(58 * time.Second) {
+			t.Error("it stayed")
+		}
+		if answered := wait(); answered != 7 || d.begun.Load() != 7 {
+			t.Errorf("%d were begun, and %d answered", d.begun.Load(), answered)
+		}
+	})
+}
+
+func TestAnswersThatKeepTheRateGetEverySlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const tokenTime = 20 * time.Millisecond
+		d := newDecoder(t, tokenTime)
+		d.serve(t, launch.Test{}, time.Hour)
+		began := time.Now()
+		if answered := d.askMany(t, 8, "q")(); answered != 8 || time.Since(began) > 41*tokenTime {
+			t.Errorf("%d were answered in %v", answered, time.Since(began))
+		}
+	})
 }

@@ -8,12 +8,14 @@ import (
 	"errors"
 	"image"
 	"image/png"
+	"math/bits"
 	"regexp"
 	"strings"
 	"time"
 
 	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/photo"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 // testQuestion is longer than a block of vLLM's prompt cache, so that asking it twice shows whether a cache is in use.
@@ -66,10 +68,44 @@ var (
 	errEnough = errors.New("the test has had its tokens")
 )
 
+// padding is about one token.
+const padding = "word "
+
+// firstLongText is how many bytes the server must read before the node starts, if its context holds them.
+const firstLongText = 8 << 10
+
+// noteRead notes that the server has answered a prompt with so many bytes of text.
+func (t *tester) noteRead(text int) {
+	if text > 0 {
+		t.lengthsRead.Or(1 << (bits.Len(uint(text)) - 1))
+	}
+}
+
+// longestRead returns the length of the longest text that the server has answered, rounded down to a power of two.
+func (t *tester) longestRead() int { return 1 << bits.Len64(t.lengthsRead.Load()) >> 1 }
+
+// askLong has the server read that much text, or as much as it does not refuse, and begin an answer.
+func (t *tester) askLong(ctx context.Context, text int) error {
+	for ; text > len(testQuestion); text /= 2 {
+		_, err := t.complete(ctx, padded(text), testTokens, 1)
+		if err == nil {
+			t.noteRead(text)
+		}
+		if !errors.Is(err, problem.Rejected) {
+			return err
+		}
+	}
+	return nil
+}
+
+// padded returns the test question, lengthened to about that many bytes.
+func padded(text int) *chat.Content {
+	return &chat.Content{Text: strings.Repeat(padding, max(text-len(testQuestion), 0)/len(padding)) + testQuestion}
+}
+
 // askChat asks the test question in a shape, and reads testTokens of its answer.
 func (t *tester) askChat(ctx context.Context, like shape) error {
-	const padding = "word " // about one token
-	content := &chat.Content{Text: strings.Repeat(padding, max(like.text-len(testQuestion), 0)/len(padding)) + testQuestion}
+	content := padded(like.text)
 	if like.medium == photoMedium {
 		content = &chat.Content{Parts: chat.List[chat.Part]{{Type: chat.ImagePart, ImageURL: testPhoto()}, {Type: chat.TextPart, Text: &content.Text}}}
 	}
@@ -100,7 +136,6 @@ func (t *tester) complete(ctx context.Context, content *chat.Content, limit, eno
 		Model: t.name, MaxTokens: &limit, Temperature: new(0.0), Stream: true,
 		Messages: chat.List[chat.Message]{{Role: chat.User, Content: content}},
 	}
-	defer t.served.mark()
 	var text strings.Builder
 	var tokens int
 	var first time.Time
@@ -111,7 +146,6 @@ func (t *tester) complete(ctx context.Context, content *chat.Content, limit, eno
 		if !hasTokens(event) {
 			return nil
 		}
-		t.served.mark()
 		if tokens == 0 {
 			first = time.Now()
 		}

@@ -47,6 +47,18 @@ func WriteWindowed(t testing.TB) string {
 	return g.write(t, t.TempDir(), "windowed.gguf")
 }
 
+// WriteHybrid writes a language model whose first layer has a recurrent state, from which llama.cpp cannot take back a token.
+func WriteHybrid(t testing.TB) string {
+	g := language("lfm2", nil)
+	g.Set("lfm2.shortconv.l_cache", uint32(3))
+	g.tensor("blk.0.shortconv.conv.weight", 3, width)
+	g.tensor("blk.0.shortconv.in_proj.weight", width, 3*width)
+	g.tensor("blk.0.shortconv.out_proj.weight", width, width)
+	g.tensor("blk.1.attn_q_norm.weight", width/2)
+	g.tensor("blk.1.attn_k_norm.weight", width/2)
+	return g.write(t, t.TempDir(), "hybrid.gguf")
+}
+
 const width = 64 // of a token's embedding
 
 func language(architecture string, marks []string) *file {
@@ -66,9 +78,16 @@ func language(architecture string, marks []string) *file {
 	g := newFile(architecture)
 	for key, value := range map[string]uint32{
 		"context_length": 8192, "embedding_length": width, "block_count": 2, "feed_forward_length": 2 * width,
-		"attention.head_count": 2, "attention.head_count_kv": 2, "rope.dimension_count": width / 2,
+		"attention.head_count": 2, "rope.dimension_count": width / 2,
 	} {
 		g.Set(architecture+"."+key, value)
+	}
+	hybrid, lastNorm := architecture == "lfm2", "output_norm.weight"
+	if hybrid {
+		g.Set("lfm2.attention.head_count_kv", []int32{0, 2})
+		lastNorm = "token_embd_norm.weight"
+	} else {
+		g.Set(architecture+".attention.head_count_kv", uint32(2))
 	}
 	g.Set(architecture+".attention.layer_norm_rms_epsilon", float32(1e-5))
 	g.Set("tokenizer.ggml.model", "llama")
@@ -77,7 +96,7 @@ func language(architecture string, marks []string) *file {
 	g.Set("tokenizer.ggml.token_type", kinds)
 
 	g.tensor("token_embd.weight", width, len(tokens))
-	g.tensor("output_norm.weight", width)
+	g.tensor(lastNorm, width)
 	output := g.tensor("output.weight", width, len(tokens))
 	clear(output[:special*width]) // so that the model writes only printable text, and never ends by itself
 	for i := range output {
@@ -87,7 +106,9 @@ func language(architecture string, marks []string) *file {
 		g.tensor(block+"attn_norm.weight", width)
 		g.tensor(block+"ffn_norm.weight", width)
 		for _, part := range []string{"q", "k", "v", "output"} {
-			g.tensor(block+"attn_"+part+".weight", width, width)
+			if !hybrid || block != "blk.0." {
+				g.tensor(block+"attn_"+part+".weight", width, width)
+			}
 		}
 		g.tensor(block+"ffn_gate.weight", width, 2*width)
 		g.tensor(block+"ffn_up.weight", width, 2*width)

@@ -83,7 +83,7 @@ func TestReplicasDifferOnlyInTheirDevices(t *testing.T) {
 	for _, server := range m.Servers() {
 		got = append(got, strings.Join(append(server.Env, server.Args...), " "))
 	}
-	want := []string{"TZ=UTC CUDA_VISIBLE_DEVICES=0 " + soundLlama + " --slot-save-path .", "TZ=UTC " + soundLlama + " --device CUDA1 --slot-save-path ."}
+	want := []string{"TZ=UTC CUDA_VISIBLE_DEVICES=0 " + soundLlama + " --parallel 1 --slot-save-path .", "TZ=UTC " + soundLlama + " --device CUDA1 --parallel 1 --slot-save-path ."}
 	if _, err := m.Check(); err != nil || !slices.Equal(got, want) {
 		t.Errorf("got %q, %v", got, err)
 	}
@@ -100,11 +100,19 @@ func TestReplicasDifferOnlyInTheirDevices(t *testing.T) {
 }
 
 func TestOnlyALlamaThatCachesMaySaveItsSlots(t *testing.T) {
-	off := modelWith(soundLlama)
+	off := modelWith(soundLlama + " -np 2")
 	off.Cache.Off = true
 	for _, m := range []*Model{off, modelWith(soundVLLM), modelWith("stand-in.py {socket}")} {
 		if all := m.Servers(); len(all) != 1 || !slices.Equal(all[0].Args, m.Args) {
 			t.Errorf("%q became %q", m.Args, all[0].Args)
+		}
+	}
+}
+
+func TestLlamasSlotsNeverShareAContext(t *testing.T) {
+	for args, want := range map[string]string{"": "1", " -np -1": "1", " --parallel 4 -np 0": "1", " -np 8": "8"} {
+		if got := modelWith(soundLlama + args).Servers()[0].Option("--parallel", "-np"); got != want {
+			t.Errorf("%q gives %q slots", args, got)
 		}
 	}
 }

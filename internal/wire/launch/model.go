@@ -67,11 +67,18 @@ func (c Cache) IdleTime() time.Duration { return c.Idle.Or(10 * time.Minute) }
 // Servers returns each server that the platform must launch, with all its arguments and variables.
 //
 // llama.cpp also gets leave to save its slots in its working folder, which is private, in memory, and ends with it.
-// A configuration cannot give that option itself, so none can name a disk. Call Check on m, and not on these.
+// A configuration cannot give that option itself, so none can name a disk. If it names no number of slots it gets one,
+// since llama.cpp would make four that share one context, and fail all their answers when that is full. Call Check on m, and not on these.
 func (m *Model) Servers() []*Model {
 	all := m.replicated()
 	for _, server := range all {
-		if !m.Cache.Off && server.Option("--cache-ram", "-cram") != "" && server.Option("--slot-save-path") == "" {
+		if server.Option("--cache-ram", "-cram") == "" {
+			continue // it is not llama.cpp
+		}
+		if slots, err := strconv.Atoi(server.Option("--parallel", "-np")); err != nil || slots < 1 {
+			server.Args = append(server.Args, "--parallel", "1")
+		}
+		if !m.Cache.Off && server.Option("--slot-save-path") == "" {
 			server.Args = append(server.Args, "--slot-save-path", ".")
 		}
 	}

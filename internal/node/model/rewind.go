@@ -1,0 +1,71 @@
+package model
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"larchmere.example/blindlot/internal/wire/chat"
+)
+
+// llama.cpp must read at least one token of each prompt. If it has the whole prompt already, in a slot or a checkpoint, it takes the last token back.
+// A recurrent or hybrid model cannot do that, and the server then aborts. So with such a model, only a prompt of another length may reuse a slot.
+
+// rewinds reports whether the server was seen to take back tokens that it had read, or is an encoder, which keeps none.
+// A model with a sliding window shows that only in a prompt that is longer than its window.
+func (s *server) rewinds(ctx context.Context) (bool, error) {
+	words, err := tokenize(ctx, s, "a 1", false)
+	if err != nil || len(words) == 0 {
+		return err == nil, err
+	}
+	// reused has the server read a prompt that ends in another token than the rest, so that it begins no other.
+	reused := func(before int) int {
+		var answer struct {
+			Timings struct {
+				Cached int `json:"cache_n"`
+			} `json:"timings"`
+		}
+		if prompt := append(slices.Repeat(words[:1], before), words[len(words)-1]); err == nil {
+			err = s.fetch(ctx, "/completion", chat.Encode(map[string]any{"prompt": prompt, "n_predict": 0, "cache_prompt": true, "id_slot": 0}, 0), &answer)
+		}
+		return answer.Timings.Cached
+	}
+	if err = s.overwriteSlot(ctx, 0); declined(err) {
+		return true, nil
+	}
+	for length := 20; length <= 1280 && err == nil; length *= 4 {
+		// One step back could be to a checkpoint.
+		if reused(length); reused(length-1) == length-1 && reused(length-2) == length-2 {
+			return true, nil
+		}
+	}
+	if errors.Is(err, errContextExceeded) {
+		return false, nil
+	}
+	return false, err
+}
+
+// An extent says how many tokens a slot or one of its checkpoints may hold: any number up to one bound, or exactly another.
+// A photo counts as its mark in the prompt, which shifts two prompts with the same photos alike.
+type extent struct{ prompt, upTo, exactly int }
+
+func (e extent) covers(tokens int) bool { return tokens <= e.upTo || tokens == e.exactly }
+
+// extentOf returns the extent of a slot that has begun to answer a request.
+func (s *server) extentOf(ctx context.Context, r *chat.Request) (extent, error) {
+	plain := *r
+	plain.Logprobs, plain.TopLogprobs = false, nil // which the server refuses beside tools
+	prompt, err := render(ctx, s, plain.Encode())
+	if err != nil {
+		return extent{}, err
+	}
+	tokens, err := tokenize(ctx, s, prompt, true)
+	return extent{prompt: len(tokens), upTo: len(tokens) + *r.MaxTokens}, err
+}
+
+// note narrows the extent by an event of the answer. The server may write on after the node has ended an answer, so only its own count is final.
+func (e *extent) note(event *chat.Completion) {
+	if event.Usage != nil && len(event.Choices) == 0 {
+		e.upTo, e.exactly = e.prompt, e.prompt+event.Usage.CompletionTokens-1 // The server never reads the last token that it writes.
+	}
+}

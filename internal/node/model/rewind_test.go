@@ -1,0 +1,65 @@
+package model
+
+import (
+	"errors"
+	"math"
+	"testing"
+
+	"larchmere.example/blindlot/internal/node"
+	"larchmere.example/blindlot/internal/testkit/tinymodel"
+	"larchmere.example/blindlot/internal/wire/chat"
+	"larchmere.example/blindlot/internal/wire/launch"
+)
+
+func TestNoRepeatEndsALlamaWithARecurrentState(t *testing.T) {
+	hybrid := tinymodel.WriteHybrid(t)
+	e, _ := llamaWith(t, launch.Cache{PublicPrefix: record("kind")}, "--model", hybrid)
+	for _, texts := range [][]string{{record("rash")}, {"system: " + record("kind"), "."}} {
+		want := mustTurn(t, e, 0, texts...)
+		// Three chats on two slots meet their last turn both in a slot and in a file.
+		for _, number := range []int{1, 1, 2, 3, 1, 2, 2} {
+			if got := mustTurn(t, e, number, texts...); math.Abs(got.first-want.first) > 0.005 {
+				t.Errorf("chat %d got %+v, and with no cache %+v", number, got, want)
+			}
+		}
+	}
+	// Each start of an answer, sent back for the model to go on from. One of them is all that the slot holds. The bias is for "a".
+	for _, ending := range []string{`"max_tokens":6`, `"stop":"aaaa"`} {
+		for length := range 9 {
+			for _, body := range []string{
+				chatOf("q", `"temperature":0,"logit_bias":{"324":100},`+ending),
+				`{"max_tokens":1,"messages":[{"role":"user","content":"q"},{"role":"assistant","content":"` + "aaaaaaaa"[:length] + `"}]}`,
+			} {
+				if err := e.Answer(t.Context(), &node.Question{Method: "POST", Path: chat.Path, Body: []byte(body), Chat: secretOf(4)}, new(recorded)); err != nil && !errors.Is(err, errEmpty) {
+					t.Fatalf("%s: %v", body, err)
+				}
+			}
+		}
+	}
+	mustTurn(t, e, 5, record("rash"))
+	if got := mustTurn(t, e, 5, record("rash"), "a", "q"); got.reused < 600 {
+		t.Errorf("a later turn got %+v", got)
+	}
+}
+
+func TestAModelThatRewindsReusesARepeatedTurn(t *testing.T) {
+	plain, _ := tinymodel.Write(t)
+	for _, model := range []string{plain, tinymodel.WriteWindowed(t)} {
+		e := llama(t, "--model", model)
+		mustTurn(t, e, 1, record("rash"))
+		if got := mustTurn(t, e, 1, record("rash")); got.reused < 600 {
+			t.Errorf("%s got %+v", model, got)
+		}
+	}
+}
+
+func TestARecurrentModelEmbedsOnlyFromTheStartOfEachText(t *testing.T) {
+	hybrid := tinymodel.WriteHybrid(t)
+	if _, _, err := startLlama(t, launch.Cache{}, "--model", hybrid, "--embeddings", "--pooling", "last"); !errors.Is(err, errRecurrentEmbeds) {
+		t.Errorf("got %v", err)
+	}
+	e := llama(t, "--model", hybrid, "--embeddings", "--pooling", "mean")
+	if _, err := put(t, e, chat.EmbeddingsPath, `{"input":[".",".",".",".","."]}`); err != nil {
+		t.Error(err)
+	}
+}
