@@ -222,22 +222,50 @@ func (e escaper) messages(r *chat.Request, _ *terms) error {
 		m := &r.Messages[i]
 		m.Name, m.ReasoningContent = chat.Name(e.text(string(m.Name))), e.text(m.ReasoningContent)
 		for j := range m.ToolCalls {
-			// A template writes the arguments again, without needless escapes such as \u003c.
 			call := &m.ToolCalls[j].Function
-			if plain, err := jsontext.AppendFormat(nil, []byte(call.Arguments), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)); err == nil && e.text(string(plain)) != string(plain) {
-				call.Arguments = string(plain)
-			}
-			call.Name, call.Arguments = chat.Name(e.text(string(call.Name))), e.text(call.Arguments)
+			call.Name, call.Arguments = chat.Name(e.text(string(call.Name))), e.json(call.Arguments)
 		}
-		if m.Content == nil {
-			continue
-		}
-		m.Content.Text = e.text(m.Content.Text)
-		for _, part := range m.Content.Parts {
-			if part.Text != nil {
-				*part.Text = e.text(*part.Text)
-			}
+		switch {
+		case m.Content == nil:
+		case m.Role == chat.ToolRole:
+			e.content(m.Content, e.json)
+		default:
+			e.content(m.Content, e.text)
 		}
 	}
 	return nil
+}
+
+// stringWithEscapes matches what stands between two quotes of JSON, if that has an escape.
+var stringWithEscapes = regexp.MustCompile(`[^"\\]*(?:\\.[^"\\]*)+`)
+
+// json is text for what a server may parse as JSON, and write again without escapes such as \u003c.
+func (e escaper) json(text string) string {
+	return e.text(stringWithEscapes.ReplaceAllStringFunc(text, func(written string) string {
+		plain, err := jsontext.AppendUnquote(nil, `"`+written+`"`)
+		if escaped := e.text(string(plain)); err == nil && escaped != string(plain) {
+			written = quoted(escaped)
+			return written[1 : len(written)-1]
+		}
+		return written
+	}))
+}
+
+// maxSpelling is longer than any control token.
+const maxSpelling = 128
+
+// content escapes each text of a message. Templates may trim its parts and write them end to end, so a joiner also parts a spelling that spans several.
+func (e escaper) content(c *chat.Content, escape func(string) string) {
+	c.Text = escape(c.Text)
+	before := ""
+	for _, part := range c.Parts {
+		if part.Text == nil {
+			continue
+		}
+		*part.Text = escape(*part.Text)
+		trimmed := strings.TrimSpace(*part.Text)
+		if before = before[max(len(before)-maxSpelling, 0):] + trimmed; e.text(before) != before {
+			*part.Text, before = joiner+*part.Text, trimmed
+		}
+	}
 }

@@ -37,7 +37,8 @@ func (d dialect) translate(r *chat.Request, maxTokens int) (*terms, error) {
 	// A streamed answer shows whether it makes progress.
 	r.MaxTokens, r.MaxCompletionTokens, r.MinTokens, r.Stream = &t.limit, nil, min(r.MinTokens, t.limit), true
 
-	steps := []func(*chat.Request, *terms) error{checkSchemas, refuseNUL, functionsAsTools, refuseNesting, wrapCutCalls, narrowTools, oneConstraint, noteConstraints, onePenalty}
+	// pairResults joins a call's results, so it comes before each step that reads one as JSON.
+	steps := []func(*chat.Request, *terms) error{checkSchemas, refuseNUL, functionsAsTools, pairResults, refuseNesting, wrapCutCalls, narrowTools, oneConstraint, noteConstraints, onePenalty}
 	if d.template != nil {
 		steps = append(steps, d.template.messages)
 	}
@@ -47,7 +48,7 @@ func (d dialect) translate(r *chat.Request, maxTokens int) (*terms, error) {
 	case d.vLLM:
 		steps = append(steps, forVLLM)
 	}
-	for _, step := range append(steps, d.escaper.options, d.escaper.tools, d.escaper.messages, pairResults) {
+	for _, step := range append(steps, d.escaper.options, d.escaper.tools, d.escaper.messages) {
 		if err := step(r, t); err != nil {
 			return nil, err
 		}

@@ -53,7 +53,7 @@ func refuseNesting(r *chat.Request, _ *terms) error {
 		prefill := m.Role == chat.Assistant && i == len(r.Messages)-1 && r.Constrained()
 		if m.Role == chat.ToolRole && parsesTooDeep(text) || prefill && new(nesting).exceeds(text) ||
 			slices.ContainsFunc(m.ToolCalls, func(c chat.ToolCall) bool { return new(nesting).exceeds(c.Function.Arguments) }) {
-			return fmt.Errorf("messages[%d] holds JSON that is nested over %d deep", i, maxNesting)
+			return fmt.Errorf("a message of the role %q holds JSON that is nested over %d deep", m.Role, maxNesting)
 		}
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -26,7 +27,11 @@ func TestDeepNestingNeverReachesTheServer(t *testing.T) {
 	simulate(t, func(t *testing.T, s *standIn) {
 		for depth, want := range map[int]error{256: nil, 257: problem.Rejected, 40000: problem.Rejected} {
 			nested := `["]]",` + strings.Repeat("[", depth-1) + strings.Repeat("]", depth)
-			for i, messages := range []string{calledWith(nested, "a"), calledWith("{}", nested), begunWith(nested)} {
+			inPieces := calledWith("{}", "")
+			for piece := range slices.Chunk([]byte(nested), 200) {
+				inPieces += `,{"role":"tool","tool_call_id":"a","content":` + quoted(string(piece)) + `}`
+			}
+			for i, messages := range []string{calledWith(nested, "a"), calledWith("{}", nested), inPieces, begunWith(nested)} {
 				reached := false
 				s.answer = func(w http.ResponseWriter, _ *http.Request, _ string) {
 					reached = true

@@ -76,7 +76,7 @@ func (e easels) redraw(ctx context.Context, p *photo.Photo, flat bool, limit int
 	switch {
 	case p.Animated && (flat || sideways):
 		return errors.New("the model would see only the first frame of an animated picture: send each frame as a photo")
-	case !sideways && !mayBeCut && (!flat || !mayBeClear(p)), trusted && (p.Pixels > maxRedrawn || tooManyScans):
+	case !sideways && !mayBeCut && (!flat || !mayBeClear(p)), trusted && (p.Pixels > maxRedrawn || tooManyScans || restartsMisread(p.Data)):
 		return nil
 	case p.Pixels > maxRedrawn:
 		return fmt.Errorf("a photo of over %d megapixels must be whole and stored upright, with no transparency", maxRedrawn>>20)
@@ -148,6 +148,20 @@ func decode(p *photo.Photo, file io.Reader) (image.Image, error) {
 	default:
 		return nil, image.ErrFormat
 	}
+}
+
+// restartsMisread reports whether a JPEG has restart markers, several scans and subsampled colour.
+// Go's decoder counts the blocks between those markers as if each scan held all components, and so runs out in a whole picture.
+func restartsMisread(file []byte) bool {
+	const startOfScan, restartInterval, fullSampling = "\xff\xda", "\xff\xdd\x00\x04", 0x11
+	if bytes.Count(file, []byte(startOfScan)) < 2 || !bytes.Contains(file, []byte(restartInterval)) {
+		return false
+	}
+	// These start the header of a frame with three components, in which the first one's sampling follows the picture's size.
+	return slices.ContainsFunc([]string{"\xff\xc0\x00\x11", "\xff\xc1\x00\x11", "\xff\xc2\x00\x11"}, func(start string) bool {
+		_, header, _ := bytes.Cut(file, []byte(start))
+		return len(header) > 7 && header[7] != fullSampling
+	})
 }
 
 // ranOut reports whether a JPEG's decoder met a marker, or the file's end, in place of more of the picture.

@@ -13,6 +13,7 @@ import (
 	"image/jpeg"
 	"image/png"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -139,6 +140,17 @@ func TestAJPEGWithNoEndMarkerPassesOnlyIfItIsWhole(t *testing.T) {
 				t.Errorf("with %.4q for its last %d bytes: %v", tail, lost, err)
 			}
 		}
+	}
+}
+
+func TestAProgressiveJPEGWithRestartMarkersPasses(t *testing.T) {
+	file, err := os.ReadFile("testdata/progressive-with-restarts.jpg")
+	if err != nil {
+		t.Fatal(err)
+	}
+	p, err := photo.Clean(file)
+	if err = errors.Join(err, newEasels().redraw(t.Context(), &p, true, maxGrowth)); err != nil {
+		t.Error(err)
 	}
 }
 
