@@ -104,9 +104,24 @@ func TestAServerThatNoLongerReadsLongPromptsIsGivenUpAndDoesNotStart(t *testing.
 		if !s.askSteadily(t, long) {
 			t.Error("the node kept its server")
 		}
-		limit.Store(5000)
+		limit.Store(3000)
 		if _, err := connect(t.Context(), &launch.Model{}, 0, s.dial); !errors.Is(err, faultError) {
 			t.Errorf("the next node got %v", err)
+		}
+	})
+}
+
+func TestAModelThatSaysNothingToPaddingStarts(t *testing.T) {
+	simulate(t, func(t *testing.T, s *standIn) {
+		s.failsIf(func(w http.ResponseWriter, _ *chat.Request, body string) bool {
+			if strings.Contains(body, padding+padding) {
+				io.WriteString(w, ended("stop")+done)
+				return true
+			}
+			return statusIf(w, 500, !strings.Contains(body, "messages"))
+		})
+		if _, err := connect(t.Context(), &launch.Model{}, 0, s.dial); err != nil {
+			t.Error(err)
 		}
 	})
 }

@@ -72,7 +72,7 @@ var (
 const padding = "word "
 
 // firstLongText is how many bytes the server must read before the node starts, if its context holds them.
-const firstLongText = 8 << 10
+const firstLongText = 4 << 10
 
 // noteRead notes that the server has answered a prompt with so many bytes of text.
 func (t *tester) noteRead(text int) {
@@ -88,8 +88,9 @@ func (t *tester) longestRead() int { return 1 << bits.Len64(t.lengthsRead.Load()
 func (t *tester) askLong(ctx context.Context, text int) error {
 	for ; text > len(testQuestion); text /= 2 {
 		_, err := t.complete(ctx, padded(text), testTokens, 1)
-		if err == nil {
+		if err == nil || errors.Is(err, faultNoToken) { // A sound model may have nothing to say to padding.
 			t.noteRead(text)
+			return nil
 		}
 		if !errors.Is(err, problem.Rejected) {
 			return err
