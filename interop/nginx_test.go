@@ -15,6 +15,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
@@ -33,13 +34,10 @@ func startNginx(t *testing.T, c *cluster, gateways ...string) string {
 	if err != nil {
 		t.Skip("this test needs nginx on PATH")
 	}
-	dir, addr, servers := t.TempDir(), mtlstest.FreeAddr(t), ""
+	dir, addr := t.TempDir(), mtlstest.FreeAddr(t)
 	must(0, os.CopyFS(dir, os.DirFS(c.machineDir("relay"))))
-	for _, gateway := range gateways {
-		servers += "server " + gateway + ";\n"
-	}
 	conf := strings.Replace(string(must(os.ReadFile("../deploy/nginx-relay.conf"))), "listen 443", "listen "+addr, 1)
-	conf = regexp.MustCompile(`(?m)(^ *server 192\.0\.2\..*\n)+`).ReplaceAllString(conf, servers)
+	conf = regexp.MustCompile(`server 192\.0\.2\.10:7000(.*\n).*\n`).ReplaceAllString(conf, "server "+strings.Join(gateways, "${1}server ")+"${1}")
 	must(0, os.WriteFile(filepath.Join(dir, "nginx-relay.conf"), []byte(conf), 0o600))
 	startServer(t, exec.Command(nginx, "-p", dir, "-e", "stderr", "-c", "nginx-relay.conf", "-g", "daemon off; master_process off;"), addr)
 	return "https://" + addr
@@ -71,14 +69,14 @@ func TestNginxAsTheRelay(t *testing.T) {
 	testOutsider(t, relay)
 }
 
-// nginxBefore starts nginx as the relay of a mock gateway.
+// nginxBefore starts nginx as the relay of a mock gateway. It lists that twice, since nginx never bars an only server.
 func nginxBefore(t *testing.T, serve http.HandlerFunc) (relay string, client *http.Client) {
 	c, gateway := runningCluster(t), httptest.NewUnstartedServer(serve)
 	pair := filepath.Join(c.machineDir("gateway"), "tls.pem")
 	gateway.TLS = &tls.Config{Certificates: []tls.Certificate{must(tls.LoadX509KeyPair(pair, pair))}, ClientAuth: tls.RequireAnyClientCert}
 	gateway.StartTLS()
 	t.Cleanup(gateway.Close)
-	return startNginx(t, c, gateway.Listener.Addr().String()), c.httpClient(t)
+	return startNginx(t, c, gateway.Listener.Addr().String(), gateway.Listener.Addr().String()), c.httpClient(t)
 }
 
 func TestKnownIssueNginxShowsAGatewayThePhonesTreeSize(t *testing.T) {
@@ -122,5 +120,21 @@ func TestNginxPassesOnNothingOfThePhone(t *testing.T) {
 			t.Errorf("%s: the gateway saw %q, want %q", call.target, got, want)
 		}
 		resp.Body.Close()
+	}
+}
+
+func TestNginxUsesItsGatewaysAsSoonAsTheyAreBack(t *testing.T) {
+	var back atomic.Bool
+	relay, client := nginxBefore(t, func(http.ResponseWriter, *http.Request) {
+		if !back.Load() {
+			panic(http.ErrAbortHandler)
+		}
+	})
+	for _, want := range []int{http.StatusBadGateway, http.StatusBadGateway, http.StatusBadGateway, http.StatusOK} {
+		back.Store(want == http.StatusOK)
+		resp := must(client.Post(relay+exchange.OHTTPPath, "message/ohttp-req", strings.NewReader("a resume")))
+		if resp.Body.Close(); resp.StatusCode != want {
+			t.Errorf("got %s, want %d", resp.Status, want)
+		}
 	}
 }
