@@ -54,6 +54,14 @@ export async function readAfterCollection(device) {
   return events;
 }
 
+/** Returns the events of so many answers. It reads none until all have begun. */
+export async function openAllThenRead(device, count) {
+  const client = await clientFor(device);
+  const ask = (_, n) => client.fetch("chat/completions", { method: "POST", body: JSON.stringify({ stream: true, messages: [{ role: "user", content: `many ${n}` }] }) });
+  const responses = await Promise.all(Array.from({ length: count }, ask));
+  return Promise.all(responses.map((response) => response.text()));
+}
+
 /** Returns the nanoseconds from a request's bytes to its answer's, and that answer. */
 export async function time(device, request) {
   const [client, body] = [await clientFor(device), new TextEncoder().encode(request)];

@@ -29,6 +29,22 @@ test("tabs share one state, even if one is closed while it holds the lock", asyn
   }
 });
 
+test("questions wait for the places that another tab has, which leave room for a relay's loss", async () => {
+  const [holder, asker] = [await browser.tab(), await browser.tab()];
+  const places = 6 * (JSON.parse(device.config).relays.length - 1);
+  await holder.page.evaluate(async (places) => {
+    const { takePlace } = await import("/node_modules/@larchmere/blindlot/places.js");
+    for (let n = 0; n < places; n++) await takePlace(places, new AbortController().signal);
+  }, places);
+  let answers;
+  const asked = asker.call("openAllThenRead", device, 2 * places).then((all) => (answers = all));
+  const waiting = () => holder.page.evaluate(async () => (await navigator.locks.query()).pending.filter(({ name }) => name === "blindlot-place-queue").length);
+  while (!answers && (await waiting()) < 2 * places - 1) await holder.page.waitForTimeout(50);
+  assert.equal(answers, undefined);
+  await holder.page.close();
+  for (const events of await asked) assert.match(events, /data: \[DONE]\n\n$/);
+});
+
 test("collecting garbage does not cancel an answer that the app can still read", async () => {
   const { call } = await browser.tab();
   assert.match(await call("readAfterCollection", device), /data: \[DONE]\n\n$/);

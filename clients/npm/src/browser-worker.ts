@@ -1,6 +1,7 @@
 import { type BrowserHost, startGo } from "./core.js";
 import { openRecords } from "./indexeddb.js";
 import type { Message } from "./peer.js";
+import { takePlace } from "./places.js";
 import { serve } from "./serve.js";
 
 /** Sends nothing that a page can withhold, and keeps nothing with which a server could mark the device. */
@@ -28,10 +29,15 @@ const send: BrowserHost["send"] = (method, url, headers, body) => {
   };
 };
 
+const place: BrowserHost["place"] = (places) => {
+  const controller = new AbortController();
+  return { taken: takePlace(places, controller.signal), close: () => controller.abort() };
+};
+
 const receive = serve(
   (message) => self.postMessage(message),
   async () => startGo(await WebAssembly.compileStreaming(fetch(new URL("./blindlot.wasm", import.meta.url)))),
-  async (state) => ({ kind: "browser", send, ...(await openRecords(`blindlot:${state}`)) }),
+  async (state) => ({ kind: "browser", send, place, ...(await openRecords(`blindlot:${state}`)) }),
 );
 self.onmessage = ({ data }: MessageEvent<Message>) => receive(data);
 // A trap in Go comes here when a promise had resumed it. Only an uncaught error reaches the page.

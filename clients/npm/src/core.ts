@@ -57,6 +57,8 @@ export interface BrowserHost {
   load(name: string): Uint8Array | undefined;
   save(name: string, record: Bytes): Promise<void>;
   send(method: string, url: string, headers: Fields, body: Bytes | null): Reply;
+  /** Queues for one of so many places for open answers. Closing leaves the queue, or frees the place. */
+  place(places: number): { taken: Promise<void>; close(): void };
 }
 
 export interface NodeHost {

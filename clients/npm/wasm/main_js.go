@@ -47,7 +47,11 @@ func open(config []byte, host, accountToken js.Value) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := newServer(proxy.Handler(client, proxy.Options{}))
+	handler := proxy.Handler(client, proxy.Options{})
+	if _, inBrowser := opts.Transport.(fetchTransport); inBrowser {
+		handler = inPlaces(handler, host, placesFor(config))
+	}
+	s := newServer(handler)
 	return map[string]any{
 		"development": cfg.Development(),
 		"start":       js.FuncOf(func(_ js.Value, args []js.Value) any { s.start(args[0].Int(), args[1]); return nil }),

@@ -22,6 +22,9 @@ var errLeft = &blindlot.Error{Code: blindlot.Canceled, Err: errors.New("the app 
 // so those over smallBody take turns: maxUnanswered bytes of them at a time, each until its response begins.
 const smallBody, maxUnanswered = 64 << 10, 12 << 20
 
+// maxUnread is how far a response may run ahead of the app. An app may open many before it reads any, and they must free their places.
+const maxUnread = 8 << 20
+
 // A server hands the app's requests to the proxy's handler. JavaScript calls its methods one at a time, in the app's order.
 type server struct {
 	handler http.Handler
@@ -38,7 +41,7 @@ func newServer(handler http.Handler) *server {
 	return s
 }
 
-// start begins a request. Its response leaves only as fast as read is called.
+// start begins a request.
 func (s *server) start(id int, request js.Value) {
 	var body []byte
 	size := request.Get("body").Length()
@@ -52,7 +55,7 @@ func (s *server) start(id int, request js.Value) {
 	ctx, unread := proxy.Direct(context.Background())
 	ctx, cancel := context.WithCancel(ctx)
 	x := &exchange{
-		header: http.Header{}, status: http.StatusOK, pieces: make(chan any), left: ctx.Done(),
+		header: http.Header{}, status: http.StatusOK, pieces: make(chan piece, 1), left: ctx.Done(),
 		cancel: cancel, served: make(chan struct{}), unread: unread, endTurn: func() {},
 	}
 	s.open[id] = x
@@ -77,8 +80,8 @@ func (s *server) read(id int) js.Value {
 			return nil, errLeft
 		}
 		select {
-		case piece := <-x.pieces:
-			return piece, nil
+		case p := <-x.pieces:
+			return map[string]any{"status": p.status, "headers": jsFields(p.header), "bytes": jsBytes(p.bytes), "end": p.end}, nil
 		case <-x.left:
 			return nil, errLeft
 		}
@@ -104,13 +107,21 @@ func (s *server) end(id int, read bool) js.Value {
 	})
 }
 
+// A piece is a Piece.
+type piece struct {
+	status int
+	header http.Header
+	bytes  []byte
+	end    string
+}
+
 // An exchange is the http.ResponseWriter of one request.
 type exchange struct {
 	header  http.Header // nil once it has left
 	status  int
 	written []byte
 
-	pieces  chan any
+	pieces  chan piece      // holds what the app has yet to read
 	left    <-chan struct{} // closed by cancel
 	cancel  context.CancelFunc
 	served  chan struct{}
@@ -145,10 +156,19 @@ func (x *exchange) FlushError() error { return x.send("more") }
 
 func (x *exchange) send(end string) error {
 	x.endTurn()
-	piece := map[string]any{"status": x.status, "headers": jsFields(x.header), "bytes": jsBytes(x.written), "end": end}
-	x.header, x.written = nil, x.written[:0]
+	next := piece{x.status, x.header, x.written, end}
+	x.header, x.written = nil, nil
 	select {
-	case x.pieces <- piece:
+	case unread := <-x.pieces:
+		if len(unread.bytes) < maxUnread {
+			next.header, next.bytes = unread.header, append(unread.bytes, next.bytes...)
+		} else {
+			x.pieces <- unread
+		}
+	default:
+	}
+	select {
+	case x.pieces <- next:
 		return nil
 	case <-x.left:
 		return errLeft
