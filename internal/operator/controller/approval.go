@@ -35,7 +35,7 @@ func (l *leader) approve(r *http.Request, order api.ApprovalOrder) (effect api.E
 	if err = cmp.Or(err, unreadable); err != nil {
 		return effect, problem.New(problem.Malformed, "%v", err)
 	}
-	err = l.order(r.Context(), func(d *draft) error {
+	err = l.order(r, &effect, func(d *draft) error {
 		prev, before := d.manifest.Approval, d.fleet.Approved()
 		if err := checkSuccession(d.root, prev, next, d.now); err != nil {
 			return err

@@ -25,7 +25,7 @@ func enrolled(m *manifest.Manifest) (seats manifest.Roster) {
 
 // enrol logs those of the certificates whose seats have none in the log.
 func (l *leader) enrol(r *http.Request, certificates []attest.Certificate) (struct{}, error) {
-	return struct{}{}, l.order(r.Context(), func(d *draft) error {
+	return struct{}{}, l.order(r, nil, func(d *draft) error {
 		var entry logentry.Enrolment
 		seats := enrolled(d.manifest)
 		for _, c := range certificates {

@@ -32,9 +32,6 @@ type publicKeys struct {
 	supplies          map[api.KeyKind]keySupply
 	// absent holds since when each listed key has been missing. Only the leader's goroutine uses it.
 	absent map[api.KeyKind]map[keys.Name]time.Time
-	// thefts holds the api.Rotated of each order about stolen keys that this replica has committed, by ID.
-	// Another leader carries out a repeat again, which errs on the safe side.
-	thefts sync.Map
 }
 
 func newPublicKeys(p Policy, id *mtls.Identity, log *slog.Logger) *publicKeys {
@@ -82,13 +79,10 @@ func (l *leader) rotateKey(r *http.Request, order api.Rotation) (result api.Rota
 	if order.Kind != api.GatewayKey && order.Kind != api.TokenKey {
 		return result, problem.New(problem.Malformed, "there is no %q key", order.Kind)
 	}
-	err = l.order(r.Context(), func(d *draft) (err error) {
+	err = l.order(r, &result, func(d *draft) (err error) {
 		result, err = l.rotate(d, order)
 		return err
 	})
-	if err == nil && order.Stolen && order.ID != "" {
-		l.keys.thefts.Store(order.ID, result)
-	}
 	return result, err
 }
 

@@ -3,6 +3,7 @@ package controller
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"net/http"
 	"reflect"
@@ -49,6 +50,9 @@ type leader struct {
 
 // An order changes a draft. It returns an error to refuse, or errPreview.
 type order struct {
+	// id is the same in every copy of the order, or empty. reply points to what apply fills in for the caller, or is nil.
+	id    string
+	reply any
 	apply func(*draft) error
 	done  chan error
 }
@@ -166,11 +170,18 @@ func (l *leader) limits(part plan.Part) plan.Limits {
 func (l *leader) obey(ctx context.Context, o order) error {
 	d := l.newDraft(l.state.Load())
 	l.judge(d.state) // the last commit may have waited long
-	refusal := o.apply(d)
+	earlier, apply := d.fleet.Receipt(o.id), o.apply
+	if earlier != nil {
+		apply = func(*draft) error { return o.recall(earlier) }
+	}
+	refusal := apply(d)
 	if refusal == nil {
 		l.plan(d)
 	} else {
 		d = l.newDraft(d.base)
+	}
+	if o.id != "" && earlier == nil && api.Final(refusal) {
+		d.fleet.AddReceipt(o.receipt(refusal))
 	}
 	d.ordered = true
 	if err := l.commit(ctx, d, false); err != nil {
@@ -181,15 +192,35 @@ func (l *leader) obey(ctx context.Context, o order) error {
 	return nil
 }
 
+func (o order) receipt(refusal error) plan.Receipt {
+	if refusal != nil {
+		return plan.Receipt{Order: o.id, Refusal: problem.From(refusal)}
+	}
+	reply, _ := json.Marshal(o.reply) // as it will be for the caller
+	return plan.Receipt{Order: o.id, Reply: reply}
+}
+
+func (o order) recall(r *plan.Receipt) error {
+	if r.Refusal != nil {
+		return r.Refusal
+	}
+	return json.Unmarshal(r.Reply, &o.reply)
+}
+
 // order runs apply on the leader's goroutine, and waits until its change is
 // acknowledged.
-func (l *leader) order(ctx context.Context, apply func(*draft) error) error {
-	o := order{apply, make(chan error, 1)}
+func (l *leader) order(r *http.Request, reply any, apply func(*draft) error) error {
+	const maxID = 64
+	id := r.Header.Get(api.OrderHeader)
+	if len(id) > maxID {
+		return problem.New(problem.Malformed, "an order's ID has at most %d bytes", maxID)
+	}
+	o := order{id, reply, apply, make(chan error, 1)}
 	select {
 	case l.orders <- o:
 	case <-l.done:
 		return problem.NotLeader
-	case <-ctx.Done():
+	case <-r.Context().Done():
 		return problem.Unavailable
 	}
 	if err := <-o.done; !errors.Is(err, errPreview) {

@@ -103,7 +103,7 @@ func (l *leader) replacement(r *http.Request, e replacements.Entry) (struct{}, e
 	if m := l.state.Load().manifest; !replacements.In(m).Lacks(e) || !l.policy().hasUseFor(m, e.Shard) {
 		return struct{}{}, nil
 	}
-	return struct{}{}, l.order(r.Context(), func(d *draft) error {
+	return struct{}{}, l.order(r, nil, func(d *draft) error {
 		replacements.Set(d.manifest, replacements.In(d.manifest).With(e))
 		return nil
 	})

@@ -26,7 +26,7 @@ func (l *leader) publish(r *http.Request, data []byte) (logged api.Logged, err e
 		return logged, problem.New(problem.Malformed, "that is not a release entry")
 	}
 	m := release.Measurement()
-	err = l.order(r.Context(), func(d *draft) error {
+	err = l.order(r, &logged, func(d *draft) error {
 		if err := release.Verify(d.root.Fleet, d.root.Approvers); err != nil {
 			return problem.New(problem.Forbidden, "%v", err)
 		}
@@ -47,11 +47,11 @@ func (l *leader) publish(r *http.Request, data []byte) (logged api.Logged, err e
 }
 
 func (l *leader) name(r *http.Request, order api.Naming) (struct{}, error) {
-	return struct{}{}, l.order(r.Context(), func(d *draft) error { return d.fleet.Name(order) })
+	return struct{}{}, l.order(r, nil, func(d *draft) error { return d.fleet.Name(order) })
 }
 
 func (l *leader) rollout(r *http.Request, order api.Rollout) (struct{}, error) {
-	return struct{}{}, l.order(r.Context(), func(d *draft) error { return l.startRollout(d, order) })
+	return struct{}{}, l.order(r, nil, func(d *draft) error { return l.startRollout(d, order) })
 }
 
 func (l *leader) startRollout(d *draft, order api.Rollout) error {
@@ -102,7 +102,7 @@ func (l *leader) setSeats(r *http.Request, order api.SeatOrder) (api.Effect, err
 
 // withEffect carries out an order. If that names seats, it tells only of their pools.
 func (l *leader) withEffect(r *http.Request, guard api.Guard, seats []attest.Seat, apply func(*draft) error) (effect api.Effect, err error) {
-	err = l.order(r.Context(), func(d *draft) error {
+	err = l.order(r, &effect, func(d *draft) error {
 		if err := apply(d); err != nil {
 			return err
 		}
@@ -141,7 +141,7 @@ func check(guard api.Guard, e api.Effect) error {
 }
 
 func (l *leader) restate(r *http.Request, times uint8) (struct{}, error) {
-	return struct{}{}, l.order(r.Context(), func(d *draft) error {
+	return struct{}{}, l.order(r, nil, func(d *draft) error {
 		if times == 0 {
 			return problem.New(problem.Malformed, "a manifest is restated at least once")
 		}
@@ -154,7 +154,7 @@ func (l *leader) restate(r *http.Request, times uint8) (struct{}, error) {
 }
 
 func (l *leader) publishRoot(r *http.Request, entry []byte) (logged api.Logged, err error) {
-	err = l.order(r.Context(), func(d *draft) error {
+	err = l.order(r, &logged, func(d *draft) error {
 		for i, index := range d.manifest.Roots {
 			if old, err := l.term.Entry(index); err != nil || !bytes.Equal(old, entry) {
 				continue

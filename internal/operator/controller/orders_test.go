@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"reflect"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -139,6 +140,36 @@ func TestASeatThatCannotQuoteUnderAStricterRootGoesOut(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestALateCopyOfAnOrderChangesNothingUnderAnyLeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, 10, time.Now)
+		give := func(b *bench, id string, action api.SeatAction, seats ...attest.Seat) (api.Effect, error) {
+			r := httptest.NewRequest(http.MethodPost, "/", nil)
+			r.Header.Set("Blindlot-Order", id)
+			return b.setSeats(r, api.SeatOrder{Action: action, Seats: seats, Guard: api.Guard{KeepFloor: true}})
+		}
+		_, refusal := give(b, "refused", api.Retire, 10)
+		first, err := give(b, "in", api.In, 0)
+		_, laterErr := give(b, "out", api.Out, 0)
+		_, addErr := give(b, "add", api.Add, 10)
+		if err := errors.Join(err, laterErr, addErr); err != nil || refusal == nil {
+			t.Fatal(err, refusal)
+		}
+		stored, _ := parseFleet(b.term.State())
+		for _, leader := range []*bench{b, benchOn(t, b.signers, stored, time.Now, b.state.Load().manifest)} {
+			if again, err := give(leader, "in", api.In, 0); err != nil || !reflect.DeepEqual(again, first) {
+				t.Errorf("the copy got %+v and %v, and the order %+v", again, err, first)
+			}
+			if _, err := give(leader, "refused", api.Retire, 10); err == nil || err.Error() != refusal.Error() {
+				t.Errorf("the copy of an order that was refused got %v", err)
+			}
+			if hold := leader.state.Load().fleet.Seats[0].Hold; hold != api.Out {
+				t.Errorf("the seat that was ordered out is now held as %q", hold)
+			}
+		}
+	})
 }
 
 func TestATrustRootThatHasBeenSucceededIsNotSaidToBeInForce(t *testing.T) {

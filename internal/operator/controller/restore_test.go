@@ -39,7 +39,7 @@ func (b *bench) rebuilt(more ...[]byte) *plan.Fleet {
 func TestAnAcknowledgedRolloutIsInTheLog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b, next := newBench(t, 10, time.Now), attest.Measurement{'B'}
-		if err := b.order(t.Context(), func(d *draft) error {
+		if err := b.order(httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", nil), nil, func(d *draft) error {
 			d.manifest.Approval, d.fleet.Approval = nil, nil
 			d.fleet.Publish(plan.Release{Measurement: next})
 			return nil

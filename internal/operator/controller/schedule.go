@@ -120,9 +120,6 @@ func (l *leader) followSchedule(_ context.Context, d *draft) {
 func (l *leader) rotate(d *draft, order api.Rotation) (api.Rotated, error) {
 	s := l.cfg.Controller.succession(d.manifest, order.Kind)
 	if order.Stolen {
-		if done, repeated := l.keys.thefts.Load(order.ID); repeated {
-			return done.(api.Rotated), nil
-		}
 		if err := l.keys.supplies[order.Kind].Distrust(order.ID, order.Removed); err != nil {
 			return api.Rotated{}, problem.New(problem.Unavailable, "%v", err)
 		}

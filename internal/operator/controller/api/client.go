@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -20,7 +21,7 @@ import (
 	"larchmere.example/blindlot/internal/wire/timing"
 )
 
-// A Client calls the controller. Every order is safe to repeat, so a call tries
+// A Client calls the controller. It carries out an order once, however many copies arrive, so a call tries
 // the log's replicas in turn until the leader answers or its context ends.
 type Client struct {
 	logs      []serve.Endpoint
@@ -186,6 +187,11 @@ func (c *Client) Restate(ctx context.Context, times uint8) error {
 	return err
 }
 
+// OrderHeader holds a random ID, which is the same in every copy of one call.
+const OrderHeader = "Blindlot-Order"
+
+type orderKey struct{}
+
 // call asks the replicas in turn, until the leader answers or ctx ends. A replica that has not answered after
 // nextReplicaAfter keeps its request, and the others are asked meanwhile.
 func call[Reply any](ctx context.Context, c *Client, name string, request any, patience time.Duration) (none Reply, _ error) {
@@ -197,7 +203,7 @@ func call[Reply any](ctx context.Context, c *Client, name string, request any, p
 		reply Reply
 		err   error
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(context.WithValue(ctx, orderKey{}, rand.Text()))
 	defer cancel()
 	results, open, last := make(chan result), map[int]bool{}, errors.New("none has answered")
 	for i, tries := int(c.leader.Load()), 1; ; i, tries = (i+1)%len(c.known.all()), tries+1 {
@@ -213,7 +219,7 @@ func call[Reply any](ctx context.Context, c *Client, name string, request any, p
 		}
 		select {
 		case r := <-results:
-			if final(r.err) {
+			if Final(r.err) {
 				c.leader.Store(int64(r.from))
 				return r.reply, r.err
 			}
@@ -236,7 +242,7 @@ func callNext[Reply any](ctx context.Context, c *Client, name string, request an
 	}
 	first := c.leader.Load()
 	reply, err = callAt[Reply](ctx, c, c.known.all()[first], name, request, patience)
-	if !final(err) && !errors.Is(ctx.Err(), context.Canceled) {
+	if !Final(err) && !errors.Is(ctx.Err(), context.Canceled) {
 		c.leader.CompareAndSwap(first, (first+1)%int64(len(c.known.all())))
 	}
 	return reply, err
@@ -255,8 +261,8 @@ func callAt[Reply any](ctx context.Context, c *Client, at serve.Endpoint, name s
 	return reply, err
 }
 
-// final reports whether trying again, here or at another replica, is pointless.
-func final(err error) bool {
+// Final reports whether trying again, here or at another replica, is pointless.
+func Final(err error) bool {
 	_, refused := errors.AsType[*problem.Error](err)
 	return err == nil || refused && !errors.Is(err, problem.NotLeader) && !errors.Is(err, problem.Unavailable)
 }
@@ -265,6 +271,9 @@ func (c *Client) send(ctx context.Context, at serve.Endpoint, method, name strin
 	req, err := http.NewRequestWithContext(ctx, method, at.URL(Prefix+name), body)
 	if err != nil {
 		return nil, err
+	}
+	if id, ok := ctx.Value(orderKey{}).(string); ok {
+		req.Header.Set(OrderHeader, id)
 	}
 	return c.http.Do(req)
 }

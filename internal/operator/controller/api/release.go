@@ -98,7 +98,7 @@ func (c *Client) PutBinary(ctx context.Context, digest Digest, binary []byte) er
 		go func() {
 			for {
 				err := c.do(ctx, at, http.MethodPut, binaryPath(digest), bytes.NewReader(binary), func(io.Reader) error { return nil })
-				if final(err) || sleep.For(ctx, 100*time.Millisecond) != nil {
+				if Final(err) || sleep.For(ctx, 100*time.Millisecond) != nil {
 					results <- err
 					return
 				}

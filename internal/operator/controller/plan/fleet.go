@@ -99,6 +99,8 @@ type Fleet struct {
 	Closed manifest.Roster `json:"closed,omitzero"`
 	// RequoteBy is when every platform that is heard has learnt of the last trust root that may void its quote: see VoidQuotes.
 	RequoteBy time.Time `json:"requote_by,omitzero"`
+	// Receipts are never changed in place.
+	Receipts []Receipt `json:"receipts,omitempty"`
 
 	// Approval is the manifest's. If it is nil, every seat and release may serve.
 	Approval *manifest.Approval `json:"-"`
