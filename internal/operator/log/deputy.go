@@ -88,12 +88,14 @@ type Deputy struct {
 	file   string
 	config atomic.Pointer[DeputyConfig]
 	// left is how much longer the deputy would act.
-	left       atomic.Int64
+	left atomic.Int64
+	// told is heard, for peers.
+	told       atomic.Pointer[time.Time]
 	freshCalls freshCalls
 
 	// Only Run touches the rest.
 	clock witnessClock
-	// heard is the witnesses' time when the log last confirmed the view, and stored is the file's. A deputy that has never heard the log does not act.
+	// heard is the witnesses' time when the log last confirmed the view, and stored is the file's. A deputy that knows of no such time does not act.
 	heard, stored time.Time
 	// notary is made from notaryOf, for one outage.
 	notary   *notary
@@ -113,8 +115,9 @@ func NewDeputy(cfg DeputyConfig, m *mirror.Mirror, dataDir config.Path, env serv
 	d.Follow(cfg)
 	var last lastHeard
 	data, _ := os.ReadFile(d.file)
-	_ = json.Unmarshal(data, &last) // without the file, the other deputies act
-	d.heard, d.stored = last.Time, last.Time
+	_ = json.Unmarshal(data, &last) // without the file, another deputy tells it
+	d.stored = last.Time
+	d.noteHeard(last.Time)
 	env.Gauge("blindlot_deputy_outage_seconds", "Time since this issuer last heard a live log replica, or started.", func() float64 {
 		return m.SinceLog().Seconds()
 	})
@@ -129,8 +132,14 @@ func (d *Deputy) Follow(cfg DeputyConfig) { d.config.Store(&cfg) }
 
 // Handler serves other mirrors what they would ask of a replica, under /log/. Calls that wait for Run end with ctx.
 func (d *Deputy) Handler(ctx context.Context) http.Handler {
-	return d.mirror.DeputyHandler(func(checkpoint http.Handler) http.Handler {
+	routes := d.mirror.DeputyHandler(func(checkpoint http.Handler) http.Handler {
 		return endingWith(ctx, onceFresh(d.awaitFresh, checkpoint))
+	})
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if heard := d.told.Load(); !heard.IsZero() {
+			w.Header().Set(mirror.HeardHeader, fmt.Sprint(heard.Unix()))
+		}
+		routes.ServeHTTP(w, r)
 	})
 }
 
@@ -173,6 +182,7 @@ func (d *Deputy) Run(ctx context.Context) {
 }
 
 func (d *Deputy) noteHeard(witnessed time.Time) {
+	d.told.Store(&witnessed)
 	if d.heard = witnessed; witnessed.Sub(d.stored).Abs() < heardLag {
 		return
 	}
@@ -186,6 +196,9 @@ func (d *Deputy) noteHeard(witnessed time.Time) {
 func (d *Deputy) mayAct(cfg *DeputyConfig, now time.Time) bool {
 	var outage, left time.Duration
 	if !d.mirror.LogHeard() {
+		if theirs := d.mirror.HeardByDeputy(); theirs.After(d.heard) && !theirs.After(now) {
+			d.noteHeard(theirs)
+		}
 		outage = max(now.Sub(d.heard), 0)
 	}
 	if !d.heard.IsZero() && len(cfg.Witnesses) > 0 {

@@ -185,6 +185,19 @@ func TestADeputyStopsADayAfterTheLogAcrossRestarts(t *testing.T) {
 	o.wantNoAct("max_outage")
 }
 
+func TestADeputyWithAnEmptyDiskActsForTheRestOfItsPeersDay(t *testing.T) {
+	o := startOutage(t)
+	o.offer(o.Log, o.cfg.Witnesses)
+	o.passed.Store(int64(22 * time.Hour))
+	o.wantCurrent(o.Log.Size())
+	o.deputy.dropNotary()
+	o.deputy = NewDeputy(o.cfg, o.relay, config.Path(t.TempDir()), o.env())
+	o.passed.Store(int64(23 * time.Hour))
+	o.wantCurrent(o.Log.Size())
+	o.passed.Store(int64(MaxOutage + time.Second))
+	o.wantNoAct("max_outage")
+}
+
 func TestADeputyWhoseLimitIsZeroNeverActs(t *testing.T) {
 	o := startOutage(t)
 	o.offer(o.Log, o.cfg.Witnesses)

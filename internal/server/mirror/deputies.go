@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -19,6 +20,8 @@ const (
 	staleHeader = "Blindlot-Stale"
 	// vouchedHeader marks a current deputy's reply. It gives the age of Mirror.vouched in milliseconds.
 	vouchedHeader = "Blindlot-Vouched-Ms"
+	// HeardHeader gives the witnesses' time, in Unix seconds, when a deputy last heard the log. A peer that has lost its disk goes by it.
+	HeardHeader = "Blindlot-Log-Heard"
 	// LogDownHeader tells monitors, with "1" or "0", whether the log itself has been unheard for downAfter.
 	// A server that has only just started, and has yet to hear the log, leaves it out.
 	LogDownHeader = "Blindlot-Log-Down"
@@ -68,10 +71,24 @@ func (m *Mirror) confirm(sent time.Time, reply http.Header) {
 	m.confirmed.advance(sent)
 	ms, notDeputy := strconv.ParseUint(reply.Get(vouchedHeader), 10, 32)
 	m.vouched.advance(sent.Add(-time.Duration(ms) * time.Millisecond))
-	if notDeputy != nil {
+	if notDeputy == nil {
+		if seconds, err := strconv.ParseInt(reply.Get(HeardHeader), 10, 64); err == nil {
+			m.heardByDeputy.advance(time.Unix(seconds, 0))
+		}
+		return
+	}
+	tag := reply.Get("ETag")
+	if last := m.logTag.Swap(&tag); last == nil || *last != tag {
+		m.logMoved.advance(sent)
+	}
+	// A log that gets nothing cosigned is as good as down, and deputies may still reach the witnesses.
+	if stood, _ := m.logMoved.age(); stood < downAfter {
 		m.heard.advance(sent)
 	}
 }
+
+// HeardByDeputy returns the witnesses' time when some other deputy last heard the log, or the zero time.
+func (m *Mirror) HeardByDeputy() time.Time { return *cmp.Or(m.heardByDeputy.at.Load(), new(time.Time)) }
 
 // followDeputies listens to every deputy whenever the log is silent, until ctx ends.
 func (m *Mirror) followDeputies(ctx context.Context) {

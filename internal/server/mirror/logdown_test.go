@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"net/http"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,11 +18,28 @@ func TestADeputysWordDoesNotHideThatTheLogIsDown(t *testing.T) {
 			want  string
 		}{{0, deputy, ""}, {silentAfter, deputy, "1"}, {0, replica, "0"}, {downAfter - time.Second, deputy, "0"}, {time.Second, deputy, "1"}, {0, replica, "0"}} {
 			time.Sleep(step.after)
+			replica.Set("ETag", strconv.Itoa(i))
 			m.confirm(time.Now(), step.from)
 			told := http.Header{}
 			if m.tellIfLogIsDown(told); told.Get(LogDownHeader) != step.want {
 				t.Errorf("step %d: got %v, want %q", i, told, step.want)
 			}
+		}
+	})
+}
+
+func TestALogWhoseCheckpointStandsIsSilentAndStillConfirmsTheView(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := &Mirror{started: time.Now()}
+		for time.Since(m.started) < time.Minute {
+			time.Sleep(time.Second)
+			m.confirm(time.Now(), http.Header{"Etag": {"old"}})
+		}
+		if !m.LogSilent() || !m.VouchedWithin(time.Second) {
+			t.Errorf("silent: %t, vouched for: %t", m.LogSilent(), m.VouchedWithin(time.Second))
+		}
+		if m.confirm(time.Now(), http.Header{"Etag": {"new"}}); m.LogSilent() {
+			t.Error("it stays silent with a new checkpoint")
 		}
 	})
 }

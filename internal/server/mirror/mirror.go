@@ -66,11 +66,16 @@ type Mirror struct {
 	forPhones, forMonitors lane
 
 	// heard is when the newest request was sent that a replica in touch with its leader answered
-	// with no more than state holds. confirmed also counts the answers of a deputy that is current.
+	// with no more than state holds, while witnesses still cosigned for the log. confirmed counts its later answers too, and those of a deputy that is current.
 	heard, confirmed moment
 	// vouched is when a live log or a quorum of witnesses last showed some server that state is the newest.
 	// Deputies pass it on unchanged, so that they cannot keep one another current.
 	vouched moment
+	// logTag is the ETag of the log's own last checkpoint, and logMoved is when that changed.
+	logTag   atomic.Pointer[string]
+	logMoved moment
+	// heardByDeputy is the latest that a deputy has given in HeardHeader.
+	heardByDeputy moment
 
 	// hurry wakes a sparing mirror, and is nil in any other. expected is what Expect was last told.
 	hurry    chan struct{}
