@@ -8,6 +8,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"time"
@@ -49,7 +50,7 @@ func init() {
 	})
 	registerRotation("provision rotate", "Make a party's next key, and keep the old one beside it", provision.Introduce, provision.RotateKey)
 	registerRotation("provision activate", "Put a new TLS authority or digest key to use, once every server has it", provision.Activate, nil)
-	registerRotation("provision retire", "Delete the old key that a rotation kept", provision.Retire, retireSigningKey)
+	registerRotation("provision retire", "Delete the old key that a rotation kept", provision.Retire, provision.RetireKey)
 	register(command{
 		name:    "provision all",
 		usage:   "--topology F --dir D [--renew]",
@@ -78,11 +79,11 @@ func registerRotation(name, summary string, stage provision.Stage, signing func(
 			case err != nil:
 				return err
 			case *key != "":
-				return provision.Advance(f, t, p, provision.StagedKey(*key), stage, opts)
+				return onceUnused(nodesLag, func() error { return provision.Advance(f, t, p, provision.StagedKey(*key), stage, opts) })
 			case signing == nil:
 				return usageError("--key is required")
 			}
-			return signing(f, t, p, opts)
+			return onceUnused(relaysLag, func() error { return signing(f, t, p, opts) })
 		})
 	}})
 }
@@ -117,6 +118,15 @@ func reachFleet(ctx context.Context, f provision.Folder, rootFile string, opts *
 		defer cancel()
 		return ledger.AskKnown(ctx, id, replicas)
 	}
+	opts.Certificate = func(addr string) (shown *x509.Certificate) {
+		// The handshake ends before anything is sent, and the certificate is only looked at.
+		dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: patience}, Config: &tls.Config{
+			MinVersion: tls.VersionTLS13, InsecureSkipVerify: true,
+			VerifyConnection: func(s tls.ConnectionState) error { shown = s.PeerCertificates[0]; return errors.ErrUnsupported },
+		}}
+		_, _ = dialer.DialContext(ctx, "tcp", addr)
+		return shown
+	}
 	opts.Handshake = func(url string, authorities *x509.CertPool) error {
 		config := &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: authorities}
 		_, err := serve.Get(ctx, &http.Client{Timeout: patience, Transport: &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}}, url)
@@ -125,12 +135,13 @@ func reachFleet(ctx context.Context, f provision.Folder, rootFile string, opts *
 	return nil
 }
 
-// retireSigningKey gives the relays time to learn of a trust root that has only just been published.
-func retireSigningKey(f provision.Folder, t *topology.Topology, p provision.Party, opts provision.Options) error {
-	const relaysLag = 5 * time.Second
-	for began := time.Now(); ; time.Sleep(relaysLag / 20) {
-		err := provision.RetireKey(f, t, p, opts)
-		if !errors.Is(err, provision.ErrStillInUse) || time.Since(began) > relaysLag {
+// Relays take relaysLag to learn of a trust root that has just been published, and nodes nodesLag to show a certificate that has just been copied.
+const relaysLag, nodesLag = 5 * time.Second, 80 * time.Second
+
+// onceUnused repeats a step for as long as the fleet may take to stop using an old key.
+func onceUnused(lag time.Duration, step func() error) error {
+	for began := time.Now(); ; time.Sleep(lag / 20) {
+		if err := step(); !errors.Is(err, provision.ErrStillInUse) || time.Since(began) > lag {
 			return err
 		}
 	}

@@ -16,12 +16,15 @@ import (
 // checkLogNames refuses a topology whose log replicas have other names than those that run. A replica's number is its name's
 // rank, and is on its disk. So the folders would do no harm until a replica restarted, and would then stop the log.
 func checkLogNames(ctx context.Context, f provision.Folder, t *topology.Topology) error {
-	op, unprovisioned := api.OpenOperator(f.Path())
+	id, unprovisioned := mtls.Load(f.OperatorTLS())
 	if unprovisioned != nil {
 		return nil
 	}
+	op := api.NewClient(t.Endpoints(mtls.Log), id)
 	defer op.Close()
-	op.AddLogs(t.Endpoints(mtls.Log))
+	if last, err := api.OpenOperator(f.Path()); err == nil { // a backup lacks it
+		op.AddLogs(last.Config.Logs)
+	}
 	var wanted []string
 	for _, m := range t.With(mtls.Log) {
 		wanted = append(wanted, m.Name)

@@ -20,8 +20,7 @@ func (j *job) checkMachines() {
 	if j.party != Operator || j.opts.Ledger == nil {
 		return
 	}
-	files := fabricFiles(string(j.folder.Secret(Operator, operatorCertFile)), j.folder.Path(publicFile(Operator, caFile)), j.folder.Path(publicFile(Relays, caFile)))
-	replies, err := j.opts.Ledger(files, j.replicasToAsk())
+	replies, err := j.opts.Ledger(j.folder.OperatorTLS(), j.replicasToAsk())
 	if err != nil {
 		j.uncompared("no ledger replica says which machines it knows", err)
 		return
@@ -45,6 +44,11 @@ func (j *job) checkMachines() {
 		j.checkShard(known)
 	}
 	j.checkRelaysLetIn(refusedRelays)
+}
+
+// OperatorTLS names the files with which the operator's desk calls its servers. A backup has them all.
+func (f Folder) OperatorTLS() mtls.Files {
+	return fabricFiles(string(f.Secret(Operator, operatorCertFile)), f.Path(publicFile(Operator, caFile)), f.Path(publicFile(Relays, caFile)))
 }
 
 func replacedSince(name string) error {

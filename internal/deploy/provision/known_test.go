@@ -28,6 +28,34 @@ func grown(t *testing.T, name string) (f, backup Folder) {
 	return f, backup
 }
 
+// restoredFrom returns a folder with only what the manual says to back up.
+func restoredFrom(t *testing.T, f Folder) Folder {
+	restored := Folder(t.TempDir())
+	for _, part := range []string{"secrets", "public"} {
+		must(t, os.CopyFS(restored.Path(part), os.DirFS(f.Path(part))))
+	}
+	return restored
+}
+
+func TestAnAuthorityIsNotRetiredWhileANodeShowsItsCertificate(t *testing.T) {
+	f, top := provisioned(t)
+	platform, fleet := top.With(mtls.Platform)[0], following(t, f)
+	shown := func() *x509.Certificate {
+		path := f.Path(machineFile(platform.Name, "tls.pem"))
+		pair, err := tls.LoadX509KeyPair(path, path)
+		must(t, err)
+		return pair.Leaf
+	}
+	onNode := map[string]*x509.Certificate{platform.NodeAddr(0): shown()}
+	fleet.Certificate = func(addr string) *x509.Certificate { return onNode[addr] }
+	must(t, errors.Join(Advance(f, top, Operator, TLSAuthority, Introduce, Options{}), Advance(f, top, Operator, TLSAuthority, Activate, Options{})))
+	fleet.Fleet = nil
+	retire := func() error { return Advance(f, top, Operator, TLSAuthority, Retire, fleet) }
+	refuses(t, f, "still in use: "+platform.Name, retire)
+	onNode[platform.NodeAddr(0)] = shown()
+	must(t, retire())
+}
+
 func TestABackupThatLacksAMachineIsRefused(t *testing.T) {
 	for _, name := range []string{"gateway-3", "platform-4", "relay-3"} {
 		f, backup := grown(t, name)
@@ -78,7 +106,9 @@ func TestAQuorumIsNotReplacedWhileItRuns(t *testing.T) {
 		}
 		return all, nil
 	}
-	refuses(t, f, "the old ledger-0a still runs", func() error { return Machines(f, top, Operator, fleet) })
+	for _, desk := range []Folder{f, restoredFrom(t, f)} {
+		refuses(t, desk, "the old ledger-0a still runs", func() error { return Machines(desk, top, Operator, fleet) })
+	}
 	running = running[:1]
 	must(t, Machines(f, top, Operator, fleet))
 }

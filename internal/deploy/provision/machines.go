@@ -2,6 +2,7 @@ package provision
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"os"
 	"slices"
@@ -37,15 +38,21 @@ func (j *job) machines() {
 		return
 	}
 	j.checkSecrets()
-	c := j.certifier()
+	c, replicas := j.certifier(), map[string]*replicaConfig{}
 	for _, m := range j.topology.Machines {
 		if partyOf(m) == j.party && j.err == nil {
-			j.writeJSON(machineFile(m.Name, configFile), c.config(m))
+			cfg := c.config(m)
+			if m.Role == mtls.Ledger || m.Role == mtls.Log {
+				replicas[m.Name] = new(replicaConfig)
+				j.check(json.Unmarshal(j.marshal(cfg), replicas[m.Name]))
+			}
+			j.writeJSON(machineFile(m.Name, configFile), cfg)
 			j.write(machineFile(m.Name, roleFile), fmt.Appendf(nil, "ROLE=%s\n", m.Role)) // for the systemd unit
 		}
 	}
 	if j.party == Operator {
 		c.operator()
+		j.writeJSON(publicFile(Operator, replicasFile), replicas)
 	}
 }
 

@@ -64,6 +64,8 @@ type Options struct {
 	Ledger func(mtls.Files, []serve.Endpoint) ([]ledger.Known, error)
 	// Handshake, if set, connects to a public server and verifies its certificate with these authorities.
 	Handshake func(url string, authorities *x509.CertPool) error
+	// Certificate, if set, returns the one that a server shows to its peers, or nil if it does not answer.
+	Certificate func(addr string) *x509.Certificate
 	// FleetDown is a person's word that the folder is the newest, for when the fleet cannot be asked.
 	FleetDown bool
 

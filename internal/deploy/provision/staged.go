@@ -2,8 +2,11 @@ package provision
 
 import (
 	"bytes"
+	"crypto/tls"
 	"errors"
 	"fmt"
+
+	"golang.org/x/sync/errgroup"
 
 	"larchmere.example/blindlot/internal/deploy/topology"
 )
@@ -88,5 +91,35 @@ func (j *job) retireAuthority() {
 	if j.existing(secretFile(j.party, nextCAFile)) != nil {
 		j.check(errNotActivated)
 	}
+	j.checkOldAuthorityUnused()
 	j.remove(secretFile(j.party, previous(caFile)))
+}
+
+// checkOldAuthorityUnused refuses while one of the party's servers or nodes still shows a certificate that its peers are about to distrust.
+func (j *job) checkOldAuthorityUnused() {
+	pair := j.existing(secretFile(j.party, previous(caFile)))
+	old, err := tls.X509KeyPair(pair, pair)
+	if err != nil || j.opts.Certificate == nil {
+		return
+	}
+	var asking errgroup.Group
+	asking.SetLimit(512)
+	for _, m := range j.topology.Machines {
+		if partyOf(m) != j.party {
+			continue
+		}
+		addrs := []string{m.Addr()}
+		for i := range m.Seats {
+			addrs = append(addrs, m.NodeAddr(i))
+		}
+		for _, addr := range addrs {
+			asking.Go(func() error {
+				if shown := j.opts.Certificate(addr); shown != nil && shown.CheckSignatureFrom(old.Leaf) == nil {
+					return fmt.Errorf("%w: %s shows a certificate of it at %s. Copy the folders to the machines first", ErrStillInUse, m.Name, addr)
+				}
+				return nil
+			})
+		}
+	}
+	j.check(asking.Wait())
 }

@@ -22,12 +22,20 @@ func twinError(name string) error {
 // A replicaConfig is the part of a ledger or log replica's config that says which machine it is.
 type replicaConfig struct {
 	Generation uint64           `json:"generation"`
-	Shard      ledger.Shard     `json:"shard"`
-	Peers      []serve.Endpoint `json:"peers"`
+	Shard      ledger.Shard     `json:"shard,omitzero"`
+	Peers      []serve.Endpoint `json:"peers,omitempty"`
 }
+
+// replicasFile holds each replica's replicaConfig, by name, since a backup has no machines' folders.
+const replicasFile = "replicas.json"
 
 // lastConfig returns the one that a replica was last given. It lists no replica if it is missing or damaged, for which provisioning is the cure.
 func (j *job) lastConfig(name string) (last replicaConfig) {
+	if j.existing(machineFile(name, roleFile)) == nil {
+		var recorded map[string]replicaConfig
+		_ = json.Unmarshal(j.existing(publicFile(Operator, replicasFile)), &recorded) // an earlier release wrote none
+		return recorded[name]
+	}
 	if json.Unmarshal(j.existing(machineFile(name, configFile)), &last) != nil {
 		return replicaConfig{}
 	}

@@ -77,7 +77,9 @@ func TestAReplicaMovesOnlyWithANewGeneration(t *testing.T) {
 	for _, name := range []string{"ledger-0b", "log-2"} {
 		f, top := provisioned(t)
 		top.Machines[slices.IndexFunc(top.Machines, func(m topology.Machine) bool { return m.Name == name })].Host = "127.0.0.9"
-		refuses(t, f, "topology replace --host 127.0.0.9 "+name, func() error { return Machines(f, top, Operator, Options{}) })
+		for _, desk := range []Folder{f, restoredFrom(t, f)} {
+			refuses(t, desk, "topology replace --host 127.0.0.9 "+name, func() error { return Machines(desk, top, Operator, Options{}) })
+		}
 		must(t, top.Replace(name, "127.0.0.9"))
 		must(t, All(f, top, Options{}))
 	}
