@@ -204,8 +204,9 @@ func (p *step) restartIdle(waiters []int) {
 	stuck := !running || !p.canTry(waiters) || p.relapses()
 	spared, trials := p.canSpare(), p.trialsLeft()
 	for _, i := range waiters {
+		counted := p.atStake(i)
 		switch s, h := &p.Seats[i], p.health(i); {
-		case trials <= 0 && !p.runsNothing(i):
+		case trials <= 0 && !counted && !p.runsNothing(i):
 		case p.shunned(i):
 			if s.State == manifest.Draining {
 				p.set(s, manifest.Out)
@@ -225,7 +226,7 @@ func (p *step) restartIdle(waiters []int) {
 			// One that has only just fallen sick may be in a failing zone.
 			p.restart(i, true)
 		}
-		if p.atStake(i) {
+		if !counted && p.atStake(i) {
 			trials--
 		}
 	}
@@ -243,12 +244,12 @@ func (p *step) trialsLeft() int {
 	return left
 }
 
-// atStake reports whether a seat has left a release that ran, and is not known to answer on the new one.
+// atStake reports whether a seat has left a release that ran, and is not known to answer on the new one, or on that of an earlier order.
 // If its node is ready and only gateways miss it, a forced rollout waits no longer than a restart may take.
 func (p *step) atStake(i int) bool {
 	s, h := p.Seats[i], p.health(i)
 	waits := h.Heard && (!h.Ready || !p.Rollout.terms().Force)
-	return s.Move == restarting && !s.Broken && (waits || p.awaited(i)) || s.Move == moved && s.Was != s.Release && waits && !p.well(i)
+	return s.Move == restarting && !s.Broken && (waits || p.awaited(i)) || (s.Move == moved || s.Move == waiting) && s.Was != s.Release && waits && !p.well(i)
 }
 
 // reachedOnTarget counts the seats that answer on the new release.

@@ -166,7 +166,8 @@ func (p *step) enlist(i int, excepted, again bool) {
 		return
 	}
 	was := s.Release
-	if onTrial && s.Was != p.Rollout.Target && p.Usable(s.Was) {
+	stillUnproven := s.Move == waiting && !sound // since the order before the last
+	if (onTrial || stillUnproven) && s.Was != p.Rollout.Target && p.Usable(s.Was) {
 		was = s.Was // it has not yet shown that it can run its own
 	}
 	if excepted && s.Move == restarting && !sound {
@@ -178,6 +179,8 @@ func (p *step) enlist(i int, excepted, again bool) {
 	case excepted:
 	case s.Release != p.Rollout.Target:
 		s.Move, s.Was = waiting, was
+	case stillUnproven && was != s.Release:
+		s.Move, s.Was, s.Since = restarting, was, p.now.UnixMilli()
 	case !sound, p.health(i).Running != attest.Measurement{} && !p.launched(i):
 		// It has been given the release, and has yet to serve it.
 		s.Move, s.Was, s.Since, s.Broken = restarting, s.Release, p.now.UnixMilli(), true

@@ -7,6 +7,7 @@ import (
 
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/operator/controller/health"
+	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/seatcount"
 	"larchmere.example/blindlot/internal/verify/pool"
@@ -69,6 +70,19 @@ func TestAPoolWhoseGatewaysAreDownKeepsItsTrial(t *testing.T) {
 		}
 		if got := w.fleet.count(func(s Seat) bool { return w.fleet.Measurement(s.Release) == releaseB }); got != want {
 			t.Fatalf("after %v, %d seats have the release", down, got)
+		}
+	}
+	for i, release := range []attest.Measurement{releaseC, releaseB, releaseC, releaseB} {
+		w.picture = lost(time.Hour)
+		for seat, s := range w.fleet.Seats {
+			if w.fleet.Measurement(s.Release) != releaseA && i < 2 {
+				w.picture.Seats[seat].For = time.Second // it has just restarted
+			}
+		}
+		w.rollout(api.Rollout{Release: release})
+		w.fleet.Step(w.now.Add(time.Hour), w.picture, w.limits)
+		if got := w.fleet.count(func(s Seat) bool { return w.fleet.Measurement(s.Release) != releaseA }); got != firstTrials {
+			t.Fatalf("after %d further orders, %d seats have an unproven release", i+1, got)
 		}
 	}
 }
