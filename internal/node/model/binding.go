@@ -51,7 +51,7 @@ func (d *llamaDialect) constraints(r *chat.Request, t *terms) error {
 		}
 		b.answer, r.ToolChoice = b.form.grammar(b.grammar, b.tools, t), &chat.ToolChoice{Mode: "none"}
 	default:
-		show, t.serverBindsCalls = func(s chat.Schema) chat.Schema { return b.grammar.Unbound(s, d.showsNotes) }, true
+		show, t.serverBindsCalls = func(s chat.Schema) chat.Schema { return b.grammar.Unbound(s, d.toolTemplate) }, true
 		r.Stream = !r.Logprobs // its stream would leave out the probabilities of the calls' marks
 	}
 	for i := range r.Tools {
@@ -115,7 +115,10 @@ func (d *llamaDialect) learnForms(ctx context.Context, s *server) (err error) {
 		return err == nil && said.String() == sample, err
 	}
 	withNote := strings.Replace(trialTools, `"properties":{}`, `"properties":{},"x-required":["%s"]`, 1)
-	if d.showsNotes, err = (renderer{server: s}).shows(ctx, `{"messages":[`+hello+`],`+withNote+`}`); err != nil {
+	if d.toolTemplate.ShowsNotes, err = (renderer{server: s}).shows(ctx, `{"messages":[`+hello+`],`+withNote+`}`); err != nil {
+		return err
+	}
+	if d.toolTemplate.WritesJSON, err = writesJSON(ctx, s); err != nil {
 		return err
 	}
 	var works bool

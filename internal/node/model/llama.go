@@ -25,8 +25,7 @@ type llamaDialect struct {
 	partsThoughts bool
 	// parsesResults says that the server parses a tool's result that is JSON, for the template to print again.
 	parsesResults bool
-	// showsNotes says that the template shows all keywords of a tool's schema.
-	showsNotes bool
+	toolTemplate  schema.Template
 }
 
 // declined reports whether the server has answered a request with an error.

@@ -18,10 +18,17 @@ func (g *Grammar) Shown(s chat.Schema) chat.Schema {
 	return g.rewrite(s, func(object, Parameters) {})
 }
 
+// A Template is what Unbound must know of a chat template.
+type Template struct {
+	// ShowsNotes says that it shows keywords that it does not know.
+	ShowsNotes bool
+	// WritesJSON says that it writes a call's arguments as one JSON object. The server then reads only the root's schema.
+	WritesJSON bool
+}
+
 // Unbound is Shown for a template whose calls only llama.cpp can read. That server makes its own grammar of what it shows, which
 // would force values. It reads nothing beside a "$ref", so one to any value hides each schema from it, and not from the model.
-// showsNotes says that the template shows keywords that it does not know.
-func (g *Grammar) Unbound(s chat.Schema, showsNotes bool) chat.Schema {
+func (g *Grammar) Unbound(s chat.Schema, t Template) chat.Schema {
 	return g.rewrite(s, func(root object, p Parameters) {
 		// Both allow any value. Between tags, the server reads the first as JSON, and the second as a text.
 		const anyJSON, anyText = "#/x-any/additionalProperties", "#/x-any/x-text"
@@ -30,6 +37,11 @@ func (g *Grammar) Unbound(s chat.Schema, showsNotes bool) chat.Schema {
 				g.set(s, "x-ref", s["$ref"])
 			}
 			g.set(s, "$ref", ref)
+		}
+		if t.WritesJSON {
+			hide(root, "#/x-any")
+			g.set(root, "x-any", jsontext.Value(`{"type":"object","additionalProperties":{"description":"any value"}}`))
+			return
 		}
 		// Where it writes each argument by itself, it takes optional ones only after all that are required.
 		properties, _ := root["properties"].(object)
@@ -46,10 +58,13 @@ func (g *Grammar) Unbound(s chat.Schema, showsNotes bool) chat.Schema {
 				} else {
 					hide(hidden, anyJSON)
 				}
+				if own["type"] == "object" && own["properties"] == nil { // Gemma's template would show each keyword as a property
+					g.set(hidden, "properties", g.keep(object{}))
+				}
 				properties[name] = hidden
 			}
 		}
-		if len(leading) < len(required) && showsNotes {
+		if len(leading) < len(required) && t.ShowsNotes {
 			g.set(root, "x-required", root["required"])
 			root["required"] = leading
 		}

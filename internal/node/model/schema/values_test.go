@@ -190,7 +190,14 @@ func TestAMarkBindsAModelOnlyWithALead(t *testing.T) {
 }
 
 func TestATemplateThatShowsNoNotesStillShowsWhatIsRequired(t *testing.T) {
-	if got := NewGrammar().Unbound(chat.Schema(`{"required":["b"],"properties":{"a":{},"b":{}}}`), false); !strings.Contains(string(got), `"required":["b"]`) {
+	if got := NewGrammar().Unbound(chat.Schema(`{"required":["b"],"properties":{"a":{},"b":{}}}`), Template{}); !strings.Contains(string(got), `"required":["b"]`) {
+		t.Errorf("got %s", got)
+	}
+}
+
+func TestATemplateThatWritesJSONShowsAllOfTheAppsSchemaUnchanged(t *testing.T) {
+	const own = `{"required":["b"],"properties":{"a":{"type":"number"},"b":{"$ref":"#/$defs/b"}},"$defs":{"b":{"enum":[1]}}`
+	if got := NewGrammar().Unbound(chat.Schema(own+"}"), Template{ShowsNotes: true, WritesJSON: true}); !strings.HasPrefix(string(got), own) {
 		t.Errorf("got %s", got)
 	}
 }
@@ -246,7 +253,7 @@ func FuzzSchema(f *testing.F) {
 		if _, err := decode([]byte(text)); bound(t, string(s)).matches(text) && err != nil && !strings.Contains(err.Error(), "duplicate") {
 			t.Fatalf("%s allows %q, which is not JSON", s, text)
 		}
-		if shown := NewGrammar().Unbound(s, true); !jsontext.Value(shown).IsValid() {
+		if shown := NewGrammar().Unbound(s, Template{ShowsNotes: true}); !jsontext.Value(shown).IsValid() {
 			t.Fatalf("%s became %s", s, shown)
 		}
 	})
