@@ -1,6 +1,7 @@
 package issuer
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	phonewallet "larchmere.example/blindlot/internal/phone/wallet"
 	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
@@ -211,6 +213,36 @@ func TestAQuotaThatHasEndedIsRefusedWhileOtherIssuersAreDown(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAQuotaThatTwoIssuersEndedTogetherIsKnownWhileOneIsDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t, 10)
+		must(f.takeAt(0, 5))
+		must(f.takeAt(1, 5))
+		f.takeAll("")
+		time.Sleep(time.Minute)
+		f.peersCut = true
+		for _, alone := range f.issuers {
+			f.issuers = []*server{alone}
+			if _, err := f.newPhone().Await(t.Context(), false); !errors.Is(err, problem.QuotaExceeded) {
+				t.Errorf("got %v", err)
+			}
+		}
+	})
+}
+
+func TestKnownIssueACrashCostsTheBatchOfARequestThatWasGivenUp(t *testing.T) {
+	var lost int
+	synctest.Test(t, func(t *testing.T) {
+		l := &slowLedger{delay: 3 * time.Second}
+		request, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		newQuota(l, 256).takeFor(request, someDay, ada, 128)
+		time.Sleep(time.Minute)
+		lost = 256 - drain(t, slots, newQuota(&l.memoryLedger, 256))
+	})
+	known.Issue(t, lost >= slotSize, "the crash cost %d tokens", lost)
 }
 
 // journal/bugs/reserves-were-free.md says why this is left.

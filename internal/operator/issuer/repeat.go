@@ -86,10 +86,11 @@ func (s *server) survey(ctx context.Context, t *tally, id requestID) (survey, er
 	query.Request = id
 	for {
 		var found survey
-		underWay, sum := false, 0
+		underWay, sum, announced := false, 0, 0
 		add := func(reply tallyReply) {
 			sum += int(reply.Charged)
-			found.charged = max(found.charged, sum, int(reply.SignedByAll))
+			announced = max(announced, int(reply.SignedByAll))
+			found.charged = max(found.charged, sum, announced)
 			underWay = underWay || reply.UnderWay
 			if reply.Granted != nil {
 				found.granted = reply.Granted
@@ -106,6 +107,9 @@ func (s *server) survey(ctx context.Context, t *tally, id requestID) (survey, er
 			}
 		}
 		add(s.quota.report(query))
+		if uint64(sum) >= t.daily && sum > announced { // two issuers have ended it together, and neither knew
+			s.announceEnd(ctx, t, sum)
+		}
 		if found.granted != nil || !underWay {
 			return found, nil
 		}
