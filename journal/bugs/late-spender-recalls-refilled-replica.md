@@ -12,6 +12,4 @@
 
 **Costs, and what is left.** If a replica refills from an old disk that spenders of two zones vouched for, and then restarts, a later spender no longer shows that. Before, it did until the marks had passed the lost ones. That case is outside the promise.
 
-Seed 700071466 showed a remainder, which is **not fixed**. A disk goes back to a snapshot that only an absent spender can tell from the present. The replica copies its peers, and lacks nothing. The spender returns after another disk was lost, and the shard voids.
-The same history with a second old disk in place of the sound one has lost spends, and the later loss has wiped out the difference. A leap at every start would spare the void, and would have such tokens accepted twice.
-So the simulation counts that disk as damaged when it is found. `sim.TestKnownIssueAnOldDiskThatIsFoundLateVoidsBesideALaterFault` is expected to fail.
+Seed 700071466 showed a remainder, with a snapshot in place of the lost disk. It was [fixed later](old-disk-found-late-voids.md), by a rule that replaces the one above.

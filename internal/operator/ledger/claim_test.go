@@ -14,8 +14,11 @@ import (
 func TestOnlyItsOwnerCanRepeatAClaim(t *testing.T) {
 	r := start(t, 1)
 	issuer, slot := r.connect(mtls.Issuer, r.Client), newToken()
+	granted := func() bool { return issuer.Claim(t.Context(), today, slot, []ledger.Owner{1}) == nil }
+	r.eventually("said yes to the owner", granted)
+	r.restart(r.replicas...) // A third replica that had not copied the claim could give a rival its vote, which a refill passes on.
 	for _, replica := range r.replicas {
-		r.eventually("said yes to the owner", func() bool { return issuer.Claim(t.Context(), today, slot, []ledger.Owner{1}) == nil })
+		r.eventually("said yes to the owner again", granted)
 		r.wipe(replica)
 		r.restart(replica)
 		r.refuses(issuer, today, problem.TokenSpent, slot)

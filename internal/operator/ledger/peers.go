@@ -28,8 +28,8 @@ const (
 	peerTimeout   = 10 * time.Second
 )
 
-// replacementKey has the asker's core.Machine.Replacement in a request's query. A peer of the last release sends none, and can read no IDs.
-const replacementKey = "replacement"
+// These have the asker's core.Machine.Replacement and core.RunNumber in a request's query. A peer of the last release neither sends nor reads any.
+const replacementKey, numberKey = "replacement", "number"
 
 func (s *server) servePeer(call *http.Request, body []byte, header http.Header) ([]byte, error) {
 	caller, query := mtls.Caller(call), call.URL.Query()
@@ -45,10 +45,11 @@ func (s *server) servePeer(call *http.Request, body []byte, header http.Header) 
 		return nil, err
 	}
 	id, err := strconv.ParseUint(cmp.Or(query.Get(replacementKey), "0"), 10, 32)
-	if err != nil {
-		return nil, problem.New(problem.Malformed, "malformed ID of a replacement")
+	number, badNumber := strconv.ParseUint(cmp.Or(query.Get(numberKey), "0"), 10, 32)
+	if err != nil || badNumber != nil {
+		return nil, problem.New(problem.Malformed, "malformed ID of a replacement, or number of a run")
 	}
-	req.Machine.Replacement = uint32(id)
+	req.Machine.Replacement, req.Number = uint32(id), core.RunNumber(number)
 	var reply *core.Reply
 	var ticket core.Ticket
 	s.store.with(func(r *core.Replica) { reply, ticket = r.Serve(from, req) })
@@ -177,7 +178,7 @@ func (s *server) step(ctx context.Context, client *http.Client, peer int) (core.
 
 // call sends a peer a request, and returns its reply unless it has other digest keys.
 func (s *server) call(ctx context.Context, client *http.Client, peer int, req core.Request) (*core.Reply, error) {
-	url := fmt.Sprintf("%s?%s=%d", s.cfg.Shard.Replicas[peer].URL(peerPath), replacementKey, req.Machine.Replacement)
+	url := fmt.Sprintf("%s?%s=%d&%s=%d", s.cfg.Shard.Replicas[peer].URL(peerPath), replacementKey, req.Machine.Replacement, numberKey, req.Number)
 	header, body, err := post(ctx, client, url, req.Append(nil), core.MaxReplySize)
 	if err != nil {
 		return nil, err

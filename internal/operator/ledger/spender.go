@@ -24,7 +24,7 @@ type spender struct {
 	link *link.Link
 	peer mtls.Peer
 	kind core.Kind
-	// lastRelease says that the spender can read no replacement's ID.
+	// lastRelease says that the spender can read no replacement's ID, and no run's number.
 	lastRelease bool
 
 	// These belong to the link's reader.
@@ -110,7 +110,7 @@ func (s *server) vote(b *link.Batch, p *spender, data []byte) (err error) {
 		idle := len(p.held) == 0
 		ticket := r.Vote(p.spends, &p.ballot)
 		if p.lastRelease {
-			p.ballot.Replacement = 0
+			p.ballot.Replacement, p.ballot.Number = 0, 0
 		}
 		p.hold(ticket)
 		if more := p.release(b, s.store.synced); more && idle {

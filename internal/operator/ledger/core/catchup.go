@@ -20,10 +20,11 @@ type peer struct {
 	// next is the step to take, with answer if that is Announce.
 	next   Step
 	answer uint64
-	// run, health and until are from the peer's reply to our announcement. Once
+	// run, health, source and until are from the peer's reply to our announcement. Once
 	// we vote, until moves on through heads, the peer's last Lag heads.
 	run    RunID
 	health Health
+	source Source
 	until  Position
 	heads  []Position
 	// copied says that we hold the peer's journal up to until. copiedOnce stays set when the peer must be asked anew.
@@ -79,8 +80,10 @@ func (r *Replica) Ask(to int) (Request, bool) {
 		// A quorum of peers stores a new generation before any accepts the run. Else
 		// one could lose its disk and take the old machine back unopposed.
 		return req, false
+	case p.next == Announce:
+		r.takeNumber()
 	}
-	req.Challenge, req.From, req.Until = p.answer, r.state.Copied[to], p.until
+	req.Challenge, req.From, req.Until, req.Number = p.answer, r.state.Copied[to], p.until, r.number
 	p.asked = req
 	return req, true
 }
@@ -114,7 +117,9 @@ func (r *Replica) Receive(from int, reply *Reply) Progress {
 		return Rest
 	}
 	r.together = r.together || !r.voting && reply.Health != Sound
-	r.sawDamage = r.sawDamage || reply.Health == Damaged
+	if reply.Health == Damaged {
+		r.noteDamage(from, reply.Run)
+	}
 	p.asked = req // a new generation resets p
 	if r.backlog >= maxBacklog/2 {
 		return ReceiveLater
@@ -134,7 +139,7 @@ func (r *Replica) Receive(from int, reply *Reply) Progress {
 		r.runs[from], p.skipped = reply.Run, false
 		return AskAgain
 	case req.Step == Announce:
-		r.runs[from] = reply.Run
+		r.runs[from], p.source = reply.Run, r.sourceIn(from, reply)
 		for _, size := range reply.Sizes {
 			if int(size.Held) > 2*r.Held(size.Epoch) {
 				r.set(size.Epoch).Reserve(int(size.Held))
@@ -185,6 +190,7 @@ func (r *Replica) merge(f Facts) {
 	}
 	for i := range r.config.Shape.Replicas() {
 		r.learn(i, f.Machines[i])
+		raise(r, &r.state.Numbers[i], f.Numbers[i])
 		if raise(r, &r.state.Marks[i], f.Marks[i]) && i == r.config.Index && !r.voting {
 			r.state.Damaged = true
 		}
@@ -290,13 +296,15 @@ func (r *Replica) startVoting() {
 	r.known = max(*mark, r.shown, r.leastMark())
 	raise(r, mark, r.known+1)
 	if r.state.Damaged {
-		r.sawDamage, r.sources = false, r.copiedPeers()
+		r.sawDamage = 0
 		*mark += refillLeap
 	}
 	r.state.Damaged, r.voting = false, true
 	for i := range r.peers {
 		if p := &r.peers[i]; !p.copied {
 			*p = peer{challenge: p.challenge, skipped: true}
+		} else if p.source.By != 0 {
+			r.state.Sources[i] = p.source
 		}
 	}
 }

@@ -69,15 +69,31 @@ func (r *Replica) spendQuota(s Spend, owners []Owner) bool {
 	if !set.Has(voted(s.Digest, self)) {
 		r.spendOnce(s.Epoch, votedFor(s.Digest, self, owners[0]))
 	}
-	// The digest itself is stored for replicas that know no claims. withoutClaimed tells it by the one that follows.
-	r.spendOnce(s.Epoch, s.Digest)
-	r.spendOnce(s.Epoch, voted(s.Digest, self))
+	// The digest itself is stored for replicas that know no claims.
+	if set.Add(voted(s.Digest, self)); set.Add(s.Digest) {
+		r.recordHeld(s.Epoch, s.Digest)
+	}
 	// A peer that this run has not copied may yet bring a vote from a lost disk, under the same index. So the run also keeps
 	// its votes apart, in memory. The next run needs none of that, since it copies another voter of every accepted claim.
 	if set.Add(voted(s.Digest, run)) {
 		set.Add(votedFor(s.Digest, run, owners[0]))
 	}
 	return true
+}
+
+// recordHeld puts digests that the replica holds into the next commit. One that it holds for a claim is
+// followed by the replica's vote, by which withoutClaimed tells it from a plain spend.
+func (r *Replica) recordHeld(e Epoch, digests ...uint64) {
+	if e.Kind != Quota {
+		r.record(e, digests...)
+		return
+	}
+	for _, digest := range digests {
+		r.record(e, digest)
+		if vote := voted(digest, uint64(r.config.Index)); r.sets[e].Has(vote) {
+			r.record(e, vote)
+		}
+	}
 }
 
 // withoutClaimed returns the first n digests of a peer's batch, less those that the peer stored for a claim.

@@ -113,6 +113,11 @@ func TestOnlyOneOwnerWinsAClaimAndAllTogetherAlwaysDo(t *testing.T) {
 		for range 20 {
 			switch order, owner := random.Perm(len(voters)), Owner(random.IntN(4)); random.IntN(4) {
 			case 0:
+				if from := voters[order[1]]; seed%25 < 2 { // It has mended its journal.
+					from.journal = nil
+					from.Rewrite(new(Rewrite))
+					from.commit()
+				}
 				voters[order[0]].copy(voters[order[1]])
 			case 1:
 				v := voters[order[0]]
@@ -131,6 +136,45 @@ func TestOnlyOneOwnerWinsAClaimAndAllTogetherAlwaysDo(t *testing.T) {
 		}
 		if len(winners) > 1 || !plain && !claim(len(voters), 1, 2, 3) {
 			t.Fatalf("seed %d: the winners are %v", seed, winners)
+		}
+	}
+}
+
+// Spenders would show a mark that is on no disk, and a restart would take that disk for an old one.
+func TestABallotsMarkIsThatOfItsCommit(t *testing.T) {
+	v := claimVoters(Three)[0]
+	var stored Mark
+	for range 3 {
+		var b Ballot
+		if v.Vote(slot.ClaimedBy([]Owner{5}), &b); v.Pending() {
+			c, _ := v.Take()
+			stored = c.Mark
+		}
+		if b.Verdicts[1] != Yes || b.Mark == 0 || b.Mark != stored {
+			t.Fatalf("the ballot is %+v, and the disk has mark %d", b, stored)
+		}
+	}
+}
+
+func TestAClaimIsNoPlainSpendInAMendedOrRefilledJournal(t *testing.T) {
+	for name, rewrite := range map[string]func(v, peer *claimVoter){
+		"mended": func(v, _ *claimVoter) {
+			v.Rewrite(new(Rewrite))
+			v.commit()
+		},
+		"refilled": func(v, peer *claimVoter) {
+			v.start(Three, 0)
+			v.copy(peer)
+			v.grants(5)
+		},
+	} {
+		voters := claimVoters(Three)
+		voters[0].grants(5)
+		voters[1].copy(voters[0])
+		voters[0].journal = nil
+		rewrite(voters[0], voters[1])
+		if voters[2].copy(voters[0]); voters[2].grants(6) || !voters[2].grants(5) || !slices.Contains(voters[0].journal, slot.Digest) {
+			t.Errorf("a copy of a %s journal takes a rival or refuses the owner, or that journal lacks the slot", name)
 		}
 	}
 }

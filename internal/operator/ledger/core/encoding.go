@@ -12,7 +12,7 @@ import (
 // A version leads every message. A ballot with a mark and a Showing each have their own, as the journal has.
 const version, markedVersion, showingVersion = 1, 2, 3
 
-// withIDs is added to the version of a message that has replacements' IDs. A ballot and a reply have them only if one is not zero.
+// withIDs is added to the version of a message that has replacements' IDs and runs' numbers. A ballot and a reply have them only if one is not zero.
 const withIDs = 8
 
 // shapeShift is where a version has the shape of its shard, so that a server that takes a shard for another shape gets nowhere.
@@ -57,8 +57,9 @@ func (v *Ballot) Append(b []byte) []byte {
 	if v.Mark == 0 {
 		b = append(b, v.Shape.version(version))
 	} else {
-		ids := idForm(v.Replacement != 0)
+		ids := v.idForm()
 		b = ids.append(order.AppendUint64(append(b, ids.version(v.Shape, markedVersion)), uint64(v.Mark)), v.Replacement)
+		b = ids.append(b, uint32(v.Number))
 	}
 	for _, run := range v.Runs[:v.Shape.Replicas()] {
 		b = order.AppendUint64(b, uint64(run))
@@ -73,11 +74,11 @@ func (v *Ballot) Append(b []byte) []byte {
 // Parse decodes a ballot into v.
 func (v *Ballot) Parse(data []byte) error {
 	d := message(data)
-	v.Mark, v.Replacement = 0, 0
+	v.Mark, v.Replacement, v.Number = 0, 0, 0
 	if len(data) > 0 && data[0]&^withIDs == d.shape.version(markedVersion) {
 		d = messageOf(markedVersion, data)
-		v.Mark, v.Replacement = Mark(d.u64()), d.id()
-		d.need(v.Mark != 0 && d.ids == (v.Replacement != 0))
+		v.Mark, v.Replacement, v.Number = Mark(d.u64()), d.id(), RunNumber(d.id())
+		d.need(v.Mark != 0 && d.ids == v.idForm())
 	}
 	v.Shape, v.Runs = d.shape, Runs{}
 	for i := range d.shape.Replicas() {
@@ -118,7 +119,7 @@ func (s *Showing) Parse(data []byte) error {
 	return d.end("showing")
 }
 
-// Append encodes the request, but for the asker's Replacement. The caller sends that beside it, where a peer of the last release ignores it.
+// Append encodes the request, but for the asker's Replacement and Number. The caller sends those beside it, where a peer of the last release ignores them.
 func (r *Request) Append(b []byte) []byte {
 	b = append(order.AppendUint64(append(b, r.Shape.version(version)), r.ID), byte(r.Step))
 	b = order.AppendUint16(order.AppendUint64(b, uint64(r.Run)), r.Machine.Generation)
@@ -128,7 +129,7 @@ func (r *Request) Append(b []byte) []byte {
 // Parse decodes a request into r.
 func (r *Request) Parse(data []byte) error {
 	d := message(data)
-	*r = Request{d.u64(), Step(d.below(uint8(steps))), RunID(d.u64()), d.machine(), d.u64(), d.position(), d.position(), d.shape}
+	*r = Request{d.u64(), Step(d.below(uint8(steps))), RunID(d.u64()), d.machine(), d.u64(), d.position(), d.position(), d.shape, 0}
 	return d.end("request")
 }
 
@@ -143,6 +144,9 @@ func (r *Reply) Append(b []byte) []byte {
 	}
 	b = r.Facts.append(b, ids)
 	b = appendBool(r.Next.append(r.Head.append(b)), r.Done)
+	for _, number := range r.Facts.Numbers[:r.Facts.Shape.Replicas()] {
+		b = ids.append(b, uint32(number))
+	}
 	return appendBatches(b, r.Batches)
 }
 
@@ -150,7 +154,11 @@ func (r *Reply) Append(b []byte) []byte {
 func (r *Reply) Parse(data []byte) error {
 	d := messageOf(version, data)
 	*r = Reply{d.u64(), RunID(d.u64()), d.machine(), Health(d.below(uint8(healths))), d.bool(), d.u64(), d.sizes(),
-		Extract{Facts: d.facts(), Head: d.position(), Next: d.position(), Done: d.bool(), Batches: d.batches(nil)}}
+		Extract{Facts: d.facts(), Head: d.position(), Next: d.position(), Done: d.bool()}}
+	for i := range d.shape.Replicas() {
+		r.Facts.Numbers[i] = RunNumber(d.id())
+	}
+	r.Batches = d.batches(nil)
 	d.need(d.ids == r.idForm())
 	return d.end("reply")
 }
@@ -169,6 +177,7 @@ func (c *Commit) Append(b []byte) []byte {
 		for _, p := range s.Copied[:s.Shape.Replicas()] {
 			b = p.append(b)
 		}
+		b = s.appendSources(b)
 	}
 	return appendBatches(b, c.Batches)
 }
@@ -184,6 +193,7 @@ func (c *Commit) Parse(data []byte) error {
 		for i := range d.shape.Replicas() {
 			c.State.Copied[i] = d.position()
 		}
+		d.sources(c.State)
 	}
 	c.Batches = d.batches(c.Batches[:0])
 	return d.end("commit")

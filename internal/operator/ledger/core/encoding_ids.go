@@ -1,6 +1,6 @@
 package core
 
-// An idForm says whether a message or a commit has replacements' IDs. Without them it is as the last release reads it.
+// An idForm says whether a message or a commit has replacements' IDs, and a message also runs' numbers. Without them it is as the last release reads it.
 type idForm bool
 
 func (ids idForm) version(s Shape, v uint8) uint8 {
@@ -31,13 +31,17 @@ func (f Facts) idForm() (ids idForm) {
 	return ids
 }
 
-func (r *Reply) idForm() idForm { return r.Machine.Replacement != 0 || r.Facts.idForm() }
+func (v *Ballot) idForm() idForm { return v.Replacement != 0 || v.Number != 0 }
+
+func (r *Reply) idForm() idForm {
+	return r.Machine.Replacement != 0 || r.Facts.idForm() || r.Facts.Numbers != [MaxReplicas]RunNumber{}
+}
 
 // DropIDs makes the reply one that a peer of the last release can read.
 func (r *Reply) DropIDs() {
 	r.Machine.Replacement = 0
 	for i := range r.Facts.Machines {
-		r.Facts.Machines[i].Replacement = 0
+		r.Facts.Machines[i].Replacement, r.Facts.Numbers[i] = 0, 0
 	}
 }
 
@@ -48,7 +52,10 @@ func (m Machine) append(b []byte, ids idForm) []byte {
 func (d *decoder) machine() Machine { return Machine{d.u16(), d.id()} }
 
 func (s Sighting) append(b []byte, ids idForm) []byte {
-	return ids.append(order.AppendUint64(order.AppendUint64(b, uint64(s.Run)), uint64(s.Mark)), s.Replacement)
+	b = order.AppendUint64(order.AppendUint64(b, uint64(s.Run)), uint64(s.Mark))
+	return ids.append(ids.append(b, s.Replacement), uint32(s.Number))
 }
 
-func (d *decoder) sighting() Sighting { return Sighting{RunID(d.u64()), Mark(d.u64()), d.id()} }
+func (d *decoder) sighting() Sighting {
+	return Sighting{RunID(d.u64()), Mark(d.u64()), d.id(), RunNumber(d.id())}
+}

@@ -20,7 +20,7 @@ func TestAReplyWithoutIDsHasTheLastReleasesVersion(t *testing.T) {
 	reply := Reply{Machine: Machine{2, 5}, Extract: Extract{Facts: someFacts}}
 	with := reply.Append(nil)
 	reply.DropIDs()
-	if without := reply.Append(nil); with[0] != 9 || without[0] != 1 || len(with)-len(without) != 4*4 {
+	if without := reply.Append(nil); with[0] != 9 || without[0] != 1 || len(with)-len(without) != 4*4+3*4 {
 		t.Errorf("with IDs %x, and without %x", with, without)
 	}
 }
@@ -29,7 +29,7 @@ func TestAMissedGenerationIsDamageOnlyInAShardOfThree(t *testing.T) {
 	for shape, want := range map[Shape]Health{Three: Damaged, Five: Undiagnosed} {
 		r := New(Config{Shape: shape, Rand: rand.Reader})
 		r.Start(State{Facts: Facts{Shape: shape, Marks: [MaxReplicas]Mark{5}}})
-		r.Show(ShowingTo(shape, 0, [MaxReplicas]Sighting{{1, 5, 0}, {2, 1<<generationShift | 1, 7}}))
+		r.Show(ShowingTo(shape, 0, [MaxReplicas]Sighting{{1, 5, 0, 0}, {2, 1<<generationShift | 1, 7, 0}}))
 		if got := r.State().Machines[1]; r.Health() != want || got != (Machine{1, 7}) {
 			t.Errorf("of %d: the disk is %v, and knows %v", shape.Replicas(), r.Health(), got)
 		}

@@ -35,6 +35,7 @@ type Replica struct {
 	// the only holder in reach of a spend that this replica's disk has lost.
 	voting bool
 	runs   Runs
+	number RunNumber
 	peers  [MaxReplicas]peer
 	// unused says that the run began on a disk that was created and has never voted. vouched is set by Vouch.
 	unused, vouched bool
@@ -42,11 +43,10 @@ type Replica struct {
 	known, shown Mark
 	// together says that a peer was starting when this run was. recalled holds from Show until Rejoin.
 	together, recalled bool
-	// sawDamage says that a peer was damaged while this run's disk seemed sound. besideDamage says
+	// sawDamage has bit i set if peer i was damaged while this run's disk seemed sound. besideDamage says
 	// that the run was then recalled: that peer has refilled from an old disk, though it looks sound by now.
-	sawDamage, besideDamage bool
-	// sources has the run and the mark of each peer from which this run refilled a damaged disk. It is nil otherwise.
-	sources map[int]Sighting
+	sawDamage    uint8
+	besideDamage bool
 	// wouldVoidBelow is the floor that a voiding would have set when the peers were last asked anew, or zero.
 	wouldVoidBelow uint32
 	// heldKeys and loggedKeys have the check value of each digest key, by ID: of the replica's own, and as the log gives it.
@@ -201,7 +201,7 @@ func (r *Replica) Rewrite(at *Rewrite) (done bool) {
 			if r.backlog >= maxBacklog/16 {
 				return false
 			}
-			r.record(e, r.sets[e].Part(at.part)...)
+			r.recordHeld(e, r.sets[e].Part(at.part)...)
 		}
 	}
 	return true

@@ -40,6 +40,8 @@ type Request struct {
 	// Copy asks for the journal between From and Until.
 	From, Until Position
 	Shape       Shape
+	// Number is zero until the run announces itself.
+	Number RunNumber
 }
 
 // A Reply answers a Request.
@@ -83,6 +85,7 @@ func (r *Replica) Serve(from int, req Request) (*Reply, Ticket) {
 	p := &r.peers[from]
 	reply := &Reply{ID: req.ID, Run: r.Run(), Machine: r.config.Machine, Health: r.Health()}
 	if r.admit(from, req.Machine) {
+		raise(r, &r.state.Numbers[from], req.Number)
 		switch req.Step {
 		case Hello:
 			p.challenge, r.together = r.random(), r.together || !r.voting

@@ -5,9 +5,10 @@ package core
 
 // A Sighting is a replica's mark in the last ballot that a spender counted, and the run and the machine that sent that ballot.
 type Sighting struct {
-	Run         RunID  `json:"run"`
-	Mark        Mark   `json:"mark"`
-	Replacement uint32 `json:"replacement,omitempty"`
+	Run         RunID     `json:"run"`
+	Mark        Mark      `json:"mark"`
+	Replacement uint32    `json:"replacement,omitempty"`
+	Number      RunNumber `json:"number,omitempty"`
 }
 
 func (s Sighting) machine() Machine { return Machine{uint16(s.Mark >> generationShift), s.Replacement} }
@@ -15,7 +16,7 @@ func (s Sighting) machine() Machine { return Machine{uint16(s.Mark >> generation
 // After returns the sighting of replica i after one of its ballots. The ballot does not count if the spender has seen
 // a later machine or a twin vote in that place, or if the log lists one. The sighting then names that machine.
 func (s Sighting) After(i int, b *Ballot, listed Machine) (next Sighting, counts bool) {
-	next = Sighting{b.Runs[i], b.Mark, b.Replacement}
+	next = Sighting{b.Runs[i], b.Mark, b.Replacement, b.Number}
 	switch holder := s.machine().Latest(listed); {
 	case b.Mark == 0:
 		return s, true
@@ -50,7 +51,7 @@ func ShowingTo(shape Shape, i int, seen [MaxReplicas]Sighting) Showing {
 // The first spenders may have known no better, so damage can come out at any time. The replica then stops voting, and
 // Show reports that it is recalled. The caller gives the spender time to reach the peers too, and calls Rejoin.
 func (r *Replica) Show(seen Showing) (recalled bool) {
-	if seen.Run == r.Run() || r.refilledFromSoundPeers(seen) {
+	if seen.Run == r.Run() || r.madeGood(seen) {
 		seen.Mark = 0
 	}
 	old := seen.Mark > r.known
@@ -71,33 +72,12 @@ func (r *Replica) Show(seen Showing) (recalled bool) {
 	recalled = r.together && !r.state.Damaged && (r.voting || r.vouched)
 	r.state.Damaged, r.dirty = true, true
 	if recalled {
-		r.voting, r.recalled, r.besideDamage = false, true, r.sawDamage
+		r.voting, r.recalled, r.besideDamage = false, true, r.sawDamage != 0
 		for i := range r.peers {
 			r.peers[i] = peer{challenge: r.peers[i].challenge}
 		}
 	}
 	return recalled
-}
-
-// refilledFromSoundPeers reports whether the replica has made good a damaged disk from peers of which the spender knows nothing that
-// they had lost by then. It then lacks nothing, however far the spender saw the damaged disk come.
-func (r *Replica) refilledFromSoundPeers(seen Showing) bool {
-	for i, source := range r.sources {
-		if s := seen.Shard[i]; s.Mark > source.Mark && s.Run != source.Run && s.Run != r.runs[i] {
-			return false
-		}
-	}
-	return r.voting && r.sources != nil && !seen.Brief
-}
-
-func (r *Replica) copiedPeers() map[int]Sighting {
-	copied := map[int]Sighting{}
-	for i, p := range r.peers {
-		if p.copied {
-			copied[i] = Sighting{Run: p.run, Mark: r.state.Marks[i]}
-		}
-	}
-	return copied
 }
 
 // Rejoin has a recalled replica go through its start again.

@@ -74,7 +74,7 @@ type Terms struct {
 // A RunID names one life of a replica's process. It is random, and never zero.
 type RunID uint64
 
-// A Mark says how far a replica's disk has come. It rises with every yes and
+// A Mark says how far a replica's disk has come. It rises with every new yes and
 // every completed start and voiding, and is told to others only once it is durable. A disk
 // with a lower mark than a peer has heard of has therefore gone back in time.
 type Mark uint64
@@ -103,6 +103,8 @@ type Facts struct {
 	VoidBelow uint32
 	Machines  [MaxReplicas]Machine
 	Marks     [MaxReplicas]Mark
+	// Numbers has that of each replica's latest run.
+	Numbers [MaxReplicas]RunNumber
 	// Open is sorted, and holds no closed epoch.
 	Open []Terms
 }
@@ -122,6 +124,8 @@ type State struct {
 	// position in the peer's journal is in this replica's own journal too, ahead
 	// of the record that holds this State. An old disk is thus still right.
 	Copied [MaxReplicas]Position
+	// Sources too is stored after the digests that it speaks of.
+	Sources [MaxReplicas]Source
 }
 
 // A Batch is digests of one epoch.

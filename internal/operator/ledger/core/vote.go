@@ -49,6 +49,8 @@ type Ballot struct {
 	Shape    Shape
 	// Replacement comes with a mark, which has the rest of the voter's Machine.
 	Replacement uint32
+	// Number is that of the voter's run, and also comes with a mark.
+	Number RunNumber
 }
 
 // Vote decides spends, and overwrites b with the answer.
@@ -62,9 +64,9 @@ func (r *Replica) Vote(spends []Spend, b *Ballot) Ticket {
 			b.Verdicts, owners = append(b.Verdicts, r.decide(s, owners)), owners[:0]
 		}
 	}
-	b.Mark, b.Replacement, b.Shape = 0, 0, r.config.Shape
+	b.Mark, b.Replacement, b.Number, b.Shape = 0, 0, 0, r.config.Shape
 	if r.voting {
-		b.Mark, b.Replacement = r.state.Marks[r.config.Index], r.config.Machine.Replacement
+		b.Mark, b.Replacement, b.Number = r.state.Marks[r.config.Index], r.config.Machine.Replacement, r.number
 	}
 	return r.ticket()
 }
@@ -85,10 +87,14 @@ func (r *Replica) decide(s Spend, owners []Owner) Verdict {
 	if !held || bound && check != logged || s.Seal != terms.Map^check {
 		return WrongTerms
 	}
+	unwritten := r.backlog
 	if s.Epoch.Kind == Tokens && !r.spendOnce(s.Epoch, s.Digest) || s.Epoch.Kind == Quota && !r.spendQuota(s, owners) {
 		return Spent
 	}
-	r.state.Marks[r.config.Index]++
+	// A repeated claim stores nothing, and so brings on no commit that would make a higher mark durable.
+	if r.backlog > unwritten {
+		r.state.Marks[r.config.Index]++
+	}
 	return Yes
 }
 

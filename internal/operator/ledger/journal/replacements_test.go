@@ -12,11 +12,21 @@ import (
 func TestAStateWithReplacementsStaysReadable(t *testing.T) {
 	want := sample
 	want.Machines[2].Replacement = 987654321
+	staysReadable(t, "testdata/v1-replacements", want)
+}
+
+func TestAStateWithSourcesStaysReadable(t *testing.T) {
+	want := sample
+	want.Numbers, want.Sources[2] = [core.MaxReplicas]core.RunNumber{7, 8, 9}, core.Source{Run: 11, Mark: 12, By: 6}
+	staysReadable(t, "testdata/v1-sources", want)
+}
+
+func staysReadable(t *testing.T, fixture string, want core.State) {
 	fresh, stored := cmp.Or(*write, t.TempDir()), t.TempDir()
 	j, _, _ := open(t, fresh)
 	must(t, j.Append(core.Commit{State: &want}))
 	must(t, j.Append(commit(five, 0, 20)))
-	must(t, os.CopyFS(stored, os.DirFS("testdata/v1-replacements")))
+	must(t, os.CopyFS(stored, os.DirFS(fixture)))
 	want.Marks[1] = 20
 	for _, dir := range []string{stored, fresh} {
 		if _, r, why := open(t, dir); why != "" || !reflect.DeepEqual(r.State(), want) || r.Held(five) != 20 {

@@ -215,7 +215,7 @@ func (p *process) commit() {
 			if voting {
 				p.w.noteDoubt()
 				if p.damage != nil && p.current() {
-					p.w.counts(p, &core.Ballot{Runs: p.replica.Runs(), Mark: c.Mark, Replacement: p.replacement}) // as the next probe finds
+					p.w.counts(p, &core.Ballot{Runs: p.replica.Runs(), Mark: c.Mark, Replacement: p.replacement, Number: p.number()}) // as the next probe finds
 				}
 				p.damage = nil
 				p.w.founded[p.index] = true
@@ -230,6 +230,13 @@ func (p *process) commit() {
 			p.commit()
 		})
 	})
+}
+
+// number is that of the run, if it votes.
+func (p *process) number() core.RunNumber {
+	var probe core.Ballot
+	p.replica.Vote(nil, &probe)
+	return probe.Number
 }
 
 func (p *process) hold(ticket core.Ticket, release func()) {
@@ -288,11 +295,11 @@ func (p *process) ask(peer int) {
 	request, asker := req.Append(nil), p.machine
 	if req.Step == core.Announce {
 		p.w.echoes = append(p.w.echoes, func() {
-			p.w.sendTo(peer, 0.5, func(server *process) { server.serve(asker, request, func([]byte) {}) })
+			p.w.sendTo(peer, 0.5, func(server *process) { server.serve(asker, req.Number, request, func([]byte) {}) })
 		})
 	}
 	p.w.sendTo(peer, p.w.weather.stale, func(server *process) {
-		server.serve(asker, request, func(data []byte) {
+		server.serve(asker, req.Number, request, func(data []byte) {
 			// Even a later run on the machine may get it.
 			if q := asker.process; q != nil {
 				reply := new(core.Reply)
@@ -303,10 +310,10 @@ func (p *process) ask(peer int) {
 	})
 }
 
-func (p *process) serve(from *machine, request []byte, deliver func([]byte)) {
+func (p *process) serve(from *machine, number core.RunNumber, request []byte, deliver func([]byte)) {
 	var req core.Request
 	p.w.must(req.Parse(request))
-	req.Machine.Replacement = from.replacement
+	req.Machine.Replacement, req.Number = from.replacement, number
 	reply, ticket := p.replica.Serve(from.index, req)
 	p.hold(ticket, func() {
 		if err := p.journal.Complete(req, reply); err != nil {

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"slices"
-	"strings"
 	"testing"
 
 	"larchmere.example/blindlot/internal/operator/ledger/core"
@@ -85,7 +84,7 @@ func (w *world) spenderAway(i int) {
 	if m.process == nil || !m.process.replica.Voting() || m.damage != nil {
 		return
 	}
-	seen[i] = core.Sighting{Run: m.process.replica.Run(), Mark: m.marks[i], Replacement: m.replacement}
+	seen[i] = core.Sighting{Run: m.process.replica.Run(), Mark: m.marks[i], Replacement: m.replacement, Number: m.process.number()}
 	w.emptyDisk(i)
 	w.crash(w.anyPeer(i))
 	voids := w.voids
@@ -190,25 +189,4 @@ func TestTwinsOfReplacementsThatHaveNoID(t *testing.T) {
 			t.Fatalf("seed %d: %v", *firstSeed+n, err)
 		}
 	}
-}
-
-// journal/bugs/late-spender-recalls-refilled-replica.md says why this is left.
-func TestKnownIssueAnOldDiskThatIsFoundLateVoidsBesideALaterFault(t *testing.T) {
-	w := inService(t, 1)
-	m := w.machines[0]
-	w.cutUntil[1][0], w.cutUntil[2][0] = never, never
-	w.pass(400, func() {})
-	old, others := m.disk.afterPowerLoss(), w.seen[0]
-	w.pass(40, func() { w.spend(w.newSpend(core.Tokens), -1) })
-	w.pass(400, func() {})
-	away := w.seen
-	m.kill()
-	m.disk, w.seen[0], w.cutUntil = old, others, [core.MaxReplicas][core.MaxReplicas]int{}
-	w.restartAll()
-	m.process.show(away)
-	w.emptyDisk(1)
-	if w.settle(); w.failure == nil || !strings.Contains(w.failure.Error(), falseAlarm) {
-		t.Fatalf("the known issue did not show: %v", w.failure)
-	}
-	t.Skip("expected to fail: ", w.failure)
 }

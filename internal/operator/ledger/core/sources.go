@@ -1,0 +1,59 @@
+package core
+
+// A spender that has been away may show a mark from a disk that went back long ago. Every start copies the peers, so the replica
+// has lacked nothing since its next one. To tell that from a disk that is old now, runs are numbered, and a replica stores what each start copied.
+
+// A RunNumber orders the runs of one replica. A quorum of peers stores it before the run votes, so it rises whatever
+// happens to the replica's own disk. It is zero for a run of the last release.
+type RunNumber uint32
+
+// A Source is a peer as a start of this replica last copied it, unless it was known to be damaged then.
+type Source struct {
+	// Run and Mark are the peer's. By is the run that copied it, and then voted.
+	Run  RunID
+	Mark Mark
+	By   RunNumber
+}
+
+// takeNumber numbers this run, once a quorum of peers has told it of the earlier ones.
+func (r *Replica) takeNumber() {
+	if r.number == 0 {
+		r.number = r.state.Numbers[r.config.Index] + 1
+		raise(r, &r.state.Numbers[r.config.Index], r.number)
+	}
+}
+
+// sourceIn returns what the copy will hold that follows a peer's reply to an announcement. It is zero if the peer's disk
+// has lost something, or may have been refilled from this one, which it then cannot make good.
+func (r *Replica) sourceIn(from int, reply *Reply) Source {
+	mark := reply.Facts.Marks[from]
+	refilledHere := r.sawDamage&(1<<from) != 0 && !r.state.Damaged
+	if refilledHere || reply.Health == Damaged || reply.Health != Sound && mark < r.state.Marks[from] {
+		return Source{}
+	}
+	return Source{reply.Run, mark, r.number}
+}
+
+// noteDamage takes in that a run of a peer has found its disk damaged. A disk is damaged before its run begins, and so before any copy of that run.
+func (r *Replica) noteDamage(peer int, run RunID) {
+	r.sawDamage |= 1 << peer
+	if p := &r.peers[peer]; p.source.Run == run {
+		p.source = Source{}
+	}
+	if r.state.Sources[peer].Run == run {
+		r.state.Sources[peer], r.dirty = Source{}, true
+	}
+}
+
+// madeGood reports whether the replica has copied a quorum of peers since the run that the spender saw, and the spender knows
+// of nothing that those had lost by then. The replica then lacks nothing, however far that run came.
+func (r *Replica) madeGood(seen Showing) bool {
+	sound := 0
+	for i, source := range r.state.Sources {
+		since := r.voting && source.By == r.number || seen.Number != 0 && seen.Number < source.By
+		if s := seen.Shard[i]; since && (s.Mark <= source.Mark || s.Run == source.Run || s.Run == r.runs[i]) {
+			sound++
+		}
+	}
+	return sound >= r.config.Shape.Quorum() && !seen.Brief
+}

@@ -1,0 +1,131 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+
+	"larchmere.example/blindlot/internal/operator/ledger/core"
+)
+
+// Disks are lost or go back one at a time, as fast as the shard makes them good, while spenders come and go. No void is right.
+func TestOldDisksAndAbsentSpenders(t *testing.T) {
+	for name, shape := range shapes {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			story := silent
+			if *schedules == 1 {
+				story = t.Logf
+			}
+			for n := range (*schedules + 2) / 3 {
+				w := worldOf(shape, *firstSeed+n, story)
+				w.weather.faults = []func(*world, int){(*world).spenderAway, (*world).spenderAway, (*world).oldDisk, (*world).unseenOldDisk}
+				w.weather.allowTwoDamaged, w.weather.faultGap, w.weather.loss, w.weather.late = false, 8, 0, 0.01
+				if err := w.run(); err != nil && strings.Contains(err.Error(), *until) {
+					t.Fatalf("seed %d: %v", *firstSeed+n, err)
+				}
+			}
+		})
+	}
+}
+
+// unseenOldDisk puts a disk back to its last snapshot. Of the spenders, only one saw it further on, and that one is away for long.
+func (w *world) unseenOldDisk(i int) {
+	m, away := w.machines[i], w.seen
+	if len(m.snapshots) == 0 || m.damage != nil || w.damagedPeers(i) > 0 {
+		return
+	}
+	old := m.snapshots[len(m.snapshots)-1]
+	w.swapDisk(i, "an unseen old", new(damage), old.disk.afterPowerLoss())
+	w.seen[i] = core.Sighting{}
+	w.crash(w.anyPeer(i))
+	w.later(300, func() {
+		w.story("%d: a spender returns with %v", w.now, away)
+		for _, m := range w.machines {
+			if m.process != nil {
+				m.process.show(away)
+			}
+		}
+	})
+}
+
+// goBackUnseen has replicas accept tokens, and puts them back to before that. Nobody has seen them further on but one spender, whose sightings it returns.
+func (w *world) goBackUnseen(restart bool, old ...*machine) (away [core.MaxReplicas]core.Sighting) {
+	var disks []*disk
+	for _, m := range old {
+		disks = append(disks, m.disk.afterPowerLoss())
+	}
+	others := w.seen
+	for _, m := range w.machines[len(old):] {
+		w.cutUntil[m.index] = [core.MaxReplicas]int{never, never, never}
+	}
+	w.pass(400, func() {})
+	if restart {
+		old[0].kill()
+		w.vote(old[0])
+	}
+	w.pass(40, func() { w.spend(w.newSpend(core.Tokens), 2) })
+	w.pass(400, func() {})
+	for i, m := range old {
+		m.kill()
+		m.disk = disks[i]
+	}
+	away, w.seen, w.cutUntil = w.seen, others, [core.MaxReplicas][core.MaxReplicas]int{}
+	return away
+}
+
+// Replica 0 makes good an old disk without knowing it. The spender that could tell returns when replica 1 has lost its disk.
+func TestSchedulesWithAnOldDiskThatIsFoundLate(t *testing.T) {
+	for seed := range uint64(32) {
+		w := inService(t, seed)
+		m := w.machines[0]
+		away := w.goBackUnseen(seed&1 != 0, m)
+		w.restartAll()
+		if seed&2 != 0 {
+			w.restartAll()
+		}
+		w.emptyDisk(1)
+		if seed&4 != 0 {
+			m.kill()
+			m.start()
+		}
+		if seed&8 != 0 { // The spender reaches the refilled replica first.
+			w.vote(w.machines...)
+			w.pass(400, func() {})
+			away[1] = w.seen[1]
+		}
+		m.process.show(away)
+		if w.settle(); w.failure != nil {
+			t.Fatalf("seed %d: %v", seed, w.failure)
+		}
+	}
+}
+
+// Replica 0 is on an old disk now, and replica 1 on an empty one. The spenders saw replica 0 further on, and nothing of the others.
+func TestSchedulesWithAnOldDiskThatNoStartHasMadeGood(t *testing.T) {
+	for seed := range uint64(16) {
+		w := inService(t, seed)
+		w.twoDamaged, w.doubtful = true, never
+		w.seen = [core.MaxReplicas]core.Sighting{w.goBackUnseen(seed&1 != 0, w.machines[:2]...)[0]}
+		w.machines[1].disk, w.machines[1].damage = newDisk(w.Rand), &damage{evident: true}
+		if w.settle(); w.failure != nil || w.voids == 0 {
+			t.Fatalf("seed %d: %d voids, %v", seed, w.voids, w.failure)
+		}
+	}
+}
+
+// Two old disks copy each other, and the shard restarts once more before the spender that saw them further on returns.
+func TestSchedulesWithTwoOldDisksThatAreFoundAfterARestart(t *testing.T) {
+	for seed := range uint64(16) {
+		w := inService(t, seed)
+		w.twoDamaged, w.doubtful = true, never
+		away := w.goBackUnseen(seed&1 != 0, w.machines[:2]...)
+		w.restartAll()
+		w.restartAll()
+		for _, m := range w.machines {
+			m.process.show(away)
+		}
+		if w.settle(); w.failure != nil || w.voids == 0 {
+			t.Fatalf("seed %d: %d voids, %v", seed, w.voids, w.failure)
+		}
+	}
+}
