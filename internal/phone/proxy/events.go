@@ -111,7 +111,9 @@ func (e *events) copy(answer io.Reader, atOnce bool) error {
 		held = slices.Grow(held, 4<<10)
 		n, readErr := answer.Read(held[len(held):cap(held)])
 		held = held[:len(held)+n]
-		if errors.Is(readErr, io.EOF) {
+		if errors.Is(readErr, io.EOF) && atOnce {
+			return e.finish(joinIfCut(held))
+		} else if errors.Is(readErr, io.EOF) {
 			return e.finish(held)
 		}
 		ready := 0
@@ -129,6 +131,31 @@ func (e *events) copy(answer io.Reader, atOnce bool) error {
 			return &blindlot.Error{Code: blindlot.TooLarge, Err: errors.New("the answer, or one of its events, is too large")}
 		}
 	}
+}
+
+// joinIfCut makes one event of a chat's output, if a limit or a filter has cut it. Beside a strict tool or a schema,
+// the SDK's helper throws its own error at that finish reason, which must come while the app's loop still waits.
+func joinIfCut(events []byte) []byte {
+	var gathered chat.Gathered
+	rest := events
+	for line := range bytes.Lines(events) {
+		rest = rest[len(line):]
+		data, _ := chat.EventData(line)
+		event, err := chat.ParseCompletion(data)
+		if err != nil || len(event.Choices) != 1 {
+			continue
+		}
+		gathered.Add(event.Choices[0])
+		if reason := event.Choices[0].FinishReason; reason != nil && (*reason == "length" || *reason == "content_filter") {
+			whole := gathered.Choice()
+			for i := range whole.Message.ToolCalls {
+				whole.Message.ToolCalls[i].Index = &i
+			}
+			event.Choices[0] = chat.Choice{Delta: whole.Message, Logprobs: whole.Logprobs, FinishReason: reason}
+			return append(chat.AppendEvent(nil, event), bytes.TrimLeft(rest, "\r\n")...)
+		}
+	}
+	return events
 }
 
 // isDone reports whether a line starts the last event. The space after a field's colon is optional.

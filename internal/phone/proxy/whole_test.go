@@ -143,6 +143,22 @@ func TestACallerOfHTTP10GetsAllItsEventsOrAnError(t *testing.T) {
 	}
 }
 
+func TestAHelperThatLosesLateErrorsLearnsOfTheLimitInItsFirstEvent(t *testing.T) {
+	const end = "data: {\"choices\":[],\"usage\":{}}\n\ndata: [DONE]\n\n"
+	c := &canned{contentType: chat.StreamType, body: func() io.Reader {
+		return strings.NewReader(`data: {"choices":[{"delta":{"content":"Take 4"}}]}` + "\n\n" + `data: {"choices":[{"delta":{"content":" a day"}}]}` + "\n\n" +
+			`data: {"choices":[{"delta":{},"finish_reason":"length"}]}` + "\n\n" + end)
+	}}
+	_, got, err := post(t, c, func(r *http.Request) {
+		r.Header.Set("X-Stainless-Lang", "js")
+		r.Header.Set("X-Stainless-Package-Version", "6.49.0")
+		r.Header.Set("X-Stainless-Helper-Method", "stream")
+	})
+	if first, rest, _ := strings.Cut(got, "\n\n"); err != nil || !strings.Contains(first, "Take 4 a day") || !strings.Contains(first, `"length"`) || rest != end {
+		t.Errorf("got %q, %v", got, err)
+	}
+}
+
 func TestAHelperThatLosesLateErrorsGetsNoEventOfABrokenAnswer(t *testing.T) {
 	for _, tc := range []struct {
 		language, version, helper string
