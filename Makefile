@@ -32,12 +32,13 @@ WORKLOADS ?= workloads
 DRILLS = $(addprefix drill-,sick-machines rollout faults hostile hostile-rules hostile-hardware departures dead-relays short)
 
 # Each fuzz test is a target, such as fuzz/internal/wire/bhttp/FuzzDecoder, or fuzz/./FuzzReceipt in the root package.
-FUZZTIME ?= 1m
+# It is a count of inputs, since with a time Go 1.26 now and then fails a sound test at the deadline (go.dev/issue/75804).
+FUZZTIME ?= 100000x
 FUZZERS = $(shell grep -r --include='*_test.go' '^func Fuzz' ./*_test.go internal | sed -E 's|^(.*)/[^/]*:func ([A-Za-z0-9]*).*|fuzz/\1/\2|')
 
 .PHONY: build node demo demo-model model test lint unit unit-shared unit-simulated unit-product unit-planner unit-drill unit-experiments
 .PHONY: unit-alone unit-alone-log unit-alone-rest
-.PHONY: e2e e2e-quick e2e-year selftest broken known fuzz interop helm cross drills waits dist images clients wheel npm lint-python lint-npm demo-web page clean
+.PHONY: e2e e2e-quick e2e-year incidents selftest broken known fuzz interop helm cross drills waits dist images clients wheel npm lint-python lint-npm demo-web page clean
 
 build: node
 	$(BUILD) $(STAMP) -o $(BIN)/ ./cmd/blindlot ./cmd/blindlot-relay
@@ -140,6 +141,10 @@ e2e-quick: PART = -skip 'TestFourHundredDays|TestADayWithoutTheLog'
 e2e-year: PART = -run 'TestFourHundredDays|TestADayWithoutTheLog'
 e2e e2e-quick e2e-year:
 	go test -count=1 -timeout 60m $(PART) ./e2e/...
+
+# The runbook's incidents, under load. Needs Linux and promtool.
+incidents:
+	go test -count=1 -timeout 30m -parallel 4 ./e2e -run Incident -incidents
 
 # The drill's own tests play load in real time, and fail if they cannot keep up.
 selftest:
