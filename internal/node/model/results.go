@@ -128,7 +128,8 @@ func nextToAnswer(calls []*madeCall) *madeCall {
 // identifyFunctions turns the older form of calls and results, which pairs them by the function's name, into the one with IDs.
 func identifyFunctions(messages []chat.Message) error {
 	var open []chat.ToolCall         // made since the user last spoke, and with no result yet
-	latest := map[chat.Name]string{} // a result with no name answers the latest call of all
+	latest := map[chat.Name]string{} // by name, and under no name the latest call of all
+	madeBy := map[string]int{}       // the index of each call's message, from 1
 	for i := range messages {
 		m, fresh := &messages[i], fmt.Sprintf("func%05d", i)
 		if m.FunctionCall != nil {
@@ -136,10 +137,17 @@ func identifyFunctions(messages []chat.Message) error {
 		}
 		for _, call := range m.ToolCalls {
 			open, latest[call.Function.Name], latest[""] = append(open, call), call.ID, call.ID
+			madeBy[call.ID] = i + 1
 		}
-		if m.Role == chat.FunctionRole {
+		if m.Role == chat.FunctionRole && madeBy[m.ToolCallID] > 0 {
+			m.Role = chat.ToolRole
+		} else if m.Role == chat.FunctionRole {
+			// Results with no name answer the latest message's calls in turn.
+			answers := func(call chat.ToolCall) bool {
+				return call.Function.Name == m.Name || m.Name == "" && madeBy[call.ID] == madeBy[latest[""]]
+			}
 			m.Role, m.ToolCallID = chat.ToolRole, cmp.Or(latest[m.Name], fresh)
-			if at := slices.IndexFunc(open, func(call chat.ToolCall) bool { return call.Function.Name == m.Name }); at >= 0 {
+			if at := slices.IndexFunc(open, answers); at >= 0 {
 				m.ToolCallID = open[at].ID
 			} else if m.ToolCallID == fresh && len(open) > 1 {
 				return fmt.Errorf("messages[%d] is the result of a function that was not called, and would pass for that of another", i)

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"strings"
 	"testing"
 
 	"larchmere.example/blindlot/internal/wire/chat"
@@ -14,11 +15,16 @@ func TestAFunctionsResultGoesToTheCallOfItsName(t *testing.T) {
 		return `,{"role":"function","name":"` + name + `","content":"` + text + `"}`
 	}
 	const both = `,{"role":"assistant","tool_calls":[{"id":"1","function":{"name":"weight"}},{"id":"2","function":{"name":"age"}}]}`
+	twice := strings.Replace(both, "age", "weight", 1)
+	withID := func(id, text string) string { return result(`weight","tool_call_id":"`+id, text) }
 	for messages, want := range map[string]string{
 		call("weight") + call("age") + result("weight", "70") + result("age", "40"): "weight() age() 70 40 ",
 		both + result("age", "40") + result("weight", "70"):                         "weight() age() 70 40 ",
 		call("weight") + result("weight", "70") + "," + hello + result("age", "40"): "weight() 70 40 ",
 		call("weight") + "," + hello + result("weight", "70"):                       "weight() 70 ",
+		both + result("", "70") + result("", "40"):                                  "weight() age() 70 40 ",
+		twice + withID("2", "40") + withID("1", "70"):                               "weight() weight() 70 40 ",
+		call("weight") + "," + hello + result("", "70"):                             "weight() 70 ",
 		call("weight") + result("", "70"):                                           "weight() 70 ",
 		call("weight") + call("height") + result("age", "40"):                       "refused",
 	} {

@@ -294,7 +294,7 @@ func (r *Request) numberCalls() {
 		for j := range m.ToolCalls {
 			m.ToolCalls[j].ID = number(m.ToolCalls[j].ID)
 		}
-		if m.Role == ToolRole {
+		if m.Role == ToolRole || m.Role == FunctionRole && m.ToolCallID != "" {
 			m.ToolCallID = number(m.ToolCallID)
 		} else {
 			m.ToolCallID = ""
